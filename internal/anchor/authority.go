@@ -38,7 +38,7 @@ func OpenAuthority(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir dis
 	a := &Authority{log: NewLog(g), key: key, verifier: v, admissions: newAdmissions(g)}
 	var saved []Entry
 	var err error
-	a.store, err = reclog.Open(dir, logName, segmentBytes, func(_ reclog.Ref, record []byte) error {
+	a.store, err = reclog.OpenOriginal(dir, logName, segmentBytes, func(_ reclog.Ref, record []byte) error {
 		saved = append(saved, Entry{})
 		return codec.Decode(record, &saved[len(saved)-1])
 	})

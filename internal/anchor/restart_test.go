@@ -15,7 +15,10 @@ import (
 	"harbor.example/kestrel/internal/disk"
 )
 
-const logFile = "anchor-000001.log"
+const (
+	logFile     = "anchor-000001.log"
+	headerBytes = 28
+)
 
 func diskWith(t testing.TB, data []byte) *disk.Memory {
 	dir := disk.NewMemory()
@@ -99,10 +102,12 @@ func TestEntriesAreSavedBeforeTheyAreSeen(t *testing.T) {
 	}
 }
 
-func TestLogCutAtEveryByte(t *testing.T) {
-	whole := storiedWorld(t)
+// A torn write leaves the header of the last sync, which here is that of the first entry.
+func TestLogTornAtEveryByte(t *testing.T) {
+	whole, synced := storiedWorld(t), newWorld(t, 4, 8).saved()
 	data, kept := whole.saved(), 0
-	for cut := range len(data) + 1 {
+	copy(data, synced[:headerBytes])
+	for cut := len(synced); cut <= len(data); cut++ {
 		w := &world{TB: t, Chain: whole.Chain, now: start}
 		w.restart(diskWith(t, data[:cut]))
 		entries := w.entries()
@@ -117,6 +122,20 @@ func TestLogCutAtEveryByte(t *testing.T) {
 	}
 	if kept != len(whole.entries()) {
 		t.Fatalf("the whole file gave %d entries", kept)
+	}
+}
+
+// An unfinished copy has lost entries that readers hold, so going on would sign a second history.
+func TestLogThatLostSyncedEntriesIsRefusedAndLeftAlone(t *testing.T) {
+	w := storiedWorld(t)
+	data := w.saved()
+	for cut := headerBytes; cut < len(data); cut++ {
+		w.disk = diskWith(t, data[:cut])
+		_, err := anchor.OpenAuthority(w.Genesis, w.Anchor, verifier, w.disk, w.now)
+		wantError(t, err, logFile)
+		if !bytes.Equal(w.saved(), data[:cut]) {
+			t.Fatalf("cut at %d: the file was changed", cut)
+		}
 	}
 }
 

@@ -41,6 +41,8 @@ type Log struct {
 	dir          disk.Dir
 	name         string
 	segmentBytes int64
+	// original means that no other copy could give back what this one has lost.
+	original bool
 
 	writing sync.Mutex
 	last    *segment
@@ -54,16 +56,24 @@ type Log struct {
 // Open visits every record, cuts off a torn tail and syncs the rest. A segment
 // is closed once it has reached segmentBytes.
 func Open(dir disk.Dir, name string, segmentBytes int64, visit Visitor) (*Log, error) {
-	return OpenSkipping(dir, name, segmentBytes, func(uint32) bool { return false }, visit)
+	return OpenSkipping(dir, name, segmentBytes, skipNone, visit)
+}
+
+// OpenOriginal is Open for a log that can't be fetched again. A last segment
+// that stops short of what was synced is then damage, and not an older copy.
+func OpenOriginal(dir disk.Dir, name string, segmentBytes int64, visit Visitor) (*Log, error) {
+	return (&Log{dir: dir, name: name, segmentBytes: segmentBytes, original: true}).open(skipNone, visit)
 }
 
 // OpenSkipping is Open for a caller that already knows what some segments hold.
 // It asks skip about each segment but the last.
 func OpenSkipping(dir disk.Dir, name string, segmentBytes int64, skip func(segment uint32) bool, visit Visitor) (*Log, error) {
-	l := &Log{dir: dir, name: name, segmentBytes: segmentBytes}
-	if visit == nil {
-		visit = func(Ref, []byte) error { return nil }
-	}
+	return (&Log{dir: dir, name: name, segmentBytes: segmentBytes}).open(skip, visit)
+}
+
+func skipNone(uint32) bool { return false }
+
+func (l *Log) open(skip func(uint32) bool, visit Visitor) (*Log, error) {
 	if err := l.load(skip, visit); err != nil {
 		l.Close()
 		return nil, err
@@ -102,7 +112,7 @@ func (l *Log) load(skip func(uint32) bool, visit Visitor) error {
 			}
 		}
 	}
-	return l.last.loadLast(visit)
+	return l.last.loadLast(l.original, visit)
 }
 
 func (l *Log) openSegment(number uint32) (err error) {

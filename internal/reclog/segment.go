@@ -150,17 +150,20 @@ func (s *segment) loadSealed(skip bool, visit Visitor) error {
 }
 
 // loadLast cuts the segment back to its last sound record, and makes what is left durable.
-func (s *segment) loadLast(visit Visitor) error {
+func (s *segment) loadLast(original bool, visit Visitor) error {
 	if err := s.readHeader(); errors.Is(err, ErrDamaged) && s.size <= headerBytes {
 		return s.begin()
 	} else if err != nil {
 		return err
 	}
+	if original && s.size < s.mark {
+		return s.damaged("it has %d bytes but was synced with %d", s.size, s.mark)
+	}
 	end, short, err := s.scan(visit)
 	if err != nil {
 		return err
 	}
-	// A file that merely stops early is an older copy, which every user of a log must survive.
+	// A file that merely stops early is an older copy, and the rest is fetched again.
 	if olderCopy := short && s.size < s.mark; end < s.mark && !olderCopy {
 		return s.badRecord(end)
 	}
