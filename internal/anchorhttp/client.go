@@ -24,6 +24,7 @@ const (
 	pollWait       = 5 * time.Second
 	maxAnswerBytes = 4 << 20
 	// dialTimeout ends a dial before the kernel has backed off to one SYN a minute.
+	// It bounds the TLS handshake too, which net/http does not end with its request.
 	dialTimeout = 5 * time.Second
 )
 
@@ -42,6 +43,7 @@ func NewClient(url string, reader chain.Key) *Client {
 	return &Client{url: strings.TrimRight(strings.TrimSpace(url), "/"), reader: reader, http: &http.Client{
 		Transport: &http.Transport{
 			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+			TLSHandshakeTimeout: dialTimeout,
 			MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute, DisableCompression: true,
 		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

@@ -5,12 +5,16 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"strings"
 	"sync"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -38,6 +42,15 @@ func (s *server) send(ctx context.Context, method, path, mediaType string, body 
 	answer := httptest.NewRecorder()
 	s.routes().ServeHTTP(answer, request)
 	return answer
+}
+
+func (s *server) postAs(t *testing.T, voucher string, body io.Reader) int {
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/proofs", body)
+	request.Header.Set("Content-Type", cborType)
+	request.Header.Set(proverHeader, voucher)
+	answer := httptest.NewRecorder()
+	s.routes().ServeHTTP(answer, request)
+	return answer.Code
 }
 
 // slowVerifier takes a minute over a quorum's signatures.
@@ -95,14 +108,7 @@ func TestBadProofsDoNotHoldUpAValidator(t *testing.T) {
 		good := codec.Encode(run)
 		run[0].Signatures[0][0]++
 		bad := codec.Encode(run)
-		post := func(voucher string, body []byte) int {
-			request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/proofs", bytes.NewReader(body))
-			request.Header.Set("Content-Type", cborType)
-			request.Header.Set(proverHeader, voucher)
-			answer := httptest.NewRecorder()
-			s.routes().ServeHTTP(answer, request)
-			return answer.Code
-		}
+		post := func(voucher string, body []byte) int { return s.postAs(t, voucher, bytes.NewReader(body)) }
 		// Nobody can take validator 0's seat with its name alone.
 		outsider, faulty := vouch(c.ID, c.Key(9), bad), vouch(c.ID, c.Key(1), bad)
 		for _, forged := range []string{"junk", c.Key(0).Public().String() + outsider[64:], vouch(chain.Hash{}, c.Key(0), bad)} {
@@ -125,6 +131,36 @@ func TestBadProofsDoNotHoldUpAValidator(t *testing.T) {
 		began := time.Now()
 		if code := post(vouch(c.ID, c.Key(0), good), good); code != http.StatusOK || time.Since(began) != 2*time.Minute {
 			t.Errorf("a good proof got %d after %s", code, time.Since(began))
+		}
+	})
+}
+
+func TestABrokenUploadDoesNotCostAValidatorItsSeat(t *testing.T) {
+	c := anchortest.New(4, 8, time.Hour)
+	s, log := openServer(t, c, keys.Verifier{}), anchor.NewLog(c.Genesis)
+	good := codec.Encode(c.Run(log, log.Checkpoint(), 0, 1))
+	cut := io.MultiReader(bytes.NewReader(good[:100]), iotest.ErrReader(io.ErrUnexpectedEOF))
+	for _, body := range []io.Reader{cut, strings.NewReader("another body")} {
+		if code := s.postAs(t, vouch(c.ID, c.Key(0), good), body); code != http.StatusBadRequest {
+			t.Fatalf("got %d", code)
+		}
+	}
+	_ = s.public.waiting.Take(maxWaitingBytes)
+	if code := s.postAs(t, vouch(c.ID, c.Key(0), good), bytes.NewReader(good)); code != http.StatusOK {
+		t.Errorf("with the public desk full, the validator's next proof got %d", code)
+	}
+}
+
+func TestASilentTLSServerDoesNotKeepAConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer far.Close()
+		c := NewClient("https://anchor.test", chain.Key{})
+		c.http.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) { return near, nil }
+		go func() { _, _ = c.Status(t.Context()) }()
+		_ = far.SetDeadline(time.Now().Add(time.Hour))
+		if _, err := io.Copy(io.Discard, far); err != nil {
+			t.Errorf("the client never hung up: %v", err)
 		}
 	})
 }

@@ -26,6 +26,8 @@ type voucher struct {
 	prover    chain.Key
 	body      chain.Hash
 	signature chain.Signature
+	// honored says that the body it names has arrived. Until then a failure may be the link's.
+	honored bool
 }
 
 func (v *voucher) claim(chainID chain.Hash) chain.Claim {
@@ -70,12 +72,13 @@ func (s *seats) take(key chain.Key) bool {
 	return true
 }
 
-// leave bars the key if the outcome shows that its proof was bad, and not just late.
-func (s *seats) leave(key chain.Key, outcome error) {
+// leave bars the prover if the outcome shows that its proof was bad, and not just late or cut off.
+func (s *seats) leave(v *voucher, outcome error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.taken, key)
-	if refusal, ok := errors.AsType[*view.Error](outcome); ok && (refusal.Code == CodeBadProof || refusal.Code == view.CodeBadRequest || refusal.Code == view.CodeTooLarge) {
-		s.barred[key] = time.Now()
+	delete(s.taken, v.prover)
+	if refusal, ok := errors.AsType[*view.Error](outcome); ok && v.honored &&
+		(refusal.Code == CodeBadProof || refusal.Code == view.CodeBadRequest || refusal.Code == view.CodeTooLarge) {
+		s.barred[v.prover] = time.Now()
 	}
 }

@@ -91,7 +91,7 @@ func (s *server) postProof(r *http.Request) (answer any, err error) {
 	if !known || !s.seats.take(v.prover) {
 		return s.checkAt(s.public, r, &v)
 	}
-	defer func() { s.seats.leave(v.prover, err) }()
+	defer func() { s.seats.leave(&v, err) }()
 	return s.checkAt(s.validators, r, &v)
 }
 
@@ -102,8 +102,10 @@ func (s *server) checkAt(desk *proofDesk, r *http.Request, v *voucher) (any, err
 	if err != nil {
 		return nil, err
 	}
-	if v != nil && sha256.Sum256(body) != v.body {
-		return nil, view.Refuse(view.CodeBadRequest, "the body is not the one that %s names", proverHeader)
+	if v != nil {
+		if v.honored = sha256.Sum256(body) == v.body; !v.honored {
+			return nil, view.Refuse(view.CodeBadRequest, "the body is not the one that %s names", proverHeader)
+		}
 	}
 	if s.latest.Load().faults.HoldProofs {
 		return nil, errHeld
