@@ -13,6 +13,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"harbor.example/kestrel/internal/disk"
 	"harbor.example/kestrel/internal/home"
 	"harbor.example/kestrel/internal/testnet"
 )
@@ -39,7 +40,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.Dir, err = filepath.Abs(config.Dir); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(config.Dir, 0o755); err != nil {
+	if err := disk.MakeFolder(config.Dir, 0o755); err != nil {
 		return err
 	}
 	lock := flock.New(filepath.Join(config.Dir, "devnet.lock"))

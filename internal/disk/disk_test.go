@@ -138,3 +138,22 @@ func TestReplaceSyncsAsItGoes(t *testing.T) {
 		return err
 	}))
 }
+
+func TestWriteFileIsWholeAndStaysInItsFolder(t *testing.T) {
+	folder := filepath.Join(t.TempDir(), "new", "home")
+	path := filepath.Join(folder, "key")
+	must(t, MakeFolder(folder, 0o700), WriteFile(path, 0o600, Bytes([]byte("old"))))
+	files := func() int { entries, _ := os.ReadDir(folder); return len(entries) }
+	err := WriteFile(path, 0o600, func(w io.Writer) error {
+		if files() != 2 {
+			t.Error("the unfinished file is in another folder")
+		}
+		return errors.Join(Bytes([]byte("new"))(w), syscall.ENOSPC)
+	})
+	if text, _ := os.ReadFile(path); !errors.Is(err, syscall.ENOSPC) || string(text) != "old" || files() != 1 {
+		t.Errorf("a failed write gave %v, and left %q among %d files", err, text, files())
+	}
+	if MakeFolder(path, 0o700) == nil {
+		t.Error("a file passed for a folder")
+	}
+}

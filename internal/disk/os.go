@@ -9,7 +9,7 @@ import (
 
 // OS returns the real folder at path. It creates it, for this user only, if it is missing.
 func OS(path string) (Dir, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := MakeFolder(path, 0o700); err != nil {
 		return nil, err
 	}
 	// An earlier process may have died between changing a name and syncing it.
@@ -17,15 +17,6 @@ func OS(path string) (Dir, error) {
 		return nil, err
 	}
 	return osDir(path), nil
-}
-
-// SyncFolder makes the names in a real folder durable.
-func SyncFolder(path string) error {
-	folder, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
 }
 
 type osDir string

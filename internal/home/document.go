@@ -7,12 +7,10 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"regexp"
 	"sort"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
 	"golang.org/x/text/encoding/unicode"
@@ -42,15 +40,7 @@ func writeDocument(path string, doc document, mode os.FileMode) error {
 	if err := checkDocument(path, text, doc); err != nil {
 		return err
 	}
-	return writeFile(path, text, mode)
-}
-
-// writeFile syncs the folder, which renameio does not: a power loss must not take a key that has been registered.
-func writeFile(path string, text []byte, mode os.FileMode) error {
-	if err := renameio.WriteFile(path, text, mode, renameio.WithStaticPermissions(mode)); err != nil {
-		return err
-	}
-	return disk.SyncFolder(filepath.Dir(path))
+	return disk.WriteFile(path, mode, disk.Bytes(text))
 }
 
 func readDocument(path string, doc document) error {

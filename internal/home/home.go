@@ -49,8 +49,7 @@ type Anchor struct {
 	Token string
 }
 
-// CreateNode makes a home for a key that has never signed. A nil genesis is
-// left for later, since a new chain's genesis lists its validators' keys.
+// CreateNode makes a home for a key that has never signed.
 func CreateNode(dir string, key *keys.Private, config Config, genesis *chain.Genesis) error {
 	if err := prepare(dir, &config, genesis); err != nil {
 		return err
@@ -66,29 +65,26 @@ func CreateNode(dir string, key *keys.Private, config Config, genesis *chain.Gen
 	return WriteKey(filepath.Join(dir, KeyFile), key)
 }
 
-// CreateAnchor makes the anchor's home, and returns its new operator token.
-// A nil genesis is left for later.
-func CreateAnchor(dir string, key *keys.Private, config AnchorConfig, genesis *chain.Genesis) (token string, err error) {
+// CreateAnchor makes the anchor's home, with the operator's token.
+func CreateAnchor(dir string, key *keys.Private, config AnchorConfig, genesis *chain.Genesis, token string) error {
 	if err := prepare(dir, &config, genesis); err != nil {
-		return "", err
+		return err
 	}
-	if token, err = writeToken(filepath.Join(dir, TokenFile)); err != nil {
-		return "", err
+	if err := disk.WriteFile(filepath.Join(dir, TokenFile), 0o600, disk.Bytes([]byte(token+"\n"))); err != nil {
+		return err
 	}
-	return token, WriteKey(filepath.Join(dir, KeyFile), key)
+	return WriteKey(filepath.Join(dir, KeyFile), key)
 }
 
 func prepare(dir string, config document, genesis *chain.Genesis) error {
 	if _, err := os.Lstat(filepath.Join(dir, KeyFile)); err == nil {
 		return fmt.Errorf("%s already holds a key; choose a new folder", dir)
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := disk.MakeFolder(dir, 0o700); err != nil {
 		return err
 	}
-	if genesis != nil {
-		if err := WriteGenesis(filepath.Join(dir, GenesisFile), genesis); err != nil {
-			return err
-		}
+	if err := WriteGenesis(filepath.Join(dir, GenesisFile), genesis); err != nil {
+		return err
 	}
 	return writeDocument(filepath.Join(dir, ConfigFile), config, 0o644)
 }
@@ -147,7 +143,7 @@ func (h *Home) Path(name string) string {
 
 // Lock keeps other processes out of the home until the result is closed or this process ends.
 func (h *Home) Lock() (io.Closer, error) {
-	if err := os.MkdirAll(h.Path(DataDir), 0o700); err != nil {
+	if err := disk.MakeFolder(h.Path(DataDir), 0o700); err != nil {
 		return nil, err
 	}
 	lock := flock.New(filepath.Join(h.Path(DataDir), "lock"))

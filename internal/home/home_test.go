@@ -96,7 +96,7 @@ func TestVersionOneFilesStillOpen(t *testing.T) {
 func TestWipedSignerIsNotMadeAgain(t *testing.T) {
 	dir := newHome(t)
 	check(os.RemoveAll(filepath.Join(dir, SignerDir)))
-	expectError(t, CreateNode(dir, nodeKey, DefaultConfig(), nil), "already holds a key")
+	expectError(t, CreateNode(dir, nodeKey, DefaultConfig(), testGenesis()), "already holds a key")
 	expectTestHome(t, dir)
 	if _, err := os.Stat(filepath.Join(dir, SignerDir)); err == nil {
 		t.Fatal("a key that may have signed got a new record")
@@ -105,8 +105,8 @@ func TestWipedSignerIsNotMadeAgain(t *testing.T) {
 
 func TestAnchorHome(t *testing.T) {
 	dir := t.TempDir()
-	token := must(CreateAnchor(dir, anchorKey, DefaultAnchorConfig(), testGenesis()))
-	if a := must(LoadAnchor(dir)); a.Token != token || len(token) < 20 || a.Config != DefaultAnchorConfig() {
+	check(CreateAnchor(dir, anchorKey, DefaultAnchorConfig(), testGenesis(), "a token"))
+	if a := must(LoadAnchor(dir)); a.Token != "a token" || a.Config != DefaultAnchorConfig() {
 		t.Fatalf("loaded %+v", a)
 	}
 	_, err := LoadNode(dir)

@@ -2,7 +2,6 @@ package home
 
 import (
 	"bytes"
-	"crypto/rand"
 	"fmt"
 	"os"
 
@@ -36,11 +35,6 @@ func ReadKey(path string) (*keys.Private, error) {
 		return nil, err
 	}
 	return keys.FromSeed(f.Seed), nil
-}
-
-func writeToken(path string) (string, error) {
-	token := rand.Text()
-	return token, writeFile(path, []byte(token+"\n"), 0o600)
 }
 
 func readToken(path string) (string, error) {

@@ -3,13 +3,13 @@ package testnet
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
 	"sync"
 
-	"github.com/google/renameio/v2"
-
+	"harbor.example/kestrel/internal/disk"
 	"harbor.example/kestrel/internal/home"
 	"harbor.example/kestrel/internal/ledger"
 	"harbor.example/kestrel/keys"
@@ -24,11 +24,11 @@ func (p *Plan) WriteAccounts(dir, shared string) (err error) {
 			return err
 		}
 	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	if err := disk.MakeFolder(dir, 0o755); err != nil {
 		return err
 	}
 	if _, err := os.Stat(p.accountsPath); errors.Is(err, os.ErrNotExist) {
-		if err := p.saveWallets(); err != nil {
+		if err := disk.WriteFile(p.accountsPath, 0o644, p.writeWallets); err != nil {
 			return err
 		}
 	}
@@ -43,17 +43,7 @@ func (p *Plan) WriteAccounts(dir, shared string) (err error) {
 	return nil
 }
 
-func (p *Plan) saveWallets() error {
-	file, err := renameio.NewPendingFile(p.accountsPath, renameio.WithTempDir(filepath.Dir(p.accountsPath)), renameio.WithPermissions(0o644))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Cleanup() }() // does nothing after the replace
-	if err := ledger.WriteOpening(file, p.deriveWallets); err != nil {
-		return err
-	}
-	return file.CloseAtomicallyReplace()
-}
+func (p *Plan) writeWallets(w io.Writer) error { return ledger.WriteOpening(w, p.deriveWallets) }
 
 func (p *Plan) wallet(i int) ledger.Wallet {
 	return ledger.Wallet{Address: keys.TestWallet(p.Family, i).Public(), Balance: Balance(p.Wallets)}

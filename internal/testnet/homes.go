@@ -6,9 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/disk"
 	"harbor.example/kestrel/internal/home"
 )
 
@@ -25,10 +24,7 @@ func (p *Plan) AnchorURL() string { return "http://" + p.Anchor.Public }
 func (p *Plan) WriteAnchor(dir string) error {
 	config := home.DefaultAnchorConfig()
 	config.Listen = p.Anchor.Listen
-	if _, err := home.CreateAnchor(AnchorHome(dir), p.AnchorKey, config, p.Genesis); err != nil {
-		return err
-	}
-	return os.WriteFile(filepath.Join(AnchorHome(dir), home.TokenFile), []byte(p.Token+"\n"), 0o600)
+	return home.CreateAnchor(AnchorHome(dir), p.AnchorKey, config, p.Genesis, p.Token)
 }
 
 // WriteNode makes node i's home under dir, with config but for its addresses.
@@ -43,7 +39,10 @@ func (p *Plan) WriteNode(dir string, i int, config home.Config) error {
 		return err
 	}
 	// A hard link takes no space, and still leaves the home whole when it is copied away.
-	return os.Link(p.accountsPath, filepath.Join(NodeHome(dir, i), home.AccountsFile))
+	if err := os.Link(p.accountsPath, filepath.Join(NodeHome(dir, i), home.AccountsFile)); err != nil {
+		return err
+	}
+	return disk.SyncFolder(NodeHome(dir, i))
 }
 
 // WriteAll makes the accounts file and every home under dir.
@@ -109,7 +108,7 @@ func (m *Manifest) Write(path string) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, append(text, '\n'), 0o600)
+	return disk.WriteFile(path, 0o600, disk.Bytes(append(text, '\n')))
 }
 
 // ReadManifest loads a testnet.json or devnet.json.
