@@ -1,17 +1,14 @@
 package keys
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/cores"
 )
-
-// minShare is the fewest claims worth a core: smaller batches cost more a signature.
-const minShare = 1024
 
 var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
@@ -24,19 +21,16 @@ func (Verifier) Verify(c chain.Claim) bool {
 }
 
 // Forged checks the claims in batches, across all cores.
-func (v Verifier) Forged(claims []chain.Claim) []int {
-	shares := min(runtime.GOMAXPROCS(0), len(claims)/minShare)
-	if shares < 2 {
-		return v.forged(claims, 0)
-	}
-	found := make([][]int, shares)
-	var wg sync.WaitGroup
-	for i := range shares {
-		from, to := i*len(claims)/shares, (i+1)*len(claims)/shares
-		wg.Go(func() { found[i] = v.forged(claims[from:to], from) })
-	}
-	wg.Wait()
-	return slices.Concat(found...)
+func (v Verifier) Forged(claims []chain.Claim) (bad []int) {
+	var mu sync.Mutex
+	cores.Split(len(claims), func(from, to int) {
+		found := v.forged(claims[from:to], from)
+		mu.Lock()
+		defer mu.Unlock()
+		bad = append(bad, found...)
+	})
+	slices.Sort(bad)
+	return bad
 }
 
 func (v Verifier) forged(claims []chain.Claim, offset int) (bad []int) {

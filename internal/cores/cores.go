@@ -1,4 +1,4 @@
-// Package cores spreads a run of hashing over the machine's cores.
+// Package cores spreads a run of hashes or signatures over the machine's cores.
 package cores
 
 import (
@@ -6,7 +6,8 @@ import (
 	"sync"
 )
 
-// Split shares out n hashes, if there are enough to repay waking another core.
+// Split shares out n items, if there are enough to repay waking another core.
+// A smaller share of signatures would also cost more for each.
 func Split(n int, work func(from, to int)) {
 	const minShare = 1024
 	if n < 2*minShare {

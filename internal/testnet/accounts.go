@@ -6,9 +6,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
-	"sync"
 
+	"harbor.example/kestrel/internal/cores"
 	"harbor.example/kestrel/internal/disk"
 	"harbor.example/kestrel/internal/home"
 	"harbor.example/kestrel/internal/ledger"
@@ -52,18 +51,13 @@ func (p *Plan) wallet(i int) ledger.Wallet {
 // deriveWallets yields the wallets in order, deriving a chunk at a time on all cores.
 func (p *Plan) deriveWallets(yield func(ledger.Wallet, error) bool) {
 	const chunkWallets = 1 << 18
-	workers := runtime.GOMAXPROCS(0)
 	for first := 0; first < p.Wallets; first += chunkWallets {
 		chunk := make([]ledger.Wallet, min(chunkWallets, p.Wallets-first))
-		var wg sync.WaitGroup
-		for w := range workers {
-			wg.Go(func() {
-				for i := w * len(chunk) / workers; i < (w+1)*len(chunk)/workers; i++ {
-					chunk[i] = p.wallet(first + i)
-				}
-			})
-		}
-		wg.Wait()
+		cores.Split(len(chunk), func(from, to int) {
+			for i := from; i < to; i++ {
+				chunk[i] = p.wallet(first + i)
+			}
+		})
 		for _, wallet := range chunk {
 			if !yield(wallet, nil) {
 				return
