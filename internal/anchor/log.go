@@ -1,6 +1,7 @@
 package anchor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -154,6 +155,12 @@ func (l *Log) Checkpoint() chain.Header { return l.anchored[len(l.anchored)-1] }
 // Anchored returns genesis and then every checkpoint since, by rising height.
 func (l *Log) Anchored() []chain.Header { return slices.Clip(l.anchored) }
 
+// AnchoredAt returns the index in Anchored of the first block at or above a height, and whether it is at it.
+func (l *Log) AnchoredAt(height chain.Height) (int, bool) {
+	return slices.BinarySearchFunc(l.anchored, height,
+		func(h chain.Header, height chain.Height) int { return cmp.Compare(h.Height, height) })
+}
+
 // ForkBlock returns the one valid first block of a fork from 1 to Fork.
 func (l *Log) ForkBlock(f chain.Fork) (chain.Header, bool) {
 	if f == 0 || f > l.Fork() {
@@ -171,6 +178,19 @@ func (l *Log) Overdue() uint64 {
 		return 0
 	}
 	return l.epochs[len(l.epochs)-2].postedBefore
+}
+
+// Required counts the registrations that every further anchored block must
+// include: the checkpoint's, or the fork block's until that is anchored.
+func (l *Log) Required() uint64 { return max(l.Checkpoint().Cursor, l.Overdue()) }
+
+// NextDeadline returns when the fork will next rise unless a proof comes first, or 0
+// if nothing that is posted could raise it. An overdue registration has done so already.
+func (l *Log) NextDeadline() chain.Time {
+	if l.Required() == l.Registrations() {
+		return 0
+	}
+	return l.Deadline(l.Required())
 }
 
 // Deadline returns the earliest time at which a registration's DueEpoch can end.

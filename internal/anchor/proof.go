@@ -1,7 +1,6 @@
 package anchor
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -104,9 +103,7 @@ func (c *Checker) checkQuorums(run []chain.Certificate) error {
 
 // covering returns the first checkpoint at or above an anchored height.
 func (l *Log) covering(height chain.Height) chain.Header {
-	i, _ := slices.BinarySearchFunc(l.anchored, height, func(h chain.Header, height chain.Height) int {
-		return cmp.Compare(h.Height, height)
-	})
+	i, _ := l.AnchoredAt(height)
 	return l.anchored[i]
 }
 

@@ -80,7 +80,7 @@ func (s *service) publish() {
 	close(old.stale)
 	if log.Fork() != old.fork {
 		s.log.Warn("a registration missed its deadline", "required_fork", log.Fork(),
-			"checkpoint", log.Checkpoint().Height, "overdue", log.Overdue()-log.Checkpoint().Cursor)
+			"checkpoint", log.Checkpoint().Height, "overdue", log.Required()-log.Checkpoint().Cursor)
 	}
 }
 

@@ -94,18 +94,13 @@ type page struct {
 
 func describe(log *anchor.Log, now chain.Time) Status {
 	block := log.Checkpoint()
-	// An overdue registration has raised the fork already, and won't again.
-	dealtWith := max(block.Cursor, log.Overdue())
-	status := Status{
+	return Status{
 		ChainID: log.ChainID(), Time: now, Entries: log.Len(),
 		Epoch: log.Epoch().Number, EpochEnds: log.Epoch().Ends, Fork: log.Fork(),
 		Checkpoint:    Checkpoint{Fork: block.Fork, Height: block.Height, Hash: block.Hash()},
-		Registrations: Counts{Posted: log.Registrations(), Anchored: block.Cursor, Overdue: dealtWith - block.Cursor},
+		Registrations: Counts{Posted: log.Registrations(), Anchored: block.Cursor, Overdue: log.Required() - block.Cursor},
+		NextDeadline:  log.NextDeadline(),
 	}
-	if dealtWith < log.Registrations() {
-		status.NextDeadline = log.Deadline(dealtWith)
-	}
-	return status
 }
 
 func place(log *anchor.Log, seq uint64) Posted {

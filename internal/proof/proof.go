@@ -170,10 +170,7 @@ func (c Checker) checkCertificate(certificate *chain.Certificate, log *anchor.Lo
 		return ErrStale
 	}
 	// Validators that anchored state has replaced have nothing to lose by signing a false block.
-	cursor := log.Checkpoint().Cursor
-	if forkBlock, ok := log.ForkBlock(block.Fork); ok {
-		cursor = max(cursor, forkBlock.Cursor)
-	}
+	cursor := log.Required()
 	set := log.SetAt(max(cursor, block.SetCursor))
 	if block.SetCursor < cursor && block.SetHash != set.Hash() {
 		return ErrStale

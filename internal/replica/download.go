@@ -86,7 +86,7 @@ func (r *Replica) chooseSnapshot() {
 		}
 		offered := p.status.Snapshots[max(len(p.status.Snapshots)-3, 0):]
 		for k, height := range offered {
-			i, ok := r.anchoredAt(height)
+			i, ok := r.anchor.AnchoredAt(height)
 			if !ok || r.anchor.Anchored()[i].Tip.Seq <= have+gain || slices.Contains(offered[:k], height) {
 				continue
 			}

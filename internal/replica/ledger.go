@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"cmp"
-	"slices"
-
 	"harbor.example/kestrel/chain"
 )
 
@@ -45,12 +42,6 @@ func (r *Replica) moveLedger() {
 	})
 }
 
-// anchoredAt finds a height among the blocks that proofs have ended at.
-func (r *Replica) anchoredAt(height chain.Height) (int, bool) {
-	return slices.BinarySearchFunc(r.anchor.Anchored(), height,
-		func(h chain.Header, height chain.Height) int { return cmp.Compare(h.Height, height) })
-}
-
 // finalize brings the anchored state up to the checkpoint. It stops to take a
 // snapshot at the first proof past each multiple of SnapshotEvery, which is the
 // same block on every node.
@@ -60,7 +51,7 @@ func (r *Replica) finalize() {
 	}
 	anchored, every := r.anchor.Anchored(), r.cfg.SnapshotEvery
 	block, snapshot := r.final, false
-	for i, _ := r.anchoredAt(r.final.Height + 1); i < len(anchored) && anchored[i].Height <= r.published.Height && !snapshot; i++ {
+	for i, _ := r.anchor.AnchoredAt(r.final.Height + 1); i < len(anchored) && anchored[i].Height <= r.published.Height && !snapshot; i++ {
 		block = anchored[i]
 		period := block.Tip.Seq / every
 		snapshot = period > anchored[i-1].Tip.Seq/every && period+1 >= r.anchor.Checkpoint().Tip.Seq/every
