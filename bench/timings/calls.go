@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/api/view"
 	"harbor.example/kestrel/internal/home"
+	"harbor.example/kestrel/internal/must"
 	"harbor.example/kestrel/internal/testnet"
 	"harbor.example/kestrel/keys"
 )
@@ -34,12 +35,12 @@ type sighting struct {
 func request(url string, body any) []byte {
 	method, text := http.MethodGet, []byte(nil)
 	if body != nil {
-		method, text = http.MethodPost, must(json.Marshal(body))
+		method, text = http.MethodPost, must.Get(json.Marshal(body))
 	}
-	response, err := http.DefaultClient.Do(must(http.NewRequest(method, url, bytes.NewReader(text))))
-	must(0, err)
+	response, err := http.DefaultClient.Do(must.Get(http.NewRequest(method, url, bytes.NewReader(text))))
+	must.Get(0, err)
 	defer response.Body.Close()
-	answer := must(io.ReadAll(response.Body))
+	answer := must.Get(io.ReadAll(response.Body))
 	if response.StatusCode != http.StatusOK && !strings.Contains(url, unknownID.String()[:32]) {
 		log.Panicf("%s: %s", url, answer)
 	}
@@ -49,7 +50,7 @@ func request(url string, body any) []byte {
 var unknownID = chain.Hash{0xee}
 
 func get[T any](url string) (answer T) {
-	must(0, json.Unmarshal(request(url, nil), &answer))
+	must.Get(0, json.Unmarshal(request(url, nil), &answer))
 	return answer
 }
 
@@ -91,7 +92,7 @@ func (r *run) calls(s sighting) {
 	}
 	r.time("`GET /v1/events?account={busiest}`, until open", samples, func(int) {
 		response, err := http.Get(api + "/v1/events?account=" + s.busiest.String())
-		must(0, err)
+		must.Get(0, err)
 		response.Body.Close()
 	})
 	for _, call := range []string{"/v1/status", "/v1/log", "/v1/head?challenge={hash}", "/v1/keys/{hash}"} {
@@ -134,7 +135,7 @@ func (r *run) kestrel(args ...string) {
 
 func (r *run) commands(s sighting) {
 	payer := keys.TestWallet(r.manifest.Family, r.manifest.Wallets-1)
-	must(0, home.WriteKey(r.path("payer.toml"), payer))
+	must.Get(0, home.WriteKey(r.path("payer.toml"), payer))
 	for _, line := range []string{
 		"version", "status", "wallet new --key {new}", "wallet balance", "wallet receipt {id}", "wallet history {busiest}",
 		"wallet history {busiest} --final --limit 1000", "wallet pay {busiest} 1", "wallet pay {busiest} 1 --wait final",
@@ -150,7 +151,7 @@ func (r *run) commands(s sighting) {
 		r.kestrel("testnet", "--dir", r.path("testnet"), "--hosts", "127.0.0.1", "--per-host", "4", "--wallets", r.wallets)
 	})
 	_, places, err := testnet.OnFreePorts(1)
-	must(0, err)
+	must.Get(0, err)
 	joiner := r.path("joiner")
 	r.time("`init`", 1, func(int) {
 		r.kestrel("init", "--home", joiner, "--genesis", filepath.Join(r.manifest.Nodes[0].Home, home.GenesisFile),
@@ -163,7 +164,7 @@ func (r *run) commands(s sighting) {
 		})
 	}
 	r.time("`node`, empty disk until ready", 1, follow)
-	r.time("`node`, SIGTERM until exit", 1, func(int) { must(0, r.started[len(r.started)-1].Stop()) })
+	r.time("`node`, SIGTERM until exit", 1, func(int) { must.Get(0, r.started[len(r.started)-1].Stop()) })
 	r.time("`node`, restart until ready", 1, follow)
 	r.time("`register`", 5, func(i int) { r.kestrel("register", "--home", joiner, "--stake", fmt.Sprint(i+1)) })
 }

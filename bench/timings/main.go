@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/internal/devnet"
+	"harbor.example/kestrel/internal/must"
 	"harbor.example/kestrel/internal/process"
 	"harbor.example/kestrel/internal/testnet"
 )
@@ -55,16 +56,8 @@ func main() {
 	}
 }
 
-// must panics, so that the deferred clean-up runs.
-func must[T any](value T, err error) T {
-	if err != nil {
-		log.Panic(err)
-	}
-	return value
-}
-
 func (r *run) all() {
-	r.dir = must(os.MkdirTemp("", "kestrel-timings"))
+	r.dir = must.Get(os.MkdirTemp("", "kestrel-timings"))
 	defer os.RemoveAll(r.dir)
 	defer func() {
 		for _, p := range slices.Backward(r.started) {
@@ -83,21 +76,21 @@ func (r *run) all() {
 	seen := r.sample()
 	r.calls(seen)
 	r.commands(seen)
-	must(0, load.Failure())
+	must.Get(0, load.Failure())
 }
 
 func (r *run) path(name string) string { return filepath.Join(r.dir, name) }
 
 func (r *run) start(args ...string) *process.Process {
-	p := must(process.Start(r.path(args[0]+".log"), nil, *binary, args...))
+	p := must.Get(process.Start(r.path(args[0]+".log"), nil, *binary, args...))
 	r.started = append(r.started, p)
 	return p
 }
 
 func (r *run) until(p *process.Process, done func() bool) {
 	for ; !done(); time.Sleep(10 * time.Millisecond) {
-		must(0, p.Failure())
-		must(0, r.ctx.Err())
+		must.Get(0, p.Failure())
+		must.Get(0, r.ctx.Err())
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/api/view"
+	"harbor.example/kestrel/internal/wait"
 )
 
 // linger is how long a waiting reader's answer stays open after a registration.
@@ -16,18 +17,18 @@ const linger = 50 * time.Millisecond
 
 func (s *server) getLog(r *http.Request) (any, error) {
 	var reader chain.Key
-	var wait time.Duration
+	var hold time.Duration
 	q := query{request: r}
 	from, limit := q.number("from", 0), min(q.number("limit", MaxPage), MaxPage)
 	q.hex("reader", &reader)
 	q.parse("wait", func(text string) (err error) {
-		wait, err = parseDuration(text, MaxWait)
+		hold, err = parseDuration(text, MaxWait)
 		return err
 	})
 	if q.err != nil {
 		return nil, q.err
 	}
-	for giveUp := time.Now().Add(wait); r.Context().Err() == nil; {
+	for giveUp := time.Now().Add(hold); r.Context().Err() == nil; {
 		latest := s.latest.Load()
 		if from > uint64(len(latest.entries)) {
 			return nil, view.Refuse(CodeAheadOfLog, "asked for entry %d of a log of %d: is this another chain's anchor, or did it lose its disk?", from, len(latest.entries))
@@ -38,30 +39,30 @@ func (s *server) getLog(r *http.Request) (any, error) {
 		if next <= 0 || left <= 0 {
 			return page{Entries: visible}, nil
 		}
-		pause(r.Context(), min(next, left), latest.stale)
+		_ = wait.ForOr(r.Context(), min(next, left), latest.stale)
 	}
 	return nil, errStopping
 }
 
 // reveal returns the entries that a reader with this lag can see by now, and
 // how much longer it should wait before it is answered.
-func reveal(entries []anchor.Entry, lag time.Duration, now time.Time) (visible []anchor.Entry, wait time.Duration) {
+func reveal(entries []anchor.Entry, lag time.Duration, now time.Time) (visible []anchor.Entry, hold time.Duration) {
 	if len(entries) == 0 {
 		return entries, MaxWait
 	}
 	until := func(i int) time.Duration {
-		wait := time.UnixMilli(int64(entries[i].Time)).Add(lag).Sub(now)
-		return min(wait, lag) // the clock may have been set back
+		left := time.UnixMilli(int64(entries[i].Time)).Add(lag).Sub(now)
+		return min(left, lag) // the clock may have been set back
 	}
 	visible = entries[:sort.Search(len(entries), func(i int) bool { return until(i) > 0 })]
 	// A proof or a deadline ends the lingering.
-	wait = until(0) + linger
+	hold = until(0) + linger
 	for i := range entries {
 		if entries[i].Registration == nil {
-			return visible, min(wait, until(i))
+			return visible, min(hold, until(i))
 		}
 	}
-	return visible, wait
+	return visible, hold
 }
 
 // getHead signs at once and delays only the answer. So a lagged reader learns
@@ -91,7 +92,7 @@ func (s *server) getHead(r *http.Request) (any, error) {
 		if left <= 0 {
 			return head, nil
 		}
-		pause(r.Context(), left, latest.stale)
+		_ = wait.ForOr(r.Context(), left, latest.stale)
 	}
 	return nil, errStopping
 }

@@ -11,6 +11,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/wait"
 )
 
 var errStopping = errors.New("the anchor is stopping")
@@ -95,18 +96,7 @@ func (s *service) keepTime(ctx context.Context) {
 			return
 		}
 		// Epochs follow the wall clock, which can be set while a timer runs.
-		pause(ctx, min(left, time.Second), nil)
-	}
-}
-
-// pause waits for d, or less if ctx ends or wake is closed.
-func pause(ctx context.Context, d time.Duration, wake <-chan struct{}) {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-wake:
-	case <-ctx.Done():
+		_ = wait.For(ctx, min(left, time.Second))
 	}
 }
 

@@ -6,15 +6,17 @@ import (
 	"fmt"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"harbor.example/kestrel/internal/must"
 )
 
 // maxElements stops a short message from claiming a huge list.
 const maxElements = 8192
 
-var decoder = must(cbor.DecOptions{MaxArrayElements: maxElements, IndefLength: cbor.IndefLengthForbidden}.DecMode())
+var decoder = must.Get(cbor.DecOptions{MaxArrayElements: maxElements, IndefLength: cbor.IndefLengthForbidden}.DecMode())
 
 // Encode panics on a type that CBOR can't hold, which is a bug and not bad input.
-func Encode(value any) []byte { return must(cbor.Marshal(value)) }
+func Encode(value any) []byte { return must.Get(cbor.Marshal(value)) }
 
 // Decode reads exactly one value. The result shares no memory with data.
 func Decode(data []byte, into any) error {
@@ -22,11 +24,4 @@ func Decode(data []byte, into any) error {
 		return fmt.Errorf("malformed %T: %w", into, err)
 	}
 	return nil
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }

@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/internal/api/view"
 	"harbor.example/kestrel/internal/process"
 	"harbor.example/kestrel/internal/testnet"
+	"harbor.example/kestrel/internal/wait"
 )
 
 // Anchor stands for the anchor wherever a Cluster takes a node's index.
@@ -108,10 +109,8 @@ func (c *Cluster) Await(ctx context.Context, nodes []int, good func(view.Status)
 			if err := c.Failure(); err != nil {
 				return err
 			}
-			select {
-			case <-time.After(pollEvery):
-			case <-ctx.Done():
-				return fmt.Errorf("waiting for %s: %w", Name(i), context.Cause(ctx))
+			if err := wait.For(ctx, pollEvery); err != nil {
+				return fmt.Errorf("waiting for %s: %w", Name(i), err)
 			}
 		}
 	}

@@ -12,48 +12,43 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-)
 
-func must(t *testing.T, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatal(err)
-	}
-}
+	"harbor.example/kestrel/internal/must"
+)
 
 func write(t *testing.T, dir Dir, name, text string, offset int64) File {
 	t.Helper()
 	file, err := dir.Open(name)
-	must(t, err)
+	must.Pass(t, err)
 	_, err = file.WriteAt([]byte(text), offset)
-	must(t, err)
+	must.Pass(t, err)
 	return file
 }
 
 func read(t *testing.T, dir Dir, name string) string {
 	t.Helper()
 	data, err := ReadAll(dir, name)
-	must(t, err)
+	must.Pass(t, err)
 	return string(data)
 }
 
 func TestMemoryActsLikeARealFolder(t *testing.T) {
 	real, err := OS(filepath.Join(t.TempDir(), "new", "data"))
-	must(t, err)
+	must.Pass(t, err)
 	for name, dir := range map[string]Dir{"os": real, "memory": NewMemory()} {
 		t.Run(name, func(t *testing.T) {
 			file := write(t, dir, "b", "hello", 2)
-			must(t, file.Truncate(4), file.Truncate(5), file.Sync(), write(t, dir, "a", "old", 0).Close(), write(t, dir, "0", "", 0).Close())
-			must(t, dir.Rename("b", "a"))
+			must.Pass(t, file.Truncate(4), file.Truncate(5), file.Sync(), write(t, dir, "a", "old", 0).Close(), write(t, dir, "0", "", 0).Close())
+			must.Pass(t, dir.Rename("b", "a"))
 			if names, _ := dir.List(); !slices.Equal(names, []string{"0", "a"}) || read(t, dir, "a") != "\x00\x00he\x00" {
 				t.Fatalf("holds %q, with %q", names, read(t, dir, "a"))
 			}
-			must(t, dir.Remove("a"))
+			must.Pass(t, dir.Remove("a"))
 			buf := make([]byte, 8)
 			if n, err := file.ReadAt(buf, 2); n != 3 || !errors.Is(err, io.EOF) {
 				t.Fatalf("read %d of a removed file: %v", n, err)
 			}
-			must(t, file.Close())
+			must.Pass(t, file.Close())
 			if _, err := file.ReadAt(buf, 0); !errors.Is(err, fs.ErrClosed) {
 				t.Fatalf("read a closed file: %v", err)
 			}
@@ -71,7 +66,7 @@ func TestMemoryActsLikeARealFolder(t *testing.T) {
 
 func TestCrashLosesKeepsOrTearsOnlyWhatIsUnsynced(t *testing.T) {
 	dir := NewMemory()
-	must(t, write(t, dir, "f", "aa", 0).Sync())
+	must.Pass(t, write(t, dir, "f", "aa", 0).Sync())
 	write(t, dir, "f", "bb", 0)
 	write(t, dir, "f", "cd", 2)
 	seen := map[string]bool{}
@@ -96,7 +91,7 @@ func TestCrashLosesKeepsOrTearsOnlyWhatIsUnsynced(t *testing.T) {
 func TestReplaceIsAllOrNothing(t *testing.T) {
 	for n, done := 0, false; !done; n++ {
 		dir := NewMemory()
-		must(t, write(t, dir, "f", "old", 0).Sync())
+		must.Pass(t, write(t, dir, "f", "old", 0).Sync())
 		write(t, dir, "f"+TempSuffix, "left by an earlier crash", 0)
 		dir.FailAfter(n, syscall.ENOSPC)
 		err := Replace(dir, "f", func(w io.Writer) error {
@@ -131,7 +126,7 @@ func TestReplaceSyncsAsItGoes(t *testing.T) {
 		}
 		return nil
 	})
-	must(t, Replace(dir, "f", func(w io.Writer) (err error) {
+	must.Pass(t, Replace(dir, "f", func(w io.Writer) (err error) {
 		for i := 0; i < 9 && err == nil; i++ {
 			_, err = w.Write(bytes.Repeat([]byte{1}, chunk))
 		}
@@ -142,7 +137,7 @@ func TestReplaceSyncsAsItGoes(t *testing.T) {
 func TestWriteFileIsWholeAndStaysInItsFolder(t *testing.T) {
 	folder := filepath.Join(t.TempDir(), "new", "home")
 	path := filepath.Join(folder, "key")
-	must(t, MakeFolder(folder, 0o700), WriteFile(path, 0o600, Bytes([]byte("old"))))
+	must.Pass(t, MakeFolder(folder, 0o700), WriteFile(path, 0o600, Bytes([]byte("old"))))
 	files := func() int { entries, _ := os.ReadDir(folder); return len(entries) }
 	err := WriteFile(path, 0o600, func(w io.Writer) error {
 		if files() != 2 {

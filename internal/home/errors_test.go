@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"harbor.example/kestrel/internal/must"
 )
 
 func TestErrorsNameTheLineAndKey(t *testing.T) {
@@ -51,11 +53,11 @@ func TestErrorsNameTheLineAndKey(t *testing.T) {
 }
 
 func TestGenesisHasNoDefaults(t *testing.T) {
-	lines := strings.SplitAfter(string(must(os.ReadFile("testdata/v1/"+GenesisFile))), "\n")
+	lines := strings.SplitAfter(string(must.Get(os.ReadFile("testdata/v1/"+GenesisFile))), "\n")
 	path := filepath.Join(t.TempDir(), GenesisFile)
 	for i, line := range lines {
 		if key, _, ok := strings.Cut(line, " = "); ok {
-			check(os.WriteFile(path, []byte(strings.Join(lines[:i], "")+strings.Join(lines[i+1:], "")), 0o600))
+			must.Do(os.WriteFile(path, []byte(strings.Join(lines[:i], "")+strings.Join(lines[i+1:], "")), 0o600))
 			_, err := ReadGenesis(path)
 			expectError(t, err, key+":")
 		}
@@ -64,7 +66,7 @@ func TestGenesisHasNoDefaults(t *testing.T) {
 
 func FuzzDocuments(f *testing.F) {
 	for _, name := range []string{KeyFile, ConfigFile, GenesisFile} {
-		f.Add(must(os.ReadFile("testdata/v1/" + name)))
+		f.Add(must.Get(os.ReadFile("testdata/v1/" + name)))
 	}
 	f.Add([]byte("validators = [{stake = 0}]\npeers.extra = [{address = ''}]\n\"\" = 1"))
 	f.Fuzz(func(t *testing.T, text []byte) {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/must"
 	"harbor.example/kestrel/keys"
 )
 
@@ -35,26 +36,15 @@ func testConfig() Config {
 	return config
 }
 
-func must[T any](value T, err error) T {
-	check(err)
-	return value
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
-
 func newHome(t *testing.T) string {
 	dir := filepath.Join(t.TempDir(), "a home")
-	check(CreateNode(dir, nodeKey, testConfig(), testGenesis()))
+	must.Do(CreateNode(dir, nodeKey, testConfig(), testGenesis()))
 	return dir
 }
 
 func edit(dir, name string, change func(string) string) {
 	path := filepath.Join(dir, name)
-	check(os.WriteFile(path, []byte(change(string(must(os.ReadFile(path))))), 0o600))
+	must.Do(os.WriteFile(path, []byte(change(string(must.Get(os.ReadFile(path))))), 0o600))
 }
 
 func expectTestHome(t *testing.T, dir string) {
@@ -78,24 +68,24 @@ func expectError(t *testing.T, err error, want string) {
 func TestNodeHomeRoundTrips(t *testing.T) {
 	dir := newHome(t)
 	expectTestHome(t, dir)
-	if mode := must(os.Stat(filepath.Join(dir, KeyFile))).Mode(); mode != 0o600 {
+	if mode := must.Get(os.Stat(filepath.Join(dir, KeyFile))).Mode(); mode != 0o600 {
 		t.Errorf("key has mode %s", mode)
 	}
-	if len(must(os.ReadDir(filepath.Join(dir, SignerDir)))) == 0 {
+	if len(must.Get(os.ReadDir(filepath.Join(dir, SignerDir)))) == 0 {
 		t.Error("no signing record")
 	}
 }
 
 func TestVersionOneFilesStillOpen(t *testing.T) {
 	dir := t.TempDir()
-	check(os.CopyFS(dir, os.DirFS("testdata/v1")))
-	check(os.Chmod(filepath.Join(dir, KeyFile), 0o600))
+	must.Do(os.CopyFS(dir, os.DirFS("testdata/v1")))
+	must.Do(os.Chmod(filepath.Join(dir, KeyFile), 0o600))
 	expectTestHome(t, dir)
 }
 
 func TestWipedSignerIsNotMadeAgain(t *testing.T) {
 	dir := newHome(t)
-	check(os.RemoveAll(filepath.Join(dir, SignerDir)))
+	must.Do(os.RemoveAll(filepath.Join(dir, SignerDir)))
 	expectError(t, CreateNode(dir, nodeKey, DefaultConfig(), testGenesis()), "already holds a key")
 	expectTestHome(t, dir)
 	if _, err := os.Stat(filepath.Join(dir, SignerDir)); err == nil {
@@ -105,13 +95,13 @@ func TestWipedSignerIsNotMadeAgain(t *testing.T) {
 
 func TestAnchorHome(t *testing.T) {
 	dir := t.TempDir()
-	check(CreateAnchor(dir, anchorKey, DefaultAnchorConfig(), testGenesis(), "a token"))
-	if a := must(LoadAnchor(dir)); a.Token != "a token" || a.Config != DefaultAnchorConfig() {
+	must.Do(CreateAnchor(dir, anchorKey, DefaultAnchorConfig(), testGenesis(), "a token"))
+	if a := must.Get(LoadAnchor(dir)); a.Token != "a token" || a.Config != DefaultAnchorConfig() {
 		t.Fatalf("loaded %+v", a)
 	}
 	_, err := LoadNode(dir)
 	expectError(t, err, "is the anchor's home")
-	check(WriteKey(filepath.Join(dir, KeyFile), nodeKey))
+	must.Do(WriteKey(filepath.Join(dir, KeyFile), nodeKey))
 	_, err = LoadAnchor(dir)
 	expectError(t, err, "names the anchor "+anchorKey.Public().String())
 	_, err = LoadAnchor(newHome(t))
@@ -120,25 +110,25 @@ func TestAnchorHome(t *testing.T) {
 
 func TestExposedKeyIsRefused(t *testing.T) {
 	dir := newHome(t)
-	check(os.Chmod(filepath.Join(dir, KeyFile), 0o644))
+	must.Do(os.Chmod(filepath.Join(dir, KeyFile), 0o644))
 	_, err := LoadNode(dir)
 	expectError(t, err, "chmod 600")
 }
 
 func TestLockKeepsASecondProcessOut(t *testing.T) {
 	dir := newHome(t)
-	first := must(must(LoadNode(dir)).Lock())
-	_, err := must(LoadNode(dir)).Lock()
+	first := must.Get(must.Get(LoadNode(dir)).Lock())
+	_, err := must.Get(LoadNode(dir)).Lock()
 	expectError(t, err, "another process is running on "+dir)
-	check(first.Close())
-	check(must(must(LoadNode(dir)).Lock()).Close())
+	must.Do(first.Close())
+	must.Do(must.Get(must.Get(LoadNode(dir)).Lock()).Close())
 }
 
 func TestFilesAsEditorsSaveThem(t *testing.T) {
 	for name, change := range map[string]func(string) string{
 		"BOM and CRLF": func(s string) string { return "\ufeff" + strings.ReplaceAll(s, "\n", "\r\n") },
 		"UTF-16": func(s string) string {
-			return must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(s))
+			return must.Get(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(s))
 		},
 		"typed by hand": strings.NewReplacer("'fe00", "' 0xFE00", "'1m30s'", `"90 s"`, "'1536MiB'", `"1.5 gib"`,
 			"08:00:00.123Z", "09:00:00.123+01:00", "'127.0.0.1:7201'", "' 127.0.0.1:7201 '", "'text'", "'Text'").Replace,
@@ -158,7 +148,7 @@ func TestMissingKeysKeepTheirDefaults(t *testing.T) {
 	edit(dir, ConfigFile, func(string) string { return "version = 1\n[limits]\nguests = 3\n" })
 	want := DefaultConfig()
 	want.Limits.Guests = 3
-	if got := must(LoadNode(dir)).Config; !reflect.DeepEqual(got, want) {
+	if got := must.Get(LoadNode(dir)).Config; !reflect.DeepEqual(got, want) {
 		t.Fatalf("%+v", got)
 	}
 	edit(dir, ConfigFile, func(string) string { return "" })

@@ -9,6 +9,8 @@ import (
 	"runtime"
 	"testing"
 	"time"
+
+	"harbor.example/kestrel/internal/must"
 )
 
 // link returns both ends of a connection from node 0 to node 1, through the proxy.
@@ -16,30 +18,23 @@ func link(t *testing.T) (network *Network, caller, callee net.Conn) {
 	if runtime.GOOS != "linux" {
 		t.Skip("needs many loopback addresses")
 	}
-	listener := must(net.Listen("tcp", "127.0.9.2:0"))
+	listener := must.Get(net.Listen("tcp", "127.0.9.2:0"))
 	defer listener.Close()
 	target := listener.Addr().(*net.TCPAddr).AddrPort()
 	routes := []Route{{Listen: freePort("127.0.9.1")}, {Listen: freePort("127.0.9.2"), Target: target}}
-	network = must(Listen(routes))
+	network = must.Get(Listen(routes))
 	t.Cleanup(network.Close)
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP("127.0.9.1")}}
-	caller = must(dialer.Dial("tcp", routes[1].Listen.String()))
-	callee = must(listener.Accept())
+	caller = must.Get(dialer.Dial("tcp", routes[1].Listen.String()))
+	callee = must.Get(listener.Accept())
 	t.Cleanup(func() { caller.Close(); callee.Close() })
 	return network, caller, callee
 }
 
 func freePort(ip string) netip.AddrPort {
-	listener := must(net.Listen("tcp", ip+":0"))
+	listener := must.Get(net.Listen("tcp", ip+":0"))
 	defer listener.Close()
 	return listener.Addr().(*net.TCPAddr).AddrPort()
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }
 
 func receive(conn net.Conn, wait time.Duration) (string, error) {
@@ -52,8 +47,8 @@ func receive(conn net.Conn, wait time.Duration) (string, error) {
 func TestOneWayCutHoldsDataAndCloseUntilHealed(t *testing.T) {
 	network, caller, callee := link(t)
 	network.Change(func(links map[Link]Condition) { links[Link{0, 1}] = Condition{Cut: true} })
-	must(caller.Write([]byte("held")))
-	must(callee.Write([]byte("passes")))
+	must.Get(caller.Write([]byte("held")))
+	must.Get(callee.Write([]byte("passes")))
 	if got, err := receive(caller, 10*time.Second); got != "passes" {
 		t.Fatalf("the open direction gave %q, %v", got, err)
 	}
@@ -75,7 +70,7 @@ func TestDelay(t *testing.T) {
 	network, caller, callee := link(t)
 	network.Change(func(links map[Link]Condition) { links[Link{1, 0}] = Condition{Delay: delay} })
 	sent := time.Now()
-	must(callee.Write([]byte("late")))
+	must.Get(callee.Write([]byte("late")))
 	if got, err := receive(caller, 10*time.Second); got != "late" || time.Since(sent) < delay {
 		t.Fatalf("got %q, %v after %s", got, err, time.Since(sent))
 	}

@@ -12,16 +12,10 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/internal/disk"
+	"harbor.example/kestrel/internal/must"
 )
 
 const segmentBytes = 100
-
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func record(i int) string { return strings.Repeat(string(rune('a'+i%26)), i*7%23) }
 
@@ -44,31 +38,31 @@ func open(dir disk.Dir) (l *Log, found []string, err error) {
 func filled(t testing.TB, n int) (*disk.Memory, *Log, []Ref) {
 	dir := disk.NewMemory()
 	l, _, err := open(dir)
-	must(t, err)
+	must.Pass(t, err)
 	refs := make([]Ref, n)
 	for i := range refs {
 		refs[i], err = l.Append([]byte(record(i)))
-		must(t, err)
+		must.Pass(t, err)
 	}
-	must(t, l.Sync())
+	must.Pass(t, l.Sync())
 	return dir, l, refs
 }
 
 func rewrite(t testing.TB, dir disk.Dir, name string, edit func([]byte) []byte) {
 	data, err := disk.ReadAll(dir, name)
-	must(t, err)
+	must.Pass(t, err)
 	file, err := dir.Open(name)
-	must(t, err)
-	must(t, file.Truncate(0))
+	must.Pass(t, err)
+	must.Pass(t, file.Truncate(0))
 	_, err = file.WriteAt(edit(data), 0)
-	must(t, errors.Join(err, file.Sync()))
+	must.Pass(t, errors.Join(err, file.Sync()))
 }
 
 // goesOn checks that a log which has just opened takes a record, and keeps it.
 func goesOn(t *testing.T, dir *disk.Memory, l *Log, found []string) {
 	t.Helper()
 	_, err := l.Append([]byte("ne"), []byte("xt"))
-	must(t, errors.Join(err, l.Sync()))
+	must.Pass(t, errors.Join(err, l.Sync()))
 	_, after, err := open(dir.Crash(rand.New(rand.NewPCG(1, 1))))
 	if err != nil || !slices.Equal(after, append(found, "next")) {
 		t.Fatalf("had %q, and after one more %q: %v", found, after, err)
@@ -113,10 +107,10 @@ func TestPowerLossAtEveryWrite(t *testing.T) {
 func TestWhatOpenShowsIsDurable(t *testing.T) {
 	dir, l, _ := filled(t, 1)
 	_, err := l.Append([]byte("unsynced"))
-	must(t, err)
+	must.Pass(t, err)
 	dir = dir.Clone()
 	_, shown, err := open(dir)
-	must(t, err)
+	must.Pass(t, err)
 	for seed := range uint64(20) {
 		if _, found, err := open(dir.Crash(rand.New(rand.NewPCG(seed, 0)))); len(shown) != 2 || !slices.Equal(found, shown) {
 			t.Fatalf("showed %q, then %q: %v", shown, found, err)
@@ -180,21 +174,21 @@ func TestEveryFlippedByteIsNamed(t *testing.T) {
 func TestMissingOrMisplacedSegment(t *testing.T) {
 	dir, _, _ := filled(t, 16)
 	gap := dir.Clone()
-	must(t, gap.Remove("x-000002.log"))
+	must.Pass(t, gap.Remove("x-000002.log"))
 	_, _, err := open(gap)
 	wantDamage(t, err, "x-000002.log")
-	must(t, dir.Rename("x-000001.log", "x-000002.log"))
+	must.Pass(t, dir.Rename("x-000001.log", "x-000002.log"))
 	_, _, err = open(dir)
 	wantDamage(t, err, "x-000002.log")
 }
 
 func TestDropBefore(t *testing.T) {
 	dir, l, refs := filled(t, 16)
-	must(t, l.DropBefore(2))
+	must.Pass(t, l.DropBefore(2))
 	if _, err := l.Read(refs[0]); !errors.Is(err, ErrDropped) {
 		t.Fatal(err)
 	}
-	must(t, l.DropBefore(99))
+	must.Pass(t, l.DropBefore(99))
 	first := slices.IndexFunc(refs, func(r Ref) bool { return r.Segment == refs[15].Segment })
 	goesOn(t, dir, l, records(16)[first:])
 }
@@ -214,7 +208,7 @@ func TestReadsBesideAppendsAndDrops(t *testing.T) {
 	}
 	for range 1000 {
 		ref, err := l.Append([]byte("record"))
-		must(t, errors.Join(err, l.DropBefore(ref.Segment-1)))
+		must.Pass(t, errors.Join(err, l.DropBefore(ref.Segment-1)))
 		written <- ref
 	}
 	close(written)

@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/wait"
 	"harbor.example/kestrel/keys"
 )
 
@@ -32,7 +33,7 @@ func (v *anchorView) follow(ctx context.Context) error {
 	for from := uint64(0); ctx.Err() == nil; {
 		entries, err := v.client.Entries(ctx, from)
 		if err != nil {
-			_ = sleep(ctx, 20*time.Millisecond) // the loop sees ctx end
+			_ = wait.For(ctx, 20*time.Millisecond) // the loop sees ctx end
 			continue
 		}
 		if err := v.extend(entries); err != nil {

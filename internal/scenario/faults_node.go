@@ -15,6 +15,7 @@ import (
 	"harbor.example/kestrel/internal/devnet"
 	"harbor.example/kestrel/internal/home"
 	"harbor.example/kestrel/internal/testnet"
+	"harbor.example/kestrel/internal/wait"
 )
 
 // onNodes makes an action that acts on all of a step's nodes at once.
@@ -56,7 +57,7 @@ func (r *run) resume(_ context.Context, _ *Step, node int) error {
 func (r *run) crashLoop(ctx context.Context, step *Step, node int) error {
 	random := rand.New(rand.NewPCG(r.Seed, uint64(node)))
 	for end := time.Now().Add(step.For.Duration); time.Now().Before(end); {
-		if err := sleep(ctx, time.Duration(random.Int64N(int64(step.Every.Duration)))); err != nil {
+		if err := wait.For(ctx, time.Duration(random.Int64N(int64(step.Every.Duration)))); err != nil {
 			return err
 		}
 		r.cluster.Process(node).Kill()

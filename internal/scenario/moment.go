@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"harbor.example/kestrel/internal/wait"
 )
 
 // The events that a step can be timed from.
@@ -66,22 +68,13 @@ func (r *run) await(ctx context.Context, m Moment) (err error) {
 	if err != nil {
 		return err
 	}
-	return sleep(ctx, time.Until(base.Add(m.offset)))
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	return wait.For(ctx, time.Until(base.Add(m.offset)))
 }
 
 // until polls until done. The period is short because steps are timed from it.
 func until(ctx context.Context, done func() bool) error {
 	for !done() {
-		if err := sleep(ctx, 2*time.Millisecond); err != nil {
+		if err := wait.For(ctx, 2*time.Millisecond); err != nil {
 			return err
 		}
 	}

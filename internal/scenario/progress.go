@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/check"
 	"harbor.example/kestrel/internal/devnet"
+	"harbor.example/kestrel/internal/wait"
 )
 
 // pileUp waits until so many committed blocks are not anchored.
@@ -34,7 +35,7 @@ func (r *run) awaitBlocks(ctx context.Context, step *Step) error {
 // expectStall shows that a fault really took the quorum away.
 func (r *run) expectStall(ctx context.Context, step *Step) error {
 	before := r.witness.top()
-	if err := sleep(ctx, step.For.Duration); err != nil {
+	if err := wait.For(ctx, step.For.Duration); err != nil {
 		return err
 	}
 	if after := r.witness.top(); after.Fork == before.Fork && after.Height > before.Height {
@@ -46,7 +47,7 @@ func (r *run) expectStall(ctx context.Context, step *Step) error {
 // watchOutages returns, once ctx ends, the spans in which the scenario's own
 // faults excused the cluster from making progress.
 func (r *run) watchOutages(ctx context.Context) (outages []check.Span) {
-	for open := false; sleep(ctx, 20*time.Millisecond) == nil; {
+	for open := false; wait.For(ctx, 20*time.Millisecond) == nil; {
 		out := r.proofsHeld.Load() || !r.cluster.Process(devnet.Anchor).Active() || !r.hasQuorum()
 		if out && !open {
 			outages = append(outages, check.Span{From: time.Now()})

@@ -22,6 +22,7 @@ import (
 	"harbor.example/kestrel/internal/load"
 	"harbor.example/kestrel/internal/proxy"
 	"harbor.example/kestrel/internal/testnet"
+	"harbor.example/kestrel/internal/wait"
 )
 
 const (
@@ -190,7 +191,7 @@ func (r *run) play(ctx context.Context) error {
 		r.unmet(err)
 		stopStepping(nil)
 		// The faults that a failed timeline leaves behind may keep payments from ever being final.
-		if err != nil && sleep(watching, failedDrain) == nil {
+		if err != nil && wait.For(watching, failedDrain) == nil {
 			abandon(errors.New("some payments were not final soon after the failed step"))
 		}
 	})

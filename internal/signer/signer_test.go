@@ -11,37 +11,30 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/disk"
+	"harbor.example/kestrel/internal/must"
 	"harbor.example/kestrel/keys"
 )
 
 var key = keys.TestWallet("signer", 0)
 
-type failer interface{ Fatal(...any) }
-
-func must(t failer, err error) {
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func open(t failer, dir disk.Dir) *Signer {
+func open(t must.Test, dir disk.Dir) *Signer {
 	s, err := Open(dir, chain.Hash{1}, key)
-	must(t, err)
+	must.Pass(t, err)
 	return s
 }
 
-func created(t failer) *disk.Memory {
+func created(t must.Test) *disk.Memory {
 	dir := disk.NewMemory()
-	must(t, Create(dir))
+	must.Pass(t, Create(dir))
 	return dir
 }
 
-func withRecord(t failer, data []byte) *disk.Memory {
+func withRecord(t must.Test, data []byte) *disk.Memory {
 	dir := disk.NewMemory()
 	file, err := dir.Open(recordName)
-	must(t, err)
+	must.Pass(t, err)
 	_, err = file.WriteAt(data, 0)
-	must(t, err)
+	must.Pass(t, err)
 	return dir
 }
 
@@ -83,9 +76,9 @@ func TestSameVoteAndLockSurviveACrash(t *testing.T) {
 	dir := created(t)
 	s, locked, later := open(t, dir), ballot(1, 5, 0, chain.Precommit, 7), ballot(1, 5, 1, chain.Precommit, 0)
 	_, err := s.Sign(locked)
-	must(t, err)
+	must.Pass(t, err)
 	first, err := s.Sign(later)
-	must(t, err)
+	must.Pass(t, err)
 	s = open(t, dir.Crash(rand.New(rand.NewPCG(1, 1))))
 	if again, err := s.Sign(later); err != nil || again != first {
 		t.Fatalf("got %v, %v; want the same vote", again, err)
@@ -105,9 +98,9 @@ func TestLostRecordSignsOnlyTheForkBlockUntilItsFloor(t *testing.T) {
 	}
 	refused(ballot(2, 9, 0, chain.Prevote, 1), true)
 	_, err := open(t, dir).SignForkBlock(chain.Header{Fork: 2, Height: 8})
-	must(t, err)
+	must.Pass(t, err)
 	refused(ballot(2, 9, 0, chain.Prevote, 1), true)
-	must(t, open(t, dir).Recover(2, 10))
+	must.Pass(t, open(t, dir).Recover(2, 10))
 	refused(ballot(2, 10, 5, chain.Prevote, 1), true)
 	refused(ballot(2, 11, 0, chain.Prevote, 1), false)
 	refused(ballot(1, 99, 0, chain.Prevote, 1), true)
@@ -122,7 +115,7 @@ func TestCreateNeverOverwrites(t *testing.T) {
 
 func TestVersion1OpensAndAnyDamageMeansRecovering(t *testing.T) {
 	golden, err := os.ReadFile("testdata/record-v1")
-	must(t, err)
+	must.Pass(t, err)
 	want := Record{Last: ballot(3, 9, 2, chain.Prevote, 5), Lock: ballot(3, 9, 1, chain.Precommit, 4), FloorFork: 2, Floor: 7}
 	if got := open(t, withRecord(t, golden)).Record(); got != want {
 		t.Fatalf("got %+v, want %+v", got, want)
@@ -140,7 +133,7 @@ func TestVersion1OpensAndAnyDamageMeansRecovering(t *testing.T) {
 
 func FuzzRecord(f *testing.F) {
 	golden, err := os.ReadFile("testdata/record-v1")
-	must(f, err)
+	must.Pass(f, err)
 	f.Add(golden)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if s, err := Open(withRecord(t, data), chain.Hash{1}, key); err == nil && len(data) < sectorSize && !s.Record().Recovering {
@@ -159,7 +152,7 @@ func TestVoteFoundUnsyncedIsDurableBeforeItIsRepeated(t *testing.T) {
 		}
 		dir = dir.Clone()
 		_, err := open(t, dir).Sign(b)
-		must(t, err)
+		must.Pass(t, err)
 		if last := open(t, dir.Crash(rand.New(rand.NewPCG(seed, 0)))).Record().Last; last != b {
 			t.Fatalf("after a power cut the record is at %v, though %v has left", last, b)
 		}
@@ -195,7 +188,7 @@ func (f *cachedFile) Sync() error {
 
 func TestAVoteWhoseSyncFailedIsSavedBeforeItIsSent(t *testing.T) {
 	file := &cachedFile{Dir: disk.NewMemory()}
-	must(t, Create(file))
+	must.Pass(t, Create(file))
 	s, vote := open(t, file), ballot(0, 1, 0, chain.Prevote, 1)
 	file.failure = errors.New("I/O error")
 	if _, err := s.Sign(vote); err == nil {
@@ -203,7 +196,7 @@ func TestAVoteWhoseSyncFailedIsSavedBeforeItIsSent(t *testing.T) {
 	}
 	file.failure = nil
 	_, err := open(t, file).Sign(vote)
-	must(t, err)
+	must.Pass(t, err)
 	if last := open(t, withRecord(t, file.saved)).Record().Last; last != vote {
 		t.Fatalf("after a power loss the record holds %v, not the vote that was sent", last)
 	}
