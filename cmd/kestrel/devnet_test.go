@@ -15,18 +15,10 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/api/view"
 	"harbor.example/kestrel/internal/devnet"
+	"harbor.example/kestrel/internal/devnet/devnettest"
 	"harbor.example/kestrel/internal/testnet"
 	"harbor.example/kestrel/keys"
 )
-
-func eventually(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for end := time.Now().Add(time.Minute); !done(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(end) {
-			t.Fatalf("never saw %s", what)
-		}
-	}
-}
 
 // call gets a URL, or posts body to it, and returns the zero answer if that fails.
 func call[T any](url string, body any) (answer T) {
@@ -57,7 +49,7 @@ func background(t *testing.T, args ...string) *exec.Cmd {
 
 func startDevnet(t *testing.T, dir string) (cmd *exec.Cmd, m *testnet.Manifest) {
 	cmd = background(t, "devnet", "--dir", dir, "--validators", "4", "--standby", "1", "--wallets", "10", "--epoch", "10s")
-	eventually(t, "devnet.json", func() bool { m, _ = devnet.Read(dir); return m != nil })
+	devnettest.Eventually(t, "devnet.json", func() bool { m, _ = devnet.Read(dir); return m != nil })
 	for _, node := range m.Nodes {
 		if !status(node.API).Ready {
 			t.Errorf("devnet.json came before %s was ready", node.API)
@@ -98,16 +90,16 @@ func TestDevnet(t *testing.T) {
 	isFinal := func() bool {
 		return call[chain.Receipt](api+"/v1/payments/"+id.String(), nil).Status == chain.StatusFinal
 	}
-	eventually(t, "a final receipt", isFinal)
+	devnettest.Eventually(t, "a final receipt", isFinal)
 
 	refuse(t, "token", "register", "--home", m.Nodes[4].Home, "--stake", "100", "--token", "wrong")
 	succeed(t, "register", "--home", m.Nodes[4].Home, "--stake", "100", "--token", m.Anchor.Token)
-	eventually(t, "the standby node vote", func() bool { return status(api).Voting })
+	devnettest.Eventually(t, "the standby node vote", func() bool { return status(api).Voting })
 	joinFromScratch(t, m)
 
 	_ = syscall.Kill(m.Nodes[0].PID, syscall.SIGKILL)
 	height := status(api).Height
-	eventually(t, "blocks without node0", func() bool { return status(api).Height >= height+3 })
+	devnettest.Eventually(t, "blocks without node0", func() bool { return status(api).Height >= height+3 })
 	if status(m.Nodes[0].API).Ready {
 		t.Error("the dead node came back")
 	}
@@ -131,9 +123,9 @@ func joinFromScratch(t *testing.T, m *testnet.Manifest) {
 		"--anchor", m.Anchor.API, "--listen", places[0].Peers.Listen, "--api", places[0].API.Listen)
 	before, _ := os.ReadDir(home)
 	background(t, "node", "--home", home)
-	eventually(t, "the new node follow", func() bool { return status(api).Ready })
+	devnettest.Eventually(t, "the new node follow", func() bool { return status(api).Ready })
 	succeed(t, "register", "--home", home, "--stake", "50", "--token", m.Anchor.Token)
-	eventually(t, "the new node vote", func() bool { return status(api).Voting })
+	devnettest.Eventually(t, "the new node vote", func() bool { return status(api).Voting })
 	if after, _ := os.ReadDir(home); len(after) != len(before)+1 {
 		t.Errorf("the node should add only data/ to %v, and has %v", before, after)
 	}

@@ -7,26 +7,15 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"harbor.example/kestrel/internal/devnet/devnettest"
 )
 
-// asKestrel makes the test binary act as the command, and so do the nodes that it starts.
-const asKestrel = "KESTREL_TEST_AS_COMMAND"
-
-func TestMain(m *testing.M) {
-	if os.Getenv(asKestrel) != "" {
-		main()
-	}
-	os.Setenv(asKestrel, "1")
-	os.Exit(m.Run())
-}
+func TestMain(m *testing.M) { devnettest.Main(m) }
 
 // kestrel returns a command that runs outside the checkout.
 func kestrel(t *testing.T, args ...string) *exec.Cmd {
-	self, err := os.Executable()
-	if err != nil {
-		t.Fatal(err)
-	}
-	cmd := exec.CommandContext(t.Context(), self, args...)
+	cmd := devnettest.Command(t, args...)
 	cmd.Dir = t.TempDir()
 	cmd.Env = append(os.Environ(), "TMPDIR="+cmd.Dir)
 	return cmd

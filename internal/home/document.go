@@ -36,7 +36,7 @@ func writeDocument(path string, doc document, mode os.FileMode) error {
 }
 
 func readDocument(path string, doc document) error {
-	text, err := readFile(path)
+	text, err := ReadFile(path)
 	if err != nil {
 		return err
 	}
@@ -55,7 +55,8 @@ func parseDocument(path string, text []byte, doc document) error {
 	return checkDocument(path, plain(text), doc)
 }
 
-func readFile(path string) ([]byte, error) {
+// ReadFile reads a file that people write, unless it is far too large to be one.
+func ReadFile(path string) ([]byte, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err

@@ -41,7 +41,7 @@ func readToken(path string) (string, error) {
 	if err := checkPrivate(path); err != nil {
 		return "", err
 	}
-	text, err := readFile(path)
+	text, err := ReadFile(path)
 	if err != nil {
 		return "", err
 	}

@@ -7,8 +7,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -21,7 +19,6 @@ import (
 
 const (
 	formatVersion = 1
-	maxFileBytes  = 1 << 20
 )
 
 // A Scenario is one file. See docs/scenarios.md for the meaning of each key.
@@ -73,17 +70,9 @@ type Timeline struct {
 
 // Read loads and checks a scenario file.
 func Read(path string) (*Scenario, error) {
-	file, err := os.Open(path)
+	text, err := home.ReadFile(path)
 	if err != nil {
 		return nil, err
-	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
-	if err != nil {
-		return nil, err
-	}
-	if len(text) > maxFileBytes {
-		return nil, fmt.Errorf("%s is larger than %d MiB", path, maxFileBytes>>20)
 	}
 	return Parse(path, text)
 }
