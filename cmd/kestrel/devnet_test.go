@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -124,7 +125,9 @@ func joinFromScratch(t *testing.T, m *testnet.Manifest) {
 	before, _ := os.ReadDir(home)
 	background(t, "node", "--home", home)
 	devnettest.Eventually(t, "the new node follow", func() bool { return status(api).Ready })
-	succeed(t, "register", "--home", home, "--stake", "50", "--token", m.Anchor.Token)
+	if out := succeed(t, "register", "--home", home, "--stake", "050", "--token", m.Anchor.Token); !strings.Contains(out, "stake of 50 ") {
+		t.Errorf("a leading zero changed the stake: %s", out)
+	}
 	devnettest.Eventually(t, "the new node vote", func() bool { return status(api).Voting })
 	if after, _ := os.ReadDir(home); len(after) != len(before)+1 {
 		t.Errorf("the node should add only data/ to %v, and has %v", before, after)

@@ -12,9 +12,9 @@ import (
 )
 
 type registerCommand struct {
-	Home  string      `required:"" type:"path" placeholder:"DIR" help:"The node's folder. The node may be running."`
-	Stake chain.Stake `required:"" placeholder:"N" help:"The key's whole stake from now on. 0 leaves the set."`
-	Token string      `required:"" env:"KESTREL_TOKEN" placeholder:"T" help:"The anchor operator's token, which stands in for the deposit."`
+	Home  string `required:"" type:"path" placeholder:"DIR" help:"The node's folder. The node may be running."`
+	Stake number `required:"" placeholder:"N" help:"The key's whole stake from now on. 0 leaves the set."`
+	Token string `required:"" env:"KESTREL_TOKEN" placeholder:"T" help:"The anchor operator's token, which stands in for the deposit."`
 }
 
 func (c *registerCommand) Run(ctx context.Context) error {
@@ -26,7 +26,7 @@ func (c *registerCommand) Run(ctx context.Context) error {
 	defer cancel()
 	client := anchorhttp.NewClient(h.Config.Anchor.URL, chain.Key{})
 	defer client.Close()
-	registration := chain.Registration{Stake: c.Stake, Address: h.PeerAddress()}
+	registration := chain.Registration{Stake: chain.Stake(c.Stake), Address: h.PeerAddress()}
 	if registration.Nonce, err = client.NextNonce(ctx, h.Key.Public()); err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ type walletPayCommand struct {
 	Reference number          `placeholder:"N" help:"A number for the payee, such as an exchange's deposit number."`
 	Wait      client.Firmness `enum:"committed,final" default:"committed" help:"The outcome to wait for: committed or final."`
 	Expiry    time.Duration   `default:"10m" help:"How long the payment may take to enter a block, at most 1h."`
-	Nonce     *uint64         `placeholder:"N" help:"Use this nonce. Of all payments with one nonce, at most one pays."`
+	Nonce     *number         `placeholder:"N" help:"Use this nonce. Of all payments with one nonce, at most one pays."`
 	walletFlags
 	chainFlags
 }
@@ -32,7 +32,7 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 		signing, cancel := context.WithTimeoutCause(ctx, 10*time.Second, errors.New("nothing was sent: gave up at 10s"))
 		defer cancel()
 		p, err := nodes.Wallet(key).Sign(signing, client.Order{
-			To: c.To, Amount: uint64(c.Amount), Reference: uint64(c.Reference), Expiry: c.Expiry, Nonce: c.Nonce,
+			To: c.To, Amount: uint64(c.Amount), Reference: uint64(c.Reference), Expiry: c.Expiry, Nonce: (*uint64)(c.Nonce),
 		})
 		if err != nil {
 			return err

@@ -99,6 +99,7 @@ func (f *Config) check(c *checker) {
 	if f.Peers.Advertise != "" {
 		c.dial("peers.advertise", &f.Peers.Advertise)
 	}
+	f.Peers.Congestion = word(f.Peers.Congestion)
 	c.that(slices.Contains([]string{"", "bbr", "cubic", "reno"}, f.Peers.Congestion),
 		"peers.congestion", "is %q; want bbr, cubic, reno or nothing", f.Peers.Congestion)
 	seen := map[chain.Key]bool{}
@@ -128,7 +129,7 @@ func (f *AnchorConfig) check(c *checker) {
 }
 
 func (f *LogConfig) check(c *checker) {
-	f.Level, f.Format = strings.ToLower(strings.TrimSpace(f.Level)), strings.ToLower(strings.TrimSpace(f.Format))
+	f.Level, f.Format = word(f.Level), word(f.Format)
 	c.that(new(slog.Level).UnmarshalText([]byte(f.Level)) == nil, "log.level", "is %q; want debug, info, warn or error", f.Level)
 	c.that(f.Format == "text" || f.Format == "json", "log.format", "is %q; want text or json", f.Format)
 }

@@ -131,7 +131,7 @@ func TestFilesAsEditorsSaveThem(t *testing.T) {
 			return must.Get(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(s))
 		},
 		"typed by hand": strings.NewReplacer("'fe00", "' 0xFE00", "'1m30s'", `"90 s"`, "'1536MiB'", `"1.5 gib"`,
-			"08:00:00.123Z", "09:00:00.123+01:00", "'127.0.0.1:7201'", "' 127.0.0.1:7201 '", "'text'", "'Text'").Replace,
+			"08:00:00.123Z", "09:00:00.123+01:00", "'127.0.0.1:7201'", "' 127.0.0.1:7201 '", "'text'", "'Text'", "'bbr'", "'BBR '").Replace,
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := newHome(t)

@@ -63,6 +63,9 @@ func (c *checker) peer(row string, key chain.Key, address *string, seen map[chai
 	c.dial(row+".address", address)
 }
 
+// word reads one of a fixed few words, however it was typed.
+func word(typed string) string { return strings.ToLower(strings.TrimSpace(typed)) }
+
 func between[T cmp.Ordered](c *checker, key string, value, low, high T) {
 	c.that(low <= value && value <= high, key, "is %v; want %v to %v", value, low, high)
 }
@@ -104,7 +107,7 @@ func (s Size) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 // UnmarshalText reads a number and a binary or decimal unit, in either case.
 func (s *Size) UnmarshalText(text []byte) error {
 	for _, unit := range sizeUnits {
-		digits, ok := strings.CutSuffix(strings.ToLower(strings.TrimSpace(string(text))), strings.ToLower(unit.name))
+		digits, ok := strings.CutSuffix(word(string(text)), strings.ToLower(unit.name))
 		n, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
 		if n *= float64(unit.bytes); ok && err == nil && n >= 0 && n < math.MaxInt64 {
 			*s = Size(n)

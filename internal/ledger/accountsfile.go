@@ -61,6 +61,7 @@ func ReadOpening(r io.Reader) Opening {
 }
 
 func parseLine(line []byte) (wallet Wallet, ok bool, err error) {
+	line = bytes.TrimRight(line, ",") // a spreadsheet pads every row to the widest
 	if bytes.HasPrefix(line, []byte(versionPrefix)) && string(line) != versionLine {
 		return wallet, false, fmt.Errorf("format version %.20q is unknown, and this program reads version 1", line[len(versionPrefix):])
 	}

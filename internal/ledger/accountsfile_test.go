@@ -28,6 +28,7 @@ func TestAccountsFileAsPeopleWriteIt(t *testing.T) {
 	const wantRoot = "577d4b2e19c05072e1d8a2cca9451d8b628016797886fce96daea04d126bde4a"
 	for name, text := range map[string]string{
 		"version 1":   version1,
+		"padded":      strings.ReplaceAll(version1, "\n", ",\n") + ",,\n",
 		"Windows":     "\ufeff" + strings.ReplaceAll(version1, "\n", "\r\n"),
 		"by hand":     "\n# treasury\n  0x" + strings.ToUpper(hexA) + " , 18446744073709551610\n\n\t" + hexB + ",5",
 		"spreadsheet": "\"Address\",\"Balance\"\n\"" + hexA + "\",\"18446744073709551610\"\n" + hexB + ",5\n",
