@@ -56,13 +56,13 @@ type Pool struct {
 
 	// scan is held to walk the lists, which only grow meanwhile. It is taken
 	// before mu. Walks ask the ledger, so they leave mu free for the deciding loop.
-	scan   sync.Mutex
-	lineup lineup
-
-	mu       sync.Mutex
-	own      ownList
-	offers   offerList
+	scan     sync.Mutex
+	lineup   lineup
 	salvaged []chain.Payment
+
+	mu     sync.Mutex
+	own    ownList
+	offers offerList
 	// salvagedReady is how many of salvaged could enter a batch when last counted.
 	salvagedReady int
 	// proposed is the batch being voted on, until the lineup has followed it.

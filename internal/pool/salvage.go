@@ -9,7 +9,7 @@ import "harbor.example/kestrel/chain"
 func (p *Pool) Salvage(now chain.Time, payments []chain.Payment) {
 	p.scan.Lock()
 	defer p.scan.Unlock()
-	salvaged := grow(view(p, &p.salvaged), len(payments))
+	salvaged := grow(p.salvaged, len(payments))
 	for i, next := range p.nonces(payments) {
 		if !settled(now, &payments[i], next) {
 			salvaged = append(salvaged, payments[i])
@@ -27,16 +27,16 @@ func (p *Pool) Salvaged() int {
 }
 
 func (p *Pool) pruneSalvaged(now chain.Time) {
-	if salvaged := view(p, &p.salvaged); len(salvaged) > 0 {
+	if salvaged := p.salvaged; len(salvaged) > 0 {
 		nonces := p.nonces(salvaged)
 		p.setSalvaged(now, filter(salvaged, func(i int, payment *chain.Payment) bool { return !settled(now, payment, nonces[i]) }))
 	}
 }
 
 func (p *Pool) setSalvaged(now chain.Time, salvaged []chain.Payment) {
-	order := newOrder(now, len(salvaged), len(salvaged))
-	order.addSalvaged(salvaged, p.nonces(salvaged))
+	p.salvaged = salvaged
+	ready := len(p.salvagedFirst(now, len(salvaged), 0).picked)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.salvaged, p.salvagedReady = salvaged, len(order.picked)
+	p.salvagedReady = ready
 }

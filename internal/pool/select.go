@@ -12,14 +12,13 @@ func (p *Pool) Select(now chain.Time, limit int) []chain.Payment {
 	p.scan.Lock()
 	defer p.scan.Unlock()
 	p.mu.Lock()
-	salvaged, checked, own := p.salvaged, p.offers.checked, p.own.payments
+	checked, own := p.offers.checked, p.own.payments
 	if p.offers.queued > p.limits.Batch/16 && len(checked) > 0 {
 		own = nil // in a backlog they take their turn as offers
 	}
 	p.mu.Unlock()
 
-	order := newOrder(now, limit, len(salvaged)+len(checked)+len(own))
-	order.addSalvaged(salvaged, p.nonces(salvaged))
+	order := p.salvagedFirst(now, limit, len(checked)+len(own))
 	for i, next := range p.offerNonces(checked) {
 		order.add(&checked[i].Payment, next)
 	}
@@ -39,17 +38,19 @@ func (p *Pool) Select(now chain.Time, limit int) []chain.Payment {
 func (p *Pool) NextSalvaged(now chain.Time, limit int) []byte {
 	p.scan.Lock()
 	defer p.scan.Unlock()
-	p.mu.Lock()
-	salvaged := p.salvaged
-	p.mu.Unlock()
-
-	order := newOrder(now, limit, len(salvaged))
-	order.addSalvaged(salvaged, p.nonces(salvaged))
+	order := p.salvagedFirst(now, limit, 0)
 	raw := make([]byte, 0, len(order.picked)*chain.PaymentSize)
 	for _, payment := range order.picked {
 		raw = payment.Append(raw)
 	}
 	return raw
+}
+
+// salvagedFirst starts an order with the salvaged payments, sized for some others too. It needs scan.
+func (p *Pool) salvagedFirst(now chain.Time, limit, others int) *order {
+	order := newOrder(now, limit, len(p.salvaged)+others)
+	order.addSalvaged(p.salvaged, p.nonces(p.salvaged))
+	return order
 }
 
 // An order lines payments up for one batch. Of rivals for a nonce, the first added wins.
