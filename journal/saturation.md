@@ -54,6 +54,35 @@ network. One sender makes a tenth of the payments, and in a crowd nine in ten go
 
 A payment accepted behind a refused nonce waits for its client to resend, which probably explains the last row.
 
+## Small batches ran part empty under a backlog
+
+The audit saw blocks 43 to 96% full with `max_batch` 1000. The first guess was that out-of-order nonces were
+enough. They are not: in the simulator, 15,000 payments scattered at once over seven nodes filled every block.
+Nor did `kestrel scenario` show it (2,000 a second, 300 wallets), probably as its client resends the oldest first and soon.
+It takes refusals, and a client that leaves the gaps open for a while, as the audit's does for 5 s.
+
+A node can't tell a payment behind a refused nonce from one whose earlier nonces are at other nodes. The blocked ones
+are as near their sender's next nonce as any, so they used up the quota of 402, block after block, until stuck.
+
+The simulator, with five validators, two followers and the audit's way of sending. Each figure is what blocks took, as a
+part of what accepted payments with no gap could have filled. One seed each.
+
+| Option | 5 senders, 2,000/s | 50 | 300 | 300, 3,000/s, 500 ms blocks |
+|---|---|---|---|---|
+| Before | 91% | 63% | 69% | 55% |
+| Forward last the senders whose nonce stood still | 82% | 64% | 71% | 79% |
+| Never refuse a nonce below one that is held | 95% | 90% | 87% | 73% |
+| Sixteen shares after a block with room to spare | 92% | 91% | 93% | 93% |
+| The last two together | 100% | 97% | 98% | 96% |
+| A quota of at least 65,536 / validators | 96% | 95% | 99% | 100% |
+| **The same for the proposer's own clients too** | 100% | 99% | 100% | 100% |
+
+Ranking fails because a sender whose gap has just closed also stood still. Admitting lower nonces
+([patch](alternatives/admit-below-held-nonce.patch)) lets one far nonce buy a sender its way past every refusal, and with a cap it
+gained little. A quota that follows the last block is always a block late. The floor won: the quota is there to spare the proposer's
+link, which does not shrink with the batch. It changes nothing at the default `max_batch`, where the same waste remains possible.
+`TestPaymentsBehindAGapLeaveBlocksFull` got 38 payments of 100 without it.
+
 ## The deep reset
 
 A reset that carried 9.3 million payments at 30,000 a second had a live p99 of 28.7 s. The guess was that

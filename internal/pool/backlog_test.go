@@ -30,7 +30,7 @@ func TestAnOfferBehindAGapIsCheckedOnceTheGapCloses(t *testing.T) {
 	earlier := pay(1, 0)
 	for name, closeGap := range map[string]func(*rig){
 		"by an offer":       func(r *rig) { r.offer(8, 0, earlier) },
-		"by a client":       func(r *rig) { r.submit(0, earlier); r.OfferOwn(0, 1, 0) },
+		"by a client":       func(r *rig) { r.submit(0, earlier); r.OfferOwn(0, 1, 0, unlimited) },
 		"by the ledger":     func(r *rig) { r.commit(run(1, 0, 1)); r.Prune(0) },
 		"by the last batch": func(r *rig) { r.Proposed(&chain.Batch{Body: chain.AppendEntry(nil, &earlier, true)}) },
 	} {

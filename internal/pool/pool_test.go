@@ -84,7 +84,7 @@ func TestCheckSpendsNothingOnWhatCannotEnter(t *testing.T) {
 	r.closed[key(4)] = true
 	r.commit(run(1, 0, 1))
 	r.submit(0, pay(2, 0))
-	r.OfferOwn(0, 1, 0)
+	r.OfferOwn(0, 1, 0, unlimited)
 	r.offer(8, 0, pay(1, 0), pay(2, 0), pay(3, 0), pay(4, 0))
 	r.offer(9, 0, pay(3, 0))
 	r.Check(unlimited)

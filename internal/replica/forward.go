@@ -18,6 +18,9 @@ const (
 	// keeping up, it refuses clients beyond its share of backlogBatches.
 	forwardBatches = 2
 	backlogBatches = 3
+	// However small a batch is, a node may send its part of leastForwarded. It can't tell
+	// which payments wait for a refused nonce, and those would use up a small quota.
+	leastForwarded = 1 << 16
 )
 
 // forwarding sends this node's clients' payments to the coming proposer. There is no pool gossip.
@@ -80,13 +83,13 @@ func (r *Replica) share() int {
 
 func (r *Replica) forwardTo(proposer chain.Key, number chain.Height, since chain.Time) {
 	slot := r.slotOf(proposer, number)
+	maxBatch, least := r.cfg.Genesis.MaxBatch, leastForwarded/r.height.set.Len()
 	if proposer == r.self {
-		r.cfg.Pool.OfferOwn(r.now, slot, since)
+		r.cfg.Pool.OfferOwn(r.now, slot, since, max(maxBatch, least))
 		return
 	}
 	// Whole backlogs from every node would swamp the proposer, so each has a quota.
-	maxBatch := r.cfg.Genesis.MaxBatch
-	quota := min(maxBatch, forwardBatches*r.share())
+	quota := max(min(maxBatch, forwardBatches*r.share()), least)
 	if tip := r.batches[r.head.Tip.ID]; tip != nil && int(tip.header.Count) < maxBatch*3/4 {
 		quota = max(quota, maxBatch/8) // with room to spare, a burst at one node need not wait
 	}
