@@ -54,6 +54,27 @@ network. One sender makes a tenth of the payments, and in a crowd nine in ten go
 
 A payment accepted behind a refused nonce waits for its client to resend, which probably explains the last row.
 
+## How long an accepted payment waits
+
+`bench/scenarios/overload.toml` has a p99 of 12 to 18 s, and the suspicion was a pool that admits far too much. Mostly it is
+arithmetic: the clock runs from when a payment was due, and 25 s at 60,000 against 42,000 leaves over 10 s of work, wherever it waits.
+So a temporary probe timed each accepted copy, from its arrival until its nonce was used. One run each, with the machine at a load of 10 to 20.
+
+| Offered | Refuse beyond | Committed a second | From acceptance: p50; p99 | Refusals |
+|---|---|---|---|---|
+| 40,000 | Three shares | 40,100 | 1.25; 1.75 s | |
+| 60,000 | **Three shares** | 38,900 | 3.75; 13.5 s | 638,000 |
+| 60,000 | Three shares, forwarding sixteen when there is room | 42,500 | 2.75; 8.0 s | 449,000 |
+| 60,000 | Two shares, the same | 44,900 | 2.75; 9.75 s | 678,000 |
+| 60,000 | Three times what blocks lately took, the same | 44,300 | 2.5; 12.25 s | 559,000 |
+| 60,000 | Three shares but never a nonce below one held, the same | 38,400 | 3.5; 11.25 s | 599,000 |
+| 90,000 | Three shares | 38,800 | 2.75; 36 s | 1,802,000 |
+
+Throughput holds, and the typical accepted payment waits three or four blocks. The tail is probably payments accepted behind a
+refused nonce, which wait for the client's resends: it grows with the client's backlog, and a lower limit does not shorten it.
+Another run of the second row made 42,400, so the rates differ by about the noise. Nothing was changed: a lower limit
+would also refuse sooner after one failed round at the peak rate, and each refusal opens a gap.
+
 ## Small batches ran part empty under a backlog
 
 The audit saw blocks 43 to 96% full with `max_batch` 1000. The first guess was that out-of-order nonces were
