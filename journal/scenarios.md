@@ -65,3 +65,18 @@ The machine was busiest in the second run, so the client may not deserve all of 
 `last-instant-proof` failed once, after passing many times: proofs came back 700 ms before the deadline, and the cluster reset anyway. Provers tried again only at each block or turn, about once a second, so the window could fall between two tries. An urgent proof that is lost is now retried every 200 ms. The scenario is unchanged.
 
 `fallback` had no margin because only holders' turns moved it. A proposer with no orphans now asks one holder for a batch's worth. The same file then re-included about 36,000 payments a second where it had made 14,000, and its reset wait fell from 224 s to 108 s, of which the holders are away for the first 28 (one run each). The simulator used to excuse a payment held by under a tenth of the stake; it now demands it if any one validator holds it.
+
+## What limits the fallback
+
+Of about 105 s, 31 pass before the holders vote, and 2.5 million payments need at least 39 blocks. They took 71, since many were part full. The first guess was that holders read too little from disk, and that a proposer mistook live payments behind a gap for the holder's answer. The timelines show both, but mending them gained nothing: a fuller block only made the next one later.
+
+The limit is the newcomers, who must verify every payment. In a profile with the last option below, signatures were 64% of a newcomer's time, at about 17 µs each, and it used 1.2 of its 2 cores. The rest of each second goes to steps that follow one another: the holder's answer, the build, and storing the batch. A holder spent a further 17% on ordering its salvaged payments.
+
+| Option | Reset wait | The old code |
+|---|---|---|
+| Keep two batches in the pool, answer before reading more, and wait for a usable answer | 108.4 s | 102.5 s, earlier, on a quieter machine |
+| Two batches, borrow while the batch before is voted on, and stream a holder's own ([patch](alternatives/fallback-borrow-ahead.patch)) | 104.0; 99.7 s | 113.0; 105.8 s, side by side, as the machine's load fell from 320 to 20 |
+
+The second gains 6 to 8%, for some 70 more lines and a new way to lose the payments' order: a loan is made to follow a batch that may fail. It was not kept.
+
+The test written for that risk found a fault in the old code. A proposer that borrowed before it held the tip took the first payments to be behind a gap, and proposed later ones ahead of them. A payment could then fail for want of money that an earlier one brings. It now asks once it holds the tip (`TestFallbackKeepsItsOrderWhenProposersLag`: seed 4 failed before, and 150 seeds pass).

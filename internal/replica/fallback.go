@@ -85,10 +85,11 @@ func (r *Replica) shareSalvage() {
 	})
 }
 
-// borrowSalvage keeps the fallback moving on the turns of proposers that lack the orphans.
+// borrowSalvage keeps the fallback moving on the turns of proposers that lack the orphans. It asks
+// only once it holds the tip: any sooner, some payments would seem to be behind a gap, and others would pass them.
 func (r *Replica) borrowSalvage() {
 	f, number := &r.fallback, r.height.number
-	if f.active || f.borrowedFor == number || r.carrying() || r.proposerOf(r.height.round()) != r.self {
+	if f.active || f.borrowedFor == number || r.carrying() || !r.holds(r.head.Tip) || r.proposerOf(r.height.round()) != r.self {
 		return
 	}
 	if p := r.pickPeer(func(p *peer) bool { return p.status.Salvaging && p.status.Fork == r.fork }, true); p != nil {

@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/wire"
+)
+
+// Order matters, since a payment may spend what an earlier one brought. Here some proposers miss the batch before theirs.
+func TestFallbackKeepsItsOrderWhenProposersLag(t *testing.T) {
+	t.Parallel()
+	shape := func(p *plan) { p.spares, p.lateSpares, p.paymentGap, p.maxBatch = 4, 4, 24*time.Hour, 4 }
+	play(t, 6, shape, func(w *world) {
+		w.wallets.stopped = true
+		release := w.holdProofs()
+		w.commitBlocks(2)
+		// Senders take turns, so that nonces alone keep no order.
+		for i := range uint64(15) {
+			for k := range uint64(w.plan.maxBatch) {
+				w.nodes[0].process.submit(w.newPaymentFor(1+int(i%5), i/5*uint64(w.plan.maxBatch)+k, longLife))
+			}
+		}
+		w.commitBlocks(18)
+		before := w.committedPayments()
+		w.expect(len(before) == len(w.wallets.payments), "only %d payments committed", len(before))
+		old := w.nodes[:4]
+		each(old, (*node).cutPower)
+		w.replaceSet()
+		release()
+		w.awaitReset()
+		w.demandProgress(payments)
+
+		w.untilHealed(w.drop(func(_, to *node, m *wire.Message) bool {
+			return m.Proposal != nil && m.Proposal.Round == 0 && m.Proposal.Header.Height%3 == 0 && slices.Contains(w.nodes[6:], to)
+		}))
+		each(old, (*node).start)
+		w.within(settlementLimit, "all are re-included", func() bool { return len(w.committedPayments()) == len(before) })
+		w.expect(slices.Equal(w.committedPayments(), before), "they came back in another order")
+	})
+}
+
+// committedPayments lists the chain's payments, newest first.
+func (w *world) committedPayments() (all []chain.Payment) {
+	for b := w.model.batch(w.model.head().Tip.ID); b.body != nil; b = b.parent {
+		for i := b.body.Len() - 1; i >= 0; i-- {
+			all = append(all, b.body.Payment(i))
+		}
+	}
+	return all
+}
