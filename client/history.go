@@ -120,6 +120,8 @@ func (c *Client) stream(ctx context.Context, node string, account chain.Key, cha
 	for lines := bufio.NewScanner(response.Body); lines.Scan(); watchdog.Reset(silence) {
 		if name, ok := strings.CutPrefix(lines.Text(), "event:"); ok && strings.TrimSpace(name) == view.EventPayment {
 			changed()
+		} else if lines.Text() == view.CutOffComment {
+			return errors.New("it is cut off from the validators")
 		}
 	}
 	return errors.New("the event stream ended")

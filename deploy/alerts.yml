@@ -63,6 +63,13 @@ groups:
         annotations:
           summary: The node is not answering clients.
           runbook: docs/runbook.md#a-node-is-down-or-waiting
+      - alert: KestrelCutOff
+        expr: kestrel_cut_off == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: The node hears too few validators, and is sending its clients elsewhere.
+          runbook: docs/runbook.md#a-node-is-cut-off
       - alert: KestrelNotVoting
         expr: kestrel_stake > 0 and kestrel_voting == 0
         for: 2m

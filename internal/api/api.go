@@ -3,6 +3,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"log/slog"
@@ -37,6 +38,8 @@ type Config struct {
 	Pool     *pool.Pool
 	History  *history.History
 	Verifier chain.Verifier
+	// Contact may be nil, for a node that is never cut off.
+	Contact *Contact
 	// Wake makes the replica's loop take a step. It must not block.
 	Wake func()
 	// OnLoop runs f on the replica's loop and waits for it.
@@ -77,7 +80,7 @@ func (s *server) routes() []route {
 	const get, post = http.MethodGet, http.MethodPost
 	loaded := s.History != nil
 	return []route{
-		{post, "/v1/payments", s.payments, false, s.postPayments},
+		{post, "/v1/payments", s.payments, false, s.inContact(s.postPayments)},
 		{get, "/v1/payments/{id}", s.lookups, false, s.getReceipt},
 		{get, "/v1/payments/{id}/proof", s.reports, false, s.getProof},
 		{get, "/v1/accounts/{address}", s.lookups, false, s.getAccount},
@@ -91,7 +94,7 @@ func (s *server) routes() []route {
 		{get, "/v1/resets", s.reports, loaded, s.getResets},
 		{get, "/v1/evidence", s.reports, loaded, s.getEvidence},
 		{get, "/healthz", s.blocks, true, answerOK},
-		{get, "/readyz", s.blocks, false, answerOK},
+		{get, "/readyz", s.blocks, false, s.inContact(answerOK)},
 		{get, "/metrics", s.scrapes, true, mount(s.Metrics)},
 		{get, "/openapi.yaml", s.reports, true, func(c *call) error { return c.send("application/yaml", openAPI) }},
 	}
@@ -107,6 +110,7 @@ func Loading(genesis *chain.Genesis, metrics http.Handler) http.Handler {
 
 func newServer(ctx context.Context, cfg Config) *server {
 	cfg.Limits = cfg.Limits.withDefaults()
+	cfg.Contact = cmp.Or(cfg.Contact, NewContact())
 	limits := cfg.Limits
 	s := &server{
 		Config: cfg, chainID: cfg.Genesis.ChainID(), stopping: ctx.Done(), summary: cfg.History.Chain,

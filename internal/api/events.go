@@ -52,6 +52,7 @@ func (s *server) stream(c *call, follower *history.Follower, withPayments bool) 
 		events, idle, err = follower.Next()
 		return err
 	}
+	var told *contactState
 	beat := time.NewTicker(heartbeat)
 	for unsent := []byte(": connected\n\n"); c.flush(unsent) == nil && c.r.Context().Err() == nil; {
 		changed := s.summary().Changed
@@ -62,17 +63,23 @@ func (s *server) stream(c *call, follower *history.Follower, withPayments bool) 
 			err = next()
 		}
 		unsent = appendEvents(nil, events)
+		contact := s.Contact.now()
+		if contact.cutOff && contact != told {
+			// The stream stays open, since resets still come from the anchor, and its IDs are good only here.
+			told, unsent = contact, append(unsent, view.CutOffComment+"\n\n"...)
+		}
 		var retry <-chan time.Time
 		if refusal, ok := errors.AsType[*view.Error](err); isBusy(err) || (ok && refusal.Temporary()) {
 			retry = time.After(maxBusy / 16)
 		} else if err != nil {
 			_ = c.flush(fmt.Appendf(unsent, ": %s\n\n", s.explain(err, "/v1/events").Code))
 			return
-		} else if !idle {
+		} else if !idle || len(unsent) > 0 {
 			continue
 		}
 		select {
 		case <-changed:
+		case <-contact.changed:
 		case <-retry:
 		case <-beat.C:
 			unsent = append(unsent, ": alive\n\n"...)

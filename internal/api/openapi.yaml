@@ -16,7 +16,9 @@ paths:
     post:
       operationId: sendPayments
       summary: Send one payment, or an array of up to 1,000
-      description: Sending a payment again, to any node, is always safe. One that is already known gets its present receipt.
+      description: |
+        Sending a payment again, to any node, is always safe. One that is already known gets its present receipt.
+        A node that is cut off from the validators answers the whole call with 503 `cut_off`.
       requestBody:
         required: true
         content:
@@ -46,7 +48,7 @@ paths:
         - $ref: "#/components/parameters/ID"
         - name: wait
           in: query
-          description: Hold the answer until the outcome is this firm. At the timeout the present receipt is sent.
+          description: Hold the answer until the outcome is this firm. At the timeout the present receipt is sent. A node that is cut off ends the wait with 503.
           schema: {type: string, enum: [committed, final]}
         - name: timeout
           in: query
@@ -137,6 +139,7 @@ paths:
                   fee: {$ref: "#/components/schemas/Decimal"}
                   ready: {type: boolean}
                   voting: {type: boolean, description: The node is in the set and free to sign.}
+                  cut_off: {type: boolean, description: "Blocks may be committing without this node, so it takes no payments."}
                   fork: {type: integer}
                   height: {type: integer}
                   final_height: {type: integer}
@@ -186,6 +189,7 @@ paths:
       summary: Server-sent events
       description: |
         The events are `block` (Block), `final` (Final), `reset` (Reset) and, with `account`, `payment` (Receipt).
+        The comment `: cut_off` says that blocks may be committing without this node.
         410 if the stream can't resume from the given event.
       parameters:
         - {name: account, in: query, schema: {$ref: "#/components/schemas/Hex32"}}
@@ -252,7 +256,7 @@ paths:
   /readyz:
     get:
       operationId: getReadiness
-      summary: 200 while the node is ready, else 503
+      summary: 200 while the node is ready and not cut off, else 503
       responses:
         "200": {$ref: "#/components/responses/Text"}
         default: {$ref: "#/components/responses/Failure"}
@@ -302,7 +306,7 @@ components:
             code:
               type: string
               enum: [bad_request, malformed_payment, bad_signature, unknown_sender, bad_payee, expired, expiry_too_far, nonce_too_far,
-                nonce_used, no_proof, not_found, method_not_allowed, gone, too_large, overloaded, internal, not_ready]
+                nonce_used, no_proof, not_found, method_not_allowed, gone, too_large, overloaded, internal, not_ready, cut_off]
             message: {type: string}
     Payment:
       type: object
@@ -478,6 +482,7 @@ components:
         now: {$ref: "#/components/schemas/Millis"}
         ready: {type: boolean}
         voting: {type: boolean}
+        cut_off: {type: boolean}
         waiting: {type: string, description: What keeps the node from being ready or voting.}
         recovering: {type: boolean, description: The node lost its signing record and sits out.}
         fork: {type: integer}
@@ -514,7 +519,7 @@ components:
             type: object
             required: [code, message]
             properties:
-              code: {type: string, enum: [resetting, deadline_near, anchor_silent, not_anchoring, waiting, no_quorum, double_signing]}
+              code: {type: string, enum: [resetting, deadline_near, anchor_silent, not_anchoring, waiting, cut_off, no_quorum, double_signing]}
               message: {type: string}
         carry:
           type: object

@@ -73,8 +73,13 @@ func (s *server) await(c *call, wanted chain.Status, receipt *chain.Receipt, loo
 	defer s.waiters.Give(1)
 	_ = http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(timeout + writeTimeout))
 	for timer := time.NewTimer(timeout); ; {
+		contact := s.Contact.now()
+		if contact.cutOff {
+			return errCutOff
+		}
 		select {
 		case <-seen.Changed:
+		case <-contact.changed:
 		case <-timer.C:
 			return look()
 		case <-s.stopping:

@@ -54,6 +54,7 @@ func (o *Overview) Warn(lastProof chain.Time) []Warning {
 		"The anchor seems down: epoch %d was due to end %s ago.", o.Epoch, since(o.EpochEnds))
 	warn(stalled, "not_anchoring", "Nothing is becoming final: the last proof was accepted %s ago.", since(lastProof))
 	warn(o.Waiting != "", "waiting", "The node is waiting for %s.", o.Waiting)
+	warn(o.CutOff, "cut_off", "The node is cut off from over two-thirds of the stake, and is sending its clients elsewhere.")
 	warn(3*o.StakeByFork[o.Fork] <= 2*o.TotalStake, "no_quorum",
 		"No quorum in sight: a stake of %d out of %d is linked and on fork %d.", o.StakeByFork[o.Fork], o.TotalStake, o.Fork)
 	warn(o.Evidence > 0, "double_signing", "A validator has signed twice. Cases on record: %d.", o.Evidence)

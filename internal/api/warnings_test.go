@@ -25,6 +25,7 @@ func TestWarnings(t *testing.T) {
 		"a view that lags":               {func(o *api.Overview) { o.EpochEnds = now - 4*second }, second, ""},
 		"no anchor":                      {func(o *api.Overview) { o.EpochEnds = now - 7*second }, second, "anchor_silent"},
 		"exactly two-thirds":             {func(o *api.Overview) { o.StakeByFork[0] = 200 }, second, "no_quorum"},
+		"cut off":                        {func(o *api.Overview) { o.CutOff = true }, second, "cut_off"},
 		"waiting, with evidence":         {func(o *api.Overview) { o.Waiting, o.Evidence = "x", 1 }, second, "waiting double_signing"},
 	} {
 		o := api.Overview{Now: now, Status: replica.Status{EpochEnds: now + 30*second, TotalStake: 300, StakeByFork: map[chain.Fork]chain.Stake{0: 201}}}

@@ -181,7 +181,9 @@ func (c *Client) post(ctx context.Context, node string, payments []signed) ([]vi
 	return outcomes, err
 }
 
-// readEvents passes on server-sent events until the stream or handle fails.
+var errCutOff = errors.New("the node is cut off from the validators")
+
+// readEvents passes on server-sent events until the stream or handle fails, or the node says that it is cut off.
 func readEvents(stream io.Reader, handle func(name string, data []byte) error) error {
 	lines := bufio.NewScanner(stream)
 	lines.Buffer(nil, maxEventBytes)
@@ -190,6 +192,8 @@ func readEvents(stream io.Reader, handle func(name string, data []byte) error) e
 	for lines.Scan() {
 		field, value, _ := bytes.Cut(lines.Bytes(), []byte(":"))
 		switch {
+		case string(lines.Bytes()) == view.CutOffComment:
+			return errCutOff
 		case string(field) == "event":
 			name = string(bytes.TrimSpace(value))
 		case string(field) == "data":

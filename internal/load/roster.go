@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// shunFor is the time between health checks of a node that did not answer or was not ready.
+	// shunFor is the time between health checks of a node that did not answer, was not ready or was cut off.
 	shunFor = time.Second
 	// In a crowd, nine payments in ten go to the first five nodes.
 	crowdNodes = 5
@@ -49,8 +49,8 @@ func (r *roster) pick(avoid ...int) int {
 
 func (r *roster) shunned(node int) bool { return r.down[node].Load() }
 
-// lose shuns a node until it says that it is ready. A wallet that learns that
-// its node is gone does not wait for its payments to be overdue.
+// lose shuns a node until it says that it takes payments. A wallet that learns that
+// its node is gone or cut off does not wait for its payments to be overdue.
 func (r *run) lose(ctx context.Context, node int) {
 	if r.roster.down[node].Swap(true) {
 		return
@@ -58,7 +58,7 @@ func (r *run) lose(ctx context.Context, node int) {
 	r.with(func() { r.agenda.hasten(node, r.now(), r.slot) })
 	r.tasks.Go(func() {
 		for pause(ctx, shunFor) {
-			if status, err := r.client.Status(ctx, r.roster.urls[node]); err == nil && status.Ready {
+			if status, err := r.client.Status(ctx, r.roster.urls[node]); err == nil && status.Ready && !status.CutOff {
 				r.roster.down[node].Store(false)
 				return
 			}

@@ -3,7 +3,12 @@ package load
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -76,6 +81,43 @@ func TestClientsGetRoundBadNodes(t *testing.T) {
 	if traffic.Refusals["overloaded"] == 0 || traffic.Refusals["unreachable"] == 0 || traffic.Resends == 0 {
 		t.Errorf("the faults left no trace: %+v", traffic)
 	}
+}
+
+func TestACutOffNodeIsShunnedOnItsStreamsWordUntilItsStatusClears(t *testing.T) {
+	t.Parallel()
+	var asked atomic.Int32
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/events" {
+			fmt.Fprint(w, view.CutOffComment, "\n\n")
+			return
+		}
+		// The stream's opening asks once, and then come the health checks.
+		fmt.Fprintf(w, `{"ready": true, "cut_off": %t}`, asked.Add(1) <= 2)
+	}))
+	defer node.Close()
+	urls := []string{node.URL, loadtest.Start(t, 1).URLs[0]}
+	r := &run{client: NewClient(), roster: newRoster(urls, false), before: view.Status{Height: math.MaxInt32},
+		tracker: newTracker(&Record{Start: time.Now()}, view.Status{}), agenda: agenda{overdue: map[uint32][]uint32{}}}
+	r.agenda.watch(0, r.slot(0), time.Hour)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer r.tasks.Wait()
+	defer cancel()
+	r.tasks.Go(func() { r.watch(ctx, 0) })
+	for _, want := range []bool{true, false} {
+		for r.roster.shunned(0) != want {
+			if !pause(ctx, time.Millisecond) {
+				t.Fatalf("shunned never became %t", want)
+			}
+		}
+	}
+	if asked.Load() < 3 {
+		t.Error("the node was trusted while it still said that it was cut off")
+	}
+	r.with(func() {
+		if r.agenda.advance(r.now(), r.slot); len(r.agenda.take(9, r.slot)) != 1 {
+			t.Error("the payment that the node held did not become overdue")
+		}
+	})
 }
 
 func TestCarriedReceiptsAreAskedForByID(t *testing.T) {

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"time"
 
@@ -19,7 +20,10 @@ const (
 // watch follows one node's events after another's until ctx ends.
 func (r *run) watch(ctx context.Context, node int) {
 	for {
-		_ = r.follow(ctx, node) // whatever the cause, the remedy is another node
+		// Whatever the cause, the remedy is another node.
+		if err := r.follow(ctx, node); errors.Is(err, errCutOff) {
+			r.lose(ctx, node)
+		}
 		if node = r.roster.pick(node); !pause(ctx, retryGap) {
 			return
 		}

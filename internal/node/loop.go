@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harbor.example/kestrel/internal/api"
 	"harbor.example/kestrel/internal/history"
 	"harbor.example/kestrel/internal/mesh"
 	"harbor.example/kestrel/internal/replica"
@@ -16,6 +17,7 @@ type loop struct {
 	replica *replica.Replica
 	mesh    *mesh.Mesh
 	history *history.History
+	contact *api.Contact
 	clock   clock
 
 	// stepped is the wall time at which the last finished pass began, in Unix nanoseconds.
@@ -55,6 +57,7 @@ func (l *loop) run(ctx context.Context) error {
 		timer.Reset(min(wake, now.Add(lease*3/4)).Sub(now))
 
 		l.history.SetStatus(l.replica.Ready())
+		l.contact.SetCutOff(l.replica.CutOff())
 		l.stepped.Store(began.UnixNano())
 		for _, done := range l.afterStep {
 			close(done)

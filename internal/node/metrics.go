@@ -108,6 +108,7 @@ func (out samples) links(s mesh.Stats) {
 func (out samples) progress(s *replica.Status) {
 	out.flag("ready", readyHelp, s.Ready)
 	out.flag("voting", "1 if the node is in the set and free to sign.", s.Voting)
+	out.flag("cut_off", "1 if the node hears too few validators, and sends its clients elsewhere.", s.CutOff)
 	out.flag("recovering", "1 if the node sits out because its signing record was lost or old.", s.Recovering)
 	out.gauge("fork", "The fork that the node is on.", float64(s.Fork))
 	out.gauge("height", "The newest block announced to clients.", float64(s.Height))
@@ -148,6 +149,7 @@ func (out samples) events(c *replica.Counters) {
 	out.counter("extra_rounds", "Rounds beyond a height's first.", c.ExtraRounds)
 	out.counter("missed_blocks", "Commits that this validator did not precommit.", c.MissedBlocks)
 	out.counter("resets", "Switches to a new fork.", c.Resets)
+	out.counter("cut_offs", "Times that the node found itself cut off.", c.CutOffs)
 	out.counter("batches_pulled", "Batches fetched whole from a peer.", c.BatchesPulled)
 	out.counter("proofs", "Proofs that this node sent to the anchor.", c.Proofs)
 	out.counter("proofs_failed", "Proofs that were refused or lost.", c.ProofsFailed)

@@ -94,7 +94,7 @@ func (n *node) start(ctx context.Context) error {
 	n.front.opened.Store(&opened{stepped: n.loop.lastPass, renew: n.loop.pass, api: api.New(ctx, api.Config{
 		Genesis: n.home.Genesis, Books: n.books, Pool: n.pool, History: n.history, Verifier: keys.Verifier{},
 		Wake: n.loop.wake, Metrics: n.metrics.handler(), Observe: n.metrics.observeRequest,
-		Log: n.log, Limits: n.apiLimits(),
+		Contact: n.loop.contact, Log: n.log, Limits: n.apiLimits(),
 		OnLoop: func(ctx context.Context, f func(api.Replica)) error {
 			return n.loop.call(ctx, func(r *replica.Replica) { f(r) })
 		},

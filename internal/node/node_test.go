@@ -170,6 +170,27 @@ func TestClusterPaysAndSurvivesARestart(t *testing.T) {
 	}
 }
 
+func TestANodeLeftAloneRefusesPaymentsAndKeepsThoseItTook(t *testing.T) {
+	c := newCluster(t, 4, 0)
+	c.startAnchor()
+	stops := []func(){c.start(0), c.start(1), c.start(2), c.start(3)}
+	await(c, 0, "/v1/status", voting)
+	stops[1]()
+	stops[2]()
+	held := c.pay(0, 0)
+	stops[3]()
+	if status, body := c.call(0, http.MethodGet, held+"?wait=final&timeout=1m", nil); !bytes.Contains(body, []byte(view.CodeCutOff)) {
+		t.Errorf("a wait got %d %s", status, body)
+	}
+	if _, metrics := c.call(0, http.MethodGet, "/metrics", nil); !bytes.Contains(metrics, []byte("\nkestrel_cut_off 1")) {
+		t.Error("the metrics don't show it")
+	}
+	c.start(1)
+	c.start(2)
+	await(c, 0, "/v1/status", func(s view.Status) bool { return s.Ready && !s.CutOff })
+	await(c, 0, held, final)
+}
+
 func TestStatusAnswersWhileTheBooksLoad(t *testing.T) {
 	c := newCluster(t, 1, 0)
 	h := c.homes[0]

@@ -11,6 +11,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/api"
 	"harbor.example/kestrel/internal/books"
 	"harbor.example/kestrel/internal/disk"
 	"harbor.example/kestrel/internal/history"
@@ -94,7 +95,7 @@ func (n *node) startReplica(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.loop = &loop{mesh: links, history: n.history, clock: clock{began: time.Now()}, woken: make(chan struct{}, 1)}
+	n.loop = &loop{contact: api.NewContact(), mesh: links, history: n.history, clock: clock{began: time.Now()}, woken: make(chan struct{}, 1)}
 	n.env = &env{Mesh: links, ctx: ctx, chainID: n.chainID, key: n.home.Key, loop: n.loop, extra: config.Peers.Extra, lanes: newLanes(),
 		anchor: anchorhttp.NewClient(config.Anchor.URL, n.home.Key.Public())}
 	n.closers = append(n.closers, n.env.stop)

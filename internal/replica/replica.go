@@ -58,6 +58,7 @@ type Replica struct {
 
 	start      startUp
 	links      links
+	contact    contact
 	guests     guestBudget
 	catchUp    catchUp
 	supply     supply
@@ -103,6 +104,7 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.forwardPayments()
 		r.prove()
 		r.keepLinks()
+		r.watchContact()
 	}
 	return r.wake, r.err
 }

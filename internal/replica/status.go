@@ -8,6 +8,8 @@ type Status struct {
 	Ready bool `json:"ready"`
 	// Voting says that the node is in the set and free to sign.
 	Voting bool `json:"voting"`
+	// CutOff says that the chain could be going on without this node.
+	CutOff bool `json:"cut_off"`
 	// Waiting says what keeps the node from being ready or voting.
 	Waiting    string `json:"waiting,omitempty"`
 	Recovering bool   `json:"recovering"`
@@ -64,13 +66,14 @@ type Counters struct {
 	Proofs        uint64 `json:"proofs"`
 	ProofsFailed  uint64 `json:"proofs_failed"`
 	Equivocations uint64 `json:"equivocations"`
+	CutOffs       uint64 `json:"cut_offs"`
 }
 
 // Status takes time in proportion to the number of validators.
 func (r *Replica) Status() Status {
 	set, checkpoint, epoch := r.height.set, r.anchor.Checkpoint(), r.anchor.Epoch()
 	s := Status{
-		Ready: r.ready(), Voting: r.voting(), Waiting: r.waitingFor(), Recovering: r.sitsOut(),
+		Ready: r.ready(), Voting: r.voting(), CutOff: r.CutOff(), Waiting: r.waitingFor(), Recovering: r.sitsOut(),
 		Fork: r.fork, Height: r.published.Height, HeadHeight: r.head.Height, FinalHeight: r.final.Height,
 		Round: r.height.round(), Checkpoint: checkpoint,
 		Validators: set.Len(), TotalStake: set.Total(), Peers: len(r.connected),

@@ -30,6 +30,7 @@ const (
 	CodeOverloaded       Code = "overloaded"
 	CodeInternal         Code = "internal"
 	CodeNotReady         Code = "not_ready"
+	CodeCutOff           Code = "cut_off" // the node hears too few validators
 )
 
 // StatusOf gives the HTTP status that each code comes with.
@@ -51,6 +52,7 @@ var StatusOf = map[Code]int{
 	CodeOverloaded:       http.StatusTooManyRequests,
 	CodeInternal:         http.StatusInternalServerError,
 	CodeNotReady:         http.StatusServiceUnavailable,
+	CodeCutOff:           http.StatusServiceUnavailable,
 }
 
 // An Error is a refusal with its cause.
@@ -67,7 +69,9 @@ func Refuse(code Code, format string, args ...any) *Error {
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
 
 // Temporary reports whether the same request may succeed soon.
-func (e *Error) Temporary() bool { return e.Code == CodeOverloaded || e.Code == CodeNotReady }
+func (e *Error) Temporary() bool {
+	return e.Code == CodeOverloaded || e.Code == CodeNotReady || e.Code == CodeCutOff
+}
 
 // Send answers a request with the error.
 func (e *Error) Send(w http.ResponseWriter, status int) {

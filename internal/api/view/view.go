@@ -13,6 +13,7 @@ type Status struct {
 	Fee         uint64       `json:"fee,string"`
 	Ready       bool         `json:"ready"`
 	Voting      bool         `json:"voting"`
+	CutOff      bool         `json:"cut_off"`
 	Fork        chain.Fork   `json:"fork"`
 	Height      chain.Height `json:"height"`
 	FinalHeight chain.Height `json:"final_height"`
@@ -50,6 +51,9 @@ const (
 	EventReset   = "reset"   // a Reset
 	EventPayment = "payment" // a chain.Receipt
 )
+
+// CutOffComment is the line on a stream that says the node is cut off. As a comment, it disturbs no reader that doesn't know it.
+const CutOffComment = ": " + string(CodeCutOff)
 
 // Final says that every block up to this one is anchored.
 type Final struct {

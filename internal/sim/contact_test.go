@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func isCutOff(n *node) bool { return n.process.replica.CutOff() }
+
+func (w *world) expectNeverCutOff(nodes []*node) {
+	for _, n := range nodes {
+		w.expect(!n.running() || n.process.replica.Status().Counters.CutOffs == 0, "%s thought itself cut off", n)
+	}
+}
+
+func TestASilentCutIsNoticedOnlyByThoseLeftOut(t *testing.T) {
+	t.Parallel()
+	play(t, 10, func(p *plan) { p.validators, p.spares = 7, 2 }, func(w *world) {
+		w.commitBlocks(2)
+		w.runFor(w.dice.span(0, time.Second))
+		region := []*node{w.nodes[0], w.nodes[1], w.nodes[8]} // the last is a follower
+		heal := w.cut(region, false, false)
+		w.runFor(2 * time.Second)
+		// The anchor goes on moving the region's head, which must not pass for contact.
+		for range 50 {
+			each(region, func(n *node) { w.expect(isCutOff(n), "%s has not noticed", n) })
+			w.runFor(100 * time.Millisecond)
+		}
+		missed := w.model.head().Height
+		heal()
+		w.within(5*time.Second, "the region takes payments again", func() bool {
+			for _, n := range region {
+				w.expect(isCutOff(n) || n.process.replica.Status().Height+2 >= missed, "%s takes payments while far behind", n)
+			}
+			return !slices.ContainsFunc(region, isCutOff)
+		})
+		w.expectNeverCutOff(w.nodes[2:8])
+	})
+}
+
+func TestAnEvenSplitSendsNoClientAway(t *testing.T) {
+	t.Parallel()
+	play(t, 3, nil, func(w *world) {
+		w.commitBlocks(2)
+		w.untilHealed(w.cut(w.nodes[:2], false, true))
+		w.runFor(10 * time.Second)
+		w.expectNeverCutOff(w.nodes)
+	})
+}
+
+func TestConnectedNodesAreNeverCutOff(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		shape  func(*plan)
+		script func(*world)
+	}{
+		"one validator and a follower": {shape: func(p *plan) { p.validators, p.spares = 1, 1 }},
+		"few payments and slow blocks": {shape: func(p *plan) { p.spares, p.paymentGap, p.blockInterval = 1, time.Minute, 3*time.Second }},
+		"a cold start, one by one": {script: func(w *world) {
+			each(w.nodes, (*node).kill)
+			each(w.nodes, func(n *node) { n.start(); w.runFor(3 * time.Second) })
+		}},
+		"a skewed reset to a disjoint set": {
+			shape: func(p *plan) { p.spares, p.relay, p.maxLag = 4, false, 4*time.Second },
+			script: func(w *world) {
+				release := w.holdProofs()
+				w.runFor(2 * time.Second)
+				w.replaceSet()
+				w.awaitReset()
+				release()
+			},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 5, test.shape, func(w *world) {
+				if test.script != nil {
+					test.script(w)
+				}
+				w.runFor(15 * time.Second)
+				w.expectNeverCutOff(w.nodes)
+			})
+		})
+	}
+}
