@@ -44,18 +44,19 @@ func (r *Replica) watchContact() {
 	}
 	c.cert, c.setCursor = r.headCert, r.height.setCursor
 
-	// If the silent are not a quorum, every block needs a validator that this node hears, and no node is better placed.
 	since := c.looks[0]
 	silent := set.StakeOf(func(key chain.Key) bool {
 		p := r.peers[key]
 		return key != r.self && (p == nil || p.heard <= since)
 	})
-	switch alone := c.excused <= since && set.IsQuorum(silent); {
-	case alone && !c.cutOff:
+	switch excused := c.excused > since; {
+	// If the silent are not a quorum, every block needs a validator that this node hears, and no node is better placed.
+	case !c.cutOff && !excused && set.IsQuorum(silent):
 		c.cutOff = true
 		r.counters.CutOffs++
 		r.cfg.Log.Warn("cut off: sending clients to other nodes", "silent_stake", silent, "total_stake", set.Total())
-	case !alone && c.cutOff && r.level():
+	// Fewer than a quorum might all be as far behind as this node.
+	case c.cutOff && (excused || set.IsQuorum(set.Total()-silent)) && r.level():
 		c.cutOff = false
 		r.cfg.Log.Info("no longer cut off", "fork", r.fork, "height", r.published.Height)
 	}

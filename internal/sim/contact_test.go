@@ -21,8 +21,11 @@ func TestASilentCutIsNoticedOnlyByThoseLeftOut(t *testing.T) {
 		w.runFor(w.dice.span(0, time.Second))
 		region := []*node{w.nodes[0], w.nodes[1], w.nodes[8]} // the last is a follower
 		heal := w.cut(region, false, false)
+		// Otherwise the anchor goes on moving the region's head, which must not pass for contact.
+		if w.plan.seed%2 == 0 {
+			each(region, func(n *node) { w.untilHealed(cutFromAnchor(n)) })
+		}
 		w.runFor(2 * time.Second)
-		// The anchor goes on moving the region's head, which must not pass for contact.
 		for range 50 {
 			each(region, func(n *node) { w.expect(isCutOff(n), "%s has not noticed", n) })
 			w.runFor(100 * time.Millisecond)
