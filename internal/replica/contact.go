@@ -45,13 +45,10 @@ func (r *Replica) watchContact() {
 	c.cert, c.setCursor = r.headCert, r.height.setCursor
 
 	since := c.looks[0]
-	silent := set.StakeOf(func(key chain.Key) bool {
-		p := r.peers[key]
-		return key != r.self && (p == nil || p.heard <= since)
-	})
+	silent := r.silentStake(set, since)
 	switch excused := c.excused > since; {
 	// If the silent are not a quorum, every block needs a validator that this node hears, and no node is better placed.
-	case !c.cutOff && !excused && set.IsQuorum(silent):
+	case !c.cutOff && !excused && set.IsQuorum(silent) && !r.hearsComingSet(since):
 		c.cutOff = true
 		r.counters.CutOffs++
 		r.cfg.Log.Warn("cut off: sending clients to other nodes", "silent_stake", silent, "total_stake", set.Total())
@@ -60,6 +57,19 @@ func (r *Replica) watchContact() {
 		c.cutOff = false
 		r.cfg.Log.Info("no longer cut off", "fork", r.fork, "height", r.published.Height)
 	}
+}
+
+func (r *Replica) silentStake(set *chain.Set, since chain.Time) chain.Stake {
+	return set.StakeOf(func(key chain.Key) bool {
+		p := r.peers[key]
+		return key != r.self && (p == nil || p.heard <= since)
+	})
+}
+
+// hearsComingSet matters when the present set has died: payments held here then commit right after the reset.
+func (r *Replica) hearsComingSet(since chain.Time) bool {
+	coming := r.anchor.SetAt(r.anchor.Registrations())
+	return coming.IsQuorum(coming.Total() - r.silentStake(coming, since))
 }
 
 // level reports whether the node has caught up far enough to know whom to forward payments to.

@@ -64,6 +64,14 @@ func TestConnectedNodesAreNeverCutOff(t *testing.T) {
 			each(w.nodes, (*node).kill)
 			each(w.nodes, func(n *node) { n.start(); w.runFor(3 * time.Second) })
 		}},
+		"followers that replace a dead set": {shape: withDisjointSpares, script: func(w *world) {
+			release := w.holdProofs()
+			w.commitBlocks(3)
+			w.runFor(300 * time.Millisecond) // the followers have the last block
+			killOldSet(w)
+			release()
+			w.awaitReset()
+		}},
 		"a skewed reset to a disjoint set": {
 			shape: func(p *plan) { p.spares, p.relay, p.maxLag = 4, false, 4*time.Second },
 			script: func(w *world) {
