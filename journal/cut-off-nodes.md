@@ -46,17 +46,19 @@ One shared 32-core machine, with other work on it. The last column has the final
 
 | Run | p99 before | After | Final |
 |---|---|---|---|
-| `peak-region-cut` | 8.50, 9.81, 9.20 s | 2.56, 2.33, 2.37 s; 3.05 s for a first draft, beside a simulator sweep | FINAL |
+| `peak-region-cut` | 8.50, 9.81, 9.20 s | 2.56, 2.33, 2.37 s; 3.05 s for a first draft, beside a simulator sweep | 4.49, 4.92, 4.02 s |
 | The same at 3,000 a second | 7.37 s | 2.51 s (first draft) | |
 | `peak` | | 1.56 s | |
 | `peak-largest-dies`, one seed | 2.23 s | 2.14 s | |
 
-- The region noticed 1.5 to 1.6 s after the cut, and clients resent about 20,000 payments.
-- The majority had one gap of 1.4 to 1.9 s between blocks, where 1 s is usual. A cut proposer costs a round's 1 s wait until it has been silent for
-  2.5 s, and nothing after; the run at 3,000 a second had such a round, and a gap of 2.5 s. In each run one round also failed after the links returned, with a gap of up to 1.5 s.
-- The region took payments again 5.1 to 7.2 s after the links returned, and 1.0 s at 3,000 a second. It has 300,000 payments to fetch and check while 30,000 more come each second.
+- The region noticed 1.5 to 1.6 s after the cut in all six runs. Clients resent about 20,000 payments in the first three, and 57,000 to 116,000 in the last three.
+- Each run draws new keys, and so a new order of proposers. In the first three the majority had one gap of 1.4 to 1.9 s between blocks at the cut, where 1 s is usual.
+  In the last three it had a gap of about 3 s, and two of them logged a failed round then. I take that to be a cut node's turn to propose, and the cause of the worse p99.
+  A cut proposer costs a round's 1 s wait until it has been silent for
+  2.5 s, and nothing after; the run at 3,000 a second had such a round, and a gap of 2.5 s. In each run a round or more also failed after the links returned, with gaps of up to 2.5 s.
+- The region took payments again 5.1 to 7.9 s after the links returned, and 1.0 s at 3,000 a second. It has 300,000 payments to fetch and check while 30,000 more come each second.
 - 150 validators went through a reset with a changed set and 4 s of skew, and none thought itself cut off (0.13 core and 1.07 MB/s each).
   Nor did any when they shared 8 cores with three other scenarios, though that cluster nearly stopped, and failed with half its payments uncommitted.
 
-What is left of the wait is 1.5 s to notice, and then a block. A faster heartbeat would shorten it, for messages from all to all.
+What is left of the wait is 1.5 s to notice, any round lost to a cut proposer, and the backlog from both. A faster heartbeat would shorten the first, for messages from all to all.
 A node that hears but is not heard notices only when its links are dropped.
