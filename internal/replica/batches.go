@@ -97,11 +97,12 @@ func (r *Replica) between(ancestor, tip chain.BatchRef) ([]chain.BatchRef, linka
 
 // onBatch takes a whole batch from a peer that was asked for it, or once from its proposer.
 func (r *Replica) onBatch(p *peer, m *wire.Message) {
-	b := r.batches[m.Batch.Header.ID()]
+	id := m.Batch.Header.ID()
+	b := r.batches[id]
 	if b == nil || b.state != missing || b.header.Count == 0 {
 		return
 	}
-	if b.pull.answeredBy(p) {
+	if p.answered(question{wire.WantBatch, id}) {
 		r.counters.BatchesPulled++
 	} else if o := r.offerOf(m.Proposal); o != nil && o.proposer == p.key && o.batch == b && !o.shards.done {
 		o.shards.done = true

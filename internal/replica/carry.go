@@ -86,7 +86,7 @@ func (r *Replica) advanceCarry() {
 	}
 	if r.every(&c.asked, askForReports) {
 		for _, p := range r.connected {
-			if p.status.Fork == r.fork && !c.reporters[p.key] && (!c.reported || !p.asked[wire.WantReport]) {
+			if p.status.Fork == r.fork && !c.reporters[p.key] && (!c.reported || !p.asked[question{kind: wire.WantReport}]) {
 				r.ask(p, wire.Want{Kind: wire.WantReport})
 			}
 		}

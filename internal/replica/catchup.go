@@ -33,7 +33,7 @@ func (r *Replica) pullChain() {
 }
 
 func (r *Replica) onCommits(p *peer, certs []chain.Certificate) {
-	if asked := p.answered(wire.WantCommits); !asked && !p.answered(wire.WantRound) {
+	if !p.answered(question{kind: wire.WantCommits}) && !p.answered(question{kind: wire.WantRound}) {
 		return
 	}
 	var sets []*chain.Set
@@ -72,7 +72,7 @@ func (r *Replica) pullRound() {
 
 func (r *Replica) onValid(p *peer, cert *chain.Certificate) {
 	h := r.height
-	if !p.answered(wire.WantRound) || h.machine == nil || cert.Step != chain.Prevote ||
+	if !p.answered(question{kind: wire.WantRound}) || h.machine == nil || cert.Step != chain.Prevote ||
 		cert.Header.Height != h.number || cert.Header.Fork != r.fork || uint64(cert.Round) < h.validRank() {
 		return
 	}

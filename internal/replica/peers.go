@@ -26,8 +26,8 @@ type peer struct {
 	newest *chain.Vote
 	// early holds votes for a height that this node has not reached.
 	early []chain.Vote
-	// asked marks the kinds of costly answer that this peer may send.
-	asked   [wire.WantSalvage + 1]bool
+	// asked has the costly answers that this peer may send.
+	asked   map[question]bool
 	serving int
 	report  *wire.Report
 	survey  *wire.Survey
@@ -60,7 +60,7 @@ func (r *Replica) PeerDown(key chain.Key) {
 
 func (r *Replica) peer(key chain.Key) *peer {
 	if r.peers[key] == nil {
-		r.peers[key] = &peer{key: key}
+		r.peers[key] = &peer{key: key, asked: map[question]bool{}}
 	}
 	return r.peers[key]
 }
@@ -69,13 +69,6 @@ func (p *peer) noteSigned(vote chain.Vote) {
 	if p.newest == nil || vote.Compare(p.newest.Position) > 0 {
 		p.newest = &vote
 	}
-}
-
-// answered uses up the right to answer that asking gave the peer.
-func (p *peer) answered(kind wire.Kind) bool {
-	asked := p.asked[kind]
-	p.asked[kind] = false
-	return asked
 }
 
 // complain logs a peer's bad message, at most once a second for each peer.

@@ -2,7 +2,7 @@ package replica
 
 import (
 	"cmp"
-	"slices"
+	"maps"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -22,17 +22,12 @@ type request struct {
 	armed bool
 	next  chain.Time
 	tries int
-	// asked are the last few peers asked that have not answered.
-	asked [4]*peer
 }
 
-// answeredBy uses up a peer's one chance to answer, so that nobody else can crowd out the real answer.
-func (q *request) answeredBy(p *peer) bool {
-	i := slices.Index(q.asked[:], p)
-	if i >= 0 {
-		q.asked[i] = nil
-	}
-	return i >= 0
+// A question is a costly answer that one peer was asked for: of a kind, and if it is a batch, which.
+type question struct {
+	kind  wire.Kind
+	batch chain.Hash
 }
 
 // pull keeps asking for want, starting patience after some peer first has it.
@@ -57,7 +52,6 @@ func (r *Replica) pull(q *request, want wire.Want, patience time.Duration, has f
 		if want.Kind == wire.WantBatch || want.Kind == wire.WantPiece {
 			retry = retryBulk
 		}
-		q.asked[q.tries%len(q.asked)] = p
 		q.tries++
 		q.next = r.now.Add(retry)
 		r.ask(p, want)
@@ -66,8 +60,24 @@ func (r *Replica) pull(q *request, want wire.Want, patience time.Duration, has f
 }
 
 func (r *Replica) ask(p *peer, want wire.Want) {
-	p.asked[want.Kind] = true
+	asked := question{kind: want.Kind}
+	if want.Kind == wire.WantBatch {
+		asked.batch = want.ID
+		// A peer that lacks a batch stays silent, so such questions would pile up.
+		maps.DeleteFunc(p.asked, func(old question, _ bool) bool {
+			b := r.batches[old.batch]
+			return old.kind == wire.WantBatch && (b == nil || b.state >= stored)
+		})
+	}
+	p.asked[asked] = true
 	r.cfg.Env.Send(p.key, &wire.Message{Want: &want})
+}
+
+// answered uses up a peer's one chance to answer, so that nobody else can crowd out the real answer.
+func (p *peer) answered(q question) bool {
+	asked := p.asked[q]
+	delete(p.asked, q)
+	return asked
 }
 
 // pickPeer draws evenly from the live peers that match, so that no liar is asked for ever.

@@ -163,7 +163,7 @@ func (r *Replica) surveyFor(p *peer, challenge chain.Hash) *wire.Survey {
 }
 
 func (r *Replica) onSurvey(p *peer, survey *wire.Survey) {
-	if survey.Challenge != r.start.challenge || !p.answered(wire.WantSurvey) {
+	if survey.Challenge != r.start.challenge || !p.answered(question{kind: wire.WantSurvey}) {
 		return
 	}
 	p.survey = survey

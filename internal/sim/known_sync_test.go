@@ -72,6 +72,27 @@ func TestNodePausedFor500BlocksUnderLoad(t *testing.T) {
 	})
 }
 
+// A large batch on a slow link comes after many more peers have been asked for it.
+func TestSyncTakesBatchesThatComeLate(t *testing.T) {
+	t.Parallel()
+	const late = 8 * time.Second
+	play(t, 2, func(p *plan) { p.validators, p.snapshotEvery = 25, 1000 }, func(w *world) {
+		n := w.nodes[0]
+		n.kill()
+		w.commitBlocks(8)
+		missed := w.model.head().Height
+		w.untilHealed(w.drop(func(from, to *node, m *wire.Message) bool {
+			pulled := to == n && m.Batch != nil && m.Proposal == nil
+			if pulled {
+				w.after(late, func() { n.process.receive(from.id, m) })
+			}
+			return pulled
+		}))
+		n.start()
+		w.within(late+2*time.Second, "the first answers are taken", func() bool { return n.running() && n.process.watch.head.Height >= missed })
+	})
+}
+
 func TestSyncFromPeersThatOverstateOrHavePruned(t *testing.T) {
 	t.Parallel()
 	shape := func(p *plan) {
