@@ -54,7 +54,7 @@ func DecodeTOML(path string, text []byte, into any) error {
 	return locate(path, i+1, strings.TrimSpace(key), err.Error())
 }
 
-var wrongType = regexp.MustCompile(`^cannot decode TOML (.+?) into .*\b(bool|string|u?int(?:64)?|chain\.Stake)$`)
+var wrongType = regexp.MustCompile(`^cannot decode TOML (.+?) into .*\b(bool|string|u?int\d*|chain\.Stake)$`)
 
 // reword keeps Go's types out of the commonest error.
 func reword(err error) string {

@@ -36,6 +36,7 @@ func TestBadFilesNameTheCause(t *testing.T) {
 	for _, c := range []struct{ steps, rest, cause string }{
 		{``, ``, "timeline.steps is empty"},
 		{wait, "[cluster]\nvalidator = 4", "t.toml:4: cluster.validator: unknown key"},
+		{wait, "[cluster]\nvalidators = '4'", "cluster.validators: want a whole number"},
 		{wait, "[cluster]\nvalidators = 0", "at least 1 validator"},
 		{wait, "[cluster]\nepoch = \"1s\"", "longer than cluster.block_interval"},
 		{wait, "[load]\nrate = 0", "load.rate"},
