@@ -61,13 +61,17 @@ func (p *Pool) LimitBacklog(limit int) {
 	p.own.backlog.limit = max(limit, leastBacklog)
 }
 
+// QueueStands reports that more payments arrive than blocks take.
+func (p *Pool) QueueStands(now chain.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.own.backlog.stands(now)
+}
+
 // Backlogged returns ErrFull if Submit would refuse a payment because the chain
 // is not keeping up. A caller can then skip its signature check.
 func (p *Pool) Backlogged(now chain.Time, payment *chain.Payment, id chain.Hash) error {
-	p.mu.Lock()
-	stands := p.own.backlog.stands(now)
-	p.mu.Unlock()
-	if !stands {
+	if !p.QueueStands(now) {
 		return nil
 	}
 	next, _ := p.head.HeadNonce(payment.From)

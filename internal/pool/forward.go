@@ -15,30 +15,36 @@ type turn struct {
 	slot uint64
 	mark uint8
 	sent [kinds]int
-	// Every payment before index scanned that arrived at or after since was sent,
-	// held back or over the quota.
+	// Every payment before index scanned was sent, held back, skipped or over the quota.
 	scanned int
-	since   chain.Time
+	skipped uint8
 	quota   int
 }
 
-// Forward returns, in binary form, the own payments that arrived at or after
-// since and were not yet returned for this slot, which names one proposer's turn.
+// NoSlot is a slot that nothing is forwarded for.
+const NoSlot = 0
+
+// Forward returns, in binary form, the own payments that were not yet returned for
+// slot, which names one proposer's turn, nor for the slot pending, whose batch may hold them.
 // They are in order of arrival. A slot gets at most quota of each kind: the oldest
 // that are due, and of the rest those nearest their sender's next nonce. Stuck
 // payments wait until their sender's nonce moves.
-func (p *Pool) Forward(slot uint64, since chain.Time, quota int) []byte {
+func (p *Pool) Forward(slot, pending uint64, quota int) []byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	t := p.own.turnFor(slot)
-	if since < t.since || quota > t.quota {
+	var skipped uint8
+	if i := p.own.turnIndex(pending); i >= 0 {
+		skipped = p.own.turns[i].mark
+	}
+	if skipped != t.skipped || quota > t.quota {
 		t.scanned = 0
 	}
-	t.since, t.quota = since, quota
+	t.skipped, t.quota = skipped, quota
 	var chosen [kinds][]int
 	payments := p.own.payments
 	for i := t.scanned; i < len(payments); i++ {
-		if o := &payments[i]; o.sent&t.mark == 0 && o.arrived >= since && !o.stuck() && !o.proposed {
+		if o := &payments[i]; o.sent&(t.mark|skipped) == 0 && !o.stuck() && !o.proposed {
 			chosen[o.kind()] = append(chosen[o.kind()], i)
 		}
 	}
@@ -65,11 +71,15 @@ func (p *Pool) Forward(slot uint64, since chain.Time, quota int) []byte {
 	return raw
 }
 
+func (l *ownList) turnIndex(slot uint64) int {
+	return slices.IndexFunc(l.turns, func(t turn) bool { return t.slot == slot })
+}
+
 // turnFor finds or starts a slot's turn. Turns are kept in order of last use, and
 // a new one takes over the mark of the stalest.
 func (l *ownList) turnFor(slot uint64) *turn {
 	t := turn{slot: slot, mark: 1 << len(l.turns)}
-	if i := slices.IndexFunc(l.turns, func(t turn) bool { return t.slot == slot }); i >= 0 {
+	if i := l.turnIndex(slot); i >= 0 {
 		t = l.turns[i]
 		l.turns = slices.Delete(l.turns, i, i+1)
 	} else if len(l.turns) == maxTurns {

@@ -100,7 +100,7 @@ func (m *model) prune(t *rapid.T) {
 }
 
 func (m *model) forward(t *rapid.T) {
-	slot := rapid.Uint64Range(0, 2).Draw(t, "slot")
+	slot := rapid.Uint64Range(NoSlot+1, 2).Draw(t, "slot")
 	want := slices.DeleteFunc(slices.Clone(m.own), func(p chain.Payment) bool { return slices.Contains(m.forwarded[slot], p) })
 	if got := decode(m.Forward(slot, 0, unlimited)); !slices.Equal(got, want) {
 		t.Fatalf("forwarded %d payments, want %d", len(got), len(want))

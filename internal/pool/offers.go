@@ -91,8 +91,8 @@ func (p *Pool) Offer(from chain.Key, now chain.Time, raw []byte) error {
 
 // OfferOwn is Forward to this node's own turn. Its clients queue like any peer's,
 // but their signatures are not checked again.
-func (p *Pool) OfferOwn(now chain.Time, slot uint64, since chain.Time, quota int) {
-	raw := p.Forward(slot, since, quota)
+func (p *Pool) OfferOwn(now chain.Time, slot, pending uint64, quota int) {
+	raw := p.Forward(slot, pending, quota)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.offers.enqueue(chain.Key{}, delivery{raw: raw, arrived: now, own: true})

@@ -223,9 +223,11 @@ func TestAStuckPaymentMovesOnWithItsSender(t *testing.T) {
 
 func TestForwardSendsEachPaymentOnceASlot(t *testing.T) {
 	r := newRig(t, roomy)
+	const pending = 5
 	r.submit(1, pay(1, 2), pay(1, 1))
+	expect(t, decode(r.Forward(pending, NoSlot, 10)), pay(1, 2), pay(1, 1))
 	r.submit(2, pay(1, 0), pay(2, 0))
-	expect(t, decode(r.Forward(1, 2, 10)), pay(1, 0), pay(2, 0))
+	expect(t, decode(r.Forward(1, pending, 10)), pay(1, 0), pay(2, 0))
 	expect(t, decode(r.Forward(1, 0, 10)), pay(1, 2), pay(1, 1))
 	expect(t, decode(r.Forward(2, 0, 1)), pay(1, 1), pay(1, 0))
 	r.submit(3, pay(3, 0))

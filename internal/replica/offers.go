@@ -24,7 +24,6 @@ type offer struct {
 	// review is whether the block can follow the head, with sound evidence.
 	review    consensus.Verdict
 	reviewing bool
-	arrived   chain.Time
 	// batch is the fresh batch, if any, and join rebuilds what its shards held.
 	batch  *batch
 	shards assembly
@@ -87,7 +86,7 @@ func (r *Replica) expectedProposer(p *wire.Proposal) (chain.Key, bool) {
 }
 
 func (r *Replica) keepOffer(p *wire.Proposal, proposer chain.Key) *offer {
-	o := &offer{proposal: p, vote: p.Vote(), proposer: proposer, hash: p.Header.Hash(), arrived: r.now}
+	o := &offer{proposal: p, vote: p.Vote(), proposer: proposer, hash: p.Header.Hash()}
 	r.offers[o.vote.Position] = o
 	r.cfg.Log.Debug("proposal", "at", o.vote.Position, "mine", proposer == r.self, "bytes", p.Shards.Size)
 	if proposer != r.self {

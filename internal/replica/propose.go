@@ -7,6 +7,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/books"
 	"harbor.example/kestrel/internal/pack"
+	"harbor.example/kestrel/internal/pool"
 	"harbor.example/kestrel/internal/wire"
 )
 
@@ -111,7 +112,7 @@ func (r *Replica) buildFresh(p *wire.Proposal) {
 	} else if r.streamBehind() {
 		lastCheck = 0 // the next proposer will stream the rest
 	}
-	r.forwardTo(r.self, h.number, 0)
+	r.forwardTo(r.self, h.number, pool.NoSlot)
 	var built, inline *chain.Batch
 	var s spread
 	r.cfg.Log.Debug("building a batch", "seq", parent.Seq+1, "parts", len(parts))
