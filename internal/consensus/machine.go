@@ -32,6 +32,8 @@ type Presence uint8
 // The presences. A validator waits little for one that lags, and not at all for one that is gone.
 const (
 	Up Presence = iota
+	// Streaming is up, and seen to be at work on its batch.
+	Streaming
 	Lagging
 	Gone
 )
@@ -157,6 +159,8 @@ func (m *Machine) prevote(now chain.Time) (value chain.Hash, decided bool) {
 		return chain.Hash{}, m.passed(now, deadline.Add(stretch(extraTime(verdict), m.at.Round)))
 	}
 	switch m.judge.ProposerPresence(m.at.Round) {
+	case Streaming:
+		deadline = deadline.Add(stretch(arriveTimeout, m.at.Round))
 	case Gone:
 		deadline = now
 	case Lagging:

@@ -34,8 +34,8 @@ type batch struct {
 	pull      request
 }
 
-func (b *batch) expectShards(heard chain.Time) {
-	b.pullAfter = max(b.pullAfter, heard.Add(shardSilence))
+func (r *Replica) expectShards(b *batch, heard chain.Time) {
+	b.pullAfter = max(b.pullAfter, heard.Add(r.paced(shardSilence, silencePerPeer)))
 }
 
 func (r *Replica) noteBatch(header chain.BatchHeader) *batch {

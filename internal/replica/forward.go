@@ -18,8 +18,8 @@ const (
 	// messageGap is the mean time between messages at the proposer, from all nodes together.
 	// Each costs it a wake-up or more, just when it needs its cores for signatures.
 	messageGap = 400 * time.Microsecond
-	// A node sends a proposer its share of forwardBatches. When the chain is not
-	// keeping up, it refuses clients beyond its share of backlogBatches.
+	// A node sends a proposer what forwardBatches have lately taken from it. When the
+	// chain is not keeping up, it refuses clients beyond its share of backlogBatches.
 	forwardBatches = 2
 	backlogBatches = 3
 	// However small a batch is, a node may send its part of leastForwarded. It can't tell
@@ -44,7 +44,7 @@ func (r *Replica) forwardPayments() {
 	if t.proposer == r.self && !r.carrying() {
 		r.streamParts(t.height)
 	}
-	period := max(forwardSoon, time.Duration(len(r.connected))*messageGap)
+	period := r.paced(forwardSoon, messageGap)
 	if !r.carrying() && own > 0 && !r.reached(t.due.Add(-proposalNear)) {
 		period = max(forwardLater, 2*period)
 	}

@@ -34,6 +34,8 @@ type height struct {
 	proposed uint64
 	// tipRefused means that a proposal to move the tip has failed at this height.
 	tipRefused bool
+	// slowRounds have failed although their proposer was there.
+	slowRounds int
 	// accused has each witness and suspect checked, and with no witness each one proven.
 	accused   map[[2]chain.Key]bool
 	pullRound request
@@ -156,6 +158,7 @@ func (r *Replica) runHeight() {
 func (r *Replica) leaveRound(round chain.Round) {
 	h, o := r.height, r.offerAt(round)
 	if proposer := r.proposerOf(round); o != nil || r.presence(proposer) == consensus.Up {
+		h.slowRounds++
 		r.cfg.Log.Info("a round failed", "fork", r.fork, "height", h.number, "round", round, "proposer", proposer, "proposal_seen", o != nil)
 	}
 	h.tipRefused = h.tipRefused || (o != nil && o.proposal.Header.Tip != r.head.Tip)

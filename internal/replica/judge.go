@@ -24,7 +24,12 @@ func (j judge) Proposed(round chain.Round) (chain.Hash, bool) {
 }
 
 func (j judge) ProposerPresence(round chain.Round) consensus.Presence {
-	return j.r.presence(j.r.proposerOf(round))
+	proposer := j.r.proposerOf(round)
+	presence := j.r.presence(proposer)
+	if presence == consensus.Up && j.r.seenStreaming(proposer) {
+		return consensus.Streaming
+	}
+	return presence
 }
 
 func (j judge) Valid(hash chain.Hash) consensus.Verdict {

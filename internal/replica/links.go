@@ -12,6 +12,8 @@ const (
 	quietHeartbeat   = 1200 * time.Millisecond
 	stalledHeartbeat = 500 * time.Millisecond
 	newsHeartbeat    = 100 * time.Millisecond
+	// heartbeatGap slows the two above in a large set, where heartbeats would feed the stall.
+	heartbeatGap = 2500 * time.Microsecond
 	// reconnectEvery stops a flood from working out a new set for each registration.
 	reconnectEvery = 250 * time.Millisecond
 )
@@ -30,11 +32,11 @@ func (r *Replica) keepLinks() {
 	period, told := quietHeartbeat, &r.links.told
 	switch {
 	case told.Voting != r.freeToSign() || told.Fork != r.fork || (r.carrying() && told.Held != r.held()):
-		period = newsHeartbeat
+		period = r.paced(newsHeartbeat, heartbeatGap/4)
 	case r.voting() && r.reached(r.height.due.Add(stalledHeartbeat)):
-		period = stalledHeartbeat
+		period = r.paced(stalledHeartbeat, heartbeatGap)
 	}
-	if r.every(&r.links.toldAt, period) {
+	if r.every(&r.links.toldAt, min(period, quietHeartbeat)) {
 		r.broadcast(r.heartbeat())
 	}
 }

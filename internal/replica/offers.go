@@ -67,7 +67,7 @@ func (r *Replica) onShard(p *peer, o *offer, m *wire.Message) {
 	if join := r.collect(p, &o.shards, m); join != nil {
 		o.join, r.packed = join, append(r.packed, o)
 	}
-	o.batch.expectShards(o.shards.heard)
+	r.expectShards(o.batch, o.shards.heard)
 }
 
 // expectedProposer returns who may make a proposal, if it is near enough to keep.
@@ -95,7 +95,7 @@ func (r *Replica) keepOffer(p *wire.Proposal, proposer chain.Key) *offer {
 	if p.Batch != nil && p.Batch.Ref() == p.Header.Tip && int(p.Batch.Count) <= r.cfg.Genesis.MaxBatch &&
 		int(p.Shards.Size) <= pack.MaxSize(int(p.Batch.Count)) && len(p.Parts) <= maxParts {
 		o.batch, o.shards = r.noteBatch(*p.Batch), assembly{layout: p.Shards, source: proposer, cover: wire.Message{Proposal: p}}
-		o.batch.expectShards(r.now)
+		r.expectShards(o.batch, r.now)
 	}
 	if p.Header.Height == r.height.number && r.checkNext(p.Header) == nil {
 		r.height.candidates[o.hash] = p.Header

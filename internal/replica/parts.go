@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/pack"
@@ -17,6 +18,9 @@ const (
 	streamersAHeight = 4
 	heightsStreamed  = 3
 )
+
+// streamSilence is how long a slow proposer may take from its last part to its proposal.
+const streamSilence = time.Second
 
 // A part is a run of payments that a coming proposer sent ahead. It is only a
 // cache: a batch that points into a missing part is pulled whole.
@@ -69,6 +73,17 @@ func (r *Replica) onPart(p *peer, m *wire.Message) {
 	if join := r.collect(p, &held.assembly, m); join != nil {
 		held.join, r.partChecks.waiting = join, append(r.partChecks.waiting, held)
 	}
+}
+
+// seenStreaming reports that a part for this height has lately come from the proposer.
+func (r *Replica) seenStreaming(proposer chain.Key) bool {
+	var heard chain.Time
+	for name, held := range r.parts {
+		if name.streamer == proposer && name.height == r.height.number {
+			heard = max(heard, held.heard)
+		}
+	}
+	return heard > 0 && !r.reached(heard.Add(streamSilence))
 }
 
 func (r *Replica) hasRoomFor(announced *wire.Part) bool {
@@ -175,9 +190,9 @@ func (r *Replica) unpackOffers() {
 				parts = append(parts, held.payments)
 			case held.join != nil:
 				unchecked++
-				o.batch.expectShards(r.now)
+				r.expectShards(o.batch, r.now)
 			default:
-				o.batch.expectShards(held.heard)
+				r.expectShards(o.batch, held.heard)
 			}
 		}
 		if len(parts) < len(o.proposal.Parts) {

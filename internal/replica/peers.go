@@ -95,6 +95,11 @@ func (r *Replica) presence(key chain.Key) consensus.Presence {
 	return consensus.Up
 }
 
+// paced lengthens a wait in a large set, where every peer adds work.
+func (r *Replica) paced(least, perPeer time.Duration) time.Duration {
+	return max(least, time.Duration(len(r.connected))*perPeer)
+}
+
 // reachedBy returns the highest value that enough of the set's stake has reported.
 func (r *Replica) reachedBy(enough func(chain.Stake) bool, own uint64, value func(*wire.Status) uint64) uint64 {
 	set := r.height.set

@@ -15,7 +15,7 @@ const (
 	// tipPatience is how long a proposer waits for its own ledger before it leaves the tip alone.
 	tipPatience = 500 * time.Millisecond
 	// checkPatience is how long it waits for a backlog of forwarded payments to be checked.
-	checkPatience = 400 * time.Millisecond
+	checkPatience = 250 * time.Millisecond
 	// forwardPatience lets payments reach a proposer that stands in after a failed round.
 	forwardPatience = 120 * time.Millisecond
 )
@@ -100,11 +100,9 @@ func (r *Replica) nextTip() (tip chain.BatchRef, fresh bool) {
 
 func (r *Replica) buildFresh(p *wire.Proposal) {
 	h, parent, now, relays := r.height, r.head.Tip, r.now, r.liveRelays()
-	limit := r.cfg.Genesis.MaxBatch
-	if h.tipRefused {
-		// The last batch may have been too much to spread or check in time.
-		limit = max(limit>>min(p.Round, 4), 1)
-	}
+	// Earlier batches may have been too much to build, spread or check in time.
+	shrink := min(h.slowRounds, 4)
+	limit := max(r.cfg.Genesis.MaxBatch>>shrink, 1)
 	layouts, parts := r.closeStream()
 	lastCheck := checkAtMost
 	if len(parts) == 0 {
@@ -122,7 +120,7 @@ func (r *Replica) buildFresh(p *wire.Proposal) {
 		if err != nil {
 			return unlessSettled(err)
 		}
-		r.cfg.Pool.Check(lastCheck)
+		r.cfg.Pool.Check(lastCheck >> shrink)
 		if built, err = r.cfg.Books.Build(parent, now, r.cfg.Pool.Select(now, limit), limit); err != nil {
 			return unlessSettled(err)
 		}
@@ -132,9 +130,9 @@ func (r *Replica) buildFresh(p *wire.Proposal) {
 		case r.goesDirect(len(built.Body), relays):
 			inline = built
 		case len(parts) == 0:
-			s = r.planSpread(built.Body, relays)
+			s = r.planSpread(built.Body, relays, bytesPerRelay)
 		default:
-			p.Parts, s = layouts, r.planSpread(pack.Pack(built.Body, parts), relays)
+			p.Parts, s = layouts, r.planSpread(pack.Pack(built.Body, parts), relays, bytesPerRelay)
 		}
 		return nil
 	}, func() {

@@ -16,8 +16,12 @@ const (
 	// bytesPerRelay keeps the number of messages down when there is little to send.
 	bytesPerRelay = 8 << 10
 	minRelays     = 16
+	// partBurst is about half of what one relay sends for a part. Nobody is waiting for a part yet, so it
+	// goes in fewer, larger shards than a proposal, and every node handles fewer messages.
+	partBurst = 6 << 20
 	// shardSilence is how long after the last shard a batch is pulled instead.
-	shardSilence = 350 * time.Millisecond
+	shardSilence   = 350 * time.Millisecond
+	silencePerPeer = 2 * time.Millisecond
 )
 
 // A spread is how some bytes will reach every node: as one shard a relay, or
@@ -45,10 +49,10 @@ func (r *Replica) goesDirect(size int, relays []chain.Key) bool {
 	return size*len(relays) <= cmp.Or(r.cfg.DirectBytes, directBytes)
 }
 
-func (r *Replica) planSpread(payload []byte, relays []chain.Key) spread {
+func (r *Replica) planSpread(payload []byte, relays []chain.Key, perRelay int) spread {
 	var s spread
 	if !r.goesDirect(len(payload), relays) {
-		s.relays = relays[:shardCount(len(payload), len(relays))]
+		s.relays = relays[:shardCount(len(payload), perRelay, len(relays))]
 	}
 	s.layout, s.shards = shard.Split(payload, max(len(s.relays), 1))
 	return s
@@ -85,10 +89,7 @@ type assembly struct {
 // collect takes a message's shard, and passes it on if its source asks. With
 // the last one needed, it returns the job that joins them.
 func (r *Replica) collect(p *peer, a *assembly, m *wire.Message) (join func() ([]byte, error)) {
-	// A source that cut its bytes into too few shards would have every relay send nearly all of them.
-	// Seats with no node behind them can't relay, so they don't count.
-	relays := min(r.height.set.Len(), len(r.connected)+1)
-	relay := m.Relay && p.key == a.source && !a.relayed && int(a.layout.Count) >= shardCount(int(a.layout.Size), relays/3)
+	relay := m.Relay && p.key == a.source && !a.relayed && r.cutFinely(a.layout)
 	if a.done && !relay {
 		return nil
 	}
@@ -112,6 +113,15 @@ func (r *Replica) collect(p *peer, a *assembly, m *wire.Message) (join func() ([
 	return func() ([]byte, error) { return shard.Join(layout, shards) }
 }
 
-func shardCount(size, relays int) int {
-	return min(max(size/bytesPerRelay, minRelays), relays, shard.MaxCount)
+// cutFinely refuses so few shards that every relay would send nearly all the bytes. It allows
+// for a source that sees only a third of the relays. Seats with no node behind them don't count.
+func (r *Replica) cutFinely(layout shard.Layout) bool {
+	relays := min(r.height.set.Len(), len(r.connected)+1) / 3
+	return int(layout.Count) >= shardCount(int(layout.Size), partBytesPerRelay(relays), relays)
+}
+
+func partBytesPerRelay(relays int) int { return max(bytesPerRelay, partBurst/max(relays, 1)) }
+
+func shardCount(size, perRelay, relays int) int {
+	return min(max(size/perRelay, minRelays), relays, shard.MaxCount)
 }

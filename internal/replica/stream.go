@@ -68,7 +68,7 @@ func (r *Replica) streamParts(number chain.Height) {
 			payments = r.cfg.Pool.Stream(slot, least, room)
 		}
 		if len(payments) > 0 {
-			planned = r.planSpread(payments, relays)
+			planned = r.planSpread(payments, relays, partBytesPerRelay(len(relays)))
 			announced.Shards = planned.layout
 			announced.Signature = r.cfg.Key.Sign(announced.Claim(r.chainID).Digest)
 		}
