@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -79,11 +80,16 @@ func New(cfg Config) (*Client, error) {
 	if c.witnesses = cmp.Or(cfg.Witnesses, min(2, len(c.nodes))); c.witnesses < 1 || c.witnesses > len(c.nodes) {
 		return nil, fmt.Errorf("%d witnesses among %d nodes; want at least 1, and no more than there are nodes", c.witnesses, len(c.nodes))
 	}
+	patience := cmp.Or(cfg.Patience, 3*time.Second)
 	c.shared = &shared{
 		checker:  proof.Checker{ChainID: cfg.Genesis.ChainID(), Anchor: cfg.Genesis.Anchor, Verifier: keys.Verifier{}},
-		patience: cmp.Or(cfg.Patience, 3*time.Second),
+		patience: patience,
 		http: &http.Client{
-			Transport: &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: 30 * time.Second},
+			// net/http goes on with a dial and a handshake after their call has ended.
+			Transport: &http.Transport{
+				DialContext: (&net.Dialer{Timeout: patience}).DialContext, TLSHandshakeTimeout: patience,
+				MaxIdleConnsPerHost: 64, IdleConnTimeout: 30 * time.Second,
+			},
 			// A node must not be able to send its clients anywhere else.
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http/httptrace"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -28,12 +29,20 @@ const longestHold = 30 * time.Second
 // If enough nodes refuse it, the error wraps a *Refusal.
 func (c *Client) Send(ctx context.Context, p *chain.Payment) error {
 	return retry(ctx, func() error {
-		return c.sweep(ctx, func(node string) error { return c.post(ctx, node, p) })
+		return c.sweep(ctx, func(node string) error {
+			_, err := c.post(ctx, node, p)
+			return err
+		})
 	})
 }
 
-func (c *Client) post(ctx context.Context, node string, p *chain.Payment) error {
-	return c.call(ctx, node+"/v1/payments", 0, p, new(chain.Receipt))
+// post also reports whether the node may hold the payment: it was reached, and did not say no.
+func (c *Client) post(ctx context.Context, node string, p *chain.Payment) (mayHold bool, err error) {
+	reached := false
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { reached = true }})
+	err = c.call(ctx, node+"/v1/payments", 0, p, new(chain.Receipt))
+	_, saidNo := errors.AsType[*Refusal](err)
+	return reached && !saidNo, err
 }
 
 // Settle sends a signed payment, and sends it again elsewhere, until its outcome is proven
@@ -42,7 +51,7 @@ func (c *Client) post(ctx context.Context, node string, p *chain.Payment) error 
 // A *Refusal means that no node took the payment in this call. After any other error it may yet pay:
 // call Settle again with the same payment, never with a new nonce.
 func (c *Client) Settle(ctx context.Context, p *chain.Payment, want Firmness) (Outcome, error) {
-	return c.await(ctx, p.ID(c.ChainID()), want, func(node string) error { return c.post(ctx, node, p) })
+	return c.await(ctx, p.ID(c.ChainID()), want, p)
 }
 
 // Wait returns once a payment that anyone sent has an outcome that is proven that firm.
@@ -50,20 +59,21 @@ func (c *Client) Wait(ctx context.Context, id chain.Hash, want Firmness) (Outcom
 	return c.await(ctx, id, want, nil)
 }
 
-func (c *Client) await(ctx context.Context, id chain.Hash, want Firmness, send func(node string) error) (outcome Outcome, err error) {
+// await sends p to each node that it asks, unless p is nil.
+func (c *Client) await(ctx context.Context, id chain.Hash, want Firmness, p *chain.Payment) (outcome Outcome, err error) {
 	if want != Committed && want != Final {
 		return Outcome{}, fmt.Errorf("can't wait for %q; want committed or final", want)
 	}
 	// Each node that a payment is sent to forwards it, so resends slow down when the cluster does.
 	hold := c.patience
-	taken := send == nil
+	taken := p == nil
 	err = retry(ctx, func() error {
 		err := c.sweep(ctx, func(node string) (err error) {
-			if send != nil {
-				if err := send(node); err != nil {
+			if p != nil {
+				mayHold, err := c.post(ctx, node, p)
+				if taken = taken || mayHold; err != nil {
 					return err
 				}
-				taken = true
 			}
 			started := time.Now()
 			outcome, err = c.awaitAt(ctx, node, id, want, hold)
@@ -73,7 +83,7 @@ func (c *Client) await(ctx context.Context, id chain.Hash, want Firmness, send f
 			return err
 		})
 		if taken && errors.Is(err, errRefused) {
-			// A payment that one node took may pay whatever the others say, so only a proof ends the wait.
+			// A payment that one node may hold can pay whatever the others say, so only a proof ends the wait.
 			return errors.New(err.Error())
 		}
 		return err
