@@ -45,13 +45,15 @@ func newLineup() lineup {
 
 // add takes an offer whose sender's nonce in the ledger is at most its own.
 func (l *lineup) add(o *offer, ledgerNext uint64) {
+	at := spotOf(&o.Payment)
+	next := max(ledgerNext, l.next[at.from])
 	if _, repeat := l.known[o.fingerprint]; repeat {
-		l.dropped = append(l.dropped, o.peer)
+		if l.dropped = append(l.dropped, o.peer); at.nonce == next {
+			l.advance(at) // the first copy may be parked behind a gap that the ledger has closed
+		}
 		return
 	}
 	l.known[o.fingerprint] = struct{}{}
-	at := spotOf(&o.Payment)
-	next := max(ledgerNext, l.next[at.from])
 	if at.nonce > next {
 		if _, taken := l.parkedAt[at]; !taken {
 			l.parkedAt[at], l.parked = len(l.parked), append(grow(l.parked, 1), *o)

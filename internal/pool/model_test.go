@@ -169,3 +169,13 @@ func TestPoolFollowsTheModel(t *testing.T) {
 		expectEmpty(rt, m.Pool)
 	})
 }
+
+func TestARepeatFreesAnOfferWhoseGapTheLedgerHasClosed(t *testing.T) {
+	r := newRig(t, roomy)
+	r.offer(1, 0, pay(1, 1))
+	r.Check(unlimited)
+	r.commit(run(1, 0, 1))
+	r.offer(1, 0, pay(1, 1))
+	r.Check(unlimited)
+	expect(t, r.Select(0, unlimited), pay(1, 1))
+}
