@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/anchorhttp"
 	"harbor.example/kestrel/internal/check"
 	"harbor.example/kestrel/internal/devnet"
@@ -97,7 +98,7 @@ func (c *loadCommand) config(ctx context.Context) (config load.Config, err error
 		return config, err
 	}
 	if anchor := cmp.Or(c.Anchor, cluster.Anchor.API); anchor != "" && !c.Plain {
-		if config.Anchor, err = load.CleanURL(anchor); err != nil {
+		if config.Anchor, err = client.CleanURL(anchor); err != nil {
 			return config, err
 		}
 	}
@@ -133,7 +134,7 @@ func (c *loadCommand) cluster() (*testnet.Manifest, error) {
 // nodeURLs cleans the addresses that were given, or else returns the cluster's.
 func nodeURLs(given []string, cluster *testnet.Manifest) (urls []string, err error) {
 	for _, address := range strings.Fields(strings.Join(given, " ")) {
-		url, err := load.CleanURL(address)
+		url, err := client.CleanURL(address)
 		if err != nil {
 			return nil, err
 		}

@@ -11,8 +11,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/url"
-	"strings"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -39,19 +37,6 @@ func NewClient() *Client {
 
 // Close ends the idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
-
-// CleanURL turns host:port, or a URL as people type it, into the form that Client takes.
-func CleanURL(address string) (string, error) {
-	clean := strings.TrimSpace(address)
-	if !strings.Contains(clean, "://") {
-		clean = "http://" + clean
-	}
-	u, err := url.Parse(clean)
-	if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
-		return "", fmt.Errorf("%q is not an address such as http://127.0.0.1:7101", address)
-	}
-	return u.Scheme + "://" + u.Host + strings.TrimRight(u.Path, "/"), nil
-}
 
 // A Refusal is an answer that is not a success.
 type Refusal struct {

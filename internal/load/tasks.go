@@ -5,20 +5,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"harbor.example/kestrel/internal/wait"
 )
 
 // pause waits, and reports whether ctx is still live.
-func pause(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		timer := time.NewTimer(d)
-		defer timer.Stop()
-		select {
-		case <-timer.C:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
-}
+func pause(ctx context.Context, d time.Duration) bool { return wait.For(ctx, d) == nil }
 
 // Each calls f with every index below n, at most width at a time.
 func Each(n, width int, f func(i int)) {

@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"harbor.example/kestrel/internal/wait"
 )
 
 const (
@@ -36,10 +38,7 @@ func paceCollector(ctx context.Context, loaded <-chan struct{}) {
 			percent = want
 			debug.SetGCPercent(percent)
 		}
-		select {
-		case <-time.After(time.Second):
-		case <-ctx.Done():
-		}
+		_ = wait.For(ctx, time.Second)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchorhttp"
 	"harbor.example/kestrel/internal/replica"
+	"harbor.example/kestrel/internal/wait"
 )
 
 const (
@@ -73,7 +74,7 @@ func (r *reader) head(ctx context.Context, challenge chain.Hash, patience *time.
 // persist retries until attempt succeeds or ctx ends. A long outage logs once a minute.
 func (r *reader) persist(ctx context.Context, task string, attempt func() error) {
 	var warned time.Time
-	for wait := firstRetry; ; wait = min(2*wait, lastRetry) {
+	for retry := firstRetry; ; retry = min(2*retry, lastRetry) {
 		err := attempt()
 		if ctx.Err() != nil {
 			return
@@ -88,9 +89,6 @@ func (r *reader) persist(ctx context.Context, task string, attempt func() error)
 			warned = time.Now()
 			r.log.Warn("can't "+task+"; still trying", "cause", err)
 		}
-		select {
-		case <-time.After(wait/2 + rand.N(wait/2)):
-		case <-ctx.Done():
-		}
+		_ = wait.For(ctx, retry/2+rand.N(retry/2))
 	}
 }

@@ -80,7 +80,7 @@ func (r *Replica) Status() Status {
 		StakeByFork: map[chain.Fork]chain.Stake{},
 		Epoch:       epoch.Number, EpochEnds: epoch.Ends,
 		Registrations: r.anchor.Registrations(), Included: r.head.Cursor, Anchored: checkpoint.Cursor,
-		Counters: r.counters,
+		Deadline: r.anchor.NextDeadline(), Counters: r.counters,
 	}
 	for _, v := range set.Members() {
 		if v.Key == r.self {
@@ -89,13 +89,6 @@ func (r *Replica) Status() Status {
 		} else if p := r.peers[v.Key]; p != nil && p.up {
 			s.StakeByFork[p.status.Fork] += v.Stake
 		}
-	}
-	next := s.Anchored
-	if forkBlock, ok := r.anchor.ForkBlock(r.fork); ok {
-		next = max(next, forkBlock.Cursor)
-	}
-	if next < s.Registrations {
-		s.Deadline = r.anchor.Deadline(next)
 	}
 	if at := r.blocks[checkpoint.Height]; at != nil && checkpoint.Height <= r.published.Height {
 		s.UnanchoredPayments = r.blocks[r.published.Height].payments - at.payments
