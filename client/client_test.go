@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/internal/api/view"
 	"harbor.example/kestrel/internal/devnet"
 	"harbor.example/kestrel/internal/devnet/devnettest"
+	"harbor.example/kestrel/internal/must"
 	"harbor.example/kestrel/keys"
 )
 
@@ -29,7 +30,7 @@ func TestThroughAReset(t *testing.T) {
 
 	net.Hold()
 	before, err := wallet.Pay(ctx, order, client.Committed)
-	must(t, err)
+	must.Pass(t, err)
 	if r := before.Receipt; r.Status != chain.StatusCommitted || r.Fork != 0 || r.Height == 0 {
 		t.Fatalf("with proofs held, got %+v", r)
 	}
@@ -56,12 +57,12 @@ func TestThroughAReset(t *testing.T) {
 		}
 		time.Sleep(50 * time.Millisecond)
 		status, err := net.Status(ctx, devnet.Anchor)
-		must(t, err)
+		must.Pass(t, err)
 		afterReset += int(status.Fork)
 	}
 	disbelieves(t, "abandoned fork", func(ctx context.Context) (any, error) { return stuck.Wait(ctx, id, client.Committed) })
 	net.Release()
-	must(t, payers.Wait())
+	must.Pass(t, payers.Wait())
 
 	after, err := c.Wait(ctx, id, client.Final)
 	if err != nil || after.Receipt.Status != chain.StatusFinal || after.Block.Fork != 1 {
@@ -69,13 +70,13 @@ func TestThroughAReset(t *testing.T) {
 	}
 	devnettest.Eventually(t, "each payment paid once", func() bool {
 		account, err := c.Account(ctx, payee)
-		must(t, err)
+		must.Pass(t, err)
 		return account.Final.Balance == sent && account.Committed.Balance == sent
 	})
 	query, nonce := client.Query{Account: payee, FinalOnly: true, Limit: 7}, uint64(0)
 	devnettest.Eventually(t, "the whole history", func() bool {
 		page, err := c.History(ctx, query)
-		must(t, err)
+		must.Pass(t, err)
 		for _, outcome := range page.Outcomes {
 			if nonce++; outcome.Payment.Nonce != nonce-1 {
 				t.Fatalf("row %d has nonce %d", nonce, outcome.Payment.Nonce)
@@ -107,18 +108,18 @@ func TestNoncesAndUnhappyOutcomes(t *testing.T) {
 			t.Fatalf("got %v", err)
 		}
 		_, err = c.Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{To: key.Public(), Amount: 100}, client.Committed)
-		must(t, err)
+		must.Pass(t, err)
 		pays(t, w, 0)
 	})
 	t.Run("a rival is proven, and the wallet moves past it", func(t *testing.T) {
 		net.Hold()
 		w := c.Wallet(devnettest.Wallet(1))
 		p, err := w.Sign(ctx, client.Order{To: order.To, Amount: 2})
-		must(t, err)
+		must.Pass(t, err)
 		other := c.Wallet(devnettest.Wallet(1))
 		pays(t, other, 0)
 		pays(t, other, 1)
-		must(t, c.Send(ctx, p))
+		must.Pass(t, c.Send(ctx, p))
 		net.Release()
 		if outcome, err := w.Settle(ctx, p, client.Committed); err != nil || outcome.Receipt.Reason != chain.ReasonReplaced {
 			t.Fatalf("got %+v, %v", outcome, err)
@@ -128,8 +129,8 @@ func TestNoncesAndUnhappyOutcomes(t *testing.T) {
 	t.Run("a payment behind a gap is pending, and then proven expired", func(t *testing.T) {
 		w := c.Wallet(devnettest.Wallet(2))
 		p, err := w.Sign(ctx, client.Order{To: order.To, Amount: 1, Nonce: new(uint64(1)), Expiry: 4 * time.Second})
-		must(t, err)
-		must(t, c.Send(ctx, p))
+		must.Pass(t, err)
+		must.Pass(t, c.Send(ctx, p))
 		if outcome, err := c.Receipt(ctx, p.ID(c.ChainID())); err != nil || outcome.Receipt.Status != chain.StatusPending || outcome.Block != nil {
 			t.Fatalf("got %+v, %v", outcome, err)
 		}
@@ -147,13 +148,13 @@ func TestNoncesAndUnhappyOutcomes(t *testing.T) {
 	t.Run("without the anchor, final is proven and committed is not", func(t *testing.T) {
 		w := c.Wallet(devnettest.Wallet(3))
 		final, err := w.Pay(ctx, order, client.Final)
-		must(t, err)
+		must.Pass(t, err)
 		net.Hold()
 		committed, err := w.Pay(ctx, order, client.Committed)
-		must(t, err)
+		must.Pass(t, err)
 		net.Process(devnet.Anchor).Kill()
 		_, err = c.Wait(ctx, final.Receipt.ID, client.Final)
-		must(t, err)
+		must.Pass(t, err)
 		disbelieves(t, "only the anchor can tell", func(ctx context.Context) (any, error) { return c.Receipt(ctx, committed.Receipt.ID) })
 	})
 }
@@ -174,7 +175,7 @@ func TestBadInputIsRefusedBeforeAnyCall(t *testing.T) {
 	}
 	config.Nodes = []string{url}
 	c, err := client.New(config)
-	must(t, err)
+	must.Pass(t, err)
 	for cause, order := range map[string]client.Order{
 		"anyone could spend": {Amount: 1},
 		"expiry":             {To: keys.Generate().Public(), Expiry: 2 * time.Hour},

@@ -13,11 +13,12 @@ import (
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/api/view"
+	"harbor.example/kestrel/internal/must"
 )
 
 func mockedClient(t *testing.T, nodes ...string) *client.Client {
 	c, err := client.New(client.Config{Genesis: anchortest.New(1, 1, time.Second).Genesis, Anchor: nodes[0], Nodes: nodes})
-	must(t, err)
+	must.Pass(t, err)
 	t.Cleanup(c.Close)
 	return c
 }
@@ -33,7 +34,7 @@ func TestCutOffIsNoRefusalEvenFromEveryNode(t *testing.T) {
 	}}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	must(t, mockedClient(t, mock(t, node), mock(t, node)).Send(ctx, &chain.Payment{}))
+	must.Pass(t, mockedClient(t, mock(t, node), mock(t, node)).Send(ctx, &chain.Payment{}))
 }
 
 func TestWatchLeavesANodeThatIsCutOff(t *testing.T) {

@@ -16,11 +16,10 @@ import (
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/api/view"
 	"harbor.example/kestrel/internal/devnet/devnettest"
+	"harbor.example/kestrel/internal/must"
 	"harbor.example/kestrel/internal/proof"
 	"harbor.example/kestrel/keys"
 )
-
-var must = devnettest.Must
 
 // mock serves the answer whose key the request's path ends with, or else the one under "".
 func mock(t *testing.T, answers map[string]any) string {
@@ -54,7 +53,7 @@ func fetchProof(t *testing.T, node string, id chain.Hash) (p *proof.Proof) {
 	t.Helper()
 	devnettest.Eventually(t, "a proof", func() bool {
 		response, err := http.Get(node + "/v1/payments/" + id.String() + "/proof")
-		must(t, err)
+		must.Pass(t, err)
 		defer response.Body.Close()
 		return response.StatusCode == http.StatusOK && json.NewDecoder(response.Body).Decode(&p) == nil
 	})
@@ -63,8 +62,8 @@ func fetchProof(t *testing.T, node string, id chain.Hash) (p *proof.Proof) {
 
 func doctored(t *testing.T, p *proof.Proof, change func(*proof.Proof)) (copied *proof.Proof) {
 	text, err := json.Marshal(p)
-	must(t, err)
-	must(t, json.NewDecoder(bytes.NewReader(text)).Decode(&copied))
+	must.Pass(t, err)
+	must.Pass(t, json.NewDecoder(bytes.NewReader(text)).Decode(&copied))
 	change(copied)
 	return copied
 }
@@ -89,7 +88,7 @@ func disbelieves(t *testing.T, cause string, call func(context.Context) (any, er
 
 func quick(t *testing.T, net *devnettest.Net, urls ...string) *client.Client {
 	c, err := client.New(client.Config{Genesis: net.Genesis, Anchor: net.Manifest.Anchor.API, Nodes: urls, Patience: 500 * time.Millisecond})
-	must(t, err)
+	must.Pass(t, err)
 	return c
 }
 
@@ -99,7 +98,7 @@ func TestLyingNodes(t *testing.T) {
 	ctx, payee := net.Context, keys.Generate().Public()
 	pay := func(amount uint64, want client.Firmness) (chain.Hash, *proof.Proof) {
 		outcome, err := net.Client(net.URLs[0]).Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{To: payee, Amount: amount}, want)
-		must(t, err)
+		must.Pass(t, err)
 		return outcome.Receipt.ID, fetchProof(t, net.URLs[0], outcome.Receipt.ID)
 	}
 	finalID, final := pay(10, client.Final)

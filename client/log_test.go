@@ -11,35 +11,31 @@ import (
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/anchorhttp"
 	"harbor.example/kestrel/internal/disk"
+	"harbor.example/kestrel/internal/must"
 	"harbor.example/kestrel/keys"
 )
 
 // BenchmarkReadADayOfLog is what a new process pays before its first committed outcome, for each day of the chain's age.
 func BenchmarkReadADayOfLog(b *testing.B) {
-	must := func(err error) {
-		if err != nil {
-			b.Fatal(err)
-		}
-	}
 	const proofs = 24 * time.Hour / (2 * time.Second)
 	world, dir, now := anchortest.New(1, 1, time.Hour), disk.NewMemory(), chain.TimeOf(time.Now())
 	authority, err := anchor.OpenAuthority(world.Genesis, world.Anchor, keys.Verifier{}, dir, now)
-	must(err)
+	must.Pass(b, err)
 	for range proofs {
-		must(authority.Prove(now, world.Run(authority.Log(), authority.Log().Checkpoint(), 0, 1)))
+		must.Pass(b, authority.Prove(now, world.Run(authority.Log(), authority.Log().Checkpoint(), 0, 1)))
 	}
-	must(authority.Close())
+	must.Pass(b, authority.Close())
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(err)
+	must.Pass(b, err)
 	go func() {
 		_ = anchorhttp.Serve(b.Context(), listener, world.Genesis, world.Anchor, "token", dir, slog.New(slog.DiscardHandler)) // a failure shows below
 	}()
 	for b.Loop() {
 		url := listener.Addr().String()
 		c, err := New(Config{Genesis: world.Genesis, Anchor: url, Nodes: []string{url}})
-		must(err)
+		must.Pass(b, err)
 		_, err = c.takeFreshLog(b.Context())
-		must(err)
+		must.Pass(b, err)
 		c.Close()
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/api/view"
+	"harbor.example/kestrel/internal/must"
 )
 
 // A refusal tells the payer that it is safe to sign another payment.
@@ -23,7 +24,7 @@ func TestAPaymentIsNotRefusedIfANodeMayHoldIt(t *testing.T) {
 		c, err := client.New(client.Config{
 			Genesis: anchortest.New(1, 1, time.Second).Genesis, Anchor: first, Nodes: []string{first, mock(t, refusing), mock(t, refusing)},
 		})
-		must(t, err)
+		must.Pass(t, err)
 		defer c.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
@@ -46,18 +47,18 @@ func TestAPaymentIsNotRefusedIfANodeMayHoldIt(t *testing.T) {
 
 func TestANodeThatStallsItsHandshakeKeepsNoSocket(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
+	must.Pass(t, err)
 	defer listener.Close()
 	url := "https://" + listener.Addr().String()
 	c, err := client.New(client.Config{
 		Genesis: anchortest.New(1, 1, time.Second).Genesis, Anchor: url, Nodes: []string{url}, Patience: 200 * time.Millisecond,
 	})
-	must(t, err)
+	must.Pass(t, err)
 	go func() { _ = c.Send(t.Context(), new(chain.Payment)) }()
 	conn, err := listener.Accept()
-	must(t, err)
+	must.Pass(t, err)
 	defer conn.Close()
-	must(t, conn.SetDeadline(time.Now().Add(20*time.Second)))
+	must.Pass(t, conn.SetDeadline(time.Now().Add(20*time.Second)))
 	if _, err := io.Copy(io.Discard, conn); err != nil {
 		t.Errorf("the client never hung up: %v", err)
 	}

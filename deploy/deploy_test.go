@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/internal/devnet/devnettest"
+	"harbor.example/kestrel/internal/must"
 )
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
@@ -17,7 +18,7 @@ func TestMain(m *testing.M) { devnettest.Main(m) }
 // find returns what a pattern's group matches in a file, and fails if that is nothing.
 func find(t *testing.T, path, pattern string) (found []string) {
 	text, err := os.ReadFile(path)
-	devnettest.Must(t, err)
+	must.Pass(t, err)
 	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(string(text), -1) {
 		found = append(found, match[1])
 	}
@@ -30,10 +31,10 @@ func find(t *testing.T, path, pattern string) (found []string) {
 func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 	net := devnettest.Start(t, 10*time.Second)
 	response, err := http.Get(net.URLs[0] + "/metrics")
-	devnettest.Must(t, err)
+	must.Pass(t, err)
 	defer response.Body.Close()
 	served, err := io.ReadAll(response.Body)
-	devnettest.Must(t, err)
+	must.Pass(t, err)
 	for _, path := range []string{"alerts.yml", "../docs/operating.md", "../docs/runbook.md"} {
 		for _, name := range find(t, path, `\b(kestrel_[a-z_]+)`) {
 			if !regexp.MustCompile(`(?m)^(# TYPE )?` + name + `[ {]`).Match(served) {

@@ -18,6 +18,7 @@ import (
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/devnet"
 	"harbor.example/kestrel/internal/devnet/devnettest"
+	"harbor.example/kestrel/internal/must"
 )
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
@@ -45,7 +46,7 @@ func TestCreditsEachFinalDepositOnce(t *testing.T) {
 
 	open := func() *book {
 		b, err := openBook(path, c.ChainID(), exchange.Public())
-		devnettest.Must(t, err)
+		must.Pass(t, err)
 		return b
 	}
 	start := func(pollEvery time.Duration, urls ...string) (stop func()) {
@@ -53,12 +54,12 @@ func TestCreditsEachFinalDepositOnce(t *testing.T) {
 		var err error
 		b, nodes, done := open(), net.Client(urls...), make(chan struct{})
 		go func() { err = collect(running, nodes, b, pollEvery); close(done) }()
-		return func() { cancel(); <-done; devnettest.Must(t, err) }
+		return func() { cancel(); <-done; must.Pass(t, err) }
 	}
 	pay := func(from int, to chain.Key, amount, customer uint64, want client.Firmness) {
 		t.Helper()
 		_, err := c.Wallet(devnettest.Wallet(from)).Pay(ctx, client.Order{To: to, Amount: amount, Reference: customer}, want)
-		devnettest.Must(t, err)
+		must.Pass(t, err)
 	}
 	expect := func(what string, want map[uint64]uint64) {
 		t.Helper()

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/history/historytest"
+	"harbor.example/kestrel/internal/must"
 )
 
 // BenchmarkCalls times each handler without the network, on a batch of 3,000 payments.
@@ -34,7 +34,7 @@ func BenchmarkCalls(b *testing.B) {
 		})
 	}
 	run("post 1", http.MethodPost, "/v1/payments", payments[3000].AppendJSON(nil))
-	run("post 1000", http.MethodPost, "/v1/payments", historytest.Must(json.Marshal(payments[3000:])))
+	run("post 1000", http.MethodPost, "/v1/payments", must.Get(json.Marshal(payments[3000:])))
 	for _, call := range [][2]string{
 		{"status", "/v1/status"}, {"receipt", n.path(payments[7])}, {"proof", n.path(payments[7]) + "/proof"}, {"account", account},
 		{"page of 100", account + "/payments"}, {"batch", batch}, {"batch IDs", batch + "/ids"},

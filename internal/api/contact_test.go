@@ -8,7 +8,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/api/view"
-	"harbor.example/kestrel/internal/history/historytest"
+	"harbor.example/kestrel/internal/must"
 )
 
 func TestACutOffNodeSendsPayersAwayAndStillAnswersReaders(t *testing.T) {
@@ -42,7 +42,7 @@ func TestACutOffNodeSendsPayersAwayAndStillAnswersReaders(t *testing.T) {
 func TestAStreamIsToldOfEachCutOnceAndGoesOn(t *testing.T) {
 	n := newTestNode(t)
 	open := func() (awaitLine func(want string)) {
-		response := historytest.Must((&http.Client{Timeout: time.Minute}).Get(n.url + "/v1/events")) //nolint:bodyclose // closed by the clean-up
+		response := must.Get((&http.Client{Timeout: time.Minute}).Get(n.url + "/v1/events")) //nolint:bodyclose // closed by the clean-up
 		t.Cleanup(func() { response.Body.Close() })
 		lines := bufio.NewScanner(response.Body)
 		return func(want string) {

@@ -11,7 +11,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/api/view"
-	"harbor.example/kestrel/internal/history/historytest"
+	"harbor.example/kestrel/internal/must"
 )
 
 func TestWaitersStreamsAndBytesAreBounded(t *testing.T) {
@@ -60,7 +60,7 @@ func TestALanePacesThenRefuses(t *testing.T) {
 
 func TestConnectionsAreBounded(t *testing.T) {
 	n := newTestNode(t)
-	listener := historytest.Must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	ctx, stop := context.WithCancel(t.Context())
 	served := make(chan error)
 	go func() { served <- Serve(ctx, listener, n.mux, Limits{Connections: 1}, n.server.Log) }()
@@ -70,7 +70,7 @@ func TestConnectionsAreBounded(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer response.Body.Close()
-		return answer{response.StatusCode, response.Header, historytest.Must(io.ReadAll(response.Body))}
+		return answer{response.StatusCode, response.Header, must.Get(io.ReadAll(response.Body))}
 	}
 	first, second := &http.Client{Transport: &http.Transport{}}, &http.Client{Transport: &http.Transport{}}
 	if got := ask(first); got.status != http.StatusOK {

@@ -22,6 +22,7 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/api/view"
 	"harbor.example/kestrel/internal/history/historytest"
+	"harbor.example/kestrel/internal/must"
 	"harbor.example/kestrel/internal/pool"
 	"harbor.example/kestrel/internal/replica"
 	"harbor.example/kestrel/keys"
@@ -76,7 +77,7 @@ func newTestNode(t testing.TB, changes ...func(*Config)) *testNode {
 
 // spec is the OpenAPI file, made to refuse any field that it does not name.
 var spec = sync.OnceValue(func() *openapi3.T {
-	doc := historytest.Must(openapi3.NewLoader().LoadFromData(openAPI))
+	doc := must.Get(openapi3.NewLoader().LoadFromData(openAPI))
 	var tighten func(ref *openapi3.SchemaRef)
 	tighten = func(ref *openapi3.SchemaRef) {
 		if ref == nil {
@@ -165,7 +166,7 @@ func get[T any](n *testNode, path string) T {
 
 func (n *testNode) post(payments any) answer {
 	n.t.Helper()
-	return n.do(http.MethodPost, "/v1/payments", historytest.Must(json.Marshal(payments)))
+	return n.do(http.MethodPost, "/v1/payments", must.Get(json.Marshal(payments)))
 }
 
 func (n *testNode) path(p chain.Payment) string { return "/v1/payments/" + p.ID(n.ChainID).String() }
@@ -194,7 +195,7 @@ type event struct{ id, name, data string }
 // events opens a stream, and returns a function that reads its next event, or none at its end.
 func (n *testNode) events(query, lastID string) func() event {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
-	request := historytest.Must(http.NewRequestWithContext(ctx, http.MethodGet, n.url+"/v1/events"+query, nil))
+	request := must.Get(http.NewRequestWithContext(ctx, http.MethodGet, n.url+"/v1/events"+query, nil))
 	request.Header.Set("Last-Event-ID", lastID)
 	response, err := http.DefaultClient.Do(request) //nolint:bodyclose // closed by the clean-up
 	if err != nil || response.StatusCode != http.StatusOK {

@@ -11,6 +11,7 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/api/view"
 	"harbor.example/kestrel/internal/history/historytest"
+	"harbor.example/kestrel/internal/must"
 	"harbor.example/kestrel/internal/proof"
 	"harbor.example/kestrel/keys"
 )
@@ -90,7 +91,7 @@ func TestALyingNodeIsCaught(t *testing.T) {
 		"a made-up account":         {"expired", func(p *proof.Proof) { p.Payment, p.Account.Accounts[0].Nonce = paid, 0 }},
 	} {
 		var p proof.Proof
-		if err := json.Unmarshal(historytest.Must(json.Marshal(proofs[lie.of])), &p); err != nil {
+		if err := json.Unmarshal(must.Get(json.Marshal(proofs[lie.of])), &p); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := n.verify(&p, p.Payment.ID(n.ChainID), n.Anchor.Log()); err != nil {
@@ -134,7 +135,7 @@ func TestOnlyThePresentSetsPrecommitsCount(t *testing.T) {
 func FuzzProof(f *testing.F) {
 	n := newTestNode(f)
 	for _, p := range everyProof(n) {
-		f.Add(historytest.Must(json.Marshal(p)))
+		f.Add(must.Get(json.Marshal(p)))
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
 		var p proof.Proof

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/internal/devnet/devnettest"
+	"harbor.example/kestrel/internal/must"
 )
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
@@ -79,7 +80,7 @@ func TestWalletAndStatusThroughAReset(t *testing.T) {
 		Paid       bool
 		CanChange  bool `json:"can_change"`
 	}
-	devnettest.Must(t, json.Unmarshal([]byte(s.says("wallet pay "+bob+" 100 --json")), &paid))
+	must.Pass(t, json.Unmarshal([]byte(s.says("wallet pay "+bob+" 100 --json")), &paid))
 	if paid.Status != "committed" || !paid.Paid || !paid.CanChange {
 		t.Errorf("got %+v", paid)
 	}

@@ -17,7 +17,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/disk"
 	"harbor.example/kestrel/internal/history"
-	"harbor.example/kestrel/internal/history/historytest"
+	"harbor.example/kestrel/internal/must"
 )
 
 // madeUpBooks work each payment out from its place, so that only history's own cost is measured.
@@ -77,8 +77,8 @@ func BenchmarkIndex(b *testing.B) {
 func benchmarkIndex(b *testing.B, perBlock, blocks int) {
 	genesis, path := &chain.Genesis{}, b.TempDir()
 	books := madeUpBooks{headers: map[chain.Hash]chain.BatchHeader{}}
-	store := historytest.Must(disk.OS(path))
-	h := historytest.Must(history.Open(history.Config{Genesis: genesis, Books: books, Store: store, Dir: disk.NewMemory()}))
+	store := must.Get(disk.OS(path))
+	h := must.Get(history.Open(history.Config{Genesis: genesis, Books: books, Store: store, Dir: disk.NewMemory()}))
 	base := genesis.Header()
 	h.Rebased(base)
 	drain := func() time.Duration {

@@ -19,6 +19,7 @@ import (
 	"harbor.example/kestrel/internal/disk"
 	"harbor.example/kestrel/internal/history"
 	"harbor.example/kestrel/internal/history/historytest"
+	"harbor.example/kestrel/internal/must"
 )
 
 var update = flag.Bool("update", false, "write the golden files again")
@@ -44,8 +45,8 @@ func wantAll(t *testing.T, h *history.History, ids []chain.Hash, status chain.St
 }
 
 func dump(store disk.Dir) (text string) {
-	for _, name := range historytest.Must(store.List()) {
-		text += fmt.Sprintf("%s %x\n", name, historytest.Must(disk.ReadAll(store, name)))
+	for _, name := range must.Get(store.List()) {
+		text += fmt.Sprintf("%s %x\n", name, must.Get(disk.ReadAll(store, name)))
 	}
 	return text
 }
@@ -94,7 +95,7 @@ func TestAResetAndACarryWriteAndReadNothing(t *testing.T) {
 }
 
 func TestRealFilesKeepTheIndexAndArePruned(t *testing.T) {
-	c, store := historytest.New(2, start), historytest.Must(disk.OS(t.TempDir()))
+	c, store := historytest.New(2, start), must.Get(disk.OS(t.TempDir()))
 	reopen := func() *countingBooks {
 		if err := c.History.Close(); err != nil {
 			t.Fatal(err)
@@ -110,7 +111,7 @@ func TestRealFilesKeepTheIndexAndArePruned(t *testing.T) {
 		t.Errorf("%d batches were indexed again", books.read)
 	}
 	wantAll(t, c.History, ids, chain.StatusFinal)
-	page := historytest.Must(c.History.Payments(history.Query{Account: c.Wallets[1].Public(), Limit: 50, NewestFirst: true}))
+	page := must.Get(c.History.Payments(history.Query{Account: c.Wallets[1].Public(), Limit: 50, NewestFirst: true}))
 	if len(page.Payments) != 50 || page.Payments[49].Receipt.ID != ids[10] {
 		t.Errorf("the newest 50 are %+v", page)
 	}
@@ -139,10 +140,10 @@ func TestVersion1StillOpens(t *testing.T) {
 	c, ids := goldenChain(t)
 	if *update {
 		_ = os.WriteFile("testdata/index-v1.txt", []byte(dump(c.Store)), 0o644)
-		_ = os.WriteFile("testdata/incidents-v1.json", historytest.Must(disk.ReadAll(c.Dir, "incidents")), 0o644)
+		_ = os.WriteFile("testdata/incidents-v1.json", must.Get(disk.ReadAll(c.Dir, "incidents")), 0o644)
 	}
 	resets, evidence := c.History.Resets(), c.History.Evidence()
-	c.Store, c.Dir = load(string(historytest.Must(os.ReadFile("testdata/index-v1.txt")))), withIncidents(historytest.Must(os.ReadFile("testdata/incidents-v1.json")))
+	c.Store, c.Dir = load(string(must.Get(os.ReadFile("testdata/index-v1.txt")))), withIncidents(must.Get(os.ReadFile("testdata/incidents-v1.json")))
 	if books := restartCounting(c); books.read != 0 {
 		t.Errorf("%d batches were indexed again", books.read)
 	}
@@ -171,7 +172,7 @@ func TestAnUnusableIndexIsRebuilt(t *testing.T) {
 		"empty":          func([]byte) []byte { return nil },
 	} {
 		c, ids := goldenChain(t)
-		first := historytest.Must(disk.ReadAll(c.Store, "run-0000000000"))
+		first := must.Get(disk.ReadAll(c.Store, "run-0000000000"))
 		c.Store = load(dump(c.Store) + fmt.Sprintf("run-0000000000 %x\n", spoil(first)))
 		if books := restartCounting(c); books.read != 6 {
 			t.Errorf("%s: %d batches were indexed again", name, books.read)
@@ -182,7 +183,7 @@ func TestAnUnusableIndexIsRebuilt(t *testing.T) {
 
 func TestADamagedPageIsAnErrorAndNeverAnUnknownPayment(t *testing.T) {
 	c, ids := goldenChain(t)
-	first := historytest.Must(disk.ReadAll(c.Store, "run-0000000000"))
+	first := must.Get(disk.ReadAll(c.Store, "run-0000000000"))
 	first[4+binary.BigEndian.Uint32(first)]++
 	c.Store = load(dump(c.Store) + fmt.Sprintf("run-0000000000 %x\n", first))
 	c.Restart()
@@ -247,7 +248,7 @@ func TestACursorSurvivesACarryButNotAFallback(t *testing.T) {
 	c := historytest.New(2, start)
 	payMany(c, 2)
 	q := history.Query{Account: c.Wallets[1].Public(), Limit: 4}
-	q.Cursor = historytest.Must(c.History.Payments(q)).Next
+	q.Cursor = must.Get(c.History.Payments(q)).Next
 	c.Reset()
 	if page, err := c.History.Payments(q); err != nil || len(page.Payments) != 0 || page.Next != q.Cursor {
 		t.Errorf("before the carry, got %+v, %v", page, err)
@@ -266,7 +267,7 @@ func TestACursorSurvivesACarryButNotAFallback(t *testing.T) {
 
 func TestAStreamThatMissedEventsIsToldSo(t *testing.T) {
 	c := historytest.New(2, start)
-	slow, f := historytest.Must(c.History.Follow("", nil)), historytest.Must(c.History.Follow("", nil))
+	slow, f := must.Get(c.History.Follow("", nil)), must.Get(c.History.Follow("", nil))
 	payMany(c, 2)
 	first := drain(t, f)[0].ID
 	c.Finalize(2)
@@ -292,7 +293,7 @@ func TestDroppedPaymentsThatNeverEnteredABlockAreBounded(t *testing.T) {
 	p := c.Pay(0, 1, 1, 1)
 	id := func(i int) (id chain.Hash) { binary.BigEndian.PutUint64(id[:], uint64(i)); return id }
 	for i := range history.MaxClosed + 1 {
-		historytest.Must(c.History.Admit(&p, id(i), func() error { return nil }))
+		must.Get(c.History.Admit(&p, id(i), func() error { return nil }))
 	}
 	c.Now += 61_000
 	c.Commit()
@@ -316,7 +317,7 @@ func TestClientsBesideRun(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	f := historytest.Must(c.History.Follow("", nil))
+	f := must.Get(c.History.Follow("", nil))
 	for height := 1; height <= 100; height += 2 {
 		block, parent := c.Blocks[height+1].Header, c.Blocks[height].Header
 		for _, header := range c.Batches(c.Blocks[height-1].Header.Tip, block.Tip) {
@@ -344,8 +345,8 @@ func TestClientsBesideRun(t *testing.T) {
 // FuzzDamagedInput checks that a damaged index can hide a receipt but never make one up, and that nothing panics.
 func FuzzDamagedInput(f *testing.F) {
 	c, ids := goldenChain(f)
-	cursor := historytest.Must(c.History.Payments(history.Query{Account: c.Wallets[0].Public(), Limit: 1})).Next
-	f.Add(dump(c.Store), historytest.Must(disk.ReadAll(c.Dir, "incidents")), cursor, "1-2-1")
+	cursor := must.Get(c.History.Payments(history.Query{Account: c.Wallets[0].Public(), Limit: 1})).Next
+	f.Add(dump(c.Store), must.Get(disk.ReadAll(c.Dir, "incidents")), cursor, "1-2-1")
 	f.Fuzz(func(t *testing.T, index string, incidents []byte, cursor, eventID string) {
 		_, _ = history.Open(history.Config{Genesis: c.Genesis, Books: c.Books, Store: disk.NewMemory(), Dir: withIncidents(incidents), Layout: history.TinyLayout})
 		c.Store = load(index)

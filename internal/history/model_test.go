@@ -12,6 +12,7 @@ import (
 	"harbor.example/kestrel/internal/disk"
 	"harbor.example/kestrel/internal/history"
 	"harbor.example/kestrel/internal/history/historytest"
+	"harbor.example/kestrel/internal/must"
 )
 
 const start = chain.Time(1_800_000_000_000)
@@ -76,7 +77,7 @@ func TestReceiptsFollowTheModel(t *testing.T) {
 
 func (m *model) follow() {
 	m.newFeed = true
-	m.feed, m.told = historytest.Must(m.History.Follow("", new(m.Wallets[0].Public()))), map[chain.Hash]chain.Receipt{}
+	m.feed, m.told = must.Get(m.History.Follow("", new(m.Wallets[0].Public()))), map[chain.Hash]chain.Receipt{}
 }
 
 func (m *model) step() string {
@@ -183,7 +184,7 @@ func (m *model) restart() {
 	}
 	listed := map[chain.Hash]bool{}
 	for _, header := range append(m.Batches(chain.BatchRef{}, m.Head().Tip), m.Orphans...) {
-		for _, claim := range historytest.Must(m.Books.Batch(header.ID())).Claims(m.ChainID) {
+		for _, claim := range must.Get(m.Books.Batch(header.ID())).Claims(m.ChainID) {
 			listed[claim.Digest] = true
 		}
 	}
@@ -199,7 +200,7 @@ func (m *model) readChain() {
 	m.placed = nil
 	for height, block := range m.Blocks[1:] {
 		for _, header := range m.Batches(m.Blocks[height].Header.Tip, block.Header.Tip) {
-			batch := historytest.Must(m.Books.Batch(header.ID()))
+			batch := must.Get(m.Books.Batch(header.ID()))
 			for i, claim := range batch.Claims(m.ChainID) {
 				r := chain.Receipt{ID: claim.Digest, Fork: block.Header.Fork, Height: block.Header.Height, Batch: header.ID(), Index: uint32(i)}
 				switch final := r.Height <= m.Final; {

@@ -7,10 +7,11 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/history"
 	"harbor.example/kestrel/internal/history/historytest"
+	"harbor.example/kestrel/internal/must"
 )
 
 func admit(c *historytest.Chain, p chain.Payment) chain.Hash {
-	return historytest.Must(c.History.Admit(&p, p.ID(c.ChainID), func() error { return nil })).ID
+	return must.Get(c.History.Admit(&p, p.ID(c.ChainID), func() error { return nil })).ID
 }
 
 func TestAPaymentThatCommitsWhileItIsBeingTaken(t *testing.T) {
@@ -76,7 +77,7 @@ func TestADropIsToldOnceAndSurvivesACrash(t *testing.T) {
 	c.Restart()
 	wantAll(t, c.History, []chain.Hash{id}, chain.StatusDropped)
 
-	f := historytest.Must(c.History.Follow("", new(c.Wallets[0].Public())))
+	f := must.Get(c.History.Follow("", new(c.Wallets[0].Public())))
 	c.Commit()
 	c.Finalize(3)
 	if events := drain(t, f); len(events) != 2 {

@@ -10,16 +10,12 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/ledger/ledgertest"
+	"harbor.example/kestrel/internal/must"
 )
 
 const now chain.Time = 1_800_000_000_500
 
-type failer interface {
-	Helper()
-	Fatalf(string, ...any)
-}
-
-func open(t failer, m *ledgertest.Model) *State {
+func open(t must.Test, m *ledgertest.Model) *State {
 	t.Helper()
 	var wallets []Wallet
 	for _, address := range m.Order[:len(m.Order)-1] { // Open adds the fee account
@@ -32,7 +28,7 @@ func open(t failer, m *ledgertest.Model) *State {
 	return s
 }
 
-func sameAccounts(t failer, s *State, m *ledgertest.Model) {
+func sameAccounts(t must.Test, s *State, m *ledgertest.Model) {
 	t.Helper()
 	if s.Len() != len(m.Order) {
 		t.Fatalf("%d accounts, want %d", s.Len(), len(m.Order))
@@ -64,12 +60,12 @@ type walk struct {
 	parted                  bool
 }
 
-func newWalk(t failer, m *ledgertest.Model) *walk {
+func newWalk(t must.Test, m *ledgertest.Model) *walk {
 	trunk := open(t, m)
 	return &walk{trunk: trunk, branch: trunk.Branch(), trunkModel: m, branchModel: m}
 }
 
-func grow(t failer, rng *rand.Rand, s *State, m *ledgertest.Model, most int) step {
+func grow(t must.Test, rng *rand.Rand, s *State, m *ledgertest.Model, most int) step {
 	candidates := m.Traffic(rng, rng.IntN(most+1), now)
 	limit := rng.IntN(2*most + 1)
 	after, wantBody := m.Next(candidates, now, limit)
@@ -93,7 +89,7 @@ func grow(t failer, rng *rand.Rand, s *State, m *ledgertest.Model, most int) ste
 	return step{change, after}
 }
 
-func (w *walk) move(t failer, rng *rand.Rand, most int) {
+func (w *walk) move(t must.Test, rng *rand.Rand, most int) {
 	switch choice := rng.IntN(10); {
 	case choice < 4:
 		next := grow(t, rng, w.branch, w.branchModel, most)
@@ -113,7 +109,7 @@ func (w *walk) move(t failer, rng *rand.Rand, most int) {
 	sameAccounts(t, w.branch, w.branchModel)
 }
 
-func (w *walk) checkRoots(t failer) {
+func (w *walk) checkRoots(t must.Test) {
 	if w.trunk.Root() != w.trunkModel.Root() || w.branch.Root() != w.branchModel.Root() {
 		t.Fatalf("a root differs from the model's")
 	}

@@ -24,6 +24,7 @@ import (
 	"harbor.example/kestrel/internal/books"
 	"harbor.example/kestrel/internal/disk"
 	"harbor.example/kestrel/internal/home"
+	"harbor.example/kestrel/internal/must"
 	"harbor.example/kestrel/internal/testnet"
 	"harbor.example/kestrel/keys"
 )
@@ -35,29 +36,18 @@ type cluster struct {
 	homes []*home.Node
 }
 
-func must[T any](value T, err error) T {
-	check(err)
-	return value
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
-
 func newCluster(t *testing.T, validators, followers int) *cluster {
 	anchor, places, err := testnet.OnFreePorts(validators + followers)
-	check(err)
-	c := &cluster{T: t, plan: must(testnet.NewPlan(testnet.Rules{
+	must.Do(err)
+	c := &cluster{T: t, plan: must.Get(testnet.NewPlan(testnet.Rules{
 		Wallets: 10, Family: keys.DevnetFamily, Epoch: time.Minute, BlockInterval: 50 * time.Millisecond,
 		MaxBatch: 100, MaxValidators: 4, Stakes: testnet.Stakes(validators, false),
 	}, anchor, places))}
 	dir, config := t.TempDir(), home.DefaultConfig()
 	config.Log.Level = "error"
-	check(c.plan.WriteAll(dir, config))
+	must.Do(c.plan.WriteAll(dir, config))
 	for i := range places {
-		c.homes = append(c.homes, must(home.LoadNode(testnet.NodeHome(dir, i))))
+		c.homes = append(c.homes, must.Get(home.LoadNode(testnet.NodeHome(dir, i))))
 	}
 	return c
 }
@@ -77,7 +67,7 @@ func (c *cluster) background(run func(context.Context) error) (stop func()) {
 }
 
 func (c *cluster) startAnchor() {
-	listener := must(net.Listen("tcp", c.plan.Anchor.Listen))
+	listener := must.Get(net.Listen("tcp", c.plan.Anchor.Listen))
 	c.background(func(ctx context.Context) error {
 		return anchorhttp.Serve(ctx, listener, c.plan.Genesis, c.plan.AnchorKey, c.plan.Token, disk.NewMemory(), slog.New(slog.DiscardHandler))
 	})
@@ -89,14 +79,14 @@ func (c *cluster) start(i int) (stop func()) {
 
 // call returns 0 if the node is not listening.
 func (c *cluster) call(i int, method, path string, body []byte) (int, []byte) {
-	request := must(http.NewRequest(method, "http://"+c.homes[i].Config.API.Listen+path, bytes.NewReader(body)))
+	request := must.Get(http.NewRequest(method, "http://"+c.homes[i].Config.API.Listen+path, bytes.NewReader(body)))
 	request.Close = true
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return 0, nil
 	}
 	defer response.Body.Close()
-	return response.StatusCode, must(io.ReadAll(response.Body))
+	return response.StatusCode, must.Get(io.ReadAll(response.Body))
 }
 
 func await[T any](c *cluster, i int, path string, holds func(T) bool) {
@@ -129,7 +119,7 @@ func (c *cluster) pay(i int, nonce uint64) string {
 }
 
 func names(dir string) (all []string) {
-	for _, entry := range must(os.ReadDir(dir)) {
+	for _, entry := range must.Get(os.ReadDir(dir)) {
 		all = append(all, entry.Name())
 	}
 	return all
@@ -194,17 +184,17 @@ func TestANodeLeftAloneRefusesPaymentsAndKeepsThoseItTook(t *testing.T) {
 func TestStatusAnswersWhileTheBooksLoad(t *testing.T) {
 	c := newCluster(t, 1, 0)
 	h := c.homes[0]
-	accounts := must(os.ReadFile(h.Path(h.Config.Storage.Accounts)))
+	accounts := must.Get(os.ReadFile(h.Path(h.Config.Storage.Accounts)))
 	h.Config.Storage.Accounts = filepath.Join(t.TempDir(), "slow")
-	check(syscall.Mkfifo(h.Config.Storage.Accounts, 0o600))
+	must.Do(syscall.Mkfifo(h.Config.Storage.Accounts, 0o600))
 	c.startAnchor()
 	c.start(0)
-	slow := must(os.OpenFile(h.Config.Storage.Accounts, os.O_WRONLY, 0))
+	slow := must.Get(os.OpenFile(h.Config.Storage.Accounts, os.O_WRONLY, 0))
 	await(c, 0, "/v1/status", unready)
 	if status, _ := c.call(0, http.MethodGet, "/v1/blocks/1", nil); status != http.StatusServiceUnavailable {
 		t.Errorf("a block request got %d", status)
 	}
-	must(slow.Write(accounts))
+	must.Get(slow.Write(accounts))
 	slow.Close()
 	await(c, 0, "/v1/status", voting)
 }
@@ -220,17 +210,17 @@ func TestStartUpErrorsNameTheirCause(t *testing.T) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
-	lock := must(h.Lock())
+	lock := must.Get(h.Lock())
 	expect("another process is running")
 	lock.Close()
 
-	taken := must(net.Listen("tcp", h.Config.API.Listen))
+	taken := must.Get(net.Listen("tcp", h.Config.API.Listen))
 	expect("api.listen in " + h.Path(home.ConfigFile))
 	taken.Close()
 
 	h.Config.Storage.Accounts = "elsewhere.csv"
 	expect("elsewhere.csv: no such file")
-	check(os.WriteFile(h.Path("elsewhere.csv"), []byte(chain.Key{1}.String()+",5\n"), 0o600))
+	must.Do(os.WriteFile(h.Path("elsewhere.csv"), []byte(chain.Key{1}.String()+",5\n"), 0o600))
 	expect("genesis")
 }
 
@@ -238,15 +228,15 @@ func TestDamageInASealedBatchStopsTheNode(t *testing.T) {
 	c := newCluster(t, 1, 0)
 	n := &node{home: c.homes[0]}
 	opening := func() (io.ReadCloser, error) { return n.home.OpenAccounts() }
-	n.books = must(books.Open(must(disk.OS(n.dataPath(booksDir))), n.home.Genesis, opening, books.Options{SegmentBytes: 1}))
+	n.books = must.Get(books.Open(must.Get(disk.OS(n.dataPath(booksDir))), n.home.Genesis, opening, books.Options{SegmentBytes: 1}))
 	for tip := n.books.Base().Tip; tip.Seq < 3; {
-		tip = must(n.books.Build(tip, 0, nil, 0)).Header.Ref()
+		tip = must.Get(n.books.Build(tip, 0, nil, 0)).Header.Ref()
 	}
-	check(n.books.Close())
+	must.Do(n.books.Close())
 	path := filepath.Join(n.dataPath(booksDir), "batches-000001.log")
-	data := must(os.ReadFile(path))
+	data := must.Get(os.ReadFile(path))
 	data[len(data)-1] ^= 1
-	check(os.WriteFile(path, data, 0o600))
+	must.Do(os.WriteFile(path, data, 0o600))
 
 	// With no anchor nothing commits, so nobody asks for the batch.
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

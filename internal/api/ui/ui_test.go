@@ -18,6 +18,7 @@ import (
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/api/ui"
 	"harbor.example/kestrel/internal/devnet/devnettest"
+	"harbor.example/kestrel/internal/must"
 )
 
 var screenshots = flag.String("screenshots", "", "a folder to save pictures of the page in")
@@ -89,7 +90,7 @@ func TestThePageThroughAReset(t *testing.T) {
 	wallet, payee := net.Client().Wallet(devnettest.Wallet(0)), devnettest.Wallet(1).Public()
 	pay := func(amount uint64) string {
 		outcome, err := wallet.Pay(net.Context, client.Order{To: payee, Amount: amount, Reference: 42}, client.Committed)
-		devnettest.Must(t, err)
+		must.Pass(t, err)
 		return outcome.Receipt.ID.String()
 	}
 	keepBusy(t, net)
@@ -152,7 +153,7 @@ func TestThePageThroughAReset(t *testing.T) {
 	net.Process(0).Kill()
 	page.see("#notices", "does not answer")
 	drawsADeepReset(page)
-	devnettest.Must(t, net.Start(0))
+	must.Pass(t, net.Start(0))
 	page.see("#notices", "All is well")
 	page.see("#resets tr", "0 → 1")
 }

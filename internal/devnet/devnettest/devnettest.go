@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/internal/cli"
 	"harbor.example/kestrel/internal/devnet"
 	"harbor.example/kestrel/internal/home"
+	"harbor.example/kestrel/internal/must"
 	"harbor.example/kestrel/internal/testnet"
 	"harbor.example/kestrel/keys"
 )
@@ -37,16 +38,8 @@ func Main(m *testing.M) {
 // Command returns a run of kestrel.
 func Command(t *testing.T, args ...string) *exec.Cmd {
 	self, err := os.Executable()
-	Must(t, err)
+	must.Pass(t, err)
 	return exec.CommandContext(t.Context(), self, args...)
-}
-
-// Must ends the test at an error.
-func Must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // Eventually waits until done reports true.
@@ -82,15 +75,15 @@ func Start(t *testing.T, epoch time.Duration) *Net {
 	}
 	const validators = 4
 	anchor, places, err := testnet.OnFreePorts(validators)
-	Must(t, err)
+	must.Pass(t, err)
 	plan, err := testnet.NewPlan(testnet.Rules{
 		Wallets: 10, Family: keys.DevnetFamily, Epoch: epoch, BlockInterval: 500 * time.Millisecond,
 		MaxBatch: 1000, Stakes: testnet.Stakes(validators, false),
 	}, anchor, places)
-	Must(t, err)
+	must.Pass(t, err)
 	dir, config := t.TempDir(), home.DefaultConfig()
 	config.Anchor.Relay = false
-	Must(t, plan.WriteAll(dir, config))
+	must.Pass(t, plan.WriteAll(dir, config))
 	ctx, cancel := context.WithTimeout(t.Context(), Limit)
 	n := &Net{
 		Cluster: &devnet.Cluster{Manifest: plan.Manifest(dir), Dir: dir, Binary: Command(t).Path},
@@ -103,12 +96,12 @@ func Start(t *testing.T, epoch time.Duration) *Net {
 		}
 		n.Kill()
 	})
-	Must(t, n.Manifest.Write(filepath.Join(dir, testnet.ManifestFile)))
+	must.Pass(t, n.Manifest.Write(filepath.Join(dir, testnet.ManifestFile)))
 	var all []int
 	for i, node := range n.Manifest.Nodes {
 		all, n.URLs = append(all, i), append(n.URLs, node.API)
 	}
-	Must(t, n.Boot(ctx, all))
+	must.Pass(t, n.Boot(ctx, all))
 	return n
 }
 
@@ -118,7 +111,7 @@ func (n *Net) Client(urls ...string) *client.Client {
 		urls = n.URLs
 	}
 	c, err := client.New(client.Config{Genesis: n.Genesis, Anchor: n.Manifest.Anchor.API, Nodes: urls})
-	Must(n.t, err)
+	must.Pass(n.t, err)
 	n.t.Cleanup(c.Close)
 	return c
 }
@@ -130,24 +123,26 @@ func (n *Net) Hold(lagging ...int) {
 	for _, i := range lagging {
 		faults.Lag[n.Manifest.Nodes[i].Key] = anchorhttp.MaxLag
 	}
-	Must(n.t, n.anchor.SetFaults(n.Context, n.plan.Token, faults))
+	must.Pass(n.t, n.anchor.SetFaults(n.Context, n.plan.Token, faults))
 }
 
 // Release ends all of the anchor's faults.
-func (n *Net) Release() { Must(n.t, n.anchor.SetFaults(n.Context, n.plan.Token, anchorhttp.Faults{})) }
+func (n *Net) Release() {
+	must.Pass(n.t, n.anchor.SetFaults(n.Context, n.plan.Token, anchorhttp.Faults{}))
+}
 
 // Register posts a change of stake. While proofs are held, that brings a reset within two epochs.
 func (n *Net) Register() {
 	node := n.plan.Nodes[0]
 	nonce, err := n.anchor.NextNonce(n.Context, node.Key.Public())
-	Must(n.t, err)
+	must.Pass(n.t, err)
 	r := chain.Registration{Stake: node.Stake + 10, Address: node.Peers.Public, Nonce: nonce}
 	r.Sign(n.Genesis.ChainID(), node.Key)
 	_, err = n.anchor.Register(n.Context, r, n.plan.Token)
-	Must(n.t, err)
+	must.Pass(n.t, err)
 }
 
 // AwaitFork waits until a node, or devnet.Anchor, has reached a fork.
 func (n *Net) AwaitFork(node int, fork chain.Fork) {
-	Must(n.t, n.Await(n.Context, []int{node}, func(s view.Status) bool { return s.Fork >= fork }))
+	must.Pass(n.t, n.Await(n.Context, []int{node}, func(s view.Status) bool { return s.Fork >= fork }))
 }

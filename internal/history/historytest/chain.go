@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/internal/disk"
 	"harbor.example/kestrel/internal/history"
 	"harbor.example/kestrel/internal/ledger"
+	"harbor.example/kestrel/internal/must"
 	"harbor.example/kestrel/keys"
 )
 
@@ -50,12 +51,6 @@ type Chain struct {
 	starts    uint64
 }
 
-// Must returns value, and panics if there is an error.
-func Must[T any](value T, err error) T {
-	check(err)
-	return value
-}
-
 // New starts a chain with some wallets, and a node that is ready.
 func New(wallets int, now chain.Time) *Chain {
 	c := &Chain{Now: now, anchorNow: now, Validator: keys.TestWallet("validator", 0), Store: disk.NewMemory(), Dir: disk.NewMemory()}
@@ -69,27 +64,21 @@ func New(wallets int, now chain.Time) *Chain {
 		Name: "test", Time: now, Anchor: anchorKey.Public(), Epoch: time.Minute, BlockInterval: time.Second,
 		Fee: 1, FeeAccount: fees, MaxValidators: 4, MaxBatch: 1 << 16,
 		Validators: []chain.Validator{{Key: c.Validator.Public(), Stake: 1}},
-		LedgerRoot: Must(ledger.Root(ledger.Wallets(opening), fees)),
+		LedgerRoot: must.Get(ledger.Root(ledger.Wallets(opening), fees)),
 	}
 	c.ChainID, c.Blocks = c.Genesis.ChainID(), []chain.Certificate{{Header: c.Genesis.Header()}}
 	var file bytes.Buffer
-	check(ledger.WriteOpening(&file, ledger.Wallets(opening)))
-	c.Books = Must(books.Open(disk.NewMemory(), c.Genesis, func() (io.ReadCloser, error) { return io.NopCloser(&file), nil }))
-	c.Anchor = Must(anchor.OpenAuthority(c.Genesis, anchorKey, keys.Verifier{}, disk.NewMemory(), now))
+	must.Do(ledger.WriteOpening(&file, ledger.Wallets(opening)))
+	c.Books = must.Get(books.Open(disk.NewMemory(), c.Genesis, func() (io.ReadCloser, error) { return io.NopCloser(&file), nil }))
+	c.Anchor = must.Get(anchor.OpenAuthority(c.Genesis, anchorKey, keys.Verifier{}, disk.NewMemory(), now))
 	c.Restart()
 	return c
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
 }
 
 func (c *Chain) announce(tell func(h *history.History)) {
 	if !c.Silent {
 		tell(c.History)
-		check(c.History.Drain())
+		must.Do(c.History.Drain())
 	}
 }
 
@@ -125,11 +114,11 @@ func (c *Chain) child() chain.Header { return c.Anchor.Log().Child(c.Head(), c.H
 
 // Commit commits a fresh batch of those payments that may enter it, which ends any carry.
 func (c *Chain) Commit(payments ...chain.Payment) *chain.Batch {
-	batch := Must(c.Books.Build(c.Head().Tip, c.Now, payments, c.Genesis.MaxBatch))
+	batch := must.Get(c.Books.Build(c.Head().Tip, c.Now, payments, c.Genesis.MaxBatch))
 	c.announce(func(h *history.History) { h.Stored(batch) })
 	block := c.child()
 	block.Tip, block.Carrying, c.Orphans = batch.Header.Ref(), false, nil
-	check(c.Books.MoveTo(block.Tip))
+	must.Do(c.Books.MoveTo(block.Tip))
 	c.commit(block)
 	return batch
 }
@@ -141,17 +130,17 @@ func (c *Chain) Idle() { c.commit(c.child()) }
 func (c *Chain) Carry(n int) {
 	block := c.child()
 	block.Tip, c.Orphans = c.Orphans[n-1].Ref(), c.Orphans[n:]
-	check(c.Books.MoveTo(block.Tip))
+	must.Do(c.Books.MoveTo(block.Tip))
 	c.commit(block)
 }
 
 // Finalize anchors the chain up to a height.
 func (c *Chain) Finalize(height chain.Height) {
 	for run := range slices.Chunk(c.Blocks[c.Final+1:height+1], anchor.MaxProof) {
-		check(c.Anchor.Prove(c.anchorNow, run))
+		must.Do(c.Anchor.Prove(c.anchorNow, run))
 	}
 	block := c.Blocks[height].Header
-	check(c.Books.Finalize(block))
+	must.Do(c.Books.Finalize(block))
 	c.Final = height
 	c.announce(func(h *history.History) { h.Finalized(block) })
 }
@@ -161,11 +150,11 @@ func (c *Chain) Reset() {
 	log := c.Anchor.Log()
 	registration := chain.Registration{Stake: chain.Stake(2 + log.Registrations()), Nonce: log.Registrations()}
 	registration.Sign(c.ChainID, c.Validator)
-	Must(c.Anchor.Register(c.anchorNow, registration))
+	must.Get(c.Anchor.Register(c.anchorNow, registration))
 	old := log.Fork()
 	for log.Fork() == old {
 		c.anchorNow = log.Epoch().Ends
-		Must(c.Anchor.Tick(c.anchorNow))
+		must.Get(c.Anchor.Tick(c.anchorNow))
 	}
 	checkpoint := log.Checkpoint()
 	c.Orphans = append(c.Batches(checkpoint.Tip, c.Head().Tip), c.Orphans...)
@@ -198,7 +187,7 @@ func (c *Chain) repeat(after, through chain.Height) {
 // Restart replaces History as a crash would, unless it was closed first.
 func (c *Chain) Restart() {
 	c.starts++
-	c.History = Must(history.Open(history.Config{
+	c.History = must.Get(history.Open(history.Config{
 		Genesis: c.Genesis, Books: cmp.Or[history.Books](c.WrappedBooks, c.Books), Store: c.Store, Dir: c.Dir, Session: c.starts,
 		Now: func() chain.Time { return c.Now }, Layout: history.TinyLayout,
 	}))
