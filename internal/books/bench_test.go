@@ -17,6 +17,7 @@ import (
 	"harbor.example/kestrel/internal/disk"
 	"harbor.example/kestrel/internal/ledger"
 	"harbor.example/kestrel/internal/ledger/ledgertest"
+	"harbor.example/kestrel/internal/must"
 )
 
 var wallets = flag.Int("wallets", 4_000_000, "the number of wallets in benchmarks")
@@ -34,27 +35,27 @@ type bench struct {
 
 func newBench(b *testing.B) *bench {
 	root, err := ledger.Root(testWallets(*wallets, 1e9), ledgertest.FeeAccount)
-	must(b, err)
+	must.Pass(b, err)
 	n := &bench{b: b, path: b.TempDir(), rng: rand.New(rand.NewPCG(1, 1)), nonces: make([]uint32, *wallets),
 		genesis: &chain.Genesis{Fee: 1, FeeAccount: ledgertest.FeeAccount, MaxBatch: 50_000, LedgerRoot: root}}
 	file, err := os.Create(filepath.Join(n.path, "accounts"))
-	must(b, err)
-	must(b, ledger.WriteOpening(file, testWallets(*wallets, 1e9)), file.Sync(), file.Close())
+	must.Pass(b, err)
+	must.Pass(b, ledger.WriteOpening(file, testWallets(*wallets, 1e9)), file.Sync(), file.Close())
 	n.open()
 	n.refs = []chain.BatchRef{n.Base().Tip}
-	b.Cleanup(func() { must(b, n.Close()) })
+	b.Cleanup(func() { must.Pass(b, n.Close()) })
 	return n
 }
 
 func (n *bench) open() {
 	if n.Books != nil {
-		must(n.b, n.Close())
+		must.Pass(n.b, n.Close())
 		n.Books = nil
 	}
 	dir, err := disk.OS(n.path)
-	must(n.b, err)
+	must.Pass(n.b, err)
 	n.Books, err = Open(dir, n.genesis, func() (io.ReadCloser, error) { return os.Open(filepath.Join(n.path, "accounts")) })
-	must(n.b, err)
+	must.Pass(n.b, err)
 }
 
 func (n *bench) tip() chain.BatchRef { return n.refs[len(n.refs)-1] }
@@ -75,11 +76,11 @@ func (n *bench) traffic(count int) []chain.Payment {
 
 func (n *bench) commit(payments []chain.Payment) *chain.Batch {
 	batch, err := n.Build(n.tip(), 0, payments, len(payments))
-	must(n.b, err)
+	must.Pass(n.b, err)
 	if n.refs = append(n.refs, batch.Header.Ref()); batch.Len() != len(payments) {
 		n.b.Fatalf("%d of %d payments entered", batch.Len(), len(payments))
 	}
-	must(n.b, n.MoveTo(n.tip()))
+	must.Pass(n.b, n.MoveTo(n.tip()))
 	return batch
 }
 
@@ -116,9 +117,9 @@ func BenchmarkBlock(b *testing.B) {
 				payments := proposer.traffic(size)
 				var batch *chain.Batch
 				t.time("build", func() { batch = proposer.commit(payments) })
-				t.time("add", func() { must(b, voter.Add(batch)) })
-				t.time("move", func() { must(b, voter.MoveTo(proposer.tip())) })
-				t.time("finalize", func() { must(b, voter.Finalize(proposer.block())) })
+				t.time("add", func() { must.Pass(b, voter.Add(batch)) })
+				t.time("move", func() { must.Pass(b, voter.MoveTo(proposer.tip())) })
+				t.time("finalize", func() { must.Pass(b, voter.Finalize(proposer.block())) })
 			}
 			t.report(b)
 		})
@@ -132,14 +133,14 @@ func BenchmarkReset(b *testing.B) {
 			n, t := newBench(b), timings{}
 			n.grow(depth)
 			for b.Loop() {
-				t.time("kept", func() { must(b, n.MoveTo(n.tip())) })
+				t.time("kept", func() { must.Pass(b, n.MoveTo(n.tip())) })
 				n.changes.dropThrough(n.tip().Seq) // so that every batch is read and executed
 				t.time("plain", func() {
 					n.rollBack(n.head.Load(), n.tip())
-					must(b, n.MoveTo(n.tip()))
+					must.Pass(b, n.MoveTo(n.tip()))
 				})
 			}
-			t.time("finalize", func() { must(b, n.Finalize(n.block())) })
+			t.time("finalize", func() { must.Pass(b, n.Finalize(n.block())) })
 			t.report(b)
 		})
 	}
@@ -151,13 +152,13 @@ func BenchmarkRestart(b *testing.B) {
 	t.time("open-genesis", n.open)
 	for b.Loop() {
 		n.grow(1)
-		must(b, n.Finalize(n.block()), n.Snapshot())
+		must.Pass(b, n.Finalize(n.block()), n.Snapshot())
 		n.grow(800)
 		t.time("open", n.open)
 		stop := n.timeReads(t)
-		t.time("replay", func() { must(b, n.MoveTo(n.tip())) })
-		t.time("finalize", func() { must(b, n.Finalize(n.block())) })
-		t.time("snapshot", func() { must(b, n.Snapshot()) })
+		t.time("replay", func() { must.Pass(b, n.MoveTo(n.tip())) })
+		t.time("finalize", func() { must.Pass(b, n.Finalize(n.block())) })
+		t.time("snapshot", func() { must.Pass(b, n.Snapshot()) })
 		stop()
 	}
 	t.report(b)
@@ -203,7 +204,7 @@ func BenchmarkGrowth(b *testing.B) {
 			}
 			t.time("build", func() { n.commit(payments) })
 			if i%5 == 4 {
-				t.time("finalize", func() { must(b, n.Finalize(n.block())) })
+				t.time("finalize", func() { must.Pass(b, n.Finalize(n.block())) })
 			}
 		}
 	}
@@ -217,10 +218,10 @@ func BenchmarkJoin(b *testing.B) {
 	source, joiner, t := newBench(b), newBench(b), timings{}
 	for b.Loop() {
 		source.grow(1)
-		must(b, source.Finalize(source.block()), source.Snapshot())
+		must.Pass(b, source.Finalize(source.block()), source.Snapshot())
 		var d *Download
 		t.time("fetch", func() { d = fetch(b, joiner.Books, source.Books, source.block()) })
-		t.time("restore", func() { must(b, joiner.Restore(d)) })
+		t.time("restore", func() { must.Pass(b, joiner.Restore(d)) })
 	}
 	t.report(b)
 }

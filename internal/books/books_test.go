@@ -13,6 +13,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/disk"
 	"harbor.example/kestrel/internal/ledger/ledgertest"
+	"harbor.example/kestrel/internal/must"
 )
 
 func TestInvalidBatchesChangeNothing(t *testing.T) {
@@ -42,7 +43,7 @@ func TestInvalidBatchesChangeNothing(t *testing.T) {
 		}
 	}
 	wantError(t, b.Add(w.child(good).Batch), ErrNotFound)
-	must(t, b.Add(good.Batch), b.MoveTo(good.ref()))
+	must.Pass(t, b.Add(good.Batch), b.MoveTo(good.ref()))
 	w.wantState(t, b.Head, good)
 	for _, index := range []int{-1, good.Len()} {
 		_, _, err := b.Entry(good.ref().ID, index)
@@ -76,7 +77,7 @@ func TestABlockMayLeaveTheTipWhereItIs(t *testing.T) {
 	w, dir := newWorld(t, 3, 1), disk.NewMemory()
 	b := w.open(t, dir)
 	block := chain.Header{Fork: 1, Height: 1, Tip: w.root.ref(), Carrying: true}
-	must(t, b.Snapshot(), b.Finalize(block), b.Snapshot(), b.Snapshot())
+	must.Pass(t, b.Snapshot(), b.Finalize(block), b.Snapshot(), b.Snapshot())
 	if b = w.open(t, dir); b.Base() != block || !slices.Equal(b.Snapshots(), []chain.Height{1}) {
 		t.Fatalf("base %+v, snapshots %v", b.Base(), b.Snapshots())
 	}
@@ -109,7 +110,7 @@ func TestWhatIsNotRead(t *testing.T) {
 	b := w.open(t, dir)
 	addAll(t, b, line)
 	clear(dir.read)
-	must(t, b.MoveTo(line[40].ref()), b.Finalize(line[30].block()), b.MoveTo(line[40].ref()))
+	must.Pass(t, b.MoveTo(line[40].ref()), b.Finalize(line[30].block()), b.MoveTo(line[40].ref()))
 	if len(dir.read) > 0 {
 		t.Fatalf("carrying and finalizing fresh batches read %v", dir.read)
 	}
@@ -129,7 +130,7 @@ func TestReadsPinASnapshotForAWhile(t *testing.T) {
 		if pinned := seq <= 3+maxReprieve; pinned != (err == nil) || pinned != (b.PruneLimit(0) == 1) {
 			t.Fatalf("before snapshot %d: limit %d, %v", seq, b.PruneLimit(0), err)
 		}
-		must(t, b.Finalize(line[seq].block()), b.Snapshot(), b.Prune(99))
+		must.Pass(t, b.Finalize(line[seq].block()), b.Snapshot(), b.Prune(99))
 	}
 	if !slices.Equal(b.Snapshots(), []chain.Height{30, 32}) || b.PruneLimit(minBatchBytes) != 14 || b.PruneLimit(1<<30) != 0 {
 		t.Fatalf("kept %v, limit %d", b.Snapshots(), b.PruneLimit(minBatchBytes))
@@ -144,7 +145,7 @@ func TestBadPiecesAreRefused(t *testing.T) {
 	tip, rival := w.child(w.root), w.child(w.root)
 	source, b := w.snapshotted(t, disk.NewMemory(), tip), w.open(t, disk.NewMemory())
 	other, err := w.snapshotted(t, disk.NewMemory(), rival).Piece(2, 0)
-	must(t, err)
+	must.Pass(t, err)
 	d := b.NewDownload(tip.block())
 	for name, spoil := range map[string]func(*SnapshotPiece){
 		"height":      func(p *SnapshotPiece) { p.Height++ },
@@ -161,7 +162,7 @@ func TestBadPiecesAreRefused(t *testing.T) {
 		"ledger root": func(p *SnapshotPiece) { *p = *other; p.Batch = tip.Header },
 	} {
 		piece, err := source.Piece(2, 0)
-		must(t, err)
+		must.Pass(t, err)
 		spoil(piece)
 		if err := d.Accept(piece); !errors.Is(err, ErrInvalid) || !slices.Equal(d.Missing(9), []uint64{0}) {
 			t.Errorf("wrong %s: %v", name, err)
@@ -203,19 +204,19 @@ func TestAllThreeCallersAtOnce(t *testing.T) {
 	wg.Go(func() {
 		defer done.Store(true)
 		for tip := range anchored {
-			must(lane{t}, b.Finalize(tip.block()), b.Snapshot(), b.Prune(b.PruneLimit(0)))
+			must.Pass(lane{t}, b.Finalize(tip.block()), b.Snapshot(), b.Prune(b.PruneLimit(0)))
 		}
 	})
 	unlessSettled := func(err error) {
 		if !errors.Is(err, ErrSettled) {
-			must(t, err)
+			must.Pass(t, err)
 		}
 	}
 	for i := range length {
 		if i+1 == length/2 {
-			must(t, b.Restore(download))
+			must.Pass(t, b.Restore(download))
 		}
-		must(t, b.Add(line[i+1].Batch))
+		must.Pass(t, b.Add(line[i+1].Batch))
 		if i%50 < 8 || i%50 == 49 { // short steps, then a long one
 			anchored <- line[i+1]
 		}
@@ -226,12 +227,12 @@ func TestAllThreeCallersAtOnce(t *testing.T) {
 	}
 	close(anchored)
 	wg.Wait()
-	must(t, b.MoveTo(line[length].ref()))
+	must.Pass(t, b.MoveTo(line[length].ref()))
 	w.wantState(t, b.Head, line[length])
 	w.wantState(t, b.Final, line[length])
 }
 
-func readOnce(t failer, w *world, b *Books, rng *rand.Rand) {
+func readOnce(t must.Test, w *world, b *Books, rng *rand.Rand) {
 	n := rng.IntN(400) - 1
 	w.check(t, b.Final, n)
 	m := w.check(t, b.Head, n)
@@ -239,7 +240,7 @@ func readOnce(t failer, w *world, b *Books, rng *rand.Rand) {
 		t.Fatalf("wrong entry: %v", err)
 	}
 	if proof, err := b.ProveAccount(ledgertest.Address(n)); !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrBusy) {
-		must(t, err)
+		must.Pass(t, err)
 		w.check(t, func(address chain.Key) (chain.Account, bool, chain.BatchRef) {
 			account, err := proof.Verify(address)
 			return account, err == nil, proof.Block.Tip
@@ -247,7 +248,7 @@ func readOnce(t failer, w *world, b *Books, rng *rand.Rand) {
 	}
 	for _, height := range b.Snapshots() {
 		if _, err := b.Piece(uint64(height), 1); !errors.Is(err, ErrNotFound) {
-			must(t, err)
+			must.Pass(t, err)
 		}
 	}
 }
@@ -283,7 +284,7 @@ func TestReadersStayAtTheLastFinalBlockThroughALongFinalize(t *testing.T) {
 		reads++
 		w.wantState(t, b.Final, w.root)
 	}
-	must(t, b.Finalize(tip.block()))
+	must.Pass(t, b.Finalize(tip.block()))
 	if reads < finalizeRun {
 		t.Fatalf("looked only %d times on the way", reads)
 	}
@@ -302,11 +303,11 @@ func TestALongFinalizeLeapsFromTheHead(t *testing.T) {
 		// Reopened, the books have changes cached only for the batches added from here on.
 		b := w.open(t, dir)
 		addAll(t, b, line[target-3:])
-		must(t, b.MoveTo(line[len(line)-1].ref()))
+		must.Pass(t, b.MoveTo(line[len(line)-1].ref()))
 		dir.onRead = func() { t.Fatal("read a batch on the way") }
-		must(t, b.Finalize(line[target].block()))
+		must.Pass(t, b.Finalize(line[target].block()))
 		w.wantState(t, b.Final, line[target])
 		dir.onRead = func() {}
-		must(t, b.Snapshot()) // this checks the root
+		must.Pass(t, b.Snapshot()) // this checks the root
 	}
 }

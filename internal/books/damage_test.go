@@ -13,12 +13,14 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/codec"
 	"harbor.example/kestrel/internal/disk"
+	"harbor.example/kestrel/internal/disk/disktest"
+	"harbor.example/kestrel/internal/must"
 	"harbor.example/kestrel/internal/reclog"
 )
 
 func nameOf(m *made) string { return snapshotName{m.block().Height, m.Header.Seq}.String() }
 
-func wantMessage(t failer, err error, parts ...string) {
+func wantMessage(t must.Test, err error, parts ...string) {
 	t.Helper()
 	for _, part := range parts {
 		if err == nil || !strings.Contains(err.Error(), part) {
@@ -28,7 +30,7 @@ func wantMessage(t failer, err error, parts ...string) {
 }
 
 // sample returns a folder with snapshots at batches 4 and 6 of 8.
-func sample(t failer) (*world, *disk.Memory, []*made) {
+func sample(t must.Test) (*world, *disk.Memory, []*made) {
 	w, dir := newWorld(t, 20, 1), disk.NewMemory()
 	line := w.line(w.root, 8)
 	addAll(t, w.snapshotted(t, dir, line[4], line[6]), line[6:])
@@ -36,7 +38,7 @@ func sample(t failer) (*world, *disk.Memory, []*made) {
 }
 
 // neverWrong opens a folder that may be damaged. Each answer must be right or a named error.
-func neverWrong(t failer, w *world, dir disk.Dir, line []*made, name string) (noticed bool) {
+func neverWrong(t must.Test, w *world, dir disk.Dir, line []*made, name string) (noticed bool) {
 	t.Helper()
 	ok := func(err error) bool {
 		if err != nil && !errors.Is(err, ErrNotFound) {
@@ -62,7 +64,7 @@ func neverWrong(t failer, w *world, dir disk.Dir, line []*made, name string) (no
 		}
 		for index := range uint64(4) {
 			if piece, err := b.Piece(uint64(m.block().Height), index); ok(err) {
-				must(t, b.NewDownload(m.block()).Accept(piece))
+				must.Pass(t, b.NewDownload(m.block()).Accept(piece))
 			}
 		}
 	}
@@ -79,7 +81,7 @@ func TestFlippedBytesAreNoticed(t *testing.T) {
 		data, _ := disk.ReadAll(whole, name)
 		for at := 0; at < len(data); at += 1 + w.rng.IntN(5) {
 			dir := whole.Clone()
-			rewrite(t, dir, name, flip(at))
+			disktest.Rewrite(t, dir, name, flip(at))
 			noticed := neverWrong(t, w, dir, line, name)
 			if after, _ := disk.ReadAll(dir, name); !noticed && !bytes.Equal(after, data) {
 				t.Fatalf("byte %d of %s was neither reported nor rebuilt", at, name)
@@ -95,10 +97,10 @@ func TestLastSegmentCutAtEveryByte(t *testing.T) {
 	data, _ := disk.ReadAll(whole, name)
 	for size := range data {
 		dir := whole.Clone()
-		rewrite(t, dir, name, func(data []byte) []byte { return data[:size] })
+		disktest.Rewrite(t, dir, name, func(data []byte) []byte { return data[:size] })
 		b := w.open(t, dir)
 		addAll(t, b, line[6:])
-		must(t, b.MoveTo(line[8].ref()))
+		must.Pass(t, b.MoveTo(line[8].ref()))
 		wantBatch(t, b, line[8])
 	}
 }
@@ -117,10 +119,10 @@ func TestDamagedSnapshotsFallBackOnlyWhereBatchesReach(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			dir := whole.Clone()
 			if c.prune {
-				must(t, w.open(t, dir).Prune(4))
+				must.Pass(t, w.open(t, dir).Prune(4))
 			}
 			for _, m := range c.damaged {
-				rewrite(t, dir, nameOf(m), flip(40))
+				disktest.Rewrite(t, dir, nameOf(m), flip(40))
 			}
 			before, _ := dir.List()
 			b, err := Open(dir, w.genesis, w.opening, small)
@@ -131,11 +133,11 @@ func TestDamagedSnapshotsFallBackOnlyWhereBatchesReach(t *testing.T) {
 				}
 				return
 			}
-			must(t, err)
+			must.Pass(t, err)
 			if w.wantState(t, b.Final, c.want); len(b.Repairs()) != len(c.damaged) {
 				t.Fatalf("repairs: %v", b.Repairs())
 			}
-			must(t, b.Finalize(line[6].block()), b.Snapshot())
+			must.Pass(t, b.Finalize(line[6].block()), b.Snapshot())
 			w.wantState(t, w.open(t, dir).Final, line[6])
 		})
 	}
@@ -152,11 +154,11 @@ func TestOpenRefusesWhatItCannotTrust(t *testing.T) {
 
 	fetched := disk.NewMemory()
 	joiner := w.open(t, fetched)
-	must(t, joiner.Restore(fetch(t, joiner, w.open(t, whole), line[6].block())))
-	rewrite(t, fetched, nameOf(line[6]), func(data []byte) []byte { return data[:5] })
+	must.Pass(t, joiner.Restore(fetch(t, joiner, w.open(t, whole), line[6].block())))
+	disktest.Rewrite(t, fetched, nameOf(line[6]), func(data []byte) []byte { return data[:5] })
 	wantMessage(t, open(fetched, w), "is damaged", "sync from peers")
 
-	must(t, w.open(t, whole).Prune(4), whole.Remove(nameOf(line[4])), whole.Remove(nameOf(line[6])))
+	must.Pass(t, w.open(t, whole).Prune(4), whole.Remove(nameOf(line[4])), whole.Remove(nameOf(line[6])))
 	wantMessage(t, open(whole, w), "a snapshot is missing")
 
 	other.accounts = w.accounts
@@ -170,17 +172,17 @@ func TestVersion1Opens(t *testing.T) {
 	const golden = "testdata/v1"
 	w, fresh, _ := sample(t)
 	if *update {
-		must(t, os.Mkdir(golden, 0o755))
+		must.Pass(t, os.Mkdir(golden, 0o755))
 		names, _ := fresh.List()
 		for _, name := range names {
 			data, _ := disk.ReadAll(fresh, name)
-			must(t, os.WriteFile(filepath.Join(golden, name), data, 0o644))
+			must.Pass(t, os.WriteFile(filepath.Join(golden, name), data, 0o644))
 		}
 	}
 	path := t.TempDir()
-	must(t, os.CopyFS(path, os.DirFS(golden)))
+	must.Pass(t, os.CopyFS(path, os.DirFS(golden)))
 	real, err := disk.OS(path)
-	must(t, err)
+	must.Pass(t, err)
 	dir := countingDir{real, map[string]int{}}
 	b := w.open(t, dir)
 	defer b.Close()
@@ -190,7 +192,7 @@ func TestVersion1Opens(t *testing.T) {
 	tip := w.root
 	for _, header := range b.Stored()[1:] {
 		batch, err := b.Batch(header.ID())
-		must(t, err)
+		must.Pass(t, err)
 		var payments []chain.Payment
 		for i := range batch.Len() {
 			payments = append(payments, batch.Payment(i))
@@ -200,7 +202,7 @@ func TestVersion1Opens(t *testing.T) {
 		w.byRef[tip.ref()] = tip
 		wantBatch(t, b, tip)
 	}
-	must(t, b.MoveTo(tip.ref()))
+	must.Pass(t, b.MoveTo(tip.ref()))
 	if w.wantState(t, b.Head, tip); tip.Header.Seq != 8 {
 		t.Fatalf("found %d batches", tip.Header.Seq)
 	}
@@ -215,7 +217,7 @@ func FuzzFiles(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, i uint8, data []byte) {
 		dir, name := whole.Clone(), names[int(i)%len(names)]
-		rewrite(t, dir, name, func([]byte) []byte { return data })
+		disktest.Rewrite(t, dir, name, func([]byte) []byte { return data })
 		neverWrong(t, w, dir, line, name)
 	})
 }
@@ -236,7 +238,7 @@ func FuzzPiece(f *testing.F) {
 	w, dir, line := sample(f)
 	b := w.open(f, dir)
 	piece, err := b.Piece(12, 1)
-	must(f, err)
+	must.Pass(f, err)
 	f.Add(codec.Encode(piece))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var piece SnapshotPiece

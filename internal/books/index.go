@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"slices"
 
@@ -39,10 +38,7 @@ func (s *batchStore) writeIndex(segment uint32) error {
 		return nil // it has just been pruned
 	}
 	index = binary.BigEndian.AppendUint32(index, crc32.Update(segment, castagnoli, index))
-	return disk.Replace(s.dir, indexName(segment), func(w io.Writer) error {
-		_, err := w.Write(index)
-		return err
-	})
+	return disk.Replace(s.dir, indexName(segment), disk.Bytes(index))
 }
 
 // readIndex reports whether the index was sound. If so, its batches are now known.

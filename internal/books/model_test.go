@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"harbor.example/kestrel/internal/disk"
+	"harbor.example/kestrel/internal/must"
 )
 
 // A machine drives books as a node would, and tracks what they must hold.
@@ -23,7 +24,7 @@ type machine struct {
 	attempted   *made // the newest that may be on disk
 }
 
-func newMachine(t failer, wallets int, seed uint64) *machine {
+func newMachine(t must.Test, wallets int, seed uint64) *machine {
 	m := &machine{world: newWorld(t, wallets, seed), dir: disk.NewMemory()}
 	m.books = m.open(t, m.dir)
 	m.head, m.final, m.snapshot, m.attempted = m.root, m.root, m.root, m.root
@@ -44,7 +45,7 @@ func (m *machine) pick() *made {
 	return open[m.rng.IntN(len(open))]
 }
 
-func (m *machine) add(t failer) error {
+func (m *machine) add(t must.Test) error {
 	next := m.child(m.pick())
 	if _, repeat := m.books.BatchHeader(next.ref().ID); repeat {
 		return m.books.Add(next.Batch)
@@ -63,7 +64,7 @@ func (m *machine) add(t failer) error {
 	return nil
 }
 
-func (m *machine) move(t failer) error {
+func (m *machine) move(t must.Test) error {
 	tip := m.pick()
 	if len(m.stored) > 0 && m.rng.IntN(3) == 0 {
 		tip = m.stored[m.rng.IntN(len(m.stored))]
@@ -77,7 +78,7 @@ func (m *machine) move(t failer) error {
 	return m.books.MoveTo(tip.ref())
 }
 
-func (m *machine) finalize(failer) error {
+func (m *machine) finalize(must.Test) error {
 	tip := m.pick()
 	for tip != m.final && m.rng.IntN(2) == 0 {
 		tip = tip.parent
@@ -87,7 +88,7 @@ func (m *machine) finalize(failer) error {
 	return errors.Join(m.books.Finalize(tip.block()), m.books.Finalize(old.block()))
 }
 
-func (m *machine) takeSnapshot(failer) error {
+func (m *machine) takeSnapshot(must.Test) error {
 	m.attempted = m.final
 	err := m.books.Snapshot()
 	if err == nil {
@@ -96,13 +97,13 @@ func (m *machine) takeSnapshot(failer) error {
 	return err
 }
 
-func (m *machine) prune(failer) error {
+func (m *machine) prune(must.Test) error {
 	limit := m.books.PruneLimit(int64(m.rng.IntN(3)) * minBatchBytes)
 	m.stored = slices.DeleteFunc(m.stored, func(batch *made) bool { return batch.Header.Seq < limit })
 	return m.books.Prune(limit)
 }
 
-func (m *machine) restore(t failer) error {
+func (m *machine) restore(t must.Test) error {
 	tip := m.line(m.final, 3)[1+m.rng.IntN(3)]
 	download := fetch(t, m.books, m.snapshotted(t, disk.NewMemory(), tip), tip.block())
 	m.attempted = tip
@@ -117,7 +118,7 @@ func (m *machine) restore(t failer) error {
 	return err
 }
 
-func (m *machine) restart(t failer) error {
+func (m *machine) restart(t must.Test) error {
 	m.dir = m.dir.Crash(m.rng)
 	m.books = m.open(t, m.dir)
 	base := m.byRef[m.books.Base().Tip]
@@ -128,7 +129,7 @@ func (m *machine) restart(t failer) error {
 	return nil
 }
 
-func (m *machine) check(t failer) {
+func (m *machine) check(t must.Test) {
 	m.wantState(t, m.books.Head, m.head)
 	m.wantState(t, m.books.Final, m.final)
 	headers := m.books.Stored()
@@ -144,15 +145,15 @@ func (m *machine) check(t failer) {
 	if m.rng.IntN(4) == 0 { // not always, since a proof hashes the final state
 		address := m.final.after.Order[m.rng.IntN(len(m.final.after.Order))]
 		proof, err := m.books.ProveAccount(address)
-		must(t, err)
+		must.Pass(t, err)
 		if got, err := proof.Verify(address); err != nil || got != m.final.after.Accounts[address] || proof.Block.Tip != m.final.ref() {
 			t.Fatalf("proved %v at batch %d: %v", got, proof.Block.Tip.Seq, err)
 		}
 	}
 }
 
-func (m *machine) actions() []func(failer) error {
-	return []func(failer) error{m.add, m.add, m.add, m.add, m.add, m.move, m.move, m.finalize, m.finalize, m.takeSnapshot, m.prune, m.restore, m.restart}
+func (m *machine) actions() []func(must.Test) error {
+	return []func(must.Test) error{m.add, m.add, m.add, m.add, m.add, m.move, m.move, m.finalize, m.finalize, m.takeSnapshot, m.prune, m.restore, m.restart}
 }
 
 func TestBooksFollowTheModel(t *testing.T) {
@@ -165,7 +166,7 @@ func TestBooksFollowTheModel(t *testing.T) {
 			}
 			if err := actions[m.rng.IntN(len(actions))](t); err != nil {
 				wantError(t, err, syscall.ENOSPC)
-				must(t, m.restart(t))
+				must.Pass(t, m.restart(t))
 			}
 			m.check(t)
 		}
@@ -175,9 +176,9 @@ func TestBooksFollowTheModel(t *testing.T) {
 func TestFullDiskThenPowerLossAtEveryWrite(t *testing.T) {
 	for writes, done := 0, false; !done; writes++ {
 		m := newMachine(t, 30, 7)
-		grow := slices.Repeat([]func(failer) error{m.add, m.add, m.add, m.add, m.finalize, m.takeSnapshot, m.prune}, 4)
+		grow := slices.Repeat([]func(must.Test) error{m.add, m.add, m.add, m.add, m.finalize, m.takeSnapshot, m.prune}, 4)
 		m.dir.FailAfter(writes, syscall.ENOSPC)
-		done = !slices.ContainsFunc(append(grow, m.restore, m.add, m.prune), func(action func(failer) error) bool {
+		done = !slices.ContainsFunc(append(grow, m.restore, m.add, m.prune), func(action func(must.Test) error) bool {
 			err := action(t)
 			if err != nil {
 				wantError(t, err, syscall.ENOSPC)
@@ -190,9 +191,9 @@ func TestFullDiskThenPowerLossAtEveryWrite(t *testing.T) {
 		for range 4 {
 			survivor := *m
 			survivor.stored = slices.Clone(m.stored)
-			must(t, survivor.restart(t))
+			must.Pass(t, survivor.restart(t))
 			survivor.check(t)
-			must(t, survivor.add(t), survivor.finalize(t), survivor.takeSnapshot(t), survivor.prune(t), survivor.restart(t))
+			must.Pass(t, survivor.add(t), survivor.finalize(t), survivor.takeSnapshot(t), survivor.prune(t), survivor.restart(t))
 			survivor.check(t)
 		}
 	}

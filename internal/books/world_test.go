@@ -11,25 +11,14 @@ import (
 	"harbor.example/kestrel/internal/disk"
 	"harbor.example/kestrel/internal/ledger"
 	"harbor.example/kestrel/internal/ledger/ledgertest"
+	"harbor.example/kestrel/internal/must"
 )
 
 const maxBatch = 20
 
 var small = Options{SegmentBytes: 4000, PieceAccounts: 16}
 
-type failer interface {
-	Helper()
-	Fatalf(string, ...any)
-}
-
-func must(t failer, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatalf("%v", err)
-	}
-}
-
-func wantError(t failer, err, want error) {
+func wantError(t must.Test, err, want error) {
 	t.Helper()
 	if !errors.Is(err, want) {
 		t.Fatalf("got %v, want %v", err, want)
@@ -64,13 +53,13 @@ type world struct {
 	byRef    map[chain.BatchRef]*made
 }
 
-func newWorld(t failer, wallets int, seed uint64) *world {
+func newWorld(t must.Test, wallets int, seed uint64) *world {
 	model := ledgertest.NewModel(wallets, 1000, 1)
 	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), genesis: &chain.Genesis{
 		Time: 1_800_000_000_000, Fee: 1, FeeAccount: ledgertest.FeeAccount, MaxBatch: maxBatch, LedgerRoot: model.Root(),
 	}}
 	var file bytes.Buffer
-	must(t, ledger.WriteOpening(&file, testWallets(wallets, 1000)))
+	must.Pass(t, ledger.WriteOpening(&file, testWallets(wallets, 1000)))
 	w.accounts, w.root = file.Bytes(), &made{Batch: &chain.Batch{Header: w.genesis.Batch()}, after: model}
 	w.byRef = map[chain.BatchRef]*made{w.root.ref(): w.root}
 	return w
@@ -87,10 +76,10 @@ func (w *world) opening() (io.ReadCloser, error) {
 	return io.NopCloser(bytes.NewReader(w.accounts)), nil
 }
 
-func (w *world) open(t failer, dir disk.Dir) *Books {
+func (w *world) open(t must.Test, dir disk.Dir) *Books {
 	t.Helper()
 	b, err := Open(dir, w.genesis, w.opening, small)
-	must(t, err)
+	must.Pass(t, err)
 	return b
 }
 
@@ -116,15 +105,15 @@ func (w *world) line(from *made, n int) []*made {
 	return line
 }
 
-func addAll(t failer, b *Books, line []*made) {
+func addAll(t must.Test, b *Books, line []*made) {
 	t.Helper()
 	for _, m := range line[1:] {
-		must(t, b.Add(m.Batch))
+		must.Pass(t, b.Add(m.Batch))
 	}
 }
 
 // snapshotted returns books that have a snapshot at each of the given batches of one line.
-func (w *world) snapshotted(t failer, dir disk.Dir, tips ...*made) *Books {
+func (w *world) snapshotted(t must.Test, dir disk.Dir, tips ...*made) *Books {
 	t.Helper()
 	b := w.open(t, dir)
 	for _, tip := range tips {
@@ -134,19 +123,19 @@ func (w *world) snapshotted(t failer, dir disk.Dir, tips ...*made) *Books {
 		}
 		slices.Reverse(line)
 		addAll(t, b, line)
-		must(t, b.Finalize(tip.block()), b.Snapshot())
+		must.Pass(t, b.Finalize(tip.block()), b.Snapshot())
 	}
 	return b
 }
 
-func fetch(t failer, into, from *Books, block chain.Header) *Download {
+func fetch(t must.Test, into, from *Books, block chain.Header) *Download {
 	t.Helper()
 	d := into.NewDownload(block)
 	for !d.Done() {
 		for _, index := range slices.Backward(d.Missing(3)) {
 			piece, err := from.Piece(uint64(block.Height), index)
-			must(t, err)
-			must(t, d.Accept(piece), d.Accept(piece))
+			must.Pass(t, err)
+			must.Pass(t, d.Accept(piece), d.Accept(piece))
 		}
 	}
 	return d
@@ -155,7 +144,7 @@ func fetch(t failer, into, from *Books, block chain.Header) *Download {
 type reader = func(chain.Key) (chain.Account, bool, chain.BatchRef)
 
 // check compares one answer with the model after the batch that the answer names.
-func (w *world) check(t failer, read reader, n int) *made {
+func (w *world) check(t must.Test, read reader, n int) *made {
 	t.Helper()
 	account, exists, at := read(ledgertest.Address(n))
 	m := w.byRef[at]
@@ -165,7 +154,7 @@ func (w *world) check(t failer, read reader, n int) *made {
 	return m
 }
 
-func (w *world) wantState(t failer, read reader, want *made) {
+func (w *world) wantState(t must.Test, read reader, want *made) {
 	t.Helper()
 	for n := -2; n < 2*len(want.after.Order)+20; n++ {
 		if got := w.check(t, read, n); got != want {
@@ -174,7 +163,7 @@ func (w *world) wantState(t failer, read reader, want *made) {
 	}
 }
 
-func wantBatch(t failer, b *Books, want *made) {
+func wantBatch(t must.Test, b *Books, want *made) {
 	t.Helper()
 	got, err := b.Batch(want.ref().ID)
 	if err != nil || got.Header != want.Header || !bytes.Equal(got.Body, want.Body) {
@@ -185,17 +174,6 @@ func wantBatch(t failer, b *Books, want *made) {
 			t.Fatalf("entry %d of batch %d differs: %v", i, want.Header.Seq, err)
 		}
 	}
-}
-
-func rewrite(t failer, dir disk.Dir, name string, edit func([]byte) []byte) {
-	t.Helper()
-	data, err := disk.ReadAll(dir, name)
-	must(t, err)
-	file, err := dir.Open(name)
-	must(t, err)
-	must(t, file.Truncate(0))
-	_, err = file.WriteAt(edit(data), 0)
-	must(t, err, file.Sync(), file.Close())
 }
 
 func flip(at int) func([]byte) []byte {

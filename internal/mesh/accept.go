@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"harbor.example/kestrel/internal/wait"
 )
 
 // lobbySize is the most inbound handshakes at once.
@@ -22,7 +24,7 @@ func (m *Mesh) accept() {
 		}
 		if err != nil {
 			m.config.Log.Warn("can't accept peer links", "cause", err)
-			pause(m.ctx, lastRetry)
+			_ = wait.For(m.ctx, lastRetry)
 			continue
 		}
 		m.lobby.enter(conn)

@@ -15,6 +15,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/shard"
+	"harbor.example/kestrel/internal/wait"
 	"harbor.example/kestrel/internal/wire"
 	"harbor.example/kestrel/keys"
 )
@@ -50,7 +51,7 @@ func playValidator(key *keys.Private, listener net.Listener, peers int) *Mesh {
 		for m.ctx.Err() == nil {
 			second := time.Now().Truncate(time.Second).Add(time.Second)
 			for i, message := range []*wire.Message{relay, vote, vote} {
-				pause(m.ctx, time.Until(second.Add(time.Duration(i)*100*time.Millisecond+rand.N(70*time.Millisecond))))
+				_ = wait.For(m.ctx, time.Until(second.Add(time.Duration(i)*100*time.Millisecond+rand.N(70*time.Millisecond))))
 				m.Broadcast(message)
 			}
 		}

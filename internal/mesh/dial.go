@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/wait"
 )
 
 const (
@@ -52,24 +53,24 @@ func (m *Mesh) keepLinked(ctx context.Context, peer chain.Key, address string) {
 				retry = firstRetry
 			}
 			lost, complained = time.Now(), false
-			pause(ctx, jitter(retry))
+			_ = wait.For(ctx, jitter(retry))
 			continue
 		}
-		began, wait := time.Now(), jitter(retry)
+		began, gap := time.Now(), jitter(retry)
 		retry = min(2*retry, lastRetry)
 		err := m.dial(ctx, peer, address)
 		if err == nil {
 			continue
 		}
 		if errors.Is(err, errFull) {
-			wait = jitter(fullRetry)
+			gap = jitter(fullRetry)
 		}
 		level := slog.LevelDebug
 		if !complained && time.Since(lost) > complainAfter && ctx.Err() == nil && m.linkTo(peer) == nil {
 			level, complained = slog.LevelWarn, true
 		}
 		m.config.Log.Log(ctx, level, "can't reach peer; still trying", "peer", peer, "address", address, "cause", err)
-		pause(ctx, wait-time.Since(began))
+		_ = wait.For(ctx, gap-time.Since(began))
 	}
 }
 
@@ -101,10 +102,3 @@ func (m *Mesh) sourceFor(address string) net.Addr {
 }
 
 func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d/2) }
-
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-}

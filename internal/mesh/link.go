@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/wait"
 )
 
 // Silence is counted in ticks and not by the clock, so that a process waking
@@ -54,7 +55,7 @@ func newLink(m *Mesh, conn *tls.Conn, peer chain.Key) *link {
 
 // watch does every link's timing on one timer, which keeps deadlines off the path of a message.
 func (m *Mesh) watch() {
-	for pause(m.ctx, tick); m.ctx.Err() == nil; pause(m.ctx, tick) {
+	for wait.For(m.ctx, tick) == nil {
 		m.mu.Lock()
 		for _, l := range m.links {
 			switch unwritten := l.ticksUnwritten.Add(1); {

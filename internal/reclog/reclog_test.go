@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/internal/disk"
+	"harbor.example/kestrel/internal/disk/disktest"
 	"harbor.example/kestrel/internal/must"
 )
 
@@ -46,16 +47,6 @@ func filled(t testing.TB, n int) (*disk.Memory, *Log, []Ref) {
 	}
 	must.Pass(t, l.Sync())
 	return dir, l, refs
-}
-
-func rewrite(t testing.TB, dir disk.Dir, name string, edit func([]byte) []byte) {
-	data, err := disk.ReadAll(dir, name)
-	must.Pass(t, err)
-	file, err := dir.Open(name)
-	must.Pass(t, err)
-	must.Pass(t, file.Truncate(0))
-	_, err = file.WriteAt(edit(data), 0)
-	must.Pass(t, errors.Join(err, file.Sync()))
 }
 
 // goesOn checks that a log which has just opened takes a record, and keeps it.
@@ -126,7 +117,7 @@ func TestCutAtEveryByte(t *testing.T) {
 		data, _ := disk.ReadAll(whole, name)
 		for size := range data {
 			dir := whole.Clone()
-			rewrite(t, dir, name, func(data []byte) []byte { return data[:size] })
+			disktest.Rewrite(t, dir, name, func(data []byte) []byte { return data[:size] })
 			l, found, err := open(dir)
 			if segment < last {
 				wantDamage(t, err, name)
@@ -155,7 +146,7 @@ func TestEveryFlippedByteIsNamed(t *testing.T) {
 		data, _ := disk.ReadAll(dir, name)
 		for at := range int64(len(data)) {
 			flip := func(data []byte) []byte { data[at] ^= 0x41; return data }
-			rewrite(t, dir, name, flip)
+			disktest.Rewrite(t, dir, name, flip)
 			_, _, err := open(dir.Clone())
 			wantDamage(t, err, name)
 			for i, ref := range refs {
@@ -166,7 +157,7 @@ func TestEveryFlippedByteIsNamed(t *testing.T) {
 					t.Fatalf("record %d: %q, %v", i, got, err)
 				}
 			}
-			rewrite(t, dir, name, flip)
+			disktest.Rewrite(t, dir, name, flip)
 		}
 	}
 }
@@ -220,7 +211,7 @@ const version1 = "KSTRLLOG\x00\x00\x00\x01\x00\x00\x00\x01\x00\x00\x00\x00\x00\x
 
 func TestVersion1Opens(t *testing.T) {
 	dir := disk.NewMemory()
-	rewrite(t, dir, "x-000001.log", func([]byte) []byte { return []byte(version1) })
+	disktest.Rewrite(t, dir, "x-000001.log", func([]byte) []byte { return []byte(version1) })
 	if _, found, err := open(dir); err != nil || !slices.Equal(found, records(3)) {
 		t.Fatalf("%q, %v", found, err)
 	}
@@ -230,7 +221,7 @@ func TestALaterVersionIsRefused(t *testing.T) {
 	dir := disk.NewMemory()
 	header := []byte(version1[:24])
 	header[11] = 2
-	rewrite(t, dir, "x-000001.log", func([]byte) []byte {
+	disktest.Rewrite(t, dir, "x-000001.log", func([]byte) []byte {
 		return binary.BigEndian.AppendUint32(header, crc32.Checksum(header, castagnoli))
 	})
 	if _, _, err := open(dir); err == nil || !strings.Contains(err.Error(), "format version 2") {
@@ -242,7 +233,7 @@ func FuzzOpen(f *testing.F) {
 	f.Add([]byte(version1))
 	f.Fuzz(func(t *testing.T, segment []byte) {
 		dir := disk.NewMemory()
-		rewrite(t, dir, "x-000001.log", func([]byte) []byte { return segment })
+		disktest.Rewrite(t, dir, "x-000001.log", func([]byte) []byte { return segment })
 		if l, found, err := open(dir); err == nil {
 			goesOn(t, dir, l, found)
 		}
