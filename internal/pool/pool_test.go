@@ -77,6 +77,11 @@ func TestSalvageKeepsItsOrderThroughANewAccount(t *testing.T) {
 	opening.To = key(2)
 	r.Salvage(0, []chain.Payment{opening, pay(2, 0), pay(4, 0), pay(3, 0)})
 	expect(t, r.Select(0, 10), opening, pay(2, 0), pay(3, 0))
+
+	expect(t, decode(r.NextSalvaged(0, 10)), opening)
+	r.commit([]chain.Payment{opening})
+	r.closed[key(2)] = false
+	expect(t, decode(r.NextSalvaged(0, 10)), pay(2, 0), pay(3, 0))
 }
 
 func TestCheckSpendsNothingOnWhatCannotEnter(t *testing.T) {

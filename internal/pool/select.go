@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"cmp"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/ledger"
 )
@@ -34,13 +36,16 @@ func (p *Pool) Select(now chain.Time, limit int) []chain.Payment {
 	return payments
 }
 
-// NextSalvaged returns, in binary form, the salvaged payments that Select would take.
+// NextSalvaged returns, in binary form, the salvaged payments that Select would take, for another
+// proposer. They end before the first whose sender has no account yet: that proposer would drop
+// it, and let later ones pass.
 func (p *Pool) NextSalvaged(now chain.Time, limit int) []byte {
 	p.scan.Lock()
 	defer p.scan.Unlock()
 	order := p.salvagedFirst(now, limit, 0)
-	raw := make([]byte, 0, len(order.picked)*chain.PaymentSize)
-	for _, payment := range order.picked {
+	lent := order.picked[:cmp.Or(order.beforeNewSender, len(order.picked))]
+	raw := make([]byte, 0, len(lent)*chain.PaymentSize)
+	for _, payment := range lent {
 		raw = payment.Append(raw)
 	}
 	return raw
@@ -62,6 +67,8 @@ type order struct {
 	next map[chain.Key]uint64
 	// early holds payments that wait for an earlier nonce.
 	early map[place]*chain.Payment
+	// beforeNewSender counts the picks before the first sender whose account one of them opens, or is 0.
+	beforeNewSender int
 }
 
 type place struct {
@@ -108,7 +115,7 @@ func (o *order) addSalvaged(payments []chain.Payment, nonces []uint64) {
 	for i := 0; i < len(payments) && !o.full(); i++ {
 		payment, next := &payments[i], nonces[i]
 		if _, paid := payees[payment.From]; paid && next == ledger.NoAccount {
-			next = 0
+			next, o.beforeNewSender = 0, cmp.Or(o.beforeNewSender, len(o.picked))
 		}
 		before := len(o.picked)
 		o.add(payment, next)

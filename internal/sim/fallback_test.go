@@ -42,6 +42,40 @@ func TestFallbackKeepsItsOrderWhenProposersLag(t *testing.T) {
 	})
 }
 
+// A new account is paid and then pays a wallet that needs the money. All the proposers must borrow these.
+func TestBorrowedPaymentsKeepTheirOrderThroughANewAccount(t *testing.T) {
+	t.Parallel()
+	shape := func(p *plan) { p.spares, p.lateSpares, p.paymentGap = 4, 4, 24*time.Hour }
+	play(t, 6, shape, func(w *world) {
+		w.wallets.stopped = true
+		release := w.holdProofs()
+		w.commitBlocks(2)
+		for i, step := range []struct{ from, to, amount int }{{1, 0, 300}, {0, 2, 200}, {2, 3, openingBalance + 100}} {
+			pay := w.signPayment(step.from, chain.Payment{
+				To: w.wallets.keys[step.to].Public(), Amount: uint64(step.amount), Expires: w.now.Add(longLife).Seconds(),
+			})
+			w.nodes[0].process.submit(pay)
+			w.within(commitLimit, "the payment commits", func() bool { return len(w.committedPayments()) > i })
+			w.commitBlocks(1)
+		}
+		payeeBalance := func() uint64 {
+			return w.model.batch(w.model.head().Tip.ID).accounts[w.wallets.keys[3].Public()].Balance
+		}
+		before := payeeBalance()
+		w.expect(before > openingBalance, "the last payment did not pay")
+		old := w.nodes[:4]
+		each(old, (*node).cutPower)
+		w.replaceSet()
+		release()
+		w.awaitReset()
+		w.demandProgress(payments)
+
+		each(old, (*node).start)
+		w.within(settlementLimit, "all are re-included", func() bool { return len(w.committedPayments()) == 3 })
+		w.expect(payeeBalance() == before, "the last payee has %d, and had %d", payeeBalance(), before)
+	})
+}
+
 // committedPayments lists the chain's payments, newest first.
 func (w *world) committedPayments() (all []chain.Payment) {
 	for b := w.model.batch(w.model.head().Tip.ID); b.body != nil; b = b.parent {

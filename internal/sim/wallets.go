@@ -97,13 +97,18 @@ func (w *world) newPayment(sender int, nonce uint64) *payment {
 }
 
 func (w *world) newPaymentFor(sender int, nonce uint64, life time.Duration) *payment {
-	p := &payment{sender: sender, Payment: chain.Payment{
+	p := chain.Payment{
 		To: pick(w.dice, w.wallets.keys...).Public(), Amount: uint64(w.dice.between(1, openingBalance/2)),
 		Nonce: nonce, Expires: w.now.Add(life).Seconds(), Reference: uint64(len(w.wallets.payments)),
-	}}
+	}
 	if w.dice.chance(0.03) {
 		p.To, p.Amount = chain.Key(w.dice.hash()), 1
 	}
+	return w.signPayment(sender, p)
+}
+
+func (w *world) signPayment(sender int, unsigned chain.Payment) *payment {
+	p := &payment{sender: sender, Payment: unsigned}
 	p.id = p.Sign(w.chainID, w.wallets.keys[sender])
 	w.wallets.payments = append(w.wallets.payments, p)
 	w.wallets.byID[p.id] = p
