@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchorhttp"
@@ -13,11 +12,8 @@ import (
 	"harbor.example/kestrel/internal/replica"
 )
 
-const (
-	// parallelWidth exceeds the cores so that checking a vote never queues behind checking batches.
-	parallelWidth = 32
-	proveTimeout  = 5 * time.Second
-)
+// parallelWidth exceeds the cores so that checking a vote never queues behind checking batches.
+const parallelWidth = 32
 
 // An env is the replica's world: real sockets, threads and the anchor.
 type env struct {
@@ -59,7 +55,7 @@ func (e *env) Run(lane replica.Lane, job func() (done func())) {
 
 func (e *env) Prove(run []chain.Certificate, done func(error)) {
 	e.proving.Go(func() {
-		ctx, cancel := context.WithTimeout(e.ctx, proveTimeout)
+		ctx, cancel := context.WithTimeout(e.ctx, replica.ProofTimeout)
 		defer cancel()
 		err := e.anchor.ProveAs(ctx, e.chainID, e.key, run)
 		e.loop.post(func() { done(err) })

@@ -36,6 +36,7 @@ type Env interface {
 	// Run runs job on a lane, and then the function that it returns on the loop.
 	Run(lane Lane, job func() (done func()))
 	// Prove sends a run of commit certificates to the anchor, and then calls done on the loop.
+	// It gives up after ProofTimeout.
 	Prove(run []chain.Certificate, done func(error))
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 	"harbor.example/kestrel/internal/reclog"
 )
 
+// ProofTimeout is how long one proof may take to be sent and answered.
+const ProofTimeout = 5 * time.Second
+
 const (
 	proofEvery = 2 * time.Second
 	// lateAfter is the number of turns without a new checkpoint after which others step in.
@@ -18,6 +22,10 @@ const (
 	stepIn = 3
 	// urgentRetry is shorter than a block, since the last moment before a deadline may hold none.
 	urgentRetry = 200 * time.Millisecond
+	// slowProof is the time from which a proof twice as long could time out.
+	slowProof = ProofTimeout / 2
+	// A link that can't carry shortestProof in time could hardly keep up with new blocks.
+	shortestProof = 8
 	// warnEvery keeps an outage at the anchor from filling the log.
 	warnEvery = 30 * time.Second
 )
@@ -32,6 +40,8 @@ type prover struct {
 	failed chain.Time
 	// proved is as far as the anchor has accepted from this node, whose view of it may lag.
 	proved chain.Height
+	// limit is the most blocks that its link is trusted to carry in time, or 0 at first.
+	limit int
 	// checkpoint was first seen in the turn checkpointTurn.
 	checkpoint     chain.Height
 	checkpointTurn chain.Time
@@ -76,7 +86,8 @@ func (r *Replica) prove() {
 func (r *Replica) sendProof() {
 	p, fork := &r.prover, r.fork
 	from := max(r.anchor.Checkpoint().Height, p.proved) + 1
-	read, count := r.commitReader(from, anchor.MaxProof)
+	limit := cmp.Or(p.limit, anchor.MaxProof)
+	read, count := r.commitReader(from, limit)
 	if count == 0 {
 		return
 	}
@@ -92,11 +103,17 @@ func (r *Replica) sendProof() {
 			p.busy = false
 			return
 		}
+		sent := r.now
 		r.cfg.Env.Prove(run, func(err error) {
 			if r.fork != fork {
 				return
 			}
 			p.busy = false
+			if slow := r.now.Sub(sent) >= slowProof; slow && err != nil {
+				p.limit = max(count/2, shortestProof)
+			} else if !slow && err == nil {
+				p.limit = min(max(limit, 2*count), anchor.MaxProof)
+			}
 			if err != nil {
 				p.proved, p.failed = 0, r.now
 				r.counters.ProofsFailed++
@@ -108,7 +125,7 @@ func (r *Replica) sendProof() {
 			}
 			p.proved = from + chain.Height(count) - 1
 			r.counters.Proofs++
-			if count == anchor.MaxProof {
+			if count == limit {
 				r.sendProof()
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
@@ -23,6 +24,8 @@ type anchorHost struct {
 	authority *anchor.Authority
 	// holds counts the faults that lose every proof.
 	holds int
+	// uploadTime is how long each certificate of a proof takes to arrive.
+	uploadTime time.Duration
 }
 
 func (w *world) startAnchor() {

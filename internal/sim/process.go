@@ -254,9 +254,10 @@ func (p *process) Prove(run []chain.Certificate, done func(error)) {
 		return
 	}
 	p.w.adversary.sawProof(run)
-	p.w.after(p.w.delay(), func() {
+	upload := min(time.Duration(len(run))*p.w.anchor.uploadTime, replica.ProofTimeout)
+	p.w.after(p.w.delay()+upload, func() {
 		err := errAnchorUnreachable
-		if !p.cutFromAnchor {
+		if !p.cutFromAnchor && upload < replica.ProofTimeout {
 			err = p.w.prove(run)
 		}
 		p.later(p.w.delay(), func() { p.input(func() { done(err) }) })
