@@ -17,6 +17,8 @@ const (
 	maxCommits = 32
 	maxHeaders = 1024
 	maxServing = fetchWindow
+	// maxSignatures take about 2.3 MB, which fits a message however small max_batch is.
+	maxSignatures = 1 << 15
 	// guestBytesPerMs is 50 MB a second.
 	guestBytesPerMs = 50_000
 )
@@ -100,13 +102,15 @@ func (r *Replica) answer(p *peer, m *wire.Message) {
 }
 
 func (r *Replica) serveCommits(p *peer, from chain.Height) {
-	if read, count := r.commitReader(from, maxCommits); count > 0 {
+	if read, count := r.commitReader(from, commitsPerAnswer(r.cfg.Genesis.MaxValidators)); count > 0 {
 		r.serveFromDisk(p, func(m *wire.Message) (err error) {
 			m.Commits, err = read()
 			return err
 		})
 	}
 }
+
+func commitsPerAnswer(maxValidators int) int { return min(maxCommits, maxSignatures/maxValidators) }
 
 func (r *Replica) serveFromDisk(p *peer, read func(*wire.Message) error) {
 	if p.serving >= maxServing {
