@@ -33,15 +33,10 @@ type root struct {
 func Main(args []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	parser := kong.Must(&root{},
-		kong.Name("kestrel"),
-		kong.Description("The validator cluster behind the Harbor payments rollup."),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.BindTo(ctx, (*context.Context)(nil)))
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
-	command, err := parser.Parse(args)
+	command, err := newParser(ctx, &root{}).Parse(args)
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "kestrel: %v (see --help)\n", err)
 		return 2
@@ -51,4 +46,12 @@ func Main(args []string) int {
 		return 1
 	}
 	return 0
+}
+
+func newParser(ctx context.Context, commands *root) *kong.Kong {
+	return kong.Must(commands, append(decimalIntegers(),
+		kong.Name("kestrel"),
+		kong.Description("The validator cluster behind the Harbor payments rollup."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)))...)
 }
