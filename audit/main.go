@@ -45,16 +45,17 @@ func main() {
 
 // plan is what both ways of recording share.
 type plan struct {
-	seed             uint64
-	rate             float64
-	duration, settle time.Duration
+	seed                     uint64
+	rate                     float64
+	duration, settle, survey time.Duration
 }
 
 func parsePlan(flags *flag.FlagSet) (p plan) {
 	flags.Uint64Var(&p.seed, "seed", rand.Uint64N(1e9), "the seed of the load, resets and faults; new by default")
 	flags.Float64Var(&p.rate, "rate", 200, "typical payments a second")
-	flags.DurationVar(&p.duration, "duration", 200*time.Second, "how long the load and the resets go on")
+	flags.DurationVar(&p.duration, "duration", 200*time.Second, "how long faults go on; the load lasts for one more reset")
 	flags.DurationVar(&p.settle, "settle", 125*time.Second, "the longest wait afterwards for all to be final")
+	flags.DurationVar(&p.survey, "survey", 2*time.Minute, "the longest time for the last questions; a record that lacks some fails")
 	_ = flags.Parse(os.Args[2:]) // exits on an error
 	if !(p.rate >= 1 && p.rate <= 10_000) || p.duration <= 0 || p.duration > 30*time.Minute || flags.NArg() > 0 {
 		fmt.Fprintln(os.Stderr, "audit: -rate must be 1 to 10000, -duration up to 30m, and there are no other arguments")
@@ -71,27 +72,50 @@ func (p plan) play(ctx context.Context, net *testnet.Net, cluster *drill.Cluster
 		return nil, err
 	}
 	recorder.Await(ctx, time.Minute, func() bool { return r.Terms().Checkpoint.Height > 0 })
-	trouble, endTrouble := context.WithTimeout(ctx, p.duration)
-	defer endTrouble()
 	clients, endClients := context.WithCancel(ctx)
 	defer endClients()
-	nearDeadline := make(chan time.Duration)
-	var group sync.WaitGroup
-	var payErr, faultErr error
-	group.Go(func() { payErr = r.Pay(trouble, clients, p.rate) })
-	group.Go(func() { drill.Resets(trouble, r, nearDeadline) })
-	if cluster != nil {
-		group.Go(func() { faultErr = cluster.Sabotage(trouble, r, nearDeadline) })
-	}
-	group.Wait()
+	troubleErr := p.trouble(ctx, clients, r, cluster)
 	r.Say("settling")
 	r.Settle(ctx, p.settle)
 	endClients()
 	r.Say("surveying")
-	survey, endSurvey := context.WithTimeout(ctx, p.duration/4+30*time.Second)
+	survey, endSurvey := context.WithTimeout(ctx, p.survey)
 	defer endSurvey()
-	r.Survey(survey)
-	return r.Stop(), errors.Join(payErr, faultErr, survey.Err())
+	surveyErr := r.Survey(survey)
+	r.Say("done")
+	return r.Stop(), errors.Join(troubleErr, surveyErr)
+}
+
+// trouble makes the load, the resets and the faults. One last reset follows the
+// faults, so that every record has one after which the fifth promise must hold.
+func (p plan) trouble(ctx, clients context.Context, r *recorder.Recorder, cluster *drill.Cluster) error {
+	load, endLoad := context.WithCancel(ctx)
+	resets, endResets := context.WithCancel(ctx)
+	faults, endFaults := context.WithTimeout(ctx, p.duration)
+	defer endFaults()
+	nearDeadline := make(chan time.Duration)
+	var group sync.WaitGroup
+	var payErr, faultErr error
+	group.Go(func() { payErr = r.Pay(load, clients, p.rate) })
+	group.Go(func() { drill.Resets(resets, r, nearDeadline) })
+	if cluster != nil {
+		faultErr = cluster.Sabotage(faults, r, nearDeadline)
+	}
+	<-faults.Done()
+	r.Say("faults must end now; one more reset follows")
+	healed := record.Now() + 2*record.Second
+	fork := r.Terms().Fork
+	recorder.Await(ctx, 30*time.Second+8*r.Net.Genesis.Epoch, func() bool {
+		if record.Now() < healed {
+			fork = r.Terms().Fork
+		}
+		return r.Terms().Fork > fork
+	})
+	endResets()
+	recorder.Sleep(ctx, 20*time.Second) // with the settling, the promised 30 s
+	endLoad()
+	group.Wait()
+	return errors.Join(payErr, faultErr)
 }
 
 func local(ctx context.Context, flags *flag.FlagSet) error {
@@ -108,7 +132,7 @@ func local(ctx context.Context, flags *flag.FlagSet) error {
 		return err
 	}
 	r.FaultsKnown, r.Surprises = true, append(r.Surprises, crashes...)
-	return errors.Join(err, r.Save(filepath.Join(*dir, "record.json.gz")), judge(r, check.Options{MinResets: 3}))
+	return errors.Join(err, r.Save(filepath.Join(*dir, "record.json.gz")), judge(r, check.Options{MinResets: 3, EveryFault: true}))
 }
 
 func remote(ctx context.Context, flags *flag.FlagSet) error {

@@ -34,7 +34,7 @@ func (a *audit) committed(at place, hash spec.Hash, source string) {
 
 func (a *audit) checkBlocks() {
 	a.commits, a.blocks, a.headers = map[place]commit{}, map[spec.Hash]record.Block{}, map[spec.Hash]spec.Header{}
-	for _, header := range a.Headers {
+	for _, header := range append([]spec.Header{a.Genesis.Header()}, a.Headers...) {
 		a.headers[header.Hash()] = header
 	}
 	for _, c := range a.certificates() {

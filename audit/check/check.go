@@ -24,6 +24,7 @@ const (
 	Ledger        Promise = "ledger"
 	Receipts      Promise = "receipts"
 	Proofs        Promise = "proofs"
+	CutOff        Promise = "cut off"
 	Interface     Promise = "interface"
 	// Coverage means that the record is too thin to show anything, which is no pass.
 	Coverage Promise = "coverage"
@@ -31,8 +32,9 @@ const (
 
 // Options says what the record's maker intended.
 type Options struct {
-	MinResets int
-	Gone      []int // nodes that need not have caught up at the end
+	MinResets  int
+	EveryFault bool  // the record must have each kind of fault, and a node that had to say that it was cut off
+	Gone       []int // nodes that need not have caught up at the end
 }
 
 // Report is the verdict.
@@ -50,11 +52,13 @@ type audit struct {
 	anchorView
 	chainView
 	ledgerView
+	spells [][]spell // for each node
 }
 
 // Run checks a record.
 func Run(r *record.Record, options Options) *Report {
 	a := &audit{Record: r, Report: &Report{Violations: map[Promise][]string{}, Counts: map[string]int{}}, chain: r.Genesis.ChainID()}
+	a.findSpells()
 	a.checkAnchor()
 	a.checkBlocks()
 	a.checkSignatures()
@@ -64,27 +68,20 @@ func Run(r *record.Record, options Options) *Report {
 	a.checkReceipts()
 	a.checkRolledBack()
 	a.checkProofs()
-	a.checkLiveness()
+	a.checkWaits()
+	a.checkEvents()
+	a.checkPages()
+	h := a.health()
+	a.checkLiveness(h)
+	a.checkWholeNodes(h)
+	a.checkCutOff(h)
 	a.checkRecovery(options.Gone)
+	a.checkSurvey(options.Gone)
 	for _, surprise := range r.Surprises {
 		a.violate(Interface, "%s", surprise)
 	}
-	a.checkCoverage(options.MinResets)
+	a.checkCoverage(options)
 	return a.Report
-}
-
-func (a *audit) checkCoverage(minResets int) {
-	if len(a.resets) < minResets {
-		a.violate(Coverage, "%d resets, and %d are wanted", len(a.resets), minResets)
-	}
-	for _, name := range []string{"signatures", "payments rolled back", "receipts final", "receipts committed", "balances", "proofs", "healthy 10 s windows"} {
-		if a.Counts[name] == 0 {
-			a.violate(Coverage, "no %s", name)
-		}
-	}
-	for _, fault := range a.Faults {
-		a.count("faults: " + fault.Kind)
-	}
 }
 
 func (a *audit) violate(promise Promise, format string, args ...any) {

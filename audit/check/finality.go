@@ -24,6 +24,9 @@ func (a *audit) checkFinality() {
 		a.final[height], hash = block, block.Parent
 		a.count("blocks final")
 	}
+	if first, ok := a.final[1]; ok && first.Parent != a.Genesis.Header().Hash() {
+		a.violate(Finality, "the final chain does not start at genesis")
+	}
 	for _, proof := range a.proofs {
 		if header := proof.Checkpoint; a.replaced(header.Height, header.Hash()) {
 			a.violate(Finality, "block %d of fork %d was anchored at %s, and then rolled back", header.Height, header.Fork, a.at(proof.Seen))

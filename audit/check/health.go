@@ -95,17 +95,32 @@ func (h health) quorumUp(from, to record.Time) bool {
 	if to > h.End || h.during(record.AnchorDown, from, to) {
 		return false
 	}
+	group := h.upThroughout(from, to)
+	return !slices.ContainsFunc(h.sets(from, to), func(set spec.Set) bool { return !set.Quorum(group) })
+}
+
+// whole says whether this node was up throughout, and a quorum too.
+func (h health) whole(node int, from, to record.Time) bool {
+	return from >= h.Start && h.quorumUp(from, to) && h.upThroughout(from, to)[h.Nodes[node]]
+}
+
+func (h health) upThroughout(from, to record.Time) map[spec.Hash]bool {
 	steps := h.up[max(0, from-h.Start)/step : (to-h.Start)/step+1]
 	group := map[spec.Hash]bool{}
 	for _, key := range h.Nodes {
 		group[key] = !slices.ContainsFunc(steps, func(up map[spec.Hash]bool) bool { return !up[key] })
 	}
+	return group
+}
+
+// sets lists those that may have had to sign between two moments.
+func (h health) sets(from, to record.Time) (sets []spec.Set) {
 	terms := h.termsAt(from)
 	lowest, highest := max(terms.Checkpoint.Cursor, terms.Cutoff), h.termsAt(to).Posted
 	for _, cursor := range h.cursors {
-		if cursor >= lowest && cursor <= highest && !h.log.Set(cursor).Quorum(group) {
-			return false
+		if cursor >= lowest && cursor <= highest {
+			sets = append(sets, h.log.Set(cursor))
 		}
 	}
-	return true
+	return sets
 }

@@ -8,6 +8,8 @@ import (
 	"harbor.example/audit/spec"
 )
 
+const unseenBatches = "unchecked: batches whose time and hashes were not seen"
+
 type slot struct {
 	from  spec.Hash
 	nonce uint64
@@ -122,7 +124,7 @@ func (a *audit) stateAfter(id spec.Hash) *spec.Ledger {
 func (a *audit) checkBatchHeader(batch spec.Batch) {
 	header, ok := a.batchHeaders[batch.ID]
 	if a.count("batches"); !ok {
-		a.count("unchecked: batches whose time and hashes were not seen")
+		a.count(unseenBatches)
 		return
 	}
 	body, receipts := batch.Hashes()
@@ -174,7 +176,11 @@ func (a *audit) checkAccounts() {
 		a.count("balances")
 		if !a.anchoredBy(answer.Final.Height, answer.Answered) {
 			a.violate(Finality, "%s gave a final balance as of block %d, which was not anchored", a.who(answer.Call), answer.Final.Height)
-		} else if block, ok := a.final[answer.Final.Height]; ok {
+		} else if block, ok := a.final[answer.Final.Height]; answer.Final.Height == 0 {
+			a.checkBalance(answer, answer.Final, nil)
+		} else if !ok {
+			a.count("unchecked: balances as of a block that was not seen")
+		} else {
 			a.checkBalance(answer, answer.Final, []spec.Hash{block.Hash})
 		}
 		// The answer names no fork, so any block at that height will do.

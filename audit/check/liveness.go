@@ -17,8 +17,7 @@ const (
 )
 
 // checkLiveness holds the fifth promise from every moment, not just from each reset.
-func (a *audit) checkLiveness() {
-	h := a.health()
+func (a *audit) checkLiveness(h health) {
 	// What happens after the tenth second can't excuse a missed bound. But an
 	// inferred outage shows late, so there the whole 30 s must look healthy.
 	needed := promisedUp
@@ -31,7 +30,9 @@ func (a *audit) checkLiveness() {
 	for t := a.Start; t+needed <= a.End; t += step {
 		fork := a.termsAt(t).Fork
 		if a.termsAt(t+commitBound).Fork == fork && h.quorumUp(t, t+needed) {
-			a.count("healthy 10 s windows")
+			if a.count("healthy 10 s windows"); a.termsAt(t-step).Fork < fork {
+				a.count("resets with a quorum up afterwards")
+			}
 			next := nextEvent(commits, t, fork)
 			longest = max(longest, min(next, a.End)-t)
 			if next > t+commitBound && t >= quietUntil[0] {
@@ -53,6 +54,31 @@ func (a *audit) checkLiveness() {
 		a.Report.Resets = append(a.Report.Resets, fmt.Sprintf("fork %d opened at %s: a commit after %s, anchored after %s; quorum up throughout: %t; proofs held: %t",
 			reset.Fork, a.at(reset.Seen), after(commits), after(proofs),
 			h.quorumUp(reset.Seen, min(reset.Seen+commitBound, a.End)), a.during(record.ProofsHeld, reset.Seen+step, reset.Seen+step)))
+	}
+}
+
+// checkWholeNodes holds each node to what it must do once the cluster has been well for a while.
+// It needs the list of faults, since a node that is slow to notice looks like one that is out of reach.
+func (a *audit) checkWholeNodes(h health) {
+	if !a.FaultsKnown {
+		return
+	}
+	for _, s := range slices.Concat(a.spells...) {
+		for _, poll := range s {
+			since := poll.Asked - commitBound
+			if poll.Recovering && !a.mayHaveLostDisk(poll.Node, a.Start, poll.Answered) {
+				a.violate(Liveness, "%s was recovering, though it had never lost its disk", a.who(poll.Call))
+				break
+			}
+			if fork := a.termsAt(since).Fork; poll.Up && poll.Fork < fork && h.whole(poll.Node, since, poll.Answered) {
+				a.violate(Liveness, "%s had not noticed fork %d after 10 s", a.who(poll.Call), fork)
+				break
+			}
+			if poll.CutOff && h.whole(poll.Node, since, poll.Answered) {
+				a.violate(CutOff, "%s said that it was cut off, after 10 s with a quorum", a.who(poll.Call))
+				break
+			}
+		}
 	}
 }
 
@@ -109,12 +135,15 @@ func (a *audit) checkRecovery(gone []int) {
 	const lately = 15 * record.Second
 	set, reached := a.log.Set(a.log.Posted), a.termsAt(a.End-2*lately).Checkpoint.Height
 	behind := map[int]record.Poll{}
+	for node := range a.Nodes {
+		behind[node] = record.Poll{}
+	}
 	for _, poll := range a.Polls {
 		behind[poll.Node] = poll
 	}
 	for _, poll := range a.Polls {
 		member := slices.ContainsFunc(set, func(v spec.Validator) bool { return v.Key == a.Nodes[poll.Node] })
-		if poll.Answered > a.End-lately && poll.Ready && poll.Voting == member && poll.Fork == a.log.Fork && poll.FinalHeight >= reached {
+		if poll.Answered > a.End-lately && poll.Serving() && poll.Voting == member && poll.Fork == a.log.Fork && poll.FinalHeight >= reached {
 			delete(behind, poll.Node)
 		}
 	}

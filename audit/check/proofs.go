@@ -24,6 +24,8 @@ func (a *audit) flaw(p record.Proof) string {
 		return "the payment is another"
 	case len(p.Batches) == 0 || (p.Inclusion == nil) == (p.Account == nil) || (p.Certificate == nil) == (p.Anchored == nil):
 		return "a part is missing or doubled"
+	case p.Certificate != nil && (p.Inclusion == nil || p.Inclusion.Rival != nil):
+		return "a mere certificate says that the payment is dropped"
 	case p.Certificate != nil:
 		if header = p.Certificate.Header; p.Certificate.Step != spec.Precommit {
 			return "the certificate is no commit"

@@ -8,6 +8,9 @@ import (
 	"harbor.example/audit/spec"
 )
 
+// clockSkew is how far a node's clock may be ahead of the recorder's.
+const clockSkew = 30 * record.Second
+
 func (a *audit) checkReceipts() {
 	type question struct {
 		node int
@@ -15,12 +18,8 @@ func (a *audit) checkReceipts() {
 	}
 	told := map[question][]record.Receipt{}
 	for _, r := range a.Receipts {
-		_, valid := a.sent[r.ID]
-		if r.Status == "" {
-			a.count("refusals " + r.Code)
-			if valid && slices.Contains([]string{"bad_signature", "malformed_payment", "unknown_sender", "bad_payee", "expiry_too_far"}, r.Code) {
-				a.violate(Interface, "%s refused the valid payment %v with %s", a.who(r.Call), r.ID, r.Code)
-			}
+		if a.checkFresh(r); r.Status == "" {
+			a.checkRefusal(r)
 			continue
 		}
 		a.count("receipts " + r.Status)
@@ -40,6 +39,60 @@ func (a *audit) checkReceipts() {
 	}
 }
 
+func (a *audit) checkRefusal(r record.Receipt) {
+	a.count("refusals " + r.Code)
+	payment, valid := a.sent[r.ID]
+	wrong := false
+	switch r.Code {
+	case "not_found", "gone", "overloaded", "not_ready", "nonce_too_far":
+	case "expired":
+		wrong = !payment.ExpiredAt(uint64(r.Answered + clockSkew))
+	case "nonce_used":
+		user, used := a.usedBy[slot{payment.From, payment.Nonce}]
+		wrong = !used || !a.anchoredBy(user.height, r.Answered)
+	default:
+		wrong = true
+	}
+	if valid && wrong {
+		a.violate(Interface, "%s refused the valid payment %v with %q", a.who(r.Call), r.ID, r.Code)
+	}
+}
+
+// checkFresh wants the last word on a payment from a node that has shown its block to be final.
+func (a *audit) checkFresh(r record.Receipt) {
+	result, included := a.outcomes[r.ID]
+	poll, steady := a.pollBefore(r.Call)
+	if !included || !steady || !poll.Ready || poll.FinalHeight < result.height {
+		return
+	}
+	a.count("receipts that had to be settled")
+	forgotten := (r.Code == "not_found" || r.Code == "gone") && result.height >= poll.FirstHeight
+	if forgotten || r.Status != "" && !spec.Settled(r.Status) {
+		a.violate(Receipts, "%s said %s%s of %v, which is in block %d, though it had blocks %d to %d as final",
+			a.who(r.Call), r.Status, r.Code, r.ID, result.height, poll.FirstHeight, poll.FinalHeight)
+	}
+}
+
+// checkWaits wants each wait held until its receipt is firm, or its time is up.
+func (a *audit) checkWaits() {
+	for _, p := range a.Probes {
+		if !isWait(p) {
+			continue
+		}
+		if a.count("waits"); unfulfilled(p) && p.Answered-p.Asked < record.WaitTimeout-step {
+			a.violate(Receipts, "%s ended a %s early, with %s%s", a.who(p.Call), p.Kind, p.Status, p.Code)
+		}
+	}
+}
+
+func isWait(p record.Probe) bool { return p.Kind == record.WaitCommitted || p.Kind == record.WaitFinal }
+
+// unfulfilled says whether a wait ended as it may only at its timeout.
+func unfulfilled(p record.Probe) bool {
+	firm := spec.Settled(p.Status) || p.Kind == record.WaitCommitted && (p.Status == spec.Committed || p.Status == spec.Failed)
+	return !firm && (p.Code == "" || p.Code == "not_found")
+}
+
 func (a *audit) describe(r record.Receipt) string {
 	return fmt.Sprintf("%s said %s %s (fork %d, height %d) of %v", a.who(r.Call), r.Status, r.Reason, r.Fork, r.Height, r.ID)
 }
@@ -48,11 +101,14 @@ func (a *audit) describe(r record.Receipt) string {
 func (a *audit) untruth(r record.Receipt) (Promise, string) {
 	result, included := a.outcomes[r.ID]
 	payment, valid := a.sent[r.ID]
-	if !valid && r.Asked != 0 {
+	if !valid {
 		return Receipts, "the payment is forged"
 	}
 	switch r.Status {
 	case spec.Pending:
+		if r.Asked == 0 {
+			return Receipts, "an event is never pending"
+		}
 		return "", ""
 	case spec.Committed, spec.Failed:
 		return Receipts, a.misplaced(r)
@@ -70,7 +126,7 @@ func (a *audit) untruth(r record.Receipt) (Promise, string) {
 		if result.Paid {
 			return AtMostOnce, fmt.Sprintf("it paid in anchored block %d", result.height)
 		}
-		if height, ok := a.droppedAt(payment, r.Reason); valid && (!ok || !a.anchoredBy(height, r.Answered)) {
+		if height, ok := a.droppedAt(payment, r.Reason); !ok || !a.anchoredBy(height, r.Answered) {
 			return AtMostOnce, "no block anchored by then showed that"
 		}
 		return "", ""
@@ -132,13 +188,13 @@ func (a *audit) mayBecome(earlier, later record.Receipt) bool {
 	switch {
 	case earlier.Status == spec.Pending:
 		return true
-	case earlier.Status == spec.Final || earlier.Status == spec.Dropped:
-		return later.Status == earlier.Status
+	case spec.Settled(earlier.Status):
+		return later.Status == earlier.Status && later.Reason == earlier.Reason
 	case later.Status == spec.Pending:
 		return a.mayHaveLostDisk(earlier.Node, earlier.Answered, later.Answered)
 	case earlier.Status == spec.Reverted:
 		return true
-	case later.Height != 0 && later.Fork <= earlier.Fork && later.Status != spec.Final && later.Status != spec.Dropped:
+	case later.Height != 0 && later.Fork <= earlier.Fork && !spec.Settled(later.Status):
 		return later.Fork == earlier.Fork && later.Height == earlier.Height
 	case later.Status == spec.Reverted:
 		_, anchored := a.final[earlier.Height]

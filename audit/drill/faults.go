@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -29,7 +30,7 @@ type saboteur struct {
 func (c *Cluster) Sabotage(ctx context.Context, r *recorder.Recorder, nearDeadline <-chan time.Duration) error {
 	s := &saboteur{Cluster: c, r: r, random: r.Random(4)}
 	kinds := []func(context.Context) error{
-		s.killSome, s.killAll, s.crashLoop, s.pause, s.cutOff, s.cutOff, s.wipe, s.wipe, s.restore, s.restore, s.killAnchor,
+		s.killSome, s.killAll, s.crashLoop, s.pause, s.cutOffSome, s.cutOffOne, s.wipe, s.wipe, s.restore, s.restore, s.killAnchor,
 	}
 	err := s.backUp()
 	for err == nil && ctx.Err() == nil {
@@ -112,12 +113,23 @@ func (s *saboteur) pause(ctx context.Context) error {
 	return nil
 }
 
-func (s *saboteur) cutOff(ctx context.Context) error {
-	nodes, fromAnchor := s.some(), s.random.IntN(2) == 0
+func (s *saboteur) cutOffSome(ctx context.Context) error {
+	return s.cutOff(ctx, s.some(), 2*time.Second)
+}
+
+// cutOffOne leaves a node that serves with under a third of the stake, for long enough that it must say so.
+func (s *saboteur) cutOffOne(ctx context.Context) error {
+	nodes := s.random.Perm(len(s.nodes))
+	first := max(0, slices.IndexFunc(nodes, func(node int) bool { return s.r.LastPoll(node).Serving() }))
+	return s.cutOff(ctx, nodes[first:first+1], 8*time.Second)
+}
+
+func (s *saboteur) cutOff(ctx context.Context, nodes []int, least time.Duration) error {
+	fromAnchor := s.random.IntN(2) == 0
 	defer s.outage(record.CutOff, fmt.Sprint("; from the anchor too: ", fromAnchor), nodes...)()
 	s.wires.partition(nodes, fromAnchor)
 	defer s.wires.partition(nil, false)
-	recorder.Sleep(ctx, between(s.random, 2*time.Second, 16*time.Second))
+	recorder.Sleep(ctx, between(s.random, least, 16*time.Second))
 	return nil
 }
 

@@ -59,6 +59,10 @@ type Record struct {
 	Receipts []Receipt
 	Accounts []Account
 	Proofs   []Proof
+	Probes   []Probe
+	Streams  []Stream
+	Pages    []Page
+	Survey   Survey
 
 	Votes        []Vote
 	Certificates []spec.Certificate
@@ -106,6 +110,66 @@ type Poll struct {
 	FinalHeight uint64 `json:"final_height"`
 	Peers       int    `json:"peers"`
 	Evidence    int    `json:"evidence"`
+
+	FirstHeight   uint64            `json:"first_height"`
+	CutOff        bool              `json:"cut_off"`
+	TotalStake    uint64            `json:"total_stake"`
+	LinkedStake   map[string]uint64 `json:"stake_by_fork"`
+	Registrations uint64            `json:"registrations"`
+	Included      uint64            `json:"included"`
+	Counters      struct {
+		CutOffs uint64 `json:"cut_offs"`
+	} `json:"counters"`
+}
+
+// Serving says whether the node takes payments, by its own word.
+func (p Poll) Serving() bool { return p.Ready && !p.CutOff }
+
+// Survey is the last round of questions, about the chain up to Height.
+type Survey struct {
+	From     Time
+	Height   uint64
+	Finished bool
+}
+
+// The kinds of Probe.
+const (
+	Status        = "status"
+	Readiness     = "readyz"
+	Post          = "post"
+	Read          = "read"
+	WaitCommitted = "wait=committed"
+	WaitFinal     = "wait=final"
+)
+
+// WaitTimeout is what each wait asks for.
+const WaitTimeout = 3 * Second
+
+// CutOffCode is the refusal of a node that is cut off.
+const CutOffCode = "cut_off"
+
+// Probe is how a whole call ended. A status with cut_off set counts as that refusal.
+type Probe struct {
+	Call
+	Kind   string
+	Code   string `json:",omitempty"`
+	Status string `json:",omitempty"` // of the receipt that ended a wait
+}
+
+// Stream is one connection to a node's events, open from Asked to Answered.
+type Stream struct {
+	Call
+	Resumed bool
+	CutOffs []Time // when the comment came
+}
+
+// Page is a page of an account's final payments. Each was asked for with the cursor of the one before.
+type Page struct {
+	Call
+	Address  spec.Hash
+	Payments []struct {
+		Receipt spec.Receipt `json:"receipt"`
+	} `json:"payments"`
 }
 
 // Block is a block that a node served or announced. A final event has only the first three fields.

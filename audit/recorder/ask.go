@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"harbor.example/audit/record"
@@ -21,6 +19,11 @@ func (r *Recorder) startAsking(ctx context.Context, rate float64) {
 		random := r.Random(100 + i)
 		r.every(ctx, pause, func() { r.askSomething(ctx, random) })
 	}
+	for node := range r.Net.Nodes {
+		random := r.Random(1000 + uint64(node))
+		r.every(ctx, 500*time.Millisecond, func() { r.probe(ctx, node) })
+		r.every(ctx, 200*time.Millisecond, func() { r.wait(ctx, node, random) })
+	}
 }
 
 func (r *Recorder) askSomething(ctx context.Context, random *rand.Rand) {
@@ -33,52 +36,80 @@ func (r *Recorder) askSomething(ctx context.Context, random *rand.Rand) {
 	window := []int{30, 200, 200, len(watched)}[random.IntN(4)]
 	w := watched[len(watched)-1-random.IntN(min(window, len(watched)))]
 	node := r.anyNode(random)
+	var ask question
 	switch kind := random.IntN(40); {
 	case kind == 0:
-		r.askProof(ctx, w.node, w.id)
+		node, ask = w.node, r.proofOf(w.id)
 	case kind == 1:
-		r.askBlock(ctx, node, 1+random.Uint64N(r.LastPoll(node).Height+1))
+		ask = r.blockAt(1 + random.Uint64N(r.LastPoll(node).Height+1))
 	case kind == 2:
-		r.askAccount(ctx, node, r.Net.Genesis.FeeAccount)
+		ask = r.balanceOf(r.Net.Genesis.FeeAccount)
 	case kind < 7:
-		r.askAccount(ctx, node, r.wallets[random.IntN(len(r.wallets))].Key())
-	case kind < 14:
-		r.askReceipt(ctx, node, w.id)
-	case r.LastPoll(w.node).Up:
-		r.askReceipt(ctx, w.node, w.id)
+		ask = r.balanceOf(r.wallets[random.IntN(len(r.wallets))].Key())
+	case kind < 14 || !r.LastPoll(w.node).Up:
+		ask = r.receiptOf(w.id, new(string))
+	default:
+		node, ask = w.node, r.receiptOf(w.id, new(string))
+	}
+	_ = ask(ctx, node) // a sample may go unanswered
+}
+
+// question asks a node one thing, and records the answer.
+type question func(ctx context.Context, node int) error
+
+func (r *Recorder) receiptOf(id spec.Hash, status *string) question {
+	return func(ctx context.Context, node int) error {
+		answer, err := r.askReceipt(ctx, node, id, "")
+		*status = answer.Status
+		return err
 	}
 }
 
-func (r *Recorder) askReceipt(ctx context.Context, node int, id spec.Hash) (status string) {
+func (r *Recorder) askReceipt(ctx context.Context, node int, id spec.Hash, query string) (record.Receipt, error) {
 	answer := record.Receipt{Receipt: spec.Receipt{ID: id}}
-	call, err := r.ask(ctx, node, "/v1/payments/"+id.String(), nil, &answer.Receipt)
-	answer.Call, answer.Code = call, codeOf(err)
-	if err == nil || answer.Code == "not_found" || answer.Code == "gone" {
+	call, err := r.ask(ctx, node, "/v1/payments/"+id.String()+query, nil, &answer.Receipt)
+	if answer.Call, answer.Code = call, codeOf(err); answer.ID != id {
+		r.Surprise("node %d answered for payment %v with the receipt of %v", node, id, answer.ID)
+	}
+	if answered(err) {
 		add(r, &r.record.Receipts, answer)
 	}
-	return answer.Status
+	return answer, err
 }
 
-func (r *Recorder) askProof(ctx context.Context, node int, id spec.Hash) {
-	var proof spec.Proof
-	if call, err := r.ask(ctx, node, "/v1/payments/"+id.String()+"/proof", nil, &proof); err == nil {
-		add(r, &r.record.Proofs, record.Proof{Call: call, ID: id, Proof: proof})
+func (r *Recorder) proofOf(id spec.Hash) question {
+	return func(ctx context.Context, node int) error {
+		var proof spec.Proof
+		call, err := r.ask(ctx, node, "/v1/payments/"+id.String()+"/proof", nil, &proof)
+		if err == nil {
+			add(r, &r.record.Proofs, record.Proof{Call: call, ID: id, Proof: proof})
+		}
+		return err
 	}
 }
 
-func (r *Recorder) askAccount(ctx context.Context, node int, address spec.Hash) (account record.Account, ok bool) {
+func (r *Recorder) balanceOf(address spec.Hash) question {
+	return func(ctx context.Context, node int) error {
+		_, err := r.askAccount(ctx, node, address)
+		return err
+	}
+}
+
+func (r *Recorder) askAccount(ctx context.Context, node int, address spec.Hash) (account record.Account, err error) {
 	call, err := r.ask(ctx, node, "/v1/accounts/"+address.String(), nil, &account)
 	if account.Call, account.Address = call, address; err == nil {
 		add(r, &r.record.Accounts, account)
 	}
-	return account, err == nil
+	return account, err
 }
 
-func (r *Recorder) askBlock(ctx context.Context, node int, height uint64) {
-	var block record.Block
-	call, err := r.ask(ctx, node, fmt.Sprint("/v1/blocks/", height), nil, &block)
-	if block.Call = call; err == nil {
-		r.addBlock(ctx, block)
+func (r *Recorder) blockAt(height uint64) question {
+	return func(ctx context.Context, node int) (err error) {
+		var block record.Block
+		if block.Call, err = r.ask(ctx, node, fmt.Sprint("/v1/blocks/", height), nil, &block); err != nil {
+			return err
+		}
+		return r.addBlock(ctx, block)
 	}
 }
 
@@ -101,57 +132,8 @@ func (r *Recorder) Settle(ctx context.Context, limit time.Duration) {
 		for node := range r.Net.Nodes {
 			Await(ctx, limit, func() bool {
 				poll := r.LastPoll(node)
-				return poll.Ready && !poll.Recovering && poll.FinalHeight > top+2
+				return poll.Serving() && !poll.Recovering && poll.FinalHeight > top+2
 			})
 		}
-	}
-}
-
-// Survey asks every node for every block and account, and some node for every receipt.
-func (r *Recorder) Survey(ctx context.Context) {
-	var ready []int
-	var group sync.WaitGroup
-	top := r.Terms().Checkpoint.Height
-	for node := range r.Net.Nodes {
-		if !r.LastPoll(node).Ready {
-			continue
-		}
-		ready = append(ready, node)
-		group.Go(func() {
-			for height := range top {
-				r.askBlock(ctx, node, height+1)
-			}
-			for _, wallet := range r.wallets {
-				r.askAccount(ctx, node, wallet.Key())
-			}
-		})
-	}
-	r.mu.Lock()
-	sent, watched := r.record.Sent, r.till.watched
-	r.mu.Unlock()
-	inParallel(&group, len(sent), func(i int) {
-		id := sent[i].Digest(r.Chain)
-		for try := range ready {
-			if status := r.askReceipt(ctx, ready[(i+try)%len(ready)], id); status == spec.Final || status == spec.Dropped {
-				return
-			}
-		}
-	})
-	inParallel(&group, len(watched)/4, func(i int) {
-		if w := watched[4*i]; r.LastPoll(w.node).Ready {
-			r.askProof(ctx, w.node, w.id)
-		}
-	})
-	group.Wait()
-}
-
-func inParallel(group *sync.WaitGroup, count int, do func(int)) {
-	var taken atomic.Int64
-	for range 32 {
-		group.Go(func() {
-			for i := int(taken.Add(1)); i <= count; i = int(taken.Add(1)) {
-				do(i - 1)
-			}
-		})
 	}
 }

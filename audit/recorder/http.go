@@ -15,10 +15,32 @@ import (
 
 const callTimeout = 4 * time.Second
 
-var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32}}
+var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 2 * surveyors}}
+
+// statuses has the HTTP status of each code that a node may refuse with.
+var statuses = map[string]int{
+	"bad_request": 400, "malformed_payment": 400, "bad_signature": 400, "not_found": 404, "method_not_allowed": 405,
+	"nonce_used": 409, "no_proof": 409, "gone": 410, "too_large": 413,
+	"unknown_sender": 422, "bad_payee": 422, "expired": 422, "expiry_too_far": 422, "nonce_too_far": 422,
+	"overloaded": 429, "not_ready": 503, record.CutOffCode: 503,
+}
 
 // refusal is the error in an answer.
-type refusal struct{ Code, Message string }
+type refusal struct {
+	Code, Message string
+	status        int
+	retryAfter    string
+}
+
+func (r *refusal) temporary() bool {
+	return r.status == http.StatusTooManyRequests || r.status == http.StatusServiceUnavailable
+}
+
+// answered says whether a call ended in a way that trying again would not change.
+func answered(err error) bool {
+	refused, ok := errors.AsType[*refusal](err)
+	return err == nil || ok && !refused.temporary()
+}
 
 func (r *refusal) Error() string { return r.Code + ": " + r.Message }
 
@@ -43,6 +65,9 @@ func (r *Recorder) ask(ctx context.Context, node int, path string, body, answer 
 	}
 	asked := record.Now()
 	err := r.call(ctx, method, r.Net.Nodes[node].API+path, "", body, answer)
+	if refused, ok := errors.AsType[*refusal](err); ok && (statuses[refused.Code] != refused.status || refused.temporary() && refused.retryAfter == "") {
+		r.Surprise("node %d refused %s with %d, Retry-After %q and %v", node, path, refused.status, refused.retryAfter, refused)
+	}
 	return record.Call{Node: node, Asked: asked, Answered: record.Now()}, err
 }
 
@@ -71,9 +96,11 @@ func (r *Recorder) call(ctx context.Context, method, url, token string, body, an
 	if text, err = io.ReadAll(response.Body); err != nil {
 		return err
 	}
-	var failure struct{ Error refusal }
+	failure := struct{ Error refusal }{refusal{status: response.StatusCode, retryAfter: response.Header.Get("Retry-After")}}
 	if response.StatusCode != http.StatusOK {
 		answer = &failure
+	} else if answer == nil {
+		return nil
 	}
 	if err = json.Unmarshal(text, answer); err != nil || response.StatusCode == http.StatusInternalServerError {
 		r.Surprise("%s %s gave %d: %.300q", method, url, response.StatusCode, text)

@@ -32,6 +32,7 @@ type till struct {
 
 type waiter struct {
 	payment spec.Payment
+	node    int
 	since   record.Time
 }
 
@@ -88,22 +89,23 @@ func (r *Recorder) Pay(ctx, after context.Context, rate float64) error {
 	return nil
 }
 
+// stale lists the payments to send again: those that have waited long, or went to a node that is cut off.
 func (r *Recorder) stale() (payments []spec.Payment) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, w := range r.till.waiting {
-		if record.Now()-w.since > resendAfter {
+		if record.Now()-w.since > resendAfter || r.polls[w.node].CutOff {
 			payments = append(payments, w.payment)
 		}
 	}
 	return payments
 }
 
-// anyNode favours the low-numbered nodes, and mostly avoids those that are not ready.
+// anyNode favours the low-numbered nodes, and mostly avoids those that are not ready or are cut off.
 func (r *Recorder) anyNode(random *rand.Rand) (node int) {
 	for range 3 {
 		node = min(random.IntN(len(r.Net.Nodes)), random.IntN(2*len(r.Net.Nodes)))
-		if r.LastPoll(node).Ready {
+		if r.LastPoll(node).Serving() {
 			break
 		}
 	}
@@ -131,7 +133,7 @@ func (r *Recorder) noteSent(p spec.Payment, node int, sampled bool) {
 	defer r.mu.Unlock()
 	_, contested := r.till.waiting[at]
 	if longLived(p) && !r.till.placed[at] {
-		r.till.waiting[at] = waiter{p, record.Now()}
+		r.till.waiting[at] = waiter{p, node, record.Now()}
 	}
 	if !r.till.sent[id] {
 		r.till.sent[id] = true
@@ -148,7 +150,7 @@ func (r *Recorder) post(ctx context.Context, node int, payments []spec.Payment) 
 		Error refusal
 	}
 	call, err := r.ask(ctx, node, "/v1/payments", payments, &answers)
-	if err != nil {
+	if r.addProbe(record.Probe{Call: call, Kind: record.Post}, err); err != nil {
 		return
 	}
 	if len(answers) != len(payments) {
@@ -170,7 +172,7 @@ func (r *Recorder) post(ctx context.Context, node int, payments []spec.Payment) 
 
 // giveUpIfSpent stops resending a payment whose nonce a rival has used in an anchored block.
 func (r *Recorder) giveUpIfSpent(ctx context.Context, node int, p spec.Payment) {
-	if account, ok := r.askAccount(ctx, node, p.From); ok && account.Final.Nonce > p.Nonce {
+	if account, err := r.askAccount(ctx, node, p.From); err == nil && account.Final.Nonce > p.Nonce {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		delete(r.till.waiting, slot{p.From, p.Nonce})

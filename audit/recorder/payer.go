@@ -32,9 +32,9 @@ func (r *Recorder) newPayer(ctx context.Context) (*payer, error) {
 		key := wallet.Key()
 		p.secrets[key] = wallet
 		if !Await(ctx, time.Minute, func() bool {
-			account, ok := r.askAccount(ctx, r.anyNode(p.random), key)
+			account, err := r.askAccount(ctx, r.anyNode(p.random), key)
 			p.next[key] = account.Committed.Nonce
-			return ok
+			return err == nil
 		}) {
 			return nil, fmt.Errorf("no node has shown the account %v for a minute", key)
 		}

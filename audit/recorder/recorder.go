@@ -30,6 +30,7 @@ type Recorder struct {
 	heard   map[any]bool  // votes, headers and certificates that the record has
 	batches map[spec.Hash]bool
 	till    till
+	pager   pager
 }
 
 // Start checks that the anchor runs the expected chain, and begins to watch.
@@ -66,6 +67,8 @@ func Start(ctx context.Context, net *testnet.Net, seed uint64) (*Recorder, error
 		r.every(ctx, 200*time.Millisecond, r.eventFollower(ctx, i))
 		r.every(ctx, 50*time.Millisecond, r.meshListener(ctx, listener, i))
 	}
+	paging := r.Random(5)
+	r.every(ctx, 100*time.Millisecond, func() { r.turnPage(ctx, r.anyNode(paging)) })
 	return r, nil
 }
 

@@ -2,8 +2,10 @@ package recorder
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -55,12 +57,28 @@ func (r *Recorder) addEntries(entries []spec.Entry, absent record.Time) {
 	}
 }
 
+// overview doesn't parse without the fields whose absence would read as "all is well".
+type overview record.Poll
+
+func (o *overview) UnmarshalJSON(text []byte) error {
+	var needed struct {
+		Evidence   *int
+		Recovering *bool
+		CutOff     *bool `json:"cut_off"`
+	}
+	if json.Unmarshal(text, &needed) == nil && (needed.Evidence == nil || needed.Recovering == nil || needed.CutOff == nil) {
+		return errors.New("a field is missing")
+	}
+	return json.Unmarshal(text, (*record.Poll)(o))
+}
+
 func (r *Recorder) poll(ctx context.Context, node int) {
-	var poll record.Poll
-	call, err := r.ask(ctx, node, "/v1/overview", nil, &poll)
+	var answer overview
+	call, err := r.ask(ctx, node, "/v1/overview", nil, &answer)
 	if ctx.Err() != nil {
 		return
 	}
+	poll := record.Poll(answer)
 	poll.Call, poll.Up = call, err == nil
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -86,6 +104,7 @@ func (r *Recorder) eventFollower(ctx context.Context, node int) func() {
 		if lastID != "" {
 			request.Header.Set("Last-Event-ID", lastID)
 		}
+		stream := record.Stream{Call: record.Call{Node: node}, Resumed: lastID != ""}
 		response, err := client.Do(request)
 		if err != nil {
 			return
@@ -94,18 +113,26 @@ func (r *Recorder) eventFollower(ctx context.Context, node int) func() {
 		if response.StatusCode == http.StatusGone {
 			lastID = ""
 		}
+		if response.StatusCode != http.StatusOK {
+			return
+		}
+		stream.Asked = record.Now()
 		lines := bufio.NewScanner(response.Body)
 		lines.Buffer(nil, 16<<20)
 		event := map[string]string{}
 		for lines.Scan() {
 			watchdog.Reset(silence)
-			if field, value, _ := strings.Cut(lines.Text(), ": "); lines.Text() != "" {
+			if lines.Text() == ": "+record.CutOffCode {
+				stream.CutOffs = append(stream.CutOffs, record.Now())
+			} else if field, value, _ := strings.Cut(lines.Text(), ": "); lines.Text() != "" {
 				event[field] = value
 			} else if event["event"] != "" {
 				r.addEvent(ctx, node, event["event"], []byte(event["data"]))
 				lastID, event = event["id"], map[string]string{}
 			}
 		}
+		stream.Answered = record.Now()
+		add(r, &r.record.Streams, stream)
 	}
 }
 
@@ -116,7 +143,7 @@ func (r *Recorder) addEvent(ctx context.Context, node int, kind string, data []b
 	switch kind {
 	case "block":
 		err = json.Unmarshal(data, &block)
-		r.addBlock(ctx, block)
+		_ = r.addBlock(ctx, block) // another node's event, or the survey, tries again
 	case "final":
 		err = json.Unmarshal(data, &block)
 		add(r, &r.record.Finals, block)
@@ -133,25 +160,34 @@ func (r *Recorder) addEvent(ctx context.Context, node int, kind string, data []b
 }
 
 // addBlock also fetches the block's batches at once, since a reset or a wipe may take them away.
-func (r *Recorder) addBlock(ctx context.Context, block record.Block) {
+func (r *Recorder) addBlock(ctx context.Context, block record.Block) (err error) {
 	add(r, &r.record.Blocks, block)
 	for _, id := range block.Batches {
-		r.mu.Lock()
-		have := r.batches[id]
-		r.mu.Unlock()
-		var batch spec.Batch
-		if have {
-			continue
-		}
-		if _, err := r.ask(ctx, block.Node, "/v1/batches/"+id.String(), nil, &batch); err != nil {
-			continue
-		}
-		r.mu.Lock()
-		if !r.batches[id] {
-			r.batches[id] = true
-			r.record.Batches = append(r.record.Batches, batch)
-			r.till.sawInBlock(batch)
-		}
-		r.mu.Unlock()
+		err = cmp.Or(r.fetchBatch(ctx, block.Node, id), err)
 	}
+	return err
+}
+
+func (r *Recorder) hasBatch(id spec.Hash) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.batches[id]
+}
+
+func (r *Recorder) fetchBatch(ctx context.Context, node int, id spec.Hash) error {
+	if r.hasBatch(id) {
+		return nil
+	}
+	var batch spec.Batch
+	if _, err := r.ask(ctx, node, "/v1/batches/"+id.String(), nil, &batch); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.batches[id] {
+		r.batches[id] = true
+		r.record.Batches = append(r.record.Batches, batch)
+		r.till.sawInBlock(batch)
+	}
+	return nil
 }

@@ -72,16 +72,18 @@ func (s Set) Total() (total uint64) {
 	return total
 }
 
-// Quorum says whether these keys hold more than two-thirds of the stake.
-func (s Set) Quorum(keys map[Hash]bool) bool {
-	var held uint64
+// Held is the stake of these keys.
+func (s Set) Held(keys map[Hash]bool) (held uint64) {
 	for _, v := range s {
 		if keys[v.Key] {
 			held += v.Stake
 		}
 	}
-	return 3*held > 2*s.Total()
+	return held
 }
+
+// Quorum says whether these keys hold more than two-thirds of the stake.
+func (s Set) Quorum(keys map[Hash]bool) bool { return 3*s.Held(keys) > 2*s.Total() }
 
 // Tip names the batch that a block's ledger ends with.
 type Tip struct {

@@ -85,6 +85,9 @@ const (
 	Expired           = "expired"
 )
 
+// Settled says whether a receipt with this status never changes.
+func Settled(status string) bool { return status == Final || status == Dropped }
+
 // Receipt is what a node says of a payment.
 type Receipt struct {
 	ID     Hash   `json:"id"`

@@ -1,0 +1,96 @@
+package check
+
+import (
+	"slices"
+
+	"harbor.example/audit/record"
+	"harbor.example/audit/spec"
+)
+
+// checkCoverage fails a record in which some rule had nothing to judge.
+func (a *audit) checkCoverage(options Options) {
+	if len(a.resets) < options.MinResets {
+		a.violate(Coverage, "%d resets, and %d are wanted", len(a.resets), options.MinResets)
+	}
+	for _, fault := range a.Faults {
+		a.count("faults: " + fault.Kind)
+	}
+	wanted := []string{
+		"signatures", "certificates", "precommit quorums", "payments rolled back", "receipts final", "receipts committed",
+		"receipts that had to be settled", "balances", "proofs", "waits", "block events", "payments paged",
+		"healthy 10 s windows", "resets with a quorum up afterwards",
+	}
+	if options.EveryFault {
+		wanted = append(wanted, "polls of a node that had to know of its cut")
+		for _, kind := range []string{record.Killed, record.Paused, record.CutOff, record.Wiped, record.Restored} {
+			wanted = append(wanted, "faults: "+kind)
+		}
+	}
+	for _, name := range wanted {
+		if a.Counts[name] == 0 {
+			a.violate(Coverage, "no %s", name)
+		}
+	}
+	if unseen := a.Counts[unseenBatches]; 2*unseen > a.Counts["batches"] {
+		a.violate(Coverage, "the headers of %d of %d batches were not heard", unseen, a.Counts["batches"])
+	}
+	for _, v := range a.log.Set(a.log.Posted) {
+		node := a.node(v.Key)
+		if node >= 0 && !slices.Contains(options.Gone, node) &&
+			!slices.ContainsFunc(a.Votes, func(vote record.Vote) bool { return vote.Signer == v.Key && !vote.Relayed }) {
+			a.violate(Coverage, "no vote was heard from node %d itself", node)
+		}
+	}
+}
+
+// checkSurvey goes by the answers, and not only by the recorder's word that it finished.
+func (a *audit) checkSurvey(gone []int) {
+	if !a.Survey.Finished {
+		a.violate(Coverage, "the survey was cut short")
+		return
+	}
+	blocks, balances, asked := map[[2]uint64]bool{}, map[int]map[spec.Hash]bool{}, map[int]map[spec.Hash]bool{}
+	for node := range a.Nodes {
+		balances[node], asked[node] = map[spec.Hash]bool{}, map[spec.Hash]bool{}
+	}
+	for _, block := range a.Blocks {
+		if block.Asked >= a.Survey.From {
+			blocks[[2]uint64{uint64(block.Node), block.Height}] = true
+		}
+	}
+	for _, account := range a.Accounts {
+		if account.Asked >= a.Survey.From {
+			balances[account.Node][account.Address] = true
+		}
+	}
+	settled := map[spec.Hash]bool{}
+	for _, r := range a.Receipts {
+		if r.Asked >= a.Survey.From {
+			asked[r.Node][r.ID], settled[r.ID] = true, settled[r.ID] || spec.Settled(r.Status)
+		}
+	}
+	for node, spells := range a.spells {
+		if slices.Contains(gone, node) || len(spells) == 0 {
+			continue
+		}
+		var lacking struct{ blocks, balances, receipts int }
+		for height := max(1, spells[len(spells)-1].last().FirstHeight); height <= a.Survey.Height; height++ {
+			if !blocks[[2]uint64{uint64(node), height}] {
+				lacking.blocks++
+			}
+		}
+		for _, wallet := range a.Opening.Order {
+			if !balances[node][wallet] && wallet != a.Genesis.FeeAccount {
+				lacking.balances++
+			}
+		}
+		for id := range a.sent {
+			if !settled[id] && !asked[node][id] {
+				lacking.receipts++
+			}
+		}
+		if lacking.blocks+lacking.balances+lacking.receipts > 0 {
+			a.violate(Coverage, "the survey lacks answers from node %d: %+v", node, lacking)
+		}
+	}
+}

@@ -1,0 +1,52 @@
+package recorder
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+
+	"harbor.example/audit/record"
+)
+
+// probe makes each call whose answer depends on whether the node is cut off, even if it is.
+// It sends only the first payment again, so that it brings back no other after a reset.
+func (r *Recorder) probe(ctx context.Context, node int) {
+	var status struct {
+		CutOff bool `json:"cut_off"`
+	}
+	call, err := r.ask(ctx, node, "/v1/status", nil, &status)
+	if status.CutOff {
+		err = &refusal{Code: record.CutOffCode}
+	}
+	r.addProbe(record.Probe{Call: call, Kind: record.Status}, err)
+	call, err = r.ask(ctx, node, "/readyz", nil, nil)
+	r.addProbe(record.Probe{Call: call, Kind: record.Readiness}, err)
+
+	r.mu.Lock()
+	sent := r.record.Sent
+	r.mu.Unlock()
+	if len(sent) > 0 {
+		r.post(ctx, node, sent[:1])
+		answer, err := r.askReceipt(ctx, node, sent[0].Digest(r.Chain), "")
+		r.addProbe(record.Probe{Call: answer.Call, Kind: record.Read}, err)
+	}
+}
+
+// wait holds one call open for the newest payment.
+func (r *Recorder) wait(ctx context.Context, node int, random *rand.Rand) {
+	r.mu.Lock()
+	sent := r.record.Sent
+	r.mu.Unlock()
+	if len(sent) == 0 {
+		return
+	}
+	kind := []string{record.WaitCommitted, record.WaitFinal}[random.IntN(2)]
+	answer, err := r.askReceipt(ctx, node, sent[len(sent)-1].Digest(r.Chain), fmt.Sprintf("?%s&timeout=%dms", kind, record.WaitTimeout))
+	r.addProbe(record.Probe{Call: answer.Call, Kind: kind, Status: answer.Status}, err)
+}
+
+func (r *Recorder) addProbe(probe record.Probe, err error) {
+	if probe.Code = codeOf(err); err == nil || probe.Code != "" {
+		add(r, &r.record.Probes, probe)
+	}
+}

@@ -1,0 +1,81 @@
+package recorder
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harbor.example/audit/record"
+	"harbor.example/audit/spec"
+)
+
+// surveyors is how many calls of one kind the survey has under way for each node.
+// With round trips of 140 ms that is about 230 calls a second, well under a node's limits.
+const surveyors = 32
+
+// Survey asks every node for every block and account, and some node for every receipt.
+func (r *Recorder) Survey(ctx context.Context) error {
+	var nodes []int
+	Await(ctx, 10*time.Second, func() bool {
+		nodes = nil
+		for node := range r.Net.Nodes {
+			if r.LastPoll(node).Serving() {
+				nodes = append(nodes, node)
+			}
+		}
+		return len(nodes) == len(r.Net.Nodes)
+	})
+	survey := record.Survey{From: record.Now(), Height: r.Terms().Checkpoint.Height}
+	r.mu.Lock()
+	sent, watched := r.record.Sent, r.till.watched
+	r.mu.Unlock()
+
+	var group sync.WaitGroup
+	for _, node := range nodes {
+		inParallel(ctx, &group, surveyors, int(survey.Height), func(i int) { r.insist(ctx, node, r.blockAt(uint64(i+1))) })
+		inParallel(ctx, &group, surveyors, len(r.wallets), func(i int) { r.insist(ctx, node, r.balanceOf(r.wallets[i].Key())) })
+	}
+	group.Wait()
+	inParallel(ctx, &group, surveyors*len(nodes), len(sent), func(i int) {
+		id, status := sent[i].Digest(r.Chain), ""
+		for try := 0; try < len(nodes) && !spec.Settled(status); try++ {
+			r.insist(ctx, nodes[(i+try)%len(nodes)], r.receiptOf(id, &status))
+		}
+	})
+	group.Wait()
+	inParallel(ctx, &group, surveyors*len(nodes)/4, len(watched)/4, func(i int) {
+		if w := watched[4*i]; r.LastPoll(w.node).Serving() {
+			r.insist(ctx, w.node, r.proofOf(w.id))
+		}
+	})
+	group.Go(func() { r.finishPages(ctx, nodes, survey.Height) })
+	group.Wait()
+
+	survey.Finished = ctx.Err() == nil
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.record.Survey = survey; !survey.Finished {
+		return fmt.Errorf("the survey was cut short: %w", ctx.Err())
+	}
+	return nil
+}
+
+// insist asks until the node answers, unless it has gone away. The checker notices what is missing.
+func (r *Recorder) insist(ctx context.Context, node int, ask question) {
+	for ctx.Err() == nil && !answered(ask(ctx, node)) && r.LastPoll(node).Up {
+		Sleep(ctx, 200*time.Millisecond)
+	}
+}
+
+func inParallel(ctx context.Context, group *sync.WaitGroup, workers, count int, do func(int)) {
+	var taken atomic.Int64
+	for range workers {
+		group.Go(func() {
+			for i := int(taken.Add(1)); i <= count && ctx.Err() == nil; i = int(taken.Add(1)) {
+				do(i - 1)
+			}
+		})
+	}
+}
