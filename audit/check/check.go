@@ -68,13 +68,17 @@ func Run(r *record.Record, options Options) *Report {
 	a.checkReceipts()
 	a.checkRolledBack()
 	a.checkProofs()
-	a.checkWaits()
-	a.checkEvents()
-	a.checkPages()
 	h := a.health()
 	a.checkLiveness(h)
-	a.checkWholeNodes(h)
-	a.checkCutOff(h)
+	// An older recorder left out what these rules go by. Its record fails for want of a survey.
+	if r.Survey.From != 0 {
+		a.checkWholeNodes(h)
+		a.checkCutOff(h)
+		a.checkFreshness()
+		a.checkWaits()
+		a.checkEvents()
+		a.checkPages()
+	}
 	a.checkRecovery(options.Gone)
 	a.checkSurvey(options.Gone)
 	for _, surprise := range r.Surprises {

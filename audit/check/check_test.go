@@ -27,6 +27,16 @@ func TestHonestRecordPasses(t *testing.T) {
 	}
 }
 
+func TestOlderRecordOpensAndLacksOnlyCoverage(t *testing.T) {
+	r, err := record.Load("testdata/record-v1-unprobed.json.gz")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if found := Run(r, Options{}).Violations; len(found) != 1 || len(found[Coverage]) == 0 {
+		t.Errorf("want only a lack of coverage, got %.200q", found)
+	}
+}
+
 func TestRecordWithLessThanWasIntendedIsNoPass(t *testing.T) {
 	want := []string{"2 resets, and 3 are wanted", "no faults: paused", "no faults: restored"}
 	if found := Run(honest(t), Options{MinResets: 3, EveryFault: true}).Violations[Coverage]; !slices.Equal(found, want) {

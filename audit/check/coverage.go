@@ -46,7 +46,7 @@ func (a *audit) checkCoverage(options Options) {
 // checkSurvey goes by the answers, and not only by the recorder's word that it finished.
 func (a *audit) checkSurvey(gone []int) {
 	if !a.Survey.Finished {
-		a.violate(Coverage, "the survey was cut short")
+		a.violate(Coverage, "the survey was cut short, or is not in the record")
 		return
 	}
 	blocks, balances, asked := map[[2]uint64]bool{}, map[int]map[spec.Hash]bool{}, map[int]map[spec.Hash]bool{}

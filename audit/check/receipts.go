@@ -18,7 +18,7 @@ func (a *audit) checkReceipts() {
 	}
 	told := map[question][]record.Receipt{}
 	for _, r := range a.Receipts {
-		if a.checkFresh(r); r.Status == "" {
+		if r.Status == "" {
 			a.checkRefusal(r)
 			continue
 		}
@@ -58,18 +58,20 @@ func (a *audit) checkRefusal(r record.Receipt) {
 	}
 }
 
-// checkFresh wants the last word on a payment from a node that has shown its block to be final.
-func (a *audit) checkFresh(r record.Receipt) {
-	result, included := a.outcomes[r.ID]
-	poll, steady := a.pollBefore(r.Call)
-	if !included || !steady || !poll.Ready || poll.FinalHeight < result.height {
-		return
-	}
-	a.count("receipts that had to be settled")
-	forgotten := (r.Code == "not_found" || r.Code == "gone") && result.height >= poll.FirstHeight
-	if forgotten || r.Status != "" && !spec.Settled(r.Status) {
-		a.violate(Receipts, "%s said %s%s of %v, which is in block %d, though it had blocks %d to %d as final",
-			a.who(r.Call), r.Status, r.Code, r.ID, result.height, poll.FirstHeight, poll.FinalHeight)
+// checkFreshness wants the last word on a payment from a node that has shown its block to be final.
+func (a *audit) checkFreshness() {
+	for _, r := range a.Receipts {
+		result, included := a.outcomes[r.ID]
+		poll, steady := a.pollBefore(r.Call)
+		if !included || !steady || !poll.Ready || poll.FinalHeight < result.height {
+			continue
+		}
+		a.count("receipts that had to be settled")
+		forgotten := (r.Code == "not_found" || r.Code == "gone") && result.height >= poll.FirstHeight
+		if forgotten || r.Status != "" && !spec.Settled(r.Status) {
+			a.violate(Receipts, "%s said %s%s of %v, which is in block %d, though it had blocks %d to %d as final",
+				a.who(r.Call), r.Status, r.Code, r.ID, result.height, poll.FirstHeight, poll.FinalHeight)
+		}
 	}
 }
 
