@@ -27,6 +27,8 @@ type plan struct {
 	latency, jobTime time.Duration
 	maxLag, maxSkew  time.Duration
 	paymentGap       time.Duration
+	// extraWallets pay only when a script has them.
+	extraWallets int
 
 	chaos, faultGap time.Duration
 	faults          []string

@@ -45,7 +45,7 @@ type place struct {
 
 func (w *world) openWallets() (opening []ledger.Wallet) {
 	w.wallets = wallets{nonces: make([]uint64, payingWallets), byID: map[chain.Hash]*payment{}}
-	for i := range payingWallets {
+	for i := range payingWallets + w.plan.extraWallets {
 		w.wallets.keys = append(w.wallets.keys, w.newKey())
 		if i > 0 { // wallet 0 exists only once it is paid
 			opening = append(opening, ledger.Wallet{Address: w.wallets.keys[i].Public(), Balance: openingBalance})
