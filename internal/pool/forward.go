@@ -26,6 +26,7 @@ const NoSlot = 0
 
 // Forward returns, in binary form, the own payments that were not yet returned for
 // slot, which names one proposer's turn, nor for the slot pending, whose batch may hold them.
+// While pending has had its whole quota, it returns none.
 // They are in order of arrival. A slot gets at most quota of each kind: the oldest
 // that are due, and of the rest those nearest their sender's next nonce. Stuck
 // payments wait until their sender's nonce moves.
@@ -35,7 +36,11 @@ func (p *Pool) Forward(slot, pending uint64, quota int) []byte {
 	t := p.own.turnFor(slot)
 	var skipped uint8
 	if i := p.own.turnIndex(pending); i >= 0 {
-		skipped = p.own.turns[i].mark
+		before := &p.own.turns[i]
+		if slices.Max(before.sent[:]) >= before.quota {
+			return nil // it will leave some out, and newer payments must not get ahead of those
+		}
+		skipped = before.mark
 	}
 	if skipped != t.skipped || quota > t.quota {
 		t.scanned = 0
