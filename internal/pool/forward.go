@@ -76,6 +76,23 @@ func (p *Pool) Forward(slot, pending uint64, quota int) []byte {
 	return raw
 }
 
+// Resend has Forward start a slot afresh, because its proposer will drop what it was sent.
+func (p *Pool) Resend(slot uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if i := p.own.turnIndex(slot); i >= 0 {
+		t := &p.own.turns[i]
+		*t = turn{slot: slot, mark: t.mark}
+		p.own.unmark(t.mark)
+	}
+}
+
+func (l *ownList) unmark(mark uint8) {
+	for i := range l.payments {
+		l.payments[i].sent &^= mark
+	}
+}
+
 func (l *ownList) turnIndex(slot uint64) int {
 	return slices.IndexFunc(l.turns, func(t turn) bool { return t.slot == slot })
 }
@@ -90,9 +107,7 @@ func (l *ownList) turnFor(slot uint64) *turn {
 	} else if len(l.turns) == maxTurns {
 		t.mark = l.turns[0].mark
 		l.turns = slices.Delete(l.turns, 0, 1)
-		for i := range l.payments {
-			l.payments[i].sent &^= t.mark
-		}
+		l.unmark(t.mark)
 	}
 	l.turns = append(l.turns, t)
 	return &l.turns[len(l.turns)-1]

@@ -164,5 +164,8 @@ func (r *Replica) leaveRound(round chain.Round) {
 	h.tipRefused = h.tipRefused || (o != nil && o.proposal.Header.Tip != r.head.Tip)
 	h.roundBegan, r.wake = r.now, r.now
 	r.cfg.Pool.Proposed(nil)
+	if next := r.firstUp(h.number+1, 0); next == r.firstUp(h.number, h.round()) {
+		r.cfg.Pool.Resend(r.slotOf(next, h.number+1)) // it drops all offers when it builds as a stand-in
+	}
 	r.dropOldOffers()
 }

@@ -181,3 +181,15 @@ func TestRoundOfAnAbsentProposerLeavesTheBatchFull(t *testing.T) {
 		w.expectNextBatchOf(w.plan.maxBatch)
 	})
 }
+
+func TestStandInThatAlsoHasTheNextTurnGetsAgainWhatItDropped(t *testing.T) {
+	t.Parallel()
+	play(t, 3, noWallets, func(w *world) {
+		turn := w.awaitTurn(func(t turn) bool { return t.next == t.standIn })
+		w.loseProposals(turn, 1)
+		w.runToDue(turn, 50*time.Millisecond)
+		w.payAt(w.bystander(turn), 1, 2*w.plan.maxBatch)
+		w.expectNextBatchOf(w.plan.maxBatch / 2)
+		w.expectNextBatchOf(w.plan.maxBatch)
+	})
+}
