@@ -30,6 +30,10 @@ Which slow machines draw a turn differs by run, so only the step from 24 to 41 K
 
 The first draft of this collapsed the cluster. A relay worked out the least number of shards from its own count of peers, which was one or two more than the source's, and refused. Every voter then pulled the whole batch from the proposer, which reached 2 GB of memory. The simulator's small sets had not noticed. The relay now allows for a source that sees a third as many peers.
 
+The price is worked out, not run. If 49 of 149 relays withhold at random, 3.7% of parts fail at 16 shards, against 0.2% at 40, so about 70% of the largest batches would be pulled whole, against 7%. With a fifth withholding it is 2%. A Byzantine streamer can also make each relay send about 195 MB a height, up from 78.
+
+A review of step 2 in the simulator found two more faults. Past saturation, payments over the late proposer's quota reached the next one ahead of older leftovers, and the longest wait rose from 3.35 to 8.9 s; nothing is now sent ahead while the quota is used up. And a stand-in that also had the next turn dropped what was sent ahead, and proposed an empty block.
+
 Not tried: a code that needs two-thirds of the shards, not half. It would save a quarter of the bytes, but the cost here was packets, and it changes the wire format.
 
 ## Five hundred
