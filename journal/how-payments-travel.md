@@ -34,9 +34,24 @@ The batch could have been the parts laid end to end. Then the proposer must fix 
 
 Parts were first named by their Merkle root alone. Two proposers in a row streamed the same leftover payments, got the same root, and nodes filed the second under the first's height and then dropped it. A test that forbade pulls found it.
 
-## What failed to be measured
+## Uneven traffic and a failing proposer
 
-The comparison with a hanging proposer and one very busy sender was run on the 30 machines and is void. The single 2-core client fell over a minute behind its schedule, so each run's load spilled into the next run's chain. Its checker then reported two blocks at one height, as it should when it is shown two chains. The waits of the two free-interval runs above were disturbed in the same series, so only their CPU and bytes are quoted. None of this has been run at 150 validators on separate machines.
+24 validators on separate 2-core machines in the three regions, 30,000 payments a second, a tenth of them from one sender. Both patches were applied to `d0b5258`. Each figure is a p99 over all three clients, and the designs took turns.
+
+| | A. One batch | B. Parts ahead | C. By origin |
+|---|---|---|---|
+| Before the fault, five runs | 2.81 to 5.10 s | 1.59 to 1.68 s ² | 1.63 to 1.70 s |
+| The largest validator hangs as its turn begins; the 18 s around it, two runs | 7.10, 8.88 s | 4.33, 4.58 s | 3.33, 3.33 s |
+| Cores a validator | 0.75 | 0.85 | 0.91 |
+| MB/s sent a validator | 9.7 | 10.5 | 4.8 |
+
+² One more run had 4.88 s, because the hang that ended the phase caught its last payments.
+
+C recovers a second sooner. Both lose 2 s to the round. But C's stand-in already holds every payment and proposed 33,000, while B's had to be sent them again and proposed 8,500. Once a hung validator has been silent for 2.5 s its turns cost nothing in B: the round fails while the block is not yet due.
+
+The first three rounds of this hung the validator at a fixed time, with new keys for each run. They gave B 4.84, 5.55 and 1.67 s, and C 1.82, 1.75 and 3.45 s, and we nearly concluded that C hardly notices a hang. A debug run showed that the figure says only whether the validator drew a turn in its first 2.5 s of silence. So the table's runs share one order of proposers, and the hang waits for a height.
+
+An earlier attempt, on 30 one-core machines, is void. Its single 2-core client fell over a minute behind, so each run's load spilled into the next run's chain. The checker then reported two blocks at one height, as it should when it is shown two chains.
 
 ## Seats with nobody in them
 
