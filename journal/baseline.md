@@ -31,3 +31,14 @@ Three runs each, alternately, on a 32-core machine that ran nothing else. All si
 | MB/s sent a validator | 1.08, 1.08, 1.09 | 1.12, 1.12, 1.11 |
 
 In the third run of `1a6cda9` the host was contended: its virtual CPUs waited 874 s, against 15 to 46 s in the others.
+
+The same again, against `d0b5258`:
+
+| Figure | `ae65305` | `d0b5258` |
+|---|---|---|
+| Steady p99, s | 1.25, 1.22, 1.22 | 1.13, 1.13, 1.13 |
+| Replay p99, s | 0.11, 0.06, 0.06 | 0.05, 0.06, 0.06 |
+| Live p99, s | 1.26, 1.21, 1.23 | 1.12, 1.13, 1.13 |
+| MB/s sent by the busiest validator | 1.10, 1.09, 1.09 | 1.20, 1.32, 1.24 |
+
+The changes for [large sets](large-sets.md) seem to cost a small set a little. On `bench-peak`, taking turns, the steady p99 was 1.47, 1.31 and 1.31 s before them (`e61bc4b`), and 1.54, 1.34 and 1.36 s after. The host was contended during the first pair.

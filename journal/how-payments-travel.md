@@ -20,11 +20,11 @@ A cycle of over a second makes the next batch larger, which is a collapse.
 |---|---|---|---|
 | A. One batch at proposal time | 1.27 to 1.31 s | Fell behind: 66 to 71 s. Clients' unbounded resends, since capped, made it worse. | [patch](alternatives/payments-single-batch.patch) |
 | **B. The coming proposer streams parts** | 1.25 to 1.30 s ¹ | 1.69 to 1.75 s | about 400 lines more |
-| C. Each validator spreads its own, named by hash | 1.28 to 1.34 s ¹ | 1.66 to 1.72 s | [patch](alternatives/payments-spread-by-origin.patch), 200 lines with no bounds yet |
+| C. Each validator spreads its own, named by hash | 1.28 to 1.34 s ¹ | 1.66 to 1.72 s | [patch](alternatives/payments-spread-by-origin.patch), 250 lines with no bounds yet |
 
 ¹ Over only the first 3 s.
 
-B and C tie on waiting, so the costs decide. On 30 one-core machines at 3,000 a second with no wait between blocks, B used 0.19 core and sent 1.16 MB/s a validator; C used 0.30 core and sent 0.64 MB/s. C halves the bytes because nothing is erasure-coded, but every node sends every peer a message each period, so its CPU grows with the square of the set. And with most clients on five nodes, each of the five would have to send 5,400 × 160 bytes to 149 peers a second, 129 MB/s, which is more than its link (worked out, not run). B spreads through relays whoever the clients use. We kept B.
+B and C tie on waiting, so the costs decide. On 30 one-core machines at 3,000 a second with no wait between blocks, B used 0.19 core and sent 1.16 MB/s a validator; C used 0.30 core and sent 0.64 MB/s. C halves the bytes because nothing is erasure-coded, but every node sends every peer a message each period, so its CPU grows with the square of the set. And with most clients on five nodes, each of the five would have to send 5,400 × 160 bytes to 149 peers a second, 129 MB/s, which is more than its link (worked out; the run is below). B spreads through relays whoever the clients use. We kept B.
 
 None of the three touches the reset: a batch is the same bytes however it travelled, and the carry names batches.
 
@@ -50,6 +50,15 @@ Parts were first named by their Merkle root alone. Two proposers in a row stream
 C recovers a second sooner. Both lose 2 s to the round. But C's stand-in already holds every payment and proposed 33,000, while B's had to be sent them again and proposed 8,500. Once a hung validator has been silent for 2.5 s its turns cost nothing in B: the round fails while the block is not yet due.
 
 The first three rounds of this hung the validator at a fixed time, with new keys for each run. They gave B 4.84, 5.55 and 1.67 s, and C 1.82, 1.75 and 3.45 s, and we nearly concluded that C hardly notices a hang. A debug run showed that the figure says only whether the validator drew a turn in its first 2.5 s of silence. So the table's runs share one order of proposers, and the hang waits for a height.
+
+Then B and C ran on 150 machines, once each for 20 to 80 s, at 30,000 a second:
+
+| Traffic | B | C |
+|---|---|---|
+| One sender makes a tenth | 2.21 s; 10 MB/s a validator | 1.86 s; 5.1 MB/s |
+| Nine payments in ten go to five nodes | 1.94 s; the busiest sent 13 MB/s | Fell behind, to 24,300 a second; the busiest sent 98 MB/s. 103,636 were unpaid when the run ended, 8 s after the load. |
+
+We had expected C's all-to-all parcels to sink it at 150, and they did not: on spread traffic it is the better design. The crowd sank it, as worked out above. A few public nodes taking most clients is how such a chain is really used, and C has no bounds against hostile peers yet, so B stays. The best of both would be C with relays for any node that has more than its share. That is not built. A was not run at 150, having lost at 24.
 
 An earlier attempt, on 30 one-core machines, is void. Its single 2-core client fell over a minute behind, so each run's load spilled into the next run's chain. The checker then reported two blocks at one height, as it should when it is shown two chains.
 

@@ -36,6 +36,10 @@ A review of step 2 in the simulator found two more faults. Past saturation, paym
 
 Not tried: a code that needs two-thirds of the shards, not half. It would save a quarter of the bytes, but the cost here was packets, and it changes the wire format.
 
+## Held for longer
+
+Those runs were short, and flattered it. At `d0b5258` a 12 s step at 30,000 a second had a p99 of 1.91 s, but 75 s had 2.94 s, and 80 s with other keys 2.21 s. Every few seconds the longest wait jumps from 1.7 s to between 2 and 3, probably at a slow machine's turn. The cluster saturates at 29,000 to 33,000, so each such backlog takes several blocks to clear. For the same reason a region cut off for 10 s costs a p99 of 7.15 s here, where twelve validators with cores to spare had 2.3 to 4.9 s. We stopped there. What is left is signatures, which every node must check, and packets; [spreading by origin](how-payments-travel.md) halves the bytes but fails on crowds.
+
 ## Five hundred
 
 Four validators to a machine each exchange two votes a block with 499 others: about 24,000 packets a second for the machine, which alone fills it. At a block a second, empty blocks took 0.5 s and full ones stopped. Rounds failed for 40 s on end with no proposal seen, after step 2 as well. That showed three real weaknesses:
@@ -51,3 +55,5 @@ With those and a block every 2 s, 500 validators hold 3,000 a second through a r
 ## A run that measured nothing
 
 The first run with a fifth of the stake killed gave the same figures as no fault at all. The check's own line said that it had questioned 151 nodes: the script's kill had never fired. It was run again.
+
+Two runs of the full case at `478f514` were also lost unread, with the machines that they ran on. They were made again at `d0b5258`.

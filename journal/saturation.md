@@ -136,4 +136,4 @@ At 3,000 a second ten validators used 0.18 of a core each. Half was signatures, 
 
 ## The same stall at 150 validators
 
-The first run of `scenarios/brief.toml` replayed 1.58 million payments in 0.33 s, and then committed nothing for about 10 s: live p99 12.49 s. Three proposers in a row missed their turns. The shortcut above applied only when the carry held more payments than there are accounts, so with 4 million wallets all 151 nodes read and executed the whole carry at once, on one machine's cores and disk. The threshold had come from the cost of copying a state, but comparing an account is some 30 times cheaper than executing a payment. With the threshold at a sixteenth, the next run carried 1.76 million with a live p99 of 3.19 s. We did not profile what remains. The likely cause is 151 comparisons of 4 million accounts at once, on cores that were already 70% busy.
+The first run of `scenarios/brief.toml` replayed 1.58 million payments in 0.33 s, and then committed nothing for about 10 s: live p99 12.49 s. Three proposers in a row missed their turns. The shortcut above applied only when the carry held more payments than there are accounts, so with 4 million wallets all 151 nodes read and executed the whole carry at once, on one machine's cores and disk. The threshold had come from the cost of copying a state, but comparing an account is some 30 times cheaper than executing a payment. With the threshold at a sixteenth, the next run carried 1.76 million with a live p99 of 3.19 s. We did not profile what remains. The likely cause is 151 comparisons of 4 million accounts at once, on cores that were already 70% busy. Separate machines bear that out: with the same work on each node's own cores, the live p99 through the reset is no higher than the steady one.
