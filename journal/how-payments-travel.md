@@ -40,12 +40,14 @@ Parts were first named by their Merkle root alone. Two proposers in a row stream
 
 | | A. One batch | B. Parts ahead | C. By origin |
 |---|---|---|---|
-| Before the fault, five runs | 2.81 to 5.10 s | 1.59 to 1.68 s ² | 1.63 to 1.70 s |
-| The largest validator hangs as its turn begins; the 18 s around it, two runs | 7.10, 8.88 s | 4.33, 4.58 s | 3.33, 3.33 s |
+| Before the fault, five runs | 2.81 to 4.67 s ² | 1.59 to 1.68 s ² | 1.63 to 1.70 s |
+| The largest validator hangs as its turn begins; the 18 s around it, two runs | 8.88 s ³ | 4.33, 4.58 s | 3.33, 3.33 s |
 | Cores a validator | 0.75 | 0.85 | 0.91 |
 | MB/s sent a validator | 9.7 | 10.5 | 4.8 |
 
-² One more run had 4.88 s, because the hang that ended the phase caught its last payments.
+² In four of the five. The fifth had 5.10 s for A and 4.88 s for B, because the hang that ended the phase caught its last payments.
+
+³ In the other run A was so far behind that the turn came only as the load ended. It had 7.10 s with no help from the hang.
 
 C recovers a second sooner. Both lose 2 s to the round. But C's stand-in already holds every payment and proposed 33,000, while B's had to be sent them again and proposed 8,500. Once a hung validator has been silent for 2.5 s its turns cost nothing in B: the round fails while the block is not yet due.
 
@@ -58,7 +60,7 @@ Then B and C ran on 150 machines, once each for 20 to 80 s, at 30,000 a second:
 | One sender makes a tenth | 2.21 s; 10 MB/s a validator | 1.86 s; 5.1 MB/s |
 | Nine payments in ten go to five nodes | 1.94 s; the busiest sent 13 MB/s | Fell behind, to 24,300 a second; the busiest sent 98 MB/s. 103,636 were unpaid when the run ended, 8 s after the load. |
 
-We had expected C's all-to-all parcels to sink it at 150, and they did not: on spread traffic it is the better design. The crowd sank it, as worked out above. A few public nodes taking most clients is how such a chain is really used, and C has no bounds against hostile peers yet, so B stays. The best of both would be C with relays for any node that has more than its share. That is not built. A was not run at 150, having lost at 24.
+We had expected C's all-to-all parcels to sink it at 150, and they did not: on spread traffic it sends half the bytes, and waits no longer. It may wait less, but its run was a quarter as long, and B's own runs at this rate range from 1.91 to 2.94 s. The crowd sank it, as worked out above. A few public nodes taking most clients is how such a chain is really used, and C has no bounds against hostile peers yet, so B stays. The best of both would be C with relays for any node that has more than its share. That is not built. A was not run at 150, having lost at 24.
 
 An earlier attempt, on 30 one-core machines, is void. Its single 2-core client fell over a minute behind, so each run's load spilled into the next run's chain. The checker then reported two blocks at one height, as it should when it is shown two chains.
 
