@@ -21,14 +21,10 @@ import (
 func TestAPaymentIsNotRefusedIfANodeMayHoldIt(t *testing.T) {
 	refusing := map[string]any{"": view.CodeUnknownSender}
 	settle := func(first string) error {
-		c, err := client.New(client.Config{
-			Genesis: anchortest.New(1, 1, time.Second).Genesis, Anchor: first, Nodes: []string{first, mock(t, refusing), mock(t, refusing)},
-		})
-		must.Pass(t, err)
-		defer c.Close()
+		c := mockedClient(t, first, mock(t, refusing), mock(t, refusing))
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
-		_, err = c.Settle(ctx, new(chain.Payment), client.Final)
+		_, err := c.Settle(ctx, new(chain.Payment), client.Final)
 		return err
 	}
 	answerLost := mock(t, map[string]any{"": func(_ http.ResponseWriter, r *http.Request) {

@@ -26,11 +26,7 @@ func TestFallbackKeepsItsOrderWhenProposersLag(t *testing.T) {
 		w.commitBlocks(18)
 		before := w.committedPayments()
 		w.expect(len(before) == len(w.wallets.payments), "only %d payments committed", len(before))
-		old := w.nodes[:4]
-		each(old, (*node).cutPower)
-		w.replaceSet()
-		release()
-		w.awaitReset()
+		old := w.resetWithoutHolders(release)
 		w.demandProgress(payments)
 
 		w.untilHealed(w.drop(func(_, to *node, m *wire.Message) bool {
@@ -63,17 +59,23 @@ func TestBorrowedPaymentsKeepTheirOrderThroughANewAccount(t *testing.T) {
 		}
 		before := payeeBalance()
 		w.expect(before > openingBalance, "the last payment did not pay")
-		old := w.nodes[:4]
-		each(old, (*node).cutPower)
-		w.replaceSet()
-		release()
-		w.awaitReset()
+		old := w.resetWithoutHolders(release)
 		w.demandProgress(payments)
 
 		each(old, (*node).start)
 		w.within(settlementLimit, "all are re-included", func() bool { return len(w.committedPayments()) == 3 })
 		w.expect(payeeBalance() == before, "the last payee has %d, and had %d", payeeBalance(), before)
 	})
+}
+
+// resetWithoutHolders brings a reset to a new set while the old one, which it returns, is down.
+func (w *world) resetWithoutHolders(releaseProofs func()) (old []*node) {
+	old = w.nodes[:4]
+	each(old, (*node).cutPower)
+	w.replaceSet()
+	releaseProofs()
+	w.awaitReset()
+	return old
 }
 
 // committedPayments lists the chain's payments, newest first.

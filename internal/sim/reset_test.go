@@ -101,11 +101,7 @@ func TestFallbackReincludesWhatTheCarryGaveUp(t *testing.T) {
 			w.nodes[0].process.submit(w.newPaymentFor(1, uint64(len(w.wallets.payments)), longLife))
 		}
 		w.commitBlocks(5)
-		old := w.nodes[:4]
-		each(old, (*node).cutPower)
-		w.replaceSet()
-		release()
-		w.awaitReset()
+		old := w.resetWithoutHolders(release)
 		w.demandProgress(payments)
 		w.expect(w.counts["receipts revoked: the carry timed out"] > 0, "the carry did not time out")
 		each(old, func(n *node) { w.register(n.key, 5*usualStake) })
@@ -123,11 +119,7 @@ func TestResetInMidCarryStillWaitsForTheFirstOldSet(t *testing.T) {
 	play(t, 3, func(p *plan) { p.spares, p.lateSpares, p.epoch = 4, 4, 3*time.Second }, func(w *world) {
 		release := w.holdProofs()
 		w.commitBlocks(5)
-		old := w.nodes[:4]
-		each(old, (*node).cutPower)
-		w.replaceSet()
-		release()
-		w.awaitReset()
+		old := w.resetWithoutHolders(release)
 		w.within(commitLimit, "the fork block is anchored", func() bool { return w.model.checkpoint().Fork == 1 })
 		w.resetNow()
 		w.runFor(2 * time.Second)
