@@ -38,7 +38,7 @@ func request(url string, body any) []byte {
 		method, text = http.MethodPost, must.Get(json.Marshal(body))
 	}
 	response, err := http.DefaultClient.Do(must.Get(http.NewRequest(method, url, bytes.NewReader(text))))
-	must.Get(0, err)
+	must.Do(err)
 	defer response.Body.Close()
 	answer := must.Get(io.ReadAll(response.Body))
 	if response.StatusCode != http.StatusOK && !strings.Contains(url, unknownID.String()[:32]) {
@@ -50,7 +50,7 @@ func request(url string, body any) []byte {
 var unknownID = chain.Hash{0xee}
 
 func get[T any](url string) (answer T) {
-	must.Get(0, json.Unmarshal(request(url, nil), &answer))
+	must.Do(json.Unmarshal(request(url, nil), &answer))
 	return answer
 }
 
@@ -92,7 +92,7 @@ func (r *run) calls(s sighting) {
 	}
 	r.time("`GET /v1/events?account={busiest}`, until open", samples, func(int) {
 		response, err := http.Get(api + "/v1/events?account=" + s.busiest.String())
-		must.Get(0, err)
+		must.Do(err)
 		response.Body.Close()
 	})
 	for _, call := range []string{"/v1/status", "/v1/log", "/v1/head?challenge={hash}", "/v1/keys/{hash}"} {
@@ -135,7 +135,7 @@ func (r *run) kestrel(args ...string) {
 
 func (r *run) commands(s sighting) {
 	payer := keys.TestWallet(r.manifest.Family, r.manifest.Wallets-1)
-	must.Get(0, home.WriteKey(r.path("payer.toml"), payer))
+	must.Do(home.WriteKey(r.path("payer.toml"), payer))
 	for _, line := range []string{
 		"version", "status", "wallet new --key {new}", "wallet balance", "wallet receipt {id}", "wallet history {busiest}",
 		"wallet history {busiest} --final --limit 1000", "wallet pay {busiest} 1", "wallet pay {busiest} 1 --wait final",
@@ -151,7 +151,7 @@ func (r *run) commands(s sighting) {
 		r.kestrel("testnet", "--dir", r.path("testnet"), "--hosts", "127.0.0.1", "--per-host", "4", "--wallets", r.wallets)
 	})
 	_, places, err := testnet.OnFreePorts(1)
-	must.Get(0, err)
+	must.Do(err)
 	joiner := r.path("joiner")
 	r.time("`init`", 1, func(int) {
 		r.kestrel("init", "--home", joiner, "--genesis", filepath.Join(r.manifest.Nodes[0].Home, home.GenesisFile),
@@ -164,7 +164,7 @@ func (r *run) commands(s sighting) {
 		})
 	}
 	r.time("`node`, empty disk until ready", 1, follow)
-	r.time("`node`, SIGTERM until exit", 1, func(int) { must.Get(0, r.started[len(r.started)-1].Stop()) })
+	r.time("`node`, SIGTERM until exit", 1, func(int) { must.Do(r.started[len(r.started)-1].Stop()) })
 	r.time("`node`, restart until ready", 1, follow)
 	r.time("`register`", 5, func(i int) { r.kestrel("register", "--home", joiner, "--stake", fmt.Sprint(i+1)) })
 }

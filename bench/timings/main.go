@@ -76,7 +76,7 @@ func (r *run) all() {
 	seen := r.sample()
 	r.calls(seen)
 	r.commands(seen)
-	must.Get(0, load.Failure())
+	must.Do(load.Failure())
 }
 
 func (r *run) path(name string) string { return filepath.Join(r.dir, name) }
@@ -89,8 +89,8 @@ func (r *run) start(args ...string) *process.Process {
 
 func (r *run) until(p *process.Process, done func() bool) {
 	for ; !done(); time.Sleep(10 * time.Millisecond) {
-		must.Get(0, p.Failure())
-		must.Get(0, r.ctx.Err())
+		must.Do(p.Failure())
+		must.Do(r.ctx.Err())
 	}
 }
 
