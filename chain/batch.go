@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"harbor.example/kestrel/internal/cores"
+	"harbor.example/kestrel/internal/base/cores"
 )
 
 // EntrySize is the length of one entry in a batch's body: a payment, then 1 if

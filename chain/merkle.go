@@ -3,7 +3,7 @@ package chain
 import (
 	"crypto/sha256"
 
-	"harbor.example/kestrel/internal/cores"
+	"harbor.example/kestrel/internal/base/cores"
 )
 
 // MerkleParent hashes two sibling nodes. A missing right sibling is the zero hash.

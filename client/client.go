@@ -21,8 +21,8 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchorhttp"
-	"harbor.example/kestrel/internal/home"
-	"harbor.example/kestrel/internal/proof"
+	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/internal/payments/receiptproof"
 	"harbor.example/kestrel/keys"
 )
 
@@ -50,7 +50,7 @@ type Client struct {
 
 // shared is what a Client has in common with those that Each returns.
 type shared struct {
-	checker  proof.Checker
+	checker  receiptproof.Checker
 	patience time.Duration
 	http     *http.Client
 	anchor   *anchorhttp.Client
@@ -82,7 +82,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	patience := cmp.Or(cfg.Patience, 3*time.Second)
 	c.shared = &shared{
-		checker:  proof.Checker{ChainID: cfg.Genesis.ChainID(), Anchor: cfg.Genesis.Anchor, Verifier: keys.Verifier{}},
+		checker:  receiptproof.Checker{ChainID: cfg.Genesis.ChainID(), Anchor: cfg.Genesis.Anchor, Verifier: keys.Verifier{}},
 		patience: patience,
 		http: &http.Client{
 			// net/http goes on with a dial and a handshake after their call has ended.

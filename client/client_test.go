@@ -10,13 +10,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/anchor/anchortest"
-	"harbor.example/kestrel/internal/api/view"
-	"harbor.example/kestrel/internal/devnet"
-	"harbor.example/kestrel/internal/devnet/devnettest"
-	"harbor.example/kestrel/internal/must"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/devnet"
+	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/keys"
 )
 
@@ -104,7 +104,7 @@ func TestNoncesAndUnhappyOutcomes(t *testing.T) {
 		key := keys.Generate()
 		w := c.Wallet(key)
 		_, err := w.Pay(ctx, order, client.Committed)
-		if refusal, ok := errors.AsType[*client.Refusal](err); !ok || refusal.Code != view.CodeUnknownSender {
+		if refusal, ok := errors.AsType[*client.Refusal](err); !ok || refusal.Code != api.CodeUnknownSender {
 			t.Fatalf("got %v", err)
 		}
 		_, err = c.Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{To: key.Public(), Amount: 100}, client.Committed)

@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/anchor/anchortest"
-	"harbor.example/kestrel/internal/api/view"
-	"harbor.example/kestrel/internal/must"
+	"harbor.example/kestrel/internal/base/must"
 )
 
 func mockedClient(t *testing.T, nodes ...string) *client.Client {
@@ -27,7 +27,7 @@ func TestCutOffIsNoRefusalEvenFromEveryNode(t *testing.T) {
 	var posts atomic.Int32
 	node := map[string]any{"": func(w http.ResponseWriter, _ *http.Request) {
 		if posts.Add(1) <= 4 {
-			view.Refuse(view.CodeCutOff, "no").Send(w, http.StatusServiceUnavailable)
+			api.Refuse(api.CodeCutOff, "no").Send(w, http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprint(w, "{}")
@@ -41,7 +41,7 @@ func TestWatchLeavesANodeThatIsCutOff(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	cutOff := mock(t, map[string]any{"": func(w http.ResponseWriter, r *http.Request) {
-		for line := view.CutOffComment; r.Context().Err() == nil; line = ": alive" {
+		for line := api.CutOffComment; r.Context().Err() == nil; line = ": alive" {
 			fmt.Fprint(w, line, "\n\n")
 			w.(http.Flusher).Flush()
 			time.Sleep(10 * time.Millisecond)

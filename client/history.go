@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/api/view"
 )
 
 // A Query asks for one page of the payments to and from an account.
@@ -63,7 +63,7 @@ func (c *Client) historyAt(ctx context.Context, node string, q Query) (Page, err
 	if q.Limit != 0 {
 		values.Set("limit", strconv.Itoa(q.Limit))
 	}
-	var said view.AccountHistory
+	var said api.AccountHistory
 	if err := c.call(ctx, node+"/v1/accounts/"+q.Account.String()+"/payments?"+values.Encode(), 0, nil, &said); err != nil {
 		return Page{}, err
 	}
@@ -118,9 +118,9 @@ func (c *Client) stream(ctx context.Context, node string, account chain.Key, cha
 	changed()
 	watchdog.Reset(silence)
 	for lines := bufio.NewScanner(response.Body); lines.Scan(); watchdog.Reset(silence) {
-		if name, ok := strings.CutPrefix(lines.Text(), "event:"); ok && strings.TrimSpace(name) == view.EventPayment {
+		if name, ok := strings.CutPrefix(lines.Text(), "event:"); ok && strings.TrimSpace(name) == api.EventPayment {
 			changed()
-		} else if lines.Text() == view.CutOffComment {
+		} else if lines.Text() == api.CutOffComment {
 			return errors.New("it is cut off from the validators")
 		}
 	}

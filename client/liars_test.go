@@ -12,12 +12,12 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
-	"harbor.example/kestrel/internal/api/view"
-	"harbor.example/kestrel/internal/devnet/devnettest"
-	"harbor.example/kestrel/internal/must"
-	"harbor.example/kestrel/internal/proof"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/payments/receiptproof"
 	"harbor.example/kestrel/keys"
 )
 
@@ -33,9 +33,9 @@ func mock(t *testing.T, answers map[string]any) string {
 		switch answer := answer.(type) {
 		case func(http.ResponseWriter, *http.Request):
 			answer(w, r)
-		case view.Code:
+		case api.Code:
 			w.WriteHeader(http.StatusConflict)
-			_ = json.NewEncoder(w).Encode(view.Failure{Error: &view.Error{Code: answer, Message: "no"}})
+			_ = json.NewEncoder(w).Encode(api.Failure{Error: &api.Error{Code: answer, Message: "no"}})
 		default:
 			_ = json.NewEncoder(w).Encode(answer)
 		}
@@ -45,11 +45,11 @@ func mock(t *testing.T, answers map[string]any) string {
 }
 
 // claiming is a node that says the same status of every payment, and offers one proof for it.
-func claiming(t *testing.T, status chain.Status, p *proof.Proof) string {
+func claiming(t *testing.T, status chain.Status, p *receiptproof.Proof) string {
 	return mock(t, map[string]any{"": chain.Receipt{Status: status}, "/proof": p})
 }
 
-func fetchProof(t *testing.T, node string, id chain.Hash) (p *proof.Proof) {
+func fetchProof(t *testing.T, node string, id chain.Hash) (p *receiptproof.Proof) {
 	t.Helper()
 	devnettest.Eventually(t, "a proof", func() bool {
 		response, err := http.Get(node + "/v1/payments/" + id.String() + "/proof")
@@ -60,7 +60,7 @@ func fetchProof(t *testing.T, node string, id chain.Hash) (p *proof.Proof) {
 	return p
 }
 
-func doctored(t *testing.T, p *proof.Proof, change func(*proof.Proof)) (copied *proof.Proof) {
+func doctored(t *testing.T, p *receiptproof.Proof, change func(*receiptproof.Proof)) (copied *receiptproof.Proof) {
 	text, err := json.Marshal(p)
 	must.Pass(t, err)
 	must.Pass(t, json.NewDecoder(bytes.NewReader(text)).Decode(&copied))
@@ -96,7 +96,7 @@ func TestLyingNodes(t *testing.T) {
 	t.Parallel()
 	net := devnettest.Start(t, 10*time.Second)
 	ctx, payee := net.Context, keys.Generate().Public()
-	pay := func(amount uint64, want client.Firmness) (chain.Hash, *proof.Proof) {
+	pay := func(amount uint64, want client.Firmness) (chain.Hash, *receiptproof.Proof) {
 		outcome, err := net.Client(net.URLs[0]).Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{To: payee, Amount: amount}, want)
 		must.Pass(t, err)
 		return outcome.Receipt.ID, fetchProof(t, net.URLs[0], outcome.Receipt.ID)
@@ -109,22 +109,22 @@ func TestLyingNodes(t *testing.T) {
 	for name, lie := range map[string]struct {
 		id    chain.Hash
 		want  client.Firmness
-		proof *proof.Proof
+		proof *receiptproof.Proof
 		cause string
 	}{
 		"final, when only committed": {committedID, client.Final, committed, "proves only committed"},
 		"another payment's proof":    {committedID, client.Final, final, "for another payment"},
 		"no proof at all":            {finalID, client.Committed, nil, "for another payment"},
 		"an overdraft paid": {failedID, client.Committed,
-			doctored(t, failed, func(p *proof.Proof) { p.Inclusion.Paid = true }), "Merkle path"},
+			doctored(t, failed, func(p *receiptproof.Proof) { p.Inclusion.Paid = true }), "Merkle path"},
 		"a payment dropped": {finalID, client.Final,
-			doctored(t, final, func(p *proof.Proof) { p.Inclusion.Paid = false }), "Merkle path"},
-		"half the stake": {committedID, client.Committed, doctored(t, committed, func(p *proof.Proof) {
+			doctored(t, final, func(p *receiptproof.Proof) { p.Inclusion.Paid = false }), "Merkle path"},
+		"half the stake": {committedID, client.Committed, doctored(t, committed, func(p *receiptproof.Proof) {
 			p.Certificate.Signers, p.Certificate.Signatures = p.Certificate.Signers[:2], p.Certificate.Signatures[:2]
 		}), "two-thirds"},
 		"a forged vote": {committedID, client.Committed,
-			doctored(t, committed, func(p *proof.Proof) { p.Certificate.Signatures[0][0] ^= 1 }), "signature"},
-		"an anchor entry moved to a newer block": {committedID, client.Final, doctored(t, committed, func(p *proof.Proof) {
+			doctored(t, committed, func(p *receiptproof.Proof) { p.Certificate.Signatures[0][0] ^= 1 }), "signature"},
+		"an anchor entry moved to a newer block": {committedID, client.Final, doctored(t, committed, func(p *receiptproof.Proof) {
 			entry := *final.Anchored
 			entry.Proof = &p.Certificate.Header
 			p.Anchored, p.Certificate = &entry, nil
@@ -137,19 +137,19 @@ func TestLyingNodes(t *testing.T) {
 	}
 
 	t.Run("a doctored history", func(t *testing.T) {
-		row, inflated := view.AccountPayment{Payment: final.Payment}, view.AccountPayment{Payment: final.Payment}
+		row, inflated := api.AccountPayment{Payment: final.Payment}, api.AccountPayment{Payment: final.Payment}
 		inflated.Payment.Amount *= 1000
 		for cause, lie := range map[string]struct {
 			account chain.Key
-			rows    []view.AccountPayment
-			proof   *proof.Proof
+			rows    []api.AccountPayment
+			proof   *receiptproof.Proof
 		}{
-			"twice":                 {payee, []view.AccountPayment{row, row}, final},
-			"wrong account":         {keys.Generate().Public(), []view.AccountPayment{row}, final},
-			"for another payment":   {payee, []view.AccountPayment{inflated}, final},
-			"proves only committed": {payee, []view.AccountPayment{{Payment: committed.Payment}}, committed},
+			"twice":                 {payee, []api.AccountPayment{row, row}, final},
+			"wrong account":         {keys.Generate().Public(), []api.AccountPayment{row}, final},
+			"for another payment":   {payee, []api.AccountPayment{inflated}, final},
+			"proves only committed": {payee, []api.AccountPayment{{Payment: committed.Payment}}, committed},
 		} {
-			c := net.Client(mock(t, map[string]any{"": view.AccountHistory{Payments: lie.rows}, "/proof": lie.proof}))
+			c := net.Client(mock(t, map[string]any{"": api.AccountHistory{Payments: lie.rows}, "/proof": lie.proof}))
 			disbelieves(t, cause, func(ctx context.Context) (any, error) {
 				return c.History(ctx, client.Query{Account: lie.account, FinalOnly: true})
 			})
@@ -179,17 +179,17 @@ func TestLyingNodes(t *testing.T) {
 	})
 
 	t.Run("refusals of a payment that one node took", func(t *testing.T) {
-		refusing := map[string]any{"": view.CodeExpired}
+		refusing := map[string]any{"": api.CodeExpired}
 		c := net.Client(claiming(t, chain.StatusPending, nil), mock(t, refusing), mock(t, refusing))
 		disbelieves(t, "deadline exceeded", func(ctx context.Context) (any, error) { return c.Settle(ctx, &final.Payment, client.Final) })
 	})
 
 	payer := 0
 	for name, first := range map[string]map[string]any{
-		"swallows payments": {"": chain.Receipt{Status: chain.StatusPending}, "/proof": view.CodeNoProof},
+		"swallows payments": {"": chain.Receipt{Status: chain.StatusPending}, "/proof": api.CodeNoProof},
 		"says dropped":      {"": chain.Receipt{Status: chain.StatusDropped}, "/proof": final},
-		"refuses all":       {"": view.CodeNonceUsed},
-		"is overloaded":     {"": view.CodeOverloaded},
+		"refuses all":       {"": api.CodeNonceUsed},
+		"is overloaded":     {"": api.CodeOverloaded},
 		"talks nonsense":    {"": "<html>"},
 		"hangs": {"": func(_ http.ResponseWriter, r *http.Request) {
 			_, _ = io.Copy(io.Discard, r.Body)

@@ -10,8 +10,8 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/anchorhttp"
-	"harbor.example/kestrel/internal/disk"
-	"harbor.example/kestrel/internal/must"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/keys"
 )
 

@@ -14,11 +14,11 @@ import (
 	"strings"
 	"time"
 
-	"harbor.example/kestrel/internal/api/view"
+	"harbor.example/kestrel/api"
 )
 
 // A Refusal is a node's error answer. Its Code is one of those in the API's reference.
-type Refusal = view.Error
+type Refusal = api.Error
 
 // maxAnswer bounds what a node can make a client read. The largest honest answer
 // is a proof that spans an hour of batches.
@@ -56,7 +56,7 @@ func (c *Client) open(ctx context.Context, url string, body any) (*http.Response
 		return response, nil
 	}
 	defer response.Body.Close()
-	var failure view.Failure
+	var failure api.Failure
 	if decode(response, &failure) != nil || failure.Error == nil {
 		return nil, fmt.Errorf("HTTP status %d", response.StatusCode)
 	}
@@ -74,10 +74,10 @@ func decode(response *http.Response, into any) error {
 // refused reports whether err is an answer that asking the same node again won't change.
 func refused(err error) bool {
 	refusal, ok := errors.AsType[*Refusal](err)
-	return ok && !refusal.Temporary() && refusal.Code != view.CodeInternal && refusal.Code != view.CodeNoProof
+	return ok && !refusal.Temporary() && refusal.Code != api.CodeInternal && refusal.Code != api.CodeNoProof
 }
 
-func hasCode(err error, code view.Code) bool {
+func hasCode(err error, code api.Code) bool {
 	refusal, ok := errors.AsType[*Refusal](err)
 	return ok && refusal.Code == code
 }
@@ -142,7 +142,7 @@ func withoutURL(err error) error {
 
 // commonest returns a refusal with the code that most of them have.
 func commonest(refusals []error) (best error) {
-	counts, most := map[view.Code]int{}, 0
+	counts, most := map[api.Code]int{}, 0
 	for _, err := range refusals {
 		refusal, _ := errors.AsType[*Refusal](err)
 		if counts[refusal.Code]++; counts[refusal.Code] > most {

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/api/view"
-	"harbor.example/kestrel/internal/proof"
+	"harbor.example/kestrel/internal/payments/receiptproof"
 )
 
 // An Outcome is a receipt and what stands behind it.
@@ -32,7 +32,7 @@ func (c *Client) Receipt(ctx context.Context, id chain.Hash) (outcome Outcome, e
 		var open chain.Status
 		answers := 0
 		err := c.sweep(ctx, func(node string) (err error) {
-			if outcome, err = c.prove(ctx, node, id); hasCode(err, view.CodeNoProof) {
+			if outcome, err = c.prove(ctx, node, id); hasCode(err, api.CodeNoProof) {
 				var said chain.Receipt
 				if c.call(ctx, node+"/v1/payments/"+id.String(), 0, nil, &said) == nil && isOpen(said.Status) {
 					open = said.Status
@@ -59,7 +59,7 @@ func isOpen(s chain.Status) bool { return s == chain.StatusPending || s == chain
 
 // prove gets a proof from one node and checks it.
 func (c *Client) prove(ctx context.Context, node string, id chain.Hash) (Outcome, error) {
-	var p proof.Proof
+	var p receiptproof.Proof
 	if err := c.call(ctx, node+"/v1/payments/"+id.String()+"/proof", 0, nil, &p); err != nil {
 		return Outcome{}, err
 	}

@@ -10,16 +10,16 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/anchor/anchortest"
-	"harbor.example/kestrel/internal/api/view"
-	"harbor.example/kestrel/internal/must"
+	"harbor.example/kestrel/internal/base/must"
 )
 
 // A refusal tells the payer that it is safe to sign another payment.
 func TestAPaymentIsNotRefusedIfANodeMayHoldIt(t *testing.T) {
-	refusing := map[string]any{"": view.CodeUnknownSender}
+	refusing := map[string]any{"": api.CodeUnknownSender}
 	settle := func(first string) error {
 		c := mockedClient(t, first, mock(t, refusing), mock(t, refusing))
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/api/view"
 )
 
 // DefaultExpiry is how long a payment may take to enter a block, unless its order says otherwise.
@@ -116,7 +116,7 @@ func (w *Wallet) Settle(ctx context.Context, p *chain.Payment, want Firmness) (O
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	switch reason := outcome.Receipt.Reason; {
-	case reason == chain.ReasonReplaced || hasCode(err, view.CodeNonceUsed):
+	case reason == chain.ReasonReplaced || hasCode(err, api.CodeNonceUsed):
 		w.readAt = time.Time{} // someone else signs with this key
 	case reason == chain.ReasonExpired || errors.Is(err, errRefused):
 		delete(w.taken, p.Nonce)

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"harbor.example/kestrel/internal/devnet/devnettest"
-	"harbor.example/kestrel/internal/must"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 )
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
@@ -58,7 +58,7 @@ func TestTheRunbookCoversEveryAlertAndWarning(t *testing.T) {
 			t.Errorf("the runbook has no section %s", link)
 		}
 	}
-	for _, code := range find(t, "../internal/api/warnings.go", `warn\([^"]+"(\w+)"`) {
+	for _, code := range find(t, "../internal/node/httpapi/warnings.go", `warn\([^"]+"(\w+)"`) {
 		find(t, "../docs/runbook.md", "(`"+code+"`)")
 	}
 }

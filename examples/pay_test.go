@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"harbor.example/kestrel/internal/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/keys"
 )
 

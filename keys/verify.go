@@ -7,7 +7,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/cores"
+	"harbor.example/kestrel/internal/base/cores"
 )
 
 var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}

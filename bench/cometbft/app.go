@@ -7,9 +7,9 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/api/view"
-	"harbor.example/kestrel/internal/ledger"
+	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 type rules struct {
@@ -56,11 +56,11 @@ func newApp(r rules, v chain.Verifier, maxBatch int, opening ledger.Opening, wal
 
 // CheckTx admits any nonce that is not yet used, since a busy sender's come out of order.
 func (a *app) CheckTx(_ context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
-	refuse := func(code view.Code) (*abci.ResponseCheckTx, error) {
+	refuse := func(code api.Code) (*abci.ResponseCheckTx, error) {
 		return &abci.ResponseCheckTx{Code: 1, Codespace: string(code)}, nil
 	}
 	if len(req.Tx) != chain.PaymentSize {
-		return refuse(view.CodeMalformedPayment)
+		return refuse(api.CodeMalformedPayment)
 	}
 	p := chain.DecodePayment(req.Tx)
 	a.ledger.RLock()
@@ -68,11 +68,11 @@ func (a *app) CheckTx(_ context.Context, req *abci.RequestCheckTx) (*abci.Respon
 	a.ledger.RUnlock()
 	switch {
 	case !exists:
-		return refuse(view.CodeUnknownSender)
+		return refuse(api.CodeUnknownSender)
 	case p.Nonce < sender.Nonce:
-		return refuse(view.CodeNonceUsed)
+		return refuse(api.CodeNonceUsed)
 	case !a.verify([][]byte{req.Tx}):
-		return refuse(view.CodeBadSignature)
+		return refuse(api.CodeBadSignature)
 	}
 	return &abci.ResponseCheckTx{}, nil
 }
@@ -143,14 +143,14 @@ func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposa
 func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	entered, skipped := &abci.ExecTxResult{}, &abci.ExecTxResult{Code: 1}
 	codes := make([]*abci.ExecTxResult, len(req.Txs))
-	results := make([]byte, 0, len(req.Txs)*view.ResultSize)
+	results := make([]byte, 0, len(req.Txs)*api.ResultSize)
 	a.ledger.Lock()
 	for i, tx := range req.Txs {
 		p := chain.DecodePayment(tx)
 		codes[i] = skipped
 		if sender, exists := a.accounts[p.From]; exists && p.Nonce == sender.Nonce && !p.ExpiredAt(chain.TimeOf(req.Time)) {
 			codes[i] = entered
-			results = view.Result{ID: p.ID(a.ChainID), Paid: a.pay(sender, &p)}.Append(results)
+			results = api.Result{ID: p.ID(a.ChainID), Paid: a.pay(sender, &p)}.Append(results)
 		}
 	}
 	a.ledger.Unlock()

@@ -7,9 +7,9 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/api/view"
-	"harbor.example/kestrel/internal/ledger"
+	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/keys"
 )
 
@@ -60,7 +60,7 @@ func TestABlockOrdersNoncesChecksOnceAndPays(t *testing.T) {
 	_, _ = a.Commit(t.Context(), nil)
 
 	raw, _ := a.blocks.resultsOf(chain.Hash{})
-	results, _ := view.DecodeResults(raw)
+	results, _ := api.DecodeResults(raw)
 	if len(results) != 3 || !results[0].Paid || results[1].Paid || !results[2].Paid {
 		t.Errorf("results are %v, want paid, failed, paid", results)
 	}

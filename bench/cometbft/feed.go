@@ -3,8 +3,8 @@ package main
 import (
 	"sync"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/api/view"
 )
 
 // keptResults is how many of the newest blocks keep their results for clients.
@@ -13,7 +13,7 @@ const keptResults = 256
 // feed holds the committed blocks as clients see them. Each has one batch, named by the block's hash.
 type feed struct {
 	mu      sync.Mutex
-	blocks  []view.Block
+	blocks  []api.Block
 	results map[chain.Hash][]byte
 	grown   chan struct{}
 }
@@ -24,9 +24,9 @@ func (f *feed) add(hash chain.Hash, results []byte) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	n := len(f.blocks)
-	block := view.Block{
+	block := api.Block{
 		Height: chain.Height(n + 1), Hash: hash, Status: chain.StatusFinal,
-		Batches: []chain.Hash{hash}, Payments: uint64(len(results) / view.ResultSize),
+		Batches: []chain.Hash{hash}, Payments: uint64(len(results) / api.ResultSize),
 	}
 	if n > 0 {
 		block.Parent = f.blocks[n-1].Hash
@@ -40,7 +40,7 @@ func (f *feed) add(hash chain.Hash, results []byte) {
 }
 
 // all returns the blocks from height 1, and a channel that closes when there are more.
-func (f *feed) all() ([]view.Block, <-chan struct{}) {
+func (f *feed) all() ([]api.Block, <-chan struct{}) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.blocks, f.grown

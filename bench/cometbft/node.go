@@ -17,7 +17,7 @@ import (
 	"github.com/cometbft/cometbft/privval"
 	"github.com/cometbft/cometbft/proxy"
 
-	"harbor.example/kestrel/internal/ledger"
+	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/keys"
 )
 

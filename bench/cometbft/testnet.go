@@ -18,8 +18,8 @@ import (
 	"github.com/cometbft/cometbft/privval"
 	"github.com/cometbft/cometbft/types"
 
-	"harbor.example/kestrel/internal/home"
-	"harbor.example/kestrel/internal/testnet"
+	"harbor.example/kestrel/internal/lab/testnet"
+	"harbor.example/kestrel/internal/node/home"
 )
 
 const settingsFile = "cometbench.json"

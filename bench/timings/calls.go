@@ -13,11 +13,11 @@ import (
 	"strings"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/api/view"
-	"harbor.example/kestrel/internal/home"
-	"harbor.example/kestrel/internal/must"
-	"harbor.example/kestrel/internal/testnet"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/testnet"
+	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/keys"
 )
 
@@ -26,9 +26,9 @@ const samples = 20
 
 // A sighting is what the load has put on the chain.
 type sighting struct {
-	status   view.Status
-	blocks   []view.Block
-	payments []view.Entry
+	status   api.Status
+	blocks   []api.Block
+	payments []api.Entry
 	busiest  chain.Key
 }
 
@@ -56,14 +56,14 @@ func get[T any](url string) (answer T) {
 
 // sample reads the second node, so that nothing is in the caches of the first, which is timed.
 func (r *run) sample() (s sighting) {
-	api, sent := r.manifest.Nodes[1].API, map[chain.Key]int{}
-	s.status = get[view.Status](api + "/v1/status")
+	url, sent := r.manifest.Nodes[1].API, map[chain.Key]int{}
+	s.status = get[api.Status](url + "/v1/status")
 	for height := s.status.FinalHeight - 3; len(s.blocks) < samples; height-- {
-		block := get[view.Block](fmt.Sprint(api, "/v1/blocks/", height))
+		block := get[api.Block](fmt.Sprint(url, "/v1/blocks/", height))
 		if block.Payments == 0 {
 			continue
 		}
-		batch := get[view.Batch](fmt.Sprint(api, "/v1/batches/", block.Batches[0]))
+		batch := get[api.Batch](fmt.Sprint(url, "/v1/batches/", block.Batches[0]))
 		s.blocks, s.payments = append(s.blocks, block), append(s.payments, batch.Payments[len(batch.Payments)/2])
 		for _, entry := range batch.Payments {
 			if sent[entry.Payment.From]++; sent[entry.Payment.From] > sent[s.busiest] {
@@ -75,7 +75,7 @@ func (r *run) sample() (s sighting) {
 }
 
 func (r *run) calls(s sighting) {
-	api := r.manifest.Nodes[0].API
+	url := r.manifest.Nodes[0].API
 	for _, call := range []string{
 		"/v1/status", "/v1/payments/{id}", "/v1/payments/{unknown}", "/v1/payments/{id}/proof", "/v1/accounts/{address}",
 		"/v1/accounts/{address}/payments", "/v1/accounts/{busiest}/payments", "/v1/accounts/{busiest}/payments?limit=1000&order=newest",
@@ -85,13 +85,13 @@ func (r *run) calls(s sighting) {
 		r.time("`GET "+call+"`", samples, func(i int) {
 			unknown := unknownID
 			unknown[31] = byte(i)
-			request(api+strings.NewReplacer("{id}", s.payments[i].ID.String(), "{unknown}", unknown.String(),
+			request(url+strings.NewReplacer("{id}", s.payments[i].ID.String(), "{unknown}", unknown.String(),
 				"{address}", s.payments[i].Payment.To.String(), "{busiest}", s.busiest.String(),
 				"{height}", fmt.Sprint(s.blocks[i].Height), "{batch}", s.blocks[i].Batches[0].String()).Replace(call), nil)
 		})
 	}
 	r.time("`GET /v1/events?account={busiest}`, until open", samples, func(int) {
-		response, err := http.Get(api + "/v1/events?account=" + s.busiest.String())
+		response, err := http.Get(url + "/v1/events?account=" + s.busiest.String())
 		must.Do(err)
 		response.Body.Close()
 	})
@@ -104,8 +104,8 @@ func (r *run) calls(s sighting) {
 
 // posts pays from a key that the load does not use.
 func (r *run) posts(s sighting, key *keys.Private) {
-	api := r.manifest.Nodes[0].API
-	nonce := get[view.Account](api + "/v1/accounts/" + key.Public().String()).Committed.Nonce
+	url := r.manifest.Nodes[0].API
+	nonce := get[api.Account](url + "/v1/accounts/" + key.Public().String()).Committed.Nonce
 	sign := func(count int) []chain.Payment {
 		payments := make([]chain.Payment, count)
 		for i := range payments {
@@ -116,10 +116,10 @@ func (r *run) posts(s sighting, key *keys.Private) {
 		return payments
 	}
 	singles := sign(samples)
-	r.time("`POST /v1/payments`, one", samples, func(i int) { request(api+"/v1/payments", singles[i]) })
-	arrays := slices.Collect(slices.Chunk(sign(5*view.MaxPayments), view.MaxPayments))
+	r.time("`POST /v1/payments`, one", samples, func(i int) { request(url+"/v1/payments", singles[i]) })
+	arrays := slices.Collect(slices.Chunk(sign(5*api.MaxPayments), api.MaxPayments))
 	r.time("`POST /v1/payments`, 1,000", len(arrays), func(i int) {
-		if answer := request(api+"/v1/payments", arrays[i]); bytes.Contains(answer, []byte("error")) {
+		if answer := request(url+"/v1/payments", arrays[i]); bytes.Contains(answer, []byte("error")) {
 			log.Panicf("%.300s", answer)
 		}
 	})

@@ -15,10 +15,10 @@ import (
 	"strings"
 	"time"
 
-	"harbor.example/kestrel/internal/devnet"
-	"harbor.example/kestrel/internal/must"
-	"harbor.example/kestrel/internal/process"
-	"harbor.example/kestrel/internal/testnet"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/devnet"
+	"harbor.example/kestrel/internal/lab/process"
+	"harbor.example/kestrel/internal/lab/testnet"
 )
 
 var (

@@ -13,11 +13,11 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/api/view"
-	"harbor.example/kestrel/internal/devnet"
-	"harbor.example/kestrel/internal/devnet/devnettest"
-	"harbor.example/kestrel/internal/testnet"
+	"harbor.example/kestrel/internal/lab/devnet"
+	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/keys"
 )
 
@@ -35,7 +35,7 @@ func call[T any](url string, body any) (answer T) {
 	return answer
 }
 
-func status(api string) view.Status { return call[view.Status](api+"/v1/status", nil) }
+func status(url string) api.Status { return call[api.Status](url+"/v1/status", nil) }
 
 func background(t *testing.T, args ...string) *exec.Cmd {
 	cmd := kestrel(t, args...)
@@ -84,30 +84,30 @@ func TestDevnet(t *testing.T) {
 	refuse(t, "another devnet", "devnet", "--dir", dir)
 	refuse(t, "another process", "node", "--home", m.Nodes[0].Home)
 
-	api, payee := m.Nodes[4].API, keys.TestWallet(keys.DevnetFamily, 1).Public()
+	url, payee := m.Nodes[4].API, keys.TestWallet(keys.DevnetFamily, 1).Public()
 	payment := chain.Payment{To: payee, Amount: 2500, Expires: uint64(time.Now().Unix()) + 600}
-	id := payment.Sign(status(api).ChainID, keys.TestWallet(keys.DevnetFamily, 0))
-	call[chain.Receipt](api+"/v1/payments", payment)
+	id := payment.Sign(status(url).ChainID, keys.TestWallet(keys.DevnetFamily, 0))
+	call[chain.Receipt](url+"/v1/payments", payment)
 	isFinal := func() bool {
-		return call[chain.Receipt](api+"/v1/payments/"+id.String(), nil).Status == chain.StatusFinal
+		return call[chain.Receipt](url+"/v1/payments/"+id.String(), nil).Status == chain.StatusFinal
 	}
 	devnettest.Eventually(t, "a final receipt", isFinal)
 
 	refuse(t, "token", "register", "--home", m.Nodes[4].Home, "--stake", "100", "--token", "wrong")
 	succeed(t, "register", "--home", m.Nodes[4].Home, "--stake", "100", "--token", m.Anchor.Token)
-	devnettest.Eventually(t, "the standby node vote", func() bool { return status(api).Voting })
+	devnettest.Eventually(t, "the standby node vote", func() bool { return status(url).Voting })
 	joinFromScratch(t, m)
 
 	_ = syscall.Kill(m.Nodes[0].PID, syscall.SIGKILL)
-	height := status(api).Height
-	devnettest.Eventually(t, "blocks without node0", func() bool { return status(api).Height >= height+3 })
+	height := status(url).Height
+	devnettest.Eventually(t, "blocks without node0", func() bool { return status(url).Height >= height+3 })
 	if status(m.Nodes[0].API).Ready {
 		t.Error("the dead node came back")
 	}
 	stopDevnet(t, cmd, m, syscall.SIGINT)
 
 	cmd, m = startDevnet(t, dir)
-	if balance := call[view.Account](api+"/v1/accounts/"+payee.String(), nil).Final.Balance; !isFinal() || balance != 1_000_000_002_500 {
+	if balance := call[api.Account](url+"/v1/accounts/"+payee.String(), nil).Final.Balance; !isFinal() || balance != 1_000_000_002_500 {
 		t.Errorf("after resuming, the payee has %d", balance)
 	}
 	stopDevnet(t, cmd, m, syscall.SIGTERM)
@@ -119,16 +119,16 @@ func joinFromScratch(t *testing.T, m *testnet.Manifest) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	home, api := filepath.Join(t.TempDir(), "new"), "http://"+places[0].API.Listen
+	home, url := filepath.Join(t.TempDir(), "new"), "http://"+places[0].API.Listen
 	succeed(t, "init", "--home", home, "--genesis", filepath.Join(m.Nodes[0].Home, "genesis.toml"),
 		"--anchor", m.Anchor.API, "--listen", places[0].Peers.Listen, "--api", places[0].API.Listen)
 	before, _ := os.ReadDir(home)
 	background(t, "node", "--home", home)
-	devnettest.Eventually(t, "the new node follow", func() bool { return status(api).Ready })
+	devnettest.Eventually(t, "the new node follow", func() bool { return status(url).Ready })
 	if out := succeed(t, "register", "--home", home, "--stake", "050", "--token", m.Anchor.Token); !strings.Contains(out, "stake of 50 ") {
 		t.Errorf("a leading zero changed the stake: %s", out)
 	}
-	devnettest.Eventually(t, "the new node vote", func() bool { return status(api).Voting })
+	devnettest.Eventually(t, "the new node vote", func() bool { return status(url).Voting })
 	if after, _ := os.ReadDir(home); len(after) != len(before)+1 {
 		t.Errorf("the node should add only data/ to %v, and has %v", before, after)
 	}

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"harbor.example/kestrel/internal/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 )
 
 func TestMain(m *testing.M) { devnettest.Main(m) }

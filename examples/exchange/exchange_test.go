@@ -16,9 +16,9 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
-	"harbor.example/kestrel/internal/devnet"
-	"harbor.example/kestrel/internal/devnet/devnettest"
-	"harbor.example/kestrel/internal/must"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/devnet"
+	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 )
 
 func TestMain(m *testing.M) { devnettest.Main(m) }

@@ -5,9 +5,9 @@ import (
 	"fmt"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/codec"
-	"harbor.example/kestrel/internal/disk"
-	"harbor.example/kestrel/internal/reclog"
+	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/reclog"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
-	"harbor.example/kestrel/internal/disk"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/keys"
 )
 

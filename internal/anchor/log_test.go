@@ -10,7 +10,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/codec"
+	"harbor.example/kestrel/internal/base/codec"
 )
 
 func wantSameFold(t testing.TB, got, want *anchor.Log) {

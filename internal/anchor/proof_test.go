@@ -8,7 +8,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/codec"
+	"harbor.example/kestrel/internal/base/codec"
 )
 
 func TestBadProofsAreRefused(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/disk"
+	"harbor.example/kestrel/internal/base/disk"
 )
 
 func (w *world) wantSet(validators ...int) {

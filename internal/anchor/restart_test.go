@@ -12,7 +12,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/disk"
+	"harbor.example/kestrel/internal/base/disk"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
-	"harbor.example/kestrel/internal/codec"
-	"harbor.example/kestrel/internal/disk"
+	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/base/disk"
 )
 
 func siteOnDisk(b *testing.B, c *anchortest.Chain) *site {

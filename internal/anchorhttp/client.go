@@ -13,10 +13,10 @@ import (
 	"strings"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/api/view"
-	"harbor.example/kestrel/internal/codec"
+	"harbor.example/kestrel/internal/base/codec"
 )
 
 const (
@@ -201,7 +201,7 @@ func (c *Client) exchange(request *http.Request, into any) error {
 		return err
 	}
 	if response.StatusCode != http.StatusOK {
-		var failure view.Failure
+		var failure api.Failure
 		if json.Unmarshal(body, &failure) == nil && failure.Error != nil {
 			return failure.Error
 		}

@@ -12,13 +12,13 @@ import (
 	"strings"
 	"time"
 
-	"harbor.example/kestrel/internal/api/view"
-	"harbor.example/kestrel/internal/codec"
-	"harbor.example/kestrel/internal/intake"
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/base/intake"
 )
 
 // statusOf adds the anchor's own codes to view.StatusOf.
-var statusOf = map[view.Code]int{
+var statusOf = map[api.Code]int{
 	CodeUnauthorized:    http.StatusUnauthorized,
 	CodeWrongNonce:      http.StatusConflict,
 	CodeWrongFork:       http.StatusConflict,
@@ -30,15 +30,15 @@ var statusOf = map[view.Code]int{
 
 // writeError takes any error but a refusal to mean that the anchor is going down.
 func writeError(w http.ResponseWriter, err error) {
-	refusal, ok := errors.AsType[*view.Error](err)
+	refusal, ok := errors.AsType[*api.Error](err)
 	if !ok {
-		refusal = view.Refuse(view.CodeNotReady, "%v", err)
+		refusal = api.Refuse(api.CodeNotReady, "%v", err)
 	}
 	if refusal.Code == CodeUnauthorized {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	}
 	beginAnswer(w)
-	refusal.Send(w, cmp.Or(statusOf[refusal.Code], view.StatusOf[refusal.Code]))
+	refusal.Send(w, cmp.Or(statusOf[refusal.Code], api.StatusOf[refusal.Code]))
 }
 
 // beginAnswer starts the write deadline. The server has none of its own: a long
@@ -62,13 +62,13 @@ func write(w http.ResponseWriter, asCBOR bool, value any) {
 
 func readBody(body io.Reader, limit int64) ([]byte, error) {
 	data, err := io.ReadAll(io.LimitReader(body, limit+1))
-	if refusal, ok := errors.AsType[*view.Error](err); ok {
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return nil, refusal
 	} else if err != nil {
-		return nil, view.Refuse(view.CodeBadRequest, "read the body: %v", err)
+		return nil, api.Refuse(api.CodeBadRequest, "read the body: %v", err)
 	}
 	if int64(len(data)) > limit {
-		return nil, view.Refuse(view.CodeTooLarge, "body is over the limit of %d bytes", limit)
+		return nil, api.Refuse(api.CodeTooLarge, "body is over the limit of %d bytes", limit)
 	}
 	return data, nil
 }
@@ -106,7 +106,7 @@ func (q *query) parse(name string, set func(text string) error) {
 		return
 	}
 	if err := set(strings.TrimSpace(text)); err != nil {
-		q.err = view.Refuse(view.CodeBadRequest, "%s: %v", name, err)
+		q.err = api.Refuse(api.CodeBadRequest, "%s: %v", name, err)
 	}
 }
 

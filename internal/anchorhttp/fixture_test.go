@@ -12,12 +12,12 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/anchorhttp"
-	"harbor.example/kestrel/internal/api/view"
-	"harbor.example/kestrel/internal/disk"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/keys"
 )
 
@@ -115,9 +115,9 @@ func (s *site) raw(method, path, authorization, body string) (int, string) {
 	return response.StatusCode, string(answer)
 }
 
-func wantCode(t testing.TB, err error, code view.Code) {
+func wantCode(t testing.TB, err error, code api.Code) {
 	t.Helper()
-	if refusal, ok := errors.AsType[*view.Error](err); !ok || refusal.Code != code {
+	if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != code {
 		t.Fatalf("got %v, want the code %s", err, code)
 	}
 }

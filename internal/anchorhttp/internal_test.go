@@ -18,12 +18,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
-	"harbor.example/kestrel/internal/api/view"
-	"harbor.example/kestrel/internal/codec"
-	"harbor.example/kestrel/internal/disk"
+	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/keys"
 )
 
@@ -228,7 +228,7 @@ func FuzzRequests(f *testing.F) {
 			if answer.Code == http.StatusOK {
 				return
 			}
-			var failure view.Failure
+			var failure api.Failure
 			if err := json.Unmarshal(answer.Body.Bytes(), &failure); err != nil || failure.Error == nil || answer.Code/100 != 4 || s.latest.Load() != before {
 				t.Fatalf("got %d %s, or the state changed", answer.Code, answer.Body)
 			}

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/api/view"
 	"harbor.example/kestrel/keys"
 )
 
@@ -43,7 +43,7 @@ func readVoucher(chainID chain.Hash, header string) (v voucher, err error) {
 	fields := strings.Fields(header)
 	if len(fields) != 3 || v.prover.UnmarshalText([]byte(fields[0])) != nil || v.body.UnmarshalText([]byte(fields[1])) != nil ||
 		v.signature.UnmarshalText([]byte(fields[2])) != nil || !(keys.Verifier{}).Verify(v.claim(chainID)) {
-		return v, view.Refuse(view.CodeBadRequest, "%s must hold a key, the body's SHA-256 and that key's signature for this chain", proverHeader)
+		return v, api.Refuse(api.CodeBadRequest, "%s must hold a key, the body's SHA-256 and that key's signature for this chain", proverHeader)
 	}
 	return v, nil
 }
@@ -77,8 +77,8 @@ func (s *seats) leave(v *voucher, outcome error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.taken, v.prover)
-	if refusal, ok := errors.AsType[*view.Error](outcome); ok && v.honored &&
-		(refusal.Code == CodeBadProof || refusal.Code == view.CodeBadRequest || refusal.Code == view.CodeTooLarge) {
+	if refusal, ok := errors.AsType[*api.Error](outcome); ok && v.honored &&
+		(refusal.Code == CodeBadProof || refusal.Code == api.CodeBadRequest || refusal.Code == api.CodeTooLarge) {
 		s.barred[v.prover] = time.Now()
 	}
 }

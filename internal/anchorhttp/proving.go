@@ -7,18 +7,18 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/api/view"
-	"harbor.example/kestrel/internal/intake"
+	"harbor.example/kestrel/internal/base/intake"
 )
 
 // maxWaitingBytes bounds the bodies of the proofs that wait at one desk.
 const maxWaitingBytes = 256 << 20
 
 var (
-	errHeld    = view.Refuse(CodeProofsHeld, "proofs are held by a simulated fault; this one is lost")
-	errTooLong = view.Refuse(view.CodeTooLarge, "proof has more than %d blocks", anchor.MaxProof)
+	errHeld    = api.Refuse(CodeProofsHeld, "proofs are held by a simulated fault; this one is lost")
+	errTooLong = api.Refuse(api.CodeTooLarge, "proof has more than %d blocks", anchor.MaxProof)
 )
 
 // A proofDesk checks one proof at a time. Provers mostly send the same blocks,
@@ -104,7 +104,7 @@ func (s *server) checkAt(desk *proofDesk, r *http.Request, v *voucher) (any, err
 	}
 	if v != nil {
 		if v.honored = sha256.Sum256(body) == v.body; !v.honored {
-			return nil, view.Refuse(view.CodeBadRequest, "the body is not the one that %s names", proverHeader)
+			return nil, api.Refuse(api.CodeBadRequest, "the body is not the one that %s names", proverHeader)
 		}
 	}
 	if s.latest.Load().faults.HoldProofs {
@@ -120,7 +120,7 @@ func (s *server) checkAt(desk *proofDesk, r *http.Request, v *voucher) (any, err
 	if errors.Is(err, errTooLong) {
 		return nil, err
 	} else if err != nil {
-		return nil, view.Refuse(view.CodeBadRequest, "malformed proof: want an array of certificates: %v", err)
+		return nil, api.Refuse(api.CodeBadRequest, "malformed proof: want an array of certificates: %v", err)
 	}
 	return s.prove(run)
 }
@@ -158,7 +158,7 @@ func proofRefusal(err error) error {
 	case errors.Is(err, anchor.ErrStorage):
 		return err
 	case errors.Is(err, anchor.ErrWrongFork):
-		return view.Refuse(CodeWrongFork, "%v", err)
+		return api.Refuse(CodeWrongFork, "%v", err)
 	}
-	return view.Refuse(CodeBadProof, "%v", err)
+	return api.Refuse(CodeBadProof, "%v", err)
 }

@@ -5,10 +5,10 @@ import (
 	"sort"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/api/view"
-	"harbor.example/kestrel/internal/wait"
+	"harbor.example/kestrel/internal/base/wait"
 )
 
 // linger is how long a waiting reader's answer stays open after a registration.
@@ -31,7 +31,7 @@ func (s *server) getLog(r *http.Request) (any, error) {
 	for giveUp := time.Now().Add(hold); r.Context().Err() == nil; {
 		latest := s.latest.Load()
 		if from > uint64(len(latest.entries)) {
-			return nil, view.Refuse(CodeAheadOfLog, "asked for entry %d of a log of %d: is this another chain's anchor, or did it lose its disk?", from, len(latest.entries))
+			return nil, api.Refuse(CodeAheadOfLog, "asked for entry %d of a log of %d: is this another chain's anchor, or did it lose its disk?", from, len(latest.entries))
 		}
 		rest := latest.entries[from:]
 		visible, next := reveal(rest[:min(limit, uint64(len(rest)))], latest.faults.Lag[reader], time.Now())
@@ -77,7 +77,7 @@ func (s *server) getHead(r *http.Request) (any, error) {
 		return nil, q.err
 	}
 	if r.URL.Query().Get("challenge") == "" {
-		return nil, view.Refuse(view.CodeBadRequest, "challenge is missing; want 64 random hex digits")
+		return nil, api.Refuse(api.CodeBadRequest, "challenge is missing; want 64 random hex digits")
 	}
 	var head anchor.Head
 	if err := s.with(func(a *anchor.Authority, _ chain.Time) error {

@@ -7,10 +7,10 @@ import (
 	"net/http"
 	"sync"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/api/view"
-	"harbor.example/kestrel/internal/intake"
+	"harbor.example/kestrel/internal/base/intake"
 )
 
 const maxRegistrationsBytes = MaxRegistrations << 10
@@ -79,9 +79,9 @@ func (s *server) saveGroup(a *anchor.Authority, now chain.Time) error {
 func outcomeOf(log *anchor.Log, result anchor.Outcome) Outcome {
 	switch {
 	case errors.Is(result.Err, anchor.ErrNonce):
-		return Outcome{Error: view.Refuse(CodeWrongNonce, "%v", result.Err)}
+		return Outcome{Error: api.Refuse(CodeWrongNonce, "%v", result.Err)}
 	case result.Err != nil:
-		return Outcome{Error: view.Refuse(CodeBadRegistration, "%v", result.Err)}
+		return Outcome{Error: api.Refuse(CodeBadRegistration, "%v", result.Err)}
 	}
 	return Outcome{Posted: new(place(log, result.Seq))}
 }
@@ -96,16 +96,16 @@ func (s *server) postRegistrations(r *http.Request) (any, error) {
 	if isArray {
 		items = nil
 		if err := decodeJSON(body, &items); err != nil {
-			return nil, view.Refuse(view.CodeBadRequest, "malformed array of registrations: %v", err)
+			return nil, api.Refuse(api.CodeBadRequest, "malformed array of registrations: %v", err)
 		}
 	}
 	if len(items) > MaxRegistrations {
-		return nil, view.Refuse(view.CodeTooLarge, "array has %d registrations, over the limit of %d", len(items), MaxRegistrations)
+		return nil, api.Refuse(api.CodeTooLarge, "array has %d registrations, over the limit of %d", len(items), MaxRegistrations)
 	}
 	registrations := make([]chain.Registration, len(items))
 	for i, item := range items {
 		if err := decodeJSON(item, &registrations[i]); err != nil {
-			return nil, view.Refuse(view.CodeBadRequest, "malformed registration at index %d: %v", i, err)
+			return nil, api.Refuse(api.CodeBadRequest, "malformed registration at index %d: %v", i, err)
 		}
 	}
 	outcomes, err := s.register(registrations)
@@ -127,7 +127,7 @@ func (s *server) getRegistration(r *http.Request) (any, error) {
 	var record Record
 	err := s.with(func(a *anchor.Authority, _ chain.Time) error {
 		if posted := a.Log().Registrations(); seq >= posted {
-			return view.Refuse(view.CodeNotFound, "there is no registration %d: %d are posted, numbered from 0", seq, posted)
+			return api.Refuse(api.CodeNotFound, "there is no registration %d: %d are posted, numbered from 0", seq, posted)
 		}
 		record = Record{Posted: place(a.Log(), seq), Registration: a.Log().Registration(seq)}
 		return nil

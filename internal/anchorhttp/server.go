@@ -12,11 +12,11 @@ import (
 	"sync"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/api/view"
-	"harbor.example/kestrel/internal/disk"
-	"harbor.example/kestrel/internal/intake"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/keys"
 )
 
@@ -114,11 +114,11 @@ func (s *server) routes() http.Handler {
 		mux.Handle(route.method+" "+route.path, s.answer(route.handle))
 		mux.HandleFunc(route.path, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Allow", route.method)
-			writeError(w, view.Refuse(view.CodeMethodNotAllowed, "%s takes %s, not %.20s", route.path, route.method, r.Method))
+			writeError(w, api.Refuse(api.CodeMethodNotAllowed, "%s takes %s, not %.20s", route.path, route.method, r.Method))
 		})
 	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		writeError(w, view.Refuse(view.CodeNotFound, "the anchor has no path %.80q; try /v1/status", r.URL.Path))
+		writeError(w, api.Refuse(api.CodeNotFound, "the anchor has no path %.80q; try /v1/status", r.URL.Path))
 	})
 	return mux
 }
@@ -144,7 +144,7 @@ func (s *server) operatorOnly(handle handler) handler {
 		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 		given := sha256.Sum256([]byte(strings.TrimSpace(token)))
 		if subtle.ConstantTimeCompare(given[:], s.tokenHash[:]) != 1 || !strings.EqualFold(scheme, "Bearer") {
-			return nil, view.Refuse(CodeUnauthorized, "this call needs the anchor operator's token, as Authorization: Bearer <token>")
+			return nil, api.Refuse(CodeUnauthorized, "this call needs the anchor operator's token, as Authorization: Bearer <token>")
 		}
 		return handle(r)
 	}
@@ -167,7 +167,7 @@ func (s *server) putFaults(r *http.Request) (any, error) {
 	}
 	faults := new(Faults)
 	if err := decodeJSON(body, faults); err != nil {
-		return nil, view.Refuse(view.CodeBadRequest, "malformed faults: %v", err)
+		return nil, api.Refuse(api.CodeBadRequest, "malformed faults: %v", err)
 	}
 	return faults, s.setFaults(faults)
 }

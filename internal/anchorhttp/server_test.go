@@ -12,12 +12,12 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/anchorhttp"
-	"harbor.example/kestrel/internal/api/view"
-	"harbor.example/kestrel/internal/disk"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/keys"
 )
 
@@ -137,7 +137,7 @@ func TestFullDiskStopsTheAnchor(t *testing.T) {
 	s := serve(t, anchortest.New(4, 8, time.Hour), dir)
 	dir.FailAfter(0, syscall.ENOSPC)
 	_, err := s.client.Register(t.Context(), s.Registration(4, 100, 0), token)
-	wantCode(t, err, view.CodeNotReady)
+	wantCode(t, err, api.CodeNotReady)
 	if err := s.wait(); !errors.Is(err, anchor.ErrStorage) || !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("Serve returned %v", err)
 	}
@@ -241,7 +241,7 @@ func TestBadRequestsGetAClearErrorAndChangeNothing(t *testing.T) {
 	} {
 		method, path, _ := strings.Cut(c.request, " ")
 		status, answer := s.raw(method, path, c.authorization, c.body)
-		var failure view.Failure
+		var failure api.Failure
 		if json.Unmarshal([]byte(answer), &failure) != nil || status != c.status || !strings.Contains(failure.Error.Message, c.message) {
 			t.Errorf("%s %.40s: got %d %s, want %d and %q", c.request, c.body, status, answer, c.status, c.message)
 		}

@@ -11,7 +11,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/wait"
+	"harbor.example/kestrel/internal/base/wait"
 )
 
 var errStopping = errors.New("the anchor is stopping")

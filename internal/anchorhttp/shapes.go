@@ -6,9 +6,9 @@ package anchorhttp
 import (
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/api/view"
 )
 
 const (
@@ -25,13 +25,13 @@ const (
 
 // The error codes that the anchor adds to those of a node's API.
 const (
-	CodeUnauthorized    view.Code = "unauthorized"
-	CodeBadRegistration view.Code = "bad_registration"
-	CodeWrongNonce      view.Code = "wrong_nonce"
-	CodeBadProof        view.Code = "bad_proof"
-	CodeWrongFork       view.Code = "wrong_fork"
-	CodeProofsHeld      view.Code = "proofs_held"
-	CodeAheadOfLog      view.Code = "ahead_of_log"
+	CodeUnauthorized    api.Code = "unauthorized"
+	CodeBadRegistration api.Code = "bad_registration"
+	CodeWrongNonce      api.Code = "wrong_nonce"
+	CodeBadProof        api.Code = "bad_proof"
+	CodeWrongFork       api.Code = "wrong_fork"
+	CodeProofsHeld      api.Code = "proofs_held"
+	CodeAheadOfLog      api.Code = "ahead_of_log"
 )
 
 // Status answers GET /v1/status. It is unsigned and never lagged: it is for
@@ -79,7 +79,7 @@ type Posted struct {
 // An Outcome answers one registration in an array. One of its fields is set.
 type Outcome struct {
 	*Posted
-	Error *view.Error `json:"error,omitempty"`
+	Error *api.Error `json:"error,omitempty"`
 }
 
 // A Record answers GET /v1/registrations/{seq}.

@@ -6,8 +6,8 @@ import (
 	"os"
 
 	"harbor.example/kestrel/internal/anchorhttp"
-	"harbor.example/kestrel/internal/disk"
-	"harbor.example/kestrel/internal/home"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/node/home"
 )
 
 type anchorCommand struct {

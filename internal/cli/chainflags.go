@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"harbor.example/kestrel/client"
-	"harbor.example/kestrel/internal/home"
-	"harbor.example/kestrel/internal/testnet"
+	"harbor.example/kestrel/internal/lab/testnet"
+	"harbor.example/kestrel/internal/node/home"
 )
 
 // chainFlags say which chain a wallet command believes, and where it asks.

@@ -10,9 +10,9 @@ import (
 	"io"
 	"os"
 
-	"harbor.example/kestrel/internal/check"
-	"harbor.example/kestrel/internal/load"
-	"harbor.example/kestrel/internal/testnet"
+	"harbor.example/kestrel/internal/lab/check"
+	"harbor.example/kestrel/internal/lab/load"
+	"harbor.example/kestrel/internal/lab/testnet"
 )
 
 type checkCommand struct {

@@ -5,7 +5,7 @@ import (
 	"io"
 	"time"
 
-	"harbor.example/kestrel/internal/scenario"
+	"harbor.example/kestrel/internal/lab/scenario"
 	"harbor.example/kestrel/scenarios"
 )
 

@@ -5,8 +5,8 @@ import (
 	"os"
 	"time"
 
-	"harbor.example/kestrel/internal/devnet"
-	"harbor.example/kestrel/internal/testnet"
+	"harbor.example/kestrel/internal/lab/devnet"
+	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/keys"
 )
 

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/home"
-	"harbor.example/kestrel/internal/ledger"
+	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/keys"
 )
 

@@ -15,11 +15,11 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/anchorhttp"
-	"harbor.example/kestrel/internal/check"
-	"harbor.example/kestrel/internal/devnet"
-	"harbor.example/kestrel/internal/home"
-	"harbor.example/kestrel/internal/load"
-	"harbor.example/kestrel/internal/testnet"
+	"harbor.example/kestrel/internal/lab/check"
+	"harbor.example/kestrel/internal/lab/devnet"
+	"harbor.example/kestrel/internal/lab/load"
+	"harbor.example/kestrel/internal/lab/testnet"
+	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/keys"
 )
 

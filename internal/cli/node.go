@@ -3,8 +3,8 @@ package cli
 import (
 	"context"
 
-	"harbor.example/kestrel/internal/home"
 	"harbor.example/kestrel/internal/node"
+	"harbor.example/kestrel/internal/node/home"
 )
 
 type nodeCommand struct {

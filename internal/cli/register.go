@@ -8,7 +8,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchorhttp"
-	"harbor.example/kestrel/internal/home"
+	"harbor.example/kestrel/internal/node/home"
 )
 
 type registerCommand struct {

@@ -10,7 +10,7 @@ import (
 	"os"
 	"time"
 
-	"harbor.example/kestrel/internal/scenario"
+	"harbor.example/kestrel/internal/lab/scenario"
 )
 
 type scenarioCommand struct {

@@ -12,11 +12,11 @@ import (
 	"strings"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
-	"harbor.example/kestrel/internal/api"
-	"harbor.example/kestrel/internal/api/view"
-	"harbor.example/kestrel/internal/home"
+	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/internal/node/httpapi"
 )
 
 type statusCommand struct {
@@ -29,8 +29,8 @@ type statusCommand struct {
 
 // A statusReport is all that a node tells its operator.
 type statusReport struct {
-	Overview api.Overview         `json:"overview"`
-	Resets   []view.PastReset     `json:"resets"`
+	Overview httpapi.Overview     `json:"overview"`
+	Resets   []api.PastReset      `json:"resets"`
 	Evidence []chain.Equivocation `json:"evidence"`
 }
 
@@ -99,7 +99,7 @@ func getJSON(ctx context.Context, url string, into any) error {
 	if response.StatusCode == http.StatusOK {
 		return body.Decode(into)
 	}
-	var failure view.Failure
+	var failure api.Failure
 	if body.Decode(&failure) != nil || failure.Error == nil {
 		return fmt.Errorf("it answered %s; is it a Kestrel node?", response.Status)
 	}
@@ -148,7 +148,7 @@ func (r *statusReport) print() error {
 	return rows.Flush()
 }
 
-func role(o *api.Overview) string {
+func role(o *httpapi.Overview) string {
 	role := "following, not in the set"
 	if o.Voting {
 		role = fmt.Sprintf("voting with stake %s", number(o.Stake))
@@ -158,7 +158,7 @@ func role(o *api.Overview) string {
 	return fmt.Sprintf("%s; %s", role, count(uint64(o.Peers), "peer"))
 }
 
-func stakeByFork(o *api.Overview) string {
+func stakeByFork(o *httpapi.Overview) string {
 	var parts []string
 	for _, fork := range slices.Sorted(maps.Keys(o.StakeByFork)) {
 		parts = append(parts, fmt.Sprintf("%s on fork %d", number(o.StakeByFork[fork]), fork))

@@ -7,21 +7,21 @@ import (
 	"strings"
 	"testing"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/api"
-	"harbor.example/kestrel/internal/api/view"
+	"harbor.example/kestrel/internal/node/httpapi"
 	"harbor.example/kestrel/internal/replica"
 )
 
 // An honest cluster never signs twice, so a stand-in node serves the evidence.
 func TestStatusShowsEvidenceAndTheCarry(t *testing.T) {
 	liar, at := chain.Key{7}, chain.Position{Fork: 1, Height: 9, Step: chain.Prevote}
-	overview := api.Overview{Name: "x\x1b[2J", Evidence: 1, Status: replica.Status{Carry: &replica.CarryStatus{From: 100, Tip: 130, Target: 900}}}
+	overview := httpapi.Overview{Name: "x\x1b[2J", Evidence: 1, Status: replica.Status{Carry: &replica.CarryStatus{From: 100, Tip: 130, Target: 900}}}
 	overview.Warnings = overview.Warn(0)
 	answers := map[string]any{
 		"/v1/overview": overview,
-		"/v1/resets":   view.Resets{},
-		"/v1/evidence": view.Evidence{Evidence: []chain.Equivocation{{Validator: liar, First: chain.Vote{Ballot: chain.Ballot{Position: at}}}}},
+		"/v1/resets":   api.Resets{},
+		"/v1/evidence": api.Evidence{Evidence: []chain.Equivocation{{Validator: liar, First: chain.Vote{Ballot: chain.Ballot{Position: at}}}}},
 	}
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if answers[r.URL.Path] == nil {

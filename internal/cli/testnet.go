@@ -12,8 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"harbor.example/kestrel/internal/home"
-	"harbor.example/kestrel/internal/testnet"
+	"harbor.example/kestrel/internal/lab/testnet"
+	"harbor.example/kestrel/internal/node/home"
 )
 
 type testnetCommand struct {

@@ -6,7 +6,7 @@ import (
 	"os"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/home"
+	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/keys"
 )
 

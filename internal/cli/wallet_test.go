@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"harbor.example/kestrel/internal/devnet/devnettest"
-	"harbor.example/kestrel/internal/must"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 )
 
 func TestMain(m *testing.M) { devnettest.Main(m) }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/books"
+	"harbor.example/kestrel/internal/payments/store"
 )
 
 const (
@@ -37,7 +37,7 @@ func (n *node) stopOnDamage(ctx context.Context) error {
 				unread, pause = nil, scrubEvery
 			}
 		}
-		if err != nil && !errors.Is(err, books.ErrNotFound) {
+		if err != nil && !errors.Is(err, store.ErrNotFound) {
 			return fmt.Errorf("read a stored batch in %s: %w; empty the data folder, leave the signer's alone, and start again to sync from peers",
 				n.dataPath(booksDir), err)
 		}

@@ -7,8 +7,8 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchorhttp"
-	"harbor.example/kestrel/internal/home"
-	"harbor.example/kestrel/internal/mesh"
+	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/internal/peer/mesh"
 	"harbor.example/kestrel/internal/replica"
 )
 

@@ -9,8 +9,8 @@ import (
 	"net/http/pprof"
 	"time"
 
-	"harbor.example/kestrel/internal/api"
-	"harbor.example/kestrel/internal/home"
+	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/internal/node/httpapi"
 )
 
 // listen binds every address before the slow work of loading, so that a wrong one fails at once.
@@ -30,8 +30,10 @@ func (n *node) listen(ctx context.Context) (err error) {
 		}
 		n.tasks.Go(func() error { return explain("serve the profiler", serveProfiler(ctx, admin)) })
 	}
-	n.front = &front{loading: api.Loading(n.home.Genesis, n.metrics.handler())}
-	n.tasks.Go(func() error { return explain("serve the API", api.Serve(ctx, clients, n.front, n.apiLimits(), n.log)) })
+	n.front = &front{loading: httpapi.Loading(n.home.Genesis, n.metrics.handler())}
+	n.tasks.Go(func() error {
+		return explain("serve the API", httpapi.Serve(ctx, clients, n.front, n.apiLimits(), n.log))
+	})
 	n.log.Info("node starting", "key", n.home.Key.Public(), "chain", n.chainID,
 		"peers", n.peers.Addr().String(), "api", "http://"+clients.Addr().String(), "anchor", config.Anchor.URL)
 	return nil
@@ -47,8 +49,8 @@ func (n *node) bind(key, address string) (net.Listener, error) {
 	return listener, nil
 }
 
-func (n *node) apiLimits() api.Limits {
-	limits := api.DefaultLimits()
+func (n *node) apiLimits() httpapi.Limits {
+	limits := httpapi.DefaultLimits()
 	limits.Connections = n.home.Config.Limits.APIConnections
 	return limits
 }

@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harbor.example/kestrel/internal/api"
-	"harbor.example/kestrel/internal/history"
-	"harbor.example/kestrel/internal/mesh"
+	"harbor.example/kestrel/internal/node/httpapi"
+	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/internal/peer/mesh"
 	"harbor.example/kestrel/internal/replica"
 )
 
@@ -17,7 +17,7 @@ type loop struct {
 	replica *replica.Replica
 	mesh    *mesh.Mesh
 	history *history.History
-	contact *api.Contact
+	contact *httpapi.Contact
 	clock   clock
 
 	// stepped is the wall time at which the last finished pass began, in Unix nanoseconds.

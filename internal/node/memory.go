@@ -7,7 +7,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"harbor.example/kestrel/internal/wait"
+	"harbor.example/kestrel/internal/base/wait"
 )
 
 const (

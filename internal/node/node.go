@@ -14,11 +14,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/api"
-	"harbor.example/kestrel/internal/books"
-	"harbor.example/kestrel/internal/history"
-	"harbor.example/kestrel/internal/home"
-	"harbor.example/kestrel/internal/pool"
+	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/internal/node/httpapi"
+	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/internal/payments/pool"
+	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica"
 	"harbor.example/kestrel/keys"
 )
@@ -35,7 +35,7 @@ type node struct {
 	front   *front
 	peers   net.Listener
 
-	books   *books.Books
+	books   *store.Books
 	pool    *pool.Pool
 	history *history.History
 	env     *env
@@ -91,11 +91,11 @@ func (n *node) start(ctx context.Context) error {
 	}
 	n.tasks.Go(func() error { return n.stopOnDamage(ctx) })
 	n.metrics.registry.MustRegister(scrape{n})
-	n.front.opened.Store(&opened{stepped: n.loop.lastPass, renew: n.loop.pass, api: api.New(ctx, api.Config{
+	n.front.opened.Store(&opened{stepped: n.loop.lastPass, renew: n.loop.pass, api: httpapi.New(ctx, httpapi.Config{
 		Genesis: n.home.Genesis, Books: n.books, Pool: n.pool, History: n.history, Verifier: keys.Verifier{},
 		Wake: n.loop.wake, Metrics: n.metrics.handler(), Observe: n.metrics.observeRequest,
 		Contact: n.loop.contact, Log: n.log, Limits: n.apiLimits(),
-		OnLoop: func(ctx context.Context, f func(api.Replica)) error {
+		OnLoop: func(ctx context.Context, f func(httpapi.Replica)) error {
 			return n.loop.call(ctx, func(r *replica.Replica) { f(r) })
 		},
 	})})

@@ -18,14 +18,14 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchorhttp"
-	"harbor.example/kestrel/internal/api/view"
-	"harbor.example/kestrel/internal/books"
-	"harbor.example/kestrel/internal/disk"
-	"harbor.example/kestrel/internal/home"
-	"harbor.example/kestrel/internal/must"
-	"harbor.example/kestrel/internal/testnet"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/testnet"
+	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/keys"
 )
 
@@ -103,9 +103,9 @@ func await[T any](c *cluster, i int, path string, holds func(T) bool) {
 	}
 }
 
-func ready(s view.Status) bool   { return s.Ready }
-func voting(s view.Status) bool  { return s.Ready && s.Voting }
-func unready(s view.Status) bool { return !s.Ready && !s.Voting && s.Height == 0 }
+func ready(s api.Status) bool    { return s.Ready }
+func voting(s api.Status) bool   { return s.Ready && s.Voting }
+func unready(s api.Status) bool  { return !s.Ready && !s.Voting && s.Height == 0 }
 func final(r chain.Receipt) bool { return r.Status == chain.StatusFinal }
 
 // pay returns the path of the payment's receipt.
@@ -169,7 +169,7 @@ func TestANodeLeftAloneRefusesPaymentsAndKeepsThoseItTook(t *testing.T) {
 	stops[2]()
 	held := c.pay(0, 0)
 	stops[3]()
-	if status, body := c.call(0, http.MethodGet, held+"?wait=final&timeout=1m", nil); !bytes.Contains(body, []byte(view.CodeCutOff)) {
+	if status, body := c.call(0, http.MethodGet, held+"?wait=final&timeout=1m", nil); !bytes.Contains(body, []byte(api.CodeCutOff)) {
 		t.Errorf("a wait got %d %s", status, body)
 	}
 	if _, metrics := c.call(0, http.MethodGet, "/metrics", nil); !bytes.Contains(metrics, []byte("\nkestrel_cut_off 1")) {
@@ -177,7 +177,7 @@ func TestANodeLeftAloneRefusesPaymentsAndKeepsThoseItTook(t *testing.T) {
 	}
 	c.start(1)
 	c.start(2)
-	await(c, 0, "/v1/status", func(s view.Status) bool { return s.Ready && !s.CutOff })
+	await(c, 0, "/v1/status", func(s api.Status) bool { return s.Ready && !s.CutOff })
 	await(c, 0, held, final)
 }
 
@@ -228,7 +228,7 @@ func TestDamageInASealedBatchStopsTheNode(t *testing.T) {
 	c := newCluster(t, 1, 0)
 	n := &node{home: c.homes[0]}
 	opening := func() (io.ReadCloser, error) { return n.home.OpenAccounts() }
-	n.books = must.Get(books.Open(must.Get(disk.OS(n.dataPath(booksDir))), n.home.Genesis, opening, books.Options{SegmentBytes: 1}))
+	n.books = must.Get(store.Open(must.Get(disk.OS(n.dataPath(booksDir))), n.home.Genesis, opening, store.Options{SegmentBytes: 1}))
 	for tip := n.books.Base().Tip; tip.Seq < 3; {
 		tip = must.Get(n.books.Build(tip, 0, nil, 0)).Header.Ref()
 	}

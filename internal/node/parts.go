@@ -11,13 +11,13 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchorhttp"
-	"harbor.example/kestrel/internal/api"
-	"harbor.example/kestrel/internal/books"
-	"harbor.example/kestrel/internal/disk"
-	"harbor.example/kestrel/internal/history"
-	"harbor.example/kestrel/internal/home"
-	"harbor.example/kestrel/internal/mesh"
-	"harbor.example/kestrel/internal/pool"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/internal/node/httpapi"
+	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/internal/payments/pool"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/peer/mesh"
 	"harbor.example/kestrel/internal/replica"
 	"harbor.example/kestrel/keys"
 )
@@ -39,7 +39,7 @@ func (n *node) openBooks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.books, err = books.Open(dir, n.home.Genesis, func() (io.ReadCloser, error) {
+	n.books, err = store.Open(dir, n.home.Genesis, func() (io.ReadCloser, error) {
 		accounts, err := n.home.OpenAccounts()
 		if err == nil {
 			// Reading millions of accounts must not hold up a stop.
@@ -95,7 +95,7 @@ func (n *node) startReplica(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.loop = &loop{contact: api.NewContact(), mesh: links, history: n.history, clock: clock{began: time.Now()}, woken: make(chan struct{}, 1)}
+	n.loop = &loop{contact: httpapi.NewContact(), mesh: links, history: n.history, clock: clock{began: time.Now()}, woken: make(chan struct{}, 1)}
 	n.env = &env{Mesh: links, ctx: ctx, chainID: n.chainID, key: n.home.Key, loop: n.loop, extra: config.Peers.Extra, lanes: newLanes(),
 		anchor: anchorhttp.NewClient(config.Anchor.URL, n.home.Key.Public())}
 	n.closers = append(n.closers, n.env.stop)

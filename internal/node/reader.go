@@ -10,8 +10,8 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/replica"
-	"harbor.example/kestrel/internal/wait"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"errors"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/codec"
-	"harbor.example/kestrel/internal/reclog"
+	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/base/reclog"
 )
 
 // A blockRecord is one record of the block log: a commit, a prevote quorum, an

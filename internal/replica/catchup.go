@@ -6,7 +6,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/wire"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 // catchUp pulls the parts of the block chain and the anchor's log that peers have.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/books"
-	"harbor.example/kestrel/internal/wire"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 // download fetches a snapshot from peers, for a node too far behind to replay.
 type download struct {
 	block     chain.Header
-	pieces    *books.Download
+	pieces    *store.Download
 	requests  map[uint64]*request
 	accepted  chain.Time
 	restoring bool
@@ -116,7 +116,7 @@ func (r *Replica) stuck() bool {
 	return len(s.path) > 0 && r.batches[s.path[0].ID].pull.tries >= tries
 }
 
-func (r *Replica) onPiece(p *peer, piece *books.SnapshotPiece) {
+func (r *Replica) onPiece(p *peer, piece *store.SnapshotPiece) {
 	pieces := r.download.pieces
 	if pieces == nil || piece.Height != r.download.block.Height || r.download.requests[piece.Index] == nil {
 		return

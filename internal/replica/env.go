@@ -9,10 +9,10 @@ import (
 	"log/slog"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/books"
-	"harbor.example/kestrel/internal/disk"
-	"harbor.example/kestrel/internal/pool"
-	"harbor.example/kestrel/internal/wire"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/payments/pool"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 // A Lane is a queue of jobs beside the deciding loop.
@@ -82,7 +82,7 @@ type Config struct {
 	DirectBytes int
 
 	Data, SignerDir disk.Dir
-	Books           *books.Books
+	Books           *store.Books
 	Pool            *pool.Pool
 	Env             Env
 	Observer        Observer

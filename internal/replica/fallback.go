@@ -4,8 +4,8 @@ import (
 	"errors"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/books"
-	"harbor.example/kestrel/internal/wire"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 // fallback re-includes the payments of orphaned batches that the new fork did
@@ -58,7 +58,7 @@ func (r *Replica) salvage() {
 					payments[i] = whole.Payment(i)
 				}
 				r.cfg.Pool.Salvage(now, payments)
-			} else if !errors.Is(err, books.ErrNotFound) {
+			} else if !errors.Is(err, store.ErrNotFound) {
 				return err
 			}
 			batches = batches[1:]

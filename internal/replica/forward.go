@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/consensus"
-	"harbor.example/kestrel/internal/pool"
-	"harbor.example/kestrel/internal/wire"
+	"harbor.example/kestrel/internal/payments/pool"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/consensus"
 )
 
 const (

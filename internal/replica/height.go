@@ -2,7 +2,7 @@ package replica
 
 import (
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/consensus"
+	"harbor.example/kestrel/internal/replica/consensus"
 )
 
 // A height is the block being agreed on: the one after the head.

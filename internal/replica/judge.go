@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/consensus"
+	"harbor.example/kestrel/internal/replica/consensus"
 )
 
 // maxClockLead is how far ahead of a voter's clock a batch may be dated.

@@ -7,9 +7,9 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/consensus"
-	"harbor.example/kestrel/internal/pack"
-	"harbor.example/kestrel/internal/wire"
+	"harbor.example/kestrel/internal/peer/pack"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/consensus"
 )
 
 // roundsAhead bounds the proposals kept for rounds that have not begun here.

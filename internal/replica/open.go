@@ -7,9 +7,9 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/codec"
-	"harbor.example/kestrel/internal/reclog"
-	"harbor.example/kestrel/internal/signer"
+	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/base/reclog"
+	"harbor.example/kestrel/internal/replica/signer"
 )
 
 // Open rebuilds a replica from its disk. There is no rollback to finish: what

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/pack"
-	"harbor.example/kestrel/internal/shard"
-	"harbor.example/kestrel/internal/wire"
+	"harbor.example/kestrel/internal/peer/pack"
+	"harbor.example/kestrel/internal/peer/shard"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 // Parts are taken only from the first few proposers of the next few heights, a batch's worth from each.

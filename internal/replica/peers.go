@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/consensus"
-	"harbor.example/kestrel/internal/wire"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/consensus"
 )
 
 const (

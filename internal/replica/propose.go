@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/books"
-	"harbor.example/kestrel/internal/pack"
-	"harbor.example/kestrel/internal/pool"
-	"harbor.example/kestrel/internal/wire"
+	"harbor.example/kestrel/internal/payments/pool"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/peer/pack"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 const (
@@ -161,7 +161,7 @@ func (r *Replica) signProposal(p *wire.Proposal, inline *chain.Batch, s spread) 
 
 // unlessSettled drops the error of a job that the anchored state has overtaken.
 func unlessSettled(err error) error {
-	if errors.Is(err, books.ErrSettled) {
+	if errors.Is(err, store.ErrSettled) {
 		return nil
 	}
 	return err

@@ -7,8 +7,8 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/consensus"
-	"harbor.example/kestrel/internal/reclog"
+	"harbor.example/kestrel/internal/base/reclog"
+	"harbor.example/kestrel/internal/replica/consensus"
 )
 
 // ProofTimeout is how long one proof may take to be sent and answered.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/wire"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/wire"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 const (

@@ -8,11 +8,11 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/consensus"
-	"harbor.example/kestrel/internal/pool"
-	"harbor.example/kestrel/internal/reclog"
-	"harbor.example/kestrel/internal/signer"
-	"harbor.example/kestrel/internal/wire"
+	"harbor.example/kestrel/internal/base/reclog"
+	"harbor.example/kestrel/internal/payments/pool"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/consensus"
+	"harbor.example/kestrel/internal/replica/signer"
 )
 
 // A Replica is one node's deciding state.

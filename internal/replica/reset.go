@@ -5,8 +5,8 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/codec"
-	"harbor.example/kestrel/internal/wire"
+	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 // relayedTail is enough of the log for a peer that was in step to switch without asking.

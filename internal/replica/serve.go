@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/books"
-	"harbor.example/kestrel/internal/wire"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 // The most that one answer holds, and the most disk reads that one peer may have waiting.
@@ -130,7 +130,7 @@ func (r *Replica) serveFromDisk(p *peer, read func(*wire.Message) error) {
 			r.guests.reading -= guests
 			if err == nil {
 				r.answer(p, m)
-			} else if !errors.Is(err, books.ErrNotFound) {
+			} else if !errors.Is(err, store.ErrNotFound) {
 				r.cfg.Log.Warn("could not read what a peer asked for", "peer", p.key, "cause", err)
 			}
 		}

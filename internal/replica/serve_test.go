@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/codec"
-	"harbor.example/kestrel/internal/mesh"
-	"harbor.example/kestrel/internal/wire"
+	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/peer/mesh"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 func TestAnAnswerOfCommitsFitsTheSmallestMessageLimit(t *testing.T) {

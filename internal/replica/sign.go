@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/signer"
-	"harbor.example/kestrel/internal/wire"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/signer"
 )
 
 func (r *Replica) castBallot(b chain.Ballot) {

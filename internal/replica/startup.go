@@ -7,7 +7,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/wire"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 const (

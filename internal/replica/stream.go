@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/shard"
-	"harbor.example/kestrel/internal/wire"
+	"harbor.example/kestrel/internal/peer/shard"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/books"
-	"harbor.example/kestrel/internal/wire"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 // The most batches, and payments in them, that are fetched ahead of execution.
@@ -149,7 +149,7 @@ func (r *Replica) addBatch(b *batch) {
 	var refusal error
 	r.run(Ledger, "store a batch", func() error {
 		err := r.cfg.Books.Add(whole)
-		if errors.Is(err, books.ErrInvalid) || errors.Is(err, books.ErrSettled) {
+		if errors.Is(err, store.ErrInvalid) || errors.Is(err, store.ErrSettled) {
 			refusal, err = err, nil
 		}
 		return err

@@ -1,0 +1,72 @@
+package api
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"strconv"
+
+	"harbor.example/kestrel/chain"
+)
+
+// Batch answers GET /v1/batches/{id}.
+type Batch struct {
+	ID       chain.Hash `json:"id"`
+	Parent   chain.Hash `json:"parent"`
+	Payments []Entry    `json:"payments"`
+}
+
+// A Result is a payment's ID and whether it paid.
+type Result struct {
+	ID   chain.Hash `json:"id"`
+	Paid bool       `json:"paid"`
+}
+
+// An Entry is a payment and its result, as one flat JSON object.
+type Entry struct {
+	Payment chain.Payment
+	Result
+}
+
+// AppendJSON adds the entry's JSON object to buf.
+func (e *Entry) AppendJSON(buf []byte) []byte {
+	buf = e.Payment.AppendJSON(buf)
+	buf = hex.AppendEncode(append(buf[:len(buf)-1], `,"id":"`...), e.ID[:])
+	return append(strconv.AppendBool(append(buf, `","paid":`...), e.Paid), '}')
+}
+
+// MarshalJSON writes one flat object.
+func (e Entry) MarshalJSON() ([]byte, error) { return e.AppendJSON(nil), nil }
+
+// UnmarshalJSON reads one flat object.
+func (e *Entry) UnmarshalJSON(data []byte) error {
+	if err := e.Payment.UnmarshalJSON(data); err != nil {
+		return err
+	}
+	return json.Unmarshal(data, &e.Result)
+}
+
+// ResultSize is the length of one result in GET /v1/batches/{id}/ids: the ID, then 1 if it paid or 0.
+const ResultSize = 33
+
+// Append adds the binary form to buf.
+func (r Result) Append(buf []byte) []byte {
+	buf = append(buf, r.ID[:]...)
+	if r.Paid {
+		return append(buf, 1)
+	}
+	return append(buf, 0)
+}
+
+// DecodeResults reads the answer to GET /v1/batches/{id}/ids.
+func DecodeResults(data []byte) ([]Result, error) {
+	if len(data)%ResultSize != 0 {
+		return nil, fmt.Errorf("%d bytes are not a whole number of %d-byte results", len(data), ResultSize)
+	}
+	results := make([]Result, len(data)/ResultSize)
+	for i := range results {
+		record := data[i*ResultSize:]
+		results[i] = Result{ID: chain.Hash(record[:32]), Paid: record[32] == 1}
+	}
+	return results, nil
+}

@@ -1,0 +1,107 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+
+	"harbor.example/kestrel/chain"
+)
+
+// A Code names the cause of an error for programs.
+type Code string
+
+// The codes.
+const (
+	CodeBadRequest       Code = "bad_request"
+	CodeMalformedPayment Code = "malformed_payment"
+	CodeBadSignature     Code = "bad_signature"
+	CodeUnknownSender    Code = "unknown_sender"
+	CodeBadPayee         Code = "bad_payee"
+	CodeExpired          Code = "expired"
+	CodeExpiryTooFar     Code = "expiry_too_far"
+	CodeNonceTooFar      Code = "nonce_too_far"
+	CodeNonceUsed        Code = "nonce_used"
+	CodeNoProof          Code = "no_proof" // the payment is pending or reverted
+	CodeNotFound         Code = "not_found"
+	CodeMethodNotAllowed Code = "method_not_allowed"
+	CodeGone             Code = "gone" // the node no longer has that history
+	CodeTooLarge         Code = "too_large"
+	CodeOverloaded       Code = "overloaded"
+	CodeInternal         Code = "internal"
+	CodeNotReady         Code = "not_ready"
+	CodeCutOff           Code = "cut_off" // the node hears too few validators
+)
+
+// StatusOf gives the HTTP status that each code comes with.
+var StatusOf = map[Code]int{
+	CodeBadRequest:       http.StatusBadRequest,
+	CodeMalformedPayment: http.StatusBadRequest,
+	CodeBadSignature:     http.StatusBadRequest,
+	CodeUnknownSender:    http.StatusUnprocessableEntity,
+	CodeBadPayee:         http.StatusUnprocessableEntity,
+	CodeExpired:          http.StatusUnprocessableEntity,
+	CodeExpiryTooFar:     http.StatusUnprocessableEntity,
+	CodeNonceTooFar:      http.StatusUnprocessableEntity,
+	CodeNonceUsed:        http.StatusConflict,
+	CodeNoProof:          http.StatusConflict,
+	CodeNotFound:         http.StatusNotFound,
+	CodeMethodNotAllowed: http.StatusMethodNotAllowed,
+	CodeGone:             http.StatusGone,
+	CodeTooLarge:         http.StatusRequestEntityTooLarge,
+	CodeOverloaded:       http.StatusTooManyRequests,
+	CodeInternal:         http.StatusInternalServerError,
+	CodeNotReady:         http.StatusServiceUnavailable,
+	CodeCutOff:           http.StatusServiceUnavailable,
+}
+
+// An Error is a refusal with its cause.
+type Error struct {
+	Code    Code   `json:"code"`
+	Message string `json:"message"`
+}
+
+// Refuse returns an Error with a formatted message.
+func Refuse(code Code, format string, args ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
+
+// Temporary reports whether the same request may succeed soon.
+func (e *Error) Temporary() bool {
+	return e.Code == CodeOverloaded || e.Code == CodeNotReady || e.Code == CodeCutOff
+}
+
+// Send answers a request with the error.
+func (e *Error) Send(w http.ResponseWriter, status int) {
+	if e.Temporary() {
+		w.Header().Set("Retry-After", "1")
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(Failure{e}) // a client that left needs no telling
+}
+
+// Failure is the body of every answer that is not a success.
+type Failure struct {
+	Error *Error `json:"error"`
+}
+
+// An Outcome answers one payment in a posted array: a receipt, unless Error is set.
+type Outcome struct {
+	chain.Receipt
+	Error *Error `json:"error"`
+}
+
+// AppendJSON adds the receipt or the error to buf.
+func (o *Outcome) AppendJSON(buf []byte) []byte {
+	if o.Error == nil {
+		return o.Receipt.AppendJSON(buf)
+	}
+	failure, _ := json.Marshal(Failure{o.Error}) // two strings always encode
+	return append(buf, failure...)
+}
+
+// MarshalJSON writes the receipt or the error.
+func (o Outcome) MarshalJSON() ([]byte, error) { return o.AppendJSON(nil), nil }

@@ -1,0 +1,89 @@
+// Package api owns the shapes that a node's HTTP API sends, so that the server
+// and its clients share one definition.
+package api
+
+import "harbor.example/kestrel/chain"
+
+// MaxPayments is the most payments that one POST /v1/payments may hold.
+const MaxPayments = 1000
+
+// Status answers GET /v1/status.
+type Status struct {
+	ChainID     chain.Hash   `json:"chain_id"`
+	Fee         uint64       `json:"fee,string"`
+	Ready       bool         `json:"ready"`
+	Voting      bool         `json:"voting"`
+	CutOff      bool         `json:"cut_off"`
+	Fork        chain.Fork   `json:"fork"`
+	Height      chain.Height `json:"height"`
+	FinalHeight chain.Height `json:"final_height"`
+}
+
+// Block answers GET /v1/blocks/{height}, and is the data of a block event.
+type Block struct {
+	Fork   chain.Fork   `json:"fork"`
+	Height chain.Height `json:"height"`
+	Hash   chain.Hash   `json:"hash"`
+	Parent chain.Hash   `json:"parent"`
+	Status chain.Status `json:"status"`
+	// Batches are those that the block added, in order; Payments is how many they hold.
+	Batches  []chain.Hash `json:"batches"`
+	Payments uint64       `json:"payments"`
+}
+
+// Account answers GET /v1/accounts/{address}.
+type Account struct {
+	Committed AccountState `json:"committed"`
+	Final     AccountState `json:"final"`
+}
+
+// AccountState is an account as of the block at Height. One that nobody has paid is all zeros.
+type AccountState struct {
+	chain.Account
+	Exists bool         `json:"exists"`
+	Height chain.Height `json:"height"`
+}
+
+// The names of server-sent events.
+const (
+	EventBlock   = "block"   // a Block
+	EventFinal   = "final"   // a Final
+	EventReset   = "reset"   // a Reset
+	EventPayment = "payment" // a chain.Receipt
+)
+
+// CutOffComment is the line on a stream that says the node is cut off. As a comment, it disturbs no reader that doesn't know it.
+const CutOffComment = ": " + string(CodeCutOff)
+
+// Final says that every block up to this one is anchored.
+type Final struct {
+	Fork   chain.Fork   `json:"fork"`
+	Height chain.Height `json:"height"`
+	Hash   chain.Hash   `json:"hash"`
+}
+
+// Reset names the discarded heights. If there were none, LastDiscarded is FirstDiscarded-1.
+type Reset struct {
+	OldFork        chain.Fork   `json:"old_fork"`
+	Fork           chain.Fork   `json:"fork"`
+	FirstDiscarded chain.Height `json:"first_discarded"`
+	LastDiscarded  chain.Height `json:"last_discarded"`
+	// Payments counts those in the discarded blocks.
+	Payments uint64 `json:"payments_rolled_back"`
+}
+
+// AccountHistory answers GET /v1/accounts/{address}/payments.
+type AccountHistory struct {
+	Payments []AccountPayment `json:"payments"`
+	// Next is the cursor after the last payment looked at. More says that it is worth asking again now.
+	Next string `json:"next"`
+	More bool   `json:"more"`
+	// FromHeight is the first block that this node still has.
+	FromHeight chain.Height `json:"from_height"`
+}
+
+// AccountPayment is a payment to or from an account.
+type AccountPayment struct {
+	Payment chain.Payment `json:"payment"`
+	Receipt chain.Receipt `json:"receipt"`
+}

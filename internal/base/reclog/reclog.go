@@ -1,0 +1,261 @@
+// Package reclog owns append-only logs of checksummed records, kept as numbered
+// segment files so that the oldest can be dropped.
+package reclog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"harbor.example/kestrel/internal/base/disk"
+)
+
+// MaxRecord is the length of the longest record.
+const MaxRecord = 1 << 30
+
+var (
+	// ErrDamaged means that bytes which were synced have changed or gone.
+	ErrDamaged = errors.New("damaged")
+	// ErrDropped means that the log no longer has a record's segment.
+	ErrDropped = errors.New("the record's segment was dropped")
+)
+
+// A Ref is a record's place. Segments count from 1, so the zero Ref is no record.
+type Ref struct {
+	Segment uint32
+	Length  uint32
+	Offset  int64
+}
+
+func (r Ref) end() int64 { return r.Offset + frameBytes + int64(r.Length) }
+
+// A Visitor is shown each record in order, and may keep it.
+type Visitor = func(ref Ref, record []byte) error
+
+// A Log is safe for concurrent use, and reads never wait for a write or a sync.
+type Log struct {
+	dir          disk.Dir
+	name         string
+	segmentBytes int64
+	// original means that no other copy could give back what this one has lost.
+	original bool
+
+	writing sync.Mutex
+	last    *segment
+	frame   []byte
+	failure error
+
+	listing  sync.RWMutex
+	segments []*segment
+}
+
+// Open visits every record, cuts off a torn tail and syncs the rest. A segment
+// is closed once it has reached segmentBytes.
+func Open(dir disk.Dir, name string, segmentBytes int64, visit Visitor) (*Log, error) {
+	return OpenSkipping(dir, name, segmentBytes, skipNone, visit)
+}
+
+// OpenOriginal is Open for a log that can't be fetched again. A last segment
+// that stops short of what was synced is then damage, and not an older copy.
+func OpenOriginal(dir disk.Dir, name string, segmentBytes int64, visit Visitor) (*Log, error) {
+	return (&Log{dir: dir, name: name, segmentBytes: segmentBytes, original: true}).open(skipNone, visit)
+}
+
+// OpenSkipping is Open for a caller that already knows what some segments hold.
+// It asks skip about each segment but the last.
+func OpenSkipping(dir disk.Dir, name string, segmentBytes int64, skip func(segment uint32) bool, visit Visitor) (*Log, error) {
+	return (&Log{dir: dir, name: name, segmentBytes: segmentBytes}).open(skip, visit)
+}
+
+func skipNone(uint32) bool { return false }
+
+func (l *Log) open(skip func(uint32) bool, visit Visitor) (*Log, error) {
+	if err := l.load(skip, visit); err != nil {
+		l.Close()
+		return nil, err
+	}
+	return l, nil
+}
+
+// FileName returns the name of a log's segment.
+func FileName(log string, segment uint32) string { return fmt.Sprintf("%s-%06d.log", log, segment) }
+
+func (l *Log) load(skip func(uint32) bool, visit Visitor) error {
+	names, err := l.dir.List()
+	if err != nil {
+		return err
+	}
+	var numbers []uint32
+	for _, name := range names {
+		number, err := strconv.ParseUint(strings.TrimSuffix(strings.TrimPrefix(name, l.name+"-"), ".log"), 10, 32)
+		if err == nil && number > 0 && name == FileName(l.name, uint32(number)) {
+			numbers = append(numbers, uint32(number))
+		}
+	}
+	if slices.Sort(numbers); len(numbers) == 0 {
+		numbers = []uint32{1}
+	}
+	for i, number := range numbers {
+		if want := numbers[0] + uint32(i); number != want {
+			return fmt.Errorf("log is %w: %s is missing", ErrDamaged, FileName(l.name, want))
+		}
+		if err := l.openSegment(number); err != nil {
+			return err
+		}
+		if i < len(numbers)-1 {
+			if err := l.last.loadSealed(skip(number), visit); err != nil {
+				return err
+			}
+		}
+	}
+	return l.last.loadLast(l.original, visit)
+}
+
+func (l *Log) openSegment(number uint32) (err error) {
+	s := &segment{name: FileName(l.name, number), number: number}
+	if s.file, err = l.dir.Open(s.name); err != nil {
+		return err
+	}
+	l.listing.Lock()
+	l.last, l.segments = s, append(l.segments, s)
+	l.listing.Unlock()
+	s.size, err = s.file.Size()
+	return err
+}
+
+// write runs one change. After a failure nothing is known of the file's end, and
+// a second fsync may succeed without saving what the first lost, so all later ones fail.
+func (l *Log) write(change func() error) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if l.failure == nil {
+		if err := change(); err != nil {
+			l.failure = fmt.Errorf("write to the %s log: %w", l.name, err)
+		}
+	}
+	return l.failure
+}
+
+// Append adds one record, made of the parts in order. It is durable after Sync.
+func (l *Log) Append(parts ...[]byte) (ref Ref, err error) {
+	length := 0
+	for _, part := range parts {
+		length += len(part)
+	}
+	if length > MaxRecord {
+		return Ref{}, fmt.Errorf("a record of %d bytes is over the limit of %d", length, MaxRecord)
+	}
+	err = l.write(func() error {
+		if l.last.size >= l.segmentBytes && l.last.size > headerBytes {
+			if err := l.roll(); err != nil {
+				return err
+			}
+		}
+		ref = Ref{Segment: l.last.number, Length: uint32(length), Offset: l.last.size}
+		l.frame = slices.Grow(l.frame[:0], frameBytes+length)[:frameBytes]
+		for _, part := range parts {
+			l.frame = append(l.frame, part...)
+		}
+		binary.BigEndian.PutUint32(l.frame, ref.Length)
+		binary.BigEndian.PutUint32(l.frame[4:], checksum(ref, l.frame[frameBytes:]))
+		l.last.size = ref.end()
+		_, err := l.last.file.WriteAt(l.frame, ref.Offset)
+		return err
+	})
+	return ref, err
+}
+
+func (l *Log) roll() error {
+	if err := l.last.seal(); err != nil {
+		return err
+	}
+	if err := l.openSegment(l.last.number + 1); err != nil {
+		return err
+	}
+	return l.last.begin()
+}
+
+// Sync makes all records so far durable. It costs nothing if they already are.
+func (l *Log) Sync() error {
+	return l.write(func() error {
+		if l.last.mark == l.last.size {
+			return nil
+		}
+		return l.last.sync()
+	})
+}
+
+// Read returns a record after checking it.
+func (l *Log) Read(ref Ref) ([]byte, error) {
+	frame := make([]byte, frameBytes+int(ref.Length))
+	err := l.withSegment(ref, func(s *segment) error {
+		if err := s.read(frame, ref.Offset); err != nil {
+			return err
+		}
+		if binary.BigEndian.Uint32(frame) != ref.Length || binary.BigEndian.Uint32(frame[4:]) != checksum(ref, frame[frameBytes:]) {
+			return s.badRecord(ref.Offset)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return frame[frameBytes:], nil
+}
+
+// ReadUnchecked fills buf from the given offset within a record, for a caller
+// whose records carry finer checksums of their own.
+func (l *Log) ReadUnchecked(ref Ref, offset int, buf []byte) error {
+	return l.withSegment(ref, func(s *segment) error { return s.read(buf, ref.Offset+frameBytes+int64(offset)) })
+}
+
+func (l *Log) withSegment(ref Ref, use func(*segment) error) error {
+	l.listing.RLock()
+	defer l.listing.RUnlock()
+	i := ref.Segment - l.segments[0].number
+	if uint64(i) >= uint64(len(l.segments)) {
+		return fmt.Errorf("%s: %w", FileName(l.name, ref.Segment), ErrDropped)
+	}
+	return use(l.segments[i])
+}
+
+// Segments returns the numbers of the oldest segment and of the one being written.
+func (l *Log) Segments() (first, last uint32) {
+	l.listing.RLock()
+	defer l.listing.RUnlock()
+	return l.segments[0].number, l.last.number
+}
+
+// DropBefore deletes the segments numbered below segment, but never the last.
+// Only one call may run at a time. Appends don't wait for it.
+func (l *Log) DropBefore(segment uint32) error {
+	for {
+		// Oldest first, so that a crash leaves no gap.
+		l.listing.Lock()
+		oldest := l.segments[0]
+		if oldest.number >= segment || oldest == l.last {
+			l.listing.Unlock()
+			return nil
+		}
+		l.segments = l.segments[1:]
+		l.listing.Unlock()
+		if err := errors.Join(oldest.file.Close(), l.dir.Remove(oldest.name)); err != nil {
+			return err
+		}
+	}
+}
+
+// Close releases the files without syncing them.
+func (l *Log) Close() error {
+	l.listing.Lock()
+	defer l.listing.Unlock()
+	var errs []error
+	for _, s := range l.segments {
+		errs = append(errs, s.file.Close())
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,190 @@
+package reclog
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"harbor.example/kestrel/internal/base/disk"
+)
+
+// A segment is a header and then frames. Numbers are big-endian.
+//
+//	header: magic (8) | version (4) | segment number (4) | mark (8) | CRC-32C (4)
+//	frame:  record length (4) | CRC-32C of the frame's place and the record (4) | record
+//
+// The mark is a length that the file is known to have been synced to. It is what
+// tells a torn tail, which lies past it, from damage, which lies before it.
+const (
+	magic       = "KSTRLLOG"
+	version     = 1
+	headerBytes = 28
+	frameBytes  = 8
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+type segment struct {
+	name   string
+	number uint32
+	file   disk.File
+	size   int64
+	mark   int64
+}
+
+func (s *segment) damaged(format string, args ...any) error {
+	return fmt.Errorf("%s is %w: %s", s.name, ErrDamaged, fmt.Sprintf(format, args...))
+}
+
+// checksum covers the record's place too, so that neither a run of zeros nor a
+// record from elsewhere passes.
+func checksum(ref Ref, record []byte) uint32 {
+	place := (ref.Segment*0x9e3779b1 + uint32(ref.Offset)) ^ ref.Length<<8
+	return crc32.Update(place|1<<31, castagnoli, record)
+}
+
+func (s *segment) writeHeader(mark int64) error {
+	header := binary.BigEndian.AppendUint32(append(make([]byte, 0, headerBytes), magic...), version)
+	header = binary.BigEndian.AppendUint32(header, s.number)
+	header = binary.BigEndian.AppendUint64(header, uint64(mark))
+	header = binary.BigEndian.AppendUint32(header, crc32.Checksum(header, castagnoli))
+	s.mark = mark
+	_, err := s.file.WriteAt(header, 0)
+	return err
+}
+
+func (s *segment) readHeader() error {
+	if s.size < headerBytes {
+		return s.damaged("it has only %d bytes", s.size)
+	}
+	var header [headerBytes]byte
+	if _, err := s.file.ReadAt(header[:], 0); err != nil {
+		return fmt.Errorf("read %s: %w", s.name, err)
+	}
+	if string(header[:8]) != magic || binary.BigEndian.Uint32(header[24:]) != crc32.Checksum(header[:24], castagnoli) {
+		return s.damaged("its header fails its checksum")
+	}
+	if found := binary.BigEndian.Uint32(header[8:]); found != version {
+		return fmt.Errorf("%s has format version %d, and this program reads version %d", s.name, found, version)
+	}
+	if found := binary.BigEndian.Uint32(header[12:]); found != s.number {
+		return s.damaged("it holds segment %d", found)
+	}
+	s.mark = int64(binary.BigEndian.Uint64(header[16:]))
+	return nil
+}
+
+// begin makes the segment empty. The header is synced before any record is
+// written, so a last segment that is no longer than its header can begin again.
+func (s *segment) begin() error {
+	s.size = headerBytes
+	if err := s.writeHeader(s.size); err != nil {
+		return err
+	}
+	return s.file.Sync()
+}
+
+// sync moves the mark only afterwards, so the mark is true whenever it reaches the disk.
+func (s *segment) sync() error {
+	if err := s.file.Sync(); err != nil {
+		return err
+	}
+	return s.writeHeader(s.size)
+}
+
+// seal syncs the mark as well.
+func (s *segment) seal() error {
+	if err := s.sync(); err != nil {
+		return err
+	}
+	return s.file.Sync()
+}
+
+// scan visits records up to the first that is not sound, and returns where that
+// starts. It reports whether the file ends before that record does.
+func (s *segment) scan(visit Visitor) (end int64, short bool, err error) {
+	reader := bufio.NewReaderSize(io.NewSectionReader(s.file, headerBytes, s.size-headerBytes), int(min(s.size, 64<<10)))
+	var frame [frameBytes]byte
+	for end = headerBytes; end+frameBytes <= s.size; {
+		if _, err := io.ReadFull(reader, frame[:]); err != nil {
+			return 0, false, fmt.Errorf("read %s: %w", s.name, err)
+		}
+		ref := Ref{Segment: s.number, Offset: end, Length: binary.BigEndian.Uint32(frame[:])}
+		if ref.end() > s.size {
+			return end, true, nil
+		}
+		record := make([]byte, ref.Length)
+		if _, err := io.ReadFull(reader, record); err != nil {
+			return 0, false, fmt.Errorf("read %s: %w", s.name, err)
+		}
+		if binary.BigEndian.Uint32(frame[4:]) != checksum(ref, record) {
+			return end, false, nil
+		}
+		if err := visit(ref, record); err != nil {
+			return 0, false, fmt.Errorf("%s, record at byte %d: %w", s.name, end, err)
+		}
+		end = ref.end()
+	}
+	return end, true, nil
+}
+
+// loadSealed checks a segment that has a successor, and so must be whole.
+func (s *segment) loadSealed(skip bool, visit Visitor) error {
+	if err := s.readHeader(); err != nil {
+		return err
+	}
+	if s.size != s.mark {
+		return s.damaged("it has %d bytes but was sealed with %d", s.size, s.mark)
+	}
+	if skip {
+		return nil
+	}
+	end, _, err := s.scan(visit)
+	if err == nil && end != s.size {
+		return s.badRecord(end)
+	}
+	return err
+}
+
+// loadLast cuts the segment back to its last sound record, and makes what is left durable.
+func (s *segment) loadLast(original bool, visit Visitor) error {
+	if err := s.readHeader(); errors.Is(err, ErrDamaged) && s.size <= headerBytes {
+		return s.begin()
+	} else if err != nil {
+		return err
+	}
+	if original && s.size < s.mark {
+		return s.damaged("it has %d bytes but was synced with %d", s.size, s.mark)
+	}
+	end, short, err := s.scan(visit)
+	if err != nil {
+		return err
+	}
+	// A file that merely stops early is an older copy, and the rest is fetched again.
+	if olderCopy := short && s.size < s.mark; end < s.mark && !olderCopy {
+		return s.badRecord(end)
+	}
+	if end < s.size {
+		if err := s.file.Truncate(end); err != nil {
+			return err
+		}
+	}
+	s.size = end
+	return s.seal()
+}
+
+func (s *segment) badRecord(offset int64) error {
+	return s.damaged("the record at byte %d fails its checksum", offset)
+}
+
+func (s *segment) read(buf []byte, offset int64) error {
+	if _, err := s.file.ReadAt(buf, offset); errors.Is(err, io.EOF) {
+		return s.damaged("it ends before byte %d", offset+int64(len(buf)))
+	} else if err != nil {
+		return fmt.Errorf("read %s: %w", s.name, err)
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+package check
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/load"
+	"harbor.example/kestrel/keys"
+)
+
+// Every node is asked about sampledBlocks blocks, the busiest wallets, and
+// sampledPayments from each of sampledBatches, with their senders and payees.
+const (
+	sampledBlocks   = 16
+	busiestWallets  = 8
+	sampledBatches  = 12
+	sampledPayments = 5
+	// witnesses nodes are asked about each unsettled payment.
+	witnesses = 3
+)
+
+// answers are what the nodes said. A question that a node can't answer, having pruned its history, is only counted.
+type answers struct {
+	mu         sync.Mutex
+	served     []blockAnswer
+	balances   map[chain.Height][]balanceAnswer
+	receipts   []receiptAnswer
+	unanswered int
+	// sampled are the payments of the chain that every node was asked about.
+	sampled []chain.Hash
+	// height is the highest that any answer speaks of, and leaders are the nodes on the highest fork.
+	height  chain.Height
+	leaders []string
+}
+
+type blockAnswer struct {
+	node  string
+	block api.Block
+}
+
+type balanceAnswer struct {
+	node    string
+	address chain.Key
+	account chain.Account
+}
+
+type receiptAnswer struct {
+	node    string
+	receipt chain.Receipt
+	// before is the node's status before it was asked.
+	before api.Status
+}
+
+// question comes before the replay, so that the replay can reach every height that an answer names.
+func question(ctx context.Context, client *load.Client, record *load.Record, nodes []string, statuses []api.Status) *answers {
+	a := &answers{balances: map[chain.Height][]balanceAnswer{}}
+	lead := 0
+	for i, status := range statuses {
+		if best := statuses[lead]; status.Fork > best.Fork || (status.Fork == best.Fork && status.Height > best.Height) {
+			lead = i
+		}
+	}
+	a.height = statuses[lead].Height
+	for i, status := range statuses {
+		if status.Fork == statuses[lead].Fork {
+			a.leaders = append(a.leaders, nodes[i])
+		}
+	}
+	addresses := a.choose(ctx, client, record)
+	load.Each(len(nodes), 32, func(i int) {
+		ids := append([]chain.Hash{}, a.sampled...)
+		for k, payment := range record.Unsettled {
+			if (i+k)%len(nodes) < witnesses {
+				ids = append(ids, payment.ID)
+			}
+		}
+		// A node that has yet to see a reset can speak only for what is final.
+		a.ask(ctx, client, nodes[i], statuses[i], statuses[i].Fork == statuses[lead].Fork, addresses, ids)
+	})
+	return a
+}
+
+// choose picks payments from random batches of the chain, and returns the test wallets to ask about.
+func (a *answers) choose(ctx context.Context, client *load.Client, record *load.Record) (addresses []chain.Key) {
+	plan := record.Plan
+	for i := range min(busiestWallets, plan.Wallets) {
+		addresses = append(addresses, keys.TestWallet(plan.Family, i).Public(), keys.TestWallet(plan.Family, plan.Wallets-1-i).Public())
+	}
+	var batches []chain.Hash
+	_ = client.Walk(ctx, a.leaders, a.height, func(b *api.Block) { batches = append(batches, b.Batches...) }, nil) // the replay reports a failure
+	taken := 0
+	for _, i := range rand.Perm(len(batches)) {
+		batch, err := client.Batch(ctx, a.leaders[i%len(a.leaders)], batches[i])
+		if err != nil || len(batch.Payments) == 0 {
+			continue
+		}
+		for range sampledPayments {
+			entry := batch.Payments[rand.IntN(len(batch.Payments))]
+			a.sampled = append(a.sampled, entry.ID)
+			if load.FromLoad(entry.Payment.Reference) {
+				addresses = append(addresses, entry.Payment.From, entry.Payment.To)
+			}
+		}
+		for _, entry := range batch.Payments {
+			if !entry.Paid {
+				a.sampled = append(a.sampled, entry.ID)
+				break
+			}
+		}
+		if taken++; taken == sampledBatches {
+			break
+		}
+	}
+	return addresses
+}
+
+func (a *answers) ask(ctx context.Context, client *load.Client, node string, status api.Status, current bool, addresses []chain.Key, ids []chain.Hash) {
+	for i := range min(sampledBlocks, status.FinalHeight) {
+		height := status.FinalHeight
+		if i > 0 {
+			height = 1 + rand.N(height)
+		}
+		if block, err := client.Block(ctx, node, height); a.answered(err) {
+			a.keep(height, func() { a.served = append(a.served, blockAnswer{node, block}) })
+		}
+	}
+	for _, address := range addresses {
+		account, err := client.Account(ctx, node, address)
+		states := []api.AccountState{account.Final}
+		if !a.answered(err) {
+			continue
+		} else if current {
+			states = append(states, account.Committed)
+		}
+		for _, state := range states {
+			a.keep(state.Height, func() {
+				a.balances[state.Height] = append(a.balances[state.Height], balanceAnswer{node, address, state.Account})
+			})
+		}
+	}
+	for _, id := range ids {
+		if receipt, err := client.Receipt(ctx, node, id); a.answered(err) && (current || receipt.Status.Settled()) {
+			a.keep(receipt.Height, func() { a.receipts = append(a.receipts, receiptAnswer{node, receipt, status}) })
+		}
+	}
+}
+
+func (a *answers) answered(err error) bool {
+	if err != nil {
+		a.keep(0, func() { a.unanswered++ })
+	}
+	return err == nil
+}
+
+// keep stores an answer that speaks of a height.
+func (a *answers) keep(height chain.Height, store func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.height = max(a.height, height)
+	store()
+}

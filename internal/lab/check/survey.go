@@ -1,0 +1,235 @@
+package check
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/load"
+)
+
+// A Cluster is the nodes to survey. Any that is down or not ready is left out.
+type Cluster struct {
+	Nodes []string
+	// Opening is the balance that each test wallet had at genesis.
+	Opening uint64
+}
+
+// A Survey is the outcome of replaying the chain on the model and questioning the nodes.
+// It is small, so it can be made beside the cluster and judged elsewhere.
+type Survey struct {
+	// Start and Part name the record.
+	Start time.Time `json:"start"`
+	Part  int       `json:"part"`
+	// Nodes are those that were questioned.
+	Nodes []string `json:"nodes"`
+	// Chain is the blocks that the nodes served, from height 1.
+	Chain      []Link      `json:"chain"`
+	Fates      []Fate      `json:"fates"`
+	Coverage   Coverage    `json:"coverage"`
+	Violations []Violation `json:"violations"`
+}
+
+// Coverage counts what was compared with the model.
+type Coverage struct {
+	Nodes    int `json:"nodes"`
+	Payments int `json:"payments_replayed"`
+	Blocks   int `json:"blocks"`
+	Balances int `json:"balances"`
+	Receipts int `json:"receipts"`
+	// Unanswered counts the questions that got an error, or "not found".
+	Unanswered int `json:"unanswered"`
+}
+
+// A Fate is what became of a payment that the clients did not see settled.
+type Fate struct {
+	load.Unsettled
+	// Included says that the chain holds it after all. Status is empty if no node knew it.
+	Included bool         `json:"included"`
+	Status   chain.Status `json:"status"`
+}
+
+const surveyFormat = "kestrel/load-survey/v1"
+
+// Of reports whether the survey was made for a record.
+func (s *Survey) Of(r *load.Record) bool { return s.Start.Equal(r.Start) && s.Part == r.Plan.Part }
+
+// Save writes the survey to a file.
+func (s *Survey) Save(path string) error { return load.WriteFile(path, surveyFormat, s) }
+
+// OpenSurvey reads a survey from a file.
+func OpenSurvey(path string) (*Survey, error) {
+	s := &Survey{}
+	return s, load.ReadFile(path, surveyFormat, s)
+}
+
+// A surveyor replays the chain, and holds the nodes' answers against it as it goes.
+type surveyor struct {
+	*Survey
+	violations
+	*answers
+	record *load.Record
+	model  *model
+	blocks []api.Block
+	// told is what the clients were told of each batch.
+	told map[chain.Hash]*load.Batch
+	// places has the payments that nodes were asked about, once the replay has met them.
+	places map[chain.Hash]*chain.Receipt
+	// The next batch to replay is this one of this block.
+	block, batch int
+	lastBatch    chain.Hash
+}
+
+// Inspect questions every node about a sample of blocks, balances and receipts,
+// then replays the whole chain on the model and compares. The load may still be running.
+func Inspect(ctx context.Context, record *load.Record, cluster Cluster) (*Survey, error) {
+	if cluster.Opening == 0 {
+		return nil, errors.New("the model needs the wallets' opening balance")
+	}
+	client := load.NewClient()
+	defer client.Close()
+	nodes, statuses, err := client.Ready(ctx, cluster.Nodes)
+	if err != nil {
+		return nil, err
+	}
+	if statuses[0].ChainID != record.ChainID {
+		return nil, fmt.Errorf("%s is on another chain than the record", nodes[0])
+	}
+	s := &surveyor{Survey: &Survey{Start: record.Start, Part: record.Plan.Part, Nodes: nodes}, record: record,
+		told: map[chain.Hash]*load.Batch{}, places: map[chain.Hash]*chain.Receipt{}}
+	s.model = newModel(&s.violations, record, statuses[0].Fee, cluster.Opening)
+	for i := range record.Batches {
+		s.told[record.Batches[i].ID] = &record.Batches[i]
+	}
+	s.answers = question(ctx, client, record, nodes, statuses)
+	for _, answer := range s.receipts {
+		s.places[answer.receipt.ID] = nil
+	}
+	for _, payment := range record.Unsettled {
+		s.places[payment.ID] = nil
+	}
+	if err := client.Walk(ctx, s.leaders, s.height, s.onBlock, s.onBatch); err != nil {
+		return nil, err
+	}
+	s.finishBlocks()
+	s.compareBlocks()
+	s.compareReceipts()
+	s.Coverage.Nodes, s.Coverage.Unanswered, s.Violations = len(nodes), s.unanswered, s.violations
+	return s.Survey, ctx.Err()
+}
+
+func (s *surveyor) onBlock(b *api.Block) {
+	if n := len(s.blocks); b.Height != chain.Height(n+1) || (n > 0 && b.Parent != s.blocks[n-1].Hash) {
+		s.add(Agreement, "the nodes' block %d does not build on their block %d", b.Height, n)
+	}
+	s.blocks = append(s.blocks, *b)
+	s.Chain = append(s.Chain, Link{b.Fork, b.Height, b.Hash})
+}
+
+// finishBlocks passes the blocks whose batches are all replayed, comparing the balances that nodes gave as of each.
+func (s *surveyor) finishBlocks() {
+	for ; s.block < len(s.blocks) && s.batch == len(s.blocks[s.block].Batches); s.block, s.batch = s.block+1, 0 {
+		for _, answer := range s.balances[chain.Height(s.block+1)] {
+			s.Coverage.Balances++
+			if want, _ := s.model.account(answer.address, true); want != answer.account {
+				s.add(Ledger, "%s has %s at %+v as of block %d; the model has %+v", answer.node, answer.address, answer.account, s.block+1, want)
+			}
+		}
+	}
+}
+
+func (s *surveyor) onBatch(batch *api.Batch) {
+	s.finishBlocks()
+	block := &s.blocks[s.block]
+	if batch.ID != block.Batches[s.batch] || (!s.lastBatch.IsZero() && batch.Parent != s.lastBatch) {
+		s.add(Ledger, "batch %s of block %d does not follow the batch before", batch.ID, block.Height)
+	}
+	s.batch, s.lastBatch = s.batch+1, batch.ID
+	own := map[bool]load.Numbers{}
+	for i := range batch.Payments {
+		entry := &batch.Payments[i]
+		s.model.apply(entry)
+		if number, ok := s.record.Number(entry.Payment.Reference); ok {
+			own[entry.Paid] = append(own[entry.Paid], number)
+		}
+		if _, asked := s.places[entry.ID]; asked {
+			place := &chain.Receipt{ID: entry.ID, Status: chain.StatusFailed, Fork: block.Fork, Height: block.Height, Batch: batch.ID, Index: uint32(i)}
+			if entry.Paid {
+				place.Status = chain.StatusCommitted
+			}
+			s.places[entry.ID] = place
+		}
+	}
+	s.Coverage.Payments += len(batch.Payments)
+	slices.Sort(own[true])
+	slices.Sort(own[false])
+	if told := s.told[batch.ID]; told != nil && (!slices.Equal(told.Paid, own[true]) || !slices.Equal(told.Failed, own[false])) {
+		s.add(Receipts, "batch %s holds other payments or results than the clients were told", batch.ID)
+	}
+}
+
+func (s *surveyor) compareBlocks() {
+	for _, answer := range s.served {
+		got := answer.block
+		if got.Height == 0 || got.Height > chain.Height(len(s.blocks)) {
+			continue
+		}
+		s.Coverage.Blocks++
+		want := s.blocks[got.Height-1]
+		if got.Fork != want.Fork {
+			s.add(Finality, "%s has the final block %d on fork %d; others have it on fork %d", answer.node, got.Height, got.Fork, want.Fork)
+		} else if got.Hash != want.Hash || !slices.Equal(got.Batches, want.Batches) {
+			s.add(Agreement, "%s has another block %d on fork %d than others", answer.node, got.Height, got.Fork)
+		}
+	}
+}
+
+func (s *surveyor) compareReceipts() {
+	statuses := map[chain.Hash]chain.Status{}
+	for _, answer := range s.receipts {
+		got := answer.receipt
+		if statuses[got.ID] != chain.StatusDropped {
+			statuses[got.ID] = got.Status
+		}
+		s.Coverage.Receipts++
+		if want := s.places[got.ID]; !answer.fits(want) {
+			s.add(Receipts, "%s calls payment %s %s; the chain has it %s", answer.node, got.ID, describe(got),
+				describe(*cmp.Or(want, &chain.Receipt{Status: "in no block"})))
+		}
+	}
+	for _, id := range s.sampled {
+		if statuses[id] == "" {
+			s.add(Receipts, "no node has a receipt for payment %s, which is on the chain", id)
+		}
+	}
+	for _, payment := range s.record.Unsettled {
+		s.Fates = append(s.Fates, Fate{payment, s.places[payment.ID] != nil, statuses[payment.ID]})
+	}
+}
+
+// fits reports whether the answer is true of a payment with this place on the chain, or with none.
+func (a *receiptAnswer) fits(place *chain.Receipt) bool {
+	got := a.receipt
+	if place == nil {
+		return got.Status == chain.StatusPending || got.Status == chain.StatusReverted ||
+			(got.Status == chain.StatusDropped && got.Reason != chain.ReasonInsufficientFunds)
+	}
+	want, settled := *place, *place
+	if settled.Status = chain.StatusFinal; place.Status == chain.StatusFailed {
+		settled.Status, settled.Reason, want.Reason = chain.StatusDropped, chain.ReasonInsufficientFunds, got.Reason
+	}
+	switch {
+	case got == settled:
+		return true
+	case place.Height <= a.before.FinalHeight:
+		return false
+	default:
+		behind := a.before.Fork < place.Fork || a.before.Height < place.Height
+		return got == want || (behind && got.Status != chain.StatusFinal && got.Status != chain.StatusDropped)
+	}
+}

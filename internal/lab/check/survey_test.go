@@ -1,0 +1,123 @@
+package check
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/load"
+	"harbor.example/kestrel/internal/lab/load/loadtest"
+	"harbor.example/kestrel/keys"
+)
+
+func wantViolation(t *testing.T, found []Violation, promise Promise, detail string) {
+	t.Helper()
+	for _, v := range found {
+		if v.Promise == promise && strings.Contains(v.Detail, detail) {
+			return
+		}
+	}
+	t.Errorf("want a violation of %s with %q, got %v", promise, detail, found)
+}
+
+// lie changes the answers of one type, from one node or from all (-1).
+func lie[T any](liar int, change func(*T)) func(int, any) {
+	return func(node int, answer any) {
+		if value, ok := answer.(*T); ok && (liar < 0 || node == liar) {
+			change(value)
+		}
+	}
+}
+
+func TestSurveyCatchesLyingNodes(t *testing.T) {
+	t.Parallel()
+	cluster := loadtest.Start(t, 3)
+	var parts [2]Part
+	start := time.Now().Add(time.Second)
+	load.Each(len(parts), len(parts), func(i int) {
+		var err error
+		parts[i].Record, err = load.Run(t.Context(), load.Config{Nodes: cluster.URLs, Start: start, Plan: load.Plan{
+			Seed: 1, Family: "test", Wallets: 300, Part: i, Parts: len(parts), Phases: []load.Phase{{Rate: 600, For: time.Second}}}})
+		if err != nil {
+			t.Error(err)
+		}
+	})
+	if t.Failed() {
+		return
+	}
+	judge := func(t *testing.T) *Report {
+		survey, err := Inspect(t.Context(), parts[0].Record, Cluster{Nodes: cluster.URLs, Opening: loadtest.Balance})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return Judge(Evidence{Parts: []Part{{parts[0].Record, survey}, parts[1]}})
+	}
+	honest := judge(t)
+	if c := honest.Coverage; !honest.PromisesHeld || honest.Lost > 0 || honest.Steady.Payments < 600 ||
+		c.Nodes != 3 || c.Payments != honest.Sent || min(c.Balances, c.Receipts, c.Blocks) < 30 {
+		t.Fatalf("an honest cluster gave:\n%s", honest.Summary())
+	}
+	inBatches := func(change func(*api.Batch)) func(int, any) {
+		return lie(-1, func(b *api.Batch) {
+			if len(b.Payments) > 0 {
+				change(b)
+			}
+		})
+	}
+	for _, c := range []struct {
+		promise Promise
+		detail  string
+		lie     func(int, any)
+	}{
+		{Ledger, "the model has", lie(2, func(a *api.Account) { a.Final.Balance++ })},
+		{Ledger, "the model has", lie(1, func(a *api.Account) { a.Committed.Nonce++ })},
+		{Ledger, "has paid=", inBatches(func(b *api.Batch) { b.Payments[0].Paid = !b.Payments[0].Paid })},
+		{Ledger, "not what its sender signed", inBatches(func(b *api.Batch) { b.Payments[0].Payment.Amount++ })},
+		{Ledger, "does not follow", inBatches(func(b *api.Batch) { b.Parent[0]++ })},
+		{AtMostOnce, "again", inBatches(func(b *api.Batch) { b.Payments = append(b.Payments, b.Payments[0]) })},
+		{Receipts, "than the clients were told", inBatches(func(b *api.Batch) { b.Payments = nil })},
+		{Receipts, "the chain has it", lie(1, func(r *chain.Receipt) { r.Status = chain.StatusCommitted })},
+		{Receipts, "the chain has it", lie(2, func(r *chain.Receipt) { r.Index++ })},
+		{Agreement, "two blocks at height", lie(1, func(b *api.Block) { b.Hash[0]++ })},
+		{Agreement, "has another block", lie(1, func(b *api.Block) { b.Batches = nil })},
+		{Finality, "others have it on fork", lie(1, func(b *api.Block) { b.Fork++ })},
+	} {
+		t.Run(c.detail, func(t *testing.T) {
+			cluster.Lie(c.lie)
+			wantViolation(t, judge(t).Violations, c.promise, c.detail)
+		})
+	}
+}
+
+func TestModelFollowsPaymentsThatAreNotTheLoads(t *testing.T) {
+	var found violations
+	m := newModel(&found, &load.Record{Plan: load.Plan{Family: "test", Wallets: 2}}, 3, 100)
+	wallet, stranger, feeKey := keys.TestWallet("test", 1), keys.Generate(), keys.Generate()
+	pay := func(from, to *keys.Private, amount, nonce uint64, paid bool) *api.Entry {
+		entry := &api.Entry{Payment: chain.Payment{To: to.Public(), Amount: amount, Nonce: nonce}}
+		entry.Result = api.Result{ID: entry.Payment.Sign(m.chainID, from), Paid: paid}
+		return entry
+	}
+	for _, entry := range []*api.Entry{
+		pay(wallet, stranger, 10, 0, true),
+		pay(stranger, wallet, 8, 0, false),
+		pay(stranger, stranger, 7, 1, true),
+		pay(wallet, wallet, 1<<64-1, 1, false),
+		pay(feeKey, stranger, 3, 0, true),
+	} {
+		m.apply(entry)
+	}
+	if got := m.accounts[stranger.Public()]; len(found) > 0 || got != (chain.Account{Balance: 10, Nonce: 2}) {
+		t.Fatalf("the stranger has %+v, with violations %v", got, found)
+	}
+	m.apply(pay(keys.Generate(), wallet, 1, 0, false))
+	wantViolation(t, found, Ledger, "does not exist")
+	m.apply(pay(wallet, wallet, 1, 5, true))
+	wantViolation(t, found, Ledger, "its sender's next is 2")
+	forged := pay(stranger, wallet, 1, 2, true)
+	forged.Payment.Signature[0]++
+	m.apply(forged)
+	wantViolation(t, found, Ledger, "not what its sender signed")
+}

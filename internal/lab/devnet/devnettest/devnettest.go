@@ -1,0 +1,148 @@
+// Package devnettest gives tests a small cluster of real processes, and a way to force a reset on it.
+package devnettest
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/cli"
+	"harbor.example/kestrel/internal/lab/devnet"
+	"harbor.example/kestrel/internal/lab/testnet"
+	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/keys"
+)
+
+const asKestrel = "KESTREL_TEST_AS_COMMAND"
+
+// Limit is the longest that a test should wait for anything.
+const Limit = 90 * time.Second
+
+// Main is the TestMain of a package that calls Start. It lets the test binary act as the command.
+func Main(m *testing.M) {
+	if os.Getenv(asKestrel) != "" {
+		os.Exit(cli.Main(os.Args[1:]))
+	}
+	os.Setenv(asKestrel, "1")
+	os.Exit(m.Run())
+}
+
+// Command returns a run of kestrel.
+func Command(t *testing.T, args ...string) *exec.Cmd {
+	self, err := os.Executable()
+	must.Pass(t, err)
+	return exec.CommandContext(t.Context(), self, args...)
+}
+
+// Eventually waits until done reports true.
+func Eventually(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	for end := time.Now().Add(Limit); !done(); time.Sleep(25 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatalf("never saw %s", what)
+		}
+	}
+}
+
+// Wallet returns the key of a funded wallet, from 0 to 9.
+func Wallet(i int) *keys.Private { return keys.TestWallet(keys.DevnetFamily, i) }
+
+// A Net is a running cluster of four validators. Its anchor relay is off, so a lag shows in full.
+type Net struct {
+	*devnet.Cluster
+	Genesis *chain.Genesis
+	URLs    []string
+	// Context ends after Limit.
+	Context context.Context
+
+	t      *testing.T
+	plan   *testnet.Plan
+	anchor *anchorhttp.Client
+}
+
+// Start runs a cluster until the test ends. It skips a short test run.
+func Start(t *testing.T, epoch time.Duration) *Net {
+	if testing.Short() {
+		t.Skip("runs a cluster")
+	}
+	const validators = 4
+	anchor, places, err := testnet.OnFreePorts(validators)
+	must.Pass(t, err)
+	plan, err := testnet.NewPlan(testnet.Rules{
+		Wallets: 10, Family: keys.DevnetFamily, Epoch: epoch, BlockInterval: 500 * time.Millisecond,
+		MaxBatch: 1000, Stakes: testnet.Stakes(validators, false),
+	}, anchor, places)
+	must.Pass(t, err)
+	dir, config := t.TempDir(), home.DefaultConfig()
+	config.Anchor.Relay = false
+	must.Pass(t, plan.WriteAll(dir, config))
+	ctx, cancel := context.WithTimeout(t.Context(), Limit)
+	n := &Net{
+		Cluster: &devnet.Cluster{Manifest: plan.Manifest(dir), Dir: dir, Binary: Command(t).Path},
+		Genesis: plan.Genesis, Context: ctx, t: t, plan: plan, anchor: anchorhttp.NewClient(plan.AnchorURL(), chain.Key{}),
+	}
+	t.Cleanup(func() {
+		cancel()
+		if err := n.Failure(); err != nil {
+			t.Error(err)
+		}
+		n.Kill()
+	})
+	must.Pass(t, n.Manifest.Write(filepath.Join(dir, testnet.ManifestFile)))
+	var all []int
+	for i, node := range n.Manifest.Nodes {
+		all, n.URLs = append(all, i), append(n.URLs, node.API)
+	}
+	must.Pass(t, n.Boot(ctx, all))
+	return n
+}
+
+// Client returns a client of the given URLs, or else of all the nodes.
+func (n *Net) Client(urls ...string) *client.Client {
+	if urls == nil {
+		urls = n.URLs
+	}
+	c, err := client.New(client.Config{Genesis: n.Genesis, Anchor: n.Manifest.Anchor.API, Nodes: urls})
+	must.Pass(n.t, err)
+	n.t.Cleanup(c.Close)
+	return c
+}
+
+// Hold makes the anchor lose all proofs, so that nothing more becomes final. The given nodes see nothing
+// new at the anchor until the next Hold or Release, or for as long as it can lag.
+func (n *Net) Hold(lagging ...int) {
+	faults := anchorhttp.Faults{HoldProofs: true, Lag: map[chain.Key]time.Duration{}}
+	for _, i := range lagging {
+		faults.Lag[n.Manifest.Nodes[i].Key] = anchorhttp.MaxLag
+	}
+	must.Pass(n.t, n.anchor.SetFaults(n.Context, n.plan.Token, faults))
+}
+
+// Release ends all of the anchor's faults.
+func (n *Net) Release() {
+	must.Pass(n.t, n.anchor.SetFaults(n.Context, n.plan.Token, anchorhttp.Faults{}))
+}
+
+// Register posts a change of stake. While proofs are held, that brings a reset within two epochs.
+func (n *Net) Register() {
+	node := n.plan.Nodes[0]
+	nonce, err := n.anchor.NextNonce(n.Context, node.Key.Public())
+	must.Pass(n.t, err)
+	r := chain.Registration{Stake: node.Stake + 10, Address: node.Peers.Public, Nonce: nonce}
+	r.Sign(n.Genesis.ChainID(), node.Key)
+	_, err = n.anchor.Register(n.Context, r, n.plan.Token)
+	must.Pass(n.t, err)
+}
+
+// AwaitFork waits until a node, or devnet.Anchor, has reached a fork.
+func (n *Net) AwaitFork(node int, fork chain.Fork) {
+	must.Pass(n.t, n.Await(n.Context, []int{node}, func(s api.Status) bool { return s.Fork >= fork }))
+}

@@ -1,0 +1,197 @@
+package load
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+const (
+	maxAnswerBytes = 256 << 20
+	maxEventBytes  = 16 << 20
+)
+
+// A Client makes plain calls to nodes, each named by its URL. It believes what they say.
+type Client struct{ http http.Client }
+
+// NewClient returns a client with its own connections, which Close ends.
+func NewClient() *Client {
+	return &Client{http.Client{Transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		MaxIdleConnsPerHost: 64,
+		IdleConnTimeout:     30 * time.Second,
+		DisableCompression:  true,
+	}}}
+}
+
+// Close ends the idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// A Refusal is an answer that is not a success.
+type Refusal struct {
+	Status int
+	Cause  api.Error
+}
+
+func (r *Refusal) Error() string { return fmt.Sprintf("HTTP %d %q", r.Status, r.Cause.Error()) }
+
+// open makes a GET, or a POST if there is a body.
+func (c *Client) open(ctx context.Context, url string, body []byte) (io.ReadCloser, error) {
+	method := http.MethodGet
+	if body != nil {
+		method = http.MethodPost
+	}
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	if body != nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode/100 == 2 {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	refusal := &Refusal{Status: response.StatusCode, Cause: api.Error{Code: api.Code(fmt.Sprint("http_", response.StatusCode))}}
+	text, _ := io.ReadAll(io.LimitReader(response.Body, 1<<16)) // without a cause, the status alone serves
+	_ = json.Unmarshal(text, &api.Failure{Error: &refusal.Cause})
+	return nil, fmt.Errorf("%s: %w", url, refusal)
+}
+
+func (c *Client) call(ctx context.Context, patience time.Duration, url string, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	answer, err := c.open(ctx, url, body)
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Close()
+	return io.ReadAll(io.LimitReader(answer, maxAnswerBytes))
+}
+
+const (
+	quickCall = 3 * time.Second
+	slowCall  = 30 * time.Second
+)
+
+func callJSON[T any](ctx context.Context, c *Client, patience time.Duration, url string, body []byte) (value T, err error) {
+	text, err := c.call(ctx, patience, url, body)
+	if err != nil {
+		return value, err
+	}
+	if err := json.Unmarshal(text, &value); err != nil {
+		return value, fmt.Errorf("%s: %w", url, err)
+	}
+	return value, nil
+}
+
+// Status asks for a node's status.
+func (c *Client) Status(ctx context.Context, node string) (api.Status, error) {
+	return callJSON[api.Status](ctx, c, quickCall, node+"/v1/status", nil)
+}
+
+// Ready returns the nodes that are ready, with their statuses. It fails if there is none, or they are on different chains.
+func (c *Client) Ready(ctx context.Context, nodes []string) (ready []string, statuses []api.Status, err error) {
+	all, errs := make([]api.Status, len(nodes)), make([]error, len(nodes))
+	Each(len(nodes), 64, func(i int) { all[i], errs[i] = c.Status(ctx, nodes[i]) })
+	for i, status := range all {
+		if errs[i] != nil || !status.Ready {
+			continue
+		}
+		if len(ready) > 0 && status.ChainID != statuses[0].ChainID {
+			return nil, nil, fmt.Errorf("%s and %s are on different chains", ready[0], nodes[i])
+		}
+		ready, statuses = append(ready, nodes[i]), append(statuses, status)
+	}
+	if len(ready) == 0 {
+		return nil, nil, fmt.Errorf("none of the %d nodes is ready: %w", len(nodes), cmp.Or(cmp.Or(errs...), errors.New("they are still catching up")))
+	}
+	return ready, statuses, nil
+}
+
+// Block asks for the block at a height.
+func (c *Client) Block(ctx context.Context, node string, height chain.Height) (api.Block, error) {
+	return callJSON[api.Block](ctx, c, quickCall, fmt.Sprint(node, "/v1/blocks/", height), nil)
+}
+
+// Batch asks for a batch with its payments.
+func (c *Client) Batch(ctx context.Context, node string, id chain.Hash) (api.Batch, error) {
+	return callJSON[api.Batch](ctx, c, slowCall, node+"/v1/batches/"+id.String(), nil)
+}
+
+// Receipt asks for a payment's receipt.
+func (c *Client) Receipt(ctx context.Context, node string, id chain.Hash) (chain.Receipt, error) {
+	return callJSON[chain.Receipt](ctx, c, quickCall, node+"/v1/payments/"+id.String(), nil)
+}
+
+// Account asks for a wallet's state.
+func (c *Client) Account(ctx context.Context, node string, address chain.Key) (api.Account, error) {
+	return callJSON[api.Account](ctx, c, quickCall, node+"/v1/accounts/"+address.String(), nil)
+}
+
+func (c *Client) results(ctx context.Context, node string, batch chain.Hash) ([]api.Result, error) {
+	data, err := c.call(ctx, quickCall, node+"/v1/batches/"+batch.String()+"/ids", nil)
+	if err != nil {
+		return nil, err
+	}
+	return api.DecodeResults(data)
+}
+
+// post sends at most view.MaxPayments, and returns an outcome for each.
+func (c *Client) post(ctx context.Context, node string, payments []signed) ([]api.Outcome, error) {
+	body := append(make([]byte, 0, 420*len(payments)), '[')
+	for i := range payments {
+		body = append(payments[i].payment.AppendJSON(body), ',')
+	}
+	body[len(body)-1] = ']'
+	outcomes, err := callJSON[[]api.Outcome](ctx, c, quickCall, node+"/v1/payments", body)
+	if err == nil && len(outcomes) != len(payments) {
+		return nil, fmt.Errorf("%s gave %d answers for %d payments", node, len(outcomes), len(payments))
+	}
+	return outcomes, err
+}
+
+var errCutOff = errors.New("the node is cut off from the validators")
+
+// readEvents passes on server-sent events until the stream or handle fails, or the node says that it is cut off.
+func readEvents(stream io.Reader, handle func(name string, data []byte) error) error {
+	lines := bufio.NewScanner(stream)
+	lines.Buffer(nil, maxEventBytes)
+	var name string
+	var data []byte
+	for lines.Scan() {
+		field, value, _ := bytes.Cut(lines.Bytes(), []byte(":"))
+		switch {
+		case string(lines.Bytes()) == api.CutOffComment:
+			return errCutOff
+		case string(field) == "event":
+			name = string(bytes.TrimSpace(value))
+		case string(field) == "data":
+			data = append(data, value...)
+		case len(lines.Bytes()) == 0 && len(data) > 0:
+			if err := handle(name, data); err != nil {
+				return err
+			}
+			name, data = "", data[:0]
+		}
+	}
+	if err := lines.Err(); err != nil {
+		return err
+	}
+	return io.ErrUnexpectedEOF
+}

@@ -1,0 +1,137 @@
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+const (
+	// probeSize receipts are asked for across a whole carry, and at least minProbe for each of its blocks.
+	probeSize  = 1000
+	minProbe   = 50
+	probeWidth = 16
+	// probeLimit is how long a receipt has to come into line before its block counts as never known.
+	probeLimit = 30 * time.Second
+	// Resends and respends are spread over rounds, to meet the nodes at each stage of the switch.
+	meddleRounds = 10
+	meddleGap    = 200 * time.Millisecond
+)
+
+// A place is a payment in a batch.
+type place struct {
+	number uint32
+	batch  chain.Hash
+	paid   bool
+}
+
+// sample draws up to n different payments from the batches.
+func sample(batches []Batch, n int) (places []place) {
+	total := countPayments(batches)
+	var picks []int
+	for picked := map[int]bool{}; len(picks) < min(n, total); {
+		if pick := rand.IntN(total); !picked[pick] {
+			picked[pick], picks = true, append(picks, pick)
+		}
+	}
+	slices.Sort(picks)
+	passed := 0
+	for _, pick := range picks {
+		for pick >= passed+batches[0].Len() {
+			passed, batches = passed+batches[0].Len(), batches[1:]
+		}
+		if b, i := &batches[0], pick-passed; i < len(b.Paid) {
+			places = append(places, place{b.Paid[i], b.ID, true})
+		} else {
+			places = append(places, place{b.Failed[i-len(b.Paid)], b.ID, false})
+		}
+	}
+	rand.Shuffle(len(places), func(i, j int) { places[i], places[j] = places[j], places[i] })
+	return places
+}
+
+// probe asks the node that announced a block for a sample of the receipts that it carried.
+func (r *run) probe(ctx context.Context, node, block int, carried []Batch) {
+	var fork chain.Fork
+	var rolledBack int
+	r.with(func() { fork, rolledBack = r.record.Blocks[block].Fork, r.rolledBack })
+	payments := countPayments(carried)
+	places := sample(carried, max(minProbe, 1+(probeSize*payments-1)/max(rolledBack, payments)))
+	probe := &Probe{Asked: len(places)}
+	asking, stop := context.WithTimeout(ctx, probeLimit)
+	defer stop()
+	Each(len(places), probeWidth, func(i int) {
+		tries, agreed := r.confirm(asking, node, fork, places[i])
+		r.with(func() {
+			if tries > 1 || agreed == Never {
+				probe.Late++
+			}
+			probe.Agreed = max(probe.Agreed, agreed)
+		})
+	})
+	r.with(func() { r.record.Blocks[block].Probe = probe })
+}
+
+// confirm asks until a receipt puts the payment in its place on the fork, or a later one.
+func (r *run) confirm(ctx context.Context, node int, fork chain.Fork, p place) (tries int, agreed time.Duration) {
+	id := r.signAgain([]uint32{p.number})[0].id
+	for tries = 1; ; tries++ {
+		if r.roster.shunned(node) {
+			node = r.roster.pick(node)
+		}
+		receipt, err := r.client.Receipt(ctx, r.roster.urls[node], id)
+		if err != nil {
+			node = r.roster.pick(node)
+		} else if receipt.Fork >= fork && receipt.Batch == p.batch && receipt.Status.Decided() && receipt.Status.Paid() == p.paid {
+			return tries, r.now()
+		}
+		if !pause(ctx, retryGap) {
+			return tries, Never
+		}
+	}
+}
+
+// onReset acts on the first word of each reset.
+func (r *run) onReset(ctx context.Context, reset api.Reset) {
+	var discarded []Batch
+	r.with(func() {
+		if reset.Fork > r.fork {
+			discarded = r.batchesIn(reset.FirstDiscarded, r.height)
+			r.rolledBack = countPayments(discarded)
+			r.switchTo(reset.Fork, reset.FirstDiscarded)
+		}
+	})
+	if len(discarded) > 0 {
+		r.say("reset to fork %d: a node discarded blocks %d to %d", reset.Fork, reset.FirstDiscarded, reset.LastDiscarded)
+		r.tasks.Go(func() { r.meddle(ctx, discarded) })
+	}
+}
+
+// meddle resends rolled-back payments, and tries to spend their nonces on others.
+func (r *run) meddle(ctx context.Context, discarded []Batch) {
+	var numbers []uint32
+	for _, p := range sample(discarded, r.Resend) {
+		numbers = append(numbers, p.number)
+	}
+	resends := len(numbers)
+	for _, p := range sample(discarded, r.Respend) {
+		numbers = append(numbers, p.number|Respent)
+	}
+	r.with(func() {
+		r.record.Traffic.Duplicates += resends
+		r.record.Traffic.Respends += len(numbers) - resends
+	})
+	rand.Shuffle(len(numbers), func(i, j int) { numbers[i], numbers[j] = numbers[j], numbers[i] })
+	for some := range slices.Chunk(numbers, 1+len(numbers)/meddleRounds) {
+		payments := r.signAgain(some)
+		r.expect(payments)
+		r.scatter(ctx, payments)
+		if !pause(ctx, meddleGap) {
+			return
+		}
+	}
+}

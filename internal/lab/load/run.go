@@ -1,0 +1,223 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchorhttp"
+)
+
+const (
+	// lead is the time to open the streams and sign the first payments.
+	lead = signAhead + 200*time.Millisecond
+	// defaultDrain is longer than the two minutes in which a reset must be anchored.
+	defaultDrain = 150 * time.Second
+	maxUnsettled = 1000
+)
+
+// A Config says what to send, and where.
+type Config struct {
+	Plan Plan
+	// Nodes and Anchor are URLs. Without an anchor, resets can't be measured.
+	Nodes  []string
+	Anchor string
+	// Plain is for a system without an anchor: nothing is asked but status, payments, blocks and their IDs.
+	Plain bool
+	// Start is when the first payment is due, so that parts can begin together. The zero time means at once.
+	Start time.Time
+	// Crowd sends nine payments in ten to the first five nodes.
+	Crowd bool
+	// At each reset, Resend rolled-back payments are sent again, and the nonces of Respend are spent on others.
+	Resend, Respend int
+	// Storm is status and receipt queries a second, over all parts. In a drill it starts with the registrations.
+	Storm int
+	// Drain bounds the wait, after the last payment is sent, for all to be final.
+	Drain time.Duration
+	Drill *Drill
+	// Stop ends the sending when it is closed. The drain follows as usual.
+	Stop <-chan struct{}
+	// Progress is called once a second, and Say at each milestone. Both are optional.
+	Progress func(Progress)
+	Say      func(string)
+}
+
+// A run is one load in progress. The tracker's lock guards agenda, answers and rolledBack.
+type run struct {
+	Config
+	*tracker
+	client    *Client
+	authority *anchorhttp.Client
+	roster    *roster
+	purse     *purse
+	// before is where the chain stood when the load began.
+	before     api.Status
+	agenda     agenda
+	answers    int
+	rolledBack int
+	requests   []atomic.Int32
+	probes     atomic.Int32
+	tasks      sync.WaitGroup
+}
+
+// Run sends the load, waits until it is final or the drain is over, and returns
+// the record. If it fails or ctx ends on the way, it returns what it has with the error.
+func Run(ctx context.Context, config Config) (*Record, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	r := &run{Config: config, client: NewClient(), roster: newRoster(config.Nodes, config.Crowd),
+		requests: make([]atomic.Int32, len(config.Nodes)),
+		agenda:   agenda{overdue: map[uint32][]uint32{}, duplicates: map[uint32][]uint32{}}}
+	defer r.client.Close()
+	r.authority = anchorhttp.NewClient(config.Anchor, chain.Key{})
+	defer r.authority.Close()
+	ready, err := r.meet(ctx)
+	if err != nil {
+		return nil, err
+	}
+	running, finish := context.WithCancelCause(ctx)
+	sending, stopSending := context.WithCancel(running)
+	defer stopSending()
+	for node, url := range r.Nodes {
+		if !slices.Contains(ready, url) {
+			r.lose(running, node)
+		}
+	}
+	r.startTasks(running, sending, stopSending, finish)
+	r.sendAll(running, sending)
+	stopSending()
+	r.drain(running)
+	err = context.Cause(running)
+	r.with(func() { r.record.End = r.now() })
+	finish(nil)
+	r.tasks.Wait()
+	for _, p := range r.signAgain(r.unsettled(maxUnsettled)) {
+		r.record.Unsettled = append(r.record.Unsettled, Unsettled{p.number, p.id})
+	}
+	if r.Anchor != "" {
+		r.finishLog(ctx)
+	}
+	return r.record, err
+}
+
+func (c *Config) validate() error {
+	if err := c.Plan.Validate(); err != nil {
+		return err
+	}
+	switch {
+	case len(c.Nodes) == 0 || len(c.Nodes) > math.MaxUint16:
+		return fmt.Errorf("the load needs 1 to %d nodes, not %d", math.MaxUint16, len(c.Nodes))
+	case min(c.Resend, c.Respend, c.Storm) < 0 || max(c.Resend, c.Respend, c.Storm) > MaxRate:
+		return fmt.Errorf("resend, respend and storm must be from 0 to %d", MaxRate)
+	case c.Drill != nil && c.Anchor == "":
+		return errors.New("a drill needs the anchor's address")
+	case c.Drill != nil && c.Plan.Part == 0:
+		return c.Drill.validate()
+	}
+	return nil
+}
+
+// meet learns the chain and the wallets' nonces, and starts the record. It returns the nodes that are ready.
+func (r *run) meet(ctx context.Context) ([]string, error) {
+	record := &Record{Plan: r.Plan, Nodes: r.Nodes, Plain: r.Plain,
+		Traffic: Traffic{Refusals: map[string]int{}, Queries: map[string]int{}}}
+	ready, statuses, err := r.client.Ready(ctx, r.Nodes)
+	if err != nil {
+		return nil, err
+	}
+	r.before, record.ChainID = statuses[0], statuses[0].ChainID
+	for i, status := range statuses {
+		if status.Voting {
+			record.Voters = append(record.Voters, ready[i])
+		}
+		if cmp.Or(cmp.Compare(status.Fork, r.before.Fork), cmp.Compare(status.Height, r.before.Height)) > 0 {
+			r.before = status
+		}
+	}
+	if record.AnchorAhead, err = r.meetAnchor(ctx); err != nil {
+		return nil, err
+	}
+	r.purse = &purse{record: record, nonces: map[chain.Key]uint64{}}
+	if !r.Plain {
+		r.say("%d of %d nodes are ready; reading %d blocks for the wallets' nonces", len(ready), len(r.Nodes), r.before.Height)
+		err := r.client.Walk(ctx, ready, r.before.Height, func(*api.Block) {}, func(batch *api.Batch) {
+			for _, entry := range batch.Payments {
+				r.purse.nonces[entry.Payment.From] = entry.Payment.Nonce + 1
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	wait := lead
+	if !r.Start.IsZero() {
+		if wait = time.Until(r.Start); wait < 0 {
+			return nil, fmt.Errorf("the start time passed %s ago", -wait.Round(time.Millisecond))
+		}
+	}
+	record.Start = time.Now().Add(wait) // unlike r.Start, it has a monotonic reading
+	r.tracker = newTracker(record, r.before)
+	return ready, nil
+}
+
+func (r *run) startTasks(ctx, sending context.Context, stopSending func(), fail func(error)) {
+	for _, node := range rand.Perm(len(r.Nodes))[:min(watchers, len(r.Nodes))] {
+		r.tasks.Go(func() { r.watch(ctx, node) })
+	}
+	r.tasks.Go(func() { r.resendAll(ctx) })
+	r.tasks.Go(func() { r.sampleUsage(sending) })
+	r.tasks.Go(func() { r.report(ctx) })
+	r.tasks.Go(func() {
+		select {
+		case <-r.Stop:
+			stopSending()
+		case <-sending.Done():
+		}
+	})
+	if r.Anchor != "" {
+		r.tasks.Go(func() { r.followLog(ctx) })
+	}
+	if !r.Plain {
+		for range trailers {
+			r.tasks.Go(func() { r.trail(ctx) })
+		}
+	}
+	if r.Drill == nil {
+		r.tasks.Go(func() { r.storm(sending) })
+		return
+	}
+	r.tasks.Go(func() {
+		if err := r.drill(sending); err != nil && sending.Err() == nil {
+			fail(fmt.Errorf("drill: %w", err))
+		} else if err != nil {
+			r.say("the drill was cut short: %v", err)
+		}
+		stopSending()
+	})
+}
+
+func (r *run) drain(ctx context.Context) {
+	limit := r.now() + cmp.Or(r.Drain, defaultDrain)
+	for pause(ctx, 2*retryGap) && r.now() < limit {
+		p := r.progress()
+		if r.probes.Load() == 0 && (p.Final >= p.Sent || (r.Plain && p.Committed >= p.Sent)) {
+			return
+		}
+	}
+}
+
+func (r *run) say(format string, args ...any) {
+	if r.Say != nil {
+		r.Say(fmt.Sprintf(format, args...))
+	}
+}

@@ -1,0 +1,223 @@
+package load
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+// A slot is all that is kept of a payment: 24 bytes, since it can be signed again.
+type slot struct {
+	order
+	// retryTick is when it is next overdue.
+	retryTick uint32
+	// node is who was last given it, and holder who last called it pending, if holds is not 0.
+	node, holder uint16
+	// Being taken and being refused have their own back-offs.
+	holds, refusals uint8
+	// held says that node took it and still answers. spared counts the times since then that it was not resent.
+	held   bool
+	spared uint8
+	seen   bool
+}
+
+// Slots are kept in pages, so that growing never copies millions while others wait for the lock.
+const pageSize = 1 << 14
+
+// A tracker is what the clients know. It fills in the record.
+type tracker struct {
+	mu     sync.Mutex
+	record *Record
+	pages  []*[pageSize]slot
+	// numbers finds a payment by the first 8 bytes of its ID. Among 11 million,
+	// two share those in about one run of 300,000, and the check then fails loudly.
+	numbers map[uint64]uint32
+	blocks  map[chain.Hash]int
+	batches map[chain.Hash]int
+	finals  map[chain.Hash]bool
+	// listed is the fork that first listed each batch.
+	listed map[int]chain.Fork
+	// line is the chain as the client now believes it: indexes into Record.Blocks.
+	line        map[chain.Height]int
+	fork        chain.Fork
+	height      chain.Height
+	finalHeight chain.Height
+	// worstWait is the longest first wait since the last progress report.
+	worstWait time.Duration
+	// Every payment below oldest has been seen.
+	oldest int
+}
+
+func newTracker(record *Record, at api.Status) *tracker {
+	return &tracker{record: record, fork: at.Fork, height: at.Height, finalHeight: at.FinalHeight,
+		numbers: map[uint64]uint32{}, blocks: map[chain.Hash]int{}, batches: map[chain.Hash]int{},
+		finals: map[chain.Hash]bool{}, listed: map[int]chain.Fork{}, line: map[chain.Height]int{}}
+}
+
+func (t *tracker) now() time.Duration { return time.Since(t.record.Start) }
+
+// with runs f under the lock.
+func (t *tracker) with(f func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f()
+}
+
+// slot needs the lock.
+func (t *tracker) slot(number uint32) *slot {
+	i := int(number &^ Respent)
+	for i/pageSize >= len(t.pages) {
+		t.pages = append(t.pages, new([pageSize]slot))
+	}
+	return &t.pages[i/pageSize][i%pageSize]
+}
+
+func fingerprint(id chain.Hash) uint64 { return binary.BigEndian.Uint64(id[:]) }
+
+// expect must see a payment before any node does.
+func (t *tracker) expect(payments []signed) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for i := range payments {
+		t.numbers[fingerprint(payments[i].id)] = payments[i].number
+	}
+}
+
+func (t *tracker) hasBlock(hash chain.Hash) (known bool) {
+	t.with(func() { _, known = t.blocks[hash] })
+	return known
+}
+
+func (t *tracker) hasBatch(id chain.Hash) (known bool) {
+	t.with(func() { _, known = t.batches[id] })
+	return known
+}
+
+func (t *tracker) addBatch(id chain.Hash, results []api.Result) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if _, known := t.batches[id]; known {
+		return
+	}
+	batch := Batch{ID: id, Paid: make(Numbers, 0, len(results)/t.record.Plan.parts())}
+	for _, result := range results {
+		number, own := t.numbers[fingerprint(result.ID)]
+		if !own {
+			continue
+		}
+		if result.Paid {
+			batch.Paid = append(batch.Paid, number)
+		} else {
+			batch.Failed = append(batch.Failed, number)
+		}
+		if s := t.slot(number); !s.seen {
+			s.seen = true
+			due, _ := t.record.Plan.Due(int(number &^ Respent))
+			t.worstWait = max(t.worstWait, t.now()-due)
+		}
+	}
+	slices.Sort(batch.Paid)
+	slices.Sort(batch.Failed)
+	t.batches[id] = len(t.record.Batches)
+	t.record.Batches = append(t.record.Batches, batch)
+}
+
+// addBlock takes a block whose batches are all known. If it is news, it
+// returns the block's index, and the batches that it carried from a lower fork.
+func (t *tracker) addBlock(b *api.Block) (index int, carried []Batch) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if _, known := t.blocks[b.Hash]; known {
+		return 0, nil
+	}
+	block := Block{Fork: b.Fork, Height: b.Height, Hash: b.Hash, Parent: b.Parent, Known: t.now()}
+	for _, id := range b.Batches {
+		batch := t.batches[id]
+		block.Batches = append(block.Batches, batch)
+		if fork, listed := t.listed[batch]; !listed {
+			t.listed[batch] = b.Fork
+		} else if fork < b.Fork {
+			carried = append(carried, t.record.Batches[batch])
+		}
+	}
+	index = len(t.record.Blocks)
+	t.blocks[b.Hash] = index
+	t.record.Blocks = append(t.record.Blocks, block)
+	t.switchTo(b.Fork, b.Height)
+	if b.Fork == t.fork {
+		t.height = max(t.height, b.Height)
+	}
+	if _, taken := t.line[b.Height]; !taken && b.Height <= t.height {
+		t.line[b.Height] = index
+	}
+	return index, carried
+}
+
+// switchTo forgets the blocks from a height up, if the fork is new. It needs the lock.
+func (t *tracker) switchTo(fork chain.Fork, firstDiscarded chain.Height) {
+	if fork <= t.fork {
+		return
+	}
+	for height := range t.line {
+		if height >= firstDiscarded {
+			delete(t.line, height)
+		}
+	}
+	t.fork, t.height = fork, firstDiscarded-1
+}
+
+func (t *tracker) addFinal(final api.Final) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.finals[final.Hash] {
+		t.finals[final.Hash] = true
+		t.finalHeight = max(t.finalHeight, final.Height)
+		t.record.Finals = append(t.record.Finals, Final{final, t.now()})
+	}
+}
+
+// batchesIn returns the batches of the believed chain from one height through another. It needs the lock.
+func (t *tracker) batchesIn(first, last chain.Height) (batches []Batch) {
+	for height, block := range t.line {
+		if height >= first && height <= last {
+			for _, batch := range t.record.Blocks[block].Batches {
+				batches = append(batches, t.record.Batches[batch])
+			}
+		}
+	}
+	return batches
+}
+
+func countPayments(batches []Batch) (payments int) {
+	for i := range batches {
+		payments += batches[i].Len()
+	}
+	return payments
+}
+
+// unsettled lists sent payments that are in no block of the believed chain: up
+// to limit that were rolled back, and as many that were never seen.
+func (t *tracker) unsettled(limit int) (numbers []uint32) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	included := make([]bool, t.record.Sent)
+	for _, batch := range t.batchesIn(0, t.height) {
+		for _, number := range slices.Concat(batch.Paid, batch.Failed) {
+			if int(number) < len(included) {
+				included[number] = true
+			}
+		}
+	}
+	taken := map[bool]int{}
+	for i := range included {
+		if seen := t.slot(uint32(i)).seen; !included[i] && taken[seen] < limit {
+			taken[seen]++
+			numbers = append(numbers, uint32(i))
+		}
+	}
+	return numbers
+}

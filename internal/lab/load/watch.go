@@ -1,0 +1,117 @@
+package load
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/api"
+)
+
+const (
+	// watchers is how many nodes' event streams the clients follow. The first to tell of a block stops its payments' clocks.
+	watchers = 3
+	// silence is how long a stream may bring no event before its node is swapped for another.
+	silence = 5 * time.Second
+)
+
+// watch follows one node's events after another's until ctx ends.
+func (r *run) watch(ctx context.Context, node int) {
+	for {
+		// Whatever the cause, the remedy is another node.
+		if err := r.follow(ctx, node); errors.Is(err, errCutOff) {
+			r.lose(ctx, node)
+		}
+		if node = r.roster.pick(node); !pause(ctx, retryGap) {
+			return
+		}
+	}
+}
+
+func (r *run) follow(ctx context.Context, node int) error {
+	following, leave := context.WithCancel(ctx)
+	defer leave()
+	quiet := time.AfterFunc(silence, leave)
+	defer quiet.Stop()
+	url := r.roster.urls[node]
+	stream, err := r.client.open(following, url+"/v1/events", nil)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	if err := r.catchUp(ctx, node); err != nil {
+		return err
+	}
+	return readEvents(stream, func(name string, data []byte) error {
+		quiet.Stop()
+		defer quiet.Reset(silence)
+		switch name {
+		case api.EventBlock:
+			return decoded(data, func(block api.Block) error { return r.learn(ctx, node, block) })
+		case api.EventFinal:
+			return decoded(data, func(final api.Final) error { r.addFinal(final); return nil })
+		case api.EventReset:
+			return decoded(data, func(reset api.Reset) error { r.onReset(ctx, reset); return nil })
+		}
+		return nil
+	})
+}
+
+func decoded[T any](data []byte, use func(T) error) error {
+	var value T
+	if err := json.Unmarshal(data, &value); err != nil {
+		return err
+	}
+	return use(value)
+}
+
+// catchUp learns the blocks that were announced while no stream was open.
+func (r *run) catchUp(ctx context.Context, node int) error {
+	status, err := r.client.Status(ctx, r.roster.urls[node])
+	if err != nil || (status.Fork == r.before.Fork && status.Height <= r.before.Height) {
+		return err
+	}
+	block, err := r.client.Block(ctx, r.roster.urls[node], status.Height)
+	if err != nil {
+		return err
+	}
+	return r.learn(ctx, node, block)
+}
+
+// learn takes in a block, after any of its ancestors that were missed.
+func (r *run) learn(ctx context.Context, node int, newest api.Block) error {
+	if r.hasBlock(newest.Hash) {
+		return nil
+	}
+	url := r.roster.urls[node]
+	blocks := []api.Block{newest}
+	for b := newest; b.Height > 1 && !r.hasBlock(b.Parent) && (b.Fork > r.before.Fork || b.Height > r.before.Height+1); {
+		var err error
+		if b, err = r.client.Block(ctx, url, blocks[len(blocks)-1].Height-1); err != nil {
+			return err
+		}
+		if b.Hash != blocks[len(blocks)-1].Parent {
+			break // the node has reset meanwhile, or lies; the check finds out which
+		}
+		blocks = append(blocks, b)
+	}
+	for _, block := range slices.Backward(blocks) {
+		for _, id := range block.Batches {
+			if r.hasBatch(id) {
+				continue
+			}
+			results, err := r.client.results(ctx, url, id)
+			if err != nil {
+				return err
+			}
+			r.addBatch(id, results)
+		}
+		if index, carried := r.addBlock(&block); countPayments(carried) > 0 {
+			r.probes.Add(1)
+			r.tasks.Go(func() { defer r.probes.Add(-1); r.probe(ctx, node, index, carried) })
+		}
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/check"
+	"harbor.example/kestrel/internal/node/home"
+)
+
+// Expect is the [expect] table: what must be true besides the promises. Its
+// minimums show that the faults had the effect that the scenario is about.
+type Expect struct {
+	Resets             *uint32       `toml:"resets"`
+	MinBlocksDiscarded int           `toml:"min_blocks_discarded"`
+	MinRolledBack      int           `toml:"min_payments_rolled_back"`
+	MinSplit           home.Duration `toml:"min_split"`
+	MinReplayP99       home.Duration `toml:"min_replay_p99"`
+	MinRespends        int           `toml:"min_respends"`
+	MinStorm           int           `toml:"min_storm"`
+	MaxResetWait       home.Duration `toml:"max_reset_wait"`
+	MaxSteadyP99       home.Duration `toml:"max_steady_p99"`
+	Fallback           bool          `toml:"fallback"`
+	AllowRevoked       bool          `toml:"allow_revoked"`
+	Voting             Nodes         `toml:"voting"`
+}
+
+// An outcome is what a run showed.
+type outcome struct {
+	*Report
+	required, signed chain.Fork // the anchor's last fork, and the highest that any node signed for
+	uncarried        int        // discarded batches with payments that no later fork lists
+	voting           []int
+}
+
+// unmet lists the expectations that an outcome falls short of.
+func (e *Expect) unmet(o outcome, size int) (unmet []error) {
+	want := func(ok bool, format string, args ...any) {
+		if !ok {
+			unmet = append(unmet, fmt.Errorf(format, args...))
+		}
+	}
+	within := func(wait check.Seconds, limit home.Duration) bool {
+		return limit.Duration == 0 || float64(wait) <= limit.Seconds()
+	}
+	if o.Sent == 0 || o.Votes == 0 {
+		return []error{errors.New("no payment was sent or no vote was seen, so nothing was checked")}
+	}
+	want(o.signed <= o.required, "a node signed for fork %d, but the anchor never went past fork %d", o.signed, o.required)
+	if e.Resets != nil {
+		want(o.required == chain.Fork(*e.Resets), "expected %d resets, got %d", *e.Resets, o.required)
+	}
+	want(o.Lost == 0 || e.AllowRevoked, "%d payments that could have paid never did", o.Lost)
+	want(within(o.SteadyP99, e.MaxSteadyP99), "the steady p99 was %s, over %s", o.SteadyP99, e.MaxSteadyP99)
+	want(o.Traffic.Respends >= e.MinRespends, "%d nonces were respent, fewer than %d", o.Traffic.Respends, e.MinRespends)
+	// The checks of each reset would otherwise pass for want of one.
+	want(len(o.Resets) >= int(o.required), "only %d of %d resets came while the load was watching", len(o.Resets), o.required)
+	discarded, rolledBack := 0, 0
+	for _, reset := range o.Resets {
+		discarded, rolledBack = max(discarded, reset.BlocksDiscarded), max(rolledBack, reset.PaymentsRolledBack)
+		want(reset.ReceiptsRevoked == 0 || e.AllowRevoked, "fork %d revoked %d receipts", reset.Fork, reset.ReceiptsRevoked)
+		want(float64(reset.ReplayP99) >= e.MinReplayP99.Seconds(), "the carry of fork %d was over in %s, sooner than %s", reset.Fork, reset.ReplayP99, e.MinReplayP99)
+		answered := cmp.Or(reset.Storm, &check.Storm{}).Least
+		want(answered >= e.MinStorm, "in one second round the deadline of fork %d only %d queries were answered, fewer than %d", reset.Fork, answered, e.MinStorm)
+		want(within(reset.Wait, e.MaxResetWait), "the reset wait of fork %d was %s, over %s", reset.Fork, reset.Wait, e.MaxResetWait)
+	}
+	want(discarded >= e.MinBlocksDiscarded, "%d blocks were discarded, fewer than %d", discarded, e.MinBlocksDiscarded)
+	want(rolledBack >= e.MinRolledBack, "%d payments were rolled back, fewer than %d", rolledBack, e.MinRolledBack)
+	longest := slices.Max(append(slices.Clone(o.Splits), 0))
+	want(time.Duration(longest*1e9) >= e.MinSplit.Duration, "neither fork had a quorum for only %s, less than %s", longest, e.MinSplit)
+	want(o.uncarried > 0 || !e.Fallback, "every discarded batch was carried, so the fallback was not used")
+	want(!e.Voting.given() || slices.Equal(o.voting, e.Voting.among(size)),
+		"nodes %q were voting at the end, not %q", Nodes{indexes: o.voting}, e.Voting)
+	return unmet
+}

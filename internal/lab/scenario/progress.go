@@ -1,0 +1,82 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/wait"
+	"harbor.example/kestrel/internal/lab/check"
+	"harbor.example/kestrel/internal/lab/devnet"
+)
+
+// pileUp waits until so many committed blocks are not anchored.
+func (r *run) pileUp(ctx context.Context, step *Step) error {
+	return until(ctx, func() bool {
+		return r.witness.top().Height >= ask(r.anchor, (*anchor.Log).Checkpoint).Height+chain.Height(step.Blocks)
+	})
+}
+
+func (r *run) awaitBlocks(ctx context.Context, step *Step) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, step.Within.Duration, fmt.Errorf("fewer than %d blocks committed within %s", step.Blocks, step.Within))
+	defer cancel()
+	from := r.witness.top()
+	return until(ctx, func() bool {
+		top := r.witness.top()
+		if top.Fork > from.Fork {
+			from = chain.Position{Fork: top.Fork, Height: ask(r.anchor, func(log *anchor.Log) chain.Height { return log.Base(min(top.Fork, log.Fork())).Height })}
+		}
+		return top.Height >= from.Height+chain.Height(step.Blocks)
+	})
+}
+
+// expectStall shows that a fault really took the quorum away.
+func (r *run) expectStall(ctx context.Context, step *Step) error {
+	before := r.witness.top()
+	if err := wait.For(ctx, step.For.Duration); err != nil {
+		return err
+	}
+	if after := r.witness.top(); after.Fork == before.Fork && after.Height > before.Height {
+		return fmt.Errorf("the chain went on from height %d to %d", before.Height, after.Height)
+	}
+	return nil
+}
+
+// watchOutages returns, once ctx ends, the spans in which the scenario's own
+// faults excused the cluster from making progress.
+func (r *run) watchOutages(ctx context.Context) (outages []check.Span) {
+	for open := false; wait.For(ctx, 20*time.Millisecond) == nil; {
+		out := r.proofsHeld.Load() || !r.cluster.Process(devnet.Anchor).Active() || !r.hasQuorum()
+		if out && !open {
+			outages = append(outages, check.Span{From: time.Now()})
+		}
+		if open = out; out {
+			outages[len(outages)-1].To = time.Now()
+		}
+	}
+	return outages
+}
+
+// hasQuorum reports whether the running nodes on some side of the partitions are a quorum.
+func (r *run) hasQuorum() bool {
+	set, up := ask(r.anchor, signingSet), r.up()
+	for _, a := range up {
+		var stake chain.Stake
+		for _, b := range up {
+			if i, member := set.Index(r.cluster.Manifest.Nodes[b].Key); member && r.linked(a, b) {
+				stake += set.At(i).Stake
+			}
+		}
+		if set.IsQuorum(stake) {
+			return true
+		}
+	}
+	return false
+}
+
+// up returns the nodes that are running and not paused.
+func (r *run) up() []int {
+	return where(r.size(), func(i int) bool { return r.cluster.Process(i).Active() })
+}

@@ -1,0 +1,76 @@
+package scenario
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"harbor.example/kestrel/internal/lab/check"
+)
+
+// A Report is the verdict on the promises, and on what the scenario itself expected.
+type Report struct {
+	Scenario string `json:"scenario"`
+	// Passed says that the promises held and nothing is Unmet.
+	Passed bool `json:"passed"`
+	*check.Report
+	Unmet []string `json:"unmet"`
+	// Notes say where the run departed from the file.
+	Notes []string `json:"notes"`
+	// Splits give, for each reset, how long neither fork had a quorum.
+	Splits []check.Seconds `json:"splits_s"`
+	// Crashes counts the kills of crash-loop steps.
+	Crashes  int64   `json:"crash_loop_kills"`
+	Timeline []Event `json:"timeline"`
+}
+
+// An Event is a step or milestone, timed from the start of the timeline.
+type Event struct {
+	At   check.Seconds `json:"at_s"`
+	Text string        `json:"text"`
+}
+
+// Summary is the report for people.
+func (r *Report) Summary() string {
+	var b strings.Builder
+	b.WriteString(r.Report.Summary())
+	line := func(label, text string) { fmt.Fprintf(&b, "%-14s%s\n", label, text) }
+	for _, note := range r.Notes {
+		line("Note", note)
+	}
+	for _, unmet := range r.Unmet {
+		line("UNMET", unmet)
+	}
+	verdict := "FAILED"
+	if r.Passed {
+		verdict = "passed"
+	}
+	line("Scenario", fmt.Sprintf("%s %s; %d signed votes and proposals checked", r.Scenario, verdict, r.Votes))
+	return b.String()
+}
+
+func (r *run) print(line string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	fmt.Fprintln(r.Out, line)
+}
+
+// say prints an event and adds it to the report.
+func (r *run) say(text string) {
+	event := Event{At: check.Seconds(time.Since(r.started).Seconds()), Text: text}
+	r.print(fmt.Sprintf("%6.1f s  » %s", float64(event.At), text))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.report.Timeline = append(r.report.Timeline, event)
+}
+
+// unmet fails the scenario with err, unless it is nil.
+func (r *run) unmet(err error) {
+	if err == nil {
+		return
+	}
+	r.print("UNMET " + err.Error())
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.report.Unmet = append(r.report.Unmet, err.Error())
+}

@@ -1,0 +1,276 @@
+package scenario
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/base/wait"
+	"harbor.example/kestrel/internal/lab/check"
+	"harbor.example/kestrel/internal/lab/devnet"
+	"harbor.example/kestrel/internal/lab/load"
+	"harbor.example/kestrel/internal/lab/proxy"
+	"harbor.example/kestrel/internal/lab/testnet"
+)
+
+const (
+	// bootLimit bounds the wait for the nodes to be ready, before the load and after it.
+	bootLimit = 3 * time.Minute
+	// overrunLimit is how far past twice its expected length a run may go.
+	overrunLimit = 3 * time.Minute
+	// failedDrain bounds the wait for final receipts after a step has failed.
+	failedDrain = 15 * time.Second
+)
+
+// Options say how to run a scenario.
+type Options struct {
+	// Binary is the program that the nodes and the anchor run.
+	Binary string
+	// Dir is where the run makes its own folder. Empty means the system's temporary one.
+	Dir string
+	// Logs, if not empty, is a folder that gets the processes' logs and the clients' record.
+	Logs string
+	// Seed fixes keys, wallets, traffic and random faults. 0 means a new one.
+	Seed uint64
+	// Out gets the milestones, and a line of progress at each ProgressEvery.
+	Out           io.Writer
+	ProgressEvery time.Duration
+}
+
+// A run is one scenario in progress.
+type run struct {
+	*Scenario
+	Options
+	plan    *testnet.Plan
+	chainID chain.Hash
+	cluster *devnet.Cluster
+	network *proxy.Network // nil unless a step needs it
+	anchor  *anchorView
+	witness *witness
+	started time.Time
+
+	// Only the steps change these.
+	faults     anchorhttp.Faults
+	dueEpoch   uint64
+	proofsHeld atomic.Bool
+	crashes    atomic.Int64
+
+	mu     sync.Mutex // guards Out and report
+	report Report
+}
+
+// Run plays a scenario, and leaves no process or data behind. An error means that
+// it could not start; whatever goes wrong after that is in the report.
+func Run(ctx context.Context, s *Scenario, options Options) (*Report, error) {
+	options.Seed = cmp.Or(options.Seed, 1+rand.Uint64N(1e15))
+	r := &run{Scenario: s, Options: options, faults: anchorhttp.Faults{Lag: map[chain.Key]time.Duration{}}}
+	r.report = Report{Scenario: s.Name, Unmet: []string{}}
+	parent := cmp.Or(r.Dir, os.TempDir())
+	for _, folder := range []string{parent, cmp.Or(r.Logs, parent)} {
+		if err := os.MkdirAll(folder, 0o755); err != nil {
+			return nil, err
+		}
+	}
+	dir, err := os.MkdirTemp(parent, "kestrel-"+s.Name+"-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	if err := r.prepare(dir); err != nil {
+		return nil, err
+	}
+	defer r.cluster.Kill()
+	if s.needsProxies() {
+		if r.network, err = listenProxies(r.plan.Nodes); err != nil {
+			return nil, err
+		}
+		defer r.network.Close()
+	}
+	if r.witness, err = newWitness(r.plan); err != nil {
+		return nil, err
+	}
+
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	watchers.Go(func() { r.witness.listen(watching) })
+	watchers.Go(func() { r.unmet(r.anchor.follow(watching)) })
+	if err := r.boot(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.play(ctx); err != nil {
+		return nil, err
+	}
+	stopWatching()
+	watchers.Wait()
+	r.report.Passed = r.report.PromisesHeld && len(r.report.Unmet) == 0
+	return &r.report, nil
+}
+
+// prepare checks that the run fits on this machine, and writes the homes.
+func (r *run) prepare(dir string) error {
+	memory, disk, err := free(dir)
+	if err != nil {
+		return err
+	}
+	if r.report.Notes, err = r.fit(memory, disk); err != nil {
+		return err
+	}
+	fmt.Fprintf(r.Out, "%s: %s\n", r.Name, r.Description)
+	for _, note := range r.report.Notes {
+		fmt.Fprintln(r.Out, note)
+	}
+	fmt.Fprintf(r.Out, "Starting the anchor, %d validators and %d on standby, with %d wallets (seed %d).\n",
+		r.Cluster.Validators, r.Cluster.Standby, r.Cluster.Wallets, r.Seed)
+	anchor, places, err := r.places()
+	if err != nil {
+		return err
+	}
+	if r.plan, err = testnet.NewPlan(r.rules(strconv.FormatUint(r.Seed, 10)), anchor, places); err != nil {
+		return err
+	}
+	r.plan.Progress = r.Out
+	if err := r.plan.WriteAll(dir, r.nodeConfig()); err != nil {
+		return err
+	}
+	r.chainID, r.anchor = r.plan.Genesis.ChainID(), newAnchorView(r.plan.AnchorURL(), r.plan.Genesis)
+	r.cluster = &devnet.Cluster{
+		Manifest: r.plan.Manifest(dir), Dir: dir, Logs: r.Logs, Binary: r.Binary,
+		Env: []string{fmt.Sprintf("GOMAXPROCS=%d", r.Cluster.Cores)},
+	}
+	return nil
+}
+
+func (r *run) places() (testnet.Endpoint, []testnet.Place, error) {
+	if runtime.GOOS == "linux" {
+		anchor, places := testnet.OnOwnAddresses(r.size(), r.needsProxies())
+		return anchor, places, nil
+	}
+	if r.needsProxies() {
+		return testnet.Endpoint{}, nil, errors.New("partitions and delays need Linux, where each node can have its own loopback address")
+	}
+	return testnet.OnFreePorts(r.size())
+}
+
+func (r *run) boot(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, bootLimit, fmt.Errorf("the cluster was not running after %s", bootLimit))
+	defer cancel()
+	warm := where(r.size(), func(i int) bool { return !r.Cluster.Cold.has(i) })
+	if err := r.cluster.Boot(ctx, warm); err != nil {
+		return err
+	}
+	return until(ctx, func() bool { return r.witness.top().Height > 0 && r.witness.mesh.Stats().Links == len(warm) })
+}
+
+// play runs the steps beside the load, and then judges what happened.
+func (r *run) play(ctx context.Context) error {
+	r.started = time.Now()
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	var outages []check.Span
+	var wg sync.WaitGroup
+	wg.Go(func() { outages = r.watchOutages(watching) })
+	stepping, stopStepping := context.WithCancelCause(watching)
+	loading, abandon := context.WithCancelCause(ctx)
+	defer abandon(nil)
+	wg.Go(func() {
+		err := r.takeSteps(stepping)
+		r.unmet(err)
+		stopStepping(nil)
+		// The faults that a failed timeline leaves behind may keep payments from ever being final.
+		if err != nil && wait.For(watching, failedDrain) == nil {
+			abandon(errors.New("some payments were not final soon after the failed step"))
+		}
+	})
+	wg.Go(func() {
+		if until(stepping, func() bool { return r.cluster.Failure() != nil }) == nil {
+			stopStepping(errors.New("a process stopped by itself"))
+		}
+	})
+	record, err := load.Run(loading, r.loadConfig(stepping.Done()))
+	stopWatching()
+	wg.Wait()
+	if ctx.Err() != nil {
+		return errors.New("interrupted")
+	}
+	if record == nil {
+		return err
+	}
+	r.unmet(err)
+	r.judge(ctx, record, outages)
+	if r.Logs != "" {
+		return record.Save(filepath.Join(r.Logs, "record.json.gz"))
+	}
+	return nil
+}
+
+func (r *run) takeSteps(ctx context.Context) error {
+	limit := 2*r.length() + overrunLimit
+	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("the steps were not done after %s", limit))
+	defer cancel()
+	for i := range r.Steps {
+		if err := r.take(ctx, &r.Steps[i]); err != nil {
+			return fmt.Errorf("step %d (%s): %w", i+1, &r.Steps[i], err)
+		}
+	}
+	r.say("The load stops. Waiting until every payment is final.")
+	return nil
+}
+
+func (r *run) take(ctx context.Context, step *Step) error {
+	if err := r.await(ctx, step.At); err != nil {
+		return err
+	}
+	if step.Say != "" || step.Do != "wait" {
+		r.say(cmp.Or(step.Say, step.String()))
+	}
+	began := time.Now()
+	if err := actions[step.Do].run(r, ctx, step); err != nil {
+		return err
+	}
+	if step.Within.Duration > 0 {
+		r.say(fmt.Sprintf("%s took %.2f s", step.Do, time.Since(began).Seconds()))
+	}
+	return nil
+}
+
+func (r *run) loadConfig(stop <-chan struct{}) load.Config {
+	phases := []load.Phase{{Rate: r.Load.Rate}}
+	if r.Load.Warmup.Duration > 0 {
+		phases = []load.Phase{{Rate: r.Load.WarmupRate, For: r.Load.Warmup.Duration, Warmup: true}, phases[0]}
+	}
+	var shown time.Duration
+	return load.Config{
+		Plan:   load.Plan{Seed: r.Seed, Family: r.plan.Family, Wallets: r.plan.Wallets, Phases: phases, Whale: r.Load.Whale},
+		Nodes:  r.urls(where(r.size(), func(i int) bool { return !r.Load.Nodes.given() || r.Load.Nodes.has(i) })),
+		Anchor: r.plan.AnchorURL(),
+		Crowd:  r.Load.Crowd, Resend: int(r.Load.Resend), Respend: int(r.Load.Respend), Storm: int(r.Load.Storm),
+		Stop: stop, Say: r.say,
+		Progress: func(p load.Progress) {
+			if elapsed := p.Elapsed.Round(time.Second); elapsed-shown >= r.ProgressEvery {
+				shown = elapsed
+				r.print(p.String())
+			}
+		},
+	}
+}
+
+func (r *run) urls(nodes []int) (urls []string) {
+	for _, i := range nodes {
+		urls = append(urls, r.cluster.Manifest.Nodes[i].API)
+	}
+	return urls
+}

@@ -1,0 +1,149 @@
+// Package scenario owns test runs on real processes: the TOML file that
+// describes one, the faults that it applies from outside the nodes, and the
+// report on what it expected. Packages load and check do the paying and judging.
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/load"
+	"harbor.example/kestrel/internal/lab/testnet"
+	"harbor.example/kestrel/internal/node/home"
+)
+
+const (
+	formatVersion = 1
+)
+
+// A Scenario is one file. See docs/scenarios.md for the meaning of each key.
+type Scenario struct {
+	Name        string  `toml:"-"`
+	Version     int     `toml:"version"`
+	Description string  `toml:"description"`
+	Cluster     Cluster `toml:"cluster"`
+	Load        Load    `toml:"load"`
+	Timeline    `toml:"timeline"`
+	Expect      Expect `toml:"expect"`
+}
+
+// Cluster is the [cluster] table.
+type Cluster struct {
+	Validators    uint16        `toml:"validators"`
+	Standby       uint16        `toml:"standby"`
+	Uneven        bool          `toml:"uneven"`
+	Cold          Nodes         `toml:"cold"`
+	Wallets       int           `toml:"wallets"`
+	Epoch         home.Duration `toml:"epoch"`
+	BlockInterval home.Duration `toml:"block_interval"`
+	MaxValidators int           `toml:"max_validators"`
+	MaxBatch      int           `toml:"max_batch"`
+	Relay         bool          `toml:"relay"`
+	SnapshotEvery int64         `toml:"snapshot_every"`
+	Retain        home.Size     `toml:"retain"`
+	Cores         uint8         `toml:"cores"`
+	LogLevel      string        `toml:"log_level"`
+}
+
+// Load is the [load] table.
+type Load struct {
+	Rate       int           `toml:"rate"`
+	Warmup     home.Duration `toml:"warmup"`
+	WarmupRate int           `toml:"warmup_rate"`
+	Nodes      Nodes         `toml:"nodes"`
+	Whale      bool          `toml:"whale"`
+	Crowd      bool          `toml:"crowd"`
+	Resend     uint32        `toml:"resend"`
+	Respend    uint32        `toml:"respend"`
+	Storm      uint32        `toml:"storm"`
+}
+
+// Timeline is the [timeline] table.
+type Timeline struct {
+	Steps []Step `toml:"steps"`
+}
+
+// Read loads and checks a scenario file.
+func Read(path string) (*Scenario, error) {
+	text, err := home.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return Parse(path, text)
+}
+
+// Parse decodes and checks the text of a scenario file.
+func Parse(path string, text []byte) (*Scenario, error) {
+	node := home.DefaultConfig()
+	s := &Scenario{
+		Name: strings.TrimSuffix(filepath.Base(path), ".toml"), Version: formatVersion,
+		Cluster: Cluster{
+			Validators: 4, Wallets: 10_000, MaxBatch: testnet.DefaultMaxBatch, Cores: 2,
+			Epoch: home.Duration{Duration: 10 * time.Second}, BlockInterval: home.Duration{Duration: time.Second},
+			Relay: node.Anchor.Relay, SnapshotEvery: node.Storage.SnapshotEvery, Retain: node.Storage.Retain, LogLevel: node.Log.Level,
+		},
+		Load: Load{Rate: 200},
+	}
+	if err := home.DecodeTOML(path, text, s); err != nil {
+		return nil, err
+	}
+	s.Load.WarmupRate = cmp.Or(s.Load.WarmupRate, s.Load.Rate)
+	if err := s.check(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return s, nil
+}
+
+func (s *Scenario) check() error {
+	switch {
+	case s.Version != formatVersion:
+		return fmt.Errorf("version is %d, but this program reads version %d", s.Version, formatVersion)
+	case s.Cluster.Cores == 0:
+		return errors.New("cluster.cores must be at least 1")
+	case s.Cluster.BlockInterval.Duration < 0 || s.Cluster.Epoch.Duration <= s.Cluster.BlockInterval.Duration:
+		return errors.New("cluster.epoch must be longer than cluster.block_interval, and neither negative")
+	case s.Load.Rate < 1 || s.Load.Rate > load.MaxRate:
+		return fmt.Errorf("load.rate is %d; want 1 to %d", s.Load.Rate, load.MaxRate)
+	case s.Load.Warmup.Duration < 0 || s.Load.WarmupRate < 1 || s.Load.WarmupRate > load.MaxRate:
+		return fmt.Errorf("load.warmup must not be negative, and load.warmup_rate must be 1 to %d", load.MaxRate)
+	case len(s.Steps) == 0:
+		return errors.New("timeline.steps is empty; the load lasts until the last step")
+	}
+	if err := s.rules("checked").Check(s.size()); err != nil {
+		return fmt.Errorf("cluster: %w", err)
+	}
+	err := errors.Join(
+		s.Cluster.Cold.check("cluster.cold", s.size()),
+		s.Load.Nodes.check("load.nodes", s.size()),
+		s.Expect.Voting.check("expect.voting", s.size()))
+	if err != nil {
+		return err
+	}
+	return s.checkSteps()
+}
+
+// size returns the number of nodes.
+func (s *Scenario) size() int { return int(s.Cluster.Validators) + int(s.Cluster.Standby) }
+
+// rules gives each seed its own keys and wallets.
+func (s *Scenario) rules(seed string) testnet.Rules {
+	c := &s.Cluster
+	return testnet.Rules{
+		Seed: seed, Family: "scenario-" + seed, Wallets: c.Wallets, Epoch: c.Epoch.Duration, BlockInterval: c.BlockInterval.Duration,
+		MaxBatch: c.MaxBatch, MaxValidators: c.MaxValidators, Stakes: testnet.Stakes(int(c.Validators), c.Uneven),
+	}
+}
+
+func (s *Scenario) nodeConfig() home.Config {
+	config := home.DefaultConfig()
+	config.Anchor.Relay, config.Log.Level = s.Cluster.Relay, s.Cluster.LogLevel
+	config.Storage.SnapshotEvery, config.Storage.Retain = s.Cluster.SnapshotEvery, s.Cluster.Retain
+	// Standby nodes are guests too, and must leave room for the witness.
+	config.Limits.Guests += min(s.size(), chain.MaxSetSize)
+	return config
+}

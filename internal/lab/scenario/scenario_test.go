@@ -1,0 +1,160 @@
+package scenario
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/internal/lab/check"
+	"harbor.example/kestrel/internal/lab/load"
+	"harbor.example/kestrel/scenarios"
+)
+
+func parse(steps, rest string) (*Scenario, error) {
+	return Parse("t.toml", fmt.Appendf(nil, "[timeline]\nsteps = [%s]\n%s", steps, rest))
+}
+
+func TestShippedScenariosParse(t *testing.T) {
+	paths, _ := filepath.Glob("../../../scenarios/*.toml")
+	if len(paths) == 0 {
+		t.Fatal("none found")
+	}
+	for _, path := range paths {
+		if s, err := Read(path); err != nil {
+			t.Error(err)
+		} else if s.Description == "" || s.Expect.Resets == nil {
+			t.Errorf("%s has no description, or does not say how many resets it expects", path)
+		}
+	}
+}
+
+func TestBadFilesNameTheCause(t *testing.T) {
+	const wait = `{do = "wait"}`
+	for _, c := range []struct{ steps, rest, cause string }{
+		{``, ``, "timeline.steps is empty"},
+		{wait, "[cluster]\nvalidator = 4", "t.toml:4: cluster.validator: unknown key"},
+		{wait, "[cluster]\nvalidators = '4'", "cluster.validators: want a whole number"},
+		{wait, "[cluster]\nvalidators = 0", "at least 1 validator"},
+		{wait, "[cluster]\nepoch = \"1s\"", "longer than cluster.block_interval"},
+		{wait, "[load]\nrate = 0", "load.rate"},
+		{wait, "[expect]\nvoting = \"0-4\"", "names node 4"},
+		{`{do = "explode"}`, ``, "want one of await-blocks"},
+		{`{do = "kill"}`, ``, "step 1: kill needs nodes"},
+		{`{do = "kill", node = "1"}`, ``, "unknown key"},
+		{`{do = "kill", nodes = "1", by = "1s"}`, ``, "kill does not take by"},
+		{`{do = "kill", nodes = "3-1"}`, ``, "not a choice of nodes"},
+		{`{do = "lag", nodes = "1", by = "-1s"}`, ``, "by is negative"},
+		{`{do = "wipe", nodes = "1", what = "keys"}`, ``, `what is "keys"`},
+		{`{do = "register", nodes = "1"}`, ``, "needs stake"},
+		{`{at = "noon", do = "wait"}`, ``, "not a moment"},
+		{`{at = "anchored-1s", do = "wait"}`, ``, "known ahead"},
+		{`{at = "deadline", do = "wait"}`, ``, "no deadline before"},
+	} {
+		if _, err := parse(c.steps, c.rest); err == nil || !strings.Contains(err.Error(), c.cause) {
+			t.Errorf("%s %s: got %v, want %q", c.steps, c.rest, err, c.cause)
+		}
+	}
+}
+
+func TestLooseTypingIsAccepted(t *testing.T) {
+	text := "\ufeff[timeline]\r\nsteps = [{do = 'register', nodes = ' 3, 0 - 1,1', stake = 0}, {at = 'Deadline - 1.5 s', do = 'kill', nodes = 2}]\r\n"
+	s, err := Parse("t.toml", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := s.Steps[0].String(); got != "register nodes=0-1,3 stake=0" {
+		t.Errorf("got %q", got)
+	}
+	if step := s.Steps[1]; step.At != (Moment{atDeadline, -1500 * time.Millisecond}) || !slices.Equal(step.Nodes.among(4), []int{2}) {
+		t.Errorf("got %+v", step)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(scenarios.Demo)
+	f.Fuzz(func(_ *testing.T, text []byte) {
+		if s, err := Parse("f.toml", text); err == nil {
+			_, _ = s.fit(1e9, 1e9)
+		}
+	})
+}
+
+func TestFitToTheMachine(t *testing.T) {
+	brief := func() *Scenario {
+		s, err := Read("../../../scenarios/brief.toml")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return s
+	}
+	if notes, err := brief().fit(1e12, 1e12); err != nil || notes != nil {
+		t.Errorf("on a large machine: %v, %v", notes, err)
+	}
+	if _, err := brief().fit(8e9, 1e12); err == nil || !strings.Contains(err.Error(), "memory") {
+		t.Errorf("with little memory: %v", err)
+	}
+	if _, err := brief().fit(1e12, 1e9); err == nil || !strings.Contains(err.Error(), "disk") {
+		t.Errorf("with little disk: %v", err)
+	}
+	s := brief()
+	notes, err := s.fit(1e12, 50e9)
+	if _, disk := s.needs(); err != nil || len(notes) != 1 || disk > 50e9 || s.Expect.MinBlocksDiscarded >= 800 {
+		t.Errorf("with disk for part of the depth: %v, %v, needs %.0f", notes, err, disk)
+	}
+}
+
+func TestEachExpectationCanFail(t *testing.T) {
+	s, err := parse(`{do = "wait"}`, `[expect]
+		resets = 1
+		min_blocks_discarded = 5
+		min_payments_rolled_back = 9
+		min_replay_p99 = "1s"
+		min_split = "1s"
+		min_respends = 7
+		min_storm = 100
+		max_reset_wait = "3s"
+		max_steady_p99 = "2s"
+		fallback = true
+		voting = "0-2"`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for cause, spoil := range map[string]func(*outcome){
+		"":                    func(*outcome) {},
+		"nothing was checked": func(o *outcome) { o.Votes = 0 },
+		"signed for fork 2":   func(o *outcome) { o.signed = 2 },
+		"expected 1 resets":   func(o *outcome) { o.required, o.Resets = 2, append(o.Resets, o.Resets[0]) },
+		"never did":           func(o *outcome) { o.Lost = 1 },
+		"steady p99":          func(o *outcome) { o.SteadyP99 = 2.1 },
+		"revoked 1":           func(o *outcome) { o.Resets[0].ReceiptsRevoked = 1 },
+		"reset wait":          func(o *outcome) { o.Resets[0].Wait = check.Forever },
+		"fewer than 5":        func(o *outcome) { o.Resets[0].BlocksDiscarded = 4 },
+		"fewer than 9":        func(o *outcome) { o.Resets[0].PaymentsRolledBack = 8 },
+		"sooner than 1s":      func(o *outcome) { o.Resets[0].ReplayP99 = 0.9 },
+		"only 99 queries":     func(o *outcome) { o.Resets[0].Storm.Least = 99 },
+		"only 0 queries":      func(o *outcome) { o.Resets[0].Storm = nil },
+		"6 nonces":            func(o *outcome) { o.Traffic.Respends = 6 },
+		"neither fork":        func(o *outcome) { o.Splits = nil },
+		"fallback":            func(o *outcome) { o.uncarried = 0 },
+		"voting at the end":   func(o *outcome) { o.voting = []int{0, 1, 2, 3} },
+	} {
+		o := outcome{required: 1, signed: 1, uncarried: 1, voting: []int{0, 1, 2}, Report: &Report{
+			Splits: []check.Seconds{1}, Report: &check.Report{Sent: 1, Votes: 1, Traffic: load.Traffic{Respends: 7},
+				Resets: []check.Reset{{BlocksDiscarded: 5, PaymentsRolledBack: 9, ReplayP99: 1, Wait: 3, Storm: &check.Storm{Least: 100}}}},
+		}}
+		spoil(&o)
+		if unmet := s.Expect.unmet(o, 4); len(unmet) != min(1, len(cause)) || !strings.Contains(fmt.Sprint(unmet), cause) {
+			t.Errorf("want %q, got %v", cause, unmet)
+		}
+	}
+}
+
+func TestAResetThatWasNotMeasuredFails(t *testing.T) {
+	o := outcome{required: 1, Report: &Report{Report: &check.Report{Sent: 1, Votes: 1}}}
+	if unmet := new(Expect).unmet(o, 4); !strings.Contains(fmt.Sprint(unmet), "only 0 of 1 resets") {
+		t.Errorf("got %v", unmet)
+	}
+}

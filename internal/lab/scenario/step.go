@@ -1,0 +1,135 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/node/home"
+)
+
+// A Step is one line of the timeline. Steps run in order: each waits for its moment, and then acts.
+type Step struct {
+	At  Moment `toml:"at"`
+	Do  string `toml:"do"`
+	Say string `toml:"say"`
+
+	// Each action takes some of these.
+	Nodes   Nodes         `toml:"nodes"`
+	Stake   *chain.Stake  `toml:"stake"`
+	Count   uint32        `toml:"count"`
+	Blocks  uint32        `toml:"blocks"`
+	What    string        `toml:"what"`
+	By      home.Duration `toml:"by"`
+	For     home.Duration `toml:"for"`
+	Every   home.Duration `toml:"every"`
+	Within  home.Duration `toml:"within"`
+	Spread  bool          `toml:"spread"`
+	OneWay  bool          `toml:"one_way"`
+	FitDisk bool          `toml:"fit_disk"`
+}
+
+// An action is a value of the key "do", with the other keys that it needs and allows.
+type action struct {
+	run           func(*run, context.Context, *Step) error
+	needs, allows string
+}
+
+var actions = map[string]action{
+	"wait": {run: func(*run, context.Context, *Step) error { return nil }},
+
+	"kill":         {run: onNodes((*run).kill), needs: "nodes"},
+	"stop":         {run: onNodes((*run).stop), needs: "nodes"},
+	"start":        {run: onNodes((*run).start), needs: "nodes"},
+	"pause":        {run: onNodes((*run).pause), needs: "nodes"},
+	"resume":       {run: onNodes((*run).resume), needs: "nodes"},
+	"crash-loop":   {run: onNodes((*run).crashLoop), needs: "nodes every for"},
+	"wipe":         {run: onNodes((*run).wipe), needs: "nodes", allows: "what"},
+	"back-up":      {run: onNodes((*run).backUp), needs: "nodes"},
+	"restore":      {run: onNodes((*run).restore), needs: "nodes", allows: "what"},
+	"await-voting": {run: onNodes((*run).awaitVoting), needs: "nodes within"},
+
+	"partition": {run: (*run).partition, needs: "nodes", allows: "one_way"},
+	"delay":     {run: (*run).delay, needs: "nodes by"},
+	"heal":      {run: (*run).heal},
+
+	"kill-anchor":    {run: (*run).killAnchor},
+	"start-anchor":   {run: (*run).startAnchor},
+	"hold-proofs":    {run: holdProofs(true)},
+	"release-proofs": {run: holdProofs(false)},
+	"lag":            {run: (*run).lag, needs: "nodes", allows: "by spread"},
+	"register":       {run: (*run).register, needs: "nodes stake"},
+	"flood":          {run: (*run).flood, needs: "count"},
+
+	"pile-up":      {run: (*run).pileUp, needs: "blocks", allows: "fit_disk"},
+	"await-blocks": {run: (*run).awaitBlocks, needs: "blocks within"},
+	"expect-stall": {run: (*run).expectStall, needs: "for"},
+}
+
+// arguments returns the action's keys that the step gives, with their values.
+func (s *Step) arguments() map[string]any {
+	given := map[string]any{}
+	for field, value := range reflect.ValueOf(*s).Fields() {
+		if key := field.Tag.Get("toml"); !value.IsZero() && key != "at" && key != "do" && key != "say" {
+			given[key] = reflect.Indirect(value).Interface()
+		}
+	}
+	return given
+}
+
+func (s *Step) String() string {
+	text, arguments := s.Do, s.arguments()
+	for _, key := range slices.Sorted(maps.Keys(arguments)) {
+		text += fmt.Sprintf(" %s=%v", key, arguments[key])
+	}
+	return text
+}
+
+func (s *Step) check(size int) error {
+	action, known := actions[s.Do]
+	if !known {
+		return fmt.Errorf("do is %q; want one of %s", s.Do, strings.Join(slices.Sorted(maps.Keys(actions)), ", "))
+	}
+	arguments := s.arguments()
+	for key := range strings.FieldsSeq(action.needs) {
+		if arguments[key] == nil {
+			return fmt.Errorf("%s needs %s", s.Do, key)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(arguments)) {
+		if !slices.Contains(strings.Fields(action.needs+" "+action.allows), key) {
+			return fmt.Errorf("%s does not take %s", s.Do, key)
+		}
+		if d, ok := arguments[key].(home.Duration); ok && d.Duration < 0 {
+			return fmt.Errorf("%s is negative", key)
+		}
+	}
+	if s.folders() == nil {
+		return fmt.Errorf(`what is %q; want "data", "signer" or "both"`, s.What)
+	}
+	return s.Nodes.check("nodes", size)
+}
+
+func (s *Scenario) checkSteps() error {
+	registered := false
+	for i := range s.Steps {
+		step := &s.Steps[i]
+		if err := step.check(s.size()); err != nil {
+			return fmt.Errorf("step %d: %w", i+1, err)
+		}
+		if step.At.event == atDeadline && !registered {
+			return fmt.Errorf("step %d: there is no deadline before a register or flood step", i+1)
+		}
+		registered = registered || step.Do == "register" || step.Do == "flood"
+	}
+	return nil
+}
+
+// needsProxies reports whether any step acts on the links between nodes.
+func (s *Scenario) needsProxies() bool {
+	return slices.ContainsFunc(s.Steps, func(step Step) bool { return step.Do == "partition" || step.Do == "delay" || step.Do == "heal" })
+}

@@ -1,0 +1,137 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/disk"
+)
+
+var (
+	errAnchorUnreachable = errors.New("the anchor can't be reached")
+	errProofHeld         = errors.New("proofs are held")
+)
+
+// anchorHost is the machine that the anchor runs on. Its clock is the world's.
+type anchorHost struct {
+	key       chain.Signer
+	disk      *disk.Memory
+	fuse      *fuse
+	authority *anchor.Authority
+	// holds counts the faults that lose every proof.
+	holds int
+	// uploadTime is how long each certificate of a proof takes to arrive.
+	uploadTime time.Duration
+}
+
+func (w *world) startAnchor() {
+	a := &w.anchor
+	if a.authority != nil {
+		return
+	}
+	w.note("anchor start")
+	authority, err := anchor.OpenAuthority(w.genesis, a.key, w.verifier(), a.disk, w.now)
+	w.must(err)
+	a.authority = authority
+	a.disk.SetHook(func(disk.Op, string) error { return a.fuse.burn() })
+	w.tickAnchor(authority)
+	w.readAnchorEverywhere()
+}
+
+func (w *world) stopAnchor() {
+	if a := &w.anchor; a.authority != nil {
+		w.note("anchor stop")
+		a.authority, a.fuse, a.disk = nil, nil, a.disk.Crash(w.dice.Rand)
+	}
+}
+
+func (w *world) tickAnchor(authority *anchor.Authority) {
+	if w.anchor.authority != authority {
+		return
+	}
+	var next chain.Time
+	err := w.callAnchor(func(a *anchor.Authority) (err error) {
+		next, err = a.Tick(w.now)
+		return err
+	})
+	if !errors.Is(err, errAnchorUnreachable) {
+		w.must(err)
+		w.at(next, func() { w.tickAnchor(authority) })
+	}
+}
+
+// callAnchor makes one call, and shows what it added to the model and to the nodes.
+func (w *world) callAnchor(call func(*anchor.Authority) error) error {
+	a := &w.anchor
+	if a.authority == nil {
+		return errAnchorUnreachable
+	}
+	err := call(a.authority)
+	if a.fuse != nil && a.fuse.blown {
+		// It restarts at once, so that no registration turns up after the fault budget was judged without it.
+		w.note("anchor crashed between two writes")
+		w.stopAnchor()
+		w.startAnchor()
+		return errAnchorUnreachable
+	}
+	if w.model.readLog(a.authority.Log()) {
+		w.readAnchorEverywhere()
+	}
+	return err
+}
+
+func (w *world) prove(run []chain.Certificate) error {
+	if w.anchor.holds > 0 {
+		return errProofHeld
+	}
+	for i := range run {
+		w.model.sawHeader(run[i].Header)
+	}
+	err := w.callAnchor(func(a *anchor.Authority) error { return a.Prove(w.now, run) })
+	if err != nil {
+		w.note("proof refused", err)
+	}
+	return err
+}
+
+// holdProofs loses all proofs, and returns the call that ends that.
+func (w *world) holdProofs() (release func()) {
+	w.anchor.holds++
+	return func() { w.anchor.holds-- }
+}
+
+func (w *world) readAnchorEverywhere() {
+	for _, n := range w.nodes {
+		if n.running() {
+			w.readAnchor(n.process)
+		}
+	}
+}
+
+// readAnchor shows a process the log as it is now, after the node's lag.
+func (w *world) readAnchor(p *process) {
+	authority := cmp.Or(p.staleAnchor, w.anchor.authority)
+	if authority == nil || p.cutFromAnchor || w.adversary.ignoresDeadline(p) {
+		return
+	}
+	entries := authority.Log().Entries(0, math.MaxInt)
+	var head *anchor.Head
+	if !p.hasHead {
+		fresh := authority.Head(p.challenge)
+		head, p.hasHead = &fresh, true
+	}
+	p.later(p.lag+w.delay(), func() {
+		p.input(func() {
+			if known := p.replica.Anchor().Len(); known < uint64(len(entries)) {
+				w.must(p.replica.AnchorEntries(entries[known:]))
+			}
+			if head != nil {
+				w.must(p.replica.AnchorHead(*head))
+			}
+		})
+	})
+}

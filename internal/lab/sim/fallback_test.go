@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// Order matters, since a payment may spend what an earlier one brought. Here some proposers miss the batch before theirs.
+func TestFallbackKeepsItsOrderWhenProposersLag(t *testing.T) {
+	t.Parallel()
+	shape := func(p *plan) { p.spares, p.lateSpares, p.paymentGap, p.maxBatch = 4, 4, 24*time.Hour, 4 }
+	play(t, 6, shape, func(w *world) {
+		w.wallets.stopped = true
+		release := w.holdProofs()
+		w.commitBlocks(2)
+		// Senders take turns, so that nonces alone keep no order.
+		for i := range uint64(15) {
+			for k := range uint64(w.plan.maxBatch) {
+				w.nodes[0].process.submit(w.newPaymentFor(1+int(i%5), i/5*uint64(w.plan.maxBatch)+k, longLife))
+			}
+		}
+		w.commitBlocks(18)
+		before := w.committedPayments()
+		w.expect(len(before) == len(w.wallets.payments), "only %d payments committed", len(before))
+		old := w.resetWithoutHolders(release)
+		w.demandProgress(payments)
+
+		w.untilHealed(w.drop(func(_, to *node, m *wire.Message) bool {
+			return m.Proposal != nil && m.Proposal.Round == 0 && m.Proposal.Header.Height%3 == 0 && slices.Contains(w.nodes[6:], to)
+		}))
+		each(old, (*node).start)
+		w.within(settlementLimit, "all are re-included", func() bool { return len(w.committedPayments()) == len(before) })
+		w.expect(slices.Equal(w.committedPayments(), before), "they came back in another order")
+	})
+}
+
+// A new account is paid and then pays a wallet that needs the money. All the proposers must borrow these.
+func TestBorrowedPaymentsKeepTheirOrderThroughANewAccount(t *testing.T) {
+	t.Parallel()
+	shape := func(p *plan) { p.spares, p.lateSpares, p.paymentGap = 4, 4, 24*time.Hour }
+	play(t, 6, shape, func(w *world) {
+		w.wallets.stopped = true
+		release := w.holdProofs()
+		w.commitBlocks(2)
+		for i, step := range []struct{ from, to, amount int }{{1, 0, 300}, {0, 2, 200}, {2, 3, openingBalance + 100}} {
+			pay := w.signPayment(step.from, chain.Payment{
+				To: w.wallets.keys[step.to].Public(), Amount: uint64(step.amount), Expires: w.now.Add(longLife).Seconds(),
+			})
+			w.nodes[0].process.submit(pay)
+			w.within(commitLimit, "the payment commits", func() bool { return len(w.committedPayments()) > i })
+			w.commitBlocks(1)
+		}
+		payeeBalance := func() uint64 {
+			return w.model.batch(w.model.head().Tip.ID).accounts[w.wallets.keys[3].Public()].Balance
+		}
+		before := payeeBalance()
+		w.expect(before > openingBalance, "the last payment did not pay")
+		old := w.resetWithoutHolders(release)
+		w.demandProgress(payments)
+
+		each(old, (*node).start)
+		w.within(settlementLimit, "all are re-included", func() bool { return len(w.committedPayments()) == 3 })
+		w.expect(payeeBalance() == before, "the last payee has %d, and had %d", payeeBalance(), before)
+	})
+}
+
+// resetWithoutHolders brings a reset to a new set while the old one, which it returns, is down.
+func (w *world) resetWithoutHolders(releaseProofs func()) (old []*node) {
+	old = w.nodes[:4]
+	each(old, (*node).cutPower)
+	w.replaceSet()
+	releaseProofs()
+	w.awaitReset()
+	return old
+}
+
+// committedPayments lists the chain's payments, newest first.
+func (w *world) committedPayments() (all []chain.Payment) {
+	for b := w.model.batch(w.model.head().Tip.ID); b.body != nil; b = b.parent {
+		for i := b.body.Len() - 1; i >= 0; i-- {
+			all = append(all, b.body.Payment(i))
+		}
+	}
+	return all
+}

@@ -1,0 +1,197 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/peer/shard"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// A forger is the adversary acting as one of its nodes.
+type forger struct {
+	*adversary
+	p *process
+}
+
+// Each rewrite changes a shallow copy of an outgoing message, and reports false if it does not apply.
+var rewrites = map[string]func(forger, *wire.Message) bool{
+	"equivocate in votes":        forger.equivocate,
+	"claim a future fork":        forger.claimFuture,
+	"overstate status":           forger.overstate,
+	"lie in reports and surveys": forger.lie,
+	"withhold shards":            forger.withholdShards,
+	"stream forged parts":        forger.forgePart,
+	"serve bad sync data":        forger.serveBadData,
+	"send malformed messages":    forger.garble,
+	"forward junk payments":      forger.forwardJunk,
+	"stay silent":                func(_ forger, m *wire.Message) bool { *m = wire.Message{Status: m.Status}; return true },
+
+	"propose a rival block":      rival(func(f forger, p *wire.Proposal) *chain.Batch { return f.freshBatch(p, nil) }),
+	"respend ahead of the carry": rival(forger.respend),
+	"replay a payment":           rival(forger.replay),
+	"propose an invalid batch":   rival(forger.invalidBatch),
+	"censor registrations":       rival(forger.censor),
+	"invent registrations":       rival(forger.invent),
+	"invent a carry":             rival(forger.inventCarry),
+}
+
+var trickNames = append(slices.Sorted(maps.Keys(rewrites)), twins, voteForAll, extendOldFork, submitBadProof)
+
+func (f forger) sign(ballot chain.Ballot) chain.Vote {
+	return chain.Vote{Ballot: ballot, Signature: f.p.key.Sign(ballot.Digest(f.w.chainID))}
+}
+
+func (f forger) equivocate(m *wire.Message) bool {
+	m.Votes = slices.Clone(m.Votes)
+	for i, vote := range m.Votes {
+		vote.Value = pick(f.w.dice, chain.Hash{}, f.w.dice.hash())
+		m.Votes[i] = f.sign(vote.Ballot)
+	}
+	return len(m.Votes) > 0
+}
+
+// far returns a distance that is small, large or enough to overflow.
+func (f forger) far() uint64 { return pick[uint64](f.w.dice, 1, 1, 2, 5, 1000, 1<<31, 1<<63, 1<<64-1) }
+
+func (f forger) claimFuture(m *wire.Message) bool {
+	if len(m.Votes) == 0 {
+		return false
+	}
+	ballot := m.Votes[0].Ballot
+	switch f.w.dice.IntN(3) {
+	case 0:
+		ballot.Fork += chain.Fork(f.far())
+		m.Commits = []chain.Certificate{f.certifyAlone(chain.Header{Fork: ballot.Fork, Height: ballot.Height, Carrying: true})}
+	case 1:
+		ballot.Height += chain.Height(f.far())
+	default:
+		ballot.Round += chain.Round(f.far())
+	}
+	m.Votes = append(slices.Clone(m.Votes), f.sign(ballot))
+	return true
+}
+
+// certifyAlone makes a certificate that claims every validator, with only the forger's signature.
+func (f forger) certifyAlone(block chain.Header) chain.Certificate {
+	set := f.w.members.sets[min(block.SetCursor, uint64(len(f.w.members.sets)-1))]
+	block.SetHash = set.Hash()
+	c := chain.Certificate{Header: block, Step: chain.Precommit}
+	for i := range set.Len() {
+		c.Signers, c.Signatures = append(c.Signers, uint16(i)), append(c.Signatures, f.sign(c.Ballot()).Signature)
+	}
+	return c
+}
+
+func (f forger) overstate(m *wire.Message) bool {
+	if m.Status == nil {
+		return false
+	}
+	s := *m.Status
+	m.Status = &s
+	for _, field := range []*uint64{(*uint64)(&s.Fork), (*uint64)(&s.Height), &s.Valid, &s.Entries, &s.Registrations, &s.Held} {
+		if f.w.dice.chance(0.4) {
+			*field += f.far()
+		}
+	}
+	s.Oldest, s.Snapshots = 0, []chain.Height{f.w.model.checkpoint().Height, s.Height}
+	return true
+}
+
+func (f forger) lie(m *wire.Message) bool {
+	if m.Report != nil {
+		m.Report = &wire.Report{Fork: m.Report.Fork}
+		if head := f.w.model.head(); f.w.dice.chance(0.3) {
+			head.Fork, head.Height, head.Tip = m.Report.Fork-1, head.Height+50, chain.BatchRef{ID: f.w.dice.hash(), Seq: head.Tip.Seq + 50}
+			m.Report.Orphans = []chain.Certificate{f.certifyAlone(head)}
+		} else if len(f.certificates) > 0 {
+			m.Report.Orphans = []chain.Certificate{pick(f.w.dice, f.certificates...)}
+		}
+	}
+	if s := m.Survey; s != nil {
+		m.Survey = &wire.Survey{Challenge: s.Challenge, Fork: s.Fork, Height: pick(f.w.dice, 0, s.Height+chain.Height(f.far()))}
+		if f.w.dice.chance(0.5) {
+			framed := f.sign(chain.Ballot{Position: chain.Position{Fork: s.Fork, Height: s.Height + 100, Step: chain.Prevote}})
+			m.Survey.Yours, m.Survey.Valid = &framed, f.far()
+		}
+	}
+	return m.Report != nil || m.Survey != nil
+}
+
+func (f forger) withholdShards(m *wire.Message) bool {
+	if m.Shard == nil && (m.Proposal == nil || m.Batch == nil) {
+		return false
+	}
+	if s := m.Shard; s != nil && f.w.dice.chance(0.3) {
+		m.Shard = &shard.Shard{Index: s.Index, Data: f.flip(s.Data), Path: s.Path}
+	} else {
+		m.Shard, m.Batch = nil, nil
+	}
+	return true
+}
+
+// part announces payments ahead of a proposal, in one shard that the receiver is asked to relay.
+func (f forger) part(height chain.Height, payments []byte) *wire.Message {
+	layout, shards := shard.Split(payments, 1)
+	part := &wire.Part{Streamer: f.p.id, Height: height, Shards: layout}
+	part.Signature = f.p.key.Sign(part.Claim(f.w.chainID).Digest)
+	return &wire.Message{Part: part, Shard: &shards[0], Relay: true}
+}
+
+func (f forger) forgePart(m *wire.Message) bool {
+	if m.Part == nil || len(f.w.wallets.payments) == 0 {
+		return false
+	}
+	payments := f.flip(f.w.recentPayment().Append(nil))
+	*m = *f.part(m.Part.Height+chain.Height(f.w.dice.IntN(3)), payments[:pick(f.w.dice, chain.PaymentSize, chain.PaymentSize, 7)])
+	return true
+}
+
+func (f forger) flip(data []byte) []byte {
+	data = append(slices.Clone(data), make([]byte, max(0, 1-len(data)))...)
+	data[f.w.dice.IntN(len(data))] ^= 1 << f.w.dice.IntN(8)
+	return data
+}
+
+func (f forger) serveBadData(m *wire.Message) bool {
+	switch {
+	case len(m.Commits) > 0 && f.w.dice.chance(0.5):
+		block := m.Commits[0].Header
+		block.Tip.ID = f.w.dice.hash()
+		m.Commits = []chain.Certificate{f.certifyAlone(block)}
+	case len(m.Commits) > 0 && len(f.certificates) > 0:
+		m.Commits = []chain.Certificate{pick(f.w.dice, f.certificates...), m.Commits[len(m.Commits)-1]}
+	case m.Batch != nil && m.Proposal == nil:
+		m.Batch = &chain.Batch{Header: m.Batch.Header, Body: f.flip(m.Batch.Body)}
+	case len(m.Commits)+len(m.Entries)+len(m.Headers)+len(m.BatchHeaders) > 0 || m.Piece != nil || m.Valid != nil:
+		return f.garble(m)
+	default:
+		return false
+	}
+	return true
+}
+
+// garble flips bits of the encoded message, and sends it if it still decodes.
+func (f forger) garble(m *wire.Message) bool {
+	data := codec.Encode(m)
+	for range 4 {
+		var garbled wire.Message
+		if codec.Decode(f.flip(data), &garbled) == nil {
+			*m = garbled
+			return true
+		}
+	}
+	return false
+}
+
+func (f forger) forwardJunk(m *wire.Message) bool {
+	if len(f.w.wallets.payments) == 0 || m.Proposal != nil {
+		return false
+	}
+	stolen := f.w.recentPayment().Payment
+	stolen.Amount += uint64(f.w.dice.IntN(2))
+	m.Payments = append(stolen.Append(slices.Clone(m.Payments)), make([]byte, pick(f.w.dice, 0, 0, 7))...)
+	return true
+}

@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/shard"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// largeSet is enough for a third of the relays to be more than the fewest shards.
+const largeSet = 60
+
+// playLarge runs a script once and stops there, since settling a large set takes long.
+func playLarge(t *testing.T, maxBatch int, script func(*world)) {
+	t.Helper()
+	p := quietPlan(1)
+	noWallets(&p)
+	p.validators, p.maxValidators, p.maxBatch = largeSet, largeSet, maxBatch
+	if v := simulate(p, nil, script).Violation; v != nil {
+		t.Fatal(v)
+	}
+}
+
+func TestProposerOfALargeSetGetsFewPaymentMessages(t *testing.T) {
+	t.Parallel()
+	// Nodes forward fastest just before a proposal is due.
+	const window, perSecond, paymentGap = 200 * time.Millisecond, 2500, 5 * time.Millisecond
+	playLarge(t, 16, func(w *world) {
+		turn := w.awaitTurn(anyTurn)
+		w.runToDue(turn, -window)
+		messages, nonce := 0, uint64(0)
+		w.drop(func(_, to *node, m *wire.Message) bool {
+			if to == turn.proposer && len(m.Payments) > 0 {
+				messages++
+			}
+			return false
+		})
+		for ; w.now < turn.due; w.runFor(paymentGap) {
+			for _, n := range w.nodes {
+				n.process.submit(w.newPaymentFor(1, nonce, longLife))
+				nonce++
+			}
+		}
+		// The window's ends can add or take one message a node.
+		want := int(perSecond * window / time.Second)
+		w.expect(messages >= want-largeSet && messages <= want+largeSet, "%d messages in %s, want about %d", messages, window, want)
+	})
+}
+
+// Hung validators keep their links, so a source counts fewer relays than each relay has peers.
+func TestLargeSetRelaysEveryShardAndPullsNoBatch(t *testing.T) {
+	t.Parallel()
+	// The first part is just large enough for its number of shards to depend on the number of relays.
+	const partPayments, restPayments = 12_000, 1000
+	for name, hung := range map[string]int{"all up": 0, "a tenth hung": largeSet / 10} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			playLarge(t, 32*partPayments, func(w *world) {
+				w.commitBlocks(1)
+				live := w.nodes[hung:]
+				each(w.nodes[:hung], func(n *node) { pause(n) })
+				w.runFor(3 * time.Second)
+				turn := w.awaitTurn(func(t turn) bool { return t.proposer.index >= hung })
+				shards := w.watchRelays()
+				w.payAt(turn.proposer, 1, partPayments)
+				w.runToDue(turn, -100*time.Millisecond)
+				w.payAt(turn.proposer, 2, restPayments)
+				w.expectNextBatchOf(partPayments + restPayments)
+				w.runFor(200 * time.Millisecond)
+
+				w.expect(shards.ofParts > 0 && shards.ofProposals > 0, "%d shards of parts and %d of proposals", shards.ofParts, shards.ofProposals)
+				w.expect(len(shards.unrelayed) == 0, "%d shards were not passed on", len(shards.unrelayed))
+				for _, n := range live {
+					status := n.process.replica.Status()
+					w.expect(status.Height == turn.height && status.Counters.BatchesPulled == 0, "%s lacks the batch, or pulled it", n)
+				}
+			})
+		})
+	}
+}
+
+// relayWatch counts the shards given to relays, and keeps those not yet passed on.
+type relayWatch struct {
+	ofParts, ofProposals int
+	unrelayed            map[*shard.Shard]bool
+}
+
+func (w *world) watchRelays() *relayWatch {
+	s := &relayWatch{unrelayed: map[*shard.Shard]bool{}}
+	w.drop(func(_, _ *node, m *wire.Message) bool {
+		switch {
+		case !m.Relay:
+			delete(s.unrelayed, m.Shard)
+			return false
+		case m.Part != nil:
+			s.ofParts++
+		default:
+			s.ofProposals++
+		}
+		s.unrelayed[m.Shard] = true
+		return false
+	})
+	return s
+}
+
+func TestLargeSetRelaysNoPartThatIsCutTooCoarsely(t *testing.T) {
+	t.Parallel()
+	const small, large = 100, 40_000
+	playLarge(t, 3*large, func(w *world) {
+		turn := w.awaitTurn(anyTurn)
+		shards, relay := w.watchRelays(), w.bystander(turn)
+		for _, c := range []struct {
+			payments, shards int
+			relayed          bool
+		}{{small, 15, false}, {small, 16, true}, {large, largeSet/3 - 1, false}, {large, largeSet / 3, true}} {
+			part, cut := w.signPart(turn.proposer, turn.height, make([]byte, c.payments*chain.PaymentSize), c.shards)
+			turn.proposer.process.Send(relay.id, &wire.Message{Part: part, Shard: &cut[0], Relay: true})
+			w.runFor(2 * w.plan.latency)
+			w.expect(shards.unrelayed[&cut[0]] != c.relayed, "%d payments in %d shards: want relayed %t", c.payments, c.shards, c.relayed)
+		}
+	})
+}

@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"errors"
+	"strconv"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/replica/signer"
+)
+
+// peerAddress is every validator's address. Simulated links go by key.
+const peerAddress = "sim:1"
+
+var (
+	errPowerCut = errors.New("simulated power cut")
+	errDiskFull = errors.New("simulated full disk")
+)
+
+// A node is a machine: a key, its disks, and the process that runs on them now.
+type node struct {
+	w     *world
+	index int
+	key   chain.Signer
+	id    chain.Key
+
+	data, signerDisk *disk.Memory
+	receiptIndex     disk.Dir
+	backup           *backup
+	fuse             *fuse
+	process          *process
+
+	skew, lag time.Duration
+	// unborn is a spare that has never run. retired is a member of a dead old set.
+	unborn, retired bool
+	// cutFromAnchor means that the node can neither read nor prove.
+	cutFromAnchor bool
+	// staleAnchor, if set, answers the node in place of the real one.
+	staleAnchor *anchor.Authority
+	// crashLooping lights a new fuse at each start.
+	crashLooping bool
+
+	// What follows counts against the fault budget.
+	byzantine bool
+	// forgetful means that its signing record was restored, so it may have lost votes that no peer shows it.
+	forgetful bool
+	wildClock bool
+	// lostData is set from a wipe or restore until the node has caught up with what was committed then.
+	lostData bool
+	lostAt   chain.Header
+	// damaged means that a bit has flipped on its data disk.
+	damaged bool
+	// losses counts its wipes and restores.
+	losses int
+
+	signatures signatures
+	// shown is the last receipt that it gave for each payment.
+	shown map[*payment]shownReceipt
+}
+
+type backup struct{ data, signerDisk *disk.Memory }
+
+// A fuse lets some more changes to a disk through, and fails the rest.
+type fuse struct {
+	changes int
+	err     error
+	blown   bool
+}
+
+func (f *fuse) burn() error {
+	if f == nil {
+		return nil
+	}
+	if f.changes > 0 {
+		f.changes--
+		return nil
+	}
+	f.blown = true
+	return f.err
+}
+
+func (w *world) addNode(key chain.Signer) *node {
+	n := &node{
+		w: w, index: len(w.nodes), key: key, id: key.Public(), data: disk.NewMemory(), signerDisk: disk.NewMemory(),
+		lag: w.dice.span(0, w.plan.maxLag), skew: w.dice.span(-w.plan.maxSkew, w.plan.maxSkew),
+		signatures: newSignatures(), shown: map[*payment]shownReceipt{},
+	}
+	w.must(signer.Create(n.signerDisk))
+	w.nodes = append(w.nodes, n)
+	w.byKey[n.id] = append(w.byKey[n.id], n)
+	return n
+}
+
+func (n *node) String() string { return "n" + strconv.Itoa(n.index) }
+
+func (n *node) honest() bool    { return !n.byzantine }
+func (n *node) running() bool   { return n.process != nil }
+func (n *node) untrusted() bool { return n.byzantine || n.forgetful || n.wildClock }
+func (n *node) faulty() bool    { return n.untrusted() || n.lostData || n.damaged }
+
+func (n *node) localTime() chain.Time { return n.w.now.Add(n.skew) }
+
+func (n *node) start() {
+	if n.running() || n.retired {
+		return
+	}
+	n.unborn = false
+	n.w.note("start", n)
+	if n.crashLooping {
+		n.fuse = &fuse{changes: n.w.dice.IntN(30), err: errPowerCut}
+	}
+	hook := func(disk.Op, string) error { return n.fuse.burn() }
+	n.data.SetHook(hook)
+	n.signerDisk.SetHook(hook)
+	if n.receiptIndex == nil {
+		n.receiptIndex = disk.NewMemory()
+	}
+	n.process = newProcess(n)
+	n.process.open()
+}
+
+// kill ends the process. Its unsynced writes stay, and its links close at once.
+func (n *node) kill() { n.stop((*disk.Memory).Clone, n.w.plan.latency) }
+
+// cutPower loses unsynced writes, and leaves peers to find out by timeout.
+func (n *node) cutPower() {
+	n.stop(func(m *disk.Memory) *disk.Memory { return m.Crash(n.w.dice.Rand) }, linkTimeout)
+}
+
+func (n *node) stop(survivor func(*disk.Memory) *disk.Memory, noticedWithin time.Duration) {
+	if !n.running() {
+		return
+	}
+	n.w.note("stop", n)
+	n.process, n.fuse = nil, nil
+	n.data, n.signerDisk = survivor(n.data), survivor(n.signerDisk)
+	if n.w.dice.chance(0.5) {
+		n.receiptIndex = nil
+	}
+	n.w.after(n.w.dice.span(0, noticedWithin), func() { n.w.relink(n) })
+}
+
+func (n *node) takeBackup() {
+	if !n.damaged {
+		n.backup = &backup{n.data.Crash(n.w.dice.Rand), n.signerDisk.Crash(n.w.dice.Rand)}
+	}
+}
+
+// replaceDisks stops the node and swaps its disks. A nil signerDisk keeps the signing record.
+func (n *node) replaceDisks(data, signerDisk *disk.Memory) {
+	n.cutPower()
+	n.data, n.receiptIndex, n.damaged = data, nil, false
+	if signerDisk != nil {
+		n.signerDisk = signerDisk
+	}
+	n.markLoss()
+}
+
+func (n *node) markLoss() {
+	n.lostData, n.lostAt = true, n.w.model.head()
+	n.losses++
+	clear(n.shown)
+}

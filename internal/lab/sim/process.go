@@ -1,0 +1,265 @@
+package sim
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/internal/payments/pool"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica"
+)
+
+// maxStepsAtOnce is far more than any burst of work needs, so more means a busy loop.
+const maxStepsAtOnce = 20_000
+
+// A process is one life of a node. It is the replica's Env, in place of internal/node.
+type process struct {
+	*node
+	replica *replica.Replica
+	books   *store.Books
+	pool    *pool.Pool
+	history *history.History
+	watch   *watch
+
+	challenge chain.Hash
+	hasHead   bool
+
+	wanted map[chain.Key]bool
+	links  []*process
+	// inbox holds inputs until the loop's next pass, which is at wake.
+	inbox []func()
+	wake  chain.Time
+	lanes [replica.Parallel]lane
+	// held has the work that came due during a pause.
+	paused bool
+	held   []func()
+	// slowness is added to each job's time.
+	slowness time.Duration
+
+	second chain.Time
+	steps  int
+}
+
+// A lane's first job is the one that is running.
+type lane []func() func()
+
+const never = chain.Time(math.MaxInt64)
+
+func newProcess(n *node) *process {
+	return &process{node: n, challenge: n.w.dice.hash(), links: make([]*process, len(n.w.nodes)), wake: never}
+}
+
+func (p *process) alive() bool { return p.process == p }
+
+// doomed means that the power went during this event, so nothing more may leave the node.
+func (p *process) doomed() bool {
+	return p.fuse != nil && p.fuse.blown && errors.Is(p.fuse.err, errPowerCut)
+}
+
+func (p *process) open() {
+	if p.survives(p.assemble()) {
+		p.step()
+		p.w.readAnchor(p)
+	}
+}
+
+func (p *process) assemble() (err error) {
+	w := p.w
+	if p.books, err = w.openBooks(p.data); err != nil {
+		return err
+	}
+	p.pool = pool.New(w.chainID, w.verifier(), p.books, pool.DefaultLimits(w.plan.maxBatch))
+	p.history, err = history.Open(history.Config{
+		Genesis: w.genesis, Books: p.books, Store: p.receiptIndex, Dir: p.data,
+		Session: w.dice.Uint64(), Now: p.localTime, Layout: history.TinyLayout,
+	})
+	if err != nil {
+		return err
+	}
+	p.watch = &watch{Observer: p.history, p: p}
+	p.replica, err = replica.Open(replica.Config{
+		Genesis: w.genesis, Key: watchedKey{p.node}, Verifier: w.verifier(), Challenge: p.challenge,
+		Relay: w.plan.relay, SnapshotEvery: w.plan.snapshotEvery, SegmentBytes: 4096, DirectBytes: w.plan.directBytes,
+		Data: p.data, SignerDir: p.signerDisk, Books: p.books, Pool: p.pool, Env: p, Observer: p.watch, Log: p.logger(),
+	}, p.localTime())
+	return err
+}
+
+// survives ends the process if its disk failed. Any other error is a violation.
+func (p *process) survives(err error) bool {
+	switch {
+	case p.doomed():
+		p.w.note("crashed between two writes", p)
+		pick(p.w.dice, p.cutPower, p.kill)()
+	case errors.Is(err, errDiskFull):
+		p.w.note("stopped by a full disk", p, err)
+		p.kill()
+	case err != nil && p.damaged:
+		p.w.note("stopped by a damaged file", p, err)
+		p.replaceDisks(disk.NewMemory(), nil)
+	case err != nil && p.byzantine:
+		p.kill()
+	case err != nil:
+		p.w.fail("node stopped", "%s: %v", p, err)
+	default:
+		return true
+	}
+	p.w.after(p.w.dice.span(0, time.Second), p.start)
+	return false
+}
+
+// later runs work after d, unless the process has ended. A pause holds it back.
+func (p *process) later(d time.Duration, work func()) {
+	p.w.after(d, func() {
+		switch {
+		case !p.alive():
+		case p.paused:
+			p.held = append(p.held, work)
+		default:
+			work()
+		}
+	})
+}
+
+func (p *process) resume() {
+	p.paused = false
+	for _, work := range p.held {
+		p.later(0, work)
+	}
+	p.held = nil
+}
+
+// input queues a call on the loop. Those that arrive close together share one Step.
+func (p *process) input(call func()) {
+	p.inbox = append(p.inbox, call)
+	p.wakeAt(p.w.now + 1)
+}
+
+func (p *process) wakeAt(t chain.Time) {
+	if t >= p.wake {
+		return
+	}
+	p.wake = t
+	p.later(t.Sub(p.w.now), func() {
+		if p.wake == t {
+			p.step()
+		}
+	})
+}
+
+func (p *process) step() {
+	p.wake = never
+	if second := p.w.now / 1000; second != p.second {
+		p.second, p.steps = second, 0
+	}
+	if p.steps++; p.steps > maxStepsAtOnce {
+		p.w.fail("busy loop", "%s stepped %d times in a second", p, p.steps)
+	}
+	p.replica.SetTime(p.localTime())
+	for i := 0; i < len(p.inbox); i++ {
+		p.inbox[i]()
+	}
+	clear(p.inbox)
+	p.inbox = p.inbox[:0]
+	wake, err := p.replica.Step(p.localTime())
+	if err == nil && !p.doomed() {
+		err = p.watch.afterStep()
+	}
+	if p.survives(err) {
+		p.wakeAt(max(wake.Add(-p.skew), p.w.now))
+	}
+}
+
+// Run implements replica.Env. A job takes effect at one instant, and the loop hears of it later.
+func (p *process) Run(name replica.Lane, job func() func()) {
+	if name == replica.Parallel {
+		p.runJob(job, func() {})
+		return
+	}
+	queue := &p.lanes[name]
+	if *queue = append(*queue, job); len(*queue) == 1 {
+		p.runLane(queue)
+	}
+}
+
+func (p *process) runLane(queue *lane) {
+	p.runJob((*queue)[0], func() {
+		if *queue = (*queue)[1:]; len(*queue) > 0 {
+			p.runLane(queue)
+		}
+	})
+}
+
+func (p *process) runJob(job func() func(), then func()) {
+	p.later(p.jobTime(), func() {
+		done := job()
+		if !p.survives(nil) {
+			return
+		}
+		finish := func() {
+			if done != nil {
+				p.input(done)
+			}
+			then()
+		}
+		if p.w.dice.chance(0.25) {
+			p.later(p.jobTime(), finish)
+		} else {
+			finish()
+		}
+	})
+}
+
+func (p *process) jobTime() time.Duration { return p.w.dice.span(0, p.w.plan.jobTime+p.slowness) }
+
+// Send implements replica.Env.
+func (p *process) Send(to chain.Key, m *wire.Message) { p.sendTo(p.w.byKey[to], m) }
+
+// Broadcast implements replica.Env.
+func (p *process) Broadcast(m *wire.Message) { p.sendTo(p.w.nodes, m) }
+
+func (p *process) sendTo(peers []*node, m *wire.Message) {
+	if p.doomed() {
+		return
+	}
+	p.w.model.sent(p.node, m)
+	for _, peer := range peers {
+		switch {
+		case p.links[peer.index] == nil:
+		case p.byzantine:
+			p.w.adversary.rewrite(p, peer, m)
+		default:
+			p.w.transmit(p, peer, m)
+		}
+	}
+}
+
+// Connect implements replica.Env.
+func (p *process) Connect(peers []chain.Validator) {
+	p.wanted = make(map[chain.Key]bool, len(peers))
+	for _, v := range peers {
+		p.wanted[v.Key] = true
+	}
+	p.later(p.w.dice.span(0, 4*p.w.plan.latency), func() { p.w.relink(p.node) })
+}
+
+// Prove implements replica.Env.
+func (p *process) Prove(run []chain.Certificate, done func(error)) {
+	if p.doomed() {
+		return
+	}
+	p.w.adversary.sawProof(run)
+	upload := min(time.Duration(len(run))*p.w.anchor.uploadTime, replica.ProofTimeout)
+	p.w.after(p.w.delay()+upload, func() {
+		err := errAnchorUnreachable
+		if !p.cutFromAnchor && upload < replica.ProofTimeout {
+			err = p.w.prove(run)
+		}
+		p.later(p.w.delay(), func() { p.input(func() { done(err) }) })
+	})
+}

@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"bytes"
+	"flag"
+	"io"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+var traceScripts = flag.Bool("trace-scripts", false, "print the trace of a directed run that fails")
+
+// play runs a script under every check, for a few seeds. shape may change the quiet plan.
+func play(t *testing.T, seeds int, shape func(*plan), script func(*world)) {
+	t.Helper()
+	for seed := range uint64(seeds) {
+		p := quietPlan(seed)
+		if shape != nil {
+			shape(&p)
+		}
+		var text bytes.Buffer
+		var trace io.Writer
+		if *traceScripts {
+			trace = &text
+		}
+		result := simulate(p, trace, func(w *world) {
+			w.runFor(time.Second)
+			script(w)
+			w.endFaults()
+			w.demandSettlement()
+		})
+		if result.Violation != nil {
+			_, _ = text.WriteTo(os.Stdout)
+			t.Fatalf("seed %d: %v", seed, result.Violation)
+		}
+	}
+}
+
+func (w *world) expect(held bool, format string, args ...any) {
+	if !held {
+		w.fail("the script", format+"\n%s", append(args, w.describeNodes())...)
+	}
+}
+
+func (w *world) within(limit time.Duration, what string, done func() bool) {
+	w.expect(w.runUntil(limit, done), "not within %s: %s", limit, what)
+}
+
+// commitBlocks gives each block the promised time.
+func (w *world) commitBlocks(count int) {
+	for range count {
+		head := w.model.head()
+		w.within(commitLimit, "a block commits", func() bool { return w.model.head() != head })
+	}
+}
+
+func (w *world) awaitReset() {
+	fork := w.model.fork()
+	w.within(2*w.plan.epoch, "a reset", func() bool { return w.model.fork() > fork })
+}
+
+// resetNow returns at the deadline, with proofs flowing again.
+func (w *world) resetNow() {
+	release := w.holdProofs()
+	w.expect(w.nudgeStake(), "the anchor refused a registration")
+	w.awaitReset()
+	release()
+}
+
+// awaitSent runs until some node sends a message that matches.
+func (w *world) awaitSent(match filter) {
+	sent := false
+	defer w.drop(func(from, to *node, m *wire.Message) bool {
+		sent = sent || match(from, to, m)
+		return false
+	})()
+	w.within(commitLimit, "the awaited message is sent", func() bool { return sent })
+}
+
+// awaitLevel runs until the node has announced the newest block and answers clients.
+func (w *world) awaitLevel(n *node, limit time.Duration) {
+	w.within(limit, n.String()+" catches up", func() bool {
+		return n.running() && n.process.watch.head == w.model.head() && n.process.history.Chain().Ready
+	})
+}
+
+// proveThrough proves the blocks up to a height from one node's disk, even while proofs are held.
+func (w *world) proveThrough(n *node, height chain.Height) error {
+	var run []chain.Certificate
+	for h := w.model.checkpoint().Height + 1; h <= height; h++ {
+		read, _ := n.process.replica.Certificate(h)
+		cert, err := read()
+		w.must(err)
+		run = append(run, *cert)
+	}
+	defer func(holds int) { w.anchor.holds = holds }(w.anchor.holds)
+	w.anchor.holds = 0
+	return w.prove(run)
+}
+
+func (w *world) expectNoneRevoked() {
+	for _, fork := range w.model.forks {
+		w.expect(!slices.ContainsFunc(fork.blocks, func(b *committedBlock) bool {
+			return b != nil && b.revoked && w.model.batch(b.Tip.ID).header.Count > 0
+		}), "receipts were revoked")
+	}
+}
+
+func each(nodes []*node, do func(*node)) {
+	for _, n := range nodes {
+		do(n)
+	}
+}

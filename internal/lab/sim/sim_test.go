@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"bytes"
+	"flag"
+	"runtime"
+	"strconv"
+	"testing"
+)
+
+var (
+	quickSeeds = flag.Int("seeds", 1000, "how many seeds TestSeeds runs")
+	largeSeeds = flag.Bool("large", false, "also replay the failed seeds that have many validators")
+)
+
+// regressions are the seeds that have ever failed. journal/simulator-findings.md says why.
+var regressions = []Options{
+	{Seed: 654}, {Seed: 1144}, {Seed: 1156}, {Seed: 1263}, {Seed: 1928}, {Seed: 2140}, {Seed: 5200}, {Seed: 9304}, {Seed: 9447}, {Seed: 11248},
+	{Seed: 15128}, {Seed: 16879}, {Seed: 16939}, {Seed: 32004}, {Seed: 36187}, {Seed: 36601}, {Seed: 44065}, {Seed: 200243},
+	{Seed: 38, Validators: 150}, {Seed: 80, Validators: 150},
+}
+
+func TestSeeds(t *testing.T) {
+	count := *quickSeeds
+	if testing.Short() {
+		count /= 10
+	}
+	seen := map[string]int{}
+	for seed, result := range Sweep(Options{Seed: 1}, count, runtime.GOMAXPROCS(0)) {
+		if result.Violation != nil {
+			t.Fatalf("seed %d: %v\nreplay it: go run ./internal/lab/sim/simulate -seed %[1]d -trace", seed, result.Violation)
+		}
+		if result.Counts["reset"] == 0 {
+			t.Errorf("seed %d had no reset", seed)
+		}
+		for name := range result.Counts {
+			seen[name]++
+		}
+	}
+	if count < 500 {
+		return
+	}
+	// A generator that has stopped causing a fault would pass for ever.
+	expected := []string{
+		"reset during a reset", "reset to a disjoint set", "dead old set removed", "carry of several batches",
+		"snapshot installed", "pruning", "crashed between two writes", "stopped by a full disk", "recovered from a lost disk",
+		"shard sent to a relay", "proposal packed against parts",
+		"equivocation reported", "receipt reverted", "receipt failed", "receipt dropped", "receipt final",
+	}
+	for _, name := range faultNames {
+		expected = append(expected, "fault: "+name)
+	}
+	for _, name := range append(trickNames, stall) {
+		expected = append(expected, "trick: "+name)
+	}
+	for _, name := range expected {
+		if seen[name] == 0 {
+			t.Errorf("no seed had %q", name)
+		}
+	}
+}
+
+func TestSeedsThatOnceFailed(t *testing.T) {
+	for _, o := range regressions {
+		t.Run(strconv.FormatUint(o.Seed, 10), func(t *testing.T) {
+			if o.Validators > 20 && !*largeSeeds {
+				t.Skip("it takes a minute; pass -large")
+			}
+			t.Parallel()
+			if v := Run(o).Violation; v != nil {
+				t.Fatal(v)
+			}
+		})
+	}
+}
+
+func TestSameSeedGivesSameTrace(t *testing.T) {
+	for seed := range uint64(12) {
+		var first, second bytes.Buffer
+		traced := Run(Options{Seed: seed, Trace: &first})
+		Run(Options{Seed: seed, Trace: &second})
+		a, b := bytes.Split(first.Bytes(), []byte("\n")), bytes.Split(second.Bytes(), []byte("\n"))
+		if len(a) < 100 {
+			t.Fatalf("seed %d: the trace has only %d lines", seed, len(a))
+		}
+		for i := range max(len(a), len(b)) {
+			if i == len(a) || i == len(b) || !bytes.Equal(a[i], b[i]) {
+				t.Fatalf("seed %d: the traces part after line %d: %s", seed, i, a[i-1])
+			}
+		}
+		if silent := Run(Options{Seed: seed}); silent.Simulated != traced.Simulated {
+			t.Errorf("seed %d ran for %s, but for %s when traced", seed, silent.Simulated, traced.Simulated)
+		}
+	}
+}
+
+func BenchmarkSeed(b *testing.B) {
+	for _, validators := range []int{0, 150} {
+		b.Run("validators="+strconv.Itoa(validators), func(b *testing.B) {
+			for seed := uint64(1); b.Loop(); seed++ {
+				if v := Run(Options{Seed: seed, Validators: validators}).Violation; v != nil {
+					b.Fatalf("seed %d: %v", seed, v)
+				}
+			}
+		})
+	}
+}

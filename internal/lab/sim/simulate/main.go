@@ -1,0 +1,84 @@
+// Command simulate runs a range of simulator seeds on all cores, or prints one seed's trace.
+package main
+
+import (
+	"bufio"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"harbor.example/kestrel/internal/lab/sim"
+)
+
+func main() {
+	first := flag.Uint64("seed", 1, "the first seed")
+	count := flag.Int("count", 1, "how many seeds to run")
+	validators := flag.Int("validators", 0, "the size of the first set; 0 lets each seed pick 1 to 10")
+	workers := flag.Int("workers", runtime.GOMAXPROCS(0), "how many seeds to run at once")
+	trace := flag.Bool("trace", false, "print the trace of the first seed, and run no other")
+	flag.Parse()
+	if flag.NArg() > 0 || *count < 1 || *workers < 1 || *validators < 0 || *validators > 500 {
+		fmt.Fprintln(os.Stderr, "simulate takes only flags; -count and -workers start at 1, and -validators is at most 500")
+		os.Exit(2)
+	}
+	debug.SetGCPercent(800) // runs keep little and allocate much
+
+	options := sim.Options{Seed: *first, Validators: *validators}
+	out := bufio.NewWriter(os.Stdout)
+	if *trace {
+		options.Trace, *count = out, 1
+	}
+	totals := totals{started: time.Now(), events: map[string]int{}, seeds: map[string]int{}}
+	for seed, result := range sim.Sweep(options, *count, *workers) {
+		totals.add(result)
+		if v := result.Violation; v != nil {
+			message := v.Error()
+			if *count > 1 {
+				message, _, _ = strings.Cut(message, "\n")
+			}
+			fmt.Fprintf(out, "FAIL seed %d: %s\n", seed, message)
+			_ = out.Flush() // the last flush reports any error
+		}
+	}
+	totals.print(out)
+	if out.Flush() != nil || totals.failed > 0 {
+		os.Exit(1)
+	}
+}
+
+type totals struct {
+	started                         time.Time
+	runs, failed                    int
+	events, seeds                   map[string]int
+	simulated                       time.Duration
+	slowestCommit, slowestAnchoring time.Duration
+}
+
+func (t *totals) add(r sim.Result) {
+	t.runs++
+	if r.Violation != nil {
+		t.failed++
+	}
+	t.simulated += r.Simulated
+	t.slowestCommit = max(t.slowestCommit, r.SlowestCommit)
+	t.slowestAnchoring = max(t.slowestAnchoring, r.SlowestAnchoring)
+	for name, count := range r.Counts {
+		t.events[name] += count
+		t.seeds[name]++
+	}
+}
+
+func (t *totals) print(out *bufio.Writer) {
+	fmt.Fprintf(out, "%10s %12s  %s\n", "seeds", "times", "event")
+	for _, name := range slices.Sorted(maps.Keys(t.events)) {
+		fmt.Fprintf(out, "%10d %12d  %s\n", t.seeds[name], t.events[name], name)
+	}
+	fmt.Fprintf(out, "%d seeds, %d failed; %s simulated in %s; a healed quorum waited at most %s for a commit and %s for anchoring\n",
+		t.runs, t.failed, t.simulated.Round(time.Second), time.Since(t.started).Round(time.Millisecond), t.slowestCommit, t.slowestAnchoring)
+}

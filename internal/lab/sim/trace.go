@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"fmt"
+	"log/slog"
+	"strings"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+func (w *world) tracef(format string, args ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%8.3f %s\n", w.now.Sub(dawn).Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// logger puts a node's log records in the trace, without their wall-clock times.
+func (n *node) logger() *slog.Logger {
+	if n.w.trace == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(logWriter{n}, &slog.HandlerOptions{
+		Level: slog.LevelDebug,
+		ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+			if a.Key == slog.TimeKey {
+				return slog.Attr{}
+			}
+			return a
+		},
+	}))
+}
+
+type logWriter struct{ n *node }
+
+func (l logWriter) Write(line []byte) (int, error) {
+	l.n.w.tracef("%s log %s", l.n, strings.TrimSpace(string(line)))
+	return len(line), nil
+}
+
+func short(h chain.Hash) string { return h.String()[:6] }
+
+func describeBlock(h chain.Header) string {
+	return fmt.Sprintf("%d/%d:%s(cursor %d, tip %d:%s, carrying %t)",
+		h.Fork, h.Height, short(h.Hash()), h.Cursor, h.Tip.Seq, short(h.Tip.ID), h.Carrying)
+}
+
+func describeMessage(m *wire.Message) string {
+	var text strings.Builder
+	add := func(format string, args ...any) { fmt.Fprintf(&text, " "+format, args...) }
+	if m.Status != nil {
+		add("status%v", *m.Status)
+	}
+	for _, v := range m.Votes {
+		add("%s %d/%d/%d:%s", v.Step, v.Fork, v.Height, v.Round, short(v.Value))
+	}
+	if p := m.Proposal; p != nil {
+		add("proposal round %d %s evidence=%t", p.Round, describeBlock(p.Header), p.Evidence != nil)
+	}
+	if m.Part != nil {
+		add("part %s for height %d", short(m.Part.Shards.Root), m.Part.Height)
+	}
+	if m.Shard != nil {
+		add("shard %d", m.Shard.Index)
+	}
+	if m.Report != nil {
+		add("report fork %d partial=%t", m.Report.Fork, m.Report.Partial)
+		for _, c := range m.Report.Orphans {
+			add("%s %s", c.Step, describeBlock(c.Header))
+		}
+	}
+	if want := m.Want; want != nil {
+		add("want %d from %d count %d %s", want.Kind, want.From, want.Count, short(want.ID))
+	}
+	if m.Valid != nil {
+		add("valid round %d %s", m.Valid.Round, describeBlock(m.Valid.Header))
+	}
+	if m.Batch != nil {
+		add("batch %d:%s", m.Batch.Header.Seq, short(m.Batch.Header.ID()))
+	}
+	if m.Piece != nil {
+		add("piece %d of height %d", m.Piece.Index, m.Piece.Height)
+	}
+	if s := m.Survey; s != nil {
+		add("survey %d/%d valid %d yours=%t recovering=%t", s.Fork, s.Height, s.Valid, s.Yours != nil, s.Recovering)
+	}
+	names := [...]string{"payments", "entries", "commits", "headers", "batch headers"}
+	for i, count := range [...]int{len(m.Payments) / chain.PaymentSize, len(m.Entries), len(m.Commits), len(m.Headers), len(m.BatchHeaders)} {
+		if count > 0 {
+			add("%d %s", count, names[i])
+		}
+	}
+	return text.String()
+}

@@ -1,0 +1,195 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/shard"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// A turn is the height after the head, and who proposes around it.
+type turn struct {
+	height chain.Height
+	due    chain.Time
+	// standIn has round 1, and next has round 0 of the next height.
+	proposer, standIn, next *node
+}
+
+func noWallets(p *plan) { p.paymentGap = 24 * time.Hour }
+
+func anyTurn(turn) bool { return true }
+
+// awaitTurn returns just after a commit, with the turn that follows if it suits.
+func (w *world) awaitTurn(suits func(turn) bool) turn {
+	for {
+		w.commitBlocks(1)
+		head, set, grid := w.model.head(), w.members.latest(), chain.Time(w.plan.blockInterval.Milliseconds())
+		leader := func(ahead chain.Height, round chain.Round) *node {
+			return w.byKey[set.Rota(head.Fork, head.Height+ahead).Proposer(round)][0]
+		}
+		t := turn{
+			height: head.Height + 1, due: (w.model.batch(head.Tip.ID).header.Time/grid + 1) * grid,
+			proposer: leader(1, 0), standIn: leader(1, 1), next: leader(2, 0),
+		}
+		if t.due.Sub(w.now) > w.plan.blockInterval/2 && suits(t) {
+			return t
+		}
+	}
+}
+
+func (w *world) runToDue(t turn, offset time.Duration) { w.runFor(t.due.Add(offset).Sub(w.now)) }
+
+func (w *world) bystander(t turn) *node {
+	return w.nodesWhere(func(n *node) bool { return n != t.proposer && n != t.standIn && n != t.next })[0]
+}
+
+// loseProposals fails a turn's first rounds, while their proposers go on voting.
+func (w *world) loseProposals(t turn, rounds chain.Round) {
+	w.untilHealed(w.drop(func(_, _ *node, m *wire.Message) bool {
+		return m.Proposal != nil && m.Proposal.Header.Height == t.height && m.Proposal.Round < rounds
+	}))
+}
+
+// payAt gives a node one sender's first payments.
+func (w *world) payAt(n *node, sender, count int) (last *payment) {
+	for nonce := range uint64(count) {
+		last = w.newPaymentFor(sender, nonce, longLife)
+		n.process.submit(last)
+	}
+	return last
+}
+
+func (w *world) expectNextBatchOf(count int) {
+	w.commitBlocks(1)
+	tip := w.model.batch(w.model.head().Tip.ID).header
+	w.expect(int(tip.Count) == count, "batch %d holds %d payments, want %d", tip.Seq, tip.Count, count)
+}
+
+func TestOnlyNewPaymentsGoOnToTheNextProposerOnceAProposalIsDue(t *testing.T) {
+	t.Parallel()
+	play(t, 3, noWallets, func(w *world) {
+		turn := w.awaitTurn(func(t turn) bool { return t.next != t.proposer && t.next != t.standIn })
+		w.loseProposals(turn, 1)
+		sentTo := map[chain.Payment][]*node{}
+		defer w.drop(func(_, to *node, m *wire.Message) bool {
+			for raw := range slices.Chunk(m.Payments, chain.PaymentSize) {
+				pay := chain.DecodePayment(raw)
+				sentTo[pay] = append(sentTo[pay], to)
+			}
+			return false
+		})()
+		w.runToDue(turn, -100*time.Millisecond)
+		early := w.payAt(w.bystander(turn), 1, 1)
+		w.runToDue(turn, 50*time.Millisecond)
+		late := w.payAt(w.bystander(turn), 2, 1)
+		w.runToDue(turn, 900*time.Millisecond)
+		w.expect(slices.Equal(sentTo[early.Payment], []*node{turn.proposer}), "the early one went to %v, want %s", sentTo[early.Payment], turn.proposer)
+		w.expect(slices.Equal(sentTo[late.Payment], []*node{turn.next}), "the late one went to %v, want %s", sentTo[late.Payment], turn.next)
+		w.expectNextBatchOf(2) // the stand-in gets both
+	})
+}
+
+// A proposer drops its offers when it builds, so one sent early for its second turn would miss that too.
+func TestProposerWithTwoTurnsInARowGetsWhatItsFirstLeftOut(t *testing.T) {
+	t.Parallel()
+	play(t, 3, noWallets, func(w *world) {
+		turn := w.awaitTurn(func(t turn) bool { return t.next == t.proposer })
+		w.payAt(w.bystander(turn), 1, w.plan.maxBatch)
+		w.runToDue(turn, -50*time.Millisecond)
+		resume := pause(turn.proposer)
+		w.runToDue(turn, 50*time.Millisecond)
+		w.payAt(w.bystander(turn), 2, 1)
+		w.payAt(turn.standIn, 3, 1)
+		w.runToDue(turn, 300*time.Millisecond)
+		resume()
+		w.expectNextBatchOf(w.plan.maxBatch)
+		w.expectNextBatchOf(2)
+	})
+}
+
+func (w *world) signPart(streamer *node, height chain.Height, payments []byte, count int) (*wire.Part, []shard.Shard) {
+	layout, shards := shard.Split(payments, count)
+	part := &wire.Part{Streamer: streamer.id, Height: height, Shards: layout}
+	part.Signature = streamer.key.Sign(part.Claim(w.chainID).Digest)
+	return part, shards
+}
+
+func TestVotersWaitLongerOnlyWhileTheProposersPartsKeepComing(t *testing.T) {
+	t.Parallel()
+	const ms, partGap = time.Millisecond, 300 * time.Millisecond
+	// A voter's timeout runs from an interval after its last commit, a little after the due time.
+	const leeway = 300 * ms
+	for name, c := range map[string]struct {
+		parts     int
+		byStandIn bool
+		ahead     chain.Height
+		wait      time.Duration
+	}{
+		"no parts":                {wait: 1000 * ms},
+		"silent after two parts":  {parts: 2, wait: 2*partGap + 1000*ms},
+		"parts without end":       {parts: 12, wait: 2500 * ms},
+		"another node's parts":    {parts: 12, byStandIn: true, wait: 1000 * ms},
+		"parts for a later block": {parts: 12, ahead: 1, wait: 1000 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 2, noWallets, func(w *world) {
+				turn := w.awaitTurn(anyTurn)
+				w.loseProposals(turn, 1)
+				streamer := turn.proposer
+				if c.byStandIn {
+					streamer = turn.standIn
+				}
+				for i := range time.Duration(c.parts) {
+					part, shards := w.signPart(streamer, turn.height+c.ahead, w.newPaymentFor(1, 0, longLife).Append(nil), 1)
+					w.at(turn.due.Add((i+1)*partGap), func() { streamer.process.Broadcast(&wire.Message{Part: part, Shard: &shards[0]}) })
+				}
+				voter, isNil := w.bystander(turn), func(v chain.Vote) bool { return v.Height == turn.height && v.Value.IsZero() }
+				w.awaitSent(func(from, _ *node, m *wire.Message) bool { return from == voter && slices.ContainsFunc(m.Votes, isNil) })
+				waited := w.now.Sub(turn.due)
+				w.expect(waited >= c.wait && waited < c.wait+leeway, "the voter gave up after %s, want %s", waited, c.wait)
+			})
+		})
+	}
+}
+
+func TestEachRoundThatFailsWithItsProposerPresentHalvesOneBatch(t *testing.T) {
+	t.Parallel()
+	const maxBatch = 64
+	// With seven validators, no proposer comes round again.
+	shape := func(p *plan) { p.validators, p.maxBatch, p.paymentGap = 7, maxBatch, 24*time.Hour }
+	for failed, want := range map[chain.Round]int{1: maxBatch / 2, 2: maxBatch / 4, 5: maxBatch / 16} {
+		play(t, 1, shape, func(w *world) {
+			turn := w.awaitTurn(anyTurn)
+			w.loseProposals(turn, failed)
+			w.payAt(w.bystander(turn), 1, 3*maxBatch)
+			w.within(time.Minute, "the last round begins", func() bool { return w.nodes[0].process.replica.Status().Round == failed })
+			w.expectNextBatchOf(want)
+			w.expectNextBatchOf(maxBatch)
+		})
+	}
+}
+
+func TestRoundOfAnAbsentProposerLeavesTheBatchFull(t *testing.T) {
+	t.Parallel()
+	play(t, 3, noWallets, func(w *world) {
+		turn := w.awaitTurn(anyTurn)
+		turn.proposer.kill()
+		w.payAt(w.bystander(turn), 1, 2*w.plan.maxBatch)
+		w.expectNextBatchOf(w.plan.maxBatch)
+	})
+}
+
+func TestStandInThatAlsoHasTheNextTurnGetsAgainWhatItDropped(t *testing.T) {
+	t.Parallel()
+	play(t, 3, noWallets, func(w *world) {
+		turn := w.awaitTurn(func(t turn) bool { return t.next == t.standIn })
+		w.loseProposals(turn, 1)
+		w.runToDue(turn, 50*time.Millisecond)
+		w.payAt(w.bystander(turn), 1, 2*w.plan.maxBatch)
+		w.expectNextBatchOf(w.plan.maxBatch / 2)
+		w.expectNextBatchOf(w.plan.maxBatch)
+	})
+}

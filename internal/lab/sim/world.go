@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"bytes"
+	"io"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/payments/store"
+)
+
+// usualStake dwarfs the stakes of a flood, whose keys never run a node.
+const usualStake = 1000
+
+// A world is everything in one run.
+type world struct {
+	clock
+	dice   dice
+	plan   plan
+	trace  io.Writer
+	counts map[string]int
+	result Result
+
+	genesis *chain.Genesis
+	chainID chain.Hash
+	opening []byte
+
+	nodes []*node
+	byKey map[chain.Key][]*node
+	network
+	anchor    anchorHost
+	members   members
+	wallets   wallets
+	adversary *adversary
+	model     *model
+
+	// undos end the faults that are in force.
+	undos []func()
+}
+
+func (w *world) populate() {
+	p := &w.plan
+	w.tracef("plan %+v", *p)
+	w.byKey = map[chain.Key][]*node{}
+	w.anchor = anchorHost{key: w.newKey(), disk: disk.NewMemory()}
+	w.genesis = &chain.Genesis{
+		Name: "sim", Time: dawn, Anchor: w.anchor.key.Public(), Epoch: p.epoch, BlockInterval: p.blockInterval,
+		Fee: 1, FeeAccount: chain.Key(w.dice.hash()), MaxValidators: p.maxValidators, MaxBatch: p.maxBatch,
+	}
+	for i := range p.validators + p.spares {
+		n := w.addNode(w.newKey())
+		if i < p.validators {
+			w.genesis.Validators = append(w.genesis.Validators, chain.Validator{Key: n.id, Stake: w.drawStake(), Address: peerAddress})
+		}
+	}
+	opening := w.openWallets()
+	var file bytes.Buffer
+	w.must(ledger.WriteOpening(&file, ledger.Wallets(opening)))
+	root, err := ledger.Root(ledger.Wallets(opening), w.genesis.FeeAccount)
+	w.must(err)
+	w.opening, w.genesis.LedgerRoot = file.Bytes(), root
+	w.chainID = w.genesis.ChainID()
+
+	w.model = newModel(w, opening)
+	w.members = newMembers(w.genesis)
+	w.adversary = w.corruptValidators()
+	w.startAnchor()
+	for i, n := range w.nodes {
+		if n.unborn = i >= p.validators && i < p.validators+p.lateSpares; !n.unborn {
+			w.after(w.dice.span(0, 300*time.Millisecond), n.start)
+		}
+	}
+	w.keepPaying()
+}
+
+func (w *world) drawStake() chain.Stake {
+	if !w.plan.unevenStake {
+		return usualStake
+	}
+	return chain.Stake(w.dice.between(usualStake/2, pick(w.dice, 1, 2, 4)*usualStake))
+}
+
+func (w *world) openBooks(dir disk.Dir) (*store.Books, error) {
+	opening := func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(w.opening)), nil }
+	return store.Open(dir, w.genesis, opening, store.Options{SegmentBytes: 2048, PieceAccounts: 16})
+}
+
+// note counts an event and traces it.
+func (w *world) note(what string, about ...any) {
+	w.counts[what]++
+	if w.trace != nil {
+		w.tracef("%s %v", what, about)
+	}
+}
+
+func (w *world) nodesWhere(match func(*node) bool) (found []*node) {
+	for _, n := range w.nodes {
+		if match(n) {
+			found = append(found, n)
+		}
+	}
+	return found
+}
+
+// withAny calls do on one random node that matches, if there is one.
+func (w *world) withAny(match func(*node) bool, do func(*node)) {
+	if found := w.nodesWhere(match); len(found) > 0 {
+		do(pick(w.dice, found...))
+	}
+}

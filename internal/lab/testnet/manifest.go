@@ -1,0 +1,79 @@
+package testnet
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+)
+
+// ManifestFile is the name of the Manifest beside a cluster's homes.
+const ManifestFile = "testnet.json"
+
+// A Manifest tells programs where a cluster is.
+type Manifest struct {
+	Anchor  AnchorEntry `json:"anchor"`
+	Nodes   []NodeEntry `json:"nodes"`
+	Wallets int         `json:"wallets"`
+	Family  string      `json:"family"`
+	Balance uint64      `json:"balance,string"`
+}
+
+// An AnchorEntry is the anchor in a Manifest.
+type AnchorEntry struct {
+	API   string `json:"api"`
+	Token string `json:"token"`
+	Home  string `json:"home"`
+	PID   int    `json:"pid,omitempty"`
+}
+
+// A NodeEntry is a node in a Manifest. Stake is its stake at genesis.
+type NodeEntry struct {
+	API     string      `json:"api"`
+	Key     chain.Key   `json:"key"`
+	Stake   chain.Stake `json:"stake"`
+	Address string      `json:"address"`
+	Home    string      `json:"home"`
+	PID     int         `json:"pid,omitempty"`
+}
+
+// Manifest describes the cluster with its homes under dir.
+func (p *Plan) Manifest(dir string) *Manifest {
+	m := &Manifest{
+		Anchor:  AnchorEntry{API: p.AnchorURL(), Token: p.Token, Home: AnchorHome(dir)},
+		Wallets: p.Wallets, Family: p.Family, Balance: Balance(p.Wallets),
+	}
+	for i, n := range p.Nodes {
+		m.Nodes = append(m.Nodes, NodeEntry{
+			API: "http://" + n.API.Public, Key: n.Key.Public(), Stake: n.Stake, Address: n.Peers.Public, Home: NodeHome(dir, i),
+		})
+	}
+	return m
+}
+
+// Write saves the manifest in one step. Only its owner can read it, since it holds the token.
+func (m *Manifest) Write(path string) error {
+	text, err := json.MarshalIndent(m, "", "  ")
+	if err != nil {
+		return err
+	}
+	return disk.WriteFile(path, 0o600, disk.Bytes(append(text, '\n')))
+}
+
+// ReadManifest loads a testnet.json or devnet.json.
+func ReadManifest(path string) (*Manifest, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var m Manifest
+	if err := json.Unmarshal(text, &m); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if len(m.Nodes) == 0 {
+		return nil, fmt.Errorf("%s lists no nodes", path)
+	}
+	return &m, nil
+}

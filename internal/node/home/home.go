@@ -1,0 +1,171 @@
+// Package home owns the folder of a node or of the anchor: its key, its config,
+// its genesis file, and the lock that keeps a second process out.
+package home
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/replica/signer"
+	"harbor.example/kestrel/keys"
+)
+
+// The names inside a home. A running process writes only under the last two.
+const (
+	KeyFile      = "key.toml"
+	TokenFile    = "token"
+	ConfigFile   = "config.toml"
+	GenesisFile  = "genesis.toml"
+	AccountsFile = "accounts.csv"
+	DataDir      = "data"
+	SignerDir    = "signer"
+)
+
+// A Home is what a node's folder and the anchor's have in common.
+type Home struct {
+	Dir     string
+	Key     *keys.Private
+	Genesis *chain.Genesis
+}
+
+// A Node is a validator's or follower's home.
+type Node struct {
+	Home
+	Config Config
+}
+
+// An Anchor is the anchor's home.
+type Anchor struct {
+	Home
+	Config AnchorConfig
+	// Token lets its bearer register validators and set faults.
+	Token string
+}
+
+// CreateNode makes a home for a key that has never signed.
+func CreateNode(dir string, key *keys.Private, config Config, genesis *chain.Genesis) error {
+	if err := prepare(dir, &config, genesis); err != nil {
+		return err
+	}
+	record, err := disk.OS(filepath.Join(dir, SignerDir))
+	if err != nil {
+		return err
+	}
+	if err := signer.Create(record); err != nil {
+		return err
+	}
+	// The key comes last, so that a home that has one is whole.
+	return WriteKey(filepath.Join(dir, KeyFile), key)
+}
+
+// CreateAnchor makes the anchor's home, with the operator's token.
+func CreateAnchor(dir string, key *keys.Private, config AnchorConfig, genesis *chain.Genesis, token string) error {
+	if err := prepare(dir, &config, genesis); err != nil {
+		return err
+	}
+	if err := disk.WriteFile(filepath.Join(dir, TokenFile), 0o600, disk.Bytes([]byte(token+"\n"))); err != nil {
+		return err
+	}
+	return WriteKey(filepath.Join(dir, KeyFile), key)
+}
+
+func prepare(dir string, config document, genesis *chain.Genesis) error {
+	if _, err := os.Lstat(filepath.Join(dir, KeyFile)); err == nil {
+		return fmt.Errorf("%s already holds a key; choose a new folder", dir)
+	}
+	if err := disk.MakeFolder(dir, 0o700); err != nil {
+		return err
+	}
+	if err := WriteGenesis(filepath.Join(dir, GenesisFile), genesis); err != nil {
+		return err
+	}
+	return writeDocument(filepath.Join(dir, ConfigFile), config, 0o644)
+}
+
+// LoadNode reads and checks a node's home. It changes nothing and takes no lock.
+func LoadNode(dir string) (*Node, error) {
+	n := &Node{Config: DefaultConfig()}
+	n.Config.Version = 0 // the one key that must be there, so that an emptied file is noticed
+	if err := n.load(dir, &n.Config); err != nil {
+		if _, notAnchor := LoadAnchor(dir); notAnchor == nil {
+			return nil, fmt.Errorf("%s is the anchor's home, not a node's", dir)
+		}
+		return nil, err
+	}
+	return n, nil
+}
+
+// LoadAnchor reads and checks the anchor's home. It changes nothing and takes no lock.
+func LoadAnchor(dir string) (a *Anchor, err error) {
+	a = &Anchor{Config: DefaultAnchorConfig()}
+	a.Config.Version = 0
+	if a.Token, err = readToken(filepath.Join(dir, TokenFile)); err != nil {
+		return nil, fmt.Errorf("%s is not an anchor's home: %w", dir, err)
+	}
+	if err := a.load(dir, &a.Config); err != nil {
+		return nil, err
+	}
+	if key := a.Key.Public(); key != a.Genesis.Anchor {
+		return nil, fmt.Errorf("%s names the anchor %s, but %s holds the key of %s",
+			a.Path(GenesisFile), a.Genesis.Anchor, a.Path(KeyFile), key)
+	}
+	return a, nil
+}
+
+func (h *Home) load(dir string, config document) (err error) {
+	h.Dir = dir
+	if h.Key, err = ReadKey(h.Path(KeyFile)); errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%s is not a home: %w", dir, err)
+	} else if err != nil {
+		return err
+	}
+	if err := readDocument(h.Path(ConfigFile), config); err != nil {
+		return err
+	}
+	h.Genesis, err = ReadGenesis(h.Path(GenesisFile))
+	return err
+}
+
+// Path resolves a name against the home, unless it is absolute.
+func (h *Home) Path(name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	return filepath.Join(h.Dir, name)
+}
+
+// Lock keeps other processes out of the home until the result is closed or this process ends.
+func (h *Home) Lock() (io.Closer, error) {
+	if err := disk.MakeFolder(h.Path(DataDir), 0o700); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(h.Path(DataDir), "lock"))
+	held, err := lock.TryLock()
+	if err != nil {
+		return nil, fmt.Errorf("lock %s: %w", h.Dir, err)
+	}
+	if !held {
+		return nil, fmt.Errorf("another process is running on %s; stop it first", h.Dir)
+	}
+	return lock, nil
+}
+
+// OpenAccounts opens the file of opening balances.
+func (n *Node) OpenAccounts() (io.ReadCloser, error) {
+	return os.Open(n.Path(n.Config.Storage.Accounts))
+}
+
+// PeerAddress returns the address to register: where other nodes reach this one.
+func (n *Node) PeerAddress() string {
+	if n.Config.Peers.Advertise != "" {
+		return n.Config.Peers.Advertise
+	}
+	return n.Config.Peers.Listen
+}

@@ -1,0 +1,180 @@
+// Package httpapi owns a node's HTTP API: its routes, its errors, and the limits
+// that keep clients from starving the node's voting.
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	_ "embed"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/intake"
+	"harbor.example/kestrel/internal/node/httpapi/ui"
+	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/internal/payments/pool"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/replica"
+)
+
+//go:embed openapi.yaml
+var openAPI []byte
+
+// Replica is what the API asks of a replica.Replica, on its loop.
+type Replica interface {
+	Status() replica.Status
+	Anchor() *anchor.Log
+	Certificate(chain.Height) (read func() (*chain.Certificate, error), ok bool)
+}
+
+// Config is what the API is built from.
+type Config struct {
+	Genesis  *chain.Genesis
+	Books    *store.Books
+	Pool     *pool.Pool
+	History  *history.History
+	Verifier chain.Verifier
+	// Contact may be nil, for a node that is never cut off.
+	Contact *Contact
+	// Wake makes the replica's loop take a step. It must not block.
+	Wake func()
+	// OnLoop runs f on the replica's loop and waits for it.
+	OnLoop func(ctx context.Context, f func(Replica)) error
+	// Metrics answers /metrics. Observe, which may be nil, is told of every answer.
+	Metrics http.Handler
+	Observe func(route string, status int, took time.Duration)
+	Log     *slog.Logger
+	Limits  Limits
+}
+
+type server struct {
+	Config
+	chainID chain.Hash
+	// stopping ends waits and streams.
+	stopping <-chan struct{}
+	// summary is the history's, unless the node is still loading.
+	summary func() history.Chain
+
+	// Each kind of call has a lane of its own, so a storm of one leaves the others alone.
+	lookups, payments, blocks, reports, feeds, scrapes *lane
+	waiters, streams, uploads, downloads               *intake.Budget
+
+	encodings *cache
+	last      lastOverview
+}
+
+// A route is one call of the API.
+type route struct {
+	method, path string
+	lane         *lane
+	// always is set if it answers while the node is not ready.
+	always bool
+	handle func(*call) error
+}
+
+func (s *server) routes() []route {
+	const get, post = http.MethodGet, http.MethodPost
+	loaded := s.History != nil
+	return []route{
+		{post, "/v1/payments", s.payments, false, s.inContact(s.postPayments)},
+		{get, "/v1/payments/{id}", s.lookups, false, s.getReceipt},
+		{get, "/v1/payments/{id}/proof", s.reports, false, s.getProof},
+		{get, "/v1/accounts/{address}", s.lookups, false, s.getAccount},
+		{get, "/v1/accounts/{address}/payments", s.reports, false, s.getAccountPayments},
+		{get, "/v1/status", s.lookups, true, s.getStatus},
+		{get, "/v1/blocks/{height}", s.blocks, false, s.getBlock},
+		{get, "/v1/batches/{id}", s.blocks, false, s.getBatch},
+		{get, "/v1/batches/{id}/ids", s.blocks, false, s.getBatchIDs},
+		{get, "/v1/events", s.blocks, false, s.getEvents},
+		{get, "/v1/overview", s.reports, loaded, s.getOverview},
+		{get, "/v1/resets", s.reports, loaded, s.getResets},
+		{get, "/v1/evidence", s.reports, loaded, s.getEvidence},
+		{get, "/healthz", s.blocks, true, answerOK},
+		{get, "/readyz", s.blocks, false, s.inContact(answerOK)},
+		{get, "/metrics", s.scrapes, true, mount(s.Metrics)},
+		{get, "/openapi.yaml", s.reports, true, func(c *call) error { return c.send("application/yaml", openAPI) }},
+	}
+}
+
+// New returns the API. When ctx ends, so do its waits and event streams.
+func New(ctx context.Context, cfg Config) http.Handler { return newServer(ctx, cfg).handler() }
+
+// Loading returns the API of a node that has not yet opened its books, and so is not ready.
+func Loading(genesis *chain.Genesis, metrics http.Handler) http.Handler {
+	return New(context.Background(), Config{Genesis: genesis, Metrics: metrics, Log: slog.Default()})
+}
+
+func newServer(ctx context.Context, cfg Config) *server {
+	cfg.Limits = cfg.Limits.withDefaults()
+	cfg.Contact = cmp.Or(cfg.Contact, NewContact())
+	limits := cfg.Limits
+	s := &server{
+		Config: cfg, chainID: cfg.Genesis.ChainID(), stopping: ctx.Done(), summary: cfg.History.Chain,
+		lookups:   newLane("lookups", limits.LookupsPerSecond, 2*limits.Workers),
+		payments:  newLane("payment posts", limits.PostsPerSecond, limits.Workers),
+		blocks:    newLane("reads of blocks and batches", limits.BlocksPerSecond, limits.Workers),
+		reports:   newLane("proofs and reports", limits.ReportsPerSecond, limits.Workers),
+		feeds:     newLane("payment events", limits.LookupsPerSecond, limits.Workers),
+		scrapes:   newLane("metrics scrapes", scrapesPerSecond, 1),
+		waiters:   intake.NewBudget(int64(limits.Waiters), "calls that wait"),
+		streams:   intake.NewBudget(int64(limits.Streams), "event streams"),
+		uploads:   intake.NewBudget(limits.UploadBytes, "bytes of posted payments"),
+		downloads: intake.NewBudget(limits.DownloadBytes, "bytes of answers being sent"),
+		encodings: newCache(cacheBytes),
+	}
+	if cfg.History == nil {
+		s.summary = func() history.Chain { return history.Chain{} }
+	}
+	return s
+}
+
+func (s *server) handler() *http.ServeMux {
+	mux := http.NewServeMux()
+	page := mount(ui.Handler())
+	for _, route := range append(s.routes(),
+		route{http.MethodGet, "/{$}", s.reports, true, page}, route{http.MethodGet, "/ui/{file}", s.reports, true, page}) {
+		mux.HandleFunc(route.path, func(w http.ResponseWriter, r *http.Request) { s.serve(route, w, r) })
+	}
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		s.serve(route{r.Method, "other", s.lookups, true, func(*call) error {
+			return api.Refuse(api.CodeNotFound, "there is no call %.80q; /openapi.yaml lists them", r.URL.Path)
+		}}, w, r)
+	})
+	return mux
+}
+
+func (s *server) serve(route route, w http.ResponseWriter, r *http.Request) {
+	started := time.Now()
+	c := &call{w: w, r: r, lane: route.lane, downloads: s.downloads, status: http.StatusOK}
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	err := route.lane.pace(r.Context())
+	switch {
+	case err != nil:
+	case r.Method != route.method && (r.Method != http.MethodHead || route.method != http.MethodGet):
+		w.Header().Set("Allow", route.method)
+		err = api.Refuse(api.CodeMethodNotAllowed, "%s takes %s, not %.20s", route.path, route.method, r.Method)
+	case !route.always && !s.summary().Ready:
+		err = errNotReady
+	default:
+		err = route.handle(c)
+	}
+	if err != nil {
+		c.fail(s.explain(err, route.path))
+	}
+	if s.Observe != nil {
+		s.Observe(route.path, c.status, time.Since(started))
+	}
+}
+
+func mount(handler http.Handler) func(*call) error {
+	return func(c *call) error {
+		handler.ServeHTTP(c.w, c.r)
+		return nil
+	}
+}
+
+func answerOK(c *call) error { return c.send("text/plain; charset=utf-8", []byte("ok\n")) }

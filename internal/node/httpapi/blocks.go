@@ -1,0 +1,85 @@
+package httpapi
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+func (s *server) getStatus(c *call) error {
+	now := s.summary()
+	return c.answer(func() (any, error) {
+		return api.Status{
+			ChainID: s.chainID, Fee: s.Genesis.Fee, Ready: now.Ready, Voting: now.Voting, CutOff: s.Contact.now().cutOff,
+			Fork: now.Fork, Height: now.Height, FinalHeight: now.FinalHeight,
+		}, nil
+	})
+}
+
+func (s *server) getBlock(c *call) error {
+	height, err := strconv.ParseUint(strings.TrimSpace(c.r.PathValue("height")), 10, 64)
+	if err != nil {
+		return api.Refuse(api.CodeBadRequest, "height must be a whole number from 1, not %.40q", c.r.PathValue("height"))
+	}
+	return c.answer(func() (any, error) {
+		block, err := s.History.Block(chain.Height(height))
+		if err != nil {
+			now := s.summary()
+			err = fmt.Errorf("block %d: %w (it has heights %d to %d)", height, err, now.FirstHeight, now.Height)
+		}
+		return block, err
+	})
+}
+
+func (s *server) getBatch(c *call) error { return s.sendBatch(c, asJSON, jsonType, s.encodeBatch) }
+
+func (s *server) getBatchIDs(c *call) error {
+	return s.sendBatch(c, asResults, "application/octet-stream", s.encodeResults)
+}
+
+func (s *server) sendBatch(c *call, form form, contentType string, encode func(*chain.Batch) []byte) error {
+	var id chain.Hash
+	if err := c.pathValue("id", &id); err != nil {
+		return err
+	}
+	body, err := cached(s, c, id, form, func(b *chain.Batch) ([]byte, int) {
+		body := encode(b)
+		return body, cap(body)
+	})
+	if err != nil {
+		return err
+	}
+	return c.send(contentType, body)
+}
+
+// entryJSONBytes is a little over the usual length of an entry.
+const entryJSONBytes = 480
+
+// encodeBatch writes a view.Batch by hand, since encoding/json would scan each entry again.
+func (s *server) encodeBatch(b *chain.Batch) []byte {
+	body := fmt.Appendf(make([]byte, 0, (b.Len()+1)*entryJSONBytes), `{"id":"%s","parent":"%s","payments":[`, b.Header.ID(), b.Header.Parent)
+	for i := range b.Len() {
+		if i > 0 {
+			body = append(body, ',')
+		}
+		entry := s.entry(b, i)
+		body = entry.AppendJSON(body)
+	}
+	return append(body, "]}\n"...)
+}
+
+func (s *server) encodeResults(b *chain.Batch) []byte {
+	body := make([]byte, 0, b.Len()*api.ResultSize)
+	for i := range b.Len() {
+		body = s.entry(b, i).Append(body)
+	}
+	return body
+}
+
+func (s *server) entry(b *chain.Batch, i int) api.Entry {
+	p := b.Payment(i)
+	return api.Entry{Payment: p, Result: api.Result{ID: p.ID(s.chainID), Paid: b.Paid(i)}}
+}

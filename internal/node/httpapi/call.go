@@ -1,0 +1,87 @@
+package httpapi
+
+import (
+	"encoding"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/base/intake"
+)
+
+const jsonType = "application/json"
+
+// smallAnswer is the most that goes out in one write, and so holds no memory for a slow reader.
+const smallAnswer = 16 << 10
+
+// A call is one request and its answer.
+type call struct {
+	w         http.ResponseWriter
+	r         *http.Request
+	lane      *lane
+	downloads *intake.Budget
+	status    int
+}
+
+// work runs f as one of the lane's few workers. It must not wait on the client.
+func (c *call) work(f func() error) error { return c.lane.work(c.r.Context(), f) }
+
+// answer works out a value and sends it as JSON.
+func (c *call) answer(compute func() (any, error)) error {
+	var body []byte
+	err := c.work(func() error {
+		value, err := compute()
+		if err == nil {
+			body, err = json.Marshal(value)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return c.send(jsonType, append(body, '\n'))
+}
+
+func (c *call) send(contentType string, body []byte) error {
+	if len(body) > smallAnswer {
+		if err := c.downloads.Take(len(body)); err != nil {
+			return err
+		}
+		defer c.downloads.Give(len(body))
+	}
+	c.w.Header().Set("Content-Type", contentType)
+	c.w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	c.w.WriteHeader(c.status)
+	_, _ = c.w.Write(body) // a client that left needs no telling
+	return nil
+}
+
+func parseParameter(name, text string, into encoding.TextUnmarshaler) error {
+	if err := into.UnmarshalText([]byte(text)); err != nil {
+		return api.Refuse(api.CodeBadRequest, "%s: %v", name, err)
+	}
+	return nil
+}
+
+func (c *call) pathValue(name string, into encoding.TextUnmarshaler) error {
+	return parseParameter(name, c.r.PathValue(name), into)
+}
+
+func (c *call) query(name string) string {
+	if c.r.URL.RawQuery == "" {
+		return ""
+	}
+	return strings.TrimSpace(c.r.URL.Query().Get(name))
+}
+
+// choice returns a query parameter that is one of two words, or empty.
+func (c *call) choice(name string, words ...string) (string, error) {
+	word := strings.ToLower(c.query(name))
+	if word != "" && !slices.Contains(words, word) {
+		return "", api.Refuse(api.CodeBadRequest, "%s must be %s, not %.40q", name, strings.Join(words, " or "), word)
+	}
+	return word, nil
+}

@@ -1,0 +1,46 @@
+package httpapi
+
+import (
+	"sync/atomic"
+
+	"harbor.example/kestrel/api"
+)
+
+var errCutOff = api.Refuse(api.CodeCutOff,
+	"this node has lost contact with the validators, and blocks may be committing without it; use another node, and send pending payments again there")
+
+// A Contact passes the replica's word on whether it is cut off to the calls that depend on that.
+type Contact struct{ state atomic.Pointer[contactState] }
+
+type contactState struct {
+	cutOff bool
+	// changed is closed when this state is out of date.
+	changed chan struct{}
+}
+
+// NewContact returns the contact of a node that is not cut off.
+func NewContact() *Contact {
+	c := new(Contact)
+	c.state.Store(&contactState{changed: make(chan struct{})})
+	return c
+}
+
+// SetCutOff may be called by only one goroutine.
+func (c *Contact) SetCutOff(cutOff bool) {
+	if old := c.now(); old.cutOff != cutOff {
+		c.state.Store(&contactState{cutOff, make(chan struct{})})
+		close(old.changed)
+	}
+}
+
+func (c *Contact) now() *contactState { return c.state.Load() }
+
+// inContact refuses a call as a whole while the node is cut off.
+func (s *server) inContact(handle func(*call) error) func(*call) error {
+	return func(c *call) error {
+		if s.Contact.now().cutOff {
+			return errCutOff
+		}
+		return handle(c)
+	}
+}

@@ -1,0 +1,113 @@
+package httpapi
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/history"
+)
+
+// heartbeat is how often a quiet stream gets a comment, so that both ends notice a dead link.
+const heartbeat = 5 * time.Second
+
+func (s *server) getEvents(c *call) error {
+	var account *chain.Key
+	if c.r.URL.Query().Has("account") {
+		account = new(chain.Key)
+		if err := parseParameter("account", c.query("account"), account); err != nil {
+			return err
+		}
+	}
+	if err := s.streams.Take(1); err != nil {
+		return err
+	}
+	defer s.streams.Give(1)
+	lastID := cmp.Or(strings.TrimSpace(c.r.Header.Get("Last-Event-ID")), c.query("last_event_id"))
+	follower, err := s.History.Follow(lastID, account)
+	if err != nil {
+		return api.Refuse(api.CodeGone, "can't resume after event %.60q: %v. Connect without Last-Event-ID, "+
+			"and read what was missed from /v1/blocks or /v1/accounts/{address}/payments", lastID, err)
+	}
+	c.w.Header().Set("Content-Type", "text/event-stream")
+	c.w.Header().Set("Cache-Control", "no-cache")
+	if c.r.Method != http.MethodHead {
+		s.stream(c, follower, account != nil)
+	}
+	return nil
+}
+
+// stream sends events until the client leaves or is too slow. It just ends on
+// any failure: the client resumes, and is then told if that can't be done.
+func (s *server) stream(c *call, follower *history.Follower, withPayments bool) {
+	var events []history.Event
+	var idle bool
+	next := func() (err error) {
+		events, idle, err = follower.Next()
+		return err
+	}
+	var told *contactState
+	beat := time.NewTicker(heartbeat)
+	for unsent := []byte(": connected\n\n"); c.flush(unsent) == nil && c.r.Context().Err() == nil; {
+		changed := s.summary().Changed
+		var err error
+		if events, idle = nil, false; withPayments {
+			err = s.feeds.work(c.r.Context(), next)
+		} else {
+			err = next()
+		}
+		unsent = appendEvents(nil, events)
+		contact := s.Contact.now()
+		if contact.cutOff && contact != told {
+			// The stream stays open, since resets still come from the anchor, and its IDs are good only here.
+			told, unsent = contact, append(unsent, api.CutOffComment+"\n\n"...)
+		}
+		var retry <-chan time.Time
+		if refusal, ok := errors.AsType[*api.Error](err); isBusy(err) || (ok && refusal.Temporary()) {
+			retry = time.After(maxBusy / 16)
+		} else if err != nil {
+			_ = c.flush(fmt.Appendf(unsent, ": %s\n\n", s.explain(err, "/v1/events").Code))
+			return
+		} else if !idle || len(unsent) > 0 {
+			continue
+		}
+		select {
+		case <-changed:
+		case <-contact.changed:
+		case <-retry:
+		case <-beat.C:
+			unsent = append(unsent, ": alive\n\n"...)
+		case <-s.stopping:
+			return
+		case <-c.r.Context().Done():
+			return
+		}
+	}
+}
+
+func appendEvents(buf []byte, events []history.Event) []byte {
+	for _, event := range events {
+		data, _ := json.Marshal(event.Data) // the views hold nothing that JSON can't
+		buf = fmt.Appendf(buf, "id: %s\nevent: %s\ndata: %s\n\n", event.ID, event.Name, data)
+	}
+	return buf
+}
+
+// flush sends part of a stream, and gives the client a fresh time limit to take it.
+func (c *call) flush(data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
+	control := http.NewResponseController(c.w)
+	_ = control.SetWriteDeadline(time.Now().Add(writeTimeout)) // fails only if the write will
+	if _, err := c.w.Write(data); err != nil {
+		return err
+	}
+	return control.Flush()
+}

@@ -1,0 +1,94 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"harbor.example/kestrel/api"
+)
+
+// Limits bound what clients can make a node do. A zero field takes its default.
+type Limits struct {
+	Connections int
+	// Waiters bounds the calls with ?wait=, and Streams the event streams.
+	Waiters, Streams int
+	// Workers is how many calls of one kind use a core at once.
+	Workers int
+	// Calls a second, of each kind.
+	LookupsPerSecond, PostsPerSecond, BlocksPerSecond, ReportsPerSecond int
+	// The bytes of all the bodies being received, and of all the large answers being sent.
+	UploadBytes, DownloadBytes int64
+}
+
+// DefaultLimits leave about half of the machine's cores to voting, whichever kind of call storms.
+func DefaultLimits() Limits {
+	cores := runtime.GOMAXPROCS(0)
+	return Limits{
+		Connections: 8192, Waiters: 4096, Streams: 1024, Workers: max(1, cores/2),
+		LookupsPerSecond: 5000 * cores, PostsPerSecond: 3000 * cores, BlocksPerSecond: 2000 * cores, ReportsPerSecond: 1000 * cores,
+		UploadBytes: 64 << 20, DownloadBytes: 128 << 20,
+	}
+}
+
+func (l Limits) withDefaults() Limits {
+	d := DefaultLimits()
+	return Limits{
+		cmp.Or(l.Connections, d.Connections), cmp.Or(l.Waiters, d.Waiters), cmp.Or(l.Streams, d.Streams), cmp.Or(l.Workers, d.Workers),
+		cmp.Or(l.LookupsPerSecond, d.LookupsPerSecond), cmp.Or(l.PostsPerSecond, d.PostsPerSecond),
+		cmp.Or(l.BlocksPerSecond, d.BlocksPerSecond), cmp.Or(l.ReportsPerSecond, d.ReportsPerSecond),
+		cmp.Or(l.UploadBytes, d.UploadBytes), cmp.Or(l.DownloadBytes, d.DownloadBytes),
+	}
+}
+
+const (
+	// maxPause is the longest that a call is held to keep to a rate. A refusal
+	// costs almost as much as a lookup, so only a pause slows a client that never rests.
+	maxPause = 500 * time.Millisecond
+	// maxQueued is the longest that a call waits for a worker.
+	maxQueued = 2 * time.Second
+	// scrapesPerSecond is low because each scrape of the metrics visits the replica's loop.
+	scrapesPerSecond = 40
+)
+
+// A lane bounds one kind of call, in rate and in how many use a core at once.
+type lane struct {
+	name    string
+	rate    *rate.Limiter
+	workers chan struct{}
+}
+
+func newLane(name string, perSecond, workers int) *lane {
+	return &lane{name, rate.NewLimiter(rate.Limit(perSecond), max(1, perSecond/4)), make(chan struct{}, workers)}
+}
+
+func (l *lane) pace(ctx context.Context) error {
+	if l.rate.Allow() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxPause)
+	defer cancel()
+	if l.rate.Wait(ctx) != nil { // at once, if the turn would come after the deadline
+		return api.Refuse(api.CodeOverloaded, "this node answers at most %.0f %s a second", l.rate.Limit(), l.name)
+	}
+	return nil
+}
+
+func (l *lane) work(ctx context.Context, f func() error) error {
+	select {
+	case l.workers <- struct{}{}:
+	default:
+		select {
+		case l.workers <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(maxQueued):
+			return api.Refuse(api.CodeOverloaded, "this node has a backlog of %s", l.name)
+		}
+	}
+	defer func() { <-l.workers }()
+	return f()
+}

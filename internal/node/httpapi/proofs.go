@@ -1,0 +1,157 @@
+package httpapi
+
+import (
+	"errors"
+	"slices"
+	"sort"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/internal/payments/receiptproof"
+	"harbor.example/kestrel/internal/payments/store"
+)
+
+func (s *server) getProof(c *call) error {
+	var id chain.Hash
+	if err := c.pathValue("id", &id); err != nil {
+		return err
+	}
+	return s.whenSteady(c, func() error {
+		p, err := s.prove(c, id)
+		if err != nil {
+			return about("payment", id, err)
+		}
+		return c.answer(func() (any, error) { return p, nil })
+	})
+}
+
+// prove returns history.ErrBusy if a reset or pruning comes between its steps.
+func (s *server) prove(c *call, id chain.Hash) (*receiptproof.Proof, error) {
+	var record history.Record
+	err := c.work(func() (err error) {
+		record, err = s.History.Record(id)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	receipt := record.Receipt
+	p := &receiptproof.Proof{Payment: record.Payment}
+	var first chain.BatchHeader
+	switch {
+	case !receipt.Status.Decided():
+		return nil, api.Refuse(api.CodeNoProof, "payment %s is %s, so there is no outcome to prove yet", id, receipt.Status)
+	case receipt.Height != 0:
+		first, err = s.proveInclusion(c, p, &receipt)
+	case record.Rival != nil:
+		first, err = s.proveInclusion(c, p, record.Rival)
+	default:
+		err = c.work(func() (err error) {
+			first, err = s.proveUnusedNonce(p)
+			return err
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	var block *chain.Header
+	if receipt.Status.Settled() {
+		block, err = s.attachAnchored(c, p, first.Seq)
+	} else {
+		block, err = s.attachCertificate(c, p, receipt.Height)
+	}
+	if err != nil {
+		return nil, err
+	}
+	p.Batches, err = s.batchesFrom(first, block.Tip)
+	return p, err
+}
+
+func (s *server) proveInclusion(c *call, p *receiptproof.Proof, at *chain.Receipt) (chain.BatchHeader, error) {
+	tree, err := cached(s, c, at.Batch, asTree, func(b *chain.Batch) (chain.MerkleTree, int) {
+		return b.ReceiptTree(b.Claims(s.chainID)), 2 * len(chain.Hash{}) * b.Len()
+	})
+	if err != nil {
+		return chain.BatchHeader{}, err
+	}
+	included, paid, err := s.Books.Entry(at.Batch, int(at.Index))
+	p.Inclusion = &receiptproof.Inclusion{Paid: paid, Index: at.Index, Path: tree.Path(int(at.Index))}
+	if at.ID != p.Payment.ID(s.chainID) {
+		p.Inclusion.Rival = &included
+	}
+	header, _ := s.Books.BatchHeader(at.Batch)
+	return header, err
+}
+
+func (s *server) proveUnusedNonce(p *receiptproof.Proof) (chain.BatchHeader, error) {
+	account, err := s.Books.ProveAccount(p.Payment.From)
+	if errors.Is(err, store.ErrNotFound) {
+		err = api.Refuse(api.CodeNoProof, "the payment expired, but a reset undid the opening of its sender's account, and an account's absence can't be proved")
+	}
+	if err != nil {
+		return chain.BatchHeader{}, err
+	}
+	if sender, err := account.Verify(p.Payment.From); err != nil || sender.Nonce > p.Payment.Nonce {
+		return chain.BatchHeader{}, history.ErrBusy // a rival is being anchored, and will be the proof
+	}
+	p.Account = &account.Account
+	return account.Batch, nil
+}
+
+func (s *server) attachCertificate(c *call, p *receiptproof.Proof, height chain.Height) (*chain.Header, error) {
+	var read func() (*chain.Certificate, error)
+	var ok bool
+	if err := s.OnLoop(c.r.Context(), func(r Replica) { read, ok = r.Certificate(height) }); err != nil {
+		return nil, errStopping
+	}
+	if !ok {
+		return nil, history.ErrBusy
+	}
+	var err error
+	if p.Certificate, err = read(); err != nil {
+		return nil, err
+	}
+	return &p.Certificate.Header, nil
+}
+
+// attachAnchored finds the first accepted proof that reaches a batch.
+func (s *server) attachAnchored(c *call, p *receiptproof.Proof, seq uint64) (*chain.Header, error) {
+	var entries []anchor.Entry
+	if err := s.OnLoop(c.r.Context(), func(r Replica) { entries = r.Anchor().Entries(0, int(r.Anchor().Len())) }); err != nil {
+		return nil, errStopping
+	}
+	nextProof := func(from int) *anchor.Entry {
+		for i := from; i < len(entries); i++ {
+			if entries[i].Proof != nil {
+				return &entries[i]
+			}
+		}
+		return nil
+	}
+	p.Anchored = nextProof(sort.Search(len(entries), func(i int) bool {
+		entry := nextProof(i)
+		return entry == nil || entry.Proof.Tip.Seq >= seq
+	}))
+	if p.Anchored == nil {
+		return nil, history.ErrBusy
+	}
+	return p.Anchored.Proof, nil
+}
+
+// batchesFrom returns the headers from first up to tip.
+func (s *server) batchesFrom(first chain.BatchHeader, tip chain.BatchRef) (headers []chain.BatchHeader, err error) {
+	for tip.Seq >= first.Seq {
+		header, ok := s.Books.BatchHeader(tip.ID)
+		if !ok {
+			break
+		}
+		if headers = append(headers, header); header == first {
+			slices.Reverse(headers)
+			return headers, nil
+		}
+		tip = header.ParentRef()
+	}
+	return nil, history.ErrBusy
+}

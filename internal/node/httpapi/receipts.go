@@ -1,0 +1,139 @@
+package httpapi
+
+import (
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/history"
+)
+
+const (
+	defaultWait = 10 * time.Second
+	maxWait     = 5 * time.Minute
+	// maxBusy is how long a call waits for the ledger to reach an announced state, looking every busyPoll at first.
+	maxBusy  = 2 * time.Second
+	busyPoll = 2 * time.Millisecond
+)
+
+func (s *server) getReceipt(c *call) error {
+	var id chain.Hash
+	if err := c.pathValue("id", &id); err != nil {
+		return err
+	}
+	wait, err := c.choice("wait", string(chain.StatusCommitted), string(chain.StatusFinal))
+	if err != nil {
+		return err
+	}
+	watch := s.History.Watch(id)
+	var receipt chain.Receipt
+	look := func() error {
+		return s.whenSteady(c, func() error {
+			return c.work(func() (err error) {
+				receipt, err = watch.Receipt()
+				return about("payment", id, err)
+			})
+		})
+	}
+	if wait == "" {
+		err = look()
+	} else {
+		err = s.await(c, chain.Status(wait), &receipt, look)
+	}
+	if err != nil {
+		return err
+	}
+	return c.send(jsonType, append(receipt.AppendJSON(make([]byte, 0, 256)), '\n'))
+}
+
+// await looks at a receipt until it is as firm as wanted or time is up. A payment
+// that is unknown is waited for too, since it may have been sent to another node.
+func (s *server) await(c *call, wanted chain.Status, receipt *chain.Receipt, look func() error) error {
+	timeout, err := parseTimeout(c.query("timeout"))
+	if err != nil {
+		return err
+	}
+	firm := chain.Status.Decided
+	if wanted == chain.StatusFinal {
+		firm = chain.Status.Settled
+	}
+	done := func(err error) bool {
+		return (err == nil && firm(receipt.Status)) || (err != nil && !errors.Is(err, history.ErrUnknown) && !isBusy(err))
+	}
+	seen := s.summary()
+	if err = look(); done(err) {
+		return err
+	}
+	if err := s.waiters.Take(1); err != nil {
+		return err
+	}
+	defer s.waiters.Give(1)
+	_ = http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(timeout + writeTimeout))
+	for timer := time.NewTimer(timeout); ; {
+		contact := s.Contact.now()
+		if contact.cutOff {
+			return errCutOff
+		}
+		select {
+		case <-seen.Changed:
+		case <-contact.changed:
+		case <-timer.C:
+			return look()
+		case <-s.stopping:
+			return errStopping
+		case <-c.r.Context().Done():
+			return c.r.Context().Err()
+		}
+		before := seen
+		if seen = s.summary(); !seen.Ready {
+			return errNotReady
+		}
+		if err == nil && receipt.Height > seen.FinalHeight && seen.Fork == before.Fork {
+			continue // its block is neither anchored nor discarded
+		}
+		if err = look(); done(err) {
+			return err
+		}
+	}
+}
+
+// parseTimeout takes a duration such as 10s, or a number of seconds.
+func parseTimeout(text string) (time.Duration, error) {
+	if text == "" {
+		return defaultWait, nil
+	}
+	withUnit := text
+	if _, err := strconv.ParseFloat(text, 64); err == nil {
+		withUnit += "s"
+	}
+	timeout, err := time.ParseDuration(withUnit)
+	if err != nil || timeout < 0 || timeout > maxWait {
+		return 0, api.Refuse(api.CodeBadRequest, "timeout must be a duration such as 10s, of at most %s, not %.40q", maxWait, text)
+	}
+	return timeout, nil
+}
+
+// whenSteady repeats try, for a short while, as long as the ledger is between two announced states.
+func (s *server) whenSteady(c *call, try func() error) error {
+	var waited time.Duration
+	for pause := busyPoll; ; pause = min(2*pause, maxBusy/16) {
+		changed := s.summary().Changed
+		err := try()
+		if !isBusy(err) || waited >= maxBusy {
+			return err
+		}
+		paused := time.Now()
+		select {
+		case <-changed:
+		case <-time.After(pause):
+		case <-s.stopping:
+			return errStopping
+		case <-c.r.Context().Done():
+			return c.r.Context().Err()
+		}
+		waited += time.Since(paused)
+	}
+}

@@ -1,0 +1,167 @@
+package httpapi
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/pool"
+	"harbor.example/kestrel/keys"
+)
+
+func (n *testNode) pooled() int {
+	own, _ := n.server.Pool.Len()
+	return own
+}
+
+func TestRefusedPaymentsChangeNothing(t *testing.T) {
+	n := newTestNode(t)
+	n.Commit(n.Pay(1, 0, 1, 0))
+	n.Finalize(1)
+	signed := func(signer *keys.Private, change func(*chain.Payment)) chain.Payment {
+		p := n.Pay(0, 1, 5, 0)
+		change(&p)
+		p.Sign(n.ChainID, signer)
+		return p
+	}
+	forged := n.Pay(0, 1, 5, 0)
+	forged.Amount++
+	cases := []struct {
+		payment chain.Payment
+		status  int
+		code    api.Code
+		cause   string
+	}{
+		{forged, 400, api.CodeBadSignature, forged.ID(n.ChainID).String()},
+		{signed(keys.Generate(), func(*chain.Payment) {}), 422, api.CodeUnknownSender, "no account"},
+		{signed(n.Wallets[0], func(p *chain.Payment) { p.Expires = n.Now.Seconds() - 1 }), 422, api.CodeExpired, "expired at"},
+		{signed(n.Wallets[0], func(p *chain.Payment) { p.Expires = uint64(n.Now) }), 422, api.CodeExpiryTooFar, "Unix seconds"},
+		{signed(n.Wallets[0], func(p *chain.Payment) { p.Nonce = nonceWindow + 1 }), 422, api.CodeNonceTooFar, "next, which is 0"},
+		{signed(n.Wallets[1], func(*chain.Payment) {}), 409, api.CodeNonceUsed, "next is 1"},
+		{signed(n.Wallets[0], func(p *chain.Payment) { p.To = chain.Key{} }), 422, api.CodeBadPayee, "anyone could spend"},
+	}
+	var all []chain.Payment
+	for _, c := range cases {
+		wantRefusal(t, n.post(c.payment), c.status, c.code, c.cause)
+		wantRefusal(t, n.do(http.MethodGet, n.path(c.payment), nil), 404, api.CodeNotFound, "not known")
+		all = append(all, c.payment)
+	}
+	if n.pooled() != 0 || n.woken.Load() != 0 {
+		t.Fatal("a refused payment reached the pool")
+	}
+
+	farthest := signed(n.Wallets[0], func(p *chain.Payment) { p.Nonce, p.Expires = nonceWindow, n.Now.Seconds()+3600 })
+	outcomes := decode[[]api.Outcome](t, n.post([]any{"text", all[0], all[1], all[2], all[3], all[4], all[5], all[6], farthest}))
+	for i, c := range cases {
+		if got := outcomes[i+1].Error; got == nil || got.Code != c.code {
+			t.Errorf("in an array, got %v for %s", got, c.code)
+		}
+	}
+	if outcomes[0].Error.Code != api.CodeMalformedPayment || outcomes[8].Status != chain.StatusPending || n.pooled() != 1 || n.woken.Load() != 1 {
+		t.Errorf("got %+v, with %d in the pool", outcomes, n.pooled())
+	}
+}
+
+func TestBodies(t *testing.T) {
+	n := newTestNode(t)
+	p := n.Pay(0, 1, 5, 0)
+	clean := p.AppendJSON(nil)
+	var indented bytes.Buffer
+	_ = json.Indent(&indented, clean, "", "\t")
+	for _, body := range []string{
+		"\ufeff" + strings.ReplaceAll(indented.String(), "\n", "\r\n") + "\r\n",
+		strings.Replace(string(clean), p.From.String(), " 0x"+strings.ToUpper(p.From.String()), 1),
+	} {
+		if got := decode[chain.Receipt](t, n.do(http.MethodPost, "/v1/payments", []byte(body))); got.ID != p.ID(n.ChainID) {
+			t.Errorf("%q gave %+v", body, got)
+		}
+	}
+	if got := decode[[]api.Outcome](t, n.post([]int{})); len(got) != 0 {
+		t.Errorf("an empty array gave %v", got)
+	}
+	for body, cause := range map[string]string{"": "end of JSON", "[{}": "end of JSON", "7": "must be a JSON object", "{}": `"from" is missing`} {
+		wantRefusal(t, n.do(http.MethodPost, "/v1/payments", []byte(body)), 400, api.CodeMalformedPayment, cause)
+	}
+	if got := decode[[]api.Outcome](t, n.post(slices.Repeat([]chain.Payment{p}, api.MaxPayments))); len(got) != api.MaxPayments {
+		t.Errorf("a full array gave %d outcomes", len(got))
+	}
+	wantRefusal(t, n.post(slices.Repeat([]chain.Payment{p}, api.MaxPayments+1)), 413, api.CodeTooLarge, "1000")
+	wantRefusal(t, n.post(strings.Repeat("x", maxBody)), 413, api.CodeTooLarge, "1048576")
+	if held := n.server.uploads.Used(); held != 0 {
+		t.Errorf("%d bytes of upload are still counted", held)
+	}
+}
+
+func TestAKnownPaymentGetsItsReceipt(t *testing.T) {
+	n := newTestNode(t)
+	p := n.Pay(0, 1, 5, 0)
+	resend := func(want chain.Status, pooled int) {
+		t.Helper()
+		if got := decode[chain.Receipt](t, n.post(p)); got.Status != want || n.pooled() != pooled {
+			t.Fatalf("got %+v with %d in the pool, want %s with %d", got, n.pooled(), want, pooled)
+		}
+	}
+	n.Commit(p) // through another node
+	resend(chain.StatusCommitted, 0)
+	n.Reset()
+	n.Commit() // the new fork parts from the orphan
+	resend(chain.StatusReverted, 1)
+	n.Commit(p)
+	n.Finalize(n.Head().Height)
+	resend(chain.StatusFinal, 1)
+}
+
+type countingVerifier struct {
+	keys.Verifier
+	checked *int
+}
+
+func (v countingVerifier) Forged(claims []chain.Claim) []int {
+	*v.checked += len(claims)
+	return v.Verifier.Forged(claims)
+}
+
+func TestAFullPoolRefusesBeforeCheckingSignatures(t *testing.T) {
+	checked := 0
+	n := newTestNode(t, func(cfg *Config) {
+		cfg.Verifier = countingVerifier{checked: &checked}
+		cfg.Pool = pool.New(cfg.Genesis.ChainID(), keys.Verifier{}, cfg.Books, pool.Limits{Own: 4})
+	})
+	var payments []chain.Payment
+	for from := range 5 {
+		payments = append(payments, n.Pay(from, 0, 1, 0))
+	}
+	outcomes := decode[[]api.Outcome](t, n.post(payments))
+	if outcomes[3].Status != chain.StatusPending || outcomes[4].Error.Code != api.CodeOverloaded {
+		t.Fatalf("got %+v", outcomes)
+	}
+	wantRefusal(t, n.post(payments[4]), 429, api.CodeOverloaded, "waiting")
+	wantRefusal(t, n.do(http.MethodGet, n.path(payments[4]), nil), 404, api.CodeNotFound, "")
+	if checked != len(payments) {
+		t.Errorf("checked %d signatures", checked)
+	}
+}
+
+func FuzzPost(f *testing.F) {
+	n := newTestNode(f)
+	p := n.Pay(0, 1, 5, 0)
+	f.Add(p.AppendJSON(nil))
+	f.Add(fmt.Appendf(nil, `[%s, null, [[]], {"from": {"a": "]"}}]`, p.AppendJSON(nil)))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		n.t = t
+		got := n.do(http.MethodPost, "/v1/payments", body)
+		if got.status >= 500 || n.pooled() > 1 {
+			t.Fatalf("got %d %s, with %d in the pool", got.status, got.body, n.pooled())
+		}
+		var sent []json.RawMessage
+		if json.Unmarshal(body, &sent) == nil && sent != nil && got.status == http.StatusOK && len(decode[[]api.Outcome](t, got)) != len(sent) {
+			t.Fatalf("%d payments got %s", len(sent), got.body)
+		}
+	})
+}

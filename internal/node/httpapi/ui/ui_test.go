@@ -1,0 +1,190 @@
+package ui_test
+
+import (
+	"flag"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/go-rod/rod"
+	"github.com/go-rod/rod/lib/launcher"
+	"github.com/go-rod/rod/lib/proto"
+
+	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/node/httpapi/ui"
+)
+
+var screenshots = flag.String("screenshots", "", "a folder to save pictures of the page in")
+
+func TestMain(m *testing.M) { devnettest.Main(m) }
+
+func TestServesOnlyItsOwnFiles(t *testing.T) {
+	for path, want := range map[string]int{"/": 200, "/ui/page.js": 200, "/ui/": 404, "/ui/ui.go": 404, "/page.js": 404} {
+		answer := httptest.NewRecorder()
+		ui.Handler().ServeHTTP(answer, httptest.NewRequest(http.MethodGet, path, nil))
+		if answer.Code != want || !strings.Contains(answer.Header().Get("Content-Security-Policy"), "default-src 'none'") {
+			t.Errorf("%s: got %d, %v", path, answer.Code, answer.Header())
+		}
+	}
+}
+
+// A tab is the page in a real browser. Any exception or blocked resource in it fails the test.
+type tab struct {
+	*rod.Page
+	t *testing.T
+}
+
+func openTab(t *testing.T, chromium, url string) tab {
+	start := launcher.New().Bin(chromium).Leakless(false).NoSandbox(os.Geteuid() == 0).
+		Set("disable-gpu").Set("disable-quic").Set("disable-component-update")
+	browser := rod.New().ControlURL(start.MustLaunch()).NoDefaultDevice().MustConnect()
+	t.Cleanup(func() {
+		start.Kill()
+		start.Cleanup()
+	})
+	page := browser.MustPage().MustSetViewport(1280, 860, 1, false)
+	go page.Context(t.Context()).EachEvent(func(e *proto.RuntimeExceptionThrown) {
+		t.Errorf("the page threw: %s", e.ExceptionDetails.Exception.Description)
+	}, func(e *proto.LogEntryAdded) {
+		if e.Entry.Source == proto.LogLogEntrySourceSecurity {
+			t.Errorf("the browser blocked something: %s", e.Entry.Text)
+		}
+	})()
+	return tab{page.MustNavigate(url).MustWaitLoad(), t}
+}
+
+// see waits until an element that the selector picks has text that matches a JavaScript pattern.
+func (p tab) see(selector, pattern string) {
+	p.t.Helper()
+	devnettest.Eventually(p.t, selector+" with "+pattern, func() bool {
+		return p.MustEval(`(selector, pattern) => [...document.querySelectorAll(selector)].some((e) => new RegExp(pattern).test(e.textContent))`,
+			selector, pattern).Bool()
+	})
+}
+
+func (p tab) lookUp(text string) {
+	p.MustElement("#query").MustSelectAllText().MustInput(text)
+	p.MustElement("#lookup button").MustClick()
+}
+
+func (p tab) shoot(name string) {
+	if *screenshots != "" {
+		p.MustScreenshotFullPage(*screenshots + "/" + name + ".png")
+	}
+}
+
+func TestThePageThroughAReset(t *testing.T) {
+	chromium, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("chromium is not on PATH")
+	}
+	net := devnettest.Start(t, 3*time.Second)
+	page := openTab(t, chromium, net.URLs[0])
+	wallet, payee := net.Client().Wallet(devnettest.Wallet(0)), devnettest.Wallet(1).Public()
+	pay := func(amount uint64) string {
+		outcome, err := wallet.Pay(net.Context, client.Order{To: payee, Amount: amount, Reference: 42}, client.Committed)
+		must.Pass(t, err)
+		return outcome.Receipt.ID.String()
+	}
+	keepBusy(t, net)
+
+	pay(2500)
+	page.lookUp(payee.String())
+	page.see("#found tr", `FINAL\+2,500.*42`)
+	page.see("#found dd", "1,000,000,002,500")
+	page.see("#chain .final", `\d+ tx`)
+	page.see("#countdown", "None")
+	page.see("#notices", "All is well")
+	page.shoot("calm")
+
+	page.lookUp(`<img src=x onerror="throw 1">`)
+	page.see("#found", `<img src=x onerror="throw 1">.* is not an ID`)
+	if page.MustHas("#found img") {
+		t.Error("what the user typed became markup")
+	}
+	page.lookUp(strings.Repeat("ab", 32))
+	page.see("#found", "no such payment or account")
+
+	// Half of the stake sees the deadline late, so the page's node is left waiting in mid-reset.
+	net.Hold(2, 3)
+	id := pay(700)
+	page.lookUp(" 0x" + strings.ToUpper(id) + " ")
+	page.see("#found .committed", "committed")
+	net.Register()
+	page.see("#countdown", `^\d\.\d s$`)
+	page.see("#notices", "A reset is coming")
+	page.see("#chain .committed", `\d`)
+	page.shoot("deadline")
+
+	page.see("#stake", "% on fork 1")
+	page.see("#stake-facts", "Fork 1.*Fork 0")
+	page.see("#chain .discarded", `\d`)
+	page.see("#carry", `^0 of \d+ batches`)
+	page.see("#notices", "A reset is under way")
+	page.see("#found .reverted", "reverted")
+	page.shoot("reset")
+
+	net.Hold()
+	page.see("#carry", "Finished")
+	page.see("#chain .committed:nth-of-type(10)", `\d`)
+	page.lookUp(payee.String())
+	page.see("#found tr", `committed\+700`)
+	page.shoot("carried")
+	net.Release()
+	page.see("#found tr", `FINAL\+700`)
+	page.see("#stake", "100% on fork 1")
+	page.see("#resets tr", "0 → 1")
+	page.see("#notices", "All is well")
+	page.shoot("after")
+
+	page.MustSetViewport(390, 800, 1, true)
+	devnettest.Eventually(t, "the page fit a phone", func() bool {
+		return page.MustEval(`() => document.documentElement.scrollWidth <= 390 && document.querySelectorAll("#chain .block").length <= 10`).Bool()
+	})
+	page.shoot("phone")
+
+	net.Process(0).Kill()
+	page.see("#notices", "does not answer")
+	drawsADeepReset(page)
+	must.Pass(t, net.Start(0))
+	page.see("#notices", "All is well")
+	page.see("#resets tr", "0 → 1")
+}
+
+// drawsADeepReset checks that 800 blocks fit the row with none uncounted. The node is down, so nothing redraws it.
+func drawsADeepReset(page tab) {
+	counted := page.MustSetViewport(1280, 860, 1, false).MustEval(`async () => {
+		const { drawChain } = await import("./ui/chain.js");
+		drawChain({ fork: 8, height: 90260, final_height: 90200, first_height: 1 },
+			[{ old_fork: 7, fork: 8, first_discarded: 90201, last_discarded: 91000 }]);
+		const count = (kind) => [...document.querySelectorAll("#chain ." + kind)]
+			.reduce((sum, block) => sum + Number(/(\d+) more/.exec(block.textContent)?.[1] ?? 1), 0);
+		return [count("committed"), count("discarded"), document.documentElement.scrollWidth <= 1280].join();
+	}`).Str()
+	if counted != "60,800,true" {
+		page.t.Errorf("committed, discarded and whether they fit: %s", counted)
+	}
+	page.shoot("deep")
+}
+
+// keepBusy sends payments until the test ends, so that blocks are not empty.
+func keepBusy(t *testing.T, net *devnettest.Net) {
+	c := net.Client()
+	wallet := c.Wallet(devnettest.Wallet(2))
+	var sender sync.WaitGroup
+	t.Cleanup(sender.Wait)
+	sender.Go(func() {
+		for ; net.Context.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			if p, err := wallet.Sign(net.Context, client.Order{To: devnettest.Wallet(3).Public(), Amount: 1}); err == nil {
+				_ = c.Send(net.Context, p) // only the picture depends on it
+			}
+		}
+	})
+}

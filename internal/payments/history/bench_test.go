@@ -1,0 +1,137 @@
+//go:build unix
+
+package history_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/payments/history"
+)
+
+// madeUpBooks work each payment out from its place, so that only history's own cost is measured.
+type madeUpBooks struct {
+	history.Books
+	headers map[chain.Hash]chain.BatchHeader
+}
+
+// madeUpPayment is between two of 4 million wallets, but a tenth are from one.
+func madeUpPayment(seq uint64, index int) chain.Payment {
+	rng := rand.NewPCG(seq, uint64(index))
+	p := chain.Payment{Nonce: seq<<20 | uint64(index), Expires: seq + 600}
+	if index%10 != 0 {
+		binary.BigEndian.PutUint64(p.From[:], rng.Uint64()%4e6*0x9e3779b97f4a7c15)
+	}
+	binary.BigEndian.PutUint64(p.To[:], rng.Uint64()%4e6*0x9e3779b97f4a7c15)
+	return p
+}
+
+func (m madeUpBooks) BatchHeader(id chain.Hash) (chain.BatchHeader, bool) {
+	header, ok := m.headers[id]
+	return header, ok
+}
+
+func (m madeUpBooks) Entry(id chain.Hash, index int) (chain.Payment, bool, error) {
+	return madeUpPayment(m.headers[id].Seq, index), true, nil
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func folderBytes(path string) (total int64) {
+	_ = filepath.WalkDir(path, func(_ string, entry fs.DirEntry, _ error) error {
+		if info, err := entry.Info(); err == nil {
+			total += info.Size()
+		}
+		return nil
+	})
+	return total
+}
+
+// BenchmarkIndex commits payments that are never anchored, asks for receipts, and
+// then resets and carries them all. Run it with -benchtime 1x.
+func BenchmarkIndex(b *testing.B) {
+	for _, size := range []struct{ perBlock, blocks int }{{3000, 800}, {3000, 3600}, {30000, 800}} {
+		b.Run(fmt.Sprintf("%dx%d", size.blocks, size.perBlock), func(b *testing.B) {
+			for b.Loop() {
+				benchmarkIndex(b, size.perBlock, size.blocks)
+			}
+		})
+	}
+}
+
+func benchmarkIndex(b *testing.B, perBlock, blocks int) {
+	genesis, path := &chain.Genesis{}, b.TempDir()
+	books := madeUpBooks{headers: map[chain.Hash]chain.BatchHeader{}}
+	store := must.Get(disk.OS(path))
+	h := must.Get(history.Open(history.Config{Genesis: genesis, Books: books, Store: store, Dir: disk.NewMemory()}))
+	base := genesis.Header()
+	h.Rebased(base)
+	drain := func() time.Duration {
+		began := time.Now()
+		if err := h.Drain(); err != nil {
+			b.Fatal(err)
+		}
+		return time.Since(began)
+	}
+
+	var added []chain.BatchHeader
+	var making, longest time.Duration
+	block, body, began := base, []byte(nil), cpuTime()
+	for range blocks {
+		made := time.Now()
+		header := chain.BatchHeader{Parent: block.Tip.ID, Seq: block.Tip.Seq + 1, Count: uint32(perBlock)}
+		body = body[:0]
+		for i := range perBlock {
+			body = chain.AppendEntry(body, new(madeUpPayment(header.Seq, i)), true)
+		}
+		block = chain.Header{Height: block.Height + 1, Parent: block.Hash(), Tip: header.Ref()}
+		books.headers[block.Tip.ID], added = header, append(added, header)
+		making += time.Since(made)
+		h.Stored(&chain.Batch{Header: header, Body: body})
+		h.Committed(block, []chain.BatchHeader{header})
+		longest = max(longest, drain())
+	}
+	payments := float64(perBlock * blocks)
+	b.ReportMetric(float64(cpuTime()-began-making)/payments, "cpu-ns/payment")
+	b.ReportMetric(float64(folderBytes(path))/payments, "disk-B/payment")
+	b.ReportMetric(longest.Seconds()*1e3, "slowest-block-ms")
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
+
+	const asked = 5000
+	chainID := genesis.ChainID()
+	for name, shift := range map[string]int{"found-µs": 0, "unknown-µs": perBlock} {
+		began := time.Now()
+		for range asked {
+			p := madeUpPayment(1+rand.Uint64N(uint64(blocks)), shift+rand.IntN(perBlock))
+			if _, err := h.Receipt(p.ID(chainID)); errors.Is(err, history.ErrUnknown) != (shift > 0) {
+				b.Fatal(name, err)
+			}
+		}
+		b.ReportMetric(time.Since(began).Seconds()*1e6/asked, name)
+	}
+
+	h.Reset(0, 1, base)
+	h.Committed(chain.Header{Fork: 1, Height: 1, Parent: base.Hash(), Tip: block.Tip}, added)
+	b.ReportMetric(drain().Seconds()*1e3, "reset-and-carry-ms")
+	if err := h.Close(); err != nil {
+		b.Fatal(err)
+	}
+}

@@ -1,0 +1,196 @@
+// Package history owns what a node tells its clients about the chain: receipts,
+// blocks, accounts, events, resets and evidence of double-signing.
+//
+// A receipt is stored only as a place in a batch. Its status follows from where
+// that batch stands in the chain when it is read, so a reset and a carry rewrite
+// nothing. The package has no clock or goroutine: the replica's loop queues
+// announcements, and Drain or Run applies them.
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+)
+
+// The answers that are not receipts.
+var (
+	ErrUnknown = errors.New("not known to this node")
+	ErrGone    = errors.New("this node no longer has that history")
+	// ErrBusy means that the ledger is moving between two announced states. Ask again soon.
+	ErrBusy = errors.New("the ledger is catching up with the chain")
+)
+
+// Books is the part of books.Books that history reads.
+type Books interface {
+	Batch(id chain.Hash) (*chain.Batch, error)
+	BatchHeader(id chain.Hash) (chain.BatchHeader, bool)
+	Entry(id chain.Hash, index int) (chain.Payment, bool, error)
+	Head(address chain.Key) (chain.Account, bool, chain.BatchRef)
+	Final(address chain.Key) (chain.Account, bool, chain.BatchRef)
+}
+
+// Config is what a History is built from.
+type Config struct {
+	Genesis *chain.Genesis
+	Books   Books
+	// Store is a folder for nothing but the index, which is rebuilt from Books if it is lost.
+	Store disk.Dir
+	// Dir holds the record of resets and evidence, which can't be rebuilt.
+	Dir disk.Dir
+	// Session must differ at every start, so that an old event ID is told from a new one.
+	Session uint64
+	// Now dates resets. It may be nil.
+	Now func() chain.Time
+	// Layout is DefaultLayout if it is zero.
+	Layout Layout
+}
+
+// A History is a replica.Observer, and is safe for concurrent use.
+type History struct {
+	books   Books
+	chainID chain.Hash
+	session uint64
+	now     func() chain.Time
+
+	inbox     inbox
+	pending   pending
+	incidents *incidents
+	summary   atomic.Pointer[Chain]
+
+	// Only Drain writes what follows, so it reads without the lock.
+	mu            sync.RWMutex
+	line          timeline
+	index         *index
+	events        eventLog
+	ready, voting bool
+	// firstHiddenRun is the run of the oldest hidden batch, or lastRun.
+	firstHiddenRun uint32
+}
+
+// Chain sums up the announced chain.
+type Chain struct {
+	// Ready says that answers may be given: the node and this history have both caught up.
+	Ready, Voting       bool
+	Fork                chain.Fork
+	Height, FinalHeight chain.Height
+	// FirstHeight is the lowest block that is still kept.
+	FirstHeight chain.Height
+	// Unanchored counts the payments that a reset would roll back.
+	Unanchored uint64
+	// Orphaned counts the payments in kept batches that a reset discarded and no fork has carried.
+	Orphaned uint64
+	// Changed is closed when this summary is out of date.
+	Changed chan struct{}
+}
+
+// Open loads the index. Nothing is known of the chain until the replica announces it.
+func Open(cfg Config) (*History, error) {
+	h := &History{books: cfg.Books, chainID: cfg.Genesis.ChainID(), session: cfg.Session, now: cfg.Now, firstHiddenRun: lastRun}
+	h.inbox.wake = make(chan struct{}, 1)
+	h.pending.byID = map[chain.Hash]held{}
+	if h.now == nil {
+		h.now = func() chain.Time { return 0 }
+	}
+	if cfg.Layout == (Layout{}) {
+		cfg.Layout = DefaultLayout
+	}
+	var err error
+	if h.incidents, err = openIncidents(cfg.Dir); err != nil {
+		return nil, err
+	}
+	if h.index, err = openIndex(cfg.Store, cfg.Layout, h.chainID, cfg.Books.BatchHeader); err != nil {
+		return nil, fmt.Errorf("open the receipt index, which can be deleted to have it rebuilt: %w", err)
+	}
+	// Every indexed batch is an orphan until a block is announced that holds it.
+	h.line.orphans = map[chain.Hash]*batch{}
+	for _, run := range h.index.runs {
+		for _, b := range run {
+			h.line.orphan(b)
+		}
+	}
+	h.summary.Store(&Chain{Changed: make(chan struct{})})
+	return h, nil
+}
+
+// Chain returns the present summary. It takes no lock.
+func (h *History) Chain() Chain { return *h.summary.Load() }
+
+// Drain applies all that has been announced. Only one goroutine may call it, and an error is fatal.
+func (h *History) Drain() error { return h.drain(context.Background()) }
+
+func (h *History) drain(ctx context.Context) error {
+	for _, apply := range h.inbox.take() {
+		if ctx.Err() != nil {
+			break
+		}
+		if err := apply(); err != nil {
+			return fmt.Errorf("history: %w", err)
+		}
+	}
+	if err := h.sealIfFull(); err != nil {
+		return err
+	}
+	if h.line.orphansLeft {
+		h.update(h.line.recountOrphans)
+	}
+	return h.incidents.save()
+}
+
+// Run drains whenever something is announced, until ctx ends.
+func (h *History) Run(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-h.inbox.wake:
+			if err := h.drain(ctx); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// Close saves the newest part of the index, so the next start need not rebuild it. Run must have returned.
+func (h *History) Close() error { return errors.Join(h.seal(), h.index.close()) }
+
+func (h *History) sealIfFull() error {
+	if !h.index.full() {
+		return nil
+	}
+	return h.seal()
+}
+
+// seal writes the open run. Readers go on using it meanwhile.
+func (h *History) seal() error {
+	if len(h.index.open()) == 0 {
+		return nil
+	}
+	file, err := h.index.write()
+	if err != nil {
+		return fmt.Errorf("write the receipt index: %w", err)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.index.startRun(file)
+	return nil
+}
+
+// update makes a change, and only then wakes those who wait for one.
+func (h *History) update(change func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	change()
+	h.firstHiddenRun = lastRun // every change that follows a hidden batch announces it
+	head, final := h.line.head(), h.line.block(h.line.final)
+	close(h.summary.Swap(&Chain{
+		Ready: h.ready, Voting: h.voting, Fork: h.line.fork, Height: h.line.height(), FinalHeight: h.line.final,
+		FirstHeight: h.line.base + 1, Unanchored: head.payments - final.payments, Orphaned: h.line.orphanPayments,
+		Changed: make(chan struct{}),
+	}).Changed)
+}

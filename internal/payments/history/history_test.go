@@ -1,0 +1,365 @@
+package history_test
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"flag"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math/rand/v2"
+	"os"
+	"reflect"
+	"strings"
+	"sync"
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/internal/payments/history/historytest"
+)
+
+var update = flag.Bool("update", false, "write the golden files again")
+
+// payMany commits blocks in which wallet 0 pays wallet 1 three times.
+func payMany(c *historytest.Chain, blocks int) (ids []chain.Hash) {
+	for range blocks {
+		nonce, _ := c.Books.HeadNonce(c.Wallets[0].Public())
+		for _, claim := range c.Commit(c.Pay(0, 1, 1, nonce), c.Pay(0, 1, 1, nonce+1), c.Pay(0, 1, 1, nonce+2)).Claims(c.ChainID) {
+			ids = append(ids, claim.Digest)
+		}
+	}
+	return ids
+}
+
+func wantAll(t *testing.T, h *history.History, ids []chain.Hash, status chain.Status) {
+	t.Helper()
+	for i, id := range ids {
+		if got, err := h.Receipt(id); err != nil || got.Status != status {
+			t.Fatalf("payment %d: got %+v, %v; want %s", i, got, err, status)
+		}
+	}
+}
+
+func dump(store disk.Dir) (text string) {
+	for _, name := range must.Get(store.List()) {
+		text += fmt.Sprintf("%s %x\n", name, must.Get(disk.ReadAll(store, name)))
+	}
+	return text
+}
+
+func load(text string) disk.Dir {
+	store := disk.NewMemory()
+	for line := range strings.Lines(text) {
+		var name string
+		var content []byte
+		_, _ = fmt.Sscanf(line, "%s %x", &name, &content)
+		_ = disk.Replace(store, name, func(w io.Writer) error { _, err := w.Write(content); return err })
+	}
+	return store
+}
+
+// countingBooks count the whole batches read, which only indexing does.
+type countingBooks struct {
+	history.Books
+	read int
+}
+
+func (b *countingBooks) Batch(id chain.Hash) (*chain.Batch, error) {
+	b.read++
+	return b.Books.Batch(id)
+}
+
+func restartCounting(c *historytest.Chain) *countingBooks {
+	books := &countingBooks{Books: c.Books}
+	c.WrappedBooks = books
+	c.Restart()
+	return books
+}
+
+func TestAResetAndACarryWriteAndReadNothing(t *testing.T) {
+	c := historytest.New(2, start)
+	books := restartCounting(c)
+	ids := payMany(c, 20)
+	before := dump(c.Store)
+	c.Reset()
+	wantAll(t, c.History, ids, chain.StatusReverted)
+	c.Carry(20)
+	wantAll(t, c.History, ids, chain.StatusCommitted)
+	if before == "" || dump(c.Store) != before || books.read != 0 {
+		t.Errorf("the store changed, or %d batches were read", books.read)
+	}
+}
+
+func TestRealFilesKeepTheIndexAndArePruned(t *testing.T) {
+	c, store := historytest.New(2, start), must.Get(disk.OS(t.TempDir()))
+	reopen := func() *countingBooks {
+		if err := c.History.Close(); err != nil {
+			t.Fatal(err)
+		}
+		c.Store = store
+		return restartCounting(c)
+	}
+	reopen()
+	defer func() { c.History.Close() }()
+	ids := payMany(c, 20)
+	c.Finalize(20)
+	if books := reopen(); books.read != 0 {
+		t.Errorf("%d batches were indexed again", books.read)
+	}
+	wantAll(t, c.History, ids, chain.StatusFinal)
+	page := must.Get(c.History.Payments(history.Query{Account: c.Wallets[1].Public(), Limit: 50, NewestFirst: true}))
+	if len(page.Payments) != 50 || page.Payments[49].Receipt.ID != ids[10] {
+		t.Errorf("the newest 50 are %+v", page)
+	}
+	whole := len(dump(store))
+	c.Prune(18)
+	reopen()
+	wantAll(t, c.History, ids[54:], chain.StatusFinal)
+	if left := len(dump(store)); left > whole/4 {
+		t.Errorf("%d of %d bytes are left after pruning nine-tenths", left, whole)
+	}
+}
+
+func goldenChain(t testing.TB) (*historytest.Chain, []chain.Hash) {
+	c := historytest.New(2, start)
+	ids := payMany(c, 6)
+	c.Reset()
+	c.Carry(6)
+	c.History.Equivocated(chain.Equivocation{Validator: chain.Key{1}, Second: chain.Vote{Signature: chain.Signature{2}}})
+	if err := c.History.Drain(); err != nil {
+		t.Fatal(err)
+	}
+	return c, ids
+}
+
+func TestVersion1StillOpens(t *testing.T) {
+	c, ids := goldenChain(t)
+	if *update {
+		_ = os.WriteFile("testdata/index-v1.txt", []byte(dump(c.Store)), 0o644)
+		_ = os.WriteFile("testdata/incidents-v1.json", must.Get(disk.ReadAll(c.Dir, "incidents")), 0o644)
+	}
+	resets, evidence := c.History.Resets(), c.History.Evidence()
+	c.Store, c.Dir = load(string(must.Get(os.ReadFile("testdata/index-v1.txt")))), withIncidents(must.Get(os.ReadFile("testdata/incidents-v1.json")))
+	if books := restartCounting(c); books.read != 0 {
+		t.Errorf("%d batches were indexed again", books.read)
+	}
+	wantAll(t, c.History, ids, chain.StatusCommitted)
+	if len(resets) != 1 || len(evidence) != 1 || !reflect.DeepEqual(c.History.Resets(), resets) || !reflect.DeepEqual(c.History.Evidence(), evidence) {
+		t.Errorf("got %+v and %+v", c.History.Resets(), c.History.Evidence())
+	}
+}
+
+func withIncidents(content []byte) disk.Dir {
+	dir := disk.NewMemory()
+	_ = disk.Replace(dir, "incidents", func(w io.Writer) error { _, err := w.Write(content); return err })
+	return dir
+}
+
+func TestAnUnusableIndexIsRebuilt(t *testing.T) {
+	for name, spoil := range map[string]func(first []byte) []byte{
+		"another version": func(first []byte) []byte {
+			end := binary.BigEndian.Uint32(first)
+			first[7] = 2
+			binary.BigEndian.PutUint32(first[end:], crc32.Checksum(first[4:end], crc32.MakeTable(crc32.Castagnoli)))
+			return first
+		},
+		"a damaged head": func(first []byte) []byte { first[70]++; return first },
+		"cut short":      func(first []byte) []byte { return first[:len(first)-1] },
+		"empty":          func([]byte) []byte { return nil },
+	} {
+		c, ids := goldenChain(t)
+		first := must.Get(disk.ReadAll(c.Store, "run-0000000000"))
+		c.Store = load(dump(c.Store) + fmt.Sprintf("run-0000000000 %x\n", spoil(first)))
+		if books := restartCounting(c); books.read != 6 {
+			t.Errorf("%s: %d batches were indexed again", name, books.read)
+		}
+		wantAll(t, c.History, ids, chain.StatusCommitted)
+	}
+}
+
+func TestADamagedPageIsAnErrorAndNeverAnUnknownPayment(t *testing.T) {
+	c, ids := goldenChain(t)
+	first := must.Get(disk.ReadAll(c.Store, "run-0000000000"))
+	first[4+binary.BigEndian.Uint32(first)]++
+	c.Store = load(dump(c.Store) + fmt.Sprintf("run-0000000000 %x\n", first))
+	c.Restart()
+	failed := 0
+	for _, id := range ids {
+		if _, err := c.History.Receipt(id); err != nil {
+			if failed++; !strings.Contains(err.Error(), "run-0000000000") {
+				t.Error(err)
+			}
+		}
+	}
+	if failed == 0 {
+		t.Error("the damage went unnoticed")
+	}
+}
+
+func TestAPowerCutWhileWritingARunLosesNoReceipt(t *testing.T) {
+	for cutAt, cut := 0, true; cut; cutAt++ {
+		c, store, changes := historytest.New(2, start), disk.NewMemory(), 0
+		c.Store = store
+		c.Restart()
+		ids := payMany(c, 4)
+		store.SetHook(func(disk.Op, string) error {
+			if changes++; changes > cutAt {
+				return io.ErrClosedPipe
+			}
+			return nil
+		})
+		cut = c.History.Close() != nil
+		c.Store = store.Crash(rand.New(rand.NewPCG(1, uint64(cutAt))))
+		if books := restartCounting(c); books.read > 1 || (cutAt == 0 && !cut) {
+			t.Errorf("after %d changes (cut: %t), %d batches were indexed again", cutAt, cut, books.read)
+		}
+		wantAll(t, c.History, ids, chain.StatusCommitted)
+	}
+}
+
+func TestIncidentsAreBoundedAndNeverSilentlyLost(t *testing.T) {
+	c, _ := goldenChain(t)
+	for height := range chain.Height(10) {
+		for _, validator := range []chain.Key{{2}, {3}, {3}} {
+			c.History.Equivocated(chain.Equivocation{Validator: validator, First: chain.Vote{Ballot: chain.Ballot{Position: chain.Position{Height: height}}}})
+		}
+	}
+	c.History.Reset(0, 1, c.Head()) // announced again
+	if err := c.History.Drain(); err != nil {
+		t.Fatal(err)
+	}
+	c.Restart()
+	if got := c.History.Resets(); len(got) != 1 || got[0].Payments != 18 || len(c.History.Evidence()) != 1+2*history.MaxEvidenceEach {
+		t.Errorf("got %+v and %d pieces of evidence", got, len(c.History.Evidence()))
+	}
+	for content, cause := range map[string]string{`{"version": 2}`: "version 2", `{"vers`: "incidents"} {
+		_, err := history.Open(history.Config{Genesis: c.Genesis, Books: c.Books, Store: c.Store, Dir: withIncidents([]byte(content))})
+		if err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%s gave %v", content, err)
+		}
+	}
+}
+
+func TestACursorSurvivesACarryButNotAFallback(t *testing.T) {
+	c := historytest.New(2, start)
+	payMany(c, 2)
+	q := history.Query{Account: c.Wallets[1].Public(), Limit: 4}
+	q.Cursor = must.Get(c.History.Payments(q)).Next
+	c.Reset()
+	if page, err := c.History.Payments(q); err != nil || len(page.Payments) != 0 || page.Next != q.Cursor {
+		t.Errorf("before the carry, got %+v, %v", page, err)
+	}
+	c.Carry(2)
+	if page, err := c.History.Payments(q); err != nil || len(page.Payments) != 2 {
+		t.Errorf("after the carry, got %+v, %v", page, err)
+	}
+	c.Reset()
+	c.Commit()
+	c.Commit()
+	if _, err := c.History.Payments(q); !errors.Is(err, history.ErrGone) {
+		t.Errorf("after the fallback, got %v", err)
+	}
+}
+
+func TestAStreamThatMissedEventsIsToldSo(t *testing.T) {
+	c := historytest.New(2, start)
+	slow, f := must.Get(c.History.Follow("", nil)), must.Get(c.History.Follow("", nil))
+	payMany(c, 2)
+	first := drain(t, f)[0].ID
+	c.Finalize(2)
+	c.Prune(2)
+	if _, err := c.History.Follow(first, &chain.Key{}); !errors.Is(err, history.ErrGone) {
+		t.Errorf("resuming payments that are pruned gave %v", err)
+	}
+	for block := c.Head(); block.Height < history.MaxEvents+2; {
+		block = chain.Header{Height: block.Height + 1, Parent: block.Hash(), Tip: block.Tip}
+		c.History.Committed(block, nil)
+	}
+	if err := c.History.Drain(); err != nil {
+		t.Fatal(err)
+	}
+	_, resumeErr := c.History.Follow(first, nil)
+	if _, _, err := slow.Next(); !errors.Is(err, history.ErrGone) || !errors.Is(resumeErr, history.ErrGone) {
+		t.Errorf("got %v and %v", err, resumeErr)
+	}
+}
+
+func TestDroppedPaymentsThatNeverEnteredABlockAreBounded(t *testing.T) {
+	c := historytest.New(2, start)
+	p := c.Pay(0, 1, 1, 1)
+	id := func(i int) (id chain.Hash) { binary.BigEndian.PutUint64(id[:], uint64(i)); return id }
+	for i := range history.MaxClosed + 1 {
+		must.Get(c.History.Admit(&p, id(i), func() error { return nil }))
+	}
+	c.Now += 61_000
+	c.Commit()
+	wantAll(t, c.History, []chain.Hash{id(0)}, chain.StatusPending)
+	c.Finalize(1)
+	wantAll(t, c.History, []chain.Hash{id(1), id(history.MaxClosed)}, chain.StatusDropped)
+	if _, err := c.History.Receipt(id(0)); !errors.Is(err, history.ErrUnknown) || c.History.Pending() != 0 {
+		t.Errorf("the oldest gave %v, and %d are pending", err, c.History.Pending())
+	}
+}
+
+// Clients send and read while Run indexes the same payments. None may be left pending.
+func TestClientsBesideRun(t *testing.T) {
+	c := historytest.New(2, start)
+	c.Silent = true
+	ids := payMany(c, 100)
+	ctx, stop := context.WithCancel(t.Context())
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		if err := c.History.Run(ctx); err != nil {
+			t.Error(err)
+		}
+	})
+	f := must.Get(c.History.Follow("", nil))
+	for height := 1; height <= 100; height += 2 {
+		block, parent := c.Blocks[height+1].Header, c.Blocks[height].Header
+		for _, header := range c.Batches(c.Blocks[height-1].Header.Tip, block.Tip) {
+			wg.Go(func() {
+				p, _, _ := c.Books.Entry(header.ID(), 0)
+				_, _ = c.History.Admit(&p, p.ID(c.ChainID), func() error { return nil })
+			})
+		}
+		c.History.Committed(parent, c.Batches(c.Blocks[height-1].Header.Tip, parent.Tip))
+		c.History.Committed(block, c.Batches(parent.Tip, block.Tip))
+		for seen := 0; seen < 2; {
+			changed := c.History.Chain().Changed
+			events := drain(t, f)
+			if seen += len(events); len(events) == 0 {
+				<-changed
+			}
+		}
+		wantAll(t, c.History, ids[3*height-3:3*height+3], chain.StatusCommitted)
+	}
+	stop()
+	wg.Wait()
+	wantAll(t, c.History, ids, chain.StatusCommitted)
+}
+
+// FuzzDamagedInput checks that a damaged index can hide a receipt but never make one up, and that nothing panics.
+func FuzzDamagedInput(f *testing.F) {
+	c, ids := goldenChain(f)
+	cursor := must.Get(c.History.Payments(history.Query{Account: c.Wallets[0].Public(), Limit: 1})).Next
+	f.Add(dump(c.Store), must.Get(disk.ReadAll(c.Dir, "incidents")), cursor, "1-2-1")
+	f.Fuzz(func(t *testing.T, index string, incidents []byte, cursor, eventID string) {
+		_, _ = history.Open(history.Config{Genesis: c.Genesis, Books: c.Books, Store: disk.NewMemory(), Dir: withIncidents(incidents), Layout: history.TinyLayout})
+		c.Store = load(index)
+		c.Restart()
+		for i, id := range ids {
+			if got, err := c.History.Receipt(id); err == nil && got.Status == chain.StatusCommitted && (got.Height != 2 || int(got.Index) != i%3) {
+				t.Fatalf("payment %d has %+v", i, got)
+			}
+		}
+		address := c.Wallets[0].Public()
+		_, _ = c.History.Payments(history.Query{Account: address, Cursor: cursor, Limit: 5, NewestFirst: len(index)%2 == 0})
+		if follower, err := c.History.Follow(eventID, &address); err == nil {
+			_, _, _ = follower.Next()
+		}
+	})
+}

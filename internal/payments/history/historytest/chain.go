@@ -1,0 +1,199 @@
+// Package historytest owns a one-validator chain that tests drive by hand. Its
+// books, anchor and signatures are real, and it announces what a replica would.
+// It panics on any error.
+package historytest
+
+import (
+	"bytes"
+	"cmp"
+	"io"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/keys"
+)
+
+// Balance is what each wallet starts with.
+const Balance = 1_000_000
+
+// A Chain is a node's books and history, and the anchor.
+type Chain struct {
+	Genesis   *chain.Genesis
+	ChainID   chain.Hash
+	Wallets   []*keys.Private
+	Validator *keys.Private
+	Books     *store.Books
+	History   *history.History
+	Anchor    *anchor.Authority
+	// Now dates the next batch.
+	Now chain.Time
+	// Blocks are the present chain's, by height. Final is anchored, and history starts after Base.
+	Blocks      []chain.Certificate
+	Final, Base chain.Height
+	// Orphans are the batches that the last reset discarded and that are not yet carried.
+	Orphans []chain.BatchHeader
+	// Store and Dir are what survives a Restart.
+	Store disk.Dir
+	Dir   disk.Dir
+	// WrappedBooks, if set, stand between History and Books after a Restart.
+	WrappedBooks history.Books
+	// Silent keeps announcements from History, as if the node were cut off.
+	Silent bool
+
+	anchorNow chain.Time
+	starts    uint64
+}
+
+// New starts a chain with some wallets, and a node that is ready.
+func New(wallets int, now chain.Time) *Chain {
+	c := &Chain{Now: now, anchorNow: now, Validator: keys.TestWallet("validator", 0), Store: disk.NewMemory(), Dir: disk.NewMemory()}
+	var opening []ledger.Wallet
+	for i := range wallets {
+		c.Wallets = append(c.Wallets, keys.TestWallet(keys.DevnetFamily, i))
+		opening = append(opening, ledger.Wallet{Address: c.Wallets[i].Public(), Balance: Balance})
+	}
+	anchorKey, fees := keys.TestWallet("anchor", 0), keys.TestWallet("fees", 0).Public()
+	c.Genesis = &chain.Genesis{
+		Name: "test", Time: now, Anchor: anchorKey.Public(), Epoch: time.Minute, BlockInterval: time.Second,
+		Fee: 1, FeeAccount: fees, MaxValidators: 4, MaxBatch: 1 << 16,
+		Validators: []chain.Validator{{Key: c.Validator.Public(), Stake: 1}},
+		LedgerRoot: must.Get(ledger.Root(ledger.Wallets(opening), fees)),
+	}
+	c.ChainID, c.Blocks = c.Genesis.ChainID(), []chain.Certificate{{Header: c.Genesis.Header()}}
+	var file bytes.Buffer
+	must.Do(ledger.WriteOpening(&file, ledger.Wallets(opening)))
+	c.Books = must.Get(store.Open(disk.NewMemory(), c.Genesis, func() (io.ReadCloser, error) { return io.NopCloser(&file), nil }))
+	c.Anchor = must.Get(anchor.OpenAuthority(c.Genesis, anchorKey, keys.Verifier{}, disk.NewMemory(), now))
+	c.Restart()
+	return c
+}
+
+func (c *Chain) announce(tell func(h *history.History)) {
+	if !c.Silent {
+		tell(c.History)
+		must.Do(c.History.Drain())
+	}
+}
+
+// Pay signs a payment that expires in a minute.
+func (c *Chain) Pay(from, to int, amount, nonce uint64) chain.Payment {
+	p := chain.Payment{To: c.Wallets[to].Public(), Amount: amount, Nonce: nonce, Expires: c.Now.Seconds() + 60, Reference: 42}
+	p.Sign(c.ChainID, c.Wallets[from])
+	return p
+}
+
+// Head returns the newest block.
+func (c *Chain) Head() chain.Header { return c.Blocks[len(c.Blocks)-1].Header }
+
+// Batches returns the headers after one batch, up to and including a later one.
+func (c *Chain) Batches(after, tip chain.BatchRef) (headers []chain.BatchHeader) {
+	for tip.Seq > after.Seq {
+		header, _ := c.Books.BatchHeader(tip.ID)
+		headers, tip = append(headers, header), header.ParentRef()
+	}
+	slices.Reverse(headers)
+	return headers
+}
+
+func (c *Chain) commit(block chain.Header) {
+	certificate := chain.Certificate{Header: block, Step: chain.Precommit, Signers: []uint16{0}}
+	certificate.Signatures = []chain.Signature{c.Validator.Sign(certificate.Ballot().Digest(c.ChainID))}
+	added := c.Batches(c.Head().Tip, block.Tip)
+	c.Blocks = append(c.Blocks, certificate)
+	c.announce(func(h *history.History) { h.Committed(block, added) })
+}
+
+func (c *Chain) child() chain.Header { return c.Anchor.Log().Child(c.Head(), c.Head().Cursor) }
+
+// Commit commits a fresh batch of those payments that may enter it, which ends any carry.
+func (c *Chain) Commit(payments ...chain.Payment) *chain.Batch {
+	batch := must.Get(c.Books.Build(c.Head().Tip, c.Now, payments, c.Genesis.MaxBatch))
+	c.announce(func(h *history.History) { h.Stored(batch) })
+	block := c.child()
+	block.Tip, block.Carrying, c.Orphans = batch.Header.Ref(), false, nil
+	must.Do(c.Books.MoveTo(block.Tip))
+	c.commit(block)
+	return batch
+}
+
+// Idle commits a block that leaves the tip where it is.
+func (c *Chain) Idle() { c.commit(c.child()) }
+
+// Carry commits a block that carries the next n of Orphans.
+func (c *Chain) Carry(n int) {
+	block := c.child()
+	block.Tip, c.Orphans = c.Orphans[n-1].Ref(), c.Orphans[n:]
+	must.Do(c.Books.MoveTo(block.Tip))
+	c.commit(block)
+}
+
+// Finalize anchors the chain up to a height.
+func (c *Chain) Finalize(height chain.Height) {
+	for run := range slices.Chunk(c.Blocks[c.Final+1:height+1], anchor.MaxProof) {
+		must.Do(c.Anchor.Prove(c.anchorNow, run))
+	}
+	block := c.Blocks[height].Header
+	must.Do(c.Books.Finalize(block))
+	c.Final = height
+	c.announce(func(h *history.History) { h.Finalized(block) })
+}
+
+// Reset lets a registration miss its deadline, and commits the fork block. The head state stays where it was.
+func (c *Chain) Reset() {
+	log := c.Anchor.Log()
+	registration := chain.Registration{Stake: chain.Stake(2 + log.Registrations()), Nonce: log.Registrations()}
+	registration.Sign(c.ChainID, c.Validator)
+	must.Get(c.Anchor.Register(c.anchorNow, registration))
+	old := log.Fork()
+	for log.Fork() == old {
+		c.anchorNow = log.Epoch().Ends
+		must.Get(c.Anchor.Tick(c.anchorNow))
+	}
+	checkpoint := log.Checkpoint()
+	c.Orphans = append(c.Batches(checkpoint.Tip, c.Head().Tip), c.Orphans...)
+	c.Blocks = c.Blocks[:checkpoint.Height+1]
+	c.announce(func(h *history.History) { h.Reset(old, log.Fork(), checkpoint) })
+	forkBlock, _ := log.ForkBlock(log.Fork())
+	c.commit(forkBlock)
+}
+
+// Prune drops history up to an anchored height.
+func (c *Chain) Prune(height chain.Height) {
+	c.Base = height
+	c.announce(func(h *history.History) { h.Pruned(c.Blocks[height].Header) })
+}
+
+// Join ends a silence as a snapshot would: history starts anew at the final block.
+func (c *Chain) Join() {
+	c.Silent, c.Base = false, c.Final
+	c.announce(func(h *history.History) { h.Rebased(c.Blocks[c.Base].Header) })
+	c.repeat(c.Base, c.Head().Height)
+}
+
+func (c *Chain) repeat(after, through chain.Height) {
+	for height := after + 1; height <= through; height++ {
+		block, parent := c.Blocks[height].Header, c.Blocks[height-1].Header
+		c.announce(func(h *history.History) { h.Committed(block, c.Batches(parent.Tip, block.Tip)) })
+	}
+}
+
+// Restart replaces History as a crash would, unless it was closed first.
+func (c *Chain) Restart() {
+	c.starts++
+	c.History = must.Get(history.Open(history.Config{
+		Genesis: c.Genesis, Books: cmp.Or[history.Books](c.WrappedBooks, c.Books), Store: c.Store, Dir: c.Dir, Session: c.starts,
+		Now: func() chain.Time { return c.Now }, Layout: history.TinyLayout,
+	}))
+	c.History.Rebased(c.Blocks[c.Base].Header)
+	c.History.Orphaned(c.Orphans)
+	c.repeat(c.Base, c.Head().Height)
+	c.History.Finalized(c.Blocks[c.Final].Header)
+	c.announce(func(h *history.History) { h.SetStatus(true, true) })
+}

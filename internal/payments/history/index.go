@@ -1,0 +1,179 @@
+package history
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"sort"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+)
+
+// A Layout sizes the index. Batches are indexed in the order that they first
+// commit, and cut into runs. A run is two hash tables, one by payment ID and one
+// by account. A search reads one page, which is one bucket, of each run.
+type Layout struct {
+	// A run ends once it has RunPayments payments or RunBatches batches.
+	RunPayments, RunBatches uint32
+	BucketBits              uint32
+}
+
+var (
+	// DefaultLayout gives pages of 0.5 to 1 KiB, and files of 6 MB.
+	DefaultLayout = Layout{RunPayments: 1 << 18, RunBatches: 4096, BucketBits: 12}
+	// TinyLayout makes a few payments use every part of the index.
+	TinyLayout = Layout{RunPayments: 8, RunBatches: 4, BucketBits: 1}
+)
+
+type table uint32
+
+const (
+	byID table = iota
+	byAccount
+	tables
+)
+
+// A slot is a 32-bit tag, then the payment's number in the run doubled, plus 1 for its sender.
+const slotSize = 8
+
+// A place is where a payment may be. Only part of a key is kept, so the reader checks the payment itself.
+type place struct {
+	batch  *batch
+	index  uint32
+	sender bool
+}
+
+type index struct {
+	Layout
+	dir     disk.Dir
+	chainID chain.Hash
+	// runs are numbered from firstRun. The last is open, and has pages in place of a file.
+	firstRun uint32
+	runs     [][]*batch
+	files    []*runFile
+	pages    [][]byte
+}
+
+func (x *index) open() []*batch   { return x.runs[len(x.runs)-1] }
+func (x *index) openRun() uint32  { return x.firstRun + uint32(len(x.runs)) - 1 }
+func (x *index) payments() uint32 { return runLength(x.open()) }
+
+func runLength(run []*batch) uint32 {
+	if len(run) == 0 {
+		return 0
+	}
+	last := run[len(run)-1]
+	return last.first + last.count
+}
+
+func (x *index) full() bool {
+	return x.payments() >= x.RunPayments || len(x.open()) >= int(x.RunBatches)
+}
+
+// locate mixes all of a key, since a payee's address need not look random.
+func (x *index) locate(t table, key []byte) (page, tag uint32) {
+	var mixed uint64
+	for i := 0; i < len(key); i += 8 {
+		mixed = (mixed ^ binary.LittleEndian.Uint64(key[i:])) * 0x9e3779b97f4a7c15
+		mixed ^= mixed >> 29
+	}
+	return uint32(t)<<x.BucketBits | uint32(mixed>>(64-x.BucketBits)), uint32(mixed)
+}
+
+func (x *index) add(b *batch, stored *chain.Batch, ids []chain.Hash) {
+	b.run, b.first = x.openRun(), x.payments()
+	x.runs[len(x.runs)-1] = append(x.open(), b)
+	insert := func(t table, key []byte, number uint32) {
+		page, tag := x.locate(t, key)
+		x.pages[page] = binary.LittleEndian.AppendUint64(x.pages[page], uint64(number)<<32|uint64(tag))
+	}
+	for i := range ids {
+		p, number := stored.Payment(i), 2*(b.first+uint32(i))
+		insert(byID, ids[i][:], number)
+		insert(byAccount, p.From[:], number+1)
+		if p.To != p.From {
+			insert(byAccount, p.To[:], number)
+		}
+	}
+}
+
+// startRun follows the open run, which is now in a file.
+func (x *index) startRun(file *runFile) {
+	x.runs, x.files = append(x.runs, nil), append(x.files, file)
+	usual := 2 * slotSize * int(x.RunPayments) >> x.BucketBits
+	for i, page := range x.pages {
+		if x.pages[i] = page[:0]; cap(page) > 4*usual {
+			x.pages[i] = nil // a busy account's
+		}
+	}
+}
+
+// A search asks for a key's places in the runs from first to last.
+type search struct {
+	table       table
+	key         [32]byte
+	first, last uint32
+	backward    bool
+}
+
+const lastRun = math.MaxUint32
+
+// find visits places in the order that they were indexed, or backward, until visit returns false.
+func (x *index) find(s search, visit func(place) bool) (err error) {
+	page, tag := x.locate(s.table, s.key[:])
+	s.first, s.last = max(s.first, x.firstRun), min(s.last, x.openRun())
+	var buffer []byte
+	for n := s.first; n <= s.last; n++ {
+		i := int(n - x.firstRun)
+		if s.backward {
+			i = int(s.last - (n - s.first) - x.firstRun)
+		}
+		slots := x.pages[page]
+		if i < len(x.files) {
+			if slots, err = x.files[i].page(page, &buffer); err != nil {
+				return err
+			}
+		}
+		if !readPage(x.runs[i], slots, tag, s.backward, visit) {
+			break
+		}
+	}
+	return nil
+}
+
+func readPage(run []*batch, slots []byte, tag uint32, backward bool, visit func(place) bool) bool {
+	count, length := len(slots)/slotSize, runLength(run)
+	var b *batch
+	for i := range count {
+		if backward {
+			i = count - 1 - i
+		}
+		slot := binary.LittleEndian.Uint64(slots[i*slotSize:])
+		number := uint32(slot >> 33)
+		if uint32(slot) != tag || number >= length {
+			continue
+		}
+		if b == nil || number-b.first >= b.count {
+			b = run[sort.Search(len(run), func(i int) bool { return run[i].first > number })-1]
+		}
+		if !visit(place{batch: b, index: number - b.first, sender: slot>>32&1 == 1}) {
+			return false
+		}
+	}
+	return true
+}
+
+// runsOf returns the runs that hold a stretch of one chain. first is past last if none does.
+func runsOf(batches []*batch) (first, last uint32) {
+	indexed := func(b *batch) bool { return b.count > 0 && !b.gone }
+	i := slices.IndexFunc(batches, indexed)
+	if i < 0 {
+		return lastRun, 0
+	}
+	j := len(batches) - 1
+	for !indexed(batches[j]) {
+		j--
+	}
+	return batches[i].run, batches[j].run
+}

@@ -1,0 +1,228 @@
+package history
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+)
+
+// A finished run is one file, which never changes. Numbers are big-endian.
+//
+//	the head's length (4)
+//	head: version (4), bucket bits (4), chain ID, run (4); where each page ends (4);
+//	      for each batch its ID, payments (4) and latest expiry (8); checksum (4)
+//	each page that is not empty: slots, checksum (4)
+const (
+	indexVersion   = 1
+	listedBatchLen = 32 + 4 + 8
+	runName        = "run-%010d"
+)
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	errDamaged = errors.New("it is damaged")
+)
+
+func appendChecked(to, data []byte) []byte {
+	return binary.BigEndian.AppendUint32(append(to, data...), crc32.Checksum(data, castagnoli))
+}
+
+// readChecked fills buffer with what appendChecked wrote, and returns the data.
+func readChecked(file disk.File, buffer []byte, offset int64) ([]byte, error) {
+	if _, err := file.ReadAt(buffer, offset); err != nil {
+		return nil, err
+	}
+	end := len(buffer) - crc32.Size
+	if end < 0 || crc32.Checksum(buffer[:end], castagnoli) != binary.BigEndian.Uint32(buffer[end:]) {
+		return nil, errDamaged
+	}
+	return buffer[:end], nil
+}
+
+// A runFile is open for reading. Page i lies between bounds i and i+1.
+type runFile struct {
+	disk.File
+	name   string
+	bounds []uint32
+}
+
+// page returns a page's slots, which are lent until buffer is used again.
+func (f *runFile) page(page uint32, buffer *[]byte) ([]byte, error) {
+	size := int(f.bounds[page+1] - f.bounds[page])
+	if size == 0 {
+		return nil, nil
+	}
+	*buffer = slices.Grow((*buffer)[:0], size)[:size]
+	slots, err := readChecked(f.File, *buffer, int64(f.bounds[page]))
+	if err != nil {
+		return nil, fmt.Errorf("read %s of the receipt index; stop the node and delete the index to have it rebuilt: %w", f.name, err)
+	}
+	return slots, nil
+}
+
+// openIndex loads the stored runs. It starts afresh if one is missing, has a
+// damaged head, or is of another version, layout or chain.
+func openIndex(dir disk.Dir, layout Layout, chainID chain.Hash, headerOf func(chain.Hash) (chain.BatchHeader, bool)) (*index, error) {
+	x := &index{Layout: layout, dir: dir, chainID: chainID, pages: make([][]byte, int(tables)<<layout.BucketBits)}
+	names, err := dir.List()
+	if err != nil {
+		return nil, err
+	}
+	var useless []string
+	for _, name := range names {
+		var run uint32
+		if _, err := fmt.Sscanf(name, runName, &run); err != nil || name != fmt.Sprintf(runName, run) {
+			useless = append(useless, name) // an unfinished write
+			continue
+		}
+		if len(x.runs) == 0 {
+			x.firstRun = run
+		}
+		if err = x.loadRun(run, headerOf); errors.Is(err, errDamaged) {
+			err, useless = x.close(), names
+			x.firstRun, x.runs, x.files = 0, nil, nil
+			break
+		} else if err != nil {
+			return nil, errors.Join(err, x.close())
+		}
+	}
+	x.runs = append(x.runs, nil)
+	slices.Reverse(useless) // so that a crash can't leave later runs without the earlier ones
+	return x, errors.Join(err, x.remove(useless))
+}
+
+func (x *index) format(run uint32) []byte {
+	format := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, indexVersion), x.BucketBits)
+	return binary.BigEndian.AppendUint32(append(format, x.chainID[:]...), run)
+}
+
+func (x *index) loadRun(run uint32, headerOf func(chain.Hash) (chain.BatchHeader, bool)) error {
+	file, list, err := x.openFile(run)
+	if err != nil {
+		return err
+	}
+	x.files = append(x.files, file)
+	var batches []*batch
+	for listed := range slices.Chunk(list, listedBatchLen) {
+		header, kept := headerOf(chain.Hash(listed[:32]))
+		b := newBatch(&header)
+		b.count, b.maxExpires = binary.BigEndian.Uint32(listed[32:]), binary.BigEndian.Uint64(listed[36:])
+		b.run, b.first, b.gone = run, runLength(batches), !kept
+		if (kept && b.count != header.Count) || b.first+b.count < b.first {
+			return errDamaged
+		}
+		batches = append(batches, b)
+	}
+	if x.runs = append(x.runs, batches); run != x.openRun() {
+		return errDamaged
+	}
+	return nil
+}
+
+// openFile opens a run's file, and returns it with its list of batches.
+func (x *index) openFile(run uint32) (f *runFile, list []byte, err error) {
+	f = &runFile{name: fmt.Sprintf(runName, run), bounds: make([]uint32, 1, len(x.pages)+1)}
+	if f.File, err = x.dir.Open(f.name); err != nil {
+		return nil, nil, err
+	}
+	if list, err = f.readHead(x.format(run), len(x.pages)); err != nil {
+		return nil, nil, errors.Join(err, f.Close())
+	}
+	return f, list, nil
+}
+
+func (f *runFile) readHead(format []byte, pages int) (list []byte, err error) {
+	size, err := f.Size()
+	if err != nil {
+		return nil, err
+	}
+	var length [4]byte
+	if _, err := f.ReadAt(length[:], 0); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	headEnd := 4 + int64(binary.BigEndian.Uint32(length[:]))
+	if headEnd > size || headEnd < 4+crc32.Size {
+		return nil, errDamaged
+	}
+	head, err := readChecked(f.File, make([]byte, headEnd-4), 4)
+	if err != nil {
+		return nil, err
+	}
+	head, known := bytes.CutPrefix(head, format)
+	if !known || len(head) < 4*pages || (len(head)-4*pages)%listedBatchLen != 0 {
+		return nil, errDamaged
+	}
+	f.bounds[0] = uint32(headEnd)
+	for end := range slices.Chunk(head[:4*pages], 4) {
+		f.bounds = append(f.bounds, f.bounds[0]+binary.BigEndian.Uint32(end))
+	}
+	if !slices.IsSorted(f.bounds) || int64(f.bounds[pages]) != size {
+		return nil, errDamaged
+	}
+	return head[4*pages:], nil
+}
+
+// write stores the open run, whole or not at all.
+func (x *index) write() (*runFile, error) {
+	head, end := x.format(x.openRun()), 0
+	for _, slots := range x.pages {
+		if len(slots) > 0 {
+			end += len(slots) + crc32.Size
+		}
+		head = binary.BigEndian.AppendUint32(head, uint32(end))
+	}
+	for _, b := range x.open() {
+		head = binary.BigEndian.AppendUint32(append(head, b.ID[:]...), b.count)
+		head = binary.BigEndian.AppendUint64(head, b.maxExpires)
+	}
+	err := disk.Replace(x.dir, fmt.Sprintf(runName, x.openRun()), func(w io.Writer) error {
+		// A bufio.Writer keeps its first error for Flush.
+		out := bufio.NewWriterSize(w, min(end+1, 1<<18))
+		_, _ = out.Write(appendChecked(binary.BigEndian.AppendUint32(nil, uint32(len(head)+crc32.Size)), head))
+		for _, slots := range x.pages {
+			if len(slots) > 0 {
+				_, _ = out.Write(appendChecked(out.AvailableBuffer(), slots))
+			}
+		}
+		return out.Flush()
+	})
+	if err != nil {
+		return nil, err
+	}
+	file, _, err := x.openFile(x.openRun())
+	return file, err
+}
+
+// dropGone forgets the oldest runs, whose batches are all gone, and returns their files.
+func (x *index) dropGone() (dropped []*runFile) {
+	for len(x.runs) > 1 && !slices.ContainsFunc(x.runs[0], func(b *batch) bool { return !b.gone }) {
+		dropped = append(dropped, x.files[0])
+		x.runs[0], x.files[0] = nil, nil
+		x.runs, x.files, x.firstRun = x.runs[1:], x.files[1:], x.firstRun+1
+	}
+	return dropped
+}
+
+func (x *index) remove(names []string) error {
+	for _, name := range names {
+		if err := x.dir.Remove(name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *index) close() (err error) {
+	for _, file := range x.files {
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}

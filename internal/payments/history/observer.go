@@ -1,0 +1,273 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+// recentBatches is how many stored batches are held in the hope that they commit, to save reading them back.
+const recentBatches = 4
+
+// An inbox passes announcements from the replica's loop to Drain.
+type inbox struct {
+	mu            sync.Mutex
+	queue         []func() error
+	recent        []*chain.Batch
+	ready, voting bool
+	wake          chan struct{}
+}
+
+func (in *inbox) post(apply func() error) {
+	in.mu.Lock()
+	in.queue = append(in.queue, apply)
+	in.mu.Unlock()
+	select {
+	case in.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (in *inbox) take() (queue []func() error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	queue, in.queue = in.queue, nil
+	return queue
+}
+
+func (in *inbox) takeRecent(header *chain.BatchHeader) *chain.Batch {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	i := slices.IndexFunc(in.recent, func(b *chain.Batch) bool { return b.Header == *header })
+	if i < 0 {
+		return nil
+	}
+	found := in.recent[i]
+	in.recent = slices.Delete(in.recent, i, i+1)
+	return found
+}
+
+// SetStatus passes on the replica's state, from its loop. It takes effect only
+// after all that was announced before it, so no answer comes from a stale index.
+func (h *History) SetStatus(ready, voting bool) {
+	if h.inbox.ready == ready && h.inbox.voting == voting {
+		return
+	}
+	h.inbox.ready, h.inbox.voting = ready, voting
+	h.inbox.post(func() error {
+		h.update(func() { h.ready, h.voting = ready, voting })
+		return nil
+	})
+}
+
+// Stored implements replica.Observer.
+func (h *History) Stored(b *chain.Batch) {
+	if b.Len() == 0 {
+		return
+	}
+	h.inbox.mu.Lock()
+	defer h.inbox.mu.Unlock()
+	if len(h.inbox.recent) == recentBatches {
+		h.inbox.recent = slices.Delete(h.inbox.recent, 0, 1)
+	}
+	h.inbox.recent = append(h.inbox.recent, b)
+}
+
+// Rebased implements replica.Observer.
+func (h *History) Rebased(base chain.Header) {
+	tip, _ := h.books.BatchHeader(base.Tip.ID)
+	h.inbox.post(func() error {
+		h.update(func() {
+			h.line.discardAbove(max(base.Height, h.line.base))
+			h.line.final = min(h.line.final, h.line.height())
+			h.line.startAt(&base, tip.Time)
+			h.events.breakOff()
+		})
+		return h.dropRuns()
+	})
+}
+
+// Pruned implements replica.Observer.
+func (h *History) Pruned(through chain.Header) {
+	h.inbox.post(func() error {
+		if through.Height <= h.line.base {
+			return nil
+		}
+		if err := h.checkAnnounced("pruned", &through); err != nil {
+			return err
+		}
+		h.update(func() { h.line.startAt(&through, 0) })
+		return h.dropRuns()
+	})
+}
+
+func (h *History) dropRuns() error {
+	h.mu.Lock()
+	dropped := h.index.dropGone()
+	h.mu.Unlock()
+	for _, file := range dropped {
+		if err := errors.Join(file.Close(), h.index.dir.Remove(file.name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Committed implements replica.Observer.
+func (h *History) Committed(header chain.Header, added []chain.BatchHeader) {
+	added = slices.Clone(added)
+	h.inbox.post(func() error {
+		parent := h.line.head()
+		if header.Parent != parent.hash || header.Tip.Seq != parent.tip.Seq+uint64(len(added)) {
+			return fmt.Errorf("block %d of fork %d with %d batches does not extend the announced block %d",
+				header.Height, header.Fork, len(added), h.line.height())
+		}
+		batches := make([]*batch, len(added))
+		for i := range added {
+			var err error
+			if batches[i], err = h.record(&added[i]); err != nil {
+				return err
+			}
+		}
+		h.update(func() {
+			h.line.extend(&header, batches)
+			h.events.add(event{name: api.EventBlock, data: h.line.describe(header.Height), batches: batches})
+		})
+		return nil
+	})
+}
+
+// Orphaned implements replica.Observer.
+func (h *History) Orphaned(headers []chain.BatchHeader) {
+	headers = slices.Clone(headers)
+	h.inbox.post(func() error {
+		for _, header := range h.withAncestors(headers) {
+			b, err := h.record(&header)
+			if err != nil {
+				return err
+			}
+			h.update(func() { h.line.orphan(b) })
+		}
+		return nil
+	})
+}
+
+// withAncestors returns the batches off the chain that lead to these, parents
+// first. The index must get a chain in order, and after a restart an orphan's
+// ancestors may be in blocks that are not yet announced again.
+func (h *History) withAncestors(headers []chain.BatchHeader) (all []chain.BatchHeader) {
+	seen := map[chain.Hash]bool{}
+	for _, header := range headers {
+		for kept := true; kept && header.Seq > h.line.baseSeq(); header, kept = h.books.BatchHeader(header.Parent) {
+			ref := header.Ref()
+			if seen[ref.ID] || h.line.holds(ref) {
+				break
+			}
+			seen[ref.ID], all = true, append(all, header)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b chain.BatchHeader) int { return cmp.Compare(a.Seq, b.Seq) })
+	return all
+}
+
+// record returns a batch's record, and indexes it if it is new. A new one stays
+// hidden until it is put on the chain or among the orphans.
+func (h *History) record(header *chain.BatchHeader) (b *batch, err error) {
+	b = newBatch(header)
+	stored := h.inbox.takeRecent(header)
+	if orphan := h.line.orphans[b.ID]; orphan != nil {
+		return orphan, nil
+	}
+	if b.count == 0 {
+		return b, nil
+	}
+	if stored == nil {
+		if stored, err = h.books.Batch(b.ID); err != nil {
+			if _, kept := h.books.BatchHeader(b.ID); kept {
+				return nil, err
+			}
+			b.gone = true // pruned while its announcement waited here
+			return b, nil
+		}
+	}
+	ids := make([]chain.Hash, b.count)
+	for i := range ids {
+		p := stored.Payment(i)
+		ids[i], b.maxExpires = p.ID(h.chainID), max(b.maxExpires, p.Expires)
+	}
+	if err := h.sealIfFull(); err != nil {
+		return nil, err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.index.add(b, stored, ids)
+	b.hidden, h.firstHiddenRun = true, min(h.firstHiddenRun, b.run)
+	h.pending.remove(ids)
+	return b, nil
+}
+
+// Finalized implements replica.Observer.
+func (h *History) Finalized(header chain.Header) {
+	h.inbox.post(func() error {
+		if header.Height <= h.line.final {
+			return nil
+		}
+		if err := h.checkAnnounced("finalized", &header); err != nil {
+			return err
+		}
+		closed := h.closePending(h.line.block(header.Height))
+		h.update(func() {
+			h.events.add(event{
+				name: api.EventFinal, data: api.Final{Fork: header.Fork, Height: header.Height, Hash: header.Hash()},
+				batches: slices.Clone(h.line.added(h.line.final, header.Height)), closed: closed,
+			})
+			h.line.final = header.Height
+		})
+		// Once orphans are settled the replica stops listing them, so only the index can remember them.
+		if slices.ContainsFunc(h.index.open(), func(b *batch) bool { return b.height == 0 && !b.gone && b.Seq <= header.Tip.Seq }) {
+			return h.seal()
+		}
+		return nil
+	})
+}
+
+// Reset implements replica.Observer.
+func (h *History) Reset(oldFork, fork chain.Fork, checkpoint chain.Header) {
+	at := h.now()
+	h.inbox.post(func() error {
+		if checkpoint.Height < h.line.final {
+			return fmt.Errorf("reset to block %d would discard the anchored block %d", checkpoint.Height, h.line.final)
+		}
+		reset := api.Reset{OldFork: oldFork, Fork: fork,
+			FirstDiscarded: checkpoint.Height + 1, LastDiscarded: max(checkpoint.Height, h.line.height())}
+		h.update(func() {
+			discarded := h.line.discardAbove(checkpoint.Height)
+			for _, b := range discarded {
+				reset.Payments += uint64(b.count)
+			}
+			h.line.fork = max(h.line.fork, fork)
+			h.incidents.addReset(api.PastReset{Reset: reset, Time: at})
+			h.events.add(event{name: api.EventReset, data: reset, batches: discarded})
+		})
+		return nil
+	})
+}
+
+// Equivocated implements replica.Observer.
+func (h *History) Equivocated(evidence chain.Equivocation) {
+	if h.incidents.addEvidence(evidence) {
+		h.inbox.post(func() error { return nil }) // Drain saves it
+	}
+}
+
+func (h *History) checkAnnounced(verb string, header *chain.Header) error {
+	if h.line.block(header.Height).hash != header.Hash() {
+		return fmt.Errorf("block %d of fork %d is %s but was not announced", header.Height, header.Fork, verb)
+	}
+	return nil
+}

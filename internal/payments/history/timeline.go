@@ -1,0 +1,189 @@
+package history
+
+import (
+	"slices"
+	"sort"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+// A batch is one that some block has committed.
+type batch struct {
+	chain.BatchRef
+	time       chain.Time
+	maxExpires uint64
+	// height is that of the block that holds it now, or 0 for an orphan.
+	height chain.Height
+	count  uint32
+	// run and first are where the index has it, unless it is empty.
+	run, first uint32
+	// gone says that its payments can no longer be read.
+	gone bool
+	// hidden says that it is indexed but not yet announced, so its payments are still pending.
+	hidden bool
+}
+
+func newBatch(header *chain.BatchHeader) *batch {
+	return &batch{BatchRef: header.Ref(), time: header.Time, count: header.Count}
+}
+
+// A block keeps what clients are told of a header.
+type block struct {
+	fork chain.Fork
+	hash chain.Hash
+	tip  chain.BatchRef
+	// time is the tip's, and payments a running total.
+	time     chain.Time
+	payments uint64
+}
+
+// A timeline is the announced chain, and the batches that resets took off it.
+type timeline struct {
+	fork        chain.Fork
+	base, final chain.Height
+	// blocks starts with the base, and batches just after the base's tip.
+	blocks  []block
+	batches []*batch
+
+	orphans        map[chain.Hash]*batch
+	orphanPayments uint64
+	// No orphan holds a payment that expires after orphanExpiry, which spares
+	// new payments a search. It is too high while orphansLeft is set.
+	orphanExpiry uint64
+	orphansLeft  bool
+}
+
+func (t *timeline) height() chain.Height { return t.base + chain.Height(max(len(t.blocks), 1)-1) }
+func (t *timeline) head() block          { return t.block(t.height()) }
+func (t *timeline) baseSeq() uint64      { return t.block(t.base).tip.Seq }
+
+// block returns the zero block for a height that is not kept.
+func (t *timeline) block(height chain.Height) block {
+	if height < t.base || height-t.base >= chain.Height(len(t.blocks)) {
+		return block{}
+	}
+	return t.blocks[height-t.base]
+}
+
+// between returns the batches after one seq, up to and including another.
+func (t *timeline) between(after, through uint64) []*batch {
+	offset := func(seq uint64) uint64 { return min(max(seq, t.baseSeq())-t.baseSeq(), uint64(len(t.batches))) }
+	return t.batches[offset(min(after, through)):offset(through)]
+}
+
+// added returns the batches of the blocks after one height, up to and including another.
+func (t *timeline) added(after, through chain.Height) []*batch {
+	return t.between(t.block(after).tip.Seq, t.block(through).tip.Seq)
+}
+
+// idAt returns the chain's batch at a seq, or the zero hash if that is not kept.
+func (t *timeline) idAt(seq uint64) chain.Hash {
+	if seq == t.baseSeq() {
+		return t.block(t.base).tip.ID
+	}
+	if found := t.between(seq-1, seq); len(found) == 1 {
+		return found[0].ID
+	}
+	return chain.Hash{}
+}
+
+func (t *timeline) holds(ref chain.BatchRef) bool { return t.idAt(ref.Seq) == ref.ID }
+
+// expiredBy returns the seq of the first kept batch that is too late for p.
+func (t *timeline) expiredBy(p *chain.Payment) uint64 {
+	if p.ExpiredAt(t.block(t.base).time) {
+		return t.baseSeq()
+	}
+	return t.baseSeq() + 1 + uint64(sort.Search(len(t.batches), func(i int) bool { return p.ExpiredAt(t.batches[i].time) }))
+}
+
+func (t *timeline) extend(header *chain.Header, added []*batch) {
+	next := t.head()
+	next.fork, next.hash, next.tip = header.Fork, header.Hash(), header.Tip
+	for _, b := range added {
+		b.height, b.hidden = header.Height, false
+		next.time = b.time
+		next.payments += uint64(b.count)
+		t.adopt(b)
+	}
+	t.fork = max(t.fork, header.Fork)
+	t.blocks, t.batches = append(t.blocks, next), append(t.batches, added...)
+}
+
+// discardAbove cuts the chain back to a height, and returns the batches that it took off.
+func (t *timeline) discardAbove(height chain.Height) []*batch {
+	if height >= t.height() {
+		return nil
+	}
+	discarded := slices.Clone(t.added(height, t.height()))
+	for _, b := range discarded {
+		t.orphan(b)
+	}
+	t.blocks, t.batches = t.blocks[:height-t.base+1], t.batches[:len(t.batches)-len(discarded)]
+	return discarded
+}
+
+// startAt forgets all up to an anchored block, and if that is not on the chain, all after it too.
+func (t *timeline) startAt(base *chain.Header, tipTime chain.Time) {
+	onChain := t.block(base.Height).hash == base.Hash()
+	passed := t.between(0, base.Tip.Seq)
+	for _, b := range passed {
+		b.gone = true
+	}
+	if onChain {
+		t.blocks, t.batches = t.blocks[base.Height-t.base:], t.batches[len(passed):]
+	} else {
+		t.discardAbove(t.base)
+		t.blocks = []block{{fork: base.Fork, hash: base.Hash(), tip: base.Tip, time: tipTime}}
+		t.final = base.Height
+	}
+	t.base, t.final, t.fork = base.Height, max(t.final, base.Height), max(t.fork, base.Fork)
+	for _, b := range t.orphans {
+		if b.Seq <= base.Tip.Seq {
+			b.gone = true
+			t.adopt(b)
+		}
+	}
+}
+
+func (t *timeline) orphan(b *batch) {
+	b.height, b.hidden = 0, false
+	if b.count > 0 && !b.gone && t.orphans[b.ID] == nil {
+		t.orphans[b.ID] = b
+		t.orphanPayments += uint64(b.count)
+		t.orphanExpiry = max(t.orphanExpiry, b.maxExpires)
+	}
+}
+
+// adopt makes b no longer an orphan.
+func (t *timeline) adopt(b *batch) {
+	if t.orphans[b.ID] != nil {
+		delete(t.orphans, b.ID)
+		t.orphanPayments -= uint64(b.count)
+		t.orphansLeft = true
+	}
+}
+
+func (t *timeline) recountOrphans() {
+	t.orphanExpiry, t.orphansLeft = 0, false
+	for _, b := range t.orphans {
+		t.orphanExpiry = max(t.orphanExpiry, b.maxExpires)
+	}
+}
+
+// describe returns a block above the base as clients see it.
+func (t *timeline) describe(height chain.Height) api.Block {
+	this, parent := t.block(height), t.block(height-1)
+	described := api.Block{
+		Fork: this.fork, Height: height, Hash: this.hash, Parent: parent.hash, Status: chain.StatusCommitted,
+		Batches: make([]chain.Hash, 0, this.tip.Seq-parent.tip.Seq), Payments: this.payments - parent.payments,
+	}
+	if height <= t.final {
+		described.Status = chain.StatusFinal
+	}
+	for _, b := range t.added(height-1, height) {
+		described.Batches = append(described.Batches, b.ID)
+	}
+	return described
+}

@@ -1,0 +1,167 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/payments/ledger/ledgertest"
+)
+
+const now chain.Time = 1_800_000_000_500
+
+func open(t must.Test, m *ledgertest.Model) *State {
+	t.Helper()
+	var wallets []Wallet
+	for _, address := range m.Order[:len(m.Order)-1] { // Open adds the fee account
+		wallets = append(wallets, Wallet{address, m.Accounts[address].Balance})
+	}
+	s, err := Open(Wallets(wallets), Rules{m.Fee, ledgertest.FeeAccount}, chain.BatchRef{})
+	if err != nil {
+		t.Fatalf("%v", err)
+	}
+	return s
+}
+
+func sameAccounts(t must.Test, s *State, m *ledgertest.Model) {
+	t.Helper()
+	if s.Len() != len(m.Order) {
+		t.Fatalf("%d accounts, want %d", s.Len(), len(m.Order))
+	}
+	for n := -2; n < 2*len(m.Order)+40; n++ {
+		want, wantExists := m.Accounts[ledgertest.Address(n)]
+		if got, exists, _ := s.Account(ledgertest.Address(n)); got != want || exists != wantExists {
+			t.Fatalf("address %d: %v %t, want %v %t", n, got, exists, want, wantExists)
+		}
+	}
+	address := func(n int) *chain.Key { return new(ledgertest.Address(n)) }
+	for n, got := range s.Nonces(len(m.Order)+40, address) {
+		if want, exists := m.Accounts[*address(n)]; exists != (got != NoAccount) || (exists && got != want.Nonce) {
+			t.Fatalf("address %d has nonce %d, want %d %t", n, got, want.Nonce, exists)
+		}
+	}
+}
+
+type step struct {
+	change *Change
+	after  *ledgertest.Model
+}
+
+// A walk moves a trunk and its branch about at random, beside a model of each.
+type walk struct {
+	trunk, branch           *State
+	trunkModel, branchModel *ledgertest.Model
+	ahead                   []step // from the trunk to the branch
+	parted                  bool
+}
+
+func newWalk(t must.Test, m *ledgertest.Model) *walk {
+	trunk := open(t, m)
+	return &walk{trunk: trunk, branch: trunk.Branch(), trunkModel: m, branchModel: m}
+}
+
+func grow(t must.Test, rng *rand.Rand, s *State, m *ledgertest.Model, most int) step {
+	candidates := m.Traffic(rng, rng.IntN(most+1), now)
+	limit := rng.IntN(2*most + 1)
+	after, wantBody := m.Next(candidates, now, limit)
+	body, change := s.Select(candidates, now, limit)
+	if !bytes.Equal(body, wantBody) {
+		t.Fatalf("selected %d bytes that differ from the model's %d", len(body), len(wantBody))
+	}
+	if rng.IntN(2) == 0 {
+		var err error
+		if change, err = s.Execute(&chain.Batch{Header: chain.BatchHeader{Time: now}, Body: body}); err != nil {
+			t.Fatalf("%v", err)
+		}
+	}
+	var preview *Preview
+	if rng.IntN(2) == 0 {
+		if preview = s.Preview(change); preview.Root != after.Root() || s.Root() != m.Root() {
+			t.Fatalf("the preview's root is wrong, or it changed the state's")
+		}
+	}
+	s.Apply(chain.BatchRef{}, change, preview)
+	return step{change, after}
+}
+
+func (w *walk) move(t must.Test, rng *rand.Rand, most int) {
+	switch choice := rng.IntN(10); {
+	case choice < 4:
+		next := grow(t, rng, w.branch, w.branchModel, most)
+		w.branchModel, w.ahead = next.after, append(w.ahead, next)
+	case choice < 7 && len(w.ahead) > 0 && !w.parted:
+		w.trunk.Apply(chain.BatchRef{}, w.ahead[0].change, nil)
+		w.trunkModel, w.ahead = w.ahead[0].after, w.ahead[1:]
+	case choice == 7:
+		w.trunkModel, w.parted = grow(t, rng, w.trunk, w.trunkModel, most).after, true
+	case choice == 8:
+		w.branch.ResetTo(w.trunk)
+		w.branchModel, w.ahead, w.parted = w.trunkModel, nil, false
+	case choice == 9:
+		w.checkRoots(t)
+	}
+	sameAccounts(t, w.trunk, w.trunkModel)
+	sameAccounts(t, w.branch, w.branchModel)
+}
+
+func (w *walk) checkRoots(t must.Test) {
+	if w.trunk.Root() != w.trunkModel.Root() || w.branch.Root() != w.branchModel.Root() {
+		t.Fatalf("a root differs from the model's")
+	}
+}
+
+func TestTrunkAndBranchFollowTheModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		w := newWalk(t, ledgertest.NewModel(rapid.IntRange(0, 140).Draw(t, "wallets"), 1000, rapid.Uint64Range(0, 3).Draw(t, "fee")))
+		t.Repeat(map[string]func(*rapid.T){"move": func(t *rapid.T) {
+			w.move(t, rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 1)), 150)
+		}})
+		w.checkRoots(t)
+	})
+}
+
+// The sizes cross page boundaries and are large enough to be hashed in parallel.
+func TestLargeLedgersFollowTheModel(t *testing.T) {
+	for _, wallets := range []int{pageLen - 300, 4*pageLen - 1} {
+		t.Run(fmt.Sprint(wallets), func(t *testing.T) {
+			rng := rand.New(rand.NewPCG(uint64(wallets), 2))
+			w := newWalk(t, ledgertest.NewModel(wallets, 1000, 1))
+			for range 25 {
+				w.move(t, rng, 6000)
+			}
+			w.checkRoots(t)
+		})
+	}
+}
+
+func TestRefreshInSeveralRuns(t *testing.T) {
+	m := ledgertest.NewModel(LeafAccounts<<15+777, 5, 1)
+	if open(t, m).Root() != m.Root() {
+		t.Fatal("root differs from the model's")
+	}
+}
+
+// After a reset the same index can hold the same balance for a different address.
+func TestResetWhereOnlyTheOwnersDiffer(t *testing.T) {
+	trunk := open(t, ledgertest.NewModel(1, 1000, 1))
+	branch := trunk.Branch()
+	for firstPayee, s := range map[int]*State{100: trunk, 200: branch} {
+		payments := make([]chain.Payment, 3*LeafAccounts)
+		for i := range payments {
+			payments[i] = chain.Payment{From: ledgertest.Address(0), To: ledgertest.Address(firstPayee + i), Nonce: uint64(i)}
+		}
+		_, change := s.Select(payments, 0, len(payments))
+		s.Apply(chain.BatchRef{}, change, s.Preview(change))
+	}
+	if branch.Root() == trunk.Root() {
+		t.Fatal("the root does not cover addresses")
+	}
+	if branch.ResetTo(trunk); branch.Root() != trunk.Root() {
+		t.Fatal("the branch kept hashes of its old addresses")
+	}
+}

@@ -1,0 +1,146 @@
+// Package pool owns the payments that wait for a batch. They come from three places:
+//
+//   - own payments, from this node's clients, which it forwards to the coming proposers;
+//   - offered payments, which peers forward because this node is about to propose;
+//   - salvaged payments, from orphaned batches that a new fork left behind.
+//
+// A Pool has no clock and starts no goroutine. It is safe for concurrent use.
+package pool
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+// ErrFull means that there is no room for a payment now. It may be sent again.
+var ErrFull = errors.New("too many payments are waiting")
+
+// Limits bound a pool, in payments.
+type Limits struct {
+	// Own bounds the payments held for clients. The last quarter is kept for
+	// those with no nonce gap before them, and one sender gets a quarter at most.
+	Own int
+	// Offered bounds the payments held for peers. One peer gets half at most.
+	Offered int
+	// Batch is the most that one proposal can use, and so the most worth checking for it.
+	Batch int
+}
+
+// DefaultLimits suits a chain whose batches hold up to maxBatch payments.
+func DefaultLimits(maxBatch int) Limits {
+	// The floor lets one sender run well over 10,000 nonces ahead on any chain.
+	const floor = 1 << 17
+	return Limits{Own: max(floor, 2*maxBatch), Offered: max(floor, 4*maxBatch), Batch: maxBatch}
+}
+
+// Head reads the ledger's head, which a reset can move back.
+type Head interface {
+	HeadNonce(chain.Key) (next uint64, exists bool)
+	// HeadNonces gives ledger.NoAccount for an address that does not exist.
+	HeadNonces(n int, address func(i int) *chain.Key) []uint64
+}
+
+// A Pool holds waiting payments.
+type Pool struct {
+	chainID  chain.Hash
+	verifier chain.Verifier
+	head     Head
+	limits   Limits
+
+	// checking is held for the whole of a Check. It is taken before scan.
+	checking sync.Mutex
+
+	// scan is held to walk the lists, which only grow meanwhile. It is taken
+	// before mu. Walks ask the ledger, so they leave mu free for the deciding loop.
+	scan     sync.Mutex
+	lineup   lineup
+	salvaged []chain.Payment
+
+	mu     sync.Mutex
+	own    ownList
+	offers offerList
+	// salvagedReady is how many of salvaged could enter a batch when last counted.
+	salvagedReady int
+	// proposed is the batch being voted on, until the lineup has followed it.
+	proposed *chain.Batch
+}
+
+// New returns an empty pool.
+func New(chainID chain.Hash, v chain.Verifier, head Head, limits Limits) *Pool {
+	return &Pool{
+		chainID: chainID, verifier: v, head: head, limits: limits,
+		own:    ownList{ids: map[chain.Hash]struct{}{}, senders: map[chain.Key]sender{}},
+		offers: offerList{byPeer: map[chain.Key]int{}, barredUntil: map[chain.Key]chain.Time{}},
+		lineup: newLineup(),
+	}
+}
+
+// Prune drops what the ledger's head or the time has settled, and returns how
+// many own payments had their nonce used. Call it whenever the head moves.
+func (p *Pool) Prune(now chain.Time) (ownSettled int) {
+	p.scan.Lock()
+	defer p.scan.Unlock()
+	p.pruneSalvaged(now)
+	p.pruneOffers(now)
+	return p.pruneOwn(now)
+}
+
+// Len returns how many payments are held for clients, and how many for peers.
+func (p *Pool) Len() (own, offered int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.own.payments), p.offers.total
+}
+
+// view returns a list as it is now. It stays valid while scan is held.
+func view[T any](p *Pool, list *[]T) []T {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return *list
+}
+
+// filter keeps, in place, the items that pass. An emptied list gives its memory back.
+func filter[T any](list []T, keep func(i int, item *T) bool) []T {
+	kept := 0
+	for i := range list {
+		if keep(i, &list[i]) {
+			if kept != i {
+				list[kept] = list[i]
+			}
+			kept++
+		}
+	}
+	if kept == 0 {
+		return nil
+	}
+	return list[:kept]
+}
+
+// grow makes room for n more. It doubles, where append would copy a long list many times over.
+func grow[T any](list []T, n int) []T {
+	if cap(list)-len(list) >= n {
+		return list
+	}
+	return slices.Grow(list, max(n, len(list)))
+}
+
+// settled reports whether a payment can no longer enter a batch, given its sender's next nonce.
+func settled(now chain.Time, payment *chain.Payment, next uint64) bool {
+	return (next != ledger.NoAccount && payment.Nonce < next) || payment.ExpiredAt(now)
+}
+
+func (p *Pool) offerNonces(offers []offer) []uint64 {
+	return p.head.HeadNonces(len(offers), func(i int) *chain.Key { return &offers[i].From })
+}
+
+func (p *Pool) ownNonces(own []ownPayment) []uint64 {
+	return p.head.HeadNonces(len(own), func(i int) *chain.Key { return &own[i].From })
+}
+
+func (p *Pool) nonces(payments []chain.Payment) []uint64 {
+	return p.head.HeadNonces(len(payments), func(i int) *chain.Key { return &payments[i].From })
+}

@@ -1,0 +1,179 @@
+// Package receiptproof owns the evidence behind a receipt, so that a wallet need not
+// trust the node that gave it. A proof is a chain of three links: a fact about
+// one batch, the batch headers from there to a block's tip, and the quorum's or
+// the anchor's signature on that block.
+package receiptproof
+
+import (
+	"errors"
+	"fmt"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+// A Proof answers GET /v1/payments/{id}/proof.
+type Proof struct {
+	// Payment has a zero signature if it never entered a block. Its ID does not cover that.
+	Payment chain.Payment `json:"payment"`
+
+	// Exactly one of these is set. It is about the first of Batches.
+	Inclusion *Inclusion `json:"inclusion,omitempty"`
+	// Account is the sender's, with the payment's nonce still unused.
+	Account *ledger.AccountProof `json:"account,omitempty"`
+
+	// Batches follow one another up to the tip of the block.
+	Batches []chain.BatchHeader `json:"batches"`
+
+	// Exactly one of these is set, and holds the block.
+	Certificate *chain.Certificate `json:"certificate,omitempty"`
+	Anchored    *anchor.Entry      `json:"anchored,omitempty"`
+}
+
+// An Inclusion is a Merkle path from a payment's result to a batch's receipts root.
+type Inclusion struct {
+	// Rival is set if the path is for a different payment, with the same sender and nonce.
+	Rival *chain.Payment `json:"rival,omitempty"`
+	Paid  bool           `json:"paid"`
+	Index uint32         `json:"index"`
+	Path  []chain.Hash   `json:"path"`
+}
+
+// A Verdict is what a proof shows.
+type Verdict struct {
+	// Receipt has a fork and height only if a certificate shows them.
+	Receipt chain.Receipt
+	// Block is certified or anchored, and the outcome is settled in it or before it.
+	Block chain.Header
+}
+
+var (
+	// ErrUnseen means that a certificate is ahead of the log. Read more of the log and check again.
+	ErrUnseen = errors.New("the certificate is of a fork or validator set that the anchor's log does not show yet")
+	// ErrStale means that a certificate no longer counts. The node may be honest but behind, so ask again.
+	ErrStale = errors.New("the certificate is of an abandoned fork or a replaced validator set")
+)
+
+// A Checker checks the proofs of one chain.
+type Checker struct {
+	ChainID chain.Hash
+	// Anchor is the anchor's key, from genesis.
+	Anchor   chain.Key
+	Verifier chain.Verifier
+}
+
+// Verify returns what p shows of the payment with the given ID. log should be
+// fresh from the anchor. It is used only if p has a certificate, and may otherwise be nil.
+func (c Checker) Verify(p *Proof, id chain.Hash, log *anchor.Log) (Verdict, error) {
+	if p.Payment.ID(c.ChainID) != id {
+		return Verdict{}, errors.New("the proof is for another payment")
+	}
+	if len(p.Batches) == 0 {
+		return Verdict{}, errors.New("the proof has no batch")
+	}
+	receipt, err := c.outcome(p, id)
+	if err != nil {
+		return Verdict{}, err
+	}
+	block, err := c.block(p, log)
+	if err != nil {
+		return Verdict{}, err
+	}
+	tip := block.Tip
+	for i := len(p.Batches) - 1; i >= 0; i-- {
+		if p.Batches[i].Ref() != tip {
+			return Verdict{}, fmt.Errorf("batch %d of the proof does not lead to the block's tip", i)
+		}
+		tip = p.Batches[i].ParentRef()
+	}
+	if p.Certificate != nil {
+		if receipt.Batch.IsZero() {
+			return Verdict{}, errors.New("only an anchored block can show that a payment was replaced or has expired")
+		}
+		receipt.Status, receipt.Fork, receipt.Height = chain.StatusFailed, block.Fork, block.Height
+		if p.Inclusion.Paid {
+			receipt.Status = chain.StatusCommitted
+		}
+	}
+	return Verdict{receipt, block}, nil
+}
+
+// outcome returns the receipt that holds if the first batch is anchored.
+func (c Checker) outcome(p *Proof, id chain.Hash) (chain.Receipt, error) {
+	batch, in := &p.Batches[0], p.Inclusion
+	receipt := chain.Receipt{ID: id, Status: chain.StatusDropped, Reason: chain.ReasonExpired}
+	switch {
+	case (in == nil) == (p.Account == nil):
+		return receipt, errors.New("the proof must have either an inclusion or an account")
+	case in == nil:
+		return receipt, checkExpired(&p.Payment, batch, p.Account)
+	case in.Rival == nil:
+		receipt.Batch, receipt.Index, receipt.Reason = batch.ID(), in.Index, chain.ReasonInsufficientFunds
+		if in.Paid {
+			receipt.Status, receipt.Reason = chain.StatusFinal, ""
+		}
+		return receipt, in.check(id, batch)
+	}
+	rivalID := in.Rival.ID(c.ChainID)
+	if rivalID == id || in.Rival.From != p.Payment.From || in.Rival.Nonce != p.Payment.Nonce {
+		return receipt, errors.New("the rival is not a different payment with the same sender and nonce")
+	}
+	if !p.Payment.ExpiredAt(batch.Time) {
+		receipt.Reason = chain.ReasonReplaced
+	}
+	return receipt, in.check(rivalID, batch)
+}
+
+func (in *Inclusion) check(id chain.Hash, batch *chain.BatchHeader) error {
+	root, ok := chain.MerkleRoot(chain.ReceiptLeaf(id, in.Paid), uint64(in.Index), in.Path)
+	if !ok || in.Index >= batch.Count || root != batch.ReceiptsRoot {
+		return errors.New("the Merkle path does not lead to the batch's receipts root")
+	}
+	return nil
+}
+
+func checkExpired(p *chain.Payment, batch *chain.BatchHeader, proof *ledger.AccountProof) error {
+	account, err := proof.Verify(batch.LedgerRoot, p.From)
+	switch {
+	case err != nil:
+		return err
+	case !p.ExpiredAt(batch.Time):
+		return errors.New("the batch is not dated past the payment's expiry")
+	case account.Nonce > p.Nonce:
+		return errors.New("the payment's nonce is used, perhaps by the payment itself")
+	}
+	return nil
+}
+
+func (c Checker) block(p *Proof, log *anchor.Log) (chain.Header, error) {
+	switch {
+	case (p.Certificate == nil) == (p.Anchored == nil):
+		return chain.Header{}, errors.New("the proof must have either a certificate or an anchor entry")
+	case p.Certificate != nil:
+		return p.Certificate.Header, c.checkCertificate(p.Certificate, log)
+	case p.Anchored.Proof == nil:
+		return chain.Header{}, errors.New("the anchor entry is not that of an accepted proof")
+	default:
+		return *p.Anchored.Proof, p.Anchored.Verify(c.ChainID, c.Anchor, c.Verifier)
+	}
+}
+
+func (c Checker) checkCertificate(certificate *chain.Certificate, log *anchor.Log) error {
+	block := &certificate.Header
+	switch {
+	case certificate.Step != chain.Precommit:
+		return fmt.Errorf("a certificate of step %s does not commit a block", certificate.Step)
+	case log == nil || block.Fork > log.Fork() || block.SetCursor > log.Registrations():
+		return ErrUnseen
+	case block.Fork < log.Fork():
+		return ErrStale
+	}
+	// Validators that anchored state has replaced have nothing to lose by signing a false block.
+	cursor := log.Required()
+	set := log.SetAt(max(cursor, block.SetCursor))
+	if block.SetCursor < cursor && block.SetHash != set.Hash() {
+		return ErrStale
+	}
+	return certificate.Verify(c.ChainID, set, c.Verifier)
+}

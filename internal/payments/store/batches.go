@@ -1,0 +1,260 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/reclog"
+)
+
+const (
+	batchLog = "batches"
+	// minBatchBytes is the least that a batch counts for in kept history. Each
+	// takes memory too, and an idle chain's empty ones would otherwise stay for months.
+	minBatchBytes = 4 << 10
+)
+
+// A storedBatch is a header and where its record is, if it has one.
+type storedBatch struct {
+	header chain.BatchHeader
+	record reclog.Ref
+}
+
+// A batchStore is every checked batch, of any fork, in the order of arrival.
+type batchStore struct {
+	dir disk.Dir
+	log *reclog.Log
+	// indexing keeps an index from being written for a segment that is being dropped.
+	indexing sync.Mutex
+
+	mu   sync.RWMutex
+	byID map[chain.Hash]storedBatch
+	// bySegment lists each segment's batches. Those with no record are under 0.
+	bySegment map[uint32][]chain.Hash
+}
+
+func openBatches(dir disk.Dir, names []string, segmentBytes int64) (*batchStore, error) {
+	s := &batchStore{dir: dir, byID: map[chain.Hash]storedBatch{}, bySegment: map[uint32][]chain.Hash{}}
+	var unindexed []uint32
+	skip := func(segment uint32) bool {
+		indexed := slices.Contains(names, indexName(segment)) && s.readIndex(segment)
+		if !indexed {
+			unindexed = append(unindexed, segment)
+		}
+		return indexed
+	}
+	var err error
+	s.log, err = reclog.OpenSkipping(dir, batchLog, segmentBytes, skip, func(ref reclog.Ref, record []byte) error {
+		batch, err := decodeRecord(record)
+		if err == nil {
+			s.put(storedBatch{batch.Header, ref})
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, segment := range unindexed {
+		if err := s.writeIndex(segment); err != nil {
+			return nil, errors.Join(err, s.log.Close())
+		}
+	}
+	return s, nil
+}
+
+// put makes a batch known, unless it is already.
+func (s *batchStore) put(batch storedBatch) {
+	id := batch.header.ID()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, known := s.byID[id]; !known {
+		s.byID[id] = batch
+		s.bySegment[batch.record.Segment] = append(s.bySegment[batch.record.Segment], id)
+	}
+}
+
+func (s *batchStore) get(id chain.Hash) (storedBatch, bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	batch, ok := s.byID[id]
+	return batch, ok
+}
+
+func (s *batchStore) headers() []chain.BatchHeader {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	refs := make([]chain.BatchRef, 0, len(s.byID))
+	for id, batch := range s.byID {
+		refs = append(refs, chain.BatchRef{ID: id, Seq: batch.header.Seq})
+	}
+	slices.SortFunc(refs, func(a, b chain.BatchRef) int {
+		return cmp.Or(cmp.Compare(a.Seq, b.Seq), bytes.Compare(a.ID[:], b.ID[:]))
+	})
+	headers := make([]chain.BatchHeader, len(refs))
+	for i, ref := range refs {
+		headers[i] = s.byID[ref.ID].header
+	}
+	return headers
+}
+
+// append saves a batch. Nobody sees it before it is durable.
+func (s *batchStore) append(batch *chain.Batch) error {
+	if _, stored := s.get(batch.Header.ID()); stored {
+		return nil
+	}
+	_, before := s.log.Segments()
+	ref, err := s.log.Append(encodeRecord(batch)...)
+	if err == nil {
+		err = s.log.Sync()
+	}
+	if err != nil {
+		return err
+	}
+	s.put(storedBatch{batch.Header, ref})
+	if ref.Segment != before {
+		return s.writeIndex(before)
+	}
+	return nil
+}
+
+// path returns the batches after from, up to and including to, if all have records.
+func (s *batchStore) path(from, to chain.BatchRef) (path []chain.BatchRef, ok bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for to.Seq > from.Seq {
+		batch := s.byID[to.ID]
+		if batch.record.Segment == 0 || batch.header.Seq != to.Seq {
+			return nil, false
+		}
+		path, to = append(path, to), batch.header.ParentRef()
+	}
+	slices.Reverse(path)
+	return path, to == from
+}
+
+func (s *batchStore) locate(id chain.Hash) (storedBatch, error) {
+	batch, _ := s.get(id)
+	if batch.record.Segment == 0 {
+		return batch, fmt.Errorf("batch %s: %w", id, ErrNotFound)
+	}
+	return batch, nil
+}
+
+func (b *storedBatch) readFailed(err error) error {
+	if errors.Is(err, reclog.ErrDropped) {
+		err = ErrNotFound
+	}
+	return fmt.Errorf("batch %d: %w", b.header.Seq, err)
+}
+
+func (b *storedBatch) damaged(what string) error {
+	return fmt.Errorf("%s is %w: %s", reclog.FileName(batchLog, b.record.Segment), reclog.ErrDamaged, what)
+}
+
+func (s *batchStore) read(id chain.Hash) (*chain.Batch, error) {
+	stored, err := s.locate(id)
+	if err != nil {
+		return nil, err
+	}
+	record, err := s.log.Read(stored.record)
+	if err != nil {
+		return nil, stored.readFailed(err)
+	}
+	batch, err := decodeRecord(record)
+	if err != nil || batch.Header != stored.header {
+		return nil, stored.readFailed(stored.damaged("it holds something else where the batch should be"))
+	}
+	return batch, nil
+}
+
+func (s *batchStore) entry(id chain.Hash, index int) (payment chain.Payment, paid bool, err error) {
+	stored, err := s.locate(id)
+	if err != nil {
+		return payment, false, err
+	}
+	count, group := int(stored.header.Count), index/groupEntries
+	if index < 0 || index >= count {
+		return payment, false, fmt.Errorf("payment %d of a batch of %d: %w", index, count, ErrNotFound)
+	}
+	buf := make([]byte, 4+min(groupEntries, count-group*groupEntries)*chain.EntrySize)
+	sum, entries := buf[:4], chain.Batch{Body: buf[4:]}
+	if err = s.log.ReadUnchecked(stored.record, bodyOffset+group*groupBytes, entries.Body); err == nil {
+		err = s.log.ReadUnchecked(stored.record, bodyOffset+count*chain.EntrySize+4*group, sum)
+	}
+	if err == nil && binary.BigEndian.Uint32(sum) != groupSum(id, group, entries.Body) {
+		err = stored.damaged(fmt.Sprintf("payment %d fails its checksum", index))
+	}
+	if err != nil {
+		return payment, false, stored.readFailed(err)
+	}
+	return entries.Payment(index % groupEntries), entries.Paid(index % groupEntries), nil
+}
+
+// beyond walks back from tip over retainBytes of batches, and returns the Seq
+// that it reaches, or 0 if history runs out first.
+func (s *batchStore) beyond(tip chain.BatchRef, retainBytes int64) uint64 {
+	for retainBytes > 0 {
+		batch, _ := s.get(tip.ID)
+		if batch.record.Segment == 0 {
+			return 0
+		}
+		retainBytes -= max(int64(batch.record.Length), minBatchBytes)
+		tip = batch.header.ParentRef()
+	}
+	return tip.Seq
+}
+
+// dropBelow deletes the oldest sealed segments whose batches are all below seq.
+func (s *batchStore) dropBelow(seq uint64) error {
+	for {
+		oldest, last := s.log.Segments()
+		if oldest == last || !s.forget(oldest, seq) {
+			return nil
+		}
+		if err := s.dropSegment(oldest); err != nil {
+			return err
+		}
+	}
+}
+
+// forget drops a segment from memory if its batches are all below seq, and with
+// it the bare headers that are.
+func (s *batchStore) forget(segment uint32, seq uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	needed := func(id chain.Hash) bool { return s.byID[id].header.Seq >= seq }
+	if slices.ContainsFunc(s.bySegment[segment], needed) {
+		return false
+	}
+	for _, id := range s.bySegment[segment] {
+		delete(s.byID, id)
+	}
+	delete(s.bySegment, segment)
+	s.bySegment[0] = slices.DeleteFunc(s.bySegment[0], func(id chain.Hash) bool {
+		drop := !needed(id)
+		if drop {
+			delete(s.byID, id)
+		}
+		return drop
+	})
+	return true
+}
+
+// leadsOn reports whether the records lead from one batch to any with the given Seq.
+func (s *batchStore) leadsOn(from chain.BatchRef, seq uint64) bool {
+	s.mu.RLock()
+	ids := slices.Collect(maps.Keys(s.byID))
+	s.mu.RUnlock()
+	return from.Seq == seq || slices.ContainsFunc(ids, func(id chain.Hash) bool {
+		_, ok := s.path(from, chain.BatchRef{ID: id, Seq: seq})
+		return ok
+	})
+}

@@ -1,0 +1,237 @@
+package store
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/payments/ledger/ledgertest"
+)
+
+var wallets = flag.Int("wallets", 4_000_000, "the number of wallets in benchmarks")
+
+// A bench is books on a real disk, under even traffic, which is the worst for caches and the tree.
+type bench struct {
+	*Books
+	b       *testing.B
+	genesis *chain.Genesis
+	path    string
+	rng     *rand.Rand
+	nonces  []uint32
+	refs    []chain.BatchRef
+}
+
+func newBench(b *testing.B) *bench {
+	root, err := ledger.Root(testWallets(*wallets, 1e9), ledgertest.FeeAccount)
+	must.Pass(b, err)
+	n := &bench{b: b, path: b.TempDir(), rng: rand.New(rand.NewPCG(1, 1)), nonces: make([]uint32, *wallets),
+		genesis: &chain.Genesis{Fee: 1, FeeAccount: ledgertest.FeeAccount, MaxBatch: 50_000, LedgerRoot: root}}
+	file, err := os.Create(filepath.Join(n.path, "accounts"))
+	must.Pass(b, err)
+	must.Pass(b, ledger.WriteOpening(file, testWallets(*wallets, 1e9)), file.Sync(), file.Close())
+	n.open()
+	n.refs = []chain.BatchRef{n.Base().Tip}
+	b.Cleanup(func() { must.Pass(b, n.Close()) })
+	return n
+}
+
+func (n *bench) open() {
+	if n.Books != nil {
+		must.Pass(n.b, n.Close())
+		n.Books = nil
+	}
+	dir, err := disk.OS(n.path)
+	must.Pass(n.b, err)
+	n.Books, err = Open(dir, n.genesis, func() (io.ReadCloser, error) { return os.Open(filepath.Join(n.path, "accounts")) })
+	must.Pass(n.b, err)
+}
+
+func (n *bench) tip() chain.BatchRef { return n.refs[len(n.refs)-1] }
+
+func (n *bench) block() chain.Header {
+	return chain.Header{Height: chain.Height(n.tip().Seq), Tip: n.tip()}
+}
+
+func (n *bench) traffic(count int) []chain.Payment {
+	payments := make([]chain.Payment, count)
+	for i := range payments {
+		from := n.rng.IntN(*wallets)
+		payments[i] = chain.Payment{From: ledgertest.Address(from), To: ledgertest.Address(n.rng.IntN(*wallets)), Amount: 1, Nonce: uint64(n.nonces[from])}
+		n.nonces[from]++
+	}
+	return payments
+}
+
+func (n *bench) commit(payments []chain.Payment) *chain.Batch {
+	batch, err := n.Build(n.tip(), 0, payments, len(payments))
+	must.Pass(n.b, err)
+	if n.refs = append(n.refs, batch.Header.Ref()); batch.Len() != len(payments) {
+		n.b.Fatalf("%d of %d payments entered", batch.Len(), len(payments))
+	}
+	must.Pass(n.b, n.MoveTo(n.tip()))
+	return batch
+}
+
+func (n *bench) grow(batches int) {
+	for range batches {
+		n.commit(n.traffic(3000))
+	}
+}
+
+// timings reports the median and the worst of each named step.
+type timings map[string][]time.Duration
+
+func (t timings) time(name string, step func()) {
+	start := time.Now()
+	step()
+	t[name] = append(t[name], time.Since(start))
+}
+
+func (t timings) report(b *testing.B) {
+	b.ReportMetric(0, "ns/op")
+	for name, times := range t {
+		slices.Sort(times)
+		b.ReportMetric(times[len(times)/2].Seconds()*1000, name+"-ms")
+		b.ReportMetric(times[len(times)-1].Seconds()*1000, name+"-worst-ms")
+	}
+}
+
+// BenchmarkBlock times one batch at its proposer and at a voter, with the fsync.
+func BenchmarkBlock(b *testing.B) {
+	for _, size := range []int{3000, 30_000} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			proposer, voter, t := newBench(b), newBench(b), timings{}
+			for b.Loop() {
+				payments := proposer.traffic(size)
+				var batch *chain.Batch
+				t.time("build", func() { batch = proposer.commit(payments) })
+				t.time("add", func() { must.Pass(b, voter.Add(batch)) })
+				t.time("move", func() { must.Pass(b, voter.MoveTo(proposer.tip())) })
+				t.time("finalize", func() { must.Pass(b, voter.Finalize(proposer.block())) })
+			}
+			t.report(b)
+		})
+	}
+}
+
+// BenchmarkReset times getting the head to the carried tip, both ways, and then the final state.
+func BenchmarkReset(b *testing.B) {
+	for _, depth := range []int{120, 800, 3600} {
+		b.Run(fmt.Sprint(depth), func(b *testing.B) {
+			n, t := newBench(b), timings{}
+			n.grow(depth)
+			for b.Loop() {
+				t.time("kept", func() { must.Pass(b, n.MoveTo(n.tip())) })
+				n.changes.dropThrough(n.tip().Seq) // so that every batch is read and executed
+				t.time("plain", func() {
+					n.rollBack(n.head.Load(), n.tip())
+					must.Pass(b, n.MoveTo(n.tip()))
+				})
+			}
+			t.time("finalize", func() { must.Pass(b, n.Finalize(n.block())) })
+			t.report(b)
+		})
+	}
+}
+
+// BenchmarkRestart times start-up with 800 batches unanchored, and what follows it.
+func BenchmarkRestart(b *testing.B) {
+	n, t := newBench(b), timings{}
+	t.time("open-genesis", n.open)
+	for b.Loop() {
+		n.grow(1)
+		must.Pass(b, n.Finalize(n.block()), n.Snapshot())
+		n.grow(800)
+		t.time("open", n.open)
+		stop := n.timeReads(t)
+		t.time("replay", func() { must.Pass(b, n.MoveTo(n.tip())) })
+		t.time("finalize", func() { must.Pass(b, n.Finalize(n.block())) })
+		t.time("snapshot", func() { must.Pass(b, n.Snapshot()) })
+		stop()
+	}
+	t.report(b)
+	n.reportHeap()
+}
+
+// timeReads times one Head and one Final each millisecond, until it is stopped.
+func (n *bench) timeReads(t timings) (stop func()) {
+	done, reads := make(chan bool), timings{}
+	go func() {
+		for tick := time.Tick(time.Millisecond); ; {
+			select {
+			case <-tick:
+				reads.time("read", func() { n.Head(chain.Key{}); n.Final(chain.Key{}) })
+			case <-done:
+				return
+			}
+		}
+	}()
+	return func() {
+		done <- true
+		t["read"] = append(t["read"], reads["read"]...)
+	}
+}
+
+func (n *bench) reportHeap() {
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	n.b.ReportMetric(float64(int(memory.HeapAlloc)-4*len(n.nonces))/1e6, "heap-MB")
+}
+
+// BenchmarkGrowth opens 3 million accounts, which makes the address table grow.
+func BenchmarkGrowth(b *testing.B) {
+	n, t := newBench(b), timings{}
+	stop, next := n.timeReads(t), *wallets
+	for b.Loop() {
+		for i := range 1000 {
+			payments := n.traffic(3000)
+			for j := range payments {
+				payments[j].To = ledgertest.Address(next)
+				next++
+			}
+			t.time("build", func() { n.commit(payments) })
+			if i%5 == 4 {
+				t.time("finalize", func() { must.Pass(b, n.Finalize(n.block())) })
+			}
+		}
+	}
+	stop()
+	t.report(b)
+	n.reportHeap()
+}
+
+// BenchmarkJoin times checking and installing a peer's snapshot, with no network.
+func BenchmarkJoin(b *testing.B) {
+	source, joiner, t := newBench(b), newBench(b), timings{}
+	for b.Loop() {
+		source.grow(1)
+		must.Pass(b, source.Finalize(source.block()), source.Snapshot())
+		var d *Download
+		t.time("fetch", func() { d = fetch(b, joiner.Books, source.Books, source.block()) })
+		t.time("restore", func() { must.Pass(b, joiner.Restore(d)) })
+	}
+	t.report(b)
+}
+
+func BenchmarkEntry(b *testing.B) {
+	n := newBench(b)
+	batch := n.commit(n.traffic(3000))
+	for i := 0; b.Loop(); i = (i + 997) % 3000 {
+		if p, _, err := n.Entry(n.tip().ID, i); err != nil || !bytes.HasPrefix(batch.Body[i*chain.EntrySize:], p.From[:]) {
+			b.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,137 @@
+// Package store owns a node's copy of the ledger: the stored batches, the head
+// state, the final state, and snapshots of the final state.
+//
+// Three callers run at once. The Ledger lane calls Add, Build, MoveTo and
+// Restore. The Final lane calls Finalize, Snapshot and Prune. Anyone may read.
+package store
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/reclog"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+var (
+	// ErrInvalid means that a batch or a snapshot piece breaks the rules. Nothing was saved.
+	ErrInvalid = errors.New("invalid")
+	// ErrSettled means that the final state has passed a batch or taken another way.
+	ErrSettled = errors.New("the final state has already settled this")
+	// ErrNotFound means that the books don't hold what was asked for.
+	ErrNotFound = errors.New("not found")
+	// ErrBusy means that the final state is between two blocks. Ask again shortly.
+	ErrBusy = errors.New("the final state is catching up")
+)
+
+// Options are sizes that only tests and the simulator change. Zero is the default.
+type Options struct {
+	// SegmentBytes is the size at which the batch log starts a new file.
+	SegmentBytes int64
+	// PieceAccounts is a power of two from 16 up. All nodes must agree on it.
+	PieceAccounts int
+}
+
+// Books are safe for the three callers that the package names.
+type Books struct {
+	chainID  chain.Hash
+	rules    ledger.Rules
+	maxBatch int
+	options  Options
+	base     chain.Header
+	repairs  []error
+	damage   chan error
+
+	batches   *batchStore
+	snapshots *snapshotStore
+	changes   changeCache
+	// Only Restore replaces the two states.
+	head, final atomic.Pointer[ledger.State]
+	// lastFinal answers readers of the final state during a long Finalize.
+	lastFinal atomic.Pointer[ledger.State]
+
+	// children are the Ledger lane's.
+	children []child
+
+	// finalLane is held for a whole call on the Final lane, so Restore can exclude it.
+	finalLane sync.Mutex
+	// finalMu is held briefly, to change the final state or to keep it still.
+	finalMu    sync.Mutex
+	finalBlock chain.Header
+}
+
+// Base returns the anchored block at which both states were when the books opened.
+func (b *Books) Base() chain.Header { return b.base }
+
+// Repairs lists the damage that Open got round, for the operator's log.
+func (b *Books) Repairs() []error { return b.repairs }
+
+// Stored returns every known batch header, by rising Seq. The tip of a snapshot
+// and the genesis batch may be known by their header alone.
+func (b *Books) Stored() []chain.BatchHeader { return b.batches.headers() }
+
+// BatchHeader returns one of the Stored headers.
+func (b *Books) BatchHeader(id chain.Hash) (chain.BatchHeader, bool) {
+	stored, ok := b.batches.get(id)
+	return stored.header, ok
+}
+
+// HasBody reports whether a batch is stored whole, and not by its header alone.
+func (b *Books) HasBody(id chain.Hash) bool {
+	_, err := b.batches.locate(id)
+	return err == nil
+}
+
+// Batch reads a batch, or returns ErrNotFound.
+func (b *Books) Batch(id chain.Hash) (*chain.Batch, error) {
+	batch, err := b.batches.read(id)
+	return batch, b.noteDamage(err)
+}
+
+// Entry reads one payment of a batch and its result, or returns ErrNotFound.
+func (b *Books) Entry(id chain.Hash, index int) (payment chain.Payment, paid bool, err error) {
+	payment, paid, err = b.batches.entry(id, index)
+	return payment, paid, b.noteDamage(err)
+}
+
+// Damage delivers the first damage that a reader of batches finds, whoever it was reading for.
+func (b *Books) Damage() <-chan error { return b.damage }
+
+func (b *Books) noteDamage(err error) error {
+	if errors.Is(err, reclog.ErrDamaged) {
+		select {
+		case b.damage <- err:
+		default:
+		}
+	}
+	return err
+}
+
+// Head returns an account in the head state, which is the one after batch at.
+func (b *Books) Head(address chain.Key) (account chain.Account, exists bool, at chain.BatchRef) {
+	return b.head.Load().Account(address)
+}
+
+// Final returns an account in the final state, which is the one after batch at.
+func (b *Books) Final(address chain.Key) (account chain.Account, exists bool, at chain.BatchRef) {
+	if last := b.lastFinal.Load(); last != nil {
+		return last.Account(address)
+	}
+	return b.final.Load().Account(address)
+}
+
+// HeadNonce returns the nonce that an account must use next.
+func (b *Books) HeadNonce(address chain.Key) (next uint64, exists bool) {
+	account, exists, _ := b.Head(address)
+	return account.Nonce, exists
+}
+
+// HeadNonces is HeadNonce for many addresses, with ledger.NoAccount for each that does not exist.
+func (b *Books) HeadNonces(n int, address func(i int) *chain.Key) []uint64 {
+	return b.head.Load().Nonces(n, address)
+}
+
+// Close releases the files. Every call that returned has already been synced.
+func (b *Books) Close() error { return errors.Join(b.batches.log.Close(), b.snapshots.close()) }

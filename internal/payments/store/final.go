@@ -1,0 +1,177 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+// finalizeRun is how many batches are finalized before proofs and rollbacks get a turn.
+const finalizeRun = 16
+
+// accountsPerPayment is how many accounts can be compared in the time that one payment is read and executed.
+const accountsPerPayment = 16
+
+func (b *Books) finalAt() chain.BatchRef {
+	_, _, at := b.final.Load().Account(b.rules.FeeAccount)
+	return at
+}
+
+// Finalize moves the final state to an anchored block, whose batches are stored.
+// It does nothing if the final state is already there or past it.
+func (b *Books) Finalize(block chain.Header) error {
+	b.finalLane.Lock()
+	defer b.finalLane.Unlock()
+	if block.Height <= b.finalBlock.Height {
+		return nil
+	}
+	final := b.final.Load()
+	path, ok := b.batches.path(final.At(), block.Tip)
+	if !ok {
+		return fmt.Errorf("no stored batches lead from final batch %d to batch %d of anchored block %d",
+			final.At().Seq, block.Tip.Seq, block.Height)
+	}
+	payments := b.paymentsIn(path)
+	leapt := len(path) > finalizeRun && payments*accountsPerPayment > final.Len() && b.leap(final, block)
+	if !leapt && len(path) > finalizeRun && payments > final.Len() {
+		// On the way the state is at no block, for far longer than a copy takes. So readers get a copy.
+		b.finalMu.Lock()
+		b.lastFinal.Store(final.Branch())
+		b.finalMu.Unlock()
+		defer b.lastFinal.Store(nil)
+	}
+	for b.finalBlock != block {
+		run := path[:min(len(path), finalizeRun)]
+		if err := b.advance(final, run, block); err != nil {
+			return err
+		}
+		path = path[len(run):]
+	}
+	b.changes.dropThrough(block.Tip.Seq)
+	return nil
+}
+
+// leap takes the final state to a block without executing the batches between,
+// if the head is only a little past it. So it is when a deep reset's carry is anchored.
+func (b *Books) leap(final *ledger.State, block chain.Header) bool {
+	b.finalMu.Lock()
+	defer b.finalMu.Unlock()
+	leap := b.head.Load().Leap(final, func(head chain.BatchRef) (changes []*ledger.Change, ok bool) {
+		path, ok := b.batches.path(block.Tip, head)
+		for _, ref := range path {
+			changes = append(changes, b.changes.get(ref))
+		}
+		return changes, ok && !slices.Contains(changes, nil)
+	})
+	if leap != nil {
+		final.Apply(block.Tip, leap, nil)
+		b.finalBlock = block
+	}
+	return leap != nil
+}
+
+func (b *Books) paymentsIn(path []chain.BatchRef) (count int) {
+	for _, ref := range path {
+		header, _ := b.BatchHeader(ref.ID)
+		count += int(header.Count)
+	}
+	return count
+}
+
+// advance applies some batches on the way to block.
+func (b *Books) advance(final *ledger.State, run []chain.BatchRef, block chain.Header) error {
+	b.finalMu.Lock()
+	defer b.finalMu.Unlock()
+	err := b.replay(final, run)
+	if final.At() == block.Tip {
+		b.finalBlock = block
+	}
+	return err
+}
+
+// Snapshot saves the final state under the last finalized block, and deletes
+// snapshots that are no longer needed.
+func (b *Books) Snapshot() error {
+	b.finalLane.Lock()
+	defer b.finalLane.Unlock()
+	if b.finalBlock.Height == 0 || slices.Contains(b.Snapshots(), b.finalBlock.Height) {
+		return nil
+	}
+	// Finalize hashes nothing, so this is where the final state is checked.
+	final := b.final.Load()
+	b.finalMu.Lock()
+	err := b.checkRoot(final)
+	b.finalMu.Unlock()
+	if err != nil {
+		return err
+	}
+	tip, _ := b.BatchHeader(final.At().ID)
+	runs := ledger.Runs{Total: uint64(final.Len()), Size: uint64(b.options.PieceAccounts)}
+	if err := b.snapshots.write(b.finalBlock, tip, runs, final); err != nil {
+		return err
+	}
+	return b.snapshots.retire()
+}
+
+// Snapshots returns the heights of the snapshots that can be served, rising.
+func (b *Books) Snapshots() []chain.Height {
+	var heights []chain.Height
+	for _, s := range b.snapshots.list() {
+		heights = append(heights, s.Block.Height)
+	}
+	return heights
+}
+
+// PruneLimit returns the highest batch that may go, or 0. No kept snapshot needs
+// it, and retainBytes of history from before the oldest snapshot would remain.
+func (b *Books) PruneLimit(retainBytes int64) uint64 {
+	kept := b.snapshots.list()
+	if len(kept) == 0 {
+		return 0
+	}
+	return b.batches.beyond(kept[0].Block.Tip, retainBytes)
+}
+
+// Prune deletes the oldest files whose batches are all below throughSeq. It never
+// goes past the oldest snapshot, whatever it is asked.
+func (b *Books) Prune(throughSeq uint64) error {
+	b.finalLane.Lock()
+	defer b.finalLane.Unlock()
+	return b.batches.dropBelow(min(throughSeq, b.PruneLimit(0)))
+}
+
+// An AccountProof shows an account as of an anchored block. Whoever checks it
+// must find Block in the anchor's log.
+type AccountProof struct {
+	Block   chain.Header        `json:"block"`
+	Batch   chain.BatchHeader   `json:"batch"`
+	Account ledger.AccountProof `json:"account"`
+}
+
+// ProveAccount proves an account in the final state. It returns ErrNotFound if
+// there is none, and ErrBusy in the middle of a long Finalize.
+func (b *Books) ProveAccount(address chain.Key) (*AccountProof, error) {
+	b.finalMu.Lock()
+	defer b.finalMu.Unlock()
+	final := b.final.Load()
+	if final.At() != b.finalBlock.Tip {
+		return nil, ErrBusy
+	}
+	proof, exists := final.Prove(address)
+	if !exists {
+		return nil, fmt.Errorf("account %s: %w", address, ErrNotFound)
+	}
+	batch, _ := b.BatchHeader(final.At().ID)
+	return &AccountProof{Block: b.finalBlock, Batch: batch, Account: proof}, nil
+}
+
+// Verify returns address's account as of p.Block.
+func (p *AccountProof) Verify(address chain.Key) (chain.Account, error) {
+	if p.Batch.Ref() != p.Block.Tip {
+		return chain.Account{}, errors.New("account proof's batch is not its block's tip")
+	}
+	return p.Account.Verify(p.Batch.LedgerRoot, address)
+}

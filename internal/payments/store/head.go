@@ -1,0 +1,167 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+const (
+	// maxChildren bounds the previews kept. Each round of a height may bring a batch.
+	maxChildren = 4
+	// maxLag is how far behind the final state the head may be before copying beats catching up.
+	maxLag = 16
+	// minParallelBytes is the smallest body that repays waking another core.
+	minParallelBytes = 64 << 10
+)
+
+// A child is a batch that was just executed on the head, with the results.
+type child struct {
+	ref     chain.BatchRef
+	change  *ledger.Change
+	preview *ledger.Preview
+}
+
+// Add checks and saves a batch that has passed Verify, and whose parent is
+// stored. It leaves the head at the parent. Errors other than ErrInvalid and
+// ErrSettled are fatal.
+func (b *Books) Add(batch *chain.Batch) error {
+	header := &batch.Header
+	if _, stored := b.batches.get(header.ID()); stored {
+		return nil
+	}
+	invalid := func(format string, args ...any) error {
+		return fmt.Errorf("batch %d is %w: %s", header.Seq, ErrInvalid, fmt.Sprintf(format, args...))
+	}
+	parent, known := b.BatchHeader(header.Parent)
+	switch {
+	case header.Seq == 0 || (known && header.Seq != parent.Seq+1):
+		return invalid("its number does not follow its parent's")
+	case known && header.Time < parent.Time:
+		return invalid("it is dated before its parent")
+	case batch.Len() > b.maxBatch:
+		return invalid("it has %d payments, over the limit of %d", batch.Len(), b.maxBatch)
+	case len(batch.Body) != int(header.Count)*chain.EntrySize:
+		return invalid("it has %d bytes for %d payments", len(batch.Body), header.Count)
+	}
+	if err := b.MoveTo(header.ParentRef()); err != nil {
+		return err
+	}
+	head := b.head.Load()
+	change, err := head.Execute(batch)
+	if err != nil {
+		return invalid("%v", err)
+	}
+	preview := head.Preview(change)
+	if preview.Root != header.LedgerRoot {
+		return invalid("its payments don't lead to its ledger root")
+	}
+	return b.save(batch, change, preview)
+}
+
+// Build makes and saves a child of parent from the first limit candidates that
+// may enter it. It leaves the head at the parent.
+func (b *Books) Build(parent chain.BatchRef, at chain.Time, candidates []chain.Payment, limit int) (*chain.Batch, error) {
+	header, _ := b.BatchHeader(parent.ID) // MoveTo reports a missing one
+	if err := b.MoveTo(parent); err != nil {
+		return nil, err
+	}
+	at = max(at, header.Time)
+	head := b.head.Load()
+	body, change := head.Select(candidates, at, min(limit, b.maxBatch))
+	// Hashing the payments takes one core, so it fills the gaps in hashing the ledger.
+	sealed := make(chan *chain.Batch, 1)
+	seal := func() { sealed <- chain.NewBatch(b.chainID, parent, at, body, chain.Hash{}) }
+	if len(body) >= minParallelBytes {
+		go seal()
+	} else {
+		seal()
+	}
+	preview := head.Preview(change)
+	batch := <-sealed
+	batch.Header.LedgerRoot = preview.Root
+	if err := b.save(batch, change, preview); err != nil {
+		return nil, err
+	}
+	return batch, nil
+}
+
+func (b *Books) save(batch *chain.Batch, change *ledger.Change, preview *ledger.Preview) error {
+	if err := b.batches.append(batch); err != nil {
+		return err
+	}
+	ref := batch.Header.Ref()
+	b.changes.put(ref, change)
+	b.children = append(b.children, child{ref, change, preview})
+	b.children = slices.Delete(b.children, 0, max(0, len(b.children)-maxChildren))
+	return nil
+}
+
+// MoveTo makes the head the state after a stored batch. It costs nothing if the
+// head is there, and little for a child just added. It returns ErrSettled unless
+// the batch is the final state's or descends from it.
+func (b *Books) MoveTo(tip chain.BatchRef) error {
+	if err := b.checkOpen(tip); err != nil {
+		return err
+	}
+	head := b.head.Load()
+	if head.At() == tip {
+		return nil
+	}
+	children := b.children
+	b.children = nil
+	for _, c := range children {
+		if c.ref == tip {
+			head.Apply(tip, c.change, c.preview)
+			return nil
+		}
+	}
+	// The Final lane may prune batches from under a head that is behind it. Then
+	// the final state is past them, and the next pass starts from there.
+	for {
+		path, ok := b.batches.path(head.At(), tip)
+		if !ok || head.At().Seq+maxLag < b.finalAt().Seq {
+			if path, ok = b.rollBack(head, tip); !ok {
+				return settled(tip)
+			}
+		}
+		if err := b.replay(head, path); err == nil {
+			return b.checkRoot(head)
+		} else if !errors.Is(err, ErrNotFound) || head.At().Seq >= b.finalAt().Seq {
+			return err
+		}
+	}
+}
+
+func settled(tip chain.BatchRef) error { return fmt.Errorf("batch %d: %w", tip.Seq, ErrSettled) }
+
+// checkOpen refuses a tip that no later block can have.
+func (b *Books) checkOpen(tip chain.BatchRef) error {
+	for {
+		final := b.finalAt()
+		if _, ok := b.batches.path(final, tip); ok {
+			return nil
+		}
+		if final != b.finalAt() {
+			continue // the path may have been pruned while it was walked
+		}
+		if _, stored := b.batches.get(tip.ID); !stored && tip.Seq > final.Seq {
+			return fmt.Errorf("batch %d (%s): %w", tip.Seq, tip.ID, ErrNotFound)
+		}
+		return settled(tip)
+	}
+}
+
+// rollBack copies the final state over the head, and returns the way from there to tip.
+func (b *Books) rollBack(head *ledger.State, tip chain.BatchRef) (path []chain.BatchRef, ok bool) {
+	b.finalMu.Lock()
+	defer b.finalMu.Unlock()
+	final := b.final.Load()
+	if path, ok = b.batches.path(final.At(), tip); ok {
+		head.ResetTo(final)
+	}
+	return path, ok
+}

@@ -1,0 +1,71 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"slices"
+
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/reclog"
+)
+
+// An index lists a sealed segment's batches, so that start-up need not read the
+// segment. It is only a cache: one that is missing or unreadable is rebuilt.
+//
+//	version (1) | for each batch: header, offset (8), length (4) | CRC-32C (4)
+const (
+	indexVersion    = 1
+	indexEntryBytes = headerBytes + 8 + 4
+)
+
+func indexName(segment uint32) string { return fmt.Sprintf("%s-%06d.index", batchLog, segment) }
+
+func (s *batchStore) writeIndex(segment uint32) error {
+	s.indexing.Lock()
+	defer s.indexing.Unlock()
+	s.mu.RLock()
+	index := []byte{indexVersion}
+	for _, id := range s.bySegment[segment] {
+		batch := s.byID[id]
+		index = binary.BigEndian.AppendUint64(appendHeader(index, &batch.header), uint64(batch.record.Offset))
+		index = binary.BigEndian.AppendUint32(index, batch.record.Length)
+	}
+	s.mu.RUnlock()
+	if len(index) == 1 {
+		return nil // it has just been pruned
+	}
+	index = binary.BigEndian.AppendUint32(index, crc32.Update(segment, castagnoli, index))
+	return disk.Replace(s.dir, indexName(segment), disk.Bytes(index))
+}
+
+// readIndex reports whether the index was sound. If so, its batches are now known.
+func (s *batchStore) readIndex(segment uint32) bool {
+	index, err := disk.ReadAll(s.dir, indexName(segment))
+	end := len(index) - 4
+	if err != nil || end < 1 || (end-1)%indexEntryBytes != 0 || index[0] != indexVersion ||
+		binary.BigEndian.Uint32(index[end:]) != crc32.Update(segment, castagnoli, index[:end]) {
+		return false
+	}
+	for entry := range slices.Chunk(index[1:end], indexEntryBytes) {
+		s.put(storedBatch{decodeHeader(entry), reclog.Ref{
+			Segment: segment,
+			Offset:  int64(binary.BigEndian.Uint64(entry[headerBytes:])),
+			Length:  binary.BigEndian.Uint32(entry[headerBytes+8:]),
+		}})
+	}
+	return true
+}
+
+// dropSegment deletes the index first, so that a crash can't strand it.
+func (s *batchStore) dropSegment(segment uint32) error {
+	s.indexing.Lock()
+	err := s.dir.Remove(indexName(segment))
+	s.indexing.Unlock()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return s.log.DropBefore(segment + 1)
+}

@@ -1,0 +1,200 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+// A machine drives books as a node would, and tracks what they must hold.
+type machine struct {
+	*world
+	dir   *disk.Memory
+	books *Books
+
+	stored      []*made // all that was acknowledged and not since pruned
+	head, final *made
+	snapshot    *made // the newest that was acknowledged
+	attempted   *made // the newest that may be on disk
+}
+
+func newMachine(t must.Test, wallets int, seed uint64) *machine {
+	m := &machine{world: newWorld(t, wallets, seed), dir: disk.NewMemory()}
+	m.books = m.open(t, m.dir)
+	m.head, m.final, m.snapshot, m.attempted = m.root, m.root, m.root, m.root
+	return m
+}
+
+// pick returns a batch that a block may still have as its tip, often a recent one.
+func (m *machine) pick() *made {
+	open := []*made{m.final}
+	for _, batch := range m.stored {
+		if batch != m.final && batch.descendsFrom(m.final) {
+			open = append(open, batch)
+		}
+	}
+	if m.rng.IntN(3) > 0 {
+		return open[len(open)-1]
+	}
+	return open[m.rng.IntN(len(open))]
+}
+
+func (m *machine) add(t must.Test) error {
+	next := m.child(m.pick())
+	if _, repeat := m.books.BatchHeader(next.ref().ID); repeat {
+		return m.books.Add(next.Batch)
+	}
+	m.head = next.parent
+	if m.rng.IntN(2) == 0 {
+		if err := m.books.Add(next.Batch); err != nil {
+			return err
+		}
+	} else if built, err := m.books.Build(next.parent.ref(), next.Header.Time, next.candidates, 1000); err != nil {
+		return err
+	} else if built.Header != next.Header {
+		t.Fatalf("built %+v, want %+v", built.Header, next.Header)
+	}
+	m.stored = append(m.stored, next)
+	return nil
+}
+
+func (m *machine) move(t must.Test) error {
+	tip := m.pick()
+	if len(m.stored) > 0 && m.rng.IntN(3) == 0 {
+		tip = m.stored[m.rng.IntN(len(m.stored))]
+	}
+	if !tip.descendsFrom(m.final) {
+		wantError(t, m.books.MoveTo(tip.ref()), ErrSettled)
+		wantError(t, m.books.Add(m.child(tip).Batch), ErrSettled)
+		return nil
+	}
+	m.head = tip
+	return m.books.MoveTo(tip.ref())
+}
+
+func (m *machine) finalize(must.Test) error {
+	tip := m.pick()
+	for tip != m.final && m.rng.IntN(2) == 0 {
+		tip = tip.parent
+	}
+	old := m.final
+	m.final = tip
+	return errors.Join(m.books.Finalize(tip.block()), m.books.Finalize(old.block()))
+}
+
+func (m *machine) takeSnapshot(must.Test) error {
+	m.attempted = m.final
+	err := m.books.Snapshot()
+	if err == nil {
+		m.snapshot = m.final
+	}
+	return err
+}
+
+func (m *machine) prune(must.Test) error {
+	limit := m.books.PruneLimit(int64(m.rng.IntN(3)) * minBatchBytes)
+	m.stored = slices.DeleteFunc(m.stored, func(batch *made) bool { return batch.Header.Seq < limit })
+	return m.books.Prune(limit)
+}
+
+func (m *machine) restore(t must.Test) error {
+	tip := m.line(m.final, 3)[1+m.rng.IntN(3)]
+	download := fetch(t, m.books, m.snapshotted(t, disk.NewMemory(), tip), tip.block())
+	m.attempted = tip
+	err := m.books.Restore(download)
+	if err == nil {
+		m.head, m.final, m.snapshot = tip, tip, tip
+		if _, err := m.books.Batch(tip.ref().ID); m.books.HasBody(tip.ref().ID) != (err == nil) {
+			t.Fatalf("HasBody disagrees with Batch: %v", err)
+		}
+		wantError(t, m.books.Restore(download), ErrSettled)
+	}
+	return err
+}
+
+func (m *machine) restart(t must.Test) error {
+	m.dir = m.dir.Crash(m.rng)
+	m.books = m.open(t, m.dir)
+	base := m.byRef[m.books.Base().Tip]
+	if (base != m.snapshot && base != m.attempted) || len(m.books.Repairs()) > 0 {
+		t.Fatalf("opened at batch %d, want %d: %v", base.Header.Seq, m.snapshot.Header.Seq, m.books.Repairs())
+	}
+	m.head, m.final, m.snapshot, m.attempted = base, base, base, base
+	return nil
+}
+
+func (m *machine) check(t must.Test) {
+	m.wantState(t, m.books.Head, m.head)
+	m.wantState(t, m.books.Final, m.final)
+	headers := m.books.Stored()
+	if !slices.Contains(headers, m.final.Header) {
+		t.Fatalf("the final batch is not listed")
+	}
+	for _, batch := range m.stored {
+		if !slices.Contains(headers, batch.Header) {
+			t.Fatalf("batch %d is not listed", batch.Header.Seq)
+		}
+		wantBatch(t, m.books, batch)
+	}
+	if m.rng.IntN(4) == 0 { // not always, since a proof hashes the final state
+		address := m.final.after.Order[m.rng.IntN(len(m.final.after.Order))]
+		proof, err := m.books.ProveAccount(address)
+		must.Pass(t, err)
+		if got, err := proof.Verify(address); err != nil || got != m.final.after.Accounts[address] || proof.Block.Tip != m.final.ref() {
+			t.Fatalf("proved %v at batch %d: %v", got, proof.Block.Tip.Seq, err)
+		}
+	}
+}
+
+func (m *machine) actions() []func(must.Test) error {
+	return []func(must.Test) error{m.add, m.add, m.add, m.add, m.add, m.move, m.move, m.finalize, m.finalize, m.takeSnapshot, m.prune, m.restore, m.restart}
+}
+
+func TestBooksFollowTheModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := newMachine(t, rapid.IntRange(0, 70).Draw(t, "wallets"), rapid.Uint64().Draw(t, "seed"))
+		actions := m.actions()
+		for range rapid.IntRange(1, 80).Draw(t, "steps") {
+			if rapid.IntRange(0, 9).Draw(t, "fault") == 5 {
+				m.dir.FailAfter(rapid.IntRange(0, 12).Draw(t, "writes"), syscall.ENOSPC)
+			}
+			if err := actions[m.rng.IntN(len(actions))](t); err != nil {
+				wantError(t, err, syscall.ENOSPC)
+				must.Pass(t, m.restart(t))
+			}
+			m.check(t)
+		}
+	})
+}
+
+func TestFullDiskThenPowerLossAtEveryWrite(t *testing.T) {
+	for writes, done := 0, false; !done; writes++ {
+		m := newMachine(t, 30, 7)
+		grow := slices.Repeat([]func(must.Test) error{m.add, m.add, m.add, m.add, m.finalize, m.takeSnapshot, m.prune}, 4)
+		m.dir.FailAfter(writes, syscall.ENOSPC)
+		done = !slices.ContainsFunc(append(grow, m.restore, m.add, m.prune), func(action func(must.Test) error) bool {
+			err := action(t)
+			if err != nil {
+				wantError(t, err, syscall.ENOSPC)
+			}
+			return err != nil
+		})
+		if first, _ := m.books.batches.log.Segments(); done && first == 1 {
+			t.Fatal("the script never pruned")
+		}
+		for range 4 {
+			survivor := *m
+			survivor.stored = slices.Clone(m.stored)
+			must.Pass(t, survivor.restart(t))
+			survivor.check(t)
+			must.Pass(t, survivor.add(t), survivor.finalize(t), survivor.takeSnapshot(t), survivor.prune(t), survivor.restart(t))
+			survivor.check(t)
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/reclog"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+const (
+	defaultSegmentBytes  = 64 << 20
+	defaultPieceAccounts = 1 << 14 // 768 KiB
+)
+
+// Open starts both states at the newest sound snapshot. If there is none it
+// starts them at genesis, from the accounts file that opening opens.
+func Open(dir disk.Dir, g *chain.Genesis, opening func() (io.ReadCloser, error), options ...Options) (*Books, error) {
+	b := &Books{chainID: g.ChainID(), rules: ledger.Rules{Fee: g.Fee, FeeAccount: g.FeeAccount}, maxBatch: g.MaxBatch}
+	b.damage = make(chan error, 1)
+	b.changes.byBatch = map[chain.BatchRef]*ledger.Change{}
+	b.snapshots = &snapshotStore{dir: dir, chainID: b.chainID}
+	if len(options) > 0 {
+		b.options = options[0]
+	}
+	b.options.SegmentBytes = cmp.Or(b.options.SegmentBytes, defaultSegmentBytes)
+	b.options.PieceAccounts = cmp.Or(b.options.PieceAccounts, defaultPieceAccounts)
+	if err := (ledger.Runs{Total: 1, Size: uint64(b.options.PieceAccounts)}).Check(); err != nil {
+		return nil, err
+	}
+	names, err := dir.List()
+	if err != nil {
+		return nil, err
+	}
+	if b.batches, err = openBatches(dir, names, b.options.SegmentBytes); err != nil {
+		return nil, err
+	}
+	if err := b.load(names, g, opening); err != nil {
+		return nil, errors.Join(err, b.Close())
+	}
+	return b, nil
+}
+
+// load deletes nothing until it has a state, so a failure leaves the folder as it was.
+func (b *Books) load(names []string, g *chain.Genesis, opening func() (io.ReadCloser, error)) error {
+	var unwanted []string
+	var found []snapshotName // newest first
+	for _, text := range slices.Backward(names) {
+		if name, ok := parseSnapshotName(text); ok {
+			found = append(found, name)
+		} else if strings.HasSuffix(text, disk.TempSuffix) && strings.HasPrefix(text, "snapshot-") {
+			unwanted = append(unwanted, text)
+		}
+	}
+	// An older start will do only if the stored batches reach the newest snapshot from it.
+	reaches := func(from chain.BatchRef) bool { return len(found) == 0 || b.batches.leadsOn(from, found[0].seq) }
+	for _, name := range found {
+		keep, err := b.loadSnapshot(name, reaches)
+		if errors.Is(err, reclog.ErrDamaged) {
+			b.repairs = append(b.repairs, err)
+		} else if err != nil {
+			return err
+		}
+		if !keep {
+			unwanted = append(unwanted, name.String())
+		}
+	}
+	genesis := g.Batch()
+	if b.final.Load() == nil {
+		if !reaches(genesis.Ref()) {
+			return fmt.Errorf("%w; the stored batches can't rebuild it, so empty the data folder to sync from peers", errors.Join(b.repairs...))
+		}
+		if err := b.loadGenesis(g, opening); err != nil {
+			return errors.Join(append(b.repairs, err)...)
+		}
+	} else if b.batches.leadsOn(genesis.Ref(), 1) || b.finalBlock.Tip.Seq == 0 {
+		b.batches.put(storedBatch{header: genesis})
+	}
+	b.base = b.finalBlock
+	for _, name := range unwanted {
+		if err := b.snapshots.dir.Remove(name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadSnapshot keeps a snapshot if it is of any use, and starts from the first such.
+func (b *Books) loadSnapshot(name snapshotName, reaches func(chain.BatchRef) bool) (keep bool, err error) {
+	s, err := openSnapshot(b.snapshots.dir, name, b.chainID)
+	if err != nil {
+		return false, err
+	}
+	if !reaches(s.Block.Tip) {
+		return false, s.file.Close()
+	}
+	if b.final.Load() == nil {
+		state, err := s.load(b.rules)
+		if err != nil {
+			return false, errors.Join(err, s.file.Close())
+		}
+		b.install(s.Block, s.Batch, state)
+	}
+	b.batches.put(storedBatch{header: s.Batch})
+	b.snapshots.kept = slices.Insert(b.snapshots.kept, 0, &keptSnapshot{snapshot: s})
+	return true, nil
+}
+
+func (b *Books) loadGenesis(g *chain.Genesis, opening func() (io.ReadCloser, error)) error {
+	genesis := g.Batch()
+	if len(b.batches.byID) > 0 && !b.batches.leadsOn(genesis.Ref(), 1) {
+		return errors.New("the stored batches start at neither a snapshot nor this genesis: a snapshot is missing, " +
+			"or the data is another chain's; empty the data folder to sync from peers")
+	}
+	file, err := opening()
+	if err != nil {
+		return fmt.Errorf("open the accounts file: %w", err)
+	}
+	defer file.Close()
+	state, err := ledger.Open(ledger.ReadOpening(file), b.rules, genesis.Ref())
+	if err != nil {
+		return fmt.Errorf("opening balances: %w", err)
+	}
+	if root := state.Root(); root != g.LedgerRoot {
+		return fmt.Errorf("the accounts file has ledger root %s, but genesis says %s", root, g.LedgerRoot)
+	}
+	b.install(g.Header(), genesis, state)
+	return nil
+}

@@ -1,0 +1,74 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
+
+// A batch's record is a version byte, its header, its body, and a checksum for
+// each group of entries, so that one payment can be read and checked alone.
+const (
+	recordVersion = 1
+	headerBytes   = 4*32 + 8 + 8 + 4
+	bodyOffset    = 1 + headerBytes
+	groupEntries  = 8
+	groupBytes    = groupEntries * chain.EntrySize
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func unknownVersion(found, known int) error {
+	return fmt.Errorf("it has format version %d, and this program reads version %d", found, known)
+}
+
+func appendHeader(buf []byte, h *chain.BatchHeader) []byte {
+	for _, hash := range [...]chain.Hash{h.Parent, h.BodyHash, h.ReceiptsRoot, h.LedgerRoot} {
+		buf = append(buf, hash[:]...)
+	}
+	buf = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buf, h.Seq), uint64(h.Time))
+	return binary.BigEndian.AppendUint32(buf, h.Count)
+}
+
+func decodeHeader(buf []byte) chain.BatchHeader {
+	return chain.BatchHeader{
+		Parent: chain.Hash(buf), BodyHash: chain.Hash(buf[32:]), ReceiptsRoot: chain.Hash(buf[64:]), LedgerRoot: chain.Hash(buf[96:]),
+		Seq: binary.BigEndian.Uint64(buf[128:]), Time: chain.Time(binary.BigEndian.Uint64(buf[136:])), Count: binary.BigEndian.Uint32(buf[144:]),
+	}
+}
+
+// groupSum starts from the batch and the group, so that the right bytes from the wrong place fail.
+func groupSum(id chain.Hash, group int, entries []byte) uint32 {
+	return crc32.Update(binary.BigEndian.Uint32(id[:])+uint32(group), castagnoli, entries)
+}
+
+// encodeRecord returns the parts of a batch's record.
+func encodeRecord(batch *chain.Batch) [][]byte {
+	id := batch.Header.ID()
+	sums := make([]byte, 0, 4*(batch.Len()/groupEntries+1))
+	for entries := range slices.Chunk(batch.Body, groupBytes) {
+		sums = binary.BigEndian.AppendUint32(sums, groupSum(id, len(sums)/4, entries))
+	}
+	return [][]byte{appendHeader([]byte{recordVersion}, &batch.Header), batch.Body, sums}
+}
+
+// decodeRecord returns a batch whose body is part of record.
+func decodeRecord(record []byte) (*chain.Batch, error) {
+	if len(record) < bodyOffset {
+		return nil, errors.New("it is too short for a batch")
+	}
+	if record[0] != recordVersion {
+		return nil, unknownVersion(int(record[0]), recordVersion)
+	}
+	header := decodeHeader(record[1:])
+	count := int(header.Count)
+	end := bodyOffset + count*chain.EntrySize
+	if len(record) != end+4*((count+groupEntries-1)/groupEntries) {
+		return nil, fmt.Errorf("it has %d bytes for %d payments", len(record), count)
+	}
+	return &chain.Batch{Header: header, Body: record[bodyOffset:end:end]}, nil
+}

@@ -1,0 +1,87 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+// replay applies stored batches one at a time, so that readers always see the
+// state after one of them. It hashes nothing.
+func (b *Books) replay(state *ledger.State, path []chain.BatchRef) error {
+	for _, ref := range path {
+		change := b.changes.get(ref)
+		if change == nil {
+			batch, err := b.batches.read(ref.ID)
+			if err != nil {
+				return err
+			}
+			if change, err = state.Execute(batch); err != nil {
+				return fmt.Errorf("stored batch %d no longer executes: %w", ref.Seq, err)
+			}
+		}
+		state.Apply(ref, change, nil)
+	}
+	return nil
+}
+
+// checkRoot compares a state with what its batch says it is.
+func (b *Books) checkRoot(state *ledger.State) error {
+	header, ok := b.BatchHeader(state.At().ID)
+	if !ok {
+		return settled(state.At()) // it was pruned
+	}
+	if root := state.Root(); root != header.LedgerRoot {
+		return fmt.Errorf("the ledger after batch %d has root %s, but the batch says %s", header.Seq, root, header.LedgerRoot)
+	}
+	return nil
+}
+
+// maxCachedBytes holds two minutes of changes at 3,000 payments a second, and 12 s at 30,000.
+const maxCachedBytes = 26 << 20
+
+// A changeCache keeps what the newest batches did to the accounts, so that the
+// final state can follow the head without reading or executing them again.
+type changeCache struct {
+	mu      sync.Mutex
+	byBatch map[chain.BatchRef]*ledger.Change
+	order   []chain.BatchRef
+	bytes   int
+}
+
+func (c *changeCache) get(batch chain.BatchRef) *ledger.Change {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.byBatch[batch]
+}
+
+func (c *changeCache) put(batch chain.BatchRef, change *ledger.Change) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.byBatch[batch] != nil {
+		return
+	}
+	c.byBatch[batch], c.order, c.bytes = change, append(c.order, batch), c.bytes+change.Bytes()
+	for ; c.bytes > maxCachedBytes; c.order = c.order[1:] {
+		c.forget(c.order[0])
+	}
+}
+
+func (c *changeCache) dropThrough(seq uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.order = slices.DeleteFunc(c.order, func(batch chain.BatchRef) bool {
+		if batch.Seq <= seq {
+			c.forget(batch)
+		}
+		return batch.Seq <= seq
+	})
+}
+
+func (c *changeCache) forget(batch chain.BatchRef) {
+	c.bytes -= c.byBatch[batch].Bytes()
+	delete(c.byBatch, batch)
+}

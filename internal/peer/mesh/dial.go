@@ -1,0 +1,104 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"syscall"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/wait"
+)
+
+const (
+	// dialTimeout is short so that a partition of any length sees a SYN each
+	// second, where the kernel alone would back off to a minute.
+	dialTimeout = 2 * time.Second
+	firstRetry  = 50 * time.Millisecond
+	lastRetry   = time.Second
+	// fullRetry spares a validator that has said it has no room.
+	fullRetry = 5 * time.Second
+	// complainAfter keeps the log quiet while a cluster starts.
+	complainAfter = 5 * time.Second
+)
+
+// A dialer keeps trying one wanted peer at one address.
+type dialer struct {
+	address string
+	stop    context.CancelFunc
+}
+
+func (m *Mesh) startDialer(peer chain.Key, address string) *dialer {
+	ctx, stop := context.WithCancel(m.ctx)
+	if address != "" {
+		m.running.Go(func() { m.keepLinked(ctx, peer, address) })
+	}
+	return &dialer{address: address, stop: stop}
+}
+
+func (m *Mesh) keepLinked(ctx context.Context, peer chain.Key, address string) {
+	retry, lost, complained := firstRetry, time.Now(), false
+	for ctx.Err() == nil {
+		if l := m.linkTo(peer); l != nil {
+			select {
+			case <-l.closed:
+			case <-ctx.Done():
+				return
+			}
+			// A link that ends at once is a failure too, and must not be retried in a spin.
+			if time.Since(l.opened) > lastRetry {
+				retry = firstRetry
+			}
+			lost, complained = time.Now(), false
+			_ = wait.For(ctx, jitter(retry))
+			continue
+		}
+		began, gap := time.Now(), jitter(retry)
+		retry = min(2*retry, lastRetry)
+		err := m.dial(ctx, peer, address)
+		if err == nil {
+			continue
+		}
+		if errors.Is(err, errFull) {
+			gap = jitter(fullRetry)
+		}
+		level := slog.LevelDebug
+		if !complained && time.Since(lost) > complainAfter && ctx.Err() == nil && m.linkTo(peer) == nil {
+			level, complained = slog.LevelWarn, true
+		}
+		m.config.Log.Log(ctx, level, "can't reach peer; still trying", "peer", peer, "address", address, "cause", err)
+		_ = wait.For(ctx, gap-time.Since(began))
+	}
+}
+
+func (m *Mesh) dial(ctx context.Context, peer chain.Key, address string) error {
+	began := time.Now()
+	d := net.Dialer{Timeout: dialTimeout, KeepAlive: -1, LocalAddr: m.sourceFor(address),
+		Control: func(_, _ string, socket syscall.RawConn) error { return socket.Control(tuneDial) }}
+	conn, err := d.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	return m.open(conn, &peer, began)
+}
+
+// sourceFor returns the listen IP if there is just one, so that a firewall sees one address a node.
+func (m *Mesh) sourceFor(address string) net.Addr {
+	if m.config.Listener == nil {
+		return nil
+	}
+	local, ok := m.config.Listener.Addr().(*net.TCPAddr)
+	if !ok || local.IP.IsUnspecified() {
+		return nil
+	}
+	host, _, _ := net.SplitHostPort(address)
+	if local.IP.IsLoopback() && !net.ParseIP(host).IsLoopback() {
+		return nil // nothing else can be reached from loopback
+	}
+	return &net.TCPAddr{IP: local.IP, Zone: local.Zone}
+}
+
+func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d/2) }

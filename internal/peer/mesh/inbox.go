@@ -1,0 +1,136 @@
+package mesh
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// A link stops reading once this much of its input is waiting, and TCP pushes
+// back on the peer. So each Drain holds a bounded share from any one peer.
+const (
+	shareMessages = 64
+	shareBytes    = 1 << 20
+)
+
+// A Kind says what an Event reports.
+type Kind uint8
+
+// For each peer, Up and Down alternate, and messages come only between the two.
+const (
+	Up Kind = iota + 1
+	Down
+	Received
+)
+
+// An Event is news of one peer. Message is set if Kind is Received.
+type Event struct {
+	Kind    Kind
+	Peer    chain.Key
+	Message *wire.Message
+}
+
+type inbox struct {
+	ready chan struct{}
+
+	mu            sync.Mutex
+	events, spare []Event
+	// senders are the links with input among events.
+	senders []*link
+}
+
+// A share is what one link has waiting. The inbox's lock guards it.
+type share struct {
+	messages, bytes int
+	down            bool
+	drained         chan struct{}
+}
+
+func (s *share) full() bool { return s.messages >= shareMessages || s.bytes >= shareBytes }
+
+// Ready receives when there may be events to Drain.
+func (m *Mesh) Ready() <-chan struct{} { return m.inbox.ready }
+
+// Drain hands over the events that are waiting, in order. Only one goroutine may call it.
+func (m *Mesh) Drain(handle func(Event)) {
+	in := &m.inbox
+	in.mu.Lock()
+	events := in.events
+	in.events, in.spare = in.spare, events[:0]
+	for _, l := range in.senders {
+		if l.share.full() {
+			signal(l.share.drained)
+		}
+		l.share.messages, l.share.bytes = 0, 0
+	}
+	clear(in.senders)
+	in.senders = in.senders[:0]
+	in.mu.Unlock()
+
+	for _, e := range events {
+		handle(e)
+	}
+	clear(events)
+}
+
+func (in *inbox) announce(l *link, kind Kind) {
+	in.mu.Lock()
+	l.share.down = kind == Down
+	in.events = append(in.events, Event{Kind: kind, Peer: l.peer})
+	in.mu.Unlock()
+	signal(in.ready)
+}
+
+// put adds a message, and reports whether the link has now used up its share.
+func (in *inbox) put(l *link, message *wire.Message, size int) (full bool) {
+	defer signal(in.ready)
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if l.share.down {
+		return false
+	}
+	if l.share.messages == 0 {
+		in.senders = append(in.senders, l)
+	}
+	l.share.messages++
+	l.share.bytes += size
+	in.events = append(in.events, Event{Kind: Received, Peer: l.peer, Message: message})
+	return l.share.full()
+}
+
+// read feeds the inbox until the link fails.
+func (l *link) read() error {
+	frames, deliver := assembler{from: l.conn, limit: l.mesh.maxMessage}, l.deliver
+	for {
+		if err := frames.next(deliver); errors.Is(err, io.EOF) {
+			return errHungUp
+		} else if err != nil {
+			return err
+		}
+		l.ticksUnheard.Store(0)
+		l.unfinished.Store(int64(frames.holding()))
+	}
+}
+
+func (l *link) deliver(encoded []byte) error {
+	message, size, err := decode(encoded)
+	if err != nil {
+		return err
+	}
+	l.mesh.counters.received.Add(1)
+	if !l.mesh.inbox.put(l, message, size) {
+		return nil
+	}
+	l.paused.Store(true)
+	defer l.paused.Store(false)
+	select {
+	case <-l.share.drained:
+		return nil
+	case <-l.closed:
+		return net.ErrClosed
+	}
+}

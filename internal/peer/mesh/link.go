@@ -1,0 +1,100 @@
+package mesh
+
+import (
+	"crypto/tls"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/wait"
+)
+
+// Silence is counted in ticks and not by the clock, so that a process waking
+// from a pause does not blame its peers.
+const (
+	tick        = 500 * time.Millisecond
+	pingTicks   = 4
+	silentTicks = 10
+	stuckTicks  = 40
+)
+
+// guestMessages is how many of the longest messages all guests together may have unfinished.
+const guestMessages = 3
+
+var (
+	errHungUp   = errors.New("the peer closed it")
+	errSilent   = errors.New("the peer has been silent for 5 s")
+	errStuck    = errors.New("the peer has read nothing for 20 s")
+	errHoarding = errors.New("guests have too much in unfinished messages, and this one has most")
+)
+
+// A link is an open connection to a known peer, with a goroutine for each direction.
+type link struct {
+	mesh   *Mesh
+	conn   *tls.Conn
+	peer   chain.Key
+	boot   bootID
+	opened time.Time
+	closed chan struct{}
+
+	outbox outbox
+	share  share
+
+	ticksUnheard, ticksUnwritten atomic.Int32
+	// unfinished is the bytes that have arrived of messages that have not ended.
+	unfinished atomic.Int64
+	// paused means that this node has stopped reading, so silence proves nothing.
+	paused atomic.Bool
+}
+
+func newLink(m *Mesh, conn *tls.Conn, peer chain.Key) *link {
+	return &link{mesh: m, conn: conn, peer: peer, closed: make(chan struct{}),
+		outbox: outbox{filled: make(chan struct{}, 1)}, share: share{drained: make(chan struct{}, 1)}}
+}
+
+// watch does every link's timing on one timer, which keeps deadlines off the path of a message.
+func (m *Mesh) watch() {
+	for wait.For(m.ctx, tick) == nil {
+		m.mu.Lock()
+		for _, l := range m.links {
+			switch unwritten := l.ticksUnwritten.Add(1); {
+			case !l.paused.Load() && l.ticksUnheard.Add(1) > silentTicks:
+				m.dropLocked(l, errSilent)
+			case unwritten > stuckTicks:
+				m.dropLocked(l, errStuck)
+			case unwritten == pingTicks:
+				l.enqueue(ping)
+			}
+		}
+		m.evictHoarders()
+		m.mu.Unlock()
+	}
+}
+
+// evictHoarders bounds the memory that guests hold by never ending their
+// messages. Those that hold most go first. The caller holds m.mu.
+func (m *Mesh) evictHoarders() {
+	for {
+		var hoarder *link
+		var total, most int64
+		for key, l := range m.links {
+			if held := l.unfinished.Load(); held > 0 && m.wanted[key] == nil {
+				if total += held; held > most {
+					hoarder, most = l, held
+				}
+			}
+		}
+		if total <= guestMessages*int64(m.maxMessage) {
+			return
+		}
+		m.dropLocked(hoarder, errHoarding)
+	}
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

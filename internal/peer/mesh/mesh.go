@@ -1,0 +1,154 @@
+// Package mesh owns the links between nodes: one TLS connection a pair, with each
+// end known by its Ed25519 key. It dials, admits, frames and queues, and it may
+// lose messages. What they mean is the replica's business.
+package mesh
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/keys"
+)
+
+// Config is what a mesh is built from.
+type Config struct {
+	Key     *keys.Private
+	ChainID chain.Hash
+	// MaxBatch is the genesis value, which sets the largest message.
+	MaxBatch int
+	// Listener is TCP, or nil for a node that only dials. The mesh closes it.
+	Listener net.Listener
+	// Guests is the most links to keep with peers that Connect did not name.
+	Guests int
+	// Congestion names the TCP algorithm to ask Linux for, or is empty for the system's.
+	Congestion string
+	Log        *slog.Logger
+}
+
+// A Mesh is one node's links. Its methods are safe for concurrent use, and only Close blocks.
+type Mesh struct {
+	config     Config
+	self       chain.Key
+	boot       bootID
+	tls        *tls.Config
+	maxMessage int
+
+	ctx       context.Context
+	cancel    context.CancelFunc
+	running   sync.WaitGroup
+	accepting sync.Once
+
+	inbox      inbox
+	lobby      lobby
+	bulkQueued atomic.Int64
+	counters   counters
+
+	mu     sync.Mutex
+	links  map[chain.Key]*link
+	wanted map[chain.Key]*dialer
+}
+
+// Start returns a mesh with no links. It admits nobody until the first Connect,
+// since it could not tell validators from guests.
+func Start(config Config) (*Mesh, error) {
+	identity, err := tlsConfig(config.Key)
+	if err != nil {
+		return nil, err
+	}
+	m := &Mesh{
+		config: config, self: config.Key.Public(), tls: identity, maxMessage: MaxMessage(config.MaxBatch),
+		inbox: inbox{ready: make(chan struct{}, 1)},
+		links: map[chain.Key]*link{}, wanted: map[chain.Key]*dialer{},
+	}
+	_, _ = rand.Read(m.boot[:]) // documented never to fail
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.running.Go(m.watch)
+	return m, nil
+}
+
+// Close ends every link and waits for the mesh's goroutines.
+func (m *Mesh) Close() {
+	m.mu.Lock()
+	m.cancel()
+	for _, l := range m.links {
+		m.unlink(l)
+	}
+	m.mu.Unlock()
+	if m.config.Listener != nil {
+		m.config.Listener.Close()
+	}
+	m.running.Wait()
+}
+
+// Send queues a message for one peer. It is lost if there is no link or the queue is full.
+func (m *Mesh) Send(to chain.Key, message *wire.Message) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if l := m.links[to]; l != nil {
+		l.enqueue(newParcel(message))
+	}
+}
+
+// Broadcast queues a message for every linked peer, guests too. It is encoded once.
+func (m *Mesh) Broadcast(message *wire.Message) {
+	p := newParcel(message)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, l := range m.links {
+		l.enqueue(p)
+	}
+}
+
+type counters struct {
+	bytesSent, bytesReceived, sent, received, overflowed, malformed, opened, refused atomic.Uint64
+}
+
+// Stats counts links now, and traffic since Start.
+type Stats struct {
+	Wanted, Links, Guests int
+	// The bytes are those of the sockets, so they include TLS but not TCP.
+	BytesSent, BytesReceived       uint64
+	MessagesSent, MessagesReceived uint64
+	// Overflowed messages were lost to a full queue. Malformed ones each ended a link.
+	Overflowed, Malformed      uint64
+	LinksOpened, GuestsRefused uint64
+}
+
+// Stats returns the mesh's counts.
+func (m *Mesh) Stats() Stats {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	c := &m.counters
+	return Stats{
+		Wanted: len(m.wanted), Links: len(m.links), Guests: m.guests(),
+		BytesSent: c.bytesSent.Load(), BytesReceived: c.bytesReceived.Load(),
+		MessagesSent: c.sent.Load(), MessagesReceived: c.received.Load(),
+		Overflowed: c.overflowed.Load(), Malformed: c.malformed.Load(),
+		LinksOpened: c.opened.Load(), GuestsRefused: c.refused.Load(),
+	}
+}
+
+// A meteredConn counts the bytes that cross a socket.
+type meteredConn struct {
+	net.Conn
+	counters *counters
+}
+
+func (c meteredConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.counters.bytesReceived.Add(uint64(n))
+	return n, err
+}
+
+func (c meteredConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.counters.bytesSent.Add(uint64(n))
+	return n, err
+}

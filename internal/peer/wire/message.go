@@ -1,0 +1,157 @@
+// Package wire owns the messages that nodes send each other. A link is
+// authenticated, so a message's sender is always known. A message is never
+// changed once it is sent.
+package wire
+
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/peer/shard"
+)
+
+// A Message holds any mix of parts, so that a status rides along with a vote.
+type Message struct {
+	Status   *Status      `json:"status,omitempty"`
+	Votes    []chain.Vote `json:"votes,omitempty"`
+	Proposal *Proposal    `json:"proposal,omitempty"`
+	Part     *Part        `json:"part,omitempty"`
+	// Shard is a piece of Part, or else of Proposal's batch. Relay asks the receiver to pass it to all.
+	Shard *shard.Shard `json:"shard,omitempty"`
+	Relay bool         `json:"relay,omitempty"`
+	// Payments are binary payments for a coming proposer.
+	Payments []byte  `json:"payments,omitempty"`
+	Report   *Report `json:"report,omitempty"`
+	Want     *Want   `json:"want,omitempty"`
+
+	// The rest answer a Want.
+	Entries      []anchor.Entry       `json:"entries,omitempty"`
+	Commits      []chain.Certificate  `json:"commits,omitempty"`
+	Valid        *chain.Certificate   `json:"valid,omitempty"`
+	Headers      []chain.Header       `json:"headers,omitempty"`
+	BatchHeaders []chain.BatchHeader  `json:"batch_headers,omitempty"`
+	Batch        *chain.Batch         `json:"batch,omitempty"`
+	Piece        *store.SnapshotPiece `json:"piece,omitempty"`
+	Survey       *Survey              `json:"survey,omitempty"`
+}
+
+// bulkPayments is the size from which forwarded payments would hold up a vote.
+const bulkPayments = 16 << 10
+
+// Bulk reports whether the message may wait behind votes and shards.
+func (m *Message) Bulk() bool {
+	return m.Piece != nil || (m.Batch != nil && m.Proposal == nil) || len(m.Commits) > 1 || len(m.Payments) > bulkPayments
+}
+
+// Status is how far a node has got. Peers pull what it has and they lack.
+type Status struct {
+	Fork   chain.Fork   `json:"fork"`
+	Height chain.Height `json:"height"`
+	// Valid is one more than the round of its best prevote quorum at the next height, or 0.
+	Valid         uint64 `json:"valid,omitempty"`
+	Entries       uint64 `json:"entries"`
+	Registrations uint64 `json:"regs"`
+	// Oldest and Held bound the batches that it has checked and can serve.
+	Oldest    uint64         `json:"oldest"`
+	Held      uint64         `json:"held"`
+	Snapshots []chain.Height `json:"snaps,omitempty"`
+	Voting    bool           `json:"voting,omitempty"`
+	// Salvaging says that it holds rolled-back payments which the carry left behind.
+	Salvaging bool `json:"salvaging,omitempty"`
+}
+
+// A Proposal offers a block for one round.
+type Proposal struct {
+	Header chain.Header `json:"header"`
+	Round  chain.Round  `json:"round"`
+	// Batch and Shards describe the fresh batch of a first proposal.
+	Batch  *chain.BatchHeader `json:"batch,omitempty"`
+	Shards shard.Layout       `json:"shards"`
+	// If there are Parts, the shards hold the batch's body packed against them.
+	Parts []shard.Layout `json:"parts,omitempty"`
+	// Evidence is the prevote quorum of a re-proposal, or the target of a carry.
+	Evidence  *chain.Certificate `json:"evidence,omitempty"`
+	Signature chain.Signature    `json:"signature"`
+}
+
+// Vote returns the proposal as its proposer signed it.
+func (p *Proposal) Vote() chain.Vote {
+	var batch, evidence chain.Hash
+	if p.Batch != nil {
+		batch = p.Batch.ID()
+	}
+	if p.Evidence != nil {
+		evidence = p.Evidence.Ballot().Digest(chain.Hash{})
+	}
+	shards := layoutHash(chain.Hash{}, p.Shards)
+	for _, part := range p.Parts {
+		shards = layoutHash(shards, part)
+	}
+	return chain.Vote{Signature: p.Signature, Ballot: chain.Ballot{
+		Position: chain.Position{Fork: p.Header.Fork, Height: p.Header.Height, Round: p.Round, Step: chain.Propose},
+		Value:    chain.Digest("kestrel/proposal/v1", []chain.Hash{p.Header.Hash(), batch, evidence, shards}),
+	}}
+}
+
+func layoutHash(before chain.Hash, l shard.Layout) chain.Hash {
+	return chain.Digest("kestrel/layout/v1", []chain.Hash{before, l.Root}, uint64(l.Count), uint64(l.Size))
+}
+
+// A Part announces binary payments that a coming proposer sends ahead of its proposal.
+// It binds the streamer to nothing: the signature only stops others from using up its allowance.
+type Part struct {
+	Streamer  chain.Key       `json:"streamer"`
+	Height    chain.Height    `json:"height"`
+	Shards    shard.Layout    `json:"shards"`
+	Signature chain.Signature `json:"signature"`
+}
+
+// Claim returns the check that the streamer announced the part.
+func (p *Part) Claim(chainID chain.Hash) chain.Claim {
+	digest := chain.Digest("kestrel/part/v1", []chain.Hash{chainID, layoutHash(chain.Hash{}, p.Shards)}, uint64(p.Height))
+	return chain.Claim{Key: p.Streamer, Digest: digest, Signature: p.Signature}
+}
+
+// A Report lists the sender's best certificates from forks below Fork.
+type Report struct {
+	Fork    chain.Fork          `json:"fork"`
+	Orphans []chain.Certificate `json:"orphans"`
+	// Partial means that the sender lost data, so it may have known of better ones.
+	Partial bool `json:"partial,omitempty"`
+}
+
+// A Survey tells a starting node what it may have signed before.
+type Survey struct {
+	Challenge chain.Hash   `json:"challenge"`
+	Fork      chain.Fork   `json:"fork"`
+	Height    chain.Height `json:"height"`
+	Valid     uint64       `json:"valid"`
+	// Yours is the newest message that the sender holds from the asker.
+	Yours      *chain.Vote `json:"yours,omitempty"`
+	Recovering bool        `json:"recovering,omitempty"`
+}
+
+// A Kind says what a Want asks for.
+type Kind uint8
+
+// The kinds, with the fields of Want that each uses.
+const (
+	WantEntries      Kind = iota + 1 // the anchor's log from index From
+	WantCommits                      // commit certificates from height From up
+	WantRound                        // the proposal and best prevote quorum at height From
+	WantHeaders                      // Count blocks from height From down
+	WantBatchHeaders                 // Count batch headers from ID down
+	WantBatch                        // the batch ID
+	WantPiece                        // piece Count of the snapshot at height From
+	WantReport                       // the sender's Report
+	WantSurvey                       // a Survey for the challenge ID
+	WantSalvage                      // rolled-back payments for the asker's proposal at height From
+)
+
+// A Want asks a peer for something. A peer that lacks it stays silent.
+type Want struct {
+	Kind  Kind       `json:"kind"`
+	From  uint64     `json:"from,omitempty"`
+	Count uint64     `json:"count,omitempty"`
+	ID    chain.Hash `json:"id"`
+}
