@@ -1,0 +1,59 @@
+//go:build findings
+
+package client
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/anchortest"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/keys"
+)
+
+// honestAccount answers every call with one account, and opens no socket.
+type honestAccount struct{ *Account }
+
+func (a honestAccount) RoundTrip(*http.Request) (*http.Response, error) {
+	answer := httptest.NewRecorder()
+	err := json.NewEncoder(answer).Encode(a.Account)
+	return answer.Result(), err
+}
+
+// In the brief's own case, the wallet signs a rival to one of its committed payments. No node is faulty.
+//
+// api.md: "After a reset the committed half falls back until the carry restores it, so a wallet should never lower
+// its own nonce to match." The wallet forgets a nonce when its payment expires by the clock, even one that it has
+// seen used in a block. The default expiry is 600 s, and the brief's reset discards 800.
+// One of the two is then dropped as replaced; in a fallback, that can be the one with the receipt.
+func TestFindingWalletFollowsARollbackDown(t *testing.T) {
+	for name, unanchored := range map[string]time.Duration{"control, 400 s": 400 * time.Second, "800 s": 800 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, err := New(Config{Genesis: anchortest.New(1, 1, time.Hour).Genesis, Anchor: "anchor.invalid", Nodes: []string{"a.invalid", "b.invalid"}})
+				must.Pass(t, err)
+				account := new(Account)
+				c.http.Transport = honestAccount{account}
+				wallet, order := c.Wallet(keys.Generate()), Order{To: keys.Generate().Public(), Amount: 1}
+				for began := time.Now(); time.Since(began) < unanchored; time.Sleep(40 * time.Second) {
+					p, err := wallet.Sign(t.Context(), order)
+					must.Pass(t, err)
+					synctest.Wait()
+					account.Committed = chain.Account{Nonce: p.Nonce + 1} // it commits at once, and nothing is anchored
+				}
+				used := account.Committed.Nonce
+				account.Committed = account.Final // the reset
+				p, err := wallet.Sign(t.Context(), order)
+				must.Pass(t, err)
+				if p.Nonce != used {
+					t.Errorf("it signed nonce %d again, with payments 0 to %d committed and being carried", p.Nonce, used-1)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,68 @@
+//go:build findings
+
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// One faulty proposer holds the first block after the fork block for over 10 s, with the whole new set up and connected.
+//
+// judge.go says "A cold node is never merely Checking", which is worth 8 s more. But while a snapshot is being
+// fetched the supply is empty, and that reads as "nothing else is missing". So the proposer offers a true carry block
+// with its batch inline, and the joiners wait for a check that has ended. No key is ground: it is simply first.
+func TestFindingColdNodesWaitOutABatchTheyCannotExecute(t *testing.T) {
+	for _, inline := range []bool{false, true} {
+		t.Run(map[bool]string{false: "control, no body", true: "body inline"}[inline], func(t *testing.T) {
+			shape := func(p *plan) { p.spares, p.lateSpares, p.extraWallets, p.paymentGap = 3, 3, 4000, 100*time.Millisecond }
+			once(t, 0, shape, func(w *world) {
+				w.commitBlocks(24)
+				old, joiners := w.nodes[:4], w.nodes[4:]
+				release := w.holdProofs()
+				w.commitBlocks(20)
+				each(joiners, func(n *node) { w.register(n.key, usualStake) })
+				var leader *node
+				var orphan *batchState
+				for { // any checkpoint will do at which an old validator is first, and the first orphan is not empty
+					next := w.model.checkpoint().Height + 1
+					leader, orphan = w.nodeOf(w.members.latest().Rota(1, next+1)[0]), w.model.batch(w.model.decided[slot{0, next}].Tip.ID)
+					if !leader.unborn && orphan.header.Count > 0 {
+						break
+					}
+					w.must(w.proveThrough(old[0], next))
+				}
+				z := w.takeOver([]*node{leader}, func() bool { return false })
+				w.drop(func(from, to *node, m *wire.Message) bool {
+					if m.Piece != nil && !z.allowed[m] { // the snapshot takes 16 s, as 4 million accounts do at 100 Mbit/s
+						w.after(time.Second, func() { to.process.receive(from.id, m) })
+						return true
+					}
+					return from == leader && !z.allowed[m] && m.Proposal != nil && m.Proposal.Header.Fork == 1
+				})
+				w.awaitReset()
+				release()
+				began := w.now
+				each(joiners, (*node).start)
+				w.within(commitLimit, "the fork block", func() bool { return w.model.head().Fork == 1 })
+				forkBlock := w.model.head()
+				w.runFor(1200 * time.Millisecond)
+
+				p := &wire.Proposal{Header: w.anchor.authority.Log().Child(forkBlock, forkBlock.Cursor), Batch: &orphan.header}
+				p.Header.Tip = orphan.header.Ref()
+				m := &wire.Message{Proposal: z.signed(leader, p)}
+				if inline {
+					m.Batch = &chain.Batch{Header: orphan.header, Body: orphan.body.Body}
+				}
+				each(w.nodes, func(n *node) { z.send(leader, n, m) })
+				w.runUntil(time.Minute, func() bool { return w.model.head() != forkBlock })
+				if wait := w.now.Sub(began); wait > commitLimit {
+					t.Errorf("the first block after the fork block took %s", wait)
+				}
+			})
+		})
+	}
+}

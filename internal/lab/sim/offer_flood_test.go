@@ -1,0 +1,69 @@
+//go:build findings
+
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/pool"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// 18 keys with no stake and no money (the default is 32 guests) stop forwarded payments.
+//
+// Each peer may take half the room that is left for offers, so 18 take it all. Their junk names a real sender
+// with a nonce gap, so it is parked: never verified, so never barred, and kept for 10 s.
+func TestFindingGuestsFillTheOfferPool(t *testing.T) {
+	for _, guests := range []int{0, 18} {
+		t.Run(fmt.Sprint(guests, "_guests"), func(t *testing.T) {
+			once(t, 0, func(p *plan) { p.spares, p.paymentGap = 1, 24*time.Hour }, func(w *world) {
+				w.wallets.stopped = true
+				w.commitBlocks(2)
+				validators, follower := w.nodes[:4], w.nodes[4]
+				room := pool.DefaultLimits(w.plan.maxBatch).Offered
+				var junk []byte
+				for i := range uint64(room) {
+					p := chain.Payment{From: w.wallets.keys[2].Public(), Nonce: 1000 + i, Expires: w.now.Add(longLife).Seconds()}
+					junk = p.Append(junk)
+				}
+				fill := func(n *node) {
+					for guest, at, size := 0, 0, room/2; guest < guests; guest, at, size = guest+1, at+size, max(size/2, 1) {
+						asGuest(n, byte(guest), nil)
+						asGuest(n, byte(guest), &wire.Message{Payments: junk[at*chain.PaymentSize : (at+size)*chain.PaymentSize]})
+					}
+				}
+				// The draw is public, so the guests need only send to the next few proposers, once for each turn.
+				sent := 0
+				aim := func() {
+					for ahead := range chain.Height(2) {
+						fill(w.nodeOf(w.members.latest().Rota(0, w.model.head().Height+1+ahead)[0]))
+						sent++
+					}
+				}
+				w.drop(func(from, to *node, m *wire.Message) bool {
+					if m.Proposal != nil && m.Batch != nil && to == follower {
+						fill(from) // it has just emptied its pool
+					}
+					return false
+				})
+				each(validators, fill)
+				w.runFor(100 * time.Millisecond)
+				pay := w.newPaymentFor(1, 0, longLife)
+				follower.process.submit(pay)
+				began, from := w.now, w.model.head().Height
+				for len(w.committedPayments()) == 0 && w.now.Sub(began) < 40*time.Second {
+					aim()
+					w.runFor(500 * time.Millisecond)
+				}
+				if wait := w.now.Sub(began); wait > commitLimit {
+					t.Errorf("the payment waited %s and %d blocks; committed: %t", wait, w.model.head().Height-from, len(w.committedPayments()) > 0)
+				} else {
+					t.Logf("the payment took %s", wait)
+				}
+			})
+		})
+	}
+}
