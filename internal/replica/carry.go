@@ -203,3 +203,26 @@ func (r *Replica) countCarryBlock(block chain.Header) {
 // idlePace is the time between blocks that leave the tip alone. It ignores a
 // short block interval, which would shorten the carry's timeout with it.
 func idlePace(g *chain.Genesis) time.Duration { return max(g.BlockInterval, time.Second) }
+
+// carryChanged says that the head or the known batches have changed.
+func (r *Replica) carryChanged() { r.carry.stale = true }
+
+// carryLacks returns the batch whose header the carry is waiting for, or zero.
+func (r *Replica) carryLacks() chain.BatchRef { return r.carry.lacks }
+
+// carryHeld returns the highest batch that this node holds on the carry's way, or 0.
+func (r *Replica) carryHeld() uint64 {
+	if c := &r.carry; r.carrying() && c.held > 0 {
+		return c.path[c.held-1].Seq
+	}
+	return 0
+}
+
+// carryGoal returns the batch that the carry wants fetched, with all before it.
+func (r *Replica) carryGoal() chain.BatchRef { return r.carryEnd() }
+
+// keepsOrphans reports that a carry or the fallback may still need batches that are off the chain.
+func (r *Replica) keepsOrphans() bool { return len(r.orphans) > 0 }
+
+// openReset readies the reset's state, once the anchor's log is loaded.
+func (r *Replica) openReset() { r.carry = carry{} }
