@@ -29,13 +29,10 @@ type batch struct {
 	// partsHere says that all it is made of has arrived, and waits only for signature checks.
 	partsHere bool
 	// seen says that the pool has been told what is in it.
-	seen      bool
-	pullAfter chain.Time
-	pull      request
-}
-
-func (r *Replica) expectShards(b *batch, heard chain.Time) {
-	b.pullAfter = max(b.pullAfter, heard.Add(r.paced(shardSilence, silencePerPeer)))
+	seen bool
+	// proposed says that a proposal has named it as its fresh batch.
+	proposed bool
+	pull     request
 }
 
 func (r *Replica) noteBatch(header chain.BatchHeader) *batch {
@@ -102,7 +99,7 @@ func (r *Replica) onBatch(p *peer, m *wire.Message) {
 	if b == nil || b.state != missing || b.header.Count == 0 {
 		return
 	}
-	if p.answered(question{wire.WantBatch, id}) {
+	if p.answered(question{kind: wire.WantBatch, batch: id}) {
 		r.counters.BatchesPulled++
 	} else if o := r.offerOf(m.Proposal); o != nil && o.proposer == p.key && o.batch == b && !o.shards.done {
 		o.shards.done = true
@@ -121,7 +118,7 @@ func (r *Replica) checkWhole(b *batch, body []byte) {
 func (r *Replica) checkBody(b *batch, body func() ([]byte, chain.Verifier, error)) {
 	b.state = checking
 	r.cfg.Log.Debug("batch arrived", "seq", b.header.Seq, "payments", b.header.Count, "pulls", b.pull.tries)
-	whole, proposed := &chain.Batch{Header: b.header}, b.header.Seq >= r.head.Tip.Seq && b.pullAfter > 0
+	whole, proposed := &chain.Batch{Header: b.header}, b.header.Seq >= r.head.Tip.Seq && b.proposed
 	var verifier chain.Verifier
 	var err error
 	settle := func() {
@@ -129,8 +126,9 @@ func (r *Replica) checkBody(b *batch, body func() ([]byte, chain.Verifier, error
 		case b.state != checking:
 		case err == nil:
 			b.state, b.body = checked, whole
+			r.bodies = append(r.bodies, b)
 		case errors.Is(err, chain.ErrWrongBody) && b.header.Count > 0:
-			b.state = missing
+			b.state, b.pull.next = missing, r.now
 		default:
 			r.markInvalid(b, err)
 		}
@@ -150,6 +148,16 @@ func (r *Replica) checkBody(b *batch, body func() ([]byte, chain.Verifier, error
 				return settle
 			})
 		}
+	})
+}
+
+// dropUnwantedBodies frees the checked bodies that neither a kept proposal nor the goal needs any more.
+func (r *Replica) dropUnwantedBodies() {
+	r.bodies = slices.DeleteFunc(r.bodies, func(b *batch) bool {
+		if b.state == checked && !r.supply.needs(b.header.Ref()) && !r.offered(b) {
+			b.state, b.body = missing, nil
+		}
+		return b.state != checked
 	})
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	considerEvery  = 200 * time.Millisecond
 	downloadStall  = 5 * time.Second
 	batchSyncPause = 2 * time.Second
+	// longestPause bounds how long snapshots may keep batches from being fetched beside them.
+	longestPause = 30 * time.Second
 )
 
 // download fetches a snapshot from peers, for a node too far behind to replay.
@@ -25,6 +28,10 @@ type download struct {
 	restoring bool
 	// next is when to look at peers' offers again.
 	next chain.Time
+	// backed says that over a third of a set's stake offers it, so that an honest node does.
+	backed bool
+	// began is when the first of an unbroken series of attempts did.
+	began chain.Time
 }
 
 func (d *download) offeredBy(p *peer) bool {
@@ -32,29 +39,33 @@ func (d *download) offeredBy(p *peer) bool {
 }
 
 // downloading reports that pieces are arriving, so fetching old batches would be wasted.
+// A snapshot that only a few offer is fetched beside the batches, since they could drip it.
 func (r *Replica) downloading() bool {
 	d := &r.download
-	return d.restoring || (d.pieces != nil && !r.reached(d.accepted.Add(batchSyncPause)))
+	return d.restoring || (d.pieces != nil && d.backed && !r.reached(min(d.accepted.Add(batchSyncPause), d.began.Add(longestPause))))
 }
 
 func (r *Replica) fetchSnapshot() {
 	d := &r.download
+	behind := r.anchor.Checkpoint().Tip.Seq > r.published.Tip.Seq
+	if !behind && d.pieces == nil {
+		d.began = 0
+	}
+	if behind && !d.restoring && r.now >= d.next {
+		d.next = r.now.Add(considerEvery)
+		r.chooseSnapshot()
+	}
 	switch {
-	case d.restoring:
-	case d.pieces == nil:
-		if r.anchor.Checkpoint().Tip.Seq > r.published.Tip.Seq && r.now >= d.next {
-			d.next = r.now.Add(considerEvery)
-			r.chooseSnapshot()
-		}
+	case d.restoring || d.pieces == nil:
 	case d.block.Height <= r.published.Height:
 		*d = download{}
 	case d.pieces.Done():
 		r.restore()
 	case d.requests[0] != nil && r.pickPeer(d.offeredBy, false) == nil:
-		*d = download{next: r.now.Add(considerEvery)} // it was retired just as it was chosen, so a newer one is on offer
+		*d = download{next: r.now.Add(considerEvery), began: d.began} // it was retired just as it was chosen, so a newer one is on offer
 	case r.reached(d.accepted.Add(downloadStall)):
 		r.cfg.Log.Warn("gave up on a snapshot that no peer serves", "height", d.block.Height)
-		*d = download{next: r.now.Add(retryBulk)}
+		*d = download{next: r.now.Add(retryBulk), began: d.began}
 	default:
 		for _, index := range d.pieces.Missing(pieceWindow) {
 			if d.requests[index] == nil {
@@ -77,30 +88,65 @@ func (r *Replica) chooseSnapshot() {
 	if keepers == nil || r.stuck() {
 		gain = 0
 	}
-	support := map[chain.Height]chain.Stake{}
-	var best chain.Header
-	for _, p := range r.connected {
-		weight := chain.Stake(1)
-		if i, ok := r.height.set.Index(p.key); ok {
-			weight += r.height.set.At(i).Stake
+	d := &r.download
+	if d.pieces != nil {
+		if d.backed = r.backs(d.offeredBy); d.backed {
+			return
 		}
-		offered := p.status.Snapshots[max(len(p.status.Snapshots)-3, 0):]
-		for k, height := range offered {
-			i, ok := r.anchor.AnchoredAt(height)
-			if !ok || r.anchor.Anchored()[i].Tip.Seq <= have+gain || slices.Contains(offered[:k], height) {
+	}
+	worthwhile := func(height chain.Height) bool {
+		i, ok := r.anchor.AnchoredAt(height)
+		return ok && r.anchor.Anchored()[i].Tip.Seq > have+gain
+	}
+	support := map[chain.Height]uint64{}
+	var best chain.Height
+	for _, p := range r.connected {
+		weight := r.weight(p)
+		if p.indirect || weight == 0 || r.now < p.passedOverUntil || r.now.Sub(p.heard) > goneAfter {
+			continue
+		}
+		for k, height := range p.status.Snapshots {
+			if !worthwhile(height) || slices.Contains(p.status.Snapshots[:k], height) {
 				continue
 			}
 			support[height] += weight
-			if support[height] > support[best.Height] || (support[height] == support[best.Height] && height > best.Height) {
-				best = r.anchor.Anchored()[i]
+			if support[height] > support[best] || (support[height] == support[best] && height > best) {
+				best = height
 			}
 		}
 	}
-	if best.Height > 0 {
-		r.cfg.Log.Info("fetching a snapshot", "height", best.Height)
-		r.download = download{block: best, pieces: r.cfg.Books.NewDownload(best), requests: map[uint64]*request{}, accepted: r.now}
-		r.wake = r.now
+	if best == 0 && d.pieces == nil {
+		// Anyone can be many guests, so one is drawn and they are not counted.
+		if p := r.pickPeer(func(p *peer) bool { return slices.ContainsFunc(p.status.Snapshots, worthwhile) }, true); p != nil {
+			for _, height := range p.status.Snapshots {
+				if worthwhile(height) {
+					best = max(best, height)
+				}
+			}
+		}
 	}
+	if best == 0 || best == d.block.Height {
+		return
+	}
+	i, _ := r.anchor.AnchoredAt(best)
+	next := download{block: r.anchor.Anchored()[i], requests: map[uint64]*request{}, accepted: r.now, next: d.next, began: cmp.Or(d.began, r.now)}
+	next.backed = r.backs(next.offeredBy)
+	// Changing throws pieces away, so it takes an honest node's offer, or any stake's against none.
+	if d.pieces == nil || next.backed || (r.pickPeer(func(p *peer) bool { return d.offeredBy(p) && r.weight(p) > 0 }, true) == nil) {
+		r.cfg.Log.Info("fetching a snapshot", "height", best)
+		next.pieces = r.cfg.Books.NewDownload(next.block)
+		*d, r.wake = next, r.now
+	}
+}
+
+// backs reports that the directly linked peers which match hold over a third of a linked set's stake.
+func (r *Replica) backs(match func(*peer) bool) bool {
+	return slices.ContainsFunc(r.linkedSets(), func(set *chain.Set) bool {
+		return set.MeetsEveryQuorum(set.StakeOf(func(key chain.Key) bool {
+			p := r.peers[key]
+			return p != nil && p.up && !p.indirect && match(p)
+		}))
+	})
 }
 
 // stuck reports that peers have let many requests for the next old data go unanswered.
@@ -118,7 +164,8 @@ func (r *Replica) stuck() bool {
 
 func (r *Replica) onPiece(p *peer, piece *store.SnapshotPiece) {
 	pieces := r.download.pieces
-	if pieces == nil || piece.Height != r.download.block.Height || r.download.requests[piece.Index] == nil {
+	if pieces == nil || piece.Height != r.download.block.Height || r.download.requests[piece.Index] == nil ||
+		!p.answered(question{kind: wire.WantPiece, piece: piece.Index}) {
 		return
 	}
 	r.cfg.Env.Run(Parallel, func() func() {

@@ -83,17 +83,22 @@ func (j judge) Welcome(round chain.Round) consensus.Verdict {
 	return consensus.Accept
 }
 
-// progressOf says how far this node is from having checked a batch. A cold node
-// is never merely Checking, or it would hold up the idle blocks that it can vote on.
+// progressOf says how far this node is from having checked a batch. Checking earns a long wait, so
+// it needs the cores to be at work: on the batch or its parent, with nothing else left to fetch.
 func (r *Replica) progressOf(b *batch) consensus.Verdict {
-	path := r.supply.path
-	here := func(b *batch) bool { return b != nil && (b.state != missing || b.partsHere) }
-	arriving := func(b *batch) bool { return here(b) || (b != nil && !r.reached(b.pullAfter)) }
+	here := func(b *batch) bool { return b != nil && b.state != invalid && (b.state != missing || b.partsHere) }
+	follows := func(b *batch) bool { return r.holds(b.header.ParentRef()) }
+	if b == nil || r.downloading() {
+		return consensus.Undecided
+	}
+	parent := r.batches[b.header.Parent]
 	switch {
-	case here(b) && r.supply.lacks.ID.IsZero() && (len(path) < 2 || (len(path) == 2 && here(r.batches[path[0].ID]))):
+	case here(b) && (follows(b) || (here(parent) && follows(parent))):
 		return consensus.Checking
-	case arriving(b) || (len(path) > 0 && arriving(r.batches[path[0].ID])):
+	case r.arriving(b) || (here(b) && parent != nil && follows(parent)):
 		return consensus.Arriving
+	case len(r.supply.path) > 0 && here(r.batches[r.supply.path[0].ID]):
+		return consensus.Arriving // it is working its way up to the batch
 	}
 	return consensus.Undecided
 }

@@ -28,6 +28,51 @@ type offer struct {
 	batch  *batch
 	shards assembly
 	join   func() ([]byte, error)
+	// came is when the proposal did, and partHeard when a shard of one of its unfinished parts last did.
+	came, partHeard chain.Time
+}
+
+func (r *Replica) offered(b *batch) bool {
+	for _, o := range r.offers {
+		if o.batch == b {
+			return true
+		}
+	}
+	return false
+}
+
+// silentAt is when an offer's shards count as having stopped. Those of an indirect proposer may never begin.
+func (r *Replica) silentAt(o *offer) chain.Time {
+	heard := max(o.shards.heard, o.partHeard)
+	if !r.peer(o.proposer).indirect {
+		heard = max(heard, o.came)
+	}
+	return heard.Add(r.paced(shardSilence, silencePerPeer))
+}
+
+// arriving reports that shards of this round's fresh batch are still coming.
+func (r *Replica) arriving(b *batch) bool {
+	o := r.offerAt(r.height.round())
+	return b != nil && o != nil && o.batch == b && !r.reached(r.silentAt(o))
+}
+
+// awaitsShards reports that it is too soon to pull a batch. Shards put that off only up to a fixed
+// bound, and only for the batch being voted on: one that a quorum has certified can be had from others.
+func (r *Replica) awaitsShards(b *batch) bool {
+	if b.partsHere {
+		return true
+	}
+	if b.header.Ref() == r.head.Tip {
+		// The slowest third are often a moment behind the commit, and a pull would double their load.
+		for _, o := range r.offers {
+			if o.batch == b && o.proposal.Header == r.head && r.now < r.silentAt(o) {
+				return r.height.round() == 0 && !r.reached(r.height.roundBegan.Add(inFlightGrace))
+			}
+		}
+		return false
+	}
+	orphan := r.carrying() && slices.Contains(r.carry.path, b.header.Ref())
+	return !orphan && r.arriving(b) && !r.reached(r.offerAt(r.height.round()).came.Add(shardPatience))
 }
 
 func (r *Replica) offerAt(round chain.Round) *offer {
@@ -67,7 +112,6 @@ func (r *Replica) onShard(p *peer, o *offer, m *wire.Message) {
 	if join := r.collect(p, &o.shards, m); join != nil {
 		o.join, r.packed = join, append(r.packed, o)
 	}
-	r.expectShards(o.batch, o.shards.heard)
 }
 
 // expectedProposer returns who may make a proposal, if it is near enough to keep.
@@ -86,16 +130,21 @@ func (r *Replica) expectedProposer(p *wire.Proposal) (chain.Key, bool) {
 }
 
 func (r *Replica) keepOffer(p *wire.Proposal, proposer chain.Key) *offer {
-	o := &offer{proposal: p, vote: p.Vote(), proposer: proposer, hash: p.Header.Hash()}
+	o := &offer{proposal: p, vote: p.Vote(), proposer: proposer, hash: p.Header.Hash(), came: r.now}
 	r.offers[o.vote.Position] = o
 	r.cfg.Log.Debug("proposal", "at", o.vote.Position, "mine", proposer == r.self, "bytes", p.Shards.Size)
 	if proposer != r.self {
 		r.peer(proposer).noteSigned(o.vote)
 	}
-	if p.Batch != nil && p.Batch.Ref() == p.Header.Tip && int(p.Batch.Count) <= r.cfg.Genesis.MaxBatch &&
+	parent := r.head
+	if p.Header.Height > r.height.number {
+		parent = r.height.candidates[p.Header.Parent]
+	}
+	// A header that is out of place would never be pruned.
+	if p.Batch != nil && p.Batch.Ref() == p.Header.Tip && p.Batch.ParentRef() == parent.Tip && int(p.Batch.Count) <= r.cfg.Genesis.MaxBatch &&
 		int(p.Shards.Size) <= pack.MaxSize(int(p.Batch.Count)) && len(p.Parts) <= maxParts {
 		o.batch, o.shards = r.noteBatch(*p.Batch), assembly{layout: p.Shards, source: proposer, cover: wire.Message{Proposal: p}}
-		r.expectShards(o.batch, r.now)
+		o.batch.proposed = true
 	}
 	if p.Header.Height == r.height.number && r.checkNext(p.Header) == nil {
 		r.height.candidates[o.hash] = p.Header
@@ -113,9 +162,6 @@ func (r *Replica) dropOldOffers() {
 			continue
 		}
 		delete(r.offers, at)
-		if b := o.batch; b != nil && b.state == checked && !r.supply.needs(header.Tip) {
-			b.state, b.body = missing, nil
-		}
 	}
 }
 

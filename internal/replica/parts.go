@@ -173,8 +173,10 @@ func (r *Replica) dropOldParts() {
 
 // unpackOffers rebuilds each proposed batch whose parts have all been checked.
 func (r *Replica) unpackOffers() {
-	r.packed = slices.DeleteFunc(r.packed, func(o *offer) bool {
+	for _, o := range r.packed {
 		o.batch.partsHere = false
+	}
+	r.packed = slices.DeleteFunc(r.packed, func(o *offer) bool {
 		if r.offers[o.vote.Position] != o || o.batch.state >= checked {
 			return true
 		}
@@ -190,13 +192,12 @@ func (r *Replica) unpackOffers() {
 				parts = append(parts, held.payments)
 			case held.join != nil:
 				unchecked++
-				r.expectShards(o.batch, r.now)
 			default:
-				r.expectShards(o.batch, held.heard)
+				o.partHeard = max(o.partHeard, held.heard)
 			}
 		}
 		if len(parts) < len(o.proposal.Parts) {
-			o.batch.partsHere = len(parts)+unchecked == len(o.proposal.Parts)
+			o.batch.partsHere = o.batch.partsHere || len(parts)+unchecked == len(o.proposal.Parts)
 			return false
 		}
 		join, count := o.join, int(o.batch.header.Count)

@@ -14,6 +14,8 @@ const (
 	retryBulk  = 1200 * time.Millisecond
 	// inFlightGrace is how long what a peer already has may still be on its way here.
 	inFlightGrace = 150 * time.Millisecond
+	// passOver is how long others are asked first, after a peer failed to send what it claimed to have.
+	passOver = 5 * time.Second
 )
 
 // A request is one thing being pulled, from one peer after another.
@@ -22,12 +24,16 @@ type request struct {
 	armed bool
 	next  chain.Time
 	tries int
+	// last is who was asked last, and guessed says that it never claimed to have the thing.
+	last             *peer
+	guessed, hurried bool
 }
 
 // A question is a costly answer that one peer was asked for: of a kind, and if it is a batch, which.
 type question struct {
 	kind  wire.Kind
 	batch chain.Hash
+	piece uint64
 }
 
 // pull keeps asking for want, starting patience after some peer first has it.
@@ -39,7 +45,11 @@ func (r *Replica) pull(q *request, want wire.Want, patience time.Duration, has f
 	if !r.reached(q.next) {
 		return
 	}
-	// Anyone can be a guest and claim anything, so guests get one turn in four.
+	if q.last != nil && !q.guessed {
+		q.last.passedOverUntil = q.next.Add(passOver)
+	}
+	q.last, q.guessed = nil, false
+	// Anyone can be a guest and claim anything, so all guests together get one turn in four.
 	p := r.pickPeer(has, q.tries%4 != 3)
 	switch {
 	case p == nil:
@@ -53,6 +63,7 @@ func (r *Replica) pull(q *request, want wire.Want, patience time.Duration, has f
 			retry = retryBulk
 		}
 		q.tries++
+		q.last = p
 		q.next = r.now.Add(retry)
 		r.ask(p, want)
 	}
@@ -61,6 +72,9 @@ func (r *Replica) pull(q *request, want wire.Want, patience time.Duration, has f
 
 func (r *Replica) ask(p *peer, want wire.Want) {
 	asked := question{kind: want.Kind}
+	if want.Kind == wire.WantPiece {
+		asked.piece = want.Count
+	}
 	if want.Kind == wire.WantBatch {
 		asked.batch = want.ID
 		// A peer that lacks a batch stays silent, so such questions would pile up.
@@ -80,23 +94,33 @@ func (p *peer) answered(q question) bool {
 	return asked
 }
 
-// pickPeer draws evenly from the live peers that match, so that no liar is asked for ever.
+// pickPeer draws by stake from the live, directly linked peers that match. Those that lately
+// failed to answer come after the rest, and guests come after validators unless it is their turn.
 func (r *Replica) pickPeer(match func(*peer) bool, guestsLast bool) *peer {
-	var picked [2]*peer
-	var matches [2]uint64
+	var picked [4]*peer
+	var sums [4]uint64
 	for _, p := range r.connected {
-		if !match(p) || r.now.Sub(p.heard) > goneAfter {
+		if p.indirect || r.now.Sub(p.heard) > goneAfter || !match(p) {
 			continue
 		}
-		class := 0
-		if guestsLast && !r.links.wanted[p.key] {
+		weight, class := r.weight(p), 0
+		switch passedOver := r.now < p.passedOverUntil; {
+		case weight > 0 && passedOver:
 			class = 1
+		case weight == 0 && passedOver:
+			class = 3
+		case weight == 0:
+			class = 2
 		}
-		if matches[class]++; r.draw()%matches[class] == 0 {
+		weight = max(weight, 1)
+		if sums[class] += weight; r.draw()%sums[class] < weight {
 			picked[class] = p
 		}
 	}
-	return cmp.Or(picked[0], picked[1])
+	if !guestsLast && picked[2] != nil {
+		return picked[2]
+	}
+	return cmp.Or(picked[:]...)
 }
 
 func (r *Replica) draw() uint64 { return r.dice.Uint64() }

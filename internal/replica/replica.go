@@ -52,9 +52,12 @@ type Replica struct {
 	packed  []*offer
 	parts   map[partName]*part
 	batches map[chain.Hash]*batch
+	// bodies are the batches that are held in memory.
+	bodies []*batch
 
 	peers     map[chain.Key]*peer
 	connected []*peer
+	stakes    stakes
 
 	start      startUp
 	links      links
@@ -96,6 +99,7 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.pullChain()
 		r.fetchSnapshot()
 		r.supplyBatches()
+		r.dropUnwantedBodies()
 		r.checkParts()
 		r.publish()
 		r.moveLedger()
@@ -123,7 +127,7 @@ func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 		}
 	}
 	if m.Status != nil {
-		p.status = *m.Status
+		p.noteStatus(*m.Status)
 	}
 	if m.Report != nil {
 		r.onReport(p, m.Report)

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"cmp"
+	"math/bits"
+	"math/rand/v2"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -22,6 +24,8 @@ const (
 	// shardSilence is how long after the last shard a batch is pulled instead.
 	shardSilence   = 350 * time.Millisecond
 	silencePerPeer = 2 * time.Millisecond
+	// shardPatience is how long after its proposal a batch is pulled as well, however its shards keep coming.
+	shardPatience = time.Second
 )
 
 // A spread is how some bytes will reach every node: as one shard a relay, or
@@ -32,27 +36,44 @@ type spread struct {
 	shards []shard.Shard
 }
 
-// liveRelays lists the validators that can relay, starting at another one each time.
-func (r *Replica) liveRelays() []chain.Key {
-	set := r.height.set
-	var relays []chain.Key
-	first := int(r.draw() % uint64(set.Len()))
-	for i := range set.Len() {
-		if key := set.At((first + i) % set.Len()).Key; key != r.self && r.presence(key) == consensus.Up {
-			relays = append(relays, key)
+// liveRelays lists the validators that can relay, in a new order each time.
+func (r *Replica) liveRelays() []chain.Validator {
+	var relays []chain.Validator
+	for _, v := range r.height.set.Members() {
+		if v.Key != r.self && r.presence(v.Key) == consensus.Up && !r.peers[v.Key].indirect {
+			relays = append(relays, v)
 		}
 	}
+	rand.New(r.dice).Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
 	return relays
 }
 
-func (r *Replica) goesDirect(size int, relays []chain.Key) bool {
+// deal gives count shards to the relays in proportion to their stake, so that many tiny seats can't withhold half.
+func deal(count int, relays []chain.Validator) []chain.Key {
+	var total uint64
+	for _, v := range relays {
+		total += uint64(v.Stake)
+	}
+	dealt, i, passed := make([]chain.Key, count), 0, uint64(0)
+	for k := range dealt {
+		hi, lo := bits.Mul64(total, uint64(2*k+1))
+		mark, _ := bits.Div64(hi, lo, uint64(2*count))
+		for ; passed+uint64(relays[i].Stake) <= mark; i++ {
+			passed += uint64(relays[i].Stake)
+		}
+		dealt[k] = relays[i].Key
+	}
+	return dealt
+}
+
+func (r *Replica) goesDirect(size int, relays []chain.Validator) bool {
 	return size*len(relays) <= cmp.Or(r.cfg.DirectBytes, directBytes)
 }
 
-func (r *Replica) planSpread(payload []byte, relays []chain.Key, perRelay int) spread {
+func (r *Replica) planSpread(payload []byte, relays []chain.Validator, perRelay int) spread {
 	var s spread
 	if !r.goesDirect(len(payload), relays) {
-		s.relays = relays[:shardCount(len(payload), perRelay, len(relays))]
+		s.relays = deal(shardCount(len(payload), perRelay, len(relays)), relays)
 	}
 	s.layout, s.shards = shard.Split(payload, max(len(s.relays), 1))
 	return s
@@ -83,13 +104,13 @@ type assembly struct {
 	heard  chain.Time
 	// done says that no more shards are wanted.
 	done    bool
-	relayed bool
+	relayed int
 }
 
 // collect takes a message's shard, and passes it on if its source asks. With
 // the last one needed, it returns the job that joins them.
 func (r *Replica) collect(p *peer, a *assembly, m *wire.Message) (join func() ([]byte, error)) {
-	relay := m.Relay && p.key == a.source && !a.relayed && r.cutFinely(a.layout)
+	relay := m.Relay && p.key == a.source && a.relayed < r.relayQuota(a) && r.cutFinely(a.layout)
 	if a.done && !relay {
 		return nil
 	}
@@ -98,7 +119,7 @@ func (r *Replica) collect(p *peer, a *assembly, m *wire.Message) (join func() ([
 		return nil
 	}
 	if relay {
-		a.relayed = true
+		a.relayed++
 		r.cfg.Env.Broadcast(&wire.Message{Proposal: a.cover.Proposal, Part: a.cover.Part, Shard: m.Shard})
 	}
 	if a.done || a.have[m.Shard.Index] {
@@ -113,10 +134,18 @@ func (r *Replica) collect(p *peer, a *assembly, m *wire.Message) (join func() ([
 	return func() ([]byte, error) { return shard.Join(layout, shards) }
 }
 
+// relayQuota is the most shards of one layout that this node passes on: what it is dealt when half the stake can relay.
+func (r *Replica) relayQuota(a *assembly) int {
+	set := r.height.set
+	own := set.StakeOf(func(key chain.Key) bool { return key == r.self })
+	others := set.StakeOf(func(key chain.Key) bool { return key != a.source })
+	return 1 + int(2*uint64(min(a.layout.Count, shard.MaxCount))*uint64(own)/uint64(others+1))
+}
+
 // cutFinely refuses so few shards that every relay would send nearly all the bytes. It allows
 // for a source that sees only a third of the relays. Seats with no node behind them don't count.
 func (r *Replica) cutFinely(layout shard.Layout) bool {
-	relays := min(r.height.set.Len(), len(r.connected)+1) / 3
+	relays := min(r.breadth(), len(r.connected)+1) / 3
 	return int(layout.Count) >= shardCount(int(layout.Size), partBytesPerRelay(relays), relays)
 }
 

@@ -55,7 +55,7 @@ func (r *Replica) streamParts(number chain.Height) {
 		return
 	}
 	s.busy = true
-	var relays []chain.Key
+	var relays []chain.Validator
 	if sending {
 		relays = r.liveRelays()
 	}

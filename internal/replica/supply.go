@@ -71,7 +71,7 @@ func (r *Replica) supplyBatches() {
 			return
 		case b.state == missing && b.header.Count == 0:
 			r.checkWhole(b, nil)
-		case b.state == missing && r.reached(b.pullAfter):
+		case b.state == missing && !r.awaitsShards(b):
 			r.pullFromHolder(&b.pull, wire.Want{Kind: wire.WantBatch, ID: ref.ID}, ref.Seq)
 		case b.state == checked && i == 0:
 			r.addBatch(b)
@@ -106,12 +106,20 @@ func (r *Replica) abandonGoal(goal, bad chain.BatchRef) {
 	r.markInvalid(r.batches[goal.ID], errors.New("it descends from an invalid batch"))
 }
 
-// pullFromHolder trusts statuses first. They can understate, so failing that it asks anyone.
+// pullFromHolder trusts statuses first. They can understate, so failing that it guesses.
+// A guess holds nothing up: a peer that then says that it has the batch is asked at once.
 func (r *Replica) pullFromHolder(q *request, want wire.Want, seq uint64) {
-	r.pull(q, want, 0, func(p *peer) bool {
-		return p.status.Oldest <= seq && (p.status.Held >= seq || q.tries%3 == 2)
-	})
-	r.pull(q, want, 0, func(p *peer) bool { return p.status.Oldest <= seq })
+	keeps := func(p *peer) bool { return p.status.Oldest <= seq }
+	holds := func(p *peer) bool { return keeps(p) && p.status.Held >= seq }
+	if q.guessed && !q.hurried && q.want == want && r.pickPeer(func(p *peer) bool { return holds(p) && p != q.last && r.weight(p) > 0 }, true) != nil {
+		q.next, q.hurried = r.now, true
+	}
+	tries := q.tries
+	r.pull(q, want, 0, func(p *peer) bool { return holds(p) || (keeps(p) && q.tries%3 == 2) })
+	r.pull(q, want, 0, keeps)
+	if q.tries != tries && q.last != nil {
+		q.guessed = !holds(q.last)
+	}
 }
 
 func (r *Replica) pullBatchHeaders(q *request, from chain.BatchRef, downTo uint64) {

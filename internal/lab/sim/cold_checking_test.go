@@ -1,5 +1,3 @@
-//go:build findings
-
 package sim
 
 import (
@@ -10,12 +8,10 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-// One faulty proposer holds the first block after the fork block for over 10 s, with the whole new set up and connected.
-//
-// judge.go says "A cold node is never merely Checking", which is worth 8 s more. But while a snapshot is being
-// fetched the supply is empty, and that reads as "nothing else is missing". So the proposer offers a true carry block
-// with its batch inline, and the joiners wait for a check that has ended. No key is ground: it is simply first.
-func TestFindingColdNodesWaitOutABatchTheyCannotExecute(t *testing.T) {
+// A faulty proposer offers a true carry block, with its batch inline, to joiners that are still fetching a
+// snapshot. They can verify the batch but not execute it, so they must not wait as if their cores were at work.
+// No key is ground: the proposer is simply first.
+func TestColdNodesDoNotWaitOutABatchTheyCannotExecute(t *testing.T) {
 	for _, inline := range []bool{false, true} {
 		t.Run(map[bool]string{false: "control, no body", true: "body inline"}[inline], func(t *testing.T) {
 			shape := func(p *plan) { p.spares, p.lateSpares, p.extraWallets, p.paymentGap = 3, 3, 4000, 100*time.Millisecond }

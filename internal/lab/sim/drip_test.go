@@ -1,5 +1,3 @@
-//go:build findings
-
 package sim
 
 import (
@@ -14,12 +12,10 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-// One turn of a slow-dripping proposer stops blocks and payments, long after its own round has ended.
-//
-// It hands its batch whole to just enough honest nodes to commit it with its own votes. The others get one
-// shard every 250 ms. Each shard puts off their pull, even once the batch is committed and every honest peer
-// holds it. They then wait 9 s or more in each later round, as "Checking", and the faulty stay silent.
-func TestFindingDrippedShardsBlockThePull(t *testing.T) {
+// A proposer hands its batch whole to just enough honest nodes to commit it with its own votes. The others
+// get one shard every 250 ms, for as long as there are any. They must pull the batch regardless, since the
+// faulty stay silent from then on and the next quorum needs them.
+func TestDrippedShardsDoNotBlockThePull(t *testing.T) {
 	for _, c := range []struct {
 		validators, faulty int
 		watch              time.Duration
