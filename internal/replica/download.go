@@ -87,6 +87,8 @@ func (r *Replica) chooseSnapshot() {
 	keepers := r.pickPeer(func(p *peer) bool { return p.status.Oldest > 0 && p.status.Oldest <= have+1 && p.status.Held > have }, true)
 	if keepers == nil || r.stuck() {
 		gain = 0
+	} else if r.published.Height > 0 && !r.anchor.SetAt(r.anchor.Registrations()).Has(r.self) && !r.height.set.Has(r.self) {
+		return // a follower is run for its history, and no quorum waits for it
 	}
 	d := &r.download
 	if d.pieces != nil {
