@@ -26,6 +26,7 @@ const (
 	CodeNotFound         Code = "not_found"
 	CodeMethodNotAllowed Code = "method_not_allowed"
 	CodeGone             Code = "gone" // the node no longer has that history
+	CodeWrongChain       Code = "wrong_chain"
 	CodeTooLarge         Code = "too_large"
 	CodeOverloaded       Code = "overloaded"
 	CodeInternal         Code = "internal"
@@ -48,6 +49,7 @@ var StatusOf = map[Code]int{
 	CodeNotFound:         http.StatusNotFound,
 	CodeMethodNotAllowed: http.StatusMethodNotAllowed,
 	CodeGone:             http.StatusGone,
+	CodeWrongChain:       http.StatusMisdirectedRequest,
 	CodeTooLarge:         http.StatusRequestEntityTooLarge,
 	CodeOverloaded:       http.StatusTooManyRequests,
 	CodeInternal:         http.StatusInternalServerError,
@@ -64,6 +66,11 @@ type Error struct {
 // Refuse returns an Error with a formatted message.
 func Refuse(code Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// WrongChain returns the refusal of a node that is asked about another chain than its own.
+func WrongChain(own, wanted chain.Hash) *Error {
+	return Refuse(CodeWrongChain, "this node is of the chain %.12s, not %.12s", own, wanted)
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }

@@ -3,8 +3,11 @@ package client
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
+	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 )
 
@@ -14,66 +17,137 @@ type Account struct {
 	Final     chain.Account `json:"final"`
 }
 
-// Account asks every node at once, until Config.Witnesses of them have given the same figures.
+// Account returns the newest figures that Config.Witnesses nodes give. A node doesn't count while it
+// is cut off, or behind the anchor's checkpoint or an outcome that this client has checked.
 func (c *Client) Account(ctx context.Context, address chain.Key) (Account, error) {
+	committed, final, err := c.account(ctx, address)
+	return Account{Committed: committed.figure, Final: final.figure}, err
+}
+
+func (c *Client) account(ctx context.Context, address chain.Key) (committed, final sighting, err error) {
+	known := c.floorNow(ctx)
 	// Answers count across tries: a node that lags gives a busy account's figures late, but gives the same ones.
-	committed, final := tally{needed: c.witnesses}, tally{needed: c.witnesses}
-	err := retry(ctx, func() error {
+	heads, finals := tally{needed: c.witnesses}, tally{needed: c.witnesses}
+	agreed := func() bool { return heads.agreed() != nil && finals.agreed() != nil }
+	began := time.Now()
+	err = retry(ctx, func() error {
 		var failed failures
-		answers := c.askAll(ctx, address)
-		for range c.nodes {
-			a := <-answers
+		var refusals []error
+		for a := range c.askAll(ctx, address, agreed) {
 			if a.err == nil {
-				committed.add(a.node, a.Committed)
-				final.add(a.node, a.Final)
-				if committed.agreed != nil && final.agreed != nil {
-					return nil
-				}
-				a.err = fmt.Errorf("it says %+v", a.Account)
+				a.err = known.check(a.covers)
 			}
-			failed.add(a.node, a.err)
+			if a.err == nil {
+				heads.add(sighting{a.node, a.Committed.Account, position{a.covers.Fork, a.Committed.Height}})
+				finals.add(sighting{a.node, a.Final.Account, position{height: a.Final.Height}})
+				a.err = fmt.Errorf("it says %+v", Account{a.Committed.Account, a.Final.Account})
+			} else {
+				heads.forget(a.node)
+				finals.forget(a.node)
+			}
+			if failed.add(a.node, a.err); refused(a.err) {
+				refusals = append(refusals, a.err)
+			}
 		}
-		return fmt.Errorf("fewer than %d nodes gave the same balance:\n%w", c.witnesses, failed)
+		switch {
+		case len(refusals) == len(c.nodes):
+			return fmt.Errorf("%w: %w", errRefused, commonest(refusals))
+		case !agreed():
+			return fmt.Errorf("fewer than %d nodes that are up to date gave the same balance:\n%w", c.witnesses, failed)
+		// If a lone node is truly ahead, the others catch up or find themselves cut off within this time. If not, it lies.
+		case (heads.outdated() || finals.outdated()) && time.Since(began) < c.patience:
+			return fmt.Errorf("one node has a newer balance than the others:\n%w", failed)
+		}
+		return nil
 	})
 	if err != nil {
-		return Account{}, err
+		return sighting{}, sighting{}, err
 	}
-	return Account{Committed: *committed.agreed, Final: *final.agreed}, nil
+	return *heads.agreed(), *finals.agreed(), nil
 }
 
 type accountAnswer struct {
-	Account
-	node string
-	err  error
+	api.Account
+	covers api.Coverage
+	node   string
+	err    error
 }
 
-func (c *Client) askAll(ctx context.Context, address chain.Key) <-chan accountAnswer {
+// askAll asks every node at once. Once it has enough, it waits only briefly for the rest.
+func (c *Client) askAll(ctx context.Context, address chain.Key, enough func() bool) iter.Seq[accountAnswer] {
 	answers := make(chan accountAnswer, len(c.nodes))
 	for _, node := range c.nodes {
 		go func() {
 			a := accountAnswer{node: node}
-			a.err = c.call(ctx, node+"/v1/accounts/"+address.String(), 0, nil, &a.Account)
+			a.covers, a.err = c.ask(ctx, node+"/v1/accounts/"+address.String(), 0, nil, &a.Account)
 			answers <- a
 		}()
 	}
-	return answers
+	return func(yield func(accountAnswer) bool) {
+		var tooLate <-chan time.Time
+		for range c.nodes {
+			select {
+			case <-tooLate:
+				return
+			case a := <-answers:
+				if !yield(a) {
+					return
+				}
+			}
+			if tooLate == nil && enough() {
+				tooLate = time.After(c.grace())
+			}
+		}
+	}
 }
 
-// A tally finds a figure that enough different nodes have given.
+// A sighting is the figure that a node gave for one block.
+type sighting struct {
+	node   string
+	figure chain.Account
+	at     position
+}
+
+// A tally finds the newest figure that enough different nodes have given.
 type tally struct {
 	needed int
-	givers map[chain.Account][]string
-	agreed *chain.Account
+	seen   []sighting
 }
 
-func (t *tally) add(node string, figure chain.Account) {
-	if t.givers == nil {
-		t.givers = map[chain.Account][]string{}
+func (t *tally) add(s sighting) {
+	if !slices.Contains(t.seen, s) {
+		t.seen = append(t.seen, s)
 	}
-	if !slices.Contains(t.givers[figure], node) {
-		t.givers[figure] = append(t.givers[figure], node)
+}
+
+// forget drops the word of a node that has turned out not to be up to date.
+func (t *tally) forget(node string) {
+	t.seen = slices.DeleteFunc(t.seen, func(s sighting) bool { return s.node == node })
+}
+
+// agreed returns nil if there is no such figure. Its position is the latest that enough of
+// its givers have reached, so that no one of them can pass an old figure off as new.
+func (t *tally) agreed() *sighting {
+	newestFirst := slices.SortedStableFunc(slices.Values(t.seen), func(a, b sighting) int { return b.at.compare(a.at) })
+	givers := map[chain.Account][]string{}
+	for _, s := range newestFirst {
+		if !slices.Contains(givers[s.figure], s.node) {
+			givers[s.figure] = append(givers[s.figure], s.node)
+		}
+		if len(givers[s.figure]) == t.needed {
+			return &s
+		}
 	}
-	if len(t.givers[figure]) >= t.needed {
-		t.agreed = &figure
-	}
+	return nil
+}
+
+// outdated reports whether some node's first answer was another figure, from a later block than the agreed one.
+// Later answers don't count, or a busy account would never stand still for long enough.
+func (t *tally) outdated() bool {
+	agreed, heard := t.agreed(), map[string]bool{}
+	return slices.ContainsFunc(t.seen, func(s sighting) bool {
+		first := !heard[s.node]
+		heard[s.node] = true
+		return first && s.figure != agreed.figure && s.at.compare(agreed.at) > 0
+	})
 }

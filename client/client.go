@@ -3,7 +3,7 @@
 //
 // It trusts the genesis file and no single node. An outcome counts only with a
 // proof: a quorum's certificate on the fork that the anchor requires now, or
-// the anchor's own signature. A balance counts when two nodes give the same one.
+// the anchor's own signature. A balance counts when two nodes that are up to date give the same one.
 package client
 
 import (
@@ -55,7 +55,8 @@ type shared struct {
 	http     *http.Client
 	anchor   *anchorhttp.Client
 	// log is a lock that a context can give up on: whoever takes the log puts it back.
-	log chan *anchor.Log
+	log    chan *anchor.Log
+	proven proven
 }
 
 // New checks the config. It calls nobody yet.

@@ -33,30 +33,68 @@ type Page struct {
 	Next     string    `json:"next"`
 	// More says that it is worth asking again now.
 	More bool `json:"more"`
-	// FromHeight is the first block that the node has. Above 1, a first page may lack older payments.
+	// FromHeight is the first block that the node has. Above 1, there may be older payments than it can list.
 	FromHeight chain.Height `json:"from_height"`
 }
 
 // proofsAtOnce hides the round trips of a page's proofs without crowding the node.
 const proofsAtOnce = 8
 
-// History returns a page of an account's payments, each checked against its proof.
-func (c *Client) History(ctx context.Context, q Query) (page Page, err error) {
-	err = retry(ctx, func() error {
-		return c.sweep(ctx, func(node string) (err error) {
-			page, err = c.historyAt(ctx, node, q)
-			return err
-		})
-	})
-	return page, err
+// History returns a page of an account's payments, each checked against its proof and against the cursor.
+// A page that reaches the newest payments comes from a node that is up to date, and one that
+// reaches the oldest from the node that keeps the most.
+func (c *Client) History(ctx context.Context, q Query) (Page, error) {
+	return c.history(ctx, q, c.floorNow(ctx))
 }
 
-func (c *Client) historyAt(ctx context.Context, node string, q Query) (Page, error) {
-	values, want := url.Values{"cursor": {q.Cursor}}, Committed
-	if q.FinalOnly {
-		want = Final
+func (c *Client) history(ctx context.Context, q Query, known floor) (Page, error) {
+	if _, ok := api.ParseCursor(q.Cursor); !ok && q.Cursor != "" {
+		return Page{}, api.Refuse(api.CodeBadRequest, "%.60q is not a cursor that a node gave out", q.Cursor)
 	}
-	values.Set("status", string(want))
+	var fullest *Page
+	err := retry(ctx, func() error {
+		err := c.sweep(ctx, func(node string) error {
+			page, err := c.historyAt(ctx, node, q, known)
+			if err != nil {
+				return err
+			}
+			if _, oldest := q.reaches(page.More); !oldest || page.FromHeight <= 1 {
+				fullest = &page
+				return nil
+			}
+			if fullest == nil || page.FromHeight < fullest.FromHeight {
+				fullest = &page
+			}
+			return errors.New("another node may keep more")
+		})
+		if fullest != nil {
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		return Page{}, err
+	}
+	return *fullest, nil
+}
+
+// reaches says which ends of a node's history a page touches.
+func (q Query) reaches(more bool) (newest, oldest bool) {
+	if q.NewestFirst {
+		return q.Cursor == "", !more
+	}
+	return !more, q.Cursor == ""
+}
+
+func (q Query) firmness() Firmness {
+	if q.FinalOnly {
+		return Final
+	}
+	return Committed
+}
+
+func (c *Client) historyAt(ctx context.Context, node string, q Query, known floor) (Page, error) {
+	values := url.Values{"cursor": {q.Cursor}, "status": {string(q.firmness())}}
 	if q.NewestFirst {
 		values.Set("order", "newest")
 	}
@@ -64,33 +102,62 @@ func (c *Client) historyAt(ctx context.Context, node string, q Query) (Page, err
 		values.Set("limit", strconv.Itoa(q.Limit))
 	}
 	var said api.AccountHistory
-	if err := c.call(ctx, node+"/v1/accounts/"+q.Account.String()+"/payments?"+values.Encode(), 0, nil, &said); err != nil {
+	covers, err := c.ask(ctx, node+"/v1/accounts/"+q.Account.String()+"/payments?"+values.Encode(), 0, nil, &said)
+	if newest, _ := q.reaches(said.More); err == nil && newest {
+		err = known.check(covers)
+	}
+	if err != nil {
 		return Page{}, err
 	}
-	page := Page{Outcomes: make([]Outcome, len(said.Payments)), Next: said.Next, More: said.More, FromHeight: said.FromHeight}
+	page := Page{Next: said.Next, More: said.More, FromHeight: said.FromHeight}
+	if page.Outcomes, err = c.proveRows(ctx, node, q, said.Payments); err != nil {
+		return Page{}, err
+	}
+	return page, q.checkOrder(page)
+}
+
+func (c *Client) proveRows(ctx context.Context, node string, q Query, rows []api.AccountPayment) ([]Outcome, error) {
 	listed := map[chain.Hash]bool{}
-	for _, row := range said.Payments {
+	for _, row := range rows {
 		id := row.Payment.ID(c.ChainID())
 		if listed[id] || (row.Payment.From != q.Account && row.Payment.To != q.Account) {
-			return Page{}, fmt.Errorf("it lists payment %s twice, or under the wrong account", id)
+			return nil, fmt.Errorf("it lists payment %s twice, or under the wrong account", id)
 		}
 		listed[id] = true
 	}
+	outcomes := make([]Outcome, len(rows))
 	proofs, ctx := errgroup.WithContext(ctx)
 	proofs.SetLimit(proofsAtOnce)
-	for i, row := range said.Payments {
+	for i, row := range rows {
 		proofs.Go(func() (err error) {
 			id := row.Payment.ID(c.ChainID())
-			if page.Outcomes[i], err = c.prove(ctx, node, id); err == nil && !want.metBy(page.Outcomes[i].Receipt.Status) {
-				return fmt.Errorf("it lists payment %s as final, but proves only %s", id, page.Outcomes[i].Receipt.Status)
+			if outcomes[i], err = c.prove(ctx, node, id); err == nil && !q.firmness().metBy(outcomes[i].Receipt.Status) {
+				return fmt.Errorf("it lists payment %s as final, but proves only %s", id, outcomes[i].Receipt.Status)
 			}
 			return err
 		})
 	}
-	if err := proofs.Wait(); err != nil {
-		return Page{}, err
+	return outcomes, proofs.Wait()
+}
+
+// checkOrder makes sure that the proven places of a page lead from the query's cursor to the
+// page's. No later page can then hold one of its payments again.
+func (q Query) checkOrder(page Page) error {
+	onwards := 1
+	if q.NewestFirst {
+		onwards = -1
 	}
-	return page, nil
+	last, started := api.ParseCursor(q.Cursor)
+	for _, outcome := range page.Outcomes {
+		if outcome.Receipt.Batch.IsZero() || (started && outcome.place.Compare(last) != onwards) {
+			return fmt.Errorf("it lists payment %s out of its place, or again after the cursor", outcome.Receipt.ID)
+		}
+		last, started = outcome.place, true
+	}
+	if next, ok := api.ParseCursor(page.Next); !ok || (started && next.Compare(last) == -onwards) {
+		return fmt.Errorf("its cursor %.60q does not lead on from the page", page.Next)
+	}
+	return nil
 }
 
 // silence is how long a stream may say nothing before it counts as broken: three of a node's heartbeats.
@@ -110,7 +177,7 @@ func (c *Client) stream(ctx context.Context, node string, account chain.Key, cha
 	defer cancel()
 	watchdog := time.AfterFunc(c.patience, cancel)
 	defer watchdog.Stop()
-	response, err := c.open(ctx, node+"/v1/events?account="+account.String(), nil)
+	response, _, err := c.open(ctx, node+"/v1/events?account="+account.String(), nil)
 	if err != nil {
 		return errors.New(err.Error()) // not even a refusal ends the watch
 	}

@@ -22,8 +22,12 @@ import (
 )
 
 // mock serves the answer whose key the request's path ends with, or else the one under "".
+// It claims to be of the chain that it is asked about, and far ahead.
 func mock(t *testing.T, answers map[string]any) string {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		covers := api.Coverage{Fork: 1 << 20, FirstHeight: 1, FinalHeight: 1 << 40, Height: 1 << 40}
+		_ = covers.ChainID.UnmarshalText([]byte(r.Header.Get(api.ChainHeader))) // a call meant for an anchor has none
+		w.Header().Set(api.CoverageHeader, covers.String())
 		answer := answers[""]
 		for suffix, special := range answers {
 			if suffix != "" && strings.HasSuffix(r.URL.Path, suffix) {

@@ -26,18 +26,24 @@ const maxAnswer = 8 << 20
 
 // call asks one node once. held is how long the node was told that it may hold its answer.
 func (c *Client) call(ctx context.Context, url string, held time.Duration, body, into any) error {
-	ctx, cancel := context.WithTimeout(ctx, held+c.patience)
-	defer cancel()
-	response, err := c.open(ctx, url, body)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	return decode(response, into)
+	_, err := c.ask(ctx, url, held, body, into)
+	return err
 }
 
-// open gets a URL, or posts body to it, and returns the answer if that is a success.
-func (c *Client) open(ctx context.Context, url string, body any) (*http.Response, error) {
+// ask is call, for a caller that must know how much of the chain the answer covers.
+func (c *Client) ask(ctx context.Context, url string, held time.Duration, body, into any) (api.Coverage, error) {
+	ctx, cancel := context.WithTimeout(ctx, held+c.patience)
+	defer cancel()
+	response, covers, err := c.open(ctx, url, body)
+	if err != nil {
+		return covers, err
+	}
+	defer response.Body.Close()
+	return covers, decode(response, into)
+}
+
+// open gets a URL, or posts body to it, and returns the answer if that is a success on this chain.
+func (c *Client) open(ctx context.Context, url string, body any) (*http.Response, api.Coverage, error) {
 	method, text := http.MethodGet, []byte(nil)
 	if body != nil {
 		method = http.MethodPost
@@ -45,22 +51,39 @@ func (c *Client) open(ctx context.Context, url string, body any) (*http.Response
 	}
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(text))
 	if err != nil {
-		return nil, err
+		return nil, api.Coverage{}, err
 	}
 	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set(api.ChainHeader, c.ChainID().String())
 	response, err := c.http.Do(request)
 	if err != nil {
-		return nil, withoutURL(err)
+		return nil, api.Coverage{}, withoutURL(err)
 	}
-	if response.StatusCode == http.StatusOK {
-		return response, nil
+	covers, err := c.judge(response)
+	if err != nil {
+		response.Body.Close()
+		return nil, covers, err
 	}
-	defer response.Body.Close()
+	return response, covers, nil
+}
+
+// judge returns an error unless an answer is a success from a node of this chain.
+func (c *Client) judge(response *http.Response) (api.Coverage, error) {
+	covers, err := api.ParseCoverage(response.Header.Get(api.CoverageHeader))
 	var failure api.Failure
-	if decode(response, &failure) != nil || failure.Error == nil {
-		return nil, fmt.Errorf("HTTP status %d", response.StatusCode)
+	switch {
+	case err == nil && covers.ChainID != c.ChainID():
+		return covers, api.WrongChain(covers.ChainID, c.ChainID())
+	case response.StatusCode != http.StatusOK && (decode(response, &failure) != nil || failure.Error == nil):
+		return covers, fmt.Errorf("HTTP status %d", response.StatusCode)
+	case err != nil && (failure.Error == nil || !failure.Error.Temporary()):
+		return covers, fmt.Errorf("its answer has no %s header; is it a Kestrel node of this version?", api.CoverageHeader)
+	case failure.Error == nil:
+		return covers, nil
+	case lacks(failure.Error) && covers.CutOff:
+		return covers, errCutOff
 	}
-	return nil, failure.Error
+	return covers, failure.Error
 }
 
 func decode(response *http.Response, into any) error {
@@ -77,6 +100,9 @@ func refused(err error) bool {
 	return ok && !refusal.Temporary() && refusal.Code != api.CodeInternal && refusal.Code != api.CodeNoProof
 }
 
+// lacks reports whether err says only that one node doesn't have what was asked for.
+func lacks(err error) bool { return hasCode(err, api.CodeNotFound) || hasCode(err, api.CodeGone) }
+
 func hasCode(err error, code api.Code) bool {
 	refusal, ok := errors.AsType[*Refusal](err)
 	return ok && refusal.Code == code
@@ -86,10 +112,11 @@ func hasCode(err error, code api.Code) bool {
 var errRefused = errors.New("refused")
 
 // sweep tries each node once, until one succeeds. It fails with errRefused if
-// none does and enough of them refuse.
+// none does and enough of them refuse. A node that lacks something, or is of another
+// chain, is no witness of what the others have, so it takes all of them to refuse in that way.
 func (c *Client) sweep(ctx context.Context, try func(node string) error) error {
 	var failed failures
-	var refusals []error
+	var refusals, abstentions []error
 	first := c.first.Load()
 	for i := range uint64(len(c.nodes)) {
 		node := c.nodes[(first+i)%uint64(len(c.nodes))]
@@ -98,7 +125,9 @@ func (c *Client) sweep(ctx context.Context, try func(node string) error) error {
 			c.first.CompareAndSwap(first, first+i)
 			return nil
 		}
-		if failed.add(node, err); refused(err) {
+		if failed.add(node, err); lacks(err) || hasCode(err, api.CodeWrongChain) {
+			abstentions = append(abstentions, err)
+		} else if refused(err) {
 			refusals = append(refusals, err)
 		}
 		if ctx.Err() != nil {
@@ -107,6 +136,9 @@ func (c *Client) sweep(ctx context.Context, try func(node string) error) error {
 	}
 	if len(refusals) >= c.witnesses {
 		return fmt.Errorf("%w: %w", errRefused, commonest(refusals))
+	}
+	if len(abstentions) == len(c.nodes) {
+		return fmt.Errorf("%w: %w", errRefused, commonest(abstentions))
 	}
 	return failed
 }

@@ -21,9 +21,12 @@ type Outcome struct {
 	Payment *chain.Payment `json:"payment,omitempty"`
 	// Block is the one that the quorum or the anchor signed. The outcome was settled in it or before it.
 	Block *chain.Header `json:"block,omitempty"`
+
+	// place is the payment's own in the ledger, if Receipt has a batch.
+	place api.Cursor
 }
 
-// ErrUnknown means that no node has the payment. It may still have paid, in history that they lack.
+// ErrUnknown means that every node answered, and none has the payment. It may still have paid, in history that they lack.
 var ErrUnknown = errors.New("no node knows the payment")
 
 // Receipt returns a payment's present outcome. It asks node after node until one proves it.
@@ -38,7 +41,7 @@ func (c *Client) Receipt(ctx context.Context, id chain.Hash) (outcome Outcome, e
 					open = said.Status
 					answers++
 				}
-			} else if refused(err) {
+			} else if lacks(err) {
 				answers++
 			}
 			return err
@@ -47,7 +50,7 @@ func (c *Client) Receipt(ctx context.Context, id chain.Hash) (outcome Outcome, e
 		case err != nil && open != "" && answers >= c.witnesses:
 			outcome = Outcome{Receipt: chain.Receipt{ID: id, Status: open}}
 			return nil
-		case errors.Is(err, errRefused):
+		case errors.Is(err, errRefused) && lacks(err):
 			return fmt.Errorf("%w (%w)", ErrUnknown, err)
 		}
 		return err
@@ -77,7 +80,11 @@ func (c *Client) prove(ctx context.Context, node string, id chain.Hash) (Outcome
 	if err != nil {
 		return Outcome{}, fmt.Errorf("its proof does not hold: %w", err)
 	}
-	return Outcome{Receipt: verdict.Receipt, Payment: &p.Payment, Block: &verdict.Block}, nil
+	c.proven.note(&verdict.Block, p.Anchored != nil)
+	return Outcome{
+		Receipt: verdict.Receipt, Payment: &p.Payment, Block: &verdict.Block,
+		place: api.CursorAt(p.Batches[0].Ref(), verdict.Receipt.Index),
+	}, nil
 }
 
 // takeFreshLog returns the anchor's log as of now or later. Unless it fails, the caller puts the log back.

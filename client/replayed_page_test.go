@@ -1,5 +1,3 @@
-//go:build findings
-
 package client_test
 
 import (
@@ -10,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
@@ -17,18 +16,16 @@ import (
 	"harbor.example/kestrel/keys"
 )
 
-// One lying node has a deposit credited again on every page, each time with a true proof.
-//
-// api.md: "To credit each deposit once, page with status=final and save next together with the credits." The client
-// "trusts no single node", and its one stated gap is a missing row. But it looks for repeats only within a page, and
-// never compares a row's proven place with the cursor. This liar just ignores the cursor.
-func TestFindingLyingNodeRepeatsADeposit(t *testing.T) {
+// One lying node ignores the cursor, and lists a deposit again on every page, each time with a true proof.
+// The client compares each row's proven place with the cursor, so the deposit is credited once.
+func TestLyingNodeRepeatsADeposit(t *testing.T) {
 	net := devnettest.Start(t, 10*time.Second)
 	payee := keys.Generate().Public()
 	_, err := net.Client(net.URLs[0]).Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: payee, Amount: 10}, client.Final)
 	must.Pass(t, err)
 	honest := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(net.URLs[0])))
 	liar := mock(t, map[string]any{"": func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Del(api.CoverageHeader) // the honest node's is passed on
 		values := r.URL.Query()
 		values.Del("cursor")
 		r.URL.RawQuery = values.Encode()

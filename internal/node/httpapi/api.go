@@ -151,7 +151,7 @@ func (s *server) serve(route route, w http.ResponseWriter, r *http.Request) {
 	started := time.Now()
 	c := &call{w: w, r: r, lane: route.lane, downloads: s.downloads, status: http.StatusOK}
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	err := route.lane.pace(r.Context())
+	err := cmp.Or(route.lane.pace(r.Context()), s.cover(c), checkQuery(route.path, r.URL.RawQuery))
 	switch {
 	case err != nil:
 	case r.Method != route.method && (r.Method != http.MethodHead || route.method != http.MethodGet):

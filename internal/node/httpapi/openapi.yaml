@@ -9,6 +9,10 @@ info:
     Bytes are hex. Amounts, balances, fees and references are decimal strings, and may be sent as
     strings or numbers. Any call may answer 429 or 503 with `Retry-After`. A node that is not ready
     answers only `/v1/status`, `/v1/overview`, `/v1/resets`, `/v1/evidence`, `/healthz`, `/metrics`, the live page and this file.
+
+    Every answer has the header `Kestrel-Covers`, such as `chain=ID fork=0 first=1 final=9 height=12 cut_off=false`, which says
+    what the node knew. A request with the header `Kestrel-Chain: ID` gets 421 from a node of another chain.
+    A call that takes query parameters answers 400 to one that it doesn't know.
 servers:
   - url: /
 paths:
@@ -306,7 +310,7 @@ components:
             code:
               type: string
               enum: [bad_request, malformed_payment, bad_signature, unknown_sender, bad_payee, expired, expiry_too_far, nonce_too_far,
-                nonce_used, no_proof, not_found, method_not_allowed, gone, too_large, overloaded, internal, not_ready, cut_off]
+                nonce_used, no_proof, not_found, method_not_allowed, gone, wrong_chain, too_large, overloaded, internal, not_ready, cut_off]
             message: {type: string}
     Payment:
       type: object

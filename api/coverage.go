@@ -1,0 +1,39 @@
+package api
+
+import (
+	"fmt"
+
+	"harbor.example/kestrel/chain"
+)
+
+const (
+	// ChainHeader on a request names the chain that it is meant for. A node of another chain refuses it.
+	ChainHeader = "Kestrel-Chain"
+	// CoverageHeader is on every answer of a node, and holds a Coverage.
+	CoverageHeader = "Kestrel-Covers"
+)
+
+// A Coverage says which chain an answer is about, and how much of that chain the node had when it
+// began to answer. Without it, "no such payment" and "a balance of 0" could not be told from "I don't know".
+type Coverage struct {
+	ChainID                          chain.Hash
+	Fork                             chain.Fork
+	FirstHeight, FinalHeight, Height chain.Height
+	// CutOff says that blocks may be committing without the node.
+	CutOff bool
+}
+
+const coverageFormat = "chain=%s fork=%d first=%d final=%d height=%d cut_off=%t"
+
+func (c Coverage) String() string {
+	return fmt.Sprintf(coverageFormat, c.ChainID, c.Fork, c.FirstHeight, c.FinalHeight, c.Height, c.CutOff)
+}
+
+// ParseCoverage reads the value of a CoverageHeader.
+func ParseCoverage(text string) (c Coverage, err error) {
+	var chainID string
+	if _, err = fmt.Sscanf(text, coverageFormat, &chainID, &c.Fork, &c.FirstHeight, &c.FinalHeight, &c.Height, &c.CutOff); err == nil {
+		err = c.ChainID.UnmarshalText([]byte(chainID))
+	}
+	return c, err
+}

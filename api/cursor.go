@@ -1,0 +1,38 @@
+package api
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+
+	"harbor.example/kestrel/chain"
+)
+
+// A Cursor is a payment's place in the ledger's order. It names the batch, so it means
+// the same on every node, and a reset that replaces the batch can't go unnoticed.
+type Cursor struct {
+	Seq   uint64
+	Index uint32
+	// Batch is the start of the batch's ID.
+	Batch uint64
+}
+
+const cursorFormat = "%d-%d-%016x"
+
+// CursorAt returns the place of a payment in a batch.
+func CursorAt(batch chain.BatchRef, index uint32) Cursor {
+	return Cursor{batch.Seq, index, binary.BigEndian.Uint64(batch.ID[:])}
+}
+
+// ParseCursor accepts only what String writes.
+func ParseCursor(text string) (c Cursor, ok bool) {
+	_, err := fmt.Sscanf(text, cursorFormat, &c.Seq, &c.Index, &c.Batch)
+	return c, err == nil && c.String() == text
+}
+
+func (c Cursor) String() string { return fmt.Sprintf(cursorFormat, c.Seq, c.Index, c.Batch) }
+
+// Compare orders places, oldest first.
+func (c Cursor) Compare(other Cursor) int {
+	return cmp.Or(cmp.Compare(c.Seq, other.Seq), cmp.Compare(c.Index, other.Index))
+}

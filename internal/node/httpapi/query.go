@@ -1,0 +1,42 @@
+package httpapi
+
+import (
+	"maps"
+	"net/url"
+	"slices"
+	"strings"
+
+	"harbor.example/kestrel/api"
+)
+
+// parameters lists the query parameters of each call that has any.
+var parameters = map[string][]string{
+	"/v1/payments/{id}":               {"wait", "timeout"},
+	"/v1/accounts/{address}/payments": {"status", "order", "limit", "cursor"},
+	"/v1/events":                      {"account", "last_event_id"},
+}
+
+// checkQuery refuses a query that would be understood only in part, since the answer would be to
+// another question: a mistyped status=final would list reversible payments. A call that takes no
+// parameters has only one answer, so it lets a cache-buster pass.
+func checkQuery(path, query string) error {
+	known := parameters[path]
+	if query == "" || known == nil {
+		return nil
+	}
+	values, err := url.ParseQuery(query)
+	if err != nil {
+		return api.Refuse(api.CodeBadRequest, "the query must be name=value pairs joined by &: %.80v", err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		switch given := values[name]; {
+		case !slices.Contains(known, name):
+			return api.Refuse(api.CodeBadRequest, "there is no parameter %.40q; this call takes %s", name, strings.Join(known, ", "))
+		case len(slices.Compact(given)) > 1:
+			return api.Refuse(api.CodeBadRequest, "%s is given twice, with different values", name)
+		case name == "status" && strings.TrimSpace(given[0]) == "":
+			return api.Refuse(api.CodeBadRequest, "status is empty; it must be committed or final")
+		}
+	}
+	return nil
+}
