@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// A Voter is a validator of the present set, as this node sees it.
+type Voter struct {
+	Key    chain.Key   `json:"key"`
+	Stake  chain.Stake `json:"stake"`
+	Linked bool        `json:"linked"`
+	// LastVote is the last height of this fork at which its vote was seen or certified, or 0.
+	LastVote chain.Height `json:"last_vote_height"`
+}
+
+// Validators returns the present set, largest stake first. The node counts as linked to itself.
+func (r *Replica) Validators() []Voter {
+	set := r.height.set
+	voters := make([]Voter, set.Len())
+	for i, v := range set.Members() {
+		p := r.peers[v.Key]
+		voters[i] = Voter{Key: v.Key, Stake: v.Stake, Linked: v.Key == r.self || (p != nil && p.up)}
+		switch {
+		case v.Key == r.self && len(r.height.mine) > 0:
+			voters[i].LastVote = r.height.number
+		case v.Key == r.self && r.voting():
+			voters[i].LastVote = r.head.Height
+		case p != nil && p.newest != nil && p.newest.Fork == r.fork:
+			voters[i].LastVote = p.newest.Height
+		}
+	}
+	if cert := r.headCert; cert != nil && cert.Header.Fork == r.fork && cert.Header.SetHash == set.Hash() {
+		for _, i := range cert.Signers {
+			voters[i].LastVote = max(voters[i].LastVote, cert.Header.Height)
+		}
+	}
+	return voters
+}
+
+// EntriesBehind returns how many more of the anchor's entries over a third of the stake says that it has read.
+func (r *Replica) EntriesBehind() uint64 {
+	own := r.anchor.Len()
+	return max(own, r.reachedBy(r.height.set.MeetsEveryQuorum, own, func(s *wire.Status) uint64 { return s.Entries })) - own
+}
