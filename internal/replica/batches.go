@@ -54,8 +54,8 @@ func (r *Replica) held() uint64 {
 	if !r.holds(r.head.Tip) {
 		return max(r.supply.progress(), r.published.Tip.Seq)
 	}
-	if c := &r.carry; r.carrying() && c.held > 0 {
-		return max(r.head.Tip.Seq, c.path[c.held-1].Seq)
+	if carried := r.carryHeld(); carried > 0 {
+		return max(r.head.Tip.Seq, carried)
 	}
 	if o := r.offerAt(r.height.round()); o != nil && o.batch != nil && o.batch.state == stored {
 		return r.head.Tip.Seq + 1
@@ -173,5 +173,6 @@ func (r *Replica) markInvalid(b *batch, cause error) {
 	r.cfg.Log.Warn("a batch is invalid", "batch", b.header.ID(), "seq", b.header.Seq, "cause", cause)
 	b.state, b.body = invalid, nil
 	r.supply.goal = chain.BatchRef{}
-	r.carry.stale, r.wake = true, r.now
+	r.carryChanged()
+	r.wake = r.now
 }

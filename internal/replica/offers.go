@@ -71,7 +71,7 @@ func (r *Replica) awaitsShards(b *batch) bool {
 		}
 		return false
 	}
-	orphan := r.carrying() && slices.Contains(r.carry.path, b.header.Ref())
+	orphan := r.carrying() && b.header.Seq <= r.carryGoal().Seq
 	return !orphan && r.arriving(b) && !r.reached(r.offerAt(r.height.round()).came.Add(shardPatience))
 }
 

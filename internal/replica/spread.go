@@ -25,7 +25,7 @@ const (
 	shardSilence   = 350 * time.Millisecond
 	silencePerPeer = 2 * time.Millisecond
 	// shardPatience is how long after its proposal a batch is pulled as well, however its shards keep coming.
-	shardPatience = time.Second
+	shardPatience = 700 * time.Millisecond
 )
 
 // A spread is how some bytes will reach every node: as one shard a relay, or

@@ -37,7 +37,7 @@ func (s *supply) progress() uint64 {
 }
 
 func (r *Replica) nextGoal() (chain.BatchRef, bool) {
-	for _, goal := range [...]chain.BatchRef{r.head.Tip, r.height.wanted, r.carryEnd()} {
+	for _, goal := range [...]chain.BatchRef{r.head.Tip, r.height.wanted, r.carryGoal()} {
 		if b := r.batches[goal.ID]; !r.holds(goal) && (b == nil || b.state != invalid || goal == r.head.Tip) {
 			return goal, true
 		}
@@ -131,7 +131,7 @@ func (r *Replica) onBatchHeaders(headers []chain.BatchHeader) {
 		return
 	}
 	id := headers[0].ID()
-	if id != r.supply.lacks.ID && id != r.carry.lacks.ID {
+	if id != r.supply.lacks.ID && id != r.carryLacks().ID {
 		return
 	}
 	for _, header := range headers[:min(len(headers), maxHeaders)] {
@@ -141,7 +141,7 @@ func (r *Replica) onBatchHeaders(headers []chain.BatchHeader) {
 		r.noteBatch(header)
 		id = header.Parent
 	}
-	r.carry.stale = true
+	r.carryChanged()
 }
 
 func (r *Replica) addBatch(b *batch) {
