@@ -27,6 +27,8 @@ type adversary struct {
 	endorsed map[endorsement]bool
 	// certificates are all that it has overheard, from any fork.
 	certificates []chain.Certificate
+	// stage is set if the Byzantine validators are a coalition.
+	stage *stage
 }
 
 type endorsement struct {
@@ -66,6 +68,9 @@ func (w *world) corruptValidators() *adversary {
 			a.addTwin(n)
 		}
 	}
+	if w.plan.coalition {
+		a.stage = w.formCoalition()
+	}
 	return a
 }
 
@@ -93,8 +98,23 @@ func (a *adversary) addTwin(n *node) {
 	})
 }
 
+// observe shows a coalition each message that an honest node sends.
+func (a *adversary) observe(p *process, m *wire.Message) {
+	if a.stage != nil && p.honest() {
+		a.stage.Observe(p.id, m)
+	}
+}
+
 // rewrite sends one peer its own version of a message.
 func (a *adversary) rewrite(p *process, to *node, m *wire.Message) {
+	if a.stage != nil && to.honest() {
+		a.stage.Censor(p.id, to.id, m)
+	} else {
+		a.playTrick(p, to, m)
+	}
+}
+
+func (a *adversary) playTrick(p *process, to *node, m *wire.Message) {
 	if a.uses[stall] {
 		// It looks alive, never votes, and proposes a batch that it never hands over.
 		a.played(stall)

@@ -15,6 +15,9 @@ func (w *world) sufferChaos() {
 	if len(w.plan.faults) > 0 {
 		w.after(w.dice.span(0, 5*time.Second), inject)
 	}
+	if s := w.adversary.stage; s != nil {
+		w.untilHealed(s.Besiege(s))
+	}
 	w.runFor(w.dice.span(0, w.plan.chaos/2))
 	if w.model.fork() == 0 {
 		w.forceReset()
@@ -82,6 +85,9 @@ func (w *world) forceReset() {
 func (w *world) provokeReset() {
 	release, fork := w.untilHealed(w.holdProofs()), w.model.fork()
 	w.nudgeStake()
+	if s := w.adversary.stage; s != nil {
+		s.recruit()
+	}
 	var wait func()
 	giveUp := w.now.Add(3 * w.plan.epoch)
 	wait = func() {

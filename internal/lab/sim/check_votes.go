@@ -79,7 +79,7 @@ func (m *model) signed(n *node, vote chain.Vote) {
 	if repeated && earlier.Value == vote.Value {
 		return
 	}
-	if repeated && !n.forgetful {
+	if repeated && !n.forgetful && !m.outcomesOnly {
 		m.w.fail("no double signing", "%s signed %s and %s at %s", n, short(earlier.Value), short(vote.Value), vote.Position)
 	}
 	s.left[vote.Position] = vote

@@ -24,7 +24,7 @@ const (
 // show to the outside. It shares no rule with the code that it judges.
 type model struct {
 	w *world
-	// outcomesOnly lets a vote that breaks the lock rule go on to do its harm.
+	// outcomesOnly lets a second vote, or one that breaks the lock rule, go on to do its harm.
 	outcomesOnly bool
 
 	headers map[chain.Hash]chain.Header

@@ -137,6 +137,9 @@ func (w *world) transmit(from *process, to *node, m *wire.Message) {
 }
 
 func (p *process) receive(from chain.Key, m *wire.Message) {
+	if s := p.w.adversary.stage; s != nil {
+		s.delivered(from, p, m)
+	}
 	if p.byzantine {
 		m = p.w.adversary.overhear(p, m)
 	}

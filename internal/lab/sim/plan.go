@@ -35,6 +35,9 @@ type plan struct {
 	// manyLostDisks lets more than a third of the stake lose its disks at once.
 	manyLostDisks bool
 	tricks        []string
+	// coalition has the Byzantine validators act as one. The last recruits of the spares may join it with ground keys.
+	coalition bool
+	recruits  int
 	// healedFor is how long a healed quorum must at least go on alone.
 	healedFor time.Duration
 }
@@ -104,4 +107,10 @@ func someOf(d dice, names []string, share float64) (chosen []string) {
 		}
 	}
 	return chosen
+}
+
+// startsLate reports whether the node with an index stays off until it registers. Twins come after the spares.
+func (p *plan) startsLate(index int) bool {
+	spare := index - p.validators
+	return spare >= 0 && spare < p.spares && (spare < p.lateSpares || spare >= p.spares-p.recruits)
 }

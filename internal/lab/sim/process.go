@@ -228,6 +228,7 @@ func (p *process) sendTo(peers []*node, m *wire.Message) {
 		return
 	}
 	p.w.model.sent(p.node, m)
+	p.w.adversary.observe(p, m)
 	for _, peer := range peers {
 		switch {
 		case p.links[peer.index] == nil:

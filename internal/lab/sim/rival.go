@@ -76,6 +76,11 @@ func (f forger) freshBatch(p *wire.Proposal, candidates []chain.Payment) *chain.
 	if !f.stock(tip.ID) {
 		return nil
 	}
+	return f.batchOn(tip, candidates)
+}
+
+// batchOn needs the tip to be in stock.
+func (f forger) batchOn(tip chain.BatchRef, candidates []chain.Payment) *chain.Batch {
 	batch, err := f.forge.Build(tip, f.w.now+chain.Time(f.w.dice.IntN(100)), candidates, f.w.plan.maxBatch)
 	f.w.must(err)
 	return batch

@@ -17,6 +17,10 @@ type Options struct {
 	Seed uint64
 	// Validators is the size of the first set. At 0 the seed picks 1 to 10.
 	Validators int
+	// Coalition has the Byzantine validators act as one, and adapt to what they see.
+	Coalition bool
+	// OutcomesOnly lets a vote that breaks a rule pass, to show what harm it goes on to do.
+	OutcomesOnly bool
 	// Trace, if set, gets a line for each message, fault, commit and log record.
 	Trace io.Writer
 }
@@ -43,7 +47,12 @@ func (v *Violation) Error() string { return fmt.Sprintf("%s at %s: %s", v.Check,
 
 // Run simulates one seed. The same options always give the same result.
 func Run(o Options) Result {
-	return simulate(drawPlan(o.Seed, o.Validators), o.Trace, func(w *world) {
+	p := drawPlan(o.Seed, o.Validators)
+	if o.Coalition {
+		p = withCoalition(p)
+	}
+	return simulate(p, o.Trace, func(w *world) {
+		w.model.outcomesOnly = o.OutcomesOnly
 		w.sufferChaos()
 		w.demandProgress(w.healQuorum())
 		w.demandSettlement()

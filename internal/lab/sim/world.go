@@ -68,7 +68,7 @@ func (w *world) populate() {
 	w.adversary = w.corruptValidators()
 	w.startAnchor()
 	for i, n := range w.nodes {
-		if n.unborn = i >= p.validators && i < p.validators+p.lateSpares; !n.unborn {
+		if n.unborn = p.startsLate(i); !n.unborn {
 			w.after(w.dice.span(0, 300*time.Millisecond), n.start)
 		}
 	}

@@ -22,6 +22,8 @@ func main() {
 	validators := flag.Int("validators", 0, "the size of the first set; 0 lets each seed pick 1 to 10")
 	workers := flag.Int("workers", runtime.GOMAXPROCS(0), "how many seeds to run at once")
 	trace := flag.Bool("trace", false, "print the trace of the first seed, and run no other")
+	coalition := flag.Bool("coalition", false, "have the Byzantine validators act as one, and adapt to what they see")
+	outcomes := flag.Bool("outcomes", false, "let a vote that breaks a rule pass, to show what harm it goes on to do")
 	flag.Parse()
 	if flag.NArg() > 0 || *count < 1 || *workers < 1 || *validators < 0 || *validators > 500 {
 		fmt.Fprintln(os.Stderr, "simulate takes only flags; -count and -workers start at 1, and -validators is at most 500")
@@ -29,7 +31,7 @@ func main() {
 	}
 	debug.SetGCPercent(800) // runs keep little and allocate much
 
-	options := sim.Options{Seed: *first, Validators: *validators}
+	options := sim.Options{Seed: *first, Validators: *validators, Coalition: *coalition, OutcomesOnly: *outcomes}
 	out := bufio.NewWriter(os.Stdout)
 	if *trace {
 		options.Trace, *count = out, 1

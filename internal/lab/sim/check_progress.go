@@ -1,0 +1,183 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
+
+const (
+	commitLimit      = 10 * time.Second
+	hostileTurnLimit = 2500 * time.Millisecond
+	anchoringLimit   = 2 * time.Minute
+	// probeEvery is how often a client makes sure that some payment is waiting for a block.
+	probeEvery = 250 * time.Millisecond
+
+	checkPayments = "payments keep committing"
+)
+
+// demandProgress holds a healed quorum to the last promise. A further reset starts its clocks again.
+func (w *world) demandProgress(owed demand) {
+	if owed == nothing {
+		w.note("no quorum to heal")
+		w.runFor(w.plan.healedFor)
+		return
+	}
+	if owed == payments {
+		defer w.keepProbing()()
+	}
+	healed := w.now
+	for !w.demandOfFork(owed, healed) {
+	}
+}
+
+// A pace is how long a fork has gone without the kind of block that it owes.
+type pace struct {
+	fork *forkState
+	// last is the newest block that counted. The fork block needs no proposer, so it never does.
+	last  chain.Height
+	tip   chain.BatchRef
+	since chain.Time
+	// started says that the first block has come.
+	started bool
+}
+
+// demandOfFork reports false if a reset comes before the fork has done all that it owes.
+func (w *world) demandOfFork(owed demand, healed chain.Time) bool {
+	m, fork := w.model, w.model.current()
+	began := max(healed, fork.opened)
+	from, fromTip := max(fork.reached, fork.base.Height+1), fork.head.Tip
+	p, anchored := pace{fork: fork, last: from, tip: fromTip, since: began}, false
+	for m.current() == fork {
+		checkpoint, reached, head := m.checkpoint(), fork.reached, fork.head.Height
+		if !anchored && checkpoint.Fork == m.fork() && checkpoint.Height > from {
+			anchored = true
+			w.result.SlowestAnchoring = max(w.result.SlowestAnchoring, w.now.Sub(began))
+		}
+		paying := owed != payments || (!checkpoint.Carrying && checkpoint.Tip.Seq > fromTip.Seq)
+		if anchored && paying && checkpoint.Cursor == uint64(len(m.postedIn)) && w.now.Sub(healed) >= w.plan.healedFor {
+			return true
+		}
+		if w.now.Sub(began) > anchoringLimit {
+			w.fail(checkAnchoring, "the checkpoint is %s\n%s", describeBlock(checkpoint), w.describeNodes())
+		}
+		w.awaitPace(&p, func() bool {
+			return m.current() != fork || fork.reached != reached || fork.head.Height != head || len(m.anchored) != int(checkpoint.Height)+1
+		})
+		if w.keepsPace(&p, owed) {
+			w.result.SlowestCommit = max(w.result.SlowestCommit, w.now.Sub(p.since))
+			p.last, p.tip, p.since, p.started = fork.reached, fork.head.Tip, w.now, true
+		}
+	}
+	return false
+}
+
+// awaitPace runs until something has moved, and fails if the awaited block is overdue first.
+// Only the first block has a fixed limit, since any number of hostile turns can come in a row.
+func (w *world) awaitPace(p *pace, moved func() bool) {
+	for {
+		check, turns := checkCommits, 0
+		if p.started {
+			check, turns = checkPayments, w.hostileTurns(p.last)
+		}
+		left := p.since.Add(commitLimit + time.Duration(turns)*hostileTurnLimit).Sub(w.now)
+		if left <= 0 {
+			w.fail(check, "fork %d is at height %d, %s and %d hostile turns after height %d\n%s",
+				w.model.fork(), p.fork.reached, w.now.Sub(p.since), turns, p.last, w.describeNodes())
+		}
+		if w.runUntil(left, moved) {
+			return
+		}
+	}
+}
+
+// keepsPace reports whether a block that counts has come. The first may be any block.
+// Later ones must hold payments if those are owed, or be fresh if no client is paying.
+func (w *world) keepsPace(p *pace, owed demand) bool {
+	if !p.started || owed != payments {
+		return p.fork.reached > p.last
+	}
+	for b := w.model.batch(p.fork.head.Tip.ID); b.header.Seq > p.tip.Seq; b = b.parent {
+		if b.header.Count > 0 || w.wallets.stopped {
+			return true
+		}
+	}
+	return false
+}
+
+// hostileTurns counts the rounds since a block that a Byzantine validator has led. Each
+// counts once a height: a height that comes round to it again has also failed under every honest one.
+func (w *world) hostileTurns(after chain.Height) (count int) {
+	m := w.model
+	for height := after; height <= m.current().reached; height++ {
+		parent := m.decided[slot{m.fork(), height}]
+		rota, led := w.rotaAfter(parent, w.members.sets[parent.Cursor]), map[chain.Key]bool{}
+		for round := range w.roundReached(height+1) + 1 {
+			if leader := rota.Proposer(round); w.isByzantine(leader) {
+				led[leader] = true
+			}
+		}
+		count += len(led)
+	}
+	return count
+}
+
+// roundReached is the highest round of a height that an honest node has voted in or is waiting in.
+func (w *world) roundReached(height chain.Height) (reached chain.Round) {
+	fork, honest := w.model.fork(), w.nodesWhere((*node).honest)
+	for _, n := range honest {
+		if n.running() {
+			if s := n.process.replica.Status(); s.Fork == fork && s.HeadHeight+1 == height {
+				reached = max(reached, s.Round)
+			}
+		}
+	}
+	for slices.ContainsFunc(honest, func(n *node) bool {
+		_, voted := n.signatures.left[chain.Position{Fork: fork, Height: height, Round: reached + 1, Step: chain.Prevote}]
+		return voted
+	}) {
+		reached++
+	}
+	return reached
+}
+
+// keepProbing has one payment waiting at all times, so that a block without payments is the cluster's doing.
+// It gives each to a single validator, which must get it to a proposer.
+func (w *world) keepProbing() (stop func()) {
+	var probe *payment
+	var again func()
+	stopped := false
+	again = func() {
+		if stopped || w.wallets.stopped {
+			return
+		}
+		w.after(probeEvery, again)
+		accounts := w.model.batch(w.model.head().Tip.ID).accounts
+		account := func(sender int) chain.Account { return accounts[w.wallets.keys[sender].Public()] }
+		if probe != nil && probe.Nonce == account(probe.sender).Nonce && probe.holder != nil && probe.holder.alive() && probe.holder.pool.Holds(probe.id) {
+			return
+		}
+		richest := 0
+		for sender := range payingWallets {
+			if account(sender).Balance > account(richest).Balance {
+				richest = sender
+			}
+		}
+		w.withAny(w.servesClients, func(n *node) {
+			to := w.wallets.keys[richest].Public()
+			probe = w.signPayment(richest, chain.Payment{
+				To: to, Amount: 1, Nonce: account(richest).Nonce, Expires: w.now.Add(longLife).Seconds(), Reference: uint64(len(w.wallets.payments)),
+			})
+			n.process.submit(probe)
+		})
+	}
+	again()
+	return func() { stopped = true }
+}
+
+// servesClients reports whether a node is a sound validator that the healed quorum can hear.
+func (w *world) servesClients(n *node) bool {
+	return n.running() && !n.faulty() && w.members.latest().Has(n.id) &&
+		!slices.ContainsFunc(w.partitions, func(p *partition) bool { return p.side[n] })
+}
