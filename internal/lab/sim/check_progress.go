@@ -106,19 +106,18 @@ func (w *world) keepsPace(p *pace, owed demand) bool {
 	return false
 }
 
-// hostileTurns counts the rounds since a block that a Byzantine validator has led. Each
-// counts once a height: a height that comes round to it again has also failed under every honest one.
+// hostileTurns counts the rounds since a block that a Byzantine validator has led. It stops at the
+// end of each rota, or else rounds that fail fast would earn time faster than they use it.
 func (w *world) hostileTurns(after chain.Height) (count int) {
 	m := w.model
 	for height := after; height <= m.current().reached; height++ {
 		parent := m.decided[slot{m.fork(), height}]
-		rota, led := w.rotaAfter(parent, w.members.sets[parent.Cursor]), map[chain.Key]bool{}
-		for round := range w.roundReached(height+1) + 1 {
-			if leader := rota.Proposer(round); w.isByzantine(leader) {
-				led[leader] = true
+		rota := w.rotaAfter(parent, w.members.sets[parent.Cursor])
+		for _, leader := range rota[:min(len(rota), int(w.roundReached(height+1))+1)] {
+			if w.isByzantine(leader) {
+				count++
 			}
 		}
-		count += len(led)
 	}
 	return count
 }
