@@ -31,6 +31,7 @@ func Open(cfg Config, now chain.Time) (*Replica, error) {
 	if err := r.loadAnchorLog(); err != nil {
 		return nil, err
 	}
+	r.openReset()
 	for _, header := range cfg.Books.Stored() {
 		r.batches[header.ID()] = &batch{header: header, state: stored}
 	}

@@ -200,3 +200,12 @@ func (r *Replica) freeToSign() bool {
 }
 
 func (r *Replica) voting() bool { return r.freeToSign() && r.height.set.Has(r.self) }
+
+// anchorIsFresh reports that the anchor's log here is at least as new as this start.
+func (r *Replica) anchorIsFresh() bool { return r.start.fresh }
+
+// surveyed reports that a quorum has shown no block above this node's head.
+func (r *Replica) surveyed() bool { return r.start.surveyed }
+
+// reportIsPartial reports that this node may once have held better certificates than it does.
+func (r *Replica) reportIsPartial() bool { return r.start.lostData || !r.start.cleared }
