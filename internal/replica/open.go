@@ -1,9 +1,7 @@
 package replica
 
 import (
-	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
@@ -17,12 +15,12 @@ import (
 func Open(cfg Config, now chain.Time) (*Replica, error) {
 	r := &Replica{
 		cfg: cfg, chainID: cfg.Genesis.ChainID(), self: cfg.Key.Public(), now: now,
-		anchor: anchor.NewLog(cfg.Genesis),
-		blocks: map[chain.Height]*block{}, offers: map[chain.Position]*offer{},
-		batches: map[chain.Hash]*batch{}, peers: map[chain.Key]*peer{}, parts: map[partName]*part{},
+		anchor:  anchor.NewLog(cfg.Genesis),
+		blocks:  map[chain.Height]*block{},
+		batches: map[chain.Hash]*batch{},
 	}
 	r.start = startUp{began: now, challenge: cfg.Challenge}
-	r.dice = rand.NewPCG(binary.BigEndian.Uint64(cfg.Challenge[:]), 0)
+	r.openTransfers()
 	var err error
 	if r.signer, err = signer.Open(cfg.SignerDir, r.chainID, cfg.Key); err != nil {
 		return nil, err
