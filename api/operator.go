@@ -11,6 +11,9 @@ type Resets struct {
 type PastReset struct {
 	Reset
 	Time chain.Time `json:"time"`
+	// Partial says that this node did not see all that was discarded. It has completed the figures
+	// from as much of the carry as it saw, so the true ones may be higher.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // Evidence answers GET /v1/evidence, oldest first.

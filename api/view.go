@@ -2,10 +2,25 @@
 // and its clients share one definition.
 package api
 
-import "harbor.example/kestrel/chain"
+import (
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
 
 // MaxPayments is the most payments that one POST /v1/payments may hold.
 const MaxPayments = 1000
+
+// NewSenderHold is the longest that a node holds a post while it finds out whether a sender has just been paid.
+func NewSenderHold(g *chain.Genesis) time.Duration {
+	return min(max(3*g.BlockInterval, time.Second), 20*time.Second)
+}
+
+// Waiting is what GET /v1/payments/{id} adds to the receipt of a payment that is behind another nonce.
+type Waiting struct {
+	// Nonce is the sender's next, which some payment must use first.
+	Nonce *uint64 `json:"waits_for_nonce,omitempty"`
+}
 
 // Status answers GET /v1/status.
 type Status struct {
@@ -29,6 +44,8 @@ type Block struct {
 	// Batches are those that the block added, in order; Payments is how many they hold.
 	Batches  []chain.Hash `json:"batches"`
 	Payments uint64       `json:"payments"`
+	// Time is that of the newest batch up to this block, in Unix milliseconds.
+	Time chain.Time `json:"time"`
 }
 
 // Account answers GET /v1/accounts/{address}.
@@ -80,9 +97,13 @@ type AccountHistory struct {
 	More bool   `json:"more"`
 	// FromHeight is the first block that this node still has.
 	FromHeight chain.Height `json:"from_height"`
+	// Reverted are payments that a reset took out of their blocks, newest first. They are only on a page that
+	// reaches the newest block, and the cursor does not pass them. RevertedMore says that there may be older ones.
+	Reverted     []AccountPayment `json:"reverted,omitempty"`
+	RevertedMore bool             `json:"reverted_more,omitempty"`
 }
 
-// AccountPayment is a payment to or from an account.
+// AccountPayment is a payment to or from an account. It also answers GET /v1/accounts/{address}/nonces/{nonce}.
 type AccountPayment struct {
 	Payment chain.Payment `json:"payment"`
 	Receipt chain.Receipt `json:"receipt"`

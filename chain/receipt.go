@@ -60,8 +60,10 @@ type Receipt struct {
 	Fork   Fork   `json:"fork"`
 	Height Height `json:"height"`
 	// Batch and Index are its place, which a reverted payment keeps. Batch is zero if it has none.
-	Batch  Hash   `json:"batch"`
-	Index  uint32 `json:"index"`
+	Batch Hash   `json:"batch"`
+	Index uint32 `json:"index"`
+	// Time is that batch's.
+	Time   Time   `json:"time"`
 	Reason Reason `json:"reason"`
 }
 
@@ -76,6 +78,7 @@ func (r *Receipt) AppendJSON(buf []byte) []byte {
 	if !r.Batch.IsZero() {
 		buf = hex.AppendEncode(append(buf, `,"batch":"`...), r.Batch[:])
 		buf = strconv.AppendUint(append(buf, `","index":`...), uint64(r.Index), 10)
+		buf = strconv.AppendInt(append(buf, `,"time":`...), int64(r.Time), 10)
 	}
 	if r.Reason != "" {
 		buf = strconv.AppendQuote(append(buf, `,"reason":`...), string(r.Reason))
@@ -84,4 +87,4 @@ func (r *Receipt) AppendJSON(buf []byte) []byte {
 }
 
 // MarshalJSON writes only the fields that apply.
-func (r Receipt) MarshalJSON() ([]byte, error) { return r.AppendJSON(make([]byte, 0, 256)), nil }
+func (r Receipt) MarshalJSON() ([]byte, error) { return r.AppendJSON(make([]byte, 0, 288)), nil }

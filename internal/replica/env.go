@@ -42,8 +42,10 @@ type Env interface {
 
 // An Observer follows the chain for clients. Its methods run on the loop and must not block.
 type Observer interface {
-	// Rebased says that history now starts just after this anchored block. It is
-	// called first of all, and again after a snapshot is fetched.
+	// Kept announces at the start, in order, each anchored block that a snapshot has parted from the later ones.
+	Kept(block chain.Header, added []chain.BatchHeader)
+	// Rebased says that unbroken history now starts just after this anchored block. It is
+	// called next, and again after a snapshot is fetched.
 	Rebased(base chain.Header)
 	// Stored announces a batch that was checked and saved, and may never commit.
 	// It is not repeated after a restart.

@@ -23,6 +23,23 @@ func (s *server) getAccount(c *call) error {
 	})
 }
 
+func (s *server) getNonce(c *call) error {
+	var sender chain.Key
+	if err := c.pathValue("address", &sender); err != nil {
+		return err
+	}
+	nonce, err := strconv.ParseUint(c.r.PathValue("nonce"), 10, 64)
+	if err != nil {
+		return api.Refuse(api.CodeBadRequest, "nonce must be a whole number, not %.40q", c.r.PathValue("nonce"))
+	}
+	return s.whenSteady(c, func() error {
+		return c.answer(func() (any, error) {
+			user, err := s.History.ByNonce(sender, nonce)
+			return user, about("nonce", nonce, err)
+		})
+	})
+}
+
 func (s *server) getAccountPayments(c *call) error {
 	q := history.Query{Cursor: c.query("cursor"), Limit: defaultPage}
 	if err := c.pathValue("address", &q.Account); err != nil {
@@ -42,5 +59,7 @@ func (s *server) getAccountPayments(c *call) error {
 			return api.Refuse(api.CodeBadRequest, "limit must be a number from 1 to %d, not %.40q", maxPage, text)
 		}
 	}
-	return c.answer(func() (any, error) { return s.History.Payments(q) })
+	return s.whenSteady(c, func() error {
+		return c.answer(func() (any, error) { return s.History.Payments(q) })
+	})
 }

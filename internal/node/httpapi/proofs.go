@@ -60,12 +60,16 @@ func (s *server) prove(c *call, id chain.Hash) (*receiptproof.Proof, error) {
 	if receipt.Status.Settled() {
 		block, err = s.attachAnchored(c, p, first.Seq)
 	} else {
+		p.Parent = record.Parent
 		block, err = s.attachCertificate(c, p, receipt.Height)
 	}
 	if err != nil {
 		return nil, err
 	}
 	p.Batches, err = s.batchesFrom(first, block.Tip)
+	if err != nil && receipt.Height != 0 && receipt.Height < s.summary().FirstHeight {
+		return nil, history.ErrGone // the block that was anchored with it is in a gap
+	}
 	return p, err
 }
 

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"strconv"
 	"time"
@@ -29,11 +30,11 @@ func (s *server) getReceipt(c *call) error {
 		return err
 	}
 	watch := s.History.Watch(id)
-	var receipt chain.Receipt
+	var record history.Record
 	look := func() error {
 		return s.whenSteady(c, func() error {
 			return c.work(func() (err error) {
-				receipt, err = watch.Receipt()
+				record, err = watch.Record()
 				return about("payment", id, err)
 			})
 		})
@@ -41,12 +42,16 @@ func (s *server) getReceipt(c *call) error {
 	if wait == "" {
 		err = look()
 	} else {
-		err = s.await(c, chain.Status(wait), &receipt, look)
+		err = s.await(c, chain.Status(wait), &record.Receipt, look)
 	}
 	if err != nil {
 		return err
 	}
-	return c.send(jsonType, append(receipt.AppendJSON(make([]byte, 0, 256)), '\n'))
+	body := record.Receipt.AppendJSON(make([]byte, 0, 320))
+	if record.WaitsFor != nil {
+		body = fmt.Appendf(body[:len(body)-1], `,"waits_for_nonce":%d}`, *record.WaitsFor)
+	}
+	return c.send(jsonType, append(body, '\n'))
 }
 
 // await looks at a receipt until it is as firm as wanted or time is up. A payment

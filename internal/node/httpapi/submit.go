@@ -33,15 +33,22 @@ func (s *server) postPayments(c *call) error {
 	if err != nil {
 		return err
 	}
-	var answer []byte
-	err = c.work(func() error {
-		texts, isArray, err := splitPayments(body)
-		if err != nil {
-			return err
+	var texts [][]byte
+	var isArray bool
+	var outcomes []api.Outcome
+	err = c.work(func() (err error) {
+		if texts, isArray, err = splitPayments(body); err == nil {
+			outcomes = s.submit(texts)
 		}
-		answer, err = encodeOutcomes(s.submit(texts), isArray)
 		return err
 	})
+	if err == nil {
+		err = s.retryUnknownSenders(c, texts, outcomes)
+	}
+	if err != nil {
+		return err
+	}
+	answer, err := encodeOutcomes(outcomes, isArray)
 	if err != nil {
 		return err
 	}
@@ -149,7 +156,7 @@ func (s *server) checkPayment(p *chain.Payment, now chain.Time) error {
 		return api.Refuse(api.CodeBadPayee, "payee %s is zero or another key of small order, so anyone could spend what it is paid", p.To)
 	case p.Nonce < final.Nonce:
 		return api.Refuse(api.CodeNonceUsed, "nonce %d is used in anchored state, and the sender's next is %d. "+
-			"This node has no receipt for the payment, so either another used the nonce or the receipt is older than its history", p.Nonce, next)
+			"It was used before this node's history begins, perhaps by this very payment", p.Nonce, next)
 	case p.ExpiredAt(now):
 		return api.Refuse(api.CodeExpired, "the payment expired at %d, and it is now %d (Unix seconds)", p.Expires, now.Seconds())
 	case p.Expires > now.Add(chain.MaxExpiry+expirySlack).Seconds():

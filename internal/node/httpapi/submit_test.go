@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -24,6 +25,10 @@ func TestRefusedPaymentsChangeNothing(t *testing.T) {
 	n := newTestNode(t)
 	n.Commit(n.Pay(1, 0, 1, 0))
 	n.Finalize(1)
+	n.Prune(1)
+	// It has expired by the clock, but not yet by any anchored batch.
+	lapsed := n.Now.Seconds()
+	time.Sleep(time.Until(time.Unix(int64(lapsed)+1, 0)))
 	signed := func(signer *keys.Private, change func(*chain.Payment)) chain.Payment {
 		p := n.Pay(0, 1, 5, 0)
 		change(&p)
@@ -39,8 +44,7 @@ func TestRefusedPaymentsChangeNothing(t *testing.T) {
 		cause   string
 	}{
 		{forged, 400, api.CodeBadSignature, forged.ID(n.ChainID).String()},
-		{signed(keys.Generate(), func(*chain.Payment) {}), 422, api.CodeUnknownSender, "no account"},
-		{signed(n.Wallets[0], func(p *chain.Payment) { p.Expires = n.Now.Seconds() - 1 }), 422, api.CodeExpired, "expired at"},
+		{signed(n.Wallets[0], func(p *chain.Payment) { p.Expires = lapsed }), 422, api.CodeExpired, "expired at"},
 		{signed(n.Wallets[0], func(p *chain.Payment) { p.Expires = uint64(n.Now) }), 422, api.CodeExpiryTooFar, "Unix seconds"},
 		{signed(n.Wallets[0], func(p *chain.Payment) { p.Nonce = nonceWindow + 1 }), 422, api.CodeNonceTooFar, "next, which is 0"},
 		{signed(n.Wallets[1], func(*chain.Payment) {}), 409, api.CodeNonceUsed, "next is 1"},
@@ -57,13 +61,13 @@ func TestRefusedPaymentsChangeNothing(t *testing.T) {
 	}
 
 	farthest := signed(n.Wallets[0], func(p *chain.Payment) { p.Nonce, p.Expires = nonceWindow, n.Now.Seconds()+3600 })
-	outcomes := decode[[]api.Outcome](t, n.post([]any{"text", all[0], all[1], all[2], all[3], all[4], all[5], all[6], farthest}))
+	outcomes := decode[[]api.Outcome](t, n.post([]any{"text", all[0], all[1], all[2], all[3], all[4], all[5], farthest}))
 	for i, c := range cases {
 		if got := outcomes[i+1].Error; got == nil || got.Code != c.code {
 			t.Errorf("in an array, got %v for %s", got, c.code)
 		}
 	}
-	if outcomes[0].Error.Code != api.CodeMalformedPayment || outcomes[8].Status != chain.StatusPending || n.pooled() != 1 || n.woken.Load() != 1 {
+	if outcomes[0].Error.Code != api.CodeMalformedPayment || outcomes[7].Status != chain.StatusPending || n.pooled() != 1 || n.woken.Load() != 1 {
 		t.Errorf("got %+v, with %d in the pool", outcomes, n.pooled())
 	}
 }

@@ -81,6 +81,8 @@ type Chain struct {
 	Height, FinalHeight chain.Height
 	// FirstHeight is the lowest block that is still kept.
 	FirstHeight chain.Height
+	// Time is that of the newest batch in a block.
+	Time chain.Time
 	// Unanchored counts the payments that a reset would roll back.
 	Unanchored uint64
 	// Orphaned counts the payments in kept batches that a reset discarded and no fork has carried.
@@ -191,6 +193,6 @@ func (h *History) update(change func()) {
 	close(h.summary.Swap(&Chain{
 		Ready: h.ready, Voting: h.voting, Fork: h.line.fork, Height: h.line.height(), FinalHeight: h.line.final,
 		FirstHeight: h.line.base + 1, Unanchored: head.payments - final.payments, Orphaned: h.line.orphanPayments,
-		Changed: make(chan struct{}),
+		Time: head.time, Changed: make(chan struct{}),
 	}).Changed)
 }

@@ -11,10 +11,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
@@ -140,7 +142,6 @@ func TestVersion1StillOpens(t *testing.T) {
 	c, ids := goldenChain(t)
 	if *update {
 		_ = os.WriteFile("testdata/index-v1.txt", []byte(dump(c.Store)), 0o644)
-		_ = os.WriteFile("testdata/incidents-v1.json", must.Get(disk.ReadAll(c.Dir, "incidents")), 0o644)
 	}
 	resets, evidence := c.History.Resets(), c.History.Evidence()
 	c.Store, c.Dir = load(string(must.Get(os.ReadFile("testdata/index-v1.txt")))), withIncidents(must.Get(os.ReadFile("testdata/incidents-v1.json")))
@@ -236,11 +237,41 @@ func TestIncidentsAreBoundedAndNeverSilentlyLost(t *testing.T) {
 	if got := c.History.Resets(); len(got) != 1 || got[0].Payments != 18 || len(c.History.Evidence()) != 1+2*history.MaxEvidenceEach {
 		t.Errorf("got %+v and %d pieces of evidence", got, len(c.History.Evidence()))
 	}
-	for content, cause := range map[string]string{`{"version": 2}`: "version 2", `{"vers`: "incidents"} {
+	for content, cause := range map[string]string{`{"version": 3}`: "version 3", `{"vers`: "incidents"} {
 		_, err := history.Open(history.Config{Genesis: c.Genesis, Books: c.Books, Store: c.Store, Dir: withIncidents([]byte(content))})
 		if err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%s gave %v", content, err)
 		}
+	}
+}
+
+func TestNoFlippedBitInTheIncidentsIsBelieved(t *testing.T) {
+	c, _ := goldenChain(t)
+	sound := must.Get(disk.ReadAll(c.Dir, "incidents"))
+	for bit := range 8 * len(sound) {
+		spoiled := slices.Clone(sound)
+		spoiled[bit/8] ^= 1 << (bit % 8)
+		h, err := history.Open(history.Config{Genesis: c.Genesis, Books: c.Books, Store: disk.NewMemory(), Dir: withIncidents(spoiled), Layout: history.TinyLayout})
+		if err == nil && (!reflect.DeepEqual(h.Resets(), c.History.Resets()) || !reflect.DeepEqual(h.Evidence(), c.History.Evidence())) {
+			t.Fatalf("it believed %s", spoiled)
+		}
+	}
+}
+
+func TestANodeThatMissedAResetLearnsItsSizeFromTheCarry(t *testing.T) {
+	c := historytest.New(2, start)
+	payMany(c, 1)
+	c.Silent = true
+	payMany(c, 4)
+	c.Silent = false
+	c.Reset()
+	c.Carry(2)
+	c.Carry(3)
+	payMany(c, 1)
+	c.Restart()
+	want := api.Reset{Fork: 1, FirstDiscarded: 1, LastDiscarded: 5, Payments: 15}
+	if got := c.History.Resets(); len(got) != 1 || got[0].Reset != want || !got[0].Partial {
+		t.Errorf("got %+v", got)
 	}
 }
 

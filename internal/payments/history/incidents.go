@@ -3,6 +3,7 @@ package history
 import (
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"slices"
 	"sync"
@@ -21,12 +22,18 @@ const (
 	MaxEvidenceEach = 4
 
 	incidentsName    = "incidents"
-	incidentsVersion = 1
+	incidentsVersion = 2
 )
 
 // incidentsFile is JSON, so that an operator can read it without a node.
 type incidentsFile struct {
-	Version  int                  `json:"version"`
+	Version int `json:"version"`
+	// Checksum is the CRC-32C of Incidents, which is an incidentList.
+	Checksum  uint32          `json:"checksum"`
+	Incidents json.RawMessage `json:"incidents"`
+}
+
+type incidentList struct {
 	Resets   []api.PastReset      `json:"resets"`
 	Evidence []chain.Equivocation `json:"evidence"`
 }
@@ -35,22 +42,19 @@ type incidentsFile struct {
 type incidents struct {
 	dir     disk.Dir
 	mu      sync.Mutex
-	file    incidentsFile
+	list    incidentList
 	unsaved bool
 }
 
 func openIncidents(dir disk.Dir) (*incidents, error) {
-	in := &incidents{dir: dir, file: incidentsFile{Version: incidentsVersion}}
+	in := &incidents{dir: dir}
 	names, err := dir.List()
 	if err != nil || !slices.Contains(names, incidentsName) {
 		return in, err
 	}
 	data, err := disk.ReadAll(dir, incidentsName)
 	if err == nil {
-		err = json.Unmarshal(data, &in.file)
-	}
-	if err == nil && in.file.Version != incidentsVersion {
-		err = fmt.Errorf("it has version %d, and this program reads version %d", in.file.Version, incidentsVersion)
+		err = in.decode(data)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the file %q, which holds only past resets and evidence and can be moved away: %w", incidentsName, err)
@@ -58,42 +62,80 @@ func openIncidents(dir disk.Dir) (*incidents, error) {
 	return in, nil
 }
 
+func (in *incidents) decode(data []byte) error {
+	var file incidentsFile
+	switch err := json.Unmarshal(data, &file); {
+	case err != nil:
+		return err
+	case file.Version == 1 && file.Incidents == nil:
+		in.unsaved = true // it has no checksum, and is saved again with one
+		return json.Unmarshal(data, &in.list)
+	case file.Version != incidentsVersion:
+		return fmt.Errorf("it has version %d, and this program reads up to version %d", file.Version, incidentsVersion)
+	case file.Checksum != crc32.Checksum(file.Incidents, castagnoli):
+		return ErrDamaged
+	}
+	return json.Unmarshal(file.Incidents, &in.list)
+}
+
+// noteCarry completes the last reset's figures. All that a fork carries was rolled back,
+// whether or not this node had seen it, and each such batch had a block of its own.
+func (in *incidents) noteCarry(fork chain.Fork, line *timeline) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	last := len(in.list.Resets) - 1
+	if last < 0 || in.list.Resets[last].Fork != fork || in.list.Resets[last].FirstDiscarded <= line.base {
+		return
+	}
+	reset := &in.list.Resets[last]
+	checkpoint, head := line.block(reset.FirstDiscarded-1), line.head()
+	if carried := head.payments - checkpoint.payments; carried > reset.Payments {
+		reset.LastDiscarded = max(reset.LastDiscarded, reset.FirstDiscarded-1+chain.Height(head.tip.Seq-checkpoint.tip.Seq))
+		reset.Payments, reset.Partial, in.unsaved = carried, true, true
+	}
+}
+
 func (in *incidents) addReset(reset api.PastReset) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	resets := in.file.Resets
+	resets := in.list.Resets
 	if len(resets) > 0 && resets[len(resets)-1].Fork >= reset.Fork {
 		return // announced again after a restart
 	}
-	in.file.Resets, in.unsaved = append(resets[max(0, len(resets)+1-MaxResets):], reset), true
+	in.list.Resets, in.unsaved = append(resets[max(0, len(resets)+1-MaxResets):], reset), true
 }
 
 func (in *incidents) addEvidence(evidence chain.Equivocation) (added bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	against := 0
-	for i := range in.file.Evidence {
-		if kept := &in.file.Evidence[i]; kept.Validator == evidence.Validator {
+	for i := range in.list.Evidence {
+		if kept := &in.list.Evidence[i]; kept.Validator == evidence.Validator {
 			if against++; against == MaxEvidenceEach || kept.First.Position == evidence.First.Position {
 				return false
 			}
 		}
 	}
-	if len(in.file.Evidence) >= MaxEvidence {
+	if len(in.list.Evidence) >= MaxEvidence {
 		return false
 	}
-	in.file.Evidence, in.unsaved = append(in.file.Evidence, evidence), true
+	in.list.Evidence, in.unsaved = append(in.list.Evidence, evidence), true
 	return true
 }
 
 func (in *incidents) save() error {
 	in.mu.Lock()
-	file, unsaved := in.file, in.unsaved
+	list, unsaved := in.list, in.unsaved
 	in.unsaved = false
 	in.mu.Unlock()
 	if !unsaved {
 		return nil
 	}
+	text, err := json.Marshal(list)
+	if err != nil {
+		return err
+	}
+	file := incidentsFile{Version: incidentsVersion, Checksum: crc32.Checksum(text, castagnoli), Incidents: text}
 	return disk.Replace(in.dir, incidentsName, func(w io.Writer) error { return json.NewEncoder(w).Encode(file) })
 }
 
@@ -101,12 +143,12 @@ func (in *incidents) save() error {
 func (h *History) Resets() []api.PastReset {
 	h.incidents.mu.Lock()
 	defer h.incidents.mu.Unlock()
-	return append([]api.PastReset{}, h.incidents.file.Resets...)
+	return append([]api.PastReset{}, h.incidents.list.Resets...)
 }
 
 // Evidence returns the double-signing that this node has seen, oldest first.
 func (h *History) Evidence() []chain.Equivocation {
 	h.incidents.mu.Lock()
 	defer h.incidents.mu.Unlock()
-	return append([]chain.Equivocation{}, h.incidents.file.Evidence...)
+	return append([]chain.Equivocation{}, h.incidents.list.Evidence...)
 }

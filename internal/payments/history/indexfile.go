@@ -28,7 +28,8 @@ const (
 
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	errDamaged = errors.New("it is damaged")
+	// ErrDamaged means that a file of the index or of incidents fails its checks.
+	ErrDamaged = errors.New("it is damaged")
 )
 
 func appendChecked(to, data []byte) []byte {
@@ -42,7 +43,7 @@ func readChecked(file disk.File, buffer []byte, offset int64) ([]byte, error) {
 	}
 	end := len(buffer) - crc32.Size
 	if end < 0 || crc32.Checksum(buffer[:end], castagnoli) != binary.BigEndian.Uint32(buffer[end:]) {
-		return nil, errDamaged
+		return nil, ErrDamaged
 	}
 	return buffer[:end], nil
 }
@@ -86,7 +87,7 @@ func openIndex(dir disk.Dir, layout Layout, chainID chain.Hash, headerOf func(ch
 		if len(x.runs) == 0 {
 			x.firstRun = run
 		}
-		if err = x.loadRun(run, headerOf); errors.Is(err, errDamaged) {
+		if err = x.loadRun(run, headerOf); errors.Is(err, ErrDamaged) {
 			err, useless = x.close(), names
 			x.firstRun, x.runs, x.files = 0, nil, nil
 			break
@@ -117,12 +118,12 @@ func (x *index) loadRun(run uint32, headerOf func(chain.Hash) (chain.BatchHeader
 		b.count, b.maxExpires = binary.BigEndian.Uint32(listed[32:]), binary.BigEndian.Uint64(listed[36:])
 		b.run, b.first, b.gone = run, runLength(batches), !kept
 		if (kept && b.count != header.Count) || b.first+b.count < b.first {
-			return errDamaged
+			return ErrDamaged
 		}
 		batches = append(batches, b)
 	}
 	if x.runs = append(x.runs, batches); run != x.openRun() {
-		return errDamaged
+		return ErrDamaged
 	}
 	return nil
 }
@@ -150,7 +151,7 @@ func (f *runFile) readHead(format []byte, pages int) (list []byte, err error) {
 	}
 	headEnd := 4 + int64(binary.BigEndian.Uint32(length[:]))
 	if headEnd > size || headEnd < 4+crc32.Size {
-		return nil, errDamaged
+		return nil, ErrDamaged
 	}
 	head, err := readChecked(f.File, make([]byte, headEnd-4), 4)
 	if err != nil {
@@ -158,14 +159,14 @@ func (f *runFile) readHead(format []byte, pages int) (list []byte, err error) {
 	}
 	head, known := bytes.CutPrefix(head, format)
 	if !known || len(head) < 4*pages || (len(head)-4*pages)%listedBatchLen != 0 {
-		return nil, errDamaged
+		return nil, ErrDamaged
 	}
 	f.bounds[0] = uint32(headEnd)
 	for end := range slices.Chunk(head[:4*pages], 4) {
 		f.bounds = append(f.bounds, f.bounds[0]+binary.BigEndian.Uint32(end))
 	}
 	if !slices.IsSorted(f.bounds) || int64(f.bounds[pages]) != size {
-		return nil, errDamaged
+		return nil, ErrDamaged
 	}
 	return head[4*pages:], nil
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
@@ -59,7 +60,7 @@ func TestReceiptsFollowTheModel(t *testing.T) {
 		for step := range 60 {
 			name := m.step()
 			m.readChain()
-			if err := errors.Join(m.checkReceipts(), m.checkStatement(), m.checkAccounts()); err != nil {
+			if err := errors.Join(m.checkReceipts(), m.checkStatement(), m.checkAccounts(), m.checkNonces(), m.checkReverted()); err != nil {
 				t.Fatalf("seed %d, step %d (%s): %v", seed, step, name, err)
 			}
 		}
@@ -67,7 +68,7 @@ func TestReceiptsFollowTheModel(t *testing.T) {
 	for _, want := range []string{
 		"pending>committed", "pending>failed", "pending>dropped expired", "pending>dropped replaced", "committed>final", "committed>reverted",
 		"failed>dropped insufficient_funds", "failed>reverted", "reverted>committed", "reverted>failed", "reverted>dropped expired",
-		"reverted>dropped replaced", "lacks history",
+		"reverted>dropped replaced", "lacks history", "from before a snapshot", "listed as reverted", "dropped on demand",
 	} {
 		if seen[want] == 0 {
 			t.Errorf("no run had %q", want)
@@ -163,6 +164,7 @@ func (m *model) resend() {
 	for _, p := range m.payments {
 		want, wantErr := m.History.Receipt(p.id)
 		if wantErr != nil {
+			m.sendForgotten(p)
 			continue
 		}
 		submitted := false
@@ -171,6 +173,65 @@ func (m *model) resend() {
 			m.t.Fatalf("sent again, %+v got %+v, %v; submitted: %v", want, got, err, submitted)
 		}
 	}
+}
+
+// sendForgotten sends a payment that the node does not know, as if the pool refused it.
+func (m *model) sendForgotten(p *modelPayment) {
+	known := *p
+	known.admitted = true
+	truth, _ := m.expect(&known)
+	refusal := errors.New("too late")
+	got, err := m.History.Admit(&p.Payment, p.id, func() error { return refusal })
+	switch {
+	case truth.Status == chain.StatusDropped && got == truth && err == nil:
+		m.seen["dropped on demand"]++
+		p.admitted = true
+	case truth.Status == chain.StatusDropped || !errors.Is(err, refusal):
+		m.t.Fatalf("sent again, %+v got %+v, %v", truth, got, err)
+	}
+}
+
+func (m *model) checkNonces() error {
+	sender := m.Wallets[m.rng.IntN(3)].Public()
+	var next uint64
+	for _, at := range m.placed {
+		if at.From != sender {
+			continue
+		}
+		next++
+		got, err := m.History.ByNonce(sender, at.Nonce)
+		if gone := at.receipt.Height <= m.Base; gone != errors.Is(err, history.ErrGone) || (!gone && (got.Receipt != at.receipt || got.Payment != at.Payment)) {
+			return errors.Join(fmt.Errorf("nonce %d gave %+v, want %+v", at.Nonce, got.Receipt, at.receipt), err)
+		}
+	}
+	reverted := slices.ContainsFunc(m.payments, func(p *modelPayment) bool {
+		receipt, _ := m.History.Receipt(p.id)
+		return p.From == sender && p.Nonce == next && receipt.Status == chain.StatusReverted
+	})
+	if got, err := m.History.ByNonce(sender, next); reverted != (got.Receipt.Status == chain.StatusReverted) || reverted == errors.Is(err, history.ErrUnknown) {
+		return errors.Join(fmt.Errorf("the unused nonce %d gave %+v", next, got.Receipt), err)
+	}
+	return nil
+}
+
+func (m *model) checkReverted() error {
+	account := m.Wallets[m.rng.IntN(4)].Public()
+	page, err := m.History.Payments(history.Query{Account: account, Limit: 1000, NewestFirst: m.rng.IntN(2) == 0})
+	if err != nil {
+		return err
+	}
+	want := 0
+	for _, p := range m.payments {
+		if receipt, _ := m.History.Receipt(p.id); receipt.Status == chain.StatusReverted && (p.From == account || p.To == account) {
+			if want++; !slices.ContainsFunc(page.Reverted, func(row api.AccountPayment) bool { return row.Receipt == receipt }) {
+				return fmt.Errorf("%+v is not listed", receipt)
+			}
+		}
+	}
+	if m.seen["listed as reverted"] += want; len(page.Reverted) != want {
+		return fmt.Errorf("%d payments are listed as reverted, want %d", len(page.Reverted), want)
+	}
+	return nil
 }
 
 func (m *model) restart() {
@@ -202,7 +263,7 @@ func (m *model) readChain() {
 		for _, header := range m.Batches(m.Blocks[height].Header.Tip, block.Header.Tip) {
 			batch := must.Get(m.Books.Batch(header.ID()))
 			for i, claim := range batch.Claims(m.ChainID) {
-				r := chain.Receipt{ID: claim.Digest, Fork: block.Header.Fork, Height: block.Header.Height, Batch: header.ID(), Index: uint32(i)}
+				r := chain.Receipt{ID: claim.Digest, Fork: block.Header.Fork, Height: block.Header.Height, Batch: header.ID(), Index: uint32(i), Time: header.Time}
 				switch final := r.Height <= m.Final; {
 				case batch.Paid(i) && final:
 					r.Status = chain.StatusFinal
@@ -236,6 +297,9 @@ func (m *model) expect(p *modelPayment) (truth chain.Receipt, mayLack bool) {
 	for _, at := range m.placed {
 		switch {
 		case at.From != p.From || at.Nonce != p.Nonce:
+		case at.id == p.id && slices.Contains(m.Earlier, at.receipt.Height):
+			m.seen["from before a snapshot"]++
+			return at.receipt, false
 		case at.receipt.Height <= m.Base:
 			return chain.Receipt{}, true
 		case at.id == p.id:
@@ -265,7 +329,8 @@ func (m *model) checkReceipts() error {
 		}
 		if want.Status == chain.StatusReverted && !got.Batch.IsZero() {
 			if held, _, err := m.Books.Entry(got.Batch, int(got.Index)); err == nil && held == p.Payment {
-				want.Batch, want.Index = got.Batch, got.Index
+				header, _ := m.Books.BatchHeader(got.Batch)
+				want.Batch, want.Index, want.Time = got.Batch, got.Index, header.Time
 			}
 		}
 		if err != nil || got != want {

@@ -92,6 +92,24 @@ func (h *History) Rebased(base chain.Header) {
 	})
 }
 
+// Kept implements replica.Observer.
+func (h *History) Kept(header chain.Header, added []chain.BatchHeader) {
+	added = slices.Clone(added)
+	h.inbox.post(func() error {
+		for i := range added {
+			b, err := h.record(&added[i])
+			if err != nil {
+				return err
+			}
+			h.update(func() {
+				h.line.place(b, &header)
+				h.line.earlier = append(h.line.earlier, b)
+			})
+		}
+		return nil
+	})
+}
+
 // Pruned implements replica.Observer.
 func (h *History) Pruned(through chain.Header) {
 	h.inbox.post(func() error {
@@ -101,7 +119,10 @@ func (h *History) Pruned(through chain.Header) {
 		if err := h.checkAnnounced("pruned", &through); err != nil {
 			return err
 		}
-		h.update(func() { h.line.startAt(&through, 0) })
+		h.update(func() {
+			h.line.startAt(&through, 0)
+			h.line.forgetEarlier()
+		})
 		return h.dropRuns()
 	})
 }
@@ -136,6 +157,9 @@ func (h *History) Committed(header chain.Header, added []chain.BatchHeader) {
 		}
 		h.update(func() {
 			h.line.extend(&header, batches)
+			if header.Carrying {
+				h.incidents.noteCarry(header.Fork, &h.line)
+			}
 			h.events.add(event{name: api.EventBlock, data: h.line.describe(header.Height), batches: batches})
 		})
 		return nil
@@ -226,7 +250,7 @@ func (h *History) Finalized(header chain.Header) {
 				name: api.EventFinal, data: api.Final{Fork: header.Fork, Height: header.Height, Hash: header.Hash()},
 				batches: slices.Clone(h.line.added(h.line.final, header.Height)), closed: closed,
 			})
-			h.line.final = header.Height
+			h.line.finalize(header.Height)
 		})
 		// Once orphans are settled the replica stops listing them, so only the index can remember them.
 		if slices.ContainsFunc(h.index.open(), func(b *batch) bool { return b.height == 0 && !b.gone && b.Seq <= header.Tip.Seq }) {
@@ -251,7 +275,7 @@ func (h *History) Reset(oldFork, fork chain.Fork, checkpoint chain.Header) {
 				reset.Payments += uint64(b.count)
 			}
 			h.line.fork = max(h.line.fork, fork)
-			h.incidents.addReset(api.PastReset{Reset: reset, Time: at})
+			h.incidents.addReset(api.PastReset{Reset: reset, Time: at, Partial: !h.ready})
 			h.events.add(event{name: api.EventReset, data: reset, batches: discarded})
 		})
 		return nil

@@ -27,6 +27,10 @@ type held struct {
 	closed bool
 }
 
+func hold(p *chain.Payment, closed bool) held {
+	return held{from: p.From, to: p.To, amount: p.Amount, nonce: p.Nonce, expires: p.Expires, reference: p.Reference, closed: closed}
+}
+
 func (p held) payment() chain.Payment {
 	return chain.Payment{From: p.from, To: p.to, Amount: p.amount, Nonce: p.nonce, Expires: p.expires, Reference: p.reference}
 }
@@ -56,8 +60,25 @@ func (t *pending) add(id chain.Hash, p *chain.Payment) error {
 	if len(t.byID)-len(t.closed) >= MaxPending {
 		return ErrFull
 	}
-	t.byID[id] = held{from: p.From, to: p.To, amount: p.Amount, nonce: p.Nonce, expires: p.Expires, reference: p.Reference}
+	t.byID[id] = hold(p, false)
 	return nil
+}
+
+// addClosed remembers a dropped payment, so that its receipt and proof can be asked for by ID.
+func (t *pending) addClosed(id chain.Hash, p *chain.Payment) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.byID[id].closed {
+		t.byID[id], t.closed = hold(p, true), append(t.closed, id)
+		t.forgetOldest()
+	}
+}
+
+func (t *pending) forgetOldest() {
+	for len(t.closed) > MaxClosed {
+		delete(t.byID, t.closed[0])
+		t.closed, t.forgotten = t.closed[1:], t.forgotten+1
+	}
 }
 
 func (t *pending) remove(ids []chain.Hash) {
@@ -103,16 +124,13 @@ func (h *History) closePending(final block) closedRange {
 	}
 	slices.SortFunc(t.closed[before:], func(a, b chain.Hash) int { return bytes.Compare(a[:], b[:]) })
 	closed := closedRange{t.forgotten + uint64(before), t.forgotten + uint64(len(t.closed))}
-	for len(t.closed) > MaxClosed {
-		delete(t.byID, t.closed[0])
-		t.closed, t.forgotten = t.closed[1:], t.forgotten+1
-	}
+	t.forgetOldest()
 	return closed
 }
 
 // Admit takes a client's payment, whose signature is good, and returns its
-// receipt. It calls submit unless the payment is in a block or dropped. An error
-// from submit refuses the payment only if it is new.
+// receipt. It calls submit unless the payment is known to be in a block or dropped. An error
+// from submit refuses the payment only if it is new, and anchored data doesn't rule it out.
 func (h *History) Admit(p *chain.Payment, id chain.Hash, submit func() error) (chain.Receipt, error) {
 	w := h.Watch(id)
 	w.fromRun = h.firstRunFor(p)
@@ -126,8 +144,8 @@ func (h *History) Admit(p *chain.Payment, id chain.Hash, submit func() error) (c
 	case !lacksHistory(err):
 		return known, err
 	}
-	if err := submit(); err != nil {
-		return chain.Receipt{}, err
+	if refusal := submit(); refusal != nil {
+		return h.dropOrRefuse(p, id, refusal)
 	}
 	// A batch may have brought it meanwhile. None can while the lock is held.
 	h.mu.RLock()
@@ -141,6 +159,25 @@ func (h *History) Admit(p *chain.Payment, id chain.Hash, submit func() error) (c
 	}
 	record, err := w.lookUp()
 	return record.Receipt, err
+}
+
+// dropOrRefuse settles a payment that this node has forgotten or never saw. The payment itself
+// is all that a drop needs besides the chain, so whoever kept it can always get the receipt again.
+func (h *History) dropOrRefuse(p *chain.Payment, id chain.Hash, refusal error) (chain.Receipt, error) {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	if _, exists, _ := h.books.Final(p.From); !exists {
+		return chain.Receipt{}, refusal // there could be no proof, and anyone can make up a sender
+	}
+	record, err := h.fate(Record{Receipt: chain.Receipt{ID: id}, Payment: *p})
+	switch {
+	case err != nil && !lacksHistory(err):
+		return chain.Receipt{}, err
+	case record.Receipt.Status != chain.StatusDropped:
+		return chain.Receipt{}, refusal
+	}
+	h.pending.addClosed(id, p)
+	return record.Receipt, nil
 }
 
 // firstRunFor returns the oldest run that could hold a payment. For a new one

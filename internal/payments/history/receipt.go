@@ -14,6 +14,10 @@ type Record struct {
 	Payment chain.Payment
 	// Rival is the place of the anchored payment that used a dropped one's nonce, if any has.
 	Rival *chain.Receipt
+	// Parent is the block before the one that holds the payment, while that one is not anchored.
+	Parent *chain.Header
+	// WaitsFor is the sender's next nonce, if the payment is in no block and can't enter one before that is used.
+	WaitsFor *uint64
 	// settledBy is the seq of the batch that made a payment replaced or expired.
 	settledBy uint64
 }
@@ -25,7 +29,7 @@ func (h *History) Receipt(id chain.Hash) (chain.Receipt, error) {
 }
 
 // Record returns a payment's present receipt, and what a proof of it needs.
-func (h *History) Record(id chain.Hash) (Record, error) { return h.Watch(id).record() }
+func (h *History) Record(id chain.Hash) (Record, error) { return h.Watch(id).Record() }
 
 // A Watch asks for one receipt again and again, and does not search twice where it found nothing.
 type Watch struct {
@@ -39,14 +43,21 @@ func (h *History) Watch(id chain.Hash) *Watch { return &Watch{h: h, id: id} }
 
 // Receipt returns the present receipt.
 func (w *Watch) Receipt() (chain.Receipt, error) {
-	record, err := w.record()
+	record, err := w.Record()
 	return record.Receipt, err
 }
 
-func (w *Watch) record() (Record, error) {
+// Record returns the present receipt, and what stands behind it.
+func (w *Watch) Record() (Record, error) {
 	w.h.mu.RLock()
 	defer w.h.mu.RUnlock()
-	return w.lookUp()
+	record, err := w.lookUp()
+	if err == nil && !record.Receipt.Status.Decided() {
+		if sender, _, _ := w.h.books.Head(record.Payment.From); sender.Nonce < record.Payment.Nonce {
+			record.WaitsFor = &sender.Nonce
+		}
+	}
+	return record, err
 }
 
 func (w *Watch) lookUp() (Record, error) {
@@ -79,6 +90,7 @@ func (w *Watch) lookUp() (Record, error) {
 	case failure != nil:
 		return Record{}, failure
 	case found.Receipt.Height != 0:
+		found.Parent = h.line.block(found.Receipt.Height - 1).header
 		return found, nil
 	case found.Receipt.Status != "":
 		return h.fate(found)
@@ -122,9 +134,9 @@ func (h *History) standingOf(b *batch) standing {
 	case b.height == 0:
 		return standing{status: chain.StatusReverted}
 	case b.height <= h.line.final:
-		return standing{chain.StatusFinal, h.line.block(b.height).fork, b.height}
+		return standing{chain.StatusFinal, b.fork, b.height}
 	default:
-		return standing{chain.StatusCommitted, h.line.block(b.height).fork, b.height}
+		return standing{chain.StatusCommitted, b.fork, b.height}
 	}
 }
 
@@ -132,7 +144,7 @@ func (s standing) receipt(id chain.Hash, at place, paid bool) chain.Receipt {
 	if s.status == chain.StatusPending {
 		return chain.Receipt{ID: id, Status: s.status}
 	}
-	r := chain.Receipt{ID: id, Status: s.status, Fork: s.fork, Height: s.height, Batch: at.batch.ID, Index: at.index}
+	r := chain.Receipt{ID: id, Status: s.status, Fork: s.fork, Height: s.height, Batch: at.batch.ID, Index: at.index, Time: at.batch.time}
 	switch {
 	case paid:
 	case s.status == chain.StatusCommitted:
@@ -159,10 +171,10 @@ func (h *History) fate(open Record) (Record, error) {
 			return Record{}, err
 		case used == nil && h.line.holds(at):
 			return Record{}, ErrGone
-		case used == nil || rival.ID == open.Receipt.ID:
+		case used == nil || rival.Receipt.ID == open.Receipt.ID:
 			return Record{}, ErrBusy
 		case used.height <= h.line.final:
-			dropped.Rival = &rival
+			dropped.Rival = &rival.Receipt
 			// One that was already expired stays so, whatever comes later.
 			if !p.ExpiredAt(used.time) {
 				dropped.Receipt.Reason, dropped.settledBy = chain.ReasonReplaced, used.Seq
@@ -175,36 +187,4 @@ func (h *History) fate(open Record) (Record, error) {
 	}
 	dropped.settledBy = h.line.expiredBy(p)
 	return dropped, nil
-}
-
-// spender finds the payment on the chain, up to a seq, that used a nonce. A
-// sender's nonces there are consecutive, so one read tells how far back it is.
-func (h *History) spender(sender chain.Key, nonce, throughSeq uint64) (receipt chain.Receipt, in *batch, failure error) {
-	var skip uint64
-	err := h.index.find(search{table: byAccount, key: sender, last: lastRun, backward: true}, func(at place) bool {
-		if !at.sender || at.batch.height == 0 || at.batch.Seq > throughSeq {
-			return true
-		}
-		if skip > 0 {
-			skip--
-			return true
-		}
-		p, paid, err := h.read(at)
-		switch {
-		case err != nil:
-			failure = err
-		case p.From != sender:
-			return true
-		case p.Nonce == nonce:
-			receipt, in = h.standingOf(at.batch).receipt(p.ID(h.chainID), at, paid), at.batch
-		case p.Nonce > nonce:
-			skip = p.Nonce - nonce - 1
-			return true
-		}
-		return false
-	})
-	if err != nil {
-		failure = fmt.Errorf("read the receipt index: %w", err)
-	}
-	return receipt, in, failure
 }

@@ -55,7 +55,9 @@ type sighting struct {
 }
 
 // Payments returns a page of the payments to and from an account that are in blocks.
+// A page that reaches the newest block also has those that a reset has taken out of theirs.
 func (h *History) Payments(q Query) (api.AccountHistory, error) {
+	before := h.Chain()
 	page, found, err := h.findPage(q)
 	if err != nil {
 		return page, err
@@ -70,7 +72,20 @@ func (h *History) Payments(q Query) (api.AccountHistory, error) {
 			page.Payments = append(page.Payments, payment)
 		}
 	}
-	return page, nil
+	if atHead := (q.NewestFirst && q.Cursor == "") || (!q.NewestFirst && !page.More); q.FinalOnly || !atHead {
+		return page, nil
+	}
+	page.Reverted, page.RevertedMore, err = h.reverted(q.Account, q.Limit, func(*chain.Payment) bool { return true })
+	if err == nil && !h.stillAt(&before) {
+		err = ErrBusy // a payment that moved between the two lists could be in neither
+	}
+	return page, err
+}
+
+// stillAt reports that no reset or carry has come since an earlier summary.
+func (h *History) stillAt(before *Chain) bool {
+	now := h.Chain()
+	return now.Fork == before.Fork && now.Orphaned == before.Orphaned
 }
 
 func (h *History) findPage(q Query) (page api.AccountHistory, found []sighting, err error) {

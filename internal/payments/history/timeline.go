@@ -15,6 +15,7 @@ type batch struct {
 	maxExpires uint64
 	// height is that of the block that holds it now, or 0 for an orphan.
 	height chain.Height
+	fork   chain.Fork
 	count  uint32
 	// run and first are where the index has it, unless it is empty.
 	run, first uint32
@@ -36,6 +37,8 @@ type block struct {
 	// time is the tip's, and payments a running total.
 	time     chain.Time
 	payments uint64
+	// header is kept only from the final block on, for the proofs of the blocks above it.
+	header *chain.Header
 }
 
 // A timeline is the announced chain, and the batches that resets took off it.
@@ -45,6 +48,8 @@ type timeline struct {
 	// blocks starts with the base, and batches just after the base's tip.
 	blocks  []block
 	batches []*batch
+	// earlier are anchored batches from before a gap that a snapshot left. Only receipts are read from them.
+	earlier []*batch
 
 	orphans        map[chain.Hash]*batch
 	orphanPayments uint64
@@ -100,15 +105,35 @@ func (t *timeline) expiredBy(p *chain.Payment) uint64 {
 
 func (t *timeline) extend(header *chain.Header, added []*batch) {
 	next := t.head()
-	next.fork, next.hash, next.tip = header.Fork, header.Hash(), header.Tip
+	next.fork, next.hash, next.tip, next.header = header.Fork, header.Hash(), header.Tip, header
 	for _, b := range added {
-		b.height, b.hidden = header.Height, false
+		t.place(b, header)
 		next.time = b.time
 		next.payments += uint64(b.count)
-		t.adopt(b)
 	}
 	t.fork = max(t.fork, header.Fork)
 	t.blocks, t.batches = append(t.blocks, next), append(t.batches, added...)
+}
+
+// place records the block that holds a batch.
+func (t *timeline) place(b *batch, in *chain.Header) {
+	b.height, b.fork, b.hidden = in.Height, in.Fork, false
+	t.adopt(b)
+}
+
+// finalize moves the final height up.
+func (t *timeline) finalize(height chain.Height) {
+	for ; t.final < height; t.final++ {
+		t.blocks[t.final-t.base].header = nil
+	}
+}
+
+// forgetEarlier gives up all that is before the base.
+func (t *timeline) forgetEarlier() {
+	for _, b := range t.earlier {
+		b.gone = true
+	}
+	t.earlier = nil
 }
 
 // discardAbove cuts the chain back to a height, and returns the batches that it took off.
@@ -124,18 +149,16 @@ func (t *timeline) discardAbove(height chain.Height) []*batch {
 	return discarded
 }
 
-// startAt forgets all up to an anchored block, and if that is not on the chain, all after it too.
+// startAt makes an anchored block the base. What was announced up to it is anchored too, and becomes earlier.
 func (t *timeline) startAt(base *chain.Header, tipTime chain.Time) {
 	onChain := t.block(base.Height).hash == base.Hash()
 	passed := t.between(0, base.Tip.Seq)
-	for _, b := range passed {
-		b.gone = true
-	}
+	t.earlier = append(t.earlier, passed...)
 	if onChain {
 		t.blocks, t.batches = t.blocks[base.Height-t.base:], t.batches[len(passed):]
 	} else {
-		t.discardAbove(t.base)
-		t.blocks = []block{{fork: base.Fork, hash: base.Hash(), tip: base.Tip, time: tipTime}}
+		t.batches = nil
+		t.blocks = []block{{fork: base.Fork, hash: base.Hash(), tip: base.Tip, time: tipTime, header: base}}
 		t.final = base.Height
 	}
 	t.base, t.final, t.fork = base.Height, max(t.final, base.Height), max(t.fork, base.Fork)
@@ -177,7 +200,7 @@ func (t *timeline) describe(height chain.Height) api.Block {
 	this, parent := t.block(height), t.block(height-1)
 	described := api.Block{
 		Fork: this.fork, Height: height, Hash: this.hash, Parent: parent.hash, Status: chain.StatusCommitted,
-		Batches: make([]chain.Hash, 0, this.tip.Seq-parent.tip.Seq), Payments: this.payments - parent.payments,
+		Batches: make([]chain.Hash, 0, this.tip.Seq-parent.tip.Seq), Payments: this.payments - parent.payments, Time: this.time,
 	}
 	if height <= t.final {
 		described.Status = chain.StatusFinal

@@ -29,6 +29,9 @@ type Proof struct {
 	// Exactly one of these is set, and holds the block.
 	Certificate *chain.Certificate `json:"certificate,omitempty"`
 	Anchored    *anchor.Entry      `json:"anchored,omitempty"`
+
+	// Parent is the block before the certificate's. It shows that this block added the first batch, and not an earlier one.
+	Parent *chain.Header `json:"parent,omitempty"`
 }
 
 // An Inclusion is a Merkle path from a payment's result to a batch's receipts root.
@@ -42,10 +45,12 @@ type Inclusion struct {
 
 // A Verdict is what a proof shows.
 type Verdict struct {
-	// Receipt has a fork and height only if a certificate shows them.
+	// Receipt has a fork and height only if a certificate and its parent show them.
 	Receipt chain.Receipt
 	// Block is certified or anchored, and the outcome is settled in it or before it.
 	Block chain.Header
+	// Outdated says that the proof rests on a certificate though the anchor has passed its batch, so a firmer one exists.
+	Outdated bool
 }
 
 var (
@@ -87,16 +92,22 @@ func (c Checker) Verify(p *Proof, id chain.Hash, log *anchor.Log) (Verdict, erro
 		}
 		tip = p.Batches[i].ParentRef()
 	}
-	if p.Certificate != nil {
-		if receipt.Batch.IsZero() {
-			return Verdict{}, errors.New("only an anchored block can show that a payment was replaced or has expired")
-		}
-		receipt.Status, receipt.Fork, receipt.Height = chain.StatusFailed, block.Fork, block.Height
-		if p.Inclusion.Paid {
-			receipt.Status = chain.StatusCommitted
-		}
+	if p.Certificate == nil {
+		return Verdict{Receipt: receipt, Block: block}, nil
 	}
-	return Verdict{receipt, block}, nil
+	if receipt.Batch.IsZero() {
+		return Verdict{}, errors.New("only an anchored block can show that a payment was replaced or has expired")
+	}
+	if receipt.Status = chain.StatusFailed; p.Inclusion.Paid {
+		receipt.Status = chain.StatusCommitted
+	}
+	if p.Parent != nil {
+		if p.Parent.Hash() != block.Parent || p.Parent.Tip.Seq >= p.Batches[0].Seq {
+			return Verdict{}, errors.New("the certificate is not that of the block that added the payment")
+		}
+		receipt.Fork, receipt.Height = block.Fork, block.Height
+	}
+	return Verdict{Receipt: receipt, Block: block, Outdated: p.Batches[0].Seq <= log.Checkpoint().Tip.Seq}, nil
 }
 
 // outcome returns the receipt that holds if the first batch is anchored.
@@ -109,7 +120,7 @@ func (c Checker) outcome(p *Proof, id chain.Hash) (chain.Receipt, error) {
 	case in == nil:
 		return receipt, checkExpired(&p.Payment, batch, p.Account)
 	case in.Rival == nil:
-		receipt.Batch, receipt.Index, receipt.Reason = batch.ID(), in.Index, chain.ReasonInsufficientFunds
+		receipt.Batch, receipt.Index, receipt.Time, receipt.Reason = batch.ID(), in.Index, batch.Time, chain.ReasonInsufficientFunds
 		if in.Paid {
 			receipt.Status, receipt.Reason = chain.StatusFinal, ""
 		}

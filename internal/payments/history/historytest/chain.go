@@ -37,6 +37,8 @@ type Chain struct {
 	// Blocks are the present chain's, by height. Final is anchored, and history starts after Base.
 	Blocks      []chain.Certificate
 	Final, Base chain.Height
+	// Earlier are the heights that the node still has from before it took a snapshot.
+	Earlier []chain.Height
 	// Orphans are the batches that the last reset discarded and that are not yet carried.
 	Orphans []chain.BatchHeader
 	// Store and Dir are what survives a Restart.
@@ -166,12 +168,17 @@ func (c *Chain) Reset() {
 
 // Prune drops history up to an anchored height.
 func (c *Chain) Prune(height chain.Height) {
-	c.Base = height
+	if height > c.Base {
+		c.Base, c.Earlier = height, nil
+	}
 	c.announce(func(h *history.History) { h.Pruned(c.Blocks[height].Header) })
 }
 
 // Join ends a silence as a snapshot would: history starts anew at the final block.
 func (c *Chain) Join() {
+	for height := c.Base + 1; height <= min(c.Final, c.History.Chain().Height); height++ {
+		c.Earlier = append(c.Earlier, height)
+	}
 	c.Silent, c.Base = false, c.Final
 	c.announce(func(h *history.History) { h.Rebased(c.Blocks[c.Base].Header) })
 	c.repeat(c.Base, c.Head().Height)
@@ -191,6 +198,9 @@ func (c *Chain) Restart() {
 		Genesis: c.Genesis, Books: cmp.Or[history.Books](c.WrappedBooks, c.Books), Store: c.Store, Dir: c.Dir, Session: c.starts,
 		Now: func() chain.Time { return c.Now }, Layout: history.TinyLayout,
 	}))
+	for _, height := range c.Earlier {
+		c.History.Kept(c.Blocks[height].Header, c.Batches(c.Blocks[height-1].Header.Tip, c.Blocks[height].Header.Tip))
+	}
 	c.History.Rebased(c.Blocks[c.Base].Header)
 	c.History.Orphaned(c.Orphans)
 	c.repeat(c.Base, c.Head().Height)
