@@ -78,6 +78,8 @@ func (r *Receipt) AppendJSON(buf []byte) []byte {
 	if !r.Batch.IsZero() {
 		buf = hex.AppendEncode(append(buf, `,"batch":"`...), r.Batch[:])
 		buf = strconv.AppendUint(append(buf, `","index":`...), uint64(r.Index), 10)
+	}
+	if r.Time != 0 {
 		buf = strconv.AppendInt(append(buf, `,"time":`...), int64(r.Time), 10)
 	}
 	if r.Reason != "" {

@@ -22,6 +22,7 @@ paths:
       summary: Send one payment, or an array of up to 1,000
       description: |
         Sending a payment again, to any node, is always safe. One that is already known gets its present receipt.
+        So does one that anchored data rules out, even if this node never saw it: it is `dropped`, and its proof can then be fetched.
         A node that is cut off from the validators answers the whole call with 503 `cut_off`.
       requestBody:
         required: true
@@ -114,17 +115,28 @@ paths:
                 type: object
                 required: [payments, next, more, from_height]
                 properties:
-                  payments:
+                  payments: {type: array, items: {$ref: "#/components/schemas/AccountPayment"}}
+                  reverted:
                     type: array
-                    items:
-                      type: object
-                      required: [payment, receipt]
-                      properties:
-                        payment: {$ref: "#/components/schemas/Payment"}
-                        receipt: {$ref: "#/components/schemas/Receipt"}
+                    description: Up to `limit` payments that a reset took out of their blocks, newest first. Only on a `committed` page that reaches the newest block.
+                    items: {$ref: "#/components/schemas/AccountPayment"}
+                  reverted_more: {type: boolean, description: There may be older reverted payments.}
                   next: {type: string, description: "The cursor to go on from, now or later."}
                   more: {type: boolean, description: There are more payments already.}
                   from_height: {type: integer, description: The first block that this node still has.}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/accounts/{address}/nonces/{nonce}:
+    get:
+      operationId: getNonce
+      summary: The payment that used a sender's nonce
+      description: It is in a block, or reverted. 404 if the nonce is unused, and 410 if it was used before the node's history begins.
+      parameters:
+        - $ref: "#/components/parameters/Address"
+        - {name: nonce, in: path, required: true, schema: {type: integer, format: int64, minimum: 0}}
+      responses:
+        "200":
+          description: The payment and its receipt.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AccountPayment"}}}
         default: {$ref: "#/components/responses/Failure"}
   /v1/status:
     get:
@@ -351,6 +363,14 @@ components:
         batch: {$ref: "#/components/schemas/Hex32"}
         index: {type: integer, description: The payment's place in the batch.}
         reason: {type: string, enum: [insufficient_funds, replaced, expired]}
+        time: {type: integer, format: int64, description: "The batch's, in Unix milliseconds."}
+        waits_for_nonce: {type: integer, format: int64, description: "In a lookup by ID: the sender's next nonce, if that is below this payment's."}
+    AccountPayment:
+      type: object
+      required: [payment, receipt]
+      properties:
+        payment: {$ref: "#/components/schemas/Payment"}
+        receipt: {$ref: "#/components/schemas/Receipt"}
     AccountState:
       type: object
       required: [balance, nonce, exists, height]
@@ -370,6 +390,7 @@ components:
         status: {type: string, enum: [committed, final]}
         batches: {$ref: "#/components/schemas/Hashes"}
         payments: {type: integer, description: How many the batches hold.}
+        time: {type: integer, format: int64, description: "That of the newest batch up to this block, in Unix milliseconds."}
     Final:
       type: object
       description: Every block up to this one is anchored.
@@ -388,6 +409,7 @@ components:
         first_discarded: {type: integer}
         last_discarded: {type: integer}
         payments_rolled_back: {type: integer}
+        partial: {type: boolean, description: "This node did not see all that was discarded, and completed the figures from the carry. The true ones may be higher."}
         time: {$ref: "#/components/schemas/Millis"}
     Header:
       type: object
@@ -429,7 +451,7 @@ components:
         signature: {$ref: "#/components/schemas/Hex64"}
     Proof:
       type: object
-      description: It has either inclusion or account, about the first of batches, and either certificate or anchored.
+      description: It has either inclusion or account, about the first of batches, and either certificate or anchored. parent is the block before the certificate's.
       required: [payment, batches]
       properties:
         payment: {$ref: "#/components/schemas/Payment"}
@@ -458,6 +480,7 @@ components:
                 properties: {balance: {$ref: "#/components/schemas/Decimal"}, nonce: {type: integer, format: int64}}
             path: {type: array, nullable: true, items: {$ref: "#/components/schemas/Hex32"}}
         batches: {type: array, description: Up to the block's tip., items: {$ref: "#/components/schemas/BatchHeader"}}
+        parent: {$ref: "#/components/schemas/Header"}
         certificate:
           type: object
           required: [header, round, step, signers, signatures]

@@ -185,7 +185,7 @@ func (m *model) sendForgotten(p *modelPayment) {
 	switch {
 	case truth.Status == chain.StatusDropped && got == truth && err == nil:
 		m.seen["dropped on demand"]++
-		p.admitted = true
+		p.admitted, p.last = true, got // no event tells of a payment that the node had forgotten
 	case truth.Status == chain.StatusDropped || !errors.Is(err, refusal):
 		m.t.Fatalf("sent again, %+v got %+v, %v", truth, got, err)
 	}
