@@ -51,6 +51,7 @@ func (w *world) healQuorum() demand {
 			n.start()
 		}
 	}
+	w.connect(func(n *node) bool { return up[n.id] })
 	w.note("quorum healed", "without", absent)
 	for _, n := range absent {
 		if w.dice.chance(0.5) {

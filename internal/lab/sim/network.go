@@ -18,6 +18,8 @@ type network struct {
 	jitter        time.Duration
 	partitions    []*partition
 	filters       []*filter
+	// severed has the links that can't be made.
+	severed map[pair]bool
 }
 
 // A partition loses what one side sends to the other, and unless it is oneWay, the replies too.
@@ -69,7 +71,7 @@ func (w *world) relink(nodes ...*node) {
 
 func (w *world) relinkPair(a, b *node) {
 	pa, pb := a.process, b.process
-	mayStay := pa != nil && pb != nil && (pa.wanted[b.id] || pb.wanted[a.id])
+	mayStay := pa != nil && pb != nil && (pa.wanted[b.id] || pb.wanted[a.id]) && !w.severed[pairOf(a, b)]
 	mayOpen := mayStay
 	for _, p := range w.partitions {
 		if p.side[a] != p.side[b] {

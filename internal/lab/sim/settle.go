@@ -19,6 +19,7 @@ func (w *world) demandSettlement() {
 		n.retired = false
 		n.start()
 	}
+	w.connect(func(n *node) bool { return !n.faulty() })
 	if w.plan.manyLostDisks {
 		w.forceReset() // it frees nodes that can't recover without each other
 	}
