@@ -151,7 +151,7 @@ func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 	}
 	if len(m.Payments) > 0 {
 		// The sender keeps what doesn't fit, so a full pool is nobody's fault.
-		if err := r.cfg.Pool.Offer(from, r.now, m.Payments); !errors.Is(err, pool.ErrFull) {
+		if err := r.cfg.Pool.Offer(r.offerer(from), r.now, m.Payments); !errors.Is(err, pool.ErrFull) {
 			r.complain(p, err)
 		}
 	}

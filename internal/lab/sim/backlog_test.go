@@ -9,7 +9,7 @@ import (
 func TestPaymentsBehindAGapLeaveBlocksFull(t *testing.T) {
 	t.Parallel()
 	const maxBatch, blocks, unblocked = 100, 6, payingWallets - 1
-	play(t, 3, func(p *plan) { p.maxBatch, p.paymentGap = maxBatch, 24*time.Hour }, func(w *world) {
+	play(t, 3, func(p *plan) { p.maxBatch, p.paymentGap, p.rich = maxBatch, 24*time.Hour, true }, func(w *world) {
 		w.wallets.stopped = true
 		w.commitBlocks(2)
 		for nonce := range uint64(blocks * maxBatch) {

@@ -17,7 +17,7 @@ func playLarge(t *testing.T, maxBatch int, script func(*world)) {
 	t.Helper()
 	p := quietPlan(1)
 	noWallets(&p)
-	p.validators, p.maxValidators, p.maxBatch = largeSet, largeSet, maxBatch
+	p.validators, p.maxValidators, p.maxBatch, p.rich = largeSet, largeSet, maxBatch, true
 	if v := simulate(p, nil, script).Violation; v != nil {
 		t.Fatal(v)
 	}

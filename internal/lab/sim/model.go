@@ -83,7 +83,7 @@ func newModel(w *world, opening []ledger.Wallet) *model {
 	genesis := w.genesis.Header()
 	first := &batchState{header: w.genesis.Batch(), accounts: map[chain.Key]chain.Account{w.genesis.FeeAccount: {}}}
 	for _, wallet := range opening {
-		if wallet.Balance == openingBalance {
+		if wallet.Balance >= openingBalance {
 			first.accounts[wallet.Address] = chain.Account{Balance: wallet.Balance}
 		}
 	}

@@ -1,5 +1,3 @@
-//go:build findings
-
 package sim
 
 import (
@@ -12,11 +10,11 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-// 18 keys with no stake and no money (the default is 32 guests) stop forwarded payments.
+// 18 keys with no stake and no money (the default is 32 guests) try to stop forwarded payments.
 //
-// Each peer may take half the room that is left for offers, so 18 take it all. Their junk names a real sender
-// with a nonce gap, so it is parked: never verified, so never barred, and kept for 10 s.
-func TestFindingGuestsFillTheOfferPool(t *testing.T) {
+// Each offers half the room that the others have left. Their junk names a real sender with a nonce gap,
+// so it is never verified and they are never barred. A follower's payment must still commit in time.
+func TestGuestsFillTheOfferPool(t *testing.T) {
 	for _, guests := range []int{0, 18} {
 		t.Run(fmt.Sprint(guests, "_guests"), func(t *testing.T) {
 			once(t, 0, func(p *plan) { p.spares, p.paymentGap = 1, 24*time.Hour }, func(w *world) {

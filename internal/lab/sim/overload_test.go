@@ -12,7 +12,7 @@ func TestOverloadLeavesNoAcceptedPaymentBehind(t *testing.T) {
 	const validators, maxBatch, tick, overload, longest = 60, 1 << 16 / 60 / 2, 50 * time.Millisecond, 30 * time.Second, 6 * time.Second
 	p := quietPlan(1)
 	p.validators, p.maxValidators, p.maxBatch, p.extraWallets = validators, validators, maxBatch, 5*maxBatch
-	p.paymentGap, p.snapshotEvery = 24*time.Hour, 1000
+	p.paymentGap, p.snapshotEvery, p.rich = 24*time.Hour, 1000, true
 	result := simulate(p, nil, func(w *world) {
 		w.commitBlocks(2)
 		type sent struct {

@@ -29,6 +29,8 @@ type plan struct {
 	paymentGap       time.Duration
 	// extraWallets pay only when a script has them.
 	extraWallets int
+	// rich gives each paying wallet enough for any script, since only payments that pay can fill a batch.
+	rich bool
 
 	chaos, faultGap time.Duration
 	faults          []string

@@ -159,7 +159,7 @@ func TestEachRoundThatFailsWithItsProposerPresentHalvesOneBatch(t *testing.T) {
 	t.Parallel()
 	const maxBatch = 64
 	// With seven validators, no proposer comes round again.
-	shape := func(p *plan) { p.validators, p.maxBatch, p.paymentGap = 7, maxBatch, 24*time.Hour }
+	shape := func(p *plan) { p.validators, p.maxBatch, p.paymentGap, p.rich = 7, maxBatch, 24*time.Hour, true }
 	for failed, want := range map[chain.Round]int{1: maxBatch / 2, 2: maxBatch / 4, 5: maxBatch / 16} {
 		play(t, 1, shape, func(w *world) {
 			turn := w.awaitTurn(anyTurn)

@@ -45,10 +45,14 @@ type place struct {
 
 func (w *world) openWallets() (opening []ledger.Wallet) {
 	w.wallets = wallets{nonces: make([]uint64, payingWallets), byID: map[chain.Hash]*payment{}}
+	balance := uint64(openingBalance)
+	if w.plan.rich {
+		balance <<= 20
+	}
 	for i := range payingWallets + w.plan.extraWallets {
 		w.wallets.keys = append(w.wallets.keys, w.newKey())
 		if i > 0 { // wallet 0 exists only once it is paid
-			opening = append(opening, ledger.Wallet{Address: w.wallets.keys[i].Public(), Balance: openingBalance})
+			opening = append(opening, ledger.Wallet{Address: w.wallets.keys[i].Public(), Balance: balance})
 		}
 	}
 	for range idleWallets {

@@ -40,7 +40,8 @@ func sameAccounts(t must.Test, s *State, m *ledgertest.Model) {
 		}
 	}
 	address := func(n int) *chain.Key { return new(ledgertest.Address(n)) }
-	for n, got := range s.Nonces(len(m.Order)+40, address) {
+	for n, account := range s.Accounts(len(m.Order)+40, address) {
+		got := account.Nonce
 		if want, exists := m.Accounts[*address(n)]; exists != (got != NoAccount) || (exists && got != want.Nonce) {
 			t.Fatalf("address %d has nonce %d, want %d %t", n, got, want.Nonce, exists)
 		}

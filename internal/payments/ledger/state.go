@@ -41,6 +41,16 @@ func (s *State) At() chain.BatchRef { return s.at }
 // Len returns the number of accounts.
 func (s *State) Len() int { return s.accounts.len }
 
+// Size is Len for any caller.
+func (s *State) Size() int {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.standIn != nil {
+		return s.standIn.Size()
+	}
+	return s.Len()
+}
+
 // Account returns an account and the batch after which it was so.
 func (s *State) Account(address chain.Key) (account chain.Account, exists bool, at chain.BatchRef) {
 	s.mu.RLock()
@@ -58,33 +68,33 @@ func (s *State) Account(address chain.Key) (account chain.Account, exists bool, 
 // NoAccount stands for the nonce of an address that has no account.
 const NoAccount = math.MaxUint64
 
-// Nonces returns the next nonce of n addresses, several times faster than Account
+// Accounts returns the accounts of n addresses, several times faster than Account
 // would. Like Account it is safe for anyone, but an Apply may come midway.
-func (s *State) Nonces(n int, address func(i int) *chain.Key) []uint64 {
-	nonces := make([]uint64, n)
+func (s *State) Accounts(n int, address func(i int) *chain.Key) []chain.Account {
+	accounts := make([]chain.Account, n)
 	var addresses [window]chain.Key
 	for from := 0; from < n; from += window {
 		run := addresses[:min(window, n-from)]
 		for i := range run {
 			run[i] = *address(from + i)
 		}
-		s.readNonces(run, nonces[from:])
+		s.readAccounts(run, accounts[from:])
 	}
-	return nonces
+	return accounts
 }
 
-func (s *State) readNonces(addresses []chain.Key, into []uint64) {
+func (s *State) readAccounts(addresses []chain.Key, into []chain.Account) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.standIn != nil {
-		s.standIn.readNonces(addresses, into)
+		s.standIn.readAccounts(addresses, into)
 		return
 	}
 	var indexes [window]int
 	s.findAll(addresses, indexes[:len(addresses)])
 	for i, index := range indexes[:len(addresses)] {
-		if into[i] = NoAccount; index != absent {
-			into[i] = s.accounts.at(index).Nonce
+		if into[i].Nonce = NoAccount; index != absent {
+			into[i] = *s.accounts.at(index)
 		}
 	}
 }

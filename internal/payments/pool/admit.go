@@ -24,6 +24,8 @@ const (
 	due kind = iota
 	// One that is ahead needs earlier nonces, which may be at other nodes or nowhere.
 	ahead
+	// A rationed one may pay no fee, or would open an account while those are scarce.
+	rationed
 	kinds
 )
 
@@ -68,30 +70,67 @@ func (p *Pool) QueueStands(now chain.Time) bool {
 	return p.own.backlog.stands(now)
 }
 
+// Pause stops the pool from taking and proposing any payments but salvaged ones, or lets it go on.
+func (p *Pool) Pause(paused bool) { p.paused.Store(paused) }
+
 // Backlogged returns ErrFull if Submit would refuse a payment because the chain
 // is not keeping up. A caller can then skip its signature check.
 func (p *Pool) Backlogged(now chain.Time, payment *chain.Payment, id chain.Hash) error {
-	if !p.QueueStands(now) {
+	p.mu.Lock()
+	pressed := p.own.backlog.stands(now) || len(p.own.refused) > 0 || p.paused.Load()
+	p.mu.Unlock()
+	if !pressed {
 		return nil
 	}
-	next, _ := p.head.HeadNonce(payment.From)
+	account, _, _ := p.head.Head(payment.From)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if _, known := p.own.ids[id]; known || payment.Nonce < next {
+	if _, known := p.own.ids[id]; known || payment.Nonce < account.Nonce {
 		return nil
 	}
-	return p.own.refuseBacklog(now, payment, next)
+	return p.refuseBacklog(now, payment, account.Nonce)
 }
 
-var errBacklog = fmt.Errorf("%w: blocks are not keeping up with this node's payments", ErrFull)
+var (
+	errBacklog = fmt.Errorf("%w: blocks are not keeping up with this node's payments", ErrFull)
+	errBehind  = fmt.Errorf("%w, and an earlier nonce of this sender's was refused or is missing; send the lowest first", errBacklog)
+	errPaused  = fmt.Errorf("%w: this node's disk has no room for more until a proof is anchored or space is freed", ErrFull)
+)
 
-func (l *ownList) refuseBacklog(now chain.Time, payment *chain.Payment, next uint64) error {
+// A refusal is the lowest nonce of a sender's that the backlog has lately turned away.
+type refusal struct {
+	nonce uint64
+	at    chain.Time
+}
+
+// lapsed keeps a refusal short, since its signature was never checked and the nonce may go to another node.
+func (r refusal) lapsed(now chain.Time) bool { return now.Sub(r.at) > queueStands }
+
+func (p *Pool) refuseBacklog(now chain.Time, payment *chain.Payment, next uint64) error {
+	if p.paused.Load() {
+		return errPaused
+	}
+	l := &p.own
 	b, k := &l.backlog, kindOf(payment.Nonce, next)
-	if !b.stands(now) || b.waiting[k] < b.limit {
-		return nil
+	r, refused := l.refused[payment.From]
+	if refused = refused && r.nonce >= next && !r.lapsed(now); refused && payment.Nonce > r.nonce {
+		return errBehind
 	}
-	if k == due && l.senders[payment.From].count > 0 {
-		return nil // it frees payments that were already accepted
+	if b.stands(now) {
+		from := l.senders[payment.From]
+		if k == ahead && from.stalled && payment.Nonce > max(next, from.runEnd) {
+			return errBehind
+		}
+		// A due payment whose sender has others here frees payments that were already accepted.
+		if b.waiting[k] >= b.limit && (k != due || from.count == 0) {
+			if payment.Nonce >= from.runEnd && len(l.refused) < p.limits.Own {
+				l.refused[payment.From] = refusal{payment.Nonce, now}
+			}
+			return errBacklog
+		}
 	}
-	return errBacklog
+	if refused && payment.Nonce == r.nonce {
+		delete(l.refused, payment.From)
+	}
+	return nil
 }

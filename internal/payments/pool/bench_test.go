@@ -24,7 +24,7 @@ func traffic(count int) []chain.Payment {
 func offerAll(r *rig, raw []byte) {
 	peer := 0
 	for message := range slices.Chunk(raw, 10*chain.PaymentSize) {
-		_ = r.Offer(key(peer%150), 0, message)
+		_ = r.Offer(seat(peer%150), 0, message)
 		peer++
 	}
 }

@@ -49,9 +49,9 @@ func (p *Pool) Check(most int) {
 		}
 		if len(forged) > 0 && forged[0] == claim {
 			forged = forged[1:]
-			l.barredUntil[o.peer] = o.arrived.Add(barTime)
-			p.lineup.drop(o)
-		} else if l.checked = append(l.checked, *o); !o.rival {
+			l.barredUntil[o.peer.Key] = o.arrived.Add(barTime)
+			p.lineup.dropForged(o)
+		} else if l.checked = append(l.checked, *o); o.fills() {
 			l.filled++
 		}
 	}
@@ -79,9 +79,10 @@ func (p *Pool) takeReady(most int) []offer {
 		p.mu.Lock()
 		offers = p.offers.dequeue(offers[:0], siftAtOnce)
 		p.mu.Unlock()
-		for i, next := range p.offerNonces(offers) {
-			if o := &offers[i]; next != ledger.NoAccount && o.Nonce >= next && ledger.Timely(&o.Payment, o.arrived) {
-				line.add(o, next)
+		for i, account := range p.offerAccounts(offers) {
+			if o := &offers[i]; account.Nonce != ledger.NoAccount && o.Nonce >= account.Nonce && ledger.Timely(&o.Payment, o.arrived) {
+				o.balance, o.rationed = account.Balance, p.opensScarce(&o.Payment)
+				line.add(o, account.Nonce)
 			} else {
 				line.dropped = append(line.dropped, o.peer)
 			}

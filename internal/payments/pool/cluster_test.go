@@ -53,7 +53,7 @@ func (m *market) second(start chain.Time, rate int) []chain.Payment {
 	now, proposer := start+1000, m.pools[m.rng.IntN(len(m.pools))]
 	share := func(node int) int { return max(marketBatch/len(m.pools), m.settled[node]) + 1 }
 	for node, p := range m.pools {
-		_ = proposer.Offer(key(node), now, p.Forward(uint64(now), 0, min(marketBatch, 2*share(node))))
+		_ = proposer.Offer(seat(node), now, p.Forward(uint64(now), 0, min(marketBatch, 2*share(node))))
 	}
 	proposer.Check(unlimited)
 	batch := proposer.Select(now, marketBatch)

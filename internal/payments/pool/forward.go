@@ -28,8 +28,8 @@ const NoSlot = 0
 // slot, which names one proposer's turn, nor for the slot pending, whose batch may hold them.
 // While pending has had its whole quota, it returns none.
 // They are in order of arrival. A slot gets at most quota of each kind: the oldest
-// that are due, and of the rest those nearest their sender's next nonce. Stuck
-// payments wait until their sender's nonce moves.
+// that are due, and of the rest those nearest their sender's next nonce. It gets
+// only a ration of those that may pay no fee, the richest senders' first. Stuck payments wait until their sender's nonce moves.
 func (p *Pool) Forward(slot, pending uint64, quota int) []byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -37,7 +37,7 @@ func (p *Pool) Forward(slot, pending uint64, quota int) []byte {
 	var skipped uint8
 	if i := p.own.turnIndex(pending); i >= 0 {
 		before := &p.own.turns[i]
-		if slices.Max(before.sent[:]) >= before.quota {
+		if max(before.sent[due], before.sent[ahead]) >= before.quota {
 			return nil // it will leave some out, and newer payments must not get ahead of those
 		}
 		skipped = before.mark
@@ -56,14 +56,23 @@ func (p *Pool) Forward(slot, pending uint64, quota int) []byte {
 	t.scanned = len(payments)
 	for k, indexes := range chosen {
 		room := max(0, quota-t.sent[k])
-		if len(indexes) > room && room > 0 && kind(k) == ahead {
+		if kind(k) == rationed {
+			room = max(0, min(quota, ration(t.sent[due]+t.sent[ahead]))-t.sent[k])
+		}
+		if len(indexes) > room && room > 0 && kind(k) != due {
 			distance := func(i int) uint64 { return payments[i].Nonce - payments[i].next }
-			slices.SortFunc(indexes, func(a, b int) int { return cmp.Or(cmp.Compare(distance(a), distance(b)), a-b) })
+			slices.SortFunc(indexes, func(a, b int) int {
+				richer := 0
+				if kind(k) == rationed {
+					richer = cmp.Compare(payments[b].balance, payments[a].balance)
+				}
+				return cmp.Or(cmp.Compare(distance(a), distance(b)), richer, a-b)
+			})
 		}
 		chosen[k] = indexes[:min(len(indexes), room)]
 		t.sent[k] += len(chosen[k])
 	}
-	all := append(chosen[due], chosen[ahead]...)
+	all := slices.Concat(chosen[:]...)
 	if len(all) == 0 {
 		return nil
 	}

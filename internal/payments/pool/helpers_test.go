@@ -11,7 +11,10 @@ import (
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
-const unlimited = 1 << 30
+const (
+	unlimited = 1 << 30
+	plenty    = 1 << 50
+)
 
 // marks is a verifier for which a signature is good unless its first byte is set.
 type marks struct{ checked atomic.Int64 }
@@ -30,7 +33,8 @@ func (m *marks) Forged(claims []chain.Claim) (forged []int) {
 	return forged
 }
 
-// rig is a pool on a ledger of nonces, in which every sender exists unless it is closed.
+// rig is a pool on a ledger of nonces, in which every sender exists unless it is closed,
+// and has plenty unless its balance is set.
 type rig struct {
 	*Pool
 	t        testing.TB
@@ -38,30 +42,39 @@ type rig struct {
 	ledger   sync.RWMutex
 	nonces   map[chain.Key]uint64
 	closed   map[chain.Key]bool
+	balances map[chain.Key]uint64
+	opened   int
 }
 
 func newRig(t testing.TB, limits Limits) *rig {
-	r := &rig{t: t, nonces: map[chain.Key]uint64{}, closed: map[chain.Key]bool{}}
+	r := &rig{t: t, nonces: map[chain.Key]uint64{}, closed: map[chain.Key]bool{}, balances: map[chain.Key]uint64{}}
 	r.Pool = New(chain.Hash{}, &r.verifier, r, limits)
 	return r
 }
 
-func (r *rig) HeadNonces(n int, address func(int) *chain.Key) []uint64 {
-	nonces := make([]uint64, n)
-	for i := range nonces {
-		next, exists := r.HeadNonce(*address(i))
-		if nonces[i] = next; !exists {
-			nonces[i] = ledger.NoAccount
+func (r *rig) HeadAccounts(n int, address func(int) *chain.Key) []chain.Account {
+	accounts := make([]chain.Account, n)
+	for i := range accounts {
+		account, exists, _ := r.Head(*address(i))
+		if accounts[i] = account; !exists {
+			accounts[i].Nonce = ledger.NoAccount
 		}
 	}
-	return nonces
+	return accounts
 }
 
-func (r *rig) HeadNonce(key chain.Key) (uint64, bool) {
+func (r *rig) Head(key chain.Key) (chain.Account, bool, chain.BatchRef) {
 	r.ledger.RLock()
 	defer r.ledger.RUnlock()
-	return r.nonces[key], !r.closed[key]
+	balance, set := r.balances[key]
+	if !set {
+		balance = plenty
+	}
+	return chain.Account{Nonce: r.nonces[key], Balance: balance}, !r.closed[key], chain.BatchRef{}
 }
+
+func (r *rig) HeadSize() int { return 1 + r.opened }
+func (r *rig) Fee() uint64   { return 1 }
 
 func (r *rig) commit(payments []chain.Payment) {
 	r.ledger.Lock()
@@ -85,10 +98,13 @@ func (r *rig) submit(now chain.Time, payments ...chain.Payment) {
 
 func (r *rig) offer(peer int, now chain.Time, payments ...chain.Payment) {
 	r.t.Helper()
-	if err := r.Offer(key(peer), now, encode(payments...)); err != nil {
+	if err := r.Offer(seat(peer), now, encode(payments...)); err != nil {
 		r.t.Fatal(err)
 	}
 }
+
+// seat is a validator with next to no stake.
+func seat(i int) Peer { return Peer{key(i), 1e-9} }
 
 func key(i int) (k chain.Key) {
 	binary.BigEndian.PutUint64(k[:], uint64(i))

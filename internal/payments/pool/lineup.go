@@ -11,15 +11,25 @@ import (
 // A lineup sorts offers as they arrive, so that only those with no nonce gap before
 // them are verified and streamed. It is a guess at the next batch, and Select decides.
 type lineup struct {
-	// next is each sender's nonce after the proposed batch and the offers let through.
-	next map[senderTag]uint64
+	fee   uint64
+	batch int
+	// senders has each sender's place after the proposed batch and the offers let through.
+	senders map[senderTag]line
+	// idle counts, since the head last moved, each validator's offers that may pay nothing, and under no key all guests'.
+	idle map[chain.Key]int
 	// ready are worth verifying. parked wait for an earlier nonce, if parkedAt lists them.
 	ready, parked []offer
 	parkedAt      map[spot]int
 	// known has the fingerprint of every offer that is lined up or checked.
 	known map[uint64]struct{}
 	// dropped has the peer of each offer that was let go and is not yet counted.
-	dropped []chain.Key
+	dropped []Peer
+}
+
+type line struct {
+	next, spent uint64
+	// byGuest says that a guest moved it. Its offer may be forged, so it never makes a validator's look idle.
+	byGuest bool
 }
 
 // A senderTag is the start of a key. A shared one would only waste a check.
@@ -39,49 +49,84 @@ var fingerprintSeed = maphash.MakeSeed()
 
 func fingerprint(raw []byte) uint64 { return maphash.Bytes(fingerprintSeed, raw) }
 
-func newLineup() lineup {
-	return lineup{next: map[senderTag]uint64{}, parkedAt: map[spot]int{}, known: map[uint64]struct{}{}}
+func newLineup(fee uint64, batch int) lineup {
+	return lineup{
+		fee: fee, batch: batch,
+		senders: map[senderTag]line{}, idle: map[chain.Key]int{}, parkedAt: map[spot]int{}, known: map[uint64]struct{}{},
+	}
 }
 
 // add takes an offer whose sender's nonce in the ledger is at most its own.
 func (l *lineup) add(o *offer, ledgerNext uint64) {
 	at := spotOf(&o.Payment)
-	next := max(ledgerNext, l.next[at.from])
+	from := l.senders[at.from]
+	if from.next <= ledgerNext {
+		from = line{next: ledgerNext}
+	}
 	if _, repeat := l.known[o.fingerprint]; repeat {
-		if l.dropped = append(l.dropped, o.peer); at.nonce == next {
-			l.advance(at) // the first copy may be parked behind a gap that the ledger has closed
+		if l.dropped = append(l.dropped, o.peer); at.nonce == from.next {
+			l.advance(at.from, from) // the first copy may be parked behind a gap that the ledger has closed
 		}
 		return
 	}
 	l.known[o.fingerprint] = struct{}{}
-	if at.nonce > next {
+	if at.nonce > from.next {
 		if _, taken := l.parkedAt[at]; !taken {
-			l.parkedAt[at], l.parked = len(l.parked), append(grow(l.parked, 1), *o)
+			// A validator's parked offers use up only its own room, but guests share theirs.
+			if !o.peer.guest() || l.takeIdle(o) {
+				l.parkedAt[at], l.parked = len(l.parked), append(grow(l.parked, 1), *o)
+			}
 			return
 		}
 	}
-	o.rival = at.nonce != next
-	if l.ready = append(l.ready, *o); !o.rival {
-		l.advance(spot{at.from, next + 1})
+	if o.rival = at.nonce != from.next; l.letThrough(o, &from) && !o.rival {
+		l.advance(at.from, from)
 	}
 }
 
-// advance notes that a sender has reached a nonce, and lets through the offers that waited for it.
-func (l *lineup) advance(to spot) {
-	for i, waits := l.parkedAt[to]; waits; i, waits = l.parkedAt[to] {
-		delete(l.parkedAt, to)
-		l.ready = append(l.ready, l.parked[i])
-		to.nonce++
+// letThrough makes an offer ready, unless it may pay nothing and its peer has had its ration of those.
+func (l *lineup) letThrough(o *offer, from *line) bool {
+	if !o.rival && !charge(&from.spent, o.balance, &o.Payment, l.fee) {
+		o.rationed = true
 	}
-	l.next[to.from] = max(l.next[to.from], to.nonce)
+	if !o.fills() && !o.own && (o.peer.guest() || !from.byGuest) && !l.takeIdle(o) {
+		return false
+	}
+	if l.ready = append(l.ready, *o); !o.rival {
+		from.next, from.byGuest = from.next+1, from.byGuest || o.peer.guest()
+	}
+	return true
+}
+
+// takeIdle counts an offer that may pay nothing against its peer's ration, and drops it if that is spent.
+func (l *lineup) takeIdle(o *offer) bool {
+	key, most := o.peer.Key, ration(2*int(o.peerHeld))+int(o.peer.Share*float32(l.batch/4))
+	if o.peer.guest() {
+		key, most = chain.Key{}, 2*ration(l.batch)
+	}
+	if l.idle[key] >= most {
+		l.drop(o)
+		return false
+	}
+	l.idle[key]++
+	return true
+}
+
+// advance notes a sender's new place, and lets through the offers that waited for it.
+func (l *lineup) advance(tag senderTag, from line) {
+	for i, waits := l.parkedAt[spot{tag, from.next}]; waits; i, waits = l.parkedAt[spot{tag, from.next}] {
+		delete(l.parkedAt, spot{tag, from.next})
+		l.letThrough(&l.parked[i], &from)
+	}
+	l.senders[tag] = from
 }
 
 // follow takes it that a proposed batch will commit.
 func (l *lineup) follow(batch *chain.Batch) {
 	for i := batch.Len() - 1; i >= 0; i-- {
 		payment := batch.Payment(i)
-		if at := spotOf(&payment); at.nonce >= l.next[at.from] {
-			l.advance(spot{at.from, at.nonce + 1})
+		if at := spotOf(&payment); at.nonce >= l.senders[at.from].next {
+			l.advance(at.from, line{next: at.nonce + 1})
 		}
 	}
 }
@@ -91,12 +136,21 @@ func (l *lineup) drop(o *offer) {
 	l.dropped = append(l.dropped, o.peer)
 }
 
+// dropForged also takes back what a forgery claimed, so that the sender's real payments don't look idle.
+func (l *lineup) dropForged(o *offer) {
+	l.drop(o)
+	if at := spotOf(&o.Payment); !o.rival && at.nonce < l.senders[at.from].next {
+		l.senders[at.from] = line{next: at.nonce}
+	}
+}
+
 // pruneLineup drops stale offers, and lets through those whose gap the ledger has closed.
 func (p *Pool) pruneLineup(now chain.Time) {
 	l := &p.lineup
-	nonces := p.offerNonces(l.ready)
+	clear(l.idle)
+	accounts := p.offerAccounts(l.ready)
 	l.ready = filter(l.ready, func(i int, o *offer) bool {
-		gone := o.stale(now, nonces[i])
+		gone := o.stale(now, accounts[i].Nonce)
 		if gone {
 			l.drop(o)
 		}
@@ -110,11 +164,12 @@ func (p *Pool) pruneLineup(now chain.Time) {
 		return waits && at == i
 	})
 	l.parked, l.parkedAt = nil, map[spot]int{}
-	for i, next := range p.offerNonces(parked) {
-		if o := &parked[i]; next == ledger.NoAccount || o.stale(now, next) {
+	for i, account := range p.offerAccounts(parked) {
+		if o, next := &parked[i], account.Nonce; next == ledger.NoAccount || o.stale(now, next) {
 			l.drop(o)
 		} else {
 			delete(l.known, o.fingerprint)
+			o.balance = account.Balance
 			l.add(o, next)
 		}
 	}

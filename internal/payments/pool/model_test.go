@@ -47,7 +47,7 @@ func (m *model) submitOne(t *rapid.T) {
 
 func (m *model) offerSome(t *rapid.T) {
 	payments := rapid.SliceOfN(anyPayment, 0, 4).Draw(t, "payments")
-	if err := m.Offer(key(rapid.IntRange(0, 2).Draw(t, "peer")), m.now, encode(payments...)); err != nil && !m.bounded {
+	if err := m.Offer(seat(rapid.IntRange(0, 2).Draw(t, "peer")), m.now, encode(payments...)); err != nil && !m.bounded {
 		t.Fatal(err)
 	}
 	m.offered = append(m.offered, payments...)

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"fmt"
+	"maps"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -15,6 +16,10 @@ const (
 	// longestStep is the most that one block adds to that wait, so that a halt
 	// of the whole chain makes nothing look stuck.
 	longestStep = time.Second
+	// fewPayments is how many a sender may hold, in any order, in a crowded pool.
+	fewPayments = 16
+	// rationedPerSender is how many rationed payments a sender may hold with none that can pay.
+	rationedPerSender = 256
 )
 
 // ownList holds clients' payments in order of arrival.
@@ -24,7 +29,11 @@ type ownList struct {
 	senders  map[chain.Key]sender
 	turns    []turn
 	pruned   chain.Time
+	walks    uint32
 	backlog  backlog
+	// rationed counts the payments of that kind.
+	rationed int
+	refused  map[chain.Key]refusal
 }
 
 type ownPayment struct {
@@ -34,60 +43,107 @@ type ownPayment struct {
 	// next is the sender's next nonce when last seen, and stalled is how long it has stood there.
 	next    uint64
 	stalled time.Duration
+	// balance is the sender's when last seen.
+	balance uint64
 	// sent has the mark of each turn that the payment was forwarded for.
 	sent uint8
 	// proposed says that it is in the batch being voted on.
 	proposed bool
+	// rationed says that it may pay no fee, or would open an account while those are scarce.
+	rationed bool
 }
 
-func (o *ownPayment) kind() kind  { return kindOf(o.Nonce, o.next) }
+func (o *ownPayment) kind() kind {
+	if o.rationed {
+		return rationed
+	}
+	return kindOf(o.Nonce, o.next)
+}
+
 func (o *ownPayment) stuck() bool { return o.stalled >= stuckAfter }
 
 type sender struct {
-	count int
-	// runEnd is the nonce after the sender's payments that arrived here with no gap.
+	count, rationed int
+	// runEnd is the nonce after the sender's payments that arrived here with no gap, and can pay.
 	runEnd uint64
+	// spent is what its payments that can pay will cost.
+	spent uint64
+	// stalled says that its payments here have waited behind a gap for as long as a queue takes to stand.
+	stalled bool
+	// tallied is the walk of the list that last worked out rationed, spent and stalled.
+	tallied uint32
 }
 
 // Submit keeps a client's payment, whose signature the caller has checked, until
-// its nonce is used or it expires. A crowded pool also lets go of stuck payments.
+// its nonce is used or it expires. A crowded pool also lets go of stuck and rationed payments.
 // Payments may compete for one nonce. The only error is ErrFull.
 func (p *Pool) Submit(now chain.Time, payment *chain.Payment) error {
-	next, exists := p.head.HeadNonce(payment.From)
+	account, exists, _ := p.head.Head(payment.From)
+	next := account.Nonce
 	if payment.Nonce < next || payment.ExpiredAt(now) {
 		return nil
 	}
-	id := payment.ID(p.chainID)
+	id, opens := payment.ID(p.chainID), p.opensScarce(payment)
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if _, known := p.own.ids[id]; known {
 		return nil
 	}
-	if err := p.own.refuseBacklog(now, payment, next); err != nil {
+	if err := p.refuseBacklog(now, payment, next); err != nil {
 		return err
 	}
 	from := p.own.senders[payment.From]
+	o := ownPayment{Payment: *payment, id: id, arrived: now, next: next, balance: account.Balance}
+	o.rationed = opens || !charge(&from.spent, o.balance, payment, p.fee)
 	gapless := exists && payment.Nonce == max(next, from.runEnd)
-	switch count := len(p.own.payments); {
-	case count >= p.limits.Own:
-		return fmt.Errorf("%w: this node holds its limit of %d", ErrFull, count)
-	case count >= p.limits.crowded() && !gapless:
-		return fmt.Errorf("%w: this node has room only for payments in nonce order, and the sender's next is %d",
-			ErrFull, max(next, from.runEnd))
-	case from.count >= p.limits.perSender() && (!gapless || payment.Nonce != next):
-		// The payment that unblocks the sender's others always gets past this limit.
-		return fmt.Errorf("%w: this node holds %d from this sender, whose next nonce is %d", ErrFull, from.count, next)
+	if err := p.refuseRoom(&o, from, gapless); err != nil {
+		return err
 	}
-	from.count++
-	if gapless {
+	if from.count++; o.rationed {
+		from.rationed++
+		p.own.rationed++
+	} else if gapless {
 		from.runEnd = payment.Nonce + 1
 	}
 	p.own.senders[payment.From] = from
 	p.own.ids[id] = struct{}{}
-	p.own.payments = append(grow(p.own.payments, 1), ownPayment{Payment: *payment, id: id, arrived: now, next: next})
-	p.own.backlog.note(&p.own.payments[len(p.own.payments)-1])
+	p.own.payments = append(grow(p.own.payments, 1), o)
+	p.own.backlog.note(&o)
 	return nil
+}
+
+// refuseRoom shares out the pool. The less sure a payment is to pay a fee, the sooner it is
+// refused, and a sender that holds little here is refused later than one that holds much.
+func (p *Pool) refuseRoom(o *ownPayment, from sender, gapless bool) error {
+	count, limits := len(p.own.payments), p.limits
+	// The payment that unblocks the sender's others gets past the limits on its sender.
+	unblocks := gapless && o.Nonce == o.next && from.count > 0 && (!o.rationed || from.rationed == 0)
+	switch {
+	case count >= limits.Own:
+		return fmt.Errorf("%w: this node holds its limit of %d", ErrFull, count)
+	case o.rationed && !p.hasRationFor(o, from):
+		return fmt.Errorf("%w: this node holds its limit of payments that the sender's balance of %d does not cover, "+
+			"or that open an account while many are being opened", ErrFull, o.balance)
+	case count >= limits.crowded() && (!gapless || o.rationed) && (from.count >= fewPayments || count >= limits.Own-limits.Own/4):
+		return fmt.Errorf("%w: this node has room only for payments in nonce order that can pay, and the sender's next is %d",
+			ErrFull, max(o.next, from.runEnd))
+	case from.count >= limits.perSender() && !unblocks:
+		return fmt.Errorf("%w: this node holds %d from this sender, whose next nonce is %d", ErrFull, from.count, o.next)
+	}
+	return nil
+}
+
+// hasRationFor keeps half of the room for rationed payments for the first of each sender that has money.
+func (p *Pool) hasRationFor(o *ownPayment, from sender) bool {
+	room := p.limits.Own / 8
+	if from.rationed == 0 && o.balance >= p.fee {
+		return p.own.rationed < room
+	}
+	if o.Nonce == o.next && from.rationed < 2*rationedPerSender {
+		return p.own.rationed < room/2 // the sender's others wait for this one
+	}
+	return p.own.rationed < room/2 && from.rationed < rationedPerSender+(from.count-from.rationed)/paidPerRationed
 }
 
 // Full reports whether Submit would refuse any new payment, so that a caller can
@@ -106,10 +162,10 @@ func (p *Pool) Holds(id chain.Hash) bool {
 }
 
 func (l Limits) perSender() int { return max(1, l.Own/4) }
-func (l Limits) crowded() int   { return l.Own - l.Own/4 }
+func (l Limits) crowded() int   { return l.Own - 3*l.Own/8 }
 
 func (p *Pool) pruneOwn(now chain.Time) (used int) {
-	nonces := p.ownNonces(view(p, &p.own.payments))
+	accounts := p.ownAccounts(view(p, &p.own.payments))
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -120,10 +176,10 @@ func (p *Pool) pruneOwn(now chain.Time) (used int) {
 		surplus = len(p.own.payments) - p.limits.Own/2
 	}
 	p.own.payments = filter(p.own.payments, func(i int, o *ownPayment) bool {
-		if i >= len(nonces) {
+		if i >= len(accounts) {
 			return true
 		}
-		next, exists := nonces[i], nonces[i] != ledger.NoAccount
+		next, exists := accounts[i].Nonce, accounts[i].Nonce != ledger.NoAccount
 		if !exists {
 			next = 0
 		}
@@ -132,6 +188,7 @@ func (p *Pool) pruneOwn(now chain.Time) (used int) {
 			p.own.forget(o)
 			return false
 		}
+		o.balance = accounts[i].Balance
 		if next < o.next {
 			p.own.endRun(o.From, next) // a reset opened a gap before the run
 		}
@@ -140,7 +197,7 @@ func (p *Pool) pruneOwn(now chain.Time) (used int) {
 		} else {
 			o.stalled += step
 		}
-		if o.ExpiredAt(now) || (o.stuck() && surplus > 0) {
+		if o.ExpiredAt(now) || (surplus > 0 && (o.stuck() || (o.rationed && o.Nonce != next))) {
 			surplus--
 			p.own.endRun(o.From, o.Nonce)
 			p.own.forget(o)
@@ -148,14 +205,34 @@ func (p *Pool) pruneOwn(now chain.Time) (used int) {
 		}
 		return true
 	})
-	p.own.backlog.waiting = [kinds]int{}
-	for i := range p.own.payments {
-		if o := &p.own.payments[i]; !o.stuck() {
-			p.own.backlog.note(o)
-		}
-	}
+	p.tallyOwn()
+	maps.DeleteFunc(p.own.refused, func(_ chain.Key, r refusal) bool { return r.lapsed(now) })
 	p.own.rescan()
 	return used
+}
+
+// tallyOwn works out afresh which payments can pay, since balances change under them.
+func (p *Pool) tallyOwn() {
+	l := &p.own
+	l.walks++
+	l.backlog.waiting, l.rationed = [kinds]int{}, 0
+	for i := range l.payments {
+		o := &l.payments[i]
+		from := l.senders[o.From]
+		if from.tallied != l.walks {
+			from = sender{count: from.count, runEnd: from.runEnd, tallied: l.walks}
+		}
+		if o.rationed = p.opensScarce(&o.Payment) || !charge(&from.spent, o.balance, &o.Payment, p.fee); o.rationed {
+			from.runEnd = min(from.runEnd, o.Nonce)
+			from.rationed++
+			l.rationed++
+		}
+		from.stalled = from.stalled || o.stalled >= queueStands
+		l.senders[o.From] = from
+		if !o.stuck() {
+			l.backlog.note(o)
+		}
+	}
 }
 
 // rescan makes Forward look again at the payments that it passed over.

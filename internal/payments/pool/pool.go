@@ -11,6 +11,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
@@ -21,10 +22,11 @@ var ErrFull = errors.New("too many payments are waiting")
 
 // Limits bound a pool, in payments.
 type Limits struct {
-	// Own bounds the payments held for clients. The last quarter is kept for
-	// those with no nonce gap before them, and one sender gets a quarter at most.
+	// Own bounds the payments held for clients. The last quarter is kept for those that are
+	// sure to pay a fee, and one sender gets a quarter at most.
 	Own int
-	// Offered bounds the payments held for peers. One peer gets half at most.
+	// Offered bounds the payments held for any validators, of which one gets half at most.
+	// Half as many again are kept for them by stake, and a quarter as many for all guests together.
 	Offered int
 	// Batch is the most that one proposal can use, and so the most worth checking for it.
 	Batch int
@@ -39,9 +41,12 @@ func DefaultLimits(maxBatch int) Limits {
 
 // Head reads the ledger's head, which a reset can move back.
 type Head interface {
-	HeadNonce(chain.Key) (next uint64, exists bool)
-	// HeadNonces gives ledger.NoAccount for an address that does not exist.
-	HeadNonces(n int, address func(i int) *chain.Key) []uint64
+	Head(chain.Key) (account chain.Account, exists bool, at chain.BatchRef)
+	// HeadAccounts gives the nonce ledger.NoAccount for an address that does not exist.
+	HeadAccounts(n int, address func(i int) *chain.Key) []chain.Account
+	// HeadSize counts the accounts.
+	HeadSize() int
+	Fee() uint64
 }
 
 // A Pool holds waiting payments.
@@ -50,6 +55,9 @@ type Pool struct {
 	verifier chain.Verifier
 	head     Head
 	limits   Limits
+	fee      uint64
+	// scarce says that new accounts are rationed, and paused that the node's disk is short of room.
+	scarce, paused atomic.Bool
 
 	// checking is held for the whole of a Check. It is taken before scan.
 	checking sync.Mutex
@@ -58,6 +66,7 @@ type Pool struct {
 	// before mu. Walks ask the ledger, so they leave mu free for the deciding loop.
 	scan     sync.Mutex
 	lineup   lineup
+	openings openings
 	salvaged []chain.Payment
 
 	mu     sync.Mutex
@@ -72,10 +81,10 @@ type Pool struct {
 // New returns an empty pool.
 func New(chainID chain.Hash, v chain.Verifier, head Head, limits Limits) *Pool {
 	return &Pool{
-		chainID: chainID, verifier: v, head: head, limits: limits,
-		own:    ownList{ids: map[chain.Hash]struct{}{}, senders: map[chain.Key]sender{}},
-		offers: offerList{byPeer: map[chain.Key]int{}, barredUntil: map[chain.Key]chain.Time{}},
-		lineup: newLineup(),
+		chainID: chainID, verifier: v, head: head, limits: limits, fee: head.Fee(),
+		own:    ownList{ids: map[chain.Hash]struct{}{}, senders: map[chain.Key]sender{}, refused: map[chain.Key]refusal{}},
+		offers: offerList{byPeer: map[Peer]int{}, barredUntil: map[chain.Key]chain.Time{}},
+		lineup: newLineup(head.Fee(), limits.Batch),
 	}
 }
 
@@ -84,6 +93,8 @@ func New(chainID chain.Hash, v chain.Verifier, head Head, limits Limits) *Pool {
 func (p *Pool) Prune(now chain.Time) (ownSettled int) {
 	p.scan.Lock()
 	defer p.scan.Unlock()
+	p.openings.observe(now, p.head.HeadSize(), p.limits.Batch)
+	p.scarce.Store(p.openings.scarce())
 	p.pruneSalvaged(now)
 	p.pruneOffers(now)
 	return p.pruneOwn(now)
@@ -133,14 +144,18 @@ func settled(now chain.Time, payment *chain.Payment, next uint64) bool {
 	return (next != ledger.NoAccount && payment.Nonce < next) || payment.ExpiredAt(now)
 }
 
-func (p *Pool) offerNonces(offers []offer) []uint64 {
-	return p.head.HeadNonces(len(offers), func(i int) *chain.Key { return &offers[i].From })
+func (p *Pool) offerAccounts(offers []offer) []chain.Account {
+	return p.head.HeadAccounts(len(offers), func(i int) *chain.Key { return &offers[i].From })
 }
 
-func (p *Pool) ownNonces(own []ownPayment) []uint64 {
-	return p.head.HeadNonces(len(own), func(i int) *chain.Key { return &own[i].From })
+func (p *Pool) ownAccounts(own []ownPayment) []chain.Account {
+	return p.head.HeadAccounts(len(own), func(i int) *chain.Key { return &own[i].From })
 }
 
 func (p *Pool) nonces(payments []chain.Payment) []uint64 {
-	return p.head.HeadNonces(len(payments), func(i int) *chain.Key { return &payments[i].From })
+	nonces := make([]uint64, len(payments))
+	for i, account := range p.head.HeadAccounts(len(payments), func(i int) *chain.Key { return &payments[i].From }) {
+		nonces[i] = account.Nonce
+	}
+	return nonces
 }

@@ -108,7 +108,7 @@ func TestAForgeryBarsItsPeerAndHidesNothing(t *testing.T) {
 	r.offer(9, 0, pay(1, 0))
 	r.Check(unlimited)
 	expect(t, r.Select(0, 10), pay(1, 0))
-	if err := r.Offer(key(8), 1000, encode(pay(2, 0))); !errors.Is(err, ErrBarred) {
+	if err := r.Offer(seat(8), 1000, encode(pay(2, 0))); !errors.Is(err, ErrBarred) {
 		t.Errorf("offer after a forgery: %v", err)
 	}
 	r.offer(9, 1000, pay(2, 0))
@@ -118,7 +118,7 @@ func TestAForgeryBarsItsPeerAndHidesNothing(t *testing.T) {
 func TestJunkFromSomePeersLeavesRoomForOthers(t *testing.T) {
 	r := newRig(t, Limits{Own: 8, Offered: 1000, Batch: 100})
 	for peer := range 5 {
-		if err := r.Offer(key(peer), 0, encode(run(peer, 5, 1000)...)); !errors.Is(err, ErrFull) {
+		if err := r.Offer(seat(peer), 0, encode(run(peer, 5, 1000)...)); !errors.Is(err, ErrFull) {
 			t.Fatalf("flood from peer %d: %v", peer, err)
 		}
 		r.Check(unlimited)
@@ -255,7 +255,7 @@ func TestEveryPaymentCommitsOnceUnderConcurrentUse(t *testing.T) {
 	for sender := range senders {
 		wg.Go(func() {
 			for _, p := range run(sender, 0, each) {
-				if err := errors.Join(r.Offer(key(sender), 0, encode(p)), r.Submit(0, &p)); err != nil {
+				if err := errors.Join(r.Offer(seat(sender), 0, encode(p)), r.Submit(0, &p)); err != nil {
 					t.Error(err)
 				}
 				if p.Nonce%50 == 0 {
@@ -306,7 +306,7 @@ func FuzzOffer(f *testing.F) {
 	f.Add([]byte{1})
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		r := newRig(t, Limits{Own: 4, Offered: 12, Batch: 3})
-		err := r.Offer(key(1), 0, raw)
+		err := r.Offer(seat(1), 0, raw)
 		if _, offered := r.Len(); len(raw)%chain.PaymentSize != 0 && (err == nil || offered > 0) {
 			t.Fatalf("took %d payments from %d bytes, error %v", offered, len(raw), err)
 		}
@@ -324,7 +324,7 @@ func FuzzOffer(f *testing.F) {
 func expectEmpty(t interface{ Fatalf(string, ...any) }, p *Pool) {
 	left := []int{
 		len(p.own.payments), len(p.own.ids), len(p.own.senders), len(p.salvaged), p.salvagedReady, p.offers.total,
-		len(p.offers.queues), p.offers.queued, p.offers.lined, p.offers.filled, len(p.lineup.known), len(p.lineup.parked),
+		len(p.offers.validators.queues), len(p.offers.guests.queues), p.offers.ofGuests, p.own.rationed, p.offers.queued, p.offers.lined, p.offers.filled, len(p.lineup.known), len(p.lineup.parked),
 		len(p.offers.checked), len(p.offers.byPeer), len(p.offers.barredUntil),
 	}
 	if slices.Max(left) != 0 || slices.Min(left) != 0 {

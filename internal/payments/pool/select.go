@@ -2,6 +2,7 @@ package pool
 
 import (
 	"cmp"
+	"math"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
@@ -9,7 +10,8 @@ import (
 
 // Select returns up to limit checked payments for a batch on the present head:
 // the salvaged ones, then the checked offers, then own payments. A payment that came
-// before its sender's earlier nonces follows them. It removes nothing.
+// before its sender's earlier nonces follows them, and those that pay no fee are rationed.
+// It removes nothing.
 func (p *Pool) Select(now chain.Time, limit int) []chain.Payment {
 	p.scan.Lock()
 	defer p.scan.Unlock()
@@ -21,14 +23,18 @@ func (p *Pool) Select(now chain.Time, limit int) []chain.Payment {
 	p.mu.Unlock()
 
 	order := p.salvagedFirst(now, limit, len(checked)+len(own))
-	for i, next := range p.offerNonces(checked) {
-		order.add(&checked[i].Payment, next)
+	if p.paused.Load() {
+		checked, own = nil, nil
+	}
+	for i, account := range p.offerAccounts(checked) {
+		order.add(candidate{Payment: &checked[i].Payment}, account)
 	}
 	if !order.full() {
-		for i, next := range p.ownNonces(own) {
-			order.add(&own[i].Payment, next)
+		for i, account := range p.ownAccounts(own) {
+			order.add(candidate{Payment: &own[i].Payment}, account)
 		}
 	}
+	order.addHeld()
 	payments := make([]chain.Payment, len(order.picked))
 	for i, payment := range order.picked {
 		payments[i] = *payment
@@ -53,59 +59,9 @@ func (p *Pool) NextSalvaged(now chain.Time, limit int) []byte {
 
 // salvagedFirst starts an order with the salvaged payments, sized for some others too. It needs scan.
 func (p *Pool) salvagedFirst(now chain.Time, limit, others int) *order {
-	order := newOrder(now, limit, len(p.salvaged)+others)
+	order := p.newOrder(now, limit, len(p.salvaged)+others)
 	order.addSalvaged(p.salvaged, p.nonces(p.salvaged))
 	return order
-}
-
-// An order lines payments up for one batch. Of rivals for a nonce, the first added wins.
-type order struct {
-	now    chain.Time
-	limit  int
-	picked []*chain.Payment
-	// next is each known sender's nonce after the picked payments.
-	next map[chain.Key]uint64
-	// early holds payments that wait for an earlier nonce.
-	early map[place]*chain.Payment
-	// beforeNewSender counts the picks before the first sender whose account one of them opens, or is 0.
-	beforeNewSender int
-}
-
-type place struct {
-	from  chain.Key
-	nonce uint64
-}
-
-func newOrder(now chain.Time, limit, size int) *order {
-	size = max(0, min(size, limit))
-	return &order{
-		now: now, limit: limit, picked: make([]*chain.Payment, 0, size),
-		next: make(map[chain.Key]uint64, size), early: map[place]*chain.Payment{},
-	}
-}
-
-func (o *order) full() bool { return len(o.picked) >= o.limit }
-
-func (o *order) add(payment *chain.Payment, ledgerNext uint64) {
-	if o.full() || !ledger.Timely(payment, o.now) {
-		return
-	}
-	from := payment.From
-	next, seen := o.next[from]
-	if !seen {
-		if next = ledgerNext; next == ledger.NoAccount {
-			return
-		}
-	}
-	if at := (place{from, payment.Nonce}); payment.Nonce > next && o.early[at] == nil {
-		o.early[at] = payment
-	}
-	for payment != nil && payment.Nonce == next && !o.full() {
-		o.picked = append(o.picked, payment)
-		next++
-		payment = o.early[place{from, next}]
-	}
-	o.next[from] = next
 }
 
 // addSalvaged also admits a sender whose account an earlier pick would open.
@@ -118,7 +74,7 @@ func (o *order) addSalvaged(payments []chain.Payment, nonces []uint64) {
 			next, o.beforeNewSender = 0, cmp.Or(o.beforeNewSender, len(o.picked))
 		}
 		before := len(o.picked)
-		o.add(payment, next)
+		o.add(candidate{payment, true}, chain.Account{Nonce: next, Balance: math.MaxUint64})
 		for _, picked := range o.picked[before:] {
 			payees[picked.To] = struct{}{}
 		}

@@ -128,10 +128,16 @@ func (b *Books) HeadNonce(address chain.Key) (next uint64, exists bool) {
 	return account.Nonce, exists
 }
 
-// HeadNonces is HeadNonce for many addresses, with ledger.NoAccount for each that does not exist.
-func (b *Books) HeadNonces(n int, address func(i int) *chain.Key) []uint64 {
-	return b.head.Load().Nonces(n, address)
+// HeadAccounts is Head for many addresses, with the nonce ledger.NoAccount for each that does not exist.
+func (b *Books) HeadAccounts(n int, address func(i int) *chain.Key) []chain.Account {
+	return b.head.Load().Accounts(n, address)
 }
+
+// HeadSize counts the accounts in the head state.
+func (b *Books) HeadSize() int { return b.head.Load().Size() }
+
+// Fee is what a payment costs, if it pays.
+func (b *Books) Fee() uint64 { return b.rules.Fee }
 
 // Close releases the files. Every call that returned has already been synced.
 func (b *Books) Close() error { return errors.Join(b.batches.log.Close(), b.snapshots.close()) }
