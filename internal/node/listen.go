@@ -31,9 +31,9 @@ func (n *node) listen(ctx context.Context) (err error) {
 		n.tasks.Go(func() error { return explain("serve the profiler", serveProfiler(ctx, admin)) })
 	}
 	n.front = &front{loading: httpapi.Loading(n.home.Genesis, n.metrics.handler())}
-	n.tasks.Go(func() error {
-		return explain("serve the API", httpapi.Serve(ctx, clients, n.front, n.apiLimits(), n.log))
-	})
+	web := httpapi.NewLoop(config.Limits.APIConnections, nil, n.log)
+	n.metrics.registry.MustRegister(refusals{web})
+	n.tasks.Go(func() error { return explain("serve the API", web.Serve(ctx, clients, n.front)) })
 	n.log.Info("node starting", "key", n.home.Key.Public(), "chain", n.chainID,
 		"peers", n.peers.Addr().String(), "api", "http://"+clients.Addr().String(), "anchor", config.Anchor.URL)
 	return nil
@@ -47,12 +47,6 @@ func (n *node) bind(key, address string) (net.Listener, error) {
 	// Whatever serves it closes it too, unless start-up fails first.
 	n.closers = append(n.closers, func() error { listener.Close(); return nil })
 	return listener, nil
-}
-
-func (n *node) apiLimits() httpapi.Limits {
-	limits := httpapi.DefaultLimits()
-	limits.Connections = n.home.Config.Limits.APIConnections
-	return limits
 }
 
 func serveProfiler(ctx context.Context, listener net.Listener) error {

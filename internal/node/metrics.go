@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/peer/mesh"
 	"harbor.example/kestrel/internal/replica"
 )
@@ -36,6 +37,17 @@ func (m *metricSet) handler() http.Handler {
 
 func (m *metricSet) observeRequest(route string, status int, took time.Duration) {
 	m.requests.WithLabelValues(route, strconv.Itoa(status)).Observe(took.Seconds())
+}
+
+// refusals collects what the API's limits have turned away.
+type refusals struct{ *intake.Server }
+
+func (refusals) Describe(chan<- *prometheus.Desc) {}
+
+func (r refusals) Collect(metrics chan<- prometheus.Metric) {
+	for limit, count := range r.Refusals() {
+		samples(metrics).sample(prometheus.CounterValue, "api_refusals_total", "Calls and connections that a limit refused or ended.", float64(count), "limit", limit)
+	}
 }
 
 // A scrape is the collector of a loaded node's metrics.
@@ -65,6 +77,7 @@ func (n scrape) Collect(metrics chan<- prometheus.Metric) {
 	out.progress(&status)
 	out.anchoring(&status)
 	out.events(&status.Counters)
+	out.disk(status.Disk)
 }
 
 const readyHelp = "1 if the node answers clients."
@@ -141,6 +154,12 @@ func (out samples) anchoring(s *replica.Status) {
 	for stage, count := range map[string]uint64{"posted": s.Registrations, "included": s.Included, "anchored": s.Anchored} {
 		out.sample(prometheus.GaugeValue, "registrations", "Registrations that have reached each stage.", float64(count), "stage", stage)
 	}
+}
+
+func (out samples) disk(s replica.DiskStatus) {
+	out.gauge("disk_free_bytes", "Free room on the disk that holds the data.", float64(s.Free))
+	out.gauge("disk_needed_bytes", "The free room below which the node takes no payments.", float64(s.Needed))
+	out.flag("disk_paused", "1 while the node takes no payments for lack of room.", s.Paused)
 }
 
 func (out samples) events(c *replica.Counters) {

@@ -83,6 +83,9 @@ func (n *node) start(ctx context.Context) error {
 	if err := n.openBooks(ctx); err != nil {
 		return fmt.Errorf("open the ledger in %s: %w", n.dataPath(booksDir), err)
 	}
+	if err := n.makeRoom(ctx, n.measureDisk); err != nil {
+		return fmt.Errorf("make room in %s: %w", n.dataPath(booksDir), err)
+	}
 	if err := n.openHistory(); err != nil {
 		return fmt.Errorf("open the receipt index in %s: %w", n.dataPath(indexDir), err)
 	}
@@ -90,11 +93,12 @@ func (n *node) start(ctx context.Context) error {
 		return fmt.Errorf("start from %s: %w", n.home.Dir, err)
 	}
 	n.tasks.Go(func() error { return n.stopOnDamage(ctx) })
+	n.tasks.Go(func() error { return n.watchDisk(ctx) })
 	n.metrics.registry.MustRegister(scrape{n})
 	n.front.opened.Store(&opened{stepped: n.loop.lastPass, renew: n.loop.pass, api: httpapi.New(ctx, httpapi.Config{
 		Genesis: n.home.Genesis, Books: n.books, Pool: n.pool, History: n.history, Verifier: keys.Verifier{},
 		Wake: n.loop.wake, Metrics: n.metrics.handler(), Observe: n.metrics.observeRequest,
-		Contact: n.loop.contact, Log: n.log, Limits: n.apiLimits(),
+		Contact: n.loop.contact, Log: n.log,
 		OnLoop: func(ctx context.Context, f func(httpapi.Replica)) error {
 			return n.loop.call(ctx, func(r *replica.Replica) { f(r) })
 		},

@@ -42,19 +42,16 @@ func (r *Replica) moveLedger() {
 	})
 }
 
-// finalize brings the anchored state up to the checkpoint. It stops to take a
-// snapshot at the first proof past each multiple of SnapshotEvery, which is the
-// same block on every node.
+// finalize brings the anchored state up to the checkpoint, and stops where a snapshot is due.
 func (r *Replica) finalize() {
 	if r.ledger.finalizing || r.download.restoring {
 		return
 	}
-	anchored, every := r.anchor.Anchored(), r.cfg.SnapshotEvery
+	anchored := r.anchor.Anchored()
 	block, snapshot := r.final, false
 	for i, _ := r.anchor.AnchoredAt(r.final.Height + 1); i < len(anchored) && anchored[i].Height <= r.published.Height && !snapshot; i++ {
 		block = anchored[i]
-		period := block.Tip.Seq / every
-		snapshot = period > anchored[i-1].Tip.Seq/every && period+1 >= r.anchor.Checkpoint().Tip.Seq/every
+		snapshot = r.snapshotDue(anchored[i-1], block)
 	}
 	if block == r.final {
 		return

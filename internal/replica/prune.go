@@ -1,11 +1,79 @@
 package replica
 
+import (
+	"math/bits"
+
+	"harbor.example/kestrel/chain"
+)
+
+// leastSnapshotGap is the fewest bytes of payments that call for a snapshot ahead of SnapshotEvery.
+const leastSnapshotGap = 512 << 20
+
+// snapshotDue reports whether to take a snapshot at an anchored block, given the one before.
+// That follows from the chain alone, so it is the same block on every node.
+func (r *Replica) snapshotDue(before, block chain.Header) bool {
+	every := r.cfg.SnapshotEvery
+	if period := block.Tip.Seq / every; period > before.Tip.Seq/every && period+1 >= r.anchor.Checkpoint().Tip.Seq/every {
+		return true
+	}
+	// A large ledger waits for at least its own size. Rounding keeps nodes whose heads differ in step.
+	gap := max(leastSnapshotGap, int64(1)<<bits.Len64(uint64(r.cfg.Books.SnapshotBytes())))
+	for tip := block.Tip; tip.Seq > before.Tip.Seq; {
+		header, known := r.cfg.Books.BatchHeader(tip.ID)
+		if !known {
+			return false
+		}
+		if endsStretch(header, every, gap, r.cfg.Books.BatchHeader) {
+			return true
+		}
+		tip = header.ParentRef()
+	}
+	return false
+}
+
+// endsStretch reports whether a batch ends an aligned run of gap bytes. The run's length is the largest power
+// of two that divides the batch's number, so no count since the last snapshot is needed, which nodes might not share.
+func endsStretch(last chain.BatchHeader, longest uint64, gap int64, headerOf func(chain.Hash) (chain.BatchHeader, bool)) bool {
+	header, known := last, true
+	for left := min(last.Seq&-last.Seq, longest); left > 0 && known; left-- {
+		if gap -= int64(header.Count) * chain.EntrySize; gap <= 0 {
+			return true
+		}
+		header, known = headerOf(header.Parent)
+	}
+	return false
+}
+
 func (r *Replica) snapshot() {
+	if r.hasRoomForSnapshot() {
+		r.tidy("write a snapshot", func() (uint64, error) {
+			err := r.cfg.Books.Snapshot()
+			return r.cfg.Books.PruneLimit(r.cfg.RetainBytes), err
+		})
+	}
+}
+
+// shed frees bytes at the cost of history, since a node that stops serves none.
+func (r *Replica) shed(bytes int64) {
+	maySnapshot, forgotten := r.hasRoomForSnapshot(), r.oldest.Tip.Seq
+	if r.keepsOrphans() {
+		forgotten = 0
+	}
+	r.tidy("make room on the disk", func() (uint64, error) {
+		// Batches from before a fetched snapshot are still on disk, though no block leads to them.
+		if err := r.cfg.Books.Prune(forgotten); err != nil {
+			return 0, err
+		}
+		return r.cfg.Books.Shed(bytes, maySnapshot)
+	})
+}
+
+// tidy runs a job on the snapshots, and then prunes up to the batch that it returns.
+func (r *Replica) tidy(what string, job func() (limit uint64, err error)) {
 	r.ledger.finalizing = true
 	var limit uint64
-	r.run(Final, "write a snapshot", func() error {
-		err := r.cfg.Books.Snapshot()
-		limit = r.cfg.Books.PruneLimit(r.cfg.RetainBytes)
+	r.run(Final, what, func() (err error) {
+		limit, err = job()
 		return err
 	}, func() {
 		r.ledger.finalizing = false
@@ -19,8 +87,11 @@ func (r *Replica) prune(limit uint64) {
 	for b := r.blocks[through.Height+1]; b != nil && b.header.Tip.Seq < limit; b = r.blocks[through.Height+1] {
 		through = b.header
 	}
-	if through == r.oldest || len(r.orphans) > 0 {
+	if through == r.oldest || r.keepsOrphans() {
 		return
+	}
+	if r.room.status.Shedding {
+		r.cfg.Log.Warn("the disk is short of room, so this node deletes its oldest history", "through_height", through.Height)
 	}
 	r.oldest = through
 	r.cfg.Observer.Pruned(through)

@@ -66,6 +66,7 @@ type Replica struct {
 	catchUp    catchUp
 	supply     supply
 	ledger     ledgerJobs
+	room       room
 	download   download
 	orphans    []*chain.Certificate
 	carry      carry
@@ -98,12 +99,15 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.runHeight()
 		r.pullChain()
 		r.fetchSnapshot()
-		r.supplyBatches()
+		if !r.room.status.Full { // it falls behind instead, until it can prune
+			r.supplyBatches()
+		}
 		r.dropUnwantedBodies()
 		r.checkParts()
 		r.publish()
 		r.moveLedger()
 		r.finalize()
+		r.keepRoom()
 		r.salvage()
 		r.forwardPayments()
 		r.prove()

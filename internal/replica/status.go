@@ -38,7 +38,8 @@ type Status struct {
 	// Deadline is the nearest one that can still cause a reset, or 0.
 	Deadline chain.Time `json:"deadline"`
 	// UnanchoredPayments is what a reset would roll back now.
-	UnanchoredPayments uint64 `json:"unanchored_payments"`
+	UnanchoredPayments uint64     `json:"unanchored_payments"`
+	Disk               DiskStatus `json:"disk"`
 
 	Carry    *CarryStatus `json:"carry,omitempty"`
 	Counters Counters     `json:"counters"`
@@ -90,9 +91,7 @@ func (r *Replica) Status() Status {
 			s.StakeByFork[p.status.Fork] += v.Stake
 		}
 	}
-	if at := r.blocks[checkpoint.Height]; at != nil && checkpoint.Height <= r.published.Height {
-		s.UnanchoredPayments = r.blocks[r.published.Height].payments - at.payments
-	}
+	s.UnanchoredPayments, s.Disk = r.unanchoredPayments(), r.room.status
 	if r.carrying() {
 		s.Carry = &CarryStatus{
 			From: r.anchor.Base(r.fork).Tip.Seq, Tip: r.head.Tip.Seq, Held: r.held(), Target: r.carryEnd().Seq,

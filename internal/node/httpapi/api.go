@@ -7,7 +7,9 @@ import (
 	"context"
 	_ "embed"
 	"log/slog"
+	"maps"
 	"net/http"
+	"net/http/httptest"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -60,8 +62,8 @@ type server struct {
 	summary func() history.Chain
 
 	// Each kind of call has a lane of its own, so a storm of one leaves the others alone.
-	lookups, payments, blocks, reports, feeds, scrapes *lane
-	waiters, streams, uploads, downloads               *intake.Budget
+	lookups, payments, blocks, reports, feeds, scrapes, probes *lane
+	waiters, streams, uploads, downloads                       *intake.Quota
 
 	encodings *cache
 	last      lastOverview
@@ -94,9 +96,9 @@ func (s *server) routes() []route {
 		{get, "/v1/overview", s.reports, loaded, s.getOverview},
 		{get, "/v1/resets", s.reports, loaded, s.getResets},
 		{get, "/v1/evidence", s.reports, loaded, s.getEvidence},
-		{get, "/healthz", s.blocks, true, answerOK},
-		{get, "/readyz", s.blocks, false, s.inContact(answerOK)},
-		{get, "/metrics", s.scrapes, true, mount(s.Metrics)},
+		{get, "/healthz", s.probes, true, answerOK},
+		{get, "/readyz", s.probes, false, s.inContact(answerOK)},
+		{get, "/metrics", s.scrapes, true, s.getMetrics},
 		{get, "/openapi.yaml", s.reports, true, func(c *call) error { return c.send("application/yaml", openAPI) }},
 	}
 }
@@ -120,11 +122,12 @@ func newServer(ctx context.Context, cfg Config) *server {
 		blocks:    newLane("reads of blocks and batches", limits.BlocksPerSecond, limits.Workers),
 		reports:   newLane("proofs and reports", limits.ReportsPerSecond, limits.Workers),
 		feeds:     newLane("payment events", limits.LookupsPerSecond, limits.Workers),
-		scrapes:   newLane("metrics scrapes", scrapesPerSecond, 1),
-		waiters:   intake.NewBudget(int64(limits.Waiters), "calls that wait"),
-		streams:   intake.NewBudget(int64(limits.Streams), "event streams"),
-		uploads:   intake.NewBudget(limits.UploadBytes, "bytes of posted payments"),
-		downloads: intake.NewBudget(limits.DownloadBytes, "bytes of answers being sent"),
+		scrapes:   newLane("metrics scrapes", scrapesPerSecond, 4),
+		probes:    newLane("health checks", probesPerSecond, 1),
+		waiters:   intake.NewQuota(int64(limits.Waiters), "calls that wait"),
+		streams:   intake.NewQuota(int64(limits.Streams), "event streams"),
+		uploads:   intake.NewQuota(limits.UploadBytes, "bytes of posted payments"),
+		downloads: intake.NewQuota(limits.DownloadBytes, "bytes of answers being sent"),
 		encodings: newCache(cacheBytes),
 	}
 	if cfg.History == nil {
@@ -150,9 +153,12 @@ func (s *server) handler() *http.ServeMux {
 
 func (s *server) serve(route route, w http.ResponseWriter, r *http.Request) {
 	started := time.Now()
-	c := &call{w: w, r: r, lane: route.lane, downloads: s.downloads, status: http.StatusOK}
+	c := &call{w: w, r: r, client: intake.ClientOf(r), lane: route.lane, downloads: s.downloads, status: http.StatusOK}
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	err := cmp.Or(route.lane.pace(r.Context()), s.cover(c), checkQuery(route.path, r.URL.RawQuery))
+	if c.allowBrowsers(route) {
+		return
+	}
+	err := cmp.Or(route.lane.pace(r.Context(), c.client), s.cover(c), checkQuery(route.path, r.URL.RawQuery))
 	switch {
 	case err != nil:
 	case r.Method != route.method && (r.Method != http.MethodHead || route.method != http.MethodGet):
@@ -164,7 +170,7 @@ func (s *server) serve(route route, w http.ResponseWriter, r *http.Request) {
 		err = route.handle(c)
 	}
 	if err != nil {
-		c.fail(s.explain(err, route.path))
+		c.fail(s.explain(intake.Explain(w, r, err), route.path))
 	}
 	if s.Observe != nil {
 		s.Observe(route.path, c.status, time.Since(started))
@@ -176,6 +182,19 @@ func mount(handler http.Handler) func(*call) error {
 		handler.ServeHTTP(c.w, c.r)
 		return nil
 	}
+}
+
+// getMetrics gathers before it sends, so that a slow reader holds up no other scrape.
+func (s *server) getMetrics(c *call) error {
+	gathered := httptest.NewRecorder()
+	if err := c.work(func() error { s.Metrics.ServeHTTP(gathered, c.r); return nil }); err != nil {
+		return err
+	}
+	maps.Copy(c.w.Header(), gathered.Header())
+	c.status = gathered.Code
+	c.w.WriteHeader(c.status)
+	_, _ = gathered.Body.WriteTo(c.w) // a client that left needs no telling
+	return nil
 }
 
 func answerOK(c *call) error { return c.send("text/plain; charset=utf-8", []byte("ok\n")) }

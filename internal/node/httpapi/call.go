@@ -21,13 +21,14 @@ const smallAnswer = 16 << 10
 type call struct {
 	w         http.ResponseWriter
 	r         *http.Request
+	client    intake.Client
 	lane      *lane
-	downloads *intake.Budget
+	downloads *intake.Quota
 	status    int
 }
 
 // work runs f as one of the lane's few workers. It must not wait on the client.
-func (c *call) work(f func() error) error { return c.lane.work(c.r.Context(), f) }
+func (c *call) work(f func() error) error { return c.lane.work(c.r.Context(), c.client, f) }
 
 // answer works out a value and sends it as JSON.
 func (c *call) answer(compute func() (any, error)) error {
@@ -47,10 +48,11 @@ func (c *call) answer(compute func() (any, error)) error {
 
 func (c *call) send(contentType string, body []byte) error {
 	if len(body) > smallAnswer {
-		if err := c.downloads.Take(len(body)); err != nil {
+		hold, err := c.downloads.Take(c.client, len(body))
+		if err != nil {
 			return err
 		}
-		defer c.downloads.Give(len(body))
+		defer hold.Release()
 	}
 	c.w.Header().Set("Content-Type", contentType)
 	c.w.Header().Set("Content-Length", strconv.Itoa(len(body)))

@@ -13,6 +13,11 @@ import (
 
 func (c *call) fail(refusal *api.Error) {
 	c.status = api.StatusOf[refusal.Code]
+	if refusal.Temporary() && c.isEventSource() {
+		c.openStream()
+		_ = c.flush(appendRefusal(nil, "unavailable", refusal)) // the stream then ends, and the browser comes again
+		return
+	}
 	refusal.Send(c.w, c.status)
 }
 

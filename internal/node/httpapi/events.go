@@ -25,27 +25,35 @@ func (s *server) getEvents(c *call) error {
 			return err
 		}
 	}
-	if err := s.streams.Take(1); err != nil {
+	hold, err := s.streams.Take(c.client, 1)
+	if err != nil {
 		return err
 	}
-	defer s.streams.Give(1)
+	defer hold.Release()
 	lastID := cmp.Or(strings.TrimSpace(c.r.Header.Get("Last-Event-ID")), c.query("last_event_id"))
 	follower, err := s.History.Follow(lastID, account)
+	opening := []byte(": connected\n\n")
 	if err != nil {
-		return api.Refuse(api.CodeGone, "can't resume after event %.60q: %v. Connect without Last-Event-ID, "+
+		gone := api.Refuse(api.CodeGone, "can't resume after event %.60q: %v. Connect without Last-Event-ID, "+
 			"and read what was missed from /v1/blocks or /v1/accounts/{address}/payments", lastID, err)
+		if !c.isEventSource() {
+			return gone
+		}
+		if follower, err = s.History.Follow("", account); err != nil {
+			return err
+		}
+		opening = appendRefusal(opening, "gap", gone)
 	}
-	c.w.Header().Set("Content-Type", "text/event-stream")
-	c.w.Header().Set("Cache-Control", "no-cache")
+	c.openStream()
 	if c.r.Method != http.MethodHead {
-		s.stream(c, follower, account != nil)
+		s.stream(c, follower, account != nil, opening)
 	}
 	return nil
 }
 
 // stream sends events until the client leaves or is too slow. It just ends on
 // any failure: the client resumes, and is then told if that can't be done.
-func (s *server) stream(c *call, follower *history.Follower, withPayments bool) {
+func (s *server) stream(c *call, follower *history.Follower, withPayments bool, opening []byte) {
 	var events []history.Event
 	var idle bool
 	next := func() (err error) {
@@ -54,11 +62,11 @@ func (s *server) stream(c *call, follower *history.Follower, withPayments bool) 
 	}
 	var told *contactState
 	beat := time.NewTicker(heartbeat)
-	for unsent := []byte(": connected\n\n"); c.flush(unsent) == nil && c.r.Context().Err() == nil; {
+	for unsent := opening; c.flush(unsent) == nil && c.r.Context().Err() == nil; {
 		changed := s.summary().Changed
 		var err error
 		if events, idle = nil, false; withPayments {
-			err = s.feeds.work(c.r.Context(), next)
+			err = s.feeds.work(c.r.Context(), c.client, next)
 		} else {
 			err = next()
 		}

@@ -8,12 +8,11 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/base/intake"
 )
 
 // Limits bound what clients can make a node do. A zero field takes its default.
 type Limits struct {
-	Connections int
 	// Waiters bounds the calls with ?wait=, and Streams the event streams.
 	Waiters, Streams int
 	// Workers is how many calls of one kind use a core at once.
@@ -28,7 +27,7 @@ type Limits struct {
 func DefaultLimits() Limits {
 	cores := runtime.GOMAXPROCS(0)
 	return Limits{
-		Connections: 8192, Waiters: 4096, Streams: 1024, Workers: max(1, cores/2),
+		Waiters: 4096, Streams: 1024, Workers: max(1, cores/2),
 		LookupsPerSecond: 5000 * cores, PostsPerSecond: 3000 * cores, BlocksPerSecond: 2000 * cores, ReportsPerSecond: 1000 * cores,
 		UploadBytes: 64 << 20, DownloadBytes: 128 << 20,
 	}
@@ -37,7 +36,7 @@ func DefaultLimits() Limits {
 func (l Limits) withDefaults() Limits {
 	d := DefaultLimits()
 	return Limits{
-		cmp.Or(l.Connections, d.Connections), cmp.Or(l.Waiters, d.Waiters), cmp.Or(l.Streams, d.Streams), cmp.Or(l.Workers, d.Workers),
+		cmp.Or(l.Waiters, d.Waiters), cmp.Or(l.Streams, d.Streams), cmp.Or(l.Workers, d.Workers),
 		cmp.Or(l.LookupsPerSecond, d.LookupsPerSecond), cmp.Or(l.PostsPerSecond, d.PostsPerSecond),
 		cmp.Or(l.BlocksPerSecond, d.BlocksPerSecond), cmp.Or(l.ReportsPerSecond, d.ReportsPerSecond),
 		cmp.Or(l.UploadBytes, d.UploadBytes), cmp.Or(l.DownloadBytes, d.DownloadBytes),
@@ -52,43 +51,47 @@ const (
 	maxQueued = 2 * time.Second
 	// scrapesPerSecond is low because each scrape of the metrics visits the replica's loop.
 	scrapesPerSecond = 40
+	probesPerSecond  = 2000
 )
 
-// A lane bounds one kind of call, in rate and in how many use a core at once.
+// A lane bounds one kind of call, in rate and in how many use a core at once. Sources take turns at both.
 type lane struct {
-	name    string
-	rate    *rate.Limiter
-	workers chan struct{}
+	name string
+	rate *rate.Limiter
+	// pacing lets one call at a time wait for the rate, or one source could book all of it ahead.
+	pacing, workers *intake.Turns
 }
 
 func newLane(name string, perSecond, workers int) *lane {
-	return &lane{name, rate.NewLimiter(rate.Limit(perSecond), max(1, perSecond/4)), make(chan struct{}, workers)}
+	return &lane{name, rate.NewLimiter(rate.Limit(perSecond), max(1, perSecond/4)), intake.NewTurns(1), intake.NewTurns(workers)}
 }
 
-func (l *lane) pace(ctx context.Context) error {
-	if l.rate.Allow() {
+func (l *lane) pace(ctx context.Context, client intake.Client) error {
+	if !l.pacing.Busy() && l.rate.Allow() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxPause)
 	defer cancel()
-	if l.rate.Wait(ctx) != nil { // at once, if the turn would come after the deadline
-		return api.Refuse(api.CodeOverloaded, "this node answers at most %.0f %s a second", l.rate.Limit(), l.name)
-	}
-	return nil
-}
-
-func (l *lane) work(ctx context.Context, f func() error) error {
-	select {
-	case l.workers <- struct{}{}:
-	default:
-		select {
-		case l.workers <- struct{}{}:
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(maxQueued):
-			return api.Refuse(api.CodeOverloaded, "this node has a backlog of %s", l.name)
+	if l.pacing.Enter(ctx, client.Source) == nil {
+		defer l.pacing.Leave()
+		if l.rate.Wait(ctx) == nil { // it fails at once, if the turn would come after the deadline
+			return nil
 		}
 	}
-	defer func() { <-l.workers }()
+	return client.Refuse(l.name+" a second", "this node answers at most %.0f %s a second", l.rate.Limit(), l.name)
+}
+
+func (l *lane) work(ctx context.Context, client intake.Client, f func() error) error {
+	if !l.workers.TryEnter() {
+		queued, cancel := context.WithTimeout(ctx, maxQueued)
+		defer cancel()
+		if l.workers.Enter(queued, client.Source) != nil {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			return client.Refuse("workers for "+l.name, "this node has a backlog of %s", l.name)
+		}
+	}
+	defer l.workers.Leave()
 	return f()
 }

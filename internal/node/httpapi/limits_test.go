@@ -1,16 +1,22 @@
 package httpapi
 
 import (
+	"bufio"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/must"
 )
 
@@ -24,7 +30,9 @@ func TestWaitersStreamsAndBytesAreBounded(t *testing.T) {
 	n.Commit(p)
 	decode[chain.Receipt](t, <-waiting)
 
-	_, _ = n.server.uploads.Take(900), n.server.downloads.Take(900) // as slow clients would
+	slow := intake.ClientOf(httptest.NewRequest(http.MethodGet, "/", nil))
+	must.Get(n.server.uploads.Take(slow, 900))
+	must.Get(n.server.downloads.Take(slow, 900))
 	wantRefusal(t, n.post(p), 429, api.CodeOverloaded, "bytes of posted payments")
 	wantRefusal(t, n.do(http.MethodGet, "/openapi.yaml", nil), 429, api.CodeOverloaded, "bytes of answers")
 	n.wantStatus(p, chain.StatusCommitted)
@@ -44,45 +52,105 @@ func TestALanePacesThenRefuses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, began := newLane("calls", 100, 1), time.Now()
 		for range 25 + 200 { // the burst, then two seconds' worth
-			if err := l.pace(t.Context()); err != nil {
+			if err := l.pace(t.Context(), intake.Client{}); err != nil {
 				t.Fatal(err)
 			}
 		}
 		if took := time.Since(began).Round(100 * time.Millisecond); took != 2*time.Second {
 			t.Errorf("took %s of simulated time", took)
 		}
-		err := l.work(t.Context(), func() error { return l.work(t.Context(), func() error { return nil }) })
+		err := l.work(t.Context(), intake.Client{}, func() error { return l.work(t.Context(), intake.Client{}, func() error { return nil }) })
 		if refusal, ok := err.(*api.Error); !ok || refusal.Code != api.CodeOverloaded { //nolint:errorlint // it is not wrapped
 			t.Errorf("a second worker got %v", err)
 		}
 	})
 }
 
-func TestConnectionsAreBounded(t *testing.T) {
-	n := newTestNode(t)
+// Each limit is filled by one address behind a trusted proxy, and must still serve another.
+func TestOneSourceShutsNobodyOut(t *testing.T) {
+	n := newTestNode(t, func(cfg *Config) { cfg.Limits = Limits{Waiters: 4, Streams: 4, UploadBytes: 4000} })
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	loop := NewLoop(100, must.Get(intake.ParseProxies([]string{"127.0.0.1"})), n.server.Log)
 	ctx, stop := context.WithCancel(t.Context())
 	served := make(chan error)
-	go func() { served <- Serve(ctx, listener, n.mux, Limits{Connections: 1}, n.server.Log) }()
-	ask := func(client *http.Client) answer {
-		response, err := client.Get("http://" + listener.Addr().String() + "/healthz")
-		if err != nil {
-			t.Fatal(err)
+	go func() { served <- loop.Serve(ctx, listener, n.mux) }()
+	var conns []net.Conn
+	send := func(source, line, rest string) *bufio.Reader {
+		conn := must.Get(net.Dial("tcp", listener.Addr().String()))
+		conns = append(conns, conn)
+		must.Get(fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: node\r\nX-Forwarded-For: %s\r\n%s", line, source, rest))
+		return bufio.NewReader(conn)
+	}
+	wantStatus := func(from *bufio.Reader, status string) {
+		t.Helper()
+		if line, _ := from.ReadString('\n'); !strings.Contains(line, status) {
+			t.Fatalf("got %q, want %s", line, status)
 		}
-		defer response.Body.Close()
-		return answer{response.StatusCode, response.Header, must.Get(io.ReadAll(response.Body))}
 	}
-	first, second := &http.Client{Transport: &http.Transport{}}, &http.Client{Transport: &http.Transport{}}
-	if got := ask(first); got.status != http.StatusOK {
-		t.Fatalf("got %d", got.status)
+	p := n.Pay(0, 1, 5, 0)
+	body, wait := string(p.AppendJSON(nil)), "GET "+n.path(p)+"?wait=committed&timeout="
+	for _, c := range []struct {
+		quota                            *intake.Quota
+		each                             int64
+		line, rest, otherLine, otherRest string
+	}{
+		{n.server.uploads, 1000, "POST /v1/payments", "Content-Length: 2000\r\n\r\n" + strings.Repeat(" ", 1000),
+			"POST /v1/payments", fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(body), body)},
+		{n.server.waiters, 1, wait + "1m", "\r\n", wait + "10ms", "\r\n"},
+		{n.server.streams, 1, "GET /v1/events", "\r\n", "GET /v1/events", "\r\n"},
+	} {
+		var hogs []*bufio.Reader
+		for i := range int64(4) {
+			hogs = append(hogs, send(fmt.Sprintf("2001:db8:1:%d::1", i), c.line, c.rest))
+			waitUntil(t, "the limit fills", func() bool { return c.quota.Used() == (i+1)*c.each })
+		}
+		wantStatus(send("2001:db8:1::9", c.otherLine, c.otherRest), "429")
+		wantStatus(send("192.0.2.1", c.otherLine, c.otherRest), "200")
+		_, _ = io.ReadAll(hogs[0]) // it returns only because the oldest lost its place
 	}
-	wantRefusal(t, ask(second), 429, api.CodeOverloaded, "1 connections")
-	first.CloseIdleConnections()
-	waitUntil(t, "the connection is free", func() bool { return ask(second).status == http.StatusOK })
+	if got := loop.Refusals(); got["bytes of posted payments"] != 2 || got["calls that wait"] != 2 || got["event streams"] != 2 {
+		t.Errorf("counted %v", got)
+	}
+	for _, conn := range conns {
+		conn.Close()
+	}
 	stop()
-	if err := <-served; err != nil {
-		t.Fatal(err)
+	must.Do(<-served)
+}
+
+func TestUnreadAnswersShutNobodyOut(t *testing.T) {
+	n := newTestNode(t, func(cfg *Config) { cfg.Limits.DownloadBytes = 60 << 20 })
+	for range 60 {
+		must.Get(n.server.downloads.Take(intake.Client{Source: "another", Weight: 1}, 1<<20))
 	}
+	if got := n.do(http.MethodGet, "/openapi.yaml", nil); got.status != http.StatusOK {
+		t.Errorf("got %d", got.status)
+	}
+}
+
+// Arrays signed for another chain cost a worker its time, and their sender nothing.
+func TestAFloodOfCostlyCallsDelaysAnotherSourceByOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cost = 50 * time.Millisecond
+		l := newLane("calls", 100, 1)
+		call := func(source intake.Source) error {
+			client := intake.Client{Source: source, Weight: 1}
+			if err := l.pace(t.Context(), client); err != nil {
+				return err
+			}
+			return l.work(t.Context(), client, func() error { time.Sleep(cost); return nil })
+		}
+		var flood sync.WaitGroup
+		for range 1000 {
+			flood.Go(func() { _ = call("flood") })
+		}
+		synctest.Wait()
+		began := time.Now()
+		if err := call("honest"); err != nil || time.Since(began) > 4*cost {
+			t.Errorf("after %s: %v", time.Since(began), err)
+		}
+		flood.Wait()
+	})
 }
 
 func TestTheCacheKeepsTheNewestThatFit(t *testing.T) {

@@ -39,10 +39,11 @@ func (s *server) retryUnknownSenders(c *call, texts [][]byte, outcomes []api.Out
 
 // awaitFreshBlock reports whether a new block with a batch dated from now on came in time.
 func (s *server) awaitFreshBlock(c *call) (bool, error) {
-	if err := s.waiters.Take(1); err != nil {
+	hold, err := s.waiters.Take(c.client, 1)
+	if err != nil {
 		return false, err
 	}
-	defer s.waiters.Give(1)
+	defer hold.Release()
 	began, first := chain.TimeOf(time.Now()), s.summary()
 	timeout := time.After(api.NewSenderHold(s.Genesis))
 	for seen := first; seen.Height == first.Height || seen.Time < began; seen = s.summary() {

@@ -206,7 +206,9 @@ paths:
       description: |
         The events are `block` (Block), `final` (Final), `reset` (Reset) and, with `account`, `payment` (Receipt).
         The comment `: cut_off` says that blocks may be committing without this node.
-        410 if the stream can't resume from the given event.
+        410 if the stream can't resume from the given event. A request with `Accept: text/event-stream`, as from a
+        browser's EventSource, gets a new stream that opens with a `gap` event instead. For it, 429 and 503 become
+        a stream that holds one `unavailable` event and ends. Both events' data is a Failure.
       parameters:
         - {name: account, in: query, schema: {$ref: "#/components/schemas/Hex32"}}
         - {name: Last-Event-ID, in: header, schema: {type: string}}
@@ -534,6 +536,15 @@ components:
         anchored: {type: integer, description: Registrations in the checkpoint.}
         deadline: {type: integer, format: int64, description: "The nearest that can still cause a reset, in Unix milliseconds, or 0."}
         unanchored_payments: {type: integer, description: What a reset would roll back now.}
+        disk:
+          type: object
+          description: The room on the disk that holds the node's data.
+          properties:
+            free_bytes: {type: integer, format: int64}
+            needed_bytes: {type: integer, format: int64, description: "What the node keeps for a reset, a snapshot and a margin."}
+            shedding: {type: boolean, description: The node deletes history that it was set to retain.}
+            paused: {type: boolean, description: It takes and proposes no new payments.}
+            full: {type: boolean, description: "It stores no batches, and so falls behind."}
         pending_payments: {type: integer, description: "This node's clients', in no block yet."}
         orphaned_payments: {type: integer, description: In kept batches that a reset discarded and no fork has carried.}
         last_reset: {$ref: "#/components/schemas/Reset"}

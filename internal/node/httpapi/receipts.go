@@ -72,10 +72,11 @@ func (s *server) await(c *call, wanted chain.Status, receipt *chain.Receipt, loo
 	if err = look(); done(err) {
 		return err
 	}
-	if err := s.waiters.Take(1); err != nil {
-		return err
+	hold, refusal := s.waiters.Take(c.client, 1)
+	if refusal != nil {
+		return refusal
 	}
-	defer s.waiters.Give(1)
+	defer hold.Release()
 	_ = http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(timeout + writeTimeout))
 	for timer := time.NewTimer(timeout); ; {
 		contact := s.Contact.now()

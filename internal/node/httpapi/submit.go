@@ -25,9 +25,9 @@ const (
 
 func (s *server) postPayments(c *call) error {
 	if s.Pool.Full() {
-		return api.Refuse(api.CodeOverloaded, "too many payments are waiting at this node")
+		return c.client.Refuse("payments waiting", "too many payments are waiting at this node")
 	}
-	upload := s.uploads.Meter(http.MaxBytesReader(c.w, c.r.Body, maxBody))
+	upload := s.uploads.Meter(c.client, http.MaxBytesReader(c.w, c.r.Body, maxBody))
 	defer upload.Release()
 	body, err := readBody(upload)
 	if err != nil {

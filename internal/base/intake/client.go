@@ -1,0 +1,74 @@
+package intake
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"time"
+
+	"harbor.example/kestrel/api"
+)
+
+// farewell is how long a client that has lost its place has to read why.
+const farewell = 250 * time.Millisecond
+
+// A Client is the other end of one request.
+type Client struct {
+	Source Source
+	// Weight is how much of a limit the source is due, beside others'.
+	Weight float64
+	// link is nil for a request that came through no Server.
+	link *link
+}
+
+// A link is one connection to a Server.
+type link struct {
+	server *Server
+	conn   net.Conn
+	cancel context.CancelCauseFunc
+	source Source
+	// proxy says that the other end is trusted, and spare that the connection is past the limit.
+	proxy, spare bool
+	hold         Hold
+}
+
+type linkKey struct{}
+
+// ClientOf returns who sent a request.
+func ClientOf(r *http.Request) Client {
+	l, _ := r.Context().Value(linkKey{}).(*link)
+	switch {
+	case l == nil:
+		return Client{Source: SourceAt(r.RemoteAddr), Weight: 1}
+	case l.proxy:
+		return Client{sourceOf(l.server.Proxies.client(parseAddress(r.RemoteAddr), r.Header)), 1, l}
+	}
+	return Client{l.source, 1, l}
+}
+
+// Refuse counts that a client has met a limit, and returns the error to tell it.
+func (c Client) Refuse(limit, format string, args ...any) error {
+	if c.link != nil {
+		c.link.server.noteRefusal(limit, c.Source)
+	}
+	return api.Refuse(api.CodeOverloaded, format, args...)
+}
+
+// evict ends whatever the client's connection is doing, be it reading, waiting or writing.
+func (c Client) evict(why error) {
+	if l := c.link; l != nil {
+		l.cancel(why)
+		_ = l.conn.SetReadDeadline(time.Now()) // it fails only if the connection is closed already
+		time.AfterFunc(farewell, func() { l.conn.Close() })
+	}
+}
+
+// Explain returns why a request lost its place to another source, if it did, and otherwise err.
+func Explain(w http.ResponseWriter, r *http.Request, err error) error {
+	if eviction, evicted := errors.AsType[*api.Error](context.Cause(r.Context())); evicted {
+		w.Header().Set("Connection", "close")
+		return eviction
+	}
+	return err
+}

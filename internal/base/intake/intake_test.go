@@ -1,0 +1,140 @@
+package intake
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"harbor.example/kestrel/internal/base/must"
+)
+
+func from(source Source) Client { return Client{Source: source, Weight: 1} }
+
+func TestSourcesAreAddressesSitesOrWhomAProxyNames(t *testing.T) {
+	if SourceAt("[2001:db8:1:2::1]:80") != SourceAt("[2001:db8:1:ffff::9]:81") || SourceAt("[2001:db8:1::1]:80") == SourceAt("[2001:db8:2::1]:80") ||
+		SourceAt("[::ffff:192.0.2.1]:80") != SourceAt("192.0.2.1:81") || SourceAt("192.0.2.1:80") == SourceAt("192.0.2.2:80") {
+		t.Error("addresses are grouped wrongly")
+	}
+	proxies := must.Get(ParseProxies([]string{" 10.0.0.0/8", "192.0.2.9"}))
+	for _, c := range []struct{ peer, header, want string }{
+		{"192.0.2.1", "198.51.100.1", "192.0.2.1"},
+		{"10.0.0.1", "203.0.113.7, 198.51.100.1", "198.51.100.1"},
+		{"10.0.0.1", "203.0.113.7,198.51.100.1:443, 192.0.2.9", "198.51.100.1"},
+		{"10.0.0.1", "[2001:db8::1]", "2001:db8::1"},
+		{"10.0.0.1", "198.51.100.1, unknown", "10.0.0.1"},
+		{"10.0.0.1", "", "10.0.0.1"},
+	} {
+		if got := proxies.client(parseAddress(c.peer), http.Header{"X-Forwarded-For": {c.header}}); got.String() != c.want {
+			t.Errorf("%+v gave %s", c, got)
+		}
+	}
+	if _, err := ParseProxies([]string{"proxy.example"}); err == nil {
+		t.Error("a host's name was taken")
+	}
+}
+
+func TestOneSourceMayHaveAllOfAQuotaUntilOthersWantSome(t *testing.T) {
+	b := NewQuota(90, "things")
+	grab := func(source Source) {
+		for range 200 {
+			_, _ = b.Take(from(source), 1)
+		}
+	}
+	for i, source := range []Source{"a", "b", "c"} {
+		grab(source)
+		grab("a")
+		if got := b.shares[source].used; got != int64(90/(i+1)) || b.Used() != 90 {
+			t.Fatalf("%s has %d of %d", source, got, b.Used())
+		}
+	}
+}
+
+func TestSourcesTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns := NewTurns(1)
+		turns.TryEnter()
+		var served []Source
+		gone, leave := context.WithCancel(t.Context())
+		for _, source := range []Source{"a", "a", "a", "gone", "b", "b"} {
+			ctx := map[bool]context.Context{true: gone, false: t.Context()}[source == "gone"]
+			go func() {
+				if turns.Enter(ctx, source) == nil {
+					served = append(served, source)
+					turns.Leave()
+				}
+			}()
+			synctest.Wait()
+		}
+		leave()
+		synctest.Wait()
+		turns.Leave()
+		synctest.Wait()
+		if !slices.Equal(served, []Source{"a", "b", "a", "b", "a"}) || turns.Busy() {
+			t.Errorf("served %v", served)
+		}
+	})
+}
+
+// A relabeller gives each connection the next address, so that one machine can be many sources.
+type relabeller struct {
+	net.Listener
+	addresses chan string
+}
+
+type relabelled struct {
+	net.Conn
+	remote net.Addr
+}
+
+func (c relabelled) RemoteAddr() net.Addr { return c.remote }
+
+func (l relabeller) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return relabelled{conn, &net.TCPAddr{IP: net.ParseIP(<-l.addresses)}}, nil
+}
+
+func TestIdleConnectionsShutOutNeitherOthersNorProbes(t *testing.T) {
+	listener := relabeller{must.Get(net.Listen("tcp", "127.0.0.1:0")), make(chan string)}
+	server := &Server{Connections: 8, Log: slog.New(slog.DiscardHandler)}
+	ctx, stop := context.WithCancel(t.Context())
+	served := make(chan error)
+	go func() {
+		served <- server.Serve(ctx, listener, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	}()
+	dial := func(address string) net.Conn {
+		conn := must.Get(net.Dial("tcp", listener.Addr().String()))
+		listener.addresses <- address
+		return conn
+	}
+	var idle []net.Conn
+	for range 8 + spareConnections + 20 {
+		idle = append(idle, dial("192.0.2.1"))
+	}
+	for _, c := range []struct{ address, path, want string }{
+		{"192.0.2.1", "/v1/status", "429"}, {"192.0.2.1", "/healthz", "200"}, {"192.0.2.1", "/metrics", "200"}, {"192.0.2.2", "/v1/status", "200"},
+	} {
+		conn := dial(c.address)
+		must.Get(io.WriteString(conn, "GET "+c.path+" HTTP/1.0\r\n\r\n"))
+		if got := string(must.Get(io.ReadAll(conn))); !strings.HasPrefix(got, "HTTP/1.0 "+c.want) {
+			t.Errorf("%+v got %q", c, got)
+		}
+		conn.Close()
+	}
+	if got := server.Refusals()["connections"]; got != spareConnections+20+4 {
+		t.Errorf("%d refusals were counted", got)
+	}
+	for _, conn := range idle {
+		conn.Close()
+	}
+	stop()
+	must.Do(<-served)
+}

@@ -1,0 +1,136 @@
+package intake
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"harbor.example/kestrel/api"
+)
+
+const (
+	// spareConnections past the limit each get one answer: to a probe, or else why they are refused.
+	spareConnections = 256
+	// proxyWeight keeps a proxy's connections, which carry many clients, from being the first to go.
+	proxyWeight  = 64
+	shutdownWait = 2 * time.Second
+	// logRefusalsEvery keeps a flood from filling the log.
+	logRefusalsEvery = 10 * time.Second
+)
+
+// probes are answered even when a server has all the connections that it may.
+var probes = []string{"/healthz", "/readyz", "/metrics"}
+
+// A Server is the loop of an HTTP API.
+type Server struct {
+	Connections int
+	Proxies     Proxies
+	// A zero WriteTimeout leaves that deadline to the handler.
+	ReadTimeout, WriteTimeout time.Duration
+	Log                       *slog.Logger
+
+	links    sync.Map // from net.Conn to *link
+	mu       sync.Mutex
+	refusals map[string]uint64
+	logged   map[string]time.Time
+}
+
+// Serve answers on listener until ctx ends, and then returns nil. Requests' contexts end with it.
+func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	open, spare := NewQuota(int64(s.Connections), "connections"), NewQuota(spareConnections, "spare connections")
+	spare.revolving = true
+	server := &http.Server{
+		Handler:           s.guard(handler),
+		ReadHeaderTimeout: 5 * time.Second,
+		ReadTimeout:       s.ReadTimeout,
+		WriteTimeout:      s.WriteTimeout,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       func(ctx context.Context, conn net.Conn) context.Context { return s.admit(ctx, conn, open, spare) },
+		ConnState:         s.follow,
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return errors.Join(err, server.Close())
+	case <-ctx.Done():
+	}
+	grace, cancel := context.WithTimeout(context.Background(), shutdownWait)
+	defer cancel()
+	if server.Shutdown(grace) != nil {
+		_ = server.Close() // cuts off the clients that are too slow to finish
+	}
+	return nil
+}
+
+func (s *Server) admit(ctx context.Context, conn net.Conn, open, spare *Quota) context.Context {
+	address := parseAddress(conn.RemoteAddr().String())
+	l := &link{server: s, conn: conn, source: sourceOf(address), proxy: s.Proxies.trust(address)}
+	ctx, l.cancel = context.WithCancelCause(ctx)
+	client := Client{l.source, 1, l}
+	if l.proxy {
+		client.Weight = proxyWeight
+	}
+	l.hold = Hold{quota: open, client: client}
+	if l.spare = l.hold.take(1) != nil; l.spare {
+		l.hold.quota = spare
+		_ = l.hold.take(1) // a revolving quota refuses nobody
+	}
+	s.links.Store(conn, l)
+	return context.WithValue(ctx, linkKey{}, l)
+}
+
+func (s *Server) follow(conn net.Conn, state http.ConnState) {
+	if state != http.StateClosed && state != http.StateHijacked {
+		return
+	}
+	if value, known := s.links.LoadAndDelete(conn); known {
+		l := value.(*link)
+		l.hold.Release()
+		l.cancel(nil)
+	}
+}
+
+func (s *Server) guard(handler http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		l := r.Context().Value(linkKey{}).(*link)
+		if l.hold.touch(); l.spare {
+			w.Header().Set("Connection", "close")
+		}
+		if l.spare && !slices.Contains(probes, r.URL.Path) {
+			w.Header().Set("Access-Control-Allow-Origin", "*") // a browser may read this, whatever the call
+			api.Refuse(api.CodeOverloaded, "this server is at its limit of %d connections", s.Connections).Send(w, http.StatusTooManyRequests)
+			return
+		}
+		handler.ServeHTTP(w, r)
+	}
+}
+
+// Refusals counts, for each limit, the calls and connections that it has refused or ended.
+func (s *Server) Refusals() map[string]uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return maps.Clone(s.refusals)
+}
+
+func (s *Server) noteRefusal(limit string, source Source) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.refusals == nil {
+		s.refusals, s.logged = map[string]uint64{}, map[string]time.Time{}
+	}
+	if s.refusals[limit]++; time.Since(s.logged[limit]) >= logRefusalsEvery {
+		s.logged[limit] = time.Now()
+		// Logging can block, and the caller may hold a quota's lock.
+		go s.Log.Warn("a client met a limit of the API", "limit", limit, "source", source, "refusals", s.refusals[limit])
+	}
+}

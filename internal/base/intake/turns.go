@@ -1,0 +1,101 @@
+package intake
+
+import (
+	"container/list"
+	"context"
+	"sync"
+)
+
+// Turns lets a few calls work at once. Sources with calls waiting take turns, so
+// a call waits for at most one of each other source's, however many those have sent.
+type Turns struct {
+	mu   sync.Mutex
+	free int
+	// round has the queues in the order that they are served.
+	round  list.List
+	queues map[Source]*queue
+}
+
+type queue struct {
+	source Source
+	place  *list.Element
+	// waiting has a channel for each call, which is closed when its turn comes.
+	waiting list.List
+}
+
+// NewTurns returns turns for atOnce calls.
+func NewTurns(atOnce int) *Turns { return &Turns{free: atOnce, queues: map[Source]*queue{}} }
+
+// TryEnter takes a turn if one is free. Leave must follow.
+func (t *Turns) TryEnter() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.free == 0 {
+		return false
+	}
+	t.free--
+	return true
+}
+
+// Busy reports that no turn is free.
+func (t *Turns) Busy() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.free == 0
+}
+
+// Enter waits for a turn until ctx ends. Unless it fails, Leave must follow.
+func (t *Turns) Enter(ctx context.Context, source Source) error {
+	t.mu.Lock()
+	if t.free > 0 {
+		t.free--
+		t.mu.Unlock()
+		return nil
+	}
+	q := t.queues[source]
+	if q == nil {
+		q = &queue{source: source}
+		q.place, t.queues[source] = t.round.PushBack(q), q
+	}
+	turn := make(chan struct{})
+	place := q.waiting.PushBack(turn)
+	t.mu.Unlock()
+
+	select {
+	case <-turn:
+		return nil
+	case <-ctx.Done():
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	select {
+	case <-turn:
+		return nil
+	default:
+		t.dequeue(q, place)
+		return ctx.Err()
+	}
+}
+
+// Leave passes the turn to the next source.
+func (t *Turns) Leave() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	next := t.round.Front()
+	if next == nil {
+		t.free++
+		return
+	}
+	t.round.MoveToBack(next)
+	q := next.Value.(*queue)
+	close(t.dequeue(q, q.waiting.Front()))
+}
+
+func (t *Turns) dequeue(q *queue, place *list.Element) chan struct{} {
+	turn := q.waiting.Remove(place).(chan struct{})
+	if q.waiting.Len() == 0 {
+		t.round.Remove(q.place)
+		delete(t.queues, q.source)
+	}
+	return turn
+}

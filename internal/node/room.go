@@ -1,0 +1,69 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"harbor.example/kestrel/internal/base/wait"
+	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/internal/replica"
+)
+
+const (
+	measureDiskEvery = 250 * time.Millisecond
+	// leastRoom lets a node write its logs while it works out what else it can delete.
+	leastRoom = 1 << 20
+)
+
+func (n *node) measureDisk() (replica.Disk, error) {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(n.home.Path(home.DataDir), &stat); err != nil {
+		return replica.Disk{}, fmt.Errorf("measure the room in %s: %w", n.home.Path(home.DataDir), err)
+	}
+	return replica.Disk{Free: int64(stat.Bavail * uint64(stat.Bsize)), Size: int64(stat.Blocks * uint64(stat.Bsize))}, nil
+}
+
+// makeRoom runs before the node writes anything, since deleting is all that a full disk allows.
+// If nothing can go, the node waits: stopping would only bring it back to the same disk.
+func (n *node) makeRoom(ctx context.Context, measure func() (replica.Disk, error)) error {
+	for tries := 0; ; tries++ {
+		disk, err := measure()
+		switch {
+		case err != nil:
+			return err
+		case tries == 0 && disk.Free < max(leastRoom, disk.Margin()/4):
+			n.log.Warn("the disk is nearly full, so this node deletes its oldest history", "free", disk.Free)
+			limit, err := n.books.Shed(disk.Margin(), false)
+			if err == nil {
+				err = n.books.Prune(limit)
+			}
+			if err != nil {
+				return err
+			}
+			continue
+		case disk.Free >= leastRoom:
+			return nil
+		case tries%240 == 1:
+			n.log.Error("the disk is full and this node has nothing left to delete; it will go on once space is freed", "free", disk.Free)
+		}
+		if err := wait.For(ctx, measureDiskEvery); err != nil {
+			return err
+		}
+	}
+}
+
+func (n *node) watchDisk(ctx context.Context) error {
+	for {
+		disk, err := n.measureDisk()
+		if err != nil {
+			return err
+		}
+		n.loop.post(func() { n.loop.replica.SetDisk(disk) })
+		if wait.For(ctx, measureDiskEvery) != nil {
+			return nil
+		}
+	}
+}

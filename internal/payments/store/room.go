@@ -1,0 +1,53 @@
+package store
+
+import "harbor.example/kestrel/chain"
+
+// accountBytes is what an account takes in a snapshot.
+const accountBytes = 48
+
+// SnapshotBytes is about how much room the next snapshot needs.
+func (b *Books) SnapshotBytes() int64 { return accountBytes * int64(b.HeadSize()) }
+
+// Shed gives up spare data so that about want bytes can be freed, and returns the highest batch that
+// may then go. The oldest history goes first, and then every snapshot but the newest. If
+// maySnapshot is set, it takes a snapshot ahead of time when that frees more than it costs.
+func (b *Books) Shed(want int64, maySnapshot bool) (limit uint64, err error) {
+	want += b.options.SegmentBytes // only whole files go
+	if b.spareBytes() < want {
+		if err := b.keepOneSnapshot(); err != nil {
+			return 0, err
+		}
+	}
+	spare := b.spareBytes()
+	if maySnapshot && spare < want && b.batches.bytesThrough(b.finalAt())-spare > max(b.SnapshotBytes(), b.options.SegmentBytes) {
+		if err := b.Snapshot(); err != nil {
+			return 0, err
+		}
+		if err := b.keepOneSnapshot(); err != nil {
+			return 0, err
+		}
+	}
+	return b.PruneLimit(max(0, b.spareBytes()-want)), nil
+}
+
+// spareBytes is the history that no snapshot needs.
+func (b *Books) spareBytes() int64 {
+	if kept := b.snapshots.list(); len(kept) > 0 {
+		return b.batches.bytesThrough(kept[0].Block.Tip)
+	}
+	return 0
+}
+
+func (b *Books) keepOneSnapshot() error {
+	b.finalLane.Lock()
+	defer b.finalLane.Unlock()
+	return b.snapshots.remove(func(_ *keptSnapshot, newer int) bool { return newer > 0 })
+}
+
+// bytesThrough counts the stored batches up to tip, as beyond does.
+func (s *batchStore) bytesThrough(tip chain.BatchRef) (bytes int64) {
+	for batch, _ := s.get(tip.ID); batch.record.Segment != 0; batch, _ = s.get(batch.header.Parent) {
+		bytes += max(int64(batch.record.Length), minBatchBytes)
+	}
+	return bytes
+}
