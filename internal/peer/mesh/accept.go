@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/wait"
 )
 
@@ -47,17 +48,17 @@ type lobby struct {
 
 type visitor struct {
 	conn   net.Conn
-	source string
+	source intake.Source
 }
 
 func (l *lobby) enter(conn net.Conn) {
-	source, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
+	source := intake.SourceAt(conn.RemoteAddr().String())
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.waiting = append(l.waiting, visitor{conn, source}); len(l.waiting) <= lobbySize {
 		return
 	}
-	counts, most := map[string]int{}, 0
+	counts, most := map[intake.Source]int{}, 0
 	for _, v := range l.waiting {
 		counts[v.source]++
 		most = max(most, counts[v.source])

@@ -84,7 +84,7 @@ func (m *Mesh) secure(socket net.Conn, dialed *chain.Key) (*link, error) {
 func (m *Mesh) ask(l *link, began time.Time) error {
 	var refusal error
 	m.mu.Lock()
-	if !m.hasRoom(l.peer) {
+	if _, fits := m.roomFor(l); !fits {
 		m.counters.refused.Add(1)
 		refusal = errFull
 	}

@@ -3,9 +3,11 @@ package mesh
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/intake"
 )
 
 // crossingWindow is how long after a link opens another from the same process
@@ -17,6 +19,7 @@ var (
 	errDuplicate = errors.New("already linked")
 	errFull      = errors.New("no room for another guest")
 	errUnwanted  = errors.New("no longer wanted, and no room for another guest")
+	errDisplaced = errors.New("its address had the most guests, and another needed room")
 	errReplaced  = errors.New("the peer opened a new link")
 )
 
@@ -69,10 +72,28 @@ func (m *Mesh) guests() (n int) {
 	return n
 }
 
-// hasRoom reports whether a link to peer fits the guest limit. The caller holds m.mu.
-func (m *Mesh) hasRoom(peer chain.Key) bool {
-	return m.wanted[peer] != nil || m.links[peer] != nil || m.guests() < m.config.Guests
+// roomFor reports whether a link fits the guest limit, and which guest must go if any. A source that
+// has fewer guests takes the place of the newest from the source that has most. The caller holds m.mu.
+func (m *Mesh) roomFor(l *link) (displaced *link, fits bool) {
+	if m.wanted[l.peer] != nil || m.links[l.peer] != nil || m.guests() < m.config.Guests {
+		return nil, true
+	}
+	bySource := map[intake.Source][]*link{}
+	for key, guest := range m.links {
+		if m.wanted[key] == nil {
+			bySource[guest.source()] = append(bySource[guest.source()], guest)
+		}
+	}
+	most := len(bySource[l.source()]) + 1
+	for _, guests := range bySource {
+		if len(guests) > most {
+			most, displaced = len(guests), slices.MaxFunc(guests, func(a, b *link) int { return a.opened.Compare(b.opened) })
+		}
+	}
+	return displaced, displaced != nil
 }
+
+func (l *link) source() intake.Source { return intake.SourceAt(l.conn.RemoteAddr().String()) }
 
 // install makes l the link to its peer. Only the end with the lower key may
 // refuse a duplicate, so the two ends never each keep a different connection.
@@ -82,9 +103,14 @@ func (m *Mesh) install(l *link, began time.Time) error {
 	if err := m.ctx.Err(); err != nil {
 		return err
 	}
-	if !m.hasRoom(l.peer) {
+	displaced, fits := m.roomFor(l)
+	if !fits {
 		m.counters.refused.Add(1)
 		return errFull
+	}
+	if displaced != nil {
+		m.counters.refused.Add(1)
+		m.dropLocked(displaced, errDisplaced)
 	}
 	if old := m.links[l.peer]; old != nil {
 		if m.decides(l.peer) && old.boot == l.boot && began.Sub(old.opened) < crossingWindow {

@@ -1,0 +1,35 @@
+package node
+
+import (
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/payments/history/historytest"
+	"harbor.example/kestrel/internal/replica"
+)
+
+func TestANodeThatStartsOnAFullDiskShedsAndThenWaitsForRoom(t *testing.T) {
+	c := historytest.New(2, chain.TimeOf(time.Now()))
+	for nonce := range uint64(2) {
+		c.Commit(c.Pay(0, 1, 1, nonce))
+		c.Finalize(c.Head().Height)
+		must.Do(c.Books.Snapshot())
+	}
+	n := &node{books: c.Books, log: slog.New(slog.DiscardHandler)}
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		must.Do(n.makeRoom(t.Context(), func() (replica.Disk, error) {
+			if time.Since(began) < time.Minute {
+				return replica.Disk{Size: 8 << 30}, nil
+			}
+			return replica.Disk{Free: 1 << 30, Size: 8 << 30}, nil
+		}))
+		if kept := c.Books.Snapshots(); len(kept) != 1 || kept[0] != 2 || time.Since(began) != time.Minute {
+			t.Errorf("after %s it has the snapshots %v", time.Since(began), kept)
+		}
+	})
+}

@@ -1,0 +1,30 @@
+package store
+
+import (
+	"testing"
+
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+func TestSheddingFreesBatchesWithNoNewSnapshotAndTheBooksReopen(t *testing.T) {
+	w, dir := newWorld(t, 40, 1), disk.NewMemory()
+	line := w.line(w.root, 40)
+	b := w.open(t, dir)
+	addAll(t, b, line)
+	for _, at := range []*made{line[19], line[29]} {
+		must.Do(b.Finalize(at.block()))
+		must.Do(b.Snapshot())
+	}
+	if limit := must.Get(b.Shed(1, false)); limit == 0 || limit >= 20 || len(b.Snapshots()) != 2 {
+		t.Fatalf("a byte cost the batches up to %d, and left the snapshots %v", limit, b.Snapshots())
+	}
+	must.Do(b.Prune(must.Get(b.Shed(1<<30, false))))
+	must.Do(b.Close())
+	b = w.open(t, dir)
+	if b.HasBody(line[22].ref().ID) {
+		t.Error("a batch from before the newest snapshot is still stored")
+	}
+	must.Do(b.MoveTo(line[39].ref()))
+	w.wantState(t, b.Head, line[39])
+}
