@@ -16,8 +16,8 @@ func TestSheddingFreesBatchesWithNoNewSnapshotAndTheBooksReopen(t *testing.T) {
 		must.Do(b.Finalize(at.block()))
 		must.Do(b.Snapshot())
 	}
-	if limit := must.Get(b.Shed(1, false)); limit == 0 || limit >= 20 || len(b.Snapshots()) != 2 {
-		t.Fatalf("a byte cost the batches up to %d, and left the snapshots %v", limit, b.Snapshots())
+	if limit := must.Get(b.Shed(4*minBatchBytes, false)); limit == 0 || limit >= 20 || len(b.Snapshots()) != 2 {
+		t.Fatalf("a little room cost the batches up to %d, and left the snapshots %v", limit, b.Snapshots())
 	}
 	must.Do(b.Prune(must.Get(b.Shed(1<<30, false))))
 	must.Do(b.Close())
