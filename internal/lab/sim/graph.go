@@ -33,9 +33,15 @@ func (w *world) thinLinks(share float64) {
 
 // connect mends just enough severed links for the promises to apply to the nodes that are up:
 // in each set they form a connected graph, and each node outside it has a link to one of them.
+// A follower gets all its links back, since only validators can be reached through others.
 func (w *world) connect(up func(*node) bool) {
 	if len(w.severed) == 0 {
 		return
+	}
+	for _, follower := range w.nodesWhere(func(n *node) bool { return !w.members.latest().Has(n.id) }) {
+		for _, n := range w.nodes {
+			w.mend(follower, n)
+		}
 	}
 	for _, set := range w.members.distinct {
 		inside := shuffled(w.dice, w.nodesWhere(func(n *node) bool { return up(n) && set.Has(n.id) }))
@@ -60,9 +66,14 @@ func (w *world) touches(n *node, group []*node) bool {
 
 func (w *world) attach(n *node, group []*node) {
 	if !w.touches(n, group) {
-		other := pick(w.dice, group...)
-		w.tracef("link %s and %s", n, other)
-		delete(w.severed, pairOf(n, other))
-		w.relinkPair(n, other)
+		w.mend(n, pick(w.dice, group...))
+	}
+}
+
+func (w *world) mend(a, b *node) {
+	if w.severed[pairOf(a, b)] {
+		w.tracef("link %s and %s", a, b)
+		delete(w.severed, pairOf(a, b))
+		w.relinkPair(a, b)
 	}
 }
