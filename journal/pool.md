@@ -1,5 +1,7 @@
 # What the pool keeps, checks and refuses
 
+[who-gets-room.md](who-gets-room.md) has since changed the room for clients and for peers.
+
 ## The problem
 
 A node sees only its share of a busy sender's nonces, so an honest payment that waits
