@@ -61,16 +61,14 @@ func (j judge) Welcome(round chain.Round) consensus.Verdict {
 		return o.review
 	}
 	block := o.proposal.Header
-	if !block.Carrying && r.omitsRegistrations(block, round) {
+	if !r.gate.Allows(r.gateView(), block, round) {
 		return consensus.Refuse
 	}
 	if block.Tip == r.head.Tip {
 		return consensus.Accept
 	}
-	if r.carrying() {
-		if verdict := r.judgeCarry(block); verdict != consensus.Accept {
-			return verdict
-		}
+	if verdict := r.judgeOrphans(block, round); verdict != consensus.Accept {
+		return verdict
 	}
 	b := r.batches[block.Tip.ID]
 	if b == nil {

@@ -24,7 +24,7 @@ func (l *ledgerJobs) noteWorkOn(parent chain.BatchRef) {
 func (r *Replica) moveLedger() {
 	tip := r.carryEnd()
 	b := r.batches[tip.ID]
-	if r.ledger.moving || tip == r.ledger.at || b == nil || b.state != stored || (r.carrying() && r.carry.stale) {
+	if r.ledger.moving || tip == r.ledger.at || b == nil || b.state != stored {
 		return
 	}
 	r.ledger.moving, r.ledger.at = true, tip
@@ -65,7 +65,6 @@ func (r *Replica) finalize() {
 		}
 		r.final = block
 		r.cfg.Observer.Finalized(block)
-		r.dropSettledOrphans()
 		if snapshot {
 			r.snapshot()
 		}

@@ -1,74 +1,136 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/reset"
 )
 
-const (
-	// A fork's best prevote quorum and best commit are usually all that matter;
-	// the rest are there to fall back on if a hostile old set certified data that it hides.
-	orphansKeptPerFork = 8
-	orphansReported    = 16
-)
+// wholeReports is how many peers get this node's report with its signatures, unasked. A certificate
+// that many hold then reaches nearly every node in one hop, and a pull would take two more.
+const wholeReports = 8
 
-// isNewOrphan reports whether a certificate, if sound, would add to the orphans known.
-func (r *Replica) isNewOrphan(cert *chain.Certificate) bool {
-	header := cert.Header
-	if !r.abandoned(header) || header.Cursor > r.anchor.Registrations() || header.SetCursor > header.Cursor ||
-		header.SetCursor < r.anchor.Base(header.Fork).Cursor {
-		return false
+// orphans is the reset machine, with the requests and jobs that are under way for it.
+type orphans struct {
+	*reset.Machine
+	headers  request
+	compared comparison
+	feeding  bool
+}
+
+// openReset readies the reset's state, once the anchor's log is loaded.
+func (r *Replica) openReset() {
+	r.orphans.Machine = reset.New(reset.Config{
+		Self: r.self, MaxBatch: r.cfg.Genesis.MaxBatch, IdlePace: idlePace(r.cfg.Genesis),
+		Anchor: r.anchor, Batches: knownBatches{r}, Draw: r.draw,
+	}, r.fork, r.now)
+	r.openGate()
+}
+
+// knownBatches is all that the reset machine sees of the replica.
+type knownBatches struct{ r *Replica }
+
+func (k knownBatches) Find(id chain.Hash) (reset.Batch, bool) {
+	b := k.r.batches[id]
+	if b == nil {
+		return reset.Batch{}, false
 	}
-	return !slices.ContainsFunc(r.orphans, func(known *chain.Certificate) bool {
-		return known.Header.Fork == header.Fork && known.Header.Tip == header.Tip && known.Position().Compare(cert.Position()) >= 0
+	return reset.Batch{Header: b.header, Stored: b.state == stored, Published: b.published}, true
+}
+
+func (k knownBatches) Holds(ref chain.BatchRef) bool { return k.r.holds(ref) }
+
+func (k knownBatches) Between(ancestor, tip chain.BatchRef) ([]chain.BatchRef, chain.BatchRef) {
+	path, found := k.r.between(ancestor, tip)
+	if found == unknown {
+		return nil, path[0]
+	}
+	return path, chain.BatchRef{}
+}
+
+func (r *Replica) stepOrphans() {
+	out := r.orphans.Step(reset.Input{
+		Now: r.now, Head: r.head, Final: r.final, Partial: r.reportIsPartial(), Published: r.published == r.head,
+		Level: r.ledgerAtTip(), Owed: r.cfg.Pool.Owed(), Peers: min(len(r.connected), r.height.set.Len()),
+	})
+	r.reached(out.Wake)
+	if out.Report != nil {
+		r.cfg.Env.Broadcast(&wire.Message{Report: out.Report}) // it must not put off the heartbeat, which re-sends votes
+	}
+	for _, ask := range out.Asks {
+		r.cfg.Env.Send(ask.To, &wire.Message{Want: &ask.Want})
+	}
+	for _, check := range out.Checks {
+		r.checkOrphans(check)
+	}
+	if len(out.Feed) > 0 {
+		r.feedFallback(out.Feed)
+	}
+	if lacks := r.carryLacks(); !lacks.ID.IsZero() {
+		r.pullBatchHeaders(&r.orphans.headers, lacks, r.head.Tip.Seq)
+	}
+	if !out.GaveUp.ID.IsZero() {
+		r.cfg.Log.Warn("the carry timed out", "fork", r.fork, "batch", out.GaveUp.ID, "seq", out.GaveUp.Seq)
+	}
+	if out.Parted > 0 {
+		r.cfg.Log.Warn("the new fork parted from orphaned batches; re-including their payments", "batches", out.Parted)
+	}
+}
+
+// announceReset sends the first report, behind the entries that make a peer switch too.
+func (r *Replica) announceReset() {
+	m := &wire.Message{Report: r.orphans.Report(r.reportIsPartial(), false)}
+	if r.cfg.Relay {
+		m.Entries = r.anchor.Entries(max(r.anchor.Len(), relayedTail)-relayedTail, relayedTail)
+	}
+	r.broadcast(m)
+	whole, sent := &wire.Message{Report: r.report()}, []*peer{}
+	for range wholeReports {
+		if p := r.pickPeer(func(p *peer) bool { return !slices.Contains(sent, p) }, true); p != nil {
+			sent = append(sent, p)
+			r.cfg.Env.Send(p.key, whole)
+		}
+	}
+}
+
+func (r *Replica) report() *wire.Report { return r.orphans.Report(r.reportIsPartial(), true) }
+
+func (r *Replica) onReport(p *peer, report wire.Report) {
+	if p.indirect {
+		report.Serves = wire.Span{} // batches can't come that way
+	}
+	r.complain(p, r.orphans.OnReport(p.key, &report, r.now))
+}
+
+func (r *Replica) checkOrphans(check reset.Check) {
+	sets := make([]*chain.Set, len(check.Certificates))
+	for i, cert := range check.Certificates {
+		sets[i] = r.anchor.SetAt(cert.Header.SetCursor)
+	}
+	p, fork := r.peers[check.From], r.fork
+	if p == nil {
+		p = &peer{key: check.From}
+	}
+	r.verifyCertificates(p, check.Certificates, sets, func(good []chain.Certificate) {
+		for i := range good {
+			r.learnOrphan(&good[i])
+		}
+		if r.fork == fork {
+			r.orphans.Checked(check.From, len(good) == len(sets))
+		}
 	})
 }
+
+func (r *Replica) isNewOrphan(cert *chain.Certificate) bool { return r.orphans.IsNew(cert) }
+func (r *Replica) keepOrphan(cert *chain.Certificate)       { r.orphans.Keep(cert) }
+func (r *Replica) keepsOrphans() bool                       { return r.orphans.KeepsOrphans() }
+func (r *Replica) abandoned(block chain.Header) bool        { return r.orphans.Abandoned(block) }
 
 func (r *Replica) learnOrphan(cert *chain.Certificate) {
-	if r.isNewOrphan(cert) {
+	if r.orphans.Keep(cert) {
 		r.saveRecords([]blockRecord{*cert}, nil)
-		r.keepOrphan(cert)
-	}
-}
-
-// keepOrphan files an abandoned block's certificate, highest first.
-func (r *Replica) keepOrphan(cert *chain.Certificate) {
-	if cert.Step == 0 || !r.isNewOrphan(cert) {
-		return
-	}
-	// One certificate a tip is enough, but a commit also says that receipts were given.
-	r.orphans = slices.DeleteFunc(r.orphans, func(known *chain.Certificate) bool {
-		return known.Header.Fork == cert.Header.Fork && known.Header.Tip == cert.Header.Tip && known.Step <= cert.Step
-	})
-	at, _ := slices.BinarySearchFunc(r.orphans, cert.Position(),
-		func(known *chain.Certificate, p chain.Position) int { return p.Compare(known.Position()) })
-	r.orphans = slices.Insert(r.orphans, at, cert)
-	first := slices.IndexFunc(r.orphans, func(known *chain.Certificate) bool { return known.Header.Fork == cert.Header.Fork })
-	if last := first + orphansKeptPerFork; last < len(r.orphans) && r.orphans[last].Header.Fork == cert.Header.Fork {
-		r.evictOrphan(first, last)
-	}
-	r.carry.stale = true
-}
-
-// evictOrphan drops the lowest of one fork's certificates, but never the best
-// commit whose batches this node holds: its receipts depend on that one.
-func (r *Replica) evictOrphan(first, last int) {
-	own := first + slices.IndexFunc(r.orphans[first:last+1], func(c *chain.Certificate) bool {
-		return c.Step == chain.Precommit && r.holds(c.Header.Tip)
-	})
-	if own == last {
-		last--
-	}
-	r.orphans = slices.Delete(r.orphans, last, last+1)
-}
-
-// dropSettledOrphans forgets forks whose carry has ended in an anchored block.
-func (r *Replica) dropSettledOrphans() {
-	if !r.final.Carrying && r.fallback.planned && !r.fallback.active {
-		r.orphans = slices.DeleteFunc(r.orphans, func(c *chain.Certificate) bool { return c.Header.Fork < r.final.Fork })
 	}
 }
 
@@ -77,12 +139,9 @@ func (r *Replica) dropSettledOrphans() {
 func (r *Replica) orphanedBatches(least chain.Step) []chain.BatchHeader {
 	var all []chain.BatchHeader
 	listed := map[*batch]bool{}
-	for _, cert := range r.orphans {
-		if cert.Step < least {
-			continue
-		}
+	for _, tip := range r.orphans.Tips(least) {
 		var run []chain.BatchHeader
-		b := r.batches[cert.Header.Tip.ID]
+		b := r.batches[tip.ID]
 		for ; b != nil && !b.published && !listed[b]; b = r.batches[b.header.Parent] {
 			if b.state == stored {
 				listed[b], run = true, append(run, b.header)
@@ -99,73 +158,4 @@ func (r *Replica) orphanedBatches(least chain.Step) []chain.BatchHeader {
 		}
 	}
 	return all
-}
-
-// report lists each abandoned fork's best certificate, and its best commit.
-func (r *Replica) report() *wire.Report {
-	report := &wire.Report{Fork: r.fork, Partial: r.start.lostData || !r.start.cleared}
-	committed := map[chain.Fork]bool{}
-	for i, cert := range r.orphans {
-		fork := cert.Header.Fork
-		best := i == 0 || r.orphans[i-1].Header.Fork != fork
-		if (best || (cert.Step == chain.Precommit && !committed[fork])) && len(report.Orphans) < orphansReported {
-			report.Orphans = append(report.Orphans, *cert)
-		}
-		committed[fork] = committed[fork] || cert.Step == chain.Precommit
-	}
-	return report
-}
-
-func (r *Replica) onReport(p *peer, report *wire.Report) {
-	if len(report.Orphans) > orphansReported {
-		r.complain(p, errors.New("its report lists too many certificates"))
-	} else if report.Fork >= r.fork {
-		p.report = report
-	}
-}
-
-// readReports takes one report at a time, so that a certificate which all report is verified once.
-func (r *Replica) readReports() {
-	c := &r.carry
-	for _, p := range r.connected {
-		report := p.report
-		if c.reading || report == nil || report.Fork > r.fork {
-			continue
-		}
-		p.report = nil
-		if report.Fork < r.fork || c.reporters[p.key] || c.reportsRead[p.key] >= orphansReported {
-			continue
-		}
-		var news []chain.Certificate
-		var sets []*chain.Set
-		for _, cert := range report.Orphans {
-			if r.isNewOrphan(&cert) {
-				news, sets = append(news, cert), append(sets, r.anchor.SetAt(cert.Header.SetCursor))
-			}
-		}
-		if len(news) == 0 {
-			r.countReport(p.key, report)
-			continue
-		}
-		c.reading = true
-		c.reportsRead[p.key]++
-		r.verifyCertificates(p, news, sets, func(good []chain.Certificate) {
-			for i := range good {
-				r.learnOrphan(&good[i])
-			}
-			if report.Fork == r.fork {
-				c.reading = false
-				r.countReport(p.key, report)
-			}
-		})
-	}
-}
-
-func (r *Replica) countReport(key chain.Key, report *wire.Report) {
-	// A certificate that names registrations not yet read here could not be taken in.
-	unread := slices.ContainsFunc(report.Orphans, func(c chain.Certificate) bool { return c.Header.Cursor > r.anchor.Registrations() })
-	if !report.Partial && !unread {
-		r.carry.reporters[key] = true
-		r.carry.recount = true
-	}
 }

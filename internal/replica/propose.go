@@ -32,29 +32,24 @@ func (r *Replica) propose() {
 		r.signProposal(&wire.Proposal{Header: h.valid.Header, Round: round, Evidence: h.valid}, nil, spread{})
 		return
 	}
-	r.borrowSalvage()
-	due := r.reached(h.due)
-	if !due && !r.paymentsOverdue() {
+	due, fallback := r.reached(h.due), r.orphans.Fallback()
+	if !due && !r.paymentsOverdue() && !fallback.Hurry {
 		return
 	}
-	p := &wire.Proposal{Header: r.anchor.Child(r.head, r.quorumSeen()), Round: round}
 	tip, fresh := r.nextTip()
 	if fresh {
-		if r.carrying() || (!r.awaitsSalvage() && r.gathered()) {
+		if r.carrying() || fallback.Only || r.gathered() {
 			h.proposed = uint64(round) + 1
-			r.buildFresh(p)
+			r.buildFresh(&wire.Proposal{Header: r.child(false), Round: round}, fallback.Only)
 		}
 		return
 	}
 	if tip == r.head.Tip && (!due || (!r.carrying() && r.nearlyHolds(tip) && !r.reached(h.due.Add(tipPatience)))) {
 		return
 	}
-	// The fork block's set is the one promised to make progress, so the carry keeps it.
-	if r.carrying() && !r.deadlineNear(r.head.Cursor) {
-		p.Header = r.anchor.Child(r.head, r.head.Cursor)
-	}
+	p := &wire.Proposal{Header: r.child(r.carrying()), Round: round}
 	if tip != r.head.Tip {
-		p.Header.Tip, p.Evidence = tip, r.carry.target
+		p.Header.Tip, p.Evidence = tip, r.orphans.Carry().Target
 	}
 	h.proposed = uint64(round) + 1
 	r.signProposal(p, nil, spread{})
@@ -85,20 +80,21 @@ func (r *Replica) nextTip() (tip chain.BatchRef, fresh bool) {
 	if !r.holds(tip) || quorumHeld+slack < tip.Seq || (r.carrying() && r.height.tipRefused) {
 		return tip, false
 	}
-	if !r.carrying() || r.carryDone() {
+	carry := r.orphans.Carry()
+	if !r.carrying() || carry.Done {
 		return tip, true
 	}
 	reach := min(r.held(), r.carryEnd().Seq)
 	if quorumHeld+slack < reach {
 		reach = quorumHeld
 	}
-	if reach > tip.Seq && r.holds(r.carry.path[reach-tip.Seq-1]) {
-		tip = r.carry.path[reach-tip.Seq-1]
+	if reach > tip.Seq && r.holds(carry.Path[reach-tip.Seq-1]) {
+		tip = carry.Path[reach-tip.Seq-1]
 	}
 	return tip, false
 }
 
-func (r *Replica) buildFresh(p *wire.Proposal) {
+func (r *Replica) buildFresh(p *wire.Proposal, owedOnly bool) {
 	h, parent, now, relays := r.height, r.head.Tip, r.now, r.liveRelays()
 	// Earlier batches may have been too much to build, spread or check in time.
 	shrink := min(h.slowRounds, 4)
@@ -120,8 +116,12 @@ func (r *Replica) buildFresh(p *wire.Proposal) {
 		if err != nil {
 			return unlessSettled(err)
 		}
-		r.cfg.Pool.Check(lastCheck >> shrink)
-		if built, err = r.cfg.Books.Build(parent, now, r.cfg.Pool.Select(now, limit), limit); err != nil {
+		selectPayments := r.cfg.Pool.SelectOwed
+		if !owedOnly {
+			r.cfg.Pool.Check(lastCheck >> shrink)
+			selectPayments = r.cfg.Pool.Select
+		}
+		if built, err = r.cfg.Books.Build(parent, now, selectPayments(now, limit), limit); err != nil {
 			return unlessSettled(err)
 		}
 		r.cfg.Pool.EndTurn()

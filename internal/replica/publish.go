@@ -61,6 +61,7 @@ func (r *Replica) rebase(base chain.Header) {
 		r.batches[base.Tip.ID] = &batch{header: header, state: stored, published: true}
 	}
 	r.oldest, r.published, r.final = base, base, base
-	r.supply, r.carry.stale, r.ledger.at = supply{}, true, chain.BatchRef{}
+	r.supply, r.ledger.at = supply{}, chain.BatchRef{}
+	r.carryChanged()
 	r.cfg.Observer.Rebased(base)
 }

@@ -1,47 +1,44 @@
 package replica
 
 import (
-	"time"
-
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/consensus"
+	"harbor.example/kestrel/internal/replica/registrations"
 )
 
-const (
-	// longSeen is longer than an honest proposer's view of the anchor lags.
-	longSeen = 5 * time.Second
-	// Liars can make a voter and a proposer disagree on what a quorum has seen,
-	// so only the first rounds insist.
-	insistRounds = 3
-)
-
-// seenRegistrations is the first sighting of a quorum having read past the head's cursor.
-type seenRegistrations struct {
-	cursor uint64
-	at     chain.Time
+func (r *Replica) openGate() {
+	r.gate = registrations.New(r.anchor, r.cfg.Genesis.Epoch, idlePace(r.cfg.Genesis))
 }
 
-// quorumSeen returns how many registrations a block can include without waiting for slow readers.
-func (r *Replica) quorumSeen() uint64 {
+func (r *Replica) gateView() registrations.View {
+	return registrations.View{Now: r.now, Head: r.head, Read: r.quorumRead, Live: r.live, Block: r.headerAt}
+}
+
+// quorumRead returns how many registrations a block can include without waiting for slow readers.
+func (r *Replica) quorumRead() uint64 {
 	own := r.anchor.Registrations()
-	if own == r.head.Cursor {
-		return own
+	return min(own, r.reachedBy(r.height.set.IsQuorum, own, func(s *wire.Status) uint64 { return s.Registrations }))
+}
+
+// live asks more of a newcomer than of a validator: it must also have caught up.
+func (r *Replica) live(key chain.Key) bool {
+	presence := r.presence(key)
+	return presence == consensus.Up || (presence != consensus.Gone && r.height.set.Has(key))
+}
+
+func (r *Replica) headerAt(height chain.Height) (chain.Header, bool) {
+	if b := r.blocks[height]; b != nil {
+		return b.header, true
 	}
-	seen := r.reachedBy(r.height.set.IsQuorum, own, func(s *wire.Status) uint64 { return s.Registrations })
-	return max(min(seen, own), r.head.Cursor)
+	return chain.Header{}, false
 }
 
-func (r *Replica) markSeenRegistrations() {
-	if r.seen.cursor <= r.head.Cursor {
-		r.seen = seenRegistrations{cursor: r.quorumSeen(), at: r.now}
-	}
+// child returns the block that this node would propose, with the tip where it is.
+func (r *Replica) child(carrying bool) chain.Header {
+	return r.anchor.Child(r.head, r.gate.Cursor(r.gateView(), carrying))
 }
 
-func (r *Replica) omitsRegistrations(block chain.Header, round chain.Round) bool {
-	return round < insistRounds && block.Cursor < r.seen.cursor && r.now.Sub(r.seen.at) > longSeen
-}
+func (r *Replica) markSeenRegistrations() { r.gate.Observe(r.gateView()) }
 
-// deadlineNear reports whether the registration at cursor is due within half an epoch.
-func (r *Replica) deadlineNear(cursor uint64) bool {
-	return cursor < r.anchor.Registrations() && r.anchor.Deadline(cursor).Sub(r.now) < r.cfg.Genesis.Epoch/2
-}
+func (r *Replica) deadlineNear(cursor uint64) bool { return r.gate.DeadlineNear(cursor, r.now) }

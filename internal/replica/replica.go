@@ -12,6 +12,7 @@ import (
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/consensus"
+	"harbor.example/kestrel/internal/replica/registrations"
 	"harbor.example/kestrel/internal/replica/signer"
 )
 
@@ -59,24 +60,23 @@ type Replica struct {
 	connected []*peer
 	stakes    stakes
 
-	start      startUp
-	links      links
-	contact    contact
-	guests     guestBudget
-	catchUp    catchUp
-	supply     supply
-	ledger     ledgerJobs
-	room       room
-	download   download
-	orphans    []*chain.Certificate
-	carry      carry
-	fallback   fallback
-	seen       seenRegistrations
-	forwards   forwarding
-	stream     stream
-	partChecks partChecks
-	prover     prover
-	counters   Counters
+	start           startUp
+	links           links
+	contact         contact
+	guests          guestBudget
+	catchUp         catchUp
+	supply          supply
+	ledger          ledgerJobs
+	room            room
+	download        download
+	orphans         orphans
+	gate            *registrations.Gate
+	carry, fallback unread
+	forwards        forwarding
+	stream          stream
+	partChecks      partChecks
+	prover          prover
+	counters        Counters
 }
 
 // SetTime gives the time for the inputs that follow. It must never go back.
@@ -94,7 +94,7 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 	r.wake = consensus.Never
 	if r.err == nil {
 		r.startUp()
-		r.advanceCarry()
+		r.stepOrphans()
 		r.unpackOffers()
 		r.runHeight()
 		r.pullChain()
@@ -108,7 +108,6 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.moveLedger()
 		r.finalize()
 		r.keepRoom()
-		r.salvage()
 		r.forwardPayments()
 		r.prove()
 		r.keepLinks()
@@ -134,7 +133,7 @@ func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 		p.noteStatus(*m.Status)
 	}
 	if m.Report != nil {
-		r.onReport(p, m.Report)
+		r.onReport(p, *m.Report)
 	}
 	if len(m.Commits) > 0 {
 		r.onCommits(p, m.Commits)
@@ -161,6 +160,7 @@ func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 	}
 	r.onHeaders(m.Headers)
 	r.onBatchHeaders(m.BatchHeaders)
+	r.onParted(p, m)
 	if m.Piece != nil {
 		r.onPiece(p, m.Piece)
 	}

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -55,10 +54,8 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 		m.Report = r.report()
 	case wire.WantSurvey:
 		m.Survey = r.surveyFor(p, want.ID)
-	case wire.WantSalvage:
-		if number := chain.Height(want.From); number > r.fallback.sharedAt && slices.Contains(r.streamers(number), p.key) {
-			r.fallback.asker, r.fallback.askedFor = p, number
-		}
+	case wire.WantOrphan, wire.WantOrphanHeaders:
+		r.serveParted(p, want)
 		return
 	case wire.WantCommits:
 		r.serveCommits(p, chain.Height(want.From))

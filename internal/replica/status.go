@@ -95,7 +95,7 @@ func (r *Replica) Status() Status {
 	if r.carrying() {
 		s.Carry = &CarryStatus{
 			From: r.anchor.Base(r.fork).Tip.Seq, Tip: r.head.Tip.Seq, Held: r.held(), Target: r.carryEnd().Seq,
-			Reported: r.carry.reported, Timeouts: r.carry.timeouts,
+			Reported: r.orphans.Carry().Reported, Timeouts: r.orphans.Carry().Timeouts,
 		}
 	}
 	return s

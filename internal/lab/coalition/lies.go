@@ -87,7 +87,7 @@ func (c *Coalition) statusFor(listener chain.Key, truth wire.Status) *wire.Statu
 		s.Height, s.Valid, s.Entries, s.Registrations = s.Height+1, s.Valid+1, s.Entries+1, s.Registrations+1
 		fallthrough
 	case boastOfData:
-		s.Oldest, s.Held, s.Snapshots, s.Salvaging = 0, s.Held+1000, truth.Snapshots, true
+		s.Oldest, s.Held, s.Snapshots = 0, s.Held+1000, truth.Snapshots
 	case playCold:
 		s.Held, s.Registrations = 0, 0
 	}

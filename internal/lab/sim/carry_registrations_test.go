@@ -1,5 +1,3 @@
-//go:build findings
-
 package sim
 
 import (
@@ -10,11 +8,10 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-// protocol.md: "Carry blocks add no registrations unless a deadline is near." Only honest proposers keep to that.
-//
-// All of the fork block's set is up. A large newcomer has registered, has most of an epoch left, and starts in 5 minutes.
-// One faulty proposer puts it in an idle block, which voters accept. The chain stops with nothing carried.
-func TestFindingProposerSwapsTheSetInMidCarry(t *testing.T) {
+// All of the fork block's set is up. A large newcomer has registered, has most of an epoch left, and is not running.
+// One faulty proposer puts it in an idle block, which would stop the chain with nothing carried.
+func TestProposerSwapsTheSetInMidCarry(t *testing.T) {
+	t.Parallel()
 	for _, early := range []bool{false, true} {
 		t.Run(map[bool]string{false: "control", true: "registration in an idle block"}[early], func(t *testing.T) {
 			shape := func(p *plan) {

@@ -2,14 +2,17 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"harbor.example/kestrel/chain"
 )
 
 const (
 	checkHonoured = "no receipt is revoked"
-	// carryTimeoutBlocks is the documented number of blocks without progress after which a carry may give up.
-	carryTimeoutBlocks = 8
+	// The documented waits are 4.5 s for reports and 8 s for batches, and a commit counts for 1.5 s at most.
+	reportWait       = 4500 * time.Millisecond
+	reportWaitBlocks = 3
+	fetchWaitBlocks  = 5
 )
 
 // checkCarry looks for blocks with receipts that a later fork has parted from.
@@ -46,6 +49,11 @@ func (m *model) judgeRevocation(block *committedBlock, batch *batchState, by cha
 		return
 	}
 	for f := block.Fork + 1; f <= by.Fork; f++ {
+		if holder := m.holderThatGaveUp(block, f); holder != nil {
+			m.w.fail(checkHonoured, "%s held the committed %s, and prevoted to part from it on fork %d", holder, describeBlock(block.Header), f)
+		}
+	}
+	for f := block.Fork + 1; f <= by.Fork; f++ {
 		if excuse := m.excuse(block, f); excuse != "" {
 			m.w.note("receipts revoked: "+excuse, describeBlock(block.Header))
 			return
@@ -54,47 +62,72 @@ func (m *model) judgeRevocation(block *committedBlock, batch *batchState, by cha
 	m.w.fail(checkHonoured, "%s parts from the committed %s", describeBlock(by), describeBlock(block.Header))
 }
 
-// excuse says which condition of the carry did not hold on fork f, or "".
-func (m *model) excuse(block *committedBlock, f chain.Fork) string {
-	if m.longestStandstill(f) >= carryTimeoutBlocks {
-		return "the carry timed out"
+// holderThatGaveUp returns an honest node that had announced a block, and yet helped to end a carry short
+// of it. No timeout excuses that. Only the first prevote quorum counts, since later ones must follow it.
+func (m *model) holderThatGaveUp(block *committedBlock, f chain.Fork) *node {
+	blocks := m.carryBlocks(f)
+	if len(blocks) == 0 {
+		return nil
 	}
-	if !slices.ContainsFunc(m.w.nodes, func(n *node) bool { return n.byzantine || n.losses > 0 }) {
-		return ""
+	last := blocks[len(blocks)-1]
+	fresh, ended := m.decided[slot{f, last.Height + 1}]
+	if held, tip := m.batch(block.Tip.ID), m.batch(last.Tip.ID); !ended || held == tip || !held.extends(tip) {
+		return nil
 	}
-	// Liars may fill the third of the old stake that must report. The block is then
-	// safe only while the honest nodes that precommitted it can block the new set.
-	keepers := map[chain.Key]bool{}
-	ballot := chain.Ballot{Position: chain.Position{Fork: block.Fork, Height: block.Height, Step: chain.Precommit}, Value: block.Hash()}
+	ballot := chain.Ballot{Position: chain.Position{Fork: f, Height: fresh.Height, Step: chain.Prevote}, Value: fresh.Hash()}
 	for ballot.Round = range chain.Round(1000) {
-		if t := m.tallies[ballot]; t != nil {
-			for _, s := range t.signers {
-				keepers[s.node.id] = s.intact()
+		t := m.tallies[ballot]
+		if t == nil || !t.set.IsQuorum(t.stake) {
+			continue
+		}
+		for _, s := range t.signers {
+			if !s.node.byzantine && slices.Contains(block.witnesses, s) && s.intact() {
+				return s.node
 			}
 		}
+		break
 	}
-	for _, set := range m.w.members.sets[m.forks[f].cutoff : max(m.forks[f].head.Cursor, m.forks[f].cutoff)+1] {
-		if set.IsQuorum(set.Total() - set.StakeOf(func(key chain.Key) bool { return keepers[key] })) {
-			return "faulty reporters, and too few of its signers in the new set"
-		}
+	return nil
+}
+
+// excuse says which condition of the carry did not hold on fork f, or "".
+func (m *model) excuse(block *committedBlock, f chain.Fork) string {
+	signers := m.w.members.sets[block.SetCursor]
+	sound := signers.StakeOf(func(key chain.Key) bool { return len(m.w.byKey[key]) > 0 && !m.w.byKey[key][0].faulty() })
+	switch {
+	case m.timedOut(f):
+		return "the carry timed out"
+	case !signers.IsQuorum(sound):
+		return "a third of its signers' set is faulty"
 	}
 	return ""
 }
 
-// longestStandstill counts the most blocks in a row that left the tip where it was during
-// a fork's carry. One that began when all it could wait for was in reach doesn't count.
-func (m *model) longestStandstill(f chain.Fork) (longest int) {
-	run, parent := 0, m.forks[f].base
-	for {
-		block, ok := m.decided[slot{f, parent.Height + 1}]
-		if !ok || !block.Carrying {
-			return longest
+// timedOut reports that a fork's carry ran through a whole wait, which began before all that it could wait for was in reach.
+func (m *model) timedOut(f chain.Fork) bool {
+	fork, blocks := m.forks[f], m.carryBlocks(f)
+	if m.w.now.Sub(fork.opened) < reportWait {
+		return false
+	}
+	if len(blocks) >= reportWaitBlocks && blocks[1].Height < fork.calmFrom {
+		return true
+	}
+	still := 0
+	for i := 1; i < len(blocks); i++ {
+		if still++; blocks[i].Tip != blocks[i-1].Tip {
+			still = 0
 		}
-		if run++; block.Tip != parent.Tip {
-			run = 0
-		}
-		if parent = block; block.Height-chain.Height(run) < m.forks[f].calmFrom {
-			longest = max(longest, run)
+		if still >= fetchWaitBlocks && blocks[i-still].Height < fork.calmFrom {
+			return true
 		}
 	}
+	return false
+}
+
+// carryBlocks returns a fork's blocks from its fork block up to its first fresh batch.
+func (m *model) carryBlocks(f chain.Fork) (blocks []chain.Header) {
+	for height := m.forks[f].base.Height + 1; m.decided[slot{f, height}].Carrying; height++ {
+		blocks = append(blocks, m.decided[slot{f, height}])
+	}
+	return blocks
 }

@@ -1,5 +1,3 @@
-//go:build findings
-
 package sim
 
 import (
@@ -25,12 +23,10 @@ func statusAt(n *node, pay *payment) chain.Receipt {
 	return receipt
 }
 
-// One validator of a cold new set revokes receipts, with no ground key, while all four old validators are up,
-// connected and willing to serve every orphan.
-//
-// Any proposal for rounds 0 to 3 is kept, and may name any batch. So it names an orphan, and drips junk shards
-// "of" it. The new validators then never pull that orphan, no download moves, and the carry gives up.
-func TestFindingDrippingAnOrphanRunsOutTheCarry(t *testing.T) {
+// One validator of a cold new set proposes an orphan for rounds to come, and drips junk shards of it, so that the others
+// might never pull it. All four old validators are up and serve every orphan, so no receipt may be revoked.
+func TestDrippingAnOrphanRunsOutTheCarry(t *testing.T) {
+	t.Parallel()
 	for _, drip := range []bool{false, true} {
 		t.Run(map[bool]string{false: "control", true: "drip"}[drip], func(t *testing.T) {
 			shape := func(p *plan) { p.spares, p.lateSpares, p.paymentGap, p.snapshotEvery = 4, 4, 24*time.Hour, 1024 }
@@ -90,10 +86,10 @@ func TestFindingDrippingAnOrphanRunsOutTheCarry(t *testing.T) {
 	}
 }
 
-// "Over a third of the old set's stake has reported, which meets every old quorum" holds only if none lies.
-// One liar and one honest node that reads the anchor sooner end the carry at once, with no timeout. The other two
-// learn of the reset 4 s late, and go on giving receipts with the liar's votes. The relay is off.
-func TestFindingOneLyingReporterEndsTheCarry(t *testing.T) {
+// A liar and one honest node that reads the anchor sooner report at once, which is half of the old set. The other
+// two learn of the reset 4 s late, and go on giving receipts with the liar's votes. The relay is off.
+func TestOneLyingReporterEndsTheCarry(t *testing.T) {
+	t.Parallel()
 	shape := func(p *plan) { p.spares, p.relay, p.paymentGap, p.snapshotEvery = 4, false, 24*time.Hour, 1024 }
 	once(t, 0, shape, func(w *world) {
 		w.wallets.stopped = true
@@ -127,12 +123,16 @@ func TestFindingOneLyingReporterEndsTheCarry(t *testing.T) {
 	})
 }
 
-// The authors' lead. No node is faulty. The holders are back, and say that they are salvaging, before the respend is sent.
-func TestFindingRespendBeatsABorrowedPayment(t *testing.T) {
+// No node is faulty. The fallback is under way when a wallet respends the nonce of its last payment, which no proposer holds.
+func TestRespendBeatsAPaymentOfTheFallback(t *testing.T) {
+	t.Parallel()
 	lost := 0
 	const seeds = 10
+	shape := func(p *plan) {
+		p.spares, p.lateSpares, p.paymentGap, p.maxBatch, p.snapshotEvery = 4, 4, 24*time.Hour, 4, 1024
+	}
 	for seed := range uint64(seeds) {
-		once(t, seed, func(p *plan) { p.spares, p.lateSpares, p.paymentGap, p.maxBatch = 4, 4, 24*time.Hour, 4 }, func(w *world) {
+		once(t, seed, shape, func(w *world) {
 			w.wallets.stopped = true
 			release := w.holdProofs()
 			w.commitBlocks(2)

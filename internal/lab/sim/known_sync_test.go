@@ -44,7 +44,8 @@ func withLateJoiner(p *plan) { p.spares, p.lateSpares = 1, 1 }
 
 func TestSyncWhileTheSetChangesAtEveryBlock(t *testing.T) {
 	t.Parallel()
-	play(t, 3, func(p *plan) { withLateJoiner(p); p.epoch = time.Minute }, func(w *world) {
+	// Only with an epoch this short may the cursor move at every block.
+	play(t, 3, func(p *plan) { withLateJoiner(p); p.epoch, p.blockInterval = 15*time.Second, 500*time.Millisecond }, func(w *world) {
 		w.untilHealed(w.holdProofs()) // so the joiner must follow the certificates
 		for block := range 40 {
 			w.nudgeStake()

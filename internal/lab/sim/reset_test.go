@@ -119,9 +119,19 @@ func TestResetInMidCarryStillWaitsForTheFirstOldSet(t *testing.T) {
 	play(t, 3, func(p *plan) { p.spares, p.lateSpares, p.epoch = 4, 4, 3*time.Second }, func(w *world) {
 		release := w.holdProofs()
 		w.commitBlocks(5)
-		old := w.resetWithoutHolders(release)
+		old := w.nodes[:4]
+		each(old, (*node).cutPower)
+		w.replaceSet()
+		release()
+		// The second deadline comes one epoch after the first, while the carry still waits for reports.
+		w.runFor(w.anchor.authority.Log().Deadline(0).Sub(w.now) - time.Second)
+		w.expect(w.nudgeStake(), "the anchor refused a registration")
+		w.awaitReset()
 		w.within(commitLimit, "the fork block is anchored", func() bool { return w.model.checkpoint().Fork == 1 })
-		w.resetNow()
+		release = w.holdProofs()
+		w.awaitReset()
+		release()
+		w.expect(w.model.current().base.Carrying, "the carry had ended")
 		w.runFor(2 * time.Second)
 		each(old, (*node).start)
 		w.demandProgress(payments)

@@ -1,5 +1,3 @@
-//go:build findings
-
 package sim
 
 import (
@@ -10,13 +8,10 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-// Keys that anchored state has long since removed forge an orphan, and the carry prefers it to the real ones.
-//
-// This is OUTSIDE the assumption in promises.md, which wants every past set honest for ever. But the client
-// refuses such a certificate (proof.go: they "have nothing to lose"), and it costs one word to refuse it here:
-// isNewOrphan compares the signing set with the fork's own base, and not with the checkpoint that the reset went back to.
-// Every validator of the present set is honest, up and connected.
-func TestFindingRetiredKeysForgeAnOrphan(t *testing.T) {
+// Keys that the checkpoint has long since removed have nothing to lose. They forge an orphan that outranks
+// the real ones and respends a committed payment. Every validator of the present set is honest, up and connected.
+func TestRetiredKeysForgeAnOrphan(t *testing.T) {
+	t.Parallel()
 	shape := func(p *plan) { p.spares, p.paymentGap, p.snapshotEvery = 4, 24*time.Hour, 1024 }
 	once(t, 0, shape, func(w *world) {
 		w.wallets.stopped = true

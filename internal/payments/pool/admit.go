@@ -70,7 +70,7 @@ func (p *Pool) QueueStands(now chain.Time) bool {
 	return p.own.backlog.stands(now)
 }
 
-// Pause stops the pool from taking and proposing any payments but salvaged ones, or lets it go on.
+// Pause stops the pool from taking and proposing any payments but the fallback's, or lets it go on.
 func (p *Pool) Pause(paused bool) { p.paused.Store(paused) }
 
 // Backlogged returns ErrFull if Submit would refuse a payment because the chain

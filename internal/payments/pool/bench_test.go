@@ -50,7 +50,7 @@ func BenchmarkPeakSecond(b *testing.B) {
 		{"Forward", []func(*rig){submit, func(r *rig) { r.Forward(1, 0, peak) }}},
 		{"ForwardQuota", []func(*rig){submit, func(r *rig) { r.Forward(1, 0, peak/4) }}},
 		{"PruneOwn", []func(*rig){submit, commit, prune}},
-		{"Salvage", []func(*rig){func(r *rig) { r.Salvage(0, payments) }}},
+		{"Reinclude", []func(*rig){func(r *rig) { r.Reinclude(0, payments) }}},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			for b.Loop() {

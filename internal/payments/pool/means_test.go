@@ -137,7 +137,7 @@ func TestTheFallbackIsNeitherRationedNorPaused(t *testing.T) {
 	r.balances[key(1)] = 0
 	r.submit(0, pay(2, 0))
 	r.Pause(true)
-	r.Salvage(0, run(1, 0, 900))
+	r.Reinclude(0, run(1, 0, 900))
 	expect(t, r.Select(0, 1000), run(1, 0, 900)...)
 	if r.flood(0, run(3, 0, 1)) != 0 {
 		t.Error("a paused pool took a payment")

@@ -16,7 +16,7 @@ import (
 type model struct {
 	*rig
 	now            chain.Time
-	own, salvaged  []chain.Payment
+	own, owed      []chain.Payment
 	inbox, checked []chain.Payment
 	// An offer stays in its queue even if its nonce is used, so a reset can revive it.
 	offered, mayBeChecked []chain.Payment
@@ -72,12 +72,12 @@ func (m *model) check(*rapid.T) {
 	}
 }
 
-func (m *model) salvageSome(t *rapid.T) {
+func (m *model) reincludeSome(t *rapid.T) {
 	payments := rapid.SliceOfN(anyPayment, 0, 3).Draw(t, "payments")
-	m.Salvage(m.now, payments)
-	m.salvaged = append(m.salvaged, slices.DeleteFunc(payments, m.over)...)
-	if want := m.reach(m.salvaged); m.Salvaged() != want {
-		t.Fatalf("%d salvaged payments are ready, want %d", m.Salvaged(), want)
+	m.Reinclude(m.now, payments)
+	m.owed = append(m.owed, slices.DeleteFunc(payments, m.over)...)
+	if want := m.reach(m.owed); m.Owed() != want {
+		t.Fatalf("%d owed payments are ready, want %d", m.Owed(), want)
 	}
 }
 
@@ -91,7 +91,7 @@ func (m *model) prune(t *rapid.T) {
 	if settled := m.Prune(m.now); settled != used {
 		t.Fatalf("%d own payments settled, want %d", settled, used)
 	}
-	for _, list := range []*[]chain.Payment{&m.own, &m.salvaged, &m.inbox, &m.checked} {
+	for _, list := range []*[]chain.Payment{&m.own, &m.owed, &m.inbox, &m.checked} {
 		*list = slices.DeleteFunc(*list, m.over)
 	}
 	for slot, sent := range m.forwarded {
@@ -123,7 +123,7 @@ func (m *model) reach(payments []chain.Payment) (count int) {
 }
 
 func (m *model) invariant(t *rapid.T) {
-	all := slices.Concat(m.salvaged, m.own, m.checked)
+	all := slices.Concat(m.owed, m.own, m.checked)
 	batch := m.Select(m.now, 100)
 	next := maps.Clone(m.nonces)
 	for _, p := range batch {
@@ -131,15 +131,15 @@ func (m *model) invariant(t *rapid.T) {
 			t.Fatalf("selected %+v, which may not enter", p)
 		}
 		next[p.From]++
-		if i := slices.IndexFunc(m.salvaged, func(s chain.Payment) bool {
+		if i := slices.IndexFunc(m.owed, func(s chain.Payment) bool {
 			return s.From == p.From && s.Nonce == p.Nonce && !s.ExpiredAt(m.now)
-		}); i >= 0 && m.salvaged[i] != p {
-			t.Fatalf("%+v took the nonce of a salvaged payment", p)
+		}); i >= 0 && m.owed[i] != p {
+			t.Fatalf("%+v took the nonce of an owed payment", p)
 		}
 	}
 	if m.bounded {
-		if all = m.salvaged; m.offers.queued == 0 {
-			all = slices.Concat(m.salvaged, m.own)
+		if all = m.owed; m.offers.queued == 0 {
+			all = slices.Concat(m.owed, m.own)
 		}
 	}
 	if want := m.reach(all); len(batch) < want {
@@ -159,7 +159,7 @@ func TestPoolFollowsTheModel(t *testing.T) {
 		m.rig = newRig(t, m.limits)
 		rt.Repeat(map[string]func(*rapid.T){
 			"": m.invariant, "submit": m.submitOne, "offer": m.offerSome, "check": m.check,
-			"salvage": m.salvageSome, "prune": m.prune, "forward": m.forward,
+			"reinclude": m.reincludeSome, "prune": m.prune, "forward": m.forward,
 			"commit": func(t *rapid.T) { m.commit(m.Select(m.now, rapid.IntRange(0, 3).Draw(t, "limit"))) },
 			"reset":  func(t *rapid.T) { m.nonces[key(rapid.IntRange(0, 2).Draw(t, "sender"))] /= 2 },
 			// Time stops short of evictions, which have tests of their own.

@@ -25,8 +25,6 @@ type order struct {
 	held []heldSender
 	// unpaid counts the picks that may fail, and the two rations are what is left to give by merit.
 	unpaid, unpaidRation, openingRation int
-	// beforeNewSender counts the picks before the first sender whose account one of them opens, or is 0.
-	beforeNewSender int
 }
 
 type progress struct {

@@ -2,7 +2,7 @@
 //
 //   - own payments, from this node's clients, which it forwards to the coming proposers;
 //   - offered payments, which peers forward because this node is about to propose;
-//   - salvaged payments, from orphaned batches that a new fork left behind.
+//   - owed payments, which the fallback re-includes from orphans that a new fork parted from.
 //
 // A Pool has no clock and starts no goroutine. It is safe for concurrent use.
 package pool
@@ -67,13 +67,13 @@ type Pool struct {
 	scan     sync.Mutex
 	lineup   lineup
 	openings openings
-	salvaged []chain.Payment
+	owed     []chain.Payment
 
 	mu     sync.Mutex
 	own    ownList
 	offers offerList
-	// salvagedReady is how many of salvaged could enter a batch when last counted.
-	salvagedReady int
+	// owedReady is how many of owed could enter a batch when last counted.
+	owedReady int
 	// proposed is the batch being voted on, until the lineup has followed it.
 	proposed *chain.Batch
 }
@@ -95,7 +95,7 @@ func (p *Pool) Prune(now chain.Time) (ownSettled int) {
 	defer p.scan.Unlock()
 	p.openings.observe(now, p.head.HeadSize(), p.limits.Batch)
 	p.scarce.Store(p.openings.scarce())
-	p.pruneSalvaged(now)
+	p.pruneOwed(now)
 	p.pruneOffers(now)
 	return p.pruneOwn(now)
 }

@@ -51,37 +51,57 @@ func TestAResetMovesNoncesBack(t *testing.T) {
 	expect(t, r.Select(1, 10), pay(1, 5))
 }
 
-func TestSalvagedPaymentsGoFirstAndWinTheirNonce(t *testing.T) {
+func TestOwedPaymentsGoFirstAndWinTheirNonce(t *testing.T) {
 	r := newRig(t, roomy)
 	rival := pay(1, 1)
 	rival.Amount = 7
 	r.submit(0, pay(2, 0), rival, pay(1, 0))
 	r.commit(run(3, 0, 1))
-	r.Salvage(1, []chain.Payment{pay(3, 0), pay(3, 1), pay(1, 1)})
-	if got := r.Salvaged(); got != 1 {
-		t.Errorf("%d salvaged payments are ready, want 1", got)
+	r.Reinclude(1, []chain.Payment{pay(3, 0), pay(3, 1), pay(1, 1)})
+	if got := r.Owed(); got != 1 {
+		t.Errorf("%d owed payments are ready, want 1", got)
 	}
 	expect(t, decode(r.Forward(1, 0, 10)), pay(2, 0), rival, pay(1, 0))
 	batch := r.Select(1, 10)
 	expect(t, batch, pay(3, 1), pay(2, 0), pay(1, 0), pay(1, 1))
 	r.commit(batch)
-	if settled := r.Prune(2); settled != 3 || r.Salvaged() != 0 {
-		t.Errorf("%d settled and %d salvaged left, want 3 and 0", settled, r.Salvaged())
+	if settled := r.Prune(2); settled != 3 || r.Owed() != 0 {
+		t.Errorf("%d settled and %d owed left, want 3 and 0", settled, r.Owed())
 	}
 }
 
-func TestSalvageKeepsItsOrderThroughANewAccount(t *testing.T) {
+func TestFallbackKeepsItsOrderThroughANewAccount(t *testing.T) {
 	r := newRig(t, roomy)
 	r.closed[key(2)], r.closed[key(4)] = true, true
 	opening := pay(1, 0)
 	opening.To = key(2)
-	r.Salvage(0, []chain.Payment{opening, pay(2, 0), pay(4, 0), pay(3, 0)})
+	r.Reinclude(0, []chain.Payment{opening, pay(2, 0), pay(4, 0), pay(3, 0)})
 	expect(t, r.Select(0, 10), opening, pay(2, 0), pay(3, 0))
 
-	expect(t, decode(r.NextSalvaged(0, 10)), opening)
-	r.commit([]chain.Payment{opening})
-	r.closed[key(2)] = false
-	expect(t, decode(r.NextSalvaged(0, 10)), pay(2, 0), pay(3, 0))
+	r.submit(0, pay(5, 0))
+	expect(t, r.SelectOwed(0, 10), opening, pay(2, 0), pay(3, 0))
+}
+
+func TestBatchIsComparedWithWhatIsOwed(t *testing.T) {
+	r := newRig(t, roomy)
+	owed, rival, brief := pay(1, 0), pay(1, 0), pay(2, 0)
+	rival.Amount++
+	brief.Expires = 5
+	r.Reinclude(0, []chain.Payment{owed, brief})
+	r.Prune(6000) // a proposer with a slower clock may still include the brief one
+	for i, c := range []struct {
+		at               chain.Time
+		payment          chain.Payment
+		respends, others bool
+	}{
+		{0, owed, false, false}, {0, brief, false, false}, {0, rival, true, true},
+		{0, pay(3, 0), false, true}, {0, pay(2, 0), true, true}, {6000, pay(2, 0), false, true},
+	} {
+		batch := &chain.Batch{Header: chain.BatchHeader{Time: c.at}, Body: chain.AppendEntry(nil, &c.payment, true)}
+		if respends, others := r.CompareWithOwed(batch); respends != c.respends || others != c.others {
+			t.Errorf("case %d: respends %t and others %t", i, respends, others)
+		}
+	}
 }
 
 func TestCheckSpendsNothingOnWhatCannotEnter(t *testing.T) {
@@ -323,7 +343,7 @@ func FuzzOffer(f *testing.F) {
 
 func expectEmpty(t interface{ Fatalf(string, ...any) }, p *Pool) {
 	left := []int{
-		len(p.own.payments), len(p.own.ids), len(p.own.senders), len(p.salvaged), p.salvagedReady, p.offers.total,
+		len(p.own.payments), len(p.own.ids), len(p.own.senders), len(p.owed), p.owedReady, p.offers.total,
 		len(p.offers.validators.queues), len(p.offers.guests.queues), p.offers.ofGuests, p.own.rationed, p.offers.queued, p.offers.lined, p.offers.filled, len(p.lineup.known), len(p.lineup.parked),
 		len(p.offers.checked), len(p.offers.byPeer), len(p.offers.barredUntil),
 	}

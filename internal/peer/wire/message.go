@@ -56,8 +56,7 @@ type Status struct {
 	Held      uint64         `json:"held"`
 	Snapshots []chain.Height `json:"snaps,omitempty"`
 	Voting    bool           `json:"voting,omitempty"`
-	// Salvaging says that it holds rolled-back payments which the carry left behind.
-	Salvaging bool `json:"salvaging,omitempty"`
+	Salvaging bool           `json:"-"`
 }
 
 // A Proposal offers a block for one round.
@@ -114,10 +113,19 @@ func (p *Part) Claim(chainID chain.Hash) chain.Claim {
 
 // A Report lists the sender's best certificates from forks below Fork.
 type Report struct {
-	Fork    chain.Fork          `json:"fork"`
+	Fork chain.Fork `json:"fork"`
+	// One with no signatures is a claim. WantReport gets them whole.
 	Orphans []chain.Certificate `json:"orphans"`
 	// Partial means that the sender lost data, so it may have known of better ones.
 	Partial bool `json:"partial,omitempty"`
+	// Serves are the orphans that the new fork has parted from, and that the sender offers for the fallback.
+	Serves Span `json:"serves"`
+}
+
+// A Span is a run of batches by their sequence numbers, with both ends included. The zero Span is empty.
+type Span struct {
+	From uint64 `json:"from,omitempty"`
+	To   uint64 `json:"to,omitempty"`
 }
 
 // A Survey tells a starting node what it may have signed before.
@@ -136,16 +144,17 @@ type Kind uint8
 
 // The kinds, with the fields of Want that each uses.
 const (
-	WantEntries      Kind = iota + 1 // the anchor's log from index From
-	WantCommits                      // commit certificates from height From up
-	WantRound                        // the proposal and best prevote quorum at height From
-	WantHeaders                      // Count blocks from height From down
-	WantBatchHeaders                 // Count batch headers from ID down
-	WantBatch                        // the batch ID
-	WantPiece                        // piece Count of the snapshot at height From
-	WantReport                       // the sender's Report
-	WantSurvey                       // a Survey for the challenge ID
-	WantSalvage                      // rolled-back payments for the asker's proposal at height From
+	WantEntries       Kind = iota + 1 // the anchor's log from index From
+	WantCommits                       // commit certificates from height From up
+	WantRound                         // the proposal and best prevote quorum at height From
+	WantHeaders                       // Count blocks from height From down
+	WantBatchHeaders                  // Count batch headers from ID down
+	WantBatch                         // the batch ID
+	WantPiece                         // piece Count of the snapshot at height From
+	WantReport                        // the sender's Report, with its certificates whole
+	WantSurvey                        // a Survey for the challenge ID
+	WantOrphan                        // the batch ID, for the fallback
+	WantOrphanHeaders                 // batch headers from ID down, for the fallback
 )
 
 // A Want asks a peer for something. A peer that lacks it stays silent.

@@ -1,5 +1,3 @@
-//go:build findings
-
 package sim
 
 import (
@@ -10,11 +8,10 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-// One validator stops the fallback for good by setting one bit in its status.
-//
-// A proposer asks one peer that says it is salvaging, and guests last. The holders have left the set, so they are
-// guests, and are never asked. The liar has 1 of 20,001 stake, and all the holders are up and connected.
-func TestFindingFalseSalvagerStopsTheFallback(t *testing.T) {
+// A validator with 1 of 20,001 stake says that it serves every orphan, and answers for none, or with junk.
+// The true holders have left the set, and are all up and connected.
+func TestFalseHolderStopsTheFallback(t *testing.T) {
+	t.Parallel()
 	for _, lie := range []bool{false, true} {
 		t.Run(map[bool]string{false: "control", true: "lie"}[lie], func(t *testing.T) {
 			shape := func(p *plan) { p.spares, p.lateSpares, p.paymentGap, p.snapshotEvery = 5, 5, 24*time.Hour, 1024 }
@@ -32,13 +29,16 @@ func TestFindingFalseSalvagerStopsTheFallback(t *testing.T) {
 				w.expect(w.register(liar.key, 1), "over the fault budget")
 				liar.start()
 				w.drop(func(from, to *node, m *wire.Message) bool {
-					if !lie || from != liar || m.Status == nil || z.allowed[m] {
+					if !lie || from != liar || z.allowed[m] {
 						return false
 					}
-					changed, s := *m, *m.Status
-					changed.Status, s.Salvaging = &s, true
-					z.send(from, to, &changed)
-					return true
+					if m.Status != nil && m.Status.Fork == 1 {
+						z.send(from, to, &wire.Message{Report: &wire.Report{Fork: 1, Serves: wire.Span{From: 1, To: 1 << 40}}})
+					}
+					if m.Batch != nil && m.Proposal == nil && w.dice.chance(0.5) {
+						z.send(from, to, &wire.Message{Batch: &chain.Batch{Header: m.Batch.Header, Body: z.as(liar).flip(m.Batch.Body)}})
+					}
+					return m.Report != nil || len(m.BatchHeaders) > 0 || (m.Batch != nil && m.Proposal == nil)
 				})
 				liar.kill()
 				each(old, (*node).cutPower)

@@ -1,0 +1,103 @@
+package pool
+
+import (
+	"math"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+// expiredKept lets a voter know an owed payment that a proposer with a slower clock has included.
+const expiredKept = 10 * time.Second
+
+// Reinclude takes checked payments from orphaned batches, in their old order, and returns how many
+// are still owed. Those are selected before all others and so win their nonce. They are never forwarded,
+// since every node reads the same ones. They count against no limit: the caller reads more as Owed falls.
+func (p *Pool) Reinclude(now chain.Time, payments []chain.Payment) (taken int) {
+	p.scan.Lock()
+	defer p.scan.Unlock()
+	owed := grow(p.owed, len(payments))
+	for i, next := range p.nonces(payments) {
+		if !settled(now.Add(-expiredKept), &payments[i], next) {
+			owed, taken = append(owed, payments[i]), taken+1
+		}
+	}
+	p.setOwed(now, owed)
+	return taken
+}
+
+// Owed returns how many of the fallback's payments could enter a batch, as of the last Reinclude or Prune.
+func (p *Pool) Owed() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.owedReady
+}
+
+// SelectOwed is Select with the fallback's payments alone.
+func (p *Pool) SelectOwed(now chain.Time, limit int) []chain.Payment {
+	p.scan.Lock()
+	defer p.scan.Unlock()
+	return p.owedFirst(now, limit, 0).payments()
+}
+
+// CompareWithOwed reports whether a batch on the present head takes the
+// nonce of an owed payment, and whether it holds any payment that is not owed.
+func (p *Pool) CompareWithOwed(batch *chain.Batch) (respends, others bool) {
+	p.scan.Lock()
+	defer p.scan.Unlock()
+	indexes := make(map[place]int, batch.Len())
+	for i := range batch.Len() {
+		payment := batch.Payment(i)
+		indexes[place{payment.From, payment.Nonce}] = i
+	}
+	// Rival orphans can owe two payments with one nonce, and then either will do.
+	owed, rivalled := make([]bool, batch.Len()), make([]bool, batch.Len())
+	for _, payment := range p.owed {
+		if i, ok := indexes[place{payment.From, payment.Nonce}]; ok {
+			proposed := batch.Payment(i)
+			proposed.Signature = payment.Signature // a payment's ID leaves its signature out
+			owed[i] = owed[i] || proposed == payment
+			rivalled[i] = rivalled[i] || !payment.ExpiredAt(batch.Header.Time)
+		}
+	}
+	for i := range owed {
+		respends, others = respends || (!owed[i] && rivalled[i]), others || !owed[i]
+	}
+	return respends, others
+}
+
+func (p *Pool) pruneOwed(now chain.Time) {
+	if owed := p.owed; len(owed) > 0 {
+		nonces := p.nonces(owed)
+		p.setOwed(now, filter(owed, func(i int, payment *chain.Payment) bool { return !settled(now.Add(-expiredKept), payment, nonces[i]) }))
+	}
+}
+
+func (p *Pool) setOwed(now chain.Time, owed []chain.Payment) {
+	p.owed = owed
+	ready := len(p.owedFirst(now, len(owed), 0).picked)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.owedReady = ready
+}
+
+// owedFirst starts an order with the owed payments, sized for some others too. It needs scan.
+// It also admits a sender whose account an earlier pick would open: putting that one off
+// for a batch could leave its payees short, and void their receipts.
+func (p *Pool) owedFirst(now chain.Time, limit, others int) *order {
+	o, nonces := p.newOrder(now, limit, len(p.owed)+others), p.nonces(p.owed)
+	payees := map[chain.Key]struct{}{}
+	for i := 0; i < len(p.owed) && !o.full(); i++ {
+		payment, next := &p.owed[i], nonces[i]
+		if _, paid := payees[payment.From]; paid && next == ledger.NoAccount {
+			next = 0
+		}
+		before := len(o.picked)
+		o.add(candidate{payment, true}, chain.Account{Nonce: next, Balance: math.MaxUint64})
+		for _, picked := range o.picked[before:] {
+			payees[picked.To] = struct{}{}
+		}
+	}
+	return o
+}

@@ -1,0 +1,135 @@
+// Package registrations owns which registrations a block may include, and which it must.
+//
+// A block changes the set from the next height on, and once it is anchored no reset undoes that.
+// So a registration waits while the set that it brings has no live quorum, but never into the last
+// half epoch before its deadline. Proposers and voters follow the same rule, each by its own view.
+package registrations
+
+import (
+	"sort"
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
+
+const (
+	// longSeen is longer than an honest proposer's view of the anchor lags.
+	longSeen = 5 * time.Second
+	// Liars can make a voter and a proposer disagree on what a quorum has read and on
+	// who is live, so only the first rounds insist that registrations be included.
+	insistRounds = 3
+	// Each new cursor draws the proposers again, so one that moved at every height would
+	// let a proposer pick its successors. It rests this many blocks, or an eighth of an epoch.
+	restBlocks = 16
+)
+
+// Anchor is the part of the anchor's log that a Gate reads.
+type Anchor interface {
+	Registrations() uint64
+	Deadline(seq uint64) chain.Time
+	SetAt(cursor uint64) *chain.Set
+}
+
+// A View is what one node sees at the height after Head.
+type View struct {
+	Now  chain.Time
+	Head chain.Header
+	// Read returns how many registrations a quorum has read. It is at most this node's own count.
+	Read func() uint64
+	// Live reports whether a validator could vote on the next blocks.
+	Live func(chain.Key) bool
+	// Block returns a block at or below Head, if this node has it.
+	Block func(chain.Height) (chain.Header, bool)
+}
+
+// A Gate applies the rules for one node.
+type Gate struct {
+	anchor Anchor
+	epoch  time.Duration
+	rest   chain.Height
+	// owed is a cursor that this node has found ripe at every height since owedSince.
+	owed      uint64
+	owedSince chain.Time
+}
+
+// New returns a Gate for a chain with the given epoch, whose blocks are at most pace apart.
+func New(anchor Anchor, epoch, pace time.Duration) *Gate {
+	return &Gate{anchor: anchor, epoch: epoch, rest: chain.Height(min(restBlocks, epoch/(8*pace)))}
+}
+
+// Cursor returns how many registrations a proposal should include.
+func (g *Gate) Cursor(v View, carrying bool) uint64 {
+	if g.closed(v, carrying) {
+		return v.Head.Cursor
+	}
+	return g.ripe(v)
+}
+
+// closed reports that the cursor must stay where it is, unless a deadline is near: while it rests,
+// and in a block that is still carrying, since the fork block's set is the one promised to make progress.
+func (g *Gate) closed(v View, carrying bool) bool {
+	if g.DeadlineNear(v.Head.Cursor, v.Now) {
+		return false
+	}
+	for back := chain.Height(0); !carrying && back+1 < g.rest && back < v.Head.Height; back++ {
+		if block, ok := v.Block(v.Head.Height - back); ok && block.Fork == v.Head.Fork && block.Cursor != block.SetCursor {
+			return true
+		}
+	}
+	return carrying
+}
+
+// ripe returns the registrations that a quorum has read, less those that can and should wait for a newcomer.
+func (g *Gate) ripe(v View) uint64 {
+	head := v.Head.Cursor
+	if head == g.anchor.Registrations() {
+		return head
+	}
+	read := max(v.Read(), head)
+	if read == head || g.keepsQuorum(v, read) {
+		return read
+	}
+	// Trying every prefix of a flood would cost too much. The search ends at one that is safe, if not the longest.
+	least := min(g.due(v), read)
+	return least + uint64(sort.Search(int(read-least), func(i int) bool { return !g.keepsQuorum(v, least+uint64(i)+1) }))
+}
+
+// Observe notes, at the start of a height, what this node would include.
+func (g *Gate) Observe(v View) {
+	if cursor := g.ripe(v); g.owed <= v.Head.Cursor || cursor < g.owed {
+		g.owed, g.owedSince = cursor, v.Now
+	}
+}
+
+// Allows is the rule for a first proposal, whose cursor this node has read up to.
+func (g *Gate) Allows(v View, block chain.Header, round chain.Round) bool {
+	if g.closed(v, block.Carrying) {
+		return block.Cursor == v.Head.Cursor
+	}
+	if block.Cursor > g.due(v) && !g.keepsQuorum(v, block.Cursor) {
+		return false
+	}
+	omits := !block.Carrying && round < insistRounds && block.Cursor < g.owed && v.Now.Sub(g.owedSince) > longSeen
+	// The newcomer may have gone since the height began.
+	return !omits || (block.Cursor >= g.due(v) && !g.keepsQuorum(v, g.owed))
+}
+
+// DeadlineNear reports whether the registration at cursor is due within half an epoch.
+func (g *Gate) DeadlineNear(cursor uint64, now chain.Time) bool {
+	return cursor < g.anchor.Registrations() && g.anchor.Deadline(cursor).Sub(now) < g.epoch/2
+}
+
+// due returns the cursor after the registrations that can wait no longer.
+func (g *Gate) due(v View) uint64 {
+	head := v.Head.Cursor
+	return head + uint64(sort.Search(int(g.anchor.Registrations()-head), func(i int) bool { return !g.DeadlineNear(head+uint64(i), v.Now) }))
+}
+
+// keepsQuorum reports whether the set at cursor has a live quorum. A node that sees none in the
+// present set either, although blocks commit, has a poor view, and asks only that it get no worse.
+func (g *Gate) keepsQuorum(v View, cursor uint64) bool {
+	next, present := g.anchor.SetAt(cursor), g.anchor.SetAt(v.Head.Cursor)
+	live := next.StakeOf(v.Live)
+	return next.IsQuorum(live) ||
+		float64(live)/float64(next.Total()) >= float64(present.StakeOf(v.Live))/float64(present.Total())
+}

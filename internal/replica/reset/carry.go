@@ -1,0 +1,238 @@
+package reset
+
+import (
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
+
+const (
+	// reportWait outlasts the 4 s by which validators' views of the anchor may differ.
+	reportWait = 4500 * time.Millisecond
+	// fetchWait is how far a download of claimed batches may fall behind before it is given up.
+	// Each batch that arrives buys back a second, or longer if it is large.
+	fetchWait       = 8 * time.Second
+	fetchPerBatch   = time.Second
+	fetchPerPayment = 25 * time.Microsecond
+	// After maxTimeouts the carry waits for no batch that is not here, and after lateTargets
+	// for no new target. So an old set that hides batches, or goes on making them, has a bound.
+	maxTimeouts = 3
+	lateTargets = 8
+	// commitGap is how much later than the idle pace a commit may come, with all its time counted.
+	commitGap = 500 * time.Millisecond
+	// spareTurn is how long the download stays with one of the orphans that nothing waits for.
+	spareTurn = 3 * time.Second
+)
+
+// carry works out which orphans the new fork must take over before any fresh batch.
+type carry struct {
+	// stale says that the head, the orphans or the known headers have changed.
+	stale bool
+	// route is what this node insists on. wider adds the optional orphans, which it only accepts.
+	route, wider route
+	// held is how much of the route's path is here.
+	held int
+
+	// The carry's clock runs only for a while after each commit, so a partition doesn't use it up.
+	counted, countUntil chain.Time
+	waited, behind      time.Duration
+	// credited is the highest batch that has bought back time.
+	credited              uint64
+	givenUp               map[chain.BatchRef]bool
+	timeouts, lateTargets int
+}
+
+// A route leads from the head's tip through orphans.
+type route struct {
+	target *chain.Certificate
+	path   []chain.BatchRef
+	// lacks is a header that must come before a better certificate than target can be placed.
+	lacks chain.BatchRef
+	// spare are the orphans that are passed over because they are not here.
+	spare []spare
+}
+
+type spare struct {
+	cert    *chain.Certificate
+	missing chain.BatchRef
+}
+
+// A Verdict says whether a first proposal suits the carry or the fallback.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Wait Verdict = iota
+	Accept
+	Refuse
+)
+
+// Progress is how far a carry has got.
+type Progress struct {
+	// Target certifies the end of Path, or a batch beyond it.
+	Target *chain.Certificate
+	// Path leads on from the head's tip, and the first Held of it are here.
+	Path []chain.BatchRef
+	Held int
+	// Lacks is a batch whose header should be fetched, or zero.
+	Lacks chain.BatchRef
+	// Reported says that the wait for reports is over, and Done that a fresh batch may follow the head.
+	Reported, Done bool
+	Timeouts       int
+}
+
+// Changed says that the head has moved, or that batch headers have been learned, forgotten or found invalid.
+func (m *Machine) Changed(head chain.Header) { m.in.Head, m.carry.stale = head, true }
+
+// Committed says that a block of the new fork has just become the head.
+func (m *Machine) Committed(block chain.Header, now chain.Time) {
+	c := &m.carry
+	m.countTime(now)
+	c.counted, c.countUntil = now, now.Add(m.cfg.IdlePace+commitGap)
+	m.in.Head, c.stale = block, true
+}
+
+// Carry returns the carry's progress, which is zero outside a carry.
+func (m *Machine) Carry() Progress {
+	if !m.carrying() {
+		return Progress{}
+	}
+	m.refreshRoute()
+	c := &m.carry
+	p := Progress{
+		Target: c.route.target, Path: c.route.path, Held: c.held, Lacks: c.route.lacks,
+		Reported: c.waited >= reportWait || m.enoughReports(), Timeouts: c.timeouts,
+	}
+	p.Done = p.Reported && len(p.Path) == 0 && p.Lacks.ID.IsZero()
+	return p
+}
+
+// Goal returns the batch to fetch, with all before it. Once the route is here it turns to the orphans that
+// were passed over, since an honest voter that holds one will go on refusing blocks that part from it.
+func (m *Machine) Goal() chain.BatchRef {
+	p, c := m.Carry(), &m.carry
+	switch {
+	case p.Held < len(p.Path):
+		return p.Path[len(p.Path)-1]
+	case m.carrying() && len(c.route.spare) > 0:
+		return c.route.spare[int(c.waited/spareTurn)%len(c.route.spare)].cert.Header.Tip
+	}
+	return m.in.Head.Tip
+}
+
+// JudgeCarry is the rule for a first proposal that moves the tip during a carry.
+func (m *Machine) JudgeCarry(block chain.Header) Verdict {
+	p := m.Carry()
+	switch {
+	case !block.Carrying && p.Done:
+		return Accept
+	case block.Carrying && (slices.Contains(p.Path, block.Tip) || slices.Contains(m.carry.wider.path, block.Tip)):
+		return Accept
+	case !p.Lacks.ID.IsZero() || (!block.Carrying && len(p.Path) == 0):
+		return Wait // the missing header or reports may be a moment away
+	}
+	return Refuse
+}
+
+func (m *Machine) advanceCarry() {
+	c := &m.carry
+	m.refreshRoute()
+	m.countTime(m.in.Now)
+	missing := m.missing()
+	if !missing.ID.IsZero() && c.behind >= fetchWait {
+		c.givenUp[missing], c.behind, c.stale = true, 0, true
+		c.timeouts++
+		m.out.GaveUp = missing
+	}
+	if m.in.Now < c.countUntil && c.waited < reportWait {
+		m.reached(m.in.Now.Add(reportWait - c.waited))
+	}
+	if m.in.Now < c.countUntil && !missing.ID.IsZero() {
+		m.reached(m.in.Now.Add(fetchWait - c.behind))
+	}
+}
+
+// countTime reads no status, so no peer can hurry it. A node that lacks the tip
+// itself is still catching up, and has not begun to wait for orphans.
+func (m *Machine) countTime(now chain.Time) {
+	c := &m.carry
+	passed := max(min(now, c.countUntil).Sub(c.counted), 0)
+	c.counted = c.counted.Add(passed)
+	c.waited += passed
+	if !m.missing().ID.IsZero() && m.cfg.Batches.Holds(m.in.Head.Tip) {
+		c.behind += passed
+	}
+}
+
+// missing returns the batch that the carry is waiting for, or zero.
+func (m *Machine) missing() chain.BatchRef {
+	c := &m.carry
+	if c.held < len(c.route.path) {
+		return c.route.path[c.held]
+	}
+	return c.route.lacks
+}
+
+func (m *Machine) refreshRoute() {
+	c := &m.carry
+	if c.stale || slices.ContainsFunc(c.route.spare, func(s spare) bool { return m.cfg.Batches.Holds(s.missing) }) {
+		c.stale, c.held, c.route, c.wider = false, 0, m.findRoute(false), route{}
+		if c.lateTargets >= lateTargets {
+			c.wider = m.findRoute(true)
+		}
+	}
+	for ; c.held < len(c.route.path) && m.cfg.Batches.Holds(c.route.path[c.held]); c.held++ {
+		if ref := c.route.path[c.held]; ref.Seq > c.credited {
+			b, _ := m.cfg.Batches.Find(ref.ID)
+			c.credited = ref.Seq
+			c.behind = max(c.behind-max(fetchPerBatch, time.Duration(b.Header.Count)*fetchPerPayment), 0)
+		}
+	}
+}
+
+// findRoute takes the highest certificate that extends the tip, then the highest among its
+// descendants, and so on. Of one that it has given up, it still takes the batches that are here.
+func (m *Machine) findRoute(withOptional bool) (r route) {
+	end, oldest := m.in.Head.Tip, m.Origin().Fork
+	extend := func(cert *chain.Certificate, path []chain.BatchRef) {
+		if len(path) > 0 {
+			r.target, r.path, end = cert, append(r.path, path...), path[len(path)-1]
+		}
+	}
+	var givenUp []*chain.Certificate
+	for _, o := range m.orphans {
+		if o.Header.Fork < oldest || o.Header.Tip.Seq <= end.Seq {
+			continue
+		}
+		path, missing := m.cfg.Batches.Between(end, o.Header.Tip)
+		if held := m.heldOf(path); held < len(path) {
+			missing = path[held]
+		}
+		switch here := missing.ID.IsZero(); {
+		case o.optional && !withOptional:
+			if !here {
+				r.spare = append(r.spare, spare{o.Certificate, missing})
+			}
+		case !here && (m.carry.givenUp[missing] || m.carry.timeouts >= maxTimeouts):
+			r.spare, givenUp = append(r.spare, spare{o.Certificate, missing}), append(givenUp, o.Certificate)
+		case !here && len(path) == 0:
+			r.lacks = missing
+			return r
+		default:
+			extend(o.Certificate, path)
+		}
+	}
+	for _, cert := range givenUp {
+		path, _ := m.cfg.Batches.Between(end, cert.Header.Tip)
+		extend(cert, path[:m.heldOf(path)])
+	}
+	return r
+}
+
+func (m *Machine) heldOf(path []chain.BatchRef) (held int) {
+	for held < len(path) && m.cfg.Batches.Holds(path[held]) {
+		held++
+	}
+	return held
+}

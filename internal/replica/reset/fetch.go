@@ -1,0 +1,239 @@
+package reset
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+const (
+	// fetchWindow is the most parted batches that are on their way at once.
+	fetchWindow = 32
+	maxHeaders  = 1024
+	// A request is passed to another peer after retryBatch, and longer for the payments ahead of it.
+	retryBatch      = time.Second
+	retryPerPayment = 10 * time.Microsecond
+	lookEvery       = 100 * time.Millisecond
+	// batchesKept is how many full batches of fed orphans stay in memory for peers, and serveOn for how long.
+	batchesKept = 4
+	serveOn     = 3 * time.Second
+	// Each node that serves a batch is at first asked by about fanOut others, and the rest wait for
+	// those to serve it too, for up to fanOutWait. Otherwise one holder would send everything to everyone.
+	fanOut     = 4
+	fanOutWait = time.Second
+)
+
+// fetching is the fallback's exchange of batches with peers.
+type fetching struct {
+	lookAt, headersAt chain.Time
+	// place is this node's turn in the fan-out, as a random number.
+	place  uint64
+	onDisk span
+}
+
+// A request is the pull of one parted batch.
+type request struct {
+	// offeredAt is when a peer was first seen to serve it.
+	offeredAt, retryAt chain.Time
+	// asked are the peers that may still answer, of which waitingOn was the last.
+	asked     []*peer
+	waitingOn *peer
+	checking  bool
+}
+
+type span wire.Span
+
+func (s span) with(seq uint64) span {
+	if s == (span{}) {
+		return span{seq, seq}
+	}
+	return span{min(s.From, seq), max(s.To, seq)}
+}
+
+func (s span) has(seq uint64) bool { return s.From <= seq && seq <= s.To }
+
+// serves returns the parted batches that this node offers, for as long as it is re-including any itself.
+func (m *Machine) serves() wire.Span {
+	f := &m.fallback
+	s := f.onDisk
+	unread := s != (span{}) && slices.ContainsFunc(f.queue, func(b *parted) bool { return b.stored })
+	if !unread && m.in.Now.Sub(f.busyAt) >= serveOn {
+		return wire.Span{}
+	}
+	for _, b := range f.recent {
+		s = s.with(b.header.Seq)
+	}
+	return wire.Span(s)
+}
+
+func (m *Machine) fetchParted() {
+	f := &m.fallback
+	if len(f.queue)+len(f.lacks) == 0 {
+		f.coming = f.feeding != nil
+		return
+	}
+	if m.in.Now < f.lookAt {
+		m.wakeIfComing()
+		return
+	}
+	f.lookAt, f.coming = m.in.Now.Add(lookEvery), f.feeding != nil
+	var servers []*peer
+	for _, p := range m.peers.list {
+		if p.serves != (wire.Span{}) && m.in.Now.Sub(p.heard) < 4*m.reportPeriod() {
+			servers = append(servers, p)
+		}
+	}
+	serving := func(seq uint64) []*peer {
+		return slices.DeleteFunc(slices.Clone(servers), func(p *peer) bool { return !span(p.serves).has(seq) })
+	}
+	m.fetchHeaders(servers, serving)
+
+	// A batch is of use only if all before it can be had too.
+	ahead, payments := map[*parted]bool{}, 0
+	for _, b := range f.queue {
+		if len(ahead) == fetchWindow || payments >= batchesFed*m.cfg.MaxBatch {
+			break
+		}
+		if b.parent != nil && !b.parent.fed && !ahead[b.parent] {
+			continue
+		}
+		if !b.here && !b.checking {
+			from := serving(b.header.Seq)
+			if len(from) == 0 {
+				continue
+			}
+			m.fetchBatch(b, from, payments)
+		}
+		ahead[b], payments, f.coming = true, payments+int(b.header.Count), true
+	}
+	m.wakeIfComing()
+}
+
+func (m *Machine) wakeIfComing() {
+	if m.fallback.coming {
+		m.reached(m.fallback.lookAt)
+	}
+}
+
+func (m *Machine) fetchHeaders(servers []*peer, serving func(uint64) []*peer) {
+	f := &m.fallback
+	due := len(servers) > 0 && m.in.Now >= f.headersAt
+	for _, ref := range f.lacks {
+		from := serving(ref.Seq)
+		if f.coming = f.coming || len(from) > 0; len(from) == 0 {
+			from = servers // one that is reading the batches in order knows the headers of all
+		}
+		if due {
+			f.headersAt = m.in.Now.Add(retrySmall)
+			p := m.choose(from)
+			if span(p.serves).has(ref.Seq) {
+				p.failures++
+			}
+			m.ask(p, wire.Want{Kind: wire.WantOrphanHeaders, ID: ref.ID})
+		}
+	}
+}
+
+func (m *Machine) fetchBatch(b *parted, from []*peer, paymentsAhead int) {
+	f, now := &m.fallback, m.in.Now
+	if f.place == 0 {
+		f.place = m.cfg.Draw()
+	}
+	if b.offeredAt == 0 {
+		b.offeredAt = now
+	}
+	myTurn := f.place%uint64(m.in.Peers+1) <= uint64(fanOut*len(from))
+	if now < b.retryAt || (!myTurn && now.Sub(b.offeredAt) < fanOutWait) {
+		return
+	}
+	if b.waitingOn != nil {
+		b.waitingOn.failures++
+	}
+	b.waitingOn = m.choose(from)
+	b.retryAt = now.Add(retryBatch + time.Duration(paymentsAhead+int(b.header.Count))*retryPerPayment)
+	if !slices.Contains(b.asked, b.waitingOn) {
+		b.asked = append(b.asked, b.waitingOn)
+	}
+	m.ask(b.waitingOn, wire.Want{Kind: wire.WantOrphan, ID: b.header.ID()})
+}
+
+// OnHeaders takes batch headers, newest first. Only those that a certificate's hashes lead to are kept.
+func (m *Machine) OnHeaders(from chain.Key, headers []chain.BatchHeader) {
+	f := &m.fallback
+	if len(headers) == 0 || len(f.lacks) == 0 {
+		return
+	}
+	id := headers[0].ID()
+	if !slices.ContainsFunc(f.lacks, func(ref chain.BatchRef) bool { return ref.ID == id }) {
+		return
+	}
+	for _, header := range headers[:min(len(headers), maxHeaders)] {
+		if header.ID() != id {
+			break
+		}
+		f.headers[id], id = header, header.Parent
+	}
+	f.replan, f.headersAt = true, 0
+	if p := m.peers.byKey[from]; p != nil && p.failures > 0 {
+		p.failures--
+	}
+}
+
+// OnBatch reports whether a peer was asked for this batch. If so, the caller verifies it and calls BatchChecked.
+func (m *Machine) OnBatch(from chain.Key, id chain.Hash) bool {
+	b := m.fallback.known[id]
+	if b == nil || b.here || b.checking {
+		return false
+	}
+	// A peer has one chance to answer, so nobody can crowd out the real answer.
+	i := slices.Index(b.asked, m.peers.byKey[from])
+	if i < 0 {
+		return false
+	}
+	b.asked, b.checking = slices.Delete(b.asked, i, i+1), true
+	return true
+}
+
+// BatchChecked takes the result of verifying a batch that OnBatch accepted.
+func (m *Machine) BatchChecked(from chain.Key, batch *chain.Batch, err error) {
+	b, p := m.fallback.known[batch.Header.ID()], m.peers.byKey[from]
+	if b == nil || !b.checking {
+		return
+	}
+	b.checking, m.fallback.lookAt = false, 0
+	switch {
+	case errors.Is(err, chain.ErrWrongBody):
+		if p == b.waitingOn {
+			b.retryAt = 0
+		}
+		return
+	case err == nil:
+		b.body = batch.Body
+	}
+	// A batch that is invalid in itself is fed with no body, so nothing in it is owed.
+	b.here, b.request = true, request{}
+	if p != nil {
+		p.failures = 0
+	}
+}
+
+// Headers returns the headers from a batch down, as far as they are known and off the chain.
+func (m *Machine) Headers(id chain.Hash) (headers []chain.BatchHeader) {
+	for b, found := m.find(id); found && len(headers) < maxHeaders; b, found = m.find(b.Header.Parent) {
+		if headers = append(headers, b.Header); b.Published {
+			break
+		}
+	}
+	return headers
+}
+
+// Body returns a parted batch that came from a peer, while it is in memory.
+func (m *Machine) Body(id chain.Hash) *chain.Batch {
+	if b := m.fallback.known[id]; b != nil && b.body != nil {
+		return &chain.Batch{Header: b.header, Body: b.body}
+	}
+	return nil
+}

@@ -1,0 +1,162 @@
+// Package reset owns what a node does about the batches that a reset orphans.
+//
+// It gathers the old set's reports, chooses the target of the carry, says which
+// blocks may be voted for meanwhile and when a wait has run out, and runs the
+// fallback for the orphans that the new fork has parted from. It reads the
+// anchor's log and the batches' headers, and writes neither. It has no clock,
+// socket or goroutine: the caller hands over inputs, calls Step, and does what
+// the Output says. The switch of forks is the caller's.
+package reset
+
+import (
+	"math"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+const never = chain.Time(math.MaxInt64)
+
+// Anchor is the part of the anchor's log that a Machine reads.
+type Anchor interface {
+	Base(chain.Fork) chain.Header
+	ForkBlock(chain.Fork) (chain.Header, bool)
+	Registrations() uint64
+	Deadline(seq uint64) chain.Time
+	SetAt(cursor uint64) *chain.Set
+}
+
+// Batches is what a Machine reads of the node's batches.
+type Batches interface {
+	// Find returns what is known of a batch.
+	Find(id chain.Hash) (Batch, bool)
+	// Holds reports whether a batch is checked and on disk, or in the anchored state.
+	Holds(chain.BatchRef) bool
+	// Between returns the batches after ancestor up to tip, or else the one whose
+	// header is unknown. It returns neither if tip does not extend ancestor.
+	Between(ancestor, tip chain.BatchRef) (path []chain.BatchRef, lacks chain.BatchRef)
+}
+
+// A Batch is a header, with whether its body is on disk and whether it is on the present chain.
+type Batch struct {
+	Header            chain.BatchHeader
+	Stored, Published bool
+}
+
+// Config is what a Machine is built from.
+type Config struct {
+	Self     chain.Key
+	MaxBatch int
+	// IdlePace is the time between blocks that leave the tip alone.
+	IdlePace time.Duration
+	Anchor   Anchor
+	Batches  Batches
+	// Draw returns a random number.
+	Draw func() uint64
+}
+
+// Input is the node's state at a Step.
+type Input struct {
+	Now         chain.Time
+	Head, Final chain.Header
+	// Partial says that this node may once have known of better orphans than it does.
+	Partial bool
+	// Published says that every batch up to the head is on disk, and Level that the ledger is there too.
+	Published, Level bool
+	// Owed is how many of the fallback's payments in the pool could enter a batch.
+	Owed int
+	// Peers is the number of links.
+	Peers int
+}
+
+// Output is what a Step asks the caller to do.
+type Output struct {
+	// Report goes to every peer.
+	Report *wire.Report
+	Asks   []Ask
+	// Checks are each answered by a call of Checked.
+	Checks []Check
+	// Feed goes into the pool in order, and is answered by a call of Fed. A batch with no body is on disk.
+	Feed []chain.Batch
+	// GaveUp is a batch that the carry has just stopped waiting for, or zero.
+	GaveUp chain.BatchRef
+	// Parted is how many more orphans have just become the fallback's.
+	Parted int
+	Wake   chain.Time
+}
+
+// An Ask is a request for one peer.
+type Ask struct {
+	To   chain.Key
+	Want wire.Want
+}
+
+// A Check asks that a peer's certificates be verified.
+type Check struct {
+	From         chain.Key
+	Certificates []chain.Certificate
+}
+
+// A Machine is one node's knowledge of orphans, and its progress in bringing them back.
+type Machine struct {
+	cfg  Config
+	fork chain.Fork
+	in   Input
+	out  Output
+
+	// orphans are in falling order of position. They and peers outlive a reset.
+	orphans  []*orphan
+	peers    peers
+	reports  reports
+	carry    carry
+	fallback fallback
+}
+
+// New returns the Machine of a node that is on the given fork.
+func New(cfg Config, fork chain.Fork, now chain.Time) *Machine {
+	m := &Machine{cfg: cfg, peers: peers{byKey: map[chain.Key]*peer{}}}
+	m.Open(fork, now)
+	return m
+}
+
+// Open starts the work for a new fork.
+func (m *Machine) Open(fork chain.Fork, now chain.Time) {
+	m.fork, m.in.Now, m.in.Head = fork, now, m.cfg.Anchor.Base(fork)
+	m.reports = reports{recount: true, pulls: map[chain.Ballot]chain.Time{}, sentAt: now}
+	m.carry = carry{stale: true, givenUp: map[chain.BatchRef]bool{}}
+	m.fallback = newFallback()
+	m.dropExpiredOrphans()
+	m.peers.open()
+}
+
+// Step acts on everything handed over so far.
+func (m *Machine) Step(in Input) Output {
+	m.carry.stale = m.carry.stale || in.Head != m.in.Head
+	m.reports.recount = m.reports.recount || in.Partial != m.in.Partial
+	m.in, m.out = in, Output{Wake: never}
+	if m.fork > 0 {
+		m.readReports()
+		if m.carrying() {
+			m.advanceCarry()
+		} else {
+			m.advanceFallback()
+		}
+		m.repeatReport()
+	}
+	return m.out
+}
+
+func (m *Machine) carrying() bool { return m.in.Head.Carrying || m.in.Head.Fork < m.fork }
+
+// reached reports whether the time has come, and if not asks to be woken then.
+func (m *Machine) reached(t chain.Time) bool {
+	if m.in.Now < t {
+		m.out.Wake = min(m.out.Wake, t)
+	}
+	return m.in.Now >= t
+}
+
+func (m *Machine) ask(p *peer, want wire.Want) {
+	m.out.Asks = append(m.out.Asks, Ask{p.key, want})
+}

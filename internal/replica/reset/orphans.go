@@ -1,0 +1,153 @@
+package reset
+
+import (
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
+
+const (
+	// A fork's best prevote quorum and best commit are usually all that matter.
+	// The rest are there in case a hostile old set has certified data that it hides.
+	orphansKeptPerFork = 8
+	// orphanLife is how long after a reset one of its payments could still be unexpired.
+	orphanLife = chain.MaxExpiry + 10*time.Minute
+)
+
+// An orphan is the certificate of an abandoned block, which vouches for its tip and every batch before it.
+type orphan struct {
+	*chain.Certificate
+	// optional says that it came after too many others for the carry to wait for it.
+	optional bool
+	// planned says that the fallback knows which of its batches are off the chain, and parted that some are.
+	planned, parted bool
+	// done says that nothing in it is owed any longer. It is kept so that a replay is not news.
+	done bool
+}
+
+// Abandoned reports whether a later fork has cut this block off.
+func (m *Machine) Abandoned(block chain.Header) bool {
+	return block.Fork < m.fork && block.Height > m.cfg.Anchor.Base(block.Fork+1).Height
+}
+
+// Origin returns the checkpoint that the carry began at. A reset can come in
+// mid-carry, and then inherits what the fork before had still to carry.
+func (m *Machine) Origin() chain.Header {
+	origin := m.cfg.Anchor.Base(m.fork)
+	for origin.Carrying {
+		origin = m.cfg.Anchor.Base(origin.Fork)
+	}
+	return origin
+}
+
+// IsNew reports whether a certificate, if its signatures are sound, would add to the orphans known.
+func (m *Machine) IsNew(cert *chain.Certificate) bool {
+	header := &cert.Header
+	// Keys that the checkpoint had already removed have nothing to lose, so their word is worth nothing.
+	if cert.Step == 0 || !m.Abandoned(*header) || header.Cursor > m.cfg.Anchor.Registrations() ||
+		header.SetCursor > header.Cursor || header.SetCursor < m.firstCursor(header.Fork) {
+		return false
+	}
+	higher := 0
+	for _, known := range m.orphans {
+		if known.Header.Fork == header.Fork && known.Position().Compare(cert.Position()) >= 0 {
+			if higher++; known.Header.Tip == header.Tip {
+				return false
+			}
+		}
+	}
+	return higher < orphansKeptPerFork || (cert.Step == chain.Precommit && higher == orphansKeptPerFork && m.outranksOwn(cert))
+}
+
+// firstCursor gives the set that signs the first block which a reset cut from a fork.
+func (m *Machine) firstCursor(fork chain.Fork) uint64 {
+	forkBlock, _ := m.cfg.Anchor.ForkBlock(fork)
+	return max(m.cfg.Anchor.Base(fork+1).Cursor, forkBlock.Cursor)
+}
+
+// outranksOwn reports whether cert would become its fork's best commit whose batches are here.
+func (m *Machine) outranksOwn(cert *chain.Certificate) bool {
+	own := m.bestOwn(cert.Header.Fork)
+	return m.cfg.Batches.Holds(cert.Header.Tip) && (own == nil || own.Position().Compare(cert.Position()) < 0)
+}
+
+// bestOwn returns a fork's best commit whose batches are here. This node's receipts depend on it.
+func (m *Machine) bestOwn(fork chain.Fork) *orphan {
+	return m.best(fork, func(o *orphan) bool { return o.Step == chain.Precommit && m.cfg.Batches.Holds(o.Header.Tip) })
+}
+
+// best returns a fork's highest orphan that matches, or nil. With no test, any matches.
+func (m *Machine) best(fork chain.Fork, match func(*orphan) bool) *orphan {
+	for _, o := range m.orphans {
+		if o.Header.Fork == fork && (match == nil || match(o)) {
+			return o
+		}
+	}
+	return nil
+}
+
+// Keep files a verified certificate, and reports whether it was new.
+func (m *Machine) Keep(cert *chain.Certificate) bool {
+	if !m.IsNew(cert) {
+		return false
+	}
+	fork, kept := cert.Header.Fork, &orphan{Certificate: cert, optional: m.carry.lateTargets >= lateTargets}
+	if m.raises(cert) && m.carry.waited >= reportWait {
+		m.carry.lateTargets++
+	}
+	// One certificate a tip is enough, but a commit also says that receipts were given.
+	m.orphans = slices.DeleteFunc(m.orphans, func(known *orphan) bool {
+		if known.Header.Fork != fork || known.Header.Tip != cert.Header.Tip {
+			return false
+		}
+		kept.optional, kept.parted, kept.done = known.optional, known.parted, known.done
+		return known.Step <= cert.Step
+	})
+	at, _ := slices.BinarySearchFunc(m.orphans, cert.Position(),
+		func(known *orphan, p chain.Position) int { return p.Compare(known.Position()) })
+	m.orphans = slices.Insert(m.orphans, at, kept)
+
+	first := slices.Index(m.orphans, m.best(fork, nil))
+	if last := first + orphansKeptPerFork; last < len(m.orphans) && m.orphans[last].Header.Fork == fork {
+		if m.orphans[last] == m.bestOwn(fork) {
+			last--
+		}
+		m.orphans = slices.Delete(m.orphans, last, last+1)
+	}
+	m.carry.stale, m.reports.recount, m.fallback.replan, m.peers.sets = true, true, true, nil
+	return true
+}
+
+// raises reports whether a certificate would change its fork's best tip.
+func (m *Machine) raises(cert *chain.Certificate) bool {
+	best := m.best(cert.Header.Fork, nil)
+	return best == nil || (best.Header.Tip != cert.Header.Tip && best.Position().Compare(cert.Position()) < 0)
+}
+
+// expired reports that neither the carry nor the fallback can gain anything from a fork's orphans.
+func (m *Machine) expired(fork chain.Fork) bool {
+	if fork >= m.fork || (m.carrying() && fork >= m.Origin().Fork) {
+		return false
+	}
+	// The next fork opened at the deadline of the last registration that it applies.
+	next, _ := m.cfg.Anchor.ForkBlock(fork + 1)
+	return m.in.Now.Sub(m.cfg.Anchor.Deadline(max(next.Cursor, 1)-1)) > orphanLife
+}
+
+func (m *Machine) dropExpiredOrphans() {
+	m.orphans = slices.DeleteFunc(m.orphans, func(o *orphan) bool { return m.expired(o.Header.Fork) })
+	for _, o := range m.orphans {
+		o.planned = false
+	}
+}
+
+// Tips returns those of the abandoned blocks with a certificate of at least the given step, highest first.
+func (m *Machine) Tips(least chain.Step) (tips []chain.BatchRef) {
+	for _, o := range m.orphans {
+		if o.Step >= least {
+			tips = append(tips, o.Header.Tip)
+		}
+	}
+	return tips
+}

@@ -1,0 +1,110 @@
+package reset
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+const (
+	// guestShare is the weight of all peers with no stake together, when one peer is drawn to be asked.
+	guestShare = 0.02
+	// forgetGuestAfter bounds the memory that passing guests can take.
+	forgetGuestAfter = 10 * time.Second
+)
+
+// A peer is a node that has sent a report.
+type peer struct {
+	key   chain.Key
+	heard chain.Time
+	// report is its newest, until all that it claims is known here.
+	report *wire.Report
+	// whole are the certificates that it has sent, until they are checked.
+	whole     []chain.Certificate
+	wholeFork chain.Fork
+	serves    wire.Span
+	// counted says that it has reported in full for this fork, and lied that it sent a bad certificate.
+	counted, lied bool
+	// failures counts the requests that it has left unanswered since its last good answer.
+	failures int
+}
+
+type peers struct {
+	list  []*peer
+	byKey map[chain.Key]*peer
+	// sets are those whose members may hold orphans. It is nil when it must be worked out again.
+	sets []*chain.Set
+}
+
+func (ps *peers) open() {
+	ps.sets = nil
+	for _, p := range ps.list {
+		*p = peer{key: p.key, heard: p.heard, report: p.report, whole: p.whole, wholeFork: p.wholeFork}
+	}
+}
+
+func (m *Machine) peer(key chain.Key, now chain.Time) *peer {
+	ps := &m.peers
+	if ps.byKey[key] == nil {
+		ps.list = slices.DeleteFunc(ps.list, func(p *peer) bool {
+			gone := now.Sub(p.heard) > forgetGuestAfter && m.share(p) == 0
+			if gone {
+				delete(ps.byKey, p.key)
+			}
+			return gone
+		})
+		ps.byKey[key] = &peer{key: key}
+		ps.list = append(ps.list, ps.byKey[key])
+	}
+	return ps.byKey[key]
+}
+
+// share returns a peer's greatest part of the stake of the new set or an old one. A guest has none.
+func (m *Machine) share(p *peer) (share float64) {
+	if m.peers.sets == nil {
+		cursors := append(m.oldCursors(), m.firstNewCursor())
+		for _, o := range m.orphans {
+			cursors = append(cursors, o.Header.SetCursor)
+		}
+		slices.Sort(cursors)
+		for _, cursor := range slices.Compact(cursors) {
+			m.peers.sets = append(m.peers.sets, m.cfg.Anchor.SetAt(cursor))
+		}
+	}
+	for _, set := range m.peers.sets {
+		if i, ok := set.Index(p.key); ok {
+			share = max(share, float64(set.At(i).Stake)/float64(set.Total()))
+		}
+	}
+	return share
+}
+
+func (m *Machine) firstNewCursor() uint64 {
+	forkBlock, _ := m.cfg.Anchor.ForkBlock(m.fork)
+	return forkBlock.Cursor
+}
+
+// choose draws a peer to ask. It goes by stake, so that many small seats or guests
+// gain nothing, and each failure to answer leaves a peer a sixteenth of its chance.
+func (m *Machine) choose(candidates []*peer) (chosen *peer) {
+	shares, guests := make([]float64, len(candidates)), 0.0
+	for i, p := range candidates {
+		if shares[i] = m.share(p); shares[i] == 0 {
+			guests++
+		}
+	}
+	var total float64
+	for i, p := range candidates {
+		if shares[i] == 0 {
+			shares[i] = guestShare / guests
+		}
+		weight := math.Ldexp(shares[i], -4*min(p.failures, 16))
+		if total += weight; math.Ldexp(float64(m.cfg.Draw()>>11), -53) < weight/total {
+			chosen = p
+		}
+	}
+	return chosen
+}

@@ -1,0 +1,233 @@
+package reset
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+const (
+	orphansReported = 16
+	// claimGrace lets more claimants be heard, so that the first is not asked by everyone.
+	claimGrace = 50 * time.Millisecond
+	retrySmall = 400 * time.Millisecond
+	// A report is repeated while it matters, since links come and go. News goes out in half the time.
+	repeatEvery   = 500 * time.Millisecond
+	repeatPerPeer = 2500 * time.Microsecond
+)
+
+// reports is the exchange of what each node knows of the abandoned forks.
+type reports struct {
+	// enough says that a quorum of every old set has reported.
+	enough, recount bool
+	// checking has the peers whose certificates are being verified: one with stake, and one guest.
+	checking [2]*peer
+	// pulls has the time at which to ask next for each claimed certificate.
+	pulls map[chain.Ballot]chain.Time
+
+	sentAt      chain.Time
+	sentPartial bool
+	sentServes  wire.Span
+}
+
+// Report lists each abandoned fork's best certificate, its best commit, the best that this node can
+// serve, and any that it is re-including. Unless it is whole, they go as claims, without their signatures.
+func (m *Machine) Report(partial, whole bool) *wire.Report {
+	report := &wire.Report{Fork: m.fork, Partial: partial, Serves: m.serves()}
+	for _, o := range m.orphans {
+		fork := o.Header.Fork
+		matters := o.parted || o.Certificate == m.carry.route.target || o == m.best(fork, nil) || o == m.bestOwn(fork) ||
+			o == m.best(fork, func(o *orphan) bool { return o.Step == chain.Precommit })
+		if !matters || o.done || len(report.Orphans) == orphansReported {
+			continue
+		}
+		cert := *o.Certificate
+		if !whole {
+			cert.Signers, cert.Signatures = nil, nil
+		}
+		report.Orphans = append(report.Orphans, cert)
+	}
+	return report
+}
+
+func (m *Machine) repeatReport() {
+	r, serves := &m.reports, m.serves()
+	if !m.carrying() && serves == (wire.Span{}) && r.sentServes == serves {
+		return
+	}
+	period := m.reportPeriod()
+	if r.sentPartial != m.in.Partial || r.sentServes != serves {
+		period /= 2
+	}
+	if m.reached(r.sentAt.Add(period)) {
+		r.sentAt, r.sentPartial, r.sentServes = m.in.Now, m.in.Partial, serves
+		m.out.Report = m.Report(m.in.Partial, false)
+		m.reached(r.sentAt.Add(m.reportPeriod()))
+	}
+}
+
+func (m *Machine) reportPeriod() time.Duration {
+	return max(repeatEvery, time.Duration(m.in.Peers)*repeatPerPeer)
+}
+
+// OnReport takes a peer's report. One for a later fork waits until this node gets there.
+func (m *Machine) OnReport(from chain.Key, report *wire.Report, now chain.Time) error {
+	if len(report.Orphans) > orphansReported {
+		return errors.New("its report lists too many certificates")
+	}
+	if report.Fork < m.fork {
+		return nil
+	}
+	p := m.peer(from, now)
+	p.heard, p.report = now, report
+	if slices.ContainsFunc(report.Orphans, func(c chain.Certificate) bool { return len(c.Signatures) > 0 }) {
+		p.whole, p.wholeFork = report.Orphans, report.Fork
+	}
+	if report.Fork == m.fork && p.serves != report.Serves {
+		p.serves, m.fallback.lookAt = report.Serves, 0
+	}
+	return nil
+}
+
+// readReports counts each report whose claims are known here, and pulls those that are news.
+func (m *Machine) readReports() {
+	var news []chain.Ballot
+	claimants := map[chain.Ballot][]*peer{}
+	for _, p := range m.peers.list {
+		if p.whole != nil && p.wholeFork <= m.fork {
+			m.checkWhole(p)
+		}
+		if p.report == nil || p.report.Fork > m.fork {
+			continue
+		}
+		if p.report.Fork < m.fork || p.lied {
+			p.report = nil
+			continue
+		}
+		known, counts := true, !p.report.Partial
+		for i := range p.report.Orphans {
+			switch cert := &p.report.Orphans[i]; {
+			case cert.Header.Cursor > m.cfg.Anchor.Registrations():
+				known, counts = false, false // it can't be checked until the log has been read that far
+			case m.wants(cert):
+				known, counts = false, counts && !m.raises(cert)
+				ballot := chain.Ballot{Position: cert.Position(), Value: cert.Header.Tip.ID}
+				if claimants[ballot] = append(claimants[ballot], p); len(claimants[ballot]) == 1 {
+					news = append(news, ballot)
+				}
+			}
+		}
+		if counts && !p.counted {
+			p.counted, m.reports.recount = true, true
+		}
+		if known || m.in.Now.Sub(p.heard) > forgetGuestAfter {
+			p.report = nil
+		}
+	}
+	m.pullClaims(news, claimants)
+}
+
+func (m *Machine) wants(cert *chain.Certificate) bool {
+	return m.IsNew(cert) && !m.expired(cert.Header.Fork)
+}
+
+// pullClaims asks one claimant of each certificate for its whole report.
+func (m *Machine) pullClaims(news []chain.Ballot, claimants map[chain.Ballot][]*peer) {
+	before := m.reports.pulls
+	if len(news)+len(before) == 0 {
+		return
+	}
+	m.reports.pulls = map[chain.Ballot]chain.Time{}
+	var asked []*peer
+	for _, ballot := range news {
+		at, seen := before[ballot]
+		if !seen {
+			at = m.in.Now.Add(claimGrace)
+		}
+		if m.reached(at) {
+			at = m.in.Now.Add(retrySmall)
+			m.reached(at)
+			if !slices.ContainsFunc(claimants[ballot], func(p *peer) bool { return slices.Contains(asked, p) }) {
+				p := m.choose(claimants[ballot])
+				p.failures++
+				asked = append(asked, p)
+				m.ask(p, wire.Want{Kind: wire.WantReport})
+			}
+		}
+		m.reports.pulls[ballot] = at
+	}
+}
+
+// checkWhole takes one report at a time, so that a certificate which many send is verified
+// once. Guests have a turn of their own, so that they can't hold up those with stake.
+func (m *Machine) checkWhole(p *peer) {
+	turn := &m.reports.checking[0]
+	if m.share(p) == 0 {
+		turn = &m.reports.checking[1]
+	}
+	if *turn != nil {
+		return
+	}
+	check := Check{From: p.key}
+	for i := range p.whole {
+		if !p.lied && len(p.whole[i].Signatures) > 0 && m.wants(&p.whole[i]) {
+			check.Certificates = append(check.Certificates, p.whole[i])
+		}
+	}
+	if p.whole = nil; len(check.Certificates) > 0 {
+		*turn = p
+		m.out.Checks = append(m.out.Checks, check)
+	}
+}
+
+// Checked ends a Check. The caller has passed the sound certificates to Keep.
+func (m *Machine) Checked(from chain.Key, allSound bool) {
+	for i, p := range m.reports.checking {
+		if p != nil && p.key == from {
+			m.reports.checking[i], p.lied = nil, !allSound
+			if allSound {
+				p.failures = 0
+			}
+		}
+	}
+}
+
+// enoughReports says whether a quorum of each old set has reported. It then shares an
+// honest validator with the quorum of any commit, and that one reports the block.
+func (m *Machine) enoughReports() bool {
+	r := &m.reports
+	if r.recount {
+		r.recount = false
+		r.enough = !slices.ContainsFunc(m.oldCursors(), func(cursor uint64) bool {
+			set := m.cfg.Anchor.SetAt(cursor)
+			return !set.IsQuorum(set.StakeOf(m.hasReported))
+		})
+	}
+	return r.enough
+}
+
+func (m *Machine) hasReported(key chain.Key) bool {
+	if key == m.cfg.Self {
+		return !m.in.Partial
+	}
+	p := m.peers.byKey[key]
+	return p != nil && p.counted
+}
+
+// oldCursors gives the sets that could have committed a block beyond the best known of each abandoned fork.
+func (m *Machine) oldCursors() (cursors []uint64) {
+	for fork := m.Origin().Fork; fork < m.fork; fork++ {
+		best := m.best(fork, nil)
+		if best == nil {
+			cursors = append(cursors, m.firstCursor(fork))
+			continue
+		}
+		if cursors = append(cursors, best.Header.Cursor); best.Step == chain.Prevote {
+			cursors = append(cursors, best.Header.SetCursor)
+		}
+	}
+	return cursors
+}
