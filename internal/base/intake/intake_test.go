@@ -138,3 +138,16 @@ func TestIdleConnectionsShutOutNeitherOthersNorProbes(t *testing.T) {
 	stop()
 	must.Do(<-served)
 }
+
+func TestAQuotaIsSharedByWeight(t *testing.T) {
+	q := NewQuota(70, "things")
+	for i := range 70 {
+		must.Get(q.Take(from(Source(rune('a'+i))), 1))
+	}
+	if _, err := q.Take(from("light"), 10); err == nil {
+		t.Error("a source took ten times what its equals have")
+	}
+	if _, err := q.Take(Client{Source: "heavy", Weight: 100}, 10); err != nil || q.Used() != 70 {
+		t.Errorf("a heavy source got %v, with %d used", err, q.Used())
+	}
+}

@@ -1,0 +1,41 @@
+# Keeping room on the disk
+
+## The problem
+
+In a prover outage nodes took payments until their disks filled, and then died at every start: pruning waited for a snapshot,
+and a snapshot needed room. With no outage, 1,024 batches at 200,000 payments a second are 33 GB between snapshots.
+
+## Pushing back
+
+| Option | Outcome |
+|---|---|
+| A fixed cap on unanchored payments | The same on every node, but too low for a large disk or too high for a small one. Not built. |
+| A ballast file to delete when the disk is full | It covers one snapshot, and takes that room from every node for good. Not built. |
+| **Thresholds on the free room** | Built. |
+
+The fallback may write every unanchored payment again, so a node keeps that much free, and an outage uses at most half of the
+room. The threshold for deleting history leaves that term out, so that an outage does not trade old receipts for payments that
+can't become final.
+
+A node can't stop others' blocks. So before its disk fills it stops storing batches, and falls behind.
+
+## Snapshots by bytes
+
+Counting bytes since the last snapshot would differ between nodes, since a joiner starts from another and a node short of room
+takes one early. Drawing from the batch's hash agrees everywhere, but its gaps have a long tail, which is what fills a disk.
+
+So a batch calls for a snapshot if the aligned run that it ends holds 512 MiB. The run's length is the largest power of two that
+divides its number. At 200,000 a second that is every 32nd batch, or 1.03 GB; at 3,000 a second nothing changes. With 4 million
+wallets, 2 GiB of history, two gaps and three snapshots come to 4.8 GB, and the receipt index to 0.6 GB. Those are worked out, not run.
+
+## What the simulator found
+
+- After a reset, shedding asked for a little at a time, and never got it. History is pruned a block at a time, and the carry's one
+  block held the whole outage. A node now asks for twice as much after each two fruitless tries.
+- A node with a smaller disk than the rest stopped in the middle of the outage's blocks. The next proof ended beyond them, so it
+  had no anchored block to take a snapshot at. It now goes on from a peer's snapshot, and prunes what that leaves behind.
+
+## What remains
+
+- A node whose disk is full and holds only one snapshot and the batches after it has nothing that it may delete. It waits for space.
+- Empty blocks go on while payments are paused, and their certificates use up the margin in the end. The node then falls behind.
