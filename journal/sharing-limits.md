@@ -29,7 +29,7 @@ A connection's path is unknown when it is accepted, so probes can't be given roo
 
 An `EventSource` stops for good at any status but 200, and a restart brings both 503 and 410. Resuming silently would lose
 events, so those callers get a `gap` event. They are known by their `Accept` header; `Sec-Fetch-Mode` would be narrower, but
-browsers leave it out for plain HTTP. This was tested with an HTTP client and not in a browser.
+browsers leave it out for plain HTTP. `TestAPageOnAnotherSitePaysAndFollowsEventsThroughARestart` shows it in Chromium.
 
 ## What remains
 
