@@ -1,0 +1,153 @@
+package reset
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// part ends the carry short of some orphans, which the node then hears of.
+func (r *rig) part(length int, stored bool) (headers []chain.BatchHeader, offer wire.Report) {
+	r.in.Head.Carrying = false
+	r.commit(chain.BatchRef{ID: chain.Hash{9}, Seq: r.base.Tip.Seq + 1})
+	headers, cert := r.run(length, 1)
+	if stored {
+		r.learn(headers, true)
+	}
+	r.Keep(cert)
+	r.step()
+	return headers, wire.Report{Serves: wire.Span{From: headers[0].Seq, To: cert.Header.Tip.Seq}}
+}
+
+func (r *rig) sendHeaders(from byte, headers []chain.BatchHeader) {
+	headers = slices.Clone(headers)
+	slices.Reverse(headers)
+	r.OnHeaders(key(from), headers)
+	r.step()
+}
+
+func (r *rig) sendBatch(from chain.Key, header chain.BatchHeader, err error) (taken bool) {
+	if taken = r.OnBatch(from, header.ID()); taken {
+		r.BatchChecked(from, &chain.Batch{Header: header, Body: []byte{1}}, err)
+	}
+	r.step()
+	return taken
+}
+
+func TestHolderFeedsItsOrphansInOrderAndThenLetsThemGo(t *testing.T) {
+	r := newRig(t)
+	headers, offer := r.part(5, true)
+	if got := r.Report(false, false).Serves; got != offer.Serves || len(r.feed) != batchesFed {
+		t.Fatalf("it serves %v, and fed %d batches", got, len(r.feed))
+	}
+	r.Fed(2 * maxBatch)
+	r.in.Owed = 2 * maxBatch
+	if r.step(); len(r.feed) != batchesFed || r.Fallback() != (Fallback{true, true, true}) {
+		t.Fatalf("with a full pool it fed %d batches, and demands %+v", len(r.feed), r.Fallback())
+	}
+	for r.in.Owed = maxBatch; len(r.feed) < len(headers); r.Fed(maxBatch) {
+		r.step()
+	}
+	if !slices.EqualFunc(r.feed, headers, func(b chain.Batch, h chain.BatchHeader) bool { return b.Header == h }) {
+		t.Error("they were fed out of order")
+	}
+	if r.step(); r.Fallback().Only || !r.KeepsOrphans() {
+		t.Errorf("with all of them in the pool it demands %+v", r.Fallback())
+	}
+	r.in.Owed, r.in.Final = 0, r.in.Head
+	if r.wait(serveOn); r.KeepsOrphans() || r.Report(false, false).Serves != (wire.Span{}) {
+		t.Error("it still keeps or serves them")
+	}
+}
+
+func TestPartedBatchesAreTakenOnlyByHashFromThoseAsked(t *testing.T) {
+	r := newRig(t)
+	headers, offer := r.part(3, false)
+	if r.Fallback().Active {
+		t.Fatal("payments are held back although nobody serves the orphans")
+	}
+	r.report(1, offer)
+	if len(r.asked(wire.WantOrphanHeaders)) != 1 || !r.Fallback().Only {
+		t.Fatal("it did not start on a holder's offer")
+	}
+	forged, _ := r.run(3, 2)
+	if r.sendHeaders(1, forged); len(r.asked(wire.WantOrphan)) > 0 {
+		t.Fatal("it took headers that the certificate does not lead to")
+	}
+	r.sendHeaders(1, headers)
+	if r.sendBatch(key(2), headers[0], nil) || !r.sendBatch(key(1), headers[1], nil) || len(r.feed) > 0 {
+		t.Fatal("it took a batch unasked, or fed one ahead of its parent")
+	}
+	r.report(2, offer)
+	r.asks = nil
+	r.sendBatch(key(1), headers[0], chain.ErrWrongBody)
+	again := r.asked(wire.WantOrphan)
+	if len(again) != 1 || len(r.feed) > 0 {
+		t.Fatalf("after a wrong body it asked %v", again)
+	}
+	r.sendBatch(again[0].To, headers[0], nil)
+	r.Fed(2 * maxBatch)
+	if len(r.feed) != 2 || r.Body(headers[0].ID()) == nil || r.Report(false, false).Serves.To != headers[1].Seq {
+		t.Errorf("it fed %d batches, and serves %v", len(r.feed), r.Report(false, false).Serves)
+	}
+}
+
+func TestFalseHolderHoldsOtherPaymentsBackOnlyOnce(t *testing.T) {
+	r := newRig(t)
+	_, offer := r.part(3, false)
+	var held time.Duration
+	for i := range 600 {
+		if i%50 < 30 { // going quiet earns it nothing
+			r.report(12, offer)
+		}
+		if r.wait(100 * time.Millisecond); r.Fallback().Only {
+			held += 100 * time.Millisecond
+		}
+	}
+	if held == 0 || held > holdBack {
+		t.Errorf("other payments were held back for %s", held)
+	}
+}
+
+func TestVotersHoldProposersToTheFallback(t *testing.T) {
+	r := newRig(t)
+	r.part(9, true)
+	for i, c := range []struct {
+		owed  int
+		round chain.Round
+		found Comparison
+		want  Verdict
+	}{
+		{maxBatch, 0, Comparison{}, Accept},
+		{1, 0, Comparison{Respends: true, Others: true}, Refuse},
+		{maxBatch, 0, Comparison{Others: true}, Refuse},
+		{1, 0, Comparison{Others: true}, Wait},
+		{maxBatch, insistRounds, Comparison{Respends: true, Others: true}, Accept},
+	} {
+		r.in.Owed = c.owed
+		r.step()
+		if got := r.JudgeFresh(c.round, func() (Comparison, bool) { return c.found, true }); got != c.want {
+			t.Errorf("case %d: verdict %d, want %d", i, got, c.want)
+		}
+	}
+}
+
+func TestPeersAreDrawnByStakeAndNotBySeats(t *testing.T) {
+	r := newRig(t)
+	for from := range byte(100) {
+		r.report(100+from, wire.Report{})
+	}
+	r.report(1, wire.Report{})
+	holder := 0
+	for range 1000 {
+		if r.choose(r.peers.list).key == key(1) {
+			holder++
+		}
+	}
+	if holder < 850 || holder == 1000 {
+		t.Errorf("the one validator among 100 guests was drawn %d times in 1,000", holder)
+	}
+}
