@@ -20,8 +20,9 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/anchorhttp"
-	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/genesis"
+	"harbor.example/kestrel/internal/keyfile"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 	"harbor.example/kestrel/keys"
 )
@@ -53,7 +54,7 @@ type shared struct {
 	checker  receiptproof.Checker
 	patience time.Duration
 	http     *http.Client
-	anchor   *anchorhttp.Client
+	anchor   *remote.Client
 	// log is a lock that a context can give up on: whoever takes the log puts it back.
 	log    chan *anchor.Log
 	proven proven
@@ -94,7 +95,7 @@ func New(cfg Config) (*Client, error) {
 			// A node must not be able to send its clients anywhere else.
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
-		anchor: anchorhttp.NewClient(anchorURL, chain.Key{}),
+		anchor: remote.NewClient(anchorURL, chain.Key{}),
 		log:    make(chan *anchor.Log, 1),
 	}
 	c.log <- anchor.NewLog(cfg.Genesis)
@@ -134,7 +135,7 @@ func CleanURL(text string) (string, error) {
 }
 
 // ReadGenesis loads a chain's genesis.toml.
-func ReadGenesis(path string) (*chain.Genesis, error) { return home.ReadGenesis(path) }
+func ReadGenesis(path string) (*chain.Genesis, error) { return genesis.Read(path) }
 
 // ReadKey loads a key file that `kestrel wallet new` wrote.
-func ReadKey(path string) (*keys.Private, error) { return home.ReadKey(path) }
+func ReadKey(path string) (*keys.Private, error) { return keyfile.Read(path) }

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
-	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/server"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/keys"
@@ -19,7 +19,7 @@ import (
 func BenchmarkReadADayOfLog(b *testing.B) {
 	const proofs = 24 * time.Hour / (2 * time.Second)
 	world, dir, now := anchortest.New(1, 1, time.Hour), disk.NewMemory(), chain.TimeOf(time.Now())
-	authority, err := anchor.OpenAuthority(world.Genesis, world.Anchor, keys.Verifier{}, dir, now)
+	authority, err := authority.Open(world.Genesis, world.Anchor, keys.Verifier{}, dir, now)
 	must.Pass(b, err)
 	for range proofs {
 		must.Pass(b, authority.Prove(now, world.Run(authority.Log(), authority.Log().Checkpoint(), 0, 1)))
@@ -28,7 +28,7 @@ func BenchmarkReadADayOfLog(b *testing.B) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must.Pass(b, err)
 	go func() {
-		_ = anchorhttp.Serve(b.Context(), listener, world.Genesis, world.Anchor, "token", dir, slog.New(slog.DiscardHandler)) // a failure shows below
+		_ = server.Serve(b.Context(), listener, world.Genesis, world.Anchor, "token", dir, slog.New(slog.DiscardHandler)) // a failure shows below
 	}()
 	for b.Loop() {
 		url := listener.Addr().String()

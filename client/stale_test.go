@@ -13,7 +13,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/anchor/anchortest"
-	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/must"
 )
 
@@ -52,7 +52,7 @@ func balanceAt(height chain.Height, balance uint64) (api.Coverage, any) {
 
 // client has so much patience that no mock is ever too slow for it.
 func (s stage) client(anchored chain.Height, nodes ...string) *client.Client {
-	anchor := mock(s.t, map[string]any{"": anchorhttp.Status{ChainID: s.genesis.ChainID(), Checkpoint: anchorhttp.Checkpoint{Height: anchored}}})
+	anchor := mock(s.t, map[string]any{"": remote.Status{ChainID: s.genesis.ChainID(), Checkpoint: remote.Checkpoint{Height: anchored}}})
 	c := must.Get(client.New(client.Config{Genesis: s.genesis, Anchor: anchor, Nodes: nodes, Patience: time.Minute}))
 	s.t.Cleanup(c.Close)
 	return c

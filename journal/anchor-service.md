@@ -1,6 +1,6 @@
 # Serving the anchor
 
-Figures are the range of three runs on a shared 32-core AMD EPYC virtual machine, from the benchmarks in `internal/anchorhttp` and `internal/anchor`.
+Figures are the range of three runs on a shared 32-core AMD EPYC virtual machine, from the benchmarks in `internal/anchor/server` and `internal/anchor`.
 
 ## Proofs are checked outside the lock
 

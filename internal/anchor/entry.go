@@ -1,11 +1,10 @@
-// Package anchor owns the settlement rules: the anchor's signed log, the fold
-// that turns it into a checkpoint and a required fork, and the Authority that
-// writes it. It has no clock, socket or goroutine, so the anchor, the nodes and
-// the simulator all run the same code.
+// Package anchor owns the settlement rules: the anchor's signed log, and the fold
+// that turns it into a checkpoint and a required fork. It has no disk, clock,
+// socket or goroutine, so the anchor, the nodes, wallets and the simulator all
+// run the same code.
 package anchor
 
 import (
-	"errors"
 	"fmt"
 
 	"harbor.example/kestrel/chain"
@@ -72,30 +71,4 @@ func (e *Entry) parts() (count int) {
 		}
 	}
 	return count
-}
-
-// A Head is the anchor's word that its log had Len entries, the last with this
-// Hash, at some moment after it was shown Challenge.
-type Head struct {
-	Challenge chain.Hash      `json:"challenge"`
-	Len       uint64          `json:"len"`
-	Hash      chain.Hash      `json:"hash"`
-	Signature chain.Signature `json:"signature"`
-}
-
-// Digest is what the anchor signs.
-func (h *Head) Digest(chainID chain.Hash) chain.Hash {
-	return chain.Digest("kestrel/anchor-head/v1", []chain.Hash{chainID, h.Challenge, h.Hash}, h.Len)
-}
-
-// CheckHead checks that the anchor signed head in reply to challenge. The
-// caller still has to read the log up to head.Len.
-func (l *Log) CheckHead(v chain.Verifier, head Head, challenge chain.Hash) error {
-	if head.Challenge != challenge {
-		return errors.New("head answers another challenge")
-	}
-	if !v.Verify(chain.Claim{Key: l.genesis.Anchor, Digest: head.Digest(l.chainID), Signature: head.Signature}) {
-		return errors.New("head is not signed by this chain's anchor")
-	}
-	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/keys"
 )
@@ -24,7 +25,7 @@ var verifier keys.Verifier
 type world struct {
 	testing.TB
 	*anchortest.Chain
-	authority *anchor.Authority
+	authority *authority.Authority
 	log       *anchor.Log
 	disk      *disk.Memory
 	now       chain.Time
@@ -38,7 +39,7 @@ func newWorld(t testing.TB, founders, maxValidators int) *world {
 
 func (w *world) restart(dir *disk.Memory) {
 	w.Helper()
-	authority, err := anchor.OpenAuthority(w.Genesis, w.Anchor, verifier, dir, w.now)
+	authority, err := authority.Open(w.Genesis, w.Anchor, verifier, dir, w.now)
 	w.must(err)
 	w.authority, w.log, w.disk = authority, authority.Log(), dir
 }

@@ -132,6 +132,20 @@ func (l *Log) ChainID() chain.Hash { return l.chainID }
 // Len returns the number of entries.
 func (l *Log) Len() uint64 { return uint64(len(l.entries)) }
 
+// Hash returns the hash of the last entry, or the chain ID while there is none.
+func (l *Log) Hash() chain.Hash { return l.head }
+
+// HashAt returns what Hash was when the log had count entries, up to Len.
+func (l *Log) HashAt(count uint64) chain.Hash {
+	if count == l.Len() {
+		return l.head
+	}
+	return l.entries[count].Prev
+}
+
+// Epochs counts the epochs that have started.
+func (l *Log) Epochs() uint64 { return uint64(len(l.epochs)) }
+
 // Entries returns at most limit entries, from the given index on.
 func (l *Log) Entries(from uint64, limit int) []Entry {
 	rest := l.entries[min(from, l.Len()):]

@@ -16,14 +16,35 @@ const MaxProof = 128
 var ErrWrongFork = errors.New("proof is not of the required fork")
 
 // A Proof is a run of blocks whose links and signatures a Checker has checked.
-// Whether it came in time is for Authority.Accept to say.
+// Whether it came in time is for Advance to say.
 type Proof struct{ blocks []chain.Header }
 
 // A Checker does the slow part of proving against a frozen copy of the log, so
-// it can run beside the Authority that made it.
+// it can run beside the log's writer.
 type Checker struct {
-	log      Log
+	log      *Log
 	verifier chain.Verifier
+}
+
+// Checker returns one for the log as it is now.
+func (l *Log) Checker(v chain.Verifier) *Checker { return &Checker{log: new(*l), verifier: v} }
+
+// CheckProof is Checker.Check without the copy, for a caller that can wait.
+func (l *Log) CheckProof(v chain.Verifier, run []chain.Certificate) (Proof, error) {
+	return (&Checker{log: l, verifier: v}).Check(run)
+}
+
+// Advance returns the checkpoint that a checked proof gives, or nil if all its
+// blocks are anchored. It fails if a deadline has passed since the check.
+func (l *Log) Advance(proof Proof) (*chain.Header, error) {
+	if len(proof.blocks) == 0 {
+		return nil, errors.New("proof was not checked")
+	}
+	fresh, err := l.unanchored(proof.blocks)
+	if err != nil || len(fresh) == 0 {
+		return nil, err
+	}
+	return new(fresh[len(fresh)-1]), nil
 }
 
 // Check checks a run of commit certificates, from the checkpoint on.

@@ -9,7 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/disk"
 )
 
@@ -43,7 +43,7 @@ func TestEveryoneLeavingAtOnce(t *testing.T) {
 	w.must(err)
 	wantError(t, outcomes[1].Err, "next is 1")
 	wantError(t, outcomes[3].Err, "last validator")
-	if accepted := []anchor.Outcome{outcomes[0], outcomes[2], outcomes[4]}; !slices.Equal(accepted, []anchor.Outcome{{Seq: 0}, {Seq: 1}, {Seq: 2}}) {
+	if accepted := []authority.Outcome{outcomes[0], outcomes[2], outcomes[4]}; !slices.Equal(accepted, []authority.Outcome{{Seq: 0}, {Seq: 1}, {Seq: 2}}) {
 		t.Errorf("got %v, want dense sequence numbers", accepted)
 	}
 	w.wantSet(2)
@@ -76,7 +76,7 @@ func TestReplayedRegistration(t *testing.T) {
 	w.register(3, 0)
 	for range 2 {
 		for _, nonce := range []uint64{0, 1, 3} {
-			if _, err := w.authority.Register(w.now, w.Registration(3, 100, nonce)); !errors.Is(err, anchor.ErrNonce) {
+			if _, err := w.authority.Register(w.now, w.Registration(3, 100, nonce)); !errors.Is(err, authority.ErrNonce) {
 				t.Errorf("nonce %d: got %v, want ErrNonce", nonce, err)
 			}
 		}
@@ -105,7 +105,7 @@ func TestRegistrationMustBeSignedForThisChain(t *testing.T) {
 
 func TestLimitOnStakedKeys(t *testing.T) {
 	w := newWorld(t, 2, 4)
-	for i := 2; i < anchor.MaxStakedKeys; i++ {
+	for i := 2; i < authority.MaxStakedKeys; i++ {
 		w.Genesis.Validators = append(w.Genesis.Validators, chain.Validator{Key: chain.Key{byte(i), byte(i >> 8)}, Stake: 1})
 	}
 	w.ID = w.Genesis.ChainID()

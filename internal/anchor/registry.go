@@ -10,6 +10,12 @@ import (
 // head's, a fork's cutoff and those that peers propose.
 const cachedSets = 16
 
+// A Standing is where a key's registrations have left it.
+type Standing struct {
+	Stake     chain.Stake `json:"stake"`
+	NextNonce uint64      `json:"next_nonce"`
+}
+
 // A registry holds the registrations in order, and works out the validator set
 // after any number of them.
 type registry struct {

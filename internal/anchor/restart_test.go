@@ -12,6 +12,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/disk"
 )
 
@@ -71,9 +72,9 @@ func TestClockSetBack(t *testing.T) {
 
 func TestWrongKeyOrChainIsRefusedAtStart(t *testing.T) {
 	w := storiedWorld(t)
-	_, err := anchor.OpenAuthority(w.Genesis, w.Key(0), verifier, w.disk.Clone(), w.now)
+	_, err := authority.Open(w.Genesis, w.Key(0), verifier, w.disk.Clone(), w.now)
 	wantError(t, err, "genesis names the anchor")
-	_, err = anchor.OpenAuthority(newWorld(t, 2, 4).Genesis, w.Anchor, verifier, w.disk.Clone(), w.now)
+	_, err = authority.Open(newWorld(t, 2, 4).Genesis, w.Anchor, verifier, w.disk.Clone(), w.now)
 	wantError(t, err, "of another chain")
 }
 
@@ -88,7 +89,7 @@ func TestEntriesAreSavedBeforeTheyAreSeen(t *testing.T) {
 		if errors.Join(err1, err2, err3) == nil {
 			return
 		}
-		if !errors.Is(err3, anchor.ErrStorage) || !errors.Is(err3, syscall.ENOSPC) {
+		if !errors.Is(err3, authority.ErrStorage) || !errors.Is(err3, syscall.ENOSPC) {
 			t.Fatalf("after %d writes: got %v, want a lasting ErrStorage", writes, err3)
 		}
 		seen, failed := w.entries(), w.disk
@@ -131,7 +132,7 @@ func TestLogThatLostSyncedEntriesIsRefusedAndLeftAlone(t *testing.T) {
 	data := w.saved()
 	for cut := headerBytes; cut < len(data); cut++ {
 		w.disk = diskWith(t, data[:cut])
-		_, err := anchor.OpenAuthority(w.Genesis, w.Anchor, verifier, w.disk, w.now)
+		_, err := authority.Open(w.Genesis, w.Anchor, verifier, w.disk, w.now)
 		wantError(t, err, logFile)
 		if !bytes.Equal(w.saved(), data[:cut]) {
 			t.Fatalf("cut at %d: the file was changed", cut)
@@ -143,7 +144,7 @@ func TestDamageIsRefusedNotRewritten(t *testing.T) {
 	w := storiedWorld(t)
 	data := w.saved()
 	data[len(data)/2] ^= 1
-	_, err := anchor.OpenAuthority(w.Genesis, w.Anchor, verifier, diskWith(t, data), w.now)
+	_, err := authority.Open(w.Genesis, w.Anchor, verifier, diskWith(t, data), w.now)
 	wantError(t, err, logFile)
 }
 
@@ -161,7 +162,7 @@ func FuzzOpenAuthority(f *testing.F) {
 	f.Add(w.saved())
 	f.Add(bytes.Repeat([]byte{0xff}, 64))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		a, err := anchor.OpenAuthority(w.Genesis, w.Anchor, verifier, diskWith(t, data), start)
+		a, err := authority.Open(w.Genesis, w.Anchor, verifier, diskWith(t, data), start)
 		if err != nil {
 			return
 		}

@@ -5,7 +5,7 @@ import (
 	"net"
 	"os"
 
-	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/anchor/server"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/node/home"
 )
@@ -32,5 +32,5 @@ func (c *anchorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return anchorhttp.Serve(ctx, listener, h.Genesis, h.Key, h.Token, data, h.Config.Log.Logger(os.Stderr))
+	return server.Serve(ctx, listener, h.Genesis, h.Key, h.Token, data, h.Config.Log.Logger(os.Stderr))
 }

@@ -50,7 +50,7 @@ func (f *chainFlags) config() (cfg client.Config, err error) {
 	if genesis == "" || cfg.Anchor == "" || len(cfg.Nodes) == 0 {
 		return cfg, errors.New("say which chain: --devnet DIR, or all of --genesis, --anchor and --node")
 	}
-	cfg.Genesis, err = home.ReadGenesis(genesis)
+	cfg.Genesis, err = client.ReadGenesis(genesis)
 	return cfg, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/genesis"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/keys"
@@ -23,7 +24,7 @@ type initCommand struct {
 }
 
 func (c *initCommand) Run() error {
-	genesis, err := home.ReadGenesis(c.Genesis)
+	genesis, err := genesis.Read(c.Genesis)
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,8 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
-	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/keyfile"
 	"harbor.example/kestrel/internal/lab/check"
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/load"
@@ -182,7 +183,7 @@ func (c *loadCommand) plan(cluster *testnet.Manifest) (load.Plan, error) {
 
 // members finds the nodes' keys, and their stakes after any earlier registrations.
 func (c *loadCommand) members(ctx context.Context, cluster *testnet.Manifest, anchorURL string) (members []load.Member, err error) {
-	anchor := anchorhttp.NewClient(anchorURL, chain.Key{})
+	anchor := remote.NewClient(anchorURL, chain.Key{})
 	defer anchor.Close()
 	entries, err := anchor.AllEntries(ctx)
 	if err != nil {
@@ -191,7 +192,7 @@ func (c *loadCommand) members(ctx context.Context, cluster *testnet.Manifest, an
 	for i, node := range cluster.Nodes {
 		key := testnet.NodeKey(c.KeySeed, i)
 		if c.KeySeed == "" {
-			if key, err = home.ReadKey(filepath.Join(node.Home, home.KeyFile)); err != nil {
+			if key, err = keyfile.Read(filepath.Join(node.Home, home.KeyFile)); err != nil {
 				return nil, fmt.Errorf("a drill needs the nodes' homes, or --key-seed: %w", err)
 			}
 		}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/node/home"
 )
 
@@ -24,7 +24,7 @@ func (c *registerCommand) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
-	client := anchorhttp.NewClient(h.Config.Anchor.URL, chain.Key{})
+	client := remote.NewClient(h.Config.Anchor.URL, chain.Key{})
 	defer client.Close()
 	registration := chain.Registration{Stake: chain.Stake(c.Stake), Address: h.PeerAddress()}
 	if registration.Nonce, err = client.NextNonce(ctx, h.Key.Public()); err != nil {

@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/keyfile"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/keys"
 )
@@ -26,7 +27,7 @@ type walletFlags struct {
 }
 
 func (f *walletFlags) key() (*keys.Private, error) {
-	key, err := home.ReadKey(f.Key)
+	key, err := keyfile.Read(f.Key)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("there is no key file %s; name one with --key, or make one with 'kestrel wallet new'", f.Key)
 	}

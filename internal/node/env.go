@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/peer/mesh"
 	"harbor.example/kestrel/internal/replica"
@@ -22,7 +22,7 @@ type env struct {
 	chainID chain.Hash
 	key     chain.Signer
 	loop    *loop
-	anchor  *anchorhttp.Client
+	anchor  *remote.Client
 	extra   []home.Peer
 	lanes   [replica.Parallel + 1]*lane
 	proving sync.WaitGroup

@@ -20,7 +20,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/anchor/server"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/testnet"
@@ -69,7 +69,7 @@ func (c *cluster) background(run func(context.Context) error) (stop func()) {
 func (c *cluster) startAnchor() {
 	listener := must.Get(net.Listen("tcp", c.plan.Anchor.Listen))
 	c.background(func(ctx context.Context) error {
-		return anchorhttp.Serve(ctx, listener, c.plan.Genesis, c.plan.AnchorKey, c.plan.Token, disk.NewMemory(), slog.New(slog.DiscardHandler))
+		return server.Serve(ctx, listener, c.plan.Genesis, c.plan.AnchorKey, c.plan.Token, disk.NewMemory(), slog.New(slog.DiscardHandler))
 	})
 }
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/node/httpapi"
@@ -97,7 +97,7 @@ func (n *node) startReplica(ctx context.Context) error {
 	}
 	n.loop = &loop{contact: httpapi.NewContact(), mesh: links, history: n.history, clock: clock{began: time.Now()}, woken: make(chan struct{}, 1)}
 	n.env = &env{Mesh: links, ctx: ctx, chainID: n.chainID, key: n.home.Key, loop: n.loop, extra: config.Peers.Extra, lanes: newLanes(),
-		anchor: anchorhttp.NewClient(config.Anchor.URL, n.home.Key.Public())}
+		anchor: remote.NewClient(config.Anchor.URL, n.home.Key.Public())}
 	n.closers = append(n.closers, n.env.stop)
 
 	var challenge chain.Hash

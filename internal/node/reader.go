@@ -9,7 +9,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/replica"
 )
@@ -23,7 +23,7 @@ const (
 
 // A reader brings the anchor's log to the replica.
 type reader struct {
-	anchor *anchorhttp.Client
+	anchor *remote.Client
 	loop   *loop
 	log    *slog.Logger
 }

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/anchor/remote"
 )
 
 func TestASilentRequestForAHeadIsGivenUp(t *testing.T) {
@@ -22,7 +22,7 @@ func TestASilentRequestForAHeadIsGivenUp(t *testing.T) {
 		w.WriteHeader(http.StatusBadGateway)
 	}))
 	defer server.Close()
-	r := &reader{anchor: anchorhttp.NewClient(server.URL, chain.Key{})}
+	r := &reader{anchor: remote.NewClient(server.URL, chain.Key{})}
 
 	patience := time.Minute
 	if _, err := r.head(t.Context(), chain.Hash{}, &patience); err == nil || patience != time.Minute {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/anchor/remote"
 )
 
 // meetAnchor finds a wrong anchor before any payment is sent, and returns how
@@ -58,13 +58,13 @@ func (r *run) finishLog(ctx context.Context) {
 }
 
 // awaitAnchor polls the anchor's status until it is good, or ctx ends.
-func (r *run) awaitAnchor(ctx context.Context, good func(anchorhttp.Status) bool) (anchorhttp.Status, bool) {
+func (r *run) awaitAnchor(ctx context.Context, good func(remote.Status) bool) (remote.Status, bool) {
 	for {
 		if status, err := r.authority.Status(ctx); err == nil && good(status) {
 			return status, true
 		}
 		if !pause(ctx, 20*time.Millisecond) {
-			return anchorhttp.Status{}, false
+			return remote.Status{}, false
 		}
 	}
 }
@@ -76,7 +76,7 @@ type Member struct {
 	Address string
 }
 
-func signRegistrations(ctx context.Context, authority *anchorhttp.Client, chainID chain.Hash, members []Member) ([]chain.Registration, error) {
+func signRegistrations(ctx context.Context, authority *remote.Client, chainID chain.Hash, members []Member) ([]chain.Registration, error) {
 	// One read of the log gives every nonce; a flood would otherwise ask thousands of times.
 	entries, err := authority.AllEntries(ctx)
 	if err != nil {
@@ -97,7 +97,7 @@ func signRegistrations(ctx context.Context, authority *anchorhttp.Client, chainI
 	return registrations, nil
 }
 
-func postRegistrations(ctx context.Context, authority *anchorhttp.Client, token string, registrations []chain.Registration) error {
+func postRegistrations(ctx context.Context, authority *remote.Client, token string, registrations []chain.Registration) error {
 	outcomes, err := authority.RegisterAll(ctx, registrations, token)
 	if err != nil {
 		return fmt.Errorf("post registrations: %w", err)

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/keys"
 )
 
@@ -105,8 +105,8 @@ func Lags(seed uint64, members []Member, most time.Duration) map[chain.Key]time.
 // drill returns when the sending should end.
 func (r *run) drill(ctx context.Context) (err error) {
 	d := r.Drill
-	first, ok := r.awaitAnchor(ctx, func(anchorhttp.Status) bool { return true })
-	faults := anchorhttp.Faults{Lag: Lags(r.Plan.Seed, d.Members, d.MaxLag)}
+	first, ok := r.awaitAnchor(ctx, func(remote.Status) bool { return true })
+	faults := remote.Faults{Lag: Lags(r.Plan.Seed, d.Members, d.MaxLag)}
 	acting := r.Plan.Part == 0
 	if ok && acting {
 		// Proofs must flow again however the drill ends. The lags stay, as part of the cluster under test.
@@ -115,13 +115,13 @@ func (r *run) drill(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	_, ok = r.awaitAnchor(ctx, func(s anchorhttp.Status) bool {
+	_, ok = r.awaitAnchor(ctx, func(s remote.Status) bool {
 		return s.Fork > first.Fork || s.Registrations.Posted > first.Registrations.Posted
 	})
 	if ok {
 		r.tasks.Go(func() { r.storm(ctx) })
 	}
-	if _, ok = r.awaitAnchor(ctx, func(s anchorhttp.Status) bool { return s.Fork > first.Fork }); !ok {
+	if _, ok = r.awaitAnchor(ctx, func(s remote.Status) bool { return s.Fork > first.Fork }); !ok {
 		return nil
 	}
 	end := r.now() + d.After
@@ -138,7 +138,7 @@ func (r *run) drill(ctx context.Context) (err error) {
 	return nil
 }
 
-func (r *run) setFaults(ctx context.Context, faults anchorhttp.Faults) error {
+func (r *run) setFaults(ctx context.Context, faults remote.Faults) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), quickCall)
 	defer cancel()
 	if err := r.authority.SetFaults(ctx, r.Drill.Token, faults); err != nil {
@@ -148,7 +148,7 @@ func (r *run) setFaults(ctx context.Context, faults anchorhttp.Faults) error {
 }
 
 // provoke sets the lags, holds the proofs, and posts the registrations that will be overdue.
-func (r *run) provoke(ctx context.Context, faults anchorhttp.Faults) error {
+func (r *run) provoke(ctx context.Context, faults remote.Faults) error {
 	d := r.Drill
 	if err := r.setFaults(ctx, faults); err != nil {
 		return err
@@ -163,7 +163,7 @@ func (r *run) provoke(ctx context.Context, faults anchorhttp.Faults) error {
 		return err
 	}
 	r.say("proofs are held: no block becomes final")
-	status, ok := r.awaitAnchor(ctx, func(s anchorhttp.Status) bool { return r.ripe(s, len(registrations)) })
+	status, ok := r.awaitAnchor(ctx, func(s remote.Status) bool { return r.ripe(s, len(registrations)) })
 	if !ok {
 		return nil
 	}
@@ -177,7 +177,7 @@ func (r *run) provoke(ctx context.Context, faults anchorhttp.Faults) error {
 
 // ripe reports whether registrations posted now would all land in this epoch,
 // and be overdue only after enough blocks.
-func (r *run) ripe(s anchorhttp.Status, registrations int) bool {
+func (r *run) ripe(s remote.Status, registrations int) bool {
 	epoch, left := r.epoch(), s.EpochEnds.Sub(s.Time)
 	if epoch == 0 || left < min(epoch/2, time.Second+time.Duration(registrations)*time.Millisecond) {
 		return false

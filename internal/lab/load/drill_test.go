@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/anchor/server"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/lab/load/loadtest"
 	"harbor.example/kestrel/keys"
@@ -21,14 +23,14 @@ func TestADrillMissesOneDeadlineAndLetsProofsFlowAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	go func() {
-		_ = anchorhttp.Serve(t.Context(), listener, loadtest.Genesis, loadtest.AnchorKey, "secret", disk.NewMemory(), slog.New(slog.DiscardHandler))
+		_ = server.Serve(t.Context(), listener, loadtest.Genesis, loadtest.AnchorKey, "secret", disk.NewMemory(), slog.New(slog.DiscardHandler))
 	}()
 	config := smallLoad(loadtest.Start(t, 2))
 	config.Anchor, config.Plan.Phases[0].For = "http://"+listener.Addr().String(), 0
-	authority := anchorhttp.NewClient(config.Anchor, chain.Key{})
+	authority := remote.NewClient(config.Anchor, chain.Key{})
 	held := func() bool {
 		err := authority.Prove(t.Context(), []chain.Certificate{{}})
-		return err != nil && strings.Contains(err.Error(), string(anchorhttp.CodeProofsHeld))
+		return err != nil && strings.Contains(err.Error(), string(api.CodeProofsHeld))
 	}
 	var heldBefore, heldAfter bool
 	var height chain.Height

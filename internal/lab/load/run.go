@@ -14,7 +14,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/anchor/remote"
 )
 
 const (
@@ -56,7 +56,7 @@ type run struct {
 	Config
 	*tracker
 	client    *Client
-	authority *anchorhttp.Client
+	authority *remote.Client
 	roster    *roster
 	purse     *purse
 	// before is where the chain stood when the load began.
@@ -79,7 +79,7 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 		requests: make([]atomic.Int32, len(config.Nodes)),
 		agenda:   agenda{overdue: map[uint32][]uint32{}, duplicates: map[uint32][]uint32{}}}
 	defer r.client.Close()
-	r.authority = anchorhttp.NewClient(config.Anchor, chain.Key{})
+	r.authority = remote.NewClient(config.Anchor, chain.Key{})
 	defer r.authority.Close()
 	ready, err := r.meet(ctx)
 	if err != nil {

@@ -8,14 +8,14 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/keys"
 )
 
 // An anchorView follows the anchor's log with no lag.
 type anchorView struct {
-	client      *anchorhttp.Client
+	client      *remote.Client
 	epochLength time.Duration
 
 	mu    sync.Mutex
@@ -24,7 +24,7 @@ type anchorView struct {
 }
 
 func newAnchorView(url string, g *chain.Genesis) *anchorView {
-	return &anchorView{client: anchorhttp.NewClient(url, chain.Key{}), epochLength: g.Epoch, log: anchor.NewLog(g)}
+	return &anchorView{client: remote.NewClient(url, chain.Key{}), epochLength: g.Epoch, log: anchor.NewLog(g)}
 }
 
 // follow reads the log until ctx ends, through outages. It fails if the log is ever rewritten.

@@ -8,25 +8,25 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/tomlfile"
 	"harbor.example/kestrel/internal/lab/check"
-	"harbor.example/kestrel/internal/node/home"
 )
 
 // Expect is the [expect] table: what must be true besides the promises. Its
 // minimums show that the faults had the effect that the scenario is about.
 type Expect struct {
-	Resets             *uint32       `toml:"resets"`
-	MinBlocksDiscarded int           `toml:"min_blocks_discarded"`
-	MinRolledBack      int           `toml:"min_payments_rolled_back"`
-	MinSplit           home.Duration `toml:"min_split"`
-	MinReplayP99       home.Duration `toml:"min_replay_p99"`
-	MinRespends        int           `toml:"min_respends"`
-	MinStorm           int           `toml:"min_storm"`
-	MaxResetWait       home.Duration `toml:"max_reset_wait"`
-	MaxSteadyP99       home.Duration `toml:"max_steady_p99"`
-	Fallback           bool          `toml:"fallback"`
-	AllowRevoked       bool          `toml:"allow_revoked"`
-	Voting             Nodes         `toml:"voting"`
+	Resets             *uint32           `toml:"resets"`
+	MinBlocksDiscarded int               `toml:"min_blocks_discarded"`
+	MinRolledBack      int               `toml:"min_payments_rolled_back"`
+	MinSplit           tomlfile.Duration `toml:"min_split"`
+	MinReplayP99       tomlfile.Duration `toml:"min_replay_p99"`
+	MinRespends        int               `toml:"min_respends"`
+	MinStorm           int               `toml:"min_storm"`
+	MaxResetWait       tomlfile.Duration `toml:"max_reset_wait"`
+	MaxSteadyP99       tomlfile.Duration `toml:"max_steady_p99"`
+	Fallback           bool              `toml:"fallback"`
+	AllowRevoked       bool              `toml:"allow_revoked"`
+	Voting             Nodes             `toml:"voting"`
 }
 
 // An outcome is what a run showed.
@@ -44,7 +44,7 @@ func (e *Expect) unmet(o outcome, size int) (unmet []error) {
 			unmet = append(unmet, fmt.Errorf(format, args...))
 		}
 	}
-	within := func(wait check.Seconds, limit home.Duration) bool {
+	within := func(wait check.Seconds, limit tomlfile.Duration) bool {
 		return limit.Duration == 0 || float64(wait) <= limit.Seconds()
 	}
 	if o.Sent == 0 || o.Votes == 0 {

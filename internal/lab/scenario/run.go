@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/lab/check"
 	"harbor.example/kestrel/internal/lab/devnet"
@@ -62,7 +62,7 @@ type run struct {
 	started time.Time
 
 	// Only the steps change these.
-	faults     anchorhttp.Faults
+	faults     remote.Faults
 	dueEpoch   uint64
 	proofsHeld atomic.Bool
 	crashes    atomic.Int64
@@ -75,7 +75,7 @@ type run struct {
 // it could not start; whatever goes wrong after that is in the report.
 func Run(ctx context.Context, s *Scenario, options Options) (*Report, error) {
 	options.Seed = cmp.Or(options.Seed, 1+rand.Uint64N(1e15))
-	r := &run{Scenario: s, Options: options, faults: anchorhttp.Faults{Lag: map[chain.Key]time.Duration{}}}
+	r := &run{Scenario: s, Options: options, faults: remote.Faults{Lag: map[chain.Key]time.Duration{}}}
 	r.report = Report{Scenario: s.Name, Unmet: []string{}}
 	parent := cmp.Or(r.Dir, os.TempDir())
 	for _, folder := range []string{parent, cmp.Or(r.Logs, parent)} {

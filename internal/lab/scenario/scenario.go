@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/tomlfile"
 	"harbor.example/kestrel/internal/lab/load"
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
@@ -34,33 +35,33 @@ type Scenario struct {
 
 // Cluster is the [cluster] table.
 type Cluster struct {
-	Validators    uint16        `toml:"validators"`
-	Standby       uint16        `toml:"standby"`
-	Uneven        bool          `toml:"uneven"`
-	Cold          Nodes         `toml:"cold"`
-	Wallets       int           `toml:"wallets"`
-	Epoch         home.Duration `toml:"epoch"`
-	BlockInterval home.Duration `toml:"block_interval"`
-	MaxValidators int           `toml:"max_validators"`
-	MaxBatch      int           `toml:"max_batch"`
-	Relay         bool          `toml:"relay"`
-	SnapshotEvery int64         `toml:"snapshot_every"`
-	Retain        home.Size     `toml:"retain"`
-	Cores         uint8         `toml:"cores"`
-	LogLevel      string        `toml:"log_level"`
+	Validators    uint16            `toml:"validators"`
+	Standby       uint16            `toml:"standby"`
+	Uneven        bool              `toml:"uneven"`
+	Cold          Nodes             `toml:"cold"`
+	Wallets       int               `toml:"wallets"`
+	Epoch         tomlfile.Duration `toml:"epoch"`
+	BlockInterval tomlfile.Duration `toml:"block_interval"`
+	MaxValidators int               `toml:"max_validators"`
+	MaxBatch      int               `toml:"max_batch"`
+	Relay         bool              `toml:"relay"`
+	SnapshotEvery int64             `toml:"snapshot_every"`
+	Retain        tomlfile.Size     `toml:"retain"`
+	Cores         uint8             `toml:"cores"`
+	LogLevel      string            `toml:"log_level"`
 }
 
 // Load is the [load] table.
 type Load struct {
-	Rate       int           `toml:"rate"`
-	Warmup     home.Duration `toml:"warmup"`
-	WarmupRate int           `toml:"warmup_rate"`
-	Nodes      Nodes         `toml:"nodes"`
-	Whale      bool          `toml:"whale"`
-	Crowd      bool          `toml:"crowd"`
-	Resend     uint32        `toml:"resend"`
-	Respend    uint32        `toml:"respend"`
-	Storm      uint32        `toml:"storm"`
+	Rate       int               `toml:"rate"`
+	Warmup     tomlfile.Duration `toml:"warmup"`
+	WarmupRate int               `toml:"warmup_rate"`
+	Nodes      Nodes             `toml:"nodes"`
+	Whale      bool              `toml:"whale"`
+	Crowd      bool              `toml:"crowd"`
+	Resend     uint32            `toml:"resend"`
+	Respend    uint32            `toml:"respend"`
+	Storm      uint32            `toml:"storm"`
 }
 
 // Timeline is the [timeline] table.
@@ -70,7 +71,7 @@ type Timeline struct {
 
 // Read loads and checks a scenario file.
 func Read(path string) (*Scenario, error) {
-	text, err := home.ReadFile(path)
+	text, err := tomlfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -84,12 +85,12 @@ func Parse(path string, text []byte) (*Scenario, error) {
 		Name: strings.TrimSuffix(filepath.Base(path), ".toml"), Version: formatVersion,
 		Cluster: Cluster{
 			Validators: 4, Wallets: 10_000, MaxBatch: testnet.DefaultMaxBatch, Cores: 2,
-			Epoch: home.Duration{Duration: 10 * time.Second}, BlockInterval: home.Duration{Duration: time.Second},
+			Epoch: tomlfile.Duration{Duration: 10 * time.Second}, BlockInterval: tomlfile.Duration{Duration: time.Second},
 			Relay: node.Anchor.Relay, SnapshotEvery: node.Storage.SnapshotEvery, Retain: node.Storage.Retain, LogLevel: node.Log.Level,
 		},
 		Load: Load{Rate: 200},
 	}
-	if err := home.DecodeTOML(path, text, s); err != nil {
+	if err := tomlfile.Decode(path, text, s); err != nil {
 		return nil, err
 	}
 	s.Load.WarmupRate = cmp.Or(s.Load.WarmupRate, s.Load.Rate)

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/internal/base/tomlfile"
 )
 
 // A Step is one line of the timeline. Steps run in order: each waits for its moment, and then acts.
@@ -19,18 +19,18 @@ type Step struct {
 	Say string `toml:"say"`
 
 	// Each action takes some of these.
-	Nodes   Nodes         `toml:"nodes"`
-	Stake   *chain.Stake  `toml:"stake"`
-	Count   uint32        `toml:"count"`
-	Blocks  uint32        `toml:"blocks"`
-	What    string        `toml:"what"`
-	By      home.Duration `toml:"by"`
-	For     home.Duration `toml:"for"`
-	Every   home.Duration `toml:"every"`
-	Within  home.Duration `toml:"within"`
-	Spread  bool          `toml:"spread"`
-	OneWay  bool          `toml:"one_way"`
-	FitDisk bool          `toml:"fit_disk"`
+	Nodes   Nodes             `toml:"nodes"`
+	Stake   *chain.Stake      `toml:"stake"`
+	Count   uint32            `toml:"count"`
+	Blocks  uint32            `toml:"blocks"`
+	What    string            `toml:"what"`
+	By      tomlfile.Duration `toml:"by"`
+	For     tomlfile.Duration `toml:"for"`
+	Every   tomlfile.Duration `toml:"every"`
+	Within  tomlfile.Duration `toml:"within"`
+	Spread  bool              `toml:"spread"`
+	OneWay  bool              `toml:"one_way"`
+	FitDisk bool              `toml:"fit_disk"`
 }
 
 // An action is a value of the key "do", with the other keys that it needs and allows.
@@ -104,7 +104,7 @@ func (s *Step) check(size int) error {
 		if !slices.Contains(strings.Fields(action.needs+" "+action.allows), key) {
 			return fmt.Errorf("%s does not take %s", s.Do, key)
 		}
-		if d, ok := arguments[key].(home.Duration); ok && d.Duration < 0 {
+		if d, ok := arguments[key].(tomlfile.Duration); ok && d.Duration < 0 {
 			return fmt.Errorf("%s is negative", key)
 		}
 	}

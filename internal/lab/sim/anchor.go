@@ -8,6 +8,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/disk"
 )
 
@@ -21,7 +22,7 @@ type anchorHost struct {
 	key       chain.Signer
 	disk      *disk.Memory
 	fuse      *fuse
-	authority *anchor.Authority
+	authority *authority.Authority
 	// holds counts the faults that lose every proof.
 	holds int
 	// uploadTime is how long each certificate of a proof takes to arrive.
@@ -34,7 +35,7 @@ func (w *world) startAnchor() {
 		return
 	}
 	w.note("anchor start")
-	authority, err := anchor.OpenAuthority(w.genesis, a.key, w.verifier(), a.disk, w.now)
+	authority, err := authority.Open(w.genesis, a.key, w.verifier(), a.disk, w.now)
 	w.must(err)
 	a.authority = authority
 	a.disk.SetHook(func(disk.Op, string) error { return a.fuse.burn() })
@@ -49,23 +50,23 @@ func (w *world) stopAnchor() {
 	}
 }
 
-func (w *world) tickAnchor(authority *anchor.Authority) {
-	if w.anchor.authority != authority {
+func (w *world) tickAnchor(current *authority.Authority) {
+	if w.anchor.authority != current {
 		return
 	}
 	var next chain.Time
-	err := w.callAnchor(func(a *anchor.Authority) (err error) {
+	err := w.callAnchor(func(a *authority.Authority) (err error) {
 		next, err = a.Tick(w.now)
 		return err
 	})
 	if !errors.Is(err, errAnchorUnreachable) {
 		w.must(err)
-		w.at(next, func() { w.tickAnchor(authority) })
+		w.at(next, func() { w.tickAnchor(current) })
 	}
 }
 
 // callAnchor makes one call, and shows what it added to the model and to the nodes.
-func (w *world) callAnchor(call func(*anchor.Authority) error) error {
+func (w *world) callAnchor(call func(*authority.Authority) error) error {
 	a := &w.anchor
 	if a.authority == nil {
 		return errAnchorUnreachable
@@ -91,7 +92,7 @@ func (w *world) prove(run []chain.Certificate) error {
 	for i := range run {
 		w.model.sawHeader(run[i].Header)
 	}
-	err := w.callAnchor(func(a *anchor.Authority) error { return a.Prove(w.now, run) })
+	err := w.callAnchor(func(a *authority.Authority) error { return a.Prove(w.now, run) })
 	if err != nil {
 		w.note("proof refused", err)
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/disk"
 )
 
@@ -112,7 +112,7 @@ func TestSignerRefusesALowerForkThatAStaleAnchorAsksFor(t *testing.T) {
 		n.kill()
 		release := w.holdProofs()
 		w.resetNow()
-		stale, err := anchor.OpenAuthority(w.genesis, w.anchor.key, w.verifier(), w.anchor.disk.Clone(), w.now)
+		stale, err := authority.Open(w.genesis, w.anchor.key, w.verifier(), w.anchor.disk.Clone(), w.now)
 		w.must(err)
 		w.resetNow()
 		release()

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
 )
 
 // members follows the registrations, apart from the anchor's own fold, and keeps
@@ -78,7 +78,7 @@ func (w *world) register(key chain.Signer, stake chain.Stake) (posted bool) {
 		return false
 	}
 	before := len(w.members.sets)
-	_ = w.callAnchor(func(a *anchor.Authority) error { // only the log can tell whether a crash lost it
+	_ = w.callAnchor(func(a *authority.Authority) error { // only the log can tell whether a crash lost it
 		_, err := a.Register(w.now, r)
 		return err
 	})

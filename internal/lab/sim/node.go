@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/replica/signer"
 )
@@ -38,7 +38,7 @@ type node struct {
 	// cutFromAnchor means that the node can neither read nor prove.
 	cutFromAnchor bool
 	// staleAnchor, if set, answers the node in place of the real one.
-	staleAnchor *anchor.Authority
+	staleAnchor *authority.Authority
 	// crashLooping lights a new fuse at each start.
 	crashLooping bool
 

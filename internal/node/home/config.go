@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/tomlfile"
 )
 
 // Config is a node's config.toml. A key that is left out keeps its default.
@@ -50,9 +51,9 @@ type AnchorLink struct {
 
 // StorageConfig is the [storage] table.
 type StorageConfig struct {
-	Accounts      string `toml:"accounts" comment:"The opening balances, read when there is no snapshot. Relative to this folder; homes may share one."`
-	SnapshotEvery int64  `toml:"snapshot_every" comment:"Batches between snapshots. Nodes that agree on it can share a joiner's download."`
-	Retain        Size   `toml:"retain" comment:"How much anchored history to keep for receipts, beyond what joiners need."`
+	Accounts      string        `toml:"accounts" comment:"The opening balances, read when there is no snapshot. Relative to this folder; homes may share one."`
+	SnapshotEvery int64         `toml:"snapshot_every" comment:"Batches between snapshots. Nodes that agree on it can share a joiner's download."`
+	Retain        tomlfile.Size `toml:"retain" comment:"How much anchored history to keep for receipts, beyond what joiners need."`
 }
 
 // LimitsConfig is the [limits] table.
@@ -78,7 +79,7 @@ type AnchorConfig struct {
 func DefaultConfig() Config {
 	anchor := DefaultAnchorConfig()
 	return Config{
-		Version: formatVersion,
+		Version: tomlfile.Version,
 		Peers:   PeersConfig{Listen: "127.0.0.1:7201", Congestion: "bbr"},
 		API:     APIConfig{Listen: "127.0.0.1:7101"},
 		Anchor:  AnchorLink{URL: "http://" + anchor.Listen, Relay: true},
@@ -90,48 +91,48 @@ func DefaultConfig() Config {
 
 // DefaultAnchorConfig returns the anchor's defaults.
 func DefaultAnchorConfig() AnchorConfig {
-	return AnchorConfig{Version: formatVersion, Listen: "127.0.0.1:7100", Log: LogConfig{Level: "info", Format: "text"}}
+	return AnchorConfig{Version: tomlfile.Version, Listen: "127.0.0.1:7100", Log: LogConfig{Level: "info", Format: "text"}}
 }
 
-func (f *Config) check(c *checker) {
-	c.version(f.Version)
-	c.listen("peers.listen", &f.Peers.Listen)
+func (f *Config) Check(c *tomlfile.Checker) {
+	c.Version(f.Version)
+	c.Listen("peers.listen", &f.Peers.Listen)
 	if f.Peers.Advertise != "" {
-		c.dial("peers.advertise", &f.Peers.Advertise)
+		c.Dial("peers.advertise", &f.Peers.Advertise)
 	}
-	f.Peers.Congestion = word(f.Peers.Congestion)
-	c.that(slices.Contains([]string{"", "bbr", "cubic", "reno"}, f.Peers.Congestion),
+	f.Peers.Congestion = tomlfile.Word(f.Peers.Congestion)
+	c.That(slices.Contains([]string{"", "bbr", "cubic", "reno"}, f.Peers.Congestion),
 		"peers.congestion", "is %q; want bbr, cubic, reno or nothing", f.Peers.Congestion)
 	seen := map[chain.Key]bool{}
 	for i, p := range f.Peers.Extra {
-		c.peer(fmt.Sprintf("peers.extra[%d]", i), p.Key, &f.Peers.Extra[i].Address, seen)
+		c.Peer(fmt.Sprintf("peers.extra[%d]", i), p.Key, &f.Peers.Extra[i].Address, seen)
 	}
-	c.listen("api.listen", &f.API.Listen)
+	c.Listen("api.listen", &f.API.Listen)
 	if f.API.Admin != "" {
-		c.listen("api.admin", &f.API.Admin)
+		c.Listen("api.admin", &f.API.Admin)
 	}
 	f.Anchor.URL = strings.TrimSpace(f.Anchor.URL)
 	u, err := url.Parse(f.Anchor.URL)
-	c.that(err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "",
+	c.That(err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "",
 		"anchor.url", "%q is not a URL such as http://127.0.0.1:7100", f.Anchor.URL)
-	c.that(f.Storage.Accounts != "", "storage.accounts", "is empty; want a file's path")
-	between(c, "storage.snapshot_every", f.Storage.SnapshotEvery, 1, 1<<20)
-	between(c, "storage.retain", f.Storage.Retain, 0, 1<<50)
-	between(c, "limits.guests", f.Limits.Guests, 0, 4096)
-	between(c, "limits.api_connections", f.Limits.APIConnections, 1, 1<<20)
-	f.Log.check(c)
+	c.That(f.Storage.Accounts != "", "storage.accounts", "is empty; want a file's path")
+	tomlfile.Between(c, "storage.snapshot_every", f.Storage.SnapshotEvery, 1, 1<<20)
+	tomlfile.Between(c, "storage.retain", f.Storage.Retain, 0, 1<<50)
+	tomlfile.Between(c, "limits.guests", f.Limits.Guests, 0, 4096)
+	tomlfile.Between(c, "limits.api_connections", f.Limits.APIConnections, 1, 1<<20)
+	f.Log.Check(c)
 }
 
-func (f *AnchorConfig) check(c *checker) {
-	c.version(f.Version)
-	c.listen("listen", &f.Listen)
-	f.Log.check(c)
+func (f *AnchorConfig) Check(c *tomlfile.Checker) {
+	c.Version(f.Version)
+	c.Listen("listen", &f.Listen)
+	f.Log.Check(c)
 }
 
-func (f *LogConfig) check(c *checker) {
-	f.Level, f.Format = word(f.Level), word(f.Format)
-	c.that(new(slog.Level).UnmarshalText([]byte(f.Level)) == nil, "log.level", "is %q; want debug, info, warn or error", f.Level)
-	c.that(f.Format == "text" || f.Format == "json", "log.format", "is %q; want text or json", f.Format)
+func (f *LogConfig) Check(c *tomlfile.Checker) {
+	f.Level, f.Format = tomlfile.Word(f.Level), tomlfile.Word(f.Format)
+	c.That(new(slog.Level).UnmarshalText([]byte(f.Level)) == nil, "log.level", "is %q; want debug, info, warn or error", f.Level)
+	c.That(f.Format == "text" || f.Format == "json", "log.format", "is %q; want text or json", f.Format)
 }
 
 // Logger returns the logger that a checked config describes.

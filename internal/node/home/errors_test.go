@@ -8,6 +8,9 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/base/tomlfile"
+	"harbor.example/kestrel/internal/genesis"
+	"harbor.example/kestrel/internal/keyfile"
 )
 
 func TestErrorsNameTheLineAndKey(t *testing.T) {
@@ -58,7 +61,7 @@ func TestGenesisHasNoDefaults(t *testing.T) {
 	for i, line := range lines {
 		if key, _, ok := strings.Cut(line, " = "); ok {
 			must.Do(os.WriteFile(path, []byte(strings.Join(lines[:i], "")+strings.Join(lines[i+1:], "")), 0o600))
-			_, err := ReadGenesis(path)
+			_, err := genesis.Read(path)
 			expectError(t, err, key+":")
 		}
 	}
@@ -70,9 +73,12 @@ func FuzzDocuments(f *testing.F) {
 	}
 	f.Add([]byte("validators = [{stake = 0}]\npeers.extra = [{address = ''}]\n\"\" = 1"))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		config := DefaultConfig()
-		for _, doc := range []document{&config, &genesisFile{}, &keyFile{}} {
-			if err := parseDocument("the-file", text, doc); err != nil && !strings.HasPrefix(err.Error(), "the-file") {
+		path, config := filepath.Join(t.TempDir(), "the-file"), DefaultConfig()
+		must.Do(os.WriteFile(path, text, 0o600))
+		_, genesisErr := genesis.Read(path)
+		_, keyErr := keyfile.Read(path)
+		for _, err := range []error{tomlfile.Read(path, &config), genesisErr, keyErr} {
+			if err != nil && !strings.HasPrefix(err.Error(), path) {
 				t.Fatalf("the error does not name the file: %v", err)
 			}
 		}

@@ -13,6 +13,9 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/tomlfile"
+	"harbor.example/kestrel/internal/genesis"
+	"harbor.example/kestrel/internal/keyfile"
 	"harbor.example/kestrel/internal/replica/signer"
 	"harbor.example/kestrel/keys"
 )
@@ -76,7 +79,7 @@ func CreateAnchor(dir string, key *keys.Private, config AnchorConfig, genesis *c
 	return WriteKey(filepath.Join(dir, KeyFile), key)
 }
 
-func prepare(dir string, config document, genesis *chain.Genesis) error {
+func prepare(dir string, config tomlfile.Document, genesis *chain.Genesis) error {
 	if _, err := os.Lstat(filepath.Join(dir, KeyFile)); err == nil {
 		return fmt.Errorf("%s already holds a key; choose a new folder", dir)
 	}
@@ -86,7 +89,7 @@ func prepare(dir string, config document, genesis *chain.Genesis) error {
 	if err := WriteGenesis(filepath.Join(dir, GenesisFile), genesis); err != nil {
 		return err
 	}
-	return writeDocument(filepath.Join(dir, ConfigFile), config, 0o644)
+	return save(filepath.Join(dir, ConfigFile), 0o644, tomlfile.Marshal, config)
 }
 
 // LoadNode reads and checks a node's home. It changes nothing and takes no lock.
@@ -106,7 +109,7 @@ func LoadNode(dir string) (*Node, error) {
 func LoadAnchor(dir string) (a *Anchor, err error) {
 	a = &Anchor{Config: DefaultAnchorConfig()}
 	a.Config.Version = 0
-	if a.Token, err = readToken(filepath.Join(dir, TokenFile)); err != nil {
+	if a.Token, err = keyfile.ReadToken(filepath.Join(dir, TokenFile)); err != nil {
 		return nil, fmt.Errorf("%s is not an anchor's home: %w", dir, err)
 	}
 	if err := a.load(dir, &a.Config); err != nil {
@@ -119,17 +122,17 @@ func LoadAnchor(dir string) (a *Anchor, err error) {
 	return a, nil
 }
 
-func (h *Home) load(dir string, config document) (err error) {
+func (h *Home) load(dir string, config tomlfile.Document) (err error) {
 	h.Dir = dir
-	if h.Key, err = ReadKey(h.Path(KeyFile)); errors.Is(err, os.ErrNotExist) {
+	if h.Key, err = keyfile.Read(h.Path(KeyFile)); errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%s is not a home: %w", dir, err)
 	} else if err != nil {
 		return err
 	}
-	if err := readDocument(h.Path(ConfigFile), config); err != nil {
+	if err := tomlfile.Read(h.Path(ConfigFile), config); err != nil {
 		return err
 	}
-	h.Genesis, err = ReadGenesis(h.Path(GenesisFile))
+	h.Genesis, err = genesis.Read(h.Path(GenesisFile))
 	return err
 }
 

@@ -96,7 +96,7 @@ func (l *Loader) Load(rules Rules, at chain.BatchRef) (*State, error) {
 		own.add([]chain.Key{rules.FeeAccount})
 		s.accounts.push(chain.Account{})
 	}
-	s.names.resize(s.Len() / LeafAccounts)
+	s.names.resize(s.Len() / chain.LeafAccounts)
 	for leaf := range leafCount(s.Len()) {
 		s.tree.markDirty(leaf)
 	}

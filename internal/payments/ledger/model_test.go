@@ -141,7 +141,7 @@ func TestLargeLedgersFollowTheModel(t *testing.T) {
 }
 
 func TestRefreshInSeveralRuns(t *testing.T) {
-	m := ledgertest.NewModel(LeafAccounts<<15+777, 5, 1)
+	m := ledgertest.NewModel(chain.LeafAccounts<<15+777, 5, 1)
 	if open(t, m).Root() != m.Root() {
 		t.Fatal("root differs from the model's")
 	}
@@ -152,7 +152,7 @@ func TestResetWhereOnlyTheOwnersDiffer(t *testing.T) {
 	trunk := open(t, ledgertest.NewModel(1, 1000, 1))
 	branch := trunk.Branch()
 	for firstPayee, s := range map[int]*State{100: trunk, 200: branch} {
-		payments := make([]chain.Payment, 3*LeafAccounts)
+		payments := make([]chain.Payment, 3*chain.LeafAccounts)
 		for i := range payments {
 			payments[i] = chain.Payment{From: ledgertest.Address(0), To: ledgertest.Address(firstPayee + i), Nonce: uint64(i)}
 		}

@@ -22,14 +22,14 @@ func TestAccountProofs(t *testing.T) {
 				t.Fatalf("%d wallets: %v, %v", wallets, got, err)
 			}
 		}
-		for name, spoil := range map[string]func(*AccountProof){
-			"balance":      func(p *AccountProof) { p.Accounts[0].Balance++ },
-			"nonce":        func(p *AccountProof) { p.Accounts[0].Nonce++ },
-			"owner":        func(p *AccountProof) { slices.Reverse(p.Addresses) },
-			"leaf":         func(p *AccountProof) { p.Leaf++ },
-			"total":        func(p *AccountProof) { p.Total++ },
-			"longer path":  func(p *AccountProof) { p.Path = append(p.Path, chain.Hash{}) },
-			"few accounts": func(p *AccountProof) { p.Accounts = nil },
+		for name, spoil := range map[string]func(*chain.AccountProof){
+			"balance":      func(p *chain.AccountProof) { p.Accounts[0].Balance++ },
+			"nonce":        func(p *chain.AccountProof) { p.Accounts[0].Nonce++ },
+			"owner":        func(p *chain.AccountProof) { slices.Reverse(p.Addresses) },
+			"leaf":         func(p *chain.AccountProof) { p.Leaf++ },
+			"total":        func(p *chain.AccountProof) { p.Total++ },
+			"longer path":  func(p *chain.AccountProof) { p.Path = append(p.Path, chain.Hash{}) },
+			"few accounts": func(p *chain.AccountProof) { p.Accounts = nil },
 		} {
 			proof, _ := s.Prove(m.Order[0])
 			spoil(&proof)
@@ -70,7 +70,7 @@ func FuzzAccountProof(f *testing.F) {
 	seed, _ := json.Marshal(proof)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, text []byte) {
-		var proof AccountProof
+		var proof chain.AccountProof
 		if json.Unmarshal(text, &proof) != nil {
 			return
 		}

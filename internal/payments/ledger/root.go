@@ -1,43 +1,13 @@
 package ledger
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
 )
 
-// LeafAccounts is the number of accounts under each leaf of the tree but the last.
-const LeafAccounts = 16
-
-func leafCount(accounts int) int { return (accounts + LeafAccounts - 1) / LeafAccounts }
-
-// hashNames is a step of its own because addresses never change, and are two-thirds of a leaf.
-func hashNames(addresses []chain.Key) chain.Hash {
-	buf := append(make([]byte, 0, 32+32*LeafAccounts), "kestrel/addresses/v1"...)
-	for i := range addresses {
-		buf = append(buf, addresses[i][:]...)
-	}
-	return sha256.Sum256(buf)
-}
-
-func hashLeaf(names chain.Hash, accounts []chain.Account) chain.Hash {
-	buf := append(append(make([]byte, 0, 64+16*LeafAccounts), "kestrel/accounts/v1"...), names[:]...)
-	for _, account := range accounts {
-		buf = appendAccount(buf, account)
-	}
-	return sha256.Sum256(buf)
-}
-
-func appendAccount(buf []byte, account chain.Account) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buf, account.Balance), account.Nonce)
-}
-
-func hashRoot(top chain.Hash, accounts uint64) chain.Hash {
-	return chain.Digest("kestrel/ledger/v1", []chain.Hash{top}, accounts)
-}
+func leafCount(accounts int) int { return (accounts + chain.LeafAccounts - 1) / chain.LeafAccounts }
 
 // Root returns the hash that a batch's LedgerRoot holds. It first hashes what
 // has changed since the last call.
@@ -45,7 +15,7 @@ func (s *State) Root() chain.Hash {
 	if !s.tree.clean() {
 		s.tree.refresh(func(leaves []uint32) []chain.Hash { return s.hashLeaves(leaves, &Change{}, nil) })
 	}
-	return hashRoot(s.tree.top(), uint64(s.Len()))
+	return chain.LedgerRoot(s.tree.top(), uint64(s.Len()))
 }
 
 // A Preview is the root that a change leads to, and the hashes on the way.
@@ -66,11 +36,11 @@ func (s *State) Preview(change *Change) *Preview {
 	slices.Sort(order)
 	leaves := make([]uint32, len(order))
 	for i, entry := range order {
-		leaves[i] = uint32(entry>>32) / LeafAccounts
+		leaves[i] = uint32(entry>>32) / chain.LeafAccounts
 	}
 	leaves = slices.Compact(leaves)
 	p := s.tree.plan(leaves, s.hashLeaves(leaves, change, order))
-	return &Preview{Root: hashRoot(p.top(), uint64(s.Len()+len(change.opened))), patch: p}
+	return &Preview{Root: chain.LedgerRoot(p.top(), uint64(s.Len()+len(change.opened))), patch: p}
 }
 
 // hashLeaves hashes leaves as they would be after change. Each entry of order
@@ -78,20 +48,20 @@ func (s *State) Preview(change *Change) *Preview {
 func (s *State) hashLeaves(leaves []uint32, change *Change, order []uint64) []chain.Hash {
 	hashes := make([]chain.Hash, len(leaves))
 	cores.Split(len(leaves), func(from, to int) {
-		next, _ := slices.BinarySearch(order, uint64(leaves[from])*LeafAccounts<<32)
-		var accounts [LeafAccounts]chain.Account
+		next, _ := slices.BinarySearch(order, uint64(leaves[from])*chain.LeafAccounts<<32)
+		var accounts [chain.LeafAccounts]chain.Account
 		for i := from; i < to; i++ {
 			if (i-from)%32 == 0 {
 				s.prefetchLeaves(leaves[i:min(i+32, to)])
 			}
 			leaf := int(leaves[i])
-			first := leaf * LeafAccounts
-			end := min(first+LeafAccounts, s.Len()+len(change.opened))
+			first := leaf * chain.LeafAccounts
+			end := min(first+chain.LeafAccounts, s.Len()+len(change.opened))
 			copy(accounts[:], s.leaf(leaf))
 			for ; next < len(order) && int(order[next]>>32) < end; next++ {
 				accounts[int(order[next]>>32)-first] = change.accounts[uint32(order[next])]
 			}
-			hashes[i] = hashLeaf(s.namesOf(leaf, change.opened), accounts[:end-first])
+			hashes[i] = chain.HashLeaf(s.namesOf(leaf, change.opened), accounts[:end-first])
 		}
 	})
 	return hashes
@@ -114,11 +84,11 @@ func (s *State) namesOf(leaf int, opened []chain.Key) chain.Hash {
 	if full && !s.names.at(leaf).IsZero() {
 		return *s.names.at(leaf)
 	}
-	first, end := leaf*LeafAccounts, (leaf+1)*LeafAccounts
-	addresses := s.addresses(make([]chain.Key, 0, LeafAccounts), first, end)
+	first, end := leaf*chain.LeafAccounts, (leaf+1)*chain.LeafAccounts
+	addresses := s.addresses(make([]chain.Key, 0, chain.LeafAccounts), first, end)
 	if full {
-		*s.names.at(leaf) = hashNames(addresses)
+		*s.names.at(leaf) = chain.HashAddresses(addresses)
 		return *s.names.at(leaf)
 	}
-	return hashNames(append(addresses, opened[max(first-s.Len(), 0):min(end-s.Len(), len(opened))]...))
+	return chain.HashAddresses(append(addresses, opened[max(first-s.Len(), 0):min(end-s.Len(), len(opened))]...))
 }

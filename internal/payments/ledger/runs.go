@@ -25,8 +25,8 @@ func (r Runs) Check() error {
 	if r.Total == 0 || r.Total > MaxAccounts {
 		return fmt.Errorf("a ledger can't have %d accounts", r.Total)
 	}
-	if r.Size < LeafAccounts || r.Size > MaxAccounts || bits.OnesCount64(r.Size) != 1 {
-		return fmt.Errorf("%d accounts a piece is not a power of two from %d up", r.Size, LeafAccounts)
+	if r.Size < chain.LeafAccounts || r.Size > MaxAccounts || bits.OnesCount64(r.Size) != 1 {
+		return fmt.Errorf("%d accounts a piece is not a power of two from %d up", r.Size, chain.LeafAccounts)
 	}
 	return nil
 }
@@ -50,21 +50,21 @@ func (r Runs) Verify(root chain.Hash, i uint64, data []byte, path []chain.Hash) 
 		return fmt.Errorf("a ledger of %d accounts has no piece %d of %d bytes", r.Total, i, len(data))
 	}
 	var leaves []chain.Hash
-	for leaf := range slices.Chunk(data, LeafAccounts*AccountBytes) {
-		var addresses [LeafAccounts]chain.Key
-		var accounts [LeafAccounts]chain.Account
+	for leaf := range slices.Chunk(data, chain.LeafAccounts*AccountBytes) {
+		var addresses [chain.LeafAccounts]chain.Key
+		var accounts [chain.LeafAccounts]chain.Account
 		n := len(leaf) / AccountBytes
 		for j := range n {
 			addresses[j], accounts[j] = decodeAccount(leaf[j*AccountBytes:])
 		}
-		leaves = append(leaves, hashLeaf(hashNames(addresses[:n]), accounts[:n]))
+		leaves = append(leaves, chain.HashLeaf(chain.HashAddresses(addresses[:n]), accounts[:n]))
 	}
 	subtree := chain.NewMerkleTree(leaves)
 	hash := subtree.Root()
 	for range r.level() - (len(subtree) - 1) {
 		hash = chain.MerkleParent(hash, chain.Hash{}) // a short last run has nothing to its right
 	}
-	if top, ok := chain.MerkleRoot(hash, i, path); !ok || hashRoot(top, r.Total) != root {
+	if top, ok := chain.MerkleRoot(hash, i, path); !ok || chain.LedgerRoot(top, r.Total) != root {
 		return fmt.Errorf("piece %d does not lead to the ledger root", i)
 	}
 	return nil
@@ -75,7 +75,7 @@ func (r Runs) Verify(root chain.Hash, i uint64, data []byte, path []chain.Hash) 
 func (s *State) Run(buf []byte, r Runs, i uint64) ([]byte, chain.Hash) {
 	first := int(i * r.Size)
 	for j, address := range s.addresses(nil, first, first+int(r.Size)) {
-		buf = appendAccount(append(buf, address[:]...), *s.accounts.at(first + j))
+		buf = chain.AppendAccount(append(buf, address[:]...), *s.accounts.at(first + j))
 	}
 	return buf, s.tree.node(r.level(), int(i))
 }

@@ -127,12 +127,12 @@ func (s *State) Apply(batch chain.BatchRef, change *Change, preview *Preview) {
 	s.at = batch
 	s.mu.Unlock()
 
-	s.names.resize(s.Len() / LeafAccounts)
+	s.names.resize(s.Len() / chain.LeafAccounts)
 	if preview != nil && s.tree.clean() {
 		s.tree.apply(preview.patch)
 	} else {
 		for _, index := range change.indexes {
-			s.tree.markDirty(int(index) / LeafAccounts)
+			s.tree.markDirty(int(index) / chain.LeafAccounts)
 		}
 	}
 	s.shareAddresses()
@@ -174,9 +174,9 @@ func (s *State) ResetTo(trunk *State) {
 	defer s.setStandIn(nil)
 
 	// Beyond the shared addresses, the same index may be someone else.
-	sameNames := s.sharedLen / LeafAccounts
+	sameNames := s.sharedLen / chain.LeafAccounts
 	s.names.resize(sameNames)
-	s.names.resize(trunk.Len() / LeafAccounts)
+	s.names.resize(trunk.Len() / chain.LeafAccounts)
 	s.accounts.resize(trunk.Len())
 	s.tree.truncate(leafCount(trunk.Len()))
 	s.at, s.own, s.sharedLen = trunk.at, &directory{}, trunk.Len()
@@ -195,5 +195,5 @@ func (s *State) setStandIn(standIn *State) {
 }
 
 func (s *State) leaf(leaf int) []chain.Account {
-	return s.accounts.span(leaf*LeafAccounts, (leaf+1)*LeafAccounts)
+	return s.accounts.span(leaf*chain.LeafAccounts, (leaf+1)*chain.LeafAccounts)
 }

@@ -10,7 +10,6 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 // A Proof answers GET /v1/payments/{id}/proof.
@@ -21,7 +20,7 @@ type Proof struct {
 	// Exactly one of these is set. It is about the first of Batches.
 	Inclusion *Inclusion `json:"inclusion,omitempty"`
 	// Account is the sender's, with the payment's nonce still unused.
-	Account *ledger.AccountProof `json:"account,omitempty"`
+	Account *chain.AccountProof `json:"account,omitempty"`
 
 	// Batches follow one another up to the tip of the block.
 	Batches []chain.BatchHeader `json:"batches"`
@@ -144,7 +143,7 @@ func (in *Inclusion) check(id chain.Hash, batch *chain.BatchHeader) error {
 	return nil
 }
 
-func checkExpired(p *chain.Payment, batch *chain.BatchHeader, proof *ledger.AccountProof) error {
+func checkExpired(p *chain.Payment, batch *chain.BatchHeader, proof *chain.AccountProof) error {
 	account, err := proof.Verify(batch.LedgerRoot, p.From)
 	switch {
 	case err != nil:

@@ -146,9 +146,9 @@ func (b *Books) Prune(throughSeq uint64) error {
 // An AccountProof shows an account as of an anchored block. Whoever checks it
 // must find Block in the anchor's log.
 type AccountProof struct {
-	Block   chain.Header        `json:"block"`
-	Batch   chain.BatchHeader   `json:"batch"`
-	Account ledger.AccountProof `json:"account"`
+	Block   chain.Header       `json:"block"`
+	Batch   chain.BatchHeader  `json:"batch"`
+	Account chain.AccountProof `json:"account"`
 }
 
 // ProveAccount proves an account in the final state. It returns ErrNotFound if

@@ -12,7 +12,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
-	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/cli"
 	"harbor.example/kestrel/internal/lab/devnet"
@@ -65,7 +65,7 @@ type Net struct {
 
 	t      *testing.T
 	plan   *testnet.Plan
-	anchor *anchorhttp.Client
+	anchor *remote.Client
 }
 
 // Start runs a cluster until the test ends. It skips a short test run.
@@ -87,7 +87,7 @@ func Start(t *testing.T, epoch time.Duration) *Net {
 	ctx, cancel := context.WithTimeout(t.Context(), Limit)
 	n := &Net{
 		Cluster: &devnet.Cluster{Manifest: plan.Manifest(dir), Dir: dir, Binary: Command(t).Path},
-		Genesis: plan.Genesis, Context: ctx, t: t, plan: plan, anchor: anchorhttp.NewClient(plan.AnchorURL(), chain.Key{}),
+		Genesis: plan.Genesis, Context: ctx, t: t, plan: plan, anchor: remote.NewClient(plan.AnchorURL(), chain.Key{}),
 	}
 	t.Cleanup(func() {
 		cancel()
@@ -119,16 +119,16 @@ func (n *Net) Client(urls ...string) *client.Client {
 // Hold makes the anchor lose all proofs, so that nothing more becomes final. The given nodes see nothing
 // new at the anchor until the next Hold or Release, or for as long as it can lag.
 func (n *Net) Hold(lagging ...int) {
-	faults := anchorhttp.Faults{HoldProofs: true, Lag: map[chain.Key]time.Duration{}}
+	faults := remote.Faults{HoldProofs: true, Lag: map[chain.Key]time.Duration{}}
 	for _, i := range lagging {
-		faults.Lag[n.Manifest.Nodes[i].Key] = anchorhttp.MaxLag
+		faults.Lag[n.Manifest.Nodes[i].Key] = remote.MaxLag
 	}
 	must.Pass(n.t, n.anchor.SetFaults(n.Context, n.plan.Token, faults))
 }
 
 // Release ends all of the anchor's faults.
 func (n *Net) Release() {
-	must.Pass(n.t, n.anchor.SetFaults(n.Context, n.plan.Token, anchorhttp.Faults{}))
+	must.Pass(n.t, n.anchor.SetFaults(n.Context, n.plan.Token, remote.Faults{}))
 }
 
 // Register posts a change of stake. While proofs are held, that brings a reset within two epochs.

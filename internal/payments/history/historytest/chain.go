@@ -12,6 +12,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/payments/history"
@@ -31,7 +32,7 @@ type Chain struct {
 	Validator *keys.Private
 	Books     *store.Books
 	History   *history.History
-	Anchor    *anchor.Authority
+	Anchor    *authority.Authority
 	// Now dates the next batch.
 	Now chain.Time
 	// Blocks are the present chain's, by height. Final is anchored, and history starts after Base.
@@ -72,7 +73,7 @@ func New(wallets int, now chain.Time) *Chain {
 	var file bytes.Buffer
 	must.Do(ledger.WriteOpening(&file, ledger.Wallets(opening)))
 	c.Books = must.Get(store.Open(disk.NewMemory(), c.Genesis, func() (io.ReadCloser, error) { return io.NopCloser(&file), nil }))
-	c.Anchor = must.Get(anchor.OpenAuthority(c.Genesis, anchorKey, keys.Verifier{}, disk.NewMemory(), now))
+	c.Anchor = must.Get(authority.Open(c.Genesis, anchorKey, keys.Verifier{}, disk.NewMemory(), now))
 	c.Restart()
 	return c
 }

@@ -1,6 +1,7 @@
-package anchorhttp
+package remote
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -37,7 +38,9 @@ func (f Faults) MarshalJSON() ([]byte, error) {
 // UnmarshalJSON refuses unknown fields: a misspelt fault would pass for none.
 func (f *Faults) UnmarshalJSON(data []byte) error {
 	var text faultsJSON
-	if err := decodeJSON(data, &text); err != nil {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&text); err != nil {
 		return err
 	}
 	lags := make(map[chain.Key]time.Duration, len(text.Lag))
@@ -46,7 +49,7 @@ func (f *Faults) UnmarshalJSON(data []byte) error {
 		if err := reader.UnmarshalText([]byte(name)); err != nil {
 			return fmt.Errorf("lag: node key %.80q: %w", name, err)
 		}
-		lag, err := parseDuration(fmt.Sprint(value), MaxLag)
+		lag, err := ParseDuration(fmt.Sprint(value), MaxLag)
 		if err != nil {
 			return fmt.Errorf("lag of %s: %w", reader, err)
 		}
@@ -56,7 +59,8 @@ func (f *Faults) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
-func parseDuration(text string, limit time.Duration) (time.Duration, error) {
+// ParseDuration reads a lag or a wait, as it may have been typed.
+func ParseDuration(text string, limit time.Duration) (time.Duration, error) {
 	d, err := time.ParseDuration(strings.TrimSpace(text))
 	if err != nil || d < 0 || d > limit {
 		return 0, fmt.Errorf("want a duration from 0s to %s, such as 4s; got %.80q", limit, text)

@@ -1,4 +1,4 @@
-package anchorhttp
+package server
 
 import (
 	"bytes"
@@ -10,10 +10,12 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/intake"
 )
 
-const maxRegistrationsBytes = MaxRegistrations << 10
+const maxRegistrationsBytes = remote.MaxRegistrations << 10
 
 // A registrar queues requests while the disk is busy, so that they share a sync.
 type registrar struct {
@@ -25,7 +27,7 @@ type registrar struct {
 type filing struct {
 	registrations []chain.Registration
 	// outcomes stays nil until they are saved.
-	outcomes []Outcome
+	outcomes []remote.Outcome
 }
 
 func (g *registrar) add(f *filing) {
@@ -38,18 +40,18 @@ func (g *registrar) add(f *filing) {
 func (g *registrar) take() (group []*filing, all []chain.Registration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for len(g.queue) > 0 && len(all)+len(g.queue[0].registrations) <= MaxRegistrations {
+	for len(g.queue) > 0 && len(all)+len(g.queue[0].registrations) <= remote.MaxRegistrations {
 		group, all = append(group, g.queue[0]), append(all, g.queue[0].registrations...)
 		g.queue[0], g.queue = nil, g.queue[1:]
 	}
 	return group, all
 }
 
-func (s *server) register(registrations []chain.Registration) (outcomes []Outcome, err error) {
+func (s *server) register(registrations []chain.Registration) (outcomes []remote.Outcome, err error) {
 	mine := &filing{registrations: registrations}
 	s.registrar.add(mine)
 	for outcomes == nil && err == nil {
-		err = s.with(func(a *anchor.Authority, now chain.Time) (err error) {
+		err = s.with(func(a *authority.Authority, now chain.Time) (err error) {
 			if mine.outcomes == nil {
 				err = s.saveGroup(a, now)
 			}
@@ -60,14 +62,14 @@ func (s *server) register(registrations []chain.Registration) (outcomes []Outcom
 	return outcomes, err
 }
 
-func (s *server) saveGroup(a *anchor.Authority, now chain.Time) error {
+func (s *server) saveGroup(a *authority.Authority, now chain.Time) error {
 	group, all := s.registrar.take()
 	results, err := a.RegisterAll(now, all)
 	if err != nil {
 		return err
 	}
 	for _, f := range group {
-		f.outcomes = make([]Outcome, len(f.registrations))
+		f.outcomes = make([]remote.Outcome, len(f.registrations))
 		for i := range f.outcomes {
 			f.outcomes[i] = outcomeOf(a.Log(), results[i])
 		}
@@ -76,14 +78,14 @@ func (s *server) saveGroup(a *anchor.Authority, now chain.Time) error {
 	return nil
 }
 
-func outcomeOf(log *anchor.Log, result anchor.Outcome) Outcome {
+func outcomeOf(log *anchor.Log, result authority.Outcome) remote.Outcome {
 	switch {
-	case errors.Is(result.Err, anchor.ErrNonce):
-		return Outcome{Error: api.Refuse(CodeWrongNonce, "%v", result.Err)}
+	case errors.Is(result.Err, authority.ErrNonce):
+		return remote.Outcome{Error: api.Refuse(api.CodeWrongNonce, "%v", result.Err)}
 	case result.Err != nil:
-		return Outcome{Error: api.Refuse(CodeBadRegistration, "%v", result.Err)}
+		return remote.Outcome{Error: api.Refuse(api.CodeBadRegistration, "%v", result.Err)}
 	}
-	return Outcome{Posted: new(place(log, result.Seq))}
+	return remote.Outcome{Posted: new(place(log, result.Seq))}
 }
 
 func (s *server) postRegistrations(r *http.Request) (any, error) {
@@ -99,8 +101,8 @@ func (s *server) postRegistrations(r *http.Request) (any, error) {
 			return nil, api.Refuse(api.CodeBadRequest, "malformed array of registrations: %v", err)
 		}
 	}
-	if len(items) > MaxRegistrations {
-		return nil, api.Refuse(api.CodeTooLarge, "array has %d registrations, over the limit of %d", len(items), MaxRegistrations)
+	if len(items) > remote.MaxRegistrations {
+		return nil, api.Refuse(api.CodeTooLarge, "array has %d registrations, over the limit of %d", len(items), remote.MaxRegistrations)
 	}
 	registrations := make([]chain.Registration, len(items))
 	for i, item := range items {
@@ -124,12 +126,12 @@ func (s *server) getRegistration(r *http.Request) (any, error) {
 	if q.err != nil {
 		return nil, q.err
 	}
-	var record Record
-	err := s.with(func(a *anchor.Authority, _ chain.Time) error {
+	var record remote.Record
+	err := s.with(func(a *authority.Authority, _ chain.Time) error {
 		if posted := a.Log().Registrations(); seq >= posted {
 			return api.Refuse(api.CodeNotFound, "there is no registration %d: %d are posted, numbered from 0", seq, posted)
 		}
-		record = Record{Posted: place(a.Log(), seq), Registration: a.Log().Registration(seq)}
+		record = remote.Record{Posted: place(a.Log(), seq), Registration: a.Log().Registration(seq)}
 		return nil
 	})
 	return record, err
@@ -142,7 +144,7 @@ func (s *server) getKey(r *http.Request) (any, error) {
 		return nil, q.err
 	}
 	var standing anchor.Standing
-	err := s.with(func(a *anchor.Authority, _ chain.Time) error {
+	err := s.with(func(a *authority.Authority, _ chain.Time) error {
 		standing = a.Standing(key)
 		return nil
 	})

@@ -1,4 +1,4 @@
-package anchorhttp
+package server
 
 import (
 	"net/http"
@@ -8,6 +8,8 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/wait"
 )
 
@@ -19,10 +21,10 @@ func (s *server) getLog(r *http.Request) (any, error) {
 	var reader chain.Key
 	var hold time.Duration
 	q := query{request: r}
-	from, limit := q.number("from", 0), min(q.number("limit", MaxPage), MaxPage)
+	from, limit := q.number("from", 0), min(q.number("limit", remote.MaxPage), remote.MaxPage)
 	q.hex("reader", &reader)
 	q.parse("wait", func(text string) (err error) {
-		hold, err = parseDuration(text, MaxWait)
+		hold, err = remote.ParseDuration(text, remote.MaxWait)
 		return err
 	})
 	if q.err != nil {
@@ -31,13 +33,13 @@ func (s *server) getLog(r *http.Request) (any, error) {
 	for giveUp := time.Now().Add(hold); r.Context().Err() == nil; {
 		latest := s.latest.Load()
 		if from > uint64(len(latest.entries)) {
-			return nil, api.Refuse(CodeAheadOfLog, "asked for entry %d of a log of %d: is this another chain's anchor, or did it lose its disk?", from, len(latest.entries))
+			return nil, api.Refuse(api.CodeAheadOfLog, "asked for entry %d of a log of %d: is this another chain's anchor, or did it lose its disk?", from, len(latest.entries))
 		}
 		rest := latest.entries[from:]
 		visible, next := reveal(rest[:min(limit, uint64(len(rest)))], latest.faults.Lag[reader], time.Now())
 		left := time.Until(giveUp)
 		if next <= 0 || left <= 0 {
-			return page{Entries: visible}, nil
+			return remote.Page{Entries: visible}, nil
 		}
 		_ = wait.ForOr(r.Context(), min(next, left), latest.stale)
 	}
@@ -48,7 +50,7 @@ func (s *server) getLog(r *http.Request) (any, error) {
 // how much longer it should wait before it is answered.
 func reveal(entries []anchor.Entry, lag time.Duration, now time.Time) (visible []anchor.Entry, hold time.Duration) {
 	if len(entries) == 0 {
-		return entries, MaxWait
+		return entries, remote.MaxWait
 	}
 	until := func(i int) time.Duration {
 		left := time.UnixMilli(int64(entries[i].Time)).Add(lag).Sub(now)
@@ -80,7 +82,7 @@ func (s *server) getHead(r *http.Request) (any, error) {
 		return nil, api.Refuse(api.CodeBadRequest, "challenge is missing; want 64 random hex digits")
 	}
 	var head anchor.Head
-	if err := s.with(func(a *anchor.Authority, _ chain.Time) error {
+	if err := s.with(func(a *authority.Authority, _ chain.Time) error {
 		head = a.Head(challenge)
 		return nil
 	}); err != nil {

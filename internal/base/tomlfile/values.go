@@ -1,4 +1,4 @@
-package home
+package tomlfile
 
 import (
 	"cmp"
@@ -17,57 +17,62 @@ const maxProblems = 10
 
 type problem struct{ key, message string }
 
-// A checker gathers a document's bad values, and trims stray spaces from its addresses.
-type checker struct{ problems []problem }
+// A Checker gathers a document's bad values, and trims stray spaces from its addresses.
+type Checker struct{ problems []problem }
 
-func (c *checker) that(ok bool, key, format string, args ...any) {
+// That notes a problem with a key, unless ok.
+func (c *Checker) That(ok bool, key, format string, args ...any) {
 	if !ok && len(c.problems) < maxProblems {
 		c.problems = append(c.problems, problem{key, fmt.Sprintf(format, args...)})
 	}
 }
 
-func (c *checker) version(got int) {
-	c.that(got != 0, "version", "is missing; the file should begin with version = %d", formatVersion)
-	c.that(got == 0 || got == formatVersion, "version", "is %d, but this program reads version %d", got, formatVersion)
+// Version checks the version that a file states.
+func (c *Checker) Version(got int) {
+	c.That(got != 0, "version", "is missing; the file should begin with version = %d", Version)
+	c.That(got == 0 || got == Version, "version", "is %d, but this program reads version %d", got, Version)
 }
 
-func (c *checker) key(key string, value chain.Key) {
-	c.that(value != chain.Key{}, key, "is missing; want 64 hex digits")
-	c.that(value == chain.Key{} || !value.Forgeable(), key, "is a key that anyone can sign for")
+// Key checks a public key.
+func (c *Checker) Key(key string, value chain.Key) {
+	c.That(value != chain.Key{}, key, "is missing; want 64 hex digits")
+	c.That(value == chain.Key{} || !value.Forgeable(), key, "is a key that anyone can sign for")
 }
 
-// listen checks an address to bind, where the host may be empty and the port 0.
-func (c *checker) listen(key string, address *string) (host string, port uint64, ok bool) {
+// Listen checks an address to bind, where the host may be empty and the port 0.
+func (c *Checker) Listen(key string, address *string) (host string, port uint64, ok bool) {
 	*address = strings.TrimSpace(*address)
 	host, digits, err := net.SplitHostPort(*address)
 	if err == nil {
 		port, err = strconv.ParseUint(digits, 10, 16)
 	}
 	ok = err == nil && !strings.ContainsAny(host, " \t/")
-	c.that(ok, key, "%q is not host:port", *address)
+	c.That(ok, key, "%q is not host:port", *address)
 	return host, port, ok
 }
 
-func (c *checker) dial(key string, address *string) {
-	if host, port, ok := c.listen(key, address); ok {
-		c.that(host != "" && !net.ParseIP(host).IsUnspecified() && port != 0, key,
+// Dial checks an address that others must be able to reach.
+func (c *Checker) Dial(key string, address *string) {
+	if host, port, ok := c.Listen(key, address); ok {
+		c.That(host != "" && !net.ParseIP(host).IsUnspecified() && port != 0, key,
 			"%q needs a host and a port that others can dial", *address)
 	}
 }
 
-// peer checks one row of a table of nodes.
-func (c *checker) peer(row string, key chain.Key, address *string, seen map[chain.Key]bool) {
-	c.key(row+".key", key)
-	c.that(!seen[key], row+".key", "%s is listed twice", key)
+// Peer checks one row of a table of nodes.
+func (c *Checker) Peer(row string, key chain.Key, address *string, seen map[chain.Key]bool) {
+	c.Key(row+".key", key)
+	c.That(!seen[key], row+".key", "%s is listed twice", key)
 	seen[key] = true
-	c.dial(row+".address", address)
+	c.Dial(row+".address", address)
 }
 
-// word reads one of a fixed few words, however it was typed.
-func word(typed string) string { return strings.ToLower(strings.TrimSpace(typed)) }
+// Word reads one of a fixed few words, however it was typed.
+func Word(typed string) string { return strings.ToLower(strings.TrimSpace(typed)) }
 
-func between[T cmp.Ordered](c *checker, key string, value, low, high T) {
-	c.that(low <= value && value <= high, key, "is %v; want %v to %v", value, low, high)
+// Between checks that a value is from low to high.
+func Between[T cmp.Ordered](c *Checker, key string, value, low, high T) {
+	c.That(low <= value && value <= high, key, "is %v; want %v to %v", value, low, high)
 }
 
 // A Duration is written like "1.5s".
@@ -107,7 +112,7 @@ func (s Size) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 // UnmarshalText reads a number and a binary or decimal unit, in either case.
 func (s *Size) UnmarshalText(text []byte) error {
 	for _, unit := range sizeUnits {
-		digits, ok := strings.CutSuffix(word(string(text)), strings.ToLower(unit.name))
+		digits, ok := strings.CutSuffix(Word(string(text)), strings.ToLower(unit.name))
 		n, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
 		if n *= float64(unit.bytes); ok && err == nil && n >= 0 && n < math.MaxInt64 {
 			*s = Size(n)

@@ -1,4 +1,4 @@
-package anchorhttp
+package server
 
 import (
 	"context"
@@ -11,6 +11,8 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/wait"
 )
 
@@ -26,8 +28,8 @@ type service struct {
 	failed func(error)
 
 	mu        sync.Mutex
-	authority *anchor.Authority
-	faults    *Faults
+	authority *authority.Authority
+	faults    *remote.Faults
 	closed    bool
 }
 
@@ -35,20 +37,20 @@ type service struct {
 type snapshot struct {
 	entries []anchor.Entry
 	fork    chain.Fork
-	faults  *Faults
+	faults  *remote.Faults
 	// stale is closed when there is a newer snapshot.
 	stale chan struct{}
 }
 
-func newService(authority *anchor.Authority, log *slog.Logger, failed func(error)) *service {
-	s := &service{log: log, failed: failed, authority: authority, faults: &Faults{}}
+func newService(authority *authority.Authority, log *slog.Logger, failed func(error)) *service {
+	s := &service{log: log, failed: failed, authority: authority, faults: &remote.Faults{}}
 	s.latest.Store(s.snapshot())
 	return s
 }
 
 // with runs job under the lock. It reads the clock only once it holds the lock
 // and starts any epoch that is due, so no queue of requests delays a deadline.
-func (s *service) with(job func(a *anchor.Authority, now chain.Time) error) error {
+func (s *service) with(job func(a *authority.Authority, now chain.Time) error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed {
@@ -61,7 +63,7 @@ func (s *service) with(job func(a *anchor.Authority, now chain.Time) error) erro
 		err = job(s.authority, now)
 		s.publish()
 	}
-	if errors.Is(err, anchor.ErrStorage) {
+	if errors.Is(err, authority.ErrStorage) {
 		s.failed(err)
 	}
 	return err
@@ -89,7 +91,7 @@ func (s *service) publish() {
 func (s *service) keepTime(ctx context.Context) {
 	for ctx.Err() == nil {
 		var left time.Duration
-		if err := s.with(func(a *anchor.Authority, _ chain.Time) error {
+		if err := s.with(func(a *authority.Authority, _ chain.Time) error {
 			left = time.Until(time.UnixMilli(int64(a.Log().Epoch().Ends)))
 			return nil
 		}); err != nil {
@@ -100,8 +102,8 @@ func (s *service) keepTime(ctx context.Context) {
 	}
 }
 
-func (s *service) setFaults(faults *Faults) error {
-	return s.with(func(*anchor.Authority, chain.Time) error {
+func (s *service) setFaults(faults *remote.Faults) error {
+	return s.with(func(*authority.Authority, chain.Time) error {
 		s.faults = faults
 		s.log.Info("simulated faults replaced", "hold_proofs", faults.HoldProofs, "lagged_readers", len(faults.Lag))
 		return nil

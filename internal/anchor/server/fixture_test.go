@@ -1,4 +1,4 @@
-package anchorhttp_test
+package server_test
 
 import (
 	"context"
@@ -16,7 +16,8 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
-	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/anchor/server"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/keys"
 )
@@ -28,7 +29,7 @@ type site struct {
 	testing.TB
 	*anchortest.Chain
 	url    string
-	client *anchorhttp.Client
+	client *remote.Client
 	log    *anchor.Log
 	// stop ends the server and wait waits for it. Both return what Serve did.
 	stop, wait func() error
@@ -46,7 +47,7 @@ func serve(t testing.TB, c *anchortest.Chain, dir disk.Dir) *site {
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func() {
-		result <- anchorhttp.Serve(ctx, listener, c.Genesis, c.Anchor, token, dir, slog.New(slog.DiscardHandler))
+		result <- server.Serve(ctx, listener, c.Genesis, c.Anchor, token, dir, slog.New(slog.DiscardHandler))
 	}()
 	s.wait = sync.OnceValue(func() error { return <-result })
 	s.stop = func() error { cancel(); return s.wait() }
@@ -56,8 +57,8 @@ func serve(t testing.TB, c *anchortest.Chain, dir disk.Dir) *site {
 	return s
 }
 
-func (s *site) reader(key chain.Key) *anchorhttp.Client {
-	client := anchorhttp.NewClient(s.url+"/", key)
+func (s *site) reader(key chain.Key) *remote.Client {
+	client := remote.NewClient(s.url+"/", key)
 	s.Cleanup(client.Close)
 	return client
 }
@@ -78,20 +79,20 @@ func (s *site) extend(entries []anchor.Entry, err error) {
 
 func (s *site) sync() { s.extend(s.client.AllEntries(s.Context())) }
 
-func (s *site) status() anchorhttp.Status {
+func (s *site) status() remote.Status {
 	status, err := s.client.Status(s.Context())
 	s.must(err)
 	return status
 }
 
-func (s *site) register(validator int) anchorhttp.Posted {
+func (s *site) register(validator int) remote.Posted {
 	s.Helper()
 	posted, err := s.client.Register(s.Context(), s.Registration(validator, 100, 0), token)
 	s.must(err)
 	return posted
 }
 
-func (s *site) setFaults(faults anchorhttp.Faults) {
+func (s *site) setFaults(faults remote.Faults) {
 	s.must(s.client.SetFaults(s.Context(), token, faults))
 }
 
@@ -131,8 +132,8 @@ func (s *site) flood(count int) []chain.Registration {
 }
 
 // postEach posts one registration a request, from several senders at once.
-func (s *site) postEach(registrations []chain.Registration, senders int) []anchorhttp.Posted {
-	posted := make([]anchorhttp.Posted, len(registrations))
+func (s *site) postEach(registrations []chain.Registration, senders int) []remote.Posted {
+	posted := make([]remote.Posted, len(registrations))
 	var wg sync.WaitGroup
 	for sender := range senders {
 		wg.Go(func() {

@@ -1,4 +1,4 @@
-package home
+package tomlfile
 
 import (
 	"bytes"
@@ -15,16 +15,16 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// plain returns text as UTF-8, whichever byte-order mark an editor gave it.
-func plain(text []byte) []byte {
+// Plain returns text as UTF-8, whichever byte-order mark an editor gave it.
+func Plain(text []byte) []byte {
 	text, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), text) // these decoders replace what is invalid
 	return text
 }
 
-// DecodeTOML reads the content of the file at path. It refuses unknown keys,
+// Decode reads the content of the file at path. It refuses unknown keys,
 // and its errors name the line and the key.
-func DecodeTOML(path string, text []byte, into any) error {
-	text = plain(text)
+func Decode(path string, text []byte, into any) error {
+	text = Plain(text)
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
 	var unknown *toml.StrictMissingError
 	var malformed *toml.DecodeError

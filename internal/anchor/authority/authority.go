@@ -1,10 +1,14 @@
-package anchor
+// Package authority owns the one writer of the anchor's log: what may enter it,
+// and its files. It has no clock, socket or goroutine, so the simulator runs it.
+package authority
 
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/reclog"
@@ -22,7 +26,8 @@ var ErrStorage = errors.New("the anchor can't save its log")
 // takes the time first starts any epoch that is due, and an entry is on disk
 // before anyone can see it. It is not safe for concurrent use.
 type Authority struct {
-	log        *Log
+	log        *anchor.Log
+	epoch      time.Duration
 	key        chain.Signer
 	verifier   chain.Verifier
 	store      *reclog.Log
@@ -30,16 +35,16 @@ type Authority struct {
 	failure    error
 }
 
-// OpenAuthority loads the log from dir, or begins one.
-func OpenAuthority(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir, now chain.Time) (*Authority, error) {
+// Open loads the log from dir, or begins one.
+func Open(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir, now chain.Time) (*Authority, error) {
 	if key.Public() != g.Anchor {
 		return nil, fmt.Errorf("key is %s, but genesis names the anchor %s", key.Public(), g.Anchor)
 	}
-	a := &Authority{log: NewLog(g), key: key, verifier: v, admissions: newAdmissions(g)}
-	var saved []Entry
+	a := &Authority{log: anchor.NewLog(g), epoch: g.Epoch, key: key, verifier: v, admissions: newAdmissions(g)}
+	var saved []anchor.Entry
 	var err error
 	a.store, err = reclog.OpenOriginal(dir, logName, segmentBytes, func(_ reclog.Ref, record []byte) error {
-		saved = append(saved, Entry{})
+		saved = append(saved, anchor.Entry{})
 		return codec.Decode(record, &saved[len(saved)-1])
 	})
 	if err != nil {
@@ -51,12 +56,12 @@ func OpenAuthority(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir dis
 	return a, nil
 }
 
-func (a *Authority) resume(saved []Entry, now chain.Time) error {
+func (a *Authority) resume(saved []anchor.Entry, now chain.Time) error {
 	if _, err := a.log.Extend(a.verifier, saved); err != nil {
 		return fmt.Errorf("the saved log is damaged or of another chain: %w", err)
 	}
-	for _, p := range a.log.posted {
-		a.admissions.admit(p.Registration)
+	for seq := range a.log.Registrations() {
+		a.admissions.admit(new(a.log.Registration(seq)))
 	}
 	_, err := a.Tick(now)
 	return err
@@ -66,15 +71,15 @@ func (a *Authority) resume(saved []Entry, now chain.Time) error {
 func (a *Authority) Close() error { return a.store.Close() }
 
 // Log returns the live log, for reading only.
-func (a *Authority) Log() *Log { return a.log }
+func (a *Authority) Log() *anchor.Log { return a.log }
 
 // Standing returns a key's stake and next nonce after all posted registrations.
-func (a *Authority) Standing(key chain.Key) Standing { return a.admissions.keys[key] }
+func (a *Authority) Standing(key chain.Key) anchor.Standing { return a.admissions.keys[key] }
 
 // Head answers a challenge with the log's present length.
-func (a *Authority) Head(challenge chain.Hash) Head {
-	head := Head{Challenge: challenge, Len: a.log.Len(), Hash: a.log.head}
-	head.Signature = a.key.Sign(head.Digest(a.log.chainID))
+func (a *Authority) Head(challenge chain.Hash) anchor.Head {
+	head := anchor.Head{Challenge: challenge, Len: a.log.Len(), Hash: a.log.Hash()}
+	head.Signature = a.key.Sign(head.Digest(a.log.ChainID()))
 	return head
 }
 
@@ -86,8 +91,8 @@ func (a *Authority) Tick(now chain.Time) (next chain.Time, err error) {
 		return 0, a.failure
 	}
 	if a.log.Len() == 0 || now >= a.log.Epoch().Ends {
-		epoch := Epoch{Number: uint64(len(a.log.epochs)), Ends: now.Add(a.log.genesis.Epoch)}
-		err = a.publish(now, Entry{Epoch: &epoch})
+		epoch := anchor.Epoch{Number: a.log.Epochs(), Ends: now.Add(a.epoch)}
+		err = a.publish(now, anchor.Entry{Epoch: &epoch})
 	}
 	return a.log.Epoch().Ends, err
 }
@@ -114,13 +119,13 @@ func (a *Authority) RegisterAll(now chain.Time, registrations []chain.Registrati
 	}
 	claims := make([]chain.Claim, len(registrations))
 	for i := range registrations {
-		claims[i] = registrations[i].Claim(a.log.chainID)
+		claims[i] = registrations[i].Claim(a.log.ChainID())
 	}
 	outcomes := make([]Outcome, len(registrations))
 	for _, i := range a.verifier.Forged(claims) {
 		outcomes[i].Err = errors.New("registration is not signed by its key for this chain")
 	}
-	var entries []Entry
+	var entries []anchor.Entry
 	for i, r := range registrations {
 		if outcomes[i].Err == nil {
 			outcomes[i].Err = a.admissions.check(&r)
@@ -128,7 +133,7 @@ func (a *Authority) RegisterAll(now chain.Time, registrations []chain.Registrati
 		if outcomes[i].Err == nil {
 			outcomes[i].Seq = a.log.Registrations() + uint64(len(entries))
 			a.admissions.admit(&r)
-			entries = append(entries, Entry{Registration: &r})
+			entries = append(entries, anchor.Entry{Registration: &r})
 		}
 	}
 	if err := a.publish(now, entries...); err != nil {
@@ -144,58 +149,44 @@ func (a *Authority) Prove(now chain.Time, run []chain.Certificate) error {
 	if _, err := a.Tick(now); err != nil {
 		return err
 	}
-	checker := a.Checker()
-	proof, err := checker.Check(run)
+	proof, err := a.log.CheckProof(a.verifier, run)
 	if err != nil {
 		return err
 	}
-	a.log.sets = checker.log.sets
 	return a.Accept(now, proof)
 }
 
 // Checker and Accept are Prove in two steps, for a caller that checks
 // signatures on another goroutine.
-func (a *Authority) Checker() *Checker { return &Checker{log: *a.log, verifier: a.verifier} }
+func (a *Authority) Checker() *anchor.Checker { return a.log.Checker(a.verifier) }
 
 // Accept anchors a checked proof, unless a deadline has passed in the meantime.
-func (a *Authority) Accept(now chain.Time, proof Proof) error {
+func (a *Authority) Accept(now chain.Time, proof anchor.Proof) error {
 	if _, err := a.Tick(now); err != nil {
 		return err
 	}
-	if len(proof.blocks) == 0 {
-		return errors.New("proof was not checked")
-	}
-	fresh, err := a.log.unanchored(proof.blocks)
-	if err != nil || len(fresh) == 0 {
+	last, err := a.log.Advance(proof)
+	if err != nil || last == nil {
 		return err
 	}
-	last := fresh[len(fresh)-1]
-	return a.publish(now, Entry{Proof: &last})
+	return a.publish(now, anchor.Entry{Proof: last})
 }
 
 // publish links, signs and saves entries, and only then folds them.
-func (a *Authority) publish(now chain.Time, entries ...Entry) error {
+func (a *Authority) publish(now chain.Time, entries ...anchor.Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	index, prev := a.log.Len(), a.log.head
-	if index > 0 {
-		now = max(now, a.log.entries[index-1].Time)
-	}
+	a.log.Seal(a.key, now, entries)
 	for i := range entries {
-		e := &entries[i]
-		e.Index, e.Prev, e.Time = index+uint64(i), prev, now
-		digest := e.Digest(a.log.chainID)
-		e.Signature = a.key.Sign(digest)
-		prev = withSignature(digest, e.Signature)
-		if _, err := a.store.Append(codec.Encode(e)); err != nil {
+		if _, err := a.store.Append(codec.Encode(&entries[i])); err != nil {
 			return a.fail(err)
 		}
 	}
 	if err := a.store.Sync(); err != nil {
 		return a.fail(err)
 	}
-	a.log.fold(entries)
+	a.log.Append(entries)
 	return nil
 }
 

@@ -1,4 +1,4 @@
-package anchorhttp_test
+package server_test
 
 import (
 	"context"
@@ -16,7 +16,8 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
-	"harbor.example/kestrel/internal/anchorhttp"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/keys"
 )
@@ -25,18 +26,18 @@ const bearer = "Bearer " + token
 
 func TestRegisterAndProve(t *testing.T) {
 	s := newSite(t, time.Hour)
-	want := anchorhttp.Posted{Seq: 0, DueEpoch: 1, Deadline: s.log.Epoch().Ends.Add(time.Hour)}
+	want := remote.Posted{Seq: 0, DueEpoch: 1, Deadline: s.log.Epoch().Ends.Add(time.Hour)}
 	if posted := s.register(4); posted != want || s.status().NextDeadline != want.Deadline {
 		t.Fatalf("posted %+v with status %+v, want %+v", posted, s.status(), want)
 	}
 	_, err := s.client.Register(t.Context(), s.Registration(4, 100, 0), token)
-	wantCode(t, err, anchorhttp.CodeWrongNonce)
+	wantCode(t, err, api.CodeWrongNonce)
 	if nonce, err := s.client.NextNonce(t.Context(), s.Key(4).Public()); nonce != 1 || err != nil {
 		t.Errorf("next nonce is %d, %v", nonce, err)
 	}
 
 	run := s.next(3)
-	wantCode(t, s.client.Prove(t.Context(), run[1:]), anchorhttp.CodeBadProof)
+	wantCode(t, s.client.Prove(t.Context(), run[1:]), api.CodeBadProof)
 	s.must(s.client.Prove(t.Context(), run[:2]))
 	asJSON, _ := json.MarshalIndent(run, "", "  ")
 	if code, answer := s.raw(http.MethodPost, "/v1/proofs", "", string(asJSON)); code != http.StatusOK {
@@ -57,7 +58,7 @@ func TestRegisterAndProve(t *testing.T) {
 
 func TestHeldProofsForceAReset(t *testing.T) {
 	s := newSite(t, 100*time.Millisecond)
-	s.setFaults(anchorhttp.Faults{HoldProofs: true})
+	s.setFaults(remote.Faults{HoldProofs: true})
 	posted := s.register(4)
 	run := s.next(2)
 	asJSON, _ := json.Marshal(run)
@@ -70,11 +71,11 @@ func TestHeldProofsForceAReset(t *testing.T) {
 	if now := chain.TimeOf(time.Now()); now < posted.Deadline {
 		t.Errorf("reset at %d, before the published deadline %d", now, posted.Deadline)
 	}
-	s.setFaults(anchorhttp.Faults{})
+	s.setFaults(remote.Faults{})
 	if status := s.status(); status.Fork != 1 || status.Checkpoint.Height != 0 || status.Registrations.Overdue != 1 {
 		t.Fatalf("status is %+v", status)
 	}
-	wantCode(t, s.client.Prove(t.Context(), run), anchorhttp.CodeWrongFork)
+	wantCode(t, s.client.Prove(t.Context(), run), api.CodeWrongFork)
 	block, _ := s.log.ForkBlock(1)
 	s.must(s.client.Prove(t.Context(), []chain.Certificate{s.Commit(s.log, block)}))
 	if status := s.status(); status.Checkpoint.Hash != block.Hash() || status.Registrations.Overdue != 0 {
@@ -86,7 +87,7 @@ func TestLagDelaysOneReadersEntriesAndHead(t *testing.T) {
 	const lag = 200 * time.Millisecond
 	s := newSite(t, time.Hour)
 	slow, blind := s.reader(chain.Key{1}), s.reader(chain.Key{2})
-	s.setFaults(anchorhttp.Faults{Lag: map[chain.Key]time.Duration{{1}: lag, {2}: time.Hour}})
+	s.setFaults(remote.Faults{Lag: map[chain.Key]time.Duration{{1}: lag, {2}: time.Hour}})
 	s.register(4)
 	if s.sync(); s.log.Len() != 2 {
 		t.Fatal("a reader with no lag was held back")
@@ -110,7 +111,7 @@ func TestLagDelaysOneReadersEntriesAndHead(t *testing.T) {
 
 	freed := make(chan error)
 	go func() { _, err := blind.Head(t.Context(), chain.Hash{9}); freed <- err }()
-	s.setFaults(anchorhttp.Faults{})
+	s.setFaults(remote.Faults{})
 	s.must(<-freed)
 }
 
@@ -121,8 +122,8 @@ func TestRestartKeepsTheLogAndClearsFaults(t *testing.T) {
 	}
 	s := serve(t, anchortest.New(4, 8, time.Hour), dir)
 	s.register(4)
-	s.setFaults(anchorhttp.Faults{HoldProofs: true})
-	go func(waiting *anchorhttp.Client) { _, _ = waiting.Entries(context.Background(), 2) }(s.client)
+	s.setFaults(remote.Faults{HoldProofs: true})
+	go func(waiting *remote.Client) { _, _ = waiting.Entries(context.Background(), 2) }(s.client)
 	s.must(s.stop())
 
 	s = serve(t, s.Chain, dir)
@@ -138,7 +139,7 @@ func TestFullDiskStopsTheAnchor(t *testing.T) {
 	dir.FailAfter(0, syscall.ENOSPC)
 	_, err := s.client.Register(t.Context(), s.Registration(4, 100, 0), token)
 	wantCode(t, err, api.CodeNotReady)
-	if err := s.wait(); !errors.Is(err, anchor.ErrStorage) || !errors.Is(err, syscall.ENOSPC) {
+	if err := s.wait(); !errors.Is(err, authority.ErrStorage) || !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("Serve returned %v", err)
 	}
 }
@@ -182,7 +183,7 @@ func TestFlood(t *testing.T) {
 		t.Error("no two requests shared a sync")
 	}
 	outcomes, err := s.client.RegisterAll(t.Context(), flood[999:], token)
-	if s.must(err); outcomes[0].Posted != nil || outcomes[0].Error.Code != anchorhttp.CodeWrongNonce {
+	if s.must(err); outcomes[0].Posted != nil || outcomes[0].Error.Code != api.CodeWrongNonce {
 		t.Fatalf("a repeat gave %+v", outcomes[0])
 	}
 	for _, outcome := range outcomes[1:] {
@@ -195,7 +196,7 @@ func TestFlood(t *testing.T) {
 		}
 	}
 	s.must(s.client.Prove(t.Context(), s.next(1)))
-	if counts := s.status().Registrations; counts != (anchorhttp.Counts{Posted: 5000, Anchored: 5000}) {
+	if counts := s.status().Registrations; counts != (remote.Counts{Posted: 5000, Anchored: 5000}) {
 		t.Errorf("got %+v", counts)
 	}
 }

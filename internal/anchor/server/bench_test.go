@@ -1,4 +1,4 @@
-package anchorhttp_test
+package server_test
 
 import (
 	"encoding/json"

@@ -1,7 +1,6 @@
-// Package anchorhttp owns the anchor as a service: the HTTP server and clock
-// round an anchor.Authority, its simulated faults, and the client that nodes
-// and tools call it with.
-package anchorhttp
+// Package remote owns the anchor as others see it: the shapes of its HTTP API,
+// and the client that nodes, wallets and tools call it with.
+package remote
 
 import (
 	"time"
@@ -18,20 +17,12 @@ const (
 	MaxPage = 2048
 	// MaxWait is the longest that a read of the log may wait for a new entry.
 	MaxWait = time.Minute
+	// TransferTimeout bounds the reading of a request and the writing of an answer.
+	TransferTimeout = 30 * time.Second
 
-	jsonType = "application/json"
-	cborType = "application/cbor"
-)
-
-// The error codes that the anchor adds to those of a node's API.
-const (
-	CodeUnauthorized    api.Code = "unauthorized"
-	CodeBadRegistration api.Code = "bad_registration"
-	CodeWrongNonce      api.Code = "wrong_nonce"
-	CodeBadProof        api.Code = "bad_proof"
-	CodeWrongFork       api.Code = "wrong_fork"
-	CodeProofsHeld      api.Code = "proofs_held"
-	CodeAheadOfLog      api.Code = "ahead_of_log"
+	// JSONType and CBORType name the two encodings that the anchor speaks.
+	JSONType = "application/json"
+	CBORType = "application/cbor"
 )
 
 // Status answers GET /v1/status. It is unsigned and never lagged: it is for
@@ -88,21 +79,7 @@ type Record struct {
 	Registration chain.Registration `json:"registration"`
 }
 
-type page struct {
+// A Page answers GET /v1/log.
+type Page struct {
 	Entries []anchor.Entry `json:"entries"`
-}
-
-func describe(log *anchor.Log, now chain.Time) Status {
-	block := log.Checkpoint()
-	return Status{
-		ChainID: log.ChainID(), Time: now, Entries: log.Len(),
-		Epoch: log.Epoch().Number, EpochEnds: log.Epoch().Ends, Fork: log.Fork(),
-		Checkpoint:    Checkpoint{Fork: block.Fork, Height: block.Height, Hash: block.Hash()},
-		Registrations: Counts{Posted: log.Registrations(), Anchored: block.Cursor, Overdue: log.Required() - block.Cursor},
-		NextDeadline:  log.NextDeadline(),
-	}
-}
-
-func place(log *anchor.Log, seq uint64) Posted {
-	return Posted{Seq: seq, DueEpoch: log.DueEpoch(seq), Deadline: log.Deadline(seq), Anchored: seq < log.Checkpoint().Cursor}
 }

@@ -1,4 +1,6 @@
-package anchorhttp
+// Package server owns the anchor as a service: the HTTP server and the clock
+// round an Authority, and its simulated faults.
+package server
 
 import (
 	"context"
@@ -14,7 +16,8 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/keys"
@@ -22,10 +25,8 @@ import (
 
 const (
 	// maxRequests leaves room for a read, a head and a proof from each member of the largest set.
-	maxRequests = 4 * chain.MaxSetSize
-	// transferTimeout bounds the reading of a request and the writing of an answer.
-	transferTimeout = 30 * time.Second
-	maxFaultsBytes  = 1 << 20
+	maxRequests    = 4 * chain.MaxSetSize
+	maxFaultsBytes = 1 << 20
 )
 
 type server struct {
@@ -47,7 +48,7 @@ func Serve(ctx context.Context, listener net.Listener, g *chain.Genesis, key cha
 	if token = strings.TrimSpace(token); token == "" {
 		return errors.New("the anchor's token is empty")
 	}
-	authority, err := anchor.OpenAuthority(g, key, keys.Verifier{}, dir, chain.TimeOf(time.Now()))
+	authority, err := authority.Open(g, key, keys.Verifier{}, dir, chain.TimeOf(time.Now()))
 	if err != nil {
 		return err
 	}
@@ -62,7 +63,7 @@ func Serve(ctx context.Context, listener net.Listener, g *chain.Genesis, key cha
 		Handler:           s.routes(),
 		BaseContext:       func(net.Listener) context.Context { return running },
 		ReadHeaderTimeout: 5 * time.Second,
-		ReadTimeout:       transferTimeout,
+		ReadTimeout:       remote.TransferTimeout,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
@@ -133,7 +134,7 @@ func (s *server) answer(handle handler) http.HandlerFunc {
 		if value, err := handle(r); err != nil {
 			writeError(w, err)
 		} else {
-			write(w, r.Header.Get("Accept") == cborType, value)
+			write(w, r.Header.Get("Accept") == remote.CBORType, value)
 		}
 	}
 }
@@ -144,15 +145,15 @@ func (s *server) operatorOnly(handle handler) handler {
 		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 		given := sha256.Sum256([]byte(strings.TrimSpace(token)))
 		if subtle.ConstantTimeCompare(given[:], s.tokenHash[:]) != 1 || !strings.EqualFold(scheme, "Bearer") {
-			return nil, api.Refuse(CodeUnauthorized, "this call needs the anchor operator's token, as Authorization: Bearer <token>")
+			return nil, api.Refuse(api.CodeUnauthorized, "this call needs the anchor operator's token, as Authorization: Bearer <token>")
 		}
 		return handle(r)
 	}
 }
 
 func (s *server) getStatus(*http.Request) (any, error) {
-	var status Status
-	err := s.with(func(a *anchor.Authority, now chain.Time) error {
+	var status remote.Status
+	err := s.with(func(a *authority.Authority, now chain.Time) error {
 		status = describe(a.Log(), now)
 		status.Key, status.HoldProofs = s.genesis.Anchor, s.faults.HoldProofs
 		return nil
@@ -165,7 +166,7 @@ func (s *server) putFaults(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	faults := new(Faults)
+	faults := new(remote.Faults)
 	if err := decodeJSON(body, faults); err != nil {
 		return nil, api.Refuse(api.CodeBadRequest, "malformed faults: %v", err)
 	}

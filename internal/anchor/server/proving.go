@@ -1,4 +1,4 @@
-package anchorhttp
+package server
 
 import (
 	"crypto/sha256"
@@ -10,6 +10,8 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/intake"
 )
 
@@ -17,7 +19,7 @@ import (
 const maxWaitingBytes = 256 << 20
 
 var (
-	errHeld    = api.Refuse(CodeProofsHeld, "proofs are held by a simulated fault; this one is lost")
+	errHeld    = api.Refuse(api.CodeProofsHeld, "proofs are held by a simulated fault; this one is lost")
 	errTooLong = api.Refuse(api.CodeTooLarge, "proof has more than %d blocks", anchor.MaxProof)
 )
 
@@ -46,7 +48,7 @@ func newProofDesk(g *chain.Genesis) *proofDesk {
 
 func (d *proofDesk) decode(contentType string, body []byte) ([]chain.Certificate, error) {
 	var run []chain.Certificate
-	if contentType == cborType {
+	if contentType == remote.CBORType {
 		err := d.decoder.Unmarshal(body, &run)
 		return run, err
 	}
@@ -73,7 +75,7 @@ func (d *proofDesk) decode(contentType string, body []byte) ([]chain.Certificate
 // postProof has a desk for validators and one for anyone, so that no stream of
 // bad proofs from outside can hold a good one up past a deadline.
 func (s *server) postProof(r *http.Request) (answer any, err error) {
-	header := r.Header.Get(proverHeader)
+	header := r.Header.Get(remote.ProverHeader)
 	if header == "" {
 		return s.checkAt(s.public, r, nil)
 	}
@@ -82,13 +84,13 @@ func (s *server) postProof(r *http.Request) (answer any, err error) {
 		return nil, err
 	}
 	var known bool
-	if err := s.with(func(a *anchor.Authority, _ chain.Time) error {
-		known = isValidator(a, v.prover)
+	if err := s.with(func(a *authority.Authority, _ chain.Time) error {
+		known = isValidator(a, v.Prover)
 		return nil
 	}); err != nil {
 		return nil, err
 	}
-	if !known || !s.seats.take(v.prover) {
+	if !known || !s.seats.take(v.Prover) {
 		return s.checkAt(s.public, r, &v)
 	}
 	defer func() { s.seats.leave(&v, err) }()
@@ -103,8 +105,8 @@ func (s *server) checkAt(desk *proofDesk, r *http.Request, v *voucher) (any, err
 		return nil, err
 	}
 	if v != nil {
-		if v.honored = sha256.Sum256(body) == v.body; !v.honored {
-			return nil, api.Refuse(api.CodeBadRequest, "the body is not the one that %s names", proverHeader)
+		if v.honored = sha256.Sum256(body) == v.Body; !v.honored {
+			return nil, api.Refuse(api.CodeBadRequest, "the body is not the one that %s names", remote.ProverHeader)
 		}
 	}
 	if s.latest.Load().faults.HoldProofs {
@@ -125,19 +127,19 @@ func (s *server) checkAt(desk *proofDesk, r *http.Request, v *voucher) (any, err
 	return s.prove(run)
 }
 
-func (s *server) prove(run []chain.Certificate) (checkpoint Checkpoint, err error) {
+func (s *server) prove(run []chain.Certificate) (checkpoint remote.Checkpoint, err error) {
 	var checker *anchor.Checker
-	if err := s.with(func(a *anchor.Authority, _ chain.Time) error {
+	if err := s.with(func(a *authority.Authority, _ chain.Time) error {
 		checker = a.Checker()
 		return nil
 	}); err != nil {
-		return Checkpoint{}, err
+		return remote.Checkpoint{}, err
 	}
 	proof, err := checker.Check(run)
 	if err != nil {
-		return Checkpoint{}, proofRefusal(err)
+		return remote.Checkpoint{}, proofRefusal(err)
 	}
-	err = s.with(func(a *anchor.Authority, now chain.Time) error {
+	err = s.with(func(a *authority.Authority, now chain.Time) error {
 		if s.faults.HoldProofs {
 			return errHeld
 		}
@@ -155,10 +157,10 @@ func (s *server) prove(run []chain.Certificate) (checkpoint Checkpoint, err erro
 
 func proofRefusal(err error) error {
 	switch {
-	case errors.Is(err, anchor.ErrStorage):
+	case errors.Is(err, authority.ErrStorage):
 		return err
 	case errors.Is(err, anchor.ErrWrongFork):
-		return api.Refuse(CodeWrongFork, "%v", err)
+		return api.Refuse(api.CodeWrongFork, "%v", err)
 	}
-	return api.Refuse(CodeBadProof, "%v", err)
+	return api.Refuse(api.CodeBadProof, "%v", err)
 }

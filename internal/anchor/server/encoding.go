@@ -1,4 +1,4 @@
-package anchorhttp
+package server
 
 import (
 	"bytes"
@@ -13,19 +13,20 @@ import (
 	"time"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/intake"
 )
 
-// statusOf adds the anchor's own codes to view.StatusOf.
+// statusOf adds the anchor's own codes to api.StatusOf.
 var statusOf = map[api.Code]int{
-	CodeUnauthorized:    http.StatusUnauthorized,
-	CodeWrongNonce:      http.StatusConflict,
-	CodeWrongFork:       http.StatusConflict,
-	CodeAheadOfLog:      http.StatusConflict,
-	CodeBadRegistration: http.StatusUnprocessableEntity,
-	CodeBadProof:        http.StatusUnprocessableEntity,
-	CodeProofsHeld:      http.StatusServiceUnavailable,
+	api.CodeUnauthorized:    http.StatusUnauthorized,
+	api.CodeWrongNonce:      http.StatusConflict,
+	api.CodeWrongFork:       http.StatusConflict,
+	api.CodeAheadOfLog:      http.StatusConflict,
+	api.CodeBadRegistration: http.StatusUnprocessableEntity,
+	api.CodeBadProof:        http.StatusUnprocessableEntity,
+	api.CodeProofsHeld:      http.StatusServiceUnavailable,
 }
 
 // writeError takes any error but a refusal to mean that the anchor is going down.
@@ -34,7 +35,7 @@ func writeError(w http.ResponseWriter, err error) {
 	if !ok {
 		refusal = api.Refuse(api.CodeNotReady, "%v", err)
 	}
-	if refusal.Code == CodeUnauthorized {
+	if refusal.Code == api.CodeUnauthorized {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	}
 	beginAnswer(w)
@@ -44,7 +45,7 @@ func writeError(w http.ResponseWriter, err error) {
 // beginAnswer starts the write deadline. The server has none of its own: a long
 // poll would outlast it, and net/http does not promise to extend one that has passed.
 func beginAnswer(w http.ResponseWriter) {
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTimeout))
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(remote.TransferTimeout))
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 }
@@ -52,11 +53,11 @@ func beginAnswer(w http.ResponseWriter) {
 func write(w http.ResponseWriter, asCBOR bool, value any) {
 	beginAnswer(w)
 	if asCBOR {
-		w.Header().Set("Content-Type", cborType)
+		w.Header().Set("Content-Type", remote.CBORType)
 		_, _ = w.Write(codec.Encode(value))
 		return
 	}
-	w.Header().Set("Content-Type", jsonType)
+	w.Header().Set("Content-Type", remote.JSONType)
 	_ = json.NewEncoder(w).Encode(value)
 }
 

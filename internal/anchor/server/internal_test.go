@@ -1,4 +1,4 @@
-package anchorhttp
+package server
 
 import (
 	"bytes"
@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -22,13 +21,15 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/keys"
 )
 
 func openServer(t *testing.T, c *anchortest.Chain, v chain.Verifier) *server {
-	authority, err := anchor.OpenAuthority(c.Genesis, c.Anchor, v, disk.NewMemory(), chain.TimeOf(time.Now()))
+	authority, err := authority.Open(c.Genesis, c.Anchor, v, disk.NewMemory(), chain.TimeOf(time.Now()))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -46,8 +47,8 @@ func (s *server) send(ctx context.Context, method, path, mediaType string, body 
 
 func (s *server) postAs(t *testing.T, voucher string, body io.Reader) int {
 	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/proofs", body)
-	request.Header.Set("Content-Type", cborType)
-	request.Header.Set(proverHeader, voucher)
+	request.Header.Set("Content-Type", remote.CBORType)
+	request.Header.Set(remote.ProverHeader, voucher)
 	answer := httptest.NewRecorder()
 	s.routes().ServeHTTP(answer, request)
 	return answer.Code
@@ -75,7 +76,9 @@ func TestASlowProofHoldsUpNoEpochAndNoReader(t *testing.T) {
 		log := anchor.NewLog(c.Genesis)
 		run := c.Run(log, log.Checkpoint(), 0, 1)
 		proved := make(chan int)
-		go func() { proved <- s.send(t.Context(), http.MethodPost, "/v1/proofs", cborType, codec.Encode(run)).Code }()
+		go func() {
+			proved <- s.send(t.Context(), http.MethodPost, "/v1/proofs", remote.CBORType, codec.Encode(run)).Code
+		}()
 
 		for i, path := range []string{"/v1/log?from=2&wait=1m", "/v1/log?from=3&wait=1m"} {
 			s.send(t.Context(), http.MethodGet, path, "", nil)
@@ -93,7 +96,7 @@ func TestAProofBeingCheckedIsLostToAHold(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := anchortest.New(4, 8, time.Hour)
 		s, log := openServer(t, c, slowVerifier{}), anchor.NewLog(c.Genesis)
-		time.AfterFunc(time.Second, func() { _ = s.setFaults(&Faults{HoldProofs: true}) })
+		time.AfterFunc(time.Second, func() { _ = s.setFaults(&remote.Faults{HoldProofs: true}) })
 		if _, err := s.prove(c.Run(log, log.Checkpoint(), 0, 1)); !errors.Is(err, errHeld) {
 			t.Errorf("got %v, want the proof held", err)
 		}
@@ -110,8 +113,8 @@ func TestBadProofsDoNotHoldUpAValidator(t *testing.T) {
 		bad := codec.Encode(run)
 		post := func(voucher string, body []byte) int { return s.postAs(t, voucher, bytes.NewReader(body)) }
 		// Nobody can take validator 0's seat with its name alone.
-		outsider, faulty := vouch(c.ID, c.Key(9), bad), vouch(c.ID, c.Key(1), bad)
-		for _, forged := range []string{"junk", c.Key(0).Public().String() + outsider[64:], vouch(chain.Hash{}, c.Key(0), bad)} {
+		outsider, faulty := remote.Vouch(c.ID, c.Key(9), bad), remote.Vouch(c.ID, c.Key(1), bad)
+		for _, forged := range []string{"junk", c.Key(0).Public().String() + outsider[64:], remote.Vouch(chain.Hash{}, c.Key(0), bad)} {
 			if code := post(forged, bad); code != http.StatusBadRequest {
 				t.Fatalf("the voucher %q got %d", forged, code)
 			}
@@ -122,14 +125,14 @@ func TestBadProofsDoNotHoldUpAValidator(t *testing.T) {
 		var flood sync.WaitGroup
 		defer flood.Wait()
 		for range 5 {
-			for _, voucher := range []string{"", outsider, faulty, vouch(c.ID, c.Key(2), bad)} {
+			for _, voucher := range []string{"", outsider, faulty, remote.Vouch(c.ID, c.Key(2), bad)} {
 				flood.Go(func() { post(voucher, bad) })
 			}
 		}
 		synctest.Wait()
 		// Each check takes a minute. Only validator 2's first bad proof is ahead.
 		began := time.Now()
-		if code := post(vouch(c.ID, c.Key(0), good), good); code != http.StatusOK || time.Since(began) != 2*time.Minute {
+		if code := post(remote.Vouch(c.ID, c.Key(0), good), good); code != http.StatusOK || time.Since(began) != 2*time.Minute {
 			t.Errorf("a good proof got %d after %s", code, time.Since(began))
 		}
 	})
@@ -141,28 +144,14 @@ func TestABrokenUploadDoesNotCostAValidatorItsSeat(t *testing.T) {
 	good := codec.Encode(c.Run(log, log.Checkpoint(), 0, 1))
 	cut := io.MultiReader(bytes.NewReader(good[:100]), iotest.ErrReader(io.ErrUnexpectedEOF))
 	for _, body := range []io.Reader{cut, strings.NewReader("another body")} {
-		if code := s.postAs(t, vouch(c.ID, c.Key(0), good), body); code != http.StatusBadRequest {
+		if code := s.postAs(t, remote.Vouch(c.ID, c.Key(0), good), body); code != http.StatusBadRequest {
 			t.Fatalf("got %d", code)
 		}
 	}
 	_ = s.public.waiting.Take(maxWaitingBytes)
-	if code := s.postAs(t, vouch(c.ID, c.Key(0), good), bytes.NewReader(good)); code != http.StatusOK {
+	if code := s.postAs(t, remote.Vouch(c.ID, c.Key(0), good), bytes.NewReader(good)); code != http.StatusOK {
 		t.Errorf("with the public desk full, the validator's next proof got %d", code)
 	}
-}
-
-func TestASilentTLSServerDoesNotKeepAConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		near, far := net.Pipe()
-		defer far.Close()
-		c := NewClient("https://anchor.test", chain.Key{})
-		c.http.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) { return near, nil }
-		go func() { _, _ = c.Status(t.Context()) }()
-		_ = far.SetDeadline(time.Now().Add(time.Hour))
-		if _, err := io.Copy(io.Discard, far); err != nil {
-			t.Errorf("the client never hung up: %v", err)
-		}
-	})
 }
 
 func TestReveal(t *testing.T) {
@@ -173,7 +162,7 @@ func TestReveal(t *testing.T) {
 		entries, visible int
 		lag, now, wait   time.Duration
 	}{
-		{entries: 0, wait: MaxWait},
+		{entries: 0, wait: remote.MaxWait},
 		{entries: 2, now: 10 * ms, visible: 2, wait: linger - 10*ms},
 		{entries: 3, now: 20 * ms, visible: 3, wait: 0},
 		{entries: 3, now: -time.Hour, visible: 3, wait: 0},
@@ -188,7 +177,9 @@ func TestReveal(t *testing.T) {
 
 func TestLimitsOnWaitingWork(t *testing.T) {
 	s := openServer(t, anchortest.New(1, 1, time.Hour), keys.Verifier{})
-	prove := func() int { return s.send(t.Context(), http.MethodPost, "/v1/proofs", jsonType, []byte("[]")).Code }
+	prove := func() int {
+		return s.send(t.Context(), http.MethodPost, "/v1/proofs", remote.JSONType, []byte("[]")).Code
+	}
 	_ = s.requests.Take(maxRequests)
 	tooMany := prove()
 	s.requests.Give(maxRequests)
@@ -208,12 +199,12 @@ func FuzzRequests(f *testing.F) {
 	log := anchor.NewLog(c.Genesis)
 	run := c.Run(log, log.Checkpoint(), 0, 2)
 	routes := [][3]string{
-		{http.MethodPost, "/v1/proofs", cborType}, {http.MethodPost, "/v1/proofs"},
+		{http.MethodPost, "/v1/proofs", remote.CBORType}, {http.MethodPost, "/v1/proofs"},
 		{http.MethodPost, "/v1/registrations"}, {http.MethodPut, "/v1/faults"},
 		{http.MethodGet, "/v1/log"}, {http.MethodGet, "/v1/head"},
 	}
 	f.Add(uint8(0), codec.Encode(run))
-	for i, value := range []any{run, []chain.Registration{c.Registration(2, 1, 0)}, Faults{Lag: map[chain.Key]time.Duration{{1}: 1}}} {
+	for i, value := range []any{run, []chain.Registration{c.Registration(2, 1, 0)}, remote.Faults{Lag: map[chain.Key]time.Duration{{1}: 1}}} {
 		body, _ := json.Marshal(value)
 		f.Add(uint8(i+1), body)
 	}

@@ -1,10 +1,11 @@
-package anchor
+package authority
 
 import (
 	"errors"
 	"fmt"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 )
 
 // MaxStakedKeys bounds the keys with stake, in the set or waiting outside it.
@@ -14,23 +15,17 @@ const MaxStakedKeys = 1 << 16
 // ErrNonce refuses a registration that is replayed or out of order.
 var ErrNonce = errors.New("wrong registration nonce")
 
-// A Standing is where a key's registrations have left it.
-type Standing struct {
-	Stake     chain.Stake `json:"stake"`
-	NextNonce uint64      `json:"next_nonce"`
-}
-
 // admissions decides which registrations may enter the log. Each one is judged
 // after all before it, so no prefix of the log gives an empty set.
 type admissions struct {
-	keys   map[chain.Key]Standing
+	keys   map[chain.Key]anchor.Standing
 	staked int
 }
 
 func newAdmissions(g *chain.Genesis) admissions {
-	a := admissions{keys: map[chain.Key]Standing{}}
+	a := admissions{keys: map[chain.Key]anchor.Standing{}}
 	for _, v := range g.Validators {
-		a.set(v.Key, Standing{Stake: v.Stake})
+		a.set(v.Key, anchor.Standing{Stake: v.Stake})
 	}
 	return a
 }
@@ -53,10 +48,10 @@ func (a *admissions) check(r *chain.Registration) error {
 }
 
 func (a *admissions) admit(r *chain.Registration) {
-	a.set(r.Key, Standing{Stake: r.Stake, NextNonce: r.Nonce + 1})
+	a.set(r.Key, anchor.Standing{Stake: r.Stake, NextNonce: r.Nonce + 1})
 }
 
-func (a *admissions) set(key chain.Key, now Standing) {
+func (a *admissions) set(key chain.Key, now anchor.Standing) {
 	if a.keys[key].Stake > 0 {
 		a.staked--
 	}

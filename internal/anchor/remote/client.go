@@ -1,4 +1,4 @@
-package anchorhttp
+package remote
 
 import (
 	"bytes"
@@ -29,7 +29,7 @@ const (
 )
 
 // A Client calls one anchor. It is safe for concurrent use and never retries.
-// A refusal comes back as a *view.Error. It checks no signature: pass entries
+// A refusal comes back as a *api.Error. It checks no signature: pass entries
 // and heads to an anchor.Log.
 type Client struct {
 	url    string
@@ -70,7 +70,7 @@ func (c *Client) AllEntries(ctx context.Context) (all []anchor.Entry, err error)
 }
 
 func (c *Client) entries(ctx context.Context, from uint64, wait time.Duration) ([]anchor.Entry, error) {
-	var answer page
+	var answer Page
 	path := fmt.Sprintf("/v1/log?from=%d&wait=%s&reader=%s", from, wait, c.reader)
 	err := c.do(ctx, call{path: path, timeout: 2 * pollWait, cbor: true}, &answer)
 	return answer.Entries, err
@@ -80,7 +80,7 @@ func (c *Client) entries(ctx context.Context, from uint64, wait time.Duration) (
 // so only ctx can tell it when to give up on a connection that died in silence.
 func (c *Client) Head(ctx context.Context, challenge chain.Hash) (head anchor.Head, err error) {
 	path := fmt.Sprintf("/v1/head?challenge=%s&reader=%s", challenge, c.reader)
-	err = c.do(ctx, call{path: path, timeout: MaxLag + transferTimeout}, &head)
+	err = c.do(ctx, call{path: path, timeout: MaxLag + TransferTimeout}, &head)
 	return head, err
 }
 
@@ -91,7 +91,7 @@ func (c *Client) Prove(ctx context.Context, run []chain.Certificate) error {
 
 // ProveAs is Prove under a key's name. A validator's proof waits behind no outsider's.
 func (c *Client) ProveAs(ctx context.Context, chainID chain.Hash, prover chain.Signer, run []chain.Certificate) error {
-	voucher := func(body []byte) string { return vouch(chainID, prover, body) }
+	voucher := func(body []byte) string { return Vouch(chainID, prover, body) }
 	return c.do(ctx, call{method: http.MethodPost, path: "/v1/proofs", body: run, cbor: true, voucher: voucher}, new(Checkpoint))
 }
 
@@ -138,7 +138,7 @@ func (c *Client) SetFaults(ctx context.Context, token string, faults Faults) err
 	return c.do(ctx, call{method: http.MethodPut, path: "/v1/faults", token: token, body: faults}, new(Faults))
 }
 
-// A call is a GET in JSON within transferTimeout, unless it says otherwise.
+// A call is a GET in JSON within TransferTimeout, unless it says otherwise.
 type call struct {
 	method, path, token string
 	body                any
@@ -149,7 +149,7 @@ type call struct {
 
 func (c *Client) do(ctx context.Context, call call, into any) error {
 	if call.timeout == 0 {
-		call.timeout = transferTimeout
+		call.timeout = TransferTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, call.timeout)
 	defer cancel()
@@ -165,9 +165,9 @@ func (c *Client) do(ctx context.Context, call call, into any) error {
 
 func (c *call) request(ctx context.Context, url string) (request *http.Request, err error) {
 	var body []byte
-	mediaType := jsonType
+	mediaType := JSONType
 	if c.cbor {
-		mediaType = cborType
+		mediaType = CBORType
 	}
 	if c.body != nil && c.cbor {
 		body = codec.Encode(c.body)
@@ -182,7 +182,7 @@ func (c *call) request(ctx context.Context, url string) (request *http.Request, 
 	request.Header.Set("Accept", mediaType)
 	request.Header.Set("Content-Type", mediaType)
 	if c.voucher != nil {
-		request.Header.Set(proverHeader, c.voucher(body))
+		request.Header.Set(ProverHeader, c.voucher(body))
 	}
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(c.token))
@@ -207,7 +207,7 @@ func (c *Client) exchange(request *http.Request, into any) error {
 		}
 		return errors.New(c.url + " answered " + response.Status)
 	}
-	if response.Header.Get("Content-Type") == cborType {
+	if response.Header.Get("Content-Type") == CBORType {
 		return codec.Decode(body, into)
 	}
 	return json.Unmarshal(body, into)

@@ -1,0 +1,12 @@
+package api
+
+// The error codes that the anchor adds to those of a node's API.
+const (
+	CodeUnauthorized    Code = "unauthorized"
+	CodeBadRegistration Code = "bad_registration"
+	CodeWrongNonce      Code = "wrong_nonce"
+	CodeBadProof        Code = "bad_proof"
+	CodeWrongFork       Code = "wrong_fork"
+	CodeProofsHeld      Code = "proofs_held"
+	CodeAheadOfLog      Code = "ahead_of_log"
+)

@@ -1,0 +1,27 @@
+package remote
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
+
+func TestASilentTLSServerDoesNotKeepAConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer far.Close()
+		c := NewClient("https://anchor.test", chain.Key{})
+		c.http.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) { return near, nil }
+		go func() { _, _ = c.Status(t.Context()) }()
+		_ = far.SetDeadline(time.Now().Add(time.Hour))
+		if _, err := io.Copy(io.Discard, far); err != nil {
+			t.Errorf("the client never hung up: %v", err)
+		}
+	})
+}

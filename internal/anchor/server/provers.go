@@ -1,0 +1,68 @@
+package server
+
+import (
+	"errors"
+	"strings"
+	"sync"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/keys"
+)
+
+// barTime is how long a validator waits with the public after it has sent a bad proof.
+const barTime = 10 * time.Minute
+
+type voucher struct {
+	remote.Voucher
+	// honored says that the body it names has arrived. Until then a failure may be the link's.
+	honored bool
+}
+
+func readVoucher(chainID chain.Hash, header string) (v voucher, err error) {
+	fields := strings.Fields(header)
+	if len(fields) != 3 || v.Prover.UnmarshalText([]byte(fields[0])) != nil || v.Body.UnmarshalText([]byte(fields[1])) != nil ||
+		v.Signature.UnmarshalText([]byte(fields[2])) != nil || !(keys.Verifier{}).Verify(v.Claim(chainID)) {
+		return v, api.Refuse(api.CodeBadRequest, "%s must hold a key, the body's SHA-256 and that key's signature for this chain", remote.ProverHeader)
+	}
+	return v, nil
+}
+
+// isValidator looks at the sets that can be signing now.
+func isValidator(a *authority.Authority, key chain.Key) bool {
+	log := a.Log()
+	return a.Standing(key) != anchor.Standing{} && (log.SetAt(log.Checkpoint().Cursor).Has(key) ||
+		log.SetAt(log.Overdue()).Has(key) || log.SetAt(log.Registrations()).Has(key))
+}
+
+// seats gives each validator one place at the validators' desk, so a faulty one can waste only one turn.
+type seats struct {
+	mu     sync.Mutex
+	taken  map[chain.Key]bool
+	barred map[chain.Key]time.Time
+}
+
+func (s *seats) take(key chain.Key) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.taken[key] || time.Since(s.barred[key]) < barTime {
+		return false
+	}
+	s.taken[key] = true
+	return true
+}
+
+// leave bars the prover if the outcome shows that its proof was bad, and not just late or cut off.
+func (s *seats) leave(v *voucher, outcome error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.taken, v.Prover)
+	if refusal, ok := errors.AsType[*api.Error](outcome); ok && v.honored &&
+		(refusal.Code == api.CodeBadProof || refusal.Code == api.CodeBadRequest || refusal.Code == api.CodeTooLarge) {
+		s.barred[v.Prover] = time.Now()
+	}
+}
