@@ -56,14 +56,13 @@ func (n *node) makeRoom(ctx context.Context, measure func() (replica.Disk, error
 }
 
 func (n *node) watchDisk(ctx context.Context) error {
-	for {
+	for ctx.Err() == nil {
 		disk, err := n.measureDisk()
 		if err != nil {
 			return err
 		}
 		n.loop.post(func() { n.loop.replica.SetDisk(disk) })
-		if wait.For(ctx, measureDiskEvery) != nil {
-			return nil
-		}
+		_ = wait.For(ctx, measureDiskEvery)
 	}
+	return nil
 }

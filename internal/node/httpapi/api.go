@@ -12,6 +12,8 @@ import (
 	"net/http/httptest"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
@@ -65,6 +67,8 @@ type server struct {
 	lookups, payments, blocks, reports, feeds, scrapes, probes *lane
 	waiters, streams, uploads, downloads                       *intake.Quota
 
+	// sweeps spaces out the walks of what is pending, in case the pool really holds it all.
+	sweeps    rate.Sometimes
 	encodings *cache
 	last      lastOverview
 }
@@ -128,6 +132,7 @@ func newServer(ctx context.Context, cfg Config) *server {
 		streams:   intake.NewQuota(int64(limits.Streams), "event streams"),
 		uploads:   intake.NewQuota(limits.UploadBytes, "bytes of posted payments"),
 		downloads: intake.NewQuota(limits.DownloadBytes, "bytes of answers being sent"),
+		sweeps:    rate.Sometimes{Interval: time.Second},
 		encodings: newCache(cacheBytes),
 	}
 	if cfg.History == nil {

@@ -37,7 +37,8 @@ func TestAnEventSourceSurvivesARestart(t *testing.T) {
 		request := must.Get(http.NewRequest(http.MethodGet, server.URL+"/v1/events", nil))
 		request.Header.Set("Accept", eventsType)
 		request.Header.Set("Last-Event-ID", "from-before-the-restart")
-		response := must.Get(server.Client().Do(request))
+		response, err := server.Client().Do(request)
+		must.Do(err)
 		defer response.Body.Close()
 		if response.StatusCode != http.StatusOK || response.Header.Get("Content-Type") != eventsType || response.Header.Get("X-Accel-Buffering") != "no" {
 			t.Fatalf("got %d %v", response.StatusCode, response.Header)

@@ -126,7 +126,7 @@ func (s *server) submit(texts [][]byte) []api.Outcome {
 			continue
 		}
 		p := &payments[i]
-		receipt, err := s.History.Admit(p, claims[n].Digest, func() error {
+		receipt, err := s.admit(p, claims[n].Digest, func() error {
 			if err := s.checkPayment(p, now); err != nil {
 				return err
 			}
