@@ -1,63 +1,60 @@
 package chain
 
 import (
-	"cmp"
-	"encoding/binary"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 )
 
-// A Rota is the order in which validators propose at one height.
+const (
+	// lap is how many turns in a row go to different validators, so that a large one
+	// which is down costs one round. After it all are drawn from again: were turns dealt
+	// out until everyone had had one, many small seats would have them all at the end.
+	lap = 4
+	// rotaTurns is so long that a rota with no honest turn has a chance below 3^-64.
+	rotaTurns = 16 * lap
+)
+
+// A Rota is the order of turns at one height. A validator may have several, or none.
 type Rota []Key
 
 // Proposer returns who proposes in a round.
 func (r Rota) Proposer(round Round) Key { return r[int(uint64(round)%uint64(len(r)))] }
 
-// Rota draws the proposers by weighted rendezvous hashing: each validator draws
-// an exponential wait and divides it by its stake. So each leads in proportion
-// to its stake, and a change to one stake moves only that validator.
-func (s *Set) Rota(fork Fork, height Height) Rota {
-	seed := Digest("kestrel/rota/v1", nil, uint64(fork), uint64(height))
-	type draw struct {
-		index int
-		wait  uint64
-	}
-	draws := make([]draw, len(s.members))
-	for i, v := range s.members {
-		draws[i] = draw{i, negativeLog2(mix(binary.BigEndian.Uint64(seed[:]) ^ binary.BigEndian.Uint64(v.Key[:])))}
-	}
-	slices.SortFunc(draws, func(a, b draw) int {
-		aHigh, aLow := bits.Mul64(a.wait, uint64(s.members[b.index].Stake))
-		bHigh, bLow := bits.Mul64(b.wait, uint64(s.members[a.index].Stake))
-		return cmp.Or(cmp.Compare(aHigh, bHigh), cmp.Compare(aLow, bLow), cmp.Compare(a.index, b.index))
-	})
-	rota := make(Rota, len(draws))
-	for i, d := range draws {
-		rota[i] = s.members[d.index].Key
+// Rota is the draw with no seed but the fork.
+func (s *Set) Rota(fork Fork, height Height) Rota { return s.Draw(Hash{byte(fork)}, height) }
+
+// Draw deals the turns at a height, each in proportion to stake. Only the stakes and the
+// seed decide, so the seed must have been unknown when the keys and stakes were chosen.
+func (s *Set) Draw(seed Hash, height Height) Rota {
+	dice := rand.NewChaCha8(Digest("kestrel/rota/v2", []Hash{seed}, uint64(height)))
+	rota := make(Rota, 0, rotaTurns)
+	var drawn []int
+	for len(rota) < rotaTurns {
+		if len(drawn) == min(lap, s.Len()) {
+			drawn = drawn[:0]
+		}
+		i := s.drawWithout(drawn, dice.Uint64())
+		at, _ := slices.BinarySearch(drawn, i)
+		drawn, rota = slices.Insert(drawn, at, i), append(rota, s.members[i].Key)
 	}
 	return rota
 }
 
-// mix is the SplitMix64 finalizer.
-func mix(x uint64) uint64 {
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
-}
-
-// negativeLog2 returns -log2(x / 2^64) in fixed point. Floating point could
-// round differently on another processor and so pick another proposer.
-func negativeLog2(x uint64) uint64 {
-	const fractionBits = 24
-	x |= 1
-	zeros := bits.LeadingZeros64(x)
-	mantissa := x << zeros
-	var fraction uint64
-	for range fractionBits {
-		mantissa, _ = bits.Mul64(mantissa, mantissa)
-		top := mantissa >> 63
-		fraction = fraction<<1 | top
-		mantissa <<= 1 - top
+// drawWithout lays the stakes end to end, leaves out those at some rising indexes,
+// and returns whose is at the fraction chance/2^64 of the way.
+func (s *Set) drawWithout(skipped []int, chance uint64) int {
+	left := s.total
+	for _, i := range skipped {
+		left -= s.members[i].Stake
 	}
-	return uint64(zeros+1)<<fractionBits - fraction
+	offset, _ := bits.Mul64(chance, uint64(left))
+	point := Stake(offset)
+	for _, i := range skipped {
+		if point >= s.ends[i]-s.members[i].Stake {
+			point += s.members[i].Stake
+		}
+	}
+	i, _ := slices.BinarySearch(s.ends, point+1)
+	return i
 }

@@ -23,8 +23,10 @@ type Validator struct {
 type Set struct {
 	members []Validator
 	index   map[Key]int
-	total   Stake
-	hash    Hash
+	// ends has the stake up to and including each member's.
+	ends  []Stake
+	total Stake
+	hash  Hash
 }
 
 // NewSet picks the limit largest stakes, with ties going to the lower key.
@@ -41,6 +43,7 @@ func NewSet(candidates []Validator, limit int) *Set {
 	for i, v := range s.members {
 		s.index[v.Key] = i
 		s.total += v.Stake
+		s.ends = append(s.ends, s.total)
 		s.hash = Digest("kestrel/set/v1", []Hash{s.hash, Hash(v.Key)}, uint64(v.Stake))
 	}
 	return s

@@ -67,7 +67,7 @@ func TestEachValidatorLeadsInProportionToItsStake(t *testing.T) {
 	} {
 		led := map[chain.Key]float64{}
 		for height := range chain.Height(rotaHeights) {
-			led[set.Rota(0, height).Proposer(0)]++
+			led[set.Draw(chain.Hash{}, height).Proposer(0)]++
 		}
 		for _, v := range set.Members() {
 			share := float64(v.Stake) / float64(set.Total())
@@ -78,10 +78,10 @@ func TestEachValidatorLeadsInProportionToItsStake(t *testing.T) {
 	}
 }
 
-func TestEveryValidatorGetsARoundBeforeAnyGetsTwo(t *testing.T) {
+func TestTheFourTurnsOfALapGoToDifferentValidators(t *testing.T) {
 	set := setOf(1_000_000, 5, 5, 1)
 	for height := range chain.Height(100) {
-		rota, seen := set.Rota(3, height), map[chain.Key]bool{}
+		rota, seen := set.Draw(chain.Hash{3}, height), map[chain.Key]bool{}
 		for round := range chain.Round(4) {
 			seen[rota.Proposer(math.MaxUint32-round)] = true
 		}
@@ -91,39 +91,36 @@ func TestEveryValidatorGetsARoundBeforeAnyGetsTwo(t *testing.T) {
 	}
 }
 
-func TestAChangeOfStakeMovesOnlyThatValidator(t *testing.T) {
-	stakes := slices.Repeat([]chain.Stake{100}, 10)
-	before := setOf(stakes...)
-	stakes[7] = 105
-	after, changed := setOf(stakes...), validatorKey(7).Public()
-	others := func(r chain.Rota) chain.Rota {
-		return slices.DeleteFunc(slices.Clone(r), func(k chain.Key) bool { return k == changed })
+func TestSplittingAStakeIntoManySeatsBuysNoLongRun(t *testing.T) {
+	// Four validators hold 70%, and 300 seats the rest.
+	set := setOf(append(slices.Repeat([]chain.Stake{175}, 4), slices.Repeat([]chain.Stake{1}, 300)...)...)
+	for height := range chain.Height(2000) {
+		rota, run := set.Draw(chain.Hash{}, height), 0
+		for round := range chain.Round(set.Len()) {
+			if i, _ := set.Index(rota.Proposer(round)); set.At(i).Stake > 1 {
+				run = 0
+			} else if run++; run > 16 {
+				t.Fatalf("at height %d the small seats have %d rounds in a row", height, run)
+			}
+		}
 	}
-	moved, sameOnNextFork := 0, 0
+}
+
+func TestAnotherSeedGivesAnotherDraw(t *testing.T) {
+	set, same := setOf(slices.Repeat([]chain.Stake{100}, 10)...), 0
 	for height := range chain.Height(rotaHeights) {
-		was, is := before.Rota(0, height), after.Rota(0, height)
-		if !slices.Equal(others(was), others(is)) {
-			t.Fatalf("at height %d the others changed order", height)
-		}
-		if was[0] != is[0] {
-			moved++
-		}
-		if was[0] == before.Rota(1, height)[0] {
-			sameOnNextFork++
+		if set.Draw(chain.Hash{1}, height)[0] == set.Draw(chain.Hash{2}, height)[0] {
+			same++
 		}
 	}
-	// Its share rises from 10% to 10.45%.
-	if moved == 0 || moved > rotaHeights/100 {
-		t.Errorf("%d of %d heights changed proposer", moved, rotaHeights)
-	}
-	if sameOnNextFork > rotaHeights/8 {
-		t.Errorf("%d of %d heights keep their proposer on the next fork", sameOnNextFork, rotaHeights)
+	if same > rotaHeights/8 {
+		t.Errorf("%d of %d heights keep their proposer", same, rotaHeights)
 	}
 }
 
 func BenchmarkRotaOf500(b *testing.B) {
 	set := setOf(slices.Repeat([]chain.Stake{100}, 500)...)
 	for height := chain.Height(0); b.Loop(); height++ {
-		set.Rota(0, height)
+		set.Draw(chain.Hash{}, height)
 	}
 }

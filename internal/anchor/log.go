@@ -37,7 +37,11 @@ type epochStart struct {
 	postedBefore uint64
 }
 
-type forkTerms struct{ base, block chain.Header }
+type forkTerms struct {
+	base, block chain.Header
+	// seed is the hash of the entry that opened the fork, which covers the anchor's signature.
+	seed chain.Hash
+}
 
 // NewLog returns the empty log of a chain.
 func NewLog(g *chain.Genesis) *Log {
@@ -102,11 +106,11 @@ func (l *Log) fold(entries []Entry) {
 	for _, e := range entries {
 		switch {
 		case e.Registration != nil:
-			l.post(e.Registration, e.Registration.Digest(l.chainID), l.Epoch().Number+1)
+			l.post(e.Registration, e.Registration.Digest(l.chainID), e.Hash(l.chainID), l.Epoch().Number+1)
 		case e.Proof != nil:
 			l.anchored = append(l.anchored, *e.Proof)
 		default:
-			l.startEpoch(*e.Epoch)
+			l.startEpoch(*e.Epoch, e.Hash(l.chainID))
 		}
 	}
 	l.entries = append(l.entries, entries...)
@@ -115,7 +119,10 @@ func (l *Log) fold(entries []Entry) {
 
 // startEpoch is the fork rule. The fork rises only when a registration newly
 // becomes overdue, so a fork block that is slow to be signed keeps its terms.
-func (l *Log) startEpoch(epoch Epoch) {
+func (l *Log) startEpoch(epoch Epoch, seed chain.Hash) {
+	if epoch.Number == 0 {
+		l.forks[0].seed = seed
+	}
 	l.epochs = append(l.epochs, epochStart{Epoch: epoch, postedBefore: l.Registrations()})
 	base, cutoff := l.Checkpoint(), l.Overdue()
 	if cutoff <= max(base.Cursor, l.forks[l.Fork()].block.Cursor) {
@@ -123,7 +130,7 @@ func (l *Log) startEpoch(epoch Epoch) {
 	}
 	block := l.child(base, cutoff, cutoff)
 	block.Fork, block.Carrying = l.Fork()+1, true
-	l.forks = append(l.forks, forkTerms{base: base, block: block})
+	l.forks = append(l.forks, forkTerms{base: base, block: block, seed: seed})
 }
 
 // ChainID returns the ID of the log's chain.

@@ -33,6 +33,8 @@ type posted struct {
 	*chain.Registration
 	cursorHash chain.Hash
 	dueEpoch   uint64
+	// seed is the hash of its entry, which covers the anchor's signature.
+	seed chain.Hash
 	// replaces is the key's record before this one, or 0.
 	replaces int
 }
@@ -50,11 +52,12 @@ func newRegistry(g *chain.Genesis) registry {
 	return r
 }
 
-func (r *registry) post(registration *chain.Registration, digest chain.Hash, dueEpoch uint64) {
+func (r *registry) post(registration *chain.Registration, digest, seed chain.Hash, dueEpoch uint64) {
 	r.posted = append(r.posted, posted{
 		Registration: registration,
 		cursorHash:   chain.Digest("kestrel/cursor/v1", []chain.Hash{r.CursorHash(r.Registrations()), digest}),
 		dueEpoch:     dueEpoch,
+		seed:         seed,
 		replaces:     r.latest[registration.Key],
 	})
 	r.latest[registration.Key] = len(r.founders) + len(r.posted)

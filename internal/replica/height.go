@@ -12,6 +12,8 @@ type height struct {
 	set       *chain.Set
 	// rotas are for this height and the next ones, as far as this set can tell.
 	rotas [heightsStreamed]chain.Rota
+	// unseeded means that the height began before the anchor's first entry was read, so no rota is kept.
+	unseeded bool
 	// roundBegan is when this node entered the present round.
 	roundBegan chain.Time
 	due        chain.Time
@@ -39,6 +41,11 @@ type height struct {
 	// accused has each witness and suspect checked, and with no witness each one proven.
 	accused   map[[2]chain.Key]bool
 	pullRound request
+	// showing has the peers whose prevote quorum is being checked, or was bad.
+	showing map[chain.Key]bool
+	// This node last sent its own to the proposer of lockShownFor.
+	lockShownFor chain.Round
+	lockShownAt  chain.Time
 }
 
 func (h *height) round() chain.Round {
@@ -46,6 +53,13 @@ func (h *height) round() chain.Round {
 		return 0
 	}
 	return h.machine.Round()
+}
+
+func (h *height) wish() chain.Round {
+	if h.machine == nil {
+		return 0
+	}
+	return h.machine.Wish()
 }
 
 func (h *height) validRank() uint64 {
@@ -57,8 +71,8 @@ func (h *height) validRank() uint64 {
 
 func (r *Replica) rotaAt(number chain.Height) chain.Rota {
 	rota := &r.height.rotas[number-r.height.number]
-	if *rota == nil {
-		*rota = r.height.set.Rota(r.fork, number)
+	if *rota == nil || r.height.unseeded {
+		*rota = r.anchor.Rota(r.fork, r.height.setCursor, number)
 	}
 	return *rota
 }
@@ -69,8 +83,9 @@ func (r *Replica) proposerOf(round chain.Round) chain.Key {
 
 func (r *Replica) enterHeight() {
 	h := &height{
-		number: r.head.Height + 1, setCursor: r.head.Cursor, due: r.dueTime(), roundBegan: r.now,
+		number: r.head.Height + 1, setCursor: r.head.Cursor, due: r.dueTime(), roundBegan: r.now, unseeded: r.anchor.Len() == 0,
 		candidates: map[chain.Hash]chain.Header{}, certifying: map[chain.Ballot]bool{}, accused: map[[2]chain.Key]bool{},
+		showing: map[chain.Key]bool{},
 	}
 	forking := r.head.Fork < r.fork
 	if forking {
@@ -87,11 +102,12 @@ func (r *Replica) enterHeight() {
 		h.machine.Resume(r.record.Last, r.record.Lock)
 	}
 	r.height = h
-	r.carry.stale = true
+	r.carryChanged()
 	r.dropOldOffers()
 	r.dropOldParts()
 	r.markSeenRegistrations()
 	for _, p := range r.connected {
+		r.hearStatus(p)
 		early := p.early
 		p.early = nil
 		for _, vote := range early {
@@ -124,7 +140,7 @@ func (r *Replica) runHeight() {
 	h := r.height
 	r.certifyQuorums()
 	if h.machine == nil {
-		if !h.resent && r.start.fresh && h.set.Has(r.self) {
+		if !h.resent && r.anchorIsFresh() && h.set.Has(r.self) {
 			h.resent = true
 			r.castVote(func() (chain.Vote, error) { return r.signer.SignForkBlock(h.forkBlock) })
 		}
@@ -149,7 +165,9 @@ func (r *Replica) runHeight() {
 	if h.round() != round {
 		r.leaveRound(round)
 	}
-	if voting {
+	r.tellWish(ballots)
+	r.showLock()
+	if voting && r.proposerOf(h.round()) == r.self && r.knowsLocks() {
 		r.propose()
 	}
 	r.pullRound()
@@ -164,7 +182,9 @@ func (r *Replica) leaveRound(round chain.Round) {
 	h.tipRefused = h.tipRefused || (o != nil && o.proposal.Header.Tip != r.head.Tip)
 	h.roundBegan, r.wake = r.now, r.now
 	r.cfg.Pool.Proposed(nil)
-	if next := r.firstUp(h.number+1, 0); next == r.firstUp(h.number, h.round()) {
+	standIn := r.firstUp(h.number, h.round())
+	r.cfg.Pool.Resend(r.slotOf(standIn, h.number)) // it may have had an earlier round, and dropped them then
+	if next := r.firstUp(h.number+1, 0); next == standIn {
 		r.cfg.Pool.Resend(r.slotOf(next, h.number+1)) // it drops all offers when it builds as a stand-in
 	}
 	r.dropOldOffers()

@@ -5,6 +5,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/overlay"
 )
 
 const (
@@ -25,15 +26,20 @@ type links struct {
 	connected chain.Time
 	told      wire.Status
 	toldAt    chain.Time
+	overlay   *overlay.Overlay
+	pings     pings
 }
 
 func (r *Replica) keepLinks() {
 	r.connectAhead()
+	stalled := r.reached(r.height.due.Add(stalledHeartbeat))
+	r.dropIndirect(r.links.overlay.Tick(r.now, stalled || r.height.round() > 0))
+	r.ping()
 	period, told := quietHeartbeat, &r.links.told
 	switch {
 	case told.Voting != r.freeToSign() || told.Fork != r.fork || (r.carrying() && told.Held != r.held()):
 		period = r.paced(newsHeartbeat, heartbeatGap/4)
-	case r.voting() && r.reached(r.height.due.Add(stalledHeartbeat)):
+	case r.voting() && stalled:
 		period = r.paced(stalledHeartbeat, heartbeatGap)
 	}
 	if r.every(&r.links.toldAt, min(period, quietHeartbeat)) {
@@ -56,8 +62,10 @@ func (r *Replica) connectAhead() {
 	}
 	r.links.cursors, r.links.wanted = cursors, map[chain.Key]bool{}
 	var peers []chain.Validator
+	member := false
 	for _, cursor := range cursors {
 		for _, v := range r.anchor.SetAt(cursor).Members() {
+			member = member || v.Key == r.self
 			if v.Key != r.self && !r.links.wanted[v.Key] {
 				r.links.wanted[v.Key] = true
 				peers = append(peers, v)
@@ -65,6 +73,7 @@ func (r *Replica) connectAhead() {
 		}
 	}
 	r.cfg.Env.Connect(peers)
+	r.dropIndirect(r.links.overlay.Want(r.now, peers, member))
 }
 
 // heartbeat re-sends this height's latest votes, since a link may have lost them.
@@ -82,9 +91,9 @@ func (r *Replica) broadcast(m *wire.Message) {
 
 func (r *Replica) wireStatus() *wire.Status {
 	return &wire.Status{
-		Fork: r.fork, Height: r.head.Height, Valid: r.height.validRank(),
+		Fork: r.fork, Height: r.head.Height, Wish: r.height.wish(), Valid: r.height.validRank(),
 		Entries: r.anchor.Len(), Registrations: r.anchor.Registrations(),
 		Oldest: r.oldest.Tip.Seq + 1, Held: r.held(), Snapshots: r.cfg.Books.Snapshots(),
-		Voting: r.freeToSign(), Salvaging: r.fallback.active,
+		Voting: r.freeToSign(),
 	}
 }

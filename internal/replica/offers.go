@@ -123,7 +123,7 @@ func (r *Replica) expectedProposer(p *wire.Proposal) (chain.Key, bool) {
 		return r.proposerOf(p.Round), true
 	case header.Height == h.number+1 && p.Round <= roundsAhead:
 		if parent, ok := h.candidates[header.Parent]; ok {
-			return r.anchor.SetAt(parent.Cursor).Rota(r.fork, header.Height).Proposer(p.Round), true
+			return r.anchor.Rota(r.fork, parent.Cursor, header.Height).Proposer(p.Round), true
 		}
 	}
 	return chain.Key{}, false

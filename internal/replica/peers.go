@@ -40,7 +40,10 @@ type peer struct {
 }
 
 // PeerUp notes a new link.
-func (r *Replica) PeerUp(key chain.Key) { r.peerUp(key, false) }
+func (r *Replica) PeerUp(key chain.Key) {
+	r.links.overlay.LinkUp(key)
+	r.peerUp(key, false)
+}
 
 // PeerUpIndirect notes a peer whose small messages travel through others. It counts for presence
 // and statuses, but is never pulled from or made a relay. Either call may follow the other.
@@ -60,6 +63,7 @@ func (r *Replica) peerUp(key chain.Key, indirect bool) {
 
 // PeerDown notes a lost link.
 func (r *Replica) PeerDown(key chain.Key) {
+	r.links.overlay.LinkDown(r.now, key)
 	p := r.peers[key]
 	if p == nil {
 		return

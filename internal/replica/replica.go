@@ -131,7 +131,12 @@ func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 	}
 	if m.Status != nil {
 		p.noteStatus(*m.Status)
+		r.hearStatus(p)
 	}
+	if m.Envelope != nil {
+		r.onEnvelope(p, m.Envelope)
+	}
+	r.onPing(p, m)
 	if m.Report != nil {
 		r.onReport(p, *m.Report)
 	}

@@ -11,4 +11,5 @@ import (
 func (r *Replica) openTransfers() {
 	r.offers, r.peers, r.parts = map[chain.Position]*offer{}, map[chain.Key]*peer{}, map[partName]*part{}
 	r.dice = rand.NewPCG(binary.BigEndian.Uint64(r.cfg.Challenge[:]), 0)
+	r.openOverlay()
 }

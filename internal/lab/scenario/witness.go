@@ -103,10 +103,10 @@ func signedVotes(sightings []sighting, log *anchor.Log) (votes []check.SeenVote)
 	proposers := map[chain.Signature]chain.Key{}
 	for _, s := range sightings {
 		seen := check.SeenVote{Signer: s.sender, Vote: s.vote}
-		if s.vote.Step == chain.Propose && s.setCursor <= log.Registrations() {
+		if s.vote.Step == chain.Propose && s.setCursor <= log.Registrations() && s.vote.Fork <= log.Fork() {
 			proposer, known := proposers[s.vote.Signature]
 			if !known {
-				proposer = log.SetAt(s.setCursor).Rota(s.vote.Fork, s.vote.Height).Proposer(s.vote.Round)
+				proposer = log.Rota(s.vote.Fork, s.setCursor, s.vote.Height).Proposer(s.vote.Round)
 				proposers[s.vote.Signature] = proposer
 			}
 			if proposer != s.sender && known {

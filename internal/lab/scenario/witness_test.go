@@ -17,7 +17,7 @@ func TestEverySignatureIsPutDownToItsSigner(t *testing.T) {
 		private[key.Public()] = key
 		genesis.Validators = append(genesis.Validators, chain.Validator{Key: key.Public(), Stake: 1})
 	}
-	chainID, rota := genesis.ChainID(), genesis.Set().Rota(0, 1)
+	chainID, rota := genesis.ChainID(), anchor.NewLog(genesis).Rota(0, 0, 1)
 	propose := func(parent byte) *wire.Message {
 		p := &wire.Proposal{Header: chain.Header{Height: 1, Parent: chain.Hash{parent}}}
 		p.Signature = private[rota[0]].Sign(p.Vote().Digest(chainID))

@@ -123,6 +123,9 @@ func (s *stage) Batch(tip chain.BatchRef) *chain.Batch {
 func (s *stage) recruit() {
 	w := s.w
 	parent, spread := w.model.checkpoint(), w.dice.chance(0.5)
+	if w.anchor.authority == nil {
+		return
+	}
 	parent.Fork, parent.Height = w.model.fork()+1, parent.Height+1
 	for _, n := range w.nodes[len(w.nodes)-w.plan.recruits:] {
 		if !n.unborn || n.byzantine || isMember(n) {
@@ -145,5 +148,6 @@ func (s *stage) recruit() {
 
 // rotaAfter is the draw for the block after parent, as far as anyone can know it now.
 func (w *world) rotaAfter(parent chain.Header, set *chain.Set) chain.Rota {
-	return set.Rota(parent.Fork, parent.Height+1)
+	log := w.anchor.authority.Log()
+	return set.Draw(log.Seed(min(parent.Fork, log.Fork()), parent.Cursor), parent.Height+1)
 }

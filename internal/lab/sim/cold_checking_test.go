@@ -15,21 +15,24 @@ func TestColdNodesDoNotWaitOutABatchTheyCannotExecute(t *testing.T) {
 	for _, inline := range []bool{false, true} {
 		t.Run(map[bool]string{false: "control, no body", true: "body inline"}[inline], func(t *testing.T) {
 			shape := func(p *plan) { p.spares, p.lateSpares, p.extraWallets, p.paymentGap = 3, 3, 4000, 100*time.Millisecond }
-			once(t, 0, shape, func(w *world) {
+			onceSuited(t, shape, func(w *world) (suited bool) {
 				w.commitBlocks(24)
 				old, joiners := w.nodes[:4], w.nodes[4:]
 				release := w.holdProofs()
 				w.commitBlocks(20)
 				each(joiners, func(n *node) { w.register(n.key, usualStake) })
-				var leader *node
 				var orphan *batchState
-				for { // any checkpoint will do at which an old validator is first, and the first orphan is not empty
+				for { // any checkpoint will do at which the first orphan is not empty
 					next := w.model.checkpoint().Height + 1
-					leader, orphan = w.nodeOf(w.members.latest().Rota(1, next+1)[0]), w.model.batch(w.model.decided[slot{0, next}].Tip.ID)
-					if !leader.unborn && orphan.header.Count > 0 {
+					if orphan = w.model.batch(w.model.decided[slot{0, next}].Tip.ID); orphan.header.Count > 0 {
 						break
 					}
 					w.must(w.proveThrough(old[0], next))
+				}
+				w.awaitReset()
+				leader := w.nodeOf(w.rota(1, w.model.checkpoint().Height+2)[0])
+				if leader.unborn {
+					return false
 				}
 				z := w.takeOver([]*node{leader}, func() bool { return false })
 				w.drop(func(from, to *node, m *wire.Message) bool {
@@ -39,7 +42,6 @@ func TestColdNodesDoNotWaitOutABatchTheyCannotExecute(t *testing.T) {
 					}
 					return from == leader && !z.allowed[m] && m.Proposal != nil && m.Proposal.Header.Fork == 1
 				})
-				w.awaitReset()
 				release()
 				began := w.now
 				each(joiners, (*node).start)
@@ -58,6 +60,7 @@ func TestColdNodesDoNotWaitOutABatchTheyCannotExecute(t *testing.T) {
 				if wait := w.now.Sub(began); wait > commitLimit {
 					t.Errorf("the first block after the fork block took %s", wait)
 				}
+				return true
 			})
 		})
 	}

@@ -28,14 +28,14 @@ func TestDrippedShardsDoNotBlockThePull(t *testing.T) {
 			once(t, 0, shape, func(w *world) {
 				w.commitBlocks(2)
 				set, height := w.members.latest(), w.model.head().Height+2
-				z := w.takeOver([]*node{w.nodeOf(set.Rota(0, height)[0])}, func() bool { return w.model.head().Height+1 >= height })
+				z := w.takeOver([]*node{w.nodeOf(w.rota(0, height)[0])}, func() bool { return w.model.head().Height+1 >= height })
 				leader := z.nodes[0]
 				w.commitBlocks(1)
 				w.runFor(500 * time.Millisecond)
 
 				// The starved are the honest nodes that come last in the next height's draw.
 				var starved, fed []*node
-				for _, key := range slices.Backward(set.Rota(0, height+1)) {
+				for _, key := range slices.Backward(w.byFirstTurn(0, height+1)) {
 					if n := w.nodeOf(key); n.byzantine {
 					} else if len(starved) < set.Len()-(2*set.Len()/3+1) {
 						starved = append(starved, n)

@@ -1,5 +1,3 @@
-//go:build findings
-
 package sim
 
 import (
@@ -17,7 +15,7 @@ import (
 // Algorithm 1 always waits timeoutPrecommit, so that the next proposer learns of any lock. Here over a third of
 // nil precommits ends the round at once, and the proposer re-proposes the lock before last. Those who have just
 // locked refuse it, the faulty validator completes its prevote quorum for a few others only, and so on.
-func TestFindingHiddenLocksHaltTheChain(t *testing.T) {
+func TestHiddenLocksHaltTheChain(t *testing.T) {
 	for _, c := range []struct {
 		validators, faulty int
 		watch              time.Duration
@@ -41,7 +39,7 @@ func TestFindingHiddenLocksHaltTheChain(t *testing.T) {
 
 func hideLocks(w *world, height chain.Height, faulty int) {
 	set := w.members.latest()
-	rota := set.Rota(0, height)
+	rota := w.rota(0, height)
 	bad := []*node{w.nodeOf(rota[0])}
 	for i := range faulty - 1 {
 		bad = append(bad, w.nodeOf(rota[2+i]))

@@ -110,7 +110,7 @@ func TestPrevoteQuorumShownToOneNodeRoundAfterRound(t *testing.T) {
 			return m.Valid != nil || (m.Proposal != nil && m.Proposal.Evidence != nil)
 		})
 		w.runFor(40 * time.Second)
-		w.expect(highest >= 2, "no height got past round %d", highest)
+		w.within(10*time.Minute, "a height gets past round 1", func() bool { return highest >= 2 })
 		heal()
 		w.demandProgress(payments)
 	})
@@ -123,7 +123,7 @@ func TestLockHoldsAgainstARivalProposalAfterAHiddenCommit(t *testing.T) {
 		w.model.outcomesOnly = true
 		w.untilHealed(w.holdProofs())
 		liar := forger{w.adversary, w.nodesWhere(func(n *node) bool { return n.byzantine })[0].process}
-		for w.commitBlocks(1); w.members.latest().Rota(0, w.model.head().Height+1).Proposer(1) != liar.p.id; {
+		for w.commitBlocks(1); w.rota(0, w.model.head().Height+1).Proposer(1) != liar.p.id; {
 			w.commitBlocks(1)
 		}
 		w.runFor(200 * time.Millisecond)
@@ -171,7 +171,7 @@ func TestLongOutageAndThenDeadProposersInARow(t *testing.T) {
 				heal := outage(w)
 				w.runFor(10 * time.Minute)
 				status := w.nodes[0].process.replica.Status()
-				rota := w.members.latest().Rota(0, status.HeadHeight+1)
+				rota := w.rota(0, status.HeadHeight+1)
 				for i := range chain.Round(3) {
 					w.byKey[rota.Proposer(status.Round+1+i)][0].cutPower()
 				}

@@ -1,5 +1,3 @@
-//go:build findings
-
 package sim
 
 import (
@@ -17,7 +15,7 @@ import (
 // Algorithm 1 assumes gossip: what one honest node counts, all soon count. Here a precommit goes only to whom
 // its sender likes. Those it is shown to leave the round without precommitting, so the rest can't leave until
 // the first ones time out in the next round and prevote nil. That round is then lost, and the trick repeats.
-func TestFindingRoundSkewHaltsTheChain(t *testing.T) {
+func TestRoundSkewHaltsTheChain(t *testing.T) {
 	for _, c := range []struct {
 		validators, faulty int
 		latency, watch     time.Duration
@@ -50,7 +48,7 @@ func TestFindingRoundSkewHaltsTheChain(t *testing.T) {
 // skewRounds corrupts the first proposer of a height, and faulty-1 others.
 func skewRounds(w *world, height chain.Height, faulty int) {
 	set := w.members.latest()
-	rota := set.Rota(0, height)
+	rota := w.rota(0, height)
 	bad := []*node{w.nodeOf(rota[0])}
 	bad = append(bad, w.nodesWhere(func(n *node) bool { return n != bad[0] })[:faulty-1]...)
 	z := w.takeOver(bad, func() bool { return w.model.head().Height+1 >= height })

@@ -26,9 +26,9 @@ func anyTurn(turn) bool { return true }
 func (w *world) awaitTurn(suits func(turn) bool) turn {
 	for {
 		w.commitBlocks(1)
-		head, set, grid := w.model.head(), w.members.latest(), chain.Time(w.plan.blockInterval.Milliseconds())
+		head, grid := w.model.head(), chain.Time(w.plan.blockInterval.Milliseconds())
 		leader := func(ahead chain.Height, round chain.Round) *node {
-			return w.byKey[set.Rota(head.Fork, head.Height+ahead).Proposer(round)][0]
+			return w.byKey[w.rota(head.Fork, head.Height+ahead).Proposer(round)][0]
 		}
 		t := turn{
 			height: head.Height + 1, due: (w.model.batch(head.Tip.ID).header.Time/grid + 1) * grid,
@@ -130,7 +130,7 @@ func TestVotersWaitLongerOnlyWhileTheProposersPartsKeepComing(t *testing.T) {
 	}{
 		"no parts":                {wait: 1000 * ms},
 		"silent after two parts":  {parts: 2, wait: 2*partGap + 1000*ms},
-		"parts without end":       {parts: 12, wait: 2500 * ms},
+		"parts without end":       {parts: 12, wait: 1600 * ms},
 		"another node's parts":    {parts: 12, byStandIn: true, wait: 1000 * ms},
 		"parts for a later block": {parts: 12, ahead: 1, wait: 1000 * ms},
 	} {
@@ -158,7 +158,6 @@ func TestVotersWaitLongerOnlyWhileTheProposersPartsKeepComing(t *testing.T) {
 func TestEachRoundThatFailsWithItsProposerPresentHalvesOneBatch(t *testing.T) {
 	t.Parallel()
 	const maxBatch = 64
-	// With seven validators, no proposer comes round again.
 	shape := func(p *plan) { p.validators, p.maxBatch, p.paymentGap, p.rich = 7, maxBatch, 24*time.Hour, true }
 	for failed, want := range map[chain.Round]int{1: maxBatch / 2, 2: maxBatch / 4, 5: maxBatch / 16} {
 		play(t, 1, shape, func(w *world) {

@@ -23,8 +23,13 @@ type Message struct {
 	Payments []byte  `json:"payments,omitempty"`
 	Report   *Report `json:"report,omitempty"`
 	Want     *Want   `json:"want,omitempty"`
+	// Envelope is another's message, on its way to a validator that has no link to it.
+	Envelope *Envelope `json:"envelope,omitempty"`
+	// Ping is the sender's time, to be sent back as Pong.
+	Ping chain.Time `json:"ping,omitempty"`
+	Pong chain.Time `json:"pong,omitempty"`
 
-	// The rest answer a Want.
+	// The rest answer a Want. Valid also goes unasked to a coming proposer.
 	Entries      []anchor.Entry       `json:"entries,omitempty"`
 	Commits      []chain.Certificate  `json:"commits,omitempty"`
 	Valid        *chain.Certificate   `json:"valid,omitempty"`
@@ -40,13 +45,16 @@ const bulkPayments = 16 << 10
 
 // Bulk reports whether the message may wait behind votes and shards.
 func (m *Message) Bulk() bool {
-	return m.Piece != nil || (m.Batch != nil && m.Proposal == nil) || len(m.Commits) > 1 || len(m.Payments) > bulkPayments
+	return m.Piece != nil || (m.Batch != nil && m.Proposal == nil) || len(m.Commits) > 1 || len(m.Payments) > bulkPayments ||
+		(m.Envelope != nil && m.Envelope.To != chain.Key{} && len(m.Envelope.Content) > bulkPayments)
 }
 
 // Status is how far a node has got. Peers pull what it has and they lack.
 type Status struct {
 	Fork   chain.Fork   `json:"fork"`
 	Height chain.Height `json:"height"`
+	// Wish is the round that it wants to be in at the next height. It will cast no vote in an earlier one.
+	Wish chain.Round `json:"wish,omitempty"`
 	// Valid is one more than the round of its best prevote quorum at the next height, or 0.
 	Valid         uint64 `json:"valid,omitempty"`
 	Entries       uint64 `json:"entries"`

@@ -30,6 +30,9 @@ func (m *Message) Weight() int {
 	if m.Batch != nil {
 		size += item + len(m.Batch.Body)
 	}
+	if e := m.Envelope; e != nil {
+		size += len(e.Content) + 9*(len(e.For)+len(e.Served))
+	}
 	if m.Piece != nil {
 		size += piece
 	}

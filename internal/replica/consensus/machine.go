@@ -1,6 +1,9 @@
 // Package consensus owns one height of Tendermint, as a pure state machine.
 // Line numbers refer to Algorithm 1 of "The latest gossip on BFT consensus"
 // (Buchman, Kwon, Milosevic). A Tally counts votes, and a Machine decides on them.
+//
+// The paper keeps validators in one round by gossip. Here they wish for the next round instead: a wish
+// of over a third of the stake is joined, and one of a quorum is granted. docs/protocol.md has the argument.
 package consensus
 
 import (
@@ -47,6 +50,8 @@ type Judge interface {
 	// Welcome applies the rules that depend on what this voter has seen.
 	Welcome(chain.Round) Verdict
 	ProposerPresence(chain.Round) Presence
+	// RoundTrip is how long a quorum has lately taken to answer this node, or 0.
+	RoundTrip() time.Duration
 }
 
 // A Machine decides what one validator votes at one height.
@@ -54,31 +59,36 @@ type Machine struct {
 	judge Judge
 	tally *Tally
 	// at is the round, and the last step voted in it; Propose if none.
-	at   chain.Position
-	due  chain.Time
-	lock chain.Ballot
+	at chain.Position
+	// leaving says that this validator has given the round up, and wishes for the next.
+	leaving bool
+	due     chain.Time
+	lock    chain.Ballot
 	// prevoted maps each block to the highest round with a prevote quorum for it.
 	prevoted map[chain.Hash]chain.Round
 	valid    chain.Ballot
 
 	entered, prevotesIn, precommitsIn chain.Time
-	wake                              chain.Time
+	// checked is how long this round has waited for the node's own cores, which were at work at checkingAt.
+	checked    time.Duration
+	checkingAt chain.Time
+	now, wake  chain.Time
 }
 
 // NewMachine starts round 0 of a height whose proposal is due at the given time.
 func NewMachine(fork chain.Fork, height chain.Height, tally *Tally, judge Judge, now, due chain.Time) *Machine {
 	m := &Machine{
-		judge: judge, tally: tally, due: due, at: chain.Position{Fork: fork, Height: height},
+		judge: judge, tally: tally, due: due, now: now, at: chain.Position{Fork: fork, Height: height},
 		prevoted: map[chain.Hash]chain.Round{},
 	}
-	m.enter(0, now)
+	m.enter(0)
 	return m
 }
 
 // Resume takes up the signer's record, if it was last used at this height.
 func (m *Machine) Resume(last, lock chain.Ballot) {
 	if last.Fork == m.at.Fork && last.Height == m.at.Height {
-		m.at = last.Position
+		m.at, m.leaving = last.Position, last.Step == chain.Precommit && last.Value.IsZero()
 	}
 	if lock.Fork == m.at.Fork && lock.Height == m.at.Height {
 		m.lock = lock
@@ -88,8 +98,19 @@ func (m *Machine) Resume(last, lock chain.Ballot) {
 // Round returns the current round.
 func (m *Machine) Round() chain.Round { return m.at.Round }
 
+// Wish returns the round that this validator wants to be in. It casts no more votes before that round.
+func (m *Machine) Wish() chain.Round {
+	if m.leaving {
+		return m.at.Round + 1
+	}
+	return m.at.Round
+}
+
 // AwaitsProposal reports whether this round has had no vote from this validator.
-func (m *Machine) AwaitsProposal() bool { return m.at.Step == chain.Propose }
+func (m *Machine) AwaitsProposal() bool { return m.at.Step == chain.Propose && !m.leaving }
+
+// LocksKnownAt is when a proposer can count on having been shown every honest lock from an earlier round.
+func (m *Machine) LocksKnownAt() chain.Time { return m.entered.Add(m.stretch(locksBy)) }
 
 // NotePrevoteQuorum records a verified prevote quorum for a block (lines 42-43).
 func (m *Machine) NotePrevoteQuorum(b chain.Ballot) {
@@ -102,71 +123,97 @@ func (m *Machine) NotePrevoteQuorum(b chain.Ballot) {
 // Step returns the ballots to sign now, in order, and when to be called again.
 // A node that is not voting only follows the rounds.
 func (m *Machine) Step(now chain.Time, voting bool) (ballots []chain.Ballot, wake chain.Time) {
-	for {
-		m.wake = Never
-		if round := max(m.tally.roundToJoin(m.at.Round), m.valid.Round); round > m.at.Round {
-			m.enter(round, now) // lines 55-56
+	if m.checkingAt != Never {
+		m.checked = min(m.checked+now.Sub(m.checkingAt), checkingAtMost)
+	}
+	m.now, m.wake, m.checkingAt = now, Never, Never
+	m.followRounds()
+	for voting && !m.leaving {
+		step, value, ok := m.nextVote()
+		if !ok {
+			break
 		}
-		if step, value, ok := m.nextVote(now); ok && voting {
-			m.at.Step = step
-			ballot := chain.Ballot{Position: m.at, Value: value}
-			if step == chain.Precommit && !value.IsZero() {
-				m.lock = ballot // lines 38-39
-			}
-			ballots = append(ballots, ballot)
-		} else if m.waitedOut(now, chain.Precommit, &m.precommitsIn, voteTimeout) {
-			m.enter(m.at.Round+1, now) // lines 47-48, 65-67
-		} else {
-			return ballots, m.wake
+		m.at.Step = step
+		ballot := chain.Ballot{Position: m.at, Value: value}
+		if step == chain.Precommit && value.IsZero() {
+			m.leaving = true
+		} else if step == chain.Precommit {
+			m.lock = ballot // lines 38-39
 		}
+		ballots = append(ballots, ballot)
+	}
+	if m.at.Step == chain.Precommit || !voting {
+		m.leaving = m.leaving || m.wishJoined() || m.waitedOut(precommitted, &m.precommitsIn, precommitBy) // lines 47-48, 65-67
+	}
+	return ballots, m.wake
+}
+
+// followRounds takes the place of lines 55-56. A quorum's wish for a round is granted. A wish of over
+// a third is an honest one, so some honest validator has been in the round before it.
+func (m *Machine) followRounds() {
+	set := m.tally.set
+	round := max(m.tally.wishedBy(set.IsQuorum, m.at.Round), m.tally.wishedBy(set.MeetsEveryQuorum, m.at.Round+1)-1, m.valid.Round)
+	if round > m.at.Round {
+		m.enter(round)
 	}
 }
 
-func (m *Machine) enter(round chain.Round, now chain.Time) {
-	m.at.Round, m.at.Step = round, chain.Propose
-	m.entered, m.prevotesIn, m.precommitsIn = now, Never, Never
+func (m *Machine) wishJoined() bool {
+	return m.tally.set.MeetsEveryQuorum(m.tally.reached(stageAt(m.at.Round+1, wished)))
 }
 
-func (m *Machine) nextVote(now chain.Time) (chain.Step, chain.Hash, bool) {
+func (m *Machine) enter(round chain.Round) {
+	m.at.Round, m.at.Step, m.leaving = round, chain.Propose, false
+	m.entered, m.prevotesIn, m.precommitsIn = m.now, Never, Never
+	m.checked, m.checkingAt = 0, Never
+}
+
+func (m *Machine) nextVote() (chain.Step, chain.Hash, bool) {
 	if m.at.Step == chain.Precommit {
 		return 0, chain.Hash{}, false
 	}
-	patience := voteTimeout
+	patience := prevotesBy
 	if !m.valid.Value.IsZero() && m.valid.Round == m.at.Round {
-		verdict := m.judge.Valid(m.valid.Value)
-		if verdict == Accept {
+		if m.check(m.valid.Value) == Accept {
 			return chain.Precommit, m.valid.Value, true // lines 36-41
 		}
-		patience += max(extraTime(verdict), arriveTimeout) // a quorum holds it, so it can be pulled
+		patience = precommitBy // a quorum holds it, so it can be pulled
+	}
+	if m.tally.set.MeetsEveryQuorum(m.tally.against(m.at.Round)) {
+		return chain.Precommit, chain.Hash{}, true // lines 44-46
 	}
 	if m.at.Step == chain.Propose {
-		value, ok := m.prevote(now)
+		value, ok := m.prevote()
 		return chain.Prevote, value, ok
 	}
-	return chain.Precommit, chain.Hash{}, m.waitedOut(now, chain.Prevote, &m.prevotesIn, patience) // lines 34-35, 44-46, 61-64
+	return chain.Precommit, chain.Hash{}, m.waitedOut(prevoted, &m.prevotesIn, patience) // lines 34-35, 61-64
 }
 
-func (m *Machine) prevote(now chain.Time) (value chain.Hash, decided bool) {
-	deadline := max(m.entered, m.due).Add(stretch(proposeTimeout, m.at.Round)) // lines 57-60
+func (m *Machine) prevote() (value chain.Hash, decided bool) {
+	deadline := m.after(proposalBy) // lines 57-60
 	if block, ok := m.judge.Proposed(m.at.Round); ok {
-		verdict := m.verdict(block)
-		switch verdict {
+		switch m.verdict(block) {
 		case Accept:
 			return block, true
 		case Refuse:
 			return chain.Hash{}, true
+		case Arriving:
+			deadline = m.after(batchBy)
+		case Checking:
+			deadline = m.after(batchBy).Add(checkingAtMost - m.checked)
 		}
-		return chain.Hash{}, m.passed(now, deadline.Add(stretch(extraTime(verdict), m.at.Round)))
+		return chain.Hash{}, m.passed(deadline)
 	}
-	switch m.judge.ProposerPresence(m.at.Round) {
-	case Streaming:
-		deadline = deadline.Add(stretch(arriveTimeout, m.at.Round))
-	case Gone:
-		deadline = now
-	case Lagging:
-		deadline = m.entered.Add(laggingTimeout)
+	// A long round is the last resort, so it rests on no opinion of the proposer.
+	switch presence, short := m.judge.ProposerPresence(m.at.Round), rulerMark(m.at.Round) == 1; {
+	case presence == Streaming:
+		deadline = m.after(batchBy)
+	case presence == Gone && short:
+		deadline = m.now
+	case presence == Lagging && short:
+		deadline = m.entered.Add(m.stretch(laggingBy))
 	}
-	return chain.Hash{}, m.passed(now, deadline)
+	return chain.Hash{}, m.passed(deadline)
 }
 
 func (m *Machine) verdict(block chain.Hash) Verdict {
@@ -175,35 +222,51 @@ func (m *Machine) verdict(block chain.Hash) Verdict {
 	switch {
 	case locked && block == m.lock.Value: // lines 23, 29
 	case hadQuorum && quorumRound >= m.lock.Round: // lines 28-30
-	case locked:
-		return Refuse // lines 26, 32
 	default:
 		// Only a first proposal: applied to the cases above, these rules could deadlock against a lock.
+		// They are undecided while the proposal's own prevote quorum is being checked, which may free the lock.
 		if welcome := m.judge.Welcome(m.at.Round); welcome != Accept {
 			return welcome
 		}
+		if locked {
+			return Refuse // lines 26, 32
+		}
 	}
-	return m.judge.Valid(block)
+	return m.check(block)
 }
 
-// waitedOut reports that a quorum has voted at this step, and that either its
-// nil votes rule out every block or the timeout has run since.
-func (m *Machine) waitedOut(now chain.Time, step chain.Step, since *chain.Time, timeout time.Duration) bool {
-	set := m.tally.set
+// check asks whether a block is valid, and stops the round's clock while this node's own cores are finding out.
+func (m *Machine) check(block chain.Hash) Verdict {
+	verdict := m.judge.Valid(block)
+	if verdict == Checking {
+		m.checkingAt = m.now
+	}
+	return verdict
+}
+
+// waitedOut reports that a quorum has reached a stage of this round, and that the time for the rest is over.
+func (m *Machine) waitedOut(within stage, since *chain.Time, by time.Duration) bool {
 	if *since == Never {
-		if !set.IsQuorum(m.tally.reached(m.at.Round, step)) {
+		if !m.tally.set.IsQuorum(m.tally.reached(stageAt(m.at.Round, within))) {
 			return false
 		}
-		*since = now
+		*since = m.now
 	}
-	nilBallot := chain.Ballot{Position: m.at}
-	nilBallot.Step = step
-	return set.MeetsEveryQuorum(m.tally.stake[nilBallot]) || m.passed(now, since.Add(stretch(timeout, m.at.Round)))
+	return m.passed(max(m.after(by), since.Add(m.stretch(stragglers))))
 }
 
-func (m *Machine) passed(now, deadline chain.Time) bool {
-	if now < deadline {
+// after returns the time that is so far into the round.
+func (m *Machine) after(d time.Duration) chain.Time {
+	return max(m.entered, m.due).Add(m.stretch(d) + m.checked)
+}
+
+func (m *Machine) stretch(d time.Duration) time.Duration {
+	return stretch(d, m.at.Round, m.judge.RoundTrip())
+}
+
+func (m *Machine) passed(deadline chain.Time) bool {
+	if m.now < deadline {
 		m.wake = min(m.wake, deadline)
 	}
-	return now >= deadline
+	return m.now >= deadline
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/chain"
 )
@@ -22,6 +23,7 @@ type rig struct {
 	valid     Verdict
 	welcome   Verdict
 	presence  Presence
+	roundTrip time.Duration
 }
 
 func (r *rig) Proposed(round chain.Round) (chain.Hash, bool) {
@@ -31,6 +33,7 @@ func (r *rig) Proposed(round chain.Round) (chain.Hash, bool) {
 func (r *rig) Valid(chain.Hash) Verdict              { return r.valid }
 func (r *rig) Welcome(chain.Round) Verdict           { return r.welcome }
 func (r *rig) ProposerPresence(chain.Round) Presence { return r.presence }
+func (r *rig) RoundTrip() time.Duration              { return r.roundTrip }
 
 func newRig(t *testing.T) *rig {
 	var validators []chain.Validator
@@ -49,6 +52,12 @@ func ballot(round chain.Round, step chain.Step, value chain.Hash) chain.Ballot {
 func (r *rig) hear(b chain.Ballot, validators ...int) {
 	for _, i := range validators {
 		r.tally.Add(i, chain.Vote{Ballot: b})
+	}
+}
+
+func (r *rig) wish(round chain.Round, validators ...int) {
+	for _, i := range validators {
+		r.tally.Hear(i, round, 0)
 	}
 }
 
@@ -76,8 +85,9 @@ func lockedOnA(t *testing.T) *rig {
 func TestLockRefusesAnotherBlockUntilALaterQuorum(t *testing.T) {
 	r := lockedOnA(t)
 	r.proposals[1], r.proposals[3] = blockB, blockB
-	r.hear(ballot(0, chain.Precommit, noBlock), 1, 2)
+	r.hear(ballot(0, chain.Precommit, noBlock), 1, 2, 3)
 	r.expect(ballot(1, chain.Prevote, noBlock))
+	r.wish(3, 0)
 	r.hear(ballot(3, chain.Prevote, blockB), 1, 2)
 	r.machine.NotePrevoteQuorum(ballot(2, chain.Prevote, blockB))
 	r.expect(ballot(3, chain.Prevote, blockB))
@@ -89,6 +99,7 @@ func TestLockFromTheSignerOutranksAnEarlierQuorum(t *testing.T) {
 	r.expect()
 	r.machine.NotePrevoteQuorum(ballot(1, chain.Prevote, blockB))
 	r.proposals[3] = blockB
+	r.wish(3, 0)
 	r.hear(ballot(3, chain.Prevote, blockB), 1, 2)
 	wake := r.expect(ballot(3, chain.Prevote, noBlock))
 	if wake != Never {
@@ -102,6 +113,7 @@ func TestOwnViewBindsOnlyAFirstProposal(t *testing.T) {
 	r.expect(ballot(0, chain.Prevote, noBlock))
 	r.machine.NotePrevoteQuorum(ballot(0, chain.Prevote, blockA))
 	r.expect(ballot(0, chain.Precommit, blockA))
+	r.wish(1, 0)
 	r.hear(ballot(1, chain.Prevote, blockA), 1, 2)
 	r.expect(ballot(1, chain.Prevote, blockA))
 }
@@ -145,13 +157,12 @@ func TestLaterVotesStandInForLostOnes(t *testing.T) {
 	r.expect(ballot(0, chain.Prevote, noBlock))
 	r.hear(ballot(0, chain.Precommit, noBlock), 1)
 	r.hear(ballot(1, chain.Prevote, noBlock), 2)
-	r.now = r.expect()
 	r.expect(ballot(0, chain.Precommit, noBlock))
 	r.expect(ballot(1, chain.Prevote, noBlock))
 }
 
 func TestTimeoutsDoNotKeepWhatTheyGrewTo(t *testing.T) {
-	if long, next := stretch(proposeTimeout, 1023), stretch(proposeTimeout, 1024); long < 5*proposeTimeout || next != proposeTimeout {
+	if long, next := stretch(proposalBy, 1023, 0), stretch(proposalBy, 1024, 0); long < 5*proposalBy || next != proposalBy {
 		t.Fatalf("round 1023 waits %v and round 1024 %v", long, next)
 	}
 }
@@ -174,7 +185,7 @@ func TestTallyNeedsMoreThanTwoThirdsAndCountsAValidatorOnce(t *testing.T) {
 }
 
 func TestOnlyABlockWhoseDataIsArrivingGetsMoreTime(t *testing.T) {
-	for verdict, want := range map[Verdict]chain.Time{Undecided: 1000, Arriving: 2500, Checking: 9000} {
+	for verdict, want := range map[Verdict]chain.Time{Undecided: 1000, Arriving: 1600, Checking: 9600} {
 		r := newRig(t)
 		r.valid, r.proposals[0] = verdict, blockA
 		if wake := r.expect(); wake != want {

@@ -7,7 +7,7 @@ import (
 )
 
 func TestStreamingProposerGetsMoreTimeButNoMoreThanAnArrivingBatch(t *testing.T) {
-	for round, want := range map[chain.Round]chain.Time{0: 2500, 1: 3750} {
+	for round, want := range map[chain.Round]chain.Time{0: 1600, 7: 3200} {
 		r := newRig(t)
 		r.presence = Streaming
 		r.machine.Resume(ballot(round, chain.Propose, noBlock), chain.Ballot{})

@@ -9,62 +9,107 @@ import (
 // votesKept bounds memory however many rounds a validator votes in.
 const votesKept = 8
 
-// A Tally counts the votes of one height. They arrive over authenticated links,
-// so it counts them unchecked; signatures are checked once, as a certificate.
+// A Tally counts the votes and wishes of one height. Each comes with proof of its sender, so it
+// is counted unchecked; the votes' own signatures are checked once, as a certificate.
 type Tally struct {
-	set      *chain.Set
-	votes    [][]chain.Vote // by validator, in rising order
-	progress []uint64       // by validator, the furthest stage voted at
-	banned   []bool
-	stake    map[chain.Ballot]chain.Stake
-	quorums  []chain.Ballot
+	set     *chain.Set
+	voters  []voter
+	stake   map[chain.Ballot]chain.Stake
+	quorums []chain.Ballot
+}
+
+// A voter is what one validator has said at this height.
+type voter struct {
+	// votes are in rising order.
+	votes []chain.Vote
+	// stage is the furthest that it has got, by a vote or a wish.
+	stage stage
+	// valid is one more than the round of the best prevote quorum that it claims to hold, or 0.
+	valid  uint64
+	banned bool
+}
+
+// A stage orders what a validator can have done at one height. Each implies the ones before it,
+// so a validator's newest word is all that must be sent again when messages are lost.
+type stage uint64
+
+// The stages within a round.
+const (
+	wished stage = iota // it has given up the round before
+	prevoted
+	prevotedNil
+	precommitted
+	stagesARound
+)
+
+func stageAt(round chain.Round, within stage) stage { return stage(round)*stagesARound + within }
+
+func stageOf(b chain.Ballot) stage {
+	within := prevoted
+	if b.Step == chain.Precommit {
+		within = precommitted
+	}
+	if b.Value.IsZero() {
+		within++ // after a nil precommit, that is the wish for the next round
+	}
+	return stageAt(b.Round, within)
 }
 
 // NewTally starts an empty count.
 func NewTally(set *chain.Set) *Tally {
-	return &Tally{
-		set: set, votes: make([][]chain.Vote, set.Len()), progress: make([]uint64, set.Len()),
-		banned: make([]bool, set.Len()), stake: map[chain.Ballot]chain.Stake{},
-	}
+	return &Tally{set: set, voters: make([]voter, set.Len()), stake: map[chain.Ballot]chain.Stake{}}
 }
-
-func stage(round chain.Round, step chain.Step) uint64 { return uint64(round)<<2 | uint64(step) }
 
 // Add counts a prevote or precommit. If the validator has voted otherwise at
 // the same position, Add counts nothing and returns that earlier vote.
 func (t *Tally) Add(validator int, vote chain.Vote) (conflict *chain.Vote) {
-	if t.banned[validator] || (vote.Step != chain.Prevote && vote.Step != chain.Precommit) {
+	v := &t.voters[validator]
+	if v.banned || (vote.Step != chain.Prevote && vote.Step != chain.Precommit) {
 		return nil
 	}
-	votes := t.votes[validator]
-	at, found := slices.BinarySearchFunc(votes, vote.Position,
+	at, found := slices.BinarySearchFunc(v.votes, vote.Position,
 		func(v chain.Vote, p chain.Position) int { return v.Compare(p) })
 	if found {
-		if earlier := votes[at]; earlier.Value != vote.Value {
+		if earlier := v.votes[at]; earlier.Value != vote.Value {
 			return &earlier
 		}
 		return nil
 	}
-	votes = slices.Insert(votes, at, vote)
+	v.votes = slices.Insert(v.votes, at, vote)
 	t.stake[vote.Ballot] += t.set.At(validator).Stake
 	if t.set.IsQuorum(t.stake[vote.Ballot]) && !vote.Value.IsZero() && !slices.Contains(t.quorums, vote.Ballot) {
 		t.quorums = append(t.quorums, vote.Ballot)
 	}
-	if len(votes) > votesKept {
-		t.uncount(validator, votes[0].Ballot)
-		votes = slices.Delete(votes, 0, 1)
+	if len(v.votes) > votesKept {
+		t.uncount(validator, v.votes[0].Ballot)
+		v.votes = slices.Delete(v.votes, 0, 1)
 	}
-	t.votes[validator] = votes
-	t.progress[validator] = max(t.progress[validator], stage(vote.Round, vote.Step))
+	v.stage = max(v.stage, stageOf(vote.Ballot))
 	return nil
 }
 
-// Ban forgets a validator that sent a bad signature, for the rest of the height.
+// Hear takes a validator's status at this height: the round that it wishes for, and the rank of its best prevote quorum.
+func (t *Tally) Hear(validator int, wish chain.Round, valid uint64) {
+	v := &t.voters[validator]
+	v.stage, v.valid = max(v.stage, stageAt(wish, wished)), max(v.valid, valid)
+}
+
+// Said returns the round that a validator has wished for, and the rank of the best prevote quorum that it has claimed.
+func (t *Tally) Said(validator int) (wish chain.Round, valid uint64) {
+	v := &t.voters[validator]
+	return v.stage.round(), v.valid
+}
+
+// round saturates, since a liar can precommit nil in the last round that there is.
+func (s stage) round() chain.Round { return chain.Round(min(s/stagesARound, stage(^chain.Round(0)))) }
+
+// Ban forgets the votes of a validator that sent a bad signature, for the rest of the height.
 func (t *Tally) Ban(validator int) {
-	for _, vote := range t.votes[validator] {
+	v := &t.voters[validator]
+	for _, vote := range v.votes {
 		t.uncount(validator, vote.Ballot)
 	}
-	t.votes[validator], t.banned[validator] = nil, true
+	v.votes, v.banned = nil, true
 }
 
 func (t *Tally) uncount(validator int, b chain.Ballot) {
@@ -82,7 +127,7 @@ func (t *Tally) Quorums() []chain.Ballot { return t.quorums }
 
 // Cast returns a validator's vote at a position, if it is known.
 func (t *Tally) Cast(validator int, at chain.Position) (chain.Vote, bool) {
-	for _, vote := range t.votes[validator] {
+	for _, vote := range t.voters[validator].votes {
 		if vote.Position == at {
 			return vote, true
 		}
@@ -94,7 +139,7 @@ func (t *Tally) Cast(validator int, at chain.Position) (chain.Vote, bool) {
 func (t *Tally) Certificate(b chain.Ballot, block chain.Header) *chain.Certificate {
 	cert := &chain.Certificate{Header: block, Round: b.Round, Step: b.Step}
 	var signed chain.Stake
-	for i := 0; i < len(t.votes) && !t.set.IsQuorum(signed); i++ {
+	for i := 0; i < len(t.voters) && !t.set.IsQuorum(signed); i++ {
 		if vote, ok := t.Cast(i, b.Position); ok && vote.Value == b.Value {
 			cert.Signers = append(cert.Signers, uint16(i))
 			cert.Signatures = append(cert.Signatures, vote.Signature)
@@ -104,23 +149,34 @@ func (t *Tally) Certificate(b chain.Ballot, block chain.Header) *chain.Certifica
 	return cert
 }
 
-// reached sums the stake that has voted at this step or any later one. Counting
-// later votes means that a validator's newest vote is all that must be re-sent.
-func (t *Tally) reached(round chain.Round, step chain.Step) chain.Stake {
+// reached sums the stake that is at a stage or past it.
+func (t *Tally) reached(wanted stage) chain.Stake {
 	var sum chain.Stake
-	wanted, members := stage(round, step), t.set.Members()
-	for i, at := range t.progress {
-		if at >= wanted {
+	members := t.set.Members()
+	for i := range t.voters {
+		if t.voters[i].stage >= wanted {
 			sum += members[i].Stake
 		}
 	}
 	return sum
 }
 
-// roundToJoin returns the highest round that some honest validator must have reached.
-func (t *Tally) roundToJoin(current chain.Round) chain.Round {
-	if !t.set.MeetsEveryQuorum(t.reached(current+1, chain.Prevote)) {
+// against sums the stake that has prevoted nil in a round, or has given the round up.
+func (t *Tally) against(round chain.Round) chain.Stake {
+	var sum chain.Stake
+	members := t.set.Members()
+	for i := range t.voters {
+		if at := t.voters[i].stage; at == stageAt(round, prevotedNil) || at >= stageAt(round+1, wished) {
+			sum += members[i].Stake
+		}
+	}
+	return sum
+}
+
+// wishedBy returns the highest round that enough stake has wished for, or current if that is higher.
+func (t *Tally) wishedBy(enough func(chain.Stake) bool, current chain.Round) chain.Round {
+	if !enough(t.reached(stageAt(current+1, wished))) {
 		return current
 	}
-	return chain.Round(t.set.Reached(t.set.MeetsEveryQuorum, func(i int) uint64 { return t.progress[i] >> 2 }))
+	return chain.Round(t.set.Reached(enough, func(i int) uint64 { return uint64(t.voters[i].stage.round()) }))
 }

@@ -1,0 +1,55 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"harbor.example/kestrel/chain"
+)
+
+// An Envelope carries a message through other nodes, to validators that its sender has no link to.
+type Envelope struct {
+	From chain.Key `json:"from"`
+	// To is the one addressee, or zero if all of For are.
+	To chain.Key `json:"to"`
+	// For lists the validators that the sender has no link to.
+	For []Tag `json:"for"`
+	// Stamp rises with each envelope of its sender, and holds the time.
+	Stamp uint64 `json:"stamp"`
+	// Wide asks for every known way to be used, and not just one.
+	Wide bool `json:"wide,omitempty"`
+	// Content is an encoded Message.
+	Content   []byte          `json:"content"`
+	Signature chain.Signature `json:"signature"`
+	// Served lists those of For that earlier hops have sent it to. It is not signed.
+	Served []Tag `json:"served,omitempty"`
+}
+
+// A Tag is the start of a key. Matching another validator's takes 2^64 tries.
+type Tag uint64
+
+// TagOf returns a key's tag.
+func TagOf(key chain.Key) Tag { return Tag(binary.BigEndian.Uint64(key[:])) }
+
+// stampBits leaves room for about a thousand envelopes in a millisecond.
+const stampBits = 10
+
+// StampAt returns the lowest stamp for a time.
+func StampAt(now chain.Time) uint64 { return uint64(now) << stampBits }
+
+// Time returns when the envelope was sent, by its sender's clock.
+func (e *Envelope) Time() chain.Time { return chain.Time(min(e.Stamp>>stampBits, 1<<42)) }
+
+// Claim returns the check that From sent the envelope.
+func (e *Envelope) Claim(chainID chain.Hash) chain.Claim {
+	var tags []byte
+	for _, tag := range e.For {
+		tags = binary.BigEndian.AppendUint64(tags, uint64(tag))
+	}
+	var wide uint64
+	if e.Wide {
+		wide = 1
+	}
+	hashes := []chain.Hash{chainID, chain.Hash(e.To), sha256.Sum256(tags), sha256.Sum256(e.Content)}
+	return chain.Claim{Key: e.From, Digest: chain.Digest("kestrel/envelope/v1", hashes, e.Stamp, wide), Signature: e.Signature}
+}

@@ -1,0 +1,38 @@
+package overlay
+
+import (
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
+
+const (
+	// sendCost and byteCost are what passing on one envelope counts as. The common budget and the
+	// shares each run at the speed of the clock, so a node passes on at most 10,000 a second, or 100 MB.
+	sendCost = 200 * time.Microsecond
+	byteCost = 20 * time.Nanosecond
+	burst    = 2 * time.Second
+)
+
+// A budget is how far ahead of the clock it has been spent.
+type budget struct {
+	owed time.Duration
+	at   chain.Time
+}
+
+func (b *budget) spend(now chain.Time, cost float64) bool {
+	b.owed, b.at = max(b.owed-now.Sub(b.at), 0), now
+	if b.owed >= burst {
+		return false
+	}
+	b.owed += time.Duration(min(cost, float64(maxAge)))
+	return true
+}
+
+// afford charges a sender for having an envelope passed on. Any validator can claim to have no links,
+// so once the common budget is gone, each has only a share: half by stake, and half by seat.
+func (o *Overlay) afford(now chain.Time, from *validator, links, size int) bool {
+	cost := float64(links) * float64(sendCost+time.Duration(size)*byteCost)
+	share := (float64(from.stake)/float64(o.total) + 1/float64(len(o.validators))) / 2
+	return o.common.spend(now, cost) || from.share.spend(now, cost/share)
+}

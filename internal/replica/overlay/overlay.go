@@ -1,0 +1,203 @@
+// Package overlay owns the way between validators that have no link to each other, as behind NAT or
+// sentries. Their small messages travel through other nodes in signed envelopes, so any connected
+// graph of honest validators acts as a full mesh. While every live validator is linked, it sends
+// one probe a second and no more.
+//
+// Envelopes normally take the few neighbours that have lately brought the addressee's own. A liar
+// among those can stall the chain, and a stall widens the way until every neighbour is used.
+package overlay
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+const (
+	// linkGrace lets a link be made or mended before others are asked to stand in for it.
+	linkGrace = time.Second
+	// lostAfter is more than two heartbeats.
+	lostAfter = 3 * time.Second
+	// Each widenEvery of a stall takes four times the neighbours, up to all of the largest set.
+	widenEvery = 500 * time.Millisecond
+	topAlarm   = 6
+	// wideFor keeps a liar on the narrow way from costing a stall at every height.
+	wideFor = 30 * time.Second
+)
+
+// Config is what an overlay is built from.
+type Config struct {
+	ChainID  chain.Hash
+	Key      chain.Signer
+	Verifier chain.Verifier
+	Dice     *rand.Rand
+}
+
+// A Hop is an envelope to send over one link.
+type Hop struct {
+	Link     chain.Key
+	Envelope *wire.Envelope
+}
+
+// An Overlay is one node's view of which validators it reaches, and through whom.
+type Overlay struct {
+	cfg  Config
+	self chain.Key
+	// member says that peers keep links to this node, and so take its envelopes.
+	member bool
+	// links are in the order that they came up, and validators in the order given, so that runs repeat.
+	links      []chain.Key
+	linked     map[chain.Key]bool
+	validators []*validator
+	byTag      map[wire.Tag]*validator
+	unlinked   []*validator
+	total      chain.Stake
+
+	stamp  uint64
+	probed chain.Time
+	// alarm is how far the way has been widened, last at raised. The chain last stood still at stalled.
+	alarm           int
+	raised, stalled chain.Time
+	common          budget
+	// barred has the links that brought a forgery, and until when their envelopes are ignored.
+	barred map[chain.Key]chain.Time
+}
+
+// A validator is one that this node wants a link to.
+type validator struct {
+	key   chain.Key
+	stake chain.Stake
+	// unlinkedAt is when its link was lost or first wanted.
+	unlinkedAt chain.Time
+	// indirect says that it has no link, and that an envelope of its came at heard.
+	indirect bool
+	heard    chain.Time
+	vias     []via
+	seen     window
+	share    budget
+}
+
+// A via is a link that has brought a validator's envelope.
+type via struct {
+	link chain.Key
+	at   chain.Time
+}
+
+// New returns an overlay with no links.
+func New(cfg Config) *Overlay {
+	return &Overlay{cfg: cfg, self: cfg.Key.Public(), linked: map[chain.Key]bool{}, barred: map[chain.Key]chain.Time{}}
+}
+
+// Want names the validators to reach, in place of the last list, and says whether this node is one.
+// It returns those that were reached indirectly and no longer are.
+func (o *Overlay) Want(now chain.Time, peers []chain.Validator, member bool) (lost []chain.Key) {
+	before, known := o.validators, o.byTag
+	o.member, o.validators, o.byTag, o.total = member, nil, make(map[wire.Tag]*validator, len(peers)), 0
+	for _, peer := range peers {
+		v := known[wire.TagOf(peer.Key)]
+		if v == nil || v.key != peer.Key {
+			v = &validator{key: peer.Key, unlinkedAt: now}
+		}
+		v.stake = peer.Stake
+		o.validators, o.byTag[wire.TagOf(v.key)], o.total = append(o.validators, v), v, o.total+v.stake
+	}
+	for _, v := range before {
+		if v.indirect && o.find(v.key) != v {
+			lost = append(lost, v.key)
+		}
+	}
+	o.unlinked = slices.DeleteFunc(slices.Clone(o.validators), func(v *validator) bool { return o.linked[v.key] })
+	return lost
+}
+
+func (o *Overlay) find(key chain.Key) *validator {
+	if v := o.byTag[wire.TagOf(key)]; v != nil && v.key == key {
+		return v
+	}
+	return nil
+}
+
+// LinkUp notes a new link, to a validator or to a guest.
+func (o *Overlay) LinkUp(key chain.Key) {
+	if o.linked[key] {
+		return
+	}
+	o.linked[key], o.links = true, append(o.links, key)
+	if v := o.find(key); v != nil {
+		v.indirect, v.vias = false, nil
+		o.unlinked = slices.DeleteFunc(o.unlinked, func(other *validator) bool { return other == v })
+	}
+}
+
+// LinkDown notes a lost link.
+func (o *Overlay) LinkDown(now chain.Time, key chain.Key) {
+	if !o.linked[key] {
+		return
+	}
+	delete(o.linked, key)
+	delete(o.barred, key)
+	o.links = slices.DeleteFunc(o.links, func(other chain.Key) bool { return other == key })
+	if v := o.find(key); v != nil {
+		v.unlinkedAt, o.unlinked = now, append(o.unlinked, v)
+	}
+}
+
+// Indirect reports whether a validator is reached only through others.
+func (o *Overlay) Indirect(key chain.Key) bool {
+	v := o.find(key)
+	return v != nil && v.indirect
+}
+
+// Tick takes the time, and whether the chain is overdue. It returns the indirect validators that have fallen silent.
+func (o *Overlay) Tick(now chain.Time, stalled bool) (lost []chain.Key) {
+	for _, v := range o.unlinked {
+		if v.indirect && now.Sub(v.heard) > lostAfter {
+			v.indirect, v.vias, lost = false, nil, append(lost, v.key)
+		}
+	}
+	switch {
+	case stalled:
+		if o.stalled = now; now.Sub(o.raised) >= widenEvery {
+			o.alarm, o.raised = min(o.alarm+1, topAlarm), now
+		}
+	case now.Sub(o.stalled) > wideFor || !o.anyIndirect():
+		o.alarm = 0
+	}
+	return lost
+}
+
+func (o *Overlay) anyIndirect() bool {
+	return slices.ContainsFunc(o.unlinked, func(v *validator) bool { return v.indirect })
+}
+
+// ways returns the links that have lately brought a validator's envelopes.
+func (o *Overlay) ways(now chain.Time, v *validator) []via {
+	v.vias = slices.DeleteFunc(v.vias, func(w via) bool { return !o.linked[w.link] || now.Sub(w.at) > lostAfter })
+	return v.vias
+}
+
+// addWay makes sure that chosen has a link toward v, if one is known; if the way is wide, all of them.
+func (o *Overlay) addWay(now chain.Time, chosen []chain.Key, v *validator, wide bool) []chain.Key {
+	ways := o.ways(now, v)
+	if !wide && len(ways) > 0 {
+		if slices.ContainsFunc(ways, func(w via) bool { return slices.Contains(chosen, w.link) }) {
+			return chosen
+		}
+		i := o.cfg.Dice.IntN(len(ways))
+		ways = ways[i : i+1]
+	}
+	for _, w := range ways {
+		chosen = including(chosen, w.link)
+	}
+	return chosen
+}
+
+func including(links []chain.Key, link chain.Key) []chain.Key {
+	if slices.Contains(links, link) {
+		return links
+	}
+	return append(links, link)
+}

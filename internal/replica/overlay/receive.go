@@ -1,0 +1,146 @@
+package overlay
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+const (
+	// maxAge bounds how long an envelope can be replayed, and so how far clocks may differ.
+	maxAge    = time.Minute
+	barredFor = 10 * time.Second
+	// maxAddressees is the four sets that a node may keep links to.
+	maxAddressees = 4 * chain.MaxSetSize
+)
+
+// An Opened envelope may hold a message for this node, and may have to be passed on.
+type Opened struct {
+	Message *wire.Message
+	// Arrived says that the sender was not reached until now.
+	Arrived bool
+	Hops    []Hop
+}
+
+// Receive takes an envelope that came over a link. An error is the fault of that link.
+func (o *Overlay) Receive(now chain.Time, link chain.Key, e *wire.Envelope) (opened Opened, err error) {
+	from := o.find(e.From)
+	if age := now.Sub(e.Time()); from == nil || !o.linked[link] || now < o.barred[link] || age.Abs() > maxAge {
+		return opened, nil
+	}
+	if len(e.Content) > maxContent || len(e.For) > maxAddressees || len(e.Served) > len(e.For) {
+		return opened, errors.New("an envelope is too large")
+	}
+	seen, tooOld := from.seen.find(e.Stamp)
+	if tooOld {
+		return opened, nil
+	}
+	onward, served := o.onward(now, link, e, seen)
+	// What a validator sends over its own link is newer than any envelope.
+	heard := !o.linked[from.key]
+	if len(onward) == 0 && !heard {
+		return opened, nil
+	}
+	if seen == nil || len(onward) > 0 || seen.signature != e.Signature {
+		claim := e.Claim(o.cfg.ChainID)
+		if (seen == nil || claim.Digest != seen.digest) && !o.cfg.Verifier.Verify(claim) {
+			o.barred[link] = now.Add(barredFor)
+			return opened, fmt.Errorf("an envelope is not signed by validator %s", e.From)
+		}
+		if seen == nil {
+			seen = from.seen.add(e.Stamp, claim)
+		}
+	}
+	opened.Hops = o.passOn(now, from, e, seen, onward, served)
+	if heard {
+		from.noteWay(now, link)
+		if !seen.opened && (e.To == o.self || e.To == chain.Key{}) {
+			seen.opened = true
+			opened.Message, opened.Arrived = from.open(now, e)
+		}
+	}
+	return opened, nil
+}
+
+func (v *validator) noteWay(now chain.Time, link chain.Key) {
+	if i := slices.IndexFunc(v.vias, func(w via) bool { return w.link == link }); i >= 0 {
+		v.vias[i].at = now
+	} else {
+		v.vias = append(v.vias, via{link, now})
+	}
+}
+
+// open gives nothing for content that doesn't decode. The sender signed it, so the link is not to blame.
+func (v *validator) open(now chain.Time, e *wire.Envelope) (m *wire.Message, arrived bool) {
+	m = new(wire.Message)
+	if codec.Decode(e.Content, m) != nil {
+		return nil, false
+	}
+	if m.Envelope = nil; m.Status != nil {
+		if e.Stamp < v.seen.newestStatus {
+			m.Status = nil
+		}
+		v.seen.newestStatus = max(v.seen.newestStatus, e.Stamp)
+	}
+	arrived = !v.indirect
+	v.indirect, v.heard = true, now
+	return m, arrived
+}
+
+// onward returns the links to pass an envelope to, and the addressees that it will then have reached.
+// On a shortest honest path each node is the first to be linked to the next, so none is left out.
+func (o *Overlay) onward(now chain.Time, link chain.Key, e *wire.Envelope, seen *sighting) (links []chain.Key, served []wire.Tag) {
+	to := o.find(e.To)
+	switch {
+	case e.To == o.self:
+	case to != nil && o.linked[to.key]:
+		links = []chain.Key{to.key}
+	case to != nil && !e.Wide && len(o.ways(now, to)) > 0:
+		links = o.addWay(now, nil, to, false)
+	default:
+		done := make(map[wire.Tag]bool, len(e.Served))
+		for _, tag := range e.Served {
+			done[tag] = true
+		}
+		var beyond []*validator
+		for _, tag := range e.For {
+			switch v := o.byTag[tag]; {
+			case done[tag]:
+				served = append(served, tag)
+			case v == nil:
+			case o.linked[v.key]:
+				links, served = append(links, v.key), append(served, tag)
+			default:
+				beyond = append(beyond, v)
+			}
+			done[tag] = true
+		}
+		for _, v := range beyond {
+			links = o.addWay(now, links, v, e.Wide)
+		}
+	}
+	return slices.DeleteFunc(links, func(next chain.Key) bool {
+		return next == link || next == e.From || (seen != nil && seen.sentTo[next])
+	}), served
+}
+
+func (o *Overlay) passOn(now chain.Time, from *validator, e *wire.Envelope, seen *sighting, links []chain.Key, served []wire.Tag) (hops []Hop) {
+	if len(links) == 0 || !o.afford(now, from, len(links), len(e.Content)+len(e.For)*16) {
+		return nil
+	}
+	passed := *e
+	passed.Served = served
+	if seen.sentTo == nil {
+		seen.sentTo = map[chain.Key]bool{}
+	}
+	for _, link := range links {
+		seen.sentTo[link] = true
+		hops = append(hops, Hop{link, &passed})
+	}
+	return hops
+}

@@ -1,0 +1,97 @@
+package overlay
+
+import (
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+const (
+	// maxContent holds a proposal with a certificate of the largest set.
+	maxContent = 256 << 10
+	// paymentsAnEnvelope fit in maxContent.
+	paymentsAnEnvelope = 1024
+	probeEvery         = time.Second
+	// fewLinks are always all used, which costs less than finding out that one has failed.
+	fewLinks = 4
+)
+
+// Send returns the hops that take a message to a validator that is Indirect.
+func (o *Overlay) Send(now chain.Time, to chain.Key, m *wire.Message) (hops []Hop) {
+	if len(m.Payments) == 0 {
+		return o.seal(now, o.find(to), m)
+	}
+	for payments := range slices.Chunk(m.Payments, paymentsAnEnvelope*chain.PaymentSize) {
+		piece := *m
+		piece.Payments = payments
+		hops = append(hops, o.seal(now, o.find(to), &piece)...)
+	}
+	return hops
+}
+
+// Broadcast returns the hops that take a message to the validators that have no link. If none
+// is known to be alive, only a status goes now and then, to find out.
+func (o *Overlay) Broadcast(now chain.Time, m *wire.Message) []Hop {
+	// A message with no status is a shard. The addressee pulls the whole batch from a neighbour instead.
+	if m.Status == nil || len(o.unlinked) == 0 {
+		return nil
+	}
+	if !o.anyIndirect() {
+		if now.Sub(o.probed) < probeEvery>>min(o.alarm, 2) {
+			return nil
+		}
+		o.probed, m = now, &wire.Message{Status: m.Status, Votes: m.Votes}
+	}
+	if m.Weight() > maxContent {
+		bare := *m
+		bare.Batch, bare.Shard = nil, nil
+		m = &bare
+	}
+	return o.seal(now, nil, m)
+}
+
+func (o *Overlay) seal(now chain.Time, to *validator, m *wire.Message) []Hop {
+	if !o.member || len(o.links) == 0 || m.Weight() > maxContent {
+		return nil
+	}
+	e := &wire.Envelope{From: o.self, Wide: o.alarm > 1}
+	var relays []chain.Key
+	for _, v := range o.unlinked {
+		if v.indirect || now.Sub(v.unlinkedAt) >= linkGrace {
+			e.For = append(e.For, wire.TagOf(v.key))
+		}
+		if v.indirect && (to == nil || to == v) {
+			relays = o.addWay(now, relays, v, e.Wide)
+		}
+	}
+	if len(e.For) == 0 {
+		return nil
+	}
+	if to != nil {
+		e.To = to.key
+	}
+	o.stamp = max(o.stamp+1, wire.StampAt(now))
+	e.Stamp, e.Content = o.stamp, codec.Encode(m)
+	e.Signature = o.cfg.Key.Sign(e.Claim(o.cfg.ChainID).Digest)
+
+	var hops []Hop
+	for _, link := range o.explore(relays) {
+		hops = append(hops, Hop{link, e})
+	}
+	return hops
+}
+
+// explore adds links at random, so that new ways are found and no liar is the only one.
+func (o *Overlay) explore(relays []chain.Key) []chain.Key {
+	width := 1 << (2 * o.alarm)
+	if len(o.links) <= max(width, fewLinks) {
+		return o.links
+	}
+	for range width {
+		relays = including(relays, o.links[o.cfg.Dice.IntN(len(o.links))])
+	}
+	return relays
+}

@@ -1,0 +1,145 @@
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/consensus"
+)
+
+// showLockEvery repeats a lock to the coming proposer, in case the link lost it.
+const showLockEvery = 400 * time.Millisecond
+
+// pings measure the network while blocks are late, so that timeouts fit it.
+type pings struct {
+	consensus.RoundTrips
+	sent chain.Time
+}
+
+// hearStatus counts a validator's wish for a round.
+func (r *Replica) hearStatus(p *peer) {
+	h, s := r.height, &p.status
+	if (s.Wish > 0 || s.Valid > 0) && s.Fork == r.fork && s.Height == r.head.Height {
+		if i, ok := h.set.Index(p.key); ok {
+			h.tally.Hear(i, s.Wish, s.Valid)
+		}
+	}
+}
+
+// tellWish sends a new wish at once, unless a nil precommit is about to say the same.
+func (r *Replica) tellWish(ballots []chain.Ballot) {
+	h := r.height
+	i, member := h.set.Index(r.self)
+	if !member {
+		return
+	}
+	if told, _ := h.tally.Said(i); h.machine.Wish() <= told {
+		return
+	}
+	h.tally.Hear(i, h.machine.Wish(), 0)
+	r.wake = r.now
+	if len(ballots) == 0 {
+		r.broadcast(r.heartbeat())
+	}
+}
+
+// showLock sends the best prevote quorum to the proposer of the round that this node wishes for, if that one
+// lacks it. A liar can complete a quorum for a few nodes only, and they would refuse any other block.
+func (r *Replica) showLock() {
+	h := r.height
+	wish := h.machine.Wish()
+	if h.valid == nil || h.valid.Round >= wish || r.offerAt(wish) != nil || !r.voting() {
+		return
+	}
+	proposer := r.proposerOf(wish)
+	i, _ := h.set.Index(proposer)
+	if _, held := h.tally.Said(i); proposer == r.self || held >= h.validRank() {
+		return
+	}
+	if h.lockShownFor != wish {
+		h.lockShownFor, h.lockShownAt = wish, 0
+	}
+	if r.every(&h.lockShownAt, showLockEvery) {
+		r.cfg.Env.Send(proposer, &wire.Message{Valid: h.valid})
+	}
+}
+
+// knowsLocks reports that no honest validator can have a lock that this proposer has not seen:
+// either each has left the round before and claims none, or there has been time for it to come.
+func (r *Replica) knowsLocks() bool {
+	h := r.height
+	if h.round() == 0 {
+		return true
+	}
+	for i, v := range h.set.Members() {
+		if wish, valid := h.tally.Said(i); (wish < h.round() || valid > h.validRank()) && r.presence(v.Key) != consensus.Gone {
+			return r.reached(h.machine.LocksKnownAt())
+		}
+	}
+	return true
+}
+
+// pullRound fetches the proposal or prevote quorum that a peer has acted on.
+func (r *Replica) pullRound() {
+	h := r.height
+	round, rank := h.round(), h.validRank()
+	prevote := chain.Position{Fork: r.fork, Height: h.number, Round: round, Step: chain.Prevote}
+	lacksProposal := r.offerAt(round) == nil
+	want := wire.Want{Kind: wire.WantRound, From: uint64(h.number), Count: uint64(round)}
+	r.pull(&h.pullRound, want, inFlightGrace, func(p *peer) bool {
+		if p.status.Fork != r.fork || p.status.Height != r.head.Height {
+			return false
+		}
+		if p.status.Valid > rank {
+			return true
+		}
+		return lacksProposal && p.newest != nil && p.newest.Compare(prevote) >= 0 && !p.newest.Value.IsZero() && p.newest.Round == round
+	})
+}
+
+// onValid takes a better prevote quorum from a validator, or from a peer that was asked for it.
+// Each peer has one checked at a time, and none after a bad one.
+func (r *Replica) onValid(p *peer, cert *chain.Certificate) {
+	h := r.height
+	if (!p.answered(question{kind: wire.WantRound}) && !h.set.Has(p.key)) || h.machine == nil || h.showing[p.key] ||
+		cert.Step != chain.Prevote || cert.Header.Height != h.number || cert.Header.Fork != r.fork || uint64(cert.Round) < h.validRank() {
+		return
+	}
+	if err := r.checkNext(cert.Header); err != nil {
+		if !errors.Is(err, anchor.ErrUnseen) {
+			r.complain(p, err)
+		}
+		return
+	}
+	h.showing[p.key] = true
+	r.verifyCertificates(p, []chain.Certificate{*cert}, []*chain.Set{h.set}, func(good []chain.Certificate) {
+		if len(good) > 0 && r.height == h {
+			delete(h.showing, p.key)
+			r.learnValid(&good[0])
+		}
+	})
+}
+
+func (r *Replica) ping() {
+	if r.voting() && r.links.pings.Wanted(r.now, r.height.due) && r.every(&r.links.pings.sent, consensus.PingEvery) {
+		m := r.heartbeat()
+		m.Ping = r.now
+		r.broadcast(m)
+	}
+}
+
+func (r *Replica) onPing(p *peer, m *wire.Message) {
+	if (m.Ping == 0 && m.Pong == 0) || !r.height.set.Has(p.key) {
+		return
+	}
+	if m.Ping != 0 {
+		r.cfg.Env.Send(p.key, &wire.Message{Pong: m.Ping})
+	}
+	r.links.pings.Answered(p.key, m.Pong, r.now)
+}
+
+// RoundTrip implements consensus.Judge.
+func (j judge) RoundTrip() time.Duration { return j.r.links.pings.Quorum(j.h.set, j.r.self) }
