@@ -25,8 +25,13 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/intake"
+	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/keys"
 )
+
+// sameSource is where the tests' requests come from.
+var sameSource = intake.ClientOf(httptest.NewRequest(http.MethodGet, "/", nil))
 
 func openServer(t *testing.T, c *anchortest.Chain, v chain.Verifier) *server {
 	authority, err := authority.Open(c.Genesis, c.Anchor, v, disk.NewMemory(), chain.TimeOf(time.Now()))
@@ -148,9 +153,32 @@ func TestABrokenUploadDoesNotCostAValidatorItsSeat(t *testing.T) {
 			t.Fatalf("got %d", code)
 		}
 	}
-	_ = s.public.waiting.Take(maxWaitingBytes)
+	must.Get(s.public.waiting.Take(sameSource, maxWaitingBytes))
 	if code := s.postAs(t, remote.Vouch(c.ID, c.Key(0), good), bytes.NewReader(good)); code != http.StatusOK {
 		t.Errorf("with the public desk full, the validator's next proof got %d", code)
+	}
+}
+
+func TestSeatsWithSlowUploadsLeaveRoomForAProof(t *testing.T) {
+	const seats, each = 70, 1 << 16
+	c := anchortest.New(seats+1, seats+1, time.Hour)
+	s, log := openServer(t, c, keys.Verifier{}), anchor.NewLog(c.Genesis)
+	s.validators.waiting = intake.NewQuota(seats*each, "bytes of proofs")
+	var uploads sync.WaitGroup
+	defer uploads.Wait()
+	for seat := range seats {
+		body, slow := io.Pipe()
+		defer slow.Close()
+		uploads.Go(func() { s.postAs(t, remote.Vouch(c.ID, c.Key(1+seat), nil), body) })
+		must.Get(slow.Write(make([]byte, each)))
+		must.Get(slow.Write(nil)) // it returns once the bytes before it are counted
+	}
+	if used := s.validators.waiting.Used(); used != seats*each {
+		t.Fatalf("the seats hold %d bytes", used)
+	}
+	good := codec.Encode(c.Run(log, log.Checkpoint(), 0, 1))
+	if code := s.postAs(t, remote.Vouch(c.ID, c.Key(0), good), bytes.NewReader(good)); code != http.StatusOK {
+		t.Errorf("the proof got %d", code)
 	}
 }
 
@@ -180,12 +208,12 @@ func TestLimitsOnWaitingWork(t *testing.T) {
 	prove := func() int {
 		return s.send(t.Context(), http.MethodPost, "/v1/proofs", remote.JSONType, []byte("[]")).Code
 	}
-	_ = s.requests.Take(maxRequests)
+	requests := must.Get(s.requests.Take(sameSource, maxRequests))
 	tooMany := prove()
-	s.requests.Give(maxRequests)
-	_ = s.public.waiting.Take(maxWaitingBytes)
+	requests.Release()
+	waiting := must.Get(s.public.waiting.Take(sameSource, maxWaitingBytes))
 	tooLarge := prove()
-	s.public.waiting.Give(maxWaitingBytes)
+	waiting.Release()
 	if tooMany != http.StatusTooManyRequests || tooLarge != http.StatusTooManyRequests || prove() != http.StatusUnprocessableEntity {
 		t.Errorf("got %d, %d and then %d", tooMany, tooLarge, prove())
 	}

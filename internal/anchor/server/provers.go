@@ -32,11 +32,19 @@ func readVoucher(chainID chain.Hash, header string) (v voucher, err error) {
 	return v, nil
 }
 
-// isValidator looks at the sets that can be signing now.
-func isValidator(a *authority.Authority, key chain.Key) bool {
+// stakeOf returns the most that a key has in the sets that can be signing now.
+func stakeOf(a *authority.Authority, key chain.Key) (stake chain.Stake) {
 	log := a.Log()
-	return a.Standing(key) != anchor.Standing{} && (log.SetAt(log.Checkpoint().Cursor).Has(key) ||
-		log.SetAt(log.Overdue()).Has(key) || log.SetAt(log.Registrations()).Has(key))
+	if a.Standing(key) == (anchor.Standing{}) {
+		return 0
+	}
+	for _, cursor := range []uint64{log.Checkpoint().Cursor, log.Overdue(), log.Registrations()} {
+		set := log.SetAt(cursor)
+		if i, member := set.Index(key); member {
+			stake = max(stake, set.At(i).Stake)
+		}
+	}
+	return stake
 }
 
 // seats gives each validator one place at the validators' desk, so a faulty one can waste only one turn.

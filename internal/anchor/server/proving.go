@@ -26,8 +26,8 @@ var (
 // A proofDesk checks one proof at a time. Provers mostly send the same blocks,
 // so all but the first find them anchored and cost next to nothing.
 type proofDesk struct {
-	turn    chan struct{}
-	waiting *intake.Budget
+	turns   *intake.Turns
+	waiting *intake.Quota
 	// maxBytes fits the longest proof of the largest set, as indented JSON.
 	maxBytes int64
 	// decoder's short lists stop a small body from swelling in memory.
@@ -40,8 +40,8 @@ func newProofDesk(g *chain.Genesis) *proofDesk {
 		panic(err) // any set size is within the library's range
 	}
 	return &proofDesk{
-		turn: make(chan struct{}, 1), decoder: decoder,
-		waiting:  intake.NewBudget(maxWaitingBytes, "bytes of proofs waiting to be checked"),
+		turns: intake.NewTurns(1), decoder: decoder,
+		waiting:  intake.NewQuota(maxWaitingBytes, "bytes of proofs waiting to be checked"),
 		maxBytes: anchor.MaxProof * int64(1024+192*g.MaxValidators),
 	}
 }
@@ -75,30 +75,33 @@ func (d *proofDesk) decode(contentType string, body []byte) ([]chain.Certificate
 // postProof has a desk for validators and one for anyone, so that no stream of
 // bad proofs from outside can hold a good one up past a deadline.
 func (s *server) postProof(r *http.Request) (answer any, err error) {
+	client := intake.ClientOf(r)
 	header := r.Header.Get(remote.ProverHeader)
 	if header == "" {
-		return s.checkAt(s.public, r, nil)
+		return s.checkAt(s.public, client, r, nil)
 	}
 	v, err := readVoucher(s.chainID, header)
 	if err != nil {
 		return nil, err
 	}
-	var known bool
+	var stake chain.Stake
 	if err := s.with(func(a *authority.Authority, _ chain.Time) error {
-		known = isValidator(a, v.Prover)
+		stake = stakeOf(a, v.Prover)
 		return nil
 	}); err != nil {
 		return nil, err
 	}
-	if !known || !s.seats.take(v.Prover) {
-		return s.checkAt(s.public, r, &v)
+	if stake == 0 || !s.seats.take(v.Prover) {
+		return s.checkAt(s.public, client, r, &v)
 	}
 	defer func() { s.seats.leave(&v, err) }()
-	return s.checkAt(s.validators, r, &v)
+	// Room at this desk goes by stake, or many small seats could fill it with slow uploads.
+	client.Source, client.Weight = intake.Source("validator "+v.Prover.String()), float64(stake)
+	return s.checkAt(s.validators, client, r, &v)
 }
 
-func (s *server) checkAt(desk *proofDesk, r *http.Request, v *voucher) (any, error) {
-	metered := desk.waiting.Meter(r.Body)
+func (s *server) checkAt(desk *proofDesk, client intake.Client, r *http.Request, v *voucher) (any, error) {
+	metered := desk.waiting.Meter(client, r.Body)
 	defer metered.Release()
 	body, err := readBody(metered, desk.maxBytes)
 	if err != nil {
@@ -112,12 +115,10 @@ func (s *server) checkAt(desk *proofDesk, r *http.Request, v *voucher) (any, err
 	if s.latest.Load().faults.HoldProofs {
 		return nil, errHeld
 	}
-	select {
-	case desk.turn <- struct{}{}:
-		defer func() { <-desk.turn }()
-	case <-r.Context().Done():
+	if desk.turns.Enter(r.Context(), client.Source) != nil {
 		return nil, errStopping
 	}
+	defer desk.turns.Leave()
 	run, err := desk.decode(r.Header.Get("Content-Type"), body)
 	if errors.Is(err, errTooLong) {
 		return nil, err

@@ -25,7 +25,9 @@ import (
 
 const (
 	// maxRequests leaves room for a read, a head and a proof from each member of the largest set.
-	maxRequests    = 4 * chain.MaxSetSize
+	maxRequests = 4 * chain.MaxSetSize
+	// maxConnections leaves as many again idle.
+	maxConnections = 2 * maxRequests
 	maxFaultsBytes = 1 << 20
 )
 
@@ -33,7 +35,7 @@ type server struct {
 	*service
 	genesis   *chain.Genesis
 	tokenHash [sha256.Size]byte
-	requests  *intake.Budget
+	requests  *intake.Quota
 	registrar registrar
 	chainID   chain.Hash
 
@@ -59,28 +61,14 @@ func Serve(ctx context.Context, listener net.Listener, g *chain.Genesis, key cha
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	s := newServer(g, token, newService(authority, log, stop))
-	web := &http.Server{
-		Handler:           s.routes(),
-		BaseContext:       func(net.Listener) context.Context { return running },
-		ReadHeaderTimeout: 5 * time.Second,
-		ReadTimeout:       remote.TransferTimeout,
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    16 << 10,
-		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
-	}
+	web := &intake.Server{Connections: maxConnections, ReadTimeout: remote.TransferTimeout, Log: log}
 	var workers sync.WaitGroup
-	workers.Go(func() { stop(web.Serve(listener)) })
+	workers.Go(func() { stop(web.Serve(running, listener, s.routes())) })
 	workers.Go(func() { s.keepTime(running) })
 	<-running.Done()
 	if ctx.Err() == nil {
 		err = context.Cause(running)
 	}
-
-	// Let answers to saved entries go out; slower requests are cut off.
-	grace, cancel := context.WithTimeout(context.Background(), time.Second)
-	defer cancel()
-	_ = web.Shutdown(grace)
-	_ = web.Close()
 	workers.Wait()
 	return errors.Join(err, s.close())
 }
@@ -88,7 +76,7 @@ func Serve(ctx context.Context, listener net.Listener, g *chain.Genesis, key cha
 func newServer(g *chain.Genesis, token string, service *service) *server {
 	return &server{
 		service: service, genesis: g, chainID: g.ChainID(), tokenHash: sha256.Sum256([]byte(token)),
-		requests:   intake.NewBudget(maxRequests, "requests at once"),
+		requests:   intake.NewQuota(maxRequests, "requests at once"),
 		validators: newProofDesk(g), public: newProofDesk(g),
 		seats: seats{taken: map[chain.Key]bool{}, barred: map[chain.Key]time.Time{}},
 	}
@@ -126,13 +114,14 @@ func (s *server) routes() http.Handler {
 
 func (s *server) answer(handle handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if err := s.requests.Take(1); err != nil {
+		hold, err := s.requests.Take(intake.ClientOf(r), 1)
+		if err != nil {
 			writeError(w, err)
 			return
 		}
-		defer s.requests.Give(1)
+		defer hold.Release()
 		if value, err := handle(r); err != nil {
-			writeError(w, err)
+			writeError(w, intake.Explain(w, r, err))
 		} else {
 			write(w, r.Header.Get("Accept") == remote.CBORType, value)
 		}
