@@ -25,16 +25,17 @@ func TestProposerSwapsTheSetInMidCarry(t *testing.T) {
 				paid := w.signPayment(1, chain.Payment{To: w.wallets.keys[2].Public(), Amount: 300, Expires: w.now.Add(longLife).Seconds()})
 				w.nodes[0].process.submit(paid)
 				w.expect(w.nudgeStake(), "the anchor refused a registration")
-				leader := w.nodeOf(w.members.latest().Rota(1, w.model.checkpoint().Height+2)[0])
-				honest := w.nodes[(leader.index+1)%4]
+				honest := w.nodes[0]
 				status := func() chain.Receipt { r, _ := honest.process.history.Receipt(paid.id); return r }
 				w.within(commitLimit, "the payment commits", func() bool { return status().Status == chain.StatusCommitted })
+				w.awaitReset()
+				leader := w.nodeOf(w.rota(1, w.model.checkpoint().Height+2)[0])
+				honest = w.nodes[(leader.index+1)%4]
 				z := w.takeOver([]*node{leader}, func() bool { return false })
 				w.drop(func(from, _ *node, m *wire.Message) bool {
 					return early && from == leader && !z.allowed[m] && m.Proposal != nil && m.Proposal.Header.Fork == 1
 				})
 
-				w.awaitReset()
 				release()
 				began := w.now
 				w.expect(w.register(w.nodes[4].key, 3*usualStake), "over the fault budget")

@@ -55,7 +55,7 @@ func TestDrippingAnOrphanRunsOutTheCarry(t *testing.T) {
 				}))
 
 				layout, shards := shard.Split(make([]byte, chain.PaymentSize), shard.MaxCount)
-				set, fork, began := w.members.latest(), w.model.current(), w.now
+				fork, began := w.model.current(), w.now
 				for i := 0; (fork.head.Fork == 0 || fork.head.Carrying) && w.now.Sub(began) < time.Minute; i++ {
 					for _, n := range joiners {
 						head := n.process.replica.Status().HeadHeight
@@ -66,7 +66,7 @@ func TestDrippingAnOrphanRunsOutTheCarry(t *testing.T) {
 							}
 							p := &wire.Proposal{
 								Header: chain.Header{Fork: 1, Height: height, Parent: parent.Hash(), Tip: orphan.Ref()},
-								Round:  chain.Round(slices.Index(set.Rota(1, height), liar.id)), Batch: &orphan, Shards: layout,
+								Round:  chain.Round(slices.Index(w.rota(1, height), liar.id)), Batch: &orphan, Shards: layout,
 							}
 							z.send(liar, n, &wire.Message{Proposal: z.signed(liar, p), Shard: &shards[i%127]})
 						}
