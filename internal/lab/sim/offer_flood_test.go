@@ -37,7 +37,7 @@ func TestGuestsFillTheOfferPool(t *testing.T) {
 				sent := 0
 				aim := func() {
 					for ahead := range chain.Height(2) {
-						fill(w.nodeOf(w.members.latest().Rota(0, w.model.head().Height+1+ahead)[0]))
+						fill(w.nodeOf(w.rota(0, w.model.head().Height+1+ahead)[0]))
 						sent++
 					}
 				}
