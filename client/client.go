@@ -51,6 +51,7 @@ type Client struct {
 
 // shared is what a Client has in common with those that Each returns.
 type shared struct {
+	genesis  *chain.Genesis
 	checker  receiptproof.Checker
 	patience time.Duration
 	http     *http.Client
@@ -84,6 +85,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	patience := cmp.Or(cfg.Patience, 3*time.Second)
 	c.shared = &shared{
+		genesis:  cfg.Genesis,
 		checker:  receiptproof.Checker{ChainID: cfg.Genesis.ChainID(), Anchor: cfg.Genesis.Anchor, Verifier: keys.Verifier{}},
 		patience: patience,
 		http: &http.Client{

@@ -30,7 +30,11 @@ type Query struct {
 // A Page holds proven outcomes. That it leaves none out is only one node's word: see Client.Each.
 type Page struct {
 	Outcomes []Outcome `json:"outcomes"`
-	Next     string    `json:"next"`
+	// Reverted are the payments that a reset has taken out of their blocks, newest first. They are one node's
+	// word, and come only with a page that reaches the newest payments and is not FinalOnly.
+	Reverted     []Outcome `json:"reverted"`
+	RevertedMore bool      `json:"reverted_more"`
+	Next         string    `json:"next"`
 	// More says that it is worth asking again now.
 	More bool `json:"more"`
 	// FromHeight is the first block that the node has. Above 1, there may be older payments than it can list.
@@ -109,7 +113,11 @@ func (c *Client) historyAt(ctx context.Context, node string, q Query, known floo
 	if err != nil {
 		return Page{}, err
 	}
-	page := Page{Next: said.Next, More: said.More, FromHeight: said.FromHeight}
+	page := Page{Next: said.Next, More: said.More, FromHeight: said.FromHeight, RevertedMore: said.RevertedMore}
+	for _, row := range said.Reverted {
+		receipt := chain.Receipt{ID: row.Payment.ID(c.ChainID()), Status: chain.StatusReverted, Time: row.Receipt.Time}
+		page.Reverted = append(page.Reverted, Outcome{Receipt: receipt, Payment: &row.Payment})
+	}
 	if page.Outcomes, err = c.proveRows(ctx, node, q, said.Payments); err != nil {
 		return Page{}, err
 	}
@@ -134,6 +142,7 @@ func (c *Client) proveRows(ctx context.Context, node string, q Query, rows []api
 			if outcomes[i], err = c.prove(ctx, node, id); err == nil && !q.firmness().metBy(outcomes[i].Receipt.Status) {
 				return fmt.Errorf("it lists payment %s as final, but proves only %s", id, outcomes[i].Receipt.Status)
 			}
+			outcomes[i].listedAt = row.Receipt.Height
 			return err
 		})
 	}

@@ -24,6 +24,8 @@ type Outcome struct {
 
 	// place is the payment's own in the ledger, if Receipt has a batch.
 	place api.Cursor
+	// listedAt is the height at which a page of history lists it, which is the node's word.
+	listedAt chain.Height
 }
 
 // ErrUnknown means that every node answered, and none has the payment. It may still have paid, in history that they lack.

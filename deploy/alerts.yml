@@ -1,20 +1,22 @@
 # Prometheus alert rules for nodes that are scraped as the job "kestrel". Each links to its section of the runbook.
+# kestrel_warning is the node's own judgement, the same as `kestrel status --check` gives, so these rules add only how
+# long to wait and whom to wake. They hold at a scrape interval of a minute, but one of 15s warns of a reset sooner.
 groups:
   - name: kestrel
+    interval: 10s
     rules:
       - alert: KestrelDeadlineNear
-        expr: (kestrel_deadline_timestamp_seconds > 0) <= kestrel_epoch_end_timestamp_seconds
-        for: 5s
+        expr: kestrel_warning{code="deadline_near"} == 1
         labels: {severity: critical}
         annotations:
-          summary: A registration is in its last epoch and not anchored. A reset is coming.
+          summary: A registration is late, and a reset is coming.
           runbook: docs/runbook.md#a-deadline-is-near
       - alert: KestrelNotAnchoring
-        expr: changes(kestrel_checkpoint_height[1m]) == 0 and kestrel_unanchored_blocks > 0
+        expr: kestrel_warning{code=~"not_anchoring|anchoring_behind"} == 1
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: Nothing is becoming final, so a reset would roll back more and more.
+          summary: Blocks are not becoming final, so a reset would roll back more and more.
           runbook: docs/runbook.md#nothing-becomes-final
       - alert: KestrelReset
         expr: delta(kestrel_fork[10m]) > 0
@@ -29,25 +31,47 @@ groups:
         annotations:
           summary: The new fork has not finished taking over the discarded payments.
           runbook: docs/runbook.md#a-reset-happened
+      - alert: KestrelResetStuck
+        expr: kestrel_warning{code="resetting"} == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The new fork is still not anchored.
+          runbook: docs/runbook.md#a-reset-happened
       - alert: KestrelAnchorSilent
-        expr: time() - (kestrel_epoch_end_timestamp_seconds > 0) > 30
+        expr: kestrel_warning{code="anchor_silent"} == 1
+        for: 30s
         labels: {severity: critical}
         annotations:
           summary: The epoch should have ended. The anchor is down, or this node can't reach it.
           runbook: docs/runbook.md#the-anchor-is-down
+      - alert: KestrelAnchorUnreachable
+        expr: kestrel_warning{code="anchor_unreachable"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The node can't reach the anchor, so it sends no proofs and could not restart.
+          runbook: docs/runbook.md#the-anchor-is-down
+      - alert: KestrelFinalBehind
+        expr: kestrel_warning{code="final_behind"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Anchored blocks are not final at this node.
+          runbook: docs/runbook.md#a-node-is-behind-the-anchor
       - alert: KestrelNoBlocks
-        expr: changes(kestrel_head_height[1m]) == 0
+        expr: kestrel_warning{code="no_blocks"} == 1
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: The node has seen no new block.
           runbook: docs/runbook.md#no-blocks
       - alert: KestrelQuorumAtRisk
-        expr: sum without (fork) (kestrel_linked_stake) / kestrel_set_stake < 0.75
+        expr: max without (code) (kestrel_warning{code=~"quorum_at_risk|no_quorum"}) == 1
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: Under three-quarters of the stake is linked. Blocks stop at two-thirds.
+          summary: Under three-quarters of the stake is voting. Blocks stop at two-thirds.
           runbook: docs/runbook.md#no-blocks
       - alert: KestrelDown
         expr: up{job="kestrel"} == 0
@@ -57,26 +81,39 @@ groups:
           summary: The node does not answer.
           runbook: docs/runbook.md#a-node-is-down-or-waiting
       - alert: KestrelNotReady
-        expr: kestrel_ready == 0
+        expr: kestrel_ready == 0 or ignoring (code) kestrel_warning{code="waiting"} == 1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: The node is not answering clients.
+          summary: The node is not answering clients, or is not free to sign.
           runbook: docs/runbook.md#a-node-is-down-or-waiting
       - alert: KestrelCutOff
-        expr: kestrel_cut_off == 1
+        expr: kestrel_warning{code="cut_off"} == 1
         for: 30s
         labels: {severity: warning}
         annotations:
           summary: The node hears too few validators, and is sending its clients elsewhere.
           runbook: docs/runbook.md#a-node-is-cut-off
       - alert: KestrelNotVoting
-        expr: kestrel_stake > 0 and kestrel_voting == 0
+        expr: kestrel_warning{code="not_voting"} == 1
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: The node is in the set and does not vote.
           runbook: docs/runbook.md#a-node-is-down-or-waiting
+      - alert: KestrelDiskLow
+        expr: kestrel_warning{code="disk_low"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The node deletes history, or takes no payments, for lack of room.
+          runbook: docs/runbook.md#a-disk-is-filling
+      - alert: KestrelReadsFailing
+        expr: kestrel_warning{code=~"reads_failing|index_damaged"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The node can't read its own data.
+          runbook: docs/runbook.md#reads-fail
       - alert: KestrelMissingBlocks
         expr: rate(kestrel_missed_blocks_total[5m]) / rate(kestrel_blocks_total[5m]) > 0.5
         for: 10m
@@ -98,7 +135,7 @@ groups:
           summary: The node's signing record was missing or old, so it sits out for now.
           runbook: docs/runbook.md#a-disk-was-lost
       - alert: KestrelDoubleSigning
-        expr: increase(kestrel_equivocations_total[1h]) > 0
+        expr: kestrel_warning{code="double_signing"} == 1
         labels: {severity: critical}
         annotations:
           summary: A validator has signed two values at one position.

@@ -11,6 +11,7 @@ import (
 
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/node/httpapi"
 )
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
@@ -58,7 +59,7 @@ func TestTheRunbookCoversEveryAlertAndWarning(t *testing.T) {
 			t.Errorf("the runbook has no section %s", link)
 		}
 	}
-	for _, code := range find(t, "../internal/node/httpapi/warnings.go", `warn\([^"]+"(\w+)"`) {
+	for _, code := range httpapi.WarningCodes() {
 		find(t, "../docs/runbook.md", "(`"+code+"`)")
 	}
 }

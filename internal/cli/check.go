@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"harbor.example/kestrel/internal/lab/check"
 	"harbor.example/kestrel/internal/lab/load"
@@ -48,7 +49,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(report)
 	}
-	return errors.Join(verdict(report), writeIfAsked(c.Report, asJSON),
+	return errors.Join(verdict(report), thoroughness(evidence), writeIfAsked(c.Report, asJSON),
 		writeIfAsked(c.Plot, report.Plot), writeIfAsked(c.Series, report.WriteSeries))
 }
 
@@ -82,6 +83,17 @@ func (c *checkCommand) survey(ctx context.Context, record *load.Record, path str
 func verdict(report *check.Report) error {
 	if !report.PromisesHeld {
 		return errors.New("a promise was broken")
+	}
+	if report.Lost > 0 {
+		return fmt.Errorf("%s that could have paid never did", count(uint64(report.Lost), "payment"))
+	}
+	return nil
+}
+
+// thoroughness fails a check that could not look at the ledger, since its passing would show nothing.
+func thoroughness(evidence check.Evidence) error {
+	if slices.ContainsFunc(evidence.Parts, func(p check.Part) bool { return p.Survey == nil && !p.Record.Plain }) {
+		return errors.New("the ledger was not checked: run the check without --offline while the cluster is up")
 	}
 	return nil
 }

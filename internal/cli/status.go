@@ -8,9 +8,12 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -25,17 +28,31 @@ type statusCommand struct {
 	Devnet string   `env:"KESTREL_DEVNET" placeholder:"DIR" help:"A devnet's or testnet's folder: ask its first node."`
 	JSON   bool     `help:"Print JSON, with every reset and all the evidence."`
 	Check  bool     `help:"Exit with status 1 if there is a warning."`
+
+	Acknowledge bool `help:"With --home: end the warning about the double signing seen so far. The evidence stays."`
+}
+
+// AfterApply lets --devnet win over a node that only the environment names.
+func (c *statusCommand) AfterApply(parsed *kong.Context) error {
+	if typed(parsed, "devnet") {
+		untype(parsed, "node", &c.Node)
+	}
+	if c.Acknowledge && c.Home == "" {
+		return errors.New("--acknowledge needs the node's --home")
+	}
+	return nil
 }
 
 // A statusReport is all that a node tells its operator.
 type statusReport struct {
 	Overview httpapi.Overview     `json:"overview"`
+	Set      httpapi.Validators   `json:"validators"`
 	Resets   []api.PastReset      `json:"resets"`
 	Evidence []chain.Equivocation `json:"evidence"`
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
-	url, err := c.url()
+	asked, err := c.node()
 	if err != nil {
 		return err
 	}
@@ -46,10 +63,16 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	for _, part := range []struct {
 		path string
 		into any
-	}{{"/v1/overview", &r.Overview}, {"/v1/resets", &r}, {"/v1/evidence", &r}} {
-		if err := getJSON(ctx, url+part.path, part.into); err != nil {
-			return printable(fmt.Errorf("the node at %s: %w", url, err))
+	}{{"/v1/overview", &r.Overview}, {"/v1/validators", &r.Set}, {"/v1/resets", &r}, {"/v1/evidence", &r}} {
+		if err := getJSON(ctx, asked.url+part.path, part.into); err != nil {
+			return printable(fmt.Errorf("the node at %s: %w", asked.url, err))
 		}
+	}
+	if err := asked.recognize(&r.Overview); err != nil {
+		return err
+	}
+	if c.Acknowledge {
+		return acknowledge(&r.Overview, filepath.Join(c.Home, home.DataDir))
 	}
 	if c.JSON {
 		err = printJSON(r)
@@ -62,27 +85,53 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	return err
 }
 
-func (c *statusCommand) url() (string, error) {
+func acknowledge(o *httpapi.Overview, dataDir string) error {
+	if err := (httpapi.Acknowledgement{Cases: o.Evidence, Time: o.Now}).Write(dataDir); err != nil {
+		return err
+	}
+	fmt.Printf("Acknowledged %s of double signing. A new one will warn again.\n", count(uint64(o.Evidence), "case"))
+	return nil
+}
+
+// An askedNode is where to ask, and who should answer, if that is known.
+type askedNode struct {
+	url     string
+	key     chain.Key
+	chainID chain.Hash
+}
+
+// recognize refuses the answer of another node that has the port, since its health says nothing of this one's.
+func (n askedNode) recognize(o *httpapi.Overview) error {
+	if (n.key != chain.Key{} && n.key != o.Node) || (!n.chainID.IsZero() && n.chainID != o.ChainID) {
+		return fmt.Errorf("another node answers at %s: %.12s of the chain %.12s is not the one that you named; is yours down?",
+			n.url, o.Node, o.ChainID)
+	}
+	return nil
+}
+
+func (c *statusCommand) node() (asked askedNode, err error) {
+	address := home.DefaultConfig().API.Listen
 	switch nodes := words(c.Node); {
 	case c.Home != "":
 		h, err := home.LoadNode(c.Home)
 		if err != nil {
-			return "", err
+			return asked, err
 		}
-		if strings.HasPrefix(h.Config.API.Listen, ":") {
-			return client.CleanURL("localhost" + h.Config.API.Listen)
+		asked.key, asked.chainID = h.Key.Public(), h.Genesis.ChainID()
+		if address = h.Config.API.Listen; strings.HasPrefix(address, ":") {
+			address = "localhost" + address
 		}
-		return client.CleanURL(h.Config.API.Listen)
 	case len(nodes) > 0:
-		return client.CleanURL(nodes[0])
+		address = nodes[0]
 	case c.Devnet != "":
 		manifest, err := readDevnet(c.Devnet)
 		if err != nil {
-			return "", err
+			return asked, err
 		}
-		return manifest.Nodes[0].API, nil
+		address, asked.key = manifest.Nodes[0].API, manifest.Nodes[0].Key
 	}
-	return client.CleanURL(home.DefaultConfig().API.Listen)
+	asked.url, err = client.CleanURL(address)
+	return asked, err
 }
 
 func getJSON(ctx context.Context, url string, into any) error {
@@ -120,8 +169,9 @@ func (r *statusReport) print() error {
 	fmt.Println()
 	rows := newTable()
 	rows.add("chain", fmt.Sprintf("%s (%.12s)", o.Name, o.ChainID))
-	rows.add("node", role(o))
+	rows.add("node", fmt.Sprintf("%.12s, %s", o.Node, role(o)))
 	rows.add("validators", fmt.Sprintf("%d, with stake %s; linked stake: %s", o.Validators, number(o.TotalStake), stakeByFork(o)))
+	addVoting(rows, &r.Set)
 	rows.add("blocks", fmt.Sprintf("fork %d; FINAL to %d; committed (reversible) to %d", o.Fork, o.FinalHeight, o.Height))
 	if o.EpochEnds != 0 { // unknown until the node has read the anchor
 		rows.add("epoch", fmt.Sprintf("%d, due to end %s", o.Epoch, relative(o.EpochEnds, o.Now)))
@@ -138,8 +188,12 @@ func (r *statusReport) print() error {
 	}
 	rows.add("resets", len(r.Resets))
 	for _, reset := range r.Resets[max(0, len(r.Resets)-shownLast):] {
-		rows.add("", fmt.Sprintf("%s: fork %d to %d at block %d, rolling back %s and %s", clockTime(reset.Time), reset.OldFork, reset.Fork,
-			reset.FirstDiscarded, count(uint64(reset.LastDiscarded+1-reset.FirstDiscarded), "block"), count(reset.Payments, "payment")))
+		verb := "rolling back"
+		if reset.Partial {
+			verb += " at least"
+		}
+		rows.add("", fmt.Sprintf("%s: fork %d to %d at block %d, %s %s and %s", clockTime(reset.Time), reset.OldFork, reset.Fork,
+			reset.FirstDiscarded, verb, count(uint64(reset.LastDiscarded+1-reset.FirstDiscarded), "block"), count(reset.Payments, "payment")))
 	}
 	rows.add("double-signing", count(uint64(len(r.Evidence)), "case"))
 	for _, e := range r.Evidence[max(0, len(r.Evidence)-shownLast):] {
@@ -148,9 +202,36 @@ func (r *statusReport) print() error {
 	return rows.Flush()
 }
 
+// namedMost is how many of the missing validators the text names, largest stake first.
+const namedMost = 12
+
+func addVoting(rows table, set *httpapi.Validators) {
+	margin := fmt.Sprintf("a block needs %s more", number(set.Quorum-set.VotingStake))
+	if set.VotingStake >= set.Quorum {
+		margin = fmt.Sprintf("%s more can fail", number(set.VotingStake-set.Quorum))
+	}
+	rows.add("voting", fmt.Sprintf("stake %s of %s; %s", number(set.VotingStake), number(set.TotalStake), margin))
+	missing := slices.DeleteFunc(slices.Clone(set.Validators), func(v httpapi.Validator) bool { return v.Voting })
+	label := "not voting"
+	for _, v := range missing[:min(namedMost, len(missing))] {
+		link, vote := "not linked", "no vote seen"
+		if v.Linked {
+			link = "linked"
+		}
+		if v.LastVote != 0 {
+			vote = fmt.Sprintf("last voted at height %d", v.LastVote)
+		}
+		rows.add(label, fmt.Sprintf("%.12s, stake %s, %s, %s", v.Key, number(v.Stake), link, vote))
+		label = ""
+	}
+	if len(missing) > namedMost {
+		rows.add("", fmt.Sprintf("and %d more, which --json lists", len(missing)-namedMost))
+	}
+}
+
 func role(o *httpapi.Overview) string {
 	role := "following, not in the set"
-	if o.Voting {
+	if o.OwnVotesSeen {
 		role = fmt.Sprintf("voting with stake %s", number(o.Stake))
 	} else if o.Stake > 0 {
 		role = fmt.Sprintf("in the set with stake %s, but not voting", number(o.Stake))

@@ -16,10 +16,13 @@ import (
 // An honest cluster never signs twice, so a stand-in node serves the evidence.
 func TestStatusShowsEvidenceAndTheCarry(t *testing.T) {
 	liar, at := chain.Key{7}, chain.Position{Fork: 1, Height: 9, Step: chain.Prevote}
-	overview := httpapi.Overview{Name: "x\x1b[2J", Evidence: 1, Status: replica.Status{Carry: &replica.CarryStatus{From: 100, Tip: 130, Target: 900}}}
-	overview.Warnings = overview.Warn(0)
+	overview := httpapi.Overview{Name: "x\x1b[2J", Evidence: 1, NewEvidence: true, Status: replica.Status{Carry: &replica.CarryStatus{From: 100, Tip: 130, Target: 900}}}
+	overview.Warnings = overview.Warn()
 	answers := map[string]any{
 		"/v1/overview": overview,
+		"/v1/validators": httpapi.Validators{TotalStake: 500, VotingStake: 400, Quorum: 334, Validators: []httpapi.Validator{
+			{Voter: replica.Voter{Key: chain.Key{1}, Stake: 400}, Voting: true}, {Voter: replica.Voter{Key: liar, Stake: 100, Linked: true, LastVote: 8}},
+		}},
 		"/v1/resets":   api.Resets{},
 		"/v1/evidence": api.Evidence{Evidence: []chain.Equivocation{{Validator: liar, First: chain.Vote{Ballot: chain.Ballot{Position: at}}}}},
 	}
@@ -31,7 +34,8 @@ func TestStatusShowsEvidenceAndTheCarry(t *testing.T) {
 	}))
 	defer node.Close()
 	s := shell{t: t, dir: t.TempDir()}
-	out := s.says("status --node "+node.URL, "WARNING: A validator has signed twice", liar.String()+" at fork 1 height 9 round 0 prevote", "30 of 800")
+	out := s.says("status --node "+node.URL, "WARNING: A validator has signed twice", liar.String()+" at fork 1 height 9 round 0 prevote", "30 of 800",
+		"stake 400 of 500; 66 more can fail not voting 070000000000, stake 100, linked, last voted at height 8 blocks")
 	if strings.Contains(out, "\x1b") {
 		t.Errorf("the node's text reached the terminal raw: %q", out)
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"harbor.example/kestrel/chain"
@@ -43,6 +44,7 @@ type walletHistoryCommand struct {
 	Oldest  bool       `help:"List the oldest first."`
 	Limit   uint16     `default:"20" help:"Payments on a page, at most 1000."`
 	Cursor  string     `help:"Go on from an earlier page."`
+	statementFlags
 	walletFlags
 	chainFlags
 }
@@ -52,28 +54,42 @@ func (c *walletHistoryCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.use(ctx, false, func(ctx context.Context, nodes *client.Client) error {
+	return c.use(ctx, c.CSV, func(ctx context.Context, nodes *client.Client) error {
+		if c.CSV {
+			return c.export(ctx, nodes, address)
+		}
 		page, err := nodes.History(ctx, client.Query{
 			Account: address, Cursor: strings.TrimSpace(c.Cursor), FinalOnly: c.Final, NewestFirst: !c.Oldest, Limit: int(c.Limit),
 		})
 		if err != nil {
 			return err
 		}
+		if c.Cursor == "" && len(page.Outcomes)+len(page.Reverted) == 0 && page.FromHeight > 1 {
+			return fmt.Errorf("can't tell: the account has no payments from block %d on, and the nodes that answered keep none from before that", page.FromHeight)
+		}
 		if !c.JSON {
 			return printHistory(address, page)
 		}
-		payments := make([]shownOutcome, len(page.Outcomes))
-		for i, outcome := range page.Outcomes {
-			payments[i] = show(outcome)
-		}
-		return printJSON(map[string]any{"payments": payments, "next": page.Next, "more": page.More, "from_height": page.FromHeight})
+		return printJSON(map[string]any{
+			"payments": showAll(page.Outcomes), "reverted": showAll(page.Reverted), "reverted_more": page.RevertedMore,
+			"next": page.Next, "more": page.More, "from_height": page.FromHeight,
+		})
 	})
+}
+
+func showAll(outcomes []client.Outcome) []shownOutcome {
+	shown := make([]shownOutcome, len(outcomes))
+	for i, outcome := range outcomes {
+		shown[i] = show(outcome)
+	}
+	return shown
 }
 
 func printHistory(address chain.Key, page client.Page) error {
 	rows := newTable()
-	rows.add("status", "amount", "with", "reference", "id")
-	for _, outcome := range page.Outcomes {
+	rows.add("status", "amount", "with", "reference", "time", "id")
+	outcomes := slices.Concat(page.Reverted, page.Outcomes)
+	for _, outcome := range outcomes {
 		p := outcome.Payment
 		amount, other := "-"+number(p.Amount).String(), fmt.Sprintf("to %.12s", p.To)
 		switch {
@@ -85,17 +101,21 @@ func printHistory(address chain.Key, page client.Page) error {
 		if !outcome.Receipt.Status.Paid() {
 			amount = number(p.Amount).String() + " unpaid"
 		}
-		rows.add(statusWords[outcome.Receipt.Status].label, amount, other, p.Reference, outcome.Receipt.ID)
+		rows.add(statusWords[outcome.Receipt.Status].label, amount, other, p.Reference, clockTime(outcome.Receipt.Time), outcome.Receipt.ID)
 	}
-	if len(page.Outcomes) == 0 {
+	if len(outcomes) == 0 {
 		fmt.Println("No payments.")
 	} else if err := rows.Flush(); err != nil {
 		return err
 	}
+	if page.RevertedMore {
+		fmt.Println("More payments are reverted than are shown.")
+	}
 	if page.More {
 		fmt.Printf("There are more: add --cursor %q\n", page.Next)
-	} else if page.FromHeight > 1 {
-		fmt.Printf("The node has no payments from before block %d.\n", page.FromHeight)
+	}
+	if page.FromHeight > 1 {
+		fmt.Printf("The list may be incomplete: the node keeps no payments from before block %d.\n", page.FromHeight)
 	}
 	return nil
 }

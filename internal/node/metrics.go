@@ -12,6 +12,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/intake"
+	"harbor.example/kestrel/internal/node/httpapi"
 	"harbor.example/kestrel/internal/peer/mesh"
 	"harbor.example/kestrel/internal/replica"
 )
@@ -51,7 +52,10 @@ func (r refusals) Collect(metrics chan<- prometheus.Metric) {
 }
 
 // A scrape is the collector of a loaded node's metrics.
-type scrape struct{ *node }
+type scrape struct {
+	*node
+	overview func(context.Context) (httpapi.Overview, error)
+}
 
 // Describe says nothing, which lets the set of metrics vary.
 func (scrape) Describe(chan<- *prometheus.Desc) {}
@@ -69,15 +73,16 @@ func (n scrape) Collect(metrics chan<- prometheus.Metric) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), renewalWait)
 	defer cancel()
-	var status replica.Status
-	if n.loop.call(ctx, func(r *replica.Replica) { status = r.Status() }) != nil {
+	o, err := n.overview(ctx)
+	if err != nil {
 		out.gauge("ready", readyHelp, 0)
 		return
 	}
-	out.progress(&status)
-	out.anchoring(&status)
-	out.events(&status.Counters)
-	out.disk(status.Disk)
+	out.health(&o)
+	out.progress(&o.Status)
+	out.anchoring(&o.Status)
+	out.events(&o.Counters)
+	out.disk(o.Disk)
 }
 
 const readyHelp = "1 if the node answers clients."
@@ -116,6 +121,17 @@ func (out samples) links(s mesh.Stats) {
 	out.counter("peer_malformed_messages", "Bad messages, each of which ended a link.", s.Malformed)
 	out.counter("peer_links_opened", "Links opened.", s.LinksOpened)
 	out.counter("peer_guests_refused", "Guests turned away for lack of room.", s.GuestsRefused)
+}
+
+func (out samples) health(o *httpapi.Overview) {
+	out.gauge("voting_stake", "The stake of the present set that this node has lately seen voting.", float64(o.VotingStake))
+	raised := map[string]float64{}
+	for _, warning := range o.Warnings {
+		raised[warning.Code] = 1
+	}
+	for _, code := range httpapi.WarningCodes() {
+		out.sample(prometheus.GaugeValue, "warning", "1 while the node gives the warning with this code.", raised[code], "code", code)
+	}
 }
 
 func (out samples) progress(s *replica.Status) {

@@ -94,15 +94,17 @@ func (n *node) start(ctx context.Context) error {
 	}
 	n.tasks.Go(func() error { return n.stopOnDamage(ctx) })
 	n.tasks.Go(func() error { return n.watchDisk(ctx) })
-	n.metrics.registry.MustRegister(scrape{n})
-	n.front.opened.Store(&opened{stepped: n.loop.lastPass, renew: n.loop.pass, api: httpapi.New(ctx, httpapi.Config{
+	api := httpapi.New(ctx, httpapi.Config{
+		Key: n.home.Key.Public(), DataDir: n.home.Path(home.DataDir),
 		Genesis: n.home.Genesis, Books: n.books, Pool: n.pool, History: n.history, Verifier: keys.Verifier{},
 		Wake: n.loop.wake, Metrics: n.metrics.handler(), Observe: n.metrics.observeRequest,
 		Contact: n.loop.contact, Log: n.log,
 		OnLoop: func(ctx context.Context, f func(httpapi.Replica)) error {
 			return n.loop.call(ctx, func(r *replica.Replica) { f(r) })
 		},
-	})})
+	})
+	n.metrics.registry.MustRegister(scrape{n, api.Overview})
+	n.front.opened.Store(&opened{stepped: n.loop.lastPass, renew: n.loop.pass, api: api})
 	close(n.loaded)
 	n.log.Info("node loaded", "took", time.Since(began).Round(time.Millisecond))
 	debug.FreeOSMemory()

@@ -37,8 +37,11 @@ func (r *reader) follow(ctx context.Context) {
 				return err
 			}
 			entries, err := r.anchor.Entries(ctx, from)
-			if err != nil || len(entries) == 0 {
+			if err != nil {
 				return err
+			}
+			if r.loop.contact.HeardAnchor(); len(entries) == 0 {
+				return nil
 			}
 			err = r.loop.call(ctx, func(rep *replica.Replica) { refusal = rep.AnchorEntries(entries) })
 			return errors.Join(err, refusal)

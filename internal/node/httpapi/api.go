@@ -31,13 +31,18 @@ var openAPI []byte
 // Replica is what the API asks of a replica.Replica, on its loop.
 type Replica interface {
 	Status() replica.Status
+	Validators() []replica.Voter
+	EntriesBehind() uint64
 	Anchor() *anchor.Log
 	Certificate(chain.Height) (read func() (*chain.Certificate, error), ok bool)
 }
 
 // Config is what the API is built from.
 type Config struct {
-	Genesis  *chain.Genesis
+	Genesis *chain.Genesis
+	// Key is the node's own, and DataDir is where its operator leaves an Acknowledgement.
+	Key      chain.Key
+	DataDir  string
 	Books    *store.Books
 	Pool     *pool.Pool
 	History  *history.History
@@ -71,6 +76,7 @@ type server struct {
 	sweeps    rate.Sometimes
 	encodings *cache
 	last      lastOverview
+	vitals    vitals
 }
 
 // A route is one call of the API.
@@ -89,26 +95,38 @@ func (s *server) routes() []route {
 		{post, "/v1/payments", s.payments, false, s.inContact(s.postPayments)},
 		{get, "/v1/payments/{id}", s.lookups, false, s.getReceipt},
 		{get, "/v1/payments/{id}/proof", s.reports, false, s.getProof},
+		{get, "/v1/payments/{id}/details", s.lookups, false, s.getDetails},
 		{get, "/v1/accounts/{address}", s.lookups, false, s.getAccount},
 		{get, "/v1/accounts/{address}/payments", s.reports, false, s.getAccountPayments},
 		{get, "/v1/accounts/{address}/nonces/{nonce}", s.reports, false, s.getNonce},
 		{get, "/v1/status", s.lookups, true, s.getStatus},
+		{get, "/v1/genesis", s.reports, true, s.getGenesis},
 		{get, "/v1/blocks/{height}", s.blocks, false, s.getBlock},
 		{get, "/v1/batches/{id}", s.blocks, false, s.getBatch},
 		{get, "/v1/batches/{id}/ids", s.blocks, false, s.getBatchIDs},
 		{get, "/v1/events", s.blocks, false, s.getEvents},
 		{get, "/v1/overview", s.reports, loaded, s.getOverview},
+		{get, "/v1/validators", s.reports, loaded, s.getValidators},
 		{get, "/v1/resets", s.reports, loaded, s.getResets},
 		{get, "/v1/evidence", s.reports, loaded, s.getEvidence},
 		{get, "/healthz", s.probes, true, answerOK},
-		{get, "/readyz", s.probes, false, s.inContact(answerOK)},
+		{get, "/readyz", s.probes, false, s.inContact(s.getReadiness)},
 		{get, "/metrics", s.scrapes, true, s.getMetrics},
 		{get, "/openapi.yaml", s.reports, true, func(c *call) error { return c.send("application/yaml", openAPI) }},
 	}
 }
 
+// An API serves a node's calls, and gives the node's metrics the same judgement of its health.
+type API struct {
+	http.Handler
+	Overview func(context.Context) (Overview, error)
+}
+
 // New returns the API. When ctx ends, so do its waits and event streams.
-func New(ctx context.Context, cfg Config) http.Handler { return newServer(ctx, cfg).handler() }
+func New(ctx context.Context, cfg Config) API {
+	s := newServer(ctx, cfg)
+	return API{s.handler(), s.overview}
+}
 
 // Loading returns the API of a node that has not yet opened its books, and so is not ready.
 func Loading(genesis *chain.Genesis, metrics http.Handler) http.Handler {
@@ -137,6 +155,9 @@ func newServer(ctx context.Context, cfg Config) *server {
 	}
 	if cfg.History == nil {
 		s.summary = func() history.Chain { return history.Chain{} }
+	} else {
+		s.vitals.head.Store(time.Now().UnixMilli())
+		go s.watchHead()
 	}
 	return s
 }

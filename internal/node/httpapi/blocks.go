@@ -20,18 +20,40 @@ func (s *server) getStatus(c *call) error {
 }
 
 func (s *server) getBlock(c *call) error {
-	height, err := strconv.ParseUint(strings.TrimSpace(c.r.PathValue("height")), 10, 64)
+	height, err := s.heightNamed(c)
 	if err != nil {
-		return api.Refuse(api.CodeBadRequest, "height must be a whole number from 1, not %.40q", c.r.PathValue("height"))
+		return err
 	}
 	return c.answer(func() (any, error) {
-		block, err := s.History.Block(chain.Height(height))
+		block, err := s.History.Block(height)
 		if err != nil {
 			now := s.summary()
 			err = fmt.Errorf("block %d: %w (it has heights %d to %d)", height, err, now.FirstHeight, now.Height)
 		}
 		return block, err
 	})
+}
+
+// heightNamed reads a height, a block's hash, or the word latest.
+func (s *server) heightNamed(c *call) (height chain.Height, err error) {
+	text := strings.TrimSpace(c.r.PathValue("height"))
+	var hash chain.Hash
+	switch {
+	case strings.EqualFold(text, "latest"):
+		return s.summary().Height, nil
+	case hash.UnmarshalText([]byte(text)) == nil:
+		// This is a search, so it must not take the workers of those who follow the chain.
+		err = s.reports.work(c.r.Context(), c.client, func() (err error) {
+			height, err = s.History.HeightOf(hash)
+			return err
+		})
+		return height, about("block", hash, err)
+	}
+	number, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, api.Refuse(api.CodeBadRequest, "height must be a whole number from 1, a block's hash or latest, not %.40q", text)
+	}
+	return chain.Height(number), nil
 }
 
 func (s *server) getBatch(c *call) error { return s.sendBatch(c, asJSON, jsonType, s.encodeBatch) }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"sync/atomic"
+	"time"
 
 	"harbor.example/kestrel/api"
 )
@@ -9,8 +10,12 @@ import (
 var errCutOff = api.Refuse(api.CodeCutOff,
 	"this node has lost contact with the validators, and blocks may be committing without it; use another node, and send pending payments again there")
 
-// A Contact passes the replica's word on whether it is cut off to the calls that depend on that.
-type Contact struct{ state atomic.Pointer[contactState] }
+// A Contact tells the calls whether the node is cut off from the validators, and when it last reached the anchor.
+type Contact struct {
+	state atomic.Pointer[contactState]
+	// anchorHeard is in Unix milliseconds.
+	anchorHeard atomic.Int64
+}
 
 type contactState struct {
 	cutOff bool
@@ -22,8 +27,12 @@ type contactState struct {
 func NewContact() *Contact {
 	c := new(Contact)
 	c.state.Store(&contactState{changed: make(chan struct{})})
+	c.HeardAnchor()
 	return c
 }
+
+// HeardAnchor notes that the anchor itself has just answered.
+func (c *Contact) HeardAnchor() { c.anchorHeard.Store(time.Now().UnixMilli()) }
 
 // SetCutOff may be called by only one goroutine.
 func (c *Contact) SetCutOff(cutOff bool) {

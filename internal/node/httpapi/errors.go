@@ -44,6 +44,7 @@ func (s *server) explain(err error, route string) *api.Error {
 	case isBusy(err), is(context.Canceled), is(context.DeadlineExceeded):
 		code = api.CodeNotReady
 	default:
+		s.vitals.noteFailure(err)
 		s.Log.Error("an API call failed", "route", route, "error", err)
 		return api.Refuse(code, "this node could not read its own data; its log has the cause")
 	}

@@ -47,6 +47,12 @@ func (r testReplica) Status() replica.Status {
 	return replica.Status{Ready: true, Height: r.Head().Height, StakeByFork: map[chain.Fork]chain.Stake{r.Head().Fork: 1}, Waiting: "x", Carry: &replica.CarryStatus{}}
 }
 
+func (r testReplica) Validators() []replica.Voter {
+	return []replica.Voter{{Key: chain.Key{1}, Stake: 1, Linked: true, LastVote: r.Head().Height}}
+}
+
+func (r testReplica) EntriesBehind() uint64 { return 0 }
+
 func (r testReplica) Certificate(height chain.Height) (func() (*chain.Certificate, error), bool) {
 	return func() (*chain.Certificate, error) { return &r.Blocks[height], nil }, int(height) < len(r.Blocks)
 }

@@ -8,7 +8,7 @@ info:
 
     Bytes are hex. Amounts, balances, fees and references are decimal strings, and may be sent as
     strings or numbers. Any call may answer 429 or 503 with `Retry-After`. A node that is not ready
-    answers only `/v1/status`, `/v1/overview`, `/v1/resets`, `/v1/evidence`, `/healthz`, `/metrics`, the live page and this file.
+    answers only `/v1/status`, `/v1/genesis`, `/v1/overview`, `/v1/validators`, `/v1/resets`, `/v1/evidence`, `/healthz`, `/metrics`, the live page and this file.
 
     Every answer has the header `Kestrel-Covers`, such as `chain=ID fork=0 first=1 final=9 height=12 cut_off=false`, which says
     what the node knew. A request with the header `Kestrel-Chain: ID` gets 421 from a node of another chain.
@@ -74,6 +74,24 @@ paths:
         "200":
           description: The proof.
           content: {application/json: {schema: {$ref: "#/components/schemas/Proof"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/payments/{id}/details:
+    get:
+      operationId: getDetails
+      summary: Who paid whom and how much, with the receipt
+      description: The signature is all zeros unless the payment has been in a block.
+      parameters: [{$ref: "#/components/parameters/ID"}]
+      responses:
+        "200":
+          description: The payment and its receipt.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [payment, receipt]
+                properties:
+                  payment: {$ref: "#/components/schemas/Payment"}
+                  receipt: {$ref: "#/components/schemas/Receipt"}
         default: {$ref: "#/components/responses/Failure"}
   /v1/accounts/{address}:
     get:
@@ -160,11 +178,73 @@ paths:
                   height: {type: integer}
                   final_height: {type: integer}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/genesis:
+    get:
+      operationId: getGenesis
+      summary: The chain's rules and first validators
+      description: This is one node's word. Take the genesis file that you trust from elsewhere.
+      responses:
+        "200":
+          description: All that the chain ID commits to.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [chain_id, name, time, anchor, epoch_ns, block_interval_ns, fee, fee_account, max_validators, max_batch, ledger_root, validators]
+                properties:
+                  chain_id: {$ref: "#/components/schemas/Hex32"}
+                  name: {type: string}
+                  time: {$ref: "#/components/schemas/Millis"}
+                  anchor: {$ref: "#/components/schemas/Hex32"}
+                  epoch_ns: {$ref: "#/components/schemas/Decimal"}
+                  block_interval_ns: {$ref: "#/components/schemas/Decimal"}
+                  fee: {$ref: "#/components/schemas/Decimal"}
+                  fee_account: {$ref: "#/components/schemas/Hex32"}
+                  max_validators: {type: integer}
+                  max_batch: {type: integer}
+                  ledger_root: {$ref: "#/components/schemas/Hex32"}
+                  validators:
+                    type: array
+                    items:
+                      type: object
+                      required: [key, stake, address]
+                      properties: {key: {$ref: "#/components/schemas/Hex32"}, stake: {type: integer, format: int64}, address: {type: string}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/validators:
+    get:
+      operationId: getValidators
+      summary: The present set, largest stake first, and how each has been voting as this node sees it
+      responses:
+        "200":
+          description: The set.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [fork, height, total_stake, voting_stake, quorum, validators]
+                properties:
+                  fork: {type: integer}
+                  height: {type: integer}
+                  total_stake: {type: integer, format: int64}
+                  voting_stake: {type: integer, format: int64}
+                  quorum: {type: integer, format: int64, description: The least stake that commits a block.}
+                  validators:
+                    type: array
+                    items:
+                      type: object
+                      required: [key, stake, linked, last_vote_height, voting]
+                      properties:
+                        key: {$ref: "#/components/schemas/Hex32"}
+                        stake: {type: integer, format: int64}
+                        linked: {type: boolean}
+                        last_vote_height: {type: integer, description: "The last height of this fork at which its vote was seen or certified, or 0."}
+                        voting: {type: boolean, description: "It voted in the last 10 s of blocks or, if blocks have stopped, is linked and has voted at the next height."}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/blocks/{height}:
     get:
       operationId: getBlock
       summary: A block of the present chain
-      parameters: [{name: height, in: path, required: true, schema: {type: integer, minimum: 1}}]
+      parameters: [{name: height, in: path, required: true, description: "A height from 1, a block's hash, or `latest`.", schema: {type: string}}]
       responses:
         "200":
           description: The block.
@@ -274,7 +354,8 @@ paths:
   /readyz:
     get:
       operationId: getReadiness
-      summary: 200 while the node is ready and not cut off, else 503
+      summary: 200 unless the node has a warning that makes it unfit for clients, else 503
+      description: The first line is `ok`, and each further line is a warning.
       responses:
         "200": {$ref: "#/components/responses/Text"}
         default: {$ref: "#/components/responses/Failure"}
@@ -508,6 +589,17 @@ components:
       properties:
         chain_id: {$ref: "#/components/schemas/Hex32"}
         name: {type: string}
+        node: {$ref: "#/components/schemas/Hex32"}
+        block_interval_ms: {type: integer}
+        head_time: {type: integer, format: int64, description: "When the newest block reached this node's clients, or else when it started."}
+        voting_stake: {type: integer, format: int64, description: As at /v1/validators.}
+        own_votes_seen: {type: boolean, description: This node counts as voting there.}
+        new_evidence: {type: boolean, description: The operator has not acknowledged all the double signing.}
+        final_due: {type: integer, format: int64, description: "When the anchor accepted the first block that is not final here, or 0."}
+        anchor_heard: {type: integer, format: int64, description: "When the anchor last answered this node, or else when it started."}
+        entries_behind: {type: integer, description: How many more proofs and epochs of the anchor's log its peers have read.}
+        last_failure: {type: integer, format: int64, description: "When a call last got 500, or 0."}
+        index_damaged: {type: boolean}
         now: {$ref: "#/components/schemas/Millis"}
         ready: {type: boolean}
         voting: {type: boolean}
@@ -557,7 +649,8 @@ components:
             type: object
             required: [code, message]
             properties:
-              code: {type: string, enum: [resetting, deadline_near, anchor_silent, not_anchoring, waiting, cut_off, no_quorum, double_signing]}
+              code: {type: string, description: The runbook lists the codes.}
+              unfit: {type: boolean, description: "The fault is this node's alone, and /readyz gives 503."}
               message: {type: string}
         carry:
           type: object

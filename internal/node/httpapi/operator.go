@@ -1,76 +1,167 @@
 package httpapi
 
 import (
+	"context"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/replica"
 )
 
-// An Overview answers GET /v1/overview. Its times are Unix milliseconds.
+// An Overview answers GET /v1/overview. Its times are Unix milliseconds, or 0 if there is none.
 type Overview struct {
 	replica.Status
 	ChainID chain.Hash `json:"chain_id"`
 	Name    string     `json:"name"`
+	// Node is this node's key.
+	Node chain.Key `json:"node"`
 	// Now is this node's clock, to count down to a deadline by.
-	Now chain.Time `json:"now"`
+	Now           chain.Time `json:"now"`
+	BlockInterval int64      `json:"block_interval_ms"`
+	// HeadTime is when this node's newest block reached its clients, or else when it started.
+	HeadTime chain.Time `json:"head_time"`
 	// FirstHeight is the lowest block that the node still has.
 	FirstHeight chain.Height `json:"first_height"`
+	// VotingStake is that of the validators which /v1/validators shows as voting, and OwnVotesSeen says that this node is one.
+	VotingStake  chain.Stake `json:"voting_stake"`
+	OwnVotesSeen bool        `json:"own_votes_seen"`
 	// PendingPayments are this node's clients', and in no block yet.
 	PendingPayments int `json:"pending_payments"`
 	// OrphanedPayments are in batches that a reset discarded and no fork has carried.
 	OrphanedPayments uint64         `json:"orphaned_payments"`
 	LastReset        *api.PastReset `json:"last_reset,omitempty"`
-	// Evidence counts the items at /v1/evidence.
-	Evidence int `json:"evidence"`
+	// Evidence counts the items at /v1/evidence. NewEvidence says that the operator has not acknowledged it all.
+	Evidence    int  `json:"evidence"`
+	NewEvidence bool `json:"new_evidence"`
 	// CheckpointTime is when the anchor last accepted a proof, or else when its log began.
 	CheckpointTime chain.Time `json:"checkpoint_time"`
-	Warnings       []Warning  `json:"warnings"`
+	// FinalDue is when the anchor accepted the first block that is not final here.
+	FinalDue chain.Time `json:"final_due"`
+	// AnchorHeard is when the anchor last answered this node itself, or else when the node started.
+	AnchorHeard chain.Time `json:"anchor_heard"`
+	// EntriesBehind is how many more of the anchor's entries its peers have read.
+	EntriesBehind uint64 `json:"entries_behind"`
+	// LastFailure is when a call last got 500.
+	LastFailure  chain.Time `json:"last_failure"`
+	IndexDamaged bool       `json:"index_damaged"`
+	Warnings     []Warning  `json:"warnings"`
 }
 
-// overviewAge is how long an overview is reused, so that no number of readers can keep the loop busy.
+// overviewAge is how long a look is reused, so that no number of readers can keep the loop busy.
 const overviewAge = 100 * time.Millisecond
 
+// A look is what the node saw of itself at one moment.
+type look struct {
+	overview   Overview
+	validators Validators
+}
+
 type lastOverview struct {
-	mu       sync.Mutex
-	overview Overview
-	taken    time.Time
+	mu sync.Mutex
+	look
+	taken time.Time
+	// equivocations is the replica's count, which had last risen at equivocated.
+	equivocations uint64
+	equivocated   chain.Time
 }
 
 func (s *server) getOverview(c *call) error {
-	overview, err := s.overview(c)
+	overview, err := s.overview(c.r.Context())
 	if err != nil {
 		return err
 	}
-	overview.Now = chain.TimeOf(time.Now())
-	overview.Warnings = overview.Warn(overview.CheckpointTime)
 	return c.answer(func() (any, error) { return overview, nil })
 }
 
-func (s *server) overview(c *call) (Overview, error) {
-	s.last.mu.Lock()
-	defer s.last.mu.Unlock()
-	if time.Since(s.last.taken) < overviewAge {
-		return s.last.overview, nil
-	}
-	var status replica.Status
-	var lastProof chain.Time
-	if err := s.OnLoop(c.r.Context(), func(r Replica) { status, lastProof = r.Status(), LastProofTime(r.Anchor()) }); err != nil {
-		return Overview{}, errStopping
+// overview returns the node's state and its warnings.
+func (s *server) overview(ctx context.Context) (Overview, error) {
+	seen, err := s.look(ctx)
+	o := seen.overview
+	o.CutOff = s.Contact.now().cutOff
+	o.LastFailure, o.IndexDamaged = chain.Time(s.vitals.failed.Load()), s.vitals.damaged.Load()
+	// The warnings are as of the look, or they could disagree with its count of the votes.
+	o.Warnings = o.Warn()
+	o.Now = chain.TimeOf(time.Now())
+	return o, err
+}
+
+func (s *server) look(ctx context.Context) (look, error) {
+	last := &s.last
+	last.mu.Lock()
+	defer last.mu.Unlock()
+	if time.Since(last.taken) < overviewAge {
+		return last.look, nil
 	}
 	summary := s.summary()
-	overview := Overview{
-		Status: status, ChainID: s.chainID, Name: s.Genesis.Name, FirstHeight: summary.FirstHeight, CheckpointTime: lastProof,
-		PendingPayments: s.History.Pending(), OrphanedPayments: summary.Orphaned, Evidence: len(s.History.Evidence()),
+	o := Overview{
+		ChainID: s.chainID, Name: s.Genesis.Name, Node: s.Key, Now: chain.TimeOf(time.Now()), BlockInterval: s.Genesis.BlockInterval.Milliseconds(),
+		FirstHeight: summary.FirstHeight, PendingPayments: s.History.Pending(), OrphanedPayments: summary.Orphaned,
+		HeadTime: chain.Time(s.vitals.head.Load()), AnchorHeard: chain.Time(s.Contact.anchorHeard.Load()),
 	}
-	overview.Ready = status.Ready && summary.Ready
+	var voters []replica.Voter
+	err := s.OnLoop(ctx, func(r Replica) {
+		o.Status, voters, o.EntriesBehind = r.Status(), r.Validators(), r.EntriesBehind()
+		o.CheckpointTime, o.FinalDue = proofTimes(r.Anchor(), summary.FinalHeight)
+	})
+	if err != nil {
+		return look{}, errStopping
+	}
+	o.Ready = o.Ready && summary.Ready
 	if resets := s.History.Resets(); len(resets) > 0 {
-		overview.LastReset = &resets[len(resets)-1]
+		o.LastReset = &resets[len(resets)-1]
 	}
-	s.last.overview, s.last.taken = overview, time.Now()
-	return overview, nil
+	// The evidence kept against one validator is bounded, so only the count shows that it goes on.
+	if o.Counters.Equivocations != last.equivocations {
+		last.equivocations, last.equivocated = o.Counters.Equivocations, o.Now
+	}
+	if o.Evidence = len(s.History.Evidence()); o.Evidence > 0 {
+		seen := ReadAcknowledgement(s.DataDir)
+		o.NewEvidence = o.Evidence > seen.Cases || last.equivocated > seen.Time
+	}
+	validators := o.countVotes(voters)
+	last.look, last.taken = look{o, validators}, time.Now()
+	return last.look, nil
+}
+
+// proofTimes returns an overview's CheckpointTime and FinalDue.
+func proofTimes(log *anchor.Log, final chain.Height) (last, due chain.Time) {
+	// So many proofs take far longer than finalDelay, and a node that is catching up need not walk the whole log.
+	const enough = 1000
+	proofs := 0
+	for i, entry := range slices.Backward(log.Entries(0, int(log.Len()))) {
+		if last == 0 && (entry.Proof != nil || i == 0) {
+			last = entry.Time
+		}
+		if entry.Proof == nil {
+			continue
+		}
+		if proofs++; entry.Proof.Height <= final || proofs > enough {
+			break
+		}
+		due = entry.Time
+	}
+	return last, due
+}
+
+// getReadiness tells a balancer whether to send clients here.
+func (s *server) getReadiness(c *call) error {
+	overview, err := s.overview(c.r.Context())
+	if err != nil {
+		return err
+	}
+	lines := []string{"ok"}
+	for _, warning := range overview.Warnings {
+		if warning.Unfit {
+			return api.Refuse(api.CodeNotReady, "%s: %s", warning.Code, warning.Message)
+		}
+		lines = append(lines, "warning "+warning.Code+": "+warning.Message)
+	}
+	return c.send("text/plain; charset=utf-8", []byte(strings.Join(lines, "\n")+"\n"))
 }
 
 func (s *server) getResets(c *call) error {

@@ -156,10 +156,10 @@ func TestANodeThatIsNotReadyAnswersOnlyAboutItself(t *testing.T) {
 		t.Fatal(err)
 	}
 	loading := Loading(n.Genesis, n.server.Metrics)
-	always := []string{"/v1/status", "/healthz", "/metrics", "/openapi.yaml"}
+	always := []string{"/v1/status", "/v1/genesis", "/healthz", "/metrics", "/openapi.yaml"}
 	for _, route := range n.server.routes() {
 		got := n.do(route.method, route.path, nil)
-		if slices.Contains(append(always, "/v1/overview", "/v1/resets", "/v1/evidence"), route.path) != (got.status == 200) {
+		if slices.Contains(append(always, "/v1/overview", "/v1/validators", "/v1/resets", "/v1/evidence"), route.path) != (got.status == 200) {
 			t.Errorf("%s answered %d", route.path, got.status)
 		} else if got.status != 200 {
 			wantRefusal(t, got, 503, api.CodeNotReady, "caught up")

@@ -54,6 +54,19 @@ func (s *server) getReceipt(c *call) error {
 	return c.send(jsonType, append(body, '\n'))
 }
 
+func (s *server) getDetails(c *call) error {
+	var id chain.Hash
+	if err := c.pathValue("id", &id); err != nil {
+		return err
+	}
+	return s.whenSteady(c, func() error {
+		return c.answer(func() (any, error) {
+			record, err := s.History.Record(id)
+			return api.AccountPayment{Payment: record.Payment, Receipt: record.Receipt}, about("payment", id, err)
+		})
+	})
+}
+
 // await looks at a receipt until it is as firm as wanted or time is up. A payment
 // that is unknown is waited for too, since it may have been sent to another node.
 func (s *server) await(c *call, wanted chain.Status, receipt *chain.Receipt, look func() error) error {

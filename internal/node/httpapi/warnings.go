@@ -2,17 +2,18 @@ package httpapi
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor"
 )
 
 // A Warning is something that an operator should act on. Each code has a section in the runbook.
 type Warning struct {
 	Code    string `json:"code"`
 	Message string `json:"message"`
+	// Unfit says that the fault is this node's alone, and that clients are better served by another.
+	// A fault of the whole chain never is, or a balancer would drop every node and stop even the reads.
+	Unfit bool `json:"unfit"`
 }
 
 const (
@@ -20,48 +21,127 @@ const (
 	anchorSilence = 6 * time.Second
 	// proofSilence allows for that, and for a few missed turns of the provers.
 	proofSilence = 12 * time.Second
+	// linkSilence outlasts two of the reader's long polls.
+	linkSilence = 12 * time.Second
+	// finalDelay is how long the ledger may take over an anchored block. After an outage, one proof can cover millions of payments.
+	finalDelay = 30 * time.Second
+	// anchoringDelay is how far the checkpoint may trail the head while proofs are landing.
+	anchoringDelay = time.Minute
+	// failureMemory outlasts several scrapes, since only a client's call shows that reads fail.
+	failureMemory = 5 * time.Minute
 )
 
-// LastProofTime returns when the anchor last accepted a proof, or else when its log began.
-func LastProofTime(log *anchor.Log) chain.Time {
-	for i, entry := range slices.Backward(log.Entries(0, int(log.Len()))) {
-		if entry.Proof != nil || i == 0 {
-			return entry.Time
-		}
-	}
-	return 0
+// WarningCodes lists every code that a warning can have.
+func WarningCodes() (codes []string) {
+	new(Overview).judge(func(_ bool, w Warning) { codes = append(codes, w.Code) })
+	return codes
 }
 
-// Warn returns the warnings that follow from an overview, as of its Now.
-func (o *Overview) Warn(lastProof chain.Time) []Warning {
+// Warn returns the warnings that follow from an overview, as of its Now. It is the one judgement
+// of health: `kestrel status --check`, /readyz, the live page and the alerts all go by it.
+func (o *Overview) Warn() []Warning {
 	found := []Warning{}
-	warn := func(when bool, code, format string, args ...any) {
-		if when {
-			found = append(found, Warning{code, fmt.Sprintf(format, args...)})
+	o.judge(func(failing bool, w Warning) {
+		if failing {
+			found = append(found, w)
 		}
-	}
-	since := func(t chain.Time) time.Duration { return o.Now.Sub(t).Round(time.Second) }
-	resetting := o.Checkpoint.Fork < o.Fork
-	stalled := lastProof != 0 && since(lastProof) > proofSilence
-	// A healthy cluster anchors a registration in seconds, so one that has outlived its own epoch is late.
-	late := o.Deadline != 0 && (stalled || o.Deadline <= o.EpochEnds)
-
-	warn(resetting, "resetting", "A reset is under way: fork %d is not anchored yet.", o.Fork)
-	warn(late, "deadline_near",
-		"A reset is coming in %s, unless a proof anchors the waiting registrations first. It would roll back every block after %d.",
-		max(0, -since(o.Deadline)), o.Checkpoint.Height)
-	warn(o.EpochEnds != 0 && since(o.EpochEnds) > anchorSilence, "anchor_silent",
-		"The anchor seems down: epoch %d was due to end %s ago.", o.Epoch, since(o.EpochEnds))
-	warn(stalled, "not_anchoring", "Nothing is becoming final: the last proof was accepted %s ago.", since(lastProof))
-	warn(o.Waiting != "", "waiting", "The node is waiting for %s.", o.Waiting)
-	warn(o.CutOff, "cut_off", "The node is cut off from over two-thirds of the stake, and is sending its clients elsewhere.")
-	warn(3*o.StakeByFork[o.Fork] <= 2*o.TotalStake, "no_quorum",
-		"No quorum in sight: a stake of %d out of %d is linked and on fork %d.", o.StakeByFork[o.Fork], o.TotalStake, o.Fork)
-	warn(o.Evidence > 0, "double_signing", "A validator has signed twice. Cases on record: %d.", o.Evidence)
+	})
 	return found
+}
+
+// A verdict is told of each check, whether or not it fails.
+type verdict func(failing bool, w Warning)
+
+func (v verdict) warn(failing bool, code, format string, args ...any) {
+	v.warnUnfit(failing, false, code, format, args...)
+}
+
+func (v verdict) warnUnfit(failing, unfit bool, code, format string, args ...any) {
+	v(failing, Warning{code, fmt.Sprintf(format, args...), unfit})
+}
+
+func (o *Overview) judge(v verdict) {
+	o.judgeAnchoring(v)
+	o.judgeNode(v)
+	o.judgeVoting(v)
+}
+
+func (o *Overview) since(t chain.Time) time.Duration { return o.Now.Sub(t).Round(time.Second) }
+
+// older reports whether a time is known, and more than so long ago.
+func (o *Overview) older(t chain.Time, age time.Duration) bool { return t != 0 && o.since(t) > age }
+
+func (o *Overview) proofsStalled() bool { return o.older(o.CheckpointTime, proofSilence) }
+
+func (o *Overview) judgeAnchoring(v verdict) {
+	// A healthy cluster anchors a registration in seconds, so one that has outlived its own epoch is late.
+	late := o.Deadline != 0 && (o.proofsStalled() || o.Deadline <= o.EpochEnds)
+	when := fmt.Sprintf("in %s", max(0, -o.since(o.Deadline)))
+	if o.Now > o.Deadline {
+		when = "as soon as the anchor ends the epoch"
+	}
+	v.warn(o.Checkpoint.Fork < o.Fork, "resetting", "A reset is under way: fork %d is not anchored yet.", o.Fork)
+	v.warn(late, "deadline_near",
+		"A reset is coming %s, unless a proof anchors the waiting registrations first. It would roll back every block after %d.",
+		when, o.Checkpoint.Height)
+	v.warn(o.older(o.EpochEnds, anchorSilence), "anchor_silent",
+		"The anchor is down, or its news doesn't reach this node: epoch %d was due to end %s ago.", o.Epoch, o.since(o.EpochEnds))
+	v.warn(o.proofsStalled(), "not_anchoring",
+		"Nothing is becoming final: the last proof that this node knows of was accepted %s ago.", o.since(o.CheckpointTime))
+	v.warn(!o.proofsStalled() && o.UnanchoredBlocks() > o.blocksIn(anchoringDelay), "anchoring_behind",
+		"Proofs are landing, but %d blocks are not anchored yet.", o.UnanchoredBlocks())
+}
+
+func (o *Overview) judgeNode(v verdict) {
+	v.warnUnfit(o.Waiting != "" || !o.Ready, !o.Ready, "waiting", "The node is waiting for %s.", o.waitingFor())
+	v.warnUnfit(o.CutOff, true, "cut_off", "The node is cut off from over two-thirds of the stake, and is sending its clients elsewhere.")
+	v.warn(o.older(o.AnchorHeard, linkSilence), "anchor_unreachable",
+		"The node has not reached the anchor for %s, so it can't send proofs, and could not restart. Its log has the cause.", o.since(o.AnchorHeard))
+	v.warnUnfit(o.older(o.FinalDue, finalDelay) || (o.proofsStalled() && o.EntriesBehind > entriesInFlight), true, "final_behind",
+		"Blocks after %d were anchored long ago, and are not final at this node.", o.FinalHeight)
+	// An outage of the provers fills every node's disk at once, so this leaves the node in a balancer.
+	v.warn(o.Disk.Shedding || o.Disk.Paused || o.Disk.Full, "disk_low",
+		"The disk has only %d MB free. The node deletes old history to make room, and takes no payments below %d MB.", o.Disk.Free/1e6, o.Disk.Needed/1e6)
+	v.warnUnfit(o.IndexDamaged, true, "index_damaged", "The receipt index is damaged, so some reads fail. Stop the node, delete data/index, and start it.")
+	v.warn(o.LastFailure != 0 && !o.older(o.LastFailure, failureMemory), "reads_failing",
+		"The node answered a call with 500, %s ago. Its log has the cause.", o.since(o.LastFailure))
+}
+
+// entriesInFlight is how many entries of the anchor's log some peers may have read first, with nothing wrong.
+const entriesInFlight = 4
+
+func (o *Overview) waitingFor() string {
+	if o.Waiting == "" {
+		return "its receipt index to catch up"
+	}
+	return o.Waiting
+}
+
+func (o *Overview) judgeVoting(v verdict) {
+	quorum := o.VotingStake >= quorumOf(o.TotalStake)
+	v.warn(o.older(o.HeadTime, o.blockSilence()), "no_blocks", "No block has committed for %s.", o.since(o.HeadTime))
+	v.warn(!quorum, "no_quorum", "No quorum in sight: a stake of %d out of %d is voting on fork %d.", o.VotingStake, o.TotalStake, o.Fork)
+	v.warn(quorum && o.TotalStake-o.VotingStake > o.TotalStake/4, "quorum_at_risk",
+		"Only a stake of %d out of %d is voting. Blocks stop if more than %d of it fails.", o.VotingStake, o.TotalStake, o.VotingStake-quorumOf(o.TotalStake))
+	v.warn(o.Stake > 0 && !o.OwnVotesSeen, "not_voting", "The node is in the set with a stake of %d, and is not voting.", o.Stake)
+	v.warn(o.NewEvidence, "double_signing",
+		"A validator has signed twice. Cases on record: %d. Once that is dealt with, run kestrel status --home DIR --acknowledge.", o.Evidence)
 }
 
 // UnanchoredBlocks returns how many of the announced blocks a reset would discard now.
 func (o *Overview) UnanchoredBlocks() uint64 {
 	return uint64(max(o.Height, o.Checkpoint.Height) - o.Checkpoint.Height)
 }
+
+func (o *Overview) blockInterval() time.Duration {
+	return time.Duration(o.BlockInterval) * time.Millisecond
+}
+
+// blocksIn returns how many blocks a span holds at most, but never so few that one slow block would matter.
+func (o *Overview) blocksIn(span time.Duration) uint64 {
+	const shortestBlock, fewest = 20 * time.Millisecond, 10
+	return max(uint64(span/max(o.blockInterval(), shortestBlock)), fewest)
+}
+
+// blockSilence is how long a block may take, with a few failed rounds, before the chain counts as stopped.
+func (o *Overview) blockSilence() time.Duration { return 9*time.Second + o.blockInterval() }

@@ -1,41 +1,92 @@
-package httpapi_test
+package httpapi
 
 import (
+	"errors"
+	"fmt"
+	"net/http"
 	"strings"
 	"testing"
+	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/node/httpapi"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/replica"
 )
 
+// In what a case wants, "!" marks a warning that takes the node out of a balancer.
 func TestWarnings(t *testing.T) {
-	const now, second = chain.Time(1_000_000), 1000
+	const now, second, head = chain.Time(1_000_000), 1000, 600
+	type voters = []replica.Voter
+	stalledProofs := func(o *Overview) { o.CheckpointTime = now - 13*second }
 	for name, test := range map[string]struct {
-		change   func(*httpapi.Overview)
-		proofAge chain.Time
-		want     string
+		change func(*Overview, voters)
+		want   string
 	}{
-		"healthy":                        {func(*httpapi.Overview) {}, 6 * second, ""},
-		"a new registration":             {func(o *httpapi.Overview) { o.Deadline = o.EpochEnds + 60*second }, second, ""},
-		"one in its last epoch":          {func(o *httpapi.Overview) { o.Deadline = o.EpochEnds }, second, "deadline_near"},
-		"a new one, and stalled proofs":  {func(o *httpapi.Overview) { o.Deadline = o.EpochEnds + 60*second }, 13 * second, "deadline_near not_anchoring"},
-		"in mid-reset":                   {func(o *httpapi.Overview) { o.Fork = 1 }, second, "resetting no_quorum"},
-		"a second deadline in mid-reset": {func(o *httpapi.Overview) { o.Fork, o.Deadline = 1, o.EpochEnds }, second, "resetting deadline_near no_quorum"},
-		"a view that lags":               {func(o *httpapi.Overview) { o.EpochEnds = now - 4*second }, second, ""},
-		"no anchor":                      {func(o *httpapi.Overview) { o.EpochEnds = now - 7*second }, second, "anchor_silent"},
-		"exactly two-thirds":             {func(o *httpapi.Overview) { o.StakeByFork[0] = 200 }, second, "no_quorum"},
-		"cut off":                        {func(o *httpapi.Overview) { o.CutOff = true }, second, "cut_off"},
-		"waiting, with evidence":         {func(o *httpapi.Overview) { o.Waiting, o.Evidence = "x", 1 }, second, "waiting double_signing"},
+		"healthy":                       {func(*Overview, voters) {}, ""},
+		"a new registration":            {func(o *Overview, _ voters) { o.Deadline = o.EpochEnds + 60*second }, ""},
+		"one in its last epoch":         {func(o *Overview, _ voters) { o.Deadline = o.EpochEnds }, "deadline_near"},
+		"a new one, and stalled proofs": {func(o *Overview, _ voters) { o.Deadline = o.EpochEnds + 60*second; stalledProofs(o) }, "deadline_near not_anchoring"},
+		"a second deadline in mid-reset": {func(o *Overview, v voters) { o.Fork, o.Deadline, v[1].LastVote = 1, o.EpochEnds, 0 },
+			"resetting deadline_near no_quorum"},
+		"a view that lags":   {func(o *Overview, _ voters) { o.EpochEnds, o.FinalDue = now-4*second, now-5*second }, ""},
+		"no anchor":          {func(o *Overview, _ voters) { o.EpochEnds = now - 7*second }, "anchor_silent"},
+		"exactly two-thirds": {func(o *Overview, v voters) { o.TotalStake, v[1].LastVote = 84, 0 }, "no_quorum"},
+		"a thin quorum":      {func(_ *Overview, v voters) { v[0].LastVote, v[0].Stake, v[1].Stake = head, 26, 44 }, "quorum_at_risk"},
+		"a slow voter":       {func(_ *Overview, v voters) { v[1].LastVote = head - 5 }, ""},
+		"linked stake that has stopped voting": {func(o *Overview, v voters) { o.HeadTime, v[0].LastVote = now-11*second, head+1 },
+			"no_blocks no_quorum"},
+		"a voter that died in a stall": {func(o *Overview, v voters) {
+			o.HeadTime, v[0].LastVote, v[1].LastVote, v[1].Linked = now-11*second, head+1, head+1, false
+		}, "no_blocks no_quorum"},
+		"free to sign, and never signing": {func(_ *Overview, v voters) { v[0].LastVote, v[1].Stake = 0, 90 }, "not_voting"},
+		"a dead link, hidden by relays":   {func(o *Overview, _ voters) { o.AnchorHeard = now - 13*second }, "anchor_unreachable"},
+		"a dead link, and no relay":       {func(o *Overview, _ voters) { o.EntriesBehind = 6; stalledProofs(o) }, "not_anchoring final_behind!"},
+		"a ledger that lags":              {func(o *Overview, _ voters) { o.FinalDue = now - 560*second }, "final_behind!"},
+		"proofs that don't keep up":       {func(o *Overview, _ voters) { o.Checkpoint.Height = head - 560 }, "anchoring_behind"},
+		"cut off":                         {func(o *Overview, _ voters) { o.CutOff = true }, "cut_off!"},
+		"sitting out, with evidence":      {func(o *Overview, _ voters) { o.Waiting, o.NewEvidence = "x", true }, "waiting double_signing"},
+		"an index that is behind":         {func(o *Overview, _ voters) { o.Ready = false }, "waiting!"},
+		"a full disk":                     {func(o *Overview, _ voters) { o.Disk.Paused = true }, "disk_low"},
+		"an old failure":                  {func(o *Overview, _ voters) { o.LastFailure = now - 600*second }, ""},
 	} {
-		o := httpapi.Overview{Now: now, Status: replica.Status{EpochEnds: now + 30*second, TotalStake: 300, StakeByFork: map[chain.Fork]chain.Stake{0: 201}}}
-		test.change(&o)
+		o := Overview{Now: now, Node: chain.Key{1}, BlockInterval: second, HeadTime: now, CheckpointTime: now - 6*second, Status: replica.Status{
+			Ready: true, Voting: true, EpochEnds: now + 30*second, Stake: 56, TotalStake: 100,
+			Height: head, HeadHeight: head, Checkpoint: chain.Header{Height: head - 3},
+		}}
+		set := voters{{Key: o.Node, Stake: 56, Linked: true, LastVote: head}, {Key: chain.Key{2}, Stake: 44, Linked: true, LastVote: head}}
+		test.change(&o, set)
+		o.countVotes(set)
 		var codes []string
-		for _, warning := range o.Warn(now - test.proofAge) {
-			codes = append(codes, warning.Code)
+		for _, warning := range o.Warn() {
+			codes = append(codes, warning.Code+map[bool]string{true: "!"}[warning.Unfit])
 		}
 		if got := strings.Join(codes, " "); got != test.want {
 			t.Errorf("%s: got %q, want %q", name, got, test.want)
 		}
 	}
+}
+
+func TestOnlyLastingDamageTakesAFailingNodeOutOfABalancer(t *testing.T) {
+	n := newTestNode(t)
+	n.server.explain(errors.New("too many open files"), "a route")
+	if got := n.do(http.MethodGet, "/readyz", nil); got.status != 200 || !strings.Contains(string(got.body), "\nwarning reads_failing") {
+		t.Errorf("got %d %s", got.status, got.body)
+	}
+	n.server.explain(fmt.Errorf("read a run: %w", history.ErrDamaged), "a route")
+	wantRefusal(t, n.do(http.MethodGet, "/readyz", nil), 503, api.CodeNotReady, "index_damaged")
+}
+
+func TestAnAcknowledgementEndsTheWarningUntilTheNextCase(t *testing.T) {
+	n := newTestNode(t, func(cfg *Config) { cfg.DataDir = t.TempDir() })
+	signTwice := func(height chain.Height) {
+		vote := chain.Vote{Ballot: chain.Ballot{Position: chain.Position{Height: height, Step: chain.Prevote}}}
+		n.History.Equivocated(chain.Equivocation{Validator: chain.Key{7}, First: vote, Second: vote})
+		waitUntil(t, "a warning", func() bool { return get[Overview](n, "/v1/overview").NewEvidence })
+	}
+	signTwice(1)
+	must.Pass(t, Acknowledgement{Cases: 1, Time: chain.TimeOf(time.Now())}.Write(n.server.DataDir))
+	waitUntil(t, "no warning", func() bool { return !get[Overview](n, "/v1/overview").NewEvidence })
+	signTwice(2)
 }

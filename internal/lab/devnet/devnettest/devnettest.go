@@ -55,7 +55,7 @@ func Eventually(t testing.TB, what string, done func() bool) {
 // Wallet returns the key of a funded wallet, from 0 to 9.
 func Wallet(i int) *keys.Private { return keys.TestWallet(keys.DevnetFamily, i) }
 
-// A Net is a running cluster of four validators. Its anchor relay is off, so a lag shows in full.
+// A Net is a running cluster. Its anchor relay is off, so a lag shows in full.
 type Net struct {
 	*devnet.Cluster
 	Genesis *chain.Genesis
@@ -69,20 +69,38 @@ type Net struct {
 }
 
 // Start runs a cluster until the test ends. It skips a short test run.
-func Start(t *testing.T, epoch time.Duration) *Net {
+func Start(t *testing.T, epoch time.Duration) *Net { return StartWith(t, Setup{Epoch: epoch}) }
+
+// A Setup is a cluster other than the usual one.
+type Setup struct {
+	Epoch time.Duration
+	// Stakes are the validators', by default four even ones. The last Absent of them are not started.
+	Stakes []chain.Stake
+	Absent int
+	// Configure, if not nil, changes every node's config.
+	Configure func(*home.Config)
+}
+
+// StartWith is Start, for any setup.
+func StartWith(t *testing.T, setup Setup) *Net {
 	if testing.Short() {
 		t.Skip("runs a cluster")
 	}
-	const validators = 4
-	anchor, places, err := testnet.OnFreePorts(validators)
+	if setup.Stakes == nil {
+		setup.Stakes = testnet.Stakes(4, false)
+	}
+	anchor, places, err := testnet.OnFreePorts(len(setup.Stakes))
 	must.Pass(t, err)
 	plan, err := testnet.NewPlan(testnet.Rules{
-		Wallets: 10, Family: keys.DevnetFamily, Epoch: epoch, BlockInterval: 500 * time.Millisecond,
-		MaxBatch: 1000, Stakes: testnet.Stakes(validators, false),
+		Wallets: 10, Family: keys.DevnetFamily, Epoch: setup.Epoch, BlockInterval: 500 * time.Millisecond,
+		MaxBatch: 1000, Stakes: setup.Stakes,
 	}, anchor, places)
 	must.Pass(t, err)
 	dir, config := t.TempDir(), home.DefaultConfig()
 	config.Anchor.Relay = false
+	if setup.Configure != nil {
+		setup.Configure(&config)
+	}
 	must.Pass(t, plan.WriteAll(dir, config))
 	ctx, cancel := context.WithTimeout(t.Context(), Limit)
 	n := &Net{
@@ -98,7 +116,7 @@ func Start(t *testing.T, epoch time.Duration) *Net {
 	})
 	must.Pass(t, n.Manifest.Write(filepath.Join(dir, testnet.ManifestFile)))
 	var all []int
-	for i, node := range n.Manifest.Nodes {
+	for i, node := range n.Manifest.Nodes[:len(places)-setup.Absent] {
 		all, n.URLs = append(all, i), append(n.URLs, node.API)
 	}
 	must.Pass(t, n.Boot(ctx, all))

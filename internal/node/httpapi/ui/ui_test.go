@@ -17,6 +17,7 @@ import (
 
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/internal/node/httpapi/ui"
 )
@@ -41,6 +42,14 @@ type tab struct {
 	t *testing.T
 }
 
+func findChromium(t *testing.T) string {
+	chromium, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("chromium is not on PATH")
+	}
+	return chromium
+}
+
 func openTab(t *testing.T, chromium, url string) tab {
 	start := launcher.New().Bin(chromium).Leakless(false).NoSandbox(os.Geteuid() == 0).
 		Set("disable-gpu").Set("disable-quic").Set("disable-component-update")
@@ -63,6 +72,11 @@ func openTab(t *testing.T, chromium, url string) tab {
 // see waits until an element that the selector picks has text that matches a JavaScript pattern.
 func (p tab) see(selector, pattern string) {
 	p.t.Helper()
+	defer func() {
+		if p.t.Failed() {
+			p.t.Log("the page says:", p.MustEval(`(selector) => document.querySelector(selector)?.textContent`, selector))
+		}
+	}()
 	devnettest.Eventually(p.t, selector+" with "+pattern, func() bool {
 		return p.MustEval(`(selector, pattern) => [...document.querySelectorAll(selector)].some((e) => new RegExp(pattern).test(e.textContent))`,
 			selector, pattern).Bool()
@@ -81,10 +95,8 @@ func (p tab) shoot(name string) {
 }
 
 func TestThePageThroughAReset(t *testing.T) {
-	chromium, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("chromium is not on PATH")
-	}
+	t.Parallel()
+	chromium := findChromium(t)
 	net := devnettest.Start(t, 3*time.Second)
 	page := openTab(t, chromium, net.URLs[0])
 	wallet, payee := net.Client().Wallet(devnettest.Wallet(0)), devnettest.Wallet(1).Public()
@@ -110,7 +122,7 @@ func TestThePageThroughAReset(t *testing.T) {
 		t.Error("what the user typed became markup")
 	}
 	page.lookUp(strings.Repeat("ab", 32))
-	page.see("#found", "no such payment or account")
+	page.see("#found", "no such payment, account or block")
 
 	// Half of the stake sees the deadline late, so the page's node is left waiting in mid-reset.
 	net.Hold(2, 3)
@@ -129,6 +141,9 @@ func TestThePageThroughAReset(t *testing.T) {
 	page.see("#carry", `^0 of \d+ batches`)
 	page.see("#notices", "A reset is under way")
 	page.see("#found .reverted", "reverted")
+	page.see("#found dl", "Amount700")
+	page.lookUp(payee.String())
+	page.see("#found tr", "reverted700 unpaid")
 	page.shoot("reset")
 
 	net.Hold()
@@ -149,6 +164,23 @@ func TestThePageThroughAReset(t *testing.T) {
 		return page.MustEval(`() => document.documentElement.scrollWidth <= 390 && document.querySelectorAll("#chain .block").length <= 10`).Bool()
 	})
 	page.shoot("phone")
+
+	// A fork that has halted takes no payments, and only a live anchor can make a deadline pass.
+	page.see("#carry-note", "Fork 1 is taking fresh ones")
+	net.Process(2).Kill()
+	net.Process(3).Kill()
+	net.Register()
+	page.see("#countdown", `^\d\.\d s$`)
+	net.Process(devnet.Anchor).Kill()
+	page.see("#countdown", "Due")
+	page.see("#deadline-note", "passes only when the anchor ends the epoch")
+	page.see("#notices", "No block has committed")
+	page.see("#carry-note", `payments?\.$`)
+	page.see("#voting", "2 of 4 validators voting.*A block needs")
+	page.shoot("halted")
+	for _, i := range []int{devnet.Anchor, 2, 3} {
+		must.Pass(t, net.Start(i))
+	}
 
 	net.Process(0).Kill()
 	page.see("#notices", "does not answer")

@@ -20,9 +20,11 @@ function squeeze(first, last, cells) {
 
 function block(cell, kind, fork, row, column) {
   const known = payments.get(`${fork}/${cell.height}`);
+  const kept = kind === "final" || kind === "committed";
   const made = cell.skipped
     ? element("div", `block ${kind}`, "…", element("small", "", `${cell.skipped} more`))
-    : element("div", `block ${kind}`, element("span", "", cell.height), element("small", "", known ? `${known} tx` : ""));
+    : element(kept ? "a" : "div", `block ${kind}`, element("span", "", cell.height), element("small", "", known ? `${known} tx` : ""));
+  if (made.tagName === "A") made.href = `#${cell.height}`;
   made.title = cell.skipped ? count(cell.skipped, `${kind} block`) : `Block ${cell.height} of fork ${fork}: ${kind}`;
   made.style.gridArea = `${row} / ${column}`;
   return made;

@@ -9,11 +9,21 @@ export function element(tag, className, ...children) {
   return made;
 }
 
-// fill leaves unchanged content alone, so that a selection or a click survives each refresh.
+// fill spares a selection, a click and the keyboard's focus at each refresh.
 export function fill(id, ...children) {
-  const fresh = element("div", "", ...children);
-  if (fresh.innerHTML !== byID(id).innerHTML) byID(id).replaceChildren(...fresh.childNodes);
+  const [target, fresh, focused] = [byID(id), element("div", "", ...children), document.activeElement];
+  if (fresh.innerHTML === target.innerHTML || target.querySelector("a:active")) return;
+  const alike = () => [...target.querySelectorAll("a")].filter((a) => a.href === focused.href);
+  const place = alike().indexOf(focused);
+  target.replaceChildren(...fresh.childNodes);
+  alike()[place]?.focus({ preventScroll: true });
 }
+
+export const note = (text) => element("p", "dim", text);
+
+// A link looks something up. A short one shows only the start of a key or an ID.
+export const link = (query, ...children) => Object.assign(element("a", "", ...children), { href: `#${query}` });
+export const short = (hex, word = "") => link(hex, word, element("code", "", `${hex.slice(0, 12)}…`));
 
 export const facts = (pairs) => pairs.flatMap(([name, value]) => [element("dt", "", name), element("dd", "", value)]);
 
@@ -25,6 +35,8 @@ export function table(heads, rows) {
 // Amounts come as strings, since they may not fit a double.
 export const number = (n) => BigInt(n).toLocaleString("en-US");
 export const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
+
+export const clock = (ms) => `${new Date(ms).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 
 export function duration(ms) {
   const s = Math.max(0, ms) / 1000;

@@ -1,57 +1,30 @@
-// Looks up the payment or account that the URL's fragment names. Both are 64 hex digits, so it asks for each.
-import { byID, element, facts, fill, get, number, table } from "./common.js";
+// Looks up the payment, account or block that the URL's fragment names, and keeps it up to date.
+import { byID, fill, get, note, number } from "./common.js";
+import { showAccount, showBlock, showPayment } from "./views.js";
 
-const meanings = {
-  pending: "This node holds it. Nothing is promised yet.",
-  committed: "Paid, but not anchored: a reset can still undo it.",
-  failed: "Did not pay, in a block that is not anchored.",
-  reverted: "A reset discarded its block. It is being re-included.",
-  final: "Paid and anchored. Nothing can undo it.",
-  dropped: "Did not pay, and never can.",
-};
+// orNull turns "not here" into null, so that the next kind can be tried.
+const orNull = (path) => get(path).catch((error) => (["not_found", "gone"].includes(error.refusal) ? null : Promise.reject(error)));
 
-const badge = (status) => element("span", `badge ${status}`, status === "final" || status === "dropped" ? status.toUpperCase() : status);
-const note = (text) => element("p", "dim", text);
-const link = (hex) => Object.assign(element("a", "", element("code", "", `${hex.slice(0, 12)}…`)), { href: `#${hex}` });
-
-function showPayment(receipt) {
-  const pairs = [["Payment", element("code", "", receipt.id)]];
-  if (receipt.height) pairs.push(["Block", `${receipt.height} of fork ${receipt.fork}`]);
-  if (receipt.reason) pairs.push(["Reason", receipt.reason.replaceAll("_", " ")]);
-  return [element("p", "", badge(receipt.status), " ", meanings[receipt.status]), element("dl", "", ...facts(pairs))];
+// An ID, an address and a hash are all 64 hex digits, so the node is asked about each in turn.
+async function find({ typed, from }) {
+  // Mail and chat wrap long IDs, quote them, and put invisible marks in them.
+  const text = typed.replace(/[\s\p{Cf}\p{Quotation_Mark}`,<>()]/gu, "").replace(/^(0x|#)|[.;]$/gi, "").toLowerCase();
+  if (!text) return [];
+  if (/^\d{1,19}$/.test(text)) return showBlock(await get(`v1/blocks/${text}`), Number(from) || 0);
+  if (!/^[0-9a-f]{64}$/.test(text)) return [note(`“${typed.slice(0, 100)}” is not an ID, an address or a hash, which are 64 hex digits, nor a height.`)];
+  const payment = await orNull(`v1/payments/${text}/details`);
+  if (payment) return showPayment(payment);
+  const account = await showAccount(text, from);
+  if (account) return account;
+  const block = await orNull(`v1/blocks/${text}`);
+  if (block) return showBlock(block, 0);
+  const { first_height: first, cut_off: cutOff } = await get("v1/overview");
+  return [note("This node knows no such payment, account or block." +
+    (first > 1 ? ` It keeps nothing from before block ${number(first)}, so another node may.` : "") +
+    (cutOff ? " It is cut off from the validators, so another node may know more." : ""))];
 }
 
-async function showAccount(address, account) {
-  const page = await get(`v1/accounts/${address}/payments?order=newest&limit=5`);
-  const rows = page.payments.map(({ payment, receipt }) => [
-    badge(receipt.status),
-    receipt.reason ? `${number(payment.amount)} unpaid` : (payment.from === payment.to ? "" : payment.to === address ? "+" : "−") + number(payment.amount),
-    link(payment.to === address ? payment.from : payment.to),
-    payment.reference,
-    link(receipt.id),
-  ]);
-  const balance = (status) => [badge(status), `${number(account[status].balance)}, next nonce ${account[status].nonce}`];
-  return [
-    element("dl", "", ...facts([balance("final"), balance("committed")])),
-    rows.length ? table(["Newest payments", "Amount", "With", "Reference", "ID"], rows) : note("This node has no payments of the account."),
-  ];
-}
-
-async function find(typed) {
-  const hex = typed.trim().toLowerCase().replace(/^0x/, "");
-  if (!hex) return [];
-  if (!/^[0-9a-f]{64}$/.test(hex)) return [note(`“${typed.slice(0, 100)}” is not an ID or an address: both are 64 hex digits.`)];
-  try {
-    return showPayment(await get(`v1/payments/${hex}`));
-  } catch (error) {
-    if (error.refusal !== "not_found") throw error;
-  }
-  const account = await get(`v1/accounts/${hex}`);
-  if (account.committed.exists || account.final.exists) return showAccount(hex, account);
-  return [note("This node knows no such payment or account.")];
-}
-
-let asked = "";
+let asked;
 
 export async function refreshLookup() {
   const mine = asked;
@@ -59,16 +32,20 @@ export async function refreshLookup() {
   if (mine === asked) fill("found", ...shown);
 }
 
-function ask(text) {
-  asked = byID("query").value = text;
+// The fragment is what to look up, and after "&from=" where in its list to start.
+function ask() {
+  const fragment = new URLSearchParams(`q=${location.hash.slice(1)}`);
+  asked = { typed: fragment.get("q"), from: fragment.get("from") ?? "" };
+  byID("query").value = asked.typed;
+  // The last answer goes at once, or it would pass for this one's while the node is slow.
+  byID("found").replaceChildren(...(asked.typed ? [note("Looking…")] : []));
+  if (asked.typed && document.activeElement !== byID("query")) byID("found").focus();
   refreshLookup();
 }
-
-const fromFragment = () => new URLSearchParams(`q=${location.hash.slice(1)}`).get("q");
 
 byID("lookup").addEventListener("submit", (event) => {
   event.preventDefault();
   location.hash = encodeURIComponent(byID("query").value.trim());
 });
-addEventListener("hashchange", () => ask(fromFragment()));
-ask(fromFragment());
+addEventListener("hashchange", ask);
+ask();

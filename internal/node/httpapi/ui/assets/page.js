@@ -1,16 +1,20 @@
 // Polls the node's overview and draws it. A poll holds no state, so it can't go wrong across a restart or a reset.
 import { drawChain } from "./chain.js";
-import { byID, count, duration, element, facts, fill, get, number, table } from "./common.js";
+import { byID, count, duration, element, facts, fill, get, note, number, table } from "./common.js";
 import { refreshLookup } from "./lookup.js";
+import { refreshValidators } from "./validators.js";
 
 const pollEvery = 300;
-const lookUpEvery = 1000;
+const detailsEvery = 1000;
 
 let resets = [];
 // The nearest deadline, moved from the node's clock to the browser's.
 let deadline = null;
 
 const notice = (tone, text) => element("p", `notice ${tone}`, text);
+
+// A node that missed a reset knows only part of what it rolled back.
+const atLeast = (reset) => (reset.partial ? "at least " : "");
 
 function drawNotices(o) {
   const shown = o.warnings.map((warning) => notice(warning.code === "deadline_near" ? "" : "bad", warning.message));
@@ -20,9 +24,10 @@ function drawNotices(o) {
 function drawDeadline(o) {
   deadline = o.deadline ? performance.now() + o.deadline - o.now : null;
   const open = o.registrations - o.anchored;
-  fill("deadline-note", open ? `${count(open, "registration")} to anchor` : "Every registration is anchored.");
+  const overdue = o.deadline && o.deadline <= o.now ? ". The deadline passes only when the anchor ends the epoch." : "";
+  fill("deadline-note", open ? `${count(open, "registration")} to anchor${overdue}` : "Every registration is anchored.");
   fill("deadline-facts", ...facts([
-    [`Epoch ${o.epoch} ends`, o.epoch_ends > o.now ? `in ${duration(o.epoch_ends - o.now)}` : "now"],
+    [`Epoch ${o.epoch} ends`, o.epoch_ends > o.now ? `in ${duration(o.epoch_ends - o.now)}` : `${duration(o.now - o.epoch_ends)} late`],
     ["Unanchored blocks", number(Math.max(0, o.height - o.checkpoint.height))],
     ["Unanchored payments", number(o.unanchored_payments)],
   ]));
@@ -31,7 +36,7 @@ function drawDeadline(o) {
 
 function drawCountdown() {
   const left = deadline - performance.now();
-  fill("countdown", deadline === null ? "None" : left > 0 ? duration(left) : "Passed");
+  fill("countdown", deadline === null ? "None" : left > 0 ? duration(left) : "Due");
   byID("countdown").className = `big ${deadline === null ? "" : left > 0 ? "committed-ink" : "discarded-ink"}`;
 }
 
@@ -59,12 +64,13 @@ function drawStake(o) {
   ]));
 }
 
-function drawCarry({ carry, last_reset: reset, orphaned_payments: orphaned }) {
+function drawCarry({ carry, last_reset: reset, orphaned_payments: orphaned, warnings }) {
   if (!carry) {
+    const halted = warnings.some(({ code }) => ["no_blocks", "no_quorum", "cut_off", "waiting"].includes(code));
     fill("carry", reset ? "Finished" : "None");
     drawBar("carry-bar", reset ? [["done", 1]] : []);
     fill("carry-note", reset
-      ? `The last reset rolled back ${count(reset.payments_rolled_back, "payment")}. Fork ${reset.fork} is taking fresh ones.`
+      ? `The last reset rolled back ${atLeast(reset)}${count(reset.payments_rolled_back, "payment")}.${halted ? "" : ` Fork ${reset.fork} is taking fresh ones.`}`
       : "After a reset, the new fork carries over the payments of the discarded blocks.");
     return;
   }
@@ -80,17 +86,17 @@ function drawResets() {
   const rows = resets.slice(-6).reverse().map((r) => [
     new Date(r.time).toLocaleString("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" }),
     `${r.old_fork} → ${r.fork}`,
-    number(r.last_discarded + 1 - r.first_discarded),
-    number(r.payments_rolled_back),
+    atLeast(r) + number(r.last_discarded + 1 - r.first_discarded),
+    atLeast(r) + number(r.payments_rolled_back),
   ]);
-  fill("resets", rows.length ? table(["When", "Fork", "Blocks", "Payments"], rows) : element("p", "dim", "This node has seen none."));
+  fill("resets", rows.length ? table(["When", "Fork", "Blocks", "Payments"], rows) : note("This node has seen none."));
 }
 
 async function refresh() {
   let o;
   try {
     o = await get("v1/overview");
-    if (o.last_reset?.time !== resets.at(-1)?.time) resets = (await get("v1/resets")).resets ?? [];
+    if (JSON.stringify(o.last_reset) !== JSON.stringify(resets.at(-1))) resets = (await get("v1/resets")).resets ?? [];
   } catch (error) {
     document.body.classList.add("offline");
     fill("notices", notice("bad", `${error.refusal ? error.message : "The node does not answer"}. The figures below are old.`));
@@ -98,8 +104,9 @@ async function refresh() {
     return;
   }
   document.body.classList.remove("offline");
-  fill("name", `${o.name} · ${o.chain_id.slice(0, 12)}`);
-  fill("role", `${o.voting ? "voting" : o.stake ? "not voting" : "following"} · ${count(o.validators, "validator")} · ${count(o.peers, "peer")}`);
+  document.title = `Kestrel node ${o.node.slice(0, 12)} · ${o.name}`;
+  fill("name", `node ${o.node.slice(0, 12)} at ${location.host} · chain ${o.name} ${o.chain_id.slice(0, 12)}`);
+  fill("role", `${o.own_votes_seen ? "voting" : o.stake ? "not voting" : "following"} · ${count(o.validators, "validator")} · ${count(o.peers, "peer")}`);
   fill("fork", number(o.fork));
   fill("height", number(o.height));
   fill("final-height", number(o.final_height));
@@ -119,5 +126,6 @@ async function repeat(run, every) {
 }
 
 repeat(refresh, pollEvery);
-repeat(refreshLookup, lookUpEvery);
+repeat(refreshLookup, detailsEvery);
+repeat(refreshValidators, detailsEvery);
 setInterval(drawCountdown, 100);

@@ -1,0 +1,43 @@
+# Run by `promtool test rules`. Samples are a minute apart, which is Prometheus's default.
+rule_files: [alerts.yml]
+evaluation_interval: 10s
+tests:
+  - name: a healthy node raises nothing
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kestrel"}', values: 1x20}
+      - {series: kestrel_ready, values: 1x20}
+      - {series: kestrel_fork, values: 3x20}
+      - {series: kestrel_carrying, values: 0x20}
+      - {series: kestrel_recovering, values: 0x20}
+      - {series: kestrel_head_height, values: 0+60x20}
+      - {series: kestrel_checkpoint_height, values: 0+60x20}
+      - {series: kestrel_unanchored_blocks, values: 2x20}
+      - {series: kestrel_blocks_total, values: 0+60x20}
+      - {series: kestrel_missed_blocks_total, values: 0+5x20}
+      - {series: 'kestrel_warning{code="no_blocks"}', values: 0x20}
+      - {series: 'kestrel_warning{code="no_quorum"}', values: 0x20}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS[20m])', eval_time: 20m, exp_samples: []}
+  - name: one scrape is enough to warn of a reset before it comes
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_warning{code="deadline_near"}', values: 0 0 1 0 0}
+      - {series: kestrel_fork, values: 0 0 0 1 1}
+    promql_expr_test:
+      - expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="KestrelDeadlineNear"}', value: 1}]
+      - expr: *firing
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="KestrelReset"}', value: 1}]
+  - name: a thin quorum that then fails is one alert throughout
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_warning{code="quorum_at_risk"}', values: 1 1 0 0}
+      - {series: 'kestrel_warning{code="no_quorum"}', values: 0 0 1 1}
+      - {series: 'kestrel_warning{code="no_blocks"}', values: 0 0 1 1}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="KestrelQuorumAtRisk"}', value: 1}, {labels: '{alertname="KestrelNoBlocks"}', value: 1}]

@@ -1,0 +1,20 @@
+// Shows the validator set, with those that are not voting first.
+import { count, element, fill, get, number, table } from "./common.js";
+
+const row = (v) => [
+  element("code", "", `${v.key.slice(0, 12)}…`),
+  number(v.stake),
+  element("span", v.voting ? "" : "discarded-ink", v.voting ? "voting" : "not voting"),
+  v.linked ? "linked" : "not linked",
+  v.last_vote_height ? number(v.last_vote_height) : "none seen",
+];
+
+export async function refreshValidators() {
+  const set = await get("v1/validators").catch(() => null);
+  if (!set) return; // the overview's poll says that the figures are old
+  const missing = set.validators.filter((v) => !v.voting);
+  const spare = set.voting_stake - set.quorum;
+  fill("voting", `${set.validators.length - missing.length} of ${count(set.validators.length, "validator")} voting, with a stake of ` +
+    `${number(set.voting_stake)} out of ${number(set.total_stake)}. ` + (spare < 0 ? `A block needs ${number(-spare)} more.` : `${number(spare)} more can fail.`));
+  fill("validators", table(["Key", "Stake", "State", "Link", "Last vote"], [...missing, ...set.validators.filter((v) => v.voting)].map(row)));
+}

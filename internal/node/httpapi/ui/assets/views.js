@@ -1,0 +1,100 @@
+// Shows a payment, an account or a block.
+import { byID, clock, count, element, facts, get, link, note, number, short, table } from "./common.js";
+
+const pageRows = 20;
+
+const meanings = {
+  pending: "This node holds it. Nothing is promised yet.",
+  committed: "Paid, but not anchored: a reset can still undo it.",
+  failed: "Did not pay, in a block that is not anchored.",
+  reverted: "A reset discarded its block. It is being re-included.",
+  final: "Paid and anchored. Nothing can undo it.",
+  dropped: "Did not pay, and never can.",
+};
+
+const reasons = {
+  insufficient_funds: "The payer's balance was less than the amount and the fee.",
+  replaced: "Another payment by the payer used its nonce.",
+  expired: "It expired before any block took it.",
+};
+
+const settled = (status) => status === "final" || status === "dropped";
+const badge = (status) => element("span", `badge ${status}`, settled(status) ? status.toUpperCase() : status);
+const code = (hex) => element("code", "", hex);
+const list = (...pairs) => element("dl", "", ...facts(pairs.filter(Boolean)));
+const pager = (...links) => element("p", "pager", ...links.filter(Boolean));
+
+export function showPayment({ payment, receipt }) {
+  return [element("p", "", badge(receipt.status), " ", meanings[receipt.status]), list(
+    receipt.reason && ["Reason", reasons[receipt.reason]],
+    ["Payment", code(receipt.id)],
+    ["From", link(payment.from, code(payment.from))],
+    ["To", link(payment.to, code(payment.to))],
+    ["Amount", number(payment.amount)],
+    ["Reference", payment.reference],
+    receipt.time && ["Time", clock(receipt.time)],
+    receipt.height && ["Block", link(receipt.height, `${receipt.height} of fork ${receipt.fork}`)],
+  )];
+}
+
+let listed = {};
+
+// accountPage keeps its rows while the reader is among them, since a busy account's would run away. Their statuses move on.
+async function accountPage(address, cursor) {
+  const path = `v1/accounts/${address}/payments?order=newest&limit=${pageRows}&cursor=${encodeURIComponent(cursor)}`;
+  if (listed.path === path && byID("found").querySelector("a:focus")) {
+    const open = listed.rows.filter((row) => !settled(row.receipt.status));
+    await Promise.all(open.map(async (row) => (row.receipt = await get(`v1/payments/${row.receipt.id}`))));
+    return listed;
+  }
+  const page = await get(path);
+  return (listed = { ...page, path, rows: [...(page.reverted ?? []), ...page.payments] });
+}
+
+// showAccount returns null for an address that has never been used.
+export async function showAccount(address, cursor) {
+  const [account, page] = await Promise.all([get(`v1/accounts/${address}`), accountPage(address, cursor)]);
+  if (!account.committed.exists && !account.final.exists && !page.rows.length) return null;
+  const sign = ({ from, to }) => (from === to ? "" : to === address ? "+" : "−");
+  const rows = page.rows.map(({ payment, receipt }) => [
+    badge(receipt.status),
+    ["final", "committed"].includes(receipt.status) ? sign(payment) + number(payment.amount) : `${number(payment.amount)} unpaid`,
+    short(payment.to === address ? payment.from : payment.to, payment.to === address ? "from " : "to "),
+    `ref ${payment.reference}`,
+    receipt.time ? clock(receipt.time) : "",
+    short(receipt.id),
+  ]);
+  const balance = (status) => [badge(status), `${number(account[status].balance)}, next nonce ${account[status].nonce}`];
+  return [
+    list(["Account", code(address)], balance("final"), balance("committed")),
+    rows.length ? table(["Status", "Amount", "With", "Reference", "Time", "ID"], rows) : note("This node has no payments of the account."),
+    ...(!page.more && page.from_height > 1 ? [note(`This node keeps nothing from before block ${number(page.from_height)}, so there may be older payments.`)] : []),
+    pager(cursor && link(address, "Newest"), page.more && link(`${address}&from=${page.next}`, "Older")),
+  ];
+}
+
+let read = {};
+
+// paymentsOf reads only as many batches as a page needs, since a carry's block may have hundreds. They never change.
+async function paymentsOf(block, from) {
+  const key = `${block.hash}/${from}`;
+  if (read.key === key) return read.payments;
+  let payments = [];
+  for (const id of block.batches) {
+    if (payments.length < Math.min(from + pageRows, block.payments)) payments = payments.concat((await get(`v1/batches/${id}`)).payments);
+  }
+  read = { key, payments: payments.slice(from, from + pageRows) };
+  return read.payments;
+}
+
+export async function showBlock(block, from) {
+  const rows = (await paymentsOf(block, from)).map((p) =>
+    [short(p.from, "from "), short(p.to, "to "), number(p.amount) + (p.paid ? "" : " unpaid"), short(p.id)]);
+  return [
+    element("p", "", badge(block.status), ` Block ${block.height} of fork ${block.fork}, with ${count(block.payments, "payment")}`),
+    list(["Hash", code(block.hash)], ["Time", clock(block.time)], block.height > 1 && ["Parent", link(block.height - 1, code(block.parent))]),
+    ...(rows.length ? [table(["From", "To", "Amount", "ID"], rows)] : []),
+    pager(from > 0 && link(`${block.height}&from=${Math.max(0, from - pageRows)}`, "Earlier"),
+      from + pageRows < block.payments && link(`${block.height}&from=${from + pageRows}`, "More")),
+  ];
+}

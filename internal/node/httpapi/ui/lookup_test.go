@@ -1,0 +1,137 @@
+package ui_test
+
+import (
+	"flag"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/node/home"
+)
+
+var running = flag.Int("running", 4, "how many of the 150 validators to start")
+
+func (p tab) holds(what, script string, args ...any) {
+	p.t.Helper()
+	devnettest.Eventually(p.t, what, func() bool { return p.MustEval(script, args...).Bool() })
+}
+
+// click follows the first link with a text, in one step, since the page may redraw it at any moment.
+func (p tab) click(selector, pattern string) {
+	p.t.Helper()
+	p.holds("a link with "+pattern, `(selector, pattern) => {
+		const found = [...document.querySelectorAll(selector)].find((a) => new RegExp(pattern).test(a.textContent));
+		found?.click();
+		return Boolean(found);
+	}`, selector, pattern)
+}
+
+func TestLookingThingsUp(t *testing.T) {
+	t.Parallel()
+	chromium := findChromium(t)
+	net := devnettest.Start(t, time.Minute)
+	slowID := strings.Repeat("cd", 32)
+	node := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(net.URLs[0])))
+	node.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, slowID) {
+			<-r.Context().Done()
+		}
+		node.ServeHTTP(w, r)
+	}))
+	t.Cleanup(front.Close)
+	page := openTab(t, chromium, front.URL)
+	keepBusy(t, net)
+	page.see("#name", fmt.Sprintf("node %.12s", net.Manifest.Nodes[0].Key))
+	page.see("title", fmt.Sprintf("%.12s", net.Manifest.Nodes[0].Key))
+
+	payer, payee := devnettest.Wallet(0), devnettest.Wallet(1).Public()
+	overdraft, err := net.Client().Wallet(payer).Pay(net.Context, client.Order{To: payee, Amount: 1 << 60, Reference: 42}, client.Final)
+	must.Pass(t, err)
+	id := overdraft.Receipt.ID.String()
+	page.lookUp("“" + id[:30] + "\n " + id[30:] + "\u200b”.")
+	page.see("#found", fmt.Sprintf(`DROPPED.*balance was less than the amount.*From%sTo%sAmount1,152,921,504,606,846,976Reference42Time%s UTC`,
+		payer.Public(), payee, time.UnixMilli(int64(overdraft.Receipt.Time)).UTC().Format(time.DateTime)))
+	page.shoot("payment")
+
+	page.lookUp(slowID)
+	page.see("#found", "Looking…")
+	page.lookUp(id)
+	page.click("#found a", "of fork 0")
+	page.see("#found", `^FINAL Block \d+ of fork 0, with \d+ payment`)
+	heading := page.MustEval(`() => document.querySelector("#found p").textContent`).Str()
+	hash := page.MustEval(`() => document.querySelector("#found code").textContent`).Str()
+	page.click("#chain a", `\d+ tx`)
+	page.see("#found tr", fmt.Sprintf("from %.12s…to %.12s…1", devnettest.Wallet(2).Public(), devnettest.Wallet(3).Public()))
+	page.shoot("block")
+	page.lookUp("1,000,000")
+	page.see("#found", "it has heights 1 to")
+	page.lookUp(hash)
+	page.see("#found", heading)
+
+	page.MustSetViewport(390, 800, 1, true)
+	page.lookUp(devnettest.Wallet(3).Public().String())
+	page.see("#found tr", `committed\+1.*UTC`)
+	page.see("#found a", "Older")
+	focused := page.MustEval(`() => {
+		const id = document.querySelector("#found tr:nth-child(2) td:last-child a");
+		id.focus();
+		return id.href;
+	}`).Str()
+	page.holds("the focused row become final", `(href) => document.activeElement.href === href &&
+		document.activeElement.closest("tr").textContent.startsWith("FINAL")`, focused)
+	page.holds("every ID on a phone's screen", `() => document.documentElement.scrollWidth <= 390 &&
+		[...document.querySelectorAll("#found a")].every((a) => a.getBoundingClientRect().right <= 390)`)
+	page.shoot("account")
+	page.click("#found a", "Older")
+	page.see("#found a", "Newest")
+	if page.MustEval(`(href) => [...document.querySelectorAll("#found a")].some((a) => a.href === href)`, focused).Bool() {
+		t.Error("the older page has the newest row")
+	}
+}
+
+func TestThePageOfALargeChainInTrouble(t *testing.T) {
+	t.Parallel()
+	chromium := findChromium(t)
+	up := min(*running, 149)
+	net := devnettest.StartWith(t, devnettest.Setup{
+		Epoch: time.Minute, Absent: 150 - up,
+		Stakes:    slices.Concat(slices.Repeat([]chain.Stake{10_000}, up), slices.Repeat([]chain.Stake{1}, 150-up)),
+		Configure: func(config *home.Config) { config.Storage.SnapshotEvery, config.Storage.Retain = 2, 0 },
+	})
+	page := openTab(t, chromium, net.URLs[0])
+	old, err := net.Client(net.URLs[0]).Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: devnettest.Wallet(1).Public(), Amount: 5}, client.Final)
+	must.Pass(t, err)
+	page.see("#voting", fmt.Sprintf(`^%d of 150 validators voting.* more can fail`, up))
+	page.holds("150 rows", `() => document.querySelectorAll("#validators td:first-child").length === 150`)
+
+	net.Process(1).Kill()
+	page.see("#validators tr:nth-child(2)", fmt.Sprintf("%.12s…10,000not votingnot linked", net.Manifest.Nodes[1].Key))
+	net.SignTwice(149, func() bool { return page.MustEval(`() => /signed twice/.test(document.body.textContent)`).Bool() })
+	page.shoot("large")
+
+	page.lookUp(old.Receipt.ID.String())
+	page.see("#found", `no such payment.* keeps nothing from before block \d+, so another node may`)
+	page.lookUp(old.Payment.To.String())
+	page.see("#found", "there may be older payments")
+	page.lookUp("1")
+	page.see("#found", `No answer: block 1: .*it has heights`)
+
+	for i := 2; i < up; i++ {
+		net.Process(i).Kill()
+	}
+	page.see("#notices", "cut off")
+	page.lookUp(old.Receipt.ID.String())
+	page.see("#found", "It is cut off")
+	page.shoot("cut-off")
+}

@@ -1,0 +1,61 @@
+package httpapi
+
+import (
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica"
+)
+
+// Validators answers GET /v1/validators.
+type Validators struct {
+	Fork        chain.Fork   `json:"fork"`
+	Height      chain.Height `json:"height"`
+	TotalStake  chain.Stake  `json:"total_stake"`
+	VotingStake chain.Stake  `json:"voting_stake"`
+	// Quorum is the least stake that commits a block.
+	Quorum     chain.Stake `json:"quorum"`
+	Validators []Validator `json:"validators"`
+}
+
+// A Validator is a member of the present set, and whether its stake counts as voting.
+type Validator struct {
+	replica.Voter
+	Voting bool `json:"voting"`
+}
+
+// voteMemory is how long a vote shows that its validator is at work. A block doesn't wait for
+// the slowest third, so a validator may miss a few.
+const voteMemory = 10 * time.Second
+
+func quorumOf(total chain.Stake) chain.Stake { return total - (max(total, 1)-1)/3 }
+
+// countVotes works out who is voting. Once blocks have stopped, earlier votes show nothing:
+// only one at the height that won't commit does, from a validator that is still there.
+func (o *Overview) countVotes(voters []replica.Voter) Validators {
+	stopped := o.older(o.HeadTime, o.blockSilence())
+	set := Validators{Fork: o.Fork, Height: o.HeadHeight, TotalStake: o.TotalStake, Quorum: quorumOf(o.TotalStake), Validators: make([]Validator, len(voters))}
+	for i, v := range voters {
+		voting := v.LastVote != 0 && uint64(v.LastVote)+o.blocksIn(voteMemory) > uint64(o.HeadHeight)
+		if stopped {
+			voting = v.LastVote > o.HeadHeight && v.Linked
+		}
+		if v.Key == o.Node {
+			voting = voting && o.Voting
+			o.OwnVotesSeen = voting
+		}
+		if set.Validators[i] = (Validator{v, voting}); voting {
+			set.VotingStake += v.Stake
+		}
+	}
+	o.VotingStake = set.VotingStake
+	return set
+}
+
+func (s *server) getValidators(c *call) error {
+	seen, err := s.look(c.r.Context())
+	if err != nil {
+		return err
+	}
+	return c.answer(func() (any, error) { return seen.validators, nil })
+}
