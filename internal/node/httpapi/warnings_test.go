@@ -70,11 +70,11 @@ func TestWarnings(t *testing.T) {
 
 func TestOnlyLastingDamageTakesAFailingNodeOutOfABalancer(t *testing.T) {
 	n := newTestNode(t)
-	n.server.explain(errors.New("too many open files"), "a route")
+	_ = n.server.explain(errors.New("too many open files"), "a route")
 	if got := n.do(http.MethodGet, "/readyz", nil); got.status != 200 || !strings.Contains(string(got.body), "\nwarning reads_failing") {
 		t.Errorf("got %d %s", got.status, got.body)
 	}
-	n.server.explain(fmt.Errorf("read a run: %w", history.ErrDamaged), "a route")
+	_ = n.server.explain(fmt.Errorf("read a run: %w", history.ErrDamaged), "a route")
 	wantRefusal(t, n.do(http.MethodGet, "/readyz", nil), 503, api.CodeNotReady, "index_damaged")
 }
 
