@@ -55,7 +55,7 @@ func (c *Client) history(ctx context.Context, q Query, known floor) (Page, error
 	if _, ok := api.ParseCursor(q.Cursor); !ok && q.Cursor != "" {
 		return Page{}, api.Refuse(api.CodeBadRequest, "%.60q is not a cursor that a node gave out", q.Cursor)
 	}
-	var fullest *Page
+	var best *Page
 	err := retry(ctx, func() error {
 		err := c.sweep(ctx, func(node string) error {
 			page, err := c.historyAt(ctx, node, q, known)
@@ -63,15 +63,15 @@ func (c *Client) history(ctx context.Context, q Query, known floor) (Page, error
 				return err
 			}
 			if _, oldest := q.reaches(page.More); !oldest || page.FromHeight <= 1 {
-				fullest = &page
+				best = &page
 				return nil
 			}
-			if fullest == nil || page.FromHeight < fullest.FromHeight {
-				fullest = &page
+			if best == nil || page.FromHeight < best.FromHeight {
+				best = &page
 			}
 			return errors.New("another node may keep more")
 		})
-		if fullest != nil {
+		if best != nil {
 			return nil
 		}
 		return err
@@ -79,7 +79,7 @@ func (c *Client) history(ctx context.Context, q Query, known floor) (Page, error
 	if err != nil {
 		return Page{}, err
 	}
-	return *fullest, nil
+	return *best, nil
 }
 
 // reaches says which ends of a node's history a page touches.

@@ -2,11 +2,13 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -15,6 +17,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
 )
 
 // A Refusal is a node's error answer. Its Code is one of those in the API's reference.
@@ -82,8 +85,30 @@ func (c *Client) judge(response *http.Response) (api.Coverage, error) {
 		return covers, nil
 	case lacks(failure.Error) && covers.CutOff:
 		return covers, errCutOff
+	case lacks(failure.Error) && covers.FirstHeight > 1:
+		return covers, gap{failure.Error, covers.FirstHeight}
 	}
 	return covers, failure.Error
+}
+
+// A gap is a refusal from a node that keeps no blocks before first, and so can't speak for them.
+type gap struct {
+	error
+	first chain.Height
+}
+
+func (g gap) Unwrap() error { return g.error }
+
+// fullest returns the refusal of the node that keeps the most.
+func fullest(refusals []error) error {
+	first := func(err error) chain.Height {
+		if hasCode(err, api.CodeWrongChain) {
+			return math.MaxInt64
+		}
+		g, _ := errors.AsType[gap](err)
+		return g.first
+	}
+	return slices.MinFunc(refusals, func(a, b error) int { return cmp.Compare(first(a), first(b)) })
 }
 
 func decode(response *http.Response, into any) error {
@@ -138,7 +163,7 @@ func (c *Client) sweep(ctx context.Context, try func(node string) error) error {
 		return fmt.Errorf("%w: %w", errRefused, commonest(refusals))
 	}
 	if len(abstentions) == len(c.nodes) {
-		return fmt.Errorf("%w: %w", errRefused, commonest(abstentions))
+		return fmt.Errorf("%w: %w", errRefused, fullest(abstentions))
 	}
 	return failed
 }

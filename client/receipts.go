@@ -48,10 +48,12 @@ func (c *Client) Receipt(ctx context.Context, id chain.Hash) (outcome Outcome, e
 			}
 			return err
 		})
-		switch {
+		switch partial, isPartial := errors.AsType[gap](err); {
 		case err != nil && open != "" && answers >= c.witnesses:
 			outcome = Outcome{Receipt: chain.Receipt{ID: id, Status: open}}
 			return nil
+		case isPartial:
+			return fmt.Errorf("can't tell if it paid: %w from block %d on, and they keep nothing older (%w)", ErrUnknown, partial.first, err)
 		case errors.Is(err, errRefused) && lacks(err):
 			return fmt.Errorf("%w (%w)", ErrUnknown, err)
 		}

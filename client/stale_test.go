@@ -137,6 +137,10 @@ func TestNodesThatLackAPaymentDoNotSpeakForOneThatIsSilent(t *testing.T) {
 		if _, err := s.client(0, a, b).Receipt(t.Context(), chain.Hash{1}); !errors.Is(err, client.ErrUnknown) {
 			t.Errorf("when all say %s, got %v", code, err)
 		}
+		pruned := s.client(0, s.saying(api.Coverage{FirstHeight: 90}, code), s.saying(api.Coverage{FirstHeight: 40}, code))
+		disbelieves(t, "can't tell if it paid: no node knows the payment from block 40 on", func(ctx context.Context) (any, error) {
+			return pruned.Receipt(ctx, chain.Hash{1})
+		})
 	}
 }
 

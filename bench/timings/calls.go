@@ -80,6 +80,7 @@ func (r *run) calls(s sighting) {
 		"/v1/status", "/v1/payments/{id}", "/v1/payments/{unknown}", "/v1/payments/{id}/proof", "/v1/accounts/{address}",
 		"/v1/accounts/{address}/payments", "/v1/accounts/{busiest}/payments", "/v1/accounts/{busiest}/payments?limit=1000&order=newest",
 		"/v1/blocks/{height}", "/v1/batches/{batch}", "/v1/batches/{batch}/ids", "/v1/overview", "/v1/resets", "/v1/evidence",
+		"/v1/payments/{id}/details", "/v1/blocks/latest", "/v1/blocks/{unknown}", "/v1/validators", "/v1/genesis",
 		"/healthz", "/readyz", "/metrics", "/openapi.yaml", "/",
 	} {
 		r.time("`GET "+call+"`", samples, func(i int) {
