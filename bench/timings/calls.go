@@ -139,7 +139,7 @@ func (r *run) commands(s sighting) {
 	must.Do(home.WriteKey(r.path("payer.toml"), payer))
 	for _, line := range []string{
 		"version", "status", "wallet new --key {new}", "wallet balance", "wallet receipt {id}", "wallet history {busiest}",
-		"wallet history {busiest} --final --limit 1000", "wallet pay {busiest} 1", "wallet pay {busiest} 1 --wait final",
+		"wallet history {busiest} --final --limit 1000", "wallet history {busiest} --csv", "wallet pay {busiest} 1", "wallet pay {busiest} 1 --wait final",
 	} {
 		r.time("`"+line+"`", 5, func(i int) {
 			r.kestrel(strings.Fields(strings.NewReplacer("{new}", r.path(fmt.Sprint("key", i)), "{id}", s.payments[i].ID.String(),
