@@ -21,7 +21,13 @@ type Outcome struct {
 	Payment *chain.Payment `json:"payment,omitempty"`
 	// Block is the one that the quorum or the anchor signed. The outcome was settled in it or before it.
 	Block *chain.Header `json:"block,omitempty"`
+	// Rival is the payment that used the nonce of a dropped one, if its proof shows that.
+	Rival *chain.Payment `json:"rival,omitempty"`
+	// WaitsForNonce is a node's word that the payment is held up until another uses this nonce.
+	WaitsForNonce *uint64 `json:"waits_for_nonce,omitempty"`
 
+	// outdated says that the anchor has passed the payment's batch, so some node has a firmer proof.
+	outdated bool
 	// place is the payment's own in the ledger, if Receipt has a batch.
 	place api.Cursor
 	// listedAt is the height at which a page of history lists it, which is the node's word.
@@ -34,23 +40,30 @@ var ErrUnknown = errors.New("no node knows the payment")
 // Receipt returns a payment's present outcome. It asks node after node until one proves it.
 func (c *Client) Receipt(ctx context.Context, id chain.Hash) (outcome Outcome, err error) {
 	err = retry(ctx, func() error {
-		var open chain.Status
+		var open saidReceipt
+		var outdated Outcome
 		answers := 0
 		err := c.sweep(ctx, func(node string) (err error) {
 			if outcome, err = c.prove(ctx, node, id); hasCode(err, api.CodeNoProof) {
-				var said chain.Receipt
+				var said saidReceipt
 				if c.call(ctx, node+"/v1/payments/"+id.String(), 0, nil, &said) == nil && isOpen(said.Status) {
-					open = said.Status
+					open = said
 					answers++
 				}
 			} else if lacks(err) {
 				answers++
+			} else if outcome.outdated {
+				outdated = outcome
+				return errors.New("it proves less than the anchor has accepted")
 			}
 			return err
 		})
 		switch partial, isPartial := errors.AsType[gap](err); {
-		case err != nil && open != "" && answers >= c.witnesses:
-			outcome = Outcome{Receipt: chain.Receipt{ID: id, Status: open}}
+		case err != nil && outdated.outdated: // every node is a moment behind the anchor
+			outcome = outdated
+			return nil
+		case err != nil && open.Status != "" && answers >= c.witnesses:
+			outcome = Outcome{Receipt: chain.Receipt{ID: id, Status: open.Status}, WaitsForNonce: open.Nonce}
 			return nil
 		case isPartial:
 			return fmt.Errorf("can't tell if it paid: %w from block %d on, and they keep nothing older (%w)", ErrUnknown, partial.first, err)
@@ -60,6 +73,12 @@ func (c *Client) Receipt(ctx context.Context, id chain.Hash) (outcome Outcome, e
 		return err
 	})
 	return outcome, err
+}
+
+// saidReceipt is what a node says of a payment, without proof.
+type saidReceipt struct {
+	Status chain.Status `json:"status"`
+	api.Waiting
 }
 
 func isOpen(s chain.Status) bool { return s == chain.StatusPending || s == chain.StatusReverted }
@@ -85,10 +104,14 @@ func (c *Client) prove(ctx context.Context, node string, id chain.Hash) (Outcome
 		return Outcome{}, fmt.Errorf("its proof does not hold: %w", err)
 	}
 	c.proven.note(&verdict.Block, p.Anchored != nil)
-	return Outcome{
+	outcome := Outcome{
 		Receipt: verdict.Receipt, Payment: &p.Payment, Block: &verdict.Block,
-		place: api.CursorAt(p.Batches[0].Ref(), verdict.Receipt.Index),
-	}, nil
+		outdated: verdict.Outdated, place: api.CursorAt(p.Batches[0].Ref(), verdict.Receipt.Index),
+	}
+	if p.Inclusion != nil {
+		outcome.Rival = p.Inclusion.Rival
+	}
+	return outcome, nil
 }
 
 // takeFreshLog returns the anchor's log as of now or later. Unless it fails, the caller puts the log back.

@@ -7,6 +7,7 @@ import (
 	"net/http/httptrace"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 )
 
@@ -21,6 +22,13 @@ const (
 )
 
 func (f Firmness) metBy(s chain.Status) bool { return s.Settled() || (f == Committed && s.Decided()) }
+
+func (f Firmness) check() error {
+	if f != Committed && f != Final {
+		return fmt.Errorf("can't wait for %q; want committed or final", f)
+	}
+	return nil
+}
 
 // longestHold bounds one long poll, and so how long a node that stalls can delay a wait.
 const longestHold = 30 * time.Second
@@ -40,13 +48,14 @@ func (c *Client) Send(ctx context.Context, p *chain.Payment) error {
 func (c *Client) post(ctx context.Context, node string, p *chain.Payment) (mayHold bool, err error) {
 	reached := false
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { reached = true }})
-	err = c.call(ctx, node+"/v1/payments", 0, p, new(chain.Receipt))
+	err = c.call(ctx, node+"/v1/payments", api.NewSenderHold(c.genesis), p, new(chain.Receipt))
 	_, saidNo := errors.AsType[*Refusal](err)
 	return reached && !saidNo, err
 }
 
 // Settle sends a signed payment, and sends it again elsewhere, until its outcome is proven
 // that firm. Check the outcome's status: it may be that the payment did not pay.
+// No node need remember the payment: one that expired or was replaced is proven dropped all the same.
 //
 // A *Refusal means that no node took the payment in this call. After any other error it may yet pay:
 // call Settle again with the same payment, never with a new nonce.
@@ -61,8 +70,8 @@ func (c *Client) Wait(ctx context.Context, id chain.Hash, want Firmness) (Outcom
 
 // await sends p to each node that it asks, unless p is nil.
 func (c *Client) await(ctx context.Context, id chain.Hash, want Firmness, p *chain.Payment) (outcome Outcome, err error) {
-	if want != Committed && want != Final {
-		return Outcome{}, fmt.Errorf("can't wait for %q; want committed or final", want)
+	if err := want.check(); err != nil {
+		return Outcome{}, err
 	}
 	// Each node that a payment is sent to forwards it, so resends slow down when the cluster does.
 	hold := c.patience
@@ -82,8 +91,9 @@ func (c *Client) await(ctx context.Context, id chain.Hash, want Firmness, p *cha
 			}
 			return err
 		})
-		if taken && errors.Is(err, errRefused) {
-			// A payment that one node may hold can pay whatever the others say, so only a proof ends the wait.
+		// A payment that one node may hold can pay whatever the others say, so only a proof ends the wait.
+		// One that has expired may have been sent before, and has a proof as soon as a later batch is anchored.
+		if errors.Is(err, errRefused) && (taken || hasCode(err, api.CodeExpired)) {
 			return errors.New(err.Error())
 		}
 		return err
@@ -95,17 +105,25 @@ func (c *Client) await(ctx context.Context, id chain.Hash, want Firmness, p *cha
 }
 
 func (c *Client) awaitAt(ctx context.Context, node string, id chain.Hash, want Firmness, hold time.Duration) (Outcome, error) {
-	var said chain.Receipt
+	var said saidReceipt
 	url := fmt.Sprintf("%s/v1/payments/%s?wait=%s&timeout=%dms", node, id, want, hold.Milliseconds())
 	if err := c.call(ctx, url, hold, nil, &said); err != nil {
 		return Outcome{}, err
 	}
 	if !want.metBy(said.Status) {
+		if said.Nonce != nil {
+			return Outcome{}, fmt.Errorf("it says %.20q, and waiting for a payment with nonce %d", said.Status, *said.Nonce)
+		}
 		return Outcome{}, fmt.Errorf("it says %.20q", said.Status)
 	}
+	return c.proveFirm(ctx, node, id, want)
+}
+
+// proveFirm holds a node to its word that an outcome is that firm.
+func (c *Client) proveFirm(ctx context.Context, node string, id chain.Hash, want Firmness) (Outcome, error) {
 	outcome, err := c.prove(ctx, node, id)
 	if err == nil && !want.metBy(outcome.Receipt.Status) {
-		return Outcome{}, fmt.Errorf("it says %s, but proves only %s", said.Status, outcome.Receipt.Status)
+		return Outcome{}, fmt.Errorf("it says %s, but proves only %s", want, outcome.Receipt.Status)
 	}
 	return outcome, err
 }

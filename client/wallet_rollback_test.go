@@ -1,5 +1,3 @@
-//go:build findings
-
 package client
 
 import (
@@ -25,13 +23,9 @@ func (a honestAccount) RoundTrip(*http.Request) (*http.Response, error) {
 	return answer.Result(), err
 }
 
-// In the brief's own case, the wallet signs a rival to one of its committed payments. No node is faulty.
-//
-// api.md: "After a reset the committed half falls back until the carry restores it, so a wallet should never lower
-// its own nonce to match." The wallet forgets a nonce when its payment expires by the clock, even one that it has
-// seen used in a block. The default expiry is 600 s, and the brief's reset discards 800.
-// One of the two is then dropped as replaced; in a fallback, that can be the one with the receipt.
-func TestFindingWalletFollowsARollbackDown(t *testing.T) {
+// After a reset the chain's nonce falls back until the carry restores it. The wallet does not follow it down,
+// even for payments that have expired by the clock: the default expiry is 600 s, and the brief's reset discards 800.
+func TestWalletFollowsARollbackDown(t *testing.T) {
 	for name, unanchored := range map[string]time.Duration{"control, 400 s": 400 * time.Second, "800 s": 800 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

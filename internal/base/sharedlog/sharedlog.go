@@ -1,0 +1,176 @@
+// Package sharedlog owns a file of JSON records that several processes append to in turn.
+// It needs nothing of the platform but a file lock, since wallets run everywhere.
+//
+// The first line names the format and this copy of the file. Each other line is
+// a record's CRC-32 in hex, a space, and the record.
+package sharedlog
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"time"
+
+	"github.com/gofrs/flock"
+)
+
+const (
+	format   = "kestrel records v1 "
+	lockPoll = 2 * time.Millisecond
+	sumWidth = len("00000000 ")
+)
+
+var headingForm = regexp.MustCompile("^" + format + "[A-Z2-7]+\n$")
+
+// ErrDamaged means that a record which was once whole is no longer.
+var ErrDamaged = errors.New("damaged")
+
+// A Log is one process's view of the file, for one goroutine at a time. Read, Append and Replace need the lock.
+type Log[T any] struct {
+	path string
+	lock *flock.Flock
+	// heading is the first line as last read, and end is how far the file was read.
+	heading []byte
+	end     int64
+	records int
+}
+
+// New returns the log at a path. The file is made by the first write.
+func New[T any](path string) *Log[T] { return &Log[T]{path: path, lock: flock.New(path + ".lock")} }
+
+// Lock waits until no other Log of this file holds the lock. The lock ends with its process.
+func (l *Log[T]) Lock(ctx context.Context) (unlock func(), err error) {
+	if _, err := l.lock.TryLockContext(ctx, lockPoll); err != nil {
+		return nil, fmt.Errorf("lock %s: %w", l.path, err)
+	}
+	return func() { _ = l.lock.Close() }, nil // closing frees the lock whatever it returns
+}
+
+// Len counts the records in the file, as last read or written.
+func (l *Log[T]) Len() int { return l.records }
+
+// Read returns the records that are new to this Log. If anew is set, they replace all that came before.
+func (l *Log[T]) Read() (records []T, anew bool, err error) {
+	file, err := os.Open(l.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		l.heading, l.end, l.records = nil, 0, 0
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	defer file.Close()
+	heading, end, count := make([]byte, len(l.heading)), l.end, l.records
+	if _, err := file.ReadAt(heading, 0); err != nil || l.heading == nil || !bytes.Equal(heading, l.heading) {
+		anew, end, count = true, 0, 0
+	}
+	text, err := io.ReadAll(io.NewSectionReader(file, end, 1<<62))
+	if err != nil {
+		return nil, false, err
+	}
+	for line := range bytes.Lines(text) {
+		var record T
+		switch whole := bytes.HasSuffix(line, []byte("\n")); {
+		case end == 0 && headingForm.Match(line):
+			heading, end = bytes.Clone(line), int64(len(line))
+		case end > 0 && whole && decode(line, &record):
+			records, end = append(records, record), end+int64(len(line))
+		case end == 0 || whole || decode(line, &record):
+			return nil, false, fmt.Errorf("%s is %w, or of a later version, after %d records", l.path, ErrDamaged, count+len(records))
+		default: // A crash cut this write short, so nothing was done on the strength of it.
+		}
+	}
+	if end == 0 {
+		return nil, false, fmt.Errorf("%s is %w: it is empty", l.path, ErrDamaged)
+	}
+	l.heading, l.end, l.records = heading, end, count+len(records)
+	return records, anew, nil
+}
+
+// decode ignores the line's last byte, which should end it.
+func decode(line []byte, into any) bool {
+	if len(line) <= sumWidth {
+		return false
+	}
+	record := line[sumWidth : len(line)-1]
+	return bytes.Equal(line[:sumWidth], appendSum(nil, record)) && json.Unmarshal(record, into) == nil
+}
+
+func appendSum(to, record []byte) []byte { return fmt.Appendf(to, "%08x ", crc32.ChecksumIEEE(record)) }
+
+func encode[T any](to []byte, records []T) ([]byte, error) {
+	for i := range records {
+		record, err := json.Marshal(&records[i])
+		if err != nil {
+			return nil, err
+		}
+		to = append(append(appendSum(to, record), record...), '\n')
+	}
+	return to, nil
+}
+
+// Append makes records durable. Read must have been called since the lock was taken.
+func (l *Log[T]) Append(records ...T) error {
+	if l.heading == nil {
+		return l.Replace(records)
+	}
+	text, err := encode(nil, records)
+	if err == nil {
+		err = writeAt(l.path, text, l.end)
+	}
+	if err == nil {
+		l.end, l.records = l.end+int64(len(text)), l.records+len(records)
+	}
+	return err
+}
+
+// Replace makes these the only records, all at once.
+func (l *Log[T]) Replace(records []T) error {
+	heading := []byte(format + rand.Text() + "\n")
+	text, err := encode(bytes.Clone(heading), records)
+	if err != nil {
+		return err
+	}
+	if err := writeAt(l.path+".new", text, 0); err != nil {
+		return err
+	}
+	if err := os.Rename(l.path+".new", l.path); err != nil {
+		return err
+	}
+	l.heading, l.end, l.records = heading, int64(len(text)), len(records)
+	// The folder may be new too.
+	dir := filepath.Dir(l.path)
+	return errors.Join(syncDir(dir), syncDir(filepath.Dir(dir)))
+}
+
+// writeAt makes text the end of a file.
+func writeAt(path string, text []byte, offset int64) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	if err = file.Truncate(offset); err == nil {
+		_, err = file.WriteAt(text, offset)
+	}
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+func syncDir(path string) error {
+	if runtime.GOOS == "windows" {
+		return nil // it has no way to sync a folder
+	}
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
