@@ -219,6 +219,7 @@ func (a *receiptAnswer) fits(place *chain.Receipt) bool {
 		return got.Status == chain.StatusPending || got.Status == chain.StatusReverted ||
 			(got.Status == chain.StatusDropped && got.Reason != chain.ReasonInsufficientFunds)
 	}
+	got.Time = 0 // it follows from the batch, whose ID is compared
 	want, settled := *place, *place
 	if settled.Status = chain.StatusFinal; place.Status == chain.StatusFailed {
 		settled.Status, settled.Reason, want.Reason = chain.StatusDropped, chain.ReasonInsufficientFunds, got.Reason
