@@ -87,7 +87,6 @@ func New(cfg Config) (*Client, error) {
 	c.shared = &shared{
 		genesis:  cfg.Genesis,
 		checker:  receiptproof.Checker{ChainID: cfg.Genesis.ChainID(), Anchor: cfg.Genesis.Anchor, Verifier: keys.Verifier{}},
-		genesis:  cfg.Genesis,
 		patience: patience,
 		http: &http.Client{
 			// net/http goes on with a dial and a handshake after their call has ended.
