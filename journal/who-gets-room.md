@@ -23,6 +23,10 @@ Four things cost their sender nothing, or next to nothing.
 The guess ignores money that is about to arrive, so a hub that spends what it has just been paid may wait a block. The balance
 comes with the nonce that each stage already looks up, and what a sender has spent rides in the map entry that held its nonce.
 
+The first version could be fooled twice. An uncovered payment could pay out of a credit in the same batch, and leave the
+"covered" ones behind it to fail for free. And offers lined up before a batch drained their sender kept their room in the next.
+Now an uncovered payment that might pay counts as spending everything, and offers are recounted when their sender's balance falls.
+
 Each ration is a floor plus a sixteenth of the payments that pay. A fixed number would not do: the load generator sends one
 overdraft in 50, which is 4,000 a batch at 200,000 a second. The proportional part goes by order of arrival, so that an ordinary
 batch keeps its order. A flood can use that up, so another 192 go by merit.

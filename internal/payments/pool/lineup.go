@@ -13,6 +13,7 @@ import (
 type lineup struct {
 	fee   uint64
 	batch int
+	flow  flow
 	// senders has each sender's place after the proposed batch and the offers let through.
 	senders map[senderTag]line
 	// idle counts, since the head last moved, each validator's offers that may pay nothing, and under no key all guests'.
@@ -86,13 +87,13 @@ func (l *lineup) add(o *offer, ledgerNext uint64) {
 
 // letThrough makes an offer ready, unless it may pay nothing and its peer has had its ration of those.
 func (l *lineup) letThrough(o *offer, from *line) bool {
-	if !o.rival && !charge(&from.spent, o.balance, &o.Payment, l.fee) {
-		o.rationed = true
-	}
+	covered := o.rival || charge(&from.spent, o.balance, &o.Payment, l.fee)
+	o.rationed = o.rationed || !covered
 	if !o.fills() && !o.own && (o.peer.guest() || !from.byGuest) && !l.takeIdle(o) {
 		return false
 	}
 	if l.ready = append(l.ready, *o); !o.rival {
+		l.flow.follow(&from.spent, o.balance, &o.Payment, covered)
 		from.next, from.byGuest = from.next+1, from.byGuest || o.peer.guest()
 	}
 	return true
@@ -144,8 +145,23 @@ func (l *lineup) dropForged(o *offer) {
 	}
 }
 
+// A recount has what the offers will cost of each sender whose balance has fallen since they were lined up.
+type recount map[senderTag]uint64
+
+// uncovers reports that an offer that takes up room in the batch can no longer pay.
+func (r recount) uncovers(o *offer, balance, fee uint64) bool {
+	if balance >= o.balance || !o.fills() {
+		return false
+	}
+	tag := spotOf(&o.Payment).from
+	spent := r[tag]
+	covered := charge(&spent, balance, &o.Payment, fee)
+	r[tag] = spent
+	return !covered
+}
+
 // pruneLineup drops stale offers, and lets through those whose gap the ledger has closed.
-func (p *Pool) pruneLineup(now chain.Time) {
+func (p *Pool) pruneLineup(now chain.Time, costs recount) {
 	l := &p.lineup
 	clear(l.idle)
 	accounts := p.offerAccounts(l.ready)
@@ -153,6 +169,9 @@ func (p *Pool) pruneLineup(now chain.Time) {
 		gone := o.stale(now, accounts[i].Nonce)
 		if gone {
 			l.drop(o)
+		} else if costs.uncovers(o, accounts[i].Balance, l.fee) {
+			o.rationed = true
+			return l.takeIdle(o)
 		}
 		return !gone
 	})

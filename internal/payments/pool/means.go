@@ -35,6 +35,21 @@ func charge(spent *uint64, balance uint64, payment *chain.Payment, fee uint64) (
 	return true
 }
 
+// A flow is the most that a batch's payments so far can have paid to anyone.
+type flow uint64
+
+// follow notes a payment that enters the batch. One that is not covered may still pay, out of what its sender
+// has just received, and leave nothing for the next. So the sender's balance then counts as spent.
+func (f *flow) follow(spent *uint64, balance uint64, payment *chain.Payment, covered bool) {
+	if !covered {
+		if payment.Amount > balance && payment.Amount-balance > uint64(*f) {
+			return
+		}
+		*spent = balance
+	}
+	*f += flow(min(payment.Amount, math.MaxUint64-uint64(*f)))
+}
+
 // openings follows the ledger's growth, whoever proposed it, so the limit is the whole chain's.
 type openings struct {
 	// most is the largest that the ledger has been, so that a carry's accounts count once.

@@ -225,3 +225,34 @@ func TestNothingIsTakenBehindARefusedOrMissingNonce(t *testing.T) {
 	r.Prune(3000)
 	r.submit(3000, run(-2, 0, 3)...)
 }
+
+func TestDrainingAnAccountBuysNoRoomForThePaymentsBehind(t *testing.T) {
+	credit, drain := pay(2, 0), pay(1, 0)
+	credit.To, credit.Amount, drain.Amount = key(1), 10, plenty+9
+	for name, attack := range map[string]func(*rig){
+		"in the same batch": func(r *rig) {
+			r.offer(8, 0, append([]chain.Payment{credit, drain}, run(1, 1, 2000)...)...)
+			r.Check(unlimited)
+		},
+		"in the batch before": func(r *rig) {
+			r.Proposed(&chain.Batch{Body: chain.AppendEntry(nil, &drain, true)})
+			r.offer(8, 0, run(1, 1, 2000)...)
+			r.Check(unlimited)
+			r.commit([]chain.Payment{drain})
+			r.balances[key(1)] = 0
+			r.Prune(0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, DefaultLimits(2000))
+			attack(r)
+			honest := run(3, 0, 1000)
+			r.offer(9, 0, honest...)
+			r.Check(unlimited)
+			picked := r.Select(0, 2000)
+			if r.wantIn(picked, honest...); len(picked) > 1002+ration(1002)+reservedRation {
+				t.Errorf("the batch has %d payments", len(picked))
+			}
+		})
+	}
+}

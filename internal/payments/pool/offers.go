@@ -242,7 +242,8 @@ func (p *Pool) EndTurn() {
 func (p *Pool) pruneOffers(now chain.Time) {
 	l := &p.offers
 	accounts := p.offerAccounts(view(p, &l.checked))
-	p.pruneLineup(now)
+	costs := recount{}
+	p.pruneLineup(now, costs)
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -253,6 +254,9 @@ func (p *Pool) pruneOffers(now chain.Time) {
 			if o.fills() {
 				l.filled--
 			}
+		} else if costs.uncovers(o, accounts[i].Balance, p.fee) {
+			o.rationed = true
+			l.filled--
 		}
 		return !gone
 	})

@@ -17,6 +17,7 @@ type order struct {
 	now    chain.Time
 	limit  int
 	picked []*chain.Payment
+	flow   flow
 	// senders has each known sender's place after the picked payments.
 	senders map[chain.Key]progress
 	// early holds payments that wait for an earlier nonce, or for a ration.
@@ -91,6 +92,7 @@ func (o *order) pickRun(c candidate, from *progress, balance uint64, byMerit boo
 			}
 			return
 		}
+		o.flow.follow(&spent, balance, c.Payment, covered)
 		o.picked = append(o.picked, c.Payment)
 		*from = progress{next: from.next + 1, spent: spent}
 	}
