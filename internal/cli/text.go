@@ -5,30 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"strconv"
 	"strings"
 	"text/tabwriter"
 	"unicode"
+
+	"harbor.example/kestrel/internal/base/sheet"
 )
 
 // A number is read and written as people write whole amounts.
 type number uint64
 
-// Groups must be of three, so that a decimal comma is never taken for a separator.
-var wholeNumber = regexp.MustCompile(`^\+?(\d+|[1-9]\d{0,2}([,_' \x{a0}\x{202f}]\d{3})+)$`)
-
 func (n *number) UnmarshalText(text []byte) error {
-	typed := strings.TrimSpace(string(text))
-	if !wholeNumber.MatchString(typed) {
-		return fmt.Errorf("%q is not a whole number such as 2500 or 2,500; there are no fractions", typed)
-	}
-	value, err := strconv.ParseUint(strings.Join(strings.FieldsFunc(typed, func(r rune) bool { return !unicode.IsDigit(r) }), ""), 10, 64)
-	if err != nil {
-		return fmt.Errorf("%q is over the largest number, %s", typed, ^number(0))
-	}
+	value, err := sheet.Whole(string(text))
 	*n = number(value)
-	return nil
+	return err
 }
 
 func (n number) String() string {

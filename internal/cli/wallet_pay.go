@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -12,45 +14,85 @@ import (
 )
 
 type walletPayCommand struct {
-	To        chain.Key       `arg:"" help:"The payee's address: 64 hex digits."`
-	Amount    number          `arg:"" help:"Whole units, such as 2500 or 2,500. The chain's fee comes on top."`
-	Reference number          `placeholder:"N" help:"A number for the payee, such as an exchange's deposit number."`
-	Wait      client.Firmness `enum:"committed,final" default:"committed" help:"The outcome to wait for: committed or final."`
-	Expiry    time.Duration   `default:"10m" help:"How long the payment may take to enter a block, at most 1h."`
-	Nonce     *number         `placeholder:"N" help:"Use this nonce. Of all payments with one nonce, at most one pays."`
+	To        *chain.Key       `arg:"" optional:"" help:"The payee's address: 64 hex digits."`
+	Amount    *number          `arg:"" optional:"" help:"Whole units, such as 2500 or 2,500. The chain's fee comes on top."`
+	Reference *number          `placeholder:"N" help:"A number for the payee, such as an exchange's deposit number."`
+	Wait      *client.Firmness `enum:"committed,final" placeholder:"STATUS" help:"The outcome to wait for: committed (the default) or final (the default with --file)."`
+	Expiry    time.Duration    `default:"10m" help:"How long the payment may take to enter a block, at most 1h."`
+	Nonce     *number          `placeholder:"N" help:"Use this nonce. Of all payments with one nonce, at most one pays."`
+	File      string           `type:"path" placeholder:"CSV" help:"Pay each row of a file with the columns to, amount and, if wanted, reference. Run again, it pays nobody twice."`
+	Name      string           `help:"The name of the file's payroll (default: the file's). A new name pays every row anew."`
+	Record    string           `type:"path" env:"KESTREL_RECORD" placeholder:"DIR" help:"Where the wallet records what it signs (default: wallet-record, beside the key file)."`
 	walletFlags
 	chainFlags
 }
 
+// signingTimeout keeps a chain that is down from taking the whole wait to say so.
+const signingTimeout = 15 * time.Second
+
 func (c *walletPayCommand) Run(ctx context.Context) error {
+	switch {
+	case c.File != "" && (c.To != nil || c.Reference != nil || c.Nonce != nil):
+		return errors.New("--file takes no payee, amount, --reference or --nonce")
+	case c.File != "":
+		return c.payFile(ctx)
+	case c.Amount == nil || c.Name != "":
+		return errors.New("give a payee and an amount, or --file; only a file takes a --name")
+	}
+	return c.useWallet(ctx, c.payOne)
+}
+
+func (c *walletPayCommand) firmness(otherwise client.Firmness) client.Firmness {
+	return *cmp.Or(c.Wait, &otherwise)
+}
+
+func (c *walletPayCommand) useWallet(ctx context.Context, run func(context.Context, *client.Client, *client.Wallet) error) error {
 	key, err := c.key()
 	if err != nil {
 		return err
 	}
+	keyPath, err := filepath.EvalSymlinks(c.Key) // every link to a key leads to one record
+	if err != nil {
+		return err
+	}
 	return c.use(ctx, true, func(ctx context.Context, nodes *client.Client) error {
-		// A chain that is down should not take the whole wait to say so.
-		signing, cancel := context.WithTimeoutCause(ctx, 10*time.Second, errors.New("nothing was sent: gave up at 10s"))
-		defer cancel()
-		p, err := nodes.Wallet(key).Sign(signing, client.Order{
-			To: c.To, Amount: uint64(c.Amount), Reference: uint64(c.Reference), Expiry: c.Expiry, Nonce: (*uint64)(c.Nonce),
-		})
+		wallet, err := nodes.OpenWallet(key, cmp.Or(c.Record, filepath.Join(filepath.Dir(keyPath), "wallet-record")))
 		if err != nil {
-			return err
+			return fmt.Errorf("%w; name another with --record", err)
 		}
+		return run(ctx, nodes, wallet)
+	})
+}
+
+func (c *walletPayCommand) payOne(ctx context.Context, nodes *client.Client, wallet *client.Wallet) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	unsigned := time.AfterFunc(signingTimeout, func() { cancel(fmt.Errorf("nothing was sent: gave up at %s", signingTimeout)) })
+	defer unsigned.Stop()
+	wallet.Sending = func(p *chain.Payment) {
+		unsigned.Stop()
 		// Said first, so that even a run that is killed leaves the way to find out.
 		fmt.Fprintf(os.Stderr, "Sending payment %s with nonce %d.\n", p.ID(nodes.ChainID()), p.Nonce)
-		outcome, err := nodes.Settle(ctx, p, c.Wait)
-		if _, refused := errors.AsType[*client.Refusal](err); refused {
-			return err
-		} else if err != nil {
-			return fmt.Errorf("%w\nThe payment may still pay. Ask with 'kestrel wallet receipt %s',\nor pay again with --nonce %d, so that at most one of the two pays",
-				err, p.ID(nodes.ChainID()), p.Nonce)
-		}
-		if err := c.printOutcome(outcome); err != nil || outcome.Receipt.Status.Paid() {
-			return err
-		}
-		return errors.New("the payment did not pay")
-	})
+	}
+	outcome, err := wallet.Pay(ctx, client.Order{
+		To: *c.To, Amount: uint64(*c.Amount), Reference: uint64(*cmp.Or(c.Reference, new(number))), Expiry: c.Expiry, Nonce: (*uint64)(c.Nonce),
+	}, c.firmness(client.Committed))
+	switch _, refused := errors.AsType[*client.Refusal](err); {
+	case err == nil:
+		return c.reportOutcome(outcome)
+	case refused || outcome.Payment == nil:
+		return err
+	}
+	return fmt.Errorf("%w\nThe payment may still pay. To go on waiting, run the same command with --nonce %d,\nwhich pays at most once. Without it, you would pay a second time",
+		err, outcome.Payment.Nonce)
+}
+
+// reportOutcome prints an outcome, and fails if it is proven and unpaid.
+func (f *walletFlags) reportOutcome(o client.Outcome) error {
+	if err := f.printOutcome(o); err != nil || o.Receipt.Status.Paid() || !o.Receipt.Status.Decided() {
+		return err
+	}
+	return errors.New("the payment did not pay")
 }
 
 type walletReceiptCommand struct {
@@ -71,7 +113,7 @@ func (c *walletReceiptCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return c.printOutcome(outcome)
+		return c.reportOutcome(outcome)
 	})
 }
 
@@ -85,6 +127,8 @@ type shownOutcome struct {
 	CanChange bool           `json:"can_change"`
 	Payment   *chain.Payment `json:"payment,omitempty"`
 	ProvenBy  *shownBlock    `json:"proven_by,omitempty"`
+	// WaitsForNonce is a node's word.
+	WaitsForNonce *uint64 `json:"waits_for_nonce,omitempty"`
 }
 
 type shownBlock struct {
@@ -95,7 +139,7 @@ type shownBlock struct {
 
 func show(o client.Outcome) shownOutcome {
 	r := o.Receipt
-	shown := shownOutcome{ID: r.ID, Status: r.Status, Reason: r.Reason, Paid: r.Status.Paid(), CanChange: !r.Status.Settled(), Payment: o.Payment}
+	shown := shownOutcome{ID: r.ID, Status: r.Status, Reason: r.Reason, Paid: r.Status.Paid(), CanChange: !r.Status.Settled(), Payment: o.Payment, WaitsForNonce: o.WaitsForNonce}
 	if o.Block != nil {
 		shown.ProvenBy = &shownBlock{o.Block.Fork, o.Block.Height, o.Block.Hash()}
 	}
@@ -121,6 +165,9 @@ func (f *walletFlags) printOutcome(o client.Outcome) error {
 	rows := newTable()
 	if o.Receipt.Reason != "" {
 		rows.add("  reason", o.Receipt.Reason)
+	}
+	if o.WaitsForNonce != nil {
+		rows.add("  waits for", fmt.Sprintf("a payment with nonce %d", *o.WaitsForNonce))
 	}
 	rows.add("  id", o.Receipt.ID)
 	if p := o.Payment; p != nil {

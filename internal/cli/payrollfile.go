@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/internal/base/sheet"
+)
+
+const (
+	maxPayrollBytes = 256 << 20
+	shownProblems   = 20
+)
+
+var payrollColumns = []sheet.Column{
+	{Names: []string{"to", "address", "payee", "recipient"}},
+	{Names: []string{"amount"}},
+	{Names: []string{"reference", "ref"}, Optional: true},
+}
+
+// readPayroll returns a file's orders and their lines, or else all that is wrong with it.
+func readPayroll(path string, expiry time.Duration) (orders []client.Order, lines []int, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(file, maxPayrollBytes+1))
+	if err != nil {
+		return nil, nil, err
+	} else if len(text) > maxPayrollBytes {
+		return nil, nil, fmt.Errorf("%s is over %d MiB", path, maxPayrollBytes>>20)
+	}
+	table, err := sheet.Open(text, payrollColumns...)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if len(table.Ignored) > 0 {
+		fmt.Fprintf(os.Stderr, "Ignoring the columns %.40q.\n", table.Ignored)
+	}
+	var problems []error
+	for row, err := range table.Rows() {
+		order := client.Order{Expiry: expiry}
+		if err == nil {
+			if err = parseOrder(row.Cells, &order); err != nil {
+				err = fmt.Errorf("line %d: %w", row.Line, err)
+			}
+		}
+		if orders, lines = append(orders, order), append(lines, row.Line); err != nil {
+			problems = append(problems, err)
+		}
+		if len(orders) > client.MaxPayroll {
+			return nil, nil, fmt.Errorf("%s has over %s rows; split it", path, number(client.MaxPayroll))
+		}
+	}
+	if len(problems) > 0 {
+		return nil, nil, fmt.Errorf("nothing was sent, since %s has bad rows (%s in all):\n%w",
+			path, number(len(problems)), errors.Join(problems[:min(len(problems), shownProblems)]...))
+	} else if len(orders) == 0 {
+		return nil, nil, fmt.Errorf("%s has no rows below its header", path)
+	}
+	return orders, lines, nil
+}
+
+func parseOrder(cells []string, order *client.Order) (err error) {
+	if err := order.To.UnmarshalText([]byte(cells[0])); err != nil {
+		return fmt.Errorf("to: %.20q: %w", cells[0], err)
+	}
+	if order.Amount, err = sheet.Number(cells[1]); err != nil {
+		return fmt.Errorf("amount: %w", err)
+	}
+	if cells[2] != "" {
+		if order.Reference, err = sheet.Number(cells[2]); err != nil {
+			return fmt.Errorf("reference: %w", err)
+		}
+	}
+	return order.Check()
+}
