@@ -19,32 +19,63 @@ func Open(cfg Config, now chain.Time) (*Replica, error) {
 		blocks:  map[chain.Height]*block{},
 		batches: map[chain.Hash]*batch{},
 	}
-	r.start = startUp{began: now, challenge: cfg.Challenge}
 	r.openTransfers()
-	var err error
+	err := r.loadAnchorLog()
+	if err != nil {
+		return nil, err
+	}
 	if r.signer, err = signer.Open(cfg.SignerDir, r.chainID, cfg.Key); err != nil {
 		return nil, err
 	}
 	r.record = r.signer.Record()
-	if err := r.loadAnchorLog(); err != nil {
+	r.openStartUp()
+	if err := r.openChain(); err != nil {
 		return nil, err
 	}
+	if !r.chainIsOpen() {
+		cfg.Log.Warn("the copy of the anchor's log is older than the ledger, so the node waits for the anchor", "ledger_height", cfg.Books.Base().Height)
+		r.head = cfg.Genesis.Header()
+		r.fork, r.blocks[0] = 0, &block{header: r.head}
+		r.openReset()
+		r.enterHeight()
+	}
+	return r, r.err
+}
+
+// chainIsOpen is false while the anchor's log ends before the ledger's snapshot. Such a node can't
+// tell which of its blocks were abandoned, so it stands at genesis and takes only the anchor's entries.
+func (r *Replica) chainIsOpen() bool { return r.blockLog != nil }
+
+// openChain restores the chain, unless the anchor's log has yet to reach the ledger's snapshot.
+func (r *Replica) openChain() error {
+	base := r.cfg.Books.Base()
+	if base.Height > r.anchor.Checkpoint().Height && !r.anchorIsFresh() {
+		return nil
+	}
+	if i, ok := r.anchor.AnchoredAt(base.Height); !ok || r.anchor.Anchored()[i] != base {
+		return fmt.Errorf("the ledger's snapshot is of block %s at height %d, which the anchor's log does not hold: "+
+			"the anchor shows another history, or the data is another chain's", base.Hash(), base.Height)
+	}
+	r.fork = r.anchor.Fork()
+	clear(r.blocks)
 	r.openReset()
-	for _, header := range cfg.Books.Stored() {
+	for _, header := range r.cfg.Books.Stored() {
 		r.batches[header.ID()] = &batch{header: header, state: stored}
 	}
-	valid, err := r.loadBlocks()
+	valid, best, err := r.loadBlocks()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	r.announceHistory()
-	last := r.record.Last
-	r.start.lostData = r.record.Recovering || last.Fork > r.fork || (last.Fork == r.fork && last.Height > r.head.Height+1)
 	r.enterHeight()
 	if valid != nil && valid.Header.Height == r.head.Height+1 && r.checkNext(valid.Header) == nil {
 		r.holdValid(valid)
 	}
-	return r, r.err
+	// What the node fetches or signs from now on would hide the loss from the next start.
+	if marks := r.start.Inspect(r.startUpView(), r.record, best); marks != nil {
+		return r.signer.Mark(*marks)
+	}
+	return nil
 }
 
 func (r *Replica) loadAnchorLog() (err error) {
@@ -65,16 +96,26 @@ func (r *Replica) loadAnchorLog() (err error) {
 	return nil
 }
 
-// loadBlocks restores the chain and the orphans, and returns the best saved prevote quorum.
-func (r *Replica) loadBlocks() (valid *chain.Certificate, err error) {
+// loadBlocks restores the chain and the orphans. It returns the best saved
+// prevote quorum, and the position of each fork's best certificate.
+func (r *Replica) loadBlocks() (valid *chain.Certificate, best map[chain.Fork]chain.Position, err error) {
+	best = map[chain.Fork]chain.Position{}
 	r.blockLog, err = reclog.Open(r.cfg.Data, "blocks", r.cfg.SegmentBytes, func(ref reclog.Ref, data []byte) error {
 		var record blockRecord
 		if err := codec.Decode(data, &record); err != nil {
 			return err
 		}
-		switch header := record.Header; {
-		case header.Fork > r.fork || header.Cursor > r.anchor.Registrations():
-			// The anchor's log lost its tail, so this is fetched again.
+		header := record.Header
+		if header.Fork > r.fork || header.Cursor > r.anchor.Registrations() {
+			return nil // the anchor's log lost its tail, so this is fetched again
+		}
+		if record.Step != 0 && header.Height > r.settledAt(header.Fork) {
+			r.noteOwnSignature(&record)
+			if record.Position().Compare(best[header.Fork]) > 0 {
+				best[header.Fork] = record.Position()
+			}
+		}
+		switch {
 		case r.abandoned(header):
 			r.keepOrphan(&record)
 		case record.Step == chain.Prevote:
@@ -91,7 +132,7 @@ func (r *Replica) loadBlocks() (valid *chain.Certificate, err error) {
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	r.head = r.anchor.Checkpoint()
 	for _, anchored := range []chain.Header{r.head, r.cfg.Books.Base()} {
@@ -103,14 +144,14 @@ func (r *Replica) loadBlocks() (valid *chain.Certificate, err error) {
 		r.head = b.header
 	}
 	for height := range r.blocks {
-		if height > r.head.Height && height != r.cfg.Books.Base().Height {
+		if height > r.head.Height {
 			delete(r.blocks, height)
 		}
 	}
 	if r.headCert != nil && r.headCert.Header != r.head {
 		r.headCert = nil
 	}
-	return valid, nil
+	return valid, best, nil
 }
 
 // announceHistory tells the observer of the anchored blocks that are still
@@ -133,6 +174,7 @@ func (r *Replica) announceHistory() {
 		}
 		oldest = parent
 	}
+	r.announceEarlier(oldest)
 	r.rebase(oldest)
 	for r.published.Height < base.Height && r.publishNext() {
 	}
@@ -140,7 +182,7 @@ func (r *Replica) announceHistory() {
 		r.final = base
 		r.cfg.Observer.Finalized(base)
 	}
-	if r.head.Fork < r.fork && base.Height <= r.head.Height {
+	if r.head.Fork < r.fork {
 		r.cfg.Observer.Reset(r.fork-1, r.fork, r.head) // no block of the new fork will say so yet
 	}
 	r.counters = Counters{}

@@ -1,5 +1,3 @@
-//go:build findings
-
 package sim
 
 import (
@@ -17,7 +15,7 @@ import (
 // That mark is only in memory, and Open works it out again from the signing record, for the present fork alone.
 // So one more restart after the reset erases it. Nobody lies here, one disk of four is lost, and the two
 // holders are out of reach for only the first 3 s of the new fork.
-func TestFindingSecondRestartForgetsALostDisk(t *testing.T) {
+func TestSecondRestartForgetsALostDisk(t *testing.T) {
 	for _, again := range []bool{false, true} {
 		t.Run(map[bool]string{false: "control", true: "restarts again"}[again], func(t *testing.T) {
 			shape := func(p *plan) { p.spares, p.lateSpares, p.paymentGap, p.snapshotEvery = 4, 4, 24*time.Hour, 1024 }

@@ -1,5 +1,3 @@
-//go:build findings
-
 package sim
 
 import (
@@ -53,7 +51,7 @@ func (w *world) splitAfterABlock() chain.Height {
 // promises.md: a restored node counts against the third only "if no peer that answers it saw the votes that it lost".
 // Here a peer saw them, holds one in its newest certificate, and answers. But it has restarted, and
 // surveyFor shows only peer.newest, which is in memory. Its higher height is simply outvoted.
-func TestFindingRestartedWitnessLetsARestoredNodeForkTheChain(t *testing.T) {
+func TestRestartedWitnessLetsARestoredNodeForkTheChain(t *testing.T) {
 	for _, restart := range []bool{false, true} {
 		t.Run(map[bool]string{false: "control", true: "witness restarts"}[restart], func(t *testing.T) {
 			forSomeSeeds(t, withTwins(4, 1), func(w *world) {
@@ -100,7 +98,7 @@ func TestFindingRestartedWitnessLetsARestoredNodeForkTheChain(t *testing.T) {
 // One node is wiped, and another is restored. A peer shows the restored one its lost vote, so it never signs
 // again and, by promises.md, does not count against the third. But before it finds out, it tells the wiped
 // node its old height with Recovering false. The wiped node keeps that answer, and sets its floor too low.
-func TestFindingUnclearedNodeVouchesForAWipedOne(t *testing.T) {
+func TestUnclearedNodeVouchesForAWipedOne(t *testing.T) {
 	for _, old := range []bool{false, true} {
 		t.Run(map[bool]string{false: "control, both wiped", true: "one restored"}[old], func(t *testing.T) {
 			forSomeSeeds(t, withTwins(7, 2), func(w *world) {

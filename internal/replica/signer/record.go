@@ -13,8 +13,11 @@ import (
 )
 
 const (
-	recordName    = "record"
-	recordVersion = 1
+	recordName = "record"
+	// foreignName keeps the record of another chain or key, which may be that key's only one.
+	foreignName = "record.foreign"
+	// Version 2 adds fields at the end, where version 1 has zeros.
+	recordVersion = 2
 	// The record fills one sector, so that overwriting it is atomic. It has no
 	// second copy: falling back to an older one would be forgetting a signature.
 	sectorSize = 512
@@ -27,30 +30,57 @@ type Record struct {
 	Last chain.Ballot
 	// Lock is the last precommit for a block. Kept here, a lock outlives the data folder.
 	Lock chain.Ballot
-	// Recovering means that signatures were made which this record doesn't show.
+	Marks
+	// PriorLock is the last lock on a fork below Lock's. The carry needs its certificate.
+	PriorLock chain.Ballot
+}
+
+// Marks say what a node is known to have lost. They are saved so that no restart forgets it.
+type Marks struct {
+	// Recovering means that signatures were made which this record doesn't show, and that no floor bounds them yet.
 	Recovering bool
 	// Floor is the last height of FloorFork that lost signatures could have reached.
 	FloorFork chain.Fork
 	Floor     chain.Height
+	// LostData means that the node may once have held certificates that it now lacks.
+	LostData bool
 }
 
 // SitsOut reports whether lost signatures bar the validator from a height.
-func (r Record) SitsOut(fork chain.Fork, height chain.Height) bool {
-	return r.Recovering || r.underFloor(fork, height)
+func (m Marks) SitsOut(fork chain.Fork, height chain.Height) bool {
+	return m.Recovering || m.UnderFloor(fork, height)
 }
 
-func (r Record) underFloor(fork chain.Fork, height chain.Height) bool {
-	return fork < r.FloorFork || (fork == r.FloorFork && height <= r.Floor)
+// UnderFloor reports whether a height is at or below the floor.
+func (m Marks) UnderFloor(fork chain.Fork, height chain.Height) bool {
+	return fork < m.FloorFork || (fork == m.FloorFork && height <= m.Floor)
+}
+
+// WithFloor returns the marks with the floor raised to a height. A floor never falls.
+func (m Marks) WithFloor(fork chain.Fork, height chain.Height) Marks {
+	if !m.UnderFloor(fork, height) {
+		m.FloorFork, m.Floor = fork, height
+	}
+	return m
+}
+
+// An owner is the chain and key that a record belongs to. It is zero until the record is first opened.
+type owner struct {
+	ChainID chain.Hash
+	Key     chain.Key
 }
 
 type storedRecord struct {
 	Version uint32
 	Record  Record
+	Owner   owner
 }
 
-func writeRecord(file disk.File, r Record) error {
+func lostRecord() Record { return Record{Marks: Marks{Recovering: true, LostData: true}} }
+
+func writeRecord(file disk.File, r Record, o owner) error {
 	sector := make([]byte, sectorSize)
-	if _, err := binary.Encode(sector, binary.BigEndian, storedRecord{recordVersion, r}); err != nil {
+	if _, err := binary.Encode(sector, binary.BigEndian, storedRecord{recordVersion, r, o}); err != nil {
 		return err
 	}
 	binary.BigEndian.PutUint32(sector[checkedLen:], crc32.ChecksumIEEE(sector[:checkedLen]))
@@ -60,21 +90,28 @@ func writeRecord(file disk.File, r Record) error {
 	return file.Sync()
 }
 
-func readRecord(file disk.File) (Record, error) {
+func readRecord(file disk.File) (stored storedRecord, err error) {
 	sector := make([]byte, sectorSize)
 	n, err := file.ReadAt(sector, 0)
 	if err != nil && !errors.Is(err, io.EOF) {
-		return Record{}, fmt.Errorf("read the signing record: %w", err)
+		return stored, fmt.Errorf("read the signing record: %w", err)
 	}
 	if n < sectorSize || binary.BigEndian.Uint32(sector[checkedLen:]) != crc32.ChecksumIEEE(sector[:checkedLen]) {
-		return Record{Recovering: true}, nil
+		return storedRecord{Record: lostRecord()}, nil
 	}
-	var stored storedRecord
 	if err := binary.Read(bytes.NewReader(sector), binary.BigEndian, &stored); err != nil {
-		return Record{}, err
+		return stored, err
 	}
-	if stored.Version != recordVersion {
-		return Record{}, fmt.Errorf("the signing record has version %d, and this release reads version %d", stored.Version, recordVersion)
+	if stored.Version < 1 || stored.Version > recordVersion {
+		return stored, fmt.Errorf("the signing record has version %d, and this release reads versions up to %d", stored.Version, recordVersion)
 	}
-	return stored.Record, nil
+	return stored, nil
+}
+
+func setAside(dir disk.Dir, foreign storedRecord) error {
+	file, err := dir.Open(foreignName)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeRecord(file, foreign.Record, foreign.Owner), file.Close())
 }

@@ -15,10 +15,11 @@ var ErrRefused = errors.New("signer refused")
 
 // A Signer checks and saves each ballot before it signs it. One caller at a time.
 type Signer struct {
-	chainID chain.Hash
+	owner   owner
 	key     chain.Signer
 	file    disk.File
 	record  Record
+	foreign error
 }
 
 // Create writes the record of a key that has never signed.
@@ -30,26 +31,42 @@ func Create(dir disk.Dir) error {
 	if size, err := file.Size(); err != nil || size > 0 {
 		return errors.Join(errors.New("a signing record already exists"), err, file.Close())
 	}
-	return errors.Join(writeRecord(file, Record{}), file.Close())
+	return errors.Join(writeRecord(file, Record{}, owner{}), file.Close())
 }
 
-// Open loads the record. One that is missing or damaged opens as recovering.
+// Open loads the record. One that is missing, damaged, or another chain's or key's opens as recovering.
 func Open(dir disk.Dir, chainID chain.Hash, key chain.Signer) (*Signer, error) {
 	file, err := dir.Open(recordName)
 	if err != nil {
 		return nil, err
 	}
-	// A vote that is on record is sent again with no new write, and the last process's sync may
-	// not have happened. If it failed, Linux keeps the page but won't sync it until it is written again.
-	record, err := readRecord(file)
-	if err == nil {
-		err = writeRecord(file, record)
-	}
-	if err != nil {
+	s := &Signer{owner: owner{chainID, key.Public()}, key: key, file: file}
+	if err := s.load(dir); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &Signer{chainID: chainID, key: key, file: file, record: record}, nil
+	return s, nil
 }
+
+func (s *Signer) load(dir disk.Dir) error {
+	stored, err := readRecord(s.file)
+	if err != nil {
+		return err
+	}
+	if stored.Owner != (owner{}) && stored.Owner != s.owner {
+		if err := setAside(dir, stored); err != nil {
+			return fmt.Errorf("set aside another chain's or key's signing record: %w", err)
+		}
+		s.foreign = fmt.Errorf("the signing record belonged to key %s on chain %s, so it was set aside as %s and this key's own counts as lost",
+			stored.Owner.Key, stored.Owner.ChainID, foreignName)
+		stored.Record = lostRecord()
+	}
+	// A vote that is on record is sent again with no new write, and the last process's sync may
+	// not have happened. If it failed, Linux keeps the page but won't sync it until it is written again.
+	return s.save(stored.Record)
+}
+
+// Foreign says whose record Open found in place of this key's, or returns nil.
+func (s *Signer) Foreign() error { return s.foreign }
 
 // Close releases the record's file.
 func (s *Signer) Close() error { return s.file.Close() }
@@ -68,6 +85,9 @@ func (s *Signer) Sign(b chain.Ballot) (chain.Vote, error) {
 // SignForkBlock is open to a recovering validator, because a fork block has
 // only one valid value and so no vote for it can conflict with another.
 func (s *Signer) SignForkBlock(block chain.Header) (chain.Vote, error) {
+	if block.Fork < s.record.FloorFork {
+		return chain.Vote{}, fmt.Errorf("%w: fork %d, after lost signatures on fork %d", ErrRefused, block.Fork, s.record.FloorFork)
+	}
 	commit := chain.Certificate{Header: block, Step: chain.Precommit}
 	return s.sign(commit.Ballot())
 }
@@ -83,34 +103,27 @@ func (s *Signer) sign(b chain.Ballot) (chain.Vote, error) {
 		next := s.record
 		next.Last = b
 		if b.Step == chain.Precommit && !b.Value.IsZero() {
+			if next.Lock.Fork < b.Fork {
+				next.PriorLock = next.Lock
+			}
 			next.Lock = b
 		}
 		if err := s.save(next); err != nil {
 			return chain.Vote{}, err
 		}
 	}
-	return chain.Vote{Ballot: b, Signature: s.key.Sign(b.Digest(s.chainID))}, nil
+	return chain.Vote{Ballot: b, Signature: s.key.Sign(b.Digest(s.owner.ChainID))}, nil
 }
 
-// MarkRecovering saves that the record is older than something this key signed.
-func (s *Signer) MarkRecovering() error {
+// Mark saves new marks. The floor stays if theirs is lower.
+func (s *Signer) Mark(marks Marks) error {
 	next := s.record
-	next.Recovering = true
-	return s.save(next)
-}
-
-// Recover ends recovery: the key will sign only above this height of this fork.
-func (s *Signer) Recover(fork chain.Fork, floor chain.Height) error {
-	next := s.record
-	next.Recovering = false
-	if !next.underFloor(fork, floor) {
-		next.FloorFork, next.Floor = fork, floor
-	}
+	next.Marks = marks.WithFloor(next.FloorFork, next.Floor)
 	return s.save(next)
 }
 
 func (s *Signer) save(next Record) error {
-	if err := writeRecord(s.file, next); err != nil {
+	if err := writeRecord(s.file, next, s.owner); err != nil {
 		return fmt.Errorf("save the signing record: %w", err)
 	}
 	s.record = next

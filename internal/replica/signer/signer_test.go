@@ -100,11 +100,49 @@ func TestLostRecordSignsOnlyTheForkBlockUntilItsFloor(t *testing.T) {
 	_, err := open(t, dir).SignForkBlock(chain.Header{Fork: 2, Height: 8})
 	must.Pass(t, err)
 	refused(ballot(2, 9, 0, chain.Prevote, 1), true)
-	must.Pass(t, open(t, dir).Recover(2, 10))
+	must.Pass(t, open(t, dir).Mark(Marks{FloorFork: 2, Floor: 10}))
+	must.Pass(t, open(t, dir).Mark(Marks{FloorFork: 2, Floor: 3}))
 	refused(ballot(2, 10, 5, chain.Prevote, 1), true)
 	refused(ballot(2, 11, 0, chain.Prevote, 1), false)
 	refused(ballot(1, 99, 0, chain.Prevote, 1), true)
 	refused(ballot(3, 9, 0, chain.Prevote, 1), false)
+}
+
+func TestMarksAndThePriorLockSurviveACrash(t *testing.T) {
+	dir := created(t)
+	s, old := open(t, dir), ballot(1, 5, 2, chain.Precommit, 7)
+	must.Get(s.Sign(old))
+	must.Pass(t, s.Mark(Marks{LostData: true}))
+	must.Get(s.SignForkBlock(chain.Header{Fork: 2, Height: 3}))
+	must.Get(s.Sign(ballot(2, 4, 0, chain.Precommit, 8)))
+	if got := open(t, dir.Crash(rand.New(rand.NewPCG(1, 1)))).Record(); !got.LostData || got.PriorLock != old {
+		t.Fatalf("got %+v", got)
+	}
+}
+
+func TestForkBlockBelowALostSignaturesForkIsRefused(t *testing.T) {
+	s := open(t, created(t))
+	must.Pass(t, s.Mark(Marks{Recovering: true, FloorFork: 3, Floor: 9}))
+	if _, err := s.SignForkBlock(chain.Header{Fork: 2, Height: 8}); !errors.Is(err, ErrRefused) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestAnotherChainsOrKeysRecordIsSetAsideAndReported(t *testing.T) {
+	for name, other := range map[string]struct {
+		chainID chain.Hash
+		key     chain.Signer
+	}{"chain": {chain.Hash{2}, key}, "key": {chain.Hash{1}, keys.TestWallet("signer", 1)}} {
+		dir, vote := created(t), ballot(4, 900, 0, chain.Prevote, 1)
+		must.Get(open(t, dir).Sign(vote))
+		s := must.Get(Open(dir, other.chainID, other.key))
+		if s.Foreign() == nil || s.Record() != lostRecord() {
+			t.Errorf("another %s: got %+v, %v", name, s.Record(), s.Foreign())
+		}
+		if kept := open(t, withRecord(t, must.Get(disk.ReadAll(dir, foreignName)))); kept.Record().Last != vote || kept.Foreign() != nil {
+			t.Errorf("another %s: its owner can't use what was set aside", name)
+		}
+	}
 }
 
 func TestCreateNeverOverwrites(t *testing.T) {
@@ -116,7 +154,7 @@ func TestCreateNeverOverwrites(t *testing.T) {
 func TestVersion1OpensAndAnyDamageMeansRecovering(t *testing.T) {
 	golden, err := os.ReadFile("testdata/record-v1")
 	must.Pass(t, err)
-	want := Record{Last: ballot(3, 9, 2, chain.Prevote, 5), Lock: ballot(3, 9, 1, chain.Precommit, 4), FloorFork: 2, Floor: 7}
+	want := Record{Last: ballot(3, 9, 2, chain.Prevote, 5), Lock: ballot(3, 9, 1, chain.Precommit, 4), Marks: Marks{FloorFork: 2, Floor: 7}}
 	if got := open(t, withRecord(t, golden)).Record(); got != want {
 		t.Fatalf("got %+v, want %+v", got, want)
 	}

@@ -1,0 +1,138 @@
+// Package prover owns a node's turns at sending proofs to the anchor. It takes
+// the head, the checkpoint, who is present and how each proof fared, and returns the range to prove.
+package prover
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+)
+
+// Timeout is how long one proof may take to be sent and answered.
+const Timeout = 5 * time.Second
+
+const (
+	proofEvery = 2 * time.Second
+	// lateAfter is the number of turns without a new checkpoint after which others step in.
+	lateAfter = 3
+	// stepIn is how many nodes prove at once when it is urgent or late.
+	stepIn = 3
+	// urgentRetry is shorter than a block, since the last moment before a deadline may hold none.
+	urgentRetry = 200 * time.Millisecond
+	// slowProof is the time from which a proof twice as long could time out.
+	slowProof = Timeout / 2
+	// A link that can't carry shortestProof in time could hardly keep up with new blocks.
+	shortestProof = 8
+)
+
+// A View is what the prover needs to know of the chain.
+type View struct {
+	Now   chain.Time
+	Epoch time.Duration
+	Self  chain.Key
+	// Head is the newest block, and must be on disk.
+	Head, Checkpoint chain.Height
+	// Urgent says that a fork block is not anchored, or that a deadline is near.
+	Urgent bool
+	// Rota returns the validators in the order drawn for a turn.
+	Rota    func(turn uint64) chain.Rota
+	Present func(chain.Key) bool
+}
+
+// A Range is a run of at most Limit blocks. The zero Range asks for nothing.
+type Range struct {
+	From  chain.Height
+	Limit int
+}
+
+// A Prover serves one fork, and its zero value is ready. Each Range that it returns
+// must be answered by Accepted, Failed or Skipped before it returns another.
+type Prover struct {
+	sending Range
+	turn    uint64
+	head    chain.Height
+	// failed is when this node's latest proof was lost or refused, or 0.
+	failed chain.Time
+	// proved is as far as the anchor has accepted from this node, whose view of it may lag.
+	proved chain.Height
+	// more says that the last proof was full, so the next need not wait for a turn.
+	more bool
+	// limit is the most blocks that its link is trusted to carry in time, or 0 at first.
+	limit int
+	// checkpoint was first seen in the turn checkpointTurn.
+	checkpoint     chain.Height
+	checkpointTurn uint64
+}
+
+// Step returns the range to prove now, and when to step again at the latest.
+func (p *Prover) Step(v *View) (_ Range, wake chain.Time) {
+	more := p.more
+	if p.more = false; p.sending != (Range{}) || v.Head <= v.Checkpoint {
+		return Range{}, math.MaxInt64
+	}
+	period := chain.Time(max(min(proofEvery, v.Epoch/5).Milliseconds(), 1))
+	turn := uint64(v.Now / period)
+	wake = chain.Time(turn+1) * period
+	if p.checkpoint != v.Checkpoint {
+		p.checkpoint, p.checkpointTurn = v.Checkpoint, turn
+	}
+	retry := p.failed.Add(urgentRetry)
+	if v.Urgent && p.failed > 0 && v.Now < retry {
+		wake = min(wake, retry)
+	}
+	again := v.Urgent && (p.head != v.Head || (p.failed > 0 && v.Now >= retry))
+	if !more {
+		if turn == p.turn && !again {
+			return Range{}, wake
+		}
+		if p.turn, p.head, p.failed = turn, v.Head, 0; !p.isMine(v) {
+			return Range{}, wake
+		}
+	}
+	if from := max(v.Checkpoint, p.proved) + 1; from <= v.Head {
+		p.sending = Range{From: from, Limit: cmp.Or(p.limit, anchor.MaxProof)}
+	}
+	return p.sending, wake
+}
+
+// isMine reports whether this node proves in the present turn. A follower does when the validators are gone.
+func (p *Prover) isMine(v *View) bool {
+	provers := 1
+	if v.Urgent || p.turn-p.checkpointTurn >= lateAfter {
+		provers = stepIn
+	}
+	for _, key := range v.Rota(p.turn) {
+		if key == v.Self {
+			break
+		}
+		if v.Present(key) {
+			if provers--; provers == 0 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// Accepted takes the news that the anchor accepted count blocks of the range.
+func (p *Prover) Accepted(count int, took time.Duration) {
+	if took < slowProof {
+		p.limit = min(max(p.sending.Limit, 2*count), anchor.MaxProof)
+	}
+	p.proved, p.more = p.sending.From+chain.Height(count)-1, count == p.sending.Limit
+	p.sending = Range{}
+}
+
+// Failed takes the news that a proof of count blocks was lost or refused.
+func (p *Prover) Failed(now chain.Time, count int, took time.Duration) {
+	if took >= slowProof {
+		p.limit = max(count/2, shortestProof)
+	}
+	p.sending, p.proved, p.failed = Range{}, 0, now
+}
+
+// Skipped takes the news that the node has no certificates for the range.
+func (p *Prover) Skipped() { p.sending = Range{} }

@@ -1,0 +1,112 @@
+package startup
+
+import (
+	"maps"
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
+
+const (
+	// Silence is counted in looks and not by the clock, so that a node which is short
+	// of CPU does not blame its peers. Together they outlast a quiet heartbeat.
+	lookEvery   = 150 * time.Millisecond
+	silentLooks = 10
+	// A silent peer is told so every tellEvery, and each telling holds for deafFor, so that one may be lost.
+	tellEvery = 2 * lookEvery
+	deafFor   = 5 * lookEvery
+	// levelWithin is how many blocks behind a node may be and still know whom to forward payments to.
+	levelWithin = 2
+)
+
+// contact tells whether the chain could be going on without this node. It changes only what clients are told.
+type contact struct {
+	// looks are the times of the last looks, oldest first.
+	looks [silentLooks + 1]chain.Time
+	// certified is when the node last learned of a commit, and unsettled when it last had no links to expect.
+	certified, unsettled chain.Time
+	cert                 *chain.Certificate
+	set                  chain.Hash
+	cutOff               bool
+}
+
+// since is the start of the time in which a peer must have been heard.
+func (c *contact) since() chain.Time { return c.looks[0] }
+
+// steady reports that this node has not itself been stalled, which would explain why peers heard nothing.
+func (c *contact) steady() bool {
+	return c.looks[silentLooks].Sub(c.since()) < (silentLooks+2)*lookEvery
+}
+
+func (m *Machine) stepContact(v *View) {
+	c := &m.contact
+	if !m.reached(v, c.looks[silentLooks].Add(lookEvery)) {
+		return
+	}
+	m.reached(v, v.Now.Add(lookEvery))
+	copy(c.looks[:], c.looks[1:])
+	c.looks[silentLooks] = v.Now
+	m.reviewPeers(v)
+	m.dropSettledVotes(v)
+
+	if v.HeadCert != nil && v.HeadCert != c.cert {
+		c.certified = v.Now
+	}
+	// A new set needs time to be linked.
+	if !c.cutOff && (!m.readiness.caughtUp || v.Set.Hash() != c.set) {
+		c.unsettled = v.Now
+	}
+	c.cert, c.set = v.HeadCert, v.Set.Hash()
+
+	// A certificate shows a path from a quorum, however few the links, unless honest validators say that none leads back.
+	set, coming := v.Set, m.cfg.SetAt(v.Registrations)
+	apart, deaf := m.apart(v, set)
+	excused := c.unsettled > c.since() || (c.certified > c.since() && !set.MeetsEveryQuorum(deaf))
+	switch {
+	// If those apart are not a quorum, every block needs a validator in touch with this node, and no node is better placed.
+	// The coming set matters when the present one has died: payments held here then commit right after the reset.
+	case !c.cutOff && !excused && set.IsQuorum(apart) && !m.inTouch(v, coming):
+		c.cutOff = true
+		m.cfg.Log.Warn("cut off: sending clients to other nodes", "silent_stake", apart-deaf, "deaf_stake", deaf, "total_stake", set.Total())
+	// Fewer than a quorum might all be as far behind as this node.
+	case c.cutOff && (excused || m.inTouch(v, set)) && m.within(v, levelWithin):
+		c.cutOff = false
+		m.cfg.Log.Info("no longer cut off", "fork", v.Fork, "height", v.Published)
+	}
+}
+
+// reviewPeers tells the silent that they are not heard, and forgets those that have left.
+func (m *Machine) reviewPeers(v *View) {
+	since := m.contact.since()
+	for _, p := range m.peers {
+		p.linked = false
+	}
+	for key := range m.cfg.Linked {
+		p := m.peer(key)
+		p.linked = true
+		// A peer that has never sent a status is no node, and has no clients to send away.
+		if p.heard <= since && p.status.Oldest > 0 && v.Now.Sub(p.told) >= tellEvery {
+			p.told, m.out.Unheard = v.Now, append(m.out.Unheard, key)
+		}
+	}
+	maps.DeleteFunc(m.peers, func(_ chain.Key, p *peer) bool { return !p.linked && p.heard <= since })
+}
+
+// apart returns the stake that this node doesn't hear or that doesn't hear it, and the second kind alone.
+func (m *Machine) apart(v *View, set *chain.Set) (apart, deaf chain.Stake) {
+	for _, member := range set.Members() {
+		switch p := m.peers[member.Key]; {
+		case member.Key == m.cfg.Self:
+		case p == nil || p.heard <= m.contact.since():
+			apart += member.Stake
+		case v.Now.Sub(p.deaf) < deafFor && (m.contact.cutOff || m.contact.steady()):
+			apart, deaf = apart+member.Stake, deaf+member.Stake
+		}
+	}
+	return apart, deaf
+}
+
+func (m *Machine) inTouch(v *View, set *chain.Set) bool {
+	apart, _ := m.apart(v, set)
+	return set.IsQuorum(set.Total() - apart)
+}

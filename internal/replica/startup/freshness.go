@@ -1,0 +1,81 @@
+package startup
+
+import (
+	"errors"
+	"fmt"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+)
+
+// Freshness finds out whether a node's copy of the anchor's log is at least as new as
+// its start, and whether the anchor still tells the same history.
+type Freshness struct {
+	log      *anchor.Log
+	verifier chain.Verifier
+	// challenge was made when the log had heldLen entries.
+	challenge chain.Hash
+	heldLen   uint64
+	// unread is a head that the log has not reached.
+	unread *anchor.Head
+	// freshLen is the length in the first head that agreed with the log, if fresh.
+	fresh    bool
+	freshLen uint64
+	fault    error
+}
+
+// NewFreshness watches a log that it only reads. The challenge must be new and unguessable.
+func NewFreshness(log *anchor.Log, verifier chain.Verifier, challenge chain.Hash) *Freshness {
+	return &Freshness{log: log, verifier: verifier, challenge: challenge, heldLen: log.Len()}
+}
+
+// Challenge replaces the challenge, which must be new and unguessable.
+func (f *Freshness) Challenge(challenge chain.Hash) { f.challenge, f.heldLen = challenge, f.log.Len() }
+
+// Head takes the anchor's answer to the challenge.
+func (f *Freshness) Head(head anchor.Head) error {
+	if err := f.log.CheckHead(f.verifier, head, f.challenge); err != nil {
+		return fmt.Errorf("the anchor's head: %w", err)
+	}
+	if err := f.log.CheckFresh(head, f.heldLen); !errors.Is(err, anchor.ErrGap) {
+		f.judge(head, err)
+		return err
+	}
+	// A reader that lags must not chase ever newer heads.
+	if f.unread == nil || head.Len < f.unread.Len {
+		f.unread = &head
+	}
+	return nil
+}
+
+// Step compares the log with a head that it has now reached.
+func (f *Freshness) Step() {
+	if head := f.unread; head != nil && f.log.Len() >= head.Len {
+		f.judge(*head, f.log.Agrees(*head))
+	}
+}
+
+func (f *Freshness) judge(head anchor.Head, fault error) {
+	if f.fault, f.unread = fault, nil; fault == nil && !f.fresh {
+		f.fresh, f.freshLen = true, head.Len
+	}
+}
+
+// Refused takes the reason why the log refused entries that came from the anchor itself.
+func (f *Freshness) Refused(err error) {
+	if errors.Is(err, anchor.ErrDiverged) {
+		f.fault = err
+	}
+}
+
+// Fresh reports that the log holds every fork that this key can have signed for.
+func (f *Freshness) Fresh() bool { return f.fresh }
+
+// NewFork reports that the present fork opened after this start.
+func (f *Freshness) NewFork() bool {
+	fork := f.log.Fork()
+	return f.fresh && fork > 0 && f.log.OpenedAt(fork) >= f.freshLen
+}
+
+// Fault says how the anchor contradicts the log, or returns nil.
+func (f *Freshness) Fault() error { return f.fault }

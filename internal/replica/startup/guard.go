@@ -1,0 +1,130 @@
+package startup
+
+import (
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// stallAfter is how late a block may be, which is longer than one hung proposer makes it.
+const stallAfter = 2 * time.Second
+
+// guard decides where the node may sign, though its signing record may be an old copy.
+type guard struct {
+	// bounded says that the key signed nothing above bound, on fork, before this start.
+	bounded bool
+	fork    chain.Fork
+	bound   chain.Height
+	// trusts says that the node signs at doubtful heights on its record's word.
+	trusts bool
+	// settled says that further answers can no longer matter.
+	settled bool
+	// head was first seen at movedAt.
+	head    chain.Height
+	movedAt chain.Time
+}
+
+// MaySign reports whether the node may vote or propose at a height. last is the highest thing that its record shows.
+func (m *Machine) MaySign(fork chain.Fork, height chain.Height, last chain.Position) bool {
+	passed := last.Fork > fork || (last.Fork == fork && last.Height > height)
+	return m.confirmed(fork, height) && !passed
+}
+
+// SitsOut reports whether signatures that are known to be lost bar the node from a height.
+func (m *Machine) SitsOut(fork chain.Fork, height chain.Height) bool {
+	return m.marks.SitsOut(fork, height)
+}
+
+// confirmed reports that the node stands by its record from this height on, and so may sign and vouch.
+func (m *Machine) confirmed(fork chain.Fork, height chain.Height) bool {
+	return (m.guard.trusts || m.guard.pastBound(fork, height)) && !m.marks.SitsOut(fork, height)
+}
+
+func (g *guard) pastBound(fork chain.Fork, height chain.Height) bool {
+	return g.bounded && (fork > g.fork || (fork == g.fork && height > g.bound))
+}
+
+// LostData reports that the node may once have held certificates that it now lacks.
+func (m *Machine) LostData() bool {
+	return m.marks.LostData || !(m.guard.bounded || m.guard.trusts)
+}
+
+func (m *Machine) stepGuard(v *View) {
+	g := &m.guard
+	if !v.Fresh {
+		return
+	}
+	if g.movedAt == 0 || g.head != v.Head.Height || !m.survey.done {
+		g.head, g.movedAt = v.Head.Height, v.Now
+	}
+	if v.NewFork && (!g.bounded || g.fork < v.Fork) {
+		g.bounded, g.fork, g.bound = true, v.Fork, 0 // the fork is younger than anything that the key has lost
+	}
+	if !g.bounded {
+		g.fork = v.Fork
+		g.bound, g.bounded = m.bound(v)
+	}
+	if g.bounded && m.marks.Recovering {
+		m.marks = m.marks.WithFloor(g.fork, g.bound)
+		m.marks.Recovering = false
+		m.cfg.Log.Warn("recovered from a lost signing record", "fork", m.marks.FloorFork, "signs_above", m.marks.Floor)
+	}
+	next := v.Head.Height + 1
+	past := g.pastBound(v.Fork, next)
+	if !past && !g.trusts && m.mustTrust(v) {
+		g.trusts = true
+		m.cfg.Log.Info("signing on the record's word, since the chain can't do without this node", "fork", v.Fork, "height", next)
+	}
+	g.settled = past || (g.trusts && m.outwaited(v))
+
+	// A commit above all that the node can have known makes up for whatever it lost.
+	renewed := m.survey.done && v.Head.Height > m.survey.height && (m.lastAtStart.Fork < v.Fork || m.lastAtStart.Height <= v.Head.Height)
+	if m.marks.LostData && renewed && !v.Carrying && m.MaySign(v.Fork, next, v.Last.Position) {
+		m.marks.LostData = false
+	}
+}
+
+// mustTrust reports that the record shows no sign of age, and that sitting out would stop the chain or never end.
+func (m *Machine) mustTrust(v *View) bool {
+	if !m.survey.done || m.marks.SitsOut(v.Fork, v.Head.Height+1) || !m.heardOut(v, func(a *wire.Survey) bool { return !a.Recovering }) {
+		return false
+	}
+	// Peers can lie about voting and withhold their answers, so neither may hold the node back for long.
+	stalled := m.reached(v, m.guard.movedAt.Add(max(m.cfg.BlockInterval, time.Second)+stallAfter))
+	return stalled || !m.othersVote(v) || (!m.guard.bounded && m.outwaited(v))
+}
+
+// outwaited reports that the chain has passed the heights that were doubtful when the survey ended.
+func (m *Machine) outwaited(v *View) bool { return m.survey.done && v.Head.Height >= m.survey.height+2 }
+
+func (m *Machine) othersVote(v *View) bool {
+	set := v.Set
+	var voting chain.Stake
+	for key := range m.cfg.Linked {
+		p := m.peer(key)
+		if i, ok := set.Index(key); ok && p.status.Voting && p.status.Fork == v.Fork && p.heard > m.contact.since() {
+			voting += set.At(i).Stake
+		}
+	}
+	return set.IsQuorum(voting)
+}
+
+func (m *Machine) isLost(signed, last chain.Position) bool {
+	return signed.Compare(last) > 0 && !m.marks.UnderFloor(signed.Fork, signed.Height)
+}
+
+// foundLost takes proof that the key signed something which the record doesn't show.
+func (m *Machine) foundLost(signed, last chain.Position) {
+	if !m.marks.Recovering {
+		m.cfg.Log.Warn("the signing record is older than this key's signatures", "record", last, "signed", signed)
+	}
+	m.marks = m.marks.WithFloor(signed.Fork, signed.Height)
+	m.marks.Recovering, m.marks.LostData = true, true
+	// Answers that a signature has proved wrong bound nothing.
+	if m.guard.pastBound(signed.Fork, signed.Height) {
+		m.guard.bounded = false
+		m.forgetAnswers()
+	}
+	m.guard.trusts, m.guard.settled, m.survey.done = false, false, false
+}

@@ -1,0 +1,210 @@
+// Package startup owns what a node may do since it last started: whether it may
+// sign, whether it is ready to answer clients, and whether it is cut off.
+//
+// It takes the anchor's head, peers' answers and a View of the node's own chain.
+// It returns messages to send and marks to save. docs/protocol.md argues its rules.
+package startup
+
+import (
+	"iter"
+	"log/slog"
+	"math"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/signer"
+)
+
+// Config is what a Machine is built from.
+type Config struct {
+	ChainID  chain.Hash
+	Self     chain.Key
+	Verifier chain.Verifier
+	// Challenge must be new and unguessable at every start.
+	Challenge     chain.Hash
+	BlockInterval time.Duration
+	Log           *slog.Logger
+
+	// SetAt returns the validators after so many registrations.
+	SetAt func(cursor uint64) *chain.Set
+	// SettledAt returns the height up to which a fork's blocks follow from the anchor's log, and need no certificate.
+	SettledAt func(chain.Fork) chain.Height
+	// Linked lists the peers with a link, always in the same order.
+	Linked iter.Seq[chain.Key]
+}
+
+// A View is the node's own chain at one moment.
+type View struct {
+	Now  chain.Time
+	Fork chain.Fork
+	// Fresh says that the anchor's log is at least as new as this start, and NewFork that Fork opened after it.
+	Fresh, NewFork bool
+	// Head is the newest committed block, and HeadCert its certificate, if the node has that.
+	Head     chain.Header
+	HeadCert *chain.Certificate
+	// Valid is the best prevote quorum at the next height, if any.
+	Valid *chain.Certificate
+	// Set decides the next height, and Registrations is the cursor of the set that is coming.
+	Set           *chain.Set
+	Registrations uint64
+	// Published is the newest block announced to clients, and PublishedAt the time of its batch.
+	Published, Final, Checkpoint chain.Height
+	PublishedAt                  chain.Time
+	// LedgerLevel says that balances are those of the published block.
+	LedgerLevel bool
+	Carrying    bool
+	// Last and Lock are from the signing record.
+	Last, Lock chain.Ballot
+	// ForkBlock is the height of the fork's first block, or 0 on fork 0.
+	ForkBlock chain.Height
+}
+
+// validRank is one more than the round of the best prevote quorum, or 0.
+func (v *View) validRank() uint64 {
+	if v.Valid == nil {
+		return 0
+	}
+	return uint64(v.Valid.Round) + 1
+}
+
+// State is what clients are told. It changes as a whole.
+type State struct {
+	// Ready says that the ledger has caught up, so clients may be answered.
+	Ready bool
+	// Voting says that the node is in the set and free to sign.
+	Voting bool
+	// CutOff says that the chain could be going on without this node.
+	CutOff bool
+}
+
+// Output is what a Step asks of its caller.
+type Output struct {
+	// Save, if set, must reach the signing record ahead of any later signature.
+	Save *signer.Marks
+	// Ask lists the peers to send Question to.
+	Ask      []chain.Key
+	Question wire.Want
+	// Unheard lists the peers to tell that nothing is arriving from them.
+	Unheard []chain.Key
+	// Wake is when to step again at the latest.
+	Wake chain.Time
+}
+
+// A Machine is driven by one goroutine.
+type Machine struct {
+	cfg   Config
+	peers map[chain.Key]*peer
+	// marks run ahead of saved, which is what the caller was last told to save.
+	marks, saved signer.Marks
+	// lastAtStart is the highest thing that the record showed at this start.
+	lastAtStart chain.Position
+
+	survey    survey
+	guard     guard
+	readiness readiness
+	contact   contact
+	held      map[chain.Key]chain.Vote
+
+	state State
+	out   Output
+}
+
+type peer struct {
+	status wire.Status
+	// heard is when its last message came, and deaf when it last said that it hears nothing from this node.
+	heard, deaf chain.Time
+	// told is when it was last told the same.
+	told   chain.Time
+	linked bool
+	answer *wire.Survey
+}
+
+// New starts a machine that trusts nothing on the node's disk yet.
+func New(cfg Config, record signer.Record) *Machine {
+	m := &Machine{
+		cfg: cfg, peers: map[chain.Key]*peer{}, held: map[chain.Key]chain.Vote{},
+		marks: record.Marks, saved: record.Marks, lastAtStart: record.Last.Position,
+		survey: survey{challenge: cfg.Challenge},
+	}
+	m.marks.LostData = m.marks.LostData || m.marks.Recovering
+	return m
+}
+
+// Inspect compares the record with the best certificate that the data folder holds of each fork.
+// It returns the marks to save at once, if that shows the folder to have lost something.
+func (m *Machine) Inspect(v *View, record signer.Record, best map[chain.Fork]chain.Position) *signer.Marks {
+	// A prevote quorum is saved ahead of the precommit that it leads to, and a commit ahead of any vote above it.
+	lacks := func(lock chain.Ballot) bool {
+		quorum := lock.Position
+		quorum.Step = chain.Prevote
+		matters := lock.Fork == v.Fork || (v.Carrying && lock.Fork+1 == v.Fork)
+		return matters && lock.Height > m.cfg.SettledAt(lock.Fork) && best[lock.Fork].Compare(quorum) < 0
+	}
+	last := record.Last
+	if last.Fork > v.Fork || (last.Fork == v.Fork && last.Height > v.Head.Height+1) || lacks(record.Lock) || lacks(record.PriorLock) {
+		m.marks.LostData = true
+	}
+	return m.unsaved()
+}
+
+func (m *Machine) unsaved() *signer.Marks {
+	if m.marks == m.saved {
+		return nil
+	}
+	m.saved = m.marks
+	marks := m.marks
+	return &marks
+}
+
+// Hear takes a peer's message, of any kind.
+func (m *Machine) Hear(now chain.Time, from chain.Key, message *wire.Message) {
+	p := m.peer(from)
+	p.heard = now
+	if message.Status != nil {
+		p.status = *message.Status
+	}
+	if message.Unheard {
+		p.deaf = now
+	}
+}
+
+// Step acts on the inputs so far.
+func (m *Machine) Step(v *View) Output {
+	m.out = Output{Wake: math.MaxInt64}
+	m.stepSurvey(v)
+	m.stepGuard(v)
+	m.stepReadiness(v)
+	m.stepContact(v)
+	m.out.Save = m.unsaved()
+	return m.out
+}
+
+// Publish works out the State anew.
+func (m *Machine) Publish(v *View) {
+	m.state = State{
+		Ready:  m.isReady(v),
+		Voting: m.MaySign(v.Fork, v.Head.Height+1, v.Last.Position) && v.Set.Has(m.cfg.Self),
+		CutOff: m.contact.cutOff,
+	}
+}
+
+// State returns what was last published.
+func (m *Machine) State() State { return m.state }
+
+func (m *Machine) peer(key chain.Key) *peer {
+	p := m.peers[key]
+	if p == nil {
+		p = &peer{}
+		m.peers[key] = p
+	}
+	return p
+}
+
+// reached reports whether the time has come, and if not asks to be woken then.
+func (m *Machine) reached(v *View, t chain.Time) bool {
+	if v.Now < t {
+		m.out.Wake = min(m.out.Wake, t)
+	}
+	return v.Now >= t
+}

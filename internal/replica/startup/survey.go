@@ -1,0 +1,153 @@
+package startup
+
+import (
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+const (
+	// patience gives the peers beyond a quorum a chance to show a lost signature.
+	patience = time.Second
+	askEvery = 400 * time.Millisecond
+)
+
+// survey asks every peer how far it has got, after a start or a pause.
+type survey struct {
+	challenge chain.Hash
+	asked     chain.Time
+	// quorumAt is when a quorum first showed nothing higher, or 0.
+	quorumAt chain.Time
+	// done says that a quorum has shown nothing above height.
+	done   bool
+	height chain.Height
+}
+
+// Surveyed reports that a quorum has shown no block above this node's head, since it last started or paused.
+func (m *Machine) Surveyed() bool { return m.survey.done }
+
+// Paused takes the news that the node has slept, so the chain may have gone on without it.
+func (m *Machine) Paused() {
+	m.survey.done, m.readiness.caughtUp = false, false
+	m.forgetAnswers()
+}
+
+func (m *Machine) forgetAnswers() {
+	m.survey.challenge = chain.Digest("kestrel/survey/v1", []chain.Hash{m.survey.challenge})
+	for _, p := range m.peers {
+		p.answer = nil
+	}
+}
+
+// Linked takes a new link, and returns the question for it, if there is one.
+func (m *Machine) Linked(now chain.Time, key chain.Key) (question wire.Want, ask bool) {
+	m.peer(key).heard = now
+	return m.question(), m.listening()
+}
+
+func (m *Machine) question() wire.Want {
+	return wire.Want{Kind: wire.WantSurvey, ID: m.survey.challenge}
+}
+
+func (m *Machine) listening() bool { return !m.survey.done || !m.guard.settled }
+
+// Answers reports whether an answer is to the present challenge.
+func (m *Machine) Answers(answer *wire.Survey) bool { return answer.Challenge == m.survey.challenge }
+
+// Answered takes a peer's answer. last is the highest thing that the signing record shows.
+func (m *Machine) Answered(from chain.Key, answer *wire.Survey, last chain.Position) {
+	if !m.Answers(answer) {
+		return
+	}
+	m.peer(from).answer = answer
+	if vote := answer.Yours; vote != nil && m.isLost(vote.Position, last) && m.cfg.Verifier.Verify(vote.Claim(m.cfg.ChainID, m.cfg.Self)) {
+		m.foundLost(vote.Position, last)
+	}
+}
+
+// Answer returns this node's answer to a peer's survey. seen is the peer's newest vote that came directly, if any.
+func (m *Machine) Answer(v *View, asker chain.Key, challenge chain.Hash, seen *chain.Vote) *wire.Survey {
+	next := v.Head.Height + 1
+	answer := &wire.Survey{
+		Challenge: challenge, Fork: v.Fork, Height: v.Head.Height, Valid: v.validRank(), Yours: seen,
+		Recovering: m.marks.SitsOut(v.Fork, next), Unconfirmed: !m.confirmed(v.Fork, next),
+	}
+	if held, ok := m.held[asker]; ok && (seen == nil || held.Compare(seen.Position) >= 0) {
+		answer.Yours = &held
+	}
+	// The data folder may be older than the signing record, so the answer counts what the record proves.
+	if v.Last.Fork == v.Fork && v.Last.Height > next {
+		answer.Height, answer.Valid = v.Last.Height-1, 0
+	}
+	if v.Lock.Fork == v.Fork && v.Lock.Height == answer.Height+1 && v.Lock.Height != v.ForkBlock {
+		answer.Valid = max(answer.Valid, uint64(v.Lock.Round)+1)
+	}
+	return answer
+}
+
+func (m *Machine) stepSurvey(v *View) {
+	s := &m.survey
+	if m.listening() && m.reached(v, s.asked.Add(askEvery)) {
+		s.asked, m.out.Question = v.Now, m.question()
+		m.reached(v, s.asked.Add(askEvery))
+		for key := range m.cfg.Linked {
+			if a := m.peer(key).answer; a == nil || a.Fork != v.Fork || a.Recovering || a.Unconfirmed {
+				m.out.Ask = append(m.out.Ask, key)
+			}
+		}
+	}
+	if s.done || !v.Fresh {
+		return
+	}
+	// Reads need less than signatures do: a peer that lost its record can still say how far the chain is.
+	_, bounded := m.bound(v)
+	if bounded || (!m.marks.Recovering && m.heardOut(v, func(*wire.Survey) bool { return true })) {
+		s.done, s.height = true, v.Head.Height
+	}
+}
+
+// heardOut reports that a quorum, this node included, has shown no commit above its
+// head, and that the rest have had their time. Only the answers that counts accepts take part.
+func (m *Machine) heardOut(v *View, counts func(*wire.Survey) bool) bool {
+	s, set := &m.survey, v.Set
+	level := set.StakeOf(func(key chain.Key) bool {
+		a := m.answerOf(v, key)
+		return key == m.cfg.Self || (a != nil && a.Height <= v.Head.Height && counts(a))
+	})
+	if !set.IsQuorum(level) {
+		return false
+	}
+	if s.quorumAt == 0 {
+		s.quorumAt = v.Now
+	}
+	return level == set.Total() || m.reached(v, s.quorumAt.Add(patience))
+}
+
+func (m *Machine) answerOf(v *View, key chain.Key) *wire.Survey {
+	if p := m.peers[key]; p != nil && p.answer != nil && p.answer.Fork == v.Fork {
+		return p.answer
+	}
+	return nil
+}
+
+// bound returns the highest height that this key can have signed at before it started, if a quorum of
+// other validators vouches for one. A signature at a height needs the commit below it, and one honest
+// validator of any quorum has that commit's precommit in its record.
+func (m *Machine) bound(v *View) (chain.Height, bool) {
+	head := v.Head.Height
+	vouched := func(set *chain.Set, validRank uint64) bool {
+		return set.IsQuorum(set.StakeOf(func(key chain.Key) bool {
+			a := m.answerOf(v, key)
+			return a != nil && !a.Recovering && !a.Unconfirmed && (a.Height < head || (a.Height == head && a.Valid <= validRank))
+		}))
+	}
+	switch {
+	case !vouched(v.Set, v.validRank()):
+		return 0, false
+	case v.Head.Fork == v.Fork && vouched(v.Set, 0):
+		return head + 1, true // none of them had precommitted the next block, so it was not committed
+	}
+	// The next block may be committed unseen. It is then the prevoted one, whose set decides the block after.
+	return head + 2, v.Valid == nil || vouched(m.cfg.SetAt(v.Valid.Header.Cursor), v.validRank())
+}
