@@ -90,6 +90,9 @@ func (m *Machine) mustTrust(v *View) bool {
 	if !m.survey.done || m.marks.SitsOut(v.Fork, v.Head.Height+1) || !m.heardOut(v, func(a *wire.Survey) bool { return !a.Recovering }) {
 		return false
 	}
+	if m.honestPeerAbove(v, v.Head.Height) {
+		return false // the chain has moved, and it is this node that is slow
+	}
 	// Peers can lie about voting and withhold their answers, so neither may hold the node back for long.
 	stalled := m.reached(v, m.guard.movedAt.Add(max(m.cfg.BlockInterval, time.Second)+stallAfter))
 	return stalled || !m.othersVote(v) || (!m.guard.bounded && m.outwaited(v))

@@ -43,7 +43,12 @@ func (m *Machine) isReady(v *View) bool {
 
 // within reports that neither the head nor any honest validator is known to be over so many blocks past the published one.
 func (m *Machine) within(v *View, blocks chain.Height) bool {
-	set, limit := v.Set, v.Published+blocks
+	return v.Head.Height <= v.Published+blocks && !m.honestPeerAbove(v, v.Published+blocks)
+}
+
+// honestPeerAbove reports that too much stake claims a higher block for all of it to be lying.
+func (m *Machine) honestPeerAbove(v *View, limit chain.Height) bool {
+	set := v.Set
 	var ahead chain.Stake
 	for key := range m.cfg.Linked {
 		if p := m.peers[key]; p != nil && p.status.Fork == v.Fork && p.status.Height > limit {
@@ -52,7 +57,7 @@ func (m *Machine) within(v *View, blocks chain.Height) bool {
 			}
 		}
 	}
-	return v.Head.Height <= limit && !set.MeetsEveryQuorum(ahead)
+	return set.MeetsEveryQuorum(ahead)
 }
 
 // Waiting says what keeps the node from being ready or voting, once the anchor's log is fresh.
