@@ -148,6 +148,9 @@ func (r *Replica) loadBlocks() (valid *chain.Certificate, best map[chain.Fork]ch
 			delete(r.blocks, height)
 		}
 	}
+	if r.headCert != nil {
+		r.noteOwnSignature(r.headCert) // it may be anchored, and still be the newest that a record lacks
+	}
 	if r.headCert != nil && r.headCert.Header != r.head {
 		r.headCert = nil
 	}

@@ -5,6 +5,7 @@ package prover
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -37,7 +38,7 @@ type View struct {
 	Head, Checkpoint chain.Height
 	// Urgent says that a fork block is not anchored, or that a deadline is near.
 	Urgent bool
-	// Rota returns the validators in the order drawn for a turn.
+	// Rota returns the validators in the order drawn for a turn. One may come up several times.
 	Rota    func(turn uint64) chain.Rota
 	Present func(chain.Key) bool
 }
@@ -104,12 +105,13 @@ func (p *Prover) isMine(v *View) bool {
 	if v.Urgent || p.turn-p.checkpointTurn >= lateAfter {
 		provers = stepIn
 	}
+	var before []chain.Key
 	for _, key := range v.Rota(p.turn) {
 		if key == v.Self {
 			break
 		}
-		if v.Present(key) {
-			if provers--; provers == 0 {
+		if v.Present(key) && !slices.Contains(before, key) {
+			if before = append(before, key); len(before) == provers {
 				return false
 			}
 		}

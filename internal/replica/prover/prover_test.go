@@ -1,0 +1,95 @@
+package prover
+
+import (
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+)
+
+var rota = chain.Rota{{1}, {2}, {1}, {3}, {4}}
+
+func viewOf(self byte) *View {
+	return &View{
+		Now: 100_000, Epoch: time.Minute, Self: chain.Key{self}, Head: 500, Checkpoint: 10,
+		Rota: func(uint64) chain.Rota { return rota }, Present: func(chain.Key) bool { return true },
+	}
+}
+
+func expect(t *testing.T, p *Prover, v *View, want Range) {
+	t.Helper()
+	if got, _ := p.Step(v); got != want {
+		t.Fatalf("at %d: got %+v, want %+v", v.Now, got, want)
+	}
+}
+
+func TestWhoProves(t *testing.T) {
+	for name, test := range map[string]struct {
+		change  func(*Prover, *View)
+		provers string
+	}{
+		"the first drawn":              {func(*Prover, *View) {}, "1"},
+		"the next, if it is gone":      {func(_ *Prover, v *View) { v.Present = func(k chain.Key) bool { return k[0] != 1 } }, "12"},
+		"three when it is urgent":      {func(_ *Prover, v *View) { v.Urgent = true }, "123"},
+		"a follower when all are gone": {func(_ *Prover, v *View) { v.Present = func(chain.Key) bool { return false } }, "12345"},
+		"nobody when all is anchored":  {func(_ *Prover, v *View) { v.Checkpoint = v.Head }, ""},
+		"three when proofs are late": {func(p *Prover, v *View) {
+			p.Step(v)
+			p.Skipped()
+			v.Now = v.Now.Add(lateAfter * proofEvery)
+		}, "123"},
+	} {
+		provers := ""
+		for self := byte(1); self <= 5; self++ {
+			p, v := &Prover{}, viewOf(self)
+			test.change(p, v)
+			if blocks, _ := p.Step(v); blocks.Limit > 0 {
+				provers += string('0' + self)
+			}
+		}
+		if provers != test.provers {
+			t.Errorf("%s: got %q, want %q", name, provers, test.provers)
+		}
+	}
+}
+
+func TestAFullProofIsFollowedAtOnceAndAShortOneWaitsForTheNextTurn(t *testing.T) {
+	p, v := &Prover{}, viewOf(1)
+	expect(t, p, v, Range{11, anchor.MaxProof})
+	expect(t, p, v, Range{})
+	p.Accepted(anchor.MaxProof, 0)
+	expect(t, p, v, Range{11 + anchor.MaxProof, anchor.MaxProof})
+	p.Accepted(5, 0)
+	blocks, wake := p.Step(v)
+	if blocks != (Range{}) || wake != v.Now.Add(proofEvery) {
+		t.Fatalf("got %+v and a wake at %d", blocks, wake)
+	}
+	v.Now = wake
+	expect(t, p, v, Range{16 + anchor.MaxProof, anchor.MaxProof})
+}
+
+func TestSlowFailuresShortenProofsAndQuickSuccessesLengthenThem(t *testing.T) {
+	p, v := &Prover{}, viewOf(1)
+	for _, limit := range []int{128, 64, 32, 16, 8, 8} {
+		expect(t, p, v, Range{11, limit})
+		p.Failed(v.Now, limit, Timeout)
+		v.Now = v.Now.Add(proofEvery)
+	}
+	expect(t, p, v, Range{11, 8})
+	p.Accepted(8, 0)
+	expect(t, p, v, Range{19, 16})
+}
+
+func TestAnUrgentProofIsRetriedWithinTheTurn(t *testing.T) {
+	p, v := &Prover{}, viewOf(1)
+	v.Urgent = true
+	p.Step(v)
+	p.Failed(v.Now, 1, 0)
+	blocks, wake := p.Step(v)
+	if blocks != (Range{}) || wake != v.Now.Add(urgentRetry) {
+		t.Fatalf("got %+v and a wake at %d", blocks, wake)
+	}
+	v.Now = wake
+	expect(t, p, v, Range{11, anchor.MaxProof})
+}

@@ -1,0 +1,69 @@
+package startup
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/signer"
+)
+
+var cutOff = State{Ready: true, Voting: true, CutOff: true}
+
+func running(t *testing.T) *rig {
+	r := newRig(t, signer.Marks{})
+	r.answer(wire.Survey{Height: 10, Unconfirmed: true}, 1, 2, 3)
+	r.pass(2*time.Second, wire.Message{}, 1, 2, 3)
+	r.expect(voting)
+	return r
+}
+
+func TestSilenceCutsOffOnlyWhenItIsAQuorums(t *testing.T) {
+	r := running(t)
+	unheard := r.pass(5*time.Second, wire.Message{}, 1)
+	if r.expect(voting); !slices.Contains(unheard, r.key(2)) || slices.Contains(unheard, r.key(1)) || slices.Contains(unheard, r.key(4)) {
+		t.Error("only the nodes that fell silent should be told")
+	}
+	r.pass(1700*time.Millisecond, wire.Message{})
+	r.expect(cutOff)
+	r.pass(time.Second, wire.Message{}, 1)
+	r.expect(cutOff)
+	r.pass(lookEvery, wire.Message{}, 1, 2)
+	r.expect(voting)
+}
+
+func TestCommitsExcuseSilenceButNotPeersThatHearNothing(t *testing.T) {
+	r := running(t)
+	commits := func(m wire.Message, peers ...int) {
+		for range 3 {
+			r.HeadCert = r.commitAt(10)
+			r.pass(time.Second, m, peers...)
+		}
+	}
+	commits(wire.Message{Unheard: true}, 1) // one may be lying
+	r.expect(voting)
+	commits(wire.Message{Unheard: true}, 1, 2)
+	r.expect(cutOff)
+	commits(wire.Message{}, 1, 2)
+	r.expect(voting)
+}
+
+func TestReadinessEndsWhenFarBehindOrPaused(t *testing.T) {
+	r, far := running(t), wire.Message{Status: &wire.Status{Height: 11 + readyWithin}}
+	r.pass(lookEvery, far, 1)
+	r.expect(voting)
+	r.pass(lookEvery, far, 2)
+	r.expect(State{Voting: true})
+	r.moveTo(11)
+	r.expect(voting)
+
+	stale := wire.Survey{Challenge: r.question().ID, Height: 11}
+	r.Paused()
+	for i := 1; i <= 3; i++ {
+		r.Answered(r.key(i), &stale, r.Last.Position)
+	}
+	r.expect(State{Voting: true})
+	r.answer(wire.Survey{Height: 11}, 1, 2, 3)
+	r.expect(voting)
+}
