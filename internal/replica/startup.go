@@ -79,6 +79,7 @@ func (r *Replica) startUp() bool {
 			r.fail(err)
 		}
 		if r.err != nil || !r.chainIsOpen() {
+			r.reached(r.now.Add(pauseNoticed / 2))
 			return false
 		}
 	}

@@ -10,11 +10,10 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-// protocol.md: "A node that has lost data marks its report as partial, and it is not counted."
+// A node that has lost data marks its report as partial, however often it restarts.
 //
-// That mark is only in memory, and Open works it out again from the signing record, for the present fork alone.
-// So one more restart after the reset erases it. Nobody lies here, one disk of four is lost, and the two
-// holders are out of reach for only the first 3 s of the new fork.
+// Once it has signed the fork block, its last signature no longer shows the loss, so only the saved mark does.
+// Nobody lies here, one disk of four is lost, and the two holders are out of reach for the first 3 s of the new fork.
 func TestSecondRestartForgetsALostDisk(t *testing.T) {
 	for _, again := range []bool{false, true} {
 		t.Run(map[bool]string{false: "control", true: "restarts again"}[again], func(t *testing.T) {

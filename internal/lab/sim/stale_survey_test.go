@@ -46,11 +46,10 @@ func (w *world) splitAfterABlock() chain.Height {
 	return w.model.head().Height
 }
 
-// Two blocks commit at one height, with 1 of 4 validators Byzantine.
+// One liar of four and a restored node try to commit a second block at one height.
 //
-// promises.md: a restored node counts against the third only "if no peer that answers it saw the votes that it lost".
-// Here a peer saw them, holds one in its newest certificate, and answers. But it has restarted, and
-// surveyFor shows only peer.newest, which is in memory. Its higher height is simply outvoted.
+// The only honest peer that holds the lost vote has restarted, so it has the vote only in its newest
+// certificate. Its higher height alone would be outvoted, so its answer must show that vote.
 func TestRestartedWitnessLetsARestoredNodeForkTheChain(t *testing.T) {
 	for _, restart := range []bool{false, true} {
 		t.Run(map[bool]string{false: "control", true: "witness restarts"}[restart], func(t *testing.T) {
@@ -93,11 +92,10 @@ func TestRestartedWitnessLetsARestoredNodeForkTheChain(t *testing.T) {
 	}
 }
 
-// Two blocks commit at one height, with 2 of 7 validators Byzantine.
+// Two liars of seven try to commit a second block at one height, with one node wiped and another restored.
 //
-// One node is wiped, and another is restored. A peer shows the restored one its lost vote, so it never signs
-// again and, by promises.md, does not count against the third. But before it finds out, it tells the wiped
-// node its old height with Recovering false. The wiped node keeps that answer, and sets its floor too low.
+// A peer shows the restored node its lost vote, but only after the wiped node has asked it for its height.
+// If the restored node vouched for its old height meanwhile, the wiped one would set its floor too low.
 func TestUnclearedNodeVouchesForAWipedOne(t *testing.T) {
 	for _, old := range []bool{false, true} {
 		t.Run(map[bool]string{false: "control, both wiped", true: "one restored"}[old], func(t *testing.T) {
@@ -165,6 +163,54 @@ func TestUnclearedNodeVouchesForAWipedOne(t *testing.T) {
 				}
 				w.runFor(time.Minute)
 			})
+		})
+	}
+}
+
+// Liars and lost disks commit on one side of a split, and may change the set there. The lost disks then
+// turn up on the other side, where the liars help every vote along. One witness, which has restarted,
+// is heard only by its answers to surveys and only for a while. The nodes that it warned keep restarting.
+func TestLiarsAndLostDisksCommitOnlyOneSideOfASplit(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		once(t, seed, withTwins(7, 2), func(w *world) {
+			honest, first, _, hearBoth := w.castTwins()
+			losers, witness := honest[:2], honest[2]
+			w.commitBlocks(3)
+			w.holdProofs()
+			split := w.splitAfterABlock()
+			each(losers, (*node).takeBackup)
+
+			ahead, answers := slices.Concat(losers, first, []*node{witness}), false
+			hearBoth()
+			w.drop(func(from, to *node, m *wire.Message) bool {
+				survey := (from == witness && m.Survey != nil) || (to == witness && m.Want != nil && m.Want.Kind == wire.WantSurvey)
+				return slices.Contains(ahead, from) != slices.Contains(ahead, to) && !(answers && survey)
+			})
+			if w.dice.chance(0.5) {
+				w.register(witness.key, 2*usualStake)
+				w.register(losers[0].key, 0)
+			}
+			goal := split + chain.Height(w.dice.between(1, 5))
+			w.within(time.Minute, "one side commits", func() bool { return witness.process.watch.head.Height >= goal })
+			each(losers, (*node).cutPower)
+			witness.cutPower()
+			witness.start()
+			w.runFor(4 * time.Second)
+
+			ahead, answers = append([]*node{witness}, first...), true
+			for _, n := range losers {
+				pick(w.dice, wipe, restore, restore)(n)()
+				n.forgetful = true // so that the model judges only the outcome
+				w.runFor(w.dice.span(0, 2*time.Second))
+			}
+			w.runFor(2 * time.Second)
+			answers = false
+			for range 4 {
+				n := pick(w.dice, honest...)
+				crash(n)()
+				w.runFor(w.dice.span(0, 8*time.Second))
+			}
 		})
 	}
 }

@@ -19,7 +19,7 @@ const epoch = time.Minute
 func anchorAfter(c *anchortest.Chain, stake chain.Stake, epochs int) *anchor.Authority {
 	now := chain.Time(1000)
 	a := must.Get(anchor.OpenAuthority(c.Genesis, c.Anchor, keys.Verifier{}, disk.NewMemory(), now))
-	must.Get(a.Register(now, c.Registration(0, stake, 1)))
+	must.Get(a.Register(now, c.Registration(0, stake, 0)))
 	for range epochs {
 		now = now.Add(epoch)
 		must.Get(a.Tick(now))
