@@ -97,8 +97,12 @@ func TestRestartedWitnessLetsARestoredNodeForkTheChain(t *testing.T) {
 // A peer shows the restored node its lost vote, but only after the wiped node has asked it for its height.
 // If the restored node vouched for its old height meanwhile, the wiped one would set its floor too low.
 func TestUnclearedNodeVouchesForAWipedOne(t *testing.T) {
-	for _, old := range []bool{false, true} {
-		t.Run(map[bool]string{false: "control, both wiped", true: "one restored"}[old], func(t *testing.T) {
+	for name, test := range map[string]struct {
+		old bool
+		// handed is how many blocks the wiped node is given. A floor that is too low may be one or two above the split.
+		handed chain.Height
+	}{"control, both wiped": {false, 2}, "one restored": {true, 2}, "one restored, and one block handed over": {true, 1}} {
+		t.Run(name, func(t *testing.T) {
 			forSomeSeeds(t, withTwins(7, 2), func(w *world) {
 				honest, first, second, hearBoth := w.castTwins()
 				wiped, restored, witness := honest[0], honest[1], honest[2]
@@ -117,7 +121,7 @@ func TestUnclearedNodeVouchesForAWipedOne(t *testing.T) {
 
 				ahead = append([]*node{witness}, first...)
 				wipe(wiped)()
-				if old {
+				if test.old {
 					restored.replaceDisks(restored.backup.data, restored.backup.signerDisk) // not forgetful: every check applies to it
 					restored.start()
 				} else {
@@ -134,7 +138,7 @@ func TestUnclearedNodeVouchesForAWipedOne(t *testing.T) {
 				w.runFor(5 * time.Second)
 				w.expect(restored.process.replica.Status().Recovering, "the restored node was not shown its votes")
 
-				// A Byzantine node now hands over the two blocks that the wiped node sits out, and not the third.
+				// A Byzantine node now hands over the blocks that the wiped node would sit out, and not the next.
 				// On that side the Byzantine keys vote as one honest node does.
 				z := &puppets{w: w, nodes: second, allowed: map[*wire.Message]bool{}}
 				w.drop(func(from, to *node, m *wire.Message) bool {
@@ -149,12 +153,12 @@ func TestUnclearedNodeVouchesForAWipedOne(t *testing.T) {
 					if from != first[0] || z.allowed[m] {
 						return to == first[0] && m.Want != nil || z.allowed[m]
 					}
-					told := &wire.Message{Status: &wire.Status{Height: split + 2, Oldest: 1, Held: 1 << 20}, BatchHeaders: m.BatchHeaders}
+					told := &wire.Message{Status: &wire.Status{Height: split + test.handed, Oldest: 1, Held: 1 << 20}, BatchHeaders: m.BatchHeaders}
 					if m.Proposal == nil {
 						told.Batch = m.Batch
 					}
 					for _, cert := range m.Commits {
-						if cert.Header.Height <= split+2 {
+						if cert.Header.Height <= split+test.handed {
 							told.Commits = append(told.Commits, cert)
 						}
 					}

@@ -17,7 +17,7 @@ const (
 type survey struct {
 	challenge chain.Hash
 	asked     chain.Time
-	// quorumAt is when a quorum first showed nothing higher, or 0.
+	// quorumAt is when a quorum had first answered, or 0. Patience runs from then, since links may come late.
 	quorumAt chain.Time
 	// done says that a quorum has shown nothing above height.
 	done   bool
@@ -97,6 +97,9 @@ func (m *Machine) stepSurvey(v *View) {
 			}
 		}
 	}
+	if s.quorumAt == 0 && v.Set.IsQuorum(v.Set.StakeOf(m.hasAnswered)) {
+		s.quorumAt = v.Now
+	}
 	if s.done || !v.Fresh {
 		return
 	}
@@ -115,13 +118,12 @@ func (m *Machine) heardOut(v *View, counts func(*wire.Survey) bool) bool {
 		a := m.answerOf(v, key)
 		return key == m.cfg.Self || (a != nil && a.Height <= v.Head.Height && counts(a))
 	})
-	if !set.IsQuorum(level) {
-		return false
-	}
-	if s.quorumAt == 0 {
-		s.quorumAt = v.Now
-	}
-	return level == set.Total() || m.reached(v, s.quorumAt.Add(patience))
+	return set.IsQuorum(level) && (level == set.Total() || m.reached(v, s.quorumAt.Add(patience)))
+}
+
+func (m *Machine) hasAnswered(key chain.Key) bool {
+	p := m.peers[key]
+	return key == m.cfg.Self || (p != nil && p.answer != nil)
 }
 
 func (m *Machine) answerOf(v *View, key chain.Key) *wire.Survey {
