@@ -3,6 +3,8 @@ package startup
 import (
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
@@ -18,9 +20,9 @@ type Freshness struct {
 	heldLen   uint64
 	// unread is a head that the log has not reached.
 	unread *anchor.Head
-	// freshLen is the length in the first head that agreed with the log, if fresh.
-	fresh    bool
-	freshLen uint64
+	// No fork above oldFork had opened at the first head that agreed with the log, if fresh.
+	fresh   bool
+	oldFork chain.Fork
 	fault    error
 }
 
@@ -57,8 +59,21 @@ func (f *Freshness) Step() {
 
 func (f *Freshness) judge(head anchor.Head, fault error) {
 	if f.fault, f.unread = fault, nil; fault == nil && !f.fresh {
-		f.fresh, f.freshLen = true, head.Len
+		f.fresh, f.oldFork = true, f.log.Fork()
+		if f.oldFork > 0 && f.openedAfter(head) {
+			f.oldFork--
+		}
 	}
+}
+
+// openedAfter reports that the present fork opened after a head. It opens with
+// the epoch that follows the deadline of its fork block's last registration.
+func (f *Freshness) openedAfter(head anchor.Head) bool {
+	block, _ := f.log.ForkBlock(f.log.Fork())
+	opening := f.log.DueEpoch(block.Cursor-1) + 1
+	return slices.ContainsFunc(f.log.Entries(head.Len, math.MaxInt), func(e anchor.Entry) bool {
+		return e.Epoch != nil && e.Epoch.Number == opening
+	})
 }
 
 // Refused takes the reason why the log refused entries that came from the anchor itself.
@@ -72,10 +87,7 @@ func (f *Freshness) Refused(err error) {
 func (f *Freshness) Fresh() bool { return f.fresh }
 
 // NewFork reports that the present fork opened after this start.
-func (f *Freshness) NewFork() bool {
-	fork := f.log.Fork()
-	return f.fresh && fork > 0 && f.log.OpenedAt(fork) >= f.freshLen
-}
+func (f *Freshness) NewFork() bool { return f.fresh && f.log.Fork() > f.oldFork }
 
 // Fault says how the anchor contradicts the log, or returns nil.
 func (f *Freshness) Fault() error { return f.fault }
