@@ -1,0 +1,76 @@
+# The guard on lost and restored disks
+
+## The problem
+
+Three scripted cases broke the first guard, with under a third of the stake lying.
+
+| Case | What the guard rested on |
+|---|---|
+| One liar of four and a restored node commit two blocks at one height | A peer's memory of the node's last vote, which ends with the peer's process |
+| Two liars of seven, a wiped node and a restored one do the same | The restored node's word, given before it had checked its own disk |
+| A committed payment is dropped | A mark of lost data that was worked out anew at each start, from a record that had since moved on |
+
+Random faults had missed all three, because they kept restored records inside the faulty third.
+
+## What can't be had
+
+Take four validators: a liar, a restored node, a laggard and a witness that is cut off. The restored node sees exactly what a sound node sees when the fourth validator is down, and promise 5 makes the sound node vote. So some restored nodes must count against the third, and the work is to make them few.
+
+We first hoped that hearing from every honest validator would be enough. It is not. The lost prevote may be in a quorum that only the liar has seen, and the liar can show it to a slow witness after that witness has answered. Closing that gap needs each answer to be a promise not to precommit in the present round, which would let any restart, or any liar, cost everyone a round. We did not build it.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Treat every start as a lost record | Safe, but a cluster that loses power never comes back |
+| Send the newest certificate with each answer | Works, but a cluster of 1,000 that restarts would send each node about 44 MB (worked out, not measured). It also misses a signer that has since left the set. |
+| **Show each asker its own newest signature from the saved certificates** | Kept. It is one vote an answer, and one map entry a validator. |
+| **Vouch only when free to sign** | Kept. It makes the argument an induction over starts. |
+| **Sit out, unless the chain needs the node** | Kept |
+
+Sitting out does not stop a coalition, since liars can always make the chain need the node by not voting. What it buys is the ordinary case: an operator restores a backup, nobody lies, and no peer saw the last votes. That node used to sign twice, and now does not.
+
+A quorum that holds no prevote quorum for the next block proves that the block is not committed, so one height is doubtful where it used to be two. This made the second scripted case pass even with the rule on vouching taken out, because the two blocks that the script hands over showed the wiped node its own signature. We found that by taking each rule out in turn, and added a case that hands over one block.
+
+| Rule taken out | Caught by |
+|---|---|
+| Signatures from certificates | `TestRestartedWitnessLetsARestoredNodeForkTheChain` |
+| Vouching only when free | `TestUnclearedNodeVouchesForAWipedOne` |
+| Sitting out | `TestRestoredNodeSitsOutWhileTheChainMovesWithoutIt` |
+| Saving the floor and the recovering mark | `TestLiarsAndLostDisksCommitOnlyOneSideOfASplit` |
+| Saving the mark of lost data; the prior lock | `TestReportIsPartialWhenOnlyTheBlockLogIsOlder` |
+
+## What it costs
+
+These are simulated times, with seven validators and links of 20 to 40 ms, over five seeds (three for the last two rows). They leave out loading the ledger.
+
+| Case | Before | After |
+|---|---|---|
+| One node restarts: ready | 0.12 to 0.23 s | 0.08 to 0.22 s |
+| The same: voting | 0.12 to 0.23 s | 0.36 to 1.06 s |
+| A node that the quorum needs, with two down: voting | 1.0 s | 1.08 to 1.18 s |
+| All restart: a quorum votes | 0.12 to 0.23 s | 0.20 to 0.21 s |
+| All lose power, and start 1.5 s before a deadline: fresh batches after it | 0.31 s | 0.30 to 0.31 s |
+| The same, started 0.1 s after the deadline | 0.71 s | 0.72 to 0.73 s |
+
+The second of patience now runs from when a quorum has answered, and no longer from the start. A node whose links came late used to have none.
+
+A report to the carry counts as whole as soon as the survey has ended, though a restored node's may not be. Holding it back until the node has a newer commit would make every report partial after a power cut just before a deadline, and the carry would then wait for its timeout.
+
+## A new fork that arrives with older entries
+
+The suspicion was right. The node judged a fork's age by the length of its log before the run of entries that held the fork, so a wiped node that read the whole log at once took a new fork for an old one. Two wiped nodes of four then never voted again. It now finds the entry that opened the fork.
+
+## One log older than the rest
+
+We set each kind of file back by itself: missing, cut short, or from a backup. Blocks, batches and snapshots were already handled. An anchor's log that ended before the ledger's snapshot made the prover panic, and a guard against the nil pointer would have hidden worse: the node then replayed an old reset, and told its history to discard final blocks. Such a node can't tell which of its blocks were abandoned, so it now opens its chain only once the log has caught up. Random seeds reach that state too, by damaging or filling the disk.
+
+## A node that hears but is not heard
+
+| Option | Verdict |
+|---|---|
+| Miss its own signature in certificates | Not built. A certificate holds only the fastest two-thirds, and a follower signs nothing. |
+| List the silent peers in each status | Not built. The next status can be 1.2 s away, and the list grows with the set. |
+| **Tell a peer directly when it has been silent for 1.5 s** | Kept. It costs nothing while all is well. |
+
+In ten simulated one-way cuts, the last of three nodes noticed after 1.1 to 1.8 s. Before, they waited for their links to be dropped. A new commit excuses silence but not these messages, once over a third of the stake sends them. A node that was itself stalled ignores them, since they are then about its own past.
