@@ -55,6 +55,31 @@ func removeFiles(w *world, n *node, prefix string) {
 	}
 }
 
+// ageWithABackup backs a node up, takes it through a reset and a snapshot, and stops it, perhaps in a second reset.
+func (w *world) ageWithABackup(n *node) {
+	w.commitBlocks(3)
+	n.takeBackup()
+	w.resetNow()
+	w.within(time.Minute, "a snapshot", func() bool { return len(w.filesOf(n.data, "snapshot-")) > 0 })
+	w.commitBlocks(w.dice.IntN(12))
+	if w.dice.chance(0.5) {
+		w.resetNow()
+		w.runFor(w.dice.span(0, 300*time.Millisecond))
+	}
+	n.cutPower()
+	n.markLoss()
+}
+
+func (w *world) expectFullRecovery(n *node) {
+	n.lag = w.dice.span(0, 3*time.Second)
+	n.start()
+	w.within(30*time.Second, "it answers and votes", func() bool { return n.running() && statusOf(n).Ready && statusOf(n).Voting })
+	n.damaged = false
+	n.kill()
+	n.start()
+	w.awaitLevel(n, commitLimit)
+}
+
 func TestNodeGoesOnWithOneKindOfFileSetBack(t *testing.T) {
 	t.Parallel()
 	// The ledger's files may be refused with an error, and the operator then empties the folder.
@@ -63,26 +88,10 @@ func TestNodeGoesOnWithOneKindOfFileSetBack(t *testing.T) {
 			t.Run(prefix+name, func(t *testing.T) {
 				play(t, 4, nil, func(w *world) {
 					n := w.nodes[0]
-					w.commitBlocks(3)
-					n.takeBackup()
-					w.resetNow()
-					w.within(time.Minute, "a snapshot", func() bool { return len(w.filesOf(n.data, "snapshot-")) > 0 })
-					w.commitBlocks(w.dice.IntN(12))
-					if w.dice.chance(0.5) {
-						w.resetNow()
-						w.runFor(w.dice.span(0, 300*time.Millisecond))
-					}
-					n.cutPower()
-					n.markLoss()
+					w.ageWithABackup(n)
 					harm(w, n, prefix)
 					n.damaged = mayRefuse
-					n.lag = w.dice.span(0, 3*time.Second)
-					n.start()
-					w.within(30*time.Second, "it answers and votes", func() bool { return n.running() && statusOf(n).Ready && statusOf(n).Voting })
-					n.damaged = false
-					n.kill()
-					n.start()
-					w.awaitLevel(n, commitLimit)
+					w.expectFullRecovery(n)
 				})
 			})
 		}
@@ -121,4 +130,26 @@ func TestReportIsPartialWhenOnlyTheBlockLogIsOlder(t *testing.T) {
 		}
 		w.expect(reports > 0, "it sent no report")
 	})
+}
+
+func TestNodeGoesOnWithOneFolderSetBack(t *testing.T) {
+	t.Parallel()
+	folders := map[string][]string{"chain": {"anchor-", "blocks-"}, "books": {"batches-", "snapshot-"}, "history": {"incidents"}, "signer": nil}
+	for folder, prefixes := range folders {
+		for _, harm := range []string{"missing", "older"} {
+			t.Run(folder+" "+harm, func(t *testing.T) {
+				play(t, 3, nil, func(w *world) {
+					n := w.nodes[0]
+					w.ageWithABackup(n)
+					for _, prefix := range prefixes {
+						unevenHarms[harm](w, n, prefix)
+					}
+					if folder == "signer" {
+						n.signerDisk = map[string]*disk.Memory{"missing": disk.NewMemory(), "older": n.backup.signerDisk}[harm]
+					}
+					w.expectFullRecovery(n)
+				})
+			})
+		}
+	}
 }
