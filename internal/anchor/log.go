@@ -70,25 +70,29 @@ func (l *Log) Extend(v chain.Verifier, entries []Entry) (added []Entry, err erro
 	if err := entries[len(entries)-1].Verify(l.chainID, l.genesis.Anchor, v); err != nil {
 		return nil, err
 	}
-	if err := l.checkRun(entries); err != nil {
-		return nil, err
+	for i := 1; i < len(entries); i++ {
+		if e, before := &entries[i], &entries[i-1]; e.Index != before.Index+1 || e.Prev != before.Hash(l.chainID) {
+			return nil, fmt.Errorf("entry %d does not follow entry %d", e.Index, before.Index)
+		}
 	}
+	// The links make the whole run the anchor's word. Another history need not fit this one's epochs.
 	if entries[0].Prev != l.head {
 		return nil, fmt.Errorf("entry %d: %w", entries[0].Index, ErrDiverged)
+	}
+	if err := l.checkRun(entries); err != nil {
+		return nil, err
 	}
 	from := l.Len()
 	l.fold(entries)
 	return l.Entries(from, len(entries)), nil
 }
 
-// checkRun checks the links inside a run, and the shape that fold relies on.
+// checkRun checks the shape that fold relies on.
 func (l *Log) checkRun(entries []Entry) error {
 	nextEpoch := uint64(len(l.epochs))
 	for i := range entries {
 		e := &entries[i]
 		switch {
-		case i > 0 && (e.Index != entries[i-1].Index+1 || e.Prev != entries[i-1].Hash(l.chainID)):
-			return fmt.Errorf("entry %d does not follow entry %d", e.Index, entries[i-1].Index)
 		case e.parts() != 1:
 			return fmt.Errorf("entry %d must hold one registration, proof or epoch, and holds %d", e.Index, e.parts())
 		case e.Epoch == nil && nextEpoch == 0:

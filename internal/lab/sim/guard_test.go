@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica"
@@ -188,7 +188,7 @@ func TestNodeSignsNothingOnTheWordOfAnAnchorWithAnotherHistory(t *testing.T) {
 			play(t, 1, nil, func(w *world) {
 				n, backup := w.nodes[0], w.anchor.disk.Clone()
 				w.commitBlocks(6)
-				second, err := anchor.OpenAuthority(w.genesis, w.anchor.key, w.verifier(), backup, w.now)
+				second, err := authority.Open(w.genesis, w.anchor.key, w.verifier(), backup, w.now)
 				w.must(err)
 				for i := range ticks {
 					_, err = second.Tick(w.now.Add(time.Duration(i) * w.plan.epoch))

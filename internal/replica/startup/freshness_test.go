@@ -8,6 +8,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/keys"
@@ -16,9 +17,9 @@ import (
 const epoch = time.Minute
 
 // anchorAfter returns an anchor that was given one registration, and has since ended so many epochs.
-func anchorAfter(c *anchortest.Chain, stake chain.Stake, epochs int) *anchor.Authority {
+func anchorAfter(c *anchortest.Chain, stake chain.Stake, epochs int) *authority.Authority {
 	now := chain.Time(1000)
-	a := must.Get(anchor.OpenAuthority(c.Genesis, c.Anchor, keys.Verifier{}, disk.NewMemory(), now))
+	a := must.Get(authority.Open(c.Genesis, c.Anchor, keys.Verifier{}, disk.NewMemory(), now))
 	must.Get(a.Register(now, c.Registration(0, stake, 0)))
 	for range epochs {
 		now = now.Add(epoch)
@@ -27,7 +28,7 @@ func anchorAfter(c *anchortest.Chain, stake chain.Stake, epochs int) *anchor.Aut
 	return a
 }
 
-func read(log *anchor.Log, f *Freshness, from *anchor.Authority) {
+func read(log *anchor.Log, f *Freshness, from *authority.Authority) {
 	_, err := log.Extend(keys.Verifier{}, from.Log().Entries(log.Len(), 100))
 	f.Refused(err)
 	f.Step()
@@ -51,7 +52,7 @@ func TestAForkIsNewOnlyIfItOpenedAfterTheHead(t *testing.T) {
 func TestAnotherHistoryIsAFaultUntilTheTrueOneReturns(t *testing.T) {
 	c := anchortest.New(4, 4, epoch)
 	truth := anchorAfter(c, 7, 1)
-	for name, other := range map[string]*anchor.Authority{"shorter": anchorAfter(c, 7, 0), "as long": anchorAfter(c, 8, 1), "longer": anchorAfter(c, 8, 3)} {
+	for name, other := range map[string]*authority.Authority{"shorter": anchorAfter(c, 7, 0), "as long": anchorAfter(c, 8, 1), "longer": anchorAfter(c, 8, 3)} {
 		for _, running := range []bool{false, true} {
 			log, challenge := anchor.NewLog(c.Genesis), chain.Hash{1}
 			must.Get(log.Extend(keys.Verifier{}, truth.Log().Entries(0, 100)))
