@@ -56,8 +56,9 @@ func (l *loop) run(ctx context.Context) error {
 		}
 		timer.Reset(min(wake, now.Add(lease*3/4)).Sub(now))
 
-		l.history.SetStatus(l.replica.Ready())
-		l.contact.SetCutOff(l.replica.CutOff())
+		state := l.replica.State()
+		l.history.SetStatus(state.Ready, state.Voting)
+		l.contact.SetCutOff(state.CutOff)
 		l.stepped.Store(began.UnixNano())
 		for _, done := range l.afterStep {
 			close(done)

@@ -5,10 +5,15 @@ import (
 	"harbor.example/kestrel/internal/base/codec"
 )
 
-// AnchorEntries takes a run of the anchor's log, from the anchor or from a peer.
-// Nothing else can start a reset.
+// AnchorEntries takes a run of the anchor's log from the anchor itself.
 func (r *Replica) AnchorEntries(entries []anchor.Entry) error {
-	known := r.anchor.Len()
+	err := r.extendAnchorLog(entries)
+	r.freshness.Refused(err)
+	return err
+}
+
+// extendAnchorLog takes entries from the anchor or from a peer. Nothing else can start a reset.
+func (r *Replica) extendAnchorLog(entries []anchor.Entry) error {
 	added, err := r.anchor.Extend(r.cfg.Verifier, entries)
 	if len(added) == 0 {
 		return err
@@ -25,8 +30,8 @@ func (r *Replica) AnchorEntries(entries []anchor.Entry) error {
 
 	checkpoint := r.anchor.Checkpoint()
 	switch {
+	case !r.chainIsOpen():
 	case r.anchor.Fork() > r.fork:
-		r.start.forkOpenedAfter = known
 		r.reset()
 	case checkpoint.Height > r.head.Height:
 		r.jumpTo(checkpoint)

@@ -14,6 +14,7 @@ import (
 	"harbor.example/kestrel/internal/replica/consensus"
 	"harbor.example/kestrel/internal/replica/registrations"
 	"harbor.example/kestrel/internal/replica/signer"
+	"harbor.example/kestrel/internal/replica/startup"
 )
 
 // A Replica is one node's deciding state.
@@ -60,9 +61,9 @@ type Replica struct {
 	connected []*peer
 	stakes    stakes
 
-	start           startUp
+	start           *startup.Machine
+	freshness       *startup.Freshness
 	links           links
-	contact         contact
 	guests          guestBudget
 	catchUp         catchUp
 	supply          supply
@@ -82,7 +83,7 @@ type Replica struct {
 // SetTime gives the time for the inputs that follow. It must never go back.
 func (r *Replica) SetTime(now chain.Time) {
 	if now.Sub(r.now) > pauseNoticed {
-		r.surveyAgain()
+		r.start.Paused()
 	}
 	r.now = now
 }
@@ -92,8 +93,7 @@ func (r *Replica) SetTime(now chain.Time) {
 func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 	r.SetTime(now)
 	r.wake = consensus.Never
-	if r.err == nil {
-		r.startUp()
+	if r.err == nil && r.startUp() {
 		r.stepOrphans()
 		r.unpackOffers()
 		r.runHeight()
@@ -111,7 +111,7 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.forwardPayments()
 		r.prove()
 		r.keepLinks()
-		r.watchContact()
+		r.judgeState()
 	}
 	return r.wake, r.err
 }
@@ -125,7 +125,7 @@ func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 	}
 	p.heard = r.now
 	if len(m.Entries) > 0 && r.cfg.Relay {
-		if err := r.AnchorEntries(m.Entries); !errors.Is(err, anchor.ErrGap) {
+		if err := r.extendAnchorLog(m.Entries); !errors.Is(err, anchor.ErrGap) {
 			r.complain(p, err)
 		}
 	}
@@ -137,6 +137,9 @@ func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 		r.onEnvelope(p, m.Envelope)
 	}
 	r.onPing(p, m)
+	if r.start.Hear(r.now, from, m); !r.chainIsOpen() {
+		return
+	}
 	if m.Report != nil {
 		r.onReport(p, *m.Report)
 	}
@@ -182,7 +185,11 @@ func (r *Replica) Anchor() *anchor.Log { return r.anchor }
 
 // Close releases the files. No job may be running.
 func (r *Replica) Close() error {
-	return errors.Join(r.signer.Close(), r.anchorLog.Close(), r.blockLog.Close())
+	err := errors.Join(r.signer.Close(), r.anchorLog.Close())
+	if r.chainIsOpen() {
+		err = errors.Join(err, r.blockLog.Close())
+	}
+	return err
 }
 
 // run runs a job whose failure stops the node, and otherwise calls done.

@@ -13,6 +13,10 @@ type Status struct {
 	// Waiting says what keeps the node from being ready or voting.
 	Waiting    string `json:"waiting,omitempty"`
 	Recovering bool   `json:"recovering"`
+	// SignerFault says that the signing record is another chain's or key's, or is ahead of the chain.
+	SignerFault string `json:"signer_fault,omitempty"`
+	// AnchorFault says that the anchor shows another history than the one that this node holds.
+	AnchorFault string `json:"anchor_fault,omitempty"`
 
 	Fork chain.Fork `json:"fork"`
 	// Height is the newest block announced to clients, and HeadHeight the newest known.
@@ -73,8 +77,9 @@ type Counters struct {
 // Status takes time in proportion to the number of validators.
 func (r *Replica) Status() Status {
 	set, checkpoint, epoch := r.height.set, r.anchor.Checkpoint(), r.anchor.Epoch()
+	state := r.State()
 	s := Status{
-		Ready: r.ready(), Voting: r.voting(), CutOff: r.CutOff(), Waiting: r.waitingFor(), Recovering: r.sitsOut(),
+		Ready: state.Ready, Voting: state.Voting, CutOff: state.CutOff, Recovering: r.sitsOut(),
 		Fork: r.fork, Height: r.published.Height, HeadHeight: r.head.Height, FinalHeight: r.final.Height,
 		Round: r.height.round(), Checkpoint: checkpoint,
 		Validators: set.Len(), TotalStake: set.Total(), Peers: len(r.connected),
@@ -83,6 +88,7 @@ func (r *Replica) Status() Status {
 		Registrations: r.anchor.Registrations(), Included: r.head.Cursor, Anchored: checkpoint.Cursor,
 		Deadline: r.anchor.NextDeadline(), Counters: r.counters,
 	}
+	r.describeStartUp(&s)
 	for _, v := range set.Members() {
 		if v.Key == r.self {
 			s.Stake = v.Stake

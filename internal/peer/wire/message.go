@@ -23,6 +23,8 @@ type Message struct {
 	Payments []byte  `json:"payments,omitempty"`
 	Report   *Report `json:"report,omitempty"`
 	Want     *Want   `json:"want,omitempty"`
+	// Unheard tells the receiver that nothing of its own is arriving.
+	Unheard bool `json:"unheard,omitempty"`
 	// Envelope is another's message, on its way to a validator that has no link to it.
 	Envelope *Envelope `json:"envelope,omitempty"`
 	// Ping is the sender's time, to be sent back as Pong.
@@ -143,8 +145,10 @@ type Survey struct {
 	Height    chain.Height `json:"height"`
 	Valid     uint64       `json:"valid"`
 	// Yours is the newest message that the sender holds from the asker.
-	Yours      *chain.Vote `json:"yours,omitempty"`
-	Recovering bool        `json:"recovering,omitempty"`
+	Yours *chain.Vote `json:"yours,omitempty"`
+	// Recovering says that the sender has lost signatures, and Unconfirmed that it has yet to rule that out.
+	Recovering  bool `json:"recovering,omitempty"`
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // A Kind says what a Want asks for.
