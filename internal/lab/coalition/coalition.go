@@ -26,6 +26,9 @@ type World interface {
 	Send(from, to chain.Key, m *wire.Message)
 	// Contest describes a height, unless its parent is undecided or it holds a fork block.
 	Contest(chain.Fork, chain.Height) (Contest, bool)
+	// Redraw has a member register its present stake again. It returns the idle block that takes
+	// in all registrations so far, and the rota that would follow that block.
+	Redraw(member chain.Key, idle chain.Header) (block chain.Header, next chain.Rota, ok bool)
 	// Batch builds a new valid batch on a tip. It returns nil if it can't.
 	Batch(tip chain.BatchRef) *chain.Batch
 	// Played reports each use of a tactic.
@@ -87,7 +90,9 @@ func (c *Coalition) isMember(key chain.Key) bool { return c.members[key] != nil 
 func (c *Coalition) Observe(from chain.Key, m *wire.Message) {
 	if s := m.Status; s != nil {
 		c.rivals[from] = &rival{status: *s, heard: c.world.Now()}
-		c.heightAt(slot{s.Fork, s.Height + 1})
+		if h := c.heightAt(slot{s.Fork, s.Height + 1}); h != nil {
+			c.roundAt(h, s.Wish)
+		}
 		c.pressSiege()
 	}
 	if p := m.Proposal; p != nil {
@@ -99,6 +104,20 @@ func (c *Coalition) Observe(from chain.Key, m *wire.Message) {
 		if h := c.heightAt(slot{vote.Fork, vote.Height}); h != nil {
 			c.onVote(h, from, vote)
 		}
+	}
+}
+
+// Overhear shows the coalition a message that has reached a member. The member's own node gets it too.
+func (c *Coalition) Overhear(member, from chain.Key, m *wire.Message) {
+	if m.Want != nil {
+		c.answerFromHoard(member, from, m.Want.Kind)
+	}
+	if m.Envelope != nil {
+		c.relay(member, m.Envelope)
+	}
+	if age := c.strategy.pongAge; m.Ping != 0 && age != never {
+		c.world.Played(falsePong)
+		c.world.Send(member, from, &wire.Message{Pong: m.Ping.Add(-age)})
 	}
 }
 
@@ -114,4 +133,19 @@ func (c *Coalition) live(set *chain.Set) (keys []chain.Key) {
 
 func (c *Coalition) sign(member chain.Key, ballot chain.Ballot) chain.Vote {
 	return chain.Vote{Ballot: ballot, Signature: c.members[member].Sign(ballot.Digest(c.chainID))}
+}
+
+func (c *Coalition) membersIn(set *chain.Set) (keys []chain.Key) {
+	for _, v := range set.Members() {
+		if c.isMember(v.Key) {
+			keys = append(keys, v.Key)
+		}
+	}
+	return keys
+}
+
+func (c *Coalition) send(from chain.Key, m *wire.Message, to ...chain.Key) {
+	for _, key := range to {
+		c.world.Send(from, key, m)
+	}
 }

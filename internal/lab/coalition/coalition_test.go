@@ -16,12 +16,13 @@ type table struct {
 	sent []*wire.Message
 }
 
-func (*table) Now() chain.Time                                  { return 0 }
-func (*table) After(_ time.Duration, move func())               { move() }
-func (w *table) Send(_, _ chain.Key, m *wire.Message)           { w.sent = append(w.sent, m) }
-func (*table) Contest(chain.Fork, chain.Height) (Contest, bool) { return Contest{}, false }
-func (*table) Batch(chain.BatchRef) *chain.Batch                { return nil }
-func (*table) Played(string)                                    {}
+func (*table) Now() chain.Time                                                               { return 0 }
+func (*table) After(_ time.Duration, move func())                                            { move() }
+func (w *table) Send(_, _ chain.Key, m *wire.Message)                                        { w.sent = append(w.sent, m) }
+func (*table) Contest(chain.Fork, chain.Height) (Contest, bool)                              { return Contest{}, false }
+func (*table) Batch(chain.BatchRef) *chain.Batch                                             { return nil }
+func (*table) Redraw(chain.Key, chain.Header) (block chain.Header, next chain.Rota, ok bool) { return }
+func (*table) Played(string)                                                                 {}
 
 // seat gives the first stake to a member, and the others to honest validators that are up.
 func seat(seed uint64, stakes ...chain.Stake) (*Coalition, *table) {

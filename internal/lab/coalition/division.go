@@ -34,7 +34,7 @@ func (c *Coalition) division() *division {
 }
 
 func (c *Coalition) divide(h *height) {
-	lead := chain.Height(pick(c.dice, 1, 1, 2, 3, 4))
+	lead := chain.Height(pick(c.dice, 1, 1, 2, 3, 3, 4))
 	d := &division{
 		set: h.Set, ahead: c.choose(h.Set, c.shuffled(c.live(h.Set)), fewestCompleting),
 		turnAt: slot{h.fork, h.number + lead - 1}, horizon: h.number - 1,
@@ -72,15 +72,20 @@ func (c *Coalition) pressSiege() {
 	c.world.After(divisionPatience, func() { c.endDivision(d) })
 }
 
-// turn moves just enough nodes to give the camp behind a quorum, and may restart those that stay.
+// turn moves enough nodes to give the camp behind a quorum, and may restart those that stay.
+// It may move one more, whose word the others may take before it knows what it has lost.
 func (c *Coalition) turn(d *division) {
 	if c.division() != d {
 		return
 	}
-	fate := c.siege.fate
+	fate, spare := c.siege.fate, c.dice.IntN(2)
 	for _, key := range c.shuffled(c.honestIn(d.set, d.ahead, theFew)) {
 		behind := d.set.StakeOf(func(key chain.Key) bool { return d.ahead[key] == theRest })
-		if !d.set.IsQuorum(behind) && fate.Strike(key, pick(c.dice, Restart, WipeSigner, WipeAll, WipeAll, RestoreData, RestoreAll, RestoreAll, RestoreAll)) {
+		needed := !d.set.IsQuorum(behind)
+		if !needed {
+			spare--
+		}
+		if (needed || spare == 0) && fate.Strike(key, pick(c.dice, Restart, WipeSigner, WipeAll, WipeAll, RestoreData, RestoreAll, RestoreAll, RestoreAll)) {
 			c.world.Played(turnedNode)
 			delete(d.ahead, key)
 		} else if c.dice.IntN(2) == 0 {
@@ -89,6 +94,7 @@ func (c *Coalition) turn(d *division) {
 	}
 	// A node that has started again may sit out some heights, so the coalition may later hand those over.
 	horizon := d.horizon + chain.Height(c.dice.IntN(int(d.turnAt.number-d.horizon)))
+	horizon = pick(c.dice, horizon, d.turnAt.number-1)
 	c.world.After(pick(c.dice, 0, 2*time.Second), func() { d.horizon = horizon })
 }
 

@@ -34,7 +34,7 @@ func (c *Coalition) certify(h *height, r *round, step chain.Step) *chain.Certifi
 }
 
 // showCertificate offers a quorum that no honest node may have. A node takes
-// one only when it has asked, so a status goes first, to make it ask.
+// a commit only when it has asked, so a status goes too, to make it ask.
 func (c *Coalition) showCertificate(h *height, r *round, step chain.Step, to []chain.Key) {
 	cert := c.certify(h, r, step)
 	if cert == nil {
@@ -43,10 +43,12 @@ func (c *Coalition) showCertificate(h *height, r *round, step chain.Step, to []c
 	for _, key := range to {
 		if c.rivals[key] != nil {
 			c.shown[key] = cert
-			for _, v := range h.Set.Members() {
-				if c.isMember(v.Key) {
-					c.world.Send(v.Key, key, &wire.Message{Status: c.statusFor(key, c.rivals[key].status)})
-				}
+			m := &wire.Message{Status: c.statusFor(key, c.rivals[key].status)}
+			if step == chain.Prevote {
+				m.Valid = cert
+			}
+			for _, member := range c.membersIn(h.Set) {
+				c.send(member, m, key)
 			}
 		}
 	}
@@ -62,10 +64,9 @@ func (c *Coalition) unseenBy(key chain.Key) *chain.Certificate {
 	return cert
 }
 
-// Asked tells the coalition what an honest node wants of a member, whose own node is also asked.
-func (c *Coalition) Asked(member, asker chain.Key, want wire.Want) {
+func (c *Coalition) answerFromHoard(member, asker chain.Key, kind wire.Kind) {
 	cert := c.unseenBy(asker)
-	if cert == nil || (want.Kind != wire.WantRound && want.Kind != wire.WantCommits) {
+	if cert == nil || (kind != wire.WantRound && kind != wire.WantCommits) {
 		return
 	}
 	c.world.Played(shownHoard)

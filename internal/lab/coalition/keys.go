@@ -6,8 +6,26 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// grindTries is several times what a key with a hundredth of the stake needs to win one known draw.
-const grindTries = 600
+const (
+	// grindTries is several times what a key with a hundredth of the stake needs to win one known draw.
+	grindTries = 600
+	drawsATurn = 30
+)
+
+// buyNextTurn has the leader of a height register until its block would make a member lead the next one too.
+func (c *Coalition) buyNextTurn(h *height) {
+	for range min(drawsATurn, c.strategy.draws) {
+		c.strategy.draws--
+		block, next, ok := c.world.Redraw(h.Rota.Proposer(0), h.Idle)
+		if !ok {
+			return
+		}
+		c.world.Played(boughtTurn)
+		if h.Idle = block; c.isMember(next.Proposer(0)) {
+			return
+		}
+	}
+}
 
 // GrindKey makes keys until one would lead a height, ahead of every honest
 // validator, if it joined the set with the given stake. draw is the best

@@ -12,6 +12,10 @@ type statusLie uint8
 
 const (
 	mirror statusLie = iota
+	// dawdle never wishes for another round, and claims a lock that proposers would want to wait for.
+	dawdle
+	// hurry always wishes for a later round.
+	hurry
 	// boast claims to be a little ahead in everything, so that members are asked first.
 	boast
 	// boastOfData claims only batches, snapshots and rolled-back payments.
@@ -27,6 +31,8 @@ const (
 	// reportHoard names orphans that honest nodes may not know to have had a quorum.
 	reportHoard
 	reportHoardToFew
+	// claimTooMuch names an orphan that never was, and offers batches for the fallback that members lack.
+	claimTooMuch
 	withholdReport
 )
 
@@ -77,12 +83,17 @@ func (c *Coalition) statusFor(listener chain.Key, truth wire.Status) *wire.Statu
 	}
 	c.world.Played(falseStatus)
 	s := r.status
-	s.Voting = true
+	s.Voting, s.Wish = true, 0
 	if d := c.division(); d != nil {
+		s.Wish = r.status.Wish
 		s.Height, s.Held, s.Oldest = max(s.Height, min(truth.Height, d.horizon)), max(s.Held, truth.Held), truth.Oldest
 		return &s
 	}
 	switch c.strategy.status {
+	case dawdle:
+		s.Valid += 100
+	case hurry:
+		s.Wish = r.status.Wish + 2
 	case boast:
 		s.Height, s.Valid, s.Entries, s.Registrations = s.Height+1, s.Valid+1, s.Entries+1, s.Registrations+1
 		fallthrough
@@ -116,6 +127,12 @@ func (c *Coalition) reportFor(listener chain.Key, fork chain.Fork) *wire.Report 
 	}
 	c.world.Played(falseReport)
 	report := &wire.Report{Fork: fork}
+	if lie == claimTooMuch && c.newest != nil && fork > 0 {
+		invented := c.newest.Idle
+		invented.Fork, invented.Height = fork-1, invented.Height+50
+		invented.Tip = chain.BatchRef{ID: invented.Hash(), Seq: invented.Tip.Seq + 50}
+		report.Orphans, report.Serves = []chain.Certificate{{Header: invented, Step: chain.Precommit}}, wire.Span{From: 1, To: invented.Tip.Seq}
+	}
 	if lie == reportHoard || (lie == reportHoardToFew && c.newest != nil && c.newest.rounds[0].split[listener] == theFew) {
 		for _, cert := range slices.Backward(c.hoard) {
 			if cert.Header.Fork < fork && len(report.Orphans) < 2 {

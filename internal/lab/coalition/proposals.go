@@ -41,6 +41,11 @@ func (c *Coalition) propose(h *height, r *round) {
 	if c.division() != nil {
 		plan = proposing{offers: [camps]offer{offerFresh, offerFresh}}
 	}
+	if r.number == 0 && c.strategy.draws > 0 && c.division() == nil {
+		plan = proposing{offers: [camps]offer{offerIdle, offerIdle}, delay: 300 * time.Millisecond}
+		h.line.prevote, h.line.precommit = echoing, echoing
+		c.world.After(0, func() { c.buyNextTurn(h) })
+	}
 	if plan.offers[theFew] != plan.offers[theRest] {
 		c.world.Played(splitProposal)
 	}
@@ -141,7 +146,5 @@ func (t *turn) signed(p *wire.Proposal, batch *chain.Batch) *wire.Message {
 }
 
 func (t *turn) send(m *wire.Message, to []chain.Key) {
-	for _, key := range to {
-		t.world.Send(t.leader, key, m)
-	}
+	t.Coalition.send(t.leader, m, to...)
 }

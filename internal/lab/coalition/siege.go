@@ -49,9 +49,11 @@ const (
 	precommits
 	surveys
 	others
+	everything = 1<<iota - 1
 )
 
 func trafficOf(m *wire.Message) (kinds traffic) {
+	m = Content(m)
 	has := func(step chain.Step) bool {
 		return slices.ContainsFunc(m.Votes, func(v chain.Vote) bool { return v.Step == step })
 	}
@@ -108,8 +110,8 @@ func (c *Coalition) planSiege(h *height) {
 	if c.dice.Float64() < c.strategy.splits {
 		c.divide(h)
 	} else if c.dice.Float64() < c.strategy.starves {
-		s.starved = pick(c.dice, proposals, prevotes, precommits, proposals|prevotes, prevotes|precommits)
+		s.starved = pick(c.dice, proposals, prevotes, precommits, proposals|prevotes, prevotes|precommits, everything)
 		s.victims = pick(c.dice, theFew, theRest)
-		s.delay = pick(c.dice, never, 300*time.Millisecond, 700*time.Millisecond, 2*time.Second)
+		s.delay = pick(c.dice, never, 300*time.Millisecond, 700*time.Millisecond, 2*time.Second, 5*time.Second)
 	}
 }

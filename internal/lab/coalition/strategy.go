@@ -21,22 +21,32 @@ const (
 	falseStatus   = "lie in a status"
 	falseSurvey   = "lie in a survey"
 	falseReport   = "lie in a report"
+	falseWish     = "wish for another round"
+	falsePong     = "answer a ping falsely"
+	falseRelay    = "relay falsely"
 	starvedCamp   = "starve a camp of honest messages"
 	splitChain    = "let one camp commit alone"
 	turnedNode    = "move a node to the camp behind"
+	boughtTurn    = "register again for a better draw"
 	groundKey     = "grind a key"
 )
 
 // Tactics lists them all, so that a test can see that none has fallen out of use.
 var Tactics = []string{
 	keptLine, splitVotes, tippedQuorum, echoedVote, splitProposal, staleProposal, drippedShards, drippedAnswer,
-	shownHoard, falseStatus, falseSurvey, falseReport, starvedCamp, splitChain, turnedNode, groundKey,
+	shownHoard, falseStatus, falseSurvey, falseReport, falseWish, falsePong, falseRelay,
+	starvedCamp, splitChain, turnedNode, boughtTurn, groundKey,
 }
 
 // A strategy is what stays the same for a whole run.
 type strategy struct {
 	status statusLie
 	report reportLie
+	// draws is how many more registrations the coalition will post to win turns.
+	draws int
+	relay relayLie
+	// pongAge is how much older than it is members make each ping seem. If it is never, they don't answer.
+	pongAge time.Duration
 	// answerDelay is how long members sit on what they are asked for. If it is never, they don't answer.
 	answerDelay time.Duration
 	// starves and splits are the chances, at each height of a siege, of each use of the honest links.
@@ -47,8 +57,11 @@ const never = time.Duration(-1)
 
 func drawStrategy(d *rand.Rand) strategy {
 	return strategy{
-		status:      pick(d, mirror, mirror, mirror, boast, boastOfData, playCold),
-		report:      pick(d, reportNothing, reportNothing, reportHoard, reportHoardToFew, withholdReport),
+		status:      pick(d, mirror, mirror, dawdle, dawdle, hurry, boast, boastOfData, playCold),
+		relay:       pick(d, relayNothing, relayChatter, relayChatter, relayAsServed, relayToFew, relayLate),
+		pongAge:     pick(d, never, 0, 5*time.Second, time.Hour),
+		report:      pick(d, reportNothing, reportNothing, reportHoard, reportHoardToFew, claimTooMuch, withholdReport),
+		draws:       pick(d, 0, 0, 0, 0, 0, 0, 0, 250),
 		answerDelay: pick(d, never, never, 0, 350*time.Millisecond, 1100*time.Millisecond),
 		starves:     pick(d, 0, 0.2, 0.7),
 		splits:      pick(d, 0, 0, 0.3, 1),
@@ -107,7 +120,7 @@ func drawVoting(d *rand.Rand, step chain.Step) voting {
 	delay := func() time.Duration { return pick[time.Duration](d, 0, 0, 100, 250, 450) * time.Millisecond }
 	shared := delay()
 	for camp := range camps {
-		v.shows[camp] = pick(d, showNothing, showNothing, showNil, showNil, showNil, showBlock, showBlock, showEcho, showCertificate)
+		v.shows[camp] = pick(d, showNothing, showNothing, showNil, showNil, showNil, showBlock, showBlock, showEcho, showCertificate, showWish)
 		v.delays[camp] = pick(d, shared, shared, delay())
 	}
 	return v

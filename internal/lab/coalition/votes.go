@@ -17,6 +17,8 @@ const (
 	showEcho
 	// showCertificate keeps the votes back, and hands over the quorum that they complete.
 	showCertificate
+	// showWish casts no vote, and asks for the next round.
+	showWish
 )
 
 // A cue is the state of the honest votes that the coalition waits for.
@@ -28,6 +30,9 @@ const (
 	atTippingPoint
 	afterAllVotes
 )
+
+// echoing helps whatever the honest nodes vote for to commit.
+var echoing = voting{shows: [camps]show{showEcho, showEcho}}
 
 func (l *line) voting(step chain.Step) voting {
 	if step == chain.Prevote {
@@ -90,6 +95,8 @@ func (c *Coalition) cast(h *height, r *round, step chain.Step, v voting) {
 				c.vote(h, h.ballot(r, step, r.block), to...)
 			case showCertificate:
 				c.showCertificate(h, r, step, to)
+			case showWish:
+				c.wish(h, r.number+1, to)
 			}
 		})
 	}
@@ -97,11 +104,19 @@ func (c *Coalition) cast(h *height, r *round, step chain.Step, v voting) {
 
 // vote has every member sign one ballot, for some nodes only.
 func (c *Coalition) vote(h *height, ballot chain.Ballot, to ...chain.Key) {
-	for _, v := range h.Set.Members() {
-		if c.isMember(v.Key) {
-			m := &wire.Message{Votes: []chain.Vote{c.sign(v.Key, ballot)}}
-			for _, key := range to {
-				c.world.Send(v.Key, key, m)
+	for _, member := range c.membersIn(h.Set) {
+		c.send(member, &wire.Message{Votes: []chain.Vote{c.sign(member, ballot)}}, to...)
+	}
+}
+
+func (c *Coalition) wish(h *height, round chain.Round, to []chain.Key) {
+	for _, key := range to {
+		if r := c.rivals[key]; r != nil && h.slot == (slot{r.status.Fork, r.status.Height + 1}) {
+			c.world.Played(falseWish)
+			status := r.status
+			status.Wish = round
+			for _, member := range c.membersIn(h.Set) {
+				c.send(member, &wire.Message{Status: &status}, key)
 			}
 		}
 	}

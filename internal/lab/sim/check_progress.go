@@ -14,7 +14,12 @@ const (
 	// probeEvery is how often a client makes sure that some payment is waiting for a block.
 	probeEvery = 250 * time.Millisecond
 
+	// longestLuck is how many heights in a row Byzantine validators may open. With under
+	// a third of the stake, chance gives them that many less than once in a billion.
+	longestLuck = 19
+
 	checkPayments = "payments keep committing"
+	checkTurns    = "nobody picks their turns"
 )
 
 // demandProgress holds a healed quorum to the last promise. A further reset starts its clocks again.
@@ -65,6 +70,7 @@ func (w *world) demandOfFork(owed demand, healed chain.Time) bool {
 		w.awaitPace(&p, func() bool {
 			return m.current() != fork || fork.reached != reached || fork.head.Height != head || len(m.anchored) != int(checkpoint.Height)+1
 		})
+		w.checkLuck()
 		if w.keepsPace(&p, owed) {
 			w.result.SlowestCommit = max(w.result.SlowestCommit, w.now.Sub(p.since))
 			p.last, p.tip, p.since, p.started = fork.reached, fork.head.Tip, w.now, true
@@ -120,6 +126,18 @@ func (w *world) hostileTurns(after chain.Height) (count int) {
 		}
 	}
 	return count
+}
+
+// checkLuck keeps the allowance for hostile turns from covering turns that were not won by chance.
+func (w *world) checkLuck() {
+	m := w.model
+	for back := range chain.Height(longestLuck) {
+		parent, decided := m.decided[slot{m.fork(), m.current().reached - back}]
+		if !decided || !w.isByzantine(w.rotaAfter(parent, w.members.sets[parent.Cursor]).Proposer(0)) {
+			return
+		}
+	}
+	w.fail(checkTurns, "Byzantine validators opened the %d heights up to %d", longestLuck, m.current().reached+1)
 }
 
 // roundReached is the highest round of a height that an honest node has voted in or is waiting in.

@@ -9,6 +9,13 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
+const (
+	// restfulEpoch is the shortest in which the cursor rests for its full 16 blocks. In the few seconds of a
+	// drawn plan's epoch it hardly rests, and proposers who could register without limit would pick their successors.
+	restfulEpoch         = 128 * time.Second
+	redrawsInShortEpochs = 12
+)
+
 // A stage carries out a coalition's moves in the simulator. It implements coalition.World and coalition.Fate.
 type stage struct {
 	*coalition.Coalition
@@ -17,6 +24,7 @@ type stage struct {
 	routed bool
 	// restored are the nodes that must hear from a witness of their lost votes.
 	restored []*restoration
+	redraws  int
 }
 
 // withCoalition turns a plan's Byzantine validators into a coalition, as large as the set allows.
@@ -35,7 +43,8 @@ func withCoalition(p plan) plan {
 		return trick == twins || trick == stall || trick == voteForAll
 	})
 	p.manyLostDisks = d.chance(0.5)
-	p.healedFor = 30 * time.Second
+	// With no interval, one large validator would make thousands of blocks in that time.
+	p.healedFor, p.blockInterval = 30*time.Second, max(p.blockInterval, 500*time.Millisecond)
 	return p
 }
 
@@ -61,20 +70,26 @@ func (s *stage) intercept(from, to *node, m *wire.Message) (lost bool) {
 		return false
 	}
 	delay, lost := s.Route(from.id, to.id, m)
-	if sender := from.process; delay > 0 {
-		s.w.after(delay, func() {
-			s.routed = true
-			s.w.transmit(sender, to, m)
-			s.routed = false
-		})
+	if delay > 0 {
+		s.holdUp(from, to, m, delay)
 	}
 	return lost || delay > 0
 }
 
+// holdUp sends a message later, without routing it again.
+func (s *stage) holdUp(from, to *node, m *wire.Message, delay time.Duration) {
+	sender := from.process
+	s.w.after(delay, func() {
+		s.routed = true
+		s.w.transmit(sender, to, m)
+		s.routed = false
+	})
+}
+
 func (s *stage) delivered(from chain.Key, to *process, m *wire.Message) {
 	s.noteAnswer(from, to, m)
-	if to.byzantine && m.Want != nil {
-		s.Asked(to.id, from, *m.Want)
+	if to.byzantine && !s.w.isByzantine(from) {
+		s.Overhear(to.id, from, m)
 	}
 }
 
@@ -101,6 +116,20 @@ func (s *stage) Contest(fork chain.Fork, height chain.Height) (coalition.Contest
 	}
 	set := w.members.sets[parent.Cursor]
 	return coalition.Contest{Set: set, Rota: w.rotaAfter(parent, set), Idle: w.anchor.authority.Log().Child(parent, parent.Cursor)}, true
+}
+
+func (s *stage) Redraw(member chain.Key, idle chain.Header) (block chain.Header, next chain.Rota, ok bool) {
+	w := s.w
+	stake := w.members.stakeOf(member)
+	if s.redraws++; w.plan.epoch < restfulEpoch && s.redraws > redrawsInShortEpochs {
+		return block, nil, false
+	}
+	if w.wallets.stopped || stake == 0 || !w.register(w.byKey[member][0].key, stake) || w.anchor.authority == nil {
+		return block, nil, false
+	}
+	log := w.anchor.authority.Log()
+	block = log.Child(w.model.decided[slot{idle.Fork, idle.Height - 1}], log.Registrations())
+	return block, w.rotaAfter(block, w.members.latest()), true
 }
 
 // Batch mostly holds a payment, since only then is there data to withhold. It may be a respend.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
@@ -16,6 +17,8 @@ import (
 type restoration struct {
 	node    *node
 	witness witness
+	// late is how long the witness's answer is held up.
+	late time.Duration
 	// answered is the life of the node that the witness has answered.
 	answered *process
 }
@@ -61,7 +64,7 @@ func (s *stage) restoreAll(n *node) bool {
 	case len(witnesses) > 0:
 		peer := pick(s.w.dice, witnesses...)
 		s.w.note("restored beside a witness", n, peer)
-		s.restored = append(s.restored, &restoration{node: n, witness: witness{peer, peer.losses}})
+		s.restored = append(s.restored, &restoration{node: n, witness: witness{peer, peer.losses}, late: pick(s.w.dice, 0, 400*time.Millisecond)})
 		n.replaceDisks(n.backup.data.Clone(), n.backup.signerDisk.Clone())
 	case s.w.affords(&n.forgetful):
 		restore(n)
@@ -94,9 +97,10 @@ func (s *stage) guardRestored(from, to *node, m *wire.Message) (lost, ruled bool
 		switch {
 		case from == r.node && to == r.witness.node && m.Want != nil && m.Want.Kind == wire.WantSurvey:
 			return false, true
-		case to != r.node || m.Survey == nil:
-		case from == r.witness.node && r.witness.intact():
-			return false, true
+		case to != r.node || coalition.Content(m).Survey == nil:
+		case from == r.witness.node && r.witness.intact() && m.Envelope == nil:
+			s.holdUp(from, to, m, r.late)
+			return true, true
 		case r.answered != to.process:
 			return true, true
 		}

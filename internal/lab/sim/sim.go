@@ -53,6 +53,9 @@ func Run(o Options) Result {
 	}
 	return simulate(p, o.Trace, func(w *world) {
 		w.model.outcomesOnly = o.OutcomesOnly
+		if share := pick(newDice(o.Seed, 4), 0, 0, 0, 0, 0, 0.2, 0.5, 1); share > 0 {
+			w.thinLinks(share)
+		}
 		w.sufferChaos()
 		w.demandProgress(w.healQuorum())
 		w.demandSettlement()
