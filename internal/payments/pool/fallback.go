@@ -2,6 +2,7 @@ package pool
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -44,27 +45,54 @@ func (p *Pool) SelectOwed(now chain.Time, limit int) []chain.Payment {
 // CompareWithOwed reports whether a batch on the present head takes the
 // nonce of an owed payment, and whether it holds any payment that is not owed.
 func (p *Pool) CompareWithOwed(batch *chain.Batch) (respends, others bool) {
-	p.scan.Lock()
-	defer p.scan.Unlock()
+	// Rival orphans can owe two payments with one nonce, and then either will do.
+	owed, rivalled := make([]bool, batch.Len()), make([]bool, batch.Len())
+	p.matchOwed(batch, func(i int, payment *chain.Payment) {
+		proposed := batch.Payment(i)
+		proposed.Signature = payment.Signature // a payment's ID leaves its signature out
+		owed[i] = owed[i] || proposed == *payment
+		rivalled[i] = rivalled[i] || !payment.ExpiredAt(batch.Header.Time)
+	})
+	for i := range owed {
+		respends, others = respends || (!owed[i] && rivalled[i]), others || !owed[i]
+	}
+	return respends, others
+}
+
+// VerifierFor returns v, or for a batch that is mostly owed payments, a verifier that
+// leaves those out. Their signatures were checked when the orphans were read.
+func (p *Pool) VerifierFor(batch *chain.Batch, v chain.Verifier) chain.Verifier {
+	if p.Owed() == 0 {
+		return v
+	}
+	checked := make([]bool, batch.Len())
+	p.matchOwed(batch, func(i int, payment *chain.Payment) { checked[i] = checked[i] || batch.Payment(i) == *payment })
+	rest := OnlyAt{Verifier: p.verifier}
+	for i := range checked {
+		if !checked[i] {
+			rest.Indexes = append(rest.Indexes, i)
+		}
+	}
+	if len(rest.Indexes) > batch.Len()/2 {
+		return v
+	}
+	return rest
+}
+
+// matchOwed visits each owed payment whose nonce a batch uses, with the index at which it does.
+func (p *Pool) matchOwed(batch *chain.Batch, visit func(i int, payment *chain.Payment)) {
 	indexes := make(map[place]int, batch.Len())
 	for i := range batch.Len() {
 		payment := batch.Payment(i)
 		indexes[place{payment.From, payment.Nonce}] = i
 	}
-	// Rival orphans can owe two payments with one nonce, and then either will do.
-	owed, rivalled := make([]bool, batch.Len()), make([]bool, batch.Len())
-	for _, payment := range p.owed {
-		if i, ok := indexes[place{payment.From, payment.Nonce}]; ok {
-			proposed := batch.Payment(i)
-			proposed.Signature = payment.Signature // a payment's ID leaves its signature out
-			owed[i] = owed[i] || proposed == payment
-			rivalled[i] = rivalled[i] || !payment.ExpiredAt(batch.Header.Time)
+	p.scan.Lock()
+	defer p.scan.Unlock()
+	for at := range p.owed {
+		if i, ok := indexes[place{p.owed[at].From, p.owed[at].Nonce}]; ok {
+			visit(i, &p.owed[at])
 		}
 	}
-	for i := range owed {
-		respends, others = respends || (!owed[i] && rivalled[i]), others || !owed[i]
-	}
-	return respends, others
 }
 
 func (p *Pool) pruneOwed(now chain.Time) {
@@ -87,7 +115,7 @@ func (p *Pool) setOwed(now chain.Time, owed []chain.Payment) {
 // for a batch could leave its payees short, and void their receipts.
 func (p *Pool) owedFirst(now chain.Time, limit, others int) *order {
 	o, nonces := p.newOrder(now, limit, len(p.owed)+others), p.nonces(p.owed)
-	payees := map[chain.Key]struct{}{}
+	payees, newSenders := map[chain.Key]struct{}{}, slices.Contains(nonces, ledger.NoAccount)
 	for i := 0; i < len(p.owed) && !o.full(); i++ {
 		payment, next := &p.owed[i], nonces[i]
 		if _, paid := payees[payment.From]; paid && next == ledger.NoAccount {
@@ -95,8 +123,8 @@ func (p *Pool) owedFirst(now chain.Time, limit, others int) *order {
 		}
 		before := len(o.picked)
 		o.add(candidate{payment, true}, chain.Account{Nonce: next, Balance: math.MaxUint64})
-		for _, picked := range o.picked[before:] {
-			payees[picked.To] = struct{}{}
+		for ; newSenders && before < len(o.picked); before++ {
+			payees[o.picked[before].To] = struct{}{}
 		}
 	}
 	return o

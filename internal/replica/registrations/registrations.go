@@ -109,6 +109,10 @@ func (g *Gate) Allows(v View, block chain.Header, round chain.Round) bool {
 	if block.Cursor > g.due(v) && !g.keepsQuorum(v, block.Cursor) {
 		return false
 	}
+	// Taking the due ones a few at a time would buy a new draw at every height.
+	if block.Cursor > v.Head.Cursor && round < insistRounds && block.Cursor < min(g.due(v), v.Read()) {
+		return false
+	}
 	omits := !block.Carrying && round < insistRounds && block.Cursor < g.owed && v.Now.Sub(g.owedSince) > longSeen
 	// The newcomer may have gone since the height began.
 	return !omits || (block.Cursor >= g.due(v) && !g.keepsQuorum(v, g.owed))

@@ -66,9 +66,9 @@ func TestAbsentJoinerWaitsButNotIntoTheLastHalfEpoch(t *testing.T) {
 	r.Now = r.Deadline(1).Add(-epoch / 2)
 	r.expect(t, false, 1, 0, 1)
 	r.Now++
-	r.expect(t, false, 2, 0, 1, 2)
+	r.expect(t, false, 2, 0, 2) // those that are due go in together
 	r.absent[6] = false
-	r.expect(t, false, 3, 0, 1, 2, 3)
+	r.expect(t, false, 3, 0, 2, 3)
 }
 
 func TestLaterRegistrationsCanRestoreTheQuorum(t *testing.T) {
