@@ -1,0 +1,40 @@
+# A receipt outranks a timeout
+
+**Problem.** Scripted attacks revoked receipts with under a third of the stake lying, in five ways. Each had the same root: something other than the certificate decided.
+
+| Attack | What decided | Now |
+|---|---|---|
+| One lying reporter | A third of the reports was taken as enough | More than two-thirds, or 4.5 s |
+| Idle blocks from hostile proposers; inflated `Held` statuses | Timeouts counted blocks and statuses, and the fourth gave up even what the node held | Held batches are never given up, and the clock reads no status |
+| Retired keys | Their set was compared with the fork's own base | It is compared with the checkpoint that the reset went back to |
+| A false holder | One bit in a status chose whom to ask | Batches are fetched by hash, from peers drawn by stake |
+| A respend in mid-fallback | Proposers mixed borrowed payments with live ones | Voters refuse it |
+
+## Counting time by commits
+
+Whole blocks are too coarse: idle blocks come every 1.2 s or so, and the first after 4.5 s could be at 5.7 s, with a fresh block still to come inside a target of 6 s. A plain clock is used up by a partition. So the clock runs, but for at most 1.5 s after each commit. `dead-old-set` on one machine had a reset wait of 4.59 s (one run), where the old rule gave 8 to 12 s.
+
+The cost is that a silent old set now gets 4.5 s and not 8 blocks. `TestResetInMidCarryStillWaitsForTheFirstOldSet` had let 6 s pass before its second reset, so it now brings that reset after 3 s.
+
+Never giving up could deadlock if voters held different things and stopped learning. So a node goes on fetching what it has given up, repeats its report, and insists again on whatever arrives. It would also let a hostile old quorum extend the carry for ever by certifying more. A time limit on late reports was the first idea, but it revokes receipts when a holder returns while joiners are still cold. The limit is a count of late targets.
+
+## Claims
+
+Whole certificates to all would cost each of 1,000 nodes 88 MB (worked out). Claims alone add two hops whenever nodes differ by half a round. Each node therefore sends claims to all and whole certificates to eight peers, so one that a fraction *f* of nodes hold reaches a given node unasked with chance about 1 − e^(−8f).
+
+Repeating the report through the ordinary broadcast was a mistake: it counted as the heartbeat, so votes were never re-sent, and three seeds halted.
+
+## The fallback: everyone reads the orphans
+
+| Option | Why not |
+|---|---|
+| Keep lending, but ask several holders and strike those that fail | Lent payments prove nothing, so a liar can lend the respend itself to an honest proposer. Voters can check nothing. |
+| Only the proposer fetches, by hash | It needs to be told how far the fallback has got, and a liar can make it skip ahead. |
+| The proposal proves that its batch is a run of orphans | Each payment would travel once, but a node that syncs past a proposal loses the position, and the proof must cover payments that were left out. |
+| Carry whole orphans again | Impossible once a fresh batch has committed, since a batch names its parent. |
+| **Every node fetches them by hash, in order** | Chosen. Each payment travels twice. |
+
+None of the others was built. Holding every owed nonce would let live payments mix in at once, but costs about 400 MB for 2.4 million. A window of two batches costs 20 MB, and live payments wait until the window reaches the end. Most of them wait anyway, behind their senders' rolled-back nonces: before the holders returned, `fallback` committed about 400 of 3,000 a second.
+
+A lone holder can't send 386 MB to each of 150 nodes, so nodes serve what they have lately read, and each waits up to a second for its turn in a fan-out of four. That has run on seven nodes only.
+
