@@ -7,29 +7,39 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/keyfile"
-	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/keys"
 )
 
 type walletCommand struct {
-	New     walletNewCommand     `cmd:"" help:"Make a key file."`
-	Address walletAddressCommand `cmd:"" help:"Print a key file's address."`
-	Pay     walletPayCommand     `cmd:"" help:"Pay, and wait for a proven outcome."`
-	Balance walletBalanceCommand `cmd:"" help:"Show an account's final and committed balances."`
-	Receipt walletReceiptCommand `cmd:"" help:"Show a payment's proven outcome."`
-	History walletHistoryCommand `cmd:"" help:"List the payments to and from an account, newest first."`
+	New        walletNewCommand        `cmd:"" help:"Make a key file."`
+	Address    walletAddressCommand    `cmd:"" help:"Print a key file's address."`
+	Passphrase walletPassphraseCommand `cmd:"" help:"Set, change or remove a key file's passphrase."`
+	Pay        walletPayCommand        `cmd:"" help:"Pay, and wait for a proven outcome."`
+	Balance    walletBalanceCommand    `cmd:"" help:"Show an account's final and committed balances."`
+	Receipt    walletReceiptCommand    `cmd:"" help:"Show a payment's proven outcome."`
+	History    walletHistoryCommand    `cmd:"" help:"List the payments to and from an account, newest first."`
 }
 
 // walletFlags are those of every wallet command.
 type walletFlags struct {
-	Key  string `type:"path" default:"wallet.toml" env:"KESTREL_KEY" placeholder:"FILE" help:"The wallet's key file (default wallet.toml)."`
-	JSON bool   `help:"Print JSON."`
+	Key            string `type:"path" default:"wallet.toml" env:"KESTREL_KEY" placeholder:"FILE" help:"The wallet's key file (default wallet.toml)."`
+	PassphraseFile string `type:"path" env:"KESTREL_PASSPHRASE_FILE" placeholder:"FILE" help:"Read the key's passphrase from a file's first line, instead of asking."`
+	JSON           bool   `help:"Print JSON."`
 }
 
 func (f *walletFlags) key() (*keys.Private, error) {
-	key, err := keyfile.Read(f.Key)
+	if _, err := f.public(); err != nil {
+		return nil, err
+	}
+	return keyfile.Open(f.Key, func() (string, error) {
+		return readPassphrase(f.PassphraseFile, "--passphrase-file", "Passphrase: ")
+	})
+}
+
+func (f *walletFlags) public() (chain.Key, error) {
+	key, err := keyfile.Public(f.Key)
 	if errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("there is no key file %s; name one with --key, or make one with 'kestrel wallet new'", f.Key)
+		return key, fmt.Errorf("there is no key file %s; name one with --key, or make one with 'kestrel wallet new'", f.Key)
 	}
 	return key, err
 }
@@ -39,23 +49,20 @@ func (f *walletFlags) address(given *chain.Key) (chain.Key, error) {
 	if given != nil {
 		return *given, nil
 	}
-	key, err := f.key()
-	if err != nil {
-		return chain.Key{}, err
-	}
-	return key.Public(), nil
+	return f.public()
 }
 
-func (f *walletFlags) printAddress(key *keys.Private) error {
+func (f *walletFlags) printAddress(address chain.Key) error {
 	if f.JSON {
-		return printJSON(map[string]chain.Key{"address": key.Public()})
+		return printJSON(map[string]chain.Key{"address": address})
 	}
-	_, err := fmt.Println(key.Public())
+	_, err := fmt.Println(address)
 	return err
 }
 
 type walletNewCommand struct {
 	walletFlags
+	Passphrase bool    `help:"Ask for a passphrase, and encrypt the key with it. --passphrase-file does so without asking."`
 	TestWallet *uint32 `placeholder:"N" help:"Use the key of a devnet's funded wallet N, which anyone can derive."`
 }
 
@@ -63,6 +70,13 @@ func (c *walletNewCommand) Run() error {
 	key := keys.Generate()
 	if c.TestWallet != nil {
 		key = keys.TestWallet(keys.DevnetFamily, int(*c.TestWallet))
+	}
+	var passphrase string
+	if c.Passphrase || c.PassphraseFile != "" {
+		var err error
+		if passphrase, err = readNewPassphrase(c.PassphraseFile, "--passphrase-file"); err != nil {
+			return err
+		}
 	}
 	// Claiming the name first means that no key is ever overwritten, not even by a second run at once.
 	claim, err := os.OpenFile(c.Key, os.O_CREATE|os.O_EXCL, 0o600)
@@ -72,17 +86,21 @@ func (c *walletNewCommand) Run() error {
 		return err
 	}
 	claim.Close()
-	if err := home.WriteKey(c.Key, key); err != nil {
+	if err := writeWalletKey(c.Key, key, passphrase); err != nil {
 		return errors.Join(err, os.Remove(c.Key))
 	}
-	fmt.Fprintf(os.Stderr, "Wrote %s. Whoever reads it can spend the wallet's money, and nobody can without it.\n", c.Key)
-	return c.printAddress(key)
+	needs := "reads it"
+	if passphrase != "" {
+		needs = "has it and its passphrase"
+	}
+	fmt.Fprintf(os.Stderr, "Wrote %s. Whoever %s can spend the wallet's money, and nobody else can.\n", c.Key, needs)
+	return c.printAddress(key.Public())
 }
 
 type walletAddressCommand struct{ walletFlags }
 
 func (c *walletAddressCommand) Run() error {
-	key, err := c.key()
+	key, err := c.public()
 	if err != nil {
 		return err
 	}

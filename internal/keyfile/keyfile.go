@@ -13,31 +13,36 @@ import (
 )
 
 type keyFile struct {
-	Version int        `toml:"version"`
-	Public  chain.Key  `toml:"public" comment:"The identity that others see."`
-	Seed    chain.Hash `toml:"seed" comment:"The secret. Never run two processes with it."`
+	Version int         `toml:"version"`
+	Public  chain.Key   `toml:"public" comment:"The identity that others see."`
+	Seed    *chain.Hash `toml:"seed,omitempty" comment:"The secret. Never run two processes with it."`
+	Sealed  *seal       `toml:"sealed,omitempty"`
 }
 
 func (f *keyFile) Check(c *tomlfile.Checker) {
 	c.Version(f.Version)
-	c.That(keys.FromSeed(f.Seed).Public() == f.Public, "seed", "does not give the public key above it; the file is damaged")
+	if f.Sealed != nil {
+		c.That(f.Sealed.Scheme == sealScheme, "sealed.scheme", "is unknown; this program reads %s", sealScheme)
+		return
+	}
+	c.That(f.Seed != nil && keys.FromSeed(*f.Seed).Public() == f.Public, "seed", "does not give the public key above it; the file is damaged")
 }
 
 // Marshal returns the text to save at path.
 func Marshal(path string, key *keys.Private) ([]byte, error) {
-	return tomlfile.Marshal(path, &keyFile{Version: tomlfile.Version, Public: key.Public(), Seed: key.Seed()})
+	return tomlfile.Marshal(path, &keyFile{Version: tomlfile.Version, Public: key.Public(), Seed: new(chain.Hash(key.Seed()))})
 }
 
 // Read loads a private key, unless other users could have read it.
 func Read(path string) (*keys.Private, error) {
-	if err := checkPrivate(path); err != nil {
-		return nil, err
+	return Open(path, func() (string, error) { return "", ErrSealed })
+}
+
+func load(path string) (f keyFile, err error) {
+	if err = checkPrivate(path); err == nil {
+		err = tomlfile.Read(path, &f)
 	}
-	var f keyFile
-	if err := tomlfile.Read(path, &f); err != nil {
-		return nil, err
-	}
-	return keys.FromSeed(f.Seed), nil
+	return f, err
 }
 
 // ReadToken loads a token, unless other users could have read it.
