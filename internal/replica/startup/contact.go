@@ -68,11 +68,30 @@ func (m *Machine) stepContact(v *View) {
 	case !c.cutOff && !excused && set.IsQuorum(apart) && !m.inTouch(v, coming):
 		c.cutOff = true
 		m.cfg.Log.Warn("cut off: sending clients to other nodes", "silent_stake", apart-deaf, "deaf_stake", deaf, "total_stake", set.Total())
-	// Fewer than a quorum might all be as far behind as this node.
-	case c.cutOff && (excused || m.inTouch(v, set)) && m.within(v, levelWithin):
+	case c.cutOff && (excused || m.inTouch(v, set)) && m.level(v):
 		c.cutOff = false
 		m.cfg.Log.Info("no longer cut off", "fork", v.Fork, "height", v.Published)
 	}
+}
+
+// level reports that the node is near the chain's head. Only statuses that came
+// lately can show that, since the others may be from before the cut.
+func (m *Machine) level(v *View) bool {
+	limit := v.Published + levelWithin
+	var near, ahead chain.Stake
+	for _, member := range v.Set.Members() {
+		switch p := m.peers[member.Key]; {
+		case member.Key == m.cfg.Self || p == nil || p.statusAt <= m.contact.since():
+		case p.status.Fork > v.Fork || (p.status.Fork == v.Fork && p.status.Height > limit):
+			ahead += member.Stake
+		default:
+			near += member.Stake
+		}
+	}
+	own := v.Set.StakeOf(func(key chain.Key) bool { return key == m.cfg.Self })
+	// Fewer than a quorum might all be as far behind as this node, so they count only beside a new commit.
+	fewLinks := near > 0 && ahead == 0 && m.contact.certified > m.contact.since()
+	return v.Head.Height <= limit && (v.Set.IsQuorum(own+near) || fewLinks)
 }
 
 // reviewPeers tells the silent that they are not heard, and forgets those that have left.

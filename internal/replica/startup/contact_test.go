@@ -9,7 +9,10 @@ import (
 	"harbor.example/kestrel/internal/replica/signer"
 )
 
-var cutOff = State{Ready: true, Voting: true, CutOff: true}
+var (
+	cutOff    = State{Ready: true, Voting: true, CutOff: true}
+	heartbeat = wire.Message{Status: &wire.Status{Height: 10, Oldest: 1}}
+)
 
 func running(t *testing.T) *rig {
 	r := newRig(t, signer.Marks{})
@@ -27,9 +30,9 @@ func TestSilenceCutsOffOnlyWhenItIsAQuorums(t *testing.T) {
 	}
 	r.pass(1700*time.Millisecond, wire.Message{})
 	r.expect(cutOff)
-	r.pass(time.Second, wire.Message{}, 1)
+	r.pass(time.Second, heartbeat, 1)
 	r.expect(cutOff)
-	r.pass(lookEvery, wire.Message{}, 1, 2)
+	r.pass(lookEvery, heartbeat, 1, 2)
 	r.expect(voting)
 }
 
@@ -45,7 +48,20 @@ func TestCommitsExcuseSilenceButNotPeersThatHearNothing(t *testing.T) {
 	r.expect(voting)
 	commits(wire.Message{Unheard: true}, 1, 2)
 	r.expect(cutOff)
-	commits(wire.Message{}, 1, 2)
+	commits(heartbeat, 1, 2)
+	r.expect(voting)
+}
+
+func TestStatusesFromBeforeACutDoNotEndIt(t *testing.T) {
+	r := running(t)
+	r.pass(2*time.Second, wire.Message{})
+	r.pass(time.Second, wire.Message{}, 1, 2, 3) // shards or pings, say
+	r.expect(cutOff)
+	r.HeadCert = r.commitAt(10)
+	r.pass(lookEvery, wire.Message{Status: &wire.Status{Height: 15}}, 1)
+	r.expect(cutOff)
+	r.moveTo(15)
+	r.pass(lookEvery, wire.Message{}, 1)
 	r.expect(voting)
 }
 

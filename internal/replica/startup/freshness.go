@@ -23,7 +23,7 @@ type Freshness struct {
 	// No fork above oldFork had opened at the first head that agreed with the log, if fresh.
 	fresh   bool
 	oldFork chain.Fork
-	fault    error
+	fault   error
 }
 
 // NewFreshness watches a log that it only reads. The challenge must be new and unguessable.

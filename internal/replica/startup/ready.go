@@ -38,12 +38,8 @@ func (m *Machine) isReady(v *View) bool {
 	if m.cfg.BlockInterval < time.Second && v.Now.Sub(v.PublishedAt) < recentBatch {
 		return m.readiness.caughtUp
 	}
-	return m.readiness.caughtUp && m.within(v, readyWithin)
-}
-
-// within reports that neither the head nor any honest validator is known to be over so many blocks past the published one.
-func (m *Machine) within(v *View, blocks chain.Height) bool {
-	return v.Head.Height <= v.Published+blocks && !m.honestPeerAbove(v, v.Published+blocks)
+	limit := v.Published + readyWithin
+	return m.readiness.caughtUp && v.Head.Height <= limit && !m.honestPeerAbove(v, limit)
 }
 
 // honestPeerAbove reports that too much stake claims a higher block for all of it to be lying.

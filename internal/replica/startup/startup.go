@@ -111,7 +111,8 @@ type Machine struct {
 }
 
 type peer struct {
-	status wire.Status
+	status   wire.Status
+	statusAt chain.Time
 	// heard is when its last message came, and deaf when it last said that it hears nothing from this node.
 	heard, deaf chain.Time
 	// told is when it was last told the same.
@@ -162,7 +163,7 @@ func (m *Machine) Hear(now chain.Time, from chain.Key, message *wire.Message) {
 	p := m.peer(from)
 	p.heard = now
 	if message.Status != nil {
-		p.status = *message.Status
+		p.status, p.statusAt = *message.Status, now
 	}
 	if message.Unheard {
 		p.deaf = now
