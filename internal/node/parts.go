@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"io"
 	mathrand "math/rand/v2"
@@ -100,8 +99,7 @@ func (n *node) startReplica(ctx context.Context) error {
 		anchor: remote.NewClient(config.Anchor.URL, n.home.Key.Public())}
 	n.closers = append(n.closers, n.env.stop)
 
-	var challenge chain.Hash
-	_, _ = rand.Read(challenge[:]) // documented never to fail
+	challenge := newChallenge()
 	n.loop.replica, err = replica.Open(replica.Config{
 		Genesis: n.home.Genesis, Key: n.home.Key, Verifier: keys.Verifier{}, Challenge: challenge,
 		Relay: config.Anchor.Relay, SnapshotEvery: uint64(config.Storage.SnapshotEvery),

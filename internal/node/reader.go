@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -19,6 +20,8 @@ const (
 	lastRetry  = time.Second
 	// headPatience is how long the first request for a head may take.
 	headPatience = 10 * time.Second
+	// challengeEvery is the time between checks that the anchor still has its history.
+	challengeEvery = 10 * time.Second
 )
 
 // A reader brings the anchor's log to the replica.
@@ -49,8 +52,23 @@ func (r *reader) follow(ctx context.Context) {
 	}
 }
 
-// challenge gets the fresh head without which the replica signs nothing.
+// challenge gets the fresh head without which the replica signs nothing. It then
+// keeps asking, since an anchor that has lost entries shows that in no other way.
 func (r *reader) challenge(ctx context.Context, challenge chain.Hash) {
+	for ctx.Err() == nil {
+		r.deliverHead(ctx, challenge)
+		_ = wait.For(ctx, challengeEvery)
+		challenge = newChallenge()
+		_ = r.loop.call(ctx, func(rep *replica.Replica) { rep.ChallengeAnchor(challenge) })
+	}
+}
+
+func newChallenge() (challenge chain.Hash) {
+	_, _ = cryptorand.Read(challenge[:]) // documented never to fail
+	return challenge
+}
+
+func (r *reader) deliverHead(ctx context.Context, challenge chain.Hash) {
 	patience := headPatience
 	r.persist(ctx, "get a fresh head from the anchor", func() (refusal error) {
 		head, err := r.head(ctx, challenge, &patience)

@@ -63,7 +63,7 @@ mutate internal/replica/judge.go 'verdict := r.judgeCarry(block)' 'verdict := co
 random 'no receipt is revoked'
 
 echo "without sitting out after a lost signing record"
-mutate internal/replica/startup.go 'r.clear(r.head.Height + 2)' 'r.clear(0)'
+mutate internal/replica/startup/guard.go 'm.marks = m.marks.WithFloor(g.fork, g.bound)' 'g.bound = 0'
 directed TestWipedValidatorSitsOutTheHeightThatItVotedAt 'no double signing'
 
 echo "without the signer's sync"
