@@ -45,6 +45,12 @@ groups:
         annotations:
           summary: The epoch should have ended. The anchor is down, or this node can't reach it.
           runbook: docs/runbook.md#the-anchor-is-down
+      - alert: KestrelAnchorFault
+        expr: kestrel_warning{code="anchor_fault"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The anchor shows another history than the one that the node holds.
+          runbook: docs/runbook.md#the-anchor-is-down
       - alert: KestrelAnchorUnreachable
         expr: kestrel_warning{code="anchor_unreachable"} == 1
         for: 1m
@@ -133,6 +139,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node's signing record was missing or old, so it sits out for now.
+          runbook: docs/runbook.md#a-disk-was-lost
+      - alert: KestrelSignerFault
+        expr: kestrel_warning{code="signer_fault"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The signing record is another chain's or key's, or is ahead of the chain.
           runbook: docs/runbook.md#a-disk-was-lost
       - alert: KestrelDoubleSigning
         expr: kestrel_warning{code="double_signing"} == 1

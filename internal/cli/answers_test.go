@@ -52,6 +52,14 @@ func TestTwoChainsAreNeverMixed(t *testing.T) {
 		t.Errorf("the status of B is:\n%s", out)
 	}
 
+	a.Process(0).Kill()
+	b.Process(0).Kill()
+	signerA, signerB := filepath.Join(a.Manifest.Nodes[0].Home, home.SignerDir), filepath.Join(b.Manifest.Nodes[0].Home, home.SignerDir)
+	must.Pass(t, os.RemoveAll(signerB))
+	must.Pass(t, os.Rename(signerA, signerB))
+	must.Pass(t, b.Start(0))
+	s.eventually("status --check --devnet "+b.Dir, "The signing record is at fault")
+
 	config := filepath.Join(a.Manifest.Nodes[0].Home, home.ConfigFile)
 	replaceIn(t, config, strings.TrimPrefix(a.URLs[0], "http://"), strings.TrimPrefix(b.URLs[0], "http://"))
 	s.fails("status --check --home "+a.Manifest.Nodes[0].Home, "another node answers")

@@ -599,6 +599,8 @@ components:
         anchor_heard: {type: integer, format: int64, description: "When the anchor last answered this node, or else when it started."}
         entries_behind: {type: integer, description: How many more proofs and epochs of the anchor's log its peers have read.}
         last_failure: {type: integer, format: int64, description: "When a call last got 500, or 0."}
+        signer_fault: {type: string, description: "Why the signing record keeps the node from voting, if it does."}
+        anchor_fault: {type: string, description: "How the anchor's history differs from this node's, if it does."}
         index_damaged: {type: boolean}
         now: {$ref: "#/components/schemas/Millis"}
         ready: {type: boolean}

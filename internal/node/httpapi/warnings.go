@@ -84,7 +84,8 @@ func (o *Overview) judgeAnchoring(v verdict) {
 	v.warn(late, "deadline_near",
 		"A reset is coming %s, unless a proof anchors the waiting registrations first. It would roll back every block after %d.",
 		when, o.Checkpoint.Height)
-	v.warn(o.older(o.EpochEnds, anchorSilence), "anchor_silent",
+	v.warn(o.AnchorFault != "", "anchor_fault", "The node does not believe the anchor: %s.", o.AnchorFault)
+	v.warn(o.AnchorFault == "" && o.older(o.EpochEnds, anchorSilence), "anchor_silent",
 		"The anchor is down, or its news doesn't reach this node: epoch %d was due to end %s ago.", o.Epoch, o.since(o.EpochEnds))
 	v.warn(o.proofsStalled(), "not_anchoring",
 		"Nothing is becoming final: the last proof that this node knows of was accepted %s ago.", o.since(o.CheckpointTime))
@@ -124,6 +125,7 @@ func (o *Overview) judgeVoting(v verdict) {
 	v.warn(quorum && o.TotalStake-o.VotingStake > o.TotalStake/4, "quorum_at_risk",
 		"Only a stake of %d out of %d is voting. Blocks stop if more than %d of it fails.", o.VotingStake, o.TotalStake, o.VotingStake-quorumOf(o.TotalStake))
 	v.warn(o.Stake > 0 && !o.OwnVotesSeen, "not_voting", "The node is in the set with a stake of %d, and is not voting.", o.Stake)
+	v.warn(o.SignerFault != "", "signer_fault", "The signing record is at fault: %s.", o.SignerFault)
 	v.warn(o.NewEvidence, "double_signing",
 		"A validator has signed twice. Cases on record: %d. Once that is dealt with, run kestrel status --home DIR --acknowledge.", o.Evidence)
 }

@@ -49,6 +49,8 @@ func TestWarnings(t *testing.T) {
 		"sitting out, with evidence":      {func(o *Overview, _ voters) { o.Waiting, o.NewEvidence = "x", true }, "waiting double_signing"},
 		"an index that is behind":         {func(o *Overview, _ voters) { o.Ready = false }, "waiting!"},
 		"a full disk":                     {func(o *Overview, _ voters) { o.Disk.Paused = true }, "disk_low"},
+		"an anchor with a second history": {func(o *Overview, _ voters) { o.AnchorFault, o.EpochEnds = "x", now-7*second }, "anchor_fault"},
+		"another's signing record":        {func(o *Overview, _ voters) { o.SignerFault = "x" }, "signer_fault"},
 		"an old failure":                  {func(o *Overview, _ voters) { o.LastFailure = now - 600*second }, ""},
 	} {
 		o := Overview{Now: now, Node: chain.Key{1}, BlockInterval: second, HeadTime: now, CheckpointTime: now - 6*second, Status: replica.Status{
