@@ -8,5 +8,6 @@ const (
 	CodeBadProof        Code = "bad_proof"
 	CodeWrongFork       Code = "wrong_fork"
 	CodeProofsHeld      Code = "proofs_held"
+	CodeOtherHistory    Code = "other_history"
 	CodeAheadOfLog      Code = "ahead_of_log"
 )

@@ -28,7 +28,9 @@ func BenchmarkReadADayOfLog(b *testing.B) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must.Pass(b, err)
 	go func() {
-		_ = server.Serve(b.Context(), listener, world.Genesis, world.Anchor, "token", dir, slog.New(slog.DiscardHandler)) // a failure shows below
+		_ = server.Serve(b.Context(), listener, server.Config{
+			Genesis: world.Genesis, Key: world.Anchor, Token: "token", Dir: dir, Alone: true, Log: slog.New(slog.DiscardHandler),
+		}) // a failure shows below
 	}()
 	for b.Loop() {
 		url := listener.Addr().String()

@@ -42,6 +42,11 @@ func (l *Log) CheckFresh(head Head, held uint64) error {
 	return l.Agrees(head)
 }
 
+// Contradicts reports whether the anchor signed e in place of an entry of this log.
+func (l *Log) Contradicts(v chain.Verifier, e *Entry) bool {
+	return e.Index < l.Len() && e.Hash(l.chainID) != l.HashAt(e.Index+1) && e.Verify(l.chainID, l.genesis.Anchor, v) == nil
+}
+
 // Agrees checks that a head ends a prefix of this log. Each entry's hash covers
 // all before it, so one comparison is enough. ErrGap means: read on, and ask again.
 func (l *Log) Agrees(head Head) error {

@@ -61,12 +61,21 @@ func TestAnOutageEndsOnlyOneEpoch(t *testing.T) {
 	w.wantFork(0)
 }
 
-func TestClockSetBack(t *testing.T) {
+func TestAnEpochBegunOnAClockThatRanAheadKeepsItsLength(t *testing.T) {
 	w := newWorld(t, 4, 8)
 	w.now = w.now.Add(-time.Hour)
-	w.register(4, 100)
-	if entries := w.entries(); len(entries) != 2 || entries[1].Time != start {
-		t.Errorf("got %+v, want times that never fall", entries)
+	w.restart(w.disk.Clone())
+	for _, step := range []struct {
+		after time.Duration
+		epoch uint64
+	}{{epoch - time.Millisecond, 0}, {epoch, 1}} {
+		_, err := w.authority.Tick(w.now.Add(step.after))
+		if w.must(err); w.log.Epoch().Number != step.epoch {
+			t.Fatalf("%+v: in epoch %d", step, w.log.Epoch().Number)
+		}
+	}
+	if last := w.entries()[1]; last.Time != w.now.Add(epoch) || last.Epoch.Ends != w.now.Add(2*epoch) {
+		t.Errorf("got %+v, want it dated by the mended clock", last)
 	}
 }
 

@@ -8,9 +8,6 @@ import (
 // is, so that its writer can save them before anyone sees them.
 func (l *Log) Seal(key chain.Signer, now chain.Time, entries []Entry) {
 	index, prev := l.Len(), l.head
-	if index > 0 {
-		now = max(now, l.entries[index-1].Time)
-	}
 	for i := range entries {
 		e := &entries[i]
 		e.Index, e.Prev, e.Time = index+uint64(i), prev, now

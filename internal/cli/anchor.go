@@ -11,7 +11,8 @@ import (
 )
 
 type anchorCommand struct {
-	Home string `required:"" type:"path" placeholder:"DIR" help:"The anchor's folder, made by testnet or devnet."`
+	Home  string `required:"" type:"path" placeholder:"DIR" help:"The anchor's folder, made by testnet or devnet."`
+	Alone bool   `help:"Sign without the validators' word that the log is whole. Only for a chain whose validators are gone for good."`
 }
 
 func (c *anchorCommand) Run(ctx context.Context) error {
@@ -32,5 +33,8 @@ func (c *anchorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return server.Serve(ctx, listener, h.Genesis, h.Key, h.Token, data, h.Config.Log.Logger(os.Stderr))
+	return server.Serve(ctx, listener, server.Config{
+		Genesis: h.Genesis, Key: h.Key, Token: h.Token, RegistrationToken: h.RegistrationToken,
+		Dir: data, Alone: c.Alone, Log: h.Config.Log.Logger(os.Stderr),
+	})
 }

@@ -69,7 +69,9 @@ func (c *cluster) background(run func(context.Context) error) (stop func()) {
 func (c *cluster) startAnchor() {
 	listener := must.Get(net.Listen("tcp", c.plan.Anchor.Listen))
 	c.background(func(ctx context.Context) error {
-		return server.Serve(ctx, listener, c.plan.Genesis, c.plan.AnchorKey, c.plan.Token, disk.NewMemory(), slog.New(slog.DiscardHandler))
+		return server.Serve(ctx, listener, server.Config{
+			Genesis: c.plan.Genesis, Key: c.plan.AnchorKey, Token: c.plan.Token, Dir: disk.NewMemory(), Alone: true, Log: slog.New(slog.DiscardHandler),
+		})
 	})
 }
 

@@ -110,7 +110,7 @@ func (n *node) startReplica(ctx context.Context) error {
 		return err
 	}
 
-	anchor := &reader{anchor: n.env.anchor, loop: n.loop, log: n.log}
+	anchor := &reader{anchor: n.env.anchor, chainID: n.chainID, key: n.home.Key, loop: n.loop, log: n.log}
 	n.tasks.Go(func() error { anchor.follow(ctx); return nil })
 	n.tasks.Go(func() error { anchor.challenge(ctx, challenge); return nil })
 	n.tasks.Go(func() error { return explain("the receipt index failed", n.history.Run(ctx)) })

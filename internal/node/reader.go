@@ -4,10 +4,12 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/remote"
@@ -26,20 +28,27 @@ const (
 
 // A reader brings the anchor's log to the replica.
 type reader struct {
-	anchor *remote.Client
-	loop   *loop
-	log    *slog.Logger
+	anchor  *remote.Client
+	chainID chain.Hash
+	key     chain.Signer
+	loop    *loop
+	log     *slog.Logger
 }
 
 // follow hands over new entries until ctx ends.
 func (r *reader) follow(ctx context.Context) {
 	for ctx.Err() == nil {
 		r.persist(ctx, "read the anchor's log", func() (refusal error) {
-			var from uint64
-			if err := r.loop.call(ctx, func(rep *replica.Replica) { from = rep.Anchor().Len() }); err != nil {
+			var length uint64
+			var hash chain.Hash
+			if err := r.loop.call(ctx, func(rep *replica.Replica) { length, hash = rep.Anchor().Len(), rep.Anchor().Hash() }); err != nil {
 				return err
 			}
-			entries, err := r.anchor.Entries(ctx, from)
+			held := remote.Hold(r.chainID, r.key, length, hash)
+			entries, err := r.anchor.Follow(ctx, held)
+			if refusal, ok := errors.AsType[*api.Error](err); ok && length > 0 && (refusal.Code == api.CodeAheadOfLog || refusal.Code == api.CodeOtherHistory) {
+				return r.handBack(ctx, held, err)
+			}
 			if err != nil {
 				return err
 			}
@@ -52,8 +61,31 @@ func (r *reader) follow(ctx context.Context) {
 	}
 }
 
+// handBack gives an anchor that has lost entries the next page of them. To one
+// that has signed others it shows the proof of that, so that it can stop.
+func (r *reader) handBack(ctx context.Context, held remote.Holding, refusal error) error {
+	status, err := r.anchor.Status(ctx)
+	if err != nil {
+		return err
+	}
+	if status.ChainID != r.chainID {
+		return fmt.Errorf("anchor.url names the anchor of chain %s, and this node is on %s", status.ChainID, r.chainID)
+	}
+	var entries []anchor.Entry
+	if err := r.loop.call(ctx, func(rep *replica.Replica) {
+		entries = rep.Anchor().Entries(min(status.Entries, held.Len-1), remote.MaxPage)
+	}); err != nil {
+		return err
+	}
+	back, err := r.anchor.HandBack(ctx, held, entries)
+	if err == nil && back.Entries <= status.Entries {
+		return refusal
+	}
+	return err
+}
+
 // challenge gets the fresh head without which the replica signs nothing. It then
-// keeps asking, since an anchor that has lost entries shows that in no other way.
+// keeps asking, so that the replica learns of an anchor that has lost entries.
 func (r *reader) challenge(ctx context.Context, challenge chain.Hash) {
 	for ctx.Err() == nil {
 		r.deliverHead(ctx, challenge)

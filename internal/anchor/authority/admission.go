@@ -3,6 +3,7 @@ package authority
 import (
 	"errors"
 	"fmt"
+	"net"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
@@ -37,6 +38,8 @@ func (a *admissions) check(r *chain.Registration) error {
 	switch was := a.keys[r.Key]; {
 	case r.Nonce != was.NextNonce:
 		return fmt.Errorf("%w: got %d, and this key's next is %d", ErrNonce, r.Nonce, was.NextNonce)
+	case r.Stake > 0 && undialable(r.Address):
+		return fmt.Errorf("address %s is one to listen on, and nobody can dial it", r.Address)
 	case r.Stake == 0 && was.Stake == 0:
 		return fmt.Errorf("key %s has no stake, so it can't leave", r.Key)
 	case r.Stake == 0 && a.staked == 1:
@@ -45,6 +48,12 @@ func (a *admissions) check(r *chain.Registration) error {
 		return fmt.Errorf("%d keys have stake, which is the limit", a.staked)
 	}
 	return nil
+}
+
+func undialable(address string) bool {
+	host, _, _ := net.SplitHostPort(address) // an empty address has no host, and is allowed
+	ip := net.ParseIP(host)
+	return ip.IsUnspecified() || ip.IsMulticast() || ip.Equal(net.IPv4bcast)
 }
 
 func (a *admissions) admit(r *chain.Registration) {

@@ -32,11 +32,25 @@ type Authority struct {
 	verifier   chain.Verifier
 	store      *reclog.Log
 	admissions admissions
-	failure    error
+	// due is when the epoch ends: the log's Ends, unless the clock has been set since.
+	due     chain.Time
+	failure error
 }
 
-// Open loads the log from dir, or begins one.
+// Open is Load and a first Tick, for a caller that knows dir to hold all that was ever signed.
 func Open(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir, now chain.Time) (*Authority, error) {
+	a, err := Load(g, key, v, dir)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := a.Tick(now); err != nil {
+		return nil, errors.Join(err, a.Close())
+	}
+	return a, nil
+}
+
+// Load reads the log from dir, and signs nothing. The log may be an old copy: see RollCall.
+func Load(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir) (*Authority, error) {
 	if key.Public() != g.Anchor {
 		return nil, fmt.Errorf("key is %s, but genesis names the anchor %s", key.Public(), g.Anchor)
 	}
@@ -50,21 +64,39 @@ func Open(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir, no
 	if err != nil {
 		return nil, fmt.Errorf("open the anchor's log: %w", err)
 	}
-	if err := a.resume(saved, now); err != nil {
-		return nil, errors.Join(err, a.Close())
+	if _, err := a.extend(saved); err != nil {
+		return nil, errors.Join(fmt.Errorf("the saved log is damaged or of another chain: %w", err), a.Close())
 	}
 	return a, nil
 }
 
-func (a *Authority) resume(saved []anchor.Entry, now chain.Time) error {
-	if _, err := a.log.Extend(a.verifier, saved); err != nil {
-		return fmt.Errorf("the saved log is damaged or of another chain: %w", err)
+// extend folds entries that were signed before this start.
+func (a *Authority) extend(entries []anchor.Entry) (added []anchor.Entry, err error) {
+	added, err = a.log.Extend(a.verifier, entries)
+	for i := range added {
+		if e := &added[i]; e.Registration != nil {
+			a.admissions.admit(e.Registration)
+		} else if e.Epoch != nil {
+			a.due = e.Epoch.Ends
+		}
 	}
-	for seq := range a.log.Registrations() {
-		a.admissions.admit(new(a.log.Registration(seq)))
+	return added, err
+}
+
+// TakeBack saves entries that this anchor once signed and its disk lacks, and
+// counts them. It returns anchor.ErrDiverged if they are of another history.
+func (a *Authority) TakeBack(entries []anchor.Entry) (int, error) {
+	if a.failure != nil {
+		return 0, a.failure
 	}
-	_, err := a.Tick(now)
-	return err
+	if len(entries) > 0 && a.log.Contradicts(a.verifier, &entries[0]) {
+		return 0, fmt.Errorf("entry %d: %w", entries[0].Index, anchor.ErrDiverged)
+	}
+	added, err := a.extend(entries)
+	if err != nil {
+		return 0, err
+	}
+	return len(added), a.save(added)
 }
 
 // Close releases the log's files.
@@ -90,12 +122,17 @@ func (a *Authority) Tick(now chain.Time) (next chain.Time, err error) {
 	if a.failure != nil {
 		return 0, a.failure
 	}
-	if a.log.Len() == 0 || now >= a.log.Epoch().Ends {
-		epoch := anchor.Epoch{Number: a.log.Epochs(), Ends: now.Add(a.epoch)}
-		err = a.publish(now, anchor.Entry{Epoch: &epoch})
+	// An end more than an epoch away was worked out on a clock that ran ahead.
+	a.due = min(a.due, now.Add(a.epoch))
+	if a.log.Len() == 0 || now >= a.due {
+		a.due = now.Add(a.epoch)
+		err = a.publish(now, anchor.Entry{Epoch: &anchor.Epoch{Number: a.log.Epochs(), Ends: a.due}})
 	}
-	return a.log.Epoch().Ends, err
+	return a.due, err
 }
+
+// ClockSet says that the clock was moved by step, so that the epoch keeps its real length.
+func (a *Authority) ClockSet(step time.Duration) { a.due = a.due.Add(step) }
 
 // An Outcome is a registration's sequence number, or why it was refused.
 type Outcome struct {
@@ -178,6 +215,14 @@ func (a *Authority) publish(now chain.Time, entries ...anchor.Entry) error {
 		return nil
 	}
 	a.log.Seal(a.key, now, entries)
+	if err := a.save(entries); err != nil {
+		return err
+	}
+	a.log.Append(entries)
+	return nil
+}
+
+func (a *Authority) save(entries []anchor.Entry) error {
 	for i := range entries {
 		if _, err := a.store.Append(codec.Encode(&entries[i])); err != nil {
 			return a.fail(err)
@@ -186,7 +231,6 @@ func (a *Authority) publish(now chain.Time, entries ...anchor.Entry) error {
 	if err := a.store.Sync(); err != nil {
 		return a.fail(err)
 	}
-	a.log.Append(entries)
 	return nil
 }
 

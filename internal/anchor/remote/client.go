@@ -32,6 +32,9 @@ const (
 // A refusal comes back as a *api.Error. It checks no signature: pass entries
 // and heads to an anchor.Log.
 type Client struct {
+	// Dated, if set before the first call, is told the time by the anchor's clock at each answer, rounded down to a second.
+	Dated func(time.Time)
+
 	url    string
 	reader chain.Key
 	http   *http.Client
@@ -70,8 +73,11 @@ func (c *Client) AllEntries(ctx context.Context) (all []anchor.Entry, err error)
 }
 
 func (c *Client) entries(ctx context.Context, from uint64, wait time.Duration) ([]anchor.Entry, error) {
+	return c.page(ctx, fmt.Sprintf("/v1/log?from=%d&wait=%s&reader=%s", from, wait, c.reader))
+}
+
+func (c *Client) page(ctx context.Context, path string) ([]anchor.Entry, error) {
 	var answer Page
-	path := fmt.Sprintf("/v1/log?from=%d&wait=%s&reader=%s", from, wait, c.reader)
 	err := c.do(ctx, call{path: path, timeout: 2 * pollWait, cbor: true}, &answer)
 	return answer.Entries, err
 }
@@ -122,9 +128,14 @@ func (c *Client) Registration(ctx context.Context, seq uint64) (record Record, e
 
 // NextNonce returns the nonce for a key's next registration.
 func (c *Client) NextNonce(ctx context.Context, key chain.Key) (uint64, error) {
-	var standing anchor.Standing
-	err := c.do(ctx, call{path: "/v1/keys/" + key.String()}, &standing)
+	standing, err := c.Standing(ctx, key)
 	return standing.NextNonce, err
+}
+
+// Standing returns where a key's registrations have left it.
+func (c *Client) Standing(ctx context.Context, key chain.Key) (standing anchor.Standing, err error) {
+	err = c.do(ctx, call{path: "/v1/keys/" + key.String()}, &standing)
+	return standing, err
 }
 
 // Status returns the anchor's summary of its log.
@@ -196,6 +207,9 @@ func (c *Client) exchange(request *http.Request, into any) error {
 		return err
 	}
 	defer response.Body.Close()
+	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil && c.Dated != nil {
+		c.Dated(date)
+	}
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
 	if err != nil {
 		return err

@@ -41,6 +41,8 @@ type Status struct {
 	// or 0 if nothing that is posted could raise it.
 	NextDeadline chain.Time `json:"next_deadline,omitempty"`
 	HoldProofs   bool       `json:"hold_proofs"`
+	// Waiting says why the anchor signs nothing yet. The rest may be out of date until it is empty.
+	Waiting string `json:"waiting,omitempty"`
 }
 
 // Checkpoint names the last anchored block.

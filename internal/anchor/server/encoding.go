@@ -23,18 +23,23 @@ var statusOf = map[api.Code]int{
 	api.CodeUnauthorized:    http.StatusUnauthorized,
 	api.CodeWrongNonce:      http.StatusConflict,
 	api.CodeWrongFork:       http.StatusConflict,
+	api.CodeOtherHistory:    http.StatusConflict,
 	api.CodeAheadOfLog:      http.StatusConflict,
 	api.CodeBadRegistration: http.StatusUnprocessableEntity,
 	api.CodeBadProof:        http.StatusUnprocessableEntity,
 	api.CodeProofsHeld:      http.StatusServiceUnavailable,
 }
 
-// writeError takes any error but a refusal to mean that the anchor is going down.
-func writeError(w http.ResponseWriter, err error) {
-	refusal, ok := errors.AsType[*api.Error](err)
-	if !ok {
-		refusal = api.Refuse(api.CodeNotReady, "%v", err)
+// refusalOf takes any error but a refusal to mean that the anchor is going down.
+func refusalOf(err error) *api.Error {
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		return refusal
 	}
+	return api.Refuse(api.CodeNotReady, "%v", err)
+}
+
+func writeError(w http.ResponseWriter, err error) {
+	refusal := refusalOf(err)
 	if refusal.Code == api.CodeUnauthorized {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	}

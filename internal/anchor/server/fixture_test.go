@@ -47,7 +47,9 @@ func serve(t testing.TB, c *anchortest.Chain, dir disk.Dir) *site {
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func() {
-		result <- server.Serve(ctx, listener, c.Genesis, c.Anchor, token, dir, slog.New(slog.DiscardHandler))
+		result <- server.Serve(ctx, listener, server.Config{
+			Genesis: c.Genesis, Key: c.Anchor, Token: token, Dir: dir, Alone: true, Log: slog.New(slog.DiscardHandler),
+		})
 	}()
 	s.wait = sync.OnceValue(func() error { return <-result })
 	s.stop = func() error { cancel(); return s.wait() }

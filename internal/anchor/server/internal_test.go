@@ -21,7 +21,6 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
-	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/disk"
@@ -34,11 +33,14 @@ import (
 var sameSource = intake.ClientOf(httptest.NewRequest(http.MethodGet, "/", nil))
 
 func openServer(t *testing.T, c *anchortest.Chain, v chain.Verifier) *server {
-	authority, err := authority.Open(c.Genesis, c.Anchor, v, disk.NewMemory(), chain.TimeOf(time.Now()))
+	s, err := newServer(Config{
+		Genesis: c.Genesis, Key: c.Anchor, Token: "t", Dir: disk.NewMemory(), Alone: true,
+		Log: slog.New(slog.DiscardHandler), verifier: v, wall: time.Now,
+	}, func(err error) { t.Error(err) })
 	if err != nil {
 		t.Fatal(err)
 	}
-	return newServer(c.Genesis, "t", newService(authority, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }))
+	return s
 }
 
 func (s *server) send(ctx context.Context, method, path, mediaType string, body []byte) *httptest.ResponseRecorder {

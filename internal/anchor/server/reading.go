@@ -18,11 +18,9 @@ import (
 const linger = 50 * time.Millisecond
 
 func (s *server) getLog(r *http.Request) (any, error) {
-	var reader chain.Key
 	var hold time.Duration
 	q := query{request: r}
-	from, limit := q.number("from", 0), min(q.number("limit", remote.MaxPage), remote.MaxPage)
-	q.hex("reader", &reader)
+	held, limit := readHolding(&q), min(q.number("limit", remote.MaxPage), remote.MaxPage)
 	q.parse("wait", func(text string) (err error) {
 		hold, err = remote.ParseDuration(text, remote.MaxWait)
 		return err
@@ -30,13 +28,14 @@ func (s *server) getLog(r *http.Request) (any, error) {
 	if q.err != nil {
 		return nil, q.err
 	}
+	if err := s.latest.Load().check(&held); err != nil {
+		return nil, err
+	}
+	s.answerRoll(&held)
 	for giveUp := time.Now().Add(hold); r.Context().Err() == nil; {
 		latest := s.latest.Load()
-		if from > uint64(len(latest.entries)) {
-			return nil, api.Refuse(api.CodeAheadOfLog, "asked for entry %d of a log of %d: is this another chain's anchor, or did it lose its disk?", from, len(latest.entries))
-		}
-		rest := latest.entries[from:]
-		visible, next := reveal(rest[:min(limit, uint64(len(rest)))], latest.faults.Lag[reader], time.Now())
+		rest := latest.entries[held.Len:]
+		visible, next := reveal(rest[:min(limit, uint64(len(rest)))], latest.faults.Lag[held.Reader], s.clock.now())
 		left := time.Until(giveUp)
 		if next <= 0 || left <= 0 {
 			return remote.Page{Entries: visible}, nil

@@ -3,6 +3,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -10,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -33,35 +35,51 @@ const (
 
 type server struct {
 	*service
-	genesis   *chain.Genesis
-	tokenHash [sha256.Size]byte
-	requests  *intake.Quota
-	registrar registrar
-	chainID   chain.Hash
+	genesis                  *chain.Genesis
+	token, registrationToken [sha256.Size]byte
+	metrics                  *metrics
+	handBacks                *intake.Quota
+	requests                 *intake.Quota
+	registrar                registrar
+	chainID                  chain.Hash
 
 	validators, public *proofDesk
 	seats              seats
 }
 
-// Serve runs the anchor on listener, with its log in dir. It returns nil when
-// ctx ends, and an error if the log can't be loaded or saved.
-func Serve(ctx context.Context, listener net.Listener, g *chain.Genesis, key chain.Signer, token string, dir disk.Dir, log *slog.Logger) error {
+// Config is what an anchor is built from.
+type Config struct {
+	Genesis *chain.Genesis
+	Key     chain.Signer
+	// Token allows every call. RegistrationToken, if there is one, allows only registering.
+	Token, RegistrationToken string
+	// Proxies are those whose X-Forwarded-For names the client.
+	Proxies intake.Proxies
+	// Dir holds the log.
+	Dir disk.Dir
+	// Alone skips the roll call, for a chain whose validators are gone. It is off because an
+	// old copy of the log would then become a second history: see journal/ordinary-mistakes.md.
+	Alone bool
+	Log   *slog.Logger
+
+	verifier chain.Verifier
+	wall     func() time.Time
+}
+
+// Serve runs the anchor on listener. It returns nil when ctx ends, and an error
+// if the log can't be loaded or saved, or turns out to be a second history.
+func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	defer listener.Close()
-	if token = strings.TrimSpace(token); token == "" {
-		return errors.New("the anchor's token is empty")
-	}
-	authority, err := authority.Open(g, key, keys.Verifier{}, dir, chain.TimeOf(time.Now()))
+	running, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	cfg.verifier, cfg.wall = keys.Verifier{}, time.Now
+	s, err := newServer(cfg, stop)
 	if err != nil {
 		return err
 	}
-	state := authority.Log()
-	log.Info("anchor is serving", "address", listener.Addr().String(), "epoch", state.Epoch().Number,
-		"fork", state.Fork(), "checkpoint", state.Checkpoint().Height)
-
-	running, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	s := newServer(g, token, newService(authority, log, stop))
-	web := &intake.Server{Connections: maxConnections, ReadTimeout: remote.TransferTimeout, Log: log}
+	log := cfg.Log
+	log.Info("anchor is serving", "address", listener.Addr().String(), "entries", s.authority.Log().Len())
+	web := &intake.Server{Connections: maxConnections, ReadTimeout: remote.TransferTimeout, Proxies: cfg.Proxies, Log: log}
 	var workers sync.WaitGroup
 	workers.Go(func() { stop(web.Serve(running, listener, s.routes())) })
 	workers.Go(func() { s.keepTime(running) })
@@ -73,13 +91,25 @@ func Serve(ctx context.Context, listener net.Listener, g *chain.Genesis, key cha
 	return errors.Join(err, s.close())
 }
 
-func newServer(g *chain.Genesis, token string, service *service) *server {
-	return &server{
-		service: service, genesis: g, chainID: g.ChainID(), tokenHash: sha256.Sum256([]byte(token)),
+func newServer(cfg Config, failed func(error)) (*server, error) {
+	if strings.TrimSpace(cfg.Token) == "" {
+		return nil, errors.New("the anchor's token is empty")
+	}
+	service, err := newService(cfg, failed)
+	if err != nil {
+		return nil, err
+	}
+	g := cfg.Genesis
+	s := &server{
+		service: service, genesis: g, chainID: g.ChainID(),
+		token: hashToken(cfg.Token), registrationToken: hashToken(cmp.Or(cfg.RegistrationToken, cfg.Token)),
+		handBacks:  intake.NewQuota(32*maxHandBackBytes, "bytes of entries being handed back"),
 		requests:   intake.NewQuota(maxRequests, "requests at once"),
 		validators: newProofDesk(g), public: newProofDesk(g),
 		seats: seats{taken: map[chain.Key]bool{}, barred: map[chain.Key]time.Time{}},
 	}
+	s.metrics = newMetrics(s)
+	return s, s.evenWaiting(func(*authority.Authority, chain.Time) error { return nil })
 }
 
 // A handler returns the answer to send, or why there is none.
@@ -93,12 +123,12 @@ func (s *server) routes() http.Handler {
 	}{
 		{http.MethodGet, "/v1/status", s.getStatus},
 		{http.MethodGet, "/v1/log", s.getLog},
-		{http.MethodGet, "/v1/head", s.getHead},
-		{http.MethodGet, "/v1/keys/{key}", s.getKey},
-		{http.MethodGet, "/v1/registrations/{seq}", s.getRegistration},
-		{http.MethodPost, "/v1/registrations", s.operatorOnly(s.postRegistrations)},
-		{http.MethodPost, "/v1/proofs", s.postProof},
-		{http.MethodPut, "/v1/faults", s.operatorOnly(s.putFaults)},
+		{http.MethodGet, "/v1/head", s.onceSigning(s.getHead)},
+		{http.MethodGet, "/v1/keys/{key}", s.onceSigning(s.getKey)},
+		{http.MethodGet, "/v1/registrations/{seq}", s.onceSigning(s.getRegistration)},
+		{http.MethodPost, "/v1/registrations", bearerOf("a token for registering", s.onceSigning(s.postRegistrations), s.registrationToken, s.token)},
+		{http.MethodPost, "/v1/proofs", s.onceSigning(s.postProof)},
+		{http.MethodPut, "/v1/faults", bearerOf("the anchor operator's token", s.putFaults, s.token)},
 	} {
 		mux.Handle(route.method+" "+route.path, s.answer(route.handle))
 		mux.HandleFunc(route.path, func(w http.ResponseWriter, r *http.Request) {
@@ -106,6 +136,8 @@ func (s *server) routes() http.Handler {
 			writeError(w, api.Refuse(api.CodeMethodNotAllowed, "%s takes %s, not %.20s", route.path, route.method, r.Method))
 		})
 	}
+	mux.Handle("POST /v1/log", s.answer(s.postLog))
+	s.routeHealth(mux)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		writeError(w, api.Refuse(api.CodeNotFound, "the anchor has no path %.80q; try /v1/status", r.URL.Path))
 	})
@@ -116,11 +148,15 @@ func (s *server) answer(handle handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		hold, err := s.requests.Take(intake.ClientOf(r), 1)
 		if err != nil {
+			s.date(w)
 			writeError(w, err)
 			return
 		}
 		defer hold.Release()
-		if value, err := handle(r); err != nil {
+		value, err := handle(r)
+		s.metrics.count(r.Pattern, err)
+		s.date(w)
+		if err != nil {
 			writeError(w, intake.Explain(w, r, err))
 		} else {
 			write(w, r.Header.Get("Accept") == remote.CBORType, value)
@@ -128,23 +164,34 @@ func (s *server) answer(handle handler) http.HandlerFunc {
 	}
 }
 
-// operatorOnly compares hashes, so that timing gives away not even the token's length.
-func (s *server) operatorOnly(handle handler) handler {
+// date gives the steady clock's time, since nodes check their own against it.
+func (s *server) date(w http.ResponseWriter) {
+	w.Header().Set("Date", s.clock.now().UTC().Format(http.TimeFormat))
+}
+
+func hashToken(token string) [sha256.Size]byte {
+	return sha256.Sum256([]byte(strings.TrimSpace(token)))
+}
+
+// bearerOf compares hashes, so that timing gives away not even a token's length.
+func bearerOf(name string, handle handler, tokens ...[sha256.Size]byte) handler {
 	return func(r *http.Request) (any, error) {
 		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-		given := sha256.Sum256([]byte(strings.TrimSpace(token)))
-		if subtle.ConstantTimeCompare(given[:], s.tokenHash[:]) != 1 || !strings.EqualFold(scheme, "Bearer") {
-			return nil, api.Refuse(api.CodeUnauthorized, "this call needs the anchor operator's token, as Authorization: Bearer <token>")
+		given := hashToken(token)
+		matches := func(want [sha256.Size]byte) bool { return subtle.ConstantTimeCompare(given[:], want[:]) == 1 }
+		if !slices.ContainsFunc(tokens, matches) || !strings.EqualFold(scheme, "Bearer") {
+			return nil, api.Refuse(api.CodeUnauthorized, "this call needs %s, as Authorization: Bearer <token>", name)
 		}
 		return handle(r)
 	}
 }
 
-func (s *server) getStatus(*http.Request) (any, error) {
-	var status remote.Status
-	err := s.with(func(a *authority.Authority, now chain.Time) error {
+func (s *server) getStatus(*http.Request) (any, error) { return s.status() }
+
+func (s *server) status() (status remote.Status, err error) {
+	err = s.evenWaiting(func(a *authority.Authority, now chain.Time) error {
 		status = describe(a.Log(), now)
-		status.Key, status.HoldProofs = s.genesis.Anchor, s.faults.HoldProofs
+		status.Key, status.HoldProofs, status.Waiting = s.genesis.Anchor, s.faults.HoldProofs, s.start.waiting(now)
 		return nil
 	})
 	return status, err

@@ -3,12 +3,14 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
@@ -24,10 +26,16 @@ var errStopping = errors.New("the anchor is stopping")
 type service struct {
 	log    *slog.Logger
 	latest atomic.Pointer[snapshot]
-	// failed stops the server when the log can't be saved.
+	// failed stops the server when the log can't be saved, or is not the chain's.
 	failed func(error)
 
+	clock *steadyClock
+	// signing is closed once the roll call has ended and the chain has begun.
+	signing chan struct{}
+
 	mu        sync.Mutex
+	start     start
+	due       chain.Time
 	authority *authority.Authority
 	faults    *remote.Faults
 	closed    bool
@@ -36,42 +44,79 @@ type service struct {
 // A snapshot is what readers may see. It never changes.
 type snapshot struct {
 	entries []anchor.Entry
+	hash    chain.Hash
 	fork    chain.Fork
 	faults  *remote.Faults
 	// stale is closed when there is a newer snapshot.
 	stale chan struct{}
 }
 
-func newService(authority *authority.Authority, log *slog.Logger, failed func(error)) *service {
-	s := &service{log: log, failed: failed, authority: authority, faults: &remote.Faults{}}
+func newService(cfg Config, failed func(error)) (*service, error) {
+	a, err := authority.Load(cfg.Genesis, cfg.Key, cfg.verifier, cfg.Dir)
+	if err != nil {
+		return nil, fmt.Errorf("%w; if that can't be mended, move the data folder away and start again, and the validators will hand the log back", err)
+	}
+	roll, err := authority.NewRollCall(a.Log(), cfg.Dir)
+	if err != nil {
+		return nil, errors.Join(err, a.Close())
+	}
+	s := &service{
+		log: cfg.Log, failed: failed, clock: newSteadyClock(cfg.wall), signing: make(chan struct{}), authority: a, faults: &remote.Faults{},
+		start: start{roll: roll, alone: cfg.Alone, begins: cfg.Genesis.Time, listening: time.Now()},
+	}
 	s.latest.Store(s.snapshot())
-	return s
+	return s, nil
 }
 
-// with runs job under the lock. It reads the clock only once it holds the lock
-// and starts any epoch that is due, so no queue of requests delays a deadline.
-func (s *service) with(job func(a *authority.Authority, now chain.Time) error) error {
+// A job runs under the service's lock.
+type job func(a *authority.Authority, now chain.Time) error
+
+// with runs a job that may sign, or that must not answer from an old log.
+func (s *service) with(job job) error {
+	return s.evenWaiting(func(a *authority.Authority, now chain.Time) error {
+		if why := s.start.waiting(now); why != "" {
+			return api.Refuse(api.CodeNotReady, "the anchor is waiting for %s", why)
+		}
+		return job(a, now)
+	})
+}
+
+// evenWaiting reads the clock only once it holds the lock and starts any epoch
+// that is due, so no queue of requests delays a deadline.
+func (s *service) evenWaiting(job job) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed {
 		return errStopping
 	}
-	now := chain.TimeOf(time.Now())
-	_, err := s.authority.Tick(now)
+	if step := s.clock.settle(); step != 0 {
+		s.authority.ClockSet(step)
+		s.log.Warn("the clock was set; the epoch keeps its length", "by", step)
+	}
+	now := chain.TimeOf(s.clock.now())
+	err := s.tick(now)
 	if err == nil {
 		s.publish()
 		err = job(s.authority, now)
 		s.publish()
 	}
-	if errors.Is(err, authority.ErrStorage) {
+	if errors.Is(err, authority.ErrStorage) || errors.Is(err, errSecondHistory) {
 		s.failed(err)
 	}
 	return err
 }
 
+func (s *service) tick(now chain.Time) (err error) {
+	if err := s.endWaiting(now); err != nil || !s.start.over {
+		return err
+	}
+	s.due, err = s.authority.Tick(now)
+	return err
+}
+
 func (s *service) snapshot() *snapshot {
 	log := s.authority.Log()
-	return &snapshot{entries: log.Entries(0, math.MaxInt), fork: log.Fork(), faults: s.faults, stale: make(chan struct{})}
+	return &snapshot{entries: log.Entries(0, math.MaxInt), hash: log.Hash(), fork: log.Fork(), faults: s.faults, stale: make(chan struct{})}
 }
 
 func (s *service) publish() {
@@ -81,7 +126,7 @@ func (s *service) publish() {
 	}
 	s.latest.Store(s.snapshot())
 	close(old.stale)
-	if log.Fork() != old.fork {
+	if log.Fork() != old.fork && s.start.over {
 		s.log.Warn("a registration missed its deadline", "required_fork", log.Fork(),
 			"checkpoint", log.Checkpoint().Height, "overdue", log.Required()-log.Checkpoint().Cursor)
 	}
@@ -90,20 +135,24 @@ func (s *service) publish() {
 // keepTime starts each epoch when it is due, until ctx ends.
 func (s *service) keepTime(ctx context.Context) {
 	for ctx.Err() == nil {
-		var left time.Duration
-		if err := s.with(func(a *authority.Authority, _ chain.Time) error {
-			left = time.Until(time.UnixMilli(int64(a.Log().Epoch().Ends)))
+		left := startPoll
+		if err := s.evenWaiting(func(_ *authority.Authority, now chain.Time) error {
+			if s.start.over {
+				left = s.due.Sub(now)
+			} else {
+				s.sayWhyWaiting(now)
+			}
 			return nil
 		}); err != nil {
 			return
 		}
-		// Epochs follow the wall clock, which can be set while a timer runs.
+		// Waking each second shows how long the wall clock has stayed where it is.
 		_ = wait.For(ctx, min(left, time.Second))
 	}
 }
 
 func (s *service) setFaults(faults *remote.Faults) error {
-	return s.with(func(*authority.Authority, chain.Time) error {
+	return s.evenWaiting(func(*authority.Authority, chain.Time) error {
 		s.faults = faults
 		s.log.Info("simulated faults replaced", "hold_proofs", faults.HoldProofs, "lagged_readers", len(faults.Lag))
 		return nil

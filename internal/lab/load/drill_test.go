@@ -23,7 +23,9 @@ func TestADrillMissesOneDeadlineAndLetsProofsFlowAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	go func() {
-		_ = server.Serve(t.Context(), listener, loadtest.Genesis, loadtest.AnchorKey, "secret", disk.NewMemory(), slog.New(slog.DiscardHandler))
+		_ = server.Serve(t.Context(), listener, server.Config{
+			Genesis: loadtest.Genesis, Key: loadtest.AnchorKey, Token: "secret", Dir: disk.NewMemory(), Alone: true, Log: slog.New(slog.DiscardHandler),
+		})
 	}()
 	config := smallLoad(loadtest.Start(t, 2))
 	config.Anchor, config.Plan.Phases[0].For = "http://"+listener.Addr().String(), 0

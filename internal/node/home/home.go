@@ -3,6 +3,7 @@
 package home
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/tomlfile"
 	"harbor.example/kestrel/internal/genesis"
@@ -22,13 +24,14 @@ import (
 
 // The names inside a home. A running process writes only under the last two.
 const (
-	KeyFile      = "key.toml"
-	TokenFile    = "token"
-	ConfigFile   = "config.toml"
-	GenesisFile  = "genesis.toml"
-	AccountsFile = "accounts.csv"
-	DataDir      = "data"
-	SignerDir    = "signer"
+	KeyFile               = "key.toml"
+	TokenFile             = "token"
+	RegistrationTokenFile = "registration-token"
+	ConfigFile            = "config.toml"
+	GenesisFile           = "genesis.toml"
+	AccountsFile          = "accounts.csv"
+	DataDir               = "data"
+	SignerDir             = "signer"
 )
 
 // A Home is what a node's folder and the anchor's have in common.
@@ -50,6 +53,8 @@ type Anchor struct {
 	Config AnchorConfig
 	// Token lets its bearer register validators and set faults.
 	Token string
+	// RegistrationToken is for joiners, and allows only registering. A home may have none.
+	RegistrationToken string
 }
 
 // CreateNode makes a home for a key that has never signed.
@@ -73,7 +78,16 @@ func CreateAnchor(dir string, key *keys.Private, config AnchorConfig, genesis *c
 	if err := prepare(dir, &config, genesis); err != nil {
 		return err
 	}
-	if err := disk.WriteFile(filepath.Join(dir, TokenFile), 0o600, disk.Bytes([]byte(token+"\n"))); err != nil {
+	for name, secret := range map[string]string{TokenFile: token, RegistrationTokenFile: rand.Text()} {
+		if err := disk.WriteFile(filepath.Join(dir, name), 0o600, disk.Bytes([]byte(secret+"\n"))); err != nil {
+			return err
+		}
+	}
+	data, err := disk.OS(filepath.Join(dir, DataDir))
+	if err != nil {
+		return err
+	}
+	if err := authority.MarkUnused(data); err != nil {
 		return err
 	}
 	return WriteKey(filepath.Join(dir, KeyFile), key)
@@ -109,8 +123,13 @@ func LoadNode(dir string) (*Node, error) {
 func LoadAnchor(dir string) (a *Anchor, err error) {
 	a = &Anchor{Config: DefaultAnchorConfig()}
 	a.Config.Version = 0
-	if a.Token, err = keyfile.ReadToken(filepath.Join(dir, TokenFile)); err != nil {
+	if a.Token, err = keyfile.ReadToken(filepath.Join(dir, TokenFile)); errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("%s is not an anchor's home: %w", dir, err)
+	} else if err != nil {
+		return nil, err
+	}
+	if a.RegistrationToken, err = keyfile.ReadToken(filepath.Join(dir, RegistrationTokenFile)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
 	}
 	if err := a.load(dir, &a.Config); err != nil {
 		return nil, err

@@ -1,0 +1,51 @@
+package remote
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+)
+
+// A Holding is a node's signed word that its copy of the log has Len entries, the last with this Hash.
+type Holding struct {
+	Reader    chain.Key
+	Len       uint64
+	Hash      chain.Hash
+	Signature chain.Signature
+}
+
+// Hold signs for a copy of the log.
+func Hold(chainID chain.Hash, reader chain.Signer, length uint64, hash chain.Hash) Holding {
+	h := Holding{Reader: reader.Public(), Len: length, Hash: hash}
+	h.Signature = reader.Sign(h.Claim(chainID).Digest)
+	return h
+}
+
+// Claim returns what the reader signed.
+func (h *Holding) Claim(chainID chain.Hash) chain.Claim {
+	return chain.Claim{Key: h.Reader, Signature: h.Signature, Digest: chain.Digest("kestrel/reader/v1", []chain.Hash{chainID, h.Hash}, h.Len)}
+}
+
+func (h *Holding) path() string {
+	return fmt.Sprintf("/v1/log?from=%d&after=%s&reader=%s&signature=%x", h.Len, h.Hash, h.Reader, h.Signature)
+}
+
+// Follow is Entries for a node. It also answers the roll call of an anchor that has just started.
+func (c *Client) Follow(ctx context.Context, h Holding) ([]anchor.Entry, error) {
+	return c.page(ctx, h.path()+"&wait="+pollWait.String())
+}
+
+// HandBack gives the anchor up to MaxPage of its own entries, after it has refused a Holding.
+func (c *Client) HandBack(ctx context.Context, h Holding, entries []anchor.Entry) (back HandedBack, err error) {
+	err = c.do(ctx, call{method: http.MethodPost, path: h.path(), body: Page{Entries: entries}, cbor: true}, &back)
+	return back, err
+}
+
+// HandedBack answers POST /v1/log.
+type HandedBack struct {
+	// Entries is the length of the anchor's log now.
+	Entries uint64 `json:"entries"`
+}

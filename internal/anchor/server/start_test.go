@@ -1,0 +1,243 @@
+package server
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/anchortest"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/base/reclog"
+	"harbor.example/kestrel/keys"
+)
+
+const testEpoch = 10 * time.Second
+
+// A restart is an anchor that has just started on a fake clock, and the log that its four validators hold.
+type restart struct {
+	*testing.T
+	*anchortest.Chain
+	*server
+	held    *anchor.Log
+	wallOff atomic.Int64
+	stopped error
+}
+
+// lived returns a log with two proofs, and copies of its disk from before the second and after it.
+func lived(c *anchortest.Chain) (log *anchor.Log, old, whole *disk.Memory) {
+	whole, now := disk.NewMemory(), chain.TimeOf(time.Now())
+	a := must.Get(authority.Open(c.Genesis, c.Anchor, keys.Verifier{}, whole, now))
+	log = a.Log()
+	must.Do(a.Prove(now, c.Run(log, log.Checkpoint(), 0, 1)))
+	old = whole.Clone()
+	must.Get(a.Register(now, c.Registration(0, 100, 0)))
+	must.Do(a.Prove(now, c.Run(log, log.Checkpoint(), 1, 1)))
+	return log, old, whole
+}
+
+func startOn(t *testing.T, c *anchortest.Chain, dir disk.Dir, held *anchor.Log) *restart {
+	r := &restart{T: t, Chain: c, held: held}
+	r.server = must.Get(newServer(Config{
+		Genesis: c.Genesis, Key: c.Anchor, Token: "t", RegistrationToken: "joiner", Dir: dir, Log: slog.New(slog.DiscardHandler),
+		verifier: keys.Verifier{}, wall: func() time.Time { return time.Now().Add(time.Duration(r.wallOff.Load())) },
+	}, func(err error) { r.stopped = err }))
+	go r.keepTime(t.Context())
+	return r
+}
+
+// show reads the log as validator i, or hands entries back.
+func (r *restart) show(i int, entries ...anchor.Entry) int {
+	h := remote.Hold(r.ID, r.Key(i), r.held.Len(), r.held.Hash())
+	path := fmt.Sprintf("/v1/log?from=%d&after=%s&reader=%s&signature=%x", h.Len, h.Hash, h.Reader, h.Signature)
+	if entries == nil {
+		return r.get(path).Code
+	}
+	return r.send(r.Context(), http.MethodPost, path, remote.CBORType, codec.Encode(remote.Page{Entries: entries})).Code
+}
+
+func (r *restart) get(path string) *httptest.ResponseRecorder {
+	return r.send(r.Context(), http.MethodGet, path, "", nil)
+}
+
+func (r *restart) signsAfter(wait time.Duration, want bool) {
+	r.Helper()
+	time.Sleep(wait)
+	synctest.Wait()
+	if ready := r.get("/readyz").Code == http.StatusOK; ready != want || r.isSigning() != want {
+		r.Fatalf("ready is %v, want %v", ready, want)
+	}
+}
+
+func TestAnAnchorThatLostEntriesGetsThemBackBeforeItSigns(t *testing.T) {
+	for name, spoil := range map[string]func(old *disk.Memory) *disk.Memory{
+		"an old backup": func(old *disk.Memory) *disk.Memory { return old },
+		"no data":       func(*disk.Memory) *disk.Memory { return disk.NewMemory() },
+		"cut to 20 bytes": func(old *disk.Memory) *disk.Memory {
+			must.Do(must.Get(old.Open(reclog.FileName("anchor", 1))).Truncate(20))
+			return old
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := anchortest.New(4, 8, testEpoch)
+				held, old, _ := lived(c)
+				dir := spoil(old)
+				r := startOn(t, c, dir, held)
+				length := len(r.latest.Load().entries)
+				r.signsAfter(time.Minute, false)
+				if head := r.get("/v1/head?challenge=" + c.ID.String()); head.Code != http.StatusServiceUnavailable || len(r.latest.Load().entries) != length {
+					t.Fatalf("it signed: %s", head.Body)
+				}
+				if ahead, back := r.show(0), r.show(0, held.Entries(uint64(length), remote.MaxPage)...); ahead != http.StatusConflict || back != http.StatusOK {
+					t.Fatalf("got %d and %d", ahead, back)
+				}
+				for i := range 4 {
+					r.show(i)
+				}
+				r.signsAfter(0, true)
+				saved := must.Get(authority.Load(c.Genesis, c.Anchor, keys.Verifier{}, dir.Clone()))
+				if _, err := held.Extend(keys.Verifier{}, saved.Log().Entries(0, remote.MaxPage)); err != nil || held.Hash() != saved.Log().Hash() || held.Epoch().Number != 1 {
+					t.Errorf("the saved log does not go on from the validators': %v", err)
+				}
+				if _, err := r.authority.Register(held.Epoch().Ends-1, c.Registration(0, 100, 0)); !errors.Is(err, authority.ErrNonce) {
+					t.Errorf("replaying a registration that was handed back gave %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestTheRollCallWaitsLongerForLessStake(t *testing.T) {
+	for present, wait := range map[int]time.Duration{3: 3 * time.Second, 2: 15 * time.Second, 1: time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			c := anchortest.New(4, 8, testEpoch)
+			held, _, whole := lived(c)
+			r := startOn(t, c, whole, held)
+			for i := range 4 {
+				if i < present {
+					r.show(i)
+				}
+				r.show(10 + i) // an outsider
+				r.get(fmt.Sprintf("/v1/log?from=%d&after=%s&reader=%s", held.Len(), held.Hash(), c.Key(i).Public()))
+			}
+			r.signsAfter(wait-startPoll, false)
+			r.signsAfter(startPoll, present > 1)
+		})
+	}
+}
+
+func TestASecondHistoryStopsTheAnchor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := anchortest.New(4, 8, testEpoch)
+		held, _, _ := lived(c)
+		time.Sleep(time.Second)
+		fresh := disk.NewMemory()
+		must.Do(authority.MarkUnused(fresh))
+		r := startOn(t, c, fresh, held)
+		r.signsAfter(time.Minute, true)
+		last := held.Entries(held.Len()-1, 1)[0]
+		forged := last
+		forged.Time++
+		if read, lie := r.show(0), r.show(0, forged); read != http.StatusConflict || lie != http.StatusBadRequest {
+			t.Fatalf("got %d and %d", read, lie)
+		}
+		for _, i := range []int{0, 0, 10, 11} {
+			if code := r.show(i, last); code != http.StatusConflict || r.stopped != nil {
+				t.Fatalf("a quarter of the stake got %d, and stopped the anchor with %v", code, r.stopped)
+			}
+		}
+		if r.show(1, last); !errors.Is(r.stopped, errSecondHistory) {
+			t.Errorf("half the stake stopped it with %v", r.stopped)
+		}
+		if slices.Contains(must.Get(fresh.List()), "unused") {
+			t.Error("the folder is still marked as unused")
+		}
+	})
+}
+
+// begun starts the anchor of a new chain.
+func begun(t *testing.T, c *anchortest.Chain) *restart {
+	r := startOn(t, c, disk.NewMemory(), anchor.NewLog(c.Genesis))
+	for i := range 4 {
+		r.show(i)
+	}
+	return r
+}
+
+func TestTheChainBeginsAtItsGenesisTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := anchortest.New(4, 8, testEpoch)
+		c.Genesis.Time = chain.TimeOf(time.Now().Add(2 * time.Minute))
+		c.ID = c.Genesis.ChainID()
+		r := begun(t, c)
+		r.signsAfter(2*time.Minute-startPoll, false)
+		if answer := r.get("/readyz").Body.String(); !strings.Contains(answer, "genesis time") {
+			t.Errorf("got %s", answer)
+		}
+		r.signsAfter(startPoll, true)
+	})
+}
+
+func TestEpochsKeepTheirLengthWhenTheClockIsSet(t *testing.T) {
+	for _, wrongFor := range []time.Duration{2 * time.Second, 2 * settleTime} {
+		synctest.Test(t, func(t *testing.T) {
+			r, began := begun(t, anchortest.New(4, 8, testEpoch)), time.Now()
+			time.AfterFunc(testEpoch-time.Second, func() { r.wallOff.Store(int64(time.Hour)) })
+			time.AfterFunc(testEpoch-time.Second+wrongFor, func() { r.wallOff.Store(0) })
+			followed := false
+			for epoch := 1; epoch < 25; epoch++ {
+				r.get(fmt.Sprintf("/v1/log?from=%d&wait=1m", epoch))
+				if got := time.Since(began); got != time.Duration(epoch)*testEpoch {
+					t.Fatalf("epoch %d began after %s", epoch, got)
+				}
+				followed = followed || r.latest.Load().entries[epoch].Time != chain.TimeOf(time.Now())
+			}
+			if followed != (wrongFor > settleTime) || r.clock.lead() != 0 {
+				t.Errorf("wrong for %s: followed is %v, and it ends %s off", wrongFor, followed, r.clock.lead())
+			}
+		})
+	}
+}
+
+func TestAJoinersTokenOnlyRegisters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := begun(t, anchortest.New(4, 8, testEpoch))
+		as := func(method, path string, body any) int {
+			request := httptest.NewRequest(method, path, bytes.NewReader(must.Get(json.Marshal(body))))
+			request.Header.Set("Authorization", "Bearer joiner")
+			answer := httptest.NewRecorder()
+			r.routes().ServeHTTP(answer, request)
+			return answer.Code
+		}
+		if hold, join := as("PUT", "/v1/faults", remote.Faults{HoldProofs: true}), as("POST", "/v1/registrations", r.Registration(4, 1, 0)); hold != 401 || join != 200 {
+			t.Errorf("holding proofs got %d, and registering %d", hold, join)
+		}
+		for _, address := range []string{"0.0.0.0:7201", "[::]:7201"} {
+			wild := chain.Registration{Stake: 1, Address: address}
+			if wild.Sign(r.ID, r.Key(5)); as("POST", "/v1/registrations", wild) != http.StatusUnprocessableEntity {
+				t.Errorf("%s was taken", address)
+			}
+		}
+		for _, line := range []string{"kestrel_anchor_ready 1", "kestrel_anchor_unanchored_registrations 1", `code="unauthorized",route="PUT /v1/faults"} 1`} {
+			if !strings.Contains(r.get("/metrics").Body.String(), line) || r.get("/healthz").Code != http.StatusOK {
+				t.Errorf("the metrics lack %s", line)
+			}
+		}
+	})
+}
