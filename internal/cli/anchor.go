@@ -16,6 +16,7 @@ type anchorCommand struct {
 }
 
 func (c *anchorCommand) Run(ctx context.Context) error {
+	outliveReaders()
 	h, err := home.LoadAnchor(c.Home)
 	if err != nil {
 		return err

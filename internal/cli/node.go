@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"os/signal"
+	"syscall"
 
 	"harbor.example/kestrel/internal/node"
 	"harbor.example/kestrel/internal/node/home"
@@ -12,9 +14,13 @@ type nodeCommand struct {
 }
 
 func (c *nodeCommand) Run(ctx context.Context) error {
+	outliveReaders()
 	h, err := home.LoadNode(c.Home)
 	if err != nil {
 		return err
 	}
 	return node.Run(ctx, h)
 }
+
+// outliveReaders keeps a server up when its terminal closes or whatever reads its log dies.
+func outliveReaders() { signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE) }

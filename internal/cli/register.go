@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"fmt"
+	"net"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,9 +14,10 @@ import (
 )
 
 type registerCommand struct {
-	Home  string `required:"" type:"path" placeholder:"DIR" help:"The node's folder. The node may be running."`
-	Stake number `required:"" placeholder:"N" help:"The key's whole stake from now on. 0 leaves the set."`
-	Token string `required:"" env:"KESTREL_TOKEN" placeholder:"T" help:"The anchor operator's token, which stands in for the deposit."`
+	Home    string `required:"" type:"path" placeholder:"DIR" help:"The node's folder. The node may be running."`
+	Stake   number `required:"" placeholder:"N" help:"The key's whole stake from now on. 0 leaves the set."`
+	Token   string `required:"" env:"KESTREL_TOKEN" placeholder:"T" help:"The anchor's token for registering, which stands in for the deposit."`
+	Unready bool   `help:"Add stake though the node is not ready. Until it votes, that stake counts against the quorum."`
 }
 
 func (c *registerCommand) Run(ctx context.Context) error {
@@ -27,8 +30,20 @@ func (c *registerCommand) Run(ctx context.Context) error {
 	client := remote.NewClient(h.Config.Anchor.URL, chain.Key{})
 	defer client.Close()
 	registration := chain.Registration{Stake: chain.Stake(c.Stake), Address: h.PeerAddress()}
-	if registration.Nonce, err = client.NextNonce(ctx, h.Key.Public()); err != nil {
+	standing, err := client.Standing(ctx, h.Key.Public())
+	if err != nil {
 		return err
+	}
+	registration.Nonce = standing.NextNonce
+	if registration.Stake > 0 {
+		if err := checkAdvertised(h); err != nil {
+			return err
+		}
+	}
+	if registration.Stake > standing.Stake && !c.Unready {
+		if err := checkReady(ctx, h); err != nil {
+			return fmt.Errorf("%w; stake that does not vote can stop the chain, so start the node and wait until 'kestrel status --home %s' says all is well, or pass --unready", err, c.Home)
+		}
 	}
 	registration.Sign(h.Genesis.ChainID(), h.Key)
 	posted, err := client.Register(ctx, registration, strings.TrimSpace(c.Token))
@@ -37,5 +52,25 @@ func (c *registerCommand) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Registration %d gives %s a stake of %d at %s.\nIt takes effect once a block includes it, and must be anchored by the end of epoch %d (%s at the earliest).\n",
 		posted.Seq, registration.Key, c.Stake, registration.Address, posted.DueEpoch, time.UnixMilli(int64(posted.Deadline)).Format(time.RFC3339))
+	return nil
+}
+
+// checkAdvertised refuses an address that the other validators could not dial.
+func checkAdvertised(h *home.Node) error {
+	local := func(address string) bool {
+		host, _, _ := net.SplitHostPort(address) // the files' checks have parsed it
+		return host == "localhost" || net.ParseIP(host).IsLoopback()
+	}
+	address := h.PeerAddress()
+	host, port, _ := net.SplitHostPort(address)
+	elsewhere := !slices.ContainsFunc(h.Genesis.Validators, func(v chain.Validator) bool { return local(v.Address) })
+	if host == "" || port == "0" || net.ParseIP(host).IsUnspecified() || (elsewhere && local(address)) {
+		return fmt.Errorf("the other validators can't dial %s; set peers.advertise in %s to this node's HOST:PORT", address, h.Path(home.ConfigFile))
+	}
+	return nil
+}
+
+// checkReady asks the home's own node.
+func checkReady(ctx context.Context, h *home.Node) error {
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"harbor.example/kestrel/internal/base/tomlfile"
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
 )
@@ -85,6 +87,14 @@ func (c *testnetCommand) Run() error {
 
 func (c *testnetCommand) plan() (*testnet.Plan, error) {
 	hosts := words(c.Hosts)
+	for _, host := range append(words([]string{c.AnchorHost, c.Bind}), hosts...) {
+		if !tomlfile.IsHost(host) {
+			return nil, fmt.Errorf("%q is not a host's name or IP address; leave out any user, scheme, port or brackets", host)
+		}
+	}
+	if highest := int(max(c.APIPort, c.PeerPort)) + int(c.PerHost) - 1; highest > math.MaxUint16 {
+		return nil, fmt.Errorf("the ports would count up to %d, past the last one", highest)
+	}
 	count := len(hosts) * int(c.PerHost)
 	rules := testnet.Rules{
 		Seed: c.Seed, Wallets: c.Wallets, Family: c.Family, Epoch: c.Epoch, BlockInterval: c.BlockInterval,

@@ -1,27 +1,101 @@
 package node
 
 import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"harbor.example/kestrel/chain"
 )
 
-// A clock follows the wall clock, but never runs back or stands still, either of
-// which would freeze every timeout. If the wall clock is set back, it runs at
-// half speed until the two meet.
+const (
+	// maxLead is how far the clock may run ahead of a time that the anchor's clock has reached
+	// too. It is long enough for the replica to notice a sleep, and too short for voters to refuse a batch.
+	maxLead = 5 * time.Second
+	// maxSlowdown is the most that the clock makes up for by running slowly.
+	maxSlowdown = 10 * time.Second
+)
+
+// errClockAhead makes the node start afresh, since all its timeouts are set by the old time.
+var errClockAhead = errors.New("the clock was ahead")
+
+// A clock follows the wall clock, but goes forward only as far as the anchor's
+// bears out: a batch's time can never be taken back, so one that is dated ahead
+// makes payments expire until then. It never runs back or stands still, either
+// of which would freeze every timeout. It is safe for concurrent use.
 type clock struct {
-	began   time.Time
+	// read returns the wall clock, and the time that has really passed.
+	read func() (wall time.Time, elapsed time.Duration)
+
+	mu      sync.Mutex
 	elapsed time.Duration
-	nanos   int64
+	time    time.Time
+	// witnessed is the latest time that both clocks have reached, less the elapsed time then.
+	witnessed time.Time
 }
 
+func newClock() *clock {
+	began := time.Now()
+	return &clock{read: func() (time.Time, time.Duration) {
+		now := time.Now()
+		return now.Round(0), now.Sub(began)
+	}}
+}
+
+// witness takes the time by the anchor's clock. One that falls behind changes nothing.
+func (c *clock) witness(anchors time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wall, elapsed := c.read()
+	both := slices.MinFunc([]time.Time{wall, anchors}, time.Time.Compare).Add(-elapsed)
+	if both.After(c.witnessed) {
+		c.witnessed = both
+	}
+}
+
+// believed returns the wall clock, as far as it is borne out.
+func (c *clock) believed(wall time.Time, elapsed time.Duration) time.Time {
+	if limit := c.witnessed.Add(elapsed + maxLead); !c.witnessed.IsZero() && wall.After(limit) {
+		return limit
+	}
+	return wall
+}
+
+// now runs at half speed while it is ahead of what is believed.
 func (c *clock) now() chain.Time {
-	wall := time.Now()
-	return c.advance(wall.UnixNano(), wall.Sub(c.began))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wall, elapsed := c.read()
+	c.time, c.elapsed = c.time.Add((elapsed-c.elapsed)/2), elapsed
+	if believed := c.believed(wall, elapsed); believed.After(c.time) {
+		c.time = believed
+	}
+	return chain.TimeOf(c.time)
 }
 
-func (c *clock) advance(wallNanos int64, elapsed time.Duration) chain.Time {
-	c.nanos = max(wallNanos, c.nanos+int64(elapsed-c.elapsed)/2)
-	c.elapsed = elapsed
-	return chain.TimeOf(time.Unix(0, c.nanos))
+// check fails if the clock is too far ahead to go on with.
+func (c *clock) check() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if lead := c.time.Sub(c.believed(c.read())); lead > maxSlowdown {
+		return fmt.Errorf("%w by %s", errClockAhead, lead.Round(time.Second))
+	}
+	return nil
+}
+
+// rewind forgets the time, once nothing that has read it is running.
+func (c *clock) rewind() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.time = time.Time{}
+}
+
+// doubted returns how far the wall clock is ahead of what is believed.
+func (c *clock) doubted() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wall, elapsed := c.read()
+	return wall.Sub(c.believed(wall, elapsed))
 }

@@ -9,6 +9,7 @@ import (
 	"net/http/pprof"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/node/httpapi"
 )
@@ -35,7 +36,7 @@ func (n *node) listen(ctx context.Context) (err error) {
 	n.metrics.registry.MustRegister(refusals{web})
 	n.tasks.Go(func() error { return explain("serve the API", web.Serve(ctx, clients, n.front)) })
 	n.log.Info("node starting", "key", n.home.Key.Public(), "chain", n.chainID,
-		"peers", n.peers.Addr().String(), "api", "http://"+clients.Addr().String(), "anchor", config.Anchor.URL)
+		"peers", n.peers.Addr().String(), "api", "http://"+clients.Addr().String(), "anchor", api.Redact(config.Anchor.URL))
 	return nil
 }
 

@@ -18,7 +18,7 @@ type loop struct {
 	mesh    *mesh.Mesh
 	history *history.History
 	contact *httpapi.Contact
-	clock   clock
+	clock   *clock
 
 	// stepped is the wall time at which the last finished pass began, in Unix nanoseconds.
 	stepped atomic.Int64
@@ -50,6 +50,9 @@ func (l *loop) run(ctx context.Context) error {
 		l.runPosted()
 		l.mesh.Drain(receive)
 		now := l.clock.now()
+		if err := l.clock.check(); err != nil {
+			return err
+		}
 		wake, err := l.replica.Step(now)
 		if err != nil {
 			return err

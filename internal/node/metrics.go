@@ -66,6 +66,7 @@ func (n scrape) Collect(metrics chan<- prometheus.Metric) {
 	own, offered := n.pool.Len()
 	out.gauge("pool_own_payments", "Clients' payments that wait at this node.", float64(own))
 	out.gauge("pool_offered_payments", "Payments that peers forwarded to this node.", float64(offered))
+	out.gauge("clock_doubted_seconds", "How far the machine's clock is ahead of the time that the node goes by.", n.clock.doubted().Seconds())
 	out.counter("loop_passes", "Bursts of input that the replica has handled.", n.loop.passes.Load())
 	out.sample(prometheus.CounterValue, "loop_busy_seconds_total", "Time spent in the replica.", time.Duration(n.loop.busy.Load()).Seconds())
 	for i, name := range laneNames {

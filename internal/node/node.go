@@ -4,6 +4,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -27,6 +28,7 @@ import (
 type node struct {
 	home    *home.Node
 	chainID chain.Hash
+	clock   *clock
 	log     *slog.Logger
 	// tasks run until the first of them fails or the node is told to stop.
 	tasks   *errgroup.Group
@@ -46,8 +48,22 @@ type node struct {
 }
 
 // Run runs the node of a home until ctx ends, and then returns nil. Any error means that it had to stop.
-func Run(ctx context.Context, h *home.Node) error {
-	n := &node{home: h, chainID: h.Genesis.ChainID(), log: h.Config.Log.Logger(os.Stderr),
+func Run(ctx context.Context, h *home.Node) error { return runOn(ctx, h, newClock()) }
+
+func runOn(ctx context.Context, h *home.Node, clock *clock) error {
+	log := h.Config.Log.Logger(os.Stderr)
+	for {
+		err := runOnce(ctx, h, clock, log)
+		if !errors.Is(err, errClockAhead) {
+			return err
+		}
+		log.Warn("starting afresh on an earlier time; check this machine's clock and the anchor's", "cause", err)
+		clock.rewind()
+	}
+}
+
+func runOnce(ctx context.Context, h *home.Node, clock *clock, log *slog.Logger) error {
+	n := &node{home: h, chainID: h.Genesis.ChainID(), clock: clock, log: log,
 		loaded: make(chan struct{}), metrics: newMetricSet()}
 	tasks, running := errgroup.WithContext(ctx)
 	n.tasks = tasks
@@ -71,7 +87,7 @@ func Run(ctx context.Context, h *home.Node) error {
 
 func (n *node) start(ctx context.Context) error {
 	began := time.Now()
-	lock, err := n.home.Lock()
+	lock, err := n.home.Lock(n.home.Config.Storage.Accounts)
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 	"io"
 	mathrand "math/rand/v2"
 	"path/filepath"
-	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
@@ -68,7 +67,7 @@ func (n *node) openHistory() error {
 	}
 	n.history, err = history.Open(history.Config{
 		Genesis: n.home.Genesis, Books: n.books, Store: store, Dir: dir,
-		Session: mathrand.Uint64(), Now: func() chain.Time { return chain.TimeOf(time.Now()) },
+		Session: mathrand.Uint64(), Now: n.clock.now,
 	})
 	if err != nil {
 		return err
@@ -94,9 +93,10 @@ func (n *node) startReplica(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.loop = &loop{contact: httpapi.NewContact(), mesh: links, history: n.history, clock: clock{began: time.Now()}, woken: make(chan struct{}, 1)}
+	n.loop = &loop{contact: httpapi.NewContact(), mesh: links, history: n.history, clock: n.clock, woken: make(chan struct{}, 1)}
 	n.env = &env{Mesh: links, ctx: ctx, chainID: n.chainID, key: n.home.Key, loop: n.loop, extra: config.Peers.Extra, lanes: newLanes(),
 		anchor: remote.NewClient(config.Anchor.URL, n.home.Key.Public())}
+	n.env.anchor.Dated = n.clock.witness
 	n.closers = append(n.closers, n.env.stop)
 
 	challenge := newChallenge()

@@ -45,23 +45,6 @@ func TestWideLaneRunsPastSlowJobsAndStopDropsTheRest(t *testing.T) {
 	})
 }
 
-func TestClockNeverRunsBackOrStops(t *testing.T) {
-	var c clock
-	for _, step := range []struct{ wall, elapsed, want time.Duration }{
-		{100, 0, 100},
-		{101, 1, 101},
-		{99, 3, 102}, // set back by 4 s
-		{101, 5, 103},
-		{107, 11, 107}, // met again
-		{500, 12, 500}, // set forward, or woken from sleep
-	} {
-		got := c.advance(int64(step.wall*time.Second), step.elapsed*time.Second)
-		if got.Sub(0) != step.want*time.Second {
-			t.Fatalf("%+v: got %d ms", step, got)
-		}
-	}
-}
-
 func TestFrontWaitsForTheLoopAfterAPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		answer := func(status int) http.Handler {

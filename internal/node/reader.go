@@ -28,11 +28,12 @@ const (
 
 // A reader brings the anchor's log to the replica.
 type reader struct {
-	anchor  *remote.Client
-	chainID chain.Hash
-	key     chain.Signer
-	loop    *loop
-	log     *slog.Logger
+	anchor   *remote.Client
+	chainID  chain.Hash
+	key      chain.Signer
+	loop     *loop
+	log      *slog.Logger
+	doubting bool
 }
 
 // follow hands over new entries until ctx ends.
@@ -44,6 +45,7 @@ func (r *reader) follow(ctx context.Context) {
 			if err := r.loop.call(ctx, func(rep *replica.Replica) { length, hash = rep.Anchor().Len(), rep.Anchor().Hash() }); err != nil {
 				return err
 			}
+			r.doubtClock()
 			held := remote.Hold(r.chainID, r.key, length, hash)
 			entries, err := r.anchor.Follow(ctx, held)
 			if refusal, ok := errors.AsType[*api.Error](err); ok && length > 0 && (refusal.Code == api.CodeAheadOfLog || refusal.Code == api.CodeOtherHistory) {
@@ -59,6 +61,15 @@ func (r *reader) follow(ctx context.Context) {
 			return errors.Join(err, refusal)
 		})
 	}
+}
+
+// doubtClock logs once each time that the two clocks part.
+func (r *reader) doubtClock() {
+	lead := r.loop.clock.doubted()
+	if lead > 0 && !r.doubting {
+		r.log.Warn("this machine's clock is ahead of the anchor's, so the node goes by the anchor's", "by", (lead + maxLead).Round(time.Second))
+	}
+	r.doubting = lead > 0
 }
 
 // handBack gives an anchor that has lost entries the next page of them. To one

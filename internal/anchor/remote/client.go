@@ -169,7 +169,7 @@ func (c *Client) do(ctx context.Context, call call, into any) error {
 		err = c.exchange(request, into)
 	}
 	if err != nil {
-		return fmt.Errorf("anchor: %w", err)
+		return fmt.Errorf("anchor %s: %w", api.Redact(c.url), api.WithoutURL(err))
 	}
 	return nil
 }
@@ -219,7 +219,7 @@ func (c *Client) exchange(request *http.Request, into any) error {
 		if json.Unmarshal(body, &failure) == nil && failure.Error != nil {
 			return failure.Error
 		}
-		return errors.New(c.url + " answered " + response.Status)
+		return errors.New("it answered " + response.Status)
 	}
 	if response.Header.Get("Content-Type") == CBORType {
 		return codec.Decode(body, into)

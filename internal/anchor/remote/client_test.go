@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,4 +26,17 @@ func TestASilentTLSServerDoesNotKeepAConnection(t *testing.T) {
 			t.Errorf("the client never hung up: %v", err)
 		}
 	})
+}
+
+func TestErrorsHoldNoPartOfTheURLButItsHost(t *testing.T) {
+	gateway := httptest.NewServer(http.NotFoundHandler())
+	c := NewClient(strings.Replace(gateway.URL, "//", "//secret:secret@", 1)+"/secret", chain.Key{})
+	_, refused := c.Status(t.Context())
+	gateway.Close()
+	_, unreachable := c.Status(t.Context())
+	for _, err := range []error{refused, unreachable} {
+		if err == nil || strings.Contains(err.Error(), "secret") || !strings.Contains(err.Error(), gateway.URL) {
+			t.Errorf("got %v", err)
+		}
+	}
 }

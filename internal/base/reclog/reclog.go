@@ -160,10 +160,8 @@ func (l *Log) Append(parts ...[]byte) (ref Ref, err error) {
 		for _, part := range parts {
 			l.frame = append(l.frame, part...)
 		}
-		binary.BigEndian.PutUint32(l.frame, ref.Length)
-		binary.BigEndian.PutUint32(l.frame[4:], checksum(ref, l.frame[frameBytes:]))
 		l.last.size = ref.end()
-		_, err := l.last.file.WriteAt(l.frame, ref.Offset)
+		_, err := l.last.file.WriteAt(fillFrame(l.frame, ref), ref.Offset)
 		return err
 	})
 	return ref, err

@@ -46,6 +46,13 @@ func checksum(ref Ref, record []byte) uint32 {
 	return crc32.Update(place|1<<31, castagnoli, record)
 }
 
+// fillFrame writes the length and checksum before a record.
+func fillFrame(frame []byte, ref Ref) []byte {
+	binary.BigEndian.PutUint32(frame, ref.Length)
+	binary.BigEndian.PutUint32(frame[4:], checksum(ref, frame[frameBytes:]))
+	return frame
+}
+
 func (s *segment) writeHeader(mark int64) error {
 	header := binary.BigEndian.AppendUint32(append(make([]byte, 0, headerBytes), magic...), version)
 	header = binary.BigEndian.AppendUint32(header, s.number)
@@ -159,7 +166,16 @@ func (s *segment) loadLast(original bool, visit Visitor) error {
 	if original && s.size < s.mark {
 		return s.damaged("it has %d bytes but was synced with %d", s.size, s.mark)
 	}
-	end, short, err := s.scan(visit)
+	end, short, err := s.scan(func(ref Ref, record []byte) error {
+		// After a failed fsync the system may keep bytes in its cache that it will
+		// never write, and no later fsync says so. Writing them again makes it try.
+		if ref.end() > s.mark {
+			if _, err := s.file.WriteAt(fillFrame(append(make([]byte, frameBytes), record...), ref), ref.Offset); err != nil {
+				return err
+			}
+		}
+		return visit(ref, record)
+	})
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ func Plain(text []byte) []byte {
 // Decode reads the content of the file at path. It refuses unknown keys,
 // and its errors name the line and the key.
 func Decode(path string, text []byte, into any) error {
-	text = Plain(text)
+	text = lowerKeys(Plain(text))
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
 	var unknown *toml.StrictMissingError
 	var malformed *toml.DecodeError
@@ -52,6 +52,29 @@ func Decode(path string, text []byte, into any) error {
 	})
 	key, _, _ := strings.Cut(string(lines[i]), "=")
 	return locate(path, i+1, strings.TrimSpace(key), err.Error())
+}
+
+// lowerKeys returns a copy with every key in lower case. The decoder ignores case when
+// it picks a field, but not when it looks for repeats, so a later spelling would replace an earlier.
+func lowerKeys(text []byte) []byte {
+	lowered := bytes.Clone(text)
+	var lower func(node *unstable.Node)
+	lower = func(node *unstable.Node) {
+		if node.Kind == unstable.Key {
+			key := lowered[node.Raw.Offset:][:node.Raw.Length]
+			if small := bytes.ToLower(key); len(small) == len(key) {
+				copy(key, small)
+			}
+		}
+		for child := node.Children(); child.Next(); {
+			lower(child.Node())
+		}
+	}
+	var parser unstable.Parser
+	for parser.Reset(text); parser.NextExpression(); {
+		lower(parser.Expression())
+	}
+	return lowered
 }
 
 var wrongType = regexp.MustCompile(`^cannot decode TOML (.+?) into .*\b(bool|string|u?int\d*|chain\.Stake)$`)
@@ -94,7 +117,7 @@ func keyLines(text []byte) map[string]int {
 			offset := part.Node().Raw.Offset
 			line, counted = line+bytes.Count(text[counted:offset], []byte("\n")), offset
 		}
-		name := strings.Join(parts, ".")
+		name := strings.ToLower(strings.Join(parts, "."))
 		switch expression.Kind {
 		case unstable.Table:
 			table = name + "."

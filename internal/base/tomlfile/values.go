@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"net/netip"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -46,9 +48,17 @@ func (c *Checker) Listen(key string, address *string) (host string, port uint64,
 	if err == nil {
 		port, err = strconv.ParseUint(digits, 10, 16)
 	}
-	ok = err == nil && !strings.ContainsAny(host, " \t/")
+	ok = err == nil && (host == "" || IsHost(host))
 	c.That(ok, key, "%q is not host:port", *address)
 	return host, port, ok
+}
+
+var hostName = regexp.MustCompile(`^[\w.-]+$`)
+
+// IsHost reports whether text is a machine's name or IP address, with no user, scheme or port.
+func IsHost(text string) bool {
+	_, err := netip.ParseAddr(text)
+	return err == nil || hostName.MatchString(text)
 }
 
 // Dial checks an address that others must be able to reach.

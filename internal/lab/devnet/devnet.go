@@ -102,6 +102,7 @@ func open(config Config) (*testnet.Manifest, error) {
 	manifest, err := testnet.ReadManifest(path)
 	if err == nil {
 		fmt.Fprintf(config.Out, "Resuming the chain in %s with the settings that it was made with.\n", config.Dir)
+		return manifest, manifest.Reserve()
 	}
 	if !errors.Is(err, os.ErrNotExist) {
 		return manifest, err

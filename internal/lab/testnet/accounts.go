@@ -36,7 +36,7 @@ func (p *Plan) WriteAccounts(dir, shared string) (err error) {
 		return err
 	}
 	defer file.Close()
-	if p.Genesis.LedgerRoot, err = ledger.Root(p.expected(ledger.ReadOpening(file)), p.Genesis.FeeAccount); err != nil {
+	if p.Genesis.LedgerRoot, err = ledger.Root(p.expected(ledger.ForNewChain(ledger.ReadOpening(file))), p.Genesis.FeeAccount); err != nil {
 		return fmt.Errorf("%s: %w", p.accountsPath, err)
 	}
 	return nil

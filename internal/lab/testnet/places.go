@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/netip"
 	"strconv"
+	"strings"
+	"sync"
 )
 
 // Ports are picked below the range that systems use for outgoing connections,
@@ -16,16 +18,49 @@ const (
 	highestPort = 32_000
 )
 
-// OnFreePorts places the anchor and n nodes on unused ports of 127.0.0.1.
+// reserved keeps the reservations from being collected, which would close them.
+var reserved sync.Map
+
+// Reserve keeps other clusters off a free TCP port until this process ends, even while
+// nothing listens there. It holds the UDP port of the same number, which they try for too.
+func Reserve(address string) error {
+	token, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return fmt.Errorf("another cluster on this machine has %s: %w", address, err)
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return errors.Join(err, token.Close())
+	}
+	reserved.Store(address, token)
+	return listener.Close()
+}
+
+// Reserve takes the ports of a cluster that OnFreePorts placed, in this process or an earlier one.
+func (m *Manifest) Reserve() error {
+	addresses := []string{m.Anchor.API}
+	for _, node := range m.Nodes {
+		addresses = append(addresses, node.API, node.Address)
+	}
+	for _, address := range addresses {
+		address = strings.TrimPrefix(address, "http://")
+		if _, ours := reserved.Load(address); !ours {
+			if err := Reserve(address); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// OnFreePorts places the anchor and n nodes on unused ports of 127.0.0.1, and reserves them.
 func OnFreePorts(n int) (anchor Endpoint, places []Place, err error) {
 	var free []Endpoint
 	for _, offset := range rand.Perm(highestPort - lowestPort) {
 		address := join("127.0.0.1", lowestPort+offset)
-		listener, err := net.Listen("tcp", address)
-		if err != nil {
+		if Reserve(address) != nil {
 			continue
 		}
-		listener.Close()
 		if free = append(free, At(address)); len(free) > 2*n {
 			for i := range n {
 				places = append(places, Place{Peers: free[2*i+1], API: free[2*i+2]})

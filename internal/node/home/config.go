@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/tomlfile"
 )
@@ -113,11 +114,12 @@ func (f *Config) Check(c *tomlfile.Checker) {
 	}
 	f.Anchor.URL = strings.TrimSpace(f.Anchor.URL)
 	u, err := url.Parse(f.Anchor.URL)
-	c.That(err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "",
-		"anchor.url", "%q is not a URL such as http://127.0.0.1:7100", f.Anchor.URL)
+	c.That(err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "" && u.RawQuery == "" && u.Fragment == "",
+		"anchor.url", "%q is not a URL such as http://127.0.0.1:7100, with no query", api.Redact(f.Anchor.URL))
 	c.That(f.Storage.Accounts != "", "storage.accounts", "is empty; want a file's path")
 	tomlfile.Between(c, "storage.snapshot_every", f.Storage.SnapshotEvery, 1, 1<<20)
 	tomlfile.Between(c, "storage.retain", f.Storage.Retain, 0, 1<<50)
+	c.That(f.Storage.Retain <= 0 || f.Storage.Retain >= 1<<16, "storage.retain", `is only %d bytes; it needs a unit, as in "20GiB"`, int64(f.Storage.Retain))
 	tomlfile.Between(c, "limits.guests", f.Limits.Guests, 0, 4096)
 	tomlfile.Between(c, "limits.api_connections", f.Limits.APIConnections, 1, 1<<20)
 	f.Log.Check(c)

@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/gofrs/flock"
 
@@ -164,7 +166,8 @@ func (h *Home) Path(name string) string {
 }
 
 // Lock keeps other processes out of the home until the result is closed or this process ends.
-func (h *Home) Lock() (io.Closer, error) {
+// It also syncs the home and the other named files, since a power cut can empty a fresh copy.
+func (h *Home) Lock(others ...string) (io.Closer, error) {
 	if err := disk.MakeFolder(h.Path(DataDir), 0o700); err != nil {
 		return nil, err
 	}
@@ -176,7 +179,32 @@ func (h *Home) Lock() (io.Closer, error) {
 	if !held {
 		return nil, fmt.Errorf("another process is running on %s; stop it first", h.Dir)
 	}
+	if err := h.syncWith(disk.SyncPath, others); err != nil {
+		return nil, errors.Join(fmt.Errorf("sync %s: %w", h.Dir, err), lock.Close())
+	}
 	return lock, nil
+}
+
+// syncWith leaves out what else a home may hold, such as logs.
+func (h *Home) syncWith(sync func(path string) error, others []string) error {
+	paths := []string{h.Dir, filepath.Join(h.Dir, "..")}
+	for _, name := range append([]string{KeyFile, TokenFile, RegistrationTokenFile, ConfigFile, GenesisFile}, others...) {
+		paths = append(paths, h.Path(name), filepath.Dir(h.Path(name)))
+	}
+	for _, folder := range []string{h.Path(SignerDir), h.Path(DataDir)} {
+		// What can't be listed can't be opened either, and that gives the better error.
+		_ = fs.WalkDir(os.DirFS(folder), ".", func(name string, _ fs.DirEntry, _ error) error {
+			paths = append(paths, filepath.Join(folder, name))
+			return nil
+		})
+	}
+	slices.Sort(paths)
+	for _, path := range slices.Compact(paths) {
+		if err := sync(path); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
+			return err
+		}
+	}
+	return nil
 }
 
 // OpenAccounts opens the file of opening balances.

@@ -79,6 +79,10 @@ func (m *Mesh) dial(ctx context.Context, peer chain.Key, address string) error {
 	d := net.Dialer{Timeout: dialTimeout, KeepAlive: -1, LocalAddr: m.sourceFor(address),
 		Control: func(_, _ string, socket syscall.RawConn) error { return socket.Control(tuneDial) }}
 	conn, err := d.DialContext(ctx, "tcp", address)
+	if _, otherFamily := errors.AsType[*net.AddrError](err); otherFamily {
+		d.LocalAddr = nil // the peer has only IPv4 and this node listens on IPv6, or the other way round
+		conn, err = d.DialContext(ctx, "tcp", address)
+	}
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,58 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
+
+func TestTheClockGoesOnlyAsFarAsTheAnchorBearsOut(t *testing.T) {
+	var wall, elapsed int64
+	c := &clock{read: func() (time.Time, time.Duration) { return time.Unix(wall, 0), time.Duration(elapsed) * time.Second }}
+	for _, step := range []struct {
+		wall, elapsed, anchor, want int64
+		ahead                       bool
+	}{
+		{wall: 100, anchor: 100, want: 100},
+		{wall: 101, elapsed: 1, want: 101},
+		{wall: 99, elapsed: 3, want: 102}, // set back by 4 s
+		{wall: 101, elapsed: 5, want: 103},
+		{wall: 111, elapsed: 11, want: 111},
+		{wall: 3712, elapsed: 12, anchor: 112, want: 117}, // an hour ahead
+		{wall: 114, elapsed: 14, want: 118},
+		{wall: 130, elapsed: 30, anchor: 5, want: 130},    // the anchor's is behind
+		{wall: 131, elapsed: 31, anchor: 3731, want: 131}, // and then ahead
+		{wall: 500, elapsed: 32, want: 137},               // woken from sleep
+		{wall: 501, elapsed: 33, anchor: 501, want: 501},
+		{wall: 400, elapsed: 35, want: 502, ahead: true},
+	} {
+		if wall, elapsed = step.wall, step.elapsed; step.anchor != 0 {
+			c.witness(time.Unix(step.anchor, 0))
+		}
+		if got := c.now(); got != chain.Time(1000*step.want) || (c.check() != nil) != step.ahead {
+			t.Fatalf("%+v: got %d ms and %v", step, got, c.check())
+		}
+	}
+}
+
+func TestClocksThatRunAheadMakeNoPaymentExpire(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	var lead atomic.Int64
+	lead.Store(int64(time.Hour))
+	sound := newClock()
+	c.startAnchor()
+	c.background(func(ctx context.Context) error {
+		return runOn(ctx, c.homes[0], &clock{read: func() (time.Time, time.Duration) {
+			wall, elapsed := sound.read()
+			return wall.Add(time.Duration(lead.Load())), elapsed
+		}})
+	})
+	for nonce, ahead := range []time.Duration{time.Hour, 0, time.Hour} {
+		lead.Store(int64(ahead))
+		await(c, 0, "/v1/status", voting)
+		await(c, 0, c.pay(0, uint64(nonce)), final)
+	}
+}

@@ -1,0 +1,47 @@
+package keys
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+
+	"harbor.example/kestrel/chain"
+)
+
+// FormatAddress writes an address for people to pass on: hex, with a checksum in
+// the case of its letters. Letter i is a capital if bit i of the checksum is set.
+func FormatAddress(address chain.Key) string {
+	text, sum := []byte(address.String()), chain.Digest("kestrel/address/v1", []chain.Hash{chain.Hash(address)})
+	for i, digit := range text {
+		if digit >= 'a' && sum[i/8]&(0x80>>(i%8)) != 0 {
+			text[i] -= 'a' - 'A'
+		}
+	}
+	return string(text)
+}
+
+// ParseAddress reads a payee as a person gave it. Letters of one case carry no
+// checksum, and then CheckPayee catches most slips but not all.
+func ParseAddress(text string) (address chain.Key, err error) {
+	if err := address.UnmarshalText([]byte(text)); err != nil {
+		return address, err
+	}
+	text = strings.TrimSpace(text)
+	digits := text[len(text)-2*len(address):]
+	if digits != strings.ToLower(digits) && digits != strings.ToUpper(digits) && digits != FormatAddress(address) {
+		return address, errors.New("the address fails the checksum in its capital letters, so it is mistyped")
+	}
+	return address, CheckPayee(address)
+}
+
+// CheckPayee refuses an address that no seed gives, since money sent there is
+// gone. Only one in 16 strings of hex digits is a point of the curve's main subgroup.
+func CheckPayee(address chain.Key) error {
+	point, err := curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(&address))
+	if err != nil || point.IsSmallOrder() || !point.IsTorsionFree() {
+		return fmt.Errorf("%s is no wallet's address, so it is mistyped", address)
+	}
+	return nil
+}
