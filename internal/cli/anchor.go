@@ -7,6 +7,7 @@ import (
 
 	"harbor.example/kestrel/internal/anchor/server"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/node/home"
 )
 
@@ -30,12 +31,16 @@ func (c *anchorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	proxies, err := intake.ParseProxies(h.Config.TrustedProxies)
+	if err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", h.Config.Listen)
 	if err != nil {
 		return err
 	}
 	return server.Serve(ctx, listener, server.Config{
 		Genesis: h.Genesis, Key: h.Key, Token: h.Token, RegistrationToken: h.RegistrationToken,
-		Dir: data, Alone: c.Alone, Log: h.Config.Log.Logger(os.Stderr),
+		Proxies: proxies, Dir: data, Alone: c.Alone, Log: h.Config.Log.Logger(os.Stderr),
 	})
 }

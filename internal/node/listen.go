@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/node/httpapi"
 )
@@ -32,7 +33,11 @@ func (n *node) listen(ctx context.Context) (err error) {
 		n.tasks.Go(func() error { return explain("serve the profiler", serveProfiler(ctx, admin)) })
 	}
 	n.front = &front{loading: httpapi.Loading(n.home.Genesis, n.metrics.handler())}
-	web := httpapi.NewLoop(config.Limits.APIConnections, nil, n.log)
+	proxies, err := intake.ParseProxies(config.API.TrustedProxies)
+	if err != nil {
+		return err
+	}
+	web := httpapi.NewLoop(config.Limits.APIConnections, proxies, n.log)
 	n.metrics.registry.MustRegister(refusals{web})
 	n.tasks.Go(func() error { return explain("serve the API", web.Serve(ctx, clients, n.front)) })
 	n.log.Info("node starting", "key", n.home.Key.Public(), "chain", n.chainID,

@@ -96,7 +96,7 @@ func TestWipedSignerIsNotMadeAgain(t *testing.T) {
 func TestAnchorHome(t *testing.T) {
 	dir := t.TempDir()
 	must.Do(CreateAnchor(dir, anchorKey, DefaultAnchorConfig(), testGenesis(), "a token of some length"))
-	if a := must.Get(LoadAnchor(dir)); a.Token != "a token of some length" || a.Config != DefaultAnchorConfig() {
+	if a := must.Get(LoadAnchor(dir)); a.Token != "a token of some length" || !reflect.DeepEqual(a.Config, DefaultAnchorConfig()) {
 		t.Fatalf("loaded %+v", a)
 	}
 	_, err := LoadNode(dir)

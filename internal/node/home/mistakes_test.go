@@ -36,6 +36,7 @@ func TestSlipsInAConfigAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
 		"[storage]\nretain = 20":                             "needs a unit",
 		"[storage]\nretain = '20'":                           "needs a unit",
+		"[api]\ntrusted_proxies = ['proxy']":                 "api.trusted_proxies",
 		"[peers]\nadvertise = 'root@a:7201'":                 "is not host:port",
 		"[anchor]\nurl = 'ftp://me:secret@a.example/secret'": `"ftp://a.example/..." is not a URL`,
 	} {
