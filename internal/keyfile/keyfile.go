@@ -45,8 +45,6 @@ func load(path string) (f keyFile, err error) {
 	return f, err
 }
 
-const minTokenBytes = 16
-
 // ReadToken loads a token, unless other users could have read it.
 func ReadToken(path string) (string, error) {
 	if err := checkPrivate(path); err != nil {
@@ -58,9 +56,6 @@ func ReadToken(path string) (string, error) {
 	}
 	if text = bytes.TrimSpace(tomlfile.Plain(text)); len(text) == 0 {
 		return "", fmt.Errorf("%s is empty", path)
-	}
-	if len(text) < minTokenBytes {
-		return "", fmt.Errorf("%s holds %d characters, which anyone could guess; a token needs %d or more, so the file may be cut short", path, len(text), minTokenBytes)
 	}
 	return string(text), nil
 }

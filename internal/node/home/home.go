@@ -125,12 +125,12 @@ func LoadNode(dir string) (*Node, error) {
 func LoadAnchor(dir string) (a *Anchor, err error) {
 	a = &Anchor{Config: DefaultAnchorConfig()}
 	a.Config.Version = 0
-	if a.Token, err = keyfile.ReadToken(filepath.Join(dir, TokenFile)); errors.Is(err, os.ErrNotExist) {
+	if a.Token, err = readToken(filepath.Join(dir, TokenFile)); errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("%s is not an anchor's home: %w", dir, err)
 	} else if err != nil {
 		return nil, err
 	}
-	if a.RegistrationToken, err = keyfile.ReadToken(filepath.Join(dir, RegistrationTokenFile)); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if a.RegistrationToken, err = readToken(filepath.Join(dir, RegistrationTokenFile)); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
 	if err := a.load(dir, &a.Config); err != nil {
@@ -141,6 +141,16 @@ func LoadAnchor(dir string) (a *Anchor, err error) {
 			a.Path(GenesisFile), a.Genesis.Anchor, a.Path(KeyFile), key)
 	}
 	return a, nil
+}
+
+const minTokenBytes = 16
+
+func readToken(path string) (string, error) {
+	token, err := keyfile.ReadToken(path)
+	if err == nil && len(token) < minTokenBytes {
+		return "", fmt.Errorf("%s holds %d characters, which anyone could guess; a token needs %d or more, so the file may be cut short", path, len(token), minTokenBytes)
+	}
+	return token, err
 }
 
 func (h *Home) load(dir string, config tomlfile.Document) (err error) {
