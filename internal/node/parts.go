@@ -7,7 +7,6 @@ import (
 	mathrand "math/rand/v2"
 	"path/filepath"
 
-	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/node/home"
