@@ -10,6 +10,8 @@
 | A false holder | One bit in a status chose whom to ask | Batches are fetched by hash, from peers drawn by stake |
 | A respend in mid-fallback | Proposers mixed borrowed payments with live ones | Voters refuse it |
 
+Inflated statuses had only been suspected. `TestInflatedStatusesDoNotRunOutTheCarry` revokes a receipt on the old code. The other suspicion, that a faulty proposer could use up a holder's one answer for a height, went with the lending.
+
 ## Counting time by commits
 
 Whole blocks are too coarse: idle blocks come every 1.2 s or so, and the first after 4.5 s could be at 5.7 s, with a fresh block still to come inside a target of 6 s. A plain clock is used up by a partition. So the clock runs, but for at most 1.5 s after each commit. `dead-old-set` on one machine had a reset wait of 4.59 s (one run), where the old rule gave 8 to 12 s.
@@ -21,6 +23,8 @@ Never giving up could deadlock if voters held different things and stopped learn
 ## Claims
 
 Whole certificates to all would cost each of 1,000 nodes 88 MB (worked out). Claims alone add two hops whenever nodes differ by half a round. Each node therefore sends claims to all and whole certificates to eight peers, so one that a fraction *f* of nodes hold reaches a given node unasked with chance about 1 − e^(−8f).
+
+In the simulator, with 20 validators and 40 seeds, the first fresh block came 0.51 s after the deadline at the median and 0.53 s at worst. The commit before had 0.53 s and 1.71 s.
 
 Repeating the report through the ordinary broadcast was a mistake: it counted as the heartbeat, so votes were never re-sent, and three seeds halted.
 

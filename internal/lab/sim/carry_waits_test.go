@@ -8,22 +8,6 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-func TestSilentOldSetHoldsUpFreshPaymentsForUnder6Seconds(t *testing.T) {
-	t.Parallel()
-	play(t, 3, withDisjointSpares, func(w *world) {
-		w.untilHealed(w.holdProofs())
-		w.commitBlocks(5)
-		w.runFor(300 * time.Millisecond) // the followers have the last block
-		killOldSet(w)
-		w.endFaults()
-		w.awaitReset()
-		began := w.now
-		w.within(6*time.Second, "a fresh batch", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
-		w.expect(w.now.Sub(began) >= reportWait, "the wait for reports ended after %s", w.now.Sub(began))
-		w.expectNoneRevoked()
-	})
-}
-
 // The warm validators and a liar look like a quorum that holds everything, while
 // a joiner that the true quorum needs can fetch nothing for a minute.
 func TestInflatedStatusesDoNotRunOutTheCarry(t *testing.T) {

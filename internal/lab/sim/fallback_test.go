@@ -38,8 +38,8 @@ func TestFallbackKeepsItsOrderWhenProposersLag(t *testing.T) {
 	})
 }
 
-// A new account is paid and then pays a wallet that needs the money. All the proposers must borrow these.
-func TestBorrowedPaymentsKeepTheirOrderThroughANewAccount(t *testing.T) {
+// A new account is paid and then pays a wallet that needs the money. All the proposers must fetch these from the holders.
+func TestFallbackKeepsItsOrderThroughANewAccount(t *testing.T) {
 	t.Parallel()
 	shape := func(p *plan) { p.spares, p.lateSpares, p.paymentGap = 4, 4, 24*time.Hour }
 	play(t, 6, shape, func(w *world) {

@@ -85,6 +85,9 @@ func TestDeadOldSetIsReplacedByFollowers(t *testing.T) {
 		w.endFaults()
 		w.awaitReset()
 		w.expect(w.counts["reset to a disjoint set"] == 1, "the sets share a member")
+		began := w.now
+		w.within(6*time.Second, "a fresh batch", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
+		w.expect(w.now.Sub(began) >= reportWait, "the wait for reports ended after %s", w.now.Sub(began))
 		w.demandProgress(payments)
 		w.expectNoneRevoked()
 	})

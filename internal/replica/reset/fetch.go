@@ -215,9 +215,6 @@ func (m *Machine) BatchChecked(from chain.Key, batch *chain.Batch, err error) {
 	}
 	// A batch that is invalid in itself is fed with no body, so nothing in it is owed.
 	b.here, b.request = true, request{}
-	if p != nil {
-		p.failures = 0
-	}
 }
 
 // Headers returns the headers from a batch down, as far as they are known and off the chain.

@@ -28,7 +28,7 @@ type peer struct {
 	serves    wire.Span
 	// counted says that it has reported in full for this fork, and lied that it sent a bad certificate.
 	counted, lied bool
-	// failures counts the requests that it has left unanswered since its last good answer.
+	// failures counts the requests that it has left unanswered. A good batch clears none, or a liar would answer every other time.
 	failures int
 }
 
