@@ -3,10 +3,12 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/genesis"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/payments/ledger"
@@ -16,7 +18,7 @@ import (
 type initCommand struct {
 	Home      string `required:"" type:"path" placeholder:"DIR" help:"The new node's folder."`
 	Genesis   string `required:"" type:"existingfile" placeholder:"FILE" help:"The chain's genesis file."`
-	Accounts  string `type:"path" placeholder:"FILE" help:"The chain's opening balances, if not beside the genesis file. The config names it, so leave it in place."`
+	Accounts  string `type:"path" placeholder:"FILE" help:"Share this file of opening balances, which must stay in place. By default the one beside the genesis file is copied into the home."`
 	Anchor    string `required:"" placeholder:"URL" help:"The anchor's HTTP API."`
 	Listen    string `placeholder:"HOST:PORT" help:"Where other nodes connect (default 127.0.0.1:7201)."`
 	Advertise string `placeholder:"HOST:PORT" help:"The address that other nodes dial, if not --listen."`
@@ -35,15 +37,37 @@ func (c *initCommand) Run() error {
 	if err := checkAccounts(config.Storage.Accounts, genesis); err != nil {
 		return err
 	}
+	accounts := config.Storage.Accounts
+	if c.Accounts == "" {
+		config.Storage.Accounts = home.AccountsFile
+	}
 	key := keys.Generate()
 	if err := home.CreateNode(c.Home, key, config, genesis); err != nil {
 		return err
+	}
+	if c.Accounts == "" {
+		if err := copyFile(accounts, filepath.Join(c.Home, home.AccountsFile)); err != nil {
+			return err
+		}
 	}
 	fmt.Printf(`Made %[1]s for the key %[2]s.
 Follow the chain:         kestrel node --home %[1]s
 Once it is ready, join:   kestrel register --home %[1]s --stake N --token T
 `, c.Home, key.Public())
 	return nil
+}
+
+// copyFile leaves the home whole when the download that it came from is cleared away.
+func copyFile(from, to string) error {
+	file, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return disk.WriteFile(to, 0o644, func(w io.Writer) error {
+		_, err := io.Copy(w, file)
+		return err
+	})
 }
 
 func checkAccounts(path string, genesis *chain.Genesis) error {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/internal/node/httpapi"
 )
 
 type registerCommand struct {
@@ -72,5 +74,19 @@ func checkAdvertised(h *home.Node) error {
 
 // checkReady asks the home's own node.
 func checkReady(ctx context.Context, h *home.Node) error {
+	asked, err := (&statusCommand{Home: h.Dir}).node()
+	if err != nil {
+		return err
+	}
+	var overview httpapi.Overview
+	if err := getJSON(ctx, asked.url+"/v1/overview", &overview); err != nil {
+		return fmt.Errorf("the node at %s is not ready: %w", asked.url, err)
+	}
+	if overview.Node != h.Key.Public() {
+		return fmt.Errorf("another node answers at %s", asked.url)
+	}
+	if !overview.Ready {
+		return errors.New("the node is not ready")
+	}
 	return nil
 }

@@ -30,6 +30,9 @@ func (n *node) listen(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
+		if address, _ := admin.Addr().(*net.TCPAddr); !address.IP.IsLoopback() {
+			n.log.Warn("other machines can reach the profiler, which has no login", "api.admin", config.API.Admin)
+		}
 		n.tasks.Go(func() error { return explain("serve the profiler", serveProfiler(ctx, admin)) })
 	}
 	n.front = &front{loading: httpapi.Loading(n.home.Genesis, n.metrics.handler())}
