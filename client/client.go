@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/remote"
@@ -57,7 +58,9 @@ type shared struct {
 	http     *http.Client
 	anchor   *remote.Client
 	// log is a lock that a context can give up on: whoever takes the log puts it back.
-	log    chan *anchor.Log
+	log chan *anchor.Log
+	// held is the log's length, for whoever does not have the log.
+	held   atomic.Uint64
 	proven proven
 }
 
@@ -131,7 +134,7 @@ func CleanURL(text string) (string, error) {
 	}
 	u, err := url.Parse(strings.TrimRight(clean, "/"))
 	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Hostname() == "" || u.RawQuery != "" {
-		return "", fmt.Errorf("%q is not a URL such as http://127.0.0.1:7101", text)
+		return "", fmt.Errorf("%q is not a URL such as http://127.0.0.1:7101", api.Redact(text))
 	}
 	return u.String(), nil
 }

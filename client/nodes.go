@@ -11,7 +11,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -60,7 +59,7 @@ func (c *Client) open(ctx context.Context, url string, body any) (*http.Response
 	request.Header.Set(api.ChainHeader, c.ChainID().String())
 	response, err := c.http.Do(request)
 	if err != nil {
-		return nil, api.Coverage{}, withoutURL(err)
+		return nil, api.Coverage{}, api.WithoutURL(err)
 	}
 	covers, err := c.judge(response)
 	if err != nil {
@@ -174,6 +173,7 @@ type failures []failure
 type failure struct{ nodes, cause string }
 
 func (f *failures) add(node string, err error) {
+	node = api.Redact(node)
 	if i := slices.IndexFunc(*f, func(other failure) bool { return other.cause == err.Error() }); i >= 0 {
 		(*f)[i].nodes += ", " + node
 	} else {
@@ -187,14 +187,6 @@ func (f failures) Error() string {
 		lines[i] = "  " + one.nodes + ": " + one.cause
 	}
 	return strings.Join(lines, "\n")
-}
-
-// withoutURL drops the request's URL, which is long and says nothing of the cause.
-func withoutURL(err error) error {
-	if wrapped, ok := errors.AsType[*url.Error](err); ok {
-		return wrapped.Err
-	}
-	return err
 }
 
 // commonest returns a refusal with the code that most of them have.

@@ -95,7 +95,7 @@ func (c *Client) prove(ctx context.Context, node string, id chain.Hash) (Outcome
 		var err error
 		if log, err = c.takeFreshLog(ctx); err != nil {
 			// Not wrapped: the anchor's refusal must not pass for the node's.
-			return Outcome{}, errors.New("it has a certificate, but only the anchor can tell if that still counts: " + withoutURL(err).Error())
+			return Outcome{}, errors.New("it has a certificate, but only the anchor can tell if that still counts: " + err.Error())
 		}
 		defer func() { c.log <- log }()
 	}
@@ -120,6 +120,7 @@ func (c *Client) takeFreshLog(ctx context.Context) (*anchor.Log, error) {
 	_, _ = rand.Read(challenge[:]) // documented never to fail
 	asking, cancel := context.WithTimeout(ctx, c.patience)
 	defer cancel()
+	held := c.held.Load()
 	head, err := c.anchor.Head(asking, challenge)
 	if err != nil {
 		return nil, err
@@ -131,6 +132,9 @@ func (c *Client) takeFreshLog(ctx context.Context) (*anchor.Log, error) {
 		err = log.CheckHead(c.checker.Verifier, head, challenge)
 		for err == nil && log.Len() < head.Len {
 			err = c.readOn(ctx, log)
+		}
+		if c.held.Store(log.Len()); err == nil {
+			err = log.CheckFresh(head, held)
 		}
 		if err != nil {
 			c.log <- log

@@ -65,7 +65,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		into any
 	}{{"/v1/overview", &r.Overview}, {"/v1/validators", &r.Set}, {"/v1/resets", &r}, {"/v1/evidence", &r}} {
 		if err := getJSON(ctx, asked.url+part.path, part.into); err != nil {
-			return printable(fmt.Errorf("the node at %s: %w", asked.url, err))
+			return printable(fmt.Errorf("the node at %s: %w", api.Redact(asked.url), err))
 		}
 	}
 	if err := asked.recognize(&r.Overview); err != nil {
@@ -104,7 +104,7 @@ type askedNode struct {
 func (n askedNode) recognize(o *httpapi.Overview) error {
 	if (n.key != chain.Key{} && n.key != o.Node) || (!n.chainID.IsZero() && n.chainID != o.ChainID) {
 		return fmt.Errorf("another node answers at %s: %.12s of the chain %.12s is not the one that you named; is yours down?",
-			n.url, o.Node, o.ChainID)
+			api.Redact(n.url), o.Node, o.ChainID)
 	}
 	return nil
 }

@@ -49,6 +49,8 @@ type Config struct {
 	Verifier chain.Verifier
 	// Contact may be nil, for a node that is never cut off.
 	Contact *Contact
+	// Now is the time that payments expire by. It may be nil, for the wall clock.
+	Now func() chain.Time
 	// Wake makes the replica's loop take a step. It must not block.
 	Wake func()
 	// OnLoop runs f on the replica's loop and waits for it.
@@ -136,6 +138,9 @@ func Loading(genesis *chain.Genesis, metrics http.Handler) http.Handler {
 func newServer(ctx context.Context, cfg Config) *server {
 	cfg.Limits = cfg.Limits.withDefaults()
 	cfg.Contact = cmp.Or(cfg.Contact, NewContact())
+	if cfg.Now == nil {
+		cfg.Now = func() chain.Time { return chain.TimeOf(time.Now()) }
+	}
 	limits := cfg.Limits
 	s := &server{
 		Config: cfg, chainID: cfg.Genesis.ChainID(), stopping: ctx.Done(), summary: cfg.History.Chain,

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/api"
-	"harbor.example/kestrel/chain"
 )
 
 // retryUnknownSenders calls a sender unknown only once the node has a block that was made after
@@ -44,7 +43,7 @@ func (s *server) awaitFreshBlock(c *call) (bool, error) {
 		return false, err
 	}
 	defer hold.Release()
-	began, first := chain.TimeOf(time.Now()), s.summary()
+	began, first := s.Now(), s.summary()
 	timeout := time.After(api.NewSenderHold(s.Genesis))
 	for seen := first; seen.Height == first.Height || seen.Time < began; seen = s.summary() {
 		select {

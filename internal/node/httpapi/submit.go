@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -104,7 +103,7 @@ func encodeOutcomes(outcomes []api.Outcome, isArray bool) ([]byte, error) {
 func (s *server) submit(texts [][]byte) []api.Outcome {
 	outcomes, payments := make([]api.Outcome, len(texts)), make([]chain.Payment, len(texts))
 	claims, parsed := make([]chain.Claim, 0, len(texts)), make([]int, 0, len(texts))
-	now, submitted := chain.TimeOf(time.Now()), false
+	now, submitted := s.Now(), false
 	for i, text := range texts {
 		if err := payments[i].UnmarshalJSON(text); err != nil {
 			outcomes[i].Error = api.Refuse(api.CodeMalformedPayment, "%v", err)
