@@ -1,0 +1,37 @@
+//go:build faults
+
+package node
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"testing"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/anchor/server"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/replica"
+)
+
+func TestARunningNodeReportsAnAnchorThatLostItsHistory(t *testing.T) {
+	c, kept := newCluster(t, 1, 0), disk.NewMemory()
+	serve := func(dir disk.Dir) (stop func()) {
+		listener := must.Get(net.Listen("tcp", c.plan.Anchor.Listen))
+		return c.background(func(ctx context.Context) error {
+			return server.Serve(ctx, listener, server.Config{
+				Genesis: c.plan.Genesis, Key: c.plan.AnchorKey, Token: c.plan.Token, Dir: dir, Alone: true, Log: slog.New(slog.DiscardHandler),
+			})
+		})
+	}
+	stop := serve(kept)
+	c.start(0)
+	await(c, 0, "/v1/status", func(s api.Status) bool { return s.FinalHeight > 0 })
+	stop()
+	stop = serve(disk.NewMemory())
+	await(c, 0, "/v1/overview", func(s replica.Status) bool { return s.AnchorFault != "" && s.Voting })
+	stop()
+	serve(kept)
+	await(c, 0, "/v1/overview", func(s replica.Status) bool { return s.AnchorFault == "" })
+}
