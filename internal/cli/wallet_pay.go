@@ -87,9 +87,9 @@ func (c *walletPayCommand) payOne(ctx context.Context, nodes *client.Client, wal
 		err, outcome.Payment.Nonce)
 }
 
-// reportOutcome prints an outcome, and fails if it is proven and unpaid.
+// reportOutcome prints an outcome, and fails unless it paid.
 func (f *walletFlags) reportOutcome(o client.Outcome) error {
-	if err := f.printOutcome(o); err != nil || o.Receipt.Status.Paid() || !o.Receipt.Status.Decided() {
+	if err := f.printOutcome(o); err != nil || o.Receipt.Status.Paid() {
 		return err
 	}
 	return errors.New("the payment did not pay")
@@ -112,6 +112,9 @@ func (c *walletReceiptCommand) Run(ctx context.Context) error {
 		}
 		if err != nil {
 			return err
+		}
+		if c.Wait == nil {
+			return c.printOutcome(outcome)
 		}
 		return c.reportOutcome(outcome)
 	})
