@@ -17,7 +17,7 @@ import (
 
 const (
 	// MaxPayroll is the most orders in one payroll. All of them are held in memory.
-	MaxPayroll = 1_000_000
+	MaxPayroll = 250_000
 	// arraysAtOnce keeps a payroll's open payments well within one sender's share of a node's pool.
 	arraysAtOnce = 8
 	// payrollRounds is how often one call signs for an order whose payments are replaced or expire.
@@ -77,7 +77,7 @@ func (p *Payroll) check() error {
 		return fmt.Errorf("a payroll may have %d orders, not %d", MaxPayroll, len(p.Orders))
 	}
 	for i := range p.Orders {
-		if err := p.Orders[i].Check(); err != nil {
+		if err := p.Orders[i].check(); err != nil {
 			return fmt.Errorf("order %d: %w", i, err)
 		} else if p.Orders[i].Nonce != nil {
 			return fmt.Errorf("order %d has a nonce, but a payroll chooses its own", i)

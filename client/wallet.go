@@ -12,6 +12,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/sharedlog"
+	"harbor.example/kestrel/keys"
 )
 
 // DefaultExpiry is how long a payment may take to enter a block, unless its order says otherwise.
@@ -29,15 +30,14 @@ type Order struct {
 	Nonce *uint64
 }
 
-// Check returns the error that a wallet would give for the order.
-func (o *Order) Check() error {
+func (o *Order) check() error {
 	if expiry := cmp.Or(o.Expiry, DefaultExpiry); expiry < time.Second || expiry > chain.MaxExpiry {
 		return fmt.Errorf("the expiry is %s; want 1s to %s", expiry, chain.MaxExpiry)
 	}
 	if o.To.Forgeable() {
 		return fmt.Errorf("anyone could spend what is paid to %s; is the payee's address missing?", o.To)
 	}
-	return nil
+	return keys.CheckPayee(o.To)
 }
 
 // terms are what two tries of one order have in common.
@@ -91,7 +91,7 @@ func (w *Wallet) path(name string) string {
 // Pay signs an order and settles it. If it fails after signing, it returns the
 // payment in the outcome, and that may yet pay: see Client.Settle.
 func (w *Wallet) Pay(ctx context.Context, order Order, want Firmness) (Outcome, error) {
-	if err := want.check(); err != nil {
+	if err := errors.Join(want.check(), order.check()); err != nil {
 		return Outcome{}, err
 	}
 	claims, err := w.sign(ctx, []Order{order}, true, nil)
@@ -112,6 +112,9 @@ func (w *Wallet) Pay(ctx context.Context, order Order, want Firmness) (Outcome, 
 // Sign takes a nonce and signs, but sends nothing. A program that must survive its
 // own crash stores the payment first, and then calls Settle as often as it takes.
 func (w *Wallet) Sign(ctx context.Context, order Order) (*chain.Payment, error) {
+	if err := order.check(); err != nil {
+		return nil, err
+	}
 	claims, err := w.sign(ctx, []Order{order}, false, nil)
 	if err != nil {
 		return nil, err
@@ -119,13 +122,8 @@ func (w *Wallet) Sign(ctx context.Context, order Order) (*chain.Payment, error) 
 	return &claims[0].Payment, nil
 }
 
-// sign claims a nonce for each order. If keep is set, it must succeed before the claims count.
+// sign claims a nonce for each order, which is checked already. If keep is set, it must succeed before the claims count.
 func (w *Wallet) sign(ctx context.Context, orders []Order, sending bool, keep func([]claim) error) ([]claim, error) {
-	for i := range orders {
-		if err := orders[i].Check(); err != nil {
-			return nil, err
-		}
-	}
 	if slices.ContainsFunc(orders, func(o Order) bool { return o.Nonce == nil }) {
 		if err := w.reread(ctx); err != nil {
 			return nil, fmt.Errorf("read the wallet's nonce: %w", err)

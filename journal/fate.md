@@ -33,3 +33,22 @@ The record is an append-only file under a lock, since rewriting it for each paym
 | Rows' contents, for ever | Next month's salaries are the same: nobody is paid |
 | A name, and rows' contents within it (chosen) | A copy has another name, a paid row is edited, or the record is left behind. Each is noticed and refused, except a copy that is both renamed and edited. |
 
+## Measured
+
+`wallet pay --file`, until every row is final, on a devnet of four validators with 1 s blocks. The machine had 32 cores and a load of about 25. Each figure is one run, from before payees were checked against the curve.
+
+| Rows | First run | Its CPU | Run again |
+|---|---|---|---|
+| 10 | 2.7 s | 0.08 s | 0.02 s |
+| 1,000 | 2.1 s | 0.7 s | 0.06 s |
+| 10,000 | 4.0 s | 4.1 s | 0.25 s |
+| 100,000 | 28 s | 33 s | 2.9 s |
+
+A small file takes the time to finality. A large one has 8,000 rows open at once, which at about 2 s to finality allows some 4,000 a second, and 3,600 were measured. The record takes 1 KB a row and is read whole, which is why a payroll is limited to 250,000 rows.
+
+Of 60 other ways to save one small file, 30 paid the same rows, 30 were refused with the line and the cause, and none was misread. One refusal is of an ordinary form, `1.000E+03`. It stays, since a spreadsheet that writes an exponent has usually rounded the number.
+
+## What went wrong
+
+- Adding `time` to receipts broke the scenarios' checker, which compares whole receipts. The packages' own tests did not show it.
+- A row that began with `#` was first skipped as a comment, which would have left out a payee whose first column was a reference such as `#12`.

@@ -9,10 +9,11 @@ import (
 
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/sheet"
+	"harbor.example/kestrel/keys"
 )
 
 const (
-	maxPayrollBytes = 256 << 20
+	maxPayrollBytes = 64 << 20
 	shownProblems   = 20
 )
 
@@ -67,7 +68,7 @@ func readPayroll(path string, expiry time.Duration) (orders []client.Order, line
 }
 
 func parseOrder(cells []string, order *client.Order) (err error) {
-	if err := order.To.UnmarshalText([]byte(cells[0])); err != nil {
+	if order.To, err = keys.ParseAddress(cells[0]); err != nil {
 		return fmt.Errorf("to: %.20q: %w", cells[0], err)
 	}
 	if order.Amount, err = sheet.Number(cells[1]); err != nil {
@@ -78,5 +79,5 @@ func parseOrder(cells []string, order *client.Order) (err error) {
 			return fmt.Errorf("reference: %w", err)
 		}
 	}
-	return order.Check()
+	return nil
 }

@@ -56,7 +56,7 @@ func (f *walletFlags) printAddress(address chain.Key) error {
 	if f.JSON {
 		return printJSON(map[string]chain.Key{"address": address})
 	}
-	_, err := fmt.Println(address)
+	_, err := fmt.Println(keys.FormatAddress(address))
 	return err
 }
 

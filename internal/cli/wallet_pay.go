@@ -11,10 +11,11 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/keys"
 )
 
 type walletPayCommand struct {
-	To        *chain.Key       `arg:"" optional:"" help:"The payee's address: 64 hex digits."`
+	To        *payee           `arg:"" optional:"" help:"The payee's address: 64 hex digits."`
 	Amount    *number          `arg:"" optional:"" help:"Whole units, such as 2500 or 2,500. The chain's fee comes on top."`
 	Reference *number          `placeholder:"N" help:"A number for the payee, such as an exchange's deposit number."`
 	Wait      *client.Firmness `enum:"committed,final" placeholder:"STATUS" help:"The outcome to wait for: committed (the default) or final (the default with --file)."`
@@ -25,6 +26,15 @@ type walletPayCommand struct {
 	Record    string           `type:"path" env:"KESTREL_RECORD" placeholder:"DIR" help:"Where the wallet records what it signs (default: wallet-record, beside the key file)."`
 	walletFlags
 	chainFlags
+}
+
+// A payee is an address that is checked for slips, since money sent to a mistyped one is gone.
+type payee chain.Key
+
+func (p *payee) UnmarshalText(text []byte) error {
+	address, err := keys.ParseAddress(string(text))
+	*p = payee(address)
+	return err
 }
 
 // signingTimeout keeps a chain that is down from taking the whole wait to say so.
@@ -75,7 +85,7 @@ func (c *walletPayCommand) payOne(ctx context.Context, nodes *client.Client, wal
 		fmt.Fprintf(os.Stderr, "Sending payment %s with nonce %d.\n", p.ID(nodes.ChainID()), p.Nonce)
 	}
 	outcome, err := wallet.Pay(ctx, client.Order{
-		To: *c.To, Amount: uint64(*c.Amount), Reference: uint64(*cmp.Or(c.Reference, new(number))), Expiry: c.Expiry, Nonce: (*uint64)(c.Nonce),
+		To: chain.Key(*c.To), Amount: uint64(*c.Amount), Reference: uint64(*cmp.Or(c.Reference, new(number))), Expiry: c.Expiry, Nonce: (*uint64)(c.Nonce),
 	}, c.firmness(client.Committed))
 	switch _, refused := errors.AsType[*client.Refusal](err); {
 	case err == nil:

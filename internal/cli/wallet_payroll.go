@@ -14,6 +14,7 @@ import (
 
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/keys"
 )
 
 const (
@@ -126,7 +127,7 @@ func writeOutcomes(w io.Writer, orders []client.Order, lines []int, outcomes []c
 			status, nonce, id = cmp.Or(string(o.Receipt.Status), "open"), fmt.Sprint(o.Payment.Nonce), o.Receipt.ID.String()
 		}
 		order := &orders[i]
-		_ = out.Write([]string{fmt.Sprint(lines[i]), order.To.String(), fmt.Sprint(order.Amount), fmt.Sprint(order.Reference), status, string(o.Receipt.Reason), nonce, id})
+		_ = out.Write([]string{fmt.Sprint(lines[i]), keys.FormatAddress(order.To), fmt.Sprint(order.Amount), fmt.Sprint(order.Reference), status, string(o.Receipt.Reason), nonce, id})
 	}
 	out.Flush()
 	return out.Error()

@@ -10,6 +10,7 @@ import (
 
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/keys"
 )
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
@@ -68,7 +69,7 @@ func (s shell) eventually(line, text string) {
 func TestWalletAndStatusThroughAReset(t *testing.T) {
 	net := devnettest.Start(t, 3*time.Second)
 	s := shell{t, t.TempDir(), net.Dir}
-	s.says("wallet new --test-wallet 0", devnettest.Wallet(0).Public().String())
+	s.says("wallet new --test-wallet 0", keys.FormatAddress(devnettest.Wallet(0).Public()))
 	bob := strings.TrimSpace(s.says("wallet new --key bob.toml"))
 	s.fails("wallet pay "+bob+" 1 --key bob.toml", "has no account")
 	s.says("wallet pay 0x"+strings.ToUpper(bob)+" 2,500 --reference 42 --wait final", "FINAL Paid and anchored", "amount 2,500 reference 42")
@@ -110,13 +111,15 @@ func TestWalletKeepsItsKeyAndNamesBadInput(t *testing.T) {
 	s.fails("wallet balance", "no key file")
 	address := strings.TrimSpace(s.says("wallet new"))
 	s.fails("wallet new", "already exists")
-	s.says("wallet address --json", address)
+	s.says("wallet address --json", strings.ToLower(address))
 	if info, err := os.Stat(filepath.Join(s.dir, "wallet.toml")); err != nil || info.Mode().Perm() != 0o600 {
 		t.Errorf("the key file: %v, %v", info, err)
 	}
 	s.fails("wallet balance", "say which chain")
 	s.fails("wallet balance --devnet "+s.dir, "not a devnet's")
 	s.fails("wallet pay "+address[1:]+" 1", "64 hex digits, got 63")
+	funded := keys.FormatAddress(devnettest.Wallet(0).Public())
+	s.fails("wallet pay 9"+funded[1:]+" 1", "mistyped")
 	s.fails("wallet pay "+address+" 1.5", "no fractions")
 	s.fails("wallet pay "+address+" 1 --wait soon", "committed")
 }

@@ -111,7 +111,7 @@ func (t *Table) checkHeader() error {
 	return nil
 }
 
-// Rows yields each row but those that are empty, start with #, or repeat the header. An error names its line.
+// Rows yields each row but those that are empty, are a # comment, or repeat the header. An error names its line.
 func (t *Table) Rows() iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		for r := t.reader(t.body); ; {
@@ -136,13 +136,12 @@ func (t *Table) Rows() iter.Seq2[Row, error] {
 	}
 }
 
-// isFiller takes a # for a comment only if it stands alone in its row or in a column that is read. Elsewhere it may number the row.
+// isFiller takes a # for a comment only if it stands alone in its row, since it may also number one.
 func (t *Table) isFiller(cells []string) bool {
-	filled := func(cell string) bool { return cell != "" }
-	if strings.HasPrefix(cells[0], "#") && (slices.Contains(t.places, 0) || !slices.ContainsFunc(cells[1:], filled)) {
-		return !strings.ContainsAny(cells[0], "!?") && cells[0] != "#N/A" && !strings.HasPrefix(cells[0], "###") // a formula's error is no comment
+	if strings.Join(cells[1:], "") == "" {
+		return cells[0] == "" || strings.HasPrefix(cells[0], "#")
 	}
-	return !slices.ContainsFunc(cells, filled) || slices.EqualFunc(cells, t.header, func(cell, name string) bool { return cell == trim(name) })
+	return slices.EqualFunc(cells, t.header, func(cell, name string) bool { return cell == trim(name) })
 }
 
 var unquotedGroups = regexp.MustCompile(`(^|\n)[1-9]\d{0,2}\n\d{3}($|\n)`)
