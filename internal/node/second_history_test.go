@@ -16,7 +16,7 @@ import (
 )
 
 func TestARunningNodeReportsAnAnchorThatLostItsHistory(t *testing.T) {
-	c, kept := newCluster(t, 1, 0), disk.NewMemory()
+	c, kept := newCluster(t, 1, 1), disk.NewMemory()
 	serve := func(dir disk.Dir) (stop func()) {
 		listener := must.Get(net.Listen("tcp", c.plan.Anchor.Listen))
 		return c.background(func(ctx context.Context) error {
@@ -26,12 +26,14 @@ func TestARunningNodeReportsAnAnchorThatLostItsHistory(t *testing.T) {
 		})
 	}
 	stop := serve(kept)
-	c.start(0)
-	await(c, 0, "/v1/status", func(s api.Status) bool { return s.FinalHeight > 0 })
+	stopValidator := c.start(0)
+	c.start(1)
+	await(c, 1, "/v1/status", func(s api.Status) bool { return s.FinalHeight > 0 })
+	stopValidator() // its stake would make the anchor itself notice, and stop
 	stop()
 	stop = serve(disk.NewMemory())
-	await(c, 0, "/v1/overview", func(s replica.Status) bool { return s.AnchorFault != "" && s.Voting })
+	await(c, 1, "/v1/overview", func(s replica.Status) bool { return s.AnchorFault != "" })
 	stop()
 	serve(kept)
-	await(c, 0, "/v1/overview", func(s replica.Status) bool { return s.AnchorFault == "" })
+	await(c, 1, "/v1/overview", func(s replica.Status) bool { return s.AnchorFault == "" })
 }

@@ -189,7 +189,7 @@ func TestLiarsAndLostDisksCommitOnlyOneSideOfASplit(t *testing.T) {
 			hearBoth()
 			w.drop(func(from, to *node, m *wire.Message) bool {
 				survey := (from == witness && m.Survey != nil) || (to == witness && m.Want != nil && m.Want.Kind == wire.WantSurvey)
-				return slices.Contains(ahead, from) != slices.Contains(ahead, to) && !(answers && survey)
+				return slices.Contains(ahead, from) != slices.Contains(ahead, to) && (!answers || !survey)
 			})
 			if w.dice.chance(0.5) {
 				w.register(witness.key, 2*usualStake)
