@@ -46,6 +46,8 @@ The record is an append-only file under a lock, since rewriting it for each paym
 
 A small file takes the time to finality. A large one has 8,000 rows open at once, which at about 2 s to finality allows some 4,000 a second, and 3,600 were measured. The record takes 1 KB a row and is read whole, which is why a payroll is limited to 250,000 rows.
 
+`BenchmarkIndex`, one run on 2 cores of that machine, has a sender that makes a tenth of all payments. Finding one of its nonces took 0.44 ms among 2.4 million payments and 0.58 ms among 24 million. Indexing took 0.43 and 0.41 µs a payment, as before, since none of this adds work for each payment at a commit.
+
 Of 60 other ways to save one small file, 30 paid the same rows, 30 were refused with the line and the cause, and none was misread. One refusal is of an ordinary form, `1.000E+03`. It stays, since a spreadsheet that writes an exponent has usually rounded the number.
 
 ## What went wrong

@@ -23,27 +23,39 @@ import (
 // madeUpBooks work each payment out from its place, so that only history's own cost is measured.
 type madeUpBooks struct {
 	history.Books
-	headers map[chain.Hash]chain.BatchHeader
+	headers     map[chain.Hash]chain.BatchHeader
+	perBlock    int
+	head, final chain.BatchRef
 }
 
-// madeUpPayment is between two of 4 million wallets, but a tenth are from one.
-func madeUpPayment(seq uint64, index int) chain.Payment {
+// A payment is between two of 4 million wallets, but a tenth are from one, with the zero address and nonces in order.
+func (m *madeUpBooks) payment(seq uint64, index int) chain.Payment {
 	rng := rand.NewPCG(seq, uint64(index))
 	p := chain.Payment{Nonce: seq<<20 | uint64(index), Expires: seq + 600}
-	if index%10 != 0 {
+	if index%10 == 0 {
+		p.Nonce = ((seq-1)*uint64(m.perBlock) + uint64(index)) / 10
+	} else {
 		binary.BigEndian.PutUint64(p.From[:], rng.Uint64()%4e6*0x9e3779b97f4a7c15)
 	}
 	binary.BigEndian.PutUint64(p.To[:], rng.Uint64()%4e6*0x9e3779b97f4a7c15)
 	return p
 }
 
-func (m madeUpBooks) BatchHeader(id chain.Hash) (chain.BatchHeader, bool) {
+func (m *madeUpBooks) BatchHeader(id chain.Hash) (chain.BatchHeader, bool) {
 	header, ok := m.headers[id]
 	return header, ok
 }
 
-func (m madeUpBooks) Entry(id chain.Hash, index int) (chain.Payment, bool, error) {
-	return madeUpPayment(m.headers[id].Seq, index), true, nil
+func (m *madeUpBooks) Entry(id chain.Hash, index int) (chain.Payment, bool, error) {
+	return m.payment(m.headers[id].Seq, index), true, nil
+}
+
+func (m *madeUpBooks) Head(chain.Key) (chain.Account, bool, chain.BatchRef) {
+	return chain.Account{Nonce: m.head.Seq * uint64(m.perBlock) / 10}, true, m.head
+}
+
+func (m *madeUpBooks) Final(chain.Key) (chain.Account, bool, chain.BatchRef) {
+	return chain.Account{}, true, m.final
 }
 
 func cpuTime() time.Duration {
@@ -76,7 +88,7 @@ func BenchmarkIndex(b *testing.B) {
 
 func benchmarkIndex(b *testing.B, perBlock, blocks int) {
 	genesis, path := &chain.Genesis{}, b.TempDir()
-	books := madeUpBooks{headers: map[chain.Hash]chain.BatchHeader{}}
+	books := &madeUpBooks{headers: map[chain.Hash]chain.BatchHeader{}, perBlock: perBlock, final: genesis.Header().Tip}
 	store := must.Get(disk.OS(path))
 	h := must.Get(history.Open(history.Config{Genesis: genesis, Books: books, Store: store, Dir: disk.NewMemory()}))
 	base := genesis.Header()
@@ -97,7 +109,7 @@ func benchmarkIndex(b *testing.B, perBlock, blocks int) {
 		header := chain.BatchHeader{Parent: block.Tip.ID, Seq: block.Tip.Seq + 1, Count: uint32(perBlock)}
 		body = body[:0]
 		for i := range perBlock {
-			body = chain.AppendEntry(body, new(madeUpPayment(header.Seq, i)), true)
+			body = chain.AppendEntry(body, new(books.payment(header.Seq, i)), true)
 		}
 		block = chain.Header{Height: block.Height + 1, Parent: block.Hash(), Tip: header.Ref()}
 		books.headers[block.Tip.ID], added = header, append(added, header)
@@ -120,13 +132,24 @@ func benchmarkIndex(b *testing.B, perBlock, blocks int) {
 	for name, shift := range map[string]int{"found-µs": 0, "unknown-µs": perBlock} {
 		began := time.Now()
 		for range asked {
-			p := madeUpPayment(1+rand.Uint64N(uint64(blocks)), shift+rand.IntN(perBlock))
+			p := books.payment(1+rand.Uint64N(uint64(blocks)), shift+rand.IntN(perBlock))
 			if _, err := h.Receipt(p.ID(chainID)); errors.Is(err, history.ErrUnknown) != (shift > 0) {
 				b.Fatal(name, err)
 			}
 		}
 		b.ReportMetric(time.Since(began).Seconds()*1e6/asked, name)
 	}
+
+	const nonces = 200
+	books.head = block.Tip
+	asking := time.Now()
+	for range nonces {
+		nonce := rand.Uint64N(uint64(payments) / 10)
+		if user, err := h.ByNonce(chain.Key{}, nonce); err != nil || user.Payment.Nonce != nonce {
+			b.Fatal(nonce, user, err)
+		}
+	}
+	b.ReportMetric(time.Since(asking).Seconds()*1e6/nonces, "by-nonce-µs")
 
 	h.Reset(0, 1, base)
 	h.Committed(chain.Header{Fork: 1, Height: 1, Parent: base.Hash(), Tip: block.Tip}, added)
