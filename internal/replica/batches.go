@@ -5,7 +5,10 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/chainstate"
+	"harbor.example/kestrel/internal/replica/peers"
 )
 
 type batchState uint8
@@ -26,13 +29,29 @@ type batch struct {
 	// body is held only between checked and stored.
 	body      *chain.Batch
 	published bool
-	// partsHere says that all it is made of has arrived, and waits only for signature checks.
-	partsHere bool
 	// seen says that the pool has been told what is in it.
 	seen bool
-	// proposed says that a proposal has named it as its fresh batch.
-	proposed bool
-	pull     request
+}
+
+// known lets the machines read the blocks and batches.
+type known struct{ r *Replica }
+
+func (k known) Head() chain.Header            { return k.r.head }
+func (k known) Published() chain.Header       { return k.r.published }
+func (k known) Holds(ref chain.BatchRef) bool { return k.r.holds(ref) }
+
+func (k known) Block(height chain.Height) (chainstate.Block, bool) {
+	if b := k.r.blocks[height]; b != nil {
+		return chainstate.Block{Header: b.header}, true
+	}
+	return chainstate.Block{}, false
+}
+
+func (k known) Batch(id chain.Hash) chainstate.Batch {
+	if b := k.r.batches[id]; b != nil {
+		return chainstate.Batch{Header: b.header, Stage: chainstate.Missing + chainstate.Stage(b.state)}
+	}
+	return chainstate.Batch{}
 }
 
 func (r *Replica) noteBatch(header chain.BatchHeader) *batch {
@@ -52,7 +71,8 @@ func (r *Replica) holds(ref chain.BatchRef) bool {
 // held returns the highest batch that this node holds on the way to what it expects to commit.
 func (r *Replica) held() uint64 {
 	if !r.holds(r.head.Tip) {
-		return max(r.supply.progress(), r.published.Tip.Seq)
+		next, _ := r.catchUp.Next()
+		return max(next.Seq, r.published.Tip.Seq+1) - 1
 	}
 	if carried := r.carryHeld(); carried > 0 {
 		return max(r.head.Tip.Seq, carried)
@@ -99,11 +119,9 @@ func (r *Replica) onBatch(p *peer, m *wire.Message) {
 	if b == nil || b.state != missing || b.header.Count == 0 {
 		return
 	}
-	if p.answered(question{kind: wire.WantBatch, batch: id}) {
+	if p.Answered(peers.Question{Kind: wire.WantBatch, Batch: id}) {
 		r.counters.BatchesPulled++
-	} else if o := r.offerOf(m.Proposal); o != nil && o.proposer == p.key && o.batch == b && !o.shards.done {
-		o.shards.done = true
-	} else {
+	} else if m.Proposal == nil || !r.receiver.TakeWhole(p.Key, m.Proposal.Vote().Position, b.header.Ref()) {
 		return
 	}
 	r.checkWhole(b, m.Batch.Body)
@@ -117,8 +135,8 @@ func (r *Replica) checkWhole(b *batch, body []byte) {
 // without waiting for its signatures. body also says how to check those.
 func (r *Replica) checkBody(b *batch, body func() ([]byte, chain.Verifier, error)) {
 	b.state = checking
-	r.cfg.Log.Debug("batch arrived", "seq", b.header.Seq, "payments", b.header.Count, "pulls", b.pull.tries)
-	whole, proposed := &chain.Batch{Header: b.header}, b.header.Seq >= r.head.Tip.Seq && b.proposed
+	r.cfg.Log.Debug("batch arrived", "seq", b.header.Seq, "payments", b.header.Count)
+	whole, proposed := &chain.Batch{Header: b.header}, b.header.Seq >= r.head.Tip.Seq && r.receiver.Expects(b.header.Ref())
 	var verifier chain.Verifier
 	var err error
 	settle := func() {
@@ -128,7 +146,8 @@ func (r *Replica) checkBody(b *batch, body func() ([]byte, chain.Verifier, error
 			b.state, b.body = checked, whole
 			r.bodies = append(r.bodies, b)
 		case errors.Is(err, chain.ErrWrongBody) && b.header.Count > 0:
-			b.state, b.pull.next = missing, r.now
+			b.state = missing
+			r.catchUp.WrongBody(b.header.Ref())
 		default:
 			r.markInvalid(b, err)
 		}
@@ -154,10 +173,36 @@ func (r *Replica) checkBody(b *batch, body func() ([]byte, chain.Verifier, error
 // dropUnwantedBodies frees the checked bodies that neither a kept proposal nor the goal needs any more.
 func (r *Replica) dropUnwantedBodies() {
 	r.bodies = slices.DeleteFunc(r.bodies, func(b *batch) bool {
-		if b.state == checked && !r.supply.needs(b.header.Ref()) && !r.offered(b) {
+		if b.state == checked && !r.catchUp.Needs(b.header.Ref()) && !r.receiver.Expects(b.header.Ref()) {
 			b.state, b.body = missing, nil
 		}
 		return b.state != checked
+	})
+}
+
+func (r *Replica) addBatch(b *batch) {
+	parent := r.batches[b.header.Parent]
+	if parent == nil || parent.state != stored {
+		r.markInvalid(b, errors.New("it does not descend from the anchored state"))
+		return
+	}
+	whole := b.body
+	r.cfg.Log.Debug("batch checked", "seq", b.header.Seq)
+	b.state = adding
+	r.ledger.noteWorkOn(b.header.ParentRef())
+	var refusal error
+	r.run(Ledger, "store a batch", func() error {
+		err := r.cfg.Books.Add(whole)
+		if errors.Is(err, store.ErrInvalid) || errors.Is(err, store.ErrSettled) {
+			refusal, err = err, nil
+		}
+		return err
+	}, func() {
+		if refusal == nil {
+			r.markStored(b, whole)
+		} else if b.state == adding {
+			r.markInvalid(b, refusal)
+		}
 	})
 }
 
@@ -166,13 +211,14 @@ func (r *Replica) markStored(b *batch, whole *chain.Batch) {
 		b.state, b.body = stored, nil
 		r.cfg.Log.Debug("batch stored", "seq", b.header.Seq)
 		r.cfg.Observer.Stored(whole)
+		r.serveWaiting(whole)
 	}
 }
 
 func (r *Replica) markInvalid(b *batch, cause error) {
 	r.cfg.Log.Warn("a batch is invalid", "batch", b.header.ID(), "seq", b.header.Seq, "cause", cause)
 	b.state, b.body = invalid, nil
-	r.supply.goal = chain.BatchRef{}
+	r.catchUp.Retrace()
 	r.carryChanged()
 	r.wake = r.now
 }

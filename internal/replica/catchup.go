@@ -1,53 +1,60 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/replica/catchup"
 )
 
-// catchUp pulls the parts of the block chain and the anchor's log that peers have.
-type catchUp struct {
-	entries, commits, headers request
-	// gapTop is a known block whose parent is missing.
-	gapTop chain.Height
+// runCatchUp tells the machine what this node is working toward, and runs the jobs that it leaves.
+func (r *Replica) runCatchUp() {
+	set := r.height.set
+	work := r.catchUp.Step(catchup.Goal{
+		Fork: r.fork, Set: set, Tips: []chain.BatchRef{r.height.wanted, r.carryGoal()}, Awaited: r.awaited,
+		Follower: !set.Has(r.self) && !r.joining, DiskFull: r.room.status.Full,
+	})
+	if work.Commits != nil {
+		r.verifyCommits(work.Commits)
+	}
+	if work.Install != nil {
+		r.install(work.Install)
+	}
+	for _, ref := range work.Empty {
+		r.checkWhole(r.batches[ref.ID], nil)
+	}
+	if !work.Add.ID.IsZero() {
+		r.addBatch(r.batches[work.Add.ID])
+	}
+	if !work.Doomed.ID.IsZero() {
+		if work.Doomed == r.head.Tip {
+			r.fail(fmt.Errorf("batch %s is committed but invalid: a quorum is faulty, or this node's ledger is damaged", work.Invalid.ID))
+		}
+		r.markInvalid(r.batches[work.Doomed.ID], errors.New("it descends from an invalid batch"))
+	}
+	r.dropUnwantedBodies()
 }
 
-func (r *Replica) pullChain() {
-	if r.cfg.Relay {
-		known := r.anchor.Len()
-		r.pull(&r.catchUp.entries, wire.Want{Kind: wire.WantEntries, From: known}, 0,
-			func(p *peer) bool { return p.status.Entries > known })
-	}
-	// Far behind, there is no point in waiting for votes that are on their way.
-	patience := inFlightGrace
-	if r.catchUp.commits.tries > 0 {
-		patience = 0
-	}
-	r.pull(&r.catchUp.commits, wire.Want{Kind: wire.WantCommits, From: uint64(r.head.Height + 1)}, patience,
-		func(p *peer) bool { return p.status.Fork == r.fork && p.status.Height > r.head.Height })
-	r.fillGap()
+// awaited never holds for an orphan: a proposer that names one has no say in when it is pulled.
+func (r *Replica) awaited(ref chain.BatchRef) bool {
+	orphan := r.carrying() && ref.Seq <= r.carryGoal().Seq
+	return !orphan && r.receiver.Awaits(ref)
 }
 
-func (r *Replica) onCommits(p *peer, certs []chain.Certificate) {
-	if !p.answered(question{kind: wire.WantCommits}) && !p.answered(question{kind: wire.WantRound}) {
-		return
-	}
+func (r *Replica) verifyCommits(answer *catchup.Commits) {
 	var sets []*chain.Set
-	certs = certs[:min(len(certs), maxCommits)]
-	for len(certs) > 0 && certs[0].Header.Height <= r.head.Height {
-		certs = certs[1:]
-	}
-	for _, cert := range certs {
+	for _, cert := range answer.Certificates {
 		if cert.Step != chain.Precommit || cert.Header.Fork != r.fork || cert.Header.SetCursor > r.anchor.Registrations() {
 			break
 		}
 		sets = append(sets, r.anchor.SetAt(cert.Header.SetCursor))
 	}
-	if len(sets) > 0 {
-		r.verifyCertificates(p, certs[:len(sets)], sets, func(good []chain.Certificate) { r.commit(good...) })
-	}
+	r.verifyCertificates(r.peers[answer.From], answer.Certificates[:len(sets)], sets, func(good []chain.Certificate) {
+		r.commit(good...)
+		r.catchUp.CommitsDone()
+	})
 }
 
 // verifyCertificates passes done the certificates up to the first bad one.
@@ -67,36 +74,55 @@ func (r *Replica) verifyCertificates(p *peer, certs []chain.Certificate, sets []
 	})
 }
 
-// fillGap fetches the headers that a jump to the checkpoint skipped, downward by their hashes.
-func (r *Replica) fillGap() {
-	next, top := r.published.Height+1, &r.catchUp.gapTop
-	if next > r.head.Height || r.blocks[next] != nil || r.downloading() {
-		*top = 0
-		return
-	}
-	if *top <= next || r.blocks[*top] == nil {
-		for *top = next; r.blocks[*top] == nil; *top++ {
-		}
-	}
-	want := wire.Want{Kind: wire.WantHeaders, From: uint64(*top - 1), Count: uint64(*top - next)}
-	r.pull(&r.catchUp.headers, want, 0, func(p *peer) bool { return p.status.Height >= *top-1 })
-}
-
 func (r *Replica) onHeaders(headers []chain.Header) {
-	top := r.blocks[r.catchUp.gapTop]
-	if len(headers) == 0 || top == nil {
-		return
-	}
 	var records []blockRecord
-	child := top.header
-	for _, header := range headers {
-		if header.Hash() != child.Parent || header.Height <= r.published.Height || r.blocks[header.Height] != nil {
-			break
-		}
-		records, child = append(records, blockRecord{Header: header}), header
+	for _, header := range r.catchUp.OnHeaders(headers) {
+		records = append(records, blockRecord{Header: header})
 	}
 	if len(records) > 0 {
 		r.keepBlocks(records)
-		r.catchUp.gapTop = child.Height
 	}
+}
+
+func (r *Replica) onBatchHeaders(headers []chain.BatchHeader) {
+	for _, header := range r.catchUp.OnBatchHeaders(headers, r.carryLacks()) {
+		r.noteBatch(header)
+		r.carryChanged()
+	}
+}
+
+type fetchedSnapshot struct {
+	*store.Download
+	books *store.Books
+}
+
+func (s fetchedSnapshot) Install() error { return s.books.Restore(s.Download) }
+
+func (r *Replica) newSnapshot(block chain.Header) catchup.Snapshot {
+	return fetchedSnapshot{r.cfg.Books.NewDownload(block), r.cfg.Books}
+}
+
+func (r *Replica) onPiece(p *peer, piece *store.SnapshotPiece) {
+	snapshot := r.catchUp.OnPiece(p.Peer, piece)
+	if snapshot == nil {
+		return
+	}
+	r.cfg.Env.Run(Parallel, func() func() {
+		err := snapshot.Accept(piece)
+		return func() {
+			r.complain(p, err)
+			r.catchUp.PieceChecked(snapshot, piece.Index, err == nil)
+		}
+	})
+}
+
+func (r *Replica) install(snapshot catchup.Snapshot) {
+	// A restart must find the entry that anchored the snapshot, so the Durable lane goes first.
+	r.run(Durable, "save the anchor's log", r.anchorLog.Sync, func() {
+		r.run(Ledger, "install a snapshot", snapshot.Install, func() {
+			r.cfg.Log.Info("installed a snapshot", "height", snapshot.Block().Height)
+			r.catchUp.Installed()
+			r.rebase(snapshot.Block())
+		})
+	})
 }

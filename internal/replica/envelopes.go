@@ -15,7 +15,7 @@ type routedEnv struct {
 }
 
 func (r *Replica) openOverlay() {
-	r.links.overlay = overlay.New(overlay.Config{ChainID: r.chainID, Key: r.cfg.Key, Verifier: r.cfg.Verifier, Dice: rand.New(r.dice)})
+	r.links.overlay = overlay.New(overlay.Config{ChainID: r.chainID, Key: r.cfg.Key, Verifier: r.cfg.Verifier, Dice: rand.New(rand.NewPCG(r.table.Draw(), 0))})
 	r.cfg.Env = routedEnv{r.cfg.Env, r}
 }
 

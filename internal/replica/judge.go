@@ -26,7 +26,7 @@ func (j judge) Proposed(round chain.Round) (chain.Hash, bool) {
 func (j judge) ProposerPresence(round chain.Round) consensus.Presence {
 	proposer := j.r.proposerOf(round)
 	presence := j.r.presence(proposer)
-	if presence == consensus.Up && j.r.seenStreaming(proposer) {
+	if presence == consensus.Up && j.r.receiver.Streaming(proposer) {
 		return consensus.Streaming
 	}
 	return presence
@@ -84,19 +84,22 @@ func (j judge) Welcome(round chain.Round) consensus.Verdict {
 // progressOf says how far this node is from having checked a batch. Checking earns a long wait, so
 // it needs the cores to be at work: on the batch or its parent, with nothing else left to fetch.
 func (r *Replica) progressOf(b *batch) consensus.Verdict {
-	here := func(b *batch) bool { return b != nil && b.state != invalid && (b.state != missing || b.partsHere) }
-	follows := func(b *batch) bool { return r.holds(b.header.ParentRef()) }
-	if b == nil || r.downloading() {
+	here := func(b *batch) bool {
+		return b != nil && b.state != invalid && (b.state != missing || r.receiver.Assembled(b.header.Ref()))
+	}
+	follows := func(b *batch) bool { return b != nil && r.holds(b.header.ParentRef()) }
+	if b == nil || r.catchUp.Paused() || r.room.status.Full {
 		return consensus.Undecided
 	}
-	parent := r.batches[b.header.Parent]
+	ref, parent := b.header.Ref(), r.batches[b.header.Parent]
+	next, _ := r.catchUp.Next()
 	switch {
 	case here(b) && (follows(b) || (here(parent) && follows(parent))):
 		return consensus.Checking
-	case r.arriving(b) || (here(b) && parent != nil && follows(parent)):
+	case r.receiver.Arriving(ref) || r.catchUp.Pulling(ref, r.proposerOf(r.height.round())):
+		return consensus.Arriving // a proposer's word alone buys no time
+	case (here(b) && follows(parent)) || here(r.batches[next.ID]): // it is working its way up to the batch
 		return consensus.Arriving
-	case len(r.supply.path) > 0 && here(r.batches[r.supply.path[0].ID]):
-		return consensus.Arriving // it is working its way up to the batch
 	}
 	return consensus.Undecided
 }

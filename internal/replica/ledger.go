@@ -37,14 +37,13 @@ func (r *Replica) moveLedger() {
 		return unlessSettled(err)
 	}, func() {
 		r.ledger.moving = false
-		r.forwards.settled = max(r.forwards.settled/2, settled)
-		r.cfg.Pool.LimitBacklog(backlogBatches * r.share())
+		r.cfg.Pool.LimitBacklog(r.forwarder.Settled(settled))
 	})
 }
 
 // finalize brings the anchored state up to the checkpoint, and stops where a snapshot is due.
 func (r *Replica) finalize() {
-	if r.ledger.finalizing || r.download.restoring {
+	if r.ledger.finalizing || r.catchUp.Installing() {
 		return
 	}
 	anchored := r.anchor.Anchored()

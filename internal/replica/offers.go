@@ -3,11 +3,9 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/consensus"
 )
@@ -24,66 +22,12 @@ type offer struct {
 	// review is whether the block can follow the head, with sound evidence.
 	review    consensus.Verdict
 	reviewing bool
-	// batch is the fresh batch, if any, and join rebuilds what its shards held.
-	batch  *batch
-	shards assembly
-	join   func() ([]byte, error)
-	// came is when the proposal did, and partHeard when a shard of one of its unfinished parts last did.
-	came, partHeard chain.Time
-}
-
-func (r *Replica) offered(b *batch) bool {
-	for _, o := range r.offers {
-		if o.batch == b {
-			return true
-		}
-	}
-	return false
-}
-
-// silentAt is when an offer's shards count as having stopped. Those of an indirect proposer may never begin.
-func (r *Replica) silentAt(o *offer) chain.Time {
-	heard := max(o.shards.heard, o.partHeard)
-	if !r.peer(o.proposer).indirect {
-		heard = max(heard, o.came)
-	}
-	return heard.Add(r.paced(shardSilence, silencePerPeer))
-}
-
-// arriving reports that shards of this round's fresh batch are still coming.
-func (r *Replica) arriving(b *batch) bool {
-	o := r.offerAt(r.height.round())
-	return b != nil && o != nil && o.batch == b && !r.reached(r.silentAt(o))
-}
-
-// awaitsShards reports that it is too soon to pull a batch. Shards put that off only up to a fixed
-// bound, and only for the batch being voted on: one that a quorum has certified can be had from others.
-func (r *Replica) awaitsShards(b *batch) bool {
-	if b.partsHere {
-		return true
-	}
-	if b.header.Ref() == r.head.Tip {
-		// The slowest third are often a moment behind the commit, and a pull would double their load.
-		for _, o := range r.offers {
-			if o.batch == b && o.proposal.Header == r.head && r.now < r.silentAt(o) {
-				return r.height.round() == 0 && !r.reached(r.height.roundBegan.Add(inFlightGrace))
-			}
-		}
-		return false
-	}
-	orphan := r.carrying() && b.header.Seq <= r.carryGoal().Seq
-	return !orphan && r.arriving(b) && !r.reached(r.offerAt(r.height.round()).came.Add(shardPatience))
+	// batch is the fresh batch, if any.
+	batch *batch
 }
 
 func (r *Replica) offerAt(round chain.Round) *offer {
 	return r.offers[chain.Position{Fork: r.fork, Height: r.height.number, Round: round, Step: chain.Propose}]
-}
-
-func (r *Replica) offerOf(p *wire.Proposal) *offer {
-	if p == nil {
-		return nil
-	}
-	return r.offers[p.Vote().Position]
 }
 
 func (r *Replica) onProposal(p *peer, m *wire.Message) {
@@ -102,15 +46,10 @@ func (r *Replica) onProposal(p *peer, m *wire.Message) {
 	}
 	if o.vote.Value != vote.Value {
 		r.accuse(p, o.proposer, o.vote, vote)
-	} else if m.Shard != nil && o.batch != nil {
-		r.onShard(p, o, m)
-	}
-}
-
-func (r *Replica) onShard(p *peer, o *offer, m *wire.Message) {
-	o.shards.done = o.shards.done || o.batch.state >= checked
-	if join := r.collect(p, &o.shards, m); join != nil {
-		o.join, r.packed = join, append(r.packed, o)
+	} else if m.Shard != nil {
+		toAll, err := r.receiver.OnShard(p.Key, vote.Position, m)
+		r.complain(p, err)
+		r.sendToAll(toAll)
 	}
 }
 
@@ -130,7 +69,7 @@ func (r *Replica) expectedProposer(p *wire.Proposal) (chain.Key, bool) {
 }
 
 func (r *Replica) keepOffer(p *wire.Proposal, proposer chain.Key) *offer {
-	o := &offer{proposal: p, vote: p.Vote(), proposer: proposer, hash: p.Header.Hash(), came: r.now}
+	o := &offer{proposal: p, vote: p.Vote(), proposer: proposer, hash: p.Header.Hash()}
 	r.offers[o.vote.Position] = o
 	r.cfg.Log.Debug("proposal", "at", o.vote.Position, "mine", proposer == r.self, "bytes", p.Shards.Size)
 	if proposer != r.self {
@@ -140,11 +79,8 @@ func (r *Replica) keepOffer(p *wire.Proposal, proposer chain.Key) *offer {
 	if p.Header.Height > r.height.number {
 		parent = r.height.candidates[p.Header.Parent]
 	}
-	// A header that is out of place would never be pruned.
-	if p.Batch != nil && p.Batch.Ref() == p.Header.Tip && p.Batch.ParentRef() == parent.Tip && int(p.Batch.Count) <= r.cfg.Genesis.MaxBatch &&
-		int(p.Shards.Size) <= pack.MaxSize(int(p.Batch.Count)) && len(p.Parts) <= maxParts {
-		o.batch, o.shards = r.noteBatch(*p.Batch), assembly{layout: p.Shards, source: proposer, cover: wire.Message{Proposal: p}}
-		o.batch.proposed = true
+	if r.receiver.Expect(p, proposer, parent.Tip) {
+		o.batch = r.noteBatch(*p.Batch)
 	}
 	if p.Header.Height == r.height.number && r.checkNext(p.Header) == nil {
 		r.height.candidates[o.hash] = p.Header
@@ -158,20 +94,16 @@ func (r *Replica) dropOldOffers() {
 	for at, o := range r.offers {
 		header := &o.proposal.Header
 		current := at.Height == h.number && header.Parent == r.head.Hash() && at.Round+roundsAhead >= h.round()
-		if at.Fork == r.fork && (current || at.Height > h.number || *header == r.head || r.stillUnpacking(o)) {
+		if at.Fork == r.fork && (current || at.Height > h.number || *header == r.head) {
 			continue
 		}
 		delete(r.offers, at)
 	}
+	r.receiver.Retain(func(at chain.Position) bool { return r.offers[at] != nil })
 }
 
-// stillUnpacking reports that a block has lately committed while its parts wait to be
-// checked here. Pulling the batch instead would make a slow node check it all again.
-func (r *Replica) stillUnpacking(o *offer) bool {
-	committed := r.blocks[o.vote.Height]
-	return committed != nil && committed.header == o.proposal.Header &&
-		o.vote.Height+heightsStreamed >= r.head.Height && slices.Contains(r.packed, o)
-}
+// dropOldParts has nothing left to do after dropOldOffers.
+func (r *Replica) dropOldParts() {}
 
 // reviewOffer decides whether this round's proposal is well formed, and takes in its evidence.
 func (r *Replica) reviewOffer() {

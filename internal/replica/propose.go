@@ -5,10 +5,9 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/payments/store"
-	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/spread"
 )
 
 const (
@@ -29,7 +28,7 @@ func (r *Replica) propose() {
 	}
 	if h.valid != nil {
 		h.proposed = uint64(round) + 1
-		r.signProposal(&wire.Proposal{Header: h.valid.Header, Round: round, Evidence: h.valid}, nil, spread{})
+		r.signProposal(&wire.Proposal{Header: h.valid.Header, Round: round, Evidence: h.valid}, spread.Plan{})
 		return
 	}
 	due, fallback := r.reached(h.due), r.orphans.Fallback()
@@ -52,7 +51,7 @@ func (r *Replica) propose() {
 		p.Header.Tip, p.Evidence = tip, r.orphans.Carry().Target
 	}
 	h.proposed = uint64(round) + 1
-	r.signProposal(p, nil, spread{})
+	r.signProposal(p, spread.Plan{})
 }
 
 // nearlyHolds reports that the tip is worth waiting for. A proposer further behind passes
@@ -66,10 +65,10 @@ func (r *Replica) nearlyHolds(tip chain.BatchRef) bool {
 // is always waited for, since voters would otherwise check it after the proposal.
 func (r *Replica) gathered() bool {
 	h := r.height
-	if r.stream.busy || (h.round() > 0 && !r.reached(h.roundBegan.Add(forwardPatience))) {
+	if r.streamer.Busy() || (h.round() > 0 && !r.reached(h.roundBegan.Add(forwardPatience))) {
 		return false
 	}
-	return !r.streamBehind() || r.reached(max(h.due, h.roundBegan).Add(checkPatience))
+	return !r.streamer.Behind() || r.reached(max(h.due, h.roundBegan).Add(checkPatience))
 }
 
 // nextTip chooses between a fresh batch, orphans, and leaving the tip where it is.
@@ -95,21 +94,15 @@ func (r *Replica) nextTip() (tip chain.BatchRef, fresh bool) {
 }
 
 func (r *Replica) buildFresh(p *wire.Proposal, owedOnly bool) {
-	h, parent, now, relays := r.height, r.head.Tip, r.now, r.liveRelays()
+	h, parent, now, planner := r.height, r.head.Tip, r.now, r.planner()
 	// Earlier batches may have been too much to build, spread or check in time.
 	shrink := min(h.slowRounds, 4)
 	limit := max(r.cfg.Genesis.MaxBatch>>shrink, 1)
-	layouts, parts := r.closeStream()
-	lastCheck := checkAtMost
-	if len(parts) == 0 {
-		lastCheck *= 4 // there was no time to stream, and a backlog still needs a useful batch
-	} else if r.streamBehind() {
-		lastCheck = 0 // the next proposer will stream the rest
-	}
-	r.forwardTo(r.self, h.number, pool.NoSlot)
-	var built, inline *chain.Batch
-	var s spread
-	r.cfg.Log.Debug("building a batch", "seq", parent.Seq+1, "parts", len(parts))
+	streamed, lastCheck := r.streamer.Close()
+	r.forwarder.KeepOwn()
+	var built *chain.Batch
+	var plan spread.Plan
+	r.cfg.Log.Debug("building a batch", "seq", parent.Seq+1, "parts", streamed.Len())
 	r.ledger.noteWorkOn(parent)
 	r.run(Ledger, "build a batch", func() error {
 		err := r.cfg.Books.MoveTo(parent)
@@ -126,14 +119,7 @@ func (r *Replica) buildFresh(p *wire.Proposal, owedOnly bool) {
 		}
 		r.cfg.Pool.EndTurn()
 		r.cfg.Pool.Proposed(built)
-		switch {
-		case r.goesDirect(len(built.Body), relays):
-			inline = built
-		case len(parts) == 0:
-			s = r.planSpread(built.Body, relays, bytesPerRelay)
-		default:
-			p.Parts, s = layouts, r.planSpread(pack.Pack(built.Body, parts), relays, bytesPerRelay)
-		}
+		plan = planner.Batch(built, streamed)
 		return nil
 	}, func() {
 		if built == nil {
@@ -142,19 +128,22 @@ func (r *Replica) buildFresh(p *wire.Proposal, owedOnly bool) {
 		r.markStored(r.noteBatch(built.Header), built)
 		if r.height == h && h.round() == p.Round {
 			p.Header.Tip, p.Header.Carrying = built.Header.Ref(), false
-			p.Batch, p.Shards = &built.Header, s.layout
-			r.signProposal(p, inline, s)
+			p.Batch = &built.Header
+			plan.Describe(p)
+			r.signProposal(p, plan)
 		}
 	})
 }
 
-func (r *Replica) signProposal(p *wire.Proposal, inline *chain.Batch, s spread) {
+func (r *Replica) signProposal(p *wire.Proposal, plan spread.Plan) {
 	h, ballot := r.height, p.Vote().Ballot
 	r.sign(func() (chain.Vote, error) { return r.signer.Sign(ballot) }, func(vote chain.Vote) {
 		if r.height == h {
 			p.Signature = vote.Signature
 			r.keepOffer(p, r.self)
-			r.broadcast(r.sendShards(wire.Message{Proposal: p, Batch: inline}, s))
+			toRelays, toAll := plan.Messages(wire.Message{Proposal: p})
+			r.sendEach(toRelays)
+			r.broadcast(toAll)
 		}
 	})
 }

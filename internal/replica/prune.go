@@ -108,7 +108,7 @@ func (r *Replica) prune(limit uint64) {
 			delete(r.batches, id)
 		}
 	}
-	r.supply = supply{}
+	r.catchUp.Retrace()
 	r.run(Final, "prune batches", func() error { return r.cfg.Books.Prune(through.Tip.Seq) }, nil)
 	if firstSegment != ^uint32(0) {
 		r.run(Durable, "prune blocks", func() error { return r.blockLog.DropBefore(firstSegment) }, nil)

@@ -8,7 +8,7 @@ import (
 
 // publish announces each committed block once it and its batches are on disk.
 func (r *Replica) publish() {
-	for !r.download.restoring && r.published.Height < r.head.Height && r.publishNext() {
+	for !r.catchUp.Installing() && r.published.Height < r.head.Height && r.publishNext() {
 	}
 }
 
@@ -61,7 +61,8 @@ func (r *Replica) rebase(base chain.Header) {
 		r.batches[base.Tip.ID] = &batch{header: header, state: stored, published: true}
 	}
 	r.oldest, r.published, r.final = base, base, base
-	r.supply, r.ledger.at = supply{}, chain.BatchRef{}
+	r.ledger.at = chain.BatchRef{}
+	r.catchUp.Retrace()
 	r.carryChanged()
 	r.cfg.Observer.Rebased(base)
 }

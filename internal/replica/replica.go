@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -29,8 +28,6 @@ type Replica struct {
 	now     chain.Time
 	wake    chain.Time
 	err     error
-	// dice spreads requests and relaying over the peers.
-	dice *rand.PCG
 
 	// Only jobs on the Durable lane write to these three.
 	signer    *signer.Signer
@@ -48,34 +45,24 @@ type Replica struct {
 	oldest   chain.Header
 	headCert *chain.Certificate
 
-	height *height
-	offers map[chain.Position]*offer
-	// packed are offers whose shards are all here, and whose parts may not be.
-	packed  []*offer
-	parts   map[partName]*part
+	height  *height
+	offers  map[chain.Position]*offer
 	batches map[chain.Hash]*batch
 	// bodies are the batches that are held in memory.
 	bodies []*batch
 
 	peers     map[chain.Key]*peer
 	connected []*peer
-	stakes    stakes
+	transfers
 
 	start           *startup.Machine
 	freshness       *startup.Freshness
 	links           links
-	guests          guestBudget
-	catchUp         catchUp
-	supply          supply
 	ledger          ledgerJobs
 	room            room
-	download        download
 	orphans         orphans
 	gate            *registrations.Gate
 	carry, fallback unread
-	forwards        forwarding
-	stream          stream
-	partChecks      partChecks
 	prover          prover
 	counters        Counters
 }
@@ -86,6 +73,7 @@ func (r *Replica) SetTime(now chain.Time) {
 		r.start.Paused()
 	}
 	r.now = now
+	r.clock.Set(now)
 }
 
 // Step acts on everything handed over so far, and returns when to call it again.
@@ -95,14 +83,9 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 	r.wake = consensus.Never
 	if r.err == nil && r.startUp() {
 		r.stepOrphans()
-		r.unpackOffers()
+		r.checkRebuiltBodies()
 		r.runHeight()
-		r.pullChain()
-		r.fetchSnapshot()
-		if !r.room.status.Full { // it falls behind instead, until it can prune
-			r.supplyBatches()
-		}
-		r.dropUnwantedBodies()
+		r.runCatchUp()
 		r.checkParts()
 		r.publish()
 		r.moveLedger()
@@ -111,26 +94,26 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.forwardPayments()
 		r.prove()
 		r.keepLinks()
+		r.followSets()
 		r.judgeState()
 	}
-	return r.wake, r.err
+	r.sendAsks()
+	return min(r.wake, r.clock.Take()), r.err
 }
 
 // Receive takes a peer's message. The anchor's entries come first, since they
 // may be what makes sense of the rest.
 func (r *Replica) Receive(from chain.Key, m *wire.Message) {
-	p := r.peers[from]
-	if p == nil || !p.up || r.err != nil {
+	p := r.hear(from, m.Status)
+	if p == nil || r.err != nil {
 		return
 	}
-	p.heard = r.now
 	if len(m.Entries) > 0 && r.cfg.Relay {
 		if err := r.extendAnchorLog(m.Entries); !errors.Is(err, anchor.ErrGap) {
 			r.complain(p, err)
 		}
 	}
 	if m.Status != nil {
-		p.noteStatus(*m.Status)
 		r.hearStatus(p)
 	}
 	if m.Envelope != nil {
@@ -144,7 +127,7 @@ func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 		r.onReport(p, *m.Report)
 	}
 	if len(m.Commits) > 0 {
-		r.onCommits(p, m.Commits)
+		r.catchUp.OnCommits(p.Peer, m.Commits)
 	}
 	if m.Valid != nil {
 		r.onValid(p, m.Valid)
@@ -213,19 +196,8 @@ func (r *Replica) fail(err error) {
 }
 
 // reached reports whether the time has come, and if not asks to be woken then.
-func (r *Replica) reached(t chain.Time) bool {
-	if r.now < t {
-		r.wake = min(r.wake, t)
-	}
-	return r.now >= t
-}
+func (r *Replica) reached(t chain.Time) bool { return r.clock.Reached(t) }
 
-// every reports whether period has passed since *last, and if so starts the next.
 func (r *Replica) every(last *chain.Time, period time.Duration) bool {
-	if !r.reached(last.Add(period)) {
-		return false
-	}
-	*last = r.now
-	r.reached(r.now.Add(period))
-	return true
+	return r.clock.Every(last, period)
 }

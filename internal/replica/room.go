@@ -65,7 +65,7 @@ func (r *Replica) keepRoom() {
 			r.cfg.Log.Info("the disk has room for payments again", "free", s.Free)
 		}
 	}
-	if s.Shedding && !r.ledger.finalizing && !r.download.restoring && r.every(&r.room.shed, shedEvery) {
+	if s.Shedding && !r.ledger.finalizing && !r.catchUp.Installing() && r.every(&r.room.shed, shedEvery) {
 		// History goes a block at a time, and a carry's block may hold far more than was asked for.
 		if r.room.fruitless++; r.room.oldest != r.oldest.Height || r.keepsOrphans() {
 			r.room.fruitless, r.room.oldest = 0, r.oldest.Height

@@ -3,39 +3,27 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/wire"
-)
-
-// The most that one answer holds, and the most disk reads that one peer may have waiting.
-const (
-	maxEntries = 2048
-	maxCommits = 32
-	maxHeaders = 1024
-	maxServing = fetchWindow
-	// maxSignatures take about 2.3 MB, which fits a message however small max_batch is.
-	maxSignatures = 1 << 15
-	// guestBytesPerMs is 50 MB a second.
-	guestBytesPerMs = 50_000
+	"harbor.example/kestrel/internal/replica/catchup"
 )
 
 // serve answers a peer's Want. Every node serves, in or out of the set, ready or not.
 func (r *Replica) serve(p *peer, want wire.Want) {
-	if !r.mayServe(p) {
+	if !r.budget.Allows(p.Peer) {
 		return
 	}
 	m := &wire.Message{}
 	switch want.Kind {
 	case wire.WantEntries:
 		if r.cfg.Relay && want.From < r.anchor.Len() {
-			m.Entries = r.anchor.Entries(want.From, maxEntries)
+			m.Entries = r.anchor.Entries(want.From, catchup.MaxEntries)
 		}
 	case wire.WantRound:
 		if chain.Height(want.From) <= r.head.Height {
-			r.serveCommits(p, chain.Height(want.From))
+			r.serveCommits(p, want)
 			return
 		}
 		m.Valid = r.height.valid
@@ -43,13 +31,9 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 			m.Proposal = o.proposal
 		}
 	case wire.WantHeaders:
-		for h := chain.Height(want.From); r.blocks[h] != nil && uint64(len(m.Headers)) < min(want.Count, maxHeaders); h-- {
-			m.Headers = append(m.Headers, r.blocks[h].header)
-		}
+		m.Headers = catchup.Headers(known{r}, want)
 	case wire.WantBatchHeaders:
-		for b := r.batches[want.ID]; b != nil && uint64(len(m.BatchHeaders)) < min(want.Count, maxHeaders); b = r.batches[b.header.Parent] {
-			m.BatchHeaders = append(m.BatchHeaders, b.header)
-		}
+		m.BatchHeaders = catchup.BatchHeaders(known{r}, want)
 	case wire.WantReport:
 		m.Report = r.report()
 	case wire.WantSurvey:
@@ -58,9 +42,13 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 		r.serveParted(p, want)
 		return
 	case wire.WantCommits:
-		r.serveCommits(p, chain.Height(want.From))
+		r.serveCommits(p, want)
 		return
 	case wire.WantBatch:
+		if b := r.batches[want.ID]; b == nil || b.state != stored {
+			r.waiting.Add(r.now, p.Key, want.ID)
+			return
+		}
 		r.serveFromDisk(p, func(m *wire.Message) (err error) {
 			m.Batch, err = r.cfg.Books.Batch(want.ID)
 			return err
@@ -80,26 +68,21 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 	r.answer(p, m)
 }
 
-// guestBudget is what all guests together may cost, since anyone can be one.
-type guestBudget struct {
-	reading int
-	// paidUntil is when what has been sent would have been, at guestBytesPerMs.
-	paidUntil chain.Time
-}
-
-func (r *Replica) mayServe(p *peer) bool {
-	return r.links.wanted[p.key] || (r.guests.reading < maxServing && r.guests.paidUntil.Sub(r.now) < time.Second)
+func (r *Replica) serveWaiting(whole *chain.Batch) {
+	for _, key := range r.waiting.Take(r.now, whole.Header.ID()) {
+		if p := r.peers[key]; p != nil && r.budget.Allows(p.Peer) {
+			r.answer(p, &wire.Message{Batch: whole})
+		}
+	}
 }
 
 func (r *Replica) answer(p *peer, m *wire.Message) {
-	if !r.links.wanted[p.key] {
-		r.guests.paidUntil = max(r.guests.paidUntil, r.now) + chain.Time(m.Weight()/guestBytesPerMs)
-	}
-	r.cfg.Env.Send(p.key, m)
+	r.budget.Spend(p.Peer, m)
+	r.cfg.Env.Send(p.Key, m)
 }
 
-func (r *Replica) serveCommits(p *peer, from chain.Height) {
-	if read, count := r.commitReader(from, commitsPerAnswer(r.cfg.Genesis.MaxValidators)); count > 0 {
+func (r *Replica) serveCommits(p *peer, want wire.Want) {
+	if read, count := r.commitReader(chain.Height(want.From), catchup.CommitsPerAnswer(want, r.cfg.Genesis.MaxValidators)); count > 0 {
 		r.serveFromDisk(p, func(m *wire.Message) (err error) {
 			m.Commits, err = read()
 			return err
@@ -107,28 +90,20 @@ func (r *Replica) serveCommits(p *peer, from chain.Height) {
 	}
 }
 
-func commitsPerAnswer(maxValidators int) int { return min(maxCommits, maxSignatures/maxValidators) }
-
 func (r *Replica) serveFromDisk(p *peer, read func(*wire.Message) error) {
-	if p.serving >= maxServing {
+	end := r.budget.BeginRead(p.Peer)
+	if end == nil {
 		return
 	}
-	guests := 0
-	if !r.links.wanted[p.key] {
-		guests = 1
-	}
-	p.serving++
-	r.guests.reading += guests
 	r.cfg.Env.Run(Parallel, func() func() {
 		m := &wire.Message{}
 		err := read(m)
 		return func() {
-			p.serving--
-			r.guests.reading -= guests
+			end()
 			if err == nil {
 				r.answer(p, m)
 			} else if !errors.Is(err, store.ErrNotFound) {
-				r.cfg.Log.Warn("could not read what a peer asked for", "peer", p.key, "cause", err)
+				r.cfg.Log.Warn("could not read what a peer asked for", "peer", p.Key, "cause", err)
 			}
 		}
 	})

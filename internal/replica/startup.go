@@ -160,7 +160,7 @@ func (r *Replica) describeStartUp(s *Status) {
 		s.Waiting = "the anchor to show the history that this node holds"
 	case !v.Fresh:
 		s.Waiting = "a fresh answer from the anchor"
-	case r.download.pieces != nil:
+	case r.catchUp.Downloading():
 		s.Waiting = "a snapshot from peers"
 	default:
 		s.Waiting = r.start.Waiting(v)

@@ -1,0 +1,173 @@
+package catchup
+
+import (
+	"maps"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/chainstate"
+	"harbor.example/kestrel/internal/replica/peers"
+)
+
+// The most batches, and payments in them, that are fetched ahead of execution.
+const (
+	fetchWindow   = 32
+	fetchPayments = 100_000
+)
+
+// batchFetch works toward holding one batch and all before it: headers downward by
+// their hashes, then bodies upward.
+type batchFetch struct {
+	tip chain.BatchRef
+	// path is what is not yet stored, oldest first. If lacks is set, it is the
+	// newest part only and lacks is the header to fetch next.
+	path    []chain.BatchRef
+	lacks   chain.BatchRef
+	headers peers.Request
+	// window has the bodies being fetched. It outlasts a search for a new tip's headers.
+	window map[chain.BatchRef]*peers.Request
+}
+
+// Needs reports that a batch is on the way to the goal.
+func (m *Machine) Needs(ref chain.BatchRef) bool {
+	return m.batches.window[ref] != nil || slices.Contains(m.batches.path, ref)
+}
+
+// Next returns the first batch to execute on the way to the goal, once its headers are all known.
+func (m *Machine) Next() (chain.BatchRef, bool) {
+	if f := &m.batches; len(f.path) > 0 && f.lacks.ID.IsZero() {
+		return f.path[0], true
+	}
+	return chain.BatchRef{}, false
+}
+
+// Pulling reports that a batch's first request is on its way, to another peer than the one given.
+func (m *Machine) Pulling(ref chain.BatchRef, notFrom chain.Key) bool {
+	q := m.batches.window[ref]
+	return q != nil && q.FirstSource() != nil && q.FirstSource().Key != notFrom
+}
+
+// Retrace says that known batches have been forgotten or found invalid.
+func (m *Machine) Retrace() {
+	f := &m.batches
+	f.tip, f.path, f.lacks = chain.BatchRef{}, nil, chain.BatchRef{}
+}
+
+func (m *Machine) nextTip(goal Goal) (chain.BatchRef, bool) {
+	if tip := m.Chain.Head().Tip; !m.Chain.Holds(tip) {
+		return tip, true
+	}
+	for _, tip := range goal.Tips {
+		if !m.Chain.Holds(tip) && m.Chain.Batch(tip.ID).Stage != chainstate.Invalid {
+			return tip, true
+		}
+	}
+	return chain.BatchRef{}, false
+}
+
+func (m *Machine) fetchBatches(goal Goal, work *Work) {
+	f := &m.batches
+	tip, ok := m.nextTip(goal)
+	if !ok || m.Paused() {
+		*f = batchFetch{}
+		return
+	}
+	if tip != f.tip || m.Chain.Batch(f.lacks.ID).Known() {
+		m.trace(tip)
+	}
+	if !f.lacks.ID.IsZero() {
+		m.PullBatchHeaders(&f.headers, f.lacks, m.Chain.Published().Tip.Seq)
+		return
+	}
+	for len(f.path) > 0 && m.Chain.Holds(f.path[0]) {
+		f.path = f.path[1:]
+	}
+	for i, ref := range m.slideWindow() {
+		switch b := m.Chain.Batch(ref.ID); {
+		case b.Stage == chainstate.Invalid:
+			work.Doomed, work.Invalid = tip, ref
+			return
+		case b.Stage == chainstate.Missing && b.Header.Count == 0:
+			work.Empty = append(work.Empty, ref)
+		case b.Stage == chainstate.Missing && !goal.Awaited(ref):
+			m.Peers.Pull(f.window[ref], wire.Want{Kind: wire.WantBatch, ID: ref.ID}, holdersOf(ref.Seq))
+		case b.Stage == chainstate.Checked && i == 0:
+			work.Add = ref
+		}
+	}
+}
+
+func (m *Machine) slideWindow() []chain.BatchRef {
+	f := &m.batches
+	if f.window == nil {
+		f.window = map[chain.BatchRef]*peers.Request{}
+	}
+	size := 0
+	for payments := 0; size < min(len(f.path), fetchWindow) && payments < fetchPayments; size++ {
+		ref := f.path[size]
+		payments += int(m.Chain.Batch(ref.ID).Header.Count)
+		if f.window[ref] == nil {
+			f.window[ref] = &peers.Request{}
+		}
+	}
+	if len(f.window) > size {
+		maps.DeleteFunc(f.window, func(ref chain.BatchRef, _ *peers.Request) bool { return !slices.Contains(f.path[:size], ref) })
+	}
+	return f.path[:size]
+}
+
+// trace follows headers from tip down to a stored batch, or to an unknown one.
+func (m *Machine) trace(tip chain.BatchRef) {
+	f := &m.batches
+	f.tip, f.path, f.lacks = tip, f.path[:0], chain.BatchRef{}
+	for ref := tip; !m.Chain.Holds(ref); {
+		b := m.Chain.Batch(ref.ID)
+		if !b.Known() {
+			f.lacks = ref
+			break
+		}
+		f.path = append(f.path, ref)
+		ref = chain.BatchRef{ID: b.Header.Parent, Seq: ref.Seq - 1}
+	}
+	slices.Reverse(f.path)
+}
+
+func holdersOf(seq uint64) peers.Sources {
+	return peers.Sources{
+		Claims: func(p *peers.Peer) bool { return p.Status.Oldest <= seq && p.Status.Held >= seq },
+		Might:  func(p *peers.Peer) bool { return p.Status.Oldest <= seq },
+	}
+}
+
+// PullBatchHeaders asks for the headers from a batch down to the one after downTo.
+func (m *Machine) PullBatchHeaders(q *peers.Request, from chain.BatchRef, downTo uint64) {
+	m.Peers.Pull(q, wire.Want{Kind: wire.WantBatchHeaders, ID: from.ID, Count: max(from.Seq, downTo+1) - downTo}, holdersOf(from.Seq))
+}
+
+// OnBatchHeaders returns those of a peer's headers that lead down from the one that
+// this machine lacks, or from alsoLacked. The caller notes them.
+func (m *Machine) OnBatchHeaders(headers []chain.BatchHeader, alsoLacked chain.BatchRef) []chain.BatchHeader {
+	if len(headers) == 0 {
+		return nil
+	}
+	id := headers[0].ID()
+	if id != m.batches.lacks.ID && id != alsoLacked.ID {
+		return nil
+	}
+	headers = headers[:min(len(headers), maxHeaders)]
+	for i, header := range headers {
+		if header.ID() != id {
+			return headers[:i]
+		}
+		id = header.Parent
+	}
+	return headers
+}
+
+// WrongBody says that a batch's body failed its hash, so that another peer is asked at once.
+func (m *Machine) WrongBody(ref chain.BatchRef) {
+	if q := m.batches.window[ref]; q != nil {
+		q.Spoiled(m.Clock.Now())
+	}
+}

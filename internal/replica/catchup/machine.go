@@ -1,0 +1,101 @@
+// Package catchup owns the fetching of what a node lacks, and the limits on serving what others lack.
+// A goal, peers' statuses and their answers go in. Out come requests, through the table of peers,
+// and the data that is ready to be checked or installed. No source is trusted, and none can extend a wait.
+package catchup
+
+import (
+	"log/slog"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/alarm"
+	"harbor.example/kestrel/internal/replica/chainstate"
+	"harbor.example/kestrel/internal/replica/peers"
+)
+
+// Anchor is this node's copy of the anchor's log.
+type Anchor interface {
+	Len() uint64
+	Checkpoint() chain.Header
+	// Anchored lists the blocks that proofs ended at, and AnchoredAt finds a height among them.
+	Anchored() []chain.Header
+	AnchoredAt(chain.Height) (int, bool)
+}
+
+// Config is what a Machine reads, and whom it asks.
+type Config struct {
+	Clock  *alarm.Alarm
+	Peers  *peers.Table
+	Chain  chainstate.Reader
+	Anchor Anchor
+	// Relay fetches the anchor's log from peers too.
+	Relay bool
+	// SnapshotEvery is the number of batches between snapshots.
+	SnapshotEvery uint64
+	NewSnapshot   func(chain.Header) Snapshot
+	Log           *slog.Logger
+}
+
+// A Goal is what the node is working toward.
+type Goal struct {
+	// Set signs the next block of Fork.
+	Fork chain.Fork
+	Set  *chain.Set
+	// Tips are the batches to hold after the head's, each with all before it, most urgent first.
+	Tips []chain.BatchRef
+	// Awaited reports that a batch is about to arrive unasked.
+	Awaited func(chain.BatchRef) bool
+	// Follower says that no quorum waits for this node.
+	Follower bool
+	// DiskFull says to fetch no batches, so that the node falls behind until it can prune.
+	DiskFull bool
+}
+
+// Work is what a Step leaves for the caller's jobs.
+type Work struct {
+	// Commits is to be verified and committed. The caller then calls CommitsDone.
+	Commits *Commits
+	// Install is complete. The caller installs it, and then calls Installed.
+	Install Snapshot
+	// Empty are batches with no body to fetch, which can be checked at once.
+	Empty []chain.BatchRef
+	// Add is checked and the next to execute, or zero.
+	Add chain.BatchRef
+	// Doomed is a tip that descends from the invalid batch Invalid, or zero.
+	Doomed, Invalid chain.BatchRef
+}
+
+// A Machine fetches blocks, batches and snapshots.
+type Machine struct {
+	Config
+	blocks   blockFetch
+	batches  batchFetch
+	download download
+}
+
+// New returns a Machine that lacks nothing yet.
+func New(cfg Config) *Machine { return &Machine{Config: cfg} }
+
+// Step asks for what the goal still lacks.
+func (m *Machine) Step(goal Goal) (work Work) {
+	m.pullLog()
+	work.Commits = m.pullCommits(goal)
+	m.fillGap()
+	work.Install = m.fetchSnapshot(goal)
+	if !goal.DiskFull {
+		m.fetchBatches(goal, &work)
+	}
+	return work
+}
+
+// stuck reports that peers have let many requests for the next old data go unanswered.
+func (m *Machine) stuck() bool {
+	const tries = 6
+	f := &m.batches
+	if m.blocks.gapTop > 0 && m.blocks.headers.Tries() >= tries {
+		return true
+	}
+	if !f.lacks.ID.IsZero() {
+		return f.headers.Tries() >= tries
+	}
+	return len(f.path) > 0 && f.window[f.path[0]] != nil && f.window[f.path[0]].Tries() >= tries
+}

@@ -1,0 +1,196 @@
+package catchup
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/peers"
+)
+
+const (
+	pieceWindow   = 16
+	considerEvery = 200 * time.Millisecond
+	downloadStall = 5 * time.Second
+	// Batches are not fetched for piecePause after each piece, up to longestPause in all.
+	piecePause   = 2 * time.Second
+	longestPause = 30 * time.Second
+)
+
+// A Snapshot collects the pieces of an anchored block's state. Accept and Install run in the caller's jobs.
+type Snapshot interface {
+	Block() chain.Header
+	Missing(limit int) []uint64
+	Done() bool
+	Accept(*store.SnapshotPiece) error
+	Install() error
+}
+
+// download fetches a snapshot from peers, for a node too far behind to replay.
+type download struct {
+	snapshot Snapshot
+	height   chain.Height
+	requests map[uint64]*peers.Request
+	accepted chain.Time
+	// backed says that an honest validator is among those that list the snapshot.
+	backed     bool
+	installing bool
+	// began is when the first of an unbroken series of attempts did, and next when to look at peers' lists again.
+	began, next chain.Time
+}
+
+func listing(height chain.Height) func(*peers.Peer) bool {
+	return func(p *peers.Peer) bool { return slices.Contains(p.Status.Snapshots, height) }
+}
+
+// Downloading reports that a snapshot is being fetched or installed.
+func (m *Machine) Downloading() bool { return m.download.snapshot != nil }
+
+// Installing reports that the ledger is being replaced, so that nothing may be published or finalized.
+func (m *Machine) Installing() bool { return m.download.installing }
+
+// Installed ends the work on a Step's Install.
+func (m *Machine) Installed() { m.download = download{} }
+
+// Paused reports that a snapshot is arriving, so that fetching old batches would be wasted.
+// One that only a few list is fetched beside the batches, since those few could drip it.
+func (m *Machine) Paused() bool {
+	d := &m.download
+	return d.installing || (d.backed && !m.Clock.Reached(min(d.accepted.Add(piecePause), d.began.Add(longestPause))))
+}
+
+func (m *Machine) fetchSnapshot(goal Goal) (install Snapshot) {
+	d, now, published := &m.download, m.Clock.Now(), m.Chain.Published()
+	behind := m.Anchor.Checkpoint().Tip.Seq > published.Tip.Seq
+	if !behind && d.snapshot == nil {
+		d.began = 0
+	}
+	if behind && !d.installing && now >= d.next {
+		d.next = now.Add(considerEvery)
+		m.consider(goal)
+	}
+	switch {
+	case d.installing || d.snapshot == nil:
+	case d.height <= published.Height:
+		*d = download{}
+	case d.snapshot.Done():
+		d.installing = true
+		return d.snapshot
+	case d.requests[0] != nil && m.Peers.Pick(listing(d.height)) == nil:
+		// It was retired just as it was chosen, so a newer one is listed.
+		*d = download{began: d.began, next: now.Add(considerEvery)}
+	case m.Clock.Reached(d.accepted.Add(downloadStall)):
+		m.Log.Warn("gave up on a snapshot that no peer serves", "height", d.height)
+		*d = download{began: d.began, next: now.Add(peers.RetryBulk)}
+	default:
+		for _, index := range d.snapshot.Missing(pieceWindow) {
+			if d.requests[index] == nil {
+				d.requests[index] = &peers.Request{}
+			}
+			want := wire.Want{Kind: wire.WantPiece, From: uint64(d.height), Count: index}
+			m.Peers.Pull(d.requests[index], want, peers.Sources{Claims: listing(d.height)})
+		}
+	}
+	return nil
+}
+
+// consider starts a download, or changes to a better one. Changing throws pieces away, so it takes
+// an honest validator's listing against none, or any validator's against only guests'.
+func (m *Machine) consider(goal Goal) {
+	d, now := &m.download, m.Clock.Now()
+	if d.backed = d.snapshot != nil && m.Peers.IncludeHonest(listing(d.height)); d.backed {
+		return
+	}
+	block, byValidator := m.bestListed(goal)
+	if block.Height == 0 || block.Height == d.height {
+		return
+	}
+	backed := m.Peers.IncludeHonest(listing(block.Height))
+	if d.snapshot != nil && !backed {
+		if source := m.Peers.Pick(listing(d.height)); !byValidator || (source != nil && !source.Guest()) {
+			return
+		}
+	}
+	m.Log.Info("fetching a snapshot", "height", block.Height)
+	*d = download{
+		snapshot: m.NewSnapshot(block), height: block.Height, requests: map[uint64]*peers.Request{},
+		accepted: now, backed: backed, began: cmp.Or(d.began, now), next: d.next,
+	}
+}
+
+// bestListed returns the worthwhile snapshot that most stake lists, if any.
+func (m *Machine) bestListed(goal Goal) (best chain.Header, byValidator bool) {
+	beyond, ok := m.worthJumpingBeyond(goal)
+	if !ok {
+		return best, false
+	}
+	support := map[chain.Height]uint64{}
+	worthwhile := func(height chain.Height) bool {
+		i, ok := m.Anchor.AnchoredAt(height)
+		return ok && m.Anchor.Anchored()[i].Tip.Seq > beyond
+	}
+	count := func(p *peers.Peer) {
+		for k, height := range p.Status.Snapshots {
+			if !worthwhile(height) || slices.Contains(p.Status.Snapshots[:k], height) {
+				continue
+			}
+			support[height] += p.Weight()
+			if support[height] > support[best.Height] || (support[height] == support[best.Height] && height > best.Height) {
+				i, _ := m.Anchor.AnchoredAt(height)
+				best = m.Anchor.Anchored()[i]
+			}
+		}
+	}
+	for _, p := range m.Peers.Connected() {
+		if m.Peers.Serves(p) && !p.Guest() && !m.Peers.PassedOver(p) {
+			count(p)
+		}
+	}
+	if best.Height > 0 {
+		return best, true
+	}
+	// Anyone can be many guests, so one is drawn and they are not counted.
+	if p := m.Peers.Pick(func(p *peers.Peer) bool { return slices.ContainsFunc(p.Status.Snapshots, worthwhile) }); p != nil {
+		count(p)
+	}
+	return best, false
+}
+
+// worthJumpingBeyond returns the batch that a snapshot must be past. A node that jumps misses
+// the receipts in between, so one with history replays unless it is far behind.
+func (m *Machine) worthJumpingBeyond(goal Goal) (seq uint64, ok bool) {
+	published := m.Chain.Published()
+	have := published.Tip.Seq
+	keeps := func(p *peers.Peer) bool { return p.Status.Oldest > 0 && p.Status.Oldest <= have+1 && p.Status.Held > have }
+	switch {
+	case m.Peers.Pick(keeps) == nil || m.stuck(): // liars can claim to keep old batches, so a refusal to serve counts too
+		return have, true
+	case published.Height == 0:
+		return have + m.SnapshotEvery/8, true
+	}
+	return have + m.SnapshotEvery, !goal.Follower // a follower is run for its history
+}
+
+// OnPiece returns the snapshot that is to Accept a piece, or nil if the peer was not asked for it.
+func (m *Machine) OnPiece(p *peers.Peer, piece *store.SnapshotPiece) Snapshot {
+	d := &m.download
+	if piece.Height != d.height || d.requests[piece.Index] == nil || !p.Answered(peers.Question{Kind: wire.WantPiece, Piece: piece.Index}) {
+		return nil
+	}
+	return d.snapshot
+}
+
+// PieceChecked says whether a snapshot accepted a piece.
+func (m *Machine) PieceChecked(snapshot Snapshot, index uint64, good bool) {
+	switch d := &m.download; {
+	case d.snapshot != snapshot || d.requests[index] == nil:
+	case good:
+		d.accepted = m.Clock.Now()
+		delete(d.requests, index)
+	default:
+		d.requests[index].Spoiled(m.Clock.Now())
+	}
+}

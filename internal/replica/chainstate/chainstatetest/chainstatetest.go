@@ -1,0 +1,37 @@
+// Package chainstatetest makes up a chain, for tests of the machines that read one.
+package chainstatetest
+
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/chainstate"
+)
+
+// A Chain has block i name batch i. Each batch but the first claims one payment.
+type Chain struct {
+	Blocks  []chain.Header
+	Batches []chain.BatchHeader
+}
+
+// New returns a chain that is length blocks past its genesis, and a State that knows only the genesis.
+func New(length int) (Chain, *chainstate.State) {
+	c := Chain{Batches: []chain.BatchHeader{{}}}
+	c.Blocks = []chain.Header{{Tip: c.Batches[0].Ref()}}
+	for i := range length {
+		batch := chain.BatchHeader{Seq: uint64(i + 1), Parent: c.Batches[i].ID(), Count: 1}
+		block := chain.Header{Height: chain.Height(i + 1), Parent: c.Blocks[i].Hash(), Tip: batch.Ref()}
+		c.Blocks, c.Batches = append(c.Blocks, block), append(c.Batches, batch)
+	}
+	s := chainstate.New()
+	s.Rebase(c.Blocks[0], &c.Batches[0])
+	s.JumpTo(c.Blocks[0])
+	return c, s
+}
+
+// Commit makes a block the head, with it and those before it saved and their batches' headers known.
+func (c Chain) Commit(s *chainstate.State, height int) {
+	for i := int(s.Head().Height) + 1; i <= height; i++ {
+		s.Keep(chainstate.Block{Header: c.Blocks[i], Saved: true, Certified: true})
+		s.Commit(&chain.Certificate{Header: c.Blocks[i], Step: chain.Precommit})
+		s.Note(c.Batches[i])
+	}
+}

@@ -1,0 +1,160 @@
+// Package chainstate owns a node's picture of the two chains: the blocks of the present fork, the
+// known batches, and the three heads. What was committed, stored and anchored goes in. Everything
+// else reads copies, so only this package writes the picture.
+//
+// The heads are final <= published <= head. The head is as far as agreement has got, and needs only
+// headers. The published block has all its batches checked and on disk. The final block is in the anchored state.
+package chainstate
+
+import (
+	"fmt"
+	"maps"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/reclog"
+)
+
+// A Block is one of the present chain. Its certificate stays on disk.
+type Block struct {
+	Header chain.Header
+	// Ref is where its record is, if Saved. Certified says that the record is a commit certificate.
+	Ref       reclog.Ref
+	Saved     bool
+	Certified bool
+	// Payments is a running total, set when the block is published.
+	Payments uint64
+}
+
+// A Reader is a State that can't be written.
+type Reader interface {
+	Head() chain.Header
+	Published() chain.Header
+	Block(chain.Height) (Block, bool)
+	Batch(chain.Hash) Batch
+	Holds(chain.BatchRef) bool
+}
+
+// A State is the picture.
+type State struct {
+	blocks                         map[chain.Height]Block
+	head, published, final, oldest chain.Header
+	headCert                       *chain.Certificate
+	batches                        map[chain.Hash]Batch
+	// bodies are those of the Checked batches.
+	bodies map[chain.Hash]*chain.Batch
+}
+
+// New returns a State that knows nothing.
+func New() *State {
+	return &State{blocks: map[chain.Height]Block{}, batches: map[chain.Hash]Batch{}, bodies: map[chain.Hash]*chain.Batch{}}
+}
+
+// Head returns the newest block known to be committed.
+func (s *State) Head() chain.Header { return s.head }
+
+// HeadCert returns the head's commit certificate, or nil if the head was learned from the anchor.
+func (s *State) HeadCert() *chain.Certificate { return s.headCert }
+
+// Published returns the newest block announced to clients.
+func (s *State) Published() chain.Header { return s.published }
+
+// Final returns the block that the anchored state is at.
+func (s *State) Final() chain.Header { return s.final }
+
+// Oldest returns the block that kept history starts after.
+func (s *State) Oldest() chain.Header { return s.oldest }
+
+// Block looks a block up by its height.
+func (s *State) Block(height chain.Height) (Block, bool) {
+	b, ok := s.blocks[height]
+	return b, ok
+}
+
+// Keep adds a block to the chain.
+func (s *State) Keep(b Block) { s.blocks[b.Header.Height] = b }
+
+// Saved says where a kept block's record is, unless a reset has discarded the block meanwhile.
+func (s *State) Saved(header chain.Header, ref reclog.Ref) {
+	if b, ok := s.blocks[header.Height]; ok && b.Header == header {
+		b.Ref, b.Saved = ref, true
+		s.Keep(b)
+	}
+}
+
+// Commit moves the head on to a certified block that follows it.
+func (s *State) Commit(cert *chain.Certificate) { s.head, s.headCert = cert.Header, cert }
+
+// JumpTo makes an anchored block the head. It needs no certificate.
+func (s *State) JumpTo(anchored chain.Header) { s.head, s.headCert = anchored, nil }
+
+// Discard forgets the blocks that match.
+func (s *State) Discard(match func(chain.Header) bool) {
+	maps.DeleteFunc(s.blocks, func(_ chain.Height, b Block) bool { return match(b.Header) })
+}
+
+// PublishNext moves the published block on by one, if the next and its batches are on disk, and
+// returns the batches that it adds.
+func (s *State) PublishNext() (added []chain.BatchHeader, ok bool, err error) {
+	next := s.blocks[s.published.Height+1]
+	if !next.Saved || !s.Holds(next.Header.Tip) {
+		return nil, false, nil
+	}
+	path, found := s.Between(s.published.Tip, next.Header.Tip)
+	if found != Linked || next.Header.Parent != s.published.Hash() {
+		return nil, false, fmt.Errorf("block %d does not follow block %d: a quorum is faulty, or this node's data is damaged",
+			next.Header.Height, s.published.Height)
+	}
+	s.markPublished(path, true)
+	added = make([]chain.BatchHeader, len(path))
+	next.Payments = s.blocks[s.published.Height].Payments
+	for i, ref := range path {
+		added[i] = s.batches[ref.ID].Header
+		next.Payments += uint64(added[i].Count)
+	}
+	s.Keep(next)
+	s.published = next.Header
+	return added, true, nil
+}
+
+// Unpublish takes back the blocks above the checkpoint. Their batches stay stored, as orphans.
+func (s *State) Unpublish(checkpoint chain.Header) {
+	if path, found := s.Between(checkpoint.Tip, s.published.Tip); found == Linked {
+		s.markPublished(path, false)
+	}
+	s.published = checkpoint
+}
+
+// Finalize says that the anchored state has reached a published block.
+func (s *State) Finalize(block chain.Header) { s.final = block }
+
+// Rebase starts history at an anchored block whose state is on disk. tip is its batch's header, if that is known.
+func (s *State) Rebase(base chain.Header, tip *chain.BatchHeader) {
+	s.Discard(func(h chain.Header) bool { return h.Height < base.Height })
+	if _, ok := s.blocks[base.Height]; !ok {
+		s.Keep(Block{Header: base})
+	}
+	if tip != nil {
+		s.Store(*tip)
+		s.markPublished([]chain.BatchRef{base.Tip}, true)
+	}
+	s.oldest, s.published, s.final = base, base, base
+}
+
+// Prune forgets what is older than an anchored block. It returns the first segment
+// of the block log that is still needed, or 0 if no kept block has a record.
+func (s *State) Prune(through chain.Header) (firstSegment uint32) {
+	s.oldest = through
+	s.Discard(func(h chain.Header) bool { return h.Height < through.Height })
+	for id, b := range s.batches {
+		if b.Header.Seq < through.Tip.Seq {
+			delete(s.batches, id)
+			delete(s.bodies, id)
+		}
+	}
+	for _, b := range s.blocks {
+		if segment := b.Ref.Segment; segment > 0 && (firstSegment == 0 || segment < firstSegment) {
+			firstSegment = segment
+		}
+	}
+	return firstSegment
+}

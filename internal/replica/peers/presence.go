@@ -1,0 +1,65 @@
+package peers
+
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// Slack is how many blocks or batches a status may trail by and still be in step.
+const Slack = 2
+
+// Progress is how far this node has got, for peers to be measured against.
+type Progress struct {
+	// Set signs the next block.
+	Set    *chain.Set
+	Fork   chain.Fork
+	Height chain.Height
+	// Held is the highest batch held on the way to what the node expects to commit.
+	Held uint64
+}
+
+// Presence is what a validator's link and status say of it.
+type Presence uint8
+
+// The presences.
+const (
+	InStep Presence = iota
+	Lagging
+	Gone
+)
+
+// Presence says whether a validator could take its turn now.
+func (t *Table) Presence(key chain.Key, own Progress) Presence {
+	if key == t.self {
+		return InStep
+	}
+	p := t.byKey[key]
+	if !t.live(p) {
+		return Gone
+	}
+	s := &p.Status
+	cold := s.Held+Slack < own.Held && s.Held+Slack < t.QuorumHeld(own)
+	if !s.Voting || s.Fork != own.Fork || s.Height+Slack < own.Height || cold {
+		return Lagging
+	}
+	return InStep
+}
+
+// Reached returns the highest value that enough of a set's stake has reported on a fork. own is this node's.
+func (t *Table) Reached(set *chain.Set, fork chain.Fork, enough func(chain.Stake) bool, own uint64, value func(*wire.Status) uint64) uint64 {
+	return set.Reached(enough, func(i int) uint64 {
+		key := set.At(i).Key
+		if key == t.self {
+			return own
+		}
+		if p := t.byKey[key]; p != nil && p.Status.Fork == fork {
+			return value(&p.Status)
+		}
+		return 0
+	})
+}
+
+// QuorumHeld returns the highest batch that a quorum could vote on at once.
+func (t *Table) QuorumHeld(own Progress) uint64 {
+	return t.Reached(own.Set, own.Fork, own.Set.IsQuorum, own.Held, func(s *wire.Status) uint64 { return s.Held })
+}

@@ -1,0 +1,159 @@
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+const (
+	// RetrySmall and RetryBulk are how long one peer gets to answer.
+	RetrySmall = 400 * time.Millisecond
+	RetryBulk  = 1200 * time.Millisecond
+	// InFlight is how long what a peer already has may still be on its way here.
+	InFlight = 150 * time.Millisecond
+	// passOver is how long others are asked first, after a peer failed to send what it claimed to have.
+	passOver = 5 * time.Second
+)
+
+// A Request is one thing being pulled, from one peer after another. The zero value is ready.
+type Request struct {
+	want  wire.Want
+	armed bool
+	next  chain.Time
+	tries int
+	// last is who was asked last, and guessed says that it never claimed to have the thing.
+	last             *Peer
+	guessed, hurried bool
+	failed           bool
+}
+
+// Tries is how often the present thing has been asked for.
+func (q *Request) Tries() int { return q.tries }
+
+// FirstSource returns the peer being waited for, or nil if none is or one has already failed.
+func (q *Request) FirstSource() *Peer {
+	if q.failed {
+		return nil
+	}
+	return q.last
+}
+
+// Spoiled says that the answer was wrong, so that the next peer is asked at once.
+func (q *Request) Spoiled(now chain.Time) { q.next = min(q.next, now) }
+
+// Sources say who can answer a request.
+type Sources struct {
+	// Claims matches the peers whose status says that they have the thing.
+	Claims func(*Peer) bool
+	// Might, if set, matches those to try when nobody claims it, and on every third try. Statuses can understate.
+	Might func(*Peer) bool
+	// Patience is how long to wait after some peer first has it.
+	Patience time.Duration
+}
+
+// Pull keeps asking for want. Callers repeat the call on every step for as long as they lack the
+// thing. It reports whether it has just asked a peer.
+func (t *Table) Pull(q *Request, want wire.Want, from Sources) bool {
+	now := t.clock.Now()
+	if q.want != want {
+		*q = Request{want: want}
+	}
+	// A guess holds nothing up: the first validator that then claims the thing is asked at once.
+	newClaim := func(p *Peer) bool { return p != q.last && !p.Guest() && t.Serves(p) && from.Claims(p) }
+	hurry := q.guessed && !q.hurried && now < q.next && slices.ContainsFunc(t.connected, newClaim)
+	if !hurry && !t.clock.Reached(q.next) {
+		return false
+	}
+	if !q.failed && q.last != nil && !hurry {
+		q.failed = true
+		t.clock.WakeAt(now) // whatever waits for the thing may now give up
+	}
+	if q.last != nil && !q.guessed {
+		q.last.passedOverUntil = q.next.Add(passOver)
+	}
+	var p *Peer
+	// Anyone can be a guest and claim anything, so all guests together get one turn in four.
+	switch guestsTurn := q.tries%4 == 3; {
+	case hurry:
+		p, q.hurried = t.Pick(newClaim), true
+	case from.Might == nil || q.tries%3 != 2:
+		p = t.pick(from.Claims, guestsTurn)
+	}
+	if p == nil && from.Might != nil {
+		p = t.pick(from.Might, q.tries%4 == 3)
+	}
+	q.last, q.guessed = nil, false
+	switch {
+	case p == nil:
+		q.armed = false
+		return false
+	case !q.armed && from.Patience > 0:
+		q.armed, q.next = true, now.Add(from.Patience)
+	default:
+		retry := RetrySmall
+		if want.Kind == wire.WantBatch || want.Kind == wire.WantPiece {
+			retry = RetryBulk
+		}
+		q.tries++
+		q.last, q.guessed, q.next = p, !from.Claims(p), now.Add(retry)
+		t.Ask(p, want)
+	}
+	t.clock.Reached(q.next)
+	return q.last != nil
+}
+
+// AskAnHonestOne asks, beside the peer that q last did, matching validators with over a third
+// of the stake, or all of them. It is for small things, where many liars would each cost a try.
+func (t *Table) AskAnHonestOne(q *Request, set *chain.Set, want wire.Want, match func(*Peer) bool) {
+	var asked chain.Stake
+	for _, i := range t.dice.Perm(set.Len()) {
+		v := set.At(i)
+		if p := t.byKey[v.Key]; t.Serves(p) && match(p) && !set.MeetsEveryQuorum(asked) {
+			if asked += v.Stake; p != q.last {
+				t.Ask(p, want)
+			}
+		}
+	}
+}
+
+// PassedOver reports that a peer has lately failed to send what it claimed to have.
+func (t *Table) PassedOver(p *Peer) bool { return t.clock.Now() < p.passedOverUntil }
+
+// Pick draws by stake from the serving peers that match, or returns nil. Guests come
+// after validators, and among each, those that are passed over come after the rest.
+func (t *Table) Pick(match func(*Peer) bool) *Peer { return t.pick(match, false) }
+
+func (t *Table) pick(match func(*Peer) bool, guestsTurn bool) *Peer {
+	var validator, failedValidator, guest, failedGuest draw
+	for _, p := range t.connected {
+		if !t.Serves(p) || !match(p) {
+			continue
+		}
+		among := &validator
+		switch failed := t.PassedOver(p); {
+		case p.Guest() && failed:
+			among = &failedGuest
+		case p.Guest():
+			among = &guest
+		case failed:
+			among = &failedValidator
+		}
+		weight := max(p.weight, 1)
+		if among.sum += weight; t.dice.Uint64N(among.sum) < weight {
+			among.picked = p
+		}
+	}
+	if guestsTurn && guest.picked != nil {
+		return guest.picked
+	}
+	return cmp.Or(validator.picked, failedValidator.picked, guest.picked, failedGuest.picked)
+}
+
+type draw struct {
+	picked *Peer
+	sum    uint64
+}

@@ -1,0 +1,123 @@
+// Package peers owns what a node knows of the others. Links and statuses go in. Out come
+// who is present, who holds what, and whom to ask. Anyone can open a link or fill a cheap
+// seat, so every choice here counts stake.
+package peers
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/alarm"
+)
+
+const (
+	// goneAfter is two missed heartbeats.
+	goneAfter = 2500 * time.Millisecond
+	// snapshotsHeard is as many as an honest node keeps.
+	snapshotsHeard = 4
+)
+
+// A Peer is another node. Only the Table changes it.
+type Peer struct {
+	Key chain.Key
+	Up  bool
+	// Indirect says that its messages come through others, so it can't send or take bulk.
+	Indirect bool
+	Heard    chain.Time
+	Status   wire.Status
+
+	weight          uint64
+	passedOverUntil chain.Time
+	// asked has the costly answers that this peer may send, with the number of each question.
+	asked map[Question]uint64
+}
+
+// A Table holds the linked peers, and the validators that once were.
+type Table struct {
+	self      chain.Key
+	clock     *alarm.Alarm
+	dice      *rand.Rand
+	byKey     map[chain.Key]*Peer
+	connected []*Peer
+	sets      []*chain.Set
+	breadth   breadth
+	asks      []Ask
+	questions uint64
+}
+
+// New returns an empty table. Others must not know the seed, or they could tell whom it will ask.
+func New(self chain.Key, clock *alarm.Alarm, seed uint64) *Table {
+	return &Table{self: self, clock: clock, dice: rand.New(rand.NewPCG(seed, 0)), byKey: map[chain.Key]*Peer{}}
+}
+
+// Up notes a link, or that a peer has become direct or indirect.
+func (t *Table) Up(key chain.Key, indirect bool) *Peer {
+	p := t.byKey[key]
+	if p == nil {
+		p = &Peer{Key: key, weight: t.weigh(key), asked: map[Question]uint64{}}
+		t.byKey[key] = p
+	}
+	if !p.Up {
+		t.connected = append(t.connected, p)
+	}
+	p.Up, p.Indirect, p.Heard = true, indirect, t.clock.Now()
+	return p
+}
+
+// Down notes a lost link. A guest is forgotten.
+func (t *Table) Down(key chain.Key) {
+	p := t.byKey[key]
+	if p == nil {
+		return
+	}
+	p.Up, p.Status = false, wire.Status{}
+	t.connected = slices.DeleteFunc(t.connected, func(other *Peer) bool { return other == p })
+	if p.Guest() {
+		delete(t.byKey, key)
+	}
+}
+
+// Hear notes a message, and the status in it if there is one. It returns nil if the sender is not up.
+func (t *Table) Hear(from chain.Key, status *wire.Status) *Peer {
+	p := t.byKey[from]
+	if p == nil || !p.Up {
+		return nil
+	}
+	p.Heard = t.clock.Now()
+	if status != nil {
+		p.Status = *status
+		if extra := len(status.Snapshots) - snapshotsHeard; extra > 0 {
+			p.Status.Snapshots = slices.Clone(status.Snapshots[extra:])
+		}
+	}
+	return p
+}
+
+// Follow names the sets whose stake counts. A peer in none of them is a guest.
+func (t *Table) Follow(sets ...*chain.Set) {
+	t.sets = sets
+	maps.DeleteFunc(t.byKey, func(key chain.Key, p *Peer) bool {
+		p.weight = t.weigh(key)
+		return p.Guest() && !p.Up
+	})
+}
+
+// Get returns nil for a key that has had no link.
+func (t *Table) Get(key chain.Key) *Peer { return t.byKey[key] }
+
+// Connected returns the peers that are up, oldest link first. The caller must not change the slice.
+func (t *Table) Connected() []*Peer { return t.connected }
+
+func (t *Table) live(p *Peer) bool {
+	return p != nil && p.Up && t.clock.Now().Sub(p.Heard) <= goneAfter
+}
+
+// Serves reports that bulk could be asked of a peer now.
+func (t *Table) Serves(p *Peer) bool { return t.live(p) && !p.Indirect }
+
+// Draw returns a number that others can't foresee.
+func (t *Table) Draw() uint64 { return t.dice.Uint64() }

@@ -1,0 +1,97 @@
+// Package spread owns how payments get from a node's clients into every validator's hands. The coming
+// proposers, clients' payments, parts and shards go in. Out come what to send, and whole bodies to check.
+//
+// A Forwarder sends payments to the coming proposer. Its Streamer sends them ahead to all, in parts.
+// A Plan cuts a part or a proposal into shards for relays. A Receiver puts it all together again.
+package spread
+
+import (
+	"cmp"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/pack"
+	"harbor.example/kestrel/internal/peer/shard"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/peers"
+)
+
+const (
+	// directBytes is what a proposer can send to all in less time than a second hop takes.
+	directBytes = 1 << 20
+	// bytesPerRelay keeps the number of messages down when there is little to send.
+	bytesPerRelay = 8 << 10
+	minShards     = 16
+	// partBurst is about half of what one relay sends for a part. Nobody is waiting for a part yet, so it
+	// goes in fewer, larger shards than a proposal, and every node handles fewer messages.
+	partBurst = 6 << 20
+)
+
+// A Send is a message for one peer.
+type Send struct {
+	To      chain.Key
+	Message *wire.Message
+}
+
+// A Planner cuts bytes up for the relays of the moment. It may be used off the loop.
+type Planner struct {
+	Relays peers.Relays
+	// DirectBytes is the most to send to all peers without relays. 0 is the default.
+	DirectBytes int
+}
+
+// A Plan is how some bytes will reach every node: as shards dealt to relays, or with no
+// relays as one shard or one whole batch sent to all. The zero Plan sends just its cover.
+type Plan struct {
+	relays []chain.Key
+	layout shard.Layout
+	shards []shard.Shard
+	parts  []shard.Layout
+	inline *chain.Batch
+}
+
+// Batch plans a proposal's fresh batch, given what was streamed ahead of it.
+func (p Planner) Batch(built *chain.Batch, ahead Streamed) Plan {
+	switch {
+	case p.goesDirect(len(built.Body)):
+		return Plan{inline: built}
+	case ahead.Len() == 0:
+		return p.cut(built.Body, bytesPerRelay)
+	}
+	plan := p.cut(pack.Pack(built.Body, ahead.payments), bytesPerRelay)
+	plan.parts = ahead.layouts
+	return plan
+}
+
+func (p Planner) goesDirect(size int) bool {
+	return size*len(p.Relays) <= cmp.Or(p.DirectBytes, directBytes)
+}
+
+func (p Planner) cut(payload []byte, perRelay int) (plan Plan) {
+	if !p.goesDirect(len(payload)) {
+		plan.relays = p.Relays.Deal(shardCount(len(payload), perRelay, len(p.Relays)))
+	}
+	plan.layout, plan.shards = shard.Split(payload, max(len(plan.relays), 1))
+	return plan
+}
+
+// Describe writes the plan into a proposal, before that is signed.
+func (p Plan) Describe(proposal *wire.Proposal) { proposal.Shards, proposal.Parts = p.layout, p.parts }
+
+// Messages puts each shard under a signed cover. It returns what to send to the relays, and to everyone.
+func (p Plan) Messages(cover wire.Message) (toRelays []Send, toAll *wire.Message) {
+	for i, relay := range p.relays {
+		m := cover
+		m.Shard, m.Relay = &p.shards[i], true
+		toRelays = append(toRelays, Send{relay, &m})
+	}
+	if cover.Batch = p.inline; len(p.relays) == 0 && len(p.shards) == 1 {
+		cover.Shard = &p.shards[0]
+	}
+	return toRelays, &cover
+}
+
+func partBytesPerRelay(relays int) int { return max(bytesPerRelay, partBurst/max(relays, 1)) }
+
+func shardCount(size, perRelay, relays int) int {
+	return min(max(size/perRelay, minShards), relays, shard.MaxCount)
+}
