@@ -15,17 +15,18 @@ Three more were suspected. Tests in `internal/lab/sim/seats_test.go` showed them
 
 | Suspicion | Before | Now |
 |---|---|---|
-| Sources are drawn by seat | SYNC_OLD to fetch 20 batches | SYNC_NEW |
+| Sources are drawn by seat | 26.9 s to fetch 20 batches | 0.9 s |
 | Relays are chosen by seat | no batch got through by shards | no round fails |
-| A guest alternates two snapshots and sends neither | ALT_OLD to fetch 12 batches | ALT_NEW |
+| A guest alternates two snapshots and sends neither | 4.0 s to fetch 100 batches | 0.5 s |
 
-My first guess at the last one was wrong: alternating every 200 ms did little harm, since the old code fetched batches in the 200 ms between two attempts. It takes a slow alternation.
+These are simulated times, of one seed each. The last was milder than suspected: the old code fetched batches in the 200 ms between two attempts, so the guest slowed a node down but could not stop it.
 
 ## What was chosen
 
 - **The wait belongs to the proposal, not to the batch.** Only the present round's fresh batch is waited for, while shards keep coming, and for 700 ms at most. The pull then runs beside the shards. A cap of 2 s on the old timer passes the first two tests too, but it would give every hostile proposal another 2 s, and the round's deadline comes sooner than that.
 - **A committed batch gets 150 ms from the commit**, and only if its own proposal's shards are flowing. No grace at all is simpler, but the slowest third of the nodes are routinely a moment behind the quorum, and each would fetch the whole batch again. This is reasoned and not measured. An orphan gets no grace.
 - **`Checking` is worked out from the batches**: the body is here, and so is its parent's or the parent is stored, and no snapshot is on its way.
+- **`Arriving` needs shards that are flowing, or a first pull from another peer than the proposer.** I first gave it to any batch whose parent was stored. A round whose batch never came then took 2.5 s instead of 1 s, and `TestEmptyBlocksAreNotProgress` caught that.
 - **A snapshot pauses batches only if over a third of a set's stake lists it**, and for 30 s at most over all attempts. Never pausing would be simpler, but a cold joiner would spend its link on batches that it then skips. Any other snapshot is fetched beside the batches.
 - **Sources are drawn by stake.** One that fails to send what its status claimed is passed over for 5 s. A peer that was only guessed at is not blamed, or a proposer could get honest peers passed over by naming a batch that nobody has.
 - **A commit that the first peer fails to send is asked of a third of the stake at once.** With 49 liars claiming a commit that one honest node has, asking in turn takes 20 s. The answers are verified one at a time, so only one is paid for.
