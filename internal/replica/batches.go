@@ -163,7 +163,7 @@ func (r *Replica) checkBody(b *batch, body func() ([]byte, chain.Verifier, error
 		return func() {
 			b.seen = true
 			r.cfg.Env.Run(Parallel, func() func() {
-				err = whole.Verify(r.chainID, verifier)
+				err = whole.Verify(r.chainID, r.cfg.Pool.VerifierFor(whole, verifier))
 				return settle
 			})
 		}

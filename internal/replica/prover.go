@@ -32,7 +32,7 @@ func (r *Replica) prove() {
 		Urgent: checkpoint.Fork < r.fork || (r.head.Cursor > checkpoint.Cursor && r.deadlineNear(checkpoint.Cursor)),
 		// Turns draw from their own range of rotas.
 		Rota: func(turn uint64) chain.Rota {
-			return r.anchor.SetAt(r.head.SetCursor).Rota(r.fork, chain.Height(turn)|1<<63)
+			return r.anchor.Rota(r.fork, r.head.SetCursor, chain.Height(turn)|1<<63)
 		},
 		Present: func(key chain.Key) bool { return r.presence(key) != consensus.Gone },
 	})

@@ -94,7 +94,7 @@ func (r *Replica) forwardPayments() {
 	sends, coming := r.forwarder.Step(round)
 	r.sendEach(sends)
 	// It can't propose without the batch before, so that one's signatures come first.
-	if coming.Proposer != r.self || round.Carrying || r.receiver.CheckingNeededPart() {
+	if coming.Proposer != r.self || round.Carrying || r.orphans.Fallback().Only || r.receiver.CheckingNeededPart() {
 		return
 	}
 	if job := r.streamer.Next(coming.Height); job != nil {

@@ -166,6 +166,8 @@ func (m *Machine) worthJumpingBeyond(goal Goal) (seq uint64, ok bool) {
 	have := published.Tip.Seq
 	keeps := func(p *peers.Peer) bool { return p.Status.Oldest > 0 && p.Status.Oldest <= have+1 && p.Status.Held > have }
 	switch {
+	case goal.DiskFull:
+		return have, true // it has no room to replay
 	case m.Peers.Pick(keeps) == nil || m.stuck(): // liars can claim to keep old batches, so a refusal to serve counts too
 		return have, true
 	case published.Height == 0:

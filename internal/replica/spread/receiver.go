@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/chainstate"
@@ -186,7 +187,7 @@ func (r *Receiver) NextBody() (Body, bool) {
 				return packed, r.Verifier, err
 			}
 			body, unsent, err := pack.Unpack(packed, parts, count)
-			return body, onlyAt{r.Verifier, unsent}, err
+			return body, pool.OnlyAt{Verifier: r.Verifier, Indexes: unsent}, err
 		}}, true
 	}
 	return Body{}, false
@@ -207,22 +208,4 @@ func (r *Receiver) partsOf(d *delivery) (checked [][]byte, all bool) {
 	}
 	d.assembled = len(checked)+unchecked == len(d.proposal.Parts)
 	return checked, len(checked) == len(d.proposal.Parts)
-}
-
-// onlyAt checks the claims at some indexes, the rest having been checked in their parts.
-type onlyAt struct {
-	chain.Verifier
-	indexes []int
-}
-
-func (o onlyAt) Forged(claims []chain.Claim) []int {
-	chosen := make([]chain.Claim, len(o.indexes))
-	for i, index := range o.indexes {
-		chosen[i] = claims[index]
-	}
-	forged := o.Verifier.Forged(chosen)
-	for i, at := range forged {
-		forged[i] = o.indexes[at]
-	}
-	return forged
 }
