@@ -80,6 +80,9 @@ func (r *Replica) held() uint64 {
 	if o := r.offerAt(r.height.round()); o != nil && o.batch != nil && o.batch.state == stored {
 		return r.head.Tip.Seq + 1
 	}
+	if valid := r.height.valid; valid != nil && r.holds(valid.Header.Tip) {
+		return valid.Header.Tip.Seq // it will be proposed again, and others must then find its batch
+	}
 	return r.head.Tip.Seq
 }
 

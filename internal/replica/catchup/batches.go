@@ -69,8 +69,12 @@ func (m *Machine) nextTip(goal Goal) (chain.BatchRef, bool) {
 func (m *Machine) fetchBatches(goal Goal, work *Work) {
 	f := &m.batches
 	tip, ok := m.nextTip(goal)
-	if !ok || m.Paused() {
+	if m.Paused() {
 		*f = batchFetch{}
+		return
+	}
+	if !ok {
+		m.Retrace() // the window stays, since the next round may want the same batch, and must not start over with a liar
 		return
 	}
 	if tip != f.tip || m.Chain.Batch(f.lacks.ID).Known() {

@@ -148,6 +148,19 @@ func TestGuessDoesNotHoldUpAClaim(t *testing.T) {
 	}
 }
 
+func TestFailedClaimerComesAfterAPeerThatMightHaveIt(t *testing.T) {
+	n := New(1, 1000, 1)
+	liar := n.Say(1, wire.Status{Held: 1})
+	from := peers.Sources{Claims: func(p *peers.Peer) bool { return p == liar }, Might: anyone}
+	var q peers.Request
+	n.Pull(&q, batch(0), from)
+	n.Wait(peers.RetryBulk)
+	n.Pull(&q, batch(0), from)
+	if asks := n.TakeAsks(); len(asks) != 2 || asks[1].To != Key(2) {
+		t.Errorf("asked %v", asks)
+	}
+}
+
 func TestAllGuestsShareOneTurnInFour(t *testing.T) {
 	n, guests := crowded(), 0
 	var q peers.Request

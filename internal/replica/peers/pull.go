@@ -49,7 +49,7 @@ func (q *Request) Spoiled(now chain.Time) { q.next = min(q.next, now) }
 type Sources struct {
 	// Claims matches the peers whose status says that they have the thing.
 	Claims func(*Peer) bool
-	// Might, if set, matches those to try when nobody claims it, and on every third try. Statuses can understate.
+	// Might, if set, matches those to try when only failed peers claim it, and on every third try. Statuses can understate.
 	Might func(*Peer) bool
 	// Patience is how long to wait after some peer first has it.
 	Patience time.Duration
@@ -83,7 +83,7 @@ func (t *Table) Pull(q *Request, want wire.Want, from Sources) bool {
 	case from.Might == nil || q.tries%3 != 2:
 		p = t.pick(from.Claims, guestsTurn)
 	}
-	if p == nil && from.Might != nil {
+	if from.Might != nil && (p == nil || t.PassedOver(p)) {
 		p = t.pick(from.Might, q.tries%4 == 3)
 	}
 	q.last, q.guessed = nil, false
