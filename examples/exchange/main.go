@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 )
@@ -100,12 +101,12 @@ func catchUp(ctx context.Context, url string, node *client.Client, book *book) e
 		if err != nil {
 			if ctx.Err() == nil {
 				// A cursor that the node has pruned past ends here too, and stays put: going on would skip deposits.
-				log.Printf("can't read %s: %q", url, err)
+				log.Printf("can't read %s: %q", api.Redact(url), err)
 			}
 			return nil
 		}
 		if cursor == "" && page.FromHeight > 1 {
-			log.Printf("%s has nothing from before block %d, so older deposits must come from another node", url, page.FromHeight)
+			log.Printf("%s has nothing from before block %d, so older deposits must come from another node", api.Redact(url), page.FromHeight)
 		}
 		if err := book.credit(url, page); err != nil || !page.More {
 			return err
