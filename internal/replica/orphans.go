@@ -110,9 +110,6 @@ func (r *Replica) checkOrphans(check reset.Check) {
 		sets[i] = r.anchor.SetAt(cert.Header.SetCursor)
 	}
 	p, fork := r.peers[check.From], r.fork
-	if p == nil {
-		p = &peer{key: check.From}
-	}
 	r.verifyCertificates(p, check.Certificates, sets, func(good []chain.Certificate) {
 		for i := range good {
 			r.learnOrphan(&good[i])
