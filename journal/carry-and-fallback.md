@@ -16,6 +16,8 @@ Inflated statuses had only been suspected. `TestInflatedStatusesDoNotRunOutTheCa
 
 Whole blocks are too coarse: idle blocks come every 1.2 s or so, and the first after 4.5 s could be at 5.7 s, with a fresh block still to come inside a target of 6 s. A plain clock is used up by a partition. So the clock runs, but for at most 1.5 s after each commit. `dead-old-set` on one machine had a reset wait of 4.59 s (one run), where the old rule gave 8 to 12 s.
 
+A voter whose wait was not over at first sat on a fresh proposal until the round timed out. With a bare quorum that took 3 s, of which only 1.5 s counted, and two seeds in 1,500 went 10 s without payments. It now refuses as soon as its clock stops.
+
 The cost is that a silent old set now gets 4.5 s and not 8 blocks. `TestResetInMidCarryStillWaitsForTheFirstOldSet` had let 6 s pass before its second reset, so it now brings that reset after 3 s.
 
 Never giving up could deadlock if voters held different things and stopped learning. So a node goes on fetching what it has given up, repeats its report, and insists again on whatever arrives. It would also let a hostile old quorum extend the carry for ever by certifying more. A time limit on late reports was the first idea, but it revokes receipts when a holder returns while joiners are still cold. The limit is a count of late targets.

@@ -129,6 +129,8 @@ func (m *Machine) JudgeCarry(block chain.Header) Verdict {
 		return Accept
 	case block.Carrying && (slices.Contains(p.Path, block.Tip) || slices.Contains(m.carry.wider.path, block.Tip)):
 		return Accept
+	case m.in.Now >= m.carry.countUntil:
+		// The carry's clock has stopped, and only a commit starts it again.
 	case !p.Lacks.ID.IsZero() || (!block.Carrying && len(p.Path) == 0):
 		return Wait // the missing header or reports may be a moment away
 	}
@@ -137,6 +139,9 @@ func (m *Machine) JudgeCarry(block chain.Header) Verdict {
 
 func (m *Machine) advanceCarry() {
 	c := &m.carry
+	if c.countUntil == 0 && m.in.Head.Fork == m.fork {
+		m.Committed(m.in.Head, m.in.Now) // the head came from the disk or from the anchor
+	}
 	m.refreshRoute()
 	m.countTime(m.in.Now)
 	missing := m.missing()
@@ -145,10 +150,13 @@ func (m *Machine) advanceCarry() {
 		c.timeouts++
 		m.out.GaveUp = missing
 	}
-	if m.in.Now < c.countUntil && c.waited < reportWait {
+	if m.reached(c.countUntil) {
+		return
+	}
+	if c.waited < reportWait {
 		m.reached(m.in.Now.Add(reportWait - c.waited))
 	}
-	if m.in.Now < c.countUntil && !missing.ID.IsZero() {
+	if !missing.ID.IsZero() {
 		m.reached(m.in.Now.Add(fetchWait - c.behind))
 	}
 }

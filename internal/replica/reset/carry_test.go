@@ -26,6 +26,7 @@ func TestWaitForReportsRunsOnlyWhileBlocksCommit(t *testing.T) {
 	}
 	r.expectFresh(Wait, "after a burst of synced blocks")
 	r.wait(time.Hour)
+	r.expectFresh(Refuse, "once the clock has stopped, so that waiting gains nothing")
 	r.commit(r.in.Head.Tip)
 	r.idle(2)
 	r.wait(999 * time.Millisecond)
