@@ -74,3 +74,5 @@ We set each kind of file back by itself: missing, cut short, or from a backup. B
 | **Tell a peer directly when it has been silent for 1.5 s** | Kept. It costs nothing while all is well. |
 
 In ten simulated one-way cuts, the last of three nodes noticed after 1.1 to 1.8 s. Before, they waited for their links to be dropped. A new commit excuses silence but not these messages, once over a third of the stake sends them. A node that was itself stalled ignores them, since they are then about its own past.
+
+A cut used to end once a quorum was heard and no third of the stake claimed a higher block. A shard or a ping counts as being heard but brings no status, so a returning node could judge by statuses from before the cut, and take payments while far behind. Only statuses of the last 1.5 s count now.

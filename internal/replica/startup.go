@@ -15,12 +15,6 @@ const pauseNoticed = 3 * time.Second
 // State is the cheap part of Status, as of the last Step.
 func (r *Replica) State() startup.State { return r.start.State() }
 
-// Ready returns two fields of State.
-func (r *Replica) Ready() (ready, voting bool) { return r.State().Ready, r.State().Voting }
-
-// CutOff returns one field of State.
-func (r *Replica) CutOff() bool { return r.State().CutOff }
-
 // ChallengeAnchor replaces Config.Challenge, so that the anchor can be checked again.
 func (r *Replica) ChallengeAnchor(challenge chain.Hash) { r.freshness.Challenge(challenge) }
 
@@ -99,8 +93,8 @@ func (r *Replica) startUp() bool {
 
 // judgeState comes last in a Step, so that clients are told of a state that agrees with all that it did.
 func (r *Replica) judgeState() {
-	was := r.CutOff()
-	if r.start.Publish(r.startUpView()); r.CutOff() && !was {
+	was := r.State().CutOff
+	if r.start.Publish(r.startUpView()); r.State().CutOff && !was {
 		r.counters.CutOffs++
 	}
 }
@@ -128,9 +122,6 @@ func (r *Replica) noteOwnSignature(cert *chain.Certificate) {
 
 // anchorIsFresh reports that the anchor's log here is at least as new as this start.
 func (r *Replica) anchorIsFresh() bool { return r.freshness.Fresh() }
-
-// surveyed reports that a quorum has shown no block above this node's head.
-func (r *Replica) surveyed() bool { return r.start.Surveyed() }
 
 // reportIsPartial reports that this node may once have held better certificates than it does.
 func (r *Replica) reportIsPartial() bool { return r.start.LostData() }

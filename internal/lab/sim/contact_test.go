@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func isCutOff(n *node) bool { return n.process.replica.CutOff() }
+func isCutOff(n *node) bool { return n.process.replica.State().CutOff }
 
 func (w *world) expectNeverCutOff(nodes []*node) {
 	for _, n := range nodes {

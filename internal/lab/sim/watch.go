@@ -111,8 +111,8 @@ func (o *watch) Equivocated(e chain.Equivocation) {
 // afterStep does for the history what internal/node does, and then asks what a client might.
 func (o *watch) afterStep() error {
 	p, w := o.p, o.p.w
-	ready, voting := p.replica.Ready()
-	p.history.SetStatus(ready, voting)
+	state := p.replica.State()
+	p.history.SetStatus(state.Ready, state.Voting)
 	if !o.changed && w.now < o.lastAudit+1000 {
 		return nil
 	}
@@ -125,7 +125,7 @@ func (o *watch) afterStep() error {
 	if !p.honest() || p.doomed() {
 		return nil
 	}
-	if p.lostData && o.recovered(ready, voting) {
+	if p.lostData && o.recovered(state.Ready, state.Voting) {
 		p.lostData = false
 		w.note("recovered from a lost disk", p)
 	}

@@ -24,9 +24,6 @@ type survey struct {
 	height chain.Height
 }
 
-// Surveyed reports that a quorum has shown no block above this node's head, since it last started or paused.
-func (m *Machine) Surveyed() bool { return m.survey.done }
-
 // Paused takes the news that the node has slept, so the chain may have gone on without it.
 func (m *Machine) Paused() {
 	m.survey.done, m.readiness.caughtUp = false, false
