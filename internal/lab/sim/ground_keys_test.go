@@ -1,5 +1,3 @@
-//go:build findings
-
 package sim
 
 import (
@@ -11,13 +9,16 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-// grind gives an unborn spare a fresh key that, with the given stake, beats the present set in a draw.
+// grind gives an unborn spare a fresh key that, with the given stake, beats the present set in a draw
+// with the newest seed that anyone can know.
 func (w *world) grind(n *node, honest *chain.Set, stake chain.Stake, fork chain.Fork, height chain.Height) (tries int) {
+	log := w.anchor.authority.Log()
+	seed := log.Seed(min(fork, log.Fork()), log.Registrations())
 	for {
 		tries++
 		key := w.newKey()
 		set := chain.NewSet(append(slices.Clone(honest.Members()), chain.Validator{Key: key.Public(), Stake: stake}), honest.Len()+1)
-		if set.Rota(fork, height)[0] == key.Public() {
+		if set.Draw(seed, height)[0] == key.Public() {
 			delete(w.byKey, n.id)
 			n.key, n.id, n.byzantine = key, key.Public(), true
 			w.byKey[n.id] = []*node{n}
@@ -32,13 +33,13 @@ func withGrinders(count int) func(*plan) {
 	}
 }
 
-// Keys with 0.8% of the stake revoke every unanchored receipt and spend a committed payment's nonce again,
+// Keys with 0.8% of the stake try to revoke every unanchored receipt and spend a committed payment's nonce again,
 // while all the honest validators are up, connected and hold every orphan.
 //
 // The checkpoint is public and stands still while proofs fail, so the heights after the fork block are known.
-// Each key is ground to lead one of them, and proposes an idle block, which voters always accept. 32 of those
-// run out the carry's four timeouts. The 33rd proposes the respend.
-func TestFindingGroundKeysRunOutTheCarry(t *testing.T) {
+// Each key is ground to lead one of them, and proposes an idle block, which voters always accept, to run out
+// the carry's timeouts. The last then proposes the respend.
+func TestGroundKeysDoNotRunOutTheCarry(t *testing.T) {
 	const keys = 34
 	once(t, 0, withGrinders(keys), func(w *world) {
 		w.wallets.stopped = true
@@ -70,7 +71,7 @@ func TestFindingGroundKeysRunOutTheCarry(t *testing.T) {
 			if w.runFor(100 * time.Millisecond); parent.Height > forkHeight {
 				w.runFor(500 * time.Millisecond) // quicker blocks would not count toward the timeout
 			}
-			leader := w.nodeOf(w.members.latest().Rota(1, parent.Height+1)[0])
+			leader := w.nodeOf(w.rota(1, parent.Height+1)[0])
 			if leader.byzantine {
 				m := &wire.Message{Proposal: &wire.Proposal{Header: w.anchor.authority.Log().Child(parent, parent.Cursor)}}
 				if p := m.Proposal; honest[0].process.replica.Status().Carry.Timeouts >= 4 {
@@ -94,7 +95,7 @@ func TestFindingGroundKeysRunOutTheCarry(t *testing.T) {
 }
 
 // Keys with 0.5% of the stake are ground to lead the first 20 rounds after the fork block. They only stay silent.
-func TestFindingGroundKeysStallTheFirstBlockAfterAReset(t *testing.T) {
+func TestGroundKeysDoNotStallTheFirstBlockAfterAReset(t *testing.T) {
 	once(t, 0, withGrinders(20), func(w *world) {
 		w.commitBlocks(3)
 		release := w.holdProofs()
@@ -116,9 +117,9 @@ func TestFindingGroundKeysStallTheFirstBlockAfterAReset(t *testing.T) {
 	})
 }
 
-// Keys ground to win the provers' draw, which goes by the clock, keep all proofs from a healthy anchor.
-// So they can cause a reset, with orphans, whenever they like. Each key here takes one place in one turn.
-func TestFindingGroundKeysStopAnchoring(t *testing.T) {
+// Keys ground to win the provers' draw, which goes by the clock, try to keep all proofs from a healthy anchor,
+// and so to cause a reset. Each key here takes one place in one turn.
+func TestGroundKeysDoNotStopAnchoring(t *testing.T) {
 	const turns = 14
 	once(t, 0, func(p *plan) { withGrinders(3 * turns)(p); p.epoch = 10 * time.Second }, func(w *world) {
 		w.commitBlocks(3)

@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+func TestTwoValidatorsBehindNATCommitWithAThirdStopped(t *testing.T) {
+	t.Parallel()
+	play(t, 5, func(p *plan) { p.validators = 6 }, func(w *world) {
+		w.sever(w.nodes[0], w.nodes[1])
+		w.commitBlocks(3)
+		w.nodes[2].kill()
+		w.commitBlocks(10)
+		// A start needs answers from a quorum, and a reset needs reports from one.
+		crash(w.nodes[0])()
+		w.commitBlocks(3)
+		w.resetNow()
+		w.demandProgress(payments)
+		w.expectNoneRevoked()
+	})
+}
+
+func TestEveryConnectedGraphCommits(t *testing.T) {
+	t.Parallel()
+	const size = 7
+	for name, linked := range map[string]func(low, high int) bool{
+		"a line":                   func(low, high int) bool { return high == low+1 },
+		"a star":                   func(low, _ int) bool { return low == 0 },
+		"two cliques and a bridge": func(low, high int) bool { return (low < 3) == (high < 3) || (low == 2 && high == 3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 2, func(p *plan) { p.validators = size }, func(w *world) {
+				for high := range size {
+					for low := range high {
+						if !linked(low, high) {
+							w.sever(w.nodes[low], w.nodes[high])
+						}
+					}
+				}
+				w.commitBlocks(5)
+				w.resetNow()
+				w.demandProgress(payments)
+				w.expectNoneRevoked()
+			})
+		})
+	}
+}
+
+// The liars are linked to everyone, and pass on only what makes them look like a good way.
+func TestLiarsOnTheShortestWayDoNotStopBlocks(t *testing.T) {
+	t.Parallel()
+	play(t, 2, func(p *plan) { p.validators = 13 }, func(w *world) {
+		z := w.takeOver(w.nodes[9:], func() bool { return true })
+		for a := range 4 {
+			for b := 5; b < 9; b++ {
+				w.sever(w.nodes[a], w.nodes[b])
+			}
+		}
+		w.drop(func(from, to *node, m *wire.Message) bool {
+			if e := m.Envelope; e != nil && to.byzantine && !from.byzantine && len(e.Content) < 120 {
+				each(w.nodes[:9], func(n *node) { z.send(to, n, m) })
+			}
+			return false
+		})
+		w.commitBlocks(20)
+		w.filters = nil
+	})
+}
+
+func TestSlowNetworkCommitsWithinAFewRounds(t *testing.T) {
+	t.Parallel()
+	play(t, 2, func(p *plan) { p.epoch, p.paymentGap = time.Hour, 10*time.Second }, func(w *world) {
+		w.commitBlocks(2)
+		const delay = 5 * time.Second
+		slow := w.drop(func(from, to *node, m *wire.Message) bool {
+			w.after(delay, func() { to.process.receive(from.id, m) })
+			return true
+		})
+		w.runFor(delay)
+		for range 5 {
+			head := w.model.head()
+			w.within(12*delay, "a block commits", func() bool { return w.model.head() != head })
+		}
+		slow()
+		w.runFor(delay)
+		// The waits are short again at once.
+		w.untilHealed(pause(w.nodeOf(w.rota(0, w.model.head().Height+3)[0])))
+		w.commitBlocks(5)
+	})
+}
