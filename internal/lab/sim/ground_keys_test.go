@@ -9,8 +9,8 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-// grind gives an unborn spare a fresh key that, with the given stake, beats the present set in a draw
-// with the newest seed that anyone can know.
+// grind gives an unborn spare a fresh key that, with the given stake, beats the present set in a draw with the
+// newest seed that anyone can know. It gives up after five times the tries that its share of the stake should need.
 func (w *world) grind(n *node, honest *chain.Set, stake chain.Stake, fork chain.Fork, height chain.Height) (tries int) {
 	log := w.anchor.authority.Log()
 	seed := log.Seed(min(fork, log.Fork()), log.Registrations())
@@ -18,7 +18,7 @@ func (w *world) grind(n *node, honest *chain.Set, stake chain.Stake, fork chain.
 		tries++
 		key := w.newKey()
 		set := chain.NewSet(append(slices.Clone(honest.Members()), chain.Validator{Key: key.Public(), Stake: stake}), honest.Len()+1)
-		if set.Draw(seed, height)[0] == key.Public() {
+		if set.Draw(seed, height)[0] == key.Public() || chain.Stake(tries)*stake > 5*honest.Total() {
 			delete(w.byKey, n.id)
 			n.key, n.id, n.byzantine = key, key.Public(), true
 			w.byKey[n.id] = []*node{n}
