@@ -110,6 +110,9 @@ func (c *Client) historyAt(ctx context.Context, node string, q Query, known floo
 	if newest, _ := q.reaches(said.More); err == nil && newest {
 		err = known.check(covers)
 	}
+	if q.Cursor == "" && hasCode(err, api.CodeGone) {
+		err = errors.New("it pruned the page while reading it") // with no cursor, the next try starts later
+	}
 	if err != nil {
 		return Page{}, err
 	}
@@ -119,7 +122,8 @@ func (c *Client) historyAt(ctx context.Context, node string, q Query, known floo
 		page.Reverted = append(page.Reverted, Outcome{Receipt: receipt, Payment: &row.Payment})
 	}
 	if page.Outcomes, err = c.proveRows(ctx, node, q, said.Payments); err != nil {
-		return Page{}, err
+		// Not wrapped: a row that was pruned just after it was listed is no refusal of the page.
+		return Page{}, errors.New(err.Error())
 	}
 	return page, q.checkOrder(page)
 }

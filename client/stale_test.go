@@ -132,7 +132,9 @@ func TestNodesThatLackAPaymentDoNotSpeakForOneThatIsSilent(t *testing.T) {
 		for _, holder := range []string{downNode(), s.saying(api.Coverage{CutOff: true}, code)} {
 			c := s.client(0, a, b, holder)
 			disbelieves(t, "deadline exceeded", func(ctx context.Context) (any, error) { return c.Receipt(ctx, chain.Hash{1}) })
-			disbelieves(t, "deadline exceeded", func(ctx context.Context) (any, error) { return c.History(ctx, client.Query{}) })
+			disbelieves(t, "deadline exceeded", func(ctx context.Context) (any, error) {
+				return c.History(ctx, client.Query{Cursor: api.Cursor{}.String()})
+			})
 		}
 		if _, err := s.client(0, a, b).Receipt(t.Context(), chain.Hash{1}); !errors.Is(err, client.ErrUnknown) {
 			t.Errorf("when all say %s, got %v", code, err)
@@ -154,6 +156,24 @@ func TestHistoryComesFromAFreshNodeThatKeepsTheMost(t *testing.T) {
 		if page, err := c.History(t.Context(), client.Query{NewestFirst: newestFirst}); err != nil || page.FromHeight != 300 {
 			t.Errorf("got %+v, %v", page, err)
 		}
+	}
+}
+
+func TestARowThatIsPrunedBeforeItsProofFailsNoPage(t *testing.T) {
+	s := newStage(t)
+	answers := make(chan any, 3)
+	answers <- api.CodeGone
+	answers <- api.AccountHistory{Payments: make([]api.AccountPayment, 1)}
+	answers <- api.CodeGone
+	close(answers)
+	node := s.node(func() (api.Coverage, any) {
+		if answer, ok := <-answers; ok {
+			return api.Coverage{}, answer
+		}
+		return api.Coverage{}, api.AccountHistory{FromHeight: 9, Next: api.Cursor{}.String()}
+	})
+	if page, err := s.client(0, node).History(t.Context(), client.Query{}); err != nil || page.FromHeight != 9 {
+		t.Errorf("got %+v, %v", page, err)
 	}
 }
 

@@ -20,5 +20,9 @@ every code, so a new warning can't be left without one.
 
 Only the chosen options were built.
 
+**Wrong at first.** A test on real processes found two mistakes. A validator that voted at the stuck height, and then
+restarted without the anchor, still counted as voting, so in a stall it must now also say that it is free to sign. And
+the votes were counted up to 100 ms before the warnings were judged, so the two could disagree on whether blocks had stopped.
+
 **Open.** A damaged index is noticed only when a client's call reads the bad page. The page sees a stopped validator
 as not linked at once, but as not voting only after those 10 s.

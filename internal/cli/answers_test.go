@@ -155,9 +155,10 @@ func TestPrunedHistoryIsNeverTakenForNone(t *testing.T) {
 	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Stakes: []chain.Stake{100},
 		Configure: func(config *home.Config) { config.Storage.SnapshotEvery, config.Storage.Retain = 2, 0 }})
 	s, bob := shell{t, t.TempDir(), net.Dir}, keys.Generate().Public()
-	must.Get(net.Client().Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: bob, Amount: 5}, client.Committed))
-	devnettest.Eventually(t, "the payment pruned", func() bool {
-		return len(must.Get(net.Client().History(net.Context, client.Query{Account: bob})).Outcomes) == 0
+	c := net.Client()
+	must.Pass(t, c.Send(net.Context, must.Get(c.Wallet(devnettest.Wallet(0)).Sign(net.Context, client.Order{To: bob, Amount: 5}))))
+	devnettest.Eventually(t, "the payment made and pruned", func() bool {
+		return must.Get(c.Account(net.Context, bob)).Final.Balance == 5 && len(must.Get(c.History(net.Context, client.Query{Account: bob})).Outcomes) == 0
 	})
 	s.fails("wallet history "+bob.String(), "can't tell")
 	s.fails("wallet history --csv "+bob.String(), "keep no payments from before block")

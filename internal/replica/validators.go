@@ -10,6 +10,8 @@ type Voter struct {
 	Key    chain.Key   `json:"key"`
 	Stake  chain.Stake `json:"stake"`
 	Linked bool        `json:"linked"`
+	// FreeToSign is its own word, in its latest status.
+	FreeToSign bool `json:"free_to_sign"`
 	// LastVote is the last height of this fork at which its vote was seen or certified, or 0.
 	LastVote chain.Height `json:"last_vote_height"`
 }
@@ -21,6 +23,7 @@ func (r *Replica) Validators() []Voter {
 	for i, v := range set.Members() {
 		p := r.peers[v.Key]
 		voters[i] = Voter{Key: v.Key, Stake: v.Stake, Linked: v.Key == r.self || (p != nil && p.up)}
+		voters[i].FreeToSign = (v.Key == r.self && r.voting()) || (p != nil && p.status.Voting)
 		switch {
 		case v.Key == r.self && len(r.height.mine) > 0:
 			voters[i].LastVote = r.height.number
@@ -39,7 +42,9 @@ func (r *Replica) Validators() []Voter {
 }
 
 // EntriesBehind returns how many more of the anchor's entries over a third of the stake says that it has read.
+// Registrations don't count, since thousands can arrive in a moment.
 func (r *Replica) EntriesBehind() uint64 {
-	own := r.anchor.Len()
-	return max(own, r.reachedBy(r.height.set.MeetsEveryQuorum, own, func(s *wire.Status) uint64 { return s.Entries })) - own
+	own := r.anchor.Len() - r.anchor.Registrations()
+	theirs := r.reachedBy(r.height.set.MeetsEveryQuorum, own, func(s *wire.Status) uint64 { return s.Entries - min(s.Entries, s.Registrations) })
+	return max(own, theirs) - own
 }

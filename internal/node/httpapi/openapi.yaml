@@ -237,8 +237,9 @@ paths:
                         key: {$ref: "#/components/schemas/Hex32"}
                         stake: {type: integer, format: int64}
                         linked: {type: boolean}
+                        free_to_sign: {type: boolean, description: "Its own word, which is false while it is not linked."}
                         last_vote_height: {type: integer, description: "The last height of this fork at which its vote was seen or certified, or 0."}
-                        voting: {type: boolean, description: "It voted in the last 10 s of blocks or, if blocks have stopped, is linked and has voted at the next height."}
+                        voting: {type: boolean, description: "It voted in the last 10 s of blocks or, if blocks have stopped, is free to sign and has voted at the next height."}
         default: {$ref: "#/components/responses/Failure"}
   /v1/blocks/{height}:
     get:

@@ -112,6 +112,9 @@ func (s *server) look(ctx context.Context) (look, error) {
 		return look{}, errStopping
 	}
 	o.Ready = o.Ready && summary.Ready
+	if o.Height == 0 && o.Now < s.Genesis.Time {
+		o.Waiting = "the genesis time, " + time.UnixMilli(int64(s.Genesis.Time)).UTC().Format(time.RFC3339)
+	}
 	if resets := s.History.Resets(); len(resets) > 0 {
 		o.LastReset = &resets[len(resets)-1]
 	}

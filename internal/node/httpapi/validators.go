@@ -31,14 +31,14 @@ const voteMemory = 10 * time.Second
 func quorumOf(total chain.Stake) chain.Stake { return total - (max(total, 1)-1)/3 }
 
 // countVotes works out who is voting. Once blocks have stopped, earlier votes show nothing:
-// only one at the height that won't commit does, from a validator that is still there.
+// only one at the height that won't commit does, from a validator that has not since died, or restarted and been held back.
 func (o *Overview) countVotes(voters []replica.Voter) Validators {
 	stopped := o.older(o.HeadTime, o.blockSilence())
 	set := Validators{Fork: o.Fork, Height: o.HeadHeight, TotalStake: o.TotalStake, Quorum: quorumOf(o.TotalStake), Validators: make([]Validator, len(voters))}
 	for i, v := range voters {
 		voting := v.LastVote != 0 && uint64(v.LastVote)+o.blocksIn(voteMemory) > uint64(o.HeadHeight)
 		if stopped {
-			voting = v.LastVote > o.HeadHeight && v.Linked
+			voting = v.LastVote > o.HeadHeight && v.FreeToSign
 		}
 		if v.Key == o.Node {
 			voting = voting && o.Voting

@@ -37,8 +37,8 @@ func TestWarnings(t *testing.T) {
 		"a slow voter":       {func(_ *Overview, v voters) { v[1].LastVote = head - 5 }, ""},
 		"linked stake that has stopped voting": {func(o *Overview, v voters) { o.HeadTime, v[0].LastVote = now-11*second, head+1 },
 			"no_blocks no_quorum"},
-		"a voter that died in a stall": {func(o *Overview, v voters) {
-			o.HeadTime, v[0].LastVote, v[1].LastVote, v[1].Linked = now-11*second, head+1, head+1, false
+		"a voter that died or restarted in a stall": {func(o *Overview, v voters) {
+			o.HeadTime, v[0].LastVote, v[1].LastVote, v[1].FreeToSign = now-11*second, head+1, head+1, false
 		}, "no_blocks no_quorum"},
 		"free to sign, and never signing": {func(_ *Overview, v voters) { v[0].LastVote, v[1].Stake = 0, 90 }, "not_voting"},
 		"a dead link, hidden by relays":   {func(o *Overview, _ voters) { o.AnchorHeard = now - 13*second }, "anchor_unreachable"},
@@ -57,7 +57,7 @@ func TestWarnings(t *testing.T) {
 			Ready: true, Voting: true, EpochEnds: now + 30*second, Stake: 56, TotalStake: 100,
 			Height: head, HeadHeight: head, Checkpoint: chain.Header{Height: head - 3},
 		}}
-		set := voters{{Key: o.Node, Stake: 56, Linked: true, LastVote: head}, {Key: chain.Key{2}, Stake: 44, Linked: true, LastVote: head}}
+		set := voters{{Key: o.Node, Stake: 56, Linked: true, FreeToSign: true, LastVote: head}, {Key: chain.Key{2}, Stake: 44, Linked: true, FreeToSign: true, LastVote: head}}
 		test.change(&o, set)
 		o.countVotes(set)
 		var codes []string
@@ -78,6 +78,16 @@ func TestOnlyLastingDamageTakesAFailingNodeOutOfABalancer(t *testing.T) {
 	}
 	_ = n.server.explain(fmt.Errorf("read a run: %w", history.ErrDamaged), "a route")
 	wantRefusal(t, n.do(http.MethodGet, "/readyz", nil), 503, api.CodeNotReady, "index_damaged")
+}
+
+func TestANodeSaysThatItWaitsForTheGenesisTime(t *testing.T) {
+	n := newTestNode(t, func(cfg *Config) {
+		later := *cfg.Genesis
+		later.Time, cfg.Genesis = chain.TimeOf(time.Now().Add(time.Hour)), &later
+	})
+	if got := get[Overview](n, "/v1/overview").Waiting; !strings.HasPrefix(got, "the genesis time, 20") {
+		t.Errorf("it waits for %q", got)
+	}
 }
 
 func TestAnAcknowledgementEndsTheWarningUntilTheNextCase(t *testing.T) {

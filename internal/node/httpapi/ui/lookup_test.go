@@ -110,8 +110,9 @@ func TestThePageOfALargeChainInTrouble(t *testing.T) {
 		Configure: func(config *home.Config) { config.Storage.SnapshotEvery, config.Storage.Retain = 2, 0 },
 	})
 	page := openTab(t, chromium, net.URLs[0])
-	old, err := net.Client(net.URLs[0]).Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: devnettest.Wallet(1).Public(), Amount: 5}, client.Final)
-	must.Pass(t, err)
+	c := net.Client(net.URLs[0])
+	old := must.Get(c.Wallet(devnettest.Wallet(0)).Sign(net.Context, client.Order{To: devnettest.Wallet(1).Public(), Amount: 5}))
+	must.Pass(t, c.Send(net.Context, old)) // not waited for, since it may be pruned before its proof is read
 	page.see("#voting", fmt.Sprintf(`^%d of 150 validators voting.* more can fail`, up))
 	page.holds("150 rows", `() => document.querySelectorAll("#validators td:first-child").length === 150`)
 
@@ -120,10 +121,10 @@ func TestThePageOfALargeChainInTrouble(t *testing.T) {
 	net.SignTwice(149, func() bool { return page.MustEval(`() => /signed twice/.test(document.body.textContent)`).Bool() })
 	page.shoot("large")
 
-	page.lookUp(old.Receipt.ID.String())
+	page.lookUp(old.ID(c.ChainID()).String())
 	page.see("#found", `no such payment.* keeps nothing from before block \d+, so another node may`)
-	page.lookUp(old.Payment.To.String())
-	page.see("#found", "there may be older payments")
+	page.lookUp(old.To.String())
+	page.see("#found", "1,000,000,000,005.*there may be older payments")
 	page.lookUp("1")
 	page.see("#found", `No answer: block 1: .*it has heights`)
 
@@ -131,7 +132,7 @@ func TestThePageOfALargeChainInTrouble(t *testing.T) {
 		net.Process(i).Kill()
 	}
 	page.see("#notices", "cut off")
-	page.lookUp(old.Receipt.ID.String())
+	page.lookUp(old.ID(c.ChainID()).String())
 	page.see("#found", "It is cut off")
 	page.shoot("cut-off")
 }
