@@ -44,3 +44,14 @@ None of the others was built. Holding every owed nonce would let live payments m
 
 A lone holder can't send 386 MB to each of 150 nodes, so nodes serve what they have lately read, and each waits up to a second for its turn in a fan-out of four. That has run on seven nodes only.
 
+## How fast it is
+
+`fallback` rolls back 2.55 million payments, with seven nodes of 2 cores on one busy machine. Each row is one run.
+
+| | Payments a second | From the holders' start to the last payment | Reset wait |
+|---|---|---|---|
+| Lending, one block a second ([earlier](scenarios.md#what-limits-the-fallback)) | 36,000 | about 75 s | 108 s |
+| By hash, with full batches back to back | 35,000 | 79 s | 105 s |
+| And each signature checked once, and no live payments streamed meanwhile | 59,000 | 48 s | 75 s |
+
+The guess that the block interval was the limit was wrong: a newcomer checked each signature in the orphan and again in the new batch, and a block took 1.9 s. With one check, a profile showed a newcomer using 1.9 of its 2 cores, and 65% of that on signatures. At 15 µs each, they alone take 19 s on two cores. So the target of 20 s is not met, and can't be without a faster verifier. After that, what is left to cut is the 5 s before the first batch, and reordering the whole window twice a block (4% of the profile).

@@ -66,7 +66,6 @@ type Status struct {
 	Held      uint64         `json:"held"`
 	Snapshots []chain.Height `json:"snaps,omitempty"`
 	Voting    bool           `json:"voting,omitempty"`
-	Salvaging bool           `json:"-"`
 }
 
 // A Proposal offers a block for one round.
