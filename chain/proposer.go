@@ -21,9 +21,6 @@ type Rota []Key
 // Proposer returns who proposes in a round.
 func (r Rota) Proposer(round Round) Key { return r[int(uint64(round)%uint64(len(r)))] }
 
-// Rota is the draw with no seed but the fork.
-func (s *Set) Rota(fork Fork, height Height) Rota { return s.Draw(Hash{byte(fork)}, height) }
-
 // Draw deals the turns at a height, each in proportion to stake. Only the stakes and the
 // seed decide, so the seed must have been unknown when the keys and stakes were chosen.
 func (s *Set) Draw(seed Hash, height Height) Rota {

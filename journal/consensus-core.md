@@ -43,3 +43,7 @@ So the wait now depends on where the batch is: nothing extra if it is not arrivi
 ## Guests
 
 The first version trusted any peer's status and took a batch's body from anyone, since hashes would catch a wrong one. They did, but by then the wrong body had displaced the shards. Reading the code as an attacker found that, and that 32 guests claiming to have everything would draw nine requests in ten. The simulator had missed both because all its liars were validators. `internal/sim/guests_test.go` holds the cases.
+
+## Since then
+
+The way that rounds advance, the waits and the draw described here did not stand up to a hostile few. [rounds-without-gossip.md](rounds-without-gossip.md) says what took their place.

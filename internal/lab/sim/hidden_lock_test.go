@@ -9,13 +9,11 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-// One validator halts the chain for good with prevotes alone. It sends no precommit, and all honest nodes
-// change rounds together, so a fix for the round skew does not cover this.
+// One validator tries to halt the chain with prevotes alone, while all honest nodes change rounds together.
 //
-// Algorithm 1 always waits timeoutPrecommit, so that the next proposer learns of any lock. Here over a third of
-// nil precommits ends the round at once, and the proposer re-proposes the lock before last. Those who have just
-// locked refuse it, the faulty validator completes its prevote quorum for a few others only, and so on.
-func TestHiddenLocksHaltTheChain(t *testing.T) {
+// It completes each prevote quorum for a few nodes only. If the next proposer did not learn of their lock, it would
+// propose the lock before last, they would refuse it, and the faulty validator could do the same with others.
+func TestHiddenLocksDoNotHaltTheChain(t *testing.T) {
 	for _, c := range []struct {
 		validators, faulty int
 		watch              time.Duration

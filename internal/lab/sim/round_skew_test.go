@@ -10,12 +10,11 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-// A few validators halt the chain for good, on a network that loses and delays nothing.
+// A few validators try to split the honest ones between rounds, on a network that loses and delays nothing.
 //
-// Algorithm 1 assumes gossip: what one honest node counts, all soon count. Here a precommit goes only to whom
-// its sender likes. Those it is shown to leave the round without precommitting, so the rest can't leave until
-// the first ones time out in the next round and prevote nil. That round is then lost, and the trick repeats.
-func TestRoundSkewHaltsTheChain(t *testing.T) {
+// Each precommit goes only to whom its sender likes. If those it is shown to left the round without the rest, they
+// would time out in the next one and prevote nil. That round would be lost, and the trick could be repeated.
+func TestRoundSkewDoesNotHaltTheChain(t *testing.T) {
 	for _, c := range []struct {
 		validators, faulty int
 		latency, watch     time.Duration
