@@ -33,7 +33,7 @@ func (r *Replica) extendAnchorLog(entries []anchor.Entry) error {
 	case !r.chainIsOpen():
 	case r.anchor.Fork() > r.fork:
 		r.reset()
-	case checkpoint.Height > r.head.Height:
+	case checkpoint.Height > r.chain.Head().Height:
 		r.jumpTo(checkpoint)
 	default:
 		r.requireOnChain(checkpoint)

@@ -6,26 +6,17 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/reclog"
+	"harbor.example/kestrel/internal/replica/chainstate"
 )
 
 // A blockRecord is one record of the block log: a commit, a prevote quorum, an
 // orphan's certificate, or with no step just the header of an anchored block.
 type blockRecord = chain.Certificate
 
-// A block is one of the present chain. Its certificate stays on disk.
-type block struct {
-	header    chain.Header
-	ref       reclog.Ref
-	saved     bool
-	certified bool
-	// payments is a running total, set when the block is published.
-	payments uint64
-}
-
 // checkNext says why a header can't follow the head, if it can't.
 func (r *Replica) checkNext(header chain.Header) error {
-	if r.head.Fork == r.fork {
-		return r.anchor.CheckChild(r.head, header)
+	if r.chain.Head().Fork == r.fork {
+		return r.anchor.CheckChild(r.chain.Head(), header)
 	}
 	if forkBlock, _ := r.anchor.ForkBlock(r.fork); header != forkBlock {
 		return errors.New("only the fork block can follow the checkpoint")
@@ -43,7 +34,7 @@ func (r *Replica) commit(certs ...chain.Certificate) {
 		r.noteOwnSignature(&cert)
 		r.countCommit(&cert)
 		r.countCarryBlock(cert.Header)
-		r.head, r.headCert = cert.Header, &cert
+		r.chain.Commit(&cert)
 		adopted = append(adopted, cert)
 	}
 	if len(adopted) > 0 {
@@ -62,14 +53,12 @@ func (r *Replica) countCommit(cert *chain.Certificate) {
 
 // keepBlocks adds blocks to the chain. The Durable lane syncs them before any later signature.
 func (r *Replica) keepBlocks(records []blockRecord) {
-	kept := make([]*block, len(records))
-	for i, record := range records {
-		kept[i] = &block{header: record.Header, certified: record.Step == chain.Precommit}
-		r.blocks[record.Header.Height] = kept[i]
+	for _, record := range records {
+		r.chain.Keep(chainstate.Block{Header: record.Header, Certified: record.Step == chain.Precommit})
 	}
 	r.saveRecords(records, func(refs []reclog.Ref) {
-		for i, b := range kept {
-			b.ref, b.saved = refs[i], true
+		for i, record := range records {
+			r.chain.Saved(record.Header, refs[i])
 		}
 	})
 }
@@ -93,8 +82,8 @@ func (r *Replica) saveRecords(records []blockRecord, done func([]reclog.Ref)) {
 // commitReader returns a job that reads up to limit commit certificates, and how many it will read.
 func (r *Replica) commitReader(from chain.Height, limit int) (read func() ([]chain.Certificate, error), count int) {
 	var refs []reclog.Ref
-	for b := r.blocks[from]; b != nil && b.saved && b.certified && len(refs) < limit; b = r.blocks[b.header.Height+1] {
-		refs = append(refs, b.ref)
+	for b, _ := r.chain.Block(from); b.Saved && b.Certified && len(refs) < limit; b, _ = r.chain.Block(b.Header.Height + 1) {
+		refs = append(refs, b.Ref)
 	}
 	return func() ([]chain.Certificate, error) {
 		certs := make([]chain.Certificate, len(refs))

@@ -8,14 +8,14 @@ import (
 	"harbor.example/kestrel/internal/replica/reset"
 )
 
-func (r *Replica) carrying() bool { return r.head.Carrying || r.head.Fork < r.fork }
+func (r *Replica) carrying() bool { return r.chain.Head().Carrying || r.chain.Head().Fork < r.fork }
 
 // carryEnd returns the tip that the carry leads to; outside one, the head's.
 func (r *Replica) carryEnd() chain.BatchRef {
 	if path := r.orphans.Carry().Path; len(path) > 0 {
 		return path[len(path)-1]
 	}
-	return r.head.Tip
+	return r.chain.Head().Tip
 }
 
 // carryHeld returns the highest batch that this node holds on the carry's way, or 0.
@@ -27,7 +27,7 @@ func (r *Replica) carryHeld() uint64 {
 }
 
 // carryChanged says that the head or the known batches have changed.
-func (r *Replica) carryChanged() { r.orphans.Changed(r.head) }
+func (r *Replica) carryChanged() { r.orphans.Changed(r.chain.Head()) }
 
 func (r *Replica) carryLacks() chain.BatchRef { return r.orphans.Carry().Lacks }
 func (r *Replica) carryGoal() chain.BatchRef  { return r.orphans.Goal() }
@@ -40,7 +40,7 @@ func (r *Replica) judgeOrphans(block chain.Header, round chain.Round) consensus.
 	if r.carrying() {
 		return verdictOf(r.orphans.JudgeCarry(block), consensus.Undecided)
 	}
-	if !r.holds(block.Tip) {
+	if !r.chain.Holds(block.Tip) {
 		return consensus.Accept // the batch is still to be checked, and the question is then put again
 	}
 	compare := func() (reset.Comparison, bool) { return r.compareWithFallback(block.Tip) }
@@ -59,8 +59,3 @@ func verdictOf(v reset.Verdict, waiting consensus.Verdict) consensus.Verdict {
 
 // idlePace is the time between blocks that leave the tip alone. A short block interval doesn't shorten it.
 func idlePace(g *chain.Genesis) time.Duration { return max(g.BlockInterval, time.Second) }
-
-// unread has the fields that height.go and links.go still name.
-type unread struct{ stale, active bool }
-
-func (r *Replica) dropSettledOrphans() {}

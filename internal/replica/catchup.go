@@ -23,18 +23,18 @@ func (r *Replica) runCatchUp() {
 		r.install(work.Install)
 	}
 	for _, ref := range work.Empty {
-		r.checkWhole(r.batches[ref.ID], nil)
+		r.checkWhole(ref, nil)
 	}
 	if !work.Add.ID.IsZero() {
-		r.addBatch(r.batches[work.Add.ID])
+		r.addBatch(work.Add)
 	}
 	if !work.Doomed.ID.IsZero() {
-		if work.Doomed == r.head.Tip {
+		if work.Doomed == r.chain.Head().Tip {
 			r.fail(fmt.Errorf("batch %s is committed but invalid: a quorum is faulty, or this node's ledger is damaged", work.Invalid.ID))
 		}
-		r.markInvalid(r.batches[work.Doomed.ID], errors.New("it descends from an invalid batch"))
+		r.markInvalid(work.Doomed, errors.New("it descends from an invalid batch"))
 	}
-	r.dropUnwantedBodies()
+	r.chain.DropBodies(func(ref chain.BatchRef) bool { return r.catchUp.Needs(ref) || r.receiver.Expects(ref) })
 }
 
 // awaited never holds for an orphan: a proposer that names one has no say in when it is pulled.
@@ -86,7 +86,7 @@ func (r *Replica) onHeaders(headers []chain.Header) {
 
 func (r *Replica) onBatchHeaders(headers []chain.BatchHeader) {
 	for _, header := range r.catchUp.OnBatchHeaders(headers, r.carryLacks()) {
-		r.noteBatch(header)
+		r.chain.Note(header)
 		r.carryChanged()
 	}
 }

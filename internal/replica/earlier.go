@@ -1,27 +1,27 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/chainstate"
 )
 
 // announceEarlier tells the observer of the blocks that are still whole on disk, though a
 // fetched snapshot parts them from the history that starts after base.
 func (r *Replica) announceEarlier(base chain.Header) {
 	parent := r.cfg.Genesis.Header()
-	for _, height := range slices.Sorted(maps.Keys(r.blocks)) {
-		if height > base.Height {
+	for _, b := range r.chain.Blocks() {
+		header := b.Header
+		if header.Height > base.Height {
 			return
 		}
-		header := r.blocks[height].header
 		if header.Parent == parent.Hash() {
-			path, found := r.between(parent.Tip, header.Tip)
-			if found == linked && !slices.ContainsFunc(path, func(ref chain.BatchRef) bool { return !r.cfg.Books.HasBody(ref.ID) }) {
+			path, found := r.chain.Between(parent.Tip, header.Tip)
+			if found == chainstate.Linked && !slices.ContainsFunc(path, func(ref chain.BatchRef) bool { return !r.cfg.Books.HasBody(ref.ID) }) {
 				added := make([]chain.BatchHeader, len(path))
 				for i, ref := range path {
-					added[i] = r.batches[ref.ID].header
+					added[i] = r.chain.Batch(ref.ID).Header
 				}
 				r.cfg.Observer.Kept(header, added)
 			}

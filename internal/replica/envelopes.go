@@ -39,7 +39,7 @@ func (r *Replica) sendHops(hops []overlay.Hop) {
 }
 
 func (r *Replica) onEnvelope(p *peer, e *wire.Envelope) {
-	opened, err := r.links.overlay.Receive(r.now, p.key, e)
+	opened, err := r.links.overlay.Receive(r.now, p.Key, e)
 	r.complain(p, err)
 	r.sendHops(opened.Hops)
 	if opened.Arrived {

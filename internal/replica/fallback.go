@@ -18,7 +18,7 @@ type comparison struct {
 
 // ledgerAtTip reports that the pool has been pruned of all that the head settles, and of nothing else.
 func (r *Replica) ledgerAtTip() bool {
-	return r.published == r.head && !r.ledger.moving && r.ledger.at == r.head.Tip
+	return r.chain.Published() == r.chain.Head() && !r.ledger.moving && r.ledger.at == r.chain.Head().Tip
 }
 
 func (r *Replica) feedFallback(batches []chain.Batch) {
@@ -77,15 +77,15 @@ func (r *Replica) compareWithFallback(ref chain.BatchRef) (reset.Comparison, boo
 
 // onParted takes the parts of a message that answer the fallback's requests.
 func (r *Replica) onParted(p *peer, m *wire.Message) {
-	r.orphans.OnHeaders(p.key, m.BatchHeaders)
-	if m.Batch == nil || !r.orphans.OnBatch(p.key, m.Batch.Header.ID()) {
+	r.orphans.OnHeaders(p.Key, m.BatchHeaders)
+	if m.Batch == nil || !r.orphans.OnBatch(p.Key, m.Batch.Header.ID()) {
 		return
 	}
 	r.cfg.Env.Run(Parallel, func() func() {
 		err := m.Batch.Verify(r.chainID, r.cfg.Verifier)
 		return func() {
 			r.complain(p, err)
-			r.orphans.BatchChecked(p.key, m.Batch, err)
+			r.orphans.BatchChecked(p.Key, m.Batch, err)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/consensus"
+	"harbor.example/kestrel/internal/replica/peers"
 )
 
 // A height is the block being agreed on: the one after the head.
@@ -40,7 +41,7 @@ type height struct {
 	slowRounds int
 	// accused has each witness and suspect checked, and with no witness each one proven.
 	accused   map[[2]chain.Key]bool
-	pullRound request
+	pullRound peers.Request
 	// showing has the peers whose prevote quorum is being checked, or was bad.
 	showing map[chain.Key]bool
 	// This node last sent its own to the proposer of lockShownFor.
@@ -83,11 +84,11 @@ func (r *Replica) proposerOf(round chain.Round) chain.Key {
 
 func (r *Replica) enterHeight() {
 	h := &height{
-		number: r.head.Height + 1, setCursor: r.head.Cursor, due: r.dueTime(), roundBegan: r.now, unseeded: r.anchor.Len() == 0,
+		number: r.chain.Head().Height + 1, setCursor: r.chain.Head().Cursor, due: r.dueTime(), roundBegan: r.now, unseeded: r.anchor.Len() == 0,
 		candidates: map[chain.Hash]chain.Header{}, certifying: map[chain.Ballot]bool{}, accused: map[[2]chain.Key]bool{},
 		showing: map[chain.Key]bool{},
 	}
-	forking := r.head.Fork < r.fork
+	forking := r.chain.Head().Fork < r.fork
 	if forking {
 		h.forkBlock, _ = r.anchor.ForkBlock(r.fork)
 		h.setCursor, h.due = h.forkBlock.SetCursor, r.now
@@ -103,8 +104,7 @@ func (r *Replica) enterHeight() {
 	}
 	r.height = h
 	r.carryChanged()
-	r.dropOldOffers()
-	r.dropOldParts()
+	r.dropOldProposals()
 	r.markSeenRegistrations()
 	for _, p := range r.connected {
 		r.hearStatus(p)
@@ -119,21 +119,21 @@ func (r *Replica) enterHeight() {
 // paymentsOverdue reports that the head brought no fresh batch. Then only
 // another idle block waits for its due time, and anything better goes at once.
 func (r *Replica) paymentsOverdue() bool {
-	parent := r.blocks[r.head.Height-1]
-	return r.carrying() || (parent != nil && parent.header.Tip == r.head.Tip)
+	parent, kept := r.chain.Block(r.chain.Head().Height - 1)
+	return r.carrying() || (kept && parent.Header.Tip == r.chain.Head().Tip)
 }
 
 // dueTime paces fresh batches on a grid of the block interval, so that delays don't add up.
 func (r *Replica) dueTime() chain.Time {
-	tip := r.batches[r.head.Tip.ID]
+	tip := r.chain.Batch(r.chain.Head().Tip.ID)
 	if r.paymentsOverdue() {
 		return r.now.Add(idlePace(r.cfg.Genesis))
 	}
 	grid := chain.Time(r.cfg.Genesis.BlockInterval.Milliseconds())
-	if tip == nil || grid == 0 {
+	if !tip.Known() || grid == 0 {
 		return r.now
 	}
-	return min(max((tip.header.Time/grid+1)*grid, r.now), r.now+grid)
+	return min(max((tip.Header.Time/grid+1)*grid, r.now), r.now+grid)
 }
 
 func (r *Replica) runHeight() {
@@ -154,7 +154,7 @@ func (r *Replica) runHeight() {
 			r.castBallot(last)
 		}
 	}
-	r.reviewOffer()
+	r.reviewProposal()
 	round := h.round()
 	h.wanted = chain.BatchRef{}
 	ballots, wake := h.machine.Step(r.now, voting)
@@ -174,18 +174,19 @@ func (r *Replica) runHeight() {
 }
 
 func (r *Replica) leaveRound(round chain.Round) {
-	h, o := r.height, r.offerAt(round)
-	if proposer := r.proposerOf(round); o != nil || r.presence(proposer) == consensus.Up {
+	h, prop := r.height, r.proposalAt(round)
+	if proposer := r.proposerOf(round); prop != nil || r.presence(proposer) == consensus.Up {
 		h.slowRounds++
-		r.cfg.Log.Info("a round failed", "fork", r.fork, "height", h.number, "round", round, "proposer", proposer, "proposal_seen", o != nil)
+		r.cfg.Log.Info("a round failed", "fork", r.fork, "height", h.number, "round", round, "proposer", proposer, "proposal_seen", prop != nil)
 	}
-	h.tipRefused = h.tipRefused || (o != nil && o.proposal.Header.Tip != r.head.Tip)
-	h.roundBegan, r.wake = r.now, r.now
+	h.tipRefused = h.tipRefused || (prop != nil && prop.signed.Header.Tip != r.chain.Head().Tip)
+	h.roundBegan = r.now
+	r.clock.WakeAt(r.now)
 	r.cfg.Pool.Proposed(nil)
 	standIn := r.firstUp(h.number, h.round())
 	r.cfg.Pool.Resend(r.slotOf(standIn, h.number)) // it may have had an earlier round, and dropped them then
 	if next := r.firstUp(h.number+1, 0); next == standIn {
 		r.cfg.Pool.Resend(r.slotOf(next, h.number+1)) // it drops all offers when it builds as a stand-in
 	}
-	r.dropOldOffers()
+	r.dropOldProposals()
 }

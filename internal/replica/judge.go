@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/consensus"
 )
 
@@ -17,8 +18,8 @@ type judge struct {
 }
 
 func (j judge) Proposed(round chain.Round) (chain.Hash, bool) {
-	if o := j.r.offerAt(round); o != nil {
-		return o.hash, true
+	if prop := j.r.proposalAt(round); prop != nil {
+		return prop.hash, true
 	}
 	return chain.Hash{}, false
 }
@@ -38,44 +39,44 @@ func (j judge) Valid(hash chain.Hash) consensus.Verdict {
 	if !ok {
 		return consensus.Undecided
 	}
-	if block.Tip == r.head.Tip {
+	if block.Tip == r.chain.Head().Tip {
 		return consensus.Accept // needs only headers, so cold nodes can vote
 	}
-	b := r.batches[block.Tip.ID]
-	if b != nil && (b.state == invalid || b.header.Seq != block.Tip.Seq || (!block.Carrying && b.header.Parent != r.head.Tip.ID)) {
+	b := r.chain.Batch(block.Tip.ID)
+	if b.Known() && (b.Stage == chainstate.Invalid || b.Header.Seq != block.Tip.Seq || (!block.Carrying && b.Header.Parent != r.chain.Head().Tip.ID)) {
 		return consensus.Refuse
 	}
-	if b == nil || b.state != stored {
+	if b.Stage != chainstate.Stored {
 		j.h.wanted = block.Tip
 		return r.progressOf(b)
 	}
-	if _, found := r.between(r.head.Tip, block.Tip); found != linked {
+	if _, found := r.chain.Between(r.chain.Head().Tip, block.Tip); found != chainstate.Linked {
 		return consensus.Refuse
 	}
 	return consensus.Accept
 }
 
 func (j judge) Welcome(round chain.Round) consensus.Verdict {
-	r, o := j.r, j.r.offerAt(round)
-	if o.review != consensus.Accept {
-		return o.review
+	r, prop := j.r, j.r.proposalAt(round)
+	if prop.review != consensus.Accept {
+		return prop.review
 	}
-	block := o.proposal.Header
+	block := prop.signed.Header
 	if !r.gate.Allows(r.gateView(), block, round) {
 		return consensus.Refuse
 	}
-	if block.Tip == r.head.Tip {
+	if block.Tip == r.chain.Head().Tip {
 		return consensus.Accept
 	}
 	if verdict := r.judgeOrphans(block, round); verdict != consensus.Accept {
 		return verdict
 	}
-	b := r.batches[block.Tip.ID]
-	if b == nil {
+	b := r.chain.Batch(block.Tip.ID)
+	if !b.Known() {
 		return consensus.Refuse
 	}
 	// Times never decrease, so the tip speaks for every batch that the block adds.
-	if tip := r.batches[r.head.Tip.ID]; b.header.Time > r.now.Add(maxClockLead) && (tip == nil || b.header.Time > tip.header.Time) {
+	if tip := r.chain.Batch(r.chain.Head().Tip.ID); b.Header.Time > r.now.Add(maxClockLead) && (!tip.Known() || b.Header.Time > tip.Header.Time) {
 		return consensus.Refuse
 	}
 	return consensus.Accept
@@ -83,22 +84,22 @@ func (j judge) Welcome(round chain.Round) consensus.Verdict {
 
 // progressOf says how far this node is from having checked a batch. Checking earns a long wait, so
 // it needs the cores to be at work: on the batch or its parent, with nothing else left to fetch.
-func (r *Replica) progressOf(b *batch) consensus.Verdict {
-	here := func(b *batch) bool {
-		return b != nil && b.state != invalid && (b.state != missing || r.receiver.Assembled(b.header.Ref()))
+func (r *Replica) progressOf(b chainstate.Batch) consensus.Verdict {
+	here := func(b chainstate.Batch) bool {
+		return b.InHand() || (b.Stage == chainstate.Missing && r.receiver.Assembled(b.Header.Ref()))
 	}
-	follows := func(b *batch) bool { return b != nil && r.holds(b.header.ParentRef()) }
-	if b == nil || r.catchUp.Paused() || r.room.status.Full {
+	follows := func(b chainstate.Batch) bool { return b.Known() && r.chain.Holds(b.Header.ParentRef()) }
+	if !b.Known() || r.catchUp.Paused() || r.room.status.Full {
 		return consensus.Undecided
 	}
-	ref, parent := b.header.Ref(), r.batches[b.header.Parent]
+	ref, parent := b.Header.Ref(), r.chain.Batch(b.Header.Parent)
 	next, _ := r.catchUp.Next()
 	switch {
 	case here(b) && (follows(b) || (here(parent) && follows(parent))):
 		return consensus.Checking
 	case r.receiver.Arriving(ref) || r.catchUp.Pulling(ref, r.proposerOf(r.height.round())):
 		return consensus.Arriving // a proposer's word alone buys no time
-	case (here(b) && follows(parent)) || here(r.batches[next.ID]): // it is working its way up to the batch
+	case (here(b) && follows(parent)) || here(r.chain.Batch(next.ID)): // it is working its way up to the batch
 		return consensus.Arriving
 	}
 	return consensus.Undecided

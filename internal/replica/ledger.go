@@ -2,6 +2,7 @@ package replica
 
 import (
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/chainstate"
 )
 
 // ledgerJobs keeps the books' two states at the head and at the checkpoint.
@@ -23,8 +24,7 @@ func (l *ledgerJobs) noteWorkOn(parent chain.BatchRef) {
 // instead, where it usually is already: that is why a reset re-executes nothing.
 func (r *Replica) moveLedger() {
 	tip := r.carryEnd()
-	b := r.batches[tip.ID]
-	if r.ledger.moving || tip == r.ledger.at || b == nil || b.state != stored {
+	if r.ledger.moving || tip == r.ledger.at || r.chain.Batch(tip.ID).Stage != chainstate.Stored {
 		return
 	}
 	r.ledger.moving, r.ledger.at = true, tip
@@ -47,22 +47,22 @@ func (r *Replica) finalize() {
 		return
 	}
 	anchored := r.anchor.Anchored()
-	block, snapshot := r.final, false
-	for i, _ := r.anchor.AnchoredAt(r.final.Height + 1); i < len(anchored) && anchored[i].Height <= r.published.Height && !snapshot; i++ {
+	block, snapshot := r.chain.Final(), false
+	for i, _ := r.anchor.AnchoredAt(r.chain.Final().Height + 1); i < len(anchored) && anchored[i].Height <= r.chain.Published().Height && !snapshot; i++ {
 		block = anchored[i]
 		snapshot = r.snapshotDue(anchored[i-1], block)
 	}
-	if block == r.final {
+	if block == r.chain.Final() {
 		return
 	}
 	r.requireOnChain(block)
 	r.ledger.finalizing = true
 	r.run(Final, "apply anchored batches", func() error { return r.cfg.Books.Finalize(block) }, func() {
 		r.ledger.finalizing = false
-		if block.Height <= r.final.Height {
+		if block.Height <= r.chain.Final().Height {
 			return // a fetched snapshot has overtaken it
 		}
-		r.final = block
+		r.chain.Finalize(block)
 		r.cfg.Observer.Finalized(block)
 		if snapshot {
 			r.snapshot()

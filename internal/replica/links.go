@@ -91,9 +91,9 @@ func (r *Replica) broadcast(m *wire.Message) {
 
 func (r *Replica) wireStatus() *wire.Status {
 	return &wire.Status{
-		Fork: r.fork, Height: r.head.Height, Wish: r.height.wish(), Valid: r.height.validRank(),
+		Fork: r.fork, Height: r.chain.Head().Height, Wish: r.height.wish(), Valid: r.height.validRank(),
 		Entries: r.anchor.Len(), Registrations: r.anchor.Registrations(),
-		Oldest: r.oldest.Tip.Seq + 1, Held: r.held(), Snapshots: r.cfg.Books.Snapshots(),
+		Oldest: r.chain.Oldest().Tip.Seq + 1, Held: r.held(), Snapshots: r.cfg.Books.Snapshots(),
 		Voting: r.freeToSign(),
 	}
 }

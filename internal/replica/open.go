@@ -7,6 +7,7 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/reclog"
+	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/signer"
 )
 
@@ -15,9 +16,8 @@ import (
 func Open(cfg Config, now chain.Time) (*Replica, error) {
 	r := &Replica{
 		cfg: cfg, chainID: cfg.Genesis.ChainID(), self: cfg.Key.Public(), now: now,
-		anchor:  anchor.NewLog(cfg.Genesis),
-		blocks:  map[chain.Height]*block{},
-		batches: map[chain.Hash]*batch{},
+		anchor: anchor.NewLog(cfg.Genesis),
+		chain:  chainstate.New(),
 	}
 	r.openTransfers()
 	err := r.loadAnchorLog()
@@ -34,8 +34,9 @@ func Open(cfg Config, now chain.Time) (*Replica, error) {
 	}
 	if !r.chainIsOpen() {
 		cfg.Log.Warn("the copy of the anchor's log is older than the ledger, so the node waits for the anchor", "ledger_height", cfg.Books.Base().Height)
-		r.head = cfg.Genesis.Header()
-		r.fork, r.blocks[0] = 0, &block{header: r.head}
+		r.fork = 0
+		r.chain.Keep(chainstate.Block{Header: cfg.Genesis.Header()})
+		r.chain.JumpTo(cfg.Genesis.Header())
 		r.openReset()
 		r.enterHeight()
 	}
@@ -57,10 +58,10 @@ func (r *Replica) openChain() error {
 			"the anchor shows another history, or the data is another chain's", base.Hash(), base.Height)
 	}
 	r.fork = r.anchor.Fork()
-	clear(r.blocks)
+	r.chain.Discard(func(chain.Header) bool { return true })
 	r.openReset()
 	for _, header := range r.cfg.Books.Stored() {
-		r.batches[header.ID()] = &batch{header: header, state: stored}
+		r.chain.Store(header)
 	}
 	valid, best, err := r.loadBlocks()
 	if err != nil {
@@ -68,7 +69,7 @@ func (r *Replica) openChain() error {
 	}
 	r.announceHistory()
 	r.enterHeight()
-	if valid != nil && valid.Header.Height == r.head.Height+1 && r.checkNext(valid.Header) == nil {
+	if valid != nil && valid.Header.Height == r.chain.Head().Height+1 && r.checkNext(valid.Header) == nil {
 		r.holdValid(valid)
 	}
 	// What the node fetches or signs from now on would hide the loss from the next start.
@@ -100,6 +101,7 @@ func (r *Replica) loadAnchorLog() (err error) {
 // prevote quorum, and the position of each fork's best certificate.
 func (r *Replica) loadBlocks() (valid *chain.Certificate, best map[chain.Fork]chain.Position, err error) {
 	best = map[chain.Fork]chain.Position{}
+	var newest *chain.Certificate
 	r.blockLog, err = reclog.Open(r.cfg.Data, "blocks", r.cfg.SegmentBytes, func(ref reclog.Ref, data []byte) error {
 		var record blockRecord
 		if err := codec.Decode(data, &record); err != nil {
@@ -124,9 +126,9 @@ func (r *Replica) loadBlocks() (valid *chain.Certificate, best map[chain.Fork]ch
 			}
 		default:
 			certified := record.Step == chain.Precommit
-			r.blocks[header.Height] = &block{header: header, ref: ref, saved: true, certified: certified}
+			r.chain.Keep(chainstate.Block{Header: header, Ref: ref, Saved: true, Certified: certified})
 			if certified {
-				r.headCert = &record
+				newest = &record
 			}
 		}
 		return nil
@@ -134,27 +136,28 @@ func (r *Replica) loadBlocks() (valid *chain.Certificate, best map[chain.Fork]ch
 	if err != nil {
 		return nil, nil, err
 	}
-	r.head = r.anchor.Checkpoint()
-	for _, anchored := range []chain.Header{r.head, r.cfg.Books.Base()} {
-		if r.blocks[anchored.Height] == nil {
-			r.blocks[anchored.Height] = &block{header: anchored, saved: true}
+	r.findHead()
+	if newest != nil {
+		r.noteOwnSignature(newest) // it may be anchored, and still be the newest that a record lacks
+		if newest.Header == r.chain.Head() {
+			r.chain.Commit(newest)
 		}
-	}
-	for b := r.blocks[r.head.Height+1]; b != nil && b.certified && r.checkNext(b.header) == nil; b = r.blocks[r.head.Height+1] {
-		r.head = b.header
-	}
-	for height := range r.blocks {
-		if height > r.head.Height {
-			delete(r.blocks, height)
-		}
-	}
-	if r.headCert != nil {
-		r.noteOwnSignature(r.headCert) // it may be anchored, and still be the newest that a record lacks
-	}
-	if r.headCert != nil && r.headCert.Header != r.head {
-		r.headCert = nil
 	}
 	return valid, best, nil
+}
+
+// findHead follows the saved commits up from the checkpoint, and forgets any beyond a gap.
+func (r *Replica) findHead() {
+	r.chain.JumpTo(r.anchor.Checkpoint())
+	for _, anchored := range []chain.Header{r.chain.Head(), r.cfg.Books.Base()} {
+		if _, ok := r.chain.Block(anchored.Height); !ok {
+			r.chain.Keep(chainstate.Block{Header: anchored, Saved: true})
+		}
+	}
+	for b, _ := r.chain.Block(r.chain.Head().Height + 1); b.Certified && r.checkNext(b.Header) == nil; b, _ = r.chain.Block(b.Header.Height + 1) {
+		r.chain.JumpTo(b.Header)
+	}
+	r.chain.Discard(func(block chain.Header) bool { return block.Height > r.chain.Head().Height })
 }
 
 // announceHistory tells the observer of the anchored blocks that are still
@@ -166,27 +169,27 @@ func (r *Replica) announceHistory() {
 	for oldest.Height > 0 && (oldest.Tip.Seq == 0 || r.cfg.Books.HasBody(oldest.Tip.ID)) {
 		parent := r.cfg.Genesis.Header()
 		if oldest.Height > 1 {
-			b := r.blocks[oldest.Height-1]
-			if b == nil {
+			b, ok := r.chain.Block(oldest.Height - 1)
+			if !ok {
 				break
 			}
-			parent = b.header
+			parent = b.Header
 		}
-		if _, found := r.between(parent.Tip, oldest.Tip); found != linked || r.batches[parent.Tip.ID] == nil {
+		if _, found := r.chain.Between(parent.Tip, oldest.Tip); found != chainstate.Linked || !r.chain.Batch(parent.Tip.ID).Known() {
 			break
 		}
 		oldest = parent
 	}
 	r.announceEarlier(oldest)
 	r.rebase(oldest)
-	for r.published.Height < base.Height && r.publishNext() {
+	for r.chain.Published().Height < base.Height && r.publishNext() {
 	}
 	if oldest != base {
-		r.final = base
+		r.chain.Finalize(base)
 		r.cfg.Observer.Finalized(base)
 	}
-	if r.head.Fork < r.fork {
-		r.cfg.Observer.Reset(r.fork-1, r.fork, r.head) // no block of the new fork will say so yet
+	if r.chain.Head().Fork < r.fork {
+		r.cfg.Observer.Reset(r.fork-1, r.fork, r.chain.Head()) // no block of the new fork will say so yet
 	}
 	r.counters = Counters{}
 	r.cfg.Observer.Orphaned(r.orphanedBatches(chain.Precommit))

@@ -5,6 +5,8 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/chainstate"
+	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/reset"
 )
 
@@ -15,7 +17,7 @@ const wholeReports = 8
 // orphans is the reset machine, with the requests and jobs that are under way for it.
 type orphans struct {
 	*reset.Machine
-	headers  request
+	headers  peers.Request
 	compared comparison
 	feeding  bool
 }
@@ -24,27 +26,22 @@ type orphans struct {
 func (r *Replica) openReset() {
 	r.orphans.Machine = reset.New(reset.Config{
 		Self: r.self, MaxBatch: r.cfg.Genesis.MaxBatch, IdlePace: idlePace(r.cfg.Genesis),
-		Anchor: r.anchor, Batches: knownBatches{r}, Draw: r.draw,
+		Anchor: r.anchor, Batches: knownBatches{r.chain}, Draw: r.table.Draw,
 	}, r.fork, r.now)
 	r.openGate()
 }
 
-// knownBatches is all that the reset machine sees of the replica.
-type knownBatches struct{ r *Replica }
+// knownBatches is all that the reset machine sees of the chain.
+type knownBatches struct{ *chainstate.State }
 
 func (k knownBatches) Find(id chain.Hash) (reset.Batch, bool) {
-	b := k.r.batches[id]
-	if b == nil {
-		return reset.Batch{}, false
-	}
-	return reset.Batch{Header: b.header, Stored: b.state == stored, Published: b.published}, true
+	b := k.Batch(id)
+	return reset.Batch{Header: b.Header, Stored: b.Stage == chainstate.Stored, Published: b.Published}, b.Known()
 }
 
-func (k knownBatches) Holds(ref chain.BatchRef) bool { return k.r.holds(ref) }
-
 func (k knownBatches) Between(ancestor, tip chain.BatchRef) ([]chain.BatchRef, chain.BatchRef) {
-	path, found := k.r.between(ancestor, tip)
-	if found == unknown {
+	path, found := k.State.Between(ancestor, tip)
+	if found == chainstate.Unplaced {
 		return nil, path[0]
 	}
 	return path, chain.BatchRef{}
@@ -52,7 +49,7 @@ func (k knownBatches) Between(ancestor, tip chain.BatchRef) ([]chain.BatchRef, c
 
 func (r *Replica) stepOrphans() {
 	out := r.orphans.Step(reset.Input{
-		Now: r.now, Head: r.head, Final: r.final, Partial: r.reportIsPartial(), Published: r.published == r.head,
+		Now: r.now, Head: r.chain.Head(), Final: r.chain.Final(), Partial: r.reportIsPartial(), Published: r.chain.Published() == r.chain.Head(),
 		Level: r.ledgerAtTip(), Owed: r.cfg.Pool.Owed(), Peers: min(len(r.connected), r.height.set.Len()),
 	})
 	r.reached(out.Wake)
@@ -69,7 +66,7 @@ func (r *Replica) stepOrphans() {
 		r.feedFallback(out.Feed)
 	}
 	if lacks := r.carryLacks(); !lacks.ID.IsZero() {
-		r.pullBatchHeaders(&r.orphans.headers, lacks, r.head.Tip.Seq)
+		r.catchUp.PullBatchHeaders(&r.orphans.headers, lacks, r.chain.Head().Tip.Seq)
 	}
 	if !out.GaveUp.ID.IsZero() {
 		r.cfg.Log.Warn("the carry timed out", "fork", r.fork, "batch", out.GaveUp.ID, "seq", out.GaveUp.Seq)
@@ -86,11 +83,11 @@ func (r *Replica) announceReset() {
 		m.Entries = r.anchor.Entries(max(r.anchor.Len(), relayedTail)-relayedTail, relayedTail)
 	}
 	r.broadcast(m)
-	whole, sent := &wire.Message{Report: r.report()}, []*peer{}
+	whole, sent := &wire.Message{Report: r.report()}, []*peers.Peer{}
 	for range wholeReports {
-		if p := r.pickPeer(func(p *peer) bool { return !slices.Contains(sent, p) }, true); p != nil {
+		if p := r.table.Pick(func(p *peers.Peer) bool { return !slices.Contains(sent, p) }); p != nil {
 			sent = append(sent, p)
-			r.cfg.Env.Send(p.key, whole)
+			r.cfg.Env.Send(p.Key, whole)
 		}
 	}
 }
@@ -98,10 +95,10 @@ func (r *Replica) announceReset() {
 func (r *Replica) report() *wire.Report { return r.orphans.Report(r.reportIsPartial(), true) }
 
 func (r *Replica) onReport(p *peer, report wire.Report) {
-	if p.indirect {
+	if p.Indirect {
 		report.Serves = wire.Span{} // batches can't come that way
 	}
-	r.complain(p, r.orphans.OnReport(p.key, &report, r.now))
+	r.complain(p, r.orphans.OnReport(p.Key, &report, r.now))
 }
 
 func (r *Replica) checkOrphans(check reset.Check) {
@@ -135,22 +132,22 @@ func (r *Replica) learnOrphan(cert *chain.Certificate) {
 // chain but lead to an orphan's certificate of at least the given step, oldest first.
 func (r *Replica) orphanedBatches(least chain.Step) []chain.BatchHeader {
 	var all []chain.BatchHeader
-	listed := map[*batch]bool{}
+	listed := map[chain.BatchHeader]bool{}
 	for _, tip := range r.orphans.Tips(least) {
 		var run []chain.BatchHeader
-		b := r.batches[tip.ID]
-		for ; b != nil && !b.published && !listed[b]; b = r.batches[b.header.Parent] {
-			if b.state == stored {
-				listed[b], run = true, append(run, b.header)
+		b := r.chain.Batch(tip.ID)
+		for ; b.Known() && !b.Published && !listed[b.Header]; b = r.chain.Batch(b.Header.Parent) {
+			if b.Stage == chainstate.Stored {
+				listed[b.Header], run = true, append(run, b.Header)
 			}
 		}
 		// A run that meets no kept batch may be anchored history that a snapshot skipped.
-		if b != nil {
+		if b.Known() {
 			slices.Reverse(run)
 			all = append(all, run...)
 		} else {
 			for i := range run {
-				delete(listed, r.batches[run[i].ID()])
+				delete(listed, run[i])
 			}
 		}
 	}

@@ -11,28 +11,15 @@ import (
 	"harbor.example/kestrel/internal/replica/peers"
 )
 
-const slack = peers.Slack
-
 // A peer is the table's, with what voting keeps for it.
 type peer struct {
 	*peers.Peer
-	// These five copy the table's fields.
-	key      chain.Key
-	up       bool
-	indirect bool
-	heard    chain.Time
-	status   wire.Status
-
 	complained chain.Time
 	// newest is shown to the peer if it restarts. It is not verified here.
 	newest *chain.Vote
 	// early holds votes for a height that this node has not reached.
-	early  []chain.Vote
-	report *wire.Report
-	survey *wire.Survey
+	early []chain.Vote
 }
-
-func (p *peer) refresh() { p.up, p.indirect, p.heard, p.status = p.Up, p.Indirect, p.Heard, p.Status }
 
 // PeerUp notes a new link.
 func (r *Replica) PeerUp(key chain.Key) {
@@ -50,7 +37,6 @@ func (r *Replica) peerUp(key chain.Key, indirect bool) {
 		r.connected = append(r.connected, p)
 	}
 	p.Peer = r.table.Up(key, indirect)
-	p.refresh()
 	r.cfg.Env.Send(key, r.heartbeat())
 	r.askForSurvey(p)
 }
@@ -63,7 +49,6 @@ func (r *Replica) PeerDown(key chain.Key) {
 		return
 	}
 	r.table.Down(key)
-	p.refresh()
 	r.connected = slices.DeleteFunc(r.connected, func(other *peer) bool { return other == p })
 	if p.Guest() {
 		delete(r.peers, key)
@@ -75,14 +60,12 @@ func (r *Replica) hear(from chain.Key, status *wire.Status) *peer {
 	if r.table.Hear(from, status) == nil {
 		return nil
 	}
-	p := r.peers[from]
-	p.refresh()
-	return p
+	return r.peers[from]
 }
 
 func (r *Replica) peer(key chain.Key) *peer {
 	if r.peers[key] == nil {
-		r.peers[key] = &peer{key: key, Peer: &peers.Peer{Key: key}}
+		r.peers[key] = &peer{Peer: &peers.Peer{Key: key}}
 	}
 	return r.peers[key]
 }
@@ -118,7 +101,7 @@ func (r *Replica) complain(p *peer, err error) {
 }
 
 func (r *Replica) progress() peers.Progress {
-	return peers.Progress{Set: r.height.set, Fork: r.fork, Height: r.head.Height, Held: r.held()}
+	return peers.Progress{Set: r.height.set, Fork: r.fork, Height: r.chain.Head().Height, Held: r.held()}
 }
 
 func (r *Replica) presence(key chain.Key) consensus.Presence {
@@ -140,3 +123,9 @@ func (r *Replica) reachedBy(enough func(chain.Stake) bool, own uint64, value fun
 }
 
 func (r *Replica) quorumHeld() uint64 { return r.table.QuorumHeld(r.progress()) }
+
+func (r *Replica) sendAsks() {
+	for _, ask := range r.table.TakeAsks() {
+		r.cfg.Env.Send(ask.To, &wire.Message{Want: &ask.Want})
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/spread"
 )
 
@@ -43,11 +44,11 @@ func (r *Replica) propose() {
 		}
 		return
 	}
-	if tip == r.head.Tip && (!due || (!r.carrying() && r.nearlyHolds(tip) && !r.reached(h.due.Add(tipPatience)))) {
+	if tip == r.chain.Head().Tip && (!due || (!r.carrying() && r.nearlyHolds(tip) && !r.reached(h.due.Add(tipPatience)))) {
 		return
 	}
 	p := &wire.Proposal{Header: r.child(r.carrying()), Round: round}
-	if tip != r.head.Tip {
+	if tip != r.chain.Head().Tip {
 		p.Header.Tip, p.Evidence = tip, r.orphans.Carry().Target
 	}
 	h.proposed = uint64(round) + 1
@@ -57,8 +58,8 @@ func (r *Replica) propose() {
 // nearlyHolds reports that the tip is worth waiting for. A proposer further behind passes
 // its turn on at once, unless the others could not use it either.
 func (r *Replica) nearlyHolds(tip chain.BatchRef) bool {
-	b := r.batches[tip.ID]
-	return !r.holds(tip) && (b == nil || r.holds(b.header.ParentRef()) || r.quorumHeld()+1 < tip.Seq)
+	b := r.chain.Batch(tip.ID)
+	return !r.chain.Holds(tip) && (!b.Known() || r.chain.Holds(b.Header.ParentRef()) || r.quorumHeld()+1 < tip.Seq)
 }
 
 // gathered reports whether to stop waiting for payments. A part on its way out
@@ -73,10 +74,10 @@ func (r *Replica) gathered() bool {
 
 // nextTip chooses between a fresh batch, orphans, and leaving the tip where it is.
 func (r *Replica) nextTip() (tip chain.BatchRef, fresh bool) {
-	tip = r.head.Tip
+	tip = r.chain.Head().Tip
 	quorumHeld := r.quorumHeld()
 	// After a failure in the carry, a block that all can vote for keeps the chain and the carry's timeout going.
-	if !r.holds(tip) || quorumHeld+slack < tip.Seq || (r.carrying() && r.height.tipRefused) {
+	if !r.chain.Holds(tip) || quorumHeld+peers.Slack < tip.Seq || (r.carrying() && r.height.tipRefused) {
 		return tip, false
 	}
 	carry := r.orphans.Carry()
@@ -84,17 +85,17 @@ func (r *Replica) nextTip() (tip chain.BatchRef, fresh bool) {
 		return tip, true
 	}
 	reach := min(r.held(), r.carryEnd().Seq)
-	if quorumHeld+slack < reach {
+	if quorumHeld+peers.Slack < reach {
 		reach = quorumHeld
 	}
-	if reach > tip.Seq && r.holds(carry.Path[reach-tip.Seq-1]) {
+	if reach > tip.Seq && r.chain.Holds(carry.Path[reach-tip.Seq-1]) {
 		tip = carry.Path[reach-tip.Seq-1]
 	}
 	return tip, false
 }
 
 func (r *Replica) buildFresh(p *wire.Proposal, owedOnly bool) {
-	h, parent, now, planner := r.height, r.head.Tip, r.now, r.planner()
+	h, parent, now, planner := r.height, r.chain.Head().Tip, r.now, r.planner()
 	// Earlier batches may have been too much to build, spread or check in time.
 	shrink := min(h.slowRounds, 4)
 	limit := max(r.cfg.Genesis.MaxBatch>>shrink, 1)
@@ -125,7 +126,7 @@ func (r *Replica) buildFresh(p *wire.Proposal, owedOnly bool) {
 		if built == nil {
 			return
 		}
-		r.markStored(r.noteBatch(built.Header), built)
+		r.markStored(built)
 		if r.height == h && h.round() == p.Round {
 			p.Header.Tip, p.Header.Carrying = built.Header.Ref(), false
 			p.Batch = &built.Header
@@ -140,7 +141,7 @@ func (r *Replica) signProposal(p *wire.Proposal, plan spread.Plan) {
 	r.sign(func() (chain.Vote, error) { return r.signer.Sign(ballot) }, func(vote chain.Vote) {
 		if r.height == h {
 			p.Signature = vote.Signature
-			r.keepOffer(p, r.self)
+			r.keepProposal(p, r.self)
 			toRelays, toAll := plan.Messages(wire.Message{Proposal: p})
 			r.sendEach(toRelays)
 			r.broadcast(toAll)

@@ -23,16 +23,16 @@ type prover struct {
 }
 
 func (r *Replica) prove() {
-	if !r.blocks[r.head.Height].saved {
+	if head, _ := r.chain.Block(r.chain.Head().Height); !head.Saved {
 		return
 	}
 	checkpoint := r.anchor.Checkpoint()
 	blocks, wake := r.prover.Step(&proving.View{
-		Now: r.now, Epoch: r.cfg.Genesis.Epoch, Self: r.self, Head: r.head.Height, Checkpoint: checkpoint.Height,
-		Urgent: checkpoint.Fork < r.fork || (r.head.Cursor > checkpoint.Cursor && r.deadlineNear(checkpoint.Cursor)),
+		Now: r.now, Epoch: r.cfg.Genesis.Epoch, Self: r.self, Head: r.chain.Head().Height, Checkpoint: checkpoint.Height,
+		Urgent: checkpoint.Fork < r.fork || (r.chain.Head().Cursor > checkpoint.Cursor && r.deadlineNear(checkpoint.Cursor)),
 		// Turns draw from their own range of rotas.
 		Rota: func(turn uint64) chain.Rota {
-			return r.anchor.Rota(r.fork, r.head.SetCursor, chain.Height(turn)|1<<63)
+			return r.anchor.Rota(r.fork, r.chain.Head().SetCursor, chain.Height(turn)|1<<63)
 		},
 		Present: func(key chain.Key) bool { return r.presence(key) != consensus.Gone },
 	})

@@ -55,7 +55,7 @@ func (r *Replica) snapshot() {
 
 // shed frees bytes at the cost of history, since a node that stops serves none.
 func (r *Replica) shed(bytes int64) {
-	maySnapshot, forgotten := r.hasRoomForSnapshot(), r.oldest.Tip.Seq
+	maySnapshot, forgotten := r.hasRoomForSnapshot(), r.chain.Oldest().Tip.Seq
 	if r.keepsOrphans() {
 		forgotten = 0
 	}
@@ -83,34 +83,21 @@ func (r *Replica) tidy(what string, job func() (limit uint64, err error)) {
 
 // prune forgets history up to a batch, unless a carry or fallback may still need orphans among it.
 func (r *Replica) prune(limit uint64) {
-	through := r.oldest
-	for b := r.blocks[through.Height+1]; b != nil && b.header.Tip.Seq < limit; b = r.blocks[through.Height+1] {
-		through = b.header
+	through := r.chain.Oldest()
+	for b, ok := r.chain.Block(through.Height + 1); ok && b.Header.Tip.Seq < limit; b, ok = r.chain.Block(through.Height + 1) {
+		through = b.Header
 	}
-	if through == r.oldest || r.keepsOrphans() {
+	if through == r.chain.Oldest() || r.keepsOrphans() {
 		return
 	}
 	if r.room.status.Shedding {
 		r.cfg.Log.Warn("the disk is short of room, so this node deletes its oldest history", "through_height", through.Height)
 	}
-	r.oldest = through
+	firstSegment := r.chain.Prune(through)
 	r.cfg.Observer.Pruned(through)
-	firstSegment := ^uint32(0)
-	for height, b := range r.blocks {
-		if height < through.Height {
-			delete(r.blocks, height)
-		} else if b.ref.Segment > 0 {
-			firstSegment = min(firstSegment, b.ref.Segment)
-		}
-	}
-	for id, b := range r.batches {
-		if b.header.Seq < through.Tip.Seq {
-			delete(r.batches, id)
-		}
-	}
 	r.catchUp.Retrace()
 	r.run(Final, "prune batches", func() error { return r.cfg.Books.Prune(through.Tip.Seq) }, nil)
-	if firstSegment != ^uint32(0) {
+	if firstSegment > 0 {
 		r.run(Durable, "prune blocks", func() error { return r.blockLog.DropBefore(firstSegment) }, nil)
 	}
 }

@@ -12,7 +12,7 @@ func (r *Replica) openGate() {
 }
 
 func (r *Replica) gateView() registrations.View {
-	return registrations.View{Now: r.now, Head: r.head, Read: r.quorumRead, Live: r.live, Block: r.headerAt}
+	return registrations.View{Now: r.now, Head: r.chain.Head(), Read: r.quorumRead, Live: r.live, Block: r.headerAt}
 }
 
 // quorumRead returns how many registrations a block can include without waiting for slow readers.
@@ -28,15 +28,13 @@ func (r *Replica) live(key chain.Key) bool {
 }
 
 func (r *Replica) headerAt(height chain.Height) (chain.Header, bool) {
-	if b := r.blocks[height]; b != nil {
-		return b.header, true
-	}
-	return chain.Header{}, false
+	b, ok := r.chain.Block(height)
+	return b.Header, ok
 }
 
 // child returns the block that this node would propose, with the tip where it is.
 func (r *Replica) child(carrying bool) chain.Header {
-	return r.anchor.Child(r.head, r.gate.Cursor(r.gateView(), carrying))
+	return r.anchor.Child(r.chain.Head(), r.gate.Cursor(r.gateView(), carrying))
 }
 
 func (r *Replica) markSeenRegistrations() { r.gate.Observe(r.gateView()) }

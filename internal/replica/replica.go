@@ -10,23 +10,18 @@ import (
 	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/wire"
-	"harbor.example/kestrel/internal/replica/consensus"
+	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/registrations"
 	"harbor.example/kestrel/internal/replica/signer"
 	"harbor.example/kestrel/internal/replica/startup"
 )
 
 // A Replica is one node's deciding state.
-//
-// Three blocks mark its progress: final <= published <= head. The head is as far
-// as agreement has got, and needs only headers. The published block has all its
-// batches checked and on disk. The final block is in the anchored state.
 type Replica struct {
 	cfg     Config
 	chainID chain.Hash
 	self    chain.Key
 	now     chain.Time
-	wake    chain.Time
 	err     error
 
 	// Only jobs on the Durable lane write to these three.
@@ -39,32 +34,24 @@ type Replica struct {
 	anchor *anchor.Log
 	fork   chain.Fork
 
-	blocks                 map[chain.Height]*block
-	head, published, final chain.Header
-	// oldest is the block that kept history starts after.
-	oldest   chain.Header
-	headCert *chain.Certificate
+	chain *chainstate.State
 
-	height  *height
-	offers  map[chain.Position]*offer
-	batches map[chain.Hash]*batch
-	// bodies are the batches that are held in memory.
-	bodies []*batch
+	height    *height
+	proposals map[chain.Position]*proposal
 
 	peers     map[chain.Key]*peer
 	connected []*peer
 	transfers
 
-	start           *startup.Machine
-	freshness       *startup.Freshness
-	links           links
-	ledger          ledgerJobs
-	room            room
-	orphans         orphans
-	gate            *registrations.Gate
-	carry, fallback unread
-	prover          prover
-	counters        Counters
+	start     *startup.Machine
+	freshness *startup.Freshness
+	links     links
+	ledger    ledgerJobs
+	room      room
+	orphans   orphans
+	gate      *registrations.Gate
+	prover    prover
+	counters  Counters
 }
 
 // SetTime gives the time for the inputs that follow. It must never go back.
@@ -80,7 +67,6 @@ func (r *Replica) SetTime(now chain.Time) {
 // After an error the node must stop.
 func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 	r.SetTime(now)
-	r.wake = consensus.Never
 	if r.err == nil && r.startUp() {
 		r.stepOrphans()
 		r.checkRebuiltBodies()
@@ -98,7 +84,7 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.judgeState()
 	}
 	r.sendAsks()
-	return min(r.wake, r.clock.Take()), r.err
+	return r.clock.Take(), r.err
 }
 
 // Receive takes a peer's message. The anchor's entries come first, since they

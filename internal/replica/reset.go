@@ -19,23 +19,19 @@ func (r *Replica) reset() {
 	r.openGate()
 	r.requireOnChain(cut)
 	r.cfg.Log.Warn("reset: a registration missed its deadline", "old_fork", old, "fork", r.fork,
-		"checkpoint", cut.Height, "blocks_discarded", max(r.head.Height, cut.Height)-cut.Height)
+		"checkpoint", cut.Height, "blocks_discarded", max(r.chain.Head().Height, cut.Height)-cut.Height)
 	r.counters.Resets++
 
-	for _, cert := range []*chain.Certificate{r.headCert, r.height.valid} {
+	for _, cert := range []*chain.Certificate{r.chain.HeadCert(), r.height.valid} {
 		if cert != nil && r.abandoned(cert.Header) {
 			r.keepOrphan(cert)
 		}
 	}
-	if r.abandoned(r.published) {
+	if r.abandoned(r.chain.Published()) {
 		r.keepPublishedOrphan()
-		r.unpublish(cut)
+		r.chain.Unpublish(cut)
 	}
-	for h := r.head.Height; h > cut.Height; h-- {
-		if b := r.blocks[h]; b != nil && r.abandoned(b.header) {
-			delete(r.blocks, h)
-		}
-	}
+	r.chain.Discard(r.abandoned)
 	r.cfg.Observer.Reset(old, r.fork, cut)
 	r.prover = prover{}
 	r.jumpTo(r.anchor.Checkpoint())
@@ -48,10 +44,10 @@ func (r *Replica) reset() {
 // keepPublishedOrphan matters when the ledger trails the head. If the head's
 // batches can't be had, the ones that this node gave receipts for can still be carried.
 func (r *Replica) keepPublishedOrphan() {
-	if r.published == r.head {
+	if r.chain.Published() == r.chain.Head() {
 		return
 	}
-	read, _ := r.commitReader(r.published.Height, 1)
+	read, _ := r.commitReader(r.chain.Published().Height, 1)
 	var certs []chain.Certificate
 	r.run(Durable, "read an orphan's certificate", func() (err error) {
 		certs, err = read()
@@ -67,17 +63,17 @@ func (r *Replica) keepPublishedOrphan() {
 // blocks that it skips are filled in later by their hashes.
 func (r *Replica) jumpTo(anchored chain.Header) {
 	r.requireOnChain(anchored)
-	if r.blocks[anchored.Height] == nil {
+	if _, ok := r.chain.Block(anchored.Height); !ok {
 		r.keepBlocks([]blockRecord{{Header: anchored}})
 	}
-	r.head, r.headCert = anchored, nil
+	r.chain.JumpTo(anchored)
 	r.carryChanged()
 	r.enterHeight()
 }
 
 func (r *Replica) requireOnChain(anchored chain.Header) {
-	if b := r.blocks[anchored.Height]; b != nil && b.header != anchored {
+	if b, ok := r.chain.Block(anchored.Height); ok && b.Header != anchored {
 		r.fail(fmt.Errorf("the anchor holds block %s at height %d, but this node committed %s: a third of the stake or more has signed both",
-			anchored.Hash(), anchored.Height, b.header.Hash()))
+			anchored.Hash(), anchored.Height, b.Header.Hash()))
 	}
 }

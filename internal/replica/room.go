@@ -67,8 +67,8 @@ func (r *Replica) keepRoom() {
 	}
 	if s.Shedding && !r.ledger.finalizing && !r.catchUp.Installing() && r.every(&r.room.shed, shedEvery) {
 		// History goes a block at a time, and a carry's block may hold far more than was asked for.
-		if r.room.fruitless++; r.room.oldest != r.oldest.Height || r.keepsOrphans() {
-			r.room.fruitless, r.room.oldest = 0, r.oldest.Height
+		if r.room.fruitless++; r.room.oldest != r.chain.Oldest().Height || r.keepsOrphans() {
+			r.room.fruitless, r.room.oldest = 0, r.chain.Oldest().Height
 		}
 		r.shed(short << min(r.room.fruitless/2, 16))
 	} else if !s.Shedding {
@@ -82,8 +82,9 @@ func (r *Replica) hasRoomForSnapshot() bool {
 
 func (r *Replica) unanchoredPayments() uint64 {
 	checkpoint := r.anchor.Checkpoint().Height
-	if at := r.blocks[checkpoint]; at != nil && checkpoint <= r.published.Height {
-		return r.blocks[r.published.Height].payments - at.payments
+	if at, ok := r.chain.Block(checkpoint); ok && checkpoint <= r.chain.Published().Height {
+		published, _ := r.chain.Block(r.chain.Published().Height)
+		return published.Payments - at.Payments
 	}
 	return 0
 }

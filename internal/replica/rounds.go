@@ -8,6 +8,7 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/consensus"
+	"harbor.example/kestrel/internal/replica/peers"
 )
 
 // showLockEvery repeats a lock to the coming proposer, in case the link lost it.
@@ -21,9 +22,9 @@ type pings struct {
 
 // hearStatus counts a validator's wish for a round.
 func (r *Replica) hearStatus(p *peer) {
-	h, s := r.height, &p.status
-	if (s.Wish > 0 || s.Valid > 0) && s.Fork == r.fork && s.Height == r.head.Height {
-		if i, ok := h.set.Index(p.key); ok {
+	h, s := r.height, &p.Status
+	if (s.Wish > 0 || s.Valid > 0) && s.Fork == r.fork && s.Height == r.chain.Head().Height {
+		if i, ok := h.set.Index(p.Key); ok {
 			h.tally.Hear(i, s.Wish, s.Valid)
 		}
 	}
@@ -40,7 +41,7 @@ func (r *Replica) tellWish(ballots []chain.Ballot) {
 		return
 	}
 	h.tally.Hear(i, h.machine.Wish(), 0)
-	r.wake = r.now
+	r.clock.WakeAt(r.now)
 	if len(ballots) == 0 {
 		r.broadcast(r.heartbeat())
 	}
@@ -51,7 +52,7 @@ func (r *Replica) tellWish(ballots []chain.Ballot) {
 func (r *Replica) showLock() {
 	h := r.height
 	wish := h.machine.Wish()
-	if h.valid == nil || h.valid.Round >= wish || r.offerAt(wish) != nil || !r.voting() {
+	if h.valid == nil || h.valid.Round >= wish || r.proposalAt(wish) != nil || !r.voting() {
 		return
 	}
 	proposer := r.proposerOf(wish)
@@ -87,24 +88,25 @@ func (r *Replica) pullRound() {
 	h := r.height
 	round, rank := h.round(), h.validRank()
 	prevote := chain.Position{Fork: r.fork, Height: h.number, Round: round, Step: chain.Prevote}
-	lacksProposal := r.offerAt(round) == nil
+	lacksProposal := r.proposalAt(round) == nil
 	want := wire.Want{Kind: wire.WantRound, From: uint64(h.number), Count: uint64(round)}
-	r.pull(&h.pullRound, want, inFlightGrace, func(p *peer) bool {
-		if p.status.Fork != r.fork || p.status.Height != r.head.Height {
+	r.table.Pull(&h.pullRound, want, peers.Sources{Patience: peers.InFlight, Claims: func(p *peers.Peer) bool {
+		if p.Status.Fork != r.fork || p.Status.Height != r.chain.Head().Height {
 			return false
 		}
-		if p.status.Valid > rank {
+		if p.Status.Valid > rank {
 			return true
 		}
-		return lacksProposal && p.newest != nil && p.newest.Compare(prevote) >= 0 && !p.newest.Value.IsZero() && p.newest.Round == round
-	})
+		newest := r.peers[p.Key].newest
+		return lacksProposal && newest != nil && newest.Compare(prevote) >= 0 && !newest.Value.IsZero() && newest.Round == round
+	}})
 }
 
 // onValid takes a better prevote quorum from a validator, or from a peer that was asked for it.
 // Each peer has one checked at a time, and none after a bad one.
 func (r *Replica) onValid(p *peer, cert *chain.Certificate) {
 	h := r.height
-	if (!p.answered(question{kind: wire.WantRound}) && !h.set.Has(p.key)) || h.machine == nil || h.showing[p.key] ||
+	if (!p.Answered(peers.Question{Kind: wire.WantRound}) && !h.set.Has(p.Key)) || h.machine == nil || h.showing[p.Key] ||
 		cert.Step != chain.Prevote || cert.Header.Height != h.number || cert.Header.Fork != r.fork || uint64(cert.Round) < h.validRank() {
 		return
 	}
@@ -114,10 +116,10 @@ func (r *Replica) onValid(p *peer, cert *chain.Certificate) {
 		}
 		return
 	}
-	h.showing[p.key] = true
+	h.showing[p.Key] = true
 	r.verifyCertificates(p, []chain.Certificate{*cert}, []*chain.Set{h.set}, func(good []chain.Certificate) {
 		if len(good) > 0 && r.height == h {
-			delete(h.showing, p.key)
+			delete(h.showing, p.Key)
 			r.learnValid(&good[0])
 		}
 	})
@@ -132,13 +134,13 @@ func (r *Replica) ping() {
 }
 
 func (r *Replica) onPing(p *peer, m *wire.Message) {
-	if (m.Ping == 0 && m.Pong == 0) || !r.height.set.Has(p.key) {
+	if (m.Ping == 0 && m.Pong == 0) || !r.height.set.Has(p.Key) {
 		return
 	}
 	if m.Ping != 0 {
-		r.cfg.Env.Send(p.key, &wire.Message{Pong: m.Ping})
+		r.cfg.Env.Send(p.Key, &wire.Message{Pong: m.Ping})
 	}
-	r.links.pings.Answered(p.key, m.Pong, r.now)
+	r.links.pings.Answered(p.Key, m.Pong, r.now)
 }
 
 // RoundTrip implements consensus.Judge.

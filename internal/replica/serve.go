@@ -8,6 +8,7 @@ import (
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/catchup"
+	"harbor.example/kestrel/internal/replica/chainstate"
 )
 
 // serve answers a peer's Want. Every node serves, in or out of the set, ready or not.
@@ -22,18 +23,18 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 			m.Entries = r.anchor.Entries(want.From, catchup.MaxEntries)
 		}
 	case wire.WantRound:
-		if chain.Height(want.From) <= r.head.Height {
+		if chain.Height(want.From) <= r.chain.Head().Height {
 			r.serveCommits(p, want)
 			return
 		}
 		m.Valid = r.height.valid
-		if o := r.offerAt(chain.Round(want.Count)); o != nil {
-			m.Proposal = o.proposal
+		if prop := r.proposalAt(chain.Round(want.Count)); prop != nil {
+			m.Proposal = prop.signed
 		}
 	case wire.WantHeaders:
-		m.Headers = catchup.Headers(known{r}, want)
+		m.Headers = catchup.Headers(r.chain, want)
 	case wire.WantBatchHeaders:
-		m.BatchHeaders = catchup.BatchHeaders(known{r}, want)
+		m.BatchHeaders = catchup.BatchHeaders(r.chain, want)
 	case wire.WantReport:
 		m.Report = r.report()
 	case wire.WantSurvey:
@@ -45,7 +46,7 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 		r.serveCommits(p, want)
 		return
 	case wire.WantBatch:
-		if b := r.batches[want.ID]; b == nil || b.state != stored {
+		if r.chain.Batch(want.ID).Stage != chainstate.Stored {
 			r.waiting.Add(r.now, p.Key, want.ID)
 			return
 		}

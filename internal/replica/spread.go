@@ -3,6 +3,7 @@ package replica
 import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/consensus"
 	"harbor.example/kestrel/internal/replica/spread"
 )
@@ -74,7 +75,7 @@ func (r *Replica) onPart(p *peer, m *wire.Message) {
 
 func (r *Replica) checkRebuiltBodies() {
 	for body, ok := r.receiver.NextBody(); ok; body, ok = r.receiver.NextBody() {
-		r.checkBody(r.batches[body.Ref.ID], body.Rebuild)
+		r.checkBody(body.Ref, body.Rebuild)
 	}
 }
 
@@ -86,10 +87,10 @@ func (r *Replica) checkParts() {
 
 func (r *Replica) forwardPayments() {
 	h := r.height
-	o := r.offerAt(h.round())
-	round := spread.Round{Due: h.due, Carrying: r.carrying(), Taken: o != nil || h.machine == nil}
-	if o != nil && o.batch != nil && o.batch.state < checked && !o.batch.seen {
-		round.Unseen = &o.proposer
+	prop := r.proposalAt(h.round())
+	round := spread.Round{Due: h.due, Carrying: r.carrying(), Taken: prop != nil || h.machine == nil}
+	if prop != nil && prop.fresh && !prop.seen && r.chain.Batch(prop.signed.Header.Tip.ID).Stage < chainstate.Checked {
+		round.Unseen = &prop.proposer
 	}
 	sends, coming := r.forwarder.Step(round)
 	r.sendEach(sends)

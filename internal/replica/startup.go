@@ -6,6 +6,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/startup"
 )
 
@@ -37,14 +38,12 @@ func (r *Replica) startUpView() *startup.View {
 	forkBlock, _ := r.anchor.ForkBlock(r.fork)
 	v := &startup.View{
 		Now: r.now, Fork: r.fork, ForkBlock: forkBlock.Height, Fresh: r.freshness.Fresh(), NewFork: r.freshness.NewFork(),
-		Head: r.head, HeadCert: r.headCert, Valid: r.height.valid, Set: r.height.set, Registrations: r.anchor.Registrations(),
-		Published: r.published.Height, Final: r.final.Height, Checkpoint: r.anchor.Checkpoint().Height,
-		LedgerLevel: !r.ledger.moving && (r.carrying() || r.ledger.at.Seq >= r.published.Tip.Seq), Carrying: r.carrying(),
+		Head: r.chain.Head(), HeadCert: r.chain.HeadCert(), Valid: r.height.valid, Set: r.height.set, Registrations: r.anchor.Registrations(),
+		Published: r.chain.Published().Height, Final: r.chain.Final().Height, Checkpoint: r.anchor.Checkpoint().Height,
+		LedgerLevel: !r.ledger.moving && (r.carrying() || r.ledger.at.Seq >= r.chain.Published().Tip.Seq), Carrying: r.carrying(),
 		Last: r.record.Last, Lock: r.record.Lock,
 	}
-	if tip := r.batches[r.published.Tip.ID]; tip != nil {
-		v.PublishedAt = tip.header.Time
-	}
+	v.PublishedAt = r.chain.Batch(r.chain.Published().Tip.ID).Header.Time
 	return v
 }
 
@@ -59,7 +58,7 @@ func (r *Replica) settledAt(fork chain.Fork) chain.Height {
 
 func (r *Replica) linkedKeys(yield func(chain.Key) bool) {
 	for _, p := range r.connected {
-		if !yield(p.key) {
+		if !yield(p.Key) {
 			return
 		}
 	}
@@ -82,7 +81,7 @@ func (r *Replica) startUp() bool {
 		r.updateSigner(func() error { return r.signer.Mark(*marks) }, func() {})
 	}
 	for _, key := range out.Ask {
-		r.ask(r.peers[key], out.Question)
+		r.table.Ask(r.peers[key].Peer, out.Question)
 	}
 	for _, key := range out.Unheard {
 		r.cfg.Env.Send(key, &wire.Message{Unheard: true})
@@ -100,18 +99,18 @@ func (r *Replica) judgeState() {
 }
 
 func (r *Replica) askForSurvey(p *peer) {
-	if question, ask := r.start.Linked(r.now, p.key); ask {
-		r.ask(p, question)
+	if question, ask := r.start.Linked(r.now, p.Key); ask {
+		r.table.Ask(p.Peer, question)
 	}
 }
 
 func (r *Replica) surveyFor(p *peer, challenge chain.Hash) *wire.Survey {
-	return r.start.Answer(r.startUpView(), p.key, challenge, p.newest)
+	return r.start.Answer(r.startUpView(), p.Key, challenge, p.newest)
 }
 
 func (r *Replica) onSurvey(p *peer, survey *wire.Survey) {
-	if r.start.Answers(survey) && p.answered(question{kind: wire.WantSurvey}) {
-		r.start.Answered(p.key, survey, r.record.Last.Position)
+	if r.start.Answers(survey) && p.Answered(peers.Question{Kind: wire.WantSurvey}) {
+		r.start.Answered(p.Key, survey, r.record.Last.Position)
 	}
 }
 

@@ -80,12 +80,12 @@ func (r *Replica) Status() Status {
 	state := r.State()
 	s := Status{
 		Ready: state.Ready, Voting: state.Voting, CutOff: state.CutOff, Recovering: r.sitsOut(),
-		Fork: r.fork, Height: r.published.Height, HeadHeight: r.head.Height, FinalHeight: r.final.Height,
+		Fork: r.fork, Height: r.chain.Published().Height, HeadHeight: r.chain.Head().Height, FinalHeight: r.chain.Final().Height,
 		Round: r.height.round(), Checkpoint: checkpoint,
 		Validators: set.Len(), TotalStake: set.Total(), Peers: len(r.connected),
 		StakeByFork: map[chain.Fork]chain.Stake{},
 		Epoch:       epoch.Number, EpochEnds: epoch.Ends,
-		Registrations: r.anchor.Registrations(), Included: r.head.Cursor, Anchored: checkpoint.Cursor,
+		Registrations: r.anchor.Registrations(), Included: r.chain.Head().Cursor, Anchored: checkpoint.Cursor,
 		Deadline: r.anchor.NextDeadline(), Counters: r.counters,
 	}
 	r.describeStartUp(&s)
@@ -93,14 +93,14 @@ func (r *Replica) Status() Status {
 		if v.Key == r.self {
 			s.Stake = v.Stake
 			s.StakeByFork[r.fork] += v.Stake
-		} else if p := r.peers[v.Key]; p != nil && p.up {
-			s.StakeByFork[p.status.Fork] += v.Stake
+		} else if p := r.peers[v.Key]; p != nil && p.Up {
+			s.StakeByFork[p.Status.Fork] += v.Stake
 		}
 	}
 	s.UnanchoredPayments, s.Disk = r.unanchoredPayments(), r.room.status
 	if r.carrying() {
 		s.Carry = &CarryStatus{
-			From: r.anchor.Base(r.fork).Tip.Seq, Tip: r.head.Tip.Seq, Held: r.held(), Target: r.carryEnd().Seq,
+			From: r.anchor.Base(r.fork).Tip.Seq, Tip: r.chain.Head().Tip.Seq, Held: r.held(), Target: r.carryEnd().Seq,
 			Reported: r.orphans.Carry().Reported, Timeouts: r.orphans.Carry().Timeouts,
 		}
 	}

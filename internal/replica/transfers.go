@@ -29,17 +29,17 @@ type transfers struct {
 }
 
 func (r *Replica) openTransfers() {
-	r.offers, r.peers = map[chain.Position]*offer{}, map[chain.Key]*peer{}
+	r.proposals, r.peers = map[chain.Position]*proposal{}, map[chain.Key]*peer{}
 	r.clock.Set(r.now)
 	r.table = peers.New(r.self, &r.clock, binary.BigEndian.Uint64(r.cfg.Challenge[:]))
 	r.catchUp = catchup.New(catchup.Config{
-		Clock: &r.clock, Peers: r.table, Chain: known{r}, Anchor: r.anchor,
+		Clock: &r.clock, Peers: r.table, Chain: r.chain, Anchor: r.anchor,
 		Relay: r.cfg.Relay, SnapshotEvery: r.cfg.SnapshotEvery, NewSnapshot: r.newSnapshot, Log: r.cfg.Log,
 	})
 	r.budget = catchup.NewBudget(&r.clock)
 	shared := spread.Config{
 		Genesis: r.cfg.Genesis, ChainID: r.chainID, Self: r.self, Verifier: r.cfg.Verifier,
-		Clock: &r.clock, Peers: r.table, Chain: known{r}, Turns: turns{r},
+		Clock: &r.clock, Peers: r.table, Chain: r.chain, Turns: turns{r},
 	}
 	r.receiver = spread.NewReceiver(shared, r.catchUp.Needs)
 	r.streamer = spread.NewStreamer(shared, r.cfg.Key, r.cfg.Pool, r.planner)

@@ -22,18 +22,18 @@ func (r *Replica) Validators() []Voter {
 	voters := make([]Voter, set.Len())
 	for i, v := range set.Members() {
 		p := r.peers[v.Key]
-		voters[i] = Voter{Key: v.Key, Stake: v.Stake, Linked: v.Key == r.self || (p != nil && p.up)}
-		voters[i].FreeToSign = (v.Key == r.self && r.voting()) || (p != nil && p.status.Voting)
+		voters[i] = Voter{Key: v.Key, Stake: v.Stake, Linked: v.Key == r.self || (p != nil && p.Up)}
+		voters[i].FreeToSign = (v.Key == r.self && r.voting()) || (p != nil && p.Status.Voting)
 		switch {
 		case v.Key == r.self && len(r.height.mine) > 0:
 			voters[i].LastVote = r.height.number
 		case v.Key == r.self && r.voting():
-			voters[i].LastVote = r.head.Height
+			voters[i].LastVote = r.chain.Head().Height
 		case p != nil && p.newest != nil && p.newest.Fork == r.fork:
 			voters[i].LastVote = p.newest.Height
 		}
 	}
-	if cert := r.headCert; cert != nil && cert.Header.Fork == r.fork && cert.Header.SetHash == set.Hash() {
+	if cert := r.chain.HeadCert(); cert != nil && cert.Header.Fork == r.fork && cert.Header.SetHash == set.Hash() {
 		for _, i := range cert.Signers {
 			voters[i].LastVote = max(voters[i].LastVote, cert.Header.Height)
 		}

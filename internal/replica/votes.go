@@ -14,9 +14,9 @@ func (r *Replica) onVote(p *peer, vote chain.Vote) {
 	h := r.height
 	switch {
 	case vote.Fork == r.fork && vote.Height == h.number:
-		if i, ok := h.set.Index(p.key); ok {
+		if i, ok := h.set.Index(p.Key); ok {
 			if earlier := h.tally.Add(i, vote); earlier != nil {
-				r.accuse(p, p.key, *earlier, vote)
+				r.accuse(p, p.Key, *earlier, vote)
 			}
 		}
 	case (vote.Fork > r.fork || (vote.Fork == r.fork && vote.Height > h.number)) && !slices.Contains(p.early, vote):
@@ -27,7 +27,7 @@ func (r *Replica) onVote(p *peer, vote chain.Vote) {
 // accuse reports a validator that signed two values. Each peer's word against
 // it is checked once a height, so a forgery can't hide another peer's evidence.
 func (r *Replica) accuse(witness *peer, key chain.Key, first, second chain.Vote) {
-	h, charge := r.height, [2]chain.Key{witness.key, key}
+	h, charge := r.height, [2]chain.Key{witness.Key, key}
 	if h.accused[charge] || h.accused[[2]chain.Key{1: key}] {
 		return
 	}

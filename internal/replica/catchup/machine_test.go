@@ -74,7 +74,9 @@ func (r *rig) answerPieces(d time.Duration) {
 	}
 }
 
-func listsOnly(heights ...chain.Height) wire.Status { return wire.Status{Oldest: 90, Snapshots: heights} }
+func listsOnly(heights ...chain.Height) wire.Status {
+	return wire.Status{Oldest: 90, Snapshots: heights}
+}
 
 func TestBatchesAreFetchedAWindowAheadAndAddedInOrder(t *testing.T) {
 	r := newRig(100, 4)
@@ -208,7 +210,7 @@ func TestPieceIsTakenOnlyFromThePeerThatWasAsked(t *testing.T) {
 func TestFollowerWithHistoryJumpsOnlyIfItMust(t *testing.T) {
 	r := newRig(100, 4)
 	r.goal.Follower = true
-	r.state.Rebase(r.Blocks[1], &r.Batches[1])
+	r.state.Rebase(r.Blocks[1])
 	r.net.Say(1, wire.Status{Oldest: 1, Held: 100, Snapshots: []chain.Height{95}})
 	if r.step(0, wire.WantPiece); r.Downloading() {
 		t.Fatal("it jumps although a peer keeps its batches")

@@ -164,7 +164,9 @@ func (m *Machine) bestListed(goal Goal) (best chain.Header, byValidator bool) {
 func (m *Machine) worthJumpingBeyond(goal Goal) (seq uint64, ok bool) {
 	published := m.Chain.Published()
 	have := published.Tip.Seq
-	keeps := func(p *peers.Peer) bool { return p.Status.Oldest > 0 && p.Status.Oldest <= have+1 && p.Status.Held > have }
+	keeps := func(p *peers.Peer) bool {
+		return p.Status.Oldest > 0 && p.Status.Oldest <= have+1 && p.Status.Held > have
+	}
 	switch {
 	case goal.DiskFull:
 		return have, true // it has no room to replay

@@ -7,8 +7,10 @@
 package chainstate
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/reclog"
@@ -70,6 +72,11 @@ func (s *State) Block(height chain.Height) (Block, bool) {
 	return b, ok
 }
 
+// Blocks returns all that are kept, oldest first. There may be gaps.
+func (s *State) Blocks() []Block {
+	return slices.SortedFunc(maps.Values(s.blocks), func(a, b Block) int { return cmp.Compare(a.Header.Height, b.Header.Height) })
+}
+
 // Keep adds a block to the chain.
 func (s *State) Keep(b Block) { s.blocks[b.Header.Height] = b }
 
@@ -84,8 +91,8 @@ func (s *State) Saved(header chain.Header, ref reclog.Ref) {
 // Commit moves the head on to a certified block that follows it.
 func (s *State) Commit(cert *chain.Certificate) { s.head, s.headCert = cert.Header, cert }
 
-// JumpTo makes an anchored block the head. It needs no certificate.
-func (s *State) JumpTo(anchored chain.Header) { s.head, s.headCert = anchored, nil }
+// JumpTo makes a block the head without its certificate, since it is anchored or was saved here.
+func (s *State) JumpTo(block chain.Header) { s.head, s.headCert = block, nil }
 
 // Discard forgets the blocks that match.
 func (s *State) Discard(match func(chain.Header) bool) {
@@ -127,14 +134,13 @@ func (s *State) Unpublish(checkpoint chain.Header) {
 // Finalize says that the anchored state has reached a published block.
 func (s *State) Finalize(block chain.Header) { s.final = block }
 
-// Rebase starts history at an anchored block whose state is on disk. tip is its batch's header, if that is known.
-func (s *State) Rebase(base chain.Header, tip *chain.BatchHeader) {
+// Rebase starts history at an anchored block whose state is on disk.
+func (s *State) Rebase(base chain.Header) {
 	s.Discard(func(h chain.Header) bool { return h.Height < base.Height })
 	if _, ok := s.blocks[base.Height]; !ok {
 		s.Keep(Block{Header: base})
 	}
-	if tip != nil {
-		s.Store(*tip)
+	if s.batches[base.Tip.ID].Stage == Stored {
 		s.markPublished([]chain.BatchRef{base.Tip}, true)
 	}
 	s.oldest, s.published, s.final = base, base, base

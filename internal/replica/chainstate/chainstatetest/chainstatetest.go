@@ -22,7 +22,8 @@ func New(length int) (Chain, *chainstate.State) {
 		c.Blocks, c.Batches = append(c.Blocks, block), append(c.Batches, batch)
 	}
 	s := chainstate.New()
-	s.Rebase(c.Blocks[0], &c.Batches[0])
+	s.Store(c.Batches[0])
+	s.Rebase(c.Blocks[0])
 	s.JumpTo(c.Blocks[0])
 	return c, s
 }

@@ -13,27 +13,27 @@ import (
 // roundsAhead bounds the proposals kept for rounds that have not begun here.
 const roundsAhead = 3
 
-// An offer is a signed proposal for this height or the next.
-type offer struct {
-	proposal *wire.Proposal
+// A proposal is a signed one for this height or the next, with what this node has made of it.
+type proposal struct {
+	signed   *wire.Proposal
 	vote     chain.Vote
 	proposer chain.Key
 	hash     chain.Hash
 	// review is whether the block can follow the head, with sound evidence.
 	review    consensus.Verdict
 	reviewing bool
-	// batch is the fresh batch, if any.
-	batch *batch
+	// fresh says that it brings a new batch, and seen that the pool has been told what is in that.
+	fresh, seen bool
 }
 
-func (r *Replica) offerAt(round chain.Round) *offer {
-	return r.offers[chain.Position{Fork: r.fork, Height: r.height.number, Round: round, Step: chain.Propose}]
+func (r *Replica) proposalAt(round chain.Round) *proposal {
+	return r.proposals[chain.Position{Fork: r.fork, Height: r.height.number, Round: round, Step: chain.Propose}]
 }
 
 func (r *Replica) onProposal(p *peer, m *wire.Message) {
 	vote := m.Proposal.Vote()
-	o := r.offers[vote.Position]
-	if o == nil {
+	prop := r.proposals[vote.Position]
+	if prop == nil {
 		proposer, expected := r.expectedProposer(m.Proposal)
 		if !expected {
 			return
@@ -42,10 +42,10 @@ func (r *Replica) onProposal(p *peer, m *wire.Message) {
 			r.complain(p, fmt.Errorf("proposal at %s is not signed by its proposer", vote.Position))
 			return
 		}
-		o = r.keepOffer(m.Proposal, proposer)
+		prop = r.keepProposal(m.Proposal, proposer)
 	}
-	if o.vote.Value != vote.Value {
-		r.accuse(p, o.proposer, o.vote, vote)
+	if prop.vote.Value != vote.Value {
+		r.accuse(p, prop.proposer, prop.vote, vote)
 	} else if m.Shard != nil {
 		toAll, err := r.receiver.OnShard(p.Key, vote.Position, m)
 		r.complain(p, err)
@@ -68,71 +68,68 @@ func (r *Replica) expectedProposer(p *wire.Proposal) (chain.Key, bool) {
 	return chain.Key{}, false
 }
 
-func (r *Replica) keepOffer(p *wire.Proposal, proposer chain.Key) *offer {
-	o := &offer{proposal: p, vote: p.Vote(), proposer: proposer, hash: p.Header.Hash()}
-	r.offers[o.vote.Position] = o
-	r.cfg.Log.Debug("proposal", "at", o.vote.Position, "mine", proposer == r.self, "bytes", p.Shards.Size)
+func (r *Replica) keepProposal(p *wire.Proposal, proposer chain.Key) *proposal {
+	prop := &proposal{signed: p, vote: p.Vote(), proposer: proposer, hash: p.Header.Hash()}
+	r.proposals[prop.vote.Position] = prop
+	r.cfg.Log.Debug("proposal", "at", prop.vote.Position, "mine", proposer == r.self, "bytes", p.Shards.Size)
 	if proposer != r.self {
-		r.peer(proposer).noteSigned(o.vote)
+		r.peer(proposer).noteSigned(prop.vote)
 	}
-	parent := r.head
+	parent := r.chain.Head()
 	if p.Header.Height > r.height.number {
 		parent = r.height.candidates[p.Header.Parent]
 	}
-	if r.receiver.Expect(p, proposer, parent.Tip) {
-		o.batch = r.noteBatch(*p.Batch)
+	if prop.fresh = r.receiver.Expect(p, proposer, parent.Tip); prop.fresh {
+		r.chain.Note(*p.Batch)
 	}
 	if p.Header.Height == r.height.number && r.checkNext(p.Header) == nil {
-		r.height.candidates[o.hash] = p.Header
+		r.height.candidates[prop.hash] = p.Header
 	}
-	return o
+	return prop
 }
 
-// dropOldOffers keeps the head's own proposal, since its shards may still be arriving.
-func (r *Replica) dropOldOffers() {
-	h := r.height
-	for at, o := range r.offers {
-		header := &o.proposal.Header
-		current := at.Height == h.number && header.Parent == r.head.Hash() && at.Round+roundsAhead >= h.round()
-		if at.Fork == r.fork && (current || at.Height > h.number || *header == r.head) {
+// dropOldProposals keeps the head's own proposal, since its shards may still be arriving.
+func (r *Replica) dropOldProposals() {
+	h, head := r.height, r.chain.Head()
+	for at, prop := range r.proposals {
+		header := &prop.signed.Header
+		current := at.Height == h.number && header.Parent == head.Hash() && at.Round+roundsAhead >= h.round()
+		if at.Fork == r.fork && (current || at.Height > h.number || *header == head) {
 			continue
 		}
-		delete(r.offers, at)
+		delete(r.proposals, at)
 	}
-	r.receiver.Retain(func(at chain.Position) bool { return r.offers[at] != nil })
+	r.receiver.Retain(func(at chain.Position) bool { return r.proposals[at] != nil })
 }
 
-// dropOldParts has nothing left to do after dropOldOffers.
-func (r *Replica) dropOldParts() {}
-
-// reviewOffer decides whether this round's proposal is well formed, and takes in its evidence.
-func (r *Replica) reviewOffer() {
+// reviewProposal decides whether this round's proposal is well formed, and takes in its evidence.
+func (r *Replica) reviewProposal() {
 	h := r.height
-	o := r.offerAt(h.round())
-	if o == nil || o.review != consensus.Undecided || o.reviewing {
+	prop := r.proposalAt(h.round())
+	if prop == nil || prop.review != consensus.Undecided || prop.reviewing {
 		return
 	}
-	p := o.proposal
+	p := prop.signed
 	err := r.checkNext(p.Header)
 	if errors.Is(err, anchor.ErrUnseen) {
 		return // the registrations are on their way, and are no reason to refuse
 	}
 	if err != nil {
-		r.complain(r.peer(o.proposer), err)
-		o.review = consensus.Refuse
+		r.complain(r.peer(prop.proposer), err)
+		prop.review = consensus.Refuse
 		return
 	}
-	h.candidates[o.hash] = p.Header
+	h.candidates[prop.hash] = p.Header
 	evidence := p.Evidence
 	isValid := evidence != nil && evidence.Step == chain.Prevote && evidence.Header == p.Header
 	if !isValid && (evidence == nil || !r.isNewOrphan(evidence)) {
-		o.review = consensus.Accept
+		prop.review = consensus.Accept
 		return
 	}
-	o.reviewing = true
+	prop.reviewing = true
 	sets := []*chain.Set{r.anchor.SetAt(evidence.Header.SetCursor)}
-	r.verifyCertificates(r.peer(o.proposer), []chain.Certificate{*evidence}, sets, func(good []chain.Certificate) {
-		o.review = consensus.Accept
+	r.verifyCertificates(r.peer(prop.proposer), []chain.Certificate{*evidence}, sets, func(good []chain.Certificate) {
+		prop.review = consensus.Accept
 		switch {
 		case len(good) == 0 || r.height != h:
 		case isValid:
