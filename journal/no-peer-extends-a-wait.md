@@ -29,6 +29,7 @@ These are simulated times, of one seed each. The last was milder than suspected:
 - **`Arriving` needs shards that are flowing, or a first pull from another peer than the proposer.** I first gave it to any batch whose parent was stored. A round whose batch never came then took 2.5 s instead of 1 s, and `TestEmptyBlocksAreNotProgress` caught that.
 - **A snapshot pauses batches only if over a third of a set's stake lists it**, and for 30 s at most over all attempts. Never pausing would be simpler, but a cold joiner would spend its link on batches that it then skips. Any other snapshot is fetched beside the batches.
 - **Sources are drawn by stake.** One that fails to send what its status claimed is passed over for 5 s. A peer that was only guessed at is not blamed, or a proposer could get honest peers passed over by naming a batch that nobody has.
+- **A failed claimer comes after peers that only might have the batch.** At first it still came before them. The simulator's coalition then starved one node of a locked batch for 70 s: the honest holder's status did not count a batch from an earlier round, the liars claimed everything, and each new round began the request again. Now a status counts the best prevote quorum's batch, and a request outlasts its round. The three changes went in together.
 - **A commit that the first peer fails to send is asked of a third of the stake at once.** With 49 liars claiming a commit that one honest node has, asking in turn takes 20 s. The answers are verified one at a time, so only one is paid for.
 - **A request for a batch that is still on its way here is kept**, and answered when it is stored. In a sparse graph a request often came a few milliseconds early, and the silence cost 1.2 s at each hop, which failed every round.
 
@@ -58,3 +59,5 @@ These were compared on paper, and only the last was built. With equal stakes it 
 ## The machines
 
 `peers`, `catchup`, `spread` and `chainstate` came out of `Replica` with this work. They read each other directly where that is read-only (`chainstate.Reader`, the table of peers), since copying the picture of the chain into every step would cost more than the step. Jobs come out as values or closures, and `replica` puts them on a lane.
+
+Moving the blocks and batches into `chainstate` left the simulator's trace the same in 39 of 40 seeds. In the other, the first difference is a node that wakes 1 ms sooner. The other three machines changed behaviour on purpose, so their traces were not compared.
