@@ -2,10 +2,12 @@ package chain
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
 	"harbor.example/kestrel/internal/base/cores"
+	"harbor.example/kestrel/internal/base/manyhash"
 )
 
 // EntrySize is the length of one entry in a batch's body: a payment, then 1 if
@@ -45,6 +47,8 @@ func (h *BatchHeader) ParentRef() BatchRef { return BatchRef{ID: h.Parent, Seq: 
 type Batch struct {
 	Header BatchHeader `json:"header"`
 	Body   []byte      `json:"body"`
+	// ids are kept from building or verifying the batch, so that a node hashes each payment once.
+	ids []Hash
 }
 
 // AppendEntry adds a payment and its result to a batch's body.
@@ -54,12 +58,9 @@ func AppendEntry(body []byte, p *Payment, paid bool) []byte {
 
 // NewBatch seals a body that follows parent and leaves the ledger at ledgerRoot.
 func NewBatch(chainID Hash, parent BatchRef, at Time, body []byte, ledgerRoot Hash) *Batch {
-	b := &Batch{Body: body, Header: BatchHeader{
-		Parent: parent.ID, Seq: parent.Seq + 1, Time: at, Count: uint32(len(body) / EntrySize),
-		BodyHash: sha256.Sum256(body), LedgerRoot: ledgerRoot,
-	}}
-	b.Header.ReceiptsRoot = b.ReceiptTree(b.Claims(chainID)).Root()
-	return b
+	b := &Batch{Body: body}
+	b.ids = b.IDs(chainID)
+	return new(Sealer).Seal(parent, at, body, b.ids, ledgerRoot)
 }
 
 // Len returns the number of payments.
@@ -71,31 +72,51 @@ func (b *Batch) Payment(i int) Payment { return DecodePayment(b.Body[i*EntrySize
 // Paid reports whether the payment at index i moved money.
 func (b *Batch) Paid(i int) bool { return b.Body[i*EntrySize+PaymentSize] == 1 }
 
+// IDs returns the payments' IDs, which the caller must not change. It costs nothing
+// if the batch was built or verified here.
+func (b *Batch) IDs(chainID Hash) []Hash {
+	if b.ids != nil {
+		return b.ids
+	}
+	ids := make([]Hash, b.Len())
+	cores.Split(len(ids), func(from, to int) {
+		hashPayments(chainID, ids[from:to], func(i int, signed []byte) { copy(signed, b.Body[(from+i)*EntrySize:]) })
+	})
+	return ids
+}
+
 // Claims returns each payment's signature check, and so its ID.
 func (b *Batch) Claims(chainID Hash) []Claim {
-	claims := make([]Claim, b.Len())
+	ids, claims := b.IDs(chainID), make([]Claim, b.Len())
 	cores.Split(len(claims), func(from, to int) {
 		for i := from; i < to; i++ {
-			p := b.Payment(i)
-			claims[i] = p.Claim(chainID)
+			entry, claim := b.Body[i*EntrySize:], &claims[i]
+			claim.Key, claim.Digest, claim.Signature = Key(entry), ids[i], Signature(entry[signedSize:])
 		}
 	})
 	return claims
 }
 
+const receiptTag = "kestrel/receipt"
+
 // ReceiptLeaf is what a batch's receipts root commits to for one payment.
-func ReceiptLeaf(id Hash, paid bool) Hash {
-	return Digest("kestrel/receipt", []Hash{id}, bit(paid))
+func ReceiptLeaf(id Hash, paid bool) Hash { return Digest(receiptTag, []Hash{id}, bit(paid)) }
+
+// hashReceipts is ReceiptLeaf for the first entries of a body.
+func hashReceipts(leaves []Hash, body []byte, ids []Hash) {
+	manyhash.Sum(leaves, []byte(receiptTag), len(Hash{})+8, func(i int, receipt []byte) {
+		*(*Hash)(receipt) = ids[i]
+		binary.BigEndian.PutUint64(receipt[len(Hash{}):], bit(body[i*EntrySize+PaymentSize] == 1))
+	})
 }
 
 // ReceiptTree builds the tree under ReceiptsRoot from the batch's Claims.
 func (b *Batch) ReceiptTree(claims []Claim) MerkleTree {
 	leaves := make([]Hash, len(claims))
-	cores.Split(len(leaves), func(from, to int) {
-		for i := from; i < to; i++ {
-			leaves[i] = ReceiptLeaf(claims[i].Digest, b.Paid(i))
-		}
-	})
+	for i := range claims {
+		leaves[i] = claims[i].Digest
+	}
+	hashReceipts(leaves, b.Body, leaves)
 	return NewMerkleTree(leaves)
 }
 
@@ -103,7 +124,8 @@ func (b *Batch) ReceiptTree(claims []Claim) MerkleTree {
 // nothing of the batch itself, so the body can be fetched again.
 var ErrWrongBody = errors.New("body does not match the batch's header")
 
-// Verify checks all that needs no ledger: the hashes and every signature.
+// Verify checks all that needs no ledger: the hashes and every signature. It keeps
+// the IDs in the batch, so nobody else may use the batch meanwhile.
 func (b *Batch) Verify(chainID Hash, v Verifier) error {
 	if sha256.Sum256(b.Body) != b.Header.BodyHash {
 		return ErrWrongBody
@@ -116,11 +138,12 @@ func (b *Batch) Verify(chainID Hash, v Verifier) error {
 			return fmt.Errorf("payment %d has unknown result %d", i, result)
 		}
 	}
-	claims := b.Claims(chainID)
-	if b.ReceiptTree(claims).Root() != b.Header.ReceiptsRoot {
+	b.ids = nil
+	b.ids = b.IDs(chainID)
+	if new(receipts).root(b.Body, b.ids) != b.Header.ReceiptsRoot {
 		return errors.New("receipts root does not match the payments")
 	}
-	if forged := v.Forged(claims); len(forged) > 0 {
+	if forged := v.Forged(b.Claims(chainID)); len(forged) > 0 {
 		return fmt.Errorf("payment %d has a bad signature", forged[0])
 	}
 	return nil

@@ -4,16 +4,41 @@ import (
 	"crypto/sha256"
 
 	"harbor.example/kestrel/internal/base/cores"
+	"harbor.example/kestrel/internal/base/manyhash"
 )
+
+// innerPrefix keeps inner nodes apart from leaves, whose tags are text.
+const innerPrefix = 1
 
 // MerkleParent hashes two sibling nodes. A missing right sibling is the zero hash.
 func MerkleParent(left, right Hash) Hash {
-	// The prefix keeps inner nodes apart from leaves, whose tags are text.
-	var buf [65]byte
-	buf[0] = 1
+	buf := [65]byte{innerPrefix}
 	copy(buf[1:], left[:])
 	copy(buf[33:], right[:])
 	return sha256.Sum256(buf[:])
+}
+
+// MerkleParents is MerkleParent for many nodes, and several times as fast. It asks for their children in rising order.
+func MerkleParents(parents []Hash, children func(i int, left, right *Hash)) {
+	manyhash.Sum(parents, []byte{innerPrefix}, 2*len(Hash{}), func(i int, pair []byte) {
+		children(i, (*Hash)(pair), (*Hash)(pair[len(Hash{}):]))
+	})
+}
+
+// hashLevel fills in the level above another. The two may start at the same place.
+func hashLevel(parents, level []Hash) {
+	MerkleParents(parents, func(i int, left, right *Hash) { *left, *right = level[2*i], nodeAt(level, 2*i+1) })
+}
+
+// MerkleTop returns the node that lies height levels above the leaves, which it overwrites.
+// There are from 1 to 2^height of them.
+func MerkleTop(leaves []Hash, height int) Hash {
+	for range height {
+		parents := leaves[:(len(leaves)+1)/2]
+		hashLevel(parents, leaves)
+		leaves = parents
+	}
+	return leaves[0]
 }
 
 // A MerkleTree holds every level of a binary hash tree, leaves first.
@@ -24,11 +49,7 @@ func NewMerkleTree(leaves []Hash) MerkleTree {
 	tree := MerkleTree{leaves}
 	for level := leaves; len(level) > 1; level = tree[len(tree)-1] {
 		parents := make([]Hash, (len(level)+1)/2)
-		cores.Split(len(parents), func(from, to int) {
-			for i := from; i < to; i++ {
-				parents[i] = MerkleParent(level[2*i], nodeAt(level, 2*i+1))
-			}
-		})
+		cores.Split(len(parents), func(from, to int) { hashLevel(parents[from:to], level[2*from:]) })
 		tree = append(tree, parents)
 	}
 	return tree

@@ -2,7 +2,10 @@ package chain
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
+
+	"harbor.example/kestrel/internal/base/manyhash"
 )
 
 const (
@@ -10,6 +13,10 @@ const (
 	PaymentSize = 160
 	// MaxExpiry bounds how long a payment's fate can stay open.
 	MaxExpiry = time.Hour
+
+	paymentTag = "kestrel/payment/v1"
+	// signedSize is the part of the binary form that the ID covers: all but the signature.
+	signedSize = PaymentSize - len(Signature{})
 )
 
 // A Payment moves Amount between two wallets. It is bound to a chain, not a fork.
@@ -24,8 +31,19 @@ type Payment struct {
 
 // ID names the payment and is what its sender signs.
 func (p *Payment) ID(chainID Hash) Hash {
-	return Digest("kestrel/payment/v1", []Hash{chainID, Hash(p.From), Hash(p.To)},
+	return Digest(paymentTag, []Hash{chainID, Hash(p.From), Hash(p.To)},
 		p.Amount, p.Nonce, p.Expires, p.Reference)
+}
+
+// PaymentIDs sets into[i] to the ID of payments[i], several times as fast as ID would. It uses one core.
+func PaymentIDs(chainID Hash, payments []Payment, into []Hash) {
+	hashPayments(chainID, into[:len(payments)], func(i int, signed []byte) { payments[i].putSigned(signed) })
+}
+
+func hashPayments(chainID Hash, ids []Hash, fill func(i int, signed []byte)) {
+	var prefix [len(paymentTag) + len(chainID)]byte
+	copy(prefix[copy(prefix[:], paymentTag):], chainID[:])
+	manyhash.Sum(ids, prefix[:], signedSize, fill)
 }
 
 // Sign fills in From and Signature, and returns the ID.
@@ -46,24 +64,34 @@ func (p *Payment) ExpiredAt(t Time) bool { return t.Seconds() > p.Expires }
 
 // Append adds the binary form to buf.
 func (p *Payment) Append(buf []byte) []byte {
-	buf = append(append(buf, p.From[:]...), p.To[:]...)
-	for _, n := range [...]uint64{p.Amount, p.Nonce, p.Expires, p.Reference} {
-		buf = binary.BigEndian.AppendUint64(buf, n)
-	}
-	return append(buf, p.Signature[:]...)
+	buf = slices.Grow(buf, PaymentSize)[:len(buf)+PaymentSize]
+	form := buf[len(buf)-PaymentSize:]
+	p.putSigned(form)
+	*(*Signature)(form[signedSize:]) = p.Signature
+	return buf
+}
+
+func (p *Payment) putSigned(buf []byte) {
+	_ = buf[signedSize-1]
+	*(*Key)(buf), *(*Key)(buf[32:]) = p.From, p.To
+	binary.BigEndian.PutUint64(buf[64:], p.Amount)
+	binary.BigEndian.PutUint64(buf[72:], p.Nonce)
+	binary.BigEndian.PutUint64(buf[80:], p.Expires)
+	binary.BigEndian.PutUint64(buf[88:], p.Reference)
 }
 
 // DecodePayment reads the binary form from the first PaymentSize bytes of buf.
-func DecodePayment(buf []byte) Payment {
-	return Payment{
-		From:      Key(buf[0:32]),
-		To:        Key(buf[32:64]),
-		Amount:    binary.BigEndian.Uint64(buf[64:]),
-		Nonce:     binary.BigEndian.Uint64(buf[72:]),
-		Expires:   binary.BigEndian.Uint64(buf[80:]),
-		Reference: binary.BigEndian.Uint64(buf[88:]),
-		Signature: Signature(buf[96:PaymentSize]),
-	}
+func DecodePayment(buf []byte) (p Payment) {
+	p.Decode(buf)
+	return p
+}
+
+// Decode is DecodePayment in place, which saves a copy.
+func (p *Payment) Decode(buf []byte) {
+	p.Signature = Signature(buf[signedSize:PaymentSize])
+	p.From, p.To = Key(buf), Key(buf[32:])
+	p.Amount, p.Nonce = binary.BigEndian.Uint64(buf[64:]), binary.BigEndian.Uint64(buf[72:])
+	p.Expires, p.Reference = binary.BigEndian.Uint64(buf[80:]), binary.BigEndian.Uint64(buf[88:])
 }
 
 // An Account is a wallet's balance and its next nonce.

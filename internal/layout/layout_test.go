@@ -18,7 +18,7 @@ const module = "harbor.example/kestrel/"
 // layers runs from the bottom up. A package belongs to the longest entry that
 // its path starts with, and imports only its own layer and those before it.
 var layers = []string{
-	"internal/base/cores", "chain", "keys", "api", "internal/base", "internal/genesis", "internal/keyfile",
+	"internal/base/cores", "internal/base/manyhash", "chain", "keys", "api", "internal/base", "internal/genesis", "internal/keyfile",
 	"internal/anchor", "internal/anchor/remote", "internal/payments/receiptproof", "client",
 	"internal/anchor/authority", "internal/anchor/server", "internal/payments", "internal/peer",
 	"internal/replica", "internal/node", "scenarios", "internal/lab", "internal/cli",
