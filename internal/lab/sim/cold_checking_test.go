@@ -11,7 +11,7 @@ import (
 // A faulty proposer offers a true carry block, with its batch inline, to joiners that are still fetching a
 // snapshot. They can verify the batch but not execute it, so they must not wait as if their cores were at work.
 // No key is ground: the proposer is simply first.
-func TestColdNodesDoNotWaitOutABatchTheyCannotExecute(t *testing.T) {
+func TestColdNodesWaitOutABatchTheyCannotExecute(t *testing.T) {
 	for _, inline := range []bool{false, true} {
 		t.Run(map[bool]string{false: "control, no body", true: "body inline"}[inline], func(t *testing.T) {
 			shape := func(p *plan) { p.spares, p.lateSpares, p.extraWallets, p.paymentGap = 3, 3, 4000, 100*time.Millisecond }

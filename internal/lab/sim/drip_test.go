@@ -15,7 +15,7 @@ import (
 // A proposer hands its batch whole to just enough honest nodes to commit it with its own votes. The others
 // get one shard every 250 ms, for as long as there are any. They must pull the batch regardless, since the
 // faulty stay silent from then on and the next quorum needs them.
-func TestDrippedShardsDoNotBlockThePull(t *testing.T) {
+func TestDrippedShardsBlockThePull(t *testing.T) {
 	for _, c := range []struct {
 		validators, faulty int
 		watch              time.Duration

@@ -10,7 +10,7 @@ import (
 
 // A validator with 1 of 20,001 stake says that it serves every orphan, and answers for none, or with junk.
 // The true holders have left the set, and are all up and connected.
-func TestFalseHolderStopsTheFallback(t *testing.T) {
+func TestFalseSalvagerStopsTheFallback(t *testing.T) {
 	t.Parallel()
 	for _, lie := range []bool{false, true} {
 		t.Run(map[bool]string{false: "control", true: "lie"}[lie], func(t *testing.T) {

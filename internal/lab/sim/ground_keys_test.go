@@ -39,7 +39,7 @@ func withGrinders(count int) func(*plan) {
 // The checkpoint is public and stands still while proofs fail, so the heights after the fork block are known.
 // Each key is ground to lead one of them, and proposes an idle block, which voters always accept, to run out
 // the carry's timeouts. The last then proposes the respend.
-func TestGroundKeysDoNotRunOutTheCarry(t *testing.T) {
+func TestGroundKeysRunOutTheCarry(t *testing.T) {
 	const keys = 34
 	once(t, 0, withGrinders(keys), func(w *world) {
 		w.wallets.stopped = true
@@ -95,7 +95,7 @@ func TestGroundKeysDoNotRunOutTheCarry(t *testing.T) {
 }
 
 // Keys with 0.5% of the stake are ground to lead the first 20 rounds after the fork block. They only stay silent.
-func TestGroundKeysDoNotStallTheFirstBlockAfterAReset(t *testing.T) {
+func TestGroundKeysStallTheFirstBlockAfterAReset(t *testing.T) {
 	once(t, 0, withGrinders(20), func(w *world) {
 		w.commitBlocks(3)
 		release := w.holdProofs()
@@ -119,7 +119,7 @@ func TestGroundKeysDoNotStallTheFirstBlockAfterAReset(t *testing.T) {
 
 // Keys ground to win the provers' draw, which goes by the clock, try to keep all proofs from a healthy anchor,
 // and so to cause a reset. Each key here takes one place in one turn.
-func TestGroundKeysDoNotStopAnchoring(t *testing.T) {
+func TestGroundKeysStopAnchoring(t *testing.T) {
 	const turns = 14
 	once(t, 0, func(p *plan) { withGrinders(3 * turns)(p); p.epoch = 10 * time.Second }, func(w *world) {
 		w.commitBlocks(3)

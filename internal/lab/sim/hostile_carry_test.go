@@ -124,7 +124,7 @@ func TestOneLyingReporterEndsTheCarry(t *testing.T) {
 }
 
 // No node is faulty. The fallback is under way when a wallet respends the nonce of its last payment, which no proposer holds.
-func TestRespendBeatsAPaymentOfTheFallback(t *testing.T) {
+func TestRespendBeatsABorrowedPayment(t *testing.T) {
 	t.Parallel()
 	lost := 0
 	const seeds = 10
