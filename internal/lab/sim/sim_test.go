@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"strconv"
 	"testing"
+
+	"harbor.example/kestrel/internal/lab/coalition"
 )
 
 var (
@@ -21,14 +23,40 @@ var regressions = []Options{
 }
 
 func TestSeeds(t *testing.T) {
-	count := *quickSeeds
+	t.Run("random", func(t *testing.T) {
+		expected := []string{
+			"reset during a reset", "reset to a disjoint set", "dead old set removed", "carry of several batches",
+			"snapshot installed", "pruning", "crashed between two writes", "stopped by a full disk", "recovered from a lost disk",
+			"shard sent to a relay", "proposal packed against parts",
+			"links thinned", "equivocation reported", "receipt reverted", "receipt failed", "receipt dropped", "receipt final",
+		}
+		for _, name := range faultNames {
+			expected = append(expected, "fault: "+name)
+		}
+		for _, name := range append(trickNames, stall) {
+			expected = append(expected, "trick: "+name)
+		}
+		sweep(t, Options{Seed: 1}, *quickSeeds, expected)
+	})
+	t.Run("coalition", func(t *testing.T) {
+		expected := []string{"restored beside a witness", "recovered from a lost disk", "links thinned"}
+		for _, tactic := range coalition.Tactics {
+			expected = append(expected, "coalition: "+tactic)
+		}
+		// Each of these runs for longer, and so costs more.
+		sweep(t, Options{Seed: 1, Coalition: true}, *quickSeeds/6, expected)
+	})
+}
+
+// sweep also demands some events, since a generator that has stopped causing a fault would pass for ever.
+func sweep(t *testing.T, first Options, count int, expected []string) {
 	if testing.Short() {
 		count /= 10
 	}
 	seen := map[string]int{}
-	for seed, result := range Sweep(Options{Seed: 1}, count, runtime.GOMAXPROCS(0)) {
+	for seed, result := range Sweep(first, count, runtime.GOMAXPROCS(0)) {
 		if result.Violation != nil {
-			t.Fatalf("seed %d: %v\nreplay it: go run ./internal/lab/sim/simulate -seed %[1]d -trace", seed, result.Violation)
+			t.Fatalf("seed %d: %v\nreplay it: go run ./internal/lab/sim/simulate -seed %[1]d -coalition=%[3]t -trace", seed, result.Violation, first.Coalition)
 		}
 		if result.Counts["reset"] == 0 {
 			t.Errorf("seed %d had no reset", seed)
@@ -37,21 +65,8 @@ func TestSeeds(t *testing.T) {
 			seen[name]++
 		}
 	}
-	if count < 500 {
+	if testing.Short() || *quickSeeds < 500 {
 		return
-	}
-	// A generator that has stopped causing a fault would pass for ever.
-	expected := []string{
-		"reset during a reset", "reset to a disjoint set", "dead old set removed", "carry of several batches",
-		"snapshot installed", "pruning", "crashed between two writes", "stopped by a full disk", "recovered from a lost disk",
-		"shard sent to a relay", "proposal packed against parts",
-		"equivocation reported", "receipt reverted", "receipt failed", "receipt dropped", "receipt final",
-	}
-	for _, name := range faultNames {
-		expected = append(expected, "fault: "+name)
-	}
-	for _, name := range append(trickNames, stall) {
-		expected = append(expected, "trick: "+name)
 	}
 	for _, name := range expected {
 		if seen[name] == 0 {
@@ -77,8 +92,9 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 func TestSameSeedGivesSameTrace(t *testing.T) {
 	for seed := range uint64(12) {
 		var first, second bytes.Buffer
-		traced := Run(Options{Seed: seed, Trace: &first})
-		Run(Options{Seed: seed, Trace: &second})
+		hostile := seed%3 == 0
+		traced := Run(Options{Seed: seed, Coalition: hostile, Trace: &first})
+		Run(Options{Seed: seed, Coalition: hostile, Trace: &second})
 		a, b := bytes.Split(first.Bytes(), []byte("\n")), bytes.Split(second.Bytes(), []byte("\n"))
 		if len(a) < 100 {
 			t.Fatalf("seed %d: the trace has only %d lines", seed, len(a))
@@ -88,7 +104,7 @@ func TestSameSeedGivesSameTrace(t *testing.T) {
 				t.Fatalf("seed %d: the traces part after line %d: %s", seed, i, a[i-1])
 			}
 		}
-		if silent := Run(Options{Seed: seed}); silent.Simulated != traced.Simulated {
+		if silent := Run(Options{Seed: seed, Coalition: hostile}); silent.Simulated != traced.Simulated {
 			t.Errorf("seed %d ran for %s, but for %s when traced", seed, silent.Simulated, traced.Simulated)
 		}
 	}
