@@ -29,14 +29,15 @@ func (c *Coalition) buyNextTurn(h *height) {
 
 // GrindKey makes keys until one would lead a height, ahead of every honest
 // validator, if it joined the set with the given stake. draw is the best
-// forecast of that height's rota. It enlists the key that it returns.
+// forecast of that height's rota. It enlists the key that it returns, which is
+// an ordinary one if keys have no say in the draw.
 func (c *Coalition) GrindKey(newKey func() chain.Signer, set *chain.Set, stake chain.Stake, draw func(*chain.Set) chain.Rota) chain.Signer {
 	honest := slices.DeleteFunc(slices.Clone(set.Members()), func(v chain.Validator) bool { return c.isMember(v.Key) })
+	c.world.Played(groundKey)
 	key := newKey()
 	for range grindTries {
 		joined := chain.NewSet(append(honest, chain.Validator{Key: key.Public(), Stake: stake}), len(honest)+1)
 		if draw(joined).Proposer(0) == key.Public() {
-			c.world.Played(groundKey)
 			break
 		}
 		key = newKey()
