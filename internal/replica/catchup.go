@@ -7,13 +7,14 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica/catchup"
+	"harbor.example/kestrel/internal/replica/peers"
 )
 
 // runCatchUp tells the machine what this node is working toward, and runs the jobs that it leaves.
 func (r *Replica) runCatchUp() {
 	set := r.height.set
 	work := r.catchUp.Step(catchup.Goal{
-		Fork: r.fork, Set: set, Tips: []chain.BatchRef{r.height.wanted, r.carryGoal()}, Awaited: r.awaited,
+		Fork: r.fork, Set: set, Tips: []chain.BatchRef{r.height.wanted, r.carryGoal()}, Awaited: r.awaited, Backers: r.backersOf,
 		Follower: !set.Has(r.self) && !r.joining, DiskFull: r.room.status.Full,
 	})
 	if work.Commits != nil {
@@ -41,6 +42,25 @@ func (r *Replica) runCatchUp() {
 func (r *Replica) awaited(ref chain.BatchRef) bool {
 	orphan := r.carrying() && ref.Seq <= r.carryGoal().Seq
 	return !orphan && r.receiver.Awaits(ref)
+}
+
+func (r *Replica) backersOf(ref chain.BatchRef) func(*peers.Peer) bool {
+	h := r.height
+	if ref != h.wanted || ref.Seq != r.chain.Head().Tip.Seq+1 {
+		return nil
+	}
+	prop := r.proposalAt(h.round())
+	return func(p *peers.Peer) bool {
+		if prop != nil && prop.proposer == p.Key && prop.signed.Batch != nil && prop.signed.Header.Tip == ref {
+			return true
+		}
+		i, member := h.set.Index(p.Key)
+		if !member {
+			return false
+		}
+		vote, voted := h.tally.Cast(i, chain.Position{Fork: r.fork, Height: h.number, Round: h.round(), Step: chain.Prevote})
+		return voted && h.candidates[vote.Value].Tip == ref
+	}
 }
 
 func (r *Replica) verifyCommits(answer *catchup.Commits) {

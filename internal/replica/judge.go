@@ -99,6 +99,8 @@ func (r *Replica) progressOf(b chainstate.Batch) consensus.Verdict {
 		return consensus.Checking
 	case r.receiver.Arriving(ref) || r.catchUp.Pulling(ref, r.proposerOf(r.height.round())):
 		return consensus.Arriving // a proposer's word alone buys no time
+	case r.height.round() > 0 && follows(b):
+		return consensus.Arriving // the proposal came after a wait for locks, and the batch may have several hops to go
 	case (here(b) && follows(parent)) || here(r.chain.Batch(next.ID)): // it is working its way up to the batch
 		return consensus.Arriving
 	}

@@ -3,6 +3,7 @@ package catchup
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
@@ -15,6 +16,9 @@ const (
 	fetchWindow   = 32
 	fetchPayments = 100_000
 )
+
+// timeAPayment is what a link of 13 Mbit/s takes.
+const timeAPayment = 100 * time.Microsecond
 
 // batchFetch works toward holding one batch and all before it: headers downward by
 // their hashes, then bodies upward.
@@ -95,7 +99,7 @@ func (m *Machine) fetchBatches(goal Goal, work *Work) {
 		case b.Stage == chainstate.Missing && b.Header.Count == 0:
 			work.Empty = append(work.Empty, ref)
 		case b.Stage == chainstate.Missing && !goal.Awaited(ref):
-			m.Peers.Pull(f.window[ref], wire.Want{Kind: wire.WantBatch, ID: ref.ID}, holdersOf(ref.Seq))
+			m.Peers.Pull(f.window[ref], wire.Want{Kind: wire.WantBatch, ID: ref.ID}, sourcesOf(b.Header, goal))
 		case b.Stage == chainstate.Checked && i == 0:
 			work.Add = ref
 		}
@@ -135,6 +139,19 @@ func (m *Machine) trace(tip chain.BatchRef) {
 		ref = chain.BatchRef{ID: b.Header.Parent, Seq: ref.Seq - 1}
 	}
 	slices.Reverse(f.path)
+}
+
+// sourcesOf gives a source of a batch that a vote waits for no more time than its size needs, so that several can be tried in one round.
+func sourcesOf(batch chain.BatchHeader, goal Goal) peers.Sources {
+	sources := holdersOf(batch.Seq)
+	if goal.Backers == nil {
+		return sources
+	}
+	if backers := goal.Backers(batch.Ref()); backers != nil {
+		sources.Claims = backers
+		sources.Retry = min(peers.RetrySmall+time.Duration(batch.Count)*timeAPayment, peers.RetryBulk)
+	}
+	return sources
 }
 
 func holdersOf(seq uint64) peers.Sources {

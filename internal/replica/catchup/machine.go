@@ -44,6 +44,9 @@ type Goal struct {
 	Tips []chain.BatchRef
 	// Awaited reports that a batch is about to arrive unasked.
 	Awaited func(chain.BatchRef) bool
+	// Backers matches the peers that have proposed or voted for a batch, if it is a candidate for the
+	// next block. Otherwise it returns nil. A status gives only a sequence number, which rivals share.
+	Backers func(chain.BatchRef) func(*peers.Peer) bool
 	// Follower says that no quorum waits for this node.
 	Follower bool
 	// DiskFull says to fetch no batches, so that the node falls behind until it can prune.

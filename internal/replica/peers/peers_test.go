@@ -198,3 +198,17 @@ func TestDepartedValidatorsAreForgotten(t *testing.T) {
 		t.Error("a key with no link and no stake is kept")
 	}
 }
+
+func TestPeersThatClaimNothingDoNotKeepOutTheOneHolder(t *testing.T) {
+	n := New(1, 1, 1000)
+	holder := n.Say(1, wire.Status{Held: 1})
+	from := peers.Sources{Claims: func(p *peers.Peer) bool { return p == holder }, Might: anyone, Retry: peers.RetrySmall}
+	var q peers.Request
+	for range 4 {
+		n.Pull(&q, batch(0), from)
+		n.Wait(peers.RetrySmall)
+	}
+	if asks := n.TakeAsks(); len(asks) != 4 || asks[3].To != Key(1) {
+		t.Errorf("asked %v", asks)
+	}
+}

@@ -42,6 +42,8 @@ func (q *Request) FirstSource() *Peer {
 	return q.last
 }
 
+func (q *Request) guessedLast() bool { return q.last != nil && q.guessed }
+
 // Spoiled says that the answer was wrong, so that the next peer is asked at once.
 func (q *Request) Spoiled(now chain.Time) { q.next = min(q.next, now) }
 
@@ -53,6 +55,8 @@ type Sources struct {
 	Might func(*Peer) bool
 	// Patience is how long to wait after some peer first has it.
 	Patience time.Duration
+	// Retry, if set, is how long one peer gets to answer.
+	Retry time.Duration
 }
 
 // Pull keeps asking for want. Callers repeat the call on every step for as long as they lack the
@@ -63,7 +67,9 @@ func (t *Table) Pull(q *Request, want wire.Want, from Sources) bool {
 		*q = Request{want: want}
 	}
 	// A guess holds nothing up: the first validator that then claims the thing is asked at once.
-	newClaim := func(p *Peer) bool { return p != q.last && !p.Guest() && t.Serves(p) && from.Claims(p) }
+	newClaim := func(p *Peer) bool {
+		return p != q.last && !p.Guest() && !t.PassedOver(p) && t.Serves(p) && from.Claims(p)
+	}
 	hurry := q.guessed && !q.hurried && now < q.next && slices.ContainsFunc(t.connected, newClaim)
 	if !hurry && !t.clock.Reached(q.next) {
 		return false
@@ -83,7 +89,8 @@ func (t *Table) Pull(q *Request, want wire.Want, from Sources) bool {
 	case from.Might == nil || q.tries%3 != 2:
 		p = t.pick(from.Claims, guestsTurn)
 	}
-	if from.Might != nil && (p == nil || t.PassedOver(p)) {
+	// A guess can't be held against a peer, so failed claimers keep every other try, or liars that claim nothing would get them all.
+	if from.Might != nil && (p == nil || (t.PassedOver(p) && !q.guessedLast())) {
 		p = t.pick(from.Might, q.tries%4 == 3)
 	}
 	q.last, q.guessed = nil, false
@@ -99,7 +106,7 @@ func (t *Table) Pull(q *Request, want wire.Want, from Sources) bool {
 			retry = RetryBulk
 		}
 		q.tries++
-		q.last, q.guessed, q.next = p, !from.Claims(p), now.Add(retry)
+		q.last, q.guessed, q.next = p, !from.Claims(p), now.Add(cmp.Or(from.Retry, retry))
 		t.Ask(p, want)
 	}
 	t.clock.Reached(q.next)
