@@ -30,6 +30,8 @@ const (
 type Env interface {
 	// Send and Broadcast may lose a message.
 	Send(to chain.Key, m *wire.Message)
+	// SendAll is Send to several linked peers, with the message encoded once.
+	SendAll(to []chain.Key, m *wire.Message)
 	Broadcast(m *wire.Message)
 	// Connect names the peers to keep links to, in place of the last list.
 	Connect(peers []chain.Validator)
@@ -82,6 +84,8 @@ type Config struct {
 	SegmentBytes int64
 	// DirectBytes is the most that a proposer sends to all peers itself, rather than as shards. 0 is the default.
 	DirectBytes int
+	// GatherFrom is the number of peers from which votes go by way of collectors. 0 is the default.
+	GatherFrom int
 
 	Data, SignerDir disk.Dir
 	Books           *store.Books

@@ -28,7 +28,9 @@ func (e routedEnv) Send(to chain.Key, m *wire.Message) {
 }
 
 func (e routedEnv) Broadcast(m *wire.Message) {
-	e.Env.Broadcast(m)
+	if !e.r.postBulletin(m) {
+		e.Env.Broadcast(m)
+	}
 	e.r.sendHops(e.r.links.overlay.Broadcast(e.r.now, m))
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/gather"
 	"harbor.example/kestrel/internal/replica/overlay"
 )
 
@@ -27,13 +28,17 @@ type links struct {
 	told      wire.Status
 	toldAt    chain.Time
 	overlay   *overlay.Overlay
-	pings     pings
+	gatherer  *gather.Gatherer
+	// member says that peers keep links to this node, and gathered that it has lately sent by way of collectors.
+	member, gathered bool
+	pings            pings
 }
 
 func (r *Replica) keepLinks() {
 	r.connectAhead()
 	stalled := r.reached(r.height.due.Add(stalledHeartbeat))
 	r.dropIndirect(r.links.overlay.Tick(r.now, stalled || r.height.round() > 0))
+	r.runGatherer()
 	r.ping()
 	period, told := quietHeartbeat, &r.links.told
 	switch {
@@ -72,7 +77,9 @@ func (r *Replica) connectAhead() {
 			}
 		}
 	}
+	r.links.member = member
 	r.cfg.Env.Connect(peers)
+	r.links.gatherer.Want(peers)
 	r.dropIndirect(r.links.overlay.Want(r.now, peers, member))
 }
 

@@ -79,7 +79,9 @@ func (r *Replica) stepOrphans() {
 // announceReset sends the first report, behind the entries that make a peer switch too.
 func (r *Replica) announceReset() {
 	m := &wire.Message{Report: r.orphans.Report(r.reportIsPartial(), false)}
-	if r.cfg.Relay {
+	// In a large set only the first to switch send the entries, since each copy reaches everyone.
+	told := r.inLargeSet() && slices.ContainsFunc(r.connected, func(p *peer) bool { return p.Status.Fork == r.fork })
+	if r.cfg.Relay && !told {
 		m.Entries = r.anchor.Entries(max(r.anchor.Len(), relayedTail)-relayedTail, relayedTail)
 	}
 	r.broadcast(m)

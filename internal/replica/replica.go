@@ -105,6 +105,9 @@ func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 	if m.Envelope != nil {
 		r.onEnvelope(p, m.Envelope)
 	}
+	if len(m.Bulletins) > 0 {
+		r.links.gatherer.Receive(r.now, from, m)
+	}
 	r.onPing(p, m)
 	if r.start.Hear(r.now, from, m); !r.chainIsOpen() {
 		return

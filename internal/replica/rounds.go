@@ -14,6 +14,9 @@ import (
 // showLockEvery repeats a lock to the coming proposer, in case the link lost it.
 const showLockEvery = 400 * time.Millisecond
 
+// pingGap spaces out the pings of a large set, which go straight to all and are each answered.
+const pingGap = 5 * time.Millisecond
+
 // pings measure the network while blocks are late, so that timeouts fit it.
 type pings struct {
 	consensus.RoundTrips
@@ -126,7 +129,7 @@ func (r *Replica) onValid(p *peer, cert *chain.Certificate) {
 }
 
 func (r *Replica) ping() {
-	if r.voting() && r.links.pings.Wanted(r.now, r.height.due) && r.every(&r.links.pings.sent, consensus.PingEvery) {
+	if r.voting() && r.links.pings.Wanted(r.now, r.height.due) && r.every(&r.links.pings.sent, r.paced(consensus.PingEvery, pingGap)) {
 		m := r.heartbeat()
 		m.Ping = r.now
 		r.broadcast(m)

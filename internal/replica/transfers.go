@@ -45,4 +45,5 @@ func (r *Replica) openTransfers() {
 	r.streamer = spread.NewStreamer(shared, r.cfg.Key, r.cfg.Pool, r.planner)
 	r.forwarder = spread.NewForwarder(shared, r.cfg.Pool)
 	r.openOverlay()
+	r.openGatherer()
 }

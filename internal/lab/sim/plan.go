@@ -16,7 +16,9 @@ type plan struct {
 	epoch, blockInterval time.Duration
 	maxBatch             int
 	// directBytes of 1 makes even the smallest batch spread as shards.
-	directBytes    int
+	directBytes int
+	// gatherFrom of 1 makes even the smallest set send its votes by way of collectors.
+	gatherFrom     int
 	snapshotEvery  uint64
 	relay          bool
 	scheme         scheme
@@ -99,6 +101,9 @@ func drawPlan(seed uint64, validators int) plan {
 	p.manyLostDisks = d.chance(0.2)
 	p.healedFor = pick(d, 0, 0, 12*time.Second, 30*time.Second)
 	p.directBytes = pick(d, 0, 1)
+	if seed%5 == 2 {
+		p.gatherFrom = 1
+	}
 	return p
 }
 

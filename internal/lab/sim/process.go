@@ -84,7 +84,7 @@ func (p *process) assemble() (err error) {
 	p.watch = &watch{Observer: p.history, p: p}
 	p.replica, err = replica.Open(replica.Config{
 		Genesis: w.genesis, Key: watchedKey{p.node}, Verifier: w.verifier(), Challenge: p.challenge,
-		Relay: w.plan.relay, SnapshotEvery: w.plan.snapshotEvery, SegmentBytes: 4096, DirectBytes: w.plan.directBytes,
+		Relay: w.plan.relay, SnapshotEvery: w.plan.snapshotEvery, SegmentBytes: 4096, DirectBytes: w.plan.directBytes, GatherFrom: w.plan.gatherFrom,
 		Data: p.data, SignerDir: p.signerDisk, Books: p.books, Pool: p.pool, Env: p, Observer: p.watch, Log: p.logger(),
 	}, p.localTime())
 	return err
@@ -219,6 +219,15 @@ func (p *process) jobTime() time.Duration { return p.w.dice.span(0, p.w.plan.job
 
 // Send implements replica.Env.
 func (p *process) Send(to chain.Key, m *wire.Message) { p.sendTo(p.w.byKey[to], m) }
+
+// SendAll implements replica.Env.
+func (p *process) SendAll(to []chain.Key, m *wire.Message) {
+	var peers []*node
+	for _, key := range to {
+		peers = append(peers, p.w.byKey[key]...)
+	}
+	p.sendTo(peers, m)
+}
 
 // Broadcast implements replica.Env.
 func (p *process) Broadcast(m *wire.Message) { p.sendTo(p.w.nodes, m) }

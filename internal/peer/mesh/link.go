@@ -17,6 +17,10 @@ const (
 	pingTicks   = 4
 	silentTicks = 10
 	stuckTicks  = 40
+	// Most links of a large set are idle, since votes go by way of collectors, so they are pinged less often.
+	// Patience comes at a smaller size, because the two ends may know different sets.
+	largeSet, patientSet = 256, 192
+	largeSetSlowdown     = 6
 )
 
 // guestMessages is how many of the longest messages all guests together may have unfinished.
@@ -24,7 +28,7 @@ const guestMessages = 3
 
 var (
 	errHungUp   = errors.New("the peer closed it")
-	errSilent   = errors.New("the peer has been silent for 5 s")
+	errSilent   = errors.New("the peer has been silent for too long")
 	errStuck    = errors.New("the peer has read nothing for 20 s")
 	errHoarding = errors.New("guests have too much in unfinished messages, and this one has most")
 )
@@ -57,13 +61,20 @@ func newLink(m *Mesh, conn *tls.Conn, peer chain.Key) *link {
 func (m *Mesh) watch() {
 	for wait.For(m.ctx, tick) == nil {
 		m.mu.Lock()
+		pingAfter, dropAfter := int32(pingTicks), int32(silentTicks)
+		if len(m.wanted) >= largeSet {
+			pingAfter *= largeSetSlowdown
+		}
+		if len(m.wanted) >= patientSet {
+			dropAfter *= largeSetSlowdown
+		}
 		for _, l := range m.links {
 			switch unwritten := l.ticksUnwritten.Add(1); {
-			case !l.paused.Load() && l.ticksUnheard.Add(1) > silentTicks:
+			case !l.paused.Load() && l.ticksUnheard.Add(1) > dropAfter:
 				m.dropLocked(l, errSilent)
 			case unwritten > stuckTicks:
 				m.dropLocked(l, errStuck)
-			case unwritten == pingTicks:
+			case unwritten >= pingAfter && unwritten%pingTicks == 0:
 				l.enqueue(ping)
 			}
 		}

@@ -96,6 +96,18 @@ func (m *Mesh) Send(to chain.Key, message *wire.Message) {
 	}
 }
 
+// SendAll queues a message for those of some peers that are linked. It is encoded once.
+func (m *Mesh) SendAll(to []chain.Key, message *wire.Message) {
+	p := newParcel(message)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, key := range to {
+		if l := m.links[key]; l != nil {
+			l.enqueue(p)
+		}
+	}
+}
+
 // Broadcast queues a message for every linked peer, guests too. It is encoded once.
 func (m *Mesh) Broadcast(message *wire.Message) {
 	p := newParcel(message)

@@ -13,9 +13,8 @@ type Envelope struct {
 	// To is the one addressee, or zero if all of For are.
 	To chain.Key `json:"to"`
 	// For lists the validators that the sender has no link to.
-	For []Tag `json:"for"`
-	// Stamp rises with each envelope of its sender, and holds the time.
-	Stamp uint64 `json:"stamp"`
+	For   []Tag `json:"for"`
+	Stamp Stamp `json:"stamp"`
 	// Wide asks for every known way to be used, and not just one.
 	Wide bool `json:"wide,omitempty"`
 	// Content is an encoded Message.
@@ -31,15 +30,6 @@ type Tag uint64
 // TagOf returns a key's tag.
 func TagOf(key chain.Key) Tag { return Tag(binary.BigEndian.Uint64(key[:])) }
 
-// stampBits leaves room for about a thousand envelopes in a millisecond.
-const stampBits = 10
-
-// StampAt returns the lowest stamp for a time.
-func StampAt(now chain.Time) uint64 { return uint64(now) << stampBits }
-
-// Time returns when the envelope was sent, by its sender's clock.
-func (e *Envelope) Time() chain.Time { return chain.Time(min(e.Stamp>>stampBits, 1<<42)) }
-
 // Claim returns the check that From sent the envelope.
 func (e *Envelope) Claim(chainID chain.Hash) chain.Claim {
 	var tags []byte
@@ -51,5 +41,5 @@ func (e *Envelope) Claim(chainID chain.Hash) chain.Claim {
 		wide = 1
 	}
 	hashes := []chain.Hash{chainID, chain.Hash(e.To), sha256.Sum256(tags), sha256.Sum256(e.Content)}
-	return chain.Claim{Key: e.From, Digest: chain.Digest("kestrel/envelope/v1", hashes, e.Stamp, wide), Signature: e.Signature}
+	return chain.Claim{Key: e.From, Digest: chain.Digest("kestrel/envelope/v1", hashes, uint64(e.Stamp), wide), Signature: e.Signature}
 }

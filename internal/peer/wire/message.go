@@ -27,6 +27,9 @@ type Message struct {
 	Unheard bool `json:"unheard,omitempty"`
 	// Envelope is another's message, on its way to a validator that has no link to it.
 	Envelope *Envelope `json:"envelope,omitempty"`
+	// Bulletins are a collector's bundle. With Audiences, a bit for each, the sender asks for its own to be collected.
+	Bulletins []Bulletin `json:"bulletins,omitempty"`
+	Audiences uint16     `json:"audiences,omitempty"`
 	// Ping is the sender's time, to be sent back as Pong.
 	Ping chain.Time `json:"ping,omitempty"`
 	Pong chain.Time `json:"pong,omitempty"`

@@ -33,6 +33,9 @@ func (m *Message) Weight() int {
 	if e := m.Envelope; e != nil {
 		size += len(e.Content) + 9*(len(e.For)+len(e.Served))
 	}
+	for i := range m.Bulletins {
+		size += m.Bulletins[i].Weight()
+	}
 	if m.Piece != nil {
 		size += piece
 	}

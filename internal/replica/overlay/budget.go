@@ -25,7 +25,7 @@ func (b *budget) spend(now chain.Time, cost float64) bool {
 	if b.owed >= burst {
 		return false
 	}
-	b.owed += time.Duration(min(cost, float64(maxAge)))
+	b.owed += time.Duration(min(cost, float64(time.Minute)))
 	return true
 }
 

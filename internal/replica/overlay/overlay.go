@@ -56,7 +56,7 @@ type Overlay struct {
 	unlinked   []*validator
 	total      chain.Stake
 
-	stamp  uint64
+	stamp  wire.Stamp
 	probed chain.Time
 	// alarm is how far the way has been widened, last at raised. The chain last stood still at stalled.
 	alarm           int

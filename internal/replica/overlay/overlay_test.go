@@ -153,7 +153,7 @@ func TestSilentValidatorIsLostAndAReplayDoesNotBringItBack(t *testing.T) {
 	g.link(1, 0, 2)
 	hops := g.at(0).Broadcast(g.now, status())
 	g.carry(g.keys[0], hops)
-	for _, wait := range []time.Duration{lostAfter + time.Second, maxAge} {
+	for _, wait := range []time.Duration{lostAfter + time.Second, wire.StampLife} {
 		g.now = g.now.Add(wait)
 		g.at(2).Tick(g.now, false)
 		if opened, _ := g.at(2).Receive(g.now, g.keys[1], hops[0].Envelope); opened.Message != nil || g.at(2).Indirect(g.keys[0]) {

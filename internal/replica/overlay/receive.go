@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// maxAge bounds how long an envelope can be replayed, and so how far clocks may differ.
-	maxAge    = time.Minute
 	barredFor = 10 * time.Second
 	// maxAddressees is the four sets that a node may keep links to.
 	maxAddressees = 4 * chain.MaxSetSize
@@ -30,7 +28,7 @@ type Opened struct {
 // Receive takes an envelope that came over a link. An error is the fault of that link.
 func (o *Overlay) Receive(now chain.Time, link chain.Key, e *wire.Envelope) (opened Opened, err error) {
 	from := o.find(e.From)
-	if age := now.Sub(e.Time()); from == nil || !o.linked[link] || now < o.barred[link] || age.Abs() > maxAge {
+	if from == nil || !o.linked[link] || now < o.barred[link] || !e.Stamp.Fresh(now) {
 		return opened, nil
 	}
 	if len(e.Content) > maxContent || len(e.For) > maxAddressees || len(e.Served) > len(e.For) {

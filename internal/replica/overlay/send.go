@@ -73,7 +73,7 @@ func (o *Overlay) seal(now chain.Time, to *validator, m *wire.Message) []Hop {
 	if to != nil {
 		e.To = to.key
 	}
-	o.stamp = max(o.stamp+1, wire.StampAt(now))
+	o.stamp = o.stamp.Next(now)
 	e.Stamp, e.Content = o.stamp, codec.Encode(m)
 	e.Signature = o.cfg.Key.Sign(e.Claim(o.cfg.ChainID).Digest)
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 // windowSize is several seconds of one validator's envelopes.
@@ -14,22 +15,22 @@ const windowSize = 256
 type window struct {
 	// sightings are in rising order of stamp.
 	sightings    []*sighting
-	newestStatus uint64
+	newestStatus wire.Stamp
 }
 
 type sighting struct {
-	stamp     uint64
+	stamp     wire.Stamp
 	digest    chain.Hash
 	signature chain.Signature
 	opened    bool
 	sentTo    map[chain.Key]bool
 }
 
-func (w *window) search(stamp uint64) (int, bool) {
-	return slices.BinarySearchFunc(w.sightings, stamp, func(s *sighting, stamp uint64) int { return cmp.Compare(s.stamp, stamp) })
+func (w *window) search(stamp wire.Stamp) (int, bool) {
+	return slices.BinarySearchFunc(w.sightings, stamp, func(s *sighting, stamp wire.Stamp) int { return cmp.Compare(s.stamp, stamp) })
 }
 
-func (w *window) find(stamp uint64) (seen *sighting, tooOld bool) {
+func (w *window) find(stamp wire.Stamp) (seen *sighting, tooOld bool) {
 	at, found := w.search(stamp)
 	if found {
 		return w.sightings[at], false
@@ -37,7 +38,7 @@ func (w *window) find(stamp uint64) (seen *sighting, tooOld bool) {
 	return nil, at == 0 && len(w.sightings) == windowSize
 }
 
-func (w *window) add(stamp uint64, claim chain.Claim) *sighting {
+func (w *window) add(stamp wire.Stamp, claim chain.Claim) *sighting {
 	at, _ := w.search(stamp)
 	seen := &sighting{stamp: stamp, digest: claim.Digest, signature: claim.Signature}
 	if w.sightings = slices.Insert(w.sightings, at, seen); len(w.sightings) > windowSize {

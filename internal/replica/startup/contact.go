@@ -15,6 +15,8 @@ const (
 	// A silent peer is told so every tellEvery, and each telling holds for deafFor, so that one may be lost.
 	tellEvery = 2 * lookEvery
 	deafFor   = 5 * lookEvery
+	// toldAtOnce keeps a large set that is short of CPU from adding a message between every pair to its load.
+	toldAtOnce = 32
 	// levelWithin is how many blocks behind a node may be and still know whom to forward payments to.
 	levelWithin = 2
 )
@@ -104,7 +106,7 @@ func (m *Machine) reviewPeers(v *View) {
 		p := m.peer(key)
 		p.linked = true
 		// A peer that has never sent a status is no node, and has no clients to send away.
-		if p.heard <= since && p.status.Oldest > 0 && v.Now.Sub(p.told) >= tellEvery {
+		if p.heard <= since && p.status.Oldest > 0 && v.Now.Sub(p.told) >= tellEvery && len(m.out.Unheard) < toldAtOnce {
 			p.told, m.out.Unheard = v.Now, append(m.out.Unheard, key)
 		}
 	}

@@ -25,7 +25,7 @@ func main() {
 	coalition := flag.Bool("coalition", false, "have the Byzantine validators act as one, and adapt to what they see")
 	outcomes := flag.Bool("outcomes", false, "let a vote that breaks a rule pass, to show what harm it goes on to do")
 	flag.Parse()
-	if flag.NArg() > 0 || *count < 1 || *workers < 1 || *validators < 0 || *validators > 500 {
+	if flag.NArg() > 0 || *count < 1 || *workers < 1 || *validators < 0 || *validators > 1000 {
 		fmt.Fprintln(os.Stderr, "simulate takes only flags; -count and -workers start at 1, and -validators is at most 500")
 		os.Exit(2)
 	}
