@@ -4,8 +4,6 @@ package keys
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
-	"strconv"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
@@ -23,14 +21,6 @@ func Generate() *Private {
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // documented never to fail
 	return FromSeed(seed)
-}
-
-// DevnetFamily is the family of a devnet's wallets.
-const DevnetFamily = "devnet"
-
-// TestWallet derives wallet i of a family. Anyone can, so it must hold no real money.
-func TestWallet(family string, i int) *Private {
-	return FromSeed(sha256.Sum256([]byte("kestrel/" + family + "/" + strconv.Itoa(i))))
 }
 
 // Seed returns the secret that FromSeed takes.

@@ -8,11 +8,14 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
+	"harbor.example/kestrel/keys/internal/lanes"
 )
 
 var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
-// Verifier is the real chain.Verifier. It keeps no cache.
+// Verifier is the real chain.Verifier. It keeps no cache. Batches go through
+// the lanes of AVX-512 IFMA where the processor has them, and all else through
+// curve25519-voi. The two give the same answers, so a cluster may mix them.
 type Verifier struct{}
 
 // Verify checks one signature.
@@ -24,17 +27,22 @@ func (Verifier) Verify(c chain.Claim) bool {
 func (v Verifier) Forged(claims []chain.Claim) (bad []int) {
 	var mu sync.Mutex
 	cores.Split(len(claims), func(from, to int) {
-		found := v.forged(claims[from:to], from)
+		found := v.forged(claims[from:to])
 		mu.Lock()
 		defer mu.Unlock()
-		bad = append(bad, found...)
+		for _, i := range found {
+			bad = append(bad, from+i)
+		}
 	})
 	slices.Sort(bad)
 	return bad
 }
 
-func (v Verifier) forged(claims []chain.Claim, offset int) (bad []int) {
+func (v Verifier) forged(claims []chain.Claim) (bad []int) {
 	if len(claims) > 1 {
+		if lanes.Available {
+			return lanes.Forged(claims)
+		}
 		batch := ed25519.NewBatchVerifierWithCapacity(len(claims))
 		batch.ForceNoPublicKeyExpansion()
 		for i := range claims {
@@ -47,7 +55,7 @@ func (v Verifier) forged(claims []chain.Claim, offset int) (bad []int) {
 	}
 	for i, c := range claims {
 		if !v.Verify(c) {
-			bad = append(bad, offset+i)
+			bad = append(bad, i)
 		}
 	}
 	return bad

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"github.com/mmcloughlin/avo/operand"
+)
+
+// These follow the types row, turn and step of the package.
+const (
+	rowBytes     = 20 * 8
+	turnBytes    = 3 * vectorBytes
+	stepBytes    = 36
+	stepNegative = 32
+	// Buckets outgrow the first cache, so they are fetched this many steps before their use.
+	stepsAhead = 2
+)
+
+// boothDigit reads a signed digit from the 128 bits in high and low. It moves the window
+// to the top of a word, and brings it down with its sign and the one bit under it,
+// which is added. That bit was the sign of the window below, so the digits sum to the number.
+func boothDigit(high, low, below, up, down value) value {
+	// A shift by a count outside 0 to 63 gives zero, so only the words that the window touches remain.
+	left := func(a, count value) value { return apply(asm.VPSLLVQ, nil, a, count, anyWord) }
+	right := func(a, count value) value { return apply(asm.VPSRLVQ, nil, a, count, anyWord) }
+	up = up.loaded()
+	top := or(
+		or(left(high, up), right(low, wrappingMinus(constant(64), up))),
+		or(left(low, wrappingMinus(up, constant(64))), right(below, wrappingMinus(constant(128), up))))
+	withBitUnder := apply(asm.VPSRAVQ, nil, top, down, anyWord)
+	return byCount(asm.VPSRAQ, wrappingPlus(withBitUnder, constant(1)), 1, anyWord)
+}
+
+func bucketKernels() {
+	kernel("schedule", "func(steps, turns *byte, count int, half, below *byte)", func() {
+		steps, turns := pointer("steps"), pointer("turns")
+		half := each(vectors(pointer("half"), 2, anyWord), value.loaded)
+		below := vectors(pointer("below"), 1, anyWord)[0].loaded()
+		repeat("turn", integer("count"), func() {
+			turn := vectors(turns, 3, anyWord)
+			digit := boothDigit(half[1], half[0], below, turn[0], turn[1])
+			negative, size := asm.K(), asm.ZMM()
+			asm.VPMOVQ2M(digit.op, negative)
+			asm.KMOVB(negative, steps.Offset(stepNegative))
+			asm.VPABSQ(digit.op, size)
+			bucket := wrappingPlus(value{op: size}, turn[2])
+			asm.VPMOVQD(apply(nil, asm.VPMULUDQ_BCST, bucket, constant(rowBytes), anyWord).op, steps)
+			advance(steps, stepBytes)
+			advance(turns, turnBytes)
+		})
+	})
+	kernel("pour", "func(buckets, q, steps *byte, count int)", func() {
+		useScratch()
+		buckets, q, steps := pointer("buckets"), addendAt(pointer("q")), pointer("steps")
+		bucket := func(step, lane int) operand.Mem {
+			offset := asm.GP64()
+			asm.MOVL(steps.Offset(step*stepBytes+4*lane), offset.As32())
+			return buckets.Idx(offset, 1)
+		}
+		repeat("step", integer("count"), func() {
+			var chosen rows
+			for lane := range chosen {
+				later := bucket(stepsAhead, lane)
+				for line := 0; line < rowBytes; line += 64 {
+					asm.PREFETCHT0(later.Offset(line))
+				}
+				chosen[lane] = bucket(0, lane)
+			}
+			// Negating a point negates x, which swaps the sum with the difference.
+			negative := asm.K()
+			asm.KMOVB(steps.Offset(stepNegative), negative)
+			total := pointOf(chosen.gather(20, loose)).plusAddend(
+				func() element { return chooseElement(negative, q.difference, q.sum) },
+				func() element { return chooseElement(negative, q.sum, q.difference) },
+				func() element { return chooseElement(negative, q.product.negated(), q.product) })
+			result := pointAt(reserve(20))
+			total.extend(result)
+			chosen.scatter(result.limbs())
+			advance(steps, stepBytes)
+		})
+	})
+}
