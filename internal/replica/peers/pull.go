@@ -15,6 +15,8 @@ const (
 	RetryBulk  = 1200 * time.Millisecond
 	// InFlight is how long what a peer already has may still be on its way here.
 	InFlight = 150 * time.Millisecond
+	// lookPerPeer spaces out looks through all the peers, which in a large set would follow every message.
+	lookPerPeer = 20 * time.Microsecond
 	// passOver is how long others are asked first, after a peer failed to send what it claimed to have.
 	passOver = 5 * time.Second
 )
@@ -24,7 +26,9 @@ type Request struct {
 	want  wire.Want
 	armed bool
 	next  chain.Time
-	tries int
+	// lookAgain is when to look for a source, after finding none.
+	lookAgain chain.Time
+	tries     int
 	// last is who was asked last, and guessed says that it never claimed to have the thing.
 	last             *Peer
 	guessed, hurried bool
@@ -71,7 +75,7 @@ func (t *Table) Pull(q *Request, want wire.Want, from Sources) bool {
 		return p != q.last && !p.Guest() && !t.PassedOver(p) && t.Serves(p) && from.Claims(p)
 	}
 	hurry := q.guessed && !q.hurried && now < q.next && slices.ContainsFunc(t.connected, newClaim)
-	if !hurry && !t.clock.Reached(q.next) {
+	if !hurry && (!t.clock.Reached(q.next) || !t.clock.Reached(q.lookAgain)) {
 		return false
 	}
 	if !q.failed && q.last != nil && !hurry {
@@ -96,7 +100,7 @@ func (t *Table) Pull(q *Request, want wire.Want, from Sources) bool {
 	q.last, q.guessed = nil, false
 	switch {
 	case p == nil:
-		q.armed = false
+		q.armed, q.lookAgain = false, now.Add(time.Duration(len(t.connected))*lookPerPeer)
 		return false
 	case !q.armed && from.Patience > 0:
 		q.armed, q.next = true, now.Add(from.Patience)

@@ -20,6 +20,8 @@ type readiness struct {
 	final      chain.Height
 	knowsFinal bool
 	caughtUp   bool
+	// highest is no lower than any peer's height, and saves looking at them all.
+	highest chain.Height
 }
 
 func (m *Machine) stepReadiness(v *View) {
@@ -44,10 +46,18 @@ func (m *Machine) isReady(v *View) bool {
 
 // honestPeerAbove reports that too much stake claims a higher block for all of it to be lying.
 func (m *Machine) honestPeerAbove(v *View, limit chain.Height) bool {
-	set := v.Set
+	set, highest := v.Set, &m.readiness.highest
+	if *highest <= limit {
+		return false
+	}
+	*highest = 0
 	var ahead chain.Stake
 	for key := range m.cfg.Linked {
-		if p := m.peers[key]; p != nil && p.status.Fork == v.Fork && p.status.Height > limit {
+		p := m.peers[key]
+		if p == nil {
+			continue
+		}
+		if *highest = max(*highest, p.status.Height); p.status.Fork == v.Fork && p.status.Height > limit {
 			if i, ok := set.Index(key); ok {
 				ahead += set.At(i).Stake
 			}

@@ -164,6 +164,7 @@ func (m *Machine) Hear(now chain.Time, from chain.Key, message *wire.Message) {
 	p.heard = now
 	if message.Status != nil {
 		p.status, p.statusAt = *message.Status, now
+		m.readiness.highest = max(m.readiness.highest, p.status.Height)
 	}
 	if message.Unheard {
 		p.deaf = now
