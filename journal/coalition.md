@@ -39,7 +39,7 @@ I told three faults apart in two ways. First I read the votes of the stuck heigh
 | 1082 | Hidden lock, 72 rounds | The coalition's prevote completes a quorum for one node, which locks. The others' nil precommits end the round at once, and the next proposer offers the older of two blocks, which that node refuses. | on at 50 s: still fails | on at 50 s: commits at 50.6 s | still fails |
 | 586 | Double commit, 1 of 4 | n0 and n2 commit height 2 with the liar. n0 is restored, and n2 restarts. n2 answers n0's survey with height 2 and no vote, the liar and n3 say height 1, and n0 votes again. | still fails | still fails | passes |
 
-The second repair also frees the skew, since that needs a round to be left early, but the first does not free the hidden lock. The third repair, on from the start, clears all 48 double commits. So they are all the restarted witness, and **the other known double commit, with a wiped node and a restored one, was not found** in these seeds.
+The second repair also frees the skew, since that needs a round to be left early, but the first does not free the hidden lock. The third repair, on from the start, clears all 48 double commits. So they are all the restarted witness, and the other known double commit, in which a restored node vouches for a recovering one, was not found in these seeds, nor in 3,000 more with 7 validators. The coalition moved only as many nodes as a quorum needed, and that fault needs one more. With a spare move added and the third repair on, 1 of 2,000 seeds with 7 validators committed twice, after a recovering node took the word of a restored one that had not yet been warned. The patch does not have that move.
 
 The skew and the lock are rare. Among the 61 stalls in the first 3,800 seeds, a script that counts those two patterns flagged 11, and I read four. I did not diagnose the rest one by one. Most are probably dripped shards: in the first 2,000 seeds, overdue later blocks fell from 31 to 3 across the few commits that bounded the wait for a batch.
 
@@ -51,3 +51,20 @@ An allowance for each turn has two holes, and the check closes both.
 
 - The hidden lock fails a round every 0.4 s, so one hostile turn in four earns time faster than it passes. Turns therefore count only to the end of a height's rota.
 - A coalition that can choose its turns earns time for ever. So 19 heights in a row that Byzantine validators open fail the run.
+
+## What it found in the new protocol
+
+With the new rounds and the start-up guard, no sweep showed the skew, the hidden lock or a second signature again. The coalition was then taught wishes, pings, envelopes, claims of orphans and registering again, and plans began to rule out links.
+
+| Found | Seeds | Cause | Outcome |
+|---|---|---|---|
+| The coalition opens every height | 62 of 2,000 | The seed of the draw follows the cursor, which the proposer picks among registrations that it has posted itself. | The cursor rests for 16 blocks, which a directed test holds in a 128 s epoch. **It hardly rests in an epoch of a few seconds, and there the attack still works**, so sweeps give the coalition only 12 registrations. |
+| Stalls on thin graphs | 13 of 2,000 | In those that I read, a node asked its one honest neighbour just before that one had the batch, and then waited 1.2 s to ask again. | Requests are parked until the batch is stored. |
+| One node lacks a locked or committed batch for over a minute, on a full mesh too | 174, 759, 979 | A status names a batch by sequence number only, and a holder understated it. Liars who claimed more were asked first. Once the holder was passed over, liars who claimed nothing got every try, since a guess is never held against a peer. | Holders claim a locked batch, a voter asks those who back it, and a failed claimer keeps every other try. |
+| Honest rounds lost after a hostile one | 485, 654, 1001 | A later round's proposal comes after the wait for locks, and one silent source then used up the rest. | A later round waits for the batch to its full bound, and a source gets only the time that the batch's size needs. |
+| A panic | 33 | A bad certificate from a peer whose link had gone was blamed on a peer record that was only half made. | Fixed. |
+| A revoked receipt, with 2 liars of 7 and two restored nodes | 2845 | A reset came before one restored node was shown a lost vote, so its report looked whole. The promises count such a node as a faulty reporter, and the generator had not. | The generator wipes that signing record at the reset. The check is as it was. |
+
+The changes to fetching were measured only together with others' work: stalls went from 8 in 1,500 seeds to none in 4,000. My first guess for seed 1001 was the verdict on a batch that is being pulled, and changing that alone left it failing at the same millisecond.
+
+A follower that has links to less than a quorum never becomes ready, since only validators can send envelopes. It failed 238 of 1,500 seeds before the generator gave followers their links back, and that is now a stated limit.

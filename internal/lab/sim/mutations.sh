@@ -2,7 +2,7 @@
 # Shows that the simulator's checks can fail. It takes one rule at a time out of
 # a build, never out of the tree, and demands that the named check catches it.
 set -euo pipefail
-cd "$(dirname "$0")/../.."
+cd "$(dirname "$0")/../../.."
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 missed=0
@@ -59,7 +59,7 @@ mutate internal/anchor/log.go 'if cutoff <= max(' 'if true || cutoff <= max('
 random 'proofs include overdue registrations'
 
 echo "without the voters' defence of the carry"
-mutate internal/replica/judge.go 'verdict := r.judgeCarry(block)' 'verdict := consensus.Accept'
+mutate internal/replica/judge.go 'verdict := r.judgeOrphans(block, round)' 'verdict := consensus.Accept'
 random 'no receipt is revoked'
 
 echo "without sitting out after a lost signing record"
