@@ -46,8 +46,10 @@ func (c *Client) ask(ctx context.Context, url string, held time.Duration, body, 
 
 // open gets a URL, or posts body to it, and returns the answer if that is a success on this chain.
 func (c *Client) open(ctx context.Context, url string, body any) (*http.Response, api.Coverage, error) {
-	method, text := http.MethodGet, []byte(nil)
-	if body != nil {
+	method, text, contentType := http.MethodGet, []byte(nil), "application/json"
+	if bulk, isBulk := body.(bulkBody); isBulk {
+		method, text, contentType = http.MethodPost, bulk, api.BulkType
+	} else if body != nil {
 		method = http.MethodPost
 		text, _ = json.Marshal(body) // payments always encode
 	}
@@ -55,7 +57,7 @@ func (c *Client) open(ctx context.Context, url string, body any) (*http.Response
 	if err != nil {
 		return nil, api.Coverage{}, err
 	}
-	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Content-Type", contentType)
 	request.Header.Set(api.ChainHeader, c.ChainID().String())
 	response, err := c.http.Do(request)
 	if err != nil {

@@ -14,15 +14,20 @@ import (
 )
 
 // postAll returns one node's answer to each payment.
-func (c *Client) postAll(ctx context.Context, node string, payments []*chain.Payment) (answers []api.Outcome, err error) {
-	if err := c.call(ctx, node+"/v1/payments", api.NewSenderHold(c.genesis), payments, &answers); err != nil {
+func (c *Client) postAll(ctx context.Context, node string, payments []*chain.Payment) ([]api.Outcome, error) {
+	body := make(bulkBody, 0, len(payments)*chain.PaymentSize)
+	for _, p := range payments {
+		body = p.Append(body)
+	}
+	var answer api.BulkAnswer
+	if err := c.call(ctx, node+"/v1/payments", api.NewSenderHold(c.genesis), body, &answer); err != nil {
 		return nil, err
 	}
-	if len(answers) != len(payments) {
-		return nil, fmt.Errorf("it gives %d answers to %d payments", len(answers), len(payments))
-	}
-	return answers, nil
+	return answer.Outcomes(len(payments))
 }
+
+// A bulkBody is payments in their binary form, which is posted as it is.
+type bulkBody []byte
 
 // settleAll is Settle for one array of a sender's payments, in order of nonce. It calls proven once for each, from any goroutine.
 func (c *Client) settleAll(ctx context.Context, payments []*chain.Payment, want Firmness, proven func(int, Outcome)) error {

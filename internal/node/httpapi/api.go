@@ -106,6 +106,7 @@ func (s *server) routes() []route {
 		{get, "/v1/blocks/{height}", s.blocks, false, s.getBlock},
 		{get, "/v1/batches/{id}", s.blocks, false, s.getBatch},
 		{get, "/v1/batches/{id}/ids", s.blocks, false, s.getBatchIDs},
+		{get, "/v1/batches/{id}/listing", s.blocks, false, s.getListing},
 		{get, "/v1/events", s.blocks, false, s.getEvents},
 		{get, "/v1/overview", s.reports, loaded, s.getOverview},
 		{get, "/v1/validators", s.reports, loaded, s.getValidators},

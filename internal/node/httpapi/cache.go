@@ -19,6 +19,7 @@ type form uint8
 const (
 	asJSON form = iota
 	asResults
+	asListing
 	asTree
 )
 

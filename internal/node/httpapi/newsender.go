@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
 )
 
 // retryUnknownSenders calls a sender unknown only once the node has a block that was made after
 // the call began. The payment that opened the account may be in one that is still on its way here.
-func (s *server) retryUnknownSenders(c *call, texts [][]byte, outcomes []api.Outcome) error {
+func (s *server) retryUnknownSenders(c *call, payments []chain.Payment, outcomes []api.Outcome) error {
 	isUnknown := func(o api.Outcome) bool { return o.Error != nil && o.Error.Code == api.CodeUnknownSender }
 	if !slices.ContainsFunc(outcomes, isUnknown) {
 		return nil
@@ -18,15 +19,17 @@ func (s *server) retryUnknownSenders(c *call, texts [][]byte, outcomes []api.Out
 	if err != nil {
 		return err
 	}
-	var again [][]byte
+	var again []chain.Payment
 	var places []int
 	for i := range outcomes {
 		if isUnknown(outcomes[i]) {
-			again, places = append(again, texts[i]), append(places, i)
+			again, places = append(again, payments[i]), append(places, i)
 		}
 	}
 	return c.work(func() error {
-		for n, outcome := range s.submit(again) {
+		retried := make([]api.Outcome, len(again))
+		s.submit(again, retried)
+		for n, outcome := range retried {
 			if isUnknown(outcome) && !current {
 				outcome.Error = api.Refuse(api.CodeNotReady, "the sender has no account here, but this node has no recent block, so it may have one by now")
 			}

@@ -32,14 +32,22 @@ paths:
               oneOf:
                 - $ref: "#/components/schemas/Payment"
                 - {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Payment"}}
+          application/vnd.kestrel.payments:
+            schema:
+              type: string
+              format: binary
+              description: |
+                Up to 4,096 payments of 160 bytes each: `from` and `to` (32 each), `amount`, `nonce`, `expires` and
+                `reference` (8 each, big-endian), and `signature` (64).
       responses:
         "200":
-          description: The receipt, or for an array, a receipt or an error for each payment, in order.
+          description: The receipt, or for an array, a receipt or an error for each payment, in order. A binary body gets a BulkAnswer.
           content:
             application/json:
               schema:
                 oneOf:
                   - $ref: "#/components/schemas/Receipt"
+                  - $ref: "#/components/schemas/BulkAnswer"
                   - type: array
                     items:
                       oneOf: [{$ref: "#/components/schemas/Receipt"}, {$ref: "#/components/schemas/Failure"}]
@@ -280,6 +288,21 @@ paths:
           description: 33 bytes for each payment, in order. They are its ID, then 1 if it paid or 0.
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/batches/{id}/listing:
+    get:
+      operationId: getListing
+      summary: The results of a batch's payments whose references lie in a range
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - {name: from_reference, in: query, description: The lowest reference to list., schema: {type: string, default: "0"}}
+        - {name: to_reference, in: query, description: The highest reference to list., schema: {type: string, default: "18446744073709551615"}}
+      responses:
+        "200":
+          description: |
+            The ID of the batch before (32 bytes), and then 24 bytes for each payment, in order. They are its
+            reference (8, big-endian), the start of its ID (15), and 1 if it paid or 0.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/events:
     get:
       operationId: getEvents
@@ -395,6 +418,30 @@ components:
     Decimal: {type: string, pattern: "^[0-9]{1,20}$", description: From 0 to 2^64-1.}
     Millis: {type: integer, format: int64, description: Unix milliseconds.}
     Hashes: {type: array, items: {$ref: "#/components/schemas/Hex32"}}
+    BulkAnswer:
+      type: object
+      description: The payments of a binary body that are not pending. Places count from 0.
+      required: [payments]
+      additionalProperties: false
+      properties:
+        payments: {type: integer, description: How many the body held.}
+        known:
+          type: array
+          items:
+            type: object
+            required: [place, receipt]
+            properties:
+              place: {type: integer}
+              receipt: {$ref: "#/components/schemas/Receipt"}
+        refused:
+          type: array
+          description: One item for each code. The message is that of the first payment with the code.
+          items:
+            type: object
+            required: [error, places]
+            properties:
+              error: {$ref: "#/components/schemas/Failure/properties/error"}
+              places: {type: array, items: {type: integer}}
     Failure:
       type: object
       required: [error]

@@ -13,6 +13,7 @@ import (
 var parameters = map[string][]string{
 	"/v1/payments/{id}":               {"wait", "timeout"},
 	"/v1/accounts/{address}/payments": {"status", "order", "limit", "cursor"},
+	"/v1/batches/{id}/listing":        {"from_reference", "to_reference"},
 	"/v1/events":                      {"account", "last_event_id"},
 }
 

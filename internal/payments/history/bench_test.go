@@ -77,7 +77,7 @@ func folderBytes(path string) (total int64) {
 // BenchmarkIndex commits payments that are never anchored, asks for receipts, and
 // then resets and carries them all. Run it with -benchtime 1x.
 func BenchmarkIndex(b *testing.B) {
-	for _, size := range []struct{ perBlock, blocks int }{{3000, 800}, {3000, 3600}, {30000, 800}} {
+	for _, size := range []struct{ perBlock, blocks int }{{3000, 800}, {3000, 3600}, {30000, 800}, {200_000, 60}} {
 		b.Run(fmt.Sprintf("%dx%d", size.blocks, size.perBlock), func(b *testing.B) {
 			for b.Loop() {
 				benchmarkIndex(b, size.perBlock, size.blocks)
@@ -115,6 +115,7 @@ func benchmarkIndex(b *testing.B, perBlock, blocks int) {
 		books.headers[block.Tip.ID], added = header, append(added, header)
 		making += time.Since(made)
 		h.Stored(&chain.Batch{Header: header, Body: body})
+		drain()
 		h.Committed(block, []chain.BatchHeader{header})
 		longest = max(longest, drain())
 	}

@@ -62,6 +62,9 @@ type History struct {
 	pending   pending
 	incidents *incidents
 	summary   atomic.Pointer[Chain]
+	lastReach atomic.Pointer[reach]
+
+	uncommitted, committed arrivals
 
 	// Only Drain writes what follows, so it reads without the lock.
 	mu            sync.RWMutex
@@ -137,9 +140,6 @@ func (h *History) drain(ctx context.Context) error {
 	}
 	if err := h.sealIfFull(); err != nil {
 		return err
-	}
-	if h.line.orphansLeft {
-		h.update(h.line.recountOrphans)
 	}
 	return h.incidents.save()
 }

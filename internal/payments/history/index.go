@@ -72,29 +72,65 @@ func (x *index) full() bool {
 }
 
 // locate mixes all of a key, since a payee's address need not look random.
-func (x *index) locate(t table, key []byte) (page, tag uint32) {
+func (l Layout) locate(t table, key *[32]byte) (page, tag uint32) {
 	var mixed uint64
 	for i := 0; i < len(key); i += 8 {
 		mixed = (mixed ^ binary.LittleEndian.Uint64(key[i:])) * 0x9e3779b97f4a7c15
 		mixed ^= mixed >> 29
 	}
-	return uint32(t)<<x.BucketBits | uint32(mixed>>(64-x.BucketBits)), uint32(mixed)
+	return uint32(t)<<l.BucketBits | uint32(mixed>>(64-l.BucketBits)), uint32(mixed)
 }
 
-func (x *index) add(b *batch, stored *chain.Batch, ids []chain.Hash) {
+// sortedSlots are a batch's slots, page by page, as if it began a run. Page i ends at ends[i].
+type sortedSlots struct {
+	slots []uint64
+	ends  []uint32
+}
+
+// sort counts each page's slots first, so that it can then put each straight in its place.
+func (l Layout) sort(stored *chain.Batch, ids []chain.Hash) sortedSlots {
+	each := func(visit func(t table, key *[32]byte, number uint32)) {
+		for i := range ids {
+			entry := stored.Body[i*chain.EntrySize:]
+			from, to := (*[32]byte)(entry[fromAt:]), (*[32]byte)(entry[toAt:])
+			visit(byID, (*[32]byte)(&ids[i]), 2*uint32(i))
+			visit(byAccount, from, 2*uint32(i)+1)
+			if *to != *from {
+				visit(byAccount, to, 2*uint32(i))
+			}
+		}
+	}
+	next := make([]uint32, int(tables)<<l.BucketBits)
+	each(func(t table, key *[32]byte, _ uint32) {
+		page, _ := l.locate(t, key)
+		next[page]++
+	})
+	var total uint32
+	for page, count := range next {
+		next[page], total = total, total+count
+	}
+	slots := make([]uint64, total)
+	each(func(t table, key *[32]byte, number uint32) {
+		page, tag := l.locate(t, key)
+		slots[next[page]] = uint64(number)<<32 | uint64(tag)
+		next[page]++
+	})
+	return sortedSlots{slots, next}
+}
+
+func (x *index) add(b *batch, sorted sortedSlots) {
 	b.run, b.first = x.openRun(), x.payments()
 	x.runs[len(x.runs)-1] = append(x.open(), b)
-	insert := func(t table, key []byte, number uint32) {
-		page, tag := x.locate(t, key)
-		x.pages[page] = binary.LittleEndian.AppendUint64(x.pages[page], uint64(number)<<32|uint64(tag))
-	}
-	for i := range ids {
-		p, number := stored.Payment(i), 2*(b.first+uint32(i))
-		insert(byID, ids[i][:], number)
-		insert(byAccount, p.From[:], number+1)
-		if p.To != p.From {
-			insert(byAccount, p.To[:], number)
+	var start uint32
+	for i, end := range sorted.ends {
+		if end == start {
+			continue
 		}
+		page := x.pages[i]
+		for _, slot := range sorted.slots[start:end] {
+			page = binary.LittleEndian.AppendUint64(page, slot+uint64(2*b.first)<<32)
+		}
+		x.pages[i], start = page, end
 	}
 }
 
@@ -121,7 +157,7 @@ const lastRun = math.MaxUint32
 
 // find visits places in the order that they were indexed, or backward, until visit returns false.
 func (x *index) find(s search, visit func(place) bool) (err error) {
-	page, tag := x.locate(s.table, s.key[:])
+	page, tag := x.locate(s.table, &s.key)
 	s.first, s.last = max(s.first, x.firstRun), min(s.last, x.openRun())
 	var buffer []byte
 	for n := s.first; n <= s.last; n++ {

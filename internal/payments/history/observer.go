@@ -11,14 +11,10 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// recentBatches is how many stored batches are held in the hope that they commit, to save reading them back.
-const recentBatches = 4
-
 // An inbox passes announcements from the replica's loop to Drain.
 type inbox struct {
 	mu            sync.Mutex
 	queue         []func() error
-	recent        []*chain.Batch
 	ready, voting bool
 	wake          chan struct{}
 }
@@ -40,18 +36,6 @@ func (in *inbox) take() (queue []func() error) {
 	return queue
 }
 
-func (in *inbox) takeRecent(header *chain.BatchHeader) *chain.Batch {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	i := slices.IndexFunc(in.recent, func(b *chain.Batch) bool { return b.Header == *header })
-	if i < 0 {
-		return nil
-	}
-	found := in.recent[i]
-	in.recent = slices.Delete(in.recent, i, i+1)
-	return found
-}
-
 // SetStatus passes on the replica's state, from its loop. It takes effect only
 // after all that was announced before it, so no answer comes from a stale index.
 func (h *History) SetStatus(ready, voting bool) {
@@ -63,19 +47,6 @@ func (h *History) SetStatus(ready, voting bool) {
 		h.update(func() { h.ready, h.voting = ready, voting })
 		return nil
 	})
-}
-
-// Stored implements replica.Observer.
-func (h *History) Stored(b *chain.Batch) {
-	if b.Len() == 0 {
-		return
-	}
-	h.inbox.mu.Lock()
-	defer h.inbox.mu.Unlock()
-	if len(h.inbox.recent) == recentBatches {
-		h.inbox.recent = slices.Delete(h.inbox.recent, 0, 1)
-	}
-	h.inbox.recent = append(h.inbox.recent, b)
 }
 
 // Rebased implements replica.Observer.
@@ -203,15 +174,15 @@ func (h *History) withAncestors(headers []chain.BatchHeader) (all []chain.BatchH
 // hidden until it is put on the chain or among the orphans.
 func (h *History) record(header *chain.BatchHeader) (b *batch, err error) {
 	b = newBatch(header)
-	stored := h.inbox.takeRecent(header)
+	arrived := h.uncommitted.take(b.ID)
 	if orphan := h.line.orphans[b.ID]; orphan != nil {
 		return orphan, nil
 	}
 	if b.count == 0 {
 		return b, nil
 	}
-	if stored == nil {
-		if stored, err = h.books.Batch(b.ID); err != nil {
+	if arrived.extract == nil && arrived.batch == nil {
+		if arrived.batch, err = h.books.Batch(b.ID); err != nil {
 			if _, kept := h.books.BatchHeader(b.ID); kept {
 				return nil, err
 			}
@@ -219,19 +190,20 @@ func (h *History) record(header *chain.BatchHeader) (b *batch, err error) {
 			return b, nil
 		}
 	}
-	ids := make([]chain.Hash, b.count)
-	for i := range ids {
-		p := stored.Payment(i)
-		ids[i], b.maxExpires = p.ID(h.chainID), max(b.maxExpires, p.Expires)
+	e := arrived.extract
+	if e == nil {
+		e = h.extract(arrived.batch)
 	}
+	b.maxExpires = e.maxExpires
+	h.committed.put(arrival{id: b.ID, extract: &extract{listing: e.listing}})
 	if err := h.sealIfFull(); err != nil {
 		return nil, err
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.index.add(b, stored, ids)
+	h.index.add(b, e.slots)
 	b.hidden, h.firstHiddenRun = true, min(h.firstHiddenRun, b.run)
-	h.pending.remove(ids)
+	h.pending.remove(e.ids)
 	return b, nil
 }
 

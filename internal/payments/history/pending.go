@@ -180,26 +180,6 @@ func (h *History) dropOrRefuse(p *chain.Payment, id chain.Hash, refusal error) (
 	return record.Receipt, nil
 }
 
-// firstRunFor returns the oldest run that could hold a payment. For a new one
-// that is the open run, so taking payments never reads the store.
-func (h *History) firstRunFor(p *chain.Payment) uint32 {
-	account, _, at := h.books.Head(p.From)
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	if p.Nonce < account.Nonce || p.Expires <= h.line.orphanExpiry {
-		return 0
-	}
-	// The nonce is unused up to at, and so up to its parent, which matters when the ledger is a batch ahead.
-	if !h.line.holds(at) {
-		header, _ := h.books.BatchHeader(at.ID)
-		if at = header.ParentRef(); at.ID.IsZero() || !h.line.holds(at) {
-			return 0
-		}
-	}
-	first, _ := runsOf(h.line.between(at.Seq, h.line.head().tip.Seq))
-	return min(first, h.index.openRun(), h.firstHiddenRun)
-}
-
 // Pending counts the payments that this node has taken and that are not yet in a block or ruled out.
 func (h *History) Pending() int {
 	h.pending.mu.Lock()

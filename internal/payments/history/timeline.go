@@ -53,10 +53,6 @@ type timeline struct {
 
 	orphans        map[chain.Hash]*batch
 	orphanPayments uint64
-	// No orphan holds a payment that expires after orphanExpiry, which spares
-	// new payments a search. It is too high while orphansLeft is set.
-	orphanExpiry uint64
-	orphansLeft  bool
 }
 
 func (t *timeline) height() chain.Height { return t.base + chain.Height(max(len(t.blocks), 1)-1) }
@@ -175,7 +171,6 @@ func (t *timeline) orphan(b *batch) {
 	if b.count > 0 && !b.gone && t.orphans[b.ID] == nil {
 		t.orphans[b.ID] = b
 		t.orphanPayments += uint64(b.count)
-		t.orphanExpiry = max(t.orphanExpiry, b.maxExpires)
 	}
 }
 
@@ -184,14 +179,6 @@ func (t *timeline) adopt(b *batch) {
 	if t.orphans[b.ID] != nil {
 		delete(t.orphans, b.ID)
 		t.orphanPayments -= uint64(b.count)
-		t.orphansLeft = true
-	}
-}
-
-func (t *timeline) recountOrphans() {
-	t.orphanExpiry, t.orphansLeft = 0, false
-	for _, b := range t.orphans {
-		t.orphanExpiry = max(t.orphanExpiry, b.maxExpires)
 	}
 }
 

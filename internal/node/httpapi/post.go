@@ -1,0 +1,107 @@
+package httpapi
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"mime"
+	"net/http"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/intake"
+)
+
+const (
+	// maxBody holds a full array even if it is indented.
+	maxBody = 1 << 20
+	// trustedLength is how much room a body gets on its header's word, before any of it has come.
+	trustedLength = 16 << 10
+)
+
+// A post is the payments in a body. One that could not be read has its outcome already.
+type post struct {
+	payments []chain.Payment
+	outcomes []api.Outcome
+	// answer encodes the outcomes in the form that suits the body's.
+	answer func([]api.Outcome) ([]byte, error)
+}
+
+func newPost(payments int, answer func([]api.Outcome) ([]byte, error)) *post {
+	return &post{make([]chain.Payment, payments), make([]api.Outcome, payments), answer}
+}
+
+func readBody(from io.Reader, declared int64) ([]byte, error) {
+	body := bytes.NewBuffer(make([]byte, 0, min(max(declared, 0), trustedLength)+bytes.MinRead))
+	_, err := body.ReadFrom(from)
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return nil, api.Refuse(api.CodeTooLarge, "the body is over %d bytes; send at most %d payments at a time as JSON, or %d in binary",
+			maxBody, api.MaxPayments, api.MaxBulkPayments)
+	}
+	if _, refused := errors.AsType[*api.Error](err); err != nil && !refused {
+		return nil, api.Refuse(api.CodeBadRequest, "the body was cut short, or took over %s to arrive", readTimeout)
+	}
+	return body.Bytes(), err
+}
+
+// parsePost takes any body as JSON unless it says that it is binary, since tools label JSON in many ways.
+func parsePost(contentType string, body []byte) (*post, error) {
+	if mediaType, _, _ := mime.ParseMediaType(contentType); mediaType == api.BulkType {
+		return parseBulk(body)
+	}
+	return parseJSON(intake.TrimJSON(body))
+}
+
+func parseBulk(body []byte) (*post, error) {
+	count := len(body) / chain.PaymentSize
+	switch {
+	case len(body)%chain.PaymentSize != 0:
+		return nil, api.Refuse(api.CodeMalformedPayment, "a binary body is payments of %d bytes each, but this one has %d bytes", chain.PaymentSize, len(body))
+	case count > api.MaxBulkPayments:
+		return nil, api.Refuse(api.CodeTooLarge, "a binary body may hold at most %d payments", api.MaxBulkPayments)
+	}
+	p := newPost(count, func(outcomes []api.Outcome) ([]byte, error) { return json.Marshal(api.NewBulkAnswer(outcomes)) })
+	for i := range p.payments {
+		p.payments[i] = chain.DecodePayment(body[i*chain.PaymentSize:])
+	}
+	return p, nil
+}
+
+func parseJSON(body []byte) (*post, error) {
+	if !json.Valid(body) {
+		return nil, api.Refuse(api.CodeMalformedPayment, "the body must be a payment or an array of them, as JSON in UTF-8: %v",
+			json.Unmarshal(body, new(json.RawMessage)))
+	}
+	texts, answer := [][]byte{body}, answerOne
+	if body[0] == '[' {
+		if texts, answer = chain.SplitJSONArray(body, api.MaxPayments+1), answerEach; len(texts) > api.MaxPayments {
+			return nil, api.Refuse(api.CodeTooLarge, "an array may hold at most %d payments", api.MaxPayments)
+		}
+	}
+	p := newPost(len(texts), answer)
+	for i, text := range texts {
+		if err := p.payments[i].UnmarshalJSON(text); err != nil {
+			p.outcomes[i].Error = api.Refuse(api.CodeMalformedPayment, "%v", err)
+		}
+	}
+	return p, nil
+}
+
+func answerOne(outcomes []api.Outcome) ([]byte, error) {
+	if outcomes[0].Error != nil {
+		return nil, outcomes[0].Error
+	}
+	return outcomes[0].AppendJSON(nil), nil
+}
+
+func answerEach(outcomes []api.Outcome) ([]byte, error) {
+	answer := append(make([]byte, 0, 96*len(outcomes)+3), '[')
+	for i := range outcomes {
+		if i > 0 {
+			answer = append(answer, ',')
+		}
+		answer = outcomes[i].AppendJSON(answer)
+	}
+	return append(answer, ']'), nil
+}

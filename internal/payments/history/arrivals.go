@@ -1,0 +1,113 @@
+package history
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+// recentBatches is how many batches' extracts are held before they commit, and how many listings after.
+const recentBatches = 4
+
+// An extract is all that history needs of a batch's payments. It is made while the
+// validators vote on the batch, so that little is left to do between the commit and its announcement.
+type extract struct {
+	ids        []chain.Hash
+	maxExpires uint64
+	slots      sortedSlots
+	listing    api.Listing
+}
+
+func (h *History) extract(stored *chain.Batch) *extract {
+	e := &extract{ids: paymentIDs(stored, h.chainID), listing: api.NewListing(stored.Header.Parent, stored.Len())}
+	for i := range e.ids {
+		entry := stored.Body[i*chain.EntrySize:][:chain.EntrySize]
+		e.maxExpires = max(e.maxExpires, binary.BigEndian.Uint64(entry[expiresAt:]))
+		e.listing = e.listing.Append(api.NewLine(binary.BigEndian.Uint64(entry[referenceAt:]), &e.ids[i], stored.Paid(i)))
+	}
+	e.slots = h.index.sort(stored, e.ids)
+	return e
+}
+
+// These are where a payment's fields begin in its binary form. Decoding it whole would double the cost of an extract.
+const (
+	fromAt      = 0
+	toAt        = 32
+	expiresAt   = 80
+	referenceAt = 88
+)
+
+func paymentIDs(b *chain.Batch, chainID chain.Hash) []chain.Hash {
+	ids := make([]chain.Hash, b.Len())
+	for i := range ids {
+		p := b.Payment(i)
+		ids[i] = p.ID(chainID)
+	}
+	return ids
+}
+
+// An arrival is a stored batch that may commit soon. Drain replaces the batch with its extract.
+type arrival struct {
+	id      chain.Hash
+	batch   *chain.Batch
+	extract *extract
+}
+
+// arrivals holds the newest few.
+type arrivals struct {
+	mu   sync.Mutex
+	held []arrival
+}
+
+// put adds an arrival, and forgets the oldest if there are too many.
+func (a *arrivals) put(newest arrival) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.held) == recentBatches {
+		a.held = slices.Delete(a.held, 0, 1)
+	}
+	a.held = append(a.held, newest)
+}
+
+// change calls f on a batch's arrival, if that is still held. It returns the arrival as it was before.
+func (a *arrivals) change(id chain.Hash, f func(*arrival)) (before arrival) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if i := slices.IndexFunc(a.held, func(other arrival) bool { return other.id == id }); i >= 0 {
+		before = a.held[i]
+		f(&a.held[i])
+	}
+	return before
+}
+
+func (a *arrivals) get(id chain.Hash) arrival { return a.change(id, func(*arrival) {}) }
+func (a *arrivals) take(id chain.Hash) arrival {
+	return a.change(id, func(held *arrival) { *held = arrival{} })
+}
+
+// Stored implements replica.Observer.
+func (h *History) Stored(b *chain.Batch) {
+	if b.Len() == 0 {
+		return
+	}
+	id := b.Header.ID()
+	h.uncommitted.put(arrival{id: id, batch: b})
+	h.inbox.post(func() error {
+		if stored := h.uncommitted.get(id).batch; stored != nil && h.line.orphans[id] == nil {
+			e := h.extract(stored)
+			h.uncommitted.change(id, func(held *arrival) { *held = arrival{id: id, extract: e} })
+		}
+		return nil
+	})
+}
+
+// RecentListing returns the listing of one of the last few batches to commit, and otherwise nil.
+func (h *History) RecentListing(id chain.Hash) api.Listing {
+	if e := h.committed.get(id).extract; e != nil {
+		return e.listing
+	}
+	return nil
+}

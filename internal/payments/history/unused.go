@@ -1,0 +1,58 @@
+package history
+
+import "harbor.example/kestrel/chain"
+
+// A reach says which runs could hold a payment whose nonce is unused after a batch.
+// Such a payment is in none of that batch's ancestors, so only the other batches count.
+type reach struct {
+	// at is the batch, and summary tells whether the chain has changed since.
+	at      chain.BatchRef
+	summary *Chain
+	// laterRun is the oldest run with a batch of the chain that is not an ancestor.
+	laterRun uint32
+	// orphanRun is the oldest with such an orphan, and none of those holds a payment that expires after orphanExpiry.
+	orphanRun    uint32
+	orphanExpiry uint64
+}
+
+// firstRunFor returns the oldest run that could hold a payment. For a new one that
+// is the open run, even in the midst of a reset, so taking payments never reads the store.
+func (h *History) firstRunFor(p *chain.Payment) uint32 {
+	account, _, at := h.books.Head(p.From)
+	if p.Nonce < account.Nonce {
+		return 0
+	}
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	r := h.lastReach.Load()
+	if r == nil || r.at != at || r.summary != h.summary.Load() {
+		r = h.reachAfter(at)
+		h.lastReach.Store(r)
+	}
+	first := min(r.laterRun, h.index.openRun(), h.firstHiddenRun)
+	if p.Expires <= r.orphanExpiry {
+		return min(first, r.orphanRun)
+	}
+	return first
+}
+
+// reachAfter needs the lock.
+func (h *History) reachAfter(at chain.BatchRef) *reach {
+	r := &reach{at: at, summary: h.summary.Load(), orphanRun: lastRun}
+	// The ledger may be a batch ahead of the announced chain, or still at the tip that a reset discarded.
+	ancestors := map[chain.Hash]bool{}
+	for !h.line.holds(at) {
+		header, kept := h.books.BatchHeader(at.ID)
+		if !kept || at.Seq <= h.line.baseSeq() {
+			return r // any run could
+		}
+		ancestors[at.ID], at = true, header.ParentRef()
+	}
+	r.laterRun, _ = runsOf(h.line.between(at.Seq, h.line.head().tip.Seq))
+	for id, b := range h.line.orphans {
+		if !ancestors[id] {
+			r.orphanRun, r.orphanExpiry = min(r.orphanRun, b.run), max(r.orphanExpiry, b.maxExpires)
+		}
+	}
+	return r
+}
