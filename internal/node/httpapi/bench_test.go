@@ -5,10 +5,15 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
+	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/payments/history/historytest"
+	"harbor.example/kestrel/internal/payments/pool"
 )
 
 // BenchmarkCalls times each handler without the network, on a batch of 3,000 payments.
@@ -40,5 +45,44 @@ func BenchmarkCalls(b *testing.B) {
 		{"page of 100", account + "/payments"}, {"batch", batch}, {"batch IDs", batch + "/ids"},
 	} {
 		run(call[0], http.MethodGet, call[1], nil)
+	}
+}
+
+// trusting leaves the signatures out of a benchmark, since package keys has its own.
+type trusting struct{ chain.Verifier }
+
+func (trusting) Forged([]chain.Claim) []int { return nil }
+
+// BenchmarkNewPayments posts 100,000 new payments, 160 at a time, as a crowded node gets them.
+func BenchmarkNewPayments(b *testing.B) {
+	c := historytest.New(100_000, chain.TimeOf(time.Now()))
+	var payments []chain.Payment
+	for i := range c.Wallets {
+		payments = append(payments, c.Pay(i*7919%len(c.Wallets), i, 1, 0))
+	}
+	bodies := map[string][][]byte{}
+	for some := range slices.Chunk(payments, 160) {
+		bodies[jsonType] = append(bodies[jsonType], must.Get(json.Marshal(some)))
+		bodies[api.BulkType] = append(bodies[api.BulkType], inBinary(some...))
+	}
+	for name, contentType := range map[string]string{"JSON": jsonType, "binary": api.BulkType} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				c.History.ForgetPending(func(chain.Hash) bool { return false })
+				n := newTestNode(b, func(cfg *Config) {
+					cfg.Genesis, cfg.Books, cfg.History, cfg.Verifier, cfg.Limits.PostsPerSecond = c.Genesis, c.Books, c.History, trusting{}, 1<<30
+					cfg.Pool = pool.New(c.ChainID, trusting{}, c.Books, pool.DefaultLimits(1<<18))
+				})
+				b.StartTimer()
+				for _, body := range bodies[contentType] {
+					n.postAs(contentType, body)
+				}
+				if n.pooled() != len(payments) {
+					b.Fatalf("the pool has %d payments", n.pooled())
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(payments)), "ns/payment")
+		})
 	}
 }

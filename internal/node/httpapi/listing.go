@@ -43,9 +43,8 @@ func (c *call) reference(name string, into *uint64) (err error) {
 
 func (s *server) encodeListing(b *chain.Batch) (listing api.Listing, size int) {
 	listing = api.NewListing(b.Header.Parent, b.Len())
-	for i := range b.Len() {
-		entry := s.entry(b, i)
-		listing = listing.Append(api.NewLine(entry.Payment.Reference, &entry.ID, entry.Paid))
+	for i, id := range b.IDs(s.chainID) {
+		listing = listing.Append(api.NewLine(b.Payment(i).Reference, &id, b.Paid(i)))
 	}
 	return listing, cap(listing)
 }

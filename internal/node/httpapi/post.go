@@ -63,7 +63,7 @@ func parseBulk(body []byte) (*post, error) {
 	}
 	p := newPost(count, func(outcomes []api.Outcome) ([]byte, error) { return json.Marshal(api.NewBulkAnswer(outcomes)) })
 	for i := range p.payments {
-		p.payments[i] = chain.DecodePayment(body[i*chain.PaymentSize:])
+		p.payments[i].Decode(body[i*chain.PaymentSize:])
 	}
 	return p, nil
 }

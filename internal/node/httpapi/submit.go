@@ -66,11 +66,13 @@ func (s *server) submit(payments []chain.Payment, outcomes []api.Outcome) {
 			worded[err] = outcomes[i].Error
 		}
 	}
+	ids := make([]chain.Hash, len(payments))
+	chain.PaymentIDs(s.chainID, payments, ids)
 	for i := range payments {
 		if outcomes[i].Error != nil {
 			continue
 		}
-		claim := payments[i].Claim(s.chainID)
+		claim := chain.Claim{Key: payments[i].From, Digest: ids[i], Signature: payments[i].Signature}
 		if err := s.Pool.Backlogged(now, &payments[i], claim.Digest); err != nil {
 			refuse(i, claim.Digest, err)
 			continue

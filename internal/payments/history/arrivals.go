@@ -22,7 +22,7 @@ type extract struct {
 }
 
 func (h *History) extract(stored *chain.Batch) *extract {
-	e := &extract{ids: paymentIDs(stored, h.chainID), listing: api.NewListing(stored.Header.Parent, stored.Len())}
+	e := &extract{ids: stored.IDs(h.chainID), listing: api.NewListing(stored.Header.Parent, stored.Len())}
 	for i := range e.ids {
 		entry := stored.Body[i*chain.EntrySize:][:chain.EntrySize]
 		e.maxExpires = max(e.maxExpires, binary.BigEndian.Uint64(entry[expiresAt:]))
@@ -39,15 +39,6 @@ const (
 	expiresAt   = 80
 	referenceAt = 88
 )
-
-func paymentIDs(b *chain.Batch, chainID chain.Hash) []chain.Hash {
-	ids := make([]chain.Hash, b.Len())
-	for i := range ids {
-		p := b.Payment(i)
-		ids[i] = p.ID(chainID)
-	}
-	return ids
-}
 
 // An arrival is a stored batch that may commit soon. Drain replaces the batch with its extract.
 type arrival struct {
