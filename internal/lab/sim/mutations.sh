@@ -28,10 +28,10 @@ report() {
 	fi
 }
 
-# random CHECK demands that CHECK fails on some of the first seeds.
+# random CHECK [FLAG...] demands that CHECK fails on some of the first seeds.
 random() {
 	local seeds=400 pattern="seed [0-9]+: ($1) at .*"
-	go run -overlay "$scratch/overlay.json" ./internal/lab/sim/simulate -count $seeds >"$scratch/output" 2>&1 || true
+	go run -overlay "$scratch/overlay.json" ./internal/lab/sim/simulate -count $seeds "${@:2}" >"$scratch/output" 2>&1 || true
 	report "$(grep -cE "$pattern" "$scratch/output") of $seeds seeds" "$(grep -oE "$pattern" "$scratch/output" | sort -k 2n | head -n 1)"
 }
 
@@ -43,7 +43,7 @@ directed() {
 
 echo "without the lock rule"
 mutate internal/replica/consensus/machine.go 'locked := !m.lock.Value.IsZero()' 'locked := false'
-random 'the lock rule|one block a height'
+random 'the lock rule|one block a height' -coalition
 directed TestLockHoldsAgainstARivalProposalAfterAHiddenCommit 'one block a height'
 
 echo "without the signer's fork guard"
