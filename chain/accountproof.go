@@ -6,14 +6,22 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"harbor.example/kestrel/internal/base/manyhash"
 )
 
 // LeafAccounts is the number of accounts under each leaf of the ledger's tree but the last.
 const LeafAccounts = 16
 
+const (
+	addressesTag = "kestrel/addresses/v1"
+	accountsTag  = "kestrel/accounts/v1"
+	accountSize  = 16
+)
+
 // HashAddresses is a step of its own because addresses never change, and are two-thirds of a leaf.
 func HashAddresses(addresses []Key) Hash {
-	buf := append(make([]byte, 0, 32+32*LeafAccounts), "kestrel/addresses/v1"...)
+	buf := append(make([]byte, 0, 32+32*LeafAccounts), addressesTag...)
 	for i := range addresses {
 		buf = append(buf, addresses[i][:]...)
 	}
@@ -22,11 +30,34 @@ func HashAddresses(addresses []Key) Hash {
 
 // HashLeaf hashes the accounts of one leaf, given the HashAddresses of their owners.
 func HashLeaf(names Hash, accounts []Account) Hash {
-	buf := append(append(make([]byte, 0, 64+16*LeafAccounts), "kestrel/accounts/v1"...), names[:]...)
+	buf := append(append(make([]byte, 0, 64+16*LeafAccounts), accountsTag...), names[:]...)
 	for _, account := range accounts {
 		buf = AppendAccount(buf, account)
 	}
 	return sha256.Sum256(buf)
+}
+
+// HashFullAddresses is HashAddresses for many full leaves, and several times as fast.
+func HashFullAddresses(names []Hash, leaf func(i int) *[LeafAccounts]Key) {
+	manyhash.Sum(names, []byte(addressesTag), LeafAccounts*len(Key{}), func(i int, buf []byte) {
+		addresses := leaf(i)
+		for j := range addresses {
+			*(*Key)(buf[j*len(Key{}):]) = addresses[j]
+		}
+	})
+}
+
+// HashFullLeaves is HashLeaf for many full leaves, and several times as fast. It asks for them in rising order.
+func HashFullLeaves(hashes []Hash, leaf func(i int) (names *Hash, accounts *[LeafAccounts]Account)) {
+	manyhash.Sum(hashes, []byte(accountsTag), len(Hash{})+LeafAccounts*accountSize, func(i int, buf []byte) {
+		names, accounts := leaf(i)
+		*(*Hash)(buf) = *names
+		rest := (*[LeafAccounts * accountSize]byte)(buf[len(Hash{}):])
+		for j := range accounts {
+			binary.BigEndian.PutUint64(rest[j*accountSize:], accounts[j].Balance)
+			binary.BigEndian.PutUint64(rest[j*accountSize+8:], accounts[j].Nonce)
+		}
+	})
 }
 
 // AppendAccount adds an account to buf in the form that is hashed.

@@ -50,6 +50,18 @@ func (t *table) probe(addresses *column[chain.Key], address *chain.Key, hash uin
 	}
 }
 
+// guess returns the first index that probe would try, or absent if there is none.
+func (t *table) guess(hash uint64) int {
+	for at := t.home(hash); ; at++ {
+		if at == len(t.slots) {
+			at = 0
+		}
+		if index := t.candidate(t.slots[at], hash); index != absent || t.slots[at] == 0 {
+			return index
+		}
+	}
+}
+
 func (t *table) candidate(slot uint32, hash uint64) int {
 	if (slot^uint32(hash))&^t.indexMask != 0 {
 		return absent
@@ -62,7 +74,10 @@ func (t *table) insert(addresses *column[chain.Key], from int) error {
 	var hashes [window]uint64
 	for from < addresses.len {
 		run := addresses.span(from, from+window)
-		t.prefetch(run, hashes[:])
+		for i := range run {
+			hashes[i] = t.hash(&run[i])
+		}
+		t.prefetch(hashes[:len(run)])
 		for i := range run {
 			known, free := t.probe(addresses, &run[i], hashes[i])
 			if known != absent {
@@ -75,15 +90,12 @@ func (t *table) insert(addresses *column[chain.Key], from int) error {
 	return nil
 }
 
-// prefetch hashes the addresses and reads their first slots. The reads don't
-// depend on each other, so the processor overlaps their cache misses.
+// prefetch reads the first slot for each hash. The reads don't depend on
+// each other, so the processor overlaps their cache misses.
 //
 //go:noinline
-func (t *table) prefetch(addresses []chain.Key, hashes []uint64) (unused uint32) {
-	for i := range addresses {
-		hashes[i] = t.hash(&addresses[i])
-	}
-	for _, hash := range hashes[:len(addresses)] {
+func (t *table) prefetch(hashes []uint64) (unused uint32) {
+	for _, hash := range hashes {
 		unused += t.slots[t.home(hash)]
 	}
 	return unused
@@ -136,28 +148,63 @@ func (d *directory) find(address *chain.Key) int {
 // findAll looks up at most a window of addresses. It fills in each index that is
 // still absent with offset plus its own, if its own is below limit.
 func (d *directory) findAll(addresses []chain.Key, indexes []int, offset, limit int) {
-	if limit == 0 {
-		return
-	}
 	d.mu.RLock()
 	defer d.mu.RUnlock()
+	if limit <= 0 || d.addresses.len == 0 {
+		return
+	}
 	var hashes [window]uint64
-	d.table.prefetch(addresses, hashes[:])
-	d.prefetchAddresses(hashes[:len(addresses)])
+	var wanted [window]uint8
+	n := 0
 	for i := range addresses {
-		if indexes[i] != absent {
-			continue
+		if indexes[i] == absent {
+			hashes[n], wanted[n] = d.table.hash(&addresses[i]), uint8(i)
+			n++
 		}
-		if index, _ := d.table.probe(&d.addresses, &addresses[i], hashes[i]); index != absent && index < limit {
+	}
+	d.table.prefetch(hashes[:n])
+	var guesses [window]int
+	for j, hash := range hashes[:n] {
+		guesses[j] = d.table.guess(hash)
+	}
+	d.prefetch(guesses[:n])
+	for j, i := range wanted[:n] {
+		index := guesses[j]
+		if index != absent && !same(d.addresses.at(index), &addresses[i]) {
+			index, _ = d.table.probe(&d.addresses, &addresses[i], hashes[j])
+		}
+		if index != absent && index < limit {
 			indexes[i] = offset + index
 		}
 	}
 }
 
+// confirm makes each index absent unless it is below limit and belongs to its address.
+func (d *directory) confirm(addresses []chain.Key, indexes []int, limit int) {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	for i, index := range indexes {
+		if index >= limit {
+			indexes[i] = absent
+		}
+	}
+	d.prefetch(indexes)
+	for i, index := range indexes {
+		if index != absent && !same(d.addresses.at(index), &addresses[i]) {
+			indexes[i] = absent
+		}
+	}
+}
+
+// same is == without a call.
+func same(a, b *chain.Key) bool {
+	return [16]byte(a[:]) == [16]byte(b[:]) && [16]byte(a[16:]) == [16]byte(b[16:])
+}
+
 //go:noinline
-func (d *directory) prefetchAddresses(hashes []uint64) (unused byte) {
-	for _, hash := range hashes {
-		if index := d.table.candidate(d.table.slots[d.table.home(hash)], hash); index != absent {
+func (d *directory) prefetch(indexes []int) (unused byte) {
+	for _, index := range indexes {
+		if index != absent {
 			unused += d.addresses.at(index)[0]
 		}
 	}

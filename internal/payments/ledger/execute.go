@@ -3,7 +3,6 @@ package ledger
 import (
 	"fmt"
 	"math/bits"
-	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -27,104 +26,129 @@ func Timely(p *chain.Payment, at chain.Time) bool {
 	return !p.ExpiredAt(at) && p.Expires-at.Seconds() <= uint64((chain.MaxExpiry+ExpirySkew)/time.Second)
 }
 
-// A Change is what one batch does to the accounts. It never changes once made.
-type Change struct {
-	indexes  []uint32
-	accounts []chain.Account
-	// before is what accounts replaces, so that the change can be undone.
-	before []chain.Account
-	opened []chain.Key
-}
-
-// Bytes returns about how much memory the change holds.
-func (c *Change) Bytes() int { return 128 + 36*cap(c.indexes) + 32*cap(c.opened) }
-
 // Execute checks that every payment in a batch may enter it and has the result
 // that it claims. It leaves the state as it is.
 func (s *State) Execute(batch *chain.Batch) (*Change, error) {
-	run := s.begin(batch.Len())
+	e := s.Begin(batch.Header.Time, nil)
 	payments := make([]chain.Payment, 0, min(window/2, batch.Len()))
-	for first := 0; first < batch.Len(); first += len(payments) {
+	var err error
+	for first := 0; first < batch.Len() && err == nil; first += len(payments) {
 		payments = payments[:min(cap(payments), batch.Len()-first)]
 		for i := range payments {
-			payments[i] = batch.Payment(first + i)
+			payments[i].Decode(batch.Body[(first+i)*chain.EntrySize:])
 		}
-		run.lookUp(payments)
-		for i := range payments {
-			paid, refusal := run.enter(&payments[i], i, batch.Header.Time)
+		e.Run(s, payments, nil, func(i int, paid bool, refusal string) bool {
 			if refusal != "" {
-				return nil, fmt.Errorf("payment %d may not enter: %s", first+i, refusal)
+				err = fmt.Errorf("payment %d may not enter: %s", first+i, refusal)
+			} else if paid != batch.Paid(first+i) {
+				err = fmt.Errorf("payment %d claims paid=%t, but it is paid=%t", first+i, !paid, paid)
 			}
-			if paid != batch.Paid(first+i) {
-				return nil, fmt.Errorf("payment %d claims paid=%t, but it is paid=%t", first+i, !paid, paid)
-			}
-		}
+			return err == nil
+		})
 	}
-	return run.change, nil
+	if err != nil {
+		e.Abandon()
+		return nil, err
+	}
+	return e.End(), nil
 }
 
-// Select returns the body of a batch dated at: the first limit candidates that
-// may enter it, in order. It leaves the state as it is.
-func (s *State) Select(candidates []chain.Payment, at chain.Time, limit int) (body []byte, change *Change) {
-	limit = max(0, min(limit, len(candidates)))
-	run := s.begin(limit)
-	body = make([]byte, 0, limit*chain.EntrySize)
-	for payments := range slices.Chunk(candidates, window/2) {
-		run.lookUp(payments)
-		for i := range payments {
-			if len(body) == limit*chain.EntrySize {
-				return body, run.change
-			}
-			if paid, refusal := run.enter(&payments[i], i, at); refusal == "" {
-				body = chain.AppendEntry(body, &payments[i], paid)
-			}
-		}
-	}
-	return body, run.change
-}
-
-// An execution runs payments against a state, writing only to its change.
-type execution struct {
-	state    *State
-	change   *Change
-	touched  map[uint32]uint32 // an account's index to its position in the change
-	opened   map[chain.Key]int
-	feeIndex int
+// An Execution runs one batch's payments as they come, and changes no state.
+type Execution struct {
+	rules Rules
+	at    chain.Time
+	own   *overlay
+	// pending is the parent batch's change. It counts while the state is still at pendingOn.
+	pending   *overlay
+	pendingOn chain.BatchRef
+	// size counts the accounts so far, and newcomers has the indexes of those that the state may lack.
+	size      int
+	newcomers map[chain.Key]int
+	opened    []chain.Key
+	feeIndex  int
+	// fees is what the fee account has gained and own does not yet show.
+	fees uint64
 	// found holds the state's indexes for the present window: sender, payee, sender, …
 	found [window]int
 }
 
-func (s *State) begin(payments int) *execution {
-	most := min(2*payments+1, s.Len()+payments)
-	return &execution{
-		state: s, feeIndex: s.find(&s.rules.FeeAccount), touched: make(map[uint32]uint32, most), opened: map[chain.Key]int{},
-		change: &Change{indexes: make([]uint32, 0, most), accounts: make([]chain.Account, 0, most), before: make([]chain.Account, 0, most)},
+// Begin starts a batch dated at. It follows the state, or if pending is not nil, that change to the state.
+func (s *State) Begin(at chain.Time, pending *Change) *Execution {
+	e := &Execution{rules: s.rules, at: at, size: s.Len(), newcomers: map[chain.Key]int{}, feeIndex: s.find(&s.rules.FeeAccount)}
+	if pending != nil {
+		for _, address := range pending.opened {
+			e.newcomers[address] = e.size
+			e.size++
+		}
+		e.pending, e.pendingOn = newOverlay(e.size), s.at
+		for _, d := range pending.deltas {
+			*e.pending.touch(d.index) = d
+		}
 	}
+	e.own = newOverlay(e.size)
+	return e
+}
+
+// Run enters payments in order, and reports each one's result, or why it may not enter, until report
+// returns false. s must be at the batch where the execution began, or have applied the pending change since.
+// places may be nil.
+func (e *Execution) Run(s *State, payments []chain.Payment, places []Places, report func(i int, paid bool, refusal string) bool) {
+	for first := 0; first < len(payments); first += window / 2 {
+		run := payments[first:min(first+window/2, len(payments))]
+		e.lookUp(s, run, places[min(first, len(places)):])
+		for i := range run {
+			if paid, refusal := e.enter(s, &run[i], i); !report(first+i, paid, refusal) {
+				return
+			}
+		}
+	}
+}
+
+// End returns what the payments did, and uses the execution up.
+func (e *Execution) End() *Change {
+	e.creditFees()
+	change := &Change{deltas: e.own.drain(), opened: e.opened}
+	e.own = nil
+	e.Abandon()
+	return change
+}
+
+// Abandon frees the execution's memory for the next one.
+func (e *Execution) Abandon() {
+	for _, o := range [...]*overlay{e.own, e.pending} {
+		if o != nil {
+			o.release()
+		}
+	}
+	e.own, e.pending = nil, nil
 }
 
 // lookUp finds a window's accounts together, because their cache misses are most of the cost.
-func (e *execution) lookUp(payments []chain.Payment) {
+func (e *Execution) lookUp(s *State, payments []chain.Payment, places []Places) {
 	var addresses [window]chain.Key
+	found := e.found[:2*len(payments)]
 	for i := range payments {
 		addresses[2*i], addresses[2*i+1] = payments[i].From, payments[i].To
+		found[2*i], found[2*i+1] = absent, absent
+		if i < len(places) {
+			found[2*i], found[2*i+1] = places[i].indexes()
+		}
 	}
-	e.state.findAll(addresses[:2*len(payments)], e.found[:2*len(payments)])
-}
-
-// findAll finds up to a window of addresses, and starts fetching their accounts.
-func (s *State) findAll(addresses []chain.Key, indexes []int) {
-	for i := range indexes {
-		indexes[i] = absent
+	if len(places) > 0 {
+		s.shared.confirm(addresses[:len(found)], found, s.sharedLen)
 	}
-	s.shared.findAll(addresses, indexes, 0, s.sharedLen)
-	s.own.findAll(addresses, indexes, s.sharedLen, s.Len()-s.sharedLen)
-	s.prefetchAccounts(indexes)
+	s.findRest(addresses[:len(found)], found)
+	e.prefetch(s, found)
 }
 
 //go:noinline
-func (s *State) prefetchAccounts(indexes []int) (unused uint64) {
-	for _, index := range indexes {
-		if index != absent {
+func (e *Execution) prefetch(s *State, found []int) (unused uint64) {
+	for i, index := range found {
+		if index == absent {
+			continue
+		}
+		unused += uint64(e.own.marks[index/chain.LeafAccounts].accounts)
+		if i%2 == 0 {
 			unused += s.accounts.at(index).Nonce
 		}
 	}
@@ -132,63 +156,68 @@ func (s *State) prefetchAccounts(indexes []int) (unused uint64) {
 }
 
 // enter applies the window's i-th payment, or says why it may not enter.
-func (e *execution) enter(p *chain.Payment, i int, at chain.Time) (paid bool, refusal string) {
+func (e *Execution) enter(s *State, p *chain.Payment, i int) (paid bool, refusal string) {
 	from, to := e.resolve(e.found[2*i], &p.From), e.resolve(e.found[2*i+1], &p.To)
-	switch {
-	case from == absent:
+	if from == absent {
 		return false, "its sender has no account"
-	case !Timely(p, at):
+	}
+	if !Timely(p, e.at) {
 		return false, "it has expired, or expires too far ahead"
-	case e.nonce(from) != p.Nonce:
+	}
+	account := e.account(s, from)
+	if account.Nonce != p.Nonce {
 		return false, "its nonce is not the sender's next"
 	}
-	sender := e.touch(from)
-	sender.Nonce++
-	cost, overflow := bits.Add64(p.Amount, e.state.rules.Fee, 0)
-	next := e.state.Len() + len(e.change.opened)
-	if overflow != 0 || sender.Balance < cost || (to == absent && next == MaxAccounts) {
+	sender := e.own.touch(uint32(from))
+	sender.nonce++
+	cost, overflow := bits.Add64(p.Amount, e.rules.Fee, 0)
+	if overflow != 0 || account.Balance < cost || (to == absent && e.size == MaxAccounts) {
 		return false, ""
 	}
-	sender.Balance -= cost
+	sender.balance -= cost
 	if to == absent {
-		to, e.opened[p.To] = next, next
-		e.change.opened = append(e.change.opened, p.To)
+		to = e.open(&p.To)
 	}
 	// Money is only moved and the supply fits 64 bits, so no balance can overflow.
-	e.touch(to).Balance += p.Amount
-	e.touch(e.feeIndex).Balance += e.state.rules.Fee
+	e.own.touch(uint32(to)).balance += p.Amount
+	e.fees += e.rules.Fee
 	return true, ""
 }
 
-func (e *execution) resolve(found int, address *chain.Key) int {
+func (e *Execution) resolve(found int, address *chain.Key) int {
 	if found == absent {
-		if index, ok := e.opened[*address]; ok {
+		if index, ok := e.newcomers[*address]; ok {
 			return index
 		}
 	}
 	return found
 }
 
-func (e *execution) nonce(index int) uint64 {
-	if position, ok := e.touched[uint32(index)]; ok {
-		return e.change.accounts[position].Nonce
+// account returns an account as the payments so far have left it.
+func (e *Execution) account(s *State, index int) (account chain.Account) {
+	if index == e.feeIndex {
+		e.creditFees()
 	}
-	return e.state.accounts.at(index).Nonce
+	if index < s.Len() {
+		account = *s.accounts.at(index)
+	}
+	if e.pending != nil && index < chain.LeafAccounts*len(e.pending.marks) && s.at == e.pendingOn {
+		e.pending.addTo(&account, uint32(index))
+	}
+	e.own.addTo(&account, uint32(index))
+	return account
 }
 
-// touch returns the change's copy of an account. It is good until the next call.
-func (e *execution) touch(index int) *chain.Account {
-	c := e.change
-	position, ok := e.touched[uint32(index)]
-	if !ok {
-		var account chain.Account
-		if index < e.state.Len() {
-			account = *e.state.accounts.at(index)
-		}
-		position = uint32(len(c.indexes))
-		e.touched[uint32(index)] = position
-		c.indexes, c.accounts = append(c.indexes, uint32(index)), append(c.accounts, account)
-		c.before = append(c.before, account)
+func (e *Execution) creditFees() {
+	if e.fees > 0 {
+		e.own.touch(uint32(e.feeIndex)).balance += e.fees
+		e.fees = 0
 	}
-	return &c.accounts[position]
+}
+
+func (e *Execution) open(address *chain.Key) (index int) {
+	index, e.size = e.size, e.size+1
+	e.newcomers[*address], e.opened = index, append(e.opened, *address)
+	e.own.cover(e.size)
+	return index
 }

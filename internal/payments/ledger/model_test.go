@@ -53,6 +53,13 @@ type step struct {
 	after  *ledgertest.Model
 }
 
+func changes(steps []step) (all []*Change) {
+	for _, s := range steps {
+		all = append(all, s.change)
+	}
+	return all
+}
+
 // A walk moves a trunk and its branch about at random, beside a model of each.
 type walk struct {
 	trunk, branch           *State
@@ -66,11 +73,25 @@ func newWalk(t must.Test, m *ledgertest.Model) *walk {
 	return &walk{trunk: trunk, branch: trunk.Branch(), trunkModel: m, branchModel: m}
 }
 
+// selected returns the body and the change of the first limit candidates that may enter.
+func selected(s *State, candidates []chain.Payment, at chain.Time, limit int) (body []byte, change *Change) {
+	e := s.Begin(at, nil)
+	if limit > 0 {
+		e.Run(s, candidates, nil, func(i int, paid bool, refusal string) bool {
+			if refusal == "" {
+				body = chain.AppendEntry(body, &candidates[i], paid)
+			}
+			return len(body) < limit*chain.EntrySize
+		})
+	}
+	return body, e.End()
+}
+
 func grow(t must.Test, rng *rand.Rand, s *State, m *ledgertest.Model, most int) step {
 	candidates := m.Traffic(rng, rng.IntN(most+1), now)
 	limit := rng.IntN(2*most + 1)
 	after, wantBody := m.Next(candidates, now, limit)
-	body, change := s.Select(candidates, now, limit)
+	body, change := selected(s, candidates, now, limit)
 	if !bytes.Equal(body, wantBody) {
 		t.Fatalf("selected %d bytes that differ from the model's %d", len(body), len(wantBody))
 	}
@@ -91,7 +112,7 @@ func grow(t must.Test, rng *rand.Rand, s *State, m *ledgertest.Model, most int) 
 }
 
 func (w *walk) move(t must.Test, rng *rand.Rand, most int) {
-	switch choice := rng.IntN(10); {
+	switch choice := rng.IntN(12); {
 	case choice < 4:
 		next := grow(t, rng, w.branch, w.branchModel, most)
 		w.branchModel, w.ahead = next.after, append(w.ahead, next)
@@ -105,6 +126,14 @@ func (w *walk) move(t must.Test, rng *rand.Rand, most int) {
 		w.branchModel, w.ahead, w.parted = w.trunkModel, nil, false
 	case choice == 9:
 		w.checkRoots(t)
+	case choice == 10 && len(w.ahead) > 1:
+		keep := 1 + rng.IntN(len(w.ahead)-1)
+		w.branch.Undo(chain.BatchRef{}, changes(w.ahead[keep:]))
+		w.branchModel, w.ahead = w.ahead[keep-1].after, w.ahead[:keep]
+	case choice == 11 && len(w.ahead) > 0 && !w.parted:
+		past := 1 + rng.IntN(len(w.ahead))
+		w.trunk.LeapTo(chain.BatchRef{}, w.branch, func(chain.BatchRef) ([]*Change, bool) { return changes(w.ahead[past:]), true })
+		w.trunkModel, w.ahead = w.ahead[past-1].after, w.ahead[past:]
 	}
 	sameAccounts(t, w.trunk, w.trunkModel)
 	sameAccounts(t, w.branch, w.branchModel)
@@ -156,7 +185,7 @@ func TestResetWhereOnlyTheOwnersDiffer(t *testing.T) {
 		for i := range payments {
 			payments[i] = chain.Payment{From: ledgertest.Address(0), To: ledgertest.Address(firstPayee + i), Nonce: uint64(i)}
 		}
-		_, change := s.Select(payments, 0, len(payments))
+		_, change := selected(s, payments, 0, len(payments))
 		s.Apply(chain.BatchRef{}, change, s.Preview(change))
 	}
 	if branch.Root() == trunk.Root() {

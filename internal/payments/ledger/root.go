@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"harbor.example/kestrel/chain"
@@ -13,7 +14,7 @@ func leafCount(accounts int) int { return (accounts + chain.LeafAccounts - 1) / 
 // has changed since the last call.
 func (s *State) Root() chain.Hash {
 	if !s.tree.clean() {
-		s.tree.refresh(func(leaves []uint32) []chain.Hash { return s.hashLeaves(leaves, &Change{}, nil) })
+		s.tree.refresh(func(leaves []uint32) []chain.Hash { return s.hashLeaves(leaves, &Change{}) })
 	}
 	return chain.LedgerRoot(s.tree.top(), uint64(s.Len()))
 }
@@ -26,69 +27,98 @@ type Preview struct {
 
 // Preview works out the root after a change, and leaves the accounts as they are.
 func (s *State) Preview(change *Change) *Preview {
-	if root := s.Root(); len(change.indexes) == 0 {
+	if root := s.Root(); len(change.deltas) == 0 {
 		return &Preview{Root: root}
 	}
-	order := make([]uint64, len(change.indexes))
-	for position, index := range change.indexes {
-		order[position] = uint64(index)<<32 | uint64(position)
+	size := s.Len() + len(change.opened)
+	leaves := make([]uint32, 0, min(len(change.deltas), leafCount(size)))
+	for _, d := range change.deltas {
+		if leaf := d.index / chain.LeafAccounts; len(leaves) == 0 || leaf != leaves[len(leaves)-1] {
+			leaves = append(leaves, leaf)
+		}
 	}
-	slices.Sort(order)
-	leaves := make([]uint32, len(order))
-	for i, entry := range order {
-		leaves[i] = uint32(entry>>32) / chain.LeafAccounts
-	}
-	leaves = slices.Compact(leaves)
-	p := s.tree.plan(leaves, s.hashLeaves(leaves, change, order))
-	return &Preview{Root: chain.LedgerRoot(p.top(), uint64(s.Len()+len(change.opened))), patch: p}
+	p := s.tree.plan(leaves, s.hashLeaves(leaves, change))
+	return &Preview{Root: chain.LedgerRoot(p.top(), uint64(size)), patch: p}
 }
 
-// hashLeaves hashes leaves as they would be after change. Each entry of order
-// is an account's index above its position in the change, and they are sorted.
-func (s *State) hashLeaves(leaves []uint32, change *Change, order []uint64) []chain.Hash {
+// hashLeaves hashes leaves as they would be after change. They are rising, and include all that it touches.
+func (s *State) hashLeaves(leaves []uint32, change *Change) []chain.Hash {
+	const together = 256
 	hashes := make([]chain.Hash, len(leaves))
 	cores.Split(len(leaves), func(from, to int) {
-		next, _ := slices.BinarySearch(order, uint64(leaves[from])*chain.LeafAccounts<<32)
-		var accounts [chain.LeafAccounts]chain.Account
-		for i := from; i < to; i++ {
-			if (i-from)%32 == 0 {
-				s.prefetchLeaves(leaves[i:min(i+32, to)])
-			}
-			leaf := int(leaves[i])
-			first := leaf * chain.LeafAccounts
-			end := min(first+chain.LeafAccounts, s.Len()+len(change.opened))
-			copy(accounts[:], s.leaf(leaf))
-			for ; next < len(order) && int(order[next]>>32) < end; next++ {
-				accounts[int(order[next]>>32)-first] = change.accounts[uint32(order[next])]
-			}
-			hashes[i] = chain.HashLeaf(s.namesOf(leaf, change.opened), accounts[:end-first])
+		first, _ := slices.BinarySearchFunc(change.deltas, leaves[from]*chain.LeafAccounts, func(d delta, index uint32) int {
+			return cmp.Compare(d.index, index)
+		})
+		walk := leafWalk{state: s, deltas: change.deltas[first:]}
+		// Leaves that are already full all have one length, so they share the lanes.
+		full, _ := slices.BinarySearch(leaves[:to], uint32(s.names.len))
+		for ; from < full; from = min(from+together, full) {
+			run := leaves[from:min(from+together, full)]
+			s.prefetchLeaves(run)
+			s.nameLeaves(run)
+			chain.HashFullLeaves(hashes[from:from+len(run)], func(i int) (*chain.Hash, *[chain.LeafAccounts]chain.Account) {
+				return s.names.at(int(run[i])), walk.next(run[i])
+			})
+		}
+		for ; from < to; from++ {
+			addresses := s.addressesAfter(int(leaves[from]), change.opened)
+			hashes[from] = chain.HashLeaf(chain.HashAddresses(addresses), walk.next(leaves[from])[:len(addresses)])
 		}
 	})
 	return hashes
 }
 
+// A leafWalk visits rising leaves, and adds their deltas to a copy of each.
+type leafWalk struct {
+	state    *State
+	deltas   []delta
+	accounts [chain.LeafAccounts]chain.Account
+}
+
+func (w *leafWalk) next(leaf uint32) *[chain.LeafAccounts]chain.Account {
+	clear(w.accounts[copy(w.accounts[:], w.state.leaf(int(leaf))):])
+	n := 0
+	for ; n < len(w.deltas) && w.deltas[n].index/chain.LeafAccounts == leaf; n++ {
+		w.deltas[n].addTo(&w.accounts[w.deltas[n].index%chain.LeafAccounts])
+	}
+	w.deltas = w.deltas[n:]
+	return &w.accounts
+}
+
 //go:noinline
 func (s *State) prefetchLeaves(leaves []uint32) (unused uint64) {
 	for _, leaf := range leaves {
-		if int(leaf) < s.names.len {
-			accounts := s.leaf(int(leaf))
-			unused += accounts[0].Nonce + accounts[4].Nonce + accounts[8].Nonce + accounts[12].Nonce + uint64(s.names.at(int(leaf))[0])
-		}
+		accounts := s.leaf(int(leaf))
+		unused += accounts[0].Nonce + accounts[4].Nonce + accounts[8].Nonce + accounts[12].Nonce + uint64(s.names.at(int(leaf))[0])
 	}
 	return unused
 }
 
-// namesOf hashes a leaf's addresses as they would be with more accounts opened.
-func (s *State) namesOf(leaf int, opened []chain.Key) chain.Hash {
-	full := leaf < s.names.len
-	if full && !s.names.at(leaf).IsZero() {
-		return *s.names.at(leaf)
+// nameLeaves hashes the addresses of those full leaves for which that was never done.
+func (s *State) nameLeaves(leaves []uint32) {
+	var unnamed []int
+	for _, leaf := range leaves {
+		if same((*chain.Key)(s.names.at(int(leaf))), &chain.Key{}) {
+			unnamed = append(unnamed, int(leaf))
+		}
 	}
+	if len(unnamed) == 0 {
+		return
+	}
+	names := make([]chain.Hash, len(unnamed))
+	var addresses [chain.LeafAccounts]chain.Key
+	chain.HashFullAddresses(names, func(i int) *[chain.LeafAccounts]chain.Key {
+		s.addresses(addresses[:0], unnamed[i]*chain.LeafAccounts, (unnamed[i]+1)*chain.LeafAccounts)
+		return &addresses
+	})
+	for i, leaf := range unnamed {
+		*s.names.at(leaf) = names[i]
+	}
+}
+
+// addressesAfter returns the addresses of a leaf that is not full, as they would be with more accounts opened.
+func (s *State) addressesAfter(leaf int, opened []chain.Key) []chain.Key {
 	first, end := leaf*chain.LeafAccounts, (leaf+1)*chain.LeafAccounts
 	addresses := s.addresses(make([]chain.Key, 0, chain.LeafAccounts), first, end)
-	if full {
-		*s.names.at(leaf) = chain.HashAddresses(addresses)
-		return *s.names.at(leaf)
-	}
-	return chain.HashAddresses(append(addresses, opened[max(first-s.Len(), 0):min(end-s.Len(), len(opened))]...))
+	return append(addresses, opened[max(first-s.Len(), 0):min(end-s.Len(), len(opened))]...)
 }

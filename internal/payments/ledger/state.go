@@ -91,12 +91,21 @@ func (s *State) readAccounts(addresses []chain.Key, into []chain.Account) {
 		return
 	}
 	var indexes [window]int
-	s.findAll(addresses, indexes[:len(addresses)])
+	for i := range addresses {
+		indexes[i] = absent
+	}
+	s.findRest(addresses, indexes[:len(addresses)])
 	for i, index := range indexes[:len(addresses)] {
 		if into[i].Nonce = NoAccount; index != absent {
 			into[i] = *s.accounts.at(index)
 		}
 	}
+}
+
+// findRest fills in the indexes that are still absent, for up to a window of addresses.
+func (s *State) findRest(addresses []chain.Key, indexes []int) {
+	s.shared.findAll(addresses, indexes, 0, s.sharedLen)
+	s.own.findAll(addresses, indexes, s.sharedLen, s.Len()-s.sharedLen)
 }
 
 func (s *State) find(address *chain.Key) int {
@@ -113,29 +122,6 @@ func (s *State) find(address *chain.Key) int {
 func (s *State) addresses(into []chain.Key, from, end int) []chain.Key {
 	into = s.shared.read(into, from, min(end, s.sharedLen))
 	return s.own.read(into, max(from-s.sharedLen, 0), end-s.sharedLen)
-}
-
-// Apply makes a change that was worked out on the same accounts. If the change
-// was also previewed, passing that saves hashing it again; preview may be nil.
-func (s *State) Apply(batch chain.BatchRef, change *Change, preview *Preview) {
-	s.own.add(change.opened)
-	s.mu.Lock()
-	s.accounts.resize(s.Len() + len(change.opened))
-	for i, index := range change.indexes {
-		*s.accounts.at(int(index)) = change.accounts[i]
-	}
-	s.at = batch
-	s.mu.Unlock()
-
-	s.names.resize(s.Len() / chain.LeafAccounts)
-	if preview != nil && s.tree.clean() {
-		s.tree.apply(preview.patch)
-	} else {
-		for _, index := range change.indexes {
-			s.tree.markDirty(int(index) / chain.LeafAccounts)
-		}
-	}
-	s.shareAddresses()
 }
 
 // shareAddresses drops a branch's copy of addresses that its trunk has since
@@ -180,12 +166,7 @@ func (s *State) ResetTo(trunk *State) {
 	s.accounts.resize(trunk.Len())
 	s.tree.truncate(leafCount(trunk.Len()))
 	s.at, s.own, s.sharedLen = trunk.at, &directory{}, trunk.Len()
-	for leaf := range leafCount(trunk.Len()) {
-		if ours, theirs := s.leaf(leaf), trunk.leaf(leaf); leaf >= sameNames || !slices.Equal(ours, theirs) {
-			copy(ours, theirs)
-			s.tree.markDirty(leaf)
-		}
-	}
+	s.copyLeaves(trunk, sameNames)
 }
 
 func (s *State) setStandIn(standIn *State) {

@@ -83,21 +83,21 @@ func (t *tree) plan(leaves []uint32, hashes []chain.Hash) patch {
 
 func (t *tree) hashParents(level int, children patchLevel, parents []uint32, into []chain.Hash) {
 	next, _ := slices.BinarySearch(children.indexes, 2*parents[0])
-	for i, parent := range parents {
-		if i%window == 0 {
+	child := func(index uint32, into *chain.Hash) {
+		if next < len(children.indexes) && children.indexes[next] == index {
+			*into = children.hashes[next]
+			next++
+		} else {
+			*into = t.node(level, int(index))
+		}
+	}
+	chain.MerkleParents(into, func(i int, left, right *chain.Hash) {
+		if i%window == 0 && len(children.indexes) < children.width {
 			t.prefetchChildren(level, parents[i:min(i+window, len(parents))])
 		}
-		var pair [2]chain.Hash
-		for side := range uint32(2) {
-			if child := 2*parent + side; next < len(children.indexes) && children.indexes[next] == child {
-				pair[side] = children.hashes[next]
-				next++
-			} else {
-				pair[side] = t.node(level, int(child))
-			}
-		}
-		into[i] = chain.MerkleParent(pair[0], pair[1])
-	}
+		child(2*parents[i], left)
+		child(2*parents[i]+1, right)
+	})
 }
 
 //go:noinline

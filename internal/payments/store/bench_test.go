@@ -37,7 +37,7 @@ func newBench(b *testing.B) *bench {
 	root, err := ledger.Root(testWallets(*wallets, 1e9), ledgertest.FeeAccount)
 	must.Pass(b, err)
 	n := &bench{b: b, path: b.TempDir(), rng: rand.New(rand.NewPCG(1, 1)), nonces: make([]uint32, *wallets),
-		genesis: &chain.Genesis{Fee: 1, FeeAccount: ledgertest.FeeAccount, MaxBatch: 50_000, LedgerRoot: root}}
+		genesis: &chain.Genesis{Fee: 1, FeeAccount: ledgertest.FeeAccount, MaxBatch: 1 << 20, LedgerRoot: root}}
 	file, err := os.Create(filepath.Join(n.path, "accounts"))
 	must.Pass(b, err)
 	must.Pass(b, ledger.WriteOpening(file, testWallets(*wallets, 1e9)), file.Sync(), file.Close())
@@ -110,7 +110,7 @@ func (t timings) report(b *testing.B) {
 
 // BenchmarkBlock times one batch at its proposer and at a voter, with the fsync.
 func BenchmarkBlock(b *testing.B) {
-	for _, size := range []int{3000, 30_000} {
+	for _, size := range []int{3000, 30_000, 200_000} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			proposer, voter, t := newBench(b), newBench(b), timings{}
 			for b.Loop() {

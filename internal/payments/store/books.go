@@ -2,7 +2,7 @@
 // state, the final state, and snapshots of the final state.
 //
 // Three callers run at once. The Ledger lane calls Add, Build, MoveTo and
-// Restore. The Final lane calls Finalize, Snapshot and Prune. Anyone may read.
+// Restore, and works on drafts. The Final lane calls Finalize, Snapshot and Prune. Anyone may read.
 package store
 
 import (

@@ -34,8 +34,8 @@ func (b *Books) Finalize(block chain.Header) error {
 		return fmt.Errorf("no stored batches lead from final batch %d to batch %d of anchored block %d",
 			final.At().Seq, block.Tip.Seq, block.Height)
 	}
-	payments := b.paymentsIn(path)
-	leapt := len(path) > finalizeRun && payments*accountsPerPayment > final.Len() && b.leap(final, block)
+	payments := b.paymentsToExecute(path)
+	leapt := payments*accountsPerPayment > final.Len() && b.leap(final, block)
 	if !leapt && len(path) > finalizeRun && payments > final.Len() {
 		// On the way the state is at no block, for far longer than a copy takes. So readers get a copy.
 		b.finalMu.Lock()
@@ -59,24 +59,25 @@ func (b *Books) Finalize(block chain.Header) error {
 func (b *Books) leap(final *ledger.State, block chain.Header) bool {
 	b.finalMu.Lock()
 	defer b.finalMu.Unlock()
-	leap := b.head.Load().Leap(final, func(head chain.BatchRef) (changes []*ledger.Change, ok bool) {
+	leapt := final.LeapTo(block.Tip, b.head.Load(), func(head chain.BatchRef) (changes []*ledger.Change, ok bool) {
 		path, ok := b.batches.path(block.Tip, head)
 		for _, ref := range path {
 			changes = append(changes, b.changes.get(ref))
 		}
 		return changes, ok && !slices.Contains(changes, nil)
 	})
-	if leap != nil {
-		final.Apply(block.Tip, leap, nil)
+	if leapt {
 		b.finalBlock = block
 	}
-	return leap != nil
+	return leapt
 }
 
-func (b *Books) paymentsIn(path []chain.BatchRef) (count int) {
+// paymentsToExecute counts the payments in the batches whose changes are no longer at hand.
+func (b *Books) paymentsToExecute(path []chain.BatchRef) (count int) {
 	for _, ref := range path {
-		header, _ := b.BatchHeader(ref.ID)
-		count += int(header.Count)
+		if header, _ := b.BatchHeader(ref.ID); b.changes.get(ref) == nil {
+			count += int(header.Count)
+		}
 	}
 	return count
 }

@@ -14,8 +14,6 @@ const (
 	maxChildren = 4
 	// maxLag is how far behind the final state the head may be before copying beats catching up.
 	maxLag = 16
-	// minParallelBytes is the smallest body that repays waking another core.
-	minParallelBytes = 64 << 10
 )
 
 // A child is a batch that was just executed on the head, with the results.
@@ -59,45 +57,41 @@ func (b *Books) Add(batch *chain.Batch) error {
 	if preview.Root != header.LedgerRoot {
 		return invalid("its payments don't lead to its ledger root")
 	}
-	return b.save(batch, change, preview)
+	return b.save(batch, child{header.Ref(), change, preview})
 }
 
 // Build makes and saves a child of parent from the first limit candidates that
 // may enter it. It leaves the head at the parent.
 func (b *Books) Build(parent chain.BatchRef, at chain.Time, candidates []chain.Payment, limit int) (*chain.Batch, error) {
-	header, _ := b.BatchHeader(parent.ID) // MoveTo reports a missing one
 	if err := b.MoveTo(parent); err != nil {
 		return nil, err
 	}
-	at = max(at, header.Time)
-	head := b.head.Load()
-	body, change := head.Select(candidates, at, min(limit, b.maxBatch))
-	// Hashing the payments takes one core, so it fills the gaps in hashing the ledger.
-	sealed := make(chan *chain.Batch, 1)
-	seal := func() { sealed <- chain.NewBatch(b.chainID, parent, at, body, chain.Hash{}) }
-	if len(body) >= minParallelBytes {
-		go seal()
-	} else {
-		seal()
+	draft, err := b.Begin(parent, at)
+	if err != nil {
+		return nil, settled(parent)
 	}
-	preview := head.Preview(change)
-	batch := <-sealed
-	batch.Header.LedgerRoot = preview.Root
-	if err := b.save(batch, change, preview); err != nil {
+	draft.limit = min(draft.limit, limit, len(candidates))
+	if _, err := draft.Append(candidates, nil, nil); err != nil {
 		return nil, err
 	}
-	return batch, nil
+	return draft.Finish(at)
 }
 
-func (b *Books) save(batch *chain.Batch, change *ledger.Change, preview *ledger.Preview) error {
+func (b *Books) save(batch *chain.Batch, c child) error {
 	if err := b.batches.append(batch); err != nil {
 		return err
 	}
-	ref := batch.Header.Ref()
-	b.changes.put(ref, change)
-	b.children = append(b.children, child{ref, change, preview})
+	b.changes.put(c.ref, c.change)
+	b.children = append(b.children, c)
 	b.children = slices.Delete(b.children, 0, max(0, len(b.children)-maxChildren))
 	return nil
+}
+
+func (b *Books) child(ref chain.BatchRef) (child, bool) {
+	if i := slices.IndexFunc(b.children, func(c child) bool { return c.ref == ref }); i >= 0 {
+		return b.children[i], true
+	}
+	return child{}, false
 }
 
 // MoveTo makes the head the state after a stored batch. It costs nothing if the
@@ -111,14 +105,12 @@ func (b *Books) MoveTo(tip chain.BatchRef) error {
 	if head.At() == tip {
 		return nil
 	}
-	children := b.children
-	b.children = nil
-	for _, c := range children {
-		if c.ref == tip {
-			head.Apply(tip, c.change, c.preview)
-			return nil
-		}
+	c, isChild := b.child(tip)
+	if b.children = nil; isChild {
+		head.Apply(tip, c.change, c.preview)
+		return nil
 	}
+	b.undo(head, tip)
 	// The Final lane may prune batches from under a head that is behind it. Then
 	// the final state is past them, and the next pass starts from there.
 	for {
@@ -152,6 +144,26 @@ func (b *Books) checkOpen(tip chain.BatchRef) error {
 			return fmt.Errorf("batch %d (%s): %w", tip.Seq, tip.ID, ErrNotFound)
 		}
 		return settled(tip)
+	}
+}
+
+// undo takes the head back to the last batch that it shares with tip, if the changes since are still at hand.
+func (b *Books) undo(head *ledger.State, tip chain.BatchRef) {
+	var since []*ledger.Change
+	at := head.At()
+	for at != tip {
+		later := &tip
+		if at.Seq >= tip.Seq {
+			later, since = &at, append(since, b.changes.get(at))
+		}
+		header, known := b.BatchHeader(later.ID)
+		if !known || (len(since) > 0 && since[len(since)-1] == nil) {
+			return
+		}
+		*later = header.ParentRef()
+	}
+	if len(since) > 0 {
+		head.Undo(at, since)
 	}
 }
 

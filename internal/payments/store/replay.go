@@ -22,6 +22,9 @@ func (b *Books) replay(state *ledger.State, path []chain.BatchRef) error {
 			if change, err = state.Execute(batch); err != nil {
 				return fmt.Errorf("stored batch %d no longer executes: %w", ref.Seq, err)
 			}
+			if state == b.head.Load() {
+				b.changes.put(ref, change)
+			}
 		}
 		state.Apply(ref, change, nil)
 	}
@@ -40,11 +43,16 @@ func (b *Books) checkRoot(state *ledger.State) error {
 	return nil
 }
 
-// maxCachedBytes holds two minutes of changes at 3,000 payments a second, and 12 s at 30,000.
-const maxCachedBytes = 26 << 20
+const (
+	// usualCachedBytes holds four minutes of changes at 3,000 payments a second.
+	usualCachedBytes = 26 << 20
+	// At higher rates the cache grows to hold leastCached batches, up to maxCachedBytes: 40 s at 200,000 a second.
+	leastCached    = 64
+	maxCachedBytes = 256 << 20
+)
 
 // A changeCache keeps what the newest batches did to the accounts, so that the
-// final state can follow the head without reading or executing them again.
+// final state can follow the head without reading or executing them again, and the head can step back.
 type changeCache struct {
 	mu      sync.Mutex
 	byBatch map[chain.BatchRef]*ledger.Change
@@ -65,7 +73,7 @@ func (c *changeCache) put(batch chain.BatchRef, change *ledger.Change) {
 		return
 	}
 	c.byBatch[batch], c.order, c.bytes = change, append(c.order, batch), c.bytes+change.Bytes()
-	for ; c.bytes > maxCachedBytes; c.order = c.order[1:] {
+	for ; c.bytes > maxCachedBytes || (c.bytes > usualCachedBytes && len(c.order) > leastCached); c.order = c.order[1:] {
 		c.forget(c.order[0])
 	}
 }

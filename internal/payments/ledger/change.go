@@ -1,0 +1,130 @@
+package ledger
+
+import (
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
+
+// A delta is what one batch adds to an account. The balance wraps, so that it can fall too.
+// Unlike a new value, it serves to undo the batch, and a payee's account need not be read to make it.
+type delta struct {
+	balance uint64
+	index   uint32
+	nonce   uint32
+}
+
+func (d *delta) addTo(account *chain.Account) {
+	account.Balance += d.balance
+	account.Nonce += uint64(d.nonce)
+}
+
+// A Change is what one batch does to the accounts. It never changes once made.
+type Change struct {
+	deltas []delta // by rising index
+	opened []chain.Key
+}
+
+// Bytes returns about how much memory the change holds.
+func (c *Change) Bytes() int { return 128 + 16*cap(c.deltas) + 32*cap(c.opened) }
+
+// Apply makes a change that was worked out on the same accounts. If the change
+// was also previewed, passing that saves hashing it again; preview may be nil.
+func (s *State) Apply(batch chain.BatchRef, change *Change, preview *Preview) {
+	s.own.add(change.opened)
+	s.mu.Lock()
+	s.accounts.resize(s.Len() + len(change.opened))
+	for i := range change.deltas {
+		d := &change.deltas[i]
+		d.addTo(s.accounts.at(int(d.index)))
+	}
+	s.at = batch
+	s.mu.Unlock()
+
+	s.names.resize(s.Len() / chain.LeafAccounts)
+	if preview != nil && s.tree.clean() {
+		s.tree.apply(preview.patch)
+	} else {
+		for _, d := range change.deltas {
+			s.tree.markDirty(int(d.index) / chain.LeafAccounts)
+		}
+	}
+	s.shareAddresses()
+}
+
+// Undo takes a branch back to an earlier batch, given the changes since.
+func (s *State) Undo(batch chain.BatchRef, since []*Change) {
+	count, own := s.lenBefore(since), s.own
+	if count < s.Len() {
+		own = &directory{}
+		own.add(s.own.read(nil, 0, count-s.sharedLen))
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if count < s.Len() {
+		s.accounts.resize(count)
+		s.names.resize(count / chain.LeafAccounts)
+		s.tree.truncate(leafCount(count))
+	}
+	s.at, s.own, s.sharedLen = batch, own, min(s.sharedLen, count)
+	s.subtract(since)
+}
+
+func (s *State) lenBefore(changes []*Change) int {
+	count := s.Len()
+	for _, change := range changes {
+		count -= len(change.opened)
+	}
+	return count
+}
+
+// subtract takes changes off the accounts that the state has.
+func (s *State) subtract(changes []*Change) {
+	for _, change := range changes {
+		for _, d := range change.deltas {
+			if index := int(d.index); index < s.Len() {
+				account := s.accounts.at(index)
+				account.Balance -= d.balance
+				account.Nonce -= uint64(d.nonce)
+				s.tree.markDirty(index / chain.LeafAccounts)
+			}
+		}
+	}
+}
+
+// LeapTo takes a trunk to a batch which its branch has already passed. It copies accounts, so it
+// costs the same however many batches lie between. since must return the changes from that
+// batch up to the branch's own, or false, and then LeapTo does nothing and returns false.
+//
+// The trunk's owner calls it. The branch's owner waits at its next Apply.
+func (s *State) LeapTo(batch chain.BatchRef, branch *State, since func(branchAt chain.BatchRef) ([]*Change, bool)) bool {
+	branch.mu.RLock()
+	defer branch.mu.RUnlock()
+	if branch.standIn != nil {
+		return false
+	}
+	undo, ok := since(branch.at)
+	if !ok {
+		return false
+	}
+	had, count := s.Len(), branch.lenBefore(undo)
+	s.own.add(branch.addresses(nil, had, count))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.at = batch
+	s.accounts.resize(count)
+	s.names.resize(count / chain.LeafAccounts)
+	s.copyLeaves(branch, had/chain.LeafAccounts)
+	s.subtract(undo)
+	return true
+}
+
+// copyLeaves copies another state's accounts. The leaves below sameNames have the same addresses as before.
+func (s *State) copyLeaves(from *State, sameNames int) {
+	for leaf := range leafCount(s.Len()) {
+		if ours, theirs := s.leaf(leaf), from.leaf(leaf); leaf >= sameNames || !slices.Equal(ours, theirs) {
+			copy(ours, theirs)
+			s.tree.markDirty(leaf)
+		}
+	}
+}

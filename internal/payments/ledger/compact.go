@@ -1,0 +1,238 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
+
+// The compact form of a run of payments is their number and then, for each:
+//
+//	2 × sender's place + paid | payee's place | amount | nonce | expiry less the one before | reference | signature (64)
+//
+// Numbers are varints. A place is an account's index plus one, or else 0 and then the address (32). Only an anchored
+// account goes by its index, since no reset can give that index to another, and every node that has it agrees.
+const (
+	leastCompactBytes = 6 + len(chain.Signature{})
+	usualCompactBytes = 88
+	// MaxCompactBytes is the most that a payment takes in the compact form. One that can enter a batch takes less than an entry.
+	MaxCompactBytes = 2*(1+len(chain.Key{})) + 4*binary.MaxVarintLen64 + len(chain.Signature{})
+)
+
+var (
+	// ErrUnknownAccount means that packed payments use an index that is not anchored here. Their sender may just be ahead.
+	ErrUnknownAccount = errors.New("a payment names an account that this node has not seen anchored")
+	errMalformed      = errors.New("packed payments are malformed")
+)
+
+// Places say where a payment's two accounts were found, to save looking for them again. They
+// are checked before use. The zero value knows neither.
+type Places struct{ from, to uint32 }
+
+func (p Places) indexes() (from, to int) { return int(p.from) - 1, int(p.to) - 1 }
+
+// A Packer turns payments into their compact form and back. It is safe for anyone to use.
+type Packer struct{ anchored *directory }
+
+// Packer returns a packer for the accounts of a trunk that only ever applies anchored batches.
+func (s *State) Packer() Packer { return Packer{s.own} }
+
+// Accounts returns the number of accounts whose indexes the packer can read.
+func (p Packer) Accounts() int { return p.anchored.len() }
+
+// Pack appends the compact form of payments, for a reader that has at least known Accounts.
+func (p Packer) Pack(buf []byte, payments []chain.Payment, known int) (packed []byte, places []Places) {
+	w, places := p.newWriter(buf, len(payments), known), make([]Places, len(payments))
+	for first := 0; first < len(payments); first += window / 2 {
+		w.write(payments[first:min(first+window/2, len(payments))], places[first:], func(int) bool { return false })
+	}
+	return w.buf, places
+}
+
+// PackBody is Pack for a batch's payments and their results.
+func (p Packer) PackBody(buf []byte, batch *chain.Batch, known int) []byte {
+	w := p.newWriter(buf, batch.Len(), known)
+	var payments [window / 2]chain.Payment
+	var places [window / 2]Places
+	for first := 0; first < batch.Len(); first += len(payments) {
+		run := payments[:min(len(payments), batch.Len()-first)]
+		for i := range run {
+			run[i].Decode(batch.Body[(first+i)*chain.EntrySize:])
+		}
+		w.write(run, places[:], func(i int) bool { return batch.Paid(first + i) })
+	}
+	return w.buf
+}
+
+// Unpack reads at most limit payments that Pack wrote.
+func (p Packer) Unpack(packed []byte, limit int) ([]chain.Payment, []Places, error) {
+	r, count, err := p.newReader(packed, limit)
+	if err != nil {
+		return nil, nil, err
+	}
+	payments, places := make([]chain.Payment, count), make([]Places, count)
+	for first := 0; first < count && r.err == nil; first += window / 2 {
+		r.read(payments[first:min(first+window/2, count)], places[first:])
+	}
+	if err := r.end(); err != nil {
+		return nil, nil, err
+	}
+	return payments, places, nil
+}
+
+// UnpackBody reads a body of at most limit payments that PackBody wrote.
+func (p Packer) UnpackBody(packed []byte, limit int) ([]byte, error) {
+	r, count, err := p.newReader(packed, limit)
+	if err != nil {
+		return nil, err
+	}
+	body := make([]byte, 0, count*chain.EntrySize)
+	var payments [window / 2]chain.Payment
+	var places [window / 2]Places
+	for first := 0; first < count && r.err == nil; first += len(payments) {
+		run := payments[:min(len(payments), count-first)]
+		r.read(run, places[:])
+		for i := range run {
+			body = chain.AppendEntry(body, &run[i], r.paid[i])
+		}
+	}
+	if err := r.end(); err != nil {
+		return nil, err
+	}
+	return body, nil
+}
+
+type compactWriter struct {
+	Packer
+	buf     []byte
+	known   int
+	expires uint64
+}
+
+func (p Packer) newWriter(buf []byte, count, known int) compactWriter {
+	return compactWriter{Packer: p, known: known, buf: binary.AppendUvarint(slices.Grow(buf, count*usualCompactBytes), uint64(count))}
+}
+
+// write takes up to half a window of payments.
+func (w *compactWriter) write(payments []chain.Payment, places []Places, paid func(i int) bool) {
+	var addresses [window]chain.Key
+	var found [window]int
+	for i := range payments {
+		addresses[2*i], addresses[2*i+1] = payments[i].From, payments[i].To
+		found[2*i], found[2*i+1] = absent, absent
+	}
+	w.anchored.findAll(addresses[:2*len(payments)], found[:], 0, w.known)
+	buf := w.buf
+	for i := range payments {
+		p, at := &payments[i], Places{uint32(found[2*i] + 1), uint32(found[2*i+1] + 1)}
+		code := 2 * uint64(at.from)
+		if paid(i) {
+			code++
+		}
+		if buf = binary.AppendUvarint(buf, code); at.from == 0 {
+			buf = append(buf, p.From[:]...)
+		}
+		if buf = binary.AppendUvarint(buf, uint64(at.to)); at.to == 0 {
+			buf = append(buf, p.To[:]...)
+		}
+		buf = binary.AppendUvarint(binary.AppendUvarint(buf, p.Amount), p.Nonce)
+		buf = binary.AppendUvarint(binary.AppendVarint(buf, int64(p.Expires-w.expires)), p.Reference)
+		buf, places[i], w.expires = append(buf, p.Signature[:]...), at, p.Expires
+	}
+	w.buf = buf
+}
+
+// A compactReader yields zeros after its first error.
+type compactReader struct {
+	Packer
+	rest    []byte
+	err     error
+	expires uint64
+	paid    [window / 2]bool
+}
+
+func (p Packer) newReader(packed []byte, limit int) (r *compactReader, count int, err error) {
+	r = &compactReader{Packer: p, rest: packed}
+	claimed := r.number()
+	switch {
+	case r.err != nil || claimed > uint64(len(r.rest)/leastCompactBytes):
+		return nil, 0, errMalformed
+	case int(claimed) > limit:
+		return nil, 0, fmt.Errorf("%d packed payments are over the limit of %d", claimed, limit)
+	}
+	return r, int(claimed), nil
+}
+
+func (r *compactReader) fail() { r.rest, r.err = nil, errMalformed }
+
+func (r *compactReader) number() uint64 {
+	n, size := binary.Uvarint(r.rest)
+	if size <= 0 {
+		r.fail()
+		return 0
+	}
+	r.rest = r.rest[size:]
+	return n
+}
+
+func (r *compactReader) bytes(into []byte) {
+	if len(r.rest) < len(into) {
+		r.fail()
+	}
+	r.rest = r.rest[copy(into, r.rest):]
+}
+
+func (r *compactReader) place(place uint64, address *chain.Key) uint32 {
+	if place == 0 {
+		r.bytes(address[:])
+	} else if place > MaxAccounts {
+		r.fail()
+	}
+	return uint32(place)
+}
+
+// read fills in up to half a window of payments.
+func (r *compactReader) read(payments []chain.Payment, places []Places) {
+	for i := range payments {
+		p, code := &payments[i], r.number()
+		r.paid[i], places[i].from = code%2 == 1, r.place(code/2, &p.From)
+		places[i].to = r.place(r.number(), &p.To)
+		p.Amount, p.Nonce = r.number(), r.number()
+		zigzag := r.number()
+		r.expires += zigzag>>1 ^ -(zigzag & 1)
+		p.Expires, p.Reference = r.expires, r.number()
+		r.bytes(p.Signature[:])
+	}
+	if r.err == nil && !r.anchored.name(payments, places) {
+		r.err = ErrUnknownAccount
+	}
+}
+
+func (r *compactReader) end() error {
+	if r.err == nil && len(r.rest) > 0 {
+		return errMalformed
+	}
+	return r.err
+}
+
+// name fills in the addresses that places stand for, unless it lacks one.
+func (d *directory) name(payments []chain.Payment, places []Places) bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	for i := range payments {
+		from, to := places[i].indexes()
+		if max(from, to) >= d.addresses.len {
+			return false
+		}
+		if from != absent {
+			payments[i].From = *d.addresses.at(from)
+		}
+		if to != absent {
+			payments[i].To = *d.addresses.at(to)
+		}
+	}
+	return true
+}

@@ -1,0 +1,109 @@
+package ledger
+
+import (
+	"math/bits"
+	"sync"
+
+	"harbor.example/kestrel/chain"
+)
+
+// An overlay gathers a delta for each account that payments touch. It files them by leaf, so it
+// needs neither hashing to find one nor comparisons to sort them, and a search takes at most 16 steps.
+type overlay struct {
+	marks  []mark
+	marked []uint64 // a bit for each leaf with a mark
+	deltas []delta
+	// earlier links each delta to the one before it in the same leaf.
+	earlier []uint32
+}
+
+type mark struct {
+	latest   uint32
+	accounts uint16 // a bit for each of the leaf's accounts that has a delta
+}
+
+var overlays = sync.Pool{New: func() any { return new(overlay) }}
+
+func newOverlay(accounts int) *overlay {
+	o := overlays.Get().(*overlay)
+	o.cover(accounts)
+	return o
+}
+
+func (o *overlay) cover(accounts int) {
+	if more := leafCount(accounts)/64 + 1 - len(o.marked); more > 0 {
+		o.marks, o.marked = append(o.marks, make([]mark, 64*more)...), append(o.marked, make([]uint64, more)...)
+	}
+}
+
+func (o *overlay) release() {
+	for leaf := range setBits(o.marked) {
+		o.marks[leaf] = mark{}
+	}
+	clear(o.marked)
+	o.deltas, o.earlier = o.deltas[:0], o.earlier[:0]
+	overlays.Put(o)
+}
+
+func accountBit(index uint32) uint16 { return 1 << (index % chain.LeafAccounts) }
+
+func (o *overlay) has(index uint32) bool {
+	return o.marks[index/chain.LeafAccounts].accounts&accountBit(index) != 0
+}
+
+// position returns where an account's delta is, which must exist.
+func (o *overlay) position(index uint32) uint32 {
+	at := o.marks[index/chain.LeafAccounts].latest
+	for o.deltas[at].index != index {
+		at = o.earlier[at]
+	}
+	return at
+}
+
+// addTo adds an account's delta to it, if it has one.
+func (o *overlay) addTo(account *chain.Account, index uint32) {
+	if o.has(index) {
+		o.deltas[o.position(index)].addTo(account)
+	}
+}
+
+// touch returns an account's delta. It is good until the next call.
+func (o *overlay) touch(index uint32) *delta {
+	if o.has(index) {
+		return &o.deltas[o.position(index)]
+	}
+	leaf, at := index/chain.LeafAccounts, len(o.deltas)
+	m := &o.marks[leaf]
+	o.deltas, o.earlier = append(o.deltas, delta{index: index}), append(o.earlier, m.latest)
+	m.latest, m.accounts = uint32(at), m.accounts|accountBit(index)
+	o.marked[leaf/64] |= 1 << (leaf % 64)
+	return &o.deltas[at]
+}
+
+// drain returns the deltas by rising index, and releases the overlay.
+func (o *overlay) drain() []delta {
+	defer o.release()
+	next := 0
+	for leaf := range setBits(o.marked) {
+		m := &o.marks[leaf]
+		m.latest, next = uint32(next), next+bits.OnesCount16(m.accounts) // now where the leaf's deltas start
+	}
+	sorted := make([]delta, len(o.deltas))
+	for _, d := range o.deltas {
+		m := o.marks[d.index/chain.LeafAccounts]
+		sorted[int(m.latest)+bits.OnesCount16(m.accounts&(accountBit(d.index)-1))] = d
+	}
+	return sorted
+}
+
+func setBits(words []uint64) func(yield func(int) bool) {
+	return func(yield func(int) bool) {
+		for word, set := range words {
+			for ; set != 0; set &= set - 1 {
+				if !yield(word*64 + bits.TrailingZeros64(set)) {
+					return
+				}
+			}
+		}
+	}
+}

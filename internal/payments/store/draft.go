@@ -1,0 +1,192 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+var (
+	// ErrStale means that a draft has ended, or that its parent is neither the head nor a child just stored.
+	ErrStale = errors.New("the head is not where the draft can go on")
+	// ErrMismatch means that a draft's payments don't make the batch that was asked for. Nothing was saved.
+	ErrMismatch = errors.New("the draft is not that batch")
+)
+
+// A Draft is a batch that is executed and hashed while its payments come. What it becomes depends only on its
+// parent, its two times and the order of the payments. It belongs to the Ledger lane, where several may be open.
+type Draft struct {
+	books  *Books
+	parent chain.BatchHeader
+	ref    chain.BatchRef
+	// begunOn is where the head was at first: at the parent, or at the batch before it.
+	begunOn chain.BatchRef
+	limit   int
+
+	execution *ledger.Execution
+	sealer    chain.Sealer
+	body      []byte
+	ids       []chain.Hash
+	// These expire first and last, so all payments are timely whenever both are.
+	soonest, latest chain.Payment
+}
+
+// Begin opens a draft that will probably be dated planned. Its parent is the head or a child of
+// the head that was just stored, or else it returns ErrStale. It does not move the head.
+func (b *Books) Begin(parent chain.BatchRef, planned chain.Time) (*Draft, error) {
+	head := b.head.Load()
+	var pending *ledger.Change
+	if head.At() != parent {
+		c, ok := b.child(parent)
+		if !ok {
+			return nil, ErrStale
+		}
+		pending = c.change
+	}
+	header, ok := b.BatchHeader(parent.ID)
+	if !ok {
+		return nil, ErrStale // it was pruned
+	}
+	return &Draft{
+		books: b, parent: header, ref: parent, begunOn: head.At(), limit: b.maxBatch,
+		execution: head.Begin(max(planned, header.Time), pending),
+	}, nil
+}
+
+// Len returns the number of payments that have entered.
+func (d *Draft) Len() int { return len(d.ids) }
+
+// Append executes payments whose signatures were checked, and returns the indexes of those that may not enter or find
+// no room. ids and places save work, and may be nil. It does not move the head, and its only error is ErrStale.
+func (d *Draft) Append(payments []chain.Payment, ids []chain.Hash, places []ledger.Places) (skipped []int, err error) {
+	head := d.books.head.Load()
+	if d.execution == nil || (head.At() != d.ref && head.At() != d.begunOn) {
+		return nil, ErrStale
+	}
+	if ids == nil {
+		ids = make([]chain.Hash, len(payments))
+		chain.PaymentIDs(d.books.chainID, payments, ids)
+	}
+	next := 0
+	if d.Len() < d.limit {
+		d.reserve(len(payments))
+		d.execution.Run(head, payments, places, func(i int, paid bool, refusal string) bool {
+			if next = i + 1; refusal == "" {
+				d.enter(&payments[i], &ids[i], paid)
+			} else {
+				skipped = append(skipped, i)
+			}
+			return d.Len() < d.limit
+		})
+	}
+	for ; next < len(payments); next++ {
+		skipped = append(skipped, next)
+	}
+	d.sealer.Absorb(d.body, d.ids)
+	return skipped, nil
+}
+
+// reserve expects a batch a little larger than its parent, so that the body is seldom copied.
+func (d *Draft) reserve(more int) {
+	need := min(d.Len()+more, d.limit)
+	if need <= cap(d.ids) {
+		return
+	}
+	room := min(max(need, 2*cap(d.ids), int(d.parent.Count)*9/8), d.limit)
+	d.ids = append(make([]chain.Hash, 0, room), d.ids...)
+	d.body = slices.Grow(d.body, room*chain.EntrySize-len(d.body))
+}
+
+func (d *Draft) enter(p *chain.Payment, id *chain.Hash, paid bool) {
+	if d.Len() == 0 || p.Expires < d.soonest.Expires {
+		d.soonest.Expires = p.Expires
+	}
+	d.latest.Expires = max(d.latest.Expires, p.Expires)
+	d.body, d.ids = chain.AppendEntry(d.body, p, paid), append(d.ids, *id)
+}
+
+// Abandon ends the draft, and lets the next one reuse its memory.
+func (d *Draft) Abandon() {
+	if d.execution != nil {
+		d.execution.Abandon()
+		d.execution = nil
+	}
+}
+
+// Finish ends the draft and saves it as a batch dated at, or at its parent's time if that is later. If some payments
+// are not timely then, the rest are executed again without them. It leaves the head at the parent.
+func (d *Draft) Finish(at chain.Time) (*chain.Batch, error) {
+	batch, c, err := d.seal(at)
+	if err == nil {
+		err = d.books.save(batch, c)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return batch, nil
+}
+
+// Match is Finish for a batch that another node made. It returns ErrMismatch unless it gets the same header.
+func (d *Draft) Match(header chain.BatchHeader) (*chain.Batch, error) {
+	// Finishing moves the head, which a header on another parent gives no reason to do.
+	if header.ParentRef() != d.ref {
+		d.Abandon()
+		return nil, fmt.Errorf("batch %d: %w", header.Seq, ErrMismatch)
+	}
+	batch, c, err := d.seal(header.Time)
+	if err == nil && batch.Header != header {
+		err = fmt.Errorf("batch %d: %w", header.Seq, ErrMismatch)
+	}
+	if err == nil {
+		err = d.books.save(batch, c)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return batch, nil
+}
+
+func (d *Draft) seal(at chain.Time) (*chain.Batch, child, error) {
+	if d.execution == nil {
+		return nil, child{}, ErrStale
+	}
+	defer d.Abandon()
+	if err := d.books.MoveTo(d.ref); err != nil {
+		return nil, child{}, err
+	}
+	at = max(at, d.parent.Time)
+	if d.Len() > 0 && (!ledger.Timely(&d.soonest, at) || !ledger.Timely(&d.latest, at)) {
+		return d.redo(at)
+	}
+	change := d.execution.End()
+	preview := d.books.head.Load().Preview(change)
+	if cap(d.ids) > 2*len(d.ids) { // callers count a batch's memory by its length
+		d.body, d.ids = slices.Clone(d.body), slices.Clone(d.ids)
+	}
+	batch := d.sealer.Seal(d.ref, at, d.body, d.ids, preview.Root)
+	return batch, child{batch.Header.Ref(), change, preview}, nil
+}
+
+// redo seals a fresh draft of the same payments, planned for the right time.
+func (d *Draft) redo(at chain.Time) (*chain.Batch, child, error) {
+	d.Abandon()
+	again, err := d.books.Begin(d.ref, at)
+	if err != nil {
+		return nil, child{}, settled(d.ref)
+	}
+	again.reserve(d.Len())
+	payments := make([]chain.Payment, min(d.Len(), 1024))
+	for first := 0; first < d.Len(); first += len(payments) {
+		run := payments[:min(len(payments), d.Len()-first)]
+		for i := range run {
+			run[i].Decode(d.body[(first+i)*chain.EntrySize:])
+		}
+		if _, err := again.Append(run, d.ids[first:], nil); err != nil {
+			return nil, child{}, err
+		}
+	}
+	return again.seal(at)
+}

@@ -1,0 +1,158 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+// appendAll cuts the candidates at random, and calls between after each piece. It returns those that entered.
+func (w *world) appendAll(t *testing.T, b *Books, d *Draft, candidates []chain.Payment, between func()) (entered []chain.Payment) {
+	t.Helper()
+	for run := range slices.Chunk(candidates, 1+w.rng.IntN(9)) {
+		_, places := b.Pack(nil, run, b.AnchoredAccounts())
+		if w.rng.IntN(3) == 0 {
+			slices.Reverse(places) // wrong places must do no harm
+		}
+		skipped, err := d.Append(run, nil, places)
+		must.Pass(t, err)
+		for i := range run {
+			if !slices.Contains(skipped, i) {
+				entered = append(entered, run[i])
+			}
+		}
+		between()
+	}
+	return entered
+}
+
+func TestADraftRunsAheadOfItsParentsCommit(t *testing.T) {
+	for seed := range uint64(30) {
+		w := newWorld(t, int(seed), seed)
+		b, line := w.open(t, disk.NewMemory()), w.line(w.root, 12)
+		for i, m := range line[1:] {
+			d, err := b.Begin(m.parent.ref(), m.Header.Time)
+			must.Pass(t, err)
+			rival, err := b.Begin(m.parent.ref(), m.Header.Time)
+			must.Pass(t, err)
+			w.appendAll(t, b, rival, w.child(m.parent).candidates, func() {})
+			w.wantState(t, b.Head, line[max(0, i-1)])
+			entered := w.appendAll(t, b, d, m.candidates, func() {
+				if w.rng.IntN(6) == 0 {
+					rival.Abandon()
+					must.Pass(t, b.MoveTo(m.parent.ref()), b.Finalize(m.parent.block()))
+				}
+			})
+			batch, err := d.Match(m.Header)
+			must.Pass(t, err)
+			for j, id := range batch.IDs(w.genesis.ChainID()) {
+				if len(entered) != m.Len() || entered[j] != m.Payment(j) || id != entered[j].ID(w.genesis.ChainID()) {
+					t.Fatalf("batch %d: the wrong payments were reported as skipped, or an ID is wrong", m.Header.Seq)
+				}
+			}
+			wantBatch(t, b, m)
+			w.wantState(t, b.Head, m.parent)
+		}
+	}
+}
+
+func TestADraftFinishedAtAnotherTimeDropsWhatIsNotTimely(t *testing.T) {
+	dropped := 0
+	for seed := range uint64(60) {
+		w := newWorld(t, 30, seed)
+		b, planned := w.open(t, disk.NewMemory()), w.genesis.Time+5000
+		at := planned - 2000 + chain.Time(w.rng.IntN(4000))
+		d, err := b.Begin(w.root.ref(), planned)
+		must.Pass(t, err)
+		entered := w.appendAll(t, b, d, w.root.after.Traffic(w.rng, maxBatch+5, planned), func() {})
+		batch, err := d.Finish(at)
+		must.Pass(t, err)
+		after, body := w.root.after.Next(entered, at, maxBatch)
+		if batch.Header != chain.NewBatch(w.genesis.ChainID(), w.root.ref(), at, body, after.Root()).Header {
+			t.Fatalf("seed %d: the batch differs from the model's", seed)
+		}
+		dropped += len(entered) - batch.Len()
+	}
+	if dropped == 0 {
+		t.Fatal("no payment was ever untimely")
+	}
+}
+
+func TestADraftSavesNothingButTheBatchAskedFor(t *testing.T) {
+	w := newWorld(t, 30, 1)
+	b, m := w.open(t, disk.NewMemory()), w.child(w.root)
+	for name, spoil := range map[string]func(*chain.BatchHeader){
+		"parent":   func(h *chain.BatchHeader) { h.Parent[0]++ },
+		"time":     func(h *chain.BatchHeader) { h.Time = w.genesis.Time - 1 },
+		"body":     func(h *chain.BatchHeader) { h.BodyHash[0]++ },
+		"receipts": func(h *chain.BatchHeader) { h.ReceiptsRoot[0]++ },
+		"ledger":   func(h *chain.BatchHeader) { h.LedgerRoot[0]++ },
+	} {
+		d, header := must.Get(b.Begin(w.root.ref(), m.Header.Time)), m.Header
+		w.appendAll(t, b, d, m.candidates, func() {})
+		spoil(&header)
+		_, err := d.Match(header)
+		wantError(t, err, ErrMismatch)
+		_, err = d.Finish(m.Header.Time)
+		wantError(t, err, ErrStale)
+		if len(b.Stored()) != 1 {
+			t.Fatalf("a header with the wrong %s left a batch behind", name)
+		}
+	}
+}
+
+func TestADraftStopsWhenTheHeadGoesElsewhere(t *testing.T) {
+	w := newWorld(t, 30, 1)
+	b, ours, other := w.open(t, disk.NewMemory()), w.child(w.root), w.child(w.root)
+	_, err := b.Begin(ours.ref(), 0)
+	wantError(t, err, ErrStale)
+	must.Pass(t, b.Add(ours.Batch), b.Add(other.Batch))
+	d := must.Get(b.Begin(ours.ref(), 0))
+	must.Pass(t, b.MoveTo(other.ref()))
+	_, err = d.Append(w.child(ours).candidates, nil, nil)
+	wantError(t, err, ErrStale)
+	w.wantState(t, b.Head, other)
+}
+
+func TestTheHeadStepsBackWithoutReadingABatch(t *testing.T) {
+	for seed := range uint64(20) {
+		w, dir := newWorld(t, 20, seed), &watchedDir{disk.NewMemory(), func() {}}
+		line := w.line(w.root, 12)
+		addAll(t, w.open(t, dir), line[:7])
+		b := w.open(t, dir)
+		addAll(t, b, line[6:])
+		must.Pass(t, b.MoveTo(line[12].ref()))
+		b.changes.dropThrough(6) // so the way from the final state would need the disk
+		dir.onRead = func() { t.Fatal("read a batch on the way") }
+		target := line[6+seed%6]
+		must.Pass(t, b.MoveTo(target.ref()))
+		w.wantState(t, b.Head, target)
+		addAll(t, b, w.line(target, 3))
+	}
+}
+
+func TestNodesAtDifferentBlocksAgreeOnPackedPayments(t *testing.T) {
+	w := newWorld(t, 40, 1)
+	line := w.line(w.root, 10)
+	ahead, behind := w.snapshotted(t, disk.NewMemory(), line[10]), w.open(t, disk.NewMemory())
+	// The head's accounts have the same indexes as the other node's anchored ones, but other owners.
+	addAll(t, behind, w.line(w.root, 10))
+	payments := line[10].after.Traffic(w.rng, 300, line[10].Header.Time)
+
+	packed, _ := ahead.Pack(nil, payments, behind.AnchoredAccounts())
+	if got, _, err := behind.Unpack(packed, len(payments)); err != nil || !slices.Equal(got, payments) {
+		t.Fatalf("the payments differ: %v", err)
+	}
+	packed, _ = ahead.Pack(nil, payments, ahead.AnchoredAccounts())
+	_, _, err := behind.Unpack(packed, len(payments))
+	wantError(t, err, ledger.ErrUnknownAccount)
+
+	must.Pass(t, behind.Restore(fetch(t, behind, ahead, line[10].block())))
+	if got, _, err := behind.Unpack(packed, len(payments)); err != nil || !slices.Equal(got, payments) {
+		t.Fatalf("the payments differ after a snapshot: %v", err)
+	}
+}
