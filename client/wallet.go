@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,15 +16,19 @@ import (
 	"harbor.example/kestrel/keys"
 )
 
-// DefaultExpiry is how long a payment may take to enter a block, unless its order says otherwise.
+// DefaultExpiry is the least time that a payment gets to enter a block, unless its order says otherwise.
 const DefaultExpiry = 10 * time.Minute
+
+// defaultExpiry is drawn at random, since nothing else can differ between the equal orders of two wallets
+// that share a key but no record. If they signed the very same payment, each would take it for its own.
+func defaultExpiry() time.Duration { return DefaultExpiry + rand.N(DefaultExpiry) }
 
 // An Order is a payment to be signed.
 type Order struct {
 	To        chain.Key
 	Amount    uint64
 	Reference uint64
-	// Expiry is at most an hour. The default is DefaultExpiry.
+	// Expiry is at most an hour. The default is between DefaultExpiry and twice that.
 	Expiry time.Duration
 	// Nonce is nil for the next free one. Of all payments with one nonce, at most one ever pays, so
 	// an order with a nonce can be repeated: if an earlier try used the nonce, the outcome is that try's.
@@ -134,7 +139,7 @@ func (w *Wallet) sign(ctx context.Context, orders []Order, sending bool, keep fu
 		free := w.record.free(w.committed, len(orders))
 		for i, order := range orders {
 			p := chain.Payment{To: order.To, Amount: order.Amount, Reference: order.Reference, Nonce: *cmp.Or(order.Nonce, &free[i])}
-			p.Expires = uint64(time.Now().Add(cmp.Or(order.Expiry, DefaultExpiry)).Unix())
+			p.Expires = uint64(time.Now().Add(cmp.Or(order.Expiry, defaultExpiry())).Unix())
 			p.Sign(w.client.ChainID(), w.key)
 			claims[i], changes[i].Claim = claim{Payment: p, Sent: sending, Chosen: order.Nonce != nil}, &claims[i]
 		}

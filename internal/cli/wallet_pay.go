@@ -19,7 +19,7 @@ type walletPayCommand struct {
 	Amount    *number          `arg:"" optional:"" help:"Whole units, such as 2500 or 2,500. The chain's fee comes on top."`
 	Reference *number          `placeholder:"N" help:"A number for the payee, such as an exchange's deposit number."`
 	Wait      *client.Firmness `enum:"committed,final" placeholder:"STATUS" help:"The outcome to wait for: committed (the default) or final (the default with --file)."`
-	Expiry    time.Duration    `default:"10m" help:"How long the payment may take to enter a block, at most 1h."`
+	Expiry    time.Duration    `help:"How long the payment may take to enter a block, at most 1h (default: 10m to 20m)."`
 	Nonce     *number          `placeholder:"N" help:"Use this nonce. Of all payments with one nonce, at most one pays."`
 	File      string           `type:"path" placeholder:"CSV" help:"Pay each row of a file with the columns to, amount and, if wanted, reference. Run again, it pays nobody twice."`
 	Name      string           `help:"The name of the file's payroll (default: the file's). A new name pays every row anew."`

@@ -1,0 +1,30 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/internal/anchor/anchortest"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/keys"
+)
+
+func TestWalletsWithSeparateRecordsSeldomSignTheSamePayment(t *testing.T) {
+	c := must.Get(client.New(client.Config{
+		Genesis: anchortest.New(1, 1, time.Minute).Genesis, Anchor: "http://anchor.invalid", Nodes: []string{"http://node.invalid"},
+	}))
+	key, order := keys.Generate(), client.Order{To: keys.Generate().Public(), Amount: 1, Nonce: new(uint64)}
+	signed := map[chain.Payment]bool{}
+	for range 100 {
+		earliest := time.Now().Add(client.DefaultExpiry).Unix()
+		p := must.Get(c.Wallet(key).Sign(t.Context(), order))
+		if signed[*p] = true; int64(p.Expires) < earliest || int64(p.Expires) > time.Now().Add(2*client.DefaultExpiry).Unix() {
+			t.Fatalf("it expires at %d, and the earliest is %d", p.Expires, earliest)
+		}
+	}
+	if len(signed) < 50 {
+		t.Errorf("100 wallets signed only %d different payments", len(signed))
+	}
+}
