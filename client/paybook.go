@@ -1,11 +1,12 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 // The ways in which a payroll may be a mistake. Each is refused before anything is sent.
 var (
 	ErrPayrollChanged  = errors.New("the payroll has lost or changed an order that an earlier run signed")
-	ErrPayrollRepeated = errors.New("these very orders belong to another payroll")
+	ErrPayrollRepeated = errors.New("orders belong to another payroll")
 	ErrPayrollUnknown  = errors.New("the wallet's record has no earlier run of this payroll")
 )
 
@@ -117,20 +118,24 @@ func (b *paybook) save(orders []int) error {
 	return nil
 }
 
-// A payrollMark says that a list of orders, in any order, has been paid under a name.
+// A payrollMark says that some orders have been paid under a name.
 type payrollMark struct {
-	Name   string     `json:"name"`
-	Orders chain.Hash `json:"orders"`
+	Name string `json:"name"`
+	// Orders are fingerprints, so that the marks of years stay small.
+	Orders []uint64 `json:"fingerprints"`
 }
 
-// claimOrders keeps a copy of a payroll, such as a file saved under another name, from paying everyone again.
+func (o *Order) fingerprint() uint64 {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s %d %d", o.To, o.Amount, o.Reference))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// claimOrders keeps a copy of a payroll, such as a file that was mended and saved under another name, from paying anyone again.
 func (w *Wallet) claimOrders(ctx context.Context, payroll *Payroll, isNew bool) error {
-	texts := make([][]byte, len(payroll.Orders))
-	for i, order := range payroll.Orders {
-		texts[i] = fmt.Appendf(nil, "%s %d %d\n", order.To, order.Amount, order.Reference)
+	unmarked := map[uint64]int{}
+	for i := range payroll.Orders {
+		unmarked[payroll.Orders[i].fingerprint()]++
 	}
-	slices.SortFunc(texts, bytes.Compare)
-	mark := payrollMark{payroll.Name, sha256.Sum256(bytes.Join(texts, nil))}
 	file := sharedlog.New[payrollMark](w.path("payrolls"))
 	unlock, err := file.Lock(ctx)
 	if err != nil {
@@ -138,11 +143,22 @@ func (w *Wallet) claimOrders(ctx context.Context, payroll *Payroll, isNew bool) 
 	}
 	defer unlock()
 	marks, _, err := file.Read()
-	if err != nil || slices.Contains(marks, mark) {
+	if err != nil {
 		return err
 	}
-	if i := slices.IndexFunc(marks, func(m payrollMark) bool { return m.Orders == mark.Orders }); i >= 0 && isNew && !payroll.Repeats {
-		return fmt.Errorf("%w, %q", ErrPayrollRepeated, marks[i].Name)
+	for _, mark := range slices.Backward(marks) {
+		shared := 0
+		for _, order := range mark.Orders {
+			if shared += unmarked[order]; mark.Name == payroll.Name {
+				delete(unmarked, order)
+			}
+		}
+		if shared > 0 && mark.Name != payroll.Name && isNew && !payroll.Repeats {
+			return fmt.Errorf("%d of its %d %w, %q", shared, len(payroll.Orders), ErrPayrollRepeated, mark.Name)
+		}
 	}
-	return file.Append(mark)
+	if len(unmarked) == 0 {
+		return nil
+	}
+	return file.Append(payrollMark{payroll.Name, slices.Sorted(maps.Keys(unmarked))})
 }

@@ -31,7 +31,7 @@ type Payroll struct {
 	// Orders are known again by their payee, amount and reference, so a later run may add some or
 	// reorder them. It may leave out or change only those that have not paid. Equal orders each pay.
 	Orders []Order
-	// Repeats allows the very orders of a payroll with another name. Otherwise they are taken for a copy, and refused.
+	// Repeats allows orders that a payroll with another name has too. Otherwise this is taken for a copy, and refused.
 	Repeats bool
 	// Resumes refuses to go on unless the wallet's record shows an earlier run.
 	Resumes bool

@@ -133,6 +133,8 @@ func TestAPayrollPaysNobodyTwiceThroughACrashAndAReset(t *testing.T) {
 	s.says("wallet pay --file pay.csv --json", `"paid_earlier": 1100`)
 	s.write("copy.csv", file)
 	s.fails("wallet pay --file copy.csv", `another payroll, "pay"`)
+	s.write("mended.csv", strings.Replace(file, "2;Ann", "3;Ann", 1))
+	s.fails("wallet pay --file mended.csv", "1099 of its 1100", `another payroll, "pay"`)
 	s.fails("wallet pay --file pay.csv --record elsewhere", "no earlier run")
 	s.write("pay.csv", strings.Replace(file, "2;Ann", "3;Ann", 1))
 	s.fails("wallet pay --file pay.csv", "lost or changed an order")
