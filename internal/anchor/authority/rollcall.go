@@ -6,7 +6,6 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/base/disk"
 )
 
 const (
@@ -14,34 +13,20 @@ const (
 	rollCallTime = 3 * time.Second
 	// minorityTime is how long a quorum is waited for. A reset must be possible without one.
 	minorityTime = 15 * time.Second
-
-	// unusedName marks a folder whose anchor has never signed.
-	unusedName = "unused"
 )
-
-// MarkUnused records that dir belongs to a new chain. A folder with no log and
-// no such mark has lost its log.
-func MarkUnused(dir disk.Dir) error {
-	return disk.Replace(dir, unusedName, disk.Bytes([]byte("This anchor has signed nothing yet.\n")))
-}
 
 // A RollCall decides when an anchor that has just started may sign. Its own disk
 // can't show that it is not an old copy, but the validators hold what it signed.
 type RollCall struct {
-	log    *anchor.Log
-	dir    disk.Dir
-	unused bool
+	log *anchor.Log
 	// agree holds the readers whose logs are part of this one, and differ those that showed another.
 	agree, differ map[chain.Key]bool
 }
 
-// NewRollCall begins one for a log that was loaded from dir.
-func NewRollCall(log *anchor.Log, dir disk.Dir) (*RollCall, error) {
-	names, err := dir.List()
-	return &RollCall{
-		log: log, dir: dir, unused: slices.Contains(names, unusedName),
-		agree: map[chain.Key]bool{}, differ: map[chain.Key]bool{},
-	}, err
+// NewRollCall begins one for a log that was just loaded. A new chain needs one
+// too, since its empty log may be a copy from before the first start.
+func NewRollCall(log *anchor.Log) *RollCall {
+	return &RollCall{log: log, agree: map[chain.Key]bool{}, differ: map[chain.Key]bool{}}
 }
 
 // Agrees notes a validator that holds nothing that the anchor lacks.
@@ -58,26 +43,15 @@ func (c *RollCall) Differs(validator chain.Key) bool {
 // since it started or last got an entry back.
 func (c *RollCall) Complete(listened time.Duration) bool {
 	set := c.log.SetAt(c.log.Checkpoint().Cursor)
-	// Until a block is anchored there may be no validator to ask.
-	young := c.log.Checkpoint().Height == 0 && (c.unused || c.log.Len() > 0)
 	switch {
 	case stakeOf(set, c.agree) == set.Total():
 		return true
 	case listened < rollCallTime:
 		return false
-	case young || c.anySet(c.agree, (*chain.Set).IsQuorum):
+	case c.anySet(c.agree, (*chain.Set).IsQuorum):
 		return true
 	}
 	return listened >= minorityTime && c.anySet(c.agree, overAThird)
-}
-
-// End must come before the first signature.
-func (c *RollCall) End() error {
-	if !c.unused {
-		return nil
-	}
-	c.unused = false
-	return c.dir.Remove(unusedName)
 }
 
 // anySet looks at each set that can be signing now, or after a reset.

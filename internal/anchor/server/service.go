@@ -56,13 +56,9 @@ func newService(cfg Config, failed func(error)) (*service, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; if that can't be mended, move the data folder away and start again, and the validators will hand the log back", err)
 	}
-	roll, err := authority.NewRollCall(a.Log(), cfg.Dir)
-	if err != nil {
-		return nil, errors.Join(err, a.Close())
-	}
 	s := &service{
 		log: cfg.Log, failed: failed, clock: newSteadyClock(cfg.wall), signing: make(chan struct{}), authority: a, faults: &remote.Faults{},
-		start: start{roll: roll, alone: cfg.Alone, begins: cfg.Genesis.Time, listening: time.Now()},
+		start: start{roll: authority.NewRollCall(a.Log()), alone: cfg.Alone, begins: cfg.Genesis.Time, listening: time.Now()},
 	}
 	s.latest.Store(s.snapshot())
 	return s, nil
@@ -107,8 +103,8 @@ func (s *service) evenWaiting(job job) error {
 }
 
 func (s *service) tick(now chain.Time) (err error) {
-	if err := s.endWaiting(now); err != nil || !s.start.over {
-		return err
+	if s.endWaiting(now); !s.start.over {
+		return nil
 	}
 	s.due, err = s.authority.Tick(now)
 	return err

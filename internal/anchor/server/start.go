@@ -2,7 +2,6 @@ package server
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"time"
 
@@ -50,21 +49,17 @@ func (s *start) waiting(now chain.Time) string {
 	return "the validators to confirm that its log is not an old copy"
 }
 
-func (s *service) endWaiting(now chain.Time) error {
+func (s *service) endWaiting(now chain.Time) {
 	start, log := &s.start, s.authority.Log()
 	if log.Len() > 0 {
 		start.begins = 0 // a chain that has begun goes on
 	}
 	if start.over || now < start.begins || (!start.alone && !start.roll.Complete(time.Since(start.listening))) {
-		return nil
-	}
-	if err := start.roll.End(); err != nil {
-		return fmt.Errorf("%w: %w", authority.ErrStorage, err)
+		return
 	}
 	start.over = true
 	close(s.signing)
 	s.log.Info("anchor is signing", "entries", log.Len(), "fork", log.Fork(), "checkpoint", log.Checkpoint().Height)
-	return nil
 }
 
 func (s *service) sayWhyWaiting(now chain.Time) {

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -147,10 +146,8 @@ func TestASecondHistoryStopsTheAnchor(t *testing.T) {
 		c := anchortest.New(4, 8, testEpoch)
 		held, _, _ := lived(c)
 		time.Sleep(time.Second)
-		fresh := disk.NewMemory()
-		must.Do(authority.MarkUnused(fresh))
-		r := startOn(t, c, fresh, held)
-		r.signsAfter(time.Minute, true)
+		_, _, other := lived(c)
+		r := startOn(t, c, other, held)
 		last := held.Entries(held.Len()-1, 1)[0]
 		forged := last
 		forged.Time++
@@ -165,9 +162,16 @@ func TestASecondHistoryStopsTheAnchor(t *testing.T) {
 		if r.show(1, last); !errors.Is(r.stopped, errSecondHistory) {
 			t.Errorf("half the stake stopped it with %v", r.stopped)
 		}
-		if slices.Contains(must.Get(fresh.List()), "unused") {
-			t.Error("the folder is still marked as unused")
-		}
+	})
+}
+
+func TestACopyFromBeforeTheFirstProofSignsNothingAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, dir := anchortest.New(4, 8, testEpoch), disk.NewMemory()
+		unused := dir.Clone()
+		a := must.Get(authority.Open(c.Genesis, c.Anchor, keys.Verifier{}, dir, chain.TimeOf(time.Now())))
+		startOn(t, c, unused, a.Log()).signsAfter(time.Minute, false)
+		startOn(t, c, dir.Clone(), a.Log()).signsAfter(time.Minute, false)
 	})
 }
 

@@ -15,7 +15,6 @@ import (
 	"github.com/gofrs/flock"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/tomlfile"
 	"harbor.example/kestrel/internal/genesis"
@@ -84,13 +83,6 @@ func CreateAnchor(dir string, key *keys.Private, config AnchorConfig, genesis *c
 		if err := disk.WriteFile(filepath.Join(dir, name), 0o600, disk.Bytes([]byte(secret+"\n"))); err != nil {
 			return err
 		}
-	}
-	data, err := disk.OS(filepath.Join(dir, DataDir))
-	if err != nil {
-		return err
-	}
-	if err := authority.MarkUnused(data); err != nil {
-		return err
 	}
 	return WriteKey(filepath.Join(dir, KeyFile), key)
 }
