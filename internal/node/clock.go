@@ -21,8 +21,8 @@ const (
 // errClockAhead makes the node start afresh, since all its timeouts are set by the old time.
 var errClockAhead = errors.New("the clock was ahead")
 
-// A clock follows the wall clock, but goes forward only as far as the anchor's
-// bears out: a batch's time can never be taken back, so one that is dated ahead
+// A clock follows the wall clock, but goes forward only as far as the anchor's, or
+// a committed batch, bears out: a batch's time can never be taken back, so one that is dated ahead
 // makes payments expire until then. It never runs back or stands still, either
 // of which would freeze every timeout. It is safe for concurrent use.
 type clock struct {
@@ -34,6 +34,8 @@ type clock struct {
 	time    time.Time
 	// witnessed is the latest time that both clocks have reached, less the elapsed time then.
 	witnessed time.Time
+	// agreed is the latest time that a quorum has committed, less the elapsed time then.
+	agreed time.Time
 }
 
 func newClock() *clock {
@@ -55,9 +57,21 @@ func (c *clock) witness(anchors time.Time) {
 	}
 }
 
+// committed takes the time of a committed batch, so that a node which starts while the anchor's clock is slow
+// can follow the others. It allows no lead, or each batch could take the next one further ahead.
+func (c *clock) committed(batch chain.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, elapsed := c.read()
+	if agreed := time.UnixMilli(int64(batch)).Add(-elapsed); agreed.After(c.agreed) {
+		c.agreed = agreed
+	}
+}
+
 // believed returns the wall clock, as far as it is borne out.
 func (c *clock) believed(wall time.Time, elapsed time.Duration) time.Time {
-	if limit := c.witnessed.Add(elapsed + maxLead); !c.witnessed.IsZero() && wall.After(limit) {
+	limit := slices.MaxFunc([]time.Time{c.witnessed.Add(maxLead), c.agreed}, time.Time.Compare).Add(elapsed)
+	if !c.witnessed.IsZero() && wall.After(limit) {
 		return limit
 	}
 	return wall

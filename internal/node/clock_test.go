@@ -56,3 +56,27 @@ func TestClocksThatRunAheadMakeNoPaymentExpire(t *testing.T) {
 		await(c, 0, c.pay(0, uint64(nonce)), final)
 	}
 }
+
+func TestANodeThatRestartsUnderASlowAnchorKeepsUpWithTheChain(t *testing.T) {
+	var elapsed int64
+	c := &clock{read: func() (time.Time, time.Duration) {
+		return time.Unix(1000+elapsed, 0), time.Duration(elapsed) * time.Second
+	}}
+	expect := func(seconds chain.Time) {
+		t.Helper()
+		if c.rewind(); c.now() != 1000*seconds {
+			t.Fatalf("got %d ms, want %d s", c.now(), seconds)
+		}
+	}
+	c.committed(500_000) // the newest batch on its disk
+	expect(1000)
+	c.witness(time.Unix(900, 0))
+	expect(905)
+	c.committed(990_000)
+	expect(990)
+	elapsed = 2
+	c.committed(992_000) // a batch that it dated itself takes it no further
+	expect(992)
+	c.committed(2_000_000)
+	expect(1002)
+}

@@ -16,6 +16,14 @@ const pauseNoticed = 3 * time.Second
 // State is the cheap part of Status, as of the last Step.
 func (r *Replica) State() startup.State { return r.start.State() }
 
+// PublishedAt is the time of the newest batch that was announced to clients, or 0 before the chain is open.
+func (r *Replica) PublishedAt() chain.Time {
+	if !r.chainIsOpen() {
+		return 0
+	}
+	return r.chain.Batch(r.chain.Published().Tip.ID).Header.Time
+}
+
 // ChallengeAnchor replaces Config.Challenge, so that the anchor can be checked again.
 func (r *Replica) ChallengeAnchor(challenge chain.Hash) { r.freshness.Challenge(challenge) }
 
@@ -43,7 +51,7 @@ func (r *Replica) startUpView() *startup.View {
 		LedgerLevel: !r.ledger.moving && (r.carrying() || r.ledger.at.Seq >= r.chain.Published().Tip.Seq), Carrying: r.carrying(),
 		Last: r.record.Last, Lock: r.record.Lock,
 	}
-	v.PublishedAt = r.chain.Batch(r.chain.Published().Tip.ID).Header.Time
+	v.PublishedAt = r.PublishedAt()
 	return v
 }
 
