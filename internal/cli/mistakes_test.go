@@ -19,6 +19,7 @@ import (
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/node/httpapi"
+	"harbor.example/kestrel/internal/replica"
 )
 
 // joiner makes a test chain on other hosts and a new home for it, and serves its anchor.
@@ -30,6 +31,14 @@ func joiner(t *testing.T) (h *home.Node, token string) {
 		Main([]string{"init", "--home", homeDir, "--genesis", filepath.Join(chainDir, home.GenesisFile), "--anchor", "http://" + listener.Addr().String()}) != 0 {
 		t.Fatal("could not make the homes")
 	}
+	token = serveAnchor(t, listener, chainDir)
+	must.Pass(t, os.RemoveAll(chainDir))
+	h = must.Get(home.LoadNode(homeDir))
+	must.Pass(t, must.Get(h.OpenAccounts()).Close())
+	return h, token
+}
+
+func serveAnchor(t *testing.T, listener net.Listener, chainDir string) (token string) {
 	a := must.Get(home.LoadAnchor(testnet.AnchorHome(chainDir)))
 	go func() {
 		_ = server.Serve(t.Context(), listener, server.Config{ // a failure shows in the calls
@@ -37,10 +46,7 @@ func joiner(t *testing.T) (h *home.Node, token string) {
 			Dir: disk.NewMemory(), Alone: true, Log: slog.New(slog.DiscardHandler),
 		})
 	}()
-	must.Pass(t, os.RemoveAll(chainDir))
-	h = must.Get(home.LoadNode(homeDir))
-	must.Pass(t, must.Get(h.OpenAccounts()).Close())
-	return h, a.RegistrationToken
+	return a.RegistrationToken
 }
 
 func TestRegisterRefusesWhatWouldHurtTheChain(t *testing.T) {
@@ -70,6 +76,37 @@ func TestRegisterRefusesWhatWouldHurtTheChain(t *testing.T) {
 			t.Errorf("%+v: got %v", c, err)
 		}
 	}
+}
+
+func TestRegisterKeepsAQuorumThatNoOneValidatorCanBreak(t *testing.T) {
+	dir, listener := filepath.Join(t.TempDir(), "net"), must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	if Main([]string{"testnet", "--dir", dir, "--hosts", "a.example", "--per-host", "7", "--wallets", "2"}) != 0 {
+		t.Fatal("could not make the homes")
+	}
+	token := serveAnchor(t, listener, dir)
+	var set httpapi.Validators
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(set) }))
+	defer node.Close()
+	config := fmt.Sprintf("version = 1\npeers.advertise = 'b.example:1'\napi.listen = '%s'\nanchor.url = 'http://%s'", node.Listener.Addr(), listener.Addr())
+	register := func(i int, c registerCommand, wantRefuse string) {
+		t.Helper()
+		c.Home, c.Token, c.Unready = testnet.NodeHome(dir, i), token, true
+		must.Pass(t, os.WriteFile(filepath.Join(c.Home, home.ConfigFile), []byte(config), 0o600))
+		if err := c.Run(t.Context()); (err == nil) != (wantRefuse == "") || !strings.Contains(fmt.Sprint(err), wantRefuse) {
+			t.Fatalf("node %d, stake %d: got %v", i, c.Stake, err)
+		}
+	}
+	register(0, registerCommand{Stake: 1000}, "could stop the chain alone")
+	for _, down := range []int{5, 6} {
+		key := must.Get(home.LoadNode(testnet.NodeHome(dir, down))).Key.Public()
+		set.Validators = append(set.Validators, httpapi.Validator{Voter: replica.Voter{Key: key}})
+	}
+	register(0, registerCommand{}, "only 400 of a stake of 600 would be voting")
+	for _, leaver := range []int{6, 5, 0} {
+		register(leaver, registerCommand{}, "")
+	}
+	register(1, registerCommand{}, "could stop the chain alone")
+	register(1, registerCommand{Fragile: true}, "")
 }
 
 func TestTestnetRefusesWhatIsNoHost(t *testing.T) {

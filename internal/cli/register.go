@@ -20,6 +20,7 @@ type registerCommand struct {
 	Stake   number `required:"" placeholder:"N" help:"The key's whole stake from now on. 0 leaves the set."`
 	Token   string `required:"" env:"KESTREL_TOKEN" placeholder:"T" help:"The anchor's token for registering, which stands in for the deposit."`
 	Unready bool   `help:"Add stake though the node is not ready. Until it votes, that stake counts against the quorum."`
+	Fragile bool   `help:"Go on though one validator could then stop the chain, or those that vote would be no quorum."`
 }
 
 func (c *registerCommand) Run(ctx context.Context) error {
@@ -45,6 +46,11 @@ func (c *registerCommand) Run(ctx context.Context) error {
 	if registration.Stake > standing.Stake && !c.Unready {
 		if err := checkReady(ctx, h); err != nil {
 			return fmt.Errorf("%w; stake that does not vote can stop the chain, so start the node and wait until 'kestrel status --home %s' says all is well, or pass --unready", err, c.Home)
+		}
+	}
+	if !c.Fragile {
+		if err := checkSetAfter(ctx, h, client, registration.Stake); err != nil {
+			return err
 		}
 	}
 	registration.Sign(h.Genesis.ChainID(), h.Key)
