@@ -102,6 +102,9 @@ type askedNode struct {
 
 // recognize refuses the answer of another node that has the port, since its health says nothing of this one's.
 func (n askedNode) recognize(o *httpapi.Overview) error {
+	if o.ChainID.IsZero() {
+		return fmt.Errorf("the answer from %s names no chain; is it a Kestrel node?", api.Redact(n.url))
+	}
 	if (n.key != chain.Key{} && n.key != o.Node) || (!n.chainID.IsZero() && n.chainID != o.ChainID) {
 		return fmt.Errorf("another node answers at %s: %.12s of the chain %.12s is not the one that you named; is yours down?",
 			api.Redact(n.url), o.Node, o.ChainID)

@@ -16,7 +16,7 @@ import (
 // An honest cluster never signs twice, so a stand-in node serves the evidence.
 func TestStatusShowsEvidenceAndTheCarry(t *testing.T) {
 	liar, at := chain.Key{7}, chain.Position{Fork: 1, Height: 9, Step: chain.Prevote}
-	overview := httpapi.Overview{Name: "x\x1b[2J", Evidence: 1, NewEvidence: true, Status: replica.Status{Carry: &replica.CarryStatus{From: 100, Tip: 130, Target: 900}}}
+	overview := httpapi.Overview{ChainID: chain.Hash{1}, Name: "x\x1b[2J", Evidence: 1, NewEvidence: true, Status: replica.Status{Carry: &replica.CarryStatus{From: 100, Tip: 130, Target: 900}}}
 	overview.Warnings = overview.Warn()
 	answers := map[string]any{
 		"/v1/overview": overview,
@@ -41,4 +41,10 @@ func TestStatusShowsEvidenceAndTheCarry(t *testing.T) {
 	}
 	s.says("status --json --node "+node.URL, `"validator": "`+liar.String())
 	s.fails("status --node "+node.URL+"/elsewhere", "is it a Kestrel node?")
+}
+
+func TestAnotherServersAnswerIsNotAllIsWell(t *testing.T) {
+	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte(`{"ok": true}`)) }))
+	defer other.Close()
+	shell{t: t, dir: t.TempDir()}.fails("status --check --node "+other.URL, "is it a Kestrel node?")
 }

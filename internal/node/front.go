@@ -29,6 +29,8 @@ type opened struct {
 }
 
 func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// A proxy that kept an answer would show an old balance, receipt or health as the present one.
+	w.Header().Set("Cache-Control", "no-store")
 	if o := f.opened.Load(); o != nil && o.leased(r.Context()) {
 		o.api.ServeHTTP(w, r)
 		return
