@@ -10,6 +10,7 @@ import (
 func TestTheAssemblyIsCurrent(t *testing.T) {
 	for generator, file := range map[string]string{
 		"./ed25519": "../keys/internal/lanes/kernels_amd64.s",
+		"./sha256":  "../internal/base/manyhash/lanes_amd64.s",
 	} {
 		command := exec.CommandContext(t.Context(), "go", "run", generator)
 		command.Stderr = t.Output()

@@ -4,7 +4,7 @@ package manyhash
 
 import "golang.org/x/sys/cpu"
 
-//go:generate go run -C gen . -out ../lanes_amd64.s -pkg manyhash
+//go:generate sh -c "go -C ../../../asmgen run ./sha256 >lanes_amd64.s"
 
 var vectors = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL
 

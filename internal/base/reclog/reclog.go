@@ -48,6 +48,8 @@ type Log struct {
 	last    *segment
 	frame   []byte
 	failure error
+	// ahead is what has written past the last record, if anything has.
+	ahead *Ahead
 
 	listing  sync.RWMutex
 	segments []*segment
@@ -141,7 +143,9 @@ func (l *Log) write(change func() error) error {
 }
 
 // Append adds one record, made of the parts in order. It is durable after Sync.
-func (l *Log) Append(parts ...[]byte) (ref Ref, err error) {
+func (l *Log) Append(parts ...[]byte) (Ref, error) { return l.append(nil, parts) }
+
+func (l *Log) append(a *Ahead, parts [][]byte) (ref Ref, err error) {
 	length := 0
 	for _, part := range parts {
 		length += len(part)
@@ -150,21 +154,39 @@ func (l *Log) Append(parts ...[]byte) (ref Ref, err error) {
 		return Ref{}, fmt.Errorf("a record of %d bytes is over the limit of %d", length, MaxRecord)
 	}
 	err = l.write(func() error {
-		if l.last.size >= l.segmentBytes && l.last.size > headerBytes {
-			if err := l.roll(); err != nil {
-				return err
-			}
+		if err := l.makeWayFor(a); err != nil {
+			return err
 		}
 		ref = Ref{Segment: l.last.number, Length: uint32(length), Offset: l.last.size}
-		l.frame = slices.Grow(l.frame[:0], frameBytes+length)[:frameBytes]
+		l.last.size = ref.end()
+		l.frame = appendFrame(l.frame[:0], ref, parts...)
+		if length >= aheadBytes {
+			return l.writeInPlace(ref, parts)
+		}
 		for _, part := range parts {
 			l.frame = append(l.frame, part...)
 		}
-		l.last.size = ref.end()
-		_, err := l.last.file.WriteAt(fillFrame(l.frame, ref), ref.Offset)
+		_, err := l.last.file.WriteAt(l.frame, ref.Offset)
 		return err
 	})
 	return ref, err
+}
+
+// writeInPlace writes a large record's parts from where they are, since copying them costs more than further writes.
+func (l *Log) writeInPlace(ref Ref, parts [][]byte) error {
+	const middle = 2
+	at := ref.Offset
+	for i, part := range append([][]byte{l.frame}, parts...) {
+		done := 0
+		if l.ahead != nil && i == middle {
+			done, l.ahead.written, l.ahead = l.ahead.written, 0, nil
+		}
+		if _, err := l.last.file.WriteAt(part[done:], at+int64(done)); err != nil {
+			return err
+		}
+		at += int64(len(part))
+	}
+	return nil
 }
 
 func (l *Log) roll() error {

@@ -41,16 +41,18 @@ func (s *segment) damaged(format string, args ...any) error {
 
 // checksum covers the record's place too, so that neither a run of zeros nor a
 // record from elsewhere passes.
-func checksum(ref Ref, record []byte) uint32 {
+func checksum(ref Ref, parts ...[]byte) uint32 {
 	place := (ref.Segment*0x9e3779b1 + uint32(ref.Offset)) ^ ref.Length<<8
-	return crc32.Update(place|1<<31, castagnoli, record)
+	sum := place | 1<<31
+	for _, part := range parts {
+		sum = crc32.Update(sum, castagnoli, part)
+	}
+	return sum
 }
 
-// fillFrame writes the length and checksum before a record.
-func fillFrame(frame []byte, ref Ref) []byte {
-	binary.BigEndian.PutUint32(frame, ref.Length)
-	binary.BigEndian.PutUint32(frame[4:], checksum(ref, frame[frameBytes:]))
-	return frame
+// appendFrame adds the length and checksum that go before a record.
+func appendFrame(buf []byte, ref Ref, parts ...[]byte) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buf, ref.Length), checksum(ref, parts...))
 }
 
 func (s *segment) writeHeader(mark int64) error {
@@ -170,7 +172,7 @@ func (s *segment) loadLast(original bool, visit Visitor) error {
 		// After a failed fsync the system may keep bytes in its cache that it will
 		// never write, and no later fsync says so. Writing them again makes it try.
 		if ref.end() > s.mark {
-			if _, err := s.file.WriteAt(fillFrame(append(make([]byte, frameBytes), record...), ref), ref.Offset); err != nil {
+			if _, err := s.file.WriteAt(append(appendFrame(nil, ref, record), record...), ref.Offset); err != nil {
 				return err
 			}
 		}

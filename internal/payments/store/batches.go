@@ -34,6 +34,8 @@ type batchStore struct {
 	log *reclog.Log
 	// indexing keeps an index from being written for a segment that is being dropped.
 	indexing sync.Mutex
+	// filling is the segment of the last batch saved, or else the newest. It is the Ledger lane's.
+	filling uint32
 
 	mu   sync.RWMutex
 	byID map[chain.Hash]storedBatch
@@ -62,6 +64,7 @@ func openBatches(dir disk.Dir, names []string, segmentBytes int64) (*batchStore,
 	if err != nil {
 		return nil, err
 	}
+	_, s.filling = s.log.Segments()
 	for _, segment := range unindexed {
 		if err := s.writeIndex(segment); err != nil {
 			return nil, errors.Join(err, s.log.Close())
@@ -105,22 +108,28 @@ func (s *batchStore) headers() []chain.BatchHeader {
 	return headers
 }
 
-// append saves a batch. Nobody sees it before it is durable.
-func (s *batchStore) append(batch *chain.Batch) error {
-	if _, stored := s.get(batch.Header.ID()); stored {
-		return nil
-	}
-	_, before := s.log.Segments()
-	ref, err := s.log.Append(encodeRecord(batch)...)
-	if err == nil {
-		err = s.log.Sync()
-	}
-	if err != nil {
+// newRecord begins a batch's record, whose body may then be written ahead.
+func (s *batchStore) newRecord() *reclog.Ahead { return s.log.Ahead(bodyOffset) }
+
+// write adds a batch to the log. Nobody sees it until it is published.
+func (s *batchStore) write(batch *chain.Batch, record *reclog.Ahead) (storedBatch, error) {
+	ref, err := record.Append(encodeRecord(batch))
+	return storedBatch{batch.Header, ref}, err
+}
+
+// publish makes written batches durable, and then known.
+func (s *batchStore) publish(written ...storedBatch) error {
+	if err := s.log.Sync(); err != nil {
 		return err
 	}
-	s.put(storedBatch{batch.Header, ref})
-	if ref.Segment != before {
-		return s.writeIndex(before)
+	for _, batch := range written {
+		s.put(batch)
+		if full := s.filling; batch.record.Segment != full {
+			s.filling = batch.record.Segment
+			if err := s.writeIndex(full); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -52,8 +52,9 @@ type Books struct {
 	// lastFinal answers readers of the final state during a long Finalize.
 	lastFinal atomic.Pointer[ledger.State]
 
-	// children are the Ledger lane's.
-	children []child
+	// These are the Ledger lane's. Only the newest draft writes ahead, since the log has room for one.
+	children    []child
+	newestDraft uint64
 
 	// finalLane is held for a whole call on the Final lane, so Restore can exclude it.
 	finalLane sync.Mutex

@@ -63,7 +63,7 @@ func TestBuildNeverGoesBackInTime(t *testing.T) {
 
 func TestBuildALargeBatch(t *testing.T) {
 	w := newWorld(t, 500, 1)
-	w.genesis.MaxBatch = 2 * 2048*chain.EntrySize / chain.EntrySize
+	w.genesis.MaxBatch = 2 * 2048 * chain.EntrySize / chain.EntrySize
 	parent, at := w.genesis.Header().Tip, w.genesis.Time
 	candidates := w.root.after.Traffic(w.rng, 2*w.genesis.MaxBatch, at)
 	after, body := w.root.after.Next(candidates, at, w.genesis.MaxBatch)

@@ -224,10 +224,10 @@ func FuzzFiles(f *testing.F) {
 
 func FuzzRecord(f *testing.F) {
 	w := newWorld(f, 3, 1)
-	f.Add(slices.Concat(encodeRecord(w.child(w.root).Batch)...))
+	f.Add(slices.Concat(encodeRecord(w.child(w.root).Batch)))
 	f.Fuzz(func(t *testing.T, record []byte) {
 		if batch, err := decodeRecord(record); err == nil {
-			if parts := encodeRecord(batch); !bytes.HasPrefix(record, slices.Concat(parts[:2]...)) {
+			if start, body, _ := encodeRecord(batch); !bytes.HasPrefix(record, slices.Concat(start, body)) {
 				t.Fatal("the batch does not encode as it was read")
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -25,9 +26,11 @@ type Draft struct {
 	// begunOn is where the head was at first: at the parent, or at the batch before it.
 	begunOn chain.BatchRef
 	limit   int
+	number  uint64
 
 	execution *ledger.Execution
 	sealer    chain.Sealer
+	record    *reclog.Ahead
 	body      []byte
 	ids       []chain.Hash
 	// These expire first and last, so all payments are timely whenever both are.
@@ -50,9 +53,10 @@ func (b *Books) Begin(parent chain.BatchRef, planned chain.Time) (*Draft, error)
 	if !ok {
 		return nil, ErrStale // it was pruned
 	}
+	b.newestDraft++
 	return &Draft{
-		books: b, parent: header, ref: parent, begunOn: head.At(), limit: b.maxBatch,
-		execution: head.Begin(max(planned, header.Time), pending),
+		books: b, parent: header, ref: parent, begunOn: head.At(), limit: b.maxBatch, number: b.newestDraft,
+		execution: head.Begin(max(planned, header.Time), pending), record: b.batches.newRecord(),
 	}, nil
 }
 
@@ -86,6 +90,9 @@ func (d *Draft) Append(payments []chain.Payment, ids []chain.Hash, places []ledg
 		skipped = append(skipped, next)
 	}
 	d.sealer.Absorb(d.body, d.ids)
+	if d.number == d.books.newestDraft {
+		d.record.Grow(d.body)
+	}
 	return skipped, nil
 }
 
@@ -97,7 +104,7 @@ func (d *Draft) reserve(more int) {
 	}
 	room := min(max(need, 2*cap(d.ids), int(d.parent.Count)*9/8), d.limit)
 	d.ids = append(make([]chain.Hash, 0, room), d.ids...)
-	d.body = slices.Grow(d.body, room*chain.EntrySize-len(d.body))
+	d.body = append(make([]byte, 0, room*chain.EntrySize), d.body...)
 }
 
 func (d *Draft) enter(p *chain.Payment, id *chain.Hash, paid bool) {
@@ -121,7 +128,7 @@ func (d *Draft) Abandon() {
 func (d *Draft) Finish(at chain.Time) (*chain.Batch, error) {
 	batch, c, err := d.seal(at)
 	if err == nil {
-		err = d.books.save(batch, c)
+		err = d.books.save(batch, c, d.record)
 	}
 	if err != nil {
 		return nil, err
@@ -141,7 +148,7 @@ func (d *Draft) Match(header chain.BatchHeader) (*chain.Batch, error) {
 		err = fmt.Errorf("batch %d: %w", header.Seq, ErrMismatch)
 	}
 	if err == nil {
-		err = d.books.save(batch, c)
+		err = d.books.save(batch, c, d.record)
 	}
 	if err != nil {
 		return nil, err
@@ -177,6 +184,7 @@ func (d *Draft) redo(at chain.Time) (*chain.Batch, child, error) {
 	if err != nil {
 		return nil, child{}, settled(d.ref)
 	}
+	d.record = again.record
 	again.reserve(d.Len())
 	payments := make([]chain.Payment, min(d.Len(), 1024))
 	for first := 0; first < d.Len(); first += len(payments) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -57,7 +58,7 @@ func (b *Books) Add(batch *chain.Batch) error {
 	if preview.Root != header.LedgerRoot {
 		return invalid("its payments don't lead to its ledger root")
 	}
-	return b.save(batch, child{header.Ref(), change, preview})
+	return b.save(batch, child{header.Ref(), change, preview}, b.batches.newRecord())
 }
 
 // Build makes and saves a child of parent from the first limit candidates that
@@ -77,9 +78,15 @@ func (b *Books) Build(parent chain.BatchRef, at chain.Time, candidates []chain.P
 	return draft.Finish(at)
 }
 
-func (b *Books) save(batch *chain.Batch, c child) error {
-	if err := b.batches.append(batch); err != nil {
-		return err
+func (b *Books) save(batch *chain.Batch, c child, record *reclog.Ahead) error {
+	if _, stored := b.batches.get(c.ref.ID); !stored {
+		written, err := b.batches.write(batch, record)
+		if err == nil {
+			err = b.batches.publish(written)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	b.changes.put(c.ref, c.change)
 	b.children = append(b.children, c)

@@ -47,13 +47,13 @@ func groupSum(id chain.Hash, group int, entries []byte) uint32 {
 }
 
 // encodeRecord returns the parts of a batch's record.
-func encodeRecord(batch *chain.Batch) [][]byte {
+func encodeRecord(batch *chain.Batch) (start, body, sums []byte) {
 	id := batch.Header.ID()
-	sums := make([]byte, 0, 4*(batch.Len()/groupEntries+1))
+	sums = make([]byte, 0, 4*(batch.Len()/groupEntries+1))
 	for entries := range slices.Chunk(batch.Body, groupBytes) {
 		sums = binary.BigEndian.AppendUint32(sums, groupSum(id, len(sums)/4, entries))
 	}
-	return [][]byte{appendHeader([]byte{recordVersion}, &batch.Header), batch.Body, sums}
+	return appendHeader([]byte{recordVersion}, &batch.Header), batch.Body, sums
 }
 
 // decodeRecord returns a batch whose body is part of record.

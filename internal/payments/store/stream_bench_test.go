@@ -4,6 +4,7 @@ package store
 
 import (
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"syscall"
 	"testing"
@@ -14,22 +15,25 @@ import (
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
-func processTime(b *testing.B) time.Duration {
+func processTime(b *testing.B) (user, kernel time.Duration) {
 	var usage syscall.Rusage
 	must.Pass(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return time.Duration(usage.Utime.Nano()), time.Duration(usage.Stime.Nano())
 }
 
 // BenchmarkStream follows runs of 1,000 payments from their packing to the final state. It reports
-// each step's CPU time for a payment, with the kernel's and the collector's, and the wait for Finish.
+// each step's CPU time for a payment, with the kernel's apart, and the wait for Finish.
 func BenchmarkStream(b *testing.B) {
+	defer debug.SetGCPercent(debug.SetGCPercent(15)) // as in a node
 	for _, size := range []int{3000, 200_000, 1_000_000} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			n, t, spent, bytes := newBench(b), timings{}, map[string]time.Duration{}, 0
 			step := func(name string, work func()) {
-				start := processTime(b)
+				user, kernel := processTime(b)
 				work()
-				spent[name] += processTime(b) - start
+				userAfter, kernelAfter := processTime(b)
+				spent[name] += userAfter - user
+				spent["kernel"] += kernelAfter - kernel
 			}
 			n.commit(n.traffic(size))
 			for b.Loop() {

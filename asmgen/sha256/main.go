@@ -1,4 +1,5 @@
-// Command gen writes the assembly that hashes sixteen messages at once, one in each 32-bit lane.
+// Command sha256 prints the assembly of internal/base/manyhash, which hashes
+// sixteen messages at once, one in each 32-bit lane.
 package main
 
 import (
@@ -17,7 +18,7 @@ const (
 )
 
 func main() {
-	ConstraintExpr("amd64,!purego")
+	ConstraintExpr("!purego")
 	initial, rounds := fractionsOfRoots("initial", 8, 2), fractionsOfRoots("rounds", 64, 3)
 	byteSwap := GLOBL("byteSwap", RODATA|NOPTR)
 	for i := range 16 {
