@@ -17,9 +17,10 @@ const (
 	// tight bounds the limbs that carry gives: 51 bits, and at most 19 times the 13
 	// bits above another limb's 51. That is under 2⁵², so they can be factors.
 	tight = 1<<limbBits + 1<<18
-	// loose bounds the limbs of a product. The lowest is the largest: one low half,
-	// and 19 times a column of four low halves under 2⁵² and five doubled high halves
-	// under 2⁵¹⁺ᵋ, which is about 172·2⁵². A few of them can be added before one carry.
+	// loose bounds the limbs of a product with one tight factor, whose low halves are under
+	// 2⁵² and whose high halves are at most about 2⁵¹. The lowest limb is the largest: a low
+	// half, and 19 times a column of four low halves and five doubled high ones. That is
+	// about 172·2⁵², under 2⁶⁰, so a few products can be added before one carry.
 	loose = 1 << 60
 )
 
@@ -97,7 +98,7 @@ func (c *columns) folded() element {
 	return out
 }
 
-// times takes limbs of up to 52 bits, and gives loose ones.
+// times takes limbs of up to 52 bits.
 func (a element) times(b element) element {
 	a, b = a.loaded(), b.loaded()
 	var c columns

@@ -19,7 +19,7 @@ var scratch struct {
 	used int
 }
 
-// kernel emits one function. It is not NOSPLIT, so that the scheduler can stop a goroutine at the call.
+// kernel emits one function. Its pointers are untyped here, and go vet holds them to the declarations.
 func kernel(name, signature string, body func()) {
 	asm.Function(name)
 	asm.SignatureExpr(signature)

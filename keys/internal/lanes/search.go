@@ -7,8 +7,8 @@ const (
 	fewGroups = 2
 	// Halving costs more than it saves once one group in denseShare holds a forgery.
 	// Fewer than denseEvidence such groups could be neighbours by chance.
-	denseShare    = 8
-	denseEvidence = 3
+	denseShare    = 16
+	denseEvidence = 4
 )
 
 // A search goes through a batch from its start, and counts the groups in which it has found forgeries.
@@ -35,7 +35,7 @@ func (s *search) sum(total *point, from, to int) {
 
 // settle finds the forgeries in a range of groups, given its sum, which it uses up. Only
 // the first half needs a new sum, since the second half's is what remains of the total.
-// So one forgery costs about one more sum of the batch. No claim is refused but by its own check.
+// So one forgery costs about one more sum of the batch. Only its own check refuses a claim.
 func (s *search) settle(total *point, from, to int) {
 	if isIdentity(total)&1 == 1 {
 		return
@@ -50,9 +50,9 @@ func (s *search) settle(total *point, from, to int) {
 	middle := (from + to) / 2
 	var first point
 	s.sum(&first, from, middle)
-	negate(total)
-	add(total, &first) // This is the second half's sum, negated.
-	negate(total)
+	minusFirst := first
+	negate(&minusFirst)
+	add(total, &minusFirst)
 	s.settle(&first, from, middle)
 	s.settle(total, middle, to)
 }
