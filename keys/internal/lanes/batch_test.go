@@ -122,6 +122,19 @@ func TestAFewForgeriesSendFewClaimsToSingleChecks(t *testing.T) {
 	}
 }
 
+func TestACrowdOfForgeriesAtTheStartSparesTheRest(t *testing.T) {
+	at := []int{1, 9, 17, 25, 33, 2001}
+	b := prepared(withForgeries(2048, at...))
+	spared := denseShare * len(at)
+	b.groups[spared].h[0][0]++ // Only a single check would notice.
+	b.check()
+	for i, good := range b.good {
+		if forged := slices.Contains(at, i*laneCount+1); (good != 0xff) != forged {
+			t.Errorf("group %d has the good lanes %08b", i, good)
+		}
+	}
+}
+
 func TestMalformedClaimsNeedNoSearch(t *testing.T) {
 	claims := withForgeries(256)
 	for i := 1; i < len(claims); i += laneCount {

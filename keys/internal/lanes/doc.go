@@ -6,7 +6,7 @@
 //
 // A batch is good if the sum of those points is the identity, each with a secret
 // random weight z of 127 bits. A batch with a forgery passes once in 2¹²⁷ tries.
-// batch.go prepares the terms, buckets.go sums them, search.go halves a batch that
+// batch.go prepares the terms, buckets.go sums them, search.go cuts up a batch that
 // fails, and single.go checks claims one to a lane.
 //
 // Nothing here takes constant time, so no secret key may enter.

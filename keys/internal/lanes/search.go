@@ -5,7 +5,7 @@ package lanes
 const (
 	// fewGroups or fewer are checked singly, which is then as cheap as a sum.
 	fewGroups = 2
-	// Halving costs more than it saves once one group in denseShare holds a forgery.
+	// Cutting costs more than it saves once one group in denseShare holds a forgery.
 	// Fewer than denseEvidence such groups could be neighbours by chance.
 	denseShare    = 16
 	denseEvidence = 4
@@ -33,28 +33,48 @@ func (s *search) sum(total *point, from, to int) {
 	s.buckets.sum(total, s.groups[from:to], cheapestLayout(to-from))
 }
 
-// settle finds the forgeries in a range of groups, given its sum, which it uses up. Only
-// the first half needs a new sum, since the second half's is what remains of the total.
+// settle finds the forgeries in a range of groups, given its sum, which it uses up. It cuts the
+// range in two. Only the first part needs a new sum, since the second's is what remains of the total.
 // So one forgery costs about one more sum of the batch. Only its own check refuses a claim.
 func (s *search) settle(total *point, from, to int) {
 	if isIdentity(total)&1 == 1 {
 		return
 	}
-	// A range is never much longer than all that came before it, so a crowd of
-	// forgeries at the start does not send the whole batch to be checked singly.
-	dense := s.spoilt >= denseEvidence && s.spoilt*denseShare > from
-	if dense || to-from <= fewGroups {
+	if to-from <= fewGroups {
 		s.checkSingly(from, to)
 		return
 	}
-	middle := (from + to) / 2
+	cut := from
+	for ; cut < to && s.spoilt >= denseEvidence && s.spoilt*denseShare > cut; cut++ {
+		s.checkSingly(cut, cut+1)
+	}
 	var first point
-	s.sum(&first, from, middle)
-	minusFirst := first
-	negate(&minusFirst)
-	add(total, &minusFirst)
-	s.settle(&first, from, middle)
-	s.settle(total, middle, to)
+	switch {
+	case cut == to:
+		return
+	case cut > from: // The forgeries have thinned out.
+		s.sum(&first, from, cut)
+		subtract(total, first)
+	default:
+		cut = whereToCut(from, to)
+		s.sum(&first, from, cut)
+		subtract(total, first)
+		s.settle(&first, from, cut)
+	}
+	s.settle(total, cut, to)
+}
+
+// whereToCut halves a range, but cuts the batch's start short, to learn cheaply whether forgeries are dense.
+func whereToCut(from, to int) int {
+	if from == 0 {
+		return max(to/8, fewGroups)
+	}
+	return (from + to) / 2
+}
+
+func subtract(p *point, q point) {
+	negate(&q)
+	add(p, &q)
 }
 
 func (s *search) checkSingly(from, to int) {
