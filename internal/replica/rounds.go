@@ -132,6 +132,7 @@ func (r *Replica) ping() {
 	if r.voting() && r.links.pings.Wanted(r.now, r.height.due) && r.every(&r.links.pings.sent, r.paced(consensus.PingEvery, pingGap)) {
 		m := r.heartbeat()
 		m.Ping = r.now
+		r.links.pings.Pinged(r.now)
 		r.broadcast(m)
 	}
 }
@@ -143,8 +144,8 @@ func (r *Replica) onPing(p *peer, m *wire.Message) {
 	if m.Ping != 0 {
 		r.cfg.Env.Send(p.Key, &wire.Message{Pong: m.Ping})
 	}
-	r.links.pings.Answered(p.Key, m.Pong, r.now)
+	r.links.pings.Answered(r.height.set, r.self, p.Key, m.Pong, r.now)
 }
 
 // RoundTrip implements consensus.Judge.
-func (j judge) RoundTrip() time.Duration { return j.r.links.pings.Quorum(j.h.set, j.r.self) }
+func (j judge) RoundTrip() time.Duration { return j.r.links.pings.Quorum() }

@@ -80,18 +80,27 @@ func TestWaitsFollowTheRoundTripOfAQuorumThatLiarsCannotLengthen(t *testing.T) {
 	r := newRig(t)
 	var trips RoundTrips
 	answer := func(validator byte, asked, took chain.Time) time.Duration {
-		trips.Answered(chain.Key{validator}, asked, asked+took)
-		return trips.Quorum(r.tally.set, chain.Key{0})
+		trips.Answered(r.tally.set, chain.Key{0}, chain.Key{validator}, asked, asked+took)
+		return trips.Quorum()
 	}
-	if answer(3, 1, 60_000) != 0 {
+	trips.Pinged(1)
+	if answer(1, 1, 2000) != 0 {
 		t.Fatal("one answer was taken for a quorum's")
 	}
-	answer(1, 1, 2000)
-	if r.roundTrip = answer(2, 1, 3000); r.expect() != 10_000 {
+	answer(2, 1, 3000)
+	if r.roundTrip = answer(3, 1, 3999); r.expect() != 10_000 {
 		t.Fatalf("a round trip of %s gives a wait until %d ms", r.roundTrip, r.expect())
 	}
+	trips.Pinged(5000)
 	answer(1, 5000, 40)
 	if r.roundTrip = answer(2, 5000, 50); r.expect() != 1000 || trips.Wanted(6000, 6000) {
 		t.Fatalf("the round trip stays at %s", r.roundTrip)
+	}
+	trips.Pinged(100_000)
+	answer(1, 100_000, 40)
+	for _, asked := range []chain.Time{1, 5000, 5001} {
+		if got := answer(3, asked, 100_040-asked); got != r.roundTrip {
+			t.Fatalf("a liar's answer to a ping of %d ms makes it %s", asked, got)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -11,54 +12,44 @@ const (
 	PingEvery = time.Second
 	// pingAfter is longer than a round with a hostile proposer, so that those cost no pings.
 	pingAfter = 3 * time.Second
+	// pingsKept is a minute's worth. On a slower network only the long rounds help.
+	pingsKept = 64
 )
 
-// RoundTrips measures how long a quorum takes to answer a ping. While a quorum is honest and up,
-// liars can't make that longer, and it falls again with the first answers after an outage.
+// RoundTrips measures how long a quorum takes to answer a ping, or a later one. While a quorum is
+// honest and up, liars can only make that sooner, and it falls again with the first answers after an outage.
 type RoundTrips struct {
-	latest map[chain.Key]answer
-	quorum time.Duration
-	stale  bool
+	// open are the times of the pings that no quorum has answered, oldest first.
+	open []chain.Time
+	// answered has the newest ping that each validator has answered.
+	answered map[chain.Key]chain.Time
+	quorum   time.Duration
 }
-
-type answer struct{ asked, came chain.Time }
 
 // Wanted reports whether to ping, at a height whose proposal was due at the given time.
 func (r *RoundTrips) Wanted(now, due chain.Time) bool {
 	return r.quorum > usualRoundTrip || now.Sub(due) >= pingAfter
 }
 
-// Answered takes a validator's answer to the ping that was sent at asked.
-func (r *RoundTrips) Answered(validator chain.Key, asked, now chain.Time) {
-	if asked > now || asked <= r.latest[validator].asked {
+// Pinged notes a ping that has just been sent.
+func (r *RoundTrips) Pinged(now chain.Time) {
+	if len(r.open) == 0 {
+		r.answered = map[chain.Key]chain.Time{}
+	}
+	r.open = append(r.open[max(len(r.open)+1-pingsKept, 0):], now)
+}
+
+// Answered takes a validator's answer to the ping that it says was sent at asked. self needs no answer.
+func (r *RoundTrips) Answered(set *chain.Set, self, validator chain.Key, asked, now chain.Time) {
+	if !slices.Contains(r.open, asked) || asked <= r.answered[validator] {
 		return
 	}
-	if r.latest == nil {
-		r.latest = map[chain.Key]answer{}
+	r.answered[validator], r.answered[self] = asked, r.open[len(r.open)-1]
+	newest := chain.Time(set.Reached(set.IsQuorum, func(i int) uint64 { return uint64(r.answered[set.At(i).Key]) }))
+	if at := slices.Index(r.open, newest); at >= 0 {
+		r.open, r.quorum = r.open[at+1:], now.Sub(newest)
 	}
-	r.latest[validator], r.stale = answer{asked, now}, true
 }
 
 // Quorum returns the round trip within which a quorum last answered, or 0 if none has.
-func (r *RoundTrips) Quorum(set *chain.Set, self chain.Key) time.Duration {
-	if !r.stale {
-		return r.quorum
-	}
-	// Reached finds the highest value, so a quick answer is given a high one.
-	const instant = 1 << 62
-	speed := set.Reached(set.IsQuorum, func(i int) uint64 {
-		key := set.At(i).Key
-		if a, answered := r.latest[key]; answered || key == self {
-			return instant - uint64(a.came-a.asked)
-		}
-		return 0
-	})
-	if r.quorum, r.stale = 0, false; speed > 0 {
-		r.quorum = time.Duration(instant-speed) * time.Millisecond
-		// Old answers would otherwise count when the next trouble begins.
-		if r.quorum <= usualRoundTrip {
-			clear(r.latest)
-		}
-	}
-	return r.quorum
-}
+func (r *RoundTrips) Quorum() time.Duration { return r.quorum }

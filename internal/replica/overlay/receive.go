@@ -44,9 +44,12 @@ func (o *Overlay) Receive(now chain.Time, link chain.Key, e *wire.Envelope) (ope
 	if len(onward) == 0 && !heard {
 		return opened, nil
 	}
-	if seen == nil || len(onward) > 0 || seen.signature != e.Signature {
+	opens := heard && (seen == nil || !seen.opened) && (e.To == o.self || e.To == chain.Key{})
+	// A true stamp and signature can be copied onto anything. So whatever is opened or passed on is
+	// verified, unless it is in every signed byte, and in its signature, the one that was.
+	if seen == nil || opens || len(onward) > 0 || seen.signature != e.Signature {
 		claim := e.Claim(o.cfg.ChainID)
-		if (seen == nil || claim.Digest != seen.digest) && !o.cfg.Verifier.Verify(claim) {
+		if (seen == nil || claim.Digest != seen.digest || claim.Signature != seen.signature) && !o.cfg.Verifier.Verify(claim) {
 			o.barred[link] = now.Add(barredFor)
 			return opened, fmt.Errorf("an envelope is not signed by validator %s", e.From)
 		}
@@ -57,10 +60,10 @@ func (o *Overlay) Receive(now chain.Time, link chain.Key, e *wire.Envelope) (ope
 	opened.Hops = o.passOn(now, from, e, seen, onward, served)
 	if heard {
 		from.noteWay(now, link)
-		if !seen.opened && (e.To == o.self || e.To == chain.Key{}) {
-			seen.opened = true
-			opened.Message, opened.Arrived = from.open(now, e)
-		}
+	}
+	if opens {
+		seen.opened = true
+		opened.Message, opened.Arrived = from.open(now, e)
 	}
 	return opened, nil
 }

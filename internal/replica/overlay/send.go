@@ -35,12 +35,12 @@ func (o *Overlay) Send(now chain.Time, to chain.Key, m *wire.Message) (hops []Ho
 // Broadcast returns the hops that take a message to the validators that have no link. If none
 // is known to be alive, only a status goes now and then, to find out.
 func (o *Overlay) Broadcast(now chain.Time, m *wire.Message) []Hop {
-	// A message with no status is a shard. The addressee pulls the whole batch from a neighbour instead.
-	if m.Status == nil || len(o.unlinked) == 0 {
+	// A message with no status or report is a shard. The addressee pulls the whole batch from a neighbour instead.
+	if (m.Status == nil && m.Report == nil) || len(o.unlinked) == 0 {
 		return nil
 	}
 	if !o.anyIndirect() {
-		if now.Sub(o.probed) < probeEvery>>min(o.alarm, 2) {
+		if m.Status == nil || now.Sub(o.probed) < probeEvery>>min(o.alarm, 2) {
 			return nil
 		}
 		o.probed, m = now, &wire.Message{Status: m.Status, Votes: m.Votes}

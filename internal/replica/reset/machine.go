@@ -123,7 +123,7 @@ func New(cfg Config, fork chain.Fork, now chain.Time) *Machine {
 // Open starts the work for a new fork.
 func (m *Machine) Open(fork chain.Fork, now chain.Time) {
 	m.fork, m.in.Now, m.in.Head = fork, now, m.cfg.Anchor.Base(fork)
-	m.reports = reports{recount: true, pulls: map[chain.Ballot]chain.Time{}, sentAt: now}
+	m.reports = reports{recount: true, pulls: map[chain.Ballot]pull{}, sentAt: now}
 	m.carry = carry{stale: true, givenUp: map[chain.BatchRef]bool{}}
 	m.fallback = newFallback()
 	m.dropExpiredOrphans()

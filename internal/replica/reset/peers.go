@@ -108,3 +108,17 @@ func (m *Machine) choose(candidates []*peer) (chosen *peer) {
 	}
 	return chosen
 }
+
+// chooseMany draws the peers to ask for a small thing after so many tries: one twice, and then four times as
+// many each time. So the one honest peer among any number of liars is reached well within the carry's waits.
+func (m *Machine) chooseMany(candidates []*peer, tries int) (chosen []*peer) {
+	count := 1 << (2 * min(max(tries-1, 0), 8))
+	if count >= len(candidates) {
+		return candidates
+	}
+	for left := slices.Clone(candidates); len(chosen) < count; {
+		p := m.choose(left)
+		chosen, left = append(chosen, p), slices.DeleteFunc(left, func(other *peer) bool { return other == p })
+	}
+	return chosen
+}

@@ -25,12 +25,18 @@ type reports struct {
 	enough, recount bool
 	// checking has the peers whose certificates are being verified: one with stake, and one guest.
 	checking [2]*peer
-	// pulls has the time at which to ask next for each claimed certificate.
-	pulls map[chain.Ballot]chain.Time
+	// pulls are for the claimed certificates.
+	pulls map[chain.Ballot]pull
 
 	sentAt      chain.Time
 	sentPartial bool
 	sentServes  wire.Span
+}
+
+// A pull is when to ask next for a thing, and how often it has been asked for.
+type pull struct {
+	at    chain.Time
+	tries int
 }
 
 // Report lists each abandoned fork's best certificate, its best commit, the best that this node can
@@ -134,30 +140,32 @@ func (m *Machine) wants(cert *chain.Certificate) bool {
 	return m.IsNew(cert) && !m.expired(cert.Header.Fork)
 }
 
-// pullClaims asks one claimant of each certificate for its whole report.
+// pullClaims asks claimants of each certificate for their whole reports. Each certificate has draws
+// of its own, since a liar that was asked about another may claim this one too, and send neither.
 func (m *Machine) pullClaims(news []chain.Ballot, claimants map[chain.Ballot][]*peer) {
 	before := m.reports.pulls
 	if len(news)+len(before) == 0 {
 		return
 	}
-	m.reports.pulls = map[chain.Ballot]chain.Time{}
-	var asked []*peer
+	m.reports.pulls = map[chain.Ballot]pull{}
+	asked := map[*peer]bool{}
 	for _, ballot := range news {
-		at, seen := before[ballot]
+		next, seen := before[ballot]
 		if !seen {
-			at = m.in.Now.Add(claimGrace)
+			next.at = m.in.Now.Add(claimGrace)
 		}
-		if m.reached(at) {
-			at = m.in.Now.Add(retrySmall)
-			m.reached(at)
-			if !slices.ContainsFunc(claimants[ballot], func(p *peer) bool { return slices.Contains(asked, p) }) {
-				p := m.choose(claimants[ballot])
-				p.failures++
-				asked = append(asked, p)
-				m.ask(p, wire.Want{Kind: wire.WantReport})
+		if m.reached(next.at) {
+			for _, p := range m.chooseMany(claimants[ballot], next.tries) {
+				if !asked[p] {
+					asked[p] = true
+					p.failures++
+					m.ask(p, wire.Want{Kind: wire.WantReport})
+				}
 			}
+			next = pull{m.in.Now.Add(retrySmall), next.tries + 1}
+			m.reached(next.at)
 		}
-		m.reports.pulls[ballot] = at
+		m.reports.pulls[ballot] = next
 	}
 }
 

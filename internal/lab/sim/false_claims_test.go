@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// The old validators are out of reach at the moment of the reset, so their certificates must be pulled. A liar
+// with almost no stake claims the same ones behind one of its own making, and never sends any.
+func TestFalseClaimantDoesNotHideTheOrphans(t *testing.T) {
+	t.Parallel()
+	invented := chain.Certificate{Header: chain.Header{Height: 1000, Tip: chain.BatchRef{ID: chain.Hash{1}, Seq: 1000}}, Step: chain.Precommit}
+	hideOrphans(t, 1, 1, 4, []chain.Certificate{invented})
+}
+
+// hideOrphans has liars of some stake each add whatever the holders claim to their own claims.
+func hideOrphans(t *testing.T, liarCount int, stake chain.Stake, holders int, claims []chain.Certificate) {
+	shape := func(p *plan) {
+		p.spares, p.lateSpares, p.maxValidators, p.snapshotEvery = 4+liarCount, 4+liarCount, 64, 1024
+	}
+	once(t, 0, shape, func(w *world) {
+		old, joiners, liars := w.nodes[:4], w.nodes[4:8], w.nodes[8:]
+		release := w.holdProofs()
+		w.commitBlocks(4)
+		z := w.takeOver(liars, func() bool { return false })
+		each(joiners, func(n *node) { w.register(n.key, 5*usualStake) })
+		each(liars, func(n *node) { w.expect(w.register(n.key, stake), "over the fault budget") })
+		each(old, func(n *node) { w.register(n.key, 0) })
+		each(old, (*node).cutPower)
+		each(w.nodes[4:], (*node).start)
+		w.awaitReset()
+		release()
+
+		inReach, invented := false, len(claims)
+		lie := func() {
+			m := &wire.Message{Report: &wire.Report{Fork: 1, Orphans: slices.Clone(claims)}}
+			each(liars, func(liar *node) { each(joiners, func(n *node) { z.send(liar, n, m) }) })
+		}
+		w.drop(func(from, to *node, m *wire.Message) bool {
+			if m.Report == nil || z.allowed[m] {
+				return false
+			}
+			for _, claim := range m.Report.Orphans {
+				if !slices.ContainsFunc(claims, func(c chain.Certificate) bool { return c.Ballot() == claim.Ballot() }) {
+					claim.Signers, claim.Signatures = nil, nil
+					claims = append(claims, claim)
+				}
+			}
+			return from.byzantine || (slices.Contains(old, from) && !inReach)
+		})
+		each(liars, func(liar *node) {
+			each(joiners, func(n *node) { z.send(liar, n, &wire.Message{Report: &wire.Report{Fork: 1}}) })
+		})
+		each(old[:holders], (*node).start)
+		w.within(2*time.Second, "an old validator reports", func() bool { return len(claims) > invented })
+		w.runFor(500 * time.Millisecond)
+		lie()
+		w.runFor(100 * time.Millisecond)
+		inReach = true
+		for range 30 {
+			lie()
+			w.runFor(time.Second)
+		}
+		w.expect(!w.model.head().Carrying, "the carry has not ended")
+		w.expectNoneRevoked()
+	})
+}
+
+// One old validator is left to tell of the orphans. Many liars, with nearly a third of the new set,
+// claim its certificates too and never send them, so asking one claimant after another would take too long.
+func TestManyFalseClaimantsDoNotHideTheOnlyTrueOne(t *testing.T) {
+	t.Parallel()
+	hideOrphans(t, 24, 400, 1, nil)
+}
