@@ -14,16 +14,23 @@ import (
 func TestFalseClaimantDoesNotHideTheOrphans(t *testing.T) {
 	t.Parallel()
 	invented := chain.Certificate{Header: chain.Header{Height: 1000, Tip: chain.BatchRef{ID: chain.Hash{1}, Seq: 1000}}, Step: chain.Precommit}
-	hideOrphans(t, 1, 1, 4, []chain.Certificate{invented})
+	hideOrphans(t, 1, 1, false, []chain.Certificate{invented})
 }
 
 // hideOrphans has liars of some stake each add whatever the holders claim to their own claims.
-func hideOrphans(t *testing.T, liarCount int, stake chain.Stake, holders int, claims []chain.Certificate) {
+// Several liars face one small holder.
+func hideOrphans(t *testing.T, liarCount int, stake chain.Stake, claimBatches bool, claims []chain.Certificate) {
 	shape := func(p *plan) {
 		p.spares, p.lateSpares, p.maxValidators, p.snapshotEvery = 4+liarCount, 4+liarCount, 64, 1024
 	}
 	once(t, 0, shape, func(w *world) {
 		old, joiners, liars := w.nodes[:4], w.nodes[4:8], w.nodes[8:]
+		holders := old
+		if liarCount > 1 {
+			holders = old[:1]
+			w.expect(w.register(old[0].key, usualStake/100), "the anchor refused a registration")
+			w.within(time.Minute, "the holder's stake is small", func() bool { return w.model.checkpoint().SetCursor == 1 })
+		}
 		release := w.holdProofs()
 		w.commitBlocks(4)
 		z := w.takeOver(liars, func() bool { return false })
@@ -41,8 +48,17 @@ func hideOrphans(t *testing.T, liarCount int, stake chain.Stake, holders int, cl
 			each(liars, func(liar *node) { each(joiners, func(n *node) { z.send(liar, n, m) }) })
 		}
 		w.drop(func(from, to *node, m *wire.Message) bool {
-			if m.Report == nil || z.allowed[m] {
+			if z.allowed[m] {
 				return false
+			}
+			if from.byzantine && m.Status != nil && claimBatches {
+				changed, status := *m, *m.Status
+				changed.Status, changed.Report, changed.BatchHeaders, status.Held = &status, nil, nil, 1<<20
+				z.send(from, to, &changed)
+				return true
+			}
+			if m.Report == nil {
+				return from.byzantine && m.Batch != nil && m.Proposal == nil && claimBatches
 			}
 			for _, claim := range m.Report.Orphans {
 				if !slices.ContainsFunc(claims, func(c chain.Certificate) bool { return c.Ballot() == claim.Ballot() }) {
@@ -55,7 +71,7 @@ func hideOrphans(t *testing.T, liarCount int, stake chain.Stake, holders int, cl
 		each(liars, func(liar *node) {
 			each(joiners, func(n *node) { z.send(liar, n, &wire.Message{Report: &wire.Report{Fork: 1}}) })
 		})
-		each(old[:holders], (*node).start)
+		each(holders, (*node).start)
 		w.within(2*time.Second, "an old validator reports", func() bool { return len(claims) > invented })
 		w.runFor(500 * time.Millisecond)
 		lie()
@@ -70,9 +86,10 @@ func hideOrphans(t *testing.T, liarCount int, stake chain.Stake, holders int, cl
 	})
 }
 
-// One old validator is left to tell of the orphans. Many liars, with nearly a third of the new set,
-// claim its certificates too and never send them, so asking one claimant after another would take too long.
+// One small old validator is left to tell of the orphans. Many liars, with nearly a third of the new set, claim
+// its certificates and batches too and never send them, so asking one claimant after another would take too long.
 func TestManyFalseClaimantsDoNotHideTheOnlyTrueOne(t *testing.T) {
 	t.Parallel()
-	hideOrphans(t, 24, 400, 1, nil)
+	t.Run("certificates", func(t *testing.T) { hideOrphans(t, 24, 400, false, nil) })
+	t.Run("and batches", func(t *testing.T) { hideOrphans(t, 24, 400, true, nil) })
 }
