@@ -55,5 +55,8 @@ func (p *Peer) Owes(q Question) bool { return p.asked[q] > 0 }
 func (p *Peer) Answered(q Question) bool {
 	owed := p.Owes(q)
 	delete(p.asked, q)
+	if owed && q.Kind == wire.WantBatch {
+		p.doubtedUntil = 0
+	}
 	return owed
 }

@@ -33,6 +33,8 @@ type Request struct {
 	last             *Peer
 	guessed, hurried bool
 	failed           bool
+	// others were asked beside last.
+	others []*Peer
 }
 
 // Tries is how often the present thing has been asked for.
@@ -49,7 +51,12 @@ func (q *Request) FirstSource() *Peer {
 func (q *Request) guessedLast() bool { return q.last != nil && q.guessed }
 
 // Spoiled says that the answer was wrong, so that the next peer is asked at once.
-func (q *Request) Spoiled(now chain.Time) { q.next = min(q.next, now) }
+func (q *Request) Spoiled(now chain.Time) {
+	for _, p := range q.others {
+		p.doubtedUntil = q.next.Add(passOver)
+	}
+	q.next = min(q.next, now)
+}
 
 // Sources say who can answer a request.
 type Sources struct {
@@ -112,6 +119,7 @@ func (t *Table) Pull(q *Request, want wire.Want, from Sources) bool {
 		q.tries++
 		q.last, q.guessed, q.next = p, !from.Claims(p), now.Add(cmp.Or(from.Retry, retry))
 		t.Ask(p, want)
+		t.widen(q, from)
 	}
 	t.clock.Reached(q.next)
 	return q.last != nil
@@ -132,7 +140,9 @@ func (t *Table) AskAnHonestOne(q *Request, set *chain.Set, want wire.Want, match
 }
 
 // PassedOver reports that a peer has lately failed to send what it claimed to have.
-func (t *Table) PassedOver(p *Peer) bool { return t.clock.Now() < p.passedOverUntil }
+func (t *Table) PassedOver(p *Peer) bool {
+	return t.clock.Now() < max(p.passedOverUntil, p.doubtedUntil)
+}
 
 // Pick draws by stake from the serving peers that match, or returns nil. Guests come
 // after validators, and among each, those that are passed over come after the rest.

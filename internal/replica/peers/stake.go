@@ -35,8 +35,13 @@ func portion(whole, part, of uint64) uint64 {
 
 // IncludeHonest reports that the serving peers which match hold over a third of a followed set's stake.
 func (t *Table) IncludeHonest(match func(*Peer) bool) bool {
+	return t.held((*chain.Set).MeetsEveryQuorum, match)
+}
+
+// held reports that the serving peers which match hold enough of a followed set's stake.
+func (t *Table) held(enough func(*chain.Set, chain.Stake) bool, match func(*Peer) bool) bool {
 	return slices.ContainsFunc(t.sets, func(set *chain.Set) bool {
-		return set.MeetsEveryQuorum(set.StakeOf(func(key chain.Key) bool {
+		return enough(set, set.StakeOf(func(key chain.Key) bool {
 			p := t.byKey[key]
 			return t.Serves(p) && match(p)
 		}))

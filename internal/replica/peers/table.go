@@ -32,6 +32,8 @@ type Peer struct {
 
 	weight          uint64
 	passedOverUntil chain.Time
+	// doubtedUntil passes it over too, unless it sends a batch that it was asked for.
+	doubtedUntil chain.Time
 	// asked has the costly answers that this peer may send, with the number of each question.
 	asked map[Question]uint64
 }
@@ -47,6 +49,8 @@ type Table struct {
 	breadth   breadth
 	asks      []Ask
 	questions uint64
+	// widenedUntil is when the request that last went to many peers at once runs out.
+	widenedUntil chain.Time
 }
 
 // New returns an empty table. Others must not know the seed, or they could tell whom it will ask.

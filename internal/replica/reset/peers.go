@@ -7,6 +7,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
+	table "harbor.example/kestrel/internal/replica/peers"
 )
 
 const (
@@ -109,10 +110,10 @@ func (m *Machine) choose(candidates []*peer) (chosen *peer) {
 	return chosen
 }
 
-// chooseMany draws the peers to ask for a small thing after so many tries: one twice, and then four times as
-// many each time. So the one honest peer among any number of liars is reached well within the carry's waits.
+// chooseMany draws the peers to ask for a small thing after so many tries. They grow so fast that
+// the one honest peer among any number of liars is reached well within the carry's waits.
 func (m *Machine) chooseMany(candidates []*peer, tries int) (chosen []*peer) {
-	count := 1 << (2 * min(max(tries-1, 0), 8))
+	count := table.Widened(tries)
 	if count >= len(candidates) {
 		return candidates
 	}

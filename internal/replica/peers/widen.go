@@ -1,0 +1,37 @@
+package peers
+
+import (
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// Widened is how many peers to ask for a thing after so many tries: one twice, and then four times as many each time.
+func Widened(tries int) int { return 1 << (2 * min(max(tries-1, 0), 8)) }
+
+// widen asks more of the validators that claim a batch or its header. Unless the claimants are a quorum,
+// nearly all may be liars, and one try for each would outlast the carry's wait. Those asked are passed over
+// until they answer, so all other requests turn to the true holder, and only one at a time need be widened.
+func (t *Table) widen(q *Request, from Sources) {
+	now, more := t.clock.Now(), Widened(q.tries-1)-1
+	// A batch that a vote waits for has backers, and copies of it would only slow a busy network.
+	if q.others = nil; more == 0 || now < t.widenedUntil || from.Retry > 0 ||
+		(q.want.Kind != wire.WantBatch && q.want.Kind != wire.WantBatchHeaders) || t.held((*chain.Set).IsQuorum, from.Claims) {
+		return
+	}
+	t.widenedUntil = q.next
+	for range more {
+		p := t.Pick(func(p *Peer) bool {
+			return p != q.last && !p.Guest() && from.Claims(p) && !slices.Contains(q.others, p)
+		})
+		if p == nil {
+			break
+		}
+		q.others = append(q.others, p)
+		t.Ask(p, q.want)
+		if q.want.Kind == wire.WantBatch {
+			p.doubtedUntil = q.next.Add(passOver)
+		}
+	}
+}
