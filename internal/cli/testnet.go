@@ -34,7 +34,7 @@ type testnetCommand struct {
 	Family        string        `group:"Genesis" default:"devnet" help:"Wallet i has the seed SHA-256(kestrel/FAMILY/i)."`
 	Epoch         time.Duration `group:"Genesis" default:"10s" help:"The anchor's epoch."`
 	BlockInterval time.Duration `group:"Genesis" default:"1s" help:"The least time between fresh blocks."`
-	MaxBatch      int           `group:"Genesis" default:"65536" help:"The most payments in one batch."`
+	MaxBatch      int           `group:"Genesis" default:"524288" help:"The most payments in one batch."`
 	MaxValidators int           `group:"Genesis" help:"The largest set. The default is 150, or the number of validators if that is more."`
 
 	Relay         bool   `group:"Nodes" default:"true" negatable:"" help:"Pass the anchor's log between peers."`

@@ -10,8 +10,8 @@ import (
 	"harbor.example/kestrel/internal/base/tomlfile"
 )
 
-// maxBatchLimit keeps a batch, and so a peer message, under 50 MB.
-const maxBatchLimit = 1 << 18
+// maxBatchLimit holds two seconds at 500,000 payments a second, and keeps a batch under 170 MB.
+const maxBatchLimit = 1 << 20
 
 type genesisFile struct {
 	Version       int                `toml:"version" comment:"A Kestrel chain's rules and first state. Changing anything but an address makes a different chain."`

@@ -23,8 +23,8 @@ const (
 	MaxWallets = 100_000_000
 	// EvenStake is each validator's stake when all are equal.
 	EvenStake chain.Stake = 100
-	// DefaultMaxBatch lets a one-second block hold twice the peak rate.
-	DefaultMaxBatch = 1 << 16
+	// DefaultMaxBatch lets a one-second block hold 200,000 payments, and those that a reset kept waiting.
+	DefaultMaxBatch = 1 << 19
 
 	// DefaultMaxValidators is Harbor's set size.
 	DefaultMaxValidators = 150

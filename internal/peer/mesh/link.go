@@ -23,8 +23,12 @@ const (
 	largeSetSlowdown     = 6
 )
 
-// guestMessages is how many of the longest messages all guests together may have unfinished.
-const guestMessages = 3
+// All guests together may have guestMessages of the longest messages unfinished. Where that
+// would pass guestBytes they get no more, except that one message always fits.
+const (
+	guestMessages = 3
+	guestBytes    = 48 << 20
+)
 
 var (
 	errHungUp   = errors.New("the peer closed it")
@@ -96,7 +100,7 @@ func (m *Mesh) evictHoarders() {
 				}
 			}
 		}
-		if total <= guestMessages*int64(m.maxMessage) {
+		if longest := int64(m.maxMessage); total <= max(longest, min(guestMessages*longest, guestBytes)) {
 			return
 		}
 		m.dropLocked(hoarder, errHoarding)
