@@ -69,6 +69,17 @@ func (r *Replica) checkBody(ref chain.BatchRef, body func() ([]byte, chain.Verif
 			r.markInvalid(ref, err)
 		}
 	}
+	if r.catchUp.Backlog(ref) {
+		r.checkInTurn(ref.Seq, func() func() {
+			if whole.Body, verifier, err = body(); err != nil {
+				err = errors.Join(chain.ErrWrongBody, err)
+			} else {
+				err = whole.Verify(r.chainID, verifier)
+			}
+			return settle
+		})
+		return
+	}
 	r.cfg.Env.Run(Parallel, func() func() {
 		if whole.Body, verifier, err = body(); err != nil {
 			err = errors.Join(chain.ErrWrongBody, err)
@@ -89,26 +100,40 @@ func (r *Replica) checkBody(ref chain.BatchRef, body func() ([]byte, chain.Verif
 	})
 }
 
-func (r *Replica) addBatch(ref chain.BatchRef) {
-	whole := r.chain.BeginAdd(ref.ID)
-	if r.chain.Batch(whole.Header.Parent).Stage != chainstate.Stored {
-		r.markInvalid(ref, errors.New("it does not descend from the anchored state"))
+// addBatches executes and saves checked batches, each the parent of the next.
+func (r *Replica) addBatches(refs []chain.BatchRef) {
+	if r.chain.Batch(r.chain.Batch(refs[0].ID).Header.Parent).Stage != chainstate.Stored {
+		r.markInvalid(refs[0], errors.New("it does not descend from the anchored state"))
 		return
 	}
-	r.cfg.Log.Debug("batch checked", "seq", ref.Seq)
-	r.ledger.noteWorkOn(whole.Header.ParentRef())
+	run := make([]*chain.Batch, len(refs))
+	for i, ref := range refs {
+		run[i] = r.chain.BeginAdd(ref.ID)
+		r.cfg.Log.Debug("batch checked", "seq", ref.Seq)
+		r.ledger.noteWorkOn(run[i].Header.ParentRef())
+	}
+	var added int
 	var refusal error
-	r.run(Ledger, "store a batch", func() error {
-		err := r.cfg.Books.Add(whole)
+	r.backlog.adding++
+	r.run(Ledger, "store a batch", func() (err error) {
+		for ; added < len(run); added++ {
+			if err = r.cfg.Books.Add(run[added]); err != nil {
+				break
+			}
+		}
 		if errors.Is(err, store.ErrInvalid) || errors.Is(err, store.ErrSettled) {
 			refusal, err = err, nil
 		}
 		return err
 	}, func() {
-		if refusal == nil {
+		r.backlog.adding--
+		for _, whole := range run[:added] {
 			r.markStored(whole)
-		} else if r.chain.Batch(ref.ID).Stage == chainstate.Adding {
-			r.markInvalid(ref, refusal)
+		}
+		for _, ref := range refs[added:] { // those after the refused one descend from it
+			if r.chain.Batch(ref.ID).Stage == chainstate.Adding {
+				r.markInvalid(ref, refusal)
+			}
 		}
 	})
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/store"
@@ -14,7 +15,8 @@ import (
 func (r *Replica) runCatchUp() {
 	set := r.height.set
 	work := r.catchUp.Step(catchup.Goal{
-		Fork: r.fork, Set: set, Tips: []chain.BatchRef{r.height.wanted, r.carryGoal()}, Awaited: r.awaited, Backers: r.backersOf,
+		Fork: r.fork, Set: set, Tips: []chain.BatchRef{r.height.wanted, r.carryGoal()}, Through: r.carryThrough(),
+		Awaited: r.awaited, Backers: r.backersOf,
 		Follower: !set.Has(r.self) && !r.joining, DiskFull: r.room.status.Full,
 	})
 	if work.Commits != nil {
@@ -26,8 +28,8 @@ func (r *Replica) runCatchUp() {
 	for _, ref := range work.Empty {
 		r.checkWhole(ref, nil)
 	}
-	if !work.Add.ID.IsZero() {
-		r.addBatch(work.Add)
+	if len(work.Add) > 0 {
+		r.addBatches(work.Add)
 	}
 	if !work.Doomed.ID.IsZero() {
 		if work.Doomed == r.chain.Head().Tip {
@@ -36,6 +38,15 @@ func (r *Replica) runCatchUp() {
 		r.markInvalid(work.Doomed, errors.New("it descends from an invalid batch"))
 	}
 	r.chain.DropBodies(func(ref chain.BatchRef) bool { return r.catchUp.Needs(ref) || r.receiver.Expects(ref) })
+}
+
+// carryThrough returns the end of the carry, unless a vote waits for a batch that is off its way.
+func (r *Replica) carryThrough() chain.BatchRef {
+	path, wanted := r.orphans.Carry().Path, r.height.wanted
+	if len(path) == 0 || (!wanted.ID.IsZero() && !slices.Contains(path, wanted)) {
+		return chain.BatchRef{}
+	}
+	return path[len(path)-1]
 }
 
 // awaited never holds for an orphan: a proposer that names one has no say in when it is pulled.

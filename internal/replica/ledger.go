@@ -11,6 +11,9 @@ type ledgerJobs struct {
 	at         chain.BatchRef
 	moving     bool
 	finalizing bool
+	// finalSince is when the anchored state last moved, and weighed the last block considered for a resting snapshot.
+	finalSince chain.Time
+	weighed    chain.Height
 }
 
 // noteWorkOn allows for a job that leaves the head state at a batch's parent.
@@ -43,7 +46,12 @@ func (r *Replica) moveLedger() {
 
 // finalize brings the anchored state up to the checkpoint, and stops where a snapshot is due.
 func (r *Replica) finalize() {
-	if r.ledger.finalizing || r.catchUp.Installing() {
+	// A carry waits for its coldest voters, so they execute no batch a second time until they hold them all.
+	if r.ledger.finalizing || r.catchUp.Installing() || (r.carrying() && r.backlog.busy()) {
+		return
+	}
+	if r.restingSnapshotDue() {
+		r.snapshot()
 		return
 	}
 	anchored := r.anchor.Anchored()
@@ -63,6 +71,7 @@ func (r *Replica) finalize() {
 			return // a fetched snapshot has overtaken it
 		}
 		r.chain.Finalize(block)
+		r.ledger.finalSince = r.now
 		r.cfg.Observer.Finalized(block)
 		if snapshot {
 			r.snapshot()

@@ -2,12 +2,40 @@ package replica
 
 import (
 	"math/bits"
+	"time"
 
 	"harbor.example/kestrel/chain"
 )
 
 // leastSnapshotGap is the fewest bytes of payments that call for a snapshot ahead of SnapshotEvery.
 const leastSnapshotGap = 512 << 20
+
+const (
+	// restingAfter is how long the checkpoint stands still before its state is worth a snapshot.
+	restingAfter = 10 * time.Second
+	// leastRestingGap is the fewest bytes of payments since the last snapshot that make it so.
+	leastRestingGap = 8 << 20
+)
+
+// restingSnapshotDue reports whether to take a snapshot of a checkpoint that a reset has gone back to, or may.
+// Joiners and restarted nodes then replay only the orphans, and not also the blocks since the last snapshot.
+func (r *Replica) restingSnapshotDue() bool {
+	l, final := &r.ledger, r.chain.Final()
+	if l.finalSince == 0 {
+		l.finalSince = r.now
+	}
+	if final.Height == l.weighed || final != r.anchor.Checkpoint() || (final.Fork == r.fork && r.now.Sub(l.finalSince) < restingAfter) {
+		return false
+	}
+	l.weighed = final.Height
+	since := r.chain.Oldest().Height
+	if kept := r.cfg.Books.Snapshots(); len(kept) > 0 {
+		since = max(since, kept[len(kept)-1])
+	}
+	from, _ := r.chain.Block(since)
+	to, _ := r.chain.Block(final.Height)
+	return int64(to.Payments-from.Payments)*chain.EntrySize > max(leastRestingGap, r.cfg.Books.SnapshotBytes()/4)
+}
 
 // snapshotDue reports whether to take a snapshot at an anchored block, given the one before.
 // That follows from the chain alone, so it is the same block on every node.

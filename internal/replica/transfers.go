@@ -22,6 +22,7 @@ type transfers struct {
 	catchUp *catchup.Machine
 	budget  *catchup.Budget
 	waiting catchup.Waiting
+	backlog backlog
 
 	receiver  *spread.Receiver
 	streamer  *spread.Streamer

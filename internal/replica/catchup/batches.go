@@ -11,10 +11,15 @@ import (
 	"harbor.example/kestrel/internal/replica/peers"
 )
 
-// The most batches, and payments in them, that are fetched ahead of execution.
 const (
-	fetchWindow   = 32
-	fetchPayments = 100_000
+	// The most batches, and payments in them, that are fetched ahead of execution. They take about a
+	// source's timeout to check, so the cores stay busy while a stalled batch is asked for again.
+	fetchWindow   = 256
+	fetchPayments = 600_000
+	// urgentBatches are the next to execute, which are asked for whatever else is on its way.
+	urgentBatches = 2
+	// runPayments end a run of batches that are executed in one job and share a sync.
+	runPayments = 50_000
 )
 
 // timeAPayment is what a link of 13 Mbit/s takes.
@@ -29,21 +34,29 @@ type batchFetch struct {
 	path    []chain.BatchRef
 	lacks   chain.BatchRef
 	headers peers.Request
+	// skipped is the last batch of the snapshot that the path starts from, or 0.
+	skipped uint64
 	// window has the bodies being fetched. It outlasts a search for a new tip's headers.
-	window map[chain.BatchRef]*peers.Request
+	window map[chain.BatchRef]*transfer
 }
 
 // Needs reports that a batch is on the way to the goal.
 func (m *Machine) Needs(ref chain.BatchRef) bool {
-	return m.batches.window[ref] != nil || slices.Contains(m.batches.path, ref)
+	_, onPath := m.batches.place(ref)
+	return onPath || m.batches.window[ref] != nil
 }
 
 // Next returns the first batch to execute on the way to the goal, once its headers are all known.
 func (m *Machine) Next() (chain.BatchRef, bool) {
-	if f := &m.batches; len(f.path) > 0 && f.lacks.ID.IsZero() {
+	if f := &m.batches; len(f.path) > 0 && f.lacks.ID.IsZero() && f.skipped == 0 {
 		return f.path[0], true
 	}
 	return chain.BatchRef{}, false
+}
+
+// Backlog reports that a batch is one of many on the way to the goal, so that no vote waits for it alone.
+func (m *Machine) Backlog(ref chain.BatchRef) bool {
+	return m.batches.window[ref] != nil && ref.Seq+urgentBatches <= m.batches.tip.Seq
 }
 
 // Pulling reports that a batch's first request is on its way, to another peer than the one given.
@@ -58,25 +71,39 @@ func (m *Machine) Retrace() {
 	f.tip, f.path, f.lacks = chain.BatchRef{}, nil, chain.BatchRef{}
 }
 
+// spared reports that a batch is held, or lies within the snapshot that is arriving.
+func (m *Machine) spared(ref chain.BatchRef) bool {
+	return ref.Seq <= m.batches.skipped || m.Chain.Holds(ref)
+}
+
 func (m *Machine) nextTip(goal Goal) (chain.BatchRef, bool) {
-	if tip := m.Chain.Head().Tip; !m.Chain.Holds(tip) {
+	worthFetching := func(tip chain.BatchRef) bool {
+		return !m.spared(tip) && m.Chain.Batch(tip.ID).Stage != chainstate.Invalid
+	}
+	if worthFetching(goal.Through) {
+		return goal.Through, true
+	}
+	if tip := m.Chain.Head().Tip; !m.spared(tip) {
 		return tip, true
 	}
-	for _, tip := range goal.Tips {
-		if !m.Chain.Holds(tip) && m.Chain.Batch(tip.ID).Stage != chainstate.Invalid {
-			return tip, true
-		}
+	if i := slices.IndexFunc(goal.Tips, worthFetching); i >= 0 {
+		return goal.Tips[i], true
 	}
 	return chain.BatchRef{}, false
 }
 
 func (m *Machine) fetchBatches(goal Goal, work *Work) {
 	f := &m.batches
-	tip, ok := m.nextTip(goal)
+	// The batches after a snapshot are fetched and checked beside it, and executed once it is installed.
+	var skipped uint64
 	if m.Paused() {
-		*f = batchFetch{}
-		return
+		skipped = m.download.snapshot.Block().Tip.Seq
 	}
+	if skipped != f.skipped {
+		m.Retrace()
+		f.skipped = skipped
+	}
+	tip, ok := m.nextTip(goal)
 	if !ok {
 		m.Retrace() // the window stays, since the next round may want the same batch, and must not start over with a liar
 		return
@@ -85,51 +112,66 @@ func (m *Machine) fetchBatches(goal Goal, work *Work) {
 		m.trace(tip)
 	}
 	if !f.lacks.ID.IsZero() {
-		m.PullBatchHeaders(&f.headers, f.lacks, m.Chain.Published().Tip.Seq)
+		m.PullBatchHeaders(&f.headers, f.lacks, max(m.Chain.Published().Tip.Seq, skipped))
 		return
 	}
 	for len(f.path) > 0 && m.Chain.Holds(f.path[0]) {
 		f.path = f.path[1:]
 	}
+	room, run := true, 0
 	for i, ref := range m.slideWindow() {
-		switch b := m.Chain.Batch(ref.ID); {
+		b, t := m.Chain.Batch(ref.ID), f.window[ref]
+		if b.Stage != chainstate.Missing {
+			m.land(t)
+		}
+		switch {
 		case b.Stage == chainstate.Invalid:
 			work.Doomed, work.Invalid = tip, ref
 			return
 		case b.Stage == chainstate.Missing && b.Header.Count == 0:
 			work.Empty = append(work.Empty, ref)
-		case b.Stage == chainstate.Missing && !goal.Awaited(ref):
-			m.Peers.Pull(f.window[ref], wire.Want{Kind: wire.WantBatch, ID: ref.ID}, sourcesOf(b.Header, goal))
-		case b.Stage == chainstate.Checked && i == 0:
-			work.Add = ref
+		case b.Stage == chainstate.Missing && (room || t.Tries() > 0) && !goal.Awaited(ref):
+			want := wire.Want{Kind: wire.WantBatch, ID: ref.ID}
+			room = m.pull(t, want, sourcesOf(b.Header, goal), i < urgentBatches) && room
+		case b.Stage == chainstate.Checked && i == len(work.Add) && run < runPayments && skipped == 0:
+			work.Add, run = append(work.Add, ref), run+int(b.Header.Count)
 		}
 	}
 }
 
 func (m *Machine) slideWindow() []chain.BatchRef {
 	f := &m.batches
-	if f.window == nil {
-		f.window = map[chain.BatchRef]*peers.Request{}
-	}
 	size := 0
 	for payments := 0; size < min(len(f.path), fetchWindow) && payments < fetchPayments; size++ {
 		ref := f.path[size]
-		payments += int(m.Chain.Batch(ref.ID).Header.Count)
 		if f.window[ref] == nil {
-			f.window[ref] = &peers.Request{}
+			f.window[ref] = &transfer{bytes: int(m.Chain.Batch(ref.ID).Header.Count) * chain.EntrySize}
 		}
+		payments += f.window[ref].bytes / chain.EntrySize
 	}
 	if len(f.window) > size {
-		maps.DeleteFunc(f.window, func(ref chain.BatchRef, _ *peers.Request) bool { return !slices.Contains(f.path[:size], ref) })
+		maps.DeleteFunc(f.window, func(ref chain.BatchRef, _ *transfer) bool {
+			i, ok := f.place(ref)
+			return !ok || i >= size
+		})
 	}
 	return f.path[:size]
+}
+
+// place returns a batch's index in the path.
+func (f *batchFetch) place(ref chain.BatchRef) (int, bool) {
+	if len(f.path) == 0 {
+		return 0, false
+	}
+	i := ref.Seq - f.path[0].Seq
+	return int(i), i < uint64(len(f.path)) && f.path[i] == ref
 }
 
 // trace follows headers from tip down to a stored batch, or to an unknown one.
 func (m *Machine) trace(tip chain.BatchRef) {
 	f := &m.batches
 	f.tip, f.path, f.lacks = tip, f.path[:0], chain.BatchRef{}
-	for ref := tip; !m.Chain.Holds(ref); {
+	for ref := tip; !m.spared(ref); {
 		b := m.Chain.Batch(ref.ID)
 		if !b.Known() {
 			f.lacks = ref

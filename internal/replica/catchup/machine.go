@@ -42,6 +42,9 @@ type Goal struct {
 	Set  *chain.Set
 	// Tips are the batches to hold after the head's, each with all before it, most urgent first.
 	Tips []chain.BatchRef
+	// Through, if set, descends from the head's tip and from the first of Tips. It is fetched in their
+	// place, so that the download does not stop short, or lose its work, each time that the head moves.
+	Through chain.BatchRef
 	// Awaited reports that a batch is about to arrive unasked.
 	Awaited func(chain.BatchRef) bool
 	// Backers matches the peers that have proposed or voted for a batch, if it is a candidate for the
@@ -61,8 +64,8 @@ type Work struct {
 	Install Snapshot
 	// Empty are batches with no body to fetch, which can be checked at once.
 	Empty []chain.BatchRef
-	// Add is checked and the next to execute, or zero.
-	Add chain.BatchRef
+	// Add are checked, and the next to execute, in order.
+	Add []chain.BatchRef
 	// Doomed is a tip that descends from the invalid batch Invalid, or zero.
 	Doomed, Invalid chain.BatchRef
 }
@@ -73,16 +76,20 @@ type Machine struct {
 	blocks   blockFetch
 	batches  batchFetch
 	download download
+	flight   flight
 }
 
 // New returns a Machine that lacks nothing yet.
-func New(cfg Config) *Machine { return &Machine{Config: cfg} }
+func New(cfg Config) *Machine {
+	return &Machine{Config: cfg, batches: batchFetch{window: map[chain.BatchRef]*transfer{}}, flight: flight{owed: map[*peers.Peer]int{}}}
+}
 
 // Step asks for what the goal still lacks.
 func (m *Machine) Step(goal Goal) (work Work) {
 	m.pullLog()
 	work.Commits = m.pullCommits(goal)
 	m.fillGap()
+	m.countFlight()
 	work.Install = m.fetchSnapshot(goal)
 	if !goal.DiskFull {
 		m.fetchBatches(goal, &work)

@@ -81,14 +81,14 @@ func listsOnly(heights ...chain.Height) wire.Status {
 func TestBatchesAreFetchedAWindowAheadAndAddedInOrder(t *testing.T) {
 	r := newRig(100, 4)
 	r.net.Say(1, wire.Status{Oldest: 1, Held: 100})
-	if asks := r.step(0, wire.WantBatch); len(asks) != fetchWindow || asks[0].Want.ID != r.Batches[1].ID() {
+	if asks := r.step(0, wire.WantBatch); len(asks) != readsEach || asks[0].Want.ID != r.Batches[1].ID() {
 		t.Fatalf("it asked for %d batches", len(asks))
 	}
 	for _, seq := range []int{2, 1} {
 		r.state.BeginCheck(r.Batches[seq].ID())
 		r.state.Verified(&chain.Batch{Header: r.Batches[seq]})
-		if add := r.Step(r.goal).Add; (add == r.Blocks[1].Tip) != (seq == 1) || add == r.Blocks[2].Tip {
-			t.Errorf("with batch %d checked, it adds %d", seq, add.Seq)
+		if add := r.Step(r.goal).Add; !slices.Equal(add, map[int][]chain.BatchRef{1: {r.Blocks[1].Tip, r.Blocks[2].Tip}}[seq]) {
+			t.Errorf("with batch %d checked, it adds %v", seq, add)
 		}
 	}
 }

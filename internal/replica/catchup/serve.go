@@ -21,7 +21,7 @@ const (
 
 const (
 	// readsEach is the most disk reads that one validator, or all guests together, may have waiting.
-	readsEach = fetchWindow
+	readsEach = 32
 	// Past readsInAll, a validator gets only its stake's share of as many again, and a guest none.
 	readsInAll = 4 * readsEach
 	// guestBytesPerMs is 50 MB a second, and guests may be a second ahead of that.

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,10 +13,12 @@ import (
 )
 
 const (
-	pieceWindow   = 16
+	pieceWindow = 128
+	// pieceBytes is the size of a whole piece.
+	pieceBytes    = 768 << 10
 	considerEvery = 200 * time.Millisecond
 	downloadStall = 5 * time.Second
-	// Batches are not fetched for piecePause after each piece, up to longestPause in all.
+	// The batches that a snapshot would skip are not fetched for piecePause after each piece, up to longestPause in all.
 	piecePause   = 2 * time.Second
 	longestPause = 30 * time.Second
 )
@@ -33,7 +36,7 @@ type Snapshot interface {
 type download struct {
 	snapshot Snapshot
 	height   chain.Height
-	requests map[uint64]*peers.Request
+	requests map[uint64]*transfer
 	accepted chain.Time
 	// backed says that an honest validator is among those that list the snapshot.
 	backed     bool
@@ -86,15 +89,22 @@ func (m *Machine) fetchSnapshot(goal Goal) (install Snapshot) {
 		m.Log.Warn("gave up on a snapshot that no peer serves", "height", d.height)
 		*d = download{began: d.began, next: now.Add(peers.RetryBulk)}
 	default:
-		for _, index := range d.snapshot.Missing(pieceWindow) {
-			if d.requests[index] == nil {
-				d.requests[index] = &peers.Request{}
-			}
-			want := wire.Want{Kind: wire.WantPiece, From: uint64(d.height), Count: index}
-			m.Peers.Pull(d.requests[index], want, peers.Sources{Claims: listing(d.height)})
-		}
+		m.pullPieces()
 	}
 	return nil
+}
+
+func (m *Machine) pullPieces() {
+	d, room := &m.download, true
+	for i, index := range d.snapshot.Missing(pieceWindow) {
+		if d.requests[index] == nil {
+			d.requests[index] = &transfer{bytes: pieceBytes}
+		}
+		if t := d.requests[index]; !t.checking && (room || t.Tries() > 0) {
+			want := wire.Want{Kind: wire.WantPiece, From: uint64(d.height), Count: index}
+			room = m.pull(t, want, peers.Sources{Claims: listing(d.height)}, i == 0) && room
+		}
+	}
 }
 
 // consider starts a download, or changes to a better one. Changing throws pieces away, so it takes
@@ -116,12 +126,12 @@ func (m *Machine) consider(goal Goal) {
 	}
 	m.Log.Info("fetching a snapshot", "height", block.Height)
 	*d = download{
-		snapshot: m.NewSnapshot(block), height: block.Height, requests: map[uint64]*peers.Request{},
+		snapshot: m.NewSnapshot(block), height: block.Height, requests: map[uint64]*transfer{},
 		accepted: now, backed: backed, began: cmp.Or(d.began, now), next: d.next,
 	}
 }
 
-// bestListed returns the worthwhile snapshot that most stake lists, if any.
+// bestListed returns the newest worthwhile snapshot that an honest validator lists, or else the one that most stake does.
 func (m *Machine) bestListed(goal Goal) (best chain.Header, byValidator bool) {
 	beyond, ok := m.worthJumpingBeyond(goal)
 	if !ok {
@@ -150,6 +160,11 @@ func (m *Machine) bestListed(goal Goal) (best chain.Header, byValidator bool) {
 		}
 	}
 	if best.Height > 0 {
+		for _, height := range slices.Sorted(maps.Keys(support)) {
+			if i, _ := m.Anchor.AnchoredAt(height); height > best.Height && m.Peers.IncludeHonest(listing(height)) {
+				best = m.Anchor.Anchored()[i]
+			}
+		}
 		return best, true
 	}
 	// Anyone can be many guests, so one is drawn and they are not counted.
@@ -184,6 +199,8 @@ func (m *Machine) OnPiece(p *peers.Peer, piece *store.SnapshotPiece) Snapshot {
 	if piece.Height != d.height || d.requests[piece.Index] == nil || !p.Answered(peers.Question{Kind: wire.WantPiece, Piece: piece.Index}) {
 		return nil
 	}
+	m.land(d.requests[piece.Index])
+	d.requests[piece.Index].checking = true
 	return d.snapshot
 }
 
@@ -195,6 +212,7 @@ func (m *Machine) PieceChecked(snapshot Snapshot, index uint64, good bool) {
 		d.accepted = m.Clock.Now()
 		delete(d.requests, index)
 	default:
+		d.requests[index].checking = false
 		d.requests[index].Spoiled(m.Clock.Now())
 	}
 }

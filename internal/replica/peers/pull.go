@@ -48,6 +48,9 @@ func (q *Request) FirstSource() *Peer {
 	return q.last
 }
 
+// Source returns the peer that was asked last, or nil if there was none to ask.
+func (q *Request) Source() *Peer { return q.last }
+
 func (q *Request) guessedLast() bool { return q.last != nil && q.guessed }
 
 // Spoiled says that the answer was wrong, so that the next peer is asked at once.
@@ -64,6 +67,8 @@ type Sources struct {
 	Claims func(*Peer) bool
 	// Might, if set, matches those to try when only failed peers claim it, and on every third try. Statuses can understate.
 	Might func(*Peer) bool
+	// Choose, if set, takes the place of one draw by stake among those that Claims matches.
+	Choose func() *Peer
 	// Patience is how long to wait after some peer first has it.
 	Patience time.Duration
 	// Retry, if set, is how long one peer gets to answer.
@@ -97,7 +102,10 @@ func (t *Table) Pull(q *Request, want wire.Want, from Sources) bool {
 	switch guestsTurn := q.tries%4 == 3; {
 	case hurry:
 		p, q.hurried = t.Pick(newClaim), true
-	case from.Might == nil || q.tries%3 != 2:
+	case from.Might != nil && q.tries%3 == 2:
+	case from.Choose != nil && !guestsTurn:
+		p = from.Choose()
+	default:
 		p = t.pick(from.Claims, guestsTurn)
 	}
 	// A guess can't be held against a peer, so failed claimers keep every other try, or liars that claim nothing would get them all.

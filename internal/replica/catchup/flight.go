@@ -1,0 +1,108 @@
+package catchup
+
+import (
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/peers"
+)
+
+const (
+	// A node asks for leastInFlight bytes more than have come in the last flightTime. That
+	// fills a fast link within a few round trips, and never queues a timeout's worth on a slow one.
+	leastInFlight = 8 << 20
+	flightTime    = 300 * time.Millisecond
+	// sourceDraws is how many sources are drawn by stake, of which the one that owes least is asked.
+	// So a stalling or crowded peer gets few requests, and cheap seats at most this many times their share.
+	sourceDraws = 6
+)
+
+// A transfer is the pull of one batch or piece.
+type transfer struct {
+	peers.Request
+	bytes int
+	// owedBy is the peer that was asked last, until an answer comes.
+	owedBy *peers.Peer
+	// checking says that a piece has come, so that busy cores don't count against its source.
+	checking bool
+}
+
+// flight shares the node's link among the transfers of a download, and spreads them over its sources.
+type flight struct {
+	// bytes are on their way, and owed counts the transfers that each peer has.
+	bytes int
+	owed  map[*peers.Peer]int
+	// arrivals are those of the last flightTime, and arrived is their sum.
+	arrivals []arrival
+	arrived  int
+}
+
+type arrival struct {
+	at    chain.Time
+	bytes int
+}
+
+// countFlight starts from the open transfers, so that one which was dropped holds no room.
+func (m *Machine) countFlight() {
+	f := &m.flight
+	for ; len(f.arrivals) > 0 && m.Clock.Now().Sub(f.arrivals[0].at) >= flightTime; f.arrivals = f.arrivals[1:] {
+		f.arrived -= f.arrivals[0].bytes
+	}
+	f.bytes = 0
+	clear(f.owed)
+	for _, t := range m.download.requests {
+		f.count(t, 1)
+	}
+	for _, t := range m.batches.window {
+		f.count(t, 1)
+	}
+}
+
+func (f *flight) count(t *transfer, sign int) {
+	if t.owedBy != nil {
+		f.bytes += sign * t.bytes
+		f.owed[t.owedBy] += sign
+	}
+}
+
+// land notes that a transfer's answer has come, if one was awaited.
+func (m *Machine) land(t *transfer) {
+	if f := &m.flight; t.owedBy != nil {
+		f.count(t, -1)
+		t.owedBy = nil
+		f.arrivals, f.arrived = append(f.arrivals, arrival{m.Clock.Now(), t.bytes}), f.arrived+t.bytes
+	}
+}
+
+// pull keeps a transfer going. It reports false if it could not begin one, for want of room or of a
+// source. An urgent transfer always begins, so that later ones which nobody serves can't keep it out.
+func (m *Machine) pull(t *transfer, want wire.Want, from peers.Sources, urgent bool) bool {
+	f := &m.flight
+	from.Choose = func() *peers.Peer { return m.leastOwing(from.Claims) }
+	if t.Tries() == 0 && !urgent {
+		if f.bytes >= leastInFlight+f.arrived {
+			return false
+		}
+		p := from.Choose()
+		if p == nil || f.owed[p] >= readsEach {
+			return false
+		}
+		from.Choose = func() *peers.Peer { return p }
+	}
+	m.Peers.Pull(&t.Request, want, from)
+	f.count(t, -1)
+	t.owedBy = t.Source()
+	f.count(t, 1)
+	return true
+}
+
+func (m *Machine) leastOwing(claims func(*peers.Peer) bool) *peers.Peer {
+	owed, best := m.flight.owed, m.Peers.Pick(claims)
+	for i := 1; i < sourceDraws && owed[best] > 0; i++ {
+		if p := m.Peers.Pick(claims); owed[p] < owed[best] {
+			best = p
+		}
+	}
+	return best
+}
