@@ -69,7 +69,6 @@ func (e *env) stop() error {
 		l.stop()
 	}
 	e.proving.Wait()
-	e.anchor.Close()
 	if e.loop.replica == nil {
 		return nil
 	}

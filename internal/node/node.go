@@ -95,6 +95,8 @@ func (n *node) start(ctx context.Context) error {
 	if err := n.listen(ctx); err != nil {
 		return err
 	}
+	challenge := newChallenge()
+	anchor := n.challengeAnchor(ctx, challenge)
 	n.tasks.Go(func() error { paceCollector(ctx, n.loaded); return nil })
 	if err := n.openBooks(ctx); err != nil {
 		return fmt.Errorf("open the ledger in %s: %w", n.dataPath(booksDir), err)
@@ -105,7 +107,7 @@ func (n *node) start(ctx context.Context) error {
 	if err := n.openHistory(); err != nil {
 		return fmt.Errorf("open the receipt index in %s: %w", n.dataPath(indexDir), err)
 	}
-	if err := n.startReplica(ctx); err != nil {
+	if err := n.startReplica(ctx, anchor, challenge); err != nil {
 		return fmt.Errorf("start from %s: %w", n.home.Dir, err)
 	}
 	n.tasks.Go(func() error { return n.stopOnDamage(ctx) })

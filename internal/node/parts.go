@@ -7,6 +7,7 @@ import (
 	mathrand "math/rand/v2"
 	"path/filepath"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/node/home"
@@ -30,6 +31,16 @@ const (
 const blockSegmentBytes = 4 << 20
 
 func (n *node) dataPath(name string) string { return filepath.Join(n.home.Path(home.DataDir), name) }
+
+// challengeAnchor comes before the ledger is loaded, so that a slow answer costs no more time.
+func (n *node) challengeAnchor(ctx context.Context, challenge chain.Hash) *reader {
+	client := remote.NewClient(n.home.Config.Anchor.URL, n.home.Key.Public())
+	client.Dated = n.clock.witness
+	n.closers = append(n.closers, func() error { client.Close(); return nil })
+	anchor := &reader{anchor: client, chainID: n.chainID, key: n.home.Key, loaded: n.loaded, log: n.log}
+	n.tasks.Go(func() error { anchor.challenge(ctx, challenge); return nil })
+	return anchor
+}
 
 func (n *node) openBooks(ctx context.Context) error {
 	dir, err := disk.OS(n.dataPath(booksDir))
@@ -75,7 +86,7 @@ func (n *node) openHistory() error {
 	return nil
 }
 
-func (n *node) startReplica(ctx context.Context) error {
+func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain.Hash) error {
 	config := &n.home.Config
 	data, err := disk.OS(n.dataPath(chainDir))
 	if err != nil {
@@ -94,11 +105,9 @@ func (n *node) startReplica(ctx context.Context) error {
 	}
 	n.loop = &loop{contact: httpapi.NewContact(), mesh: links, history: n.history, clock: n.clock, woken: make(chan struct{}, 1)}
 	n.env = &env{Mesh: links, ctx: ctx, chainID: n.chainID, key: n.home.Key, loop: n.loop, extra: config.Peers.Extra, lanes: newLanes(),
-		anchor: remote.NewClient(config.Anchor.URL, n.home.Key.Public())}
-	n.env.anchor.Dated = n.clock.witness
+		anchor: anchor.anchor}
 	n.closers = append(n.closers, n.env.stop)
 
-	challenge := newChallenge()
 	n.loop.replica, err = replica.Open(replica.Config{
 		Genesis: n.home.Genesis, Key: n.home.Key, Verifier: keys.Verifier{}, Challenge: challenge,
 		Relay: config.Anchor.Relay, SnapshotEvery: uint64(config.Storage.SnapshotEvery),
@@ -109,9 +118,8 @@ func (n *node) startReplica(ctx context.Context) error {
 		return err
 	}
 
-	anchor := &reader{anchor: n.env.anchor, chainID: n.chainID, key: n.home.Key, loop: n.loop, log: n.log}
+	anchor.loop = n.loop
 	n.tasks.Go(func() error { anchor.follow(ctx); return nil })
-	n.tasks.Go(func() error { anchor.challenge(ctx, challenge); return nil })
 	n.tasks.Go(func() error { return explain("the receipt index failed", n.history.Run(ctx)) })
 	n.tasks.Go(func() error { return explain("the node can't safely go on", n.loop.run(ctx)) })
 	return nil

@@ -28,10 +28,12 @@ const (
 
 // A reader brings the anchor's log to the replica.
 type reader struct {
-	anchor   *remote.Client
-	chainID  chain.Hash
-	key      chain.Signer
+	anchor  *remote.Client
+	chainID chain.Hash
+	key     chain.Signer
+	// loop may be used once loaded is closed.
 	loop     *loop
+	loaded   <-chan struct{}
 	log      *slog.Logger
 	doubting bool
 }
@@ -100,7 +102,9 @@ func (r *reader) handBack(ctx context.Context, held remote.Holding, refusal erro
 func (r *reader) challenge(ctx context.Context, challenge chain.Hash) {
 	for ctx.Err() == nil {
 		r.deliverHead(ctx, challenge)
-		_ = wait.For(ctx, challengeEvery)
+		if wait.For(ctx, challengeEvery) != nil {
+			return
+		}
 		challenge = newChallenge()
 		_ = r.loop.call(ctx, func(rep *replica.Replica) { rep.ChallengeAnchor(challenge) })
 	}
@@ -117,6 +121,11 @@ func (r *reader) deliverHead(ctx context.Context, challenge chain.Hash) {
 		head, err := r.head(ctx, challenge, &patience)
 		if err != nil {
 			return err
+		}
+		select {
+		case <-r.loaded:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 		err = r.loop.call(ctx, func(rep *replica.Replica) { refusal = rep.AnchorHead(head) })
 		return errors.Join(err, refusal)

@@ -130,10 +130,11 @@ func (r *Replica) addBatches(refs []chain.BatchRef) {
 		for _, whole := range run[:added] {
 			r.markStored(whole)
 		}
-		for _, ref := range refs[added:] { // those after the refused one descend from it
-			if r.chain.Batch(ref.ID).Stage == chainstate.Adding {
-				r.markInvalid(ref, refusal)
-			}
+		if refusal != nil && r.chain.Batch(refs[added].ID).Stage == chainstate.Adding {
+			r.markInvalid(refs[added], refusal)
+		}
+		for _, ref := range refs[added:] {
+			r.chain.Unadd(ref.ID) // a snapshot may have settled only the start of the run
 		}
 	})
 }

@@ -1,10 +1,15 @@
 package replica
 
 import (
+	"time"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/consensus"
 	"harbor.example/kestrel/internal/replica/peers"
 )
+
+// idleLead is how long before its idle block is due a round of a carry starts. A round waits a second for its proposal.
+const idleLead = 500 * time.Millisecond
 
 // A height is the block being agreed on: the one after the head.
 type height struct {
@@ -97,9 +102,7 @@ func (r *Replica) enterHeight() {
 	h.set = r.anchor.SetAt(h.setCursor)
 	h.tally = consensus.NewTally(h.set)
 	if !forking {
-		// By a proposer's slower clock the batch can be due up to a whole interval from now.
-		latestDue := max(h.due, r.now.Add(r.cfg.Genesis.BlockInterval))
-		h.machine = consensus.NewMachine(r.fork, h.number, h.tally, judge{r, h}, r.now, latestDue)
+		h.machine = consensus.NewMachine(r.fork, h.number, h.tally, judge{r, h}, r.now, r.firstRoundStart(h.due))
 		h.machine.Resume(r.record.Last, r.record.Lock)
 	}
 	r.height = h
@@ -123,9 +126,22 @@ func (r *Replica) paymentsOverdue() bool {
 	return r.carrying() || (kept && parent.Header.Tip == r.chain.Head().Tip)
 }
 
+// firstRoundStart returns the time from which the deadlines of round 0 count.
+func (r *Replica) firstRoundStart(due chain.Time) chain.Time {
+	if r.carrying() {
+		// No clock paces a carry. Its proposer goes at once, or when due with an idle block, which takes no building.
+		return due.Add(-idleLead)
+	}
+	// By a proposer's slower clock the batch can be due up to a whole interval from now.
+	return max(due, r.now.Add(r.cfg.Genesis.BlockInterval))
+}
+
 // dueTime paces fresh batches on a grid of the block interval, so that delays don't add up.
 func (r *Replica) dueTime() chain.Time {
 	tip := r.chain.Batch(r.chain.Head().Tip.ID)
+	if parent, kept := r.chain.Block(r.chain.Head().Height - 1); kept && parent.Header.Fork < r.chain.Head().Fork {
+		return r.now.Add(idleLead) // so that a hung proposer right after a fork block is found out in a second
+	}
 	if r.paymentsOverdue() {
 		return r.now.Add(idlePace(r.cfg.Genesis))
 	}

@@ -102,6 +102,7 @@ func (m *Machine) fetchBatches(goal Goal, work *Work) {
 	if skipped != f.skipped {
 		m.Retrace()
 		f.skipped = skipped
+		maps.DeleteFunc(f.window, func(ref chain.BatchRef, _ *transfer) bool { return ref.Seq <= skipped })
 	}
 	tip, ok := m.nextTip(goal)
 	if !ok {

@@ -113,6 +113,9 @@ func (s *State) BeginAdd(id chain.Hash) *chain.Batch {
 	return whole
 }
 
+// Unadd says that a batch was not executed after all, so that it is fetched again if it is still wanted.
+func (s *State) Unadd(id chain.Hash) { s.move(id, Adding, Missing) }
+
 // Store says that a batch is on disk, and reports whether that is news.
 func (s *State) Store(header chain.BatchHeader) bool {
 	s.Note(header)
