@@ -2,12 +2,19 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"slices"
+
+	"harbor.example/kestrel/chain"
 )
 
-// backlogChecks is how many old batches are checked at once. Each check uses every core, and
-// a second fills the gaps. More would only put a vote's or a proposal's check behind them.
-const backlogChecks = 2
+const (
+	// backlogChecks is how many jobs check old batches at once. Each uses every core, and a
+	// second fills the gaps. More would only put a vote's or a proposal's check behind them.
+	backlogChecks = 2
+	// backlogClaims end a job's run of batches. A signature costs less in a larger check.
+	backlogClaims = 16_000
+)
 
 // backlog is the work that a node has in hand while it catches up on many batches.
 type backlog struct {
@@ -17,31 +24,65 @@ type backlog struct {
 }
 
 type waitingCheck struct {
-	seq uint64
-	job func() (done func())
+	whole *chain.Batch
+	body  bodySource
 }
 
 func (b *backlog) busy() bool { return b.checking+b.adding > 0 }
 
-// checkInTurn runs the check of an old batch when its turn comes.
-func (r *Replica) checkInTurn(seq uint64, job func() (done func())) {
+// checkInTurn checks an old batch when its turn comes.
+func (r *Replica) checkInTurn(check waitingCheck) {
 	b := &r.backlog
-	at, _ := slices.BinarySearchFunc(b.waiting, seq, func(c waitingCheck, seq uint64) int { return cmp.Compare(c.seq, seq) })
-	b.waiting = slices.Insert(b.waiting, at, waitingCheck{seq, job})
+	at, _ := slices.BinarySearchFunc(b.waiting, check, func(a, b waitingCheck) int { return cmp.Compare(a.whole.Header.Seq, b.whole.Header.Seq) })
+	b.waiting = slices.Insert(b.waiting, at, check)
 	r.startChecks()
 }
 
 func (r *Replica) startChecks() {
 	for b := &r.backlog; b.checking < backlogChecks && len(b.waiting) > 0; b.checking++ {
-		job := b.waiting[0].job
-		b.waiting = slices.Delete(b.waiting, 0, 1)
+		size, claims := 0, 0
+		for ; size < len(b.waiting) && claims < backlogClaims; size++ {
+			claims += min(int(b.waiting[size].whole.Header.Count), r.cfg.Genesis.MaxBatch)
+		}
+		run := slices.Clone(b.waiting[:size])
+		b.waiting = slices.Delete(b.waiting, 0, size)
 		r.cfg.Env.Run(Parallel, func() func() {
-			done := job()
+			errs := checkTogether(r.chainID, r.cfg.Verifier, run, claims)
 			return func() {
 				b.checking--
-				done()
+				for i := range run {
+					r.settleCheck(run[i].whole, errs[i])
+				}
 				r.startChecks()
 			}
 		})
 	}
+}
+
+// checkTogether is Verify for each batch, with about so many signatures in one check.
+func checkTogether(chainID chain.Hash, verifier chain.Verifier, run []waitingCheck, claims int) []error {
+	errs, ends := make([]error, len(run)), make([]int, len(run))
+	all := &putOff{Verifier: verifier, claims: make([]chain.Claim, 0, claims)}
+	for i, check := range run {
+		if _, errs[i] = check.body.into(check.whole); errs[i] == nil {
+			errs[i] = check.whole.Verify(chainID, all)
+		}
+		ends[i] = len(all.claims)
+	}
+	for _, forged := range verifier.Forged(all.claims) {
+		i, _ := slices.BinarySearch(ends, forged+1)
+		errs[i] = errors.New("a payment has a bad signature")
+	}
+	return errs
+}
+
+// putOff collects the claims that it is asked about, for its caller to check.
+type putOff struct {
+	chain.Verifier
+	claims []chain.Claim
+}
+
+func (p *putOff) Forged(claims []chain.Claim) []int {
+	p.claims = append(p.claims, claims...)
+	return nil
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"math"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/store"
@@ -43,46 +44,51 @@ func (r *Replica) onBatch(p *peer, m *wire.Message) {
 	r.checkWhole(ref, m.Batch.Body)
 }
 
+// checkWhole takes a body as it came from a peer, which may have packed it.
 func (r *Replica) checkWhole(ref chain.BatchRef, body []byte) {
-	r.checkBody(ref, func() ([]byte, chain.Verifier, error) { return body, r.cfg.Verifier, nil })
+	count := int(r.chain.Batch(ref.ID).Header.Count)
+	r.checkBody(ref, func() (_ []byte, _ chain.Verifier, err error) {
+		if len(body) < count*chain.EntrySize {
+			body, err = r.cfg.Books.UnpackBody(body, min(count, r.cfg.Genesis.MaxBatch))
+		}
+		return body, r.cfg.Verifier, err
+	})
+}
+
+// packed returns a batch in the shortest form that a peer with so many anchored accounts can read.
+func (r *Replica) packed(whole *chain.Batch, accounts uint64) *chain.Batch {
+	if body := r.cfg.Books.PackBody(nil, whole, int(min(accounts, math.MaxInt32))); len(body) < len(whole.Body) {
+		return &chain.Batch{Header: whole.Header, Body: body}
+	}
+	return whole
+}
+
+// A bodySource makes a batch's body in a job, and says how to check its signatures.
+type bodySource func() ([]byte, chain.Verifier, error)
+
+func (source bodySource) into(whole *chain.Batch) (verifier chain.Verifier, err error) {
+	if whole.Body, verifier, err = source(); err != nil {
+		err = errors.Join(chain.ErrWrongBody, err)
+	}
+	return verifier, err
 }
 
 // checkBody takes two jobs, so that forwarding learns what is in a proposal
-// without waiting for its signatures. body also says how to check those.
-func (r *Replica) checkBody(ref chain.BatchRef, body func() ([]byte, chain.Verifier, error)) {
+// without waiting for its signatures.
+func (r *Replica) checkBody(ref chain.BatchRef, body bodySource) {
 	if !r.chain.BeginCheck(ref.ID) {
 		return
 	}
 	whole, proposed := &chain.Batch{Header: r.chain.Batch(ref.ID).Header}, ref.Seq >= r.chain.Head().Tip.Seq && r.receiver.Expects(ref)
 	r.cfg.Log.Debug("batch arrived", "seq", ref.Seq, "payments", whole.Header.Count)
-	var verifier chain.Verifier
-	var err error
-	settle := func() {
-		switch {
-		case r.chain.Batch(ref.ID).Stage != chainstate.Checking:
-		case err == nil:
-			r.chain.Verified(whole)
-		case errors.Is(err, chain.ErrWrongBody) && whole.Header.Count > 0:
-			r.chain.WrongBody(ref.ID)
-			r.catchUp.WrongBody(ref)
-		default:
-			r.markInvalid(ref, err)
-		}
-	}
 	if r.catchUp.Backlog(ref) {
-		r.checkInTurn(ref.Seq, func() func() {
-			if whole.Body, verifier, err = body(); err != nil {
-				err = errors.Join(chain.ErrWrongBody, err)
-			} else {
-				err = whole.Verify(r.chainID, verifier)
-			}
-			return settle
-		})
+		r.checkInTurn(waitingCheck{whole, body})
 		return
 	}
 	r.cfg.Env.Run(Parallel, func() func() {
-		if whole.Body, verifier, err = body(); err != nil {
-			err = errors.Join(chain.ErrWrongBody, err)
+		verifier, err := body.into(whole)
+		settle := func() { r.settleCheck(whole, err) }
+		if err != nil {
 			return settle
 		}
 		if proposed {
@@ -98,6 +104,19 @@ func (r *Replica) checkBody(ref chain.BatchRef, body func() ([]byte, chain.Verif
 			})
 		}
 	})
+}
+
+func (r *Replica) settleCheck(whole *chain.Batch, err error) {
+	switch ref := whole.Header.Ref(); {
+	case r.chain.Batch(ref.ID).Stage != chainstate.Checking:
+	case err == nil:
+		r.chain.Verified(whole)
+	case errors.Is(err, chain.ErrWrongBody) && whole.Header.Count > 0:
+		r.chain.WrongBody(ref.ID)
+		r.catchUp.WrongBody(ref)
+	default:
+		r.markInvalid(ref, err)
+	}
 }
 
 // addBatches executes and saves checked batches, each the parent of the next.

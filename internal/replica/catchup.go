@@ -16,7 +16,7 @@ func (r *Replica) runCatchUp() {
 	set := r.height.set
 	work := r.catchUp.Step(catchup.Goal{
 		Fork: r.fork, Set: set, Tips: []chain.BatchRef{r.height.wanted, r.carryGoal()}, Through: r.carryThrough(),
-		Awaited: r.awaited, Backers: r.backersOf,
+		Awaited: r.awaited, Backers: r.backersOf, Accounts: r.cfg.Books.AnchoredAccounts(),
 		Follower: !set.Has(r.self) && !r.joining, DiskFull: r.room.status.Full,
 	})
 	if work.Commits != nil {

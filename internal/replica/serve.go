@@ -51,7 +51,9 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 			return
 		}
 		r.serveFromDisk(p, func(m *wire.Message) (err error) {
-			m.Batch, err = r.cfg.Books.Batch(want.ID)
+			if m.Batch, err = r.cfg.Books.Batch(want.ID); err == nil && want.Count > 0 {
+				m.Batch = r.packed(m.Batch, want.Count)
+			}
 			return err
 		})
 		return

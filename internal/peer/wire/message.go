@@ -163,7 +163,7 @@ const (
 	WantRound                         // the proposal and best prevote quorum at height From
 	WantHeaders                       // Count blocks from height From down
 	WantBatchHeaders                  // Count batch headers from ID down
-	WantBatch                         // the batch ID
+	WantBatch                         // the batch ID; with Count, its body may come shorter, packed for so many anchored accounts
 	WantPiece                         // piece Count of the snapshot at height From
 	WantReport                        // the sender's Report, with its certificates whole
 	WantSurvey                        // a Survey for the challenge ID

@@ -132,7 +132,10 @@ func (m *Machine) fetchBatches(goal Goal, work *Work) {
 		case b.Stage == chainstate.Missing && b.Header.Count == 0:
 			work.Empty = append(work.Empty, ref)
 		case b.Stage == chainstate.Missing && (room || t.Tries() > 0) && !goal.Awaited(ref):
-			want := wire.Want{Kind: wire.WantBatch, ID: ref.ID}
+			if t.Tries() == 0 && m.Backlog(ref) {
+				t.packedFor = uint64(goal.Accounts)
+			}
+			want := wire.Want{Kind: wire.WantBatch, ID: ref.ID, Count: t.packedFor}
 			room = m.pull(t, want, sourcesOf(b.Header, goal), i < urgentBatches) && room
 		case b.Stage == chainstate.Checked && i == len(work.Add) && run < runPayments && skipped == 0:
 			work.Add, run = append(work.Add, ref), run+int(b.Header.Count)

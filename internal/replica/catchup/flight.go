@@ -22,6 +22,8 @@ const (
 type transfer struct {
 	peers.Request
 	bytes int
+	// packedFor is the Count of a batch's Want, which must not change between tries.
+	packedFor uint64
 	// owedBy is the peer that was asked last, until an answer comes.
 	owedBy *peers.Peer
 	// checking says that a piece has come, so that busy cores don't count against its source.

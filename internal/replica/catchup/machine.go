@@ -50,6 +50,8 @@ type Goal struct {
 	// Backers matches the peers that have proposed or voted for a batch, if it is a candidate for the
 	// next block. Otherwise it returns nil. A status gives only a sequence number, which rivals share.
 	Backers func(chain.BatchRef) func(*peers.Peer) bool
+	// Accounts is the number of anchored accounts here, which a peer may name by their indexes.
+	Accounts int
 	// Follower says that no quorum waits for this node.
 	Follower bool
 	// DiskFull says to fetch no batches, so that the node falls behind until it can prune.
