@@ -146,6 +146,13 @@ groups:
         annotations:
           summary: The signing record is another chain's or key's, or is ahead of the chain.
           runbook: docs/runbook.md#a-disk-was-lost
+      - alert: KestrelClocksDiffer
+        expr: kestrel_warning{code="clocks_differ"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: This machine's clock and the anchor's are seconds apart.
+          runbook: docs/runbook.md#clocks-differ
       - alert: KestrelDoubleSigning
         expr: kestrel_warning{code="double_signing"} == 1
         labels: {severity: critical}

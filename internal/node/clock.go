@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -28,6 +29,8 @@ var errClockAhead = errors.New("the clock was ahead")
 type clock struct {
 	// read returns the wall clock, and the time that has really passed.
 	read func() (wall time.Time, elapsed time.Duration)
+	// anchorLead is how many nanoseconds the anchor was ahead of the wall clock when it last told the time.
+	anchorLead atomic.Int64
 
 	mu      sync.Mutex
 	elapsed time.Duration
@@ -51,6 +54,7 @@ func (c *clock) witness(anchors time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	wall, elapsed := c.read()
+	c.anchorLead.Store(int64(anchors.Sub(wall)))
 	both := slices.MinFunc([]time.Time{wall, anchors}, time.Time.Compare).Add(-elapsed)
 	if both.After(c.witnessed) {
 		c.witnessed = both

@@ -15,6 +15,8 @@ type Contact struct {
 	state atomic.Pointer[contactState]
 	// anchorHeard is in Unix milliseconds.
 	anchorHeard atomic.Int64
+	// anchorLead is how many milliseconds the anchor's clock is ahead of this machine's.
+	anchorLead atomic.Int64
 }
 
 type contactState struct {
@@ -30,6 +32,9 @@ func NewContact() *Contact {
 	c.HeardAnchor()
 	return c
 }
+
+// SetAnchorLead notes how far the anchor's clock is ahead of this machine's.
+func (c *Contact) SetAnchorLead(lead time.Duration) { c.anchorLead.Store(lead.Milliseconds()) }
 
 // HeardAnchor notes that the anchor itself has just answered.
 func (c *Contact) HeardAnchor() { c.anchorHeard.Store(time.Now().UnixMilli()) }

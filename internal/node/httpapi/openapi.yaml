@@ -645,6 +645,7 @@ components:
         new_evidence: {type: boolean, description: The operator has not acknowledged all the double signing.}
         final_due: {type: integer, format: int64, description: "When the anchor accepted the first block that is not final here, or 0."}
         anchor_heard: {type: integer, format: int64, description: "When the anchor last answered this node, or else when it started."}
+        anchor_lead_ms: {type: integer, format: int64, description: "How far the anchor's clock is ahead of this machine's, to within a second."}
         entries_behind: {type: integer, description: How many more proofs and epochs of the anchor's log its peers have read.}
         last_failure: {type: integer, format: int64, description: "When a call last got 500, or 0."}
         signer_fault: {type: string, description: "Why the signing record keeps the node from voting, if it does."}

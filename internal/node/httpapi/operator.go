@@ -44,6 +44,8 @@ type Overview struct {
 	FinalDue chain.Time `json:"final_due"`
 	// AnchorHeard is when the anchor last answered this node itself, or else when the node started.
 	AnchorHeard chain.Time `json:"anchor_heard"`
+	// AnchorLead is how far the anchor's clock was ahead of this machine's at its last answer, to within a second.
+	AnchorLead int64 `json:"anchor_lead_ms"`
 	// EntriesBehind is how many more of the anchor's entries its peers have read.
 	EntriesBehind uint64 `json:"entries_behind"`
 	// LastFailure is when a call last got 500.
@@ -101,7 +103,7 @@ func (s *server) look(ctx context.Context) (look, error) {
 	o := Overview{
 		ChainID: s.chainID, Name: s.Genesis.Name, Node: s.Key, Now: chain.TimeOf(time.Now()), BlockInterval: s.Genesis.BlockInterval.Milliseconds(),
 		FirstHeight: summary.FirstHeight, PendingPayments: s.History.Pending(), OrphanedPayments: summary.Orphaned,
-		HeadTime: chain.Time(s.vitals.head.Load()), AnchorHeard: chain.Time(s.Contact.anchorHeard.Load()),
+		HeadTime: chain.Time(s.vitals.head.Load()), AnchorHeard: chain.Time(s.Contact.anchorHeard.Load()), AnchorLead: s.Contact.anchorLead.Load(),
 	}
 	var voters []replica.Voter
 	err := s.OnLoop(ctx, func(r Replica) {

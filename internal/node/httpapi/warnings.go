@@ -19,6 +19,8 @@ type Warning struct {
 const (
 	// anchorSilence allows for a node's view of the anchor being 4 s late.
 	anchorSilence = 6 * time.Second
+	// clockSlack is the most that two clocks may differ before an epoch would seem late.
+	clockSlack = 5 * time.Second
 	// proofSilence allows for that, and for a few missed turns of the provers.
 	proofSilence = 12 * time.Second
 	// linkSilence outlasts two of the reader's long polls.
@@ -61,9 +63,27 @@ func (v verdict) warnUnfit(failing, unfit bool, code, format string, args ...any
 }
 
 func (o *Overview) judge(v verdict) {
+	lead := time.Duration(o.AnchorLead) * time.Millisecond
+	differ := lead.Abs() > clockSlack
+	v.warn(differ, "clocks_differ", "The anchor's clock is %+.0f s from this machine's. Set whichever is wrong.", lead.Seconds())
+	if differ {
+		o = o.onOwnClock(lead)
+	}
 	o.judgeAnchoring(v)
 	o.judgeNode(v)
 	o.judgeVoting(v)
+}
+
+// onOwnClock returns a copy with the anchor's times on this machine's clock. Otherwise a slow anchor
+// would seem down and take every node out of its balancer, and a fast one would hide an outage.
+func (o *Overview) onOwnClock(lead time.Duration) *Overview {
+	own := *o
+	for _, t := range []*chain.Time{&own.EpochEnds, &own.Deadline, &own.CheckpointTime, &own.FinalDue} {
+		if *t != 0 {
+			*t = t.Add(-lead)
+		}
+	}
+	return &own
 }
 
 func (o *Overview) since(t chain.Time) time.Duration { return o.Now.Sub(t).Round(time.Second) }

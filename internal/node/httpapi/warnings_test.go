@@ -48,6 +48,12 @@ func TestWarnings(t *testing.T) {
 		"cut off":                         {func(o *Overview, _ voters) { o.CutOff = true }, "cut_off!"},
 		"sitting out, with evidence":      {func(o *Overview, _ voters) { o.Waiting, o.NewEvidence = "x", true }, "waiting double_signing"},
 		"an index that is behind":         {func(o *Overview, _ voters) { o.Ready = false }, "waiting!"},
+		"an anchor whose clock is slow": {func(o *Overview, _ voters) {
+			o.AnchorLead, o.EpochEnds, o.CheckpointTime, o.FinalDue = -60*second, now-30*second, now-62*second, now-61*second
+		}, "clocks_differ"},
+		"a fast one that takes no proofs": {func(o *Overview, _ voters) {
+			o.AnchorLead, o.EpochEnds, o.CheckpointTime = 60*second, now+90*second, now+40*second
+		}, "clocks_differ not_anchoring"},
 		"a full disk":                     {func(o *Overview, _ voters) { o.Disk.Paused = true }, "disk_low"},
 		"an anchor with a second history": {func(o *Overview, _ voters) { o.AnchorFault, o.EpochEnds = "x", now-7*second }, "anchor_fault"},
 		"another's signing record":        {func(o *Overview, _ voters) { o.SignerFault = "x" }, "signer_fault"},
