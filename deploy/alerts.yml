@@ -153,6 +153,12 @@ groups:
         annotations:
           summary: This machine's clock and the anchor's are seconds apart.
           runbook: docs/runbook.md#clocks-differ
+      - alert: KestrelKeyInUse
+        expr: kestrel_warning{code="key_in_use"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Another process is running with this node's key.
+          runbook: docs/runbook.md#a-key-runs-twice
       - alert: KestrelDoubleSigning
         expr: kestrel_warning{code="double_signing"} == 1
         labels: {severity: critical}

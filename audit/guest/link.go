@@ -23,7 +23,7 @@ import (
 const (
 	bulkFlag   = 1
 	lastFlag   = 2
-	helloSize  = 32 + 8 + 1
+	helloSize  = 32 + 8 + 8 + 1
 	maxMessage = 64 << 20
 	silence    = 6 * time.Second
 )

@@ -63,6 +63,7 @@ func (l *loop) run(ctx context.Context) error {
 		state := l.replica.State()
 		l.history.SetStatus(state.Ready, state.Voting)
 		l.contact.SetCutOff(state.CutOff)
+		l.contact.SetKeyInUse(l.mesh.KeyInUse())
 		l.contact.SetAnchorLead(time.Duration(l.clock.anchorLead.Load()))
 		l.stepped.Store(began.UnixNano())
 		for _, done := range l.afterStep {

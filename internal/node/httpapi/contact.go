@@ -15,6 +15,7 @@ type Contact struct {
 	state atomic.Pointer[contactState]
 	// anchorHeard is in Unix milliseconds.
 	anchorHeard atomic.Int64
+	keyInUse    atomic.Bool
 	// anchorLead is how many milliseconds the anchor's clock is ahead of this machine's.
 	anchorLead atomic.Int64
 }
@@ -35,6 +36,9 @@ func NewContact() *Contact {
 
 // SetAnchorLead notes how far the anchor's clock is ahead of this machine's.
 func (c *Contact) SetAnchorLead(lead time.Duration) { c.anchorLead.Store(lead.Milliseconds()) }
+
+// SetKeyInUse notes whether peers say that they hear another process with this key.
+func (c *Contact) SetKeyInUse(inUse bool) { c.keyInUse.Store(inUse) }
 
 // HeardAnchor notes that the anchor itself has just answered.
 func (c *Contact) HeardAnchor() { c.anchorHeard.Store(time.Now().UnixMilli()) }

@@ -650,6 +650,7 @@ components:
         last_failure: {type: integer, format: int64, description: "When a call last got 500, or 0."}
         signer_fault: {type: string, description: "Why the signing record keeps the node from voting, if it does."}
         anchor_fault: {type: string, description: "How the anchor's history differs from this node's, if it does."}
+        key_in_use: {type: boolean, description: A peer says that it hears another process with this key.}
         index_damaged: {type: boolean}
         now: {$ref: "#/components/schemas/Millis"}
         ready: {type: boolean}

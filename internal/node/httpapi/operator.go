@@ -48,6 +48,8 @@ type Overview struct {
 	AnchorLead int64 `json:"anchor_lead_ms"`
 	// EntriesBehind is how many more of the anchor's entries its peers have read.
 	EntriesBehind uint64 `json:"entries_behind"`
+	// KeyInUse is a peer's word that it hears another process with this key.
+	KeyInUse bool `json:"key_in_use"`
 	// LastFailure is when a call last got 500.
 	LastFailure  chain.Time `json:"last_failure"`
 	IndexDamaged bool       `json:"index_damaged"`
@@ -84,7 +86,7 @@ func (s *server) getOverview(c *call) error {
 func (s *server) overview(ctx context.Context) (Overview, error) {
 	seen, err := s.look(ctx)
 	o := seen.overview
-	o.CutOff = s.Contact.now().cutOff
+	o.CutOff, o.KeyInUse = s.Contact.now().cutOff, s.Contact.keyInUse.Load()
 	o.LastFailure, o.IndexDamaged = chain.Time(s.vitals.failed.Load()), s.vitals.damaged.Load()
 	// The warnings are as of the look, or they could disagree with its count of the votes.
 	o.Warnings = o.Warn()

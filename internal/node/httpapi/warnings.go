@@ -115,6 +115,9 @@ func (o *Overview) judgeAnchoring(v verdict) {
 
 func (o *Overview) judgeNode(v verdict) {
 	v.warnUnfit(o.Waiting != "" || !o.Ready, !o.Ready, "waiting", "The node is waiting for %s.", o.waitingFor())
+	// One peer may lie, so its word only explains why a node has too few links.
+	v.warn(o.KeyInUse && (!o.Ready || o.CutOff), "key_in_use",
+		"Peers refuse this node, because another process is running with its key. Stop one of the two.")
 	v.warnUnfit(o.CutOff, true, "cut_off", "The node is cut off from over two-thirds of the stake, and is sending its clients elsewhere.")
 	v.warn(o.older(o.AnchorHeard, linkSilence), "anchor_unreachable",
 		"The node has not reached the anchor for %s, so it can't send proofs, and could not restart. Its log has the cause.", o.since(o.AnchorHeard))

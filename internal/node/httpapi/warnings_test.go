@@ -54,6 +54,8 @@ func TestWarnings(t *testing.T) {
 		"a fast one that takes no proofs": {func(o *Overview, _ voters) {
 			o.AnchorLead, o.EpochEnds, o.CheckpointTime = 60*second, now+90*second, now+40*second
 		}, "clocks_differ not_anchoring"},
+		"a second process with the key":   {func(o *Overview, _ voters) { o.KeyInUse, o.Ready = true, false }, "waiting! key_in_use"},
+		"one peer that says so":           {func(o *Overview, _ voters) { o.KeyInUse = true }, ""},
 		"a full disk":                     {func(o *Overview, _ voters) { o.Disk.Paused = true }, "disk_low"},
 		"an anchor with a second history": {func(o *Overview, _ voters) { o.AnchorFault, o.EpochEnds = "x", now-7*second }, "anchor_fault"},
 		"another's signing record":        {func(o *Overview, _ voters) { o.SignerFault = "x" }, "signer_fault"},

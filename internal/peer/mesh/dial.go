@@ -65,6 +65,10 @@ func (m *Mesh) keepLinked(ctx context.Context, peer chain.Key, address string) {
 		if errors.Is(err, errFull) {
 			gap = jitter(fullRetry)
 		}
+		// By then the peer has given up on a process that this one has only replaced.
+		if errors.Is(err, errKeyInUse) && time.Since(lost) > complainAfter {
+			m.toldInUse.Store(&began)
+		}
 		level := slog.LevelDebug
 		if !complained && time.Since(lost) > complainAfter && ctx.Err() == nil && m.linkTo(peer) == nil {
 			level, complained = slog.LevelWarn, true

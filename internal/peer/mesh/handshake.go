@@ -21,6 +21,8 @@ type bootID [8]byte
 type hello struct {
 	ChainID chain.Hash
 	Boot    bootID
+	// Linked is the process with the receiver's key that the sender hears already, if any.
+	Linked  bootID
 	Verdict verdict
 }
 
@@ -110,7 +112,9 @@ func (m *Mesh) decide(l *link, began time.Time) error {
 }
 
 func (m *Mesh) sayHello(l *link, refusal error) error {
-	h := hello{ChainID: m.config.ChainID, Boot: m.boot}
+	m.mu.Lock()
+	h := hello{ChainID: m.config.ChainID, Boot: m.boot, Linked: m.runningAs(l.peer)}
+	m.mu.Unlock()
 	switch {
 	case errors.Is(refusal, errFull):
 		h.Verdict = full
@@ -131,6 +135,8 @@ func (m *Mesh) hearHello(l *link) error {
 	switch {
 	case h.ChainID != m.config.ChainID:
 		return fmt.Errorf("the peer is on chain %s, not %s: the genesis files differ", h.ChainID, m.config.ChainID)
+	case h.Linked.excludes(m.boot):
+		return errKeyInUse
 	case h.Verdict == welcome:
 		return nil
 	case h.Verdict == full:

@@ -11,6 +11,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
@@ -49,6 +50,7 @@ type Mesh struct {
 	lobby      lobby
 	bulkQueued atomic.Int64
 	counters   counters
+	toldInUse  atomic.Pointer[time.Time]
 
 	mu     sync.Mutex
 	links  map[chain.Key]*link

@@ -103,6 +103,9 @@ func (m *Mesh) install(l *link, began time.Time) error {
 	if err := m.ctx.Err(); err != nil {
 		return err
 	}
+	if m.runningAs(l.peer).excludes(l.boot) {
+		return errSecondProcess
+	}
 	displaced, fits := m.roomFor(l)
 	if !fits {
 		m.counters.refused.Add(1)

@@ -1,0 +1,30 @@
+package mesh
+
+import (
+	"testing"
+
+	"harbor.example/kestrel/keys"
+)
+
+func TestASecondProcessWithAKeyGetsNoLinkUntilTheFirstStops(t *testing.T) {
+	eitherOrder(t, func(t *testing.T, keyA, keyB *keys.Private) {
+		a, first, second := startNode(t, keyA), startNode(t, keyB), startNode(t, keyB)
+		a.want()
+		first.want(a)
+		a.expect(Up, first)
+		first.expect(Up, a)
+
+		second.want(a)
+		eventually(t, "the second process told, or linked", func() bool { return second.KeyInUse() || second.Stats().LinksOpened > 0 })
+		if second.Stats().LinksOpened > 0 || first.KeyInUse() {
+			t.Fatal("the second process took the first one's place")
+		}
+		exchange(a, first)
+
+		first.Close()
+		a.expect(Down, first)
+		a.expect(Up, second)
+		second.expect(Up, a)
+		exchange(a, second)
+	})
+}
