@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"io"
 	"strconv"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
 )
 
 // An accounts file is UTF-8 text with one "address,balance" a line. Blank lines,
@@ -17,6 +19,8 @@ const (
 	versionLine   = versionPrefix + "1"
 	heading       = "address,balance"
 	maxLineBytes  = 64 << 10
+	// chunkBytes of lines are parsed together, on all cores.
+	chunkBytes = 1 << 20
 )
 
 // WriteOpening writes an accounts file.
@@ -38,29 +42,87 @@ func WriteOpening(w io.Writer, opening Opening) error {
 // ReadOpening streams an accounts file. The result can be ranged over once.
 func ReadOpening(r io.Reader) Opening {
 	return func(yield func(Wallet, error) bool) {
-		lines := bufio.NewScanner(r)
-		lines.Buffer(nil, maxLineBytes)
+		chunks := bufio.NewScanner(r)
+		chunks.Buffer(nil, 2*chunkBytes)
+		chunks.Split(wholeLines)
 		number := 1
 		fail := func(err error) { yield(Wallet{}, fmt.Errorf("accounts file, line %d: %w", number, err)) }
-		for ; lines.Scan(); number++ {
-			wallet, ok, err := parseLine(bytes.TrimSpace(bytes.TrimPrefix(lines.Bytes(), []byte("\ufeff"))))
-			if err != nil {
-				fail(err)
-				return
-			}
-			if ok && !yield(wallet, nil) {
-				return
+		var lines []accountLine
+		for chunks.Scan() {
+			lines = parseLines(lines[:0], chunks.Bytes())
+			for i := range lines {
+				if line := &lines[i]; line.err != nil {
+					fail(line.err)
+					return
+				} else if line.ok && !yield(line.wallet, nil) {
+					return
+				}
+				number++
 			}
 		}
-		if err := lines.Err(); errors.Is(err, bufio.ErrTooLong) {
-			fail(fmt.Errorf("longer than %d bytes", maxLineBytes))
-		} else if err != nil {
+		if err := chunks.Err(); err != nil {
 			fail(err)
 		}
 	}
 }
 
+// wholeLines cuts a file into chunks at the ends of lines. Only a line that is too long is cut in two.
+func wholeLines(data []byte, atEOF bool) (advance int, chunk []byte, err error) {
+	if len(data) == 0 || (len(data) < chunkBytes && !atEOF) {
+		return 0, nil, nil
+	}
+	if end := bytes.LastIndexByte(data, '\n') + 1; end > 0 {
+		data = data[:end]
+	}
+	return len(data), data, nil
+}
+
+type accountLine struct {
+	text   []byte
+	wallet Wallet
+	ok     bool
+	err    error
+}
+
+func parseLines(lines []accountLine, chunk []byte) []accountLine {
+	for text := range bytes.Lines(chunk) {
+		lines = append(lines, accountLine{text: text})
+	}
+	cores.Split(len(lines), func(from, to int) {
+		for i := from; i < to; i++ {
+			line := &lines[i]
+			if line.ok = parsePlain(line.text, &line.wallet); !line.ok {
+				line.wallet, line.ok, line.err = parseLine(line.text)
+			}
+		}
+	})
+	return lines
+}
+
+// parsePlain reads a line as WriteOpening writes it, without the allowances that slow parseLine.
+func parsePlain(line []byte, wallet *Wallet) bool {
+	const comma, mostDigits = 2 * len(chain.Key{}), 19 // so the balance can't overflow
+	digits := len(line) - comma - 2
+	if digits < 1 || digits > mostDigits || line[comma] != ',' || line[len(line)-1] != '\n' {
+		return false
+	}
+	var balance uint64
+	for _, digit := range line[comma+1:][:digits] {
+		if digit-'0' > 9 {
+			return false
+		}
+		balance = 10*balance + uint64(digit-'0')
+	}
+	wallet.Balance = balance
+	_, err := hex.Decode(wallet.Address[:], line[:comma])
+	return err == nil
+}
+
 func parseLine(line []byte) (wallet Wallet, ok bool, err error) {
+	if len(line) > maxLineBytes {
+		return wallet, false, fmt.Errorf("longer than %d bytes", maxLineBytes)
+	}
+	line = bytes.TrimSpace(bytes.TrimPrefix(line, []byte("\ufeff")))
 	line = bytes.TrimRight(line, ",") // a spreadsheet pads every row to the widest
 	if bytes.HasPrefix(line, []byte(versionPrefix)) && string(line) != versionLine {
 		return wallet, false, fmt.Errorf("format version %.20q is unknown, and this program reads version 1", line[len(versionPrefix):])

@@ -2,11 +2,14 @@ package ledger
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/payments/ledger/ledgertest"
 )
 
 var (
@@ -57,6 +60,23 @@ func TestBadAccountsFiles(t *testing.T) {
 	} {
 		if _, err := Root(ReadOpening(strings.NewReader(text)), chain.Key{1}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+}
+
+func TestALongAccountsFileKeepsItsOrderAndLineNumbers(t *testing.T) {
+	wallets := make([]Wallet, 3*chunkBytes/70)
+	for i := range wallets {
+		wallets[i] = Wallet{ledgertest.Address(i), uint64(i) << (i % 64)}
+	}
+	var file strings.Builder
+	must.Pass(t, WriteOpening(&file, Wallets(wallets)))
+	if got, err := readAll(strings.TrimSpace(file.String())); err != nil || !slices.Equal(got, wallets) {
+		t.Fatalf("read back %d of %d: %v", len(got), len(wallets), err)
+	}
+	for _, last := range []string{hexA + ",1x\n", "g" + hexA[1:] + ",1\n", strings.Repeat("#", 3*chunkBytes)} {
+		if _, err := readAll(file.String() + last); err == nil || !strings.Contains(err.Error(), fmt.Sprintf("line %d:", len(wallets)+3)) {
+			t.Fatalf("got %v", err)
 		}
 	}
 }

@@ -1,6 +1,10 @@
 package ledger
 
-import "slices"
+import (
+	"slices"
+
+	"harbor.example/kestrel/internal/base/cores"
+)
 
 const (
 	pageBits = 14
@@ -13,6 +17,8 @@ type column[T any] struct {
 	pages [][]T
 	len   int
 }
+
+func pagesFor(n int) int { return (n + pageLen - 1) / pageLen }
 
 func (c *column[T]) at(i int) *T { return &c.pages[i>>pageBits][i&(pageLen-1)] }
 
@@ -37,7 +43,7 @@ func (c *column[T]) push(value T) {
 // resize cuts the column, or adds zero values.
 func (c *column[T]) resize(n int) {
 	if n < c.len {
-		pages := (n + pageLen - 1) / pageLen
+		pages := pagesFor(n)
 		c.pages, c.len = slices.Delete(c.pages, pages, len(c.pages)), n
 		if n%pageLen != 0 {
 			c.pages[pages-1] = c.pages[pages-1][:n%pageLen]
@@ -45,13 +51,21 @@ func (c *column[T]) resize(n int) {
 	}
 	for c.len < n {
 		c.push(*new(T))
+		last := &c.pages[len(c.pages)-1]
+		more := min(n-c.len, pageLen-len(*last))
+		*last, c.len = append(*last, make([]T, more)...), c.len+more
 	}
 }
 
+// sharingPages returns a column of the same elements, which can grow while c is being read.
+func (c *column[T]) sharingPages() column[T] { return column[T]{slices.Clone(c.pages), c.len} }
+
 func (c *column[T]) clone() column[T] {
 	pages := make([][]T, len(c.pages))
-	for i, page := range c.pages {
-		pages[i] = append(make([]T, 0, cap(page)), page...)
-	}
+	cores.Split(c.len, func(from, to int) {
+		for i := pagesFor(from); i < pagesFor(to); i++ {
+			pages[i] = slices.Clone(c.pages[i])
+		}
+	})
 	return column[T]{pages, c.len}
 }

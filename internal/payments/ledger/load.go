@@ -7,6 +7,7 @@ import (
 	"math/bits"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
 )
 
 // A Wallet is an opening balance.
@@ -52,7 +53,7 @@ func Open(opening Opening, rules Rules, at chain.BatchRef) (*State, error) {
 	return loader.Load(rules, at)
 }
 
-// A Loader collects a state's accounts in order. The zero value is ready.
+// A Loader collects a state's accounts.
 type Loader struct {
 	addresses column[chain.Key]
 	accounts  column[chain.Account]
@@ -73,32 +74,50 @@ func (l *Loader) add(address chain.Key, account chain.Account) error {
 	return nil
 }
 
-// AddRun takes accounts in the form that State.Run gives.
-func (l *Loader) AddRun(run []byte) error {
-	for ; len(run) >= AccountBytes; run = run[AccountBytes:] {
-		if err := l.add(decodeAccount(run)); err != nil {
-			return err
-		}
-	}
-	return nil
+// NewLoader makes room for a ledger that comes in runs. The caller checks them against a root.
+func NewLoader(r Runs) *Loader {
+	l := &Loader{}
+	l.addresses.resize(int(r.Total))
+	l.accounts.resize(int(r.Total))
+	return l
 }
 
-// Load returns the accounts as a trunk named at, and uses the loader up. The fee
+// SetRun takes run i in the form that State.Run gives.
+func (l *Loader) SetRun(r Runs, i uint64, run []byte) {
+	for at, end := r.bounds(i); at < end; {
+		accounts := l.accounts.span(at, end)
+		decodeAddresses(l.addresses.span(at, end), run)
+		decodeAccounts(accounts, run)
+		at, run = at+len(accounts), run[len(accounts)*AccountBytes:]
+	}
+}
+
+// Run appends run i to buf. It only reads, so it may run beside Load.
+func (l *Loader) Run(buf []byte, r Runs, i uint64) []byte {
+	for at, end := r.bounds(i); at < end; {
+		accounts := l.accounts.span(at, end)
+		buf, at = appendAccounts(buf, l.addresses.span(at, end), accounts), at+len(accounts)
+	}
+	return buf
+}
+
+// Load returns the accounts as a trunk named at, which takes over their memory. The fee
 // account is opened last if it is not among them.
 func (l *Loader) Load(rules Rules, at chain.BatchRef) (*State, error) {
-	own := &directory{addresses: l.addresses}
-	var err error
-	if own.table, err = newTable(&own.addresses, own.addresses.len); err != nil {
-		return nil, err
-	}
-	s := &State{rules: rules, at: at, accounts: l.accounts, shared: &directory{}, own: own}
-	if own.find(&rules.FeeAccount) == absent {
-		own.add([]chain.Key{rules.FeeAccount})
-		s.accounts.push(chain.Account{})
-	}
+	own := &directory{addresses: l.addresses.sharingPages()}
+	s := &State{rules: rules, at: at, accounts: l.accounts.sharingPages(), shared: &directory{}, own: own}
 	s.names.resize(s.Len() / chain.LeafAccounts)
 	for leaf := range leafCount(s.Len()) {
 		s.tree.markDirty(leaf)
+	}
+	// The table waits for memory on one core, while hashing keeps the others busy.
+	var err error
+	cores.Beside(s.Len() >= pageLen, s.refresh, func() { own.table, err = newTable(&own.addresses, own.addresses.len) })
+	if err != nil {
+		return nil, err
+	}
+	if own.find(&rules.FeeAccount) == absent {
+		s.Apply(at, &Change{deltas: []delta{{index: uint32(s.Len())}}, opened: []chain.Key{rules.FeeAccount}}, nil)
 	}
 	return s, nil
 }

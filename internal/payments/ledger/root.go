@@ -13,10 +13,12 @@ func leafCount(accounts int) int { return (accounts + chain.LeafAccounts - 1) / 
 // Root returns the hash that a batch's LedgerRoot holds. It first hashes what
 // has changed since the last call.
 func (s *State) Root() chain.Hash {
-	if !s.tree.clean() {
-		s.tree.refresh(func(leaves []uint32) []chain.Hash { return s.hashLeaves(leaves, &Change{}) })
-	}
+	s.refresh()
 	return chain.LedgerRoot(s.tree.top(), uint64(s.Len()))
+}
+
+func (s *State) refresh() {
+	s.tree.refresh(func(leaves []uint32) []chain.Hash { return s.hashLeaves(leaves, &Change{}) })
 }
 
 // A Preview is the root that a change leads to, and the hashes on the way.

@@ -12,8 +12,25 @@ import (
 // AccountBytes is the size of an account in a run: address, balance and nonce.
 const AccountBytes = 48
 
-func decodeAccount(buf []byte) (chain.Key, chain.Account) {
-	return chain.Key(buf), chain.Account{Balance: binary.BigEndian.Uint64(buf[32:]), Nonce: binary.BigEndian.Uint64(buf[40:])}
+func decodeAddresses(into []chain.Key, run []byte) {
+	for i := range into {
+		into[i] = chain.Key(run[i*AccountBytes:])
+	}
+}
+
+func decodeAccounts(into []chain.Account, run []byte) {
+	for i := range into {
+		numbers := run[i*AccountBytes+len(chain.Key{}):]
+		into[i] = chain.Account{Balance: binary.BigEndian.Uint64(numbers), Nonce: binary.BigEndian.Uint64(numbers[8:])}
+	}
+}
+
+func appendAccounts(buf []byte, addresses []chain.Key, accounts []chain.Account) []byte {
+	buf = slices.Grow(buf, len(accounts)*AccountBytes)
+	for i := range accounts {
+		buf = chain.AppendAccount(append(buf, addresses[i][:]...), accounts[i])
+	}
+	return buf
 }
 
 // Runs cut a ledger of Total accounts into whole subtrees of Size accounts, so
@@ -37,45 +54,62 @@ func (r Runs) Count() uint64 { return (r.Total + r.Size - 1) / r.Size }
 // Bytes returns the length of run i.
 func (r Runs) Bytes(i uint64) int { return int(min(r.Size, r.Total-i*r.Size)) * AccountBytes }
 
+// bounds returns the indexes of run i's accounts.
+func (r Runs) bounds(i uint64) (from, end int) {
+	return int(i * r.Size), int(min((i+1)*r.Size, r.Total))
+}
+
 // level is where the runs' own hashes are in the tree.
 func (r Runs) level() int { return bits.Len(uint(leafCount(int(min(r.Size, r.Total))) - 1)) }
 
-// Verify checks that data is run i of the ledger with the given root. The path
-// is that of a chain.MerkleTree over the runs' hashes.
-func (r Runs) Verify(root chain.Hash, i uint64, data []byte, path []chain.Hash) error {
+// Verify checks that data is run i of the ledger with the given root, and returns the run's
+// hash. The path is that of a chain.MerkleTree over the runs' hashes.
+func (r Runs) Verify(root chain.Hash, i uint64, data []byte, path []chain.Hash) (chain.Hash, error) {
 	if err := r.Check(); err != nil {
-		return err
+		return chain.Hash{}, err
 	}
 	if i >= r.Count() || len(data) != r.Bytes(i) {
-		return fmt.Errorf("a ledger of %d accounts has no piece %d of %d bytes", r.Total, i, len(data))
+		return chain.Hash{}, fmt.Errorf("a ledger of %d accounts has no piece %d of %d bytes", r.Total, i, len(data))
 	}
-	var leaves []chain.Hash
-	for leaf := range slices.Chunk(data, chain.LeafAccounts*AccountBytes) {
-		var addresses [chain.LeafAccounts]chain.Key
-		var accounts [chain.LeafAccounts]chain.Account
-		n := len(leaf) / AccountBytes
-		for j := range n {
-			addresses[j], accounts[j] = decodeAccount(leaf[j*AccountBytes:])
-		}
+	hash := chain.MerkleTop(hashRun(data), r.level())
+	if top, ok := chain.MerkleRoot(hash, i, path); !ok || chain.LedgerRoot(top, r.Total) != root {
+		return chain.Hash{}, fmt.Errorf("piece %d does not lead to the ledger root", i)
+	}
+	return hash, nil
+}
+
+// hashRun returns the hashes of a run's leaves.
+func hashRun(data []byte) []chain.Hash {
+	const leafBytes = chain.LeafAccounts * AccountBytes
+	var addresses [chain.LeafAccounts]chain.Key
+	var accounts [chain.LeafAccounts]chain.Account
+	full := len(data) / leafBytes
+	names, leaves := make([]chain.Hash, full), make([]chain.Hash, full, full+1)
+	chain.HashFullAddresses(names, func(leaf int) *[chain.LeafAccounts]chain.Key {
+		decodeAddresses(addresses[:], data[leaf*leafBytes:])
+		return &addresses
+	})
+	chain.HashFullLeaves(leaves, func(leaf int) (*chain.Hash, *[chain.LeafAccounts]chain.Account) {
+		decodeAccounts(accounts[:], data[leaf*leafBytes:])
+		return &names[leaf], &accounts
+	})
+	if rest := data[full*leafBytes:]; len(rest) > 0 {
+		n := len(rest) / AccountBytes
+		decodeAddresses(addresses[:n], rest)
+		decodeAccounts(accounts[:n], rest)
 		leaves = append(leaves, chain.HashLeaf(chain.HashAddresses(addresses[:n]), accounts[:n]))
 	}
-	subtree := chain.NewMerkleTree(leaves)
-	hash := subtree.Root()
-	for range r.level() - (len(subtree) - 1) {
-		hash = chain.MerkleParent(hash, chain.Hash{}) // a short last run has nothing to its right
-	}
-	if top, ok := chain.MerkleRoot(hash, i, path); !ok || chain.LedgerRoot(top, r.Total) != root {
-		return fmt.Errorf("piece %d does not lead to the ledger root", i)
-	}
-	return nil
+	return leaves
 }
 
 // Run appends run i of the state to buf, and returns its hash as of the last
 // call to Root. It only reads, so it may run beside a Prove that follows that call.
 func (s *State) Run(buf []byte, r Runs, i uint64) ([]byte, chain.Hash) {
-	first := int(i * r.Size)
-	for j, address := range s.addresses(nil, first, first+int(r.Size)) {
-		buf = chain.AppendAccount(append(buf, address[:]...), *s.accounts.at(first + j))
+	var addresses [window]chain.Key
+	for at, end := r.bounds(i); at < end; {
+		accounts := s.accounts.span(at, min(at+window, end))
+		buf = appendAccounts(buf, s.addresses(addresses[:0], at, at+len(accounts)), accounts)
+		at += len(accounts)
 	}
 	return buf, s.tree.node(r.level(), int(i))
 }

@@ -226,6 +226,26 @@ func BenchmarkJoin(b *testing.B) {
 	t.report(b)
 }
 
+// BenchmarkCatchUp times checking and saving 800 batches of 3,000, one by one and in runs of 50.
+func BenchmarkCatchUp(b *testing.B) {
+	source, t := newBench(b), timings{}
+	joiners := map[int]*bench{1: newBench(b), 50: newBench(b)}
+	for b.Loop() {
+		batches := make([]*chain.Batch, 800)
+		for i := range batches {
+			batches[i] = source.commit(source.traffic(3000))
+		}
+		for length, joiner := range joiners {
+			t.time(fmt.Sprint("runs-of-", length), func() {
+				for run := range slices.Chunk(batches, length) {
+					must.Get(joiner.AddRun(run))
+				}
+			})
+		}
+	}
+	t.report(b)
+}
+
 func BenchmarkEntry(b *testing.B) {
 	n := newBench(b)
 	batch := n.commit(n.traffic(3000))

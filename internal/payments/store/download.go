@@ -3,9 +3,11 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -20,9 +22,10 @@ type SnapshotPiece struct {
 	Path     []chain.Hash      `json:"path"`
 }
 
-func (p *SnapshotPiece) verify(block chain.Header, pieceAccounts uint64) error {
+// verify returns the hash of the piece's subtree.
+func (p *SnapshotPiece) verify(block chain.Header, pieceAccounts uint64) (chain.Hash, error) {
 	if p.Height != block.Height || p.Batch.Ref() != block.Tip {
-		return fmt.Errorf("piece %d is not of block %d", p.Index, block.Height)
+		return chain.Hash{}, fmt.Errorf("piece %d is not of block %d", p.Index, block.Height)
 	}
 	return ledger.Runs{Total: p.Total, Size: pieceAccounts}.Verify(p.Batch.LedgerRoot, p.Index, p.Accounts, p.Path)
 }
@@ -34,7 +37,10 @@ type Download struct {
 
 	mu     sync.Mutex
 	batch  chain.BatchHeader
-	pieces [][]byte
+	runs   ledger.Runs
+	loader *ledger.Loader
+	// hashes has each piece's subtree root, or zero until it has come.
+	hashes []chain.Hash
 	held   int
 }
 
@@ -48,16 +54,19 @@ func (d *Download) Block() chain.Header { return d.block }
 
 // Accept keeps a piece, or returns ErrInvalid. A repeat changes nothing.
 func (d *Download) Accept(piece *SnapshotPiece) error {
-	if err := piece.verify(d.block, d.pieceAccounts); err != nil {
+	hash, err := piece.verify(d.block, d.pieceAccounts)
+	if err != nil {
 		return fmt.Errorf("snapshot piece is %w: %w", ErrInvalid, err)
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.held == 0 { // the ledger root covers Total, so every piece has the same
-		d.batch, d.pieces = piece.Batch, make([][]byte, ledger.Runs{Total: piece.Total, Size: d.pieceAccounts}.Count())
+		d.batch, d.runs = piece.Batch, ledger.Runs{Total: piece.Total, Size: d.pieceAccounts}
+		d.loader, d.hashes = ledger.NewLoader(d.runs), make([]chain.Hash, d.runs.Count())
 	}
-	if d.pieces[piece.Index] == nil {
-		d.pieces[piece.Index] = piece.Accounts
+	if d.hashes[piece.Index].IsZero() {
+		d.loader.SetRun(d.runs, piece.Index, piece.Accounts)
+		d.hashes[piece.Index] = hash
 		d.held++
 	}
 	return nil
@@ -68,8 +77,8 @@ func (d *Download) Missing(limit int) []uint64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	var missing []uint64
-	for i := 0; i < max(1, len(d.pieces)) && len(missing) < limit; i++ {
-		if d.held == 0 || d.pieces[i] == nil {
+	for i := 0; i < max(1, len(d.hashes)) && len(missing) < limit; i++ {
+		if d.held == 0 || d.hashes[i].IsZero() {
 			missing = append(missing, uint64(i))
 		}
 	}
@@ -80,22 +89,26 @@ func (d *Download) Missing(limit int) []uint64 {
 func (d *Download) Done() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.held > 0 && d.held == len(d.pieces)
+	return d.held > 0 && d.held == len(d.hashes)
 }
 
-// drain moves the pieces into a loader, freeing each as it goes.
-func (d *Download) drain() (*ledger.Loader, error) {
-	var loader ledger.Loader
-	for i := range d.pieces {
-		d.mu.Lock()
-		piece := d.pieces[i]
-		d.pieces[i] = []byte{}
-		d.mu.Unlock()
-		if err := loader.AddRun(piece); err != nil {
-			return nil, err
-		}
+// load writes the snapshot's file while it makes the state, and uses the download up.
+func (d *Download) load(w io.Writer, m manifest, rules ledger.Rules) (state *ledger.State, err error) {
+	loader := d.loader
+	if d.loader = nil; loader == nil {
+		return nil, errors.New("the snapshot's download was already used")
 	}
-	return &loader, nil
+	var writeErr error
+	cores.Beside(m.Total >= leastBeside, func() {
+		writeErr = writeSnapshot(w, m, func(buf []byte, r ledger.Runs, i uint64) ([]byte, chain.Hash) {
+			return loader.Run(buf, r, i), d.hashes[i]
+		})
+	}, func() {
+		if state, err = loader.Load(rules, d.block.Tip); err == nil && state.Root() != d.batch.LedgerRoot {
+			err = fmt.Errorf("the snapshot at height %d does not match its ledger root", d.block.Height)
+		}
+	})
+	return state, errors.Join(err, writeErr)
 }
 
 // Restore makes a finished download both states and the only snapshot, and uses
@@ -109,18 +122,11 @@ func (b *Books) Restore(d *Download) error {
 	if d.block.Height <= b.finalBlock.Height {
 		return fmt.Errorf("snapshot at height %d: %w", d.block.Height, ErrSettled)
 	}
-	loader, err := d.drain()
-	if err != nil {
+	var state *ledger.State
+	if err := b.snapshots.write(d.block, d.batch, d.runs, func(w io.Writer, m manifest) (err error) {
+		state, err = d.load(w, m, b.rules)
 		return err
-	}
-	state, err := loader.Load(b.rules, d.block.Tip)
-	if err != nil {
-		return err
-	}
-	if state.Root() != d.batch.LedgerRoot {
-		return fmt.Errorf("the snapshot at height %d does not match its ledger root", d.block.Height)
-	}
-	if err := b.snapshots.write(d.block, d.batch, ledger.Runs{Total: uint64(state.Len()), Size: d.pieceAccounts}, state); err != nil {
+	}); err != nil {
 		return err
 	}
 	b.install(d.block, d.batch, state)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
@@ -89,10 +90,11 @@ func (d *Draft) Append(payments []chain.Payment, ids []chain.Hash, places []ledg
 	for ; next < len(payments); next++ {
 		skipped = append(skipped, next)
 	}
-	d.sealer.Absorb(d.body, d.ids)
-	if d.number == d.books.newestDraft {
-		d.record.Grow(d.body)
-	}
+	cores.Beside(len(payments) >= 4*leastBeside, func() {
+		if d.number == d.books.newestDraft {
+			d.record.Grow(d.body)
+		}
+	}, func() { d.sealer.Absorb(d.body, d.ids) })
 	return skipped, nil
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"harbor.example/kestrel/chain"
@@ -111,7 +112,9 @@ func (b *Books) Snapshot() error {
 	}
 	tip, _ := b.BatchHeader(final.At().ID)
 	runs := ledger.Runs{Total: uint64(final.Len()), Size: uint64(b.options.PieceAccounts)}
-	if err := b.snapshots.write(b.finalBlock, tip, runs, final); err != nil {
+	if err := b.snapshots.write(b.finalBlock, tip, runs, func(w io.Writer, m manifest) error {
+		return writeSnapshot(w, m, final.Run)
+	}); err != nil {
 		return err
 	}
 	return b.snapshots.retire()

@@ -24,43 +24,6 @@ type child struct {
 	preview *ledger.Preview
 }
 
-// Add checks and saves a batch that has passed Verify, and whose parent is
-// stored. It leaves the head at the parent. Errors other than ErrInvalid and
-// ErrSettled are fatal.
-func (b *Books) Add(batch *chain.Batch) error {
-	header := &batch.Header
-	if _, stored := b.batches.get(header.ID()); stored {
-		return nil
-	}
-	invalid := func(format string, args ...any) error {
-		return fmt.Errorf("batch %d is %w: %s", header.Seq, ErrInvalid, fmt.Sprintf(format, args...))
-	}
-	parent, known := b.BatchHeader(header.Parent)
-	switch {
-	case header.Seq == 0 || (known && header.Seq != parent.Seq+1):
-		return invalid("its number does not follow its parent's")
-	case known && header.Time < parent.Time:
-		return invalid("it is dated before its parent")
-	case batch.Len() > b.maxBatch:
-		return invalid("it has %d payments, over the limit of %d", batch.Len(), b.maxBatch)
-	case len(batch.Body) != int(header.Count)*chain.EntrySize:
-		return invalid("it has %d bytes for %d payments", len(batch.Body), header.Count)
-	}
-	if err := b.MoveTo(header.ParentRef()); err != nil {
-		return err
-	}
-	head := b.head.Load()
-	change, err := head.Execute(batch)
-	if err != nil {
-		return invalid("%v", err)
-	}
-	preview := head.Preview(change)
-	if preview.Root != header.LedgerRoot {
-		return invalid("its payments don't lead to its ledger root")
-	}
-	return b.save(batch, child{header.Ref(), change, preview}, b.batches.newRecord())
-}
-
 // Build makes and saves a child of parent from the first limit candidates that
 // may enter it. It leaves the head at the parent.
 func (b *Books) Build(parent chain.BatchRef, at chain.Time, candidates []chain.Payment, limit int) (*chain.Batch, error) {
@@ -79,7 +42,7 @@ func (b *Books) Build(parent chain.BatchRef, at chain.Time, candidates []chain.P
 }
 
 func (b *Books) save(batch *chain.Batch, c child, record *reclog.Ahead) error {
-	if _, stored := b.batches.get(c.ref.ID); !stored {
+	if !b.has(c.ref.ID) {
 		written, err := b.batches.write(batch, record)
 		if err == nil {
 			err = b.batches.publish(written)
@@ -88,10 +51,23 @@ func (b *Books) save(batch *chain.Batch, c child, record *reclog.Ahead) error {
 			return err
 		}
 	}
+	b.adopt(c)
+	return nil
+}
+
+func (b *Books) adopt(c child) {
 	b.changes.put(c.ref, c.change)
 	b.children = append(b.children, c)
 	b.children = slices.Delete(b.children, 0, max(0, len(b.children)-maxChildren))
-	return nil
+}
+
+// moveToChild forgets the head's children, and moves it to tip if that is one of them.
+func (b *Books) moveToChild(tip chain.BatchRef) bool {
+	c, isChild := b.child(tip)
+	if b.children = nil; isChild {
+		b.head.Load().Apply(tip, c.change, c.preview)
+	}
+	return isChild
 }
 
 func (b *Books) child(ref chain.BatchRef) (child, bool) {
@@ -109,12 +85,7 @@ func (b *Books) MoveTo(tip chain.BatchRef) error {
 		return err
 	}
 	head := b.head.Load()
-	if head.At() == tip {
-		return nil
-	}
-	c, isChild := b.child(tip)
-	if b.children = nil; isChild {
-		head.Apply(tip, c.change, c.preview)
+	if head.At() == tip || b.moveToChild(tip) {
 		return nil
 	}
 	b.undo(head, tip)
@@ -147,7 +118,7 @@ func (b *Books) checkOpen(tip chain.BatchRef) error {
 		if final != b.finalAt() {
 			continue // the path may have been pruned while it was walked
 		}
-		if _, stored := b.batches.get(tip.ID); !stored && tip.Seq > final.Seq {
+		if !b.has(tip.ID) && tip.Seq > final.Seq {
 			return fmt.Errorf("batch %d (%s): %w", tip.Seq, tip.ID, ErrNotFound)
 		}
 		return settled(tip)

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 )
@@ -61,6 +62,37 @@ func (m *machine) add(t must.Test) error {
 		t.Fatalf("built %+v, want %+v", built.Header, next.Header)
 	}
 	m.stored = append(m.stored, next)
+	return nil
+}
+
+// addRun adds a few batches at once. Some may be stored already, and the last may be invalid.
+func (m *machine) addRun(t must.Test) error {
+	line := m.line(m.pick(), 2+m.rng.IntN(4))
+	good, run := line[1:], []*chain.Batch{}
+	for _, next := range good {
+		run = append(run, next.Batch)
+	}
+	last, want := run[len(run)-1], error(nil)
+	if m.books.has(last.Header.ID()) {
+		return nil // the dice gave a run that is all stored
+	}
+	if m.rng.IntN(3) == 0 {
+		if err := m.books.Add(run[0]); err != nil {
+			return err
+		}
+	}
+	if m.rng.IntN(3) == 0 {
+		run[len(run)-1] = chain.NewBatch(m.genesis.ChainID(), last.Header.ParentRef(), last.Header.Time, last.Body, chain.Hash{1})
+		good, want = good[:len(good)-1], ErrInvalid
+	}
+	stored, err := m.books.AddRun(run)
+	if m.stored = append(m.stored, good[:stored]...); errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	if wantError(t, err, want); stored != len(good) {
+		t.Fatalf("%d batches were stored, want %d", stored, len(good))
+	}
+	m.head = line[len(line)-2]
 	return nil
 }
 
@@ -153,7 +185,7 @@ func (m *machine) check(t must.Test) {
 }
 
 func (m *machine) actions() []func(must.Test) error {
-	return []func(must.Test) error{m.add, m.add, m.add, m.add, m.add, m.move, m.move, m.finalize, m.finalize, m.takeSnapshot, m.prune, m.restore, m.restart}
+	return []func(must.Test) error{m.add, m.add, m.add, m.add, m.add, m.addRun, m.move, m.move, m.finalize, m.finalize, m.takeSnapshot, m.prune, m.restore, m.restart}
 }
 
 func TestBooksFollowTheModel(t *testing.T) {
@@ -178,7 +210,7 @@ func TestFullDiskThenPowerLossAtEveryWrite(t *testing.T) {
 		m := newMachine(t, 30, 7)
 		grow := slices.Repeat([]func(must.Test) error{m.add, m.add, m.add, m.add, m.finalize, m.takeSnapshot, m.prune}, 4)
 		m.dir.FailAfter(writes, syscall.ENOSPC)
-		done = !slices.ContainsFunc(append(grow, m.restore, m.add, m.prune), func(action func(must.Test) error) bool {
+		done = !slices.ContainsFunc(append(grow, m.restore, m.add, m.addRun, m.prune), func(action func(must.Test) error) bool {
 			err := action(t)
 			if err != nil {
 				wantError(t, err, syscall.ENOSPC)

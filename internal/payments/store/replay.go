@@ -6,28 +6,53 @@ import (
 	"sync"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
+
+// leastBeside is the fewest payments or accounts for which a step is worth sharing with another core.
+const leastBeside = 1024
 
 // replay applies stored batches one at a time, so that readers always see the
 // state after one of them. It hashes nothing.
 func (b *Books) replay(state *ledger.State, path []chain.BatchRef) error {
-	for _, ref := range path {
+	var batch *chain.Batch // the next to apply, if it was read ahead
+	for i, ref := range path {
+		var err error
 		change := b.changes.get(ref)
-		if change == nil {
-			batch, err := b.batches.read(ref.ID)
-			if err != nil {
+		if change == nil && batch == nil {
+			if batch, err = b.batches.read(ref.ID); err != nil {
 				return err
 			}
-			if change, err = state.Execute(batch); err != nil {
-				return fmt.Errorf("stored batch %d no longer executes: %w", ref.Seq, err)
-			}
-			if state == b.head.Load() {
-				b.changes.put(ref, change)
-			}
 		}
-		state.Apply(ref, change, nil)
+		if change != nil {
+			state.Apply(ref, change, nil)
+			batch = nil
+			continue
+		}
+		this := batch
+		cores.Beside(this.Len() >= leastBeside, func() {
+			if batch = nil; i+1 < len(path) && b.changes.get(path[i+1]) == nil {
+				batch, _ = b.batches.read(path[i+1].ID) // if this fails, the next pass reads it again and says why
+			}
+		}, func() { err = b.execute(state, this) })
+		if err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+func (b *Books) execute(state *ledger.State, batch *chain.Batch) error {
+	change, err := state.Execute(batch)
+	if err != nil {
+		return fmt.Errorf("stored batch %d no longer executes: %w", batch.Header.Seq, err)
+	}
+	ref := batch.Header.Ref()
+	if state == b.head.Load() {
+		b.changes.put(ref, change)
+	}
+	state.Apply(ref, change, nil)
 	return nil
 }
 

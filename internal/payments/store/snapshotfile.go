@@ -10,6 +10,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/payments/ledger"
@@ -63,11 +64,11 @@ func (s *snapshot) damaged(cause any) error {
 	return fmt.Errorf("%s is %w: %v", s.name, reclog.ErrDamaged, cause)
 }
 
-func writeSnapshot(w io.Writer, m manifest, state *ledger.State) error {
+func writeSnapshot(w io.Writer, m manifest, appendRun func([]byte, ledger.Runs, uint64) ([]byte, chain.Hash)) error {
 	var run []byte
 	for i := range m.runs().Count() {
 		var hash chain.Hash
-		run, hash = state.Run(run[:0], m.runs(), i)
+		run, hash = appendRun(run[:0], m.runs(), i)
 		m.Hashes = append(m.Hashes, hash[:]...)
 		if _, err := w.Write(run); err != nil {
 			return err
@@ -154,16 +155,19 @@ func (s *snapshot) readRun(buf []byte, i uint64) ([]byte, error) {
 
 // load returns the state, once it has matched the batch's ledger root.
 func (s *snapshot) load(rules ledger.Rules) (*ledger.State, error) {
-	var loader ledger.Loader
-	var run []byte
-	for i := range s.runs().Count() {
-		var err error
-		if run, err = s.readRun(run, i); err != nil {
-			return nil, err
-		}
-		if err := loader.AddRun(run); err != nil {
-			return nil, s.damaged(err)
-		}
+	loader := ledger.NewLoader(s.runs())
+	var run, next []byte
+	run, err := s.readRun(nil, 0)
+	for i := uint64(0); i < s.runs().Count() && err == nil; i++ {
+		cores.Beside(s.Size >= leastBeside, func() {
+			if i+1 < s.runs().Count() {
+				next, err = s.readRun(next, i+1)
+			}
+		}, func() { loader.SetRun(s.runs(), i, run) })
+		run, next = next, run
+	}
+	if err != nil {
+		return nil, err
 	}
 	state, err := loader.Load(rules, s.Block.Tip)
 	if err != nil {
@@ -187,7 +191,7 @@ func (s *snapshot) piece(index uint64) (*SnapshotPiece, error) {
 	piece := &SnapshotPiece{
 		Height: s.Block.Height, Index: index, Batch: s.Batch, Total: s.Total, Accounts: run, Path: s.pieces.Path(int(index)),
 	}
-	if err := piece.verify(s.Block, s.Size); err != nil {
+	if _, err := piece.verify(s.Block, s.Size); err != nil {
 		return nil, s.damaged(err)
 	}
 	return piece, nil

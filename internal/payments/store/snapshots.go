@@ -43,11 +43,11 @@ func (s *snapshotStore) list() []*keptSnapshot {
 	return slices.Clone(s.kept)
 }
 
-// write saves a state whose root was just checked, and which is newer than all that are kept.
-func (s *snapshotStore) write(block chain.Header, tip chain.BatchHeader, runs ledger.Runs, state *ledger.State) error {
+// write saves a snapshot that is newer than all that are kept.
+func (s *snapshotStore) write(block chain.Header, tip chain.BatchHeader, runs ledger.Runs, write func(io.Writer, manifest) error) error {
 	name := snapshotName{block.Height, block.Tip.Seq}
 	m := manifest{ChainID: s.chainID, Block: block, Batch: tip, Total: runs.Total, Size: runs.Size}
-	if err := disk.Replace(s.dir, name.String(), func(w io.Writer) error { return writeSnapshot(w, m, state) }); err != nil {
+	if err := disk.Replace(s.dir, name.String(), func(w io.Writer) error { return write(w, m) }); err != nil {
 		return err
 	}
 	written, err := openSnapshot(s.dir, name, s.chainID)

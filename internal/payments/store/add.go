@@ -1,0 +1,133 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
+)
+
+// syncBytes bounds what a run leaves unsynced, since a vote's sync may have to wait for it.
+const syncBytes = 4 << 20
+
+// Add checks and saves a batch that has passed Verify, and whose parent is
+// stored. It leaves the head at the parent. Errors other than ErrInvalid and
+// ErrSettled are fatal.
+func (b *Books) Add(batch *chain.Batch) error {
+	_, err := b.AddRun([]*chain.Batch{batch})
+	return err
+}
+
+// AddRun is Add for batches that each follow the one before. It writes some while it checks others, and they share
+// syncs. It returns how many are now stored, and the error for the next. The head is left at the parent of the last
+// that it checked, and on the way it passes batches that are not yet listed.
+func (b *Books) AddRun(batches []*chain.Batch) (stored int, err error) {
+	for stored < len(batches) && b.has(batches[stored].Header.ID()) {
+		stored++
+	}
+	if batches = batches[stored:]; len(batches) == 0 {
+		return stored, nil
+	}
+	if err := b.checkForm(batches[0], b.knownParent(batches[0])); err != nil {
+		return stored, err
+	}
+	if err := b.MoveTo(batches[0].Header.ParentRef()); err != nil {
+		return stored, err
+	}
+	checked := make(chan *chain.Batch, len(batches))
+	var refusal, failure error
+	var saved int
+	cores.Beside(len(batches) > 1, func() { saved, failure = b.saveAll(checked) }, func() {
+		defer close(checked)
+		refusal = b.checkAll(batches, checked)
+	})
+	if failure != nil {
+		b.children = nil
+	}
+	return stored + saved, cmp.Or(failure, refusal)
+}
+
+func (b *Books) has(id chain.Hash) bool {
+	_, stored := b.batches.get(id)
+	return stored
+}
+
+func (b *Books) knownParent(batch *chain.Batch) *chain.BatchHeader {
+	if parent, known := b.BatchHeader(batch.Header.Parent); known {
+		return &parent
+	}
+	return nil
+}
+
+func invalid(batch *chain.Batch, format string, args ...any) error {
+	return fmt.Errorf("batch %d is %w: %s", batch.Header.Seq, ErrInvalid, fmt.Sprintf(format, args...))
+}
+
+// checkForm checks what needs no accounts. parent is nil if it is unknown.
+func (b *Books) checkForm(batch *chain.Batch, parent *chain.BatchHeader) error {
+	switch header := &batch.Header; {
+	case header.Seq == 0 || (parent != nil && header.Seq != parent.Seq+1):
+		return invalid(batch, "its number does not follow its parent's")
+	case parent != nil && header.Time < parent.Time:
+		return invalid(batch, "it is dated before its parent")
+	case batch.Len() > b.maxBatch:
+		return invalid(batch, "it has %d payments, over the limit of %d", batch.Len(), b.maxBatch)
+	case len(batch.Body) != int(header.Count)*chain.EntrySize:
+		return invalid(batch, "it has %d bytes for %d payments", len(batch.Body), header.Count)
+	}
+	return nil
+}
+
+// checkAll executes a run from the head, whose first batch has the right form, and hands on each that is sound.
+func (b *Books) checkAll(batches []*chain.Batch, checked chan<- *chain.Batch) error {
+	head := b.head.Load()
+	for i, batch := range batches {
+		if i > 0 {
+			parent := &batches[i-1].Header
+			if batch.Header.Parent != parent.ID() {
+				return fmt.Errorf("batch %d does not follow the one before it in the run", batch.Header.Seq)
+			}
+			if err := b.checkForm(batch, parent); err != nil {
+				return err
+			}
+			b.moveToChild(parent.Ref())
+		}
+		change, err := head.Execute(batch)
+		if err != nil {
+			return invalid(batch, "%v", err)
+		}
+		preview := head.Preview(change)
+		if preview.Root != batch.Header.LedgerRoot {
+			return invalid(batch, "its payments don't lead to its ledger root")
+		}
+		b.adopt(child{batch.Header.Ref(), change, preview})
+		checked <- batch
+	}
+	return nil
+}
+
+// saveAll saves batches as they come, and returns how many are durable.
+func (b *Books) saveAll(batches <-chan *chain.Batch) (saved int, err error) {
+	var written []storedBatch
+	taken, unsynced := 0, 0
+	for batch := range batches {
+		if taken++; b.has(batch.Header.ID()) {
+			continue
+		}
+		stored, err := b.batches.write(batch, b.batches.newRecord())
+		if err != nil {
+			return saved, err
+		}
+		if written, unsynced = append(written, stored), unsynced+len(batch.Body); unsynced >= syncBytes {
+			if err := b.batches.publish(written...); err != nil {
+				return saved, err
+			}
+			saved, written, unsynced = taken, written[:0], 0
+		}
+	}
+	if err := b.batches.publish(written...); err != nil {
+		return saved, err
+	}
+	return taken, nil
+}
