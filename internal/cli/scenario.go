@@ -14,13 +14,14 @@ import (
 )
 
 type scenarioCommand struct {
-	File       string `arg:"" type:"existingfile" help:"The scenario's TOML file."`
-	Report     string `type:"path" placeholder:"OUT.json" help:"Write the report to this file."`
-	Plot       string `type:"path" placeholder:"OUT.svg" help:"Draw the payments' waits in this file."`
-	NodeBinary string `type:"existingfile" placeholder:"PATH" help:"The kestrel binary for the nodes and the anchor, if not this one."`
-	Dir        string `type:"path" placeholder:"DIR" help:"Where the nodes' data lives during the run, if not the temporary folder."`
-	Logs       string `type:"path" placeholder:"DIR" help:"Keep the processes' logs and the clients' record in this folder."`
-	Seed       uint64 `placeholder:"N" help:"Repeat the keys, traffic and random faults of an earlier run."`
+	File          string `arg:"" type:"existingfile" help:"The scenario's TOML file."`
+	Report        string `type:"path" placeholder:"OUT.json" help:"Write the report to this file."`
+	Plot          string `type:"path" placeholder:"OUT.svg" help:"Draw the payments' waits in this file."`
+	NodeBinary    string `type:"existingfile" placeholder:"PATH" help:"The kestrel binary for the nodes and the anchor, if not this one."`
+	HostileBinary string `type:"existingfile" placeholder:"PATH" help:"The hostile test program, for a scenario that corrupts nodes."`
+	Dir           string `type:"path" placeholder:"DIR" help:"Where the nodes' data lives during the run, if not the temporary folder."`
+	Logs          string `type:"path" placeholder:"DIR" help:"Keep the processes' logs and the clients' record in this folder."`
+	Seed          uint64 `placeholder:"N" help:"Repeat the keys, traffic and random faults of an earlier run."`
 }
 
 func (c *scenarioCommand) Run(ctx context.Context) error {
@@ -39,7 +40,7 @@ func (c *scenarioCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer plotFile.Close()
-	options := scenario.Options{Binary: c.NodeBinary, Dir: c.Dir, Logs: c.Logs, Seed: c.Seed, ProgressEvery: 5 * time.Second}
+	options := scenario.Options{Binary: c.NodeBinary, HostileBinary: c.HostileBinary, Dir: c.Dir, Logs: c.Logs, Seed: c.Seed, ProgressEvery: 5 * time.Second}
 	return play(ctx, s, options, reportFile, plotFile)
 }
 

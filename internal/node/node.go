@@ -29,6 +29,7 @@ type node struct {
 	home    *home.Node
 	chainID chain.Hash
 	clock   *clock
+	host    Host
 	log     *slog.Logger
 	// tasks run until the first of them fails or the node is told to stop.
 	tasks   *errgroup.Group
@@ -48,12 +49,12 @@ type node struct {
 }
 
 // Run runs the node of a home until ctx ends, and then returns nil. Any error means that it had to stop.
-func Run(ctx context.Context, h *home.Node) error { return runOn(ctx, h, newClock()) }
+func Run(ctx context.Context, h *home.Node) error { return RunIn(ctx, h, alone{}) }
 
-func runOn(ctx context.Context, h *home.Node, clock *clock) error {
+func runOn(ctx context.Context, h *home.Node, clock *clock, host Host) error {
 	log := h.Config.Log.Logger(os.Stderr)
 	for {
-		err := runOnce(ctx, h, clock, log)
+		err := runOnce(ctx, h, clock, host, log)
 		if !errors.Is(err, errClockAhead) {
 			return err
 		}
@@ -62,8 +63,8 @@ func runOn(ctx context.Context, h *home.Node, clock *clock) error {
 	}
 }
 
-func runOnce(ctx context.Context, h *home.Node, clock *clock, log *slog.Logger) error {
-	n := &node{home: h, chainID: h.Genesis.ChainID(), clock: clock, log: log,
+func runOnce(ctx context.Context, h *home.Node, clock *clock, host Host, log *slog.Logger) error {
+	n := &node{home: h, chainID: h.Genesis.ChainID(), clock: clock, host: host, log: log,
 		loaded: make(chan struct{}), metrics: newMetricSet()}
 	tasks, running := errgroup.WithContext(ctx)
 	n.tasks = tasks

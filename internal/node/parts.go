@@ -103,18 +103,19 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	if err != nil {
 		return err
 	}
-	n.loop = &loop{contact: httpapi.NewContact(), mesh: links, history: n.history, clock: n.clock, woken: make(chan struct{}, 1)}
+	n.loop = &loop{contact: httpapi.NewContact(), mesh: links, history: n.history, clock: n.clock, host: n.host, woken: make(chan struct{}, 1)}
 	n.env = &env{Mesh: links, ctx: ctx, chainID: n.chainID, key: n.home.Key, loop: n.loop, extra: config.Peers.Extra, lanes: newLanes(),
 		anchor: anchor.anchor}
 	n.closers = append(n.closers, n.env.stop)
 
-	n.loop.replica, err = replica.Open(replica.Config{
+	wiring := replica.Config{
 		Genesis: n.home.Genesis, Key: n.home.Key, Verifier: keys.Verifier{}, Challenge: challenge,
 		Relay: config.Anchor.Relay, SnapshotEvery: uint64(config.Storage.SnapshotEvery),
 		RetainBytes: int64(config.Storage.Retain), SegmentBytes: blockSegmentBytes,
 		Data: data, SignerDir: signerDir, Books: n.books, Pool: n.pool, Env: n.env, Observer: n.history, Log: n.log,
-	}, n.loop.clock.now())
-	if err != nil {
+	}
+	n.host.Wrap(&wiring)
+	if n.loop.replica, err = replica.Open(wiring, n.loop.clock.now()); err != nil {
 		return err
 	}
 

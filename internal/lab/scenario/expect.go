@@ -23,6 +23,7 @@ type Expect struct {
 	MinRespends        int               `toml:"min_respends"`
 	MinStorm           int               `toml:"min_storm"`
 	MaxResetWait       tomlfile.Duration `toml:"max_reset_wait"`
+	PerHostileTurn     tomlfile.Duration `toml:"per_hostile_turn"`
 	MaxSteadyP99       tomlfile.Duration `toml:"max_steady_p99"`
 	Fallback           bool              `toml:"fallback"`
 	AllowRevoked       bool              `toml:"allow_revoked"`
@@ -59,6 +60,8 @@ func (e *Expect) unmet(o outcome, size int) (unmet []error) {
 	want(o.Traffic.Respends >= e.MinRespends, "%d nonces were respent, fewer than %d", o.Traffic.Respends, e.MinRespends)
 	// The checks of each reset would otherwise pass for want of one.
 	want(len(o.Resets) >= int(o.required), "only %d of %d resets came while the load was watching", len(o.Resets), o.required)
+	want(o.HostileRun > 0 || e.PerHostileTurn.Duration == 0, "no hostile node had a turn")
+	maxWait := tomlfile.Duration{Duration: e.MaxResetWait.Duration + time.Duration(o.HostileRun)*e.PerHostileTurn.Duration}
 	discarded, rolledBack := 0, 0
 	for _, reset := range o.Resets {
 		discarded, rolledBack = max(discarded, reset.BlocksDiscarded), max(rolledBack, reset.PaymentsRolledBack)
@@ -66,7 +69,7 @@ func (e *Expect) unmet(o outcome, size int) (unmet []error) {
 		want(float64(reset.ReplayP99) >= e.MinReplayP99.Seconds(), "the carry of fork %d was over in %s, sooner than %s", reset.Fork, reset.ReplayP99, e.MinReplayP99)
 		answered := cmp.Or(reset.Storm, &check.Storm{}).Least
 		want(answered >= e.MinStorm, "in one second round the deadline of fork %d only %d queries were answered, fewer than %d", reset.Fork, answered, e.MinStorm)
-		want(within(reset.Wait, e.MaxResetWait), "the reset wait of fork %d was %s, over %s", reset.Fork, reset.Wait, e.MaxResetWait)
+		want(within(reset.Wait, maxWait), "the reset wait of fork %d was %s, over %s", reset.Fork, reset.Wait, maxWait)
 	}
 	want(discarded >= e.MinBlocksDiscarded, "%d blocks were discarded, fewer than %d", discarded, e.MinBlocksDiscarded)
 	want(rolledBack >= e.MinRolledBack, "%d payments were rolled back, fewer than %d", rolledBack, e.MinRolledBack)

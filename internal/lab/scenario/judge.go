@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -20,13 +21,14 @@ const settleLimit = time.Minute
 // judge questions the cluster, shuts it down, and completes the report.
 func (r *run) judge(ctx context.Context, record *load.Record, outages []check.Span) {
 	r.say("Checking the promises, and the nodes' answers against a model of the ledger.")
+	r.unmet(r.endHostile())
 	voting := r.settle(ctx)
 	survey, err := check.Inspect(ctx, record, check.Cluster{Nodes: r.urls(r.up()), Opening: r.cluster.Manifest.Balance})
 	r.unmet(err)
 	r.unmet(r.cluster.Failure())
 	r.unmet(r.cluster.Stop())
 
-	sightings := r.witness.seen()
+	sightings := slices.DeleteFunc(slices.Clone(r.witness.seen()), func(s sighting) bool { return r.hostileKeys[s.sender] })
 	o := outcome{Report: &r.report, voting: voting, uncarried: uncarried(record)}
 	for _, s := range sightings {
 		o.signed = max(o.signed, s.vote.Fork)
@@ -36,7 +38,9 @@ func (r *run) judge(ctx context.Context, record *load.Record, outages []check.Sp
 		for fork := chain.Fork(1); fork <= o.required; fork++ {
 			o.Splits = append(o.Splits, check.Seconds(split(sightings, log, fork).Seconds()))
 		}
-		return signedVotes(sightings, log)
+		o.HostileRun = longestRun(sightings, log, r.hostileKeys)
+		// An honest node may have passed on a hostile proposal.
+		return slices.DeleteFunc(signedVotes(sightings, log), func(v check.SeenVote) bool { return r.hostileKeys[v.Signer] })
 	})
 	r.report.Report = check.Judge(check.Evidence{Parts: []check.Part{{Record: record, Survey: survey}}, Votes: votes, Outages: outages})
 	r.report.Crashes = r.crashes.Load()

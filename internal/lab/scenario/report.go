@@ -19,6 +19,8 @@ type Report struct {
 	Notes []string `json:"notes"`
 	// Splits give, for each reset, how long neither fork had a quorum.
 	Splits []check.Seconds `json:"splits_s"`
+	// HostileRun is the most turns in a row that corrupted nodes had as proposers.
+	HostileRun int `json:"longest_hostile_run"`
 	// Crashes counts the kills of crash-loop steps.
 	Crashes  int64   `json:"crash_loop_kills"`
 	Timeline []Event `json:"timeline"`
@@ -35,6 +37,9 @@ func (r *Report) Summary() string {
 	var b strings.Builder
 	b.WriteString(r.Report.Summary())
 	line := func(label, text string) { fmt.Fprintf(&b, "%-14s%s\n", label, text) }
+	if r.HostileRun > 0 {
+		line("Hostile", fmt.Sprintf("the longest run of turns was %d", r.HostileRun))
+	}
 	for _, note := range r.Notes {
 		line("Note", note)
 	}

@@ -21,6 +21,7 @@ import (
 	"harbor.example/kestrel/internal/lab/check"
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/load"
+	"harbor.example/kestrel/internal/lab/process"
 	"harbor.example/kestrel/internal/lab/proxy"
 	"harbor.example/kestrel/internal/lab/testnet"
 )
@@ -38,6 +39,8 @@ const (
 type Options struct {
 	// Binary is the program that the nodes and the anchor run.
 	Binary string
+	// HostileBinary is internal/lab/hostile, for a scenario that corrupts nodes.
+	HostileBinary string
 	// Dir is where the run makes its own folder. Empty means the system's temporary one.
 	Dir string
 	// Logs, if not empty, is a folder that gets the processes' logs and the clients' record.
@@ -62,10 +65,12 @@ type run struct {
 	started time.Time
 
 	// Only the steps change these.
-	faults     remote.Faults
-	dueEpoch   uint64
-	proofsHeld atomic.Bool
-	crashes    atomic.Int64
+	faults      remote.Faults
+	hostile     *process.Process
+	hostileKeys map[chain.Key]bool
+	dueEpoch    uint64
+	proofsHeld  atomic.Bool
+	crashes     atomic.Int64
 
 	mu     sync.Mutex // guards Out and report
 	report Report
@@ -74,6 +79,9 @@ type run struct {
 // Run plays a scenario, and leaves no process or data behind. An error means that
 // it could not start; whatever goes wrong after that is in the report.
 func Run(ctx context.Context, s *Scenario, options Options) (*Report, error) {
+	if s.needsHostile() && options.HostileBinary == "" {
+		return nil, fmt.Errorf("%s corrupts nodes, so it needs --hostile-binary: build ./internal/lab/hostile", s.Name)
+	}
 	options.Seed = cmp.Or(options.Seed, 1+rand.Uint64N(1e15))
 	r := &run{Scenario: s, Options: options, faults: remote.Faults{Lag: map[chain.Key]time.Duration{}}}
 	r.report = Report{Scenario: s.Name, Unmet: []string{}}
@@ -92,6 +100,7 @@ func Run(ctx context.Context, s *Scenario, options Options) (*Report, error) {
 		return nil, err
 	}
 	defer r.cluster.Kill()
+	defer func() { r.hostile.Kill() }()
 	if s.needsProxies() {
 		if r.network, err = listenProxies(r.plan.Nodes); err != nil {
 			return nil, err

@@ -42,16 +42,18 @@ type action struct {
 var actions = map[string]action{
 	"wait": {run: func(*run, context.Context, *Step) error { return nil }},
 
-	"kill":         {run: onNodes((*run).kill), needs: "nodes"},
-	"stop":         {run: onNodes((*run).stop), needs: "nodes"},
-	"start":        {run: onNodes((*run).start), needs: "nodes"},
-	"pause":        {run: onNodes((*run).pause), needs: "nodes"},
-	"resume":       {run: onNodes((*run).resume), needs: "nodes"},
-	"crash-loop":   {run: onNodes((*run).crashLoop), needs: "nodes every for"},
-	"wipe":         {run: onNodes((*run).wipe), needs: "nodes", allows: "what"},
-	"back-up":      {run: onNodes((*run).backUp), needs: "nodes"},
-	"restore":      {run: onNodes((*run).restore), needs: "nodes", allows: "what"},
-	"await-voting": {run: onNodes((*run).awaitVoting), needs: "nodes within"},
+	"kill":                {run: onNodes((*run).kill), needs: "nodes"},
+	"stop":                {run: onNodes((*run).stop), needs: "nodes"},
+	"start":               {run: onNodes((*run).start), needs: "nodes"},
+	"pause":               {run: onNodes((*run).pause), needs: "nodes"},
+	"resume":              {run: onNodes((*run).resume), needs: "nodes"},
+	"crash-loop":          {run: onNodes((*run).crashLoop), needs: "nodes every for"},
+	"wipe":                {run: onNodes((*run).wipe), needs: "nodes", allows: "what"},
+	"back-up":             {run: onNodes((*run).backUp), needs: "nodes"},
+	"restore":             {run: onNodes((*run).restore), needs: "nodes", allows: "what"},
+	"hang-first-proposer": {run: (*run).hangFirstProposer, needs: "for"},
+	"corrupt":             {run: (*run).corrupt, needs: "nodes"},
+	"await-voting":        {run: onNodes((*run).awaitVoting), needs: "nodes within"},
 
 	"partition": {run: (*run).partition, needs: "nodes", allows: "one_way"},
 	"delay":     {run: (*run).delay, needs: "nodes by"},
@@ -67,6 +69,7 @@ var actions = map[string]action{
 
 	"pile-up":      {run: (*run).pileUp, needs: "blocks", allows: "fit_disk"},
 	"await-blocks": {run: (*run).awaitBlocks, needs: "blocks within"},
+	"await-turn":   {run: (*run).awaitTurn, needs: "nodes"},
 	"expect-stall": {run: (*run).expectStall, needs: "for"},
 }
 
