@@ -48,7 +48,7 @@ func TestClocksThatRunAheadMakeNoPaymentExpire(t *testing.T) {
 		return runOn(ctx, c.homes[0], &clock{read: func() (time.Time, time.Duration) {
 			wall, elapsed := sound.read()
 			return wall.Add(time.Duration(lead.Load())), elapsed
-		}})
+		}}, alone{})
 	})
 	for nonce, ahead := range []time.Duration{time.Hour, 0, time.Hour} {
 		lead.Store(int64(ahead))

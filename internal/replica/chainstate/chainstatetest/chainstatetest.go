@@ -6,18 +6,21 @@ import (
 	"harbor.example/kestrel/internal/replica/chainstate"
 )
 
-// A Chain has block i name batch i. Each batch but the first claims one payment.
+// A Chain has block i name batch i.
 type Chain struct {
 	Blocks  []chain.Header
 	Batches []chain.BatchHeader
 }
 
-// New returns a chain that is length blocks past its genesis, and a State that knows only the genesis.
-func New(length int) (Chain, *chainstate.State) {
+// New returns a chain that is length blocks past its genesis with a payment in each, and a State that knows only the genesis.
+func New(length int) (Chain, *chainstate.State) { return NewOf(length, 1) }
+
+// NewOf is New with batches that each claim so many payments.
+func NewOf(length int, payments uint32) (Chain, *chainstate.State) {
 	c := Chain{Batches: []chain.BatchHeader{{}}}
 	c.Blocks = []chain.Header{{Tip: c.Batches[0].Ref()}}
 	for i := range length {
-		batch := chain.BatchHeader{Seq: uint64(i + 1), Parent: c.Batches[i].ID(), Count: 1}
+		batch := chain.BatchHeader{Seq: uint64(i + 1), Parent: c.Batches[i].ID(), Count: payments}
 		block := chain.Header{Height: chain.Height(i + 1), Parent: c.Blocks[i].Hash(), Tip: batch.Ref()}
 		c.Blocks, c.Batches = append(c.Blocks, block), append(c.Batches, batch)
 	}
