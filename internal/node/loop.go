@@ -19,6 +19,7 @@ type loop struct {
 	history *history.History
 	contact *httpapi.Contact
 	clock   *clock
+	host    Host
 
 	// stepped is the wall time at which the last finished pass began, in Unix nanoseconds.
 	stepped atomic.Int64
@@ -82,6 +83,7 @@ func (l *loop) receive(e mesh.Event) {
 	case mesh.Down:
 		l.replica.PeerDown(e.Peer)
 	case mesh.Received:
+		l.host.Heard(e.Peer, e.Message)
 		l.replica.Receive(e.Peer, e.Message)
 	}
 }

@@ -15,19 +15,20 @@ import (
 // Expect is the [expect] table: what must be true besides the promises. Its
 // minimums show that the faults had the effect that the scenario is about.
 type Expect struct {
-	Resets             *uint32           `toml:"resets"`
-	MinBlocksDiscarded int               `toml:"min_blocks_discarded"`
-	MinRolledBack      int               `toml:"min_payments_rolled_back"`
-	MinSplit           tomlfile.Duration `toml:"min_split"`
-	MinReplayP99       tomlfile.Duration `toml:"min_replay_p99"`
-	MinRespends        int               `toml:"min_respends"`
-	MinStorm           int               `toml:"min_storm"`
-	MaxResetWait       tomlfile.Duration `toml:"max_reset_wait"`
-	PerHostileTurn     tomlfile.Duration `toml:"per_hostile_turn"`
-	MaxSteadyP99       tomlfile.Duration `toml:"max_steady_p99"`
-	Fallback           bool              `toml:"fallback"`
-	AllowRevoked       bool              `toml:"allow_revoked"`
-	Voting             Nodes             `toml:"voting"`
+	Resets              *uint32           `toml:"resets"`
+	MinBlocksDiscarded  int               `toml:"min_blocks_discarded"`
+	MinRolledBack       int               `toml:"min_payments_rolled_back"`
+	MinSplit            tomlfile.Duration `toml:"min_split"`
+	MinReplayP99        tomlfile.Duration `toml:"min_replay_p99"`
+	MinRespends         int               `toml:"min_respends"`
+	MinStorm            int               `toml:"min_storm"`
+	MaxResetWait        tomlfile.Duration `toml:"max_reset_wait"`
+	PerHostileTurn      tomlfile.Duration `toml:"per_hostile_turn"`
+	MaxReplayAfterStart tomlfile.Duration `toml:"max_replay_after_start"`
+	MaxSteadyP99        tomlfile.Duration `toml:"max_steady_p99"`
+	Fallback            bool              `toml:"fallback"`
+	AllowRevoked        bool              `toml:"allow_revoked"`
+	Voting              Nodes             `toml:"voting"`
 }
 
 // An outcome is what a run showed.
@@ -57,6 +58,7 @@ func (e *Expect) unmet(o outcome, size int) (unmet []error) {
 	}
 	want(o.Lost == 0 || e.AllowRevoked, "%d payments that could have paid never did", o.Lost)
 	want(within(o.SteadyP99, e.MaxSteadyP99), "the steady p99 was %s, over %s", o.SteadyP99, e.MaxSteadyP99)
+	want(within(o.ReplayAfterStart, e.MaxReplayAfterStart), "the replay ended %s after the last start, over %s", o.ReplayAfterStart, e.MaxReplayAfterStart)
 	want(o.Traffic.Respends >= e.MinRespends, "%d nonces were respent, fewer than %d", o.Traffic.Respends, e.MinRespends)
 	// The checks of each reset would otherwise pass for want of one.
 	want(len(o.Resets) >= int(o.required), "only %d of %d resets came while the load was watching", len(o.Resets), o.required)

@@ -43,6 +43,11 @@ func (r *run) judge(ctx context.Context, record *load.Record, outages []check.Sp
 		return slices.DeleteFunc(signedVotes(sightings, log), func(v check.SeenVote) bool { return r.hostileKeys[v.Signer] })
 	})
 	r.report.Report = check.Judge(check.Evidence{Parts: []check.Part{{Record: record, Survey: survey}}, Votes: votes, Outages: outages})
+	for _, reset := range r.report.Resets {
+		if !r.lastStart.IsZero() {
+			o.ReplayAfterStart = max(o.ReplayAfterStart, reset.Replay.Max-check.Seconds(r.lastStart.Sub(reset.Deadline).Seconds()))
+		}
+	}
 	r.report.Crashes = r.crashes.Load()
 	for _, err := range r.Expect.unmet(o, r.size()) {
 		r.unmet(err)

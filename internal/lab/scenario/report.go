@@ -19,6 +19,8 @@ type Report struct {
 	Notes []string `json:"notes"`
 	// Splits give, for each reset, how long neither fork had a quorum.
 	Splits []check.Seconds `json:"splits_s"`
+	// ReplayAfterStart is the time from the last start step until the last rolled-back payment had committed again, if that came later.
+	ReplayAfterStart check.Seconds `json:"replay_after_start_s"`
 	// HostileRun is the most turns in a row that corrupted nodes had as proposers.
 	HostileRun int `json:"longest_hostile_run"`
 	// Crashes counts the kills of crash-loop steps.
@@ -37,6 +39,9 @@ func (r *Report) Summary() string {
 	var b strings.Builder
 	b.WriteString(r.Report.Summary())
 	line := func(label, text string) { fmt.Fprintf(&b, "%-14s%s\n", label, text) }
+	if r.ReplayAfterStart > 0 {
+		line("Replay", fmt.Sprintf("it ended %s after the last start", r.ReplayAfterStart))
+	}
 	if r.HostileRun > 0 {
 		line("Hostile", fmt.Sprintf("the longest run of turns was %d", r.HostileRun))
 	}

@@ -66,6 +66,7 @@ type run struct {
 
 	// Only the steps change these.
 	faults      remote.Faults
+	lastStart   time.Time
 	hostile     *process.Process
 	hostileKeys map[chain.Key]bool
 	dueEpoch    uint64
@@ -247,6 +248,9 @@ func (r *run) take(ctx context.Context, step *Step) error {
 		r.say(cmp.Or(step.Say, step.String()))
 	}
 	began := time.Now()
+	if step.Do == "start" {
+		r.lastStart = began
+	}
 	if err := actions[step.Do].run(r, ctx, step); err != nil {
 		return err
 	}
