@@ -135,11 +135,7 @@ func (r *Replica) addBatches(refs []chain.BatchRef) {
 	var refusal error
 	r.backlog.adding++
 	r.run(Ledger, "store a batch", func() (err error) {
-		for ; added < len(run); added++ {
-			if err = r.cfg.Books.Add(run[added]); err != nil {
-				break
-			}
-		}
+		added, err = r.cfg.Books.AddRun(run)
 		if errors.Is(err, store.ErrInvalid) || errors.Is(err, store.ErrSettled) {
 			refusal, err = err, nil
 		}
