@@ -1,6 +1,7 @@
 package reset
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 )
 
 const (
+	// largestBatch can be built, spread and checked well within a round, with nothing sent ahead of it.
+	largestBatch = 1 << 17
 	// batchesFed is how many full batches of payments the pool is kept supplied with.
 	// With two, the next block is ready the moment that the last one commits.
 	batchesFed = 2
@@ -81,6 +84,14 @@ func (m *Machine) Fallback() Fallback {
 	}
 	only := f.coming && f.behind < holdBack
 	return Fallback{Active: only || owed > 0, Only: only, Hurry: owed >= m.cfg.MaxBatch}
+}
+
+// BatchLimit returns the most payments that the fallback lets the next fresh batch hold.
+func (m *Machine) BatchLimit() int {
+	if demands := m.Fallback(); demands.Only || demands.Hurry {
+		return m.cfg.MaxBatch
+	}
+	return math.MaxInt
 }
 
 // JudgeFresh is the rule for a first proposal of a fresh batch. compare

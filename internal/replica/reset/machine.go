@@ -46,7 +46,8 @@ type Batch struct {
 
 // Config is what a Machine is built from.
 type Config struct {
-	Self     chain.Key
+	Self chain.Key
+	// MaxBatch is the genesis value. The fallback calls a batch full at largestBatch, if that is less.
 	MaxBatch int
 	// IdlePace is the time between blocks that leave the tip alone.
 	IdlePace time.Duration
@@ -115,6 +116,7 @@ type Machine struct {
 
 // New returns the Machine of a node that is on the given fork.
 func New(cfg Config, fork chain.Fork, now chain.Time) *Machine {
+	cfg.MaxBatch = min(cfg.MaxBatch, largestBatch)
 	m := &Machine{cfg: cfg, peers: peers{byKey: map[chain.Key]*peer{}}}
 	m.Open(fork, now)
 	return m
