@@ -18,7 +18,7 @@ import (
 var (
 	ErrPayrollChanged  = errors.New("the payroll has lost or changed an order that an earlier run signed")
 	ErrPayrollRepeated = errors.New("orders belong to another payroll")
-	ErrPayrollUnknown  = errors.New("the wallet's record has no earlier run of this payroll")
+	ErrPayrollUnknown  = errors.New("the wallet's record lacks an earlier run of this payroll")
 )
 
 // A paybookLine is the latest that is known of one order.
@@ -69,7 +69,11 @@ func (b *paybook) load(payroll *Payroll, chainID chain.Hash) error {
 	if err != nil {
 		return fmt.Errorf("read the payroll's record; without it, only the account's history shows who was paid: %w", err)
 	}
-	if len(lines) == 0 && payroll.Resumes {
+	recorded := map[chain.Hash]bool{}
+	for i := range lines {
+		recorded[lines[i].Payment.ID(chainID)] = true
+	}
+	if (len(lines) == 0 && payroll.Resumes) || slices.ContainsFunc(payroll.Signed, func(id chain.Hash) bool { return !recorded[id] }) {
 		return ErrPayrollUnknown
 	}
 	latest := map[orderName]*paybookLine{}

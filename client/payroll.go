@@ -35,6 +35,8 @@ type Payroll struct {
 	Repeats bool
 	// Resumes refuses to go on unless the wallet's record shows an earlier run.
 	Resumes bool
+	// Signed are payments that earlier runs are known to have made. A record that lacks one is an old copy, and is refused.
+	Signed []chain.Hash
 	// Progress, if set, is told of each order's outcome as it becomes known, one call at a time.
 	Progress func(order int, outcome PayrollOutcome)
 }

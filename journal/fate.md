@@ -22,7 +22,7 @@ The record is an append-only file under a lock, since rewriting it for each paym
 - **A nonce is not freed by the clock.** An expired payment may be in a reverted block, which was the rollback case. We first meant to demand a proof, but then a payment signed while the anchor is down would wait behind a gap. A node's word is enough: if it lies, the new payment is proven `replaced`, and no money moves twice.
 - **The next payment resends those before it**, or a process killed between its write and its post would hold up the key until the expiry. It resends only those marked as sent, because a program that crashed between `Sign` and its own write will sign again.
 - **A rival on the same terms counts as paid only if the order named its nonce.** Otherwise two wallets without a shared record would both claim one payment.
-- **Open.** Two wallets with separate records can still sign the same payment in the same second, and both report it. A payment has no field in which to differ.
+- **Open.** Two wallets with separate records can still sign the same payment, and both report it. [A random expiry](false-answers-review.md) makes that rare.
 
 ## What makes two runs one payroll
 
@@ -31,7 +31,7 @@ The record is an append-only file under a lock, since rewriting it for each paym
 | The file's bytes | It is saved again, or one typo is mended: everyone is paid twice |
 | Line numbers | It is sorted |
 | Rows' contents, for ever | Next month's salaries are the same: nobody is paid |
-| A name, and rows' contents within it (chosen) | A copy has another name, a paid row is edited, or the record is left behind. Each is noticed and refused, except a copy that is both renamed and edited. |
+| A name, and rows' contents within it (chosen) | A copy has another name, a paid row is edited, or the record is left behind. Each is noticed and refused. |
 
 ## Measured
 

@@ -22,13 +22,13 @@ The thresholds trade safety against the reset, which must work when validators a
 - **All the stake** ends the call at once, so an ordinary restart costs one retry of the nodes, at most 1 s.
 - **A quorum** ends it only after 3 s. Ending at the first quorum would miss the few nodes that alone had read the last entries.
 - **Over a third** ends it after 15 s, since it includes an honest validator.
-- **Nobody** ends it after 3 s only while no block is anchored, so that a new anchor runs alone. An empty folder counts as new only with the mark that `testnet` leaves in it.
+- **Nobody** at first ended it for a new chain. [That let an unused copy sign](false-answers-review.md), so it is gone.
 
 On a devnet of five validators, with one run of each on a busy machine, the anchor was ready 0.33 s after a plain restart, 0.35 s after starting on an old backup, and 0.45 s after starting with no `data/` or a log cut to 20 bytes. Its log had at most 44 entries; handing back a long one is not measured.
 
 One contradicting entry does not stop the anchor. After a second history has been thrown away, anyone who kept an entry of it could then stop the anchor for ever. It takes over a third of the stake, each showing such an entry.
 
-What is left: an entry that no validator had read when the disk was lost is gone, though its registration was acknowledged. And an unused copy of the home, started while every validator is unreachable, still signs; it stops when they return.
+What is left: an entry that no validator had read when the disk was lost is gone, though its registration was acknowledged.
 
 **For summaries.** `GET /v1/log?from=N&after=HASH` has the anchor compare the reader's hash at any length. A reader that keeps only a summary can do the same with the summary's length and hash, and a head that signed that pair would be its consistency proof. Once nodes prune the log they can hand back only its tail, so the anchor's backups must then reach into what they keep.
 

@@ -12,8 +12,10 @@ import (
 	"strings"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/sheet"
 	"harbor.example/kestrel/keys"
 )
 
@@ -40,10 +42,11 @@ func (c *walletPayCommand) payFile(ctx context.Context) error {
 	}
 	stem := strings.TrimSuffix(c.File, filepath.Ext(c.File))
 	outcomesPath := stem + ".outcomes.csv"
-	_, noOutcomes := os.Stat(outcomesPath)
+	earlier, noOutcomes := os.ReadFile(outcomesPath)
 	payroll := client.Payroll{
 		Name: cmp.Or(c.Name, filepath.Base(stem)), Orders: orders, Repeats: c.Name != "", Resumes: c.Name == "" && noOutcomes == nil,
 	}
+	payroll.Signed = signedFor(payroll.Name, earlier)
 	known, shown := map[int]bool{}, time.Now()
 	payroll.Progress = func(order int, _ client.PayrollOutcome) {
 		if known[order] = true; time.Since(shown) >= progressEvery {
@@ -56,7 +59,7 @@ func (c *walletPayCommand) payFile(ctx context.Context) error {
 		fmt.Fprintf(os.Stderr, "Running the payroll %q, of %s rows.\n", payroll.Name, number(len(orders)))
 		outcomes, err := wallet.PayMany(ctx, payroll, c.firmness(client.Final))
 		if tally, begun := tallyPayroll(outcomes, outcomesPath); begun {
-			written := disk.WriteFile(outcomesPath, 0o644, func(w io.Writer) error { return writeOutcomes(w, orders, lines, outcomes) })
+			written := disk.WriteFile(outcomesPath, 0o644, func(w io.Writer) error { return writeOutcomes(w, payroll.Name, orders, lines, outcomes) })
 			err = errors.Join(err, written, c.printTally(tally))
 			if err != nil || tally.Paid < tally.Rows {
 				return errors.Join(err, fmt.Errorf("%s rows are not known to be paid; run the same command again, which pays nobody twice", number(tally.Rows-tally.Paid)))
@@ -117,17 +120,33 @@ func (c *walletPayCommand) printTally(t payrollTally) error {
 	return rows.Flush()
 }
 
-func writeOutcomes(w io.Writer, orders []client.Order, lines []int, outcomes []client.PayrollOutcome) error {
+// signedFor returns the payments that a file of outcomes shows for a payroll. It skips what it
+// can't read, since the file is only a second witness, and people may have edited it.
+func signedFor(name string, outcomes []byte) (ids []chain.Hash) {
+	table, err := sheet.Open(outcomes, sheet.Column{Names: []string{"payroll"}}, sheet.Column{Names: []string{"id"}})
+	if err != nil {
+		return nil
+	}
+	for row, err := range table.Rows() {
+		var id chain.Hash
+		if err == nil && row.Cells[0] == strings.TrimSpace(name) && id.UnmarshalText([]byte(row.Cells[1])) == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func writeOutcomes(w io.Writer, name string, orders []client.Order, lines []int, outcomes []client.PayrollOutcome) error {
 	out := csv.NewWriter(w)
 	// The writer keeps its first error for Error.
-	_ = out.Write([]string{"line", "to", "amount", "reference", "status", "reason", "nonce", "id"})
+	_ = out.Write([]string{"line", "to", "amount", "reference", "status", "reason", "nonce", "id", "payroll"})
 	for i, o := range outcomes {
 		status, nonce, id := "not_sent", "", ""
 		if o.Payment != nil {
 			status, nonce, id = cmp.Or(string(o.Receipt.Status), "open"), fmt.Sprint(o.Payment.Nonce), o.Receipt.ID.String()
 		}
 		order := &orders[i]
-		_ = out.Write([]string{fmt.Sprint(lines[i]), keys.FormatAddress(order.To), fmt.Sprint(order.Amount), fmt.Sprint(order.Reference), status, string(o.Receipt.Reason), nonce, id})
+		_ = out.Write([]string{fmt.Sprint(lines[i]), keys.FormatAddress(order.To), fmt.Sprint(order.Amount), fmt.Sprint(order.Reference), status, string(o.Receipt.Reason), nonce, id, name})
 	}
 	out.Flush()
 	return out.Error()

@@ -2,11 +2,18 @@ package node
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/node/httpapi"
 )
 
 func TestTheClockGoesOnlyAsFarAsTheAnchorBearsOut(t *testing.T) {
@@ -79,4 +86,30 @@ func TestANodeThatRestartsUnderASlowAnchorKeepsUpWithTheChain(t *testing.T) {
 	expect(992)
 	c.committed(2_000_000)
 	expect(1002)
+}
+
+func TestANodeThatStartsUnderASlowAnchorVotesForTheOthersBatches(t *testing.T) {
+	c := newCluster(t, 4, 0)
+	c.startAnchor()
+	slow := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(c.plan.AnchorURL())))
+	slow.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
+	slow.ModifyResponse = func(r *http.Response) error {
+		r.Header.Set("Date", time.Now().Add(-time.Hour).UTC().Format(http.TimeFormat))
+		return nil
+	}
+	proxy := httptest.NewServer(slow)
+	t.Cleanup(proxy.Close)
+	c.homes[3].Config.Anchor.URL = proxy.URL
+	c.start(0)
+	c.start(1)
+	stop := c.start(2)
+	await(c, 0, "/v1/status", voting)
+	await(c, 0, c.pay(0, 0), final)
+	c.start(3)
+	await(c, 3, "/v1/status", voting)
+	stop()
+	await(c, 3, c.pay(3, 1), final)
+	await(c, 3, "/v1/overview", func(o httpapi.Overview) bool {
+		return slices.ContainsFunc(o.Warnings, func(w httpapi.Warning) bool { return w.Code == "clocks_differ" })
+	})
 }
