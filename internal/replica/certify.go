@@ -43,6 +43,9 @@ func (r *Replica) certifyQuorums() {
 func (r *Replica) learnValid(cert *chain.Certificate) {
 	if uint64(cert.Round) >= r.height.validRank() {
 		r.saveRecords([]blockRecord{*cert}, nil)
+		if r.height.set.Has(r.self) {
+			r.run(Durable, "signer", func() error { return r.signer.KeepQuorum(cert) }, nil)
+		}
 	}
 	r.noteOwnSignature(cert)
 	r.holdValid(cert)

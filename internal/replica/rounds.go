@@ -53,6 +53,7 @@ func (r *Replica) tellWish(ballots []chain.Ballot) {
 // showLock sends the best prevote quorum to the proposer of the round that this node wishes for, if that one
 // lacks it. A liar can complete a quorum for a few nodes only, and they would refuse any other block.
 func (r *Replica) showLock() {
+	r.recallLock()
 	h := r.height
 	wish := h.machine.Wish()
 	if h.valid == nil || h.valid.Round >= wish || r.proposalAt(wish) != nil || !r.voting() {
@@ -69,6 +70,26 @@ func (r *Replica) showLock() {
 	if r.every(&h.lockShownAt, showLockEvery) {
 		r.cfg.Env.Send(proposer, &wire.Message{Valid: h.valid})
 	}
+}
+
+// recallLock takes the prevote quorum of this node's lock from the signer's folder, if the data folder has lost it.
+func (r *Replica) recallLock() {
+	h, lock := r.height, r.record.Lock
+	if lock.Fork != r.fork || lock.Height != h.number || h.validRank() > uint64(lock.Round) || h.showing[r.self] || !r.anchorIsFresh() {
+		return
+	}
+	h.showing[r.self] = true
+	var cert *chain.Certificate
+	r.run(Durable, "signer", func() (err error) {
+		if cert, err = r.signer.Quorum(); cert != nil && cert.Verify(r.chainID, h.set, r.cfg.Verifier) != nil {
+			cert = nil
+		}
+		return err
+	}, func() {
+		if cert != nil && cert.Step == chain.Prevote && r.height == h && r.checkNext(cert.Header) == nil {
+			r.learnValid(cert)
+		}
+	})
 }
 
 // knowsLocks reports that no honest validator can have a lock that this proposer has not seen:

@@ -1,6 +1,7 @@
 package reset
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -13,8 +14,9 @@ import (
 const (
 	// guestShare is the weight of all peers with no stake together, when one peer is drawn to be asked.
 	guestShare = 0.02
-	// forgetGuestAfter bounds the memory that passing guests can take.
+	// These bound the memory that passing guests can take.
 	forgetGuestAfter = 10 * time.Second
+	guestsKept       = 64
 )
 
 // A peer is a node that has sent a report.
@@ -50,17 +52,24 @@ func (ps *peers) open() {
 func (m *Machine) peer(key chain.Key, now chain.Time) *peer {
 	ps := &m.peers
 	if ps.byKey[key] == nil {
-		ps.list = slices.DeleteFunc(ps.list, func(p *peer) bool {
-			gone := now.Sub(p.heard) > forgetGuestAfter && m.share(p) == 0
-			if gone {
-				delete(ps.byKey, p.key)
-			}
-			return gone
-		})
+		m.forgetGuests(now)
 		ps.byKey[key] = &peer{key: key}
 		ps.list = append(ps.list, ps.byKey[key])
 	}
 	return ps.byKey[key]
+}
+
+// forgetGuests makes room for one more. A guest that stays repeats its report, so the longest silent go first.
+func (m *Machine) forgetGuests(now chain.Time) {
+	ps := &m.peers
+	guests := slices.DeleteFunc(slices.Clone(ps.list), func(p *peer) bool { return m.share(p) > 0 })
+	slices.SortStableFunc(guests, func(a, b *peer) int { return cmp.Compare(b.heard, a.heard) })
+	for i, p := range guests {
+		if i+1 >= guestsKept || now.Sub(p.heard) > forgetGuestAfter {
+			delete(ps.byKey, p.key)
+		}
+	}
+	ps.list = slices.DeleteFunc(ps.list, func(p *peer) bool { return ps.byKey[p.key] == nil })
 }
 
 // share returns a peer's greatest part of the stake of the new set or an old one. A guest has none.

@@ -84,6 +84,9 @@ func (m *Machine) OnReport(from chain.Key, report *wire.Report, now chain.Time) 
 	if len(report.Orphans) > orphansReported {
 		return errors.New("its report lists too many certificates")
 	}
+	if slices.ContainsFunc(report.Orphans, func(c chain.Certificate) bool { return max(len(c.Signers), len(c.Signatures)) > chain.MaxSetSize }) {
+		return errors.New("its report has a certificate with too many signatures")
+	}
 	if report.Fork < m.fork {
 		return nil
 	}

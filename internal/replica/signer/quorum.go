@@ -1,0 +1,40 @@
+package signer
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/codec"
+)
+
+const (
+	// quorumAt is a page past the record, so that writing one can't tear the other.
+	quorumAt = 4096
+	// maxQuorum holds a certificate of the largest set.
+	maxQuorum = 256 << 10
+)
+
+// KeepQuorum puts a prevote quorum behind the record, where the sync of the lock that it leads to covers it.
+// A lock outlives the data folder, and a node that could not show its quorum would refuse every proposal.
+func (s *Signer) KeepQuorum(cert *chain.Certificate) error {
+	data := codec.Encode(cert)
+	if _, err := s.file.WriteAt(append(binary.BigEndian.AppendUint32(nil, uint32(len(data))), data...), quorumAt); err != nil {
+		return fmt.Errorf("keep a prevote quorum beside the signing record: %w", err)
+	}
+	return nil
+}
+
+// Quorum returns the one last kept, or nil. It may be damaged, so the caller must verify it.
+func (s *Signer) Quorum() (*chain.Certificate, error) {
+	data, cert := make([]byte, maxQuorum), new(chain.Certificate)
+	if _, err := s.file.ReadAt(data, quorumAt); err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("read the prevote quorum beside the signing record: %w", err)
+	}
+	if size, rest := binary.BigEndian.Uint32(data), data[4:]; size > uint32(len(rest)) || codec.Decode(rest[:size], cert) != nil {
+		cert = nil
+	}
+	return cert, nil
+}
