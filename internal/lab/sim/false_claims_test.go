@@ -93,3 +93,51 @@ func TestManyFalseClaimantsDoNotHideTheOnlyTrueOne(t *testing.T) {
 	t.Run("certificates", func(t *testing.T) { hideOrphans(t, 24, 400, false, nil) })
 	t.Run("and batches", func(t *testing.T) { hideOrphans(t, 24, 400, true, nil) })
 }
+
+// The only holder of the orphans is heard once the carry has given up, and a respend follows. Many liars
+// claim to serve the orphans too, so that one try for each would outlast the hold on other payments.
+func TestManyFalseHoldersDoNotLetARespendWin(t *testing.T) {
+	t.Parallel()
+	shape := func(p *plan) {
+		p.spares, p.lateSpares, p.maxValidators, p.paymentGap, p.snapshotEvery = 28, 28, 64, 24*time.Hour, 1024
+	}
+	for seed := range uint64(2) {
+		once(t, seed, shape, func(w *world) {
+			w.wallets.stopped = true
+			old, joiners, liars := w.nodes[:4], w.nodes[4:8], w.nodes[8:]
+			w.register(old[0].key, 10)
+			w.within(time.Minute, "the holder's stake is small", func() bool { return w.model.checkpoint().SetCursor == 1 })
+			release := w.holdProofs()
+			w.commitBlocks(2)
+			paid, respend := w.twoSpends()
+			old[0].process.submit(paid)
+			w.commitBlocks(3)
+			z := w.takeOver(liars, func() bool { return false })
+			each(joiners, func(n *node) { w.register(n.key, 5*usualStake) })
+			each(liars, func(n *node) { w.register(n.key, 400) })
+			each(old, func(n *node) { w.register(n.key, 0) })
+			each(old[1:], (*node).cutPower)
+			each(w.nodes[4:], (*node).start)
+			hide := w.drop(func(from, to *node, m *wire.Message) bool {
+				return from == old[0] && (m.Report != nil || m.Batch != nil && m.Batch.Header.Count > 0)
+			})
+			w.drop(func(from, to *node, m *wire.Message) bool {
+				if !from.byzantine || z.allowed[m] {
+					return false
+				}
+				if m.Status != nil && m.Status.Fork == 1 {
+					z.send(from, to, &wire.Message{Report: &wire.Report{Fork: 1, Serves: wire.Span{From: 1, To: 1 << 40}}})
+				}
+				return m.Report != nil || len(m.BatchHeaders) > 0 || (m.Batch != nil && m.Proposal == nil)
+			})
+			w.awaitReset()
+			release()
+			w.within(2*time.Minute, "the carry gives up", func() bool { return !w.model.head().Carrying && w.model.head().Fork == 1 })
+			hide()
+			w.runFor(2 * time.Second)
+			joiners[0].process.submit(respend)
+			w.runFor(10 * time.Second)
+			w.expect(slices.Contains(w.committedPayments(), paid.Payment), "the respend won")
+		})
+	}
+}

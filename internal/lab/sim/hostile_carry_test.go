@@ -126,11 +126,15 @@ func TestOneLyingReporterEndsTheCarry(t *testing.T) {
 // No node is faulty. The fallback is under way when a wallet respends the nonce of its last payment, which no proposer holds.
 func TestRespendBeatsABorrowedPayment(t *testing.T) {
 	t.Parallel()
+	t.Run("orphans come at once", func(t *testing.T) { respendInMidFallback(t, 0) })
+	t.Run("the last orphan comes late", func(t *testing.T) { respendInMidFallback(t, 2500*time.Millisecond) })
+}
+
+// respendInMidFallback keeps the last payment's orphan back for a while after the payments before it are all re-included.
+func respendInMidFallback(t *testing.T, late time.Duration) {
 	lost := 0
 	const seeds = 10
-	shape := func(p *plan) {
-		p.spares, p.lateSpares, p.paymentGap, p.maxBatch, p.snapshotEvery = 4, 4, 24*time.Hour, 4, 1024
-	}
+	shape := func(p *plan) { p.spares, p.lateSpares, p.paymentGap, p.maxBatch = 4, 4, 24*time.Hour, 4 }
 	for seed := range uint64(seeds) {
 		once(t, seed, shape, func(w *world) {
 			w.wallets.stopped = true
@@ -143,13 +147,21 @@ func TestRespendBeatsABorrowedPayment(t *testing.T) {
 			paid, respend := w.twoSpends()
 			w.nodes[0].process.submit(paid)
 			w.commitBlocks(3)
+			orphan := statusAt(w.nodes[0], paid).Batch
 			old := w.resetWithoutHolders(release)
+			heal := w.drop(func(_, _ *node, m *wire.Message) bool {
+				return late > 0 && m.Batch != nil && m.Batch.Header.ID() == orphan
+			})
 			w.demandProgress(payments)
 			each(old, (*node).start)
 			w.within(time.Minute, "the fallback starts", func() bool { return len(w.committedPayments()) > 0 })
 			w.nodes[4].process.submit(respend)
+			w.runUntil(20*time.Second, func() bool { return len(w.committedPayments()) >= 24 })
+			w.runFor(late)
+			heal()
 			w.runFor(20 * time.Second)
-			if !statusAt(old[0], paid).Status.Paid() {
+			// The chain is the judge, since the nodes prune these receipts within seconds.
+			if !slices.Contains(w.committedPayments(), paid.Payment) {
 				lost++
 			}
 		})

@@ -129,7 +129,7 @@ func TestVotersWaitLongerOnlyWhileTheProposersPartsKeepComing(t *testing.T) {
 		wait      time.Duration
 	}{
 		"no parts":                {wait: 1000 * ms},
-		"silent after two parts":  {parts: 2, wait: 2*partGap + 1000*ms},
+		"silent after one part":   {parts: 1, wait: partGap + 1000*ms},
 		"parts without end":       {parts: 12, wait: 1600 * ms},
 		"another node's parts":    {parts: 12, byStandIn: true, wait: 1000 * ms},
 		"parts for a later block": {parts: 12, ahead: 1, wait: 1000 * ms},

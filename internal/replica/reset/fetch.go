@@ -24,11 +24,16 @@ const (
 	// those to serve it too, for up to fanOutWait. Otherwise one holder would send everything to everyone.
 	fanOut     = 4
 	fanOutWait = time.Second
+	// doubt is the failures charged to a peer that is asked among many, until it sends the batch. It turns all requests to the one that does.
+	doubt = 4
 )
 
 // fetching is the fallback's exchange of batches with peers.
 type fetching struct {
 	lookAt, headersAt chain.Time
+	headerTries       int
+	// widenedUntil is when the request that last went to many peers at once runs out.
+	widenedUntil chain.Time
 	// place is this node's turn in the fan-out, as a random number.
 	place  uint64
 	onDisk span
@@ -42,6 +47,9 @@ type request struct {
 	asked     []*peer
 	waitingOn *peer
 	checking  bool
+	tries     int
+	// doubted are those that were asked among many.
+	doubted []*peer
 }
 
 type span wire.Span
@@ -128,13 +136,30 @@ func (m *Machine) fetchHeaders(servers []*peer, serving func(uint64) []*peer) {
 		}
 		if due {
 			f.headersAt = m.in.Now.Add(retrySmall)
-			p := m.choose(from)
-			if span(p.serves).has(ref.Seq) {
-				p.failures++
+			for _, p := range m.chooseServers(from, f.headerTries) {
+				if span(p.serves).has(ref.Seq) {
+					p.failures++
+				}
+				m.ask(p, wire.Want{Kind: wire.WantOrphanHeaders, ID: ref.ID})
 			}
-			m.ask(p, wire.Want{Kind: wire.WantOrphanHeaders, ID: ref.ID})
 		}
 	}
+	if due && len(f.lacks) > 0 {
+		f.headerTries++
+	}
+}
+
+// chooseServers draws one at first. Servers that are no quorum may nearly all be liars,
+// so each further try asks sixteen times as many, and a true one is found before other payments are let past.
+func (m *Machine) chooseServers(from []*peer, tries int) []*peer {
+	var share float64
+	for _, p := range from {
+		share += m.share(p)
+	}
+	if share > 2.0/3 {
+		tries = 0
+	}
+	return m.chooseMany(from, 1+2*tries)
 }
 
 func (m *Machine) fetchBatch(b *parted, from []*peer, paymentsAhead int) {
@@ -152,12 +177,26 @@ func (m *Machine) fetchBatch(b *parted, from []*peer, paymentsAhead int) {
 	if b.waitingOn != nil {
 		b.waitingOn.failures++
 	}
-	b.waitingOn = m.choose(from)
-	b.retryAt = now.Add(retryBatch + time.Duration(paymentsAhead+int(b.header.Count))*retryPerPayment)
-	if !slices.Contains(b.asked, b.waitingOn) {
-		b.asked = append(b.asked, b.waitingOn)
+	// A wrong body is tried again at once, so only tries that took their time count.
+	tries := min(b.tries, int(now.Sub(b.offeredAt)/retryBatch))
+	if now < f.widenedUntil {
+		tries = 0 // many copies of one batch are enough
 	}
-	m.ask(b.waitingOn, wire.Want{Kind: wire.WantOrphan, ID: b.header.ID()})
+	chosen := m.chooseServers(from, tries)
+	b.waitingOn, b.tries = chosen[0], b.tries+1
+	b.retryAt = now.Add(retryBatch + time.Duration(paymentsAhead+int(b.header.Count))*retryPerPayment)
+	if len(chosen) > 1 {
+		f.widenedUntil = b.retryAt
+	}
+	for _, p := range chosen {
+		if !slices.Contains(b.asked, p) {
+			b.asked = append(b.asked, p)
+		}
+		if len(chosen) > 1 && !slices.Contains(b.doubted, p) {
+			b.doubted, p.failures = append(b.doubted, p), p.failures+doubt
+		}
+		m.ask(p, wire.Want{Kind: wire.WantOrphan, ID: b.header.ID()})
+	}
 }
 
 // OnHeaders takes batch headers, newest first. Only those that a certificate's hashes lead to are kept.
@@ -176,7 +215,7 @@ func (m *Machine) OnHeaders(from chain.Key, headers []chain.BatchHeader) {
 		}
 		f.headers[id], id = header, header.Parent
 	}
-	f.replan, f.headersAt = true, 0
+	f.replan, f.headersAt, f.headerTries = true, 0, 0
 	if p := m.peers.byKey[from]; p != nil && p.failures > 0 {
 		p.failures--
 	}
@@ -212,6 +251,9 @@ func (m *Machine) BatchChecked(from chain.Key, batch *chain.Batch, err error) {
 		return
 	case err == nil:
 		b.body = batch.Body
+		if slices.Contains(b.doubted, p) {
+			p.failures = max(p.failures-doubt, 0)
+		}
 	}
 	// A batch that is invalid in itself is fed with no body, so nothing in it is owed.
 	b.here, b.request = true, request{}
