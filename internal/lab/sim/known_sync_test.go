@@ -122,6 +122,8 @@ func TestSyncAcrossThreeForksWithAPeerOnAnAbandonedOne(t *testing.T) {
 				w.resetNow()
 				w.commitBlocks(5)
 			}
+			// The joiner could otherwise be level before it has met the straggler.
+			w.untilHealed(w.drop(func(_, to *node, _ *wire.Message) bool { return to == joiner && !joiner.process.linkedTo(straggler.id) }))
 			joiner.start()
 			w.awaitLevel(joiner, commitLimit)
 			w.expect(straggler.process.replica.Status().Fork == 0 && joiner.process.linkedTo(straggler.id), "no peer was on the old fork")
