@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"unsafe"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
@@ -18,10 +19,10 @@ func (s *State) Root() chain.Hash {
 }
 
 func (s *State) refresh() {
-	s.tree.refresh(func(leaves []uint32) []chain.Hash { return s.hashLeaves(leaves, &Change{}) })
+	s.tree.refresh(func(leaves []uint32, hashes []chain.Hash) { s.hashLeaves(leaves, &Change{}, hashes) })
 }
 
-// A Preview is the root that a change leads to, and the hashes on the way.
+// A Preview is the root that a change leads to, and the hashes on the way. Apply uses it up.
 type Preview struct {
 	Root  chain.Hash
 	patch patch
@@ -39,14 +40,13 @@ func (s *State) Preview(change *Change) *Preview {
 			leaves = append(leaves, leaf)
 		}
 	}
-	p := s.tree.plan(leaves, s.hashLeaves(leaves, change))
+	p := s.tree.plan(leaves, func(leaves []uint32, hashes []chain.Hash) { s.hashLeaves(leaves, change, hashes) })
 	return &Preview{Root: chain.LedgerRoot(p.top(), uint64(size)), patch: p}
 }
 
 // hashLeaves hashes leaves as they would be after change. They are rising, and include all that it touches.
-func (s *State) hashLeaves(leaves []uint32, change *Change) []chain.Hash {
+func (s *State) hashLeaves(leaves []uint32, change *Change, hashes []chain.Hash) {
 	const together = 256
-	hashes := make([]chain.Hash, len(leaves))
 	cores.Split(len(leaves), func(from, to int) {
 		first, _ := slices.BinarySearchFunc(change.deltas, leaves[from]*chain.LeafAccounts, func(d delta, index uint32) int {
 			return cmp.Compare(d.index, index)
@@ -56,9 +56,12 @@ func (s *State) hashLeaves(leaves []uint32, change *Change) []chain.Hash {
 		full, _ := slices.BinarySearch(leaves[:to], uint32(s.names.len))
 		for ; from < full; from = min(from+together, full) {
 			run := leaves[from:min(from+together, full)]
-			s.prefetchLeaves(run)
+			s.prefetchNames(run)
 			s.nameLeaves(run)
 			chain.HashFullLeaves(hashes[from:from+len(run)], func(i int) (*chain.Hash, *[chain.LeafAccounts]chain.Account) {
+				if ahead := from + i + fetchAhead; ahead < full {
+					fetch(unsafe.Pointer(s.accounts.at(int(leaves[ahead])*chain.LeafAccounts)), int(unsafe.Sizeof(walk.accounts)))
+				}
 				return s.names.at(int(run[i])), walk.next(run[i])
 			})
 		}
@@ -67,7 +70,6 @@ func (s *State) hashLeaves(leaves []uint32, change *Change) []chain.Hash {
 			hashes[from] = chain.HashLeaf(chain.HashAddresses(addresses), walk.next(leaves[from])[:len(addresses)])
 		}
 	})
-	return hashes
 }
 
 // A leafWalk visits rising leaves, and adds their deltas to a copy of each.
@@ -88,10 +90,9 @@ func (w *leafWalk) next(leaf uint32) *[chain.LeafAccounts]chain.Account {
 }
 
 //go:noinline
-func (s *State) prefetchLeaves(leaves []uint32) (unused uint64) {
+func (s *State) prefetchNames(leaves []uint32) (unused byte) {
 	for _, leaf := range leaves {
-		accounts := s.leaf(int(leaf))
-		unused += accounts[0].Nonce + accounts[4].Nonce + accounts[8].Nonce + accounts[12].Nonce + uint64(s.names.at(int(leaf))[0])
+		unused += s.names.at(int(leaf))[0]
 	}
 	return unused
 }

@@ -3,16 +3,22 @@ package ledger
 import (
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
 )
+
+// fetchAhead is how many nodes before hashing one its bytes are asked for.
+const fetchAhead = 24
 
 // A tree has the shape and hashes of a chain.MerkleTree, but can change. Leaves
 // can be marked dirty and hashed later, so a run of batches hashes each once.
 type tree struct {
 	levels []column[chain.Hash]
 	dirty  []uint64 // a bit for each leaf; empty when the tree is clean
+	// spare is the last patch applied, whose memory the next one takes over.
+	spare patch
 }
 
 // A patch is new hashes for some nodes of each level, leaves first.
@@ -61,18 +67,31 @@ func (t *tree) path(leaf int) []chain.Hash {
 
 // plan works out what new hashes for the given leaves do to the tree, without
 // changing it. The leaves are rising, at least one, and include all that it lacks.
-func (t *tree) plan(leaves []uint32, hashes []chain.Hash) patch {
-	p := patch{{max(t.width(0), int(leaves[len(leaves)-1])+1), leaves, hashes}}
+func (t *tree) plan(leaves []uint32, hashLeaves func(leaves []uint32, into []chain.Hash)) patch {
+	spare := t.spare
+	t.spare = nil
+	reuse := func(level, most int) (room patchLevel) {
+		if level < len(spare) {
+			room = spare[level]
+		}
+		if cap(room.hashes) < most || cap(room.hashes) > 8*most {
+			most += most / 8
+			room = patchLevel{indexes: make([]uint32, most), hashes: make([]chain.Hash, most)}
+		}
+		return patchLevel{indexes: room.indexes[:0], hashes: room.hashes}
+	}
+	p := patch{reuse(0, len(leaves))}
+	p[0] = patchLevel{max(t.width(0), int(leaves[len(leaves)-1])+1), append(p[0].indexes, leaves...), p[0].hashes[:len(leaves)]}
+	hashLeaves(leaves, p[0].hashes)
 	for level := 0; p[level].width > 1; level++ {
-		below := p[level]
-		most := min(len(below.indexes), (below.width+1)/2)
-		above := patchLevel{width: (below.width + 1) / 2, indexes: make([]uint32, 0, most)}
+		below, width := p[level], (p[level].width+1)/2
+		above := reuse(level+1, min(len(below.indexes), width))
 		for i, index := range below.indexes {
 			if i == 0 || index/2 != below.indexes[i-1]/2 {
 				above.indexes = append(above.indexes, index/2)
 			}
 		}
-		above.hashes = make([]chain.Hash, len(above.indexes))
+		above.width, above.hashes = width, above.hashes[:len(above.indexes)]
 		cores.Split(len(above.indexes), func(from, to int) {
 			t.hashParents(level, below, above.indexes[from:to], above.hashes[from:to])
 		})
@@ -83,35 +102,29 @@ func (t *tree) plan(leaves []uint32, hashes []chain.Hash) patch {
 
 func (t *tree) hashParents(level int, children patchLevel, parents []uint32, into []chain.Hash) {
 	next, _ := slices.BinarySearch(children.indexes, 2*parents[0])
-	child := func(index uint32, into *chain.Hash) {
-		if next < len(children.indexes) && children.indexes[next] == index {
-			*into = children.hashes[next]
-			next++
-		} else {
-			*into = t.node(level, int(index))
-		}
-	}
+	width := t.width(level)
 	chain.MerkleParents(into, func(i int, left, right *chain.Hash) {
-		if i%window == 0 && len(children.indexes) < children.width {
-			t.prefetchChildren(level, parents[i:min(i+window, len(parents))])
+		if ahead := i + fetchAhead; ahead < len(parents) && 2*int(parents[ahead]) < width {
+			fetch(unsafe.Pointer(t.levels[level].at(2*int(parents[ahead]))), 2*len(chain.Hash{}))
 		}
-		child(2*parents[i], left)
-		child(2*parents[i]+1, right)
+		// The old pair is copied whole and then overwritten, since which child is new can't be predicted.
+		pair, first := [2]*chain.Hash{left, right}, 2*int(parents[i])
+		if first+1 < width {
+			old := t.levels[level].span(first, first+2)
+			*left, *right = old[0], old[1]
+		} else {
+			*left, *right = t.node(level, first), chain.Hash{}
+		}
+		for ; next < len(children.indexes) && children.indexes[next]/2 == parents[i]; next++ {
+			*pair[children.indexes[next]%2] = children.hashes[next]
+		}
 	})
 }
 
-//go:noinline
-func (t *tree) prefetchChildren(level int, parents []uint32) (unused byte) {
-	width := t.width(level)
-	for _, parent := range parents {
-		if left := 2 * int(parent); left < width {
-			unused += t.levels[level].at(left)[0] // the right child is in the same cache line
-		}
-	}
-	return unused
-}
-
 func (t *tree) apply(p patch) {
+	if len(p) > 0 {
+		t.spare = p
+	}
 	for level, nodes := range p {
 		if level == len(t.levels) {
 			t.levels = append(t.levels, column[chain.Hash]{})
@@ -124,7 +137,7 @@ func (t *tree) apply(p patch) {
 }
 
 // refresh hashes the dirty leaves, in runs that bound the memory it takes.
-func (t *tree) refresh(hashLeaves func(leaves []uint32) []chain.Hash) {
+func (t *tree) refresh(hashLeaves func(leaves []uint32, into []chain.Hash)) {
 	const runLeaves = 1 << 15
 	var leaves []uint32
 	for word, set := range t.dirty {
@@ -132,7 +145,7 @@ func (t *tree) refresh(hashLeaves func(leaves []uint32) []chain.Hash) {
 			leaves = append(leaves, uint32(word*64+bits.TrailingZeros64(set)))
 		}
 		if len(leaves) >= runLeaves || (word == len(t.dirty)-1 && len(leaves) > 0) {
-			t.apply(t.plan(leaves, hashLeaves(leaves)))
+			t.apply(t.plan(leaves, hashLeaves))
 			leaves = leaves[:0]
 		}
 	}
@@ -156,5 +169,5 @@ func (t *tree) clone() tree {
 	for i := range levels {
 		levels[i] = t.levels[i].clone()
 	}
-	return tree{levels, slices.Clone(t.dirty)}
+	return tree{levels: levels, dirty: slices.Clone(t.dirty)}
 }
