@@ -29,7 +29,7 @@ func Timely(p *chain.Payment, at chain.Time) bool {
 // Execute checks that every payment in a batch may enter it and has the result
 // that it claims. It leaves the state as it is.
 func (s *State) Execute(batch *chain.Batch) (*Change, error) {
-	e := s.Begin(batch.Header.Time, nil)
+	e := s.Begin(batch.Header.Time)
 	payments := make([]chain.Payment, 0, min(window/2, batch.Len()))
 	var err error
 	for first := 0; first < batch.Len() && err == nil; first += len(payments) {
@@ -58,10 +58,7 @@ type Execution struct {
 	rules Rules
 	at    chain.Time
 	own   *overlay
-	// pending is the parent batch's change. It counts while the state is still at pendingOn.
-	pending   *overlay
-	pendingOn chain.BatchRef
-	// size counts the accounts so far, and newcomers has the indexes of those that the state may lack.
+	// size counts the accounts so far, and newcomers has the indexes of those opened.
 	size      int
 	newcomers map[chain.Key]int
 	opened    []chain.Key
@@ -72,26 +69,15 @@ type Execution struct {
 	found [window]int
 }
 
-// Begin starts a batch dated at. It follows the state, or if pending is not nil, that change to the state.
-func (s *State) Begin(at chain.Time, pending *Change) *Execution {
-	e := &Execution{rules: s.rules, at: at, size: s.Len(), newcomers: map[chain.Key]int{}, feeIndex: s.find(&s.rules.FeeAccount)}
-	if pending != nil {
-		for _, address := range pending.opened {
-			e.newcomers[address] = e.size
-			e.size++
-		}
-		e.pending, e.pendingOn = newOverlay(e.size), s.at
-		for _, d := range pending.deltas {
-			*e.pending.touch(d.index) = d
-		}
+// Begin starts a batch dated at, which follows the state.
+func (s *State) Begin(at chain.Time) *Execution {
+	return &Execution{
+		rules: s.rules, at: at, own: newOverlay(s.Len()), size: s.Len(), newcomers: map[chain.Key]int{}, feeIndex: s.find(&s.rules.FeeAccount),
 	}
-	e.own = newOverlay(e.size)
-	return e
 }
 
 // Run enters payments in order, and reports each one's result, or why it may not enter, until report
-// returns false. s must be at the batch where the execution began, or have applied the pending change since.
-// places may be nil.
+// returns false. s must be at the batch where the execution began. places may be nil.
 func (e *Execution) Run(s *State, payments []chain.Payment, places []Places, report func(i int, paid bool, refusal string) bool) {
 	for first := 0; first < len(payments); first += window / 2 {
 		run := payments[first:min(first+window/2, len(payments))]
@@ -107,21 +93,11 @@ func (e *Execution) Run(s *State, payments []chain.Payment, places []Places, rep
 // End returns what the payments did, and uses the execution up.
 func (e *Execution) End() *Change {
 	e.creditFees()
-	change := &Change{deltas: e.own.drain(), opened: e.opened}
-	e.own = nil
-	e.Abandon()
-	return change
+	return &Change{deltas: e.own.drain(), opened: e.opened}
 }
 
-// Abandon frees the execution's memory for the next one.
-func (e *Execution) Abandon() {
-	for _, o := range [...]*overlay{e.own, e.pending} {
-		if o != nil {
-			o.release()
-		}
-	}
-	e.own, e.pending = nil, nil
-}
+// Abandon uses the execution up, and frees its memory for the next one.
+func (e *Execution) Abandon() { e.own.release() }
 
 // lookUp finds a window's accounts together, because their cache misses are most of the cost.
 func (e *Execution) lookUp(s *State, payments []chain.Payment, places []Places) {
@@ -200,9 +176,6 @@ func (e *Execution) account(s *State, index int) (account chain.Account) {
 	}
 	if index < s.Len() {
 		account = *s.accounts.at(index)
-	}
-	if e.pending != nil && index < chain.LeafAccounts*len(e.pending.marks) && s.at == e.pendingOn {
-		e.pending.addTo(&account, uint32(index))
 	}
 	e.own.addTo(&account, uint32(index))
 	return account

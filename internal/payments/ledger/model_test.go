@@ -75,7 +75,7 @@ func newWalk(t must.Test, m *ledgertest.Model) *walk {
 
 // selected returns the body and the change of the first limit candidates that may enter.
 func selected(s *State, candidates []chain.Payment, at chain.Time, limit int) (body []byte, change *Change) {
-	e := s.Begin(at, nil)
+	e := s.Begin(at)
 	if limit > 0 {
 		e.Run(s, candidates, nil, func(i int, paid bool, refusal string) bool {
 			if refusal == "" {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"harbor.example/kestrel/chain"
@@ -11,12 +10,8 @@ import (
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
-var (
-	// ErrStale means that a draft has ended, or that its parent is neither the head nor a child just stored.
-	ErrStale = errors.New("the head is not where the draft can go on")
-	// ErrMismatch means that a draft's payments don't make the batch that was asked for. Nothing was saved.
-	ErrMismatch = errors.New("the draft is not that batch")
-)
+// ErrStale means that a draft has ended, or that the head is not at its parent.
+var ErrStale = errors.New("the head is not where the draft can go on")
 
 // A Draft is a batch that is executed and hashed while its payments come. What it becomes depends only on its
 // parent, its two times and the order of the payments. It belongs to the Ledger lane, where several may be open.
@@ -24,10 +19,8 @@ type Draft struct {
 	books  *Books
 	parent chain.BatchHeader
 	ref    chain.BatchRef
-	// begunOn is where the head was at first: at the parent, or at the batch before it.
-	begunOn chain.BatchRef
-	limit   int
-	number  uint64
+	limit  int
+	number uint64
 
 	execution *ledger.Execution
 	sealer    chain.Sealer
@@ -38,26 +31,17 @@ type Draft struct {
 	soonest, latest chain.Payment
 }
 
-// Begin opens a draft that will probably be dated planned. Its parent is the head or a child of
-// the head that was just stored, or else it returns ErrStale. It does not move the head.
+// Begin opens a draft that will probably be dated planned. It returns ErrStale unless the head is at the parent.
 func (b *Books) Begin(parent chain.BatchRef, planned chain.Time) (*Draft, error) {
 	head := b.head.Load()
-	var pending *ledger.Change
-	if head.At() != parent {
-		c, ok := b.child(parent)
-		if !ok {
-			return nil, ErrStale
-		}
-		pending = c.change
-	}
-	header, ok := b.BatchHeader(parent.ID)
-	if !ok {
-		return nil, ErrStale // it was pruned
+	header, known := b.BatchHeader(parent.ID)
+	if !known || head.At() != parent {
+		return nil, ErrStale
 	}
 	b.newestDraft++
 	return &Draft{
-		books: b, parent: header, ref: parent, begunOn: head.At(), limit: b.maxBatch, number: b.newestDraft,
-		execution: head.Begin(max(planned, header.Time), pending), record: b.batches.newRecord(),
+		books: b, parent: header, ref: parent, limit: b.maxBatch, number: b.newestDraft,
+		execution: head.Begin(max(planned, header.Time)), record: b.batches.newRecord(),
 	}, nil
 }
 
@@ -68,7 +52,7 @@ func (d *Draft) Len() int { return len(d.ids) }
 // no room. ids and places save work, and may be nil. It does not move the head, and its only error is ErrStale.
 func (d *Draft) Append(payments []chain.Payment, ids []chain.Hash, places []ledger.Places) (skipped []int, err error) {
 	head := d.books.head.Load()
-	if d.execution == nil || (head.At() != d.ref && head.At() != d.begunOn) {
+	if d.execution == nil || head.At() != d.ref {
 		return nil, ErrStale
 	}
 	if ids == nil {
@@ -128,65 +112,44 @@ func (d *Draft) Abandon() {
 // Finish ends the draft and saves it as a batch dated at, or at its parent's time if that is later. If some payments
 // are not timely then, the rest are executed again without them. It leaves the head at the parent.
 func (d *Draft) Finish(at chain.Time) (*chain.Batch, error) {
-	batch, c, err := d.seal(at)
-	if err == nil {
-		err = d.books.save(batch, c, d.record)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return batch, nil
-}
-
-// Match is Finish for a batch that another node made. It returns ErrMismatch unless it gets the same header.
-func (d *Draft) Match(header chain.BatchHeader) (*chain.Batch, error) {
-	// Finishing moves the head, which a header on another parent gives no reason to do.
-	if header.ParentRef() != d.ref {
-		d.Abandon()
-		return nil, fmt.Errorf("batch %d: %w", header.Seq, ErrMismatch)
-	}
-	batch, c, err := d.seal(header.Time)
-	if err == nil && batch.Header != header {
-		err = fmt.Errorf("batch %d: %w", header.Seq, ErrMismatch)
-	}
-	if err == nil {
-		err = d.books.save(batch, c, d.record)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return batch, nil
-}
-
-func (d *Draft) seal(at chain.Time) (*chain.Batch, child, error) {
 	if d.execution == nil {
-		return nil, child{}, ErrStale
+		return nil, ErrStale
 	}
 	defer d.Abandon()
 	if err := d.books.MoveTo(d.ref); err != nil {
-		return nil, child{}, err
+		return nil, err
 	}
 	at = max(at, d.parent.Time)
 	if d.Len() > 0 && (!ledger.Timely(&d.soonest, at) || !ledger.Timely(&d.latest, at)) {
 		return d.redo(at)
 	}
 	change := d.execution.End()
+	d.execution = nil
 	preview := d.books.head.Load().Preview(change)
 	if cap(d.ids) > 2*len(d.ids) { // callers count a batch's memory by its length
 		d.body, d.ids = slices.Clone(d.body), slices.Clone(d.ids)
 	}
 	batch := d.sealer.Seal(d.ref, at, d.body, d.ids, preview.Root)
-	return batch, child{batch.Header.Ref(), change, preview}, nil
+	if !d.books.has(batch.Header.ID()) {
+		written, err := d.books.batches.write(batch, d.record)
+		if err == nil {
+			err = d.books.batches.publish(written)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	d.books.adopt(child{batch.Header.Ref(), change, preview})
+	return batch, nil
 }
 
-// redo seals a fresh draft of the same payments, planned for the right time.
-func (d *Draft) redo(at chain.Time) (*chain.Batch, child, error) {
+// redo finishes a fresh draft of the same payments, planned for the right time.
+func (d *Draft) redo(at chain.Time) (*chain.Batch, error) {
 	d.Abandon()
 	again, err := d.books.Begin(d.ref, at)
 	if err != nil {
-		return nil, child{}, settled(d.ref)
+		return nil, settled(d.ref)
 	}
-	d.record = again.record
 	again.reserve(d.Len())
 	payments := make([]chain.Payment, min(d.Len(), 1024))
 	for first := 0; first < d.Len(); first += len(payments) {
@@ -195,8 +158,8 @@ func (d *Draft) redo(at chain.Time) (*chain.Batch, child, error) {
 			run[i].Decode(d.body[(first+i)*chain.EntrySize:])
 		}
 		if _, err := again.Append(run, d.ids[first:], nil); err != nil {
-			return nil, child{}, err
+			return nil, err
 		}
 	}
-	return again.seal(at)
+	return again.Finish(at)
 }

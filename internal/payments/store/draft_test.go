@@ -30,25 +30,26 @@ func (w *world) appendAll(t *testing.T, b *Books, d *Draft, candidates []chain.P
 	return entered
 }
 
-func TestADraftRunsAheadOfItsParentsCommit(t *testing.T) {
+func TestADraftMakesTheSameBatchHoweverItsPaymentsCome(t *testing.T) {
 	for seed := range uint64(30) {
 		w := newWorld(t, int(seed), seed)
-		b, line := w.open(t, disk.NewMemory()), w.line(w.root, 12)
-		for i, m := range line[1:] {
-			d, err := b.Begin(m.parent.ref(), m.Header.Time)
-			must.Pass(t, err)
-			rival, err := b.Begin(m.parent.ref(), m.Header.Time)
-			must.Pass(t, err)
+		b := w.open(t, disk.NewMemory())
+		for _, m := range w.line(w.root, 12)[1:] {
+			must.Pass(t, b.MoveTo(m.parent.ref()))
+			d, rival := must.Get(b.Begin(m.parent.ref(), m.Header.Time)), must.Get(b.Begin(m.parent.ref(), m.Header.Time))
 			w.appendAll(t, b, rival, w.child(m.parent).candidates, func() {})
-			w.wantState(t, b.Head, line[max(0, i-1)])
 			entered := w.appendAll(t, b, d, m.candidates, func() {
 				if w.rng.IntN(6) == 0 {
 					rival.Abandon()
-					must.Pass(t, b.MoveTo(m.parent.ref()), b.Finalize(m.parent.block()))
+					must.Pass(t, b.Add(m.Batch), b.Finalize(m.parent.block()))
 				}
 			})
-			batch, err := d.Match(m.Header)
-			must.Pass(t, err)
+			batch, err := d.Finish(m.Header.Time)
+			if err != nil || batch.Header != m.Header {
+				t.Fatalf("batch %d differs from the model's: %v", m.Header.Seq, err)
+			}
+			_, err = d.Finish(m.Header.Time)
+			wantError(t, err, ErrStale)
 			for j, id := range batch.IDs(w.genesis.ChainID()) {
 				if len(entered) != m.Len() || entered[j] != m.Payment(j) || id != entered[j].ID(w.genesis.ChainID()) {
 					t.Fatalf("batch %d: the wrong payments were reported as skipped, or an ID is wrong", m.Header.Seq)
@@ -82,26 +83,33 @@ func TestADraftFinishedAtAnotherTimeDropsWhatIsNotTimely(t *testing.T) {
 	}
 }
 
-func TestADraftSavesNothingButTheBatchAskedFor(t *testing.T) {
-	w := newWorld(t, 30, 1)
-	b, m := w.open(t, disk.NewMemory()), w.child(w.root)
-	for name, spoil := range map[string]func(*chain.BatchHeader){
-		"parent":   func(h *chain.BatchHeader) { h.Parent[0]++ },
-		"time":     func(h *chain.BatchHeader) { h.Time = w.genesis.Time - 1 },
-		"body":     func(h *chain.BatchHeader) { h.BodyHash[0]++ },
-		"receipts": func(h *chain.BatchHeader) { h.ReceiptsRoot[0]++ },
-		"ledger":   func(h *chain.BatchHeader) { h.LedgerRoot[0]++ },
-	} {
-		d, header := must.Get(b.Begin(w.root.ref(), m.Header.Time)), m.Header
-		w.appendAll(t, b, d, m.candidates, func() {})
-		spoil(&header)
-		_, err := d.Match(header)
-		wantError(t, err, ErrMismatch)
-		_, err = d.Finish(m.Header.Time)
-		wantError(t, err, ErrStale)
-		if len(b.Stored()) != 1 {
-			t.Fatalf("a header with the wrong %s left a batch behind", name)
+func TestALargeDraftIsWholeOrAbsentAfterAPowerLoss(t *testing.T) {
+	w := newWorld(t, 500, 1)
+	w.genesis.MaxBatch = 16_000
+	parent, at := w.genesis.Header().Tip, w.genesis.Time
+	candidates := w.root.after.Traffic(w.rng, 2*w.genesis.MaxBatch, at)
+	for _, finish := range []bool{false, true} {
+		dir := disk.NewMemory()
+		b := w.open(t, dir)
+		must.Get(b.Build(parent, at, candidates[:40], 40)) // this fills the first file
+		d := must.Get(b.Begin(parent, at))
+		for run := range slices.Chunk(candidates, 5000) {
+			must.Get(d.Append(run, nil, nil))
 		}
+		if _, last := b.batches.log.Segments(); last != 2 {
+			t.Fatal("nothing was written ahead")
+		}
+		if !finish {
+			if b = w.open(t, dir.Crash(w.rng)); len(b.Stored()) != 2 {
+				t.Fatalf("%d batches are stored", len(b.Stored()))
+			}
+			continue
+		}
+		batch := must.Get(d.Finish(at))
+		if !slices.Contains(must.Get(dir.List()), indexName(1)) {
+			t.Fatal("the first file has no index")
+		}
+		wantBatch(t, w.open(t, dir.Crash(w.rng)), &made{Batch: batch})
 	}
 }
 
@@ -110,7 +118,7 @@ func TestADraftStopsWhenTheHeadGoesElsewhere(t *testing.T) {
 	b, ours, other := w.open(t, disk.NewMemory()), w.child(w.root), w.child(w.root)
 	_, err := b.Begin(ours.ref(), 0)
 	wantError(t, err, ErrStale)
-	must.Pass(t, b.Add(ours.Batch), b.Add(other.Batch))
+	must.Pass(t, b.Add(ours.Batch), b.Add(other.Batch), b.MoveTo(ours.ref()))
 	d := must.Get(b.Begin(ours.ref(), 0))
 	must.Pass(t, b.MoveTo(other.ref()))
 	_, err = d.Append(w.child(ours).candidates, nil, nil)

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -41,20 +40,6 @@ func (b *Books) Build(parent chain.BatchRef, at chain.Time, candidates []chain.P
 	return draft.Finish(at)
 }
 
-func (b *Books) save(batch *chain.Batch, c child, record *reclog.Ahead) error {
-	if !b.has(c.ref.ID) {
-		written, err := b.batches.write(batch, record)
-		if err == nil {
-			err = b.batches.publish(written)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	b.adopt(c)
-	return nil
-}
-
 func (b *Books) adopt(c child) {
 	b.changes.put(c.ref, c.change)
 	b.children = append(b.children, c)
@@ -63,18 +48,15 @@ func (b *Books) adopt(c child) {
 
 // moveToChild forgets the head's children, and moves it to tip if that is one of them.
 func (b *Books) moveToChild(tip chain.BatchRef) bool {
-	c, isChild := b.child(tip)
-	if b.children = nil; isChild {
-		b.head.Load().Apply(tip, c.change, c.preview)
+	children := b.children
+	b.children = nil
+	for _, c := range children {
+		if c.ref == tip {
+			b.head.Load().Apply(tip, c.change, c.preview)
+			return true
+		}
 	}
-	return isChild
-}
-
-func (b *Books) child(ref chain.BatchRef) (child, bool) {
-	if i := slices.IndexFunc(b.children, func(c child) bool { return c.ref == ref }); i >= 0 {
-		return b.children[i], true
-	}
-	return child{}, false
+	return false
 }
 
 // MoveTo makes the head the state after a stored batch. It costs nothing if the
