@@ -4,17 +4,32 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
-// With a third of the stake silent, a quorum needs every honest vote, and the collectors lose some.
+// With a third of the stake silent, a quorum needs every honest vote. First the liars lose what they
+// should collect, and then no bundle arrives at all.
 func TestHostileCollectorsCostNoRound(t *testing.T) {
 	t.Parallel()
 	shape := func(p *plan) { p.validators, p.maxValidators, p.gatherFrom, p.paymentGap = 31, 31, 1, 5*time.Second }
 	once(t, 0, shape, func(w *world) {
 		w.commitBlocks(2)
-		w.takeOver(w.nodes[21:], func() bool { return true })
+		z := w.takeOver(w.nodes[21:], func() bool { return true })
+		var beat func()
+		beat = func() { // so that they seem fit to collect
+			for _, liar := range z.nodes {
+				m := &wire.Message{Status: &wire.Status{Height: w.model.head().Height, Voting: true}}
+				each(w.nodes[:21], func(n *node) { z.send(liar, n, m) })
+			}
+			w.after(time.Second, beat)
+		}
+		beat()
 		slower := 0
-		for range 12 {
+		for block := range 24 {
+			if block == 12 {
+				w.drop(func(_, _ *node, m *wire.Message) bool { return len(m.Bulletins) > 0 && m.Audiences == 0 })
+			}
 			head, began := w.model.head(), w.now
 			hostileTurn := w.nodeOf(w.rota(0, head.Height+1)[0]).byzantine
 			w.commitBlocks(1)

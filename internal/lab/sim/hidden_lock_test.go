@@ -19,6 +19,9 @@ func TestHiddenLocksHaltTheChain(t *testing.T) {
 		watch              time.Duration
 	}{{4, 1, 30 * time.Minute}, {31, 1, 3 * time.Minute}, {150, 2, 30 * time.Second}} {
 		t.Run(fmt.Sprintf("%d_of_%d", c.faulty, c.validators), func(t *testing.T) {
+			if c.validators > 100 && !slowCases {
+				t.Skip("it takes a minute; pass -tags faults")
+			}
 			t.Parallel()
 			shape := func(p *plan) { p.validators, p.maxValidators, p.paymentGap = c.validators, c.validators, 5*time.Second }
 			once(t, 0, shape, func(w *world) {

@@ -25,6 +25,9 @@ func TestRoundSkewHaltsTheChain(t *testing.T) {
 		{150, 2, 40 * time.Millisecond, 125 * time.Second},
 	} {
 		t.Run(fmt.Sprintf("%d_of_%d", c.faulty, c.validators), func(t *testing.T) {
+			if c.validators > 100 && !slowCases {
+				t.Skip("it takes a minute; pass -tags faults")
+			}
 			t.Parallel()
 			shape := func(p *plan) {
 				p.validators, p.maxValidators, p.latency, p.paymentGap = c.validators, c.validators, c.latency, 5*time.Second

@@ -1,0 +1,6 @@
+//go:build faults
+
+package sim
+
+// slowCases run only with the faults tag.
+const slowCases = true
