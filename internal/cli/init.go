@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 
@@ -46,7 +45,8 @@ func (c *initCommand) Run() error {
 		return err
 	}
 	if c.Accounts == "" {
-		if err := copyFile(accounts, filepath.Join(c.Home, home.AccountsFile)); err != nil {
+		// The home stays whole when the download that it came from is cleared away.
+		if err := disk.CopyFile(accounts, filepath.Join(c.Home, home.AccountsFile)); err != nil {
 			return err
 		}
 	}
@@ -55,19 +55,6 @@ Follow the chain:         kestrel node --home %[1]s
 Once it is ready, join:   kestrel register --home %[1]s --stake N --token T
 `, c.Home, key.Public())
 	return nil
-}
-
-// copyFile leaves the home whole when the download that it came from is cleared away.
-func copyFile(from, to string) error {
-	file, err := os.Open(from)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return disk.WriteFile(to, 0o644, func(w io.Writer) error {
-		_, err := io.Copy(w, file)
-		return err
-	})
 }
 
 func checkAccounts(path string, genesis *chain.Genesis) error {

@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"time"
 
@@ -12,10 +10,7 @@ import (
 	"harbor.example/kestrel/keys"
 )
 
-const (
-	maxPayrollBytes = 64 << 20
-	shownProblems   = 20
-)
+const maxPayrollBytes = 64 << 20
 
 var payrollColumns = []sheet.Column{
 	{Names: []string{"to", "address", "payee", "recipient"}},
@@ -25,25 +20,14 @@ var payrollColumns = []sheet.Column{
 
 // readPayroll returns a file's orders and their lines, or else all that is wrong with it.
 func readPayroll(path string, expiry time.Duration) (orders []client.Order, lines []int, err error) {
-	file, err := os.Open(path)
+	table, err := sheet.ReadFile(path, maxPayrollBytes, payrollColumns...)
 	if err != nil {
 		return nil, nil, err
-	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxPayrollBytes+1))
-	if err != nil {
-		return nil, nil, err
-	} else if len(text) > maxPayrollBytes {
-		return nil, nil, fmt.Errorf("%s is over %d MiB", path, maxPayrollBytes>>20)
-	}
-	table, err := sheet.Open(text, payrollColumns...)
-	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if len(table.Ignored) > 0 {
 		fmt.Fprintf(os.Stderr, "Ignoring the columns %.40q.\n", table.Ignored)
 	}
-	var problems []error
+	var problems sheet.Problems
 	for row, err := range table.Rows() {
 		order := client.Order{Expiry: expiry}
 		if err == nil {
@@ -51,16 +35,14 @@ func readPayroll(path string, expiry time.Duration) (orders []client.Order, line
 				err = fmt.Errorf("line %d: %w", row.Line, err)
 			}
 		}
-		if orders, lines = append(orders, order), append(lines, row.Line); err != nil {
-			problems = append(problems, err)
-		}
+		orders, lines = append(orders, order), append(lines, row.Line)
+		problems.Add(err)
 		if len(orders) > client.MaxPayroll {
 			return nil, nil, fmt.Errorf("%s has over %s rows; split it", path, number(client.MaxPayroll))
 		}
 	}
-	if len(problems) > 0 {
-		return nil, nil, fmt.Errorf("nothing was sent, since %s has bad rows (%s in all):\n%w",
-			path, number(len(problems)), errors.Join(problems[:min(len(problems), shownProblems)]...))
+	if err := problems.Err(path); err != nil {
+		return nil, nil, fmt.Errorf("nothing was sent, since %w", err)
 	} else if len(orders) == 0 {
 		return nil, nil, fmt.Errorf("%s has no rows below its header", path)
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,13 +33,13 @@ func (c *registerCommand) Run(ctx context.Context) error {
 	defer cancel()
 	client := remote.NewClient(h.Config.Anchor.URL, chain.Key{})
 	defer client.Close()
-	registration := chain.Registration{Stake: chain.Stake(c.Stake), Address: h.PeerAddress()}
+	registration := chain.Registration{Stake: chain.Stake(c.Stake), Address: h.Config.Peers.Address()}
 	standing, err := client.Standing(ctx, h.Key.Public())
 	if err != nil {
 		return err
 	}
 	registration.Nonce = standing.NextNonce
-	if registration.Stake > 0 {
+	if registration.Stake > 0 && !h.Config.Peers.Hidden {
 		if err := checkAdvertised(h); err != nil {
 			return err
 		}
@@ -59,7 +60,7 @@ func (c *registerCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("Registration %d gives %s a stake of %d at %s.\nIt takes effect once a block includes it, and must be anchored by the end of epoch %d (%s at the earliest).\n",
-		posted.Seq, registration.Key, c.Stake, registration.Address, posted.DueEpoch, time.UnixMilli(int64(posted.Deadline)).Format(time.RFC3339))
+		posted.Seq, registration.Key, c.Stake, cmp.Or(registration.Address, "no address"), posted.DueEpoch, time.UnixMilli(int64(posted.Deadline)).Format(time.RFC3339))
 	return nil
 }
 
@@ -69,7 +70,7 @@ func checkAdvertised(h *home.Node) error {
 		host, _, _ := net.SplitHostPort(address) // the files' checks have parsed it
 		return host == "localhost" || net.ParseIP(host).IsLoopback()
 	}
-	address := h.PeerAddress()
+	address := h.Config.Peers.Address()
 	host, port, _ := net.SplitHostPort(address)
 	elsewhere := !slices.ContainsFunc(h.Genesis.Validators, func(v chain.Validator) bool { return local(v.Address) })
 	if host == "" || port == "0" || net.ParseIP(host).IsUnspecified() || (elsewhere && local(address)) {

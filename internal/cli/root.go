@@ -18,6 +18,7 @@ type root struct {
 	Devnet   devnetCommand   `cmd:"" help:"Run a cluster on this machine until Ctrl-C."`
 	Scenario scenarioCommand `cmd:"" help:"Run a scenario of faults on real processes, and check it."`
 	Testnet  testnetCommand  `cmd:"" help:"Write the genesis file and homes of a test chain for a list of hosts."`
+	Launch   launchCommand   `cmd:"" help:"Launch a real chain, with no private key ever shared."`
 	Init     initCommand     `cmd:"" help:"Make the home of a new node for an existing chain."`
 	Node     nodeCommand     `cmd:"" help:"Run a validator or a follower."`
 	Anchor   anchorCommand   `cmd:"" help:"Run the anchor."`

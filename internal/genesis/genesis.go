@@ -4,7 +4,10 @@ package genesis
 import (
 	"fmt"
 	"math"
+	"strings"
 	"time"
+
+	"golang.org/x/text/unicode/norm"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/tomlfile"
@@ -13,9 +16,12 @@ import (
 // maxBatchLimit holds two seconds at 500,000 payments a second, and keeps a batch under 170 MB.
 const maxBatchLimit = 1 << 20
 
+const nfc = "NFC"
+
 type genesisFile struct {
 	Version       int                `toml:"version" comment:"A Kestrel chain's rules and first state. Changing anything but an address makes a different chain."`
 	Name          string             `toml:"name"`
+	NameForm      string             `toml:"name_form,omitempty" comment:"NFC: the name counts in that Unicode form, whichever this file is saved in."`
 	Time          time.Time          `toml:"time" comment:"When the chain began."`
 	Anchor        chain.Key          `toml:"anchor" comment:"The anchor's public key."`
 	Epoch         tomlfile.Duration  `toml:"epoch" comment:"A registration posted in one epoch must be anchored by the end of the next."`
@@ -32,6 +38,8 @@ type genesisValidator struct {
 	Key     chain.Key   `toml:"key"`
 	Stake   chain.Stake `toml:"stake"`
 	Address string      `toml:"address"`
+	// Hidden keeps an address that was left out by mistake from passing for none.
+	Hidden bool `toml:"hidden,omitempty"`
 }
 
 // Marshal checks a genesis, and returns the text to save at path.
@@ -42,7 +50,11 @@ func Marshal(path string, g *chain.Genesis) ([]byte, error) {
 		MaxValidators: g.MaxValidators, MaxBatch: g.MaxBatch, LedgerRoot: g.LedgerRoot,
 	}
 	for _, v := range g.Validators {
-		f.Validators = append(f.Validators, genesisValidator(v))
+		f.Validators = append(f.Validators, genesisValidator{v.Key, v.Stake, v.Address, v.Address == ""})
+	}
+	// A name in another form is from a chain that began before names had one, and its bytes are in the chain ID.
+	if norm.NFC.IsNormalString(g.Name) && !norm.NFD.IsNormalString(g.Name) {
+		f.NameForm = nfc
 	}
 	return tomlfile.Marshal(path, &f)
 }
@@ -60,7 +72,7 @@ func Read(path string) (*chain.Genesis, error) {
 		MaxValidators: f.MaxValidators, MaxBatch: f.MaxBatch, LedgerRoot: f.LedgerRoot,
 	}
 	for _, v := range f.Validators {
-		g.Validators = append(g.Validators, chain.Validator(v))
+		g.Validators = append(g.Validators, chain.Validator{Key: v.Key, Stake: v.Stake, Address: v.Address})
 	}
 	return g, nil
 }
@@ -68,6 +80,10 @@ func Read(path string) (*chain.Genesis, error) {
 func (f *genesisFile) Check(c *tomlfile.Checker) {
 	c.Version(f.Version)
 	c.That(f.Name != "", "name", "is missing")
+	c.That(f.NameForm == "" || strings.EqualFold(f.NameForm, nfc), "name_form", "is %q; want %s or nothing", f.NameForm, nfc)
+	if f.NameForm != "" {
+		f.Name = norm.NFC.String(f.Name)
+	}
 	c.That(f.Time.Unix() >= 0, "time", "is missing or before 1970; want a time such as 2030-01-31T12:00:00Z")
 	c.That(f.Time.Location() != time.Local, "time", "needs a zone, such as Z, or machines would disagree on it")
 	c.Key("anchor", f.Anchor)
@@ -83,7 +99,11 @@ func (f *genesisFile) Check(c *tomlfile.Checker) {
 	seen := map[chain.Key]bool{}
 	for i, v := range f.Validators {
 		row := fmt.Sprintf("validators[%d]", i)
-		c.Peer(row, v.Key, &f.Validators[i].Address, seen)
+		if v.Hidden && v.Address == "" {
+			c.Distinct(row+".key", v.Key, seen)
+		} else {
+			c.Peer(row, v.Key, &f.Validators[i].Address, seen)
+		}
 		tomlfile.Between(c, row+".stake", v.Stake, 1, chain.MaxStake)
 	}
 }

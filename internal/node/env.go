@@ -23,7 +23,7 @@ type env struct {
 	key     chain.Signer
 	loop    *loop
 	anchor  *remote.Client
-	extra   []home.Peer
+	peers   home.PeersConfig
 	lanes   [replica.Parallel + 1]*lane
 	proving sync.WaitGroup
 }
@@ -38,8 +38,13 @@ func newLanes() [replica.Parallel + 1]*lane {
 }
 
 func (e *env) Connect(peers []chain.Validator) {
-	peers = slices.Clip(peers)
-	for _, p := range e.extra {
+	peers = slices.Clone(peers)
+	if e.peers.Hidden {
+		for i := range peers {
+			peers[i].Address = "" // a dial would give this node's own address away
+		}
+	}
+	for _, p := range e.peers.Extra {
 		peers = append(peers, chain.Validator{Key: p.Key, Address: p.Address})
 	}
 	e.Mesh.Connect(peers)

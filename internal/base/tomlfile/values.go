@@ -6,11 +6,13 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"net/url"
 	"regexp"
 	"strconv"
 	"strings"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 )
 
@@ -69,12 +71,25 @@ func (c *Checker) Dial(key string, address *string) {
 	}
 }
 
+// URL checks where an HTTP API is reached.
+func (c *Checker) URL(key string, address *string) {
+	*address = strings.TrimSpace(*address)
+	u, err := url.Parse(*address)
+	c.That(err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "" && u.RawQuery == "" && u.Fragment == "",
+		key, "%q is not a URL such as http://127.0.0.1:7100, with no query", api.Redact(*address))
+}
+
 // Peer checks one row of a table of nodes.
 func (c *Checker) Peer(row string, key chain.Key, address *string, seen map[chain.Key]bool) {
-	c.Key(row+".key", key)
-	c.That(!seen[key], row+".key", "%s is listed twice", key)
-	seen[key] = true
+	c.Distinct(row+".key", key, seen)
 	c.Dial(row+".address", address)
+}
+
+// Distinct checks a public key that may be listed only once.
+func (c *Checker) Distinct(key string, value chain.Key, seen map[chain.Key]bool) {
+	c.Key(key, value)
+	c.That(!seen[value], key, "%s is listed twice", value)
+	seen[value] = true
 }
 
 // Word reads one of a fixed few words, however it was typed.

@@ -50,7 +50,7 @@ func TestHomeOfAStandbyNode(t *testing.T) {
 	if h.Key.Public() != NodeKey("one", 3).Public() || h.Genesis.Set().Has(h.Key.Public()) || h.Genesis.Set().Len() != 3 {
 		t.Fatalf("wrong key or set: %v", h.Genesis.Validators)
 	}
-	if c := h.Config; c.Peers.Listen != "0.0.0.0:7602" || h.PeerAddress() != "b:7602" || c.API.Listen != "0.0.0.0:7102" || c.Anchor.URL != "http://a:7100" {
+	if c := h.Config; c.Peers.Listen != "0.0.0.0:7602" || c.Peers.Address() != "b:7602" || c.API.Listen != "0.0.0.0:7102" || c.Anchor.URL != "http://a:7100" {
 		t.Fatalf("wrong addresses: %+v", c)
 	}
 	file, err := h.OpenAccounts()

@@ -1,14 +1,12 @@
 package home
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"log/slog"
-	"net/url"
 	"slices"
-	"strings"
 
-	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/tomlfile"
@@ -29,8 +27,17 @@ type Config struct {
 type PeersConfig struct {
 	Listen     string `toml:"listen" comment:"Where other nodes connect. If the host is one IP address, this node also dials from it."`
 	Advertise  string `toml:"advertise" comment:"The host:port that 'kestrel register' publishes. Empty means the same as listen."`
+	Hidden     bool   `toml:"hidden" comment:"Hide behind sentries: publish no address, and dial only the extra peers."`
 	Congestion string `toml:"congestion" comment:"The TCP algorithm to use if Linux allows it; empty means the system's. bbr keeps its speed between blocks."`
 	Extra      []Peer `toml:"extra,omitempty" comment:"A node to keep a link to beside the validators. Its address overrides a registered one."`
+}
+
+// Address returns what to register: where other nodes reach this one, or nothing if it hides.
+func (p *PeersConfig) Address() string {
+	if p.Hidden {
+		return ""
+	}
+	return cmp.Or(p.Advertise, p.Listen)
 }
 
 // A Peer is a node's identity and where to dial it.
@@ -116,10 +123,7 @@ func (f *Config) Check(c *tomlfile.Checker) {
 	if f.API.Admin != "" {
 		c.Listen("api.admin", &f.API.Admin)
 	}
-	f.Anchor.URL = strings.TrimSpace(f.Anchor.URL)
-	u, err := url.Parse(f.Anchor.URL)
-	c.That(err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "" && u.RawQuery == "" && u.Fragment == "",
-		"anchor.url", "%q is not a URL such as http://127.0.0.1:7100, with no query", api.Redact(f.Anchor.URL))
+	c.URL("anchor.url", &f.Anchor.URL)
 	c.That(f.Storage.Accounts != "", "storage.accounts", "is empty; want a file's path")
 	tomlfile.Between(c, "storage.snapshot_every", f.Storage.SnapshotEvery, 1, 1<<20)
 	tomlfile.Between(c, "storage.retain", f.Storage.Retain, 0, 1<<50)

@@ -58,7 +58,7 @@ type Anchor struct {
 	RegistrationToken string
 }
 
-// CreateNode makes a home for a key that has never signed.
+// CreateNode makes a home for a key that has never signed. Before a launch there is no genesis.
 func CreateNode(dir string, key *keys.Private, config Config, genesis *chain.Genesis) error {
 	if err := prepare(dir, &config, genesis); err != nil {
 		return err
@@ -94,9 +94,16 @@ func prepare(dir string, config tomlfile.Document, genesis *chain.Genesis) error
 	if err := disk.MakeFolder(dir, 0o700); err != nil {
 		return err
 	}
-	if err := WriteGenesis(filepath.Join(dir, GenesisFile), genesis); err != nil {
-		return err
+	if genesis != nil {
+		if err := WriteGenesis(filepath.Join(dir, GenesisFile), genesis); err != nil {
+			return err
+		}
 	}
+	return WriteConfig(dir, config)
+}
+
+// WriteConfig checks a home's settings and saves them.
+func WriteConfig(dir string, config tomlfile.Document) error {
 	return save(filepath.Join(dir, ConfigFile), 0o644, tomlfile.Marshal, config)
 }
 
@@ -155,7 +162,9 @@ func (h *Home) load(dir string, config tomlfile.Document) (err error) {
 	if err := tomlfile.Read(h.Path(ConfigFile), config); err != nil {
 		return err
 	}
-	h.Genesis, err = genesis.Read(h.Path(GenesisFile))
+	if h.Genesis, err = genesis.Read(h.Path(GenesisFile)); errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%w; a home that has applied to launch a chain gets it from 'kestrel launch join'", err)
+	}
 	return err
 }
 
@@ -212,12 +221,4 @@ func (h *Home) syncWith(sync func(path string) error, others []string) error {
 // OpenAccounts opens the file of opening balances.
 func (n *Node) OpenAccounts() (io.ReadCloser, error) {
 	return os.Open(n.Path(n.Config.Storage.Accounts))
-}
-
-// PeerAddress returns the address to register: where other nodes reach this one.
-func (n *Node) PeerAddress() string {
-	if n.Config.Peers.Advertise != "" {
-		return n.Config.Peers.Advertise
-	}
-	return n.Config.Peers.Listen
 }

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/testnet"
+	"harbor.example/kestrel/internal/node/home"
+)
+
+var hexID = regexp.MustCompile(`[0-9a-fA-F]{64}`)
+
+// The third validator hides behind a sentry, and no block commits without it.
+func TestLaunchWithAHiddenValidatorAndPayThroughAReset(t *testing.T) {
+	t.Parallel()
+	const validators, hidden, sentry = 3, 2, 3
+	dir := t.TempDir()
+	in := func(name ...any) string { return filepath.Join(dir, fmt.Sprint(name...)) }
+	anchor, places, err := testnet.OnFreePorts(validators + 1)
+	must.Pass(t, err)
+	url := func(i int) string { return "http://" + places[i].API.Listen }
+
+	succeed(t, "launch", "apply", "--home", in("anchor"), "--chain", "Café", "--anchor", "--listen", anchor.Listen)
+	assemble := []string{"launch", "assemble", in("anchor/application.toml")}
+	for i := range validators {
+		args := []string{"launch", "apply", "--home", in(i), "--chain", "Cafe\u0301", "--stake", "100", "--listen", places[i].Peers.Listen, "--api", places[i].API.Listen}
+		if i == hidden {
+			args = append(args, "--hidden")
+		}
+		succeed(t, args...)
+		assemble = append(assemble, in(i, "/application.toml"))
+	}
+	refuse(t, "kestrel launch join", "node", "--home", in(0))
+	payer, payee := hexID.FindString(succeed(t, "wallet", "new", "--key", in("payer.toml"))), hexID.FindString(succeed(t, "wallet", "new", "--key", in("payee.toml")))
+	must.Pass(t, os.WriteFile(in("balances.csv"), []byte("Balance;Address\n\"1,000,000\";"+payer+"\n"), 0o600))
+	succeed(t, append(assemble, "--out", in("bundle"), "--chain", "Café", "--balances", in("balances.csv"), "--fee-account", payee, "--epoch", "4s")...)
+	_, terms, _ := strings.Cut(succeed(t, "launch", "verify", in("bundle"), "--balances", in("balances.csv")), "Chain ID:")
+	refuse(t, "holds the chain", "launch", "join", in("bundle"), "--home", in(0), "--chain-id", strings.ToLower(payer))
+	for _, name := range []any{"anchor", 0, 1, 2} {
+		succeed(t, "launch", "join", in("bundle"), "--home", in(name), "--chain-id", hexID.FindString(terms))
+	}
+
+	sentryKey := hexID.FindString(succeed(t, "init", "--home", in(sentry), "--genesis", in("bundle/genesis.toml"),
+		"--anchor", "http://"+anchor.Listen, "--listen", places[sentry].Peers.Listen, "--api", places[sentry].API.Listen))
+	config := must.Get(os.OpenFile(in(hidden, "/config.toml"), os.O_APPEND|os.O_WRONLY, 0))
+	must.Get(fmt.Fprintf(config, "[[peers.extra]]\nkey = %q\naddress = %q\n", sentryKey, places[sentry].Peers.Listen))
+	must.Pass(t, config.Close())
+	background(t, "anchor", "--home", in("anchor"))
+	for i := range places {
+		background(t, "node", "--home", in(i))
+	}
+	devnettest.Eventually(t, "the first blocks", func() bool { return status(url(0)).Ready && status(url(hidden)).Height > 1 && status(url(hidden)).Ready })
+
+	operator := must.Get(home.LoadAnchor(in("anchor")))
+	client := remote.NewClient("http://"+anchor.Listen, operator.Key.Public())
+	defer client.Close()
+	must.Pass(t, client.SetFaults(t.Context(), operator.Token, remote.Faults{HoldProofs: true}))
+	wallet := []string{"--key", in("payer.toml"), "--genesis", in("bundle/genesis.toml"), "--anchor", "http://" + anchor.Listen, "--node", url(hidden), "--timeout", "1m"}
+	payment := hexID.FindString(succeed(t, append([]string{"wallet", "pay", payee, "2,500", "--json"}, wallet...)...))
+	succeed(t, "register", "--home", in(hidden), "--stake", "99", "--token", operator.RegistrationToken, "--fragile")
+	devnettest.Eventually(t, "a reset", func() bool { return status(url(0)).Fork > 0 })
+	must.Pass(t, client.SetFaults(t.Context(), operator.Token, remote.Faults{}))
+	succeed(t, append([]string{"wallet", "receipt", payment, "--wait", "final"}, wallet[2:]...)...)
+
+	metrics := must.Get(http.Get(url(hidden) + "/metrics"))
+	defer metrics.Body.Close()
+	if text := string(must.Get(io.ReadAll(metrics.Body))); !strings.Contains(text, "\nkestrel_peers_linked 1\n") {
+		t.Errorf("the hidden validator should have only its sentry's link:\n%s", text)
+	}
+}

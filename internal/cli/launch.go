@@ -1,0 +1,169 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/launch"
+	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/keys"
+)
+
+type launchCommand struct {
+	Apply    launchApply    `cmd:"" help:"1. Each operator makes a home and a key, and signs an application."`
+	Assemble launchAssemble `cmd:"" help:"2. The coordinator makes the chain from the applications and the opening balances."`
+	Verify   launchVerify   `cmd:"" help:"3. Anyone checks the coordinator's result, and sees its terms and chain ID."`
+	Join     launchJoin     `cmd:"" help:"4. Each operator puts the chain that all have agreed on into its home."`
+}
+
+type launchApply struct {
+	Home      string `required:"" type:"path" placeholder:"DIR" help:"The folder to make. Its key never leaves it."`
+	Chain     string `required:"" placeholder:"NAME" help:"The new chain's name."`
+	Stake     number `required:"" xor:"role" placeholder:"N" help:"Apply as a validator with this stake."`
+	Anchor    bool   `required:"" xor:"role,api,hidden" help:"Apply as the anchor."`
+	Listen    string `placeholder:"HOST:PORT" help:"Where to listen (default 127.0.0.1:7201 for a validator's peers, 127.0.0.1:7100 for the anchor)."`
+	Advertise string `xor:"reach" placeholder:"ADDRESS" help:"Where the others reach it, if not --listen: HOST:PORT for a validator, a URL for the anchor."`
+	Hidden    bool   `xor:"hidden,reach" help:"Publish no address, and dial only the sentries that config.toml will name."`
+	API       string `xor:"api" placeholder:"HOST:PORT" help:"Where a validator serves the HTTP API (default 127.0.0.1:7101)."`
+}
+
+func (c *launchApply) Run() (err error) {
+	a := &launch.Application{Chain: c.Chain}
+	if c.Anchor {
+		config := home.DefaultAnchorConfig()
+		config.Listen = cmp.Or(c.Listen, config.Listen)
+		a.Role, a.Address = launch.Anchor, cmp.Or(c.Advertise, "http://"+config.Listen)
+		err = launch.Apply(c.Home, a, &config, func(key *keys.Private) error { return home.CreateAnchor(c.Home, key, config, nil, rand.Text()) })
+	} else {
+		config := home.DefaultConfig()
+		config.Peers.Listen, config.API.Listen = cmp.Or(c.Listen, config.Peers.Listen), cmp.Or(c.API, config.API.Listen)
+		config.Peers.Advertise, config.Peers.Hidden = c.Advertise, c.Hidden
+		a.Role, a.Stake, a.Address = launch.Validator, chain.Stake(c.Stake), config.Peers.Address()
+		err = launch.Apply(c.Home, a, &config, func(key *keys.Private) error { return home.CreateNode(c.Home, key, config, nil) })
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Made %s for the key %s, at %s.\nSend %s to the coordinator. It holds no secret.\n",
+		c.Home, a.Key, cmp.Or(a.Address, "no address"), filepath.Join(c.Home, launch.ApplicationFile))
+	return nil
+}
+
+type launchAssemble struct {
+	Applications []string `arg:"" type:"path" help:"The anchor's and the validators' applications, as files or folders."`
+
+	Out        string    `required:"" type:"path" placeholder:"DIR" help:"The folder to make, and then to hand to everyone."`
+	Chain      string    `required:"" placeholder:"NAME" help:"The chain's name, as in the applications."`
+	Balances   string    `required:"" type:"existingfile" placeholder:"FILE" help:"A spreadsheet saved as CSV, with the columns address and balance."`
+	FeeAccount string    `required:"" placeholder:"ADDRESS" help:"The wallet that gets the fees."`
+	Start      time.Time `placeholder:"TIME" help:"When blocks may begin, such as 2030-01-31T12:00:00Z. By default they begin once a quorum is up."`
+
+	Fee           number        `group:"Rules" default:"1" help:"What each payment pays to the fee account."`
+	Epoch         time.Duration `group:"Rules" default:"10m" help:"The anchor's epoch."`
+	BlockInterval time.Duration `group:"Rules" default:"1s" help:"The least time between fresh blocks."`
+	MaxBatch      int           `group:"Rules" default:"524288" help:"The most payments in one batch."`
+	MaxValidators int           `group:"Rules" default:"150" help:"The largest set."`
+}
+
+func (c *launchAssemble) Run() error {
+	feeAccount, err := keys.ParseAddress(c.FeeAccount)
+	if err != nil {
+		return fmt.Errorf("--fee-account: %w", err)
+	}
+	wallets, err := readBalances(c.Balances)
+	if err != nil {
+		return err
+	}
+	if c.Start.IsZero() {
+		c.Start = time.Now().Truncate(time.Second)
+	}
+	bundle, err := launch.Assemble(c.Out, chain.Genesis{
+		Name: c.Chain, Time: chain.TimeOf(c.Start), Epoch: c.Epoch, BlockInterval: c.BlockInterval,
+		Fee: uint64(c.Fee), FeeAccount: feeAccount, MaxValidators: c.MaxValidators, MaxBatch: c.MaxBatch,
+	}, c.Applications, wallets)
+	if err != nil {
+		return err
+	}
+	printTerms(bundle)
+	fmt.Printf("Hand the folder %s to every operator, who checks it with 'kestrel launch verify'.\n", c.Out)
+	return nil
+}
+
+func readBalances(path string) ([]ledger.Wallet, error) {
+	wallets, ignored, err := launch.ReadBalances(path)
+	if len(ignored) > 0 {
+		fmt.Fprintf(os.Stderr, "Ignoring the columns %.40q.\n", ignored)
+	}
+	return wallets, err
+}
+
+type launchVerify struct {
+	Bundle   string `arg:"" type:"existingdir" help:"The coordinator's folder."`
+	Balances string `type:"existingfile" placeholder:"FILE" help:"Also check that the chain opens with exactly this spreadsheet's balances."`
+}
+
+func (c *launchVerify) Run() error {
+	bundle, err := launch.Verify(c.Bundle)
+	if err != nil {
+		return err
+	}
+	if c.Balances != "" {
+		wallets, err := readBalances(c.Balances)
+		if err != nil {
+			return err
+		}
+		if same, err := bundle.Opens(wallets); !same {
+			return errors.Join(fmt.Errorf("the chain does not open with the balances of %s", c.Balances), err)
+		}
+	}
+	printTerms(bundle)
+	fmt.Println("Compare the chain ID with the other operators', and then use 'kestrel launch join'.")
+	return nil
+}
+
+type launchJoin struct {
+	Bundle  string     `arg:"" type:"existingdir" help:"The coordinator's folder."`
+	Home    string     `required:"" type:"path" placeholder:"DIR" help:"The folder that 'kestrel launch apply' made."`
+	ChainID chain.Hash `required:"" placeholder:"ID" help:"The chain ID that the operators have agreed on."`
+}
+
+func (c *launchJoin) Run() error {
+	bundle, err := launch.Verify(c.Bundle)
+	if err != nil {
+		return err
+	}
+	if id := bundle.Genesis.ChainID(); id != c.ChainID {
+		return fmt.Errorf("%s holds the chain %s, not %s", c.Bundle, id, c.ChainID)
+	}
+	role, err := bundle.Join(c.Home)
+	if err != nil {
+		return err
+	}
+	command := map[string]string{launch.Anchor: "anchor", launch.Validator: "node"}[role]
+	fmt.Printf("%s has joined the chain %s.\nStart it: kestrel %s --home %[1]s\n", c.Home, c.ChainID, command)
+	return nil
+}
+
+func printTerms(b *launch.Bundle) {
+	g, set := b.Genesis, b.Genesis.Set()
+	fmt.Printf("Chain:      %q, from %s\n", g.Name, time.UnixMilli(int64(g.Time)).UTC().Format(time.RFC3339))
+	fmt.Printf("Anchor:     %s at %s, with an epoch of %s\n", g.Anchor, b.AnchorURL, g.Epoch)
+	fmt.Printf("Blocks:     every %s, with up to %s payments\n", g.BlockInterval, number(g.MaxBatch))
+	fmt.Printf("Fee:        %s, to %s\n", number(g.Fee), keys.FormatAddress(g.FeeAccount))
+	fmt.Printf("Balances:   %s in %s accounts\n", number(b.Supply), number(b.Accounts))
+	fmt.Printf("Validators: %d, of at most %d\n", set.Len(), g.MaxValidators)
+	for _, v := range set.Members() {
+		fmt.Printf("  %s %15s %5.1f%%  %s\n", v.Key, number(v.Stake), 100*float64(v.Stake)/float64(set.Total()), cmp.Or(v.Address, "hidden"))
+	}
+	if !set.IsQuorum(set.Total() - set.At(0).Stake) {
+		fmt.Println("Warning: the first validator has a third of the stake or more, so blocks stop whenever it is down.")
+	}
+	fmt.Printf("Chain ID:   %s\n", g.ChainID())
+}

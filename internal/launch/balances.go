@@ -1,0 +1,89 @@
+package launch
+
+import (
+	"cmp"
+	"fmt"
+	"math/bits"
+	"slices"
+	"strings"
+
+	"harbor.example/kestrel/internal/base/cores"
+	"harbor.example/kestrel/internal/base/sheet"
+	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/keys"
+)
+
+// maxBalancesBytes is about 50 million accounts.
+const maxBalancesBytes = 4 << 30
+
+var balanceColumns = []sheet.Column{
+	{Names: []string{"address", "account", "wallet", "public key", "key", "to"}},
+	{Names: []string{"balance", "opening balance", "opening_balance", "amount"}},
+}
+
+type balanceRow struct {
+	ledger.Wallet
+	line  int
+	cells []string
+	err   error
+}
+
+// ReadBalances reads a spreadsheet of opening balances. The result is in the order of
+// the addresses, so that the order of the rows makes no difference to the chain.
+func ReadBalances(path string) (wallets []ledger.Wallet, ignored []string, err error) {
+	table, err := sheet.ReadFile(path, maxBalancesBytes, balanceColumns...)
+	if err != nil {
+		return nil, nil, err
+	}
+	var problems sheet.Problems
+	var rows []balanceRow
+	var statedTotal *sheet.Row
+	for row, err := range table.Rows() {
+		if err != nil {
+			problems.Add(err)
+		} else if statedTotal == nil && strings.EqualFold(strings.TrimRight(row.Cells[0], "s:"), "total") {
+			statedTotal = &row
+		} else {
+			rows = append(rows, balanceRow{line: row.Line, cells: row.Cells})
+		}
+	}
+	// Checking that an address is a point of the curve is most of the work.
+	cores.Split(len(rows), func(from, to int) {
+		for i := from; i < to; i++ {
+			rows[i].parse()
+		}
+	})
+	rows = slices.DeleteFunc(rows, func(row balanceRow) bool { return problems.Add(row.err) })
+	slices.SortFunc(rows, func(a, b balanceRow) int { return cmp.Or(a.Address.Compare(b.Address), a.line-b.line) })
+	var total, overflow uint64
+	for i, row := range rows {
+		if i > 0 && row.Address == rows[i-1].Address {
+			problems.Add(fmt.Errorf("line %d: the address is also on line %d; give each one row", row.line, rows[i-1].line))
+		}
+		if total, overflow = bits.Add64(total, row.Balance, 0); overflow != 0 {
+			return nil, nil, fmt.Errorf("%s: the balances add up to more than 18,446,744,073,709,551,615", path)
+		}
+		wallets = append(wallets, row.Wallet)
+	}
+	if err := problems.Err(path); err != nil {
+		return nil, nil, err
+	}
+	if len(wallets) == 0 {
+		return nil, nil, fmt.Errorf("%s has no rows below its header", path)
+	}
+	if statedTotal != nil {
+		if stated, err := sheet.Number(statedTotal.Cells[1]); err != nil || stated != total {
+			return nil, nil, fmt.Errorf("%s: line %d gives a total of %.40q, but the rows add up to %d", path, statedTotal.Line, statedTotal.Cells[1], total)
+		}
+	}
+	return wallets, table.Ignored, nil
+}
+
+func (r *balanceRow) parse() {
+	if r.Address, r.err = keys.ParseAddress(r.cells[0]); r.err != nil {
+		r.err = fmt.Errorf("line %d: address: %.20q: %w", r.line, r.cells[0], r.err)
+	} else if r.Balance, r.err = sheet.Number(r.cells[1]); r.err != nil {
+		r.err = fmt.Errorf("line %d: balance: %w", r.line, r.err)
+	}
+	r.cells = nil
+}

@@ -1,0 +1,198 @@
+package launch
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/genesis"
+	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+const applicationsDir = "applications"
+
+// A Bundle is the folder that the coordinator hands to everyone: the genesis file, the
+// opening balances and the applications.
+type Bundle struct {
+	Dir          string
+	Genesis      *chain.Genesis
+	AnchorURL    string
+	Applications map[chain.Key]*Application
+	Accounts     int
+	Supply       uint64
+}
+
+// Assemble writes a bundle to dir. terms has the rules, and the applications give the anchor and the validators.
+func Assemble(dir string, terms chain.Genesis, applicationPaths []string, wallets []ledger.Wallet) (*Bundle, error) {
+	genesisPath := filepath.Join(dir, home.GenesisFile)
+	if _, err := os.Lstat(genesisPath); err == nil {
+		return nil, fmt.Errorf("%s already holds a chain; choose a new folder", dir)
+	}
+	terms.Name = Name(terms.Name)
+	b := &Bundle{Dir: dir, Genesis: &terms}
+	anchor, validators, err := b.admit(applicationPaths)
+	if err != nil {
+		return nil, err
+	}
+	if len(validators) > terms.MaxValidators {
+		return nil, fmt.Errorf("%d validators have applied, but the set has room for %d; raise --max-validators", len(validators), terms.MaxValidators)
+	}
+	terms.Anchor, terms.Validators = anchor, validators
+	if terms.LedgerRoot, err = b.count(ledger.Wallets(wallets)); err != nil {
+		return nil, err
+	}
+	if _, err := genesis.Marshal(genesisPath, &terms); err != nil {
+		return nil, err
+	}
+	// An attempt that was cut short may have left other applications.
+	folder := filepath.Join(dir, applicationsDir)
+	left, _ := filepath.Glob(filepath.Join(folder, "*.toml"))
+	if slices.ContainsFunc(left, func(path string) bool {
+		a, err := ReadApplication(path)
+		return err != nil || filepath.Base(path) != a.Key.String()+".toml" || b.Applications[a.Key] == nil
+	}) {
+		return nil, fmt.Errorf("%s holds other files; choose a new folder for the result", folder)
+	}
+	if err := errors.Join(disk.MakeFolder(dir, 0o755), disk.MakeFolder(folder, 0o755)); err != nil {
+		return nil, err
+	}
+	for key, a := range b.Applications {
+		if err := a.Write(filepath.Join(folder, key.String()+".toml")); err != nil {
+			return nil, err
+		}
+	}
+	if err := disk.WriteFile(filepath.Join(dir, home.AccountsFile), 0o644, func(w io.Writer) error {
+		return ledger.WriteOpening(w, ledger.Wallets(wallets))
+	}); err != nil {
+		return nil, err
+	}
+	// The genesis file comes last, so that a bundle that has one is whole.
+	return b, home.WriteGenesis(genesisPath, &terms)
+}
+
+// Verify reads a bundle, and checks that its genesis file follows from its applications and balances.
+func Verify(dir string) (b *Bundle, err error) {
+	b = &Bundle{Dir: dir}
+	if b.Genesis, err = genesis.Read(filepath.Join(dir, home.GenesisFile)); err != nil {
+		return nil, err
+	}
+	paths, err := filesIn(filepath.Join(dir, applicationsDir))
+	if err != nil {
+		return nil, err
+	}
+	anchor, validators, err := b.admit(paths)
+	if err != nil {
+		return nil, err
+	}
+	if anchor != b.Genesis.Anchor {
+		return nil, fmt.Errorf("the genesis file names the anchor %s, but %s applied", b.Genesis.Anchor, anchor)
+	}
+	for _, v := range b.Genesis.Validators {
+		if !slices.Contains(validators, v) {
+			return nil, fmt.Errorf("validator %s did not apply for a stake of %d at %q, which the genesis file gives it", v.Key, v.Stake, v.Address)
+		}
+	}
+	for _, v := range validators {
+		if !b.Genesis.Set().Has(v.Key) {
+			return nil, fmt.Errorf("validator %s applied, but the genesis file leaves it out of the set", v.Key)
+		}
+	}
+	path := filepath.Join(dir, home.AccountsFile)
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if root, err := b.count(ledger.ReadOpening(file)); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	} else if root != b.Genesis.LedgerRoot {
+		return nil, fmt.Errorf("%s holds other balances than the genesis file commits to", path)
+	}
+	return b, nil
+}
+
+// Opens reports whether the chain starts with exactly these balances, as ReadBalances returns them.
+func (b *Bundle) Opens(wallets []ledger.Wallet) (bool, error) {
+	root, err := ledger.Root(ledger.Wallets(wallets), b.Genesis.FeeAccount)
+	return root == b.Genesis.LedgerRoot, err
+}
+
+func (b *Bundle) count(opening ledger.Opening) (chain.Hash, error) {
+	return ledger.Root(ledger.ForNewChain(func(yield func(ledger.Wallet, error) bool) {
+		for wallet, err := range opening {
+			if b.Accounts, b.Supply = b.Accounts+1, b.Supply+wallet.Balance; !yield(wallet, err) {
+				return
+			}
+		}
+	}), b.Genesis.FeeAccount)
+}
+
+// admit reads applications from files and folders. The validators are in the order of their keys.
+func (b *Bundle) admit(paths []string) (anchor chain.Key, validators []chain.Validator, err error) {
+	if paths, err = filesIn(paths...); err != nil {
+		return anchor, nil, err
+	}
+	b.Applications = map[chain.Key]*Application{}
+	keyIn, addressIn, anchorIn := map[chain.Key]string{}, map[string]string{}, ""
+	for _, path := range paths {
+		a, err := ReadApplication(path)
+		switch known := b.Applications[a.Key]; {
+		case err != nil:
+			return anchor, nil, err
+		case a.Chain != b.Genesis.Name:
+			return anchor, nil, fmt.Errorf("%s is for the chain %q, not for %q", path, a.Chain, b.Genesis.Name)
+		case known != nil && *known == *a:
+			continue
+		case known != nil:
+			return anchor, nil, fmt.Errorf("%s and %s are different applications of one key; keep the one that its owner means", keyIn[a.Key], path)
+		case a.Address != "" && addressIn[a.Address] != "":
+			return anchor, nil, fmt.Errorf("%s and %s both give the address %s", addressIn[a.Address], path, a.Address)
+		case a.Role == Anchor && anchorIn != "":
+			return anchor, nil, fmt.Errorf("%s and %s both apply to be the anchor", anchorIn, path)
+		case a.Role == Anchor:
+			anchor, anchorIn, b.AnchorURL = a.Key, path, a.Address
+		}
+		b.Applications[a.Key], keyIn[a.Key], addressIn[a.Address] = a, path, path
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(b.Applications), chain.Key.Compare) {
+		if a := b.Applications[key]; a.Role == Validator {
+			validators = append(validators, chain.Validator{Key: key, Stake: a.Stake, Address: a.Address})
+		}
+	}
+	switch {
+	case anchorIn == "":
+		return anchor, nil, errors.New("none of the applications is the anchor's, which 'kestrel launch apply --anchor' makes")
+	case !slices.ContainsFunc(validators, func(v chain.Validator) bool { return v.Address != "" }):
+		return anchor, nil, errors.New("none of the applications is from a validator that the others can dial")
+	}
+	return anchor, validators, nil
+}
+
+// filesIn replaces each folder by the TOML files in it, but for the hidden ones that archives leave.
+func filesIn(paths ...string) (files []string, err error) {
+	for _, path := range paths {
+		if info, err := os.Stat(path); err != nil {
+			return nil, err
+		} else if !info.IsDir() {
+			files = append(files, path)
+			continue
+		}
+		entries, err := os.ReadDir(path)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			if name := entry.Name(); name[0] != '.' && filepath.Ext(name) == ".toml" {
+				files = append(files, filepath.Join(path, name))
+			}
+		}
+	}
+	return files, nil
+}
