@@ -33,7 +33,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		survey, err := c.survey(ctx, record, path+".survey")
+		survey, err := c.survey(ctx, record, path)
 		if err != nil {
 			return err
 		}
@@ -54,7 +54,8 @@ func (c *checkCommand) Run(ctx context.Context) error {
 }
 
 // survey makes and saves a record's survey, or offline reads the saved one. It is nil if there can be none.
-func (c *checkCommand) survey(ctx context.Context, record *load.Record, path string) (*check.Survey, error) {
+func (c *checkCommand) survey(ctx context.Context, record *load.Record, recordPath string) (*check.Survey, error) {
+	path := recordPath + ".survey"
 	if record.Plain {
 		return nil, nil
 	}
@@ -64,6 +65,9 @@ func (c *checkCommand) survey(ctx context.Context, record *load.Record, path str
 			return nil, nil
 		}
 		return survey, err
+	}
+	if err := record.OpenTranscript(recordPath); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
 	}
 	nodes, err := nodeURLs(c.Nodes, &testnet.Manifest{})
 	if err != nil {

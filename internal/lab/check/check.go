@@ -103,11 +103,13 @@ type judge struct {
 	log *anchorLog
 	// firstHeights has the lowest height of each fork, from the log or else the blocks seen.
 	firstHeights map[chain.Fork]chain.Height
+	// firstPaid has when each of a part's payments was first known to have paid.
+	firstPaid map[*load.Record][]time.Duration
 }
 
 // Judge checks the evidence against the promises, and works out the figures. It needs no cluster.
 func Judge(evidence Evidence) *Report {
-	j := &judge{Evidence: evidence, firstHeights: map[chain.Fork]chain.Height{}}
+	j := &judge{Evidence: evidence, firstHeights: map[chain.Fork]chain.Height{}, firstPaid: map[*load.Record][]time.Duration{}}
 	j.readLog()
 	j.findForks()
 	j.checkBlocks()

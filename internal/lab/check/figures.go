@@ -61,13 +61,20 @@ func (j *judge) measure() *Report {
 	return report
 }
 
-// second returns the second of the whole run in which a part's payment was due.
-func (j *judge) second(r *load.Record, due time.Duration) int {
-	return int(max(r.Origin().Sub(j.Parts[0].Record.Origin())+due, 0) / time.Second)
+// secondOf returns a function that tells in which second of the whole run a part's payment was due.
+func (j *judge) secondOf(r *load.Record) func(due time.Duration) int {
+	ahead := r.Origin().Sub(j.Parts[0].Record.Origin())
+	return func(due time.Duration) int { return int(max(ahead+due, 0) / time.Second) }
 }
 
 func (j *judge) measureSteady(r *load.Record, resets []reset, t *tally) {
+	second := j.secondOf(r)
+	var deadlines []time.Duration
+	for _, x := range resets {
+		deadlines = append(deadlines, x.deadline.Sub(r.Origin()))
+	}
 	first := paidAt(r, anyBlock, known)
+	j.firstPaid[r] = first
 	held := paidAt(r, j.survived, known)
 	final := paidAt(r, j.survived, func(b *load.Block) time.Duration { return finalAt(r, b) })
 	eachValid(r, func(i int, due time.Duration, phase int) {
@@ -76,12 +83,12 @@ func (j *judge) measureSteady(r *load.Record, resets []reset, t *tally) {
 			wait = Forever
 			t.lost++
 		}
-		addAt(t.first, j.second(r, due), wait)
+		addAt(t.first, second(due), wait)
 		warmup := r.Plan.Phases[phase].Warmup
 		if rolledBack := first[i] < held[i] && held[i] != load.Never; !warmup && !rolledBack {
 			t.final.add(between(due, final[i]))
 		}
-		if slices.ContainsFunc(resets, func(x reset) bool { return live(due, x.deadline.Sub(r.Origin())) }) {
+		if slices.ContainsFunc(deadlines, func(deadline time.Duration) bool { return live(due, deadline) }) {
 			return
 		}
 		t.phases[phase].add(wait)
@@ -120,7 +127,7 @@ func (j *judge) measureReset(x reset, t *tally) Reset {
 	var replays, lives waits
 	for _, part := range j.Parts {
 		r := part.Record
-		deadline := x.deadline.Sub(r.Origin())
+		deadline, second := x.deadline.Sub(r.Origin()), j.secondOf(r)
 		for i := range r.Blocks {
 			b := &r.Blocks[i]
 			if discarded(b) {
@@ -141,7 +148,7 @@ func (j *judge) measureReset(x reset, t *tally) Reset {
 			}
 			if before[i] != load.Never {
 				replays.add(between(deadline, after[i]))
-				addAt(t.again, j.second(r, due), between(max(due, deadline), after[i]))
+				addAt(t.again, second(due), between(max(due, deadline), after[i]))
 			}
 			if before[i] < deadline && held[i] == load.Never {
 				out.ReceiptsRevoked++
@@ -152,7 +159,7 @@ func (j *judge) measureReset(x reset, t *tally) Reset {
 		})
 	}
 	out.Replay, out.Live = replays.spread(), lives.spread()
-	out.PaymentsRolledBack, out.ReplayP99, out.LiveP99 = len(replays), out.Replay.P99, out.Live.P99
+	out.PaymentsRolledBack, out.ReplayP99, out.LiveP99 = replays.all, out.Replay.P99, out.Live.P99
 	out.Wait, out.Longest = max(out.ReplayP99, out.LiveP99), max(out.Replay.Max, out.Live.Max)
 	return out
 }
@@ -178,7 +185,7 @@ func windows(r *load.Record) (phases []window) {
 // block to block inside the windows. So a backlog that clears later does not count.
 func (j *judge) throughput(windows []window) (perSecond float64) {
 	for _, part := range j.Parts {
-		first := paidAt(part.Record, anyBlock, known)
+		first := j.firstPaid[part.Record]
 		var payments, elapsed float64
 		for _, w := range windows {
 			// A phase's first blocks are partly of the phase before.

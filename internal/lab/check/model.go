@@ -1,12 +1,12 @@
 package check
 
 import (
-	"runtime"
 	"sync"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/lab/load"
+	"harbor.example/kestrel/internal/lab/rules"
 	"harbor.example/kestrel/keys"
 )
 
@@ -15,8 +15,10 @@ type model struct {
 	*violations
 	chainID      chain.Hash
 	fee, opening uint64
-	accounts     map[chain.Key]chain.Account
-	// wallets gives every test wallet. That takes a minute for millions, so it is asked only about others' payments.
+	accounts     map[chain.Key]*chain.Account
+	// byIndex finds a test wallet's account faster than accounts does, once it has been met.
+	byIndex []*chain.Account
+	// wallets gives every test wallet. That takes seconds for millions, so it is asked only about others' payments.
 	wallets func() map[chain.Key]bool
 	// Clients are not told the fee account. It is the one sender that neither is a test wallet nor was paid.
 	feeAccount *chain.Key
@@ -24,10 +26,10 @@ type model struct {
 }
 
 func newModel(found *violations, r *load.Record, fee, opening uint64) *model {
-	return &model{violations: found, chainID: r.ChainID, fee: fee, opening: opening, accounts: map[chain.Key]chain.Account{},
+	return &model{violations: found, chainID: r.ChainID, fee: fee, opening: opening, accounts: map[chain.Key]*chain.Account{},
+		byIndex: make([]*chain.Account, r.Plan.Wallets),
 		wallets: sync.OnceValue(func() map[chain.Key]bool {
-			addresses := make([]chain.Key, r.Plan.Wallets)
-			load.Each(len(addresses), runtime.GOMAXPROCS(0), func(i int) { addresses[i] = keys.TestWallet(r.Plan.Family, i).Public() })
+			addresses := r.Plan.Addresses()
 			wallets := make(map[chain.Key]bool, len(addresses))
 			for _, address := range addresses {
 				wallets[address] = true
@@ -39,7 +41,7 @@ func newModel(found *violations, r *load.Record, fee, opening uint64) *model {
 // account returns an address's state, and whether it exists.
 func (m *model) account(address chain.Key, knownWallet bool) (chain.Account, bool) {
 	if account, touched := m.accounts[address]; touched {
-		return account, true
+		return *account, true
 	}
 	if knownWallet || m.wallets()[address] {
 		return chain.Account{Balance: m.opening}, true
@@ -47,7 +49,37 @@ func (m *model) account(address chain.Key, knownWallet bool) (chain.Account, boo
 	return chain.Account{}, false
 }
 
-// apply executes a payment that the chain holds, and checks its result.
+// open returns an address's state to be changed, and whether it existed.
+func (m *model) open(address chain.Key, knownWallet bool) (*chain.Account, bool) {
+	if account := m.accounts[address]; account != nil {
+		return account, true
+	}
+	account, existed := m.account(address, knownWallet)
+	m.accounts[address] = &account
+	return &account, existed
+}
+
+func (m *model) wallet(index uint32, address *chain.Key) *chain.Account {
+	if m.byIndex[index] == nil {
+		m.byIndex[index], _ = m.open(*address, true)
+	}
+	return m.byIndex[index]
+}
+
+// applyAll executes a batch that the chain holds, and checks its results.
+func (m *model) applyAll(batch *load.Contents) {
+	for i := range batch.Payments {
+		entry := &batch.Payments[i]
+		if batch.Parties == nil {
+			m.apply(entry)
+			continue
+		}
+		parties := batch.Parties[i]
+		m.execute(entry, m.wallet(parties.Sender, &entry.Payment.From), func() *chain.Account { return m.wallet(parties.Payee, &entry.Payment.To) })
+	}
+}
+
+// apply executes a payment that only a node vouches for.
 func (m *model) apply(entry *api.Entry) {
 	p := &entry.Payment
 	fromLoad := load.FromLoad(p.Reference)
@@ -55,33 +87,34 @@ func (m *model) apply(entry *api.Entry) {
 	if p.ID(m.chainID) != entry.ID || (!fromLoad && !(keys.Verifier{}).Verify(p.Claim(m.chainID))) {
 		m.add(Ledger, "payment %s is not what its sender signed", entry.ID)
 	}
-	sender, exists := m.account(p.From, fromLoad)
-	if !exists && m.feeAccount != nil {
+	sender, existed := m.open(p.From, fromLoad)
+	if !existed && m.feeAccount != nil {
 		m.add(Ledger, "payment %s is from an account that does not exist", entry.ID)
-	} else if !exists {
+	} else if !existed {
 		m.feeAccount = new(p.From)
 	}
 	if m.feeAccount != nil && p.From == *m.feeAccount {
 		sender.Balance, m.fees = sender.Balance+m.fees, 0
 	}
+	m.execute(entry, sender, func() *chain.Account {
+		payee, _ := m.open(p.To, fromLoad)
+		return payee
+	})
+}
+
+func (m *model) execute(entry *api.Entry, sender *chain.Account, payee func() *chain.Account) {
+	p, before := &entry.Payment, *sender
 	if p.Nonce < sender.Nonce {
 		m.add(AtMostOnce, "payment %s uses nonce %d of %s again", entry.ID, p.Nonce, p.From)
 	} else if p.Nonce > sender.Nonce {
 		m.add(Ledger, "payment %s has nonce %d, but its sender's next is %d", entry.ID, p.Nonce, sender.Nonce)
 	}
-	pays := sender.Balance >= m.fee && sender.Balance-m.fee >= p.Amount
+	pays := rules.Charge(sender, p, m.fee)
 	if pays != entry.Paid {
-		m.add(Ledger, "payment %s of %d has paid=%t, but its sender held %d", entry.ID, p.Amount, entry.Paid, sender.Balance)
+		m.add(Ledger, "payment %s of %d has paid=%t, but its sender held %d", entry.ID, p.Amount, entry.Paid, before.Balance)
 	}
-	sender.Nonce = max(sender.Nonce, p.Nonce+1)
 	if pays {
-		sender.Balance -= p.Amount + m.fee
-	}
-	m.accounts[p.From] = sender
-	if pays {
-		payee, _ := m.account(p.To, fromLoad)
-		payee.Balance += p.Amount
-		m.accounts[p.To] = payee
+		payee().Balance += p.Amount
 		m.fees += m.fee
 	}
 }

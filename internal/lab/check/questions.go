@@ -31,9 +31,9 @@ type answers struct {
 	unanswered int
 	// sampled are the payments of the chain that every node was asked about.
 	sampled []chain.Hash
-	// height is the highest that any answer speaks of, and leaders are the nodes on the highest fork.
-	height  chain.Height
-	leaders []string
+	// height is the highest that any answer speaks of, and walker reads from the nodes on the highest fork.
+	height chain.Height
+	walker *load.Walker
 }
 
 type blockAnswer struct {
@@ -64,13 +64,16 @@ func question(ctx context.Context, client *load.Client, record *load.Record, nod
 		}
 	}
 	a.height = statuses[lead].Height
+	var leaders []string
 	for i, status := range statuses {
 		if status.Fork == statuses[lead].Fork {
-			a.leaders = append(a.leaders, nodes[i])
+			leaders = append(leaders, nodes[i])
 		}
 	}
-	addresses := a.choose(ctx, client, record)
-	load.Each(len(nodes), 32, func(i int) {
+	a.walker = client.Walker(leaders, record)
+	addresses := a.choose(ctx, record)
+	var asking sync.WaitGroup
+	for i := range nodes {
 		ids := append([]chain.Hash{}, a.sampled...)
 		for k, payment := range record.Unsettled {
 			if (i+k)%len(nodes) < witnesses {
@@ -78,24 +81,31 @@ func question(ctx context.Context, client *load.Client, record *load.Record, nod
 			}
 		}
 		// A node that has yet to see a reset can speak only for what is final.
-		a.ask(ctx, client, nodes[i], statuses[i], statuses[i].Fork == statuses[lead].Fork, addresses, ids)
-	})
+		asking.Go(func() {
+			a.ask(ctx, client, nodes[i], statuses[i], statuses[i].Fork == statuses[lead].Fork, addresses, ids)
+		})
+	}
+	asking.Wait()
 	return a
 }
 
-// choose picks payments from random batches of the chain, and returns the test wallets to ask about.
-func (a *answers) choose(ctx context.Context, client *load.Client, record *load.Record) (addresses []chain.Key) {
+// choose picks payments from random batches that the nodes still keep, and returns the test wallets to ask about.
+func (a *answers) choose(ctx context.Context, record *load.Record) (addresses []chain.Key) {
 	plan := record.Plan
 	for i := range min(busiestWallets, plan.Wallets) {
 		addresses = append(addresses, keys.TestWallet(plan.Family, i).Public(), keys.TestWallet(plan.Family, plan.Wallets-1-i).Public())
 	}
 	var batches []chain.Hash
-	_ = client.Walk(ctx, a.leaders, a.height, func(b *api.Block) { batches = append(batches, b.Batches...) }, nil) // the replay reports a failure
-	taken := 0
-	for _, i := range rand.Perm(len(batches)) {
-		batch, err := client.Batch(ctx, a.leaders[i%len(a.leaders)], batches[i])
-		if err != nil || len(batch.Payments) == 0 {
-			continue
+	// The replay reports a failure to read the chain.
+	_ = a.walker.Walk(ctx, a.height, func(b *api.Block, kept bool) {
+		if kept && b.Payments > 0 {
+			batches = append(batches, b.Batches...)
+		}
+	}, nil)
+	rand.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
+	_ = a.walker.Read(ctx, batches[:min(sampledBatches, len(batches))], func(batch *load.Contents) {
+		if len(batch.Payments) == 0 {
+			return
 		}
 		for range sampledPayments {
 			entry := batch.Payments[rand.IntN(len(batch.Payments))]
@@ -110,10 +120,7 @@ func (a *answers) choose(ctx context.Context, client *load.Client, record *load.
 				break
 			}
 		}
-		if taken++; taken == sampledBatches {
-			break
-		}
-	}
+	})
 	return addresses
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/lab/load"
+	"harbor.example/kestrel/internal/lab/rules"
 )
 
 // checkTrails checks each receipt that a client kept against the blocks, and each change against the table.
@@ -28,7 +29,7 @@ func (j *judge) checkTrails(r *load.Record) {
 	for _, trail := range r.Trails {
 		for i, step := range trail.Steps {
 			receipt := step.Receipt
-			if i > 0 && !mayFollow(trail.Steps[i-1].Receipt, receipt, j.wasDiscarded(trail.Steps[i-1].Receipt)) {
+			if i > 0 && !rules.MayFollow(trail.Steps[i-1].Receipt, receipt, j.wasDiscarded(trail.Steps[i-1].Receipt)) {
 				j.add(Receipts, "%s changed payment %s from %s to %s", trail.Node, receipt.ID, describe(trail.Steps[i-1].Receipt), describe(receipt))
 			}
 			if block := blocks[position{receipt.Fork, receipt.Height}]; block != nil && !holds(r, block, trail.Number, receipt) {
@@ -64,28 +65,6 @@ func (j *judge) checkStatus(trail *load.Trail, r chain.Receipt, at time.Time, pa
 		}
 	default:
 		j.add(Receipts, "%s gave payment %s the unknown status %q", trail.Node, r.ID, r.Status)
-	}
-}
-
-// mayFollow is the receipt table for a client that polls, and so can miss steps.
-// If before's block was discarded, the step missed may be "reverted".
-func mayFollow(before, after chain.Receipt, discarded bool) bool {
-	samePlace := before.Fork == after.Fork && before.Height == after.Height && before.Batch == after.Batch && before.Index == after.Index
-	switch {
-	case before.Status == chain.StatusPending:
-		return true
-	case after.Status == chain.StatusPending:
-		return false
-	case before.Status == chain.StatusFinal:
-		return after.Status == before.Status && samePlace
-	case before.Status == chain.StatusDropped:
-		return after.Status == before.Status
-	case before.Status == chain.StatusReverted || discarded:
-		return true
-	case before.Status == chain.StatusCommitted:
-		return after.Status == chain.StatusFinal && samePlace
-	default:
-		return after.Status == chain.StatusDropped
 	}
 }
 

@@ -114,6 +114,9 @@ func (r *Report) Summary() string {
 	for i, p := range r.Phases {
 		if len(r.Phases) > 1 {
 			line(fmt.Sprint("Phase ", i+1), "%d offered, %.0f committed a second: %s", p.Rate, p.CommittedPerS, p.Steady)
+			if p.Resources.Validators > 0 {
+				line("", "%s", p.Resources.median(p.CommittedPerS))
+			}
 		}
 	}
 	for _, x := range r.Resets {
@@ -127,8 +130,7 @@ func (r *Report) Summary() string {
 		}
 	}
 	if u := r.Resources; u.Validators > 0 {
-		line("A validator", "%.2f cores, %.0f MB, %.2f MB/s sent (most: %.2f, %.0f, %.2f)",
-			u.Cores.Median, u.MemoryMB.Median, u.SentMBPerS.Median, u.Cores.Max, u.MemoryMB.Max, u.SentMBPerS.Max)
+		line("A validator", "%s (most: %.2f cores, %.0f MB, %.2f MB/s)", u.median(r.CommittedPerS), u.Cores.Max, u.MemoryMB.Max, u.SentMBPerS.Max)
 	}
 	if t := r.Traffic; t.Resends+len(t.Refusals) > 0 {
 		line("Setbacks", "%d payments resent%s", t.Resends, listCounts(t.Refusals))

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
@@ -70,4 +71,13 @@ func (j *judge) resources(windows []window) Resources {
 		cores, memory, sent = append(cores, u.cpu/u.seconds), append(memory, u.peak/1e6), append(sent, u.sent/u.seconds/1e6)
 	}
 	return Resources{len(used), rangeOf(cores), rangeOf(memory), rangeOf(sent)}
+}
+
+// median describes the median validator, and its share of each payment at a rate.
+func (r Resources) median(perSecond float64) string {
+	text := fmt.Sprintf("%.2f cores, %.0f MB, %.2f MB/s sent", r.Cores.Median, r.MemoryMB.Median, r.SentMBPerS.Median)
+	if perSecond == 0 {
+		return text
+	}
+	return text + fmt.Sprintf("; %.1f µs and %.0f bytes a payment", r.Cores.Median*1e6/perSecond, r.SentMBPerS.Median*1e6/perSecond)
 }

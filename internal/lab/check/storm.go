@@ -27,7 +27,7 @@ func (j *judge) measureStorm(deadline time.Time) *Storm {
 		for second, count := range part.Record.Answered {
 			stormed = true
 			middle := time.Duration(second)*time.Second + time.Second/2
-			if i := j.second(part.Record, middle) - first; i >= 0 && i < len(counts) {
+			if i := j.secondOf(part.Record)(middle) - first; i >= 0 && i < len(counts) {
 				counts[i] += count
 				total += count
 			}

@@ -113,7 +113,7 @@ func Inspect(ctx context.Context, record *load.Record, cluster Cluster) (*Survey
 	for _, payment := range record.Unsettled {
 		s.places[payment.ID] = nil
 	}
-	if err := client.Walk(ctx, s.leaders, s.height, s.onBlock, s.onBatch); err != nil {
+	if err := s.walker.Walk(ctx, s.height, s.onBlock, s.onBatch); err != nil {
 		return nil, err
 	}
 	s.finishBlocks()
@@ -123,7 +123,7 @@ func Inspect(ctx context.Context, record *load.Record, cluster Cluster) (*Survey
 	return s.Survey, ctx.Err()
 }
 
-func (s *surveyor) onBlock(b *api.Block) {
+func (s *surveyor) onBlock(b *api.Block, _ bool) {
 	if n := len(s.blocks); b.Height != chain.Height(n+1) || (n > 0 && b.Parent != s.blocks[n-1].Hash) {
 		s.add(Agreement, "the nodes' block %d does not build on their block %d", b.Height, n)
 	}
@@ -143,19 +143,21 @@ func (s *surveyor) finishBlocks() {
 	}
 }
 
-func (s *surveyor) onBatch(batch *api.Batch) {
+func (s *surveyor) onBatch(batch *load.Contents) {
 	s.finishBlocks()
 	block := &s.blocks[s.block]
 	if batch.ID != block.Batches[s.batch] || (!s.lastBatch.IsZero() && batch.Parent != s.lastBatch) {
 		s.add(Ledger, "batch %s of block %d does not follow the batch before", batch.ID, block.Height)
 	}
 	s.batch, s.lastBatch = s.batch+1, batch.ID
-	own := map[bool]load.Numbers{}
+	s.model.applyAll(batch)
+	var own load.Batch
 	for i := range batch.Payments {
 		entry := &batch.Payments[i]
-		s.model.apply(entry)
-		if number, ok := s.record.Number(entry.Payment.Reference); ok {
-			own[entry.Paid] = append(own[entry.Paid], number)
+		if number, ok := s.record.Number(entry.Payment.Reference); ok && entry.Paid {
+			own.Paid = append(own.Paid, number)
+		} else if ok {
+			own.Failed = append(own.Failed, number)
 		}
 		if _, asked := s.places[entry.ID]; asked {
 			place := &chain.Receipt{ID: entry.ID, Status: chain.StatusFailed, Fork: block.Fork, Height: block.Height, Batch: batch.ID, Index: uint32(i)}
@@ -166,9 +168,9 @@ func (s *surveyor) onBatch(batch *api.Batch) {
 		}
 	}
 	s.Coverage.Payments += len(batch.Payments)
-	slices.Sort(own[true])
-	slices.Sort(own[false])
-	if told := s.told[batch.ID]; told != nil && (!slices.Equal(told.Paid, own[true]) || !slices.Equal(told.Failed, own[false])) {
+	slices.Sort(own.Paid)
+	slices.Sort(own.Failed)
+	if told := s.told[batch.ID]; told != nil && (!slices.Equal(told.Paid, own.Paid) || !slices.Equal(told.Failed, own.Failed)) {
 		s.add(Receipts, "batch %s holds other payments or results than the clients were told", batch.ID)
 	}
 }

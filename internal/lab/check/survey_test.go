@@ -1,12 +1,16 @@
 package check
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/load"
 	"harbor.example/kestrel/internal/lab/load/loadtest"
 	"harbor.example/kestrel/keys"
@@ -31,22 +35,64 @@ func lie[T any](liar int, change func(*T)) func(int, any) {
 	}
 }
 
+// loadInParts runs both parts of a load for a second.
+func loadInParts(t *testing.T, cluster *loadtest.Cluster) (parts [2]Part) {
+	start := time.Now().Add(time.Second)
+	var running errgroup.Group
+	for i := range parts {
+		running.Go(func() (err error) {
+			parts[i].Record, err = load.Run(t.Context(), load.Config{Nodes: cluster.URLs, Start: start, Plan: load.Plan{
+				Seed: 1, Family: "test", Wallets: 300, Part: i, Parts: len(parts), Phases: []load.Phase{{Rate: 600, For: time.Second}}}})
+			return err
+		})
+	}
+	if err := running.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	return parts
+}
+
+func TestAPrunedChainIsReplayedFromTheTranscript(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*api.Line){
+		"":          func(*api.Line) {},
+		"has paid=": func(line *api.Line) { line[len(line)-1] = 1 },
+		"HTTP 404":  func(line *api.Line) { line[len(line)-2]++ }, // past the fingerprint, so only rebuilding shows it
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := loadtest.Start(t, 2)
+			cluster.Lie(lie(-1, func(listing *api.Listing) {
+				for i := range listing.Len() {
+					change(listing.Line(i))
+				}
+			}))
+			parts, path := loadInParts(t, cluster), filepath.Join(t.TempDir(), "load.rec")
+			if err := parts[0].Record.Save(path); err != nil {
+				t.Fatal(err)
+			}
+			record := must.Get(load.Open(path))
+			if err := record.OpenTranscript(path); err != nil {
+				t.Fatal(err)
+			}
+			cluster.Prune(int(record.Blocks[len(record.Blocks)-1].Height))
+			survey, err := Inspect(t.Context(), record, Cluster{Nodes: cluster.URLs, Opening: loadtest.Balance})
+			switch {
+			case err != nil && (name != "HTTP 404" || !strings.Contains(err.Error(), name)), err == nil && name == "HTTP 404":
+				t.Fatalf("got the error %v", err)
+			case name == "has paid=":
+				wantViolation(t, survey.Violations, Ledger, name)
+			case name == "" && (len(survey.Violations) > 0 || survey.Coverage.Payments != record.Sent+parts[1].Record.Sent || survey.Coverage.Balances == 0):
+				t.Errorf("an honest cluster gave %v, %+v", survey.Violations, survey.Coverage)
+			}
+		})
+	}
+}
+
 func TestSurveyCatchesLyingNodes(t *testing.T) {
 	t.Parallel()
 	cluster := loadtest.Start(t, 3)
-	var parts [2]Part
-	start := time.Now().Add(time.Second)
-	load.Each(len(parts), len(parts), func(i int) {
-		var err error
-		parts[i].Record, err = load.Run(t.Context(), load.Config{Nodes: cluster.URLs, Start: start, Plan: load.Plan{
-			Seed: 1, Family: "test", Wallets: 300, Part: i, Parts: len(parts), Phases: []load.Phase{{Rate: 600, For: time.Second}}}})
-		if err != nil {
-			t.Error(err)
-		}
-	})
-	if t.Failed() {
-		return
-	}
+	parts := loadInParts(t, cluster)
 	judge := func(t *testing.T) *Report {
 		survey, err := Inspect(t.Context(), parts[0].Record, Cluster{Nodes: cluster.URLs, Opening: loadtest.Balance})
 		if err != nil {
@@ -109,7 +155,7 @@ func TestModelFollowsPaymentsThatAreNotTheLoads(t *testing.T) {
 	} {
 		m.apply(entry)
 	}
-	if got := m.accounts[stranger.Public()]; len(found) > 0 || got != (chain.Account{Balance: 10, Nonce: 2}) {
+	if got := *m.accounts[stranger.Public()]; len(found) > 0 || got != (chain.Account{Balance: 10, Nonce: 2}) {
 		t.Fatalf("the stranger has %+v, with violations %v", got, found)
 	}
 	m.apply(pay(keys.Generate(), wallet, 1, 0, false))

@@ -53,19 +53,39 @@ func (s Spread) String() string {
 	return fmt.Sprintf("p50 %s  p99 %s  longest %s  (%d payments)", s.P50, s.P99, s.Max, s.Payments)
 }
 
-// waits are kept as float32, since there can be tens of millions.
-type waits []float32
+// waits are counted by the nearest millisecond, since there can be a hundred million.
+type waits struct {
+	byMillisecond []uint32
+	// all counts the infinite ones too.
+	all int
+}
 
-func (w *waits) add(wait Seconds) { *w = append(*w, float32(wait)) }
+func (w *waits) add(wait Seconds) {
+	if w.all++; wait == Forever {
+		return
+	}
+	ms := int(wait*1000 + 0.5)
+	if short := ms + 1 - len(w.byMillisecond); short > 0 {
+		w.byMillisecond = append(w.byMillisecond, make([]uint32, short)...)
+	}
+	w.byMillisecond[ms]++
+}
 
 // spread uses nearest ranks, so each figure is a wait that some payment had.
-func (w waits) spread() Spread {
-	if len(w) == 0 {
+func (w *waits) spread() Spread {
+	if w.all == 0 {
 		return Spread{}
 	}
-	slices.Sort(w)
-	rank := func(percent int) Seconds { return Seconds(w[(len(w)*percent+99)/100-1]) }
-	return Spread{len(w), rank(50), rank(99), rank(100)}
+	rank := func(percent int) Seconds {
+		left := (w.all*percent + 99) / 100
+		for ms, count := range w.byMillisecond {
+			if left -= int(count); left <= 0 {
+				return Seconds(ms) / 1000
+			}
+		}
+		return Forever
+	}
+	return Spread{w.all, rank(50), rank(99), rank(100)}
 }
 
 // known is when a client could rely on a block: when it was announced, unless receipts asked for by ID disagreed.

@@ -89,11 +89,10 @@ func signRegistrations(ctx context.Context, authority *remote.Client, chainID ch
 		}
 	}
 	registrations := make([]chain.Registration, len(members))
-	Each(len(members), 4, func(i int) {
-		m := members[i]
+	for i, m := range members {
 		registrations[i] = chain.Registration{Stake: m.Stake, Address: m.Address, Nonce: nonces[m.Key.Public()]}
 		registrations[i].Sign(chainID, m.Key)
-	})
+	}
 	return registrations, nil
 }
 

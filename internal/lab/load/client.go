@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -18,7 +19,7 @@ import (
 )
 
 const (
-	maxAnswerBytes = 256 << 20
+	maxAnswerBytes = 1 << 30
 	maxEventBytes  = 16 << 20
 )
 
@@ -32,6 +33,7 @@ func NewClient() *Client {
 		MaxIdleConnsPerHost: 64,
 		IdleConnTimeout:     30 * time.Second,
 		DisableCompression:  true,
+		WriteBufferSize:     64 << 10, // so that a post leaves in one write
 	}}}
 }
 
@@ -46,25 +48,31 @@ type Refusal struct {
 
 func (r *Refusal) Error() string { return fmt.Sprintf("HTTP %d %q", r.Status, r.Cause.Error()) }
 
-// open makes a GET, or a POST if there is a body.
-func (c *Client) open(ctx context.Context, url string, body []byte) (io.ReadCloser, error) {
-	method := http.MethodGet
-	if body != nil {
-		method = http.MethodPost
+// A posting is the body of a POST.
+type posting struct {
+	contentType string
+	body        []byte
+}
+
+// open makes a GET, or a POST if there is something to post.
+func (c *Client) open(ctx context.Context, url string, post *posting) (*http.Response, error) {
+	method, body := http.MethodGet, []byte(nil)
+	if post != nil {
+		method, body = http.MethodPost, post.body
 	}
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	if body != nil {
-		request.Header.Set("Content-Type", "application/json")
+	if post != nil {
+		request.Header.Set("Content-Type", post.contentType)
 	}
 	response, err := c.http.Do(request)
 	if err != nil {
 		return nil, err
 	}
 	if response.StatusCode/100 == 2 {
-		return response.Body, nil
+		return response, nil
 	}
 	defer response.Body.Close()
 	refusal := &Refusal{Status: response.StatusCode, Cause: api.Error{Code: api.Code(fmt.Sprint("http_", response.StatusCode))}}
@@ -73,15 +81,17 @@ func (c *Client) open(ctx context.Context, url string, body []byte) (io.ReadClos
 	return nil, fmt.Errorf("%s: %w", url, refusal)
 }
 
-func (c *Client) call(ctx context.Context, patience time.Duration, url string, body []byte) ([]byte, error) {
+func (c *Client) call(ctx context.Context, patience time.Duration, url string, post *posting) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	answer, err := c.open(ctx, url, body)
+	answer, err := c.open(ctx, url, post)
 	if err != nil {
 		return nil, err
 	}
-	defer answer.Close()
-	return io.ReadAll(io.LimitReader(answer, maxAnswerBytes))
+	defer answer.Body.Close()
+	text := bytes.NewBuffer(make([]byte, 0, min(max(answer.ContentLength, 0), maxAnswerBytes)+bytes.MinRead))
+	_, err = text.ReadFrom(io.LimitReader(answer.Body, maxAnswerBytes))
+	return text.Bytes(), err
 }
 
 const (
@@ -89,8 +99,8 @@ const (
 	slowCall  = 30 * time.Second
 )
 
-func callJSON[T any](ctx context.Context, c *Client, patience time.Duration, url string, body []byte) (value T, err error) {
-	text, err := c.call(ctx, patience, url, body)
+func callJSON[T any](ctx context.Context, c *Client, patience time.Duration, url string, post *posting) (value T, err error) {
+	text, err := c.call(ctx, patience, url, post)
 	if err != nil {
 		return value, err
 	}
@@ -108,7 +118,11 @@ func (c *Client) Status(ctx context.Context, node string) (api.Status, error) {
 // Ready returns the nodes that are ready, with their statuses. It fails if there is none, or they are on different chains.
 func (c *Client) Ready(ctx context.Context, nodes []string) (ready []string, statuses []api.Status, err error) {
 	all, errs := make([]api.Status, len(nodes)), make([]error, len(nodes))
-	Each(len(nodes), 64, func(i int) { all[i], errs[i] = c.Status(ctx, nodes[i]) })
+	var asking sync.WaitGroup
+	for i, node := range nodes {
+		asking.Go(func() { all[i], errs[i] = c.Status(ctx, node) })
+	}
+	asking.Wait()
 	for i, status := range all {
 		if errs[i] != nil || !status.Ready {
 			continue
@@ -152,14 +166,36 @@ func (c *Client) results(ctx context.Context, node string, batch chain.Hash) ([]
 	return api.DecodeResults(data)
 }
 
-// post sends at most view.MaxPayments, and returns an outcome for each.
-func (c *Client) post(ctx context.Context, node string, payments []signed) ([]api.Outcome, error) {
+// listing asks for a batch's listing, with a query that may narrow it.
+func (c *Client) listing(ctx context.Context, node string, batch chain.Hash, query string) (api.Listing, error) {
+	data, err := c.call(ctx, quickCall, node+"/v1/batches/"+batch.String()+"/listing"+query, nil)
+	if err != nil {
+		return nil, err
+	}
+	return api.ParseListing(data)
+}
+
+// postBulk sends at most api.MaxBulkPayments, and returns an outcome for each.
+func (c *Client) postBulk(ctx context.Context, node string, payments []signed) ([]api.Outcome, error) {
+	body := make([]byte, 0, chain.PaymentSize*len(payments))
+	for i := range payments {
+		body = payments[i].payment.Append(body)
+	}
+	answer, err := callJSON[api.BulkAnswer](ctx, c, quickCall, node+"/v1/payments", &posting{api.BulkType, body})
+	if err != nil {
+		return nil, err
+	}
+	return answer.Outcomes(len(payments))
+}
+
+// postJSON sends at most api.MaxPayments, and returns an outcome for each.
+func (c *Client) postJSON(ctx context.Context, node string, payments []signed) ([]api.Outcome, error) {
 	body := append(make([]byte, 0, 420*len(payments)), '[')
 	for i := range payments {
 		body = append(payments[i].payment.AppendJSON(body), ',')
 	}
 	body[len(body)-1] = ']'
-	outcomes, err := callJSON[[]api.Outcome](ctx, c, quickCall, node+"/v1/payments", body)
+	outcomes, err := callJSON[[]api.Outcome](ctx, c, quickCall, node+"/v1/payments", &posting{"application/json", body})
 	if err == nil && len(outcomes) != len(payments) {
 		return nil, fmt.Errorf("%s gave %d answers for %d payments", node, len(outcomes), len(payments))
 	}

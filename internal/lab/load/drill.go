@@ -89,7 +89,9 @@ func Reshuffle(members []Member) (changes []Member) {
 // them, so any that find room in the set count as validators that are down.
 func Flood(seed uint64, n int) []Member {
 	members := make([]Member, n)
-	Each(n, 4, func(i int) { members[i] = Member{Key: keys.TestWallet(fmt.Sprint("flood-", seed), i), Stake: 1} })
+	for i := range members {
+		members[i] = Member{Key: keys.TestWallet(fmt.Sprint("flood-", seed), i), Stake: 1}
+	}
 	return members
 }
 

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const metricsGap = 5 * time.Second
@@ -13,16 +15,24 @@ const metricsGap = 5 * time.Second
 // sampleUsage reads every node's metrics until ctx ends. A node that has none is left out.
 func (r *run) sampleUsage(ctx context.Context) {
 	for wait := -r.now(); pause(ctx, wait); wait = metricsGap {
-		Each(len(r.roster.urls), 8, func(node int) {
-			text, err := r.client.call(ctx, quickCall, r.roster.urls[node]+"/metrics", nil)
-			if err != nil {
-				return
-			}
-			usage := parseUsage(string(text))
-			usage.Node, usage.At = node, r.now()
-			r.with(func() { r.record.Usage = append(r.record.Usage, usage) })
-		})
+		var reading errgroup.Group
+		reading.SetLimit(8)
+		for node := range r.roster.urls {
+			reading.Go(func() error { return r.readUsage(ctx, node) })
+		}
+		_ = reading.Wait()
 	}
+}
+
+func (r *run) readUsage(ctx context.Context, node int) error {
+	text, err := r.client.call(ctx, quickCall, r.roster.urls[node]+"/metrics", nil)
+	if err != nil {
+		return err
+	}
+	usage := parseUsage(string(text))
+	usage.Node, usage.At = node, r.now()
+	r.with(func() { r.record.Usage = append(r.record.Usage, usage) })
+	return nil
 }
 
 // parseUsage reads Prometheus text. It goes by the ends of names, so that it fits other systems' prefixes.

@@ -16,7 +16,7 @@ const (
 	// MaxPayments bounds one part's run, so that a payment's number leaves a bit to spare.
 	MaxPayments = 1 << 30
 	// MaxRate and MaxParts bound a plan.
-	MaxRate  = 1_000_000
+	MaxRate  = 2_000_000
 	MaxParts = 9
 
 	// One payment in every cycle is an overdraft, one is sent twice, and two have swapped nonces.
@@ -137,12 +137,19 @@ const (
 // FromLoad reports whether some load made the payment with this reference, and so between test wallets.
 func FromLoad(reference uint64) bool { return reference>>56 == referenceMark }
 
-func (r *Record) reference(number uint32) uint64 {
-	run := uint64(r.Start.Unix())%(1<<20)<<4 | uint64(r.Plan.Part)
+func (r *Record) reference(part int, number uint32) uint64 {
+	run := uint64(r.Start.Unix())%(1<<20)<<4 | uint64(part)
 	return referenceMark<<56 | run<<32 | uint64(number)
+}
+
+// identify tells which part's payment has this reference, if it is this load's.
+func (r *Record) identify(reference uint64) (part int, number uint32, ours bool) {
+	part, number = int(reference>>32&0xf), uint32(reference)
+	return part, number, part < r.Plan.parts() && reference == r.reference(part, number)
 }
 
 // Number tells which of the record's payments has this reference, if any.
 func (r *Record) Number(reference uint64) (number uint32, own bool) {
-	return uint32(reference), reference == r.reference(uint32(reference))
+	part, number, ours := r.identify(reference)
+	return number, ours && part == r.Plan.Part
 }

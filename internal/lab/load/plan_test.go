@@ -62,8 +62,8 @@ func TestOrdersAreUnevenDisjointAndLeaveNoGaps(t *testing.T) {
 }
 
 func TestAPaymentIsMadeAgainFromItsNumber(t *testing.T) {
-	record := &Record{Plan: Plan{Seed: 1, Family: "test", Wallets: 1 << 20, Phases: []Phase{{Rate: 10}}}, Start: time.Now()}
-	sign := func(number uint32) signed { return (&purse{record: record}).sign(number, order{5000, 9}) }
+	record := &Record{Plan: Plan{Seed: 1, Family: "test", Wallets: 1 << 13, Parts: 2, Phases: []Phase{{Rate: 10}}}, Start: time.Now()}
+	sign := func(number uint32) signed { return newPurse(record).sign([]uint32{number}, []order{{5000, 9}})[0] }
 	first, again, respend := sign(3), sign(3), sign(3|Respent)
 	if first != again || !(keys.Verifier{}).Verify(first.payment.Claim(record.ChainID)) {
 		t.Fatal("the payment differs the second time, or is badly signed")
@@ -124,9 +124,15 @@ func TestReshuffleJoinsLeavesAndRestakes(t *testing.T) {
 }
 
 func BenchmarkSign(b *testing.B) {
-	p := &purse{record: &Record{Plan: Plan{Wallets: 4_000_000, Phases: []Phase{{Rate: 30_000}}}}}
-	s := newShopper(&p.record.Plan)
-	for i := 0; b.Loop(); i++ {
-		p.sign(uint32(i), s.next(i))
+	const volley = 256
+	p := newPurse(&Record{Plan: Plan{Wallets: 4_000_000, Phases: []Phase{{Rate: 30_000}}}})
+	s, numbers, orders := newShopper(&p.record.Plan), make([]uint32, volley), make([]order, volley)
+	for i := 0; b.Loop(); {
+		for k := range volley {
+			numbers[k], orders[k] = uint32(i), s.next(i)
+			i++
+		}
+		p.sign(numbers, orders)
 	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*volley), "ns/payment")
 }

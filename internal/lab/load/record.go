@@ -44,6 +44,8 @@ type Record struct {
 	Traffic Traffic        `json:"traffic"`
 	// Answered counts the storm's queries by the second in which their answer came. Refusals are left out.
 	Answered []int `json:"answered,omitempty"`
+	// Transcript is large, and needed only beside the cluster, so it has a file of its own. It may be nil.
+	Transcript *Transcript `json:"-"`
 }
 
 // Origin is Start on the anchor's clock, which deadlines and all parts go by.
@@ -163,8 +165,13 @@ func (n *Numbers) UnmarshalText(text []byte) error {
 
 const recordFormat = "kestrel/load-record/v1"
 
-// Save writes the record to a file.
-func (r *Record) Save(path string) error { return WriteFile(path, recordFormat, r) }
+// Save writes the record to a file, and its transcript beside it.
+func (r *Record) Save(path string) error {
+	if err := WriteFile(path, recordFormat, r); err != nil || r.Transcript == nil {
+		return err
+	}
+	return r.Transcript.save(path + TranscriptSuffix)
+}
 
 // Open reads a record from a file.
 func Open(path string) (*Record, error) {

@@ -158,7 +158,5 @@ func (r *run) signAgain(numbers []uint32) []signed {
 			orders[i] = r.slot(number).order
 		}
 	})
-	payments := make([]signed, len(numbers))
-	Each(len(numbers), min(4, 1+len(numbers)/100), func(i int) { payments[i] = r.purse.sign(numbers[i], orders[i]) })
-	return payments
+	return r.purse.sign(numbers, orders)
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 )
@@ -64,15 +66,21 @@ func (r *run) probe(ctx context.Context, node, block int, carried []Batch) {
 	probe := &Probe{Asked: len(places)}
 	asking, stop := context.WithTimeout(ctx, probeLimit)
 	defer stop()
-	Each(len(places), probeWidth, func(i int) {
-		tries, agreed := r.confirm(asking, node, fork, places[i])
-		r.with(func() {
-			if tries > 1 || agreed == Never {
-				probe.Late++
-			}
-			probe.Agreed = max(probe.Agreed, agreed)
+	var confirming errgroup.Group
+	confirming.SetLimit(probeWidth)
+	for _, place := range places {
+		confirming.Go(func() error {
+			tries, agreed := r.confirm(asking, node, fork, place)
+			r.with(func() {
+				if tries > 1 || agreed == Never {
+					probe.Late++
+				}
+				probe.Agreed = max(probe.Agreed, agreed)
+			})
+			return nil
 		})
-	})
+	}
+	_ = confirming.Wait() // none fails
 	r.with(func() { r.record.Blocks[block].Probe = probe })
 }
 

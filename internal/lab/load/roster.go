@@ -35,7 +35,13 @@ func (r *roster) pick(avoid ...int) int {
 	if r.crowd && rand.Float64() < crowdShare {
 		among = min(among, crowdNodes)
 	}
-	best := rand.IntN(among)
+	return r.pickFrom(rand.IntN(among), avoid)
+}
+
+// pickEvenly is pick for a call that no crowd would make.
+func (r *roster) pickEvenly(avoid ...int) int { return r.pickFrom(rand.IntN(len(r.urls)), avoid) }
+
+func (r *roster) pickFrom(best int, avoid []int) int {
 	for tries, node := 0, best; tries < 8*len(r.urls); tries, node = tries+1, rand.IntN(len(r.urls)) {
 		if r.shunned(node) {
 			continue
@@ -45,6 +51,17 @@ func (r *roster) pick(avoid ...int) int {
 		}
 	}
 	return best
+}
+
+// deal picks the nodes that share some payments, which are dealt to them in turn. A few payments each go to a node of
+// their own, as from separate wallets. Many go in parcels, as from gateways, or the requests would cost more than the payments.
+func (r *roster) deal(payments int) []int {
+	const fewestNodes, largestParcel, spread = 2, 256, 1024
+	nodes := make([]int, min(payments, max(fewestNodes, payments/largestParcel, spread/max(payments, 1))))
+	for i := range nodes {
+		nodes[i] = r.pick()
+	}
+	return nodes
 }
 
 func (r *roster) shunned(node int) bool { return r.down[node].Load() }

@@ -65,8 +65,10 @@ type run struct {
 	answers    int
 	rolledBack int
 	requests   []atomic.Int32
-	probes     atomic.Int32
-	tasks      sync.WaitGroup
+	errands    atomic.Int32
+	// listing has a channel for each batch, which is closed when the first try to list it is over.
+	listing sync.Map
+	tasks   sync.WaitGroup
 }
 
 // Run sends the load, waits until it is final or the drain is over, and returns
@@ -101,6 +103,7 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 	r.with(func() { r.record.End = r.now() })
 	finish(nil)
 	r.tasks.Wait()
+	r.sortBatches()
 	for _, p := range r.signAgain(r.unsettled(maxUnsettled)) {
 		r.record.Unsettled = append(r.record.Unsettled, Unsettled{p.number, p.id})
 	}
@@ -147,15 +150,10 @@ func (r *run) meet(ctx context.Context) ([]string, error) {
 	if record.AnchorAhead, err = r.meetAnchor(ctx); err != nil {
 		return nil, err
 	}
-	r.purse = &purse{record: record, nonces: map[chain.Key]uint64{}}
+	r.purse = newPurse(record)
 	if !r.Plain {
 		r.say("%d of %d nodes are ready; reading %d blocks for the wallets' nonces", len(ready), len(r.Nodes), r.before.Height)
-		err := r.client.Walk(ctx, ready, r.before.Height, func(*api.Block) {}, func(batch *api.Batch) {
-			for _, entry := range batch.Payments {
-				r.purse.nonces[entry.Payment.From] = entry.Payment.Nonce + 1
-			}
-		})
-		if err != nil {
+		if err := r.readPast(ctx, record, ready); err != nil {
 			return nil, err
 		}
 	}
@@ -166,8 +164,35 @@ func (r *run) meet(ctx context.Context) ([]string, error) {
 		}
 	}
 	record.Start = time.Now().Add(wait) // unlike r.Start, it has a monotonic reading
+	if !r.Plain {
+		record.Transcript.Start = record.Start
+	}
 	r.tracker = newTracker(record, r.before)
 	return ready, nil
+}
+
+// readPast learns the wallets' nonces from the chain so far, and begins the transcript with it.
+func (r *run) readPast(ctx context.Context, record *Record, nodes []string) error {
+	t, nonces := &Transcript{Blocks: map[chain.Height]api.Block{}, Batches: map[chain.Hash]*Outline{}}, map[chain.Key]uint64{}
+	err := r.client.Walker(nodes, nil).Walk(ctx, r.before.Height, func(b *api.Block, _ bool) { t.addBlock(b) }, func(batch *Contents) {
+		if len(batch.Payments) == 0 {
+			t.Batches[batch.ID] = record.outline(api.NewListing(batch.Parent, 0))
+		}
+		for _, entry := range batch.Payments {
+			nonces[entry.Payment.From] = entry.Payment.Nonce + 1
+		}
+	})
+	if isGone(err) {
+		return fmt.Errorf("a load needs a new chain, or one that some node has not pruned: %w", err)
+	}
+	if len(nonces) > 0 {
+		t.Nonces = make([]uint64, r.Plan.Wallets)
+		for i, address := range r.purse.addresses {
+			t.Nonces[i] = nonces[address]
+		}
+	}
+	record.Transcript, r.purse.nonces = t, t.Nonces
+	return err
 }
 
 func (r *run) startTasks(ctx, sending context.Context, stopSending func(), fail func(error)) {
@@ -210,7 +235,7 @@ func (r *run) drain(ctx context.Context) {
 	limit := r.now() + cmp.Or(r.Drain, defaultDrain)
 	for pause(ctx, 2*retryGap) && r.now() < limit {
 		p := r.progress()
-		if r.probes.Load() == 0 && (p.Final >= p.Sent || (r.Plain && p.Committed >= p.Sent)) {
+		if r.errands.Load() == 0 && (p.Final >= p.Sent || (r.Plain && p.Committed >= p.Sent)) {
 			return
 		}
 	}

@@ -38,28 +38,25 @@ func (r *run) prepare(ctx context.Context, volleys chan<- *volley) {
 	for i := 0; i < shopper.total; {
 		v := &volley{ready: make(chan struct{})}
 		v.first, _ = plan.Due(i)
-		first := uint32(i)
+		var numbers []uint32
 		var orders []order
 		for ; i < shopper.total; i++ {
 			due, _ := plan.Due(i)
 			if due >= v.first+sendTick {
 				break
 			}
-			v.at, orders = due, append(orders, shopper.next(i))
+			v.at, numbers, orders = due, append(numbers, uint32(i)), append(orders, shopper.next(i))
 		}
 		if !pause(ctx, v.first-signAhead-r.now()) {
 			return
 		}
 		r.tasks.Go(func() {
 			defer close(v.ready)
-			v.payments = make([]signed, len(orders))
-			for k, o := range orders {
-				v.payments[k] = r.purse.sign(first+uint32(k), o)
-			}
+			v.payments = r.purse.sign(numbers, orders)
 			r.expect(v.payments)
 			r.with(func() {
 				for k, o := range orders {
-					r.slot(first + uint32(k)).order = o
+					r.slot(numbers[k]).order = o
 				}
 			})
 		})
@@ -96,10 +93,11 @@ func (r *run) sendAll(ctx, sending context.Context) {
 
 // deliver gives each payment to a node other than its last and its last holder, and notes when it will be overdue.
 func (r *run) deliver(ctx context.Context, payments []signed) {
-	byNode := map[int][]signed{}
+	parcels := r.newParcels(len(payments))
 	r.with(func() {
 		now := r.now()
-		for _, p := range payments {
+		for i := range payments {
+			p := &payments[i]
 			s, last, holder := r.slot(p.number), noNode, noNode
 			if s.retryTick != 0 {
 				last = int(s.node)
@@ -107,27 +105,56 @@ func (r *run) deliver(ctx context.Context, payments []signed) {
 			if s.holds > 0 {
 				holder = int(s.holder)
 			}
-			node := r.roster.pick(last, holder)
-			byNode[node] = append(byNode[node], p)
+			node := parcels.add(p, last, holder)
 			r.agenda.watch(p.number, s, now+patience<<min(s.holds/2, maxDoublings))
 			s.node, s.held, s.spared = uint16(node), false, 0
 		}
 	})
-	r.postAll(ctx, byNode, true)
+	r.postAll(ctx, parcels, true)
 }
 
 // scatter sends payments to random nodes, once, whatever the answer.
 func (r *run) scatter(ctx context.Context, payments []signed) {
-	byNode := map[int][]signed{}
-	for _, p := range payments {
-		node := r.roster.pick()
-		byNode[node] = append(byNode[node], p)
+	parcels := r.newParcels(len(payments))
+	for i := range payments {
+		parcels.add(&payments[i], noNode, noNode)
 	}
-	r.postAll(ctx, byNode, false)
+	r.postAll(ctx, parcels, false)
 }
 
-func (r *run) postAll(ctx context.Context, byNode map[int][]signed, insist bool) {
-	for node, payments := range byNode {
+// parcels are payments that are about to be posted, by node.
+type parcels struct {
+	roster      *roster
+	nodes       []int
+	byNode      map[int][]signed
+	each, added int
+}
+
+func (r *run) newParcels(payments int) *parcels {
+	nodes := r.roster.deal(payments)
+	return &parcels{roster: r.roster, nodes: nodes, byNode: map[int][]signed{}, each: 1 + payments/max(len(nodes), 1)}
+}
+
+// add gives a payment to the next node in turn that is not one of two to avoid, and returns that node.
+func (p *parcels) add(payment *signed, last, holder int) int {
+	node := noNode
+	for try := 0; try < min(3, len(p.nodes)) && node == noNode; try++ {
+		if next := p.nodes[(p.added+try)%len(p.nodes)]; next != last && next != holder {
+			node = next
+		}
+	}
+	if p.added++; node == noNode {
+		node = p.roster.pick(last, holder)
+	}
+	if p.byNode[node] == nil {
+		p.byNode[node] = make([]signed, 0, p.each)
+	}
+	p.byNode[node] = append(p.byNode[node], *payment)
+	return node
+}
+
+func (r *run) postAll(ctx context.Context, parcels *parcels, insist bool) {
+	for node, payments := range parcels.byNode {
 		for some := range slices.Chunk(payments, api.MaxPayments) {
 			r.tasks.Go(func() { r.post(ctx, node, some, insist) })
 		}
@@ -138,8 +165,12 @@ var errClogged = errors.New("too many requests are unanswered")
 
 func (r *run) post(ctx context.Context, node int, payments []signed, insist bool) {
 	outcomes, err := []api.Outcome(nil), errClogged
+	post := r.client.postBulk
+	if r.Plain {
+		post = r.client.postJSON
+	}
 	if r.requests[node].Add(1) <= maxRequests {
-		outcomes, err = r.client.post(ctx, r.roster.urls[node], payments)
+		outcomes, err = post(ctx, r.roster.urls[node], payments)
 	}
 	r.requests[node].Add(-1)
 	if ctx.Err() != nil {
@@ -155,10 +186,11 @@ func (r *run) post(ctx context.Context, node int, payments []signed, insist bool
 	}
 	r.with(func() {
 		now := r.now()
-		for i, p := range payments {
-			outcome := api.Outcome{Error: &cause}
+		failed := &api.Outcome{Error: &cause}
+		for i := range payments {
+			p, outcome := &payments[i], failed
 			if err == nil {
-				outcome = outcomes[i]
+				outcome = &outcomes[i]
 			}
 			if s := r.slot(p.number); insist && int(s.node) == node {
 				r.agenda.answered(p.number, s, outcome.Error == nil, now)

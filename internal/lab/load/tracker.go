@@ -10,9 +10,10 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// A slot is all that is kept of a payment: 24 bytes, since it can be signed again.
+// A slot is all that is kept of a payment: 32 bytes, since it can be signed again.
 type slot struct {
 	order
+	fingerprint uint64
 	// retryTick is when it is next overdue.
 	retryTick uint32
 	// node is who was last given it, and holder who last called it pending, if holds is not 0.
@@ -33,8 +34,8 @@ type tracker struct {
 	mu     sync.Mutex
 	record *Record
 	pages  []*[pageSize]slot
-	// numbers finds a payment by the first 8 bytes of its ID. Among 11 million,
-	// two share those in about one run of 300,000, and the check then fails loudly.
+	// numbers finds a respend by its fingerprint, and any payment on a plain system, whose results have no references.
+	// Among 11 million, two share one in about one run of 300,000, and the check then fails loudly.
 	numbers map[uint64]uint32
 	blocks  map[chain.Hash]int
 	batches map[chain.Hash]int
@@ -76,14 +77,19 @@ func (t *tracker) slot(number uint32) *slot {
 	return &t.pages[i/pageSize][i%pageSize]
 }
 
-func fingerprint(id chain.Hash) uint64 { return binary.BigEndian.Uint64(id[:]) }
+// fingerprint returns the first 8 bytes of an ID.
+func fingerprint(id []byte) uint64 { return binary.BigEndian.Uint64(id) }
 
 // expect must see a payment before any node does.
 func (t *tracker) expect(payments []signed) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for i := range payments {
-		t.numbers[fingerprint(payments[i].id)] = payments[i].number
+		if p := &payments[i]; t.record.Plain || p.number&Respent != 0 {
+			t.numbers[fingerprint(p.id[:])] = p.number
+		} else {
+			t.slot(p.number).fingerprint = fingerprint(p.id[:])
+		}
 	}
 }
 
@@ -97,33 +103,55 @@ func (t *tracker) hasBatch(id chain.Hash) (known bool) {
 	return known
 }
 
-func (t *tracker) addBatch(id chain.Hash, results []api.Result) {
+// recognize tells which of this part's payments a line is, if any. It needs the lock.
+func (t *tracker) recognize(line *api.Line) (number uint32, own bool) {
+	listed := fingerprint(line.ShortID())
+	if number, own = t.record.Number(line.Reference()); own && int(number) < t.record.Sent {
+		return number, t.slot(number).fingerprint == listed
+	}
+	number, own = t.numbers[listed]
+	return number, own
+}
+
+// addBatch reports whether the batch is news. It leaves the numbers for sortBatches, since the payments' clocks are still running.
+func (t *tracker) addBatch(id chain.Hash, listing api.Listing) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if _, known := t.batches[id]; known {
-		return
+		return false
 	}
-	batch := Batch{ID: id, Paid: make(Numbers, 0, len(results)/t.record.Plan.parts())}
-	for _, result := range results {
-		number, own := t.numbers[fingerprint(result.ID)]
+	batch, oldest := Batch{ID: id, Paid: make(Numbers, 0, listing.Len())}, uint32(Respent)
+	for i := range listing.Len() {
+		line := listing.Line(i)
+		number, own := t.recognize(line)
 		if !own {
 			continue
 		}
-		if result.Paid {
+		if line.Paid() {
 			batch.Paid = append(batch.Paid, number)
 		} else {
 			batch.Failed = append(batch.Failed, number)
 		}
 		if s := t.slot(number); !s.seen {
-			s.seen = true
-			due, _ := t.record.Plan.Due(int(number &^ Respent))
-			t.worstWait = max(t.worstWait, t.now()-due)
+			s.seen, oldest = true, min(oldest, number&^Respent)
 		}
 	}
-	slices.Sort(batch.Paid)
-	slices.Sort(batch.Failed)
+	if oldest != Respent {
+		due, _ := t.record.Plan.Due(int(oldest))
+		t.worstWait = max(t.worstWait, t.now()-due)
+	}
 	t.batches[id] = len(t.record.Batches)
 	t.record.Batches = append(t.record.Batches, batch)
+	return true
+}
+
+// sortBatches completes the record once nothing else uses it.
+func (t *tracker) sortBatches() {
+	var sorting sync.WaitGroup
+	for _, batch := range t.record.Batches {
+		sorting.Go(func() { slices.Sort(batch.Paid); slices.Sort(batch.Failed) })
+	}
+	sorting.Wait()
 }
 
 // addBlock takes a block whose batches are all known. If it is news, it
@@ -143,6 +171,9 @@ func (t *tracker) addBlock(b *api.Block) (index int, carried []Batch) {
 		} else if fork < b.Fork {
 			carried = append(carried, t.record.Batches[batch])
 		}
+	}
+	if t.record.Transcript != nil {
+		t.record.Transcript.addBlock(b)
 	}
 	index = len(t.record.Blocks)
 	t.blocks[b.Hash] = index

@@ -2,36 +2,97 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
+	"sync"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 )
 
-// Walk visits the blocks from height 1 through last, and then all their batches,
-// in order, unless onBatch is nil. It spreads the reading over the nodes,
-// and fails only if none has an answer.
-func (c *Client) Walk(ctx context.Context, nodes []string, last chain.Height,
-	onBlock func(*api.Block), onBatch func(*api.Batch)) error {
+// leastRebuilt is the size from which a batch is rebuilt even if the nodes still have it, since their JSON is slow to make and read.
+const leastRebuilt = 4096
+
+// A Walker reads the chain from nodes, and from a record's transcript where they have pruned it or would be slow.
+type Walker struct {
+	client     *Client
+	nodes      []string
+	transcript Transcript
+	rebuilder  func() *rebuilder
+}
+
+// Walker returns one for these nodes. The record may be nil.
+func (c *Client) Walker(nodes []string, record *Record) *Walker {
+	w := &Walker{client: c, nodes: nodes, rebuilder: sync.OnceValue(func() *rebuilder { return newRebuilder(record) })}
+	if record != nil && record.Transcript != nil {
+		w.transcript = *record.Transcript
+	}
+	return w
+}
+
+// Contents are a batch's payments.
+type Contents struct {
+	api.Batch
+	// Parties is set if the load's seed gave the payments again, with the IDs that a node listed. They then have no signatures.
+	Parties []Parties
+}
+
+// Parties are the indexes of a payment's two test wallets.
+type Parties struct{ Sender, Payee uint32 }
+
+// Walk visits the blocks from height 1 through last, and then all their batches, in order, unless onBatch
+// is nil. It spreads the reading over the nodes, and fails only if none has an answer. A block is kept if a node gave it.
+func (w *Walker) Walk(ctx context.Context, last chain.Height, onBlock func(b *api.Block, kept bool), onBatch func(*Contents)) error {
+	type found struct {
+		block api.Block
+		kept  bool
+	}
 	var batches []chain.Hash
-	err := readAhead(ctx, nodes, int(last), func(ctx context.Context, node string, i int) (api.Block, error) {
-		return c.Block(ctx, node, chain.Height(i+1))
-	}, func(block *api.Block) {
-		batches = append(batches, block.Batches...)
-		onBlock(block)
+	err := readAhead(ctx, w.nodes, int(last), func(ctx context.Context, node string, i int) (found, error) {
+		block, err := w.client.Block(ctx, node, chain.Height(i+1))
+		if seen, ok := w.transcript.Blocks[chain.Height(i+1)]; ok && isGone(err) {
+			return found{seen, false}, nil
+		}
+		return found{block, true}, err
+	}, func(f found) {
+		batches = append(batches, f.block.Batches...)
+		onBlock(&f.block, f.kept)
 	})
 	if err != nil || onBatch == nil {
 		return err
 	}
-	return readAhead(ctx, nodes, len(batches), func(ctx context.Context, node string, i int) (api.Batch, error) {
-		return c.Batch(ctx, node, batches[i])
-	}, onBatch)
+	return w.Read(ctx, batches, onBatch)
+}
+
+// Read visits some batches in order.
+func (w *Walker) Read(ctx context.Context, batches []chain.Hash, visit func(*Contents)) error {
+	return readAhead(ctx, w.nodes, len(batches), func(ctx context.Context, node string, i int) (*Contents, error) {
+		id := batches[i]
+		outline := w.transcript.Batches[id]
+		if outline != nil && len(outline.Numbers) >= leastRebuilt {
+			if rebuilt := w.rebuilder().rebuild(id, outline); rebuilt != nil {
+				return rebuilt, nil
+			}
+		}
+		batch, err := w.client.Batch(ctx, node, id)
+		if outline != nil && err != nil {
+			if rebuilt := w.rebuilder().rebuild(id, outline); rebuilt != nil {
+				return rebuilt, nil
+			}
+		}
+		return &Contents{Batch: batch}, err
+	}, visit)
+}
+
+func isGone(err error) bool {
+	refusal, ok := errors.AsType[*Refusal](err)
+	return ok && refusal.Cause.Code == api.CodeGone
 }
 
 // readAhead reads items side by side, and visits them in order.
 func readAhead[T any](ctx context.Context, nodes []string, count int,
-	read func(ctx context.Context, node string, i int) (T, error), visit func(*T)) error {
+	read func(ctx context.Context, node string, i int) (T, error), visit func(T)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -51,7 +112,7 @@ func readAhead[T any](ctx context.Context, nodes []string, count int,
 		}()
 		return done
 	}
-	width := min(2*runtime.GOMAXPROCS(0), 4*len(nodes), 16)
+	width := min(2*runtime.GOMAXPROCS(0), 4*len(nodes), 12)
 	var reads []chan answer
 	for i := range count {
 		for len(reads) < width && i+len(reads) < count {
@@ -62,7 +123,7 @@ func readAhead[T any](ctx context.Context, nodes []string, count int,
 			return fmt.Errorf("read the chain from its start: %w", a.err)
 		}
 		reads = reads[1:]
-		visit(&a.value)
+		visit(a.value)
 	}
 	return nil
 }

@@ -4,10 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
 )
 
 const (
@@ -15,6 +18,8 @@ const (
 	watchers = 3
 	// silence is how long a stream may bring no event before its node is swapped for another.
 	silence = 5 * time.Second
+	// headStart is how long one stream's node has to list a batch before the others are asked too, and share the link.
+	headStart = 100 * time.Millisecond
 )
 
 // watch follows one node's events after another's until ctx ends.
@@ -24,7 +29,7 @@ func (r *run) watch(ctx context.Context, node int) {
 		if err := r.follow(ctx, node); errors.Is(err, errCutOff) {
 			r.lose(ctx, node)
 		}
-		if node = r.roster.pick(node); !pause(ctx, retryGap) {
+		if node = r.roster.pickEvenly(node); !pause(ctx, retryGap) {
 			return
 		}
 	}
@@ -40,11 +45,11 @@ func (r *run) follow(ctx context.Context, node int) error {
 	if err != nil {
 		return err
 	}
-	defer stream.Close()
+	defer stream.Body.Close()
 	if err := r.catchUp(ctx, node); err != nil {
 		return err
 	}
-	return readEvents(stream, func(name string, data []byte) error {
+	return readEvents(stream.Body, func(name string, data []byte) error {
 		quiet.Stop()
 		defer quiet.Reset(silence)
 		switch name {
@@ -99,19 +104,61 @@ func (r *run) learn(ctx context.Context, node int, newest api.Block) error {
 	}
 	for _, block := range slices.Backward(blocks) {
 		for _, id := range block.Batches {
-			if r.hasBatch(id) {
-				continue
-			}
-			results, err := r.client.results(ctx, url, id)
-			if err != nil {
+			if err := r.learnBatch(ctx, url, id); err != nil {
 				return err
 			}
-			r.addBatch(id, results)
 		}
 		if index, carried := r.addBlock(&block); countPayments(carried) > 0 {
-			r.probes.Add(1)
-			r.tasks.Go(func() { defer r.probes.Add(-1); r.probe(ctx, node, index, carried) })
+			r.errand(func() { r.probe(ctx, node, index, carried) })
 		}
 	}
 	return nil
+}
+
+// learnBatch finds this part's payments in a batch, unless that is done.
+func (r *run) learnBatch(ctx context.Context, url string, id chain.Hash) error {
+	mine := make(chan struct{})
+	defer close(mine)
+	if first, asked := r.listing.LoadOrStore(id, mine); asked {
+		select {
+		case <-first.(chan struct{}):
+		case <-time.After(headStart):
+		}
+	}
+	if r.hasBatch(id) {
+		return nil
+	}
+	listing, whole, err := r.ownLines(ctx, url, id)
+	if err != nil || !r.addBatch(id, listing) || r.Plain {
+		return err
+	}
+	if !whole {
+		listing = nil
+	}
+	r.errand(func() { r.transcribe(ctx, id, listing) })
+	return nil
+}
+
+// ownLines returns a listing with all of this part's payments in a batch, and whether it is the whole one.
+func (r *run) ownLines(ctx context.Context, url string, id chain.Hash) (listing api.Listing, whole bool, err error) {
+	if r.Plain {
+		results, err := r.client.results(ctx, url, id)
+		listing = api.NewListing(chain.Hash{}, len(results))
+		for i := range results {
+			listing = listing.Append(api.NewLine(0, &results[i].ID, results[i].Paid))
+		}
+		return listing, false, err
+	}
+	var query string
+	if part := r.Plan.Part; r.Plan.parts() > 1 {
+		query = fmt.Sprintf("?from_reference=%d&to_reference=%d", r.record.reference(part, 0), r.record.reference(part, math.MaxUint32))
+	}
+	listing, err = r.client.listing(ctx, url, id, query)
+	return listing, query == "", err
+}
+
+// errand runs a task that the drain waits for.
+func (r *run) errand(f func()) {
+	r.errands.Add(1)
+	r.tasks.Go(func() { defer r.errands.Add(-1); f() })
 }

@@ -5,6 +5,7 @@ package loadtest
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -15,6 +16,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/rules"
 	"harbor.example/kestrel/keys"
 )
 
@@ -47,6 +49,7 @@ type Cluster struct {
 	holding  bool
 	fork     chain.Fork
 	final    int
+	pruned   int
 	waiting  map[turn]chain.Payment
 	accounts map[chain.Key]chain.Account
 	blocks   []api.Block
@@ -93,6 +96,17 @@ func (c *Cluster) Lie(f func(node int, answer any)) { c.with(func() { c.lie = f 
 // Hold stops blocks from becoming final.
 func (c *Cluster) Hold() { c.with(func() { c.holding = true }) }
 
+// Prune forgets the blocks up to a height, and their batches.
+func (c *Cluster) Prune(through int) {
+	c.with(func() {
+		for ; c.pruned < through; c.pruned++ {
+			for _, id := range c.blocks[c.pruned].Batches {
+				delete(c.batches, id)
+			}
+		}
+	})
+}
+
 // Reset discards the blocks that are not final, and carries their batches in one block of a new fork.
 func (c *Cluster) Reset() {
 	c.with(func() {
@@ -126,10 +140,8 @@ func (c *Cluster) commit() {
 			if delete(c.waiting, at); p.Nonce < sender.Nonce {
 				continue
 			}
-			paid := p.Amount+Fee <= sender.Balance
-			c.accounts[p.From] = chain.Account{Balance: sender.Balance, Nonce: p.Nonce + 1}
-			if paid {
-				c.accounts[p.From] = chain.Account{Balance: sender.Balance - p.Amount - Fee, Nonce: p.Nonce + 1}
+			paid := rules.Charge(&sender, &p, Fee)
+			if c.accounts[p.From] = sender; paid {
 				c.accounts[p.To] = chain.Account{Balance: c.account(p.To).Balance + p.Amount, Nonce: c.account(p.To).Nonce}
 			}
 			batch.Payments = append(batch.Payments, api.Entry{Payment: p, Result: api.Result{ID: p.ID(chainID), Paid: paid}})
@@ -145,6 +157,9 @@ func (c *Cluster) extend(batches []chain.Hash) {
 		block.Parent = c.blocks[len(c.blocks)-1].Hash
 	}
 	block.Hash = chain.Digest("block", []chain.Hash{block.Parent}, uint64(c.fork))
+	for _, id := range batches {
+		block.Payments += uint64(len(c.batches[id].Payments))
+	}
 	c.blocks = append(c.blocks, block)
 	for _, id := range batches {
 		for i, entry := range c.batches[id].Payments {
@@ -194,6 +209,10 @@ func (c *Cluster) handler(node int) http.Handler {
 				}
 				if raw, isRaw := value.([]byte); isRaw {
 					_, _ = w.Write(raw)
+				} else if listing, isListing := value.(*api.Listing); isListing {
+					_, _ = w.Write(*listing)
+				} else if refusal, refused := value.(*api.Error); refused {
+					refusal.Send(w, api.StatusOf[refusal.Code])
 				} else if value == nil {
 					w.WriteHeader(http.StatusNotFound)
 				} else {
@@ -207,12 +226,17 @@ func (c *Cluster) handler(node int) http.Handler {
 			Height: chain.Height(len(c.blocks)), FinalHeight: chain.Height(c.final)}
 	})
 	route("GET /v1/blocks/{height}", func(r *http.Request, _ chain.Hash) any {
-		if height, _ := strconv.Atoi(r.PathValue("height")); height >= 1 && height <= len(c.blocks) {
+		if height, _ := strconv.Atoi(r.PathValue("height")); height <= c.pruned {
+			return api.Refuse(api.CodeGone, "pruned")
+		} else if height <= len(c.blocks) {
 			return new(c.blocks[height-1])
 		}
 		return nil
 	})
 	route("GET /v1/batches/{id}", func(_ *http.Request, id chain.Hash) any {
+		if _, kept := c.batches[id]; !kept {
+			return nil
+		}
 		return &api.Batch{ID: id, Parent: c.batches[id].Parent, Payments: slices.Clone(c.batches[id].Payments)}
 	})
 	route("GET /v1/batches/{id}/ids", func(_ *http.Request, id chain.Hash) any {
@@ -221,6 +245,17 @@ func (c *Cluster) handler(node int) http.Handler {
 			results = entry.Append(results)
 		}
 		return results
+	})
+	route("GET /v1/batches/{id}/listing", func(r *http.Request, id chain.Hash) any {
+		listing := api.NewListing(c.batches[id].Parent, 0)
+		for _, entry := range c.batches[id].Payments {
+			listing = listing.Append(api.NewLine(entry.Payment.Reference, &entry.ID, entry.Paid))
+		}
+		from, _ := strconv.ParseUint(r.FormValue("from_reference"), 10, 64)
+		if to, err := strconv.ParseUint(r.FormValue("to_reference"), 10, 64); err == nil {
+			listing = listing.Between(from, to)
+		}
+		return new(listing)
 	})
 	route("GET /v1/payments/{id}", func(_ *http.Request, id chain.Hash) any { return new(c.receipt(id)) })
 	route("GET /v1/accounts/{id}", func(_ *http.Request, id chain.Hash) any {
@@ -234,7 +269,12 @@ func (c *Cluster) handler(node int) http.Handler {
 
 func (c *Cluster) submit(node int, r *http.Request) any {
 	var payments []chain.Payment
-	if json.NewDecoder(r.Body).Decode(&payments) != nil {
+	body, _ := io.ReadAll(r.Body) // one that is cut short holds fewer payments
+	inBulk := r.Header.Get("Content-Type") == api.BulkType
+	for ; inBulk && len(body) >= chain.PaymentSize; body = body[chain.PaymentSize:] {
+		payments = append(payments, chain.DecodePayment(body))
+	}
+	if !inBulk && json.Unmarshal(body, &payments) != nil {
 		return nil
 	}
 	var outcomes []api.Outcome
@@ -246,6 +286,9 @@ func (c *Cluster) submit(node int, r *http.Request) any {
 		if p != (chain.Payment{}) {
 			c.waiting[turn{p.From, p.Nonce}] = p
 		}
+	}
+	if inBulk {
+		return api.NewBulkAnswer(outcomes)
 	}
 	return &outcomes
 }

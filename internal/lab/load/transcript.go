@@ -1,0 +1,105 @@
+package load
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"encoding/gob"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+)
+
+// A Transcript is the chain as a load saw it pass, in five bytes a payment. At a high rate
+// the nodes prune the chain within a minute, so the check could not read it from them afterwards.
+type Transcript struct {
+	// Start names the load.
+	Start time.Time
+	// Nonces are the wallets' when the load began, or empty if none had paid.
+	Nonces []uint64
+	// Blocks has the block of the highest fork at each height.
+	Blocks  map[chain.Height]api.Block
+	Batches map[chain.Hash]*Outline
+}
+
+// An Outline names the payments of a batch that holds none but the load's, of any part.
+type Outline struct {
+	Parent  chain.Hash
+	Numbers []uint32
+	// Marks has each payment's part doubled, plus 1 if it paid.
+	Marks []byte
+	// Sum is the hash of the node's listing, and so covers every payment's ID.
+	Sum chain.Hash
+}
+
+// outline returns nil for a batch with a payment that this load did not make.
+func (r *Record) outline(listing api.Listing) *Outline {
+	o := &Outline{listing.Parent(), make([]uint32, listing.Len()), make([]byte, listing.Len()), sha256.Sum256(listing)}
+	for i := range o.Numbers {
+		line := listing.Line(i)
+		part, number, ours := r.identify(line.Reference())
+		if !ours {
+			return nil
+		}
+		if o.Numbers[i], o.Marks[i] = number, byte(2*part); line.Paid() {
+			o.Marks[i]++
+		}
+	}
+	return o
+}
+
+func (t *Transcript) addBlock(b *api.Block) {
+	if other, known := t.Blocks[b.Height]; !known || other.Fork < b.Fork {
+		t.Blocks[b.Height] = *b
+	}
+}
+
+const (
+	// A whole listing is read a little late, when it no longer competes with those that stop the clocks.
+	transcribeAfter = 250 * time.Millisecond
+	transcribeTries = 8
+)
+
+// transcribe outlines a batch. If listing is nil it reads one, and if no node gives it the check will ask again.
+func (r *run) transcribe(ctx context.Context, batch chain.Hash, listing api.Listing) {
+	for try := 0; listing == nil; try++ {
+		if try == transcribeTries || !pause(ctx, transcribeAfter+rand.N(transcribeAfter)) {
+			return
+		}
+		listing, _ = r.client.listing(ctx, r.roster.urls[r.roster.pickEvenly()], batch, "")
+	}
+	if outline := r.record.outline(listing); outline != nil {
+		r.with(func() { r.record.Transcript.Batches[batch] = outline })
+	}
+}
+
+// TranscriptSuffix makes the name of a record's transcript from the record's.
+const TranscriptSuffix = ".chain"
+
+func (t *Transcript) save(path string) error {
+	return disk.WriteFile(path, 0o644, func(w io.Writer) error { return gob.NewEncoder(w).Encode(t) })
+}
+
+// OpenTranscript reads the transcript that was saved beside a record.
+func (r *Record) OpenTranscript(recordPath string) error {
+	file, err := os.Open(recordPath + TranscriptSuffix)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	t := &Transcript{}
+	if err := gob.NewDecoder(bufio.NewReader(file)).Decode(t); err != nil {
+		return fmt.Errorf("%s is not a whole transcript: %w", file.Name(), err)
+	}
+	if !t.Start.Equal(r.Start) || (len(t.Nonces) != 0 && len(t.Nonces) != r.Plan.Wallets) {
+		return fmt.Errorf("%s is the transcript of another load", file.Name())
+	}
+	r.Transcript = t
+	return nil
+}
