@@ -53,7 +53,8 @@ type loadCommand struct {
 	Flood   int           `group:"Drill" help:"Small registrations to post besides a join, a leave and changes of stake."`
 	After   time.Duration `group:"Drill" default:"60s" help:"How long to go on after the deadline."`
 
-	Out string `default:"load.rec" help:"Where to save the record, for kestrel check."`
+	Out   string `default:"load.rec" help:"Where to save the record, for kestrel check."`
+	Judge bool   `default:"true" negatable:"" help:"Work out the figures at the end. A large run can leave that to kestrel check."`
 }
 
 func (c *loadCommand) Run(ctx context.Context) error {
@@ -79,6 +80,9 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	}
 	if err != nil {
 		return fmt.Errorf("%w; the record so far is in %s", err, c.Out)
+	}
+	if !c.Judge {
+		return nil
 	}
 	report := check.Judge(check.Evidence{Parts: []check.Part{{Record: record}}})
 	fmt.Printf("\n%s\nSaved %s. While the cluster is up, run: kestrel check %[2]s\n", report.Summary(), c.Out)

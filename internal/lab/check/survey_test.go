@@ -75,7 +75,11 @@ func TestAPrunedChainIsReplayedFromTheTranscript(t *testing.T) {
 			if err := record.OpenTranscript(path); err != nil {
 				t.Fatal(err)
 			}
-			cluster.Prune(int(record.Blocks[len(record.Blocks)-1].Height))
+			for _, block := range record.Blocks {
+				if record.Batches[block.Batches[0]].Len() > 0 {
+					cluster.Prune(int(block.Height))
+				}
+			}
 			survey, err := Inspect(t.Context(), record, Cluster{Nodes: cluster.URLs, Opening: loadtest.Balance})
 			switch {
 			case err != nil && (name != "HTTP 404" || !strings.Contains(err.Error(), name)), err == nil && name == "HTTP 404":

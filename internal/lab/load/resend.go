@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"context"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -32,6 +33,8 @@ type agenda struct {
 	overdue    map[uint32][]uint32
 	duplicates map[uint32][]uint32
 	backlog    lowestFirst
+	// stranded are overdue because their node is gone. Separate wallets would each go elsewhere at once, so no share holds them back.
+	stranded []uint32
 }
 
 func (a *agenda) tick(at time.Duration) uint32 { return max(uint32(max(at, 0)/retryGap), a.next) }
@@ -68,7 +71,7 @@ func (a *agenda) hasten(node int, now time.Duration, slotOf func(uint32) *slot) 
 		}
 	}
 	for _, number := range given {
-		slotOf(number).held = false
+		slotOf(number).held, slotOf(number).stranded = false, true
 		a.watch(number, slotOf(number), now)
 	}
 }
@@ -79,6 +82,9 @@ func (a *agenda) advance(now time.Duration, slotOf func(uint32) *slot) (duplicat
 		for _, number := range a.overdue[a.next] {
 			switch s := slotOf(number); {
 			case s.seen || s.retryTick != a.next:
+			case s.stranded:
+				s.retryTick = inBacklog
+				a.stranded = append(a.stranded, number)
 			case s.held && s.spared < maxSpared && !passedOver(number, slotOf):
 				s.spared++
 				a.watch(number, s, now+spareFor)
@@ -109,13 +115,27 @@ func passedOver(number uint32, slotOf func(uint32) *slot) bool {
 // take returns up to limit overdue payments. The oldest go first, since later nonces wait behind them.
 func (a *agenda) take(limit int, slotOf func(uint32) *slot) (numbers []uint32) {
 	for len(a.backlog) > 0 && len(numbers) < limit {
-		number := heap.Pop(&a.backlog).(uint32)
-		if s := slotOf(number); !s.seen && s.retryTick == inBacklog {
-			s.retryTick = a.next
+		if number := heap.Pop(&a.backlog).(uint32); a.claim(slotOf(number)) {
 			numbers = append(numbers, number)
 		}
 	}
 	return numbers
+}
+
+// takeStranded returns all the stranded payments that are overdue, oldest first.
+func (a *agenda) takeStranded(slotOf func(uint32) *slot) (numbers []uint32) {
+	numbers, a.stranded = slices.DeleteFunc(a.stranded, func(number uint32) bool { return !a.claim(slotOf(number)) }), nil
+	slices.Sort(numbers)
+	return numbers
+}
+
+// claim reports whether a payment is still waiting to be sent again, and notes that it no longer is.
+func (a *agenda) claim(s *slot) bool {
+	if s.seen || s.retryTick != inBacklog {
+		return false
+	}
+	s.retryTick = a.next
+	return true
 }
 
 type lowestFirst []uint32
@@ -142,6 +162,7 @@ func (r *run) resendAll(ctx context.Context) {
 			duplicates = r.agenda.advance(now, r.slot)
 			overdue = r.agenda.take(int(allowed), r.slot)
 			allowed -= float64(len(overdue))
+			overdue = append(r.agenda.takeStranded(r.slot), overdue...)
 			r.record.Traffic.Resends += len(overdue)
 			r.record.Traffic.Duplicates += len(duplicates)
 		})

@@ -107,7 +107,7 @@ func (r *run) deliver(ctx context.Context, payments []signed) {
 			}
 			node := parcels.add(p, last, holder)
 			r.agenda.watch(p.number, s, now+patience<<min(s.holds/2, maxDoublings))
-			s.node, s.held, s.spared = uint16(node), false, 0
+			s.node, s.held, s.stranded, s.spared = uint16(node), false, false, 0
 		}
 	})
 	r.postAll(ctx, parcels, true)
@@ -181,7 +181,8 @@ func (r *run) post(ctx context.Context, node int, payments []signed, insist bool
 	if refused {
 		cause = refusal.Cause
 	}
-	if err != nil && (!refused || refusal.Status == http.StatusServiceUnavailable) {
+	gone := err != nil && (!refused || refusal.Status == http.StatusServiceUnavailable)
+	if gone {
 		r.lose(ctx, node)
 	}
 	r.with(func() {
@@ -194,6 +195,7 @@ func (r *run) post(ctx context.Context, node int, payments []signed, insist bool
 			}
 			if s := r.slot(p.number); insist && int(s.node) == node {
 				r.agenda.answered(p.number, s, outcome.Error == nil, now)
+				s.stranded = gone
 			}
 			if outcome.Error != nil {
 				r.record.Traffic.Refusals[string(outcome.Error.Code)]++

@@ -24,6 +24,8 @@ type slot struct {
 	held   bool
 	spared uint8
 	seen   bool
+	// stranded says that its node has stopped answering, or is not ready.
+	stranded bool
 }
 
 // Slots are kept in pages, so that growing never copies millions while others wait for the lock.

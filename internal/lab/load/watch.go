@@ -129,13 +129,18 @@ func (r *run) learnBatch(ctx context.Context, url string, id chain.Hash) error {
 		return nil
 	}
 	listing, whole, err := r.ownLines(ctx, url, id)
-	if err != nil || !r.addBatch(id, listing) || r.Plain {
+	if err != nil || !r.addBatch(id, listing) || r.record.Transcript == nil {
 		return err
+	}
+	// Blocks never stop coming, so the drain waits only for those with this part's payments.
+	start := r.tasks.Go
+	if listing.Len() > 0 {
+		start = r.errand
 	}
 	if !whole {
 		listing = nil
 	}
-	r.errand(func() { r.transcribe(ctx, id, listing) })
+	start(func() { r.transcribe(ctx, id, listing) })
 	return nil
 }
 
