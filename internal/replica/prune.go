@@ -10,12 +10,8 @@ import (
 // leastSnapshotGap is the fewest bytes of payments that call for a snapshot ahead of SnapshotEvery.
 const leastSnapshotGap = 512 << 20
 
-const (
-	// restingAfter is how long the checkpoint stands still before its state is worth a snapshot.
-	restingAfter = 10 * time.Second
-	// leastRestingGap is the fewest bytes of payments since the last snapshot that make it so.
-	leastRestingGap = 8 << 20
-)
+// restingAfter is how long the checkpoint stands still before its state is worth a snapshot.
+const restingAfter = 10 * time.Second
 
 // restingSnapshotDue reports whether to take a snapshot of a checkpoint that a reset has gone back to, or may.
 // Joiners and restarted nodes then replay only the orphans, and not also the blocks since the last snapshot.
@@ -34,7 +30,8 @@ func (r *Replica) restingSnapshotDue() bool {
 	}
 	from, _ := r.chain.Block(since)
 	to, _ := r.chain.Block(final.Height)
-	return int64(to.Payments-from.Payments)*chain.EntrySize > max(leastRestingGap, r.cfg.Books.SnapshotBytes()/4)
+	// A shorter replay costs less than the snapshot would.
+	return int64(to.Payments-from.Payments)*chain.EntrySize > r.cfg.Books.SnapshotBytes()/4
 }
 
 // snapshotDue reports whether to take a snapshot at an anchored block, given the one before.
