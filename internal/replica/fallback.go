@@ -25,7 +25,11 @@ func (r *Replica) feedFallback(batches []chain.Batch) {
 	fork, now, owed := r.fork, r.now, 0
 	r.orphans.feeding, r.orphans.compared = true, comparison{}
 	r.run(Ledger, "read orphaned batches", func() error {
-		var payments []chain.Payment
+		count := 0
+		for i := range batches {
+			count += min(int(batches[i].Header.Count), r.cfg.Genesis.MaxBatch)
+		}
+		payments := make([]chain.Payment, 0, count)
 		for _, whole := range batches {
 			if whole.Body == nil {
 				read, err := r.cfg.Books.Batch(whole.Header.ID())
