@@ -21,11 +21,11 @@ import (
 )
 
 const (
-	bulkFlag   = 1
-	lastFlag   = 2
-	helloSize  = 32 + 8 + 8 + 1
-	maxMessage = 64 << 20
-	silence    = 6 * time.Second
+	streamFlags = 5
+	lastFlag    = 2
+	helloSize   = 32 + 8 + 8 + 1
+	maxMessage  = 64 << 20
+	silence     = 6 * time.Second
 )
 
 // Guest is one identity, which may link to many nodes.
@@ -115,14 +115,14 @@ func ping(ctx context.Context, conn net.Conn, wanted func() uint64) {
 
 func readMessages(conn net.Conn, receive func(Message)) error {
 	in := bufio.NewReader(conn)
-	var streams [2]bytes.Buffer
+	var streams [streamFlags + 1]bytes.Buffer
 	for {
 		_ = conn.SetReadDeadline(time.Now().Add(silence)) // fails only if closed, and then so does the read
 		var frame struct{ Flags, Length uint16 }
 		if err := binary.Read(in, binary.BigEndian, &frame); err != nil {
 			return err
 		}
-		stream := &streams[frame.Flags&bulkFlag]
+		stream := &streams[frame.Flags&streamFlags]
 		if _, err := io.CopyN(stream, in, int64(frame.Length)); err != nil {
 			return err
 		}

@@ -193,6 +193,7 @@ func (r *Replica) leaveRound(round chain.Round) {
 	h, prop := r.height, r.proposalAt(round)
 	if proposer := r.proposerOf(round); prop != nil || r.presence(proposer) == consensus.Up {
 		h.slowRounds++
+		r.sizeByFailure(prop)
 		r.cfg.Log.Info("a round failed", "fork", r.fork, "height", h.number, "round", round, "proposer", proposer, "proposal_seen", prop != nil)
 	}
 	h.tipRefused = h.tipRefused || (prop != nil && prop.signed.Header.Tip != r.chain.Head().Tip)

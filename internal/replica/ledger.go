@@ -40,7 +40,7 @@ func (r *Replica) moveLedger() {
 		return unlessSettled(err)
 	}, func() {
 		r.ledger.moving = false
-		r.cfg.Pool.LimitBacklog(r.forwarder.Settled(settled))
+		r.pruned(tip, settled)
 	})
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -14,7 +15,7 @@ import (
 const (
 	// tipPatience is how long a proposer waits for its own ledger before it leaves the tip alone.
 	tipPatience = 500 * time.Millisecond
-	// checkPatience is how long it waits for a backlog of forwarded payments to be checked.
+	// checkPatience is how long it waits for a backlog of payments to be checked.
 	checkPatience = 250 * time.Millisecond
 	// forwardPatience lets payments reach a proposer that stands in after a failed round.
 	forwardPatience = 120 * time.Millisecond
@@ -34,14 +35,12 @@ func (r *Replica) propose() {
 	}
 	due, fallback := r.reached(h.due), r.orphans.Fallback()
 	if !due && !r.paymentsOverdue() && !fallback.Hurry {
+		r.streamAhead()
 		return
 	}
 	tip, fresh := r.nextTip()
 	if fresh {
-		if r.carrying() || fallback.Only || r.gathered() {
-			h.proposed = uint64(round) + 1
-			r.buildFresh(&wire.Proposal{Header: r.child(false), Round: round}, fallback.Only)
-		}
+		r.proposeFresh(fallback.Only)
 		return
 	}
 	if tip == r.chain.Head().Tip && (!due || (!r.carrying() && r.nearlyHolds(tip) && !r.reached(h.due.Add(tipPatience)))) {
@@ -62,14 +61,59 @@ func (r *Replica) nearlyHolds(tip chain.BatchRef) bool {
 	return !r.chain.Holds(tip) && (!b.Known() || r.chain.Holds(b.Header.ParentRef()) || r.quorumHeld()+1 < tip.Seq)
 }
 
-// gathered reports whether to stop waiting for payments. A part on its way out
-// is always waited for, since voters would otherwise check it after the proposal.
+// streams reports that this node's batch goes in parts. The fallback's payments keep their order only in a whole body.
+func (r *Replica) streams() bool {
+	return !r.orphans.Fallback().Only && r.cfg.Pool.Owed() == 0 && r.carryEnd() == r.chain.Head().Tip && r.streamer.Streams()
+}
+
+// ledgerIsReady reports that the ledger and the pool have followed the head's batch.
+func (r *Replica) ledgerIsReady() bool { return !r.ledger.moving && r.ledger.at == r.chain.Head().Tip }
+
+func (r *Replica) comingBatch(at chain.Time) spread.Batch {
+	// Earlier batches may have been too much to build, spread or check in time.
+	limit := max(r.cfg.Genesis.MaxBatch>>min(r.height.slowRounds, 4), 1)
+	most := r.sizer.Limit()
+	if owed := r.orphans.BatchLimit(); owed != math.MaxInt {
+		most = owed
+	}
+	return spread.Batch{Parent: r.chain.Head().Tip, Time: at, Limit: min(limit, most)}
+}
+
+func (r *Replica) streamAhead() {
+	if !r.carrying() && r.ledgerIsReady() && r.streams() {
+		r.runAndSend(r.streamer.NextPart(r.comingBatch(max(r.height.due, r.now)), r.planner))
+	}
+}
+
+func (r *Replica) proposeFresh(owedOnly bool) {
+	h, streams := r.height, r.streams()
+	if streams && !r.ledgerIsReady() {
+		return
+	}
+	if r.streamer.Busy() || (!r.carrying() && !owedOnly && !r.gathered()) {
+		r.streamAhead()
+		return
+	}
+	h.proposed = uint64(h.round()) + 1
+	if !r.origin.Spreading() {
+		r.forwarder.KeepOwn()
+	}
+	r.cfg.Log.Debug("batch due", "seq", r.chain.Head().Tip.Seq+1, "late", r.now.Sub(h.due), "streamed", streams)
+	if streams {
+		r.runAndSend(r.streamer.LastPart(r.comingBatch(r.now), r.planner()))
+	} else {
+		r.buildFresh(owedOnly)
+	}
+}
+
+// gathered reports whether to stop waiting for payments.
 func (r *Replica) gathered() bool {
 	h := r.height
-	if r.streamer.Busy() || (h.round() > 0 && !r.reached(h.roundBegan.Add(forwardPatience))) {
+	if h.round() > 0 && !r.origin.Spreading() && !r.reached(h.roundBegan.Add(forwardPatience)) {
 		return false
 	}
-	return !r.streamer.Behind() || r.reached(max(h.due, h.roundBegan).Add(checkPatience))
+	began := max(h.due, h.roundBegan)
+	return !r.streamer.Unready(began) || r.reached(began.Add(checkPatience))
 }
 
 // nextTip chooses between a fresh batch, orphans, and leaving the tip where it is.
@@ -94,16 +138,12 @@ func (r *Replica) nextTip() (tip chain.BatchRef, fresh bool) {
 	return tip, false
 }
 
-func (r *Replica) buildFresh(p *wire.Proposal, owedOnly bool) {
-	h, parent, now, planner := r.height, r.chain.Head().Tip, r.now, r.planner()
-	// Earlier batches may have been too much to build, spread or check in time.
-	shrink := min(h.slowRounds, 4)
-	limit := max(r.cfg.Genesis.MaxBatch>>shrink, 1)
-	streamed, lastCheck := r.streamer.Close()
-	r.forwarder.KeepOwn()
+func (r *Replica) buildFresh(owedOnly bool) {
+	at, coming, planner := turns{r}.Present(), r.comingBatch(r.now), r.planner()
+	parent, now, limit, lastCheck := coming.Parent, coming.Time, coming.Limit, r.streamer.LastCheck()>>min(r.height.slowRounds, 4)
+	r.streamer.Close()
 	var built *chain.Batch
 	var plan spread.Plan
-	r.cfg.Log.Debug("building a batch", "seq", parent.Seq+1, "parts", streamed.Len())
 	r.ledger.noteWorkOn(parent)
 	r.run(Ledger, "build a batch", func() error {
 		err := r.cfg.Books.MoveTo(parent)
@@ -112,7 +152,7 @@ func (r *Replica) buildFresh(p *wire.Proposal, owedOnly bool) {
 		}
 		selectPayments := r.cfg.Pool.SelectOwed
 		if !owedOnly {
-			r.cfg.Pool.Check(lastCheck >> shrink)
+			r.cfg.Pool.Check(lastCheck)
 			selectPayments = r.cfg.Pool.Select
 		}
 		if built, err = r.cfg.Books.Build(parent, now, selectPayments(now, limit), limit); err != nil {
@@ -120,20 +160,24 @@ func (r *Replica) buildFresh(p *wire.Proposal, owedOnly bool) {
 		}
 		r.cfg.Pool.EndTurn()
 		r.cfg.Pool.Proposed(built)
-		plan = planner.Batch(built, streamed)
+		plan = planner.Batch(built)
 		return nil
 	}, func() {
-		if built == nil {
-			return
-		}
-		r.markStored(built)
-		if r.height == h && h.round() == p.Round {
-			p.Header.Tip, p.Header.Carrying = built.Header.Ref(), false
-			p.Batch = &built.Header
-			plan.Describe(p)
-			r.signProposal(p, plan)
+		if built != nil {
+			r.markStored(built)
+			r.proposeBuilt(at, built, plan)
 		}
 	})
+}
+
+func (r *Replica) proposeBuilt(at chain.Position, built *chain.Batch, plan spread.Plan) {
+	if (turns{r}).Present() != at {
+		return
+	}
+	p := &wire.Proposal{Header: r.child(false), Round: at.Round, Batch: &built.Header}
+	p.Header.Tip, p.Header.Carrying = built.Header.Ref(), false
+	plan.Describe(p)
+	r.signProposal(p, plan)
 }
 
 func (r *Replica) signProposal(p *wire.Proposal, plan spread.Plan) {

@@ -42,6 +42,7 @@ type Replica struct {
 	peers     map[chain.Key]*peer
 	connected []*peer
 	transfers
+	spreading
 
 	start     *startup.Machine
 	freshness *startup.Freshness
@@ -72,12 +73,11 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.checkRebuiltBodies()
 		r.runHeight()
 		r.runCatchUp()
-		r.checkParts()
 		r.publish()
 		r.moveLedger()
 		r.finalize()
 		r.keepRoom()
-		r.forwardPayments()
+		r.spreadPayments()
 		r.prove()
 		r.keepLinks()
 		r.followSets()
@@ -124,9 +124,7 @@ func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 	for _, vote := range m.Votes[:min(len(m.Votes), earlyVotesKept)] {
 		r.onVote(p, vote)
 	}
-	if m.Part != nil {
-		r.onPart(p, m)
-	} else if m.Proposal != nil {
+	if r.onSpread(p, m); m.Proposal != nil && m.Part == nil && m.Bundle == nil {
 		r.onProposal(p, m)
 	}
 	if m.Batch != nil {

@@ -68,6 +68,7 @@ type Counters struct {
 	MissedBlocks  uint64 `json:"missed_blocks"`
 	Resets        uint64 `json:"resets"`
 	BatchesPulled uint64 `json:"batches_pulled"`
+	RunsPulled    uint64 `json:"runs_pulled"`
 	Proofs        uint64 `json:"proofs"`
 	ProofsFailed  uint64 `json:"proofs_failed"`
 	Equivocations uint64 `json:"equivocations"`

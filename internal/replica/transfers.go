@@ -7,7 +7,6 @@ import (
 	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/catchup"
 	"harbor.example/kestrel/internal/replica/peers"
-	"harbor.example/kestrel/internal/replica/spread"
 )
 
 // transfers are the machines that exchange data with peers.
@@ -23,10 +22,6 @@ type transfers struct {
 	budget  *catchup.Budget
 	waiting catchup.Waiting
 	backlog backlog
-
-	receiver  *spread.Receiver
-	streamer  *spread.Streamer
-	forwarder *spread.Forwarder
 }
 
 func (r *Replica) openTransfers() {
@@ -38,13 +33,7 @@ func (r *Replica) openTransfers() {
 		Relay: r.cfg.Relay, SnapshotEvery: r.cfg.SnapshotEvery, NewSnapshot: r.newSnapshot, Log: r.cfg.Log,
 	})
 	r.budget = catchup.NewBudget(&r.clock)
-	shared := spread.Config{
-		Genesis: r.cfg.Genesis, ChainID: r.chainID, Self: r.self, Verifier: r.cfg.Verifier,
-		Clock: &r.clock, Peers: r.table, Chain: r.chain, Turns: turns{r},
-	}
-	r.receiver = spread.NewReceiver(shared, r.catchUp.Needs)
-	r.streamer = spread.NewStreamer(shared, r.cfg.Key, r.cfg.Pool, r.planner)
-	r.forwarder = spread.NewForwarder(shared, r.cfg.Pool)
+	r.openSpreading()
 	r.openOverlay()
 	r.openGatherer()
 }

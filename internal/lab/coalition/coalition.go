@@ -62,6 +62,9 @@ type Coalition struct {
 	// shown has the one that each node has been offered.
 	shown map[chain.Key]*chain.Certificate
 
+	// lastRun is the newest honest run that members have copied.
+	lastRun []byte
+
 	// siege is set while the coalition also rules the honest nodes' links and machines.
 	siege *siege
 }
@@ -99,6 +102,12 @@ func (c *Coalition) Observe(from chain.Key, m *wire.Message) {
 		if h := c.heightAt(slot{p.Header.Fork, p.Header.Height}); h != nil {
 			h.blocks[p.Header.Hash()] = p.Header
 		}
+	}
+	if len(m.Run) > 0 {
+		c.onRun(m.Run)
+	}
+	if m.Part != nil && m.Shard != nil && m.Part.Shards.Count == 1 {
+		c.onPart(m.Part.Streamer, m.Shard.Data[:min(len(m.Shard.Data), int(m.Part.Shards.Size))])
 	}
 	for _, vote := range m.Votes {
 		if h := c.heightAt(slot{vote.Fork, vote.Height}); h != nil {

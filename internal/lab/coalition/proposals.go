@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/shard"
 	"harbor.example/kestrel/internal/peer/wire"
 )
@@ -109,21 +108,18 @@ func (t *turn) freshBlock(dripped bool) *wire.Message {
 	if batch != nil {
 		p.Header.Tip, p.Header.Carrying, p.Batch = batch.Header.Ref(), false, &batch.Header
 		if dripped && batch.Len() > 0 {
-			t.cutIntoDrops(p, batch)
+			pick(t.dice, t.cutIntoDrops, t.nameMissingRun)(p)
 		}
 	}
 	return t.signed(p, batch)
 }
 
 // cutIntoDrops makes a proposal depend on parts that never become whole.
-func (t *turn) cutIntoDrops(p *wire.Proposal, batch *chain.Batch) {
-	var packed []shard.Shard
-	p.Shards, packed = shard.Split(pack.Pack(batch.Body, nil), 1)
-	t.drops = []*wire.Message{{Proposal: p, Shard: &packed[0]}}
+func (t *turn) cutIntoDrops(p *wire.Proposal) {
+	t.drops = []*wire.Message{{Proposal: p}}
 	for i := range dripParts {
 		layout, shards := shard.Split(slices.Repeat([]byte{byte(i)}, chain.PaymentSize), dripShards)
-		part := &wire.Part{Streamer: t.leader, Height: t.h.number, Shards: layout}
-		part.Signature = t.members[t.leader].Sign(part.Claim(t.chainID).Digest)
+		part := t.signedPart(i, layout)
 		p.Parts = append(p.Parts, layout)
 		for k := range layout.Needed() - 1 {
 			t.drops = append(t.drops, &wire.Message{Part: part, Shard: &shards[k]})

@@ -24,6 +24,8 @@ const (
 	falseWish     = "wish for another round"
 	falsePong     = "answer a ping falsely"
 	falseRelay    = "relay falsely"
+	stolenRun     = "spread an honest run's payments"
+	falseLack     = "claim to lack runs"
 	starvedCamp   = "starve a camp of honest messages"
 	splitChain    = "let one camp commit alone"
 	turnedNode    = "move a node to the camp behind"
@@ -35,7 +37,7 @@ const (
 var Tactics = []string{
 	keptLine, splitVotes, tippedQuorum, echoedVote, splitProposal, staleProposal, drippedShards, drippedAnswer,
 	shownHoard, falseStatus, falseSurvey, falseReport, falseWish, falsePong, falseRelay,
-	starvedCamp, splitChain, turnedNode, boughtTurn, groundKey,
+	stolenRun, falseLack, starvedCamp, splitChain, turnedNode, boughtTurn, groundKey,
 }
 
 // A strategy is what stays the same for a whole run.
@@ -43,8 +45,9 @@ type strategy struct {
 	status statusLie
 	report reportLie
 	// draws is how many more registrations the coalition will post to win turns.
-	draws int
-	relay relayLie
+	draws  int
+	relay  relayLie
+	origin originLie
 	// pongAge is how much older than it is members make each ping seem. If it is never, they don't answer.
 	pongAge time.Duration
 	// answerDelay is how long members sit on what they are asked for. If it is never, they don't answer.
@@ -59,6 +62,7 @@ func drawStrategy(d *rand.Rand) strategy {
 	return strategy{
 		status:      pick(d, mirror, mirror, dawdle, dawdle, hurry, boast, boastOfData, playCold),
 		relay:       pick(d, relayNothing, relayChatter, relayChatter, relayAsServed, relayToFew, relayLate),
+		origin:      pick(d, spreadNothing, spreadToProposers, spreadToProposers, spreadToFew, spreadEchoes, spreadHollow),
 		pongAge:     pick(d, never, 0, 5*time.Second, time.Hour),
 		report:      pick(d, reportNothing, reportNothing, reportHoard, reportHoardToFew, claimTooMuch, withholdReport),
 		draws:       pick(d, 0, 0, 0, 0, 0, 0, 0, 250),

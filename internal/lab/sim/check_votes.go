@@ -53,6 +53,15 @@ func (m *model) sent(n *node, message *wire.Message) {
 			m.sent(n, content)
 		}
 	}
+	switch {
+	case !n.honest():
+	case len(message.Run) > 0:
+		m.w.counts["run spread"]++
+	case message.Bundle != nil:
+		m.w.counts["run sent through relays"]++
+	case len(message.Pulled) > 0:
+		m.w.counts["run pulled"]++
+	}
 	if message.Batch != nil {
 		m.bodies[message.Batch.Header.ID()] = message.Batch
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/shard"
 	"harbor.example/kestrel/internal/peer/wire"
 )
@@ -50,12 +49,10 @@ func TestDrippedShardsBlockThePull(t *testing.T) {
 				batch := z.as(leader).freshBatch(p, []chain.Payment{w.newPaymentFor(1, nonce, longLife).Payment})
 				w.model.bodies[batch.Header.ID()] = batch
 				p.Header.Tip, p.Batch = batch.Header.Ref(), &batch.Header
-				var packed []shard.Shard
-				p.Shards, packed = shard.Split(pack.Pack(batch.Body, nil), 1)
 				var drops, first []*wire.Message
 				for i := range 32 { // 32 parts of 256 shards, and each stays one shard short
 					layout, shards := shard.Split(slices.Repeat([]byte{byte(i)}, chain.PaymentSize), shard.MaxCount)
-					part := &wire.Part{Streamer: leader.id, Height: height, Shards: layout}
+					part := &wire.Part{Streamer: leader.id, Height: height, Index: uint32(i), Shards: layout}
 					part.Signature = leader.key.Sign(part.Claim(w.chainID).Digest)
 					p.Parts, first = append(p.Parts, layout), append(first, &wire.Message{Part: part, Shard: &shards[0]})
 					for k := 1; k < layout.Needed()-1; k++ {
@@ -64,7 +61,7 @@ func TestDrippedShardsBlockThePull(t *testing.T) {
 				}
 				z.signed(leader, p)
 				each(fed, func(n *node) { z.send(leader, n, &wire.Message{Proposal: p, Batch: batch}) })
-				for _, m := range append(first, &wire.Message{Proposal: p, Shard: &packed[0]}) {
+				for _, m := range append(first, &wire.Message{Proposal: p}) {
 					each(starved, func(n *node) { z.send(leader, n, m) })
 				}
 				for i, m := range drops {

@@ -6,6 +6,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/shard"
 	"harbor.example/kestrel/internal/peer/wire"
 )
@@ -24,6 +25,7 @@ var rewrites = map[string]func(forger, *wire.Message) bool{
 	"lie in reports and surveys": forger.lie,
 	"withhold shards":            forger.withholdShards,
 	"stream forged parts":        forger.forgePart,
+	"spoil runs":                 forger.spoilRuns,
 	"serve bad sync data":        forger.serveBadData,
 	"send malformed messages":    forger.garble,
 	"forward junk payments":      forger.forwardJunk,
@@ -132,20 +134,57 @@ func (f forger) withholdShards(m *wire.Message) bool {
 	return true
 }
 
-// part announces payments ahead of a proposal, in one shard that the receiver is asked to relay.
-func (f forger) part(height chain.Height, payments []byte) *wire.Message {
-	layout, shards := shard.Split(payments, 1)
-	part := &wire.Part{Streamer: f.p.id, Height: height, Shards: layout}
+// part signs a step of a proposal, in one shard that the receiver is asked to relay.
+func (f forger) part(part wire.Part, step []byte) *wire.Message {
+	layout, shards := shard.Split(step, 1)
+	part.Streamer, part.Shards = f.p.id, layout
 	part.Signature = f.p.key.Sign(part.Claim(f.w.chainID).Digest)
-	return &wire.Message{Part: part, Shard: &shards[0], Relay: true}
+	return &wire.Message{Part: &part, Shard: &shards[0], Relay: true}
 }
 
+// forgePart changes a step for one receiver, so that each drafts another batch, or none.
 func (f forger) forgePart(m *wire.Message) bool {
-	if m.Part == nil || len(f.w.wallets.payments) == 0 {
+	if m.Part == nil || m.Part.Streamer != f.p.id || m.Shard == nil || len(f.w.wallets.payments) == 0 {
 		return false
 	}
-	payments := f.flip(f.w.recentPayment().Append(nil))
-	*m = *f.part(m.Part.Height+chain.Height(f.w.dice.IntN(3)), payments[:pick(f.w.dice, chain.PaymentSize, chain.PaymentSize, 7)])
+	step := &pack.Step{Parent: f.w.model.head().Tip, Time: f.w.now, Last: f.w.dice.chance(0.5)}
+	switch forged := f.forgedRun(); f.w.dice.IntN(4) {
+	case 0:
+		step.Spelled = forged
+	case 1:
+		step.Picks = []pack.Pick{{Run: pack.Name(forged), Chosen: pick(f.w.dice, nil, []byte{1}, []byte{0xff, 0xff})}}
+		for _, n := range f.w.nodes {
+			if f.w.dice.chance(0.7) {
+				f.w.transmit(f.p, n, &wire.Message{Run: forged})
+			}
+		}
+	case 2:
+		step.Parent.Seq -= uint64(f.w.dice.IntN(2))
+	default:
+		*m = *f.part(*m.Part, f.flip(m.Shard.Data))
+		return true
+	}
+	*m = *f.part(*m.Part, step.Encode())
+	return true
+}
+
+// forgedRun packs a recent payment, perhaps with another amount than its sender signed.
+func (f forger) forgedRun() []byte {
+	stolen := f.w.recentPayment().Payment
+	stolen.Amount += uint64(f.w.dice.IntN(2))
+	run, _ := f.p.books.Pack(nil, []chain.Payment{stolen}, 0)
+	return run
+}
+
+// spoilRuns withholds a run from one receiver, or gives it another, in an answer too.
+func (f forger) spoilRuns(m *wire.Message) bool {
+	if (len(m.Run) == 0 && len(m.Pulled) == 0 && m.Bundle == nil) || len(f.w.wallets.payments) == 0 {
+		return false
+	}
+	other := pick(f.w.dice, nil, nil, f.forgedRun(), f.flip(m.Run))
+	if *m = (wire.Message{Run: other}); len(other) > 0 && f.w.dice.chance(0.3) {
+		*m = wire.Message{Pulled: [][]byte{other}}
+	}
 	return true
 }
 

@@ -52,29 +52,33 @@ func TestProposerOfALargeSetGetsFewPaymentMessages(t *testing.T) {
 // Hung validators keep their links, so a source counts fewer relays than each relay has peers.
 func TestLargeSetRelaysEveryShardAndPullsNoBatch(t *testing.T) {
 	t.Parallel()
-	// The first part is just large enough for its number of shards to depend on the number of relays.
-	const partPayments, restPayments = 12_000, 1000
+	// One node has so many that its run goes through relays. The others forward theirs, which the proposer spells out in a part.
+	const runPayments, forwardedEach = 12_000, 40
 	for name, hung := range map[string]int{"all up": 0, "a tenth hung": largeSet / 10} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			playLarge(t, 32*partPayments, func(w *world) {
+			playLarge(t, 32*runPayments, func(w *world) {
 				w.commitBlocks(1)
 				live := w.nodes[hung:]
 				each(w.nodes[:hung], func(n *node) { pause(n) })
 				w.runFor(3 * time.Second)
+				w.commitBlocks(4) // a failed round keeps the next few batches small
 				turn := w.awaitTurn(func(t turn) bool { return t.proposer.index >= hung })
 				shards := w.watchRelays()
-				w.payAt(turn.proposer, 1, partPayments)
-				w.runToDue(turn, -100*time.Millisecond)
-				w.payAt(turn.proposer, 2, restPayments)
-				w.expectNextBatchOf(partPayments + restPayments)
+				w.payAt(live[0], 1, runPayments)
+				for i, n := range live[1:] {
+					for nonce := range forwardedEach {
+						n.process.submit(w.newPaymentFor(2, uint64(i*forwardedEach+nonce), longLife))
+					}
+				}
+				w.expectNextBatchOf(runPayments + forwardedEach*len(live[1:]))
 				w.runFor(200 * time.Millisecond)
 
-				w.expect(shards.ofParts > 0 && shards.ofProposals > 0, "%d shards of parts and %d of proposals", shards.ofParts, shards.ofProposals)
+				w.expect(shards.ofParts > 0 && shards.ofRuns > 0, "%d shards of parts and %d of runs", shards.ofParts, shards.ofRuns)
 				w.expect(len(shards.unrelayed) == 0, "%d shards were not passed on", len(shards.unrelayed))
 				for _, n := range live {
 					status := n.process.replica.Status()
-					w.expect(status.Height == turn.height && status.Counters.BatchesPulled == 0, "%s lacks the batch, or pulled it", n)
+					w.expect(status.Height == turn.height && status.Counters.BatchesPulled+status.Counters.RunsPulled == 0, "%s lacks the batch, or pulled it", n)
 				}
 			})
 		})
@@ -83,8 +87,8 @@ func TestLargeSetRelaysEveryShardAndPullsNoBatch(t *testing.T) {
 
 // relayWatch counts the shards given to relays, and keeps those not yet passed on.
 type relayWatch struct {
-	ofParts, ofProposals int
-	unrelayed            map[*shard.Shard]bool
+	ofParts, ofRuns int
+	unrelayed       map[*shard.Shard]bool
 }
 
 func (w *world) watchRelays() *relayWatch {
@@ -96,8 +100,8 @@ func (w *world) watchRelays() *relayWatch {
 			return false
 		case m.Part != nil:
 			s.ofParts++
-		default:
-			s.ofProposals++
+		case m.Bundle != nil:
+			s.ofRuns++
 		}
 		s.unrelayed[m.Shard] = true
 		return false
@@ -111,11 +115,11 @@ func TestLargeSetRelaysNoPartThatIsCutTooCoarsely(t *testing.T) {
 	playLarge(t, 3*large, func(w *world) {
 		turn := w.awaitTurn(anyTurn)
 		shards, relay := w.watchRelays(), w.bystander(turn)
-		for _, c := range []struct {
+		for index, c := range []struct {
 			payments, shards int
 			relayed          bool
 		}{{small, 15, false}, {small, 16, true}, {large, largeSet/3 - 1, false}, {large, largeSet / 3, true}} {
-			part, cut := w.signPart(turn.proposer, turn.height, make([]byte, c.payments*chain.PaymentSize), c.shards)
+			part, cut := w.signPart(turn.proposer, turn.height, index, make([]byte, c.payments*chain.PaymentSize), c.shards)
 			turn.proposer.process.Send(relay.id, &wire.Message{Part: part, Shard: &cut[0], Relay: true})
 			w.runFor(2 * w.plan.latency)
 			w.expect(shards.unrelayed[&cut[0]] != c.relayed, "%d payments in %d shards: want relayed %t", c.payments, c.shards, c.relayed)

@@ -17,6 +17,8 @@ type plan struct {
 	maxBatch             int
 	// directBytes of 1 makes even the smallest batch spread as shards.
 	directBytes int
+	// leastRun of 1 makes validators spread even one payment as a run.
+	leastRun int
 	// gatherFrom of 1 makes even the smallest set send its votes by way of collectors.
 	gatherFrom     int
 	snapshotEvery  uint64
@@ -101,6 +103,7 @@ func drawPlan(seed uint64, validators int) plan {
 	p.manyLostDisks = d.chance(0.2)
 	p.healedFor = pick(d, 0, 0, 12*time.Second, 30*time.Second)
 	p.directBytes = pick(d, 0, 1)
+	p.leastRun = pick(d, 0, 1, 1, 3)
 	if seed%5 == 2 {
 		p.gatherFrom = 1
 	}

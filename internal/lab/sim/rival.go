@@ -48,22 +48,39 @@ func rival(change func(forger, *wire.Proposal) *chain.Batch) func(forger, *wire.
 	}
 }
 
-// shardBatch has a proposal's batch go out as shards, which may be those of another body.
+// shardBatch has a proposal's batch go out as shards or as a part, which may be those of another body.
 func (f forger) shardBatch(m *wire.Message) {
 	body := m.Batch.Body
 	if f.w.dice.chance(0.5) {
-		// The first payment, forged or not, goes ahead in a part.
-		ahead := f.part(m.Proposal.Header.Height, body[:chain.PaymentSize])
-		for _, n := range f.w.nodes {
-			f.w.transmit(f.p, n, ahead)
-		}
-		m.Proposal.Parts, body = []shard.Layout{ahead.Part.Shards}, pack.Pack(body, [][]byte{body[:chain.PaymentSize]})
+		f.streamBatch(m)
+		return
 	}
 	if f.w.dice.chance(0.3) {
 		body = f.flip(body)
 	}
 	m.Proposal.Shards, f.shards[m.Proposal] = shard.Split(body, f.w.dice.between(1, 4))
 	m.Batch = nil
+}
+
+// streamBatch sends a batch's payments, forged or not, as a run or spelled out, in one part that ends the batch.
+func (f forger) streamBatch(m *wire.Message) {
+	p, payments := m.Proposal, make([]chain.Payment, m.Batch.Len())
+	for i := range payments {
+		payments[i] = m.Batch.Payment(i)
+	}
+	step := &pack.Step{Parent: p.Batch.ParentRef(), Time: p.Batch.Time, Last: true}
+	run, _ := f.p.books.Pack(nil, payments, 0)
+	sent := []*wire.Message{{Run: run}}
+	if step.Picks = []pack.Pick{{Run: pack.Name(run)}}; f.w.dice.chance(0.5) {
+		step.Picks, step.Spelled, sent = nil, run, nil
+	}
+	ahead := f.part(wire.Part{Fork: p.Header.Fork, Height: p.Header.Height, Round: p.Round}, step.Encode())
+	for _, n := range f.w.nodes {
+		for _, m := range append(sent, ahead) {
+			f.w.transmit(f.p, n, m)
+		}
+	}
+	p.Parts, m.Batch = []shard.Layout{ahead.Part.Shards}, nil
 }
 
 func (f forger) parent(p *wire.Proposal) chain.Header {

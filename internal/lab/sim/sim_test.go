@@ -28,7 +28,7 @@ func TestSeeds(t *testing.T) {
 		expected := []string{
 			"reset during a reset", "reset to a disjoint set", "dead old set removed", "carry of several batches",
 			"snapshot installed", "pruning", "crashed between two writes", "stopped by a full disk", "recovered from a lost disk",
-			"shard sent to a relay", "proposal packed against parts",
+			"shard sent to a relay", "proposal packed against parts", "run spread", "run sent through relays", "run pulled",
 			"links thinned", "equivocation reported", "receipt reverted", "receipt failed", "receipt dropped", "receipt final",
 		}
 		for _, name := range faultNames {

@@ -58,7 +58,10 @@ func describeMessage(m *wire.Message) string {
 		add("proposal round %d %s evidence=%t", p.Round, describeBlock(p.Header), p.Evidence != nil)
 	}
 	if m.Part != nil {
-		add("part %s for height %d", short(m.Part.Shards.Root), m.Part.Height)
+		add("part %d:%s for %s", m.Part.Index, short(m.Part.Shards.Root), m.Part.Position())
+	}
+	if m.Bundle != nil {
+		add("bundle %s", short(m.Bundle.Shards.Root))
 	}
 	if m.Shard != nil {
 		add("shard %d", m.Shard.Index)
@@ -84,8 +87,11 @@ func describeMessage(m *wire.Message) string {
 	if s := m.Survey; s != nil {
 		add("survey %d/%d valid %d yours=%t recovering=%t", s.Fork, s.Height, s.Valid, s.Yours != nil, s.Recovering)
 	}
-	names := [...]string{"payments", "entries", "commits", "headers", "batch headers"}
-	for i, count := range [...]int{len(m.Payments) / chain.PaymentSize, len(m.Entries), len(m.Commits), len(m.Headers), len(m.BatchHeaders)} {
+	names := [...]string{"payments", "entries", "commits", "headers", "batch headers", "bytes of a run", "runs wanted", "runs pulled", "runs lacked"}
+	for i, count := range [...]int{
+		len(m.Payments) / chain.PaymentSize, len(m.Entries), len(m.Commits), len(m.Headers), len(m.BatchHeaders),
+		len(m.Run), len(m.WantRuns), len(m.Pulled), len(m.Lacks),
+	} {
 		if count > 0 {
 			add("%d %s", count, names[i])
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/shard"
 	"harbor.example/kestrel/internal/peer/wire"
 )
@@ -110,9 +111,10 @@ func TestProposerWithTwoTurnsInARowGetsWhatItsFirstLeftOut(t *testing.T) {
 	})
 }
 
-func (w *world) signPart(streamer *node, height chain.Height, payments []byte, count int) (*wire.Part, []shard.Shard) {
-	layout, shards := shard.Split(payments, count)
-	part := &wire.Part{Streamer: streamer.id, Height: height, Shards: layout}
+func (w *world) signPart(streamer *node, height chain.Height, index int, step []byte, count int) (*wire.Part, []shard.Shard) {
+	layout, shards := shard.Split(step, count)
+	part := &wire.Part{Streamer: streamer.id, Height: height, Index: uint32(index), Shards: layout}
+	part.Round = chain.Round(max(0, slices.Index(w.rota(0, height), streamer.id)))
 	part.Signature = streamer.key.Sign(part.Claim(w.chainID).Digest)
 	return part, shards
 }
@@ -143,7 +145,7 @@ func TestVotersWaitLongerOnlyWhileTheProposersPartsKeepComing(t *testing.T) {
 					streamer = turn.standIn
 				}
 				for i := range time.Duration(c.parts) {
-					part, shards := w.signPart(streamer, turn.height+c.ahead, w.newPaymentFor(1, 0, longLife).Append(nil), 1)
+					part, shards := w.signPart(streamer, turn.height+c.ahead, int(i), (&pack.Step{Parent: w.model.head().Tip}).Encode(), 1)
 					w.at(turn.due.Add((i+1)*partGap), func() { streamer.process.Broadcast(&wire.Message{Part: part, Shard: &shards[0]}) })
 				}
 				voter, isNil := w.bystander(turn), func(v chain.Vote) bool { return v.Height == turn.height && v.Value.IsZero() }

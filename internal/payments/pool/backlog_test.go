@@ -18,7 +18,7 @@ func TestABacklogIsCutAtTheSameAgeForEveryPeer(t *testing.T) {
 		r.Check(7)
 	}
 	expect(t, r.Select(0, 100), run(1, 0, 30)...)
-	expect(t, decode(r.Stream(1, 1, 100)), run(1, 0, 30)...)
+	expect(t, r.Select(0, unlimited), run(1, 0, 30)...)
 	if checked := r.verifier.checked.Load(); checked != 30 {
 		t.Errorf("verified %d signatures for a batch of 30", checked)
 	}

@@ -15,9 +15,12 @@ func (p *Pool) Unchecked() int {
 	return min(p.offers.queued+p.offers.lined, p.room())
 }
 
+// Checked returns how many offered payments have been checked.
+func (p *Pool) Checked() int { return len(view(p, &p.offers.checked)) }
+
 func (p *Pool) room() int { return max(0, p.limits.Batch-p.offers.filled) }
 
-// Check verifies up to most offered payments, so that Stream and Select can take
+// Check verifies up to most offered payments, so that a Turn or Select can take
 // them. It spends nothing on repeats, used nonces, unknown senders, payments behind
 // a gap, or any beyond a batch's worth. It waits for any Check under way, so that a
 // Select after it misses nothing. Only EndTurn waits while it verifies.
@@ -25,6 +28,9 @@ func (p *Pool) Check(most int) {
 	p.checking.Lock()
 	defer p.checking.Unlock()
 	offers := p.takeReady(most)
+	if p.followRuns() {
+		offers = append(offers, p.takeReady(most-len(offers))...)
+	}
 	if len(offers) == 0 {
 		return
 	}

@@ -59,14 +59,16 @@ func (p *Pool) CompareWithOwed(batch *chain.Batch) (respends, others bool) {
 	return respends, others
 }
 
-// VerifierFor returns v, or for a batch that is mostly owed payments, a verifier that
-// leaves those out. Their signatures were checked when the orphans were read.
+// VerifierFor returns v, or for a batch that is mostly owed payments or those of held runs, a verifier
+// that leaves those out. Their signatures were checked when the orphans were read or the runs came.
 func (p *Pool) VerifierFor(batch *chain.Batch, v chain.Verifier) chain.Verifier {
-	if p.Owed() == 0 {
+	if p.Owed() == 0 && !p.HasRuns() {
 		return v
 	}
 	checked := make([]bool, batch.Len())
-	p.matchOwed(batch, func(i int, payment *chain.Payment) { checked[i] = checked[i] || batch.Payment(i) == *payment })
+	if p.markHeld(batch, checked); p.Owed() > 0 {
+		p.matchOwed(batch, func(i int, payment *chain.Payment) { checked[i] = checked[i] || batch.Payment(i) == *payment })
+	}
 	rest := OnlyAt{Verifier: p.verifier}
 	for i := range checked {
 		if !checked[i] {
@@ -122,7 +124,7 @@ func (p *Pool) owedFirst(now chain.Time, limit, others int) *order {
 			next = 0
 		}
 		before := len(o.picked)
-		o.add(candidate{payment, true}, chain.Account{Nonce: next, Balance: math.MaxUint64})
+		o.add(candidate{Payment: payment, exempt: true}, chain.Account{Nonce: next, Balance: math.MaxUint64})
 		for ; newSenders && before < len(o.picked); before++ {
 			payees[o.picked[before].To] = struct{}{}
 		}

@@ -27,9 +27,8 @@ const NoSlot = 0
 // Forward returns, in binary form, the own payments that were not yet returned for
 // slot, which names one proposer's turn, nor for the slot pending, whose batch may hold them.
 // While pending has had its whole quota, it returns none.
-// They are in order of arrival. A slot gets at most quota of each kind: the oldest
-// that are due, and of the rest those nearest their sender's next nonce. It gets
-// only a ration of those that may pay no fee, the richest senders' first. Stuck payments wait until their sender's nonce moves.
+// They are in order of arrival. A slot gets at most quota of each kind, and only a ration of those that
+// may pay no fee. Stuck payments wait until their sender's nonce moves, and those in a run until it is recalled.
 func (p *Pool) Forward(slot, pending uint64, quota int) []byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -49,7 +48,7 @@ func (p *Pool) Forward(slot, pending uint64, quota int) []byte {
 	var chosen [kinds][]int
 	payments := p.own.payments
 	for i := t.scanned; i < len(payments); i++ {
-		if o := &payments[i]; o.sent&(t.mark|skipped) == 0 && !o.stuck() && !o.proposed {
+		if o := &payments[i]; o.sent&(t.mark|skipped) == 0 && !o.stuck() && !o.proposed && !p.own.inRun(o) {
 			chosen[o.kind()] = append(chosen[o.kind()], i)
 		}
 	}
@@ -59,17 +58,7 @@ func (p *Pool) Forward(slot, pending uint64, quota int) []byte {
 		if kind(k) == rationed {
 			room = max(0, min(quota, ration(t.sent[due]+t.sent[ahead]))-t.sent[k])
 		}
-		if len(indexes) > room && room > 0 && kind(k) != due {
-			distance := func(i int) uint64 { return payments[i].Nonce - payments[i].next }
-			slices.SortFunc(indexes, func(a, b int) int {
-				richer := 0
-				if kind(k) == rationed {
-					richer = cmp.Compare(payments[b].balance, payments[a].balance)
-				}
-				return cmp.Or(cmp.Compare(distance(a), distance(b)), richer, a-b)
-			})
-		}
-		chosen[k] = indexes[:min(len(indexes), room)]
+		chosen[k] = p.own.best(kind(k), indexes, room)
 		t.sent[k] += len(chosen[k])
 	}
 	all := slices.Concat(chosen[:]...)
@@ -83,6 +72,22 @@ func (p *Pool) Forward(slot, pending uint64, quota int) []byte {
 		raw = payments[i].Append(raw)
 	}
 	return raw
+}
+
+// best returns as many payments of one kind as there is room for: the oldest that are due, and of
+// the rest those nearest their sender's next nonce. Among rationed ones, the richest senders' go first.
+func (l *ownList) best(k kind, indexes []int, room int) []int {
+	if len(indexes) > room && room > 0 && k != due {
+		distance := func(i int) uint64 { return l.payments[i].Nonce - l.payments[i].next }
+		slices.SortFunc(indexes, func(a, b int) int {
+			richer := 0
+			if k == rationed {
+				richer = cmp.Compare(l.payments[b].balance, l.payments[a].balance)
+			}
+			return cmp.Or(cmp.Compare(distance(a), distance(b)), richer, a-b)
+		})
+	}
+	return indexes[:min(len(indexes), room)]
 }
 
 // Resend has Forward start a slot afresh, because its proposer will drop what it was sent.

@@ -60,10 +60,8 @@ func newLineup(fee uint64, batch int) lineup {
 // add takes an offer whose sender's nonce in the ledger is at most its own.
 func (l *lineup) add(o *offer, ledgerNext uint64) {
 	at := spotOf(&o.Payment)
-	from := l.senders[at.from]
-	if from.next <= ledgerNext {
-		from = line{next: ledgerNext}
-	}
+	from := l.lineOf(at.from, ledgerNext)
+	o.next = ledgerNext
 	if _, repeat := l.known[o.fingerprint]; repeat {
 		if l.dropped = append(l.dropped, o.peer); at.nonce == from.next {
 			l.advance(at.from, from) // the first copy may be parked behind a gap that the ledger has closed
@@ -83,6 +81,37 @@ func (l *lineup) add(o *offer, ledgerNext uint64) {
 	if o.rival = at.nonce != from.next; l.letThrough(o, &from) && !o.rival {
 		l.advance(at.from, from)
 	}
+}
+
+func (l *lineup) lineOf(tag senderTag, ledgerNext uint64) line {
+	if from := l.senders[tag]; from.next > ledgerNext {
+		return from
+	}
+	return line{next: ledgerNext}
+}
+
+// followRuns lets through the offers whose earlier nonces are in runs, and reports whether any were waiting.
+// Otherwise a busy sender that uses both busy and quiet nodes would get a few payments a block.
+func (p *Pool) followRuns() bool {
+	if _, offered := p.Len(); offered == 0 || !p.HasRuns() {
+		return false
+	}
+	p.holding.Lock()
+	defer p.holding.Unlock()
+	p.scan.Lock()
+	defer p.scan.Unlock()
+	l := &p.lineup
+	for i := 0; i < len(l.parked) && len(l.parkedAt) > 0; i++ {
+		at := spotOf(&l.parked[i].Payment)
+		for from := l.lineOf(at.from, l.parked[i].next); from.next < at.nonce; from = l.senders[at.from] {
+			if _, held := p.seen.find(spot{at.from, from.next}); !held {
+				break
+			}
+			from.next++
+			l.advance(at.from, from)
+		}
+	}
+	return len(l.parked) > 0
 }
 
 // letThrough makes an offer ready, unless it may pay nothing and its peer has had its ration of those.

@@ -47,8 +47,10 @@ func (f *flow) follow(spent *uint64, balance uint64, payment *chain.Payment, cov
 		}
 		*spent = balance
 	}
-	*f += flow(min(payment.Amount, math.MaxUint64-uint64(*f)))
+	f.add(payment.Amount)
 }
+
+func (f *flow) add(amount uint64) { *f += flow(min(amount, math.MaxUint64-uint64(*f))) }
 
 // openings follows the ledger's growth, whoever proposed it, so the limit is the whole chain's.
 type openings struct {

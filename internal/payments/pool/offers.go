@@ -78,9 +78,9 @@ type offer struct {
 	arrived chain.Time
 	// fingerprint covers the signature too, since a forged copy may come first.
 	fingerprint uint64
-	// balance is its sender's, when it left its queue.
-	balance uint64
-	// streamed is the last slot that Stream returned it for.
+	// balance and next are its sender's, when it left its queue.
+	balance, next uint64
+	// streamed is the last turn that was given it.
 	streamed uint64
 	// peerHeld is how many offers its peer held here when it arrived.
 	peerHeld int32

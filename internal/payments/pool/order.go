@@ -16,7 +16,7 @@ type order struct {
 	pool   *Pool
 	now    chain.Time
 	limit  int
-	picked []*chain.Payment
+	picked []candidate
 	flow   flow
 	// senders has each known sender's place after the picked payments.
 	senders map[chain.Key]progress
@@ -42,6 +42,9 @@ type candidate struct {
 	*chain.Payment
 	// exempt says that it had a receipt before a reset, and so is never rationed.
 	exempt bool
+	// index is its place in run, if it comes from one.
+	index int32
+	run   *Run
 }
 
 type heldSender struct {
@@ -54,7 +57,7 @@ type heldSender struct {
 func (p *Pool) newOrder(now chain.Time, limit, size int) *order {
 	size = max(0, min(size, limit))
 	return &order{
-		pool: p, now: now, limit: limit, picked: make([]*chain.Payment, 0, size),
+		pool: p, now: now, limit: limit, picked: make([]candidate, 0, size),
 		senders: make(map[chain.Key]progress, size), early: map[place]candidate{},
 		unpaidRation: reservedRation, openingRation: p.openings.allowed(),
 	}
@@ -93,7 +96,7 @@ func (o *order) pickRun(c candidate, from *progress, balance uint64, byMerit boo
 			return
 		}
 		o.flow.follow(&spent, balance, c.Payment, covered)
-		o.picked = append(o.picked, c.Payment)
+		o.picked = append(o.picked, c)
 		*from = progress{next: from.next + 1, spent: spent}
 	}
 }

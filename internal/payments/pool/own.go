@@ -34,6 +34,8 @@ type ownList struct {
 	// rationed counts the payments of that kind.
 	rationed int
 	refused  map[chain.Key]refusal
+	// recalled is the last of this node's runs that no proposer picks from any more.
+	recalled uint32
 }
 
 type ownPayment struct {
@@ -45,6 +47,8 @@ type ownPayment struct {
 	stalled time.Duration
 	// balance is the sender's when last seen.
 	balance uint64
+	// run is the number of the last run that it was spread in.
+	run uint32
 	// sent has the mark of each turn that the payment was forwarded for.
 	sent uint8
 	// proposed says that it is in the batch being voted on.

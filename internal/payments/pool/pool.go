@@ -1,6 +1,7 @@
-// Package pool owns the payments that wait for a batch. They come from three places:
+// Package pool owns the payments that wait for a batch. They come from four places:
 //
-//   - own payments, from this node's clients, which it forwards to the coming proposers;
+//   - own payments, from this node's clients, which it spreads to all in runs or forwards to the coming proposers;
+//   - runs, which validators have spread, and which any proposer can pick from;
 //   - offered payments, which peers forward because this node is about to propose;
 //   - owed payments, which the fallback re-includes from orphans that a new fork parted from.
 //
@@ -59,6 +60,14 @@ type Pool struct {
 	// scarce says that new accounts are rationed, and paused that the node's disk is short of room.
 	scarce, paused atomic.Bool
 
+	// holding is held for the whole of a Hold, and guards seen and scratch. It is taken after checking and before scan.
+	holding sync.Mutex
+	seen    seen
+	scratch struct {
+		entries []runEntry
+		claims  []chain.Claim
+	}
+
 	// checking is held for the whole of a Check. It is taken before scan.
 	checking sync.Mutex
 
@@ -72,6 +81,7 @@ type Pool struct {
 	mu     sync.Mutex
 	own    ownList
 	offers offerList
+	runs   []*Run
 	// owedReady is how many of owed could enter a batch when last counted.
 	owedReady int
 	// proposed is the batch being voted on, until the lineup has followed it.
@@ -84,7 +94,7 @@ func New(chainID chain.Hash, v chain.Verifier, head Head, limits Limits) *Pool {
 		chainID: chainID, verifier: v, head: head, limits: limits, fee: head.Fee(),
 		own:    ownList{ids: map[chain.Hash]struct{}{}, senders: map[chain.Key]sender{}, refused: map[chain.Key]refusal{}},
 		offers: offerList{byPeer: map[Peer]int{}, barredUntil: map[chain.Key]chain.Time{}},
-		lineup: newLineup(head.Fee(), limits.Batch),
+		lineup: newLineup(head.Fee(), limits.Batch), seen: newSeen(limits.Batch),
 	}
 }
 
@@ -97,6 +107,7 @@ func (p *Pool) Prune(now chain.Time) (ownSettled int) {
 	p.scarce.Store(p.openings.scarce())
 	p.pruneOwed(now)
 	p.pruneOffers(now)
+	p.pruneRuns(now)
 	return p.pruneOwn(now)
 }
 

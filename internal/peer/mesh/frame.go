@@ -5,30 +5,37 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 // A message travels as one or more frames: two bytes of flags, two of length,
-// then that much of its encoding. There are two streams, so that frames of an
-// urgent message can pass between those of a bulk one. An empty message is a ping.
+// then that much of its encoding. Each priority has a stream, so that frames of an
+// urgent message can pass between those of any other. An empty message is a ping.
 const (
 	headerSize = 4
-	// recordSize is the most that TLS seals, and so sends, at once.
+	// recordSize is the most that TLS seals at once.
 	recordSize = 16 << 10
+	// writeSize is the most that goes to the kernel at once. It fits one packet of the largest kind.
+	writeSize  = 56 << 10
+	bufferSize = 64 << 10
 
-	flagBulk = 1 << 0
-	flagLast = 1 << 1
+	flagLast    = 1 << 1
+	streamFlags = 1<<0 | 1<<2
 )
 
-// A stream is urgent or bulk.
-type stream int
+type stream = wire.Priority
 
 const (
-	urgent stream = iota
-	bulk
+	urgent  = wire.Urgent
+	bulk    = wire.Bulk
+	streams = wire.Priorities
 )
+
+var flagsOf = [streams]uint16{wire.Urgent: 0, wire.Bulk: 1, wire.ForBlock: 4, wire.ForLater: 5}
 
 var errMalformed = errors.New("bad message")
 
@@ -36,13 +43,21 @@ var errMalformed = errors.New("bad message")
 // 4 MiB for whatever else, such as a snapshot piece or a run of certificates.
 func MaxMessage(maxBatch int) int { return maxBatch*chain.EntrySize + 4<<20 }
 
-// records lends buffers to links for as long as they are busy.
-var records = sync.Pool{New: func() any { return new([recordSize]byte) }}
+// buffers are lent to links for as long as they are busy.
+var buffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 
-// appendFrame moves as much of a message as fits into a record that has room for a header.
+func lend() []byte { return buffers.Get().(*[bufferSize]byte)[:0] }
+
+func giveBack(buffer []byte) {
+	if cap(buffer) == bufferSize {
+		buffers.Put((*[bufferSize]byte)(buffer[:bufferSize]))
+	}
+}
+
+// appendFrame moves as much of a message as fits into a write that has room for a header.
 func appendFrame(record []byte, s stream, message []byte) (grown, rest []byte) {
-	n := min(len(message), recordSize-len(record)-headerSize)
-	flags := uint16(s) * flagBulk
+	n := min(len(message), min(recordSize, writeSize-len(record))-headerSize)
+	flags := flagsOf[s]
 	if n == len(message) {
 		flags |= flagLast
 	}
@@ -57,11 +72,16 @@ type assembler struct {
 	from    io.Reader
 	limit   int
 	header  [headerSize]byte
-	partial [2][]byte
+	partial [streams][]byte
 }
 
 // holding returns the bytes of the messages that have begun and not ended.
-func (a *assembler) holding() int { return len(a.partial[urgent]) + len(a.partial[bulk]) }
+func (a *assembler) holding() (bytes int) {
+	for _, partial := range a.partial {
+		bytes += len(partial)
+	}
+	return bytes
+}
 
 // next reads one frame. If that ends a message it calls deliver, which must not keep the bytes.
 func (a *assembler) next(deliver func(message []byte) error) error {
@@ -69,36 +89,32 @@ func (a *assembler) next(deliver func(message []byte) error) error {
 		return err
 	}
 	flags, n := binary.BigEndian.Uint16(a.header[:]), int(binary.BigEndian.Uint16(a.header[2:]))
-	partial := &a.partial[flags&flagBulk]
+	partial := &a.partial[slices.Index(flagsOf[:], flags&streamFlags)]
 	switch {
-	case flags > flagBulk|flagLast || n > recordSize:
+	case flags > streamFlags|flagLast || n > recordSize:
 		return fmt.Errorf("%w: frame header %x", errMalformed, a.header)
-	case len(*partial)+n > a.limit:
+	case a.holding()+n > 2*a.limit || len(*partial)+n > a.limit:
 		return fmt.Errorf("%w: longer than the limit of %d bytes", errMalformed, a.limit)
 	}
-	record := records.Get().(*[recordSize]byte)
-	defer records.Put(record)
-	message := record[:n]
-	if _, err := io.ReadFull(a.from, message); err != nil {
+	if *partial == nil {
+		*partial = lend()
+	}
+	// Doubling copies a long message twice in all, where append's gentler growth would five times.
+	end := len(*partial) + n
+	if end > cap(*partial) {
+		*partial = append(make([]byte, 0, 2*end), *partial...)
+	}
+	if _, err := io.ReadFull(a.from, (*partial)[end-n:end]); err != nil {
 		return err
 	}
-	if flags&flagLast == 0 {
-		*partial = appendDoubling(*partial, message)
+	if *partial = (*partial)[:end]; flags&flagLast == 0 {
 		return nil
 	}
-	if len(*partial) > 0 {
-		message, *partial = append(*partial, message...), nil
-	}
+	message := *partial
+	*partial = nil
+	defer giveBack(message)
 	if len(message) == 0 {
 		return nil
 	}
 	return deliver(message)
-}
-
-// appendDoubling copies a long message twice in all, where append's gentler growth would five times.
-func appendDoubling(whole, part []byte) []byte {
-	if need := len(whole) + len(part); need > cap(whole) {
-		whole = append(make([]byte, 0, 2*need), whole...)
-	}
-	return append(whole, part...)
 }

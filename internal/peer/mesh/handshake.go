@@ -67,7 +67,8 @@ func (m *Mesh) secure(socket net.Conn, dialed *chain.Key) (*link, error) {
 	if dialed != nil {
 		role = tls.Client
 	}
-	conn := role(meteredConn{socket, &m.counters}, m.tls)
+	joining := &joiningConn{Conn: meteredConn{socket, &m.counters}}
+	conn := role(joining, m.tls)
 	if err := conn.Handshake(); err != nil {
 		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}
@@ -80,7 +81,7 @@ func (m *Mesh) secure(socket net.Conn, dialed *chain.Key) (*link, error) {
 	case peer == m.self:
 		return nil, errors.New("the peer has this node's own key")
 	}
-	return newLink(m, conn, peer), nil
+	return newLink(m, conn, joining, peer), nil
 }
 
 func (m *Mesh) ask(l *link, began time.Time) error {

@@ -41,6 +41,7 @@ var (
 type link struct {
 	mesh   *Mesh
 	conn   *tls.Conn
+	socket *joiningConn
 	peer   chain.Key
 	boot   bootID
 	opened time.Time
@@ -56,8 +57,8 @@ type link struct {
 	paused atomic.Bool
 }
 
-func newLink(m *Mesh, conn *tls.Conn, peer chain.Key) *link {
-	return &link{mesh: m, conn: conn, peer: peer, closed: make(chan struct{}),
+func newLink(m *Mesh, conn *tls.Conn, socket *joiningConn, peer chain.Key) *link {
+	return &link{mesh: m, conn: conn, socket: socket, peer: peer, closed: make(chan struct{}),
 		outbox: outbox{filled: make(chan struct{}, 1)}, share: share{drained: make(chan struct{}, 1)}}
 }
 

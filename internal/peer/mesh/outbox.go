@@ -3,10 +3,12 @@ package mesh
 import (
 	"net"
 	"sync"
+
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 // A stream's queue takes messages until it holds this many bytes, so one of any size fits.
-var queueBytes = [2]int{urgent: 8 << 20, bulk: 32 << 20}
+var queueBytes = [streams]int{urgent: 8 << 20, wire.ForBlock: 16 << 20, wire.ForLater: 8 << 20, bulk: 32 << 20}
 
 // allBulkBytes bounds the bulk queues together. Past it a link gets one message at a time.
 const allBulkBytes = 128 << 20
@@ -16,7 +18,7 @@ type outbox struct {
 	filled chan struct{}
 
 	mu     sync.Mutex
-	queues [2]queue
+	queues [streams]queue
 	shut   bool
 }
 
@@ -71,7 +73,7 @@ func (l *link) shutOutbox() {
 	l.outbox.mu.Lock()
 	defer l.outbox.mu.Unlock()
 	l.charge(bulk, -l.outbox.queues[bulk].bytes)
-	l.outbox.queues, l.outbox.shut = [2]queue{}, true
+	l.outbox.queues, l.outbox.shut = [streams]queue{}, true
 }
 
 // write empties the outbox until the link fails.
@@ -89,16 +91,20 @@ func (l *link) write() error {
 	}
 }
 
-// flush packs all that is queued into as few records as it can, urgent messages first in each.
+// flush packs all that is queued into as few writes as it can, the most urgent messages first in each.
 func (l *link) flush() error {
-	buffer := records.Get().(*[recordSize]byte)
-	defer records.Put(buffer)
-	var unsent [2][]byte
+	buffer := lend()
+	defer giveBack(buffer)
+	var unsent [streams][]byte
 	for {
-		record := l.fill(buffer[:0], urgent, &unsent[urgent])
-		if record = l.fill(record, bulk, &unsent[bulk]); len(record) == 0 {
+		record := buffer
+		for s := range streams {
+			record = l.fill(record, s, &unsent[s])
+		}
+		if len(record) == 0 {
 			return nil
 		}
+		l.socket.records.Store(int32((len(record) + recordSize - 1) / recordSize))
 		if _, err := l.conn.Write(record); err != nil {
 			return err
 		}
@@ -106,9 +112,9 @@ func (l *link) flush() error {
 	}
 }
 
-// fill adds a stream's frames to a record. unsent carries the rest of a message to the next.
+// fill adds a stream's frames to a write. unsent carries the rest of a message to the next.
 func (l *link) fill(record []byte, s stream, unsent *[]byte) []byte {
-	for len(record)+headerSize < recordSize {
+	for len(record)+headerSize < writeSize {
 		if len(*unsent) == 0 {
 			p := l.dequeue(s)
 			if p == nil {

@@ -21,11 +21,7 @@ type parcel struct {
 var ping = &parcel{weight: headerSize}
 
 func newParcel(message *wire.Message) *parcel {
-	p := &parcel{message: message, weight: message.Weight()}
-	if message.Bulk() {
-		p.stream = bulk
-	}
-	return p
+	return &parcel{message: message, stream: message.Priority(), weight: message.Weight()}
 }
 
 func (p *parcel) bytes() []byte {

@@ -10,7 +10,7 @@ import (
 )
 
 // unsentBytes is how much may wait in the kernel, where a vote can't overtake it.
-const unsentBytes = 128 << 10
+const unsentBytes = 64 << 10
 
 // tune returns a TCP connection made fit for a link. Each socket option only
 // saves time, so a kernel may refuse it.

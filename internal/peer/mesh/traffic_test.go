@@ -28,17 +28,17 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 		a.Send(b.self, m)
 	}
 	// Each stream keeps its own order.
-	waiting := map[bool][]*wire.Message{}
+	waiting := map[stream][]*wire.Message{}
 	for _, m := range sent {
-		waiting[m.Bulk()] = append(waiting[m.Bulk()], m)
+		waiting[m.Priority()] = append(waiting[m.Priority()], m)
 	}
 	for i := range sent {
 		got := b.expect(Received, a)
-		next := waiting[got.Bulk()]
+		next := waiting[got.Priority()]
 		if len(next) == 0 || !reflect.DeepEqual(got, next[0]) {
 			t.Fatalf("message %d changed", i)
 		}
-		waiting[got.Bulk()] = next[1:]
+		waiting[got.Priority()] = next[1:]
 	}
 	from, to := a.Stats(), b.Stats()
 	if n := uint64(len(sent)); from.MessagesSent != n || to.MessagesReceived != n || to.BytesReceived < n*recordSize/2 {
@@ -230,18 +230,18 @@ func TestShortMessageCannotClaimMuchMemory(t *testing.T) {
 func TestFramesRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		l := &link{mesh: &Mesh{maxMessage: 1 << 20}}
-		var sent, got [2][][]byte
+		var sent, got [streams][][]byte
 		for i, size := range rapid.SliceOf(rapid.IntRange(1, 3*recordSize)).Draw(t, "sizes") {
-			s := stream(size % 2)
+			s := stream(size) % streams
 			message := append([]byte{byte(s)}, bytes.Repeat([]byte{byte(i)}, size/2)...)
 			sent[s] = append(sent[s], message)
 			l.enqueue(&parcel{stream: s, encoded: message})
 		}
 		var onWire bytes.Buffer
-		var unsent [2][]byte
-		for idle := 0; idle < 2; {
+		var unsent [streams][]byte
+		for idle := urgent; idle < streams; {
 			// Turns in any order, as if messages were queued at any time.
-			s := stream(idle)
+			s := idle
 			if idle == 0 && rapid.Bool().Draw(t, "bulk first") {
 				onWire.Write(l.fill(nil, bulk, &unsent[bulk]))
 			}
@@ -266,7 +266,7 @@ func FuzzFrames(f *testing.F) {
 	for _, m := range []*wire.Message{numbered(1), bulky(70), {Votes: make([]chain.Vote, 1), Proposal: &wire.Proposal{}},
 		{Commits: []chain.Certificate{{Signatures: make([]chain.Signature, 1)}}, Want: &wire.Want{}}} {
 		frame, _ := appendFrame(nil, urgent, codec.Encode(m))
-		f.Add(append([]byte{0, flagBulk, 0, 1, 0xa0, 0, flagBulk | flagLast, 0, 0}, frame...))
+		f.Add(append([]byte{0, 1, 0, 1, 0xa0, 0, 1 | flagLast, 0, 0}, frame...))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		const limit = 1000

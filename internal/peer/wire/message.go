@@ -16,9 +16,16 @@ type Message struct {
 	Votes    []chain.Vote `json:"votes,omitempty"`
 	Proposal *Proposal    `json:"proposal,omitempty"`
 	Part     *Part        `json:"part,omitempty"`
-	// Shard is a piece of Part, or else of Proposal's batch. Relay asks the receiver to pass it to all.
+	Bundle   *Bundle      `json:"bundle,omitempty"`
+	// Shard is a piece of Part or Bundle, or else of Proposal's batch. Relay asks the receiver to pass it to all.
 	Shard *shard.Shard `json:"shard,omitempty"`
 	Relay bool         `json:"relay,omitempty"`
+	// Run is the sender's own, for all.
+	Run []byte `json:"run,omitempty"`
+	// WantRuns asks for runs, which come as Pulled. Lacks tells a proposer that runs it named did not come from their origins.
+	WantRuns []RunName `json:"want_runs,omitempty"`
+	Pulled   [][]byte  `json:"pulled,omitempty"`
+	Lacks    []RunName `json:"lacks,omitempty"`
 	// Payments are binary payments for a coming proposer.
 	Payments []byte  `json:"payments,omitempty"`
 	Report   *Report `json:"report,omitempty"`
@@ -45,15 +52,6 @@ type Message struct {
 	Survey       *Survey              `json:"survey,omitempty"`
 }
 
-// bulkPayments is the size from which forwarded payments would hold up a vote.
-const bulkPayments = 16 << 10
-
-// Bulk reports whether the message may wait behind votes and shards.
-func (m *Message) Bulk() bool {
-	return m.Piece != nil || (m.Batch != nil && m.Proposal == nil) || len(m.Commits) > 1 || len(m.Payments) > bulkPayments ||
-		(m.Envelope != nil && m.Envelope.To != chain.Key{} && len(m.Envelope.Content) > bulkPayments)
-}
-
 // Status is how far a node has got. Peers pull what it has and they lack.
 type Status struct {
 	Fork   chain.Fork   `json:"fork"`
@@ -78,7 +76,7 @@ type Proposal struct {
 	// Batch and Shards describe the fresh batch of a first proposal.
 	Batch  *chain.BatchHeader `json:"batch,omitempty"`
 	Shards shard.Layout       `json:"shards"`
-	// If there are Parts, the shards hold the batch's body packed against them.
+	// Parts, in place of Shards, are the steps that make the batch.
 	Parts []shard.Layout `json:"parts,omitempty"`
 	// Evidence is the prevote quorum of a re-proposal, or the target of a carry.
 	Evidence  *chain.Certificate `json:"evidence,omitempty"`
@@ -106,21 +104,6 @@ func (p *Proposal) Vote() chain.Vote {
 
 func layoutHash(before chain.Hash, l shard.Layout) chain.Hash {
 	return chain.Digest("kestrel/layout/v1", []chain.Hash{before, l.Root}, uint64(l.Count), uint64(l.Size))
-}
-
-// A Part announces binary payments that a coming proposer sends ahead of its proposal.
-// It binds the streamer to nothing: the signature only stops others from using up its allowance.
-type Part struct {
-	Streamer  chain.Key       `json:"streamer"`
-	Height    chain.Height    `json:"height"`
-	Shards    shard.Layout    `json:"shards"`
-	Signature chain.Signature `json:"signature"`
-}
-
-// Claim returns the check that the streamer announced the part.
-func (p *Part) Claim(chainID chain.Hash) chain.Claim {
-	digest := chain.Digest("kestrel/part/v1", []chain.Hash{chainID, layoutHash(chain.Hash{}, p.Shards)}, uint64(p.Height))
-	return chain.Claim{Key: p.Streamer, Digest: digest, Signature: p.Signature}
 }
 
 // A Report lists the sender's best certificates from forks below Fork.

@@ -2,10 +2,48 @@ package wire
 
 import "harbor.example/kestrel/chain"
 
+// A Priority is what a message waits behind on its link: all those of a lower number.
+type Priority int
+
+// The priorities.
+const (
+	// Urgent is for votes and whatever else is small.
+	Urgent Priority = iota
+	// ForBlock is for the data of the batch being voted on.
+	ForBlock
+	// ForLater is for payments on their way to a later batch.
+	ForLater
+	// Bulk is for catching up.
+	Bulk
+	// Priorities is how many there are.
+	Priorities
+)
+
+// smallData is the size up to which data would not hold up a vote.
+const smallData = 16 << 10
+
+// Priority returns the message's.
+func (m *Message) Priority() Priority {
+	switch {
+	case m.Piece != nil || (m.Batch != nil && m.Proposal == nil) || len(m.Commits) > 1:
+		return Bulk
+	case len(m.Run) > 0 || m.Bundle != nil || len(m.Payments) > smallData ||
+		(m.Envelope != nil && m.Envelope.To != chain.Key{} && len(m.Envelope.Content) > smallData):
+		return ForLater
+	case len(m.Pulled) > 0 || (m.Shard != nil && len(m.Shard.Data) > smallData) || (m.Batch != nil && len(m.Batch.Body) > smallData):
+		return ForBlock
+	}
+	return Urgent
+}
+
 // Weight estimates a message's size without encoding it.
 func (m *Message) Weight() int {
 	const item, piece = 400, 1 << 20
-	size := len(m.Payments) + item*(1+len(m.Votes)+len(m.Entries)+len(m.Headers)+len(m.BatchHeaders))
+	size := len(m.Payments) + len(m.Run) + item*(1+len(m.Votes)+len(m.Entries)+len(m.Headers)+len(m.BatchHeaders))
+	size += (len(m.WantRuns) + len(m.Lacks)) * len(RunName{})
+	for _, run := range m.Pulled {
+		size += len(run)
+	}
 	certificates := func(list ...chain.Certificate) {
 		for i := range list {
 			size += item + len(list[i].Signatures)*len(chain.Signature{})

@@ -24,8 +24,8 @@ type assembly struct {
 
 // collect takes a message's shard. It returns the message to pass to all if the source asks for
 // that, and reports whether this shard completed the assembly.
-func (r *Receiver) collect(from chain.Key, a *assembly, m *wire.Message) (toAll *wire.Message, complete bool, err error) {
-	relay := m.Relay && from == a.source && a.relayed < r.relayQuota(a) && r.cutFinely(a.layout)
+func (c *Config) collect(from chain.Key, a *assembly, m *wire.Message) (toAll *wire.Message, complete bool, err error) {
+	relay := m.Relay && from == a.source && a.relayed < c.relayQuota(a) && c.cutFinely(a.layout)
 	if a.done && !relay {
 		return nil, false, nil
 	}
@@ -34,12 +34,12 @@ func (r *Receiver) collect(from chain.Key, a *assembly, m *wire.Message) (toAll 
 	}
 	if relay {
 		a.relayed++
-		toAll = &wire.Message{Proposal: a.cover.Proposal, Part: a.cover.Part, Shard: m.Shard}
+		toAll = &wire.Message{Proposal: a.cover.Proposal, Part: a.cover.Part, Bundle: a.cover.Bundle, Shard: m.Shard}
 	}
 	if a.done || a.have[m.Shard.Index] {
 		return toAll, false, nil
 	}
-	a.have[m.Shard.Index], a.heard = true, r.Clock.Now()
+	a.have[m.Shard.Index], a.heard = true, c.Clock.Now()
 	if a.shards = append(a.shards, m.Shard); len(a.shards) < a.layout.Needed() {
 		return toAll, false, nil
 	}
@@ -49,20 +49,20 @@ func (r *Receiver) collect(from chain.Key, a *assembly, m *wire.Message) (toAll 
 }
 
 // relayQuota is the most shards of one layout that this node passes on: what it is dealt when only half the stake can relay.
-func (r *Receiver) relayQuota(a *assembly) int {
-	set := r.Turns.Set()
+func (c *Config) relayQuota(a *assembly) int {
+	set := c.Turns.Set()
 	stake := func(key chain.Key) uint64 {
 		if i, ok := set.Index(key); ok {
 			return uint64(set.At(i).Stake)
 		}
 		return 0
 	}
-	return 1 + int(2*uint64(min(a.layout.Count, shard.MaxCount))*stake(r.Self)/(uint64(set.Total())-stake(a.source)+1))
+	return 1 + int(2*uint64(min(a.layout.Count, shard.MaxCount))*stake(c.Self)/(uint64(set.Total())-stake(a.source)+1))
 }
 
 // cutFinely refuses so few shards that every relay would send nearly all the bytes.
 // It allows for a source that sees only a third of the relays.
-func (r *Receiver) cutFinely(layout shard.Layout) bool {
-	relays := r.Peers.Breadth(r.Turns.Set()) / 3
+func (c *Config) cutFinely(layout shard.Layout) bool {
+	relays := c.Peers.Breadth(c.Turns.Set()) / 3
 	return int(layout.Count) >= shardCount(int(layout.Size), partBytesPerRelay(relays), relays)
 }

@@ -2,8 +2,11 @@ package spread
 
 import (
 	"encoding/binary"
+	"log/slog"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/peers"
@@ -18,8 +21,8 @@ type Turns interface {
 	Present() chain.Position
 	// Set signs the next block.
 	Set() *chain.Set
-	// Streamers returns the first few proposers of a height, or none beyond HeightsStreamed.
-	Streamers(chain.Height) []chain.Key
+	// Proposes reports that a validator has the turn at a position, and that it is near enough for parts.
+	Proposes(chain.Key, chain.Position) bool
 	// FirstUp returns the first proposer from a round on that could take its turn.
 	FirstUp(chain.Height, chain.Round) chain.Key
 }
@@ -34,7 +37,36 @@ type Config struct {
 	Peers    *peers.Table
 	Chain    chainstate.Reader
 	Turns    Turns
+	Key      chain.Signer
+	Pool     *pool.Pool
+	Packer   Packer
+	Log      *slog.Logger
+	// DirectBytes is the most to send to all peers without relays, and LeastRun how many payments must wait here to be spread. 0 is the default.
+	DirectBytes, LeastRun int
 }
+
+// A Packer turns payments into their compact form and back. It may be used off the loop.
+type Packer interface {
+	AnchoredAccounts() int
+	Pack(buf []byte, payments []chain.Payment, known int) ([]byte, []ledger.Places)
+	Unpack(packed []byte, limit int) ([]chain.Payment, []ledger.Places, error)
+}
+
+// A Job runs off the loop, and what it returns, unless that is nil, on it.
+type Job func() (done func())
+
+// A SendJob is a Job that ends with something to send.
+type SendJob func() (done func() Outgoing)
+
+func (c *Config) shareOf(key chain.Key) float64 {
+	set := c.Turns.Set()
+	if i, member := set.Index(key); member {
+		return float64(set.At(i).Stake) / float64(set.Total())
+	}
+	return 0
+}
+
+func (c *Config) tipCount() int { return int(c.Chain.Batch(c.Chain.Head().Tip.ID).Header.Count) }
 
 // Slot names one proposer's turn.
 func Slot(fork chain.Fork, height chain.Height, proposer chain.Key) uint64 {

@@ -33,7 +33,7 @@ type Own interface {
 	QueueStands(now chain.Time) bool
 }
 
-// A Forwarder sends this node's clients' payments to the coming proposer. There is no pool gossip.
+// A Forwarder sends this node's clients' payments to the coming proposer, while they are too few for runs.
 type Forwarder struct {
 	Config
 	pool    Own
@@ -50,6 +50,8 @@ type Round struct {
 	// Due is when the height's first proposal is.
 	Due      chain.Time
 	Carrying bool
+	// Spreading says that this node's payments go out in runs instead.
+	Spreading bool
 	// Taken says that no more payments can enter this round's block.
 	Taken bool
 	// Unseen is the proposer, while this node has not seen what its batch took.
@@ -68,6 +70,9 @@ type Turn struct {
 // Step returns the payments to send, and the coming turn. That is zero if no payment waits here.
 func (f *Forwarder) Step(round Round) (sends []Send, coming Turn) {
 	own, offered := f.pool.Len()
+	if round.Spreading {
+		own = 0
+	}
 	if own+offered == 0 {
 		return nil, Turn{}
 	}
@@ -109,10 +114,10 @@ func (f *Forwarder) KeepOwn() {
 	f.forwardTo(Turn{Proposer: f.Self, Height: f.Turns.Present().Height, pending: pool.NoSlot})
 }
 
-// Settled takes how many of this node's payments a block took, and returns the backlog that the node may now keep.
-func (f *Forwarder) Settled(count int) (backlog int) {
+// Settled takes how many of this node's payments a block took and the size that batches may have, and returns the backlog that the node may now keep.
+func (f *Forwarder) Settled(count, batch int) (backlog int) {
 	f.settled = max(f.settled/2, count)
-	return backlogBatches * (max(f.Genesis.MaxBatch/f.Turns.Set().Len(), f.settled) + 1)
+	return backlogBatches * (max(batch/f.Turns.Set().Len(), f.settled) + 1)
 }
 
 func (f *Forwarder) forwardTo(t Turn) []Send {

@@ -1,156 +1,178 @@
 package spread
 
 import (
-	"cmp"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/peer/shard"
+	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/payments/pool"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/wire"
-	"harbor.example/kestrel/internal/replica/chainstate"
 )
 
-// streamSilence is how long a slow proposer may take from its last part to its proposal.
-const streamSilence = time.Second
+const (
+	// streamSilence is how long a slow proposer may take from its last part to its proposal.
+	streamSilence = time.Second
+	maxParts      = 32
+	// picksBytes is the room in a stream for naming runs.
+	picksBytes = 2 << 20
+)
 
-// A part is a run of payments that a coming proposer sent ahead. It is only a
-// cache: a batch that points into a missing part is pulled whole.
-type part struct {
-	// The assembly's join stays set until the part has been checked.
-	assembly
-	name partName
-	// payments is set once all their signatures have been found good.
-	payments []byte
-}
-
-// A partName has more than the layout, since two proposers may stream the same leftovers.
-type partName struct {
+// A stream is the parts of one proposal's batch. It is only a cache: a batch whose stream breaks is pulled whole.
+type stream struct {
+	at       chain.Position
 	streamer chain.Key
-	height   chain.Height
-	layout   shard.Layout
+	parts    [maxParts]*part
+	bytes    int
+	heard    chain.Time
+	// next is the part to execute, and picked counts the payments before it.
+	next, picked int
+	parent       chain.BatchRef
+	gathered     *pool.Gathered
+	draft        *store.Draft
+	// ended says that it has made its batch, or never will.
+	busy, ended bool
 }
 
-// OnPart takes a shard of a part. It may return a message to pass to all.
-func (r *Receiver) OnPart(from chain.Key, m *wire.Message) (toAll *wire.Message, err error) {
+type part struct {
+	assembly
+	// step is set once the part has been opened, and picks has its runs as they are found.
+	step  *pack.Step
+	picks pool.Picks
+	// unfound are the indexes of the picks whose runs are not ready, and lacking says that some are not even here.
+	unfound []int
+	lacking bool
+	pullAt  chain.Time
+	tries   int
+}
+
+// OnPart takes a shard of a part. It may return a message to pass to all, and a job that opens the part.
+func (r *Receiver) OnPart(from chain.Key, m *wire.Message) (toAll *wire.Message, job Job, err error) {
 	announced := m.Part
-	name := partName{announced.Streamer, announced.Height, announced.Shards}
-	held := r.parts[name]
-	if held == nil {
-		if announced.Streamer == r.Self || !r.hasRoomFor(announced) {
-			return nil, nil
+	s := r.streamAt(announced.Position())
+	if announced.Index >= maxParts || announced.Streamer == r.Self || (s != nil && s.streamer != announced.Streamer) {
+		return nil, nil, nil
+	}
+	if s == nil || s.parts[announced.Index] == nil {
+		if !r.hasRoomFor(s, announced) {
+			return nil, nil, nil
 		}
 		if !r.Verifier.Verify(announced.Claim(r.ChainID)) {
-			return nil, errors.New("a part is not signed by its streamer")
+			return nil, nil, errors.New("a part is not signed by its streamer")
 		}
-		held = &part{name: name, assembly: assembly{
-			layout: announced.Shards, source: announced.Streamer, cover: wire.Message{Part: announced}, heard: r.Clock.Now(),
-		}}
-		r.parts[name] = held
+		s = r.addPart(announced)
 	}
-	toAll, complete, err := r.collect(from, &held.assembly, m)
-	if complete {
-		r.unchecked = append(r.unchecked, held)
+	p := s.parts[announced.Index]
+	if p.layout != announced.Shards {
+		return nil, nil, nil
 	}
-	return toAll, err
+	toAll, complete, err := r.collect(from, &p.assembly, m)
+	if s.heard = max(s.heard, p.heard); complete {
+		job = r.openPart(s, p)
+	}
+	return toAll, job, err
 }
 
-// hasRoomFor takes a batch's worth from each of the first few proposers of the next few heights.
-func (r *Receiver) hasRoomFor(announced *wire.Part) bool {
-	count, size := 1, int(announced.Shards.Size)
-	for name := range r.parts {
-		if name.streamer == announced.Streamer && name.height == announced.Height {
-			count, size = count+1, size+int(name.layout.Size)
-		}
+func (r *Receiver) streamAt(at chain.Position) *stream {
+	if i := slices.IndexFunc(r.streams, func(s *stream) bool { return s.at == at }); i >= 0 {
+		return r.streams[i]
 	}
-	return count <= maxParts && size <= r.Genesis.MaxBatch*chain.PaymentSize &&
-		announced.Shards.Size%chain.PaymentSize == 0 && slices.Contains(r.Turns.Streamers(announced.Height), announced.Streamer)
+	return nil
 }
 
-// Streaming reports that a part for the present height has lately come from a proposer.
-func (r *Receiver) Streaming(proposer chain.Key) bool {
-	var heard chain.Time
-	height := r.Turns.Present().Height
-	for name, held := range r.parts {
-		if name.streamer == proposer && name.height == height {
-			heard = max(heard, held.heard)
-		}
+// hasRoomFor takes a batch's worth from each proposer whose turn is near.
+func (r *Receiver) hasRoomFor(s *stream, announced *wire.Part) bool {
+	size := int(announced.Shards.Size)
+	if s != nil {
+		size += s.bytes
 	}
-	return heard > 0 && !r.Clock.Reached(heard.Add(streamSilence))
+	return size <= r.Genesis.MaxBatch*ledger.MaxCompactBytes+picksBytes && (s != nil || r.Turns.Proposes(announced.Streamer, announced.Position()))
 }
 
-// NextCheck returns a job that verifies the most urgent part, or nil. The job runs off the loop, and what it returns on it.
-// Parts go one at a time, on all cores. Were they all checked at once, the batch being voted on would get only a sliver of a busy node.
-func (r *Receiver) NextCheck() (job func() (done func())) {
-	if r.checking != nil || len(r.unchecked) == 0 {
-		return nil
+func (r *Receiver) addPart(announced *wire.Part) *stream {
+	s := r.streamAt(announced.Position())
+	if s == nil {
+		s = &stream{at: announced.Position(), streamer: announced.Streamer}
+		r.streams = append(r.streams, s)
 	}
-	held := slices.MinFunc(r.unchecked, func(a, b *part) int { return cmp.Compare(r.urgency(a), r.urgency(b)) })
-	if r.urgency(held) != needed && r.finishingBatch() {
-		return nil
-	}
-	r.checking, r.unchecked = held, slices.DeleteFunc(r.unchecked, func(other *part) bool { return other == held })
-	join := held.join
+	s.bytes, s.heard = s.bytes+int(announced.Shards.Size), r.Clock.Now()
+	s.parts[announced.Index] = &part{assembly: assembly{layout: announced.Shards, source: announced.Streamer, cover: wire.Message{Part: announced}}}
+	return s
+}
+
+func (r *Receiver) openPart(s *stream, p *part) Job {
+	join := p.join
+	p.join = nil
 	return func() func() {
-		payments, err := join()
-		claims := make([]chain.Claim, 0, len(payments)/chain.PaymentSize)
-		for raw := range slices.Chunk(payments, chain.PaymentSize) {
-			payment := chain.DecodePayment(raw)
-			claims = append(claims, payment.Claim(r.ChainID))
+		var step *pack.Step
+		var spelled []chain.Payment
+		joined, err := join()
+		if err == nil {
+			step, err = pack.Decode(joined)
 		}
-		good := err == nil && len(r.Verifier.Forged(claims)) == 0
+		if err == nil && len(step.Spelled) > 0 {
+			spelled, _, err = r.Packer.Unpack(step.Spelled, r.Genesis.MaxBatch)
+		}
 		return func() {
-			if r.checking, held.join = nil, nil; good {
-				held.payments = payments
+			if err != nil {
+				r.breakStream(s, err)
+				return
 			}
-		}
-	}
-}
-
-// The urgency of a part that a vote or commit waits for, and of one from a failed
-// round. Between them, one sent ahead has its distance from the head.
-const (
-	needed   = 0
-	leftOver = HeightsStreamed + 1
-)
-
-func (r *Receiver) urgency(held *part) int {
-	urgency := leftOver
-	if held.name.height > r.head {
-		urgency = int(held.name.height - r.head)
-	}
-	for _, d := range r.deliveries {
-		if d.join != nil && d.source == held.source && slices.Contains(d.proposal.Parts, held.layout) {
-			if d.at == r.Turns.Present() || r.needs(d.tip()) {
-				return needed
+			p.step, p.picks, p.pullAt = step, pool.Picks{Runs: make([]pool.RunPicks, len(step.Picks)), Spelled: spelled}, r.Clock.Now().Add(runPatience)
+			for i := range step.Picks {
+				p.unfound = append(p.unfound, i)
 			}
-			urgency = leftOver
+			r.Log.Debug("part arrived", "at", s.at, "runs", len(step.Picks), "spelled", len(spelled), "last", step.Last)
 		}
 	}
-	return urgency
 }
 
-// finishingBatch reports that the cores are at work on the batch that this node
-// must vote on or has committed. Work for a later height can wait for that.
-func (r *Receiver) finishingBatch() bool {
-	busy := func(stage chainstate.Stage) bool { return stage == chainstate.Checking || stage == chainstate.Adding }
-	d := r.deliveryAt(r.Turns.Present())
-	return busy(r.Chain.Batch(r.Chain.Head().Tip.ID).Stage) || (d != nil && busy(r.stageOf(d)))
+func (r *Receiver) breakStream(s *stream, cause error) {
+	r.Log.Debug("a proposer's parts are of no use", "at", s.at, "cause", cause)
+	s.ended, s.draft = true, nil
 }
 
-// CheckingNeededPart reports that the cores are on a part that a vote or a commit waits for.
-func (r *Receiver) CheckingNeededPart() bool {
-	return r.checking != nil && r.urgency(r.checking) == needed
-}
-
-func (r *Receiver) dropOldParts() {
-	maps.DeleteFunc(r.parts, func(name partName, _ *part) bool {
-		named := func(d *delivery) bool {
-			return d.source == name.streamer && d.at.Height == name.height && r.stillUnpacking(d)
+// findRuns looks for the runs that a part still waits for, and pulls those that are overdue.
+func (r *Receiver) findRuns(s *stream, p *part) (sends []Send) {
+	var lacks []wire.RunName
+	p.unfound = slices.DeleteFunc(p.unfound, func(i int) bool {
+		pick := &p.step.Picks[i]
+		found, standing := r.runs.need(pick.Run)
+		switch standing {
+		case ready:
+			p.picks.Runs[i] = pool.RunPicks{Run: found, Chosen: pick.Chosen}
+		case absent:
+			lacks = append(lacks, pick.Run)
+		case unreadable:
+			r.breakStream(s, errors.New("a run can't be read"))
+		case waitsForCores:
 		}
-		return (name.height < r.head && r.find(named) == nil) || name.height > r.head+HeightsStreamed
+		return standing == ready
 	})
-	r.unchecked = slices.DeleteFunc(r.unchecked, func(held *part) bool { return r.parts[held.name] != held })
+	if p.lacking = len(lacks) > 0; p.lacking && !s.ended && r.Clock.Reached(p.pullAt) {
+		r.Log.Debug("pulling runs", "at", s.at, "runs", len(lacks), "tries", p.tries)
+		sends = r.runs.pull(s.streamer, lacks, p.tries)
+		p.tries++
+		p.pullAt = r.Clock.Now().Add(time.Duration(p.tries) * runRetry)
+		r.Clock.WakeAt(p.pullAt)
+	}
+	return sends
+}
+
+// Streaming reports that a part for the present round has lately come from its proposer.
+func (r *Receiver) Streaming(proposer chain.Key) bool {
+	s := r.streamAt(r.Turns.Present())
+	return s != nil && s.streamer == proposer && !r.Clock.Reached(s.heard.Add(streamSilence))
+}
+
+func (r *Receiver) dropOldStreams() {
+	present := r.Turns.Present()
+	r.streams = slices.DeleteFunc(r.streams, func(s *stream) bool {
+		near := s.at.Fork == present.Fork && s.at.Height >= present.Height && s.at.Height < present.Height+HeightsStreamed &&
+			(s.at.Height > present.Height || s.at.Round >= present.Round)
+		return !near && r.deliveryAt(s.at) == nil
+	})
 }

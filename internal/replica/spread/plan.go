@@ -1,15 +1,15 @@
-// Package spread owns how payments get from a node's clients into every validator's hands. The coming
-// proposers, clients' payments, parts and shards go in. Out come what to send, and whole bodies to check.
+// Package spread owns how payments get from a node's clients into every validator's hands. Clients' payments, runs,
+// parts and shards go in. Out come what to send, and batches to execute.
 //
-// A Forwarder sends payments to the coming proposer. Its Streamer sends them ahead to all, in parts.
-// A Plan cuts a part or a proposal into shards for relays. A Receiver puts it all together again.
+// A busy node's Origin spreads its payments to all in runs, which every node's Runs check and keep. A quiet node's
+// Forwarder sends them to the coming proposer. That one's Streamer picks from both, and sends the order ahead in
+// parts. A Receiver drafts the batch from those. A Plan cuts anything large into shards for relays.
 package spread
 
 import (
 	"cmp"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/shard"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/peers"
@@ -20,6 +20,7 @@ const (
 	directBytes = 1 << 20
 	// bytesPerRelay keeps the number of messages down when there is little to send.
 	bytesPerRelay = 8 << 10
+	smallPart     = 24 << 10
 	minShards     = 16
 	// partBurst is about half of what one relay sends for a part. Nobody is waiting for a part yet, so it
 	// goes in fewer, larger shards than a proposal, and every node handles fewer messages.
@@ -49,25 +50,25 @@ type Plan struct {
 	inline *chain.Batch
 }
 
-// Batch plans a proposal's fresh batch, given what was streamed ahead of it.
-func (p Planner) Batch(built *chain.Batch, ahead Streamed) Plan {
-	switch {
-	case p.goesDirect(len(built.Body)):
+// Batch plans a fresh batch that was not streamed.
+func (p Planner) Batch(built *chain.Batch) Plan {
+	if len(built.Body)*len(p.Relays) <= cmp.Or(p.DirectBytes, directBytes) {
 		return Plan{inline: built}
-	case ahead.Len() == 0:
-		return p.cut(built.Body, bytesPerRelay)
 	}
-	plan := p.cut(pack.Pack(built.Body, ahead.payments), bytesPerRelay)
-	plan.parts = ahead.layouts
-	return plan
+	return p.forRelays(built.Body, bytesPerRelay)
 }
 
-func (p Planner) goesDirect(size int) bool {
-	return size*len(p.Relays) <= cmp.Or(p.DirectBytes, directBytes)
+// part plans a part. One that fits a few packets goes straight to all even in a large set, since the last is waited for.
+func (p Planner) part(step []byte) Plan {
+	direct := cmp.Or(p.DirectBytes, directBytes)
+	if all := len(step) * len(p.Relays); all <= direct || (len(step) <= smallPart && all <= 4*direct) {
+		p.Relays = nil
+	}
+	return p.forRelays(step, partBytesPerRelay(len(p.Relays)))
 }
 
-func (p Planner) cut(payload []byte, perRelay int) (plan Plan) {
-	if !p.goesDirect(len(payload)) {
+func (p Planner) forRelays(payload []byte, perRelay int) (plan Plan) {
+	if len(p.Relays) > 0 {
 		plan.relays = p.Relays.Deal(shardCount(len(payload), perRelay, len(p.Relays)))
 	}
 	plan.layout, plan.shards = shard.Split(payload, max(len(plan.relays), 1))
@@ -88,6 +89,21 @@ func (p Plan) Messages(cover wire.Message) (toRelays []Send, toAll *wire.Message
 		cover.Shard = &p.shards[0]
 	}
 	return toRelays, &cover
+}
+
+// Outgoing is what to send to relays, and to everyone.
+type Outgoing struct {
+	ToRelays []Send
+	ToAll    *wire.Message
+}
+
+// shardsUnder is Messages for a cover that says nothing by itself.
+func (p Plan) shardsUnder(cover wire.Message) Outgoing {
+	toRelays, toAll := p.Messages(cover)
+	if toAll.Shard == nil {
+		toAll = nil
+	}
+	return Outgoing{toRelays, toAll}
 }
 
 func partBytesPerRelay(relays int) int { return max(bytesPerRelay, partBurst/max(relays, 1)) }

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/payments/pool"
-	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/peers"
@@ -18,6 +16,8 @@ const (
 	silencePerPeer = 2 * time.Millisecond
 	// shardPatience is how long after its proposal a batch is pulled as well, however its shards keep coming.
 	shardPatience = 700 * time.Millisecond
+	// wholePerPayment is added to that for each payment, since pulling and checking a large batch whole takes about as long.
+	wholePerPayment = 2 * time.Microsecond
 )
 
 // A Receiver rebuilds proposed batches from shards and parts, and relays its share of them.
@@ -26,9 +26,8 @@ type Receiver struct {
 	// needs reports that the node is working toward holding a batch.
 	needs      func(chain.BatchRef) bool
 	deliveries []*delivery
-	parts      map[partName]*part
-	unchecked  []*part
-	checking   *part
+	streams    []*stream
+	runs       *Runs
 	// headAt is when head became the head's height.
 	head   chain.Height
 	headAt chain.Time
@@ -39,24 +38,21 @@ type delivery struct {
 	assembly
 	proposal *wire.Proposal
 	at       chain.Position
-	// came is when the proposal did, and partHeard when a shard of one of its unfinished parts last did.
-	came, partHeard chain.Time
-	// assembled says that all it is made of has arrived, and waits only for the parts' signature checks.
-	assembled bool
+	came     chain.Time
 }
 
 func (d *delivery) tip() chain.BatchRef { return d.proposal.Header.Tip }
 
-// NewReceiver takes a test of whether the node is working toward a batch, whose parts are then checked first.
-func NewReceiver(cfg Config, needs func(chain.BatchRef) bool) *Receiver {
-	return &Receiver{Config: cfg, needs: needs, parts: map[partName]*part{}}
+// NewReceiver takes a test of whether the node is working toward a batch, whose parts are then executed whatever the round.
+func NewReceiver(runs *Runs, needs func(chain.BatchRef) bool) *Receiver {
+	return &Receiver{Config: runs.Config, needs: needs, runs: runs}
 }
 
 // Expect starts on a signed proposal's fresh batch. It reports false if there is none that could follow
 // parent: memory goes only to what a full batch needs, and a header out of place would never be pruned.
 func (r *Receiver) Expect(p *wire.Proposal, proposer chain.Key, parent chain.BatchRef) bool {
 	if p.Batch == nil || p.Batch.Ref() != p.Header.Tip || p.Batch.ParentRef() != parent || int(p.Batch.Count) > r.Genesis.MaxBatch ||
-		int(p.Shards.Size) > pack.MaxSize(int(p.Batch.Count)) || len(p.Parts) > maxParts {
+		int(p.Shards.Size) > int(p.Batch.Count)*chain.EntrySize || len(p.Parts) > maxParts {
 		return false
 	}
 	r.deliveries = append(r.deliveries, &delivery{
@@ -104,14 +100,14 @@ func (r *Receiver) Retain(kept func(chain.Position) bool) {
 		r.head, r.headAt = head, r.Clock.Now()
 	}
 	r.deliveries = slices.DeleteFunc(r.deliveries, func(d *delivery) bool { return !kept(d.at) && !r.stillUnpacking(d) })
-	r.dropOldParts()
+	r.dropOldStreams()
 }
 
 // stillUnpacking reports that a block has lately committed while its parts wait to be
-// checked here. Pulling the batch instead would make a slow node check it all again.
+// executed here. Pulling the batch instead would make a slow node check it all again.
 func (r *Receiver) stillUnpacking(d *delivery) bool {
 	committed, _ := r.Chain.Block(d.at.Height)
-	return d.join != nil && committed.Header == d.proposal.Header && d.at.Height+HeightsStreamed >= r.head
+	return r.isAssembled(d) && committed.Header == d.proposal.Header && d.at.Height+HeightsStreamed >= r.head
 }
 
 // Expects reports that a kept proposal has the batch as its fresh one.
@@ -121,7 +117,11 @@ func (r *Receiver) Expects(ref chain.BatchRef) bool {
 
 // Assembled reports that all of a batch has arrived, and waits only for this node's cores.
 func (r *Receiver) Assembled(ref chain.BatchRef) bool {
-	return r.find(func(d *delivery) bool { return d.assembled && d.tip() == ref }) != nil
+	return r.find(func(d *delivery) bool { return d.tip() == ref && r.isAssembled(d) }) != nil
+}
+
+func (r *Receiver) isAssembled(d *delivery) bool {
+	return d.join != nil || (len(d.proposal.Parts) > 0 && r.stageOf(d) == chainstate.Missing && r.progressOf(d) == allHere)
 }
 
 // Arriving reports that shards of the present round's fresh batch are still coming.
@@ -132,7 +132,13 @@ func (r *Receiver) Arriving(ref chain.BatchRef) bool {
 
 // flowing gives no start to an indirect proposer, whose shards may never begin.
 func (r *Receiver) flowing(d *delivery) bool {
-	heard := max(d.heard, d.partHeard)
+	heard := d.heard
+	if s := r.streamAt(d.at); s != nil && len(d.proposal.Parts) > 0 {
+		if reached := r.progressOf(d); reached != partsComing {
+			return reached != partsBroken
+		}
+		heard = s.heard
+	}
 	if p := r.Peers.Get(d.source); p == nil || !p.Indirect {
 		heard = max(heard, d.came)
 	}
@@ -148,64 +154,34 @@ func (r *Receiver) Awaits(ref chain.BatchRef) bool {
 	if !r.Expects(ref) || r.Peers.Remote(r.Turns.Set()) {
 		return false
 	}
+	whole := time.Duration(r.Chain.Batch(ref.ID).Header.Count) * wholePerPayment
 	if head := r.Chain.Head(); ref == head.Tip {
 		// The slowest third are often a moment behind the commit, and a pull would double their load.
 		d := r.find(func(d *delivery) bool { return d.proposal.Header == head })
-		return d != nil && r.flowing(d) && !r.Clock.Reached(r.headAt.Add(peers.InFlight))
+		return d != nil && r.flowing(d) && !r.Clock.Reached(r.headAt.Add(peers.InFlight+whole))
 	}
-	return r.Arriving(ref) && !r.Clock.Reached(r.deliveryAt(r.Turns.Present()).came.Add(shardPatience))
+	return r.Arriving(ref) && !r.Clock.Reached(r.deliveryAt(r.Turns.Present()).came.Add(shardPatience+whole))
 }
 
-// A Body is a batch whose bytes are all here.
+// A Body is a batch whose shards are all here.
 type Body struct {
 	Ref chain.BatchRef
-	// Rebuild is to be run off the loop. Its verifier skips the signatures that were checked in parts.
-	Rebuild func() ([]byte, chain.Verifier, error)
+	// Rebuild is to be run off the loop.
+	Rebuild func() ([]byte, error)
 }
 
-// NextBody returns a missing batch whose shards are here and whose parts have been checked, if there is one.
-// The caller begins to check it, and calls again.
+// NextBody returns a missing batch whose shards are here, if there is one. The caller begins to check it, and calls again.
 func (r *Receiver) NextBody() (Body, bool) {
 	for _, d := range r.deliveries {
 		stage := r.stageOf(d)
-		if d.assembled = false; stage >= chainstate.Checked {
+		if stage >= chainstate.Checked {
 			d.join = nil
 		}
 		// While it is being checked, a pulled body may yet prove wrong.
-		if d.join == nil || stage != chainstate.Missing {
-			continue
+		if join := d.join; join != nil && stage == chainstate.Missing {
+			d.join = nil
+			return Body{d.tip(), join}, true
 		}
-		parts, ready := r.partsOf(d)
-		if !ready {
-			continue
-		}
-		join, count := d.join, int(d.proposal.Batch.Count)
-		d.join, d.assembled = nil, false
-		return Body{d.tip(), func() ([]byte, chain.Verifier, error) {
-			packed, err := join()
-			if err != nil || len(parts) == 0 {
-				return packed, r.Verifier, err
-			}
-			body, unsent, err := pack.Unpack(packed, parts, count)
-			return body, pool.OnlyAt{Verifier: r.Verifier, Indexes: unsent}, err
-		}}, true
 	}
 	return Body{}, false
-}
-
-func (r *Receiver) partsOf(d *delivery) (checked [][]byte, all bool) {
-	unchecked := 0
-	for _, layout := range d.proposal.Parts {
-		switch held := r.parts[partName{d.source, d.at.Height, layout}]; {
-		case held == nil:
-		case held.payments != nil:
-			checked = append(checked, held.payments)
-		case held.join != nil:
-			unchecked++
-		default:
-			d.partHeard = max(d.partHeard, held.heard)
-		}
-	}
-	d.assembled = len(checked)+unchecked == len(d.proposal.Parts)
-	return checked, len(checked) == len(d.proposal.Parts)
 }

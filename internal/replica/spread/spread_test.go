@@ -10,74 +10,18 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/shard"
 	"harbor.example/kestrel/internal/peer/wire"
-	"harbor.example/kestrel/internal/replica/chainstate"
-	"harbor.example/kestrel/internal/replica/chainstate/chainstatetest"
 	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/peers/peerstest"
 )
 
-const maxBatch = 64
-
-var self, proposer = peerstest.Key(0), peerstest.Key(1)
-
-// A rig is a node in round 0 of the height after its head, where validator i proposes at height i.
-// It is also its pool, and a signer and verifier for whom every signature is good.
-type rig struct {
-	*peerstest.Net
-	state    *chainstate.State
-	cfg      Config
-	receiver *Receiver
-	// waiting are the pool's payments, and verified counts signature checks.
-	waiting  []byte
-	verified int
-	pending  uint64
-}
-
-func newRig(stakes ...chain.Stake) *rig {
-	r := &rig{Net: peerstest.New(stakes...)}
-	_, r.state = chainstatetest.New(0)
-	r.cfg = Config{
-		Genesis: &chain.Genesis{MaxBatch: maxBatch, BlockInterval: time.Second}, Self: self,
-		Verifier: r, Clock: r.Clock, Peers: r.Table, Chain: r.state, Turns: r,
-	}
-	r.receiver = NewReceiver(r.cfg, func(chain.BatchRef) bool { return false })
-	return r
-}
-
-func newEqualRig() *rig { return newRig(slices.Repeat([]chain.Stake{100}, 20)...) }
-
-func (r *rig) Present() chain.Position {
-	return chain.Position{Height: r.state.Head().Height + 1, Step: chain.Propose}
-}
-func (r *rig) Set() *chain.Set                                 { return r.Net.Set }
-func (r *rig) Streamers(h chain.Height) []chain.Key            { return []chain.Key{r.FirstUp(h, 0)} }
-func (r *rig) FirstUp(h chain.Height, _ chain.Round) chain.Key { return peerstest.Key(int(h)) }
-
-func (r *rig) Public() chain.Key                 { return proposer }
-func (r *rig) Sign(chain.Hash) chain.Signature   { return chain.Signature{} }
-func (r *rig) Verify(chain.Claim) bool           { return true }
-func (r *rig) Forged(claims []chain.Claim) []int { r.verified += len(claims); return nil }
-
-func (r *rig) Len() (own, offered int)                  { return len(r.waiting) / chain.PaymentSize, maxBatch }
-func (r *rig) Unchecked() int                           { return 0 }
-func (r *rig) Check(int)                                {}
-func (r *rig) Stream(uint64, int, int) []byte           { return r.waiting }
-func (r *rig) OfferOwn(chain.Time, uint64, uint64, int) {}
-func (r *rig) QueueStands(chain.Time) bool              { return false }
-func (r *rig) Forward(_, pending uint64, _ int) []byte  { r.pending = pending; return r.waiting }
-
-func (r *rig) planner() Planner {
-	return Planner{Relays: r.Relays(peers.Progress{Set: r.Set()}), DirectBytes: 1}
-}
-
-// batchOf returns a batch that follows the head, and its payments without their results.
-func (r *rig) batchOf(count int) (built *chain.Batch, payments []byte) {
-	built = &chain.Batch{Header: chain.BatchHeader{Seq: 1, Parent: r.state.Head().Tip.ID, Count: uint32(count)}}
+// batchOf returns a batch that follows the head.
+func (r *rig) batchOf(count int) *chain.Batch {
+	built := &chain.Batch{Header: chain.BatchHeader{Seq: 1, Parent: r.state.Head().Tip.ID, Count: uint32(count)}}
 	for i := range count {
 		payment := bytes.Repeat(binary.BigEndian.AppendUint16(nil, uint16(i+1)), chain.PaymentSize)[:chain.PaymentSize]
-		payments, built.Body = append(payments, payment...), append(append(built.Body, payment...), 0)
+		built.Body = append(append(built.Body, payment...), 0)
 	}
-	return built, payments
+	return built
 }
 
 // propose has the receiver expect a batch, and returns its shards.
@@ -96,42 +40,9 @@ func (r *rig) propose(t *testing.T, built *chain.Batch, plan Plan) (*wire.Propos
 func (r *rig) deliver(t *testing.T, shards ...Send) {
 	t.Helper()
 	for _, s := range shards {
-		var err error
-		if s.Message.Part != nil {
-			_, err = r.receiver.OnPart(peerstest.Key(2), s.Message)
-		} else {
-			_, err = r.receiver.OnShard(peerstest.Key(2), r.Present(), s.Message)
-		}
-		if err != nil {
+		if _, err := r.receiver.OnShard(peerstest.Key(2), r.Present(), s.Message); err != nil {
 			t.Fatal(err)
 		}
-	}
-}
-
-func TestStreamedBatchIsRebuiltFromHalfItsShardsAndVerifiedOnce(t *testing.T) {
-	r := newEqualRig()
-	built, payments := r.batchOf(maxBatch)
-	r.waiting = payments[:50*chain.PaymentSize]
-	theirs := r.cfg
-	theirs.Self = proposer
-	streamer := NewStreamer(theirs, r, r, r.planner)
-	partShards, _ := streamer.Next(1)()()
-	streamed, _ := streamer.Close()
-	_, shards := r.propose(t, built, r.planner().Batch(built, streamed))
-	r.deliver(t, slices.Concat(partShards[len(partShards)/2:], shards[len(shards)/2:])...)
-
-	if _, ok := r.receiver.NextBody(); ok || !r.receiver.Assembled(built.Header.Ref()) || !r.receiver.Streaming(proposer) {
-		t.Fatal("the batch does not wait for just its part's check")
-	}
-	r.receiver.NextCheck()()()
-	body, ok := r.receiver.NextBody()
-	if !ok {
-		t.Fatal("no body came of it")
-	}
-	got, verifier, err := body.Rebuild()
-	verifier.Forged(make([]chain.Claim, maxBatch))
-	if err != nil || !bytes.Equal(got, built.Body) || r.verified != maxBatch || streamer.Next(1) != nil {
-		t.Errorf("rebuilt %d bytes with %d signature checks, or it streams after its turn: %v", len(got), r.verified, err)
 	}
 }
 
@@ -171,8 +82,8 @@ func TestShardsPutOffAPullOnlyUpToAFixedBound(t *testing.T) {
 		"few direct links":   {7, indirect(7), 0},
 	} {
 		r := newEqualRig()
-		built, _ := r.batchOf(maxBatch)
-		p, shards := r.propose(t, built, r.planner().Batch(built, Streamed{}))
+		built := r.batchOf(maxBatch)
+		p, shards := r.propose(t, built, r.planner().Batch(built))
 		c.then(r, p)
 		if got := r.drip(t, p.Header.Tip, shards[:c.shards]); got != c.want {
 			t.Errorf("%s: the pull waited %s, want %s", name, got, c.want)
@@ -188,7 +99,7 @@ func TestBatchThatIsOutOfPlaceOrTooLargeIsNotExpected(t *testing.T) {
 		"many parts":     func(p *wire.Proposal) { p.Parts = make([]shard.Layout, maxParts+1) },
 	} {
 		r := newEqualRig()
-		built, _ := r.batchOf(1)
+		built := r.batchOf(1)
 		p := &wire.Proposal{Batch: &built.Header}
 		spoil(p)
 		if p.Header.Tip = p.Batch.Ref(); r.receiver.Expect(p, proposer, r.state.Head().Tip) {
@@ -200,8 +111,8 @@ func TestBatchThatIsOutOfPlaceOrTooLargeIsNotExpected(t *testing.T) {
 func TestRelayPassesOnWhatItsStakeIsDealtAndLittleMore(t *testing.T) {
 	for stake, want := range map[chain.Stake]int{100: 2, 600: 8} {
 		r := newRig(append([]chain.Stake{stake}, slices.Repeat([]chain.Stake{100}, 19)...)...)
-		built, _ := r.batchOf(maxBatch)
-		_, shards := r.propose(t, built, r.planner().Batch(built, Streamed{}))
+		built := r.batchOf(maxBatch)
+		_, shards := r.propose(t, built, r.planner().Batch(built))
 		relayed := 0
 		for _, s := range shards {
 			if toAll, _ := r.receiver.OnShard(proposer, r.Present(), s.Message); toAll != nil {
@@ -216,34 +127,38 @@ func TestRelayPassesOnWhatItsStakeIsDealtAndLittleMore(t *testing.T) {
 
 func TestPartsAreBoundedAndDroppedWithTheirHeight(t *testing.T) {
 	r := newEqualRig()
-	for i := range 2 * maxParts {
-		for _, streamer := range []chain.Key{proposer, peerstest.Key(5)} {
-			layout, shards := shard.Split(bytes.Repeat([]byte{byte(i)}, chain.PaymentSize), 1)
-			r.deliver(t, Send{Message: &wire.Message{Part: &wire.Part{Streamer: streamer, Height: 1, Shards: layout}, Shard: &shards[0]}})
+	for i := range uint32(2 * maxParts) {
+		for _, streamer := range []chain.Key{peerstest.Key(5), proposer} {
+			layout, shards := shard.Split(bytes.Repeat([]byte{byte(i)}, picksBytes/16), 1)
+			part := &wire.Part{Streamer: streamer, Height: 1, Index: i, Shards: layout}
+			if _, _, err := r.receiver.OnPart(streamer, &wire.Message{Part: part, Shard: &shards[0]}); err != nil {
+				t.Fatal(err)
+			}
 		}
 	}
-	if len(r.receiver.parts) != maxParts {
-		t.Errorf("it keeps %d parts", len(r.receiver.parts))
+	if s := r.receiver.streams; len(s) != 1 || s[0].streamer != proposer || s[0].bytes != picksBytes {
+		t.Errorf("it keeps %d streams, the first of %d bytes", len(s), s[0].bytes)
 	}
 	r.state.JumpTo(chain.Header{Height: 2})
-	if r.receiver.Retain(nil); len(r.receiver.parts) > 0 || r.receiver.NextCheck() != nil {
+	if r.receiver.Retain(nil); len(r.receiver.streams) > 0 {
 		t.Error("parts outlive their height")
 	}
 }
 
 func TestPaymentsGoToTheNextProposerOnceAProposalIsDue(t *testing.T) {
 	r := newEqualRig()
-	_, r.waiting = r.batchOf(1)
-	f, round := NewForwarder(r.cfg, r), Round{Due: r.Clock.Now().Add(time.Second)}
+	r.submit(t, pay(1, 0))
+	f, round := NewForwarder(r.cfg, r.cfg.Pool), Round{Due: r.Clock.Now().Add(time.Second)}
 	if sends, _ := f.Step(round); len(sends) != 1 || sends[0].To != proposer {
 		t.Fatalf("before it is due, it sends %v", sends)
 	}
 	r.Wait(forwardSoon)
+	r.submit(t, pay(2, 0))
 	if sends, _ := f.Step(round); len(sends) > 0 {
 		t.Error("long before it is due, it does not gather payments")
 	}
 	r.Wait(time.Second)
-	if sends, _ := f.Step(round); len(sends) != 1 || sends[0].To != peerstest.Key(2) || r.pending != Slot(0, 1, proposer) {
+	if sends, _ := f.Step(round); len(sends) != 1 || sends[0].To != peerstest.Key(2) || len(sends[0].Message.Payments) != chain.PaymentSize {
 		t.Errorf("once it is due, it sends %v", sends)
 	}
 }

@@ -5,139 +5,185 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/pool"
+	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/shard"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
 const (
-	// checkAtOnce is enough signatures for a batch check to pay, and few enough to leave to the last moment.
+	// checkAtOnce is enough forwarded payments for a batch check to pay, and few enough to leave to the last moment.
 	checkAtOnce = 256
-	// checkAtMost is checked between parts, so that voters verify one while the streamer verifies the next.
+	// checkAtMost is checked at a time, so that voters verify one part while the proposer verifies the next.
 	checkAtMost = 4096
-	streamEvery = 60 * time.Millisecond
-	// maxParts is the most that a full batch is streamed in, which sets a part's least size.
-	maxParts = 32
+	// A part has leastPart payments or a 32nd of a batch, and comes streamEvery after the last unless there are more than a
+	// part takes. That is mostPart, or a 16th of a batch, so that voters execute one while the proposer picks the next.
+	leastPart   = 2048
+	mostPart    = 1 << 15
+	streamEvery = 100 * time.Millisecond
 )
 
-// Forwarded is the side of the pool that holds payments for this node's own proposal.
-type Forwarded interface {
-	Len() (own, offered int)
-	Unchecked() int
-	Check(most int)
-	Stream(slot uint64, least, most int) []byte
-}
-
-// A Streamer is a coming proposer's work ahead of its turn. It checks forwarded
-// payments and sends them on in parts, so that once it proposes, the other
-// validators have already received and verified nearly the whole batch.
+// A Streamer is a proposer's work ahead of its proposal. It checks forwarded payments. Once the batch before has
+// committed, it picks from them and from the runs, and sends each step as a part. Then it drafts the batch from its
+// own parts just as the voters do, and at the same time, so that they all have the batch when it has.
 type Streamer struct {
 	Config
-	key     chain.Signer
-	pool    Forwarded
-	planner func() Planner
-	busy    bool
-	turn    streamTurn
+	receiver *Receiver
+	busy     bool
+	turn     streamTurn
 }
 
 type streamTurn struct {
-	slot   uint64
-	sentAt chain.Time
-	// closed says that no more parts go out, and built that no more is checked either.
-	closed, built bool
-	sent          Streamed
+	at      chain.Position
+	picking *pool.Turn
+	sentAt  chain.Time
+	// taken and checked are the runs' and the pool's counts when the last part was picked.
+	taken, checked int
+	// more says that runs were left unread, full that the batch has no more room, and closed that the last part has been begun.
+	more, full, closed bool
+	layouts            []shard.Layout
 }
 
-// Streamed is the parts that went out ahead of one proposal.
-type Streamed struct {
-	layouts  []shard.Layout
-	payments [][]byte
-	count    int
+// A Batch is what a proposer is about to build.
+type Batch struct {
+	Parent chain.BatchRef
+	// Time is when it is due, or the present if that is later.
+	Time  chain.Time
+	Limit int
 }
 
-// Len returns the number of parts.
-func (s Streamed) Len() int { return len(s.layouts) }
-
-// NewStreamer calls planner for the relays of each part.
-func NewStreamer(cfg Config, key chain.Signer, pool Forwarded, planner func() Planner) *Streamer {
-	return &Streamer{Config: cfg, key: key, pool: pool, planner: planner}
+// NewStreamer returns a Streamer that hands its parts to the node's own receiver too.
+func NewStreamer(receiver *Receiver) *Streamer {
+	return &Streamer{Config: receiver.Config, receiver: receiver}
 }
 
-// A StreamJob checks payments, and may cut a part from them.
-type StreamJob func() (done func() (toRelays []Send, toAll *wire.Message))
-
-// Next returns the next work for this node's turn at a height, or nil. The job runs off the loop, and what it returns on it.
-func (s *Streamer) Next(height chain.Height) StreamJob {
-	if s.busy {
-		return nil
-	}
-	t, slot, maxBatch := &s.turn, s.slot(s.Self, height), s.Genesis.MaxBatch
-	if t.slot != slot {
-		*t = streamTurn{slot: slot, closed: !slices.Contains(s.Turns.Streamers(height), s.Self)}
-	}
-	if t.built {
-		return nil
-	}
-	_, offered := s.pool.Len()
-	unchecked := s.pool.Unchecked()
-	least, room := (maxBatch+maxParts-1)/maxParts, maxBatch-t.sent.count
-	sending := !t.closed && min(room, offered-t.sent.count) >= least && (unchecked > checkAtMost || s.Clock.Every(&t.sentAt, streamEvery))
-	if !sending && unchecked < checkAtOnce {
+// NextCheck returns a job that verifies forwarded payments for this node's turn at a height, or nil.
+func (s *Streamer) NextCheck(height chain.Height) Job {
+	if t := s.present(); s.busy || s.Pool.Unchecked() < checkAtOnce || (t.closed && t.at.Height == height) {
 		return nil
 	}
 	s.busy = true
-	var planner Planner
-	if sending {
-		planner = s.planner()
-	}
-	return func() func() ([]Send, *wire.Message) {
-		s.pool.Check(checkAtMost)
-		var payments []byte
-		var plan Plan
-		announced := &wire.Part{Streamer: s.Self, Height: height}
-		if sending {
-			payments = s.pool.Stream(slot, least, room)
-		}
-		if len(payments) > 0 {
-			plan = planner.cut(payments, partBytesPerRelay(len(planner.Relays)))
-			announced.Shards = plan.layout
-			announced.Signature = s.key.Sign(announced.Claim(s.ChainID).Digest)
-		}
-		return func() ([]Send, *wire.Message) { return s.finish(announced, payments, plan) }
+	return func() func() {
+		s.Pool.Check(checkAtMost)
+		return func() { s.busy = false }
 	}
 }
 
-func (s *Streamer) finish(announced *wire.Part, payments []byte, plan Plan) (toRelays []Send, toAll *wire.Message) {
-	s.busy = false
-	if len(payments) == 0 || s.turn.closed {
-		return nil, nil
+func (s *Streamer) present() *streamTurn {
+	if at := s.Turns.Present(); s.turn.at != at {
+		s.turn = streamTurn{at: at}
 	}
-	sent := &s.turn.sent
-	sent.layouts, sent.payments = append(sent.layouts, plan.layout), append(sent.payments, payments)
-	sent.count += len(payments) / chain.PaymentSize
-	if toRelays, toAll = plan.Messages(wire.Message{Part: announced}); toAll.Shard == nil {
-		return toRelays, nil
-	}
-	return toRelays, toAll
+	return &s.turn
 }
 
-// Close sends no more parts for the present height. It returns those that were sent, and how many more payments to check for the batch.
-func (s *Streamer) Close() (sent Streamed, lastCheck int) {
-	slot := s.slot(s.Self, s.Turns.Present().Height)
-	if s.turn.slot == slot {
-		sent = s.turn.sent
+// Streams reports that the present batch is to go in parts. A small one with nothing from runs is sent whole.
+func (s *Streamer) Streams() bool {
+	return s.present().picking != nil || s.Pool.HasRuns() || s.Pool.Checked()+s.Pool.Unchecked() >= s.leastPart()
+}
+
+func (s *Streamer) leastPart() int { return min(leastPart, (s.Genesis.MaxBatch+maxParts-1)/maxParts) }
+
+// NextPart returns a job that picks and cuts a part, if enough is new. The ledger's head must be at the parent.
+func (s *Streamer) NextPart(batch Batch, planner func() Planner) SendJob {
+	t := s.present()
+	if s.busy || t.closed || t.full || len(t.layouts) >= maxParts-1 || !s.Streams() {
+		return nil
 	}
-	s.turn = streamTurn{slot: slot, closed: true, built: true}
+	fresh := (s.receiver.runs.taken-t.taken)/usualBytes + s.Pool.Checked() - t.checked
+	if t.picking == nil && s.Pool.HasRuns() {
+		fresh = max(fresh, s.leastPart())
+	}
+	// A part just before the last would only hold that up.
+	if !t.more && (fresh < s.leastPart() || batch.Time.Sub(s.Clock.Now()) < streamEvery/2 && !s.Behind() || !s.Clock.Reached(t.sentAt.Add(streamEvery))) {
+		return nil
+	}
+	return s.cut(batch, planner(), false)
+}
+
+// LastPart returns the job that ends the batch, which is dated batch.Time.
+func (s *Streamer) LastPart(batch Batch, planner Planner) SendJob {
+	s.present().closed = true
+	return s.cut(batch, planner, true)
+}
+
+func (s *Streamer) cut(batch Batch, planner Planner, last bool) SendJob {
+	t, runs := s.present(), s.receiver.runs
+	s.busy, t.sentAt, t.taken = true, s.Clock.Now(), runs.taken
+	at, index, picking, known := t.at, uint32(len(t.layouts)), t.picking, runs.knownAccounts()
+	most, expected, lastCheck := max(mostPart, s.Genesis.MaxBatch/16), s.tipCount(), s.LastCheck()
+	if last {
+		most = 2 * s.Genesis.MaxBatch
+	}
+	return func() func() Outgoing {
+		if picking == nil {
+			picking = s.Pool.BeginTurn(Slot(at.Fork, at.Height, s.Self)+uint64(at.Round)<<32, batch.Time, batch.Limit, expected)
+		}
+		s.Pool.Check(lastCheck)
+		checked := s.Pool.Checked()
+		picks, more, full := picking.Next(most, last)
+		step := s.describe(picks, known)
+		step.Parent, step.Time, step.Last = batch.Parent, batch.Time, last
+		plan := planner.part(step.Encode())
+		announced := &wire.Part{Streamer: s.Self, Fork: at.Fork, Height: at.Height, Round: at.Round, Index: index, Shards: plan.layout}
+		announced.Signature = s.Key.Sign(announced.Claim(s.ChainID).Digest)
+		return func() Outgoing {
+			if s.busy = false; s.present().at != at {
+				return Outgoing{}
+			}
+			if t.picking, t.checked, t.more, t.full = picking, checked, more, full; picks.Len() == 0 && !last {
+				return Outgoing{}
+			}
+			s.Log.Debug("part sent", "at", at, "payments", picks.Len(), "runs", len(picks.Runs), "bytes", plan.layout.Size, "last", last)
+			t.layouts = append(t.layouts, plan.layout)
+			own := s.receiver.addPart(announced).parts[index]
+			own.step, own.picks, own.done = step, picks, true
+			for _, pick := range step.Picks {
+				if held := runs.byName[pick.Run]; held != nil {
+					held.named = true
+				}
+			}
+			return plan.shardsUnder(wire.Message{Part: announced})
+		}
+	}
+}
+
+func (s *Streamer) describe(picks pool.Picks, known int) *pack.Step {
+	step := &pack.Step{Picks: make([]pack.Pick, len(picks.Runs))}
+	for i, some := range picks.Runs {
+		step.Picks[i] = pack.Pick{Run: some.Run.Name, Chosen: some.Chosen}
+	}
+	if len(picks.Spelled) > 0 {
+		step.Spelled, _ = s.Packer.Pack(nil, picks.Spelled, known)
+	}
+	return step
+}
+
+// LastCheck returns how many more forwarded payments to check for a batch that is due.
+func (s *Streamer) LastCheck() int {
 	switch {
-	case sent.Len() == 0:
-		return sent, 4 * checkAtMost // there was no time to stream, and a backlog still needs a useful batch
+	case len(s.present().layouts) == 0:
+		return 4 * checkAtMost // there was no time to stream, and a backlog still needs a useful batch
 	case s.Behind():
-		return sent, 0 // the next proposer will stream the rest
+		return 0 // the next proposer will take the rest
 	}
-	return sent, checkAtMost
+	return checkAtMost
+}
+
+// Close sends no more parts in the present round, and returns those that were sent.
+func (s *Streamer) Close() Plan {
+	t := s.present()
+	t.closed, t.picking = true, nil
+	return Plan{parts: slices.Clip(t.layouts)}
 }
 
 // Busy reports that a job is running.
 func (s *Streamer) Busy() bool { return s.busy }
 
-// Behind reports that proposing now would leave out much that is not yet checked.
-func (s *Streamer) Behind() bool { return s.pool.Unchecked() > checkAtMost }
+// Behind reports that proposing now would leave out many forwarded payments that are not yet checked.
+func (s *Streamer) Behind() bool { return s.Pool.Unchecked() > checkAtMost }
+
+// Unready reports that a batch with room would leave out payments that were here when it was due.
+func (s *Streamer) Unready(due chain.Time) bool {
+	t := s.present()
+	return !t.full && (t.more || s.Behind() || s.receiver.runs.uncheckedSince(due))
+}

@@ -1,0 +1,122 @@
+package pool
+
+import (
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
+
+// mostRuns keeps a part within the longest list that a message may hold.
+const mostRuns = 8000
+
+// A Turn picks one batch's payments in parts, as they become known. It holds only while the head stays where it is.
+type Turn struct {
+	order *order
+	slot  uint64
+	// considered is the serial of the last run that the order was given.
+	considered   uint32
+	picked, runs int
+	// candidates is memory for Next.
+	candidates []candidate
+}
+
+// Picks are one part of a batch.
+type Picks struct {
+	Runs []RunPicks
+	// Spelled are in no run, so they must be sent with the part.
+	Spelled []chain.Payment
+}
+
+// RunPicks are some payments of a run. With no bits, they are all.
+type RunPicks struct {
+	Run    *Run
+	Chosen Bits
+}
+
+// BeginTurn starts on a batch of up to limit payments that will be dated about at. Slot names the turn.
+func (p *Pool) BeginTurn(slot uint64, at chain.Time, limit, expected int) *Turn {
+	p.scan.Lock()
+	defer p.scan.Unlock()
+	return &Turn{order: p.newOrder(at, limit, expected), slot: slot}
+}
+
+// Next picks from the checked offers and the runs that have come since the last call, oldest first, and reads
+// about most payments. It reports whether it left runs unread, and whether the batch is full. The last part hands out the rations.
+func (t *Turn) Next(most int, last bool) (picks Picks, more, full bool) {
+	o, p := t.order, t.order.pool
+	p.scan.Lock()
+	defer p.scan.Unlock()
+	if p.paused.Load() {
+		return Picks{}, false, false
+	}
+	candidates := p.freshOffers(t.slot, t.candidates[:0])
+	runs := slices.DeleteFunc(slices.Clone(view(p, &p.runs)), func(r *Run) bool { return r.serial <= t.considered })
+	for ; len(runs) > 0 && !o.full() && len(candidates) < most && t.runs < mostRuns; runs = runs[1:] {
+		t.runs++
+		candidates, t.considered = runs[0].candidates(candidates), runs[0].serial
+	}
+	t.candidates = candidates
+	accounts := p.accountsOf(candidates)
+	// Gather changes the order, so any payment of a part may have paid another's sender by then.
+	for i, c := range candidates {
+		o.flow.add(min(c.Amount, accounts[i].Balance))
+	}
+	for i, c := range candidates {
+		o.add(c, accounts[i])
+	}
+	more = len(runs) > 0 && !o.full() && t.runs < mostRuns
+	if last {
+		o.addHeld()
+	}
+	picks, t.picked = group(o.picked[t.picked:]), len(o.picked)
+	return picks, more, o.full()
+}
+
+// freshOffers adds copies of the checked offers that a turn has not had yet. It needs scan.
+func (p *Pool) freshOffers(slot uint64, into []candidate) []candidate {
+	checked := view(p, &p.offers.checked)
+	for i := range checked {
+		if o := &checked[i]; o.streamed != slot {
+			into, o.streamed = append(into, candidate{Payment: new(o.Payment)}), slot
+		}
+	}
+	return into
+}
+
+func group(picked []candidate) (picks Picks) {
+	places := map[*Run]int{}
+	var latest RunPicks
+	for _, c := range picked {
+		if c.run == nil {
+			picks.Spelled = append(picks.Spelled, *c.Payment)
+			continue
+		}
+		if c.run != latest.Run {
+			at, known := places[c.run]
+			if !known {
+				at, picks.Runs = len(picks.Runs), append(picks.Runs, RunPicks{c.run, newBits(c.run.Len())})
+				places[c.run] = at
+			}
+			latest = picks.Runs[at]
+		}
+		latest.Chosen.set(int(c.index))
+	}
+	for i, some := range picks.Runs {
+		if some.Chosen.Count() == some.Run.Len() {
+			picks.Runs[i].Chosen = nil
+		}
+	}
+	return picks
+}
+
+// Len returns the number of payments picked.
+func (p Picks) Len() int {
+	count := len(p.Spelled)
+	for _, some := range p.Runs {
+		if some.Chosen == nil {
+			count += some.Run.Len()
+		}
+		count += some.Chosen.Count()
+	}
+	return count
+}

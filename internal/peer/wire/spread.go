@@ -1,0 +1,48 @@
+package wire
+
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/shard"
+)
+
+// A RunName is the start of the hash of a run: payments, in the compact form, that a validator spreads to all.
+type RunName = [16]byte
+
+// A Bundle announces a list of runs that go through relays, as shards.
+type Bundle struct {
+	Origin chain.Key `json:"origin"`
+	// Height is the one that the origin was at, so that others can't send an old bundle again at its cost.
+	Height    chain.Height    `json:"height"`
+	Shards    shard.Layout    `json:"shards"`
+	Signature chain.Signature `json:"signature"`
+}
+
+// Claim returns the check that the origin announced the bundle.
+func (b *Bundle) Claim(chainID chain.Hash) chain.Claim {
+	digest := chain.Digest("kestrel/bundle/v1", []chain.Hash{chainID, layoutHash(chain.Hash{}, b.Shards)}, uint64(b.Height))
+	return chain.Claim{Key: b.Origin, Digest: digest, Signature: b.Signature}
+}
+
+// A Part announces one step of a batch, which its proposer sends ahead of the proposal.
+// It binds the streamer to nothing: the signature only stops others from using up its allowance.
+type Part struct {
+	Streamer  chain.Key       `json:"streamer"`
+	Fork      chain.Fork      `json:"fork"`
+	Height    chain.Height    `json:"height"`
+	Round     chain.Round     `json:"round"`
+	Index     uint32          `json:"index"`
+	Shards    shard.Layout    `json:"shards"`
+	Signature chain.Signature `json:"signature"`
+}
+
+// Position returns that of the proposal that the part belongs to.
+func (p *Part) Position() chain.Position {
+	return chain.Position{Fork: p.Fork, Height: p.Height, Round: p.Round, Step: chain.Propose}
+}
+
+// Claim returns the check that the streamer announced the part.
+func (p *Part) Claim(chainID chain.Hash) chain.Claim {
+	digest := chain.Digest("kestrel/part/v2", []chain.Hash{chainID, layoutHash(chain.Hash{}, p.Shards)},
+		uint64(p.Fork), uint64(p.Height), uint64(p.Round), uint64(p.Index))
+	return chain.Claim{Key: p.Streamer, Digest: digest, Signature: p.Signature}
+}

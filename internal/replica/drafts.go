@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"errors"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/replica/spread"
+)
+
+// draftBatches executes proposers' parts as they become ready. A voter thus makes the batch itself, and has
+// only to find its header in the proposal. Whatever the parts say, what comes of them is a valid batch.
+func (r *Replica) draftBatches() {
+	if r.room.status.Full {
+		return
+	}
+	todo := r.receiver.Draft(r.ledger.at)
+	r.sendEach(todo.Pulls)
+	for _, job := range todo.Gathers {
+		r.runBeside(job)
+	}
+	for _, work := range todo.Works {
+		r.executePart(work)
+	}
+}
+
+func (r *Replica) executePart(work spread.Work) {
+	present := turns{r}.Present() == work.At
+	own := present && r.proposerOf(work.At.Round) == r.self
+	draft := work.Draft
+	var built *chain.Batch
+	var refusal error
+	r.cfg.Log.Debug("part checked", "at", work.At, "payments", len(work.Gathered.Payments), "last", work.Last)
+	r.ledger.noteWorkOn(work.Parent)
+	r.run(Ledger, "execute a part of a batch", func() error {
+		err := r.cfg.Books.MoveTo(work.Parent)
+		if err == nil && draft == nil {
+			draft, err = r.cfg.Books.Begin(work.Parent, work.Time)
+		}
+		if err == nil {
+			_, err = draft.Append(work.Gathered.Payments, work.Gathered.IDs, work.Gathered.Places)
+		}
+		if err == nil && work.Last {
+			r.cfg.Log.Debug("batch executed", "seq", work.Parent.Seq+1, "payments", draft.Len())
+			built, err = draft.Finish(work.Time)
+		}
+		if built != nil && own {
+			r.cfg.Pool.EndTurn()
+		}
+		if built != nil && present {
+			r.cfg.Pool.Proposed(built)
+		}
+		if errors.Is(err, store.ErrSettled) || errors.Is(err, store.ErrStale) || errors.Is(err, store.ErrNotFound) {
+			refusal, err = err, nil
+		}
+		return err
+	}, func() {
+		if work.Done(draft, refusal); built == nil {
+			return
+		}
+		if r.markStored(built); own && (turns{r}).Present() == work.At {
+			r.proposeBuilt(work.At, built, r.streamer.Close())
+		}
+	})
+}
