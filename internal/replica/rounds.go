@@ -93,10 +93,10 @@ func (r *Replica) recallLock() {
 }
 
 // knowsLocks reports that no honest validator can have a lock that this proposer has not seen:
-// either each has left the round before and claims none, or there has been time for it to come.
+// there can be none, or each has left the round before and claims none, or there has been time for it to come.
 func (r *Replica) knowsLocks() bool {
 	h := r.height
-	if h.round() == 0 {
+	if h.tally.Barren(chain.Position{Fork: r.fork, Height: h.number, Round: h.round()}) {
 		return true
 	}
 	for i, v := range h.set.Members() {

@@ -122,6 +122,16 @@ func (t *Tally) uncount(validator int, b chain.Ballot) {
 	}
 }
 
+// Barren reports that a quorum has prevoted nil in every round before a position's. No
+// block can then have had a prevote quorum, so nobody is locked.
+func (t *Tally) Barren(before chain.Position) bool {
+	refusal := chain.Ballot{Position: chain.Position{Fork: before.Fork, Height: before.Height, Step: chain.Prevote}}
+	for refusal.Round < before.Round && t.set.IsQuorum(t.stake[refusal]) {
+		refusal.Round++
+	}
+	return refusal.Round == before.Round
+}
+
 // Quorums returns the ballots for a block that a quorum has cast.
 func (t *Tally) Quorums() []chain.Ballot { return t.quorums }
 
