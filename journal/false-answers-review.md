@@ -14,7 +14,7 @@ Someone who wrote none of the fixes in [fate](fate.md), [stale-answers](stale-an
 | A retry with `--nonce`; another chain's genesis; bad queries; an anchor with no `data/`; a node that missed a reset; a short copy of the anchor's log; a mistyped or zero payee; `retain = 20`; `root@a`; secrets in a URL; a joiner's token; an unready joiner | As the manual says |
 | One payer opens 72,000 accounts, while another opens one every 4 s | The other waited 0.7 to 1.0 s throughout, so the burst needs no share for each payer |
 
-Not tried again on real processes: the floods of connections, a failed fsync, power cuts, machines' clocks, IPv6, the live page, answers after pruning, and a disk that fills slowly. They rest on their own tests.
+Not tried again on real processes: the floods of connections, a failed fsync, power cuts, machines' clocks, IPv6, the live page, and answers after pruning. They rest on their own tests.
 
 ## What did not
 
@@ -41,3 +41,7 @@ With that, the copy got no link in 15 s, warned `key_in_use`, and took over when
 **Damage to the receipt index waited for a client to find it.** Checking it at start would cost a read of about a seventh of the history, so it is read in the background.
 
 **`status --check` passed on any server that answered JSON,** and a node's answers did not forbid caching.
+
+## Left open
+
+Four nodes shared a 64 MB tmpfs, with proofs held and 5,000 payments a second. They refused payments in good time, warned, and stayed up. But they went on refusing once the proofs were anchored. Only whole log files of 64 MiB are deleted, and each node had 14 MB in its only one. So a node with less history than one file frees nothing, and needs space freed by hand, as its refusal says. Starting a new file when shedding would mend it.

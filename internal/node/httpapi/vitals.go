@@ -1,11 +1,19 @@
 package httpapi
 
 import (
+	"context"
 	"errors"
 	"sync/atomic"
 	"time"
 
+	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/payments/history"
+)
+
+const (
+	// scrubPause holds the reading of the index to about 4 MB a second.
+	scrubPause = 10 * time.Millisecond
+	scrubEvery = time.Hour
 )
 
 // vitals are the facts of a node's health that only watching it shows. Times are Unix milliseconds.
@@ -16,8 +24,11 @@ type vitals struct {
 	damaged atomic.Bool
 }
 
-// watchHead runs until the node stops.
+// watchHead runs until the node stops, and has the index watched for as long.
 func (s *server) watchHead() {
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	go s.watchIndex(ctx)
 	for before := s.summary(); ; {
 		select {
 		case <-s.stopping:
@@ -29,6 +40,22 @@ func (s *server) watchHead() {
 			s.vitals.head.Store(time.Now().UnixMilli())
 		}
 		before = now
+	}
+}
+
+// watchIndex looks for damage to the receipt index, so that a balancer need not wait for a client to find it.
+func (s *server) watchIndex(ctx context.Context) {
+	for {
+		err := s.History.Scrub(func() error { return wait.For(ctx, scrubPause) })
+		if err != nil && ctx.Err() == nil {
+			s.Log.Error("the receipt index failed its check", "cause", err)
+		}
+		if errors.Is(err, history.ErrDamaged) {
+			s.vitals.damaged.Store(true)
+		}
+		if wait.For(ctx, scrubEvery) != nil {
+			return
+		}
 	}
 }
 

@@ -1,0 +1,30 @@
+package httpapi
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+func TestDamageToTheIndexIsFoundBeforeAnyClientReadsIt(t *testing.T) {
+	n := newTestNode(t)
+	for nonce := range uint64(5) {
+		n.Commit(n.Pay(0, 1, 1, nonce))
+	}
+	n.stop()
+	n.Restart()
+	must.Pass(t, n.History.Scrub(func() error { return nil }))
+	run := must.Get(n.Store.Open("run-0000000000"))
+	must.Get(run.WriteAt([]byte("rotten"), must.Get(run.Size())-6))
+
+	cfg := n.server.Config
+	cfg.History = n.History
+	n.mux = newServer(t.Context(), cfg).handler()
+	for deadline := time.Now().Add(20 * time.Second); n.do(http.MethodGet, "/readyz", nil).status == http.StatusOK && time.Now().Before(deadline); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	wantRefusal(t, n.do(http.MethodGet, "/readyz", nil), 503, api.CodeNotReady, "index_damaged")
+}
