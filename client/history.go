@@ -1,13 +1,11 @@
 package client
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"net/url"
 	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -197,12 +195,11 @@ func (c *Client) stream(ctx context.Context, node string, account chain.Key, cha
 	defer response.Body.Close()
 	changed()
 	watchdog.Reset(silence)
-	for lines := bufio.NewScanner(response.Body); lines.Scan(); watchdog.Reset(silence) {
-		if name, ok := strings.CutPrefix(lines.Text(), "event:"); ok && strings.TrimSpace(name) == api.EventPayment {
+	return api.ReadEvents(response.Body, func(name string, _ []byte) error {
+		if name == api.EventPayment {
 			changed()
-		} else if lines.Text() == api.CutOffComment {
-			return errors.New("it is cut off from the validators")
 		}
-	}
-	return errors.New("the event stream ended")
+		watchdog.Reset(silence)
+		return nil
+	})
 }

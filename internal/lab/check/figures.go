@@ -32,7 +32,8 @@ func addAt(series map[int]*waits, second int, wait Seconds) {
 
 func (j *judge) measure() *Report {
 	lead := j.Parts[0].Record
-	report := &Report{Wallets: lead.Plan.Wallets, Seed: lead.Plan.Seed, Resets: []Reset{}, Votes: len(j.Votes)}
+	report := &Report{Wallets: lead.Plan.Wallets, Seed: lead.Plan.Seed, Resets: []Reset{}, Votes: len(j.Votes),
+		wholeLoad: float64(max(lead.Plan.Parts, 1)) / float64(len(j.Parts))}
 	t := &tally{phases: make([]waits, len(lead.Plan.Phases)), first: map[int]*waits{}, again: map[int]*waits{}}
 	var resets []reset
 	for _, r := range j.log.resets {

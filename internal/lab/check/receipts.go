@@ -29,7 +29,7 @@ func (j *judge) checkTrails(r *load.Record) {
 	for _, trail := range r.Trails {
 		for i, step := range trail.Steps {
 			receipt := step.Receipt
-			if i > 0 && !rules.MayFollow(trail.Steps[i-1].Receipt, receipt, j.wasDiscarded(trail.Steps[i-1].Receipt)) {
+			if i > 0 && !mayFollow(trail.Steps[i-1].Receipt, receipt, j.wasDiscarded(trail.Steps[i-1].Receipt)) {
 				j.add(Receipts, "%s changed payment %s from %s to %s", trail.Node, receipt.ID, describe(trail.Steps[i-1].Receipt), describe(receipt))
 			}
 			if block := blocks[position{receipt.Fork, receipt.Height}]; block != nil && !holds(r, block, trail.Number, receipt) {
@@ -66,6 +66,18 @@ func (j *judge) checkStatus(trail *load.Trail, r chain.Receipt, at time.Time, pa
 	default:
 		j.add(Receipts, "%s gave payment %s the unknown status %q", trail.Node, r.ID, r.Status)
 	}
+}
+
+// mayFollow holds a changed receipt to the table, and to its place unless its block was discarded.
+func mayFollow(before, after chain.Receipt, discarded bool) bool {
+	samePlace := before.Fork == after.Fork && before.Height == after.Height && before.Batch == after.Batch && before.Index == after.Index
+	switch inBlock := !discarded && (before.Status == chain.StatusCommitted || before.Status == chain.StatusFailed); {
+	case !rules.MayFollow(before.Status, after.Status, discarded), inBlock && before.Status == after.Status:
+		return false
+	case before.Status == chain.StatusFinal, inBlock && after.Status == chain.StatusFinal:
+		return samePlace
+	}
+	return true
 }
 
 // holds reports whether a block bears out a receipt that names it.

@@ -38,6 +38,8 @@ type Report struct {
 	Series    []Second     `json:"-"`
 
 	surveyed []string
+	// wholeLoad is the load's parts divided by those that were given, whose rates are all that the report has.
+	wholeLoad float64
 }
 
 // A Reset holds the figures of one missed deadline. Its waits count from that deadline.
@@ -115,7 +117,7 @@ func (r *Report) Summary() string {
 		if len(r.Phases) > 1 {
 			line(fmt.Sprint("Phase ", i+1), "%d offered, %.0f committed a second: %s", p.Rate, p.CommittedPerS, p.Steady)
 			if p.Resources.Validators > 0 {
-				line("", "%s", p.Resources.median(p.CommittedPerS))
+				line("", "%s", p.Resources.median(p.CommittedPerS*r.wholeLoad))
 			}
 		}
 	}
@@ -130,7 +132,7 @@ func (r *Report) Summary() string {
 		}
 	}
 	if u := r.Resources; u.Validators > 0 {
-		line("A validator", "%s (most: %.2f cores, %.0f MB, %.2f MB/s)", u.median(r.CommittedPerS), u.Cores.Max, u.MemoryMB.Max, u.SentMBPerS.Max)
+		line("A validator", "%s (most: %.2f cores, %.0f MB, %.2f MB/s)", u.median(r.CommittedPerS*r.wholeLoad), u.Cores.Max, u.MemoryMB.Max, u.SentMBPerS.Max)
 	}
 	if t := r.Traffic; t.Resends+len(t.Refusals) > 0 {
 		line("Setbacks", "%d payments resent%s", t.Resends, listCounts(t.Refusals))

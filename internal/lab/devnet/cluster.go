@@ -3,10 +3,8 @@ package devnet
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"path/filepath"
 	"sync"
 	"time"
@@ -15,6 +13,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/base/wait"
+	"harbor.example/kestrel/internal/lab/load"
 	"harbor.example/kestrel/internal/lab/process"
 	"harbor.example/kestrel/internal/lab/testnet"
 )
@@ -23,8 +22,7 @@ import (
 const Anchor = -1
 
 const (
-	pollEvery     = 50 * time.Millisecond
-	statusTimeout = 2 * time.Second
+	pollEvery = 50 * time.Millisecond
 )
 
 // A Cluster is the processes of the homes in one folder. It is safe for concurrent use.
@@ -123,23 +121,10 @@ func (c *Cluster) Status(ctx context.Context, i int) (status api.Status, err err
 	if i != Anchor {
 		url = c.Manifest.Nodes[i].API
 	}
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/v1/status", nil)
-	if err != nil {
-		return status, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return status, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return status, fmt.Errorf("%s answered %s", Name(i), response.Status)
-	}
-	err = json.NewDecoder(response.Body).Decode(&status)
-	return status, err
+	return plainClient.Status(ctx, url)
 }
+
+var plainClient = load.NewClient()
 
 // Failure reports the first process that stopped by itself, if any did.
 func (c *Cluster) Failure() error {

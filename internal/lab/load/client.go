@@ -1,7 +1,6 @@
 package load
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -18,10 +17,7 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-const (
-	maxAnswerBytes = 1 << 30
-	maxEventBytes  = 16 << 20
-)
+const maxAnswerBytes = 1 << 30
 
 // A Client makes plain calls to nodes, each named by its URL. It believes what they say.
 type Client struct{ http http.Client }
@@ -200,34 +196,4 @@ func (c *Client) postJSON(ctx context.Context, node string, payments []signed) (
 		return nil, fmt.Errorf("%s gave %d answers for %d payments", node, len(outcomes), len(payments))
 	}
 	return outcomes, err
-}
-
-var errCutOff = errors.New("the node is cut off from the validators")
-
-// readEvents passes on server-sent events until the stream or handle fails, or the node says that it is cut off.
-func readEvents(stream io.Reader, handle func(name string, data []byte) error) error {
-	lines := bufio.NewScanner(stream)
-	lines.Buffer(nil, maxEventBytes)
-	var name string
-	var data []byte
-	for lines.Scan() {
-		field, value, _ := bytes.Cut(lines.Bytes(), []byte(":"))
-		switch {
-		case string(lines.Bytes()) == api.CutOffComment:
-			return errCutOff
-		case string(field) == "event":
-			name = string(bytes.TrimSpace(value))
-		case string(field) == "data":
-			data = append(data, value...)
-		case len(lines.Bytes()) == 0 && len(data) > 0:
-			if err := handle(name, data); err != nil {
-				return err
-			}
-			name, data = "", data[:0]
-		}
-	}
-	if err := lines.Err(); err != nil {
-		return err
-	}
-	return io.ErrUnexpectedEOF
 }

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"harbor.example/kestrel/api"
 )
 
 // scatteredRecord spreads payments over batches as uneven links would: each lands in its second's batch or the next.
@@ -79,7 +81,7 @@ func FuzzDecoders(f *testing.F) {
 		}
 		parseUsage(string(data))
 		_ = unpack(data, recordFormat, &Record{})
-		if readEvents(bytes.NewReader(data), func(string, []byte) error { return nil }) == nil {
+		if api.ReadEvents(bytes.NewReader(data), func(string, []byte) error { return nil }) == nil {
 			t.Error("a stream that ends must be an error")
 		}
 	})

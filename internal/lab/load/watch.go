@@ -26,7 +26,7 @@ const (
 func (r *run) watch(ctx context.Context, node int) {
 	for {
 		// Whatever the cause, the remedy is another node.
-		if err := r.follow(ctx, node); errors.Is(err, errCutOff) {
+		if err := r.follow(ctx, node); errors.Is(err, api.ErrCutOff) {
 			r.lose(ctx, node)
 		}
 		if node = r.roster.pickEvenly(node); !pause(ctx, retryGap) {
@@ -49,7 +49,10 @@ func (r *run) follow(ctx context.Context, node int) error {
 	if err := r.catchUp(ctx, node); err != nil {
 		return err
 	}
-	return readEvents(stream.Body, func(name string, data []byte) error {
+	return api.ReadEvents(stream.Body, func(name string, data []byte) error {
+		if name == "" {
+			return nil // a node that is alive but has no news is swapped too
+		}
 		quiet.Stop()
 		defer quiet.Reset(silence)
 		switch name {

@@ -15,24 +15,18 @@ func Charge(sender *chain.Account, p *chain.Payment, fee uint64) (paid bool) {
 	return true
 }
 
-// MayFollow is the receipt table for a client that polls, and so can miss steps.
-// If before's block was discarded, the step missed may be "reverted".
-func MayFollow(before, after chain.Receipt, discarded bool) bool {
-	samePlace := before.Fork == after.Fork && before.Height == after.Height && before.Batch == after.Batch && before.Index == after.Index
+// MayFollow is the receipt table for a client that polls, and so can miss steps. Across a reset, the step missed may be "reverted".
+func MayFollow(from, to chain.Status, acrossReset bool) bool {
 	switch {
-	case before.Status == chain.StatusPending:
+	case from == to || from == chain.StatusPending:
 		return true
-	case after.Status == chain.StatusPending:
+	case from == chain.StatusFinal || from == chain.StatusDropped || to == chain.StatusPending:
 		return false
-	case before.Status == chain.StatusFinal:
-		return after.Status == before.Status && samePlace
-	case before.Status == chain.StatusDropped:
-		return after.Status == before.Status
-	case before.Status == chain.StatusReverted || discarded:
+	case from == chain.StatusReverted || acrossReset:
 		return true
-	case before.Status == chain.StatusCommitted:
-		return after.Status == chain.StatusFinal && samePlace
+	case from == chain.StatusCommitted:
+		return to == chain.StatusFinal
 	default:
-		return after.Status == chain.StatusDropped
+		return to == chain.StatusDropped
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/rules"
 )
 
 // A batchState is a batch and the accounts after it, but for the idle ones.
@@ -70,16 +71,13 @@ func (m *model) apply(state *batchState, index int) {
 
 	sender, exists := state.accounts[pay.From]
 	fee := m.w.genesis.Fee
-	paid := sender.Balance >= pay.Amount+fee
+	next := sender.Nonce
+	paid := rules.Charge(&sender, &pay.Payment, fee)
 	switch {
-	case !exists || pay.Nonce != sender.Nonce:
-		m.w.fail(checkAppliedOnce, "payment %s has nonce %d, and its sender's next is %d", short(pay.id), pay.Nonce, sender.Nonce)
+	case !exists || pay.Nonce != next:
+		m.w.fail(checkAppliedOnce, "payment %s has nonce %d, and its sender's next is %d", short(pay.id), pay.Nonce, next)
 	case state.header.Time.Seconds() > pay.Expires || paid != state.body.Paid(index):
 		m.w.fail("batches are valid", "payment %s is expired or has the wrong result", short(pay.id))
-	}
-	sender.Nonce++
-	if paid {
-		sender.Balance -= pay.Amount + fee
 	}
 	state.accounts[pay.From] = sender
 	if paid {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/rules"
 )
 
 const checkReceipts = "the receipt table"
@@ -29,29 +30,13 @@ func (p *process) checkReceipt(pay *payment, r chain.Receipt) {
 		p.w.fail(checkReceipts, "%s said %s, but %s", p, r.AppendJSON(nil), why)
 	}
 	before, asked := p.shown[pay]
-	if asked && !canLead(before.Status, r.Status, before.fork != p.watch.indexedFork) {
+	if asked && !rules.MayFollow(before.Status, r.Status, before.fork != p.watch.indexedFork) {
 		p.w.fail(checkReceipts, "%s said %s, and then %s", p, before.AppendJSON(nil), r.AppendJSON(nil))
 	}
 	if before.Status != r.Status {
 		p.w.counts["receipt "+string(r.Status)]++
 	}
 	p.shown[pay] = shownReceipt{r, p.watch.indexedFork}
-}
-
-// canLead is the receipt table for a client that polls, and so can miss a reverted during a reset.
-func canLead(from, to chain.Status, acrossReset bool) bool {
-	switch {
-	case from == to || from == chain.StatusPending:
-		return true
-	case from == chain.StatusFinal || from == chain.StatusDropped || to == chain.StatusPending:
-		return false
-	case from == chain.StatusReverted || acrossReset:
-		return true
-	case from == chain.StatusCommitted:
-		return to == chain.StatusFinal
-	default:
-		return to == chain.StatusDropped
-	}
 }
 
 // untruth says what is wrong with a receipt, or "".

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/node/home"
@@ -54,8 +55,10 @@ func (p *Plan) deriveWallets(yield func(ledger.Wallet, error) bool) {
 	for first := 0; first < p.Wallets; first += chunkWallets {
 		chunk := make([]ledger.Wallet, min(chunkWallets, p.Wallets-first))
 		cores.Split(len(chunk), func(from, to int) {
-			for i := from; i < to; i++ {
-				chunk[i] = p.wallet(first + i)
+			addresses := make([]chain.Key, to-from)
+			keys.TestAddresses(p.Family, first+from, addresses)
+			for i, address := range addresses {
+				chunk[from+i] = ledger.Wallet{Address: address, Balance: Balance(p.Wallets)}
 			}
 		})
 		for _, wallet := range chunk {
