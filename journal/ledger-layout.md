@@ -30,6 +30,8 @@ snapshot or a proof needs it.
 
 ## Speed: the aim was missed
 
+These figures are from before [hashing in lanes and drafts](ledger-speed.md).
+
 The aim for checking a batch was 8 ms for 3,000 payments and 60 ms for 30,000. It takes 11 to 13 ms and 69
 to 85 ms, with the sync. Before the tree was tuned, a memory-backed folder gave 12 to 13 ms, so the disk is
 not the cause. The estimate had assumed 110 ns for an inner node; the profile shows about 170 ns, and a

@@ -30,9 +30,8 @@ ends the carry short of its head or takes another branch, and its second half is
 
 **What is left.**
 
-- The saving is all or nothing. A head that is one batch past the target pays the full plain cost. So `Add`
-  and `Build` leave the head at the batch's parent, and a batch that was only proposed never moves it.
-  Undo records would close the gap, at about 120 KB a batch; they were not built.
+- A head that is past the target steps back by [undoing the cached changes](ledger-speed.md), and pays the plain cost only if those are gone. `Add`
+  and `Build` leave the head at the batch's parent, so a batch that was only proposed never moves it.
 - Once the carry is anchored, the final state still has to cross the same batches: 1.3 to 1.9 s for 800, on
   its own lane. Past one payment an account it leaps instead: see [saturation.md](saturation.md).
 - A restart with a cold page cache must also read 390 MB for 800 batches. That was not measured.

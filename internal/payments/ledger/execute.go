@@ -115,6 +115,7 @@ func (e *Execution) lookUp(s *State, payments []chain.Payment, places []Places) 
 	}
 	s.findRest(addresses[:len(found)], found)
 	e.prefetch(s, found)
+	e.own.prefetch(found)
 }
 
 //go:noinline

@@ -60,6 +60,33 @@ func (o *overlay) position(index uint32) uint32 {
 	return at
 }
 
+// prefetch makes the searches for up to a window of accounts, a step of each in turn, so that their cache misses overlap.
+//
+//go:noinline
+func (o *overlay) prefetch(indexes []int) {
+	type search struct{ index, at uint32 }
+	var room [window]search
+	searches := room[:0]
+	for _, index := range indexes {
+		if index != absent && o.has(uint32(index)) {
+			searches = append(searches, search{uint32(index), o.marks[index/chain.LeafAccounts].latest})
+		}
+	}
+	for len(searches) > 0 {
+		var steps [window]search
+		for i, s := range searches {
+			steps[i] = search{o.deltas[s.at].index, o.earlier[s.at]}
+		}
+		left := searches[:0]
+		for i, s := range searches {
+			if steps[i].index != s.index {
+				left = append(left, search{s.index, steps[i].at})
+			}
+		}
+		searches = left
+	}
+}
+
 // addTo adds an account's delta to it, if it has one.
 func (o *overlay) addTo(account *chain.Account, index uint32) {
 	if o.has(index) {

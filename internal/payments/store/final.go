@@ -14,7 +14,7 @@ import (
 const finalizeRun = 16
 
 // accountsPerPayment is how many accounts can be compared in the time that one payment is read and executed.
-const accountsPerPayment = 16
+const accountsPerPayment = 64
 
 func (b *Books) finalAt() chain.BatchRef {
 	_, _, at := b.final.Load().Account(b.rules.FeeAccount)
