@@ -1,6 +1,6 @@
 // Package proxy owns network faults between local processes. Each node is
 // reached through a TCP proxy, which tells the caller by its source address and
-// can hold up or delay either direction of a link.
+// can hold up or delay either direction of a link, or slow a node's line.
 package proxy
 
 import (
@@ -40,6 +40,7 @@ type Route struct {
 // A Network is the proxies of one cluster.
 type Network struct {
 	nodeAt map[netip.Addr]int
+	lines  []line
 	ctx    context.Context
 	cancel context.CancelFunc
 	wg     sync.WaitGroup
@@ -51,7 +52,7 @@ type Network struct {
 
 // Listen starts a proxy for each node.
 func Listen(routes []Route) (*Network, error) {
-	n := &Network{nodeAt: map[netip.Addr]int{}, conditions: map[Link]Condition{}, changed: make(chan struct{})}
+	n := &Network{nodeAt: map[netip.Addr]int{}, lines: make([]line, len(routes)), conditions: map[Link]Condition{}, changed: make(chan struct{})}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	for i, route := range routes {
 		n.nodeAt[route.Listen.Addr()] = i
@@ -133,7 +134,7 @@ type chunk struct {
 
 func (n *Network) pump(ctx context.Context, link Link, from, to net.Conn) {
 	chunks := make(chan chunk, maxChunks)
-	n.wg.Go(func() { read(ctx, from, chunks) })
+	n.wg.Go(func() { n.read(ctx, link, from, chunks) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -149,10 +150,10 @@ func (n *Network) pump(ctx context.Context, link Link, from, to net.Conn) {
 	}
 }
 
-func read(ctx context.Context, from net.Conn, chunks chan<- chunk) {
+func (n *Network) read(ctx context.Context, link Link, from net.Conn, chunks chan<- chunk) {
 	buf := make([]byte, chunkBytes)
 	for {
-		size, _ := from.Read(buf) // TCP returns data or an error, never both
+		size := n.readPaced(ctx, link, from, buf)
 		select {
 		case chunks <- chunk{bytes.Clone(buf[:size]), time.Now()}:
 		case <-ctx.Done():

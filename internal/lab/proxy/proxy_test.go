@@ -75,3 +75,15 @@ func TestDelay(t *testing.T) {
 		t.Fatalf("got %q, %v after %s", got, err, time.Since(sent))
 	}
 }
+
+func TestAThrottledLineTakesItsTime(t *testing.T) {
+	network, caller, callee := link(t)
+	const size, takes = 500_000, 200 * time.Millisecond
+	network.Throttle(1, 8*size/takes.Seconds())
+	began := time.Now()
+	go func() { _, _ = caller.Write(make([]byte, size)) }()
+	must.Get(io.ReadFull(callee, make([]byte, size)))
+	if took := time.Since(began); took < takes*3/4 {
+		t.Errorf("it took only %s", took)
+	}
+}

@@ -11,12 +11,15 @@ import (
 
 // Gathered is a part's payments, checked and in the order of the batch.
 type Gathered struct {
-	Payments []chain.Payment
-	IDs      []chain.Hash
-	Places   []ledger.Places
-	entries  []runEntry
-	keys     []uint64
+	Payments    []chain.Payment
+	IDs         []chain.Hash
+	Places      []ledger.Places
+	entries     []runEntry
+	keys, spare []uint64
 }
+
+// A key is the low bits of a nonce, above a payment's place in the part.
+const indexBits = 24
 
 var spareGathered = sync.Pool{New: func() any { return new(Gathered) }}
 
@@ -26,7 +29,6 @@ func (g *Gathered) Release() { spareGathered.Put(g) }
 // Gather lines up a part's payments by rising nonce, which gives each sender's in order with no word on the order
 // from the proposer. It checks the signatures that Hold has not, unless this node made the picks itself.
 func (p *Pool) Gather(picks Picks, own bool) (*Gathered, error) {
-	const indexBits = 24
 	if picks.Len() >= 1<<indexBits {
 		return nil, errors.New("a part has too many payments")
 	}
@@ -55,7 +57,7 @@ func (p *Pool) Gather(picks Picks, own bool) (*Gathered, error) {
 	if len(p.verifier.Forged(claims)) > 0 {
 		return nil, errors.New("a part has a payment with a bad signature")
 	}
-	slices.Sort(g.keys)
+	g.sortByNonce()
 	n := len(g.keys)
 	g.Payments, g.IDs, g.Places = slices.Grow(g.Payments[:0], n)[:n], slices.Grow(g.IDs[:0], n)[:n], slices.Grow(g.Places[:0], n)[:n]
 	for at, key := range g.keys {
@@ -63,4 +65,32 @@ func (p *Pool) Gather(picks Picks, own bool) (*Gathered, error) {
 		g.Payments[at], g.IDs[at], g.Places[at] = *e.payment(), e.run.ids[e.index], e.run.places[e.index]
 	}
 	return g, nil
+}
+
+// sortByNonce is a radix sort that skips the digits in which all nonces agree, which are most.
+func (g *Gathered) sortByNonce() {
+	const digitBits, digits = 10, 1 << 10
+	var differ uint64
+	for _, key := range g.keys {
+		differ |= key ^ g.keys[0]
+	}
+	g.spare = slices.Grow(g.spare[:0], len(g.keys))[:len(g.keys)]
+	for shift := indexBits; shift < 64; shift += digitBits {
+		if differ>>shift%digits == 0 {
+			continue
+		}
+		var starts [digits + 1]int
+		for _, key := range g.keys {
+			starts[key>>shift%digits+1]++
+		}
+		for digit := range digits {
+			starts[digit+1] += starts[digit]
+		}
+		for _, key := range g.keys {
+			digit := key >> shift % digits
+			g.spare[starts[digit]] = key
+			starts[digit]++
+		}
+		g.keys, g.spare = g.spare, g.keys
+	}
 }

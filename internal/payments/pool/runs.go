@@ -71,6 +71,9 @@ func (p *Pool) hold(runs []*Run, trusted bool) (forged []*Run) {
 		accounts := p.head.HeadAccounts(r.Len(), func(i int) *chain.Key { return &r.payments[i].From })
 		p.seen.enrol(r)
 		for i, account := range accounts {
+			if i%prefetchAtOnce == 0 {
+				p.seen.prefetch(r.payments[i:min(i+prefetchAtOnce, r.Len())])
+			}
 			if account.Nonce != ledger.NoAccount && r.payments[i].Nonce < account.Nonce {
 				continue
 			}

@@ -3,6 +3,8 @@ package pool
 import (
 	"math/bits"
 	"sync"
+
+	"harbor.example/kestrel/chain"
 )
 
 // MaxRun is the most payments in a run.
@@ -47,6 +49,19 @@ func (s *seen) bucket(at spot) (bucket *[8]uint64, tag uint16) {
 	high, low := bits.Mul64(uint64(at.from)^golden, at.nonce*golden+golden)
 	hash := (high ^ low) * golden
 	return &s.buckets[hash>>32&uint64(s.size-1)], uint16(hash >> 16)
+}
+
+const prefetchAtOnce = 64
+
+// prefetch reads some payments' buckets together, so that their cache misses overlap.
+//
+//go:noinline
+func (s *seen) prefetch(payments []chain.Payment) (unused uint64) {
+	for i := range payments {
+		bucket, _ := s.bucket(spotOf(&payments[i]))
+		unused += bucket[0]
+	}
+	return unused
 }
 
 func (s *seen) find(at spot) (runEntry, bool) {

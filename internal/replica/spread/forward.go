@@ -16,6 +16,8 @@ const (
 	// messageGap is the mean time between messages at the proposer, from all nodes together.
 	// Each costs it a wake-up or more, just when it needs its cores for signatures.
 	messageGap = 400 * time.Microsecond
+	// While blocks follow each other at once and hold under quickBatch, a missed turn costs more than messages do.
+	quickBatch = 2048
 	// A node sends a proposer what forwardBatches have lately taken from it. When the
 	// chain is not keeping up, it refuses clients beyond its share of backlogBatches.
 	forwardBatches = 2
@@ -78,7 +80,10 @@ func (f *Forwarder) Step(round Round) (sends []Send, coming Turn) {
 	}
 	t := f.comingTurn(round)
 	period := f.Peers.Paced(f.Turns.Set(), forwardSoon, messageGap)
-	if !round.Carrying && own > 0 && !f.Clock.Reached(t.due.Add(-proposalNear)) {
+	if f.Genesis.BlockInterval < proposalNear && f.tipCount() < quickBatch {
+		// What went to the present proposer may have come too late, and the next can't wait to hear whether it did.
+		period, t.pending = f.Peers.Paced(f.Turns.Set(), forwardSoon/4, messageGap/4), pool.NoSlot
+	} else if !round.Carrying && own > 0 && !f.Clock.Reached(t.due.Add(-proposalNear)) {
 		period = max(forwardLater, 2*period)
 	}
 	if own == 0 || !f.Clock.Reached(f.flushed.Add(period)) {
