@@ -3,7 +3,8 @@
 //
 // It trusts the genesis file and no single node. An outcome counts only with a
 // proof: a quorum's certificate on the fork that the anchor requires now, or
-// the anchor's own signature. A balance counts when two nodes that are up to date give the same one.
+// the anchor's own signature. A balance counts when two nodes that are up to date give the same one,
+// or with a proof: see ProvenAccount.
 package client
 
 import (
@@ -57,10 +58,8 @@ type shared struct {
 	patience time.Duration
 	http     *http.Client
 	anchor   *remote.Client
-	// log is a lock that a context can give up on: whoever takes the log puts it back.
-	log chan *anchor.Log
-	// held is the log's length, for whoever does not have the log.
-	held   atomic.Uint64
+	// terms are the newest that the anchor has signed for this client, or nil.
+	terms  atomic.Pointer[anchor.Terms]
 	proven proven
 }
 
@@ -89,7 +88,7 @@ func New(cfg Config) (*Client, error) {
 	patience := cmp.Or(cfg.Patience, 3*time.Second)
 	c.shared = &shared{
 		genesis:  cfg.Genesis,
-		checker:  receiptproof.Checker{ChainID: cfg.Genesis.ChainID(), Anchor: cfg.Genesis.Anchor, Verifier: keys.Verifier{}},
+		checker:  receiptproof.NewChecker(cfg.Genesis, keys.Verifier{}),
 		patience: patience,
 		http: &http.Client{
 			// net/http goes on with a dial and a handshake after their call has ended.
@@ -101,9 +100,7 @@ func New(cfg Config) (*Client, error) {
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
 		anchor: remote.NewClient(anchorURL, chain.Key{}),
-		log:    make(chan *anchor.Log, 1),
 	}
-	c.log <- anchor.NewLog(cfg.Genesis)
 	return c, nil
 }
 

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 
@@ -89,17 +88,16 @@ func (c *Client) prove(ctx context.Context, node string, id chain.Hash) (Outcome
 	if err := c.call(ctx, node+"/v1/payments/"+id.String()+"/proof", 0, nil, &p); err != nil {
 		return Outcome{}, err
 	}
-	var log *anchor.Log
+	var terms *anchor.Terms
 	if p.Certificate != nil {
-		// A certificate outlives its fork, so it counts only against a log that is newer than the proof.
+		// A certificate outlives its fork, so it counts only against terms that are newer than the proof.
 		var err error
-		if log, err = c.takeFreshLog(ctx); err != nil {
+		if terms, err = c.freshTerms(ctx, p.Certificate.Header.SetCursor); err != nil {
 			// Not wrapped: the anchor's refusal must not pass for the node's.
 			return Outcome{}, errors.New("it has a certificate, but only the anchor can tell if that still counts: " + err.Error())
 		}
-		defer func() { c.log <- log }()
 	}
-	verdict, err := c.checker.Verify(&p, id, log)
+	verdict, err := c.checker.Verify(&p, id, terms)
 	if err != nil {
 		return Outcome{}, fmt.Errorf("its proof does not hold: %w", err)
 	}
@@ -112,46 +110,4 @@ func (c *Client) prove(ctx context.Context, node string, id chain.Hash) (Outcome
 		outcome.Rival = p.Inclusion.Rival
 	}
 	return outcome, nil
-}
-
-// takeFreshLog returns the anchor's log as of now or later. Unless it fails, the caller puts the log back.
-func (c *Client) takeFreshLog(ctx context.Context) (*anchor.Log, error) {
-	var challenge chain.Hash
-	_, _ = rand.Read(challenge[:]) // documented never to fail
-	asking, cancel := context.WithTimeout(ctx, c.patience)
-	defer cancel()
-	held := c.held.Load()
-	head, err := c.anchor.Head(asking, challenge)
-	if err != nil {
-		return nil, err
-	}
-	select {
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case log := <-c.log:
-		err = log.CheckHead(c.checker.Verifier, head, challenge)
-		for err == nil && log.Len() < head.Len {
-			err = c.readOn(ctx, log)
-		}
-		if c.held.Store(log.Len()); err == nil {
-			err = log.CheckFresh(head, held)
-		}
-		if err != nil {
-			c.log <- log
-			return nil, err
-		}
-		return log, nil
-	}
-}
-
-func (c *Client) readOn(ctx context.Context, log *anchor.Log) error {
-	entries, err := c.anchor.Entries(ctx, log.Len())
-	if err != nil {
-		return err
-	}
-	added, err := log.Extend(c.checker.Verifier, entries)
-	if err == nil && len(added) == 0 {
-		return errors.New("the anchor withholds entries that it has signed for")
-	}
-	return err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,7 +15,6 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/anchor/authority"
-	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/keys"
@@ -31,22 +31,24 @@ func TestTheHeadOfAnotherHistoryIsRefused(t *testing.T) {
 	}
 	var serving atomic.Pointer[authority.Authority]
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var answer any = remote.Page{Entries: serving.Load().Log().Entries(0, remote.MaxPage)}
-		if challenge := new(chain.Hash); challenge.UnmarshalText([]byte(r.FormValue("challenge"))) == nil {
-			answer = serving.Load().Head(*challenge)
-		}
-		_ = json.NewEncoder(w).Encode(answer)
+		a := serving.Load()
+		terms, since := a.Log().Terms(0), min(must.Get(strconv.ParseUint(r.FormValue("since"), 10, 64)), a.Log().Len())
+		must.Do(terms.Challenge.UnmarshalText([]byte(r.FormValue("challenge"))))
+		terms.Since = anchor.Prefix{Len: since, Hash: a.Log().HashAt(since)}
+		terms.Signature = world.Anchor.Sign(terms.Digest(world.ID))
+		terms.ListValidators()
+		_ = json.NewEncoder(w).Encode(terms)
 	}))
 	defer site.Close()
 	c := must.Get(New(Config{Genesis: world.Genesis, Anchor: site.URL, Nodes: []string{site.URL}}))
 	defer c.Close()
 	serving.Store(history(1, 2))
-	c.log <- must.Get(c.takeFreshLog(t.Context()))
+	must.Get(c.freshTerms(t.Context(), 0))
 	for name, other := range map[string]*authority.Authority{
 		"an old backup": history(1, 1), "as long": history(2, 2), "longer": history(2, 3),
 	} {
 		serving.Store(other)
-		if _, err := c.takeFreshLog(t.Context()); !errors.Is(err, anchor.ErrDiverged) {
+		if _, err := c.freshTerms(t.Context(), 0); !errors.Is(err, anchor.ErrDiverged) {
 			t.Fatalf("%s: got %v", name, err)
 		}
 	}

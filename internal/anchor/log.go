@@ -225,3 +225,20 @@ func (l *Log) Deadline(seq uint64) chain.Time {
 	}
 	return l.Epoch().Ends.Add(l.genesis.Epoch)
 }
+
+// Frozen returns a copy that another goroutine may read while this log goes on.
+func (l *Log) Frozen() *Log { return new(*l) }
+
+// ProofOf returns the entry that made the block at a height the checkpoint, or nil if none is held.
+func (l *Log) ProofOf(height chain.Height) *Entry {
+	for i := len(l.entries) - 1; i >= 0; i-- {
+		switch block := l.entries[i].Proof; {
+		case block == nil:
+		case block.Height == height:
+			return &l.entries[i]
+		case block.Height < height:
+			return nil
+		}
+	}
+	return nil
+}

@@ -27,7 +27,7 @@ type Checker struct {
 }
 
 // Checker returns one for the log as it is now.
-func (l *Log) Checker(v chain.Verifier) *Checker { return &Checker{log: new(*l), verifier: v} }
+func (l *Log) Checker(v chain.Verifier) *Checker { return &Checker{log: l.Frozen(), verifier: v} }
 
 // CheckProof is Checker.Check without the copy, for a caller that can wait.
 func (l *Log) CheckProof(v chain.Verifier, run []chain.Certificate) (Proof, error) {

@@ -90,6 +90,16 @@ func (c *Client) Head(ctx context.Context, challenge chain.Hash) (head anchor.He
 	return head, err
 }
 
+// Terms asks which certificates count now.
+func (c *Client) Terms(ctx context.Context, q anchor.Question) (*anchor.Terms, error) {
+	path := fmt.Sprintf("/v1/terms?challenge=%s&cursor=%d&since=%d", q.Challenge, q.Cursor, q.Since.Len)
+	if q.Set != nil {
+		path += "&have=" + q.Set.Hash().String()
+	}
+	terms := new(anchor.Terms)
+	return terms, c.do(ctx, call{path: path}, terms)
+}
+
 // Prove sends a run of commit certificates. Nil means that they are anchored.
 func (c *Client) Prove(ctx context.Context, run []chain.Certificate) error {
 	return c.do(ctx, call{method: http.MethodPost, path: "/v1/proofs", body: run, cbor: true}, new(Checkpoint))

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/intake"
@@ -128,4 +129,11 @@ func (q *query) number(name string, fallback uint64) uint64 {
 
 func (q *query) hex(name string, into interface{ UnmarshalText([]byte) error }) {
 	q.parse(name, func(text string) error { return into.UnmarshalText([]byte(text)) })
+}
+
+func (q *query) challenge() (challenge chain.Hash) {
+	if q.hex("challenge", &challenge); q.err == nil && q.request.URL.Query().Get("challenge") == "" {
+		q.err = api.Refuse(api.CodeBadRequest, "challenge is missing; want 64 random hex digits")
+	}
+	return challenge
 }

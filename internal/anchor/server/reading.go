@@ -5,7 +5,6 @@ import (
 	"sort"
 	"time"
 
-	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
@@ -69,16 +68,11 @@ func reveal(entries []anchor.Entry, lag time.Duration, now time.Time) (visible [
 // getHead signs at once and delays only the answer. So a lagged reader learns
 // nothing early, and yet the head is newer than its challenge.
 func (s *server) getHead(r *http.Request) (any, error) {
-	var challenge chain.Hash
 	var reader chain.Key
 	q := query{request: r}
-	q.hex("challenge", &challenge)
-	q.hex("reader", &reader)
-	if q.err != nil {
+	challenge := q.challenge()
+	if q.hex("reader", &reader); q.err != nil {
 		return nil, q.err
-	}
-	if r.URL.Query().Get("challenge") == "" {
-		return nil, api.Refuse(api.CodeBadRequest, "challenge is missing; want 64 random hex digits")
 	}
 	var head anchor.Head
 	if err := s.with(func(a *authority.Authority, _ chain.Time) error {

@@ -36,6 +36,7 @@ const (
 type server struct {
 	*service
 	genesis                  *chain.Genesis
+	key                      chain.Signer
 	token, registrationToken [sha256.Size]byte
 	metrics                  *metrics
 	handBacks                *intake.Quota
@@ -101,7 +102,7 @@ func newServer(cfg Config, failed func(error)) (*server, error) {
 	}
 	g := cfg.Genesis
 	s := &server{
-		service: service, genesis: g, chainID: g.ChainID(),
+		service: service, genesis: g, key: cfg.Key, chainID: g.ChainID(),
 		token: hashToken(cfg.Token), registrationToken: hashToken(cmp.Or(cfg.RegistrationToken, cfg.Token)),
 		handBacks:  intake.NewQuota(32*maxHandBackBytes, "bytes of entries being handed back"),
 		requests:   intake.NewQuota(maxRequests, "requests at once"),
@@ -124,6 +125,7 @@ func (s *server) routes() http.Handler {
 		{http.MethodGet, "/v1/status", s.getStatus},
 		{http.MethodGet, "/v1/log", s.getLog},
 		{http.MethodGet, "/v1/head", s.onceSigning(s.getHead)},
+		{http.MethodGet, "/v1/terms", s.onceSigning(s.getTerms)},
 		{http.MethodGet, "/v1/keys/{key}", s.onceSigning(s.getKey)},
 		{http.MethodGet, "/v1/registrations/{seq}", s.onceSigning(s.getRegistration)},
 		{http.MethodPost, "/v1/registrations", bearerOf("a token for registering", s.onceSigning(s.postRegistrations), s.registrationToken, s.token)},

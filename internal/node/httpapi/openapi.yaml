@@ -118,6 +118,25 @@ paths:
                   committed: {$ref: "#/components/schemas/AccountState"}
                   final: {$ref: "#/components/schemas/AccountState"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/accounts/{address}/proof:
+    get:
+      operationId: getAccountProof
+      summary: The evidence for an account's final balance and nonce
+      description: 409 `no_proof` if the address has no final account.
+      parameters: [{$ref: "#/components/parameters/Address"}]
+      responses:
+        "200":
+          description: The proof. The batch is the tip of the anchored block, or of the genesis block if there is no entry.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [account, batch]
+                properties:
+                  account: {$ref: "#/components/schemas/AccountProof"}
+                  batch: {$ref: "#/components/schemas/BatchHeader"}
+                  anchored: {$ref: "#/components/schemas/AnchorEntry"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/accounts/{address}/payments:
     get:
       operationId: getAccountPayments
@@ -580,6 +599,31 @@ components:
         step: {$ref: "#/components/schemas/Step"}
         value: {$ref: "#/components/schemas/Hex32"}
         signature: {$ref: "#/components/schemas/Hex64"}
+    AccountProof:
+      type: object
+      description: The ledger leaf with an account, and its Merkle path to the ledger root.
+      required: [total, leaf, addresses, accounts, path]
+      properties:
+        total: {type: integer}
+        leaf: {type: integer}
+        addresses: {$ref: "#/components/schemas/Hashes"}
+        accounts:
+          type: array
+          items:
+            type: object
+            required: [balance, nonce]
+            properties: {balance: {$ref: "#/components/schemas/Decimal"}, nonce: {type: integer, format: int64}}
+        path: {type: array, nullable: true, items: {$ref: "#/components/schemas/Hex32"}}
+    AnchorEntry:
+      type: object
+      description: The entry in the anchor's log that accepted the block.
+      required: [index, prev, time, proof, signature]
+      properties:
+        index: {type: integer}
+        prev: {$ref: "#/components/schemas/Hex32"}
+        time: {$ref: "#/components/schemas/Millis"}
+        proof: {$ref: "#/components/schemas/Header"}
+        signature: {$ref: "#/components/schemas/Hex64"}
     Proof:
       type: object
       description: It has either inclusion or account, about the first of batches, and either certificate or anchored. parent is the block before the certificate's.
@@ -595,21 +639,7 @@ components:
             paid: {type: boolean}
             index: {type: integer}
             path: {$ref: "#/components/schemas/Hashes"}
-        account:
-          type: object
-          description: The ledger leaf with the sender's account, and its Merkle path to the ledger root.
-          required: [total, leaf, addresses, accounts, path]
-          properties:
-            total: {type: integer}
-            leaf: {type: integer}
-            addresses: {$ref: "#/components/schemas/Hashes"}
-            accounts:
-              type: array
-              items:
-                type: object
-                required: [balance, nonce]
-                properties: {balance: {$ref: "#/components/schemas/Decimal"}, nonce: {type: integer, format: int64}}
-            path: {type: array, nullable: true, items: {$ref: "#/components/schemas/Hex32"}}
+        account: {$ref: "#/components/schemas/AccountProof"}
         batches: {type: array, description: Up to the block's tip., items: {$ref: "#/components/schemas/BatchHeader"}}
         parent: {$ref: "#/components/schemas/Header"}
         certificate:
@@ -621,16 +651,7 @@ components:
             step: {$ref: "#/components/schemas/Step"}
             signers: {type: array, description: Indexes into the validator set., items: {type: integer}}
             signatures: {type: array, items: {$ref: "#/components/schemas/Hex64"}}
-        anchored:
-          type: object
-          description: The entry in the anchor's log that accepted the block.
-          required: [index, prev, time, proof, signature]
-          properties:
-            index: {type: integer}
-            prev: {$ref: "#/components/schemas/Hex32"}
-            time: {$ref: "#/components/schemas/Millis"}
-            proof: {$ref: "#/components/schemas/Header"}
-            signature: {$ref: "#/components/schemas/Hex64"}
+        anchored: {$ref: "#/components/schemas/AnchorEntry"}
     Overview:
       type: object
       required: [chain_id, name, now, ready, voting, fork, height, final_height, checkpoint, deadline]

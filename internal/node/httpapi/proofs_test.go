@@ -17,7 +17,11 @@ import (
 )
 
 func (n *testNode) verify(p *receiptproof.Proof, id chain.Hash, log *anchor.Log) (receiptproof.Verdict, error) {
-	return receiptproof.Checker{ChainID: n.ChainID, Anchor: n.Genesis.Anchor, Verifier: keys.Verifier{}}.Verify(p, id, log)
+	var terms *anchor.Terms
+	if log != nil && p.Certificate != nil {
+		terms = log.Terms(p.Certificate.Header.SetCursor)
+	}
+	return receiptproof.NewChecker(n.Genesis, keys.Verifier{}).Verify(p, id, terms)
 }
 
 // wantProof checks that a payment's proof shows just what its receipt says.

@@ -53,7 +53,7 @@ type Verdict struct {
 }
 
 var (
-	// ErrUnseen means that a certificate is ahead of the log. Read more of the log and check again.
+	// ErrUnseen means that a certificate is ahead of the terms. Get newer ones and check again.
 	ErrUnseen = errors.New("the certificate is of a fork or validator set that the anchor's log does not show yet")
 	// ErrStale means that a certificate no longer counts. The node may be honest but behind, so ask again.
 	ErrStale = errors.New("the certificate is of an abandoned fork or a replaced validator set")
@@ -65,11 +65,18 @@ type Checker struct {
 	// Anchor is the anchor's key, from genesis.
 	Anchor   chain.Key
 	Verifier chain.Verifier
+	// Genesis is the chain's first block.
+	Genesis chain.Header
 }
 
-// Verify returns what p shows of the payment with the given ID. log should be
-// fresh from the anchor. It is used only if p has a certificate, and may otherwise be nil.
-func (c Checker) Verify(p *Proof, id chain.Hash, log *anchor.Log) (Verdict, error) {
+// NewChecker returns one that trusts the genesis file alone.
+func NewChecker(g *chain.Genesis, v chain.Verifier) Checker {
+	return Checker{ChainID: g.ChainID(), Anchor: g.Anchor, Verifier: v, Genesis: g.Header()}
+}
+
+// Verify returns what p shows of the payment with the given ID. terms must be checked, newer
+// than p, and for its certificate's SetCursor. They may be nil if p has no certificate.
+func (c Checker) Verify(p *Proof, id chain.Hash, terms *anchor.Terms) (Verdict, error) {
 	if p.Payment.ID(c.ChainID) != id {
 		return Verdict{}, errors.New("the proof is for another payment")
 	}
@@ -80,7 +87,7 @@ func (c Checker) Verify(p *Proof, id chain.Hash, log *anchor.Log) (Verdict, erro
 	if err != nil {
 		return Verdict{}, err
 	}
-	block, err := c.block(p, log)
+	block, err := c.block(p, terms)
 	if err != nil {
 		return Verdict{}, err
 	}
@@ -106,7 +113,7 @@ func (c Checker) Verify(p *Proof, id chain.Hash, log *anchor.Log) (Verdict, erro
 		}
 		receipt.Fork, receipt.Height = block.Fork, block.Height
 	}
-	return Verdict{Receipt: receipt, Block: block, Outdated: p.Batches[0].Seq <= log.Checkpoint().Tip.Seq}, nil
+	return Verdict{Receipt: receipt, Block: block, Outdated: p.Batches[0].Seq <= terms.Checkpoint.Tip.Seq}, nil
 }
 
 // outcome returns the receipt that holds if the first batch is anchored.
@@ -156,34 +163,37 @@ func checkExpired(p *chain.Payment, batch *chain.BatchHeader, proof *chain.Accou
 	return nil
 }
 
-func (c Checker) block(p *Proof, log *anchor.Log) (chain.Header, error) {
+func (c Checker) block(p *Proof, terms *anchor.Terms) (chain.Header, error) {
 	switch {
 	case (p.Certificate == nil) == (p.Anchored == nil):
 		return chain.Header{}, errors.New("the proof must have either a certificate or an anchor entry")
 	case p.Certificate != nil:
-		return p.Certificate.Header, c.checkCertificate(p.Certificate, log)
-	case p.Anchored.Proof == nil:
-		return chain.Header{}, errors.New("the anchor entry is not that of an accepted proof")
-	default:
-		return *p.Anchored.Proof, p.Anchored.Verify(c.ChainID, c.Anchor, c.Verifier)
+		return p.Certificate.Header, c.checkCertificate(p.Certificate, terms)
 	}
+	return c.anchored(p.Anchored)
 }
 
-func (c Checker) checkCertificate(certificate *chain.Certificate, log *anchor.Log) error {
+func (c Checker) anchored(entry *anchor.Entry) (chain.Header, error) {
+	if entry.Proof == nil {
+		return chain.Header{}, errors.New("the anchor entry is not that of an accepted proof")
+	}
+	return *entry.Proof, entry.Verify(c.ChainID, c.Anchor, c.Verifier)
+}
+
+func (c Checker) checkCertificate(certificate *chain.Certificate, terms *anchor.Terms) error {
 	block := &certificate.Header
 	switch {
 	case certificate.Step != chain.Precommit:
 		return fmt.Errorf("a certificate of step %s does not commit a block", certificate.Step)
-	case log == nil || block.Fork > log.Fork() || block.SetCursor > log.Registrations():
+	case terms == nil || block.Fork > terms.Fork || block.SetCursor > terms.Registrations:
 		return ErrUnseen
-	case block.Fork < log.Fork():
+	case block.Fork < terms.Fork:
 		return ErrStale
-	}
+	case terms.Cursor != max(terms.Required, block.SetCursor):
+		return errors.New("the anchor's terms are for another validator set")
 	// Validators that anchored state has replaced have nothing to lose by signing a false block.
-	cursor := log.Required()
-	set := log.SetAt(max(cursor, block.SetCursor))
-	if block.SetCursor < cursor && block.SetHash != set.Hash() {
+	case block.SetCursor < terms.Required && block.SetHash != terms.SetHash:
 		return ErrStale
 	}
-	return certificate.Verify(c.ChainID, set, c.Verifier)
+	return certificate.Verify(c.ChainID, terms.Set, c.Verifier)
 }

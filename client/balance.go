@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/receiptproof"
+)
+
+// A ProvenAccount is a wallet's balance and next nonce at an anchored block.
+type ProvenAccount struct {
+	chain.Account
+	Block chain.Header `json:"block"`
+}
+
+// ProvenAccount returns the final figures on the anchor's signature, so one node is enough. They are at least
+// as new as the checkpoint was when it was called. That an address has no account can't be proven, and is an error.
+func (c *Client) ProvenAccount(ctx context.Context, address chain.Key) (proven ProvenAccount, err error) {
+	var checkpoint chain.Height
+	if err := retry(ctx, func() error {
+		terms, err := c.freshTerms(ctx, 0)
+		if err == nil {
+			checkpoint = terms.Checkpoint.Height
+		}
+		return err
+	}); err != nil {
+		return proven, err
+	}
+	err = retry(ctx, func() error {
+		return c.sweep(ctx, func(node string) error {
+			var p receiptproof.Balance
+			if err := c.call(ctx, node+"/v1/accounts/"+address.String()+"/proof", 0, nil, &p); err != nil {
+				return err
+			}
+			account, block, err := c.checker.VerifyBalance(&p, address)
+			switch {
+			case err != nil:
+				return fmt.Errorf("its proof does not hold: %w", err)
+			case block.Height < checkpoint:
+				return fmt.Errorf("it is behind: block %d is anchored, and not yet final there", checkpoint)
+			}
+			c.proven.note(&block, true)
+			proven = ProvenAccount{account, block}
+			return nil
+		})
+	})
+	return proven, err
+}

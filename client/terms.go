@@ -1,0 +1,29 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+
+	"harbor.example/kestrel/internal/anchor"
+)
+
+// freshTerms returns the anchor's terms as of now or later, for a certificate by the set at cursor.
+func (c *Client) freshTerms(ctx context.Context, cursor uint64) (*anchor.Terms, error) {
+	q := anchor.Question{Cursor: cursor}
+	_, _ = rand.Read(q.Challenge[:]) // documented never to fail
+	last := c.terms.Load()
+	if last != nil {
+		q.Since, q.Set = last.Log, last.Set
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.patience)
+	defer cancel()
+	terms, err := c.anchor.Terms(ctx, q)
+	if err == nil {
+		err = terms.Check(c.checker.ChainID, c.checker.Anchor, c.checker.Verifier, q)
+	}
+	if err != nil {
+		return nil, err
+	}
+	c.terms.CompareAndSwap(last, terms) // only terms that extend the ones held may replace them
+	return terms, nil
+}

@@ -1,0 +1,40 @@
+package httpapi
+
+import (
+	"errors"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/internal/payments/receiptproof"
+	"harbor.example/kestrel/internal/payments/store"
+)
+
+func (s *server) getAccountProof(c *call) error {
+	var address chain.Key
+	if err := c.pathValue("address", &address); err != nil {
+		return err
+	}
+	return s.whenSteady(c, func() error {
+		var final *store.AccountProof
+		switch err := c.work(func() (err error) {
+			final, err = s.Books.ProveAccount(address)
+			return err
+		}); {
+		case errors.Is(err, store.ErrNotFound):
+			return api.Refuse(api.CodeNoProof, "%s has no account in the final state, and an account's absence can't be proved", address)
+		case err != nil:
+			return err
+		}
+		p := &receiptproof.Balance{Account: final.Account, Batch: final.Batch}
+		if final.Block.Height > 0 {
+			if err := s.OnLoop(c.r.Context(), func(r Replica) { p.Anchored = r.Anchor().ProofOf(final.Block.Height) }); err != nil {
+				return errStopping
+			}
+			if p.Anchored == nil {
+				return history.ErrBusy
+			}
+		}
+		return c.answer(func() (any, error) { return p, nil })
+	})
+}
