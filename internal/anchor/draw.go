@@ -11,9 +11,5 @@ func (l *Log) Rota(fork chain.Fork, cursor uint64, height chain.Height) chain.Ro
 // Seed covers the anchor's signatures on the entry that opened a fork, and on the last of the first
 // cursor registrations. Nobody in that set knew both when choosing a key or a stake.
 func (l *Log) Seed(fork chain.Fork, cursor uint64) chain.Hash {
-	seeds := []chain.Hash{l.forks[fork].seed, {}}
-	if cursor > 0 {
-		seeds[1] = l.posted[cursor-1].seed
-	}
-	return chain.Digest("kestrel/draw/v1", seeds)
+	return chain.Digest("kestrel/draw/v1", []chain.Hash{l.terms(fork).Seed, l.lastOf(cursor).Seed})
 }

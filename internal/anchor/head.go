@@ -44,7 +44,7 @@ func (l *Log) CheckFresh(head Head, held uint64) error {
 
 // Contradicts reports whether the anchor signed e in place of an entry of this log.
 func (l *Log) Contradicts(v chain.Verifier, e *Entry) bool {
-	return e.Index < l.Len() && e.Hash(l.chainID) != l.HashAt(e.Index+1) && e.Verify(l.chainID, l.genesis.Anchor, v) == nil
+	return e.Index+1 >= l.First() && e.Index < l.Len() && e.Hash(l.chainID) != l.HashAt(e.Index+1) && e.Verify(l.chainID, l.genesis.Anchor, v) == nil
 }
 
 // Agrees checks that a head ends a prefix of this log. Each entry's hash covers
@@ -52,6 +52,9 @@ func (l *Log) Contradicts(v chain.Verifier, e *Entry) bool {
 func (l *Log) Agrees(head Head) error {
 	if head.Len > l.Len() {
 		return fmt.Errorf("%w: the head has %d, the log %d", ErrGap, head.Len, l.Len())
+	}
+	if head.Len < l.First() {
+		return fmt.Errorf("%w: it is held from entry %d, not %d", ErrSummarized, l.First(), head.Len)
 	}
 	if head.Hash != l.HashAt(head.Len) {
 		return fmt.Errorf("%w (its first %d entries are not those held here)", ErrDiverged, head.Len)

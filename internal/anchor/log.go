@@ -16,8 +16,8 @@ var (
 	ErrDiverged = errors.New("the anchor signed a different log: its disk was wiped or restored, or its key is used twice")
 )
 
-// A Log is the anchor's entries and all that follows from them. It is not safe
-// for concurrent use, but the sets and slices that it returns never change.
+// A Log is the anchor's entries, from the first or from a Summary's last, and all that follows from
+// them. It is not safe for concurrent use, but the sets and slices that it returns never change.
 type Log struct {
 	genesis *chain.Genesis
 	chainID chain.Hash
@@ -26,21 +26,22 @@ type Log struct {
 	head     chain.Hash
 	epochs   []epochStart
 	anchored []chain.Header
-	// forks holds the frozen terms of each fork, by number.
+	// forks holds the frozen terms of each fork, from that of the first anchored block.
 	forks []forkTerms
 	registry
 }
 
 type epochStart struct {
 	Epoch
-	// postedBefore counts the registrations of all earlier epochs.
-	postedBefore uint64
+	// PostedBefore counts the registrations of all earlier epochs.
+	PostedBefore uint64 `json:"posted_before"`
 }
 
 type forkTerms struct {
-	base, block chain.Header
-	// seed is the hash of the entry that opened the fork, which covers the anchor's signature.
-	seed chain.Hash
+	Base  chain.Header `json:"base"`
+	Block chain.Header `json:"block"`
+	// Seed is the hash of the entry that opened the fork, which covers the anchor's signature.
+	Seed chain.Hash `json:"seed"`
 }
 
 // NewLog returns the empty log of a chain.
@@ -50,8 +51,8 @@ func NewLog(g *chain.Genesis) *Log {
 	return &Log{
 		genesis: g, chainID: chainID, head: chainID,
 		anchored: []chain.Header{first},
-		forks:    []forkTerms{{base: first}},
-		registry: newRegistry(g),
+		forks:    []forkTerms{{Base: first}},
+		registry: newRegistry(founders(g), nil, g.MaxValidators),
 	}
 }
 
@@ -89,7 +90,7 @@ func (l *Log) Extend(v chain.Verifier, entries []Entry) (added []Entry, err erro
 
 // checkRun checks the shape that fold relies on.
 func (l *Log) checkRun(entries []Entry) error {
-	nextEpoch := uint64(len(l.epochs))
+	nextEpoch := l.Epochs()
 	for i := range entries {
 		e := &entries[i]
 		switch {
@@ -125,41 +126,54 @@ func (l *Log) fold(entries []Entry) {
 // becomes overdue, so a fork block that is slow to be signed keeps its terms.
 func (l *Log) startEpoch(epoch Epoch, seed chain.Hash) {
 	if epoch.Number == 0 {
-		l.forks[0].seed = seed
+		l.forks[0].Seed = seed
 	}
-	l.epochs = append(l.epochs, epochStart{Epoch: epoch, postedBefore: l.Registrations()})
+	l.epochs = append(l.epochs, epochStart{Epoch: epoch, PostedBefore: l.Registrations()})
 	base, cutoff := l.Checkpoint(), l.Overdue()
-	if cutoff <= max(base.Cursor, l.forks[l.Fork()].block.Cursor) {
+	if cutoff <= max(base.Cursor, l.terms(l.Fork()).Block.Cursor) {
 		return
 	}
 	block := l.child(base, cutoff, cutoff)
 	block.Fork, block.Carrying = l.Fork()+1, true
-	l.forks = append(l.forks, forkTerms{base: base, block: block, seed: seed})
+	l.forks = append(l.forks, forkTerms{Base: base, Block: block, Seed: seed})
 }
 
 // ChainID returns the ID of the log's chain.
 func (l *Log) ChainID() chain.Hash { return l.chainID }
 
 // Len returns the number of entries.
-func (l *Log) Len() uint64 { return uint64(len(l.entries)) }
+func (l *Log) Len() uint64 { return l.First() + uint64(len(l.entries)) }
+
+// First returns the index of the first entry that is held. A summary stands for those before it.
+func (l *Log) First() uint64 {
+	if len(l.entries) == 0 {
+		return 0
+	}
+	return l.entries[0].Index
+}
 
 // Hash returns the hash of the last entry, or the chain ID while there is none.
 func (l *Log) Hash() chain.Hash { return l.head }
 
-// HashAt returns what Hash was when the log had count entries, up to Len.
+// HashAt returns what Hash was when the log had count entries, from First up to Len.
 func (l *Log) HashAt(count uint64) chain.Hash {
 	if count == l.Len() {
 		return l.head
 	}
-	return l.entries[count].Prev
+	return l.entries[count-l.First()].Prev
 }
 
 // Epochs counts the epochs that have started.
-func (l *Log) Epochs() uint64 { return uint64(len(l.epochs)) }
+func (l *Log) Epochs() uint64 {
+	if len(l.epochs) == 0 {
+		return 0
+	}
+	return l.Epoch().Number + 1
+}
 
-// Entries returns at most limit entries, from the given index on.
+// Entries returns at most limit of the entries that are held, from the given index on.
 func (l *Log) Entries(from uint64, limit int) []Entry {
-	rest := l.entries[min(from, l.Len()):]
+	rest := l.entries[min(max(from, l.First()), l.Len())-l.First():]
 	return slices.Clip(rest[:min(max(limit, 0), len(rest))])
 }
 
@@ -172,12 +186,23 @@ func (l *Log) Epoch() Epoch {
 }
 
 // Fork returns the only fork whose proofs the anchor accepts.
-func (l *Log) Fork() chain.Fork { return chain.Fork(len(l.forks) - 1) }
+func (l *Log) Fork() chain.Fork { return l.FirstFork() + chain.Fork(len(l.forks)-1) }
+
+// FirstFork returns the first fork whose terms are held. Nothing of an earlier one can still be carried.
+func (l *Log) FirstFork() chain.Fork { return l.anchored[0].Fork }
+
+// terms knows of a fork before FirstFork only that it left no anchored block above that one's base.
+func (l *Log) terms(f chain.Fork) forkTerms {
+	if f < l.FirstFork() {
+		return forkTerms{Base: chain.Header{Fork: f, Height: l.forks[0].Base.Height, Tip: l.forks[0].Base.Tip}}
+	}
+	return l.forks[f-l.FirstFork()]
+}
 
 // Checkpoint returns the last anchored block.
 func (l *Log) Checkpoint() chain.Header { return l.anchored[len(l.anchored)-1] }
 
-// Anchored returns genesis and then every checkpoint since, by rising height.
+// Anchored returns genesis, or else the summary's block, and then every checkpoint since, by rising height.
 func (l *Log) Anchored() []chain.Header { return slices.Clip(l.anchored) }
 
 // AnchoredAt returns the index in Anchored of the first block at or above a height, and whether it is at it.
@@ -186,23 +211,23 @@ func (l *Log) AnchoredAt(height chain.Height) (int, bool) {
 		func(h chain.Header, height chain.Height) int { return cmp.Compare(h.Height, height) })
 }
 
-// ForkBlock returns the one valid first block of a fork from 1 to Fork.
+// ForkBlock returns the one valid first block of a fork from 1, or from FirstFork, to Fork.
 func (l *Log) ForkBlock(f chain.Fork) (chain.Header, bool) {
-	if f == 0 || f > l.Fork() {
+	if f < max(1, l.FirstFork()) || f > l.Fork() {
 		return chain.Header{}, false
 	}
-	return l.forks[f].block, true
+	return l.terms(f).Block, true
 }
 
 // Base returns the checkpoint that a fork builds on. f must not be past Fork.
-func (l *Log) Base(f chain.Fork) chain.Header { return l.forks[f].base }
+func (l *Log) Base(f chain.Fork) chain.Header { return l.terms(f).Base }
 
 // Overdue counts the registrations whose deadline has passed, anchored or not.
 func (l *Log) Overdue() uint64 {
 	if len(l.epochs) < 2 {
 		return 0
 	}
-	return l.epochs[len(l.epochs)-2].postedBefore
+	return l.epochs[len(l.epochs)-2].PostedBefore
 }
 
 // Required counts the registrations that every further anchored block must
@@ -218,10 +243,13 @@ func (l *Log) NextDeadline() chain.Time {
 	return l.Deadline(l.Required())
 }
 
-// Deadline returns the earliest time at which a registration's DueEpoch can end.
+// Deadline returns the earliest time at which a registration's DueEpoch can end, or 0 if it is no longer held.
 func (l *Log) Deadline(seq uint64) chain.Time {
-	if due := l.DueEpoch(seq); due < uint64(len(l.epochs)) {
-		return l.epochs[due].Ends
+	if seq < l.FirstCursor() {
+		return 0
+	}
+	if due := l.DueEpoch(seq); due < l.Epochs() {
+		return l.epochs[due-l.epochs[0].Number].Ends
 	}
 	return l.Epoch().Ends.Add(l.genesis.Epoch)
 }

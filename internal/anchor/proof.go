@@ -132,6 +132,9 @@ func (l *Log) covering(height chain.Height) chain.Header {
 // It holds the only rules whose answer can change while a proof is checked.
 func (l *Log) unanchored(blocks []chain.Header) ([]chain.Header, error) {
 	checkpoint, first, last := l.Checkpoint(), blocks[0], blocks[len(blocks)-1]
+	if last.Height < l.anchored[0].Height {
+		return nil, fmt.Errorf("height %d was anchored long ago, and %w", last.Height, ErrSummarized)
+	}
 	if last.Height <= checkpoint.Height {
 		switch anchored := l.covering(last.Height); {
 		case last.Fork != anchored.Fork:
@@ -175,7 +178,7 @@ func (l *Log) checkBlocks(blocks []chain.Header) error {
 }
 
 func (l *Log) checkForkBlock(block chain.Header) error {
-	switch want := l.forks[l.Fork()].block; {
+	switch want := l.terms(l.Fork()).Block; {
 	case block.Cursor != want.Cursor:
 		return fmt.Errorf("fork block includes %d registrations, not the %d that are overdue", block.Cursor, want.Cursor)
 	case block.SetCursor != want.SetCursor || block.SetHash != want.SetHash:

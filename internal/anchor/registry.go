@@ -1,10 +1,6 @@
 package anchor
 
-import (
-	"slices"
-
-	"harbor.example/kestrel/chain"
-)
+import "harbor.example/kestrel/chain"
 
 // cachedSets covers the few cursors in use at once: the checkpoint's, the
 // head's, a fork's cutoff and those that peers propose.
@@ -16,25 +12,39 @@ type Standing struct {
 	NextNonce uint64      `json:"next_nonce"`
 }
 
-// A registry holds the registrations in order, and works out the validator set
-// after any number of them.
+// A registry holds the registrations since a base in order, and works out the validator set after any
+// number of them. It answers for a cursor before its base as for the base, so that no message can make it
+// panic. That lets no retired set pass, since a block names its set by hash.
 type registry struct {
-	founders      []chain.Validator
+	base          stakes
 	maxValidators int
 	posted        []posted
 	// latest gives each key's newest record. Records are numbered from 1, the
-	// founders first and then the registrations.
+	// base's first and then the registrations.
 	latest map[chain.Key]int
 	// sets is ordered by last use.
 	sets [cachedSets]setAt
 }
 
+// stakes is what the first Cursor registrations have left.
+type stakes struct {
+	Cursor     uint64     `json:"cursor"`
+	CursorHash chain.Hash `json:"cursor_hash"`
+	Seed       chain.Hash `json:"seed"`
+	Staked     []staked   `json:"staked"`
+}
+
+type staked struct {
+	chain.Validator
+	NextNonce uint64 `json:"next_nonce"`
+}
+
 type posted struct {
-	*chain.Registration
-	cursorHash chain.Hash
-	dueEpoch   uint64
-	// seed is the hash of its entry, which covers the anchor's signature.
-	seed chain.Hash
+	Registration *chain.Registration `json:"registration"`
+	CursorHash   chain.Hash          `json:"cursor_hash"`
+	DueEpoch     uint64              `json:"due_epoch"`
+	// Seed is the hash of its entry, which covers the anchor's signature.
+	Seed chain.Hash `json:"seed"`
 	// replaces is the key's record before this one, or 0.
 	replaces int
 }
@@ -44,45 +54,75 @@ type setAt struct {
 	set    *chain.Set
 }
 
-func newRegistry(g *chain.Genesis) registry {
-	r := registry{founders: g.Validators, maxValidators: g.MaxValidators, latest: map[chain.Key]int{}}
-	for i, v := range g.Validators {
+func founders(g *chain.Genesis) (s stakes) {
+	for _, v := range g.Validators {
+		s.Staked = append(s.Staked, staked{Validator: v})
+	}
+	return s
+}
+
+func newRegistry(base stakes, since []posted, maxValidators int) registry {
+	r := registry{base: base, maxValidators: maxValidators, latest: map[chain.Key]int{}}
+	for i, v := range base.Staked {
 		r.latest[v.Key] = i + 1
+	}
+	for _, p := range since {
+		r.add(p)
 	}
 	return r
 }
 
 func (r *registry) post(registration *chain.Registration, digest, seed chain.Hash, dueEpoch uint64) {
-	r.posted = append(r.posted, posted{
-		Registration: registration,
-		cursorHash:   chain.Digest("kestrel/cursor/v1", []chain.Hash{r.CursorHash(r.Registrations()), digest}),
-		dueEpoch:     dueEpoch,
-		seed:         seed,
-		replaces:     r.latest[registration.Key],
-	})
-	r.latest[registration.Key] = len(r.founders) + len(r.posted)
+	cursorHash := chain.Digest("kestrel/cursor/v1", []chain.Hash{r.CursorHash(r.Registrations()), digest})
+	r.add(posted{Registration: registration, CursorHash: cursorHash, DueEpoch: dueEpoch, Seed: seed})
+}
+
+func (r *registry) add(p posted) {
+	p.replaces = r.latest[p.Registration.Key]
+	r.posted = append(r.posted, p)
+	r.latest[p.Registration.Key] = len(r.base.Staked) + len(r.posted)
 }
 
 // Registrations counts the registrations posted so far.
-func (r *registry) Registrations() uint64 { return uint64(len(r.posted)) }
+func (r *registry) Registrations() uint64 { return r.base.Cursor + uint64(len(r.posted)) }
 
-// Registration returns the one with a sequence number below Registrations.
-func (r *registry) Registration(seq uint64) chain.Registration { return *r.posted[seq].Registration }
+// FirstCursor counts the registrations that are no longer held. All of them are anchored.
+func (r *registry) FirstCursor() uint64 { return r.base.Cursor }
 
-// DueEpoch returns the epoch by whose end a registration must be anchored.
-func (r *registry) DueEpoch(seq uint64) uint64 { return r.posted[seq].dueEpoch }
+// Registration returns the one with a sequence number from FirstCursor and below Registrations.
+func (r *registry) Registration(seq uint64) chain.Registration {
+	return *r.posted[seq-r.base.Cursor].Registration
+}
+
+// DueEpoch returns the epoch by whose end a registration must be anchored, or 0 if it is no longer held.
+func (r *registry) DueEpoch(seq uint64) uint64 { return r.lastOf(seq + 1).DueEpoch }
 
 // CursorHash returns the rolling hash of the first cursor registrations.
-func (r *registry) CursorHash(cursor uint64) chain.Hash {
-	if cursor == 0 {
-		return chain.Hash{}
+func (r *registry) CursorHash(cursor uint64) chain.Hash { return r.lastOf(cursor).CursorHash }
+
+func (r *registry) lastOf(cursor uint64) posted {
+	if cursor <= r.base.Cursor {
+		return posted{CursorHash: r.base.CursorHash, Seed: r.base.Seed}
 	}
-	return r.posted[cursor-1].cursorHash
+	return r.posted[cursor-r.base.Cursor-1]
+}
+
+// Standings returns those of the keys that have stake, or have left since FirstCursor.
+func (r *registry) Standings() map[chain.Key]Standing {
+	all := map[chain.Key]Standing{}
+	for _, v := range r.base.Staked {
+		all[v.Key] = Standing{v.Stake, v.NextNonce}
+	}
+	for _, p := range r.posted {
+		all[p.Registration.Key] = Standing{p.Registration.Stake, p.Registration.Nonce + 1}
+	}
+	return all
 }
 
 // SetAt returns the validator set after the first cursor registrations.
 // The cursor must not be past Registrations.
 func (r *registry) SetAt(cursor uint64) *chain.Set {
+	cursor = max(cursor, r.base.Cursor)
 	i := 0
 	for i < cachedSets-1 && r.sets[i].set != nil && r.sets[i].cursor != cursor {
 		i++
@@ -96,23 +136,32 @@ func (r *registry) SetAt(cursor uint64) *chain.Set {
 	return found.set
 }
 
-// buildSet reads only what never changes, so it also works on a frozen copy.
 func (r *registry) buildSet(cursor uint64) *chain.Set {
-	included := slices.Clip(r.posted)[:cursor]
-	replaced := make([]bool, 1+len(r.founders)+len(included))
+	all := r.stakesAt(cursor).Staked
+	candidates := make([]chain.Validator, len(all))
+	for i := range all {
+		candidates[i] = all[i].Validator
+	}
+	return chain.NewSet(candidates, r.maxValidators)
+}
+
+// stakesAt reads only what never changes, so it also works on a frozen copy.
+func (r *registry) stakesAt(cursor uint64) stakes {
+	included, last := r.posted[:cursor-r.base.Cursor:len(r.posted)], r.lastOf(cursor)
+	replaced := make([]bool, 1+len(r.base.Staked)+len(included))
 	for _, p := range included {
 		replaced[p.replaces] = true
 	}
-	var candidates []chain.Validator
-	for i, v := range r.founders {
+	s := stakes{Cursor: cursor, CursorHash: last.CursorHash, Seed: last.Seed}
+	for i, v := range r.base.Staked {
 		if !replaced[1+i] {
-			candidates = append(candidates, v)
+			s.Staked = append(s.Staked, v)
 		}
 	}
 	for i, p := range included {
-		if !replaced[1+len(r.founders)+i] && p.Stake > 0 {
-			candidates = append(candidates, p.Validator())
+		if !replaced[1+len(r.base.Staked)+i] && p.Registration.Stake > 0 {
+			s.Staked = append(s.Staked, staked{p.Registration.Validator(), p.Registration.Nonce + 1})
 		}
 	}
-	return chain.NewSet(candidates, r.maxValidators)
+	return s
 }

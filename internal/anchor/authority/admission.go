@@ -3,7 +3,9 @@ package authority
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net"
+	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
@@ -19,23 +21,52 @@ var ErrNonce = errors.New("wrong registration nonce")
 // admissions decides which registrations may enter the log. Each one is judged
 // after all before it, so no prefix of the log gives an empty set.
 type admissions struct {
-	keys   map[chain.Key]anchor.Standing
-	staked int
+	// keys holds those with stake, and those that have left since the last summary.
+	keys     map[chain.Key]anchor.Standing
+	staked   int
+	departed *departed
 }
 
-func newAdmissions(g *chain.Genesis) admissions {
-	a := admissions{keys: map[chain.Key]anchor.Standing{}}
-	for _, v := range g.Validators {
-		a.set(v.Key, anchor.Standing{Stake: v.Stake})
+// follow takes the stakes from a log that has been started afresh. A key that it lacks has left at some time.
+func (a *admissions) follow(log *anchor.Log) {
+	standings := log.Standings()
+	for key, was := range a.keys {
+		if _, known := standings[key]; !known {
+			a.set(key, anchor.Standing{NextNonce: was.NextNonce + min(uint64(was.Stake), 1)}) // leaving took a nonce
+		}
 	}
-	return a
+	for key, now := range standings {
+		a.set(key, now)
+	}
 }
 
-func (a *admissions) check(r *chain.Registration) error {
+func (a *admissions) standing(key chain.Key) (anchor.Standing, error) {
+	if standing, ok := a.keys[key]; ok {
+		return standing, nil
+	}
+	nonce, err := a.departed.nextNonce(key)
+	return anchor.Standing{NextNonce: nonce}, err
+}
+
+// retire moves the keys that have left to the disk.
+func (a *admissions) retire() error {
+	staked := make(map[chain.Key]anchor.Standing, a.staked)
+	for _, key := range slices.SortedFunc(maps.Keys(a.keys), chain.Key.Compare) {
+		if standing := a.keys[key]; standing.Stake > 0 {
+			staked[key] = standing
+		} else if err := a.departed.add(key, standing.NextNonce); err != nil {
+			return err
+		}
+	}
+	a.keys = staked
+	return nil
+}
+
+func (a *admissions) check(r *chain.Registration, was anchor.Standing) error {
 	if err := r.Check(); err != nil {
 		return err
 	}
-	switch was := a.keys[r.Key]; {
+	switch {
 	case r.Nonce != was.NextNonce:
 		return fmt.Errorf("%w: got %d, and this key's next is %d", ErrNonce, r.Nonce, was.NextNonce)
 	case r.Stake > 0 && undialable(r.Address):

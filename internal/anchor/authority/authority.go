@@ -9,14 +9,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/disk"
-	"harbor.example/kestrel/internal/base/reclog"
-)
-
-const (
-	logName      = "anchor"
-	segmentBytes = 64 << 20
 )
 
 // ErrStorage means that the log could not be saved. Every later write fails too.
@@ -26,11 +19,15 @@ var ErrStorage = errors.New("the anchor can't save its log")
 // takes the time first starts any epoch that is due, and an entry is on disk
 // before anyone can see it. It is not safe for concurrent use.
 type Authority struct {
-	log        *anchor.Log
-	epoch      time.Duration
-	key        chain.Signer
-	verifier   chain.Verifier
-	store      *reclog.Log
+	log      *anchor.Log
+	epoch    time.Duration
+	key      chain.Signer
+	verifier chain.Verifier
+	period   anchor.Period
+	dir      disk.Dir
+	shelf    *Shelf
+	// summary is the newest, which the log starts from, or nil.
+	summary    *anchor.Summary
 	admissions admissions
 	// due is when the epoch ends: the log's Ends, unless the clock has been set since.
 	due     chain.Time
@@ -49,26 +46,8 @@ func Open(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir, no
 	return a, nil
 }
 
-// Load reads the log from dir, and signs nothing. The log may be an old copy: see RollCall.
-func Load(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir) (*Authority, error) {
-	if key.Public() != g.Anchor {
-		return nil, fmt.Errorf("key is %s, but genesis names the anchor %s", key.Public(), g.Anchor)
-	}
-	a := &Authority{log: anchor.NewLog(g), epoch: g.Epoch, key: key, verifier: v, admissions: newAdmissions(g)}
-	var saved []anchor.Entry
-	var err error
-	a.store, err = reclog.OpenOriginal(dir, logName, segmentBytes, func(_ reclog.Ref, record []byte) error {
-		saved = append(saved, anchor.Entry{})
-		return codec.Decode(record, &saved[len(saved)-1])
-	})
-	if err != nil {
-		return nil, fmt.Errorf("open the anchor's log: %w", err)
-	}
-	if _, err := a.extend(saved); err != nil {
-		return nil, errors.Join(fmt.Errorf("the saved log is damaged or of another chain: %w", err), a.Close())
-	}
-	return a, nil
-}
+// SetPeriod replaces anchor.DefaultPeriod, so that a test need not wait hours for a summary.
+func (a *Authority) SetPeriod(p anchor.Period) { a.period = p }
 
 // extend folds entries that were signed before this start.
 func (a *Authority) extend(entries []anchor.Entry) (added []anchor.Entry, err error) {
@@ -96,17 +75,55 @@ func (a *Authority) TakeBack(entries []anchor.Entry) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	return len(added), a.save(added)
+	if err := a.save(added); err != nil {
+		return 0, err
+	}
+	return len(added), a.summarize()
+}
+
+// SkipTo goes on from a summary that this anchor once signed, when nobody holds the entries between its log and
+// that. Those stay lost, and with them the nonces of the keys that left in them.
+func (a *Authority) SkipTo(s *anchor.Summary) error {
+	if a.failure != nil || s.Len() <= a.log.Len() {
+		return a.failure
+	}
+	if err := a.log.CheckSummary(a.verifier, s); err != nil {
+		return err
+	}
+	if err := a.startFrom(s); err != nil {
+		return err
+	}
+	if err := a.shelf.saveGap(s); err != nil {
+		return a.fail(err)
+	}
+	return a.saveStart()
 }
 
 // Close releases the log's files.
-func (a *Authority) Close() error { return a.store.Close() }
+func (a *Authority) Close() error {
+	return errors.Join(a.shelf.close(), a.admissions.departed.file.Close())
+}
 
 // Log returns the live log, for reading only.
 func (a *Authority) Log() *anchor.Log { return a.log }
 
-// Standing returns a key's stake and next nonce after all posted registrations.
-func (a *Authority) Standing(key chain.Key) anchor.Standing { return a.admissions.keys[key] }
+// Shelf returns the whole log as it is on disk.
+func (a *Authority) Shelf() *Shelf { return a.shelf }
+
+// Summary returns the newest summary, or nil.
+func (a *Authority) Summary() *anchor.Summary { return a.summary }
+
+// Standing returns a key's stake and next nonce after all posted registrations. It holds only if Err is nil afterwards.
+func (a *Authority) Standing(key chain.Key) anchor.Standing {
+	standing, err := a.admissions.standing(key)
+	if err != nil {
+		_ = a.fail(err)
+	}
+	return standing
+}
+
+// Err returns the ErrStorage that has stopped the anchor, or nil.
+func (a *Authority) Err() error { return a.failure }
 
 // Head answers a challenge with the log's present length.
 func (a *Authority) Head(challenge chain.Hash) anchor.Head {
@@ -165,7 +182,10 @@ func (a *Authority) RegisterAll(now chain.Time, registrations []chain.Registrati
 	var entries []anchor.Entry
 	for i, r := range registrations {
 		if outcomes[i].Err == nil {
-			outcomes[i].Err = a.admissions.check(&r)
+			outcomes[i].Err = a.admissions.check(&r, a.Standing(r.Key))
+		}
+		if a.failure != nil {
+			return nil, a.failure
 		}
 		if outcomes[i].Err == nil {
 			outcomes[i].Seq = a.log.Registrations() + uint64(len(entries))
@@ -219,16 +239,11 @@ func (a *Authority) publish(now chain.Time, entries ...anchor.Entry) error {
 		return err
 	}
 	a.log.Append(entries)
-	return nil
+	return a.summarize()
 }
 
 func (a *Authority) save(entries []anchor.Entry) error {
-	for i := range entries {
-		if _, err := a.store.Append(codec.Encode(&entries[i])); err != nil {
-			return a.fail(err)
-		}
-	}
-	if err := a.store.Sync(); err != nil {
+	if err := a.shelf.save(entries); err != nil {
 		return a.fail(err)
 	}
 	return nil

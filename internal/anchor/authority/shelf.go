@@ -1,0 +1,150 @@
+package authority
+
+import (
+	"cmp"
+	"errors"
+	"sort"
+
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/reclog"
+)
+
+const (
+	logName   = "anchor"
+	indexName = "index"
+	// segmentBytes is small since a start reads the file that holds its summary from the top.
+	segmentBytes = 1 << 20
+	// indexEvery is the number of entries to a row of the index.
+	indexEvery = 256
+)
+
+// ErrLost means that the anchor was restored from a summary, and that the entry lies in the gap before that.
+var ErrLost = errors.New("the anchor lost that part of its log with its disk")
+
+// A Shelf is the whole log on disk. Its exported methods may run beside the writer, and
+// take the log's length as the caller has seen it, since later records may be unfinished.
+type Shelf struct {
+	dir   disk.Dir
+	store *reclog.Log
+	index table[place]
+	// rows counts the index's, and next is the place of the entry to come, but for its Ref.
+	rows uint64
+	next place
+}
+
+// A place is where a record is, and how many entries and registrations come before its entry.
+type place struct {
+	Ref                    reclog.Ref
+	Entries, Registrations uint64
+}
+
+func (s *Shelf) close() error {
+	if s.store == nil {
+		return s.index.file.Close()
+	}
+	return errors.Join(s.store.Close(), s.index.file.Close())
+}
+
+// note indexes an entry. All the rows of a gap point past it.
+func (s *Shelf) note(ref reclog.Ref, e *anchor.Entry) error {
+	s.next.Ref, s.next.Entries = ref, e.Index
+	for ; s.rows <= e.Index/indexEvery; s.rows++ {
+		if err := s.index.write(s.rows, s.next); err != nil {
+			return err
+		}
+	}
+	if e.Registration != nil {
+		s.next.Registrations++
+	}
+	return nil
+}
+
+func (s *Shelf) append(record []byte, e *anchor.Entry) error {
+	ref, err := s.store.Append(record)
+	if err != nil {
+		return err
+	}
+	return s.note(ref, e)
+}
+
+func (s *Shelf) save(entries []anchor.Entry) error {
+	for i := range entries {
+		if err := s.append(codec.Encode(&entries[i]), &entries[i]); err != nil {
+			return err
+		}
+	}
+	return s.store.Sync()
+}
+
+func (s *Shelf) saveGap(summary *anchor.Summary) error {
+	if err := s.append(summary.Record(), &summary.Last); err != nil {
+		return err
+	}
+	return s.store.Sync()
+}
+
+// scan shows visit the entries from a place on, and stops at a gap.
+func (s *Shelf) scan(from place, length uint64, visit func(*anchor.Entry) (more bool)) error {
+	next := from.Entries
+	return reclog.Scan(s.dir, logName, from.Ref, func(record []byte) (bool, error) {
+		e, _, err := anchor.DecodeRecord(record)
+		if err != nil || e.Index != next {
+			return false, cmp.Or(err, ErrLost)
+		}
+		next++
+		return visit(&e) && next < length, nil
+	})
+}
+
+// Entries returns from 1 to limit entries, from an index below length on.
+func (s *Shelf) Entries(from uint64, limit int, length uint64) (entries []anchor.Entry, err error) {
+	at, err := s.index.read(from / indexEvery)
+	if err != nil {
+		return nil, err
+	}
+	err = reclog.Scan(s.dir, logName, at.Ref, func(record []byte) (bool, error) {
+		e, _, err := anchor.DecodeRecord(record)
+		switch next := from + uint64(len(entries)); {
+		case err != nil || e.Index > next:
+			return false, err
+		case e.Index == next:
+			entries = append(entries, e)
+		}
+		return len(entries) < limit && e.Index+1 < length, nil
+	})
+	if err == nil && len(entries) == 0 {
+		err = ErrLost
+	}
+	return entries, err
+}
+
+// Registration returns the entry of a registration, and the epoch by whose end it was due.
+// That epoch has not been found if its number is 0.
+func (s *Shelf) Registration(seq, length uint64) (entry anchor.Entry, due anchor.Epoch, err error) {
+	rows := int((length + indexEvery - 1) / indexEvery)
+	var at place
+	var failure error
+	// The answer is the last row with no more than seq registrations before it.
+	after := sort.Search(rows, func(i int) bool {
+		row, err := s.index.read(uint64(i))
+		failure = cmp.Or(failure, err)
+		return row.Registrations > seq
+	})
+	if at, err = s.index.read(uint64(max(after, 1) - 1)); failure != nil || err != nil || at.Registrations > seq {
+		return entry, due, cmp.Or(failure, err, ErrLost)
+	}
+	err = s.scan(at, length, func(e *anchor.Entry) bool {
+		switch {
+		case e.Registration != nil:
+			if at.Registrations++; at.Registrations == seq+1 {
+				entry = *e
+			}
+		case e.Epoch != nil && entry.Registration != nil:
+			due = *e.Epoch
+		}
+		return due.Number == 0
+	})
+	return entry, due, err
+}

@@ -1,0 +1,207 @@
+package authority
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/base/reclog"
+)
+
+const (
+	// startName holds what lets a start skip the log before the newest summary. Like the two tables it is
+	// a cache: without it the anchor reads the whole log, as it does with the files of an earlier version.
+	startName    = "start"
+	startVersion = 1
+	// loadRun is the most entries that a start holds unfolded.
+	loadRun = 2048
+)
+
+// A start file is this, the summary's record, and a checksum.
+type startHead struct {
+	Version  uint32
+	Departed departedEnds
+}
+
+// Load reads the log from dir, and signs nothing new. The log may be an old copy: see RollCall.
+func Load(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir) (*Authority, error) {
+	if key.Public() != g.Anchor {
+		return nil, fmt.Errorf("key is %s, but genesis names the anchor %s", key.Public(), g.Anchor)
+	}
+	names, err := dir.List()
+	if err != nil {
+		return nil, err
+	}
+	if slices.Contains(names, startName) {
+		// A copy that was made of a running anchor may have a start that is newer than its other files.
+		if a, err := load(g, key, v, dir, true); err == nil {
+			return a, nil
+		}
+		if err := dir.Remove(startName); err != nil {
+			return nil, err
+		}
+	}
+	return load(g, key, v, dir, false)
+}
+
+func load(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir, skipping bool) (a *Authority, err error) {
+	shelf := &Shelf{dir: dir}
+	if shelf.index, err = openTable[place](dir, indexName); err != nil {
+		return nil, err
+	}
+	left := &departed{salt: key.Sign(chain.Digest("kestrel/departed/v1", []chain.Hash{g.ChainID()}))}
+	if left.table, err = openTable[departure](dir, departedName); err != nil {
+		return nil, errors.Join(err, shelf.close())
+	}
+	a = &Authority{
+		log: anchor.NewLog(g), epoch: g.Epoch, key: key, verifier: v, period: anchor.DefaultPeriod, dir: dir, shelf: shelf,
+		admissions: admissions{keys: map[chain.Key]anchor.Standing{}, departed: left},
+	}
+	var from reclog.Ref
+	if skipping {
+		from, err = a.readStart()
+	} else {
+		a.admissions.follow(a.log)
+	}
+	if err == nil {
+		err = a.replay(from)
+	}
+	if err != nil {
+		return nil, errors.Join(err, a.Close())
+	}
+	return a, nil
+}
+
+// readStart returns a place in the log at or before the summary's last entry.
+func (a *Authority) readStart() (from reclog.Ref, err error) {
+	data, err := disk.ReadAll(a.dir, startName)
+	if err != nil {
+		return from, err
+	}
+	var head startHead
+	end := len(data) - crc32.Size
+	used, err := binary.Decode(data[:max(end, 0)], binary.BigEndian, &head)
+	if err != nil || head.Version != startVersion || binary.BigEndian.Uint32(data[end:]) != crc32.Checksum(data[:end], castagnoli) {
+		return from, reclog.ErrDamaged
+	}
+	_, summary, err := anchor.DecodeRecord(data[used:end])
+	if err != nil || summary == nil {
+		return from, reclog.ErrDamaged
+	}
+	if err := a.log.CheckSummary(a.verifier, summary); err != nil {
+		return from, err
+	}
+	left := a.admissions.departed
+	if left.departedEnds = head.Departed; left.Rows > 0 {
+		if _, err := left.read(uint64(left.Rows - 1)); err != nil {
+			return from, err
+		}
+	}
+	at, err := a.shelf.index.read(summary.Last.Index / indexEvery)
+	a.shelf.rows = summary.Last.Index/indexEvery + 1
+	return at.Ref, errors.Join(err, a.startFrom(summary))
+}
+
+// startFrom goes on from a summary that lies past the end of the log.
+func (a *Authority) startFrom(s *anchor.Summary) error {
+	if err := a.log.StartFrom(s); err != nil {
+		return err
+	}
+	a.summary, a.due, a.shelf.next.Registrations = s, a.log.Epoch().Ends, a.log.Registrations()
+	a.admissions.follow(a.log)
+	return nil
+}
+
+// replay folds the records from a place on, a run at a time, so that a long log takes no more memory than a short one.
+func (a *Authority) replay(from reclog.Ref) (err error) {
+	var run []anchor.Entry
+	began := a.summary
+	found := began == nil
+	fold := func() error {
+		_, err := a.extend(run)
+		if run = run[:0]; err != nil {
+			return fmt.Errorf("the saved log is damaged or of another chain: %w", err)
+		}
+		return a.advance()
+	}
+	a.shelf.store, err = reclog.OpenShelved(a.dir, logName, segmentBytes, from.Segment, func(ref reclog.Ref, record []byte) error {
+		if ref.Segment == from.Segment && ref.Offset < from.Offset {
+			return nil
+		}
+		e, gap, err := anchor.DecodeRecord(record)
+		switch {
+		case err != nil:
+			return err
+		case !found:
+			found = e.Signature == began.Last.Signature
+			return nil
+		case gap != nil:
+			if err := errors.Join(fold(), a.log.CheckSummary(a.verifier, gap)); err != nil {
+				return err
+			}
+			err = a.startFrom(gap)
+		default:
+			if run = append(run, e); len(run) == loadRun {
+				err = fold()
+			}
+		}
+		return errors.Join(err, a.shelf.note(ref, &e))
+	})
+	switch {
+	case err != nil:
+		return fmt.Errorf("open the anchor's log: %w", err)
+	case !found:
+		return errors.New("the log ends before its summary")
+	}
+	if err := fold(); err != nil || a.summary == began {
+		return err
+	}
+	return a.saveStart()
+}
+
+// advance signs each summary that is due, and drops from memory what that stands for.
+func (a *Authority) advance() error {
+	for s := a.log.Summarize(a.key, a.period); s != nil; s = a.log.Summarize(a.key, a.period) {
+		a.summary = s
+		if err := errors.Join(a.log.StartFrom(s), a.admissions.retire()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// summarize is advance for entries that have just been saved.
+func (a *Authority) summarize() error {
+	before := a.summary
+	if err := a.advance(); err != nil {
+		return a.fail(err)
+	}
+	if a.summary == before {
+		return nil
+	}
+	return a.saveStart()
+}
+
+// saveStart first syncs the rows that the start relies on.
+func (a *Authority) saveStart() error {
+	left := a.admissions.departed
+	if err := errors.Join(a.admissions.retire(), left.file.Sync(), a.shelf.index.file.Sync()); err != nil {
+		return a.fail(err)
+	}
+	var data bytes.Buffer
+	must.Do(binary.Write(&data, binary.BigEndian, &startHead{startVersion, left.departedEnds}))
+	data.Write(a.summary.Record())
+	whole := binary.BigEndian.AppendUint32(data.Bytes(), crc32.Checksum(data.Bytes(), castagnoli))
+	_, last := a.shelf.store.Segments()
+	if err := errors.Join(disk.Replace(a.dir, startName, disk.Bytes(whole)), a.shelf.store.DropBefore(last)); err != nil {
+		return a.fail(err)
+	}
+	return nil
+}

@@ -1,0 +1,172 @@
+package anchor
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+// ErrSummarized means that the answer lies before the summary that a log starts from.
+var ErrSummarized = errors.New("that part of the anchor's log has been summarized")
+
+// A Period says how often the anchor summarizes its log, and how far a summary trails the checkpoint.
+type Period struct {
+	// Batches is the least of both. Nodes take snapshots at least as often, so a joiner's summary is older than the newest.
+	Batches uint64
+	// Age is the least time that a summary trails by, so that no fork before it still has an unexpired payment.
+	Age time.Duration
+}
+
+// DefaultPeriod is that of every real chain.
+var DefaultPeriod = Period{Batches: 4096, Age: chain.MaxExpiry + 10*time.Minute}
+
+// A Summary stands in for the log up to and including Last, a proof whose block is not carrying.
+// The required fork is then that block's, and no carry is under way.
+type Summary struct {
+	Last Entry `json:"last"`
+	// Fold is signed as bytes, so that nothing large is decoded before it is checked.
+	Fold      []byte          `json:"fold"`
+	Signature chain.Signature `json:"signature"`
+}
+
+// A fold is what the entries up to a summary's last leave for later ones to build on.
+type fold struct {
+	Fork forkTerms `json:"fork"`
+	// Epochs run from the first that is due for one of Posted, and include the last two.
+	Epochs []epochStart `json:"epochs"`
+	// Base is at the cursor of the set that signed the checkpoint, and Posted are the registrations since.
+	Base   stakes   `json:"base"`
+	Posted []posted `json:"posted"`
+}
+
+var foldDecoder = must.Get(cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode())
+
+// Len counts the entries that the summary stands for.
+func (s *Summary) Len() uint64 { return s.Last.Index + 1 }
+
+// Digest is what the anchor signs.
+func (s *Summary) Digest(chainID chain.Hash) chain.Hash {
+	return chain.Digest("kestrel/anchor-summary/v1", []chain.Hash{chainID, s.Last.Hash(chainID), sha256.Sum256(s.Fold)})
+}
+
+// Verify checks the summary against the anchor's key.
+func (s *Summary) Verify(chainID chain.Hash, anchor chain.Key, v chain.Verifier) error {
+	if s.Last.Proof == nil || !v.Verify(chain.Claim{Key: anchor, Digest: s.Digest(chainID), Signature: s.Signature}) {
+		return errors.New("the summary is not signed by this chain's anchor")
+	}
+	return nil
+}
+
+// A Bridge is the anchor's word that the log which a summary stands for begins with a prefix.
+type Bridge struct {
+	Prefix
+	Signature chain.Signature `json:"signature"`
+}
+
+// Digest is what the anchor signs.
+func (b *Bridge) Digest(chainID chain.Hash, to *Summary) chain.Hash {
+	return chain.Digest("kestrel/anchor-bridge/v1", []chain.Hash{chainID, to.Last.Hash(chainID), b.Hash}, b.Len)
+}
+
+// Summarize signs the next summary, or returns nil if it is not due. The log alone decides both when and what.
+func (l *Log) Summarize(key chain.Signer, p Period) *Summary {
+	from, reached := l.anchored[0].Tip.Seq+p.Batches, l.Checkpoint().Tip.Seq
+	if reached < from+p.Batches {
+		return nil
+	}
+	i := slices.IndexFunc(l.entries, func(e Entry) bool { return e.Proof != nil && !e.Proof.Carrying && e.Proof.Tip.Seq >= from })
+	if i < 0 || reached < l.entries[i].Proof.Tip.Seq+p.Batches || l.entries[len(l.entries)-1].Time.Sub(l.entries[i].Time) < p.Age {
+		return nil
+	}
+	s := &Summary{Last: l.entries[i], Fold: codec.Encode(l.foldAt(i))}
+	s.Signature = key.Sign(s.Digest(l.chainID))
+	return s
+}
+
+func (l *Log) foldAt(i int) *fold {
+	epochs, posted, block := l.epochs, l.posted, l.entries[i].Proof
+	for _, later := range l.entries[i+1:] {
+		if later.Epoch != nil {
+			epochs = epochs[:len(epochs)-1]
+		} else if later.Registration != nil {
+			posted = posted[:len(posted)-1]
+		}
+	}
+	f := &fold{Fork: l.forks[block.Fork-l.FirstFork()], Base: l.stakesAt(block.SetCursor), Posted: posted[block.SetCursor-l.base.Cursor:]}
+	first := max(epochs[len(epochs)-1].Number, 1) - 1
+	if len(f.Posted) > 0 {
+		first = min(first, f.Posted[0].DueEpoch)
+	}
+	f.Epochs = epochs[first-epochs[0].Number:]
+	return f
+}
+
+// CheckSummary checks a summary's signature, and that it is of this log if the log holds its last entry.
+func (l *Log) CheckSummary(v chain.Verifier, s *Summary) error {
+	if err := s.Verify(l.chainID, l.genesis.Anchor, v); err != nil || s.Len() > l.Len() {
+		return err
+	}
+	return l.Agrees(Head{Len: s.Len(), Hash: s.Last.Hash(l.chainID)})
+}
+
+// CheckBridge checks that a summary which lies ahead extends this log. Every summary extends an empty one.
+// ErrGap means that the bridge is missing, or starts elsewhere.
+func (l *Log) CheckBridge(v chain.Verifier, s *Summary, b *Bridge) error {
+	switch {
+	case l.Len() == 0:
+		return nil
+	case b == nil || b.Len != l.Len():
+		return fmt.Errorf("%w: nothing joins the summary to entry %d", ErrGap, l.Len())
+	case !v.Verify(chain.Claim{Key: l.genesis.Anchor, Digest: b.Digest(l.chainID, s), Signature: b.Signature}):
+		return errors.New("the bridge to the summary is not signed by this chain's anchor")
+	}
+	return l.Agrees(Head{Len: b.Len, Hash: b.Hash})
+}
+
+// StartFrom forgets all before a checked summary, and keeps any entries after it.
+func (l *Log) StartFrom(s *Summary) error {
+	var f fold
+	if err := foldDecoder.Unmarshal(s.Fold, &f); err != nil || len(f.Epochs) == 0 {
+		return errors.Join(errors.New("the summary is of a form that this program can't read"), err)
+	}
+	block := *s.Last.Proof
+	if s.Len() > l.Len() {
+		l.entries, l.head, l.epochs = []Entry{s.Last}, s.Last.Hash(l.chainID), f.Epochs
+		l.anchored, l.forks = []chain.Header{block}, []forkTerms{f.Fork}
+		l.registry = newRegistry(f.Base, f.Posted, l.maxValidators)
+		return nil
+	}
+	at, _ := l.AnchoredAt(block.Height)
+	l.entries = slices.Clone(l.entries[s.Last.Index-l.First():])
+	l.epochs = slices.Clone(l.epochs[f.Epochs[0].Number-l.epochs[0].Number:])
+	l.forks = slices.Clone(l.forks[block.Fork-l.FirstFork():])
+	l.anchored = slices.Clone(l.anchored[at:])
+	l.registry = newRegistry(f.Base, l.posted[f.Base.Cursor-l.base.Cursor:], l.maxValidators)
+	return nil
+}
+
+// summaryRecord starts a stored summary. In CBOR it opens an array of one, and an entry is a map.
+const summaryRecord = 0x81
+
+// Record returns the summary as it is stored among entries.
+func (s *Summary) Record() []byte { return append([]byte{summaryRecord}, codec.Encode(s)...) }
+
+// DecodeRecord reads a stored entry or summary. For a summary, the entry is its last.
+func DecodeRecord(record []byte) (e Entry, s *Summary, err error) {
+	if len(record) > 0 && record[0] == summaryRecord {
+		s = new(Summary)
+		err = codec.Decode(record[1:], s)
+		return s.Last, s, err
+	}
+	err = codec.Decode(record, &e)
+	return e, nil, err
+}
