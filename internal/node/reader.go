@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -49,17 +50,17 @@ func (r *reader) follow(ctx context.Context) {
 			}
 			r.doubtClock()
 			held := remote.Hold(r.chainID, r.key, length, hash)
-			entries, err := r.anchor.Follow(ctx, held)
+			page, err := r.anchor.Follow(ctx, held, math.MaxUint64)
 			if refusal, ok := errors.AsType[*api.Error](err); ok && length > 0 && (refusal.Code == api.CodeAheadOfLog || refusal.Code == api.CodeOtherHistory) {
 				return r.handBack(ctx, held, err)
 			}
 			if err != nil {
 				return err
 			}
-			if r.loop.contact.HeardAnchor(); len(entries) == 0 {
+			if r.loop.contact.HeardAnchor(); len(page.Entries) == 0 {
 				return nil
 			}
-			err = r.loop.call(ctx, func(rep *replica.Replica) { refusal = rep.AnchorEntries(entries) })
+			err = r.loop.call(ctx, func(rep *replica.Replica) { refusal = rep.AnchorEntries(page.Entries) })
 			return errors.Join(err, refusal)
 		})
 	}
@@ -90,7 +91,7 @@ func (r *reader) handBack(ctx context.Context, held remote.Holding, refusal erro
 	}); err != nil {
 		return err
 	}
-	back, err := r.anchor.HandBack(ctx, held, entries)
+	back, err := r.anchor.HandBack(ctx, held, remote.Page{Entries: entries})
 	if err == nil && back.Entries <= status.Entries {
 		return refusal
 	}

@@ -21,8 +21,7 @@ import (
 
 const (
 	// pollWait is short so that a reader soon notices a link that died in silence.
-	pollWait       = 5 * time.Second
-	maxAnswerBytes = 4 << 20
+	pollWait = 5 * time.Second
 	// dialTimeout ends a dial before the kernel has backed off to one SYN a minute.
 	// It bounds the TLS handshake too, which net/http does not end with its request.
 	dialTimeout = 5 * time.Second
@@ -73,13 +72,13 @@ func (c *Client) AllEntries(ctx context.Context) (all []anchor.Entry, err error)
 }
 
 func (c *Client) entries(ctx context.Context, from uint64, wait time.Duration) ([]anchor.Entry, error) {
-	return c.page(ctx, fmt.Sprintf("/v1/log?from=%d&wait=%s&reader=%s", from, wait, c.reader))
+	page, err := c.page(ctx, fmt.Sprintf("/v1/log?from=%d&wait=%s&reader=%s", from, wait, c.reader))
+	return page.Entries, err
 }
 
-func (c *Client) page(ctx context.Context, path string) ([]anchor.Entry, error) {
-	var answer Page
-	err := c.do(ctx, call{path: path, timeout: 2 * pollWait, cbor: true}, &answer)
-	return answer.Entries, err
+func (c *Client) page(ctx context.Context, path string) (page Page, err error) {
+	err = c.do(ctx, call{path: path, timeout: 2 * pollWait, cbor: true}, &page)
+	return page, err
 }
 
 // Head asks for a fresh head. It takes as long as the reader's simulated lag,
@@ -148,7 +147,7 @@ func (c *Client) Standing(ctx context.Context, key chain.Key) (standing anchor.S
 	return standing, err
 }
 
-// Status returns the anchor's summary of its log.
+// Status returns the anchor's unsigned account of its log.
 func (c *Client) Status(ctx context.Context) (status Status, err error) {
 	err = c.do(ctx, call{path: "/v1/status"}, &status)
 	return status, err
@@ -220,7 +219,7 @@ func (c *Client) exchange(request *http.Request, into any) error {
 	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil && c.Dated != nil {
 		c.Dated(date)
 	}
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
+	body, err := io.ReadAll(io.LimitReader(response.Body, MaxPageBytes))
 	if err != nil {
 		return err
 	}

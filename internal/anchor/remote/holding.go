@@ -6,7 +6,6 @@ import (
 	"net/http"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor"
 )
 
 // A Holding is a node's signed word that its copy of the log has Len entries, the last with this Hash.
@@ -33,14 +32,14 @@ func (h *Holding) path() string {
 	return fmt.Sprintf("/v1/log?from=%d&after=%s&reader=%s&signature=%x", h.Len, h.Hash, h.Reader, h.Signature)
 }
 
-// Follow is Entries for a node. It also answers the roll call of an anchor that has just started.
-func (c *Client) Follow(ctx context.Context, h Holding) ([]anchor.Entry, error) {
-	return c.page(ctx, h.path()+"&wait="+pollWait.String())
+// Follow is Entries for a node, whose newest summary stands for so many entries. It also answers the roll call of an anchor that has just started.
+func (c *Client) Follow(ctx context.Context, h Holding, summarized uint64) (Page, error) {
+	return c.page(ctx, fmt.Sprintf("%s&wait=%s&summary=%d", h.path(), pollWait, summarized))
 }
 
-// HandBack gives the anchor up to MaxPage of its own entries, after it has refused a Holding.
-func (c *Client) HandBack(ctx context.Context, h Holding, entries []anchor.Entry) (back HandedBack, err error) {
-	err = c.do(ctx, call{method: http.MethodPost, path: h.path(), body: Page{Entries: entries}, cbor: true}, &back)
+// HandBack gives the anchor a page of its own log, after it has refused a Holding.
+func (c *Client) HandBack(ctx context.Context, h Holding, page Page) (back HandedBack, err error) {
+	err = c.do(ctx, call{method: http.MethodPost, path: h.path(), body: page, cbor: true}, &back)
 	return back, err
 }
 

@@ -15,6 +15,8 @@ const (
 	MaxRegistrations = 1000
 	// MaxPage is the most entries in one answer.
 	MaxPage = 2048
+	// MaxPageBytes fits a full page, and the summary of as many keys as can have stake.
+	MaxPageBytes = 64 << 20
 	// MaxWait is the longest that a read of the log may wait for a new entry.
 	MaxWait = time.Minute
 	// TransferTimeout bounds the reading of a request and the writing of an answer.
@@ -84,4 +86,7 @@ type Record struct {
 // A Page answers GET /v1/log.
 type Page struct {
 	Entries []anchor.Entry `json:"entries"`
+	// Summary is for a reader that named an older one. Bridge comes with it if it lies past that reader's log.
+	Summary *anchor.Summary `json:"summary,omitempty"`
+	Bridge  *anchor.Bridge  `json:"bridge,omitempty"`
 }

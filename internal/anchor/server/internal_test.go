@@ -93,7 +93,7 @@ func TestASlowProofHoldsUpNoEpochAndNoReader(t *testing.T) {
 				t.Errorf("epoch %d was read after %s, want %s", i+1, got, want)
 			}
 		}
-		if code := <-proved; code != http.StatusConflict || s.latest.Load().fork != 1 {
+		if code := <-proved; code != http.StatusConflict || s.latest.Load().log.Fork() != 1 {
 			t.Errorf("a proof that outlasted the deadline got %d", code)
 		}
 	})

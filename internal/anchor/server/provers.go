@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"maps"
 	"strings"
 	"sync"
 	"time"
@@ -71,6 +72,7 @@ func (s *seats) leave(v *voucher, outcome error) {
 	delete(s.taken, v.Prover)
 	if refusal, ok := errors.AsType[*api.Error](outcome); ok && v.honored &&
 		(refusal.Code == api.CodeBadProof || refusal.Code == api.CodeBadRequest || refusal.Code == api.CodeTooLarge) {
+		maps.DeleteFunc(s.barred, func(_ chain.Key, at time.Time) bool { return time.Since(at) >= barTime })
 		s.barred[v.Prover] = time.Now()
 	}
 }

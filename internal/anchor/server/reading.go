@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"net/http"
 	"sort"
 	"time"
@@ -20,6 +21,7 @@ func (s *server) getLog(r *http.Request) (any, error) {
 	var hold time.Duration
 	q := query{request: r}
 	held, limit := readHolding(&q), min(q.number("limit", remote.MaxPage), remote.MaxPage)
+	summarized := q.number("summary", math.MaxUint64)
 	q.parse("wait", func(text string) (err error) {
 		hold, err = remote.ParseDuration(text, remote.MaxWait)
 		return err
@@ -27,17 +29,24 @@ func (s *server) getLog(r *http.Request) (any, error) {
 	if q.err != nil {
 		return nil, q.err
 	}
-	if err := s.latest.Load().check(&held); err != nil {
+	prefix, err := s.check(r, &held)
+	if err != nil {
 		return nil, err
 	}
 	s.answerRoll(&held)
 	for giveUp := time.Now().Add(hold); r.Context().Err() == nil; {
 		latest := s.latest.Load()
-		rest := latest.entries[held.Len:]
-		visible, next := reveal(rest[:min(limit, uint64(len(rest)))], latest.faults.Lag[held.Reader], s.clock.now())
+		if held.Len == 0 && summarized == 0 && latest.summary != nil {
+			return remote.Page{Entries: []anchor.Entry{}, Summary: latest.summary}, nil
+		}
+		rest, err := s.entries(r, latest.log, held.Len, int(limit))
+		if err != nil {
+			return nil, err
+		}
+		visible, next := reveal(rest, latest.faults.Lag[held.Reader], s.clock.now())
 		left := time.Until(giveUp)
 		if next <= 0 || left <= 0 {
-			return remote.Page{Entries: visible}, nil
+			return s.withSummary(remote.Page{Entries: visible}, latest, prefix, summarized), nil
 		}
 		_ = wait.ForOr(r.Context(), min(next, left), latest.stale)
 	}

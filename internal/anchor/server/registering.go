@@ -127,13 +127,19 @@ func (s *server) getRegistration(r *http.Request) (any, error) {
 		return nil, q.err
 	}
 	var record remote.Record
+	var shelved bool
 	err := s.with(func(a *authority.Authority, _ chain.Time) error {
 		if posted := a.Log().Registrations(); seq >= posted {
 			return api.Refuse(api.CodeNotFound, "there is no registration %d: %d are posted, numbered from 0", seq, posted)
 		}
-		record = remote.Record{Posted: place(a.Log(), seq), Registration: a.Log().Registration(seq)}
+		if shelved = seq < a.Log().FirstCursor(); !shelved {
+			record = remote.Record{Posted: place(a.Log(), seq), Registration: a.Log().Registration(seq)}
+		}
 		return nil
 	})
+	if shelved && err == nil {
+		return s.oldRegistration(r, seq)
+	}
 	return record, err
 }
 

@@ -18,6 +18,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
@@ -41,6 +42,7 @@ type server struct {
 	metrics                  *metrics
 	handBacks                *intake.Quota
 	requests                 *intake.Quota
+	shelfTurns               *intake.Turns
 	registrar                registrar
 	chainID                  chain.Hash
 
@@ -61,7 +63,9 @@ type Config struct {
 	// Alone skips the roll call, for a chain whose validators are gone. It is off because an
 	// old copy of the log would then become a second history: see journal/ordinary-mistakes.md.
 	Alone bool
-	Log   *slog.Logger
+	// Period is for tests. The zero value is anchor.DefaultPeriod.
+	Period anchor.Period
+	Log    *slog.Logger
 
 	verifier chain.Verifier
 	wall     func() time.Time
@@ -104,7 +108,8 @@ func newServer(cfg Config, failed func(error)) (*server, error) {
 	s := &server{
 		service: service, genesis: g, key: cfg.Key, chainID: g.ChainID(),
 		token: hashToken(cfg.Token), registrationToken: hashToken(cmp.Or(cfg.RegistrationToken, cfg.Token)),
-		handBacks:  intake.NewQuota(32*maxHandBackBytes, "bytes of entries being handed back"),
+		handBacks:  intake.NewQuota(4*remote.MaxPageBytes, "bytes of entries being handed back"),
+		shelfTurns: intake.NewTurns(shelfReaders),
 		requests:   intake.NewQuota(maxRequests, "requests at once"),
 		validators: newProofDesk(g), public: newProofDesk(g),
 		seats: seats{taken: map[chain.Key]bool{}, barred: map[chain.Key]time.Time{}},
@@ -125,7 +130,7 @@ func (s *server) routes() http.Handler {
 		{http.MethodGet, "/v1/status", s.getStatus},
 		{http.MethodGet, "/v1/log", s.getLog},
 		{http.MethodGet, "/v1/head", s.onceSigning(s.getHead)},
-		{http.MethodGet, "/v1/terms", s.onceSigning(s.getTerms)},
+		{http.MethodGet, termsPath, s.onceSigning(s.getTerms)},
 		{http.MethodGet, "/v1/keys/{key}", s.onceSigning(s.getKey)},
 		{http.MethodGet, "/v1/registrations/{seq}", s.onceSigning(s.getRegistration)},
 		{http.MethodPost, "/v1/registrations", bearerOf("a token for registering", s.onceSigning(s.postRegistrations), s.registrationToken, s.token)},
@@ -148,6 +153,9 @@ func (s *server) routes() http.Handler {
 
 func (s *server) answer(handle handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == termsPath { // wallets in browsers read it, and it is public
+			w.Header().Set("Access-Control-Allow-Origin", "*")
+		}
 		hold, err := s.requests.Take(intake.ClientOf(r), 1)
 		if err != nil {
 			s.date(w)

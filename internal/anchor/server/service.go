@@ -1,11 +1,11 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,9 +43,9 @@ type service struct {
 
 // A snapshot is what readers may see. It never changes.
 type snapshot struct {
-	entries []anchor.Entry
-	hash    chain.Hash
-	fork    chain.Fork
+	// log is frozen. Its sets are not to be asked for, since that writes to a cache.
+	log     *anchor.Log
+	summary *anchor.Summary
 	faults  *remote.Faults
 	// stale is closed when there is a newer snapshot.
 	stale chan struct{}
@@ -56,6 +56,7 @@ func newService(cfg Config, failed func(error)) (*service, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; if that can't be mended, move the data folder away and start again, and the validators will hand the log back", err)
 	}
+	a.SetPeriod(cmp.Or(cfg.Period, anchor.DefaultPeriod))
 	s := &service{
 		log: cfg.Log, failed: failed, clock: newSteadyClock(cfg.wall), signing: make(chan struct{}), authority: a, faults: &remote.Faults{},
 		start: start{roll: authority.NewRollCall(a.Log()), alone: cfg.Alone, begins: cfg.Genesis.Time, listening: time.Now()},
@@ -94,6 +95,7 @@ func (s *service) evenWaiting(job job) error {
 	if err == nil {
 		s.publish()
 		err = job(s.authority, now)
+		err = cmp.Or(s.authority.Err(), err)
 		s.publish()
 	}
 	if errors.Is(err, authority.ErrStorage) || errors.Is(err, errSecondHistory) {
@@ -111,18 +113,17 @@ func (s *service) tick(now chain.Time) (err error) {
 }
 
 func (s *service) snapshot() *snapshot {
-	log := s.authority.Log()
-	return &snapshot{entries: log.Entries(0, math.MaxInt), hash: log.Hash(), fork: log.Fork(), faults: s.faults, stale: make(chan struct{})}
+	return &snapshot{log: s.authority.Log().Frozen(), summary: s.authority.Summary(), faults: s.faults, stale: make(chan struct{})}
 }
 
 func (s *service) publish() {
 	log, old := s.authority.Log(), s.latest.Load()
-	if log.Len() == uint64(len(old.entries)) && s.faults == old.faults {
+	if log.Len() == old.log.Len() && s.faults == old.faults {
 		return
 	}
 	s.latest.Store(s.snapshot())
 	close(old.stale)
-	if log.Fork() != old.fork && s.start.over {
+	if log.Fork() != old.log.Fork() && s.start.over {
 		s.log.Warn("a registration missed its deadline", "required_fork", log.Fork(),
 			"checkpoint", log.Checkpoint().Height, "overdue", log.Required()-log.Checkpoint().Cursor)
 	}

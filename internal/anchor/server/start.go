@@ -22,8 +22,6 @@ const (
 	startPoll = 50 * time.Millisecond
 	// startPatience is how long a request waits for the anchor to begin signing. It outlasts an ordinary roll call.
 	startPatience = 5 * time.Second
-	// maxHandBackBytes fits a full page of the largest entries.
-	maxHandBackBytes = remote.MaxPage << 10
 )
 
 var errSecondHistory = errors.New("this log is a second history: over a third of the stake holds other entries that this key signed. " +
@@ -97,18 +95,19 @@ func readHolding(q *query) (h remote.Holding) {
 }
 
 // check refuses a reader whose log is not a part of this one.
-func (l *snapshot) check(h *remote.Holding) error {
-	length, hash := uint64(len(l.entries)), l.hash
-	if h.Len > length {
-		return api.Refuse(api.CodeAheadOfLog, "asked for entry %d of a log of %d: is this another chain's anchor, or did it lose its disk?", h.Len, length)
+func (s *server) check(r *http.Request, h *remote.Holding) (held anchor.Prefix, err error) {
+	log := s.latest.Load().log
+	if h.Len > log.Len() {
+		return held, api.Refuse(api.CodeAheadOfLog, "asked for entry %d of a log of %d: is this another chain's anchor, or did it lose its disk?", h.Len, log.Len())
 	}
-	if h.Len < length {
-		hash = l.entries[h.Len].Prev
+	if h.Hash.IsZero() {
+		return held, nil
 	}
-	if !h.Hash.IsZero() && h.Hash != hash {
-		return api.Refuse(api.CodeOtherHistory, "the anchor's first %d entries are not the reader's: it is another chain's, or has signed a second history", h.Len)
+	hash, err := s.hashAt(r, log, h.Len)
+	if err == nil && h.Hash != hash {
+		err = api.Refuse(api.CodeOtherHistory, "the anchor's first %d entries are not the reader's: it is another chain's, or has signed a second history", h.Len)
 	}
-	return nil
+	return anchor.Prefix{Len: h.Len, Hash: hash}, err
 }
 
 // signedByValidator keeps outsiders from answering for a validator, and from filling the roll.
@@ -138,7 +137,7 @@ func (s *server) postLog(r *http.Request) (any, error) {
 	}
 	metered := s.handBacks.Meter(intake.ClientOf(r), r.Body)
 	defer metered.Release()
-	body, err := readBody(metered, maxHandBackBytes)
+	body, err := readBody(metered, remote.MaxPageBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -152,9 +151,17 @@ func (s *server) postLog(r *http.Request) (any, error) {
 			return nil, api.Refuse(api.CodeBadRequest, "%v", err)
 		}
 	}
+	if page.Summary != nil {
+		if err := page.Summary.Verify(s.chainID, s.genesis.Anchor, keys.Verifier{}); err != nil {
+			return nil, api.Refuse(api.CodeBadRequest, "%v", err)
+		}
+	}
 	var back remote.HandedBack
 	err = s.evenWaiting(func(a *authority.Authority, _ chain.Time) error {
-		err := s.takeBack(a, &holding, page.Entries)
+		err := s.skipTo(a, page.Summary)
+		if err == nil {
+			err = s.takeBack(a, &holding, page.Entries)
+		}
 		back.Entries = a.Log().Len()
 		return err
 	})
@@ -163,6 +170,20 @@ func (s *server) postLog(r *http.Request) (any, error) {
 
 // pageDecoder's limit stops a small body from swelling in memory.
 var pageDecoder = must.Get(cbor.DecOptions{MaxArrayElements: remote.MaxPage}.DecMode())
+
+// skipTo takes a summary only before the anchor signs. Afterwards, one that lies ahead is of another history.
+func (s *server) skipTo(a *authority.Authority, summary *anchor.Summary) error {
+	held := a.Log().Len()
+	switch {
+	case summary == nil || summary.Len() <= held:
+		return nil
+	case s.start.over:
+		return api.Refuse(api.CodeOtherHistory, "the anchor has begun to sign with %d entries, and the summary is of %d", held, summary.Len())
+	}
+	s.start.listening = time.Now()
+	s.log.Warn("the disk lacks entries that are older than the validators keep, so the log goes on from a summary", "lost_from", held, "lost_until", summary.Last.Index)
+	return a.SkipTo(summary)
+}
 
 func (s *server) takeBack(a *authority.Authority, h *remote.Holding, entries []anchor.Entry) error {
 	switch added, err := a.TakeBack(entries); {

@@ -98,9 +98,9 @@ func TestAnAnchorThatLostEntriesGetsThemBackBeforeItSigns(t *testing.T) {
 				held, old, _ := lived(c)
 				dir := spoil(old)
 				r := startOn(t, c, dir, held)
-				length := len(r.latest.Load().entries)
+				length := r.latest.Load().log.Len()
 				r.signsAfter(time.Minute, false)
-				if head := r.get("/v1/head?challenge=" + c.ID.String()); head.Code != http.StatusServiceUnavailable || len(r.latest.Load().entries) != length {
+				if head := r.get("/v1/head?challenge=" + c.ID.String()); head.Code != http.StatusServiceUnavailable || r.latest.Load().log.Len() != length {
 					t.Fatalf("it signed: %s", head.Body)
 				}
 				if ahead, back := r.show(0), r.show(0, held.Entries(uint64(length), remote.MaxPage)...); ahead != http.StatusConflict || back != http.StatusOK {
@@ -210,7 +210,7 @@ func TestEpochsKeepTheirLengthWhenTheClockIsSet(t *testing.T) {
 				if got := time.Since(began); got != time.Duration(epoch)*testEpoch {
 					t.Fatalf("epoch %d began after %s", epoch, got)
 				}
-				followed = followed || r.latest.Load().entries[epoch].Time != chain.TimeOf(time.Now())
+				followed = followed || r.latest.Load().log.Entries(uint64(epoch), 1)[0].Time != chain.TimeOf(time.Now())
 			}
 			if followed != (wrongFor > settleTime) || r.clock.lead() != 0 {
 				t.Errorf("wrong for %s: followed is %v, and it ends %s off", wrongFor, followed, r.clock.lead())

@@ -8,6 +8,8 @@ import (
 	"harbor.example/kestrel/internal/anchor/authority"
 )
 
+const termsPath = "/v1/terms"
+
 // getTerms works out the set on a frozen copy of the log, since anyone may ask for any cursor.
 func (s *server) getTerms(r *http.Request) (any, error) {
 	var have chain.Hash
@@ -26,7 +28,11 @@ func (s *server) getTerms(r *http.Request) (any, error) {
 	}
 	terms := log.Terms(cursor)
 	since = min(since, log.Len())
-	terms.Challenge, terms.Since = challenge, anchor.Prefix{Len: since, Hash: log.HashAt(since)}
+	hash, err := s.hashAt(r, log, since)
+	if err != nil {
+		return nil, err
+	}
+	terms.Challenge, terms.Since = challenge, anchor.Prefix{Len: since, Hash: hash}
 	terms.Signature = s.key.Sign(terms.Digest(s.chainID))
 	if have != terms.SetHash {
 		terms.ListValidators()

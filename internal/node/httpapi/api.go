@@ -99,6 +99,7 @@ func (s *server) routes() []route {
 		{get, "/v1/payments/{id}/proof", s.reports, false, s.getProof},
 		{get, "/v1/payments/{id}/details", s.lookups, false, s.getDetails},
 		{get, "/v1/accounts/{address}", s.lookups, false, s.getAccount},
+		{get, "/v1/accounts/{address}/proof", s.reports, false, s.getAccountProof},
 		{get, "/v1/accounts/{address}/payments", s.reports, false, s.getAccountPayments},
 		{get, "/v1/accounts/{address}/nonces/{nonce}", s.reports, false, s.getNonce},
 		{get, "/v1/status", s.lookups, true, s.getStatus},
