@@ -62,9 +62,9 @@ off the critical path, and a stored batch could no longer be read without a ledg
 |---|---|---|
 | Serve and check every piece of a snapshot, on one core | 0.99 to 1.17 s | 0.47 to 0.60 s |
 | Install it, with its file synced | 0.85 to 1.31 s | 0.41 to 0.98 s |
-| Start from a snapshot | 0.39 to 0.48 s | 0.24 to 0.27 s |
-| Start from the accounts file | 0.79 to 1.18 s | 0.67 to 1.08 s |
-| Execute 800 stored batches of 3,000 | 1.3 to 1.4 s | 1.2 s |
+| Start from a snapshot | 0.39 to 0.48 s | 0.21 to 0.36 s |
+| Start from the accounts file | 0.79 to 1.18 s | 0.49 to 1.08 s |
+| Execute 800 stored batches of 3,000 | 1.3 to 1.4 s | 0.81 to 0.84 s; 1.14 to 1.17 s without finding the next batch's accounts on a second core |
 | Check and save 800 batches of 3,000: one by one, and in runs of 50 | 5.0 to 6.1 s | 3.8 to 4.3 s |
 
 The last row is far from a large batch's cost, and most of it is the ledger root: 3,000 payments change 44,000 nodes, fifteen each, where 200,000 change two

@@ -34,6 +34,17 @@ type Places struct{ from, to uint32 }
 
 func (p Places) indexes() (from, to int) { return int(p.from) - 1, int(p.to) - 1 }
 
+// below is indexes, except that those from limit up are absent.
+func (p Places) below(limit int) (from, to int) {
+	if from, to = p.indexes(); from >= limit {
+		from = absent
+	}
+	if to >= limit {
+		to = absent
+	}
+	return from, to
+}
+
 // A Packer turns payments into their compact form and back. It is safe for anyone to use.
 type Packer struct{ anchored *directory }
 
@@ -119,15 +130,13 @@ func (p Packer) newWriter(buf []byte, count, known int) compactWriter {
 // write takes up to half a window of payments.
 func (w *compactWriter) write(payments []chain.Payment, places []Places, paid func(i int) bool) {
 	var addresses [window]chain.Key
-	var found [window]int
 	for i := range payments {
 		addresses[2*i], addresses[2*i+1] = payments[i].From, payments[i].To
-		found[2*i], found[2*i+1] = absent, absent
 	}
-	w.anchored.findAll(addresses[:2*len(payments)], found[:], 0, w.known)
+	w.anchored.place(addresses[:2*len(payments)], places, w.known)
 	buf := w.buf
 	for i := range payments {
-		p, at := &payments[i], Places{uint32(found[2*i] + 1), uint32(found[2*i+1] + 1)}
+		p, at := &payments[i], places[i]
 		code := 2 * uint64(at.from)
 		if paid(i) {
 			code++
@@ -140,7 +149,7 @@ func (w *compactWriter) write(payments []chain.Payment, places []Places, paid fu
 		}
 		buf = binary.AppendUvarint(binary.AppendUvarint(buf, p.Amount), p.Nonce)
 		buf = binary.AppendUvarint(binary.AppendVarint(buf, int64(p.Expires-w.expires)), p.Reference)
-		buf, places[i], w.expires = append(buf, p.Signature[:]...), at, p.Expires
+		buf, w.expires = append(buf, p.Signature[:]...), p.Expires
 	}
 	w.buf = buf
 }
@@ -216,6 +225,18 @@ func (r *compactReader) end() error {
 		return errMalformed
 	}
 	return r.err
+}
+
+// place finds up to a window of addresses, a sender's and then a payee's, among the first limit.
+func (d *directory) place(addresses []chain.Key, places []Places, limit int) {
+	var found [window]int
+	for i := range addresses {
+		found[i] = absent
+	}
+	d.findAll(addresses, found[:], 0, limit)
+	for i := range len(addresses) / 2 {
+		places[i] = Places{uint32(found[2*i] + 1), uint32(found[2*i+1] + 1)}
+	}
 }
 
 // name fills in the addresses that places stand for, unless it lacks one.

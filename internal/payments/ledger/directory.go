@@ -179,15 +179,10 @@ func (d *directory) findAll(addresses []chain.Key, indexes []int, offset, limit 
 	}
 }
 
-// confirm makes each index absent unless it is below limit and belongs to its address.
-func (d *directory) confirm(addresses []chain.Key, indexes []int, limit int) {
+// confirm makes each index absent unless it belongs to its address.
+func (d *directory) confirm(addresses []chain.Key, indexes []int) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	for i, index := range indexes {
-		if index >= limit {
-			indexes[i] = absent
-		}
-	}
 	d.prefetch(indexes)
 	for i, index := range indexes {
 		if index != absent && !same(d.addresses.at(index), &addresses[i]) {

@@ -29,7 +29,35 @@ func Timely(p *chain.Payment, at chain.Time) bool {
 // Execute checks that every payment in a batch may enter it and has the result
 // that it claims. It leaves the state as it is.
 func (s *State) Execute(batch *chain.Batch) (*Change, error) {
-	e := s.Begin(batch.Header.Time)
+	return s.ExecuteLocated(Located{Batch: batch})
+}
+
+// A Located batch has had its accounts looked up, which is half of executing it and can be done on another core.
+type Located struct {
+	Batch  *chain.Batch
+	places []Places
+	in     *directory
+}
+
+// Locate looks a batch's addresses up among those that a branch shares with its trunk. It is safe for anyone.
+func (s *State) Locate(batch *chain.Batch) Located {
+	l := Located{Batch: batch, places: make([]Places, batch.Len()), in: s.shared}
+	var addresses [window]chain.Key
+	for first := 0; first < batch.Len(); first += window / 2 {
+		places := l.places[first:min(first+window/2, batch.Len())]
+		for i := range places {
+			entry := batch.Body[(first+i)*chain.EntrySize:]
+			addresses[2*i], addresses[2*i+1] = chain.Key(entry), chain.Key(entry[len(chain.Key{}):])
+		}
+		l.in.place(addresses[:2*len(places)], places, MaxAccounts)
+	}
+	return l
+}
+
+// ExecuteLocated is Execute with the looking up done.
+func (s *State) ExecuteLocated(l Located) (*Change, error) {
+	batch, e := l.Batch, s.Begin(l.Batch.Header.Time)
+	e.placesSure = l.in == s.shared
 	payments := make([]chain.Payment, 0, min(window/2, batch.Len()))
 	var err error
 	for first := 0; first < batch.Len() && err == nil; first += len(payments) {
@@ -37,7 +65,7 @@ func (s *State) Execute(batch *chain.Batch) (*Change, error) {
 		for i := range payments {
 			payments[i].Decode(batch.Body[(first+i)*chain.EntrySize:])
 		}
-		e.Run(s, payments, nil, func(i int, paid bool, refusal string) bool {
+		e.Run(s, payments, l.places[min(first, len(l.places)):], func(i int, paid bool, refusal string) bool {
 			if refusal != "" {
 				err = fmt.Errorf("payment %d may not enter: %s", first+i, refusal)
 			} else if paid != batch.Paid(first+i) {
@@ -65,6 +93,8 @@ type Execution struct {
 	feeIndex  int
 	// fees is what the fee account has gained and own does not yet show.
 	fees uint64
+	// placesSure says that the places were found for these very payments, and so need no check.
+	placesSure bool
 	// found holds the state's indexes for the present window: sender, payee, sender, …
 	found [window]int
 }
@@ -107,11 +137,11 @@ func (e *Execution) lookUp(s *State, payments []chain.Payment, places []Places) 
 		addresses[2*i], addresses[2*i+1] = payments[i].From, payments[i].To
 		found[2*i], found[2*i+1] = absent, absent
 		if i < len(places) {
-			found[2*i], found[2*i+1] = places[i].indexes()
+			found[2*i], found[2*i+1] = places[i].below(s.sharedLen)
 		}
 	}
-	if len(places) > 0 {
-		s.shared.confirm(addresses[:len(found)], found, s.sharedLen)
+	if len(places) > 0 && !e.placesSure {
+		s.shared.confirm(addresses[:len(found)], found)
 	}
 	s.findRest(addresses[:len(found)], found)
 	e.prefetch(s, found)

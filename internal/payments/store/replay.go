@@ -16,24 +16,25 @@ const leastBeside = 1024
 // replay applies stored batches one at a time, so that readers always see the
 // state after one of them. It hashes nothing.
 func (b *Books) replay(state *ledger.State, path []chain.BatchRef) error {
-	var batch *chain.Batch // the next to apply, if it was read ahead
+	var next ledger.Located // the batch to apply next, if it was read ahead
 	for i, ref := range path {
+		this := next
+		next = ledger.Located{}
+		if change := b.changes.get(ref); change != nil {
+			state.Apply(ref, change, nil)
+			continue
+		}
 		var err error
-		change := b.changes.get(ref)
-		if change == nil && batch == nil {
-			if batch, err = b.batches.read(ref.ID); err != nil {
+		if this.Batch == nil {
+			if this.Batch, err = b.batches.read(ref.ID); err != nil {
 				return err
 			}
 		}
-		if change != nil {
-			state.Apply(ref, change, nil)
-			batch = nil
-			continue
-		}
-		this := batch
-		cores.Beside(this.Len() >= leastBeside, func() {
-			if batch = nil; i+1 < len(path) && b.changes.get(path[i+1]) == nil {
-				batch, _ = b.batches.read(path[i+1].ID) // if this fails, the next pass reads it again and says why
+		cores.Beside(this.Batch.Len() >= leastBeside, func() {
+			if i+1 < len(path) && b.changes.get(path[i+1]) == nil {
+				if batch, err := b.batches.read(path[i+1].ID); err == nil { // or else the next pass reads it again, and says why
+					next = state.Locate(batch)
+				}
 			}
 		}, func() { err = b.execute(state, this) })
 		if err != nil {
@@ -43,8 +44,9 @@ func (b *Books) replay(state *ledger.State, path []chain.BatchRef) error {
 	return nil
 }
 
-func (b *Books) execute(state *ledger.State, batch *chain.Batch) error {
-	change, err := state.Execute(batch)
+func (b *Books) execute(state *ledger.State, located ledger.Located) error {
+	batch := located.Batch
+	change, err := state.ExecuteLocated(located)
 	if err != nil {
 		return fmt.Errorf("stored batch %d no longer executes: %w", batch.Header.Seq, err)
 	}
