@@ -3,9 +3,9 @@ package chain
 import (
 	"bytes"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 )
 
@@ -27,38 +27,53 @@ func (p *Payment) AppendJSON(buf []byte) []byte {
 // MarshalJSON writes bytes as hex, and the amount and reference as decimal strings.
 func (p Payment) MarshalJSON() ([]byte, error) { return p.AppendJSON(make([]byte, 0, 400)), nil }
 
-// UnmarshalJSON takes numbers as numbers or decimal strings, and ignores unknown
-// fields. It is written by hand so that each error names its field, and to spare a second scan.
+// UnmarshalJSON takes numbers as numbers or decimal strings, and ignores unknown fields. Each error names its field.
 func (p *Payment) UnmarshalJSON(data []byte) error {
-	rest, isObject := bytes.CutPrefix(bytes.TrimSpace(data), []byte("{"))
-	if !isObject {
+	if !bytes.HasPrefix(bytes.TrimSpace(data), []byte("{")) {
 		return errors.New("a payment must be a JSON object")
 	}
-	var parsed Payment
-	var seen [len(paymentFields)]bool
-	for {
-		var name, value []byte
-		if name, rest = nextJSONValue(rest); name == nil {
-			break
-		}
-		value, rest = nextJSONValue(rest)
-		name = unquote(name)
-		field := slices.IndexFunc(paymentFields[:], func(known string) bool { return known == string(name) })
-		if field < 0 || string(value) == "null" {
-			continue
-		}
-		if seen[field] {
-			return fmt.Errorf("%q is given twice", name)
-		}
-		seen[field] = true
-		if err := parsed.setField(paymentFields[field], unquote(value)); err != nil {
-			return fmt.Errorf("%q: %w", name, err)
-		}
+	var fields struct{ From, To, Amount, Nonce, Expires, Signature, Reference jsonField }
+	if err := json.Unmarshal(data, &fields); err != nil {
+		return err
 	}
-	if missing := slices.Index(seen[:len(seen)-1], false); missing >= 0 {
-		return fmt.Errorf("%q is missing", paymentFields[missing])
+	var parsed Payment
+	for i, field := range [...]jsonField{fields.From, fields.To, fields.Amount, fields.Nonce, fields.Expires, fields.Signature, fields.Reference} {
+		switch name := paymentFields[i]; {
+		case field.given > 1:
+			return fmt.Errorf("%q is given twice", name)
+		case field.given == 1:
+			if err := parsed.setField(name, field.text); err != nil {
+				return fmt.Errorf("%q: %w", name, err)
+			}
+		case i < len(paymentFields)-1:
+			return fmt.Errorf("%q is missing", name)
+		}
 	}
 	*p = parsed
+	return nil
+}
+
+// A jsonField is a value without its quotes, and how often its name was given with one.
+type jsonField struct {
+	text  []byte
+	given int
+}
+
+// UnmarshalJSON borrows the text, which lasts as long as the payment is being read.
+func (f *jsonField) UnmarshalJSON(value []byte) error {
+	if string(value) == "null" {
+		return nil
+	}
+	f.given++
+	if f.text = value; value[0] == '"' {
+		f.text = value[1 : len(value)-1]
+		if bytes.IndexByte(value, '\\') >= 0 {
+			var text string
+			err := json.Unmarshal(value, &text)
+			f.text = []byte(text)
+			return err
+		}
+	}
 	return nil
 }
 

@@ -56,31 +56,17 @@ func TestPaymentJSONErrorsNameTheField(t *testing.T) {
 	}
 }
 
-// FuzzPaymentJSON holds the hand-written reader to what encoding/json makes of the same text.
+// FuzzPaymentJSON wants whatever is read as a payment to be read the same once it is written.
 func FuzzPaymentJSON(f *testing.F) {
 	f.Add([]byte(paymentJSON))
 	f.Add([]byte(`[` + paymentJSON + `, "a\\", {"b":[1,{"c":"]"}]}, -1e3]`))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		var direct, viaMap chain.Payment
-		err, elements := direct.UnmarshalJSON(text), chain.SplitJSONArray(text, len(text))
-		var fields map[string]json.RawMessage
-		if json.Unmarshal(text, &fields) == nil && err == nil && !bytes.Contains(text, []byte("null")) {
-			tidy, _ := json.Marshal(fields)
-			if err := viaMap.UnmarshalJSON(tidy); err != nil || viaMap != direct {
-				t.Fatalf("got %+v, but %s gives %+v, %v", direct, tidy, viaMap, err)
-			}
-		}
-		var want []json.RawMessage
-		if json.Unmarshal(text, &want) != nil || want == nil {
+		var read, again chain.Payment
+		if read.UnmarshalJSON(text) != nil {
 			return
 		}
-		if len(elements) != len(want) {
-			t.Fatalf("split into %q, want %q", elements, want)
-		}
-		for i := range want {
-			if !bytes.Equal(elements[i], want[i]) {
-				t.Fatalf("split into %q, want %q", elements, want)
-			}
+		if err := again.UnmarshalJSON(read.AppendJSON(nil)); err != nil || again != read {
+			t.Fatalf("got %+v, and then %+v, %v", read, again, err)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"slices"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -73,11 +74,16 @@ func parseJSON(body []byte) (*post, error) {
 		return nil, api.Refuse(api.CodeMalformedPayment, "the body must be a payment or an array of them, as JSON in UTF-8: %v",
 			json.Unmarshal(body, new(json.RawMessage)))
 	}
-	texts, answer := [][]byte{body}, answerOne
+	texts, answer := []json.RawMessage{body}, answerOne
 	if body[0] == '[' {
-		if texts, answer = chain.SplitJSONArray(body, api.MaxPayments+1), answerEach; len(texts) > api.MaxPayments {
+		// An array of fixed size passes over the rest, however many there are.
+		elements := new([api.MaxPayments + 1]json.RawMessage)
+		_ = json.Unmarshal(body, elements) // it is a valid array
+		count := slices.IndexFunc(elements[:], func(text json.RawMessage) bool { return text == nil })
+		if count < 0 {
 			return nil, api.Refuse(api.CodeTooLarge, "an array may hold at most %d payments", api.MaxPayments)
 		}
+		texts, answer = elements[:count], answerEach
 	}
 	p := newPost(len(texts), answer)
 	for i, text := range texts {

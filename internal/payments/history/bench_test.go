@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -102,7 +103,8 @@ func benchmarkIndex(b *testing.B, perBlock, blocks int) {
 	}
 
 	var added []chain.BatchHeader
-	var making, longest time.Duration
+	var making time.Duration
+	var commits []time.Duration
 	block, body, began := base, []byte(nil), cpuTime()
 	for range blocks {
 		made := time.Now()
@@ -117,12 +119,15 @@ func benchmarkIndex(b *testing.B, perBlock, blocks int) {
 		h.Stored(&chain.Batch{Header: header, Body: body})
 		drain()
 		h.Committed(block, []chain.BatchHeader{header})
-		longest = max(longest, drain())
+		commits = append(commits, drain())
 	}
 	payments := float64(perBlock * blocks)
 	b.ReportMetric(float64(cpuTime()-began-making)/payments, "cpu-ns/payment")
 	b.ReportMetric(float64(folderBytes(path))/payments, "disk-B/payment")
-	b.ReportMetric(longest.Seconds()*1e3, "slowest-block-ms")
+	// A block is announced before its run is written, so the quicker blocks show how long clients wait.
+	slices.Sort(commits)
+	b.ReportMetric(commits[blocks/4].Seconds()*1e3, "announce-ms")
+	b.ReportMetric(commits[blocks-1].Seconds()*1e3, "slowest-block-ms")
 	var memory runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
