@@ -33,3 +33,40 @@ payments nearly half the time. It is now shunned until its status says ready.
 At 30,000 a second on 4 validators, 309 blocks and 9.27 million payments were carried in 0.07 s, and yet the reset wait was 28.7 s.
 Fresh blocks took up to 4.4 s each for the next 17 s, and in the backlog the ten busiest senders waited up to 40 s while
 nearly all quiet ones waited under 20 s. Pooling replayed and live waits, or sending even traffic, would have hidden much of that.
+
+## 600,000 a second
+
+Three things stood in the way. The tracker's single lock did not, and is still there.
+
+**Signing** took 41 µs a payment, of which two thirds derived keys: 8 cores for one client's 200,000 a second. Addresses are now derived
+once, and `keys.TestSigner` builds each signature's point by two additions from small tables, with one inversion for a whole volley.
+That is 3.5 µs a payment. Reusing a few points would be cheaper still, but a verifier could then flatter itself with a cache.
+
+**Requests.** Each payment went to its own random node, so a client with 50 nodes made 12,500 requests a second, and each node checked
+signatures five at a time. Now a volley is dealt to fewer nodes the larger it is. Up to 8,000 a second a client nothing changes,
+so the figures at 3,000 a second still compare. Those at 30,000 now come with fewer, larger posts than before.
+
+**Pruning.** The check replayed the chain from the nodes' JSON at 0.4 million payments a second, but 40 million payments are 6.4 GB, and
+the nodes have pruned most of them by the end. I weighed three ways, and built the last.
+
+| Way | Why not, or why |
+|---|---|
+| Follow the whole batches during the run | 80 MB a second at 500,000, on the client's link and in bursts from validators, would spoil the waits that it checks. |
+| Replay the parts' records afterwards | It costs the cluster nothing, but records have no order within a batch, and no client would have a verdict before all were gathered. |
+| Keep each batch's listing, and make the payments again from the seed | It reads 24 bytes a payment and keeps 5. Every check stays as it was, since a rebuilt batch must hash to the IDs that the node listed. |
+
+The price is that a load needs a chain that is new or unpruned, to learn the nonces.
+
+One run of three parts at 200,000 a second each, for 70 s, against a stand-in on 50 loopback addresses that only lists what it is sent once a second:
+
+| | |
+|---|---|
+| A client | 1.1 cores and 1.6 GB; the p99 was 1.03 s, of which the stand-in's interval is 1 s |
+| Its record; its transcript | 90 KB; 214 MB. The stand-in keeps payments in order, so a real record is larger. |
+| One part's check, replaying all 42.9 million payments | 18 s on 8 cores |
+| Judging the three records together | 6 s |
+
+Waits are now counted by the millisecond where they were sorted, which gives the same reported figures.
+
+Payments whose node has died are no longer held to the share for resends. That share is for overload, and separate wallets have no common budget.
+With it, 20,000 such payments took 10 s to resend after a cluster was back in 1.5 s.
