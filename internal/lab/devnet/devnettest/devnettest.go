@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/cli"
 	"harbor.example/kestrel/internal/lab/devnet"
+	"harbor.example/kestrel/internal/lab/proxy"
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/keys"
@@ -66,6 +67,7 @@ type Net struct {
 	t      *testing.T
 	plan   *testnet.Plan
 	anchor *remote.Client
+	links  *proxy.Network
 }
 
 // Start runs a cluster until the test ends. It skips a short test run.
@@ -79,6 +81,8 @@ type Setup struct {
 	Absent int
 	// Configure, if not nil, changes every node's config.
 	Configure func(*home.Config)
+	// Proxied sends the links between nodes through proxies, which CutOff needs. Only Linux allows it.
+	Proxied bool
 }
 
 // StartWith is Start, for any setup.
@@ -89,8 +93,7 @@ func StartWith(t *testing.T, setup Setup) *Net {
 	if setup.Stakes == nil {
 		setup.Stakes = testnet.Stakes(4, false)
 	}
-	anchor, places, err := testnet.OnFreePorts(len(setup.Stakes))
-	must.Pass(t, err)
+	anchor, places, links := place(t, setup)
 	plan, err := testnet.NewPlan(testnet.Rules{
 		Wallets: 10, Family: keys.DevnetFamily, Epoch: setup.Epoch, BlockInterval: 500 * time.Millisecond,
 		MaxBatch: 1000, Stakes: setup.Stakes,
@@ -105,7 +108,7 @@ func StartWith(t *testing.T, setup Setup) *Net {
 	ctx, cancel := context.WithTimeout(t.Context(), Limit)
 	n := &Net{
 		Cluster: &devnet.Cluster{Manifest: plan.Manifest(dir), Dir: dir, Binary: Command(t).Path},
-		Genesis: plan.Genesis, Context: ctx, t: t, plan: plan, anchor: remote.NewClient(plan.AnchorURL(), chain.Key{}),
+		Genesis: plan.Genesis, Context: ctx, t: t, plan: plan, links: links, anchor: remote.NewClient(plan.AnchorURL(), chain.Key{}),
 	}
 	t.Cleanup(func() {
 		cancel()
