@@ -72,8 +72,14 @@ type Bridge struct {
 	Signature chain.Signature `json:"signature"`
 }
 
-// Digest is what the anchor signs.
-func (b *Bridge) Digest(chainID chain.Hash, to *Summary) chain.Hash {
+// BridgeFrom signs a bridge. The prefix must be of the log that the summary stands for.
+func (s *Summary) BridgeFrom(prefix Prefix, chainID chain.Hash, key chain.Signer) *Bridge {
+	b := &Bridge{Prefix: prefix}
+	b.Signature = key.Sign(b.digest(chainID, s))
+	return b
+}
+
+func (b *Bridge) digest(chainID chain.Hash, to *Summary) chain.Hash {
 	return chain.Digest("kestrel/anchor-bridge/v1", []chain.Hash{chainID, to.Last.Hash(chainID), b.Hash}, b.Len)
 }
 
@@ -126,7 +132,7 @@ func (l *Log) CheckBridge(v chain.Verifier, s *Summary, b *Bridge) error {
 		return nil
 	case b == nil || b.Len != l.Len():
 		return fmt.Errorf("%w: nothing joins the summary to entry %d", ErrGap, l.Len())
-	case !v.Verify(chain.Claim{Key: l.genesis.Anchor, Digest: b.Digest(l.chainID, s), Signature: b.Signature}):
+	case !v.Verify(chain.Claim{Key: l.genesis.Anchor, Digest: b.digest(l.chainID, s), Signature: b.Signature}):
 		return errors.New("the bridge to the summary is not signed by this chain's anchor")
 	}
 	return l.Agrees(Head{Len: b.Len, Hash: b.Hash})

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"harbor.example/kestrel/chain"
+	anchorlog "harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/node/home"
@@ -110,7 +111,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 
 	wiring := replica.Config{
 		Genesis: n.home.Genesis, Key: n.home.Key, Verifier: keys.Verifier{}, Challenge: challenge,
-		Relay: config.Anchor.Relay, SnapshotEvery: uint64(config.Storage.SnapshotEvery),
+		Relay: config.Anchor.Relay, SnapshotEvery: min(uint64(config.Storage.SnapshotEvery), anchorlog.DefaultPeriod.Batches),
 		RetainBytes: int64(config.Storage.Retain), SegmentBytes: blockSegmentBytes,
 		Data: data, SignerDir: signerDir, Books: n.books, Pool: n.pool, Env: n.env, Observer: n.history, Log: n.log,
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -43,24 +42,31 @@ type reader struct {
 func (r *reader) follow(ctx context.Context) {
 	for ctx.Err() == nil {
 		r.persist(ctx, "read the anchor's log", func() (refusal error) {
-			var length uint64
+			var length, summarized uint64
 			var hash chain.Hash
-			if err := r.loop.call(ctx, func(rep *replica.Replica) { length, hash = rep.Anchor().Len(), rep.Anchor().Hash() }); err != nil {
+			if err := r.loop.call(ctx, func(rep *replica.Replica) {
+				length, hash, summarized = rep.Anchor().Len(), rep.Anchor().Hash(), rep.Summarized()
+			}); err != nil {
 				return err
 			}
 			r.doubtClock()
 			held := remote.Hold(r.chainID, r.key, length, hash)
-			page, err := r.anchor.Follow(ctx, held, math.MaxUint64)
+			page, err := r.anchor.Follow(ctx, held, summarized)
 			if refusal, ok := errors.AsType[*api.Error](err); ok && length > 0 && (refusal.Code == api.CodeAheadOfLog || refusal.Code == api.CodeOtherHistory) {
 				return r.handBack(ctx, held, err)
 			}
 			if err != nil {
 				return err
 			}
-			if r.loop.contact.HeardAnchor(); len(page.Entries) == 0 {
+			if r.loop.contact.HeardAnchor(); len(page.Entries) == 0 && page.Summary == nil {
 				return nil
 			}
-			err = r.loop.call(ctx, func(rep *replica.Replica) { refusal = rep.AnchorEntries(page.Entries) })
+			err = r.loop.call(ctx, func(rep *replica.Replica) {
+				if page.Summary != nil {
+					refusal = rep.AnchorSummary(page.Summary, page.Bridge)
+				}
+				refusal = errors.Join(refusal, rep.AnchorEntries(page.Entries))
+			})
 			return errors.Join(err, refusal)
 		})
 	}
@@ -85,13 +91,16 @@ func (r *reader) handBack(ctx context.Context, held remote.Holding, refusal erro
 	if status.ChainID != r.chainID {
 		return fmt.Errorf("anchor.url names the anchor of chain %s, and this node is on %s", status.ChainID, r.chainID)
 	}
-	var entries []anchor.Entry
+	var page remote.Page
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
-		entries = rep.Anchor().Entries(min(status.Entries, held.Len-1), remote.MaxPage)
+		page.Entries = rep.Anchor().Entries(min(status.Entries, held.Len-1), remote.MaxPage)
+		if status.Entries < rep.Anchor().First() {
+			page.Summary = rep.AnchorBase()
+		}
 	}); err != nil {
 		return err
 	}
-	back, err := r.anchor.HandBack(ctx, held, remote.Page{Entries: entries})
+	back, err := r.anchor.HandBack(ctx, held, page)
 	if err == nil && back.Entries <= status.Entries {
 		return refusal
 	}

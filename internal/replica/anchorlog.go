@@ -1,9 +1,17 @@
 package replica
 
 import (
+	"errors"
+	"math"
+
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/anchorcopy"
+	"harbor.example/kestrel/internal/replica/catchup"
 )
+
+// leastRetainedBatch is the fewest bytes that a batch counts for against Config.RetainBytes.
+const leastRetainedBatch = 4 << 10
 
 // AnchorEntries takes a run of the anchor's log from the anchor itself.
 func (r *Replica) AnchorEntries(entries []anchor.Entry) error {
@@ -14,19 +22,12 @@ func (r *Replica) AnchorEntries(entries []anchor.Entry) error {
 
 // extendAnchorLog takes entries from the anchor or from a peer. Nothing else can start a reset.
 func (r *Replica) extendAnchorLog(entries []anchor.Entry) error {
-	added, err := r.anchor.Extend(r.cfg.Verifier, entries)
-	if len(added) == 0 {
+	save, err := r.anchorLog.Extend(entries)
+	if save == nil {
 		return err
 	}
 	// This write is the switch. The lane puts it ahead of any signature for the new fork.
-	r.run(Durable, "save the anchor's log", func() error {
-		for i := range added {
-			if _, err := r.anchorLog.Append(codec.Encode(&added[i])); err != nil {
-				return err
-			}
-		}
-		return r.anchorLog.Sync()
-	}, nil)
+	r.saveAnchorLog(save)
 
 	checkpoint := r.anchor.Checkpoint()
 	switch {
@@ -39,4 +40,86 @@ func (r *Replica) extendAnchorLog(entries []anchor.Entry) error {
 		r.requireOnChain(checkpoint)
 	}
 	return err
+}
+
+func (r *Replica) saveAnchorLog(job anchorcopy.Job) {
+	if job != nil {
+		r.run(Durable, "save the anchor's log", job, nil)
+	}
+}
+
+// Summarized returns the length that a summary must pass to be of use to this node.
+func (r *Replica) Summarized() uint64 {
+	if r.anchor.Len() == 0 && !r.allBlocksAnchored() {
+		return math.MaxUint64
+	}
+	return r.anchorLog.Summarized()
+}
+
+// AnchorBase returns the summary that this node's copy of the log starts from, or nil if the copy is whole.
+func (r *Replica) AnchorBase() *anchor.Summary { return r.anchorLog.Base() }
+
+// AnchorSummary takes a summary from the anchor itself, with its bridge from this node's log if there is one.
+func (r *Replica) AnchorSummary(s *anchor.Summary, bridge *anchor.Bridge) error {
+	err := r.takeSummary(s, bridge)
+	r.freshness.Refused(err)
+	return err
+}
+
+func (r *Replica) takeSummary(s *anchor.Summary, bridge *anchor.Bridge) error {
+	if s.Last.Proof == nil || s.Len() <= r.anchor.Len() {
+		save, err := r.anchorLog.Keep(s)
+		r.saveAnchorLog(save)
+		return err
+	}
+	if !r.allBlocksAnchored() || !r.farBehind(s) {
+		return nil
+	}
+	save, err := r.anchorLog.SkipTo(s, bridge)
+	if errors.Is(err, anchor.ErrGap) {
+		return nil // only the anchor can bridge, and it may have answered for a shorter log
+	} else if err != nil {
+		return err
+	}
+	r.saveAnchorLog(save)
+	r.cfg.Log.Info("starting from the anchor's summary", "entries", s.Len(), "height", s.Last.Proof.Height)
+	if r.chainIsOpen() {
+		if r.anchor.Fork() > r.fork {
+			r.enterFork()
+		}
+		r.jumpTo(r.anchor.Checkpoint())
+	}
+	return nil
+}
+
+// allBlocksAnchored must hold for a skip, since a summary does not say where old forks were cut.
+// A node that reads on gets there at the next proof past its head, or at the next reset.
+func (r *Replica) allBlocksAnchored() bool {
+	return !r.chainIsOpen() || r.chain.Head() == r.anchor.Checkpoint()
+}
+
+// farBehind reports that this node would keep no receipt from before a summary, and so needs no proof from there.
+func (r *Replica) farBehind(s *anchor.Summary) bool {
+	have := max(r.chain.Published().Tip.Seq, r.cfg.Books.Base().Tip.Seq)
+	return r.anchor.Len() == 0 || have == 0 || s.Last.Proof.Tip.Seq > have+uint64(r.cfg.RetainBytes/leastRetainedBatch)
+}
+
+// hearAnchorLog takes what a peer relays.
+func (r *Replica) hearAnchorLog(p *peer, m *wire.Message) {
+	if m.Summary != nil {
+		r.complain(p, r.takeSummary(m.Summary, nil))
+	}
+	if err := r.extendAnchorLog(m.Entries); !errors.Is(err, anchor.ErrGap) {
+		r.complain(p, err)
+	}
+}
+
+// relayAnchorLog starts an empty peer from the newest summary. One whose part of the log is gone here must ask the anchor.
+func (r *Replica) relayAnchorLog(from uint64, m *wire.Message) {
+	if s := r.anchorLog.Newest(); from == 0 && s != nil {
+		m.Summary, from = s, s.Len()
+	}
+	if from >= r.anchor.First() {
+		m.Entries = r.anchor.Entries(from, catchup.MaxEntries)
+	}
 }

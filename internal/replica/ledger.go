@@ -57,8 +57,7 @@ func (r *Replica) finalize() {
 	anchored := r.anchor.Anchored()
 	block, snapshot := r.chain.Final(), false
 	for i, _ := r.anchor.AnchoredAt(r.chain.Final().Height + 1); i < len(anchored) && anchored[i].Height <= r.chain.Published().Height && !snapshot; i++ {
-		block = anchored[i]
-		snapshot = r.snapshotDue(anchored[i-1], block)
+		block, snapshot = anchored[i], r.snapshotDue(block, anchored[i])
 	}
 	if block == r.chain.Final() {
 		return

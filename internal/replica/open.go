@@ -4,9 +4,9 @@ import (
 	"fmt"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/reclog"
+	"harbor.example/kestrel/internal/replica/anchorcopy"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/signer"
 )
@@ -16,14 +16,13 @@ import (
 func Open(cfg Config, now chain.Time) (*Replica, error) {
 	r := &Replica{
 		cfg: cfg, chainID: cfg.Genesis.ChainID(), self: cfg.Key.Public(), now: now,
-		anchor: anchor.NewLog(cfg.Genesis),
-		chain:  chainstate.New(),
+		chain: chainstate.New(),
 	}
-	r.openTransfers()
 	err := r.loadAnchorLog()
 	if err != nil {
 		return nil, err
 	}
+	r.openTransfers()
 	if r.signer, err = signer.Open(cfg.SignerDir, r.chainID, cfg.Key); err != nil {
 		return nil, err
 	}
@@ -53,7 +52,8 @@ func (r *Replica) openChain() error {
 	if base.Height > r.anchor.Checkpoint().Height && !r.anchorIsFresh() {
 		return nil
 	}
-	if i, ok := r.anchor.AnchoredAt(base.Height); !ok || r.anchor.Anchored()[i] != base {
+	// A ledger from before the summary was checked against the log that the summary extends.
+	if i, ok := r.anchor.AnchoredAt(base.Height); base.Height >= r.anchor.Anchored()[0].Height && (!ok || r.anchor.Anchored()[i] != base) {
 		return fmt.Errorf("the ledger's snapshot is of block %s at height %d, which the anchor's log does not hold: "+
 			"the anchor shows another history, or the data is another chain's", base.Hash(), base.Height)
 	}
@@ -80,19 +80,10 @@ func (r *Replica) openChain() error {
 }
 
 func (r *Replica) loadAnchorLog() (err error) {
-	var entries []anchor.Entry
-	r.anchorLog, err = reclog.Open(r.cfg.Data, "anchor", r.cfg.SegmentBytes, func(_ reclog.Ref, record []byte) error {
-		var entry anchor.Entry
-		err := codec.Decode(record, &entry)
-		entries = append(entries, entry)
-		return err
-	})
-	if err != nil {
+	if r.anchorLog, err = anchorcopy.Open(r.cfg.Genesis, r.cfg.Verifier, r.cfg.Data, r.cfg.SegmentBytes); err != nil {
 		return err
 	}
-	if _, err := r.anchor.Extend(r.cfg.Verifier, entries); err != nil {
-		return fmt.Errorf("the saved copy of the anchor's log is not this chain's: %w", err)
-	}
+	r.anchor = r.anchorLog.Log()
 	r.fork = r.anchor.Fork()
 	return nil
 }
@@ -110,6 +101,9 @@ func (r *Replica) loadBlocks() (valid *chain.Certificate, best map[chain.Fork]ch
 		header := record.Header
 		if header.Fork > r.fork || header.Cursor > r.anchor.Registrations() {
 			return nil // the anchor's log lost its tail, so this is fetched again
+		}
+		if first := r.anchor.Anchored()[0]; header.Fork < first.Fork || header.Height < first.Height {
+			return nil // the summary does not say whether it was anchored
 		}
 		if record.Step != 0 && header.Height > r.settledAt(header.Fork) {
 			r.noteOwnSignature(&record)

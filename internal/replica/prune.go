@@ -121,6 +121,10 @@ func (r *Replica) prune(limit uint64) {
 	firstSegment := r.chain.Prune(through)
 	r.cfg.Observer.Pruned(through)
 	r.catchUp.Retrace()
+	forget, err := r.anchorLog.Forget(through.Height)
+	if r.saveAnchorLog(forget); err != nil {
+		r.fail(err)
+	}
 	r.run(Final, "prune batches", func() error { return r.cfg.Books.Prune(through.Tip.Seq) }, nil)
 	if firstSegment > 0 {
 		r.run(Durable, "prune blocks", func() error { return r.blockLog.DropBefore(firstSegment) }, nil)

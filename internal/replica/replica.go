@@ -10,6 +10,7 @@ import (
 	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/anchorcopy"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/registrations"
 	"harbor.example/kestrel/internal/replica/signer"
@@ -26,7 +27,7 @@ type Replica struct {
 
 	// Only jobs on the Durable lane write to these three.
 	signer    *signer.Signer
-	anchorLog *reclog.Log
+	anchorLog *anchorcopy.Copy
 	blockLog  *reclog.Log
 	// record is the signer's record as of the last finished job.
 	record signer.Record
@@ -94,10 +95,8 @@ func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 	if p == nil || r.err != nil {
 		return
 	}
-	if len(m.Entries) > 0 && r.cfg.Relay {
-		if err := r.extendAnchorLog(m.Entries); !errors.Is(err, anchor.ErrGap) {
-			r.complain(p, err)
-		}
+	if r.cfg.Relay {
+		r.hearAnchorLog(p, m)
 	}
 	if m.Status != nil {
 		r.hearStatus(p)

@@ -13,10 +13,7 @@ const relayedTail = 4
 // blocks' batches stay on disk, and the head state stays at their tip, ready for the carry.
 func (r *Replica) reset() {
 	old, cut := r.fork, r.anchor.Base(r.fork+1)
-	r.fork = r.anchor.Fork()
-	r.orphans = orphans{Machine: r.orphans.Machine}
-	r.orphans.Open(r.fork, r.now)
-	r.openGate()
+	r.enterFork()
 	r.requireOnChain(cut)
 	r.cfg.Log.Warn("reset: a registration missed its deadline", "old_fork", old, "fork", r.fork,
 		"checkpoint", cut.Height, "blocks_discarded", max(r.chain.Head().Height, cut.Height)-cut.Height)
@@ -33,12 +30,18 @@ func (r *Replica) reset() {
 	}
 	r.chain.Discard(r.abandoned)
 	r.cfg.Observer.Reset(old, r.fork, cut)
-	r.prover = prover{}
 	r.jumpTo(r.anchor.Checkpoint())
 
 	if r.carrying() {
 		r.announceReset()
 	}
+}
+
+func (r *Replica) enterFork() {
+	r.fork, r.prover = r.anchor.Fork(), prover{}
+	r.orphans = orphans{Machine: r.orphans.Machine}
+	r.orphans.Open(r.fork, r.now)
+	r.openGate()
 }
 
 // keepPublishedOrphan matters when the ledger trails the head. If the head's

@@ -19,8 +19,8 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 	m := &wire.Message{}
 	switch want.Kind {
 	case wire.WantEntries:
-		if r.cfg.Relay && want.From < r.anchor.Len() {
-			m.Entries = r.anchor.Entries(want.From, catchup.MaxEntries)
+		if r.cfg.Relay {
+			r.relayAnchorLog(want.From, m)
 		}
 	case wire.WantRound:
 		if chain.Height(want.From) <= r.chain.Head().Height {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -58,6 +59,9 @@ func (r *Replica) startUpView() *startup.View {
 // settledAt returns the height up to which a fork's blocks follow from the anchor's log alone.
 func (r *Replica) settledAt(fork chain.Fork) chain.Height {
 	forkBlock, _ := r.anchor.ForkBlock(fork)
+	if fork < r.anchor.FirstFork() {
+		return math.MaxUint64
+	}
 	if fork < r.fork {
 		return max(forkBlock.Height, r.anchor.Base(fork+1).Height)
 	}
@@ -124,7 +128,9 @@ func (r *Replica) onSurvey(p *peer, survey *wire.Survey) {
 
 // noteOwnSignature must be shown every verified certificate, which may hold a signature that some record has lost.
 func (r *Replica) noteOwnSignature(cert *chain.Certificate) {
-	r.start.Certified(cert, r.record.Last.Position)
+	if cert.Header.SetCursor >= r.anchor.FirstCursor() {
+		r.start.Certified(cert, r.record.Last.Position)
+	}
 }
 
 // anchorIsFresh reports that the anchor's log here is at least as new as this start.

@@ -80,8 +80,7 @@ func (s *server) withSummary(page remote.Page, latest *snapshot, held anchor.Pre
 		return page
 	}
 	if page.Summary = latest.summary; held.Len > 0 && held.Len < page.Summary.Len() && s.isSigning() {
-		page.Bridge = &anchor.Bridge{Prefix: held}
-		page.Bridge.Signature = s.key.Sign(page.Bridge.Digest(s.chainID, page.Summary))
+		page.Bridge = page.Summary.BridgeFrom(held, s.chainID, s.key)
 	}
 	return page
 }

@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"errors"
-	"math"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -38,6 +37,7 @@ func (w *world) startAnchor() {
 	authority, err := authority.Open(w.genesis, a.key, w.verifier(), a.disk, w.now)
 	w.must(err)
 	a.authority = authority
+	authority.SetPeriod(cmp.Or(w.plan.summaries, anchor.DefaultPeriod))
 	a.disk.SetHook(func(disk.Op, string) error { return a.fuse.burn() })
 	w.tickAnchor(authority)
 	w.readAnchorEverywhere()
@@ -119,7 +119,7 @@ func (w *world) readAnchor(p *process) {
 	if authority == nil || p.cutFromAnchor || w.adversary.ignoresDeadline(p) {
 		return
 	}
-	entries := authority.Log().Entries(0, math.MaxInt)
+	length, summary := authority.Log().Len(), authority.Summary()
 	var head *anchor.Head
 	if !p.hasHead {
 		fresh := authority.Head(p.challenge)
@@ -127,12 +127,41 @@ func (w *world) readAnchor(p *process) {
 	}
 	p.later(p.lag+w.delay(), func() {
 		p.input(func() {
-			if known := p.replica.Anchor().Len(); known < uint64(len(entries)) {
-				w.must(p.replica.AnchorEntries(entries[known:]))
-			}
+			w.showLog(p, authority, length, summary)
 			if head != nil {
 				w.must(p.replica.AnchorHead(*head))
+				// A node asks again every few seconds, which matters if this head is older than its summary.
+				p.hasHead = head.Len >= p.replica.Anchor().First()
 			}
 		})
 	})
+}
+
+// showLog gives a process the first length entries. Behind a summary it reads page by page, and may skip after any.
+func (w *world) showLog(p *process, from *authority.Authority, length uint64, summary *anchor.Summary) {
+	const page = 4
+	if p.empty && p.replica.Anchor().First() > 0 {
+		w.note("started from a relayed summary", p)
+	}
+	p.empty = false
+	for log := p.replica.Anchor(); ; {
+		until, known := length, log.Len()
+		if summary != nil && summary.Len() > p.replica.Summarized() {
+			bridge := summary.BridgeFrom(anchor.Prefix{Len: known, Hash: log.Hash()}, w.chainID, w.anchor.key)
+			w.must(p.replica.AnchorSummary(summary, bridge))
+			if log.Len() > known {
+				w.note("skipped to a summary", p)
+			} else if known < summary.Len() {
+				until = min(known+page, length)
+			}
+		}
+		switch known = log.Len(); {
+		case known >= length:
+			return
+		case known >= from.Log().First():
+			w.must(p.replica.AnchorEntries(from.Log().Entries(known, int(until-known))))
+		default:
+			w.must(p.replica.AnchorEntries(w.model.log[known:until]))
+		}
+	}
 }

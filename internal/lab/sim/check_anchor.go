@@ -11,13 +11,13 @@ import (
 // readLog judges the anchor's new entries, and reports whether there were any.
 func (m *model) readLog(log *anchor.Log) bool {
 	if m.entries > 0 {
-		if kept := log.Entries(m.entries-1, 1); len(kept) == 0 || kept[0].Signature != m.lastEntry.Signature {
+		if kept := log.Entries(m.entries-1, 1); len(kept) == 0 || kept[0].Signature != m.log[m.entries-1].Signature {
 			m.w.fail(checkFinality, "the anchor lost entry %d", m.entries-1)
 		}
 	}
 	fresh := log.Entries(m.entries, math.MaxInt)
 	for _, e := range fresh {
-		m.entries, m.lastEntry = m.entries+1, e
+		m.entries, m.log = m.entries+1, append(m.log, e)
 		switch {
 		case e.Registration != nil:
 			m.postedIn = append(m.postedIn, m.epoch)

@@ -37,9 +37,9 @@ type model struct {
 	batches map[chain.Hash]*batchState
 
 	// The anchor's log, as far as it was shown.
-	entries   uint64
-	lastEntry anchor.Entry
-	epoch     uint64
+	entries uint64
+	log     []anchor.Entry
+	epoch   uint64
 	// postedIn has each registration's epoch.
 	postedIn []uint64
 	// anchored is the final chain, by height.

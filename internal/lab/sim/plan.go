@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"harbor.example/kestrel/internal/anchor"
+)
 
 // A plan is the shape of one run. Each seed uses only some kinds of fault and
 // trick, because a run with all of them at once makes too little progress to be interesting.
@@ -20,8 +24,10 @@ type plan struct {
 	// leastRun of 1 makes validators spread even one payment as a run.
 	leastRun int
 	// gatherFrom of 1 makes even the smallest set send its votes by way of collectors.
-	gatherFrom     int
-	snapshotEvery  uint64
+	gatherFrom    int
+	snapshotEvery uint64
+	// summaries is the zero Period unless the anchor is to summarize within a run.
+	summaries      anchor.Period
 	relay          bool
 	scheme         scheme
 	realSignatures bool
@@ -104,6 +110,9 @@ func drawPlan(seed uint64, validators int) plan {
 	p.healedFor = pick(d, 0, 0, 12*time.Second, 30*time.Second)
 	p.directBytes = pick(d, 0, 1)
 	p.leastRun = pick(d, 0, 1, 1, 3)
+	if seed%3 != 0 {
+		p.summaries = anchor.Period{Batches: p.snapshotEvery}
+	}
 	if seed%5 == 2 {
 		p.gatherFrom = 1
 	}

@@ -28,6 +28,8 @@ type process struct {
 
 	challenge chain.Hash
 	hasHead   bool
+	// empty says that it started with no log, and has not yet heard from the anchor.
+	empty bool
 
 	wanted map[chain.Key]bool
 	links  []*process
@@ -63,6 +65,7 @@ func (p *process) doomed() bool {
 
 func (p *process) open() {
 	if p.survives(p.assemble()) {
+		p.empty = p.replica.Anchor().Len() == 0
 		p.step()
 		p.w.readAnchor(p)
 	}

@@ -27,7 +27,7 @@ func TestSeeds(t *testing.T) {
 	t.Run("random", func(t *testing.T) {
 		expected := []string{
 			"reset during a reset", "reset to a disjoint set", "dead old set removed", "carry of several batches",
-			"snapshot installed", "pruning", "crashed between two writes", "stopped by a full disk", "recovered from a lost disk",
+			"skipped to a summary", "started from a relayed summary", "snapshot installed", "pruning", "crashed between two writes", "stopped by a full disk", "recovered from a lost disk",
 			"shard sent to a relay", "proposal packed against parts", "run spread", "run sent through relays", "run pulled",
 			"links thinned", "equivocation reported", "receipt reverted", "receipt failed", "receipt dropped", "receipt final",
 		}
@@ -40,7 +40,7 @@ func TestSeeds(t *testing.T) {
 		sweep(t, Options{Seed: 1}, *quickSeeds, expected)
 	})
 	t.Run("coalition", func(t *testing.T) {
-		expected := []string{"restored beside a witness", "recovered from a lost disk", "links thinned"}
+		expected := []string{"skipped to a summary", "restored beside a witness", "recovered from a lost disk", "links thinned"}
 		for _, tactic := range coalition.Tactics {
 			expected = append(expected, "coalition: "+tactic)
 		}

@@ -42,6 +42,7 @@ type Message struct {
 	Pong chain.Time `json:"pong,omitempty"`
 
 	// The rest answer a Want. Valid also goes unasked to a coming proposer.
+	Summary      *anchor.Summary      `json:"summary,omitempty"`
 	Entries      []anchor.Entry       `json:"entries,omitempty"`
 	Commits      []chain.Certificate  `json:"commits,omitempty"`
 	Valid        *chain.Certificate   `json:"valid,omitempty"`

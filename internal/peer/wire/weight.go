@@ -25,7 +25,7 @@ const smallData = 16 << 10
 // Priority returns the message's.
 func (m *Message) Priority() Priority {
 	switch {
-	case m.Piece != nil || (m.Batch != nil && m.Proposal == nil) || len(m.Commits) > 1:
+	case m.Piece != nil || m.Summary != nil || (m.Batch != nil && m.Proposal == nil) || len(m.Commits) > 1:
 		return Bulk
 	case len(m.Run) > 0 || m.Bundle != nil || len(m.Payments) > smallData ||
 		(m.Envelope != nil && m.Envelope.To != chain.Key{} && len(m.Envelope.Content) > smallData):
@@ -61,6 +61,9 @@ func (m *Message) Weight() int {
 		if m.Proposal.Evidence != nil {
 			certificates(*m.Proposal.Evidence)
 		}
+	}
+	if m.Summary != nil {
+		size += item + len(m.Summary.Fold)
 	}
 	if m.Shard != nil {
 		size += item + len(m.Shard.Data)

@@ -41,7 +41,7 @@ func (f *Freshness) Head(head anchor.Head) error {
 	}
 	if err := f.log.CheckFresh(head, f.heldLen); !errors.Is(err, anchor.ErrGap) {
 		f.judge(head, err)
-		return err
+		return f.fault
 	}
 	// A reader that lags must not chase ever newer heads.
 	if f.unread == nil || head.Len < f.unread.Len {
@@ -58,6 +58,10 @@ func (f *Freshness) Step() {
 }
 
 func (f *Freshness) judge(head anchor.Head, fault error) {
+	if errors.Is(fault, anchor.ErrSummarized) {
+		f.unread = nil // the log has moved on too far to say, and the next challenge will
+		return
+	}
 	if f.fault, f.unread = fault, nil; fault == nil && !f.fresh {
 		f.fresh, f.oldFork = true, f.log.Fork()
 		if f.oldFork > 0 && f.openedAfter(head) {

@@ -1,0 +1,200 @@
+// Package anchorcopy owns a node's copy of the anchor's log: the part that it still needs, the
+// anchor's summaries of the rest, and the files that hold both.
+package anchorcopy
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/reclog"
+)
+
+// A Job writes to the disk. Jobs may run beside the Copy's other calls, but one at a time and in order.
+type Job = func() error
+
+// A Copy is a log, and the summaries that end within it.
+type Copy struct {
+	log      *anchor.Log
+	verifier chain.Verifier
+	// summaries are oldest first. The log starts from the first, unless it starts at entry 0.
+	summaries []*anchor.Summary
+
+	// Only jobs use these. starts has the first entry of each file, for the present run of entries.
+	store  *reclog.Log
+	starts []fileStart
+}
+
+type fileStart struct {
+	segment uint32
+	entry   uint64
+}
+
+// Open reads the last unbroken run of entries, from the oldest summary that leads into it.
+func Open(g *chain.Genesis, v chain.Verifier, dir disk.Dir, segmentBytes int64) (c *Copy, err error) {
+	c = &Copy{log: anchor.NewLog(g), verifier: v}
+	var run []anchor.Entry
+	var next uint64
+	c.store, err = reclog.Open(dir, "anchor", segmentBytes, func(ref reclog.Ref, record []byte) error {
+		e, summary, err := anchor.DecodeRecord(record)
+		switch {
+		case err != nil:
+			return err
+		case summary != nil && summary.Len() <= next:
+			c.summaries = append(c.summaries, summary)
+			return nil
+		case summary != nil:
+			run, c.starts, c.summaries = nil, nil, []*anchor.Summary{summary}
+		case e.Index != next:
+			run, c.starts, c.summaries = nil, nil, nil
+		}
+		run, next = append(run, e), e.Index+1
+		c.note(ref, e.Index)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := c.fold(run); err != nil {
+		return nil, errors.Join(fmt.Errorf("the saved copy of the anchor's log is not this chain's: %w", err), c.Close())
+	}
+	return c, nil
+}
+
+func (c *Copy) fold(run []anchor.Entry) error {
+	if len(run) > 0 && run[0].Index > 0 {
+		c.summaries = slices.DeleteFunc(c.summaries, func(s *anchor.Summary) bool { return s.Last.Index < run[0].Index })
+		if len(c.summaries) == 0 {
+			return nil // the files are an older copy that ends before its summary, so all is fetched again
+		}
+		if err := c.log.CheckSummary(c.verifier, c.summaries[0]); err != nil {
+			return err
+		}
+		if err := c.log.StartFrom(c.summaries[0]); err != nil {
+			return err
+		}
+	}
+	_, err := c.log.Extend(c.verifier, run)
+	return err
+}
+
+// Log returns the live log, for reading only.
+func (c *Copy) Log() *anchor.Log { return c.log }
+
+// Extend is the log's, and returns the job that saves what was new, or nil.
+func (c *Copy) Extend(entries []anchor.Entry) (Job, error) {
+	added, err := c.log.Extend(c.verifier, entries)
+	if len(added) == 0 {
+		return nil, err
+	}
+	return func() error {
+		for i := range added {
+			ref, err := c.store.Append(codec.Encode(&added[i]))
+			if err != nil {
+				return err
+			}
+			c.note(ref, added[i].Index)
+		}
+		return c.store.Sync()
+	}, err
+}
+
+func (c *Copy) note(ref reclog.Ref, entry uint64) {
+	if len(c.starts) == 0 || c.starts[len(c.starts)-1].segment != ref.Segment {
+		c.starts = append(c.starts, fileStart{ref.Segment, entry})
+	}
+}
+
+// Newest returns the newest summary, or nil.
+func (c *Copy) Newest() *anchor.Summary {
+	if len(c.summaries) == 0 {
+		return nil
+	}
+	return c.summaries[len(c.summaries)-1]
+}
+
+// Base returns the summary that the log starts from, or nil if it is whole.
+func (c *Copy) Base() *anchor.Summary {
+	if c.log.First() == 0 {
+		return nil
+	}
+	return c.summaries[0]
+}
+
+// Summarized counts the entries that the newest summary stands for.
+func (c *Copy) Summarized() uint64 {
+	if s := c.Newest(); s != nil {
+		return s.Len()
+	}
+	return 0
+}
+
+// Keep files a summary that ends within the log, and returns nil if it is no news.
+func (c *Copy) Keep(s *anchor.Summary) (Job, error) {
+	if s.Len() <= c.Summarized() || s.Len() > c.log.Len() {
+		return nil, nil
+	}
+	if err := c.log.CheckSummary(c.verifier, s); err != nil {
+		return nil, err
+	}
+	c.summaries = append(c.summaries, s)
+	return func() error {
+		_, err := c.store.Append(s.Record())
+		return errors.Join(err, c.store.Sync())
+	}, nil
+}
+
+// SkipTo starts the log afresh from a summary that lies past its end, if the bridge shows that it extends the log.
+func (c *Copy) SkipTo(s *anchor.Summary, bridge *anchor.Bridge) (Job, error) {
+	if err := c.log.CheckSummary(c.verifier, s); err != nil {
+		return nil, err
+	}
+	if err := c.log.CheckBridge(c.verifier, s, bridge); err != nil {
+		return nil, err
+	}
+	if err := c.log.StartFrom(s); err != nil {
+		return nil, err
+	}
+	c.summaries = []*anchor.Summary{s}
+	return func() error {
+		ref, err := c.store.Append(s.Record())
+		if err = errors.Join(err, c.store.Sync()); err != nil {
+			return err
+		}
+		c.starts = []fileStart{{ref.Segment, s.Last.Index}}
+		return c.store.DropBefore(ref.Segment)
+	}, nil
+}
+
+// Forget drops all that it can without losing the proof of an anchored block, or of any later one.
+func (c *Copy) Forget(oldest chain.Height) (Job, error) {
+	later := slices.IndexFunc(c.summaries, func(s *anchor.Summary) bool { return s.Last.Proof.Height > oldest })
+	if later < 0 {
+		later = len(c.summaries)
+	}
+	if later == 0 || c.summaries[later-1].Last.Index == c.log.First() {
+		return nil, nil
+	}
+	s := c.summaries[later-1]
+	if err := c.log.StartFrom(s); err != nil {
+		return nil, err
+	}
+	c.summaries = slices.Delete(c.summaries, 0, later-1)
+	// A summary is saved after its last entry, so the file with that entry and those after it hold both.
+	return func() error {
+		for len(c.starts) > 1 && c.starts[1].entry <= s.Last.Index {
+			c.starts = c.starts[1:]
+		}
+		return c.store.DropBefore(c.starts[0].segment)
+	}, nil
+}
+
+// Sync is a Job that waits for those before it.
+func (c *Copy) Sync() error { return c.store.Sync() }
+
+// Close releases the files. No job may be running.
+func (c *Copy) Close() error { return c.store.Close() }
