@@ -22,6 +22,7 @@ type Expect struct {
 	MinReplayP99        tomlfile.Duration `toml:"min_replay_p99"`
 	MinRespends         int               `toml:"min_respends"`
 	MinStorm            int               `toml:"min_storm"`
+	MinCommittedRate    int               `toml:"min_committed_rate"`
 	MaxResetWait        tomlfile.Duration `toml:"max_reset_wait"`
 	PerHostileTurn      tomlfile.Duration `toml:"per_hostile_turn"`
 	MaxReplayAfterStart tomlfile.Duration `toml:"max_replay_after_start"`
@@ -59,6 +60,7 @@ func (e *Expect) unmet(o outcome, size int) (unmet []error) {
 	want(o.Lost == 0 || e.AllowRevoked, "%d payments that could have paid never did", o.Lost)
 	want(within(o.SteadyP99, e.MaxSteadyP99), "the steady p99 was %s, over %s", o.SteadyP99, e.MaxSteadyP99)
 	want(within(o.ReplayAfterStart, e.MaxReplayAfterStart), "the replay ended %s after the last start, over %s", o.ReplayAfterStart, e.MaxReplayAfterStart)
+	want(o.CommittedPerS >= float64(e.MinCommittedRate), "%.0f payments committed a second, fewer than %d", o.CommittedPerS, e.MinCommittedRate)
 	want(o.Traffic.Respends >= e.MinRespends, "%d nonces were respent, fewer than %d", o.Traffic.Respends, e.MinRespends)
 	// The checks of each reset would otherwise pass for want of one.
 	want(len(o.Resets) >= int(o.required), "only %d of %d resets came while the load was watching", len(o.Resets), o.required)

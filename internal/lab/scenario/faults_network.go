@@ -27,6 +27,13 @@ func (r *run) delay(_ context.Context, step *Step) error {
 	return nil
 }
 
+func (r *run) throttle(_ context.Context, step *Step) error {
+	for _, node := range step.Nodes.among(r.size()) {
+		r.network.Throttle(node, float64(step.Mbit)*1e6)
+	}
+	return nil
+}
+
 func (r *run) heal(context.Context, *Step) error {
 	r.network.Change(func(links map[proxy.Link]proxy.Condition) { clear(links) })
 	return nil

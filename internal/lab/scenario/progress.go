@@ -32,6 +32,16 @@ func (r *run) awaitBlocks(ctx context.Context, step *Step) error {
 	})
 }
 
+// expectPace fails unless each block follows the last in time.
+func (r *run) expectPace(ctx context.Context, step *Step) error {
+	for end := time.Now().Add(step.For.Duration); time.Now().Before(end); {
+		if err := r.awaitBlocks(ctx, &Step{Blocks: 1, Within: step.Every}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // expectStall shows that a fault really took the quorum away.
 func (r *run) expectStall(ctx context.Context, step *Step) error {
 	before := r.witness.top()

@@ -23,6 +23,7 @@ type Step struct {
 	Stake   *chain.Stake      `toml:"stake"`
 	Count   uint32            `toml:"count"`
 	Blocks  uint32            `toml:"blocks"`
+	Mbit    uint32            `toml:"mbit"`
 	What    string            `toml:"what"`
 	By      tomlfile.Duration `toml:"by"`
 	For     tomlfile.Duration `toml:"for"`
@@ -57,6 +58,7 @@ var actions = map[string]action{
 
 	"partition": {run: (*run).partition, needs: "nodes", allows: "one_way"},
 	"delay":     {run: (*run).delay, needs: "nodes by"},
+	"throttle":  {run: (*run).throttle, needs: "nodes mbit"},
 	"heal":      {run: (*run).heal},
 
 	"kill-anchor":    {run: (*run).killAnchor},
@@ -70,6 +72,7 @@ var actions = map[string]action{
 	"pile-up":      {run: (*run).pileUp, needs: "blocks", allows: "fit_disk"},
 	"await-blocks": {run: (*run).awaitBlocks, needs: "blocks within"},
 	"await-turn":   {run: (*run).awaitTurn, needs: "nodes"},
+	"expect-pace":  {run: (*run).expectPace, needs: "every for"},
 	"expect-stall": {run: (*run).expectStall, needs: "for"},
 }
 
@@ -134,5 +137,7 @@ func (s *Scenario) checkSteps() error {
 
 // needsProxies reports whether any step acts on the links between nodes.
 func (s *Scenario) needsProxies() bool {
-	return slices.ContainsFunc(s.Steps, func(step Step) bool { return step.Do == "partition" || step.Do == "delay" || step.Do == "heal" })
+	return slices.ContainsFunc(s.Steps, func(step Step) bool {
+		return slices.Contains([]string{"partition", "delay", "throttle", "heal"}, step.Do)
+	})
 }

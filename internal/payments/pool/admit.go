@@ -11,6 +11,10 @@ const (
 	// queueStands is how long a payment with its sender's next nonce must have waited
 	// to show that more arrive than blocks take. A burst that clears sooner is never refused.
 	queueStands = 2 * time.Second
+	// congestedFor is how long after a queue last stood gaps are taken to come from refusals, and so to stay open.
+	congestedFor = 10 * time.Second
+	// gapFillers is how many times the backlog's limit may wait, counting those below a nonce that is held already.
+	gapFillers = 3
 	// leastBacklog keeps a tiny share from refusing a handful of payments.
 	leastBacklog = 512
 )
@@ -36,24 +40,41 @@ func kindOf(nonce, next uint64) kind {
 	return ahead
 }
 
-// backlog is what waits, leaving out stuck payments.
+// backlog is what waits.
 type backlog struct {
-	waiting [kinds]int
-	// oldest is when the oldest due payment arrived, if there is one.
-	oldest chain.Time
-	limit  int
+	// waiting leaves out stuck payments. stalled counts all that have waited behind a gap as long as a queue takes to stand.
+	waiting        [kinds]int
+	stuck, stalled int
+	// oldest is since when a payment has been due, if there is one, and stoodAt when the queue was last seen to stand.
+	oldest, stoodAt chain.Time
+	limit           int
 }
 
 func (b *backlog) note(o *ownPayment) {
+	if o.stalled >= queueStands {
+		b.stalled++
+	}
+	if o.stuck() {
+		b.stuck++
+		return
+	}
 	k := o.kind()
-	if k == due && b.waiting[due] == 0 {
-		b.oldest = o.arrived
+	if k == due && (b.waiting[due] == 0 || o.since < b.oldest) {
+		b.oldest = o.since
 	}
 	b.waiting[k]++
 }
 
 func (b *backlog) stands(now chain.Time) bool {
-	return b.limit > 0 && b.waiting[due] > 0 && now.Sub(b.oldest) > queueStands
+	stands := b.limit > 0 && b.waiting[due] > 0 && now.Sub(b.oldest) > queueStands
+	if stands {
+		b.stoodAt = now
+	}
+	return stands
+}
+
+func (b *backlog) congested(now chain.Time) bool {
+	return b.stands(now) || (b.stoodAt > 0 && now.Sub(b.stoodAt) < congestedFor)
 }
 
 // LimitBacklog sets how many of each kind of payment may wait while the chain is not keeping up.
@@ -77,7 +98,7 @@ func (p *Pool) Pause(paused bool) { p.paused.Store(paused) }
 // is not keeping up. A caller can then skip its signature check.
 func (p *Pool) Backlogged(now chain.Time, payment *chain.Payment, id chain.Hash) error {
 	p.mu.Lock()
-	pressed := p.own.backlog.stands(now) || len(p.own.refused) > 0 || p.paused.Load()
+	pressed := p.own.backlog.congested(now) || len(p.own.refused) > 0 || p.paused.Load()
 	p.mu.Unlock()
 	if !pressed {
 		return nil
@@ -116,13 +137,14 @@ func (p *Pool) refuseBacklog(now chain.Time, payment *chain.Payment, next uint64
 	if refused = refused && r.nonce >= next && !r.lapsed(now); refused && payment.Nonce > r.nonce {
 		return errBehind
 	}
-	if b.stands(now) {
+	if b.congested(now) {
 		from := l.senders[payment.From]
-		if k == ahead && from.stalled && payment.Nonce > max(next, from.runEnd) {
+		// One below a nonce that is held frees payments that were already accepted.
+		frees := from.count > 0 && (k == due || (payment.Nonce < from.highest && b.waiting[ahead] < gapFillers*b.limit))
+		if !frees && payment.Nonce > max(next, from.runEnd) && (from.stalled || b.waiting[ahead]+b.stuck >= b.limit) {
 			return errBehind
 		}
-		// A due payment whose sender has others here frees payments that were already accepted.
-		if b.waiting[k] >= b.limit && (k != due || from.count == 0) {
+		if !frees && b.stands(now) && b.waiting[k] >= b.limit {
 			if payment.Nonce >= from.runEnd && len(l.refused) < p.limits.Own {
 				l.refused[payment.From] = refusal{payment.Nonce, now}
 			}

@@ -40,8 +40,9 @@ type ownList struct {
 
 type ownPayment struct {
 	chain.Payment
-	id      chain.Hash
-	arrived chain.Time
+	id chain.Hash
+	// since is when it arrived, or when it became due if that was later.
+	since chain.Time
 	// next is the sender's next nonce when last seen, and stalled is how long it has stood there.
 	next    uint64
 	stalled time.Duration
@@ -70,6 +71,8 @@ type sender struct {
 	count, rationed int
 	// runEnd is the nonce after the sender's payments that arrived here with no gap, and can pay.
 	runEnd uint64
+	// highest is the highest nonce that it has had here.
+	highest uint64
 	// spent is what its payments that can pay will cost.
 	spent uint64
 	// stalled says that its payments here have waited behind a gap for as long as a queue takes to stand.
@@ -98,7 +101,7 @@ func (p *Pool) Submit(now chain.Time, payment *chain.Payment) error {
 		return err
 	}
 	from := p.own.senders[payment.From]
-	o := ownPayment{Payment: *payment, id: id, arrived: now, next: next, balance: account.Balance}
+	o := ownPayment{Payment: *payment, id: id, since: now, next: next, balance: account.Balance}
 	o.rationed = opens || !charge(&from.spent, o.balance, payment, p.fee)
 	gapless := exists && payment.Nonce == max(next, from.runEnd)
 	if err := p.refuseRoom(&o, from, gapless); err != nil {
@@ -110,6 +113,7 @@ func (p *Pool) Submit(now chain.Time, payment *chain.Payment) error {
 	} else if gapless {
 		from.runEnd = payment.Nonce + 1
 	}
+	from.highest = max(from.highest, payment.Nonce)
 	p.own.senders[payment.From] = from
 	p.own.ids[id] = struct{}{}
 	p.own.payments = append(grow(p.own.payments, 1), o)
@@ -196,6 +200,9 @@ func (p *Pool) pruneOwn(now chain.Time) (used int) {
 		if next < o.next {
 			p.own.endRun(o.From, next) // a reset opened a gap before the run
 		}
+		if next != o.next && next == o.Nonce {
+			o.since = now
+		}
 		if next != o.next || (exists && p.own.reachable(o, next)) {
 			o.next, o.stalled = next, 0
 		} else {
@@ -219,12 +226,12 @@ func (p *Pool) pruneOwn(now chain.Time) (used int) {
 func (p *Pool) tallyOwn() {
 	l := &p.own
 	l.walks++
-	l.backlog.waiting, l.rationed = [kinds]int{}, 0
+	l.backlog, l.rationed = backlog{limit: l.backlog.limit, stoodAt: l.backlog.stoodAt}, 0
 	for i := range l.payments {
 		o := &l.payments[i]
 		from := l.senders[o.From]
 		if from.tallied != l.walks {
-			from = sender{count: from.count, runEnd: from.runEnd, tallied: l.walks}
+			from = sender{count: from.count, runEnd: from.runEnd, highest: from.highest, tallied: l.walks}
 		}
 		if o.rationed = p.opensScarce(&o.Payment) || !charge(&from.spent, o.balance, &o.Payment, p.fee); o.rationed {
 			from.runEnd = min(from.runEnd, o.Nonce)
@@ -233,9 +240,7 @@ func (p *Pool) tallyOwn() {
 		}
 		from.stalled = from.stalled || o.stalled >= queueStands
 		l.senders[o.From] = from
-		if !o.stuck() {
-			l.backlog.note(o)
-		}
+		l.backlog.note(o)
 	}
 }
 

@@ -36,8 +36,9 @@ type Limits struct {
 // DefaultLimits suits a chain whose batches hold up to maxBatch payments.
 func DefaultLimits(maxBatch int) Limits {
 	// The floor lets one sender run well over 10,000 nonces ahead on any chain.
-	const floor = 1 << 17
-	return Limits{Own: max(floor, 2*maxBatch), Offered: max(floor, 4*maxBatch), Batch: maxBatch}
+	// The ceiling is three seconds of what one node can take in, and every block walks all that it holds.
+	const floor, ceiling = 1 << 17, 1 << 19
+	return Limits{Own: min(max(floor, 2*maxBatch), ceiling), Offered: max(floor, 4*maxBatch), Batch: maxBatch}
 }
 
 // Head reads the ledger's head, which a reset can move back.

@@ -11,30 +11,57 @@ const leastRunRation = 8
 
 func (l *ownList) inRun(o *ownPayment) bool { return o.run > l.recalled }
 
-// Spread returns up to room own payments that are in no run, oldest first, and notes them as being in the run with this
-// number, which must rise. If more wait than fit, those with their sender's next nonce get half of the room at least.
-func (p *Pool) Spread(number uint32, room int) []chain.Payment {
+// Spread returns up to room own payments that are in no run, and notes them as being in the run with this number,
+// which must rise. window is the most that this node keeps on their way.
+//
+// A payment whose earlier nonces are not here may never commit, and every node would have checked it for nothing.
+// So those get only a part of the window. While gaps stay open, they wait here until their sender's next nonce is in a run.
+func (p *Pool) Spread(now chain.Time, number uint32, room, window int) []chain.Payment {
+	p.mu.Lock()
+	b := &p.own.backlog
+	wary := b.congested(now) || (b.limit > 0 && b.stalled >= b.limit/4)
+	p.mu.Unlock()
+	unsureRoom := window * 2 / 3
+	if wary {
+		unsureRoom = window / 3
+		p.holding.Lock()
+		defer p.holding.Unlock()
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	l := &p.own
 	var chosen [kinds][]int
 	for i := range l.payments {
 		o := &l.payments[i]
-		// Every node has checked one that was spread before, so it goes again only when its gap has moved.
-		if !l.inRun(o) && !o.stuck() && !o.proposed && (o.run == 0 || o.stalled < queueStands) {
-			chosen[o.kind()] = append(chosen[o.kind()], i)
+		k := o.kind()
+		if k == ahead && !o.stuck() && l.reachable(o, o.next) {
+			k = due
+		}
+		switch {
+		case l.inRun(o) && k != due:
+			unsureRoom--
+		case l.inRun(o) || o.stuck() || o.proposed:
+		case k == due || o.Nonce == o.next || (!wary && (o.run == 0 || o.stalled < queueStands)) || (wary && p.isMoving(o)):
+			chosen[k] = append(chosen[k], i)
 		}
 	}
-	unpaid := min(len(chosen[rationed]), leastRunRation+min(room, len(chosen[due])+len(chosen[ahead]))/paidPerRationed, (room+1)/2)
+	sure, unsure := len(chosen[due]), min(len(chosen[ahead]), max(0, unsureRoom))
+	unpaid := min(len(chosen[rationed]), leastRunRation+min(room, sure+unsure)/paidPerRationed, (room+1)/2)
 	room -= unpaid
-	dueRoom := min(len(chosen[due]), max((room+1)/2, room*len(chosen[due])/max(len(chosen[due])+len(chosen[ahead]), 1)+1), room)
-	all := slices.Concat(l.best(due, chosen[due], dueRoom), l.best(ahead, chosen[ahead], room-dueRoom), l.best(rationed, chosen[rationed], unpaid))
+	sure = min(sure, max((room+1)/2, room-unsure))
+	all := slices.Concat(l.best(due, chosen[due], sure), l.best(ahead, chosen[ahead], min(unsure, room-sure)), l.best(rationed, chosen[rationed], unpaid))
 	slices.Sort(all)
 	payments := make([]chain.Payment, len(all))
 	for at, i := range all {
 		l.payments[i].run, payments[at] = number, l.payments[i].Payment
 	}
 	return payments
+}
+
+// isMoving reports that a run holds the next nonce of a payment's sender. It needs holding.
+func (p *Pool) isMoving(o *ownPayment) bool {
+	_, held := p.seen.find(spot{spotOf(&o.Payment).from, o.next})
+	return held
 }
 
 // Recall says that no proposer picks from this node's runs up to a number any more. What they left is sent again.

@@ -71,7 +71,7 @@ func (o *Origin) Next(late bool, batch int, planner func() Planner) SendJob {
 	if o.Clock.WakeAt(o.next); waiting >= o.enough(late) {
 		o.busyAt = now
 	}
-	room := min(o.ownRoom(batch), pool.MaxRun)
+	room, window := o.ownRoom(batch)
 	if room == 0 || o.tip+1 < o.Chain.Head().Tip.Seq {
 		return nil // blocks that this node has yet to execute may hold its payments
 	}
@@ -81,7 +81,7 @@ func (o *Origin) Next(late bool, batch int, planner func() Planner) SendJob {
 	// When all origins are as busy, relays would only add to what each sends.
 	direct := cmp.Or(o.DirectBytes, max(directRunBytes, o.tipCount()*usualBytes*3/4))
 	return func() func() Outgoing {
-		payments := o.Pool.Spread(number, room)
+		payments := o.Pool.Spread(now, number, min(room, pool.MaxRun), window)
 		if len(payments) == 0 {
 			return func() Outgoing { o.cutting = false; return Outgoing{} }
 		}

@@ -130,9 +130,9 @@ func (r *Runs) chargePull(proposer chain.Key, size int) (charge, bool) {
 	return r.rooms.take(proposer, c), true
 }
 
-// ownRoom is how many more payments this node may spread. While the cluster holds less than a batch, any origin may burst.
-func (r *Runs) ownRoom(limit int) int {
+// ownRoom returns how many more payments this node may spread, and how many in all. While the cluster holds less than a batch, any origin may burst.
+func (r *Runs) ownRoom(limit int) (room, window int) {
 	batch := r.Basis(limit)
-	burst := max(0, batchBytes(batch)-r.rooms.held) / 4
-	return max(0, r.window(r.Self, batch)+burst-r.rooms.of(r.Self).held) / usualBytes
+	window = r.window(r.Self, batch) + max(0, batchBytes(batch)-r.rooms.held)/4
+	return max(0, window-r.rooms.of(r.Self).held) / usualBytes, window / usualBytes
 }
