@@ -8,8 +8,9 @@ import (
 	"harbor.example/kestrel/internal/replica/peers"
 )
 
-// idleLead is how long before its idle block is due a round of a carry starts. A round waits a second for its proposal.
-const idleLead = 500 * time.Millisecond
+// headStart is how long a round's clock may run before an honest proposer has to begin. A round
+// waits a second for its proposal, so that proposer still has half of it.
+const headStart = 500 * time.Millisecond
 
 // A height is the block being agreed on: the one after the head.
 type height struct {
@@ -130,17 +131,17 @@ func (r *Replica) paymentsOverdue() bool {
 func (r *Replica) firstRoundStart(due chain.Time) chain.Time {
 	if r.carrying() {
 		// No clock paces a carry. Its proposer goes at once, or when due with an idle block, which takes no building.
-		return due.Add(-idleLead)
+		return due.Add(-headStart)
 	}
 	// By a proposer's slower clock the batch can be due up to a whole interval from now.
-	return max(due, r.now.Add(r.cfg.Genesis.BlockInterval))
+	return max(due, r.now.Add(r.cfg.Genesis.BlockInterval-headStart))
 }
 
 // dueTime paces fresh batches on a grid of the block interval, so that delays don't add up.
 func (r *Replica) dueTime() chain.Time {
 	tip := r.chain.Batch(r.chain.Head().Tip.ID)
 	if parent, kept := r.chain.Block(r.chain.Head().Height - 1); kept && parent.Header.Fork < r.chain.Head().Fork {
-		return r.now.Add(idleLead) // so that a hung proposer right after a fork block is found out in a second
+		return r.now.Add(headStart) // so that a hung proposer right after a fork block is found out in a second
 	}
 	if r.paymentsOverdue() {
 		return r.now.Add(idlePace(r.cfg.Genesis))
