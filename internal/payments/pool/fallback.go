@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 	"time"
@@ -18,14 +19,9 @@ const expiredKept = 10 * time.Second
 func (p *Pool) Reinclude(now chain.Time, payments []chain.Payment) (taken int) {
 	p.scan.Lock()
 	defer p.scan.Unlock()
-	owed := grow(p.owed, len(payments))
-	for i, next := range p.nonces(payments) {
-		if !settled(now.Add(-expiredKept), &payments[i], next) {
-			owed, taken = append(owed, payments[i]), taken+1
-		}
-	}
-	p.setOwed(now, owed)
-	return taken
+	before := len(p.owed)
+	p.owed = append(grow(p.owed, len(payments)), payments...)
+	return p.settleOwed(now, before)
 }
 
 // Owed returns how many of the fallback's payments could enter a batch, as of the last Reinclude or Prune.
@@ -39,6 +35,9 @@ func (p *Pool) Owed() int {
 func (p *Pool) SelectOwed(now chain.Time, limit int) []chain.Payment {
 	p.scan.Lock()
 	defer p.scan.Unlock()
+	if first := p.owed[:min(limit, len(p.owed))]; inOrder(now, first, p.nonces(first)) {
+		return slices.Clone(first)
+	}
 	return p.owedFirst(now, limit, 0).payments()
 }
 
@@ -81,8 +80,28 @@ func (p *Pool) VerifierFor(batch *chain.Batch, v chain.Verifier) chain.Verifier 
 	return rest
 }
 
-// matchOwed visits each owed payment whose nonce a batch uses, with the index at which it does.
+// followOwed visits a batch's payments for as long as they are owed ones in their old order, and reports whether all were.
+func (p *Pool) followOwed(batch *chain.Batch, visit func(i int, payment *chain.Payment)) bool {
+	p.scan.Lock()
+	defer p.scan.Unlock()
+	rest := p.owed
+	for i := range batch.Len() {
+		at := slices.Index(rest, batch.Payment(i))
+		if at < 0 {
+			return false
+		}
+		visit(i, &rest[at])
+		rest = rest[at+1:]
+	}
+	return true
+}
+
+// matchOwed visits the owed payments whose nonces a batch uses, with the index at which it does.
+// It may visit one twice, and leave out the rivals of one that the batch holds.
 func (p *Pool) matchOwed(batch *chain.Batch, visit func(i int, payment *chain.Payment)) {
+	if p.followOwed(batch, visit) {
+		return
+	}
 	indexes := make(map[place]int, batch.Len())
 	for i := range batch.Len() {
 		payment := batch.Payment(i)
@@ -98,18 +117,49 @@ func (p *Pool) matchOwed(batch *chain.Batch, visit func(i int, payment *chain.Pa
 }
 
 func (p *Pool) pruneOwed(now chain.Time) {
-	if owed := p.owed; len(owed) > 0 {
-		nonces := p.nonces(owed)
-		p.setOwed(now, filter(owed, func(i int, payment *chain.Payment) bool { return !settled(now.Add(-expiredKept), payment, nonces[i]) }))
+	if len(p.owed) > 0 {
+		p.settleOwed(now, 0)
 	}
 }
 
-func (p *Pool) setOwed(now chain.Time, owed []chain.Payment) {
-	p.owed = owed
-	ready := len(p.owedFirst(now, len(owed), 0).picked)
+// settleOwed drops the settled among the owed payments from an index on, and returns how many of those are left.
+// It then counts all that are ready.
+func (p *Pool) settleOwed(now chain.Time, from int) int {
+	nonces, kept := p.nonces(p.owed), 0
+	p.owed = filter(p.owed, func(i int, payment *chain.Payment) bool {
+		if i >= from && settled(now.Add(-expiredKept), payment, nonces[i]) {
+			return false
+		}
+		nonces[kept], kept = nonces[i], kept+1
+		return true
+	})
+	ready := kept
+	if !inOrder(now, p.owed, nonces) {
+		ready = len(p.owedFirst(now, kept, 0).picked)
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.owedReady = ready
+	return kept - from
+}
+
+// inOrder reports that payments can all enter a batch just as they stand, given their senders'
+// next nonces. The orphans of one fork nearly always can, and finding that out is far cheaper than ordering them.
+func inOrder(now chain.Time, payments []chain.Payment, nonces []uint64) bool {
+	last := make(map[uint64]uint32, len(payments)) // by the start of the sender's address
+	for i := range payments {
+		payment, next := &payments[i], nonces[i]
+		sender := binary.LittleEndian.Uint64(payment.From[:])
+		if before, ok := last[sender]; ok {
+			if next = payments[before].Nonce + 1; payments[before].From != payment.From {
+				return false
+			}
+		}
+		if last[sender] = uint32(i); nonces[i] == ledger.NoAccount || payment.Nonce != next || !ledger.Timely(payment, now) {
+			return false
+		}
+	}
+	return true
 }
 
 // owedFirst starts an order with the owed payments, sized for some others too. It needs scan.
