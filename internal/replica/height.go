@@ -8,9 +8,12 @@ import (
 	"harbor.example/kestrel/internal/replica/peers"
 )
 
-// headStart is how long a round's clock may run before an honest proposer has to begin. A round
-// waits a second for its proposal, so that proposer still has half of it.
-const headStart = 500 * time.Millisecond
+// A round waits a second for its proposal. These say how much of that may have
+// passed when an honest proposer begins a fresh batch, or proposes an idle block.
+const (
+	headStart     = 500 * time.Millisecond
+	idleHeadStart = 700 * time.Millisecond
+)
 
 // A height is the block being agreed on: the one after the head.
 type height struct {
@@ -129,12 +132,17 @@ func (r *Replica) paymentsOverdue() bool {
 
 // firstRoundStart returns the time from which the deadlines of round 0 count.
 func (r *Replica) firstRoundStart(due chain.Time) chain.Time {
-	if r.carrying() {
-		// No clock paces a carry. Its proposer goes at once, or when due with an idle block, which takes no building.
-		return due.Add(-headStart)
+	if r.carrying() || (r.paymentsOverdue() && r.height != nil && r.tipIsHeld()) {
+		return due.Add(-idleHeadStart) // the proposer goes at once, unless it has only an idle block to offer
 	}
 	// By a proposer's slower clock the batch can be due up to a whole interval from now.
 	return max(due, r.now.Add(r.cfg.Genesis.BlockInterval-headStart))
+}
+
+// tipIsHeld reports that this node and a quorum could check a fresh batch.
+func (r *Replica) tipIsHeld() bool {
+	tip := r.chain.Head().Tip
+	return r.chain.Holds(tip) && r.quorumHeld() >= tip.Seq
 }
 
 // dueTime paces fresh batches on a grid of the block interval, so that delays don't add up.

@@ -23,3 +23,18 @@ func TestProposerThatHangsAfterTheForkBlockCostsUnderTwoSeconds(t *testing.T) {
 		w.expectNoneRevoked()
 	})
 }
+
+func TestHungProposerIsGivenUpASecondAfterItsBatchWasDue(t *testing.T) {
+	t.Parallel()
+	play(t, 3, func(p *plan) { p.validators, p.maxValidators, p.paymentGap = 7, 7, 100*time.Millisecond }, func(w *world) {
+		w.commitBlocks(3)
+		height := w.model.head().Height
+		hung := w.nodeOf(w.rota(0, height+1)[0])
+		w.untilHealed(w.drop(func(from, _ *node, m *wire.Message) bool {
+			return from == hung && (m.Status == nil || m.Status.Height >= height)
+		}))
+		due := w.now/1000*1000 + 1000
+		w.commitBlocks(1)
+		w.expect(w.now.Sub(due) < 1400*time.Millisecond, "the block came %s after it was due", w.now.Sub(due))
+	})
+}
