@@ -54,4 +54,4 @@ A lone holder can't send 386 MB to each of 150 nodes, so nodes serve what they h
 | By hash, with full batches back to back | 35,000 | 79 s | 105 s |
 | And each signature checked once, and no live payments streamed meanwhile | 59,000 | 48 s | 75 s |
 
-The guess that the block interval was the limit was wrong: a newcomer checked each signature in the orphan and again in the new batch, and a block took 1.9 s. With one check, a profile showed a newcomer using 1.9 of its 2 cores, and 65% of that on signatures. At 15 µs each, they alone take 19 s on two cores. So the target of 20 s is not met, and can't be without a faster verifier. After that, what is left to cut is the 5 s before the first batch, and reordering the whole window twice a block (4% of the profile).
+The guess that the block interval was the limit was wrong: a newcomer checked each signature in the orphan and again in the new batch, and a block took 1.9 s. With one check, a profile showed a newcomer using 1.9 of its 2 cores, and 65% of that on signatures. At 15 µs each, they alone take 19 s on two cores. So the target of 20 s needed a faster verifier, and [then more](bad-resets.md#the-fallback).

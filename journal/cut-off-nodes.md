@@ -60,5 +60,5 @@ One shared 32-core machine, with other work on it. The last column has the final
 - 150 validators went through a reset with a changed set and 4 s of skew, and none thought itself cut off (0.13 core and 1.07 MB/s each).
   Nor did any when they shared 8 cores with three other scenarios, though that cluster nearly stopped, and failed with half its payments uncommitted.
 
-What is left of the wait is 1.5 s to notice, any round lost to a cut proposer, and the backlog from both. A faster heartbeat would shorten the first, for messages from all to all.
+What is left of the wait is 1.5 s to notice, any round lost to a cut proposer, and the backlog from both. [The lost round was later shortened](bad-resets.md#a-lost-turn). A faster heartbeat would shorten the first, for messages from all to all.
 A node that hears but is not heard notices only when its links are dropped.

@@ -1,0 +1,53 @@
+# Lost turns, power cuts and the fallback
+
+[Cold joiners](cold-joiners.md) have their own entry. Each figure here is one run on a shared 32-core machine, with 80 ms
+round trips. [performance.md](../docs/performance.md#bad-resets) has the repeated runs.
+
+## A lost turn
+
+With a region cut off on its own turn, the p99 was 3.59 s. A node's log showed 3.1 s between two commits:
+
+| Part | Was | Now | Why |
+|---|---|---|---|
+| From the batch being due to the round's start | 0.57 s | 0.07 s | The round started a whole interval after the last commit, for a proposer with a slow clock. Such a proposer now has half a second and not a whole one. Others lose only slack. |
+| The wait for a proposal | 1 s | 1 s | |
+| The next proposer's wait for locks | 0.35 s | none | It waited for the wishes of the nodes that were cut off. A quorum of nil prevotes proves that no lock exists. |
+
+The same scenario then gave 2.90 s, though payments had also begun to travel another way.
+
+In a carry, or after an idle block, the proposer goes at once, yet the round still started a second late. So a hostile turn
+after an idle block cost 3.1 s on real processes, which is over the bound of 2.5 s. The round now starts 0.7 s before an idle
+block would be due, and after a fork block that is due in half a second. I first meant to start the round when the voter
+itself saw that the tip could move. But a proposer that saw otherwise would send its idle block just as the voters gave up.
+
+Lucky gaps had hidden some of this, so scenarios now wait for a turn. A proposer that hangs before the deadline is
+seen to lag and costs only 0.4 s, so the scenario lets it sign the fork block first.
+
+## A power cut
+
+The guess was that loading the ledger was the cost. It took 1.25 s, inside the 1.5 s before the deadline, and all 2.58 million
+payments were back 1.47 s after it. That run already had the anchor challenged beside the load, which saves the load's
+time at a node whose view lags. Yet the live p99 was 10.3 s.
+
+The cause was in the load generator. It held all resends to 2,000 a second, so that an overloaded cluster would not be offered
+several times the stated rate. The 20,000 payments that had met a dead node trickled back under that cap, and later nonces waited behind
+them. Separate wallets share no such budget. Payments whose node died or was not ready now keep only their own back-off. That
+is more load on the cluster, but it shortens the figure, so figures for outages from before and after can't be compared.
+
+The same cap explains the live p99 of 21 s in `crash-mid-rollback`. A run gave 22.6 s, with resends at exactly 2,000 a second
+for 20 s after blocks had resumed. Without the cap it gave 14.4 s, and the scenario goes on killing nodes for 13 s.
+
+## The fallback
+
+Its blocks come one after another, with nothing sent ahead. So its roofline is one block's path: building, spreading and
+checking at about 5 µs a payment, and 0.2 s of hops.
+
+| | A block | Payments a second |
+|---|---|---|
+| Batches of up to 524,288, the new default | 5 s, with two or three failed rounds | about 25,000 |
+| Batches of 131,072 | 1.3 s | 100,000 |
+| And the owed payments ordered and indexed only when they are out of order | 0.87 s | 150,000 |
+
+The last two rows had loads of 53 and 30 on the machine, so some of that gain is the machine's. The profile's figure
+is firmer: ordering and indexing had been 28% of a node's time. What is left is about 4 s before the first batch, and that the
+voters execute each batch only after its proposer has. Streaming the owed payments ahead would overlap the two, but parts don't keep their order yet.
