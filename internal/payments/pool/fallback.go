@@ -35,7 +35,12 @@ func (p *Pool) Owed() int {
 func (p *Pool) SelectOwed(now chain.Time, limit int) []chain.Payment {
 	p.scan.Lock()
 	defer p.scan.Unlock()
-	if first := p.owed[:min(limit, len(p.owed))]; inOrder(now, first, p.nonces(first)) {
+	// A proposer may come here before the last batch has been pruned.
+	rest, nonces := p.owed, p.nonces(p.owed)
+	for len(rest) > 0 && settled(now, &rest[0], nonces[0]) {
+		rest, nonces = rest[1:], nonces[1:]
+	}
+	if first := rest[:min(limit, len(rest))]; inOrder(now, first, nonces) {
 		return slices.Clone(first)
 	}
 	return p.owedFirst(now, limit, 0).payments()

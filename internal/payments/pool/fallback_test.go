@@ -32,3 +32,16 @@ func TestOnlyExactCopiesOfOwedPaymentsGoUnchecked(t *testing.T) {
 		t.Errorf("it checks payments %v", checked)
 	}
 }
+
+func TestOwedPaymentsAreSelectedByNonceWhateverOrderTheyCameIn(t *testing.T) {
+	want := run(1, 0, 3)
+	for _, order := range [][]int{{0, 1, 2}, {1, 0, 2}, {0, 0, 1, 2}} {
+		r := newRig(t, roomy)
+		for _, i := range order {
+			r.Reinclude(0, want[i:i+1])
+		}
+		if got := r.SelectOwed(0, 10); !slices.Equal(got, want) || r.Owed() != len(want) || len(r.SelectOwed(0, 2)) != 2 {
+			t.Errorf("from order %v it selects %d, and owes %d", order, len(got), r.Owed())
+		}
+	}
+}
