@@ -24,7 +24,7 @@ type Record struct {
 	AnchorAhead time.Duration `json:"anchor_ahead"`
 	ChainID     chain.Hash    `json:"chain_id"`
 	Nodes       []string      `json:"nodes"`
-	// Voters are the nodes that were voting at the start.
+	// Voters are the nodes that were voting at the start, or a few seconds in.
 	Voters []string `json:"voters"`
 	// Plain says that the cluster has no anchor, and offers only blocks and their payments' IDs.
 	Plain bool `json:"plain"`

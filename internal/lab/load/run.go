@@ -139,10 +139,8 @@ func (r *run) meet(ctx context.Context) ([]string, error) {
 		return nil, err
 	}
 	r.before, record.ChainID = statuses[0], statuses[0].ChainID
-	for i, status := range statuses {
-		if status.Voting {
-			record.Voters = append(record.Voters, ready[i])
-		}
+	record.addVoters(ready, statuses)
+	for _, status := range statuses {
 		if cmp.Or(cmp.Compare(status.Fork, r.before.Fork), cmp.Compare(status.Height, r.before.Height)) > 0 {
 			r.before = status
 		}
@@ -200,6 +198,7 @@ func (r *run) startTasks(ctx, sending context.Context, stopSending func(), fail 
 		r.tasks.Go(func() { r.watch(ctx, node) })
 	}
 	r.tasks.Go(func() { r.resendAll(ctx) })
+	r.tasks.Go(func() { r.recountVoters(sending) })
 	r.tasks.Go(func() { r.sampleUsage(sending) })
 	r.tasks.Go(func() { r.report(ctx) })
 	r.tasks.Go(func() {
@@ -229,6 +228,22 @@ func (r *run) startTasks(ctx, sending context.Context, stopSending func(), fail 
 		}
 		stopSending()
 	})
+}
+
+func (r *Record) addVoters(nodes []string, statuses []api.Status) {
+	for i, status := range statuses {
+		if status.Voting && !slices.Contains(r.Voters, nodes[i]) {
+			r.Voters = append(r.Voters, nodes[i])
+		}
+	}
+}
+
+// recountVoters adds the validators that had only just started, and so sat out a block or two.
+func (r *run) recountVoters(ctx context.Context) {
+	if pause(ctx, 4*time.Second) {
+		ready, statuses, _ := r.client.Ready(ctx, r.Nodes) // if none is ready, none is added
+		r.with(func() { r.record.addVoters(ready, statuses) })
+	}
 }
 
 func (r *run) drain(ctx context.Context) {

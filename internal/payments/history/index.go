@@ -53,6 +53,8 @@ type index struct {
 	runs     [][]*batch
 	files    []*runFile
 	pages    [][]byte
+	// added counts the batches indexed since the start.
+	added uint64
 }
 
 func (x *index) open() []*batch   { return x.runs[len(x.runs)-1] }
@@ -119,7 +121,7 @@ func (l Layout) sort(stored *chain.Batch, ids []chain.Hash) sortedSlots {
 }
 
 func (x *index) add(b *batch, sorted sortedSlots) {
-	b.run, b.first = x.openRun(), x.payments()
+	b.run, b.first, x.added = x.openRun(), x.payments(), x.added+1
 	x.runs[len(x.runs)-1] = append(x.open(), b)
 	var start uint32
 	for i, end := range sorted.ends {

@@ -132,8 +132,7 @@ func (h *History) closePending(final block) closedRange {
 // receipt. It calls submit unless the payment is known to be in a block or dropped. An error
 // from submit refuses the payment only if it is new, and anchored data doesn't rule it out.
 func (h *History) Admit(p *chain.Payment, id chain.Hash, submit func() error) (chain.Receipt, error) {
-	w := h.Watch(id)
-	w.fromRun = h.firstRunFor(p)
+	w := h.watchNew(p, id)
 	known, err := w.Receipt()
 	switch {
 	case err == nil && known.Status.Decided():

@@ -36,6 +36,14 @@ type Watch struct {
 	h       *History
 	id      chain.Hash
 	fromRun uint32
+	// absent says that the payment is in none of the first searched batches that were indexed.
+	absent   bool
+	searched uint64
+}
+
+// foundNothing needs the lock.
+func (w *Watch) foundNothing() {
+	w.fromRun, w.absent, w.searched = w.h.index.openRun(), true, w.h.index.added
 }
 
 // Watch starts to watch a payment. It needs no closing.
@@ -64,6 +72,9 @@ func (w *Watch) lookUp() (Record, error) {
 	h := w.h
 	if p, ok := h.pending.get(w.id); ok {
 		return h.fate(Record{Receipt: chain.Receipt{ID: w.id, Status: chain.StatusPending}, Payment: p})
+	}
+	if w.absent && w.searched == h.index.added {
+		return Record{}, ErrUnknown
 	}
 	var found Record
 	var failure error
@@ -97,7 +108,7 @@ func (w *Watch) lookUp() (Record, error) {
 	case sawGone:
 		return Record{}, ErrGone
 	}
-	w.fromRun = h.index.openRun()
+	w.foundNothing()
 	return Record{}, ErrUnknown
 }
 

@@ -15,12 +15,13 @@ type reach struct {
 	orphanExpiry uint64
 }
 
-// firstRunFor returns the oldest run that could hold a payment. For a new one that
-// is the open run, even in the midst of a reset, so taking payments never reads the store.
-func (h *History) firstRunFor(p *chain.Payment) uint32 {
+// watchNew starts to watch a client's payment, from the oldest run that could hold it. No
+// run could hold a new one, even in the midst of a reset, so taking payments searches nothing.
+func (h *History) watchNew(p *chain.Payment, id chain.Hash) Watch {
+	w := Watch{h: h, id: id}
 	account, _, at := h.books.Head(p.From)
 	if p.Nonce < account.Nonce {
-		return 0
+		return w
 	}
 	h.mu.RLock()
 	defer h.mu.RUnlock()
@@ -29,11 +30,13 @@ func (h *History) firstRunFor(p *chain.Payment) uint32 {
 		r = h.reachAfter(at)
 		h.lastReach.Store(r)
 	}
-	first := min(r.laterRun, h.index.openRun(), h.firstHiddenRun)
-	if p.Expires <= r.orphanExpiry {
-		return min(first, r.orphanRun)
+	if w.fromRun = min(r.laterRun, h.firstHiddenRun); p.Expires <= r.orphanExpiry {
+		w.fromRun = min(w.fromRun, r.orphanRun)
 	}
-	return first
+	if w.fromRun == lastRun {
+		w.foundNothing()
+	}
+	return w
 }
 
 // reachAfter needs the lock.
