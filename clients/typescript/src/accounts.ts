@@ -1,0 +1,124 @@
+import { type Chain, compare, type Position } from "./chain.js";
+import { hasCode, Unknown } from "./errors.js";
+import { retry } from "./failover.js";
+import { Watchdog, within } from "./http.js";
+import type { Node } from "./node.js";
+import { verifyBalance } from "./proof.js";
+import { BalanceProof, type Hex, type Holding, States, toJSON } from "./shapes.js";
+
+/** An account's balance and next nonce. Only the final half can't be rolled back. */
+export interface Account {
+  committed: Holding;
+  final: Holding;
+}
+
+/** Returns a final balance that is proven, and no older than the call. */
+export async function provenBalance(chain: Chain, address: Hex, signal: AbortSignal) {
+  const terms = await retry(signal, () => chain.anchor.terms(signal));
+  chain.floor.raise(terms.checkpoint, true);
+  const floor = chain.floor.copy();
+  return retry(signal, async () => {
+    let absent = 0;
+    const prove = async (node: Node) => {
+      const { said } = await node.ask(`/v1/accounts/${address}/proof`, BalanceProof, signal).catch(async (error: unknown) => {
+        if (hasCode(error, "no_proof")) {
+          const { said, covers } = await node.ask(`/v1/accounts/${address}`, States, signal);
+          floor.check(covers);
+          if (said.final.balance + said.final.nonce === 0n) absent++;
+        }
+        throw error;
+      });
+      const balance = verifyBalance(chain.genesis, said, address);
+      floor.checkFinal(balance.block.height);
+      chain.floor.raise(balance.block, true);
+      return balance;
+    };
+    return chain.nodes.sweep(signal, prove).catch((error: unknown) => {
+      if (absent < chain.nodes.witnesses) throw error;
+      throw new Unknown(`the nodes say that ${address} has no final account, which can't be proved`);
+    });
+  });
+}
+
+/** Returns the newest figures that enough nodes give, of those that are neither cut off nor behind. */
+export async function agreedAccount(chain: Chain, address: Hex, signal: AbortSignal): Promise<Account> {
+  const { nodes, patienceMs } = chain;
+  const graceMs = patienceMs / 6;
+  // Reads must go on while the anchor is down.
+  const terms = await within(signal, graceMs, (signal) => chain.anchor.terms(signal)).catch(() => undefined);
+  if (terms) chain.floor.raise(terms.checkpoint, true);
+  const floor = chain.floor.copy();
+  // Answers count across attempts: a node that lags gives a busy account's figures late, but gives the same ones.
+  const [heads, finals] = [new Tally(nodes.witnesses), new Tally(nodes.witnesses)];
+  const began = performance.now();
+
+  const hear = async (node: Node, signal: AbortSignal) => {
+    try {
+      const { said, covers } = await node.ask(`/v1/accounts/${address}`, States, signal);
+      floor.check(covers);
+      heads.add({ node, ...said.committed, fork: covers.fork });
+      finals.add({ node, ...said.final, fork: 0n });
+      return `it says ${toJSON(said)}`;
+    } catch (error) {
+      heads.forget(node);
+      finals.forget(node);
+      return error;
+    }
+  };
+
+  return retry(signal, async () => {
+    const watchdog = new Watchdog(signal, patienceMs);
+    const answers = nodes.all.map(async (node) => {
+      const answer = await hear(node, watchdog.signal);
+      // Once enough nodes agree, the rest get only a moment.
+      if (heads.agreed() && finals.agreed()) watchdog.allow(graceMs);
+      return [node, answer] as const;
+    });
+    const verdict = nodes.verdict(new Map(await Promise.all(answers)));
+    watchdog.end();
+    const [committed, final] = [heads.agreed(), finals.agreed()];
+    if (!committed || !final) throw verdict;
+    // If a lone node is truly ahead, the others catch up or find themselves cut off within this time. If not, it lies.
+    if ((heads.outdates(committed) || finals.outdates(final)) && performance.now() - began < patienceMs) throw verdict;
+    const holding = ({ balance, nonce }: Holding) => ({ balance, nonce });
+    return { committed: holding(committed), final: holding(final) };
+  });
+}
+
+type Sighting = Holding & Position & { node: Node };
+
+const same = (a: Holding, b: Holding) => a.balance === b.balance && a.nonce === b.nonce;
+
+/** A Tally finds the newest figure that enough different nodes have given. */
+class Tally {
+  #seen: Sighting[] = [];
+
+  constructor(private readonly needed: number) {}
+
+  add(sighting: Sighting): void {
+    this.#seen.push(sighting);
+  }
+
+  forget(node: Node): void {
+    this.#seen = this.#seen.filter((s) => s.node !== node);
+  }
+
+  /** Its position is the latest that enough of its givers have reached, so that none can pass an old figure off as new. */
+  agreed(): Sighting | undefined {
+    const givers = new Map<string, Set<Node>>();
+    return this.#seen
+      .toSorted((a, b) => compare(b, a))
+      .find(({ balance, nonce, node }) => {
+        const figure = `${balance} ${nonce}`;
+        const nodes = (givers.get(figure) ?? new Set<Node>()).add(node);
+        givers.set(figure, nodes);
+        return nodes.size === this.needed;
+      });
+  }
+
+  /** Only a node's first answer counts here, or a busy account would never stand still for long enough. */
+  outdates(agreed: Sighting): boolean {
+    const firsts = this.#seen.filter((s) => s === this.#seen.find(({ node }) => node === s.node));
+    return firsts.some((s) => !same(s, agreed) && compare(s, agreed) > 0);
+  }
+}

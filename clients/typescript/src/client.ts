@@ -1,0 +1,123 @@
+import * as v from "valibot";
+import { type Account, agreedAccount, provenBalance } from "./accounts.js";
+import { Anchor } from "./anchor.js";
+import { type Chain, Floor } from "./chain.js";
+import { type ChainEvent, events } from "./events.js";
+import { Nodes } from "./failover.js";
+import type { Genesis } from "./genesis.js";
+import { paymentID } from "./hashes.js";
+import { cleanURL } from "./http.js";
+import { Node } from "./node.js";
+import type { Outcome, Proven } from "./proof.js";
+import { type Firmness, post, presentOutcome, Wait } from "./receipts.js";
+import {
+  Failure,
+  Hash,
+  type Header,
+  type Hex,
+  type Holding,
+  type Payment,
+  parsePayment,
+  Receipt,
+  shaped,
+  toJSON,
+} from "./shapes.js";
+
+export interface Config {
+  genesis: Genesis;
+  /** The URLs of HTTP APIs. Nodes are tried in order. */
+  anchor: string;
+  nodes: string[];
+  /** How many nodes must agree on what has no proof. The default is 2, or 1 if there is only one node. */
+  witnesses?: number;
+  /** How long a node gets before the next is asked. The default is 3 s. */
+  patienceMs?: number;
+}
+
+export interface CallOptions {
+  /** A call retries until this ends, and then throws GaveUp. The default ends after a minute. */
+  signal?: AbortSignal;
+}
+
+export interface WaitOptions extends CallOptions {
+  /** Is told each new status on the way, and the last one too. It is a poll, so it can miss a brief one. */
+  onChange?: (outcome: Outcome) => void;
+}
+
+export type Balance = Holding & { block: Header };
+
+export const signalOf = (options: CallOptions): AbortSignal => options.signal ?? AbortSignal.timeout(60_000);
+
+/** A Client reads and sends on one chain. It believes an outcome only with a proof. */
+export class Client {
+  readonly genesis: Genesis;
+  readonly #chain: Chain;
+
+  /** Checks the config, and calls nobody yet. */
+  constructor(config: Config) {
+    // A node that is listed twice would be its own second witness.
+    const urls = [...new Set(config.nodes.map(cleanURL))];
+    const { genesis, patienceMs = 3000, witnesses = Math.min(2, urls.length) } = config;
+    if (!Number.isInteger(witnesses) || witnesses < 1 || witnesses > urls.length) {
+      throw new RangeError(
+        `${witnesses} witnesses among ${urls.length} nodes; want at least 1, and no more than there are nodes`,
+      );
+    }
+    const nodes = urls.map((url) => new Node(url, genesis.chainID, patienceMs));
+    const anchor = new Anchor(cleanURL(config.anchor), genesis, patienceMs);
+    this.genesis = genesis;
+    this.#chain = { genesis, nodes: new Nodes(nodes, witnesses), anchor, floor: new Floor(), patienceMs };
+  }
+
+  idOf(payment: Payment): Hex {
+    return paymentID(this.genesis.chainID, checked(payment));
+  }
+
+  /** Returns the final balance with a proof. It needs the anchor, which says how recent the proof must be. */
+  async balance(address: Hex, options: CallOptions = {}): Promise<Balance> {
+    return provenBalance(this.#chain, shaped(Hash, address), signalOf(options));
+  }
+
+  /** Returns the committed and final figures on which enough nodes that are up to date agree. */
+  async account(address: Hex, options: CallOptions = {}): Promise<Account> {
+    return agreedAccount(this.#chain, shaped(Hash, address), signalOf(options));
+  }
+
+  /** Returns a payment's present outcome. It throws Unknown if every node lacks it. */
+  async receipt(id: Hex, options: CallOptions = {}): Promise<Outcome> {
+    return presentOutcome(this.#chain, shaped(Hash, id), signalOf(options));
+  }
+
+  /** Returns once a payment that anyone sent has an outcome that is proven that firm. Check its status. */
+  async wait(id: Hex, want: Firmness, options: WaitOptions = {}): Promise<Proven> {
+    return new Wait(this.#chain, { id: shaped(Hash, id), want, onChange: options.onChange }, signalOf(options)).untilProven();
+  }
+
+  /**
+   * Sends a payment, and sends it again elsewhere, until its outcome is proven that firm. Check its status.
+   * A Refusal means that no node took it in this call. After any other error it may yet pay, or may have paid:
+   * settle the same payment again, and never sign a new one for the same debt.
+   */
+  async settle(payment: Payment, want: Firmness, options: WaitOptions = {}): Promise<Proven> {
+    const wish = { id: this.idOf(payment), payment: checked(payment), want, onChange: options.onChange };
+    return new Wait(this.#chain, wish, signalOf(options)).untilProven();
+  }
+
+  /**
+   * Hands up to 1,000 payments to the first node that answers, and follows none of them. It returns those that
+   * the node says have expired outside any block. Sending a payment again is always safe.
+   */
+  async resend(payments: Payment[], options: CallOptions = {}): Promise<Payment[]> {
+    const [signal, answers] = [signalOf(options), v.array(v.union([Failure, Receipt]))];
+    const { said } = await this.#chain.nodes.sweep(signal, (node) => post(this.#chain, node, payments, answers, signal));
+    const causes = said.map((answer) => ("error" in answer ? answer.error.code : answer.reason));
+    return payments.filter((_, i) => causes[i] === "expired");
+  }
+
+  /** Yields the chain's events and an account's, until the signal ends or the loop is left. */
+  events(address: Hex, options: CallOptions = {}): AsyncGenerator<ChainEvent> {
+    return events(this.#chain, shaped(Hash, address), options.signal ?? new AbortController().signal);
+  }
+}
+
+const checked = (payment: Payment): Payment => parsePayment(toJSON(payment));

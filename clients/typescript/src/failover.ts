@@ -1,0 +1,67 @@
+import { GaveUp, messageOf, Refusal, Unknown } from "./errors.js";
+import { sleep } from "./http.js";
+import type { Node } from "./node.js";
+
+const passing = ["overloaded", "not_ready", "cut_off", "internal", "no_proof"];
+/** These say only what one node lacks, so they are no witness of what the others have. */
+const abstaining = ["not_found", "gone", "wrong_chain", "nonce_used"];
+
+/** Repeats an attempt until it succeeds, is refused, or the signal ends. The pauses grow to the second that a busy node asks for. */
+export async function retry<T>(signal: AbortSignal, attempt: () => Promise<T>): Promise<T> {
+  let last: unknown;
+  for (let pause = 50; !signal.aborted; pause = Math.min(2 * pause, 1000)) {
+    try {
+      return await attempt();
+    } catch (error) {
+      if (error instanceof Refusal || error instanceof Unknown) throw error;
+      // An attempt that was cut short says less.
+      if (!signal.aborted || !last) last = error;
+    }
+    await sleep(pause * (1 + Math.random() / 2), signal);
+  }
+  throw new GaveUp(`gave up${last ? `, after:\n${messageOf(last)}` : ""}`, { cause: signal.reason });
+}
+
+/** Nodes are those that a client may ask, and how many must agree on what has no proof. */
+export class Nodes {
+  /** Later calls start at the node that last worked. */
+  #first = 0;
+
+  constructor(
+    readonly all: Node[],
+    readonly witnesses: number,
+  ) {}
+
+  /** Tries each node once, until one succeeds. */
+  async sweep<T>(signal: AbortSignal, attempt: (node: Node) => Promise<T>): Promise<T> {
+    const failures = new Map<Node, unknown>();
+    for (const node of [...this.all.slice(this.#first), ...this.all.slice(0, this.#first)]) {
+      try {
+        const result = await attempt(node);
+        this.#first = this.all.indexOf(node);
+        return result;
+      } catch (error) {
+        failures.set(node, error);
+        if (signal.aborted) break;
+      }
+    }
+    throw this.verdict(failures);
+  }
+
+  /** Returns a Refusal or Unknown if enough nodes share one, and otherwise an error that is worth another attempt. */
+  verdict(failures: Map<Node, unknown>): Error {
+    const refusals = [...failures.values()].filter((e) => e instanceof Refusal).filter((e) => !passing.includes(e.code));
+    const firm = refusals.filter((e) => !abstaining.includes(e.code));
+    const sharing = (refusal: Refusal) => firm.filter((e) => e.code === refusal.code).length;
+    const [commonest] = firm.toSorted((a, b) => sharing(b) - sharing(a));
+    if (commonest && firm.length >= this.witnesses) return commonest;
+
+    const lines = [...failures].map(([node, error]) => `  ${node.url}: ${messageOf(error)}`).join("\n");
+    const [any] = refusals;
+    if (!any || refusals.length - firm.length < this.all.length) return new Error(lines);
+    const [fullest] = refusals.filter((e) => e.code !== "wrong_chain").sort((a, b) => Number(a.firstHeight - b.firstHeight));
+    if (!fullest) return any;
+    const gap = fullest.firstHeight > 1n ? ` from block ${fullest.firstHeight} on, and they keep nothing older` : "";
+    return new Unknown(`can't tell if it paid, since no node knows the payment${gap}:\n${lines}`);
+  }
+}

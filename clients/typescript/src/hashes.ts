@@ -1,0 +1,56 @@
+// The hashes of docs/wire.md.
+
+import { numberToBytesBE } from "@noble/curves/utils.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import type { Batch, Certificate, Entry, Header, Hex, Payment, Terms, Validator } from "./shapes.js";
+
+export const zero: Hex = "0".repeat(64);
+
+export function digest(tag: string, values: Hex[] = [], numbers: (bigint | boolean)[] = []): Hex {
+  const hash = sha256.create().update(utf8ToBytes(tag));
+  for (const value of values) hash.update(hexToBytes(value));
+  for (const n of numbers) hash.update(numberToBytesBE(BigInt(n), 8));
+  return bytesToHex(hash.digest());
+}
+
+export const paymentID = (chainID: Hex, p: Omit<Payment, "signature">): Hex =>
+  digest("kestrel/payment/v1", [chainID, p.from, p.to], [p.amount, p.nonce, p.expires, p.reference]);
+
+export const batchID = (b: Batch): Hex =>
+  digest("kestrel/batch/v1", [b.parent, b.body_hash, b.receipts_root, b.ledger_root], [b.seq, b.time, b.count]);
+
+export const blockHash = (h: Header): Hex =>
+  digest(
+    "kestrel/block/v1",
+    [h.parent, h.cursor_hash, h.set_hash, h.tip.id],
+    [h.fork, h.height, h.cursor, h.set_cursor, h.tip.seq, h.carrying],
+  );
+
+export const voteHash = (chainID: Hex, c: Certificate): Hex =>
+  digest("kestrel/vote/v1", [chainID, blockHash(c.header)], [c.header.fork, c.header.height, c.round, c.step]);
+
+export const entryHash = (chainID: Hex, e: Entry): Hex =>
+  digest("kestrel/anchor-entry/v1", [chainID, e.prev, zero, blockHash(e.proof), zero], [e.index, e.time]);
+
+export const termsHash = (chainID: Hex, t: Terms): Hex =>
+  digest(
+    "kestrel/anchor-terms/v1",
+    [chainID, t.challenge, t.log.hash, t.since.hash, blockHash(t.checkpoint), t.set_hash],
+    [t.log.len, t.since.len, t.fork, t.required, t.registrations, t.cursor],
+  );
+
+/** Puts validators in the order of a set: by falling stake, and then by rising key. */
+export const ranked = (validators: Validator[]): Validator[] =>
+  validators.toSorted((a, b) => Number(b.stake - a.stake) || (a.key < b.key ? -1 : 1));
+
+export const setHash = (set: Validator[]): Hex =>
+  set.reduce((soFar, { key, stake }) => digest("kestrel/set/v1", [soFar, key], [stake]), zero);
+
+export function merkleRoot(leaf: Hex, index: bigint, path: Hex[]): Hex {
+  if (index >> BigInt(path.length) !== 0n) throw new Error("the Merkle path is too short for its index");
+  return path.reduce(
+    (node, sibling, depth) => digest("\x01", (index >> BigInt(depth)) & 1n ? [sibling, node] : [node, sibling]),
+    leaf,
+  );
+}

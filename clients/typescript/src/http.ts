@@ -1,0 +1,90 @@
+// Requests that a browser sends without a preflight, and that no server can hold up or flood.
+
+import { ensure } from "./errors.js";
+
+/** The largest honest answer is a proof that spans an hour of batches. */
+const maxAnswer = 8 << 20;
+
+/** Returns the URL of an API as it may have been typed: with spaces, a last slash, or no scheme. */
+export function cleanURL(text: string): string {
+  const typed = text.includes("://") ? text.trim() : `http://${text.trim()}`;
+  const url = URL.canParse(typed) ? new URL(typed) : undefined;
+  if (!url || !/^https?:$/.test(url.protocol) || url.search || url.username || url.password) {
+    throw new TypeError("want a URL such as http://127.0.0.1:7101, with no query or password");
+  }
+  return url.origin + url.pathname.replace(/\/+$/, "");
+}
+
+/** A Watchdog ends its signal once its time is up, or as soon as its parent ends. */
+export class Watchdog {
+  readonly signal: AbortSignal;
+  readonly #controller = new AbortController();
+  #timer?: ReturnType<typeof setTimeout>;
+
+  constructor(parent: AbortSignal, ms: number) {
+    this.signal = AbortSignal.any([parent, this.#controller.signal]);
+    this.allow(ms);
+  }
+
+  allow(ms: number): void {
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(() => this.#controller.abort(new Error(`no answer in ${ms} ms`)), ms);
+  }
+
+  /** Also drops whatever is left of the answer. */
+  end(): void {
+    clearTimeout(this.#timer);
+    this.#controller.abort();
+  }
+}
+
+export async function within<T>(parent: AbortSignal, ms: number, work: (signal: AbortSignal) => Promise<T>): Promise<T> {
+  const watchdog = new Watchdog(parent, ms);
+  try {
+    return await work(watchdog.signal);
+  } finally {
+    watchdog.end();
+  }
+}
+
+/** Ends early, and quietly, with the signal. */
+export function sleep(ms: number, signal: AbortSignal): Promise<void> {
+  return new Promise((resolve) => {
+    const wake = () => {
+      clearTimeout(timer);
+      signal.removeEventListener("abort", wake);
+      resolve();
+    };
+    const timer = setTimeout(wake, signal.aborted ? 0 : ms);
+    signal.addEventListener("abort", wake);
+  });
+}
+
+/** Gets a URL, or posts the body to it. A server must not be able to send its clients anywhere else. */
+export const request = (url: string, signal: AbortSignal, body: string | null = null): Promise<Response> =>
+  fetch(url, {
+    method: body ? "POST" : "GET",
+    body,
+    signal,
+    redirect: "error",
+    credentials: "omit",
+    referrerPolicy: "no-referrer",
+  });
+
+/** Yields an answer's text as it arrives. */
+export async function* chunksOf(response: Response): AsyncGenerator<string> {
+  const reader = response.body?.getReader();
+  const decoder = new TextDecoder();
+  for (let read = await reader?.read(); read?.value; read = await reader?.read()) {
+    yield decoder.decode(read.value, { stream: true });
+  }
+}
+
+export async function textOf(response: Response): Promise<string> {
+  let text = "";
+  for await (const chunk of chunksOf(response)) {
+    text += chunk;
+    ensure(text.length <= maxAnswer, "its answer is over 8 MiB");
+  }
+  return text;
+}

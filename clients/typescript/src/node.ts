@@ -1,0 +1,60 @@
+import { ensure, Refusal } from "./errors.js";
+import { request, textOf, within } from "./http.js";
+import { Failure, fromJSON, type Hex, type Shape } from "./shapes.js";
+
+/** How much of the chain a node had when it answered. */
+export interface Covers {
+  fork: bigint;
+  first: bigint;
+  final: bigint;
+  height: bigint;
+  cutOff: boolean;
+}
+
+export const cutOff = "it is cut off from the validators, so what it knows may be stale";
+
+const coversForm = /^chain=(\w{64}) fork=(\d{1,20}) first=(\d{1,20}) final=(\d{1,20}) height=(\d{1,20}) cut_off=(true|false)/;
+
+/** A Node is one node's API. It checks that an answer is of this chain and in its shape, and no more. */
+export class Node {
+  /** Whether the last request was answered. */
+  reachable = false;
+
+  constructor(
+    readonly url: string,
+    private readonly chainID: Hex,
+    private readonly patienceMs: number,
+  ) {}
+
+  /** Asks once. A post names how long the node may hold its answer. */
+  ask<T>(path: string, shape: Shape<T>, signal: AbortSignal, post?: { body: string; heldMs: number }) {
+    return within(signal, this.patienceMs + (post?.heldMs ?? 0), async (signal) => {
+      const { response, covers } = await this.open(path, signal, post?.body);
+      return { said: fromJSON(shape, await textOf(response)), covers };
+    });
+  }
+
+  /** Returns an answer whose body is unread, if it is a success. */
+  async open(path: string, signal: AbortSignal, body?: string): Promise<{ response: Response; covers: Covers }> {
+    const response = await request(this.url + path, signal, body).catch((error: unknown) => {
+      this.reachable = false;
+      throw error;
+    });
+    this.reachable = true;
+    const [, chainID, fork = 0, first = 0, final = 0, height = 0, isCutOff] =
+      coversForm.exec(response.headers.get("Kestrel-Covers") ?? "") ?? [];
+    ensure(chainID, `HTTP status ${response.status}, with no Kestrel-Covers header`);
+    if (chainID !== this.chainID) throw new Refusal("wrong_chain", `it is a node of chain ${chainID}, not ${this.chainID}`);
+    const covers = {
+      fork: BigInt(fork),
+      first: BigInt(first),
+      final: BigInt(final),
+      height: BigInt(height),
+      cutOff: isCutOff === "true",
+    };
+    if (response.status === 200) return { response, covers };
+    const { code, message } = fromJSON(Failure, await textOf(response)).error;
+    ensure(!covers.cutOff || (code !== "not_found" && code !== "gone"), cutOff);
+    throw new Refusal(code, message, covers.first);
+  }
+}

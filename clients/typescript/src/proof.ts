@@ -1,0 +1,156 @@
+// The checks of "A light wallet" in docs/api.md. They call nobody, and throw unless everything holds.
+
+import { ensure } from "./errors.js";
+import type { Genesis } from "./genesis.js";
+import { batchID, blockHash, digest, entryHash, merkleRoot, paymentID, ranked, setHash, termsHash, voteHash } from "./hashes.js";
+import { signed } from "./key.js";
+import {
+  type AccountProof,
+  type BalanceProof,
+  type Batch,
+  type Certificate,
+  type Entry,
+  type Header,
+  type Hex,
+  type Holding,
+  max,
+  type Payment,
+  type Proof,
+  type Terms,
+} from "./shapes.js";
+
+/** An outcome that a quorum's certificate or the anchor's signature stands behind. */
+export interface Proven {
+  id: Hex;
+  /** Only committed and final mean that money moved, and only final and dropped never change. */
+  status: "committed" | "failed" | "final" | "dropped";
+  reason?: "insufficient_funds" | "replaced" | "expired";
+  /** The proof covers every field but the signature. */
+  payment: Payment;
+  /** The payment that used the nonce of a dropped one, if the proof shows that. */
+  rival?: Payment;
+  /** The batch's time is in Unix milliseconds. A payment that entered no batch has no place. */
+  place?: { batch: Hex; seq: bigint; index: bigint; time: bigint };
+  /** The block that was signed. The outcome was settled in it or before it. */
+  block: Header;
+}
+
+/** Pending and reverted can't be proven: they are a node's word, and promise nothing. */
+export type Outcome = Proven | { id: Hex; status: "pending" | "reverted"; waitsForNonce?: bigint };
+
+const precommit = 3n;
+
+/** Returns what a proof shows. One with a certificate needs checked terms that are newer than it. */
+export function verifyProof(genesis: Genesis, proof: Proof, id: Hex, terms?: Terms): Proven {
+  const { payment, batches, certificate, anchored, parent } = proof;
+  const [batch] = batches;
+  ensure(paymentID(genesis.chainID, payment) === id, "the proof is for another payment");
+  ensure(batch, "the proof has no batch");
+  const fact = verifyFact(genesis, proof, id, batch);
+  const block = certificate?.header ?? anchored?.proof;
+  ensure(block && !(certificate && anchored), "the proof must have either a certificate or an anchor entry");
+  verifyBatches(batches, block);
+  if (anchored) verifyEntry(genesis, anchored);
+  if (!certificate) return { id, payment, block, ...fact };
+
+  ensure(fact.place, "only an anchored block can show that a payment was replaced or has expired");
+  ensure(
+    !parent || (blockHash(parent) === block.parent && parent.tip.seq < batch.seq),
+    "the certificate is not that of the block that added the payment",
+  );
+  verifyCertificate(genesis, certificate, terms);
+  return { id, payment, block, ...fact, status: fact.status === "final" ? "committed" : "failed" };
+}
+
+/** Returns the outcome that holds if the batch is anchored. */
+function verifyFact(genesis: Genesis, proof: Proof, id: Hex, batch: Batch): Omit<Proven, "id" | "payment" | "block"> {
+  const { payment, inclusion, account } = proof;
+  const expired = batch.time / 1000n > payment.expires;
+  if (account && !inclusion) {
+    ensure(expired, "the batch is not dated past the payment's expiry");
+    const sender = verifyAccount(account, batch, payment.from);
+    ensure(sender.nonce <= payment.nonce, "the payment's nonce is used, perhaps by the payment itself");
+    return { status: "dropped", reason: "expired" };
+  }
+  ensure(inclusion && !account, "the proof must have either an inclusion or an account");
+  const { rival, paid, index, path } = inclusion;
+  const included = rival ? paymentID(genesis.chainID, rival) : id;
+  ensure(
+    index < batch.count && merkleRoot(digest("kestrel/receipt", [included], [paid]), index, path) === batch.receipts_root,
+    "the Merkle path does not lead to the batch's receipts root",
+  );
+  if (rival) {
+    ensure(
+      included !== id && rival.from === payment.from && rival.nonce === payment.nonce,
+      "the rival is not a different payment with the same sender and nonce",
+    );
+    return { status: "dropped", reason: expired ? "expired" : "replaced", rival };
+  }
+  const place = { batch: batchID(batch), seq: batch.seq, index, time: batch.time };
+  return paid ? { status: "final", place } : { status: "dropped", reason: "insufficient_funds", place };
+}
+
+function verifyBatches(batches: Batch[], block: Header): void {
+  let { tip } = block;
+  for (const batch of batches.toReversed()) {
+    ensure(batchID(batch) === tip.id && batch.seq === tip.seq, "the proof's batches do not lead to the block's tip");
+    tip = { id: batch.parent, seq: batch.seq - 1n };
+  }
+}
+
+function verifyAccount(proof: AccountProof, batch: Batch, address: Hex): Holding {
+  const holding = proof.accounts[proof.addresses.indexOf(address)];
+  ensure(holding && proof.accounts.length === proof.addresses.length, `the proof holds no account for ${address}`);
+  const figures = proof.accounts.flatMap(({ balance, nonce }) => [balance, nonce]);
+  const leaf = digest("kestrel/accounts/v1", [digest("kestrel/addresses/v1", proof.addresses)], figures);
+  const root = digest("kestrel/ledger/v1", [merkleRoot(leaf, proof.leaf, proof.path)], [proof.total]);
+  ensure(root === batch.ledger_root, "the account's proof does not lead to the ledger root");
+  return holding;
+}
+
+function verifyEntry({ chainID, anchor }: Genesis, entry: Entry): void {
+  ensure(signed(anchor, entryHash(chainID, entry), entry.signature), "the entry is not signed by this chain's anchor");
+}
+
+function verifyCertificate({ chainID }: Genesis, certificate: Certificate, terms?: Terms): void {
+  const { header, signers, signatures } = certificate;
+  ensure(certificate.step === precommit, "only precommits commit a block");
+  ensure(terms && header.fork === terms.fork, "the certificate is not of the fork that the anchor requires");
+  // Validators that anchored state has replaced have nothing to lose by signing a false block.
+  ensure(
+    header.set_hash === terms.set_hash && terms.cursor === max(header.set_cursor, terms.required),
+    "the certificate is not by a validator set that the anchor allows",
+  );
+  ensure(signers.length === signatures.length, "the certificate has not one signature for each signer");
+  const votes = signers.map((index, i) => {
+    const validator = terms.validators[Number(index)];
+    ensure(validator && index > (signers[i - 1] ?? -1n), `signer ${index} is repeated, out of order or not in the set`);
+    return { ...validator, signature: signatures[i] ?? "" };
+  });
+  const stakeOf = (validators: { stake: bigint }[]) => validators.reduce((sum, { stake }) => sum + stake, 0n);
+  ensure(3n * stakeOf(votes) > 2n * stakeOf(terms.validators), "the signers do not hold more than two-thirds of the stake");
+  const hash = voteHash(chainID, certificate);
+  for (const { key, signature } of votes) ensure(signed(key, hash, signature), `the signature of validator ${key} is bad`);
+}
+
+/** Returns the terms with their set, which the anchor leaves out if it is that of the last terms. */
+export function verifyTerms({ chainID, anchor }: Genesis, terms: Terms, challenge: Hex, last?: Terms): Terms {
+  ensure(terms.challenge === challenge, "the terms answer another challenge");
+  ensure(signed(anchor, termsHash(chainID, terms), terms.signature), "the terms are not signed by this chain's anchor");
+  ensure(
+    !last?.log.len || (terms.since.len === last.log.len && terms.since.hash === last.log.hash),
+    "the anchor has signed a second history: its log no longer starts as it did",
+  );
+  if (last?.set_hash === terms.set_hash) return { ...terms, validators: last.validators };
+  const validators = ranked(terms.validators);
+  ensure(setHash(validators) === terms.set_hash, "the validators are not the set that the anchor signed for");
+  return { ...terms, validators };
+}
+
+/** Returns an account, and the anchored block at which it held that. The caller must see that the block is recent. */
+export function verifyBalance(genesis: Genesis, proof: BalanceProof, address: Hex): Holding & { block: Header } {
+  if (proof.anchored) verifyEntry(genesis, proof.anchored);
+  const block = proof.anchored?.proof ?? genesis.block;
+  verifyBatches([proof.batch], block);
+  return { ...verifyAccount(proof.account, proof.batch, address), block };
+}

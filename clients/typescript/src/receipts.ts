@@ -1,0 +1,170 @@
+// Sending a payment, and following it until its outcome is proven.
+
+import type { Chain } from "./chain.js";
+import { ensure, hasCode, messageOf, Refusal } from "./errors.js";
+import { retry } from "./failover.js";
+import { sleep } from "./http.js";
+import { cutOff, type Node } from "./node.js";
+import { type Outcome, type Proven, verifyProof } from "./proof.js";
+import { Anything, type Hex, type Payment, Proof, Receipt, type Shape, type Status, toJSON } from "./shapes.js";
+
+/** How sure an outcome must be. Committed also ends at failed, and final at dropped. */
+export type Firmness = "committed" | "final";
+
+const longestStayMs = 30_000;
+
+export const isSettled = (status: Status) => status === "final" || status === "dropped";
+const isOpen = (status: Status) => status === "pending" || status === "reverted";
+const meets = (status: Status, want: Firmness) => (want === "final" ? isSettled(status) : !isOpen(status));
+
+export function checkFirmness(want: Firmness): void {
+  if (want !== "committed" && want !== "final") throw new TypeError(`can't wait for ${want}; want committed or final`);
+}
+
+/** Posts one payment or many. A node may hold a new sender's for three blocks. */
+export function post<T>(chain: Chain, node: Node, payments: Payment | Payment[], shape: Shape<T>, signal: AbortSignal) {
+  const heldMs = Math.min(Math.max(3 * chain.genesis.blockIntervalMs, 1000), 20_000);
+  return node.ask("/v1/payments", shape, signal, { body: toJSON(payments), heldMs });
+}
+
+/** Gets a proof from one node and checks it. It is outdated if the anchor has passed its batch, so a firmer one exists. */
+async function prove(chain: Chain, node: Node, id: Hex, signal: AbortSignal) {
+  const { said } = await node.ask(`/v1/payments/${id}/proof`, Proof, signal);
+  // A certificate outlives its fork, so it counts only against terms that are newer than it.
+  const terms = said.certificate && (await chain.anchor.terms(signal, said.certificate.header.set_cursor));
+  const proven = verifyProof(chain.genesis, said, id, terms);
+  chain.floor.raise(proven.block, !terms);
+  return { proven, outdated: terms && proven.place && proven.place.seq <= terms.checkpoint.tip.seq };
+}
+
+function wordOf(id: Hex, { status, waits_for_nonce }: Receipt): Outcome | undefined {
+  if (!isOpen(status)) return undefined;
+  return waits_for_nonce === undefined ? { id, status } : { id, status, waitsForNonce: waits_for_nonce };
+}
+
+/** Returns the present outcome. It asks node after node until one proves it. */
+export function presentOutcome(chain: Chain, id: Hex, signal: AbortSignal): Promise<Outcome> {
+  return retry(signal, async () => {
+    let weaker: Proven | undefined;
+    let word: Outcome | undefined;
+    let answers = 0;
+    const ask = async (node: Node) => {
+      const { proven, outdated } = await prove(chain, node, id, signal).catch(async (error: unknown) => {
+        if (hasCode(error, "not_found", "gone")) answers++;
+        if (!hasCode(error, "no_proof")) throw error;
+        const { said, covers } = await node.ask(`/v1/payments/${id}`, Receipt, signal);
+        ensure(!covers.cutOff, cutOff);
+        word = wordOf(id, said) ?? word;
+        if (isOpen(said.status)) answers++;
+        throw error;
+      });
+      weaker = proven;
+      ensure(!outdated, "it proves less than the anchor has accepted");
+      return proven;
+    };
+    return chain.nodes.sweep(signal, ask).catch((error: unknown) => {
+      if (weaker) return weaker;
+      if (word && answers >= chain.nodes.witnesses) return word;
+      throw error;
+    });
+  });
+}
+
+export interface Wish {
+  id: Hex;
+  want: Firmness;
+  /** If given, it is sent to each node that is asked. */
+  payment?: Payment;
+  onChange?: ((outcome: Outcome) => void) | undefined;
+}
+
+/** A Wait follows one payment from node to node. */
+export class Wait {
+  /** Some node may hold the payment, which can then pay whatever the others say. */
+  #taken: boolean;
+  #shown?: Outcome;
+  /** How long a node gets. Each node forwards what it is sent, so this grows when the cluster is slow. */
+  #stayMs: number;
+
+  constructor(
+    private readonly chain: Chain,
+    private readonly wish: Wish,
+    private readonly signal: AbortSignal,
+  ) {
+    checkFirmness(wish.want);
+    this.#taken = !wish.payment;
+    this.#stayMs = chain.patienceMs;
+  }
+
+  untilProven(): Promise<Proven> {
+    const attempt = async (node: Node) => {
+      await this.#send(node);
+      return this.#poll(node);
+    };
+    return retry(this.signal, () =>
+      this.chain.nodes.sweep(this.signal, attempt).catch((error: unknown) => {
+        // One that has expired may have been sent before, and has a proof as soon as a later batch is anchored.
+        throw this.#taken || hasCode(error, "expired") ? new Error(messageOf(error)) : error;
+      }),
+    );
+  }
+
+  async #send(node: Node): Promise<void> {
+    if (!this.wish.payment) return;
+    // A browser won't tell a post that never left from one whose answer was lost. So a node
+    // that is down must not be posted to, or the others' refusal could never be believed.
+    if (!node.reachable) await node.ask("/v1/status", Anything, this.signal);
+    try {
+      await post(this.chain, node, this.wish.payment, Anything, this.signal);
+      this.#taken = true;
+    } catch (error) {
+      this.#taken ||= !(error instanceof Refusal);
+      throw error;
+    }
+  }
+
+  /** A browser has six connections to a node for all its tabs, which held calls would use up. So this polls. */
+  async #poll(node: Node): Promise<Proven> {
+    const { chain, signal } = this;
+    const { id, want, onChange } = this.wish;
+    for (const began = performance.now(); ; await sleep(Math.min(this.#stayMs / 30, 1000), signal)) {
+      const { said, covers } = await node.ask(`/v1/payments/${id}`, Receipt, signal);
+      if (meets(said.status, want)) {
+        const { proven } = await prove(chain, node, id, signal);
+        ensure(meets(proven.status, want), `it says ${said.status}, but proves only ${proven.status}`);
+        this.#show(proven);
+        return proven;
+      }
+      ensure(!covers.cutOff, cutOff);
+      if (onChange) await this.#showProgress(node, said);
+      if (performance.now() - began > this.#stayMs) {
+        this.#stayMs = Math.max(chain.patienceMs, Math.min(1.5 * this.#stayMs, longestStayMs));
+        const gap = said.waits_for_nonce === undefined ? "" : `, and waiting for a payment with nonce ${said.waits_for_nonce}`;
+        throw new Error(`it says ${said.status}${gap}`);
+      }
+    }
+  }
+
+  /** Once a certificate has been shown, only a proof or the anchor's new fork takes it back, and no node's word. */
+  async #showProgress(node: Node, said: Receipt): Promise<void> {
+    const { id } = this.wish;
+    const [shown, word] = [this.#shown, wordOf(id, said)];
+    const certified = shown && "block" in shown ? shown.block.fork : undefined;
+    if (!word) {
+      if (said.status !== shown?.status || said.fork !== certified)
+        this.#show((await prove(this.chain, node, id, this.signal)).proven);
+    } else if (certified === undefined) {
+      if (shown?.status !== "reverted") this.#show(word);
+    } else if ((await this.chain.anchor.terms(this.signal)).fork > certified) {
+      this.#show({ id, status: "reverted" });
+    }
+  }
+
+  #show(outcome: Outcome): void {
+    const gist = (o: Outcome) => `${o.status} ${"block" in o ? o.block.fork : o.waitsForNonce}`;
+    if (this.#shown && gist(this.#shown) === gist(outcome)) return;
+    this.#shown = outcome;
+    // An error in the page's callback is the page's, and must not pass for a node's.
+    queueMicrotask(() => this.wish.onChange?.(outcome));
+  }
+}

@@ -1,0 +1,151 @@
+// The shapes of what nodes and the anchor send. Nothing from outside is used before it has passed one.
+
+import * as v from "valibot";
+
+/** Bytes, as lower-case hex digits. */
+export type Hex = string;
+
+export const maxUint64 = 2n ** 64n - 1n;
+export const max = (a: bigint, b: bigint): bigint => (a > b ? a : b);
+
+const hex = (bytes: number) =>
+  v.pipe(
+    v.string(),
+    v.transform((text) => text.trim().toLowerCase().replace(/^0x/, "")),
+    v.regex(new RegExp(`^[0-9a-f]{${2 * bytes}}$`), `want ${2 * bytes} hex digits`),
+  );
+
+export const Hash = hex(32);
+const Signature = hex(64);
+export const Uint = v.pipe(
+  v.string(),
+  v.regex(/^\d{1,20}$/, "want a whole number"),
+  v.transform((digits) => BigInt(digits)),
+  v.maxValue(maxUint64),
+);
+/** Go writes an empty list as null. */
+const list = <Item extends v.GenericSchema>(item: Item) => v.nullish(v.array(item), []);
+
+export const Payment = v.object({
+  from: Hash,
+  to: Hash,
+  amount: Uint,
+  nonce: Uint,
+  expires: Uint,
+  reference: Uint,
+  signature: Signature,
+});
+export type Payment = v.InferOutput<typeof Payment>;
+
+export const Header = v.object({
+  fork: Uint,
+  height: Uint,
+  parent: Hash,
+  cursor: Uint,
+  cursor_hash: Hash,
+  set_cursor: Uint,
+  set_hash: Hash,
+  tip: v.object({ id: Hash, seq: Uint }),
+  carrying: v.boolean(),
+});
+export type Header = v.InferOutput<typeof Header>;
+
+const Batch = v.object({
+  parent: Hash,
+  seq: Uint,
+  time: Uint,
+  count: Uint,
+  body_hash: Hash,
+  receipts_root: Hash,
+  ledger_root: Hash,
+});
+export type Batch = v.InferOutput<typeof Batch>;
+
+const Certificate = v.object({ header: Header, round: Uint, step: Uint, signers: list(Uint), signatures: list(Signature) });
+export type Certificate = v.InferOutput<typeof Certificate>;
+
+/** An entry of the anchor's log. Only one that holds an accepted proof is of use to a wallet. */
+const Entry = v.object({ index: Uint, prev: Hash, time: Uint, proof: Header, signature: Signature });
+export type Entry = v.InferOutput<typeof Entry>;
+
+const Holding = v.object({ balance: Uint, nonce: Uint });
+export type Holding = v.InferOutput<typeof Holding>;
+
+const AccountProof = v.object({ total: Uint, leaf: Uint, addresses: list(Hash), accounts: list(Holding), path: list(Hash) });
+export type AccountProof = v.InferOutput<typeof AccountProof>;
+
+export const Proof = v.object({
+  payment: Payment,
+  inclusion: v.optional(v.object({ rival: v.optional(Payment), paid: v.boolean(), index: Uint, path: list(Hash) })),
+  account: v.optional(AccountProof),
+  batches: list(Batch),
+  certificate: v.optional(Certificate),
+  anchored: v.optional(Entry),
+  parent: v.optional(Header),
+});
+export type Proof = v.InferOutput<typeof Proof>;
+
+export const BalanceProof = v.object({ account: AccountProof, batch: Batch, anchored: v.optional(Entry) });
+export type BalanceProof = v.InferOutput<typeof BalanceProof>;
+
+export type Validator = { key: Hex; stake: bigint };
+
+const Prefix = v.object({ len: Uint, hash: Hash });
+export const Terms = v.object({
+  challenge: Hash,
+  log: Prefix,
+  since: Prefix,
+  fork: Uint,
+  checkpoint: Header,
+  required: Uint,
+  registrations: Uint,
+  cursor: Uint,
+  set_hash: Hash,
+  signature: Signature,
+  validators: list(v.object({ key: Hash, stake: Uint })),
+});
+export type Terms = v.InferOutput<typeof Terms>;
+
+const Status = v.picklist(["pending", "committed", "failed", "reverted", "final", "dropped"]);
+export type Status = v.InferOutput<typeof Status>;
+
+/** A receipt is a node's word, with no proof. */
+export const Receipt = v.object({
+  id: Hash,
+  status: Status,
+  fork: v.optional(Uint),
+  reason: v.optional(v.string()),
+  waits_for_nonce: v.optional(Uint),
+});
+export type Receipt = v.InferOutput<typeof Receipt>;
+
+const State = v.object({ ...Holding.entries, height: Uint });
+export const States = v.object({ committed: State, final: State });
+
+export const Failure = v.object({ error: v.object({ code: v.string(), message: v.string() }) });
+export const Anything = v.unknown();
+
+export type Shape<T> = v.GenericSchema<unknown, T>;
+
+/** Returns a value in its shape, or throws an error that names the first field that is wrong. */
+export function shaped<T>(shape: Shape<T>, value: unknown): T {
+  const result = v.safeParse(shape, value, { abortEarly: true });
+  if (!result.success) {
+    const [issue] = result.issues;
+    throw new TypeError(`${v.getDotPath(issue) ?? "the value"}: ${issue.message.slice(0, 200)}`);
+  }
+  return result.output;
+}
+
+/** Reads JSON. Numbers are quoted first, since JSON.parse would round those past 2⁵³. */
+export function fromJSON<T>(shape: Shape<T>, text: string): T {
+  // A string need not be closed to match, or a hostile text could be scanned once for each of its quotes.
+  const quoted = text.replace(/"[^"\\]*(?:\\.[^"\\]*)*"?|(-?\d[\d.eE+-]*)/gs, (token, number) => (number ? `"${token}"` : token));
+  return shaped(shape, JSON.parse(quoted));
+}
+
+/** Writes JSON with each bigint as a string of digits, which is how to keep a payment. */
+export const toJSON = (value: unknown): string => JSON.stringify(value, (_, x) => (typeof x === "bigint" ? String(x) : x));
+
+/** Reads a payment that toJSON or a node wrote. */
+export const parsePayment = (text: string): Payment => fromJSON(Payment, text);

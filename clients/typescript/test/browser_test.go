@@ -1,0 +1,249 @@
+package test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/devnet"
+	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/node/home"
+)
+
+const (
+	// soon ends a call that is meant to fail. Each of its attempts takes milliseconds, and it needs only one.
+	soon       = `{signal: AbortSignal.timeout(2000)}`
+	believed   = `() => reportError(new Error("a call that must fail has succeeded"))`
+	payBob     = `wallet.pay({to: bob, amount: 5n}, "committed")`
+	paid       = `.then((o) => ["committed", "final"].includes(o.status))`
+	status     = `.then((o) => o.status)`
+	chainNonce = `client.account(wallet.address).then((a) => a.committed.nonce)`
+	// listen gathers events, and names each stream by its node's place in the config.
+	listen = `void (async () => {
+		window.heard = [];
+		for await (const e of client.events(wallet.address)) heard.push(e.type === "gap" ? "gap " + config.nodes.indexOf(e.node) : e.type);
+	})()`
+)
+
+func TestPaying(t *testing.T) {
+	t.Parallel()
+	site, net := openSite(t), devnettest.Start(t, time.Minute)
+	opening := net.Manifest.Balance
+	run := func(name string, test func(*testing.T)) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t)
+		})
+	}
+
+	run("the example page pays, and goes on after a reload", func(t *testing.T) {
+		file := filepath.Join(t.TempDir(), "genesis.toml")
+		must.Pass(t, os.WriteFile(file, []byte(fileOf(net.Genesis)), 0o600))
+		site.connect(t, net, 0, net.URLs...).want(`wallet.sign({to: bob, amount: 11n}).then((p) => p.nonce)`, "0")
+		p := site.open(t, "/")
+		p.MustElement("[name=genesis]").MustSetFiles(file)
+		submit := func(form string, fields map[string]string) {
+			p.MustEval(`(form, fields) => {
+				for (const name in fields) document.forms[form].elements[name].value = fields[name];
+				document.forms[form].querySelector("button").click();
+				if (form === "pay") document.forms[form].querySelector("button").click();
+			}`, form, fields)
+		}
+		submit("open", map[string]string{"anchor": net.Manifest.Anchor.API, "nodes": strings.Join(net.URLs, "/, "), "seed": seedOf(0)})
+		p.await(`/^11 to/.test(payments.textContent)`)
+		submit("pay", map[string]string{"to": strings.Repeat("0", 64), "amount": "1"})
+		p.await(`/no wallet's address/.test(problem.textContent)`)
+		submit("pay", map[string]string{"to": devnettest.Wallet(9).Public().String(), "amount": "2500"})
+		p.await(`/^11 to \w+: FINAL2500 to \w+: FINAL$/.test(payments.textContent)`)
+		p.await(fmt.Sprintf(`balance.textContent.includes("has %d,")`, opening-2511-2*net.Genesis.Fee))
+	})
+
+	run("two tabs never take one nonce", func(t *testing.T) {
+		tabs := []tab{site.connect(t, net, 1, net.URLs...), site.connect(t, net, 1, net.URLs...)}
+		for _, p := range tabs {
+			p.get(`void (window.all = Promise.all(Array.from({length: 10}, () => wallet.pay({to: bob, amount: 1n, expirySeconds: 600}, "final"))))`)
+		}
+		for _, p := range tabs {
+			p.want(`all.then((outcomes) => outcomes.every((o) => o.status === "final"))`, "true")
+		}
+		tabs[0].want(`client.balance(wallet.address).then((b) => [b.balance, b.nonce])`, fmt.Sprintf("%d,20", opening-20*(1+net.Genesis.Fee)))
+		tabs[0].want(`wallet.unsettled().then((open) => open.length)`, "0")
+	})
+
+	run("each way not to pay is proven", func(t *testing.T) {
+		p := site.connect(t, net, 2, net.URLs...)
+		const outcome = `.then((o) => o.status + " " + o.reason + " " + o.payment.nonce)`
+		p.get(`new kestrel.Wallet(client, signer, kestrel.memoryStore()).sign({to: bob, amount: 1n}).then((p) => window.rival = p)`)
+		p.want(`wallet.pay({to: bob, amount: 2n ** 63n + 1n}, "final")`+outcome, "dropped insufficient_funds 0")
+		p.want(`client.settle(rival, "final")`+outcome, "dropped replaced 0")
+		p.get(`wallet.sign({to: bob, amount: 1n, expirySeconds: 1}).then((p) => window.late = p)`)
+		p.await(`Date.now() / 1000 > Number(late.expires) + 2`)
+		p.want(`wallet.settle(late, "final")`+outcome, "dropped expired 1")
+		p.want(payBob+`.then((o) => o.payment.nonce)`, "1")
+	})
+
+	run("bad input and refusals", func(t *testing.T) {
+		dead := newLiar(t, net.URLs[0], func(http.ResponseWriter, *http.Request, func(string) string) { panic(http.ErrAbortHandler) })
+		p := site.connect(t, net, 77, dead.url, net.URLs[0], net.URLs[1])
+		p.wantError(payBob, "Refusal", "unknown_sender")
+		p.want(`wallet.unsettled().then((open) => open.length)`, "0")
+		p.wantError(`client.balance(wallet.address)`, "Unknown", "has no final account")
+		p.wantError(`wallet.pay({to: bob, amount: 5}, "final")`, "RangeError", "want a bigint")
+		p.wantError(`wallet.pay({to: bob, amount: 2n ** 64n}, "final")`, "RangeError", "want a bigint")
+		p.wantError(`wallet.pay({to: bob, amount: 5n}, "done")`, "TypeError", "want committed or final")
+		p.wantError(`new kestrel.Client({...config, nodes: ["a", " a/"], witnesses: 2})`, "RangeError", "among 1 nodes")
+		p.wantError(`new kestrel.Client({...config, nodes: config.nodes.slice(1), genesis: {...config.genesis, chainID: bob}}).account(bob)`, "Refusal", "wrong_chain")
+	})
+
+	run("a lying node", func(t *testing.T) {
+		honest := site.connect(t, net, 3, net.URLs...)
+		address := honest.get(`wallet.address`)
+		_, oldBalance := fetch(net.Context, net.URLs[0]+"/v1/accounts/"+address+"/proof")
+		id := honest.get(`wallet.pay({to: bob, amount: 5n}, "final").then((o) => o.id)`)
+		_, proof := fetch(net.Context, net.URLs[0]+"/v1/payments/"+id+"/proof")
+		balance := fmt.Sprint(opening - 5 - net.Genesis.Fee)
+
+		for _, c := range []struct {
+			lie                lie
+			call, caught, want string
+		}{
+			{showing("dropped", strings.Replace(proof, `"paid":true`, `"paid":false`, 1)), `wait("` + id + `", "final", options)` + status, "Merkle path", "final"},
+			{showing("final", oldBalance), `balance(wallet.address, options).then((b) => b.balance)`, "it is behind", balance},
+			{inflating, `balance(wallet.address, options).then((b) => b.balance)`, "ledger root", balance},
+			{flooding, `receipt("` + id + `", options)` + status, "over 8 MiB", "final"},
+			{redirecting(net.URLs[0]), `receipt("` + id + `", options)` + status, "Failed to fetch", "final"},
+		} {
+			p := site.connect(t, net, 3, newLiar(t, net.URLs[0], c.lie).url, net.URLs[1])
+			p.want(`((options) => client.`+c.call+`)({})`, c.want)
+			p.await(fmt.Sprintf(`((options) => new kestrel.Client({...config, nodes: [config.nodes[0]]}).%s)({signal: AbortSignal.timeout(500)})
+				.then(%s, (e) => e.name === "GaveUp" && e.message.includes(%q))`, c.call, believed, c.caught))
+		}
+		for i, lie := range []lie{showing("final", proof), showing("pending", ""), inflating, refusing, hanging} {
+			liar := newLiar(t, net.URLs[0], lie)
+			p := site.connect(t, net, 3, liar.url, net.URLs[1], net.URLs[2])
+			p.get(`wallet = new kestrel.Wallet(new kestrel.Client({...config, patienceMs: 1000}), signer)`)
+			p.want(payBob+`.then((o) => o.payment.nonce + " " + o.reason)`, fmt.Sprintf("%d undefined", i+1))
+			if liar.calls.Load() < 2 {
+				t.Errorf("liar %d was hardly asked", i)
+			}
+		}
+	})
+}
+
+func TestACutOffNodeAndARestart(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("needs many loopback addresses")
+	}
+	site, net := openSite(t), devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Proxied: true})
+	p, alone := site.connect(t, net, 0, net.URLs[:3]...), site.connect(t, net, 0, net.URLs[0])
+	p.get(listen)
+	p.await(`heard[0] === "gap 0" && heard.includes("block")`)
+
+	heal := net.CutOff(0)
+	p.await(`heard.includes("gap 1")`)
+	p.want(payBob+paid, "true")
+	p.await(`heard.includes("payment")`)
+	p.want(chainNonce, "1")
+	alone.await(`client.account(wallet.address, ` + soon + `).then(` + believed + `, (e) => /cut off|catching up/.test(e.message))`)
+	heal()
+
+	// A node forgets its pending payments when it restarts. This one is held up by the nonce before it.
+	alone.get(listen)
+	alone.get(`(async () => {
+		window.first = await wallet.sign({to: bob, amount: 1n});
+		window.waiting = wallet.pay({to: bob, amount: 2n}, "final", {onChange: (o) => window.gap = o.waitsForNonce});
+	})()`)
+	alone.await(`window.gap === 1n && heard.includes("block")`)
+	net.Process(0).Kill()
+	must.Pass(t, net.Start(0))
+	alone.want(`wallet.settle(first, "committed")`+paid, "true")
+	alone.want(`waiting`+status, "final")
+	alone.await(`heard.lastIndexOf("gap 0") > 0 && heard.lastIndexOf("block") > heard.lastIndexOf("gap 0")`)
+	alone.want(chainNonce, "3")
+
+	// The anchor's signature outlives the anchor.
+	net.Process(devnet.Anchor).Kill()
+	alone.want(`client.receipt(client.idOf(first))`+status, "final")
+	alone.await(`wallet.pay({to: bob, amount: 3n}, "committed", ` + soon + `).then(` + believed + `, (e) => e.name === "Unsettled" && /the anchor/.test(e.message))`)
+}
+
+func TestAReset(t *testing.T) {
+	t.Parallel()
+	site, net := openSite(t), devnettest.Start(t, 4*time.Second)
+	p := site.connect(t, net, 0, net.URLs...)
+	p.get(listen)
+	net.Hold()
+	p.get(`void (window.seen = [], window.paying = wallet.pay({to: bob, amount: 5n}, "final", {onChange: (o) => {
+		window.id = o.id;
+		if (o.block) seen.push(o.status + " " + o.block.fork);
+	}}))`)
+	p.await(`seen.includes("committed 0")`)
+	id := p.get(`id`)
+	var abandoned string
+	devnettest.Eventually(t, "a certificate", func() bool {
+		_, abandoned = fetch(net.Context, net.URLs[0]+"/v1/payments/"+id+"/proof")
+		return strings.Contains(abandoned, `"certificate"`)
+	})
+	var word atomic.Value
+	word.Store("committed")
+	liar := newLiar(t, net.URLs[0], func(w http.ResponseWriter, r *http.Request, truth func(string) string) {
+		showing(word.Load().(string), abandoned)(w, r, truth)
+	})
+	replay := site.connect(t, net, 0, liar.url)
+	replay.get(`void client.wait("` + id + `", "final", {onChange: (o) => (window.seen ??= []).push(o.status)}).catch(() => {})`)
+	replay.await(`window.seen == "committed"`)
+	// A node's word can't take a certificate back. The anchor's new fork does.
+	word.Store("reverted")
+	asked := liar.calls.Load()
+	devnettest.Eventually(t, "more polls", func() bool { return liar.calls.Load() > asked+2 })
+	replay.want(`seen`, "committed")
+	net.Register()
+	net.AwaitFork(devnet.Anchor, 1)
+	replay.await(`seen == "committed,reverted"`)
+	word.Store("committed")
+	replay.await(`client.wait("` + id + `", "committed", ` + soon + `).then(` + believed + `, (e) => /not of the fork/.test(e.message))`)
+
+	// The chain's nonce may have fallen back, and then only the record tells a new wallet that nonce 0 is taken.
+	p.get(`void (window.second = new kestrel.Wallet(client, signer).pay({to: bob, amount: 5n}, "final"))`)
+	net.Release()
+	p.want(`paying`+status, "final")
+	p.want(`second.then((o) => o.status + " " + o.payment.nonce)`, "final 1")
+	p.want(`seen.at(-1).startsWith("final") && seen.at(-1) !== "final 0"`, "true")
+	p.await(`heard.includes("reset")`)
+	p.want(`client.balance(bob).then((b) => b.balance)`, fmt.Sprint(net.Manifest.Balance+10))
+}
+
+func TestPrunedHistory(t *testing.T) {
+	t.Parallel()
+	site := openSite(t)
+	net := devnettest.StartWith(t, devnettest.Setup{
+		Epoch: time.Minute, Stakes: []chain.Stake{1, 1},
+		Configure: func(config *home.Config) { config.Storage.SnapshotEvery, config.Storage.Retain = 2, 0 },
+	})
+	p := site.connect(t, net, 0, net.URLs...)
+	p.want(`wallet.sign({to: bob, amount: 5n}).then((p) => client.resend([window.old = p]))`, "")
+	p.await(`client.balance(wallet.address).then((b) => b.nonce === 1n)`)
+	anchored := p.get(`client.balance(wallet.address).then((b) => b.block.height)`)
+	for _, node := range net.URLs {
+		devnettest.Eventually(t, "pruning", func() bool {
+			header, _ := fetch(net.Context, node+"/v1/status")
+			covers, err := api.ParseCoverage(header.Get(api.CoverageHeader))
+			return err == nil && covers.FirstHeight > *read[chain.Height](anchored)
+		})
+	}
+	// It paid, so nothing may read as if it had not.
+	p.wantError(`client.receipt(client.idOf(old))`, "Unknown", "they keep nothing older")
+	p.wantError(`wallet.settle(old, "final")`, "Unsettled", "can't tell if it paid")
+	p.want(`client.balance(bob).then((b) => b.balance)`, fmt.Sprint(net.Manifest.Balance+5))
+	p.want(`wallet.sign({to: bob, amount: 5n}).then((p) => p.nonce)`, "1")
+}

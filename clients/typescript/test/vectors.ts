@@ -1,0 +1,46 @@
+// Answers the questions that vectors_test.go asks, which it compares with the Go side's own answers.
+
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { blockHash, paymentID, setHash } from "../src/hashes.js";
+import { formatAddress, parseAddress, parseGenesis, parsePayment, signerOf, toJSON } from "../src/index.js";
+import { signed } from "../src/key.js";
+import { verifyBalance, verifyProof, verifyTerms } from "../src/proof.js";
+import { BalanceProof, fromJSON, Proof, Terms } from "../src/shapes.js";
+
+export interface Question {
+  call: keyof ReturnType<typeof callsOn>;
+  args: [string, string, string];
+}
+
+function callsOn(genesisFile: string) {
+  const genesis = parseGenesis(genesisFile);
+  return {
+    genesis(text: string) {
+      const { chainID, block } = parseGenesis(text);
+      return `${chainID} ${blockHash(block)}`;
+    },
+    address: (text: string) => formatAddress(parseAddress(text)),
+    signature: (key: string, hash: string, signature: string) => String(signed(key, hash, signature)),
+    async sign(seed: string, text: string) {
+      const signer = signerOf(seed);
+      const payment = parsePayment(toJSON({ ...parsePayment(text), from: signer.address }));
+      return bytesToHex(await signer.sign(hexToBytes(paymentID(genesis.chainID, payment))));
+    },
+    terms: (text: string, challenge: string, last: string) =>
+      setHash(verifyTerms(genesis, fromJSON(Terms, text), challenge, last ? fromJSON(Terms, last) : undefined).validators),
+    proof(text: string, id: string, terms: string) {
+      const { status, reason = "", place, block } = verifyProof(genesis, fromJSON(Proof, text), id, fromJSON(Terms, terms));
+      return `${status} ${reason} ${place ? `${place.batch} ${place.index} ${place.time}` : "nowhere"} ${blockHash(block)}`;
+    },
+    balance(text: string, address: string) {
+      const { balance, nonce, block } = verifyBalance(genesis, fromJSON(BalanceProof, text), address);
+      return `${balance} ${nonce} ${blockHash(block)}`;
+    },
+  };
+}
+
+export async function answer(genesisFile: string, questions: Question[]): Promise<string[]> {
+  const calls = callsOn(genesisFile);
+  const ask = async ({ call, args }: Question) => calls[call](...args);
+  return Promise.all(questions.map((question) => ask(question).catch((error) => `refused: ${error}`)));
+}
