@@ -51,6 +51,8 @@ type height struct {
 	// accused has each witness and suspect checked, and with no witness each one proven.
 	accused   map[[2]chain.Key]bool
 	pullRound peers.Request
+	// Peers have claimed a prevote quorum of rank claimed, and voted for a block in the round before backed.
+	claimed, backed uint64
 	// showing has the peers whose prevote quorum is being checked, or was bad.
 	showing map[chain.Key]bool
 	// This node last sent its own to the proposer of lockShownFor.

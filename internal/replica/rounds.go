@@ -27,6 +27,7 @@ type pings struct {
 func (r *Replica) hearStatus(p *peer) {
 	h, s := r.height, &p.Status
 	if (s.Wish > 0 || s.Valid > 0) && s.Fork == r.fork && s.Height == r.chain.Head().Height {
+		h.claimed = max(h.claimed, s.Valid)
 		if i, ok := h.set.Index(p.Key); ok {
 			h.tally.Hear(i, s.Wish, s.Valid)
 		}
@@ -113,6 +114,10 @@ func (r *Replica) pullRound() {
 	round, rank := h.round(), h.validRank()
 	prevote := chain.Position{Fork: r.fork, Height: h.number, Round: round, Step: chain.Prevote}
 	lacksProposal := r.proposalAt(round) == nil
+	if h.claimed <= rank && (!lacksProposal || h.backed <= uint64(round)) {
+		h.pullRound = peers.Request{}
+		return
+	}
 	want := wire.Want{Kind: wire.WantRound, From: uint64(h.number), Count: uint64(round)}
 	r.table.Pull(&h.pullRound, want, peers.Sources{Patience: peers.InFlight, Claims: func(p *peers.Peer) bool {
 		if p.Status.Fork != r.fork || p.Status.Height != r.chain.Head().Height {

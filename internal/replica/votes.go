@@ -14,6 +14,9 @@ func (r *Replica) onVote(p *peer, vote chain.Vote) {
 	h := r.height
 	switch {
 	case vote.Fork == r.fork && vote.Height == h.number:
+		if !vote.Value.IsZero() {
+			h.backed = max(h.backed, uint64(vote.Round)+1)
+		}
 		if i, ok := h.set.Index(p.Key); ok {
 			if earlier := h.tally.Add(i, vote); earlier != nil {
 				r.accuse(p, p.Key, *earlier, vote)
