@@ -56,7 +56,7 @@ func (r *roster) pickFrom(best int, avoid []int) int {
 // deal picks the nodes that share some payments, which are dealt to them in turn. A few payments each go to a node of
 // their own, as from separate wallets. Many go in parcels, as from gateways, or the requests would cost more than the payments.
 func (r *roster) deal(payments int) []int {
-	const fewestNodes, largestParcel, spread = 2, 256, 1024
+	const fewestNodes, largestParcel, spread = 2, 256, 256
 	nodes := make([]int, min(payments, max(fewestNodes, payments/largestParcel, spread/max(payments, 1))))
 	for i := range nodes {
 		nodes[i] = r.pick()

@@ -92,7 +92,8 @@ func benchmarkIndex(b *testing.B, perBlock, blocks int) {
 	books := &madeUpBooks{headers: map[chain.Hash]chain.BatchHeader{}, perBlock: perBlock, final: genesis.Header().Tip}
 	store := must.Get(disk.OS(path))
 	h := must.Get(history.Open(history.Config{Genesis: genesis, Books: books, Store: store, Dir: disk.NewMemory()}))
-	base := genesis.Header()
+	base, chainID := genesis.Header(), genesis.ChainID()
+	books.head = base.Tip
 	h.Rebased(base)
 	drain := func() time.Duration {
 		began := time.Now()
@@ -115,11 +116,17 @@ func benchmarkIndex(b *testing.B, perBlock, blocks int) {
 		}
 		block = chain.Header{Height: block.Height + 1, Parent: block.Hash(), Tip: header.Ref()}
 		books.headers[block.Tip.ID], added = header, append(added, header)
+		// One payment in 50 is this node's own client's.
+		for i := 1; i < perBlock; i += 50 {
+			p := books.payment(header.Seq, i)
+			must.Get(h.Admit(&p, p.ID(chainID), func() error { return nil }))
+		}
 		making += time.Since(made)
 		h.Stored(&chain.Batch{Header: header, Body: body})
 		drain()
 		h.Committed(block, []chain.BatchHeader{header})
 		commits = append(commits, drain())
+		books.head = block.Tip
 	}
 	payments := float64(perBlock * blocks)
 	b.ReportMetric(float64(cpuTime()-began-making)/payments, "cpu-ns/payment")
@@ -134,7 +141,6 @@ func benchmarkIndex(b *testing.B, perBlock, blocks int) {
 	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
 
 	const asked = 5000
-	chainID := genesis.ChainID()
 	for name, shift := range map[string]int{"found-µs": 0, "unknown-µs": perBlock} {
 		began := time.Now()
 		for range asked {
@@ -147,7 +153,6 @@ func benchmarkIndex(b *testing.B, perBlock, blocks int) {
 	}
 
 	const nonces = 200
-	books.head = block.Tip
 	asking := time.Now()
 	for range nonces {
 		nonce := rand.Uint64N(uint64(payments) / 10)

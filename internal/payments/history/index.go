@@ -55,6 +55,8 @@ type index struct {
 	pages    [][]byte
 	// added counts the batches indexed since the start.
 	added uint64
+	// unsorted is room for sort, which only Drain calls.
+	unsorted []keyed
 }
 
 func (x *index) open() []*batch   { return x.runs[len(x.runs)-1] }
@@ -89,34 +91,36 @@ type sortedSlots struct {
 	ends  []uint32
 }
 
+// A keyed slot is one that has yet to be put in its page.
+type keyed struct{ page, tag, number uint32 }
+
 // sort counts each page's slots first, so that it can then put each straight in its place.
-func (l Layout) sort(stored *chain.Batch, ids []chain.Hash) sortedSlots {
-	each := func(visit func(t table, key *[32]byte, number uint32)) {
-		for i := range ids {
-			entry := stored.Body[i*chain.EntrySize:]
-			from, to := (*[32]byte)(entry[fromAt:]), (*[32]byte)(entry[toAt:])
-			visit(byID, (*[32]byte)(&ids[i]), 2*uint32(i))
-			visit(byAccount, from, 2*uint32(i)+1)
-			if *to != *from {
-				visit(byAccount, to, 2*uint32(i))
-			}
+func (x *index) sort(stored *chain.Batch, ids []chain.Hash) sortedSlots {
+	layout, next, unsorted := x.Layout, make([]uint32, len(x.pages)), slices.Grow(x.unsorted[:0], 3*len(ids))
+	note := func(t table, key *[32]byte, number uint32) {
+		page, tag := layout.locate(t, key)
+		unsorted = append(unsorted, keyed{page, tag, number})
+		next[page]++
+	}
+	for i := range ids {
+		entry := stored.Body[i*chain.EntrySize:]
+		from, to := (*[32]byte)(entry[fromAt:]), (*[32]byte)(entry[toAt:])
+		note(byID, (*[32]byte)(&ids[i]), 2*uint32(i))
+		note(byAccount, from, 2*uint32(i)+1)
+		if *to != *from {
+			note(byAccount, to, 2*uint32(i))
 		}
 	}
-	next := make([]uint32, int(tables)<<l.BucketBits)
-	each(func(t table, key *[32]byte, _ uint32) {
-		page, _ := l.locate(t, key)
-		next[page]++
-	})
 	var total uint32
 	for page, count := range next {
 		next[page], total = total, total+count
 	}
 	slots := make([]uint64, total)
-	each(func(t table, key *[32]byte, number uint32) {
-		page, tag := l.locate(t, key)
-		slots[next[page]] = uint64(number)<<32 | uint64(tag)
-		next[page]++
-	})
+	for _, k := range unsorted {
+		slots[next[k.page]] = uint64(k.number)<<32 | uint64(k.tag)
+		next[k.page]++
+	}
+	x.unsorted = unsorted
 	return sortedSlots{slots, next}
 }
 

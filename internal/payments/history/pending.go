@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"sync"
@@ -42,6 +43,20 @@ type pending struct {
 	// closed lists the closed ones, oldest first. forgotten counts those before them.
 	closed    []chain.Hash
 	forgotten uint64
+	// sieve has the bit of every ID in byID, and of some that have left. It spares most of a batch's payments a look in the map.
+	sieve sieve
+}
+
+type sieve [1 << 12]uint64
+
+func (s *sieve) bit(id *chain.Hash) (word *uint64, mask uint64) {
+	n := binary.LittleEndian.Uint32(id[:])
+	return &s[n/64%uint32(len(s))], 1 << (n % 64)
+}
+
+func (s *sieve) add(id *chain.Hash) {
+	word, mask := s.bit(id)
+	*word |= mask
 }
 
 // A closedRange is a stretch of all the payments ever closed.
@@ -61,6 +76,7 @@ func (t *pending) add(id chain.Hash, p *chain.Payment) error {
 		return ErrFull
 	}
 	t.byID[id] = hold(p, false)
+	t.sieve.add(&id)
 	return nil
 }
 
@@ -70,6 +86,7 @@ func (t *pending) addClosed(id chain.Hash, p *chain.Payment) {
 	defer t.mu.Unlock()
 	if !t.byID[id].closed {
 		t.byID[id], t.closed = hold(p, true), append(t.closed, id)
+		t.sieve.add(&id)
 		t.forgetOldest()
 	}
 }
@@ -84,8 +101,17 @@ func (t *pending) forgetOldest() {
 func (t *pending) remove(ids []chain.Hash) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for i := 0; i < len(ids) && len(t.byID) > 0; i++ {
-		delete(t.byID, ids[i])
+	for i := range ids {
+		if word, mask := t.sieve.bit(&ids[i]); *word&mask != 0 {
+			delete(t.byID, ids[i])
+		}
+	}
+	// Making the sieve afresh repays its cost only when batches are larger than the map.
+	if len(ids) > len(t.byID) {
+		t.sieve = sieve{}
+		for id := range t.byID {
+			t.sieve.add(&id)
+		}
 	}
 }
 
