@@ -43,7 +43,7 @@ once, and `keys.TestSigner` builds each signature's point by two additions from 
 That is 3.5 µs a payment. Reusing a few points would be cheaper still, but a verifier could then flatter itself with a cache.
 
 **Requests.** Each payment went to its own random node, so a client with 50 nodes made 12,500 requests a second, and each node checked
-signatures five at a time. Now a volley is dealt to fewer nodes the larger it is. Up to 8,000 a second a client nothing changes,
+signatures five at a time. Now a volley is dealt to fewer nodes the larger it is. Up to 4,000 a second a client nothing changes,
 so the figures at 3,000 a second still compare. Those at 30,000 now come with fewer, larger posts than before.
 
 **Pruning.** The check replayed the chain from the nodes' JSON at 0.4 million payments a second, but 40 million payments are 6.4 GB, and

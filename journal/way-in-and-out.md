@@ -18,8 +18,14 @@ With even clients that is one payment in 150 and hardly counts, but a crowded no
 | JSON, split and read by hand ([patch](alternatives/json-split-by-hand.patch)) | 6.1 and 6.2 µs | the same |
 | Binary | 2.5 to 3.5 µs | 160; nothing for a pending one |
 
-So 40,000 a second cost 0.12 core before their signatures, where JSON cost 0.25. About a third of what is left is the pool's,
-and most of the rest is cache misses in the ledger and in the table of pending receipts. It was not pushed further.
+A real node costs more, with its 4 million wallets and full index pages. One of four validators took all of 40,000 a second, with the signatures:
+
+| One run each, profiled for 10 s | The posts | Of that, history and the pool | The whole node, over 25 s; another validator, in the profile |
+|---|---|---|---|
+| At first | 0.33 core | 0.18 | 0.74; 0.19 |
+| With no search of the index for a payment that can be in no batch | 0.25 core | 0.12 | 0.75; 0.21 |
+
+So a crowded node keeps over half of its two cores here, though the whole node's figure did not show the gain. What is left is mostly cache misses.
 
 The hand-written reader is faster, but it no longer matters: at 3,000 a second through one node it saves 0.014 core, and
 whoever sends more can send binary. So it went. The library matches field names in any letter case, which the old reader did not.
@@ -38,8 +44,17 @@ so the commit only copies them. `BenchmarkIndex/60x200000`, three runs of each, 
 | Before | 0.36 to 0.37 µs | 64 to 66 ms | 16 MB |
 | After | 0.20 to 0.21 µs | 1.6 to 1.8 ms | 35 MB |
 
-The benchmark's batches bring no IDs, so about 0.05 µs of the second row is hashing that a node does not repeat. It has no pending
-payments either, and a node must also strike each of a batch's IDs from those. A batch that is stored and never commits wastes its extract.
+A profile of 48 two-core machines at 100,000 a second then put history at 4.9% of a validator's 6.7 µs, which is 0.33 µs. It showed a cost that the
+benchmark lacked: striking every ID of a batch from the map of pending payments, 1.0%. A bit table now sieves them first, and each key's page is
+worked out once where it was twice. With one payment in 50 pending in the benchmark, three runs of each, in turns:
+
+| | CPU a payment | From commit to announcement | Heap |
+|---|---|---|---|
+| Before those two | 0.24 to 0.26 µs | 7.2 to 8.5 ms | 37 MB |
+| After | 0.18 to 0.21 µs | 2.9 to 3.0 ms | 45 MB |
+
+The benchmark's batches bring no IDs, so about 0.05 µs of that is hashing that a node does not repeat. The kernel's copy of the files, 1.5% in the
+profile, is the largest part left. A batch that is stored and never commits wastes its extract.
 The files are as they were, and are dropped with the batches.
 
 Reading the code showed a trap that no run had. During a reset the ledger's head is at a discarded batch, and every new payment was then
