@@ -32,16 +32,16 @@ type Expect struct {
 	Voting              Nodes             `toml:"voting"`
 }
 
-// An outcome is what a run showed.
-type outcome struct {
+// findings are what a run showed.
+type findings struct {
 	*Report
 	required, signed chain.Fork // the anchor's last fork, and the highest that any node signed for
 	uncarried        int        // discarded batches with payments that no later fork lists
 	voting           []int
 }
 
-// unmet lists the expectations that an outcome falls short of.
-func (e *Expect) unmet(o outcome, size int) (unmet []error) {
+// unmet lists the expectations that the findings fall short of.
+func (e *Expect) unmet(o findings, size int) (unmet []error) {
 	want := func(ok bool, format string, args ...any) {
 		if !ok {
 			unmet = append(unmet, fmt.Errorf(format, args...))

@@ -122,26 +122,26 @@ func TestEachExpectationCanFail(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for cause, spoil := range map[string]func(*outcome){
-		"":                    func(*outcome) {},
-		"nothing was checked": func(o *outcome) { o.Votes = 0 },
-		"signed for fork 2":   func(o *outcome) { o.signed = 2 },
-		"expected 1 resets":   func(o *outcome) { o.required, o.Resets = 2, append(o.Resets, o.Resets[0]) },
-		"never did":           func(o *outcome) { o.Lost = 1 },
-		"steady p99":          func(o *outcome) { o.SteadyP99 = 2.1 },
-		"revoked 1":           func(o *outcome) { o.Resets[0].ReceiptsRevoked = 1 },
-		"reset wait":          func(o *outcome) { o.Resets[0].Wait = check.Forever },
-		"fewer than 5":        func(o *outcome) { o.Resets[0].BlocksDiscarded = 4 },
-		"fewer than 9":        func(o *outcome) { o.Resets[0].PaymentsRolledBack = 8 },
-		"sooner than 1s":      func(o *outcome) { o.Resets[0].ReplayP99 = 0.9 },
-		"only 99 queries":     func(o *outcome) { o.Resets[0].Storm.Least = 99 },
-		"only 0 queries":      func(o *outcome) { o.Resets[0].Storm = nil },
-		"6 nonces":            func(o *outcome) { o.Traffic.Respends = 6 },
-		"neither fork":        func(o *outcome) { o.Splits = nil },
-		"fallback":            func(o *outcome) { o.uncarried = 0 },
-		"voting at the end":   func(o *outcome) { o.voting = []int{0, 1, 2, 3} },
+	for cause, spoil := range map[string]func(*findings){
+		"":                    func(*findings) {},
+		"nothing was checked": func(o *findings) { o.Votes = 0 },
+		"signed for fork 2":   func(o *findings) { o.signed = 2 },
+		"expected 1 resets":   func(o *findings) { o.required, o.Resets = 2, append(o.Resets, o.Resets[0]) },
+		"never did":           func(o *findings) { o.Lost = 1 },
+		"steady p99":          func(o *findings) { o.SteadyP99 = 2.1 },
+		"revoked 1":           func(o *findings) { o.Resets[0].ReceiptsRevoked = 1 },
+		"reset wait":          func(o *findings) { o.Resets[0].Wait = check.Forever },
+		"fewer than 5":        func(o *findings) { o.Resets[0].BlocksDiscarded = 4 },
+		"fewer than 9":        func(o *findings) { o.Resets[0].PaymentsRolledBack = 8 },
+		"sooner than 1s":      func(o *findings) { o.Resets[0].ReplayP99 = 0.9 },
+		"only 99 queries":     func(o *findings) { o.Resets[0].Storm.Least = 99 },
+		"only 0 queries":      func(o *findings) { o.Resets[0].Storm = nil },
+		"6 nonces":            func(o *findings) { o.Traffic.Respends = 6 },
+		"neither fork":        func(o *findings) { o.Splits = nil },
+		"fallback":            func(o *findings) { o.uncarried = 0 },
+		"voting at the end":   func(o *findings) { o.voting = []int{0, 1, 2, 3} },
 	} {
-		o := outcome{required: 1, signed: 1, uncarried: 1, voting: []int{0, 1, 2}, Report: &Report{
+		o := findings{required: 1, signed: 1, uncarried: 1, voting: []int{0, 1, 2}, Report: &Report{
 			Splits: []check.Seconds{1}, Report: &check.Report{Sent: 1, Votes: 1, Traffic: load.Traffic{Respends: 7},
 				Resets: []check.Reset{{BlocksDiscarded: 5, PaymentsRolledBack: 9, ReplayP99: 1, Wait: 3, Storm: &check.Storm{Least: 100}}}},
 		}}
@@ -153,7 +153,7 @@ func TestEachExpectationCanFail(t *testing.T) {
 }
 
 func TestAResetThatWasNotMeasuredFails(t *testing.T) {
-	o := outcome{required: 1, Report: &Report{Report: &check.Report{Sent: 1, Votes: 1}}}
+	o := findings{required: 1, Report: &Report{Report: &check.Report{Sent: 1, Votes: 1}}}
 	if unmet := new(Expect).unmet(o, 4); !strings.Contains(fmt.Sprint(unmet), "only 0 of 1 resets") {
 		t.Errorf("got %v", unmet)
 	}
