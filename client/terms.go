@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/anchor"
 )
 
@@ -18,6 +19,10 @@ func (c *Client) freshTerms(ctx context.Context, cursor uint64) (*anchor.Terms, 
 	ctx, cancel := context.WithTimeout(ctx, c.patience)
 	defer cancel()
 	terms, err := c.anchor.Terms(ctx, q)
+	if hasCode(err, api.CodeGone) { // the anchor lost that part of its log, so this client starts as a new one does
+		q.Since = anchor.Prefix{}
+		terms, err = c.anchor.Terms(ctx, q)
+	}
 	if err == nil {
 		err = terms.Check(c.checker.ChainID, c.checker.Anchor, c.checker.Verifier, q)
 	}

@@ -15,7 +15,7 @@ const (
 	logName   = "anchor"
 	indexName = "index"
 	// segmentBytes is small since a start reads the file that holds its summary from the top.
-	segmentBytes = 1 << 20
+	segmentBytes = 4 << 20
 	// indexEvery is the number of entries to a row of the index.
 	indexEvery = 256
 )

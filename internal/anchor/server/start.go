@@ -158,10 +158,7 @@ func (s *server) postLog(r *http.Request) (any, error) {
 	}
 	var back remote.HandedBack
 	err = s.evenWaiting(func(a *authority.Authority, _ chain.Time) error {
-		err := s.skipTo(a, page.Summary)
-		if err == nil {
-			err = s.takeBack(a, &holding, page.Entries)
-		}
+		err := s.takeBack(a, &holding, page)
 		back.Entries = a.Log().Len()
 		return err
 	})
@@ -178,15 +175,19 @@ func (s *server) skipTo(a *authority.Authority, summary *anchor.Summary) error {
 	case summary == nil || summary.Len() <= held:
 		return nil
 	case s.start.over:
-		return api.Refuse(api.CodeOtherHistory, "the anchor has begun to sign with %d entries, and the summary is of %d", held, summary.Len())
+		return fmt.Errorf("%w (it signs from %d entries, and a summary has %d)", anchor.ErrDiverged, held, summary.Len())
 	}
 	s.start.listening = time.Now()
 	s.log.Warn("the disk lacks entries that are older than the validators keep, so the log goes on from a summary", "lost_from", held, "lost_until", summary.Last.Index)
 	return a.SkipTo(summary)
 }
 
-func (s *server) takeBack(a *authority.Authority, h *remote.Holding, entries []anchor.Entry) error {
-	switch added, err := a.TakeBack(entries); {
+func (s *server) takeBack(a *authority.Authority, h *remote.Holding, page remote.Page) error {
+	added, err := 0, s.skipTo(a, page.Summary)
+	if err == nil {
+		added, err = a.TakeBack(page.Entries)
+	}
+	switch {
 	case errors.Is(err, anchor.ErrDiverged):
 		s.metrics.otherHistories.Inc()
 		if s.signedByValidator(a, h) && s.start.roll.Differs(h.Reader) {

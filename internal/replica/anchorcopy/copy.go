@@ -14,6 +14,9 @@ import (
 	"harbor.example/kestrel/internal/base/reclog"
 )
 
+// maxSegmentBytes is less than the entries between two summaries, so that a start reads little that was forgotten.
+const maxSegmentBytes = 512 << 10
+
 // A Job writes to the disk. Jobs may run beside the Copy's other calls, but one at a time and in order.
 type Job = func() error
 
@@ -39,7 +42,7 @@ func Open(g *chain.Genesis, v chain.Verifier, dir disk.Dir, segmentBytes int64) 
 	c = &Copy{log: anchor.NewLog(g), verifier: v}
 	var run []anchor.Entry
 	var next uint64
-	c.store, err = reclog.Open(dir, "anchor", segmentBytes, func(ref reclog.Ref, record []byte) error {
+	c.store, err = reclog.Open(dir, "anchor", min(segmentBytes, maxSegmentBytes), func(ref reclog.Ref, record []byte) error {
 		e, summary, err := anchor.DecodeRecord(record)
 		switch {
 		case err != nil:

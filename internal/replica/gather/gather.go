@@ -7,6 +7,7 @@
 package gather
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -87,6 +88,7 @@ func (g *Gatherer) Want(peers []chain.Validator) {
 		g.senders[wire.TagOf(v.Key)] = s
 		g.members[audienceOf(v.Key)] = append(g.members[audienceOf(v.Key)], v.Key)
 	}
+	maps.DeleteFunc(g.barred, func(key chain.Key, _ chain.Time) bool { return g.senders[wire.TagOf(key)] == nil })
 }
 
 // Carries reports whether a message is small enough to be a bulletin, and not one that all are waiting for.

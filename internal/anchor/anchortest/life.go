@@ -1,0 +1,84 @@
+package anchortest
+
+import (
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+const (
+	// ProofEvery is the pace of a Life. Each proof covers two blocks and two batches.
+	ProofEvery = 2 * time.Second
+	// A validator is replaced every turnoverEvery epochs, and every resetEvery-th of those changes misses its deadline.
+	turnoverEvery, resetEvery = 10, 6
+)
+
+// A Life writes the log of a chain that runs on and on, with no validators or ledger behind it.
+// Its entries are truly signed, and its blocks are made up.
+type Life struct {
+	*Chain
+	log *anchor.Log
+	Now chain.Time
+	// Left counts the validators that have left, who are those with the lowest numbers.
+	Left    int
+	written []anchor.Entry
+}
+
+// NewLife begins one at a time.
+func NewLife(c *Chain, now chain.Time) *Life {
+	return &Life{Chain: c, log: anchor.NewLog(c.Genesis), Now: now}
+}
+
+// Run lets a span of time pass, and returns its entries.
+func (l *Life) Run(span time.Duration) []anchor.Entry {
+	l.written = nil
+	for range span / ProofEvery {
+		if l.Now >= l.log.Epoch().Ends {
+			l.startEpoch()
+		}
+		l.prove()
+		l.Now = l.Now.Add(ProofEvery)
+	}
+	if s := l.log.Summarize(l.Anchor, anchor.DefaultPeriod); s != nil {
+		must.Do(l.log.StartFrom(s))
+	}
+	return l.written
+}
+
+func (l *Life) write(e anchor.Entry) {
+	l.written = append(l.written, e)
+	last := l.written[len(l.written)-1:]
+	l.log.Seal(l.Anchor, l.Now, last)
+	l.log.Append(last)
+}
+
+func (l *Life) startEpoch() {
+	number := l.log.Epochs()
+	l.write(anchor.Entry{Epoch: &anchor.Epoch{Number: number, Ends: l.Now.Add(l.Genesis.Epoch)}})
+	if number%turnoverEvery != 1 {
+		return
+	}
+	var nonce uint64
+	if l.Left >= len(l.Genesis.Validators) {
+		nonce = 1
+	}
+	l.write(anchor.Entry{Registration: new(l.Registration(len(l.Genesis.Validators)+l.Left, 100, 0))})
+	l.write(anchor.Entry{Registration: new(l.Registration(l.Left, 0, nonce))})
+	l.Left++
+}
+
+func (l *Life) prove() {
+	parent, cursor := l.log.Checkpoint(), l.log.Registrations()
+	if block, _ := l.log.ForkBlock(l.log.Fork()); parent.Fork < block.Fork {
+		l.write(anchor.Entry{Proof: &block})
+		return
+	}
+	if l.Left%resetEvery == 0 {
+		cursor = parent.Cursor
+	}
+	block := l.log.Child(parent, cursor)
+	block.Height, block.Carrying, block.Tip = parent.Height+2, false, chain.BatchRef{ID: block.Parent, Seq: parent.Tip.Seq + 2}
+	l.write(anchor.Entry{Proof: &block})
+}
