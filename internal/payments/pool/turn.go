@@ -6,7 +6,8 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// mostRuns keeps a part within the longest list that a message may hold.
+// mostRuns keeps a part within the longest list that a message may hold. Picks from further runs are
+// spelled out. Were those runs left unread, one seat could hide all others behind its tiny ones.
 const mostRuns = 8000
 
 // A Turn picks one batch's payments in parts, as they become known. It holds only while the head stays where it is.
@@ -14,8 +15,8 @@ type Turn struct {
 	order *order
 	slot  uint64
 	// considered is the serial of the last run that the order was given.
-	considered   uint32
-	picked, runs int
+	considered uint32
+	picked     int
 	// candidates is memory for Next.
 	candidates []candidate
 }
@@ -51,8 +52,7 @@ func (t *Turn) Next(most int, last bool) (picks Picks, more, full bool) {
 	}
 	candidates := p.freshOffers(t.slot, t.candidates[:0])
 	runs := slices.DeleteFunc(slices.Clone(view(p, &p.runs)), func(r *Run) bool { return r.serial <= t.considered })
-	for ; len(runs) > 0 && !o.full() && len(candidates) < most && t.runs < mostRuns; runs = runs[1:] {
-		t.runs++
+	for ; len(runs) > 0 && !o.full() && len(candidates) < most; runs = runs[1:] {
 		candidates, t.considered = runs[0].candidates(candidates), runs[0].serial
 	}
 	t.candidates = candidates
@@ -64,7 +64,7 @@ func (t *Turn) Next(most int, last bool) (picks Picks, more, full bool) {
 	for i, c := range candidates {
 		o.add(c, accounts[i])
 	}
-	more = len(runs) > 0 && !o.full() && t.runs < mostRuns
+	more = len(runs) > 0 && !o.full()
 	if last {
 		o.addHeld()
 	}
@@ -84,20 +84,19 @@ func (p *Pool) freshOffers(slot uint64, into []candidate) []candidate {
 }
 
 func group(picked []candidate) (picks Picks) {
-	places := map[*Run]int{}
+	places := map[*Run]int{} // counted from 1
 	var latest RunPicks
 	for _, c := range picked {
-		if c.run == nil {
+		if c.run == nil || (len(picks.Runs) == mostRuns && places[c.run] == 0) {
 			picks.Spelled = append(picks.Spelled, *c.Payment)
 			continue
 		}
 		if c.run != latest.Run {
-			at, known := places[c.run]
-			if !known {
-				at, picks.Runs = len(picks.Runs), append(picks.Runs, RunPicks{c.run, newBits(c.run.Len())})
-				places[c.run] = at
+			if places[c.run] == 0 {
+				picks.Runs = append(picks.Runs, RunPicks{c.run, newBits(c.run.Len())})
+				places[c.run] = len(picks.Runs)
 			}
-			latest = picks.Runs[at]
+			latest = picks.Runs[places[c.run]-1]
 		}
 		latest.Chosen.set(int(c.index))
 	}

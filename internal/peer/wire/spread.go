@@ -12,14 +12,20 @@ type RunName = [16]byte
 type Bundle struct {
 	Origin chain.Key `json:"origin"`
 	// Height is the one that the origin was at, so that others can't send an old bundle again at its cost.
-	Height    chain.Height    `json:"height"`
+	Height chain.Height `json:"height"`
+	// Resent says that the runs are others', which a proposer has picked from. It does not answer for the rest of them.
+	Resent    bool            `json:"resent,omitempty"`
 	Shards    shard.Layout    `json:"shards"`
 	Signature chain.Signature `json:"signature"`
 }
 
 // Claim returns the check that the origin announced the bundle.
 func (b *Bundle) Claim(chainID chain.Hash) chain.Claim {
-	digest := chain.Digest("kestrel/bundle/v1", []chain.Hash{chainID, layoutHash(chain.Hash{}, b.Shards)}, uint64(b.Height))
+	var resent uint64
+	if b.Resent {
+		resent = 1
+	}
+	digest := chain.Digest("kestrel/bundle/v1", []chain.Hash{chainID, layoutHash(chain.Hash{}, b.Shards)}, uint64(b.Height), resent)
 	return chain.Claim{Key: b.Origin, Digest: digest, Signature: b.Signature}
 }
 

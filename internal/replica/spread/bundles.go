@@ -20,6 +20,7 @@ const (
 type bundleName struct {
 	origin chain.Key
 	height chain.Height
+	resent bool
 	layout shard.Layout
 }
 
@@ -32,7 +33,7 @@ type bundle struct {
 // OnBundle takes a shard of a bundle. It may return a message to pass to all, and a job that opens the bundle.
 func (r *Runs) OnBundle(from chain.Key, m *wire.Message) (toAll *wire.Message, job Job, err error) {
 	announced := m.Bundle
-	name := bundleName{announced.Origin, announced.Height, announced.Shards}
+	name := bundleName{announced.Origin, announced.Height, announced.Resent, announced.Shards}
 	b := r.bundles[name]
 	if b == nil {
 		if !r.isNear(name.height) || int(name.layout.Size) > maxBundleBytes {
@@ -77,7 +78,11 @@ func (r *Runs) openBundle(b *bundle) Job {
 		return func() {
 			r.rooms.release(b.source, &b.charge, max(0, b.charge.bytes-leastCharge))
 			for i, body := range bodies {
-				r.take(b.source, names[i], body)
+				if b.cover.Bundle.Resent {
+					r.takeResent(b.source, names[i], body)
+				} else {
+					r.take(b.source, names[i], body)
+				}
 			}
 		}
 	}
@@ -94,9 +99,9 @@ func (r *Runs) dropOldBundles() {
 }
 
 // bundled cuts runs into shards for relays. It may be called off the loop.
-func (c *Config) bundled(planner Planner, height chain.Height, runs ...[]byte) Outgoing {
+func (c *Config) bundled(planner Planner, announced wire.Bundle, runs ...[]byte) Outgoing {
 	plan := planner.forRelays(codec.Encode(runs), partBytesPerRelay(len(planner.Relays)))
-	announced := &wire.Bundle{Origin: c.Self, Height: height, Shards: plan.layout}
+	announced.Origin, announced.Shards = c.Self, plan.layout
 	announced.Signature = c.Key.Sign(announced.Claim(c.ChainID).Digest)
-	return plan.shardsUnder(wire.Message{Bundle: announced})
+	return plan.shardsUnder(wire.Message{Bundle: &announced})
 }

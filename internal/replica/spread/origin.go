@@ -90,7 +90,7 @@ func (o *Origin) Next(late bool, batch int, planner func() Planner) SendJob {
 		out := Outgoing{ToAll: &wire.Message{Run: body}}
 		if len(body)*len(plan.Relays) > direct {
 			plan.Relays = plan.Relays.Levelled()
-			out = o.bundled(plan, height, body)
+			out = o.bundled(plan, wire.Bundle{Height: height}, body)
 		}
 		return func() Outgoing {
 			if o.cutting, o.relayed = false, len(out.ToRelays) > 0; len(payments) == pool.MaxRun {

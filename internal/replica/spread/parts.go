@@ -169,10 +169,9 @@ func (r *Receiver) Streaming(proposer chain.Key) bool {
 }
 
 func (r *Receiver) dropOldStreams() {
-	present := r.Turns.Present()
 	r.streams = slices.DeleteFunc(r.streams, func(s *stream) bool {
-		near := s.at.Fork == present.Fork && s.at.Height >= present.Height && s.at.Height < present.Height+HeightsStreamed &&
-			(s.at.Height > present.Height || s.at.Round >= present.Round)
-		return !near && r.deliveryAt(s.at) == nil
+		// A registration draws the turns again, so a stream that came early may no longer be its turn's.
+		d := r.deliveryAt(s.at)
+		return !r.Turns.Proposes(s.streamer, s.at) && (d == nil || d.source != s.streamer)
 	})
 }

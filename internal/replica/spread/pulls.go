@@ -91,12 +91,21 @@ func (r *Runs) OnPulled(from chain.Key, bodies [][]byte) (useful int) {
 
 func (r *Runs) takeWanted(name wire.RunName, body []byte) bool {
 	w, wanted := r.pulls.wanted[name]
-	if !wanted {
-		return false
+	return wanted && r.keepFor(w.proposer, name, body)
+}
+
+// takeResent treats a run as if it had been pulled. Its origin may be a liar, so its forgeries and its junk
+// must count against neither the proposer that sends it on nor that one's own runs.
+func (r *Runs) takeResent(from chain.Key, name wire.RunName, body []byte) {
+	if held := r.byName[name]; (held == nil || held.body == nil) && !r.takeWanted(name, body) && r.Turns.Proposes(from, r.Turns.Present()) {
+		r.keepFor(from, name, body)
 	}
-	charge, ok := r.chargePull(w.proposer, len(body))
+}
+
+func (r *Runs) keepFor(proposer chain.Key, name wire.RunName, body []byte) bool {
+	charge, ok := r.chargePull(proposer, len(body))
 	if ok {
-		r.keep(&run{name: name, origin: w.proposer, body: body, charge: charge, lazy: true})
+		r.keep(&run{name: name, origin: proposer, body: body, charge: charge, lazy: true})
 	}
 	return ok
 }
@@ -165,7 +174,7 @@ func (r *Runs) NextResend(planner func() Planner) SendJob {
 	bodies, plan, height := r.pulls.lacked[:count:count], planner(), r.Turns.Present().Height
 	r.pulls.lacked = r.pulls.lacked[count:]
 	return func() func() Outgoing {
-		out := r.bundled(plan, height, bodies...)
+		out := r.bundled(plan, wire.Bundle{Height: height, Resent: true}, bodies...)
 		return func() Outgoing { return out }
 	}
 }

@@ -55,8 +55,11 @@ func (r *rig) Present() chain.Position {
 	return chain.Position{Height: r.state.Head().Height + 1, Step: chain.Propose}
 }
 func (r *rig) Set() *chain.Set                                 { return r.Net.Set }
-func (r *rig) Proposes(key chain.Key, at chain.Position) bool  { return key == r.FirstUp(at.Height, 0) }
 func (r *rig) FirstUp(h chain.Height, _ chain.Round) chain.Key { return peerstest.Key(int(h)) }
+
+func (r *rig) Proposes(key chain.Key, at chain.Position) bool {
+	return at.Height >= r.Present().Height && key == r.FirstUp(at.Height, 0)
+}
 
 func (r *rig) Public() chain.Key               { return r.cfg.Self }
 func (r *rig) Sign(chain.Hash) chain.Signature { return chain.Signature{} }

@@ -246,16 +246,10 @@ func TestProposerSendsARunAgainOnlyOnceOverAThirdLacksIt(t *testing.T) {
 	if lacking != 7 {
 		t.Fatalf("it was sent again once %d of 20 lacked it", lacking)
 	}
-	shards := job()().ToRelays
-	for _, s := range shards[len(shards)/2:] {
-		if _, open, err := voter.runs.OnBundle(s.To, s.Message); err != nil {
-			t.Fatal(err)
-		} else if open != nil {
-			open()()
-		}
-	}
-	if taken := voter.commit(maxBatch); taken != 10 {
-		t.Errorf("half of the shards brought %d payments", taken)
+	voter.takeBundle(t, job()().ToRelays)
+	voter.checkRuns()
+	if got, standing := voter.runs.need(pack.Name(body)); standing != ready || got.Len() != 10 {
+		t.Error("half of the shards did not bring the run")
 	}
 }
 
