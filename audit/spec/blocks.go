@@ -173,7 +173,14 @@ func (p Proposal) Vote() Vote {
 		batch = p.Batch.ID()
 	}
 	if p.Evidence != nil {
-		evidence = p.Evidence.Vote().Digest(Hash{})
+		var signed []byte
+		for _, signer := range p.Evidence.Signers {
+			signed = append(signed, byte(signer>>8), byte(signer))
+		}
+		for _, signature := range p.Evidence.Signatures {
+			signed = append(signed, signature[:]...)
+		}
+		evidence = H("kestrel/evidence/v1", []Hash{p.Evidence.Vote().Digest(Hash{}), sha256.Sum256(signed)}, uint64(len(p.Evidence.Signers)))
 	}
 	for _, layout := range append([]Layout{p.Shards}, p.Parts...) {
 		layouts = H("kestrel/layout/v1", []Hash{layouts, layout.Root}, layout.Count, layout.Size)

@@ -107,10 +107,10 @@ func (r *Replica) farBehind(s *anchor.Summary) bool {
 // hearAnchorLog takes what a peer relays.
 func (r *Replica) hearAnchorLog(p *peer, m *wire.Message) {
 	if m.Summary != nil {
-		r.complain(p, r.takeSummary(m.Summary, nil))
+		r.shun(p, &p.forgedLog, r.takeSummary(m.Summary, nil))
 	}
 	if err := r.extendAnchorLog(m.Entries); !errors.Is(err, anchor.ErrGap) {
-		r.complain(p, err)
+		r.shun(p, &p.forgedLog, err)
 	}
 }
 

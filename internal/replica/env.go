@@ -73,6 +73,8 @@ type Config struct {
 	Verifier chain.Verifier
 	// Challenge must be new and unguessable at every start.
 	Challenge chain.Hash
+	// Seed decides whom the node asks and sends through, so it must be unguessable too. Peers are shown the challenge.
+	Seed uint64
 	// Relay passes the anchor's log between peers.
 	Relay bool
 	// SnapshotEvery is the number of batches between snapshots. Nodes that agree

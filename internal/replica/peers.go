@@ -15,6 +15,8 @@ import (
 type peer struct {
 	*peers.Peer
 	complained chain.Time
+	// forgedLog and forgedBulk are when it last sent a bad piece of the anchor's log, and a bad announcement or shard.
+	forgedLog, forgedBulk chain.Time
 	// newest is shown to the peer if it restarts. It is not verified here.
 	newest *chain.Vote
 	// early holds votes for a height that this node has not reached.
@@ -99,6 +101,16 @@ func (r *Replica) complain(p *peer, err error) {
 		r.cfg.Log.Warn("refused a peer's message", "peer", p.Key, "cause", err)
 	}
 }
+
+// shun complains of a forgery, and has that kind of message from the peer ignored for a second. These
+// are checked on the deciding loop, where a flood of them would hold up the node's votes.
+func (r *Replica) shun(p *peer, forged *chain.Time, err error) {
+	if r.complain(p, err); err != nil {
+		*forged = r.now
+	}
+}
+
+func (r *Replica) shuns(forged chain.Time) bool { return r.now.Sub(forged) < time.Second }
 
 func (r *Replica) progress() peers.Progress {
 	return peers.Progress{Set: r.height.set, Fork: r.fork, Height: r.chain.Head().Height, Held: r.held()}

@@ -35,11 +35,12 @@ func (r *Replica) onProposal(p *peer, m *wire.Message) {
 	prop := r.proposals[vote.Position]
 	if prop == nil {
 		proposer, expected := r.expectedProposer(m.Proposal)
-		if !expected {
+		// An honest relay may pass on one that follows a block which has since lost, and whose proposer was another.
+		if header, head := &m.Proposal.Header, r.chain.Head(); !expected || (header.Height == r.height.number && header.Parent != head.Hash() && p.Key != proposer) {
 			return
 		}
 		if !r.cfg.Verifier.Verify(vote.Claim(r.chainID, proposer)) {
-			r.complain(p, fmt.Errorf("proposal at %s is not signed by its proposer", vote.Position))
+			r.shun(p, &p.forgedBulk, fmt.Errorf("proposal at %s is not signed by its proposer", vote.Position))
 			return
 		}
 		prop = r.keepProposal(m.Proposal, proposer)
@@ -48,7 +49,7 @@ func (r *Replica) onProposal(p *peer, m *wire.Message) {
 		r.accuse(p, prop.proposer, prop.vote, vote)
 	} else if m.Shard != nil {
 		toAll, err := r.receiver.OnShard(p.Key, vote.Position, m)
-		r.complain(p, err)
+		r.shun(p, &p.forgedBulk, err)
 		r.sendToAll(toAll)
 	}
 }
@@ -57,7 +58,7 @@ func (r *Replica) onProposal(p *peer, m *wire.Message) {
 func (r *Replica) expectedProposer(p *wire.Proposal) (chain.Key, bool) {
 	h, header := r.height, &p.Header
 	switch {
-	case header.Fork != r.fork:
+	case header.Fork != r.fork || r.anchor.Len() == 0: // the turns are drawn from the anchor's log
 	case header.Height == h.number && h.machine != nil && p.Round <= h.round()+roundsAhead:
 		return r.proposerOf(p.Round), true
 	case header.Height == h.number+1 && p.Round <= roundsAhead:

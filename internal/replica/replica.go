@@ -95,7 +95,7 @@ func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 	if p == nil || r.err != nil {
 		return
 	}
-	if r.cfg.Relay {
+	if r.cfg.Relay && !r.shuns(p.forgedLog) {
 		r.hearAnchorLog(p, m)
 	}
 	if m.Status != nil {
@@ -123,8 +123,10 @@ func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 	for _, vote := range m.Votes[:min(len(m.Votes), earlyVotesKept)] {
 		r.onVote(p, vote)
 	}
-	if r.onSpread(p, m); m.Proposal != nil && m.Part == nil && m.Bundle == nil {
-		r.onProposal(p, m)
+	if !r.shuns(p.forgedBulk) {
+		if r.onSpread(p, m); m.Proposal != nil && m.Part == nil && m.Bundle == nil {
+			r.onProposal(p, m)
+		}
 	}
 	if m.Batch != nil {
 		r.onBatch(p, m)

@@ -134,7 +134,7 @@ func (r *Replica) onSpread(p *peer, m *wire.Message) {
 			return allowed
 		})
 	}
-	r.complain(p, err)
+	r.shun(p, &p.forgedBulk, err)
 	r.sendToAll(toAll)
 	r.runBeside(job)
 }

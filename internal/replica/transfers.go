@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"encoding/binary"
-
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/catchup"
@@ -27,7 +25,7 @@ type transfers struct {
 func (r *Replica) openTransfers() {
 	r.proposals, r.peers = map[chain.Position]*proposal{}, map[chain.Key]*peer{}
 	r.clock.Set(r.now)
-	r.table = peers.New(r.self, &r.clock, binary.BigEndian.Uint64(r.cfg.Challenge[:]))
+	r.table = peers.New(r.self, &r.clock, r.cfg.Seed)
 	r.catchUp = catchup.New(catchup.Config{
 		Clock: &r.clock, Peers: r.table, Chain: r.chain, Anchor: r.anchor,
 		Relay: r.cfg.Relay, SnapshotEvery: r.cfg.SnapshotEvery, NewSnapshot: r.newSnapshot, Log: r.cfg.Log,

@@ -25,10 +25,18 @@ func (s standIn) Sign(digest chain.Hash) (signature chain.Signature) {
 
 // A scheme verifies stand-ins. If made is set it lists each signature made so
 // far, and no other passes, so that even a fuzzer can't forge one.
-type scheme struct{ made map[chain.Signature]bool }
+type scheme struct {
+	made map[chain.Signature]bool
+	// failed, if set, counts the checks that did.
+	failed *int
+}
 
 func (s scheme) Verify(c chain.Claim) bool {
-	return chain.Hash(c.Signature[:32]) == c.Digest && chain.Key(c.Signature[32:]) == c.Key && (s.made == nil || s.made[c.Signature])
+	good := chain.Hash(c.Signature[:32]) == c.Digest && chain.Key(c.Signature[32:]) == c.Key && (s.made == nil || s.made[c.Signature])
+	if !good && s.failed != nil {
+		*s.failed++
+	}
+	return good
 }
 
 func (s scheme) Forged(claims []chain.Claim) (forged []int) {

@@ -4,6 +4,9 @@
 package wire
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/payments/store"
@@ -91,7 +94,7 @@ func (p *Proposal) Vote() chain.Vote {
 		batch = p.Batch.ID()
 	}
 	if p.Evidence != nil {
-		evidence = p.Evidence.Ballot().Digest(chain.Hash{})
+		evidence = evidenceHash(p.Evidence)
 	}
 	shards := layoutHash(chain.Hash{}, p.Shards)
 	for _, part := range p.Parts {
@@ -101,6 +104,18 @@ func (p *Proposal) Vote() chain.Vote {
 		Position: chain.Position{Fork: p.Header.Fork, Height: p.Header.Height, Round: p.Round, Step: chain.Propose},
 		Value:    chain.Digest("kestrel/proposal/v1", []chain.Hash{p.Header.Hash(), batch, evidence, shards}),
 	}}
+}
+
+// evidenceHash covers the signatures too. A node keeps the first copy of a proposal, so no relay may be able to spoil one.
+func evidenceHash(c *chain.Certificate) chain.Hash {
+	var signed []byte
+	for _, signer := range c.Signers {
+		signed = binary.BigEndian.AppendUint16(signed, signer)
+	}
+	for i := range c.Signatures {
+		signed = append(signed, c.Signatures[i][:]...)
+	}
+	return chain.Digest("kestrel/evidence/v1", []chain.Hash{c.Ballot().Digest(chain.Hash{}), sha256.Sum256(signed)}, uint64(len(c.Signers)))
 }
 
 func layoutHash(before chain.Hash, l shard.Layout) chain.Hash {
