@@ -41,8 +41,9 @@ func (p *Pool) BeginTurn(slot uint64, at chain.Time, limit, expected int) *Turn 
 	return &Turn{order: p.newOrder(at, limit, expected), slot: slot}
 }
 
-// Next picks from the checked offers and the runs that have come since the last call, oldest first, and reads
-// about most payments. It reports whether it left runs unread, and whether the batch is full. The last part hands out the rations.
+// Next picks from the checked offers and the runs that have come since the last call, oldest first, and reads about most
+// payments. It reports whether it left runs unread, and whether the batch is full. The last part hands out the rations,
+// and reads on while there is room, since the oldest runs may all be junk.
 func (t *Turn) Next(most int, last bool) (picks Picks, more, full bool) {
 	o, p := t.order, t.order.pool
 	p.scan.Lock()
@@ -50,19 +51,10 @@ func (t *Turn) Next(most int, last bool) (picks Picks, more, full bool) {
 	if p.paused.Load() {
 		return Picks{}, false, false
 	}
-	candidates := p.freshOffers(t.slot, t.candidates[:0])
 	runs := slices.DeleteFunc(slices.Clone(view(p, &p.runs)), func(r *Run) bool { return r.serial <= t.considered })
-	for ; len(runs) > 0 && !o.full() && len(candidates) < most; runs = runs[1:] {
-		candidates, t.considered = runs[0].candidates(candidates), runs[0].serial
-	}
-	t.candidates = candidates
-	accounts := p.accountsOf(candidates)
-	// Gather changes the order, so any payment of a part may have paid another's sender by then.
-	for i, c := range candidates {
-		o.flow.add(min(c.Amount, accounts[i].Balance))
-	}
-	for i, c := range candidates {
-		o.add(c, accounts[i])
+	runs = t.read(p.freshOffers(t.slot, t.candidates[:0]), runs, most)
+	for last && len(runs) > 0 && !o.full() {
+		runs = t.read(t.candidates[:0], runs, most)
 	}
 	more = len(runs) > 0 && !o.full()
 	if last {
@@ -70,6 +62,24 @@ func (t *Turn) Next(most int, last bool) (picks Picks, more, full bool) {
 	}
 	picks, t.picked = group(o.picked[t.picked:]), len(o.picked)
 	return picks, more, o.full()
+}
+
+// read gives the order some candidates, and the first runs' up to about most in all. It returns the other runs.
+func (t *Turn) read(candidates []candidate, runs []*Run, most int) (unread []*Run) {
+	o := t.order
+	for ; len(runs) > 0 && !o.full() && len(candidates) < most; runs = runs[1:] {
+		candidates, t.considered = runs[0].candidates(candidates), runs[0].serial
+	}
+	t.candidates = candidates
+	accounts := o.pool.accountsOf(candidates)
+	// Gather changes the order, so any payment of a part may have paid another's sender by then.
+	for i, c := range candidates {
+		o.flow.add(min(c.Amount, accounts[i].Balance))
+	}
+	for i, c := range candidates {
+		o.add(c, accounts[i])
+	}
+	return runs
 }
 
 // freshOffers adds copies of the checked offers that a turn has not had yet. It needs scan.

@@ -6,6 +6,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/pack"
+	"harbor.example/kestrel/internal/peer/shard"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/peers/peerstest"
 )
@@ -77,5 +78,32 @@ func TestManyTinyRunsDoNotHideTheHonestOnes(t *testing.T) {
 		if len(got) != honest {
 			t.Errorf("%s: the batch holds %d of the %d honest payments", name, len(got), honest)
 		}
+	}
+}
+
+// Tiny parts stay far below a stream's bytes, so only their number bounds them.
+func TestAStreamTakesOnlySoManyTinyParts(t *testing.T) {
+	r, taken := newEqualRig(), 0
+	for i := range uint32(2 * maxParts) {
+		layout, shards := shard.Split([]byte{byte(i)}, 1)
+		part := &wire.Part{Streamer: proposer, Height: 1, Index: i, Shards: layout}
+		if _, open, _ := r.receiver.OnPart(proposer, &wire.Message{Part: part, Shard: &shards[0]}); open != nil {
+			taken++
+		}
+	}
+	if taken != maxParts {
+		t.Errorf("it took %d parts", taken)
+	}
+}
+
+// A proposer that is due at once sends only a last part, which must read on past any junk.
+func TestJunkBehindAGapDoesNotHideRunsFromALastPart(t *testing.T) {
+	const honest = 10
+	leader := newRigOf(proposer, maxBatch, equalStakes...)
+	leader.runs.OnRun(peerstest.Key(2), leader.runOf(1000, 2*maxBatch, 5))
+	leader.runs.OnRun(peerstest.Key(3), leader.runOf(0, honest, 0))
+	leader.lastPart()
+	if got := len(leader.follow(t, nil).Gathered.Payments); got != honest {
+		t.Errorf("the batch holds %d of the %d honest payments", got, honest)
 	}
 }
