@@ -25,7 +25,13 @@ func TestHostileCollectorsCostNoRound(t *testing.T) {
 			w.after(time.Second, beat)
 		}
 		beat()
-		slower := 0
+		slower, lost := 0, 0
+		w.drop(func(_, to *node, m *wire.Message) bool {
+			if to.byzantine && m.Audiences != 0 {
+				lost++
+			}
+			return false
+		})
 		for block := range 24 {
 			if block == 12 {
 				w.drop(func(_, _ *node, m *wire.Message) bool { return len(m.Bulletins) > 0 && m.Audiences == 0 })
@@ -39,11 +45,13 @@ func TestHostileCollectorsCostNoRound(t *testing.T) {
 			if w.now.Sub(began) > 1500*time.Millisecond {
 				slower++
 			}
+			// With no quorum of prevotes a round never ends, so only the time shows a late return to direct sends.
+			w.expect(w.now.Sub(began) <= w.plan.blockInterval+2*time.Second, "an honest proposer's block took %s", w.now.Sub(began))
 			w.expect(!slices.ContainsFunc(w.nodes[:21], func(n *node) bool {
 				s := n.process.replica.Status()
 				return s.HeadHeight == head.Height && s.Round > 0
 			}), "an honest proposer's round failed")
 		}
-		w.expect(slower > 0, "the collectors lost nothing")
+		w.expect(lost > 0 && slower > 0, "the liars lost %d bulletins, and %d blocks were slower", lost, slower)
 	})
 }

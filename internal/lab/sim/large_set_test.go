@@ -85,10 +85,31 @@ func TestLargeSetRelaysEveryShardAndPullsNoBatch(t *testing.T) {
 	}
 }
 
+// A batch that is too small to stream, and too large to send to all, still goes as the shards of its proposal.
+func TestLargeSetRelaysEveryShardOfABatchThatIsNotStreamed(t *testing.T) {
+	t.Parallel()
+	const payments, hung = 1000, largeSet / 10
+	playLarge(t, 1<<17, func(w *world) {
+		w.commitBlocks(1)
+		each(w.nodes[:hung], func(n *node) { pause(n) })
+		w.runFor(3 * time.Second)
+		turn := w.awaitTurn(func(t turn) bool { return t.proposer.index >= hung })
+		shards := w.watchRelays()
+		w.payAt(turn.proposer, 1, payments)
+		w.expectNextBatchOf(payments)
+		w.runFor(200 * time.Millisecond)
+		w.expect(shards.ofProposals > 0 && len(shards.unrelayed) == 0, "%d of %d shards were not passed on", len(shards.unrelayed), shards.ofProposals)
+		for _, n := range w.nodes[hung:] {
+			status := n.process.replica.Status()
+			w.expect(status.Height == turn.height && status.Counters.BatchesPulled == 0, "%s lacks the batch, or pulled it", n)
+		}
+	})
+}
+
 // relayWatch counts the shards given to relays, and keeps those not yet passed on.
 type relayWatch struct {
-	ofParts, ofRuns int
-	unrelayed       map[*shard.Shard]bool
+	ofParts, ofRuns, ofProposals int
+	unrelayed                    map[*shard.Shard]bool
 }
 
 func (w *world) watchRelays() *relayWatch {
@@ -102,6 +123,8 @@ func (w *world) watchRelays() *relayWatch {
 			s.ofParts++
 		case m.Bundle != nil:
 			s.ofRuns++
+		default:
+			s.ofProposals++
 		}
 		s.unrelayed[m.Shard] = true
 		return false
