@@ -70,3 +70,6 @@ Waits are now counted by the millisecond where they were sorted, which gives the
 
 Payments whose node has died are no longer held to the share for resends. That share is for overload, and separate wallets have no common budget.
 With it, 20,000 such payments took 10 s to resend after a cluster was back in 1.5 s.
+
+`bench-100k` passed its one run, with the machine's load average at 50 to 78: a steady p99 of 1.69 s (the longest wait was 3.40 s) and a reset wait of 1.34 s,
+with 2.7 million payments rolled back. The median validator used 0.61 core, and the whole scenario took about two and a half minutes.
