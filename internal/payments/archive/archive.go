@@ -1,0 +1,210 @@
+// Package archive owns the history that a node keeps for good. It takes only what the anchor
+// has signed for, from the node itself or from others, and in any order. A reset never touches it.
+//
+// All of it is in files that are read by number or through a search tree on disk, so neither
+// memory nor open files follow its size. One small file, the contents, says what counts. It is
+// replaced once the rest is synced, so a power cut loses only the step that it interrupts.
+package archive
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/reclog"
+	"harbor.example/kestrel/internal/base/rowfile"
+	"harbor.example/kestrel/internal/payments/archive/places"
+)
+
+const (
+	contentsFile  = "contents"
+	formatVersion = 1
+)
+
+// Config is what an Archive is built from.
+type Config struct {
+	Genesis  *chain.Genesis
+	Verifier chain.Verifier
+	Dir      disk.Dir
+	// Room returns how many more bytes the archive may write. It may be nil, for no limit.
+	Room func() (int64, error)
+}
+
+// A Span is an unbroken stretch of blocks. Its last is one that the anchor signed for.
+type Span struct {
+	// After is the block before its first, and AfterTip is that block's batch.
+	After    chain.Header      `json:"after"`
+	AfterTip chain.BatchHeader `json:"after_tip"`
+	Through  chain.Header      `json:"through"`
+}
+
+// contents are never changed once they are shared.
+type contents struct {
+	Version int        `json:"version"`
+	ChainID chain.Hash `json:"chain_id"`
+	// Spans are oldest first, with a gap between any two.
+	Spans []Span       `json:"spans"`
+	Runs  []places.Run `json:"runs"`
+	// Payments and Tops count the rows of their tables.
+	Payments uint64 `json:"payments"`
+	Tops     uint64 `json:"tops"`
+}
+
+// An Archive may be read by any goroutine, while one calls Take and others Merge.
+type Archive struct {
+	cfg                             Config
+	chainID                         chain.Hash
+	blocks, batches, payments, tops rowfile.Table
+
+	contents atomic.Pointer[contents]
+	lastRun  atomic.Uint64
+	// promised is the room that the merges in progress may take.
+	promised atomic.Int64
+	// searching is held by searches, so that a merge does not delete a run under them.
+	searching sync.RWMutex
+	// saving guards changes to the contents, and merging.
+	saving  sync.Mutex
+	merging map[places.Run]bool
+}
+
+// Open reads the contents, and deletes what an interrupted step left. Its time does not depend on the number of payments.
+func Open(cfg Config) (*Archive, error) {
+	table := func(name string, rowBytes int) rowfile.Table {
+		return rowfile.Table{Dir: cfg.Dir, Name: name, RowBytes: rowBytes, FileRows: 1 << 26}
+	}
+	a := &Archive{
+		cfg: cfg, chainID: cfg.Genesis.ChainID(), merging: map[places.Run]bool{},
+		blocks: table("blocks", binary.Size(blockRow{})), batches: table("batches", binary.Size(batchRow{})),
+		payments: table("payments", chain.EntrySize), tops: table("tops", len(chain.Hash{})),
+	}
+	names, err := cfg.Dir.List()
+	if err != nil {
+		return nil, err
+	}
+	if !slices.Contains(names, contentsFile) {
+		if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, a.blocks.Name) }) {
+			return nil, fmt.Errorf("it is %w: %s is missing", reclog.ErrDamaged, contentsFile)
+		}
+		a.contents.Store(&contents{Version: formatVersion, ChainID: a.chainID})
+		return a, a.save(func(*contents) {})
+	}
+	if err := a.load(); err != nil {
+		return nil, err
+	}
+	return a, a.dropUnlisted(names)
+}
+
+func (a *Archive) load() error {
+	data, err := disk.ReadAll(a.cfg.Dir, contentsFile)
+	if err != nil {
+		return err
+	}
+	c, end := new(contents), len(data)-crc32.Size
+	if end < 0 || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
+		return fmt.Errorf("%s is %w", contentsFile, reclog.ErrDamaged)
+	}
+	switch err := codec.Decode(data[:end], c); {
+	case err != nil:
+		return err
+	case c.Version != formatVersion:
+		return fmt.Errorf("it has format version %d, and this program reads version %d", c.Version, formatVersion)
+	case c.ChainID != a.chainID:
+		return fmt.Errorf("it is of the chain %.12s, not %.12s", c.ChainID, a.chainID)
+	}
+	a.contents.Store(c)
+	return nil
+}
+
+func (a *Archive) dropUnlisted(names []string) (err error) {
+	for _, run := range a.contents.Load().Runs {
+		i := slices.Index(names, run.Name())
+		if i < 0 {
+			return fmt.Errorf("it is %w: %s is missing", reclog.ErrDamaged, run.Name())
+		}
+		names = slices.Delete(names, i, i+1)
+		a.lastRun.Store(max(a.lastRun.Load(), run.Number))
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, places.FilePrefix) {
+			err = errors.Join(err, a.cfg.Dir.Remove(name))
+		}
+	}
+	return err
+}
+
+// save changes a copy of the contents, makes that durable, and only then shows it to readers.
+func (a *Archive) save(change func(*contents)) error {
+	a.saving.Lock()
+	defer a.saving.Unlock()
+	c := *a.contents.Load()
+	c.Spans, c.Runs = slices.Clone(c.Spans), slices.Clone(c.Runs)
+	change(&c)
+	data := codec.Encode(&c)
+	if err := disk.Replace(a.cfg.Dir, contentsFile, disk.Bytes(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))); err != nil {
+		return err
+	}
+	a.contents.Store(&c)
+	return nil
+}
+
+// add joins a span to those that it touches. It overlaps none.
+func (c *contents) add(span Span) {
+	c.Spans = slices.DeleteFunc(c.Spans, func(held Span) bool {
+		switch {
+		case held.Through == span.After:
+			span.After, span.AfterTip = held.After, held.AfterTip
+		case held.After == span.Through:
+			span.Through = held.Through
+		default:
+			return false
+		}
+		return true
+	})
+	c.Spans = append(c.Spans, span)
+	slices.SortFunc(c.Spans, func(a, b Span) int { return cmp.Compare(a.After.Height, b.After.Height) })
+}
+
+// Spans returns what the archive holds, oldest first. The caller must not change them.
+func (a *Archive) Spans() []Span { return a.contents.Load().Spans }
+
+// Size counts the payments.
+func (a *Archive) Size() uint64 { return a.contents.Load().Payments }
+
+// spanAt returns the span that holds a block, or that starts just after it.
+func (a *Archive) spanAt(height chain.Height) (Span, bool) {
+	for _, span := range a.Spans() {
+		if span.After.Height <= height && height <= span.Through.Height {
+			return span, true
+		}
+	}
+	return Span{}, false
+}
+
+// HeldThrough returns how far the archive has every block after a height. A node may prune that far.
+func (a *Archive) HeldThrough(after chain.Height) chain.Height {
+	span, _ := a.spanAt(after)
+	return max(after, span.Through.Height)
+}
+
+// ErrNoRoom means that a step was not begun, because the disk is too full for it.
+var ErrNoRoom = errors.New("the disk has no room for the archive to grow")
+
+func (a *Archive) needRoom(bytes int64) error {
+	if a.cfg.Room == nil {
+		return nil
+	}
+	room, err := a.cfg.Room()
+	if room -= a.promised.Load(); err == nil && room < bytes {
+		err = fmt.Errorf("%w: its next step needs %d MiB more", ErrNoRoom, (bytes-room)>>20+1)
+	}
+	return err
+}

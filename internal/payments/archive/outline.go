@@ -1,0 +1,143 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/payments/history"
+)
+
+// An Outline is a stretch of anchored history without its payments. It proves itself: the anchor
+// signed for its last block, and each block and batch names the one before it.
+type Outline struct {
+	// Blocks starts with the block before the stretch, and Batches with that block's tip.
+	Blocks  []chain.Header      `json:"blocks"`
+	Batches []chain.BatchHeader `json:"batches"`
+	// Anchored are the anchor's entries for those of the blocks that ended a proof.
+	Anchored []anchor.Entry `json:"anchored"`
+}
+
+// A Source gives out history. It need not be honest.
+type Source interface {
+	// Outline returns the oldest stretch that it has after a height, or history.ErrUnknown.
+	Outline(ctx context.Context, after chain.Height) (*Outline, error)
+	Body(ctx context.Context, batch *chain.BatchHeader) ([]byte, error)
+}
+
+// An outline ends at the first anchored block by which it has this many blocks or payments.
+const (
+	outlineBlocks   = 1024
+	outlinePayments = 1 << 18
+	// MaxOutline is how many blocks it takes to be sure of such an end.
+	MaxOutline = 1 + outlineBlocks + anchor.MaxProof
+)
+
+var errNothingLater = fmt.Errorf("anchored blocks after that height are %w", history.ErrUnknown)
+
+// NewOutline outlines as many of some consecutive blocks as fit. The anchor's entries are for blocks after the first, in order.
+func NewOutline(blocks []chain.Header, anchored []anchor.Entry, headerOf func(chain.BatchRef) (chain.BatchHeader, error)) (*Outline, error) {
+	if len(anchored) == 0 {
+		return nil, errNothingLater
+	}
+	base, err := headerOf(blocks[0].Tip)
+	if err != nil {
+		return nil, err
+	}
+	o, payments := &Outline{Batches: []chain.BatchHeader{base}}, 0
+	for i, entry := range anchored {
+		if payments >= outlinePayments || len(o.Blocks) > outlineBlocks {
+			break
+		}
+		listed := len(o.Batches)
+		for tip := entry.Proof.Tip; tip.Seq >= base.Seq+uint64(listed); {
+			header, err := headerOf(tip)
+			if err != nil {
+				return nil, err
+			}
+			o.Batches, tip, payments = append(o.Batches, header), header.ParentRef(), payments+int(header.Count)
+		}
+		slices.Reverse(o.Batches[listed:])
+		o.Blocks, o.Anchored = blocks[:entry.Proof.Height-blocks[0].Height+1], anchored[:i+1]
+	}
+	return o, nil
+}
+
+// check returns nil only if all of the outline is what the anchor accepted.
+func (a *Archive) check(o *Outline) error {
+	if len(o.Blocks) < 2 || len(o.Blocks) > MaxOutline || len(o.Batches) == 0 || len(o.Anchored) == 0 {
+		return errors.New("its outline is empty or too long")
+	}
+	first, last := &o.Blocks[0], &o.Blocks[len(o.Blocks)-1]
+	for i := 1; i < len(o.Blocks); i++ {
+		if block, parent := &o.Blocks[i], &o.Blocks[i-1]; block.Parent != parent.Hash() || block.Height != parent.Height+1 || block.Tip.Seq < parent.Tip.Seq {
+			return fmt.Errorf("its block %d does not follow the one before", block.Height)
+		}
+	}
+	reached := first.Height
+	for _, entry := range o.Anchored {
+		// No proof is longer, so a source can't make the receipts' proofs long by leaving entries out.
+		signed := entry.Proof
+		if signed == nil || entry.Registration != nil || entry.Epoch != nil || signed.Height <= reached ||
+			signed.Height > min(reached+anchor.MaxProof, last.Height) || *signed != o.Blocks[signed.Height-first.Height] {
+			return fmt.Errorf("its entry %d of the anchor's is not for the next of its blocks", entry.Index)
+		}
+		if err := entry.Verify(a.chainID, a.cfg.Genesis.Anchor, a.cfg.Verifier); err != nil {
+			return err
+		}
+		reached = signed.Height
+	}
+	if reached != last.Height {
+		return fmt.Errorf("it shows no entry of the anchor's for block %d", last.Height)
+	}
+	tip := last.Tip
+	for _, header := range slices.Backward(o.Batches) {
+		if header.Ref() != tip {
+			return fmt.Errorf("its batch %d is not the anchored one", tip.Seq)
+		}
+		tip = header.ParentRef()
+	}
+	if o.Batches[0].Ref() != first.Tip {
+		return errors.New("its batches do not start at its first block")
+	}
+	return nil
+}
+
+// Outline makes the archive a Source.
+func (a *Archive) Outline(_ context.Context, after chain.Height) (*Outline, error) {
+	spans := a.Spans()
+	i := slices.IndexFunc(spans, func(s Span) bool { return s.Through.Height > after })
+	if i < 0 {
+		return nil, errNothingLater
+	}
+	span := spans[i]
+	var blocks []chain.Header
+	var anchored []anchor.Entry
+	from := max(after, span.After.Height+1)
+	if from > after {
+		blocks = append(blocks, span.After)
+	}
+	rows, err := readRows[blockRow](&a.blocks, uint64(from), int(min(span.Through.Height-from+1, MaxOutline-1)))
+	if err != nil {
+		return nil, err
+	}
+	for i := range rows {
+		if entry := rows[i].entry(); entry != nil && len(blocks) > 0 {
+			anchored = append(anchored, *entry)
+		}
+		blocks = append(blocks, rows[i].Header)
+	}
+	return NewOutline(blocks, anchored, func(ref chain.BatchRef) (chain.BatchHeader, error) { return a.batchHeader(span, ref.Seq) })
+}
+
+// Body makes the archive a Source.
+func (a *Archive) Body(_ context.Context, header *chain.BatchHeader) ([]byte, error) {
+	batch, err := a.Batch(header.ID())
+	if err != nil {
+		return nil, err
+	}
+	return batch.Body, nil
+}

@@ -1,0 +1,198 @@
+package archive
+
+import (
+	"fmt"
+	"math"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/archive/places"
+	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/internal/payments/receiptproof"
+)
+
+// lookUp returns what read finds at the first of a name's places that is really that name's.
+func lookUp[T any](a *Archive, k kind, name chain.Hash, read func(place uint64) (T, chain.Hash, error)) (none T, err error) {
+	found, err := a.find(places.Search{Key: k.key(name[:]), Until: everyPlace, Limit: math.MaxInt})
+	if err != nil {
+		return none, err
+	}
+	for _, place := range found {
+		if value, its, err := read(place); err != nil || its == name {
+			return value, err
+		}
+	}
+	return none, history.ErrUnknown
+}
+
+// A reading remembers the last batch, since the next payment is often in it too.
+type reading struct {
+	*Archive
+	batch batchRow
+	id    chain.Hash
+}
+
+func (r *reading) payment(place uint64) (found api.AccountPayment, err error) {
+	seq, index := place>>indexBits, uint32(place&lastIndex)
+	if r.batch.Header.Seq != seq {
+		if r.batch, err = readRow[batchRow](&r.batches, seq); err != nil {
+			return found, err
+		}
+		r.id = r.batch.Header.ID()
+	}
+	entry, err := r.payments.Read(r.batch.Payments+uint64(index), 1)
+	if err != nil {
+		return found, err
+	}
+	one := chain.Batch{Body: entry}
+	found.Payment = one.Payment(0)
+	found.Receipt = chain.Receipt{
+		ID: found.Payment.ID(r.chainID), Status: chain.StatusFinal,
+		Fork: r.batch.Fork, Height: r.batch.Height, Batch: r.id, Index: index, Time: r.batch.Header.Time,
+	}
+	if !one.Paid(0) {
+		found.Receipt.Status, found.Receipt.Reason = chain.StatusDropped, chain.ReasonInsufficientFunds
+	}
+	return found, nil
+}
+
+func (r *reading) byID(id chain.Hash) (api.AccountPayment, error) {
+	return lookUp(r.Archive, byPayment, id, func(place uint64) (api.AccountPayment, chain.Hash, error) {
+		found, err := r.payment(place)
+		return found, found.Receipt.ID, err
+	})
+}
+
+// Payment returns a payment with its receipt, or history.ErrUnknown.
+func (a *Archive) Payment(id chain.Hash) (api.AccountPayment, error) {
+	return (&reading{Archive: a}).byID(id)
+}
+
+// Prove returns the proof of a payment's receipt, or history.ErrUnknown.
+func (a *Archive) Prove(id chain.Hash) (*receiptproof.Proof, error) {
+	r := reading{Archive: a}
+	found, err := r.byID(id)
+	if err != nil {
+		return nil, err
+	}
+	in := &receiptproof.Inclusion{Paid: found.Receipt.Status.Paid(), Index: found.Receipt.Index}
+	if in.Path, err = a.path(&r.batch, int(in.Index)); err != nil {
+		return nil, err
+	}
+	// A stretch that was cut short by a later span ends in that span, whose own entry then counts.
+	block := blockRow{AnchoredAt: r.batch.Height}
+	for block.entry() == nil {
+		if block, err = readRow[blockRow](&a.blocks, uint64(block.AnchoredAt)); err != nil {
+			return nil, err
+		}
+	}
+	rows, err := readRows[batchRow](&a.batches, r.batch.Header.Seq, int(block.Header.Tip.Seq-r.batch.Header.Seq+1))
+	p := &receiptproof.Proof{Payment: found.Payment, Inclusion: in, Anchored: block.entry()}
+	for i := range rows {
+		p.Batches = append(p.Batches, rows[i].Header)
+	}
+	return p, err
+}
+
+// path returns the Merkle path of a receipt: through its group, and then through the tops.
+func (a *Archive) path(batch *batchRow, index int) ([]chain.Hash, error) {
+	first := index / groupPayments * groupPayments
+	entries, err := a.payments.Read(batch.Payments+uint64(first), min(groupPayments, int(batch.Header.Count)-first))
+	if err != nil {
+		return nil, err
+	}
+	group := chain.Batch{Body: entries}
+	path := group.ReceiptTree(group.Claims(a.chainID)).Path(index - first)
+	tops := make([]chain.Hash, topsOf(batch.Header.Count))
+	if len(tops) == 0 {
+		return path, nil
+	}
+	data, err := a.tops.Read(batch.Tops, len(tops))
+	if err != nil {
+		return nil, err
+	}
+	for i := range tops {
+		tops[i] = chain.Hash(data[i*len(chain.Hash{}):])
+	}
+	path = append(path, make([]chain.Hash, groupHeight-len(path))...) // a short last group has no siblings there
+	return append(path, chain.NewMerkleTree(tops).Path(index/groupPayments)...), nil
+}
+
+// ByNonce returns the payment that used a sender's nonce, or history.ErrUnknown. A sender's nonces rise with their places, so it bisects.
+func (a *Archive) ByNonce(sender chain.Key, nonce uint64) (api.AccountPayment, error) {
+	r := reading{Archive: a}
+	low, high := uint64(0), uint64(0)
+	if spans := a.Spans(); len(spans) > 0 {
+		high = placeOf(spans[len(spans)-1].Through.Tip.Seq+1, 0)
+	}
+	for low < high {
+		middle := low + (high-low)/2
+		found, place, err := r.firstSent(sender, middle, high)
+		switch {
+		case err != nil:
+			return found, err
+		case place == high || found.Payment.Nonce > nonce:
+			high = middle
+		case found.Payment.Nonce < nonce:
+			low = place + 1
+		default:
+			return found, nil
+		}
+	}
+	return api.AccountPayment{}, history.ErrUnknown
+}
+
+// firstSent returns a sender's first payment between two places. If there is none, its place is until.
+func (r *reading) firstSent(sender chain.Key, from, until uint64) (found api.AccountPayment, place uint64, err error) {
+	for {
+		at, err := r.find(places.Search{Key: bySender.key(sender[:]), From: from, Until: until, Limit: 1})
+		if err != nil || len(at) == 0 {
+			return found, until, err
+		}
+		if found, err = r.payment(at[0]); err != nil || found.Payment.From == sender {
+			return found, at[0], err
+		}
+		from = at[0] + 1
+	}
+}
+
+// Batch returns a batch, or history.ErrUnknown.
+func (a *Archive) Batch(id chain.Hash) (*chain.Batch, error) {
+	row, err := lookUp(a, byBatch, id, func(seq uint64) (batchRow, chain.Hash, error) {
+		row, err := readRow[batchRow](&a.batches, seq)
+		return row, row.Header.ID(), err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("batch %s: %w", id, err)
+	}
+	entries, err := a.payments.Read(row.Payments, int(row.Header.Count))
+	return &chain.Batch{Header: row.Header, Body: entries}, err
+}
+
+// HeightOf returns the height of the block with a hash, or history.ErrUnknown.
+func (a *Archive) HeightOf(hash chain.Hash) (chain.Height, error) {
+	return lookUp(a, byBlock, hash, func(height uint64) (chain.Height, chain.Hash, error) {
+		row, err := readRow[blockRow](&a.blocks, height)
+		return row.Header.Height, row.Header.Hash(), err
+	})
+}
+
+// Block returns the block at a height, or history.ErrUnknown.
+func (a *Archive) Block(height chain.Height) (api.Block, error) {
+	if span, ok := a.spanAt(height); !ok || height == span.After.Height {
+		return api.Block{}, history.ErrUnknown
+	}
+	row, err := readRow[blockRow](&a.blocks, uint64(height))
+	if err != nil {
+		return api.Block{}, err
+	}
+	added, err := readRows[batchRow](&a.batches, row.Header.Tip.Seq-row.Batches+1, int(row.Batches))
+	block := api.Block{
+		Fork: row.Header.Fork, Height: height, Hash: row.Header.Hash(), Parent: row.Header.Parent,
+		Status: chain.StatusFinal, Batches: []chain.Hash{}, Time: row.Time,
+	}
+	for i := range added {
+		block.Batches, block.Payments = append(block.Batches, added[i].Header.ID()), block.Payments+uint64(added[i].Header.Count)
+	}
+	return block, err
+}

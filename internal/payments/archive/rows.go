@@ -1,0 +1,114 @@
+package archive
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/base/rowfile"
+	"harbor.example/kestrel/internal/payments/archive/places"
+)
+
+// A blockRow is numbered by its height.
+type blockRow struct {
+	Header chain.Header
+	// Batches counts those that it added, and Time is its tip's.
+	Batches uint64
+	Time    chain.Time
+	// AnchoredAt is the first height from this one on that the anchor signed for. Only that block has an Entry.
+	AnchoredAt chain.Height
+	Entry      entryRow
+}
+
+// An entryRow is the rest of the anchor's entry for a block.
+type entryRow struct {
+	Index     uint64
+	Prev      chain.Hash
+	Time      chain.Time
+	Signature chain.Signature
+}
+
+func (r *blockRow) entry() *anchor.Entry {
+	if r.AnchoredAt != r.Header.Height {
+		return nil
+	}
+	return &anchor.Entry{Index: r.Entry.Index, Prev: r.Entry.Prev, Time: r.Entry.Time, Proof: &r.Header, Signature: r.Entry.Signature}
+}
+
+// A batchRow is numbered by its seq.
+type batchRow struct {
+	Header chain.BatchHeader
+	Fork   chain.Fork
+	Height chain.Height
+	// Payments and Tops are its first rows in those tables.
+	Payments, Tops uint64
+}
+
+// A top is the Merkle node over a group of receipts. With the tops, a proof hashes one group and not the whole batch.
+const (
+	groupHeight   = 8
+	groupPayments = 1 << groupHeight
+)
+
+func topsOf(payments uint32) int {
+	if payments <= groupPayments {
+		return 0
+	}
+	return int(payments+groupPayments-1) / groupPayments
+}
+
+func appendRow[Row any](rows []byte, row *Row) []byte {
+	return must.Get(binary.Append(rows, binary.BigEndian, row))
+}
+
+func readRows[Row any](table *rowfile.Table, at uint64, count int) ([]Row, error) {
+	data, err := table.Read(at, count)
+	if err != nil {
+		return nil, err
+	}
+	rows := make([]Row, count)
+	must.Get(binary.Decode(data, binary.BigEndian, rows))
+	return rows, nil
+}
+
+func readRow[Row any](table *rowfile.Table, at uint64) (row Row, err error) {
+	rows, err := readRows[Row](table, at, 1)
+	if err != nil {
+		return row, err
+	}
+	return rows[0], nil
+}
+
+// A kind says what a key of the index stands for. Only a hash of the key is kept, so a reader checks what it finds.
+type kind uint64
+
+const (
+	// These lead to a payment's place.
+	byPayment kind = iota
+	bySender
+	byPayee
+	// These lead to a seq and to a height.
+	byBatch
+	byBlock
+)
+
+func (k kind) key(name []byte) uint64 { return xxhash.Sum64(name) + uint64(k) }
+
+// indexBits leaves room past the last payment of the largest batch, for the cursor that follows it.
+const (
+	indexBits = 21
+	lastIndex = 1<<indexBits - 1
+	// everyPlace is past all places.
+	everyPlace = 1 << 63
+)
+
+func placeOf(seq uint64, index uint32) uint64 { return seq<<indexBits | uint64(min(index, lastIndex)) }
+
+func (a *Archive) find(s places.Search) ([]uint64, error) {
+	a.searching.RLock()
+	defer a.searching.RUnlock()
+	return places.Find(a.cfg.Dir, a.contents.Load().Runs, s)
+}
