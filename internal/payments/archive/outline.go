@@ -125,10 +125,11 @@ func (a *Archive) Outline(_ context.Context, after chain.Height) (*Outline, erro
 		return nil, err
 	}
 	for i := range rows {
-		if entry := rows[i].entry(); entry != nil && len(blocks) > 0 {
-			anchored = append(anchored, *entry)
-		}
 		blocks = append(blocks, rows[i].Header)
+	}
+	for i := int(blocks[0].Height + 1 - from); i < len(rows) && int(rows[i].AnchoredAt-from) < len(rows); {
+		signed := int(rows[i].AnchoredAt - from)
+		anchored, i = append(anchored, rows[i].Entry.of(&rows[signed].Header)), signed+1
 	}
 	return NewOutline(blocks, anchored, func(ref chain.BatchRef) (chain.BatchHeader, error) { return a.batchHeader(span, ref.Seq) })
 }

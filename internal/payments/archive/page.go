@@ -13,7 +13,7 @@ import (
 
 func endOf(batch chain.BatchRef) api.Cursor { return api.CursorAt(batch, math.MaxUint32) }
 
-// Payments returns a page of an account's payments in one span. Its limit may be 0, to learn only whether there are more.
+// Payments returns a page of an account's payments in one span.
 func (a *Archive) Payments(span Span, q history.Query) (api.AccountHistory, error) {
 	// The page lies strictly between these.
 	after, before := endOf(span.After.Tip), endOf(span.Through.Tip)

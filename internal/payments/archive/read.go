@@ -79,15 +79,16 @@ func (a *Archive) Prove(id chain.Hash) (*receiptproof.Proof, error) {
 	if in.Path, err = a.path(&r.batch, int(in.Index)); err != nil {
 		return nil, err
 	}
-	// A stretch that was cut short by a later span ends in that span, whose own entry then counts.
-	block := blockRow{AnchoredAt: r.batch.Height}
-	for block.entry() == nil {
-		if block, err = readRow[blockRow](&a.blocks, uint64(block.AnchoredAt)); err != nil {
-			return nil, err
-		}
+	own, err := readRow[blockRow](&a.blocks, uint64(r.batch.Height))
+	if err != nil {
+		return nil, err
+	}
+	block, err := readRow[blockRow](&a.blocks, uint64(own.AnchoredAt))
+	if err != nil {
+		return nil, err
 	}
 	rows, err := readRows[batchRow](&a.batches, r.batch.Header.Seq, int(block.Header.Tip.Seq-r.batch.Header.Seq+1))
-	p := &receiptproof.Proof{Payment: found.Payment, Inclusion: in, Anchored: block.entry()}
+	p := &receiptproof.Proof{Payment: found.Payment, Inclusion: in, Anchored: new(own.Entry.of(&block.Header))}
 	for i := range rows {
 		p.Batches = append(p.Batches, rows[i].Header)
 	}

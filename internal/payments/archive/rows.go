@@ -18,7 +18,7 @@ type blockRow struct {
 	// Batches counts those that it added, and Time is its tip's.
 	Batches uint64
 	Time    chain.Time
-	// AnchoredAt is the first height from this one on that the anchor signed for. Only that block has an Entry.
+	// Entry is the anchor's for the block at AnchoredAt, which is this one or soon after it in the same span.
 	AnchoredAt chain.Height
 	Entry      entryRow
 }
@@ -31,11 +31,8 @@ type entryRow struct {
 	Signature chain.Signature
 }
 
-func (r *blockRow) entry() *anchor.Entry {
-	if r.AnchoredAt != r.Header.Height {
-		return nil
-	}
-	return &anchor.Entry{Index: r.Entry.Index, Prev: r.Entry.Prev, Time: r.Entry.Time, Proof: &r.Header, Signature: r.Entry.Signature}
+func (r *entryRow) of(block *chain.Header) anchor.Entry {
+	return anchor.Entry{Index: r.Index, Prev: r.Prev, Time: r.Time, Proof: block, Signature: r.Signature}
 }
 
 // A batchRow is numbered by its seq.

@@ -5,11 +5,13 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/payments/archive/places"
 )
 
@@ -82,6 +84,11 @@ func (a *Archive) newPart(o *Outline, after chain.Height) (Span, error) {
 		default:
 			span.Through = o.Blocks[held.After.Height-span.After.Height]
 			ours, theirs = held.After, span.Through
+			if !slices.ContainsFunc(o.Anchored, func(e anchor.Entry) bool {
+				return held.After.Height <= e.Proof.Height && e.Proof.Height <= held.Through.Height
+			}) {
+				return span, fmt.Errorf("it leaves out the anchor's entry for block %d", held.Through.Height)
+			}
 		}
 		if ours != theirs {
 			return span, fmt.Errorf("the anchor has signed for its block %d, and also for another that this archive holds", theirs.Height)
@@ -116,9 +123,12 @@ func (t *taking) write(ctx context.Context, source Source, o *Outline, span Span
 		for j := range added {
 			added[j].Fork, added[j].Height = header.Fork, header.Height
 		}
-		row := blockRow{Header: header, Batches: uint64(len(added)), Time: o.Batches[header.Tip.Seq-base].Time, AnchoredAt: entry.Proof.Height}
+		row := blockRow{
+			Header: header, Batches: uint64(len(added)), Time: o.Batches[header.Tip.Seq-base].Time,
+			AnchoredAt: entry.Proof.Height, Entry: entryRow{entry.Index, entry.Prev, entry.Time, entry.Signature},
+		}
 		if row.AnchoredAt == header.Height {
-			row.Entry, anchored = entryRow{entry.Index, entry.Prev, entry.Time, entry.Signature}, anchored[1:]
+			anchored = anchored[1:]
 		}
 		hash := header.Hash()
 		rows, t.slots = appendRow(rows, &row), append(t.slots, places.Slot{Key: byBlock.key(hash[:]), Place: uint64(header.Height)})

@@ -1,0 +1,64 @@
+package archive
+
+import (
+	"slices"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/history"
+)
+
+// A Period runs from Since until just before Until, by the times of batches. Zero leaves that end open.
+type Period struct{ Since, Until chain.Time }
+
+// PaymentsIn is Payments for a period. Batches' times never fall, so a period is a stretch of the pages.
+func (j Joined) PaymentsIn(p Period, q history.Query) (page api.AccountHistory, err error) {
+	early := func(row api.AccountPayment) bool { return row.Receipt.Time < p.Since }
+	late := func(row api.AccountPayment) bool { return p.Until != 0 && row.Receipt.Time >= p.Until }
+	start, past := p.Since, late
+	if q.NewestFirst {
+		start, past = p.Until, early
+	}
+	if q.Cursor == "" && start != 0 {
+		if q.Cursor, err = j.cursorAt(start, q); err != nil {
+			return page, err
+		}
+	}
+	if page, err = j.Payments(q); err != nil {
+		return page, err
+	}
+	if i := slices.IndexFunc(page.Payments, past); i >= 0 {
+		page.Payments, page.More = page.Payments[:i], false
+		end := p.Until
+		if q.NewestFirst {
+			end = p.Since
+		}
+		next, err := j.lastBefore(end, q.FinalOnly)
+		if err != nil {
+			return page, err
+		}
+		if page.Next = endOf(next).String(); i == 0 && q.Cursor != "" {
+			page.Next = q.Cursor // which may already be past the period
+		}
+	}
+	outside := func(row api.AccountPayment) bool { return early(row) || late(row) }
+	page.Payments, page.Reverted = slices.DeleteFunc(page.Payments, outside), slices.DeleteFunc(page.Reverted, outside)
+	return page, nil
+}
+
+// cursorAt returns where a page starts. A page that starts at the newest payment needs no cursor.
+func (j Joined) cursorAt(at chain.Time, q history.Query) (string, error) {
+	if q.NewestFirst && at > j.Recent.Chain().Time {
+		return "", nil
+	}
+	last, err := j.lastBefore(at, q.FinalOnly)
+	return endOf(last).String(), err
+}
+
+func (j Joined) lastBefore(at chain.Time, finalOnly bool) (chain.BatchRef, error) {
+	last, found := j.Recent.LastBefore(at, finalOnly)
+	if span, ok := j.leadingTo(j.Recent.Chain().FirstHeight); ok && !found {
+		return j.Past.LastBefore(span, at)
+	}
+	return last, nil
+}
