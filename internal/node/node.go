@@ -17,6 +17,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/node/httpapi"
+	"harbor.example/kestrel/internal/payments/archive"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/payments/store"
@@ -41,6 +42,7 @@ type node struct {
 	books   *store.Books
 	pool    *pool.Pool
 	history *history.History
+	keeper  *archive.Keeper
 	env     *env
 	loop    *loop
 
@@ -102,6 +104,9 @@ func (n *node) start(ctx context.Context) error {
 	if err := n.openBooks(ctx); err != nil {
 		return fmt.Errorf("open the ledger in %s: %w", n.dataPath(booksDir), err)
 	}
+	if err := n.openArchive(); err != nil {
+		return fmt.Errorf("open the archive in %s: %w", n.home.Path(archiveDir), err)
+	}
 	if err := n.makeRoom(ctx, n.measureDisk); err != nil {
 		return fmt.Errorf("make room in %s: %w", n.dataPath(booksDir), err)
 	}
@@ -117,11 +122,12 @@ func (n *node) start(ctx context.Context) error {
 		Key: n.home.Key.Public(), DataDir: n.home.Path(home.DataDir),
 		Genesis: n.home.Genesis, Books: n.books, Pool: n.pool, History: n.history, Verifier: keys.Verifier{},
 		Now: n.clock.now, Wake: n.loop.wake, Metrics: n.metrics.handler(), Observe: n.metrics.observeRequest,
-		Contact: n.loop.contact, Log: n.log,
+		Keeper: n.keeper, Contact: n.loop.contact, Log: n.log,
 		OnLoop: func(ctx context.Context, f func(httpapi.Replica)) error {
 			return n.loop.call(ctx, func(r *replica.Replica) { f(r) })
 		},
 	})
+	n.keepArchive(ctx, api.Recent)
 	n.metrics.registry.MustRegister(scrape{n, api.Overview})
 	n.front.opened.Store(&opened{stepped: n.loop.lastPass, renew: n.loop.pass, api: api})
 	close(n.loaded)

@@ -18,10 +18,12 @@ const (
 	leastRoom = 1 << 20
 )
 
-func (n *node) measureDisk() (replica.Disk, error) {
+func (n *node) measureDisk() (replica.Disk, error) { return roomAt(n.home.Path(home.DataDir)) }
+
+func roomAt(path string) (replica.Disk, error) {
 	var stat unix.Statfs_t
-	if err := unix.Statfs(n.home.Path(home.DataDir), &stat); err != nil {
-		return replica.Disk{}, fmt.Errorf("measure the room in %s: %w", n.home.Path(home.DataDir), err)
+	if err := unix.Statfs(path, &stat); err != nil {
+		return replica.Disk{}, fmt.Errorf("measure the room in %s: %w", path, err)
 	}
 	return replica.Disk{Free: int64(stat.Bavail * uint64(stat.Bsize)), Size: int64(stat.Blocks * uint64(stat.Bsize))}, nil
 }
@@ -38,7 +40,7 @@ func (n *node) makeRoom(ctx context.Context, measure func() (replica.Disk, error
 			n.log.Warn("the disk is nearly full, so this node deletes its oldest history", "free", disk.Free)
 			limit, err := n.books.Shed(disk.Margin(), false)
 			if err == nil {
-				err = n.books.Prune(limit)
+				err = n.books.Prune(min(limit, n.mayPrune()))
 			}
 			if err != nil {
 				return err

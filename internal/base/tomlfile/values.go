@@ -106,9 +106,15 @@ type Duration struct{ time.Duration }
 // MarshalText writes Go's form of a duration.
 func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
 
-// UnmarshalText reads Go's form of a duration, and ignores spaces.
+// UnmarshalText reads Go's form of a duration or a number of days, and ignores spaces.
 func (d *Duration) UnmarshalText(text []byte) (err error) {
-	if d.Duration, err = time.ParseDuration(strings.ReplaceAll(string(text), " ", "")); err != nil {
+	typed := strings.ReplaceAll(string(text), " ", "")
+	if count, inDays := strings.CutSuffix(typed, "d"); inDays {
+		if days, err := strconv.ParseFloat(count, 64); err == nil {
+			typed = fmt.Sprintf("%fh", 24*days)
+		}
+	}
+	if d.Duration, err = time.ParseDuration(typed); err != nil {
 		return fmt.Errorf(`%q is not a duration such as "500ms" or "10m"`, text)
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/intake"
@@ -19,6 +20,7 @@ type Config struct {
 	API     APIConfig     `toml:"api"`
 	Anchor  AnchorLink    `toml:"anchor"`
 	Storage StorageConfig `toml:"storage"`
+	Archive ArchiveConfig `toml:"archive"`
 	Limits  LimitsConfig  `toml:"limits"`
 	Log     LogConfig     `toml:"log"`
 }
@@ -61,9 +63,19 @@ type AnchorLink struct {
 
 // StorageConfig is the [storage] table.
 type StorageConfig struct {
-	Accounts      string        `toml:"accounts" comment:"The opening balances, read when there is no snapshot. Relative to this folder; homes may share one."`
-	SnapshotEvery int64         `toml:"snapshot_every" comment:"Batches between snapshots. Nodes that agree on it can share a joiner's download."`
-	Retain        tomlfile.Size `toml:"retain" comment:"How much anchored history to keep for receipts, beyond what joiners need."`
+	Accounts      string            `toml:"accounts" comment:"The opening balances, read when there is no snapshot. Relative to this folder; homes may share one."`
+	SnapshotEvery int64             `toml:"snapshot_every" comment:"Batches between snapshots. Nodes that agree on it can share a joiner's download."`
+	Retain        tomlfile.Size     `toml:"retain" comment:"How much anchored history to keep for receipts, beyond what joiners need."`
+	RetainFor     tomlfile.Duration `toml:"retain_for" comment:"Also keep all history this recent, such as '36h' or '3d'. Memory grows with it, so use an archive for longer."`
+}
+
+// maxRetainFor is a bound because a node holds the headers of what it retains in memory.
+const maxRetainFor = 31 * 24 * time.Hour
+
+// ArchiveConfig is the [archive] table.
+type ArchiveConfig struct {
+	Keep    bool     `toml:"keep" comment:"Keep every final payment for good, under archive/. Each takes about 215 bytes."`
+	Sources []string `toml:"sources,omitempty" comment:"The HTTP APIs of archives or other nodes to fill in the past from. They need not be trusted."`
 }
 
 // LimitsConfig is the [limits] table.
@@ -128,6 +140,12 @@ func (f *Config) Check(c *tomlfile.Checker) {
 	tomlfile.Between(c, "storage.snapshot_every", f.Storage.SnapshotEvery, 1, 1<<20)
 	tomlfile.Between(c, "storage.retain", f.Storage.Retain, 0, 1<<50)
 	c.That(f.Storage.Retain <= 0 || f.Storage.Retain >= 1<<16, "storage.retain", `is only %d bytes; it needs a unit, as in "20GiB"`, int64(f.Storage.Retain))
+	c.That(f.Storage.RetainFor.Duration >= 0 && f.Storage.RetainFor.Duration <= maxRetainFor, "storage.retain_for",
+		`is %s; want up to "31d", or set archive.keep to keep everything`, f.Storage.RetainFor)
+	for i := range f.Archive.Sources {
+		c.URL(fmt.Sprintf("archive.sources[%d]", i), &f.Archive.Sources[i])
+	}
+	c.That(f.Archive.Keep || len(f.Archive.Sources) == 0, "archive.sources", "has no effect unless archive.keep is true")
 	tomlfile.Between(c, "limits.guests", f.Limits.Guests, 0, 4096)
 	tomlfile.Between(c, "limits.api_connections", f.Limits.APIConnections, 1, 1<<20)
 	f.Log.Check(c)

@@ -1,10 +1,14 @@
 package httpapi
 
 import (
+	"cmp"
 	"strconv"
+	"strings"
+	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/archive"
 	"harbor.example/kestrel/internal/payments/history"
 )
 
@@ -34,7 +38,7 @@ func (s *server) getNonce(c *call) error {
 	}
 	return s.whenSteady(c, func() error {
 		return c.answer(func() (any, error) {
-			user, err := s.History.ByNonce(sender, nonce)
+			user, err := s.past.ByNonce(sender, nonce)
 			return user, about("nonce", nonce, err)
 		})
 	})
@@ -59,7 +63,35 @@ func (s *server) getAccountPayments(c *call) error {
 			return api.Refuse(api.CodeBadRequest, "limit must be a number from 1 to %d, not %.40q", maxPage, text)
 		}
 	}
+	var period archive.Period
+	if err := cmp.Or(c.time("since", &period.Since), c.time("until", &period.Until)); err != nil {
+		return err
+	}
+	if period.Until != 0 && period.Since >= period.Until {
+		return api.Refuse(api.CodeBadRequest, "since must be before until")
+	}
 	return s.whenSteady(c, func() error {
-		return c.answer(func() (any, error) { return s.History.Payments(q) })
+		return c.answer(func() (any, error) { return s.past.PaymentsIn(period, q) })
 	})
+}
+
+// earliestMillis is in 1973. A smaller number is surely in seconds, and would silently ask about 1970.
+const earliestMillis = 1e11
+
+// time reads a query parameter, if it is given.
+func (c *call) time(name string, into *chain.Time) error {
+	text := c.query(name)
+	if text == "" {
+		return nil
+	}
+	millis, err := strconv.ParseInt(text, 10, 64)
+	// A + that was not escaped arrives as a space.
+	if at, failure := time.Parse(time.RFC3339, strings.ReplaceAll(text, " ", "+")); failure == nil {
+		millis, err = max(at.UnixMilli(), earliestMillis), nil
+	}
+	if err != nil || millis < earliestMillis {
+		return api.Refuse(api.CodeBadRequest, "%s must be Unix milliseconds or a time such as 2030-01-31T12:00:00Z, not %.40q", name, text)
+	}
+	*into = chain.Time(millis)
+	return nil
 }

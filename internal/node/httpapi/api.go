@@ -19,6 +19,7 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/node/httpapi/ui"
+	"harbor.example/kestrel/internal/payments/archive"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/payments/store"
@@ -34,6 +35,7 @@ type Replica interface {
 	Validators() []replica.Voter
 	EntriesBehind() uint64
 	Anchor() *anchor.Log
+	FinalHeaders(from chain.Height, limit int) []chain.Header
 	Certificate(chain.Height) (read func() (*chain.Certificate, error), ok bool)
 }
 
@@ -47,6 +49,8 @@ type Config struct {
 	Pool     *pool.Pool
 	History  *history.History
 	Verifier chain.Verifier
+	// Keeper is nil unless the node keeps an archive.
+	Keeper *archive.Keeper
 	// Contact may be nil, for a node that is never cut off.
 	Contact *Contact
 	// Now is the time that payments expire by. It may be nil, for the wall clock.
@@ -67,6 +71,7 @@ type server struct {
 	chainID chain.Hash
 	// stopping ends waits and streams.
 	stopping <-chan struct{}
+	past     archive.Joined
 	// summary is the history's, unless the node is still loading.
 	summary func() history.Chain
 
@@ -108,6 +113,8 @@ func (s *server) routes() []route {
 		{get, "/v1/batches/{id}", s.blocks, false, s.getBatch},
 		{get, "/v1/batches/{id}/ids", s.blocks, false, s.getBatchIDs},
 		{get, "/v1/batches/{id}/listing", s.blocks, false, s.getListing},
+		{get, "/v1/batches/{id}/body", s.reports, false, s.getBody},
+		{get, "/v1/outlines/{after}", s.reports, false, s.getOutline},
 		{get, "/v1/events", s.blocks, false, s.getEvents},
 		{get, "/v1/overview", s.reports, loaded, s.getOverview},
 		{get, "/v1/validators", s.reports, loaded, s.getValidators},
@@ -124,12 +131,14 @@ func (s *server) routes() []route {
 type API struct {
 	http.Handler
 	Overview func(context.Context) (Overview, error)
+	// Recent is what the node's archive takes its new blocks from.
+	Recent archive.Source
 }
 
 // New returns the API. When ctx ends, so do its waits and event streams.
 func New(ctx context.Context, cfg Config) API {
 	s := newServer(ctx, cfg)
-	return API{s.handler(), s.overview}
+	return API{s.handler(), s.overview, recent{s}}
 }
 
 // Loading returns the API of a node that has not yet opened its books, and so is not ready.
@@ -145,7 +154,7 @@ func newServer(ctx context.Context, cfg Config) *server {
 	}
 	limits := cfg.Limits
 	s := &server{
-		Config: cfg, chainID: cfg.Genesis.ChainID(), stopping: ctx.Done(), summary: cfg.History.Chain,
+		Config: cfg, chainID: cfg.Genesis.ChainID(), stopping: ctx.Done(), past: archive.Joined{Recent: cfg.History},
 		lookups:   newLane("lookups", limits.LookupsPerSecond, 2*limits.Workers),
 		payments:  newLane("payment posts", limits.PostsPerSecond, limits.Workers),
 		blocks:    newLane("reads of blocks and batches", limits.BlocksPerSecond, limits.Workers),
@@ -160,7 +169,10 @@ func newServer(ctx context.Context, cfg Config) *server {
 		sweeps:    rate.Sometimes{Interval: time.Second},
 		encodings: newCache(cacheBytes),
 	}
-	if cfg.History == nil {
+	if cfg.Keeper != nil {
+		s.past.Past = cfg.Keeper.Archive
+	}
+	if s.summary = s.past.Chain; cfg.History == nil {
 		s.summary = func() history.Chain { return history.Chain{} }
 	} else {
 		s.vitals.head.Store(time.Now().UnixMilli())

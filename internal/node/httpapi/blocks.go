@@ -25,7 +25,7 @@ func (s *server) getBlock(c *call) error {
 		return err
 	}
 	return c.answer(func() (any, error) {
-		block, err := s.History.Block(height)
+		block, err := s.past.Block(height)
 		if err != nil {
 			now := s.summary()
 			err = fmt.Errorf("block %d: %w (it has heights %d to %d)", height, err, now.FirstHeight, now.Height)
@@ -44,7 +44,7 @@ func (s *server) heightNamed(c *call) (height chain.Height, err error) {
 	case hash.UnmarshalText([]byte(text)) == nil:
 		// This is a search, so it must not take the workers of those who follow the chain.
 		err = s.reports.work(c.r.Context(), c.client, func() (err error) {
-			height, err = s.History.HeightOf(hash)
+			height, err = s.past.HeightOf(hash)
 			return err
 		})
 		return height, about("block", hash, err)

@@ -75,7 +75,7 @@ func cached[T any](s *server, c *call, id chain.Hash, form form, build func(*cha
 		if value, held = s.encodings.get(key).(T); held { // built while this call queued
 			return nil
 		}
-		batch, err := s.Books.Batch(id)
+		batch, err := s.batch(id)
 		if err != nil {
 			return err
 		}

@@ -51,6 +51,13 @@ func (r testReplica) Validators() []replica.Voter {
 	return []replica.Voter{{Key: chain.Key{1}, Stake: 1, Linked: true, LastVote: r.Head().Height}}
 }
 
+func (r testReplica) FinalHeaders(from chain.Height, limit int) (headers []chain.Header) {
+	for height := max(from, r.Base); height <= r.Final && len(headers) < limit; height++ {
+		headers = append(headers, r.Blocks[height].Header)
+	}
+	return headers
+}
+
 func (r testReplica) EntriesBehind() uint64 { return 0 }
 
 func (r testReplica) Certificate(height chain.Height) (func() (*chain.Certificate, error), bool) {

@@ -151,6 +151,8 @@ paths:
         - {name: order, in: query, schema: {type: string, enum: [oldest, newest], default: oldest}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: cursor, in: query, description: "The last page's `next`, from any node.", schema: {type: string}}
+        - {name: since, in: query, description: "Only batches of this time or later, in Unix milliseconds or RFC 3339.", schema: {type: string}}
+        - {name: until, in: query, description: Only batches from before this time., schema: {type: string}}
       responses:
         "200":
           description: The page.
@@ -306,6 +308,35 @@ paths:
         "200":
           description: 33 bytes for each payment, in order. They are its ID, then 1 if it paid or 0.
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/batches/{id}/body:
+    get:
+      operationId: getBody
+      summary: The bytes that a batch's body_hash is the SHA-256 of
+      parameters: [{$ref: "#/components/parameters/ID"}]
+      responses:
+        "200":
+          description: 161 bytes for each payment, in order. They are the payment, then 1 if it paid or 0.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/outlines/{after}:
+    get:
+      operationId: getOutline
+      summary: The headers of the oldest anchored blocks that the node has after a height
+      description: Archives fill in their past with it. 404 if the node has none.
+      parameters: [{name: after, in: path, required: true, schema: {type: integer, minimum: 0}}]
+      responses:
+        "200":
+          description: Blocks up to the first anchored one by which there are 1,024 of them, or 262,144 payments.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [blocks, batches, anchored]
+                properties:
+                  blocks: {type: array, description: The block before comes first., items: {$ref: "#/components/schemas/Header"}}
+                  batches: {type: array, description: From the first block's tip to the last's., items: {$ref: "#/components/schemas/BatchHeader"}}
+                  anchored: {type: array, description: The anchor's entries for these blocks., items: {$ref: "#/components/schemas/AnchorEntry"}}
         default: {$ref: "#/components/responses/Failure"}
   /v1/batches/{id}/listing:
     get:
@@ -673,6 +704,14 @@ components:
         anchor_fault: {type: string, description: "How the anchor's history differs from this node's, if it does."}
         key_in_use: {type: boolean, description: A peer says that it hears another process with this key.}
         index_damaged: {type: boolean}
+        archive:
+          type: object
+          description: Only on a node that keeps an archive.
+          properties:
+            payments: {type: integer}
+            through_height: {type: integer, description: Its newest block.}
+            missing_blocks: {type: integer, description: The older blocks that it lacks.}
+            stopped: {type: boolean, description: It has no room to grow.}
         now: {$ref: "#/components/schemas/Millis"}
         ready: {type: boolean}
         voting: {type: boolean}

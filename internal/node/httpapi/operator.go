@@ -51,9 +51,10 @@ type Overview struct {
 	// KeyInUse is a peer's word that it hears another process with this key.
 	KeyInUse bool `json:"key_in_use"`
 	// LastFailure is when a call last got 500.
-	LastFailure  chain.Time `json:"last_failure"`
-	IndexDamaged bool       `json:"index_damaged"`
-	Warnings     []Warning  `json:"warnings"`
+	LastFailure  chain.Time     `json:"last_failure"`
+	IndexDamaged bool           `json:"index_damaged"`
+	Archive      *ArchiveStatus `json:"archive,omitempty"`
+	Warnings     []Warning      `json:"warnings"`
 }
 
 // overviewAge is how long a look is reused, so that no number of readers can keep the loop busy.
@@ -88,6 +89,7 @@ func (s *server) overview(ctx context.Context) (Overview, error) {
 	o := seen.overview
 	o.CutOff, o.KeyInUse = s.Contact.now().cutOff, s.Contact.keyInUse.Load()
 	o.LastFailure, o.IndexDamaged = chain.Time(s.vitals.failed.Load()), s.vitals.damaged.Load()
+	o.Archive = s.archiveStatus()
 	// The warnings are as of the look, or they could disagree with its count of the votes.
 	o.Warnings = o.Warn()
 	o.Now = chain.TimeOf(time.Now())

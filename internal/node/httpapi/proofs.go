@@ -8,6 +8,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/payments/archive"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 	"harbor.example/kestrel/internal/payments/store"
@@ -20,6 +21,10 @@ func (s *server) getProof(c *call) error {
 	}
 	return s.whenSteady(c, func() error {
 		p, err := s.prove(c, id)
+		p, err = archive.OrArchived(s.past.Past, p, err, func() (old *receiptproof.Proof, err error) {
+			err = c.work(func() error { old, err = s.past.Past.Prove(id); return err })
+			return old, err
+		})
 		if err != nil {
 			return about("payment", id, err)
 		}
@@ -67,7 +72,7 @@ func (s *server) prove(c *call, id chain.Hash) (*receiptproof.Proof, error) {
 		return nil, err
 	}
 	p.Batches, err = s.batchesFrom(first, block.Tip)
-	if err != nil && receipt.Height != 0 && receipt.Height < s.summary().FirstHeight {
+	if err != nil && receipt.Height != 0 && receipt.Height < s.History.Chain().FirstHeight {
 		return nil, history.ErrGone // the block that was anchored with it is in a gap
 	}
 	return p, err

@@ -12,7 +12,7 @@ import (
 // parameters lists the query parameters of each call that has any.
 var parameters = map[string][]string{
 	"/v1/payments/{id}":               {"wait", "timeout"},
-	"/v1/accounts/{address}/payments": {"status", "order", "limit", "cursor"},
+	"/v1/accounts/{address}/payments": {"status", "order", "limit", "cursor", "since", "until"},
 	"/v1/batches/{id}/listing":        {"from_reference", "to_reference"},
 	"/v1/events":                      {"account", "last_event_id"},
 }

@@ -34,7 +34,7 @@ func (s *server) getReceipt(c *call) error {
 	look := func() error {
 		return s.whenSteady(c, func() error {
 			return c.work(func() (err error) {
-				record, err = watch.Record()
+				record, err = s.past.Record(watch, id)
 				return about("payment", id, err)
 			})
 		})
@@ -61,7 +61,7 @@ func (s *server) getDetails(c *call) error {
 	}
 	return s.whenSteady(c, func() error {
 		return c.answer(func() (any, error) {
-			record, err := s.History.Record(id)
+			record, err := s.past.Record(s.History.Watch(id), id)
 			return api.AccountPayment{Payment: record.Payment, Receipt: record.Receipt}, about("payment", id, err)
 		})
 	})

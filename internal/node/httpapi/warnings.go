@@ -71,6 +71,7 @@ func (o *Overview) judge(v verdict) {
 	}
 	o.judgeAnchoring(v)
 	o.judgeNode(v)
+	o.judgeArchive(v)
 	o.judgeVoting(v)
 }
 

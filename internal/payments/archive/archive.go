@@ -189,10 +189,12 @@ func (a *Archive) spanAt(height chain.Height) (Span, bool) {
 	return Span{}, false
 }
 
-// HeldThrough returns how far the archive has every block after a height. A node may prune that far.
-func (a *Archive) HeldThrough(after chain.Height) chain.Height {
-	span, _ := a.spanAt(after)
-	return max(after, span.Through.Height)
+// Top returns the height of the newest block, or 0.
+func (a *Archive) Top() (top chain.Height) {
+	for _, span := range a.Spans() {
+		top = span.Through.Height
+	}
+	return top
 }
 
 // ErrNoRoom means that a step was not begun, because the disk is too full for it.

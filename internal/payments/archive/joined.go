@@ -6,6 +6,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/internal/payments/store"
 )
 
 // Joined answers from a node's recent history, and from its archive where that has nothing.
@@ -17,7 +18,7 @@ type Joined struct {
 
 // OrArchived returns an answer from recent history, unless that lacks what an archive has.
 func OrArchived[T any](past *Archive, recent T, failure error, ask func() (T, error)) (T, error) {
-	if past == nil || (!errors.Is(failure, history.ErrUnknown) && !errors.Is(failure, history.ErrGone)) {
+	if past == nil || (!errors.Is(failure, history.ErrUnknown) && !errors.Is(failure, history.ErrGone) && !errors.Is(failure, store.ErrNotFound)) {
 		return recent, failure
 	}
 	if old, err := ask(); !errors.Is(err, history.ErrUnknown) {

@@ -89,7 +89,7 @@ func (k *Keeper) take(ctx context.Context) (more bool, err error) {
 	if err == nil {
 		size := k.Archive.Size()
 		_, err = k.fill(ctx, after, []Source{k.Node})
-		more = more || k.Archive.Size()-size >= outlinePayments || k.Archive.HeldThrough(after)-after >= outlineBlocks
+		more = more || k.Archive.Size()-size >= outlinePayments || k.Archive.Top()-after >= outlineBlocks
 	}
 	k.noteRoom(err)
 	return more && err == nil, err

@@ -43,13 +43,17 @@ func NewOutline(blocks []chain.Header, anchored []anchor.Entry, headerOf func(ch
 	if len(anchored) == 0 {
 		return nil, errNothingLater
 	}
+	// Blocks that no entry at hand vouches for are passed over.
+	if lead := anchored[0].Proof.Height - blocks[0].Height; lead > anchor.MaxProof {
+		blocks = blocks[lead-anchor.MaxProof:]
+	}
 	base, err := headerOf(blocks[0].Tip)
 	if err != nil {
 		return nil, err
 	}
 	o, payments := &Outline{Batches: []chain.BatchHeader{base}}, 0
 	for i, entry := range anchored {
-		if payments >= outlinePayments || len(o.Blocks) > outlineBlocks {
+		if payments >= outlinePayments || len(o.Blocks) > outlineBlocks || (i > 0 && entry.Proof.Height > anchored[i-1].Proof.Height+anchor.MaxProof) {
 			break
 		}
 		listed := len(o.Batches)

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"context"
+	"strings"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/payments/archive"
+	"harbor.example/kestrel/keys"
+)
+
+const archiveDir = "archive"
+
+// openArchive leaves the node without a keeper, unless it is set to keep an archive.
+func (n *node) openArchive() error {
+	config := n.home.Config.Archive
+	if !config.Keep {
+		return nil
+	}
+	dir, err := disk.OS(n.home.Path(archiveDir))
+	if err != nil {
+		return err
+	}
+	past, err := archive.Open(archive.Config{Genesis: n.home.Genesis, Verifier: keys.Verifier{}, Dir: dir, Room: n.archiveRoom})
+	if err != nil {
+		return err
+	}
+	n.keeper = &archive.Keeper{Archive: past, Log: n.log}
+	for _, url := range config.Sources {
+		n.keeper.Others = append(n.keeper.Others, archive.NewRemote(strings.TrimRight(url, "/"), n.chainID))
+	}
+	return nil
+}
+
+// archiveRoom has the archive stop after the node has begun to delete what is archived, and before it refuses payments.
+func (n *node) archiveRoom() (int64, error) {
+	disk, err := roomAt(n.home.Path(archiveDir))
+	return disk.Free - n.books.SnapshotBytes() - disk.Margin()*3/2, err
+}
+
+func (n *node) keepArchive(ctx context.Context, own archive.Source) {
+	if n.keeper != nil {
+		n.keeper.Node = own
+		n.tasks.Go(func() error { return explain("the archive in "+n.home.Path(archiveDir)+" failed", n.keeper.Run(ctx)) })
+	}
+}
+
+// mayPrune returns the highest batch that the node can do without, as far as its archive goes.
+func (n *node) mayPrune() uint64 {
+	if n.keeper == nil {
+		return ^uint64(0)
+	}
+	var newest chain.Header
+	for _, span := range n.keeper.Archive.Spans() {
+		newest = span.Through
+	}
+	return newest.Tip.Seq
+}

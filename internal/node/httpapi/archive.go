@@ -1,0 +1,123 @@
+package httpapi
+
+import (
+	"context"
+	"slices"
+	"strconv"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/payments/archive"
+	"harbor.example/kestrel/internal/payments/history"
+)
+
+// getOutline and getBody are what an archive fills in its past from. Every node answers them.
+func (s *server) getOutline(c *call) error {
+	after, err := strconv.ParseUint(c.r.PathValue("after"), 10, 63)
+	if err != nil {
+		return api.Refuse(api.CodeBadRequest, "after must be a block's height or 0, not %.40q", c.r.PathValue("after"))
+	}
+	return s.whenSteady(c, func() error {
+		return c.answer(func() (any, error) {
+			if past := s.past.Past; past != nil && chain.Height(after) < past.Top() {
+				return past.Outline(c.r.Context(), chain.Height(after))
+			}
+			return recent{s}.Outline(c.r.Context(), chain.Height(after))
+		})
+	})
+}
+
+func (s *server) getBody(c *call) error {
+	var id chain.Hash
+	if err := c.pathValue("id", &id); err != nil {
+		return err
+	}
+	var batch *chain.Batch
+	if err := c.work(func() (err error) { batch, err = s.batch(id); return err }); err != nil {
+		return err
+	}
+	return c.send("application/octet-stream", batch.Body)
+}
+
+func (s *server) batch(id chain.Hash) (*chain.Batch, error) {
+	batch, err := s.Books.Batch(id)
+	return archive.OrArchived(s.past.Past, batch, err, func() (*chain.Batch, error) { return s.past.Past.Batch(id) })
+}
+
+// recent is the node's own final history, as an archive's source.
+type recent struct{ *server }
+
+func (recent) String() string { return "this node" }
+
+func (s recent) Outline(ctx context.Context, after chain.Height) (*archive.Outline, error) {
+	now := s.History.Chain()
+	if !now.Ready {
+		return nil, history.ErrBusy
+	}
+	var blocks []chain.Header
+	var entries []anchor.Entry
+	if err := s.OnLoop(ctx, func(r Replica) {
+		blocks, entries = r.FinalHeaders(after, archive.MaxOutline), r.Anchor().Entries(0, int(r.Anchor().Len()))
+	}); err != nil {
+		return nil, errStopping
+	}
+	var anchored []anchor.Entry
+	for _, entry := range slices.Backward(entries) {
+		if entry.Proof == nil {
+			continue
+		}
+		if len(blocks) == 0 || entry.Proof.Height <= blocks[0].Height {
+			break
+		}
+		if entry.Proof.Height <= min(blocks[len(blocks)-1].Height, now.FinalHeight) {
+			anchored = append(anchored, entry)
+		}
+	}
+	slices.Reverse(anchored)
+	return archive.NewOutline(blocks, anchored, func(ref chain.BatchRef) (chain.BatchHeader, error) {
+		header, kept := s.Books.BatchHeader(ref.ID)
+		if !kept {
+			return header, history.ErrBusy // it has just been pruned
+		}
+		return header, nil
+	})
+}
+
+func (s recent) Body(_ context.Context, header *chain.BatchHeader) ([]byte, error) {
+	batch, err := s.Books.Batch(header.ID())
+	if err != nil {
+		return nil, err
+	}
+	return batch.Body, nil
+}
+
+// An ArchiveStatus is the overview's part about the archive.
+type ArchiveStatus struct {
+	Payments uint64 `json:"payments"`
+	// Through is its newest block, and Missing counts the older ones that it lacks.
+	Through chain.Height `json:"through_height"`
+	Missing chain.Height `json:"missing_blocks"`
+	// Stopped says that it has no room to grow.
+	Stopped bool `json:"stopped"`
+}
+
+func (s *server) archiveStatus() *ArchiveStatus {
+	if s.Keeper == nil {
+		return nil
+	}
+	status := &ArchiveStatus{Payments: s.past.Past.Size(), Stopped: s.Keeper.Stopped() != nil}
+	for _, span := range s.past.Past.Spans() {
+		status.Through, status.Missing = span.Through.Height, status.Missing+span.After.Height-status.Through
+	}
+	return status
+}
+
+func (o *Overview) judgeArchive(v verdict) {
+	var a ArchiveStatus
+	if o.Archive != nil {
+		a = *o.Archive
+	}
+	v.warn(a.Stopped, "archive_stopped", "The archive has stopped at block %d for want of room. It deletes nothing, and goes on once space is freed.", a.Through)
+	v.warn(a.Missing > 0, "archive_incomplete", "The archive lacks %d older blocks. It fills them in from the nodes in archive.sources, if any has them.", a.Missing)
+}
