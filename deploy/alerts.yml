@@ -114,6 +114,19 @@ groups:
         annotations:
           summary: The node deletes history, or takes no payments, for lack of room.
           runbook: docs/runbook.md#a-disk-is-filling
+      - alert: KestrelArchiveStopped
+        expr: kestrel_warning{code="archive_stopped"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The archive has no room to grow.
+          runbook: docs/runbook.md#the-archive-has-stopped-or-has-a-gap
+      - alert: KestrelArchiveIncomplete
+        expr: kestrel_warning{code="archive_incomplete"} == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: The archive lacks older blocks.
+          runbook: docs/runbook.md#the-archive-has-stopped-or-has-a-gap
       - alert: KestrelReadsFailing
         expr: kestrel_warning{code=~"reads_failing|index_damaged"} == 1
         labels: {severity: critical}

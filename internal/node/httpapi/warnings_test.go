@@ -56,6 +56,8 @@ func TestWarnings(t *testing.T) {
 		}, "clocks_differ not_anchoring"},
 		"a second process with the key":   {func(o *Overview, _ voters) { o.KeyInUse, o.Ready = true, false }, "waiting! key_in_use"},
 		"one peer that says so":           {func(o *Overview, _ voters) { o.KeyInUse = true }, ""},
+		"an archive with no room":         {func(o *Overview, _ voters) { o.Archive = &ArchiveStatus{Stopped: true} }, "archive_stopped"},
+		"an archive with a gap":           {func(o *Overview, _ voters) { o.Archive = &ArchiveStatus{Missing: 1} }, "archive_incomplete"},
 		"a full disk":                     {func(o *Overview, _ voters) { o.Disk.Paused = true }, "disk_low"},
 		"an anchor with a second history": {func(o *Overview, _ voters) { o.AnchorFault, o.EpochEnds = "x", now-7*second }, "anchor_fault"},
 		"another's signing record":        {func(o *Overview, _ voters) { o.SignerFault = "x" }, "signer_fault"},
