@@ -122,7 +122,7 @@ groups:
           runbook: docs/runbook.md#the-archive-has-stopped-or-has-a-gap
       - alert: KestrelArchiveIncomplete
         expr: kestrel_warning{code="archive_incomplete"} == 1
-        for: 1h
+        for: 5m
         labels: {severity: warning}
         annotations:
           summary: The archive lacks older blocks.
