@@ -47,18 +47,21 @@ export async function within<T>(parent: AbortSignal, ms: number, work: (signal: 
   }
 }
 
-/** Ends early, and quietly, with the signal. */
-export function sleep(ms: number, signal: AbortSignal): Promise<void> {
+/** Waits for a promise that never fails, but ends early, and quietly, with the signal. */
+export function untilAborted(done: Promise<unknown>, signal: AbortSignal): Promise<void> {
   return new Promise((resolve) => {
     const wake = () => {
-      clearTimeout(timer);
       signal.removeEventListener("abort", wake);
       resolve();
     };
-    const timer = setTimeout(wake, signal.aborted ? 0 : ms);
     signal.addEventListener("abort", wake);
+    if (signal.aborted) wake();
+    void done.then(wake);
   });
 }
+
+export const sleep = (ms: number, signal: AbortSignal): Promise<void> =>
+  untilAborted(new Promise((resolve) => setTimeout(resolve, ms)), signal);
 
 /** Gets a URL, or posts the body to it. A server must not be able to send its clients anywhere else. */
 export const request = (url: string, signal: AbortSignal, body: string | null = null): Promise<Response> =>

@@ -1,8 +1,9 @@
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { parseAddress } from "./address.js";
 import { type CallOptions, type Client, signalOf, type WaitOptions } from "./client.js";
-import { messageOf, Refusal } from "./errors.js";
+import { GaveUp, messageOf, Refusal } from "./errors.js";
 import { paymentID } from "./hashes.js";
+import { untilAborted } from "./http.js";
 import type { Signer } from "./key.js";
 import type { Proven } from "./proof.js";
 import { checkFirmness, type Firmness, isSettled } from "./receipts.js";
@@ -118,7 +119,9 @@ export class Wallet {
       throw new RangeError(`the expiry is ${expirySeconds}; want 1 to 3,600 whole seconds`);
     }
     const terms = { from: this.address, to: parseAddress(order.to), amount, reference };
-    const signing = this.#signing.then(async () => {
+    const before = this.#signing;
+    const signing = untilAborted(before, signal).then(async () => {
+      if (signal.aborted) throw new GaveUp("gave up, and nothing was signed", { cause: signal.reason });
       const committed = await this.#reread(signal);
       // A signer may take its time, so the record can't be held meanwhile. If another tab takes the nonce, this signs again.
       for (;;) {
@@ -131,7 +134,7 @@ export class Wallet {
         if (await this.#edit(claim)) return payment;
       }
     });
-    this.#signing = signing.catch(() => {});
+    this.#signing = signing.catch(() => before);
     return signing;
   }
 
@@ -141,10 +144,13 @@ export class Wallet {
     const { committed, final } = await this.client.account(this.address, { signal });
     const due = ({ payment, sent }: Claim) => payment.nonce >= committed.nonce && (sent || payment.expires < now());
     const open = await this.#edit((record) => record.claims.filter(due).map((claim) => claim.payment));
-    // The clock alone can't free a nonce: a reset may have reverted an expired payment, and will carry it.
+    // It takes both a node and the clock to free a nonce. A node may lie, and a reset will carry an expired payment that it reverted.
     const expired = open.length ? await this.client.resend(open.slice(0, maxPayments), { signal }).catch(() => []) : [];
     await this.#edit((record) => {
-      release(record, expired);
+      release(
+        record,
+        expired.filter(({ expires }) => expires < now()),
+      );
       // The nodes' word moves the floor only over nonces that were claimed here, so no false figure can stay in the record.
       for (const { payment } of record.claims)
         if (payment.nonce < final.nonce) record.floor = max(record.floor, payment.nonce + 1n);

@@ -104,6 +104,27 @@ func TestPaying(t *testing.T) {
 		p.wantError(`new kestrel.Client({...config, nodes: config.nodes.slice(1), genesis: {...config.genesis, chainID: bob}}).account(bob)`, "Refusal", "wrong_chain")
 	})
 
+	run("a call ends with its own signal, and signs nothing afterwards", func(t *testing.T) {
+		p := site.connect(t, net, 4, net.URLs...)
+		p.get(`wallet = new kestrel.Wallet(client, {...signer, sign: (id) => new Promise((resolve) => window.allow = () => resolve(signer.sign(id)))})`)
+		p.get(`void (window.slow = wallet.sign({to: bob, amount: 1n}))`)
+		p.await(`"allow" in window`)
+		p.wantError(`wallet.pay({to: bob, amount: 2n}, "final", {signal: AbortSignal.timeout(1)})`, "GaveUp", "nothing was signed")
+		p.want(`(allow(), slow).then(() => wallet.unsettled()).then((open) => open.map((p) => p.amount))`, "1")
+	})
+
+	run("a payment whose tab has closed is sent again, and no node can free its nonce early", func(t *testing.T) {
+		swallowing := newLiar(t, net.URLs[0], showing("pending", "")).url
+		p := site.connect(t, net, 5, swallowing)
+		p.get(`wallet.sign({to: bob, amount: 1n}).then((p) => window.lost = p)`)
+		p.wantError(`wallet.settle(lost, "final", {signal: AbortSignal.timeout(100)})`, "Unsettled", "may have paid")
+		p = site.connect(t, net, 5, newLiar(t, net.URLs[0], callingExpired).url, net.URLs[1])
+		p.want(`wallet.sign({to: bob, amount: 2n}).then((p) => p.nonce)`, "1")
+		p = site.connect(t, net, 5, net.URLs...)
+		p.get(`wallet.sign({to: bob, amount: 3n})`)
+		p.await(chainNonce + `.then((n) => n === 1n)`)
+	})
+
 	run("a lying node", func(t *testing.T) {
 		honest := site.connect(t, net, 3, net.URLs...)
 		address := honest.get(`wallet.address`)

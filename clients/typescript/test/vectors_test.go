@@ -142,6 +142,9 @@ func (s *story) proofQuestions(t *testing.T) (questions []question) {
 	} {
 		add(refused, lie, terms)
 	}
+	spare := s.certified(paid, 6, asIs)
+	spare.Certificate.Signers = spare.Certificate.Signers[:5]
+	add(refused, spare, terms)
 	beyond := s.anchored(4)
 	beyond.Inclusion.Index += 8
 	add(refused, beyond, terms)
