@@ -35,7 +35,11 @@ const Duration = v.pipe(
 );
 const Count = v.pipe(v.bigint(), v.minValue(0n));
 
-const File = v.object({
+/** Nodes read a file's keys in any letter case. */
+const table = <Entries extends v.ObjectEntries>(entries: Entries) =>
+  v.pipe(v.record(v.pipe(v.string(), v.toLowerCase()), v.unknown()), v.object(entries));
+
+const File = table({
   version: v.literal(1n, "this client reads version 1"),
   name: v.string(),
   time: v.pipe(
@@ -51,7 +55,7 @@ const File = v.object({
   max_validators: Count,
   max_batch: Count,
   ledger_root: Hash,
-  validators: v.array(v.object({ key: Hash, stake: Count })),
+  validators: v.array(table({ key: Hash, stake: Count })),
 });
 
 /** Reads the text of a genesis.toml. Ship it with the page: one that a node gave would prove only that node's word. */

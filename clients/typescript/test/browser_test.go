@@ -20,9 +20,6 @@ import (
 )
 
 const (
-	// soon ends a call that is meant to fail. Each of its attempts takes milliseconds, and it needs only one.
-	soon       = `{signal: AbortSignal.timeout(2000)}`
-	believed   = `() => reportError(new Error("a call that must fail has succeeded"))`
 	payBob     = `wallet.pay({to: bob, amount: 5n}, "committed")`
 	paid       = `.then((o) => ["committed", "final"].includes(o.status))`
 	status     = `.then((o) => o.status)`
@@ -92,7 +89,7 @@ func TestPaying(t *testing.T) {
 	})
 
 	run("bad input and refusals", func(t *testing.T) {
-		dead := newLiar(t, net.URLs[0], func(http.ResponseWriter, *http.Request, func(string) string) { panic(http.ErrAbortHandler) })
+		dead := newLiar(t, net.URLs[0], hangingUp)
 		p := site.connect(t, net, 77, dead.url, net.URLs[0], net.URLs[1])
 		p.wantError(payBob, "Refusal", "unknown_sender")
 		p.want(`wallet.unsettled().then((open) => open.length)`, "0")
@@ -125,6 +122,15 @@ func TestPaying(t *testing.T) {
 		p.await(chainNonce + `.then((n) => n === 1n)`)
 	})
 
+	run("what has no proof takes two nodes, and a refusal also that none has taken it", func(t *testing.T) {
+		liar := func(tell lie) string { return newLiar(t, net.URLs[0], tell).url }
+		site.connect(t, net, 6, liar(inflating), net.URLs[1]).givesUp(`client.account(wallet.address, options)`, "(?s)it says.*it says")
+		signed := site.connect(t, net, 6, net.URLs...).get(`wallet.sign({to: bob, amount: 1n}).then(kestrel.toJSON)`)
+		settle := fmt.Sprintf(`client.settle(kestrel.parsePayment(%q), "final", options)`, signed)
+		site.connect(t, net, 6, liar(refusing), liar(hangingUp)).givesUp(settle, "(?s)bad_signature.*Failed to fetch")
+		site.connect(t, net, 6, liar(refusing), liar(refusing), liar(showing("final", "{}"))).givesUp(settle, "after:\nbad_signature")
+	})
+
 	run("a lying node", func(t *testing.T) {
 		honest := site.connect(t, net, 3, net.URLs...)
 		address := honest.get(`wallet.address`)
@@ -145,8 +151,7 @@ func TestPaying(t *testing.T) {
 		} {
 			p := site.connect(t, net, 3, newLiar(t, net.URLs[0], c.lie).url, net.URLs[1])
 			p.want(`((options) => client.`+c.call+`)({})`, c.want)
-			p.await(fmt.Sprintf(`((options) => new kestrel.Client({...config, nodes: [config.nodes[0]]}).%s)({signal: AbortSignal.timeout(500)})
-				.then(%s, (e) => e.name === "GaveUp" && e.message.includes(%q))`, c.call, believed, c.caught))
+			p.givesUp(`new kestrel.Client({...config, nodes: [config.nodes[0]]}).`+c.call, c.caught)
 		}
 		for i, lie := range []lie{showing("final", proof), showing("pending", ""), inflating, refusing, hanging} {
 			liar := newLiar(t, net.URLs[0], lie)
@@ -175,7 +180,7 @@ func TestACutOffNodeAndARestart(t *testing.T) {
 	p.want(payBob+paid, "true")
 	p.await(`heard.includes("payment")`)
 	p.want(chainNonce, "1")
-	alone.await(`client.account(wallet.address, ` + soon + `).then(` + believed + `, (e) => /cut off|catching up/.test(e.message))`)
+	alone.givesUp(`client.account(wallet.address, options)`, "cut off|not_ready")
 	heal()
 
 	// A node forgets its pending payments when it restarts. This one is held up by the nonce before it.
@@ -195,7 +200,7 @@ func TestACutOffNodeAndARestart(t *testing.T) {
 	// The anchor's signature outlives the anchor.
 	net.Process(devnet.Anchor).Kill()
 	alone.want(`client.receipt(client.idOf(first))`+status, "final")
-	alone.await(`wallet.pay({to: bob, amount: 3n}, "committed", ` + soon + `).then(` + believed + `, (e) => e.name === "Unsettled" && /the anchor/.test(e.message))`)
+	alone.givesUp(`wallet.pay({to: bob, amount: 3n}, "committed", options)`, "(?s)^Unsettled.*the anchor")
 }
 
 func TestAReset(t *testing.T) {
@@ -223,6 +228,8 @@ func TestAReset(t *testing.T) {
 	replay := site.connect(t, net, 0, liar.url)
 	replay.get(`void client.wait("` + id + `", "final", {onChange: (o) => (window.seen ??= []).push(o.status)}).catch(() => {})`)
 	replay.await(`window.seen == "committed"`)
+	word.Store("final")
+	replay.givesUp(`client.wait("`+id+`", "final", options)`, "proves only committed")
 	// A node's word can't take a certificate back. The anchor's new fork does.
 	word.Store("reverted")
 	asked := liar.calls.Load()
@@ -232,7 +239,7 @@ func TestAReset(t *testing.T) {
 	net.AwaitFork(devnet.Anchor, 1)
 	replay.await(`seen == "committed,reverted"`)
 	word.Store("committed")
-	replay.await(`client.wait("` + id + `", "committed", ` + soon + `).then(` + believed + `, (e) => /not of the fork/.test(e.message))`)
+	replay.givesUp(`client.wait("`+id+`", "committed", options)`, "not of the fork")
 
 	// The chain's nonce may have fallen back, and then only the record tells a new wallet that nonce 0 is taken.
 	p.get(`void (window.second = new kestrel.Wallet(client, signer).pay({to: bob, amount: 5n}, "final"))`)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -115,6 +116,19 @@ func (p tab) wantError(expression, name, cause string) {
 	if got := p.get(expression); !strings.HasPrefix(got, name+":") || !strings.Contains(got, cause) {
 		p.t.Fatalf("%s\n got %s\nwant %s with %q", expression, got, name, cause)
 	}
+}
+
+// givesUp holds that a call, which takes `options`, ends only with its signal, and for the given cause. The
+// signal is short, so on a busy machine the cause may not have come up yet, and then the call is made again.
+func (p tab) givesUp(call, cause string) {
+	p.t.Helper()
+	devnettest.Eventually(p.t, cause, func() bool {
+		got := p.get(`((options) => ` + call + `)({signal: AbortSignal.timeout(1000)})`)
+		if !strings.Contains(got, "gave up") {
+			p.t.Fatalf("%s\n got %s\nwant it to give up", call, got)
+		}
+		return regexp.MustCompile(cause).MatchString(got)
+	})
 }
 
 func (p tab) await(condition string) {

@@ -96,6 +96,8 @@ func callingExpired(w http.ResponseWriter, r *http.Request, truth func(string) s
 
 func hanging(_ http.ResponseWriter, r *http.Request, _ func(string) string) { <-r.Context().Done() }
 
+func hangingUp(http.ResponseWriter, *http.Request, func(string) string) { panic(http.ErrAbortHandler) }
+
 func flooding(w http.ResponseWriter, _ *http.Request, _ func(string) string) {
 	say(w, strings.Repeat(" ", 9<<20)+"{}")
 }
