@@ -21,9 +21,9 @@ Signatures are checked by `@noble/curves`, because it has ZIP-215. WebCrypto fol
 
 ## How the two sides are kept together
 
-No file of vectors is kept, since one side could then change without the other noticing until someone wrote the file again. A Go test builds a small chain, asks about 650 questions of the Go code and of this client, and compares the answers. Most come from changing each number, hash and flag of a true proof in turn. The rest are lies with good signatures, such as prevotes, exactly two-thirds, or a replaced set, along with small-order keys and genesis files as people save them.
+No file of vectors is kept, since one side could then change without the other noticing until someone wrote the file again. A Go test builds a small chain, asks about 650 questions of the Go code and of this client, and compares the answers. Most come from changing each number, hash and flag of a true proof in turn. The rest are lies with good signatures, such as prevotes, exactly two-thirds, or a replaced set, along with small-order keys and genesis files as people save them. It showed its worth at once, by finding that this client lacked the genesis file's `name_form`.
 
-The other tests run in Chromium, from another origin, against real clusters. All of them take 33 s on two cores, mostly waiting, and installing, linting and building take 5 s.
+The other tests run in Chromium, from another origin, against real clusters. All of them take 32 to 37 s on two cores, mostly waiting, and installing, linting and building take 5 s.
 
 ## What the tests missed at first
 

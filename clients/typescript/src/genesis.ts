@@ -42,6 +42,7 @@ const table = <Entries extends v.ObjectEntries>(entries: Entries) =>
 const File = table({
   version: v.literal(1n, "this client reads version 1"),
   name: v.string(),
+  name_form: v.optional(v.literal("NFC")),
   time: v.pipe(
     v.instance(TomlDate),
     v.check((time) => !time.isLocal(), "want a time with a zone, such as Z"),
@@ -61,10 +62,11 @@ const File = table({
 /** Reads the text of a genesis.toml. Ship it with the page: one that a node gave would prove only that node's word. */
 export function parseGenesis(text: string): Genesis {
   const f = shaped(File, parse(text.replace(/^\uFEFF/, ""), { integersAsBigInt: true }));
+  const name = f.name_form ? f.name.normalize(f.name_form) : f.name;
   const validators = ranked(f.validators);
   const chainID = digest(
     "kestrel/genesis/v1",
-    [digest(f.name), f.anchor, f.fee_account, f.ledger_root, setHash(validators)],
+    [digest(name), f.anchor, f.fee_account, f.ledger_root, setHash(validators)],
     [f.time, f.epoch, f.block_interval, f.fee, f.max_validators, f.max_batch],
   );
   const { time, ledger_root } = f;
@@ -80,5 +82,5 @@ export function parseGenesis(text: string): Genesis {
     tip: { id: batch, seq: 0n },
     carrying: false,
   };
-  return { chainID, name: f.name, anchor: f.anchor, fee: f.fee, blockIntervalMs: Number(f.block_interval) / 1e6, block };
+  return { chainID, name, anchor: f.anchor, fee: f.fee, blockIntervalMs: Number(f.block_interval) / 1e6, block };
 }
