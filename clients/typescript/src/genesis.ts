@@ -42,7 +42,7 @@ const table = <Entries extends v.ObjectEntries>(entries: Entries) =>
 const File = table({
   version: v.literal(1n, "this client reads version 1"),
   name: v.string(),
-  name_form: v.optional(v.literal("NFC")),
+  name_form: v.optional(v.pipe(v.string(), v.regex(/^(nfc)?$/i, "want NFC or nothing"))),
   time: v.pipe(
     v.instance(TomlDate),
     v.check((time) => !time.isLocal(), "want a time with a zone, such as Z"),
@@ -62,7 +62,7 @@ const File = table({
 /** Reads the text of a genesis.toml. Ship it with the page: one that a node gave would prove only that node's word. */
 export function parseGenesis(text: string): Genesis {
   const f = shaped(File, parse(text.replace(/^\uFEFF/, ""), { integersAsBigInt: true }));
-  const name = f.name_form ? f.name.normalize(f.name_form) : f.name;
+  const name = f.name_form ? f.name.normalize("NFC") : f.name;
   const validators = ranked(f.validators);
   const chainID = digest(
     "kestrel/genesis/v1",
