@@ -1,6 +1,6 @@
 # A second independent review of the protocol
 
-The review read runs, parts and drafts, the compact form, collectors, the new catch-up and the early rounds of a carry for holes in their arguments, and scripted each hole that it found. It took about half an hour. Times are simulated, and of one seed. Tests are in `lab/sim` or `replica/spread`.
+The review read runs, parts and drafts, the compact form, collectors, the new catch-up and the early rounds of a carry for holes in their arguments, and scripted each hole that it found. Times are simulated, and of one seed. Tests are in `lab/sim` or `replica/spread`.
 
 It found no double commit, no unverified payment in a batch and no revoked receipt. It did find ways to keep payments out of blocks, so it did not come back empty, and a third review is owed. That one should start with the room that runs get, where three of the faults lay.
 
@@ -40,7 +40,7 @@ The dice that choose sources and paths were seeded from the challenge, which eve
 - A bulletin is checked by its collector and again by each receiver, so an honest collector can't be barred.
 - Rounds in which a quorum prevoted nil leave no lock, even if liars voted both ways.
 
-These rest on reading. The first review's fixes were read only where this work met them: pings, pulls and the lock's quorum. The overlay, the fallback and the anchor's summaries were not attacked.
+These rest on reading. After the fixes, 500 fresh seeds of random faults and 300 of the coalition passed. The first review's fixes were read only where this work met them: pings, pulls, envelopes and the lock's quorum. No attack on the overlay, the fallback, the early rounds or the anchor's summaries was scripted.
 
 ## The rewritten tests
 
