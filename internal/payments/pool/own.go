@@ -73,6 +73,8 @@ type sender struct {
 	runEnd uint64
 	// highest is the highest nonce that it has had here.
 	highest uint64
+	// next is its next nonce at the last walk, and pace about how many a block has lately used.
+	next, pace uint64
 	// spent is what its payments that can pay will cost.
 	spent uint64
 	// stalled says that its payments here have waited behind a gap for as long as a queue takes to stand.
@@ -112,6 +114,9 @@ func (p *Pool) Submit(now chain.Time, payment *chain.Payment) error {
 		p.own.rationed++
 	} else if gapless {
 		from.runEnd = payment.Nonce + 1
+	}
+	if from.count == 1 {
+		from.next = next
 	}
 	from.highest = max(from.highest, payment.Nonce)
 	p.own.senders[payment.From] = from
@@ -231,7 +236,8 @@ func (p *Pool) tallyOwn() {
 		o := &l.payments[i]
 		from := l.senders[o.From]
 		if from.tallied != l.walks {
-			from = sender{count: from.count, runEnd: from.runEnd, highest: from.highest, tallied: l.walks}
+			from = sender{count: from.count, runEnd: from.runEnd, highest: from.highest, tallied: l.walks,
+				next: o.next, pace: max(from.pace/2, o.next-min(o.next, from.next))}
 		}
 		if o.rationed = p.opensScarce(&o.Payment) || !charge(&from.spent, o.balance, &o.Payment, p.fee); o.rationed {
 			from.runEnd = min(from.runEnd, o.Nonce)

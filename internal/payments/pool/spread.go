@@ -15,7 +15,7 @@ func (l *ownList) inRun(o *ownPayment) bool { return o.run > l.recalled }
 // which must rise. window is the most that this node keeps on their way.
 //
 // A payment whose earlier nonces are not here may never commit, and every node would have checked it for nothing.
-// So those get only a part of the window. While gaps stay open, they wait here until their sender's next nonce is in a run.
+// So those get only a part of the window. While gaps stay open, they wait here until their sender is about to reach them.
 func (p *Pool) Spread(now chain.Time, number uint32, room, window int) []chain.Payment {
 	p.mu.Lock()
 	b := &p.own.backlog
@@ -40,8 +40,12 @@ func (p *Pool) Spread(now chain.Time, number uint32, room, window int) []chain.P
 		switch {
 		case l.inRun(o) && k != due:
 			unsureRoom--
-		case l.inRun(o) || o.stuck() || o.proposed:
-		case k == due || o.Nonce == o.next || (!wary && (o.run == 0 || o.stalled < queueStands)) || (wary && p.isMoving(o)):
+		case l.inRun(o) || o.proposed:
+		case wary && o.Nonce != o.next && k != due:
+			if p.isNear(o) {
+				chosen[k] = append(chosen[k], i)
+			}
+		case !o.stuck() && (k == due || o.run == 0 || o.stalled < queueStands):
 			chosen[k] = append(chosen[k], i)
 		}
 	}
@@ -58,8 +62,13 @@ func (p *Pool) Spread(now chain.Time, number uint32, room, window int) []chain.P
 	return payments
 }
 
-// isMoving reports that a run holds the next nonce of a payment's sender. It needs holding.
-func (p *Pool) isMoving(o *ownPayment) bool {
+// isNear reports that a payment's sender will soon reach its nonce, going by its pace or by a run that holds its next. It needs holding.
+func (p *Pool) isNear(o *ownPayment) bool {
+	const blocks, start = 3, 16
+	distance, reach := o.Nonce-o.next, blocks*p.own.senders[o.From].pace
+	if distance <= reach || distance > reach+start {
+		return distance <= reach
+	}
 	_, held := p.seen.find(spot{spotOf(&o.Payment).from, o.next})
 	return held
 }
