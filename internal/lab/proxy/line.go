@@ -10,8 +10,9 @@ import (
 
 const (
 	// A slow line takes a few packets from each of its links in turn, and leaves the rest with their senders.
-	pacedBytes    = 8 << 10
-	pacedBuffered = 32 << 10
+	pacedBytes = 8 << 10
+	// pacedBuffered is two of loopback's packets, below which TCP stalls.
+	pacedBuffered = 128 << 10
 	// lineSlack lets a line make up for timers that fire late.
 	lineSlack = 5 * time.Millisecond
 )
