@@ -44,6 +44,9 @@ func (r *Replica) executePart(work spread.Work) {
 			r.cfg.Log.Debug("batch executed", "seq", work.Parent.Seq+1, "payments", draft.Len())
 			built, err = draft.Finish(work.Time)
 		}
+		if built != nil && built.Len() == work.Picked {
+			r.cfg.Pool.Drafted(built.Header.Ref(), work.Taken)
+		}
 		if built != nil && own {
 			r.cfg.Pool.EndTurn()
 		}

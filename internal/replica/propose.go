@@ -17,6 +17,8 @@ const (
 	tipPatience = 500 * time.Millisecond
 	// checkPatience is how long it waits for a backlog of payments to be checked.
 	checkPatience = 250 * time.Millisecond
+	// streamPatience is how long it goes on streaming a backlog. Voters wait longer only while parts keep coming.
+	streamPatience = 900 * time.Millisecond
 	// forwardPatience lets payments reach a proposer that stands in after a failed round.
 	forwardPatience = 120 * time.Millisecond
 )
@@ -113,6 +115,9 @@ func (r *Replica) gathered() bool {
 		return false
 	}
 	began := max(h.due, h.roundBegan)
+	if r.streams() && r.streamer.Backlogged() {
+		return r.reached(began.Add(streamPatience))
+	}
 	return !r.streamer.Unready(began) || r.reached(began.Add(checkPatience))
 }
 

@@ -14,6 +14,14 @@ func (b Bits) has(i int) bool { return b[i/8]&(1<<(i%8)) != 0 }
 func (b Bits) set(i int)      { b[i/8] |= 1 << (i % 8) }
 func (b Bits) clear(i int)    { b[i/8] &^= 1 << (i % 8) }
 
+// eight returns the byte at an index, which may be past the end.
+func (b Bits) eight(at int) byte {
+	if at >= len(b) {
+		return 0
+	}
+	return b[at]
+}
+
 // Count returns how many are marked.
 func (b Bits) Count() (count int) {
 	for _, eight := range b {

@@ -79,10 +79,11 @@ type Pool struct {
 	openings openings
 	owed     []chain.Payment
 
-	mu     sync.Mutex
-	own    ownList
-	offers offerList
-	runs   []*Run
+	mu      sync.Mutex
+	own     ownList
+	offers  offerList
+	runs    []*Run
+	drafted drafted
 	// owedReady is how many of owed could enter a batch when last counted.
 	owedReady int
 	// proposed is the batch being voted on, until the lineup has followed it.

@@ -6,7 +6,7 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// Proposed holds back the own payments that are in a proposed batch from Forward and Spread,
+// Proposed holds back the forwarded payments that are in a proposed batch from Forward and Spread,
 // and lets go of those held back before. Nil lets go of all.
 func (p *Pool) Proposed(batch *chain.Batch) {
 	// A false match only delays a payment by a block, so part of the signature will do.
@@ -16,7 +16,7 @@ func (p *Pool) Proposed(batch *chain.Batch) {
 	if batch != nil {
 		p.mu.Lock()
 		for i := range p.own.payments {
-			if o := &p.own.payments[i]; !p.own.inRun(o) {
+			if o := &p.own.payments[i]; o.sent != 0 {
 				proposed[tag(o.Signature[:])] = false
 			}
 		}

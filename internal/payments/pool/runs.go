@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"math/bits"
 	"sync/atomic"
 
 	"harbor.example/kestrel/chain"
@@ -19,8 +20,11 @@ type Run struct {
 	// checked marks the good signatures, and first the payments that no other run had brought a rival or copy of.
 	// Both are fixed once Hold returns. waiting marks those whose nonce is still unused, and needs scan.
 	checked, first, waiting Bits
-	left, earned            atomic.Int32
-	retired                 atomic.Bool
+	// prunes counts those that it has been through, and picked says that the last one's batch took from it. They need scan.
+	prunes       int
+	picked       bool
+	left, earned atomic.Int32
+	retired      atomic.Bool
 }
 
 // NewRun hashes a run's payments. It can be gathered from at once, and picked from once the pool holds it.
@@ -132,24 +136,74 @@ func (p *Pool) accountsOf(candidates []candidate) []chain.Account {
 	return p.head.HeadAccounts(len(candidates), func(i int) *chain.Key { return &candidates[i].From })
 }
 
+// drafted is what a batch took from runs.
+type drafted struct {
+	batch chain.BatchRef
+	picks []RunPicks
+}
+
+// Drafted says that a batch holds all of some picks. Should it commit, Prune need not ask the ledger about them.
+func (p *Pool) Drafted(batch chain.BatchRef, picks []RunPicks) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.drafted = drafted{batch, picks}
+}
+
+// takeDrafted marks what the head's batch took from runs, and reports false if that is not known.
+func (p *Pool) takeDrafted() bool {
+	_, _, head := p.head.Head(chain.Key{})
+	p.mu.Lock()
+	d := p.drafted
+	p.drafted = drafted{}
+	p.mu.Unlock()
+	if d.batch != head || len(d.picks) == 0 {
+		return false
+	}
+	for _, some := range d.picks {
+		r, earned := some.Run, 0
+		for at := range r.waiting {
+			taken := r.waiting[at]
+			if some.Chosen != nil {
+				taken &= some.Chosen.eight(at)
+			}
+			r.waiting[at] &^= taken
+			earned += bits.OnesCount8(taken & r.first[at])
+		}
+		r.picked = true
+		r.earned.Add(int32(earned))
+	}
+	return true
+}
+
+// pruneRun asks the ledger about each payment that still waits.
+func (p *Pool) pruneRun(now chain.Time, r *Run, waiting []candidate) {
+	left, earned := 0, 0
+	for k, account := range p.accountsOf(waiting) {
+		c := waiting[k]
+		switch {
+		case !settled(now, c.Payment, account.Nonce):
+			left++
+			continue
+		case account.Nonce != ledger.NoAccount && c.Nonce < account.Nonce && r.first.has(int(c.index)):
+			earned++
+		}
+		r.waiting.clear(int(c.index))
+	}
+	r.left.Store(int32(left))
+	r.earned.Add(int32(earned))
+}
+
 func (p *Pool) pruneRuns(now chain.Time) {
+	// A young run that no batch has come to is most likely all there still, and a proposer would skip what is not.
+	const young = 2
+	exact := p.takeDrafted()
 	var waiting []candidate
 	for _, r := range view(p, &p.runs) {
-		left, earned := 0, 0
-		waiting = r.candidates(waiting[:0])
-		for k, account := range p.accountsOf(waiting) {
-			c := waiting[k]
-			switch {
-			case !settled(now, c.Payment, account.Nonce):
-				left++
-				continue
-			case account.Nonce != ledger.NoAccount && c.Nonce < account.Nonce && r.first.has(int(c.index)):
-				earned++
-			}
-			r.waiting.clear(int(c.index))
+		if !exact || r.picked || r.prunes >= young {
+			waiting = r.candidates(waiting[:0])
+			p.pruneRun(now, r, waiting)
 		}
-		r.left.Store(int32(left))
-		r.earned.Add(int32(earned))
+		r.prunes, r.picked = r.prunes+1, false
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -169,6 +223,14 @@ func (p *Pool) HasRuns() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return len(p.runs) > 0
+}
+
+// InRuns returns about how many payments wait in runs.
+func (p *Pool) InRuns() (count int) {
+	for _, r := range view(p, &p.runs) {
+		count += r.Waiting()
+	}
+	return count
 }
 
 // markHeld marks the payments of a batch whose signatures were checked in a run.

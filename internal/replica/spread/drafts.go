@@ -19,6 +19,9 @@ type Work struct {
 	// Draft is nil for a first part.
 	Draft    *store.Draft
 	Gathered *pool.Gathered
+	// Picked counts the payments of this part and those before it, of which Taken are the ones from runs.
+	Picked int
+	Taken  []pool.RunPicks
 	// Done must be called on the loop afterwards, with the draft, or the reason why it can't go on.
 	Done func(*store.Draft, error)
 }
@@ -74,7 +77,7 @@ func (r *Receiver) gather(s *stream, p *part) Job {
 	return func() func() {
 		gathered, err := r.Pool.Gather(picks, own)
 		return func() {
-			if s.busy, s.gathered, p.picks = false, gathered, (pool.Picks{}); err != nil {
+			if s.busy, s.gathered, p.picks.Spelled = false, gathered, nil; err != nil {
 				r.breakStream(s, err)
 			}
 		}
@@ -83,7 +86,11 @@ func (r *Receiver) gather(s *stream, p *part) Job {
 
 func (r *Receiver) work(s *stream, p *part) Work {
 	s.busy = true
-	return Work{At: s.at, Parent: s.parent, Time: p.step.Time, Last: p.step.Last, Draft: s.draft, Gathered: s.gathered, Done: func(draft *store.Draft, err error) {
+	w := Work{At: s.at, Parent: s.parent, Time: p.step.Time, Last: p.step.Last, Draft: s.draft, Gathered: s.gathered, Picked: s.picked}
+	for _, earlier := range s.parts[:s.next+1] {
+		w.Taken = append(w.Taken, earlier.picks.Runs...)
+	}
+	w.Done = func(draft *store.Draft, err error) {
 		s.gathered.Release()
 		s.busy, s.gathered = false, nil
 		switch {
@@ -95,7 +102,8 @@ func (r *Receiver) work(s *stream, p *part) Work {
 			s.draft = draft
 			s.next++
 		}
-	}}
+	}
+	return w
 }
 
 // Finishing reports that the cores are at work on the batch that this node must vote on or has committed.

@@ -20,7 +20,7 @@ const (
 	directBytes = 1 << 20
 	// bytesPerRelay keeps the number of messages down when there is little to send.
 	bytesPerRelay = 8 << 10
-	smallPart     = 24 << 10
+	smallPart     = 64 << 10
 	minShards     = 16
 	// partBurst is about half of what one relay sends for a part. Nobody is waiting for a part yet, so it
 	// goes in fewer, larger shards than a proposal, and every node handles fewer messages.
@@ -58,7 +58,7 @@ func (p Planner) Batch(built *chain.Batch) Plan {
 	return p.forRelays(built.Body, bytesPerRelay)
 }
 
-// part plans a part. One that fits a few packets goes straight to all even in a large set, since the last is waited for.
+// part plans a part. One that is small goes straight to all even in a large set, since the last is waited for.
 func (p Planner) part(step []byte) Plan {
 	direct := cmp.Or(p.DirectBytes, directBytes)
 	if all := len(step) * len(p.Relays); all <= direct || (len(step) <= smallPart && all <= 4*direct) {

@@ -24,7 +24,7 @@ const (
 	// A job takes checkMost, so that a run that a vote waits for is never far from its turn.
 	checkLeast = 4096 * usualBytes
 	checkMost  = 16384 * usualBytes
-	checkDelay = 15 * time.Millisecond
+	checkDelay = 30 * time.Millisecond
 )
 
 // Runs are the payments that validators have spread, from their arrival until they are spent or old.
@@ -239,6 +239,8 @@ func (r *Runs) Settled(tip chain.BatchRef, full bool) {
 	r.unchecked = slices.DeleteFunc(r.unchecked, func(held *run) bool { return held.body == nil })
 	r.rooms.endBlock(r.Clock.Now())
 	r.dropOldBundles()
+	r.Log.Debug("runs aged", "seq", tip.Seq, "runs", len(r.all), "unchecked", len(r.unchecked), "held", r.rooms.held/usualBytes,
+		"own", r.rooms.of(r.Self).held/usualBytes, "own_lately", r.rooms.of(r.Self).lately/usualBytes, "waiting", r.Pool.Waiting())
 	maps.DeleteFunc(r.pulls.wanted, func(_ wire.RunName, w want) bool { return w.until < r.Clock.Now() })
 	maps.DeleteFunc(r.pulls.asked, func(_ chain.Key, a asked) bool { return a.until < r.Clock.Now() })
 }

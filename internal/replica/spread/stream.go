@@ -89,15 +89,30 @@ func (s *Streamer) NextPart(batch Batch, planner func() Planner) SendJob {
 	if s.busy || t.closed || t.full || len(t.layouts) >= maxParts-1 || !s.Streams() {
 		return nil
 	}
-	fresh := (s.receiver.runs.taken-t.taken)/usualBytes + s.Pool.Checked() - t.checked
-	if t.picking == nil && s.Pool.HasRuns() {
-		fresh = max(fresh, s.leastPart())
-	}
+	fresh := s.fresh()
 	// A part just before the last would only hold that up.
-	if !t.more && (fresh < s.leastPart() || batch.Time.Sub(s.Clock.Now()) < streamEvery/2 && !s.Behind() || !s.Clock.Reached(t.sentAt.Add(streamEvery))) {
+	nearlyDue := batch.Time.Sub(s.Clock.Now()) < streamEvery/2 && !s.Behind()
+	if !s.Backlogged() && (fresh < s.leastPart() || nearlyDue || !s.Clock.Reached(t.sentAt.Add(streamEvery))) {
 		return nil
 	}
 	return s.cut(batch, planner(), false)
+}
+
+// fresh is about how many checked payments the turn has not read.
+func (s *Streamer) fresh() int {
+	t := s.present()
+	if t.picking == nil {
+		return s.Pool.InRuns() + s.Pool.Checked()
+	}
+	return (s.receiver.runs.taken-t.taken)/usualBytes + s.Pool.Checked() - t.checked
+}
+
+func (s *Streamer) mostPart() int { return max(mostPart, s.Genesis.MaxBatch/16) }
+
+// Backlogged reports that more waits than a part takes. In one last part, the proposer would pick it all before any voter began.
+func (s *Streamer) Backlogged() bool {
+	t := s.present()
+	return !t.full && len(t.layouts) < maxParts-1 && (t.more || s.fresh() > s.mostPart())
 }
 
 // LastPart returns the job that ends the batch, which is dated batch.Time.
@@ -110,9 +125,9 @@ func (s *Streamer) cut(batch Batch, planner Planner, last bool) SendJob {
 	t, runs := s.present(), s.receiver.runs
 	s.busy, t.sentAt, t.taken = true, s.Clock.Now(), runs.taken
 	at, index, picking, known := t.at, uint32(len(t.layouts)), t.picking, runs.knownAccounts()
-	most, expected, lastCheck := max(mostPart, s.Genesis.MaxBatch/16), s.tipCount(), s.LastCheck()
+	most, expected, lastCheck := s.mostPart(), s.tipCount(), s.LastCheck()
 	if last {
-		most = 2 * s.Genesis.MaxBatch
+		most *= 2
 	}
 	return func() func() Outgoing {
 		if picking == nil {
@@ -185,5 +200,5 @@ func (s *Streamer) Behind() bool { return s.Pool.Unchecked() > checkAtMost }
 // Unready reports that a batch with room would leave out payments that were here when it was due.
 func (s *Streamer) Unready(due chain.Time) bool {
 	t := s.present()
-	return !t.full && (t.more || s.Behind() || s.receiver.runs.uncheckedSince(due))
+	return !t.full && (s.Behind() || s.receiver.runs.uncheckedSince(due))
 }
