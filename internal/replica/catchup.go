@@ -52,7 +52,14 @@ func (r *Replica) carryThrough() chain.BatchRef {
 // awaited never holds for an orphan: a proposer that names one has no say in when it is pulled.
 func (r *Replica) awaited(ref chain.BatchRef) bool {
 	orphan := r.carrying() && ref.Seq <= r.carryGoal().Seq
-	return !orphan && r.receiver.Awaits(ref)
+	return !orphan && (r.receiver.Awaits(ref) || (r.receiver.Arriving(ref) && !r.othersBack(ref)))
+}
+
+// othersBack reports that someone besides the proposer can serve the present round's batch. Were every voter to
+// pull it from a proposer that is still sending it, a slow link would become far slower.
+func (r *Replica) othersBack(ref chain.BatchRef) bool {
+	backs, proposer := r.backersOf(ref), r.proposerOf(r.height.round())
+	return backs == nil || slices.ContainsFunc(r.table.Connected(), func(p *peers.Peer) bool { return p.Key != proposer && backs(p) })
 }
 
 func (r *Replica) backersOf(ref chain.BatchRef) func(*peers.Peer) bool {

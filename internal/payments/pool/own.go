@@ -34,8 +34,8 @@ type ownList struct {
 	// rationed counts the payments of that kind.
 	rationed int
 	refused  map[chain.Key]refusal
-	// recalled is the last of this node's runs that no proposer picks from any more.
-	recalled uint32
+	// lastRun is this node's newest run, and recalled the last that no proposer picks from any more.
+	lastRun, recalled uint32
 }
 
 type ownPayment struct {

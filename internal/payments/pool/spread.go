@@ -41,6 +41,8 @@ func (p *Pool) Spread(now chain.Time, number uint32, room, window int) []chain.P
 		case l.inRun(o) && k != due:
 			unsureRoom--
 		case l.inRun(o) || o.proposed:
+		case wary && o.run == 0 && l.lastRun > l.recalled && p.isInAnothersRun(o):
+			o.run = l.lastRun // once only, since that run's origin may have shown it to nobody else
 		case wary && o.Nonce != o.next && k != due:
 			if p.isNear(o) {
 				chosen[k] = append(chosen[k], i)
@@ -57,9 +59,15 @@ func (p *Pool) Spread(now chain.Time, number uint32, room, window int) []chain.P
 	slices.Sort(all)
 	payments := make([]chain.Payment, len(all))
 	for at, i := range all {
-		l.payments[i].run, payments[at] = number, l.payments[i].Payment
+		l.lastRun, l.payments[i].run, payments[at] = number, number, l.payments[i].Payment
 	}
 	return payments
+}
+
+// isInAnothersRun reports that a client has sent a payment to another node too, as clients do when blocks are full. It needs holding.
+func (p *Pool) isInAnothersRun(o *ownPayment) bool {
+	held, found := p.seen.find(spotOf(&o.Payment))
+	return found && held.run.checked.has(held.index) && *held.payment() == o.Payment
 }
 
 // isNear reports that a payment's sender will soon reach its nonce, going by its pace or by a run that holds its next. It needs holding.

@@ -21,9 +21,10 @@ const (
 	lightBatch   = 8192
 	lightWaiting = 1024
 
-	// directRunBytes is a tenth of a second on a link. A run that would take longer to send to all goes through relays.
-	directRunBytes = 12 << 20
-	// relayLead is how much earlier such a run leaves, for its second hop.
+	// An origin may always send to all by itself what takes a link a tenth of a second at once, and a third in each block.
+	directRunBytes   = 12 << 20
+	directBlockBytes = 40 << 20
+	// relayLead is how much earlier a run for relays leaves, for its second hop.
 	relayLead = 70 * time.Millisecond
 	// knownLag is how long peers get to see an account anchored, before runs name it by its index.
 	knownLag = 10 * time.Second
@@ -78,8 +79,7 @@ func (o *Origin) Next(late bool, batch int, planner func() Planner) SendJob {
 	o.cutting = true
 	o.number++
 	number, known, plan, height := o.number, o.knownAccounts(), planner(), o.Turns.Present().Height
-	// When all origins are as busy, relays would only add to what each sends.
-	direct := cmp.Or(o.DirectBytes, max(directRunBytes, o.tipCount()*usualBytes*3/4))
+	direct := cmp.Or(o.DirectBytes, o.directLimit(len(plan.Relays)))
 	return func() func() Outgoing {
 		payments := o.Pool.Spread(now, number, min(room, pool.MaxRun), window)
 		if len(payments) == 0 {
@@ -101,6 +101,16 @@ func (o *Origin) Next(late bool, batch int, planner func() Planner) SendJob {
 			return out
 		}
 	}
+}
+
+// directLimit is the most that one run may take to send to all. Relays double the bytes, so they are only for an
+// origin that has more than twice its share. When all are as busy, each sends what it would relay anyway.
+func (o *Origin) directLimit(peers int) int {
+	twoShares := 2 * o.largest * usualBytes
+	if o.rooms.of(o.Self).lately*peers > max(directBlockBytes, twoShares) {
+		return directBytes
+	}
+	return max(directRunBytes, twoShares)
 }
 
 // enough is how many payments must wait here for runs to pay.

@@ -16,7 +16,11 @@ const (
 	silencePerPeer = 2 * time.Millisecond
 	// shardPatience is how long after its proposal a batch is pulled as well, however its shards keep coming.
 	shardPatience = 700 * time.Millisecond
-	// wholePerPayment is added to that for each payment, since pulling and checking a large batch whole takes about as long.
+	// A node that lacks only some runs of a committed batch goes on pulling those for runsPatience, or until runsBy after
+	// the commit before, which keeps a hostile proposer's turn within its bound. Pulling it whole would swamp a slow link.
+	runsPatience = time.Second
+	runsBy       = 2500 * time.Millisecond
+	// wholePerPayment is added to the waits for each payment, since pulling and checking a large batch whole takes about as long.
 	wholePerPayment = 2 * time.Microsecond
 )
 
@@ -39,6 +43,8 @@ type delivery struct {
 	proposal *wire.Proposal
 	at       chain.Position
 	came     chain.Time
+	// runsUntil is set at the commit.
+	runsUntil chain.Time
 }
 
 func (d *delivery) tip() chain.BatchRef { return d.proposal.Header.Tip }
@@ -97,6 +103,9 @@ func (r *Receiver) TakeWhole(from chain.Key, at chain.Position, ref chain.BatchR
 // Retain forgets the proposals that are not kept, and the parts that no proposal can use.
 func (r *Receiver) Retain(kept func(chain.Position) bool) {
 	if head := r.Chain.Head().Height; head != r.head {
+		if d := r.find(func(d *delivery) bool { return d.proposal.Header == r.Chain.Head() }); d != nil {
+			d.runsUntil = min(r.Clock.Now().Add(runsPatience), r.headAt.Add(runsBy))
+		}
 		r.head, r.headAt = head, r.Clock.Now()
 	}
 	r.deliveries = slices.DeleteFunc(r.deliveries, func(d *delivery) bool { return !kept(d.at) && !r.stillUnpacking(d) })
@@ -107,7 +116,11 @@ func (r *Receiver) Retain(kept func(chain.Position) bool) {
 // executed here. Pulling the batch instead would make a slow node check it all again.
 func (r *Receiver) stillUnpacking(d *delivery) bool {
 	committed, _ := r.Chain.Block(d.at.Height)
-	return r.isAssembled(d) && committed.Header == d.proposal.Header && d.at.Height+HeightsStreamed >= r.head
+	return (r.isAssembled(d) || r.pullsRuns(d)) && committed.Header == d.proposal.Header && d.at.Height+HeightsStreamed >= r.head
+}
+
+func (r *Receiver) pullsRuns(d *delivery) bool {
+	return len(d.proposal.Parts) > 0 && r.progressOf(d) == runsComing && !r.Clock.Reached(d.runsUntil)
 }
 
 // Expects reports that a kept proposal has the batch as its fresh one.
@@ -148,7 +161,7 @@ func (r *Receiver) flowing(d *delivery) bool {
 // Awaits reports that it is too soon to pull a batch. Shards put that off only up to a
 // fixed bound, and hardly at all once a quorum has committed it, since others then have it.
 func (r *Receiver) Awaits(ref chain.BatchRef) bool {
-	if r.Assembled(ref) {
+	if r.Assembled(ref) || r.find(func(d *delivery) bool { return d.tip() == ref && r.pullsRuns(d) }) != nil {
 		return true
 	}
 	if !r.Expects(ref) || r.Peers.Remote(r.Turns.Set()) {

@@ -82,7 +82,7 @@ func (r *rooms) count(origin chain.Key, c *charge, change int) {
 
 // earn gives back the room of the payments that have committed.
 func (r *rooms) earn(origin chain.Key, c *charge, earned, of int) {
-	bytes := c.size*earned/max(of, 1) - c.earned
+	bytes := max(0, c.size*earned/max(of, 1)-c.earned)
 	c.earned += bytes
 	r.of(origin).earned += bytes
 	r.release(origin, c, bytes)

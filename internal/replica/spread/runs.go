@@ -248,7 +248,11 @@ func (r *Runs) Settled(tip chain.BatchRef, full bool) {
 // age reports whether the run is still remembered.
 func (r *Runs) age(held *run, step int) bool {
 	if held.age += step; held.opened != nil && !held.lazy {
-		r.rooms.earn(held.origin, &held.charge, held.opened.Earned(), held.opened.Len())
+		earned := held.opened.Earned()
+		if held.own && held.age-step < runLife {
+			earned = held.opened.Len() - held.opened.Waiting() // it can't help copies that others spread at the same moment
+		}
+		r.rooms.earn(held.origin, &held.charge, earned, held.opened.Len())
 		if held.age >= runLife {
 			held.opened.Retire()
 		} else if held.opened.Waiting() == 0 {
