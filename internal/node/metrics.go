@@ -186,6 +186,7 @@ func (out samples) events(c *replica.Counters) {
 	out.counter("missed_blocks", "Commits that this validator did not precommit.", c.MissedBlocks)
 	out.counter("resets", "Switches to a new fork.", c.Resets)
 	out.counter("cut_offs", "Times that the node found itself cut off.", c.CutOffs)
+	out.counter("runs_pulled", "Runs that a proposer named and that had to be fetched.", c.RunsPulled)
 	out.counter("batches_pulled", "Batches fetched whole from a peer.", c.BatchesPulled)
 	out.counter("proofs", "Proofs that this node sent to the anchor.", c.Proofs)
 	out.counter("proofs_failed", "Proofs that were refused or lost.", c.ProofsFailed)

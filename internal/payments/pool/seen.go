@@ -23,7 +23,7 @@ type seen struct {
 }
 
 func newSeen(batch int) seen {
-	const least, most = 1 << 8, 1 << 20
+	const least, most = 1 << 11, 1 << 20
 	return seen{size: 1 << bits.Len(uint(min(max(batch/2, least), most)-1)), runs: map[uint32]*Run{}}
 }
 

@@ -17,6 +17,8 @@ type Turn struct {
 	// considered is the serial of the last run that the order was given.
 	considered uint32
 	picked     int
+	// spelled counts the picks that are in no run, and mostSpelled bounds them.
+	spelled, mostSpelled int
 	// candidates is memory for Next.
 	candidates []candidate
 }
@@ -35,10 +37,11 @@ type RunPicks struct {
 }
 
 // BeginTurn starts on a batch of up to limit payments that will be dated about at. Slot names the turn.
-func (p *Pool) BeginTurn(slot uint64, at chain.Time, limit, expected int) *Turn {
+// It picks about mostSpelled offers at most, since the proposer has to send each one.
+func (p *Pool) BeginTurn(slot uint64, at chain.Time, limit, expected, mostSpelled int) *Turn {
 	p.scan.Lock()
 	defer p.scan.Unlock()
-	return &Turn{order: p.newOrder(at, limit, expected), slot: slot}
+	return &Turn{order: p.newOrder(at, limit, expected), slot: slot, mostSpelled: mostSpelled}
 }
 
 // Next picks from the checked offers and the runs that have come since the last call, oldest first, and reads about most
@@ -52,16 +55,34 @@ func (t *Turn) Next(most int, last bool) (picks Picks, more, full bool) {
 		return Picks{}, false, false
 	}
 	runs := slices.DeleteFunc(slices.Clone(view(p, &p.runs)), func(r *Run) bool { return r.serial <= t.considered })
-	runs = t.read(p.freshOffers(t.slot, t.candidates[:0]), runs, most)
+	// Offers have a share of a full batch. Beyond that a run's copy is better, which voters have already.
+	offers := t.readOffers(p.freshOffers(t.slot), min(o.limit/8+1, t.mostSpelled/2))
+	runs = t.read(t.candidates[:0], runs, most)
 	for last && len(runs) > 0 && !o.full() {
 		runs = t.read(t.candidates[:0], runs, most)
 	}
+	t.readOffers(offers, t.mostSpelled)
 	more = len(runs) > 0 && !o.full()
 	if last {
 		o.addHeld()
 	}
 	picks, t.picked = group(o.picked[t.picked:]), len(o.picked)
 	return picks, more, o.full()
+}
+
+// readOffers reads until the turn has picked so many offers, and returns the others.
+func (t *Turn) readOffers(offers []candidate, until int) (unread []candidate) {
+	for o := t.order; len(offers) > 0 && t.spelled < until && !o.full(); {
+		some, before := min(len(offers), max(until-t.spelled, siftAtOnce)), len(o.picked)
+		t.read(append(t.candidates[:0], offers[:some]...), nil, 0)
+		for _, c := range o.picked[before:] {
+			if c.run == nil {
+				t.spelled++
+			}
+		}
+		offers = offers[some:]
+	}
+	return offers
 }
 
 // read gives the order some candidates, and the first runs' up to about most in all. It returns the other runs.
@@ -82,8 +103,8 @@ func (t *Turn) read(candidates []candidate, runs []*Run, most int) (unread []*Ru
 	return runs
 }
 
-// freshOffers adds copies of the checked offers that a turn has not had yet. It needs scan.
-func (p *Pool) freshOffers(slot uint64, into []candidate) []candidate {
+// freshOffers copies the checked offers that a turn has not had yet. It needs scan.
+func (p *Pool) freshOffers(slot uint64) (into []candidate) {
 	checked := view(p, &p.offers.checked)
 	for i := range checked {
 		if o := &checked[i]; o.streamed != slot {

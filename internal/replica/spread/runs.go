@@ -43,6 +43,8 @@ type Runs struct {
 	tip uint64
 	// largest is about the most payments that a recent batch held.
 	largest int
+	// unspread is the same for the payments that were in no run.
+	unspread int
 	// taken counts the bytes of runs that have become ready for proposals.
 	taken int
 }
@@ -59,6 +61,8 @@ type run struct {
 	// number is set on this node's own.
 	number uint32
 	charge charge
+	// earned is how many of its payments had committed when it last aged.
+	earned int
 	// own says that its signatures need no check.
 	own bool
 	// lazy says that it was fetched for a batch, so only the payments that a proposer picks are checked.
@@ -234,7 +238,14 @@ func (r *Runs) Settled(tip chain.BatchRef, full bool) {
 	if r.tip = tip.Seq; !full {
 		step *= 2
 	}
-	r.largest = max(r.largest*7/8, int(r.Chain.Batch(tip.ID).Header.Count))
+	count := int(r.Chain.Batch(tip.ID).Header.Count)
+	r.largest = max(r.largest*7/8, count)
+	for _, held := range r.all {
+		if held.opened != nil {
+			count, held.earned = count-(held.opened.Earned()-held.earned), held.opened.Earned()
+		}
+	}
+	r.unspread = max(r.unspread*7/8, count)
 	r.all = slices.DeleteFunc(r.all, func(held *run) bool { return !r.age(held, step) })
 	r.unchecked = slices.DeleteFunc(r.unchecked, func(held *run) bool { return held.body == nil })
 	r.rooms.endBlock(r.Clock.Now())

@@ -16,6 +16,9 @@ const (
 	checkAtOnce = 256
 	// checkAtMost is checked at a time, so that voters verify one part while the proposer verifies the next.
 	checkAtMost = 4096
+	// A batch spells out leastSpelled payments, or twice what recent ones did. After a stall, every node's
+	// backlog comes to one proposer, and it is sooner sent in runs than through that one's link.
+	leastSpelled = 4096
 	// A part has leastPart payments or a 32nd of a batch, and comes streamEvery after the last unless there are more than a
 	// part takes. That is mostPart, or a 16th of a batch, so that voters execute one while the proposer picks the next.
 	leastPart   = 2048
@@ -126,12 +129,10 @@ func (s *Streamer) cut(batch Batch, planner Planner, last bool) SendJob {
 	s.busy, t.sentAt, t.taken = true, s.Clock.Now(), runs.taken
 	at, index, picking, known := t.at, uint32(len(t.layouts)), t.picking, runs.knownAccounts()
 	most, expected, lastCheck := s.mostPart(), s.tipCount(), s.LastCheck()
-	if last {
-		most *= 2
-	}
+	spelled := max(leastSpelled, 2*runs.unspread)
 	return func() func() Outgoing {
 		if picking == nil {
-			picking = s.Pool.BeginTurn(Slot(at.Fork, at.Height, s.Self)+uint64(at.Round)<<32, batch.Time, batch.Limit, expected)
+			picking = s.Pool.BeginTurn(Slot(at.Fork, at.Height, s.Self)+uint64(at.Round)<<32, batch.Time, batch.Limit, expected, spelled)
 		}
 		s.Pool.Check(lastCheck)
 		checked := s.Pool.Checked()
