@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"strings"
 
 	"harbor.example/kestrel/chain"
@@ -49,7 +50,7 @@ func (n *node) keepArchive(ctx context.Context, own archive.Source) {
 // mayPrune returns the highest batch that the node can do without, as far as its archive goes.
 func (n *node) mayPrune() uint64 {
 	if n.keeper == nil {
-		return ^uint64(0)
+		return math.MaxUint64
 	}
 	var newest chain.Header
 	for _, span := range n.keeper.Archive.Spans() {

@@ -7,6 +7,7 @@ package replica
 
 import (
 	"log/slog"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
@@ -82,6 +83,10 @@ type Config struct {
 	SnapshotEvery uint64
 	// RetainBytes is how much anchored history to keep beyond what joiners need.
 	RetainBytes int64
+	// RetainFor also keeps whatever is that recent.
+	RetainFor time.Duration
+	// MayPrune, unless it is nil, returns the newest batch that an archive has taken. Nothing from there on is deleted.
+	MayPrune func() uint64
 	// SegmentBytes is the size at which the block log starts a new file.
 	SegmentBytes int64
 	// DirectBytes is the most that a proposer sends to all peers itself, rather than as shards. 0 is the default.

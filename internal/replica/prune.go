@@ -80,7 +80,7 @@ func (r *Replica) snapshot() {
 
 // shed frees bytes at the cost of history, since a node that stops serves none.
 func (r *Replica) shed(bytes int64) {
-	maySnapshot, forgotten := r.hasRoomForSnapshot(), r.chain.Oldest().Tip.Seq
+	maySnapshot, forgotten := r.hasRoomForSnapshot(), min(r.chain.Oldest().Tip.Seq, r.mayPrune())
 	if r.keepsOrphans() {
 		forgotten = 0
 	}
@@ -109,7 +109,7 @@ func (r *Replica) tidy(what string, job func() (limit uint64, err error)) {
 // prune forgets history up to a batch, unless a carry or fallback may still need orphans among it.
 func (r *Replica) prune(limit uint64) {
 	through := r.chain.Oldest()
-	for b, ok := r.chain.Block(through.Height + 1); ok && b.Header.Tip.Seq < limit; b, ok = r.chain.Block(through.Height + 1) {
+	for b, ok := r.chain.Block(through.Height + 1); ok && b.Header.Tip.Seq < limit && !r.retains(b.Header); b, ok = r.chain.Block(through.Height + 1) {
 		through = b.Header
 	}
 	if through == r.chain.Oldest() || r.keepsOrphans() {
