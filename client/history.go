@@ -21,6 +21,8 @@ type Query struct {
 	Cursor      string
 	FinalOnly   bool
 	NewestFirst bool
+	// Since and Until, unless they are 0, keep to the batches dated from one time until just before the other.
+	Since, Until chain.Time
 	// Limit is from 1 to 1,000. The default is 100.
 	Limit int
 }
@@ -103,6 +105,11 @@ func (c *Client) historyAt(ctx context.Context, node string, q Query, known floo
 	if q.Limit != 0 {
 		values.Set("limit", strconv.Itoa(q.Limit))
 	}
+	for name, at := range map[string]chain.Time{"since": q.Since, "until": q.Until} {
+		if at != 0 {
+			values.Set(name, time.UnixMilli(int64(at)).UTC().Format(time.RFC3339Nano))
+		}
+	}
 	var said api.AccountHistory
 	covers, err := c.ask(ctx, node+"/v1/accounts/"+q.Account.String()+"/payments?"+values.Encode(), 0, nil, &said)
 	if newest, _ := q.reaches(said.More); err == nil && newest {
@@ -162,6 +169,9 @@ func (q Query) checkOrder(page Page) error {
 	for _, outcome := range page.Outcomes {
 		if outcome.Receipt.Batch.IsZero() || (started && outcome.place.Compare(last) != onwards) {
 			return fmt.Errorf("it lists payment %s out of its place, or again after the cursor", outcome.Receipt.ID)
+		}
+		if at := outcome.Receipt.Time; at < q.Since || (q.Until != 0 && at >= q.Until) {
+			return fmt.Errorf("it lists payment %s, which is from another time than was asked for", outcome.Receipt.ID)
 		}
 		last, started = outcome.place, true
 	}

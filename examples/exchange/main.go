@@ -74,7 +74,7 @@ func collect(ctx context.Context, c *client.Client, book *book, pollEvery time.D
 		})
 		readers.Go(func() {
 			for ctx.Err() == nil {
-				if err := catchUp(ctx, url, node, book); err != nil {
+				if err := catchUp(ctx, url, node, c, book); err != nil {
 					failures <- err
 					stop()
 				}
@@ -92,15 +92,15 @@ func collect(ctx context.Context, c *client.Client, book *book, pollEvery time.D
 }
 
 // catchUp credits all that one node has. Its only error is a book that can't be saved.
-func catchUp(ctx context.Context, url string, node *client.Client, book *book) error {
+func catchUp(ctx context.Context, url string, node, all *client.Client, book *book) error {
 	for {
 		cursor := book.cursor(url)
-		reading, cancel := context.WithTimeout(ctx, 30*time.Second)
-		page, err := node.History(reading, client.Query{Account: book.Account, Cursor: cursor, FinalOnly: true})
-		cancel()
+		page, err := read(ctx, node, book.Account, cursor)
+		if refusal, ok := errors.AsType[*client.Refusal](err); ok && refusal.Code == api.CodeGone {
+			return bridge(ctx, url, all, book)
+		}
 		if err != nil {
 			if ctx.Err() == nil {
-				// A cursor that the node has pruned past ends here too, and stays put: going on would skip deposits.
 				log.Printf("can't read %s: %q", api.Redact(url), err)
 			}
 			return nil
@@ -112,4 +112,32 @@ func catchUp(ctx context.Context, url string, node *client.Client, book *book) e
 			return err
 		}
 	}
+}
+
+// bridge is for a node that has pruned past its cursor. It reads on from an archive, and only then starts the node
+// again at the oldest that it has. The archive's cursor is never saved as the node's, so it can't hide what the node has.
+func bridge(ctx context.Context, url string, all *client.Client, book *book) error {
+	stuck := book.cursor(url)
+	for cursor := stuck; ; {
+		page, err := read(ctx, all, book.Account, cursor)
+		if err != nil {
+			if ctx.Err() == nil {
+				// The cursor stays put, since going on would skip deposits.
+				log.Printf("%s has pruned what comes next, and no other node gave it; add an archive to -nodes: %q", api.Redact(url), err)
+			}
+			return nil
+		}
+		if cursor, page.Next = page.Next, stuck; !page.More {
+			page.Next = ""
+		}
+		if err := book.credit(url, page); err != nil || !page.More {
+			return err
+		}
+	}
+}
+
+func read(ctx context.Context, from *client.Client, account chain.Key, cursor string) (client.Page, error) {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	return from.History(ctx, client.Query{Account: account, Cursor: cursor, FinalOnly: true})
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -60,12 +61,13 @@ func (c *walletHistoryCommand) Run(ctx context.Context) error {
 		}
 		page, err := nodes.History(ctx, client.Query{
 			Account: address, Cursor: strings.TrimSpace(c.Cursor), FinalOnly: c.Final, NewestFirst: !c.Oldest, Limit: int(c.Limit),
+			Since: cmp.Or(c.From, &span{}).start, Until: cmp.Or(c.To, &span{}).end,
 		})
 		if err != nil {
 			return err
 		}
 		if c.Cursor == "" && len(page.Outcomes)+len(page.Reverted) == 0 && page.FromHeight > 1 {
-			return fmt.Errorf("can't tell: the account has no payments from block %d on, and the nodes that answered keep none from before that", page.FromHeight)
+			return fmt.Errorf("can't tell: the account has no payments from block %d on, and the nodes that answered keep none from before that; name an archive with --node", page.FromHeight)
 		}
 		if !c.JSON {
 			return printHistory(address, page)

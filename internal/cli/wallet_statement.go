@@ -16,11 +16,11 @@ import (
 	"harbor.example/kestrel/client"
 )
 
-// statementFlags turn `wallet history` into an export.
+// statementFlags keep `wallet history` to a span of time, and turn it into an export.
 type statementFlags struct {
 	CSV  bool  `group:"Export" name:"csv" help:"Print every final payment as CSV, oldest first, with fees and a running balance."`
-	From *span `group:"Export" placeholder:"DATE" help:"The first day, such as 2027-01-01, in UTC; or a time, such as 2027-01-01T09:00:00+01:00."`
-	To   *span `group:"Export" placeholder:"DATE" help:"The last day, or the time to stop just before."`
+	From *span `placeholder:"DATE" help:"The first day, such as 2027-01-01, in UTC; or a time, such as 2027-01-01T09:00:00+01:00."`
+	To   *span `placeholder:"DATE" help:"The last day, or the time to stop just before."`
 }
 
 // A span is a day or a moment, as a user typed it.
@@ -47,8 +47,6 @@ func (f *statementFlags) bounds() (from, until chain.Time) {
 
 func (c *walletHistoryCommand) Validate() error {
 	switch from, until := c.bounds(); {
-	case !c.CSV && (c.From != nil || c.To != nil):
-		return errors.New("--from and --to go with --csv")
 	case c.CSV && (c.JSON || c.Cursor != ""):
 		return errors.New("--csv prints a whole span, so it takes no --json or --cursor")
 	case from >= until:

@@ -1,0 +1,126 @@
+package httpapi
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/payments/archive"
+	"harbor.example/kestrel/keys"
+)
+
+// keepArchive has the node take its final blocks over its own API.
+func (n *testNode) keepArchive() {
+	past := must.Get(archive.Open(archive.Config{Genesis: n.Genesis, Verifier: keys.Verifier{}, Dir: disk.NewMemory()}))
+	for past.Top() < n.Final {
+		must.Pass(n.t, past.Take(n.t.Context(), archive.NewRemote(n.url, n.ChainID), past.Top()))
+	}
+	n.server.Keeper, n.server.past.Past = &archive.Keeper{Archive: past}, past
+	n.server.summary = n.server.past.Chain
+}
+
+// varyHistory commits idle and empty blocks, an overdraft, a reset with a carry, and at last two blocks that are not anchored.
+func (n *testNode) varyHistory() (paid []chain.Payment) {
+	commit := func(amount uint64) {
+		nonce := uint64(len(paid) / 2)
+		n.Now += 10
+		paid = append(paid, n.Pay(0, 1, amount, nonce), n.Pay(1, int(nonce%3), 1, nonce))
+		n.Commit(paid[len(paid)-2:]...)
+	}
+	commit(1)
+	n.Idle()
+	commit(1 << 60)
+	n.Finalize(n.Head().Height)
+	commit(2)
+	n.Commit()
+	commit(3)
+	n.Reset()
+	n.Carry(3)
+	commit(4)
+	n.Finalize(n.Head().Height)
+	commit(5)
+	n.Finalize(n.Head().Height)
+	commit(6)
+	commit(7)
+	return paid
+}
+
+func (n *testNode) listAll(query string) (rows []api.AccountPayment) {
+	for cursor := ""; ; {
+		page := get[api.AccountHistory](n, fmt.Sprintf("/v1/accounts/%s/payments?%s&cursor=%s", n.Wallets[0].Public(), query, cursor))
+		if page.FromHeight != 1 || (page.More && len(page.Payments) == 0) {
+			n.t.Fatalf("%s gave %+v", query, page)
+		}
+		if rows, cursor = append(rows, page.Payments...), page.Next; !page.More {
+			return rows
+		}
+	}
+}
+
+func TestAnArchiveAnswersAsIfNothingWerePruned(t *testing.T) {
+	n := newTestNode(t)
+	began := n.Now
+	paths := []string{"/v1/outlines/0", "/v1/outlines/2"}
+	for _, p := range n.varyHistory() {
+		paths = append(paths, n.path(p), n.path(p)+"/details", n.path(p)+"/proof", fmt.Sprintf("/v1/accounts/%s/nonces/%d", p.From, p.Nonce))
+	}
+	for _, block := range n.Blocks[1:] {
+		paths = append(paths, fmt.Sprint("/v1/blocks/", block.Header.Height), fmt.Sprint("/v1/blocks/", block.Header.Hash()), fmt.Sprintf("/v1/batches/%s/body", block.Header.Tip.ID))
+	}
+	answers, all := map[string]string{}, n.listAll("limit=100")
+	for _, path := range paths {
+		got := n.do(http.MethodGet, path, nil)
+		if answers[path] = string(got.body); got.status != http.StatusOK {
+			t.Fatalf("%s gave %s", path, got.body)
+		}
+	}
+	n.keepArchive()
+	for base := range n.Final + 1 {
+		n.Prune(base)
+		for path, want := range answers {
+			if got := n.do(http.MethodGet, path, nil); string(got.body) != want || must.Get(api.ParseCoverage(got.header.Get(api.CoverageHeader))).FirstHeight != 1 {
+				t.Fatalf("pruned through %d, %s gave %s, want %s", base, path, got.body, want)
+			}
+		}
+		for i, period := range [][2]chain.Time{{}, {began, 0}, {0, began}, {began + 20, began + 50}, {began + 21, began + 71}, {0, began + 31}, {began + 999, 0}, {began + 60, began + 999}} {
+			for _, status := range []string{"committed", "final"} {
+				query := fmt.Sprintf("status=%s&limit=%d", status, 1+(i+int(base))%4)
+				for end, name := range []string{"since", "until"} {
+					if period[end] != 0 {
+						query += fmt.Sprintf("&%s=%d", name, period[end])
+					}
+				}
+				want := slices.DeleteFunc(slices.Clone(all), func(row api.AccountPayment) bool {
+					r := row.Receipt
+					return r.Time < period[0] || (period[1] != 0 && r.Time >= period[1]) || (status == "final" && !r.Status.Settled())
+				})
+				oldest, newest := n.listAll(query), n.listAll(query+"&order=newest")
+				if slices.Reverse(newest); !slices.Equal(oldest, want) || !slices.Equal(newest, want) {
+					t.Fatalf("pruned through %d, %s listed %d and %d payments, want %d", base, query, len(oldest), len(newest), len(want))
+				}
+			}
+		}
+	}
+}
+
+func TestAnArchiveSaysWhatItLacks(t *testing.T) {
+	n := newTestNode(t)
+	first := n.varyHistory()[0]
+	payments := fmt.Sprintf("/v1/accounts/%s/payments?", first.From)
+	cursor := get[api.AccountHistory](n, payments+"limit=1").Next
+	n.Prune(2)
+	n.keepArchive()
+	n.Prune(n.Final)
+	wantRefusal(t, n.do(http.MethodGet, payments+"cursor="+cursor, nil), http.StatusGone, api.CodeGone, "from height 3")
+	wantRefusal(t, n.do(http.MethodGet, payments+"cursor=3-0-0000000000000000", nil), http.StatusGone, api.CodeGone, "a reset discarded")
+	wantRefusal(t, n.do(http.MethodGet, payments+"since=1800000000", nil), http.StatusBadRequest, api.CodeBadRequest, "milliseconds")
+	wantRefusal(t, n.do(http.MethodGet, fmt.Sprint("/v1/outlines/", n.Final), nil), http.StatusNotFound, api.CodeNotFound, "after that height")
+	if page, o := get[api.AccountHistory](n, payments), get[Overview](n, "/v1/overview"); page.FromHeight != 3 || o.Archive.Missing != 2 {
+		t.Errorf("a page is from height %d, and the overview says %+v", page.FromHeight, o.Archive)
+	}
+}
