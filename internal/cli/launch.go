@@ -24,14 +24,14 @@ type launchCommand struct {
 }
 
 type launchApply struct {
-	Home      string `required:"" type:"path" placeholder:"DIR" help:"The folder to make. Its key never leaves it."`
-	Chain     string `required:"" placeholder:"NAME" help:"The new chain's name."`
-	Stake     number `required:"" xor:"role" placeholder:"N" help:"Apply as a validator with this stake."`
-	Anchor    bool   `required:"" xor:"role,api,hidden" help:"Apply as the anchor."`
-	Listen    string `placeholder:"HOST:PORT" help:"Where to listen (default 127.0.0.1:7201 for a validator's peers, 127.0.0.1:7100 for the anchor)."`
-	Advertise string `xor:"reach" placeholder:"ADDRESS" help:"Where the others reach it, if not --listen: HOST:PORT for a validator, a URL for the anchor."`
-	Hidden    bool   `xor:"hidden,reach" help:"Publish no address, and dial only the sentries that config.toml will name."`
-	API       string `xor:"api" placeholder:"HOST:PORT" help:"Where a validator serves the HTTP API (default 127.0.0.1:7101)."`
+	Home      string      `required:"" type:"path" placeholder:"DIR" help:"The folder to make. Its key never leaves it."`
+	Chain     string      `required:"" placeholder:"NAME" help:"The new chain's name."`
+	Stake     chain.Stake `required:"" xor:"role" placeholder:"N" help:"Apply as a validator with this stake."`
+	Anchor    bool        `required:"" xor:"role,api,hidden" help:"Apply as the anchor."`
+	Listen    string      `placeholder:"HOST:PORT" help:"Where to listen (default 127.0.0.1:7201 for a validator's peers, 127.0.0.1:7100 for the anchor)."`
+	Advertise string      `xor:"reach" placeholder:"ADDRESS" help:"Where the others reach it, if not --listen: HOST:PORT for a validator, a URL for the anchor."`
+	Hidden    bool        `xor:"hidden,reach" help:"Publish no address, and dial only the sentries that config.toml will name."`
+	API       string      `xor:"api" placeholder:"HOST:PORT" help:"Where a validator serves the HTTP API (default 127.0.0.1:7101)."`
 }
 
 func (c *launchApply) Run() (err error) {
@@ -45,7 +45,7 @@ func (c *launchApply) Run() (err error) {
 		config := home.DefaultConfig()
 		config.Peers.Listen, config.API.Listen = cmp.Or(c.Listen, config.Peers.Listen), cmp.Or(c.API, config.API.Listen)
 		config.Peers.Advertise, config.Peers.Hidden = c.Advertise, c.Hidden
-		a.Role, a.Stake, a.Address = launch.Validator, chain.Stake(c.Stake), config.Peers.Address()
+		a.Role, a.Stake, a.Address = launch.Validator, c.Stake, config.Peers.Address()
 		err = launch.Apply(c.Home, a, &config, func(key *keys.Private) error { return home.CreateNode(c.Home, key, config, nil) })
 	}
 	if err != nil {
@@ -65,7 +65,7 @@ type launchAssemble struct {
 	FeeAccount string    `required:"" placeholder:"ADDRESS" help:"The wallet that gets the fees."`
 	Start      time.Time `placeholder:"TIME" help:"When blocks may begin, such as 2030-01-31T12:00:00Z. By default they begin once a quorum is up."`
 
-	Fee           number        `group:"Rules" default:"1" help:"What each payment pays to the fee account."`
+	Fee           uint64        `group:"Rules" default:"1" help:"What each payment pays to the fee account."`
 	Epoch         time.Duration `group:"Rules" default:"10m" help:"The anchor's epoch."`
 	BlockInterval time.Duration `group:"Rules" default:"1s" help:"The least time between fresh blocks."`
 	MaxBatch      int           `group:"Rules" default:"524288" help:"The most payments in one batch."`
@@ -86,7 +86,7 @@ func (c *launchAssemble) Run() error {
 	}
 	bundle, err := launch.Assemble(c.Out, chain.Genesis{
 		Name: c.Chain, Time: chain.TimeOf(c.Start), Epoch: c.Epoch, BlockInterval: c.BlockInterval,
-		Fee: uint64(c.Fee), FeeAccount: feeAccount, MaxValidators: c.MaxValidators, MaxBatch: c.MaxBatch,
+		Fee: c.Fee, FeeAccount: feeAccount, MaxValidators: c.MaxValidators, MaxBatch: c.MaxBatch,
 	}, c.Applications, wallets)
 	if err != nil {
 		return err

@@ -58,7 +58,7 @@ func TestRegisterRefusesWhatWouldHurtTheChain(t *testing.T) {
 		peers      string
 		key        chain.Key
 		ready      bool
-		stake      number
+		stake      chain.Stake
 		wantRefuse string
 	}{
 		{"listen = '0.0.0.0:7201'", h.Key.Public(), true, 5, "can't dial"},

@@ -17,11 +17,11 @@ import (
 )
 
 type registerCommand struct {
-	Home    string `required:"" type:"path" placeholder:"DIR" help:"The node's folder. The node may be running."`
-	Stake   number `required:"" placeholder:"N" help:"The key's whole stake from now on. 0 leaves the set."`
-	Token   string `required:"" env:"KESTREL_TOKEN" placeholder:"T" help:"The anchor's token for registering, which stands in for the deposit."`
-	Unready bool   `help:"Add stake though the node is not ready. Until it votes, that stake counts against the quorum."`
-	Fragile bool   `help:"Go on though one validator could then stop the chain, or those that vote would be no quorum."`
+	Home    string      `required:"" type:"path" placeholder:"DIR" help:"The node's folder. The node may be running."`
+	Stake   chain.Stake `required:"" placeholder:"N" help:"The key's whole stake from now on. 0 leaves the set."`
+	Token   string      `required:"" env:"KESTREL_TOKEN" placeholder:"T" help:"The anchor's token for registering, which stands in for the deposit."`
+	Unready bool        `help:"Add stake though the node is not ready. Until it votes, that stake counts against the quorum."`
+	Fragile bool        `help:"Go on though one validator could then stop the chain, or those that vote would be no quorum."`
 }
 
 func (c *registerCommand) Run(ctx context.Context) error {
@@ -33,7 +33,7 @@ func (c *registerCommand) Run(ctx context.Context) error {
 	defer cancel()
 	client := remote.NewClient(h.Config.Anchor.URL, chain.Key{})
 	defer client.Close()
-	registration := chain.Registration{Stake: chain.Stake(c.Stake), Address: h.Config.Peers.Address()}
+	registration := chain.Registration{Stake: c.Stake, Address: h.Config.Peers.Address()}
 	standing, err := client.Standing(ctx, h.Key.Public())
 	if err != nil {
 		return err

@@ -20,7 +20,7 @@ type walletPayCommand struct {
 	Reference *number          `placeholder:"N" help:"A number for the payee, such as an exchange's deposit number."`
 	Wait      *client.Firmness `enum:"committed,final" placeholder:"STATUS" help:"The outcome to wait for: committed (the default) or final (the default with --file)."`
 	Expiry    time.Duration    `help:"How long the payment may take to enter a block, at most 1h (default: 10m to 20m)."`
-	Nonce     *number          `placeholder:"N" help:"Use this nonce. Of all payments with one nonce, at most one pays."`
+	Nonce     *uint64          `placeholder:"N" help:"Use this nonce. Of all payments with one nonce, at most one pays."`
 	File      string           `type:"path" placeholder:"CSV" help:"Pay each row of a file with the columns to, amount and, if wanted, reference. Run again, it pays nobody twice."`
 	Name      string           `help:"The name of the file's payroll (default: the file's). A new name pays every row anew."`
 	Record    string           `type:"path" env:"KESTREL_RECORD" placeholder:"DIR" help:"Where the wallet records what it signs (default: wallet-record, beside the key file)."`
@@ -85,7 +85,7 @@ func (c *walletPayCommand) payOne(ctx context.Context, nodes *client.Client, wal
 		fmt.Fprintf(os.Stderr, "Sending payment %s with nonce %d.\n", p.ID(nodes.ChainID()), p.Nonce)
 	}
 	outcome, err := wallet.Pay(ctx, client.Order{
-		To: chain.Key(*c.To), Amount: uint64(*c.Amount), Reference: uint64(*cmp.Or(c.Reference, new(number))), Expiry: c.Expiry, Nonce: (*uint64)(c.Nonce),
+		To: chain.Key(*c.To), Amount: uint64(*c.Amount), Reference: uint64(*cmp.Or(c.Reference, new(number))), Expiry: c.Expiry, Nonce: c.Nonce,
 	}, c.firmness(client.Committed))
 	switch _, refused := errors.AsType[*client.Refusal](err); {
 	case err == nil:

@@ -61,9 +61,7 @@ func (l *loop) run(ctx context.Context) error {
 		timer.Reset(min(wake, now.Add(lease*3/4)).Sub(now))
 
 		l.clock.committed(l.replica.PublishedAt())
-		state := l.replica.State()
-		l.history.SetStatus(state.Ready, state.Voting)
-		l.contact.SetCutOff(state.CutOff)
+		l.history.SetState(history.State(l.replica.State()))
 		l.contact.SetKeyInUse(l.mesh.KeyInUse())
 		l.contact.SetAnchorLead(time.Duration(l.clock.anchorLead.Load()))
 		l.stepped.Store(began.UnixNano())

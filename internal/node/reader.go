@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -172,6 +171,6 @@ func (r *reader) persist(ctx context.Context, task string, attempt func() error)
 			warned = time.Now()
 			r.log.Warn("can't "+task+"; still trying", "cause", err)
 		}
-		_ = wait.For(ctx, retry/2+rand.N(retry/2))
+		_ = wait.For(ctx, wait.Jitter(retry))
 	}
 }

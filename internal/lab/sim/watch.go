@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/replica"
 )
 
@@ -112,7 +113,7 @@ func (o *watch) Equivocated(e chain.Equivocation) {
 func (o *watch) afterStep() error {
 	p, w := o.p, o.p.w
 	state := p.replica.State()
-	p.history.SetStatus(state.Ready, state.Voting)
+	p.history.SetState(history.State(state))
 	if !o.changed && w.now < o.lastAudit+1000 {
 		return nil
 	}

@@ -51,7 +51,7 @@ type Config struct {
 	Verifier chain.Verifier
 	// Keeper is nil unless the node keeps an archive.
 	Keeper *archive.Keeper
-	// Contact may be nil, for a node that is never cut off.
+	// Contact may be nil, for a node that has no anchor or peers.
 	Contact *Contact
 	// Now is the time that payments expire by. It may be nil, for the wall clock.
 	Now func() chain.Time

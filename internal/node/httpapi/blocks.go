@@ -13,7 +13,7 @@ func (s *server) getStatus(c *call) error {
 	now := s.summary()
 	return c.answer(func() (any, error) {
 		return api.Status{
-			ChainID: s.chainID, Fee: s.Genesis.Fee, Ready: now.Ready, Voting: now.Voting, CutOff: s.Contact.now().cutOff,
+			ChainID: s.chainID, Fee: s.Genesis.Fee, Ready: now.Ready, Voting: now.Voting, CutOff: now.CutOff,
 			Fork: now.Fork, Height: now.Height, FinalHeight: now.FinalHeight,
 		}, nil
 	})

@@ -18,7 +18,7 @@ func TestACutOffNodeSendsPayersAwayAndStillAnswersReaders(t *testing.T) {
 	decode[chain.Receipt](t, n.post(held))
 	waiting := n.waitFor(n.path(held) + "?wait=committed&timeout=1m")
 
-	n.server.Contact.SetCutOff(true)
+	n.SetCutOff(true)
 	for _, got := range []answer{
 		<-waiting, n.do(http.MethodGet, n.path(paid)+"?wait=final", nil),
 		n.post(fresh), n.post([]chain.Payment{paid, fresh}), n.do(http.MethodGet, "/readyz", nil),
@@ -33,7 +33,7 @@ func TestACutOffNodeSendsPayersAwayAndStillAnswersReaders(t *testing.T) {
 		t.Errorf("a wait that is met already got %+v", got)
 	}
 
-	n.server.Contact.SetCutOff(false)
+	n.SetCutOff(false)
 	if got := decode[chain.Receipt](t, n.post(fresh)); got.Status != chain.StatusPending {
 		t.Errorf("back in contact, got %+v", got)
 	}
@@ -58,11 +58,11 @@ func TestAStreamIsToldOfEachCutOnceAndGoesOn(t *testing.T) {
 	for range 2 {
 		n.Commit()
 		early("event: block")
-		n.server.Contact.SetCutOff(true)
+		n.SetCutOff(true)
 		early(api.CutOffComment)
 		open()(api.CutOffComment)
 		n.Reset()
 		early("event: reset")
-		n.server.Contact.SetCutOff(false)
+		n.SetCutOff(false)
 	}
 }

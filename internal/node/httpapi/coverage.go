@@ -9,7 +9,7 @@ import (
 func (s *server) cover(c *call) error {
 	now := s.summary()
 	c.w.Header().Set(api.CoverageHeader, api.Coverage{
-		ChainID: s.chainID, Fork: now.Fork, CutOff: s.Contact.now().cutOff,
+		ChainID: s.chainID, Fork: now.Fork, CutOff: now.CutOff,
 		FirstHeight: now.FirstHeight, FinalHeight: now.FinalHeight, Height: now.Height,
 	}.String())
 	text := c.r.Header.Get(api.ChainHeader)

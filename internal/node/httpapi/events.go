@@ -60,7 +60,7 @@ func (s *server) stream(c *call, follower *history.Follower, withPayments bool, 
 		events, idle, err = follower.Next()
 		return err
 	}
-	var told *contactState
+	var cutsTold uint64
 	beat := time.NewTicker(heartbeat)
 	for unsent := opening; c.flush(unsent) == nil && c.r.Context().Err() == nil; {
 		changed := s.summary().Changed
@@ -71,10 +71,9 @@ func (s *server) stream(c *call, follower *history.Follower, withPayments bool, 
 			err = next()
 		}
 		unsent = appendEvents(nil, events)
-		contact := s.Contact.now()
-		if contact.cutOff && contact != told {
+		if now := s.summary(); now.CutOff && now.Cuts > cutsTold {
 			// The stream stays open, since resets still come from the anchor, and its IDs are good only here.
-			told, unsent = contact, append(unsent, api.CutOffComment+"\n\n"...)
+			cutsTold, unsent = now.Cuts, append(unsent, api.CutOffComment+"\n\n"...)
 		}
 		var retry <-chan time.Time
 		if refusal, ok := errors.AsType[*api.Error](err); isBusy(err) || (ok && refusal.Temporary()) {
@@ -87,7 +86,6 @@ func (s *server) stream(c *call, follower *history.Follower, withPayments bool, 
 		}
 		select {
 		case <-changed:
-		case <-contact.changed:
 		case <-retry:
 		case <-beat.C:
 			unsent = append(unsent, ": alive\n\n"...)

@@ -87,7 +87,7 @@ func (s *server) getOverview(c *call) error {
 func (s *server) overview(ctx context.Context) (Overview, error) {
 	seen, err := s.look(ctx)
 	o := seen.overview
-	o.CutOff, o.KeyInUse = s.Contact.now().cutOff, s.Contact.keyInUse.Load()
+	o.CutOff, o.KeyInUse = s.summary().CutOff, s.Contact.keyInUse.Load()
 	o.LastFailure, o.IndexDamaged = chain.Time(s.vitals.failed.Load()), s.vitals.damaged.Load()
 	o.Archive = s.archiveStatus()
 	// The warnings are as of the look, or they could disagree with its count of the votes.

@@ -44,7 +44,7 @@ func TestEveryAnswerSaysWhatItCovers(t *testing.T) {
 	n := newTestNode(t)
 	n.Commit()
 	n.Commit()
-	n.server.Contact.SetCutOff(true)
+	n.SetCutOff(true)
 	want := api.Coverage{ChainID: n.ChainID, FirstHeight: 1, Height: 2, CutOff: true}
 	for _, path := range []string{"/v1/status", "/v1/payments/" + chain.Hash{1}.String(), "/nowhere"} {
 		answer := n.do(http.MethodGet, path, nil, api.ChainHeader, n.ChainID.String())

@@ -12,6 +12,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/history/historytest"
 )
 
@@ -151,7 +152,7 @@ func TestBadRequests(t *testing.T) {
 
 func TestANodeThatIsNotReadyAnswersOnlyAboutItself(t *testing.T) {
 	n := newTestNode(t)
-	n.History.SetStatus(false, false)
+	n.History.SetState(history.State{})
 	if err := n.History.Drain(); err != nil {
 		t.Fatal(err)
 	}

@@ -92,13 +92,11 @@ func (s *server) await(c *call, wanted chain.Status, receipt *chain.Receipt, loo
 	defer hold.Release()
 	_ = http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(timeout + writeTimeout))
 	for timer := time.NewTimer(timeout); ; {
-		contact := s.Contact.now()
-		if contact.cutOff {
+		if seen.CutOff {
 			return errCutOff
 		}
 		select {
 		case <-seen.Changed:
-		case <-contact.changed:
 		case <-timer.C:
 			return look()
 		case <-s.stopping:

@@ -67,19 +67,21 @@ type History struct {
 	uncommitted, committed arrivals
 
 	// Only Drain writes what follows, so it reads without the lock.
-	mu            sync.RWMutex
-	line          timeline
-	index         *index
-	events        eventLog
-	ready, voting bool
+	mu     sync.RWMutex
+	line   timeline
+	index  *index
+	events eventLog
+	state  State
+	cuts   uint64
 	// firstHiddenRun is the run of the oldest hidden batch, or lastRun.
 	firstHiddenRun uint32
 }
 
 // Chain sums up the announced chain.
 type Chain struct {
-	// Ready says that answers may be given: the node and this history have both caught up.
-	Ready, Voting       bool
+	State
+	// Cuts counts the times that the node has been cut off.
+	Cuts                uint64
 	Fork                chain.Fork
 	Height, FinalHeight chain.Height
 	// FirstHeight is the lowest block that is still kept.
@@ -191,7 +193,7 @@ func (h *History) update(change func()) {
 	h.firstHiddenRun = lastRun // every change that follows a hidden batch announces it
 	head, final := h.line.head(), h.line.block(h.line.final)
 	close(h.summary.Swap(&Chain{
-		Ready: h.ready, Voting: h.voting, Fork: h.line.fork, Height: h.line.height(), FinalHeight: h.line.final,
+		State: h.state, Cuts: h.cuts, Fork: h.line.fork, Height: h.line.height(), FinalHeight: h.line.final,
 		FirstHeight: h.line.base + 1, Unanchored: head.payments - final.payments, Orphaned: h.line.orphanPayments,
 		Time: head.time, Changed: make(chan struct{}),
 	}).Changed)

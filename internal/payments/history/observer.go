@@ -13,10 +13,10 @@ import (
 
 // An inbox passes announcements from the replica's loop to Drain.
 type inbox struct {
-	mu            sync.Mutex
-	queue         []func() error
-	ready, voting bool
-	wake          chan struct{}
+	mu    sync.Mutex
+	queue []func() error
+	state State
+	wake  chan struct{}
 }
 
 func (in *inbox) post(apply func() error) {
@@ -36,15 +36,29 @@ func (in *inbox) take() (queue []func() error) {
 	return queue
 }
 
-// SetStatus passes on the replica's state, from its loop. It takes effect only
+// State is what clients must know of the node itself.
+type State struct {
+	// Ready says that answers may be given: the node and this history have both caught up.
+	Ready  bool
+	Voting bool
+	// CutOff says that the chain could be going on without this node.
+	CutOff bool
+}
+
+// SetState passes on the replica's state, from its loop. It takes effect only
 // after all that was announced before it, so no answer comes from a stale index.
-func (h *History) SetStatus(ready, voting bool) {
-	if h.inbox.ready == ready && h.inbox.voting == voting {
+func (h *History) SetState(state State) {
+	if h.inbox.state == state {
 		return
 	}
-	h.inbox.ready, h.inbox.voting = ready, voting
+	h.inbox.state = state
 	h.inbox.post(func() error {
-		h.update(func() { h.ready, h.voting = ready, voting })
+		h.update(func() {
+			if state.CutOff && !h.state.CutOff {
+				h.cuts++
+			}
+			h.state = state
+		})
 		return nil
 	})
 }
@@ -247,7 +261,7 @@ func (h *History) Reset(oldFork, fork chain.Fork, checkpoint chain.Header) {
 				reset.Payments += uint64(b.count)
 			}
 			h.line.fork = max(h.line.fork, fork)
-			h.incidents.addReset(api.PastReset{Reset: reset, Time: at, Partial: !h.ready})
+			h.incidents.addReset(api.PastReset{Reset: reset, Time: at, Partial: !h.state.Ready})
 			h.events.add(event{name: api.EventReset, data: reset, batches: discarded})
 		})
 		return nil

@@ -85,6 +85,11 @@ func (c *Chain) announce(tell func(h *history.History)) {
 	}
 }
 
+// SetCutOff announces that the node, which is ready, is cut off or is back in contact.
+func (c *Chain) SetCutOff(cutOff bool) {
+	c.announce(func(h *history.History) { h.SetState(history.State{Ready: true, Voting: true, CutOff: cutOff}) })
+}
+
 // Pay signs a payment that expires in a minute.
 func (c *Chain) Pay(from, to int, amount, nonce uint64) chain.Payment {
 	p := chain.Payment{To: c.Wallets[to].Public(), Amount: amount, Nonce: nonce, Expires: c.Now.Seconds() + 60, Reference: 42}
@@ -206,5 +211,5 @@ func (c *Chain) Restart() {
 	c.History.Orphaned(c.Orphans)
 	c.repeat(c.Base, c.Head().Height)
 	c.History.Finalized(c.Blocks[c.Final].Header)
-	c.announce(func(h *history.History) { h.SetStatus(true, true) })
+	c.announce(func(h *history.History) { h.SetState(history.State{Ready: true, Voting: true}) })
 }
