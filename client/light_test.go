@@ -22,7 +22,8 @@ func TestOneNodeCanProveABalanceAndCannotForgeOrReplayOne(t *testing.T) {
 		if proven, err := honest.ProvenAccount(net.Context, payee); err != nil || proven.Balance != want {
 			t.Fatalf("got %+v, %v; want a balance of %d", proven, err, want)
 		}
-		response := must.Get(http.Get(net.URLs[0] + "/v1/accounts/" + payee.String() + "/proof"))
+		response, err := http.Get(net.URLs[0] + "/v1/accounts/" + payee.String() + "/proof")
+		must.Pass(t, err)
 		defer response.Body.Close()
 		must.Pass(t, json.NewDecoder(response.Body).Decode(&p))
 		return p

@@ -233,3 +233,18 @@ func TestTermsMustBeFreshSignedAndOfTheirSet(t *testing.T) {
 		}
 	}
 }
+
+func TestNoSummaryEndsInACarry(t *testing.T) {
+	w := missedDeadline(t)
+	w.authority.SetPeriod(tiny)
+	carry := w.log.Child(w.forkBlock(), w.forkBlock().Cursor)
+	carry.Tip = chain.BatchRef{ID: chain.Hash{1}, Seq: carry.Tip.Seq + 20}
+	w.accepts(w.Commit(w.log, w.forkBlock()), w.Commit(w.log, carry))
+	if w.accepts(w.next(6)...); w.authority.Summary() != nil {
+		t.Fatal("a summary ends at a block that is carrying")
+	}
+	w.accepts(w.next(6)...)
+	if s := w.authority.Summary(); s == nil || s.Last.Proof.Height != carry.Height+6 {
+		t.Fatalf("got %+v, want one of the first proof after the carry", s)
+	}
+}

@@ -53,7 +53,8 @@ func TestAnAgedAnchorAnswersForItsWholeLog(t *testing.T) {
 func TestABrowserMayReadTheTermsAndTheirErrors(t *testing.T) {
 	s := newSite(t, time.Hour)
 	for path, want := range map[string]string{"/v1/terms": "*", "/v1/terms?challenge=" + s.ID.String(): "*", "/v1/status": ""} {
-		response := must.Get(http.Get(s.url + path))
+		response, err := http.Get(s.url + path)
+		s.must(err)
 		s.must(response.Body.Close())
 		if got := response.Header.Get("Access-Control-Allow-Origin"); got != want {
 			t.Errorf("%s allows %q", path, got)

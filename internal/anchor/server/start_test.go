@@ -103,7 +103,7 @@ func TestAnAnchorThatLostEntriesGetsThemBackBeforeItSigns(t *testing.T) {
 				if head := r.get("/v1/head?challenge=" + c.ID.String()); head.Code != http.StatusServiceUnavailable || r.latest.Load().log.Len() != length {
 					t.Fatalf("it signed: %s", head.Body)
 				}
-				if ahead, back := r.show(0), r.show(0, held.Entries(uint64(length), remote.MaxPage)...); ahead != http.StatusConflict || back != http.StatusOK {
+				if ahead, back := r.show(0), r.show(0, held.Entries(length, remote.MaxPage)...); ahead != http.StatusConflict || back != http.StatusOK {
 					t.Fatalf("got %d and %d", ahead, back)
 				}
 				for i := range 4 {

@@ -124,6 +124,9 @@ func TestForgeryIsBlamedOnItsLinkAndHidesNothing(t *testing.T) {
 	if g.Receive(h.now, h.key(1), &wire.Message{Bulletins: []wire.Bulletin{h.post(0, 2)[0].Message.Bulletins[0]}}); g.NextCheck() != nil {
 		t.Fatal("the forger's link is still heard")
 	}
+	if g.Want(nil); len(g.barred) > 0 {
+		t.Error("a forger is remembered after it has left the set")
+	}
 }
 
 func TestHeldBackBulletinDoesNotReplaceANewerStatus(t *testing.T) {
