@@ -8,7 +8,7 @@ a year cost a node 7.8 GB and a restart of 131 s, and a wallet 5 GB to check its
 
 | Part | Gain by itself |
 |---|---|
-| Signed terms | A wallet reads no log: 14 KB for 150 validators, and under 1 KB while the set stays the same. |
+| Signed terms | A wallet reads no log: 14 KB for 150 validators, most of it a set that it fetches once. |
 | The anchor starts from its summary | Its restart and memory stop growing. The log's files are unchanged, so the migration only adds three caches. |
 | Nodes forget with their history | A node's memory follows `storage.retain`, and not the chain's age. |
 | Empty nodes start from a summary | A join reads about two hours of the log. |
@@ -45,7 +45,7 @@ That does not grow with age, and shortening it needs a link between batches that
 
 ## The rest
 
-Every map and file of the node, the anchor and the client was read for growth; only the log was aged by running it.
+The maps of the node, the anchor and the client were listed and searched for what empties them. Only the log was aged by running it.
 
 | What | Finding |
 |---|---|
@@ -54,5 +54,5 @@ Every map and file of the node, the anchor and the client was read for growth; o
 | Blocks, batch headers, the receipt index | They go with `storage.retain`. A batch counts as 4 KiB, so an idle chain keeps 524,288 of them, and the log that proves them. |
 | Resets; evidence | Capped at 1,000 and 2,048. A node that has 2,048 cases records no more. |
 | Peers, their held votes, pings, offers, quotas | Dropped with the link, the set or a timer. |
-| Metrics' labels | Routes and status codes only. |
+| Metrics' labels | Only routes and status codes are kept between scrapes. |
 | The wallet's record | Rewritten once it is four times its open payments. |
