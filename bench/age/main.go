@@ -42,7 +42,7 @@ type world struct {
 }
 
 func main() {
-	days := flag.String("days", "1,30,365", "the ages to measure at; a year takes 5.5 GB of disk")
+	days := flag.String("days", "1,30,365", "the ages to measure at; a year takes 6.3 GB of disk")
 	parent := flag.String("dir", "", "where to make the scratch folder")
 	flag.Parse()
 	var ages []time.Duration
