@@ -11,13 +11,16 @@ import (
 )
 
 const (
-	// garbageRoom is how far the heap may grow between collections, unless leastGCPercent gives more.
-	garbageRoom    = 64 << 20
-	leastGCPercent = 15
-	mostGCPercent  = 400
+	// Between collections the heap may grow by roomSeconds of allocation, within these bounds, unless leastGCPercent gives more.
+	// With less, a busy node gives pages back and faults them in again with every batch (journal/cpu-per-payment.md).
+	leastGarbageRoom = 64 << 20
+	mostGarbageRoom  = 512 << 20
+	roomSeconds      = 2
+	leastGCPercent   = 15
+	mostGCPercent    = 400
 )
 
-// paceCollector gives garbage a fixed room. Go's default would let the heap
+// paceCollector gives garbage a room that follows the load. Go's default would let the heap
 // double, though most of it is the ledger, which has no pointers and so costs a
 // collection nothing. A low fixed percentage would make a small heap collect constantly.
 func paceCollector(ctx context.Context, loaded <-chan struct{}) {
@@ -30,11 +33,15 @@ func paceCollector(ctx context.Context, loaded <-chan struct{}) {
 	case <-loaded:
 	case <-ctx.Done():
 	}
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(heap)
+	var perSecond uint64
 	for ctx.Err() == nil {
-		metrics.Read(live)
+		before := heap[1].Value.Uint64()
+		metrics.Read(heap)
+		perSecond = (7*perSecond + heap[1].Value.Uint64() - before) / 8
 		// Setting it stops the world, so small changes are left alone.
-		if want := gcPercent(live[0].Value.Uint64()); 5*want < 4*percent || 4*want > 5*percent {
+		if want := gcPercent(heap[0].Value.Uint64(), perSecond); 5*want < 4*percent || 4*want > 5*percent {
 			percent = want
 			debug.SetGCPercent(percent)
 		}
@@ -42,6 +49,7 @@ func paceCollector(ctx context.Context, loaded <-chan struct{}) {
 	}
 }
 
-func gcPercent(liveBytes uint64) int {
-	return int(min(max(100*garbageRoom/max(liveBytes, 1), leastGCPercent), mostGCPercent))
+func gcPercent(liveBytes, allocatedPerSecond uint64) int {
+	room := min(max(roomSeconds*allocatedPerSecond, leastGarbageRoom), mostGarbageRoom)
+	return int(min(max(100*room/max(liveBytes, 1), leastGCPercent), mostGCPercent))
 }

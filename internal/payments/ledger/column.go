@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/internal/base/cores"
+	"harbor.example/kestrel/internal/base/hugepages"
 )
 
 const (
@@ -33,7 +34,7 @@ func (c *column[T]) span(i, end int) []T {
 
 func (c *column[T]) push(value T) {
 	if c.len == len(c.pages)*pageLen {
-		c.pages = append(c.pages, make([]T, 0, min(c.len, pageLen)))
+		c.pages = append(c.pages, hugepages.Make[T](0, min(c.len, pageLen)))
 	}
 	last := &c.pages[len(c.pages)-1]
 	*last = append(*last, value)
@@ -64,7 +65,7 @@ func (c *column[T]) clone() column[T] {
 	pages := make([][]T, len(c.pages))
 	cores.Split(c.len, func(from, to int) {
 		for i := pagesFor(from); i < pagesFor(to); i++ {
-			pages[i] = slices.Clone(c.pages[i])
+			pages[i] = append(hugepages.Make[T](0, cap(c.pages[i])), c.pages[i]...)
 		}
 	})
 	return column[T]{pages, c.len}

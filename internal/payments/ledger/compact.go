@@ -28,8 +28,8 @@ var (
 	errMalformed      = errors.New("packed payments are malformed")
 )
 
-// Places say where a payment's two accounts were found, to save looking for them again. They
-// are checked before use. The zero value knows neither.
+// Places say where a payment's two accounts were found, to save looking for them again. An
+// execution checks them before use. The zero value knows neither.
 type Places struct{ from, to uint32 }
 
 func (p Places) indexes() (from, to int) { return int(p.from) - 1, int(p.to) - 1 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/hugepages"
 )
 
 // absent stands for the index of an address that has no account.
@@ -104,7 +105,7 @@ func (t *table) prefetch(hashes []uint64) (unused uint32) {
 // newTable indexes addresses, and is half full once it holds capacity of them.
 func newTable(addresses *column[chain.Key], capacity int) (table, error) {
 	size := 2*capacity + 2
-	t := table{seed: maphash.MakeSeed(), slots: make([]uint32, size), indexMask: uint32(uint64(1)<<bits.Len(uint(size)) - 1)}
+	t := table{seed: maphash.MakeSeed(), slots: hugepages.Make[uint32](size, size), indexMask: uint32(uint64(1)<<bits.Len(uint(size)) - 1)}
 	return t, t.insert(addresses, 0)
 }
 

@@ -71,30 +71,39 @@ const NoAccount = math.MaxUint64
 // Accounts returns the accounts of n addresses, several times faster than Account
 // would. Like Account it is safe for anyone, but an Apply may come midway.
 func (s *State) Accounts(n int, address func(i int) *chain.Key) []chain.Account {
+	return s.Senders(n, func(i int) (*chain.Key, Places) { return address(i), Places{} })
+}
+
+// Senders is Accounts for payments that came from Pack or Unpack, whose places spare it the search. It trusts them.
+func (s *State) Senders(n int, sender func(i int) (*chain.Key, Places)) []chain.Account {
 	accounts := make([]chain.Account, n)
-	var addresses [window]chain.Key
+	var addresses [window]*chain.Key
+	var places [window]Places
 	for from := 0; from < n; from += window {
 		run := addresses[:min(window, n-from)]
 		for i := range run {
-			run[i] = *address(from + i)
+			run[i], places[i] = sender(from + i)
 		}
-		s.readAccounts(run, accounts[from:])
+		s.readAccounts(run, places[:], accounts[from:])
 	}
 	return accounts
 }
 
-func (s *State) readAccounts(addresses []chain.Key, into []chain.Account) {
+func (s *State) readAccounts(addresses []*chain.Key, places []Places, into []chain.Account) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.standIn != nil {
-		s.standIn.readAccounts(addresses, into)
+		s.standIn.readAccounts(addresses, places, into)
 		return
 	}
 	var indexes [window]int
-	for i := range addresses {
-		indexes[i] = absent
+	var unplaced [window]chain.Key
+	for i, address := range addresses {
+		if indexes[i], _ = places[i].below(s.sharedLen); indexes[i] == absent {
+			unplaced[i] = *address
+		}
 	}
-	s.findRest(addresses, indexes[:len(addresses)])
+	s.findRest(unplaced[:len(addresses)], indexes[:len(addresses)])
 	for i, index := range indexes[:len(addresses)] {
 		if into[i].Nonce = NoAccount; index != absent {
 			into[i] = *s.accounts.at(index)

@@ -134,6 +134,11 @@ func (b *Books) HeadAccounts(n int, address func(i int) *chain.Key) []chain.Acco
 	return b.head.Load().Accounts(n, address)
 }
 
+// HeadSenders is HeadAccounts for the senders of payments whose places came from Pack or Unpack.
+func (b *Books) HeadSenders(n int, sender func(i int) (*chain.Key, ledger.Places)) []chain.Account {
+	return b.head.Load().Senders(n, sender)
+}
+
 // HeadSize counts the accounts in the head state.
 func (b *Books) HeadSize() int { return b.head.Load().Size() }
 

@@ -6,6 +6,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
+	"harbor.example/kestrel/internal/base/hugepages"
 	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
@@ -89,8 +90,8 @@ func (d *Draft) reserve(more int) {
 		return
 	}
 	room := min(max(need, 2*cap(d.ids), int(d.parent.Count)*9/8), d.limit)
-	d.ids = append(make([]chain.Hash, 0, room), d.ids...)
-	d.body = append(make([]byte, 0, room*chain.EntrySize), d.body...)
+	d.ids = append(hugepages.Make[chain.Hash](0, room), d.ids...)
+	d.body = append(hugepages.Make[byte](0, room*chain.EntrySize), d.body...)
 }
 
 func (d *Draft) enter(p *chain.Payment, id *chain.Hash, paid bool) {
