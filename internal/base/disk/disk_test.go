@@ -152,3 +152,26 @@ func TestWriteFileIsWholeAndStaysInItsFolder(t *testing.T) {
 		t.Error("a file passed for a folder")
 	}
 }
+
+func TestLargeWritesReadBackAtAnyAlignmentAndAfterARename(t *testing.T) {
+	dir := must.Get(OS(t.TempDir()))
+	file := write(t, dir, "old", "", 0)
+	defer file.Close()
+	must.Pass(t, dir.Rename("old", "new"))
+	defer write(t, dir, "old", "", 0).Close()
+	random := rand.NewChaCha8([32]byte{})
+	var want []byte
+	for _, w := range []struct{ past, length int }{
+		{0, 256 << 10}, {0, 5<<20 + 1}, {0, 7}, {157, 300_000}, {-200_000, 400_000}, {8192, 1 << 20}, {0, 256 << 10},
+	} {
+		at := len(want) + w.past
+		want = append(want, make([]byte, at+w.length-len(want))...)
+		must.Get(random.Read(want[at:]))
+		if n := must.Get(file.WriteAt(want[at:], int64(at))); n != w.length || read(t, dir, "new") != string(want) {
+			t.Fatalf("after %d of %d bytes were written at %d, the file differs", n, w.length, at)
+		}
+	}
+	if read(t, dir, "old") != "" {
+		t.Error("bytes went to the file that took the old name")
+	}
+}

@@ -66,3 +66,26 @@ func FuzzUnpack(f *testing.F) {
 		}
 	})
 }
+
+func TestPlacesLeadToTheSendersOwnAccounts(t *testing.T) {
+	m := ledgertest.NewModel(300, 1000, 1)
+	trunk := open(t, m)
+	payments := m.Traffic(rand.New(rand.NewPCG(1, 2)), 400, now)
+	payments[7].From = chain.Key{7}
+	_, places := trunk.Packer().Pack(nil, payments, 200)
+	branch := trunk.Branch()
+	for i := range payments[:50] {
+		e := branch.Begin(now)
+		e.Run(branch, payments[i:i+1], nil, func(int, bool, string) bool { return true })
+		branch.Apply(chain.BatchRef{Seq: uint64(i + 1)}, e.End(), nil)
+	}
+	for i, got := range branch.Senders(len(payments), func(i int) (*chain.Key, Places) { return &payments[i].From, places[i] }) {
+		want, exists, _ := branch.Account(payments[i].From)
+		if !exists {
+			want.Nonce = NoAccount
+		}
+		if got != want {
+			t.Fatalf("payment %d: got %+v, want %+v", i, got, want)
+		}
+	}
+}
