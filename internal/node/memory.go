@@ -11,11 +11,10 @@ import (
 )
 
 const (
-	// Between collections the heap may grow by roomSeconds of allocation, within these bounds, unless leastGCPercent gives more.
+	// Between collections the heap may grow by a second of allocation, within these bounds, unless leastGCPercent gives more.
 	// With less, a busy node gives pages back and faults them in again with every batch (journal/cpu-per-payment.md).
 	leastGarbageRoom = 64 << 20
-	mostGarbageRoom  = 512 << 20
-	roomSeconds      = 2
+	mostGarbageRoom  = 256 << 20
 	leastGCPercent   = 15
 	mostGCPercent    = 400
 )
@@ -50,6 +49,6 @@ func paceCollector(ctx context.Context, loaded <-chan struct{}) {
 }
 
 func gcPercent(liveBytes, allocatedPerSecond uint64) int {
-	room := min(max(roomSeconds*allocatedPerSecond, leastGarbageRoom), mostGarbageRoom)
+	room := min(max(allocatedPerSecond, leastGarbageRoom), mostGarbageRoom)
 	return int(min(max(100*room/max(liveBytes, 1), leastGCPercent), mostGCPercent))
 }

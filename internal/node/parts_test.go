@@ -94,7 +94,7 @@ func TestGarbageGetsAboutTheSameRoomAtAnySize(t *testing.T) {
 }
 
 func TestGarbageGetsMoreRoomUnderLoadUpToALimit(t *testing.T) {
-	for perSecond, want := range map[uint64]int{5 << 20: 16, 100 << 20: 50, 4 << 30: 128} {
+	for perSecond, want := range map[uint64]int{5 << 20: 16, 100 << 20: 25, 4 << 30: 64} {
 		if got := gcPercent(400<<20, perSecond); got != want {
 			t.Errorf("%d MiB a second: got %d%%, want %d%%", perSecond>>20, got, want)
 		}

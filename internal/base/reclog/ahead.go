@@ -56,7 +56,8 @@ func (l *Log) makeWayFor(a *Ahead) error {
 			return err
 		}
 	}
-	if l.last.size >= l.segmentBytes && l.last.size > headerBytes {
+	// A record that is partly written stays where it is.
+	if l.ahead == nil && (l.ending || l.last.size >= l.segmentBytes) && l.last.size > headerBytes {
 		return l.roll()
 	}
 	return nil

@@ -50,6 +50,8 @@ type Log struct {
 	failure error
 	// ahead is what has written past the last record, if anything has.
 	ahead *Ahead
+	// ending means that the last segment takes no further record.
+	ending bool
 
 	listing  sync.RWMutex
 	segments []*segment
@@ -189,7 +191,15 @@ func (l *Log) writeInPlace(ref Ref, parts [][]byte) error {
 	return nil
 }
 
+// EndSegment has the next record begin a new segment if the last has leastBytes, so that it can be dropped sooner.
+func (l *Log) EndSegment(leastBytes int64) {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	l.ending = l.ending || l.last.size >= leastBytes
+}
+
 func (l *Log) roll() error {
+	l.ending = false
 	if err := l.last.seal(); err != nil {
 		return err
 	}

@@ -2,8 +2,12 @@ package store
 
 import "harbor.example/kestrel/chain"
 
-// accountBytes is what an account takes in a snapshot.
-const accountBytes = 48
+const (
+	// accountBytes is what an account takes in a snapshot.
+	accountBytes = 48
+	// A node that is short of room ends a file once it has this fraction of the usual size.
+	leastSegmentShare = 64
+)
 
 // SnapshotBytes is about how much room the next snapshot needs.
 func (b *Books) SnapshotBytes() int64 { return accountBytes * int64(b.HeadSize()) }
@@ -19,7 +23,11 @@ func (b *Books) Shed(want int64, maySnapshot bool) (limit uint64, err error) {
 		}
 	}
 	spare := b.spareBytes()
-	if maySnapshot && spare < want && b.batches.bytesThrough(b.finalAt())-spare > max(b.SnapshotBytes(), b.options.SegmentBytes) {
+	if spare < want {
+		// The file being written can't go, and would never fill while payments are paused.
+		b.batches.log.EndSegment(b.options.SegmentBytes / leastSegmentShare)
+	}
+	if maySnapshot && spare < want && b.snapshotPays(spare) {
 		if err := b.Snapshot(); err != nil {
 			return 0, err
 		}
@@ -28,6 +36,13 @@ func (b *Books) Shed(want int64, maySnapshot bool) (limit uint64, err error) {
 		}
 	}
 	return b.PruneLimit(max(0, b.spareBytes()-want)), nil
+}
+
+// snapshotPays reports whether a snapshot of the final state would free more than it takes.
+func (b *Books) snapshotPays(spare int64) bool {
+	final, cost := b.finalAt(), b.SnapshotBytes()
+	return b.batches.bytesThrough(final)-spare > max(cost, b.options.SegmentBytes) ||
+		b.batches.bytesInFilesBelow(final.Seq)-b.batches.bytesInFilesBelow(b.PruneLimit(0)) > cost
 }
 
 // spareBytes is the history that no snapshot needs.
@@ -48,6 +63,25 @@ func (b *Books) keepOneSnapshot() error {
 func (s *batchStore) bytesThrough(tip chain.BatchRef) (bytes int64) {
 	for batch, _ := s.get(tip.ID); batch.record.Segment != 0; batch, _ = s.get(batch.header.Parent) {
 		bytes += max(int64(batch.record.Length), minBatchBytes)
+	}
+	return bytes
+}
+
+// bytesInFilesBelow counts what a snapshot at seq lets go. History is pruned to the block before a snapshot's.
+func (s *batchStore) bytesInFilesBelow(seq uint64) (bytes int64) {
+	segment, last := s.log.Segments()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for ; segment < last; segment++ {
+		var size int64
+		for _, id := range s.bySegment[segment] {
+			batch := s.byID[id]
+			if batch.header.Seq+1 >= seq {
+				return bytes
+			}
+			size += int64(batch.record.Length)
+		}
+		bytes += size
 	}
 	return bytes
 }

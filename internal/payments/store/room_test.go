@@ -28,3 +28,28 @@ func TestSheddingFreesBatchesWithNoNewSnapshotAndTheBooksReopen(t *testing.T) {
 	must.Do(b.MoveTo(line[39].ref()))
 	w.wantState(t, b.Head, line[39])
 }
+
+func TestSheddingFreesAHistoryThatFillsLessThanOneFile(t *testing.T) {
+	w, dir := newWorld(t, 40, 1), disk.NewMemory()
+	line := w.line(w.root, 40)
+	b := w.open(t, dir)
+	b.options.SegmentBytes = 1 << 20
+	must.Do(b.batches.log.Close())
+	b.batches = must.Get(openBatches(dir, nil, b.options.SegmentBytes))
+	shed := func() { must.Do(b.Prune(must.Get(b.Shed(1<<30, true)))) }
+	addAll(t, b, line[:36])
+	shed() // Nothing is anchored, so nothing may go.
+	if !b.HasBody(line[1].ref().ID) {
+		t.Fatal("an unanchored batch was deleted")
+	}
+	addAll(t, b, line[35:])
+	must.Do(b.Finalize(line[38].block()))
+	shed()
+	must.Do(b.Close())
+	b = w.open(t, dir)
+	if b.HasBody(line[35].ref().ID) {
+		t.Error("the anchored history is still stored")
+	}
+	must.Do(b.MoveTo(line[39].ref()))
+	w.wantState(t, b.Head, line[39])
+}
