@@ -52,6 +52,13 @@ func newRig(t testing.TB, limits Limits) *rig {
 	return r
 }
 
+func (r *rig) HeadSenders(n int, sender func(int) (*chain.Key, ledger.Places)) []chain.Account {
+	return r.HeadAccounts(n, func(i int) *chain.Key {
+		address, _ := sender(i)
+		return address
+	})
+}
+
 func (r *rig) HeadAccounts(n int, address func(int) *chain.Key) []chain.Account {
 	accounts := make([]chain.Account, n)
 	for i := range accounts {

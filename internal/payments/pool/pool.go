@@ -46,6 +46,8 @@ type Head interface {
 	Head(chain.Key) (account chain.Account, exists bool, at chain.BatchRef)
 	// HeadAccounts gives the nonce ledger.NoAccount for an address that does not exist.
 	HeadAccounts(n int, address func(i int) *chain.Key) []chain.Account
+	// HeadSenders is HeadAccounts for payments whose places are known.
+	HeadSenders(n int, sender func(i int) (*chain.Key, ledger.Places)) []chain.Account
 	// HeadSize counts the accounts.
 	HeadSize() int
 	Fee() uint64

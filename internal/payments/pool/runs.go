@@ -72,7 +72,7 @@ func (p *Pool) hold(runs []*Run, trusted bool) (forged []*Run) {
 	unchecked, claims := p.scratch.entries[:0], p.scratch.claims[:0]
 	var copies [][2]runEntry
 	for _, r := range runs {
-		accounts := p.head.HeadAccounts(r.Len(), func(i int) *chain.Key { return &r.payments[i].From })
+		accounts := p.head.HeadSenders(r.Len(), func(i int) (*chain.Key, ledger.Places) { return &r.payments[i].From, r.places[i] })
 		p.seen.enrol(r)
 		for i, account := range accounts {
 			if i%prefetchAtOnce == 0 {
@@ -133,7 +133,12 @@ func (r *Run) candidates(into []candidate) []candidate {
 }
 
 func (p *Pool) accountsOf(candidates []candidate) []chain.Account {
-	return p.head.HeadAccounts(len(candidates), func(i int) *chain.Key { return &candidates[i].From })
+	return p.head.HeadSenders(len(candidates), func(i int) (*chain.Key, ledger.Places) {
+		if c := &candidates[i]; c.run != nil {
+			return &c.From, c.run.places[c.index]
+		}
+		return &candidates[i].From, ledger.Places{}
+	})
 }
 
 // drafted is what a batch took from runs.

@@ -78,6 +78,13 @@ func (r *rig) Head(key chain.Key) (chain.Account, bool, chain.BatchRef) {
 	return chain.Account{Nonce: r.nonces[key], Balance: 1 << 40}, true, chain.BatchRef{}
 }
 
+func (r *rig) HeadSenders(n int, sender func(int) (*chain.Key, ledger.Places)) []chain.Account {
+	return r.HeadAccounts(n, func(i int) *chain.Key {
+		address, _ := sender(i)
+		return address
+	})
+}
+
 func (r *rig) HeadAccounts(n int, address func(int) *chain.Key) []chain.Account {
 	accounts := make([]chain.Account, n)
 	for i := range accounts {

@@ -24,8 +24,8 @@ type turn struct {
 
 const halfBits = 128
 
-// layouts has the fewest windows for each width from 4 bits to 9. The buckets of wider ones would outgrow the second cache.
-var layouts = []layout{newLayout(4), newLayout(5), newLayout(6), newLayout(7), newLayout(8), newLayout(9)}
+// layouts has the fewest windows for each width from 4 bits to 8. The buckets of wider ones outgrow a second cache that two threads share.
+var layouts = []layout{newLayout(4), newLayout(5), newLayout(6), newLayout(7), newLayout(8)}
 
 func newLayout(maxWidth int) layout {
 	l := layout{windows: (halfBits + maxWidth - 1) / maxWidth, largest: 1 << (maxWidth - 1)}
