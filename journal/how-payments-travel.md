@@ -1,5 +1,7 @@
 # How payments travel
 
+This is the first choice, among three designs. [runs.md](runs.md) has the hybrid that replaced it.
+
 **Problem.** At 30,000 payments a second, one batch spread at proposal time could not keep up. Runs here are single and short: 12 validators on separate 2-core machines, in three regions with round trips of 70, 80 and 140 ms, with 4 million wallets and uneven traffic. A range is over the three regions' clients.
 
 We had guessed that TCP was at fault, since the links showed 4 to 7% of bytes retransmitted. The debug timeline of a block of 33,000 said otherwise: every stage was in series, and grew with the batch.
@@ -60,7 +62,7 @@ Then B and C ran on 150 machines, once each for 20 to 80 s, at 30,000 a second:
 | One sender makes a tenth | 2.21 s; 10 MB/s a validator | 1.86 s; 5.1 MB/s |
 | Nine payments in ten go to five nodes | 1.94 s; the busiest sent 13 MB/s | Fell behind, to 24,300 a second; the busiest sent 98 MB/s. 103,636 were unpaid when the run ended, 8 s after the load. |
 
-We had expected C's all-to-all parcels to sink it at 150, and they did not: on spread traffic it sends half the bytes, and waits no longer. It may wait less, but its run was a quarter as long, and B's own runs at this rate range from 1.91 to 2.94 s. The crowd sank it, as worked out above. A few public nodes taking most clients is how such a chain is really used, and C has no bounds against hostile peers yet, so B stays. The best of both would be C with relays for any node that has more than its share. That is not built. A was not run at 150, having lost at 24.
+We had expected C's all-to-all parcels to sink it at 150, and they did not: on spread traffic it sends half the bytes, and waits no longer. It may wait less, but its run was a quarter as long, and B's own runs at this rate range from 1.91 to 2.94 s. The crowd sank it, as worked out above. A few public nodes taking most clients is how such a chain is really used, and C has no bounds against hostile peers yet, so B stays. The best of both would be C with relays for any node that has more than its share. [That came later](runs.md). A was not run at 150, having lost at 24.
 
 An earlier attempt, on 30 one-core machines, is void. Its single 2-core client fell over a minute behind, so each run's load spilled into the next run's chain. The checker then reported two blocks at one height, as it should when it is shown two chains.
 

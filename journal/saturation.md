@@ -1,5 +1,7 @@
 # Past saturation, and a deep reset at the peak rate
 
+This dates from when every payment went through the proposer. [congestion.md](congestion.md) has overload with runs.
+
 Every run here was on one 32-core virtual machine that other work kept at a load of 45 to 150, with
 4 million wallets. The rates compare designs, and are not what a validator can do. Each is one run.
 

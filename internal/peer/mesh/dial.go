@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"syscall"
 	"time"
@@ -53,17 +52,17 @@ func (m *Mesh) keepLinked(ctx context.Context, peer chain.Key, address string) {
 				retry = firstRetry
 			}
 			lost, complained = time.Now(), false
-			_ = wait.For(ctx, jitter(retry))
+			_ = wait.For(ctx, wait.Jitter(retry))
 			continue
 		}
-		began, gap := time.Now(), jitter(retry)
+		began, gap := time.Now(), wait.Jitter(retry)
 		retry = min(2*retry, lastRetry)
 		err := m.dial(ctx, peer, address)
 		if err == nil {
 			continue
 		}
 		if errors.Is(err, errFull) {
-			gap = jitter(fullRetry)
+			gap = wait.Jitter(fullRetry)
 		}
 		// By then the peer has given up on a process that this one has only replaced.
 		if errors.Is(err, errKeyInUse) && time.Since(lost) > complainAfter {
@@ -108,5 +107,3 @@ func (m *Mesh) sourceFor(address string) net.Addr {
 	}
 	return &net.TCPAddr{IP: local.IP, Zone: local.Zone}
 }
-
-func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d/2) }
