@@ -25,6 +25,9 @@ const (
 // timeAPayment is what a link of 13 Mbit/s takes.
 const timeAPayment = 100 * time.Microsecond
 
+// longestRetry is the most that a source gets for a large batch.
+const longestRetry = 8 * time.Second
+
 // batchFetch works toward holding one batch and all before it: headers downward by
 // their hashes, then bodies upward.
 type batchFetch struct {
@@ -132,11 +135,11 @@ func (m *Machine) fetchBatches(goal Goal, work *Work) {
 		case b.Stage == chainstate.Missing && b.Header.Count == 0:
 			work.Empty = append(work.Empty, ref)
 		case b.Stage == chainstate.Missing && (room || t.Tries() > 0) && !goal.Awaited(ref):
-			if t.Tries() == 0 && m.Backlog(ref) {
+			if t.Tries() == 0 {
 				t.packedFor = uint64(goal.Accounts)
 			}
 			want := wire.Want{Kind: wire.WantBatch, ID: ref.ID, Count: t.packedFor}
-			room = m.pull(t, want, sourcesOf(b.Header, goal), i < urgentBatches) && room
+			room = m.pull(t, want, sourcesOf(b.Header, t.Tries(), goal), i < urgentBatches) && room
 		case b.Stage == chainstate.Checked && i == len(work.Add) && run < runPayments && skipped == 0:
 			work.Add, run = append(work.Add, ref), run+int(b.Header.Count)
 		}
@@ -188,8 +191,10 @@ func (m *Machine) trace(tip chain.BatchRef) {
 }
 
 // sourcesOf gives a source of a batch that a vote waits for no more time than its size needs, so that several can be tried in one round.
-func sourcesOf(batch chain.BatchHeader, goal Goal) peers.Sources {
+func sourcesOf(batch chain.BatchHeader, tries int, goal Goal) peers.Sources {
 	sources := holdersOf(batch.Seq)
+	// After a timeout it may be this node's own link that is slow, and another copy would only slow it more.
+	sources.Retry = min(peers.RetryBulk+time.Duration(tries)*time.Duration(batch.Count)*timeAPayment/2, longestRetry)
 	if goal.Backers == nil {
 		return sources
 	}

@@ -113,3 +113,22 @@ func TestDownloadGoesOnPastAHeadThatMovesAlongIt(t *testing.T) {
 		t.Errorf("it asked for %d batches", len(asks))
 	}
 }
+
+func TestLargeBatchIsAskedForAgainEverMoreSlowly(t *testing.T) {
+	r := newRig(0, 4)
+	r.Chain, r.state = chainstatetest.NewOf(1, 40_000)
+	r.Machine.Chain = r.state
+	r.Commit(r.state, 1)
+	for i := 1; i < 4; i++ {
+		r.net.Say(i, wire.Status{Oldest: 1, Held: 1})
+	}
+	var asked []int
+	for tenth := range 100 {
+		if len(r.step(100*time.Millisecond, wire.WantBatch)) > 0 {
+			asked = append(asked, tenth)
+		}
+	}
+	if !slices.Equal(asked, []int{0, 12, 44, 96}) {
+		t.Errorf("it asked at tenths %v", asked)
+	}
+}
