@@ -93,25 +93,37 @@ func (w *Wallet) reread(ctx context.Context) error {
 	})
 }
 
-// resend sends again the payments that later ones would wait for, since their own process may have died, and
-// releases those that a node says expired outside any block. The clock alone can't say that: a reset may have
-// reverted an expired payment, and will carry it. A node's word will do, since a nonce pays at most once anyway.
+// resend sends again the payments that later ones would wait for, since their own process may have died. It releases
+// those that have expired outside any block, which takes both the clock and as many nodes as any refusal does: a
+// reset may have reverted an expired payment and will carry it, and one node may lie or not know of that.
 func (c *Client) resend(ctx context.Context, open []claim) (releases []change) {
 	var payments []*chain.Payment
+	// wanted counts, for each payment that the clock calls expired, the nodes that have yet to agree.
+	wanted := map[int]int{}
 	for i, now := 0, chain.TimeOf(time.Now()); i < len(open) && len(payments) < api.MaxPayments; i++ {
-		if open[i].Sent || open[i].Payment.ExpiredAt(now) {
+		expired := open[i].Payment.ExpiredAt(now)
+		if expired {
+			wanted[len(payments)] = c.witnesses
+		}
+		if expired || open[i].Sent {
 			payments = append(payments, &open[i].Payment)
 		}
 	}
 	if len(payments) == 0 {
 		return nil
 	}
-	_ = c.sweep(ctx, func(node string) error { // if no node answers, all stay claimed
+	_ = c.sweep(ctx, func(node string) error { // if too few nodes answer, all stay claimed
 		answers, err := c.postAll(ctx, node, payments)
 		for i, answer := range answers {
-			if answer.Reason == chain.ReasonExpired || (answer.Error != nil && answer.Error.Code == api.CodeExpired) {
-				releases = append(releases, change{Release: payments[i]})
+			if wanted[i] > 0 && (answer.Reason == chain.ReasonExpired || (answer.Error != nil && answer.Error.Code == api.CodeExpired)) {
+				if wanted[i]--; wanted[i] == 0 {
+					delete(wanted, i)
+					releases = append(releases, change{Release: payments[i]})
+				}
 			}
+		}
+		if err == nil && len(wanted) > 0 {
+			return errors.New("too few nodes have called a payment expired")
 		}
 		return err
 	})

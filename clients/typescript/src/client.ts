@@ -104,14 +104,25 @@ export class Client {
   }
 
   /**
-   * Hands up to 1,000 payments to the first node that answers, and follows none of them. It returns those that
-   * the node says have expired outside any block. Sending a payment again is always safe.
+   * Hands up to 1,000 payments to a node, and follows none of them. It returns those that have expired outside any block,
+   * by the clock and by the word of as many nodes as a refusal takes. Sending a payment again is always safe.
    */
   async resend(payments: Payment[], options: CallOptions = {}): Promise<Payment[]> {
-    const [signal, answers] = [signalOf(options), v.array(v.union([Failure, Receipt]))];
-    const { said } = await this.#chain.nodes.sweep(signal, (node) => post(this.#chain, node, payments, answers, signal));
-    const causes = said.map((answer) => ("error" in answer ? answer.error.code : answer.reason));
-    return payments.filter((_, i) => causes[i] === "expired");
+    const [signal, answers, { nodes }] = [signalOf(options), v.array(v.union([Failure, Receipt])), this.#chain];
+    const late = payments.filter(({ expires }) => expires < Math.floor(Date.now() / 1000));
+    const words: Set<Payment>[] = [];
+    const agreed = () => late.filter((payment) => words.filter((expired) => expired.has(payment)).length >= nodes.witnesses);
+    await nodes
+      .sweep(signal, async (node) => {
+        const { said } = await post(this.#chain, node, payments, answers, signal);
+        const causes = said.map((answer) => ("error" in answer ? answer.error.code : answer.reason));
+        words.push(new Set(payments.filter((_, i) => causes[i] === "expired")));
+        if (agreed().length < late.length) throw new Error("too few nodes have called a payment expired");
+      })
+      .catch((error: unknown) => {
+        if (!words.length) throw error;
+      });
+    return agreed();
   }
 
   /** Yields the chain's events and an account's, until the signal ends or the loop is left. */

@@ -144,13 +144,10 @@ export class Wallet {
     const { committed, final } = await this.client.account(this.address, { signal });
     const due = ({ payment, sent }: Claim) => payment.nonce >= committed.nonce && (sent || payment.expires < now());
     const open = await this.#edit((record) => record.claims.filter(due).map((claim) => claim.payment));
-    // It takes both a node and the clock to free a nonce. A node may lie, and a reset will carry an expired payment that it reverted.
+    // It takes both the nodes and the clock to free a nonce. A node may lie, and a reset will carry an expired payment that it reverted.
     const expired = open.length ? await this.client.resend(open.slice(0, maxPayments), { signal }).catch(() => []) : [];
     await this.#edit((record) => {
-      release(
-        record,
-        expired.filter(({ expires }) => expires < now()),
-      );
+      release(record, expired);
       // The nodes' word moves the floor only over nonces that were claimed here, so no false figure can stay in the record.
       for (const { payment } of record.claims)
         if (payment.nonce < final.nonce) record.floor = max(record.floor, payment.nonce + 1n);

@@ -122,6 +122,22 @@ func TestPaying(t *testing.T) {
 		p.await(chainNonce + `.then((n) => n === 1n)`)
 	})
 
+	run("a payment that has expired by the clock keeps its nonce until two nodes agree", func(t *testing.T) {
+		p := site.connect(t, net, 7, net.URLs...)
+		p.get(`wallet.sign({to: bob, amount: 1n, expirySeconds: 1}).then((p) => window.late = p)`)
+		p.await(`Date.now() / 1000 > Number(late.expires) + 2`)
+		carrying := func(w http.ResponseWriter, r *http.Request, truth func(string) string) {
+			if r.Method == http.MethodGet {
+				say(w, truth(r.URL.Path))
+			} else {
+				say(w, `[{"id":"`+strings.Repeat("1", 64)+`","status":"reverted"}]`)
+			}
+		}
+		const nextNonce = `wallet.sign({to: bob, amount: 2n}).then((p) => p.nonce)`
+		site.connect(t, net, 7, newLiar(t, net.URLs[0], callingExpired).url, newLiar(t, net.URLs[1], carrying).url).want(nextNonce, "1")
+		site.connect(t, net, 7, net.URLs...).want(nextNonce, "0")
+	})
+
 	run("what has no proof takes two nodes, and a refusal also that none has taken it", func(t *testing.T) {
 		liar := func(tell lie) string { return newLiar(t, net.URLs[0], tell).url }
 		site.connect(t, net, 6, liar(inflating), net.URLs[1]).givesUp(`client.account(wallet.address, options)`, "(?s)it says.*it says")
