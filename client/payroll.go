@@ -37,6 +37,9 @@ type Payroll struct {
 	Resumes bool
 	// Signed are payments that earlier runs are known to have made. A record that lacks one is an old copy, and is refused.
 	Signed []chain.Hash
+	// Sending, if set, is told of the outcomes so far before a run sends its first payments, and again before it signs more for
+	// dropped ones. Any order that has not paid may pay from then on. An error from it ends the run.
+	Sending func([]PayrollOutcome) error
 	// Progress, if set, is told of each order's outcome as it becomes known, one call at a time.
 	Progress func(order int, outcome PayrollOutcome)
 }
@@ -185,6 +188,9 @@ func (r *payrun) inArrays(ctx context.Context, orders []int, prepare func(contex
 		err := context.Cause(ctx)
 		if err == nil {
 			err = prepare(ctx, array)
+		}
+		if err == nil && array[0] == orders[0] && r.payroll.Sending != nil {
+			err = r.payroll.Sending(r.outcomes)
 		}
 		if err != nil {
 			return cmp.Or(arrays.Wait(), err)

@@ -125,6 +125,10 @@ func TestAPayrollPaysNobodyTwiceThroughACrashAndAReset(t *testing.T) {
 	s.fails("wallet pay --file pay.csv", "by another run")
 	must.Pass(t, killed.Process.Kill())
 	_ = killed.Wait()
+	s.fails("wallet pay --file pay.csv --record elsewhere --wait committed --timeout 20s", "lacks an earlier run")
+	if outcomes := string(must.Get(os.ReadFile(filepath.Join(s.dir, "pay.outcomes.csv")))); strings.Count(outcomes, ",open,") != rows {
+		t.Errorf("any row of a killed run may have paid, but the outcomes are %.500s", outcomes)
+	}
 	net.Register()
 	net.AwaitFork(0, 1)
 	net.Release()

@@ -47,6 +47,11 @@ func (c *walletPayCommand) payFile(ctx context.Context) error {
 		Name: cmp.Or(c.Name, filepath.Base(stem)), Orders: orders, Repeats: c.Name != "", Resumes: c.Name == "" && noOutcomes == nil,
 	}
 	payroll.Signed = signedFor(payroll.Name, earlier)
+	save := func(outcomes []client.PayrollOutcome, running bool) error {
+		return disk.WriteFile(outcomesPath, 0o644, func(w io.Writer) error { return writeOutcomes(w, payroll.Name, orders, lines, outcomes, running) })
+	}
+	// A run that is killed must leave its trace beside the file too, or one with another record would pay every row again.
+	payroll.Sending = func(outcomes []client.PayrollOutcome) error { return save(outcomes, true) }
 	known, shown := map[int]bool{}, time.Now()
 	payroll.Progress = func(order int, _ client.PayrollOutcome) {
 		if known[order] = true; time.Since(shown) >= progressEvery {
@@ -59,8 +64,7 @@ func (c *walletPayCommand) payFile(ctx context.Context) error {
 		fmt.Fprintf(os.Stderr, "Running the payroll %q, of %s rows.\n", payroll.Name, number(len(orders)))
 		outcomes, err := wallet.PayMany(ctx, payroll, c.firmness(client.Final))
 		if tally, begun := tallyPayroll(outcomes, outcomesPath); begun {
-			written := disk.WriteFile(outcomesPath, 0o644, func(w io.Writer) error { return writeOutcomes(w, payroll.Name, orders, lines, outcomes) })
-			err = errors.Join(err, written, c.printTally(tally))
+			err = errors.Join(err, save(outcomes, false), c.printTally(tally))
 			if err != nil || tally.Paid < tally.Rows {
 				return errors.Join(err, fmt.Errorf("%s rows are not known to be paid; run the same command again, which pays nobody twice", number(tally.Rows-tally.Paid)))
 			}
@@ -136,7 +140,8 @@ func signedFor(name string, outcomes []byte) (ids []chain.Hash) {
 	return ids
 }
 
-func writeOutcomes(w io.Writer, name string, orders []client.Order, lines []int, outcomes []client.PayrollOutcome) error {
+// writeOutcomes calls every unpaid row open while the payroll is running, so that the file stays true if the run is killed.
+func writeOutcomes(w io.Writer, name string, orders []client.Order, lines []int, outcomes []client.PayrollOutcome, running bool) error {
 	out := csv.NewWriter(w)
 	// The writer keeps its first error for Error.
 	_ = out.Write([]string{"line", "to", "amount", "reference", "status", "reason", "nonce", "id", "payroll"})
@@ -144,6 +149,9 @@ func writeOutcomes(w io.Writer, name string, orders []client.Order, lines []int,
 		status, nonce, id := "not_sent", "", ""
 		if o.Payment != nil {
 			status, nonce, id = cmp.Or(string(o.Receipt.Status), "open"), fmt.Sprint(o.Payment.Nonce), o.Receipt.ID.String()
+		}
+		if running && !o.Receipt.Status.Paid() {
+			status, o.Receipt.Reason = "open", ""
 		}
 		order := &orders[i]
 		_ = out.Write([]string{fmt.Sprint(lines[i]), keys.FormatAddress(order.To), fmt.Sprint(order.Amount), fmt.Sprint(order.Reference), status, string(o.Receipt.Reason), nonce, id, name})
