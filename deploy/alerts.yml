@@ -166,6 +166,13 @@ groups:
         annotations:
           summary: This machine's clock and the anchor's are seconds apart.
           runbook: docs/runbook.md#clocks-differ
+      - alert: KestrelSentryDown
+        expr: kestrel_warning{code="sentry_down"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: This hidden node has no link to one of its sentries.
+          runbook: docs/runbook.md#a-sentry-is-down
       - alert: KestrelKeyInUse
         expr: kestrel_warning{code="key_in_use"} == 1
         labels: {severity: critical}

@@ -53,6 +53,8 @@ func TestLaunchWithAHiddenValidatorAndPayThroughAReset(t *testing.T) {
 		"--anchor", "http://"+anchor.Listen, "--listen", places[sentry].Peers.Listen, "--api", places[sentry].API.Listen))
 	config := must.Get(os.OpenFile(in(hidden, "/config.toml"), os.O_APPEND|os.O_WRONLY, 0))
 	must.Get(fmt.Fprintf(config, "[[peers.extra]]\nkey = %q\naddress = %q\n", sentryKey, places[sentry].Peers.Listen))
+	// The second sentry's key is mistyped, so it never links.
+	must.Get(fmt.Fprintf(config, "[[peers.extra]]\nkey = %q\naddress = %q\n", payee, places[sentry].Peers.Listen))
 	must.Pass(t, config.Close())
 	background(t, "anchor", "--home", in("anchor"))
 	for i := range places {
@@ -71,6 +73,9 @@ func TestLaunchWithAHiddenValidatorAndPayThroughAReset(t *testing.T) {
 	must.Pass(t, client.SetFaults(t.Context(), operator.Token, remote.Faults{}))
 	succeed(t, append([]string{"wallet", "receipt", payment, "--wait", "final"}, wallet[2:]...)...)
 
+	if said := succeed(t, "status", "--home", in(hidden)); !strings.Contains(said, "; 1 peer\n") || !strings.Contains(said, "no link to its sentry "+strings.ToLower(payee[:12])) {
+		t.Errorf("the hidden validator has one link, and lacks one:\n%s", said)
+	}
 	metrics := must.Get(http.Get(url(hidden) + "/metrics"))
 	defer metrics.Body.Close()
 	if text := string(must.Get(io.ReadAll(metrics.Body))); !strings.Contains(text, "\nkestrel_peers_linked 1\n") {

@@ -29,7 +29,9 @@ type Status struct {
 	Validators int         `json:"validators"`
 	Stake      chain.Stake `json:"stake"`
 	TotalStake chain.Stake `json:"total_stake"`
-	Peers      int         `json:"peers"`
+	// Linked are the peers with a link of their own, and Peers counts them. Those heard through others are left out.
+	Linked []chain.Key `json:"-"`
+	Peers  int         `json:"peers"`
 	// StakeByFork is the stake of the present set last seen on each fork.
 	StakeByFork map[chain.Fork]chain.Stake `json:"stake_by_fork"`
 
@@ -83,13 +85,19 @@ func (r *Replica) Status() Status {
 		Ready: state.Ready, Voting: state.Voting, CutOff: state.CutOff, Recovering: r.sitsOut(),
 		Fork: r.fork, Height: r.chain.Published().Height, HeadHeight: r.chain.Head().Height, FinalHeight: r.chain.Final().Height,
 		Round: r.height.round(), Checkpoint: checkpoint,
-		Validators: set.Len(), TotalStake: set.Total(), Peers: len(r.connected),
+		Validators: set.Len(), TotalStake: set.Total(),
 		StakeByFork: map[chain.Fork]chain.Stake{},
 		Epoch:       epoch.Number, EpochEnds: epoch.Ends,
 		Registrations: r.anchor.Registrations(), Included: r.chain.Head().Cursor, Anchored: checkpoint.Cursor,
 		Deadline: r.anchor.NextDeadline(), Counters: r.counters,
 	}
 	r.describeStartUp(&s)
+	for _, p := range r.connected {
+		if !p.Indirect {
+			s.Linked = append(s.Linked, p.Key)
+		}
+	}
+	s.Peers = len(s.Linked)
 	for _, v := range set.Members() {
 		if v.Key == r.self {
 			s.Stake = v.Stake

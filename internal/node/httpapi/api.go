@@ -49,6 +49,8 @@ type Config struct {
 	Pool     *pool.Pool
 	History  *history.History
 	Verifier chain.Verifier
+	// Sentries are the only peers of a hidden node, and empty for any other.
+	Sentries []chain.Key
 	// Keeper is nil unless the node keeps an archive.
 	Keeper *archive.Keeper
 	// Contact may be nil, for a node that has no anchor or peers.

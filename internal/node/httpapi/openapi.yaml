@@ -703,6 +703,7 @@ components:
         signer_fault: {type: string, description: "Why the signing record keeps the node from voting, if it does."}
         anchor_fault: {type: string, description: "How the anchor's history differs from this node's, if it does."}
         key_in_use: {type: boolean, description: A peer says that it hears another process with this key.}
+        sentries_down: {type: array, items: {type: string}, description: "The keys of a hidden node's sentries that it has no link to, if any."}
         index_damaged: {type: boolean}
         archive:
           type: object
@@ -728,7 +729,7 @@ components:
         validators: {type: integer}
         stake: {type: integer, format: int64, description: This node's.}
         total_stake: {type: integer, format: int64}
-        peers: {type: integer}
+        peers: {type: integer, description: Peers with a link of their own.}
         stake_by_fork:
           type: object
           description: The stake of the present set last seen on each fork.

@@ -50,6 +50,8 @@ type Overview struct {
 	EntriesBehind uint64 `json:"entries_behind"`
 	// KeyInUse is a peer's word that it hears another process with this key.
 	KeyInUse bool `json:"key_in_use"`
+	// SentriesDown are the sentries of a hidden node that it has no link to.
+	SentriesDown []chain.Key `json:"sentries_down,omitempty"`
 	// LastFailure is when a call last got 500.
 	LastFailure  chain.Time     `json:"last_failure"`
 	IndexDamaged bool           `json:"index_damaged"`
@@ -118,6 +120,7 @@ func (s *server) look(ctx context.Context) (look, error) {
 		return look{}, errStopping
 	}
 	o.Ready = o.Ready && summary.Ready
+	o.SentriesDown = slices.DeleteFunc(slices.Clone(s.Sentries), func(sentry chain.Key) bool { return slices.Contains(o.Linked, sentry) })
 	if o.Height == 0 && o.Now < s.Genesis.Time {
 		o.Waiting = "the genesis time, " + time.UnixMilli(int64(s.Genesis.Time)).UTC().Format(time.RFC3339)
 	}

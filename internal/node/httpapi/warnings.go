@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -119,6 +120,7 @@ func (o *Overview) judgeNode(v verdict) {
 	// One peer may lie, so its word only explains why a node has too few links.
 	v.warn(o.KeyInUse && (!o.Ready || o.CutOff), "key_in_use",
 		"Peers refuse this node, because another process is running with its key. Stop one of the two.")
+	v.warn(len(o.SentriesDown) > 0, "sentry_down", "The node has no link to its sentry %s. It can't vote once it has lost them all.", shortKeys(o.SentriesDown))
 	v.warnUnfit(o.CutOff, true, "cut_off", "The node is cut off from over two-thirds of the stake, and is sending its clients elsewhere.")
 	v.warn(o.older(o.AnchorHeard, linkSilence), "anchor_unreachable",
 		"The node has not reached the anchor for %s, so it can't send proofs, and could not restart. Its log has the cause.", o.since(o.AnchorHeard))
@@ -130,6 +132,14 @@ func (o *Overview) judgeNode(v verdict) {
 	v.warnUnfit(o.IndexDamaged, true, "index_damaged", "The receipt index is damaged, so some reads fail. Stop the node, delete data/index, and start it.")
 	v.warn(o.LastFailure != 0 && !o.older(o.LastFailure, failureMemory), "reads_failing",
 		"The node answered a call with 500, %s ago. Its log has the cause.", o.since(o.LastFailure))
+}
+
+func shortKeys(keys []chain.Key) string {
+	short := make([]string, len(keys))
+	for i, key := range keys {
+		short[i] = fmt.Sprintf("%.12s", key)
+	}
+	return strings.Join(short, " or ")
 }
 
 // entriesInFlight is how many entries of the anchor's log some peers may have read first, with nothing wrong.
