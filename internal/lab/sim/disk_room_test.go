@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -80,5 +81,22 @@ func TestAProverOutageFillsNoDiskAndNeedsNoOperator(t *testing.T) {
 			paymentsFlow(w)
 			w.awaitLevel(small, time.Minute)
 		})
+	})
+}
+
+func TestANodeShortOfRoomDeletesNothingThatItsArchiveLacks(t *testing.T) {
+	t.Parallel()
+	var archived uint64
+	play(t, 1, func(p *plan) {
+		p.maxBatch, p.paymentGap, p.rich, p.snapshotEvery = 200, 24*time.Hour, true, 8
+		p.mayPrune = func() uint64 { return archived }
+	}, func(w *world) {
+		first := w.nodes[0].process
+		w.loadDisks(func(*node) int64 { return 1 << 20 })
+		w.within(2*time.Minute, "the node takes no payments", func() bool { return first.replica.Status().Disk.Paused })
+		w.runFor(10 * time.Second)
+		w.expect(first.history.Chain().FirstHeight == 1 && first.books.Stored()[0].Seq == 0, "it starts at block %d", first.history.Chain().FirstHeight)
+		archived = math.MaxUint64
+		w.within(time.Minute, "it prunes what is archived, and goes on", func() bool { return !first.replica.Status().Disk.Paused })
 	})
 }

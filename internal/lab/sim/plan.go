@@ -24,7 +24,9 @@ type plan struct {
 	// leastRun of 1 makes validators spread even one payment as a run.
 	leastRun int
 	// gatherFrom of 1 makes even the smallest set send its votes by way of collectors.
-	gatherFrom    int
+	gatherFrom int
+	// mayPrune stands in for an archive behind every node.
+	mayPrune      func() uint64
 	snapshotEvery uint64
 	// summaries is the zero Period unless the anchor is to summarize within a run.
 	summaries      anchor.Period

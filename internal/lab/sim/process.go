@@ -88,7 +88,7 @@ func (p *process) assemble() (err error) {
 	p.watch = &watch{Observer: p.history, p: p}
 	p.replica, err = replica.Open(replica.Config{
 		Genesis: w.genesis, Key: watchedKey{p.node}, Verifier: w.verifier(), Challenge: p.challenge, Seed: binary.BigEndian.Uint64(p.challenge[:]),
-		Relay: w.plan.relay, SnapshotEvery: w.plan.snapshotEvery, SegmentBytes: 4096, DirectBytes: w.plan.directBytes, LeastRun: w.plan.leastRun, GatherFrom: w.plan.gatherFrom,
+		Relay: w.plan.relay, SnapshotEvery: w.plan.snapshotEvery, MayPrune: w.plan.mayPrune, SegmentBytes: 4096, DirectBytes: w.plan.directBytes, LeastRun: w.plan.leastRun, GatherFrom: w.plan.gatherFrom,
 		Data: p.data, SignerDir: p.signerDisk, Books: p.books, Pool: p.pool, Env: p, Observer: p.watch, Log: p.logger(),
 	}, p.localTime())
 	return err

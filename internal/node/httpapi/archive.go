@@ -106,11 +106,8 @@ func (s *server) archiveStatus() *ArchiveStatus {
 	if s.Keeper == nil {
 		return nil
 	}
-	status := &ArchiveStatus{Payments: s.past.Past.Size(), Stopped: s.Keeper.Stopped() != nil}
-	for _, span := range s.past.Past.Spans() {
-		status.Through, status.Missing = span.Through.Height, status.Missing+span.After.Height-status.Through
-	}
-	return status
+	past := s.Keeper.Archive
+	return &ArchiveStatus{Payments: past.Size(), Through: past.Top(), Missing: past.Missing(), Stopped: s.Keeper.Stopped() != nil}
 }
 
 func (o *Overview) judgeArchive(v verdict) {

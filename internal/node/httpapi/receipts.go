@@ -29,12 +29,12 @@ func (s *server) getReceipt(c *call) error {
 	if err != nil {
 		return err
 	}
-	watch := s.History.Watch(id)
+	watch := s.past.Watch(id)
 	var record history.Record
 	look := func() error {
 		return s.whenSteady(c, func() error {
 			return c.work(func() (err error) {
-				record, err = s.past.Record(watch, id)
+				record, err = watch()
 				return about("payment", id, err)
 			})
 		})
@@ -61,7 +61,7 @@ func (s *server) getDetails(c *call) error {
 	}
 	return s.whenSteady(c, func() error {
 		return c.answer(func() (any, error) {
-			record, err := s.past.Record(s.History.Watch(id), id)
+			record, err := s.past.Watch(id)()
 			return api.AccountPayment{Payment: record.Payment, Receipt: record.Receipt}, about("payment", id, err)
 		})
 	})

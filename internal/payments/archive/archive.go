@@ -197,6 +197,15 @@ func (a *Archive) Top() (top chain.Height) {
 	return top
 }
 
+// Missing counts the blocks below the newest that the archive lacks.
+func (a *Archive) Missing() (count chain.Height) {
+	var after chain.Height
+	for _, span := range a.Spans() {
+		count, after = count+span.After.Height-after, span.Through.Height
+	}
+	return count
+}
+
 // ErrNoRoom means that a step was not begun, because the disk is too full for it.
 var ErrNoRoom = errors.New("the disk has no room for the archive to grow")
 

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"sync"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -27,13 +28,18 @@ func OrArchived[T any](past *Archive, recent T, failure error, ask func() (T, er
 	return recent, failure
 }
 
-// Record returns a watched payment's present receipt.
-func (j Joined) Record(watch *history.Watch, id chain.Hash) (history.Record, error) {
-	record, err := watch.Record()
-	return OrArchived(j.Past, record, err, func() (history.Record, error) {
+// Watch returns a function that gives a payment's present receipt each time that it is called.
+func (j Joined) Watch(id chain.Hash) func() (history.Record, error) {
+	watch := j.Recent.Watch(id)
+	// What the archive takes later is in recent history first, so one search of it is enough.
+	archived := sync.OnceValues(func() (history.Record, error) {
 		found, err := j.Past.Payment(id)
 		return history.Record{Receipt: found.Receipt, Payment: found.Payment}, err
 	})
+	return func() (history.Record, error) {
+		record, err := watch.Record()
+		return OrArchived(j.Past, record, err, archived)
+	}
 }
 
 // ByNonce returns the payment that used a sender's nonce.

@@ -1,10 +1,13 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,7 +21,7 @@ import (
 const (
 	// takeEvery spares the disk some syncs. The node itself answers for the newest blocks meanwhile.
 	takeEvery = 2 * time.Second
-	// restFor is how long a source that failed is left alone.
+	// restFor is how long a source that gave nothing is not asked the same again.
 	restFor = 30 * time.Second
 	// mergers lets small runs be merged while large ones are, which can take hours.
 	mergers    = 3
@@ -31,12 +34,19 @@ const (
 type Keeper struct {
 	Archive *Archive
 	Node    Source
-	// Others are asked in order. Each is logged by its String.
+	// Others are asked only about gaps. Each is logged by its String.
 	Others []Source
 	Log    *slog.Logger
 
-	resting map[Source]time.Time
-	stopped atomic.Pointer[error]
+	// slowness is the seconds a block that each source last took: 0 if it is untried, and infinite if it gave none.
+	slowness map[Source]float64
+	resting  map[question]time.Time
+	stopped  atomic.Pointer[error]
+}
+
+type question struct {
+	source Source
+	after  chain.Height
 }
 
 // Stopped returns why the archive is not growing, if that is for want of room.
@@ -49,7 +59,6 @@ func (k *Keeper) Stopped() error {
 
 // Run returns nil when ctx ends, and an error if the archive's files fail.
 func (k *Keeper) Run(ctx context.Context) error {
-	k.resting = map[Source]time.Time{}
 	tasks, running := errgroup.WithContext(ctx)
 	repeat := func(pause time.Duration, step func(context.Context) (bool, error)) {
 		tasks.Go(func() error {
@@ -81,36 +90,52 @@ func (k *Keeper) take(ctx context.Context) (more bool, err error) {
 	for _, span := range k.Archive.Spans() {
 		if span.After.Height > after && err == nil {
 			var took bool
-			took, err = k.fill(ctx, after, append([]Source{k.Node}, k.Others...))
+			took, err = k.fill(ctx, after)
 			more = more || took
 		}
 		after = span.Through.Height
 	}
 	if err == nil {
 		size := k.Archive.Size()
-		_, err = k.fill(ctx, after, []Source{k.Node})
+		_, err = k.takeFrom(ctx, k.Node, after)
 		more = more || k.Archive.Size()-size >= outlinePayments || k.Archive.Top()-after >= outlineBlocks
 	}
 	k.noteRoom(err)
 	return more && err == nil, err
 }
 
-func (k *Keeper) fill(ctx context.Context, after chain.Height, sources []Source) (took bool, err error) {
+// fill takes a stretch of a gap from the fastest source that has one, so that one which drips can't hold it up.
+func (k *Keeper) fill(ctx context.Context, after chain.Height) (took bool, err error) {
+	if k.slowness == nil {
+		k.slowness, k.resting = map[Source]float64{}, map[question]time.Time{}
+	}
+	maps.DeleteFunc(k.resting, func(_ question, until time.Time) bool { return time.Now().After(until) })
+	sources := append([]Source{k.Node}, k.Others...)
+	slices.SortStableFunc(sources, func(a, b Source) int { return cmp.Compare(k.slowness[a], k.slowness[b]) })
 	for _, source := range sources {
-		if time.Now().Before(k.resting[source]) {
+		if _, resting := k.resting[question{source, after}]; resting {
 			continue
 		}
-		err := k.Archive.Take(ctx, source, after)
-		if _, theirs := errors.AsType[SourceError](err); !theirs || ctx.Err() != nil {
-			return err == nil, err
+		began, missing := time.Now(), k.Archive.Missing()
+		if took, err = k.takeFrom(ctx, source, after); err != nil {
+			return false, err
 		}
-		lacks := errors.Is(err, history.ErrUnknown) || errors.Is(err, history.ErrBusy)
-		if !lacks {
-			k.Log.Warn("the archive took nothing from a source", "source", fmt.Sprint(source), "after_height", after, "cause", err)
+		if k.slowness[source] = time.Since(began).Seconds() / float64(missing-k.Archive.Missing()); took {
+			return true, nil
 		}
-		if source != k.Node && !lacks {
-			k.resting[source] = time.Now().Add(restFor)
-		}
+		k.resting[question{source, after}] = time.Now().Add(restFor)
+	}
+	return false, nil
+}
+
+// takeFrom logs a source's fault, and returns only the archive's own.
+func (k *Keeper) takeFrom(ctx context.Context, source Source, after chain.Height) (took bool, err error) {
+	err = k.Archive.Take(ctx, source, after)
+	if _, theirs := errors.AsType[SourceError](err); !theirs || ctx.Err() != nil {
+		return err == nil, err
+	}
+	if !errors.Is(err, history.ErrUnknown) && !errors.Is(err, history.ErrBusy) {
+		k.Log.Warn("the archive took nothing from a source", "source", fmt.Sprint(source), "after_height", after, "cause", err)
 	}
 	return false, nil
 }

@@ -18,6 +18,8 @@ import (
 const (
 	// runSlots bounds the memory for sorting, when a carry makes one stretch very long.
 	runSlots = 1 << 21
+	// maxSpans keeps a source from splitting gaps without end. Past it, a gap is filled only from its start.
+	maxSpans = 32
 	// Bodies are fetched and checked ahead of the writing, up to these bounds.
 	fetchesAtOnce   = 16
 	paymentsAtOnce  = 1 << 18
@@ -72,6 +74,9 @@ func (a *Archive) newPart(o *Outline, after chain.Height) (Span, error) {
 	span := Span{After: o.Blocks[0], AfterTip: o.Batches[0], Through: o.Blocks[len(o.Blocks)-1]}
 	if span.After.Height < after {
 		return span, fmt.Errorf("it was asked for blocks after %d, and gave earlier ones", after)
+	}
+	if span.After.Height > after && span.After.Height < a.Top() && len(a.Spans()) >= maxSpans {
+		return span, errNothingLater
 	}
 	for _, held := range a.Spans() {
 		var ours, theirs chain.Header
