@@ -45,13 +45,14 @@ type loadCommand struct {
 	Start   int64         `group:"What" placeholder:"UNIX" help:"When to begin, in Unix seconds, so that parts begin together."`
 	Drain   time.Duration `group:"What" default:"150s" help:"How long to wait at the end for every payment to be final."`
 
-	Drill   int           `group:"Drill" placeholder:"BLOCKS" help:"Force a reset that discards at least so many blocks."`
-	Token   string        `group:"Drill" help:"The anchor operator's token (default: the cluster's)."`
-	KeySeed string        `group:"Drill" help:"The seed that the testnet was made from, if its homes are not on this machine."`
-	Lag     time.Duration `group:"Drill" default:"4s" help:"The nodes' views of the anchor lag by 0 up to this."`
-	HoldAt  time.Duration `group:"Drill" default:"20s" help:"When to start holding proofs."`
-	Flood   int           `group:"Drill" help:"Small registrations to post besides a join, a leave and changes of stake."`
-	After   time.Duration `group:"Drill" default:"60s" help:"How long to go on after the deadline."`
+	Drill     int           `group:"Drill" placeholder:"BLOCKS" help:"Force a reset that discards at least so many blocks."`
+	Token     string        `group:"Drill" help:"The anchor operator's token (default: the cluster's)."`
+	KeySeed   string        `group:"Drill" help:"The seed that the testnet was made from, if its homes are not on this machine."`
+	Lag       time.Duration `group:"Drill" default:"4s" help:"The nodes' views of the anchor lag by 0 up to this."`
+	HoldAt    time.Duration `group:"Drill" default:"20s" help:"When to start holding proofs."`
+	Flood     int           `group:"Drill" help:"Small registrations to post besides a join, a leave and changes of stake."`
+	Newcomers uint8         `group:"Drill" placeholder:"PERCENT" help:"In place of a small change, all standbys join with this share of the new stake. At 100 the validators leave."`
+	After     time.Duration `group:"Drill" default:"60s" help:"How long to go on after the deadline."`
 
 	Out   string `default:"load.rec" help:"Where to save the record, for kestrel check."`
 	Judge bool   `default:"true" negatable:"" help:"Work out the figures at the end. A large run can leave that to kestrel check."`
@@ -114,6 +115,11 @@ func (c *loadCommand) config(ctx context.Context) (config load.Config, err error
 		Blocks: c.Drill, Flood: c.Flood, After: c.After}
 	if config.Plan.Part == 0 && config.Anchor != "" {
 		config.Drill.Members, err = c.members(ctx, cluster, config.Anchor)
+	}
+	if c.Newcomers > 100 {
+		return config, fmt.Errorf("--newcomers is %d; want a percentage", c.Newcomers)
+	} else if c.Newcomers > 0 {
+		config.Drill.Changes = load.Newcomers(config.Drill.Members, int(c.Newcomers))
 	}
 	return config, err
 }

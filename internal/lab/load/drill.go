@@ -85,6 +85,27 @@ func Reshuffle(members []Member) (changes []Member) {
 	return changes
 }
 
+// Newcomers returns a change in which the standbys join, with so many percent of the new
+// stake between them. At 100 the validators then leave.
+func Newcomers(members []Member, percent int) (changes []Member) {
+	var total chain.Stake
+	var leaves []Member
+	for _, m := range members {
+		if total += m.Stake; m.Stake == 0 {
+			changes = append(changes, m)
+		} else if percent == 100 {
+			leaves = append(leaves, Member{m.Key, 0, m.Address})
+		}
+	}
+	if percent < 100 {
+		total = total * chain.Stake(percent) / chain.Stake(100-percent)
+	}
+	for i := range changes {
+		changes[i].Stake = total/chain.Stake(len(changes)) + 1
+	}
+	return append(changes, leaves...)
+}
+
 // Flood returns n keys with a stake of 1 and no address. No node runs behind
 // them, so any that find room in the set count as validators that are down.
 func Flood(seed uint64, n int) []Member {
