@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"math"
+	"time"
 
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/peer/wire"
@@ -12,6 +13,10 @@ import (
 
 // leastRetainedBatch is the fewest bytes that a batch counts for against Config.RetainBytes.
 const leastRetainedBatch = 4 << 10
+
+// bridgePatience is how long a node that should skip to a summary takes entries from the anchor alone. A bridge
+// starts at the log that the node had when it asked, so a peer that added one entry each time would spoil them all.
+const bridgePatience = 30 * time.Second
 
 // AnchorEntries takes a run of the anchor's log from the anchor itself.
 func (r *Replica) AnchorEntries(entries []anchor.Entry) error {
@@ -62,6 +67,9 @@ func (r *Replica) AnchorBase() *anchor.Summary { return r.anchorLog.Base() }
 // AnchorSummary takes a summary from the anchor itself, with its bridge from this node's log if there is one.
 func (r *Replica) AnchorSummary(s *anchor.Summary, bridge *anchor.Bridge) error {
 	err := r.takeSummary(s, bridge)
+	if err == nil && s.Last.Proof != nil && s.Len() > r.anchor.Len() && r.farBehind(s) {
+		r.awaitsBridge, r.bridgeTo = r.now.Add(bridgePatience), s.Len()
+	}
 	r.freshness.Refused(err)
 	return err
 }
@@ -108,6 +116,9 @@ func (r *Replica) farBehind(s *anchor.Summary) bool {
 func (r *Replica) hearAnchorLog(p *peer, m *wire.Message) {
 	if m.Summary != nil {
 		r.shun(p, &p.forgedLog, r.takeSummary(m.Summary, nil))
+	}
+	if r.now < r.awaitsBridge && r.anchor.Len() < r.bridgeTo {
+		return
 	}
 	if err := r.extendAnchorLog(m.Entries); !errors.Is(err, anchor.ErrGap) {
 		r.shun(p, &p.forgedLog, err)

@@ -33,7 +33,9 @@ func (r *Replica) held() uint64 {
 // onBatch takes a whole batch from a peer that was asked for it, or once from its proposer.
 func (r *Replica) onBatch(p *peer, m *wire.Message) {
 	ref := m.Batch.Header.Ref()
-	if b := r.chain.Batch(ref.ID); b.Stage != chainstate.Missing || b.Header.Count == 0 {
+	b := r.chain.Batch(ref.ID)
+	mayWait := b.Stage == chainstate.Checking && len(m.Batch.Body) <= int(b.Header.Count)*chain.EntrySize
+	if (b.Stage != chainstate.Missing && !mayWait) || b.Header.Count == 0 {
 		return
 	}
 	if p.Answered(peers.Question{Kind: wire.WantBatch, Batch: ref.ID}) {
@@ -77,6 +79,9 @@ func (source bodySource) into(whole *chain.Batch) (verifier chain.Verifier, err 
 // without waiting for its signatures.
 func (r *Replica) checkBody(ref chain.BatchRef, body bodySource) {
 	if !r.chain.BeginCheck(ref.ID) {
+		if r.chain.Batch(ref.ID).Stage == chainstate.Checking {
+			r.nextBodies.add(ref.ID, func() { r.checkBody(ref, body) })
+		}
 		return
 	}
 	whole, proposed := &chain.Batch{Header: r.chain.Batch(ref.ID).Header}, ref.Seq >= r.chain.Head().Tip.Seq && r.receiver.Expects(ref)
@@ -107,13 +112,18 @@ func (r *Replica) checkBody(ref chain.BatchRef, body bodySource) {
 }
 
 func (r *Replica) settleCheck(whole *chain.Batch, err error) {
-	switch ref := whole.Header.Ref(); {
+	ref := whole.Header.Ref()
+	waiting := r.nextBodies.take(ref.ID)
+	switch {
 	case r.chain.Batch(ref.ID).Stage != chainstate.Checking:
 	case err == nil:
 		r.chain.Verified(whole)
 	case errors.Is(err, chain.ErrWrongBody) && whole.Header.Count > 0:
 		r.chain.WrongBody(ref.ID)
-		r.catchUp.WrongBody(ref)
+		if len(waiting) == 0 {
+			r.catchUp.WrongBody(ref)
+		}
+		waiting.retry()
 	default:
 		r.markInvalid(ref, err)
 	}

@@ -82,25 +82,26 @@ func (r *Replica) backersOf(ref chain.BatchRef) func(*peers.Peer) bool {
 }
 
 func (r *Replica) verifyCommits(answer *catchup.Commits) {
-	var sets []*chain.Set
-	for _, cert := range answer.Certificates {
-		if cert.Step != chain.Precommit || cert.Header.Fork != r.fork || cert.Header.SetCursor > r.anchor.Registrations() {
-			break
-		}
-		sets = append(sets, r.anchor.SetAt(cert.Header.SetCursor))
+	certs := answer.Certificates
+	if end := slices.IndexFunc(certs, func(cert chain.Certificate) bool {
+		return cert.Step != chain.Precommit || cert.Header.Fork != r.fork || cert.Header.SetCursor > r.anchor.Registrations()
+	}); end >= 0 {
+		certs = certs[:end]
 	}
-	r.verifyCertificates(r.peers[answer.From], answer.Certificates[:len(sets)], sets, func(good []chain.Certificate) {
+	r.verifyCertificates(r.peers[answer.From], certs, func(good []chain.Certificate) {
 		r.commit(good...)
 		r.catchUp.CommitsDone()
 	})
 }
 
-// verifyCertificates passes done the certificates up to the first bad one.
-func (r *Replica) verifyCertificates(p *peer, certs []chain.Certificate, sets []*chain.Set, done func(good []chain.Certificate)) {
+// verifyCertificates passes done the certificates up to the first bad one. None may name a set past the log's.
+// The job works out the sets, since that can take milliseconds each and anyone can name many.
+func (r *Replica) verifyCertificates(p *peer, certs []chain.Certificate, done func(good []chain.Certificate)) {
+	log := r.anchor.Frozen()
 	r.cfg.Env.Run(Parallel, func() func() {
 		var err error
 		for i := range certs {
-			if err = certs[i].Verify(r.chainID, sets[i], r.cfg.Verifier); err != nil {
+			if err = certs[i].Verify(r.chainID, log.SetAt(certs[i].Header.SetCursor), r.cfg.Verifier); err != nil {
 				err, certs = fmt.Errorf("certificate at %s: %w", certs[i].Position(), err), certs[:i]
 				break
 			}

@@ -104,17 +104,13 @@ func (r *Replica) onReport(p *peer, report wire.Report) {
 }
 
 func (r *Replica) checkOrphans(check reset.Check) {
-	sets := make([]*chain.Set, len(check.Certificates))
-	for i, cert := range check.Certificates {
-		sets[i] = r.anchor.SetAt(cert.Header.SetCursor)
-	}
 	p, fork := r.peers[check.From], r.fork
-	r.verifyCertificates(p, check.Certificates, sets, func(good []chain.Certificate) {
+	r.verifyCertificates(p, check.Certificates, func(good []chain.Certificate) {
 		for i := range good {
 			r.learnOrphan(&good[i])
 		}
 		if r.fork == fork {
-			r.orphans.Checked(check.From, len(good) == len(sets))
+			r.orphans.Checked(check.From, len(good) == len(check.Certificates))
 		}
 	})
 }

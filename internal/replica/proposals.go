@@ -128,8 +128,7 @@ func (r *Replica) reviewProposal() {
 		return
 	}
 	prop.reviewing = true
-	sets := []*chain.Set{r.anchor.SetAt(evidence.Header.SetCursor)}
-	r.verifyCertificates(r.peer(prop.proposer), []chain.Certificate{*evidence}, sets, func(good []chain.Certificate) {
+	r.verifyCertificates(r.peer(prop.proposer), []chain.Certificate{*evidence}, func(good []chain.Certificate) {
 		prop.review = consensus.Accept
 		switch {
 		case len(good) == 0 || r.height != h:

@@ -34,6 +34,9 @@ type Replica struct {
 
 	anchor *anchor.Log
 	fork   chain.Fork
+	// Until awaitsBridge, peers add nothing to a log that is shorter than bridgeTo.
+	awaitsBridge chain.Time
+	bridgeTo     uint64
 
 	chain *chainstate.State
 

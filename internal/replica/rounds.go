@@ -146,7 +146,7 @@ func (r *Replica) onValid(p *peer, cert *chain.Certificate) {
 		return
 	}
 	h.showing[p.Key] = true
-	r.verifyCertificates(p, []chain.Certificate{*cert}, []*chain.Set{h.set}, func(good []chain.Certificate) {
+	r.verifyCertificates(p, []chain.Certificate{*cert}, func(good []chain.Certificate) {
 		if len(good) > 0 && r.height == h {
 			delete(h.showing, p.Key)
 			r.learnValid(&good[0])

@@ -20,10 +20,13 @@ type transfers struct {
 	budget  *catchup.Budget
 	waiting catchup.Waiting
 	backlog backlog
+	// nextBodies are for the chain's batches, and nextParted for the fallback's.
+	nextBodies, nextParted bodiesInLine
 }
 
 func (r *Replica) openTransfers() {
 	r.proposals, r.peers = map[chain.Position]*proposal{}, map[chain.Key]*peer{}
+	r.nextBodies, r.nextParted = bodiesInLine{}, bodiesInLine{}
 	r.clock.Set(r.now)
 	r.table = peers.New(r.self, &r.clock, r.cfg.Seed)
 	r.catchUp = catchup.New(catchup.Config{

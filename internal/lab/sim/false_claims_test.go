@@ -19,11 +19,12 @@ func TestFalseClaimantDoesNotHideTheOrphans(t *testing.T) {
 
 // hideOrphans has liars of some stake each add whatever the holders claim to their own claims.
 // Several liars face one small holder.
-func hideOrphans(t *testing.T, liarCount int, stake chain.Stake, claimBatches bool, claims []chain.Certificate) {
+func hideOrphans(t *testing.T, liarCount int, stake chain.Stake, claimBatches bool, claims []chain.Certificate, tricks ...trickOfLiars) {
 	shape := func(p *plan) {
-		p.spares, p.lateSpares, p.maxValidators, p.snapshotEvery = 4+liarCount, 4+liarCount, 64, 1024
+		p.spares, p.lateSpares, p.maxValidators, p.paymentGap, p.snapshotEvery = 4+liarCount, 4+liarCount, 64, 24*time.Hour, 1024
 	}
 	once(t, 0, shape, func(w *world) {
+		w.wallets.stopped = true
 		old, joiners, liars := w.nodes[:4], w.nodes[4:8], w.nodes[8:]
 		holders := old
 		if liarCount > 1 {
@@ -32,8 +33,17 @@ func hideOrphans(t *testing.T, liarCount int, stake chain.Stake, claimBatches bo
 			w.within(time.Minute, "the holder's stake is small", func() bool { return w.model.checkpoint().SetCursor == 1 })
 		}
 		release := w.holdProofs()
-		w.commitBlocks(4)
+		// Wallets pick any node, and most are off, so the orphans could otherwise all be empty.
+		for nonce := range uint64(4) {
+			w.commitBlocks(1)
+			old[0].process.submit(w.newPaymentFor(4, nonce, longLife))
+		}
+		w.commitBlocks(3)
+		w.expect(len(w.committedPayments()) >= 4, "the orphans lack their payments")
 		z := w.takeOver(liars, func() bool { return false })
+		for _, trick := range tricks {
+			trick(z)
+		}
 		each(joiners, func(n *node) { w.register(n.key, 5*usualStake) })
 		each(liars, func(n *node) { w.expect(w.register(n.key, stake), "over the fault budget") })
 		each(old, func(n *node) { w.register(n.key, 0) })
@@ -98,6 +108,10 @@ func TestManyFalseClaimantsDoNotHideTheOnlyTrueOne(t *testing.T) {
 // claim to serve the orphans too, so that one try for each would outlast the hold on other payments.
 func TestManyFalseHoldersDoNotLetARespendWin(t *testing.T) {
 	t.Parallel()
+	raceARespend(t)
+}
+
+func raceARespend(t *testing.T, tricks ...trickOfLiars) {
 	shape := func(p *plan) {
 		p.spares, p.lateSpares, p.maxValidators, p.paymentGap, p.snapshotEvery = 28, 28, 64, 24*time.Hour, 1024
 	}
@@ -113,6 +127,9 @@ func TestManyFalseHoldersDoNotLetARespendWin(t *testing.T) {
 			old[0].process.submit(paid)
 			w.commitBlocks(3)
 			z := w.takeOver(liars, func() bool { return false })
+			for _, trick := range tricks {
+				trick(z)
+			}
 			each(joiners, func(n *node) { w.register(n.key, 5*usualStake) })
 			each(liars, func(n *node) { w.register(n.key, 400) })
 			each(old, func(n *node) { w.register(n.key, 0) })

@@ -46,8 +46,8 @@ type request struct {
 	// asked are the peers that may still answer, of which waitingOn was the last.
 	asked     []*peer
 	waitingOn *peer
-	checking  bool
-	tries     int
+	// checking counts the answers that the caller has yet to judge.
+	checking, tries int
 	// doubted are those that were asked among many.
 	doubted []*peer
 }
@@ -108,7 +108,7 @@ func (m *Machine) fetchParted() {
 		if b.parent != nil && !b.parent.fed && !ahead[b.parent] {
 			continue
 		}
-		if !b.here && !b.checking {
+		if !b.here && b.checking == 0 {
 			from := serving(b.header.Seq)
 			if len(from) == 0 {
 				continue
@@ -221,10 +221,11 @@ func (m *Machine) OnHeaders(from chain.Key, headers []chain.BatchHeader) {
 	}
 }
 
-// OnBatch reports whether a peer was asked for this batch. If so, the caller verifies it and calls BatchChecked.
+// OnBatch reports whether a peer was asked for this batch. If so, the caller verifies it and calls
+// BatchChecked, unless another body of that batch is found not to be wrong first.
 func (m *Machine) OnBatch(from chain.Key, id chain.Hash) bool {
 	b := m.fallback.known[id]
-	if b == nil || b.here || b.checking {
+	if b == nil || b.here {
 		return false
 	}
 	// A peer has one chance to answer, so nobody can crowd out the real answer.
@@ -232,17 +233,17 @@ func (m *Machine) OnBatch(from chain.Key, id chain.Hash) bool {
 	if i < 0 {
 		return false
 	}
-	b.asked, b.checking = slices.Delete(b.asked, i, i+1), true
+	b.asked, b.checking = slices.Delete(b.asked, i, i+1), b.checking+1
 	return true
 }
 
 // BatchChecked takes the result of verifying a batch that OnBatch accepted.
 func (m *Machine) BatchChecked(from chain.Key, batch *chain.Batch, err error) {
 	b, p := m.fallback.known[batch.Header.ID()], m.peers.byKey[from]
-	if b == nil || !b.checking {
+	if b == nil || b.checking == 0 {
 		return
 	}
-	b.checking, m.fallback.lookAt = false, 0
+	b.checking, m.fallback.lookAt = b.checking-1, 0
 	switch {
 	case errors.Is(err, chain.ErrWrongBody):
 		if p == b.waitingOn {
