@@ -44,7 +44,8 @@ func TestArchivesServeWhatNodesHavePruned(t *testing.T) {
 		devnettest.Eventually(t, "a restarted node ready", func() bool { s, err := net.Status(ctx, node); return err == nil && s.Ready })
 	}
 	overview := func(node int) (o httpapi.Overview) {
-		response := must.Get(http.Get(net.URLs[node] + "/v1/overview"))
+		response, err := http.Get(net.URLs[node] + "/v1/overview")
+		must.Pass(t, err)
 		defer response.Body.Close()
 		must.Pass(t, json.NewDecoder(response.Body).Decode(&o))
 		return o

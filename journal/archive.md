@@ -1,0 +1,66 @@
+# An archive: its own store, behind the node's pruning
+
+## The problem
+
+A node keeps about 70 minutes, so an exchange that is down for longer can't see its deposits. Raising `storage.retain` is no answer:
+the replica, the store and the receipt index each hold every kept header in memory, and every log file and index run stays open. An unknown ID
+also reads each run, of which a year at 3,000 a second would make 360,000.
+
+## Where it lives
+
+| Option | For | Against |
+|---|---|---|
+| Page the node's own tables out to disk | One store | They must follow resets, and the replica reads them on its loop |
+| A separate process that reads a node's API | It can't harm a node | It has no pending or committed answers, so clients would need two kinds of URL. Nothing would stop the node from pruning what it has not taken. |
+| **A store inside the node, which takes only what is final** | The API is the same, and the node holds its pruning for it | It shares the node's disk and process |
+
+These were argued, not built. With the third, the Go client needed no change to move on to an archive: it already asks the next node after a 404 or 410, and prefers the lowest `first`.
+
+The node's own blocks and another node's come through one path, as an *outline* that proves itself by the anchor's signature and the hash chains, and then the bodies.
+Checking the node's own costs a second hash of each payment, and saves a second kind of writer. Payments' signatures are not checked again, since the anchored hash covers them.
+
+We first meant to fill in forwards from genesis only. But the first archive of a running chain may find no source for the start, and a node that skips ahead by a snapshot
+leaves a gap in the middle. So the archive holds any set of spans. That cost little, since rows are numbered by height and the index is sorted by place.
+
+## The index
+
+Three keys a payment: its ID, its sender and its payee. The two libraries were given just those keys, 16 bytes each and sorted, in synced steps of 262,144 payments
+([the program](alternatives/archive-stores.patch)). One run each, on 2 cores of a very busy machine.
+
+| Store | Payments | A second | CPU a payment | Written a payment | Resident | A warm seek |
+|---|---|---|---|---|---|---|
+| bbolt 1.4.3 | 10 million, when we stopped it | 44,000, and 24,000 by the end | 26 µs | 2,747 B | 10.6 GB, mostly its map | 0.005 ms |
+| Pebble 1.1.5, no compression, 64 MiB memtable | 24 million | 340,000 | 4.3 µs | 314 B | 644 MB | 0.16 ms |
+| **Sorted files, merged eight at a time** | 100 million | 510,000 | 2.4 µs | about 355 B, worked out | 220 MB | 0.28 ms |
+
+The last row is the whole archive: it also makes the chain, hashes it and writes the 165 bytes of each payment. The index's share of the writing is three passes of 48 bytes.
+
+bbolt fails the 30,000 a second, since random keys rewrite a page each. Pebble is fast enough, and was hardly tuned. We passed it over because it brings cgo and nearly doubles
+a cold build ([cold-build.md](cold-build.md)), for every user and not just archives. Its index would also have to commit together with our own files of payments, or else hold them
+and rewrite them at each compaction. The price is about 350 lines of our own, and searches that read 15 files where Pebble reads a few.
+
+The receipt index's runs could not be reused: they are hash buckets with a table in memory, and can't be merged or read from a place onwards.
+
+There is no table in memory and no write-ahead log. Each step writes one sorted file, so a restart replays nothing. Files are opened for each read, which keeps their number flat.
+
+## Proofs
+
+A node hashes a whole batch to prove one payment. That is cached, which suits the newest batches, but an exchange's old page has 100 payments in 100 batches.
+The archive stores the Merkle node over each 256 receipts, at 0.14 bytes a payment. A warm proof took 0.47 ms in blocks of 3,000, and 0.35 ms in blocks of 200,000.
+
+## What a liar can do with true data
+
+Every byte is checked, so these were the holes that remained. Each has a test.
+
+- Leaving out the anchor's entries makes proofs long. Entries must be at most 128 blocks apart, as real ones are. Short stretches cut off by a held span could still have dodged that, so each block's row holds its entry.
+- Skipping a few blocks in each answer splits every gap in two, until the contents no longer load. Past 32 spans, a gap is filled only from its start.
+- Dripping two blocks at a time would hold up a fill if sources were asked in order. The fastest is asked first.
+- In the exchange example, saving an archive's cursor as a pruned node's would let the archive hide deposits that the node has. The node starts again from its own oldest block instead.
+
+## What went wrong
+
+The first test with a lying source never met the liar. A restarted node finds pruned blocks again if their file is still on disk, so it filled the gap by itself. The test now empties its disk.
+
+## Not done
+
+There is no scrub, and no repair of one damaged row from a source. The node's own memory is not in the figures for 100 million, since that chain is synthetic and no node can follow it.
