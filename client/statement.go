@@ -31,6 +31,7 @@ var errUnbalanced = errors.New("the node's list of payments does not add up to t
 
 // Statement lists the payments from one time until just before another. It works back from the
 // present final balance, and fails rather than leave out a part of the span that no node keeps.
+// It also fails if the span has ended but holds a payment that is not anchored yet.
 func (c *Client) Statement(ctx context.Context, address chain.Key, from, until chain.Time) (Statement, error) {
 	if address == c.genesis.FeeAccount && c.genesis.Fee > 0 {
 		return Statement{}, errors.New("the fee account has no statement, since no node lists the fees that it is paid")
@@ -38,6 +39,11 @@ func (c *Client) Statement(ctx context.Context, address chain.Key, from, until c
 	_, final, err := c.account(ctx, address)
 	if err != nil {
 		return Statement{}, err
+	}
+	if until <= chain.TimeOf(time.Now()) {
+		if err := c.checkAllFinal(ctx, address, from, until, final.at.height); err != nil {
+			return Statement{}, err
+		}
 	}
 	book := rewind{address: address, fee: c.genesis.Fee, Account: final.figure}
 	s := Statement{Closing: book.Balance}
@@ -77,6 +83,20 @@ func (s Statement) openingAt(balance uint64) Statement {
 	slices.Reverse(s.Lines)
 	s.Opening = balance
 	return s
+}
+
+// checkAllFinal makes sure that a span holds no payment after the final block, which would be missing from closed books.
+func (c *Client) checkAllFinal(ctx context.Context, address chain.Key, from, until chain.Time, final chain.Height) error {
+	page, err := c.History(ctx, Query{Account: address, NewestFirst: true, Until: until, Limit: 1})
+	if err != nil {
+		return err
+	}
+	for _, outcome := range slices.Concat(page.Outcomes, page.Reverted) {
+		if r := outcome.Receipt; from <= r.Time && r.Time < until && (outcome.listedAt > final || r.Status == chain.StatusReverted) {
+			return fmt.Errorf("payment %s is in that span, and was not anchored yet; ask again once it is final", r.ID)
+		}
+	}
+	return nil
 }
 
 // checkNothingOlder makes sure that no payment since a time is in the blocks before first.

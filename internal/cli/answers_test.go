@@ -148,6 +148,20 @@ func TestAStatementAddsUp(t *testing.T) {
 	}
 	s.fails("wallet history --csv --from 31/01/2027", "is not a day")
 	s.fails("wallet history --csv --from 2027-02-01 --to 2027-01-31", "before --from")
+
+	// A span that has ended is exported whole or not at all.
+	net.Hold()
+	late := time.UnixMilli(int64(must.Get(wallet.Pay(net.Context, client.Order{To: bob.Public(), Amount: 7}, client.Committed)).Receipt.Time)).UTC()
+	before, after := " --to "+late.Format(time.RFC3339Nano), " --to "+late.Add(time.Millisecond).Format(time.RFC3339Nano)
+	s.fails("wallet history --csv "+bob.Public().String()+after, "not anchored yet")
+	if len(export(before)) != 125 || len(export("")) != 125 {
+		t.Error("a span before the payment, or one that has not ended, should list what is final")
+	}
+	net.Release()
+	s.hasFinal(bob.Public().String(), 825)
+	if all := export(after); all[len(all)-1] != "final 7 0 0 825" {
+		t.Errorf("the last line is %q", all[len(all)-1])
+	}
 }
 
 func TestPrunedHistoryIsNeverTakenForNone(t *testing.T) {
