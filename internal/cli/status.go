@@ -214,7 +214,18 @@ func addVoting(rows table, set *httpapi.Validators) {
 		margin = fmt.Sprintf("%s more can fail", number(set.VotingStake-set.Quorum))
 	}
 	rows.add("voting", fmt.Sprintf("stake %s of %s; %s", number(set.VotingStake), number(set.TotalStake), margin))
-	missing := slices.DeleteFunc(slices.Clone(set.Validators), func(v httpapi.Validator) bool { return v.Voting })
+	var missing []httpapi.Validator
+	var unseen chain.Stake
+	for _, v := range set.Validators {
+		if !v.Voting && v.OutOfSight {
+			unseen += v.Stake
+		} else if !v.Voting {
+			missing = append(missing, v)
+		}
+	}
+	if unseen > 0 {
+		rows.add("hidden", fmt.Sprintf("stake %s; ask a validator whether it votes too, since a follower can't see that", number(unseen)))
+	}
 	label := "not voting"
 	for _, v := range missing[:min(namedMost, len(missing))] {
 		link, vote := "not linked", "no vote seen"

@@ -10,6 +10,8 @@ type Voter struct {
 	Key    chain.Key   `json:"key"`
 	Stake  chain.Stake `json:"stake"`
 	Linked bool        `json:"linked"`
+	// OutOfSight says that it is hidden and this node is a follower, which hears its vote only if a certificate has it.
+	OutOfSight bool `json:"out_of_sight,omitempty"`
 	// FreeToSign is its own word, in its latest status.
 	FreeToSign bool `json:"free_to_sign"`
 	// LastVote is the last height of this fork at which its vote was seen or certified, or 0.
@@ -23,6 +25,7 @@ func (r *Replica) Validators() []Voter {
 	for i, v := range set.Members() {
 		p := r.peers[v.Key]
 		voters[i] = Voter{Key: v.Key, Stake: v.Stake, Linked: v.Key == r.self || (p != nil && p.Up)}
+		voters[i].OutOfSight = v.Address == "" && !voters[i].Linked && !r.links.member
 		voters[i].FreeToSign = (v.Key == r.self && r.voting()) || (p != nil && p.Status.Voting)
 		switch {
 		case v.Key == r.self && len(r.height.mine) > 0:

@@ -266,6 +266,7 @@ paths:
                         key: {$ref: "#/components/schemas/Hex32"}
                         stake: {type: integer, format: int64}
                         linked: {type: boolean}
+                        out_of_sight: {type: boolean, description: "It is hidden and this node is a follower, so it may be voting though voting is false."}
                         free_to_sign: {type: boolean, description: "Its own word, which is false while it is not linked."}
                         last_vote_height: {type: integer, description: "The last height of this fork at which its vote was seen or certified, or 0."}
                         voting: {type: boolean, description: "It voted in the last 10 s of blocks or, if blocks have stopped, is free to sign and has voted at the next height."}
@@ -693,6 +694,7 @@ components:
         block_interval_ms: {type: integer}
         head_time: {type: integer, format: int64, description: "When the newest block reached this node's clients, or else when it started."}
         voting_stake: {type: integer, format: int64, description: As at /v1/validators.}
+        unseen_stake: {type: integer, format: int64, description: "That of the validators which are out of sight there, and not seen voting."}
         own_votes_seen: {type: boolean, description: This node counts as voting there.}
         new_evidence: {type: boolean, description: The operator has not acknowledged all the double signing.}
         final_due: {type: integer, format: int64, description: "When the anchor accepted the first block that is not final here, or 0."}

@@ -30,6 +30,8 @@ type Overview struct {
 	// VotingStake is that of the validators which /v1/validators shows as voting, and OwnVotesSeen says that this node is one.
 	VotingStake  chain.Stake `json:"voting_stake"`
 	OwnVotesSeen bool        `json:"own_votes_seen"`
+	// UnseenStake is that of the hidden validators which a follower can't tell to be voting or not.
+	UnseenStake chain.Stake `json:"unseen_stake"`
 	// PendingPayments are this node's clients', and in no block yet.
 	PendingPayments int `json:"pending_payments"`
 	// OrphanedPayments are in batches that a reset discarded and no fork has carried.

@@ -46,6 +46,8 @@ func (o *Overview) countVotes(voters []replica.Voter) Validators {
 		}
 		if set.Validators[i] = (Validator{v, voting}); voting {
 			set.VotingStake += v.Stake
+		} else if v.OutOfSight {
+			o.UnseenStake += v.Stake
 		}
 	}
 	o.VotingStake = set.VotingStake

@@ -4,7 +4,7 @@ import { count, element, fill, get, number, table } from "./common.js";
 const row = (v) => [
   element("code", "", `${v.key.slice(0, 12)}…`),
   number(v.stake),
-  element("span", v.voting ? "" : "discarded-ink", v.voting ? "voting" : "not voting"),
+  element("span", v.voting || v.out_of_sight ? "" : "discarded-ink", v.voting ? "voting" : v.out_of_sight ? "hidden from followers" : "not voting"),
   v.linked ? "linked" : "not linked",
   v.last_vote_height ? number(v.last_vote_height) : "none seen",
 ];
