@@ -60,7 +60,9 @@ func TestLaunchWithAHiddenValidatorAndPayThroughAReset(t *testing.T) {
 	for i := range places {
 		background(t, "node", "--home", in(i))
 	}
-	devnettest.Eventually(t, "the first blocks", func() bool { return status(url(0)).Ready && status(url(hidden)).Height > 1 && status(url(hidden)).Ready })
+	devnettest.Eventually(t, "the first blocks", func() bool {
+		return status(url(0)).Ready && status(url(hidden)).Height > 1 && status(url(hidden)).Ready
+	})
 
 	operator := must.Get(home.LoadAnchor(in("anchor")))
 	client := remote.NewClient("http://"+anchor.Listen, operator.Key.Public())
@@ -76,7 +78,8 @@ func TestLaunchWithAHiddenValidatorAndPayThroughAReset(t *testing.T) {
 	if said := succeed(t, "status", "--home", in(hidden)); !strings.Contains(said, "; 1 peer\n") || !strings.Contains(said, "no link to its sentry "+strings.ToLower(payee[:12])) {
 		t.Errorf("the hidden validator has one link, and lacks one:\n%s", said)
 	}
-	metrics := must.Get(http.Get(url(hidden) + "/metrics"))
+	metrics, err := http.Get(url(hidden) + "/metrics")
+	must.Pass(t, err)
 	defer metrics.Body.Close()
 	if text := string(must.Get(io.ReadAll(metrics.Body))); !strings.Contains(text, "\nkestrel_peers_linked 1\n") {
 		t.Errorf("the hidden validator should have only its sentry's link:\n%s", text)
