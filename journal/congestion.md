@@ -22,8 +22,16 @@ On 48 separate 2-core machines, the first version fell from 125,000 a second to 
 
 | Seen | Cause | Change |
 |---|---|---|
-| No part for 1.3 s, and then one of 115,000 to 290,000 payments | The proposer's patience had run out while it pruned, so all went in the last part. Picking, lining up and executing then ran in series. | A backlog goes in parts of 32,768, for up to 900 ms. |
+| No part for 1.3 s, and then one of 115,000 to 290,000 payments | The proposer's patience had run out while it pruned, so all went in the last part. Picking, lining up and executing then ran in series. | A backlog goes in parts of 32,768, for up to 700 ms. |
 | Runs went through relays, at twice the bytes | A window that opened made one large run, as if its origin were the only busy one. | Relays are for an origin with over twice its share. |
+
+With those changes the 48 machines held 150,000 a second, and committed 117,000 when offered 300,000. Their logs showed three more.
+
+| Seen | Cause | Change |
+|---|---|---|
+| The two slowest machines pulled runs by the dozen, and then whole batches, so everyone sent 140 bytes a payment | A node that trails never holds the head's batch, so it never pruned, and soon refused all runs. It stopped spreading too, which opened gaps for everyone. | It prunes before each batch that it executes, and goes on with runs until it is six behind. |
+| Last parts of up to 431,000 payments, and rounds lost to batches of 524,288 | The last part read all that was left. And a round that failed before its proposal said nothing of the batch's size. | The last part is bounded too, a proposer waits for its own ledger, and streamed payments count as the size. |
+| Runs held 900,000 payments, and each node 2 GB | Windows by stake came to four batches in all. | They come to two. |
 
 ## The size of a batch
 

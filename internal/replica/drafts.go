@@ -31,6 +31,10 @@ func (r *Replica) executePart(work spread.Work) {
 	var built *chain.Batch
 	var refusal error
 	r.cfg.Log.Debug("part checked", "at", work.At, "payments", len(work.Gathered.Payments), "last", work.Last)
+	if draft == nil && work.Parent != r.chain.Head().Tip && work.Parent == r.chain.Published().Tip {
+		// A node that trails never holds the head's batch, and yet its runs and clients need the room that blocks free.
+		r.followTo(work.Parent)
+	}
 	r.ledger.noteWorkOn(work.Parent)
 	r.run(Ledger, "execute a part of a batch", func() error {
 		err := r.cfg.Books.MoveTo(work.Parent)

@@ -26,7 +26,11 @@ func (l *ledgerJobs) noteWorkOn(parent chain.BatchRef) {
 // moveLedger keeps the head state at the tip. In a carry it goes to the target
 // instead, where it usually is already: that is why a reset re-executes nothing.
 func (r *Replica) moveLedger() {
-	tip := r.carryEnd()
+	r.followTo(r.carryEnd())
+}
+
+// followTo moves the head state to a stored batch, and prunes the pool there.
+func (r *Replica) followTo(tip chain.BatchRef) {
 	if r.ledger.moving || tip == r.ledger.at || r.chain.Batch(tip.ID).Stage != chainstate.Stored {
 		return
 	}

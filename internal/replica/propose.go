@@ -18,7 +18,7 @@ const (
 	// checkPatience is how long it waits for a backlog of payments to be checked.
 	checkPatience = 250 * time.Millisecond
 	// streamPatience is how long it goes on streaming a backlog. Voters wait longer only while parts keep coming.
-	streamPatience = 900 * time.Millisecond
+	streamPatience = 700 * time.Millisecond
 	// forwardPatience lets payments reach a proposer that stands in after a failed round.
 	forwardPatience = 120 * time.Millisecond
 )

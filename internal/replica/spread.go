@@ -189,7 +189,7 @@ func (r *Replica) sizeByCommit(block chain.Header) {
 
 // sizeByFailure learns from a round that failed although its proposer was there.
 func (r *Replica) sizeByFailure(prop *proposal) {
-	count := 0
+	count := r.receiver.Streamed()
 	if prop != nil && prop.fresh {
 		count = int(prop.signed.Batch.Count)
 	}

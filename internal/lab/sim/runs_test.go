@@ -129,3 +129,33 @@ func TestTheProposerGetsPaymentsInOneHopWhenBlocksFollowAtOnce(t *testing.T) {
 		w.expect(longest < 2*block+w.plan.latency*3/2, "a payment waited %s, with blocks %s apart", longest, block)
 	})
 }
+
+// A node that is a little too slow trails the chain by a batch or two for good, and so never holds the head's.
+func TestANodeThatTrailsKeepsUsingRuns(t *testing.T) {
+	t.Parallel()
+	const blocks = 14
+	once(t, 0, func(p *plan) { spreadingSet(p); p.validators, p.spares = 4, 1 }, func(w *world) {
+		w.commitBlocks(2)
+		slow, trailed := w.nodes[4].process, 0
+		for nonce := range uint64(blocks) {
+			for sender := 1; sender < 4; sender++ {
+				w.nodes[sender].process.submit(w.newPaymentFor(sender, nonce, longLife))
+			}
+			height, level := w.model.head().Height, false
+			w.within(commitLimit, "a block", func() bool {
+				s := slow.replica.Status()
+				if slow.slowness = time.Second; s.HeadHeight > s.Height+2 {
+					slow.slowness = 0
+				}
+				level = level || s.Height == s.HeadHeight
+				return w.model.head().Height > height
+			})
+			if !level {
+				trailed++
+			}
+		}
+		c := slow.replica.Status().Counters
+		slow.slowness = 0
+		w.expect(trailed >= blocks-3 && c.RunsPulled+c.BatchesPulled == 0, "it trailed at %d blocks, and pulled %d runs and %d batches", trailed, c.RunsPulled, c.BatchesPulled)
+	})
+}

@@ -46,7 +46,7 @@ func (p *Pool) BeginTurn(slot uint64, at chain.Time, limit, expected, mostSpelle
 
 // Next picks from the checked offers and the runs that have come since the last call, oldest first, and reads about most
 // payments. It reports whether it left runs unread, and whether the batch is full. The last part hands out the rations,
-// and reads on while there is room, since the oldest runs may all be junk.
+// and reads on until it has half of most, since the oldest runs may all be junk.
 func (t *Turn) Next(most int, last bool) (picks Picks, more, full bool) {
 	o, p := t.order, t.order.pool
 	p.scan.Lock()
@@ -58,7 +58,7 @@ func (t *Turn) Next(most int, last bool) (picks Picks, more, full bool) {
 	// Offers have a share of a full batch. Beyond that a run's copy is better, which voters have already.
 	offers := t.readOffers(p.freshOffers(t.slot), min(o.limit/8+1, t.mostSpelled/2))
 	runs = t.read(t.candidates[:0], runs, most)
-	for last && len(runs) > 0 && !o.full() {
+	for last && len(runs) > 0 && !o.full() && len(o.picked)-t.picked < most/2 {
 		runs = t.read(t.candidates[:0], runs, most)
 	}
 	t.readOffers(offers, t.mostSpelled)

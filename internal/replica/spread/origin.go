@@ -73,7 +73,7 @@ func (o *Origin) Next(late bool, batch int, planner func() Planner) SendJob {
 		o.busyAt = now
 	}
 	room, window := o.ownRoom(batch)
-	if room == 0 || o.tip+1 < o.Chain.Head().Tip.Seq {
+	if room == 0 || o.tip+farBehind < o.Chain.Head().Tip.Seq {
 		return nil // blocks that this node has yet to execute may hold its payments
 	}
 	o.cutting = true

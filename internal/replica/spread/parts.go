@@ -168,6 +168,16 @@ func (r *Receiver) Streaming(proposer chain.Key) bool {
 	return s != nil && s.streamer == proposer && !r.Clock.Reached(s.heard.Add(streamSilence))
 }
 
+// Streamed returns the most payments that a proposer's parts have brought at the present height.
+func (r *Receiver) Streamed() (count int) {
+	for _, s := range r.streams {
+		if s.at.Height == r.Turns.Present().Height {
+			count = max(count, s.picked)
+		}
+	}
+	return count
+}
+
 func (r *Receiver) dropOldStreams() {
 	r.streams = slices.DeleteFunc(r.streams, func(s *stream) bool {
 		// A registration draws the turns again, so a stream that came early may no longer be its turn's.

@@ -27,7 +27,7 @@ const (
 
 	barTime = time.Minute
 	// farBehind is how many batches the ledger may trail by before runs would be old by the time it could use them.
-	farBehind = 4
+	farBehind = 6
 )
 
 type rooms struct {
@@ -132,7 +132,12 @@ func (r *Runs) chargePull(proposer chain.Key, size int) (charge, bool) {
 
 // ownRoom returns how many more payments this node may spread, and how many in all. While the cluster holds less than a batch, any origin may burst.
 func (r *Runs) ownRoom(limit int) (room, window int) {
-	batch := r.Basis(limit)
+	batch, lately := min(limit, max(leastBasis, r.largest)), r.rooms.of(r.Self).lately
 	window = r.window(r.Self, batch) + max(0, batchBytes(batch)-r.rooms.held)/4
+	if r.rooms.held > stakeBatches*batchBytes(batch) && window == earnedBlocks*lately {
+		window -= lately // a longer queue would only take memory at every node
+	}
+	// Blocks that this node has yet to execute have taken their share already.
+	window += int(max(r.Chain.Head().Tip.Seq, r.tip+1)-r.tip-1) * lately
 	return max(0, window-r.rooms.of(r.Self).held) / usualBytes, window / usualBytes
 }

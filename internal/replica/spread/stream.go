@@ -89,7 +89,7 @@ func (s *Streamer) leastPart() int { return min(leastPart, (s.Genesis.MaxBatch+m
 // NextPart returns a job that picks and cuts a part, if enough is new. The ledger's head must be at the parent.
 func (s *Streamer) NextPart(batch Batch, planner func() Planner) SendJob {
 	t := s.present()
-	if s.busy || t.closed || t.full || len(t.layouts) >= maxParts-1 || !s.Streams() {
+	if s.busy || t.closed || t.full || len(t.layouts) >= maxParts-1 || !s.Streams() || s.outrunsLedger() {
 		return nil
 	}
 	fresh := s.fresh()
@@ -99,6 +99,14 @@ func (s *Streamer) NextPart(batch Batch, planner func() Planner) SendJob {
 		return nil
 	}
 	return s.cut(batch, planner(), false)
+}
+
+// outrunsLedger reports that this node has yet to execute two of its own parts. Waiting for
+// them keeps a batch to what a node can execute in its turn, however large the backlog.
+func (s *Streamer) outrunsLedger() bool {
+	t := s.present()
+	own := s.receiver.streamAt(t.at)
+	return own != nil && len(t.layouts)-own.next >= 2
 }
 
 // fresh is about how many checked payments the turn has not read.
