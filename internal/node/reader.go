@@ -39,6 +39,7 @@ type reader struct {
 
 // follow hands over new entries until ctx ends.
 func (r *reader) follow(ctx context.Context) {
+	var roll chain.Hash
 	for ctx.Err() == nil {
 		r.persist(ctx, "read the anchor's log", func() (refusal error) {
 			var length, summarized uint64
@@ -49,13 +50,16 @@ func (r *reader) follow(ctx context.Context) {
 				return err
 			}
 			r.doubtClock()
-			held := remote.Hold(r.chainID, r.key, length, hash)
+			held := remote.Answer(r.chainID, r.key, length, hash, roll)
 			page, err := r.anchor.Follow(ctx, held, summarized)
 			if refusal, ok := errors.AsType[*api.Error](err); ok && length > 0 && (refusal.Code == api.CodeAheadOfLog || refusal.Code == api.CodeOtherHistory) {
 				return r.handBack(ctx, held, err)
 			}
 			if err != nil {
 				return err
+			}
+			if page.Roll != nil {
+				roll = *page.Roll
 			}
 			if r.loop.contact.HeardAnchor(); len(page.Entries) == 0 && page.Summary == nil {
 				return nil

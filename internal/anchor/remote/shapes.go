@@ -89,4 +89,6 @@ type Page struct {
 	// Summary is for a reader that named an older one. Bridge comes with it if it lies past that reader's log.
 	Summary *anchor.Summary `json:"summary,omitempty"`
 	Bridge  *anchor.Bridge  `json:"bridge,omitempty"`
+	// Roll comes alone, for a node that has yet to answer the roll call of an anchor that has just started.
+	Roll *chain.Hash `json:"roll,omitempty"`
 }

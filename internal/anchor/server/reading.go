@@ -33,7 +33,9 @@ func (s *server) getLog(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.answerRoll(&held)
+	if !s.answerRoll(&held) {
+		return remote.Page{Entries: []anchor.Entry{}, Roll: &s.start.rollID}, nil
+	}
 	for giveUp := time.Now().Add(hold); r.Context().Err() == nil; {
 		latest := s.latest.Load()
 		if held.Len == 0 && summarized == 0 && latest.summary != nil {

@@ -59,7 +59,7 @@ func newService(cfg Config, failed func(error)) (*service, error) {
 	a.SetPeriod(cmp.Or(cfg.Period, anchor.DefaultPeriod))
 	s := &service{
 		log: cfg.Log, failed: failed, clock: newSteadyClock(cfg.wall), signing: make(chan struct{}), authority: a, faults: &remote.Faults{},
-		start: start{roll: authority.NewRollCall(a.Log()), alone: cfg.Alone, begins: cfg.Genesis.Time, listening: time.Now()},
+		start: start{roll: authority.NewRollCall(a.Log()), rollID: newRollID(), alone: cfg.Alone, begins: cfg.Genesis.Time, listening: time.Now()},
 	}
 	s.latest.Store(s.snapshot())
 	return s, nil

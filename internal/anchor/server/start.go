@@ -1,6 +1,7 @@
 package server
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -30,12 +31,19 @@ var errSecondHistory = errors.New("this log is a second history: over a third of
 
 // A start holds the anchor back from signing.
 type start struct {
-	roll   *authority.RollCall
+	roll *authority.RollCall
+	// rollID is new at each start, and never changes after it.
+	rollID chain.Hash
 	alone  bool
 	begins chain.Time
 	// listening is when the anchor started, or last got an entry back.
 	listening, warned time.Time
 	over              bool
+}
+
+func newRollID() (id chain.Hash) {
+	_, _ = rand.Read(id[:]) // documented never to fail
+	return id
 }
 
 func (s *start) waiting(now chain.Time) string {
@@ -91,6 +99,7 @@ func readHolding(q *query) (h remote.Holding) {
 	h.Len = q.number("from", 0)
 	q.hex("after", &h.Hash)
 	q.hex("reader", &h.Reader)
+	q.hex("roll", &h.Roll)
 	q.hex("signature", &h.Signature)
 	return h
 }
@@ -116,10 +125,13 @@ func (s *server) signedByValidator(a *authority.Authority, h *remote.Holding) bo
 	return stakeOf(a, h.Reader) > 0 && keys.Verifier{}.Verify(h.Claim(s.chainID))
 }
 
-// answerRoll counts a reader that check has passed.
-func (s *server) answerRoll(h *remote.Holding) {
-	if s.isSigning() || h.Hash.IsZero() {
-		return
+// answerRoll counts a reader that check has passed. It reports false if that one must first hear of this roll call.
+func (s *server) answerRoll(h *remote.Holding) bool {
+	if s.isSigning() || h.Hash.IsZero() || h.Signature == (chain.Signature{}) {
+		return true
+	}
+	if h.Roll != s.start.rollID {
+		return false
 	}
 	_ = s.evenWaiting(func(a *authority.Authority, now chain.Time) error { // a failure stops the server
 		if s.signedByValidator(a, h) {
@@ -127,6 +139,7 @@ func (s *server) answerRoll(h *remote.Holding) {
 		}
 		return s.tick(now)
 	})
+	return true
 }
 
 // postLog needs no token, since only the anchor's own signature makes an entry count.

@@ -60,10 +60,15 @@ func startOn(t *testing.T, c *anchortest.Chain, dir disk.Dir, held *anchor.Log) 
 	return r
 }
 
+// pathOf is where validator i reads the log.
+func (r *restart) pathOf(i int) string {
+	h := remote.Answer(r.ID, r.Key(i), r.held.Len(), r.held.Hash(), r.start.rollID)
+	return fmt.Sprintf("/v1/log?from=%d&after=%s&reader=%s&roll=%s&signature=%x", h.Len, h.Hash, h.Reader, h.Roll, h.Signature)
+}
+
 // show reads the log as validator i, or hands entries back.
 func (r *restart) show(i int, entries ...anchor.Entry) int {
-	h := remote.Hold(r.ID, r.Key(i), r.held.Len(), r.held.Hash())
-	path := fmt.Sprintf("/v1/log?from=%d&after=%s&reader=%s&signature=%x", h.Len, h.Hash, h.Reader, h.Signature)
+	path := r.pathOf(i)
 	if entries == nil {
 		return r.get(path).Code
 	}
