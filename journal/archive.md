@@ -63,4 +63,4 @@ The first test with a lying source never met the liar. A restarted node finds pr
 
 ## Not done
 
-There is no scrub, and no repair of one damaged row from a source. The node's own memory is not in the figures for 100 million, since that chain is synthetic and no node can follow it.
+There is no scrub, and no repair of one damaged row from a source. Only the index can be worked out again. The node's own memory is not in the figures for 100 million, since that chain is synthetic and no node can follow it.

@@ -7,23 +7,22 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/payments/archive"
 	"harbor.example/kestrel/keys"
 )
 
-const archiveDir = "archive"
-
 // openArchive leaves the node without a keeper, unless it is set to keep an archive.
-func (n *node) openArchive() error {
+func (n *node) openArchive(ctx context.Context) error {
 	config := n.home.Config.Archive
 	if !config.Keep {
 		return nil
 	}
-	dir, err := disk.OS(n.home.Path(archiveDir))
+	dir, err := disk.OS(n.home.Path(home.ArchiveDir))
 	if err != nil {
 		return err
 	}
-	past, err := archive.Open(archive.Config{Genesis: n.home.Genesis, Verifier: keys.Verifier{}, Dir: dir, Room: n.archiveRoom})
+	past, err := archive.Open(ctx, archive.Config{Log: n.log, Genesis: n.home.Genesis, Verifier: keys.Verifier{}, Dir: dir, Room: n.archiveRoom})
 	if err != nil {
 		return err
 	}
@@ -36,14 +35,16 @@ func (n *node) openArchive() error {
 
 // archiveRoom has the archive stop after the node has begun to delete what is archived, and before it refuses payments.
 func (n *node) archiveRoom() (int64, error) {
-	disk, err := roomAt(n.home.Path(archiveDir))
+	disk, err := roomAt(n.home.Path(home.ArchiveDir))
 	return disk.Free - n.books.SnapshotBytes() - disk.Margin()*3/2, err
 }
 
 func (n *node) keepArchive(ctx context.Context, own archive.Source) {
 	if n.keeper != nil {
 		n.keeper.Node = own
-		n.tasks.Go(func() error { return explain("the archive in "+n.home.Path(archiveDir)+" failed", n.keeper.Run(ctx)) })
+		n.tasks.Go(func() error {
+			return explain("the archive in "+n.home.Path(home.ArchiveDir)+" failed", n.keeper.Run(ctx))
+		})
 	}
 }
 

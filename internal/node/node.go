@@ -104,8 +104,8 @@ func (n *node) start(ctx context.Context) error {
 	if err := n.openBooks(ctx); err != nil {
 		return fmt.Errorf("open the ledger in %s: %w", n.dataPath(booksDir), err)
 	}
-	if err := n.openArchive(); err != nil {
-		return fmt.Errorf("open the archive in %s: %w", n.home.Path(archiveDir), err)
+	if err := n.openArchive(ctx); err != nil {
+		return fmt.Errorf("open the archive in %s: %w", n.home.Path(home.ArchiveDir), err)
 	}
 	if err := n.makeRoom(ctx, n.measureDisk); err != nil {
 		return fmt.Errorf("make room in %s: %w", n.dataPath(booksDir), err)

@@ -23,7 +23,7 @@ import (
 	"harbor.example/kestrel/keys"
 )
 
-// The names inside a home. A running process writes only under the last two.
+// The names inside a home. A running process writes only under the last three.
 const (
 	KeyFile               = "key.toml"
 	TokenFile             = "token"
@@ -33,6 +33,7 @@ const (
 	AccountsFile          = "accounts.csv"
 	DataDir               = "data"
 	SignerDir             = "signer"
+	ArchiveDir            = "archive"
 )
 
 // A Home is what a node's folder and the anchor's have in common.

@@ -8,10 +8,12 @@ package archive
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
@@ -35,6 +37,7 @@ type Config struct {
 	Genesis  *chain.Genesis
 	Verifier chain.Verifier
 	Dir      disk.Dir
+	Log      *slog.Logger
 	// Room returns how many more bytes the archive may write. It may be nil, for no limit.
 	Room func() (int64, error)
 }
@@ -76,8 +79,9 @@ type Archive struct {
 	merging map[places.Run]bool
 }
 
-// Open reads the contents, and deletes what an interrupted step left. Its time does not depend on the number of payments.
-func Open(cfg Config) (*Archive, error) {
+// Open reads the contents, and deletes what an interrupted step left. That takes no longer with age,
+// unless a file of the index is missing. It then works the index out again.
+func Open(ctx context.Context, cfg Config) (*Archive, error) {
 	table := func(name string, rowBytes int) rowfile.Table {
 		return rowfile.Table{Dir: cfg.Dir, Name: name, RowBytes: rowBytes, FileRows: 1 << 26}
 	}
@@ -100,7 +104,24 @@ func Open(cfg Config) (*Archive, error) {
 	if err := a.load(); err != nil {
 		return nil, err
 	}
-	return a, a.dropUnlisted(names)
+	var kept []string
+	whole := true
+	for _, run := range a.contents.Load().Runs {
+		kept, whole = append(kept, run.Name()), whole && slices.Contains(names, run.Name())
+		a.lastRun.Store(max(a.lastRun.Load(), run.Number))
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, places.FilePrefix) && (!whole || !slices.Contains(kept, name)) {
+			if err := cfg.Dir.Remove(name); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if whole {
+		return a, nil
+	}
+	cfg.Log.Warn("a file of the archive's index is missing, so the node works the index out again before it starts", "payments", a.Size())
+	return a, a.reindex(ctx)
 }
 
 func (a *Archive) load() error {
@@ -122,23 +143,6 @@ func (a *Archive) load() error {
 	}
 	a.contents.Store(c)
 	return nil
-}
-
-func (a *Archive) dropUnlisted(names []string) (err error) {
-	for _, run := range a.contents.Load().Runs {
-		i := slices.Index(names, run.Name())
-		if i < 0 {
-			return fmt.Errorf("it is %w: %s is missing", reclog.ErrDamaged, run.Name())
-		}
-		names = slices.Delete(names, i, i+1)
-		a.lastRun.Store(max(a.lastRun.Load(), run.Number))
-	}
-	for _, name := range names {
-		if strings.HasPrefix(name, places.FilePrefix) {
-			err = errors.Join(err, a.cfg.Dir.Remove(name))
-		}
-	}
-	return err
 }
 
 // save changes a copy of the contents, makes that durable, and only then shows it to readers.

@@ -241,7 +241,7 @@ func TestTakesNothingFromALiar(t *testing.T) {
 
 func TestStopsWithoutRoomAndGoesOn(t *testing.T) {
 	m, dir, room := variedChain(20), disk.NewMemory(), int64(1<<30)
-	a := must.Get(Open(Config{Genesis: m.genesis, Verifier: keys.Verifier{}, Dir: dir, Room: func() (int64, error) { return room, nil }}))
+	a := must.Get(Open(t.Context(), Config{Genesis: m.genesis, Verifier: keys.Verifier{}, Dir: dir, Room: func() (int64, error) { return room, nil }}))
 	k := &Keeper{Archive: a, Node: m.between(0, 10), Log: quiet}
 	must.Get(k.take(t.Context()))
 	k.Node, room = m, 100
@@ -265,7 +265,7 @@ func TestNeverAnswersFromDamagedFiles(t *testing.T) {
 		for _, damage := range []func([]byte) []byte{func(b []byte) []byte { return b[:0] }, func(b []byte) []byte { slices.Reverse(b); return b }} {
 			dir := whole.Clone()
 			disktest.Rewrite(t, dir, name, damage)
-			a, err := Open(Config{Genesis: m.genesis, Dir: dir})
+			a, err := Open(t.Context(), Config{Genesis: m.genesis, Dir: dir})
 			if err == nil {
 				_, err = a.Prove(id)
 			}
@@ -275,7 +275,22 @@ func TestNeverAnswersFromDamagedFiles(t *testing.T) {
 		}
 	}
 	must.Pass(t, whole.Remove(contentsFile))
-	if _, err := Open(Config{Genesis: m.genesis, Dir: whole}); !errors.Is(err, reclog.ErrDamaged) {
+	if _, err := Open(t.Context(), Config{Genesis: m.genesis, Dir: whole}); !errors.Is(err, reclog.ErrDamaged) {
 		t.Errorf("with no contents it gave %v", err)
+	}
+}
+
+func TestWorksALostIndexOutAgainThroughPowerCuts(t *testing.T) {
+	m, dir, random := variedChain(20), disk.NewMemory(), rand.New(rand.NewPCG(1, 1))
+	a := m.open(dir)
+	must.Pass(t, takeAll(a, m.between(0, 6)), takeAll(a, m.between(9, 20)), dir.Remove(a.contents.Load().Runs[0].Name()))
+	cuts := []*disk.Memory{dir}
+	dir.SetHook(func(disk.Op, string) error { cuts = append(cuts, dir.Crash(random)); return nil })
+	m.open(dir)
+	dir.SetHook(nil)
+	for _, left := range cuts {
+		a := m.open(left)
+		must.Pass(t, takeAll(a, m))
+		wantWhole(t, a, m)
 	}
 }

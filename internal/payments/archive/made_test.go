@@ -100,7 +100,7 @@ func (m *madeChain) Body(_ context.Context, header *chain.BatchHeader) ([]byte, 
 }
 
 func (m *madeChain) open(dir disk.Dir) *Archive {
-	return must.Get(Open(Config{Genesis: m.genesis, Verifier: keys.Verifier{}, Dir: dir}))
+	return must.Get(Open(context.Background(), Config{Log: quiet, Genesis: m.genesis, Verifier: keys.Verifier{}, Dir: dir}))
 }
 
 func (m *madeChain) checker() receiptproof.Checker {

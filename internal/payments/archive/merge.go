@@ -28,9 +28,7 @@ func (a *Archive) Merge(ctx context.Context) (merged bool, err error) {
 	if err != nil {
 		return false, err // the next Open deletes the unfinished file
 	}
-	if err := a.save(func(c *contents) {
-		c.Runs = append(slices.DeleteFunc(c.Runs, func(r places.Run) bool { return slices.Contains(due, r) }), run)
-	}); err != nil {
+	if err := a.save(func(c *contents) { c.Runs = replaced(c.Runs, due, run) }); err != nil {
 		return false, err
 	}
 	// Searches that begin after this see the new contents.

@@ -166,6 +166,10 @@ func (a *Archive) Batch(id chain.Hash) (*chain.Batch, error) {
 	if err != nil {
 		return nil, fmt.Errorf("batch %s: %w", id, err)
 	}
+	return a.readBatch(&row)
+}
+
+func (a *Archive) readBatch(row *batchRow) (*chain.Batch, error) {
 	entries, err := a.payments.Read(row.Payments, int(row.Header.Count))
 	return &chain.Batch{Header: row.Header, Body: entries}, err
 }
@@ -183,11 +187,7 @@ func (a *Archive) Block(height chain.Height) (api.Block, error) {
 	if span, ok := a.spanAt(height); !ok || height == span.After.Height {
 		return api.Block{}, history.ErrUnknown
 	}
-	row, err := readRow[blockRow](&a.blocks, uint64(height))
-	if err != nil {
-		return api.Block{}, err
-	}
-	added, err := readRows[batchRow](&a.batches, row.Header.Tip.Seq-row.Batches+1, int(row.Batches))
+	row, added, err := a.readBlock(height)
 	block := api.Block{
 		Fork: row.Header.Fork, Height: height, Hash: row.Header.Hash(), Parent: row.Header.Parent,
 		Status: chain.StatusFinal, Batches: []chain.Hash{}, Time: row.Time,
@@ -196,4 +196,11 @@ func (a *Archive) Block(height chain.Height) (api.Block, error) {
 		block.Batches, block.Payments = append(block.Batches, added[i].Header.ID()), block.Payments+uint64(added[i].Header.Count)
 	}
 	return block, err
+}
+
+func (a *Archive) readBlock(height chain.Height) (row blockRow, added []batchRow, err error) {
+	if row, err = readRow[blockRow](&a.blocks, uint64(height)); err == nil {
+		added, err = readRows[batchRow](&a.batches, row.Header.Tip.Seq-row.Batches+1, int(row.Batches))
+	}
+	return row, added, err
 }

@@ -104,6 +104,30 @@ const (
 
 func placeOf(seq uint64, index uint32) uint64 { return seq<<indexBits | uint64(min(index, lastIndex)) }
 
+func blockSlot(header *chain.Header) places.Slot {
+	hash := header.Hash()
+	return places.Slot{Key: byBlock.key(hash[:]), Place: uint64(header.Height)}
+}
+
+func batchSlot(header *chain.BatchHeader) places.Slot {
+	id := header.ID()
+	return places.Slot{Key: byBatch.key(id[:]), Place: header.Seq}
+}
+
+func (a *Archive) paymentSlots(batch *chain.Batch) []places.Slot {
+	ids := batch.IDs(a.chainID)
+	slots := make([]places.Slot, 0, 3*len(ids))
+	for i := range ids {
+		place, entry := placeOf(batch.Header.Seq, uint32(i)), batch.Body[i*chain.EntrySize:]
+		from, to := chain.Key(entry), chain.Key(entry[len(chain.Key{}):])
+		slots = append(slots, places.Slot{Key: byPayment.key(ids[i][:]), Place: place}, places.Slot{Key: bySender.key(from[:]), Place: place})
+		if to != from {
+			slots = append(slots, places.Slot{Key: byPayee.key(to[:]), Place: place})
+		}
+	}
+	return slots
+}
+
 func (a *Archive) find(s places.Search) ([]uint64, error) {
 	a.searching.RLock()
 	defer a.searching.RUnlock()

@@ -135,8 +135,7 @@ func (t *taking) write(ctx context.Context, source Source, o *Outline, span Span
 		if row.AnchoredAt == header.Height {
 			anchored = anchored[1:]
 		}
-		hash := header.Hash()
-		rows, t.slots = appendRow(rows, &row), append(t.slots, places.Slot{Key: byBlock.key(hash[:]), Place: uint64(header.Height)})
+		rows, t.slots = appendRow(rows, &row), append(t.slots, blockSlot(&header))
 	}
 	if err := t.blocks.Write(uint64(span.After.Height+1), rows); err != nil {
 		return err
@@ -203,16 +202,7 @@ func (a *Archive) digest(batch *chain.Batch) (body, error) {
 	if sha256.Sum256(batch.Body) != batch.Header.BodyHash {
 		return body{}, chain.ErrWrongBody
 	}
-	ids := batch.IDs(a.chainID)
-	b := body{entries: batch.Body, slots: make([]places.Slot, 0, 3*len(ids))}
-	for i := range ids {
-		place, entry := placeOf(batch.Header.Seq, uint32(i)), batch.Body[i*chain.EntrySize:]
-		from, to := chain.Key(entry), chain.Key(entry[len(chain.Key{}):])
-		b.slots = append(b.slots, places.Slot{Key: byPayment.key(ids[i][:]), Place: place}, places.Slot{Key: bySender.key(from[:]), Place: place})
-		if to != from {
-			b.slots = append(b.slots, places.Slot{Key: byPayee.key(to[:]), Place: place})
-		}
-	}
+	b := body{entries: batch.Body, slots: a.paymentSlots(batch)}
 	if topsOf(batch.Header.Count) > 0 {
 		for _, top := range batch.ReceiptTree(batch.Claims(a.chainID))[groupHeight] {
 			b.tops = append(b.tops, top[:]...)
@@ -225,14 +215,15 @@ func (t *taking) writeBatch(row *batchRow, b *body) error {
 	row.Payments, row.Tops = t.next.Payments, t.next.Tops
 	t.next.Payments += uint64(row.Header.Count)
 	t.next.Tops += uint64(topsOf(row.Header.Count))
-	if len(t.slots)+len(b.slots) >= runSlots {
-		if err := t.writeRun(); err != nil {
-			return err
-		}
+	return errors.Join(t.index(b.slots...), t.index(batchSlot(&row.Header)), t.payments.Write(row.Payments, b.entries), t.tops.Write(row.Tops, b.tops))
+}
+
+func (t *taking) index(slots ...places.Slot) (err error) {
+	if len(t.slots) > 0 && len(t.slots)+len(slots) > runSlots {
+		err = t.writeRun()
 	}
-	id := row.Header.ID()
-	t.slots = append(append(t.slots, b.slots...), places.Slot{Key: byBatch.key(id[:]), Place: row.Header.Seq})
-	return errors.Join(t.payments.Write(row.Payments, b.entries), t.tops.Write(row.Tops, b.tops))
+	t.slots = append(t.slots, slots...)
+	return err
 }
 
 func (t *taking) writeRun() error {
