@@ -12,7 +12,7 @@ A new user launched a chain from the manual alone, and then looked where [the fi
 | From one address at a sentry: 8,500 idle connections, 4,500 waits, 1,200 streams, 200 unfinished binary posts, each in turn | From another address, `/readyz` and a payment together took 0.6 to 0.8 s |
 | A follower on IPv6 among IPv4 nodes, with `retain = '0B'` | It linked. Receipts, lists and statements each said that they could not tell, or might be incomplete. |
 
-Listings, binary posts and the light wallet's terms were read, and used only through the wallet. The manual did not say that a listing's result is reversible, and now does. The live page was run only by its own tests.
+Listings, binary posts and the light wallet's terms were read, and used only through the wallet. The manual did not say that a listing's result is reversible, and now does. The live page was run only by its own tests. Its test and the TypeScript client's new one have a set of 150, of which 4 run. Each also passed once with 30 running (`-running 30`), and neither was run with more.
 
 ## What did not
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -56,7 +57,8 @@ func TestLaunchWithAHiddenValidatorAndPayThroughAReset(t *testing.T) {
 	// The second sentry's key is mistyped, so it never links.
 	must.Get(fmt.Fprintf(config, "[[peers.extra]]\nkey = %q\naddress = %q\n", payee, places[sentry].Peers.Listen))
 	must.Pass(t, config.Close())
-	background(t, "anchor", "--home", in("anchor"))
+	must.Pass(t, exec.CommandContext(t.Context(), "cp", "-a", in("anchor"), in("backup")).Run())
+	first := background(t, "anchor", "--home", in("anchor"))
 	for i := range places {
 		background(t, "node", "--home", in(i))
 	}
@@ -78,10 +80,26 @@ func TestLaunchWithAHiddenValidatorAndPayThroughAReset(t *testing.T) {
 	if said := succeed(t, "status", "--home", in(hidden)); !strings.Contains(said, "; 1 peer\n") || !strings.Contains(said, "no link to its sentry "+strings.ToLower(payee[:12])) {
 		t.Errorf("the hidden validator has one link, and lacks one:\n%s", said)
 	}
-	metrics, err := http.Get(url(hidden) + "/metrics")
-	must.Pass(t, err)
-	defer metrics.Body.Close()
-	if text := string(must.Get(io.ReadAll(metrics.Body))); !strings.Contains(text, "\nkestrel_peers_linked 1\n") {
-		t.Errorf("the hidden validator should have only its sentry's link:\n%s", text)
+
+	// The anchor is lost, and its backup is from before the chain began.
+	must.Pass(t, first.Process.Kill())
+	_, _ = first.Process.Wait()
+	background(t, "anchor", "--home", in("backup"))
+	succeed(t, append([]string{"wallet", "pay", payee, "1", "--wait", "final"}, wallet...)...)
+
+	for page, want := range map[string]string{
+		url(hidden) + "/metrics":               "\nkestrel_peers_linked 1\n",
+		url(0) + "/v1/genesis":                 "Café",
+		url(0) + "/v1/blocks/latest":           `"time":`,
+		"http://" + anchor.Listen + "/healthz": "",
+		"http://" + anchor.Listen + "/readyz":  "",
+		"http://" + anchor.Listen + "/metrics": "\nkestrel_anchor_",
+	} {
+		response, err := http.Get(page)
+		must.Pass(t, err)
+		text := string(must.Get(io.ReadAll(response.Body)))
+		if response.Body.Close(); response.StatusCode != http.StatusOK || !strings.Contains(text, want) {
+			t.Errorf("%s gave %s, and should say %q:\n%s", page, response.Status, want, text)
+		}
 	}
 }
