@@ -40,7 +40,7 @@ Packets decide how often runs leave. Only the last before a batch is due affects
 | A fifth of the stake is hostile | 15.9; 3.58 s | 443; 113 | 35.1; 7.0 | 0.47 (0.57); 0.40 (0.41) |
 | 30,000 a second, and 32% of the stake is cut off for 10 s | 4.49; 2.21 s | 331; 114 | 21.0; 4.0 | 0.30 (0.34); 0.24 (0.25) |
 
-The old design won the even row's p99. It was not run again; six validators with runs had 1.38 s at 150,000 a second on a calmer machine. Five of twelve nodes is too mild a crowd for relays, so that row went straight to all. The hostile validators wasted their turns, relayed nothing and answered no pull, but that seed spread no hostile runs.
+The old design won the even row's p99. It was not run again; six validators with runs had 1.38 s at 150,000 a second on a calmer machine. Five of twelve nodes is too mild a crowd for relays, so that row went straight to all. With every client on one node, its runs went through relays and nobody pulled any, but its API took only about 55,000 a second, and clogged: the p99 was 15 s. The hostile validators wasted their turns, relayed nothing and answered no pull, but that seed spread no hostile runs.
 
 Those were measured in the simulator, with 20 validators and 35 to 70 ms a hop (`runs_test.go`). With a fifth of the relays silent, a block commits 250 ms after it is due. A last run that is shown to the proposer alone makes that 455 ms, with no round lost.
 
