@@ -105,6 +105,9 @@ func (s *service) evenWaiting(job job) error {
 }
 
 func (s *service) tick(now chain.Time) (err error) {
+	if err := s.skipGap(); err != nil {
+		return err
+	}
 	if s.endWaiting(now); !s.start.over {
 		return nil
 	}

@@ -3,7 +3,6 @@ package server
 import (
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"net/http"
 	"time"
 
@@ -39,6 +38,9 @@ type start struct {
 	// listening is when the anchor started, or last got an entry back.
 	listening, warned time.Time
 	over              bool
+	// ahead is the oldest summary on offer that lies past the log, and offered is when the first came.
+	ahead   *anchor.Summary
+	offered time.Time
 }
 
 func newRollID() (id chain.Hash) {
@@ -61,7 +63,7 @@ func (s *service) endWaiting(now chain.Time) {
 	if log.Len() > 0 {
 		start.begins = 0 // a chain that has begun goes on
 	}
-	if start.over || now < start.begins || (!start.alone && !start.roll.Complete(time.Since(start.listening))) {
+	if start.over || start.ahead != nil || now < start.begins || (!start.alone && !start.roll.Complete(time.Since(start.listening))) {
 		return
 	}
 	start.over = true
@@ -182,23 +184,11 @@ func (s *server) postLog(r *http.Request) (any, error) {
 // pageDecoder's limit stops a small body from swelling in memory.
 var pageDecoder = must.Get(cbor.DecOptions{MaxArrayElements: remote.MaxPage}.DecMode())
 
-// skipTo takes a summary only before the anchor signs. Afterwards, one that lies ahead is of another history.
-func (s *server) skipTo(a *authority.Authority, summary *anchor.Summary) error {
-	held := a.Log().Len()
-	switch {
-	case summary == nil || summary.Len() <= held:
-		return nil
-	case s.start.over:
-		return fmt.Errorf("%w (it signs from %d entries, and a summary has %d)", anchor.ErrDiverged, held, summary.Len())
-	}
-	s.start.listening = time.Now()
-	s.log.Warn("the disk lacks entries that are older than the validators keep, so the log goes on from a summary", "lost_from", held, "lost_until", summary.Last.Index)
-	return a.SkipTo(summary)
-}
-
-func (s *server) takeBack(a *authority.Authority, h *remote.Holding, page remote.Page) error {
-	added, err := 0, s.skipTo(a, page.Summary)
-	if err == nil {
+func (s *server) takeBack(a *authority.Authority, h *remote.Holding, page remote.Page) (err error) {
+	added := 0
+	if page.Summary != nil && page.Summary.Len() > a.Log().Len() {
+		err = s.offer(page.Summary)
+	} else {
 		added, err = a.TakeBack(page.Entries)
 	}
 	switch {
