@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"unsafe"
 
 	"harbor.example/kestrel/chain"
 )
@@ -35,6 +36,10 @@ func (s *State) Apply(batch chain.BatchRef, change *Change, preview *Preview) {
 	s.mu.Lock()
 	s.accounts.resize(s.Len() + len(change.opened))
 	for i := range change.deltas {
+		const ahead = 32
+		if i+ahead < len(change.deltas) {
+			fetch(unsafe.Pointer(s.accounts.at(int(change.deltas[i+ahead].index))), 1)
+		}
 		d := &change.deltas[i]
 		d.addTo(s.accounts.at(int(d.index)))
 	}

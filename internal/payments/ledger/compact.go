@@ -243,11 +243,16 @@ func (d *directory) place(addresses []chain.Key, places []Places, limit int) {
 func (d *directory) name(payments []chain.Payment, places []Places) bool {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
+	var indexes [window]int
 	for i := range payments {
-		from, to := places[i].indexes()
-		if max(from, to) >= d.addresses.len {
+		indexes[2*i], indexes[2*i+1] = places[i].indexes()
+		if max(indexes[2*i], indexes[2*i+1]) >= d.addresses.len {
 			return false
 		}
+	}
+	d.prefetch(indexes[:2*len(payments)])
+	for i := range payments {
+		from, to := indexes[2*i], indexes[2*i+1]
 		if from != absent {
 			payments[i].From = *d.addresses.at(from)
 		}

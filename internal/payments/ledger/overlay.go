@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 
 	"harbor.example/kestrel/chain"
@@ -101,6 +102,9 @@ func (o *overlay) touch(index uint32) *delta {
 	}
 	leaf, at := index/chain.LeafAccounts, len(o.deltas)
 	m := &o.marks[leaf]
+	if at == cap(o.deltas) { // append would grow them by quarters, and so copy them five times over
+		o.deltas, o.earlier = slices.Grow(o.deltas, 2*at), slices.Grow(o.earlier, 2*at)
+	}
 	o.deltas, o.earlier = append(o.deltas, delta{index: index}), append(o.earlier, m.latest)
 	m.latest, m.accounts = uint32(at), m.accounts|accountBit(index)
 	o.marked[leaf/64] |= 1 << (leaf % 64)
