@@ -55,6 +55,7 @@ type Books struct {
 	// These are the Ledger lane's. Only the newest draft writes ahead, since the log has room for one.
 	children    []child
 	newestDraft uint64
+	spares      spares
 
 	// finalLane is held for a whole call on the Final lane, so Restore can exclude it.
 	finalLane sync.Mutex

@@ -39,7 +39,9 @@ func (b *Books) Begin(parent chain.BatchRef, planned chain.Time) (*Draft, error)
 	if !known || head.At() != parent {
 		return nil, ErrStale
 	}
-	b.newestDraft++
+	if b.newestDraft++; header.Count == 0 {
+		b.spares.fitting(0)
+	}
 	return &Draft{
 		books: b, parent: header, ref: parent, limit: b.maxBatch, number: b.newestDraft,
 		execution: head.Begin(max(planned, header.Time)), record: b.batches.newRecord(),
@@ -90,8 +92,10 @@ func (d *Draft) reserve(more int) {
 		return
 	}
 	room := min(max(need, 2*cap(d.ids), int(d.parent.Count)*9/8), d.limit)
-	d.ids = append(hugepages.Make[chain.Hash](0, room), d.ids...)
-	d.body = append(hugepages.Make[byte](0, room*chain.EntrySize), d.body...)
+	if need*chain.EntrySize > cap(d.body) {
+		d.body = append(d.books.spares.take(room*chain.EntrySize), d.body...)
+	}
+	d.ids = append(hugepages.Make[chain.Hash](0, cap(d.body)/chain.EntrySize), d.ids...)
 }
 
 func (d *Draft) enter(p *chain.Payment, id *chain.Hash, paid bool) {
@@ -127,7 +131,7 @@ func (d *Draft) Finish(at chain.Time) (*chain.Batch, error) {
 	change := d.execution.End()
 	d.execution = nil
 	preview := d.books.head.Load().Preview(change)
-	if cap(d.ids) > 2*len(d.ids) { // callers count a batch's memory by its length
+	if cap(d.ids) > 3*len(d.ids) { // callers count a batch's memory by its length
 		d.body, d.ids = slices.Clone(d.body), slices.Clone(d.ids)
 	}
 	batch := d.sealer.Seal(d.ref, at, d.body, d.ids, preview.Root)
