@@ -72,6 +72,7 @@ func (b *buckets) fill(l *layout, half int) {
 	var zero vector
 	for from := 0; from < len(b.terms); from += termsAtOnce {
 		terms := b.terms[from:min(from+termsAtOnce, len(b.terms))]
+		prefetch(terms, half)
 		for i, t := range terms {
 			below := &zero
 			if half == 1 {
@@ -83,6 +84,19 @@ func (b *buckets) fill(l *layout, half int) {
 			pour(&rows[0], t.point, &b.steps[i*l.windows], l.windows)
 		}
 	}
+}
+
+// prefetch reads each cache line of some terms, so that their misses overlap. A large batch's terms outgrow the second cache.
+//
+//go:noinline
+func prefetch(terms []term, half int) (unused uint64) {
+	for _, t := range terms {
+		for limb := range t.point.sum {
+			unused += t.point.sum[limb][0] + t.point.difference[limb][0] + t.point.product[limb][0]
+		}
+		unused += t.scalar[1][0] + t.scalar[2*half][0] + t.scalar[2*half+1][0]
+	}
+	return unused
 }
 
 // empty gives each window the sum of its buckets, each times its digit. A running
