@@ -45,9 +45,10 @@ func main() {
 
 // plan is what both ways of recording share.
 type plan struct {
-	seed                     uint64
-	rate                     float64
-	duration, settle, survey time.Duration
+	seed                            uint64
+	rate                            float64
+	liars                           []int
+	duration, lying, settle, survey time.Duration
 }
 
 func parsePlan(flags *flag.FlagSet) (p plan) {
@@ -67,7 +68,7 @@ func parsePlan(flags *flag.FlagSet) (p plan) {
 
 // play records a run. The cluster is nil if faults are someone else's business.
 func (p plan) play(ctx context.Context, net *testnet.Net, cluster *drill.Cluster) (*record.Record, error) {
-	r, err := recorder.Start(ctx, net, p.seed)
+	r, err := recorder.Start(ctx, net, p.seed, p.liars)
 	if err != nil {
 		return nil, err
 	}
@@ -91,17 +92,25 @@ func (p plan) play(ctx context.Context, net *testnet.Net, cluster *drill.Cluster
 func (p plan) trouble(ctx, clients context.Context, r *recorder.Recorder, cluster *drill.Cluster) error {
 	load, endLoad := context.WithCancel(ctx)
 	resets, endResets := context.WithCancel(ctx)
-	faults, endFaults := context.WithTimeout(ctx, p.duration)
-	defer endFaults()
 	nearDeadline := make(chan time.Duration)
 	var group sync.WaitGroup
 	var payErr, faultErr error
 	group.Go(func() { payErr = r.Pay(load, clients, p.rate) })
+	if cluster != nil {
+		cluster.StrandOrphans(ctx, r)
+	}
+	r.Surge()
+	faults, endFaults := context.WithTimeout(ctx, p.duration)
+	defer endFaults()
 	group.Go(func() { drill.Resets(resets, r, nearDeadline) })
 	if cluster != nil {
 		faultErr = cluster.Sabotage(faults, r, nearDeadline)
 	}
 	<-faults.Done()
+	if cluster != nil && faultErr == nil {
+		faultErr = cluster.Corrupt(ctx, r)
+		recorder.Sleep(ctx, p.lying)
+	}
 	r.Say("faults must end now; one more reset follows")
 	healed := record.Now() + 2*record.Second
 	fork := r.Terms().Fork
@@ -121,8 +130,11 @@ func (p plan) trouble(ctx, clients context.Context, r *recorder.Recorder, cluste
 func local(ctx context.Context, flags *flag.FlagSet) error {
 	binary := flags.String("kestrel", "kestrel", "the program under audit")
 	dir := flags.String("dir", "audit-run", "a new folder for the homes, the logs and the record")
+	hostile := flags.String("hostile", "hostile", "the program that plays a lying validator")
+	lying := flags.Duration("lying", 15*time.Second, "how long a validator lies before the last reset, as it does through that one")
 	p := parsePlan(flags)
-	cluster, err := drill.Launch(*binary, *dir, p.seed, p.rate)
+	p.lying = *lying
+	cluster, err := drill.Launch(*binary, *hostile, *dir, p.seed, p.rate)
 	if err != nil {
 		return err
 	}
@@ -131,14 +143,19 @@ func local(ctx context.Context, flags *flag.FlagSet) error {
 	if r == nil {
 		return err
 	}
+	var agedErr error
+	r.Aged, agedErr = cluster.AgeAnchor(ctx)
 	r.FaultsKnown, r.Surprises = true, append(r.Surprises, crashes...)
-	return errors.Join(err, r.Save(filepath.Join(*dir, "record.json.gz")), judge(r, check.Options{MinResets: 3, EveryFault: true}))
+	return errors.Join(err, agedErr, r.Save(filepath.Join(*dir, "record.json.gz")), judge(r, check.Options{MinResets: 3, EveryFault: true}))
 }
 
 func remote(ctx context.Context, flags *flag.FlagSet) error {
 	dir := flags.String("testnet", "", "a folder from `kestrel testnet`, with testnet.json and every node's home")
 	out := flags.String("out", "record.json.gz", "where to write the record")
+	var liars []int
+	flags.Func("liars", "nodes, like 3,17, whose homes a hostile program runs", nodeList(&liars))
 	p := parsePlan(flags)
+	p.liars = liars
 	net, err := testnet.Read(*dir)
 	if err != nil {
 		return err
@@ -153,16 +170,8 @@ func remote(ctx context.Context, flags *flag.FlagSet) error {
 func checkFile(_ context.Context, flags *flag.FlagSet) error {
 	var options check.Options
 	flags.IntVar(&options.MinResets, "resets", 3, "fail if the record has fewer resets")
-	flags.Func("gone", "nodes, like 3,17, that were left down or cut off at the end on purpose", func(list string) error {
-		for field := range strings.SplitSeq(list, ",") {
-			node, err := strconv.Atoi(strings.TrimSpace(field))
-			if err != nil {
-				return err
-			}
-			options.Gone = append(options.Gone, node)
-		}
-		return nil
-	})
+	flags.Func("gone", "nodes, like 3,17, that were left down or cut off at the end on purpose", nodeList(&options.Gone))
+	flags.Func("lost-disks", "the only nodes that were wiped or restored; without it, any that restarted is excused as if it was", nodeList(&options.LostDisks))
 	_ = flags.Parse(os.Args[2:]) // exits on an error
 	if flags.NArg() != 1 {
 		return errors.New("check takes its flags and then one record file")
@@ -172,6 +181,19 @@ func checkFile(_ context.Context, flags *flag.FlagSet) error {
 		return err
 	}
 	return judge(r, options)
+}
+
+func nodeList(nodes *[]int) func(string) error {
+	return func(list string) error {
+		for field := range strings.SplitSeq(list, ",") {
+			node, err := strconv.Atoi(strings.TrimSpace(field))
+			if err != nil {
+				return err
+			}
+			*nodes = append(*nodes, node)
+		}
+		return nil
+	}
 }
 
 func judge(r *record.Record, options check.Options) error {

@@ -24,6 +24,11 @@ const (
 	Ledger        Promise = "ledger"
 	Receipts      Promise = "receipts"
 	Proofs        Promise = "proofs"
+	Carry         Promise = "carry"
+	Fallback      Promise = "fallback"
+	Summaries     Promise = "summaries"
+	Archives      Promise = "archives"
+	Overload      Promise = "overload"
 	CutOff        Promise = "cut off"
 	Interface     Promise = "interface"
 	// Coverage means that the record is too thin to show anything, which is no pass.
@@ -35,6 +40,7 @@ type Options struct {
 	MinResets  int
 	EveryFault bool  // the record must have each kind of fault, and a node that had to say that it was cut off
 	Gone       []int // nodes that need not have caught up at the end
+	LostDisks  []int // if the faults are not known, the only nodes that were wiped or restored
 }
 
 // Report is the verdict.
@@ -52,12 +58,16 @@ type audit struct {
 	anchorView
 	chainView
 	ledgerView
-	spells [][]spell // for each node
+	spells    [][]spell // for each node
+	lostDisks []int
+	liars     map[spec.Hash]record.Time // since when
 }
 
 // Run checks a record.
 func Run(r *record.Record, options Options) *Report {
 	a := &audit{Record: r, Report: &Report{Violations: map[Promise][]string{}, Counts: map[string]int{}}, chain: r.Genesis.ChainID()}
+	a.lostDisks = options.LostDisks
+	options.Gone = slices.Concat(options.Gone, a.findLiars())
 	a.findSpells()
 	a.checkAnchor()
 	a.checkBlocks()
@@ -79,6 +89,11 @@ func Run(r *record.Record, options Options) *Report {
 		a.checkEvents()
 		a.checkPages()
 	}
+	a.checkCovers()
+	a.checkAged()
+	a.checkArchives(options.Gone)
+	a.checkOrphans(h)
+	a.checkOverload(h)
 	a.checkRecovery(options.Gone)
 	a.checkSurvey(options.Gone)
 	for _, surprise := range r.Surprises {

@@ -8,9 +8,11 @@ import (
 )
 
 // honest loads the record of a real run, from `audit local -seed 57 -duration 35s -rate 10`.
-func honest(t *testing.T) *record.Record {
+func honest(t *testing.T) *record.Record { return load(t, "testdata/record-v1.json.gz") }
+
+func load(t *testing.T, path string) *record.Record {
 	t.Helper()
-	r, err := record.Load("testdata/record-v1.json.gz")
+	r, err := record.Load(path)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -38,7 +40,10 @@ func TestOlderRecordOpensAndLacksOnlyCoverage(t *testing.T) {
 }
 
 func TestRecordWithLessThanWasIntendedIsNoPass(t *testing.T) {
-	want := []string{"2 resets, and 3 are wanted", "no faults: paused", "no faults: restored"}
+	want := []string{
+		"2 resets, and 3 are wanted", "no payments that the fallback had to keep in order", "no blocks committed beside a liar", "no summaries",
+		"no receipts from an archive", "no faults: paused", "no faults: restored", "no faults: anchor wiped",
+	}
 	if found := Run(honest(t), Options{MinResets: 3, EveryFault: true}).Violations[Coverage]; !slices.Equal(found, want) {
 		t.Errorf("got %q, want %q", found, want)
 	}

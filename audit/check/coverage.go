@@ -21,10 +21,16 @@ func (a *audit) checkCoverage(options Options) {
 		"healthy 10 s windows", "resets with a quorum up afterwards",
 	}
 	if options.EveryFault {
-		wanted = append(wanted, "polls of a node that had to know of its cut")
-		for _, kind := range []string{record.Killed, record.Paused, record.CutOff, record.Wiped, record.Restored} {
+		wanted = append(wanted, "polls of a node that had to know of its cut", "payments that the fallback had to keep in order", "blocks committed beside a liar", "summaries", "receipts from an archive")
+		for _, kind := range []string{record.Killed, record.Paused, record.CutOff, record.Wiped, record.Restored, record.AnchorWiped} {
 			wanted = append(wanted, "faults: "+kind)
 		}
+	}
+	if a.Version > 1 {
+		wanted = append(wanted, "answers that said what they cover", "blocks that had to be carried")
+	}
+	if a.Counts["faults: "+record.Surge] > 0 {
+		wanted = append(wanted, "refusals "+record.OverloadedCode)
 	}
 	for _, name := range wanted {
 		if a.Counts[name] == 0 {

@@ -9,23 +9,15 @@ import (
 	"harbor.example/audit/spec"
 )
 
-// Every rule has a case here, so that none is a check that cannot fail.
+// Every rule has a case here or in eventful_test.go, so that none is a check that cannot fail.
 func TestDoctoredRecordsFail(t *testing.T) {
-	for _, c := range []struct {
-		name    string
-		promise Promise
-		says    string
-		doctor  func(*record.Record)
-	}{
+	failEach(t, honest, []doctoring{
 		{"two blocks at one height", Agreement, "two blocks at", func(r *record.Record) {
 			twin := r.Blocks[5]
 			twin.Hash[0]++
 			r.Blocks = append(r.Blocks, twin)
 		}},
-		{"a double vote", Agreement, "signed both", func(r *record.Record) {
-			addVote(r, spec.Vote{Position: spec.Position{Fork: 1, Height: 900, Step: spec.Prevote}})
-			addVote(r, spec.Vote{Position: spec.Position{Fork: 1, Height: 900, Step: spec.Prevote}, Value: spec.Hash{1}})
-		}},
+		{"a double vote", Agreement, "signed both", signTwice},
 		{"a vote for a lower fork after a higher", Agreement, "and then at", func(r *record.Record) {
 			addVote(r, spec.Vote{Position: spec.Position{Fork: 1, Height: 900, Step: spec.Prevote}})
 			addVote(r, spec.Vote{Position: spec.Position{Fork: 0, Height: 900, Step: spec.Prevote}})
@@ -251,10 +243,21 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"no reset with a quorum up", Coverage, "no resets with a quorum", func(r *record.Record) {
 			r.Faults = append(r.Faults, record.Fault{Kind: record.AnchorDown, Node: -1, From: r.Start, To: r.End - 15*record.Second})
 		}},
-	} {
+	})
+}
+
+type doctoring struct {
+	name    string
+	promise Promise
+	says    string
+	doctor  func(*record.Record)
+}
+
+func failEach(t *testing.T, original func(*testing.T) *record.Record, cases []doctoring) {
+	for _, c := range cases {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			r := honest(t)
+			r := original(t)
 			c.doctor(r)
 			found := Run(r, Options{}).Violations
 			if !slices.ContainsFunc(found[c.promise], func(v string) bool { return strings.Contains(v, c.says) }) {

@@ -70,7 +70,9 @@ func (a *audit) unharmed(t record.Time, polls []record.Poll) map[spec.Hash]bool 
 func (a *audit) seemUp(t record.Time, polls []record.Poll) map[spec.Hash]bool {
 	able, answering := map[spec.Hash]bool{}, 0
 	for node, poll := range polls {
-		if poll.Up {
+		if a.lied(a.Nodes[node], t) {
+			answering++ // It is not asked, but others link to it.
+		} else if poll.Up {
 			answering++
 			able[a.Nodes[node]] = !poll.Recovering && poll.Answered-poll.Asked < 2*record.Second
 		}

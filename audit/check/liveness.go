@@ -35,7 +35,7 @@ func (a *audit) checkLiveness(h health) {
 			}
 			next := nextEvent(commits, t, fork)
 			longest = max(longest, min(next, a.End)-t)
-			if next > t+commitBound && t >= quietUntil[0] {
+			if next > t+commitBound && t >= quietUntil[0] && next > t+commitBound+a.hostileTime(t, next) {
 				a.violate(Liveness, "a quorum was up and connected from %s, and no block of fork %d committed in 10 s", a.at(t), fork)
 				quietUntil[0] = next
 			}

@@ -49,7 +49,8 @@ func (a *audit) checkRefusal(r record.Receipt) {
 		wrong = !payment.ExpiredAt(uint64(r.Answered + clockSkew))
 	case "nonce_used":
 		user, used := a.usedBy[slot{payment.From, payment.Nonce}]
-		wrong = !used || !a.anchoredBy(user.height, r.Answered)
+		// A node that keeps the block gives a receipt instead.
+		wrong = !used || !a.anchoredBy(user.height, r.Answered) || r.Covers != nil && r.Covers.First == 1 && r.Covers.Final >= user.height
 	default:
 		wrong = true
 	}
@@ -208,7 +209,7 @@ func (a *audit) mayBecome(earlier, later record.Receipt) bool {
 // mayHaveLostDisk says whether a node can have forgotten, between two moments, what it once said.
 func (a *audit) mayHaveLostDisk(node int, from, to record.Time) bool {
 	if !a.FaultsKnown {
-		return slices.ContainsFunc(a.Polls, func(p record.Poll) bool {
+		return (a.lostDisks == nil || slices.Contains(a.lostDisks, node)) && slices.ContainsFunc(a.Polls, func(p record.Poll) bool {
 			return p.Node == node && !p.Ready && p.Answered >= from && p.Asked <= to
 		})
 	}

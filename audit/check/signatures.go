@@ -30,7 +30,7 @@ func (a *audit) checkSignatures() {
 	t := tally{map[signing]spec.Vote{}, map[ballot]map[spec.Hash]bool{}}
 	for _, vote := range a.Votes {
 		a.addSignature(t, vote.Signer, vote.Vote)
-		if !a.openedBy(vote.Fork, vote.Seen) {
+		if !a.openedBy(vote.Fork, vote.Seen) && !a.lied(vote.Signer, vote.Seen) {
 			a.violate(Agreement, "node %d signed for fork %d at %s, before the anchor required it", a.node(vote.Signer), vote.Fork, a.at(vote.Seen))
 		}
 	}
@@ -44,12 +44,7 @@ func (a *audit) checkSignatures() {
 		}
 	}
 	a.checkForkOrder()
-	for _, poll := range a.Polls {
-		if poll.Evidence > 0 {
-			a.violate(Agreement, "%s holds evidence of double-signing", a.who(poll.Call))
-			break
-		}
-	}
+	a.checkEvidence()
 }
 
 func (a *audit) node(key spec.Hash) int { return slices.Index(a.Nodes, key) }
@@ -63,7 +58,9 @@ func (a *audit) addSignature(t tally, signer spec.Hash, vote spec.Vote) (valid b
 		a.violate(Interface, "node %d's signature at %+v is not valid", a.node(signer), vote.Position)
 		return false
 	}
-	if again && first.Value != vote.Value {
+	if again && first.Value != vote.Value && a.lied(signer, a.End) {
+		a.count("double signatures by liars")
+	} else if again && first.Value != vote.Value {
 		a.violate(Agreement, "node %d signed both %v and %v at %+v", a.node(signer), first.Value, vote.Value, vote.Position)
 	}
 	a.count("signatures")
@@ -96,7 +93,7 @@ func (a *audit) checkForkOrder() {
 	for _, vote := range a.Votes {
 		top := highest[vote.Signer]
 		switch {
-		case vote.Relayed:
+		case vote.Relayed, a.lied(vote.Signer, vote.Seen):
 		case vote.Fork > top.Fork:
 			highest[vote.Signer] = vote
 		case vote.Fork == top.Fork, vote.Message == top.Message:

@@ -17,6 +17,8 @@ import (
 const (
 	validators = 5
 	standby    = 2
+	// archivist keeps an archive, and next to no other history.
+	archivist = validators + standby - 1
 
 	// Each host uses the same ports, all below the range that Linux hands out.
 	anchorPort, apiPort, peerPort = "27100", "27101", "27102"
@@ -25,12 +27,12 @@ const (
 
 // Cluster is an anchor and some nodes on this machine, each on a loopback address of its own.
 type Cluster struct {
-	Net    *testnet.Net
-	binary string
-	dir    string
-	wires  *switchboard
-	nodes  []*process
-	anchor *process
+	Net             *testnet.Net
+	binary, hostile string
+	dir             string
+	wires           *switchboard
+	nodes           []*process
+	anchor          *process
 
 	mu      sync.Mutex
 	crashes []string
@@ -38,7 +40,7 @@ type Cluster struct {
 
 // Launch makes a chain in dir, with settings drawn from the seed, and starts it.
 // The smaller limit on a batch is one that bursts reach, but that the rate of payments stays under.
-func Launch(binary, dir string, seed uint64, rate float64) (*Cluster, error) {
+func Launch(binary, hostile, dir string, seed uint64, rate float64) (*Cluster, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	// Addresses don't come from the seed, so that two audits with one seed can share a machine.
 	subnet := fmt.Sprintf("127.%d.%d.", 100+rand.IntN(100), rand.IntN(256))
@@ -46,9 +48,10 @@ func Launch(binary, dir string, seed uint64, rate float64) (*Cluster, error) {
 	for i := range validators + standby {
 		hosts = append(hosts, fmt.Sprint(subnet, i+1))
 	}
+	small := fmt.Sprint(int(5 * rate))
 	settings := []string{
 		"--epoch", "6s", "--block-interval", []string{"1s", "500ms", "250ms"}[random.IntN(3)],
-		[]string{"--relay", "--no-relay"}[random.IntN(2)], "--max-batch", []string{"65536", fmt.Sprint(int(5 * rate))}[random.IntN(2)],
+		[]string{"--relay", "--no-relay"}[random.IntN(2)], "--max-batch", []string{"524288", small, small}[random.IntN(3)],
 		"--snapshot-every", "32", "--max-validators", "9", "--uneven", "--standby", fmt.Sprint(standby),
 	}
 	fmt.Println("settings:", strings.Join(settings, " "))
@@ -63,13 +66,13 @@ func Launch(binary, dir string, seed uint64, rate float64) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{Net: net, binary: binary, dir: dir, wires: newSwitchboard(hosts)}
+	c := &Cluster{Net: net, binary: binary, hostile: hostile, dir: dir, wires: newSwitchboard(hosts)}
 	c.anchor = &process{cluster: c, role: "anchor", home: filepath.Join(dir, "anchor")}
 	err = c.anchor.start()
 	for i, host := range hosts {
 		node := &process{cluster: c, role: "node", home: testnet.Home(dir, i)}
 		c.nodes = append(c.nodes, node)
-		err = errors.Join(err, c.reroute(i, host), node.start())
+		err = errors.Join(err, c.configure(i, host), node.start())
 	}
 	if err != nil {
 		c.Close()
@@ -78,18 +81,27 @@ func Launch(binary, dir string, seed uint64, rate float64) (*Cluster, error) {
 	return c, nil
 }
 
-// reroute puts the switchboard between a node and both its peers and the anchor.
-func (c *Cluster) reroute(node int, host string) error {
+// configure puts the switchboard between a node and both its peers and the anchor, and sets up the archive.
+func (c *Cluster) configure(node int, host string) error {
 	path := filepath.Join(testnet.Home(c.dir, node), "config.toml")
 	config, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
 	text := string(config)
-	for old, updated := range map[string]string{
+	changes := map[string]string{
 		"listen = '" + host + ":" + peerPort: "listen = '" + host + ":" + hiddenPeerPort,
 		c.Net.Anchor.API:                     "http://" + host + ":" + anchorGate,
-	} {
+	}
+	if node == archivist {
+		var sources []string
+		for _, source := range c.Net.Nodes[:archivist] {
+			sources = append(sources, "'"+source.API+"'")
+		}
+		changes["retain = '2GiB'"] = "retain = '64KiB'"
+		changes["keep = false"] = "keep = true\nsources = [" + strings.Join(sources, ", ") + "]"
+	}
+	for old, updated := range changes {
 		if !strings.Contains(text, old) {
 			return fmt.Errorf("%s lacks %q", path, old)
 		}
@@ -119,6 +131,8 @@ func (c *Cluster) crashed(format string, args ...any) {
 type process struct {
 	cluster    *Cluster
 	role, home string
+	flags      []string
+	strategy   string // the seed of the hostile program, if that runs the home
 	command    *exec.Cmd
 	ended      chan struct{}
 }
@@ -129,7 +143,10 @@ func (p *process) start() error {
 		return err
 	}
 	defer log.Close()
-	command := exec.Command(p.cluster.binary, p.role, "--home", p.home)
+	command := exec.Command(p.cluster.binary, append([]string{p.role, "--home", p.home}, p.flags...)...)
+	if p.strategy != "" {
+		command = exec.Command(p.cluster.hostile, "-seed", p.strategy, p.home)
+	}
 	command.Stdout, command.Stderr, command.Env = log, log, append(os.Environ(), "GOMAXPROCS=2")
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	if err := command.Start(); err != nil {

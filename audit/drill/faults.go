@@ -30,7 +30,7 @@ type saboteur struct {
 func (c *Cluster) Sabotage(ctx context.Context, r *recorder.Recorder, nearDeadline <-chan time.Duration) error {
 	s := &saboteur{Cluster: c, r: r, random: r.Random(4)}
 	kinds := []func(context.Context) error{
-		s.killSome, s.killAll, s.crashLoop, s.pause, s.cutOffSome, s.cutOffOne, s.wipe, s.wipe, s.restore, s.restore, s.killAnchor,
+		s.killSome, s.killAll, s.crashLoop, s.pause, s.cutOffSome, s.cutOffOne, s.wipe, s.wipe, s.restore, s.restore, s.killAnchor, s.wipeAnchor, s.wipeArchive,
 	}
 	err := s.backUp()
 	for err == nil && ctx.Err() == nil {
@@ -142,19 +142,74 @@ func (s *saboteur) killAnchor(ctx context.Context) error {
 	return s.anchor.start()
 }
 
-func (s *saboteur) wipe(ctx context.Context) error    { return s.replaceDisk(ctx, record.Wiped) }
-func (s *saboteur) restore(ctx context.Context) error { return s.replaceDisk(ctx, record.Restored) }
+// wipeAnchor empties the anchor's disk, but only if a validator holds all that the audit has read, as the promises assume.
+func (s *saboteur) wipeAnchor(ctx context.Context) error {
+	for try := 0; try < 8 && ctx.Err() == nil; try++ {
+		from := record.Now()
+		s.anchor.kill()
+		recorder.Sleep(ctx, time.Second)
+		if s.logIsHeld() {
+			s.r.Say("the anchor is wiped")
+			s.r.Fault(record.AnchorWiped, -1, from)
+			return errors.Join(os.RemoveAll(filepath.Join(s.anchor.home, "data")), s.anchor.start())
+		}
+		if err := s.anchor.start(); err != nil {
+			return err
+		}
+		recorder.Sleep(ctx, time.Second)
+	}
+	return nil
+}
 
-func (s *saboteur) replaceDisk(ctx context.Context, kind string) (err error) {
+func (s *saboteur) logIsHeld() bool {
+	terms, stakes := s.r.Terms(), s.r.Stakes()
+	for i, node := range s.Net.Nodes {
+		poll := s.r.LastPoll(i)
+		if stakes[node.Key] > 0 && poll.Ready && poll.Epoch == terms.Epoch && poll.Registrations == terms.Posted && poll.Checkpoint.Height == terms.Checkpoint.Height {
+			return true
+		}
+	}
+	return false
+}
+
+// Corrupt hands one validator's home to the hostile program for good. It first waits for every node
+// to recover, since a restored disk beside a liar could put the faults over a third of the stake.
+func (c *Cluster) Corrupt(ctx context.Context, r *recorder.Recorder) error {
+	for node := range c.nodes {
+		recorder.Await(ctx, 20*time.Second, func() bool { return r.LastPoll(node).Ready && !r.LastPoll(node).Recovering })
+	}
+	random, stakes := r.Random(6), r.Stakes()
+	nodes := random.Perm(len(c.nodes))
+	node := nodes[slices.IndexFunc(nodes, func(i int) bool { return stakes[c.Net.Nodes[i].Key] > 0 && i != archivist })]
+	r.Say("node %d lies from now on", node)
+	liar := c.nodes[node]
+	liar.kill()
+	r.Distrust(node)
+	liar.strategy = fmt.Sprint(random.Uint64())
+	return liar.start()
+}
+
+func (s *saboteur) wipe(ctx context.Context) error    { return s.replaceSomeDisk(ctx, record.Wiped) }
+func (s *saboteur) restore(ctx context.Context) error { return s.replaceSomeDisk(ctx, record.Restored) }
+
+func (s *saboteur) wipeArchive(ctx context.Context) error {
+	return s.replaceDisk(ctx, record.Wiped, archivist, []string{"data", "archive"})
+}
+
+func (s *saboteur) replaceSomeDisk(ctx context.Context, kind string) error {
+	choices := [][]string{{"data", "signer"}, {"data", "signer"}, {"data"}, {"signer"}}
+	return s.replaceDisk(ctx, kind, s.random.IntN(len(s.nodes)), choices[s.random.IntN(len(choices))])
+}
+
+func (s *saboteur) replaceDisk(ctx context.Context, kind string, victim int, folders []string) (err error) {
 	if !recorder.Await(ctx, 20*time.Second, func() bool {
 		poll := s.r.LastPoll(s.amnesiac)
 		return poll.Ready && !poll.Recovering
 	}) {
 		return nil
 	}
-	s.amnesiac = s.random.IntN(len(s.nodes))
-	node := s.nodes[s.amnesiac]
-	folders := [][]string{{"data", "signer"}, {"data", "signer"}, {"data"}, {"signer"}}[s.random.IntN(4)]
+	s.amnesiac = victim
+	node := s.nodes[victim]
 	defer s.outage(kind, fmt.Sprint(": ", folders), s.amnesiac)()
 	node.kill()
 	for _, folder := range folders {

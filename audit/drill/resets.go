@@ -141,7 +141,9 @@ func (d *resetter) changeMembers(ctx context.Context) {
 		d.register(ctx, i, typical-typical/5+d.random.Uint64N(2*typical/5+1))
 	}
 	for _, i := range leaving {
-		d.register(ctx, i, 0)
+		if !d.Lies(i) {
+			d.register(ctx, i, 0)
+		}
 	}
 }
 

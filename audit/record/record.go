@@ -12,8 +12,8 @@ import (
 	"harbor.example/audit/spec"
 )
 
-// Version is that of the file format.
-const Version = 1
+// Version is that of the file format. Version 1 lacks what answers cover, who was posted to, and liars.
+const Version = 2
 
 // Time is Unix milliseconds on the recorder's clock. No other machine's clock orders anything.
 type Time int64
@@ -32,6 +32,12 @@ type Call struct {
 	Node     int
 	Asked    Time
 	Answered Time
+	Covers   *Covers `json:",omitempty"`
+}
+
+// Covers is the header by which an answer says what its node knew.
+type Covers struct {
+	Fork, First, Final, Height uint64
 }
 
 // Record is everything that one audit saw.
@@ -48,8 +54,9 @@ type Record struct {
 	FaultsKnown bool
 	Faults      []Fault
 
-	Log  []Entry
-	Sent []spec.Payment
+	Log   []Entry
+	Sent  []spec.Payment
+	Posts []Posting
 
 	Polls    []Poll
 	Blocks   []Block
@@ -62,7 +69,9 @@ type Record struct {
 	Probes   []Probe
 	Streams  []Stream
 	Pages    []Page
+	Evidence []Evidence
 	Survey   Survey
+	Aged     *Aged
 
 	Votes        []Vote
 	Certificates []spec.Certificate
@@ -73,15 +82,18 @@ type Record struct {
 	Surprises []string
 }
 
-// The kinds of Fault. The last two are the anchor's, and name no node.
+// The kinds of Fault. A liar never turns honest again. The last four name no node.
 const (
-	Killed     = "killed"
-	Paused     = "paused"
-	CutOff     = "cut off"
-	Wiped      = "wiped"
-	Restored   = "restored"
-	AnchorDown = "anchor down"
-	ProofsHeld = "proofs held"
+	Killed      = "killed"
+	Paused      = "paused"
+	CutOff      = "cut off"
+	Wiped       = "wiped"
+	Restored    = "restored"
+	Lying       = "lying"
+	Surge       = "surge"
+	AnchorWiped = "anchor wiped"
+	AnchorDown  = "anchor down"
+	ProofsHeld  = "proofs held"
 )
 
 // Fault is an outage.
@@ -89,6 +101,33 @@ type Fault struct {
 	Kind     string
 	Node     int
 	From, To Time
+}
+
+// Aged is what an anchor said after it was given an old log, and restarted.
+type Aged struct {
+	Given, Served []spec.Entry
+	Summary       *spec.Summary
+	Bridge        *spec.Bridge
+	Status        struct {
+		Fork          uint64
+		Checkpoint    struct{ Hash spec.Hash }
+		Registrations struct{ Posted uint64 }
+	}
+}
+
+// Posting is a post as it left, since a node may hold payments whose answer was lost.
+type Posting struct {
+	Node int
+	At   Time
+	Sent []int // indexes into Record.Sent
+}
+
+// Evidence is a pair of votes that a node holds against a validator.
+type Evidence struct {
+	Call
+	Validator spec.Hash `json:"validator"`
+	First     spec.Vote `json:"first"`
+	Second    spec.Vote `json:"second"`
 }
 
 // Entry is an entry of the anchor's log. It was written after Absent and before Seen.
@@ -117,9 +156,24 @@ type Poll struct {
 	LinkedStake   map[string]uint64 `json:"stake_by_fork"`
 	Registrations uint64            `json:"registrations"`
 	Included      uint64            `json:"included"`
-	Counters      struct {
+	Epoch         uint64            `json:"epoch"`
+	Pending       int               `json:"pending_payments"`
+	Checkpoint    struct {
+		Height uint64 `json:"height"`
+	} `json:"checkpoint"`
+	Disk struct {
+		Paused bool `json:"paused"`
+	} `json:"disk"`
+	Archive  *Archive `json:"archive,omitempty"`
+	Counters struct {
 		CutOffs uint64 `json:"cut_offs"`
 	} `json:"counters"`
+}
+
+// Archive is the state of a node's archive, if it keeps one.
+type Archive struct {
+	Missing uint64 `json:"missing_blocks"`
+	Stopped bool   `json:"stopped"`
 }
 
 // Serving says whether the node takes payments, by its own word.
@@ -147,6 +201,9 @@ const WaitTimeout = 3 * Second
 
 // CutOffCode is the refusal of a node that is cut off.
 const CutOffCode = "cut_off"
+
+// OverloadedCode is the refusal of a node that is past a limit.
+const OverloadedCode = "overloaded"
 
 // Probe is how a whole call ended. A status with cut_off set counts as that refusal.
 type Probe struct {
@@ -253,8 +310,8 @@ func Load(path string) (*Record, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s is not an audit record: %w", path, err)
 	}
-	if r.Version != Version {
-		return nil, fmt.Errorf("%s is of version %d, and this program reads %d", path, r.Version, Version)
+	if r.Version < 1 || r.Version > Version {
+		return nil, fmt.Errorf("%s is of version %d, and this program reads up to %d", path, r.Version, Version)
 	}
 	return &r, nil
 }

@@ -132,7 +132,8 @@ func (r *Recorder) Settle(ctx context.Context, limit time.Duration) {
 		for node := range r.Net.Nodes {
 			Await(ctx, limit, func() bool {
 				poll := r.LastPoll(node)
-				return poll.Serving() && !poll.Recovering && poll.FinalHeight > top+2
+				filled := poll.Archive == nil || poll.Archive.Missing == 0
+				return r.Lies(node) || filled && poll.Serving() && !poll.Recovering && poll.FinalHeight > top+2
 			})
 		}
 	}

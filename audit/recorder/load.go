@@ -24,7 +24,7 @@ type slot struct {
 // till tracks the payments sent. One that has been in a block is no longer
 // resent, so that only the cluster can bring it back after a reset.
 type till struct {
-	sent    map[spec.Hash]bool
+	sent    map[spec.Hash]int // its index in the record
 	waiting map[slot]waiter
 	placed  map[slot]bool
 	watched []watch
@@ -61,7 +61,7 @@ func (r *Recorder) Pay(ctx, after context.Context, rate float64) error {
 		return err
 	}
 	r.mu.Lock()
-	r.till = till{sent: map[spec.Hash]bool{}, waiting: map[slot]waiter{}, placed: map[slot]bool{}}
+	r.till = till{sent: map[spec.Hash]int{}, waiting: map[slot]waiter{}, placed: map[slot]bool{}}
 	r.mu.Unlock()
 	r.startAsking(after, rate)
 	resending := r.Random(2)
@@ -69,6 +69,9 @@ func (r *Recorder) Pay(ctx, after context.Context, rate float64) error {
 
 	fork := r.Terms().Fork
 	for ctx.Err() == nil {
+		if r.surgeWanted.Swap(false) {
+			r.surge(ctx, after, p)
+		}
 		level := []float64{0, 0.1, 0.5, 1, 1, 1, 3}[p.random.IntN(7)]
 		burst := p.random.IntN(8) == 0
 		for ticks := 20 + p.random.IntN(100); ticks > 0 && Sleep(ctx, tick); ticks-- {
@@ -122,7 +125,8 @@ func (r *Recorder) send(ctx context.Context, random *rand.Rand, payments []spec.
 	}
 	for node, share := range shares {
 		for array := range slices.Chunk(share, maxArray) {
-			r.tasks.Go(func() { r.post(ctx, node, array) })
+			binary := random.IntN(2) == 0
+			r.tasks.Go(func() { r.post(ctx, node, array, binary) })
 		}
 	}
 }
@@ -135,8 +139,8 @@ func (r *Recorder) noteSent(p spec.Payment, node int, sampled bool) {
 	if longLived(p) && !r.till.placed[at] {
 		r.till.waiting[at] = waiter{p, node, record.Now()}
 	}
-	if !r.till.sent[id] {
-		r.till.sent[id] = true
+	if _, again := r.till.sent[id]; !again {
+		r.till.sent[id] = len(r.record.Sent)
 		r.record.Sent = append(r.record.Sent, p)
 		if sampled || contested || r.till.placed[at] || !longLived(p) {
 			r.till.watched = append(r.till.watched, watch{id, node})
@@ -144,34 +148,14 @@ func (r *Recorder) noteSent(p spec.Payment, node int, sampled bool) {
 	}
 }
 
-func (r *Recorder) post(ctx context.Context, node int, payments []spec.Payment) {
-	var answers []struct {
-		spec.Receipt
-		Error refusal
-	}
-	call, err := r.ask(ctx, node, "/v1/payments", payments, &answers)
-	if r.addProbe(record.Probe{Call: call, Kind: record.Post}, err); err != nil {
-		return
-	}
-	if len(answers) != len(payments) {
-		r.Surprise("node %d gave %d answers to %d payments", node, len(answers), len(payments))
-		return
-	}
-	for i, answer := range answers {
-		id := payments[i].Digest(r.Chain)
-		if answer.Error.Code == "" && answer.ID != id {
-			r.Surprise("node %d answered payment %v with the receipt of %v", node, id, answer.ID)
-		}
-		answer.ID = id
-		add(r, &r.record.Receipts, record.Receipt{Call: call, Receipt: answer.Receipt, Code: answer.Error.Code})
-		if answer.Error.Code == "nonce_used" || answer.Status == spec.Dropped {
-			r.giveUpIfSpent(ctx, node, payments[i])
-		}
-	}
-}
-
-// giveUpIfSpent stops resending a payment whose nonce a rival has used in an anchored block.
+// giveUpIfSpent stops resending a payment whose nonce an anchored block has used, by a rival or while no stream was open.
 func (r *Recorder) giveUpIfSpent(ctx context.Context, node int, p spec.Payment) {
+	r.mu.Lock()
+	_, waiting := r.till.waiting[slot{p.From, p.Nonce}]
+	r.mu.Unlock()
+	if !waiting {
+		return
+	}
 	if account, err := r.askAccount(ctx, node, p.From); err == nil && account.Final.Nonce > p.Nonce {
 		r.mu.Lock()
 		defer r.mu.Unlock()

@@ -23,10 +23,12 @@ func (r *Recorder) meshListener(ctx context.Context, listener *guest.Guest, node
 	}
 	return func() {
 		err := listener.Listen(ctx, peer.Address, peer.Key, wanted, func(m guest.Message) {
-			count++
+			if count++; r.Lies(node) {
+				m = r.validVotes(m, peer.Key)
+			}
 			r.addMessage(m, record.Vote{Signer: peer.Key, Message: count, Seen: record.Now()})
 		})
-		if errors.Is(err, guest.ErrMalformed) {
+		if errors.Is(err, guest.ErrMalformed) && !r.Lies(node) {
 			r.Surprise("node %d: %v", node, err)
 		}
 	}

@@ -26,7 +26,7 @@ func (r *Recorder) probe(ctx context.Context, node int) {
 	sent := r.record.Sent
 	r.mu.Unlock()
 	if len(sent) > 0 {
-		r.post(ctx, node, sent[:1])
+		r.post(ctx, node, sent[:1], false)
 		answer, err := r.askReceipt(ctx, node, sent[0].Digest(r.Chain), "")
 		r.addProbe(record.Probe{Call: answer.Call, Kind: record.Read}, err)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harbor.example/audit/guest"
@@ -23,25 +24,35 @@ type Recorder struct {
 	tasks   sync.WaitGroup
 	stop    context.CancelFunc
 
+	surgeWanted atomic.Bool
+	overloads   atomic.Int64 // payments that were refused as overloaded
+
 	mu      sync.Mutex
 	record  record.Record
 	log     *spec.Log
 	polls   []record.Poll // each node's latest
 	heard   map[any]bool  // votes, headers and certificates that the record has
 	batches map[spec.Hash]bool
+	liars   map[int]record.Time // since when
 	till    till
 	pager   pager
 }
 
 // Start checks that the anchor runs the expected chain, and begins to watch.
-func Start(ctx context.Context, net *testnet.Net, seed uint64) (*Recorder, error) {
+func Start(ctx context.Context, net *testnet.Net, seed uint64, liars []int) (*Recorder, error) {
 	r := &Recorder{
 		Net: net, Chain: net.Genesis.ChainID(), log: spec.NewLog(&net.Genesis),
-		polls: make([]record.Poll, len(net.Nodes)), heard: map[any]bool{}, batches: map[spec.Hash]bool{},
+		polls: make([]record.Poll, len(net.Nodes)), heard: map[any]bool{}, batches: map[spec.Hash]bool{}, liars: map[int]record.Time{},
 		record: record.Record{
 			Version: record.Version, Seed: seed, Genesis: net.Genesis, Start: record.Now(),
 			Wallets: net.Wallets, Opening: &spec.Ledger{Accounts: map[spec.Hash]spec.Account{}},
 		},
+	}
+	for _, node := range liars {
+		if node < 0 || node >= len(net.Nodes) {
+			return nil, fmt.Errorf("there is no node %d to be a liar", node)
+		}
+		r.Distrust(node)
 	}
 	if net.Wallets < minWallets {
 		return nil, fmt.Errorf("the audit needs %d wallets, and the chain has %d", minWallets, net.Wallets)
@@ -97,6 +108,9 @@ func (r *Recorder) Stop() *record.Record {
 	// Read the log last, so that it covers everything that a node has said.
 	r.anchorFollower(context.Background())()
 	r.record.End = end
+	for node, from := range r.liars {
+		r.Fault(record.Lying, node, from)
+	}
 	return &r.record
 }
 

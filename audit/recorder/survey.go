@@ -25,7 +25,7 @@ func (r *Recorder) Survey(ctx context.Context) error {
 				nodes = append(nodes, node)
 			}
 		}
-		return len(nodes) == len(r.Net.Nodes)
+		return len(nodes) == len(r.Net.Nodes)-r.liarCount()
 	})
 	survey := record.Survey{From: record.Now(), Height: r.Terms().Checkpoint.Height}
 	r.mu.Lock()
@@ -50,6 +50,11 @@ func (r *Recorder) Survey(ctx context.Context) error {
 			r.insist(ctx, w.node, r.proofOf(w.id))
 		}
 	})
+	for _, node := range nodes {
+		if r.LastPoll(node).Archive != nil {
+			r.surveyArchive(ctx, &group, node, sent)
+		}
+	}
 	group.Go(func() { r.finishPages(ctx, nodes, survey.Height) })
 	group.Wait()
 
@@ -60,6 +65,18 @@ func (r *Recorder) Survey(ctx context.Context) error {
 		return fmt.Errorf("the survey was cut short: %w", ctx.Err())
 	}
 	return nil
+}
+
+// surveyArchive asks for receipts from all through the run, and for the proofs of some.
+func (r *Recorder) surveyArchive(ctx context.Context, group *sync.WaitGroup, node int, sent []spec.Payment) {
+	const most = 10_000
+	count := min(most, len(sent))
+	inParallel(ctx, group, 2*surveyors, count, func(i int) {
+		id := sent[i*len(sent)/count].Digest(r.Chain)
+		if r.insist(ctx, node, r.receiptOf(id, new(string))); i%20 == 0 {
+			r.insist(ctx, node, r.proofOf(id))
+		}
+	})
 }
 
 // insist asks until the node answers, unless it has gone away. The checker notices what is missing.

@@ -24,7 +24,11 @@ func (answer farNodes) RoundTrip(request *http.Request) (*http.Response, error) 
 		return nil, request.Context().Err()
 	}
 	status, body := answer(request.URL.Path)
-	return &http.Response{StatusCode: status, Body: io.NopCloser(strings.NewReader(body)), Header: http.Header{"Retry-After": {"1"}}}, nil
+	header := http.Header{"Retry-After": {"1"}}
+	if !strings.Contains(body, "uncovered") {
+		header.Set("Kestrel-Covers", fmt.Sprintf("chain=%v fork=0 first=1 final=9 height=12 cut_off=false", spec.Hash{}))
+	}
+	return &http.Response{StatusCode: status, Body: io.NopCloser(strings.NewReader(body)), Header: header}, nil
 }
 
 func allFinal(path string) (int, string) {
@@ -102,13 +106,14 @@ func TestSurveyAsksAgainAfterATemporaryRefusal(t *testing.T) {
 }
 
 func TestUndocumentedAnswersAreSurprises(t *testing.T) {
-	const whole = `{"evidence": 0, "recovering": false, "cut_off": false}`
+	whole := fmt.Sprintf(`{"evidence": 0, "recovering": false, "cut_off": false, "node": "%v"}`, spec.Hash{})
 	for name, c := range map[string]struct {
 		network   farNodes
 		surprised bool
 	}{
 		"an overview":            {func(string) (int, string) { return 200, whole }, false},
 		"one that lacks a field": {func(string) (int, string) { return 200, `{"evidence": 0, "recovering": false}` }, true},
+		"no Kestrel-Covers":      {func(string) (int, string) { return 503, `{"error": {"code": "not_ready", "message": "uncovered"}}` }, true},
 		"no JSON":                {func(string) (int, string) { return 200, "<html>" }, true},
 		"503 cut_off":            {func(string) (int, string) { return refuse(503, "cut_off") }, false},
 		"409 cut_off":            {func(string) (int, string) { return refuse(409, "cut_off") }, true},

@@ -69,7 +69,11 @@ func (o *overview) UnmarshalJSON(text []byte) error {
 	if json.Unmarshal(text, &needed) == nil && (needed.Evidence == nil || needed.Recovering == nil || needed.CutOff == nil) {
 		return errors.New("a field is missing")
 	}
-	return json.Unmarshal(text, (*record.Poll)(o))
+	// The overview's node is a key, and a poll's is a number.
+	return json.Unmarshal(text, &struct {
+		*record.Poll
+		Node spec.Hash
+	}{Poll: (*record.Poll)(o)})
 }
 
 func (r *Recorder) poll(ctx context.Context, node int) {
@@ -80,6 +84,9 @@ func (r *Recorder) poll(ctx context.Context, node int) {
 	}
 	poll := record.Poll(answer)
 	poll.Call, poll.Up = call, err == nil
+	if poll.Evidence > r.LastPoll(node).Evidence {
+		r.askEvidence(ctx, node)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.polls[node] = poll
@@ -91,6 +98,9 @@ func (r *Recorder) eventFollower(ctx context.Context, node int) func() {
 	var lastID string
 	url := fmt.Sprintf("%s/v1/events?account=%v", r.Net.Nodes[node].API, r.wallets[1+node%(len(r.wallets)-1)].Key())
 	return func() {
+		if r.Lies(node) {
+			return
+		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		// A machine that loses power doesn't close its connections.

@@ -3,7 +3,6 @@ package spec
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 )
 
 // Payment is a signed transfer.
@@ -19,6 +18,15 @@ type Payment struct {
 
 func (p Payment) Digest(chain Hash) Hash {
 	return H("kestrel/payment/v1", []Hash{chain, p.From, p.To}, p.Amount, p.Nonce, p.Expires, p.Reference)
+}
+
+// AppendBytes adds the payment's 160 bytes, as a binary post and a batch's body have them.
+func (p Payment) AppendBytes(data []byte) []byte {
+	data = append(append(data, p.From[:]...), p.To[:]...)
+	for _, n := range []uint64{p.Amount, p.Nonce, p.Expires, p.Reference} {
+		data = binary.BigEndian.AppendUint64(data, n)
+	}
+	return append(data, p.Signature[:]...)
 }
 
 // ExpiredAt says whether a batch of this time, in milliseconds, is past the second that Expires names.
@@ -46,11 +54,7 @@ func (b Batch) Hashes() (body, receipts Hash) {
 	var data []byte
 	var leaves []Hash
 	for _, r := range b.Payments {
-		data = append(data, slices.Concat(r.From[:], r.To[:])...)
-		for _, n := range []uint64{r.Amount, r.Nonce, r.Expires, r.Reference} {
-			data = binary.BigEndian.AppendUint64(data, n)
-		}
-		data = append(append(data, r.Signature[:]...), byte(flag(r.Paid)))
+		data = append(r.AppendBytes(data), byte(flag(r.Paid)))
 		leaves = append(leaves, ReceiptLeaf(r.ID, r.Paid))
 	}
 	return sha256.Sum256(data), MerkleRoot(leaves)

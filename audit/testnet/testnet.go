@@ -45,12 +45,9 @@ func Read(dir string) (*Net, error) {
 		return nil, fmt.Errorf("testnet.json: %w", err)
 	}
 	for i := range net.Nodes {
-		var seed spec.Hash
-		err := readTOML(filepath.Join(Home(dir, i), "key.toml"), map[string]any{"seed": &seed})
-		if err != nil {
+		if net.Nodes[i].Secret, err = ReadKey(Home(dir, i)); err != nil {
 			return nil, err
 		}
-		net.Nodes[i].Secret = spec.NewSecret(seed)
 	}
 	g := &net.Genesis
 	g.Stakes = map[spec.Hash]uint64{}
@@ -60,6 +57,13 @@ func Read(dir string) (*Net, error) {
 		"fee": &g.Fee, "fee_account": &g.FeeAccount, "max_validators": &g.MaxValidators, "max_batch": &g.MaxBatch,
 		"ledger_root": &g.LedgerRoot, "key": &validator, "stake": func(stake uint64) { g.Stakes[validator] = stake },
 	})
+}
+
+// ReadKey loads a home's key.
+func ReadKey(home string) (spec.Secret, error) {
+	var seed spec.Hash
+	err := readTOML(filepath.Join(home, "key.toml"), map[string]any{"seed": &seed})
+	return spec.NewSecret(seed), err
 }
 
 // readTOML reads only the plain `key = value` lines that kestrel writes. A
