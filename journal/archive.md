@@ -61,6 +61,9 @@ Every byte is checked, so these were the holes that remained. Each has a test.
 
 The first test with a lying source never met the liar. A restarted node finds pruned blocks again if their file is still on disk, so it filled the gap by itself. The test now empties its disk.
 
+The same test then failed now and then, with a deposit missing. It had made a new wallet for each deposit, and one made during the reset could take the rolled-back nonce again, so that
+deposit never paid. It now uses one wallet, and checks that each deposit paid.
+
 ## Not done
 
 There is no scrub, and no repair of one damaged row from a source. Only the index can be worked out again. The node's own memory is not in the figures for 100 million, since that chain is synthetic and no node can follow it.

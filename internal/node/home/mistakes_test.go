@@ -36,6 +36,10 @@ func TestSlipsInAConfigAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
 		"[storage]\nretain = 20":                             "needs a unit",
 		"[storage]\nretain = '20'":                           "needs a unit",
+		"[storage]\nretain_for = '3'":                        "is not a duration",
+		"[storage]\nretain_for = '90d'":                      "set archive.keep",
+		"[archive]\nsources = ['http://a:7101']":             "no effect unless",
+		"[archive]\nkeep = true\nsources = ['a:7101']":       "archive.sources[0]",
 		"[api]\ntrusted_proxies = ['proxy']":                 "api.trusted_proxies",
 		"[peers]\nadvertise = 'root@a:7201'":                 "is not host:port",
 		"[anchor]\nurl = 'ftp://me:secret@a.example/secret'": `"ftp://a.example/..." is not a URL`,
@@ -44,6 +48,15 @@ func TestSlipsInAConfigAreRefused(t *testing.T) {
 	}
 	for _, size := range []string{"0", "1073741824", "'20MB'"} {
 		must.Pass(t, tomlfile.Parse("config", []byte("[storage]\nretain = "+size), new(DefaultConfig())))
+	}
+}
+
+func TestHistoryIsRetainedForDays(t *testing.T) {
+	for _, text := range []string{"36h", "1.5d", " 1.5 d "} {
+		config := DefaultConfig()
+		if must.Pass(t, tomlfile.Parse("config", []byte("[storage]\nretain_for = '"+text+"'"), &config)); config.Storage.RetainFor.Hours() != 36 {
+			t.Errorf("%q is %s", text, config.Storage.RetainFor)
+		}
 	}
 }
 
