@@ -1,7 +1,7 @@
 # Lost turns, power cuts and the fallback
 
 [Cold joiners](cold-joiners.md) have their own entry. Each figure here is one run on a shared 32-core machine, with 80 ms
-round trips. [performance.md](../docs/performance.md#bad-resets) has the repeated runs.
+round trips. [performance.md](../docs/performance.md) has the repeated runs.
 
 ## A lost turn
 

@@ -1,8 +1,3 @@
-// Package replica owns everything that a node decides: start-up, consensus,
-// sync, the reset and the carry. It has no clock, socket or goroutine, so the
-// simulator runs the same code as a real node.
-//
-// One goroutine drives a Replica: it hands over inputs, then calls Step.
 package replica
 
 import (

@@ -1,5 +1,5 @@
 // Package httpapi owns a node's HTTP API: its routes, its errors, and the limits
-// that keep clients from starving the node's voting.
+// that keep clients from starving the node's voting. A client's payment is checked in submit.go.
 package httpapi
 
 import (

@@ -5,6 +5,9 @@
 //   - offered payments, which peers forward because this node is about to propose;
 //   - owed payments, which the fallback re-includes from orphans that a new fork parted from.
 //
+// Package httpapi has checked own payments before they come here, and the ledger says which may enter a batch.
+// The pool checks the signatures of runs and offers.
+//
 // A Pool has no clock and starts no goroutine. It is safe for concurrent use.
 package pool
 

@@ -1,5 +1,6 @@
 // Package anchorcopy owns a node's copy of the anchor's log: the part that it still needs, the
-// anchor's summaries of the rest, and the files that hold both.
+// anchor's summaries of the rest, and the files that hold both. Entries and summaries go in.
+// Out come the folded log, and jobs that write those files and no others.
 package anchorcopy
 
 import (

@@ -1,9 +1,10 @@
 // Package consensus owns one height of Tendermint, as a pure state machine.
 // Line numbers refer to Algorithm 1 of "The latest gossip on BFT consensus"
-// (Buchman, Kwon, Milosevic). A Tally counts votes, and a Machine decides on them.
+// (Buchman, Kwon, Milosevic). A Tally counts votes, and a Machine decides on them. It asks a Judge
+// about proposals, returns ballots for the caller to sign, and touches nothing else.
 //
 // The paper keeps validators in one round by gossip. Here they wish for the next round instead: a wish
-// of over a third of the stake is joined, and one of a quorum is granted. docs/protocol.md has the argument.
+// of over a third of the stake is joined, and one of a quorum is granted. docs/consensus.md has the argument.
 package consensus
 
 import (

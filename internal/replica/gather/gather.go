@@ -4,6 +4,9 @@
 // A validator signs its message as a bulletin and sends it to a few collectors. Each of those gathers
 // the bulletins of one group of senders, and sends them on in bundles to one audience. Nothing is
 // taken on a collector's word, and when a block is late the caller sends straight to all again.
+//
+// Messages and bulletins go in. Out come what to send, checks to run, and the messages that passed them.
+// It signs bulletins with the node's key, and touches nothing else.
 package gather
 
 import (

@@ -5,6 +5,9 @@
 //
 // Envelopes normally take the few neighbours that have lately brought the addressee's own. A liar
 // among those can stall the chain, and a stall widens the way until every neighbour is used.
+//
+// Links, messages and envelopes go in, and the hops to send and the opened messages come out.
+// It signs envelopes with the node's key, and touches nothing else.
 package overlay
 
 import (

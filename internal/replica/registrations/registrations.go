@@ -3,6 +3,8 @@
 // A block changes the set from the next height on, and once it is anchored no reset undoes that.
 // So a registration waits while the set that it brings has no live quorum, but never into the last
 // half epoch before its deadline. Proposers and voters follow the same rule, each by its own view.
+//
+// It reads the anchor's log and a View of the chain, changes neither, and returns a cursor or a verdict.
 package registrations
 
 import (

@@ -1,11 +1,12 @@
-// Package reset owns what a node does about the batches that a reset orphans.
+// Package reset owns what a node does about the batches that a reset orphans. It does not start
+// the reset: ../reset.go does.
 //
 // It gathers the old set's reports, chooses the target of the carry, says which
 // blocks may be voted for meanwhile and when a wait has run out, and runs the
 // fallback for the orphans that the new fork has parted from. It reads the
 // anchor's log and the batches' headers, and writes neither. It has no clock,
 // socket or goroutine: the caller hands over inputs, calls Step, and does what
-// the Output says. The switch of forks is the caller's.
+// the Output says.
 package reset
 
 import (

@@ -1,5 +1,6 @@
 // Package signer owns a validator's signing record: the one thing that stops it
-// from contradicting itself, across crashes and forks.
+// from contradicting itself, across crashes and forks. A ballot goes in, and its vote comes
+// out once the record is synced. It alone signs votes and proposals, and it writes only in signer/.
 package signer
 
 import (

@@ -4,6 +4,9 @@
 // A busy node's Origin spreads its payments to all in runs, which every node's Runs check and keep. A quiet node's
 // Forwarder sends them to the coming proposer. That one's Streamer picks from both, and sends the order ahead in
 // parts. A Receiver drafts the batch from those. A Plan cuts anything large into shards for relays.
+//
+// It changes the pool, asks through the table of peers, and signs its announcements of runs and parts.
+// It only reads the chain, and leaves executing and storing to the caller.
 package spread
 
 import (
