@@ -120,6 +120,15 @@ func TestArchivesServeWhatNodesHavePruned(t *testing.T) {
 	if must.Pass(t, catchUp(ctx, net.URLs[2], ordinary, all, book)); !maps.Equal(book.Balances, map[uint64]uint64{1: 10, 2: 10, 3: 10}) || book.cursor(net.URLs[2]) == stuck {
 		t.Errorf("the exchange credited %v", book.Balances)
 	}
+	// A payer that was down as long learns the fate of what it had stored, and of a rival.
+	rival := *first.Payment
+	rival.Amount++
+	rival.Sign(net.Genesis.ChainID(), devnettest.Wallet(0))
+	for p, want := range map[*chain.Payment]chain.Status{first.Payment: chain.StatusFinal, &rival: chain.StatusDropped} {
+		if outcome, err := all.Settle(ctx, p, client.Final); err != nil || outcome.Receipt.Status != want {
+			t.Errorf("a stored payment that is %s settled as %+v, %v", want, outcome.Receipt, err)
+		}
+	}
 	wallet := func(args ...string) string {
 		out, err := devnettest.Command(t, append(append([]string{"wallet"}, args...), "--devnet", net.Dir, "--node", net.URLs[2], "--node", net.URLs[1])...).CombinedOutput()
 		if err != nil {

@@ -124,3 +124,35 @@ func TestAnArchiveSaysWhatItLacks(t *testing.T) {
 		t.Errorf("a page is from height %d, and the overview says %+v", page.FromHeight, o.Archive)
 	}
 }
+
+// Posting a stored payment again is how a wallet learns its fate after a crash, however long it was down.
+func TestAnArchiveSettlesAPaymentThatIsPostedAgain(t *testing.T) {
+	n := newTestNode(t)
+	paid := n.varyHistory()
+	replaced, expired := n.Pay(0, 2, 99, 0), n.Pay(0, 2, 99, 1)
+	expired.Expires = 1
+	expired.Sign(n.ChainID, n.Wallets[0])
+	n.keepArchive()
+	n.Prune(n.Final)
+	for p, reason := range map[chain.Payment]chain.Reason{paid[0]: "", paid[2]: chain.ReasonInsufficientFunds, replaced: chain.ReasonReplaced, expired: chain.ReasonExpired} {
+		answer := n.post(p)
+		if answer.status != http.StatusOK {
+			t.Fatalf("the payment that should be %q got %s", reason, answer.body)
+		}
+		posted := decode[chain.Receipt](t, answer)
+		if !posted.Status.Settled() || posted.Reason != reason || posted != get[chain.Receipt](n, n.path(p)) {
+			t.Errorf("got %+v, want the reason %q", posted, reason)
+		}
+		n.wantProof(p, posted.Status, reason)
+	}
+
+	// Such payments cost their sender nothing, so one call gets only so many searches.
+	var rivals []chain.Payment
+	for amount := range uint64(20) {
+		rivals = append(rivals, n.Pay(0, 2, 100+amount, 0))
+	}
+	got := decode[[]api.Outcome](t, n.post(rivals))
+	if first, last := got[0], got[len(got)-1]; first.Status != chain.StatusDropped || last.Error == nil || last.Error.Code != api.CodeOverloaded {
+		t.Errorf("got %+v", got)
+	}
+}

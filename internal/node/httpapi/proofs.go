@@ -22,7 +22,7 @@ func (s *server) getProof(c *call) error {
 	return s.whenSteady(c, func() error {
 		p, err := s.prove(c, id)
 		p, err = archive.OrArchived(s.past.Past, p, err, func() (old *receiptproof.Proof, err error) {
-			err = c.work(func() error { old, err = s.past.Past.Prove(id); return err })
+			err = c.work(func() error { old, err = s.past.ProveArchived(id); return err })
 			return old, err
 		})
 		if err != nil {

@@ -104,6 +104,7 @@ func (s *server) submit(payments []chain.Payment, outcomes []api.Outcome) {
 	if submitted {
 		s.Wake()
 	}
+	s.settleFromArchive(payments, ids, outcomes)
 }
 
 // checkPayment refuses a new payment that could not enter a batch soon. A refusal

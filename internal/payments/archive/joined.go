@@ -32,10 +32,7 @@ func OrArchived[T any](past *Archive, recent T, failure error, ask func() (T, er
 func (j Joined) Watch(id chain.Hash) func() (history.Record, error) {
 	watch := j.Recent.Watch(id)
 	// What the archive takes later is in recent history first, so one search of it is enough.
-	archived := sync.OnceValues(func() (history.Record, error) {
-		found, err := j.Past.Payment(id)
-		return history.Record{Receipt: found.Receipt, Payment: found.Payment}, err
-	})
+	archived := sync.OnceValues(func() (history.Record, error) { return j.archived(id) })
 	return func() (history.Record, error) {
 		record, err := watch.Record()
 		return OrArchived(j.Past, record, err, archived)

@@ -205,6 +205,12 @@ func (h *History) dropOrRefuse(p *chain.Payment, id chain.Hash, refusal error) (
 	return record.Receipt, nil
 }
 
+// RememberDropped keeps a payment that an archive rules out among those that were dropped without entering a block.
+func (h *History) RememberDropped(id chain.Hash, p *chain.Payment) { h.pending.addClosed(id, p) }
+
+// Remembered returns a payment that this node was sent, and has seen in no block.
+func (h *History) Remembered(id chain.Hash) (chain.Payment, bool) { return h.pending.get(id) }
+
 // Pending counts the payments that this node has taken and that are not yet in a block or ruled out.
 func (h *History) Pending() int {
 	h.pending.mu.Lock()

@@ -1,0 +1,45 @@
+package httpapi
+
+import (
+	"errors"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/history"
+)
+
+const (
+	// archiveSearches bounds one call's work, since a payment with a used nonce costs its sender nothing.
+	archiveSearches = 256
+	// nonceSearches is about what it takes to bisect for a nonce.
+	nonceSearches = 32
+)
+
+var errSearched = api.Refuse(api.CodeOverloaded, "this call has had its share of searches in the archive; send the payment again")
+
+// settleFromArchive gives a receipt to each payment that was refused because its nonce is older than recent history.
+func (s *server) settleFromArchive(payments []chain.Payment, ids []chain.Hash, outcomes []api.Outcome) {
+	if s.past.Past == nil {
+		return
+	}
+	searches := 0
+	for i, outcome := range outcomes {
+		if outcome.Error == nil || outcome.Error.Code != api.CodeNonceUsed {
+			continue
+		}
+		if searches++; searches > archiveSearches {
+			outcomes[i].Error = errSearched
+			continue
+		}
+		found, err := s.past.Past.Payment(ids[i])
+		if errors.Is(err, history.ErrUnknown) {
+			searches += nonceSearches
+			found.Receipt, err = s.past.Replaced(&payments[i], ids[i])
+		}
+		if err == nil {
+			outcomes[i] = api.Outcome{Receipt: found.Receipt}
+		} else if !errors.Is(err, history.ErrUnknown) {
+			outcomes[i].Error = s.explain(about("payment", ids[i], err), "/v1/payments")
+		}
+	}
+}
