@@ -7,8 +7,18 @@
 | Option | Verdict |
 |---|---|
 | Run it again with the `sync` | The right one, and still to do. The machines could not be kept for it. |
-| `audit check -gone 4` | Passes, but is weaker: it skips that node's last status and its survey. The docs give both verdicts. |
+| `audit check -gone 4` | Passes, but is weaker: it skips that node's last status and its survey. |
 | The same timetable on 32 local nodes, with kills for power cuts and no partitions | Passed with nobody named as gone. The page cache survives a kill, so it says nothing of syncs. |
 | Have the node sync its whole home at start | Not built. It would protect an operator who copies a home and loses power within the minute, but only from the start on, and a change to the node needs a new audit. |
 
 The manual told operators to move a home and never said to sync it. It does now.
+
+## The runs
+
+| Nodes of commit | Where | Passed with |
+|---|---|---|
+| `d0b5258` | One machine, three seeds | 34 resets and 78,172 payments rolled back, in all |
+| `d0b5258` | One machine, 32 nodes, no partitions | 16 resets and 122,012 payments rolled back |
+| `d0b5258` | 32 separate machines, with one named as gone | 11 resets and 117,532 payments rolled back |
+
+No run revoked a receipt. The 32 machines had four real partitions, one of them one-way, a pause, two wiped disks, a restored one, and power cuts: of single nodes, of the anchor, and three times of every node at once. That record fails without `-gone`. The restored home had been copied without a `sync`, so a later power cut emptied its key file, and that node is missing from the final survey. So a synced restore followed by a power cut is untested. Three of that run's resets had the 30 s of quorum that promise 5 needs.
