@@ -3,3 +3,5 @@
 package sim
 
 const slowCases = false
+
+const defaultSeeds = 500

@@ -4,16 +4,20 @@ import (
 	"bytes"
 	"flag"
 	"runtime"
+	"runtime/debug"
 	"strconv"
 	"testing"
 
 	"harbor.example/kestrel/internal/lab/coalition"
 )
 
-var (
-	quickSeeds = flag.Int("seeds", 1000, "how many seeds TestSeeds runs")
-	largeSeeds = flag.Bool("large", false, "also replay the failed seeds that have many validators")
-)
+var seedCount = flag.Int("seeds", defaultSeeds, "how many seeds TestSeeds runs")
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400) // runs keep little and allocate much
+	debug.SetMemoryLimit(8 << 30)
+	m.Run()
+}
 
 // regressions are the seeds that have ever failed. journal/simulator-findings.md and journal/coalition.md say why.
 var regressions = []Options{
@@ -37,7 +41,7 @@ func TestSeeds(t *testing.T) {
 		for _, name := range append(trickNames, stall) {
 			expected = append(expected, "trick: "+name)
 		}
-		sweep(t, Options{Seed: 1}, *quickSeeds, expected)
+		sweep(t, Options{Seed: 1}, *seedCount, expected)
 	})
 	t.Run("coalition", func(t *testing.T) {
 		expected := []string{"skipped to a summary", "restored beside a witness", "recovered from a lost disk", "links thinned"}
@@ -45,7 +49,7 @@ func TestSeeds(t *testing.T) {
 			expected = append(expected, "coalition: "+tactic)
 		}
 		// Each of these runs for longer, and so costs more.
-		sweep(t, Options{Seed: 1, Coalition: true}, *quickSeeds/6, expected)
+		sweep(t, Options{Seed: 1, Coalition: true}, *seedCount/6, expected)
 	})
 }
 
@@ -66,7 +70,7 @@ func sweep(t *testing.T, first Options, count int, expected []string) {
 			seen[name]++
 		}
 	}
-	if testing.Short() || *quickSeeds < 500 {
+	if testing.Short() || *seedCount < 500 {
 		return
 	}
 	for _, name := range expected {
@@ -79,8 +83,8 @@ func sweep(t *testing.T, first Options, count int, expected []string) {
 func TestSeedsThatOnceFailed(t *testing.T) {
 	for _, o := range regressions {
 		t.Run(strconv.FormatUint(o.Seed, 10), func(t *testing.T) {
-			if o.Validators > 20 && !*largeSeeds {
-				t.Skip("it takes a minute; pass -large")
+			if o.Validators > 20 && !slowCases {
+				t.Skip("it takes a minute; pass -tags faults")
 			}
 			t.Parallel()
 			if v := Run(o).Violation; v != nil {

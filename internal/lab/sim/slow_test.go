@@ -4,3 +4,5 @@ package sim
 
 // slowCases run only with the faults tag.
 const slowCases = true
+
+const defaultSeeds = 1000
