@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"harbor.example/kestrel/internal/base/numberflag"
 )
 
 type commands struct {
@@ -19,7 +21,7 @@ type commands struct {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	parsed := kong.Parse(&commands{}, kong.Name("cometbench"),
-		kong.Description("Kestrel's payments on CometBFT, for comparison."), kong.BindTo(ctx, (*context.Context)(nil)))
+	parsed := kong.Parse(&commands{}, append(numberflag.KongOptions(), kong.Name("cometbench"),
+		kong.Description("Kestrel's payments on CometBFT, for comparison."), kong.BindTo(ctx, (*context.Context)(nil)))...)
 	parsed.FatalIfErrorf(parsed.Run())
 }

@@ -86,7 +86,7 @@ func checkReady(ctx context.Context, h *home.Node) error {
 		return err
 	}
 	var overview httpapi.Overview
-	if err := getJSON(ctx, asked.url+"/v1/overview", &overview); err != nil {
+	if err := asked.get(ctx, "/v1/overview", &overview); err != nil {
 		return fmt.Errorf("the node at %s is not ready: %w", asked.url, err)
 	}
 	if overview.Node != h.Key.Public() {

@@ -58,7 +58,7 @@ func indispensable(set *chain.Set) (chain.Validator, bool) {
 // silentValidators are those that the home's node sees not voting. A node that is down knows of none, and must still be able to leave.
 func silentValidators(ctx context.Context, h *home.Node) map[chain.Key]bool {
 	var set httpapi.Validators
-	if asked, err := (&statusCommand{Home: h.Dir}).node(); err != nil || getJSON(ctx, asked.url+"/v1/validators", &set) != nil {
+	if asked, err := (&statusCommand{Home: h.Dir}).node(); err != nil || asked.get(ctx, "/v1/validators", &set) != nil {
 		return nil
 	}
 	silent := map[chain.Key]bool{}

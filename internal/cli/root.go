@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"harbor.example/kestrel/internal/base/numberflag"
 )
 
 type root struct {
@@ -50,7 +52,7 @@ func Main(args []string) int {
 }
 
 func newParser(ctx context.Context, commands *root) *kong.Kong {
-	return kong.Must(commands, append(decimalIntegers(),
+	return kong.Must(commands, append(numberflag.KongOptions(),
 		kong.Name("kestrel"),
 		kong.Description("The validator cluster behind the Harbor payments rollup."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),

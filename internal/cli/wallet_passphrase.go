@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/term"
 
-	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/tomlfile"
+	"harbor.example/kestrel/internal/base/wholefile"
 	"harbor.example/kestrel/internal/keyfile"
 	"harbor.example/kestrel/keys"
 )
@@ -54,7 +54,7 @@ func writeWalletKey(path string, key *keys.Private, passphrase string) error {
 	if err != nil {
 		return err
 	}
-	return disk.WriteFile(path, 0o600, disk.Bytes(text))
+	return wholefile.WriteBytes(path, 0o600, text)
 }
 
 type walletPassphraseCommand struct {

@@ -14,8 +14,8 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
-	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/sheet"
+	"harbor.example/kestrel/internal/base/wholefile"
 	"harbor.example/kestrel/keys"
 )
 
@@ -48,7 +48,7 @@ func (c *walletPayCommand) payFile(ctx context.Context) error {
 	}
 	payroll.Signed = signedFor(payroll.Name, earlier)
 	save := func(outcomes []client.PayrollOutcome, running bool) error {
-		return disk.WriteFile(outcomesPath, 0o644, func(w io.Writer) error { return writeOutcomes(w, payroll.Name, orders, lines, outcomes, running) })
+		return wholefile.Write(outcomesPath, 0o644, func(w io.Writer) error { return writeOutcomes(w, payroll.Name, orders, lines, outcomes, running) })
 	}
 	// A run that is killed must leave its trace beside the file too, or one with another record would pay every row again.
 	payroll.Sending = func(outcomes []client.PayrollOutcome) error { return save(outcomes, true) }

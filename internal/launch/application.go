@@ -10,8 +10,8 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/tomlfile"
+	"harbor.example/kestrel/internal/base/wholefile"
 	"harbor.example/kestrel/keys"
 )
 
@@ -82,5 +82,5 @@ func (a *Application) Write(path string) error {
 	if err != nil {
 		return err
 	}
-	return disk.WriteFile(path, 0o644, disk.Bytes(text))
+	return wholefile.WriteBytes(path, 0o644, text)
 }

@@ -11,6 +11,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/wholefile"
 	"harbor.example/kestrel/internal/genesis"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/payments/ledger"
@@ -68,7 +69,7 @@ func Assemble(dir string, terms chain.Genesis, applicationPaths []string, wallet
 			return nil, err
 		}
 	}
-	if err := disk.WriteFile(filepath.Join(dir, home.AccountsFile), 0o644, func(w io.Writer) error {
+	if err := wholefile.Write(filepath.Join(dir, home.AccountsFile), 0o644, func(w io.Writer) error {
 		return ledger.WriteOpening(w, ledger.Wallets(wallets))
 	}); err != nil {
 		return nil, err

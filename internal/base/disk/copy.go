@@ -3,6 +3,8 @@ package disk
 import (
 	"io"
 	"os"
+
+	"harbor.example/kestrel/internal/base/wholefile"
 )
 
 // CopyFile copies a file that holds no secret, whole or not at all.
@@ -12,7 +14,7 @@ func CopyFile(from, to string) error {
 		return err
 	}
 	defer file.Close()
-	return WriteFile(to, 0o644, func(w io.Writer) error {
+	return wholefile.Write(to, 0o644, func(w io.Writer) error {
 		_, err := io.Copy(w, file)
 		return err
 	})

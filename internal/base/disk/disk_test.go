@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/base/wholefile"
 )
 
 func write(t *testing.T, dir Dir, name, text string, offset int64) File {
@@ -137,9 +138,9 @@ func TestReplaceSyncsAsItGoes(t *testing.T) {
 func TestWriteFileIsWholeAndStaysInItsFolder(t *testing.T) {
 	folder := filepath.Join(t.TempDir(), "new", "home")
 	path := filepath.Join(folder, "key")
-	must.Pass(t, MakeFolder(folder, 0o700), WriteFile(path, 0o600, Bytes([]byte("old"))))
+	must.Pass(t, MakeFolder(folder, 0o700), wholefile.Write(path, 0o600, Bytes([]byte("old"))))
 	files := func() int { entries, _ := os.ReadDir(folder); return len(entries) }
-	err := WriteFile(path, 0o600, func(w io.Writer) error {
+	err := wholefile.Write(path, 0o600, func(w io.Writer) error {
 		if files() != 2 {
 			t.Error("the unfinished file is in another folder")
 		}

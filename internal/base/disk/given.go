@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"syscall"
+
+	"harbor.example/kestrel/internal/base/wholefile"
 )
 
 // SyncPath makes a real file or folder durable that another program wrote.
@@ -12,7 +14,7 @@ func SyncPath(path string) error {
 	if info, err := os.Stat(path); err != nil || (!info.IsDir() && !info.Mode().IsRegular()) {
 		return err // a pipe has nothing to sync, and opening it would disturb its writer
 	}
-	if err := SyncFolder(path); !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
+	if err := wholefile.SyncFolder(path); !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
 		return err
 	}
 	return nil

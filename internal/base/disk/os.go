@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"harbor.example/kestrel/internal/base/wholefile"
 )
 
 // OS returns the real folder at path. It creates it, for this user only, if it is missing.
@@ -13,7 +15,7 @@ func OS(path string) (Dir, error) {
 		return nil, err
 	}
 	// An earlier process may have died between changing a name and syncing it.
-	if err := errors.Join(SyncFolder(filepath.Join(path, "..")), SyncFolder(path)); err != nil {
+	if err := errors.Join(wholefile.SyncFolder(filepath.Join(path, "..")), wholefile.SyncFolder(path)); err != nil {
 		return nil, err
 	}
 	return osDir(path), nil
@@ -23,7 +25,7 @@ type osDir string
 
 func (d osDir) path(name string) string { return filepath.Join(string(d), name) }
 
-func (d osDir) sync() error { return SyncFolder(string(d)) }
+func (d osDir) sync() error { return wholefile.SyncFolder(string(d)) }
 
 func (d osDir) Open(name string) (File, error) {
 	file, err := os.OpenFile(d.path(name), os.O_RDWR, 0)

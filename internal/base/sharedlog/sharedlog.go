@@ -18,10 +18,11 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"time"
 
 	"github.com/gofrs/flock"
+
+	"harbor.example/kestrel/internal/base/wholefile"
 )
 
 const (
@@ -140,16 +141,12 @@ func (l *Log[T]) Replace(records []T) error {
 	if err != nil {
 		return err
 	}
-	if err := writeAt(l.path+".new", text, 0); err != nil {
-		return err
-	}
-	if err := os.Rename(l.path+".new", l.path); err != nil {
+	if err := wholefile.WriteBytes(l.path, 0o600, text); err != nil {
 		return err
 	}
 	l.heading, l.end, l.records = heading, int64(len(text)), len(records)
 	// The folder may be new too.
-	dir := filepath.Dir(l.path)
-	return errors.Join(syncDir(dir), syncDir(filepath.Dir(dir)))
+	return wholefile.SyncFolder(filepath.Dir(filepath.Dir(l.path)))
 }
 
 // writeAt makes text the end of a file.
@@ -162,15 +159,4 @@ func writeAt(path string, text []byte, offset int64) error {
 		_, err = file.WriteAt(text, offset)
 	}
 	return errors.Join(err, file.Sync(), file.Close())
-}
-
-func syncDir(path string) error {
-	if runtime.GOOS == "windows" {
-		return nil // it has no way to sync a folder
-	}
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

@@ -16,12 +16,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harbor.example/kestrel/internal/base/numberflag"
 	"harbor.example/kestrel/internal/node"
 	"harbor.example/kestrel/internal/node/home"
 )
 
 func main() {
-	seed := flag.Uint64("seed", rand.Uint64(), "draws the strategy")
+	seed := numberflag.Define[uint64](flag.CommandLine, "seed", rand.Uint64(), "draws the strategy")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := run(ctx, *seed, flag.Args())

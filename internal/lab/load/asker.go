@@ -12,7 +12,7 @@ import (
 )
 
 // An asker makes one GET after another on one connection. Unlike http.Client it
-// passes nothing between goroutines, so one machine can raise a larger storm.
+// passes nothing between goroutines, so one machine can raise a larger storm: see journal/scenarios.md.
 type asker struct {
 	node    *url.URL
 	conn    net.Conn

@@ -13,7 +13,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/wholefile"
 )
 
 // A Transcript is the chain as a load saw it pass, in five bytes a payment. At a high rate
@@ -83,7 +83,7 @@ func (r *run) transcribe(ctx context.Context, batch chain.Hash, listing api.List
 const TranscriptSuffix = ".chain"
 
 func (t *Transcript) save(path string) error {
-	return disk.WriteFile(path, 0o644, func(w io.Writer) error { return gob.NewEncoder(w).Encode(t) })
+	return wholefile.Write(path, 0o644, func(w io.Writer) error { return gob.NewEncoder(w).Encode(t) })
 }
 
 // OpenTranscript reads the transcript that was saved beside a record.

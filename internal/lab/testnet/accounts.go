@@ -10,6 +10,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/wholefile"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/keys"
@@ -28,7 +29,7 @@ func (p *Plan) WriteAccounts(dir, shared string) (err error) {
 		return err
 	}
 	if _, err := os.Stat(p.accountsPath); errors.Is(err, os.ErrNotExist) {
-		if err := disk.WriteFile(p.accountsPath, 0o644, p.writeWallets); err != nil {
+		if err := wholefile.Write(p.accountsPath, 0o644, p.writeWallets); err != nil {
 			return err
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/wholefile"
 	"harbor.example/kestrel/internal/node/home"
 )
 
@@ -40,7 +40,7 @@ func (p *Plan) WriteNode(dir string, i int, config home.Config) error {
 	if err := os.Link(p.accountsPath, filepath.Join(NodeHome(dir, i), home.AccountsFile)); err != nil {
 		return err
 	}
-	return disk.SyncFolder(NodeHome(dir, i))
+	return wholefile.SyncFolder(NodeHome(dir, i))
 }
 
 // WriteAll makes the accounts file and every home under dir.

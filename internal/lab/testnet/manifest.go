@@ -6,7 +6,7 @@ import (
 	"os"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/wholefile"
 )
 
 // ManifestFile is the name of the Manifest beside a cluster's homes.
@@ -59,7 +59,7 @@ func (m *Manifest) Write(path string) error {
 	if err != nil {
 		return err
 	}
-	return disk.WriteFile(path, 0o600, disk.Bytes(append(text, '\n')))
+	return wholefile.WriteBytes(path, 0o600, append(text, '\n'))
 }
 
 // ReadManifest loads a testnet.json or devnet.json.

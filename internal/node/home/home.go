@@ -17,6 +17,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/tomlfile"
+	"harbor.example/kestrel/internal/base/wholefile"
 	"harbor.example/kestrel/internal/genesis"
 	"harbor.example/kestrel/internal/keyfile"
 	"harbor.example/kestrel/internal/replica/signer"
@@ -81,7 +82,7 @@ func CreateAnchor(dir string, key *keys.Private, config AnchorConfig, genesis *c
 		return err
 	}
 	for name, secret := range map[string]string{TokenFile: token, RegistrationTokenFile: rand.Text()} {
-		if err := disk.WriteFile(filepath.Join(dir, name), 0o600, disk.Bytes([]byte(secret+"\n"))); err != nil {
+		if err := wholefile.WriteBytes(filepath.Join(dir, name), 0o600, []byte(secret+"\n")); err != nil {
 			return err
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"os"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/wholefile"
 	"harbor.example/kestrel/internal/genesis"
 	"harbor.example/kestrel/internal/keyfile"
 	"harbor.example/kestrel/keys"
@@ -25,5 +25,5 @@ func save[T any](path string, mode os.FileMode, marshal func(string, T) ([]byte,
 	if err != nil {
 		return err
 	}
-	return disk.WriteFile(path, mode, disk.Bytes(text))
+	return wholefile.WriteBytes(path, mode, text)
 }

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +10,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/ask"
 	"harbor.example/kestrel/internal/base/wait"
 )
 
@@ -39,9 +39,7 @@ func (r *Remote) String() string { return api.Redact(r.url) }
 // Outline implements Source.
 func (r *Remote) Outline(ctx context.Context, after chain.Height) (*Outline, error) {
 	o := new(Outline)
-	err := r.get(ctx, fmt.Sprintf("/v1/outlines/%d", after), func(answer io.Reader) error {
-		return json.NewDecoder(io.LimitReader(answer, maxOutlineBytes)).Decode(o)
-	})
+	err := r.get(ctx, fmt.Sprintf("/v1/outlines/%d", after), ask.JSON(o, maxOutlineBytes))
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeNotFound {
 		err = errNothingLater
 	}
@@ -60,30 +58,9 @@ func (r *Remote) Body(ctx context.Context, batch *chain.BatchHeader) ([]byte, er
 // get keeps to the other node's limits, by asking again while that is overloaded.
 func (r *Remote) get(ctx context.Context, path string, read func(io.Reader) error) error {
 	for {
-		err := r.getOnce(ctx, path, read)
+		err := ask.Get(ctx, r.http, r.url+path, r.chainID, read)
 		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodeOverloaded || wait.For(ctx, askAgainAfter) != nil {
 			return err
 		}
 	}
-}
-
-func (r *Remote) getOnce(ctx context.Context, path string, read func(io.Reader) error) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.url+path, nil)
-	if err != nil {
-		return api.WithoutURL(err)
-	}
-	request.Header.Set(api.ChainHeader, r.chainID.String())
-	response, err := r.http.Do(request)
-	if err != nil {
-		return api.WithoutURL(err)
-	}
-	defer response.Body.Close()
-	if response.StatusCode == http.StatusOK {
-		return read(response.Body)
-	}
-	var failure api.Failure
-	if json.NewDecoder(io.LimitReader(response.Body, 4<<10)).Decode(&failure) != nil || failure.Error == nil {
-		return fmt.Errorf("HTTP status %d", response.StatusCode)
-	}
-	return failure.Error
 }

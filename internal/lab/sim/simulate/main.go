@@ -13,20 +13,21 @@ import (
 	"strings"
 	"time"
 
+	"harbor.example/kestrel/internal/base/numberflag"
 	"harbor.example/kestrel/internal/lab/sim"
 )
 
 func main() {
-	first := flag.Uint64("seed", 1, "the first seed")
-	count := flag.Int("count", 1, "how many seeds to run")
-	validators := flag.Int("validators", 0, "the size of the first set; 0 lets each seed pick 1 to 10")
-	workers := flag.Int("workers", runtime.GOMAXPROCS(0), "how many seeds to run at once")
+	first := numberflag.Define[uint64](flag.CommandLine, "seed", 1, "the first seed")
+	count := numberflag.Define(flag.CommandLine, "count", 1, "how many seeds to run")
+	validators := numberflag.Define(flag.CommandLine, "validators", 0, "the size of the first set; 0 lets each seed pick 1 to 10")
+	workers := numberflag.Define(flag.CommandLine, "workers", runtime.GOMAXPROCS(0), "how many seeds to run at once")
 	trace := flag.Bool("trace", false, "print the trace of the first seed, and run no other")
 	coalition := flag.Bool("coalition", false, "have the Byzantine validators act as one, and adapt to what they see")
 	outcomes := flag.Bool("outcomes", false, "let a vote that breaks a rule pass, to show what harm it goes on to do")
 	flag.Parse()
 	if flag.NArg() > 0 || *count < 1 || *workers < 1 || *validators < 0 || *validators > 1000 {
-		fmt.Fprintln(os.Stderr, "simulate takes only flags; -count and -workers start at 1, and -validators is at most 500")
+		fmt.Fprintln(os.Stderr, "simulate takes only flags; -count and -workers start at 1, and -validators is at most 1,000")
 		os.Exit(2)
 	}
 	debug.SetGCPercent(800) // runs keep little and allocate much

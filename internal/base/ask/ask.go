@@ -1,0 +1,46 @@
+// Package ask makes one GET of a node's HTTP API, for the operator's commands and for other nodes.
+// It checks nothing that the node says. Wallets use the client package, which does.
+package ask
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+const maxFailureBytes = 4 << 10
+
+// Get hands a successful answer to read, and returns a refusal as an *api.Error. Unless chainID is zero,
+// a node of another chain refuses. Errors leave out the URL, since it may hold a password.
+func Get(ctx context.Context, client *http.Client, url string, chainID chain.Hash, read func(io.Reader) error) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return api.WithoutURL(err)
+	}
+	if !chainID.IsZero() {
+		request.Header.Set(api.ChainHeader, chainID.String())
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return api.WithoutURL(err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return read(response.Body)
+	}
+	var failure api.Failure
+	if JSON(&failure, maxFailureBytes)(response.Body) != nil || failure.Error == nil {
+		return fmt.Errorf("it answered %s; is it a Kestrel node?", response.Status)
+	}
+	return failure.Error
+}
+
+// JSON reads an answer of at most maxBytes, for Get.
+func JSON(into any, maxBytes int64) func(io.Reader) error {
+	return func(answer io.Reader) error { return json.NewDecoder(io.LimitReader(answer, maxBytes)).Decode(into) }
+}

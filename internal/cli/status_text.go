@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/node/httpapi"
+)
+
+// shownLast is how many resets, and pieces of evidence, the text lists.
+const shownLast = 5
+
+func (r *statusReport) print() error {
+	o := &r.Overview
+	for _, warning := range o.Warnings {
+		fmt.Println("WARNING:", plainText(warning.Message))
+	}
+	if len(o.Warnings) == 0 {
+		fmt.Println("All is well.")
+	}
+	fmt.Println()
+	rows := newTable()
+	rows.add("chain", fmt.Sprintf("%s (%.12s)", o.Name, o.ChainID))
+	rows.add("node", fmt.Sprintf("%.12s, %s", o.Node, role(o)))
+	rows.add("validators", fmt.Sprintf("%d, with stake %s; linked stake: %s", o.Validators, number(o.TotalStake), stakeByFork(o)))
+	addVoting(rows, &r.Set)
+	rows.add("blocks", fmt.Sprintf("fork %d; FINAL to %d; committed (reversible) to %d", o.Fork, o.FinalHeight, o.Height))
+	if o.EpochEnds != 0 { // unknown until the node has read the anchor
+		rows.add("epoch", fmt.Sprintf("%d, due to end %s", o.Epoch, relative(o.EpochEnds, o.Now)))
+	}
+	rows.add("registrations", fmt.Sprintf("%d posted, %d in blocks, %d anchored", o.Registrations, o.Included, o.Anchored))
+	if o.Deadline == 0 {
+		rows.add("nearest deadline", "none that can cause a reset")
+	} else {
+		rows.add("nearest deadline", fmt.Sprintf("%s; %s not anchored", relative(o.Deadline, o.Now), count(o.Registrations-o.Anchored, "registration")))
+	}
+	rows.add("a reset now", fmt.Sprintf("would roll back %s and %s", count(o.UnanchoredBlocks(), "block"), count(o.UnanchoredPayments, "payment")))
+	if carry := o.Carry; carry != nil {
+		rows.add("carry", fmt.Sprintf("%d of %d orphaned batches", max(carry.Tip, carry.From)-carry.From, max(carry.Target, carry.Tip, carry.From)-carry.From))
+	}
+	rows.add("resets", len(r.Resets))
+	for _, reset := range r.Resets[max(0, len(r.Resets)-shownLast):] {
+		verb := "rolling back"
+		if reset.Partial {
+			verb += " at least"
+		}
+		rows.add("", fmt.Sprintf("%s: fork %d to %d at block %d, %s %s and %s", clockTime(reset.Time), reset.OldFork, reset.Fork,
+			reset.FirstDiscarded, verb, count(uint64(reset.LastDiscarded+1-reset.FirstDiscarded), "block"), count(reset.Payments, "payment")))
+	}
+	rows.add("double-signing", count(uint64(len(r.Evidence)), "case"))
+	for _, e := range r.Evidence[max(0, len(r.Evidence)-shownLast):] {
+		rows.add("", fmt.Sprintf("%s at %s", e.Validator, e.First.Position))
+	}
+	return rows.Flush()
+}
+
+// namedMost is how many of the missing validators the text names, largest stake first.
+const namedMost = 12
+
+func addVoting(rows table, set *httpapi.Validators) {
+	margin := fmt.Sprintf("a block needs %s more", number(set.Quorum-set.VotingStake))
+	if set.VotingStake >= set.Quorum {
+		margin = fmt.Sprintf("%s more can fail", number(set.VotingStake-set.Quorum))
+	}
+	rows.add("voting", fmt.Sprintf("stake %s of %s; %s", number(set.VotingStake), number(set.TotalStake), margin))
+	var missing []httpapi.Validator
+	var unseen chain.Stake
+	for _, v := range set.Validators {
+		if !v.Voting && v.OutOfSight {
+			unseen += v.Stake
+		} else if !v.Voting {
+			missing = append(missing, v)
+		}
+	}
+	if unseen > 0 {
+		rows.add("hidden", fmt.Sprintf("stake %s; ask a validator whether it votes too, since a follower can't see that", number(unseen)))
+	}
+	label := "not voting"
+	for _, v := range missing[:min(namedMost, len(missing))] {
+		link, vote := "not linked", "no vote seen"
+		if v.Linked {
+			link = "linked"
+		}
+		if v.LastVote != 0 {
+			vote = fmt.Sprintf("last voted at height %d", v.LastVote)
+		}
+		rows.add(label, fmt.Sprintf("%.12s, stake %s, %s, %s", v.Key, number(v.Stake), link, vote))
+		label = ""
+	}
+	if len(missing) > namedMost {
+		rows.add("", fmt.Sprintf("and %d more, which --json lists", len(missing)-namedMost))
+	}
+}
+
+func role(o *httpapi.Overview) string {
+	role := "following, not in the set"
+	if o.OwnVotesSeen {
+		role = fmt.Sprintf("voting with stake %s", number(o.Stake))
+	} else if o.Stake > 0 {
+		role = fmt.Sprintf("in the set with stake %s, but not voting", number(o.Stake))
+	}
+	return fmt.Sprintf("%s; %s", role, count(uint64(o.Peers), "peer"))
+}
+
+func stakeByFork(o *httpapi.Overview) string {
+	var parts []string
+	for _, fork := range slices.Sorted(maps.Keys(o.StakeByFork)) {
+		parts = append(parts, fmt.Sprintf("%s on fork %d", number(o.StakeByFork[fork]), fork))
+	}
+	if parts == nil {
+		return "none"
+	}
+	return strings.Join(parts, ", ")
+}
+
+func count(n uint64, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return number(n).String() + " " + noun
+}
+
+func clockTime(t chain.Time) string { return time.UnixMilli(int64(t)).UTC().Format(time.RFC3339) }
+
+func relative(t, now chain.Time) string {
+	left := t.Sub(now).Round(100 * time.Millisecond)
+	if left < 0 {
+		return (-left).String() + " ago"
+	}
+	return "in " + left.String()
+}
