@@ -32,7 +32,7 @@ func (a honestAccount) RoundTrip(*http.Request) (*http.Response, error) {
 }
 
 // After a reset the chain's nonce falls back until the carry restores it. The wallet does not follow it down,
-// even for payments that have expired by the clock: the default expiry is 600 s, and the brief's reset discards 800.
+// even for payments that have expired by the clock: the default expiry is 600 s, and a deep reset discards 800.
 func TestWalletFollowsARollbackDown(t *testing.T) {
 	for name, unanchored := range map[string]time.Duration{"control, 400 s": 400 * time.Second, "800 s": 800 * time.Second} {
 		t.Run(name, func(t *testing.T) {

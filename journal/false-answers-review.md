@@ -1,6 +1,6 @@
 # A second look for false answers
 
-Someone who wrote none of the fixes in [fate](fate.md), [stale-answers](stale-answers.md), [health](health.md) and [ordinary-mistakes](ordinary-mistakes.md) used the product from its manual. Each run below is one run, on local chains of four validators, on a busy machine. Only the chosen options were built.
+This review had no part in the fixes in [fate](fate.md), [stale-answers](stale-answers.md), [health](health.md) and [ordinary-mistakes](ordinary-mistakes.md), and used the product from its manual. Each run below is one run, on local chains of four validators, on a busy machine. Only the chosen options were built.
 
 ## What held on real processes
 

@@ -1,6 +1,6 @@
 # A second hunt for false answers
 
-A new user launched a chain from the manual alone, and then looked where [the first hunt](false-answers-review.md) had not. Each run is one run, on one busy machine. Only the chosen options were built, and each has a test that failed before it.
+This hunt launched a chain from the manual alone, and then looked where [the first hunt](false-answers-review.md) had not. Each run is one run, on one busy machine. Only the chosen options were built, and each has a test that failed before it.
 
 ## What held on real processes
 
