@@ -52,7 +52,11 @@ type plan struct {
 }
 
 func parsePlan(flags *flag.FlagSet) (p plan) {
-	flags.Uint64Var(&p.seed, "seed", rand.Uint64N(1e9), "the seed of the load, resets and faults; new by default")
+	p.seed = rand.Uint64N(1e9)
+	flags.Func("seed", "the seed of the load, resets and faults; new by default", func(text string) (err error) {
+		p.seed, err = strconv.ParseUint(text, 10, 64)
+		return err
+	})
 	flags.Float64Var(&p.rate, "rate", 200, "typical payments a second")
 	flags.DurationVar(&p.duration, "duration", 200*time.Second, "how long faults go on; the load lasts for one more reset")
 	flags.DurationVar(&p.settle, "settle", 125*time.Second, "the longest wait afterwards for all to be final")
@@ -168,8 +172,11 @@ func remote(ctx context.Context, flags *flag.FlagSet) error {
 }
 
 func checkFile(_ context.Context, flags *flag.FlagSet) error {
-	var options check.Options
-	flags.IntVar(&options.MinResets, "resets", 3, "fail if the record has fewer resets")
+	options := check.Options{MinResets: 3}
+	flags.Func("resets", "fail if the record has fewer resets (default 3)", func(text string) (err error) {
+		options.MinResets, err = strconv.Atoi(text)
+		return err
+	})
 	flags.Func("gone", "nodes, like 3,17, that were left down or cut off at the end on purpose", nodeList(&options.Gone))
 	flags.Func("lost-disks", "the only nodes that were wiped or restored; without it, any that restarted is excused as if it was", nodeList(&options.LostDisks))
 	_ = flags.Parse(os.Args[2:]) // exits on an error

@@ -32,6 +32,11 @@ func addVote(r *record.Record, vote spec.Vote) {
 	r.Votes = append(r.Votes, record.Vote{Vote: vote, Signer: forger.Key(), Message: len(r.Votes), Seen: r.End})
 }
 
+func signTwice(r *record.Record) {
+	addVote(r, spec.Vote{Position: spec.Position{Fork: 1, Height: 900, Step: spec.Prevote}})
+	addVote(r, spec.Vote{Position: spec.Position{Fork: 1, Height: 900, Step: spec.Prevote}, Value: spec.Hash{1}})
+}
+
 func lastOf[T any](list []T) *T { return &list[len(list)-1] }
 
 func anchoring(r *record.Record, fork uint64) *spec.Header {

@@ -1,3 +1,5 @@
+//go:build faults
+
 package check
 
 import (
@@ -8,7 +10,7 @@ import (
 	"harbor.example/audit/spec"
 )
 
-// eventful loads a real run with a fallback, a surge, a liar and a summary, from
+// eventful loads a real run with a fallback, a surge, a liar, a summary and an archive, from
 // `audit local -seed 58 -duration 15s -lying 5s -rate 10`.
 func eventful(t *testing.T) *record.Record { return load(t, "testdata/record-v2.json.gz") }
 
@@ -17,7 +19,7 @@ func TestEventfulRecordPasses(t *testing.T) {
 	if len(report.Violations) > 0 {
 		t.Error(report.Violations)
 	}
-	for _, name := range []string{"blocks that were not carried", "payments that the fallback had to keep in order", "overloads judged", "blocks committed beside a liar", "summaries"} {
+	for _, name := range []string{"blocks that were not carried", "payments that the fallback had to keep in order", "overloads judged", "blocks committed beside a liar", "summaries", "receipts from an archive"} {
 		if report.Counts[name] == 0 {
 			t.Error("no", name)
 		}
@@ -78,6 +80,10 @@ func TestDoctoredEventfulRecordsFail(t *testing.T) {
 		{"an archive with a gap", Archives, "not whole", func(r *record.Record) {
 			eachPoll(r, func(p *record.Poll) { p.Archive = &record.Archive{Missing: 1} })
 		}},
+		{"an archive that forgot a payment", Archives, "of the anchored payment", func(r *record.Record) {
+			node := find(r.Polls, func(p record.Poll) bool { return p.Archive != nil }).Node
+			addAnswer(r, record.Call{Node: node, Asked: r.End, Answered: r.End}, "", "gone")
+		}},
 
 		{"an old entry forgotten", Summaries, "no longer serves", func(r *record.Record) { r.Aged.Served = r.Aged.Served[1:] }},
 		{"a restart that loses the fork", Summaries, "after a restart", func(r *record.Record) { r.Aged.Status.Fork-- }},
@@ -110,11 +116,6 @@ func TestOnlyNodesNamedAsHavingLostDisksMayForget(t *testing.T) {
 			t.Errorf("with node %d named: %v", node, found)
 		}
 	}
-}
-
-func signTwice(r *record.Record) {
-	addVote(r, spec.Vote{Position: spec.Position{Fork: 1, Height: 900, Step: spec.Prevote}})
-	addVote(r, spec.Vote{Position: spec.Position{Fork: 1, Height: 900, Step: spec.Prevote}, Value: spec.Hash{1}})
 }
 
 func lying(r *record.Record) *record.Fault {

@@ -68,7 +68,8 @@ func (a *audit) mostWaiting(call record.Call) (waiting int, diskShort bool) {
 func (a *audit) standingQueues() map[int][]record.Call {
 	placed := map[slot]record.Time{}
 	for at, user := range a.usedBy {
-		placed[at] = a.blocks[a.final[user.height].Hash].Answered
+		// A block that no stream announced may be first seen in the survey.
+		placed[at] = min(a.final[user.height].Answered, a.firstAnchoring(user.height).Seen)
 	}
 	queues := map[int][]record.Call{}
 	for _, post := range a.Posts {
