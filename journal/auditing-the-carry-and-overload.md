@@ -9,10 +9,12 @@
 | Summaries | Run for over 70 minutes; shorten the period with a switch; hand an empty anchor an old log, signed with its key | The old log. It takes 2 s and needs no switch in the product. It tests only the anchor: no node starts from that summary. |
 | Liars | One from the start; one after the last restore | After. No node holds a third of the stake, but a liar and a restored disk together can. |
 
+**What it found.** Once its node had pruned, an archive answered `nonce_used` to a post of a payment that it held, in every run: posts did not consult the archive.
+
 **Wrong guesses.**
 
 - The first drill for the fallback stranded 2 blocks with nothing in them that only the fallback could bring back. It registered the newcomers as it cut them off, so for 2.5 s they still seemed live, a block took them in, and the chain stopped. Registering 3 s later strands 15.
-- The first rule for overload allowed a 429 only with 256 payments waiting, and fired 12, 19 and 146 times in three runs. It had left out a documented limit: while a node's queue stands, it refuses senders that wait behind a gap, however few they are. With that added, the same three records have no such violation, and a 429 from an idle node still fails.
+- The first rule for overload allowed a 429 only with 256 payments waiting, and fired 12, 19 and 146 times in three runs. It had left out a documented limit: while a node's queue stands, it refuses senders that wait behind a gap, however few they are. A later run fired once more, since a node counts as congested for 10 s after its queue stood. With both added, those records have no such violation, and a 429 from an idle node still fails.
 - The audit as it stood failed 6,477 times on one run, because the overview had gained a field `node` that met a field of the audit's own.
 
 **The timetable for 32 machines** was first played on local processes, each with a small memory disk, and with routing rules for partitions. It restores a whole home with no `sync` and cuts that node's power 6 s later, which is what broke [the last run](audit-on-32-machines.md). A local power cut is only a kill, so that step means something only on the machines.

@@ -47,7 +47,9 @@ func TestDoctoredEventfulRecordsFail(t *testing.T) {
 			batch.Payments = slices.Insert(batch.Payments, 0, spec.Result{ID: spec.Hash{1}})
 		}},
 
-		{"429 from an idle node", Overload, "payments waiting", func(r *record.Record) { addAnswer(r, calm(r), "", record.OverloadedCode) }},
+		{"429 from an idle node", Overload, "payments waiting", func(r *record.Record) {
+			addAnswer(r, record.Call{Asked: r.Start + record.Second, Answered: r.Start + record.Second}, "", record.OverloadedCode)
+		}},
 		{"a read refused in a storm of posts", Overload, "refused a read", func(r *record.Record) { addProbe(r, calm(r), record.Read, record.OverloadedCode, "") }},
 		{"an overload that stops payments", Overload, "no block took", func(r *record.Record) {
 			first := find(r.Receipts, func(x record.Receipt) bool { return x.Code == record.OverloadedCode }).Answered

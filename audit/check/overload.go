@@ -13,6 +13,8 @@ const (
 	refusalMemory = 4 * record.Second
 	// standingWait is how long a payment has waited once its node's queue stands, after which the node may refuse more.
 	standingWait = 2 * record.Second
+	// congestion is how long a node goes on refusing stalled senders after its queue stood, and then their later nonces.
+	congestion = 12 * record.Second
 	// workerWait is how long a call waits for a worker before it may be refused for want of one.
 	workerWait = 2 * record.Second
 )
@@ -35,7 +37,7 @@ func (a *audit) checkOverload(h health) {
 		if diskShort {
 			continue
 		}
-		stood := slices.ContainsFunc(queues[r.Node], func(q record.Call) bool { return q.Asked <= r.Answered && q.Answered >= r.Asked-refusalMemory })
+		stood := slices.ContainsFunc(queues[r.Node], func(q record.Call) bool { return q.Asked <= r.Answered && q.Answered >= r.Asked-congestion })
 		if a.count("overloads judged"); waiting < leastLimit && !stood && r.Answered-r.Asked < workerWait {
 			a.violate(Overload, "%s refused %v as overloaded, with at most %d payments waiting and none for 2 s", a.who(r.Call), r.ID, waiting)
 		}
