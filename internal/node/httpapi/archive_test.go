@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"harbor.example/kestrel/api"
@@ -20,8 +21,10 @@ func (n *testNode) keepArchive() {
 	for past.Top() < n.Final {
 		must.Pass(n.t, past.Take(n.t.Context(), archive.NewRemote(n.url, n.ChainID), past.Top()))
 	}
-	n.server.Keeper, n.server.past.Past = &archive.Keeper{Archive: past}, past
-	n.server.summary = n.server.past.Chain
+	cfg := n.server.Config
+	cfg.History, cfg.Keeper = n.History, &archive.Keeper{Archive: past}
+	n.server = newServer(n.t.Context(), cfg)
+	n.mux = n.server.handler()
 }
 
 // varyHistory commits idle and empty blocks, an overdraft, a reset with a carry, and at last two blocks that are not anchored.
@@ -154,5 +157,31 @@ func TestAnArchiveSettlesAPaymentThatIsPostedAgain(t *testing.T) {
 	got := decode[[]api.Outcome](t, n.post(rivals))
 	if first, last := got[0], got[len(got)-1]; first.Status != chain.StatusDropped || last.Error == nil || last.Error.Code != api.CodeOverloaded {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestPruningChangesNoAnswerToAPostOnAnArchive(t *testing.T) {
+	n := newTestNode(t)
+	paid := n.varyHistory()
+	late := n.Pay(0, 2, 9, 0)
+	late.Expires = 1
+	late.Sign(n.ChainID, n.Wallets[0])
+	posted := []chain.Payment{paid[0], paid[2], n.Pay(0, 2, 9, 0), late} // one that paid, an overdraft, and two rivals
+	answers := func() []string {
+		all := []string{n.postAs(api.BulkType, inBinary(posted...)).Body.String(), string(n.post(posted).body)}
+		for _, p := range posted {
+			all = append(all, string(n.do(http.MethodGet, n.path(p), nil).body), string(n.do(http.MethodGet, n.path(p)+"/proof", nil).body))
+		}
+		return all
+	}
+	want := answers()
+	if text := want[1]; strings.Contains(text, "error") || !strings.Contains(text, "replaced") || !strings.Contains(text, "expired") {
+		t.Fatalf("before pruning it answered %s", text)
+	}
+	n.Restart() // so that it remembers none of them
+	n.keepArchive()
+	n.Prune(n.Final)
+	if got := answers(); !slices.Equal(got, want) {
+		t.Errorf("got\n%s\nwant\n%s", got, want)
 	}
 }
