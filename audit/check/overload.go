@@ -27,12 +27,13 @@ func (a *audit) checkOverload(h health) {
 		}
 	}
 	paying, queues := a.payingTimes(), a.standingQueues()
-	judged := map[int]record.Time{} // One refusal a second speaks for each node.
+	judged := map[record.Call]bool{} // One refusal a second speaks for each node.
 	for _, r := range a.Receipts {
-		if r.Code != record.OverloadedCode || r.Answered < judged[r.Node]+record.Second {
+		second := record.Call{Node: r.Node, Answered: r.Answered / record.Second}
+		if r.Code != record.OverloadedCode || judged[second] {
 			continue
 		}
-		judged[r.Node] = r.Answered
+		judged[second] = true
 		waiting, diskShort := a.mostWaiting(r.Call)
 		if diskShort {
 			continue
