@@ -35,6 +35,12 @@ wallets, 2 GiB of history, two gaps and three snapshots come to 4.8 GB, and the 
 - A node with a smaller disk than the rest stopped in the middle of the outage's blocks. The next proof ended beyond them, so it
   had no anchored block to take a snapshot at. It now goes on from a peer's snapshot, and prunes what that leaves behind.
 
+## A short history
+
+Only whole files go, and the last never does. A node with under 64 MiB of batches therefore freed nothing, and stayed paused, since empty blocks would not fill
+the file. A node that is short of room now ends the file once it holds 1 MiB, and takes a snapshot when the files behind it are larger than that snapshot.
+The file is ended by the next write, so that a batch which is written but not yet listed is never in a file that may go.
+
 ## What remains
 
 - A node whose disk is full and holds only one snapshot and the batches after it has nothing that it may delete. It waits for space.

@@ -76,7 +76,7 @@ node keeps for its own snapshot.
 
 ## Tried and dropped
 
-- **Huge pages** ([patch](alternatives/ledger-huge-pages.patch)). The guess was that page walks were most of a cache miss. With 450 MB in huge pages,
+- **Huge pages**, which were [taken up later](cpu-per-payment.md). The guess was that page walks were most of a cache miss. With 450 MB in huge pages,
   `Append` took 504 to 515 ns against 448 to 550, and unpacking 128 to 131 against 131 to 153.
 - **Drafts on an uncommitted parent** ([patch](alternatives/draft-on-uncommitted-parent.patch)). The parent's deltas lay under the draft's as a second overlay. With a block a second,
   a parent commits long before its child's payments are in order, so nothing called it.

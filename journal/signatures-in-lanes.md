@@ -61,7 +61,7 @@ The measured column has each run's fastest turn, so the whole is at 67 to 76% of
 | 2,048 | 1.30 | 1.08 | 0.93 | 0.82 | **0.74** | 0.75 | 0.86 |
 | 8,192 | 1.35 | 1.14 | 0.99 | 0.90 | 0.76 | **0.71** | 0.72 |
 
-I expected 10 bits to win at 8,192, since it has 13% fewer additions. It does not, probably because its buckets fill the 1 MiB second cache. Without prefetching, an addition to scattered buckets took 155 ns and not 109, although whole batches slowed by only 1 to 5%.
+The width of 9 bits was [dropped later](cpu-per-payment.md), since it loses on cores that are shared. I expected 10 bits to win at 8,192, since it has 13% fewer additions. It does not, probably because its buckets fill the 1 MiB second cache. Without prefetching, an addition to scattered buckets took 155 ns and not 109, although whole batches slowed by only 1 to 5%.
 
 **Finding forgeries.** A malformed claim gets the weight zero, so it causes no search. After a failed sum, only the first part of each range is summed, and the rest is found by subtraction. Where forgeries are dense the claims are checked singly. These are multiples of a good batch's time, for 2,048 claims.
 

@@ -1,5 +1,5 @@
-// Package hugepages asks Linux to back large arrays with pages of 2 MiB. With ordinary pages,
-// a random read of the ledger spends longer finding its page than fetching its bytes: see journal/cpu-per-payment.md.
+// Package hugepages asks Linux to back large arrays with pages of 2 MiB. Random reads then
+// spend less on finding their page, and filling an array takes fewer faults (journal/cpu-per-payment.md).
 package hugepages
 
 import "unsafe"
