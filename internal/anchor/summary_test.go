@@ -193,9 +193,21 @@ func TestAnAnchorWithNoDiskGoesOnFromASummary(t *testing.T) {
 		}
 		for i := range life.Left + 3 {
 			key := life.Key(i).Public()
-			if want := was.Standing(key); (want.Stake > 0 || i < 3) && a.Standing(key) != want {
-				t.Errorf("validator %d has %+v, not %+v", i, a.Standing(key), want)
+			if got, want := a.Standing(key), was.Standing(key); got != want && (got.Stake+want.Stake > 0 || got.NextNonce < want.NextNonce) {
+				t.Errorf("validator %d has %+v, where it had %+v", i, got, want)
 			}
+		}
+		for _, e := range entries {
+			if e.Registration == nil {
+				continue
+			}
+			if _, err := a.Register(life.Now, *e.Registration); !errors.Is(err, authority.ErrNonce) {
+				t.Fatalf("the registration in entry %d was replayed: %v", e.Index, err)
+			}
+		}
+		// A key that left in the gap, and one that is new, can still join.
+		for _, i := range []int{3, 1000} {
+			must.Get(a.Register(life.Now, life.Registration(i, 100, a.Standing(life.Key(i).Public()).NextNonce)))
 		}
 	}
 }

@@ -25,6 +25,8 @@ type admissions struct {
 	keys     map[chain.Key]anchor.Standing
 	staked   int
 	departed *departed
+	// floor is the least nonce of a key with no stake. It is 0 unless a restore has lost registrations.
+	floor uint64
 }
 
 // follow takes the stakes from a log that has been started afresh. A key that it lacks has left at some time.
@@ -32,7 +34,7 @@ func (a *admissions) follow(log *anchor.Log) {
 	standings := log.Standings()
 	for key, was := range a.keys {
 		if _, known := standings[key]; !known {
-			a.set(key, anchor.Standing{NextNonce: was.NextNonce + min(uint64(was.Stake), 1)}) // leaving took a nonce
+			a.set(key, anchor.Standing{NextNonce: was.NextNonce})
 		}
 	}
 	for key, now := range standings {
@@ -40,12 +42,15 @@ func (a *admissions) follow(log *anchor.Log) {
 	}
 }
 
-func (a *admissions) standing(key chain.Key) (anchor.Standing, error) {
-	if standing, ok := a.keys[key]; ok {
-		return standing, nil
+func (a *admissions) standing(key chain.Key) (_ anchor.Standing, err error) {
+	standing, ok := a.keys[key]
+	if !ok {
+		standing.NextNonce, err = a.departed.nextNonce(key)
 	}
-	nonce, err := a.departed.nextNonce(key)
-	return anchor.Standing{NextNonce: nonce}, err
+	if standing.Stake == 0 {
+		standing.NextNonce = max(standing.NextNonce, a.floor)
+	}
+	return standing, err
 }
 
 // retire moves the keys that have left to the disk.

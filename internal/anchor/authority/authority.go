@@ -82,7 +82,7 @@ func (a *Authority) TakeBack(entries []anchor.Entry) (int, error) {
 }
 
 // SkipTo goes on from a summary that this anchor once signed, when nobody holds the entries between its log and
-// that. Those stay lost, and with them the nonces of the keys that left in them.
+// that. Those stay lost.
 func (a *Authority) SkipTo(s *anchor.Summary) error {
 	if a.failure != nil || s.Len() <= a.log.Len() {
 		return a.failure
@@ -90,7 +90,7 @@ func (a *Authority) SkipTo(s *anchor.Summary) error {
 	if err := a.log.CheckSummary(a.verifier, s); err != nil {
 		return err
 	}
-	if err := a.startFrom(s); err != nil {
+	if err := a.skipGap(s); err != nil {
 		return err
 	}
 	if err := a.shelf.saveGap(s); err != nil {

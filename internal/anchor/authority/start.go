@@ -19,15 +19,16 @@ const (
 	// startName holds what lets a start skip the log before the newest summary. Like the two tables it is
 	// a cache: without it the anchor reads the whole log, as it does with the files of an earlier version.
 	startName    = "start"
-	startVersion = 1
+	startVersion = 2
 	// loadRun is the most entries that a start holds unfolded.
 	loadRun = 2048
 )
 
 // A start file is this, the summary's record, and a checksum.
 type startHead struct {
-	Version  uint32
-	Departed departedEnds
+	Version    uint32
+	Departed   departedEnds
+	NonceFloor uint64
 }
 
 // Load reads the log from dir, and signs nothing new. The log may be an old copy: see RollCall.
@@ -98,6 +99,7 @@ func (a *Authority) readStart() (from reclog.Ref, err error) {
 	if err := a.log.CheckSummary(a.verifier, summary); err != nil {
 		return from, err
 	}
+	a.admissions.floor = head.NonceFloor
 	left := a.admissions.departed
 	if left.departedEnds = head.Departed; left.Rows > 0 {
 		if _, err := left.read(uint64(left.Rows - 1)); err != nil {
@@ -116,6 +118,19 @@ func (a *Authority) startFrom(s *anchor.Summary) error {
 	}
 	a.summary, a.due, a.shelf.next.Registrations = s, a.log.Epoch().Ends, a.log.Registrations()
 	a.admissions.follow(a.log)
+	return nil
+}
+
+// skipGap is startFrom when the entries before the summary are lost. Any key may have left in them, with a nonce that
+// nobody knows. But no nonce has ever passed the number of registrations, so none from that number on is used.
+func (a *Authority) skipGap(s *anchor.Summary) error {
+	held := a.log.Registrations()
+	if err := a.startFrom(s); err != nil {
+		return err
+	}
+	if a.log.FirstCursor() > held {
+		a.admissions.floor = a.log.FirstCursor()
+	}
 	return nil
 }
 
@@ -146,7 +161,7 @@ func (a *Authority) replay(from reclog.Ref) (err error) {
 			if err := errors.Join(fold(), a.log.CheckSummary(a.verifier, gap)); err != nil {
 				return err
 			}
-			err = a.startFrom(gap)
+			err = a.skipGap(gap)
 		default:
 			if run = append(run, e); len(run) == loadRun {
 				err = fold()
@@ -196,7 +211,7 @@ func (a *Authority) saveStart() error {
 		return a.fail(err)
 	}
 	var data bytes.Buffer
-	must.Do(binary.Write(&data, binary.BigEndian, &startHead{startVersion, left.departedEnds}))
+	must.Do(binary.Write(&data, binary.BigEndian, &startHead{startVersion, left.departedEnds, a.admissions.floor}))
 	data.Write(a.summary.Record())
 	whole := binary.BigEndian.AppendUint32(data.Bytes(), crc32.Checksum(data.Bytes(), castagnoli))
 	_, last := a.shelf.store.Segments()
