@@ -79,7 +79,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 }
 
 func acknowledge(o *httpapi.Overview, dataDir string) error {
-	if err := (httpapi.Acknowledgement{Cases: o.Evidence, Time: o.Now}).Write(dataDir); err != nil {
+	if err := (httpapi.Acknowledgement{Cases: o.Evidence}).Write(dataDir); err != nil {
 		return err
 	}
 	fmt.Printf("Acknowledged %s of double signing. A new one will warn again.\n", count(uint64(o.Evidence), "case"))

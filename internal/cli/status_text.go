@@ -51,7 +51,7 @@ func (r *statusReport) print() error {
 		rows.add("", fmt.Sprintf("%s: fork %d to %d at block %d, %s %s and %s", clockTime(reset.Time), reset.OldFork, reset.Fork,
 			reset.FirstDiscarded, verb, count(uint64(reset.LastDiscarded+1-reset.FirstDiscarded), "block"), count(reset.Payments, "payment")))
 	}
-	rows.add("double-signing", count(uint64(len(r.Evidence)), "case"))
+	rows.add("double-signing", count(uint64(r.Overview.Evidence), "case"))
 	for _, e := range r.Evidence[max(0, len(r.Evidence)-shownLast):] {
 		rows.add("", fmt.Sprintf("%s at %s", e.Validator, e.First.Position))
 	}

@@ -178,6 +178,7 @@ func newServer(ctx context.Context, cfg Config) *server {
 		s.summary = func() history.Chain { return history.Chain{} }
 	} else {
 		s.vitals.head.Store(time.Now().UnixMilli())
+		s.dropStaleAcknowledgement()
 		go s.watchHead()
 	}
 	return s

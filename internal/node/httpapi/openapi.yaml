@@ -755,7 +755,7 @@ components:
         pending_payments: {type: integer, description: "This node's clients', in no block yet."}
         orphaned_payments: {type: integer, description: In kept batches that a reset discarded and no fork has carried.}
         last_reset: {$ref: "#/components/schemas/Reset"}
-        evidence: {type: integer, description: The number of items at /v1/evidence.}
+        evidence: {type: integer, description: "The cases of double signing seen, of which /v1/evidence keeps the newest."}
         checkpoint_time: {type: integer, format: int64, description: "When the anchor last accepted a proof, in Unix milliseconds."}
         warnings:
           type: array

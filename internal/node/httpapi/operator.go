@@ -37,7 +37,7 @@ type Overview struct {
 	// OrphanedPayments are in batches that a reset discarded and no fork has carried.
 	OrphanedPayments uint64         `json:"orphaned_payments"`
 	LastReset        *api.PastReset `json:"last_reset,omitempty"`
-	// Evidence counts the items at /v1/evidence. NewEvidence says that the operator has not acknowledged it all.
+	// Evidence counts the cases seen, of which /v1/evidence keeps the newest. NewEvidence says that some are not acknowledged.
 	Evidence    int  `json:"evidence"`
 	NewEvidence bool `json:"new_evidence"`
 	// CheckpointTime is when the anchor last accepted a proof, or else when its log began.
@@ -74,9 +74,6 @@ type lastOverview struct {
 	mu sync.Mutex
 	look
 	taken time.Time
-	// equivocations is the replica's count, which had last risen at equivocated.
-	equivocations uint64
-	equivocated   chain.Time
 }
 
 func (s *server) getOverview(c *call) error {
@@ -129,13 +126,8 @@ func (s *server) look(ctx context.Context) (look, error) {
 	if resets := s.History.Resets(); len(resets) > 0 {
 		o.LastReset = &resets[len(resets)-1]
 	}
-	// The evidence kept against one validator is bounded, so only the count shows that it goes on.
-	if o.Counters.Equivocations != last.equivocations {
-		last.equivocations, last.equivocated = o.Counters.Equivocations, o.Now
-	}
-	if o.Evidence = len(s.History.Evidence()); o.Evidence > 0 {
-		seen := ReadAcknowledgement(s.DataDir)
-		o.NewEvidence = o.Evidence > seen.Cases || last.equivocated > seen.Time
+	if o.Evidence = s.History.Cases(); o.Evidence > 0 {
+		o.NewEvidence = o.Evidence > ReadAcknowledgement(s.DataDir).Cases
 	}
 	validators := o.countVotes(voters)
 	last.look, last.taken = look{o, validators}, time.Now()

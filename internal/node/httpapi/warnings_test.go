@@ -101,14 +101,19 @@ func TestANodeSaysThatItWaitsForTheGenesisTime(t *testing.T) {
 }
 
 func TestAnAcknowledgementEndsTheWarningUntilTheNextCase(t *testing.T) {
-	n := newTestNode(t, func(cfg *Config) { cfg.DataDir = t.TempDir() })
+	n := newTestNode(t, func(cfg *Config) {
+		cfg.DataDir = t.TempDir()
+		must.Pass(t, Acknowledgement{Cases: 1}.Write(cfg.DataDir)) // of a record that has since been moved away
+	})
 	signTwice := func(height chain.Height) {
 		vote := chain.Vote{Ballot: chain.Ballot{Position: chain.Position{Height: height, Step: chain.Prevote}}}
 		n.History.Equivocated(chain.Equivocation{Validator: chain.Key{7}, First: vote, Second: vote})
 		waitUntil(t, "a warning", func() bool { return get[Overview](n, "/v1/overview").NewEvidence })
 	}
-	signTwice(1)
-	must.Pass(t, Acknowledgement{Cases: 1, Time: chain.TimeOf(time.Now())}.Write(n.server.DataDir))
-	waitUntil(t, "no warning", func() bool { return !get[Overview](n, "/v1/overview").NewEvidence })
-	signTwice(2)
+	// The node's counter stays at 0, as after a restart, so the record alone must show each case, even past the few that are kept.
+	for cases := 1; cases <= history.MaxEvidenceEach+2; cases++ {
+		signTwice(chain.Height(cases))
+		must.Pass(t, Acknowledgement{Cases: cases}.Write(n.server.DataDir))
+		waitUntil(t, "no warning", func() bool { return !get[Overview](n, "/v1/overview").NewEvidence })
+	}
 }

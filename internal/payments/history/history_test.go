@@ -245,6 +245,27 @@ func TestIncidentsAreBoundedAndNeverSilentlyLost(t *testing.T) {
 	}
 }
 
+func TestAFullRecordOfEvidenceMakesRoomForANewCase(t *testing.T) {
+	c := historytest.New(2, start)
+	accuse := func(validator int, height chain.Height) chain.Equivocation {
+		e := chain.Equivocation{Validator: chain.Key{byte(validator), byte(validator >> 8)}}
+		e.First.Height = height
+		c.History.Equivocated(e)
+		return e
+	}
+	lone := accuse(0, 1)
+	for i := range history.MaxEvidence - 1 {
+		accuse(1+i/history.MaxEvidenceEach, chain.Height(i))
+	}
+	newcomer, again := accuse(9999, 1), accuse(2, 9999)
+	must.Pass(t, c.History.Drain())
+	c.Restart()
+	kept := c.History.Evidence()
+	if len(kept) != history.MaxEvidence || kept[0] != lone || !slices.Equal(kept[len(kept)-2:], []chain.Equivocation{newcomer, again}) {
+		t.Errorf("of %d cases, the first is against %s and the last against %s", len(kept), kept[0].Validator, kept[len(kept)-1].Validator)
+	}
+}
+
 func TestNoFlippedBitInTheIncidentsIsBelieved(t *testing.T) {
 	c, _ := goldenChain(t)
 	sound := must.Get(disk.ReadAll(c.Dir, "incidents"))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 
@@ -36,6 +37,8 @@ type incidentsFile struct {
 type incidentList struct {
 	Resets   []api.PastReset      `json:"resets"`
 	Evidence []chain.Equivocation `json:"evidence"`
+	// Displaced counts the cases that have made room for newer ones.
+	Displaced int `json:"displaced,omitempty"`
 }
 
 // incidents are the rare events that operators look back on.
@@ -108,18 +111,22 @@ func (in *incidents) addReset(reset api.PastReset) {
 func (in *incidents) addEvidence(evidence chain.Equivocation) (added bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	against := 0
-	for i := range in.list.Evidence {
-		if kept := &in.list.Evidence[i]; kept.Validator == evidence.Validator {
-			if against++; against == MaxEvidenceEach || kept.First.Position == evidence.First.Position {
-				return false
-			}
+	kept, against := in.list.Evidence, map[chain.Key]int{}
+	for i := range kept {
+		if kept[i].Validator == evidence.Validator && kept[i].First.Position == evidence.First.Position {
+			return false
 		}
+		against[kept[i].Validator]++
 	}
-	if len(in.list.Evidence) >= MaxEvidence {
-		return false
+	kept = append(slices.Clip(kept), evidence) // a copy, since save may be reading the old one
+	against[evidence.Validator]++
+	// The oldest case against whoever has most makes room, so no offender is forgotten while another has two.
+	if most := slices.Max(slices.Collect(maps.Values(against))); most > MaxEvidenceEach || len(kept) > MaxEvidence {
+		oldest := slices.IndexFunc(kept, func(e chain.Equivocation) bool { return against[e.Validator] == most })
+		kept = slices.Delete(kept, oldest, oldest+1)
+		in.list.Displaced++
 	}
-	in.list.Evidence, in.unsaved = append(in.list.Evidence, evidence), true
+	in.list.Evidence, in.unsaved = kept, true
 	return true
 }
 
@@ -146,9 +153,16 @@ func (h *History) Resets() []api.PastReset {
 	return append([]api.PastReset{}, h.incidents.list.Resets...)
 }
 
-// Evidence returns the double-signing that this node has seen, oldest first.
+// Evidence returns the cases of double-signing that this node keeps, oldest first.
 func (h *History) Evidence() []chain.Equivocation {
 	h.incidents.mu.Lock()
 	defer h.incidents.mu.Unlock()
 	return append([]chain.Equivocation{}, h.incidents.list.Evidence...)
+}
+
+// Cases counts all the double-signing that this node has seen, whether or not it still keeps the evidence.
+func (h *History) Cases() int {
+	h.incidents.mu.Lock()
+	defer h.incidents.mu.Unlock()
+	return len(h.incidents.list.Evidence) + h.incidents.list.Displaced
 }
