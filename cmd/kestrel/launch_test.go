@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -81,6 +82,11 @@ func TestLaunchWithAHiddenValidatorAndPayThroughAReset(t *testing.T) {
 		t.Errorf("the hidden validator has one link, and lacks one:\n%s", said)
 	}
 
+	if conn, err := net.Dial("tcp", places[hidden].Peers.Listen); err == nil {
+		conn.Close()
+		t.Error("the hidden validator can be dialed by whoever knows or guesses its address")
+	}
+
 	// The anchor is lost, and its backup is from before the chain began.
 	must.Pass(t, first.Process.Kill())
 	_, _ = first.Process.Wait()
@@ -89,6 +95,8 @@ func TestLaunchWithAHiddenValidatorAndPayThroughAReset(t *testing.T) {
 
 	for page, want := range map[string]string{
 		url(hidden) + "/metrics":               "\nkestrel_peers_linked 1\n",
+		url(hidden) + "/metrics?":              "\nkestrel_peers_wanted 2\n",
+		url(0) + "/metrics":                    "\nkestrel_peers_wanted 1\n",
 		url(0) + "/v1/genesis":                 "Café",
 		url(0) + "/v1/blocks/latest":           `"time":`,
 		"http://" + anchor.Listen + "/healthz": "",

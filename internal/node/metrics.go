@@ -111,7 +111,7 @@ func (out samples) flag(name, help string, set bool) {
 }
 
 func (out samples) links(s mesh.Stats) {
-	out.gauge("peers_wanted", "Peers that this node keeps links to.", float64(s.Wanted))
+	out.gauge("peers_wanted", "Peers that this node dials, and those with no address that have linked to it.", float64(s.Wanted))
 	out.gauge("peers_linked", "Wanted peers with a link.", float64(s.Links-s.Guests))
 	out.gauge("peer_guests", "Links to other peers.", float64(s.Guests))
 	out.counter("peer_sent_bytes", "Bytes sent to peers, with TLS.", s.BytesSent)
@@ -181,7 +181,7 @@ func (out samples) disk(s replica.DiskStatus) {
 
 func (out samples) events(c *replica.Counters) {
 	out.counter("blocks", "Blocks committed.", c.Blocks)
-	out.counter("payments", "Payments committed.", c.Payments)
+	out.counter("payments", "Payments committed. Those that a reset rolled back count again when they are carried.", c.Payments)
 	out.counter("extra_rounds", "Rounds beyond a height's first.", c.ExtraRounds)
 	out.counter("missed_blocks", "Commits that this validator did not precommit.", c.MissedBlocks)
 	out.counter("resets", "Switches to a new fork.", c.Resets)

@@ -99,7 +99,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	}
 	links, err := mesh.Start(mesh.Config{
 		Key: n.home.Key, ChainID: n.chainID, MaxBatch: n.home.Genesis.MaxBatch,
-		Listener: n.peers, Guests: config.Limits.Guests, Congestion: config.Peers.Congestion, Log: n.log,
+		Listener: n.peers, Hidden: config.Peers.Hidden, Guests: config.Limits.Guests, Congestion: config.Peers.Congestion, Log: n.log,
 	})
 	if err != nil {
 		return err

@@ -29,7 +29,7 @@ type Config struct {
 type PeersConfig struct {
 	Listen     string `toml:"listen" comment:"Where other nodes connect. If the host is one IP address, this node also dials from it."`
 	Advertise  string `toml:"advertise" comment:"The host:port that 'kestrel register' publishes. Empty means the same as listen."`
-	Hidden     bool   `toml:"hidden" comment:"Hide behind sentries: publish no address, and dial only the extra peers."`
+	Hidden     bool   `toml:"hidden" comment:"Hide behind sentries: publish no address, take no links, and dial only the extra peers."`
 	Congestion string `toml:"congestion" comment:"The TCP algorithm to use if Linux allows it; empty means the system's. bbr keeps its speed between blocks."`
 	Extra      []Peer `toml:"extra,omitempty" comment:"A node to keep a link to beside the validators. Its address overrides a registered one."`
 }

@@ -28,6 +28,8 @@ type Config struct {
 	Listener net.Listener
 	// Guests is the most links to keep with peers that Connect did not name.
 	Guests int
+	// Hidden closes the listener at once, so that the only links are those dialed from its address.
+	Hidden bool
 	// Congestion names the TCP algorithm to ask Linux for, or is empty for the system's.
 	Congestion string
 	Log        *slog.Logger
@@ -72,6 +74,9 @@ func Start(config Config) (*Mesh, error) {
 	_, _ = rand.Read(m.boot[:]) // documented never to fail
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.running.Go(m.watch)
+	if config.Hidden {
+		config.Listener.Close()
+	}
 	return m, nil
 }
 
@@ -126,6 +131,7 @@ type counters struct {
 
 // Stats counts links now, and traffic since Start.
 type Stats struct {
+	// Wanted leaves out a peer that has neither an address nor a link, since it may be hidden and never come.
 	Wanted, Links, Guests int
 	// The bytes are those of the sockets, so they include TLS but not TCP.
 	BytesSent, BytesReceived       uint64
@@ -139,9 +145,14 @@ type Stats struct {
 func (m *Mesh) Stats() Stats {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	c := &m.counters
+	c, wanted := &m.counters, 0
+	for key, d := range m.wanted {
+		if d.address != "" || m.links[key] != nil {
+			wanted++
+		}
+	}
 	return Stats{
-		Wanted: len(m.wanted), Links: len(m.links), Guests: m.guests(),
+		Wanted: wanted, Links: len(m.links), Guests: m.guests(),
 		BytesSent: c.bytesSent.Load(), BytesReceived: c.bytesReceived.Load(),
 		MessagesSent: c.sent.Load(), MessagesReceived: c.received.Load(),
 		Overflowed: c.overflowed.Load(), Malformed: c.malformed.Load(),
