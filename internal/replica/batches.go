@@ -92,9 +92,8 @@ func (r *Replica) checkBody(ref chain.BatchRef, body bodySource) {
 	}
 	r.cfg.Env.Run(Parallel, func() func() {
 		verifier, err := body.into(whole)
-		settle := func() { r.settleCheck(whole, err) }
 		if err != nil {
-			return settle
+			return func() { r.settleCheck(whole, err) }
 		}
 		if proposed {
 			r.cfg.Pool.Proposed(whole)
@@ -103,10 +102,7 @@ func (r *Replica) checkBody(ref chain.BatchRef, body bodySource) {
 			for _, prop := range r.proposals {
 				prop.seen = prop.seen || prop.signed.Header.Tip == ref
 			}
-			r.cfg.Env.Run(Parallel, func() func() {
-				err = whole.Verify(r.chainID, r.cfg.Pool.VerifierFor(whole, verifier))
-				return settle
-			})
+			r.checkSignatures(whole, verifier)
 		}
 	})
 }

@@ -48,7 +48,7 @@ func (j judge) Valid(hash chain.Hash) consensus.Verdict {
 	}
 	if b.Stage != chainstate.Stored {
 		j.h.wanted = block.Tip
-		return r.progressOf(b)
+		return r.progressOf(b, block.Carrying || r.hasQuorum(block.Tip))
 	}
 	if _, found := r.chain.Between(r.chain.Head().Tip, block.Tip); found != chainstate.Linked {
 		return consensus.Refuse
@@ -84,7 +84,9 @@ func (j judge) Welcome(round chain.Round) consensus.Verdict {
 
 // progressOf says how far this node is from having checked a batch. Checking earns a long wait, so
 // it needs the cores to be at work: on the batch or its parent, with nothing else left to fetch.
-func (r *Replica) progressOf(b chainstate.Batch) consensus.Verdict {
+// Unless a quorum has vouched for the batch, only its last lot earns that wait. An honest proposer has
+// done the same work before it proposes, while a hostile one could pile up any amount for nothing.
+func (r *Replica) progressOf(b chainstate.Batch, vouched bool) consensus.Verdict {
 	here := func(b chainstate.Batch) bool {
 		return b.InHand() || (b.Stage == chainstate.Missing && r.receiver.Assembled(b.Header.Ref()))
 	}
@@ -95,6 +97,8 @@ func (r *Replica) progressOf(b chainstate.Batch) consensus.Verdict {
 	ref, parent := b.Header.Ref(), r.chain.Batch(b.Header.Parent)
 	next, _ := r.catchUp.Next()
 	switch {
+	case here(b) && follows(b) && !vouched && !r.nearlyChecked(b):
+		return consensus.Arriving
 	case here(b) && (follows(b) || (here(parent) && follows(parent))):
 		return consensus.Checking
 	case r.receiver.Arriving(ref) || r.catchUp.Pulling(ref, r.proposerOf(r.height.round())):

@@ -77,6 +77,7 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.checkRebuiltBodies()
 		r.runHeight()
 		r.runCatchUp()
+		r.continueChecks()
 		r.publish()
 		r.moveLedger()
 		r.finalize()

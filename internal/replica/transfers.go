@@ -20,6 +20,8 @@ type transfers struct {
 	budget  *catchup.Budget
 	waiting catchup.Waiting
 	backlog backlog
+	// longChecks are in order of arrival.
+	longChecks []*longCheck
 	// nextBodies are for the chain's batches, and nextParted for the fallback's.
 	nextBodies, nextParted bodiesInLine
 }

@@ -39,6 +39,8 @@ type plan struct {
 	latency, jobTime time.Duration
 	maxLag, maxSkew  time.Duration
 	paymentGap       time.Duration
+	// signatureTime is what a node's cores take for each signature of a large check.
+	signatureTime time.Duration
 	// extraWallets pay only when a script has them.
 	extraWallets int
 	// rich gives each paying wallet enough for any script, since only payments that pay can fill a batch.

@@ -43,6 +43,7 @@ type process struct {
 	held   []func()
 	// slowness is added to each job's time.
 	slowness time.Duration
+	cores    cores
 
 	second chain.Time
 	steps  int
@@ -77,7 +78,7 @@ func (p *process) assemble() (err error) {
 	if p.books, err = w.openBooks(p.data); err != nil {
 		return err
 	}
-	p.pool = pool.New(w.chainID, w.verifier(), p.books, pool.DefaultLimits(w.plan.maxBatch))
+	p.pool = pool.New(w.chainID, p.verifier(), p.books, pool.DefaultLimits(w.plan.maxBatch))
 	p.history, err = history.Open(history.Config{
 		Genesis: w.genesis, Books: p.books, Store: p.receiptIndex, Dir: p.data,
 		Session: w.dice.Uint64(), Now: p.localTime, Layout: history.TinyLayout,
@@ -87,7 +88,7 @@ func (p *process) assemble() (err error) {
 	}
 	p.watch = &watch{Observer: p.history, p: p}
 	p.replica, err = replica.Open(replica.Config{
-		Genesis: w.genesis, Key: watchedKey{p.node}, Verifier: w.verifier(), Challenge: p.challenge, Seed: binary.BigEndian.Uint64(p.challenge[:]),
+		Genesis: w.genesis, Key: watchedKey{p.node}, Verifier: p.verifier(), Challenge: p.challenge, Seed: binary.BigEndian.Uint64(p.challenge[:]),
 		Relay: w.plan.relay, SnapshotEvery: w.plan.snapshotEvery, MayPrune: w.plan.mayPrune, SegmentBytes: 4096, DirectBytes: w.plan.directBytes, LeastRun: w.plan.leastRun, GatherFrom: w.plan.gatherFrom,
 		Data: p.data, SignerDir: p.signerDisk, Books: p.books, Pool: p.pool, Env: p, Observer: p.watch, Log: p.logger(),
 	}, p.localTime())
@@ -201,6 +202,7 @@ func (p *process) runLane(queue *lane) {
 
 func (p *process) runJob(job func() func(), then func()) {
 	p.later(p.jobTime(), func() {
+		p.cores.claims = 0
 		done := job()
 		if !p.survives(nil) {
 			return
@@ -211,9 +213,12 @@ func (p *process) runJob(job func() func(), then func()) {
 			}
 			then()
 		}
-		if p.w.dice.chance(0.25) {
+		switch wait := p.cores.finish(p.w.now, p.w.plan.signatureTime); {
+		case wait > 0:
+			p.later(wait, finish)
+		case p.w.dice.chance(0.25):
 			p.later(p.jobTime(), finish)
-		} else {
+		default:
 			finish()
 		}
 	})

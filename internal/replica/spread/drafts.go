@@ -37,6 +37,7 @@ type Drafting struct {
 // Draft moves on the stream of the present round, and those of batches that the node is working toward.
 // ledgerAt is the batch that the ledger's head is at, or will be when the jobs already given have run.
 func (r *Receiver) Draft(ledgerAt chain.BatchRef) (todo Drafting) {
+	r.runs.forgetNeeds()
 	for _, s := range r.streams {
 		d := r.deliveryAt(s.at)
 		needed := d != nil && r.needs(d.tip())
@@ -55,6 +56,8 @@ func (r *Receiver) Draft(ledgerAt chain.BatchRef) (todo Drafting) {
 			if job := r.gather(s, p); job != nil {
 				todo.Gathers = append(todo.Gathers, job)
 			}
+		case len(s.claims) > 0:
+			todo.Gathers = append(todo.Gathers, r.checkLot(s))
 		case d != nil && d.proposal.Batch.ParentRef() != s.parent:
 			r.breakStream(s, errors.New("they follow another batch than the proposal"))
 		case r.Chain.Holds(s.parent) && (needed || (ledgerAt == s.parent && ledgerAt == r.Chain.Head().Tip)):
@@ -74,11 +77,31 @@ func (r *Receiver) gather(s *stream, p *part) Job {
 	}
 	s.busy = true
 	picks, own := p.picks, s.streamer == r.Self
+	unchecked, _ := r.sizeOf(p)
+	inLots := !own && unchecked > Lot
 	return func() func() {
-		gathered, err := r.Pool.Gather(picks, own)
+		var claims []chain.Claim
+		gathered, err := r.Pool.Gather(picks, own || inLots)
+		if err == nil && inLots {
+			claims = r.Pool.Claims(picks)
+		}
 		return func() {
-			if s.busy, s.gathered, p.picks.Spelled = false, gathered, nil; err != nil {
+			if s.busy, s.gathered, s.claims, p.picks.Spelled = false, gathered, claims, nil; err != nil {
 				r.breakStream(s, err)
+			}
+		}
+	}
+}
+
+// checkLot checks some more of a gathered part. Nothing of the part is executed before the last lot has passed.
+func (r *Receiver) checkLot(s *stream) Job {
+	lot := s.claims[:min(len(s.claims), Lot)]
+	s.busy = true
+	return func() func() {
+		forged := r.Verifier.Forged(lot)
+		return func() {
+			if s.busy, s.claims = false, s.claims[len(lot):]; len(forged) > 0 {
+				r.breakStream(s, errors.New("a part has a payment with a bad signature"))
 			}
 		}
 	}

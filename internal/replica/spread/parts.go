@@ -33,6 +33,8 @@ type stream struct {
 	parent       chain.BatchRef
 	gathered     *pool.Gathered
 	draft        *store.Draft
+	// claims are the gathered part's signatures that are still to be checked, if it has more than a lot.
+	claims []chain.Claim
 	// ended says that it has made its batch, or never will.
 	busy, ended bool
 }
@@ -47,6 +49,8 @@ type part struct {
 	lacking bool
 	pullAt  chain.Time
 	tries   int
+	// found counts the payments of the runs found so far, and unchecked those of them that still need a check.
+	found, unchecked int
 }
 
 // OnPart takes a shard of a part. It may return a message to pass to all, and a job that opens the part.
@@ -144,6 +148,7 @@ func (r *Receiver) findRuns(s *stream, p *part) (sends []Send) {
 		switch standing {
 		case ready:
 			p.picks.Runs[i] = pool.RunPicks{Run: found, Chosen: pick.Chosen}
+			r.countFound(p, p.picks.Runs[i])
 		case absent:
 			lacks = append(lacks, pick.Run)
 		case unreadable:

@@ -143,6 +143,13 @@ func (r *Runs) need(name wire.RunName) (*pool.Run, standing) {
 	return nil, waitsForCores
 }
 
+// forgetNeeds takes back the place in line of the runs that batches wait for. Those that still do ask again.
+func (r *Runs) forgetNeeds() {
+	for _, held := range r.unchecked {
+		held.needed = false
+	}
+}
+
 // NextCheck returns a job that verifies the most urgent runs, or nil.
 // Jobs go one at a time, on all cores. With neededOnly, runs that no batch waits for are left for later.
 func (r *Runs) NextCheck(neededOnly, hurry bool) Job {
@@ -153,13 +160,7 @@ func (r *Runs) NextCheck(neededOnly, hurry bool) Job {
 	if neededOnly && !needed {
 		return nil
 	}
-	var chosen []*run
-	size := 0
-	for _, held := range r.unchecked {
-		if size < checkMost && (held.needed || !needed) {
-			chosen, size = append(chosen, held), size+len(held.body)
-		}
-	}
+	chosen, size := r.nextInLine(slices.DeleteFunc(slices.Clone(r.unchecked), func(held *run) bool { return needed && !held.needed }))
 	if !needed && !hurry && size < checkLeast && !r.Clock.Reached(chosen[0].arrived.Add(checkDelay)) {
 		return nil
 	}

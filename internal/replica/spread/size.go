@@ -20,6 +20,8 @@ type Sizer struct {
 	// carried is the largest batch that has lately been on time. The limit stays above it, so that
 	// a hostile proposer that drags out its own turns can't shrink the others'.
 	carried int
+	// failed says that a round has lowered carried since the last commit. Only one may, since hostile turns come in runs.
+	failed bool
 }
 
 // NewSizer starts at the chain's own limit.
@@ -34,7 +36,7 @@ func (s *Sizer) Full(count int) bool { return count >= s.limit*3/4 }
 // Committed takes a block's payments, and the time from when it was due to its commit.
 func (s *Sizer) Committed(count int, took, roundTrip time.Duration) {
 	slow := slowBlock + 3*roundTrip
-	s.carried = s.carried * 7 / 8
+	s.carried, s.failed = s.carried*7/8, false
 	// fits is the batch that would just have been on time, were all the time spent on its payments.
 	fits := int(float64(count) * float64(slow) / float64(max(took, slow/mostChange)))
 	switch {
@@ -51,7 +53,9 @@ func (s *Sizer) Committed(count int, took, roundTrip time.Duration) {
 // Failed takes a round that failed with its proposer present, and the payments of its batch if that was seen.
 func (s *Sizer) Failed(count int) {
 	if count >= leastLimit {
-		s.carried = s.carried * 3 / 4
+		if !s.failed {
+			s.carried, s.failed = s.carried*3/4, true
+		}
 		s.limit = min(s.limit, max(count/2, s.limit/mostChange))
 	}
 	s.set(min(s.limit, afterFailure*s.carried))

@@ -49,3 +49,18 @@ func TestSlowHostileTurnsLeaveRoomForWhatIsCarried(t *testing.T) {
 		}
 	}
 }
+
+// A hostile proposer can announce any size and then send nothing, and a third of the stake has four turns in a row every 81 s.
+func TestARunOfFailedHostileRoundsLeavesRoomForWhatIsCarried(t *testing.T) {
+	const rate = 200_000
+	for _, announced := range []int{0, leastLimit, rate / 2, rate, mostBatch} {
+		s := NewSizer(mostBatch)
+		s.Committed(rate, time.Second, 0)
+		for range 8 {
+			s.Failed(announced)
+		}
+		if s.Limit() < rate*3/4 {
+			t.Errorf("after failed batches of %d, the limit is %d", announced, s.Limit())
+		}
+	}
+}
