@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"time"
@@ -17,6 +18,10 @@ const leastRetainedBatch = 4 << 10
 // bridgePatience is how long a node that should skip to a summary takes entries from the anchor alone. A bridge
 // starts at the log that the node had when it asked, so a peer that added one entry each time would spoil them all.
 const bridgePatience = 30 * time.Second
+
+// startPatience is how long an empty node leaves it to the anchor to start its log. A peer could
+// start it inside a gap that a restore has left, and the anchor can't lead a node on from there.
+const startPatience = 2 * time.Second
 
 // AnchorEntries takes a run of the anchor's log from the anchor itself.
 func (r *Replica) AnchorEntries(entries []anchor.Entry) error {
@@ -114,6 +119,11 @@ func (r *Replica) farBehind(s *anchor.Summary) bool {
 
 // hearAnchorLog takes what a peer relays.
 func (r *Replica) hearAnchorLog(p *peer, m *wire.Message) {
+	if r.anchor.Len() == 0 && (m.Summary != nil || len(m.Entries) > 0) {
+		if r.awaitsAnchor = cmp.Or(r.awaitsAnchor, r.now.Add(startPatience)); r.now < r.awaitsAnchor {
+			return
+		}
+	}
 	if m.Summary != nil {
 		r.shun(p, &p.forgedLog, r.takeSummary(m.Summary, nil))
 	}

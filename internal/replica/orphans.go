@@ -115,7 +115,7 @@ func (r *Replica) checkOrphans(check reset.Check) {
 	})
 }
 
-func (r *Replica) isNewOrphan(cert *chain.Certificate) bool { return r.orphans.IsNew(cert) }
+func (r *Replica) isNewOrphan(cert *chain.Certificate) bool { return r.orphans.Wants(cert) }
 func (r *Replica) keepOrphan(cert *chain.Certificate)       { r.orphans.Keep(cert) }
 func (r *Replica) keepsOrphans() bool                       { return r.orphans.KeepsOrphans() }
 func (r *Replica) abandoned(block chain.Header) bool        { return r.orphans.Abandoned(block) }

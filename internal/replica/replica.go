@@ -37,6 +37,8 @@ type Replica struct {
 	// Until awaitsBridge, peers add nothing to a log that is shorter than bridgeTo.
 	awaitsBridge chain.Time
 	bridgeTo     uint64
+	// Until awaitsAnchor, they add nothing to an empty one. It is set when one first tries.
+	awaitsAnchor chain.Time
 
 	chain *chainstate.State
 

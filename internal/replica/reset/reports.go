@@ -121,7 +121,7 @@ func (m *Machine) readReports() {
 			switch cert := &p.report.Orphans[i]; {
 			case cert.Header.Cursor > m.cfg.Anchor.Registrations():
 				known, counts = false, false // it can't be checked until the log has been read that far
-			case m.wants(cert):
+			case m.Wants(cert):
 				known, counts = false, counts && !m.raises(cert)
 				ballot := chain.Ballot{Position: cert.Position(), Value: cert.Header.Tip.ID}
 				if claimants[ballot] = append(claimants[ballot], p); len(claimants[ballot]) == 1 {
@@ -139,7 +139,8 @@ func (m *Machine) readReports() {
 	m.pullClaims(news, claimants)
 }
 
-func (m *Machine) wants(cert *chain.Certificate) bool {
+// Wants reports whether to check a peer's certificate. An expired fork's set may since have turned hostile.
+func (m *Machine) Wants(cert *chain.Certificate) bool {
 	return m.IsNew(cert) && !m.expired(cert.Header.Fork)
 }
 
@@ -184,7 +185,7 @@ func (m *Machine) checkWhole(p *peer) {
 	}
 	check := Check{From: p.key}
 	for i := range p.whole {
-		if !p.lied && len(p.whole[i].Signatures) > 0 && m.wants(&p.whole[i]) {
+		if !p.lied && len(p.whole[i].Signatures) > 0 && m.Wants(&p.whole[i]) {
 			check.Certificates = append(check.Certificates, p.whole[i])
 		}
 	}
