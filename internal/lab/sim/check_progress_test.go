@@ -12,7 +12,7 @@ func TestEmptyBlocksAreNotProgress(t *testing.T) {
 	p.healedFor = 30 * time.Second
 	result := simulate(p, nil, func(w *world) {
 		w.drop(func(_, _ *node, m *wire.Message) bool {
-			return len(m.Payments) > 0 || (m.Batch != nil && m.Batch.Len() > 0) || m.Shard != nil
+			return len(m.Payments) > 0 || (m.Batch != nil && m.Batch.Header.Count > 0) || m.Shard != nil
 		})
 		w.runFor(time.Second)
 		w.demandProgress(payments)

@@ -139,7 +139,7 @@ func (m *Machine) fetchBatches(goal Goal, work *Work) {
 				t.packedFor = uint64(goal.Accounts)
 			}
 			want := wire.Want{Kind: wire.WantBatch, ID: ref.ID, Count: t.packedFor}
-			room = m.pull(t, want, sourcesOf(b.Header, t.Tries(), goal), i < urgentBatches) && room
+			room = m.pull(t, want, m.sourcesOf(b.Header, t.Tries(), goal), i < urgentBatches) && room
 		case b.Stage == chainstate.Checked && i == len(work.Add) && run < runPayments && skipped == 0:
 			work.Add, run = append(work.Add, ref), run+int(b.Header.Count)
 		}
@@ -191,15 +191,18 @@ func (m *Machine) trace(tip chain.BatchRef) {
 }
 
 // sourcesOf gives a source of a batch that a vote waits for no more time than its size needs, so that several can be tried in one round.
-func sourcesOf(batch chain.BatchHeader, tries int, goal Goal) peers.Sources {
+func (m *Machine) sourcesOf(batch chain.BatchHeader, tries int, goal Goal) peers.Sources {
 	sources := holdersOf(batch.Seq)
 	// After a timeout it may be this node's own link that is slow, and another copy would only slow it more.
-	sources.Retry = min(peers.RetryBulk+time.Duration(tries)*time.Duration(batch.Count)*timeAPayment/2, longestRetry)
+	// A carry can't allow for that, since two silent liars would then use up its wait for the orphans.
+	if head := m.Chain.Head(); !head.Carrying && head.Fork >= goal.Fork {
+		sources.Grace = min(time.Duration(tries)*time.Duration(batch.Count)*timeAPayment/2, longestRetry-peers.RetryBulk)
+	}
 	if goal.Backers == nil {
 		return sources
 	}
 	if backers := goal.Backers(batch.Ref()); backers != nil {
-		sources.Claims = backers
+		sources.Claims, sources.Grace = backers, 0
 		sources.Retry = min(peers.RetrySmall+time.Duration(batch.Count)*timeAPayment, peers.RetryBulk)
 	}
 	return sources

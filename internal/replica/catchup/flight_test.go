@@ -132,3 +132,21 @@ func TestLargeBatchIsAskedForAgainEverMoreSlowly(t *testing.T) {
 		t.Errorf("it asked at tenths %v", asked)
 	}
 }
+
+// A carry waits 8 s for an orphan, and at the slower pace two silent liars would use that up.
+func TestSilentSourcesOfALargeOrphanCostOneTimeoutEach(t *testing.T) {
+	r := newRig(0, 4)
+	r.Chain, r.state = chainstatetest.NewOf(1, 1<<17)
+	r.Machine.Chain, r.goal.Fork = r.state, 1
+	r.Commit(r.state, 1)
+	for i := 1; i < 4; i++ {
+		r.net.Say(i, wire.Status{Oldest: 1, Held: 1})
+	}
+	tries := 0
+	for range 80 {
+		tries += len(r.step(100*time.Millisecond, wire.WantBatch))
+	}
+	if tries < 7 {
+		t.Errorf("it asked %d times in 8 s", tries)
+	}
+}

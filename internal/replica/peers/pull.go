@@ -73,6 +73,8 @@ type Sources struct {
 	Patience time.Duration
 	// Retry, if set, is how long one peer gets to answer.
 	Retry time.Duration
+	// Grace is added to that time. Unlike Retry, it leaves the request free to widen.
+	Grace time.Duration
 }
 
 // Pull keeps asking for want. Callers repeat the call on every step for as long as they lack the
@@ -125,7 +127,7 @@ func (t *Table) Pull(q *Request, want wire.Want, from Sources) bool {
 			retry = RetryBulk
 		}
 		q.tries++
-		q.last, q.guessed, q.next = p, !from.Claims(p), now.Add(cmp.Or(from.Retry, retry))
+		q.last, q.guessed, q.next = p, !from.Claims(p), now.Add(cmp.Or(from.Retry, retry)+from.Grace)
 		t.Ask(p, want)
 		t.widen(q, from)
 	}
