@@ -20,6 +20,7 @@ var (
 	heading = regexp.MustCompile(`(?m)^#+ (.*)`)
 	// GitHub drops all but these from a heading to make its anchor.
 	notInAnchor = regexp.MustCompile(`[^\pL\pN _-]`)
+	citedPage   = regexp.MustCompile(`\b(docs|journal)/[\w/-]+\.(md|patch)(#[\w-]+)?`)
 	citedCode   = regexp.MustCompile("`((?:internal|cmd|bench)/[\\w/.-]*\\w|[\\w/]+\\.go)/?`")
 	citedTest   = regexp.MustCompile("`(?:\\w+\\.)?(Test[A-Z]\\w+)`")
 	testName    = regexp.MustCompile(`\n(?:func|type) (Test\w+)`)
@@ -70,6 +71,16 @@ func TestLinksResolve(t *testing.T) {
 			}
 			if !resolves(target) {
 				t.Errorf("%s links to %s, which is not there", name, found[1])
+			}
+		}
+	}
+}
+
+func TestCodeCitesPagesThatExist(t *testing.T) {
+	for name, text := range filesEndingIn(".go", ".ts", ".js", ".yml", ".yaml", ".service") {
+		for _, page := range citedPage.FindAllString(text, -1) {
+			if !resolves(page) {
+				t.Errorf("%s cites %s, which is not there", name, page)
 			}
 		}
 	}
