@@ -68,3 +68,5 @@ its hashing 15%, HTTP 5%, links 5%, and gathering, unpacking and history 3 to 4%
 
 **Overload.** Offered 350,000, the cluster committed 132,000, which is 72% of the 184,000 that it committed when offered 200,000. Bytes for each payment doubled, and
 3 million payments had not committed 12 s after the load ended. Memory grew by a gigabyte, which alone costs each node about 3 s.
+
+**Most clients on five nodes.** At 100,000 a second the p99 was 1.5 to 1.6 s, and the median validator sent 165 to 175 bytes for each payment, over the 160 that are allowed.

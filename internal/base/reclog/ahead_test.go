@@ -78,3 +78,18 @@ func TestWhatWasWrittenAheadIsNotWrittenAgain(t *testing.T) {
 		t.Fatal("the middle was written twice")
 	}
 }
+
+func TestEndingASegmentWaitsForARecordThatIsPartlyWritten(t *testing.T) {
+	dir, middle := disk.NewMemory(), bytes.Repeat([]byte{1}, 2*aheadBytes)
+	l, _ := reopened(t, dir, 1<<30)
+	must.Get(l.Append([]byte("first")))
+	a := l.Ahead(0)
+	a.Grow(middle[:aheadBytes])
+	l.EndSegment(1)
+	a.Grow(middle)
+	large, next := must.Get(a.Append(nil, middle, nil)), must.Get(l.Append([]byte("next")))
+	must.Pass(t, l.Sync())
+	if _, got := reopened(t, dir, 1<<30); large.Segment != 1 || next.Segment != 2 || len(got) != 3 || !bytes.Equal(got[1], middle) {
+		t.Fatalf("the records went to segments %d and %d, and %d came back, or they differ", large.Segment, next.Segment, len(got))
+	}
+}
