@@ -64,9 +64,9 @@ func (h *heavyTurn) sendWhole() {
 
 func (h *heavyTurn) sendSpelled() { h.sendPart(&pack.Step{Spelled: h.packed(h.payments)}) }
 
-// sendRuns spreads most of the payments as the proposer's own runs, which its allowance has room for.
+// sendRuns spreads half of the payments as the proposer's own runs, which its allowance has room for.
 func (h *heavyTurn) sendRuns() (picks []pack.Pick) {
-	for some := range slices.Chunk(h.payments[:len(h.payments)*3/4], pool.MaxRun/4) {
+	for some := range slices.Chunk(h.payments[:len(h.payments)/2], pool.MaxRun/4) {
 		run := h.packed(some)
 		picks = append(picks, pack.Pick{Run: pack.Name(run)})
 		h.sendAll(&wire.Message{Run: run})
