@@ -14,7 +14,8 @@
 **Wrong guesses.**
 
 - The first drill for the fallback stranded 2 blocks with nothing in them that only the fallback could bring back. It registered the newcomers as it cut them off, so for 2.5 s they still seemed live, a block took them in, and the chain stopped. Registering 3 s later strands 15.
-- The first rule for overload allowed a 429 only with 256 payments waiting, and fired 12, 19 and 146 times in three runs. It had left out a documented limit: while a node's queue stands, it refuses senders that wait behind a gap, however few they are. A later run fired once more, since a node counts as congested for 10 s after its queue stood. With both added, those records have no such violation, and a 429 from an idle node still fails.
+- The first rule for overload allowed a 429 only with 256 payments waiting, and fired 12, 19 and 146 times in three runs. It had left out a documented limit: while a node's queue stands, it refuses senders that wait behind a gap, however few they are. A later run fired once more, since a node counts as congested for 10 s after its queue stood. Another fired once at a node that had just been cut off for 10 s: the rule ended a payment's wait when the chain had it, not when that node did. With all three mended, those records have no such violation, and a 429 from an idle node still fails.
+- The busiest wallet is soon broke, so nearly all its payments are overdrafts, of which a batch takes about 64. At 1,000 payments a second on 32 local nodes it sent 100 a second, and 9,416 were still waiting at the end, which failed the run. That is the documented ration, so at such rates others now pay that wallet. The load of `audit/run` is unchanged.
 - The audit as it stood failed 6,477 times on one run, because the overview had gained a field `node` that met a field of the audit's own.
 
 **The timetable for 32 machines** was first played on local processes, each with a small memory disk, and with routing rules for partitions. It restores a whole home with no `sync` and cuts that node's power 6 s later, which is what broke [the last run](audit-on-32-machines.md). A local power cut is only a kill, so that step means something only on the machines.

@@ -77,15 +77,8 @@ func (a *audit) checkAcceptedProof(index int, header spec.Header, before spec.Te
 
 // anchoredBy says whether this height can have been anchored by time t.
 func (a *audit) anchoredBy(height uint64, t record.Time) bool {
-	return height == 0 || a.firstAnchoring(height).Absent <= t
-}
-
-// firstAnchoring is the proof that anchored a height. If there is none, its times are never.
-func (a *audit) firstAnchoring(height uint64) moment {
-	if i := sort.Search(len(a.proofs), func(i int) bool { return a.proofs[i].Checkpoint.Height >= height }); i < len(a.proofs) {
-		return a.proofs[i]
-	}
-	return moment{Absent: never, Seen: never}
+	i := sort.Search(len(a.proofs), func(i int) bool { return a.proofs[i].Checkpoint.Height >= height })
+	return height == 0 || i < len(a.proofs) && a.proofs[i].Absent <= t
 }
 
 // openedBy says whether the anchor can have required this fork by time t.

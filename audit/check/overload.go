@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"sort"
 
 	"harbor.example/audit/record"
 )
@@ -68,20 +69,24 @@ func (a *audit) mostWaiting(call record.Call) (waiting int, diskShort bool) {
 }
 
 // standingQueues lists, for each node, the spans in which a payment that it was sent had waited 2 s for its last block.
+// The wait ends when that node has the block, which is late if it was cut off.
 func (a *audit) standingQueues() map[int][]record.Call {
-	placed := map[slot]record.Time{}
-	for at, user := range a.usedBy {
-		// A block that no stream announced may be first seen in the survey.
-		placed[at] = min(a.final[user.height].Answered, a.firstAnchoring(user.height).Seen)
+	polls := make([][]record.Poll, len(a.Nodes))
+	for node, spells := range a.spells {
+		polls[node] = slices.Concat(spells...)
 	}
 	queues := map[int][]record.Call{}
 	for _, post := range a.Posts {
-		span := record.Call{Asked: post.At + standingWait}
+		var height uint64
 		for _, i := range post.Sent {
-			span.Answered = max(span.Answered, placed[slot{a.Sent[i].From, a.Sent[i].Nonce}])
+			height = max(height, a.usedBy[slot{a.Sent[i].From, a.Sent[i].Nonce}].height)
 		}
-		if span.Answered >= span.Asked {
-			queues[post.Node] = append(queues[post.Node], span)
+		later := polls[post.Node]
+		later = later[sort.Search(len(later), func(i int) bool { return later[i].Answered >= post.At }):]
+		fork := a.final[height].Fork
+		i := slices.IndexFunc(later, func(p record.Poll) bool { return p.Fork >= fork && p.Height >= height })
+		if i >= 0 && later[i].Answered >= post.At+standingWait {
+			queues[post.Node] = append(queues[post.Node], record.Call{Asked: post.At + standingWait, Answered: later[i].Answered})
 		}
 	}
 	return queues

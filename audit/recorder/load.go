@@ -60,6 +60,7 @@ func (r *Recorder) Pay(ctx, after context.Context, rate float64) error {
 	if err != nil {
 		return err
 	}
+	p.fundWhale = rate/whaleShare*r.Net.Genesis.BlockInterval.Seconds() > overdraftRation/2
 	r.mu.Lock()
 	r.till = till{sent: map[spec.Hash]int{}, waiting: map[slot]waiter{}, placed: map[slot]bool{}}
 	r.mu.Unlock()

@@ -13,7 +13,10 @@ import (
 const (
 	minWallets = 20
 	maxWallets = 300
-	longLife   = 50 * 60 // seconds; outlasts any audit
+	// overdraftRation is how many payments that may not pay are sure of room in a batch.
+	overdraftRation = 64
+	whaleShare      = 10
+	longLife        = 50 * 60 // seconds; outlasts any audit
 )
 
 // payer makes up the payments. It never uses the last wallet's nonce 0, so
@@ -24,6 +27,8 @@ type payer struct {
 	secrets map[spec.Hash]spec.Secret
 	next    map[spec.Hash]uint64
 	recent  []spec.Payment
+	// fundWhale has others pay the whale. Unpaid it is soon broke, and then only the ration of overdrafts enters each block.
+	fundWhale bool
 }
 
 func (r *Recorder) newPayer(ctx context.Context) (*payer, error) {
@@ -52,13 +57,16 @@ func (p *payer) sign(payment spec.Payment) spec.Payment {
 func (p *payer) invent() []spec.Payment {
 	stuck := len(p.wallets) - 1
 	from := p.wallets[p.random.IntN(stuck)].Key()
-	if p.random.IntN(10) == 0 {
+	if p.random.IntN(whaleShare) == 0 {
 		from = p.wallets[0].Key() // the whale
 	}
 	now := uint64(time.Now().Unix())
 	plain := spec.Payment{
 		From: from, To: p.wallets[p.random.IntN(stuck)].Key(),
 		Amount: 1 + p.random.Uint64N(10_000), Nonce: p.next[from], Expires: now + longLife,
+	}
+	if p.fundWhale && p.random.IntN(8) == 0 {
+		plain.To = p.wallets[0].Key()
 	}
 	p.next[from]++
 	odd := plain
