@@ -14,7 +14,9 @@ export async function refreshValidators() {
   if (!set) return; // the overview's poll says that the figures are old
   const missing = set.validators.filter((v) => !v.voting);
   const spare = set.voting_stake - set.quorum;
+  const unseen = missing.filter((v) => v.out_of_sight).reduce((sum, v) => sum + v.stake, 0);
   fill("voting", `${set.validators.length - missing.length} of ${count(set.validators.length, "validator")} voting, with a stake of ` +
-    `${number(set.voting_stake)} out of ${number(set.total_stake)}. ` + (spare < 0 ? `A block needs ${number(-spare)} more.` : `${number(spare)} more can fail.`));
+    `${number(set.voting_stake)} out of ${number(set.total_stake)}. ` + (spare < 0 ? `A block needs ${number(-spare)} more.` : `${number(spare)} more can fail.`) +
+    (unseen ? ` That leaves out a hidden stake of ${number(unseen)}: ask a validator whether it votes too.` : ""));
   fill("validators", table(["Key", "Stake", "State", "Link", "Last vote"], [...missing, ...set.validators.filter((v) => v.voting)].map(row)));
 }
