@@ -91,6 +91,10 @@ func TestArchivesServeWhatNodesHavePruned(t *testing.T) {
 		t.Fatal("with no archive, the exchange skipped what was pruned")
 	}
 
+	// Another exchange first reads node 1 while that still lacks its past.
+	newcomer, late := must.Get(openBook(filepath.Join(t.TempDir(), "book.json"), net.Genesis.ChainID(), exchange)), net.Client(net.URLs[1])
+	must.Pass(t, catchUp(ctx, net.URLs[1], late, late, newcomer))
+
 	// The first archive is killed. The second starts with an empty disk, and its first source changes an amount in each batch.
 	restart(0, func(*home.Config) {})
 	restart(3, func(*home.Config) {})
@@ -116,6 +120,9 @@ func TestArchivesServeWhatNodesHavePruned(t *testing.T) {
 		t.Errorf("the liar is not in the log:\n%s", log)
 	}
 
+	if must.Pass(t, catchUp(ctx, net.URLs[1], late, late, newcomer)); len(newcomer.Balances) != 3 {
+		t.Errorf("once its archive was whole, the new exchange credited %v", newcomer.Balances)
+	}
 	all := net.Client(net.URLs[2], net.URLs[1])
 	if must.Pass(t, catchUp(ctx, net.URLs[2], ordinary, all, book)); !maps.Equal(book.Balances, map[uint64]uint64{1: 10, 2: 10, 3: 10}) || book.cursor(net.URLs[2]) == stuck {
 		t.Errorf("the exchange credited %v", book.Balances)

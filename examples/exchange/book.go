@@ -30,12 +30,14 @@ type book struct {
 	// Credited is a unique key on the payment's ID, since every node reports every deposit.
 	Credited map[chain.Hash]bool `json:"credited"`
 	Cursors  map[string]string   `json:"cursors"`
+	// Starts gives the block from which each node was read.
+	Starts map[string]chain.Height `json:"starts"`
 }
 
 func openBook(path string, chainID chain.Hash, account chain.Key) (*book, error) {
 	b := &book{
 		path: path, Version: bookVersion, Chain: chainID, Account: account,
-		Balances: map[uint64]uint64{}, Credited: map[chain.Hash]bool{}, Cursors: map[string]string{},
+		Balances: map[uint64]uint64{}, Credited: map[chain.Hash]bool{}, Cursors: map[string]string{}, Starts: map[string]chain.Height{},
 	}
 	text, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
@@ -56,6 +58,16 @@ func (b *book) cursor(node string) string {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.Cursors[node]
+}
+
+// start returns the block from which a node was read. With no cursor, that is the first which it has now.
+func (b *book) start(node string, first chain.Height) chain.Height {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.Cursors[node] == "" {
+		b.Starts[node] = first
+	}
+	return b.Starts[node]
 }
 
 func (b *book) credit(node string, page client.Page) error {

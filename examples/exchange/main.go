@@ -108,6 +108,9 @@ func catchUp(ctx context.Context, url string, node, all *client.Client, book *bo
 		if cursor == "" && page.FromHeight > 1 {
 			log.Printf("%s has nothing from before block %d, so older deposits must come from another node", api.Redact(url), page.FromHeight)
 		}
+		if page.FromHeight < book.start(url, page.FromHeight) {
+			page.Next, page.More = "", true // an archive has filled in blocks behind the cursor, so read it again from the top
+		}
 		if err := book.credit(url, page); err != nil || !page.More {
 			return err
 		}
