@@ -33,6 +33,14 @@ These were weighed and not built:
 - **Stop it for as much as the chain has lately carried.** A coalition can raise that with valid batches, and payments that were checked ahead of time say nothing of how fast unseen ones are.
 - **Learn the allowance from recent rounds' times.** A third of the stake has five turns in nine about one time in seven, and a longer memory would be slow to see a real overload.
 
+Honest proposers lose a few more rounds where cores are short and uneven, but carry about as much. Four simulated nodes at 60 µs a signature were overloaded for 20 s, on one seed:
+
+| Cores that two of the nodes get | Payments, before | After | Failed rounds, before | After |
+|---|---|---|---|---|
+| All | 422,400 | 418,800 | 0 | 0 |
+| Half | 207,200 | 207,200 | 0 | 1 |
+| A fifth | 109,200 | 140,000 | 0 | 4 |
+
 What is left:
 
 - **The effect on real machines that are short of CPU was not measured.** An honest proposer must itself check and execute its batch within 1.6 s, so a voter of like speed is about a part behind. `TestVotersThatAreShortOfCoresStillWaitForAnHonestBatch` holds a wait of 3 s for 4,000 payments. If over a third of the stake is more than a lot behind at 1.6 s, the round now fails where it used to commit late.
