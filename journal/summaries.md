@@ -33,7 +33,7 @@ These were argued, and only the chosen option was built, so the others have no f
 
 Validators used to be a full backup of the anchor. They now hand back a summary and the hours after it, so an anchor that
 loses its disk and its backups has a gap. Keeping every registration at every node would close the replay of departed keys
-in that gap, but would grow with age. A replay needs a token, whose holder can already register any new key.
+in that gap, but would grow with age. [A floor on nonces](third-hunt-for-false-answers.md) closed it later.
 
 A proof of a payment that a reset carried holds each batch header up to the carry block's tip: 800 of them are about 280 KB.
 That does not grow with age, and shortening it needs a link between batches that stored headers don't have.
@@ -52,7 +52,7 @@ The maps of the node, the anchor and the client were listed and searched for wha
 | The anchor's barred provers; the gatherer's barred links | Each kept every key that had ever misbehaved. Both now let go. |
 | Departed keys, epochs, fork terms, anchored headers | They went with the log. |
 | Blocks, batch headers, the receipt index | They go with `storage.retain`. A batch counts as 4 KiB, so an idle chain keeps 524,288 of them, and the log that proves them. |
-| Resets; evidence | Capped at 1,000 and 2,048. A node that has 2,048 cases records no more. |
+| Resets; evidence | Capped at 1,000 and 2,048. A new case [displaces an old one](third-hunt-for-false-answers.md). |
 | Peers, their held votes, pings, offers, quotas | Dropped with the link, the set or a timer. |
 | Metrics' labels | Only routes and status codes are kept between scrapes. |
 | The wallet's record | Rewritten once it is four times its open payments. |
