@@ -14,6 +14,7 @@ type ledgerJobs struct {
 	// finalSince is when the anchored state last moved, and weighed the last block considered for a resting snapshot.
 	finalSince chain.Time
 	weighed    chain.Height
+	newlyFinal newlyFinal
 }
 
 // noteWorkOn allows for a job that leaves the head state at a batch's parent.
@@ -73,6 +74,7 @@ func (r *Replica) finalize() {
 		if block.Height <= r.chain.Final().Height {
 			return // a fetched snapshot has overtaken it
 		}
+		r.ledger.newlyFinal = append(r.ledger.newlyFinal.asOf(r.now), finalStep{r.chain.Final().Height + 1, r.now})
 		r.chain.Finalize(block)
 		r.ledger.finalSince = r.now
 		r.cfg.Observer.Finalized(block)
