@@ -22,7 +22,7 @@ var layers = []string{
 	"internal/anchor", "internal/anchor/remote", "internal/payments/receiptproof", "client",
 	"internal/anchor/authority", "internal/anchor/server", "internal/payments", "internal/peer",
 	"internal/replica", "internal/node", "internal/launch", "scenarios", "internal/lab", "internal/cli",
-	"internal/lab/devnet/devnettest", "cmd", "examples", "bench", "deploy", "internal/layout",
+	"internal/payments/ledger/ledgertest", "internal/lab/devnet/devnettest", "cmd", "examples", "bench", "deploy", "internal/layout",
 }
 
 // public is what outside programs import.

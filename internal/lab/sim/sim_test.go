@@ -14,8 +14,8 @@ import (
 var seedCount = flag.Int("seeds", defaultSeeds, "how many seeds TestSeeds runs")
 
 func TestMain(m *testing.M) {
-	debug.SetGCPercent(400) // runs keep little and allocate much
-	debug.SetMemoryLimit(8 << 30)
+	debug.SetGCPercent(400)        // runs keep little and allocate much
+	debug.SetMemoryLimit(16 << 30) // but 1,000 validators keep gigabytes
 	m.Run()
 }
 

@@ -1,5 +1,5 @@
 // Package ledgertest owns a slow and plain ledger for tests to compare the real
-// one with. It shares no code with it, and spells out the hashes again.
+// one with. It shares no code with it: it charges by the test rigs' rules, and spells out the hashes again.
 package ledgertest
 
 import (
@@ -7,11 +7,11 @@ import (
 	"encoding/binary"
 	"maps"
 	"math"
-	"math/big"
 	"math/rand/v2"
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/rules"
 )
 
 // Address returns the n-th test address. It is no one's public key.
@@ -61,11 +61,7 @@ func (m *Model) pay(p *chain.Payment, at chain.Time) (entered, paid bool) {
 	if !exists || sender.Nonce != p.Nonce || p.Expires < now || p.Expires > now+61*60 {
 		return false, false
 	}
-	sender.Nonce++
-	cost := new(big.Int).Add(new(big.Int).SetUint64(p.Amount), new(big.Int).SetUint64(m.Fee))
-	if paid = cost.Cmp(new(big.Int).SetUint64(sender.Balance)) <= 0; paid {
-		sender.Balance -= cost.Uint64()
-	}
+	paid = rules.Charge(&sender, p, m.Fee)
 	m.Accounts[p.From] = sender
 	if paid {
 		m.credit(p.To, p.Amount)
