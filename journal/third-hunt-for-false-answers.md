@@ -12,7 +12,7 @@ Only the chosen options were built, and each has a test that failed before it.
 | The exchange example, down while its nodes pruned | With no archive it stopped and said why. With one it credited each deposit once, a carried one too. |
 | The archive killed for about a minute, and then for longer than any peer kept | The first time it replayed from the node that retained by time. The second time it warned `archive_incomplete`, and receipts, lists and statements in the gap each exited 1. |
 | A proven balance from a pruned node, an archive, a cut-off node, and with the anchor down | The right figure from the first two, and an error with the cause from the others |
-| `/metrics` through held proofs, a reset, a dead sentry and a dead anchor | The warnings that the alerts go by rose and ended with each fault. The rules themselves were not run against a live Prometheus. |
+| `/metrics` through held proofs, a reset, a dead sentry and a dead anchor | The warnings that the alerts go by rose and ended with each fault. No scrape fell in the span of `deadline_near`, and the rules were not run against a live Prometheus. |
 | The live page in Chromium at a validator, the hidden one and the archive | Right, but for one line below |
 
 A summary takes over 70 minutes to be signed, so the restore from one was tried in a test of the anchor's writer, and not on real processes.
@@ -49,7 +49,7 @@ but only among the steps for a new chain. A hidden node now closes its port.
 The mesh still keeps the whole set, since the pace of pings at both ends of a link follows its size.
 
 **Evidence of double signing was dropped in silence,** at 2,048 cases and also at the fifth against one validator. The warning for such a case rested on a counter in memory, so a restart ended it
-with nobody having acknowledged it. The oldest case against whoever has most now makes room, and the count of all cases is on disk. Refusing only the fifth would have kept the first evidence, but hidden when it last happened.
+with nobody having acknowledged it. The oldest case against whoever has most now makes room, and the count of all cases is on disk.
 An acknowledgement that outlives its record is removed at start, or it would cover the next case.
 
 **A follower's page said "3 of 4 validators voting … 33 more can fail"** while all four voted and 133 could. `kestrel status` already said what that leaves out, and the page now does.
