@@ -18,6 +18,8 @@
 - The busiest wallet is soon broke, so nearly all its payments are overdrafts, of which a batch takes about 64. At 1,000 payments a second on 32 local nodes it sent 100 a second, and 9,416 were still waiting at the end, which failed the run. That is the documented ration, so at such rates others now pay that wallet. The load of `audit/run` is unchanged.
 - The audit as it stood failed 6,477 times on one run, because the overview had gained a field `node` that met a field of the audit's own.
 
+**The result.** With nodes of commit `f572073`, `audit/run` passed on seeds 12, 13 and 14, with 34 resets and 117,755 payments rolled back in all. 26 payments that had paid no longer did, all in blocks that the promises did not require to be carried: each run forces the fallback, and respends some nonces. An earlier run of the same seeds failed on 13, by the last of the mistakes in the rule for overload.
+
 **The timetable for 32 machines** was first played on local processes, each with a small memory disk, and with routing rules for partitions. It restores a whole home with no `sync` and cuts that node's power 6 s later, which is what broke [the last run](audit-on-32-machines.md). A local power cut is only a kill, so that step means something only on the machines.
 
 ## Two changes to the load generator
