@@ -85,7 +85,7 @@ func (s Statement) openingAt(balance uint64) Statement {
 	return s
 }
 
-// checkAllFinal makes sure that a span holds no payment after the final block, which would be missing from closed books.
+// checkAllFinal makes sure that a span holds no payment after the final block, which would be missing from a closed store.
 func (c *Client) checkAllFinal(ctx context.Context, address chain.Key, from, until chain.Time, final chain.Height) error {
 	page, err := c.History(ctx, Query{Account: address, NewestFirst: true, Until: until, Limit: 1})
 	if err != nil {

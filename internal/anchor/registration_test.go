@@ -43,7 +43,7 @@ func TestEveryoneLeavingAtOnce(t *testing.T) {
 	w.must(err)
 	wantError(t, outcomes[1].Err, "next is 1")
 	wantError(t, outcomes[3].Err, "last validator")
-	if accepted := []authority.Outcome{outcomes[0], outcomes[2], outcomes[4]}; !slices.Equal(accepted, []authority.Outcome{{Seq: 0}, {Seq: 1}, {Seq: 2}}) {
+	if accepted := []authority.Ruling{outcomes[0], outcomes[2], outcomes[4]}; !slices.Equal(accepted, []authority.Ruling{{Seq: 0}, {Seq: 1}, {Seq: 2}}) {
 		t.Errorf("got %v, want dense sequence numbers", accepted)
 	}
 	w.wantSet(2)

@@ -18,9 +18,9 @@ import (
 
 type checkCommand struct {
 	Records []string `arg:"" help:"The record of each part of one load."`
-	Nodes   []string `placeholder:"URL" help:"The nodes to survey (default: those that the load used)."`
+	Nodes   []string `placeholder:"URL" help:"The nodes to inspect (default: those that the load used)."`
 	Balance uint64   `help:"Each test wallet's opening balance (default: a testnet's)."`
-	Offline bool     `help:"Ask no node. Use the survey that an earlier check saved beside each record, if any."`
+	Offline bool     `help:"Ask no node. Use the inspection that an earlier check saved beside each record, if any."`
 	Report  string   `placeholder:"FILE" help:"Write the report as JSON."`
 	Plot    string   `placeholder:"FILE" help:"Draw the payments' waits as SVG."`
 	Series  string   `placeholder:"FILE" help:"Write the waits of each second as CSV."`
@@ -33,11 +33,11 @@ func (c *checkCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		survey, err := c.survey(ctx, record, path)
+		inspection, err := c.inspection(ctx, record, path)
 		if err != nil {
 			return err
 		}
-		evidence.Parts = append(evidence.Parts, check.Part{Record: record, Survey: survey})
+		evidence.Parts = append(evidence.Parts, check.Part{Record: record, Inspection: inspection})
 	}
 	if err := evidence.Validate(); err != nil {
 		return err
@@ -53,18 +53,18 @@ func (c *checkCommand) Run(ctx context.Context) error {
 		writeIfAsked(c.Plot, report.Plot), writeIfAsked(c.Series, report.WriteSeries))
 }
 
-// survey makes and saves a record's survey, or offline reads the saved one. It is nil if there can be none.
-func (c *checkCommand) survey(ctx context.Context, record *load.Record, recordPath string) (*check.Survey, error) {
+// inspection makes and saves a record's inspection, or offline reads the saved one. It is nil if there can be none.
+func (c *checkCommand) inspection(ctx context.Context, record *load.Record, recordPath string) (*check.Inspection, error) {
 	path := recordPath + ".survey"
 	if record.Plain {
 		return nil, nil
 	}
 	if c.Offline {
-		survey, err := check.OpenSurvey(path)
+		inspection, err := check.OpenInspection(path)
 		if errors.Is(err, os.ErrNotExist) {
 			return nil, nil
 		}
-		return survey, err
+		return inspection, err
 	}
 	if err := record.OpenTranscript(recordPath); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
@@ -77,11 +77,11 @@ func (c *checkCommand) survey(ctx context.Context, record *load.Record, recordPa
 		nodes = record.Nodes
 	}
 	fmt.Printf("questioning %d nodes, and replaying their chain on the model\n", len(nodes))
-	survey, err := check.Inspect(ctx, record, check.Cluster{Nodes: nodes, Opening: cmp.Or(c.Balance, testnet.Balance(record.Plan.Wallets))})
+	inspection, err := check.Inspect(ctx, record, check.Cluster{Nodes: nodes, Opening: cmp.Or(c.Balance, testnet.Balance(record.Plan.Wallets))})
 	if err != nil {
 		return nil, fmt.Errorf("%w (--offline checks without the cluster)", err)
 	}
-	return survey, survey.Save(path)
+	return inspection, inspection.Save(path)
 }
 
 func verdict(report *check.Report) error {
@@ -96,7 +96,7 @@ func verdict(report *check.Report) error {
 
 // thoroughness fails a check that could not look at the ledger, since its passing would show nothing.
 func thoroughness(evidence check.Evidence) error {
-	if slices.ContainsFunc(evidence.Parts, func(p check.Part) bool { return p.Survey == nil && !p.Record.Plain }) {
+	if slices.ContainsFunc(evidence.Parts, func(p check.Part) bool { return p.Inspection == nil && !p.Record.Plain }) {
 		return errors.New("the ledger was not checked: run the check without --offline while the cluster is up")
 	}
 	return nil

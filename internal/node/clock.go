@@ -35,8 +35,8 @@ type clock struct {
 	mu      sync.Mutex
 	elapsed time.Duration
 	time    time.Time
-	// witnessed is the latest time that both clocks have reached, less the elapsed time then.
-	witnessed time.Time
+	// confirmed is the latest time that both clocks have reached, less the elapsed time then.
+	confirmed time.Time
 	// agreed is the latest time that a quorum has committed, less the elapsed time then.
 	agreed time.Time
 }
@@ -49,15 +49,15 @@ func newClock() *clock {
 	}}
 }
 
-// witness takes the time by the anchor's clock. One that falls behind changes nothing.
-func (c *clock) witness(anchors time.Time) {
+// confirm takes the time by the anchor's clock. One that falls behind changes nothing.
+func (c *clock) confirm(anchors time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	wall, elapsed := c.read()
 	c.anchorLead.Store(int64(anchors.Sub(wall)))
 	both := slices.MinFunc([]time.Time{wall, anchors}, time.Time.Compare).Add(-elapsed)
-	if both.After(c.witnessed) {
-		c.witnessed = both
+	if both.After(c.confirmed) {
+		c.confirmed = both
 	}
 }
 
@@ -74,8 +74,8 @@ func (c *clock) committed(batch chain.Time) {
 
 // believed returns the wall clock, as far as it is borne out.
 func (c *clock) believed(wall time.Time, elapsed time.Duration) time.Time {
-	limit := slices.MaxFunc([]time.Time{c.witnessed.Add(maxLead), c.agreed}, time.Time.Compare).Add(elapsed)
-	if !c.witnessed.IsZero() && wall.After(limit) {
+	limit := slices.MaxFunc([]time.Time{c.confirmed.Add(maxLead), c.agreed}, time.Time.Compare).Add(elapsed)
+	if !c.confirmed.IsZero() && wall.After(limit) {
 		return limit
 	}
 	return wall

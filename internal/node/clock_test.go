@@ -37,7 +37,7 @@ func TestTheClockGoesOnlyAsFarAsTheAnchorBearsOut(t *testing.T) {
 		{wall: 400, elapsed: 35, want: 502, ahead: true},
 	} {
 		if wall, elapsed = step.wall, step.elapsed; step.anchor != 0 {
-			c.witness(time.Unix(step.anchor, 0))
+			c.confirm(time.Unix(step.anchor, 0))
 		}
 		if got := c.now(); got != chain.Time(1000*step.want) || (c.check() != nil) != step.ahead {
 			t.Fatalf("%+v: got %d ms and %v", step, got, c.check())
@@ -77,7 +77,7 @@ func TestANodeThatRestartsUnderASlowAnchorKeepsUpWithTheChain(t *testing.T) {
 	}
 	c.committed(500_000) // the newest batch on its disk
 	expect(1000)
-	c.witness(time.Unix(900, 0))
+	c.confirm(time.Unix(900, 0))
 	expect(905)
 	c.committed(990_000)
 	expect(990)

@@ -26,12 +26,12 @@ func (n *node) stopOnDamage(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case err = <-n.books.Damage():
+		case err = <-n.store.Damage():
 		case <-time.After(pause):
 			if len(unread) == 0 {
-				unread = n.books.Stored()
+				unread = n.store.Stored()
 			}
-			_, err = n.books.Batch(unread[0].ID())
+			_, err = n.store.Batch(unread[0].ID())
 			pause = time.Duration(max(unread[0].Count, 64)) * chain.EntrySize * time.Second / scrubBytesPerSecond
 			if unread = unread[1:]; len(unread) == 0 {
 				unread, pause = nil, scrubEvery
@@ -39,7 +39,7 @@ func (n *node) stopOnDamage(ctx context.Context) error {
 		}
 		if err != nil && !errors.Is(err, store.ErrNotFound) {
 			return fmt.Errorf("read a stored batch in %s: %w; empty the data folder, leave the signer's alone, and start again to sync from peers",
-				n.dataPath(booksDir), err)
+				n.dataPath(storeDir), err)
 		}
 	}
 }

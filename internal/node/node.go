@@ -1,5 +1,5 @@
 // Package node owns a running node's I/O: the sockets, clock and goroutines
-// around a replica, and the wiring of its books, pool, history and API. It decides nothing.
+// around a replica, and the wiring of its store, pool, history and API. It decides nothing.
 package node
 
 import (
@@ -39,7 +39,7 @@ type node struct {
 	front   *front
 	peers   net.Listener
 
-	books   *store.Books
+	store   *store.Store
 	pool    *pool.Pool
 	history *history.History
 	keeper  *archive.Keeper
@@ -101,14 +101,14 @@ func (n *node) start(ctx context.Context) error {
 	challenge := newChallenge()
 	anchor := n.challengeAnchor(ctx, challenge)
 	n.tasks.Go(func() error { paceCollector(ctx, n.loaded); return nil })
-	if err := n.openBooks(ctx); err != nil {
-		return fmt.Errorf("open the ledger in %s: %w", n.dataPath(booksDir), err)
+	if err := n.openStore(ctx); err != nil {
+		return fmt.Errorf("open the ledger in %s: %w", n.dataPath(storeDir), err)
 	}
 	if err := n.openArchive(ctx); err != nil {
 		return fmt.Errorf("open the archive in %s: %w", n.home.Path(home.ArchiveDir), err)
 	}
 	if err := n.makeRoom(ctx, n.measureDisk); err != nil {
-		return fmt.Errorf("make room in %s: %w", n.dataPath(booksDir), err)
+		return fmt.Errorf("make room in %s: %w", n.dataPath(storeDir), err)
 	}
 	if err := n.openHistory(); err != nil {
 		return fmt.Errorf("open the receipt index in %s: %w", n.dataPath(indexDir), err)
@@ -120,7 +120,7 @@ func (n *node) start(ctx context.Context) error {
 	n.tasks.Go(func() error { return n.watchDisk(ctx) })
 	api := httpapi.New(ctx, httpapi.Config{
 		Key: n.home.Key.Public(), DataDir: n.home.Path(home.DataDir),
-		Genesis: n.home.Genesis, Books: n.books, Pool: n.pool, History: n.history, Verifier: keys.Verifier{},
+		Genesis: n.home.Genesis, Store: n.store, Pool: n.pool, History: n.history, Verifier: keys.Verifier{},
 		Now: n.clock.now, Wake: n.loop.wake, Metrics: n.metrics.handler(), Observe: n.metrics.observeRequest,
 		Sentries: n.home.Config.Peers.Sentries(), Keeper: n.keeper, Contact: n.loop.contact, Log: n.log,
 		OnLoop: func(ctx context.Context, f func(httpapi.Replica)) error {

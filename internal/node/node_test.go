@@ -183,7 +183,7 @@ func TestANodeLeftAloneRefusesPaymentsAndKeepsThoseItTook(t *testing.T) {
 	await(c, 0, held, final)
 }
 
-func TestStatusAnswersWhileTheBooksLoad(t *testing.T) {
+func TestStatusAnswersWhileTheStoreLoads(t *testing.T) {
 	c := newCluster(t, 1, 0)
 	h := c.homes[0]
 	accounts := must.Get(os.ReadFile(h.Path(h.Config.Storage.Accounts)))
@@ -230,12 +230,12 @@ func TestDamageInASealedBatchStopsTheNode(t *testing.T) {
 	c := newCluster(t, 1, 0)
 	n := &node{home: c.homes[0]}
 	opening := func() (io.ReadCloser, error) { return n.home.OpenAccounts() }
-	n.books = must.Get(store.Open(must.Get(disk.OS(n.dataPath(booksDir))), n.home.Genesis, opening, store.Options{SegmentBytes: 1}))
-	for tip := n.books.Base().Tip; tip.Seq < 3; {
-		tip = must.Get(n.books.Build(tip, 0, nil, 0)).Header.Ref()
+	n.store = must.Get(store.Open(must.Get(disk.OS(n.dataPath(storeDir))), n.home.Genesis, opening, store.Options{SegmentBytes: 1}))
+	for tip := n.store.Base().Tip; tip.Seq < 3; {
+		tip = must.Get(n.store.Build(tip, 0, nil, 0)).Header.Ref()
 	}
-	must.Do(n.books.Close())
-	path := filepath.Join(n.dataPath(booksDir), "batches-000001.log")
+	must.Do(n.store.Close())
+	path := filepath.Join(n.dataPath(storeDir), "batches-000001.log")
 	data := must.Get(os.ReadFile(path))
 	data[len(data)-1] ^= 1
 	must.Do(os.WriteFile(path, data, 0o600))

@@ -23,7 +23,7 @@ import (
 
 // The folders under a home's data/.
 const (
-	booksDir   = "books"
+	storeDir   = "books"
 	chainDir   = "chain"
 	historyDir = "history"
 	indexDir   = "index"
@@ -36,19 +36,19 @@ func (n *node) dataPath(name string) string { return filepath.Join(n.home.Path(h
 // challengeAnchor comes before the ledger is loaded, so that a slow answer costs no more time.
 func (n *node) challengeAnchor(ctx context.Context, challenge chain.Hash) *reader {
 	client := remote.NewClient(n.home.Config.Anchor.URL, n.home.Key.Public())
-	client.Dated = n.clock.witness
+	client.Dated = n.clock.confirm
 	n.closers = append(n.closers, func() error { client.Close(); return nil })
 	anchor := &reader{anchor: client, chainID: n.chainID, key: n.home.Key, loaded: n.loaded, log: n.log}
 	n.tasks.Go(func() error { anchor.challenge(ctx, challenge); return nil })
 	return anchor
 }
 
-func (n *node) openBooks(ctx context.Context) error {
-	dir, err := disk.OS(n.dataPath(booksDir))
+func (n *node) openStore(ctx context.Context) error {
+	dir, err := disk.OS(n.dataPath(storeDir))
 	if err != nil {
 		return err
 	}
-	n.books, err = store.Open(dir, n.home.Genesis, func() (io.ReadCloser, error) {
+	n.store, err = store.Open(dir, n.home.Genesis, func() (io.ReadCloser, error) {
 		accounts, err := n.home.OpenAccounts()
 		if err == nil {
 			// Reading millions of accounts must not hold up a stop.
@@ -59,11 +59,11 @@ func (n *node) openBooks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.closers = append(n.closers, n.books.Close)
-	for _, repair := range n.books.Repairs() {
+	n.closers = append(n.closers, n.store.Close)
+	for _, repair := range n.store.Repairs() {
 		n.log.Warn("repaired the ledger's files", "cause", repair)
 	}
-	n.pool = pool.New(n.chainID, keys.Verifier{}, n.books, pool.DefaultLimits(n.home.Genesis.MaxBatch))
+	n.pool = pool.New(n.chainID, keys.Verifier{}, n.store, pool.DefaultLimits(n.home.Genesis.MaxBatch))
 	return nil
 }
 
@@ -72,12 +72,12 @@ func (n *node) openHistory() error {
 	if err != nil {
 		return err
 	}
-	store, err := disk.OS(n.dataPath(indexDir))
+	index, err := disk.OS(n.dataPath(indexDir))
 	if err != nil {
 		return err
 	}
 	n.history, err = history.Open(history.Config{
-		Genesis: n.home.Genesis, Books: n.books, Store: store, Dir: dir,
+		Genesis: n.home.Genesis, Store: n.store, IndexDir: index, Dir: dir,
 		Session: mathrand.Uint64(), Now: n.clock.now,
 	})
 	if err != nil {
@@ -113,7 +113,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 		Genesis: n.home.Genesis, Key: n.home.Key, Verifier: keys.Verifier{}, Challenge: challenge, Seed: mathrand.Uint64(),
 		Relay: config.Anchor.Relay, SnapshotEvery: min(uint64(config.Storage.SnapshotEvery), anchorlog.DefaultPeriod.Batches),
 		RetainBytes: int64(config.Storage.Retain), RetainFor: config.Storage.RetainFor.Duration, MayPrune: n.mayPrune, SegmentBytes: blockSegmentBytes,
-		Data: data, SignerDir: signerDir, Books: n.books, Pool: n.pool, Env: n.env, Observer: n.history, Log: n.log,
+		Data: data, SignerDir: signerDir, Store: n.store, Pool: n.pool, Env: n.env, Observer: n.history, Log: n.log,
 	}
 	n.host.Wrap(&wiring)
 	if n.loop.replica, err = replica.Open(wiring, n.loop.clock.now()); err != nil {

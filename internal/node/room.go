@@ -38,9 +38,9 @@ func (n *node) makeRoom(ctx context.Context, measure func() (replica.Disk, error
 			return err
 		case tries == 0 && disk.Free < max(leastRoom, disk.Margin()/4):
 			n.log.Warn("the disk is nearly full, so this node deletes its oldest history", "free", disk.Free)
-			limit, err := n.books.Shed(disk.Margin(), false)
+			limit, err := n.store.Shed(disk.Margin(), false)
 			if err == nil {
-				err = n.books.Prune(min(limit, n.mayPrune()))
+				err = n.store.Prune(min(limit, n.mayPrune()))
 			}
 			if err != nil {
 				return err

@@ -17,9 +17,9 @@ func TestANodeThatStartsOnAFullDiskShedsAndThenWaitsForRoom(t *testing.T) {
 	for nonce := range uint64(2) {
 		c.Commit(c.Pay(0, 1, 1, nonce))
 		c.Finalize(c.Head().Height)
-		must.Do(c.Books.Snapshot())
+		must.Do(c.Store.Snapshot())
 	}
-	n := &node{books: c.Books, log: slog.New(slog.DiscardHandler)}
+	n := &node{store: c.Store, log: slog.New(slog.DiscardHandler)}
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
 		must.Do(n.makeRoom(t.Context(), func() (replica.Disk, error) {
@@ -28,7 +28,7 @@ func TestANodeThatStartsOnAFullDiskShedsAndThenWaitsForRoom(t *testing.T) {
 			}
 			return replica.Disk{Free: 1 << 30, Size: 8 << 30}, nil
 		}))
-		if kept := c.Books.Snapshots(); len(kept) != 1 || kept[0] != 2 || time.Since(began) != time.Minute {
+		if kept := c.Store.Snapshots(); len(kept) != 1 || kept[0] != 2 || time.Since(began) != time.Minute {
 			t.Errorf("after %s it has the snapshots %v", time.Since(began), kept)
 		}
 	})

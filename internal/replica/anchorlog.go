@@ -113,7 +113,7 @@ func (r *Replica) allBlocksAnchored() bool {
 
 // farBehind reports that this node would keep no receipt from before a summary, and so needs no proof from there.
 func (r *Replica) farBehind(s *anchor.Summary) bool {
-	have := max(r.chain.Published().Tip.Seq, r.cfg.Books.Base().Tip.Seq)
+	have := max(r.chain.Published().Tip.Seq, r.cfg.Store.Base().Tip.Seq)
 	return r.anchor.Len() == 0 || have == 0 || s.Last.Proof.Tip.Seq > have+uint64(r.cfg.RetainBytes/leastRetainedBatch)
 }
 

@@ -51,7 +51,7 @@ func (r *Replica) checkWhole(ref chain.BatchRef, body []byte) {
 	count := int(r.chain.Batch(ref.ID).Header.Count)
 	r.checkBody(ref, func() (_ []byte, _ chain.Verifier, err error) {
 		if len(body) < count*chain.EntrySize {
-			body, err = r.cfg.Books.UnpackBody(body, min(count, r.cfg.Genesis.MaxBatch))
+			body, err = r.cfg.Store.UnpackBody(body, min(count, r.cfg.Genesis.MaxBatch))
 		}
 		return body, r.cfg.Verifier, err
 	})
@@ -59,7 +59,7 @@ func (r *Replica) checkWhole(ref chain.BatchRef, body []byte) {
 
 // packed returns a batch in the shortest form that a peer with so many anchored accounts can read.
 func (r *Replica) packed(whole *chain.Batch, accounts uint64) *chain.Batch {
-	if body := r.cfg.Books.PackBody(nil, whole, int(min(accounts, math.MaxInt32))); len(body) < len(whole.Body) {
+	if body := r.cfg.Store.PackBody(nil, whole, int(min(accounts, math.MaxInt32))); len(body) < len(whole.Body) {
 		return &chain.Batch{Header: whole.Header, Body: body}
 	}
 	return whole
@@ -141,7 +141,7 @@ func (r *Replica) addBatches(refs []chain.BatchRef) {
 	var refusal error
 	r.backlog.adding++
 	r.run(Ledger, "store a batch", func() (err error) {
-		added, err = r.cfg.Books.AddRun(run)
+		added, err = r.cfg.Store.AddRun(run)
 		if errors.Is(err, store.ErrInvalid) || errors.Is(err, store.ErrSettled) {
 			refusal, err = err, nil
 		}

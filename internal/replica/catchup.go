@@ -16,7 +16,7 @@ func (r *Replica) runCatchUp() {
 	set := r.height.set
 	work := r.catchUp.Step(catchup.Goal{
 		Fork: r.fork, Set: set, Tips: []chain.BatchRef{r.height.wanted, r.carryGoal()}, Through: r.carryThrough(),
-		Awaited: r.awaited, Backers: r.backersOf, Accounts: r.cfg.Books.AnchoredAccounts(),
+		Awaited: r.awaited, Backers: r.backersOf, Accounts: r.cfg.Store.AnchoredAccounts(),
 		Follower: !set.Has(r.self) && !r.joining, DiskFull: r.room.status.Full,
 	})
 	if work.Commits != nil {
@@ -132,13 +132,13 @@ func (r *Replica) onBatchHeaders(headers []chain.BatchHeader) {
 
 type fetchedSnapshot struct {
 	*store.Download
-	books *store.Books
+	store *store.Store
 }
 
-func (s fetchedSnapshot) Install() error { return s.books.Restore(s.Download) }
+func (s fetchedSnapshot) Install() error { return s.store.Restore(s.Download) }
 
 func (r *Replica) newSnapshot(block chain.Header) catchup.Snapshot {
-	return fetchedSnapshot{r.cfg.Books.NewDownload(block), r.cfg.Books}
+	return fetchedSnapshot{r.cfg.Store.NewDownload(block), r.cfg.Store}
 }
 
 func (r *Replica) onPiece(p *peer, piece *store.SnapshotPiece) {

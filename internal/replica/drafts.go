@@ -37,9 +37,9 @@ func (r *Replica) executePart(work spread.Work) {
 	}
 	r.ledger.noteWorkOn(work.Parent)
 	r.run(Ledger, "execute a part of a batch", func() error {
-		err := r.cfg.Books.MoveTo(work.Parent)
+		err := r.cfg.Store.MoveTo(work.Parent)
 		if err == nil && draft == nil {
-			draft, err = r.cfg.Books.Begin(work.Parent, work.Time)
+			draft, err = r.cfg.Store.Begin(work.Parent, work.Time)
 		}
 		if err == nil {
 			_, err = draft.Append(work.Gathered.Payments, work.Gathered.IDs, work.Gathered.Places)

@@ -92,7 +92,7 @@ type Config struct {
 	GatherFrom int
 
 	Data, SignerDir disk.Dir
-	Books           *store.Books
+	Store           *store.Store
 	Pool            *pool.Pool
 	Env             Env
 	Observer        Observer

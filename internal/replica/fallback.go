@@ -32,7 +32,7 @@ func (r *Replica) feedFallback(batches []chain.Batch) {
 		payments := make([]chain.Payment, 0, count)
 		for _, whole := range batches {
 			if whole.Body == nil {
-				read, err := r.cfg.Books.Batch(whole.Header.ID())
+				read, err := r.cfg.Store.Batch(whole.Header.ID())
 				if errors.Is(err, store.ErrNotFound) {
 					continue
 				} else if err != nil {
@@ -63,7 +63,7 @@ func (r *Replica) compareWithFallback(ref chain.BatchRef) (reset.Comparison, boo
 		o.compared = comparison{batch: ref}
 		var result reset.Comparison
 		r.run(Ledger, "compare a batch with the fallback's payments", func() error {
-			whole, err := r.cfg.Books.Batch(ref.ID)
+			whole, err := r.cfg.Store.Batch(ref.ID)
 			if err == nil {
 				result.Respends, result.Others = r.cfg.Pool.CompareWithOwed(whole)
 			} else if errors.Is(err, store.ErrNotFound) {
@@ -116,7 +116,7 @@ func (r *Replica) serveParted(p *peer, want wire.Want) {
 	inMemory := r.orphans.Body(want.ID)
 	r.serveFromDisk(p, func(m *wire.Message) (err error) {
 		if m.Batch = inMemory; m.Batch == nil {
-			m.Batch, err = r.cfg.Books.Batch(want.ID)
+			m.Batch, err = r.cfg.Store.Batch(want.ID)
 		}
 		return err
 	})

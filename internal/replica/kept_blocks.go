@@ -18,7 +18,7 @@ func (r *Replica) announceEarlier(base chain.Header) {
 		}
 		if header.Parent == parent.Hash() {
 			path, found := r.chain.Between(parent.Tip, header.Tip)
-			if found == chainstate.Linked && !slices.ContainsFunc(path, func(ref chain.BatchRef) bool { return !r.cfg.Books.HasBody(ref.ID) }) {
+			if found == chainstate.Linked && !slices.ContainsFunc(path, func(ref chain.BatchRef) bool { return !r.cfg.Store.HasBody(ref.ID) }) {
 				added := make([]chain.BatchHeader, len(path))
 				for i, ref := range path {
 					added[i] = r.chain.Batch(ref.ID).Header

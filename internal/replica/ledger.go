@@ -5,7 +5,7 @@ import (
 	"harbor.example/kestrel/internal/replica/chainstate"
 )
 
-// ledgerJobs keeps the books' two states at the head and at the checkpoint.
+// ledgerJobs keeps the store's two states at the head and at the checkpoint.
 type ledgerJobs struct {
 	// at is where the head state was last sent, or zero if another job may have moved it.
 	at         chain.BatchRef
@@ -38,7 +38,7 @@ func (r *Replica) followTo(tip chain.BatchRef) {
 	r.ledger.moving, r.ledger.at = true, tip
 	now, settled := r.now, 0
 	r.run(Ledger, "move the ledger", func() error {
-		err := r.cfg.Books.MoveTo(tip)
+		err := r.cfg.Store.MoveTo(tip)
 		if err == nil {
 			settled = r.cfg.Pool.Prune(now)
 		}
@@ -69,7 +69,7 @@ func (r *Replica) finalize() {
 	}
 	r.requireOnChain(block)
 	r.ledger.finalizing = true
-	r.run(Final, "apply anchored batches", func() error { return r.cfg.Books.Finalize(block) }, func() {
+	r.run(Final, "apply anchored batches", func() error { return r.cfg.Store.Finalize(block) }, func() {
 		r.ledger.finalizing = false
 		if block.Height <= r.chain.Final().Height {
 			return // a fetched snapshot has overtaken it

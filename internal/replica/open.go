@@ -32,7 +32,7 @@ func Open(cfg Config, now chain.Time) (*Replica, error) {
 		return nil, err
 	}
 	if !r.chainIsOpen() {
-		cfg.Log.Warn("the copy of the anchor's log is older than the ledger, so the node waits for the anchor", "ledger_height", cfg.Books.Base().Height)
+		cfg.Log.Warn("the copy of the anchor's log is older than the ledger, so the node waits for the anchor", "ledger_height", cfg.Store.Base().Height)
 		r.fork = 0
 		r.chain.Keep(chainstate.Block{Header: cfg.Genesis.Header()})
 		r.chain.JumpTo(cfg.Genesis.Header())
@@ -48,7 +48,7 @@ func (r *Replica) chainIsOpen() bool { return r.blockLog != nil }
 
 // openChain restores the chain, unless the anchor's log has yet to reach the ledger's snapshot.
 func (r *Replica) openChain() error {
-	base := r.cfg.Books.Base()
+	base := r.cfg.Store.Base()
 	if base.Height > r.anchor.Checkpoint().Height && !r.anchorIsFresh() {
 		return nil
 	}
@@ -60,7 +60,7 @@ func (r *Replica) openChain() error {
 	r.fork = r.anchor.Fork()
 	r.chain.Discard(func(chain.Header) bool { return true })
 	r.openReset()
-	for _, header := range r.cfg.Books.Stored() {
+	for _, header := range r.cfg.Store.Stored() {
 		r.chain.Store(header)
 	}
 	valid, best, err := r.loadBlocks()
@@ -143,7 +143,7 @@ func (r *Replica) loadBlocks() (valid *chain.Certificate, best map[chain.Fork]ch
 // findHead follows the saved commits up from the checkpoint, and forgets any beyond a gap.
 func (r *Replica) findHead() {
 	r.chain.JumpTo(r.anchor.Checkpoint())
-	for _, anchored := range []chain.Header{r.chain.Head(), r.cfg.Books.Base()} {
+	for _, anchored := range []chain.Header{r.chain.Head(), r.cfg.Store.Base()} {
 		if _, ok := r.chain.Block(anchored.Height); !ok {
 			r.chain.Keep(chainstate.Block{Header: anchored, Saved: true})
 		}
@@ -157,10 +157,10 @@ func (r *Replica) findHead() {
 // announceHistory tells the observer of the anchored blocks that are still
 // kept, and of the batches that abandoned forks had committed.
 func (r *Replica) announceHistory() {
-	base := r.cfg.Books.Base()
+	base := r.cfg.Store.Base()
 	oldest := base
 	// History stops at a fetched snapshot, whose tip has only a header here.
-	for oldest.Height > 0 && (oldest.Tip.Seq == 0 || r.cfg.Books.HasBody(oldest.Tip.ID)) {
+	for oldest.Height > 0 && (oldest.Tip.Seq == 0 || r.cfg.Store.HasBody(oldest.Tip.ID)) {
 		parent := r.cfg.Genesis.Header()
 		if oldest.Height > 1 {
 			b, ok := r.chain.Block(oldest.Height - 1)

@@ -151,7 +151,7 @@ func (r *Replica) buildFresh(owedOnly bool) {
 	var plan spread.Plan
 	r.ledger.noteWorkOn(parent)
 	r.run(Ledger, "build a batch", func() error {
-		err := r.cfg.Books.MoveTo(parent)
+		err := r.cfg.Store.MoveTo(parent)
 		if err != nil {
 			return unlessSettled(err)
 		}
@@ -160,7 +160,7 @@ func (r *Replica) buildFresh(owedOnly bool) {
 			r.cfg.Pool.Check(lastCheck)
 			selectPayments = r.cfg.Pool.Select
 		}
-		if built, err = r.cfg.Books.Build(parent, now, selectPayments(now, limit), limit); err != nil {
+		if built, err = r.cfg.Store.Build(parent, now, selectPayments(now, limit), limit); err != nil {
 			return unlessSettled(err)
 		}
 		r.cfg.Pool.EndTurn()

@@ -25,13 +25,13 @@ func (r *Replica) restingSnapshotDue() bool {
 	}
 	l.weighed = final.Height
 	since := r.chain.Oldest().Height
-	if kept := r.cfg.Books.Snapshots(); len(kept) > 0 {
+	if kept := r.cfg.Store.Snapshots(); len(kept) > 0 {
 		since = max(since, kept[len(kept)-1])
 	}
 	from, _ := r.chain.Block(since)
 	to, _ := r.chain.Block(final.Height)
 	// A shorter replay costs less than the snapshot would.
-	return int64(to.Payments-from.Payments)*chain.EntrySize > r.cfg.Books.SnapshotBytes()/4
+	return int64(to.Payments-from.Payments)*chain.EntrySize > r.cfg.Store.SnapshotBytes()/4
 }
 
 // snapshotDue reports whether to take a snapshot at an anchored block, given the one before.
@@ -42,13 +42,13 @@ func (r *Replica) snapshotDue(before, block chain.Header) bool {
 		return true
 	}
 	// A large ledger waits for at least its own size. Rounding keeps nodes whose heads differ in step.
-	gap := max(leastSnapshotGap, int64(1)<<bits.Len64(uint64(r.cfg.Books.SnapshotBytes())))
+	gap := max(leastSnapshotGap, int64(1)<<bits.Len64(uint64(r.cfg.Store.SnapshotBytes())))
 	for tip := block.Tip; tip.Seq > before.Tip.Seq; {
-		header, known := r.cfg.Books.BatchHeader(tip.ID)
+		header, known := r.cfg.Store.BatchHeader(tip.ID)
 		if !known {
 			return false
 		}
-		if endsStretch(header, every, gap, r.cfg.Books.BatchHeader) {
+		if endsStretch(header, every, gap, r.cfg.Store.BatchHeader) {
 			return true
 		}
 		tip = header.ParentRef()
@@ -72,8 +72,8 @@ func endsStretch(last chain.BatchHeader, longest uint64, gap int64, headerOf fun
 func (r *Replica) snapshot() {
 	if r.hasRoomForSnapshot() {
 		r.tidy("write a snapshot", func() (uint64, error) {
-			err := r.cfg.Books.Snapshot()
-			return r.cfg.Books.PruneLimit(r.cfg.RetainBytes), err
+			err := r.cfg.Store.Snapshot()
+			return r.cfg.Store.PruneLimit(r.cfg.RetainBytes), err
 		})
 	}
 }
@@ -86,10 +86,10 @@ func (r *Replica) shed(bytes int64) {
 	}
 	r.tidy("make room on the disk", func() (uint64, error) {
 		// Batches from before a fetched snapshot are still on disk, though no block leads to them.
-		if err := r.cfg.Books.Prune(forgotten); err != nil {
+		if err := r.cfg.Store.Prune(forgotten); err != nil {
 			return 0, err
 		}
-		return r.cfg.Books.Shed(bytes, maySnapshot)
+		return r.cfg.Store.Shed(bytes, maySnapshot)
 	})
 }
 
@@ -125,7 +125,7 @@ func (r *Replica) prune(limit uint64) {
 	if r.saveAnchorLog(forget); err != nil {
 		r.fail(err)
 	}
-	r.run(Final, "prune batches", func() error { return r.cfg.Books.Prune(through.Tip.Seq) }, nil)
+	r.run(Final, "prune batches", func() error { return r.cfg.Store.Prune(through.Tip.Seq) }, nil)
 	if firstSegment > 0 {
 		r.run(Durable, "prune blocks", func() error { return r.blockLog.DropBefore(firstSegment) }, nil)
 	}

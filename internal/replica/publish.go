@@ -24,9 +24,9 @@ func (r *Replica) publishNext() bool {
 	return true
 }
 
-// rebase starts history at an anchored block whose state the books hold.
+// rebase starts history at an anchored block whose state the store holds.
 func (r *Replica) rebase(base chain.Header) {
-	if tip, ok := r.cfg.Books.BatchHeader(base.Tip.ID); ok {
+	if tip, ok := r.cfg.Store.BatchHeader(base.Tip.ID); ok {
 		r.chain.Store(tip)
 	}
 	r.chain.Rebase(base)

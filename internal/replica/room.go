@@ -48,7 +48,7 @@ func (r *Replica) keepRoom() {
 	if disk.Size == 0 {
 		return
 	}
-	snapshot, margin := r.cfg.Books.SnapshotBytes(), disk.Margin()
+	snapshot, margin := r.cfg.Store.SnapshotBytes(), disk.Margin()
 	// The fallback writes every unanchored payment a second time.
 	needed := snapshot + margin + int64(r.unanchoredPayments())*chain.EntrySize
 	short := snapshot + 2*margin - disk.Free
@@ -77,7 +77,7 @@ func (r *Replica) keepRoom() {
 }
 
 func (r *Replica) hasRoomForSnapshot() bool {
-	return r.room.disk.Size == 0 || r.room.disk.Free > r.cfg.Books.SnapshotBytes()+r.room.disk.Margin()/16
+	return r.room.disk.Size == 0 || r.room.disk.Free > r.cfg.Store.SnapshotBytes()+r.room.disk.Margin()/16
 }
 
 func (r *Replica) unanchoredPayments() uint64 {

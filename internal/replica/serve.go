@@ -51,7 +51,7 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 			return
 		}
 		r.serveFromDisk(p, func(m *wire.Message) (err error) {
-			if m.Batch, err = r.cfg.Books.Batch(want.ID); err == nil && want.Count > 0 {
+			if m.Batch, err = r.cfg.Store.Batch(want.ID); err == nil && want.Count > 0 {
 				m.Batch = r.packed(m.Batch, want.Count)
 			}
 			return err
@@ -59,7 +59,7 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 		return
 	case wire.WantPiece:
 		r.serveFromDisk(p, func(m *wire.Message) (err error) {
-			m.Piece, err = r.cfg.Books.Piece(want.From, want.Count)
+			m.Piece, err = r.cfg.Store.Piece(want.From, want.Count)
 			return err
 		})
 		return

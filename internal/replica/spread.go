@@ -23,7 +23,7 @@ type spreading struct {
 func (r *Replica) openSpreading() {
 	shared := spread.Config{
 		Genesis: r.cfg.Genesis, ChainID: r.chainID, Self: r.self, Key: r.cfg.Key, Verifier: r.cfg.Verifier,
-		Clock: &r.clock, Peers: r.table, Chain: r.chain, Turns: turns{r}, Pool: r.cfg.Pool, Packer: r.cfg.Books,
+		Clock: &r.clock, Peers: r.table, Chain: r.chain, Turns: turns{r}, Pool: r.cfg.Pool, Packer: r.cfg.Store,
 		DirectBytes: r.cfg.DirectBytes, LeastRun: r.cfg.LeastRun, Log: r.cfg.Log,
 	}
 	r.runs = spread.NewRuns(shared)

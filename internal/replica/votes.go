@@ -29,8 +29,8 @@ func (r *Replica) onVote(p *peer, vote chain.Vote) {
 
 // accuse reports a validator that signed two values. Each peer's word against
 // it is checked once a height, so a forgery can't hide another peer's evidence.
-func (r *Replica) accuse(witness *peer, key chain.Key, first, second chain.Vote) {
-	h, charge := r.height, [2]chain.Key{witness.Key, key}
+func (r *Replica) accuse(accuser *peer, key chain.Key, first, second chain.Vote) {
+	h, charge := r.height, [2]chain.Key{accuser.Key, key}
 	if h.accused[charge] || h.accused[[2]chain.Key{1: key}] {
 		return
 	}

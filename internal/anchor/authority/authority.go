@@ -151,23 +151,23 @@ func (a *Authority) Tick(now chain.Time) (next chain.Time, err error) {
 // ClockSet says that the clock was moved by step, so that the epoch keeps its real length.
 func (a *Authority) ClockSet(step time.Duration) { a.due = a.due.Add(step) }
 
-// An Outcome is a registration's sequence number, or why it was refused.
-type Outcome struct {
+// A Ruling is a registration's sequence number, or why it was refused.
+type Ruling struct {
 	Seq uint64
 	Err error
 }
 
 // Register posts one registration.
 func (a *Authority) Register(now chain.Time, r chain.Registration) (seq uint64, err error) {
-	outcomes, err := a.RegisterAll(now, []chain.Registration{r})
+	rulings, err := a.RegisterAll(now, []chain.Registration{r})
 	if err != nil {
 		return 0, err
 	}
-	return outcomes[0].Seq, outcomes[0].Err
+	return rulings[0].Seq, rulings[0].Err
 }
 
 // RegisterAll posts registrations in order, with one disk sync for them all.
-func (a *Authority) RegisterAll(now chain.Time, registrations []chain.Registration) ([]Outcome, error) {
+func (a *Authority) RegisterAll(now chain.Time, registrations []chain.Registration) ([]Ruling, error) {
 	if _, err := a.Tick(now); err != nil {
 		return nil, err
 	}
@@ -175,20 +175,20 @@ func (a *Authority) RegisterAll(now chain.Time, registrations []chain.Registrati
 	for i := range registrations {
 		claims[i] = registrations[i].Claim(a.log.ChainID())
 	}
-	outcomes := make([]Outcome, len(registrations))
+	rulings := make([]Ruling, len(registrations))
 	for _, i := range a.verifier.Forged(claims) {
-		outcomes[i].Err = errors.New("registration is not signed by its key for this chain")
+		rulings[i].Err = errors.New("registration is not signed by its key for this chain")
 	}
 	var entries []anchor.Entry
 	for i, r := range registrations {
-		if outcomes[i].Err == nil {
-			outcomes[i].Err = a.admissions.check(&r, a.Standing(r.Key))
+		if rulings[i].Err == nil {
+			rulings[i].Err = a.admissions.check(&r, a.Standing(r.Key))
 		}
 		if a.failure != nil {
 			return nil, a.failure
 		}
-		if outcomes[i].Err == nil {
-			outcomes[i].Seq = a.log.Registrations() + uint64(len(entries))
+		if rulings[i].Err == nil {
+			rulings[i].Seq = a.log.Registrations() + uint64(len(entries))
 			a.admissions.admit(&r)
 			entries = append(entries, anchor.Entry{Registration: &r})
 		}
@@ -196,7 +196,7 @@ func (a *Authority) RegisterAll(now chain.Time, registrations []chain.Registrati
 	if err := a.publish(now, entries...); err != nil {
 		return nil, err
 	}
-	return outcomes, nil
+	return rulings, nil
 }
 
 // Prove checks a run of commit certificates and makes its last block the

@@ -117,14 +117,14 @@ func (c *Client) Register(ctx context.Context, r chain.Registration, token strin
 }
 
 // RegisterAll posts any number of registrations in order. After an error, the
-// outcomes cover those that are known to have been judged.
-func (c *Client) RegisterAll(ctx context.Context, registrations []chain.Registration, token string) (all []Outcome, err error) {
+// replies cover those that are known to have been judged.
+func (c *Client) RegisterAll(ctx context.Context, registrations []chain.Registration, token string) (all []Reply, err error) {
 	for part := range slices.Chunk(registrations, MaxRegistrations) {
-		var outcomes []Outcome
-		if err := c.do(ctx, call{method: http.MethodPost, path: "/v1/registrations", token: token, body: part}, &outcomes); err != nil {
+		var replies []Reply
+		if err := c.do(ctx, call{method: http.MethodPost, path: "/v1/registrations", token: token, body: part}, &replies); err != nil {
 			return all, err
 		}
-		all = append(all, outcomes...)
+		all = append(all, replies...)
 	}
 	return all, nil
 }

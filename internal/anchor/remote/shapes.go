@@ -71,8 +71,8 @@ type Posted struct {
 	Anchored bool       `json:"anchored"`
 }
 
-// An Outcome answers one registration in an array. One of its fields is set.
-type Outcome struct {
+// A Reply answers one registration in an array. One of its fields is set.
+type Reply struct {
 	*Posted
 	Error *api.Error `json:"error,omitempty"`
 }

@@ -14,20 +14,20 @@ const (
 	longestGapWait = 15 * time.Second
 )
 
-// offer takes a checked summary that lies past the log. Once the anchor signs, such a one is of another history.
-func (s *service) offer(summary *anchor.Summary) error {
+// consider takes a checked summary that lies past the log. Once the anchor signs, such a one is of another history.
+func (s *service) consider(summary *anchor.Summary) error {
 	switch start := &s.start; {
 	case start.over:
 		return fmt.Errorf("%w (it signs from %d entries, and a summary has %d)", anchor.ErrDiverged, s.authority.Log().Len(), summary.Len())
-	case start.offered.IsZero():
-		start.ahead, start.offered = summary, time.Now()
+	case start.aheadSince.IsZero():
+		start.ahead, start.aheadSince = summary, time.Now()
 	case start.ahead == nil || summary.Len() < start.ahead.Len():
 		start.ahead = summary
 	}
 	return nil
 }
 
-// skipGap goes on from the summary on offer, once the entries before it are not coming.
+// skipGap goes on from the summary ahead, once the entries before it are not coming.
 func (s *service) skipGap() error {
 	start, held := &s.start, s.authority.Log().Len()
 	summary := start.ahead
@@ -35,7 +35,7 @@ func (s *service) skipGap() error {
 		start.ahead = nil
 		return nil
 	}
-	if time.Since(start.listening) < gapPatience && time.Since(start.offered) < longestGapWait {
+	if time.Since(start.listening) < gapPatience && time.Since(start.aheadSince) < longestGapWait {
 		return nil
 	}
 	start.ahead, start.listening = nil, time.Now()

@@ -26,8 +26,8 @@ type registrar struct {
 // A filing is one request's registrations.
 type filing struct {
 	registrations []chain.Registration
-	// outcomes stays nil until they are saved.
-	outcomes []remote.Outcome
+	// replies stays nil until they are saved.
+	replies []remote.Reply
 }
 
 func (g *registrar) add(f *filing) {
@@ -47,19 +47,19 @@ func (g *registrar) take() (group []*filing, all []chain.Registration) {
 	return group, all
 }
 
-func (s *server) register(registrations []chain.Registration) (outcomes []remote.Outcome, err error) {
+func (s *server) register(registrations []chain.Registration) (replies []remote.Reply, err error) {
 	mine := &filing{registrations: registrations}
 	s.registrar.add(mine)
-	for outcomes == nil && err == nil {
+	for replies == nil && err == nil {
 		err = s.with(func(a *authority.Authority, now chain.Time) (err error) {
-			if mine.outcomes == nil {
+			if mine.replies == nil {
 				err = s.saveGroup(a, now)
 			}
-			outcomes = mine.outcomes
+			replies = mine.replies
 			return err
 		})
 	}
-	return outcomes, err
+	return replies, err
 }
 
 func (s *server) saveGroup(a *authority.Authority, now chain.Time) error {
@@ -69,23 +69,23 @@ func (s *server) saveGroup(a *authority.Authority, now chain.Time) error {
 		return err
 	}
 	for _, f := range group {
-		f.outcomes = make([]remote.Outcome, len(f.registrations))
-		for i := range f.outcomes {
-			f.outcomes[i] = outcomeOf(a.Log(), results[i])
+		f.replies = make([]remote.Reply, len(f.registrations))
+		for i := range f.replies {
+			f.replies[i] = replyTo(a.Log(), results[i])
 		}
-		results = results[len(f.outcomes):]
+		results = results[len(f.replies):]
 	}
 	return nil
 }
 
-func outcomeOf(log *anchor.Log, result authority.Outcome) remote.Outcome {
+func replyTo(log *anchor.Log, result authority.Ruling) remote.Reply {
 	switch {
 	case errors.Is(result.Err, authority.ErrNonce):
-		return remote.Outcome{Error: api.Refuse(api.CodeWrongNonce, "%v", result.Err)}
+		return remote.Reply{Error: api.Refuse(api.CodeWrongNonce, "%v", result.Err)}
 	case result.Err != nil:
-		return remote.Outcome{Error: api.Refuse(api.CodeBadRegistration, "%v", result.Err)}
+		return remote.Reply{Error: api.Refuse(api.CodeBadRegistration, "%v", result.Err)}
 	}
-	return remote.Outcome{Posted: new(place(log, result.Seq))}
+	return remote.Reply{Posted: new(place(log, result.Seq))}
 }
 
 func (s *server) postRegistrations(r *http.Request) (any, error) {
@@ -110,14 +110,14 @@ func (s *server) postRegistrations(r *http.Request) (any, error) {
 			return nil, api.Refuse(api.CodeBadRequest, "malformed registration at index %d: %v", i, err)
 		}
 	}
-	outcomes, err := s.register(registrations)
+	replies, err := s.register(registrations)
 	switch {
 	case err != nil || isArray:
-		return outcomes, err
-	case outcomes[0].Error != nil:
-		return nil, outcomes[0].Error
+		return replies, err
+	case replies[0].Error != nil:
+		return nil, replies[0].Error
 	}
-	return outcomes[0].Posted, nil
+	return replies[0].Posted, nil
 }
 
 func (s *server) getRegistration(r *http.Request) (any, error) {

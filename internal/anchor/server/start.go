@@ -38,9 +38,9 @@ type start struct {
 	// listening is when the anchor started, or last got an entry back.
 	listening, warned time.Time
 	over              bool
-	// ahead is the oldest summary on offer that lies past the log, and offered is when the first came.
-	ahead   *anchor.Summary
-	offered time.Time
+	// ahead is the oldest summary received that lies past the log, and aheadSince is when the first came.
+	ahead      *anchor.Summary
+	aheadSince time.Time
 }
 
 func newRollID() (id chain.Hash) {
@@ -187,7 +187,7 @@ var pageDecoder = must.Get(cbor.DecOptions{MaxArrayElements: remote.MaxPage}.Dec
 func (s *server) takeBack(a *authority.Authority, h *remote.Holding, page remote.Page) (err error) {
 	added := 0
 	if page.Summary != nil && page.Summary.Len() > a.Log().Len() {
-		err = s.offer(page.Summary)
+		err = s.consider(page.Summary)
 	} else {
 		added, err = a.TakeBack(page.Entries)
 	}

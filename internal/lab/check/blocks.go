@@ -65,11 +65,11 @@ func (j *judge) checkBlocks() {
 		for _, final := range part.Record.Finals {
 			note(Link(final.Final))
 		}
-		if part.Survey != nil {
-			for _, link := range part.Survey.Chain {
+		if part.Inspection != nil {
+			for _, link := range part.Inspection.Chain {
 				note(link)
 			}
-			j.checkServed(part.Survey.Chain)
+			j.checkServed(part.Inspection.Chain)
 		}
 	}
 	for _, part := range j.Parts {

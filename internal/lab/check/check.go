@@ -63,10 +63,10 @@ type Evidence struct {
 	Outages []Span
 }
 
-// A Part is one load's record, and what the nodes said afterwards. Without a Survey, the ledger goes unchecked.
+// A Part is one load's record, and what the nodes said afterwards. Without an Inspection, the ledger goes unchecked.
 type Part struct {
-	Record *load.Record
-	Survey *Survey
+	Record     *load.Record
+	Inspection *Inspection
 }
 
 // A Span is a stretch of time.
@@ -88,8 +88,8 @@ func (e *Evidence) Validate() error {
 			return errors.New("the records are of different loads: their seeds, phases or numbers of parts differ")
 		case taken[r.Plan.Part]:
 			return fmt.Errorf("part %d is given twice", r.Plan.Part+1)
-		case part.Survey != nil && !part.Survey.Of(r):
-			return fmt.Errorf("the survey of part %d belongs to another record", r.Plan.Part+1)
+		case part.Inspection != nil && !part.Inspection.Of(r):
+			return fmt.Errorf("the inspection of part %d belongs to another record", r.Plan.Part+1)
 		}
 		taken[r.Plan.Part] = true
 	}
@@ -118,8 +118,8 @@ func Judge(evidence Evidence) *Report {
 		j.checkFinals(part.Record)
 		j.checkPayments(part)
 		j.checkTrails(part.Record)
-		if part.Survey != nil {
-			for _, v := range part.Survey.Violations {
+		if part.Inspection != nil {
+			for _, v := range part.Inspection.Violations {
 				j.add(v.Promise, "%s", v.Detail)
 			}
 		}
@@ -138,8 +138,8 @@ func (j *judge) unchecked() []string {
 	if len(j.log.entries) == 0 {
 		gaps = append(gaps, "finality, registrations and resets: the anchor's log was not recorded")
 	}
-	if slices.ContainsFunc(j.Parts, func(p Part) bool { return p.Survey == nil }) {
-		gaps = append(gaps, "the ledger, and reports of dropped payments: the nodes were not surveyed")
+	if slices.ContainsFunc(j.Parts, func(p Part) bool { return p.Inspection == nil }) {
+		gaps = append(gaps, "the ledger, and reports of dropped payments: the nodes were not inspected")
 	}
 	if len(j.Votes) == 0 {
 		gaps = append(gaps, "what validators signed: no votes were observed")

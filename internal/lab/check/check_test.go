@@ -23,7 +23,7 @@ import (
 type sample struct {
 	*load.Record
 	Evidence
-	survey *Survey
+	inspection *Inspection
 }
 
 func openSample(t testing.TB) *sample {
@@ -32,11 +32,11 @@ func openSample(t testing.TB) *sample {
 	if err != nil {
 		t.Fatal(err)
 	}
-	survey, err := OpenSurvey("testdata/reset-v1.rec.survey")
+	inspection, err := OpenInspection("testdata/reset-v1.rec.survey")
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &sample{record, Evidence{Parts: []Part{{record, survey}}}, survey}
+	return &sample{record, Evidence{Parts: []Part{{record, inspection}}}, inspection}
 }
 
 func (s *sample) block(fork chain.Fork, height chain.Height) *load.Block {
@@ -109,7 +109,7 @@ func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
 		{Agreement, "did not sign", func(s *sample) { s.vote(0, 0, 5, 1); s.vote(0, 0, 5, 2); s.Votes[1].Vote.Signature[0]++ }},
 
 		{Finality, "replaced the anchored block", func(s *sample) { s.Blocks = append(s.Blocks, load.Block{Fork: 1, Height: 15}) }},
-		{Finality, "in place of the anchored block", func(s *sample) { s.survey.Chain[18] = Link{Fork: 1, Height: 19} }},
+		{Finality, "in place of the anchored block", func(s *sample) { s.inspection.Chain[18] = Link{Fork: 1, Height: 19} }},
 		{Finality, "does not build on the anchored block 19", func(s *sample) { s.block(1, 20).Parent[0]++ }},
 		{Finality, "no deadline called for it", func(s *sample) { s.Blocks = append(s.Blocks, load.Block{Fork: 2, Height: 99}) }},
 		{Finality, "fork 1 discarded it", func(s *sample) {
@@ -148,7 +148,7 @@ func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
 		}},
 		{AtMostOnce, "neither re-included nor reported", func(s *sample) { s.dropCarried(3) }},
 		{AtMostOnce, `its status is "reverted"`, func(s *sample) {
-			s.survey.Fates = []Fate{{Unsettled: load.Unsettled{Number: s.dropCarried(3).Paid[0]}, Status: chain.StatusReverted}}
+			s.inspection.Fates = []Fate{{Unsettled: load.Unsettled{Number: s.dropCarried(3).Paid[0]}, Status: chain.StatusReverted}}
 		}},
 
 		{Liveness, "committed within 10s", func(s *sample) { s.delayFork(10 * time.Second) }},
@@ -161,7 +161,7 @@ func TestEachCheckFailsOnADoctoredRecord(t *testing.T) {
 			batch := &s.Batches[s.block(0, 10).Batches[0]]
 			batch.Paid, batch.Failed = append(batch.Paid, batch.Failed...), nil
 		}},
-		{Ledger, "from the survey", func(s *sample) { s.survey.Violations = []Violation{{Ledger, "from the survey"}} }},
+		{Ledger, "from the inspection", func(s *sample) { s.inspection.Violations = []Violation{{Ledger, "from the inspection"}} }},
 
 		{Receipts, `from "final"`, func(s *sample) { s.trail(s.block(0, 10), s.End, final, committed) }},
 		{Receipts, `to "pending"`, func(s *sample) { s.trail(s.block(0, 25), s.End, committed, chain.StatusPending) }},
@@ -192,7 +192,7 @@ func TestLawfulOddities(t *testing.T) {
 			s.Outages = []Span{{s.Start, s.Start.Add(40 * time.Second)}}
 		},
 		"a rolled-back payment reported dropped": func(s *sample) {
-			s.survey.Fates = []Fate{{Unsettled: load.Unsettled{Number: s.dropCarried(3).Paid[0]}, Status: chain.StatusDropped}}
+			s.inspection.Fates = []Fate{{Unsettled: load.Unsettled{Number: s.dropCarried(3).Paid[0]}, Status: chain.StatusDropped}}
 		},
 	} {
 		s := openSample(t)

@@ -53,11 +53,11 @@ func (j *judge) checkPayments(part Part) {
 			rolledBack[i] = true
 		}
 	})
-	if part.Survey == nil {
+	if part.Inspection == nil {
 		return
 	}
 	asked := 0
-	for _, fate := range part.Survey.Fates {
+	for _, fate := range part.Inspection.Fates {
 		if int(fate.Number) >= r.Sent || !rolledBack[fate.Number] {
 			continue
 		}

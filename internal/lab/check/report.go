@@ -37,7 +37,7 @@ type Report struct {
 	Votes     int          `json:"votes_checked"`
 	Series    []Second     `json:"-"`
 
-	surveyed []string
+	inspected []string
 	// wholeLoad is the load's parts divided by those that were given, whose rates are all that the report has.
 	wholeLoad float64
 }
@@ -94,10 +94,10 @@ func (r *Report) addPart(part Part) {
 	sum.Resends += traffic.Resends
 	sum.Respends += traffic.Respends
 	sum.WorstDelayMS = max(sum.WorstDelayMS, traffic.WorstDelayMS)
-	if part.Survey != nil {
-		r.surveyed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.surveyed, part.Survey.Nodes))))
-		c, more := r.Coverage, part.Survey.Coverage
-		r.Coverage = Coverage{max(c.Nodes, more.Nodes, len(r.surveyed)), max(c.Payments, more.Payments), c.Blocks + more.Blocks,
+	if part.Inspection != nil {
+		r.inspected = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.inspected, part.Inspection.Nodes))))
+		c, more := r.Coverage, part.Inspection.Coverage
+		r.Coverage = Coverage{max(c.Nodes, more.Nodes, len(r.inspected)), max(c.Payments, more.Payments), c.Blocks + more.Blocks,
 			c.Balances + more.Balances, c.Receipts + more.Receipts, c.Unanswered + more.Unanswered}
 	}
 }

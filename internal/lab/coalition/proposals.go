@@ -9,21 +9,21 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-// An offer is the proposal that a camp gets.
-type offer uint8
+// A pitch is the proposal that a camp gets.
+type pitch uint8
 
 const (
-	offerNothing offer = iota
-	// offerMalformed is refused at once, which puts its camp ahead of the other in time.
-	offerMalformed
-	offerIdle
-	offerFresh
-	// offerRival is a second fresh block.
-	offerRival
-	// offerDripped is the fresh block, with data that is always about to arrive.
-	offerDripped
-	// offerStale is a block that honest nodes backed in an earlier round.
-	offerStale
+	pitchNothing pitch = iota
+	// pitchMalformed is refused at once, which puts its camp ahead of the other in time.
+	pitchMalformed
+	pitchIdle
+	pitchFresh
+	// pitchRival is a second fresh block.
+	pitchRival
+	// pitchDripped is the fresh block, with data that is always about to arrive.
+	pitchDripped
+	// pitchStale is a block that honest nodes backed in an earlier round.
+	pitchStale
 )
 
 // A drip has this many parts of this many shards, and each part stays a shard short.
@@ -38,21 +38,21 @@ func (c *Coalition) propose(h *height, r *round) {
 		plan = h.line.sequel
 	}
 	if c.division() != nil {
-		plan = proposing{offers: [camps]offer{offerFresh, offerFresh}}
+		plan = proposing{pitches: [camps]pitch{pitchFresh, pitchFresh}}
 	}
 	if r.number == 0 && c.strategy.draws > 0 && c.division() == nil {
-		plan = proposing{offers: [camps]offer{offerIdle, offerIdle}, delay: 300 * time.Millisecond}
+		plan = proposing{pitches: [camps]pitch{pitchIdle, pitchIdle}, delay: 300 * time.Millisecond}
 		h.line.prevote, h.line.precommit = echoing, echoing
 		c.world.After(0, func() { c.buyNextTurn(h) })
 	}
-	if plan.offers[theFew] != plan.offers[theRest] {
+	if plan.pitches[theFew] != plan.pitches[theRest] {
 		c.world.Played(splitProposal)
 	}
 	// Nodes that have yet to commit the parent would throw the proposal away.
 	c.world.After(plan.delay+100*time.Millisecond, func() {
-		t := turn{Coalition: c, h: h, r: r, leader: h.Rota.Proposer(r.number), drips: slices.Contains(plan.offers[:], offerDripped)}
+		t := turn{Coalition: c, h: h, r: r, leader: h.Rota.Proposer(r.number), drips: slices.Contains(plan.pitches[:], pitchDripped)}
 		for side := range camps {
-			t.offer(plan.offers[side], c.honestIn(h.Set, r.split, side))
+			t.pitch(plan.pitches[side], c.honestIn(h.Set, r.split, side))
 		}
 	})
 }
@@ -69,28 +69,28 @@ type turn struct {
 	drops []*wire.Message
 }
 
-func (t *turn) offer(kind offer, to []chain.Key) {
+func (t *turn) pitch(kind pitch, to []chain.Key) {
 	header := t.h.Idle
 	switch kind {
-	case offerNothing:
+	case pitchNothing:
 		return
-	case offerMalformed:
+	case pitchMalformed:
 		header.SetHash = chain.Hash{1}
-	case offerStale:
+	case pitchStale:
 		if backed := t.h.backed; len(backed) > 0 {
 			t.world.Played(staleProposal)
 			if stale, known := t.h.blocks[backed[max(len(backed)-2, 0)]]; known {
 				header = stale
 			}
 		}
-	case offerRival:
+	case pitchRival:
 		t.send(t.freshBlock(false), to)
 		return
-	case offerFresh, offerDripped:
+	case pitchFresh, pitchDripped:
 		if t.fresh == nil {
 			t.fresh = t.freshBlock(t.drips)
 		}
-		if kind == offerDripped && len(t.drops) > 0 {
+		if kind == pitchDripped && len(t.drops) > 0 {
 			t.world.Played(drippedShards)
 			t.drip(t.drops, to, pick[time.Duration](t.dice, 100, 250, 300)*time.Millisecond)
 		} else {

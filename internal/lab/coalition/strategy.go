@@ -84,8 +84,8 @@ type line struct {
 
 // proposing is what each camp gets from a member whose turn it is.
 type proposing struct {
-	offers [camps]offer
-	delay  time.Duration
+	pitches [camps]pitch
+	delay   time.Duration
 }
 
 // voting is what each camp gets from all members at one step, and when.
@@ -99,20 +99,20 @@ type voting struct {
 
 func drawLine(d *rand.Rand) line {
 	return line{
-		camps: drawCampRule(d), opening: drawProposing(d, offerFresh), sequel: drawProposing(d, offerStale),
+		camps: drawCampRule(d), opening: drawProposing(d, pitchFresh), sequel: drawProposing(d, pitchStale),
 		prevote: drawVoting(d, chain.Prevote), precommit: drawVoting(d, chain.Precommit),
 	}
 }
 
 // drawProposing mostly gives the rest a block that they can vote for, since a split needs two opinions.
-func drawProposing(d *rand.Rand, usual offer) proposing {
-	other := func() offer {
-		return pick(d, offerNothing, offerMalformed, offerMalformed, offerIdle, offerFresh, offerRival, offerDripped, offerStale)
+func drawProposing(d *rand.Rand, usual pitch) proposing {
+	other := func() pitch {
+		return pick(d, pitchNothing, pitchMalformed, pitchMalformed, pitchIdle, pitchFresh, pitchRival, pitchDripped, pitchStale)
 	}
-	rest := pick(d, usual, usual, offerIdle, other())
+	rest := pick(d, usual, usual, pitchIdle, other())
 	return proposing{
-		offers: [camps]offer{theFew: pick(d, other(), other(), rest), theRest: rest},
-		delay:  pick[time.Duration](d, 0, 0, 0, 500, 900, 1800) * time.Millisecond,
+		pitches: [camps]pitch{theFew: pick(d, other(), other(), rest), theRest: rest},
+		delay:   pick[time.Duration](d, 0, 0, 0, 500, 900, 1800) * time.Millisecond,
 	}
 }
 

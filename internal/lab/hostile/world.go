@@ -138,7 +138,7 @@ func (w *world) Batch(tip chain.BatchRef) (batch *chain.Batch) {
 		}
 		built := make(chan *chain.Batch)
 		m.Run(replica.Ledger, func() func() {
-			own, _ := m.node.Books.Build(tip, w.Now(), m.node.Pool.Select(w.Now(), 1), 1) // nil if the node lacks the tip
+			own, _ := m.node.Store.Build(tip, w.Now(), m.node.Pool.Select(w.Now(), 1), 1) // nil if the node lacks the tip
 			built <- own
 			return nil
 		})

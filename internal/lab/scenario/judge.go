@@ -23,12 +23,12 @@ func (r *run) judge(ctx context.Context, record *load.Record, outages []check.Sp
 	r.say("Checking the promises, and the nodes' answers against a model of the ledger.")
 	r.unmet(r.endHostile())
 	voting := r.settle(ctx)
-	survey, err := check.Inspect(ctx, record, check.Cluster{Nodes: r.urls(r.up()), Opening: r.cluster.Manifest.Balance})
+	inspection, err := check.Inspect(ctx, record, check.Cluster{Nodes: r.urls(r.up()), Opening: r.cluster.Manifest.Balance})
 	r.unmet(err)
 	r.unmet(r.cluster.Failure())
 	r.unmet(r.cluster.Stop())
 
-	sightings := slices.DeleteFunc(slices.Clone(r.witness.seen()), func(s sighting) bool { return r.hostileKeys[s.sender] })
+	sightings := slices.DeleteFunc(slices.Clone(r.eavesdropper.seen()), func(s sighting) bool { return r.hostileKeys[s.sender] })
 	o := findings{Report: &r.report, voting: voting, uncarried: uncarried(record)}
 	for _, s := range sightings {
 		o.signed = max(o.signed, s.vote.Fork)
@@ -42,7 +42,7 @@ func (r *run) judge(ctx context.Context, record *load.Record, outages []check.Sp
 		// An honest node may have passed on a hostile proposal.
 		return slices.DeleteFunc(signedVotes(sightings, log), func(v check.SeenVote) bool { return r.hostileKeys[v.Signer] })
 	})
-	r.report.Report = check.Judge(check.Evidence{Parts: []check.Part{{Record: record, Survey: survey}}, Votes: votes, Outages: outages})
+	r.report.Report = check.Judge(check.Evidence{Parts: []check.Part{{Record: record, Inspection: inspection}}, Votes: votes, Outages: outages})
 	for _, reset := range r.report.Resets {
 		if !r.lastStart.IsZero() {
 			o.ReplayAfterStart = max(o.ReplayAfterStart, reset.Replay.Max-check.Seconds(r.lastStart.Sub(reset.Deadline).Seconds()))

@@ -15,16 +15,16 @@ import (
 // pileUp waits until so many committed blocks are not anchored.
 func (r *run) pileUp(ctx context.Context, step *Step) error {
 	return until(ctx, func() bool {
-		return r.witness.top().Height >= ask(r.anchor, (*anchor.Log).Checkpoint).Height+chain.Height(step.Blocks)
+		return r.eavesdropper.top().Height >= ask(r.anchor, (*anchor.Log).Checkpoint).Height+chain.Height(step.Blocks)
 	})
 }
 
 func (r *run) awaitBlocks(ctx context.Context, step *Step) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, step.Within.Duration, fmt.Errorf("fewer than %d blocks committed within %s", step.Blocks, step.Within))
 	defer cancel()
-	from := r.witness.top()
+	from := r.eavesdropper.top()
 	return until(ctx, func() bool {
-		top := r.witness.top()
+		top := r.eavesdropper.top()
 		if top.Fork > from.Fork {
 			from = chain.Position{Fork: top.Fork, Height: ask(r.anchor, func(log *anchor.Log) chain.Height { return log.Base(min(top.Fork, log.Fork())).Height })}
 		}
@@ -44,11 +44,11 @@ func (r *run) expectPace(ctx context.Context, step *Step) error {
 
 // expectStall shows that a fault really took the quorum away.
 func (r *run) expectStall(ctx context.Context, step *Step) error {
-	before := r.witness.top()
+	before := r.eavesdropper.top()
 	if err := wait.For(ctx, step.For.Duration); err != nil {
 		return err
 	}
-	if after := r.witness.top(); after.Fork == before.Fork && after.Height > before.Height {
+	if after := r.eavesdropper.top(); after.Fork == before.Fork && after.Height > before.Height {
 		return fmt.Errorf("the chain went on from height %d to %d", before.Height, after.Height)
 	}
 	return nil

@@ -56,13 +56,13 @@ type Options struct {
 type run struct {
 	*Scenario
 	Options
-	plan    *testnet.Plan
-	chainID chain.Hash
-	cluster *devnet.Cluster
-	network *proxy.Network // nil unless a step needs it
-	anchor  *anchorView
-	witness *witness
-	started time.Time
+	plan         *testnet.Plan
+	chainID      chain.Hash
+	cluster      *devnet.Cluster
+	network      *proxy.Network // nil unless a step needs it
+	anchor       *anchorView
+	eavesdropper *eavesdropper
+	started      time.Time
 
 	// Only the steps change these.
 	faults      remote.Faults
@@ -108,7 +108,7 @@ func Run(ctx context.Context, s *Scenario, options Options) (*Report, error) {
 		}
 		defer r.network.Close()
 	}
-	if r.witness, err = newWitness(r.plan); err != nil {
+	if r.eavesdropper, err = newEavesdropper(r.plan); err != nil {
 		return nil, err
 	}
 
@@ -116,7 +116,7 @@ func Run(ctx context.Context, s *Scenario, options Options) (*Report, error) {
 	defer watchers.Wait()
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
-	watchers.Go(func() { r.witness.listen(watching) })
+	watchers.Go(func() { r.eavesdropper.listen(watching) })
 	watchers.Go(func() { r.unmet(r.anchor.follow(watching)) })
 	if err := r.boot(ctx); err != nil {
 		return nil, err
@@ -182,7 +182,7 @@ func (r *run) boot(ctx context.Context) error {
 	if err := r.cluster.Boot(ctx, warm); err != nil {
 		return err
 	}
-	return until(ctx, func() bool { return r.witness.top().Height > 0 && r.witness.mesh.Stats().Links == len(warm) })
+	return until(ctx, func() bool { return r.eavesdropper.top().Height > 0 && r.eavesdropper.mesh.Stats().Links == len(warm) })
 }
 
 // play runs the steps beside the load, and then judges what happened.

@@ -144,7 +144,7 @@ func (s *Scenario) nodeConfig() home.Config {
 	config := home.DefaultConfig()
 	config.Anchor.Relay, config.Log.Level = s.Cluster.Relay, s.Cluster.LogLevel
 	config.Storage.SnapshotEvery, config.Storage.Retain = s.Cluster.SnapshotEvery, s.Cluster.Retain
-	// Standby nodes are guests too, and must leave room for the witness.
+	// Standby nodes are guests too, and must leave room for the eavesdropper.
 	config.Limits.Guests += min(s.size(), chain.MaxSetSize)
 	return config
 }

@@ -19,9 +19,9 @@ func (r *run) nodeWith(key chain.Key) int {
 // awaitTurn returns when a block has just committed, and one of the step's nodes is to propose the next.
 // It goes by the set of all registrations, so none may be waiting.
 func (r *run) awaitTurn(ctx context.Context, step *Step) error {
-	last := r.witness.top()
+	last := r.eavesdropper.top()
 	return until(ctx, func() bool {
-		top := r.witness.top()
+		top := r.eavesdropper.top()
 		if top == last {
 			return false
 		}
@@ -47,7 +47,7 @@ func (r *run) hangFirstProposer(ctx context.Context, step *Step) error {
 		return errors.New("there is no fork block, or the proposer after it has no node")
 	}
 	signed := func(step chain.Step, height chain.Height) bool {
-		return slices.ContainsFunc(r.witness.seen(), func(s sighting) bool {
+		return slices.ContainsFunc(r.eavesdropper.seen(), func(s sighting) bool {
 			return s.sender == proposer && s.vote.Position == chain.Position{Fork: block.Fork, Height: height, Step: step}
 		})
 	}

@@ -20,7 +20,7 @@ type adversary struct {
 	// rewrites are those of them that change an outgoing message.
 	rewrites []string
 	// forge builds batches for the adversary's own proposals.
-	forge *store.Books
+	forge *store.Store
 	// variants remembers the rival of each proposal, so that enough peers get the same one.
 	variants map[chain.Signature]*wire.Message
 	shards   map[*wire.Proposal][]shard.Shard

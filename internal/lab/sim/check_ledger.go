@@ -50,7 +50,7 @@ func (m *model) findBody(id chain.Hash) *chain.Batch {
 		return body
 	}
 	for _, n := range m.w.nodesWhere((*node).running) {
-		if body, err := n.process.books.Batch(id); err == nil {
+		if body, err := n.process.store.Batch(id); err == nil {
 			return body
 		}
 	}
@@ -108,13 +108,13 @@ func (at place) paid() bool { return at.batch.body.Paid(at.index) }
 func (p *process) checkBalances() {
 	m := p.w.model
 	address := pick(p.w.dice, p.w.wallets.keys...).Public()
-	for _, read := range []func(chain.Key) (chain.Account, bool, chain.BatchRef){p.books.Head, p.books.Final} {
+	for _, read := range []func(chain.Key) (chain.Account, bool, chain.BatchRef){p.store.Head, p.store.Final} {
 		got, exists, at := read(address)
 		if want, ok := m.batch(at.ID).accounts[address]; got != want || exists != ok {
 			p.w.fail("balances match the model", "%s has %+v after batch %d, not %+v", p, got, at.Seq, want)
 		}
 	}
-	if _, _, at := p.books.Final(address); !m.batch(m.checkpoint().Tip.ID).extends(m.batch(at.ID)) {
+	if _, _, at := p.store.Final(address); !m.batch(m.checkpoint().Tip.ID).extends(m.batch(at.ID)) {
 		p.w.fail(checkFinality, "%s calls batch %d final, and it is not anchored", p, at.Seq)
 	}
 }

@@ -95,7 +95,7 @@ func TestANodeShortOfRoomDeletesNothingThatItsArchiveLacks(t *testing.T) {
 		w.loadDisks(func(*node) int64 { return 1 << 20 })
 		w.within(2*time.Minute, "the node takes no payments", func() bool { return first.replica.Status().Disk.Paused })
 		w.runFor(10 * time.Second)
-		w.expect(first.history.Chain().FirstHeight == 1 && first.books.Stored()[0].Seq == 0, "it starts at block %d", first.history.Chain().FirstHeight)
+		w.expect(first.history.Chain().FirstHeight == 1 && first.store.Stored()[0].Seq == 0, "it starts at block %d", first.history.Chain().FirstHeight)
 		archived = math.MaxUint64
 		w.within(time.Minute, "it prunes what is archived, and goes on", func() bool { return !first.replica.Status().Disk.Paused })
 	})

@@ -172,7 +172,7 @@ func (f forger) forgePart(m *wire.Message) bool {
 func (f forger) forgedRun() []byte {
 	stolen := f.w.recentPayment().Payment
 	stolen.Amount += uint64(f.w.dice.IntN(2))
-	run, _ := f.p.books.Pack(nil, []chain.Payment{stolen}, 0)
+	run, _ := f.p.store.Pack(nil, []chain.Payment{stolen}, 0)
 	return run
 }
 

@@ -54,7 +54,7 @@ func (h *heavyTurn) sendAll(m *wire.Message) {
 }
 
 func (h *heavyTurn) packed(payments []chain.Payment) []byte {
-	packed, _ := h.leader.process.books.Pack(nil, payments, 0)
+	packed, _ := h.leader.process.store.Pack(nil, payments, 0)
 	return packed
 }
 
@@ -121,7 +121,7 @@ func TestABatchOfUnseenPaymentsCostsOneHostileTurn(t *testing.T) {
 
 // payThrough gives a node a sender's next payments, and returns the last.
 func (w *world) payThrough(n *node, sender, count int) (last *payment) {
-	next, _ := n.process.books.HeadNonce(w.wallets.keys[sender].Public())
+	next, _ := n.process.store.HeadNonce(w.wallets.keys[sender].Public())
 	for i := range uint64(count) {
 		last = w.smallPayment(sender, next+i)
 		n.process.submit(last)

@@ -137,7 +137,7 @@ func TestPaymentLostByOneNodeCommitsThroughAnother(t *testing.T) {
 		w.wallets.stopped = true
 		w.commitBlocks(3)
 		first, sender := w.nodes[0], w.wallets.keys[1]
-		next, _ := first.process.books.HeadNonce(sender.Public())
+		next, _ := first.process.store.HeadNonce(sender.Public())
 		pay := w.newPaymentFor(1, next, longLife)
 		heal := w.cut(w.nodes[:1], false, false)
 		first.process.submit(pay)

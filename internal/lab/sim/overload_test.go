@@ -31,7 +31,7 @@ func TestOverloadLeavesNoAcceptedPaymentBehind(t *testing.T) {
 				sender++
 				from := payingWallets + sender%p.extraWallets
 				if _, busy := waiting[from]; !busy {
-					nonce, _ := n.books.HeadNonce(w.wallets.keys[from].Public())
+					nonce, _ := n.store.HeadNonce(w.wallets.keys[from].Public())
 					pay := w.newPaymentFor(from, nonce, longLife)
 					n.submit(pay)
 					waiting[from] = sent{pay, now}

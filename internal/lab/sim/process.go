@@ -22,7 +22,7 @@ const maxStepsAtOnce = 20_000
 type process struct {
 	*node
 	replica *replica.Replica
-	books   *store.Books
+	store   *store.Store
 	pool    *pool.Pool
 	history *history.History
 	watch   *watch
@@ -75,12 +75,12 @@ func (p *process) open() {
 
 func (p *process) assemble() (err error) {
 	w := p.w
-	if p.books, err = w.openBooks(p.data); err != nil {
+	if p.store, err = w.openStore(p.data); err != nil {
 		return err
 	}
-	p.pool = pool.New(w.chainID, p.verifier(), p.books, pool.DefaultLimits(w.plan.maxBatch))
+	p.pool = pool.New(w.chainID, p.verifier(), p.store, pool.DefaultLimits(w.plan.maxBatch))
 	p.history, err = history.Open(history.Config{
-		Genesis: w.genesis, Books: p.books, Store: p.receiptIndex, Dir: p.data,
+		Genesis: w.genesis, Store: p.store, IndexDir: p.receiptIndex, Dir: p.data,
 		Session: w.dice.Uint64(), Now: p.localTime, Layout: history.TinyLayout,
 	})
 	if err != nil {
@@ -90,7 +90,7 @@ func (p *process) assemble() (err error) {
 	p.replica, err = replica.Open(replica.Config{
 		Genesis: w.genesis, Key: watchedKey{p.node}, Verifier: p.verifier(), Challenge: p.challenge, Seed: binary.BigEndian.Uint64(p.challenge[:]),
 		Relay: w.plan.relay, SnapshotEvery: w.plan.snapshotEvery, MayPrune: w.plan.mayPrune, SegmentBytes: 4096, DirectBytes: w.plan.directBytes, LeastRun: w.plan.leastRun, GatherFrom: w.plan.gatherFrom,
-		Data: p.data, SignerDir: p.signerDisk, Books: p.books, Pool: p.pool, Env: p, Observer: p.watch, Log: p.logger(),
+		Data: p.data, SignerDir: p.signerDisk, Store: p.store, Pool: p.pool, Env: p, Observer: p.watch, Log: p.logger(),
 	}, p.localTime())
 	return err
 }

@@ -14,7 +14,7 @@ func TestEveryNodeSnapshotsTheCheckpointThatAResetGoesBackTo(t *testing.T) {
 		w.commitBlocks(2)
 		base := w.anchor.authority.Log().Base(1).Height
 		each(w.nodes, func(n *node) {
-			w.expect(slices.Contains(n.process.books.Snapshots(), base), "%s has no snapshot of block %d", n, base)
+			w.expect(slices.Contains(n.process.store.Snapshots(), base), "%s has no snapshot of block %d", n, base)
 		})
 	})
 }

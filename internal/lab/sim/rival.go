@@ -69,7 +69,7 @@ func (f forger) streamBatch(m *wire.Message) {
 		payments[i] = m.Batch.Payment(i)
 	}
 	step := &pack.Step{Parent: p.Batch.ParentRef(), Time: p.Batch.Time, Last: true}
-	run, _ := f.p.books.Pack(nil, payments, 0)
+	run, _ := f.p.store.Pack(nil, payments, 0)
 	sent := []*wire.Message{{Run: run}}
 	if step.Picks = []pack.Pick{{Run: pack.Name(run)}}; f.w.dice.chance(0.5) {
 		step.Picks, step.Spelled, sent = nil, run, nil
@@ -106,7 +106,7 @@ func (f forger) batchOn(tip chain.BatchRef, candidates []chain.Payment) *chain.B
 // stock puts a batch and its ancestors in the forge.
 func (f forger) stock(id chain.Hash) bool {
 	if f.forge == nil {
-		forge, err := f.w.openBooks(disk.NewMemory())
+		forge, err := f.w.openStore(disk.NewMemory())
 		f.w.must(err)
 		f.forge = forge
 	}

@@ -36,7 +36,7 @@ func TestDrippedSnapshotStopsCatchingUp(t *testing.T) {
 			return (to == victim && from != guest) || (from == victim && to != guest)
 		})
 		w.runFor(3500 * time.Millisecond)
-		w.must(guest.process.books.Snapshot())
+		w.must(guest.process.store.Snapshot())
 		w.runFor(1500 * time.Millisecond)
 		heal()
 		healed, at := w.now, victim.process.watch.head.Height

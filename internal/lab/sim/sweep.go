@@ -8,12 +8,12 @@ import (
 
 // Sweep runs count seeds from first.Seed on, several at once, and yields each result as it comes.
 func Sweep(first Options, count, workers int) iter.Seq2[uint64, Result] {
-	type outcome struct {
+	type played struct {
 		seed   uint64
 		result Result
 	}
 	return func(yield func(uint64, Result) bool) {
-		outcomes := make(chan outcome)
+		outcomes := make(chan played)
 		var taken atomic.Int64
 		var running sync.WaitGroup
 		for range workers {
@@ -21,7 +21,7 @@ func Sweep(first Options, count, workers int) iter.Seq2[uint64, Result] {
 				for n := taken.Add(1); n <= int64(count); n = taken.Add(1) {
 					o := first
 					o.Seed += uint64(n - 1)
-					outcomes <- outcome{o.Seed, Run(o)}
+					outcomes <- played{o.Seed, Run(o)}
 				}
 			})
 		}

@@ -86,7 +86,7 @@ func (w *world) keepPaying() {
 func (w *world) payInBulk(count int) {
 	w.withAny((*node).running, func(n *node) {
 		sender := w.dice.between(1, payingWallets-1)
-		next, _ := n.process.books.HeadNonce(w.wallets.keys[sender].Public())
+		next, _ := n.process.store.HeadNonce(w.wallets.keys[sender].Public())
 		for i := range uint64(count) {
 			n.process.submit(w.newPaymentFor(sender, next+i, longLife))
 		}
@@ -137,8 +137,8 @@ func (p *process) submit(pay *payment) {
 		return
 	}
 	receipt, err := p.history.Admit(&pay.Payment, pay.id, func() error {
-		_, exists := p.books.HeadNonce(pay.From)
-		if final, _, _ := p.books.Final(pay.From); !exists || pay.Nonce < final.Nonce || pay.ExpiredAt(p.localTime()) {
+		_, exists := p.store.HeadNonce(pay.From)
+		if final, _, _ := p.store.Final(pay.From); !exists || pay.Nonce < final.Nonce || pay.ExpiredAt(p.localTime()) {
 			return errRefused
 		}
 		return p.pool.Submit(p.localTime(), &pay.Payment)

@@ -82,7 +82,7 @@ func (w *world) drawStake() chain.Stake {
 	return chain.Stake(w.dice.between(usualStake/2, pick(w.dice, 1, 2, 4)*usualStake))
 }
 
-func (w *world) openBooks(dir disk.Dir) (*store.Books, error) {
+func (w *world) openStore(dir disk.Dir) (*store.Store, error) {
 	opening := func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(w.opening)), nil }
 	return store.Open(dir, w.genesis, opening, store.Options{SegmentBytes: 2048, PieceAccounts: 16})
 }

@@ -45,7 +45,7 @@ type Config struct {
 	// Key is the node's own, and DataDir is where its operator leaves an Acknowledgement.
 	Key      chain.Key
 	DataDir  string
-	Books    *store.Books
+	Store    *store.Store
 	Pool     *pool.Pool
 	History  *history.History
 	Verifier chain.Verifier
@@ -143,7 +143,7 @@ func New(ctx context.Context, cfg Config) API {
 	return API{s.handler(), s.overview, recent{s}}
 }
 
-// Loading returns the API of a node that has not yet opened its books, and so is not ready.
+// Loading returns the API of a node that has not yet opened its store, and so is not ready.
 func Loading(genesis *chain.Genesis, metrics http.Handler) http.Handler {
 	return New(context.Background(), Config{Genesis: genesis, Metrics: metrics, Log: slog.Default()})
 }

@@ -41,7 +41,7 @@ func (s *server) getBody(c *call) error {
 }
 
 func (s *server) batch(id chain.Hash) (*chain.Batch, error) {
-	batch, err := s.Books.Batch(id)
+	batch, err := s.Store.Batch(id)
 	return archive.OrArchived(s.past.Past, batch, err, func() (*chain.Batch, error) { return s.past.Past.Batch(id) })
 }
 
@@ -76,7 +76,7 @@ func (s recent) Outline(ctx context.Context, after chain.Height) (*archive.Outli
 	}
 	slices.Reverse(anchored)
 	return archive.NewOutline(blocks, anchored, func(ref chain.BatchRef) (chain.BatchHeader, error) {
-		header, kept := s.Books.BatchHeader(ref.ID)
+		header, kept := s.Store.BatchHeader(ref.ID)
 		if !kept {
 			return header, history.ErrBusy // it has just been pruned
 		}
@@ -85,7 +85,7 @@ func (s recent) Outline(ctx context.Context, after chain.Height) (*archive.Outli
 }
 
 func (s recent) Body(_ context.Context, header *chain.BatchHeader) ([]byte, error) {
-	batch, err := s.Books.Batch(header.ID())
+	batch, err := s.Store.Batch(header.ID())
 	if err != nil {
 		return nil, err
 	}

@@ -16,9 +16,9 @@ func (s *server) getAccountProof(c *call) error {
 		return err
 	}
 	return s.whenSteady(c, func() error {
-		var final *store.AccountProof
+		var final *store.FinalAccount
 		switch err := c.work(func() (err error) {
-			final, err = s.Books.ProveAccount(address)
+			final, err = s.Store.ProveAccount(address)
 			return err
 		}); {
 		case errors.Is(err, store.ErrNotFound):

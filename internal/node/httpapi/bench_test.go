@@ -71,8 +71,8 @@ func BenchmarkNewPayments(b *testing.B) {
 				b.StopTimer()
 				c.History.ForgetPending(func(chain.Hash) bool { return false })
 				n := newTestNode(b, func(cfg *Config) {
-					cfg.Genesis, cfg.Books, cfg.History, cfg.Verifier, cfg.Limits.PostsPerSecond = c.Genesis, c.Books, c.History, trusting{}, 1<<30
-					cfg.Pool = pool.New(c.ChainID, trusting{}, c.Books, pool.DefaultLimits(1<<18))
+					cfg.Genesis, cfg.Store, cfg.History, cfg.Verifier, cfg.Limits.PostsPerSecond = c.Genesis, c.Store, c.History, trusting{}, 1<<30
+					cfg.Pool = pool.New(c.ChainID, trusting{}, c.Store, pool.DefaultLimits(1<<18))
 				})
 				b.StartTimer()
 				for _, body := range bodies[contentType] {

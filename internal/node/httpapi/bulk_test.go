@@ -88,7 +88,7 @@ func TestAListingHasTheResultsInARangeOfReferences(t *testing.T) {
 			}
 		}
 		for range 4 {
-			next, _ := n.Books.HeadNonce(n.Wallets[1].Public())
+			next, _ := n.Store.HeadNonce(n.Wallets[1].Public())
 			n.Commit(n.Pay(1, 0, 1, next))
 		}
 	}

@@ -85,17 +85,17 @@ func (s *server) proveInclusion(c *call, p *receiptproof.Proof, at *chain.Receip
 	if err != nil {
 		return chain.BatchHeader{}, err
 	}
-	included, paid, err := s.Books.Entry(at.Batch, int(at.Index))
+	included, paid, err := s.Store.Entry(at.Batch, int(at.Index))
 	p.Inclusion = &receiptproof.Inclusion{Paid: paid, Index: at.Index, Path: tree.Path(int(at.Index))}
 	if at.ID != p.Payment.ID(s.chainID) {
 		p.Inclusion.Rival = &included
 	}
-	header, _ := s.Books.BatchHeader(at.Batch)
+	header, _ := s.Store.BatchHeader(at.Batch)
 	return header, err
 }
 
 func (s *server) proveUnusedNonce(p *receiptproof.Proof) (chain.BatchHeader, error) {
-	account, err := s.Books.ProveAccount(p.Payment.From)
+	account, err := s.Store.ProveAccount(p.Payment.From)
 	if errors.Is(err, store.ErrNotFound) {
 		err = api.Refuse(api.CodeNoProof, "the payment expired, but a reset undid the opening of its sender's account, and an account's absence can't be proved")
 	}
@@ -152,7 +152,7 @@ func (s *server) attachAnchored(c *call, p *receiptproof.Proof, seq uint64) (*ch
 // batchesFrom returns the headers from first up to tip.
 func (s *server) batchesFrom(first chain.BatchHeader, tip chain.BatchRef) (headers []chain.BatchHeader, err error) {
 	for tip.Seq >= first.Seq {
-		header, ok := s.Books.BatchHeader(tip.ID)
+		header, ok := s.Store.BatchHeader(tip.ID)
 		if !ok {
 			break
 		}

@@ -59,7 +59,7 @@ func TestBlocksBatchesAndAccountsThroughAReset(t *testing.T) {
 			t.Errorf("got %+v, want %+v", got, want)
 		}
 	}
-	spent, _, _ := n.Books.Head(paid.From)
+	spent, _, _ := n.Store.Head(paid.From)
 	wantAccount(2, spent)
 
 	n.Reset() // the head state is still at the orphan

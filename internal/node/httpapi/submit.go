@@ -84,7 +84,7 @@ func (s *server) submit(payments []chain.Payment, outcomes []api.Outcome) {
 			"the signature is not the sender's over the payment's ID, which is %s on chain %s", claims[forged].Digest, s.chainID)
 	}
 	// Reading the senders together overlaps the cache misses that each check below would wait for in turn.
-	s.Books.HeadAccounts(len(claims), func(n int) *chain.Key { return &claims[n].Key })
+	s.Store.HeadAccounts(len(claims), func(n int) *chain.Key { return &claims[n].Key })
 	for n, i := range places {
 		if outcomes[i].Error != nil {
 			continue
@@ -110,8 +110,8 @@ func (s *server) submit(payments []chain.Payment, outcomes []api.Outcome) {
 // checkPayment refuses a new payment that could not enter a batch soon. A refusal
 // is not a drop: the payment may have paid in history that this node lacks.
 func (s *server) checkPayment(p *chain.Payment, now chain.Time) error {
-	head, exists, _ := s.Books.Head(p.From)
-	final, existsFinal, _ := s.Books.Final(p.From)
+	head, exists, _ := s.Store.Head(p.From)
+	final, existsFinal, _ := s.Store.Final(p.From)
 	next, window := max(head.Nonce, final.Nonce), uint64(max(nonceWindow, s.Genesis.MaxBatch))
 	switch {
 	case !exists && !existsFinal:

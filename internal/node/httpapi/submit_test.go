@@ -135,7 +135,7 @@ func TestAFullPoolRefusesBeforeCheckingSignatures(t *testing.T) {
 	checked := 0
 	n := newTestNode(t, func(cfg *Config) {
 		cfg.Verifier = countingVerifier{checked: &checked}
-		cfg.Pool = pool.New(cfg.Genesis.ChainID(), keys.Verifier{}, cfg.Books, pool.Limits{Own: 4})
+		cfg.Pool = pool.New(cfg.Genesis.ChainID(), keys.Verifier{}, cfg.Store, pool.Limits{Own: 4})
 	})
 	var payments []chain.Payment
 	for from := range 5 {

@@ -17,7 +17,7 @@ func TestDamageToTheIndexIsFoundBeforeAnyClientReadsIt(t *testing.T) {
 	n.stop()
 	n.Restart()
 	must.Pass(t, n.History.Scrub(func() error { return nil }))
-	run := must.Get(n.Store.Open("run-0000000000"))
+	run := must.Get(n.IndexDir.Open("run-0000000000"))
 	must.Get(run.WriteAt([]byte("rotten"), must.Get(run.Size())-6))
 
 	cfg := n.server.Config

@@ -21,16 +21,16 @@ import (
 	"harbor.example/kestrel/internal/payments/history"
 )
 
-// madeUpBooks work each payment out from its place, so that only history's own cost is measured.
-type madeUpBooks struct {
-	history.Books
+// madeUpStore work each payment out from its place, so that only history's own cost is measured.
+type madeUpStore struct {
+	history.Store
 	headers     map[chain.Hash]chain.BatchHeader
 	perBlock    int
 	head, final chain.BatchRef
 }
 
 // A payment is between two of 4 million wallets, but a tenth are from one, with the zero address and nonces in order.
-func (m *madeUpBooks) payment(seq uint64, index int) chain.Payment {
+func (m *madeUpStore) payment(seq uint64, index int) chain.Payment {
 	rng := rand.NewPCG(seq, uint64(index))
 	p := chain.Payment{Nonce: seq<<20 | uint64(index), Expires: seq + 600}
 	if index%10 == 0 {
@@ -42,20 +42,20 @@ func (m *madeUpBooks) payment(seq uint64, index int) chain.Payment {
 	return p
 }
 
-func (m *madeUpBooks) BatchHeader(id chain.Hash) (chain.BatchHeader, bool) {
+func (m *madeUpStore) BatchHeader(id chain.Hash) (chain.BatchHeader, bool) {
 	header, ok := m.headers[id]
 	return header, ok
 }
 
-func (m *madeUpBooks) Entry(id chain.Hash, index int) (chain.Payment, bool, error) {
+func (m *madeUpStore) Entry(id chain.Hash, index int) (chain.Payment, bool, error) {
 	return m.payment(m.headers[id].Seq, index), true, nil
 }
 
-func (m *madeUpBooks) Head(chain.Key) (chain.Account, bool, chain.BatchRef) {
+func (m *madeUpStore) Head(chain.Key) (chain.Account, bool, chain.BatchRef) {
 	return chain.Account{Nonce: m.head.Seq * uint64(m.perBlock) / 10}, true, m.head
 }
 
-func (m *madeUpBooks) Final(chain.Key) (chain.Account, bool, chain.BatchRef) {
+func (m *madeUpStore) Final(chain.Key) (chain.Account, bool, chain.BatchRef) {
 	return chain.Account{}, true, m.final
 }
 
@@ -89,11 +89,11 @@ func BenchmarkIndex(b *testing.B) {
 
 func benchmarkIndex(b *testing.B, perBlock, blocks int) {
 	genesis, path := &chain.Genesis{}, b.TempDir()
-	books := &madeUpBooks{headers: map[chain.Hash]chain.BatchHeader{}, perBlock: perBlock, final: genesis.Header().Tip}
-	store := must.Get(disk.OS(path))
-	h := must.Get(history.Open(history.Config{Genesis: genesis, Books: books, Store: store, Dir: disk.NewMemory()}))
+	store := &madeUpStore{headers: map[chain.Hash]chain.BatchHeader{}, perBlock: perBlock, final: genesis.Header().Tip}
+	folder := must.Get(disk.OS(path))
+	h := must.Get(history.Open(history.Config{Genesis: genesis, Store: store, IndexDir: folder, Dir: disk.NewMemory()}))
 	base, chainID := genesis.Header(), genesis.ChainID()
-	books.head = base.Tip
+	store.head = base.Tip
 	h.Rebased(base)
 	drain := func() time.Duration {
 		began := time.Now()
@@ -112,13 +112,13 @@ func benchmarkIndex(b *testing.B, perBlock, blocks int) {
 		header := chain.BatchHeader{Parent: block.Tip.ID, Seq: block.Tip.Seq + 1, Count: uint32(perBlock)}
 		body = body[:0]
 		for i := range perBlock {
-			body = chain.AppendEntry(body, new(books.payment(header.Seq, i)), true)
+			body = chain.AppendEntry(body, new(store.payment(header.Seq, i)), true)
 		}
 		block = chain.Header{Height: block.Height + 1, Parent: block.Hash(), Tip: header.Ref()}
-		books.headers[block.Tip.ID], added = header, append(added, header)
+		store.headers[block.Tip.ID], added = header, append(added, header)
 		// One payment in 50 is this node's own client's.
 		for i := 1; i < perBlock; i += 50 {
-			p := books.payment(header.Seq, i)
+			p := store.payment(header.Seq, i)
 			must.Get(h.Admit(&p, p.ID(chainID), func() error { return nil }))
 		}
 		making += time.Since(made)
@@ -126,7 +126,7 @@ func benchmarkIndex(b *testing.B, perBlock, blocks int) {
 		drain()
 		h.Committed(block, []chain.BatchHeader{header})
 		commits = append(commits, drain())
-		books.head = block.Tip
+		store.head = block.Tip
 	}
 	payments := float64(perBlock * blocks)
 	b.ReportMetric(float64(cpuTime()-began-making)/payments, "cpu-ns/payment")
@@ -144,7 +144,7 @@ func benchmarkIndex(b *testing.B, perBlock, blocks int) {
 	for name, shift := range map[string]int{"found-µs": 0, "unknown-µs": perBlock} {
 		began := time.Now()
 		for range asked {
-			p := books.payment(1+rand.Uint64N(uint64(blocks)), shift+rand.IntN(perBlock))
+			p := store.payment(1+rand.Uint64N(uint64(blocks)), shift+rand.IntN(perBlock))
 			if _, err := h.Receipt(p.ID(chainID)); errors.Is(err, history.ErrUnknown) != (shift > 0) {
 				b.Fatal(name, err)
 			}

@@ -23,8 +23,8 @@ func (h *History) Block(height chain.Height) (api.Block, error) {
 func (h *History) Account(address chain.Key) (api.Account, error) {
 	var account api.Account
 	var headAt, finalAt chain.BatchRef
-	account.Committed.Account, account.Committed.Exists, headAt = h.books.Head(address)
-	account.Final.Account, account.Final.Exists, finalAt = h.books.Final(address)
+	account.Committed.Account, account.Committed.Exists, headAt = h.store.Head(address)
+	account.Final.Account, account.Final.Exists, finalAt = h.store.Final(address)
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	if tip := h.line.head().tip; headAt != tip {

@@ -26,8 +26,8 @@ var (
 	ErrBusy = errors.New("the ledger is catching up with the chain")
 )
 
-// Books is the part of books.Books that history reads.
-type Books interface {
+// Store is the part of store.Store that history reads.
+type Store interface {
 	Batch(id chain.Hash) (*chain.Batch, error)
 	BatchHeader(id chain.Hash) (chain.BatchHeader, bool)
 	Entry(id chain.Hash, index int) (chain.Payment, bool, error)
@@ -38,9 +38,9 @@ type Books interface {
 // Config is what a History is built from.
 type Config struct {
 	Genesis *chain.Genesis
-	Books   Books
-	// Store is a folder for nothing but the index, which is rebuilt from Books if it is lost.
-	Store disk.Dir
+	Store   Store
+	// IndexDir is a folder for nothing but the index, which is rebuilt from Store if it is lost.
+	IndexDir disk.Dir
 	// Dir holds the record of resets and evidence, which can't be rebuilt.
 	Dir disk.Dir
 	// Session must differ at every start, so that an old event ID is told from a new one.
@@ -53,7 +53,7 @@ type Config struct {
 
 // A History is a replica.Observer, and is safe for concurrent use.
 type History struct {
-	books   Books
+	store   Store
 	chainID chain.Hash
 	session uint64
 	now     func() chain.Time
@@ -98,7 +98,7 @@ type Chain struct {
 
 // Open loads the index. Nothing is known of the chain until the replica announces it.
 func Open(cfg Config) (*History, error) {
-	h := &History{books: cfg.Books, chainID: cfg.Genesis.ChainID(), session: cfg.Session, now: cfg.Now, firstHiddenRun: lastRun}
+	h := &History{store: cfg.Store, chainID: cfg.Genesis.ChainID(), session: cfg.Session, now: cfg.Now, firstHiddenRun: lastRun}
 	h.inbox.wake = make(chan struct{}, 1)
 	h.pending.byID = map[chain.Hash]held{}
 	if h.now == nil {
@@ -111,7 +111,7 @@ func Open(cfg Config) (*History, error) {
 	if h.incidents, err = openIncidents(cfg.Dir); err != nil {
 		return nil, err
 	}
-	if h.index, err = openIndex(cfg.Store, cfg.Layout, h.chainID, cfg.Books.BatchHeader); err != nil {
+	if h.index, err = openIndex(cfg.IndexDir, cfg.Layout, h.chainID, cfg.Store.BatchHeader); err != nil {
 		return nil, fmt.Errorf("open the receipt index, which can be deleted to have it rebuilt: %w", err)
 	}
 	// Every indexed batch is an orphan until a block is announced that holds it.

@@ -29,7 +29,7 @@ var update = flag.Bool("update", false, "write the golden files again")
 // payMany commits blocks in which wallet 0 pays wallet 1 three times.
 func payMany(c *historytest.Chain, blocks int) (ids []chain.Hash) {
 	for range blocks {
-		nonce, _ := c.Books.HeadNonce(c.Wallets[0].Public())
+		nonce, _ := c.Store.HeadNonce(c.Wallets[0].Public())
 		for _, claim := range c.Commit(c.Pay(0, 1, 1, nonce), c.Pay(0, 1, 1, nonce+1), c.Pay(0, 1, 1, nonce+2)).Claims(c.ChainID) {
 			ids = append(ids, claim.Digest)
 		}
@@ -46,82 +46,82 @@ func wantAll(t *testing.T, h *history.History, ids []chain.Hash, status chain.St
 	}
 }
 
-func dump(store disk.Dir) (text string) {
-	for _, name := range must.Get(store.List()) {
-		text += fmt.Sprintf("%s %x\n", name, must.Get(disk.ReadAll(store, name)))
+func dump(folder disk.Dir) (text string) {
+	for _, name := range must.Get(folder.List()) {
+		text += fmt.Sprintf("%s %x\n", name, must.Get(disk.ReadAll(folder, name)))
 	}
 	return text
 }
 
 func load(text string) disk.Dir {
-	store := disk.NewMemory()
+	folder := disk.NewMemory()
 	for line := range strings.Lines(text) {
 		var name string
 		var content []byte
 		_, _ = fmt.Sscanf(line, "%s %x", &name, &content)
-		_ = disk.Replace(store, name, func(w io.Writer) error { _, err := w.Write(content); return err })
+		_ = disk.Replace(folder, name, func(w io.Writer) error { _, err := w.Write(content); return err })
 	}
-	return store
+	return folder
 }
 
-// countingBooks count the whole batches read, which only indexing does.
-type countingBooks struct {
-	history.Books
+// countingStore count the whole batches read, which only indexing does.
+type countingStore struct {
+	history.Store
 	read int
 }
 
-func (b *countingBooks) Batch(id chain.Hash) (*chain.Batch, error) {
+func (b *countingStore) Batch(id chain.Hash) (*chain.Batch, error) {
 	b.read++
-	return b.Books.Batch(id)
+	return b.Store.Batch(id)
 }
 
-func restartCounting(c *historytest.Chain) *countingBooks {
-	books := &countingBooks{Books: c.Books}
-	c.WrappedBooks = books
+func restartCounting(c *historytest.Chain) *countingStore {
+	store := &countingStore{Store: c.Store}
+	c.WrappedStore = store
 	c.Restart()
-	return books
+	return store
 }
 
 func TestAResetAndACarryWriteAndReadNothing(t *testing.T) {
 	c := historytest.New(2, start)
-	books := restartCounting(c)
+	store := restartCounting(c)
 	ids := payMany(c, 20)
-	before := dump(c.Store)
+	before := dump(c.IndexDir)
 	c.Reset()
 	wantAll(t, c.History, ids, chain.StatusReverted)
 	c.Carry(20)
 	wantAll(t, c.History, ids, chain.StatusCommitted)
-	if before == "" || dump(c.Store) != before || books.read != 0 {
-		t.Errorf("the store changed, or %d batches were read", books.read)
+	if before == "" || dump(c.IndexDir) != before || store.read != 0 {
+		t.Errorf("the index changed, or %d batches were read", store.read)
 	}
 }
 
 func TestRealFilesKeepTheIndexAndArePruned(t *testing.T) {
-	c, store := historytest.New(2, start), must.Get(disk.OS(t.TempDir()))
-	reopen := func() *countingBooks {
+	c, folder := historytest.New(2, start), must.Get(disk.OS(t.TempDir()))
+	reopen := func() *countingStore {
 		if err := c.History.Close(); err != nil {
 			t.Fatal(err)
 		}
-		c.Store = store
+		c.IndexDir = folder
 		return restartCounting(c)
 	}
 	reopen()
 	defer func() { c.History.Close() }()
 	ids := payMany(c, 20)
 	c.Finalize(20)
-	if books := reopen(); books.read != 0 {
-		t.Errorf("%d batches were indexed again", books.read)
+	if store := reopen(); store.read != 0 {
+		t.Errorf("%d batches were indexed again", store.read)
 	}
 	wantAll(t, c.History, ids, chain.StatusFinal)
 	page := must.Get(c.History.Payments(history.Query{Account: c.Wallets[1].Public(), Limit: 50, NewestFirst: true}))
 	if len(page.Payments) != 50 || page.Payments[49].Receipt.ID != ids[10] {
 		t.Errorf("the newest 50 are %+v", page)
 	}
-	whole := len(dump(store))
+	whole := len(dump(folder))
 	c.Prune(18)
 	reopen()
 	wantAll(t, c.History, ids[54:], chain.StatusFinal)
-	if left := len(dump(store)); left > whole/4 {
+	if left := len(dump(folder)); left > whole/4 {
 		t.Errorf("%d of %d bytes are left after pruning nine-tenths", left, whole)
 	}
 }
@@ -141,12 +141,12 @@ func goldenChain(t testing.TB) (*historytest.Chain, []chain.Hash) {
 func TestVersion1StillOpens(t *testing.T) {
 	c, ids := goldenChain(t)
 	if *update {
-		_ = os.WriteFile("testdata/index-v1.txt", []byte(dump(c.Store)), 0o644)
+		_ = os.WriteFile("testdata/index-v1.txt", []byte(dump(c.IndexDir)), 0o644)
 	}
 	resets, evidence := c.History.Resets(), c.History.Evidence()
-	c.Store, c.Dir = load(string(must.Get(os.ReadFile("testdata/index-v1.txt")))), withIncidents(must.Get(os.ReadFile("testdata/incidents-v1.json")))
-	if books := restartCounting(c); books.read != 0 {
-		t.Errorf("%d batches were indexed again", books.read)
+	c.IndexDir, c.Dir = load(string(must.Get(os.ReadFile("testdata/index-v1.txt")))), withIncidents(must.Get(os.ReadFile("testdata/incidents-v1.json")))
+	if store := restartCounting(c); store.read != 0 {
+		t.Errorf("%d batches were indexed again", store.read)
 	}
 	wantAll(t, c.History, ids, chain.StatusCommitted)
 	if len(resets) != 1 || len(evidence) != 1 || !reflect.DeepEqual(c.History.Resets(), resets) || !reflect.DeepEqual(c.History.Evidence(), evidence) {
@@ -173,10 +173,10 @@ func TestAnUnusableIndexIsRebuilt(t *testing.T) {
 		"empty":          func([]byte) []byte { return nil },
 	} {
 		c, ids := goldenChain(t)
-		first := must.Get(disk.ReadAll(c.Store, "run-0000000000"))
-		c.Store = load(dump(c.Store) + fmt.Sprintf("run-0000000000 %x\n", spoil(first)))
-		if books := restartCounting(c); books.read != 6 {
-			t.Errorf("%s: %d batches were indexed again", name, books.read)
+		first := must.Get(disk.ReadAll(c.IndexDir, "run-0000000000"))
+		c.IndexDir = load(dump(c.IndexDir) + fmt.Sprintf("run-0000000000 %x\n", spoil(first)))
+		if store := restartCounting(c); store.read != 6 {
+			t.Errorf("%s: %d batches were indexed again", name, store.read)
 		}
 		wantAll(t, c.History, ids, chain.StatusCommitted)
 	}
@@ -184,9 +184,9 @@ func TestAnUnusableIndexIsRebuilt(t *testing.T) {
 
 func TestADamagedPageIsAnErrorAndNeverAnUnknownPayment(t *testing.T) {
 	c, ids := goldenChain(t)
-	first := must.Get(disk.ReadAll(c.Store, "run-0000000000"))
+	first := must.Get(disk.ReadAll(c.IndexDir, "run-0000000000"))
 	first[4+binary.BigEndian.Uint32(first)]++
-	c.Store = load(dump(c.Store) + fmt.Sprintf("run-0000000000 %x\n", first))
+	c.IndexDir = load(dump(c.IndexDir) + fmt.Sprintf("run-0000000000 %x\n", first))
 	c.Restart()
 	failed := 0
 	for _, id := range ids {
@@ -203,20 +203,20 @@ func TestADamagedPageIsAnErrorAndNeverAnUnknownPayment(t *testing.T) {
 
 func TestAPowerCutWhileWritingARunLosesNoReceipt(t *testing.T) {
 	for cutAt, cut := 0, true; cut; cutAt++ {
-		c, store, changes := historytest.New(2, start), disk.NewMemory(), 0
-		c.Store = store
+		c, folder, changes := historytest.New(2, start), disk.NewMemory(), 0
+		c.IndexDir = folder
 		c.Restart()
 		ids := payMany(c, 4)
-		store.SetHook(func(disk.Op, string) error {
+		folder.SetHook(func(disk.Op, string) error {
 			if changes++; changes > cutAt {
 				return io.ErrClosedPipe
 			}
 			return nil
 		})
 		cut = c.History.Close() != nil
-		c.Store = store.Crash(rand.New(rand.NewPCG(1, uint64(cutAt))))
-		if books := restartCounting(c); books.read > 1 || (cutAt == 0 && !cut) {
-			t.Errorf("after %d changes (cut: %t), %d batches were indexed again", cutAt, cut, books.read)
+		c.IndexDir = folder.Crash(rand.New(rand.NewPCG(1, uint64(cutAt))))
+		if store := restartCounting(c); store.read > 1 || (cutAt == 0 && !cut) {
+			t.Errorf("after %d changes (cut: %t), %d batches were indexed again", cutAt, cut, store.read)
 		}
 		wantAll(t, c.History, ids, chain.StatusCommitted)
 	}
@@ -238,7 +238,7 @@ func TestIncidentsAreBoundedAndNeverSilentlyLost(t *testing.T) {
 		t.Errorf("got %+v and %d pieces of evidence", got, len(c.History.Evidence()))
 	}
 	for content, cause := range map[string]string{`{"version": 3}`: "version 3", `{"vers`: "incidents"} {
-		_, err := history.Open(history.Config{Genesis: c.Genesis, Books: c.Books, Store: c.Store, Dir: withIncidents([]byte(content))})
+		_, err := history.Open(history.Config{Genesis: c.Genesis, Store: c.Store, IndexDir: c.IndexDir, Dir: withIncidents([]byte(content))})
 		if err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%s gave %v", content, err)
 		}
@@ -272,7 +272,7 @@ func TestNoFlippedBitInTheIncidentsIsBelieved(t *testing.T) {
 	for bit := range 8 * len(sound) {
 		spoiled := slices.Clone(sound)
 		spoiled[bit/8] ^= 1 << (bit % 8)
-		h, err := history.Open(history.Config{Genesis: c.Genesis, Books: c.Books, Store: disk.NewMemory(), Dir: withIncidents(spoiled), Layout: history.TinyLayout})
+		h, err := history.Open(history.Config{Genesis: c.Genesis, Store: c.Store, IndexDir: disk.NewMemory(), Dir: withIncidents(spoiled), Layout: history.TinyLayout})
 		if err == nil && (!reflect.DeepEqual(h.Resets(), c.History.Resets()) || !reflect.DeepEqual(h.Evidence(), c.History.Evidence())) {
 			t.Fatalf("it believed %s", spoiled)
 		}
@@ -374,7 +374,7 @@ func TestClientsBesideRun(t *testing.T) {
 		block, parent := c.Blocks[height+1].Header, c.Blocks[height].Header
 		for _, header := range c.Batches(c.Blocks[height-1].Header.Tip, block.Tip) {
 			wg.Go(func() {
-				p, _, _ := c.Books.Entry(header.ID(), 0)
+				p, _, _ := c.Store.Entry(header.ID(), 0)
 				_, _ = c.History.Admit(&p, p.ID(c.ChainID), func() error { return nil })
 			})
 		}
@@ -398,10 +398,10 @@ func TestClientsBesideRun(t *testing.T) {
 func FuzzDamagedInput(f *testing.F) {
 	c, ids := goldenChain(f)
 	cursor := must.Get(c.History.Payments(history.Query{Account: c.Wallets[0].Public(), Limit: 1})).Next
-	f.Add(dump(c.Store), must.Get(disk.ReadAll(c.Dir, "incidents")), cursor, "1-2-1")
+	f.Add(dump(c.IndexDir), must.Get(disk.ReadAll(c.Dir, "incidents")), cursor, "1-2-1")
 	f.Fuzz(func(t *testing.T, index string, incidents []byte, cursor, eventID string) {
-		_, _ = history.Open(history.Config{Genesis: c.Genesis, Books: c.Books, Store: disk.NewMemory(), Dir: withIncidents(incidents), Layout: history.TinyLayout})
-		c.Store = load(index)
+		_, _ = history.Open(history.Config{Genesis: c.Genesis, Store: c.Store, IndexDir: disk.NewMemory(), Dir: withIncidents(incidents), Layout: history.TinyLayout})
+		c.IndexDir = load(index)
 		c.Restart()
 		for i, id := range ids {
 			if got, err := c.History.Receipt(id); err == nil && got.Status == chain.StatusCommitted && (got.Height != 2 || int(got.Index) != i%3) {

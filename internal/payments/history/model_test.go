@@ -128,9 +128,9 @@ func (m *model) send() {
 	for range m.rng.IntN(6) {
 		from := m.rng.IntN(3)
 		// The final nonce makes rivals for what is committed; the head's makes new payments and gaps.
-		account, _, _ := m.Books.Head(m.Wallets[from].Public())
+		account, _, _ := m.Store.Head(m.Wallets[from].Public())
 		if m.rng.IntN(4) == 0 {
-			account, _, _ = m.Books.Final(m.Wallets[from].Public())
+			account, _, _ = m.Store.Final(m.Wallets[from].Public())
 		}
 		amount := uint64(len(m.payments))
 		if m.rng.IntN(5) == 0 {
@@ -241,11 +241,11 @@ func (m *model) restart() {
 			m.t.Fatal(err)
 		}
 	} else if m.rng.IntN(2) == 0 {
-		m.Store = disk.NewMemory()
+		m.IndexDir = disk.NewMemory()
 	}
 	listed := map[chain.Hash]bool{}
 	for _, header := range append(m.Batches(chain.BatchRef{}, m.Head().Tip), m.Orphans...) {
-		for _, claim := range must.Get(m.Books.Batch(header.ID())).Claims(m.ChainID) {
+		for _, claim := range must.Get(m.Store.Batch(header.ID())).Claims(m.ChainID) {
 			listed[claim.Digest] = true
 		}
 	}
@@ -261,7 +261,7 @@ func (m *model) readChain() {
 	m.placed = nil
 	for height, block := range m.Blocks[1:] {
 		for _, header := range m.Batches(m.Blocks[height].Header.Tip, block.Header.Tip) {
-			batch := must.Get(m.Books.Batch(header.ID()))
+			batch := must.Get(m.Store.Batch(header.ID()))
 			for i, claim := range batch.Claims(m.ChainID) {
 				r := chain.Receipt{ID: claim.Digest, Fork: block.Header.Fork, Height: block.Header.Height, Batch: header.ID(), Index: uint32(i), Time: header.Time}
 				switch final := r.Height <= m.Final; {
@@ -285,7 +285,7 @@ func (m *model) readChain() {
 
 // expect returns the truth, and whether the node may lack the history to tell it. No status means that it must.
 func (m *model) expect(p *modelPayment) (truth chain.Receipt, mayLack bool) {
-	finalTip, _ := m.Books.BatchHeader(m.Blocks[m.Final].Header.Tip.ID)
+	finalTip, _ := m.Store.BatchHeader(m.Blocks[m.Final].Header.Tip.ID)
 	truth = chain.Receipt{ID: p.id, Status: chain.StatusPending}
 	if p.announcedIn > 0 {
 		truth.Status = chain.StatusReverted
@@ -328,8 +328,8 @@ func (m *model) checkReceipts() error {
 			continue
 		}
 		if want.Status == chain.StatusReverted && !got.Batch.IsZero() {
-			if held, _, err := m.Books.Entry(got.Batch, int(got.Index)); err == nil && held == p.Payment {
-				header, _ := m.Books.BatchHeader(got.Batch)
+			if held, _, err := m.Store.Entry(got.Batch, int(got.Index)); err == nil && held == p.Payment {
+				header, _ := m.Store.BatchHeader(got.Batch)
 				want.Batch, want.Index, want.Time = got.Batch, got.Index, header.Time
 			}
 		}

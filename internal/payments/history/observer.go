@@ -65,7 +65,7 @@ func (h *History) SetState(state State) {
 
 // Rebased implements replica.Observer.
 func (h *History) Rebased(base chain.Header) {
-	tip, _ := h.books.BatchHeader(base.Tip.ID)
+	tip, _ := h.store.BatchHeader(base.Tip.ID)
 	h.inbox.post(func() error {
 		h.update(func() {
 			h.line.discardAbove(max(base.Height, h.line.base))
@@ -172,7 +172,7 @@ func (h *History) Orphaned(headers []chain.BatchHeader) {
 func (h *History) withAncestors(headers []chain.BatchHeader) (all []chain.BatchHeader) {
 	seen := map[chain.Hash]bool{}
 	for _, header := range headers {
-		for kept := true; kept && header.Seq > h.line.baseSeq(); header, kept = h.books.BatchHeader(header.Parent) {
+		for kept := true; kept && header.Seq > h.line.baseSeq(); header, kept = h.store.BatchHeader(header.Parent) {
 			ref := header.Ref()
 			if seen[ref.ID] || h.line.holds(ref) {
 				break
@@ -196,8 +196,8 @@ func (h *History) record(header *chain.BatchHeader) (b *batch, err error) {
 		return b, nil
 	}
 	if arrived.extract == nil && arrived.batch == nil {
-		if arrived.batch, err = h.books.Batch(b.ID); err != nil {
-			if _, kept := h.books.BatchHeader(b.ID); kept {
+		if arrived.batch, err = h.store.Batch(b.ID); err != nil {
+			if _, kept := h.store.BatchHeader(b.ID); kept {
 				return nil, err
 			}
 			b.gone = true // pruned while its announcement waited here

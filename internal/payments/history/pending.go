@@ -139,7 +139,7 @@ func (h *History) closePending(final block) closedRange {
 		if p.closed {
 			continue
 		}
-		account, _, at := h.books.Final(p.from)
+		account, _, at := h.store.Final(p.from)
 		if at != final.tip {
 			break // the ledger is already at a later block, whose turn will come
 		}
@@ -191,7 +191,7 @@ func (h *History) Admit(p *chain.Payment, id chain.Hash, submit func() error) (c
 func (h *History) dropOrRefuse(p *chain.Payment, id chain.Hash, refusal error) (chain.Receipt, error) {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	if _, exists, _ := h.books.Final(p.From); !exists {
+	if _, exists, _ := h.store.Final(p.From); !exists {
 		return chain.Receipt{}, refusal // there could be no proof, and anyone can make up a sender
 	}
 	record, err := h.fate(Record{Receipt: chain.Receipt{ID: id}, Payment: *p})

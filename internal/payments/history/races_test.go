@@ -42,21 +42,21 @@ func TestTheLedgerRunningAheadDropsNothing(t *testing.T) {
 	}
 }
 
-// hookedBooks run a check each time that a batch is about to be indexed.
-type hookedBooks struct {
-	history.Books
+// hookedStore run a check each time that a batch is about to be indexed.
+type hookedStore struct {
+	history.Store
 	hook func()
 }
 
-func (b hookedBooks) Batch(id chain.Hash) (*chain.Batch, error) {
+func (b hookedStore) Batch(id chain.Hash) (*chain.Batch, error) {
 	b.hook()
-	return b.Books.Batch(id)
+	return b.Store.Batch(id)
 }
 
 func TestPaymentsStayPendingWhileTheirBlockIsIndexed(t *testing.T) {
 	c := historytest.New(2, start)
 	var ids []chain.Hash
-	c.WrappedBooks = hookedBooks{c.Books, func() { wantAll(t, c.History, ids, chain.StatusPending) }}
+	c.WrappedStore = hookedStore{c.Store, func() { wantAll(t, c.History, ids, chain.StatusPending) }}
 	c.Restart()
 	ids = append(ids, admit(c, c.Pay(0, 1, 1, 0)))
 	c.Silent = true

@@ -61,7 +61,7 @@ func (w *Watch) Record() (Record, error) {
 	defer w.h.mu.RUnlock()
 	record, err := w.lookUp()
 	if err == nil && !record.Receipt.Status.Decided() {
-		if sender, _, _ := w.h.books.Head(record.Payment.From); sender.Nonce < record.Payment.Nonce {
+		if sender, _, _ := w.h.store.Head(record.Payment.From); sender.Nonce < record.Payment.Nonce {
 			record.WaitsFor = &sender.Nonce
 		}
 	}
@@ -122,9 +122,9 @@ func (h *History) read(at place) (chain.Payment, bool, error) {
 
 // readStored needs no lock.
 func (h *History) readStored(at place) (chain.Payment, bool, error) {
-	p, paid, err := h.books.Entry(at.batch.ID, int(at.index))
+	p, paid, err := h.store.Entry(at.batch.ID, int(at.index))
 	if err != nil {
-		if _, kept := h.books.BatchHeader(at.batch.ID); !kept {
+		if _, kept := h.store.BatchHeader(at.batch.ID); !kept {
 			err = ErrGone
 		}
 	}
@@ -169,7 +169,7 @@ func (s standing) receipt(id chain.Hash, at place, paid bool) chain.Receipt {
 // fate drops a payment that is in no block, if anchored data proves that it never can be.
 func (h *History) fate(open Record) (Record, error) {
 	p, final := &open.Payment, h.line.block(h.line.final)
-	account, _, at := h.books.Final(p.From)
+	account, _, at := h.store.Final(p.From)
 	if at.Seq < final.tip.Seq {
 		return Record{}, ErrBusy
 	}

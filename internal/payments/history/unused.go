@@ -19,7 +19,7 @@ type reach struct {
 // run could hold a new one, even in the midst of a reset, so taking payments searches nothing.
 func (h *History) watchNew(p *chain.Payment, id chain.Hash) Watch {
 	w := Watch{h: h, id: id}
-	account, _, at := h.books.Head(p.From)
+	account, _, at := h.store.Head(p.From)
 	if p.Nonce < account.Nonce {
 		return w
 	}
@@ -45,7 +45,7 @@ func (h *History) reachAfter(at chain.BatchRef) *reach {
 	// The ledger may be a batch ahead of the announced chain, or still at the tip that a reset discarded.
 	ancestors := map[chain.Hash]bool{}
 	for !h.line.holds(at) {
-		header, kept := h.books.BatchHeader(at.ID)
+		header, kept := h.store.BatchHeader(at.ID)
 		if !kept || at.Seq <= h.line.baseSeq() {
 			return r // any run could
 		}

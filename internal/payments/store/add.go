@@ -14,7 +14,7 @@ const syncBytes = 4 << 20
 // Add checks and saves a batch that has passed Verify, and whose parent is
 // stored. It leaves the head at the parent. Errors other than ErrInvalid and
 // ErrSettled are fatal.
-func (b *Books) Add(batch *chain.Batch) error {
+func (b *Store) Add(batch *chain.Batch) error {
 	_, err := b.AddRun([]*chain.Batch{batch})
 	return err
 }
@@ -22,7 +22,7 @@ func (b *Books) Add(batch *chain.Batch) error {
 // AddRun is Add for batches that each follow the one before. It writes some while it checks others, and they share
 // syncs. It returns how many are now stored, and the error for the next. The head is left at the parent of the last
 // that it checked, and on the way it passes batches that are not yet listed.
-func (b *Books) AddRun(batches []*chain.Batch) (stored int, err error) {
+func (b *Store) AddRun(batches []*chain.Batch) (stored int, err error) {
 	for stored < len(batches) && b.has(batches[stored].Header.ID()) {
 		stored++
 	}
@@ -48,12 +48,12 @@ func (b *Books) AddRun(batches []*chain.Batch) (stored int, err error) {
 	return stored + saved, cmp.Or(failure, refusal)
 }
 
-func (b *Books) has(id chain.Hash) bool {
+func (b *Store) has(id chain.Hash) bool {
 	_, stored := b.batches.get(id)
 	return stored
 }
 
-func (b *Books) knownParent(batch *chain.Batch) *chain.BatchHeader {
+func (b *Store) knownParent(batch *chain.Batch) *chain.BatchHeader {
 	if parent, known := b.BatchHeader(batch.Header.Parent); known {
 		return &parent
 	}
@@ -65,7 +65,7 @@ func invalid(batch *chain.Batch, format string, args ...any) error {
 }
 
 // checkForm checks what needs no accounts. parent is nil if it is unknown.
-func (b *Books) checkForm(batch *chain.Batch, parent *chain.BatchHeader) error {
+func (b *Store) checkForm(batch *chain.Batch, parent *chain.BatchHeader) error {
 	switch header := &batch.Header; {
 	case header.Seq == 0 || (parent != nil && header.Seq != parent.Seq+1):
 		return invalid(batch, "its number does not follow its parent's")
@@ -80,7 +80,7 @@ func (b *Books) checkForm(batch *chain.Batch, parent *chain.BatchHeader) error {
 }
 
 // checkAll executes a run from the head, whose first batch has the right form, and hands on each that is sound.
-func (b *Books) checkAll(batches []*chain.Batch, checked chan<- *chain.Batch) error {
+func (b *Store) checkAll(batches []*chain.Batch, checked chan<- *chain.Batch) error {
 	head := b.head.Load()
 	for i, batch := range batches {
 		if i > 0 {
@@ -108,7 +108,7 @@ func (b *Books) checkAll(batches []*chain.Batch, checked chan<- *chain.Batch) er
 }
 
 // saveAll saves batches as they come, and returns how many are durable.
-func (b *Books) saveAll(batches <-chan *chain.Batch) (saved int, err error) {
+func (b *Store) saveAll(batches <-chan *chain.Batch) (saved int, err error) {
 	var written []storedBatch
 	taken, unsynced := 0, 0
 	for batch := range batches {

@@ -22,9 +22,9 @@ import (
 
 var wallets = flag.Int("wallets", 4_000_000, "the number of wallets in benchmarks")
 
-// A bench is books on a real disk, under even traffic, which is the worst for caches and the tree.
+// A bench is a store on a real disk, under even traffic, which is the worst for caches and the tree.
 type bench struct {
-	*Books
+	*Store
 	b       *testing.B
 	genesis *chain.Genesis
 	path    string
@@ -48,13 +48,13 @@ func newBench(b *testing.B) *bench {
 }
 
 func (n *bench) open() {
-	if n.Books != nil {
+	if n.Store != nil {
 		must.Pass(n.b, n.Close())
-		n.Books = nil
+		n.Store = nil
 	}
 	dir, err := disk.OS(n.path)
 	must.Pass(n.b, err)
-	n.Books, err = Open(dir, n.genesis, func() (io.ReadCloser, error) { return os.Open(filepath.Join(n.path, "accounts")) })
+	n.Store, err = Open(dir, n.genesis, func() (io.ReadCloser, error) { return os.Open(filepath.Join(n.path, "accounts")) })
 	must.Pass(n.b, err)
 }
 
@@ -220,7 +220,7 @@ func BenchmarkJoin(b *testing.B) {
 		source.grow(1)
 		must.Pass(b, source.Finalize(source.block()), source.Snapshot())
 		var d *Download
-		t.time("fetch", func() { d = fetch(b, joiner.Books, source.Books, source.block()) })
+		t.time("fetch", func() { d = fetch(b, joiner.Store, source.Store, source.block()) })
 		t.time("restore", func() { must.Pass(b, joiner.Restore(d)) })
 	}
 	t.report(b)

@@ -6,24 +6,24 @@ import (
 )
 
 // AnchoredAccounts counts the accounts in the final state. It never falls, and their indexes are the same on every node.
-func (b *Books) AnchoredAccounts() int { return b.final.Load().Packer().Accounts() }
+func (b *Store) AnchoredAccounts() int { return b.final.Load().Packer().Accounts() }
 
 // Pack appends the compact form of payments, for a node that has at least known AnchoredAccounts.
-func (b *Books) Pack(buf []byte, payments []chain.Payment, known int) (packed []byte, places []ledger.Places) {
+func (b *Store) Pack(buf []byte, payments []chain.Payment, known int) (packed []byte, places []ledger.Places) {
 	return b.final.Load().Packer().Pack(buf, payments, known)
 }
 
 // Unpack reads at most limit packed payments. ledger.ErrUnknownAccount may only mean that this node is behind.
-func (b *Books) Unpack(packed []byte, limit int) ([]chain.Payment, []ledger.Places, error) {
+func (b *Store) Unpack(packed []byte, limit int) ([]chain.Payment, []ledger.Places, error) {
 	return b.final.Load().Packer().Unpack(packed, limit)
 }
 
 // PackBody is Pack for a batch's body.
-func (b *Books) PackBody(buf []byte, batch *chain.Batch, known int) []byte {
+func (b *Store) PackBody(buf []byte, batch *chain.Batch, known int) []byte {
 	return b.final.Load().Packer().PackBody(buf, batch, known)
 }
 
 // UnpackBody is Unpack for a batch's body.
-func (b *Books) UnpackBody(packed []byte, limit int) ([]byte, error) {
+func (b *Store) UnpackBody(packed []byte, limit int) ([]byte, error) {
 	return b.final.Load().Packer().UnpackBody(packed, limit)
 }

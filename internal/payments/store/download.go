@@ -45,7 +45,7 @@ type Download struct {
 }
 
 // NewDownload starts on the snapshot of an anchored block.
-func (b *Books) NewDownload(block chain.Header) *Download {
+func (b *Store) NewDownload(block chain.Header) *Download {
 	return &Download{block: block, pieceAccounts: uint64(b.options.PieceAccounts)}
 }
 
@@ -113,7 +113,7 @@ func (d *Download) load(w io.Writer, m manifest, rules ledger.Rules) (state *led
 
 // Restore makes a finished download both states and the only snapshot, and uses
 // it up. It returns ErrSettled if the final state has got as far by itself.
-func (b *Books) Restore(d *Download) error {
+func (b *Store) Restore(d *Download) error {
 	b.finalLane.Lock()
 	defer b.finalLane.Unlock()
 	if !d.Done() {
@@ -135,7 +135,7 @@ func (b *Books) Restore(d *Download) error {
 }
 
 // install makes both states the one after an anchored block.
-func (b *Books) install(block chain.Header, tip chain.BatchHeader, state *ledger.State) {
+func (b *Store) install(block chain.Header, tip chain.BatchHeader, state *ledger.State) {
 	b.batches.put(storedBatch{header: tip})
 	b.children = nil
 	b.changes.dropThrough(tip.Seq)

@@ -17,7 +17,7 @@ var ErrStale = errors.New("the head is not where the draft can go on")
 // A Draft is a batch that is executed and hashed while its payments come. What it becomes depends only on its
 // parent, its two times and the order of the payments. It belongs to the Ledger lane, where several may be open.
 type Draft struct {
-	books  *Books
+	store  *Store
 	parent chain.BatchHeader
 	ref    chain.BatchRef
 	limit  int
@@ -33,7 +33,7 @@ type Draft struct {
 }
 
 // Begin opens a draft that will probably be dated planned. It returns ErrStale unless the head is at the parent.
-func (b *Books) Begin(parent chain.BatchRef, planned chain.Time) (*Draft, error) {
+func (b *Store) Begin(parent chain.BatchRef, planned chain.Time) (*Draft, error) {
 	head := b.head.Load()
 	header, known := b.BatchHeader(parent.ID)
 	if !known || head.At() != parent {
@@ -43,7 +43,7 @@ func (b *Books) Begin(parent chain.BatchRef, planned chain.Time) (*Draft, error)
 		b.spares.fitting(0)
 	}
 	return &Draft{
-		books: b, parent: header, ref: parent, limit: b.maxBatch, number: b.newestDraft,
+		store: b, parent: header, ref: parent, limit: b.maxBatch, number: b.newestDraft,
 		execution: head.Begin(max(planned, header.Time)), record: b.batches.newRecord(),
 	}, nil
 }
@@ -54,13 +54,13 @@ func (d *Draft) Len() int { return len(d.ids) }
 // Append executes payments whose signatures were checked, and returns the indexes of those that may not enter or find
 // no room. ids and places save work, and may be nil. It does not move the head, and its only error is ErrStale.
 func (d *Draft) Append(payments []chain.Payment, ids []chain.Hash, places []ledger.Places) (skipped []int, err error) {
-	head := d.books.head.Load()
+	head := d.store.head.Load()
 	if d.execution == nil || head.At() != d.ref {
 		return nil, ErrStale
 	}
 	if ids == nil {
 		ids = make([]chain.Hash, len(payments))
-		chain.PaymentIDs(d.books.chainID, payments, ids)
+		chain.PaymentIDs(d.store.chainID, payments, ids)
 	}
 	next := 0
 	if d.Len() < d.limit {
@@ -78,7 +78,7 @@ func (d *Draft) Append(payments []chain.Payment, ids []chain.Hash, places []ledg
 		skipped = append(skipped, next)
 	}
 	cores.Beside(len(payments) >= 4*leastBeside, func() {
-		if d.number == d.books.newestDraft {
+		if d.number == d.store.newestDraft {
 			d.record.Grow(d.body)
 		}
 	}, func() { d.sealer.Absorb(d.body, d.ids) })
@@ -93,7 +93,7 @@ func (d *Draft) reserve(more int) {
 	}
 	room := min(max(need, 2*cap(d.ids), int(d.parent.Count)*9/8), d.limit)
 	if need*chain.EntrySize > cap(d.body) {
-		d.body = append(d.books.spares.take(room*chain.EntrySize), d.body...)
+		d.body = append(d.store.spares.take(room*chain.EntrySize), d.body...)
 	}
 	d.ids = append(hugepages.Make[chain.Hash](0, cap(d.body)/chain.EntrySize), d.ids...)
 }
@@ -121,7 +121,7 @@ func (d *Draft) Finish(at chain.Time) (*chain.Batch, error) {
 		return nil, ErrStale
 	}
 	defer d.Abandon()
-	if err := d.books.MoveTo(d.ref); err != nil {
+	if err := d.store.MoveTo(d.ref); err != nil {
 		return nil, err
 	}
 	at = max(at, d.parent.Time)
@@ -130,28 +130,28 @@ func (d *Draft) Finish(at chain.Time) (*chain.Batch, error) {
 	}
 	change := d.execution.End()
 	d.execution = nil
-	preview := d.books.head.Load().Preview(change)
+	preview := d.store.head.Load().Preview(change)
 	if cap(d.ids) > 3*len(d.ids) { // callers count a batch's memory by its length
 		d.body, d.ids = slices.Clone(d.body), slices.Clone(d.ids)
 	}
 	batch := d.sealer.Seal(d.ref, at, d.body, d.ids, preview.Root)
-	if !d.books.has(batch.Header.ID()) {
-		written, err := d.books.batches.write(batch, d.record)
+	if !d.store.has(batch.Header.ID()) {
+		written, err := d.store.batches.write(batch, d.record)
 		if err == nil {
-			err = d.books.batches.publish(written)
+			err = d.store.batches.publish(written)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	d.books.adopt(child{batch.Header.Ref(), change, preview})
+	d.store.adopt(child{batch.Header.Ref(), change, preview})
 	return batch, nil
 }
 
 // redo finishes a fresh draft of the same payments, planned for the right time.
 func (d *Draft) redo(at chain.Time) (*chain.Batch, error) {
 	d.Abandon()
-	again, err := d.books.Begin(d.ref, at)
+	again, err := d.store.Begin(d.ref, at)
 	if err != nil {
 		return nil, settled(d.ref)
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // appendAll cuts the candidates at random, and calls between after each piece. It returns those that entered.
-func (w *world) appendAll(t *testing.T, b *Books, d *Draft, candidates []chain.Payment, between func()) (entered []chain.Payment) {
+func (w *world) appendAll(t *testing.T, b *Store, d *Draft, candidates []chain.Payment, between func()) (entered []chain.Payment) {
 	t.Helper()
 	for run := range slices.Chunk(candidates, 1+w.rng.IntN(9)) {
 		_, places := b.Pack(nil, run, b.AnchoredAccounts())

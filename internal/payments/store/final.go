@@ -16,14 +16,14 @@ const finalizeRun = 16
 // accountsPerPayment is how many accounts can be compared in the time that one payment is read and executed.
 const accountsPerPayment = 64
 
-func (b *Books) finalAt() chain.BatchRef {
+func (b *Store) finalAt() chain.BatchRef {
 	_, _, at := b.final.Load().Account(b.rules.FeeAccount)
 	return at
 }
 
 // Finalize moves the final state to an anchored block, whose batches are stored.
 // It does nothing if the final state is already there or past it.
-func (b *Books) Finalize(block chain.Header) error {
+func (b *Store) Finalize(block chain.Header) error {
 	b.finalLane.Lock()
 	defer b.finalLane.Unlock()
 	if block.Height <= b.finalBlock.Height {
@@ -57,7 +57,7 @@ func (b *Books) Finalize(block chain.Header) error {
 
 // leap takes the final state to a block without executing the batches between,
 // if the head is only a little past it. So it is when a deep reset's carry is anchored.
-func (b *Books) leap(final *ledger.State, block chain.Header) bool {
+func (b *Store) leap(final *ledger.State, block chain.Header) bool {
 	b.finalMu.Lock()
 	defer b.finalMu.Unlock()
 	leapt := final.LeapTo(block.Tip, b.head.Load(), func(head chain.BatchRef) (changes []*ledger.Change, ok bool) {
@@ -74,7 +74,7 @@ func (b *Books) leap(final *ledger.State, block chain.Header) bool {
 }
 
 // paymentsToExecute counts the payments in the batches whose changes are no longer at hand.
-func (b *Books) paymentsToExecute(path []chain.BatchRef) (count int) {
+func (b *Store) paymentsToExecute(path []chain.BatchRef) (count int) {
 	for _, ref := range path {
 		if header, _ := b.BatchHeader(ref.ID); b.changes.get(ref) == nil {
 			count += int(header.Count)
@@ -84,7 +84,7 @@ func (b *Books) paymentsToExecute(path []chain.BatchRef) (count int) {
 }
 
 // advance applies some batches on the way to block.
-func (b *Books) advance(final *ledger.State, run []chain.BatchRef, block chain.Header) error {
+func (b *Store) advance(final *ledger.State, run []chain.BatchRef, block chain.Header) error {
 	b.finalMu.Lock()
 	defer b.finalMu.Unlock()
 	err := b.replay(final, run)
@@ -96,7 +96,7 @@ func (b *Books) advance(final *ledger.State, run []chain.BatchRef, block chain.H
 
 // Snapshot saves the final state under the last finalized block, and deletes
 // snapshots that are no longer needed.
-func (b *Books) Snapshot() error {
+func (b *Store) Snapshot() error {
 	b.finalLane.Lock()
 	defer b.finalLane.Unlock()
 	if b.finalBlock.Height == 0 || slices.Contains(b.Snapshots(), b.finalBlock.Height) {
@@ -121,7 +121,7 @@ func (b *Books) Snapshot() error {
 }
 
 // Snapshots returns the heights of the snapshots that can be served, rising.
-func (b *Books) Snapshots() []chain.Height {
+func (b *Store) Snapshots() []chain.Height {
 	var heights []chain.Height
 	for _, s := range b.snapshots.list() {
 		heights = append(heights, s.Block.Height)
@@ -131,7 +131,7 @@ func (b *Books) Snapshots() []chain.Height {
 
 // PruneLimit returns the highest batch that may go, or 0. No kept snapshot needs
 // it, and retainBytes of history from before the oldest snapshot would remain.
-func (b *Books) PruneLimit(retainBytes int64) uint64 {
+func (b *Store) PruneLimit(retainBytes int64) uint64 {
 	kept := b.snapshots.list()
 	if len(kept) == 0 {
 		return 0
@@ -141,15 +141,15 @@ func (b *Books) PruneLimit(retainBytes int64) uint64 {
 
 // Prune deletes the oldest files whose batches are all below throughSeq. It never
 // goes past the oldest snapshot, whatever it is asked.
-func (b *Books) Prune(throughSeq uint64) error {
+func (b *Store) Prune(throughSeq uint64) error {
 	b.finalLane.Lock()
 	defer b.finalLane.Unlock()
 	return b.batches.dropBelow(min(throughSeq, b.PruneLimit(0)))
 }
 
-// An AccountProof shows an account as of an anchored block. Whoever checks it
+// A FinalAccount shows an account as of an anchored block. Whoever checks it
 // must find Block in the anchor's log.
-type AccountProof struct {
+type FinalAccount struct {
 	Block   chain.Header       `json:"block"`
 	Batch   chain.BatchHeader  `json:"batch"`
 	Account chain.AccountProof `json:"account"`
@@ -157,7 +157,7 @@ type AccountProof struct {
 
 // ProveAccount proves an account in the final state. It returns ErrNotFound if
 // there is none, and ErrBusy in the middle of a long Finalize.
-func (b *Books) ProveAccount(address chain.Key) (*AccountProof, error) {
+func (b *Store) ProveAccount(address chain.Key) (*FinalAccount, error) {
 	b.finalMu.Lock()
 	defer b.finalMu.Unlock()
 	final := b.final.Load()
@@ -169,11 +169,11 @@ func (b *Books) ProveAccount(address chain.Key) (*AccountProof, error) {
 		return nil, fmt.Errorf("account %s: %w", address, ErrNotFound)
 	}
 	batch, _ := b.BatchHeader(final.At().ID)
-	return &AccountProof{Block: b.finalBlock, Batch: batch, Account: proof}, nil
+	return &FinalAccount{Block: b.finalBlock, Batch: batch, Account: proof}, nil
 }
 
 // Verify returns address's account as of p.Block.
-func (p *AccountProof) Verify(address chain.Key) (chain.Account, error) {
+func (p *FinalAccount) Verify(address chain.Key) (chain.Account, error) {
 	if p.Batch.Ref() != p.Block.Tip {
 		return chain.Account{}, errors.New("account proof's batch is not its block's tip")
 	}

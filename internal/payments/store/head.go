@@ -25,7 +25,7 @@ type child struct {
 
 // Build makes and saves a child of parent from the first limit candidates that
 // may enter it. It leaves the head at the parent.
-func (b *Books) Build(parent chain.BatchRef, at chain.Time, candidates []chain.Payment, limit int) (*chain.Batch, error) {
+func (b *Store) Build(parent chain.BatchRef, at chain.Time, candidates []chain.Payment, limit int) (*chain.Batch, error) {
 	if err := b.MoveTo(parent); err != nil {
 		return nil, err
 	}
@@ -40,14 +40,14 @@ func (b *Books) Build(parent chain.BatchRef, at chain.Time, candidates []chain.P
 	return draft.Finish(at)
 }
 
-func (b *Books) adopt(c child) {
+func (b *Store) adopt(c child) {
 	b.changes.put(c.ref, c.change)
 	b.children = append(b.children, c)
 	b.children = slices.Delete(b.children, 0, max(0, len(b.children)-maxChildren))
 }
 
 // moveToChild forgets the head's children, and moves it to tip if that is one of them.
-func (b *Books) moveToChild(tip chain.BatchRef) bool {
+func (b *Store) moveToChild(tip chain.BatchRef) bool {
 	children := b.children
 	b.children = nil
 	for _, c := range children {
@@ -62,7 +62,7 @@ func (b *Books) moveToChild(tip chain.BatchRef) bool {
 // MoveTo makes the head the state after a stored batch. It costs nothing if the
 // head is there, and little for a child just added. It returns ErrSettled unless
 // the batch is the final state's or descends from it.
-func (b *Books) MoveTo(tip chain.BatchRef) error {
+func (b *Store) MoveTo(tip chain.BatchRef) error {
 	if err := b.checkOpen(tip); err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func (b *Books) MoveTo(tip chain.BatchRef) error {
 func settled(tip chain.BatchRef) error { return fmt.Errorf("batch %d: %w", tip.Seq, ErrSettled) }
 
 // checkOpen refuses a tip that no later block can have.
-func (b *Books) checkOpen(tip chain.BatchRef) error {
+func (b *Store) checkOpen(tip chain.BatchRef) error {
 	for {
 		final := b.finalAt()
 		if _, ok := b.batches.path(final, tip); ok {
@@ -108,7 +108,7 @@ func (b *Books) checkOpen(tip chain.BatchRef) error {
 }
 
 // undo takes the head back to the last batch that it shares with tip, if the changes since are still at hand.
-func (b *Books) undo(head *ledger.State, tip chain.BatchRef) {
+func (b *Store) undo(head *ledger.State, tip chain.BatchRef) {
 	var since []*ledger.Change
 	at := head.At()
 	for at != tip {
@@ -128,7 +128,7 @@ func (b *Books) undo(head *ledger.State, tip chain.BatchRef) {
 }
 
 // rollBack copies the final state over the head, and returns the way from there to tip.
-func (b *Books) rollBack(head *ledger.State, tip chain.BatchRef) (path []chain.BatchRef, ok bool) {
+func (b *Store) rollBack(head *ledger.State, tip chain.BatchRef) (path []chain.BatchRef, ok bool) {
 	b.finalMu.Lock()
 	defer b.finalMu.Unlock()
 	final := b.final.Load()

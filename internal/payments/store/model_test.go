@@ -13,11 +13,11 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 )
 
-// A machine drives books as a node would, and tracks what they must hold.
+// A machine drives a store as a node would, and tracks what it must hold.
 type machine struct {
 	*world
 	dir   *disk.Memory
-	books *Books
+	store *Store
 
 	stored      []*made // all that was acknowledged and not since pruned
 	head, final *made
@@ -27,7 +27,7 @@ type machine struct {
 
 func newMachine(t must.Test, wallets int, seed uint64) *machine {
 	m := &machine{world: newWorld(t, wallets, seed), dir: disk.NewMemory()}
-	m.books = m.open(t, m.dir)
+	m.store = m.open(t, m.dir)
 	m.head, m.final, m.snapshot, m.attempted = m.root, m.root, m.root, m.root
 	return m
 }
@@ -48,15 +48,15 @@ func (m *machine) pick() *made {
 
 func (m *machine) add(t must.Test) error {
 	next := m.child(m.pick())
-	if _, repeat := m.books.BatchHeader(next.ref().ID); repeat {
-		return m.books.Add(next.Batch)
+	if _, repeat := m.store.BatchHeader(next.ref().ID); repeat {
+		return m.store.Add(next.Batch)
 	}
 	m.head = next.parent
 	if m.rng.IntN(2) == 0 {
-		if err := m.books.Add(next.Batch); err != nil {
+		if err := m.store.Add(next.Batch); err != nil {
 			return err
 		}
-	} else if built, err := m.books.Build(next.parent.ref(), next.Header.Time, next.candidates, 1000); err != nil {
+	} else if built, err := m.store.Build(next.parent.ref(), next.Header.Time, next.candidates, 1000); err != nil {
 		return err
 	} else if built.Header != next.Header {
 		t.Fatalf("built %+v, want %+v", built.Header, next.Header)
@@ -73,11 +73,11 @@ func (m *machine) addRun(t must.Test) error {
 		run = append(run, next.Batch)
 	}
 	last, want := run[len(run)-1], error(nil)
-	if m.books.has(last.Header.ID()) {
+	if m.store.has(last.Header.ID()) {
 		return nil // the dice gave a run that is all stored
 	}
 	if m.rng.IntN(3) == 0 {
-		if err := m.books.Add(run[0]); err != nil {
+		if err := m.store.Add(run[0]); err != nil {
 			return err
 		}
 	}
@@ -85,7 +85,7 @@ func (m *machine) addRun(t must.Test) error {
 		run[len(run)-1] = chain.NewBatch(m.genesis.ChainID(), last.Header.ParentRef(), last.Header.Time, last.Body, chain.Hash{1})
 		good, want = good[:len(good)-1], ErrInvalid
 	}
-	stored, err := m.books.AddRun(run)
+	stored, err := m.store.AddRun(run)
 	if m.stored = append(m.stored, good[:stored]...); errors.Is(err, syscall.ENOSPC) {
 		return err
 	}
@@ -102,12 +102,12 @@ func (m *machine) move(t must.Test) error {
 		tip = m.stored[m.rng.IntN(len(m.stored))]
 	}
 	if !tip.descendsFrom(m.final) {
-		wantError(t, m.books.MoveTo(tip.ref()), ErrSettled)
-		wantError(t, m.books.Add(m.child(tip).Batch), ErrSettled)
+		wantError(t, m.store.MoveTo(tip.ref()), ErrSettled)
+		wantError(t, m.store.Add(m.child(tip).Batch), ErrSettled)
 		return nil
 	}
 	m.head = tip
-	return m.books.MoveTo(tip.ref())
+	return m.store.MoveTo(tip.ref())
 }
 
 func (m *machine) finalize(must.Test) error {
@@ -117,12 +117,12 @@ func (m *machine) finalize(must.Test) error {
 	}
 	old := m.final
 	m.final = tip
-	return errors.Join(m.books.Finalize(tip.block()), m.books.Finalize(old.block()))
+	return errors.Join(m.store.Finalize(tip.block()), m.store.Finalize(old.block()))
 }
 
 func (m *machine) takeSnapshot(must.Test) error {
 	m.attempted = m.final
-	err := m.books.Snapshot()
+	err := m.store.Snapshot()
 	if err == nil {
 		m.snapshot = m.final
 	}
@@ -130,41 +130,41 @@ func (m *machine) takeSnapshot(must.Test) error {
 }
 
 func (m *machine) prune(must.Test) error {
-	limit := m.books.PruneLimit(int64(m.rng.IntN(3)) * minBatchBytes)
+	limit := m.store.PruneLimit(int64(m.rng.IntN(3)) * minBatchBytes)
 	m.stored = slices.DeleteFunc(m.stored, func(batch *made) bool { return batch.Header.Seq < limit })
-	return m.books.Prune(limit)
+	return m.store.Prune(limit)
 }
 
 func (m *machine) restore(t must.Test) error {
 	tip := m.line(m.final, 3)[1+m.rng.IntN(3)]
-	download := fetch(t, m.books, m.snapshotted(t, disk.NewMemory(), tip), tip.block())
+	download := fetch(t, m.store, m.snapshotted(t, disk.NewMemory(), tip), tip.block())
 	m.attempted = tip
-	err := m.books.Restore(download)
+	err := m.store.Restore(download)
 	if err == nil {
 		m.head, m.final, m.snapshot = tip, tip, tip
-		if _, err := m.books.Batch(tip.ref().ID); m.books.HasBody(tip.ref().ID) != (err == nil) {
+		if _, err := m.store.Batch(tip.ref().ID); m.store.HasBody(tip.ref().ID) != (err == nil) {
 			t.Fatalf("HasBody disagrees with Batch: %v", err)
 		}
-		wantError(t, m.books.Restore(download), ErrSettled)
+		wantError(t, m.store.Restore(download), ErrSettled)
 	}
 	return err
 }
 
 func (m *machine) restart(t must.Test) error {
 	m.dir = m.dir.Crash(m.rng)
-	m.books = m.open(t, m.dir)
-	base := m.byRef[m.books.Base().Tip]
-	if (base != m.snapshot && base != m.attempted) || len(m.books.Repairs()) > 0 {
-		t.Fatalf("opened at batch %d, want %d: %v", base.Header.Seq, m.snapshot.Header.Seq, m.books.Repairs())
+	m.store = m.open(t, m.dir)
+	base := m.byRef[m.store.Base().Tip]
+	if (base != m.snapshot && base != m.attempted) || len(m.store.Repairs()) > 0 {
+		t.Fatalf("opened at batch %d, want %d: %v", base.Header.Seq, m.snapshot.Header.Seq, m.store.Repairs())
 	}
 	m.head, m.final, m.snapshot, m.attempted = base, base, base, base
 	return nil
 }
 
 func (m *machine) check(t must.Test) {
-	m.wantState(t, m.books.Head, m.head)
-	m.wantState(t, m.books.Final, m.final)
-	headers := m.books.Stored()
+	m.wantState(t, m.store.Head, m.head)
+	m.wantState(t, m.store.Final, m.final)
+	headers := m.store.Stored()
 	if !slices.Contains(headers, m.final.Header) {
 		t.Fatalf("the final batch is not listed")
 	}
@@ -172,11 +172,11 @@ func (m *machine) check(t must.Test) {
 		if !slices.Contains(headers, batch.Header) {
 			t.Fatalf("batch %d is not listed", batch.Header.Seq)
 		}
-		wantBatch(t, m.books, batch)
+		wantBatch(t, m.store, batch)
 	}
 	if m.rng.IntN(4) == 0 { // not always, since a proof hashes the final state
 		address := m.final.after.Order[m.rng.IntN(len(m.final.after.Order))]
-		proof, err := m.books.ProveAccount(address)
+		proof, err := m.store.ProveAccount(address)
 		must.Pass(t, err)
 		if got, err := proof.Verify(address); err != nil || got != m.final.after.Accounts[address] || proof.Block.Tip != m.final.ref() {
 			t.Fatalf("proved %v at batch %d: %v", got, proof.Block.Tip.Seq, err)
@@ -188,7 +188,7 @@ func (m *machine) actions() []func(must.Test) error {
 	return []func(must.Test) error{m.add, m.add, m.add, m.add, m.add, m.addRun, m.move, m.move, m.finalize, m.finalize, m.takeSnapshot, m.prune, m.restore, m.restart}
 }
 
-func TestBooksFollowTheModel(t *testing.T) {
+func TestTheStoreFollowsTheModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := newMachine(t, rapid.IntRange(0, 70).Draw(t, "wallets"), rapid.Uint64().Draw(t, "seed"))
 		actions := m.actions()
@@ -217,7 +217,7 @@ func TestFullDiskThenPowerLossAtEveryWrite(t *testing.T) {
 			}
 			return err != nil
 		})
-		if first, _ := m.books.batches.log.Segments(); done && first == 1 {
+		if first, _ := m.store.batches.log.Segments(); done && first == 1 {
 			t.Fatal("the script never pruned")
 		}
 		for range 4 {

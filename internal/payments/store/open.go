@@ -21,8 +21,8 @@ const (
 
 // Open starts both states at the newest sound snapshot. If there is none it
 // starts them at genesis, from the accounts file that opening opens.
-func Open(dir disk.Dir, g *chain.Genesis, opening func() (io.ReadCloser, error), options ...Options) (*Books, error) {
-	b := &Books{chainID: g.ChainID(), rules: ledger.Rules{Fee: g.Fee, FeeAccount: g.FeeAccount}, maxBatch: g.MaxBatch}
+func Open(dir disk.Dir, g *chain.Genesis, opening func() (io.ReadCloser, error), options ...Options) (*Store, error) {
+	b := &Store{chainID: g.ChainID(), rules: ledger.Rules{Fee: g.Fee, FeeAccount: g.FeeAccount}, maxBatch: g.MaxBatch}
 	b.damage = make(chan error, 1)
 	b.changes.byBatch = map[chain.BatchRef]*ledger.Change{}
 	b.snapshots = &snapshotStore{dir: dir, chainID: b.chainID}
@@ -49,7 +49,7 @@ func Open(dir disk.Dir, g *chain.Genesis, opening func() (io.ReadCloser, error),
 }
 
 // load deletes nothing until it has a state, so a failure leaves the folder as it was.
-func (b *Books) load(names []string, g *chain.Genesis, opening func() (io.ReadCloser, error)) error {
+func (b *Store) load(names []string, g *chain.Genesis, opening func() (io.ReadCloser, error)) error {
 	var unwanted []string
 	var found []snapshotName // newest first
 	for _, text := range slices.Backward(names) {
@@ -93,7 +93,7 @@ func (b *Books) load(names []string, g *chain.Genesis, opening func() (io.ReadCl
 }
 
 // loadSnapshot keeps a snapshot if it is of any use, and starts from the first such.
-func (b *Books) loadSnapshot(name snapshotName, reaches func(chain.BatchRef) bool) (keep bool, err error) {
+func (b *Store) loadSnapshot(name snapshotName, reaches func(chain.BatchRef) bool) (keep bool, err error) {
 	s, err := openSnapshot(b.snapshots.dir, name, b.chainID)
 	if err != nil {
 		return false, err
@@ -113,7 +113,7 @@ func (b *Books) loadSnapshot(name snapshotName, reaches func(chain.BatchRef) boo
 	return true, nil
 }
 
-func (b *Books) loadGenesis(g *chain.Genesis, opening func() (io.ReadCloser, error)) error {
+func (b *Store) loadGenesis(g *chain.Genesis, opening func() (io.ReadCloser, error)) error {
 	genesis := g.Batch()
 	if len(b.batches.byID) > 0 && !b.batches.leadsOn(genesis.Ref(), 1) {
 		return errors.New("the stored batches start at neither a snapshot nor this genesis: a snapshot is missing, " +

@@ -15,7 +15,7 @@ const leastBeside = 1024
 
 // replay applies stored batches one at a time, so that readers always see the
 // state after one of them. It hashes nothing.
-func (b *Books) replay(state *ledger.State, path []chain.BatchRef) error {
+func (b *Store) replay(state *ledger.State, path []chain.BatchRef) error {
 	var next ledger.Located // the batch to apply next, if it was read ahead
 	for i, ref := range path {
 		this := next
@@ -44,7 +44,7 @@ func (b *Books) replay(state *ledger.State, path []chain.BatchRef) error {
 	return nil
 }
 
-func (b *Books) execute(state *ledger.State, located ledger.Located) error {
+func (b *Store) execute(state *ledger.State, located ledger.Located) error {
 	batch := located.Batch
 	change, err := state.ExecuteLocated(located)
 	if err != nil {
@@ -59,7 +59,7 @@ func (b *Books) execute(state *ledger.State, located ledger.Located) error {
 }
 
 // checkRoot compares a state with what its batch says it is.
-func (b *Books) checkRoot(state *ledger.State) error {
+func (b *Store) checkRoot(state *ledger.State) error {
 	header, ok := b.BatchHeader(state.At().ID)
 	if !ok {
 		return settled(state.At()) // it was pruned

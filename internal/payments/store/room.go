@@ -10,12 +10,12 @@ const (
 )
 
 // SnapshotBytes is about how much room the next snapshot needs.
-func (b *Books) SnapshotBytes() int64 { return accountBytes * int64(b.HeadSize()) }
+func (b *Store) SnapshotBytes() int64 { return accountBytes * int64(b.HeadSize()) }
 
 // Shed gives up spare data so that about want bytes can be freed, and returns the highest batch that
 // may then go. The oldest history goes first, and then every snapshot but the newest. If
 // maySnapshot is set, it takes a snapshot ahead of time when that frees more than it costs.
-func (b *Books) Shed(want int64, maySnapshot bool) (limit uint64, err error) {
+func (b *Store) Shed(want int64, maySnapshot bool) (limit uint64, err error) {
 	want += b.options.SegmentBytes // only whole files go
 	if b.spareBytes() < want {
 		if err := b.keepOneSnapshot(); err != nil {
@@ -39,21 +39,21 @@ func (b *Books) Shed(want int64, maySnapshot bool) (limit uint64, err error) {
 }
 
 // snapshotPays reports whether a snapshot of the final state would free more than it takes.
-func (b *Books) snapshotPays(spare int64) bool {
+func (b *Store) snapshotPays(spare int64) bool {
 	final, cost := b.finalAt(), b.SnapshotBytes()
 	return b.batches.bytesThrough(final)-spare > max(cost, b.options.SegmentBytes) ||
 		b.batches.bytesInFilesBelow(final.Seq)-b.batches.bytesInFilesBelow(b.PruneLimit(0)) > cost
 }
 
 // spareBytes is the history that no snapshot needs.
-func (b *Books) spareBytes() int64 {
+func (b *Store) spareBytes() int64 {
 	if kept := b.snapshots.list(); len(kept) > 0 {
 		return b.batches.bytesThrough(kept[0].Block.Tip)
 	}
 	return 0
 }
 
-func (b *Books) keepOneSnapshot() error {
+func (b *Store) keepOneSnapshot() error {
 	b.finalLane.Lock()
 	defer b.finalLane.Unlock()
 	return b.snapshots.remove(func(_ *keptSnapshot, newer int) bool { return newer > 0 })

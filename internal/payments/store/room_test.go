@@ -7,7 +7,7 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 )
 
-func TestSheddingFreesBatchesWithNoNewSnapshotAndTheBooksReopen(t *testing.T) {
+func TestSheddingFreesBatchesWithNoNewSnapshotAndTheStoreReopens(t *testing.T) {
 	w, dir := newWorld(t, 40, 1), disk.NewMemory()
 	line := w.line(w.root, 40)
 	b := w.open(t, dir)

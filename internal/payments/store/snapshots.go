@@ -119,7 +119,7 @@ func (s *snapshotStore) close() error {
 }
 
 // Piece reads a piece of a snapshot, or returns ErrNotFound. Reading a snapshot keeps it for a while.
-func (b *Books) Piece(height, index uint64) (*SnapshotPiece, error) {
+func (b *Store) Piece(height, index uint64) (*SnapshotPiece, error) {
 	if s := b.snapshots.pin(chain.Height(height)); s != nil {
 		if piece, err := s.piece(index); !errors.Is(err, fs.ErrClosed) { // closed if it was retired just now
 			return piece, err

@@ -76,7 +76,7 @@ func (w *world) opening() (io.ReadCloser, error) {
 	return io.NopCloser(bytes.NewReader(w.accounts)), nil
 }
 
-func (w *world) open(t must.Test, dir disk.Dir) *Books {
+func (w *world) open(t must.Test, dir disk.Dir) *Store {
 	t.Helper()
 	b, err := Open(dir, w.genesis, w.opening, small)
 	must.Pass(t, err)
@@ -105,15 +105,15 @@ func (w *world) line(from *made, n int) []*made {
 	return line
 }
 
-func addAll(t must.Test, b *Books, line []*made) {
+func addAll(t must.Test, b *Store, line []*made) {
 	t.Helper()
 	for _, m := range line[1:] {
 		must.Pass(t, b.Add(m.Batch))
 	}
 }
 
-// snapshotted returns books that have a snapshot at each of the given batches of one line.
-func (w *world) snapshotted(t must.Test, dir disk.Dir, tips ...*made) *Books {
+// snapshotted returns a store that has a snapshot at each of the given batches of one line.
+func (w *world) snapshotted(t must.Test, dir disk.Dir, tips ...*made) *Store {
 	t.Helper()
 	b := w.open(t, dir)
 	for _, tip := range tips {
@@ -128,7 +128,7 @@ func (w *world) snapshotted(t must.Test, dir disk.Dir, tips ...*made) *Books {
 	return b
 }
 
-func fetch(t must.Test, into, from *Books, block chain.Header) *Download {
+func fetch(t must.Test, into, from *Store, block chain.Header) *Download {
 	t.Helper()
 	d := into.NewDownload(block)
 	for !d.Done() {
@@ -163,7 +163,7 @@ func (w *world) wantState(t must.Test, read reader, want *made) {
 	}
 }
 
-func wantBatch(t must.Test, b *Books, want *made) {
+func wantBatch(t must.Test, b *Store, want *made) {
 	t.Helper()
 	got, err := b.Batch(want.ref().ID)
 	if err != nil || got.Header != want.Header || !bytes.Equal(got.Body, want.Body) {

@@ -73,7 +73,7 @@ type Status struct {
 	Voting    bool           `json:"voting,omitempty"`
 }
 
-// A Proposal offers a block for one round.
+// A Proposal puts a block forward for one round.
 type Proposal struct {
 	Header chain.Header `json:"header"`
 	Round  chain.Round  `json:"round"`
@@ -129,7 +129,7 @@ type Report struct {
 	Orphans []chain.Certificate `json:"orphans"`
 	// Partial means that the sender lost data, so it may have known of better ones.
 	Partial bool `json:"partial,omitempty"`
-	// Serves are the orphans that the new fork has parted from, and that the sender offers for the fallback.
+	// Serves are the orphans that the new fork has parted from, and that the sender gives out for the fallback.
 	Serves Span `json:"serves"`
 }
 

@@ -41,8 +41,8 @@ type fetching struct {
 
 // A request is the pull of one parted batch.
 type request struct {
-	// offeredAt is when a peer was first seen to serve it.
-	offeredAt, retryAt chain.Time
+	// servedAt is when a peer was first seen to serve it.
+	servedAt, retryAt chain.Time
 	// asked are the peers that may still answer, of which waitingOn was the last.
 	asked     []*peer
 	waitingOn *peer
@@ -63,7 +63,7 @@ func (s span) with(seq uint64) span {
 
 func (s span) has(seq uint64) bool { return s.From <= seq && seq <= s.To }
 
-// serves returns the parted batches that this node offers, for as long as it is re-including any itself.
+// serves returns the parted batches that this node gives out, for as long as it is re-including any itself.
 func (m *Machine) serves() wire.Span {
 	f := &m.fallback
 	s := f.onDisk
@@ -167,18 +167,18 @@ func (m *Machine) fetchBatch(b *parted, from []*peer, paymentsAhead int) {
 	if f.place == 0 {
 		f.place = m.cfg.Draw()
 	}
-	if b.offeredAt == 0 {
-		b.offeredAt = now
+	if b.servedAt == 0 {
+		b.servedAt = now
 	}
 	myTurn := f.place%uint64(m.in.Peers+1) <= uint64(fanOut*len(from))
-	if now < b.retryAt || (!myTurn && now.Sub(b.offeredAt) < fanOutWait) {
+	if now < b.retryAt || (!myTurn && now.Sub(b.servedAt) < fanOutWait) {
 		return
 	}
 	if b.waitingOn != nil {
 		b.waitingOn.failures++
 	}
 	// A wrong body is tried again at once, so only tries that took their time count.
-	tries := min(b.tries, int(now.Sub(b.offeredAt)/retryBatch))
+	tries := min(b.tries, int(now.Sub(b.servedAt)/retryBatch))
 	if now < f.widenedUntil {
 		tries = 0 // many copies of one batch are enough
 	}

@@ -1,5 +1,5 @@
 // Package historytest owns a one-validator chain that tests drive by hand. Its
-// books, anchor and signatures are real, and it announces what a replica would.
+// store, anchor and signatures are real, and it announces what a replica would.
 // It panics on any error.
 package historytest
 
@@ -24,13 +24,13 @@ import (
 // Balance is what each wallet starts with.
 const Balance = 1_000_000
 
-// A Chain is a node's books and history, and the anchor.
+// A Chain is a node's store and history, and the anchor.
 type Chain struct {
 	Genesis   *chain.Genesis
 	ChainID   chain.Hash
 	Wallets   []*keys.Private
 	Validator *keys.Private
-	Books     *store.Books
+	Store     *store.Store
 	History   *history.History
 	Anchor    *authority.Authority
 	// Now dates the next batch.
@@ -42,11 +42,11 @@ type Chain struct {
 	Earlier []chain.Height
 	// Orphans are the batches that the last reset discarded and that are not yet carried.
 	Orphans []chain.BatchHeader
-	// Store and Dir are what survives a Restart.
-	Store disk.Dir
-	Dir   disk.Dir
-	// WrappedBooks, if set, stand between History and Books after a Restart.
-	WrappedBooks history.Books
+	// IndexDir and Dir are what survives a Restart.
+	IndexDir disk.Dir
+	Dir      disk.Dir
+	// WrappedStore, if set, stands between History and Store after a Restart.
+	WrappedStore history.Store
 	// Silent keeps announcements from History, as if the node were cut off.
 	Silent bool
 
@@ -56,7 +56,7 @@ type Chain struct {
 
 // New starts a chain with some wallets, and a node that is ready.
 func New(wallets int, now chain.Time) *Chain {
-	c := &Chain{Now: now, anchorNow: now, Validator: keys.TestWallet("validator", 0), Store: disk.NewMemory(), Dir: disk.NewMemory()}
+	c := &Chain{Now: now, anchorNow: now, Validator: keys.TestWallet("validator", 0), IndexDir: disk.NewMemory(), Dir: disk.NewMemory()}
 	var opening []ledger.Wallet
 	for i := range wallets {
 		c.Wallets = append(c.Wallets, keys.TestWallet(keys.DevnetFamily, i))
@@ -72,7 +72,7 @@ func New(wallets int, now chain.Time) *Chain {
 	c.ChainID, c.Blocks = c.Genesis.ChainID(), []chain.Certificate{{Header: c.Genesis.Header()}}
 	var file bytes.Buffer
 	must.Do(ledger.WriteOpening(&file, ledger.Wallets(opening)))
-	c.Books = must.Get(store.Open(disk.NewMemory(), c.Genesis, func() (io.ReadCloser, error) { return io.NopCloser(&file), nil }))
+	c.Store = must.Get(store.Open(disk.NewMemory(), c.Genesis, func() (io.ReadCloser, error) { return io.NopCloser(&file), nil }))
 	c.Anchor = must.Get(authority.Open(c.Genesis, anchorKey, keys.Verifier{}, disk.NewMemory(), now))
 	c.Restart()
 	return c
@@ -103,7 +103,7 @@ func (c *Chain) Head() chain.Header { return c.Blocks[len(c.Blocks)-1].Header }
 // Batches returns the headers after one batch, up to and including a later one.
 func (c *Chain) Batches(after, tip chain.BatchRef) (headers []chain.BatchHeader) {
 	for tip.Seq > after.Seq {
-		header, _ := c.Books.BatchHeader(tip.ID)
+		header, _ := c.Store.BatchHeader(tip.ID)
 		headers, tip = append(headers, header), header.ParentRef()
 	}
 	slices.Reverse(headers)
@@ -122,11 +122,11 @@ func (c *Chain) child() chain.Header { return c.Anchor.Log().Child(c.Head(), c.H
 
 // Commit commits a fresh batch of those payments that may enter it, which ends any carry.
 func (c *Chain) Commit(payments ...chain.Payment) *chain.Batch {
-	batch := must.Get(c.Books.Build(c.Head().Tip, c.Now, payments, c.Genesis.MaxBatch))
+	batch := must.Get(c.Store.Build(c.Head().Tip, c.Now, payments, c.Genesis.MaxBatch))
 	c.announce(func(h *history.History) { h.Stored(batch) })
 	block := c.child()
 	block.Tip, block.Carrying, c.Orphans = batch.Header.Ref(), false, nil
-	must.Do(c.Books.MoveTo(block.Tip))
+	must.Do(c.Store.MoveTo(block.Tip))
 	c.commit(block)
 	return batch
 }
@@ -138,7 +138,7 @@ func (c *Chain) Idle() { c.commit(c.child()) }
 func (c *Chain) Carry(n int) {
 	block := c.child()
 	block.Tip, c.Orphans = c.Orphans[n-1].Ref(), c.Orphans[n:]
-	must.Do(c.Books.MoveTo(block.Tip))
+	must.Do(c.Store.MoveTo(block.Tip))
 	c.commit(block)
 }
 
@@ -148,7 +148,7 @@ func (c *Chain) Finalize(height chain.Height) {
 		must.Do(c.Anchor.Prove(c.anchorNow, run))
 	}
 	block := c.Blocks[height].Header
-	must.Do(c.Books.Finalize(block))
+	must.Do(c.Store.Finalize(block))
 	c.Final = height
 	c.announce(func(h *history.History) { h.Finalized(block) })
 }
@@ -201,7 +201,7 @@ func (c *Chain) repeat(after, through chain.Height) {
 func (c *Chain) Restart() {
 	c.starts++
 	c.History = must.Get(history.Open(history.Config{
-		Genesis: c.Genesis, Books: cmp.Or[history.Books](c.WrappedBooks, c.Books), Store: c.Store, Dir: c.Dir, Session: c.starts,
+		Genesis: c.Genesis, Store: cmp.Or[history.Store](c.WrappedStore, c.Store), IndexDir: c.IndexDir, Dir: c.Dir, Session: c.starts,
 		Now: func() chain.Time { return c.Now }, Layout: history.TinyLayout,
 	}))
 	for _, height := range c.Earlier {

@@ -20,7 +20,7 @@ var (
 	ErrInvalid = errors.New("invalid")
 	// ErrSettled means that the final state has passed a batch or taken another way.
 	ErrSettled = errors.New("the final state has already settled this")
-	// ErrNotFound means that the books don't hold what was asked for.
+	// ErrNotFound means that the store doesn't hold what was asked for.
 	ErrNotFound = errors.New("not found")
 	// ErrBusy means that the final state is between two blocks. Ask again shortly.
 	ErrBusy = errors.New("the final state is catching up")
@@ -34,8 +34,8 @@ type Options struct {
 	PieceAccounts int
 }
 
-// Books are safe for the three callers that the package names.
-type Books struct {
+// A Store is safe for the three callers that the package names.
+type Store struct {
 	chainID  chain.Hash
 	rules    ledger.Rules
 	maxBatch int
@@ -64,44 +64,44 @@ type Books struct {
 	finalBlock chain.Header
 }
 
-// Base returns the anchored block at which both states were when the books opened.
-func (b *Books) Base() chain.Header { return b.base }
+// Base returns the anchored block at which both states were when the store opened.
+func (b *Store) Base() chain.Header { return b.base }
 
 // Repairs lists the damage that Open got round, for the operator's log.
-func (b *Books) Repairs() []error { return b.repairs }
+func (b *Store) Repairs() []error { return b.repairs }
 
 // Stored returns every known batch header, by rising Seq. The tip of a snapshot
 // and the genesis batch may be known by their header alone.
-func (b *Books) Stored() []chain.BatchHeader { return b.batches.headers() }
+func (b *Store) Stored() []chain.BatchHeader { return b.batches.headers() }
 
 // BatchHeader returns one of the Stored headers.
-func (b *Books) BatchHeader(id chain.Hash) (chain.BatchHeader, bool) {
+func (b *Store) BatchHeader(id chain.Hash) (chain.BatchHeader, bool) {
 	stored, ok := b.batches.get(id)
 	return stored.header, ok
 }
 
 // HasBody reports whether a batch is stored whole, and not by its header alone.
-func (b *Books) HasBody(id chain.Hash) bool {
+func (b *Store) HasBody(id chain.Hash) bool {
 	_, err := b.batches.locate(id)
 	return err == nil
 }
 
 // Batch reads a batch, or returns ErrNotFound.
-func (b *Books) Batch(id chain.Hash) (*chain.Batch, error) {
+func (b *Store) Batch(id chain.Hash) (*chain.Batch, error) {
 	batch, err := b.batches.read(id)
 	return batch, b.noteDamage(err)
 }
 
 // Entry reads one payment of a batch and its result, or returns ErrNotFound.
-func (b *Books) Entry(id chain.Hash, index int) (payment chain.Payment, paid bool, err error) {
+func (b *Store) Entry(id chain.Hash, index int) (payment chain.Payment, paid bool, err error) {
 	payment, paid, err = b.batches.entry(id, index)
 	return payment, paid, b.noteDamage(err)
 }
 
 // Damage delivers the first damage that a reader of batches finds, whoever it was reading for.
-func (b *Books) Damage() <-chan error { return b.damage }
+func (b *Store) Damage() <-chan error { return b.damage }
 
-func (b *Books) noteDamage(err error) error {
+func (b *Store) noteDamage(err error) error {
 	if errors.Is(err, reclog.ErrDamaged) {
 		select {
 		case b.damage <- err:
@@ -112,12 +112,12 @@ func (b *Books) noteDamage(err error) error {
 }
 
 // Head returns an account in the head state, which is the one after batch at.
-func (b *Books) Head(address chain.Key) (account chain.Account, exists bool, at chain.BatchRef) {
+func (b *Store) Head(address chain.Key) (account chain.Account, exists bool, at chain.BatchRef) {
 	return b.head.Load().Account(address)
 }
 
 // Final returns an account in the final state, which is the one after batch at.
-func (b *Books) Final(address chain.Key) (account chain.Account, exists bool, at chain.BatchRef) {
+func (b *Store) Final(address chain.Key) (account chain.Account, exists bool, at chain.BatchRef) {
 	if last := b.lastFinal.Load(); last != nil {
 		return last.Account(address)
 	}
@@ -125,26 +125,26 @@ func (b *Books) Final(address chain.Key) (account chain.Account, exists bool, at
 }
 
 // HeadNonce returns the nonce that an account must use next.
-func (b *Books) HeadNonce(address chain.Key) (next uint64, exists bool) {
+func (b *Store) HeadNonce(address chain.Key) (next uint64, exists bool) {
 	account, exists, _ := b.Head(address)
 	return account.Nonce, exists
 }
 
 // HeadAccounts is Head for many addresses, with the nonce ledger.NoAccount for each that does not exist.
-func (b *Books) HeadAccounts(n int, address func(i int) *chain.Key) []chain.Account {
+func (b *Store) HeadAccounts(n int, address func(i int) *chain.Key) []chain.Account {
 	return b.head.Load().Accounts(n, address)
 }
 
 // HeadSenders is HeadAccounts for the senders of payments whose places came from Pack or Unpack.
-func (b *Books) HeadSenders(n int, sender func(i int) (*chain.Key, ledger.Places)) []chain.Account {
+func (b *Store) HeadSenders(n int, sender func(i int) (*chain.Key, ledger.Places)) []chain.Account {
 	return b.head.Load().Senders(n, sender)
 }
 
 // HeadSize counts the accounts in the head state.
-func (b *Books) HeadSize() int { return b.head.Load().Size() }
+func (b *Store) HeadSize() int { return b.head.Load().Size() }
 
 // Fee is what a payment costs, if it pays.
-func (b *Books) Fee() uint64 { return b.rules.Fee }
+func (b *Store) Fee() uint64 { return b.rules.Fee }
 
 // Close releases the files. Every call that returned has already been synced.
-func (b *Books) Close() error { return errors.Join(b.batches.log.Close(), b.snapshots.close()) }
+func (b *Store) Close() error { return errors.Join(b.batches.log.Close(), b.snapshots.close()) }

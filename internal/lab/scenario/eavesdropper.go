@@ -14,9 +14,9 @@ import (
 	"harbor.example/kestrel/keys"
 )
 
-// A witness joins the mesh as a guest and keeps every signed message that it is
+// An eavesdropper joins the mesh as a guest and keeps every signed message that it is
 // sent. It dials the nodes past the proxies, so it sees all sides of a partition.
-type witness struct {
+type eavesdropper struct {
 	mesh *mesh.Mesh
 
 	mu        sync.Mutex
@@ -33,7 +33,7 @@ type sighting struct {
 	setCursor uint64
 }
 
-func newWitness(plan *testnet.Plan) (*witness, error) {
+func newEavesdropper(plan *testnet.Plan) (*eavesdropper, error) {
 	m, err := mesh.Start(mesh.Config{
 		Key: keys.Generate(), ChainID: plan.Genesis.ChainID(), MaxBatch: plan.MaxBatch, Log: slog.New(slog.DiscardHandler),
 	})
@@ -45,11 +45,11 @@ func newWitness(plan *testnet.Plan) (*witness, error) {
 		peers[i] = chain.Validator{Key: node.Key.Public(), Address: node.Peers.Listen}
 	}
 	m.Connect(peers)
-	return &witness{mesh: m, repeated: map[chain.Key]chain.Signature{}}, nil
+	return &eavesdropper{mesh: m, repeated: map[chain.Key]chain.Signature{}}, nil
 }
 
 // listen records until ctx ends.
-func (w *witness) listen(ctx context.Context) {
+func (w *eavesdropper) listen(ctx context.Context) {
 	defer w.mesh.Close()
 	for {
 		select {
@@ -61,7 +61,7 @@ func (w *witness) listen(ctx context.Context) {
 	}
 }
 
-func (w *witness) record(event mesh.Event) {
+func (w *eavesdropper) record(event mesh.Event) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if event.Kind != mesh.Received {
@@ -84,13 +84,13 @@ func (w *witness) record(event mesh.Event) {
 }
 
 // top returns the highest fork that any node has reported, and its greatest height there.
-func (w *witness) top() chain.Position {
+func (w *eavesdropper) top() chain.Position {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.highest
 }
 
-func (w *witness) seen() []sighting {
+func (w *eavesdropper) seen() []sighting {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.sightings

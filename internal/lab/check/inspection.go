@@ -13,16 +13,16 @@ import (
 	"harbor.example/kestrel/internal/lab/load"
 )
 
-// A Cluster is the nodes to survey. Any that is down or not ready is left out.
+// A Cluster is the nodes to inspect. Any that is down or not ready is left out.
 type Cluster struct {
 	Nodes []string
 	// Opening is the balance that each test wallet had at genesis.
 	Opening uint64
 }
 
-// A Survey is the outcome of replaying the chain on the model and questioning the nodes.
+// An Inspection is the outcome of replaying the chain on the model and questioning the nodes.
 // It is small, so it can be made beside the cluster and judged elsewhere.
-type Survey struct {
+type Inspection struct {
 	// Start and Part name the record.
 	Start time.Time `json:"start"`
 	Part  int       `json:"part"`
@@ -54,23 +54,24 @@ type Fate struct {
 	Status   chain.Status `json:"status"`
 }
 
-const surveyFormat = "kestrel/load-survey/v1"
+// The name is as old records have it.
+const inspectionFormat = "kestrel/load-survey/v1"
 
-// Of reports whether the survey was made for a record.
-func (s *Survey) Of(r *load.Record) bool { return s.Start.Equal(r.Start) && s.Part == r.Plan.Part }
+// Of reports whether the inspection was made for a record.
+func (s *Inspection) Of(r *load.Record) bool { return s.Start.Equal(r.Start) && s.Part == r.Plan.Part }
 
-// Save writes the survey to a file.
-func (s *Survey) Save(path string) error { return load.WriteFile(path, surveyFormat, s) }
+// Save writes the inspection to a file.
+func (s *Inspection) Save(path string) error { return load.WriteFile(path, inspectionFormat, s) }
 
-// OpenSurvey reads a survey from a file.
-func OpenSurvey(path string) (*Survey, error) {
-	s := &Survey{}
-	return s, load.ReadFile(path, surveyFormat, s)
+// OpenInspection reads an inspection from a file.
+func OpenInspection(path string) (*Inspection, error) {
+	s := &Inspection{}
+	return s, load.ReadFile(path, inspectionFormat, s)
 }
 
-// A surveyor replays the chain, and holds the nodes' answers against it as it goes.
-type surveyor struct {
-	*Survey
+// An inspector replays the chain, and holds the nodes' answers against it as it goes.
+type inspector struct {
+	*Inspection
 	violations
 	*answers
 	record *load.Record
@@ -87,7 +88,7 @@ type surveyor struct {
 
 // Inspect questions every node about a sample of blocks, balances and receipts,
 // then replays the whole chain on the model and compares. The load may still be running.
-func Inspect(ctx context.Context, record *load.Record, cluster Cluster) (*Survey, error) {
+func Inspect(ctx context.Context, record *load.Record, cluster Cluster) (*Inspection, error) {
 	if cluster.Opening == 0 {
 		return nil, errors.New("the model needs the wallets' opening balance")
 	}
@@ -100,7 +101,7 @@ func Inspect(ctx context.Context, record *load.Record, cluster Cluster) (*Survey
 	if statuses[0].ChainID != record.ChainID {
 		return nil, fmt.Errorf("%s is on another chain than the record", nodes[0])
 	}
-	s := &surveyor{Survey: &Survey{Start: record.Start, Part: record.Plan.Part, Nodes: nodes}, record: record,
+	s := &inspector{Inspection: &Inspection{Start: record.Start, Part: record.Plan.Part, Nodes: nodes}, record: record,
 		told: map[chain.Hash]*load.Batch{}, places: map[chain.Hash]*chain.Receipt{}}
 	s.model = newModel(&s.violations, record, statuses[0].Fee, cluster.Opening)
 	for i := range record.Batches {
@@ -120,10 +121,10 @@ func Inspect(ctx context.Context, record *load.Record, cluster Cluster) (*Survey
 	s.compareBlocks()
 	s.compareReceipts()
 	s.Coverage.Nodes, s.Coverage.Unanswered, s.Violations = len(nodes), s.unanswered, s.violations
-	return s.Survey, ctx.Err()
+	return s.Inspection, ctx.Err()
 }
 
-func (s *surveyor) onBlock(b *api.Block, _ bool) {
+func (s *inspector) onBlock(b *api.Block, _ bool) {
 	if n := len(s.blocks); b.Height != chain.Height(n+1) || (n > 0 && b.Parent != s.blocks[n-1].Hash) {
 		s.add(Agreement, "the nodes' block %d does not build on their block %d", b.Height, n)
 	}
@@ -132,7 +133,7 @@ func (s *surveyor) onBlock(b *api.Block, _ bool) {
 }
 
 // finishBlocks passes the blocks whose batches are all replayed, comparing the balances that nodes gave as of each.
-func (s *surveyor) finishBlocks() {
+func (s *inspector) finishBlocks() {
 	for ; s.block < len(s.blocks) && s.batch == len(s.blocks[s.block].Batches); s.block, s.batch = s.block+1, 0 {
 		for _, answer := range s.balances[chain.Height(s.block+1)] {
 			s.Coverage.Balances++
@@ -143,7 +144,7 @@ func (s *surveyor) finishBlocks() {
 	}
 }
 
-func (s *surveyor) onBatch(batch *load.Contents) {
+func (s *inspector) onBatch(batch *load.Contents) {
 	s.finishBlocks()
 	block := &s.blocks[s.block]
 	if batch.ID != block.Batches[s.batch] || (!s.lastBatch.IsZero() && batch.Parent != s.lastBatch) {
@@ -175,7 +176,7 @@ func (s *surveyor) onBatch(batch *load.Contents) {
 	}
 }
 
-func (s *surveyor) compareBlocks() {
+func (s *inspector) compareBlocks() {
 	for _, answer := range s.served {
 		got := answer.block
 		if got.Height == 0 || got.Height > chain.Height(len(s.blocks)) {
@@ -191,7 +192,7 @@ func (s *surveyor) compareBlocks() {
 	}
 }
 
-func (s *surveyor) compareReceipts() {
+func (s *inspector) compareReceipts() {
 	statuses := map[chain.Hash]chain.Status{}
 	for _, answer := range s.receipts {
 		got := answer.receipt

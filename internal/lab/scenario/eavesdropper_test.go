@@ -26,7 +26,7 @@ func TestEverySignatureIsPutDownToItsSigner(t *testing.T) {
 	vote := chain.Vote{Ballot: chain.Ballot{Position: chain.Position{Height: 1, Step: chain.Prevote}}}
 	vote.Signature = private[rota[1]].Sign(vote.Digest(chainID))
 
-	w := &witness{repeated: map[chain.Key]chain.Signature{}}
+	w := &eavesdropper{repeated: map[chain.Key]chain.Signature{}}
 	for _, event := range []mesh.Event{
 		{Peer: rota[0], Message: propose(1)},
 		{Peer: rota[1], Message: propose(1)},

@@ -232,7 +232,7 @@ func TestAllThreeCallersAtOnce(t *testing.T) {
 	w.wantState(t, b.Final, line[length])
 }
 
-func readOnce(t must.Test, w *world, b *Books, rng *rand.Rand) {
+func readOnce(t must.Test, w *world, b *Store, rng *rand.Rand) {
 	n := rng.IntN(400) - 1
 	w.check(t, b.Final, n)
 	m := w.check(t, b.Head, n)
@@ -278,7 +278,7 @@ func TestReadersStayAtTheLastFinalBlockThroughALongFinalize(t *testing.T) {
 	w, dir := newWorld(t, 20, 1), &watchedDir{disk.NewMemory(), func() {}}
 	line := w.line(w.root, 4*finalizeRun)
 	addAll(t, w.open(t, dir), line)
-	// Reopened, the books have no cached changes, and so read each batch on the way.
+	// Reopened, the store has no cached changes, and so reads each batch on the way.
 	b, reads, tip := w.open(t, dir), 0, line[len(line)-1]
 	dir.onRead = func() {
 		reads++
@@ -300,7 +300,7 @@ func TestALongFinalizeLeapsFromTheHead(t *testing.T) {
 		w, dir := newWorld(t, wallets, seed), &watchedDir{disk.NewMemory(), func() {}}
 		line, target := w.line(w.root, 4*finalizeRun), 4*finalizeRun-int(seed%5)
 		addAll(t, w.open(t, dir), line[:target-2])
-		// Reopened, the books have changes cached only for the batches added from here on.
+		// Reopened, the store has changes cached only for the batches added from here on.
 		b := w.open(t, dir)
 		addAll(t, b, line[target-3:])
 		must.Pass(t, b.MoveTo(line[len(line)-1].ref()))

@@ -80,29 +80,29 @@ func TestAPrunedChainIsReplayedFromTheTranscript(t *testing.T) {
 					cluster.Prune(int(block.Height))
 				}
 			}
-			survey, err := Inspect(t.Context(), record, Cluster{Nodes: cluster.URLs, Opening: loadtest.Balance})
+			inspection, err := Inspect(t.Context(), record, Cluster{Nodes: cluster.URLs, Opening: loadtest.Balance})
 			switch {
 			case err != nil && (name != "HTTP 404" || !strings.Contains(err.Error(), name)), err == nil && name == "HTTP 404":
 				t.Fatalf("got the error %v", err)
 			case name == "has paid=":
-				wantViolation(t, survey.Violations, Ledger, name)
-			case name == "" && (len(survey.Violations) > 0 || survey.Coverage.Payments != record.Sent+parts[1].Record.Sent || survey.Coverage.Balances == 0):
-				t.Errorf("an honest cluster gave %v, %+v", survey.Violations, survey.Coverage)
+				wantViolation(t, inspection.Violations, Ledger, name)
+			case name == "" && (len(inspection.Violations) > 0 || inspection.Coverage.Payments != record.Sent+parts[1].Record.Sent || inspection.Coverage.Balances == 0):
+				t.Errorf("an honest cluster gave %v, %+v", inspection.Violations, inspection.Coverage)
 			}
 		})
 	}
 }
 
-func TestSurveyCatchesLyingNodes(t *testing.T) {
+func TestInspectionCatchesLyingNodes(t *testing.T) {
 	t.Parallel()
 	cluster := loadtest.Start(t, 3)
 	parts := loadInParts(t, cluster)
 	judge := func(t *testing.T) *Report {
-		survey, err := Inspect(t.Context(), parts[0].Record, Cluster{Nodes: cluster.URLs, Opening: loadtest.Balance})
+		inspection, err := Inspect(t.Context(), parts[0].Record, Cluster{Nodes: cluster.URLs, Opening: loadtest.Balance})
 		if err != nil {
 			t.Fatal(err)
 		}
-		return Judge(Evidence{Parts: []Part{{parts[0].Record, survey}, parts[1]}})
+		return Judge(Evidence{Parts: []Part{{parts[0].Record, inspection}, parts[1]}})
 	}
 	honest := judge(t)
 	if c := honest.Coverage; !honest.PromisesHeld || honest.Lost > 0 || honest.Steady.Payments < 600 ||
