@@ -47,6 +47,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [ledger-layout](ledger-layout.md): two states in little memory.
 - [ledger-speed](ledger-speed.md): a microsecond a payment.
 - [way-in-and-out](way-in-and-out.md): posts and results at 200,000 a second.
+- [cpu-per-payment](cpu-per-payment.md): where the time goes on separate machines.
 - [node-loop](node-loop.md): the collector, and the loop around the replica.
 
 ## Answers and wallets
@@ -87,3 +88,4 @@ Each entry records one design decision: the problem, the options with their numb
 - [review-of-the-lanes](review-of-the-lanes.md): the arithmetic of the signature and hash kernels.
 - [false-answers-review](false-answers-review.md): a hunt for false answers, from the manual alone.
 - [second-hunt-for-false-answers](second-hunt-for-false-answers.md): where the first had not looked.
+- [third-hunt-for-false-answers](third-hunt-for-false-answers.md): where neither had looked.

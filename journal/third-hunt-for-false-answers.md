@@ -1,6 +1,6 @@
 # A third hunt for false answers
 
-A new user looked where [the first](false-answers-review.md) and [second](second-hunt-for-false-answers.md) hunts had not. The chain had four validators,
+This hunt looked where [the first](false-answers-review.md) and [second](second-hunt-for-false-answers.md) hunts had not. The chain had four validators,
 one of which hid behind a sentry while it ran, and an archive. Nodes pruned within seconds, and one kept 60 s. Each run is one run, on one busy machine.
 Only the chosen options were built, and each has a test that failed before it.
 
