@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
@@ -36,6 +37,8 @@ type batchStore struct {
 	indexing sync.Mutex
 	// filling is the segment of the last batch saved, or else the newest. It is the Ledger lane's.
 	filling uint32
+	// unlistedFrom is the first segment that may hold batches which are written and not yet published, or 0.
+	unlistedFrom atomic.Uint32
 
 	mu   sync.RWMutex
 	byID map[chain.Hash]storedBatch
@@ -113,6 +116,7 @@ func (s *batchStore) newRecord() *reclog.Ahead { return s.log.Ahead(bodyOffset) 
 
 // write adds a batch to the log. Nobody sees it until it is published.
 func (s *batchStore) write(batch *chain.Batch, record *reclog.Ahead) (storedBatch, error) {
+	s.unlistedFrom.Store(s.filling)
 	ref, err := record.Append(encodeRecord(batch))
 	return storedBatch{batch.Header, ref}, err
 }
@@ -131,6 +135,7 @@ func (s *batchStore) publish(written ...storedBatch) error {
 			}
 		}
 	}
+	s.unlistedFrom.Store(0)
 	return nil
 }
 
@@ -221,11 +226,11 @@ func (s *batchStore) beyond(tip chain.BatchRef, retainBytes int64) uint64 {
 	return tip.Seq
 }
 
-// dropBelow deletes the oldest sealed segments whose batches are all below seq.
+// dropBelow deletes the oldest sealed segments whose batches are all listed, and below seq.
 func (s *batchStore) dropBelow(seq uint64) error {
 	for {
 		oldest, last := s.log.Segments()
-		if oldest == last || !s.forget(oldest, seq) {
+		if unlisted := s.unlistedFrom.Load(); oldest == last || (unlisted != 0 && oldest >= unlisted) || !s.forget(oldest, seq) {
 			return nil
 		}
 		if err := s.dropSegment(oldest); err != nil {
