@@ -24,10 +24,10 @@ type height struct {
 	rotas [heightsStreamed]chain.Rota
 	// unseeded means that the height began before the anchor's first entry was read, so no rota is kept.
 	unseeded bool
-	// roundBegan is when this node entered the present round.
-	roundBegan chain.Time
-	due        chain.Time
-	tally      *consensus.Tally
+	// began is when this node entered the height, and roundBegan the present round.
+	began, roundBegan chain.Time
+	due               chain.Time
+	tally             *consensus.Tally
 	// machine is nil for a fork block, which has one valid value and so no rounds.
 	machine   *consensus.Machine
 	forkBlock chain.Header
@@ -95,7 +95,8 @@ func (r *Replica) proposerOf(round chain.Round) chain.Key {
 
 func (r *Replica) enterHeight() {
 	h := &height{
-		number: r.chain.Head().Height + 1, setCursor: r.chain.Head().Cursor, due: r.dueTime(), roundBegan: r.now, unseeded: r.anchor.Len() == 0,
+		number: r.chain.Head().Height + 1, setCursor: r.chain.Head().Cursor, unseeded: r.anchor.Len() == 0,
+		due: min(r.dueTime(), r.latestDue()), began: r.now, roundBegan: r.now,
 		candidates: map[chain.Hash]chain.Header{}, certifying: map[chain.Ballot]bool{}, accused: map[[2]chain.Key]bool{},
 		showing: map[chain.Key]bool{},
 	}
@@ -138,7 +139,21 @@ func (r *Replica) firstRoundStart(due chain.Time) chain.Time {
 		return due.Add(-idleHeadStart) // the proposer goes at once, unless it has only an idle block to offer
 	}
 	// By a proposer's slower clock the batch can be due up to a whole interval from now.
-	return max(due, r.now.Add(r.cfg.Genesis.BlockInterval-headStart))
+	return max(due, min(r.now.Add(r.cfg.Genesis.BlockInterval), r.latestDue()).Add(-headStart))
+}
+
+// latestDue lets no pause follow a late block that brought no payments. A hostile proposer can get one committed
+// in the round after its own, and could otherwise add the pause to each of its turns.
+func (r *Replica) latestDue() chain.Time {
+	head := r.chain.Head()
+	parent, kept := r.chain.Block(head.Height - 1)
+	if !kept || parent.Header.Fork != r.fork || r.height == nil || r.height.number != head.Height {
+		return consensus.Never
+	}
+	if tip := r.chain.Batch(head.Tip.ID); parent.Header.Tip != head.Tip && (!tip.Known() || tip.Header.Count > 0) {
+		return consensus.Never
+	}
+	return max(r.now, r.height.began.Add(2*idlePace(r.cfg.Genesis)))
 }
 
 // tipIsHeld reports that this node and a quorum could check a fresh batch.

@@ -94,10 +94,10 @@ func (r *Replica) recallLock() {
 }
 
 // knowsLocks reports that no honest validator can have a lock that this proposer has not seen:
-// there can be none, or each has left the round before and claims none, or there has been time for it to come.
+// there can be none, or none higher than its own, or each has left the round before and claims none, or there has been time for it to come.
 func (r *Replica) knowsLocks() bool {
 	h := r.height
-	if h.tally.Barren(chain.Position{Fork: r.fork, Height: h.number, Round: h.round()}) {
+	if h.validRank() >= uint64(h.round()) || h.tally.Barren(chain.Position{Fork: r.fork, Height: h.number, Round: h.round()}) {
 		return true
 	}
 	for i, v := range h.set.Members() {
