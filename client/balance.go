@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 )
@@ -15,7 +16,8 @@ type ProvenAccount struct {
 }
 
 // ProvenAccount returns the final figures on the anchor's signature, so one node is enough. They are at least
-// as new as the checkpoint was when it was called. That an address has no account can't be proven, and is an error.
+// as new as the checkpoint was when it was called. That an address has no account can't be proven,
+// so it is a Refusal, once Config.Witnesses nodes that are up to date say so.
 func (c *Client) ProvenAccount(ctx context.Context, address chain.Key) (proven ProvenAccount, err error) {
 	var checkpoint chain.Height
 	if err := retry(ctx, func() error {
@@ -28,9 +30,13 @@ func (c *Client) ProvenAccount(ctx context.Context, address chain.Key) (proven P
 		return proven, err
 	}
 	err = retry(ctx, func() error {
-		return c.sweep(ctx, func(node string) error {
+		var absent []error
+		err := c.sweep(ctx, func(node string) error {
 			var p receiptproof.Balance
-			if err := c.call(ctx, node+"/v1/accounts/"+address.String()+"/proof", 0, nil, &p); err != nil {
+			if covers, err := c.ask(ctx, node+"/v1/accounts/"+address.String()+"/proof", 0, nil, &p); err != nil {
+				if hasCode(err, api.CodeNoProof) && (floor{final: checkpoint}).check(covers) == nil {
+					absent = append(absent, err)
+				}
 				return err
 			}
 			account, block, err := c.checker.VerifyBalance(&p, address)
@@ -44,6 +50,10 @@ func (c *Client) ProvenAccount(ctx context.Context, address chain.Key) (proven P
 			proven = ProvenAccount{account, block}
 			return nil
 		})
+		if err != nil && len(absent) >= c.witnesses {
+			return fmt.Errorf("%w: %w", errRefused, absent[0])
+		}
+		return err
 	})
 	return proven, err
 }

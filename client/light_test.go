@@ -1,11 +1,14 @@
 package client_test
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
@@ -39,5 +42,15 @@ func TestOneNodeCanProveABalanceAndCannotForgeOrReplayOne(t *testing.T) {
 		if err != nil || proven.Balance != 20 {
 			t.Errorf("beside a node with a proof that is %s: got %+v, %v", name, proven, err)
 		}
+	}
+}
+
+func TestThatAnAddressHasNoAccountIsSaidAtOnce(t *testing.T) {
+	net := devnettest.Start(t, 10*time.Second)
+	ctx, cancel := context.WithTimeout(net.Context, 30*time.Second)
+	defer cancel()
+	_, err := net.Client(net.URLs...).ProvenAccount(ctx, keys.Generate().Public())
+	if refusal, ok := errors.AsType[*client.Refusal](err); !ok || refusal.Code != api.CodeNoProof {
+		t.Errorf("got %v", err)
 	}
 }

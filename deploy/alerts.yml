@@ -77,7 +77,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: Under three-quarters of the stake is voting. Blocks stop at two-thirds.
+          summary: So little stake is voting that blocks have stopped, or may at the next failure.
           runbook: docs/runbook.md#no-blocks
       - alert: KestrelDown
         expr: up{job="kestrel"} == 0

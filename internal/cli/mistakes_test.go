@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -115,4 +117,37 @@ func TestTestnetRefusesWhatIsNoHost(t *testing.T) {
 			t.Errorf("%s: got %v", host, err)
 		}
 	}
+}
+
+func TestRegisterAddsNoStakeToANodeThatCouldNotVote(t *testing.T) {
+	h, token := joiner(t)
+	for want, status := range map[string]replica.Status{
+		"cut off":         {Ready: true, CutOff: true},
+		"another chain's": {Ready: true, SignerFault: "it is another chain's"},
+	} {
+		overview := httpapi.Overview{Node: h.Key.Public(), Status: status}
+		overview.Warnings = overview.Warn()
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(overview) }))
+		t.Cleanup(node.Close)
+		config := fmt.Sprintf("version = 1\npeers.advertise = 'b.example:1'\napi.listen = '%s'\nanchor.url = '%s'", node.Listener.Addr(), h.Config.Anchor.URL)
+		must.Pass(t, os.WriteFile(h.Path(home.ConfigFile), []byte(config), 0o600))
+		if err := (&registerCommand{Home: h.Dir, Stake: 5, Token: token}).Run(t.Context()); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%s: got %v", want, err)
+		}
+	}
+}
+
+// A restore can leave a gap in the log, and an old chain's log is too long to read.
+func TestRegisterNeedsNoneOfTheAnchorsLog(t *testing.T) {
+	h, token := joiner(t)
+	calls := http.NewServeMux()
+	calls.Handle("/", httputil.NewSingleHostReverseProxy(must.Get(url.Parse(h.Config.Anchor.URL))))
+	calls.HandleFunc("/v1/log", func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"error": {"code": "gone", "message": "a restore left a gap"}}`, http.StatusGone)
+	})
+	restored := httptest.NewServer(calls)
+	defer restored.Close()
+	config := fmt.Sprintf("version = 1\npeers.advertise = 'b.example:1'\napi.listen = '%s'\nanchor.url = '%s'", restored.Listener.Addr(), restored.URL)
+	must.Pass(t, os.WriteFile(h.Path(home.ConfigFile), []byte(config), 0o600))
+	must.Pass(t, (&registerCommand{Home: h.Dir, Stake: 5, Token: token, Unready: true}).Run(t.Context()))
 }

@@ -95,5 +95,10 @@ func checkReady(ctx context.Context, h *home.Node) error {
 	if !overview.Ready {
 		return errors.New("the node is not ready")
 	}
+	for _, warning := range overview.Warnings {
+		if warning.Unfit || warning.Code == "signer_fault" {
+			return fmt.Errorf("the node warns %q", warning.Message)
+		}
+	}
 	return nil
 }

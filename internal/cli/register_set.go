@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
+	"math"
 	"slices"
 
 	"harbor.example/kestrel/chain"
@@ -16,15 +18,17 @@ import (
 // checkSetAfter refuses a stake that would leave the set without a quorum, or at one validator's mercy.
 // It counts the registrations that no block has yet, since the chain may stop after any of them.
 func checkSetAfter(ctx context.Context, h *home.Node, client *remote.Client, stake chain.Stake) error {
-	log := anchor.NewLog(h.Genesis)
-	entries, err := client.AllEntries(ctx)
+	// The terms give the set in one small answer. The log grows with the chain's age, and a restore may have left a gap in it.
+	q := anchor.Question{Cursor: math.MaxUint64}
+	_, _ = rand.Read(q.Challenge[:]) // documented never to fail
+	terms, err := client.Terms(ctx, q)
 	if err == nil {
-		_, err = log.Extend(keys.Verifier{}, entries)
+		err = terms.Check(h.Genesis.ChainID(), h.Genesis.Anchor, keys.Verifier{}, q)
 	}
 	if err != nil {
-		return fmt.Errorf("read the anchor's log: %w", err)
+		return fmt.Errorf("ask the anchor for the validator set: %w", err)
 	}
-	self, before := h.Key.Public(), log.SetAt(log.Registrations())
+	self, before := h.Key.Public(), terms.Set
 	members := slices.DeleteFunc(slices.Clone(before.Members()), func(v chain.Validator) bool { return v.Key == self })
 	if stake > 0 {
 		members = append(members, chain.Validator{Key: self, Stake: stake})

@@ -44,11 +44,11 @@ func (r *statusReport) print() error {
 	}
 	rows.add("resets", len(r.Resets))
 	for _, reset := range r.Resets[max(0, len(r.Resets)-shownLast):] {
-		verb := "rolling back"
-		if reset.Partial {
-			verb += " at least"
+		when, verb := clockTime(reset.Time), "rolling back"
+		if reset.Partial { // the time is when this node learned of it, which may be days later
+			when, verb = "before "+when, verb+" at least"
 		}
-		rows.add("", fmt.Sprintf("%s: fork %d to %d at block %d, %s %s and %s", clockTime(reset.Time), reset.OldFork, reset.Fork,
+		rows.add("", fmt.Sprintf("%s: fork %d to %d at block %d, %s %s and %s", when, reset.OldFork, reset.Fork,
 			reset.FirstDiscarded, verb, count(uint64(reset.LastDiscarded+1-reset.FirstDiscarded), "block"), count(reset.Payments, "payment")))
 	}
 	rows.add("double-signing", count(uint64(r.Overview.Evidence), "case"))

@@ -1,6 +1,10 @@
 package replica
 
-import "harbor.example/kestrel/chain"
+import (
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
 
 // Status is a replica's state, for clients and operators.
 type Status struct {
@@ -25,6 +29,8 @@ type Status struct {
 	FinalHeight chain.Height `json:"final_height"`
 	Round       chain.Round  `json:"round"`
 	Checkpoint  chain.Header `json:"checkpoint"`
+	// Overdue is how long the block after HeadHeight has been due.
+	Overdue time.Duration `json:"-"`
 
 	Validators int         `json:"validators"`
 	Stake      chain.Stake `json:"stake"`
@@ -84,7 +90,7 @@ func (r *Replica) Status() Status {
 	s := Status{
 		Ready: state.Ready, Voting: state.Voting, CutOff: state.CutOff, Recovering: r.sitsOut(),
 		Fork: r.fork, Height: r.chain.Published().Height, HeadHeight: r.chain.Head().Height, FinalHeight: r.chain.Final().Height,
-		Round: r.height.round(), Checkpoint: checkpoint,
+		Round: r.height.round(), Checkpoint: checkpoint, Overdue: max(0, r.now.Sub(r.height.due)),
 		Validators: set.Len(), TotalStake: set.Total(),
 		StakeByFork: map[chain.Fork]chain.Stake{},
 		Epoch:       epoch.Number, EpochEnds: epoch.Ends,

@@ -692,7 +692,7 @@ components:
         name: {type: string}
         node: {$ref: "#/components/schemas/Hex32"}
         block_interval_ms: {type: integer}
-        head_time: {type: integer, format: int64, description: "When the newest block reached this node's clients, or else when it started."}
+        head_time: {type: integer, format: int64, description: "When the newest block reached this node's clients, or else when it started. While its ledger is behind, when the block after the newest known fell due."}
         voting_stake: {type: integer, format: int64, description: As at /v1/validators.}
         unseen_stake: {type: integer, format: int64, description: "That of the validators which are out of sight there, and not seen voting."}
         own_votes_seen: {type: boolean, description: This node counts as voting there.}

@@ -24,6 +24,7 @@ type Overview struct {
 	Now           chain.Time `json:"now"`
 	BlockInterval int64      `json:"block_interval_ms"`
 	// HeadTime is when this node's newest block reached its clients, or else when it started.
+	// While its ledger is behind, it is when the block after the newest known fell due.
 	HeadTime chain.Time `json:"head_time"`
 	// FirstHeight is the lowest block that the node still has.
 	FirstHeight chain.Height `json:"first_height"`
@@ -32,6 +33,8 @@ type Overview struct {
 	OwnVotesSeen bool        `json:"own_votes_seen"`
 	// UnseenStake is that of the hidden validators which a follower can't tell to be voting or not.
 	UnseenStake chain.Stake `json:"unseen_stake"`
+	// newlyVital says that blocks would stop without some validator that could be spared if all were voting.
+	newlyVital bool
 	// PendingPayments are this node's clients', and in no block yet.
 	PendingPayments int `json:"pending_payments"`
 	// OrphanedPayments are in batches that a reset discarded and no fork has carried.
@@ -119,6 +122,9 @@ func (s *server) look(ctx context.Context) (look, error) {
 		return look{}, errStopping
 	}
 	o.Ready = o.Ready && summary.Ready
+	if o.HeadHeight > o.Height { // that this node's ledger stands still says nothing of the chain
+		o.HeadTime = max(o.HeadTime, o.Now.Add(-o.Overdue))
+	}
 	o.SentriesDown = slices.DeleteFunc(slices.Clone(s.Sentries), func(sentry chain.Key) bool { return slices.Contains(o.Linked, sentry) })
 	if o.Height == 0 && o.Now < s.Genesis.Time {
 		o.Waiting = "the genesis time, " + time.UnixMilli(int64(s.Genesis.Time)).UTC().Format(time.RFC3339)

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -51,6 +52,9 @@ func (o *Overview) countVotes(voters []replica.Voter) Validators {
 		}
 	}
 	o.VotingStake = set.VotingStake
+	o.newlyVital = slices.ContainsFunc(set.Validators, func(v Validator) bool {
+		return v.Voting && o.VotingStake+o.UnseenStake-v.Stake < set.Quorum && o.TotalStake-v.Stake >= set.Quorum
+	})
 	return set
 }
 

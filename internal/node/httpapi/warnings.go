@@ -156,7 +156,7 @@ func (o *Overview) judgeVoting(v verdict) {
 	quorum := o.VotingStake >= quorumOf(o.TotalStake)
 	v.warn(o.older(o.HeadTime, o.blockSilence()), "no_blocks", "No block has committed for %s.", o.since(o.HeadTime))
 	v.warn(!quorum, "no_quorum", "No quorum in sight: a stake of %d out of %d is voting on fork %d.", o.VotingStake, o.TotalStake, o.Fork)
-	v.warn(quorum && o.TotalStake-o.VotingStake-o.UnseenStake > o.TotalStake/4, "quorum_at_risk",
+	v.warn(quorum && (o.newlyVital || o.TotalStake-o.VotingStake-o.UnseenStake > o.TotalStake/4), "quorum_at_risk",
 		"Only a stake of %d out of %d is voting. Blocks stop if more than %d of it fails.", o.VotingStake, o.TotalStake, o.VotingStake-quorumOf(o.TotalStake))
 	v.warn(o.Stake > 0 && !o.OwnVotesSeen, "not_voting", "The node is in the set with a stake of %d, and is not voting.", o.Stake)
 	v.warn(o.SignerFault != "", "signer_fault", "The signing record is at fault: %s.", o.SignerFault)

@@ -1,9 +1,11 @@
 package httpapi
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -115,5 +117,67 @@ func TestAnAcknowledgementEndsTheWarningUntilTheNextCase(t *testing.T) {
 		signTwice(chain.Height(cases))
 		must.Pass(t, Acknowledgement{Cases: cases}.Write(n.server.DataDir))
 		waitUntil(t, "no warning", func() bool { return !get[Overview](n, "/v1/overview").NewEvidence })
+	}
+}
+
+func TestTheQuorumIsAtRiskWhenTheNextFailureWouldStopBlocks(t *testing.T) {
+	for _, test := range []struct {
+		voting, down []chain.Stake
+		want         bool
+	}{
+		{[]chain.Stake{100, 100, 100}, []chain.Stake{100}, true},
+		{[]chain.Stake{100, 100, 100, 100, 100}, []chain.Stake{100}, true},
+		{[]chain.Stake{100, 100, 100, 100, 100, 100}, []chain.Stake{100}, false},
+		// These sets never had a validator to spare, so the warning would say nothing new.
+		{[]chain.Stake{100, 100, 100}, nil, false},
+		{[]chain.Stake{500, 10, 10, 10}, []chain.Stake{10}, false},
+	} {
+		var o Overview
+		var set []replica.Voter
+		for i, stake := range slices.Concat(test.voting, test.down) {
+			set, o.TotalStake = append(set, replica.Voter{Key: chain.Key{byte(i + 1)}, Stake: stake}), o.TotalStake+stake
+			if i < len(test.voting) {
+				set[i].LastVote = 1
+			}
+		}
+		o.countVotes(set)
+		if got := slices.ContainsFunc(o.Warn(), func(w Warning) bool { return w.Code == "quorum_at_risk" }); got != test.want {
+			t.Errorf("%+v: got %v", test, got)
+		}
+	}
+}
+
+// A stuckLedger has heard of blocks that it can't give its clients, as on a full disk.
+type stuckLedger struct {
+	testReplica
+	overdue time.Duration
+}
+
+func (stuckLedger) Validators() []replica.Voter {
+	return []replica.Voter{{Key: chain.Key{1}, Stake: 1, Linked: true, FreeToSign: true, LastVote: 90}}
+}
+
+func (r stuckLedger) Status() replica.Status {
+	s := r.testReplica.Status()
+	s.Height, s.HeadHeight, s.Overdue, s.TotalStake = 10, 90, r.overdue, 1
+	return s
+}
+
+func TestANodeWhoseLedgerIsStuckDoesNotSayThatTheChainIs(t *testing.T) {
+	for overdue, want := range map[time.Duration]string{time.Second: "waiting", time.Minute: "waiting no_blocks no_quorum"} {
+		n := newTestNode(t, func(cfg *Config) {
+			onLoop := cfg.OnLoop
+			cfg.OnLoop = func(ctx context.Context, f func(Replica)) error {
+				return onLoop(ctx, func(r Replica) { f(stuckLedger{r.(testReplica), overdue}) })
+			}
+		})
+		n.server.vitals.head.Store(time.Now().Add(-time.Hour).UnixMilli())
+		var codes []string
+		for _, warning := range get[Overview](n, "/v1/overview").Warnings {
+			codes = append(codes, warning.Code)
+		}
+		if got := strings.Join(codes, " "); got != want {
+			t.Errorf("with a block %s overdue: got %q, want %q", overdue, got, want)
+		}
 	}
 }

@@ -249,8 +249,12 @@ func TestStopsWithoutRoomAndGoesOn(t *testing.T) {
 	if _, err := k.take(t.Context()); !errors.Is(err, ErrNoRoom) || k.Stopped() == nil || a.Top() != 10 {
 		t.Fatalf("with no room it gave %v, and holds %d blocks", err, a.Top())
 	}
+	k.Node = m.between(0, 10) // a node that shares the full disk falls behind, and has nothing new
+	if must.Get(k.take(t.Context())); k.Stopped() == nil {
+		t.Error("it says that it has room, though it has not looked")
+	}
 	dir.SetHook(nil)
-	room = 1 << 30
+	k.Node, room = m, 1<<30
 	if must.Get(k.take(t.Context())); k.Stopped() != nil {
 		t.Error("it still says that it has stopped")
 	}

@@ -95,12 +95,14 @@ func (k *Keeper) take(ctx context.Context) (more bool, err error) {
 		}
 		after = span.Through.Height
 	}
+	grew := more
 	if err == nil {
 		size := k.Archive.Size()
 		_, err = k.takeFrom(ctx, k.Node, after)
+		grew = grew || k.Archive.Top() > after
 		more = more || k.Archive.Size()-size >= outlinePayments || k.Archive.Top()-after >= outlineBlocks
 	}
-	k.noteRoom(err)
+	k.noteRoom(grew, err)
 	return more && err == nil, err
 }
 
@@ -140,9 +142,10 @@ func (k *Keeper) takeFrom(ctx context.Context, source Source, after chain.Height
 	return false, nil
 }
 
-func (k *Keeper) noteRoom(err error) {
+// noteRoom ends a stop only when the archive has grown, since a step with nothing to take never looks at the disk.
+func (k *Keeper) noteRoom(grew bool, err error) {
 	if !errors.Is(err, ErrNoRoom) {
-		if k.stopped.Swap(nil) != nil && err == nil {
+		if grew && k.stopped.Swap(nil) != nil {
 			k.Log.Info("the archive has room again")
 		}
 	} else if k.stopped.Swap(&err) == nil {

@@ -13,7 +13,7 @@ let deadline = null;
 
 const notice = (tone, text) => element("p", `notice ${tone}`, text);
 
-// A node that missed a reset knows only part of what it rolled back.
+// A node that missed a reset knows only part of what it rolled back, and not when it was.
 const atLeast = (reset) => (reset.partial ? "at least " : "");
 
 function drawNotices(o) {
@@ -84,7 +84,7 @@ function drawCarry({ carry, last_reset: reset, orphaned_payments: orphaned, warn
 
 function drawResets() {
   const rows = resets.slice(-6).reverse().map((r) => [
-    new Date(r.time).toLocaleString("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" }),
+    (r.partial ? "before " : "") + new Date(r.time).toLocaleString("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" }),
     `${r.old_fork} → ${r.fork}`,
     atLeast(r) + number(r.last_discarded + 1 - r.first_discarded),
     atLeast(r) + number(r.payments_rolled_back),
