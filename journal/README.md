@@ -89,3 +89,4 @@ Each entry records one design decision: the problem, the options with their numb
 - [false-answers-review](false-answers-review.md): a hunt for false answers, from the manual alone.
 - [second-hunt-for-false-answers](second-hunt-for-false-answers.md): where the first had not looked.
 - [third-hunt-for-false-answers](third-hunt-for-false-answers.md): where neither had looked.
+- [fourth-hunt-for-false-answers](fourth-hunt-for-false-answers.md): full disks, thin quorums and what `register` checks.
