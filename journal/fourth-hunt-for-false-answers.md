@@ -30,7 +30,7 @@ The runbook then sends the operator to restart healthy validators. The node time
 **Its archive said that it had room again, with 3 MB free,** and `archive_stopped` ended. The node had nothing new to give, so the archive's step never looked at the disk, and that counted as success.
 Only growth now ends the stop.
 
-**With one of four validators down, the others said that all was well,** though the next failure would stop blocks. So did five or six with one down. A rolling restart that goes by `status --check` would have stopped the chain.
+**With one of four validators down, the others said that all was well,** though the next failure would stop blocks. The rule did the same for five or six.
 
 | Option | Why not, or why |
 |---|---|
