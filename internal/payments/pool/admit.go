@@ -11,7 +11,7 @@ const (
 	// queueStands is how long a payment with its sender's next nonce must have waited
 	// to show that more arrive than blocks take. A burst that clears sooner is never refused.
 	queueStands = 2 * time.Second
-	// congestedFor is how long after a queue last stood gaps are taken to come from refusals, and so to stay open.
+	// congestedFor is how long after a queue last stood at its limit gaps are taken to come from refusals, and so to stay open.
 	congestedFor = 10 * time.Second
 	// gapFillers is how many times the backlog's limit may wait, counting those below a nonce that is held already.
 	gapFillers = 3
@@ -45,9 +45,9 @@ type backlog struct {
 	// waiting leaves out stuck payments. stalled counts all that have waited behind a gap as long as a queue takes to stand.
 	waiting        [kinds]int
 	stuck, stalled int
-	// oldest is since when a payment has been due, if there is one, and stoodAt when the queue was last seen to stand.
-	oldest, stoodAt chain.Time
-	limit           int
+	// oldest is since when a payment has been due, if there is one, and filledAt when the queue was last seen to stand at its limit.
+	oldest, filledAt chain.Time
+	limit            int
 }
 
 func (b *backlog) note(o *ownPayment) {
@@ -67,14 +67,17 @@ func (b *backlog) note(o *ownPayment) {
 
 func (b *backlog) stands(now chain.Time) bool {
 	stands := b.limit > 0 && b.waiting[due] > 0 && now.Sub(b.oldest) > queueStands
-	if stands {
-		b.stoodAt = now
+	if stands && b.waiting[due]+b.waiting[ahead]+b.stuck >= b.limit {
+		b.filledAt = now
 	}
 	return stands
 }
 
+// congested reports that nodes are likely to be refusing payments. A short queue that stands shows only a
+// slow turn or a reset. Those open no gaps, and holding back payments that are ahead would cost each a block.
 func (b *backlog) congested(now chain.Time) bool {
-	return b.stands(now) || (b.stoodAt > 0 && now.Sub(b.stoodAt) < congestedFor)
+	b.stands(now)
+	return b.filledAt > 0 && now.Sub(b.filledAt) < congestedFor
 }
 
 // LimitBacklog sets how many of each kind of payment may wait while the chain is not keeping up.

@@ -231,7 +231,7 @@ func (p *Pool) pruneOwn(now chain.Time) (used int) {
 func (p *Pool) tallyOwn() {
 	l := &p.own
 	l.walks++
-	l.backlog, l.rationed = backlog{limit: l.backlog.limit, stoodAt: l.backlog.stoodAt}, 0
+	l.backlog, l.rationed = backlog{limit: l.backlog.limit, filledAt: l.backlog.filledAt}, 0
 	for i := range l.payments {
 		o := &l.payments[i]
 		from := l.senders[o.From]

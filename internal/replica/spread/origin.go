@@ -20,6 +20,8 @@ const (
 	// While batches are on time and smaller than lightBatch, the proposer can take all but a pile of lightWaiting, and sooner.
 	lightBatch   = 8192
 	lightWaiting = 1024
+	// In a surge, surgeRuns such runs' worth is enough.
+	surgeRuns = 2
 
 	// An origin may always send to all by itself what takes a link a tenth of a second at once, and a third in each block.
 	directRunBytes   = 12 << 20
@@ -119,14 +121,16 @@ func (o *Origin) enough(late bool) int {
 		return o.LeastRun
 	}
 	seats := o.Turns.Set().Len()
-	enough := runsWaiting * max(leastRun, seats*seats/seatsPerRunSeat)
+	run := max(leastRun, seats*seats/seatsPerRunSeat)
+	enough := runsWaiting * run
 	if !late && o.tipCount() < lightBatch {
 		enough = max(enough, lightWaiting)
 	}
 	if o.Spreading() {
-		return enough / 2
+		enough /= 2
 	}
-	return enough
+	// A surge comes to all nodes at once, and the proposer would leave out what each has beyond its share.
+	return min(enough, max(surgeRuns*run, o.mostSpelled()/seats))
 }
 
 // reachesAll reports that this node is a validator with links to a quorum. Any other's payments go to the proposer.

@@ -208,7 +208,7 @@ func TestAnOriginSpreadsOnlyWhatBlocksTakeAndSendsALostRunAgain(t *testing.T) {
 		return count
 	}
 	for sender := range 20_000 {
-		if r.submit(t, pay(sender, 0)); sender == lightWaiting-2 && spread() > 0 {
+		if r.submit(t, pay(sender, 0)); sender == leastSpelled/len(equalStakes)-2 && spread() > 0 {
 			t.Fatal("a quiet origin spreads")
 		}
 	}

@@ -120,6 +120,9 @@ func (s *Streamer) fresh() int {
 
 func (s *Streamer) mostPart() int { return max(mostPart, s.Genesis.MaxBatch/16) }
 
+// mostSpelled is how many forwarded payments the next batch takes.
+func (r *Runs) mostSpelled() int { return max(leastSpelled, 2*r.unspread) }
+
 // Backlogged reports that more waits than a part takes. In one last part, the proposer would pick it all before any voter began.
 func (s *Streamer) Backlogged() bool {
 	t := s.present()
@@ -137,7 +140,7 @@ func (s *Streamer) cut(batch Batch, planner Planner, last bool) SendJob {
 	s.busy, t.sentAt, t.taken = true, s.Clock.Now(), runs.taken
 	at, index, picking, known := t.at, uint32(len(t.layouts)), t.picking, runs.knownAccounts()
 	most, expected, lastCheck := s.mostPart(), s.tipCount(), s.LastCheck()
-	spelled := max(leastSpelled, 2*runs.unspread)
+	spelled := runs.mostSpelled()
 	return func() func() Outgoing {
 		if picking == nil {
 			picking = s.Pool.BeginTurn(Slot(at.Fork, at.Height, s.Self)+uint64(at.Round)<<32, batch.Time, batch.Limit, expected, spelled)

@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// Each node has too few payments to count as a pile, but together they are more than a proposer spells out.
+func TestASurgeOnAQuietChainEntersTheNextBatch(t *testing.T) {
+	t.Parallel()
+	const validators, each = 12, 600
+	shape := func(p *plan) {
+		spreadingSet(p)
+		p.validators, p.maxValidators, p.maxBatch, p.leastRun, p.extraWallets = validators, validators, 20_000, 0, validators
+	}
+	once(t, 0, shape, func(w *world) {
+		w.commitBlocks(3)
+		for i := range validators {
+			w.payAt(w.nodes[i], payingWallets+i, each)
+		}
+		w.expectNextBatchOf(validators * each)
+	})
+}
+
+// A hiccup makes payments wait, but nobody is refused, so the gaps that each node sees in a busy sender's nonces are filled at the others.
+func TestABusySenderLosesNoBlockAfterAHiccup(t *testing.T) {
+	t.Parallel()
+	const validators, each, blocks = 6, 100, 3
+	shape := func(p *plan) {
+		spreadingSet(p)
+		p.validators, p.maxValidators, p.extraWallets = validators, validators, validators+blocks
+	}
+	once(t, 0, shape, func(w *world) {
+		w.commitBlocks(3)
+		turn := w.awaitTurn(anyTurn)
+		w.loseProposals(turn, 3)
+		for i := range validators {
+			w.payAt(w.nodes[i], payingWallets+i, 1)
+		}
+		began := w.now
+		w.expectNextBatchOf(validators)
+		w.expect(w.now.Sub(began) > 2500*time.Millisecond, "the hiccup took only %s", w.now.Sub(began))
+		w.commitBlocks(2)
+		for block := range blocks {
+			for nonce := range uint64(each) {
+				w.nodes[nonce%validators].process.submit(w.newPaymentFor(payingWallets+validators+block, nonce, longLife))
+			}
+			w.expectNextBatchOf(each)
+		}
+	})
+}
