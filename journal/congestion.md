@@ -56,7 +56,19 @@ After a failed round on a quiet chain, the limit first grew back by an eighth a 
 
 In `slow-links-return.toml`, 27% of the stake returns after 30 s to one-core nodes on the same links. The p99 over the run was 1.58 s, and the longest wait 2.16 s.
 
+## A surge, and the seconds after a hiccup
+
+On 150 two-core machines in three regions, the p99 at 100,000 a second was 1.47 s. But a step from 3,000 to 60,000 made payments wait up to 4.8 s, and after any hiccup the longest wait stayed over 2 s for about 10 s. Two guards against overload were the causes.
+
+| Seen | Cause | Change | Gain by itself, in the simulator (`surge_test.go`) |
+|---|---|---|---|
+| Batches of 6,050, 18,150 and then 133,711, while the first two had room | A proposer spells out twice what recent batches did, and leaves the rest to runs. But after a light batch an origin waited for 1,024 payments, which took 2.5 s at 400 a second. | An origin spreads once it holds over its part of what a proposer spells out, and at least two runs' worth. That is 64 at 150 seats. | The next batch takes all of a surge of 7,200 on 12 validators, and not 4,096. |
+| A few payments in a thousand missed one block, until 10 s after the queue had cleared | One wait of 2 s made a node congested. It then held back a busy sender's nonces, whose gaps were only at other nodes, and cut its runs behind the lock that signature checks hold. | A node is congested only if its queue stood at the limit, since only refusals leave gaps open. | Two blocks after three lost rounds, a batch takes all 100 payments that a sender dealt to six nodes, and not 17. |
+
+The first cause is plain in the logs. The second was inferred from its 10 s and then reproduced, since no log says when a node is congested. We had also suspected the origins' windows and the batch limit. In the surge, origins spread all that they had as soon as they began, and the next batch took 133,711.
+
 ## What remains
 
 - A node that is short of CPU takes in and refuses posts on the same cores that execute. Seven validators offered 150,000 a second through five of them had a p99 of 25 s when other work starved the machine, and 1.33 s a minute later.
+- At 1,000 seats two runs' worth is 2,856 payments, so a surge that is spread evenly is still forwarded, and batches only double.
 - Priorities act within one link. Nothing stops catching up on many links from sharing a node's line with runs on the others.
