@@ -95,7 +95,9 @@ func TestLargeSetRelaysEveryShardOfABatchThatIsNotStreamed(t *testing.T) {
 		w.runFor(3 * time.Second)
 		turn := w.awaitTurn(func(t turn) bool { return t.proposer.index >= hung })
 		shards := w.watchRelays()
-		w.payAt(turn.proposer, 1, payments)
+		for nonce := range payments { // no node has enough for a run
+			w.nodes[hung+nonce%(largeSet-hung)].process.submit(w.newPaymentFor(1, uint64(nonce), longLife))
+		}
 		w.expectNextBatchOf(payments)
 		w.runFor(200 * time.Millisecond)
 		w.expect(shards.ofProposals > 0 && len(shards.unrelayed) == 0, "%d of %d shards were not passed on", len(shards.unrelayed), shards.ofProposals)

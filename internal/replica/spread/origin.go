@@ -129,6 +129,9 @@ func (o *Origin) enough(late bool) int {
 	if o.Spreading() {
 		enough /= 2
 	}
+	if o.Genesis.BlockInterval < runLeads[1] {
+		return enough // forwarding is quicker, and what a proposer spells out doubles several times a second
+	}
 	// A surge comes to all nodes at once, and the proposer would leave out what each has beyond its share.
 	return min(enough, max(surgeRuns*run, o.mostSpelled()/seats))
 }
