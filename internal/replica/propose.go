@@ -82,9 +82,17 @@ func (r *Replica) comingBatch(at chain.Time) spread.Batch {
 }
 
 func (r *Replica) streamAhead() {
-	if !r.carrying() && r.ledgerIsReady() && r.streams() {
-		r.runAndSend(r.streamer.NextPart(r.comingBatch(max(r.height.due, r.now)), r.planner))
+	if r.ledgerIsReady() && r.streams() {
+		r.runAndSend(r.streamer.NextPart(r.comingBatch(max(r.freshDue(), r.now)), r.planner))
 	}
+}
+
+// freshDue is when the present round's fresh batch is due. The one that ends a carry is due at once.
+func (r *Replica) freshDue() chain.Time {
+	if r.carrying() {
+		return r.height.roundBegan
+	}
+	return max(r.height.due, r.height.roundBegan)
 }
 
 func (r *Replica) proposeFresh(owedOnly bool) {
@@ -92,7 +100,7 @@ func (r *Replica) proposeFresh(owedOnly bool) {
 	if streams && !r.ledgerIsReady() {
 		return
 	}
-	if r.streamer.Busy() || (!r.carrying() && !owedOnly && !r.gathered()) {
+	if r.streamer.Busy() || (!owedOnly && !r.gathered()) {
 		r.streamAhead()
 		return
 	}
@@ -111,14 +119,14 @@ func (r *Replica) proposeFresh(owedOnly bool) {
 // gathered reports whether to stop waiting for payments.
 func (r *Replica) gathered() bool {
 	h := r.height
-	if h.round() > 0 && !r.origin.Spreading() && !r.reached(h.roundBegan.Add(forwardPatience)) {
+	if h.round() > 0 && !r.carrying() && !r.origin.Spreading() && !r.reached(h.roundBegan.Add(forwardPatience)) {
 		return false
 	}
-	began := max(h.due, h.roundBegan)
+	began := r.freshDue()
 	if r.streams() && r.streamer.Backlogged() {
 		return r.reached(began.Add(streamPatience))
 	}
-	return !r.streamer.Unready(began) || r.reached(began.Add(checkPatience))
+	return r.carrying() || !r.streamer.Unready(began) || r.reached(began.Add(checkPatience))
 }
 
 // nextTip chooses between a fresh batch, orphans, and leaving the tip where it is.
