@@ -58,14 +58,15 @@ In `slow-links-return.toml`, 27% of the stake returns after 30 s to one-core nod
 
 ## A surge, and the seconds after a hiccup
 
-On 150 two-core machines in three regions, the p99 at 100,000 a second was 1.47 s. But a step from 3,000 to 60,000 made payments wait up to 4.8 s, and after any hiccup the longest wait stayed over 2 s for about 10 s. Two guards against overload were the causes.
+On 150 two-core machines in three regions, the p99 at 100,000 a second was 1.47 s. But a step from 3,000 to 60,000 made payments wait up to 4.8 s, and after any hiccup the longest wait stayed over 2 s for about 10 s. A reset made payments wait 2.4 s. Three guards against overload were the causes.
 
 | Seen | Cause | Change | Gain by itself, in the simulator (`surge_test.go`) |
 |---|---|---|---|
 | Batches of 6,050, 18,150 and then 133,711, while the first two had room | A proposer spells out twice what recent batches did, and leaves the rest to runs. But after a light batch an origin waited for 1,024 payments, which took 2.5 s at 400 a second. | An origin spreads once it holds over its part of what a proposer spells out, and at least two runs' worth. That is 64 at 150 seats. | The next batch takes all of a surge of 7,200 on 12 validators, and not 4,096. |
 | A few payments in a thousand missed one block, until 10 s after the queue had cleared | One wait of 2 s made a node congested. It then held back a busy sender's nonces, whose gaps were only at other nodes, and cut its runs behind the lock that signature checks hold. | A node is congested only if its queue stood at the limit, since only refusals leave gaps open. | Two blocks after three lost rounds, a batch takes all 100 payments that a sender dealt to six nodes, and not 17. |
+| The first fresh batch after a reset took about 33,000, and the rest waited for the next second | The block that ends a carry waited for nothing, so it went straight to its last part, which had since been bounded. | It streams a backlog like any other batch. | It takes all of 66,000 and not 33,000, and commits 12 ms later. |
 
-The first cause is plain in the logs. The second was inferred from its 10 s and then reproduced, since no log says when a node is congested. We had also suspected the origins' windows and the batch limit. In the surge, origins spread all that they had as soon as they began, and the next batch took 133,711.
+The first cause is plain in the logs. The other two were inferred from the clients' counts and then reproduced, since no log says when a node is congested, and the reset's run kept no debug logs. We had also suspected the origins' windows and the batch limit. In the surge, origins spread all that they had as soon as they began, and the next batch took 133,711. With the first two changes, `overload-twice.toml` still committed 98% of the limit.
 
 ## What remains
 
