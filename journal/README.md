@@ -85,6 +85,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [second-review-of-the-protocol](second-review-of-the-protocol.md): runs, parts and collectors.
 - [third-review-of-the-protocol](third-review-of-the-protocol.md): summaries, restores and catching up.
 - [fourth-review-of-the-protocol](fourth-review-of-the-protocol.md): what a hostile turn may cost, and silent sources in a carry.
+- [fifth-review-of-the-protocol](fifth-review-of-the-protocol.md): locks on empty blocks, and pruning beside a write.
 - [review-of-the-lanes](review-of-the-lanes.md): the arithmetic of the signature and hash kernels.
 - [false-answers-review](false-answers-review.md): a hunt for false answers, from the manual alone.
 - [second-hunt-for-false-answers](second-hunt-for-false-answers.md): where the first had not looked.
