@@ -73,3 +73,20 @@ With it, 20,000 such payments took 10 s to resend after a cluster was back in 1.
 
 `bench-100k` passed its one run, with the machine's load average at 50 to 78: a steady p99 of 1.69 s (the longest wait was 3.40 s) and a reset wait of 1.34 s,
 with 2.7 million payments rolled back. The median validator used 0.61 core, and the whole scenario took about two and a half minutes.
+
+## `bench-100k` does not pass every time
+
+Four later runs shared a 32-core machine and its disk with other tests. The promises held in each, and no payment was lost.
+
+| Commit | Load after the deadline | Blocks discarded | Steady p99 | Reset wait |
+|---|---|---|---|---|
+| `34fcdbf` | 60 s | 35 | 1.40 s | **60 s** |
+| `34fcdbf` | 20 s | 26 | 1.34 s | 1.55 s |
+| `0ef391d` | 60 s | 26 | 1.25 s | 1.24 s |
+| `0ef391d`, with the pile-up set to 10 blocks | 15 s | 37 | 1.30 s | **2.15 s** |
+
+The depth follows from where in an epoch the pile-up ends, and both misses were the deeper resets. The carry took under 0.1 s each time.
+In the worst run only three blocks came in the next 10 s, nodes refused 1.9 million posts as overloaded, and the backlog outlasted the load.
+The cause is not known. One guess is that 13 nodes finalize and snapshot on one disk at once.
+
+On a quiet 32-core machine without AVX-512 IFMA, one run was overloaded, with waits of over two minutes, and was stopped.
