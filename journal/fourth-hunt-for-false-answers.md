@@ -1,6 +1,6 @@
 # A fourth hunt for false answers
 
-A new user took up what [the third hunt](third-hunt-for-false-answers.md) had left open, on a chain of four validators and two followers with epochs of 6 s.
+This hunt took up what [the third hunt](third-hunt-for-false-answers.md) had left open, on a chain of four validators and two followers with epochs of 6 s.
 Each run is one run, on one busy machine. Only the chosen options were built, and each has a test that failed before it.
 
 ## What held on real processes
