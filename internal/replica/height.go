@@ -217,7 +217,7 @@ func (r *Replica) runHeight() {
 
 func (r *Replica) leaveRound(round chain.Round) {
 	h, prop := r.height, r.proposalAt(round)
-	if proposer := r.proposerOf(round); prop != nil || r.presence(proposer) == consensus.Up {
+	if proposer := r.proposerOf(round); prop != nil || r.proposerPresence(proposer) == consensus.Up {
 		h.slowRounds++
 		r.sizeByFailure(prop)
 		r.cfg.Log.Info("a round failed", "fork", r.fork, "height", h.number, "round", round, "proposer", proposer, "proposal_seen", prop != nil)

@@ -26,7 +26,7 @@ func (j judge) Proposed(round chain.Round) (chain.Hash, bool) {
 
 func (j judge) ProposerPresence(round chain.Round) consensus.Presence {
 	proposer := j.r.proposerOf(round)
-	presence := j.r.presence(proposer)
+	presence := j.r.proposerPresence(proposer)
 	if presence == consensus.Up && j.r.receiver.Streaming(proposer) {
 		return consensus.Streaming
 	}

@@ -3,13 +3,16 @@ package replica
 import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/chainstate"
+	"harbor.example/kestrel/internal/replica/peers"
 )
 
 // ledgerJobs keeps the store's two states at the head and at the checkpoint.
 type ledgerJobs struct {
 	// at is where the head state was last sent, or zero if another job may have moved it.
-	at         chain.BatchRef
-	moving     bool
+	at     chain.BatchRef
+	moving bool
+	// arrived is the batch at which the last move ended, or the one that the ledger started from.
+	arrived    uint64
 	finalizing bool
 	// finalSince is when the anchored state last moved, and weighed the last block considered for a resting snapshot.
 	finalSince chain.Time
@@ -22,6 +25,11 @@ func (l *ledgerJobs) noteWorkOn(parent chain.BatchRef) {
 	if l.at != parent {
 		l.at = chain.BatchRef{}
 	}
+}
+
+// replaying reports a long move, as after a start, which takes seconds if millions of payments are unanchored.
+func (r *Replica) replaying() bool {
+	return r.ledger.moving && r.ledger.arrived+peers.Slack < r.carryEnd().Seq
 }
 
 // moveLedger keeps the head state at the tip. In a carry it goes to the target
@@ -44,7 +52,7 @@ func (r *Replica) followTo(tip chain.BatchRef) {
 		}
 		return unlessSettled(err)
 	}, func() {
-		r.ledger.moving = false
+		r.ledger.moving, r.ledger.arrived = false, tip.Seq
 		r.pruned(tip, settled)
 	})
 }

@@ -42,7 +42,7 @@ func (r *Replica) keepLinks() {
 	r.ping()
 	period, told := quietHeartbeat, &r.links.told
 	switch {
-	case told.Voting != r.freeToSign() || told.Fork != r.fork || (r.carrying() && told.Held != r.held()):
+	case told.Voting != r.freeToSign() || told.Replaying != r.replaying() || told.Fork != r.fork || (r.carrying() && told.Held != r.held()):
 		period = r.paced(newsHeartbeat, heartbeatGap/4)
 	case r.voting() && stalled:
 		period = r.paced(stalledHeartbeat, heartbeatGap)
@@ -101,6 +101,6 @@ func (r *Replica) wireStatus() *wire.Status {
 		Fork: r.fork, Height: r.chain.Head().Height, Wish: r.height.wish(), Valid: r.height.validRank(),
 		Entries: r.anchor.Len(), Registrations: r.anchor.Registrations(),
 		Oldest: r.chain.Oldest().Tip.Seq + 1, Held: r.held(), Snapshots: r.cfg.Store.Snapshots(),
-		Voting: r.freeToSign(),
+		Voting: r.freeToSign(), Replaying: r.replaying(),
 	}
 }

@@ -126,6 +126,16 @@ func (r *Replica) presence(key chain.Key) consensus.Presence {
 	return consensus.Up
 }
 
+// proposerPresence also asks whether a validator could build a fresh batch, if one comes next. A voter whose own
+// ledger is replaying waits as usual, or rounds would be used up before any proposer could use them.
+func (r *Replica) proposerPresence(key chain.Key) consensus.Presence {
+	presence, p := r.presence(key), r.peers[key]
+	if presence == consensus.Up && p != nil && p.Status.Replaying && !r.replaying() && r.carryEnd() == r.chain.Head().Tip {
+		return consensus.Lagging
+	}
+	return presence
+}
+
 func (r *Replica) paced(least, perPeer time.Duration) time.Duration {
 	return r.table.Paced(r.height.set, least, perPeer)
 }

@@ -30,7 +30,7 @@ func (r *Replica) rebase(base chain.Header) {
 		r.chain.Store(tip)
 	}
 	r.chain.Rebase(base)
-	r.ledger.at = chain.BatchRef{}
+	r.ledger.at, r.ledger.arrived = chain.BatchRef{}, r.cfg.Store.Base().Tip.Seq
 	r.catchUp.Retrace()
 	r.carryChanged()
 	r.cfg.Observer.Rebased(base)

@@ -62,7 +62,7 @@ func (t turns) FirstUp(number chain.Height, round chain.Round) chain.Key {
 func (r *Replica) firstUp(number chain.Height, round chain.Round) chain.Key {
 	rota := r.rotaAt(number)
 	for i := range chain.Round(len(rota)) {
-		if key := rota.Proposer(round + i); r.presence(key) == consensus.Up {
+		if key := rota.Proposer(round + i); r.proposerPresence(key) == consensus.Up {
 			return key
 		}
 	}

@@ -33,6 +33,8 @@ type node struct {
 	process          *process
 
 	skew, lag time.Duration
+	// ledgerBusyUntil holds back the jobs of the Ledger lane.
+	ledgerBusyUntil chain.Time
 	// unborn is a spare that has never run. retired is a member of a dead old set.
 	unborn, retired bool
 	// cutFromAnchor means that the node can neither read nor prove.

@@ -187,7 +187,12 @@ func (p *process) Run(name replica.Lane, job func() func()) {
 		return
 	}
 	queue := &p.lanes[name]
-	if *queue = append(*queue, job); len(*queue) == 1 {
+	if *queue = append(*queue, job); len(*queue) > 1 {
+		return
+	}
+	if wait := p.ledgerBusyUntil.Sub(p.w.now); name == replica.Ledger && wait > 0 {
+		p.later(wait, func() { p.runLane(queue) })
+	} else {
 		p.runLane(queue)
 	}
 }

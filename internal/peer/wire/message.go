@@ -71,6 +71,8 @@ type Status struct {
 	Held      uint64         `json:"held"`
 	Snapshots []chain.Height `json:"snaps,omitempty"`
 	Voting    bool           `json:"voting,omitempty"`
+	// Replaying says that its ledger is still crossing stored batches, so it can't yet build on them.
+	Replaying bool `json:"replaying,omitempty"`
 }
 
 // A Proposal puts a block forward for one round.
