@@ -107,3 +107,23 @@ func TestJunkBehindAGapDoesNotHideRunsFromALastPart(t *testing.T) {
 		t.Errorf("the batch holds %d of the %d honest payments", got, honest)
 	}
 }
+
+// Liars get their copies of a run to a node before its origin does, and then have themselves barred.
+func TestBarredLiarsDoNotTakeAnHonestRunWithThem(t *testing.T) {
+	const honest = 10
+	r := newEqualRig()
+	body, liars := r.runOf(0, honest, 0), []chain.Key{peerstest.Key(2), peerstest.Key(3)}
+	for i, liar := range liars {
+		forged := pay(100+i, 0)
+		forged.Signature[0] = 1
+		r.runs.OnRun(liar, forged.Append(nil))
+	}
+	checkForgeries := r.runs.NextCheck(false, true)
+	for _, from := range append(liars, peerstest.Key(4)) {
+		r.runs.OnRun(from, body)
+	}
+	checkForgeries()()
+	if taken := r.commit(maxBatch); taken != honest {
+		t.Errorf("the next batch took %d of the %d honest payments", taken, honest)
+	}
+}

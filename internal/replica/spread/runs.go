@@ -52,6 +52,8 @@ type Runs struct {
 type run struct {
 	name   wire.RunName
 	origin chain.Key
+	// others sent it too before it was checked. One of them may be its true origin.
+	others []chain.Key
 	// body is nil once no peer should need it, and opened while it is unchecked or spent.
 	body    []byte
 	opened  *pool.Run
@@ -94,7 +96,13 @@ func (r *Runs) OnRun(origin chain.Key, body []byte) {
 }
 
 func (r *Runs) take(origin chain.Key, name wire.RunName, body []byte) {
-	if held := r.byName[name]; len(body) > maxRunBytes || (held != nil && held.body != nil && held.age < runLife && !held.lazy) {
+	if len(body) > maxRunBytes {
+		return
+	}
+	if held := r.byName[name]; held != nil && held.body != nil && held.age < runLife && !held.lazy {
+		if held.queued && origin != held.origin && !slices.Contains(held.others, origin) {
+			held.others = append(held.others, origin)
+		}
 		return
 	}
 	if charge, ok := r.charge(origin, len(body)); ok {
@@ -220,7 +228,12 @@ func (r *Runs) bar(origin chain.Key) {
 	r.Log.Warn("a validator spread a bad payment, so its runs are ignored for a while", "peer", origin)
 	r.rooms.of(origin).barredUntil = r.Clock.Now().Add(barTime)
 	for _, held := range r.unchecked {
-		held.lazy = held.lazy || held.origin == origin
+		if held.origin == origin && !held.lazy {
+			held.lazy = true
+			for _, other := range held.others {
+				r.take(other, held.name, held.body)
+			}
+		}
 	}
 }
 
