@@ -37,6 +37,27 @@ is more load on the cluster, but it shortens the figure, so figures for outages 
 The same cap explains the live p99 of 21 s in `crash-mid-rollback`. A run gave 22.6 s, with resends at exactly 2,000 a second
 for 20 s after blocks had resumed. Without the cap it gave 14.4 s, and the scenario goes on killing nodes for 13 s.
 
+### On 150 machines
+
+With two cores each and a cold page cache, the wait was 9.8 s. Nodes loaded in 1.3 to 3.8 s, and the rolled-back payments were back
+2.3 s after the deadline. But a node must also execute the 2.6 million carried payments before it can build on them. Half of the nodes
+had caught up by 3.2 s, and the last by 7.3 s. Meanwhile each held every batch and voted, so its status looked ready. Two things followed.
+
+| Seen | Cause | Change | Gain by itself, in the simulator (`replaying_test.go`) |
+|---|---|---|---|
+| Two rounds failed with no proposal, so the first fresh batch committed at 5.3 s. | Both proposers caught up only after their rounds had ended. | A status says that the ledger is replaying. Voters that are ready give such a proposer 400 ms. | The batch commits 0.6 s after the carried ones, and not 1.5 s. |
+| Some hundreds of payments, and the busy senders' nonces behind them, waited exactly six blocks more. They set the p99. | The first nodes to be ready got the clients' backlog and spread it in runs. A node whose ledger is far behind drops runs, and an origin sends a run's leftovers again only after six blocks. | An origin spreads only when a quorum is not replaying. Until then it forwards to the proposer, which is repeated at each turn. | With the others replaying for 3 s, payments wait 3.2 s and not 7.8 s. |
+
+I expected many failed rounds, but the logs show only two. The clients' record showed the rest: payments sent in the second before the cut
+came back in one lump in the seventh fresh block. I first blamed the forwarding quota, but 650 payments at one of 150 simulated nodes
+entered the next block. No log names a dropped run, so the second cause is inferred from the six blocks, which the simulator then gave too.
+
+Eight nodes on one machine hardly show either cause, since they become ready together. Neither change makes the replay itself shorter. A fresh batch needs a
+quorum's ledgers, and on the 150 machines two-thirds had caught up only at 3.9 s, so the target of 4 s also needs a quicker load or replay.
+I did not measure how much the receipt index takes from it.
+
+The run with a cold third lost its rounds for another reason, which is not yet known. Their proposers were all joiners, and most came 12 s or more after the deadline.
+
 ## The fallback
 
 Its blocks come one after another, with nothing sent ahead. So its roofline is one block's path: building, spreading and

@@ -137,9 +137,13 @@ func (o *Origin) enough(late bool) int {
 }
 
 // reachesAll reports that this node is a validator with links to a quorum. Any other's payments go to the proposer.
+// A peer whose ledger is replaying does not count, since it would drop the run.
 func (o *Origin) reachesAll() bool {
 	set := o.Turns.Set()
-	return set.Has(o.Self) && set.IsQuorum(set.StakeOf(func(key chain.Key) bool { return key == o.Self || o.Peers.Serves(o.Peers.Get(key)) }))
+	return set.Has(o.Self) && set.IsQuorum(set.StakeOf(func(key chain.Key) bool {
+		p := o.Peers.Get(key)
+		return key == o.Self || (o.Peers.Serves(p) && !p.Status.Replaying)
+	}))
 }
 
 func (o *Origin) nextRunTime() chain.Time {
