@@ -52,7 +52,7 @@ I expected many failed rounds, but the logs show only two. The clients' record s
 came back in one lump in the seventh fresh block. I first blamed the forwarding quota, but 650 payments at one of 150 simulated nodes
 entered the next block. No log names a dropped run, so the second cause is inferred from the six blocks, which the simulator then gave too.
 
-Eight nodes on one machine hardly show either cause, since they become ready together. Neither change makes the replay itself shorter. A fresh batch needs a
+Eight nodes on one machine hardly show either cause, since they become ready together: single runs gave 3.57 s before, 3.85 s with the first change and 3.70 s with both. Neither change makes the replay itself shorter. A fresh batch needs a
 quorum's ledgers, and on the 150 machines two-thirds had caught up only at 3.9 s, so the target of 4 s also needs a quicker load or replay.
 I did not measure how much the receipt index takes from it.
 
