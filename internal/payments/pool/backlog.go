@@ -80,6 +80,11 @@ func (b *backlog) congested(now chain.Time) bool {
 	return b.filledAt > 0 && now.Sub(b.filledAt) < congestedFor
 }
 
+// wary reports that gaps are staying open, so a payment behind one may be spread for nothing.
+func (b *backlog) wary(now chain.Time) bool {
+	return b.congested(now) || (b.limit > 0 && b.stalled >= b.limit/4)
+}
+
 // LimitBacklog sets how many of each kind of payment may wait while the chain is not keeping up.
 func (p *Pool) LimitBacklog(limit int) {
 	p.mu.Lock()

@@ -10,6 +10,9 @@ import (
 // maxTurns is how many slots are remembered, each with one bit of ownPayment.sent.
 const maxTurns = 8
 
+// reliefPerDue keeps most of a pile of due payments off the proposer's link during relief, since runs carry those well.
+const reliefPerDue = 4
+
 // A turn records what was forwarded for one slot.
 type turn struct {
 	slot uint64
@@ -21,25 +24,31 @@ type turn struct {
 	quota   int
 }
 
+// rationLeft is how many more rationed payments the slot may be sent.
+func (t *turn) rationLeft() int {
+	return max(0, min(t.quota, ration(t.sent[due]+t.sent[ahead]))-t.sent[rationed])
+}
+
 // NoSlot is a slot that nothing is forwarded for.
 const NoSlot = 0
 
 // Forward returns, in binary form, the own payments that were not yet returned for
 // slot, which names one proposer's turn, nor for the slot pending, whose batch may hold them.
-// While pending has had its whole quota, it returns none.
+// While pending has had its whole quota, it returns none, and while it has had its whole ration, no rationed ones.
 // They are in order of arrival. A slot gets at most quota of each kind, and only a ration of those that
-// may pay no fee. Stuck payments wait until their sender's nonce moves, and those in a run until it is recalled.
+// may pay no fee. Stuck payments wait until their sender's nonce moves, and those in a run until it is recalled, or Relieve says so.
 func (p *Pool) Forward(slot, pending uint64, quota int) []byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	t := p.own.turnFor(slot)
 	var skipped uint8
+	rationsWait := false
 	if i := p.own.turnIndex(pending); i >= 0 {
 		before := &p.own.turns[i]
 		if max(before.sent[due], before.sent[ahead]) >= before.quota {
 			return nil // it will leave some out, and newer payments must not get ahead of those
 		}
-		skipped = before.mark
+		skipped, rationsWait = before.mark, before.rationLeft() == 0
 	}
 	if skipped != t.skipped || quota > t.quota {
 		t.scanned = 0
@@ -48,15 +57,20 @@ func (p *Pool) Forward(slot, pending uint64, quota int) []byte {
 	var chosen [kinds][]int
 	payments := p.own.payments
 	for i := t.scanned; i < len(payments); i++ {
-		if o := &payments[i]; o.sent&(t.mark|skipped) == 0 && !o.stuck() && !o.proposed && !p.own.inRun(o) {
+		if o := &payments[i]; o.sent&(t.mark|skipped) == 0 && !o.stuck() && !o.proposed && (p.own.relieving || !p.own.inRun(o)) {
 			chosen[o.kind()] = append(chosen[o.kind()], i)
 		}
 	}
 	t.scanned = len(payments)
 	for k, indexes := range chosen {
 		room := max(0, quota-t.sent[k])
-		if kind(k) == rationed {
-			room = max(0, min(quota, ration(t.sent[due]+t.sent[ahead]))-t.sent[k])
+		switch {
+		case kind(k) == due && p.own.relieving:
+			room = max(0, quota/reliefPerDue-t.sent[k])
+		case kind(k) == rationed && rationsWait:
+			room = 0
+		case kind(k) == rationed:
+			room = t.rationLeft()
 		}
 		chosen[k] = p.own.best(kind(k), indexes, room)
 		t.sent[k] += len(chosen[k])
@@ -72,6 +86,24 @@ func (p *Pool) Forward(slot, pending uint64, quota int) []byte {
 		raw = payments[i].Append(raw)
 	}
 	return raw
+}
+
+// Relieve reports that payments should be forwarded as well as spread, since gaps have lately stayed open although
+// batches have room to spare. Runs then crawl: no origin can tell which of its payments are blocked, and those fill its window.
+// A proposer sees what all nodes hold, and checks nothing behind a gap. See journal/scattered-backlogs.md.
+func (p *Pool) Relieve(now chain.Time, spare bool) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l := &p.own
+	if l.backlog.wary(now) {
+		l.waryAt = now
+	}
+	relieving := spare && l.waryAt > 0 && now.Sub(l.waryAt) < congestedFor
+	if relieving != l.relieving {
+		l.relieving = relieving
+		l.rescan()
+	}
+	return relieving
 }
 
 // best returns as many payments of one kind as there is room for: the oldest that are due, and of

@@ -18,7 +18,7 @@ const (
 	longestStep = time.Second
 	// fewPayments is how many a sender may hold, in any order, in a crowded pool.
 	fewPayments = 16
-	// rationedPerSender is how many rationed payments a sender may hold with none that can pay.
+	// rationedPerSender is how many rationed payments a sender may hold with none that can pay, not counting those in farther bands.
 	rationedPerSender = 256
 )
 
@@ -36,6 +36,9 @@ type ownList struct {
 	refused  map[chain.Key]refusal
 	// lastRun is this node's newest run, and recalled the last that no proposer picks from any more.
 	lastRun, recalled uint32
+	// relieving says that Forward takes the payments in runs too, and waryAt is when Relieve last saw cause for that.
+	relieving bool
+	waryAt    chain.Time
 }
 
 type ownPayment struct {
@@ -68,7 +71,8 @@ func (o *ownPayment) kind() kind {
 func (o *ownPayment) stuck() bool { return o.stalled >= stuckAfter }
 
 type sender struct {
-	count, rationed int
+	count    int
+	rationed bands
 	// runEnd is the nonce after the sender's payments that arrived here with no gap, and can pay.
 	runEnd uint64
 	// highest is the highest nonce that it has had here.
@@ -110,7 +114,7 @@ func (p *Pool) Submit(now chain.Time, payment *chain.Payment) error {
 		return err
 	}
 	if from.count++; o.rationed {
-		from.rationed++
+		from.rationed.add(&o)
 		p.own.rationed++
 	} else if gapless {
 		from.runEnd = payment.Nonce + 1
@@ -131,7 +135,10 @@ func (p *Pool) Submit(now chain.Time, payment *chain.Payment) error {
 func (p *Pool) refuseRoom(o *ownPayment, from sender, gapless bool) error {
 	count, limits := len(p.own.payments), p.limits
 	// The payment that unblocks the sender's others gets past the limits on its sender.
-	unblocks := gapless && o.Nonce == o.next && from.count > 0 && (!o.rationed || from.rationed == 0)
+	unblocks := gapless && o.Nonce == o.next && from.count > 0 && (!o.rationed || from.rationed.asNearAs(o) == 0)
+	// So do a few of the nearest, or far nonces that came first would keep them out for good.
+	spare := limits.perSender() / 8
+	near := o.Nonce-o.next < uint64(spare) && from.count < limits.perSender()+spare
 	switch {
 	case count >= limits.Own:
 		return fmt.Errorf("%w: this node holds its limit of %d", ErrFull, count)
@@ -141,22 +148,24 @@ func (p *Pool) refuseRoom(o *ownPayment, from sender, gapless bool) error {
 	case count >= limits.crowded() && (!gapless || o.rationed) && (from.count >= fewPayments || count >= limits.Own-limits.Own/4):
 		return fmt.Errorf("%w: this node has room only for payments in nonce order that can pay, and the sender's next is %d",
 			ErrFull, max(o.next, from.runEnd))
-	case from.count >= limits.perSender() && !unblocks:
+	case from.count >= limits.perSender() && !unblocks && !near:
 		return fmt.Errorf("%w: this node holds %d from this sender, whose next nonce is %d", ErrFull, from.count, o.next)
 	}
 	return nil
 }
 
-// hasRationFor keeps half of the room for rationed payments for the first of each sender that has money.
+// hasRationFor keeps half of the room for rationed payments for the first of each sender that has money, and for
+// its next nonce. A payment is refused only for those of its sender's that are about as near, which don't wait for it.
 func (p *Pool) hasRationFor(o *ownPayment, from sender) bool {
-	room := p.limits.Own / 8
-	if from.rationed == 0 && o.balance >= p.fee {
-		return p.own.rationed < room
+	room, held, asNear := p.limits.Own/8, from.rationed.all(), from.rationed.asNearAs(o)
+	switch {
+	case o.balance >= p.fee && (held == 0 || (o.Nonce == o.next && asNear == 0)):
+	case o.Nonce-o.next < rationedPerSender:
+		room /= 2
+	default:
+		room = room * 3 / 8
 	}
-	if o.Nonce == o.next && from.rationed < 2*rationedPerSender {
-		return p.own.rationed < room/2 // the sender's others wait for this one
-	}
-	return p.own.rationed < room/2 && from.rationed < rationedPerSender+(from.count-from.rationed)/paidPerRationed
+	return p.own.rationed < room && asNear < rationedPerSender+(from.count-held)/paidPerRationed
 }
 
 // Full reports whether Submit would refuse any new payment, so that a caller can
@@ -241,7 +250,7 @@ func (p *Pool) tallyOwn() {
 		}
 		if o.rationed = p.opensScarce(&o.Payment) || !charge(&from.spent, o.balance, &o.Payment, p.fee); o.rationed {
 			from.runEnd = min(from.runEnd, o.Nonce)
-			from.rationed++
+			from.rationed.add(o)
 			l.rationed++
 		}
 		from.stalled = from.stalled || o.stalled >= queueStands

@@ -18,8 +18,7 @@ func (l *ownList) inRun(o *ownPayment) bool { return o.run > l.recalled }
 // So those get only a part of the window. While gaps stay open, they wait here until their sender is about to reach them.
 func (p *Pool) Spread(now chain.Time, number uint32, room, window int) []chain.Payment {
 	p.mu.Lock()
-	b := &p.own.backlog
-	wary := b.congested(now) || (b.limit > 0 && b.stalled >= b.limit/4)
+	wary := p.own.backlog.wary(now)
 	p.mu.Unlock()
 	unsureRoom := window * 2 / 3
 	if wary {

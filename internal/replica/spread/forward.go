@@ -33,6 +33,7 @@ type Own interface {
 	Forward(slot, pending uint64, quota int) []byte
 	OfferOwn(now chain.Time, slot, pending uint64, quota int)
 	QueueStands(now chain.Time) bool
+	Relieve(now chain.Time, spare bool) bool
 }
 
 // A Forwarder sends this node's clients' payments to the coming proposer, while they are too few for runs.
@@ -42,6 +43,8 @@ type Forwarder struct {
 	flushed chain.Time
 	// settled is about how many of this node's payments a block has lately taken.
 	settled int
+	// relieving says that payments are forwarded although they also go out in runs.
+	relieving bool
 }
 
 // NewForwarder returns a Forwarder that has sent nothing.
@@ -72,7 +75,8 @@ type Turn struct {
 // Step returns the payments to send, and the coming turn. That is zero if no payment waits here.
 func (f *Forwarder) Step(round Round) (sends []Send, coming Turn) {
 	own, offered := f.pool.Len()
-	if round.Spreading {
+	f.relieving = f.pool.Relieve(f.Clock.Now(), round.Spreading && f.tipCount() < min(lightBatch, f.Genesis.MaxBatch*3/4))
+	if round.Spreading && !f.relieving {
 		own = 0
 	}
 	if own+offered == 0 {
@@ -136,6 +140,9 @@ func (f *Forwarder) forwardTo(t Turn) []Send {
 	quota := max(min(maxBatch, forwardBatches*f.settled), least)
 	if tip := f.Chain.Batch(f.Chain.Head().Tip.ID); tip.Known() && int(tip.Header.Count) < maxBatch*3/4 && !f.pool.QueueStands(now) {
 		quota = max(quota, maxBatch/8) // with room to spare, a burst at one node need not wait
+	}
+	if f.relieving {
+		quota = leastForwarded / f.Turns.Set().Len() // runs carry the bulk
 	}
 	payments := f.pool.Forward(slot, t.pending, quota)
 	if len(payments) == 0 {
