@@ -39,6 +39,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [who-gets-room](who-gets-room.md): rationing what costs its sender nothing.
 - [saturation](saturation.md): overload, when every payment went through the proposer.
 - [congestion](congestion.md): overload and slow links, with runs.
+- [scattered-backlogs](scattered-backlogs.md): why a backlog that clients had scattered crawled through empty blocks.
 
 ## The cost of a payment
 

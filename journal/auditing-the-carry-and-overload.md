@@ -15,7 +15,7 @@
 
 - The first drill for the fallback stranded 2 blocks with nothing in them that only the fallback could bring back. It registered the newcomers as it cut them off, so for 2.5 s they still seemed live, a block took them in, and the chain stopped. Registering 3 s later strands 15.
 - The first rule for overload allowed a 429 only with 256 payments waiting, and fired 12, 19 and 146 times in three runs. It had left out a documented limit: while a node's queue stands, it refuses senders that wait behind a gap, however few they are. A later run fired once more, since a node counts as congested for 10 s after its queue stood. Another fired once at a node that had just been cut off for 10 s: the rule ended a payment's wait when the chain had it, not when that node did. With all three mended, those records have no such violation, and a 429 from an idle node still fails.
-- At 1,000 payments a second on 32 local nodes, 9,416 payments were still waiting at the end, behind the busiest wallet's nonce, which failed the run. That wallet is soon broke, so we blamed the ration of overdrafts, and at such rates others now pay it. That did not help: in the next run it had used 10,533 nonces after 467 s, with 36,897 waiting, and nodes still answered it 429 long after the surge. The audit resends every waiting payment each 5 s, to random nodes and not lowest first. The cause is not known.
+- At 1,000 payments a second on 32 local nodes, 9,416 payments were still waiting at the end, behind the busiest wallet's nonce, which failed the run. That wallet is soon broke, so we blamed the ration of overdrafts, and at such rates others now pay it. That did not help: in the next run it had used 10,533 nonces after 467 s, with 36,897 waiting, and nodes still answered it 429 long after the surge. The audit resends every waiting payment each 5 s, to random nodes and not lowest first. [scattered-backlogs.md](scattered-backlogs.md) has the cause.
 - The audit as it stood failed 6,477 times on one run, because the overview had gained a field `node` that met a field of the audit's own.
 
 **The result.** With nodes of commit `f572073`, `audit/run` passed on seeds 12, 13 and 14, with 34 resets and 117,755 payments rolled back in all. 26 payments that had paid no longer did, all in blocks that the promises did not require to be carried: each run forces the fallback, and respends some nonces. An earlier run of the same seeds failed on 13, by the last of the mistakes in the rule for overload.
