@@ -116,7 +116,11 @@ func (m *Machine) fetchBatches(goal Goal, work *Work) {
 		m.trace(tip)
 	}
 	if !f.lacks.ID.IsZero() {
-		m.PullBatchHeaders(&f.headers, f.lacks, max(m.Chain.Published().Tip.Seq, skipped))
+		// A round can't wait for one liar after another to fail to send the header of its batch.
+		if m.PullBatchHeaders(&f.headers, f.lacks, max(m.Chain.Published().Tip.Seq, skipped)) && goal.Backers != nil && goal.Backers(f.lacks) != nil {
+			want := wire.Want{Kind: wire.WantBatchHeaders, ID: f.lacks.ID, Count: 1}
+			m.Peers.AskAnHonestOne(&f.headers, goal.Set, want, holdersOf(f.lacks.Seq).Claims)
+		}
 		return
 	}
 	for len(f.path) > 0 && m.Chain.Holds(f.path[0]) {
@@ -215,9 +219,9 @@ func holdersOf(seq uint64) peers.Sources {
 	}
 }
 
-// PullBatchHeaders asks for the headers from a batch down to the one after downTo.
-func (m *Machine) PullBatchHeaders(q *peers.Request, from chain.BatchRef, downTo uint64) {
-	m.Peers.Pull(q, wire.Want{Kind: wire.WantBatchHeaders, ID: from.ID, Count: max(from.Seq, downTo+1) - downTo}, holdersOf(from.Seq))
+// PullBatchHeaders asks for the headers from a batch down to the one after downTo. It reports whether it has just asked.
+func (m *Machine) PullBatchHeaders(q *peers.Request, from chain.BatchRef, downTo uint64) bool {
+	return m.Peers.Pull(q, wire.Want{Kind: wire.WantBatchHeaders, ID: from.ID, Count: max(from.Seq, downTo+1) - downTo}, holdersOf(from.Seq))
 }
 
 // OnBatchHeaders returns those of a peer's headers that lead down from the one that
