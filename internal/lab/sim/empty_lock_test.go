@@ -36,6 +36,25 @@ func TestLocksOnEmptyBlocksKeepToTheTimeForHostileTurns(t *testing.T) {
 	}
 }
 
+// docs/promises.md gives this limit for the slowest network that it allows.
+func TestLocksOnEmptyBlocksKeepToTheStatedTimeAtTheLongestRoundTrips(t *testing.T) {
+	t.Parallel()
+	const run, hop, statedTurn = 4, 150 * time.Millisecond, 3100 * time.Millisecond
+	for _, lockers := range []int{1, 2} {
+		withRunOfTurns(t, run, func(z *puppets) {
+			z.w.plan.latency, z.w.jitter = 2*hop, -hop // delays run from half the latency to its sum with the jitter
+			z.lockOnEmptyBlock(false, lockers)         // this one also waits for its due time
+			for range run - 1 {
+				began := z.w.now
+				z.lockOnEmptyBlock(false, lockers)
+				took := z.w.now.Sub(began)
+				t.Logf("with %d locked, a turn took %s", lockers, took)
+				z.w.expect(took <= statedTurn, "the turn took %s", took)
+			}
+		})
+	}
+}
+
 func TestPaymentsCommitInTimeAfterALongRunOfLocksOnEmptyBlocks(t *testing.T) {
 	if !slowCases {
 		t.Skip("it needs the faults tag")

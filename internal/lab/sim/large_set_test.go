@@ -88,20 +88,36 @@ func TestLargeSetRelaysEveryShardAndPullsNoBatch(t *testing.T) {
 // A batch that is too small to stream, and too large to send to all, still goes as the shards of its proposal.
 func TestLargeSetRelaysEveryShardOfABatchThatIsNotStreamed(t *testing.T) {
 	t.Parallel()
-	const payments, hung = 1000, largeSet / 10
+	playAThousand(t, func(w *world, _ turn, nonce int) *node {
+		return w.nodes[hungInLargeSet+nonce%(largeSet-hungInLargeSet)]
+	},
+		func(shards *relayWatch) bool { return shards.ofProposals > 0 })
+}
+
+// So many payments at one node go out as a run, which the batch then names in a part.
+func TestLargeSetCommitsAPileAtTheProposerAndPullsNoBatch(t *testing.T) {
+	t.Parallel()
+	playAThousand(t, func(_ *world, turn turn, _ int) *node { return turn.proposer }, func(shards *relayWatch) bool { return shards.ofProposals == 0 })
+}
+
+const hungInLargeSet = largeSet / 10
+
+// playAThousand wants 1,000 payments in the next batch at every live node, with each shard passed on and nothing pulled.
+func playAThousand(t *testing.T, origin func(w *world, turn turn, nonce int) *node, sentAsMeant func(*relayWatch) bool) {
+	const payments = 1000
 	playLarge(t, 1<<17, func(w *world) {
 		w.commitBlocks(1)
-		each(w.nodes[:hung], func(n *node) { pause(n) })
+		each(w.nodes[:hungInLargeSet], func(n *node) { pause(n) })
 		w.runFor(3 * time.Second)
-		turn := w.awaitTurn(func(t turn) bool { return t.proposer.index >= hung })
+		turn := w.awaitTurn(func(t turn) bool { return t.proposer.index >= hungInLargeSet })
 		shards := w.watchRelays()
-		for nonce := range payments { // no node has enough for a run
-			w.nodes[hung+nonce%(largeSet-hung)].process.submit(w.newPaymentFor(1, uint64(nonce), longLife))
+		for nonce := range payments {
+			origin(w, turn, nonce).process.submit(w.newPaymentFor(1, uint64(nonce), longLife))
 		}
 		w.expectNextBatchOf(payments)
 		w.runFor(200 * time.Millisecond)
-		w.expect(shards.ofProposals > 0 && len(shards.unrelayed) == 0, "%d of %d shards were not passed on", len(shards.unrelayed), shards.ofProposals)
-		for _, n := range w.nodes[hung:] {
+		w.expect(sentAsMeant(shards) && len(shards.unrelayed) == 0, "%d shards were not passed on, and %d were of proposals", len(shards.unrelayed), shards.ofProposals)
+		for _, n := range w.nodes[hungInLargeSet:] {
 			status := n.process.replica.Status()
 			w.expect(status.Height == turn.height && status.Counters.BatchesPulled == 0, "%s lacks the batch, or pulled it", n)
 		}

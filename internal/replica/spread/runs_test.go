@@ -230,6 +230,27 @@ func TestAnOriginSpreadsOnlyWhatBlocksTakeAndSendsALostRunAgain(t *testing.T) {
 	}
 }
 
+func TestAQuietOriginSpreadsAtItsLimitAndNoSooner(t *testing.T) {
+	for name, c := range map[string]struct {
+		seats, limit int
+		interval     time.Duration
+	}{
+		"its share of a surge":        {20, leastSpelled / 20, time.Second},
+		"a pile in a small set":       {3, lightWaiting, time.Second},
+		"a pile between quick blocks": {20, lightWaiting, 100 * time.Millisecond},
+	} {
+		r := newRig(equalStakes[:c.seats]...)
+		r.cfg.Genesis.BlockInterval = c.interval
+		origin := NewOrigin(r.runs)
+		for waiting := 1; waiting <= c.limit; waiting++ {
+			r.submit(t, pay(waiting, 0))
+			if spreads := origin.Next(false, maxBatch, r.planner) != nil; spreads != (waiting == c.limit) {
+				t.Fatalf("%s: with %d waiting, it spreads: %t", name, waiting, spreads)
+			}
+		}
+	}
+}
+
 func TestProposerSendsARunAgainOnlyOnceOverAThirdLacksIt(t *testing.T) {
 	leader, voter := newRigOf(proposer, maxBatch, equalStakes...), newEqualRig()
 	body := leader.runOf(0, 10, 0)
