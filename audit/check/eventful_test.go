@@ -50,6 +50,14 @@ func TestDoctoredEventfulRecordsFail(t *testing.T) {
 		{"429 from an idle node", Overload, "payments waiting", func(r *record.Record) {
 			addAnswer(r, record.Call{Asked: r.Start + record.Second, Answered: r.Start + record.Second}, "", record.OverloadedCode)
 		}},
+		{"429 after a slow turn, with a short queue", Overload, "no full queue", func(r *record.Record) {
+			r.Posts = slices.DeleteFunc(r.Posts, func(p record.Posting) bool { return len(p.Sent) > 1 })
+			eachPoll(r, func(p *record.Poll) { p.Pending = min(p.Pending, 10) })
+			first := find(r.Receipts, func(x record.Receipt) bool { return x.Code == record.OverloadedCode })
+			r.Receipts = slices.DeleteFunc(r.Receipts, func(x record.Receipt) bool { return x.Code == record.OverloadedCode })
+			r.Posts = append(r.Posts, record.Posting{Node: first.Node, At: first.Asked - 3*record.Second, Sent: r.Posts[len(r.Posts)-1].Sent})
+			addAnswer(r, record.Call{Node: first.Node, Asked: first.Asked, Answered: first.Asked}, "", record.OverloadedCode)
+		}},
 		{"a read refused in a storm of posts", Overload, "refused a read", func(r *record.Record) { addProbe(r, calm(r), record.Read, record.OverloadedCode, "") }},
 		{"an overload that stops payments", Overload, "no block took", func(r *record.Record) {
 			first := find(r.Receipts, func(x record.Receipt) bool { return x.Code == record.OverloadedCode }).Answered

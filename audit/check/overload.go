@@ -14,7 +14,7 @@ const (
 	refusalMemory = 4 * record.Second
 	// standingWait is how long a payment has waited once its node's queue stands, after which the node may refuse more.
 	standingWait = 2 * record.Second
-	// congestion is how long a node goes on refusing stalled senders after its queue stood, and then their later nonces.
+	// congestion is how long a node goes on refusing stalled senders after its full queue stood, and then their later nonces.
 	congestion = 12 * record.Second
 	// workerWait is how long a call waits for a worker before it may be refused for want of one.
 	workerWait = 2 * record.Second
@@ -40,8 +40,8 @@ func (a *audit) checkOverload(h health) {
 			continue
 		}
 		stood := slices.ContainsFunc(queues[r.Node], func(q record.Call) bool { return q.Asked <= r.Answered && q.Answered >= r.Asked-congestion })
-		if a.count("overloads judged"); waiting < leastLimit && !stood && r.Answered-r.Asked < workerWait {
-			a.violate(Overload, "%s refused %v as overloaded, with at most %d payments waiting and none for 2 s", a.who(r.Call), r.ID, waiting)
+		if a.count("overloads judged"); waiting < leastLimit && r.Answered-r.Asked < workerWait && (!stood || !a.latelyFull(r.Call)) {
+			a.violate(Overload, "%s refused %v as overloaded, with at most %d payments waiting and no full queue that had stood", a.who(r.Call), r.ID, waiting)
 		}
 		end := r.Answered + commitBound
 		terms, later := a.termsAt(r.Answered), a.termsAt(end)
@@ -66,6 +66,16 @@ func (a *audit) mostWaiting(call record.Call) (waiting int, diskShort bool) {
 		}
 	}
 	return waiting, diskShort
+}
+
+// latelyFull reports that the node may have been at a limit recently enough to be congested still.
+func (a *audit) latelyFull(call record.Call) bool {
+	for at := call.Asked - congestion; at <= call.Answered; at += record.Second {
+		if waiting, _ := a.mostWaiting(record.Call{Node: call.Node, Asked: at, Answered: at}); waiting >= leastLimit {
+			return true
+		}
+	}
+	return false
 }
 
 // standingQueues lists, for each node, the spans in which a payment that it was sent had waited 2 s for its last block.
