@@ -87,6 +87,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [third-review-of-the-protocol](third-review-of-the-protocol.md): summaries, restores and catching up.
 - [fourth-review-of-the-protocol](fourth-review-of-the-protocol.md): what a hostile turn may cost, and silent sources in a carry.
 - [fifth-review-of-the-protocol](fifth-review-of-the-protocol.md): locks on empty blocks, and pruning beside a write.
+- [sixth-review-of-the-protocol](sixth-review-of-the-protocol.md): many liars that hide the header of a locked batch.
 - [review-of-the-lanes](review-of-the-lanes.md): the arithmetic of the signature and hash kernels.
 - [false-answers-review](false-answers-review.md): a hunt for false answers, from the manual alone.
 - [second-hunt-for-false-answers](second-hunt-for-false-answers.md): where the first had not looked.
