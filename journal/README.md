@@ -49,6 +49,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [ledger-speed](ledger-speed.md): a microsecond a payment.
 - [way-in-and-out](way-in-and-out.md): posts and results at 200,000 a second.
 - [cpu-per-payment](cpu-per-payment.md): where the time goes on separate machines.
+- [runs-on-150-machines](runs-on-150-machines.md): what 48 machines hid, and the audit that passed on 32.
 - [node-loop](node-loop.md): the collector, and the loop around the replica.
 
 ## Answers and wallets
