@@ -54,27 +54,67 @@ func TestLargeSetRelaysEveryShardAndPullsNoBatch(t *testing.T) {
 	t.Parallel()
 	// One node has so many that its run goes through relays. The others forward theirs, which the proposer spells out in a part.
 	const runPayments, forwardedEach = 12_000, 40
+	playRelayed(t, 32*runPayments, func(w *world, _ turn, live []*node) int {
+		w.payAt(live[0], 1, runPayments)
+		for i, n := range live[1:] {
+			for nonce := range forwardedEach {
+				n.process.submit(w.newPaymentFor(2, uint64(i*forwardedEach+nonce), longLife))
+			}
+		}
+		return runPayments + forwardedEach*len(live[1:])
+	}, func(shards *relayWatch) bool { return shards.ofParts > 0 && shards.ofRuns > 0 })
+}
+
+// A batch that is too small to stream, and too large to send to all, still goes as the shards of its proposal.
+func TestLargeSetRelaysEveryShardOfABatchThatIsNotStreamed(t *testing.T) {
+	t.Parallel()
+	playRelayed(t, 1<<17, func(w *world, _ turn, live []*node) int {
+		for nonce := range 1000 {
+			live[nonce%len(live)].process.submit(w.newPaymentFor(1, uint64(nonce), longLife))
+		}
+		return 1000
+	}, func(shards *relayWatch) bool { return shards.ofProposals > 0 })
+}
+
+// So many payments at one node go out as a run, which the batch then names in a part.
+func TestLargeSetCommitsAPileAtTheProposerAndPullsNoBatch(t *testing.T) {
+	t.Parallel()
+	playRelayed(t, 1<<17, func(w *world, turn turn, _ []*node) int {
+		for nonce := range 1000 {
+			turn.proposer.process.submit(w.newPaymentFor(1, uint64(nonce), longLife))
+		}
+		return 1000
+	}, func(shards *relayWatch) bool { return shards.ofProposals == 0 })
+}
+
+// The last run leaves 190 ms before the batch is due, so these are the latest payments that a busy proposer can take.
+func TestLargeSetCommitsABusyProposersLatePayments(t *testing.T) {
+	t.Parallel()
+	const early, late = 12_000, 1000
+	playRelayed(t, 32*early, func(w *world, turn turn, _ []*node) int {
+		w.payAt(turn.proposer, 1, early)
+		w.runToDue(turn, -200*time.Millisecond)
+		w.payAt(turn.proposer, 2, late)
+		return early + late
+	}, func(shards *relayWatch) bool { return shards.ofRuns > 0 })
+}
+
+// playRelayed wants all that pay submits in the next batch at every live node, with each shard passed on and nothing pulled.
+func playRelayed(t *testing.T, maxBatch int, pay func(w *world, turn turn, live []*node) int, sentAsMeant func(*relayWatch) bool) {
 	for name, hung := range map[string]int{"all up": 0, "a tenth hung": largeSet / 10} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			playLarge(t, 32*runPayments, func(w *world) {
+			playLarge(t, maxBatch, func(w *world) {
 				w.commitBlocks(1)
 				live := w.nodes[hung:]
 				each(w.nodes[:hung], func(n *node) { pause(n) })
 				w.runFor(3 * time.Second)
-				w.commitBlocks(4) // a failed round keeps the next few batches small
 				turn := w.awaitTurn(func(t turn) bool { return t.proposer.index >= hung })
 				shards := w.watchRelays()
-				w.payAt(live[0], 1, runPayments)
-				for i, n := range live[1:] {
-					for nonce := range forwardedEach {
-						n.process.submit(w.newPaymentFor(2, uint64(i*forwardedEach+nonce), longLife))
-					}
-				}
-				w.expectNextBatchOf(runPayments + forwardedEach*len(live[1:]))
+				w.expectNextBatchOf(pay(w, turn, live))
 				w.runFor(200 * time.Millisecond)
 
-				w.expect(shards.ofParts > 0 && shards.ofRuns > 0, "%d shards of parts and %d of runs", shards.ofParts, shards.ofRuns)
+				w.expect(sentAsMeant(shards), "%d shards of parts, %d of runs and %d of proposals", shards.ofParts, shards.ofRuns, shards.ofProposals)
 				w.expect(len(shards.unrelayed) == 0, "%d shards were not passed on", len(shards.unrelayed))
 				for _, n := range live {
 					status := n.process.replica.Status()
@@ -83,45 +123,6 @@ func TestLargeSetRelaysEveryShardAndPullsNoBatch(t *testing.T) {
 			})
 		})
 	}
-}
-
-// A batch that is too small to stream, and too large to send to all, still goes as the shards of its proposal.
-func TestLargeSetRelaysEveryShardOfABatchThatIsNotStreamed(t *testing.T) {
-	t.Parallel()
-	playAThousand(t, func(w *world, _ turn, nonce int) *node {
-		return w.nodes[hungInLargeSet+nonce%(largeSet-hungInLargeSet)]
-	},
-		func(shards *relayWatch) bool { return shards.ofProposals > 0 })
-}
-
-// So many payments at one node go out as a run, which the batch then names in a part.
-func TestLargeSetCommitsAPileAtTheProposerAndPullsNoBatch(t *testing.T) {
-	t.Parallel()
-	playAThousand(t, func(_ *world, turn turn, _ int) *node { return turn.proposer }, func(shards *relayWatch) bool { return shards.ofProposals == 0 })
-}
-
-const hungInLargeSet = largeSet / 10
-
-// playAThousand wants 1,000 payments in the next batch at every live node, with each shard passed on and nothing pulled.
-func playAThousand(t *testing.T, origin func(w *world, turn turn, nonce int) *node, sentAsMeant func(*relayWatch) bool) {
-	const payments = 1000
-	playLarge(t, 1<<17, func(w *world) {
-		w.commitBlocks(1)
-		each(w.nodes[:hungInLargeSet], func(n *node) { pause(n) })
-		w.runFor(3 * time.Second)
-		turn := w.awaitTurn(func(t turn) bool { return t.proposer.index >= hungInLargeSet })
-		shards := w.watchRelays()
-		for nonce := range payments {
-			origin(w, turn, nonce).process.submit(w.newPaymentFor(1, uint64(nonce), longLife))
-		}
-		w.expectNextBatchOf(payments)
-		w.runFor(200 * time.Millisecond)
-		w.expect(sentAsMeant(shards) && len(shards.unrelayed) == 0, "%d shards were not passed on, and %d were of proposals", len(shards.unrelayed), shards.ofProposals)
-		for _, n := range w.nodes[hungInLargeSet:] {
-			status := n.process.replica.Status()
-			w.expect(status.Height == turn.height && status.Counters.BatchesPulled == 0, "%s lacks the batch, or pulled it", n)
-		}
-	})
 }
 
 // relayWatch counts the shards given to relays, and keeps those not yet passed on.
