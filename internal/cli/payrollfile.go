@@ -14,7 +14,7 @@ const maxPayrollBytes = 64 << 20
 
 var payrollColumns = []sheet.Column{
 	{Names: []string{"to", "address", "payee", "recipient"}},
-	{Names: []string{"amount"}},
+	{Names: []string{"amount"}, Amount: true},
 	{Names: []string{"reference", "ref"}, Optional: true},
 }
 
@@ -41,6 +41,7 @@ func readPayroll(path string, expiry time.Duration) (orders []client.Order, line
 			return nil, nil, fmt.Errorf("%s has over %s rows; split it", path, number(client.MaxPayroll))
 		}
 	}
+	problems.AddDoubts(table)
 	if err := problems.Err(path); err != nil {
 		return nil, nil, fmt.Errorf("nothing was sent, since %w", err)
 	} else if len(orders) == 0 {

@@ -18,7 +18,7 @@ const maxBalancesBytes = 4 << 30
 
 var balanceColumns = []sheet.Column{
 	{Names: []string{"address", "account", "wallet", "public key", "key", "to"}},
-	{Names: []string{"balance", "opening balance", "opening_balance", "amount"}},
+	{Names: []string{"balance", "opening balance", "opening_balance", "amount"}, Amount: true},
 }
 
 type balanceRow struct {
@@ -47,6 +47,10 @@ func ReadBalances(path string) (wallets []ledger.Wallet, ignored []string, err e
 			rows = append(rows, balanceRow{line: row.Line, cells: row.Cells})
 		}
 	}
+	// A total that matches settles every doubt.
+	if statedTotal == nil {
+		problems.AddDoubts(table)
+	}
 	// Checking that an address is a point of the curve is most of the work.
 	cores.Split(len(rows), func(from, to int) {
 		for i := from; i < to; i++ {
@@ -60,7 +64,8 @@ func ReadBalances(path string) (wallets []ledger.Wallet, ignored []string, err e
 		if i > 0 && row.Address == rows[i-1].Address {
 			problems.Add(fmt.Errorf("line %d: the address is also on line %d; give each one row", row.line, rows[i-1].line))
 		}
-		if total, overflow = bits.Add64(total, row.Balance, 0); overflow != 0 {
+		total, overflow = bits.Add64(total, row.Balance, 0)
+		if overflow != 0 {
 			return nil, nil, fmt.Errorf("%s: the balances add up to more than 18,446,744,073,709,551,615", path)
 		}
 		wallets = append(wallets, row.Wallet)
@@ -80,10 +85,12 @@ func ReadBalances(path string) (wallets []ledger.Wallet, ignored []string, err e
 }
 
 func (r *balanceRow) parse() {
-	if r.Address, r.err = keys.ParseAddress(r.cells[0]); r.err != nil {
-		r.err = fmt.Errorf("line %d: address: %.20q: %w", r.line, r.cells[0], r.err)
-	} else if r.Balance, r.err = sheet.Number(r.cells[1]); r.err != nil {
-		r.err = fmt.Errorf("line %d: balance: %w", r.line, r.err)
+	address, badAddress := keys.ParseAddress(r.cells[0])
+	balance, badBalance := sheet.Number(r.cells[1])
+	if badAddress != nil {
+		r.err = fmt.Errorf("line %d: address: %.20q: %w", r.line, r.cells[0], badAddress)
+	} else if badBalance != nil {
+		r.err = fmt.Errorf("line %d: balance: %w", r.line, badBalance)
 	}
-	r.cells = nil
+	r.Address, r.Balance, r.cells = address, balance, nil
 }

@@ -143,3 +143,18 @@ func TestHomeJoinsOnlyAChainWithItsLatestApplication(t *testing.T) {
 	_, err = must.Get(assemble(t, name, clean+address(3)+",1", append(applications(t), filepath.Join(dir, ApplicationFile))...)).Join(dir)
 	expectError(t, err, "has already run")
 }
+
+func TestBalancesSortedWithTheirHeaderAreAllRead(t *testing.T) {
+	wallets, _, err := ReadBalances(write(t, address(1)+",5\naddress,balance\n"+address(2)+",6\n"))
+	if err != nil || len(wallets) != 2 {
+		t.Fatalf("read %v, %v", wallets, err)
+	}
+}
+
+func TestADoubtfulBalanceIsRefusedUnlessATotalSettlesIt(t *testing.T) {
+	doubtful := "address;balance\n" + address(1) + ";1,250\n"
+	_, _, err := ReadBalances(write(t, doubtful))
+	expectError(t, err, `line 2: "1,250" is read as 1250`)
+	_, _, err = ReadBalances(write(t, doubtful+"Total;1250\n"))
+	must.Pass(t, err)
+}

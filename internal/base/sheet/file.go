@@ -40,10 +40,18 @@ func (p *Problems) Add(err error) bool {
 	if err == nil {
 		return false
 	}
-	if p.count++; p.count <= shownProblems {
+	p.count++
+	if p.count <= shownProblems {
 		p.first = append(p.first, err)
 	}
 	return true
+}
+
+// AddDoubts is for a caller that has nobody to ask.
+func (p *Problems) AddDoubts(t *Table) {
+	for _, doubt := range t.Doubts() {
+		p.Add(errors.New(doubt.String()))
+	}
 }
 
 // Err returns the first few problems as one error, or nil.

@@ -22,6 +22,9 @@ func Whole(text string) (uint64, error) { return whole(text, strings.TrimSpace(t
 // Number is Whole for a cell, which may also be formatted as 2,500.00 or 1.000.000.
 func Number(cell string) (uint64, error) {
 	plain := zeroDecimals.ReplaceAllString(cell, "")
+	if decimals := cell[len(plain):]; decimals != "" && strings.Contains(plain, decimals[:1]) {
+		return 0, fmt.Errorf("%.40q has a last group of under three digits; write it with digits alone", cell)
+	}
 	if dottedNumber.MatchString(cell) {
 		plain = strings.ReplaceAll(plain, ".", "")
 	}

@@ -1,15 +1,12 @@
 // Package sheet owns the reading of tables as spreadsheets save them: with any common
 // delimiter and byte-order mark, a title above the header, and columns in any order and case.
+// A line with an address is read as a row or refused, and never skipped.
 package sheet
 
 import (
 	"bytes"
 	"encoding/csv"
-	"errors"
 	"fmt"
-	"io"
-	"iter"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -20,14 +17,18 @@ import (
 
 const (
 	delimiters = ",;\t|"
-	// maxTitleLines is how far down the header may be.
-	maxTitleLines = 50
+	// maxTitleLines is how many lines without an address may be above the header.
+	maxTitleLines = 1000
+	// addressDigits is well under an address's 64, so that a damaged one still counts.
+	addressDigits = 32
 )
 
 // A Column is known by the first of its Names that the header has. Names are in lower case.
 type Column struct {
 	Names    []string
 	Optional bool
+	// Amount marks the one column whose cells are checked for Doubts.
+	Amount bool
 }
 
 // A Row has a cell for each column that was asked for, without the space around it.
@@ -36,32 +37,60 @@ type Row struct {
 	Cells []string
 }
 
+// A Note says something about a line.
+type Note struct {
+	Line int
+	Text string
+}
+
+func (n Note) String() string { return fmt.Sprintf("line %d: %s", n.Line, n.Text) }
+
 // A Table is a file whose header has been found.
 type Table struct {
 	// Ignored are the header's other names.
 	Ignored []string
+	// Skipped are the titles and comments, with their text. It is whole once Rows has ended.
+	Skipped []Note
 
-	header    []string
-	places    []int
-	delimiter rune
-	body      []byte
-	titleRows int
+	header     []string
+	headerLine int
+	places     []int
+	delimiter  rune
+	// above are the rows that sorting has put before the header.
+	above, below part
+	amounts      amounts
+}
+
+// A part is some of a file's lines.
+type part struct {
+	text      []byte
+	firstLine int
 }
 
 // Open finds the first line that names every column that is not optional.
 func Open(text []byte, columns ...Column) (*Table, error) {
 	text, _, _ = transform.Bytes(utf.BOMOverride(transform.Nop), text) // these decoders replace what is invalid
 	text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
-	for number := 1; number <= maxTitleLines && len(text) > 0; number++ {
-		var line []byte
-		line, text, _ = bytes.Cut(text, []byte("\n"))
-		for _, delimiter := range delimiters {
-			t := &Table{delimiter: delimiter, body: text, titleRows: number}
-			t.header, _ = t.reader(line).Read() // a line that can't be read is no header
-			if t.findColumns(columns) {
-				return t, t.checkHeader()
+	var titles []Note
+	var above part
+	for number, others := 1, 0; others <= maxTitleLines && len(text) > 0; number++ {
+		line, rest, _ := bytes.Cut(text, []byte("\n"))
+		if hasAddress(line) {
+			if above.text == nil {
+				above = part{text, number}
+			}
+		} else if t := withHeader(line, columns); t != nil {
+			above.text = above.text[:max(0, len(above.text)-len(text))]
+			t.Skipped, t.headerLine = titles, number
+			t.above, t.below = above, part{rest, number + 1}
+			return t, t.checkHeader()
+		} else {
+			others++
+			if above.text == nil && trim(strings.Trim(string(line), delimiters)) != "" {
+				titles = append(titles, Note{number, trim(string(line))})
 			}
 		}
+		text = rest
 	}
 	var names []string
 	for _, column := range columns {
@@ -70,6 +99,30 @@ func Open(text []byte, columns ...Column) (*Table, error) {
 		}
 	}
 	return nil, fmt.Errorf("no line is a header that names the columns %s; save the table as CSV, with such a header", strings.Join(names, " and "))
+}
+
+// withHeader returns nil if the line is no header.
+func withHeader(line []byte, columns []Column) *Table {
+	for _, delimiter := range delimiters {
+		t := &Table{delimiter: delimiter}
+		t.header, _ = t.reader(line).Read() // a line that can't be read is no header
+		if t.findColumns(columns) {
+			return t
+		}
+	}
+	return nil
+}
+
+func hasAddress[Text string | []byte](text Text) bool {
+	digits := 0
+	for i := 0; i < len(text) && digits < addressDigits; i++ {
+		if c := text[i]; '0' <= c && c <= '9' || 'a' <= c && c <= 'f' || 'A' <= c && c <= 'F' {
+			digits++
+		} else {
+			digits = 0
+		}
+	}
+	return digits == addressDigits
 }
 
 func (t *Table) reader(text []byte) *csv.Reader {
@@ -87,13 +140,18 @@ func isNamed(name string) func(string) bool {
 }
 
 func (t *Table) findColumns(columns []Column) bool {
+	t.amounts.place = -1
 	for _, column := range columns {
 		place := -1
 		for i := 0; i < len(column.Names) && place < 0; i++ {
 			place = slices.IndexFunc(t.header, isNamed(column.Names[i]))
 		}
-		if t.places = append(t.places, place); place < 0 && !column.Optional {
+		if place < 0 && !column.Optional {
 			return false
+		}
+		t.places = append(t.places, place)
+		if column.Amount {
+			t.amounts.place = place
 		}
 	}
 	return true
@@ -103,64 +161,10 @@ func (t *Table) checkHeader() error {
 	for i, cell := range t.header {
 		switch name := trim(cell); {
 		case slices.Contains(t.places, i) && slices.ContainsFunc(t.header[i+1:], isNamed(name)):
-			return fmt.Errorf("line %d: two columns are named %q", t.titleRows, name)
+			return fmt.Errorf("line %d: two columns are named %q", t.headerLine, name)
 		case !slices.Contains(t.places, i) && name != "":
 			t.Ignored = append(t.Ignored, name)
 		}
 	}
 	return nil
-}
-
-// Rows yields each row but those that are empty, are a # comment, or repeat the header. An error names its line.
-func (t *Table) Rows() iter.Seq2[Row, error] {
-	return func(yield func(Row, error) bool) {
-		for r := t.reader(t.body); ; {
-			cells, err := r.Read()
-			if broken, ok := errors.AsType[*csv.ParseError](err); ok {
-				yield(Row{}, fmt.Errorf("line %d: %w", t.titleRows+broken.StartLine, broken.Err))
-				return
-			} else if errors.Is(err, io.EOF) {
-				return
-			}
-			for i := range cells {
-				cells[i] = trim(cells[i])
-			}
-			if t.isFiller(cells) {
-				continue
-			}
-			line, _ := r.FieldPos(0)
-			if !yield(t.row(t.titleRows+line, cells)) {
-				return
-			}
-		}
-	}
-}
-
-// isFiller takes a # for a comment only if it stands alone in its row, since it may also number one.
-func (t *Table) isFiller(cells []string) bool {
-	if strings.Join(cells[1:], "") == "" {
-		return cells[0] == "" || strings.HasPrefix(cells[0], "#")
-	}
-	return slices.EqualFunc(cells, t.header, func(cell, name string) bool { return cell == trim(name) })
-}
-
-var unquotedGroups = regexp.MustCompile(`(^|\n)[1-9]\d{0,2}\n\d{3}($|\n)`)
-
-func (t *Table) row(line int, cells []string) (Row, error) {
-	row := Row{Line: line, Cells: make([]string, len(t.places))}
-	named := len(t.header)
-	for trim(t.header[named-1]) == "" {
-		named--
-	}
-	// A number whose commas lack quotes runs on into the next cells, and would be read short.
-	overflows := len(cells) > named && strings.Join(cells[named:], "") != ""
-	if overflows || (len(cells) > len(t.header) && t.delimiter == ',' && unquotedGroups.MatchString(strings.Join(cells, "\n"))) {
-		return row, fmt.Errorf(`line %d: it has more cells than the header has names; a number with commas needs quotes, as in "1,000"`, line)
-	}
-	for i, place := range t.places {
-		if place >= 0 && place < len(cells) {
-			row.Cells[i] = cells[place]
-		}
-	}
-	return row, nil
 }

@@ -2,12 +2,21 @@ package sheet
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
 
+// open writes each @ as an address.
+func open(text string) (*Table, error) {
+	return Open([]byte(strings.ReplaceAll(text, "@", address)),
+		Column{Names: []string{"to", "payee"}}, Column{Names: []string{"amount"}, Amount: true}, Column{Names: []string{"ref"}, Optional: true})
+}
+
+var address = strings.Repeat("3f", 32)
+
 func read(text string) (got string, err error) {
-	table, err := Open([]byte(text), Column{Names: []string{"to", "payee"}}, Column{Names: []string{"amount"}}, Column{Names: []string{"ref"}, Optional: true})
+	table, err := open(text)
 	if err != nil {
 		return "", err
 	}
@@ -21,7 +30,9 @@ func read(text string) (got string, err error) {
 		}
 		got += fmt.Sprintf("%s:%d:%s ", row.Cells[0], amount, row.Cells[2])
 	}
-	return got, nil
+	var problems Problems
+	problems.AddDoubts(table)
+	return strings.ReplaceAll(got, address, "@"), problems.Err("file")
 }
 
 func TestATableIsTheSameHoweverItWasSaved(t *testing.T) {
@@ -56,5 +67,77 @@ func TestWhatCouldBeMisreadIsRefused(t *testing.T) {
 		if got, err := read(text); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%q gave %q, %v", text, got, err)
 		}
+	}
+}
+
+func TestEveryLineWithAnAddressIsARow(t *testing.T) {
+	many := strings.Repeat("@,5\n", 2*maxTitleLines)
+	for text, want := range map[string]string{
+		"January\n@,1\n\n@,2,,\nto,amount\n@,3\n":          "@:1: @:2: @:3: ",
+		"@;1;\"two\nlines\"\nto;amount;note":               "@:1: ",
+		"to,amount,note\n@,1,12\" pipe\n@,2,3\" nail\n@,3": "@:1: @:2: @:3: ",
+		many + "to,amount\n":                               strings.Repeat("@:5: ", 2*maxTitleLines),
+	} {
+		if got, err := read(text); got != want {
+			t.Errorf("%.80q gave %.80q, %v", text, got, err)
+		}
+	}
+}
+
+func TestALineWithAnAddressThatIsNoRowIsRefused(t *testing.T) {
+	for text, cause := range map[string]string{
+		"to,amount,note\n@,1,\"big\n@,2,\n@,3,pipe 3\"\n": "line 2: a quote",
+		"note,to,amount\n\"big,@,1\nAl\",@,2\n":           "line 2: a quote",
+		"to,amount,note\n@,1,\"big\n@,2,\n":               "line 2: a quote",
+		"to,amount\n@,1\n# @ 5\n":                         "line 3: it starts with #",
+		"name,to,amount\n# Ann,@,5\n":                     "line 2: it starts with #",
+		"Paid from @\nto,amount\n@,1\n":                   "line 1: it is above the header",
+		"@;5\nto,amount\n@,1\n":                           "line 1: it is above the header",
+	} {
+		if got, err := read(text); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%q gave %q, %v", text, got, err)
+		}
+	}
+}
+
+func TestAnAmountThatCanBeReadTwoWaysIsNamed(t *testing.T) {
+	for text, cause := range map[string]string{
+		"to,amount,ref\n@,1,200\n":                   `line 2: the amount is read as 1, but may be 1,200`,
+		"to,amount,ref\n@,5,7\n@,12,500.00\n":        "line 3: the amount is read as 12",
+		"to,amount,ref\n@,5,199\n@,5,200\n@,1,200\n": "line 4: the amount is read as 1",
+		"to,amount\n@,\"1,000,00\"\n":                "last group",
+		"to,amount\n@,\"1,00\"\n@,500\n":             `line 2: "1,00" is read as 1`,
+		"to;amount\n@;1,250\n":                       `line 2: "1,250" is read as 1250`,
+		"to\tamount\n@\t1,250\n@\t1.000.000\n":       `line 2: "1,250" is read as 1250`,
+	} {
+		if got, err := read(text); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%q gave %q, %v", text, got, err)
+		}
+	}
+}
+
+func TestTheRestOfAFileCanSettleAnAmount(t *testing.T) {
+	for text, want := range map[string]string{
+		"to,amount,ref\n@,1,99\n@,1,100\n@,2,101\n":  "@:1:99 @:1:100 @:2:101 ",
+		"to,amount,ref\n@,\"1\",200\n@, 1, 300\n":    "@:1:200 @:1:300 ",
+		"to,amount,ref\n@,\"1,200\",7\n@,1200,300\n": "@:1200:7 @:1200:300 ",
+		"to;amount\n@;1,250\n@;1,000,000\n":          "@:1250: @:1000000: ",
+		"to,amount\n@,\"1,00\"\n@,\"25,00\"\n":       "@:1: @:25: ",
+	} {
+		if got, err := read(text); got != want || err != nil {
+			t.Errorf("%q gave %q, %v", text, got, err)
+		}
+	}
+}
+
+func TestSkippedLinesAreListed(t *testing.T) {
+	table, err := open("January\n,,\nto,amount\n\n# Ann left,\n@,5\nto,amount\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range table.Rows() {
+	}
+	if want := []Note{{1, "January"}, {5, "# Ann left"}}; !slices.Equal(table.Skipped, want) {
+		t.Errorf("skipped %q", table.Skipped)
 	}
 }
