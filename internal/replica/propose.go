@@ -64,8 +64,9 @@ func (r *Replica) nearlyHolds(tip chain.BatchRef) bool {
 }
 
 // streams reports that this node's batch goes in parts. The fallback's payments keep their order only in a whole body.
+// After a failed round it goes whole too, since the runs that parts name may be what voters could not get.
 func (r *Replica) streams() bool {
-	return !r.orphans.Fallback().Only && r.cfg.Pool.Owed() == 0 && r.carryEnd() == r.chain.Head().Tip && r.streamer.Streams()
+	return r.height.slowRounds == 0 && !r.orphans.Fallback().Only && r.cfg.Pool.Owed() == 0 && r.carryEnd() == r.chain.Head().Tip && r.streamer.Streams()
 }
 
 // ledgerIsReady reports that the ledger and the pool have followed the head's batch.

@@ -147,10 +147,16 @@ func (r *Receiver) Arriving(ref chain.BatchRef) bool {
 func (r *Receiver) flowing(d *delivery) bool {
 	heard := d.heard
 	if s := r.streamAt(d.at); s != nil && len(d.proposal.Parts) > 0 {
-		if reached := r.progressOf(d); reached != partsComing {
-			return reached != partsBroken
+		switch r.progressOf(d) {
+		case partsBroken:
+			return false
+		case runsComing:
+			return !r.Clock.Reached(d.came.Add(runsPatience)) // they may be more than this node will ever take
+		case allHere:
+			return true
+		case partsComing:
+			heard = s.heard
 		}
-		heard = s.heard
 	}
 	if p := r.Peers.Get(d.source); p == nil || !p.Indirect {
 		heard = max(heard, d.came)
