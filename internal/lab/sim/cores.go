@@ -9,20 +9,43 @@ import (
 // smallCheck is the most signatures that slip in between larger checks, as a certificate's do.
 const smallCheck = 150
 
-// cores make a process's large checks of signatures take time, one after another.
+// cores do a process's costly work, one piece after another. Only a large check of signatures
+// waits for them, and so it waits for all else that they have been charged.
 type cores struct {
 	// claims counts those that the present job has checked.
 	claims    int
 	busyUntil chain.Time
+	// owed is the work that is too short for the clock to show.
+	owed time.Duration
+	// used is all the work so far.
+	used time.Duration
 }
 
-// finish returns how long the present job's checks keep it from ending.
-func (c *cores) finish(now chain.Time, each time.Duration) time.Duration {
-	if c.claims <= smallCheck || each == 0 {
+// charge gives the cores work.
+func (p *process) charge(count int, each time.Duration) {
+	if each == 0 {
+		return
+	}
+	c := &p.cores
+	work := time.Duration(float64(count) * float64(each) * (1 + p.slowerBy))
+	c.used += work
+	whole := (c.owed + work).Truncate(time.Millisecond)
+	c.owed += work - whole
+	c.busyUntil = max(c.busyUntil, p.w.now).Add(whole)
+}
+
+// chargeChecks returns how long the present job's checks keep it from ending.
+func (p *process) chargeChecks() time.Duration {
+	p.charge(p.cores.claims, p.w.plan.signatureTime)
+	if p.cores.claims <= smallCheck || p.w.plan.signatureTime == 0 {
 		return 0
 	}
-	c.busyUntil = max(c.busyUntil, now).Add(time.Duration(c.claims) * each)
-	return c.busyUntil.Sub(now)
+	return p.cores.busyUntil.Sub(p.w.now)
+}
+
+// chargeMessage is for one that is sent or received.
+func (p *process) chargeMessage(size int) {
+	p.charge(1, p.w.plan.messageTime+time.Duration(size)*p.w.plan.kilobyteTime/1000)
 }
 
 type meteredVerifier struct {

@@ -19,7 +19,8 @@ type network struct {
 	partitions    []*partition
 	filters       []*filter
 	// severed has the links that can't be made.
-	severed map[pair]bool
+	severed  map[pair]bool
+	measured measured
 }
 
 // A partition loses what one side sends to the other, and unless it is oneWay, the replies too.
@@ -117,6 +118,8 @@ func (w *world) transmit(from *process, to *node, m *wire.Message) {
 	if receiver == nil || w.loses(from.node, to, m) {
 		return
 	}
+	size := w.sizeOf(m)
+	from.chargeMessage(size)
 	if w.plan.encode {
 		data := codec.Encode(m)
 		m = new(wire.Message)
@@ -129,13 +132,16 @@ func (w *world) transmit(from *process, to *node, m *wire.Message) {
 			if w.trace != nil {
 				w.tracef("%s>%s%s", from, to, describeMessage(m))
 			}
+			receiver.chargeMessage(size)
 			receiver.receive(from.id, m)
 		}
 	}
-	w.after(w.delay(), deliver)
-	if w.dice.chance(w.repeats) {
-		w.after(w.dice.span(0, 5*time.Second), deliver)
-	}
+	from.upload(m.Priority(), size, func() {
+		w.after(w.delay(), deliver)
+		if w.dice.chance(w.repeats) {
+			w.after(w.dice.span(0, 5*time.Second), deliver)
+		}
+	})
 }
 
 func (p *process) receive(from chain.Key, m *wire.Message) {

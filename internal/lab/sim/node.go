@@ -33,6 +33,8 @@ type node struct {
 	process          *process
 
 	skew, lag time.Duration
+	// slowerBy is the share by which its cores take longer than the plan says.
+	slowerBy float64
 	// ledgerBusyUntil holds back the jobs of the Ledger lane.
 	ledgerBusyUntil chain.Time
 	// unborn is a spare that has never run. retired is a member of a dead old set.

@@ -39,8 +39,12 @@ type plan struct {
 	latency, jobTime time.Duration
 	maxLag, maxSkew  time.Duration
 	paymentGap       time.Duration
-	// signatureTime is what a node's cores take for each signature of a large check.
-	signatureTime time.Duration
+	// A node's cores take these times to check a signature, to execute a payment, and to send or receive.
+	signatureTime, paymentTime, messageTime, kilobyteTime time.Duration
+	// uplinkRate is the bytes that a node can send in a second, or 0 for any number.
+	uplinkRate int
+	// bulky gives files and indexes their real sizes, for a run with many payments.
+	bulky bool
 	// extraWallets pay only when a script has them.
 	extraWallets int
 	// rich gives each paying wallet enough for any script, since only payments that pay can fill a batch.
@@ -65,6 +69,14 @@ func quietPlan(seed uint64) plan {
 		epoch: 6 * time.Second, blockInterval: time.Second, maxBatch: 16, snapshotEvery: 8, relay: true,
 		latency: 40 * time.Millisecond, jobTime: 5 * time.Millisecond, paymentGap: 400 * time.Millisecond,
 	}
+}
+
+// limitMachines scales down a real machine of two cores and 1 Gbit/s, which is full at about 200,000 payments a second.
+// This one is nine-tenths full at limit, if it checks each payment once, and receives it and sends it on once in 100 bytes.
+func (p *plan) limitMachines(limit int) {
+	each := time.Second / time.Duration(limit)
+	p.signatureTime, p.paymentTime, p.kilobyteTime = each*35/100, each*15/100, each*2
+	p.messageTime, p.uplinkRate = 8*time.Microsecond, limit*625
 }
 
 func drawPlan(seed uint64, validators int) plan {

@@ -44,6 +44,7 @@ type process struct {
 	// slowness is added to each job's time.
 	slowness time.Duration
 	cores    cores
+	uplink   uplink
 
 	second chain.Time
 	steps  int
@@ -79,9 +80,13 @@ func (p *process) assemble() (err error) {
 		return err
 	}
 	p.pool = pool.New(w.chainID, p.verifier(), p.store, pool.DefaultLimits(w.plan.maxBatch))
+	layout := history.TinyLayout
+	if w.plan.bulky {
+		layout = history.Layout{}
+	}
 	p.history, err = history.Open(history.Config{
 		Genesis: w.genesis, Store: p.store, IndexDir: p.receiptIndex, Dir: p.data,
-		Session: w.dice.Uint64(), Now: p.localTime, Layout: history.TinyLayout,
+		Session: w.dice.Uint64(), Now: p.localTime, Layout: layout,
 	})
 	if err != nil {
 		return err
@@ -218,7 +223,7 @@ func (p *process) runJob(job func() func(), then func()) {
 			}
 			then()
 		}
-		switch wait := p.cores.finish(p.w.now, p.w.plan.signatureTime); {
+		switch wait := p.chargeChecks(); {
 		case wait > 0:
 			p.later(wait, finish)
 		case p.w.dice.chance(0.25):

@@ -131,10 +131,19 @@ func (w *world) submitAnywhere(pay *payment) {
 	}
 }
 
-// submit does what the API does with a POST.
-func (p *process) submit(pay *payment) {
+// post does what the API does with a POST, and reports whether the payment was taken. A nil process is a node that is down.
+func (p *process) post(pay *payment) (taken bool) {
+	if p == nil || p.pool.Full() || p.pool.Backlogged(p.localTime(), &pay.Payment, pay.id) != nil {
+		return false
+	}
+	p.charge(1, p.w.plan.signatureTime)
+	return p.submit(pay)
+}
+
+// submit is post without the refusals that spare an overloaded node.
+func (p *process) submit(pay *payment) (taken bool) {
 	if p.paused || !p.history.Chain().Ready {
-		return
+		return false
 	}
 	receipt, err := p.history.Admit(&pay.Payment, pay.id, func() error {
 		_, exists := p.store.HeadNonce(pay.From)
@@ -150,6 +159,7 @@ func (p *process) submit(pay *payment) {
 		}
 	}
 	p.wakeAt(p.w.now + 1)
+	return err == nil
 }
 
 // attackRollback resends rolled-back payments and respends their nonces, while the switch is under way.

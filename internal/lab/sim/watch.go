@@ -44,6 +44,7 @@ func (o *watch) Rebased(base chain.Header) {
 func (o *watch) Stored(batch *chain.Batch) {
 	id := batch.Header.ID()
 	o.p.w.model.bodies[id] = batch
+	o.p.charge(batch.Len(), o.p.w.plan.paymentTime)
 	if o.judged() {
 		o.p.w.model.batch(id)
 	}

@@ -84,7 +84,11 @@ func (w *world) drawStake() chain.Stake {
 
 func (w *world) openStore(dir disk.Dir) (*store.Store, error) {
 	opening := func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(w.opening)), nil }
-	return store.Open(dir, w.genesis, opening, store.Options{SegmentBytes: 2048, PieceAccounts: 16})
+	options := store.Options{SegmentBytes: 2048, PieceAccounts: 16}
+	if w.plan.bulky {
+		options = store.Options{SegmentBytes: 1 << 20, PieceAccounts: 4096}
+	}
+	return store.Open(dir, w.genesis, opening, options)
 }
 
 // note counts an event and traces it.
