@@ -28,12 +28,21 @@ type released struct {
 	Locked chain.Height
 }
 
-// The homes are those that testdata/make-released-homes had the release write. Only their ports are changed.
+// The homes are those that testdata/make-released-homes had each release write. Only their ports are changed.
 func TestReleasedHomesGoOnAsTheSameChain(t *testing.T) {
 	t.Parallel()
+	goOnFrom(t, "testdata/released-homes.tar.gz")
+}
+
+func TestHomesOfTheSecondReleaseGoOnAsTheSameChain(t *testing.T) {
+	t.Parallel()
+	goOnFrom(t, "testdata/released-homes-2.tar.gz")
+}
+
+func goOnFrom(t *testing.T, homes string) {
 	dir := t.TempDir()
 	in := func(name ...any) string { return filepath.Join(dir, fmt.Sprint(name...)) }
-	runTool(t, "tar", "-xpzf", "testdata/released-homes.tar.gz", "-C", dir)
+	runTool(t, "tar", "-xpzf", homes, "-C", dir)
 	var before released
 	must.Pass(t, json.Unmarshal(must.Get(os.ReadFile(in("before.json"))), &before))
 	anchor, urls := moveToFreePorts(t, in("net"))
@@ -124,7 +133,7 @@ func lockedBlock(t *testing.T, net string, height chain.Height) chain.Hash {
 			Last, Lock chain.Ballot
 		}
 		must.Get(binary.Decode(must.Get(os.ReadFile(path)), binary.BigEndian, &record))
-		if record.Version == 1 && record.Lock.Height == height {
+		if record.Version <= 2 && record.Lock.Height == height {
 			return record.Lock.Value
 		}
 	}

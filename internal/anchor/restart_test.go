@@ -114,7 +114,7 @@ func TestEntriesAreSavedBeforeTheyAreSeen(t *testing.T) {
 
 // A torn write leaves the header of the last sync, which here is that of the first entry.
 func TestLogTornAtEveryByte(t *testing.T) {
-	whole, synced := storiedWorld(t), newWorld(t, 4, 8).saved()
+	whole, synced := storiedWorld(t), newWorld(t, 3, 4).saved()
 	data, kept := whole.saved(), 0
 	copy(data, synced[:headerBytes])
 	for cut := len(synced); cut <= len(data); cut++ {

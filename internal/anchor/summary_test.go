@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/disk/disktest"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/reclog"
 )
@@ -96,7 +97,7 @@ func TestASummaryMustBeSignedAndExtendTheReadersLog(t *testing.T) {
 // oldHome returns a folder as version 1 left it after some hours: the log, and no other file.
 func oldHome(span time.Duration) (*anchortest.Life, []anchor.Entry, *disk.Memory) {
 	life, dir := anchortest.NewLife(anchortest.New(3, 3, time.Minute), start), disk.NewMemory()
-	store, entries := must.Get(reclog.OpenOriginal(dir, "anchor", 256<<10, nil)), life.Run(span)
+	store, entries := must.Get(reclog.OpenOriginal(dir, reclog.Name{Chain: life.ID, Log: "anchor"}, 256<<10, nil)), life.Run(span)
 	for i := range entries {
 		must.Get(store.Append(codec.Encode(&entries[i])))
 	}
@@ -259,4 +260,38 @@ func TestNoSummaryEndsInACarry(t *testing.T) {
 	if s := w.authority.Summary(); s == nil || s.Last.Proof.Height != carry.Height+6 {
 		t.Fatalf("got %+v, want one of the first proof after the carry", s)
 	}
+}
+
+func TestMisplacedRowsLetNoOldRegistrationInAgain(t *testing.T) {
+	life, entries, dir := oldHome(150 * time.Minute)
+	wantWhole(t, life, dir, entries)
+	const rowBytes = 48
+	for _, spared := range []int{0, rowBytes} { // a start reads only the last row
+		swapped := dir.Clone()
+		disktest.Rewrite(t, swapped, "departed", func(data []byte) []byte {
+			end := len(data) - spared
+			half := end / rowBytes / 2 * rowBytes
+			return slices.Concat(data[half:end], data[:half], data[end:])
+		})
+		a := must.Get(authority.Load(life.Genesis, life.Anchor, verifier, swapped))
+		for _, e := range entries {
+			if e.Registration == nil {
+				continue
+			}
+			if _, err := a.Register(life.Now, *e.Registration); !errors.Is(err, authority.ErrNonce) && !errors.Is(err, reclog.ErrDamaged) {
+				t.Fatalf("the registration in entry %d gave %v", e.Index, err)
+			}
+		}
+	}
+}
+
+func TestAStartThatFailsKeepsWhatLeadsPastALostFile(t *testing.T) {
+	life, entries, dir := oldHome(150 * time.Minute)
+	wantWhole(t, life, dir, entries)
+	index := must.Get(disk.ReadAll(dir, "index"))
+	must.Pass(t, dir.Remove(logFile), dir.Remove("index"))
+	_, err := authority.Load(life.Genesis, life.Anchor, verifier, dir)
+	wantError(t, err, logFile+" is missing")
+	must.Pass(t, disk.Replace(dir, "index", disk.Bytes(index)))
+	must.Get(authority.Load(life.Genesis, life.Anchor, verifier, dir))
 }

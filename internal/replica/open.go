@@ -93,7 +93,7 @@ func (r *Replica) loadAnchorLog() (err error) {
 func (r *Replica) loadBlocks() (valid *chain.Certificate, best map[chain.Fork]chain.Position, err error) {
 	best = map[chain.Fork]chain.Position{}
 	var newest *chain.Certificate
-	r.blockLog, err = reclog.Open(r.cfg.Data, "blocks", r.cfg.SegmentBytes, func(ref reclog.Ref, data []byte) error {
+	r.blockLog, err = reclog.Open(r.cfg.Data, reclog.Name{Chain: r.chainID, Log: "blocks"}, r.cfg.SegmentBytes, func(ref reclog.Ref, data []byte) error {
 		var record blockRecord
 		if err := codec.Decode(data, &record); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sort"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/disk"
@@ -27,6 +28,7 @@ var ErrLost = errors.New("the anchor lost that part of its log with its disk")
 // take the log's length as the caller has seen it, since later records may be unfinished.
 type Shelf struct {
 	dir   disk.Dir
+	name  reclog.Name
 	store *reclog.Log
 	index table[place]
 	// rows counts the index's, and next is the place of the entry to come, but for its Ref.
@@ -38,6 +40,10 @@ type Shelf struct {
 type place struct {
 	Ref                    reclog.Ref
 	Entries, Registrations uint64
+}
+
+func newShelf(dir disk.Dir, chainID chain.Hash) *Shelf {
+	return &Shelf{dir: dir, name: reclog.Name{Chain: chainID, Log: logName}}
 }
 
 func (s *Shelf) close() error {
@@ -88,7 +94,7 @@ func (s *Shelf) saveGap(summary *anchor.Summary) error {
 // scan shows visit the entries from a place on, and stops at a gap.
 func (s *Shelf) scan(from place, length uint64, visit func(*anchor.Entry) (more bool)) error {
 	next := from.Entries
-	return reclog.Scan(s.dir, logName, from.Ref, func(record []byte) (bool, error) {
+	return reclog.Scan(s.dir, s.name, from.Ref, func(record []byte) (bool, error) {
 		e, _, err := anchor.DecodeRecord(record)
 		if err != nil || e.Index != next {
 			return false, cmp.Or(err, ErrLost)
@@ -104,7 +110,7 @@ func (s *Shelf) Entries(from uint64, limit int, length uint64) (entries []anchor
 	if err != nil {
 		return nil, err
 	}
-	err = reclog.Scan(s.dir, logName, at.Ref, func(record []byte) (bool, error) {
+	err = reclog.Scan(s.dir, s.name, at.Ref, func(record []byte) (bool, error) {
 		e, _, err := anchor.DecodeRecord(record)
 		switch next := from + uint64(len(entries)); {
 		case err != nil || e.Index > next:

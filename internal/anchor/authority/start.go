@@ -19,10 +19,12 @@ const (
 	// startName holds what lets a start skip the log before the newest summary. Like the two tables it is
 	// a cache: without it the anchor reads the whole log, as it does with the files of an earlier version.
 	startName    = "start"
-	startVersion = 2
+	startVersion = 3
 	// loadRun is the most entries that a start holds unfolded.
 	loadRun = 2048
 )
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // A start file is this, the summary's record, and a checksum.
 type startHead struct {
@@ -45,6 +47,10 @@ func Load(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir) (*
 		if a, err := load(g, key, v, dir, true); err == nil {
 			return a, nil
 		}
+		// The start may be all that leads past a lost file.
+		if err := newShelf(dir, g.ChainID()).Check(func() error { return nil }); err != nil {
+			return nil, fmt.Errorf("open the anchor's log: %w", err)
+		}
 		if err := dir.Remove(startName); err != nil {
 			return nil, err
 		}
@@ -53,12 +59,12 @@ func Load(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir) (*
 }
 
 func load(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir, skipping bool) (a *Authority, err error) {
-	shelf := &Shelf{dir: dir}
-	if shelf.index, err = openTable[place](dir, indexName); err != nil {
+	shelf := newShelf(dir, g.ChainID())
+	if shelf.index, err = openTable[place](dir, g.ChainID(), indexName); err != nil {
 		return nil, err
 	}
 	left := &departed{salt: key.Sign(chain.Digest("kestrel/departed/v1", []chain.Hash{g.ChainID()}))}
-	if left.table, err = openTable[departure](dir, departedName); err != nil {
+	if left.table, err = openTable[departure](dir, g.ChainID(), departedName); err != nil {
 		return nil, errors.Join(err, shelf.close())
 	}
 	a = &Authority{
@@ -146,7 +152,7 @@ func (a *Authority) replay(from reclog.Ref) (err error) {
 		}
 		return a.advance()
 	}
-	a.shelf.store, err = reclog.OpenShelved(a.dir, logName, segmentBytes, from.Segment, func(ref reclog.Ref, record []byte) error {
+	a.shelf.store, err = reclog.OpenShelved(a.dir, a.shelf.name, segmentBytes, from.Segment, func(ref reclog.Ref, record []byte) error {
 		if ref.Segment == from.Segment && ref.Offset < from.Offset {
 			return nil
 		}

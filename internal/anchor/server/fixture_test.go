@@ -40,6 +40,12 @@ func newSite(t testing.TB, epoch time.Duration) *site {
 }
 
 func serve(t testing.TB, c *anchortest.Chain, dir disk.Dir) *site {
+	s := serveUnread(t, c, dir)
+	s.sync()
+	return s
+}
+
+func serveUnread(t testing.TB, c *anchortest.Chain, dir disk.Dir) *site {
 	s := &site{TB: t, Chain: c, log: anchor.NewLog(c.Genesis)}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	s.must(err)
@@ -55,7 +61,6 @@ func serve(t testing.TB, c *anchortest.Chain, dir disk.Dir) *site {
 	s.stop = func() error { cancel(); return s.wait() }
 	t.Cleanup(func() { _ = s.stop() })
 	s.client = s.reader(chain.Key{})
-	s.sync()
 	return s
 }
 

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -45,6 +46,8 @@ type server struct {
 	shelfTurns               *intake.Turns
 	registrar                registrar
 	chainID                  chain.Hash
+	// damage is a string that says what the last check of the files found.
+	damage atomic.Value
 
 	validators, public *proofDesk
 	seats              seats
@@ -88,6 +91,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { stop(web.Serve(running, listener, s.routes())) })
 	workers.Go(func() { s.keepTime(running) })
+	workers.Go(func() { s.watchFiles(running) })
 	<-running.Done()
 	if ctx.Err() == nil {
 		err = context.Cause(running)
@@ -202,6 +206,7 @@ func (s *server) status() (status remote.Status, err error) {
 	err = s.evenWaiting(func(a *authority.Authority, now chain.Time) error {
 		status = describe(a.Log(), now)
 		status.Key, status.HoldProofs, status.Waiting = s.genesis.Anchor, s.faults.HoldProofs, s.start.waiting(now)
+		status.Damage, _ = s.damage.Load().(string)
 		return nil
 	})
 	return status, err

@@ -54,7 +54,7 @@ type snapshot struct {
 func newService(cfg Config, failed func(error)) (*service, error) {
 	a, err := authority.Load(cfg.Genesis, cfg.Key, cfg.verifier, cfg.Dir)
 	if err != nil {
-		return nil, fmt.Errorf("%w; if that can't be mended, move the data folder away and start again, and the validators will hand the log back", err)
+		return nil, fmt.Errorf("%w; if the genesis file was edited, put the original back; if the log can't be mended, move the data folder away and start again, and the validators will hand the log back", err)
 	}
 	a.SetPeriod(cmp.Or(cfg.Period, anchor.DefaultPeriod))
 	s := &service{

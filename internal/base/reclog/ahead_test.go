@@ -13,7 +13,7 @@ import (
 
 func reopened(t *testing.T, dir disk.Dir, segmentBytes int64) (l *Log, records [][]byte) {
 	t.Helper()
-	l, err := Open(dir, "log", segmentBytes, func(_ Ref, record []byte) error {
+	l, err := Open(dir, Name{Log: "log"}, segmentBytes, func(_ Ref, record []byte) error {
 		records = append(records, record)
 		return nil
 	})
@@ -55,7 +55,7 @@ func TestRecordsWrittenAheadSurviveAPowerLossAtEveryWrite(t *testing.T) {
 func TestBytesWrittenAheadNeverPassForARecord(t *testing.T) {
 	short, forged, rng := []byte("short"), []byte("forged"), rand.New(rand.NewPCG(1, 2))
 	place := Ref{Segment: 1, Length: uint32(len(forged)), Offset: headerBytes + frameBytes + int64(len(short))}
-	middle := slices.Concat(make([]byte, len(short)), appendFrame(nil, place, forged), forged, make([]byte, aheadBytes))
+	middle := slices.Concat(make([]byte, len(short)), (&segment{label: disk.Label([32]byte{}, FileName("log", 1))}).appendFrame(nil, place, forged), forged, make([]byte, aheadBytes))
 	dir := disk.NewMemory()
 	l, _ := reopened(t, dir, 1<<30)
 	l.Ahead(0).Grow(middle)

@@ -45,7 +45,7 @@ func (f *forgetful) Sync() error {
 
 func TestRecordsThatAFailedSyncLostAreWrittenAgain(t *testing.T) {
 	records := func(dir disk.Dir) (log *Log, all string) {
-		log, err := Open(dir, "log", 1<<20, func(_ Ref, record []byte) error { all += string(record); return nil })
+		log, err := Open(dir, Name{Log: "log"}, 1<<20, func(_ Ref, record []byte) error { all += string(record); return nil })
 		must.Pass(t, err)
 		return log, all
 	}

@@ -33,13 +33,19 @@ type Ref struct {
 
 func (r Ref) end() int64 { return r.Offset + frameBytes + int64(r.Length) }
 
+// A Name says whose log this is, and which. Its files fit under no other.
+type Name struct {
+	Chain [32]byte
+	Log   string
+}
+
 // A Visitor is shown each record in order, and may keep it.
 type Visitor = func(ref Ref, record []byte) error
 
 // A Log is safe for concurrent use, and reads never wait for a write or a sync.
 type Log struct {
 	dir          disk.Dir
-	name         string
+	name         Name
 	segmentBytes int64
 	// original means that no other copy could give back what this one has lost.
 	original bool
@@ -59,19 +65,19 @@ type Log struct {
 
 // Open visits every record, cuts off a torn tail and syncs the rest. A segment
 // is closed once it has reached segmentBytes.
-func Open(dir disk.Dir, name string, segmentBytes int64, visit Visitor) (*Log, error) {
+func Open(dir disk.Dir, name Name, segmentBytes int64, visit Visitor) (*Log, error) {
 	return OpenSkipping(dir, name, segmentBytes, skipNone, visit)
 }
 
 // OpenOriginal is Open for a log that can't be fetched again. A last segment
 // that stops short of what was synced is then damage, and not an older copy.
-func OpenOriginal(dir disk.Dir, name string, segmentBytes int64, visit Visitor) (*Log, error) {
+func OpenOriginal(dir disk.Dir, name Name, segmentBytes int64, visit Visitor) (*Log, error) {
 	return (&Log{dir: dir, name: name, segmentBytes: segmentBytes, original: true}).open(skipNone, visit)
 }
 
 // OpenSkipping is Open for a caller that already knows what some segments hold.
 // It asks skip about each segment but the last.
-func OpenSkipping(dir disk.Dir, name string, segmentBytes int64, skip func(segment uint32) bool, visit Visitor) (*Log, error) {
+func OpenSkipping(dir disk.Dir, name Name, segmentBytes int64, skip func(segment uint32) bool, visit Visitor) (*Log, error) {
 	return (&Log{dir: dir, name: name, segmentBytes: segmentBytes}).open(skip, visit)
 }
 
@@ -88,24 +94,30 @@ func (l *Log) open(skip func(uint32) bool, visit Visitor) (*Log, error) {
 // FileName returns the name of a log's segment.
 func FileName(log string, segment uint32) string { return fmt.Sprintf("%s-%06d.log", log, segment) }
 
-func (l *Log) load(skip func(uint32) bool, visit Visitor) error {
-	names, err := l.dir.List()
-	if err != nil {
-		return err
-	}
-	var numbers []uint32
+// Numbers returns those of a log's segments that a folder holds, in order.
+func Numbers(dir disk.Dir, log string) (numbers []uint32, err error) {
+	names, err := dir.List()
 	for _, name := range names {
-		number, err := strconv.ParseUint(strings.TrimSuffix(strings.TrimPrefix(name, l.name+"-"), ".log"), 10, 32)
-		if err == nil && number > 0 && name == FileName(l.name, uint32(number)) {
+		number, err := strconv.ParseUint(strings.TrimSuffix(strings.TrimPrefix(name, log+"-"), ".log"), 10, 32)
+		if err == nil && number > 0 && name == FileName(log, uint32(number)) {
 			numbers = append(numbers, uint32(number))
 		}
 	}
-	if slices.Sort(numbers); len(numbers) == 0 {
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+func (l *Log) load(skip func(uint32) bool, visit Visitor) error {
+	numbers, err := Numbers(l.dir, l.name.Log)
+	if err != nil {
+		return err
+	}
+	if len(numbers) == 0 {
 		numbers = []uint32{1}
 	}
 	for i, number := range numbers {
 		if want := numbers[0] + uint32(i); number != want {
-			return fmt.Errorf("log is %w: %s is missing", ErrDamaged, FileName(l.name, want))
+			return fmt.Errorf("log is %w: %s is missing", ErrDamaged, FileName(l.name.Log, want))
 		}
 		if err := l.openSegment(number); err != nil {
 			return err
@@ -116,19 +128,28 @@ func (l *Log) load(skip func(uint32) bool, visit Visitor) error {
 			}
 		}
 	}
-	return l.last.loadLast(l.original, visit)
+	if err := l.last.loadLast(l.original, visit); err != nil {
+		return err
+	}
+	// A file of version 1 is read as it is, and takes no further record.
+	l.ending = l.last.version == unlabelled
+	for i := 1; i < len(l.segments); i++ {
+		if l.segments[i].version < l.segments[i-1].version {
+			return l.segments[i].damaged("it is of an older format than the file before it")
+		}
+	}
+	return nil
 }
 
-func (l *Log) openSegment(number uint32) (err error) {
-	s := &segment{name: FileName(l.name, number), number: number}
-	if s.file, err = l.dir.Open(s.name); err != nil {
+func (l *Log) openSegment(number uint32) error {
+	s, err := openSegment(l.dir, l.name, number)
+	if err != nil {
 		return err
 	}
 	l.listing.Lock()
+	defer l.listing.Unlock()
 	l.last, l.segments = s, append(l.segments, s)
-	l.listing.Unlock()
-	s.size, err = s.file.Size()
-	return err
+	return nil
 }
 
 // write runs one change. After a failure nothing is known of the file's end, and
@@ -138,7 +159,7 @@ func (l *Log) write(change func() error) error {
 	defer l.writing.Unlock()
 	if l.failure == nil {
 		if err := change(); err != nil {
-			l.failure = fmt.Errorf("write to the %s log: %w", l.name, err)
+			l.failure = fmt.Errorf("write to the %s log: %w", l.name.Log, err)
 		}
 	}
 	return l.failure
@@ -161,7 +182,7 @@ func (l *Log) append(a *Ahead, parts [][]byte) (ref Ref, err error) {
 		}
 		ref = Ref{Segment: l.last.number, Length: uint32(length), Offset: l.last.size}
 		l.last.size = ref.end()
-		l.frame = appendFrame(l.frame[:0], ref, parts...)
+		l.frame = l.last.appendFrame(l.frame[:0], ref, parts...)
 		if length >= aheadBytes {
 			return l.writeInPlace(ref, parts)
 		}
@@ -226,7 +247,7 @@ func (l *Log) Read(ref Ref) ([]byte, error) {
 		if err := s.read(frame, ref.Offset); err != nil {
 			return err
 		}
-		if binary.BigEndian.Uint32(frame) != ref.Length || binary.BigEndian.Uint32(frame[4:]) != checksum(ref, frame[frameBytes:]) {
+		if binary.BigEndian.Uint32(frame) != ref.Length || binary.BigEndian.Uint32(frame[4:]) != s.checksum(ref, frame[frameBytes:]) {
 			return s.badRecord(ref.Offset)
 		}
 		return nil
@@ -248,7 +269,7 @@ func (l *Log) withSegment(ref Ref, use func(*segment) error) error {
 	defer l.listing.RUnlock()
 	i := ref.Segment - l.segments[0].number
 	if uint64(i) >= uint64(len(l.segments)) {
-		return fmt.Errorf("%s: %w", FileName(l.name, ref.Segment), ErrDropped)
+		return fmt.Errorf("%s: %w", FileName(l.name.Log, ref.Segment), ErrDropped)
 	}
 	return use(l.segments[i])
 }

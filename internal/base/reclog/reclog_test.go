@@ -29,7 +29,7 @@ func records(n int) []string {
 }
 
 func open(dir disk.Dir) (l *Log, found []string, err error) {
-	l, err = Open(dir, "x", segmentBytes, func(_ Ref, record []byte) error {
+	l, err = Open(dir, Name{Log: "x"}, segmentBytes, func(_ Ref, record []byte) error {
 		found = append(found, string(record))
 		return nil
 	})
@@ -212,19 +212,42 @@ const version1 = "KSTRLLOG\x00\x00\x00\x01\x00\x00\x00\x01\x00\x00\x00\x00\x00\x
 func TestVersion1Opens(t *testing.T) {
 	dir := disk.NewMemory()
 	disktest.Rewrite(t, dir, "x-000001.log", func([]byte) []byte { return []byte(version1) })
-	if _, found, err := open(dir); err != nil || !slices.Equal(found, records(3)) {
+	l, found, err := open(dir)
+	if err != nil || !slices.Equal(found, records(3)) {
 		t.Fatalf("%q, %v", found, err)
+	}
+	goesOn(t, dir, l, found)
+	if got := must.Get(disk.ReadAll(dir, "x-000001.log")); string(got) != version1 {
+		t.Error("a file with no label took another record")
+	}
+}
+
+func TestASegmentOfAnotherChainOrLogIsRefused(t *testing.T) {
+	for _, other := range []Name{{Log: "y"}, {Log: "x", Chain: [32]byte{1}}} {
+		theirs := disk.NewMemory()
+		l := must.Get(Open(theirs, other, segmentBytes, nil))
+		for i := range 16 {
+			must.Get(l.Append([]byte(record(i))))
+		}
+		must.Pass(t, l.Sync())
+		foreign := must.Get(disk.ReadAll(theirs, FileName(other.Log, 2)))
+		for _, from := range []int{0, headerBytes} {
+			dir, _, _ := filled(t, 16)
+			disktest.Rewrite(t, dir, "x-000002.log", func(own []byte) []byte { return append(own[:from], foreign[from:]...) })
+			_, _, err := open(dir)
+			wantDamage(t, err, "x-000002.log")
+		}
 	}
 }
 
 func TestALaterVersionIsRefused(t *testing.T) {
 	dir := disk.NewMemory()
 	header := []byte(version1[:24])
-	header[11] = 2
+	header[11] = 4
 	disktest.Rewrite(t, dir, "x-000001.log", func([]byte) []byte {
 		return binary.BigEndian.AppendUint32(header, crc32.Checksum(header, castagnoli))
 	})
-	if _, _, err := open(dir); err == nil || !strings.Contains(err.Error(), "format version 2") {
+	if _, _, err := open(dir); err == nil || !strings.Contains(err.Error(), "format version 4") {
 		t.Fatal(err)
 	}
 }

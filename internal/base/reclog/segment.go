@@ -13,14 +13,16 @@ import (
 
 // A segment is a header and then frames. Numbers are big-endian.
 //
-//	header: magic (8) | version (4) | segment number (4) | mark (8) | CRC-32C (4)
+//	header: magic (8) | version (4) | label (4) | mark (8) | CRC-32C (4)
 //	frame:  record length (4) | CRC-32C of the frame's place and the record (4) | record
 //
 // The mark is a length that the file is known to have been synced to. It is what
 // tells a torn tail, which lies past it, from damage, which lies before it.
+// The label stands for the chain and the file's name. In version 1 it is only the segment's number.
 const (
 	magic       = "KSTRLLOG"
-	version     = 1
+	version     = 3
+	unlabelled  = 1
 	headerBytes = 28
 	frameBytes  = 8
 )
@@ -28,11 +30,25 @@ const (
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 type segment struct {
-	name   string
-	number uint32
-	file   disk.File
-	size   int64
-	mark   int64
+	name           string
+	number         uint32
+	version, label uint32
+	file           disk.File
+	size           int64
+	mark           int64
+}
+
+// openSegment creates the file if it is missing, and reads nothing.
+func openSegment(dir disk.Dir, log Name, number uint32) (s *segment, err error) {
+	name := FileName(log.Log, number)
+	s = &segment{name: name, number: number, version: version, label: disk.Label(log.Chain, name)}
+	if s.file, err = dir.Open(name); err != nil {
+		return nil, err
+	}
+	if s.size, err = s.file.Size(); err != nil {
+		return nil, errors.Join(err, s.file.Close())
+	}
+	return s, nil
 }
 
 func (s *segment) damaged(format string, args ...any) error {
@@ -41,8 +57,8 @@ func (s *segment) damaged(format string, args ...any) error {
 
 // checksum covers the record's place too, so that neither a run of zeros nor a
 // record from elsewhere passes.
-func checksum(ref Ref, parts ...[]byte) uint32 {
-	place := (ref.Segment*0x9e3779b1 + uint32(ref.Offset)) ^ ref.Length<<8
+func (s *segment) checksum(ref Ref, parts ...[]byte) uint32 {
+	place := (s.label*0x9e3779b1 + uint32(ref.Offset)) ^ ref.Length<<8
 	sum := place | 1<<31
 	for _, part := range parts {
 		sum = crc32.Update(sum, castagnoli, part)
@@ -51,13 +67,13 @@ func checksum(ref Ref, parts ...[]byte) uint32 {
 }
 
 // appendFrame adds the length and checksum that go before a record.
-func appendFrame(buf []byte, ref Ref, parts ...[]byte) []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buf, ref.Length), checksum(ref, parts...))
+func (s *segment) appendFrame(buf []byte, ref Ref, parts ...[]byte) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buf, ref.Length), s.checksum(ref, parts...))
 }
 
 func (s *segment) writeHeader(mark int64) error {
-	header := binary.BigEndian.AppendUint32(append(make([]byte, 0, headerBytes), magic...), version)
-	header = binary.BigEndian.AppendUint32(header, s.number)
+	header := binary.BigEndian.AppendUint32(append(make([]byte, 0, headerBytes), magic...), s.version)
+	header = binary.BigEndian.AppendUint32(header, s.label)
 	header = binary.BigEndian.AppendUint64(header, uint64(mark))
 	header = binary.BigEndian.AppendUint32(header, crc32.Checksum(header, castagnoli))
 	s.mark = mark
@@ -76,11 +92,13 @@ func (s *segment) readHeader() error {
 	if string(header[:8]) != magic || binary.BigEndian.Uint32(header[24:]) != crc32.Checksum(header[:24], castagnoli) {
 		return s.damaged("its header fails its checksum")
 	}
-	if found := binary.BigEndian.Uint32(header[8:]); found != version {
-		return fmt.Errorf("%s has format version %d, and this program reads version %d", s.name, found, version)
-	}
-	if found := binary.BigEndian.Uint32(header[12:]); found != s.number {
-		return s.damaged("it holds segment %d", found)
+	switch found, label := binary.BigEndian.Uint32(header[8:]), binary.BigEndian.Uint32(header[12:]); {
+	case found != version && found != unlabelled:
+		return fmt.Errorf("%s has format version %d, and this program reads versions %d and %d", s.name, found, unlabelled, version)
+	case found == unlabelled && label == s.number:
+		s.version, s.label = found, label
+	case label != s.label:
+		return s.damaged("it is a file of another chain, or was written under another name")
 	}
 	s.mark = int64(binary.BigEndian.Uint64(header[16:]))
 	return nil
@@ -129,7 +147,7 @@ func (s *segment) scan(visit Visitor) (end int64, short bool, err error) {
 		if _, err := io.ReadFull(reader, record); err != nil {
 			return 0, false, fmt.Errorf("read %s: %w", s.name, err)
 		}
-		if binary.BigEndian.Uint32(frame[4:]) != checksum(ref, record) {
+		if binary.BigEndian.Uint32(frame[4:]) != s.checksum(ref, record) {
 			return end, false, nil
 		}
 		if err := visit(ref, record); err != nil {
@@ -172,7 +190,7 @@ func (s *segment) loadLast(original bool, visit Visitor) error {
 		// After a failed fsync the system may keep bytes in its cache that it will
 		// never write, and no later fsync says so. Writing them again makes it try.
 		if ref.end() > s.mark {
-			if _, err := s.file.WriteAt(append(appendFrame(nil, ref, record), record...), ref.Offset); err != nil {
+			if _, err := s.file.WriteAt(append(s.appendFrame(nil, ref, record), record...), ref.Offset); err != nil {
 				return err
 			}
 		}

@@ -15,8 +15,8 @@ import (
 
 // OpenShelved is OpenOriginal for a log that is kept whole. It opens no segment before first, and
 // its DropBefore closes segments without deleting them. Scan reads those.
-func OpenShelved(dir disk.Dir, name string, segmentBytes int64, first uint32, visit Visitor) (*Log, error) {
-	return OpenOriginal(shelf{dir, name, first}, name, segmentBytes, visit)
+func OpenShelved(dir disk.Dir, name Name, segmentBytes int64, first uint32, visit Visitor) (*Log, error) {
+	return OpenOriginal(shelf{dir, name.Log, first}, name, segmentBytes, visit)
 }
 
 type shelf struct {
@@ -43,11 +43,10 @@ func (shelf) Remove(string) error { return nil }
 
 // Scan shows visit the records from one on, with one file open at a time. It can run beside
 // the log's writer, so visit must stop it at the last record that it knows to be there.
-func Scan(dir disk.Dir, name string, from Ref, visit func(record []byte) (more bool, err error)) error {
+func Scan(dir disk.Dir, name Name, from Ref, visit func(record []byte) (more bool, err error)) error {
 	for ; ; from = (Ref{Segment: from.Segment + 1, Offset: headerBytes}) {
-		s := &segment{name: FileName(name, from.Segment), number: from.Segment}
-		var err error
-		if s.file, err = dir.Open(s.name); err != nil {
+		s, err := openSegment(dir, name, from.Segment)
+		if err != nil {
 			return err
 		}
 		more, err := s.scanFrom(from.Offset, visit)
@@ -57,9 +56,23 @@ func Scan(dir disk.Dir, name string, from Ref, visit func(record []byte) (more b
 	}
 }
 
+// CheckShelved reads one whole segment that is there, and has a successor.
+func CheckShelved(dir disk.Dir, name Name, number uint32, visit Visitor) error {
+	s, err := openSegment(dir, name, number)
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.loadSealed(false, visit), s.file.Close())
+}
+
 func (s *segment) scanFrom(offset int64, visit func([]byte) (bool, error)) (more bool, err error) {
-	if s.size, err = s.file.Size(); err != nil {
+	// The writer may be moving the header's mark, so only the version is read. A wrong one fails every record.
+	var found [4]byte
+	if err := s.read(found[:], int64(len(magic))); err != nil {
 		return false, err
+	}
+	if binary.BigEndian.Uint32(found[:]) == unlabelled {
+		s.label = s.number
 	}
 	if offset >= s.size {
 		return false, s.damaged("it ends before byte %d", offset)
@@ -73,7 +86,7 @@ func (s *segment) scanFrom(offset int64, visit func([]byte) (bool, error)) (more
 			return false, errors.Join(s.badRecord(offset), err)
 		}
 		record := make([]byte, ref.Length)
-		if _, err := io.ReadFull(reader, record); err != nil || binary.BigEndian.Uint32(frame[4:]) != checksum(ref, record) {
+		if _, err := io.ReadFull(reader, record); err != nil || binary.BigEndian.Uint32(frame[4:]) != s.checksum(ref, record) {
 			return false, errors.Join(s.badRecord(offset), err)
 		}
 		more, err = visit(record)

@@ -20,17 +20,34 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type File struct {
 	disk.File
 	name     string
+	label    uint32
 	rowBytes int
 }
 
-// Open opens a file of rows, and creates it if it is missing.
-func Open(dir disk.Dir, name string, rowBytes int) (File, error) {
-	file, err := dir.Open(name)
-	return File{file, name, rowBytes}, err
+// A Folder holds files whose rows fit no other file, and no other owner's.
+type Folder struct {
+	disk.Dir
+	// Owner is zero only for the files of a release that labelled none.
+	Owner [32]byte
 }
 
-// checksum starts from the row's number, so that the right bytes from the wrong place fail.
-func checksum(at uint64, row []byte) uint32 { return crc32.Update(uint32(at), castagnoli, row) }
+func (f Folder) label(name string) uint32 {
+	if f.Owner == [32]byte{} {
+		return 0
+	}
+	return disk.Label(f.Owner, name)
+}
+
+// Open opens a file of rows, and creates it if it is missing.
+func Open(dir Folder, name string, rowBytes int) (File, error) {
+	file, err := dir.Open(name)
+	return File{file, name, dir.label(name), rowBytes}, err
+}
+
+// checksum starts from the file's label and the row's number, so that the right bytes from the wrong place fail.
+func (f File) checksum(at uint64, row []byte) uint32 {
+	return crc32.Update(f.label+uint32(at), castagnoli, row)
+}
 
 func (f File) stride() int { return f.rowBytes + crc32.Size }
 
@@ -38,7 +55,7 @@ func (f File) stride() int { return f.rowBytes + crc32.Size }
 func (f File) Write(at uint64, rows []byte) error {
 	data, next := make([]byte, 0, len(rows)/f.rowBytes*f.stride()), at
 	for row := range slices.Chunk(rows, f.rowBytes) {
-		data = binary.BigEndian.AppendUint32(append(data, row...), checksum(next, row))
+		data = binary.BigEndian.AppendUint32(append(data, row...), f.checksum(next, row))
 		next++
 	}
 	if _, err := f.WriteAt(data, int64(at)*int64(f.stride())); err != nil {
@@ -58,7 +75,7 @@ func (f File) Read(to []byte, at uint64, count int) ([]byte, error) {
 	}
 	for stored := range slices.Chunk(data, f.stride()) {
 		row := stored[:f.rowBytes]
-		if binary.BigEndian.Uint32(stored[f.rowBytes:]) != checksum(at, row) {
+		if binary.BigEndian.Uint32(stored[f.rowBytes:]) != f.checksum(at, row) {
 			return nil, fmt.Errorf("%s is %w at row %d", f.name, reclog.ErrDamaged, at)
 		}
 		to, at = append(to, row...), at+1

@@ -3,14 +3,12 @@ package rowfile
 import (
 	"errors"
 	"fmt"
-
-	"harbor.example/kestrel/internal/base/disk"
 )
 
 // A Table spreads rows over numbered files, and keeps none open but those written since the
 // last Sync. One goroutine may write while any read. Rows that were never written take no room.
 type Table struct {
-	Dir      disk.Dir
+	Dir      Folder
 	Name     string
 	RowBytes int
 	FileRows uint64
@@ -18,12 +16,15 @@ type Table struct {
 	unsynced []File
 }
 
+// FileOf returns the name of the file that holds a row.
+func (t *Table) FileOf(at uint64) string { return fmt.Sprintf("%s-%06d", t.Name, at/t.FileRows) }
+
 // each splits a stretch of rows by file.
 func (t *Table) each(at uint64, count int, visit func(name string, row uint64, count int) error) error {
 	for count > 0 {
 		row := at % t.FileRows
 		here := int(min(uint64(count), t.FileRows-row))
-		if err := visit(fmt.Sprintf("%s-%06d", t.Name, at/t.FileRows), row, here); err != nil {
+		if err := visit(t.FileOf(at), row, here); err != nil {
 			return err
 		}
 		at, count = at+uint64(here), count-here

@@ -1,8 +1,8 @@
 // Package sharedlog owns a file of JSON records that several processes append to in turn.
 // It needs nothing of the platform but a file lock, since wallets run everywhere.
 //
-// The first line names the format and this copy of the file. Each other line is
-// a record's CRC-32 in hex, a space, and the record.
+// The first line names the format, the file and this copy of it. Each other line is a checksum in hex, a space, and
+// a record. The checksum covers the first line and the record's place too, so nothing from elsewhere passes.
 package sharedlog
 
 import (
@@ -18,6 +18,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -26,12 +27,13 @@ import (
 )
 
 const (
-	format   = "kestrel records v1 "
+	format   = "kestrel records v3 "
 	lockPoll = 2 * time.Millisecond
 	sumWidth = len("00000000 ")
 )
 
-var headingForm = regexp.MustCompile("^" + format + "[A-Z2-7]+\n$")
+// In version 1 a checksum covers only its record. Such a file is rewritten at the first Append.
+var headingOfVersion1 = regexp.MustCompile("^kestrel records v1 [A-Z2-7]+\n$")
 
 // ErrDamaged means that a record which was once whole is no longer.
 var ErrDamaged = errors.New("damaged")
@@ -81,12 +83,12 @@ func (l *Log[T]) Read() (records []T, anew bool, err error) {
 	for line := range bytes.Lines(text) {
 		var record T
 		switch whole := bytes.HasSuffix(line, []byte("\n")); {
-		case end == 0 && headingForm.Match(line):
+		case end == 0 && (bytes.HasPrefix(line, []byte(l.title())) && whole || headingOfVersion1.Match(line)):
 			heading, end = bytes.Clone(line), int64(len(line))
-		case end > 0 && whole && decode(line, &record):
+		case end > 0 && whole && decode(line, seed(heading, end), &record):
 			records, end = append(records, record), end+int64(len(line))
-		case end == 0 || whole || decode(line, &record):
-			return nil, false, fmt.Errorf("%s is %w, or of a later version, after %d records", l.path, ErrDamaged, count+len(records))
+		case end == 0 || whole || decode(line, seed(heading, end), &record):
+			return nil, false, fmt.Errorf("%s is %w, renamed or of a later version, after %d records", l.path, ErrDamaged, count+len(records))
 		default: // A crash cut this write short, so nothing was done on the strength of it.
 		}
 	}
@@ -97,24 +99,36 @@ func (l *Log[T]) Read() (records []T, anew bool, err error) {
 	return records, anew, nil
 }
 
+func (l *Log[T]) title() string { return format + filepath.Base(l.path) + " " }
+
+func seed(heading []byte, offset int64) uint32 {
+	if !bytes.HasPrefix(heading, []byte(format)) {
+		return 0
+	}
+	return crc32.ChecksumIEEE(heading) + uint32(offset)
+}
+
 // decode ignores the line's last byte, which should end it.
-func decode(line []byte, into any) bool {
+func decode(line []byte, seed uint32, into any) bool {
 	if len(line) <= sumWidth {
 		return false
 	}
 	record := line[sumWidth : len(line)-1]
-	return bytes.Equal(line[:sumWidth], appendSum(nil, record)) && json.Unmarshal(record, into) == nil
+	return bytes.Equal(line[:sumWidth], appendSum(nil, seed, record)) && json.Unmarshal(record, into) == nil
 }
 
-func appendSum(to, record []byte) []byte { return fmt.Appendf(to, "%08x ", crc32.ChecksumIEEE(record)) }
+func appendSum(to []byte, seed uint32, record []byte) []byte {
+	return fmt.Appendf(to, "%08x ", crc32.Update(seed, crc32.IEEETable, record))
+}
 
-func encode[T any](to []byte, records []T) ([]byte, error) {
+// encode returns the lines that go at an offset.
+func encode[T any](heading []byte, offset int64, records []T) (to []byte, err error) {
 	for i := range records {
 		record, err := json.Marshal(&records[i])
 		if err != nil {
 			return nil, err
 		}
-		to = append(append(appendSum(to, record), record...), '\n')
+		to = append(append(appendSum(to, seed(heading, offset+int64(len(to))), record), record...), '\n')
 	}
 	return to, nil
 }
@@ -124,7 +138,14 @@ func (l *Log[T]) Append(records ...T) error {
 	if l.heading == nil {
 		return l.Replace(records)
 	}
-	text, err := encode(nil, records)
+	if headingOfVersion1.Match(l.heading) {
+		all, _, err := New[T](l.path).Read()
+		if err != nil {
+			return err
+		}
+		return l.Replace(append(all, records...))
+	}
+	text, err := encode(l.heading, l.end, records)
 	if err == nil {
 		err = writeAt(l.path, text, l.end)
 	}
@@ -136,11 +157,12 @@ func (l *Log[T]) Append(records ...T) error {
 
 // Replace makes these the only records, all at once.
 func (l *Log[T]) Replace(records []T) error {
-	heading := []byte(format + rand.Text() + "\n")
-	text, err := encode(bytes.Clone(heading), records)
+	heading := []byte(l.title() + rand.Text() + "\n")
+	text, err := encode(heading, int64(len(heading)), records)
 	if err != nil {
 		return err
 	}
+	text = slices.Concat(heading, text)
 	if err := wholefile.WriteBytes(l.path, 0o600, text); err != nil {
 		return err
 	}

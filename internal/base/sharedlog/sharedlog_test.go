@@ -1,6 +1,7 @@
 package sharedlog
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -58,6 +59,32 @@ func TestACutWriteIsDroppedAndAFlippedBitIsNot(t *testing.T) {
 		must.Pass(t, os.WriteFile(path, spoiled, 0o600))
 		if got, _, err := New[string](path).Read(); !errors.Is(err, ErrDamaged) && !slices.Equal(got, []string{"first", "a long second record"}) {
 			t.Fatalf("%q gave %q, %v", spoiled, got, err)
+		}
+	}
+}
+
+func TestVersion1IsReadAndThenRewritten(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "log")
+	must.Pass(t, os.WriteFile(path, []byte("kestrel records v1 AB\n83dcefb7 1\n"), 0o600))
+	log := New[int](path)
+	_, _, err := log.Read()
+	must.Pass(t, err, log.Append(2), log.Append(3))
+	if got, _, err := New[int](path).Read(); err != nil || !slices.Equal(got, []int{1, 2, 3}) || headingOfVersion1.Match(log.heading) {
+		t.Errorf("got %v, %v under %q", got, err, log.heading)
+	}
+}
+
+func TestLinesFromElsewhereAreDamage(t *testing.T) {
+	dir := t.TempDir()
+	write := func(name string) [][]byte {
+		must.Pass(t, New[int](filepath.Join(dir, name)).Replace([]int{1, 2, 3}))
+		return slices.Collect(bytes.Lines(must.Get(os.ReadFile(filepath.Join(dir, name)))))
+	}
+	other, earlier, own := write("other"), write("log"), write("log")
+	for _, lines := range [][][]byte{other, other[:1], {own[0], earlier[1]}, {own[0], own[2], own[1]}, {own[0], own[1], own[3]}} {
+		must.Pass(t, os.WriteFile(filepath.Join(dir, "log"), slices.Concat(lines...), 0o600))
+		if got, _, err := New[int](filepath.Join(dir, "log")).Read(); !errors.Is(err, ErrDamaged) {
+			t.Errorf("%q gave %v, %v", lines, got, err)
 		}
 	}
 }

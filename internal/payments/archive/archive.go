@@ -9,6 +9,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -29,7 +30,7 @@ import (
 
 const (
 	contentsFile  = "contents"
-	formatVersion = 1
+	formatVersion = 3
 )
 
 // Config is what an Archive is built from.
@@ -54,6 +55,10 @@ type Span struct {
 type contents struct {
 	Version int        `json:"version"`
 	ChainID chain.Hash `json:"chain_id"`
+	// Owner labels its files. It is random, since another archive of the chain has other rows under the same names.
+	Owner chain.Hash `json:"owner"`
+	// Converting says that some files may still be of version 1.
+	Converting bool `json:"converting,omitempty"`
 	// Spans are oldest first, with a gap between any two.
 	Spans []Span       `json:"spans"`
 	Runs  []places.Run `json:"runs"`
@@ -66,6 +71,7 @@ type contents struct {
 type Archive struct {
 	cfg                             Config
 	chainID                         chain.Hash
+	folder                          rowfile.Folder
 	blocks, batches, payments, tops rowfile.Table
 
 	contents atomic.Pointer[contents]
@@ -83,7 +89,7 @@ type Archive struct {
 // unless a file of the index is missing. It then works the index out again.
 func Open(ctx context.Context, cfg Config) (*Archive, error) {
 	table := func(name string, rowBytes int) rowfile.Table {
-		return rowfile.Table{Dir: cfg.Dir, Name: name, RowBytes: rowBytes, FileRows: 1 << 26}
+		return rowfile.Table{Name: name, RowBytes: rowBytes, FileRows: 1 << 26}
 	}
 	a := &Archive{
 		cfg: cfg, chainID: cfg.Genesis.ChainID(), merging: map[places.Run]bool{},
@@ -98,14 +104,17 @@ func Open(ctx context.Context, cfg Config) (*Archive, error) {
 		if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, a.blocks.Name) }) {
 			return nil, fmt.Errorf("it is %w: %s is missing", reclog.ErrDamaged, contentsFile)
 		}
-		a.contents.Store(&contents{Version: formatVersion, ChainID: a.chainID})
-		return a, a.save(func(*contents) {})
+		a.contents.Store(&contents{ChainID: a.chainID})
+		return a, a.takeOwner(false)
 	}
 	if err := a.load(); err != nil {
 		return nil, err
 	}
+	if err := a.convertTables(ctx, names); err != nil {
+		return nil, err
+	}
 	var kept []string
-	whole := true
+	whole := !a.contents.Load().Converting
 	for _, run := range a.contents.Load().Runs {
 		kept, whole = append(kept, run.Name()), whole && slices.Contains(names, run.Name())
 		a.lastRun.Store(max(a.lastRun.Load(), run.Number))
@@ -120,7 +129,7 @@ func Open(ctx context.Context, cfg Config) (*Archive, error) {
 	if whole {
 		return a, nil
 	}
-	cfg.Log.Warn("a file of the archive's index is missing, so the node works the index out again before it starts", "payments", a.Size())
+	cfg.Log.Warn("the archive's index lacks a file or is of an older format, so the node works it out again before it starts", "payments", a.Size())
 	return a, a.reindex(ctx)
 }
 
@@ -136,13 +145,33 @@ func (a *Archive) load() error {
 	switch err := codec.Decode(data[:end], c); {
 	case err != nil:
 		return err
-	case c.Version != formatVersion:
-		return fmt.Errorf("it has format version %d, and this program reads version %d", c.Version, formatVersion)
+	case c.Version != formatVersion && c.Version != unlabelledVersion:
+		return fmt.Errorf("it has format version %d, and this program reads versions %d and %d", c.Version, unlabelledVersion, formatVersion)
 	case c.ChainID != a.chainID:
 		return fmt.Errorf("it is of the chain %.12s, not %.12s", c.ChainID, a.chainID)
 	}
 	a.contents.Store(c)
+	a.useOwner(c.Owner)
 	return nil
+}
+
+func (a *Archive) tables() []*rowfile.Table {
+	return []*rowfile.Table{&a.blocks, &a.batches, &a.payments, &a.tops}
+}
+
+func (a *Archive) useOwner(owner chain.Hash) {
+	a.folder = rowfile.Folder{Dir: a.cfg.Dir, Owner: owner}
+	for _, table := range a.tables() {
+		table.Dir = a.folder
+	}
+}
+
+// takeOwner is the first write to a new archive, or to one of version 1.
+func (a *Archive) takeOwner(converting bool) error {
+	var owner chain.Hash
+	_, _ = rand.Read(owner[:]) // documented never to fail
+	a.useOwner(owner)
+	return a.save(func(c *contents) { c.Version, c.Owner, c.Converting = formatVersion, owner, converting })
 }
 
 // save changes a copy of the contents, makes that durable, and only then shows it to readers.

@@ -24,7 +24,7 @@ func (a *Archive) Merge(ctx context.Context) (merged bool, err error) {
 	}
 	a.promised.Add(bytes)
 	defer a.promised.Add(-bytes)
-	run, err := places.Merge(ctx, a.cfg.Dir, a.lastRun.Add(1), due)
+	run, err := places.Merge(ctx, a.folder, a.lastRun.Add(1), due)
 	if err != nil {
 		return false, err // the next Open deletes the unfinished file
 	}

@@ -22,7 +22,7 @@ func (a *Archive) reindex(ctx context.Context) error {
 	if err := t.writeRun(); err != nil {
 		return err
 	}
-	return a.save(func(c *contents) { c.Runs = t.next.Runs })
+	return a.save(func(c *contents) { c.Runs, c.Converting = t.next.Runs, false })
 }
 
 func (t *taking) reindexBlock(ctx context.Context, height chain.Height) error {
@@ -43,7 +43,7 @@ func (t *taking) reindexBlock(ctx context.Context, height chain.Height) error {
 		}
 	}
 	if due := places.Due(t.next.Runs); due != nil {
-		run, err := places.Merge(ctx, t.cfg.Dir, t.lastRun.Add(1), due)
+		run, err := places.Merge(ctx, t.folder, t.lastRun.Add(1), due)
 		if err != nil {
 			return err
 		}

@@ -131,5 +131,5 @@ func (a *Archive) paymentSlots(batch *chain.Batch) []places.Slot {
 func (a *Archive) find(s places.Search) ([]uint64, error) {
 	a.searching.RLock()
 	defer a.searching.RUnlock()
-	return places.Find(a.cfg.Dir, a.contents.Load().Runs, s)
+	return places.Find(a.folder, a.contents.Load().Runs, s)
 }

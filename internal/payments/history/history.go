@@ -108,7 +108,7 @@ func Open(cfg Config) (*History, error) {
 		cfg.Layout = DefaultLayout
 	}
 	var err error
-	if h.incidents, err = openIncidents(cfg.Dir); err != nil {
+	if h.incidents, err = openIncidents(cfg.Dir, h.chainID); err != nil {
 		return nil, err
 	}
 	if h.index, err = openIndex(cfg.IndexDir, cfg.Layout, h.chainID, cfg.Store.BatchHeader); err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"flag"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -23,8 +22,6 @@ import (
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/history/historytest"
 )
-
-var update = flag.Bool("update", false, "write the golden files again")
 
 // payMany commits blocks in which wallet 0 pays wallet 1 three times.
 func payMany(c *historytest.Chain, blocks int) (ids []chain.Hash) {
@@ -140,9 +137,6 @@ func goldenChain(t testing.TB) (*historytest.Chain, []chain.Hash) {
 
 func TestVersion1StillOpens(t *testing.T) {
 	c, ids := goldenChain(t)
-	if *update {
-		_ = os.WriteFile("testdata/index-v1.txt", []byte(dump(c.IndexDir)), 0o644)
-	}
 	resets, evidence := c.History.Resets(), c.History.Evidence()
 	c.IndexDir, c.Dir = load(string(must.Get(os.ReadFile("testdata/index-v1.txt")))), withIncidents(must.Get(os.ReadFile("testdata/incidents-v1.json")))
 	if store := restartCounting(c); store.read != 0 {
@@ -152,6 +146,12 @@ func TestVersion1StillOpens(t *testing.T) {
 	if len(resets) != 1 || len(evidence) != 1 || !reflect.DeepEqual(c.History.Resets(), resets) || !reflect.DeepEqual(c.History.Evidence(), evidence) {
 		t.Errorf("got %+v and %+v", c.History.Resets(), c.History.Evidence())
 	}
+	ids = append(ids, payMany(c, 9)...)
+	must.Pass(t, c.History.Close())
+	if store := restartCounting(c); store.read != 0 {
+		t.Errorf("with runs of both versions, %d batches were indexed again", store.read)
+	}
+	wantAll(t, c.History, ids, chain.StatusCommitted)
 }
 
 func withIncidents(content []byte) disk.Dir {
@@ -237,7 +237,7 @@ func TestIncidentsAreBoundedAndNeverSilentlyLost(t *testing.T) {
 	if got := c.History.Resets(); len(got) != 1 || got[0].Payments != 18 || len(c.History.Evidence()) != 1+2*history.MaxEvidenceEach {
 		t.Errorf("got %+v and %d pieces of evidence", got, len(c.History.Evidence()))
 	}
-	for content, cause := range map[string]string{`{"version": 3}`: "version 3", `{"vers`: "incidents"} {
+	for content, cause := range map[string]string{`{"version": 4}`: "version 4", `{"vers`: "incidents"} {
 		_, err := history.Open(history.Config{Genesis: c.Genesis, Store: c.Store, IndexDir: c.IndexDir, Dir: withIncidents([]byte(content))})
 		if err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%s gave %v", content, err)

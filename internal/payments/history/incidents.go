@@ -23,13 +23,13 @@ const (
 	MaxEvidenceEach = 4
 
 	incidentsName    = "incidents"
-	incidentsVersion = 2
+	incidentsVersion = 3
 )
 
 // incidentsFile is JSON, so that an operator can read it without a node.
 type incidentsFile struct {
 	Version int `json:"version"`
-	// Checksum is the CRC-32C of Incidents, which is an incidentList.
+	// Checksum is the CRC-32C of Incidents, which is an incidentList. From version 3 it starts from the file's label.
 	Checksum  uint32          `json:"checksum"`
 	Incidents json.RawMessage `json:"incidents"`
 }
@@ -44,13 +44,14 @@ type incidentList struct {
 // incidents are the rare events that operators look back on.
 type incidents struct {
 	dir     disk.Dir
+	label   uint32
 	mu      sync.Mutex
 	list    incidentList
 	unsaved bool
 }
 
-func openIncidents(dir disk.Dir) (*incidents, error) {
-	in := &incidents{dir: dir}
+func openIncidents(dir disk.Dir, chainID chain.Hash) (*incidents, error) {
+	in := &incidents{dir: dir, label: disk.Label(chainID, incidentsName)}
 	names, err := dir.List()
 	if err != nil || !slices.Contains(names, incidentsName) {
 		return in, err
@@ -73,10 +74,12 @@ func (in *incidents) decode(data []byte) error {
 	case file.Version == 1 && file.Incidents == nil:
 		in.unsaved = true // it has no checksum, and is saved again with one
 		return json.Unmarshal(data, &in.list)
-	case file.Version != incidentsVersion:
+	case file.Version == 2 && file.Checksum == crc32.Checksum(file.Incidents, castagnoli):
+		in.unsaved = true
+	case file.Version > incidentsVersion:
 		return fmt.Errorf("it has version %d, and this program reads up to version %d", file.Version, incidentsVersion)
-	case file.Checksum != crc32.Checksum(file.Incidents, castagnoli):
-		return ErrDamaged
+	case file.Version != incidentsVersion || file.Checksum != crc32.Update(in.label, castagnoli, file.Incidents):
+		return fmt.Errorf("%w, or another chain's", ErrDamaged)
 	}
 	return json.Unmarshal(file.Incidents, &in.list)
 }
@@ -142,7 +145,7 @@ func (in *incidents) save() error {
 	if err != nil {
 		return err
 	}
-	file := incidentsFile{Version: incidentsVersion, Checksum: crc32.Checksum(text, castagnoli), Incidents: text}
+	file := incidentsFile{Version: incidentsVersion, Checksum: crc32.Update(in.label, castagnoli, text), Incidents: text}
 	return disk.Replace(in.dir, incidentsName, func(w io.Writer) error { return json.NewEncoder(w).Encode(file) })
 }
 

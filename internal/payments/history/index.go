@@ -53,6 +53,8 @@ type index struct {
 	runs     [][]*batch
 	files    []*runFile
 	pages    [][]byte
+	// lastLabel is that of the newest finished run, even if it was pruned.
+	lastLabel uint32
 	// added counts the batches indexed since the start.
 	added uint64
 	// unsorted is room for sort, which only Drain calls.
@@ -143,6 +145,7 @@ func (x *index) add(b *batch, sorted sortedSlots) {
 // startRun follows the open run, which is now in a file.
 func (x *index) startRun(file *runFile) {
 	x.runs, x.files = append(x.runs, nil), append(x.files, file)
+	x.lastLabel = file.label
 	usual := 2 * slotSize * int(x.RunPayments) >> x.BucketBits
 	for i, page := range x.pages {
 		if x.pages[i] = page[:0]; cap(page) > 4*usual {

@@ -17,13 +17,17 @@ import (
 // A finished run is one file, which never changes. Numbers are big-endian.
 //
 //	the head's length (4)
-//	head: version (4), bucket bits (4), chain ID, run (4); where each page ends (4);
+//	head: version (4), bucket bits (4), chain ID, run (4), the label of the run before (4); where each page ends (4);
 //	      for each batch its ID, payments (4) and latest expiry (8); checksum (4)
 //	each page that is not empty: slots, checksum (4)
+//
+// A run's label is its head's checksum, and a page's checksum starts from that and the page's number. Version 1 has
+// no labels. It is read as it is until it is pruned, since only the index remembers settled orphans.
 const (
-	indexVersion   = 1
-	listedBatchLen = 32 + 4 + 8
-	runName        = "run-%010d"
+	indexVersion    = 3
+	unlabelledIndex = 1
+	listedBatchLen  = 32 + 4 + 8
+	runName         = "run-%010d"
 )
 
 var (
@@ -32,17 +36,17 @@ var (
 	ErrDamaged = errors.New("it is damaged")
 )
 
-func appendChecked(to, data []byte) []byte {
-	return binary.BigEndian.AppendUint32(append(to, data...), crc32.Checksum(data, castagnoli))
+func appendChecked(to []byte, seed uint32, data []byte) []byte {
+	return binary.BigEndian.AppendUint32(append(to, data...), crc32.Update(seed, castagnoli, data))
 }
 
 // readChecked fills buffer with what appendChecked wrote, and returns the data.
-func readChecked(file disk.File, buffer []byte, offset int64) ([]byte, error) {
+func readChecked(file disk.File, seed uint32, buffer []byte, offset int64) ([]byte, error) {
 	if _, err := file.ReadAt(buffer, offset); err != nil {
 		return nil, err
 	}
 	end := len(buffer) - crc32.Size
-	if end < 0 || crc32.Checksum(buffer[:end], castagnoli) != binary.BigEndian.Uint32(buffer[end:]) {
+	if end < 0 || crc32.Update(seed, castagnoli, buffer[:end]) != binary.BigEndian.Uint32(buffer[end:]) {
 		return nil, ErrDamaged
 	}
 	return buffer[:end], nil
@@ -51,8 +55,11 @@ func readChecked(file disk.File, buffer []byte, offset int64) ([]byte, error) {
 // A runFile is open for reading. Page i lies between bounds i and i+1.
 type runFile struct {
 	disk.File
-	name   string
-	bounds []uint32
+	name     string
+	bounds   []uint32
+	labelled bool
+	// before is the label of the run that it was written after.
+	label, before uint32
 }
 
 // page returns a page's slots, which are lent until buffer is used again.
@@ -62,7 +69,11 @@ func (f *runFile) page(page uint32, buffer *[]byte) ([]byte, error) {
 		return nil, nil
 	}
 	*buffer = slices.Grow((*buffer)[:0], size)[:size]
-	slots, err := readChecked(f.File, *buffer, int64(f.bounds[page]))
+	var seed uint32
+	if f.labelled {
+		seed = f.label + page
+	}
+	slots, err := readChecked(f.File, seed, *buffer, int64(f.bounds[page]))
 	if err != nil {
 		return nil, fmt.Errorf("read %s of the receipt index; stop the node and delete the index to have it rebuilt: %w", f.name, err)
 	}
@@ -70,7 +81,7 @@ func (f *runFile) page(page uint32, buffer *[]byte) ([]byte, error) {
 }
 
 // openIndex loads the stored runs. It starts afresh if one is missing, has a
-// damaged head, or is of another version, layout or chain.
+// damaged head, or is of another version, layout, chain or node.
 func openIndex(dir disk.Dir, layout Layout, chainID chain.Hash, headerOf func(chain.Hash) (chain.BatchHeader, bool)) (*index, error) {
 	x := &index{Layout: layout, dir: dir, chainID: chainID, pages: make([][]byte, int(tables)<<layout.BucketBits)}
 	names, err := dir.List()
@@ -100,8 +111,8 @@ func openIndex(dir disk.Dir, layout Layout, chainID chain.Hash, headerOf func(ch
 	return x, errors.Join(err, x.remove(useless))
 }
 
-func (x *index) format(run uint32) []byte {
-	format := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, indexVersion), x.BucketBits)
+func (x *index) format(version, run uint32) []byte {
+	format := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, version), x.BucketBits)
 	return binary.BigEndian.AppendUint32(append(format, x.chainID[:]...), run)
 }
 
@@ -110,7 +121,11 @@ func (x *index) loadRun(run uint32, headerOf func(chain.Hash) (chain.BatchHeader
 	if err != nil {
 		return err
 	}
-	x.files = append(x.files, file)
+	follows := len(x.files) == 0 || file.before == x.lastLabel
+	x.files, x.lastLabel = append(x.files, file), file.label
+	if !follows {
+		return ErrDamaged
+	}
 	var batches []*batch
 	for listed := range slices.Chunk(list, listedBatchLen) {
 		header, kept := headerOf(chain.Hash(listed[:32]))
@@ -134,13 +149,14 @@ func (x *index) openFile(run uint32) (f *runFile, list []byte, err error) {
 	if f.File, err = x.dir.Open(f.name); err != nil {
 		return nil, nil, err
 	}
-	if list, err = f.readHead(x.format(run), len(x.pages)); err != nil {
+	if list, err = x.readHead(f, run); err != nil {
 		return nil, nil, errors.Join(err, f.Close())
 	}
 	return f, list, nil
 }
 
-func (f *runFile) readHead(format []byte, pages int) (list []byte, err error) {
+func (x *index) readHead(f *runFile, run uint32) (list []byte, err error) {
+	pages := len(x.pages)
 	size, err := f.Size()
 	if err != nil {
 		return nil, err
@@ -153,11 +169,16 @@ func (f *runFile) readHead(format []byte, pages int) (list []byte, err error) {
 	if headEnd > size || headEnd < 4+crc32.Size {
 		return nil, ErrDamaged
 	}
-	head, err := readChecked(f.File, make([]byte, headEnd-4), 4)
+	head, err := readChecked(f.File, 0, make([]byte, headEnd-4), 4)
 	if err != nil {
 		return nil, err
 	}
-	head, known := bytes.CutPrefix(head, format)
+	label := crc32.Checksum(head, castagnoli)
+	head, known := bytes.CutPrefix(head, x.format(unlabelledIndex, run))
+	if rest, ok := bytes.CutPrefix(head, x.format(indexVersion, run)); ok && len(rest) >= 4 {
+		f.labelled, f.label, f.before = true, label, binary.BigEndian.Uint32(rest)
+		head, known = rest[4:], true
+	}
 	if !known || len(head) < 4*pages || (len(head)-4*pages)%listedBatchLen != 0 {
 		return nil, ErrDamaged
 	}
@@ -173,7 +194,7 @@ func (f *runFile) readHead(format []byte, pages int) (list []byte, err error) {
 
 // write stores the open run, whole or not at all.
 func (x *index) write() (*runFile, error) {
-	head, end := x.format(x.openRun()), 0
+	head, end := binary.BigEndian.AppendUint32(x.format(indexVersion, x.openRun()), x.lastLabel), 0
 	for _, slots := range x.pages {
 		if len(slots) > 0 {
 			end += len(slots) + crc32.Size
@@ -184,13 +205,14 @@ func (x *index) write() (*runFile, error) {
 		head = binary.BigEndian.AppendUint32(append(head, b.ID[:]...), b.count)
 		head = binary.BigEndian.AppendUint64(head, b.maxExpires)
 	}
+	label := crc32.Checksum(head, castagnoli)
 	err := disk.Replace(x.dir, fmt.Sprintf(runName, x.openRun()), func(w io.Writer) error {
 		// A bufio.Writer keeps its first error for Flush.
 		out := bufio.NewWriterSize(w, min(end+1, 1<<18))
-		_, _ = out.Write(appendChecked(binary.BigEndian.AppendUint32(nil, uint32(len(head)+crc32.Size)), head))
-		for _, slots := range x.pages {
+		_, _ = out.Write(appendChecked(binary.BigEndian.AppendUint32(nil, uint32(len(head)+crc32.Size)), 0, head))
+		for page, slots := range x.pages {
 			if len(slots) > 0 {
-				_, _ = out.Write(appendChecked(out.AvailableBuffer(), slots))
+				_, _ = out.Write(appendChecked(out.AvailableBuffer(), label+uint32(page), slots))
 			}
 		}
 		return out.Flush()

@@ -31,8 +31,9 @@ type storedBatch struct {
 
 // A batchStore is every checked batch, of any fork, in the order of arrival.
 type batchStore struct {
-	dir disk.Dir
-	log *reclog.Log
+	dir     disk.Dir
+	chainID chain.Hash
+	log     *reclog.Log
 	// indexing keeps an index from being written for a segment that is being dropped.
 	indexing sync.Mutex
 	// filling is the segment of the last batch saved, or else the newest. It is the Ledger lane's.
@@ -46,8 +47,8 @@ type batchStore struct {
 	bySegment map[uint32][]chain.Hash
 }
 
-func openBatches(dir disk.Dir, names []string, segmentBytes int64) (*batchStore, error) {
-	s := &batchStore{dir: dir, byID: map[chain.Hash]storedBatch{}, bySegment: map[uint32][]chain.Hash{}}
+func openBatches(dir disk.Dir, chainID chain.Hash, names []string, segmentBytes int64) (*batchStore, error) {
+	s := &batchStore{dir: dir, chainID: chainID, byID: map[chain.Hash]storedBatch{}, bySegment: map[uint32][]chain.Hash{}}
 	var unindexed []uint32
 	skip := func(segment uint32) bool {
 		indexed := slices.Contains(names, indexName(segment)) && s.readIndex(segment)
@@ -57,7 +58,7 @@ func openBatches(dir disk.Dir, names []string, segmentBytes int64) (*batchStore,
 		return indexed
 	}
 	var err error
-	s.log, err = reclog.OpenSkipping(dir, batchLog, segmentBytes, skip, func(ref reclog.Ref, record []byte) error {
+	s.log, err = reclog.OpenSkipping(dir, reclog.Name{Chain: chainID, Log: batchLog}, segmentBytes, skip, func(ref reclog.Ref, record []byte) error {
 		batch, err := decodeRecord(record)
 		if err == nil {
 			s.put(storedBatch{batch.Header, ref})

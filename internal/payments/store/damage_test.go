@@ -150,7 +150,10 @@ func TestOpenRefusesWhatItCannotTrust(t *testing.T) {
 		return err
 	}
 	other := newWorld(t, 21, 1)
-	wantMessage(t, open(whole, other), "belongs to chain")
+	wantMessage(t, open(whole, other), "of another chain")
+	snapshotOnly := disk.NewMemory()
+	must.Pass(t, disk.Replace(snapshotOnly, nameOf(line[6]), disk.Bytes(must.Get(disk.ReadAll(whole, nameOf(line[6]))))))
+	wantMessage(t, open(snapshotOnly, other), "belongs to chain")
 
 	fetched := disk.NewMemory()
 	joiner := w.open(t, fetched)
@@ -183,6 +186,7 @@ func TestVersion1Opens(t *testing.T) {
 	must.Pass(t, os.CopyFS(path, os.DirFS(golden)))
 	real, err := disk.OS(path)
 	must.Pass(t, err)
+	must.Pass(t, w.open(t, real).Close()) // the indexes of version 1 name no chain, so it writes them again
 	dir := countingDir{real, map[string]int{}}
 	b := w.open(t, dir)
 	defer b.Close()

@@ -17,11 +17,15 @@ import (
 //
 //	version (1) | for each batch: header, offset (8), length (4) | CRC-32C (4)
 const (
-	indexVersion    = 1
+	indexVersion    = 3
 	indexEntryBytes = headerBytes + 8 + 4
 )
 
 func indexName(segment uint32) string { return fmt.Sprintf("%s-%06d.index", batchLog, segment) }
+
+func (s *batchStore) indexSum(segment uint32, index []byte) uint32 {
+	return crc32.Update(disk.Label(s.chainID, indexName(segment)), castagnoli, index)
+}
 
 func (s *batchStore) writeIndex(segment uint32) error {
 	s.indexing.Lock()
@@ -37,7 +41,7 @@ func (s *batchStore) writeIndex(segment uint32) error {
 	if len(index) == 1 {
 		return nil // it has just been pruned
 	}
-	index = binary.BigEndian.AppendUint32(index, crc32.Update(segment, castagnoli, index))
+	index = binary.BigEndian.AppendUint32(index, s.indexSum(segment, index))
 	return disk.Replace(s.dir, indexName(segment), disk.Bytes(index))
 }
 
@@ -46,7 +50,7 @@ func (s *batchStore) readIndex(segment uint32) bool {
 	index, err := disk.ReadAll(s.dir, indexName(segment))
 	end := len(index) - 4
 	if err != nil || end < 1 || (end-1)%indexEntryBytes != 0 || index[0] != indexVersion ||
-		binary.BigEndian.Uint32(index[end:]) != crc32.Update(segment, castagnoli, index[:end]) {
+		binary.BigEndian.Uint32(index[end:]) != s.indexSum(segment, index[:end]) {
 		return false
 	}
 	for entry := range slices.Chunk(index[1:end], indexEntryBytes) {

@@ -39,7 +39,7 @@ func Open(dir disk.Dir, g *chain.Genesis, opening func() (io.ReadCloser, error),
 	if err != nil {
 		return nil, err
 	}
-	if b.batches, err = openBatches(dir, names, b.options.SegmentBytes); err != nil {
+	if b.batches, err = openBatches(dir, b.chainID, names, b.options.SegmentBytes); err != nil {
 		return nil, err
 	}
 	if err := b.load(names, g, opening); err != nil {
@@ -116,8 +116,8 @@ func (b *Store) loadSnapshot(name snapshotName, reaches func(chain.BatchRef) boo
 func (b *Store) loadGenesis(g *chain.Genesis, opening func() (io.ReadCloser, error)) error {
 	genesis := g.Batch()
 	if len(b.batches.byID) > 0 && !b.batches.leadsOn(genesis.Ref(), 1) {
-		return errors.New("the stored batches start at neither a snapshot nor this genesis: a snapshot is missing, " +
-			"or the data is another chain's; empty the data folder to sync from peers")
+		return errors.New("the stored batches start at neither a snapshot nor this genesis. If the genesis file was edited, " +
+			"put the original back. Otherwise a snapshot is missing or the data is another chain's; empty the data folder to sync from peers")
 	}
 	file, err := opening()
 	if err != nil {

@@ -35,7 +35,7 @@ func TestSheddingFreesAHistoryThatFillsLessThanOneFile(t *testing.T) {
 	b := w.open(t, dir)
 	b.options.SegmentBytes = 1 << 20
 	must.Do(b.batches.log.Close())
-	b.batches = must.Get(openBatches(dir, nil, b.options.SegmentBytes))
+	b.batches = must.Get(openBatches(dir, b.chainID, nil, b.options.SegmentBytes))
 	shed := func() { must.Do(b.Prune(must.Get(b.Shed(1<<30, true)))) }
 	addAll(t, b, line[:36])
 	shed() // Nothing is anchored, so nothing may go.

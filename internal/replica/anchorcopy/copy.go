@@ -43,7 +43,7 @@ func Open(g *chain.Genesis, v chain.Verifier, dir disk.Dir, segmentBytes int64) 
 	c = &Copy{log: anchor.NewLog(g), verifier: v}
 	var run []anchor.Entry
 	var next uint64
-	c.store, err = reclog.Open(dir, "anchor", min(segmentBytes, maxSegmentBytes), func(ref reclog.Ref, record []byte) error {
+	c.store, err = reclog.Open(dir, reclog.Name{Chain: g.ChainID(), Log: "anchor"}, min(segmentBytes, maxSegmentBytes), func(ref reclog.Ref, record []byte) error {
 		e, summary, err := anchor.DecodeRecord(record)
 		switch {
 		case err != nil:

@@ -30,7 +30,7 @@ func TestNoPowerCutLosesAnEntryThatIsStillNeeded(t *testing.T) {
 		must.Do(source.StartFrom(summaries[len(summaries)-1]))
 	}
 	old, held := disk.NewMemory(), summaries[0].Len()+5
-	store := must.Get(reclog.Open(old, "anchor", smallFiles, nil))
+	store := must.Get(reclog.Open(old, reclog.Name{Chain: world.ID, Log: "anchor"}, smallFiles, nil))
 	for i := range held {
 		must.Get(store.Append(codec.Encode(&entries[i])))
 	}

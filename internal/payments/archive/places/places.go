@@ -4,11 +4,11 @@ import (
 	"math/bits"
 	"slices"
 
-	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/rowfile"
 )
 
 // Find answers a search from some runs, with one file open at a time.
-func Find(dir disk.Dir, runs []Run, s Search) (found []uint64, err error) {
+func Find(dir rowfile.Folder, runs []Run, s Search) (found []uint64, err error) {
 	var buffer []byte
 	for _, run := range runs {
 		if found, err = run.find(dir, s, found, &buffer); err != nil {

@@ -7,10 +7,11 @@ import (
 
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/base/rowfile"
 )
 
 func TestFindsWhatAScanWould(t *testing.T) {
-	dir, random := disk.NewMemory(), rand.New(rand.NewPCG(1, 1))
+	dir, random := rowfile.Folder{Dir: disk.NewMemory(), Owner: [32]byte{1}}, rand.New(rand.NewPCG(1, 1))
 	var runs []Run
 	var next uint64
 	byKey := map[uint64][]uint64{}

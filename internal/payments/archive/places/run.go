@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"sort"
 
-	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/rowfile"
 )
 
@@ -78,7 +77,7 @@ type reader struct {
 	pages []byte
 }
 
-func (r Run) open(dir disk.Dir, ahead uint64) (*reader, error) {
+func (r Run) open(dir rowfile.Folder, ahead uint64) (*reader, error) {
 	file, err := rowfile.Open(dir, r.Name(), pageBytes)
 	return &reader{file: file, levels: r.levels(), ahead: ahead}, err
 }
@@ -116,7 +115,7 @@ type Search struct {
 	Backward         bool
 }
 
-func (r Run) find(dir disk.Dir, s Search, found []uint64, buffer *[]byte) (_ []uint64, err error) {
+func (r Run) find(dir rowfile.Folder, s Search, found []uint64, buffer *[]byte) (_ []uint64, err error) {
 	in, err := r.open(dir, 1)
 	if err != nil {
 		return nil, err

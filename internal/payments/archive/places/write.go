@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 
-	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/rowfile"
 )
 
@@ -50,7 +49,7 @@ func (w *writer) add(s Slot) error {
 }
 
 // write makes the run's file durable. fill adds exactly its slots, in order.
-func (r Run) write(dir disk.Dir, fill func(*writer) error) error {
+func (r Run) write(dir rowfile.Folder, fill func(*writer) error) error {
 	file, err := rowfile.Open(dir, r.Name(), pageBytes)
 	if err != nil {
 		return err
@@ -66,7 +65,7 @@ func (r Run) write(dir disk.Dir, fill func(*writer) error) error {
 }
 
 // Write sorts some slots and saves them as a run.
-func Write(dir disk.Dir, number uint64, slots []Slot) (Run, error) {
+func Write(dir rowfile.Folder, number uint64, slots []Slot) (Run, error) {
 	slices.SortFunc(slots, compare)
 	run := Run{number, uint64(len(slots))}
 	return run, run.write(dir, func(w *writer) error {
@@ -106,7 +105,7 @@ func (s *stream) next() (Slot, error) {
 }
 
 // Merge saves the slots of several runs as one, and leaves their files alone.
-func Merge(ctx context.Context, dir disk.Dir, number uint64, runs []Run) (merged Run, err error) {
+func Merge(ctx context.Context, dir rowfile.Folder, number uint64, runs []Run) (merged Run, err error) {
 	merged.Number = number
 	streams, heads := make([]stream, len(runs)), make([]Slot, len(runs))
 	for i, run := range runs {

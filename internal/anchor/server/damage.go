@@ -1,0 +1,32 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"harbor.example/kestrel/internal/base/wait"
+)
+
+const (
+	// checkPause follows each file, and holds the reading to 40 MB a second.
+	checkPause = 100 * time.Millisecond
+	checkEvery = time.Hour
+)
+
+// watchFiles reports old files of the log that are missing or damaged, until they are put back. The
+// anchor signs on, since it needs none of them for that, and a stop would end finality and mend nothing.
+func (s *server) watchFiles(ctx context.Context) {
+	for {
+		err := s.authority.Shelf().Check(func() error { return wait.For(ctx, checkPause) })
+		if ctx.Err() != nil {
+			return
+		}
+		damage := ""
+		if err != nil {
+			damage = err.Error()
+			s.log.Error("the only full copy of the log is not whole; put the file back from a backup", "cause", err)
+		}
+		s.damage.Store(damage)
+		_ = wait.For(ctx, checkEvery)
+	}
+}
