@@ -198,6 +198,9 @@ func (h *History) dropOrRefuse(p *chain.Payment, id chain.Hash, refusal error) (
 	switch {
 	case err != nil && !lacksHistory(err):
 		return chain.Receipt{}, err
+	case record.nonceTaken:
+		// It is held like a rival that came a moment sooner, and is dropped with the announcement.
+		return chain.Receipt{ID: id, Status: chain.StatusPending}, h.pending.add(id, p)
 	case record.Receipt.Status != chain.StatusDropped:
 		return chain.Receipt{}, refusal
 	}

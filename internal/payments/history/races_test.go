@@ -42,6 +42,21 @@ func TestTheLedgerRunningAheadDropsNothing(t *testing.T) {
 	}
 }
 
+func TestARivalThatComesBetweenTheLedgerAndTheAnnouncementIsDropped(t *testing.T) {
+	c := historytest.New(2, start)
+	rival := c.Pay(0, 1, 1, 0)
+	c.Commit(c.Pay(0, 1, 2, 0))
+	c.Silent = true
+	c.Finalize(1)
+	got, err := c.History.Admit(&rival, rival.ID(c.ChainID), func() error { return errors.New("the nonce was used before history begins") })
+	if err != nil || got.Status != chain.StatusPending {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+	c.History.Finalized(c.Head())
+	must.Pass(t, c.History.Drain())
+	wantAll(t, c.History, []chain.Hash{got.ID}, chain.StatusDropped)
+}
+
 // hookedStore run a check each time that a batch is about to be indexed.
 type hookedStore struct {
 	history.Store

@@ -20,6 +20,8 @@ type Record struct {
 	WaitsFor *uint64
 	// settledBy is the seq of the batch that made a payment replaced or expired.
 	settledBy uint64
+	// nonceTaken says that the ledger has anchored a rival, in a block that is yet to be announced as final.
+	nonceTaken bool
 }
 
 // Receipt returns a payment's present receipt.
@@ -191,6 +193,8 @@ func (h *History) fate(open Record) (Record, error) {
 				dropped.Receipt.Reason, dropped.settledBy = chain.ReasonReplaced, used.Seq
 				return dropped, nil
 			}
+		default:
+			open.nonceTaken = true
 		}
 	}
 	if !p.ExpiredAt(final.time) {
