@@ -61,6 +61,10 @@ var StatusOf = map[Code]int{
 type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
+	// SendFirst is the sender's lowest nonce that an overloaded node lacks. It has room for that one soonest.
+	SendFirst *uint64 `json:"send_first,omitempty"`
+	// RetryAfterMS is how long an overloaded node wants to be left before the payment comes again.
+	RetryAfterMS int64 `json:"retry_after_ms,omitempty"`
 }
 
 // Refuse returns an Error with a formatted message.
@@ -106,7 +110,7 @@ func (o *Outcome) AppendJSON(buf []byte) []byte {
 	if o.Error == nil {
 		return o.Receipt.AppendJSON(buf)
 	}
-	failure, _ := json.Marshal(Failure{o.Error}) // two strings always encode
+	failure, _ := json.Marshal(Failure{o.Error}) // strings and numbers always encode
 	return append(buf, failure...)
 }
 
