@@ -22,6 +22,13 @@ const (
 	fullRetry = 5 * time.Second
 	// complainAfter keeps the log quiet while a cluster starts.
 	complainAfter = 5 * time.Second
+
+	// All dials take turns, so that their cost does not grow with the peers that are down or starting. Redials
+	// queue apart, where dead peers hold up no first dial. A peer that comes back dials in without waiting for one.
+	firstDialsPerSecond = 200
+	redialsPerSecond    = 100
+	// dialBurst lets a set of the default size link at once.
+	dialBurst = 200
 )
 
 // A dialer keeps trying one wanted peer at one address.
@@ -40,6 +47,7 @@ func (m *Mesh) startDialer(peer chain.Key, address string) *dialer {
 
 func (m *Mesh) keepLinked(ctx context.Context, peer chain.Key, address string) {
 	retry, lost, complained := firstRetry, time.Now(), false
+	turns := m.firstDials
 	for ctx.Err() == nil {
 		if l := m.linkTo(peer); l != nil {
 			select {
@@ -49,14 +57,18 @@ func (m *Mesh) keepLinked(ctx context.Context, peer chain.Key, address string) {
 			}
 			// A link that ends at once is a failure too, and must not be retried in a spin.
 			if time.Since(l.opened) > lastRetry {
-				retry = firstRetry
+				retry, turns = firstRetry, m.firstDials
 			}
 			lost, complained = time.Now(), false
 			_ = wait.For(ctx, wait.Jitter(retry))
 			continue
 		}
+		// The peer may have dialed in while this node waited for its turn.
+		if turns.Wait(ctx) != nil || m.linkTo(peer) != nil {
+			continue
+		}
 		began, gap := time.Now(), wait.Jitter(retry)
-		retry = min(2*retry, lastRetry)
+		retry, turns = min(2*retry, lastRetry), m.redials
 		err := m.dial(ctx, peer, address)
 		if err == nil {
 			continue

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/keys"
@@ -54,6 +56,8 @@ type Mesh struct {
 	counters   counters
 	toldInUse  atomic.Pointer[time.Time]
 
+	firstDials, redials *rate.Limiter
+
 	mu     sync.Mutex
 	links  map[chain.Key]*link
 	wanted map[chain.Key]*dialer
@@ -68,7 +72,8 @@ func Start(config Config) (*Mesh, error) {
 	}
 	m := &Mesh{
 		config: config, self: config.Key.Public(), tls: identity, maxMessage: MaxMessage(config.MaxBatch),
-		inbox: inbox{ready: make(chan struct{}, 1)},
+		inbox:      inbox{ready: make(chan struct{}, 1)},
+		firstDials: rate.NewLimiter(firstDialsPerSecond, dialBurst), redials: rate.NewLimiter(redialsPerSecond, dialBurst),
 		links: map[chain.Key]*link{}, wanted: map[chain.Key]*dialer{},
 	}
 	_, _ = rand.Read(m.boot[:]) // documented never to fail
