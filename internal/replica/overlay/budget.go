@@ -12,6 +12,8 @@ const (
 	sendCost = 200 * time.Microsecond
 	byteCost = 20 * time.Nanosecond
 	burst    = 2 * time.Second
+	// spareCost lets a budget for spare hops cause 500 sends a second.
+	spareCost = 2 * time.Millisecond
 )
 
 // A budget is how far ahead of the clock it has been spent.
@@ -33,6 +35,18 @@ func (b *budget) spend(now chain.Time, cost float64) bool {
 // so once the common budget is gone, each has only a share: half by stake, and half by seat.
 func (o *Overlay) afford(now chain.Time, from *validator, links, size int) bool {
 	cost := float64(links) * float64(sendCost+time.Duration(size)*byteCost)
-	share := (float64(from.stake)/float64(o.total) + 1/float64(len(o.validators))) / 2
-	return o.common.spend(now, cost) || from.share.spend(now, cost/share)
+	return o.common.spend(now, cost) || from.share.spend(now, cost/o.shareOf(from))
+}
+
+// affordSpare does the same for one spare hop.
+func (o *Overlay) affordSpare(now chain.Time, from *validator, addressees int) bool {
+	cost := spareHopCost(addressees)
+	return o.commonSpare.spend(now, cost) || from.spareShare.spend(now, cost/o.shareOf(from))
+}
+
+// spareHopCost counts the hop, and the one to each addressee that it may lead to.
+func spareHopCost(addressees int) float64 { return float64(spareCost) * float64(1+addressees) }
+
+func (o *Overlay) shareOf(v *validator) float64 {
+	return (float64(v.stake)/float64(o.total) + 1/float64(len(o.validators))) / 2
 }

@@ -4,7 +4,8 @@
 // one probe a second and no more.
 //
 // Envelopes normally take the few neighbours that have lately brought the addressee's own. A liar
-// among those can stall the chain, and a stall widens the way until every neighbour is used.
+// among those can stall the chain, so a stall adds spare neighbours. Those have a budget, since a
+// large set that is short of links is stalled too, and a flood would keep it from making them.
 //
 // Links, messages and envelopes go in, and the hops to send and the opened messages come out.
 // It signs envelopes with the node's key, and touches nothing else.
@@ -64,7 +65,8 @@ type Overlay struct {
 	// alarm is how far the way has been widened, last at raised. The chain last stood still at stalled.
 	alarm           int
 	raised, stalled chain.Time
-	common          budget
+	// common pays for passing envelopes on, commonSpare for their spare hops, and ownSpare for this node's.
+	common, commonSpare, ownSpare budget
 	// barred has the links that brought a forgery, and until when their envelopes are ignored.
 	barred map[chain.Key]chain.Time
 }
@@ -80,7 +82,8 @@ type validator struct {
 	heard    chain.Time
 	vias     []via
 	seen     window
-	share    budget
+	// share and spareShare are its own once the common budgets are spent.
+	share, spareShare budget
 }
 
 // A via is a link that has brought a validator's envelope.
@@ -163,7 +166,8 @@ func (o *Overlay) Tick(now chain.Time, stalled bool) (lost []chain.Key) {
 	}
 	switch {
 	case stalled:
-		if o.stalled = now; now.Sub(o.raised) >= widenEvery {
+		o.stalled = now
+		if now.Sub(o.raised) >= widenEvery {
 			o.alarm, o.raised = min(o.alarm+1, topAlarm), now
 		}
 	case now.Sub(o.stalled) > wideFor || !o.anyIndirect():
@@ -182,18 +186,39 @@ func (o *Overlay) ways(now chain.Time, v *validator) []via {
 	return v.vias
 }
 
-// addWay makes sure that chosen has a link toward v, if one is known; if the way is wide, all of them.
-func (o *Overlay) addWay(now chain.Time, chosen []chain.Key, v *validator, wide bool) []chain.Key {
+// addWay makes sure that chosen has a link toward v, if one is known.
+func (o *Overlay) addWay(now chain.Time, chosen []chain.Key, v *validator) []chain.Key {
 	ways := o.ways(now, v)
-	if !wide && len(ways) > 0 {
-		if slices.ContainsFunc(ways, func(w via) bool { return slices.Contains(chosen, w.link) }) {
-			return chosen
-		}
-		i := o.cfg.Dice.IntN(len(ways))
-		ways = ways[i : i+1]
+	if len(ways) == 0 || slices.ContainsFunc(ways, func(w via) bool { return slices.Contains(chosen, w.link) }) {
+		return chosen
 	}
-	for _, w := range ways {
-		chosen = including(chosen, w.link)
+	return append(chosen, ways[o.cfg.Dice.IntN(len(ways))].link)
+}
+
+// allWays returns every link that leads toward any of some validators.
+func (o *Overlay) allWays(now chain.Time, toward []*validator) (links []chain.Key) {
+	listed := map[chain.Key]bool{}
+	for _, v := range toward {
+		for _, w := range o.ways(now, v) {
+			if !listed[w.link] {
+				listed[w.link] = true
+				links = append(links, w.link)
+			}
+		}
+	}
+	return links
+}
+
+// addSpares adds spare links to chosen for as long as pay agrees. It draws them at random, so that no liar always comes first.
+func (o *Overlay) addSpares(chosen, spares []chain.Key, most int, pay func() bool) []chain.Key {
+	for _, i := range o.cfg.Dice.Perm(len(spares))[:min(most, len(spares))] {
+		if slices.Contains(chosen, spares[i]) {
+			continue
+		}
+		if !pay() {
+			break
+		}
+		chosen = append(chosen, spares[i])
 	}
 	return chosen
 }

@@ -211,3 +211,51 @@ func TestOneSenderCannotUseUpAnothersShare(t *testing.T) {
 	}
 	g.expectReach(3, 2)
 }
+
+// A large set that is starting lacks many links, and is stalled for lack of them.
+func TestAStallWithManyLinksMissingDoesNotFloodALargeSet(t *testing.T) {
+	const size = 60
+	g := newGraph(t, size, 0)
+	dice := rand.New(rand.NewPCG(1, 1))
+	for a := range size {
+		for b := range a {
+			if dice.IntN(4) > 0 {
+				g.link(a, b)
+			}
+		}
+	}
+	hopsANode := func(beats int, stalled bool) int {
+		for range beats {
+			g.hops = 0
+			g.beat(stalled)
+		}
+		return g.hops / size
+	}
+	calm, stalled := hopsANode(3, false), hopsANode(4, true)
+	t.Logf("a heartbeat costs each node %d hops, and %d in a stall", calm, stalled)
+	if most := calm + 3*int(widenEvery/spareCost); stalled > most {
+		t.Fatalf("want at most %d in a stall", most)
+	}
+	for _, v := range g.at(0).unlinked {
+		if !v.indirect {
+			t.Fatalf("%s was not found", v.key)
+		}
+	}
+}
+
+func TestAStallWithMostValidatorsDownCostsFewProbes(t *testing.T) {
+	const size, up = 250, 60
+	g := newGraph(t, size, 0)
+	for a := range up {
+		for b := range a {
+			g.link(a, b)
+		}
+	}
+	for range 8 {
+		g.hops = 0
+		g.beat(true)
+	}
+	if g.hops == 0 || g.hops > 4*up {
+		t.Fatalf("%d nodes sent %d probes in half a second", up, g.hops)
+	}
+}

@@ -38,16 +38,17 @@ func (o *Overlay) Receive(now chain.Time, link chain.Key, e *wire.Envelope) (ope
 	if tooOld {
 		return opened, nil
 	}
-	onward, served := o.onward(now, link, e, seen)
+	onward := o.onward(now, link, e, seen)
+	passes := len(onward.links) > 0 || len(onward.spares) > 0
 	// What a validator sends over its own link is newer than any envelope.
 	heard := !o.linked[from.key]
-	if len(onward) == 0 && !heard {
+	if !passes && !heard {
 		return opened, nil
 	}
 	opens := heard && (seen == nil || !seen.opened) && (e.To == o.self || e.To == chain.Key{})
 	// A true stamp and signature can be copied onto anything. So whatever is opened or passed on is
 	// verified, unless it is in every signed byte, and in its signature, the one that was.
-	if seen == nil || opens || len(onward) > 0 || seen.signature != e.Signature {
+	if seen == nil || opens || passes || seen.signature != e.Signature {
 		claim := e.Claim(o.cfg.ChainID)
 		if (seen == nil || claim.Digest != seen.digest || claim.Signature != seen.signature) && !o.cfg.Verifier.Verify(claim) {
 			o.barred[link] = now.Add(barredFor)
@@ -57,7 +58,7 @@ func (o *Overlay) Receive(now chain.Time, link chain.Key, e *wire.Envelope) (ope
 			seen = from.seen.add(e.Stamp, claim)
 		}
 	}
-	opened.Hops = o.passOn(now, from, e, seen, onward, served)
+	opened.Hops = o.passOn(now, from, e, seen, onward)
 	if heard {
 		from.noteWay(now, link)
 	}
@@ -82,7 +83,8 @@ func (v *validator) open(now chain.Time, e *wire.Envelope) (m *wire.Message, arr
 	if codec.Decode(e.Content, m) != nil {
 		return nil, false
 	}
-	if m.Envelope = nil; m.Status != nil {
+	m.Envelope = nil
+	if m.Status != nil {
 		if e.Stamp < v.seen.newestStatus {
 			m.Status = nil
 		}
@@ -93,16 +95,24 @@ func (v *validator) open(now chain.Time, e *wire.Envelope) (m *wire.Message, arr
 	return m, arrived
 }
 
-// onward returns the links to pass an envelope to, and the addressees that it will then have reached.
+// A route is the links to pass an envelope to, and the addressees that it will then have reached.
+type route struct {
+	links, spares []chain.Key
+	served        []wire.Tag
+}
+
+// onward returns an envelope's route from here.
 // On a shortest honest path each node is the first to be linked to the next, so none is left out.
-func (o *Overlay) onward(now chain.Time, link chain.Key, e *wire.Envelope, seen *sighting) (links []chain.Key, served []wire.Tag) {
+func (o *Overlay) onward(now chain.Time, link chain.Key, e *wire.Envelope, seen *sighting) route {
+	var links, spares []chain.Key
+	var served []wire.Tag
 	to := o.find(e.To)
 	switch {
 	case e.To == o.self:
 	case to != nil && o.linked[to.key]:
 		links = []chain.Key{to.key}
 	case to != nil && !e.Wide && len(o.ways(now, to)) > 0:
-		links = o.addWay(now, nil, to, false)
+		links = o.addWay(now, nil, to)
 	default:
 		done := make(map[wire.Tag]bool, len(e.Served))
 		for _, tag := range e.Served {
@@ -122,20 +132,24 @@ func (o *Overlay) onward(now chain.Time, link chain.Key, e *wire.Envelope, seen 
 			done[tag] = true
 		}
 		for _, v := range beyond {
-			links = o.addWay(now, links, v, e.Wide)
+			links = o.addWay(now, links, v)
+		}
+		if e.Wide {
+			spares = o.allWays(now, beyond)
 		}
 	}
-	return slices.DeleteFunc(links, func(next chain.Key) bool {
-		return next == link || next == e.From || (seen != nil && seen.sentTo[next])
-	}), served
+	hasIt := func(next chain.Key) bool { return next == link || next == e.From || (seen != nil && seen.sentTo[next]) }
+	return route{slices.DeleteFunc(links, hasIt), slices.DeleteFunc(spares, hasIt), served}
 }
 
-func (o *Overlay) passOn(now chain.Time, from *validator, e *wire.Envelope, seen *sighting, links []chain.Key, served []wire.Tag) (hops []Hop) {
+func (o *Overlay) passOn(now chain.Time, from *validator, e *wire.Envelope, seen *sighting, onward route) (hops []Hop) {
+	pay := func() bool { return o.affordSpare(now, from, len(e.For)-len(onward.served)) }
+	links := o.addSpares(onward.links, onward.spares, len(onward.spares), pay)
 	if len(links) == 0 || !o.afford(now, from, len(links), len(e.Content)+len(e.For)*16) {
 		return nil
 	}
 	passed := *e
-	passed.Served = served
+	passed.Served = onward.served
 	if seen.sentTo == nil {
 		seen.sentTo = map[chain.Key]bool{}
 	}

@@ -58,13 +58,13 @@ func (o *Overlay) seal(now chain.Time, to *validator, m *wire.Message) []Hop {
 		return nil
 	}
 	e := &wire.Envelope{From: o.self, Wide: o.alarm > 1}
-	var relays []chain.Key
+	var toward []*validator
 	for _, v := range o.unlinked {
 		if v.indirect || now.Sub(v.unlinkedAt) >= linkGrace {
 			e.For = append(e.For, wire.TagOf(v.key))
 		}
 		if v.indirect && (to == nil || to == v) {
-			relays = o.addWay(now, relays, v, e.Wide)
+			toward = append(toward, v)
 		}
 	}
 	if len(e.For) == 0 {
@@ -78,20 +78,29 @@ func (o *Overlay) seal(now chain.Time, to *validator, m *wire.Message) []Hop {
 	e.Signature = o.cfg.Key.Sign(e.Claim(o.cfg.ChainID).Digest)
 
 	var hops []Hop
-	for _, link := range o.explore(relays) {
+	for _, link := range o.relays(now, e, toward) {
 		hops = append(hops, Hop{link, e})
 	}
 	return hops
 }
 
-// explore adds links at random, so that new ways are found and no liar is the only one.
-func (o *Overlay) explore(relays []chain.Key) []chain.Key {
-	width := 1 << (2 * o.alarm)
-	if len(o.links) <= max(width, fewLinks) {
+// relays returns the links that take an envelope toward some validators. One is drawn at random,
+// so that new ways are found and no liar is the only one.
+func (o *Overlay) relays(now chain.Time, e *wire.Envelope, toward []*validator) (links []chain.Key) {
+	if len(o.links) <= fewLinks {
 		return o.links
 	}
-	for range width {
-		relays = including(relays, o.links[o.cfg.Dice.IntN(len(o.links))])
+	for _, v := range toward {
+		links = o.addWay(now, links, v)
 	}
-	return relays
+	links = including(links, o.links[o.cfg.Dice.IntN(len(o.links))])
+	pay := func() bool { return o.ownSpare.spend(now, spareHopCost(len(e.For))) }
+	if e.Wide {
+		ways := o.allWays(now, toward)
+		links = o.addSpares(links, ways, len(ways), pay)
+	}
+	if o.alarm > 0 {
+		links = o.addSpares(links, o.links, 1<<(2*o.alarm), pay)
+	}
+	return links
 }
