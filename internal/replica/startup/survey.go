@@ -11,12 +11,14 @@ const (
 	// patience gives the peers beyond a quorum a chance to show a lost signature.
 	patience = time.Second
 	askEvery = 400 * time.Millisecond
+	// askGap spaces out the questions of a large set that starts together, where everyone asks everyone.
+	askGap = 2500 * time.Microsecond
 )
 
 // survey asks every peer how far it has got, after a start or a pause.
 type survey struct {
 	challenge chain.Hash
-	asked     chain.Time
+	askAt     chain.Time
 	// quorumAt is when a quorum had first answered, or 0. Patience runs from then, since links may come late.
 	quorumAt chain.Time
 	// done says that a quorum has shown nothing above height.
@@ -85,14 +87,15 @@ func (m *Machine) Answer(v *View, asker chain.Key, challenge chain.Hash, seen *c
 
 func (m *Machine) stepSurvey(v *View) {
 	s := &m.survey
-	if m.listening() && m.reached(v, s.asked.Add(askEvery)) {
-		s.asked, m.out.Question = v.Now, m.question()
-		m.reached(v, s.asked.Add(askEvery))
+	if m.listening() && m.reached(v, s.askAt) {
+		m.out.Question = m.question()
 		for key := range m.cfg.Linked {
 			if a := m.peer(key).answer; a == nil || a.Fork != v.Fork || a.Recovering || a.Unconfirmed {
 				m.out.Ask = append(m.out.Ask, key)
 			}
 		}
+		s.askAt = v.Now.Add(max(askEvery, time.Duration(len(m.out.Ask))*askGap))
+		m.reached(v, s.askAt)
 	}
 	if s.quorumAt == 0 && v.Set.IsQuorum(v.Set.StakeOf(m.hasAnswered)) {
 		s.quorumAt = v.Now
