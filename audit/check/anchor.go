@@ -32,6 +32,9 @@ func (a *audit) checkAnchor() {
 		}
 		link = entry.Link(a.chain)
 		before := a.log.Terms
+		if entry.Started != nil && !a.log.Unstarted[*entry.Started] {
+			a.violate(Interface, "entry %d records the first start of a key that was not waiting for one", i)
+		}
 		a.log.Add(entry.Entry)
 		now := moment{a.log.Terms, entry.Absent, entry.Seen}
 		a.moments = append(a.moments, now)
@@ -40,6 +43,9 @@ func (a *audit) checkAnchor() {
 			r := entry.Registration
 			if r.Nonce != nonces[r.Key] || !spec.Verify(r.Key, r.Digest(a.chain), r.Signature) {
 				a.violate(Registrations, "entry %d is a forged or replayed registration", i)
+			}
+			if _, founder := a.Genesis.Stakes[r.Key]; entry.New && (founder || r.Nonce > 0) {
+				a.violate(Registrations, "entry %d calls a key new that has had stake", i)
 			}
 			nonces[r.Key]++
 			a.count("registrations")

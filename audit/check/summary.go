@@ -73,6 +73,9 @@ func (a *audit) foldIsTrue(fold spec.Fold, entries []spec.Entry) bool {
 			waiting = waiting[1:]
 		}
 	}
+	if !listsAll(fold.Unstarted, log.Unstarted) {
+		return false
+	}
 	stakes := log.Stakes(cursor)
 	for _, v := range fold.Base.Staked {
 		if stakes[v.Key] != v.Stake || nonces[v.Key] != v.NextNonce {
@@ -82,4 +85,12 @@ func (a *audit) foldIsTrue(fold spec.Fold, entries []spec.Entry) bool {
 	}
 	maps.DeleteFunc(stakes, func(_ spec.Hash, stake uint64) bool { return stake == 0 })
 	return len(stakes)+len(waiting) == 0 && fold.Fork.Block == opening && fold.Base.Cursor == cursor && fold.Base.CursorHash == log.CursorHash(cursor)
+}
+
+func listsAll(list []spec.Hash, keys map[spec.Hash]bool) bool {
+	listed := map[spec.Hash]bool{}
+	for _, key := range list {
+		listed[key] = true
+	}
+	return maps.Equal(listed, keys)
 }

@@ -32,6 +32,8 @@ type Entry struct {
 	Registration *Registration `json:"registration,omitempty"`
 	Proof        *Header       `json:"proof,omitempty"`
 	Epoch        *Epoch        `json:"epoch,omitempty"`
+	Started      *Hash         `json:"started,omitempty"`
+	New          bool          `json:"new,omitempty"`
 	Signature    Signature     `json:"signature"`
 }
 
@@ -46,7 +48,14 @@ func (e Entry) Digest(chain Hash) Hash {
 	if e.Epoch != nil {
 		epoch = H("kestrel/epoch/v1", nil, e.Epoch.Number, e.Epoch.Ends)
 	}
-	return H("kestrel/anchor-entry/v1", []Hash{chain, e.Prev, registration, block, epoch}, e.Index, e.Time)
+	digest := H("kestrel/anchor-entry/v1", []Hash{chain, e.Prev, registration, block, epoch}, e.Index, e.Time)
+	if e.Started != nil {
+		digest = H("kestrel/started/v1", []Hash{digest, *e.Started})
+	}
+	if e.New {
+		digest = H("kestrel/new/v1", []Hash{digest})
+	}
+	return digest
 }
 
 // Link is what the next entry's Prev must be.
@@ -65,6 +74,8 @@ type Terms struct {
 // Log folds the anchor's log. It takes the entries on trust; judging them is the checker's job.
 type Log struct {
 	Terms
+	// Unstarted holds the keys that may not sign until an entry names them.
+	Unstarted     map[Hash]bool
 	genesis       *Genesis
 	chain         Hash
 	registrations []Registration
@@ -74,7 +85,7 @@ type Log struct {
 }
 
 func NewLog(g *Genesis) *Log {
-	return &Log{Terms: Terms{Checkpoint: g.Header()}, genesis: g, chain: g.ChainID(), cursorHashes: []Hash{{}}, sets: map[uint64]Set{}}
+	return &Log{Terms: Terms{Checkpoint: g.Header()}, Unstarted: map[Hash]bool{}, genesis: g, chain: g.ChainID(), cursorHashes: []Hash{{}}, sets: map[uint64]Set{}}
 }
 
 // Add folds in the next entry.
@@ -85,9 +96,22 @@ func (l *Log) Add(e Entry) {
 		l.cursorHashes = append(l.cursorHashes, next)
 		l.registrations = append(l.registrations, *e.Registration)
 		l.Posted++
+		if e.New {
+			l.Unstarted[e.Registration.Key] = true
+		}
+		if e.Registration.Stake == 0 {
+			delete(l.Unstarted, e.Registration.Key)
+		}
+	case e.Started != nil:
+		delete(l.Unstarted, *e.Started)
 	case e.Proof != nil:
 		l.Checkpoint = *e.Proof
 	case e.Epoch != nil:
+		for founder := range l.genesis.Stakes {
+			if e.New {
+				l.Unstarted[founder] = true
+			}
+		}
 		if l.dueThisEpoch > max(l.Overdue, l.Checkpoint.Cursor) {
 			l.Fork++
 			l.Cutoff = l.dueThisEpoch

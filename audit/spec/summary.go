@@ -34,7 +34,8 @@ type Fold struct {
 			NextNonce uint64 `json:"next_nonce"`
 		}
 	}
-	Posted []struct {
+	Unstarted []Hash
+	Posted    []struct {
 		Registration Registration
 		DueEpoch     uint64 `json:"due_epoch"`
 	}

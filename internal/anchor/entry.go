@@ -10,8 +10,8 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// An Entry is one fact in the anchor's log. Exactly one of Registration, Proof
-// and Epoch is set. It is never changed once signed.
+// An Entry is one fact in the anchor's log. Exactly one of Registration, Proof,
+// Epoch and Started is set. It is never changed once signed.
 type Entry struct {
 	Index uint64 `json:"index"`
 	// Prev is the Hash of the entry before, or the chain ID at index 0.
@@ -19,8 +19,12 @@ type Entry struct {
 	Time         chain.Time          `json:"time"`
 	Registration *chain.Registration `json:"registration,omitempty"`
 	// Proof is the last header of an accepted proof: the new checkpoint.
-	Proof     *chain.Header   `json:"proof,omitempty"`
-	Epoch     *Epoch          `json:"epoch,omitempty"`
+	Proof *chain.Header `json:"proof,omitempty"`
+	Epoch *Epoch        `json:"epoch,omitempty"`
+	// Started is a key that may sign from here on.
+	Started *chain.Key `json:"started,omitempty"`
+	// New says that the keys which this entry brings have never signed: a registration's, or at index 0 the founders'.
+	New       bool            `json:"new,omitempty"`
 	Signature chain.Signature `json:"signature"`
 }
 
@@ -43,8 +47,15 @@ func (e *Entry) Digest(chainID chain.Hash) chain.Hash {
 	if e.Epoch != nil {
 		epoch = chain.Digest("kestrel/epoch/v1", nil, e.Epoch.Number, uint64(e.Epoch.Ends))
 	}
-	return chain.Digest("kestrel/anchor-entry/v1", []chain.Hash{chainID, e.Prev, registration, proof, epoch},
+	digest := chain.Digest("kestrel/anchor-entry/v1", []chain.Hash{chainID, e.Prev, registration, proof, epoch},
 		e.Index, uint64(e.Time))
+	if e.Started != nil {
+		digest = chain.Digest("kestrel/started/v1", []chain.Hash{digest, chain.Hash(*e.Started)})
+	}
+	if e.New {
+		digest = chain.Digest("kestrel/new/v1", []chain.Hash{digest})
+	}
+	return digest
 }
 
 // Hash covers the signature too, so the last signature of a run proves the whole run.
@@ -65,7 +76,7 @@ func (e *Entry) Verify(chainID chain.Hash, anchor chain.Key, v chain.Verifier) e
 }
 
 func (e *Entry) parts() (count int) {
-	for _, set := range [...]bool{e.Registration != nil, e.Proof != nil, e.Epoch != nil} {
+	for _, set := range [...]bool{e.Registration != nil, e.Proof != nil, e.Epoch != nil, e.Started != nil} {
 		if set {
 			count++
 		}

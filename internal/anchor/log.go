@@ -29,6 +29,9 @@ type Log struct {
 	// forks holds the frozen terms of each fork, from that of the first anchored block.
 	forks []forkTerms
 	registry
+	roster
+	// firstRoster is the roster before the first entry that is held.
+	firstRoster rosterLists
 }
 
 type epochStart struct {
@@ -48,12 +51,14 @@ type forkTerms struct {
 func NewLog(g *chain.Genesis) *Log {
 	first := g.Header()
 	chainID := first.Parent
-	return &Log{
+	l := &Log{
 		genesis: g, chainID: chainID, head: chainID,
 		anchored: []chain.Header{first},
 		forks:    []forkTerms{{Base: first}},
 		registry: newRegistry(founders(g), nil, g.MaxValidators),
 	}
+	l.roster = l.rosterAfter(l.firstRoster, nil)
+	return l
 }
 
 // Extend adds a run of consecutive entries, and returns those that were new.
@@ -95,7 +100,7 @@ func (l *Log) checkRun(entries []Entry) error {
 		e := &entries[i]
 		switch {
 		case e.parts() != 1:
-			return fmt.Errorf("entry %d must hold one registration, proof or epoch, and holds %d", e.Index, e.parts())
+			return fmt.Errorf("entry %d must hold one registration, proof, epoch or start, and holds %d", e.Index, e.parts())
 		case e.Epoch == nil && nextEpoch == 0:
 			return errors.New("entry 0 must start epoch 0")
 		case e.Epoch != nil && e.Epoch.Number != nextEpoch:
@@ -114,9 +119,10 @@ func (l *Log) fold(entries []Entry) {
 			l.post(e.Registration, e.Registration.Digest(l.chainID), e.Hash(l.chainID), l.Epoch().Number+1)
 		case e.Proof != nil:
 			l.anchored = append(l.anchored, *e.Proof)
-		default:
+		case e.Epoch != nil:
 			l.startEpoch(*e.Epoch, e.Hash(l.chainID))
 		}
+		l.note(&e, l.genesis)
 	}
 	l.entries = append(l.entries, entries...)
 	l.head = entries[len(entries)-1].Hash(l.chainID)
@@ -238,7 +244,7 @@ func (l *Log) Deadline(seq uint64) chain.Time {
 	return l.Epoch().Ends.Add(l.genesis.Epoch)
 }
 
-// Frozen returns a copy that another goroutine may read while this log goes on.
+// Frozen returns a copy that another goroutine may read while this log goes on, except for what it says of single keys.
 func (l *Log) Frozen() *Log { return new(*l) }
 
 // ProofOf returns the entry that made the block at a height the checkpoint, or nil if none is held.

@@ -62,6 +62,8 @@ func TestAnyChangeToAnyEntryIsRefused(t *testing.T) {
 		"prev":      func(e *anchor.Entry) { e.Prev[0]++ },
 		"signature": func(e *anchor.Entry) { e.Signature[40]++ },
 		"emptied":   func(e *anchor.Entry) { e.Registration, e.Proof, e.Epoch = nil, nil, nil },
+		"started":   func(e *anchor.Entry) { e.Started = &chain.Key{} },
+		"new":       func(e *anchor.Entry) { e.New = !e.New },
 		"proof":     func(e *anchor.Entry) { e.Proof = &chain.Header{Height: 99} },
 		"epoch":     func(e *anchor.Entry) { e.Epoch = &anchor.Epoch{Number: 1} },
 		"registration's signature": func(e *anchor.Entry) {

@@ -6,11 +6,13 @@ import (
 	"math/rand/v2"
 	"os"
 	"reflect"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/disk"
@@ -163,7 +165,18 @@ func TestOpensVersion1(t *testing.T) {
 	want.must(err)
 	w := &world{TB: t, Chain: want.Chain, now: want.now}
 	w.restart(diskWith(t, golden))
-	wantSameFold(t, w.log, want.log)
+	// That version marked no key as new.
+	entries, unmarked := slices.Clone(want.entries()), anchor.NewLog(want.Genesis)
+	for i := range entries {
+		entries[i].New = false
+		unmarked.Seal(want.Anchor, entries[i].Time, entries[i:i+1])
+		unmarked.Append(entries[i : i+1])
+	}
+	wantSameFold(t, w.log, unmarked)
+	w.wantUnstarted(w.log, ".....")
+	w.register(5, 10)
+	w.register(4, 10)
+	w.wantUnstarted(w.log, ".....x")
 }
 
 func FuzzOpenAuthority(f *testing.F) {

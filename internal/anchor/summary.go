@@ -46,6 +46,7 @@ type fold struct {
 	// Base is at the cursor of the set that signed the checkpoint, and Posted are the registrations since.
 	Base   stakes   `json:"base"`
 	Posted []posted `json:"posted"`
+	rosterLists
 }
 
 var foldDecoder = must.Get(cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode())
@@ -113,6 +114,7 @@ func (l *Log) foldAt(i int) *fold {
 		first = min(first, f.Posted[0].DueEpoch)
 	}
 	f.Epochs = epochs[first-epochs[0].Number:]
+	f.rosterLists = l.rosterAfter(l.firstRoster, l.entries[:i]).lists()
 	return f
 }
 
@@ -145,10 +147,12 @@ func (l *Log) StartFrom(s *Summary) error {
 		return errors.Join(errors.New("the summary is of a form that this program can't read"), err)
 	}
 	block := *s.Last.Proof
+	l.firstRoster = f.rosterLists
 	if s.Len() > l.Len() {
 		l.entries, l.head, l.epochs = []Entry{s.Last}, s.Last.Hash(l.chainID), f.Epochs
 		l.anchored, l.forks = []chain.Header{block}, []forkTerms{f.Fork}
 		l.registry = newRegistry(f.Base, f.Posted, l.maxValidators)
+		l.roster = l.rosterAfter(l.firstRoster, nil)
 		return nil
 	}
 	at, _ := l.AnchoredAt(block.Height)

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/peer/mesh"
@@ -25,7 +26,7 @@ type env struct {
 	anchor  *remote.Client
 	peers   home.PeersConfig
 	lanes   [replica.Parallel + 1]*lane
-	proving sync.WaitGroup
+	calls   sync.WaitGroup
 }
 
 var laneNames = [...]string{replica.Durable: "durable", replica.Ledger: "ledger", replica.Final: "final", replica.Parallel: "parallel"}
@@ -59,11 +60,19 @@ func (e *env) Run(lane replica.Lane, job func() (done func())) {
 }
 
 func (e *env) Prove(run []chain.Certificate, done func(error)) {
-	e.proving.Go(func() {
+	e.calls.Go(func() {
 		ctx, cancel := context.WithTimeout(e.ctx, replica.ProofTimeout)
 		defer cancel()
 		err := e.anchor.ProveAs(ctx, e.chainID, e.key, run)
 		e.loop.post(func() { done(err) })
+	})
+}
+
+func (e *env) Request(r anchor.Request) {
+	e.calls.Go(func() {
+		ctx, cancel := context.WithTimeout(e.ctx, replica.ProofTimeout)
+		defer cancel()
+		_ = e.anchor.Request(ctx, r) // the replica asks again, and the reader reports an anchor that is out of reach
 	})
 }
 
@@ -73,7 +82,7 @@ func (e *env) stop() error {
 	for _, l := range e.lanes {
 		l.stop()
 	}
-	e.proving.Wait()
+	e.calls.Wait()
 	if e.loop.replica == nil {
 		return nil
 	}

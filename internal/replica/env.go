@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/payments/store"
@@ -36,6 +37,8 @@ type Env interface {
 	// Prove sends a run of commit certificates to the anchor, and then calls done on the loop.
 	// It gives up after ProofTimeout.
 	Prove(run []chain.Certificate, done func(error))
+	// Request sends a request to the anchor, and may lose it.
+	Request(anchor.Request)
 }
 
 // An Observer follows the chain for clients. Its methods run on the loop and must not block.

@@ -182,7 +182,7 @@ func (r *Replica) runHeight() {
 	h := r.height
 	r.certifyQuorums()
 	if h.machine == nil {
-		if !h.resent && r.anchorIsFresh() && h.set.Has(r.self) {
+		if !h.resent && r.maySignForkBlock() && h.set.Has(r.self) {
 			h.resent = true
 			r.castVote(func() (chain.Vote, error) { return r.signer.SignForkBlock(h.forkBlock) })
 		}

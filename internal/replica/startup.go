@@ -36,7 +36,7 @@ func (r *Replica) openStartUp() {
 	r.start = startup.New(startup.Config{
 		ChainID: r.chainID, Self: r.self, Verifier: r.cfg.Verifier, Challenge: r.cfg.Challenge,
 		BlockInterval: r.cfg.Genesis.BlockInterval, Log: r.cfg.Log,
-		SetAt: r.anchor.SetAt, SettledAt: r.settledAt, Linked: r.linkedKeys,
+		SetAt: r.anchor.SetAt, SettledAt: r.settledAt, Linked: r.linkedKeys, Unstarted: r.unstarted,
 	}, r.record)
 	if foreign := r.signer.Foreign(); foreign != nil {
 		r.cfg.Log.Error("found a foreign signing record", "cause", foreign)
@@ -50,7 +50,7 @@ func (r *Replica) startUpView() *startup.View {
 		Head: r.chain.Head(), HeadCert: r.chain.HeadCert(), Valid: r.height.valid, Set: r.height.set, Registrations: r.anchor.Registrations(),
 		Published: r.chain.Published().Height, Final: r.chain.Final().Height, Checkpoint: r.anchor.Checkpoint().Height,
 		LedgerLevel: !r.ledger.moving && (r.carrying() || r.ledger.at.Seq >= r.chain.Published().Tip.Seq), Carrying: r.carrying(),
-		Last: r.record.Last, Lock: r.record.Lock,
+		Last: r.record.Last, Lock: r.record.Lock, Recovering: r.record.Recovering,
 	}
 	v.PublishedAt = r.PublishedAt()
 	return v
@@ -98,6 +98,9 @@ func (r *Replica) startUp() bool {
 	for _, key := range out.Unheard {
 		r.cfg.Env.Send(key, &wire.Message{Unheard: true})
 	}
+	if out.Need != "" {
+		r.cfg.Env.Request(r.anchor.Request(out.Need, r.cfg.Key))
+	}
 	r.reached(out.Wake)
 	return true
 }
@@ -135,6 +138,11 @@ func (r *Replica) noteOwnSignature(cert *chain.Certificate) {
 
 // anchorIsFresh reports that the anchor's log here is at least as new as this start.
 func (r *Replica) anchorIsFresh() bool { return r.freshness.Fresh() }
+
+func (r *Replica) unstarted() bool { return r.anchor.Unstarted(r.self) }
+
+// maySignForkBlock asks nothing of the signing record, since a fork block has only one valid value.
+func (r *Replica) maySignForkBlock() bool { return r.anchorIsFresh() && !r.unstarted() }
 
 // reportIsPartial reports that this node may once have held better certificates than it does.
 func (r *Replica) reportIsPartial() bool { return r.start.LostData() }

@@ -143,7 +143,7 @@ func (a *Authority) Tick(now chain.Time) (next chain.Time, err error) {
 	a.due = min(a.due, now.Add(a.epoch))
 	if a.log.Len() == 0 || now >= a.due {
 		a.due = now.Add(a.epoch)
-		err = a.publish(now, anchor.Entry{Epoch: &anchor.Epoch{Number: a.log.Epochs(), Ends: a.due}})
+		err = a.publish(now, anchor.Entry{Epoch: &anchor.Epoch{Number: a.log.Epochs(), Ends: a.due}, New: a.log.Len() == 0})
 	}
 	return a.due, err
 }
@@ -181,8 +181,10 @@ func (a *Authority) RegisterAll(now chain.Time, registrations []chain.Registrati
 	}
 	var entries []anchor.Entry
 	for i, r := range registrations {
+		var was anchor.Standing
 		if rulings[i].Err == nil {
-			rulings[i].Err = a.admissions.check(&r, a.Standing(r.Key))
+			was = a.Standing(r.Key)
+			rulings[i].Err = a.admissions.check(&r, was)
 		}
 		if a.failure != nil {
 			return nil, a.failure
@@ -190,7 +192,7 @@ func (a *Authority) RegisterAll(now chain.Time, registrations []chain.Registrati
 		if rulings[i].Err == nil {
 			rulings[i].Seq = a.log.Registrations() + uint64(len(entries))
 			a.admissions.admit(&r)
-			entries = append(entries, anchor.Entry{Registration: &r})
+			entries = append(entries, anchor.Entry{Registration: &r, New: was == anchor.Standing{}})
 		}
 	}
 	if err := a.publish(now, entries...); err != nil {

@@ -129,6 +129,11 @@ func (c *Client) RegisterAll(ctx context.Context, registrations []chain.Registra
 	return all, nil
 }
 
+// Request posts a node's signed request.
+func (c *Client) Request(ctx context.Context, r anchor.Request) error {
+	return c.do(ctx, call{method: http.MethodPost, path: "/v1/requests", body: r}, new(struct{}))
+}
+
 // Registration looks up a posted registration and its deadline.
 func (c *Client) Registration(ctx context.Context, seq uint64) (record Record, err error) {
 	err = c.do(ctx, call{path: fmt.Sprintf("/v1/registrations/%d", seq)}, &record)

@@ -13,7 +13,7 @@ import (
 	"harbor.example/kestrel/internal/base/wait"
 )
 
-// linger is how long a waiting reader's answer stays open after a registration.
+// linger is how long a waiting reader's answer stays open after a registration or a start.
 // Without it a flood would cost one answer a reader for every disk sync.
 const linger = 50 * time.Millisecond
 
@@ -69,7 +69,7 @@ func reveal(entries []anchor.Entry, lag time.Duration, now time.Time) (visible [
 	// A proof or a deadline ends the lingering.
 	hold = until(0) + linger
 	for i := range entries {
-		if entries[i].Registration == nil {
+		if entries[i].Registration == nil && entries[i].Started == nil {
 			return visible, min(hold, until(i))
 		}
 	}

@@ -138,6 +138,7 @@ func (s *server) routes() http.Handler {
 		{http.MethodGet, "/v1/keys/{key}", s.onceSigning(s.getKey)},
 		{http.MethodGet, "/v1/registrations/{seq}", s.onceSigning(s.getRegistration)},
 		{http.MethodPost, "/v1/registrations", bearerOf("a token for registering", s.onceSigning(s.postRegistrations), s.registrationToken, s.token)},
+		{http.MethodPost, "/v1/requests", s.onceSigning(s.postRequest)},
 		{http.MethodPost, "/v1/proofs", s.onceSigning(s.postProof)},
 		{http.MethodPut, "/v1/faults", bearerOf("the anchor operator's token", s.putFaults, s.token)},
 	} {

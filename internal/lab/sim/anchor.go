@@ -99,6 +99,21 @@ func (w *world) prove(run []chain.Certificate) error {
 	return err
 }
 
+// Request implements replica.Env.
+func (p *process) Request(r anchor.Request) {
+	if p.doomed() {
+		return
+	}
+	w := p.w
+	checked, err := authority.CheckRequest(w.chainID, w.verifier(), r)
+	w.must(err)
+	w.after(w.delay(), func() {
+		if !p.cutFromAnchor {
+			_ = w.callAnchor(func(a *authority.Authority) error { return a.Consider(w.now, checked) }) // the node asks again
+		}
+	})
+}
+
 // holdProofs loses all proofs, and returns the call that ends that.
 func (w *world) holdProofs() (release func()) {
 	w.anchor.holds++

@@ -25,6 +25,8 @@ func (m *model) readLog(log *anchor.Log) bool {
 			m.w.note("registration", m.w.byKey[e.Registration.Key], e.Registration.Stake)
 		case e.Proof != nil:
 			m.acceptProof(*e.Proof)
+		case e.Started != nil:
+			m.w.note("first start", m.w.byKey[*e.Started])
 		default:
 			fork := m.fork()
 			m.startEpoch(e.Epoch.Number)

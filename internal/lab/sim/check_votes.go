@@ -91,6 +91,9 @@ func (m *model) sent(n *node, message *wire.Message) {
 func (m *model) signed(n *node, vote chain.Vote) {
 	s := &n.signatures
 	m.checkForkOrder(n, vote)
+	if a := m.w.anchor.authority; a != nil && a.Log().Unstarted(n.id) {
+		m.w.fail("no vote before a first start", "%s signed at %s", n, vote.Position)
+	}
 	earlier, repeated := s.left[vote.Position]
 	if repeated && earlier.Value == vote.Value {
 		return

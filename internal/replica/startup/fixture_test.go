@@ -22,7 +22,8 @@ type rig struct {
 	sets   [2]*chain.Set
 	linked []chain.Key
 	// onDisk is what the machine last asked to have saved.
-	onDisk signer.Marks
+	onDisk    signer.Marks
+	unstarted bool
 }
 
 func newRig(t *testing.T, marks signer.Marks) *rig {
@@ -39,6 +40,7 @@ func newRig(t *testing.T, marks signer.Marks) *rig {
 		BlockInterval: time.Second, Log: slog.New(slog.DiscardHandler),
 		SetAt:     func(cursor uint64) *chain.Set { return r.sets[cursor] },
 		SettledAt: func(chain.Fork) chain.Height { return 5 },
+		Unstarted: func() bool { return r.unstarted },
 		Linked:    func(yield func(chain.Key) bool) { slices.Values(r.linked)(yield) },
 	}, signer.Record{Marks: marks})
 	return r

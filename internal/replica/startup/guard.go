@@ -38,7 +38,7 @@ func (m *Machine) SitsOut(fork chain.Fork, height chain.Height) bool {
 
 // confirmed reports that the node stands by its record from this height on, and so may sign and vouch.
 func (m *Machine) confirmed(fork chain.Fork, height chain.Height) bool {
-	return (m.guard.trusts || m.guard.pastBound(fork, height)) && !m.marks.SitsOut(fork, height)
+	return (m.guard.trusts || m.guard.pastBound(fork, height)) && !m.marks.SitsOut(fork, height) && !m.cfg.Unstarted()
 }
 
 func (g *guard) pastBound(fork chain.Fork, height chain.Height) bool {
@@ -57,6 +57,10 @@ func (m *Machine) stepGuard(v *View) {
 	}
 	if g.movedAt == 0 || g.head != v.Head.Height || !m.survey.done {
 		g.head, g.movedAt = v.Head.Height, v.Now
+	}
+	if m.cfg.Unstarted() && m.marks.Floor == 0 {
+		// No key signs before the anchor has recorded its start, so this one has lost nothing.
+		m.marks.Recovering, m.marks.LostData = false, false
 	}
 	if v.NewFork && (!g.bounded || g.fork < v.Fork) {
 		g.bounded, g.fork, g.bound = true, v.Fork, 0 // the fork is younger than anything that the key has lost

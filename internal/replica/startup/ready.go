@@ -77,6 +77,8 @@ func (m *Machine) Waiting(v *View) string {
 		return "the ledger to catch up"
 	case m.state.Voting || !v.Set.Has(m.cfg.Self):
 		return ""
+	case m.cfg.Unstarted():
+		return "the anchor to record this key's first start"
 	case m.marks.SitsOut(v.Fork, v.Head.Height+1):
 		return fmt.Sprintf("height %d, since the signing record was lost", m.marks.Floor+1)
 	case m.confirmed(v.Fork, v.Head.Height+1):

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/signer"
 )
@@ -32,6 +33,8 @@ type Config struct {
 	SettledAt func(chain.Fork) chain.Height
 	// Linked lists the peers with a link, always in the same order.
 	Linked iter.Seq[chain.Key]
+	// Unstarted reports that the anchor's log awaits this key's first start.
+	Unstarted func() bool
 }
 
 // A View is the node's own chain at one moment.
@@ -54,8 +57,9 @@ type View struct {
 	// LedgerLevel says that balances are those of the published block.
 	LedgerLevel bool
 	Carrying    bool
-	// Last and Lock are from the signing record.
+	// Last, Lock and Recovering are from the signing record, as it is on disk.
 	Last, Lock chain.Ballot
+	Recovering bool
 	// ForkBlock is the height of the fork's first block, or 0 on fork 0.
 	ForkBlock chain.Height
 }
@@ -87,6 +91,8 @@ type Output struct {
 	Question wire.Want
 	// Unheard lists the peers to tell that nothing is arriving from them.
 	Unheard []chain.Key
+	// Need, if set, is what to ask the anchor for.
+	Need anchor.Need
 	// Wake is when to step again at the latest.
 	Wake chain.Time
 }
@@ -104,6 +110,7 @@ type Machine struct {
 	guard     guard
 	readiness readiness
 	contact   contact
+	requests  requests
 	held      map[chain.Key]chain.Vote
 
 	state State
@@ -178,6 +185,7 @@ func (m *Machine) Step(v *View) Output {
 	m.stepGuard(v)
 	m.stepReadiness(v)
 	m.stepContact(v)
+	m.stepRequests(v)
 	m.out.Save = m.unsaved()
 	return m.out
 }

@@ -1,0 +1,61 @@
+package anchor
+
+import (
+	"maps"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
+
+// A roster is what the log says of keys, apart from their stakes.
+type roster struct {
+	// unstarted holds the keys that have signed nothing, and may not until an entry names them.
+	unstarted map[chain.Key]bool
+}
+
+// rosterLists is a roster as a summary holds it. Logs from before there were rosters give empty
+// lists, so their keys count as having signed, and their summaries keep their bytes.
+type rosterLists struct {
+	Unstarted []chain.Key `json:"unstarted,omitempty"`
+}
+
+// rosterAfter returns what some entries make of the lists that held before them.
+func (l *Log) rosterAfter(lists rosterLists, entries []Entry) roster {
+	r := roster{unstarted: setOf(lists.Unstarted)}
+	for i := range entries {
+		r.note(&entries[i], l.genesis)
+	}
+	return r
+}
+
+func (r roster) note(e *Entry, g *chain.Genesis) {
+	switch {
+	case e.Started != nil:
+		delete(r.unstarted, *e.Started)
+	case e.Registration != nil && e.Registration.Stake == 0:
+		delete(r.unstarted, e.Registration.Key) // so the list is no longer than that of the stakes
+	case e.Registration != nil && e.New:
+		r.unstarted[e.Registration.Key] = true
+	case e.Index == 0 && e.New:
+		for _, founder := range g.Validators {
+			r.unstarted[founder.Key] = true
+		}
+	}
+}
+
+func (r roster) lists() rosterLists { return rosterLists{Unstarted: listOf(r.unstarted)} }
+
+// Unstarted reports that a key has never signed a ballot, and must first have the anchor record its start.
+func (r roster) Unstarted(key chain.Key) bool { return r.unstarted[key] }
+
+func setOf(keys []chain.Key) map[chain.Key]bool {
+	set := make(map[chain.Key]bool, len(keys))
+	for _, key := range keys {
+		set[key] = true
+	}
+	return set
+}
+
+func listOf(set map[chain.Key]bool) []chain.Key {
+	return slices.SortedFunc(maps.Keys(set), chain.Key.Compare)
+}

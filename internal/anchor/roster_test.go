@@ -1,0 +1,90 @@
+package anchor_test
+
+import (
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+func (w *world) ask(need anchor.Need, validators ...int) {
+	w.Helper()
+	for _, i := range validators {
+		request, err := authority.CheckRequest(w.ID, verifier, w.log.Request(need, w.Key(i)))
+		w.must(err)
+		w.must(w.authority.Consider(w.now, request))
+	}
+}
+
+// wantUnstarted takes an x for each unstarted validator, and a dot for each other.
+func (w *world) wantUnstarted(log *anchor.Log, want string) {
+	w.Helper()
+	for i, mark := range want {
+		if got := log.Unstarted(w.Key(i).Public()); got != (mark == 'x') {
+			w.Fatalf("validator %d is unstarted: %t, want %q", i, got, want)
+		}
+	}
+}
+
+func TestAKeyIsUnstartedOnlyOnce(t *testing.T) {
+	w := newWorld(t, 2, 8)
+	w.wantUnstarted(w.log, "xx..")
+	w.ask(anchor.NeedStart, 0, 0, 2)
+	if w.log.Len() != 2 {
+		t.Fatalf("a repeat and a stranger made the log %d entries long", w.log.Len())
+	}
+	w.register(2, 10)
+	w.register(2, 20)
+	w.register(3, 10)
+	w.wantUnstarted(w.log, ".xxx")
+	w.ask(anchor.NeedStart, 2)
+	for _, stake := range []chain.Stake{50, 0, 50} {
+		w.register(0, stake)
+		w.register(2, stake)
+	}
+	w.wantUnstarted(w.log, ".x.x")
+	w.restart(w.disk)
+	w.wantUnstarted(w.log, ".x.x")
+}
+
+func TestOnlyItsKeyCanSignARequest(t *testing.T) {
+	w := newWorld(t, 2, 8)
+	request := w.log.Request(anchor.NeedStart, w.Key(0))
+	_, err := authority.CheckRequest(chain.Hash{1}, verifier, request)
+	wantError(t, err, "not signed")
+	request.Key = w.Key(1).Public()
+	_, err = authority.CheckRequest(w.ID, verifier, request)
+	wantError(t, err, "not signed")
+	_, err = authority.CheckRequest(w.ID, verifier, w.log.Request("more", w.Key(0)))
+	wantError(t, err, `need is "more"`)
+}
+
+// fromSummary returns a log that starts from the anchor's summary, and has read none of the entries after it.
+func (w *world) fromSummary() *anchor.Log {
+	log := anchor.NewLog(w.Genesis)
+	w.must(log.StartFrom(w.authority.Summary()))
+	return log
+}
+
+func TestSummariesKeepWhoIsUnstarted(t *testing.T) {
+	w := newWorld(t, 3, 8)
+	w.authority.SetPeriod(tiny)
+	w.register(3, 10)
+	w.ask(anchor.NeedStart, 0)
+	w.accepts(w.next(6)...)
+	w.ask(anchor.NeedStart, 1)
+	w.register(4, 10)
+	w.accepts(w.next(6)...)
+
+	joiner := w.fromSummary()
+	w.wantUnstarted(joiner, ".xxx.")
+	must.Get(joiner.Extend(verifier, w.entries()))
+	w.wantUnstarted(joiner, "..xxx")
+
+	w.accepts(w.next(6)...)
+	w.wantUnstarted(w.fromSummary(), "..xxx")
+	w.restart(w.disk)
+	w.wantUnstarted(w.log, "..xxx")
+}

@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/internal/base/disk"
+)
+
+func withTwoColdSpares(p *plan) { p.spares, p.lateSpares, p.epoch = 2, 2, 20*time.Second }
+
+// joinAtTheDeadline gives two nodes that have only their keys 37% of the stake, by a reset.
+func (w *world) joinAtTheDeadline() (joiners []*node) {
+	w.commitBlocks(2)
+	joiners = w.nodes[4:]
+	release := w.holdProofs()
+	for _, n := range joiners {
+		n.signerDisk = disk.NewMemory()
+		w.expect(w.register(n.key, 1175), "the anchor refused a registration")
+	}
+	w.awaitReset()
+	release()
+	w.runFor(100 * time.Millisecond)
+	return joiners
+}
+
+func (w *world) awaitBlockAfterForkBlock() {
+	fork := w.model.current()
+	w.within(commitLimit, "a block follows the fork block", func() bool { return fork.reached > fork.base.Height+1 })
+}
+
+func TestJoinersWithOnlyAKeyStartAfterTheDeadline(t *testing.T) {
+	t.Parallel()
+	for _, lag := range []time.Duration{0, 4 * time.Second} {
+		t.Run(fmt.Sprint("lag=", lag), func(t *testing.T) {
+			play(t, 3, func(p *plan) { withTwoColdSpares(p); p.relay = false }, func(w *world) {
+				joiners := w.joinAtTheDeadline()
+				began := w.now
+				each(joiners, func(n *node) { n.lag = lag })
+				each(joiners, (*node).start)
+				w.awaitBlockAfterForkBlock()
+				t.Logf("a block after %s", w.now.Sub(began))
+				w.demandProgress(payments)
+				w.expectNoneRevoked()
+			})
+		})
+	}
+}
+
+// Whenever the power goes, either the record is sound or the anchor has yet to record the start.
+func TestJoinersWithOnlyAKeyLosePowerDuringTheirFirstStart(t *testing.T) {
+	t.Parallel()
+	play(t, 20, withTwoColdSpares, func(w *world) {
+		joiners := w.joinAtTheDeadline()
+		each(joiners, (*node).start)
+		each(joiners, func(n *node) { n.process.slowness = 100 * time.Millisecond })
+		w.runFor(time.Duration(w.plan.seed) * 15 * time.Millisecond)
+		each(joiners, (*node).cutPower)
+		w.runFor(200 * time.Millisecond)
+		each(joiners, (*node).start)
+		w.awaitBlockAfterForkBlock()
+	})
+}
+
+func TestFoundersWithOnlyAKeyStartAChain(t *testing.T) {
+	t.Parallel()
+	p := quietPlan(0)
+	result := simulate(p, nil, func(w *world) {
+		each(w.nodes, func(n *node) { n.signerDisk = disk.NewMemory() })
+		w.commitBlocks(3)
+		w.expect(w.model.fork() == 0, "it took a reset")
+	})
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+}
+
+func TestEmptyDiskIsBelievedOnlyAtTheFirstStart(t *testing.T) {
+	t.Parallel()
+	play(t, 3, func(p *plan) { withTwoColdSpares(p); p.manyLostDisks = true }, func(w *world) {
+		joiners := w.joinAtTheDeadline()
+		each(joiners, (*node).start)
+		w.commitBlocks(4)
+		each(joiners, func(n *node) { wipe(n)() })
+		w.runFor(commitLimit)
+		for _, n := range joiners {
+			w.expect(statusOf(n).Recovering && !statusOf(n).Voting, "%s votes, though its record is lost", n)
+		}
+	})
+}
