@@ -76,6 +76,13 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"a replayed registration", Registrations, "forged or replayed", func(r *record.Record) {
 			r.Log = append(r.Log, *find(r.Log, func(e record.Entry) bool { return e.Registration != nil }))
 		}},
+		{"a second first start", Interface, "not waiting for one", func(r *record.Record) {
+			r.Log = append(r.Log, record.Entry{Entry: spec.Entry{Started: &spec.Hash{1}}})
+		}},
+		{"a founder called new", Registrations, "has had stake", func(r *record.Record) {
+			entry := find(r.Log, func(e record.Entry) bool { return e.Registration != nil })
+			entry.New, entry.Registration.Nonce = true, 1
+		}},
 		{"a short epoch", Registrations, "has run its time", func(r *record.Record) {
 			find(r.Log, func(e record.Entry) bool { return e.Epoch != nil && e.Epoch.Number == 2 }).Time -= 1000
 		}},
