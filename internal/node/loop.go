@@ -47,6 +47,7 @@ func (l *loop) run(ctx context.Context) error {
 		case <-l.mesh.Ready():
 		}
 		began := time.Now()
+		l.mesh.Hold()
 		l.replica.SetTime(l.clock.now())
 		l.runPosted()
 		l.mesh.Drain(receive)
@@ -55,6 +56,7 @@ func (l *loop) run(ctx context.Context) error {
 			return err
 		}
 		wake, err := l.replica.Step(now)
+		l.mesh.Release()
 		if err != nil {
 			return err
 		}
@@ -126,7 +128,8 @@ func (l *loop) call(ctx context.Context, f func(*replica.Replica)) error {
 	case <-done:
 	case <-ctx.Done():
 	}
-	if decided.Do(func() {}); !ran {
+	decided.Do(func() {})
+	if !ran {
 		return ctx.Err()
 	}
 	return nil

@@ -49,6 +49,8 @@ type link struct {
 
 	outbox outbox
 	share  share
+	// held says that it is among the mesh's held links. The mesh's lock guards it.
+	held bool
 
 	ticksUnheard, ticksUnwritten atomic.Int32
 	// unfinished is the bytes that have arrived of messages that have not ended.
@@ -96,7 +98,8 @@ func (m *Mesh) evictHoarders() {
 		var total, most int64
 		for key, l := range m.links {
 			if held := l.unfinished.Load(); held > 0 && m.wanted[key] == nil {
-				if total += held; held > most {
+				total += held
+				if held > most {
 					hoarder, most = l, held
 				}
 			}

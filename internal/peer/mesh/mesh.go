@@ -61,6 +61,9 @@ type Mesh struct {
 	mu     sync.Mutex
 	links  map[chain.Key]*link
 	wanted map[chain.Key]*dialer
+	// holding says that writers are not woken until Release. held has the links that wait for that.
+	holding bool
+	held    []*link
 }
 
 // Start returns a mesh with no links. It admits nobody until the first Connect,
@@ -127,6 +130,35 @@ func (m *Mesh) Broadcast(message *wire.Message) {
 	defer m.mu.Unlock()
 	for _, l := range m.links {
 		l.enqueue(p)
+	}
+}
+
+// Hold keeps back what is sent until Release, so that all of it for one peer can share a write and a packet.
+func (m *Mesh) Hold() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.holding = true
+}
+
+// Release sends what was held.
+func (m *Mesh) Release() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, l := range m.held {
+		l.held = false
+		signal(l.outbox.filled)
+	}
+	clear(m.held)
+	m.holding, m.held = false, m.held[:0]
+}
+
+// wakeWriter has a link write what it has queued, now or at Release. The caller holds m.mu.
+func (m *Mesh) wakeWriter(l *link) {
+	switch {
+	case !m.holding:
+		signal(l.outbox.filled)
+	case !l.held:
+		l.held, m.held = true, append(m.held, l)
 	}
 }
 

@@ -28,6 +28,7 @@ type queue struct {
 	bytes   int
 }
 
+// enqueue is called with the mesh's lock held.
 func (l *link) enqueue(p *parcel) {
 	o := &l.outbox
 	o.mu.Lock()
@@ -40,7 +41,7 @@ func (l *link) enqueue(p *parcel) {
 	}
 	q.parcels = append(q.parcels, p)
 	l.charge(p.stream, p.weight)
-	signal(o.filled)
+	l.mesh.wakeWriter(l)
 }
 
 func (l *link) dequeue(s stream) *parcel {
@@ -52,7 +53,8 @@ func (l *link) dequeue(s stream) *parcel {
 	}
 	p := q.parcels[q.head]
 	q.parcels[q.head] = nil
-	if q.head++; 2*q.head >= len(q.parcels) {
+	q.head++
+	if 2*q.head >= len(q.parcels) {
 		waiting := copy(q.parcels, q.parcels[q.head:])
 		clear(q.parcels[waiting:])
 		q.parcels, q.head = q.parcels[:waiting], 0
@@ -120,7 +122,8 @@ func (l *link) fill(record []byte, s stream, unsent *[]byte) []byte {
 			if p == nil {
 				break
 			}
-			if *unsent = p.bytes(); len(*unsent) > l.mesh.maxMessage {
+			*unsent = p.bytes()
+			if len(*unsent) > l.mesh.maxMessage {
 				l.mesh.config.Log.Error("message too long to send", "peer", l.peer, "bytes", len(*unsent), "limit", l.mesh.maxMessage)
 				*unsent = nil
 				continue

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -288,4 +289,23 @@ func FuzzFrames(f *testing.F) {
 			t.Fatal(err)
 		}
 	})
+}
+
+func TestHeldMessagesShareOneWrite(t *testing.T) {
+	t.Parallel()
+	a, b := linkedPair(t)
+	vote, batch := numbered(1), bulky(100)
+	a.Hold()
+	a.Broadcast(batch)
+	time.Sleep(50 * time.Millisecond)
+	a.Send(b.self, vote)
+	if sent := a.Stats().MessagesSent; sent != 0 {
+		t.Fatalf("%d messages left before the release", sent)
+	}
+	a.Release()
+	// Within one write the vote goes first, though it was sent last.
+	if !reflect.DeepEqual(b.expect(Received, a), vote) || !reflect.DeepEqual(b.expect(Received, a), batch) {
+		t.Fatal("the messages did not leave together")
+	}
+	exchange(a, b)
 }
