@@ -77,7 +77,7 @@ func (c *checkCommand) inspection(ctx context.Context, record *load.Record, reco
 		nodes = record.Nodes
 	}
 	fmt.Printf("questioning %d nodes, and replaying their chain on the model\n", len(nodes))
-	inspection, err := check.Inspect(ctx, record, check.Cluster{Nodes: nodes, Opening: cmp.Or(c.Balance, testnet.Balance(record.Plan.Wallets))})
+	inspection, err := check.Inspect(ctx, record, check.Cluster{Nodes: nodes, Opening: cmp.Or(c.Balance, record.Plan.Balance, testnet.Balance(record.Plan.Wallets))})
 	if err != nil {
 		return nil, fmt.Errorf("%w (--offline checks without the cluster)", err)
 	}

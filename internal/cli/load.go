@@ -30,11 +30,12 @@ type loadCommand struct {
 	Anchor  string   `group:"Where" placeholder:"URL" help:"The anchor. Without it, resets are not measured."`
 	Wallets int      `group:"Where" help:"How many test wallets the chain opened with."`
 	Family  string   `group:"Where" help:"The test wallets' family (default: devnet)."`
+	Balance uint64   `group:"Where" help:"Each test wallet's opening balance, which most overdrafts just exceed (default: a testnet's)."`
 	Plain   bool     `group:"Where" help:"The cluster is another system, with no anchor or receipts."`
 
 	Rate    int           `group:"What" default:"1000" help:"Valid payments a second, over all parts."`
 	For     time.Duration `group:"What" default:"30s" help:"How long to send. A drill ends by itself."`
-	Phases  []string      `group:"What" placeholder:"RATE:TIME[:warmup]" help:"A schedule in place of --rate and --for. A last phase with no time runs until the drill ends."`
+	Phases  []string      `group:"What" placeholder:"RATE:TIME[:warmup][:new=PERCENT]" help:"A schedule in place of --rate and --for. With new, so many payments open an account. A last phase with no time runs until the drill ends."`
 	Seed    uint64        `group:"What" help:"Draws the traffic (default: random). All parts need the same."`
 	Whale   bool          `group:"What" help:"One sender makes a tenth of all payments."`
 	Crowd   bool          `group:"What" help:"Nine payments in ten go to the first five nodes."`
@@ -44,6 +45,14 @@ type loadCommand struct {
 	Part    string        `group:"What" default:"1/1" help:"This machine's share of the senders. Part 1 runs the drill."`
 	Start   int64         `group:"What" placeholder:"UNIX" help:"When to begin, in Unix seconds, so that parts begin together."`
 	Drain   time.Duration `group:"What" default:"150s" help:"How long to wait at the end for every payment to be final."`
+
+	Senders        int           `group:"Clients" help:"Only so many wallets send (default: all)."`
+	OverdraftEvery int           `group:"Clients" default:"50" help:"One payment in so many can't pay."`
+	AnyOrder       bool          `group:"Clients" help:"Retry in random order, and ignore what a 429 advises."`
+	RetryRate      int           `group:"Clients" help:"The most resends a second, over all parts (default: half the rate)."`
+	GiveUp         time.Duration `group:"Clients" help:"Stop sending a payment so long after it was due (default: never)."`
+	Alone          int           `group:"Clients" help:"Payments a second from wallets that post one in JSON, on a connection of their own, and wait for it."`
+	Abandon        int           `group:"Clients" help:"First leave so many payments at each node, behind nonces that never come. A later load needs a new chain."`
 
 	Drill     int           `group:"Drill" placeholder:"BLOCKS" help:"Force a reset that discards at least so many blocks."`
 	Token     string        `group:"Drill" help:"The anchor operator's token (default: the cluster's)."`
@@ -97,6 +106,7 @@ func (c *loadCommand) config(ctx context.Context) (config load.Config, err error
 	}
 	config = load.Config{Plain: c.Plain, Crowd: c.Crowd, Resend: c.Resend, Respend: c.Respend, Storm: c.Storm, Drain: c.Drain,
 		Progress: func(p load.Progress) { fmt.Println(p) }, Say: func(news string) { fmt.Println("      ", news) }}
+	config.Habits = load.Habits{AnyOrder: c.AnyOrder, RetryRate: c.RetryRate, GiveUp: c.GiveUp, Alone: c.Alone, Abandon: c.Abandon}
 	if c.Start != 0 {
 		config.Start = time.Unix(c.Start, 0)
 	}
@@ -160,8 +170,9 @@ func nodeURLs(given []string, cluster *testnet.Manifest) (urls []string, err err
 }
 
 func (c *loadCommand) plan(cluster *testnet.Manifest) (load.Plan, error) {
-	plan := load.Plan{Seed: cmp.Or(c.Seed, 1+rand.Uint64N(1<<32)), Whale: c.Whale,
+	plan := load.Plan{Seed: cmp.Or(c.Seed, 1+rand.Uint64N(1<<32)), Whale: c.Whale, Senders: c.Senders, OverdraftEvery: c.OverdraftEvery,
 		Wallets: cmp.Or(c.Wallets, cluster.Wallets), Family: cmp.Or(c.Family, cluster.Family, keys.DevnetFamily)}
+	plan.Balance = cmp.Or(c.Balance, cluster.Balance, testnet.Balance(plan.Wallets))
 	part, parts, _ := strings.Cut(strings.ReplaceAll(c.Part, " ", ""), "/")
 	var errs [2]error
 	plan.Part, errs[0] = strconv.Atoi(part)

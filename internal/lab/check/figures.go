@@ -59,6 +59,8 @@ func (j *judge) measure() *Report {
 	}
 	report.CommittedPerS, report.Resources = j.throughput(headline), j.resources(headline)
 	report.Series = t.series()
+	report.Recovery = t.recovery(lead.Plan.Phases)
+	report.Alone, report.Openings = j.measureAlone(), j.measureOpenings()
 	return report
 }
 

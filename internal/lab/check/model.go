@@ -43,7 +43,7 @@ func (m *model) account(address chain.Key, knownWallet bool) (chain.Account, boo
 	if account, touched := m.accounts[address]; touched {
 		return *account, true
 	}
-	if knownWallet || m.wallets()[address] {
+	if !load.IsNewPayee(address) && (knownWallet || m.wallets()[address]) {
 		return chain.Account{Balance: m.opening}, true
 	}
 	return chain.Account{}, false
@@ -60,6 +60,10 @@ func (m *model) open(address chain.Key, knownWallet bool) (*chain.Account, bool)
 }
 
 func (m *model) wallet(index uint32, address *chain.Key) *chain.Account {
+	if index == load.NoWallet {
+		account, _ := m.open(*address, false)
+		return account
+	}
 	if m.byIndex[index] == nil {
 		m.byIndex[index], _ = m.open(*address, true)
 	}

@@ -46,7 +46,7 @@ func (j *judge) checkPayments(part Part) {
 	rolledBack := make([]bool, r.Sent)
 	eachPayment(r, anyBlock, func(b *load.Block, number uint32, paid bool) {
 		i := number &^ load.Respent
-		if paid && load.Overdraft(int(i)) {
+		if paid && r.Plan.Overdraft(int(i)) {
 			j.add(Ledger, "overdraft %d paid in block %d of fork %d", i, b.Height, b.Fork)
 		}
 		if number == i && (!included[i] || replaced[i]) {

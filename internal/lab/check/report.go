@@ -36,6 +36,11 @@ type Report struct {
 	Coverage  Coverage     `json:"compared_with_model"`
 	Votes     int          `json:"votes_checked"`
 	Series    []Second     `json:"-"`
+	// Recovery is how long after a burst the p99 was normal again. It is absent if there was no burst, and null if that never came.
+	Recovery *Seconds `json:"recovery_s,omitempty"`
+	// Alone are the waits of wallets that post one payment and wait for its receipt.
+	Alone    Spread    `json:"alone,omitzero"`
+	Openings *Openings `json:"openings,omitempty"`
 
 	inspected []string
 	// wholeLoad is the load's parts divided by those that were given, whose rates are all that the report has.
@@ -92,6 +97,8 @@ func (r *Report) addPart(part Part) {
 	r.Sent += part.Record.Sent
 	sum.Duplicates += traffic.Duplicates
 	sum.Resends += traffic.Resends
+	sum.GaveUp += traffic.GaveUp
+	sum.Abandoned += traffic.Abandoned
 	sum.Respends += traffic.Respends
 	sum.WorstDelayMS = max(sum.WorstDelayMS, traffic.WorstDelayMS)
 	if part.Inspection != nil {
@@ -121,6 +128,17 @@ func (r *Report) Summary() string {
 			}
 		}
 	}
+	if r.Recovery != nil {
+		line("Recovery", "from the burst's end to a p99 under %s: %s", normalWait, *r.Recovery)
+	}
+	if r.Alone.Payments > 0 {
+		line("Sent alone", "%s", r.Alone)
+	}
+	if o := r.Openings; o != nil {
+		line("New accounts", "by rich payers: %s", o.Rich)
+		line("", "by others: %s", o.Ordinary)
+		line("", "which were overtaken by: %s", o.Overtaken)
+	}
 	for _, x := range r.Resets {
 		line(fmt.Sprint("Fork ", x.Fork), "reset wait %s; %d blocks and %d payments rolled back; %d receipts revoked",
 			x.Wait, x.BlocksDiscarded, x.PaymentsRolledBack, x.ReceiptsRevoked)
@@ -136,6 +154,9 @@ func (r *Report) Summary() string {
 	}
 	if t := r.Traffic; t.Resends+len(t.Refusals) > 0 {
 		line("Setbacks", "%d payments resent%s", t.Resends, listCounts(t.Refusals))
+	}
+	if t := r.Traffic; t.GaveUp+t.Abandoned > 0 {
+		line("Given up", "%d payments by their clients; %d others were left behind gaps", t.GaveUp, t.Abandoned)
 	}
 	if len(r.Traffic.Queries) > 0 {
 		line("Queries", "by outcome%s", listCounts(r.Traffic.Queries))

@@ -61,7 +61,8 @@ type waits struct {
 }
 
 func (w *waits) add(wait Seconds) {
-	if w.all++; wait == Forever {
+	w.all++
+	if wait == Forever {
 		return
 	}
 	ms := int(wait*1000 + 0.5)
@@ -69,6 +70,15 @@ func (w *waits) add(wait Seconds) {
 		w.byMillisecond = append(w.byMillisecond, make([]uint32, short)...)
 	}
 	w.byMillisecond[ms]++
+}
+
+// over counts the waits that were longer than a limit.
+func (w *waits) over(limit time.Duration) int {
+	late := w.all
+	for _, count := range w.byMillisecond[:min(len(w.byMillisecond), int(limit.Milliseconds())+1)] {
+		late -= int(count)
+	}
+	return late
 }
 
 // spread uses nearest ranks, so each figure is a wait that some payment had.
@@ -115,7 +125,7 @@ func paidAt(r *load.Record, keep func(*load.Block) bool, when func(*load.Block) 
 // eachValid visits the payments that could pay.
 func eachValid(r *load.Record, visit func(i int, due time.Duration, phase int)) {
 	for i := range r.Sent {
-		if !load.Overdraft(i) {
+		if !r.Plan.Overdraft(i) {
 			due, phase := r.Plan.Due(i)
 			visit(i, due, phase)
 		}

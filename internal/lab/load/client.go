@@ -33,6 +33,11 @@ func NewClient() *Client {
 	}}}
 }
 
+// newWalletClient has small buffers, since thousands wait at once.
+func newWalletClient() *Client {
+	return &Client{http.Client{Transport: &http.Transport{DisableCompression: true, ReadBufferSize: 1 << 10, WriteBufferSize: 1 << 10}}}
+}
+
 // Close ends the idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
@@ -43,6 +48,11 @@ type Refusal struct {
 }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("HTTP %d %q", r.Status, r.Cause.Error()) }
+
+func isOverloaded(err error) bool {
+	refusal, ok := errors.AsType[*Refusal](err)
+	return ok && refusal.Status == http.StatusTooManyRequests
+}
 
 // A posting is the body of a POST.
 type posting struct {

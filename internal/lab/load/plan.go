@@ -4,6 +4,7 @@
 package load
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -19,11 +20,10 @@ const (
 	MaxRate  = 2_000_000
 	MaxParts = 9
 
-	// One payment in every cycle is an overdraft, one is sent twice, and two have swapped nonces.
+	// One payment in every cycle is sent twice, two have swapped nonces, and by default one is an overdraft.
 	cycle       = 50
 	swappedAt   = 10
 	duplicateAt = 30
-	overdraftAt = 40
 )
 
 // A Phase is a stretch of the load at one rate.
@@ -34,18 +34,29 @@ type Phase struct {
 	For time.Duration `json:"for"`
 	// Warmup keeps the phase out of the headline figures.
 	Warmup bool `json:"warmup"`
+	// NewAccounts is the percentage of payments whose payee has no account yet.
+	NewAccounts float64 `json:"new_accounts,omitempty"`
 }
 
-// ParsePhase reads RATE, RATE:DURATION or RATE:DURATION:warmup.
+// ParsePhase reads RATE or RATE:DURATION, which :warmup and :new=PERCENT may follow.
 func ParsePhase(text string) (p Phase, err error) {
-	fields := strings.Split(strings.ToLower(strings.ReplaceAll(text, " ", "")), ":")
-	p = Phase{Warmup: len(fields) == 3 && fields[2] == "warmup"}
-	p.Rate, err = strconv.Atoi(fields[0])
-	if err == nil && len(fields) > 1 {
-		p.For, err = time.ParseDuration(fields[1])
-	}
-	if err != nil || (len(fields) > 2 && !p.Warmup) {
-		return p, fmt.Errorf("phase %q: want RATE:DURATION or RATE:DURATION:warmup, such as 3000:60s", text)
+	for i, field := range strings.Split(strings.ToLower(strings.ReplaceAll(text, " ", "")), ":") {
+		percent, isNew := strings.CutPrefix(field, "new=")
+		switch {
+		case i == 0:
+			p.Rate, err = strconv.Atoi(field)
+		case i == 1:
+			p.For, err = time.ParseDuration(field)
+		case field == "warmup":
+			p.Warmup = true
+		case isNew:
+			p.NewAccounts, err = strconv.ParseFloat(strings.TrimSuffix(percent, "%"), 64)
+		default:
+			err = strconv.ErrSyntax
+		}
+		if err != nil {
+			return p, fmt.Errorf("phase %q: want RATE:DURATION, and then :warmup or :new=PERCENT if any, such as 3000:60s", text)
+		}
 	}
 	return p, nil
 }
@@ -61,6 +72,12 @@ type Plan struct {
 	Parts int `json:"parts"`
 	// Whale makes one sender send a tenth of all payments.
 	Whale bool `json:"whale"`
+	// Senders is how many of the wallets, from the first, make the payments. 0 means all.
+	Senders int `json:"senders,omitempty"`
+	// Balance is what each wallet opened with. Without it, every overdraft asks for more than all the money there is.
+	Balance uint64 `json:"balance,string,omitempty"`
+	// OverdraftEvery is how many payments there are for each overdraft. 0 means 50.
+	OverdraftEvery int `json:"overdraft_every,omitempty"`
 }
 
 // Validate says what is wrong with the plan, if anything.
@@ -70,6 +87,10 @@ func (p *Plan) Validate() error {
 		return fmt.Errorf("there is no part %d of %d; a load has 1 to %d parts", p.Part+1, p.Parts, MaxParts)
 	case p.Wallets < p.parts() || p.Wallets > math.MaxInt32:
 		return fmt.Errorf("wallets must be from %d to %d, not %d", p.parts(), math.MaxInt32, p.Wallets)
+	case p.senders() < p.parts() || p.senders() > p.Wallets:
+		return fmt.Errorf("senders must be from %d to the %d wallets, not %d", p.parts(), p.Wallets, p.Senders)
+	case p.overdraftEvery() < 2:
+		return fmt.Errorf("overdrafts may be one payment in 2 or more, not in %d", p.OverdraftEvery)
 	case len(p.Phases) == 0:
 		return errors.New("the load has no phases")
 	}
@@ -81,6 +102,9 @@ func (p *Plan) Validate() error {
 		if phase.For < 0 || (phase.For == 0 && i < len(p.Phases)-1) {
 			return fmt.Errorf("phase %d needs a positive duration", i+1)
 		}
+		if !(phase.NewAccounts >= 0 && phase.NewAccounts <= 100) {
+			return fmt.Errorf("phase %d: new accounts must be a percentage, not %g", i+1, phase.NewAccounts)
+		}
 		payments += float64(phase.For) / p.gap(phase)
 	}
 	if payments > MaxPayments {
@@ -91,9 +115,14 @@ func (p *Plan) Validate() error {
 
 func (p *Plan) parts() int { return max(p.Parts, 1) }
 
+func (p *Plan) senders() int { return cmp.Or(p.Senders, p.Wallets) }
+
+func (p *Plan) overdraftEvery() int { return cmp.Or(p.OverdraftEvery, cycle) }
+
 // gap returns the nanoseconds between two payments. Overdrafts come on top of the rate.
 func (p *Plan) gap(phase Phase) float64 {
-	return float64(time.Second) * float64(p.parts()) * (cycle - 1) / cycle / float64(phase.Rate)
+	every := float64(p.overdraftEvery())
+	return float64(time.Second) * float64(p.parts()) * (every - 1) / every / float64(phase.Rate)
 }
 
 func (p *Plan) count(phase Phase) int {
@@ -124,8 +153,14 @@ func (p *Plan) Due(i int) (due time.Duration, phase int) {
 	return due + time.Duration(float64(i)*p.gap(p.Phases[phase])), phase
 }
 
-// Overdraft reports whether payment i asks for more than any wallet holds. All others can pay.
-func Overdraft(i int) bool { return i%cycle == overdraftAt }
+// Overdraft reports whether payment i asks for more than its sender holds. All others can pay.
+func (p *Plan) Overdraft(i int) bool { return p.sinceOverdraft(i) == 0 }
+
+// sinceOverdraft is negative before the first.
+func (p *Plan) sinceOverdraft(i int) int {
+	every := p.overdraftEvery()
+	return (i - every*4/5) % every
+}
 
 // A reference holds a mark that all loads share, a tag for the run and part, and the payment's number.
 const (

@@ -18,7 +18,7 @@ func TestRateCountsOnlyValidPayments(t *testing.T) {
 		if due < last || due >= 11*time.Second || (due < time.Second) != (phase == 0) {
 			t.Fatalf("payment %d of phase %d is due at %s, after one due at %s", i, phase, due, last)
 		}
-		if last = due; !Overdraft(i) {
+		if last = due; !plan.Overdraft(i) {
 			valid[phase]++
 		}
 	}
@@ -93,7 +93,7 @@ func TestBadPlansAreRefused(t *testing.T) {
 			t.Errorf("want an error with %q, got %v", cause, err)
 		}
 	}
-	if phase, err := ParsePhase(" 3000 : 1M : Warmup"); err != nil || phase != (Phase{3000, time.Minute, true}) {
+	if phase, err := ParsePhase(" 3000 : 1M : Warmup : New=2.5%"); err != nil || phase != (Phase{3000, time.Minute, true, 2.5}) {
 		t.Errorf("got %+v, %v", phase, err)
 	}
 	for _, text := range []string{"", "fast", "1:soon", "1:1s:cold", "1:1s:warmup:x"} {

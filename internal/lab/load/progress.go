@@ -15,6 +15,8 @@ type Progress struct {
 	Height, FinalHeight    chain.Height
 	Sent, Committed, Final int
 	Resent, Refused        int
+	// Forsaken were given up by their clients, and are in no block.
+	Forsaken int
 	// WorstWait is the longest wait that ended since the last report, or is still running.
 	WorstWait time.Duration
 }
@@ -25,6 +27,9 @@ func (p Progress) String() string {
 	if p.Resent+p.Refused > 0 {
 		line += fmt.Sprintf("  refused %d  resent %d", p.Refused, p.Resent)
 	}
+	if p.Forsaken > 0 {
+		line += fmt.Sprintf("  given up %d", p.Forsaken)
+	}
 	return line
 }
 
@@ -32,7 +37,7 @@ func (t *tracker) progress() Progress {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p := Progress{Elapsed: t.now(), Fork: t.fork, Height: t.height, FinalHeight: t.finalHeight,
-		Sent: t.record.Sent, Resent: t.record.Traffic.Resends, WorstWait: t.worstWait,
+		Sent: t.record.Sent, Resent: t.record.Traffic.Resends, WorstWait: t.worstWait, Forsaken: t.forsaken,
 		Committed: countPayments(t.batchesIn(0, t.height)), Final: countPayments(t.batchesIn(0, t.finalHeight))}
 	for t.oldest < t.record.Sent && t.slot(uint32(t.oldest)).seen {
 		t.oldest++

@@ -10,7 +10,10 @@ import (
 )
 
 const (
-	overdraftAmount = 1 << 62
+	// One overdraft in hugeEvery is huge. The others ask for a tenth more than the opening balance, which a node can't rule
+	// out at a glance. A wallet would need 20 million payments of the load to gain so much.
+	hugeEvery  = 8
+	hugeAmount = 1 << 62
 	// lifetime leaves room under chain.MaxExpiry for a node whose clock is behind.
 	lifetime = 55 * time.Minute
 )
@@ -43,6 +46,13 @@ func newPurse(record *Record) *purse {
 	return &purse{record: record, addresses: plan.Addresses(), signer: keys.NewTestSigner(plan.Family, plan.Seed*MaxParts+uint64(plan.Part))}
 }
 
+func (p *purse) firstNonce(wallet uint32) uint64 {
+	if len(p.nonces) == 0 {
+		return 0
+	}
+	return p.nonces[wallet]
+}
+
 // A pen fills in payments. Each goroutine needs its own.
 type pen struct {
 	*purse
@@ -62,37 +72,52 @@ func (w *pen) write(p *chain.Payment, part int, number uint32, o order) (payee u
 	w.source.Seed(plan.Seed, uint64(part+1)<<32|uint64(number))
 	payee = uint32(plan.Wallets - 1 - uneven(w.rng, plan.Wallets))
 	due, _ := plan.Due(i)
-	p.From, p.To, p.Amount, p.Nonce = w.addresses[o.sender], w.addresses[payee], 1+w.rng.Uint64N(10_000), uint64(o.nonce)
+	p.From, p.To, p.Amount, p.Nonce = w.addresses[o.sender], w.addresses[payee], 1+w.rng.Uint64N(10_000), w.firstNonce(o.sender)+uint64(o.nonce)
 	p.Expires, p.Reference = uint64(w.record.Start.Unix())+uint64((due+lifetime)/time.Second), w.record.reference(part, number)
-	if len(w.nonces) > 0 {
-		p.Nonce += w.nonces[o.sender]
-	}
-	if Overdraft(i) {
-		p.Amount += overdraftAmount
+	switch {
+	case plan.Overdraft(i) && (plan.Balance == 0 || w.rng.IntN(hugeEvery) == 0):
+		p.Amount += hugeAmount
+	case plan.Overdraft(i):
+		p.Amount += plan.Balance + plan.Balance/10
+	case plan.isGift(i):
+		payee = uint32(plan.senders() - 1 - i)
+		p.To, p.Amount = w.addresses[payee], p.Amount+plan.Balance/giftShare
+	case plan.Opener(i) != NoOpener:
+		p.To, payee = newPayee(w.rng, p.Reference), NoWallet
 	}
 	return payee
 }
 
 // sign makes this part's payments with these numbers and orders.
 func (p *purse) sign(numbers []uint32, orders []order) []signed {
-	made := make([]signed, len(numbers))
-	cores.Split(len(numbers), func(from, to int) { p.signInto(made[from:to], numbers[from:to], orders[from:to]) })
+	return p.signAll(len(numbers), func(w *pen, i int, payment *chain.Payment) (sender, number uint32) {
+		w.write(payment, p.record.Plan.Part, numbers[i], orders[i])
+		return orders[i].sender, numbers[i]
+	})
+}
+
+// A writer fills in the i-th of some payments.
+type writer func(w *pen, i int, payment *chain.Payment) (sender, number uint32)
+
+func (p *purse) signAll(count int, write writer) []signed {
+	made := make([]signed, count)
+	cores.Split(count, func(from, to int) { p.signInto(made[from:to], from, write) })
 	return made
 }
 
-func (p *purse) signInto(made []signed, numbers []uint32, orders []order) {
-	n, pen := len(numbers), p.pen()
+func (p *purse) signInto(made []signed, first int, write writer) {
+	n, pen := len(made), p.pen()
 	payments, ids, claims, signers := make([]chain.Payment, n), make([]chain.Hash, n), make([]chain.Claim, n), make([]keys.TestOrder, n)
-	for i, number := range numbers {
-		pen.write(&payments[i], p.record.Plan.Part, number, orders[i])
+	for i := range made {
+		signers[i].Wallet, signers[i].Serial = write(pen, first+i, &payments[i])
 	}
 	chain.PaymentIDs(p.record.ChainID, payments, ids)
-	for i, number := range numbers {
-		claims[i], signers[i] = chain.Claim{Key: payments[i].From, Digest: ids[i]}, keys.TestOrder{Wallet: orders[i].sender, Serial: number}
+	for i := range made {
+		claims[i] = chain.Claim{Key: payments[i].From, Digest: ids[i]}
 	}
 	p.signer.Sign(claims, signers)
-	for i, number := range numbers {
+	for i := range made {
 		payments[i].Signature = claims[i].Signature
-		made[i] = signed{number, ids[i], payments[i]}
+		made[i] = signed{signers[i].Serial, ids[i], payments[i]}
 	}
 }

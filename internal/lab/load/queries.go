@@ -19,8 +19,8 @@ func (r *run) trail(ctx context.Context) {
 		var trail Trail
 		r.with(func() {
 			number := r.record.Sent - 1
-			if n%4 == 1 && number >= overdraftAt {
-				number -= (number - overdraftAt) % cycle
+			if n%4 == 1 {
+				number -= max(r.Plan.sinceOverdraft(number), 0)
 			}
 			if number >= 0 {
 				trail = Trail{Number: uint32(number), Node: r.roster.urls[r.slot(uint32(number)).node]}

@@ -36,6 +36,8 @@ type Record struct {
 	Batches []Batch `json:"batches"`
 	Finals  []Final `json:"finals"`
 	Trails  []Trail `json:"trails"`
+	// Alone are the payments that were posted by themselves, by wallets that then waited for the receipt.
+	Alone []Alone `json:"alone,omitempty"`
 	// Unsettled are payments that were in no block of the chain at the end: all, or a thousand of each kind.
 	Unsettled []Unsettled `json:"unsettled"`
 	// Anchor is the anchor's log from its first entry.
@@ -103,6 +105,12 @@ type Step struct {
 	Receipt chain.Receipt `json:"receipt"`
 }
 
+// Alone says when a waiting wallet had its payment's receipt from a block, which may be Never.
+type Alone struct {
+	Number   uint32        `json:"number"`
+	Answered time.Duration `json:"answered"`
+}
+
 // Unsettled names a payment whose fate the blocks did not show.
 type Unsettled struct {
 	Number uint32     `json:"number"`
@@ -123,6 +131,10 @@ type Traffic struct {
 	Duplicates int `json:"duplicates"`
 	Resends    int `json:"resends"`
 	Respends   int `json:"respends"`
+	// GaveUp counts the payments that their clients stopped sending.
+	GaveUp int `json:"gave_up,omitempty"`
+	// Abandoned counts the payments behind a gap that nodes accepted before the load began.
+	Abandoned int `json:"abandoned,omitempty"`
 	// Refusals counts payments by error code, or under "unreachable".
 	Refusals map[string]int `json:"refusals"`
 	// Queries counts the storm's answers by HTTP status, or under "unreachable" or "skipped".
@@ -198,6 +210,9 @@ func (r *Record) validate() error {
 		named = append(named, trail.Number)
 	}
 	for _, payment := range r.Unsettled {
+		named = append(named, payment.Number)
+	}
+	for _, payment := range r.Alone {
 		named = append(named, payment.Number)
 	}
 	lists := []Numbers{named}

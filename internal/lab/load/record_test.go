@@ -21,7 +21,7 @@ func scatteredRecord(seconds int) *Record {
 	r.Sent = r.Plan.Len()
 	for i := range r.Sent {
 		due, _ := r.Plan.Due(i)
-		if batch := &r.Batches[(due+rand.N(300*time.Millisecond))/time.Second]; Overdraft(i) {
+		if batch := &r.Batches[(due+rand.N(300*time.Millisecond))/time.Second]; r.Plan.Overdraft(i) {
 			batch.Failed = append(batch.Failed, uint32(i))
 		} else {
 			batch.Paid = append(batch.Paid, uint32(i))

@@ -1,11 +1,14 @@
 package load
 
 import (
-	"container/heap"
+	"cmp"
 	"context"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
+
+	"harbor.example/kestrel/api"
 )
 
 const (
@@ -15,10 +18,6 @@ const (
 	maxDoublings = 3
 	// retryGap is the first pause after a refusal, and the agenda's tick.
 	retryGap = 50 * time.Millisecond
-	// Resends are held to a share of the rate, or an overloaded cluster would
-	// be offered several times what the figures say. The wait runs on meanwhile.
-	resendShare   = 0.5
-	minResendRate = 2000
 	// When the whole cluster is slow, a copy on another node only adds to its work. So
 	// a payment that a live node holds, and that was not passed over, is spared for a while.
 	spareFor  = 500 * time.Millisecond
@@ -32,9 +31,19 @@ type agenda struct {
 	next       uint32
 	overdue    map[uint32][]uint32
 	duplicates map[uint32][]uint32
-	backlog    lowestFirst
+	backlog    backlog
+	// spares says that a held payment is spared while the whole cluster is slow.
+	spares bool
 	// stranded are overdue because their node is gone. Separate wallets would each go elsewhere at once, so no share holds them back.
 	stranded []uint32
+}
+
+func newAgenda(habits Habits) agenda {
+	a := agenda{overdue: map[uint32][]uint32{}, duplicates: map[uint32][]uint32{}, backlog: &oldestFirst{}, spares: true}
+	if habits.AnyOrder {
+		a.backlog, a.spares = &anyOrder{}, false
+	}
+	return a
 }
 
 func (a *agenda) tick(at time.Duration) uint32 { return max(uint32(max(at, 0)/retryGap), a.next) }
@@ -43,16 +52,6 @@ func (a *agenda) tick(at time.Duration) uint32 { return max(uint32(max(at, 0)/re
 func (a *agenda) watch(number uint32, s *slot, at time.Duration) {
 	s.retryTick = a.tick(at)
 	a.overdue[s.retryTick] = append(a.overdue[s.retryTick], number)
-}
-
-// answered notes that a payment's node took it, or else brings its next try forward.
-func (a *agenda) answered(number uint32, s *slot, taken bool, now time.Duration) {
-	if s.held = taken; taken {
-		s.holder, s.holds = s.node, min(s.holds+1, 2*maxDoublings)
-		return
-	}
-	a.watch(number, s, now+min(retryGap<<s.refusals, patience))
-	s.refusals = min(s.refusals+1, 10)
 }
 
 // repeat plans a duplicate, which is sent even if the payment has committed.
@@ -81,16 +80,16 @@ func (a *agenda) advance(now time.Duration, slotOf func(uint32) *slot) (duplicat
 	for ; time.Duration(a.next)*retryGap <= now; a.next++ {
 		for _, number := range a.overdue[a.next] {
 			switch s := slotOf(number); {
-			case s.seen || s.retryTick != a.next:
+			case s.seen || s.gaveUp || s.retryTick != a.next:
 			case s.stranded:
 				s.retryTick = inBacklog
 				a.stranded = append(a.stranded, number)
-			case s.held && s.spared < maxSpared && !passedOver(number, slotOf):
+			case a.spares && s.held && s.spared < maxSpared && !passedOver(number, slotOf):
 				s.spared++
 				a.watch(number, s, now+spareFor)
 			default:
 				s.retryTick = inBacklog
-				heap.Push(&a.backlog, number)
+				a.backlog.push(number)
 			}
 		}
 		duplicates = append(duplicates, a.duplicates[a.next]...)
@@ -112,10 +111,14 @@ func passedOver(number uint32, slotOf func(uint32) *slot) bool {
 	return seen >= enough
 }
 
-// take returns up to limit overdue payments. The oldest go first, since later nonces wait behind them.
+// take returns up to limit overdue payments.
 func (a *agenda) take(limit int, slotOf func(uint32) *slot) (numbers []uint32) {
-	for len(a.backlog) > 0 && len(numbers) < limit {
-		if number := heap.Pop(&a.backlog).(uint32); a.claim(slotOf(number)) {
+	for len(numbers) < limit {
+		number, ok := a.backlog.pop()
+		if !ok {
+			break
+		}
+		if a.claim(slotOf(number)) {
 			numbers = append(numbers, number)
 		}
 	}
@@ -131,22 +134,11 @@ func (a *agenda) takeStranded(slotOf func(uint32) *slot) (numbers []uint32) {
 
 // claim reports whether a payment is still waiting to be sent again, and notes that it no longer is.
 func (a *agenda) claim(s *slot) bool {
-	if s.seen || s.retryTick != inBacklog {
+	if s.seen || s.gaveUp || s.retryTick != inBacklog {
 		return false
 	}
 	s.retryTick = a.next
 	return true
-}
-
-type lowestFirst []uint32
-
-func (h lowestFirst) Len() int           { return len(h) }
-func (h lowestFirst) Less(i, j int) bool { return h[i] < h[j] }
-func (h lowestFirst) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *lowestFirst) Push(number any)   { *h = append(*h, number.(uint32)) }
-func (h *lowestFirst) Pop() (last any) {
-	last, *h = (*h)[len(*h)-1], (*h)[:len(*h)-1]
-	return last
 }
 
 // resendAll sends overdue payments and duplicates until ctx ends.
@@ -157,8 +149,10 @@ func (r *run) resendAll(ctx context.Context) {
 		r.with(func() {
 			now := r.now()
 			_, phase := r.Plan.Due(r.record.Sent)
-			rate := max(resendShare*float64(r.Plan.Phases[phase].Rate)/float64(r.Plan.parts()), minResendRate)
-			allowed, last = min(allowed+rate*(now-last).Seconds(), rate*patience.Seconds()), now
+			rate := r.retryRate(r.Plan.Phases[phase], r.Plan.parts())
+			allowed = min(allowed+rate*(now-last).Seconds(), rate*patience.Seconds())
+			last = now
+			r.giveUp(now)
 			duplicates = r.agenda.advance(now, r.slot)
 			overdue = r.agenda.take(int(allowed), r.slot)
 			allowed -= float64(len(overdue))
@@ -168,6 +162,46 @@ func (r *run) resendAll(ctx context.Context) {
 		})
 		r.deliver(ctx, r.signAgain(overdue))
 		r.scatter(ctx, r.signAgain(duplicates))
+	}
+}
+
+// giveUp ends the resending of payments that are too old. It needs the lock.
+func (r *run) giveUp(now time.Duration) {
+	for ; r.GiveUp > 0 && r.aged < r.record.Sent; r.aged++ {
+		if due, _ := r.Plan.Due(r.aged); now < due+r.GiveUp {
+			return
+		}
+		if s := r.slot(uint32(r.aged)); !s.seen {
+			s.gaveUp = true
+			r.forsaken++
+			r.record.Traffic.GaveUp++
+		}
+	}
+}
+
+// refused plans a payment's next try, as the node advises if the client is careful. It needs the lock.
+func (r *run) refused(p *signed, s *slot, cause *api.Error, now time.Duration) {
+	delay := min(retryGap<<s.refusals, patience)
+	s.held, s.refusals = false, min(s.refusals+1, 10)
+	if r.AnyOrder {
+		r.agenda.watch(p.number, s, now+delay/2+rand.N(delay))
+		return
+	}
+	at := now + cmp.Or(time.Duration(cause.RetryAfterMS)*time.Millisecond, delay)
+	r.agenda.watch(p.number, s, at)
+	if cause.SendFirst == nil || *cause.SendFirst >= p.payment.Nonce {
+		return
+	}
+	back := p.payment.Nonce - *cause.SendFirst
+	number, found := r.findUnpaid(order{s.sender, s.nonce - uint32(back)})
+	if !found || back > uint64(s.nonce) {
+		return
+	}
+	first := r.slot(number)
+	s.pinned = true
+	first.node, first.pinned, first.held = s.node, true, false
+	if first.retryTick != inBacklog && first.retryTick > r.agenda.tick(at) {
+		r.agenda.watch(number, first, at)
 	}
 }
 

@@ -28,6 +28,7 @@ const (
 // A Config says what to send, and where.
 type Config struct {
 	Plan Plan
+	Habits
 	// Nodes and Anchor are URLs. Without an anchor, resets can't be measured.
 	Nodes  []string
 	Anchor string
@@ -51,7 +52,7 @@ type Config struct {
 	Say      func(string)
 }
 
-// A run is one load in progress. The tracker's lock guards agenda, answers and rolledBack.
+// A run is one load in progress. The tracker's lock guards agenda, aged, answers and rolledBack.
 type run struct {
 	Config
 	*tracker
@@ -60,8 +61,10 @@ type run struct {
 	roster    *roster
 	purse     *purse
 	// before is where the chain stood when the load began.
-	before     api.Status
-	agenda     agenda
+	before api.Status
+	agenda agenda
+	// aged is how many payments are older than the clients' patience.
+	aged       int
 	answers    int
 	rolledBack int
 	requests   []atomic.Int32
@@ -74,12 +77,15 @@ type run struct {
 // Run sends the load, waits until it is final or the drain is over, and returns
 // the record. If it fails or ctx ends on the way, it returns what it has with the error.
 func Run(ctx context.Context, config Config) (*Record, error) {
+	if config.Abandon > 0 && config.Plan.Senders == 0 {
+		config.Plan.Senders = config.Plan.Wallets * 3 / 4 // the others abandon their payments
+	}
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
 	r := &run{Config: config, client: NewClient(), roster: newRoster(config.Nodes, config.Crowd),
 		requests: make([]atomic.Int32, len(config.Nodes)),
-		agenda:   agenda{overdue: map[uint32][]uint32{}, duplicates: map[uint32][]uint32{}}}
+		agenda:   newAgenda(config.Habits)}
 	defer r.client.Close()
 	r.authority = remote.NewClient(config.Anchor, chain.Key{})
 	defer r.authority.Close()
@@ -114,7 +120,7 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 }
 
 func (c *Config) validate() error {
-	if err := c.Plan.Validate(); err != nil {
+	if err := cmp.Or(c.Plan.Validate(), c.Habits.Validate()); err != nil {
 		return err
 	}
 	switch {
@@ -122,6 +128,10 @@ func (c *Config) validate() error {
 		return fmt.Errorf("the load needs 1 to %d nodes, not %d", math.MaxUint16, len(c.Nodes))
 	case min(c.Resend, c.Respend, c.Storm) < 0 || max(c.Resend, c.Respend, c.Storm) > MaxRate:
 		return fmt.Errorf("resend, respend and storm must be from 0 to %d", MaxRate)
+	case c.Abandon > 0 && c.Plan.senders() == c.Plan.Wallets:
+		return errors.New("payments are abandoned by wallets that are not senders, and there is none")
+	case c.Plain && c.Abandon+c.Alone > 0:
+		return errors.New("a plain system takes no payments alone, and none to be abandoned")
 	case c.Drill != nil && c.Anchor == "":
 		return errors.New("a drill needs the anchor's address")
 	case c.Drill != nil && c.Plan.Part == 0:
@@ -154,6 +164,12 @@ func (r *run) meet(ctx context.Context) ([]string, error) {
 		if err := r.readPast(ctx, record, ready); err != nil {
 			return nil, err
 		}
+	}
+	if r.Abandon > 0 && r.Plan.Part == 0 {
+		if record.Traffic.Abandoned, err = r.abandon(ctx, ready); err != nil {
+			return nil, err
+		}
+		r.say("the nodes accepted %d of %d payments that are abandoned behind gaps", record.Traffic.Abandoned, r.Abandon*len(ready))
 	}
 	wait := lead
 	if !r.Start.IsZero() {
@@ -250,7 +266,7 @@ func (r *run) drain(ctx context.Context) {
 	limit := r.now() + cmp.Or(r.Drain, defaultDrain)
 	for pause(ctx, 2*retryGap) && r.now() < limit {
 		p := r.progress()
-		if r.errands.Load() == 0 && (p.Final >= p.Sent || (r.Plain && p.Committed >= p.Sent)) {
+		if r.errands.Load() == 0 && (p.Final >= p.Sent-p.Forsaken || (r.Plain && p.Committed >= p.Sent-p.Forsaken)) {
 			return
 		}
 	}

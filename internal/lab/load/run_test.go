@@ -19,7 +19,7 @@ import (
 
 func smallLoad(cluster *loadtest.Cluster) Config {
 	return Config{Nodes: cluster.URLs, Drain: 20 * time.Second,
-		Plan: Plan{Seed: 1, Family: "test", Wallets: 500, Phases: []Phase{{Rate: 400, For: time.Second}}}}
+		Plan: Plan{Seed: 1, Family: "test", Wallets: 500, Balance: loadtest.Balance, Phases: []Phase{{Rate: 400, For: time.Second}}}}
 }
 
 // mustSettle runs a load, and wants every payment in exactly one batch, with the result that it was made to have.
@@ -33,7 +33,7 @@ func mustSettle(t *testing.T, config Config) *Record {
 	for _, batch := range record.Batches {
 		for paid, numbers := range map[bool]Numbers{true: batch.Paid, false: batch.Failed} {
 			for _, number := range numbers {
-				if counts[number]++; paid == Overdraft(int(number)) {
+				if counts[number]++; paid == record.Plan.Overdraft(int(number)) {
 					t.Errorf("payment %d has paid=%t", number, paid)
 				}
 			}
@@ -97,7 +97,7 @@ func TestACutOffNodeIsShunnedOnItsStreamsWordUntilItsStatusClears(t *testing.T) 
 	defer node.Close()
 	urls := []string{node.URL, loadtest.Start(t, 1).URLs[0]}
 	r := &run{client: NewClient(), roster: newRoster(urls, false), before: api.Status{Height: math.MaxInt32},
-		tracker: newTracker(&Record{Start: time.Now()}, api.Status{}), agenda: agenda{overdue: map[uint32][]uint32{}}}
+		tracker: newTracker(&Record{Start: time.Now()}, api.Status{}), agenda: newAgenda(Habits{})}
 	r.agenda.watch(0, r.slot(0), time.Hour)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer r.tasks.Wait()

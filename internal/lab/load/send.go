@@ -73,6 +73,7 @@ func (r *run) prepare(ctx context.Context, volleys chan<- *volley) {
 func (r *run) sendAll(ctx, sending context.Context) {
 	volleys := make(chan *volley, 2*signAhead/sendTick)
 	r.tasks.Go(func() { r.prepare(sending, volleys) })
+	alone := 0
 	for v := range volleys {
 		if !pause(sending, v.at-r.now()) {
 			return
@@ -87,11 +88,17 @@ func (r *run) sendAll(ctx, sending context.Context) {
 				}
 			}
 		})
-		r.deliver(ctx, v.payments)
+		owed := int(v.at.Seconds()*float64(r.Alone)/float64(r.Plan.parts())) - alone
+		single := v.payments[:min(owed, len(v.payments))]
+		alone += owed
+		for _, p := range single {
+			r.errand(func() { r.payAlone(ctx, p) })
+		}
+		r.deliver(ctx, v.payments[len(single):])
 	}
 }
 
-// deliver gives each payment to a node other than its last and its last holder, and notes when it will be overdue.
+// deliver gives each payment to a node other than its last and its last holder, unless one has asked for it.
 func (r *run) deliver(ctx context.Context, payments []signed) {
 	parcels := r.newParcels(len(payments))
 	r.with(func() {
@@ -105,29 +112,38 @@ func (r *run) deliver(ctx context.Context, payments []signed) {
 			if s.holds > 0 {
 				holder = int(s.holder)
 			}
-			node := parcels.add(p, last, holder)
-			r.agenda.watch(p.number, s, now+patience<<min(s.holds/2, maxDoublings))
-			s.node, s.held, s.stranded, s.spared = uint16(node), false, false, 0
+			node := int(s.node)
+			if !s.pinned || r.roster.shunned(node) {
+				node = parcels.nextNode(last, holder)
+			}
+			parcels.add(p, node)
+			r.handOver(p.number, s, node, now)
 		}
 	})
 	r.postAll(ctx, parcels, true)
+}
+
+// handOver notes who is given a payment, and when it will be overdue. It needs the lock.
+func (r *run) handOver(number uint32, s *slot, node int, now time.Duration) {
+	r.agenda.watch(number, s, now+patience<<min(s.holds/2, maxDoublings))
+	s.node, s.held, s.stranded, s.pinned, s.spared = uint16(node), false, false, false, 0
 }
 
 // scatter sends payments to random nodes, once, whatever the answer.
 func (r *run) scatter(ctx context.Context, payments []signed) {
 	parcels := r.newParcels(len(payments))
 	for i := range payments {
-		parcels.add(&payments[i], noNode, noNode)
+		parcels.add(&payments[i], parcels.nextNode(noNode, noNode))
 	}
 	r.postAll(ctx, parcels, false)
 }
 
 // parcels are payments that are about to be posted, by node.
 type parcels struct {
-	roster      *roster
-	nodes       []int
-	byNode      map[int][]signed
-	each, added int
+	roster     *roster
+	nodes      []int
+	byNode     map[int][]signed
+	each, turn int
 }
 
 func (r *run) newParcels(payments int) *parcels {
@@ -135,22 +151,22 @@ func (r *run) newParcels(payments int) *parcels {
 	return &parcels{roster: r.roster, nodes: nodes, byNode: map[int][]signed{}, each: 1 + payments/max(len(nodes), 1)}
 }
 
-// add gives a payment to the next node in turn that is not one of two to avoid, and returns that node.
-func (p *parcels) add(payment *signed, last, holder int) int {
-	node := noNode
-	for try := 0; try < min(3, len(p.nodes)) && node == noNode; try++ {
-		if next := p.nodes[(p.added+try)%len(p.nodes)]; next != last && next != holder {
-			node = next
+// nextNode returns the next node in turn that is not one of two to avoid.
+func (p *parcels) nextNode(last, holder int) int {
+	p.turn++
+	for try := range min(3, len(p.nodes)) {
+		if node := p.nodes[(p.turn+try)%len(p.nodes)]; node != last && node != holder {
+			return node
 		}
 	}
-	if p.added++; node == noNode {
-		node = p.roster.pick(last, holder)
-	}
+	return p.roster.pick(last, holder)
+}
+
+func (p *parcels) add(payment *signed, node int) {
 	if p.byNode[node] == nil {
 		p.byNode[node] = make([]signed, 0, p.each)
 	}
 	p.byNode[node] = append(p.byNode[node], *payment)
-	return node
 }
 
 func (r *run) postAll(ctx context.Context, parcels *parcels, insist bool) {
@@ -173,6 +189,11 @@ func (r *run) post(ctx context.Context, node int, payments []signed, insist bool
 		outcomes, err = post(ctx, r.roster.urls[node], payments)
 	}
 	r.requests[node].Add(-1)
+	r.takeAnswer(ctx, node, payments, outcomes, err, insist)
+}
+
+// takeAnswer notes what a node said to a post. If the client insists, it tries again whatever was refused.
+func (r *run) takeAnswer(ctx context.Context, node int, payments []signed, outcomes []api.Outcome, err error, insist bool) {
 	if ctx.Err() != nil {
 		return
 	}
@@ -194,8 +215,12 @@ func (r *run) post(ctx context.Context, node int, payments []signed, insist bool
 				outcome = &outcomes[i]
 			}
 			if s := r.slot(p.number); insist && int(s.node) == node {
-				r.agenda.answered(p.number, s, outcome.Error == nil, now)
 				s.stranded = gone
+				if outcome.Error != nil {
+					r.refused(p, s, outcome.Error, now)
+				} else {
+					s.held, s.holder, s.holds = true, s.node, min(s.holds+1, 2*maxDoublings)
+				}
 			}
 			if outcome.Error != nil {
 				r.record.Traffic.Refusals[string(outcome.Error.Code)]++

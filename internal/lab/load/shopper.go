@@ -29,7 +29,7 @@ type shopper struct {
 }
 
 func newShopper(plan *Plan) *shopper {
-	senders := (plan.Wallets - plan.Part + plan.parts() - 1) / plan.parts()
+	senders := (plan.senders() - plan.Part + plan.parts() - 1) / plan.parts()
 	return &shopper{plan: plan, total: plan.Len(), sent: make([]uint32, senders),
 		rng: rand.New(rand.NewPCG(plan.Seed, uint64(plan.Part)))}
 }
@@ -42,6 +42,14 @@ func (s *shopper) next(i int) order {
 	rank := uneven(s.rng, len(s.sent))
 	if s.plan.Whale && s.plan.Part == 0 && s.rng.Float64() < whaleShare*float64(s.plan.parts()) {
 		rank = len(s.sent) / 2
+	}
+	rich := min(len(s.sent), richPayers/s.plan.parts())
+	switch s.plan.Opener(i) {
+	case RichOpener:
+		rank = len(s.sent) - 1 - s.rng.IntN(rich)
+	case OrdinaryOpener:
+		rank = s.rng.IntN(max(len(s.sent)-rich, 1))
+	case NoOpener:
 	}
 	if i%cycle == swappedAt && i+1 < s.total {
 		s.sent[rank]++

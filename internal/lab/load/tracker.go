@@ -26,6 +26,9 @@ type slot struct {
 	seen   bool
 	// stranded says that its node has stopped answering, or is not ready.
 	stranded bool
+	// pinned says that node has asked for it, or for an earlier nonce first, so the next try goes there.
+	pinned bool
+	gaveUp bool
 }
 
 // Slots are kept in pages, so that growing never copies millions while others wait for the lock.
@@ -53,12 +56,17 @@ type tracker struct {
 	worstWait time.Duration
 	// Every payment below oldest has been seen.
 	oldest int
+	// unpaid finds a payment that is not yet seen by its sender and nonce. It reaches up to indexed, and grows only when a node names a nonce.
+	unpaid  map[order]uint32
+	indexed int
+	// forsaken counts the payments that were given up, and not seen since.
+	forsaken int
 }
 
 func newTracker(record *Record, at api.Status) *tracker {
 	return &tracker{record: record, fork: at.Fork, height: at.Height, finalHeight: at.FinalHeight,
 		numbers: map[uint64]uint32{}, blocks: map[chain.Hash]int{}, batches: map[chain.Hash]int{},
-		finals: map[chain.Hash]bool{}, listed: map[int]chain.Fork{}, line: map[chain.Height]int{}}
+		finals: map[chain.Hash]bool{}, listed: map[int]chain.Fork{}, line: map[chain.Height]int{}, unpaid: map[order]uint32{}}
 }
 
 func (t *tracker) now() time.Duration { return time.Since(t.record.Start) }
@@ -135,7 +143,8 @@ func (t *tracker) addBatch(id chain.Hash, listing api.Listing) bool {
 			batch.Failed = append(batch.Failed, number)
 		}
 		if s := t.slot(number); !s.seen {
-			s.seen, oldest = true, min(oldest, number&^Respent)
+			t.see(s)
+			oldest = min(oldest, number&^Respent)
 		}
 	}
 	if oldest != Respent {
@@ -145,6 +154,26 @@ func (t *tracker) addBatch(id chain.Hash, listing api.Listing) bool {
 	t.batches[id] = len(t.record.Batches)
 	t.record.Batches = append(t.record.Batches, batch)
 	return true
+}
+
+// see needs the lock.
+func (t *tracker) see(s *slot) {
+	s.seen = true
+	delete(t.unpaid, s.order)
+	if s.gaveUp {
+		t.forsaken--
+	}
+}
+
+// findUnpaid returns the payment with this sender and nonce, if it was sent and is in no block. It needs the lock.
+func (t *tracker) findUnpaid(o order) (number uint32, found bool) {
+	for t.indexed = max(t.indexed, t.oldest); t.indexed < t.record.Sent; t.indexed++ {
+		if s := t.slot(uint32(t.indexed)); !s.seen {
+			t.unpaid[s.order] = uint32(t.indexed)
+		}
+	}
+	number, found = t.unpaid[o]
+	return number, found
 }
 
 // sortBatches completes the record once nothing else uses it.

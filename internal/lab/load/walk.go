@@ -38,7 +38,7 @@ type Contents struct {
 	Parties []Parties
 }
 
-// Parties are the indexes of a payment's two test wallets.
+// Parties are the indexes of a payment's two test wallets. The payee may be NoWallet.
 type Parties struct{ Sender, Payee uint32 }
 
 // Walk visits the blocks from height 1 through last, and then all their batches, in order, unless onBatch

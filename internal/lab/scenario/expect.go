@@ -27,6 +27,9 @@ type Expect struct {
 	PerHostileTurn      tomlfile.Duration `toml:"per_hostile_turn"`
 	MaxReplayAfterStart tomlfile.Duration `toml:"max_replay_after_start"`
 	MaxSteadyP99        tomlfile.Duration `toml:"max_steady_p99"`
+	MaxRecovery         tomlfile.Duration `toml:"max_recovery"`
+	MaxAloneP99         tomlfile.Duration `toml:"max_alone_p99"`
+	MaxOvertaken        tomlfile.Duration `toml:"max_overtaken"`
 	Fallback            bool              `toml:"fallback"`
 	AllowRevoked        bool              `toml:"allow_revoked"`
 	Voting              Nodes             `toml:"voting"`
@@ -38,6 +41,7 @@ type findings struct {
 	required, signed chain.Fork // the anchor's last fork, and the highest that any node signed for
 	uncarried        int        // discarded batches with payments that no later fork lists
 	voting           []int
+	schedule         []Phase
 }
 
 // unmet lists the expectations that the findings fall short of.
@@ -57,10 +61,31 @@ func (e *Expect) unmet(o findings, size int) (unmet []error) {
 	if e.Resets != nil {
 		want(o.required == chain.Fork(*e.Resets), "expected %d resets, got %d", *e.Resets, o.required)
 	}
-	want(o.Lost == 0 || e.AllowRevoked, "%d payments that could have paid never did", o.Lost)
+	want(o.Lost <= o.Traffic.GaveUp || e.AllowRevoked, "%d payments that could have paid never did", o.Lost)
 	want(within(o.SteadyP99, e.MaxSteadyP99), "the steady p99 was %s, over %s", o.SteadyP99, e.MaxSteadyP99)
 	want(within(o.ReplayAfterStart, e.MaxReplayAfterStart), "the replay ended %s after the last start, over %s", o.ReplayAfterStart, e.MaxReplayAfterStart)
 	want(o.CommittedPerS >= float64(e.MinCommittedRate), "%.0f payments committed a second, fewer than %d", o.CommittedPerS, e.MinCommittedRate)
+	for i, phase := range o.schedule {
+		var committed float64
+		if i < len(o.Phases) {
+			committed = o.Phases[i].CommittedPerS
+		}
+		want(committed >= float64(phase.MinCommittedRate), "%.0f payments committed a second in phase %d, fewer than %d", committed, i+1, phase.MinCommittedRate)
+	}
+	// A figure that was not measured can't be within its limit.
+	recovery, alone, overtaken := check.Forever, check.Forever, check.Forever
+	if o.Recovery != nil {
+		recovery = *o.Recovery
+	}
+	if o.Alone.Payments > 0 {
+		alone = o.Alone.P99
+	}
+	if o.Openings != nil {
+		overtaken = o.Openings.Overtaken.Max
+	}
+	want(within(recovery, e.MaxRecovery), "recovery from the burst took %s, over %s", recovery, e.MaxRecovery)
+	want(within(alone, e.MaxAloneP99), "the p99 of payments sent alone was %s, over %s", alone, e.MaxAloneP99)
+	want(within(overtaken, e.MaxOvertaken), "payments to new accounts were overtaken by ones %s younger, over %s", overtaken, e.MaxOvertaken)
 	want(o.Traffic.Respends >= e.MinRespends, "%d nonces were respent, fewer than %d", o.Traffic.Respends, e.MinRespends)
 	// The checks of each reset would otherwise pass for want of one.
 	want(len(o.Resets) >= int(o.required), "only %d of %d resets came while the load was watching", len(o.Resets), o.required)

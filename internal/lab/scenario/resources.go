@@ -43,13 +43,22 @@ func (s *Scenario) length() time.Duration {
 
 // needs estimates the bytes of memory and disk that the run takes.
 func (s *Scenario) needs() (memory, disk float64) {
-	nodes, wallets, rate := float64(s.size()), float64(s.Cluster.Wallets), float64(s.Load.Rate)
-	payments := rate*s.length().Seconds() + float64(s.Load.WarmupRate-s.Load.Rate)*s.Load.Warmup.Seconds()
+	nodes, wallets := float64(s.size()), float64(s.Cluster.Wallets)
+	payments, rate := s.Load.volume(s.length())
 	batches := int64(s.length() / max(s.Cluster.BlockInterval.Duration, 100*time.Millisecond))
 	snapshots := float64(min(keptSnapshots, batches/max(s.Cluster.SnapshotEvery, 1)))
 	memory = nodes*(nodeMemory+nodes*nodeMemoryByPeer+wallets*nodeMemoryByWallet+rate*nodeMemoryByRate) + runnerMemory + (wallets+payments)*runnerMemoryByItem
 	disk = nodes*(nodeDisk+payments*nodeDiskByPayment+snapshots*wallets*nodeDiskByWallet) + wallets*accountsByWallet
 	return memory, disk
+}
+
+// slowProcessor notes that a high rate was set for a faster processor than this one.
+func (s *Scenario) slowProcessor(hasIFMA bool) (notes []string) {
+	const highRate = 50_000
+	if _, rate := s.Load.volume(s.length()); hasIFMA || rate < highRate {
+		return nil
+	}
+	return []string{"This processor lacks AVX-512 IFMA, so signatures cost several times as much, and this rate may be out of its reach."}
 }
 
 // free returns the bytes of memory that this machine has to spare, and of disk under dir.

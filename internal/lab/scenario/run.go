@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/wait"
@@ -139,6 +141,7 @@ func (r *run) prepare(dir string) error {
 	if r.report.Notes, err = r.fit(memory, disk); err != nil {
 		return err
 	}
+	r.report.Notes = append(r.report.Notes, r.slowProcessor(cpu.X86.HasAVX512IFMA)...)
 	fmt.Fprintf(r.Out, "%s: %s\n", r.Name, r.Description)
 	for _, note := range r.report.Notes {
 		fmt.Fprintln(r.Out, note)
@@ -261,13 +264,11 @@ func (r *run) take(ctx context.Context, step *Step) error {
 }
 
 func (r *run) loadConfig(stop <-chan struct{}) load.Config {
-	phases := []load.Phase{{Rate: r.Load.Rate}}
-	if r.Load.Warmup.Duration > 0 {
-		phases = []load.Phase{{Rate: r.Load.WarmupRate, For: r.Load.Warmup.Duration, Warmup: true}, phases[0]}
-	}
+	plan := r.Load.plan(r.plan.Wallets)
+	plan.Seed, plan.Family = r.Seed, r.plan.Family
 	var shown time.Duration
 	return load.Config{
-		Plan:   load.Plan{Seed: r.Seed, Family: r.plan.Family, Wallets: r.plan.Wallets, Phases: phases, Whale: r.Load.Whale},
+		Plan: plan, Habits: r.Load.habits(),
 		Nodes:  r.urls(where(r.size(), func(i int) bool { return !r.Load.Nodes.given() || r.Load.Nodes.has(i) })),
 		Anchor: r.plan.AnchorURL(),
 		Crowd:  r.Load.Crowd, Resend: int(r.Load.Resend), Respend: int(r.Load.Respend), Storm: int(r.Load.Storm),

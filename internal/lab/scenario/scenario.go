@@ -13,7 +13,6 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/tomlfile"
-	"harbor.example/kestrel/internal/lab/load"
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
 )
@@ -49,19 +48,6 @@ type Cluster struct {
 	Retain        tomlfile.Size     `toml:"retain"`
 	Cores         uint8             `toml:"cores"`
 	LogLevel      string            `toml:"log_level"`
-}
-
-// Load is the [load] table.
-type Load struct {
-	Rate       int               `toml:"rate"`
-	Warmup     tomlfile.Duration `toml:"warmup"`
-	WarmupRate int               `toml:"warmup_rate"`
-	Nodes      Nodes             `toml:"nodes"`
-	Whale      bool              `toml:"whale"`
-	Crowd      bool              `toml:"crowd"`
-	Resend     uint32            `toml:"resend"`
-	Respend    uint32            `toml:"respend"`
-	Storm      uint32            `toml:"storm"`
 }
 
 // Timeline is the [timeline] table.
@@ -108,10 +94,6 @@ func (s *Scenario) check() error {
 		return errors.New("cluster.cores must be at least 1")
 	case s.Cluster.BlockInterval.Duration < 0 || s.Cluster.Epoch.Duration <= s.Cluster.BlockInterval.Duration:
 		return errors.New("cluster.epoch must be longer than cluster.block_interval, and neither negative")
-	case s.Load.Rate < 1 || s.Load.Rate > load.MaxRate:
-		return fmt.Errorf("load.rate is %d; want 1 to %d", s.Load.Rate, load.MaxRate)
-	case s.Load.Warmup.Duration < 0 || s.Load.WarmupRate < 1 || s.Load.WarmupRate > load.MaxRate:
-		return fmt.Errorf("load.warmup must not be negative, and load.warmup_rate must be 1 to %d", load.MaxRate)
 	case len(s.Steps) == 0:
 		return errors.New("timeline.steps is empty; the load lasts until the last step")
 	}
@@ -119,6 +101,7 @@ func (s *Scenario) check() error {
 		return fmt.Errorf("cluster: %w", err)
 	}
 	err := errors.Join(
+		s.Load.check(s.Cluster.Wallets),
 		s.Cluster.Cold.check("cluster.cold", s.size()),
 		s.Load.Nodes.check("load.nodes", s.size()),
 		s.Expect.Voting.check("expect.voting", s.size()))

@@ -19,10 +19,11 @@ func parse(steps, rest string) (*Scenario, error) {
 
 func TestShippedScenariosParse(t *testing.T) {
 	paths, _ := filepath.Glob("../../../scenarios/*.toml")
-	if len(paths) == 0 {
+	benchmarks, _ := filepath.Glob("../../../bench/scenarios/*.toml")
+	if len(paths) == 0 || len(benchmarks) == 0 {
 		t.Fatal("none found")
 	}
-	for _, path := range paths {
+	for _, path := range slices.Concat(paths, benchmarks) {
 		if s, err := Read(path); err != nil {
 			t.Error(err)
 		} else if s.Description == "" || s.Expect.Resets == nil {
@@ -40,6 +41,10 @@ func TestBadFilesNameTheCause(t *testing.T) {
 		{wait, "[cluster]\nvalidators = 0", "at least 1 validator"},
 		{wait, "[cluster]\nepoch = \"1s\"", "longer than cluster.block_interval"},
 		{wait, "[load]\nrate = 0", "load.rate"},
+		{wait, "[load]\nphases = [{rate = 5}]", "phase 1 needs a positive duration"},
+		{wait, "[load]\nphases = [{rate = 5, for = '1s', new_accounts = 101}]", "must be a percentage"},
+		{wait, "[load]\nsenders = 20_000", "senders must be"},
+		{wait, "[load]\nalone = -1", "sent alone"},
 		{wait, "[expect]\nvoting = \"0-4\"", "names node 4"},
 		{`{do = "explode"}`, ``, "want one of await-blocks"},
 		{`{do = "kill"}`, ``, "step 1: kill needs nodes"},
@@ -106,6 +111,18 @@ func TestFitToTheMachine(t *testing.T) {
 	}
 }
 
+func TestAHighRateSaysWhenTheProcessorIsSlow(t *testing.T) {
+	for name, noted := range map[string]bool{"bench-100k": true, "demo": false} {
+		s, err := Read("../../../scenarios/" + name + ".toml")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if s.slowProcessor(true) != nil || strings.Contains(fmt.Sprint(s.slowProcessor(false)), "AVX-512 IFMA") != noted {
+			t.Errorf("%s notes %q", name, s.slowProcessor(false))
+		}
+	}
+}
+
 func TestEachExpectationCanFail(t *testing.T) {
 	s, err := parse(`{do = "wait"}`, `[expect]
 		resets = 1
@@ -117,6 +134,9 @@ func TestEachExpectationCanFail(t *testing.T) {
 		min_storm = 100
 		max_reset_wait = "3s"
 		max_steady_p99 = "2s"
+		max_recovery = "9s"
+		max_alone_p99 = "2s"
+		max_overtaken = "5s"
 		fallback = true
 		voting = "0-2"`)
 	if err != nil {
@@ -137,6 +157,11 @@ func TestEachExpectationCanFail(t *testing.T) {
 		"only 99 queries":     func(o *findings) { o.Resets[0].Storm.Least = 99 },
 		"only 0 queries":      func(o *findings) { o.Resets[0].Storm = nil },
 		"6 nonces":            func(o *findings) { o.Traffic.Respends = 6 },
+		"burst took 10":       func(o *findings) { *o.Recovery = 10 },
+		"took forever":        func(o *findings) { o.Recovery = nil },
+		"sent alone":          func(o *findings) { o.Alone.P99 = 3 },
+		"overtaken":           func(o *findings) { o.Openings.Overtaken.Max = 6 },
+		"in phase 1":          func(o *findings) { o.Phases[0].CommittedPerS = 49 },
 		"neither fork":        func(o *findings) { o.Splits = nil },
 		"fallback":            func(o *findings) { o.uncarried = 0 },
 		"voting at the end":   func(o *findings) { o.voting = []int{0, 1, 2, 3} },
@@ -145,6 +170,8 @@ func TestEachExpectationCanFail(t *testing.T) {
 			Splits: []check.Seconds{1}, Report: &check.Report{Sent: 1, Votes: 1, Traffic: load.Traffic{Respends: 7},
 				Resets: []check.Reset{{BlocksDiscarded: 5, PaymentsRolledBack: 9, ReplayP99: 1, Wait: 3, Storm: &check.Storm{Least: 100}}}},
 		}}
+		o.Recovery, o.Alone, o.Openings = new(check.Seconds(9)), check.Spread{Payments: 1}, &check.Openings{}
+		o.schedule, o.Phases = []Phase{{MinCommittedRate: 50}}, []check.Phase{{CommittedPerS: 50}}
 		spoil(&o)
 		if unmet := s.Expect.unmet(o, 4); len(unmet) != min(1, len(cause)) || !strings.Contains(fmt.Sprint(unmet), cause) {
 			t.Errorf("want %q, got %v", cause, unmet)

@@ -3,6 +3,7 @@
 package loadtest
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -46,6 +47,7 @@ type Cluster struct {
 
 	mu       sync.Mutex
 	lie      func(node int, answer any)
+	lacks    func(chain.Key) bool
 	holding  bool
 	fork     chain.Fork
 	final    int
@@ -93,6 +95,15 @@ func (c *Cluster) Kill(node int) {
 // If f gets a *chain.Payment that is being posted and zeroes it, the node forgets that payment.
 func (c *Cluster) Lie(f func(node int, answer any)) { c.with(func() { c.lie = f }) }
 
+// Lack makes the addresses that f accepts open with nothing.
+func (c *Cluster) Lack(f func(chain.Key) bool) { c.with(func() { c.lacks = f }) }
+
+// Waiting counts the payments that are behind a gap, or wait for the next block.
+func (c *Cluster) Waiting() (count int) {
+	c.with(func() { count = len(c.waiting) })
+	return count
+}
+
 // Hold stops blocks from becoming final.
 func (c *Cluster) Hold() { c.with(func() { c.holding = true }) }
 
@@ -122,7 +133,7 @@ func (c *Cluster) Reset() {
 }
 
 func (c *Cluster) account(address chain.Key) chain.Account {
-	if account, touched := c.accounts[address]; touched {
+	if account, touched := c.accounts[address]; touched || (c.lacks != nil && c.lacks(address)) {
 		return account
 	}
 	return chain.Account{Balance: Balance}
@@ -274,6 +285,10 @@ func (c *Cluster) submit(node int, r *http.Request) any {
 	for ; inBulk && len(body) >= chain.PaymentSize; body = body[chain.PaymentSize:] {
 		payments = append(payments, chain.DecodePayment(body))
 	}
+	alone := !inBulk && !bytes.HasPrefix(body, []byte("["))
+	if alone {
+		body = fmt.Appendf(nil, "[%s]", body)
+	}
 	if !inBulk && json.Unmarshal(body, &payments) != nil {
 		return nil
 	}
@@ -286,6 +301,9 @@ func (c *Cluster) submit(node int, r *http.Request) any {
 		if p != (chain.Payment{}) {
 			c.waiting[turn{p.From, p.Nonce}] = p
 		}
+	}
+	if alone {
+		return &outcomes[0]
 	}
 	if inBulk {
 		return api.NewBulkAnswer(outcomes)

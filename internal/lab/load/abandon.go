@@ -1,0 +1,52 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+// leastAbandoned is the fewest payments that one wallet leaves behind its gap.
+const leastAbandoned = 8
+
+// abandon gives each node payments that can never commit, from the wallets that the
+// plan leaves idle: each skips its next nonce. It returns how many were accepted.
+func (r *run) abandon(ctx context.Context, nodes []string) (accepted int, err error) {
+	counts := make([]int, len(nodes))
+	each := max(leastAbandoned, 1+r.Abandon*len(nodes)/(r.Plan.Wallets-r.Plan.senders()))
+	var posting errgroup.Group
+	for n, node := range nodes {
+		posting.Go(func() error {
+			for some := range slices.Chunk(r.behindGaps(n*r.Abandon, each), api.MaxPayments) {
+				outcomes, err := r.client.postBulk(ctx, node, some)
+				if err != nil && !isOverloaded(err) {
+					return fmt.Errorf("post the payments to be abandoned: %w", err)
+				}
+				counts[n] += len(slices.DeleteFunc(outcomes, func(o api.Outcome) bool { return o.Error != nil }))
+			}
+			return nil
+		})
+	}
+	err = posting.Wait()
+	for _, count := range counts {
+		accepted += count
+	}
+	return accepted, err
+}
+
+// behindGaps makes one node's share of the abandoned payments, of which each wallet has so many.
+func (r *run) behindGaps(first, each int) []signed {
+	expires := uint64(time.Now().Add(lifetime).Unix())
+	return r.purse.signAll(r.Abandon, func(_ *pen, k int, p *chain.Payment) (sender, serial uint32) {
+		wallet := r.Plan.senders() + (first+k)/each
+		*p = chain.Payment{From: r.purse.addresses[wallet], To: r.purse.addresses[0], Amount: 1, Expires: expires,
+			Nonce: r.purse.firstNonce(uint32(wallet)) + uint64(1+(first+k)%each)}
+		return uint32(wallet), uint32(first + k)
+	})
+}
