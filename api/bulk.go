@@ -27,21 +27,39 @@ type BulkReceipt struct {
 	Receipt chain.Receipt `json:"receipt"`
 }
 
-// A BulkRefusal lists the payments that were refused with one code. The message is the first one's.
+// A BulkRefusal lists the payments that were refused with one code and one SendFirst, which is a nonce of each
+// payment's own sender. The rest of the error is the first one's.
 type BulkRefusal struct {
 	Error  *Error `json:"error"`
 	Places []int  `json:"places"`
 }
 
+type refusalKind struct {
+	code      Code
+	advises   bool
+	sendFirst uint64
+}
+
+func kindOf(e *Error) refusalKind {
+	if e.SendFirst == nil {
+		return refusalKind{code: e.Code}
+	}
+	return refusalKind{e.Code, true, *e.SendFirst}
+}
+
 // NewBulkAnswer sums up the outcome of each payment in a body.
 func NewBulkAnswer(outcomes []Outcome) *BulkAnswer {
 	a := &BulkAnswer{Payments: len(outcomes)}
+	groups := map[refusalKind]int{}
 	for place := range outcomes {
 		switch o := &outcomes[place]; {
 		case o.Error != nil:
-			i := slices.IndexFunc(a.Refused, func(r BulkRefusal) bool { return r.Error.Code == o.Error.Code })
-			if i < 0 {
-				i, a.Refused = len(a.Refused), append(a.Refused, BulkRefusal{Error: o.Error})
+			kind := kindOf(o.Error)
+			i, met := groups[kind]
+			if !met {
+				i = len(a.Refused)
+				groups[kind] = i
+				a.Refused = append(a.Refused, BulkRefusal{Error: o.Error})
 			}
 			a.Refused[i].Places = append(a.Refused[i].Places, place)
 		case o.Status != chain.StatusPending:
