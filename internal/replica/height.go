@@ -46,6 +46,8 @@ type height struct {
 	proposed uint64
 	// tipRefused means that a proposal to move the tip has failed at this height.
 	tipRefused bool
+	// readAtStart is how many registrations a quorum had read when the height began.
+	readAtStart uint64
 	// slowRounds have failed although their proposer was there.
 	slowRounds int
 	// accused has each witness and suspect checked, and with no witness each one proven.

@@ -12,7 +12,16 @@ func (r *Replica) openGate() {
 }
 
 func (r *Replica) gateView() registrations.View {
-	return registrations.View{Now: r.now, Head: r.chain.Head(), Read: r.quorumRead, Live: r.live, Block: r.headerAt}
+	return registrations.View{Now: r.now, Head: r.chain.Head(), Read: r.countedAsRead, Live: r.live, Block: r.headerAt}
+}
+
+// countedAsRead stops following a flood once a round has failed. Those who say that they have read it need
+// not vote, and a slow reader whose vote is needed would never reach a cursor that grew with each round.
+func (r *Replica) countedAsRead() uint64 {
+	if r.height.round() > 0 {
+		return r.height.readAtStart
+	}
+	return r.quorumRead()
 }
 
 // quorumRead returns how many registrations a block can include without waiting for slow readers.
@@ -37,6 +46,9 @@ func (r *Replica) child(carrying bool) chain.Header {
 	return r.anchor.Child(r.chain.Head(), r.gate.Cursor(r.gateView(), carrying))
 }
 
-func (r *Replica) markSeenRegistrations() { r.gate.Observe(r.gateView()) }
+func (r *Replica) markSeenRegistrations() {
+	r.height.readAtStart = r.quorumRead()
+	r.gate.Observe(r.gateView())
+}
 
 func (r *Replica) deadlineNear(cursor uint64) bool { return r.gate.DeadlineNear(cursor, r.now) }
