@@ -16,7 +16,7 @@ func (r *Replica) runCatchUp() {
 	set := r.height.set
 	work := r.catchUp.Step(catchup.Goal{
 		Fork: r.fork, Set: set, Tips: []chain.BatchRef{r.height.wanted, r.carryGoal()}, Through: r.carryThrough(),
-		Awaited: r.awaited, Backers: r.backersOf, Accounts: r.cfg.Store.AnchoredAccounts(),
+		Awaited: r.awaited, Backers: r.backersOf, Locked: r.lockedTip(), Accounts: r.cfg.Store.AnchoredAccounts(),
 		Follower: !set.Has(r.self) && !r.joining, DiskFull: r.room.status.Full,
 	})
 	if work.Commits != nil {
@@ -38,6 +38,13 @@ func (r *Replica) runCatchUp() {
 		r.markInvalid(work.Doomed, errors.New("it descends from an invalid batch"))
 	}
 	r.chain.DropBodies(func(ref chain.BatchRef) bool { return r.catchUp.Needs(ref) || r.receiver.Expects(ref) })
+}
+
+func (r *Replica) lockedTip() chain.BatchRef {
+	if r.height.valid == nil {
+		return chain.BatchRef{}
+	}
+	return r.height.valid.Header.Tip
 }
 
 // carryThrough returns the end of the carry, unless a vote waits for a batch that is off its way.

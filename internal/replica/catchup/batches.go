@@ -25,6 +25,10 @@ const (
 // timeAPayment is what a link of 13 Mbit/s takes.
 const timeAPayment = 100 * time.Microsecond
 
+// Every round waits for a locked batch, and half of its backers may lie. So after a failed try it is asked of
+// mostCopies at once, or of fewer if their answers would take a link of 1 Gbit/s over half a second.
+const mostCopies, copiesBytes = 16, 64 << 20
+
 // longestRetry is the most that a source gets for a large batch.
 const longestRetry = 8 * time.Second
 
@@ -208,6 +212,9 @@ func (m *Machine) sourcesOf(batch chain.BatchHeader, tries int, goal Goal) peers
 	if backers := goal.Backers(batch.Ref()); backers != nil {
 		sources.Claims, sources.Grace = backers, 0
 		sources.Retry = min(peers.RetrySmall+time.Duration(batch.Count)*timeAPayment, peers.RetryBulk)
+		if batch.Ref() == goal.Locked {
+			sources.Copies = min(mostCopies, copiesBytes/max(int(batch.Count)*chain.EntrySize, 1))
+		}
 	}
 	return sources
 }

@@ -73,6 +73,8 @@ type Sources struct {
 	Patience time.Duration
 	// Retry, if set, is how long one peer gets to answer.
 	Retry time.Duration
+	// Copies is how many are then asked at once after a failed try.
+	Copies int
 	// Grace is added to that time. Unlike Retry, it leaves the request free to widen.
 	Grace time.Duration
 }

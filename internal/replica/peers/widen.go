@@ -14,10 +14,9 @@ func Widened(tries int) int { return 1 << (2 * min(max(tries-1, 0), 8)) }
 // nearly all may be liars, and one try for each would outlast the carry's wait. Those asked are passed over
 // until they answer, so all other requests turn to the true holder, and only one at a time need be widened.
 func (t *Table) widen(q *Request, from Sources) {
-	now, more := t.clock.Now(), Widened(q.tries-1)-1
-	// A batch that a vote waits for has backers, and copies of it would only slow a busy network.
-	if q.others = nil; more == 0 || now < t.widenedUntil || from.Retry > 0 ||
-		(q.want.Kind != wire.WantBatch && q.want.Kind != wire.WantBatchHeaders) || t.held((*chain.Set).IsQuorum, from.Claims) {
+	q.others = nil
+	more := t.width(q, from) - 1
+	if more <= 0 {
 		return
 	}
 	t.widenedUntil = q.next
@@ -34,4 +33,17 @@ func (t *Table) widen(q *Request, from Sources) {
 			p.doubtedUntil = q.next.Add(passOver)
 		}
 	}
+}
+
+// width is how many to ask in the present try.
+func (t *Table) width(q *Request, from Sources) int {
+	switch {
+	case q.tries == 1 || (q.want.Kind != wire.WantBatch && q.want.Kind != wire.WantBatchHeaders):
+		return 1
+	case from.Retry > 0:
+		return from.Copies
+	case t.clock.Now() < t.widenedUntil || t.held((*chain.Set).IsQuorum, from.Claims):
+		return 1
+	}
+	return Widened(q.tries - 1)
 }

@@ -1,0 +1,46 @@
+# Halts with under a third of the stake
+
+At `d42cbc8` a client with no stake could stop the chain, and a few cheaper attacks could stall it. Each case below has a test in `internal/lab/sim` unless a package is named. Times are simulated, from one seed.
+
+## Runs that no voter can get
+
+A proposer named more runs than a voter would pull. A voter that lacked only runs took the batch to be arriving for good, and runs aged only when a batch committed.
+
+The wait for runs now ends 1 s after the proposal, and the batch is then pulled whole. A proposer also sends its batch whole after a failed round, so that not every voter pulls it from one link. Both were made at once, and not measured apart.
+
+| Attack | Wait for a payment, before | After |
+|---|---|---|
+| A client's rivals, `max_batch` 8,192 | over 2 minutes | 4.7 s |
+| The same, with the default | over 2 minutes | 0.6 s |
+| Hidden runs from a stake of 1 in 4,001 | over 5 minutes | 1.9 s |
+
+## A silent reader in a flood
+
+A proposer included what a quorum said that it had read. That quorum need not vote, and each round took a newer cursor, so a slow honest reader never caught up.
+
+From round 1 on, the count is now the one from the start of the height. Round 0 keeps the present count: freezing that too would delay every registration by a block, for an attack that costs seconds either way. With 10 s epochs, two minutes bring 29 batches and no reset, where they brought 2 batches and 10 resets.
+
+## A lock on a hidden batch
+
+Half of a locked batch's backers can be liars, and each cost a try of 1.2 s. With 49 voters in need of it, the unluckiest took 10.8 s.
+
+After one failed try, a locked batch is now asked of 16 backers at once, and the first block comes at 4.2 s. Asking a third of the stake would be sure to reach an honest one, but 50 copies of a batch of 100,000 payments are 750 MB, and share one link. That is slower than asking in turn. So the copies are held to 64 MiB, and only a locked batch gets them: any other can be given up for a smaller one. A hidden batch of 100,000 gets four copies a try, and by arithmetic costs one or two tries more. Pulling it in slices from many would end that, and was not built.
+
+## Hostile turns before the first block
+
+Four hostile turns put the first block after the fork block at 10.8 s. No rule with a drawn proposer can rule that out.
+
+A voter can't tell a silent proposer from an honest one whose proposal is on its way, so a hostile turn costs at least the longest delay, and one more hop to change rounds: 300 ms at the promised round trips. Any draw that ignores who is honest can give the first 49 turns of 150 to liars, or any number if it draws with replacement. That is over 14 s with timeouts that no real network would meet. Shorter first rounds would only move the number of turns at which 10 s pass, and would fail honest proposers while cold nodes start.
+
+A second block with no proposer would meet the letter, but so does the fork block, and neither brings a payment. So `docs/promises.md` states the bound and its chance, and the test holds the chain to those for 0 to 5 turns: 0.7, 2.7, 4.8, 6.8, 10.8 and 12.8 s. A second test counts 20,000 draws for three ways of splitting the hostile stake.
+
+## Two suspicions, both true
+
+- **Answers in envelopes were charged to the one who answers.** In `overlay.TestAnswersToOneAskerCrowdOutNothingElse`, answers to one asker had a relay drop the answerer's votes. Charging the addressee would let a liar drain its victim by sending junk. A budget for each pair alone would allow a set of 100 one envelope of payments in 30 s. So addressed envelopes have a share apart from votes, and behind it one for each pair.
+- **A small validator had no share of reads.** Four seats could take each read that came free. Giving everyone a share of one would let 1,000 seats hold 1,000 batches in memory. A validator with no read under way now queues for the next.
+
+## A false fallback
+
+A follower that came back after all had pruned could not tell its stored orphans from batches that were carried. It offered them, and every node held back other payments to read them.
+
+Ignoring whatever lies before a node's history would end true fallbacks too, when the holder is late. Keeping the carried batches' IDs would not help a node that jumped to a snapshot. But the ledger knows: in a carried batch every nonce is used. So a holder reads such batches in silence, and offers them once one brings a payment that is owed. The test has both cases.
