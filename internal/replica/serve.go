@@ -96,6 +96,7 @@ func (r *Replica) serveCommits(p *peer, want wire.Want) {
 func (r *Replica) serveFromDisk(p *peer, read func(*wire.Message) error) {
 	end := r.budget.BeginRead(p.Peer)
 	if end == nil {
+		r.budget.Queue(p.Peer, func() { r.serveFromDisk(p, read) })
 		return
 	}
 	r.cfg.Env.Run(Parallel, func() func() {

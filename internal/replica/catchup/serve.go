@@ -64,13 +64,18 @@ type Budget struct {
 	// reads are by validator, with the guests' under the zero key.
 	reads    map[chain.Key]int
 	allReads int
+	// queue has the validators that were refused a read while they had none, in order, and queued the newest request of each.
+	queue  []chain.Key
+	queued map[chain.Key]func()
 	// guestBytes had been sent to guests, and not yet earned, at guestsAt.
 	guestBytes int64
 	guestsAt   chain.Time
 }
 
 // NewBudget returns a Budget with nothing spent.
-func NewBudget(clock *alarm.Alarm) *Budget { return &Budget{clock: clock, reads: map[chain.Key]int{}} }
+func NewBudget(clock *alarm.Alarm) *Budget {
+	return &Budget{clock: clock, reads: map[chain.Key]int{}, queued: map[chain.Key]func(){}}
+}
 
 func (b *Budget) unearned() int64 {
 	return max(b.guestBytes-min(b.clock.Now().Sub(b.guestsAt), time.Hour).Milliseconds()*guestBytesPerMs, 0)
@@ -102,8 +107,32 @@ func (b *Budget) BeginRead(p *peers.Peer) (end func()) {
 	b.allReads++
 	return func() {
 		b.allReads--
-		if b.reads[key]--; b.reads[key] == 0 {
+		b.reads[key]--
+		if b.reads[key] == 0 {
 			delete(b.reads, key)
 		}
+		b.serveQueue()
+	}
+}
+
+// Queue follows a refusal by BeginRead. If the peer is a validator with no read under way, retry is called once there is room.
+// A small stake has no share of its own, and a few seats could otherwise take every read that comes free.
+func (b *Budget) Queue(p *peers.Peer, retry func()) {
+	if p.Guest() || b.reads[p.Key] > 0 {
+		return
+	}
+	if b.queued[p.Key] == nil {
+		b.queue = append(b.queue, p.Key)
+	}
+	b.queued[p.Key] = retry
+}
+
+func (b *Budget) serveQueue() {
+	for len(b.queue) > 0 && b.allReads < readsInAll {
+		key := b.queue[0]
+		retry := b.queued[key]
+		b.queue = b.queue[1:]
+		delete(b.queued, key)
+		retry()
 	}
 }

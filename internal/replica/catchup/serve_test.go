@@ -66,3 +66,43 @@ func TestWaitingKeepsEachPeersNewestRequestForOneTimeout(t *testing.T) {
 		t.Errorf("%v wait, or a request is answered twice or late", got)
 	}
 }
+
+// Four tiny seats keep all the reads waiting, and ask again the moment that one ends.
+func TestASmallValidatorGetsReadsBesideGreedySeats(t *testing.T) {
+	net := peerstest.New(10_000, 1, 1, 1, 1, 20)
+	b, small := NewBudget(net.Clock), net.Get(peerstest.Key(5))
+	var ends []func()
+	served := 0
+	var ask func(*peers.Peer) bool
+	ask = func(p *peers.Peer) bool {
+		end := b.BeginRead(p)
+		if end == nil {
+			b.Queue(p, func() { ask(p) })
+			return false
+		}
+		if p == small {
+			served++
+		}
+		ends = append(ends, end)
+		return true
+	}
+	const asked, endsBetween = 10, 2 * readsInAll
+	for i := range asked * endsBetween {
+		for seat := range 4 {
+			for ask(net.Get(peerstest.Key(1 + seat))) {
+			}
+		}
+		if i%endsBetween == 0 {
+			ask(small)
+		}
+		if len(ends) != readsInAll {
+			t.Fatalf("%d reads are waiting", len(ends))
+		}
+		end := ends[0]
+		ends = ends[1:]
+		end()
+	}
+	if served != asked {
+		t.Errorf("it was served %d times of %d", served, asked)
+	}
+}

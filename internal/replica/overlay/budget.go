@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// sendCost and byteCost are what passing on one envelope counts as. The common budget and the
-	// shares each run at the speed of the clock, so a node passes on at most 10,000 a second, or 100 MB.
+	// sendCost and byteCost are what passing on one envelope counts as. The common budget and the three kinds
+	// of share each run at the speed of the clock, so each passes on at most 5,000 a second, or 50 MB.
 	sendCost = 200 * time.Microsecond
 	byteCost = 20 * time.Nanosecond
 	burst    = 2 * time.Second
@@ -33,9 +33,29 @@ func (b *budget) spend(now chain.Time, cost float64) bool {
 
 // afford charges a sender for having an envelope passed on. Any validator can claim to have no links,
 // so once the common budget is gone, each has only a share: half by stake, and half by seat.
-func (o *Overlay) afford(now chain.Time, from *validator, links, size int) bool {
+//
+// What goes to one validator may be an answer, which the asker can draw at will. So it has a
+// share apart from the votes', and each addressee a part of another that no asker can use up.
+func (o *Overlay) afford(now chain.Time, from, to *validator, links, size int) bool {
 	cost := float64(links) * float64(sendCost+time.Duration(size)*byteCost)
-	return o.common.spend(now, cost) || from.share.spend(now, cost/o.shareOf(from))
+	if o.common.spend(now, cost) {
+		return true
+	}
+	cost /= o.shareOf(from)
+	if to == nil {
+		return from.share.spend(now, cost)
+	}
+	return from.addressedShare.spend(now, cost) || from.shareToward(to).spend(now, cost/o.shareOf(to))
+}
+
+func (v *validator) shareToward(to *validator) *budget {
+	if v.toward == nil {
+		v.toward = map[chain.Key]*budget{}
+	}
+	if v.toward[to.key] == nil {
+		v.toward[to.key] = &budget{}
+	}
+	return v.toward[to.key]
 }
 
 // affordSpare does the same for one spare hop.

@@ -82,8 +82,9 @@ type validator struct {
 	heard    chain.Time
 	vias     []via
 	seen     window
-	// share and spareShare are its own once the common budgets are spent.
-	share, spareShare budget
+	// These are its own once the common budgets are spent.
+	share, addressedShare, spareShare budget
+	toward                            map[chain.Key]*budget
 }
 
 // A via is a link that has brought a validator's envelope.

@@ -259,3 +259,19 @@ func TestAStallWithMostValidatorsDownCostsFewProbes(t *testing.T) {
 		t.Fatalf("%d nodes sent %d probes in half a second", up, g.hops)
 	}
 }
+
+// A small request draws a large answer, and node 2 keeps asking node 0.
+func TestAnswersToOneAskerCrowdOutNothingElse(t *testing.T) {
+	g := newGraph(t, 4, 0)
+	g.link(1, 0, 2, 3)
+	g.beat(false)
+	clear(g.got)
+	const flood = 2000
+	for range flood {
+		g.carry(g.keys[0], g.at(0).Send(g.now, g.keys[2], &wire.Message{Batch: &chain.Batch{Body: make([]byte, 100<<10)}}))
+	}
+	if got := g.got[[2]chain.Key{g.keys[0], g.keys[2]}]; got == flood {
+		t.Fatal("no budget was used up")
+	}
+	g.expectReach(0, 3)
+}

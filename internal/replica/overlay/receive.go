@@ -145,7 +145,7 @@ func (o *Overlay) onward(now chain.Time, link chain.Key, e *wire.Envelope, seen 
 func (o *Overlay) passOn(now chain.Time, from *validator, e *wire.Envelope, seen *sighting, onward route) (hops []Hop) {
 	pay := func() bool { return o.affordSpare(now, from, len(e.For)-len(onward.served)) }
 	links := o.addSpares(onward.links, onward.spares, len(onward.spares), pay)
-	if len(links) == 0 || !o.afford(now, from, len(links), len(e.Content)+len(e.For)*16) {
+	if len(links) == 0 || !o.afford(now, from, o.find(e.To), len(links), len(e.Content)+len(e.For)*16) {
 		return nil
 	}
 	passed := *e
