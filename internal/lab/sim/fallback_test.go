@@ -87,3 +87,54 @@ func (w *world) committedPayments() (all []chain.Payment) {
 	}
 	return all
 }
+
+// A follower stops while proofs are held, and is back when the others have pruned the batches that it takes for orphans.
+// If those were carried, nobody may be set to read them again. If not, their payments must still come back.
+func TestAHolderThatReturnsAfterPruningStartsOnlyATrueFallback(t *testing.T) {
+	t.Parallel()
+	for name, carried := range map[string]bool{"carried": true, "parted from": false} {
+		t.Run(name, func(t *testing.T) {
+			shape := func(p *plan) { p.spares, p.lateSpares, p.snapshotEvery = 5, 4, 4; noWallets(p) }
+			play(t, 3, shape, func(w *world) {
+				w.wallets.stopped = true
+				follower, release := w.nodes[8], w.holdProofs()
+				w.commitBlocks(2)
+				for nonce := range uint64(6) {
+					pay := w.smallPayment(1, nonce)
+					w.nodes[0].process.submit(pay)
+					w.within(commitLimit, "the payment commits", func() bool { return w.hasCommitted(pay) })
+				}
+				w.awaitLevel(follower, commitLimit)
+				follower.kill()
+				held, before := w.model.head().Tip, len(w.committedPayments())
+				w.commitBlocks(2)
+				validators := w.nodes[:4]
+				if carried {
+					w.resetNow()
+					release()
+				} else {
+					follower.retired = true // so that it is not in the new set
+					each(w.resetWithoutHolders(release), func(n *node) { n.retired = true })
+					follower.retired, validators = false, w.nodes[4:8]
+				}
+				w.runFor(65 * time.Second)
+				w.expect(carried == (len(w.committedPayments()) == before), "%d payments are on the chain", len(w.committedPayments()))
+				each(validators, func(n *node) {
+					_, kept := n.process.store.BatchHeader(held.ID)
+					w.expect(!kept, "%s has not pruned the follower's batches", n)
+				})
+
+				offered := false
+				w.untilHealed(w.drop(func(_, _ *node, m *wire.Message) bool {
+					offered = offered || (m.Report != nil && m.Report.Serves != wire.Span{})
+					return false
+				}))
+				follower.start()
+				w.runFor(30 * time.Second)
+				w.awaitLevel(follower, commitLimit)
+				w.expect(offered != carried, "orphans were offered for a fallback: %t", offered)
+				w.expect(len(w.committedPayments()) == before, "%d of %d payments are on the chain", len(w.committedPayments()), before)
+			})
+		})
+	}
+}

@@ -38,6 +38,12 @@ type fallback struct {
 	feeding, recent []*parted
 	fetching
 
+	// The chain's batches from before a node's history are unknown to it, so orphans among them may well have been
+	// carried. It reads those in silence until it is sure: one brings a payment that is owed, or a peer offers them.
+	sure bool
+	// untold counts the batches that were queued meanwhile.
+	untold int
+
 	// coming says that more of the queue is here, or on offer.
 	coming  bool
 	behind  time.Duration
@@ -82,7 +88,7 @@ func (m *Machine) Fallback() Fallback {
 	if m.carrying() {
 		return Fallback{}
 	}
-	only := f.coming && f.behind < holdBack
+	only := f.sure && f.coming && f.behind < holdBack
 	return Fallback{Active: only || owed > 0, Only: only, Hurry: owed >= m.cfg.MaxBatch}
 }
 
@@ -130,11 +136,14 @@ func (m *Machine) advanceFallback() {
 	if f.replan && m.in.Published {
 		m.planFallback()
 	}
-	if f.coming && m.in.Owed < m.cfg.MaxBatch {
+	if f.sure && f.coming && m.in.Owed < m.cfg.MaxBatch {
 		f.behind = min(f.behind+m.in.Now.Sub(f.counted), holdBack)
 	}
 	f.counted = m.in.Now
 	m.fetchParted()
+	if f.sure {
+		m.out.Parted, f.untold = f.untold, 0
+	}
 	if m.in.Level && f.feeding == nil {
 		m.feedPool()
 	}
@@ -143,6 +152,7 @@ func (m *Machine) advanceFallback() {
 	} else if !f.coming && m.reached(f.busyAt.Add(serveOn)) {
 		f.forget(len(f.recent))
 		if len(f.queue) == 0 && !f.replan && m.carryAnchored() {
+			f.sure, f.untold = false, 0
 			for _, o := range m.orphans {
 				o.done = o.done || o.planned
 			}
@@ -186,7 +196,8 @@ func (m *Machine) planFallback() {
 			}
 		}
 		o.parted = o.parted || len(run) > 0
-		m.out.Parted += len(run)
+		f.sure = f.sure || (len(run) > 0 && o.Header.Tip.Seq > m.in.Oldest)
+		f.untold += len(run)
 	}
 }
 
@@ -218,6 +229,7 @@ func (m *Machine) feedPool() {
 // Fed ends a Feed, of whose payments so many were still owed.
 func (m *Machine) Fed(owed int) {
 	f := &m.fallback
+	f.sure = f.sure || owed > 0
 	f.behind = max(f.behind-time.Duration(min(owed, len(f.feeding)))*holdBackPerBatch-time.Duration(owed)*holdBackPerPayment, 0)
 	f.recent, f.feeding, f.lookAt = append(f.recent, f.feeding...), nil, 0
 	kept := 0

@@ -68,7 +68,7 @@ func (m *Machine) serves() wire.Span {
 	f := &m.fallback
 	s := f.onDisk
 	unread := s != (span{}) && slices.ContainsFunc(f.queue, func(b *parted) bool { return b.stored })
-	if !unread && m.in.Now.Sub(f.busyAt) >= serveOn {
+	if !f.sure || (!unread && m.in.Now.Sub(f.busyAt) >= serveOn) {
 		return wire.Span{}
 	}
 	for _, b := range f.recent {
@@ -94,6 +94,7 @@ func (m *Machine) fetchParted() {
 			servers = append(servers, p)
 		}
 	}
+	f.sure = f.sure || len(servers) > 0
 	serving := func(seq uint64) []*peer {
 		return slices.DeleteFunc(slices.Clone(servers), func(p *peer) bool { return !span(p.serves).has(seq) })
 	}

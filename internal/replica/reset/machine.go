@@ -66,6 +66,8 @@ type Input struct {
 	Partial bool
 	// Published says that every batch up to the head is on disk, and Level that the ledger is there too.
 	Published, Level bool
+	// Oldest is the number of the batch that the node's history starts at.
+	Oldest uint64
 	// Owed is how many of the fallback's payments in the pool could enter a batch.
 	Owed int
 	// Peers is the number of links.
