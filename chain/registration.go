@@ -39,6 +39,10 @@ func (r *Registration) Claim(chainID Hash) Claim {
 	return Claim{Key: r.Key, Digest: r.Digest(chainID), Signature: r.Signature}
 }
 
+// Imposed reports, of a registration in the anchor's log, that the anchor made it and no key signed it.
+// It has no stake. It removes its key for good, or with the zero key is a renewal, which changes nothing.
+func (r *Registration) Imposed() bool { return r.Signature == Signature{} }
+
 // Validator returns the validator that the registration asks for.
 func (r *Registration) Validator() Validator {
 	return Validator{Key: r.Key, Stake: r.Stake, Address: r.Address}

@@ -35,13 +35,16 @@ func (a *audit) checkAnchor() {
 		if entry.Started != nil && !a.log.Unstarted[*entry.Started] {
 			a.violate(Interface, "entry %d records the first start of a key that was not waiting for one", i)
 		}
+		if entry.Registration != nil && a.log.Removed[entry.Registration.Key] {
+			a.violate(Registrations, "entry %d registers a key that was removed", i)
+		}
 		a.log.Add(entry.Entry)
 		now := moment{a.log.Terms, entry.Absent, entry.Seen}
 		a.moments = append(a.moments, now)
 		switch {
 		case entry.Registration != nil:
 			r := entry.Registration
-			if r.Nonce != nonces[r.Key] || !spec.Verify(r.Key, r.Digest(a.chain), r.Signature) {
+			if r.Nonce != nonces[r.Key] || (!r.Imposed() && !spec.Verify(r.Key, r.Digest(a.chain), r.Signature)) {
 				a.violate(Registrations, "entry %d is a forged or replayed registration", i)
 			}
 			if _, founder := a.Genesis.Stakes[r.Key]; entry.New && (founder || r.Nonce > 0) {

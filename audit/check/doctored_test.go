@@ -83,6 +83,14 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			entry := find(r.Log, func(e record.Entry) bool { return e.Registration != nil })
 			entry.New, entry.Registration.Nonce = true, 1
 		}},
+		{"a removal undone", Registrations, "was removed", func(r *record.Record) {
+			for _, stake := range []uint64{0, 5} {
+				r.Log = append(r.Log, record.Entry{Entry: spec.Entry{Registration: &spec.Registration{Key: spec.Hash{1}, Stake: stake}}})
+			}
+		}},
+		{"a stake that its key did not sign", Registrations, "forged or replayed", func(r *record.Record) {
+			r.Log = append(r.Log, record.Entry{Entry: spec.Entry{Registration: &spec.Registration{Key: spec.Hash{1}, Stake: 5}}})
+		}},
 		{"a short epoch", Registrations, "has run its time", func(r *record.Record) {
 			find(r.Log, func(e record.Entry) bool { return e.Epoch != nil && e.Epoch.Number == 2 }).Time -= 1000
 		}},

@@ -73,7 +73,7 @@ func (a *audit) foldIsTrue(fold spec.Fold, entries []spec.Entry) bool {
 			waiting = waiting[1:]
 		}
 	}
-	if !listsAll(fold.Unstarted, log.Unstarted) {
+	if !listsAll(fold.Unstarted, log.Unstarted) || !listsAll(fold.Removed, log.Removed) {
 		return false
 	}
 	stakes := log.Stakes(cursor)

@@ -66,7 +66,7 @@ func (c *Cluster) AgeAnchor(ctx context.Context) (*record.Aged, error) {
 
 // makePrivate gives back the modes that a copy loses.
 func makePrivate(home string) (err error) {
-	for _, name := range []string{"key.toml", "token", "registration-token"} {
+	for _, name := range []string{"key.toml", "token"} {
 		err = errors.Join(err, os.Chmod(filepath.Join(home, name), 0o600))
 	}
 	return err

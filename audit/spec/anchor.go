@@ -18,6 +18,9 @@ func (r Registration) Digest(chain Hash) Hash {
 	return H("kestrel/registration/v1", []Hash{chain, r.Key, sha256.Sum256([]byte(r.Address))}, r.Stake, r.Nonce)
 }
 
+// Imposed says that the anchor made it: a removal, or with the zero key a renewal.
+func (r Registration) Imposed() bool { return r.Signature == Signature{} && r.Stake == 0 }
+
 // Epoch is the start of an epoch.
 type Epoch struct {
 	Number uint64 `json:"number"`
@@ -75,7 +78,9 @@ type Terms struct {
 type Log struct {
 	Terms
 	// Unstarted holds the keys that may not sign until an entry names them.
-	Unstarted     map[Hash]bool
+	Unstarted map[Hash]bool
+	// Removed holds those that may never register again.
+	Removed       map[Hash]bool
 	genesis       *Genesis
 	chain         Hash
 	registrations []Registration
@@ -85,7 +90,7 @@ type Log struct {
 }
 
 func NewLog(g *Genesis) *Log {
-	return &Log{Terms: Terms{Checkpoint: g.Header()}, Unstarted: map[Hash]bool{}, genesis: g, chain: g.ChainID(), cursorHashes: []Hash{{}}, sets: map[uint64]Set{}}
+	return &Log{Terms: Terms{Checkpoint: g.Header()}, Unstarted: map[Hash]bool{}, Removed: map[Hash]bool{}, genesis: g, chain: g.ChainID(), cursorHashes: []Hash{{}}, sets: map[uint64]Set{}}
 }
 
 // Add folds in the next entry.
@@ -101,6 +106,9 @@ func (l *Log) Add(e Entry) {
 		}
 		if e.Registration.Stake == 0 {
 			delete(l.Unstarted, e.Registration.Key)
+		}
+		if e.Registration.Imposed() && e.Registration.Key != (Hash{}) {
+			l.Removed[e.Registration.Key] = true
 		}
 	case e.Started != nil:
 		delete(l.Unstarted, *e.Started)

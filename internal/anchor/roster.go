@@ -11,17 +11,20 @@ import (
 type roster struct {
 	// unstarted holds the keys that have signed nothing, and may not until an entry names them.
 	unstarted map[chain.Key]bool
+	// removed holds the keys that may never register again.
+	removed map[chain.Key]bool
 }
 
 // rosterLists is a roster as a summary holds it. Logs from before there were rosters give empty
 // lists, so their keys count as having signed, and their summaries keep their bytes.
 type rosterLists struct {
 	Unstarted []chain.Key `json:"unstarted,omitempty"`
+	Removed   []chain.Key `json:"removed,omitempty"`
 }
 
 // rosterAfter returns what some entries make of the lists that held before them.
 func (l *Log) rosterAfter(lists rosterLists, entries []Entry) roster {
-	r := roster{unstarted: setOf(lists.Unstarted)}
+	r := roster{unstarted: setOf(lists.Unstarted), removed: setOf(lists.Removed)}
 	for i := range entries {
 		r.note(&entries[i], l.genesis)
 	}
@@ -33,7 +36,11 @@ func (r roster) note(e *Entry, g *chain.Genesis) {
 	case e.Started != nil:
 		delete(r.unstarted, *e.Started)
 	case e.Registration != nil && e.Registration.Stake == 0:
-		delete(r.unstarted, e.Registration.Key) // so the list is no longer than that of the stakes
+		key := e.Registration.Key
+		delete(r.unstarted, key) // so the list is no longer than that of the stakes
+		if e.Registration.Imposed() && key != (chain.Key{}) {
+			r.removed[key] = true
+		}
 	case e.Registration != nil && e.New:
 		r.unstarted[e.Registration.Key] = true
 	case e.Index == 0 && e.New:
@@ -43,10 +50,15 @@ func (r roster) note(e *Entry, g *chain.Genesis) {
 	}
 }
 
-func (r roster) lists() rosterLists { return rosterLists{Unstarted: listOf(r.unstarted)} }
+func (r roster) lists() rosterLists {
+	return rosterLists{Unstarted: listOf(r.unstarted), Removed: listOf(r.removed)}
+}
 
 // Unstarted reports that a key has never signed a ballot, and must first have the anchor record its start.
 func (r roster) Unstarted(key chain.Key) bool { return r.unstarted[key] }
+
+// Removed reports that the anchor's operator has removed a key.
+func (r roster) Removed(key chain.Key) bool { return r.removed[key] }
 
 func setOf(keys []chain.Key) map[chain.Key]bool {
 	set := make(map[chain.Key]bool, len(keys))

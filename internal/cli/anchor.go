@@ -13,7 +13,7 @@ import (
 
 type anchorCommand struct {
 	Home  string `required:"" type:"path" placeholder:"DIR" help:"The anchor's folder, made by testnet or devnet."`
-	Alone bool   `help:"Sign without the validators' word that the log is whole. Only for a chain whose validators are gone for good."`
+	Alone bool   `help:"Sign without the validators' word that the log is whole. Only for a chain on which two-thirds of the stake is gone for good."`
 }
 
 func (c *anchorCommand) Run(ctx context.Context) error {
@@ -40,7 +40,7 @@ func (c *anchorCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return server.Serve(ctx, listener, server.Config{
-		Genesis: h.Genesis, Key: h.Key, Token: h.Token, RegistrationToken: h.RegistrationToken,
+		Genesis: h.Genesis, Key: h.Key, Token: h.Token,
 		Proxies: proxies, Dir: data, Alone: c.Alone, Log: h.Config.Log.Logger(os.Stderr),
 	})
 }

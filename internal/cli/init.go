@@ -52,6 +52,7 @@ func (c *initCommand) Run() error {
 	}
 	fmt.Printf(`Made %[1]s for the key %[2]s.
 Follow the chain:         kestrel node --home %[1]s
+Send the key to the anchor's operator, who makes its token T with 'kestrel admit'.
 Once it is ready, join:   kestrel register --home %[1]s --stake N --token T
 `, c.Home, key.Public())
 	return nil

@@ -44,11 +44,11 @@ func serveAnchor(t *testing.T, listener net.Listener, chainDir string) (token st
 	a := must.Get(home.LoadAnchor(testnet.AnchorHome(chainDir)))
 	go func() {
 		_ = server.Serve(t.Context(), listener, server.Config{ // a failure shows in the calls
-			Genesis: a.Genesis, Key: a.Key, Token: a.Token, RegistrationToken: a.RegistrationToken,
+			Genesis: a.Genesis, Key: a.Key, Token: a.Token,
 			Dir: disk.NewMemory(), Alone: true, Log: slog.New(slog.DiscardHandler),
 		})
 	}()
-	return a.RegistrationToken
+	return a.Token
 }
 
 func TestRegisterRefusesWhatWouldHurtTheChain(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 type registerCommand struct {
 	Home    string      `required:"" type:"path" placeholder:"DIR" help:"The node's folder. The node may be running."`
 	Stake   chain.Stake `required:"" placeholder:"N" help:"The key's whole stake from now on. 0 leaves the set."`
-	Token   string      `required:"" env:"KESTREL_TOKEN" placeholder:"T" help:"The anchor's token for registering, which stands in for the deposit."`
+	Token   string      `required:"" env:"KESTREL_TOKEN" placeholder:"T" help:"This key's token from the anchor's operator, which stands in for the deposit."`
 	Unready bool        `help:"Add stake though the node is not ready. Until it votes, that stake counts against the quorum."`
 	Fragile bool        `help:"Go on though one validator could then stop the chain, or those that vote would be no quorum."`
 }
@@ -59,9 +59,14 @@ func (c *registerCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Registration %d gives %s a stake of %d at %s.\nIt takes effect once a block includes it, and must be anchored by the end of epoch %d (%s at the earliest).\n",
-		posted.Seq, registration.Key, c.Stake, cmp.Or(registration.Address, "no address"), posted.DueEpoch, time.UnixMilli(int64(posted.Deadline)).Format(time.RFC3339))
+	fmt.Printf("Registration %d gives %s a stake of %d at %s.\n%s\n",
+		posted.Seq, registration.Key, c.Stake, cmp.Or(registration.Address, "no address"), describeDeadline(posted))
 	return nil
+}
+
+func describeDeadline(posted remote.Posted) string {
+	return fmt.Sprintf("It takes effect once a block includes it, and must be anchored by the end of epoch %d (%s at the earliest).",
+		posted.DueEpoch, time.UnixMilli(int64(posted.Deadline)).Format(time.RFC3339))
 }
 
 // checkAdvertised refuses an address that the other validators could not dial.

@@ -25,6 +25,8 @@ type root struct {
 	Node     nodeCommand     `cmd:"" help:"Run a validator or a follower."`
 	Anchor   anchorCommand   `cmd:"" help:"Run the anchor."`
 	Register registerCommand `cmd:"" help:"Join, leave or change stake."`
+	Admit    admitCommand    `cmd:"" help:"As the anchor's operator, make the token with which one key can register."`
+	Remove   removeCommand   `cmd:"" help:"As the anchor's operator, remove a lost or hostile key for good."`
 	Status   statusCommand   `cmd:"" help:"Show a node's health, and warn of a coming reset."`
 	Wallet   walletCommand   `cmd:"" help:"Make a key, pay, and show balances, receipts and history."`
 	Load     loadCommand     `cmd:"" help:"Send open-loop load to a running cluster, and record what its clients are told."`

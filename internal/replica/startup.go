@@ -35,7 +35,7 @@ func (r *Replica) openStartUp() {
 	r.freshness = startup.NewFreshness(r.anchor, r.cfg.Verifier, r.cfg.Challenge)
 	r.start = startup.New(startup.Config{
 		ChainID: r.chainID, Self: r.self, Verifier: r.cfg.Verifier, Challenge: r.cfg.Challenge,
-		BlockInterval: r.cfg.Genesis.BlockInterval, Log: r.cfg.Log,
+		BlockInterval: r.cfg.Genesis.BlockInterval, Epoch: r.cfg.Genesis.Epoch, Log: r.cfg.Log,
 		SetAt: r.anchor.SetAt, SettledAt: r.settledAt, Linked: r.linkedKeys, Unstarted: r.unstarted,
 	}, r.record)
 	if foreign := r.signer.Foreign(); foreign != nil {

@@ -3,6 +3,7 @@
 package authority
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -29,6 +30,7 @@ type Authority struct {
 	// summary is the newest, which the log starts from, or nil.
 	summary    *anchor.Summary
 	admissions admissions
+	petition   petition
 	// due is when the epoch ends: the log's Ends, unless the clock has been set since.
 	due     chain.Time
 	failure error
@@ -184,7 +186,7 @@ func (a *Authority) RegisterAll(now chain.Time, registrations []chain.Registrati
 		var was anchor.Standing
 		if rulings[i].Err == nil {
 			was = a.Standing(r.Key)
-			rulings[i].Err = a.admissions.check(&r, was)
+			rulings[i].Err = cmp.Or(a.CheckEligible(r.Key), a.admissions.check(&r, was))
 		}
 		if a.failure != nil {
 			return nil, a.failure

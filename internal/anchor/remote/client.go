@@ -129,6 +129,19 @@ func (c *Client) RegisterAll(ctx context.Context, registrations []chain.Registra
 	return all, nil
 }
 
+// Admit returns a joiner's token. It takes the operator's.
+func (c *Client) Admit(ctx context.Context, token string, grant Grant) (string, error) {
+	var granted Granted
+	err := c.do(ctx, call{method: http.MethodPost, path: "/v1/tokens", token: token, body: grant}, &granted)
+	return granted.Token, err
+}
+
+// Remove takes a key's stake, and bars it for good. It takes the operator's token.
+func (c *Client) Remove(ctx context.Context, token string, key chain.Key) (posted Posted, err error) {
+	err = c.do(ctx, call{method: http.MethodPost, path: "/v1/removals", token: token, body: Removal{key}}, &posted)
+	return posted, err
+}
+
 // Request posts a node's signed request.
 func (c *Client) Request(ctx context.Context, r anchor.Request) error {
 	return c.do(ctx, call{method: http.MethodPost, path: "/v1/requests", body: r}, new(struct{}))

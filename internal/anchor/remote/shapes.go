@@ -79,6 +79,22 @@ type Reply struct {
 	Error *api.Error `json:"error,omitempty"`
 }
 
+// A Grant is what a joiner's token is good for.
+type Grant struct {
+	Key      chain.Key   `json:"key"`
+	MaxStake chain.Stake `json:"max_stake"`
+}
+
+// Granted answers POST /v1/tokens.
+type Granted struct {
+	Token string `json:"token"`
+}
+
+// A Removal is the body of POST /v1/removals.
+type Removal struct {
+	Key chain.Key `json:"key"`
+}
+
 // A Record answers GET /v1/registrations/{seq}.
 type Record struct {
 	Posted

@@ -81,6 +81,17 @@ func readBody(body io.Reader, limit int64) ([]byte, error) {
 }
 
 // decodeJSON reads exactly one value, and refuses fields that it doesn't know.
+func readJSON(r *http.Request, limit int64, what string, into any) error {
+	body, err := readBody(r.Body, limit)
+	if err != nil {
+		return err
+	}
+	if err := decodeJSON(body, into); err != nil {
+		return api.Refuse(api.CodeBadRequest, "malformed %s: %v", what, err)
+	}
+	return nil
+}
+
 func decodeJSON(data []byte, into any) error {
 	data = intake.TrimJSON(data)
 	if len(data) == 0 {

@@ -89,6 +89,10 @@ func replyTo(log *anchor.Log, result authority.Ruling) remote.Reply {
 }
 
 func (s *server) postRegistrations(r *http.Request) (any, error) {
+	grant, err := s.grantOf(r)
+	if err != nil {
+		return nil, err
+	}
 	body, err := readBody(r.Body, maxRegistrationsBytes)
 	if err != nil {
 		return nil, err
@@ -108,6 +112,9 @@ func (s *server) postRegistrations(r *http.Request) (any, error) {
 	for i, item := range items {
 		if err := decodeJSON(item, &registrations[i]); err != nil {
 			return nil, api.Refuse(api.CodeBadRequest, "malformed registration at index %d: %v", i, err)
+		}
+		if err := checkGranted(grant, &registrations[i]); err != nil {
+			return nil, err
 		}
 	}
 	replies, err := s.register(registrations)

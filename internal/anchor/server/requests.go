@@ -13,17 +13,20 @@ import (
 const maxRequestBytes = 1 << 10
 
 func (s *server) postRequest(r *http.Request) (any, error) {
-	body, err := readBody(r.Body, maxRequestBytes)
-	if err != nil {
-		return nil, err
-	}
 	var request anchor.Request
-	if err := decodeJSON(body, &request); err != nil {
-		return nil, api.Refuse(api.CodeBadRequest, "malformed request: %v", err)
+	if err := readJSON(r, maxRequestBytes, "request", &request); err != nil {
+		return nil, err
 	}
 	checked, err := authority.CheckRequest(s.chainID, keys.Verifier{}, request)
 	if err != nil {
 		return nil, api.Refuse(api.CodeBadRequest, "%v", err)
 	}
-	return struct{}{}, s.with(func(a *authority.Authority, now chain.Time) error { return a.Consider(now, checked) })
+	return struct{}{}, s.with(func(a *authority.Authority, now chain.Time) error {
+		posted := a.Log().Registrations()
+		err := a.Consider(now, checked)
+		if a.Log().Registrations() > posted {
+			s.log.Warn("posted a renewal: over a third of the stake says that lost signing records have stopped the chain", "registration", posted)
+		}
+		return err
+	})
 }

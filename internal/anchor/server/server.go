@@ -3,15 +3,12 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
-	"crypto/subtle"
 	"errors"
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -37,15 +34,15 @@ const (
 
 type server struct {
 	*service
-	genesis                  *chain.Genesis
-	key                      chain.Signer
-	token, registrationToken [sha256.Size]byte
-	metrics                  *metrics
-	handBacks                *intake.Quota
-	requests                 *intake.Quota
-	shelfTurns               *intake.Turns
-	registrar                registrar
-	chainID                  chain.Hash
+	genesis    *chain.Genesis
+	key        chain.Signer
+	token      [sha256.Size]byte
+	metrics    *metrics
+	handBacks  *intake.Quota
+	requests   *intake.Quota
+	shelfTurns *intake.Turns
+	registrar  registrar
+	chainID    chain.Hash
 	// damage is a string that says what the last check of the files found.
 	damage atomic.Value
 
@@ -57,8 +54,8 @@ type server struct {
 type Config struct {
 	Genesis *chain.Genesis
 	Key     chain.Signer
-	// Token allows every call. RegistrationToken, if there is one, allows only registering.
-	Token, RegistrationToken string
+	// Token is the operator's, and allows every call.
+	Token string
 	// Proxies are those whose X-Forwarded-For names the client.
 	Proxies intake.Proxies
 	// Dir holds the log.
@@ -111,7 +108,7 @@ func newServer(cfg Config, failed func(error)) (*server, error) {
 	g := cfg.Genesis
 	s := &server{
 		service: service, genesis: g, key: cfg.Key, chainID: g.ChainID(),
-		token: hashToken(cfg.Token), registrationToken: hashToken(cmp.Or(cfg.RegistrationToken, cfg.Token)),
+		token:      hashToken(cfg.Token),
 		handBacks:  intake.NewQuota(4*remote.MaxPageBytes, "bytes of entries being handed back"),
 		shelfTurns: intake.NewTurns(shelfReaders),
 		requests:   intake.NewQuota(maxRequests, "requests at once"),
@@ -137,10 +134,12 @@ func (s *server) routes() http.Handler {
 		{http.MethodGet, termsPath, s.onceSigning(s.getTerms)},
 		{http.MethodGet, "/v1/keys/{key}", s.onceSigning(s.getKey)},
 		{http.MethodGet, "/v1/registrations/{seq}", s.onceSigning(s.getRegistration)},
-		{http.MethodPost, "/v1/registrations", bearerOf("a token for registering", s.onceSigning(s.postRegistrations), s.registrationToken, s.token)},
+		{http.MethodPost, "/v1/registrations", s.onceSigning(s.postRegistrations)},
+		{http.MethodPost, "/v1/tokens", s.forOperator(s.onceSigning(s.postToken))},
+		{http.MethodPost, "/v1/removals", s.forOperator(s.onceSigning(s.postRemoval))},
 		{http.MethodPost, "/v1/requests", s.onceSigning(s.postRequest)},
 		{http.MethodPost, "/v1/proofs", s.onceSigning(s.postProof)},
-		{http.MethodPut, "/v1/faults", bearerOf("the anchor operator's token", s.putFaults, s.token)},
+		{http.MethodPut, "/v1/faults", s.forOperator(s.putFaults)},
 	} {
 		mux.Handle(route.method+" "+route.path, s.answer(route.handle))
 		mux.HandleFunc(route.path, func(w http.ResponseWriter, r *http.Request) {
@@ -184,23 +183,6 @@ func (s *server) date(w http.ResponseWriter) {
 	w.Header().Set("Date", s.clock.now().UTC().Format(http.TimeFormat))
 }
 
-func hashToken(token string) [sha256.Size]byte {
-	return sha256.Sum256([]byte(strings.TrimSpace(token)))
-}
-
-// bearerOf compares hashes, so that timing gives away not even a token's length.
-func bearerOf(name string, handle handler, tokens ...[sha256.Size]byte) handler {
-	return func(r *http.Request) (any, error) {
-		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-		given := hashToken(token)
-		matches := func(want [sha256.Size]byte) bool { return subtle.ConstantTimeCompare(given[:], want[:]) == 1 }
-		if !slices.ContainsFunc(tokens, matches) || !strings.EqualFold(scheme, "Bearer") {
-			return nil, api.Refuse(api.CodeUnauthorized, "this call needs %s, as Authorization: Bearer <token>", name)
-		}
-		return handle(r)
-	}
-}
-
 func (s *server) getStatus(*http.Request) (any, error) { return s.status() }
 
 func (s *server) status() (status remote.Status, err error) {
@@ -214,13 +196,9 @@ func (s *server) status() (status remote.Status, err error) {
 }
 
 func (s *server) putFaults(r *http.Request) (any, error) {
-	body, err := readBody(r.Body, maxFaultsBytes)
-	if err != nil {
-		return nil, err
-	}
 	faults := new(remote.Faults)
-	if err := decodeJSON(body, faults); err != nil {
-		return nil, api.Refuse(api.CodeBadRequest, "malformed faults: %v", err)
+	if err := readJSON(r, maxFaultsBytes, "faults", faults); err != nil {
+		return nil, err
 	}
 	return faults, s.setFaults(faults)
 }

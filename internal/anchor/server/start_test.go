@@ -53,7 +53,7 @@ func lived(c *anchortest.Chain) (log *anchor.Log, old, whole *disk.Memory) {
 func startOn(t *testing.T, c *anchortest.Chain, dir disk.Dir, held *anchor.Log) *restart {
 	r := &restart{T: t, Chain: c, held: held}
 	r.server = must.Get(newServer(Config{
-		Genesis: c.Genesis, Key: c.Anchor, Token: "t", RegistrationToken: "joiner", Dir: dir, Log: slog.New(slog.DiscardHandler),
+		Genesis: c.Genesis, Key: c.Anchor, Token: "t", Dir: dir, Log: slog.New(slog.DiscardHandler),
 		verifier: keys.Verifier{}, wall: func() time.Time { return time.Now().Add(time.Duration(r.wallOff.Load())) },
 	}, func(err error) { r.stopped = err }))
 	go r.keepTime(t.Context())
@@ -229,7 +229,7 @@ func TestAJoinersTokenOnlyRegisters(t *testing.T) {
 		r := begun(t, anchortest.New(4, 8, testEpoch))
 		as := func(method, path string, body any) int {
 			request := httptest.NewRequest(method, path, bytes.NewReader(must.Get(json.Marshal(body))))
-			request.Header.Set("Authorization", "Bearer joiner")
+			request.Header.Set("Authorization", "Bearer "+r.tokenFor(remote.Grant{Key: r.Key(4).Public(), MaxStake: 1}))
 			answer := httptest.NewRecorder()
 			r.routes().ServeHTTP(answer, request)
 			return answer.Code
@@ -238,8 +238,8 @@ func TestAJoinersTokenOnlyRegisters(t *testing.T) {
 			t.Errorf("holding proofs got %d, and registering %d", hold, join)
 		}
 		for _, address := range []string{"0.0.0.0:7201", "[::]:7201"} {
-			wild := chain.Registration{Stake: 1, Address: address}
-			if wild.Sign(r.ID, r.Key(5)); as("POST", "/v1/registrations", wild) != http.StatusUnprocessableEntity {
+			wild := chain.Registration{Stake: 1, Address: address, Nonce: 1}
+			if wild.Sign(r.ID, r.Key(4)); as("POST", "/v1/registrations", wild) != http.StatusUnprocessableEntity {
 				t.Errorf("%s was taken", address)
 			}
 		}

@@ -22,6 +22,9 @@ func (m *model) readLog(log *anchor.Log) bool {
 		case e.Registration != nil:
 			m.postedIn = append(m.postedIn, m.epoch)
 			m.w.members.admit(e.Registration, m.w.plan.maxValidators)
+			if e.Registration.Key == (chain.Key{}) {
+				m.w.note("renewal")
+			}
 			m.w.note("registration", m.w.byKey[e.Registration.Key], e.Registration.Stake)
 		case e.Proof != nil:
 			m.acceptProof(*e.Proof)

@@ -72,11 +72,14 @@ func (w *world) affords(mark *bool) bool {
 
 // register posts a registration, unless the set that it brings would be over the fault budget.
 func (w *world) register(key chain.Signer, stake chain.Stake) (posted bool) {
+	after := w.members.stakesAfter(&chain.Registration{Key: key.Public(), Stake: stake})
+	return w.withinBudget(chain.NewSet(after, w.plan.maxValidators)) && w.post(key, stake)
+}
+
+// post posts a registration, whatever set it brings.
+func (w *world) post(key chain.Signer, stake chain.Stake) (posted bool) {
 	r := chain.Registration{Stake: stake, Address: peerAddress, Nonce: w.members.nonces[key.Public()]}
 	r.Sign(w.chainID, key)
-	if !w.withinBudget(chain.NewSet(w.members.stakesAfter(&r), w.plan.maxValidators)) {
-		return false
-	}
 	before := len(w.members.sets)
 	_ = w.callAnchor(func(a *authority.Authority) error { // only the log can tell whether a crash lost it
 		_, err := a.Register(w.now, r)

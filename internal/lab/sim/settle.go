@@ -20,9 +20,6 @@ func (w *world) demandSettlement() {
 		n.start()
 	}
 	w.connect(func(n *node) bool { return !n.faulty() })
-	if w.plan.manyLostDisks {
-		w.forceReset() // it frees nodes that can't recover without each other
-	}
 	m, fork := w.model, w.model.fork()
 	w.await(checkSettlement, func() string {
 		if head := m.head(); head.Fork != m.fork() || head.Carrying || head.Cursor != uint64(len(m.postedIn)) {

@@ -3,7 +3,6 @@
 package home
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -26,15 +25,14 @@ import (
 
 // The names inside a home. A running process writes only under the last three.
 const (
-	KeyFile               = "key.toml"
-	TokenFile             = "token"
-	RegistrationTokenFile = "registration-token"
-	ConfigFile            = "config.toml"
-	GenesisFile           = "genesis.toml"
-	AccountsFile          = "accounts.csv"
-	DataDir               = "data"
-	SignerDir             = "signer"
-	ArchiveDir            = "archive"
+	KeyFile      = "key.toml"
+	TokenFile    = "token"
+	ConfigFile   = "config.toml"
+	GenesisFile  = "genesis.toml"
+	AccountsFile = "accounts.csv"
+	DataDir      = "data"
+	SignerDir    = "signer"
+	ArchiveDir   = "archive"
 )
 
 // A Home is what a node's folder and the anchor's have in common.
@@ -54,10 +52,8 @@ type Node struct {
 type Anchor struct {
 	Home
 	Config AnchorConfig
-	// Token lets its bearer register validators and set faults.
+	// Token lets its bearer admit, register and remove validators, and set faults.
 	Token string
-	// RegistrationToken is for joiners, and allows only registering. A home may have none.
-	RegistrationToken string
 }
 
 // CreateNode makes a home for a key that has never signed. Before a launch there is no genesis.
@@ -81,10 +77,8 @@ func CreateAnchor(dir string, key *keys.Private, config AnchorConfig, genesis *c
 	if err := prepare(dir, &config, genesis); err != nil {
 		return err
 	}
-	for name, secret := range map[string]string{TokenFile: token, RegistrationTokenFile: rand.Text()} {
-		if err := wholefile.WriteBytes(filepath.Join(dir, name), 0o600, []byte(secret+"\n")); err != nil {
-			return err
-		}
+	if err := wholefile.WriteBytes(filepath.Join(dir, TokenFile), 0o600, []byte(token+"\n")); err != nil {
+		return err
 	}
 	return WriteKey(filepath.Join(dir, KeyFile), key)
 }
@@ -129,9 +123,6 @@ func LoadAnchor(dir string) (a *Anchor, err error) {
 	if a.Token, err = readToken(filepath.Join(dir, TokenFile)); errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("%s is not an anchor's home: %w", dir, err)
 	} else if err != nil {
-		return nil, err
-	}
-	if a.RegistrationToken, err = readToken(filepath.Join(dir, RegistrationTokenFile)); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
 	if err := a.load(dir, &a.Config); err != nil {
@@ -201,7 +192,7 @@ func (h *Home) Lock(others ...string) (io.Closer, error) {
 // syncWith leaves out what else a home may hold, such as logs.
 func (h *Home) syncWith(sync func(path string) error, others []string) error {
 	paths := []string{h.Dir, filepath.Join(h.Dir, "..")}
-	for _, name := range append([]string{KeyFile, TokenFile, RegistrationTokenFile, ConfigFile, GenesisFile}, others...) {
+	for _, name := range append([]string{KeyFile, TokenFile, ConfigFile, GenesisFile}, others...) {
 		paths = append(paths, h.Path(name), filepath.Dir(h.Path(name)))
 	}
 	for _, folder := range []string{h.Path(SignerDir), h.Path(DataDir)} {

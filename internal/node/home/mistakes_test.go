@@ -61,17 +61,13 @@ func TestHistoryIsRetainedForDays(t *testing.T) {
 }
 
 func TestATokenThatIsCutShortIsRefused(t *testing.T) {
-	for _, name := range []string{TokenFile, RegistrationTokenFile} {
-		dir, g, key := t.TempDir(), must.Get(genesis.Read("testdata/v1/"+GenesisFile)), keys.Generate()
-		g.Anchor = key.Public()
-		must.Do(CreateAnchor(dir, key, DefaultAnchorConfig(), g, "the operator's own token"))
-		if a := must.Get(LoadAnchor(dir)); a.RegistrationToken == "" || a.RegistrationToken == a.Token {
-			t.Fatalf("the token for registering is %q", a.RegistrationToken)
-		}
-		must.Do(os.Truncate(filepath.Join(dir, name), 1))
-		_, err := LoadAnchor(dir)
-		expectError(t, err, "cut short")
-	}
+	dir, g, key := t.TempDir(), must.Get(genesis.Read("testdata/v1/"+GenesisFile)), keys.Generate()
+	g.Anchor = key.Public()
+	must.Do(CreateAnchor(dir, key, DefaultAnchorConfig(), g, "the operator's own token"))
+	must.Get(LoadAnchor(dir))
+	must.Do(os.Truncate(filepath.Join(dir, TokenFile), 1))
+	_, err := LoadAnchor(dir)
+	expectError(t, err, "cut short")
 }
 
 func TestAllThatAHomeWasGivenIsSynced(t *testing.T) {

@@ -98,23 +98,32 @@ func (m *Machine) mustTrust(v *View) bool {
 		return false // the chain has moved, and it is this node that is slow
 	}
 	// Peers can lie about voting and withhold their answers, so neither may hold the node back for long.
-	stalled := m.reached(v, m.guard.movedAt.Add(max(m.cfg.BlockInterval, time.Second)+stallAfter))
+	stalled := m.reached(v, m.guard.movedAt.Add(m.lateBlock()))
 	return stalled || !m.othersVote(v) || (!m.guard.bounded && m.outwaited(v))
 }
 
 // outwaited reports that the chain has passed the heights that were doubtful when the survey ended.
 func (m *Machine) outwaited(v *View) bool { return m.survey.done && v.Head.Height >= m.survey.height+2 }
 
+// lateBlock is the time after one block at which the next is late.
+func (m *Machine) lateBlock() time.Duration {
+	return max(m.cfg.BlockInterval, time.Second) + stallAfter
+}
+
 func (m *Machine) othersVote(v *View) bool {
+	return v.Set.IsQuorum(m.stakeSaying(v, func(s *wire.Status) bool { return s.Voting }))
+}
+
+// stakeSaying sums the other validators that were heard lately on this fork, and whose status matches.
+func (m *Machine) stakeSaying(v *View, match func(*wire.Status) bool) (stake chain.Stake) {
 	set := v.Set
-	var voting chain.Stake
 	for key := range m.cfg.Linked {
 		p := m.peer(key)
-		if i, ok := set.Index(key); ok && p.status.Voting && p.status.Fork == v.Fork && p.heard > m.contact.since() {
-			voting += set.At(i).Stake
+		if i, ok := set.Index(key); ok && match(&p.status) && p.status.Fork == v.Fork && p.heard > m.contact.since() {
+			stake += set.At(i).Stake
 		}
 	}
-	return set.IsQuorum(voting)
+	return stake
 }
 
 func (m *Machine) isLost(signed, last chain.Position) bool {

@@ -70,7 +70,7 @@ func (m *Machine) honestPeerAbove(v *View, limit chain.Height) bool {
 func (m *Machine) Waiting(v *View) string {
 	switch {
 	case m.marks.Recovering:
-		return "a quorum of the other validators, since the signing record was lost"
+		return "a quorum of the other validators, or a new fork, since the signing record was lost"
 	case !m.survey.done:
 		return "a quorum of validators to show their newest block"
 	case !m.state.Ready:

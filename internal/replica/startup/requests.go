@@ -5,27 +5,54 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 // requestEvery is the time between tries, since a request or the anchor's memory of it may be lost.
 const requestEvery = time.Second
 
-// requests paces what the node asks of the anchor.
-type requests struct{ sent chain.Time }
-
-func (m *Machine) stepRequests(v *View) {
-	need := m.need(v)
-	if need == "" || !m.reached(v, m.requests.sent.Add(requestEvery)) {
-		return
-	}
-	m.requests.sent, m.out.Need = v.Now, need
-	m.reached(v, v.Now.Add(requestEvery))
+// requests decides when the node asks the anchor for something.
+type requests struct {
+	considered chain.Time
+	// head has been the newest block since headAt.
+	head   chain.Header
+	headAt chain.Time
 }
 
-func (m *Machine) need(v *View) anchor.Need {
-	// The record must be sound on disk first: a crash after the anchor's entry would leave it lost for good.
-	if m.cfg.Unstarted() && !v.Recovering {
-		return anchor.NeedStart
+func (m *Machine) stepRequests(v *View) {
+	r := &m.requests
+	if !v.Fresh || r.headAt == 0 || r.head != v.Head {
+		r.head, r.headAt = v.Head, v.Now
 	}
-	return ""
+	// The record must be sound on disk first: a crash after the anchor's entry would leave it lost for good.
+	starting := m.cfg.Unstarted() && !v.Recovering
+	if (!starting && !m.halted(v)) || !m.reached(v, r.considered.Add(requestEvery)) {
+		return
+	}
+	r.considered = v.Now
+	m.reached(v, v.Now.Add(requestEvery))
+	switch {
+	case starting:
+		m.out.Need = anchor.NeedStart
+	case m.forkWouldHelp(v):
+		m.out.Need = anchor.NeedFork
+	}
+}
+
+// halted waits a quarter of an epoch, so that the fork comes within three. A fork block that is missing
+// does not count, since a node that sits out signs that too.
+func (m *Machine) halted(v *View) bool {
+	return v.Fresh && v.Head.Fork == v.Fork && m.reached(v, m.requests.headAt.Add(max(m.cfg.Epoch/4, m.lateBlock())))
+}
+
+// forkWouldHelp reports that this validator sits out, or that those who do would make up the quorum.
+func (m *Machine) forkWouldHelp(v *View) bool {
+	own, member := v.Set.Index(m.cfg.Self)
+	if !member || m.marks.SitsOut(v.Fork, v.Head.Height+1) {
+		return member
+	}
+	// A sound node counts though it may not vote yet, since after a restart it waits for a quorum of sound ones.
+	sound := v.Set.At(own).Stake + m.stakeSaying(v, func(s *wire.Status) bool { return !s.SitsOut })
+	sittingOut := m.stakeSaying(v, func(s *wire.Status) bool { return s.SitsOut })
+	return !v.Set.IsQuorum(sound) && v.Set.IsQuorum(sound+sittingOut)
 }

@@ -23,9 +23,9 @@ type Config struct {
 	Self     chain.Key
 	Verifier chain.Verifier
 	// Challenge must be new and unguessable at every start.
-	Challenge     chain.Hash
-	BlockInterval time.Duration
-	Log           *slog.Logger
+	Challenge            chain.Hash
+	BlockInterval, Epoch time.Duration
+	Log                  *slog.Logger
 
 	// SetAt returns the validators after so many registrations.
 	SetAt func(cursor uint64) *chain.Set

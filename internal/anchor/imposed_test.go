@@ -1,0 +1,153 @@
+package anchor_test
+
+import (
+	"errors"
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+func (w *world) wantPosted(count uint64) {
+	w.Helper()
+	if w.log.Registrations() != count {
+		w.Fatalf("%d registrations are posted, want %d", w.log.Registrations(), count)
+	}
+}
+
+func (w *world) tryRemove(validator int) error {
+	_, err := w.authority.Remove(w.now, w.Key(validator).Public())
+	return err
+}
+
+func TestARenewalNeedsOverAThirdAndComesOnce(t *testing.T) {
+	w := newWorld(t, 6, 6)
+	before, seed := w.log.SetAt(0).Hash(), w.log.Seed(0, 0)
+	w.ask(anchor.NeedFork, 0, 1, 1, 0, 6, 7, 8)
+	w.endEpochs(3)
+	w.wantPosted(0)
+	w.wantFork(0)
+
+	w.ask(anchor.NeedFork, 2, 3, 4, 5, 0)
+	w.endEpochs(1)
+	w.restart(w.disk)
+	w.ask(anchor.NeedFork, 0, 1, 2, 3)
+	w.wantPosted(1)
+	w.endEpochs(1)
+	w.wantFork(1)
+	if block := w.forkBlock(); block.SetHash != before || w.log.Seed(0, 0) != seed {
+		t.Error("the renewal changed the set, or the old fork's draw")
+	}
+}
+
+func TestRequestsForAForkLapseWhenTheLogMoves(t *testing.T) {
+	for name, move := range map[string]func(*world){
+		"a proof": func(w *world) { w.accepts(w.next(1)...) },
+		"a fork":  func(w *world) { w.register(0, 100); w.endEpochs(2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 6, 6)
+			var saved []anchor.Request
+			for i := range 6 {
+				saved = append(saved, w.log.Request(anchor.NeedFork, w.Key(i)))
+			}
+			w.ask(anchor.NeedFork, 0, 1)
+			move(w)
+			posted := w.log.Registrations()
+			for _, old := range saved {
+				w.must(w.authority.Consider(w.now, must.Get(authority.CheckRequest(w.ID, verifier, old))))
+				old.Progress = w.log.Progress()
+				_, err := authority.CheckRequest(w.ID, verifier, old)
+				wantError(t, err, "not signed")
+			}
+			w.ask(anchor.NeedFork, 2, 3)
+			w.wantPosted(posted)
+			w.ask(anchor.NeedFork, 4)
+			w.wantPosted(posted + 1)
+		})
+	}
+}
+
+func TestARenewalUndoesNoLeaveOrRemoval(t *testing.T) {
+	w := newWorld(t, 6, 6)
+	w.register(0, 0)
+	w.must(w.tryRemove(1))
+	w.ask(anchor.NeedFork, 0, 1, 2, 3, 4, 5)
+	w.wantPosted(2)
+	w.accepts(w.next(1)...)
+	w.ask(anchor.NeedFork, 0, 1, 2)
+	w.wantPosted(2)
+
+	leave := w.Registration(2, 0, 0)
+	w.ask(anchor.NeedFork, 3)
+	w.wantPosted(3)
+	must.Get(w.authority.Register(w.now, leave)) // it was signed before the renewal, and its nonce is still good
+	w.endEpochs(2)
+	if set := w.log.SetAt(w.forkBlock().Cursor); set.Len() != 3 || set.Has(w.Key(0).Public()) || set.Has(w.Key(1).Public()) {
+		t.Errorf("the new set is %v", set.Members())
+	}
+}
+
+func TestARemovalHasADeadlineLikeAnyRegistration(t *testing.T) {
+	w := newWorld(t, 3, 4)
+	w.register(3, 100_000)
+	w.accepts(w.next(1)...)
+	w.must(w.tryRemove(3))
+	w.endEpochs(1)
+	w.wantFork(0)
+	w.endEpochs(1)
+	w.wantFork(1)
+	if w.forkBlock().SetHash != w.log.SetAt(0).Hash() {
+		t.Fatal("the fork block does not bring back the founders' set")
+	}
+	w.accepts(w.Commit(w.log, w.forkBlock()))
+}
+
+func TestARemovedKeyNeverComesBack(t *testing.T) {
+	w := newWorld(t, 3, 4)
+	w.authority.SetPeriod(tiny)
+	backup := w.disk.Clone()
+	w.register(1, 0)
+	barred := func() {
+		t.Helper()
+		for _, i := range []int{0, 1, 7} {
+			if err := w.tryRegister(i, 5); !errors.Is(err, authority.ErrRemoved) {
+				t.Fatalf("validator %d got %v", i, err)
+			}
+		}
+	}
+	w.must(errors.Join(w.tryRemove(0), w.tryRemove(1), w.tryRemove(7)))
+	barred()
+	wantError(t, w.tryRemove(0), "was removed")
+	wantError(t, w.tryRemove(2), "last validator")
+	_, err := w.authority.Remove(w.now, chain.Key{})
+	wantError(t, err, "missing")
+
+	for range 3 {
+		w.accepts(w.next(6)...)
+	}
+	summary := w.authority.Summary()
+	if w.log.FirstCursor() != w.log.Registrations() {
+		t.Fatal("the summary does not stand for the removals")
+	}
+	w.restart(w.disk)
+	barred()
+	for _, old := range []*disk.Memory{backup, disk.NewMemory()} {
+		w.restart(old)
+		w.must(w.authority.SkipTo(summary))
+		barred()
+	}
+}
+
+func TestOnlyTheAnchorCanImposeARegistration(t *testing.T) {
+	w := newWorld(t, 3, 4)
+	for _, key := range []chain.Key{w.Key(0).Public(), {}} {
+		_, err := w.authority.Register(w.now, chain.Registration{Key: key})
+		if err == nil {
+			t.Errorf("an unsigned registration of %s was taken", key)
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package server
+
+import (
+	"net/http"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/remote"
+)
+
+func (s *server) postToken(r *http.Request) (any, error) {
+	var grant remote.Grant
+	if err := readJSON(r, maxRequestBytes, "grant", &grant); err != nil {
+		return nil, err
+	}
+	if grant.MaxStake == 0 || grant.MaxStake > chain.MaxStake {
+		return nil, api.Refuse(api.CodeBadRequest, "the largest stake is %d, and must be from 1 to %d", grant.MaxStake, chain.MaxStake)
+	}
+	if err := s.with(func(a *authority.Authority, _ chain.Time) error { return asRefusal(a.CheckEligible(grant.Key)) }); err != nil {
+		return nil, err
+	}
+	return remote.Granted{Token: s.tokenFor(grant)}, nil
+}
+
+func (s *server) postRemoval(r *http.Request) (any, error) {
+	var removal remote.Removal
+	if err := readJSON(r, maxRequestBytes, "removal", &removal); err != nil {
+		return nil, err
+	}
+	var posted remote.Posted
+	err := s.with(func(a *authority.Authority, now chain.Time) error {
+		seq, err := a.Remove(now, removal.Key)
+		if err != nil {
+			return asRefusal(err)
+		}
+		posted = place(a.Log(), seq)
+		s.log.Warn("the operator removed a key", "key", removal.Key, "registration", seq)
+		return nil
+	})
+	return posted, err
+}
+
+func asRefusal(err error) error {
+	if err == nil {
+		return nil
+	}
+	return api.Refuse(api.CodeBadRegistration, "%v", err)
+}

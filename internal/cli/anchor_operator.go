@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/remote"
+)
+
+// operatorFlags are those of the commands that the anchor's operator runs on a key.
+type operatorFlags struct {
+	Key    chain.Key `arg:"" help:"The validator's public key, as init and status print it."`
+	Anchor string    `required:"" placeholder:"URL" help:"The anchor's HTTP API."`
+	Token  string    `required:"" env:"KESTREL_TOKEN" placeholder:"T" help:"The operator's token, from the anchor's home."`
+}
+
+type admitCommand struct {
+	operatorFlags
+	MaxStake chain.Stake `required:"" placeholder:"N" help:"The largest stake that the key may register."`
+}
+
+func (c *admitCommand) Run(ctx context.Context) error {
+	client := remote.NewClient(c.Anchor, chain.Key{})
+	defer client.Close()
+	token, err := client.Admit(ctx, c.Token, remote.Grant{Key: c.Key, MaxStake: c.MaxStake})
+	if err != nil {
+		return err
+	}
+	fmt.Println(token)
+	return nil
+}
+
+type removeCommand struct {
+	operatorFlags
+	Unstaked bool `help:"Go on though the key has never had stake, to revoke its token."`
+}
+
+func (c *removeCommand) Run(ctx context.Context) error {
+	client := remote.NewClient(c.Anchor, chain.Key{})
+	defer client.Close()
+	standing, err := client.Standing(ctx, c.Key)
+	if err != nil {
+		return err
+	}
+	// A key that has left is no typing error, and a hostile one must not escape by leaving.
+	if standing.Stake == 0 && standing.NextNonce == 0 && !c.Unstaked {
+		return fmt.Errorf("key %s has never had stake; check it, or pass --unstaked to revoke its token", c.Key)
+	}
+	posted, err := client.Remove(ctx, c.Token, c.Key)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Registration %d takes a stake of %d from %s, which can never register again.\n%s\nIf blocks have stopped, a reset then applies it.\n",
+		posted.Seq, standing.Stake, c.Key, describeDeadline(posted))
+	return nil
+}
