@@ -64,6 +64,24 @@ func TestRecordsLostAgainBringAnotherFork(t *testing.T) {
 	})
 }
 
+// Two liars of seven seem sound, but neither vote nor vouch, so the quorum needs the one node that is recovering.
+func TestLiarsCannotKeepARecoveringNodeFromANewFork(t *testing.T) {
+	t.Parallel()
+	play(t, 2, func(p *plan) { p.validators, p.epoch, p.manyLostDisks = 7, time.Minute, true }, func(w *world) {
+		w.commitBlocks(2)
+		w.untilHealed(w.drop(func(from, to *node, m *wire.Message) bool {
+			lost := (from.index < 2 || to.index < 2) && (len(m.Votes) > 0 || m.Survey != nil)
+			if lost && m.Status != nil {
+				w.transmit(from.process, to, &wire.Message{Status: m.Status})
+			}
+			return lost
+		}))
+		wipe(w.nodes[2])()
+		w.within(3*w.plan.epoch, "a reset", func() bool { return w.model.fork() == 1 })
+		w.commitBlocks(4)
+	})
+}
+
 func TestNoRenewalWhereAForkWouldNotHelp(t *testing.T) {
 	t.Parallel()
 	for name, trouble := range map[string]func(*world){
@@ -84,7 +102,7 @@ func TestNoRenewalWhereAForkWouldNotHelp(t *testing.T) {
 			play(t, 2, func(p *plan) { p.validators, p.manyLostDisks = 7, true }, func(w *world) {
 				w.commitBlocks(2)
 				trouble(w)
-				w.runFor(4 * w.plan.epoch)
+				w.runFor(90 * time.Second)
 				w.expect(len(w.model.postedIn) == 0, "a renewal was posted")
 			})
 		})

@@ -8,8 +8,12 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-// requestEvery is the time between tries, since a request or the anchor's memory of it may be lost.
-const requestEvery = time.Second
+const (
+	// requestEvery is the time between tries, since a request or the anchor's memory of it may be lost.
+	requestEvery = time.Second
+	// beyondLuck is longer than 20 hostile turns in a row, which a third of the stake draws once in 3 billion.
+	beyondLuck = 50 * time.Second
+)
 
 // requests decides when the node asks the anchor for something.
 type requests struct {
@@ -54,5 +58,7 @@ func (m *Machine) forkWouldHelp(v *View) bool {
 	// A sound node counts though it may not vote yet, since after a restart it waits for a quorum of sound ones.
 	sound := v.Set.At(own).Stake + m.stakeSaying(v, func(s *wire.Status) bool { return !s.SitsOut })
 	sittingOut := m.stakeSaying(v, func(s *wire.Status) bool { return s.SitsOut })
-	return !v.Set.IsQuorum(sound) && v.Set.IsQuorum(sound+sittingOut)
+	// Liars can seem sound and never vote, but only so long a halt shows that.
+	tooFew := !v.Set.IsQuorum(sound) || v.Now.Sub(m.requests.headAt) > m.lateBlock()+beyondLuck
+	return tooFew && sittingOut > 0 && v.Set.IsQuorum(sound+sittingOut)
 }
