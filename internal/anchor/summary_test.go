@@ -295,3 +295,14 @@ func TestAStartThatFailsKeepsWhatLeadsPastALostFile(t *testing.T) {
 	must.Pass(t, disk.Replace(dir, "index", disk.Bytes(index)))
 	must.Get(authority.Load(life.Genesis, life.Anchor, verifier, dir))
 }
+
+// The anchor signs its summaries anew from its log, and nodes hold those that the last release signed.
+func TestALogWithNoRosterGivesTheReleasedSummary(t *testing.T) {
+	c := anchortest.New(3, 3, 4*time.Second)
+	log := anchor.NewLog(c.Genesis)
+	log.Append(anchortest.NewLife(c, start).Run(time.Minute))
+	const released = "433da7b9db69c9eb7a72efd98df5a0666bdb5c45d2331f217ac9aebe667dd0b6"
+	if got := log.Summarize(c.Anchor, tiny).Digest(c.ID); got.String() != released {
+		t.Errorf("the summary's digest is %s", got)
+	}
+}

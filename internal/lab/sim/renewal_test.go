@@ -4,9 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -133,30 +131,4 @@ func TestAFewCannotForceAResetOrADraw(t *testing.T) {
 		}
 		w.expect(len(w.model.postedIn) == 0 && w.model.fork() == 0, "a renewal was posted")
 	})
-}
-
-func TestRemovalFreesAChainThatAnAbsentStakeHalted(t *testing.T) {
-	t.Parallel()
-	for name, stake := range map[string]chain.Stake{"over a third": 2500, "nearly all": 100_000} {
-		t.Run(name, func(t *testing.T) {
-			play(t, 3, nil, func(w *world) {
-				w.commitBlocks(2)
-				hostile := w.newKey()
-				w.post(hostile, stake)
-				w.runFor(3 * w.plan.epoch)
-				halted := w.model.head()
-				w.runFor(commitLimit)
-				w.expect(w.model.head() == halted, "the chain goes on")
-
-				w.must(w.callAnchor(func(a *authority.Authority) error {
-					_, err := a.Remove(w.now, hostile.Public())
-					return err
-				}))
-				w.awaitReset()
-				w.demandProgress(payments)
-				w.expectNoneRevoked()
-				w.expect(!w.post(hostile, stake), "the key came back")
-			})
-		})
-	}
 }

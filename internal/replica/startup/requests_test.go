@@ -1,0 +1,49 @@
+package startup
+
+import (
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/signer"
+)
+
+func (r *rig) expectNeed(want anchor.Need) {
+	r.t.Helper()
+	r.Now = r.Now.Add(requestEvery)
+	if got := r.step().Need; got != want {
+		r.t.Fatalf("it asks the anchor for %q, want %q", got, want)
+	}
+}
+
+func TestFirstStartSavesABlankRecordThenAsksThenSigns(t *testing.T) {
+	r := newRig(t, lost)
+	r.unstarted, r.Recovering, r.Fresh = true, true, false
+	r.expectNeed("")
+	if !r.onDisk.Recovering {
+		t.Fatal("it believed a log that may be old")
+	}
+	r.Fresh = true
+	r.expectNeed("")
+	if r.onDisk != (signer.Marks{}) {
+		t.Fatalf("it saved %+v", r.onDisk)
+	}
+	r.Recovering = false
+	r.expectNeed(anchor.NeedStart)
+	r.answer(wire.Survey{Height: 10, Unconfirmed: true}, 1, 2, 3)
+	r.expect(ready)
+	r.unstarted = false
+	r.expect(voting)
+}
+
+func TestAStartedKeyWithNoRecordAsksForAForkInstead(t *testing.T) {
+	r := newRig(t, lost)
+	r.answer(wire.Survey{Height: 10, Unconfirmed: true}, 1, 2, 3)
+	r.expectNeed("")
+	r.Now = r.Now.Add(time.Minute)
+	r.expectNeed(anchor.NeedFork)
+	r.expect(waiting)
+	r.moveTo(11)
+	r.expectNeed("")
+}
