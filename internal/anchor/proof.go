@@ -30,8 +30,8 @@ type Checker struct {
 func (l *Log) Checker(v chain.Verifier) *Checker { return &Checker{log: l.Frozen(), verifier: v} }
 
 // CheckProof is Checker.Check without the copy, for a caller that can wait.
-func (l *Log) CheckProof(v chain.Verifier, run []chain.Certificate) (Proof, error) {
-	return (&Checker{log: l, verifier: v}).Check(run)
+func (l *Log) CheckProof(v chain.Verifier, run []chain.Certificate, custodians ...Custodian) (Proof, error) {
+	return (&Checker{log: l, verifier: v}).Check(run, custodians...)
 }
 
 // Advance returns the checkpoint that a checked proof gives, or nil if all its
@@ -47,8 +47,8 @@ func (l *Log) Advance(proof Proof) (*chain.Header, error) {
 	return new(fresh[len(fresh)-1]), nil
 }
 
-// Check checks a run of commit certificates, from the checkpoint on.
-func (c *Checker) Check(run []chain.Certificate) (Proof, error) {
+// Check checks a run of commit certificates, from the checkpoint on. Only one that carries orphans needs custodians.
+func (c *Checker) Check(run []chain.Certificate, custodians ...Custodian) (Proof, error) {
 	if len(run) == 0 || len(run) > MaxProof {
 		return Proof{}, fmt.Errorf("proof has %d blocks, and must have 1 to %d", len(run), MaxProof)
 	}
@@ -68,7 +68,7 @@ func (c *Checker) Check(run []chain.Certificate) (Proof, error) {
 	if len(fresh) == 0 {
 		err = c.checkAnchored(run[len(run)-1:])
 	} else if err = c.log.checkBlocks(fresh); err == nil {
-		err = c.checkQuorums(run[len(run)-len(fresh):])
+		err = c.checkSigned(run[len(run)-len(fresh):], custodians)
 	}
 	if err != nil {
 		return Proof{}, err
@@ -98,6 +98,13 @@ func (c *Checker) checkAnchored(last []chain.Certificate) error {
 		return ErrUnseen
 	}
 	return c.checkQuorums(last)
+}
+
+func (c *Checker) checkSigned(fresh []chain.Certificate, custodians []Custodian) error {
+	if err := c.checkQuorums(fresh); err != nil {
+		return err
+	}
+	return c.checkCustody(fresh, custodians)
 }
 
 func (c *Checker) checkQuorums(run []chain.Certificate) error {

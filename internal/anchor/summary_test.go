@@ -252,7 +252,7 @@ func TestNoSummaryEndsInACarry(t *testing.T) {
 	w.authority.SetPeriod(tiny)
 	carry := w.log.Child(w.forkBlock(), w.forkBlock().Cursor)
 	carry.Tip = chain.BatchRef{ID: chain.Hash{1}, Seq: carry.Tip.Seq + 20}
-	w.accepts(w.Commit(w.log, w.forkBlock()), w.Commit(w.log, carry))
+	w.must(w.authority.Prove(w.now, []chain.Certificate{w.Commit(w.log, w.forkBlock()), w.Commit(w.log, carry)}, w.Custodians(w.log, carry)...))
 	if w.accepts(w.next(6)...); w.authority.Summary() != nil {
 		t.Fatal("a summary ends at a block that is carrying")
 	}

@@ -59,11 +59,11 @@ func (e *env) Run(lane replica.Lane, job func() (done func())) {
 	})
 }
 
-func (e *env) Prove(run []chain.Certificate, done func(error)) {
+func (e *env) Prove(run []chain.Certificate, custodians []anchor.Custodian, done func(error)) {
 	e.calls.Go(func() {
 		ctx, cancel := context.WithTimeout(e.ctx, replica.ProofTimeout)
 		defer cancel()
-		err := e.anchor.ProveAs(ctx, e.chainID, e.key, run)
+		err := e.anchor.ProveAs(ctx, e.chainID, e.key, run, custodians...)
 		e.loop.post(func() { done(err) })
 	})
 }

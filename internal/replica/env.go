@@ -36,7 +36,7 @@ type Env interface {
 	Run(lane Lane, job func() (done func()))
 	// Prove sends a run of commit certificates to the anchor, and then calls done on the loop.
 	// It gives up after ProofTimeout.
-	Prove(run []chain.Certificate, done func(error))
+	Prove(run []chain.Certificate, custodians []anchor.Custodian, done func(error))
 	// Request sends a request to the anchor, and may lose it.
 	Request(anchor.Request)
 }

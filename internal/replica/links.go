@@ -101,6 +101,6 @@ func (r *Replica) wireStatus() *wire.Status {
 		Fork: r.fork, Height: r.chain.Head().Height, Wish: r.height.wish(), Valid: r.height.validRank(),
 		Entries: r.anchor.Len(), Registrations: r.anchor.Registrations(),
 		Oldest: r.chain.Oldest().Tip.Seq + 1, Held: r.held(), Snapshots: r.cfg.Store.Snapshots(),
-		Voting: r.freeToSign(), SitsOut: r.sitsOut(), Replaying: r.replaying(),
+		Voting: r.freeToSign(), SitsOut: r.sitsOut(), Replaying: r.replaying(), Custody: r.custody(),
 	}
 }

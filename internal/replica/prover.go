@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/replica/consensus"
 	proving "harbor.example/kestrel/internal/replica/prover"
@@ -19,7 +20,29 @@ const warnEvery = 30 * time.Second
 // prover starts afresh with each fork.
 type prover struct {
 	proving.Prover
-	warned chain.Time
+	custody proving.Custody
+	warned  chain.Time
+}
+
+// custody waits for a fresh log, since nothing may be signed for a fork that this key has left.
+func (r *Replica) custody() *anchor.Custody {
+	if !r.anchorIsFresh() {
+		return nil
+	}
+	return r.prover.custody.Word(r.chainID, r.cfg.Key, r.anchor.Checkpoint().Height)
+}
+
+func (r *Replica) custodyHeard() proving.Words {
+	words := proving.Words{ChainID: r.chainID, Verifier: r.cfg.Verifier, SetAt: r.anchor.Frozen().SetAt}
+	if own := r.custody(); own != nil {
+		words.Heard = append(words.Heard, anchor.Custodian{Key: r.self, Custody: *own})
+	}
+	for _, p := range r.connected {
+		if s := &p.Status; s.Custody != nil && s.Fork == r.fork && !p.Guest() {
+			words.Heard = append(words.Heard, anchor.Custodian{Key: p.Key, Custody: *s.Custody})
+		}
+	}
+	return words
 }
 
 func (r *Replica) prove() {
@@ -47,12 +70,15 @@ func (r *Replica) readProof(blocks proving.Range) {
 		r.prover.Skipped()
 		return
 	}
-	fork := r.fork
+	fork, words := r.fork, r.custodyHeard()
+	parent, _ := r.headerAt(blocks.From - 1)
 	var run []chain.Certificate
+	var custodians []anchor.Custodian
 	r.run(Parallel, "read certificates for a proof", func() (err error) {
 		if run, err = read(); errors.Is(err, reclog.ErrDropped) {
 			return nil // another node's proof anchored them, and they were pruned meanwhile
 		}
+		run, custodians = words.Provable(parent, run)
 		return err
 	}, func() {
 		switch {
@@ -60,14 +86,14 @@ func (r *Replica) readProof(blocks proving.Range) {
 		case len(run) == 0:
 			r.prover.Skipped()
 		default:
-			r.sendProof(run)
+			r.sendProof(run, custodians)
 		}
 	})
 }
 
-func (r *Replica) sendProof(run []chain.Certificate) {
+func (r *Replica) sendProof(run []chain.Certificate, custodians []anchor.Custodian) {
 	p, fork, sent := &r.prover, r.fork, r.now
-	r.cfg.Env.Prove(run, func(err error) {
+	r.cfg.Env.Prove(run, custodians, func(err error) {
 		switch {
 		case r.fork != fork:
 		case err == nil:

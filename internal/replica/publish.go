@@ -20,6 +20,9 @@ func (r *Replica) publishNext() bool {
 	for _, batch := range added {
 		r.counters.Payments += uint64(batch.Count)
 	}
+	if block := r.chain.Published(); block.Fork == r.fork {
+		r.prover.custody.Published(block, len(added))
+	}
 	r.cfg.Observer.Committed(r.chain.Published(), added)
 	return true
 }

@@ -71,6 +71,14 @@ func (c *Chain) Commit(log *anchor.Log, block chain.Header) chain.Certificate {
 	return c.Certify(block, set, set.Len())
 }
 
+// Custodians returns the word of a block's whole set that it holds that block.
+func (c *Chain) Custodians(log *anchor.Log, block chain.Header) (custodians []anchor.Custodian) {
+	for _, v := range log.SetAt(block.SetCursor).Members() {
+		custodians = append(custodians, anchor.Custodian{Key: v.Key, Custody: anchor.SignCustody(c.ID, c.byKey[v.Key], block)})
+	}
+	return custodians
+}
+
 // Run commits count blocks after parent, each with a fresh batch and with the
 // first cursor registrations included.
 func (c *Chain) Run(log *anchor.Log, parent chain.Header, cursor uint64, count int) []chain.Certificate {

@@ -206,11 +206,11 @@ func (a *Authority) RegisterAll(now chain.Time, registrations []chain.Registrati
 // Prove checks a run of commit certificates and makes its last block the
 // checkpoint. Provers see the log late, so blocks that are already anchored are
 // skipped, and a run of only those is no error.
-func (a *Authority) Prove(now chain.Time, run []chain.Certificate) error {
+func (a *Authority) Prove(now chain.Time, run []chain.Certificate, custodians ...anchor.Custodian) error {
 	if _, err := a.Tick(now); err != nil {
 		return err
 	}
-	proof, err := a.log.CheckProof(a.verifier, run)
+	proof, err := a.log.CheckProof(a.verifier, run, custodians...)
 	if err != nil {
 		return err
 	}

@@ -100,14 +100,14 @@ func (c *Client) Terms(ctx context.Context, q anchor.Question) (*anchor.Terms, e
 }
 
 // Prove sends a run of commit certificates. Nil means that they are anchored.
-func (c *Client) Prove(ctx context.Context, run []chain.Certificate) error {
-	return c.do(ctx, call{method: http.MethodPost, path: "/v1/proofs", body: run, cbor: true}, new(Checkpoint))
+func (c *Client) Prove(ctx context.Context, run []chain.Certificate, custodians ...anchor.Custodian) error {
+	return c.do(ctx, call{method: http.MethodPost, path: "/v1/proofs", body: proofBody(run, custodians), cbor: true}, new(Checkpoint))
 }
 
 // ProveAs is Prove under a key's name. A validator's proof waits behind no outsider's.
-func (c *Client) ProveAs(ctx context.Context, chainID chain.Hash, prover chain.Signer, run []chain.Certificate) error {
+func (c *Client) ProveAs(ctx context.Context, chainID chain.Hash, prover chain.Signer, run []chain.Certificate, custodians ...anchor.Custodian) error {
 	voucher := func(body []byte) string { return Vouch(chainID, prover, body) }
-	return c.do(ctx, call{method: http.MethodPost, path: "/v1/proofs", body: run, cbor: true, voucher: voucher}, new(Checkpoint))
+	return c.do(ctx, call{method: http.MethodPost, path: "/v1/proofs", body: proofBody(run, custodians), cbor: true, voucher: voucher}, new(Checkpoint))
 }
 
 // Register posts a signed registration.

@@ -110,3 +110,20 @@ type Page struct {
 	// Roll comes alone, for a node that has yet to answer the roll call of an anchor that has just started.
 	Roll *chain.Hash `json:"roll,omitempty"`
 }
+
+// A ProvedBlock is one item of a proof's body. The last may list the proof's custodians.
+type ProvedBlock struct {
+	chain.Certificate
+	Custodians []anchor.Custodian `json:"custodians,omitempty"`
+}
+
+func proofBody(run []chain.Certificate, custodians []anchor.Custodian) []ProvedBlock {
+	body := make([]ProvedBlock, len(run))
+	for i := range run {
+		body[i].Certificate = run[i]
+	}
+	if len(body) > 0 {
+		body[len(body)-1].Custodians = custodians
+	}
+	return body
+}

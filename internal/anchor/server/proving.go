@@ -46,14 +46,14 @@ func newProofDesk(g *chain.Genesis) *proofDesk {
 	}
 }
 
-func (d *proofDesk) decode(contentType string, body []byte) ([]chain.Certificate, error) {
-	var run []chain.Certificate
+func (d *proofDesk) decode(contentType string, body []byte) ([]remote.ProvedBlock, error) {
+	var run []remote.ProvedBlock
 	if contentType == remote.CBORType {
 		err := d.decoder.Unmarshal(body, &run)
 		return run, err
 	}
 	// encoding/json drops what an array has no room for; one spare slot shows the excess.
-	var slots [anchor.MaxProof + 1]*chain.Certificate
+	var slots [anchor.MaxProof + 1]*remote.ProvedBlock
 	if err := decodeJSON(body, &slots); err != nil {
 		return nil, err
 	}
@@ -119,16 +119,21 @@ func (s *server) checkAt(desk *proofDesk, client intake.Client, r *http.Request,
 		return nil, errStopping
 	}
 	defer desk.turns.Leave()
-	run, err := desk.decode(r.Header.Get("Content-Type"), body)
+	blocks, err := desk.decode(r.Header.Get("Content-Type"), body)
 	if errors.Is(err, errTooLong) {
 		return nil, err
 	} else if err != nil {
 		return nil, api.Refuse(api.CodeBadRequest, "malformed proof: want an array of certificates: %v", err)
 	}
-	return s.prove(run)
+	var run []chain.Certificate
+	var custodians []anchor.Custodian
+	for _, block := range blocks {
+		run, custodians = append(run, block.Certificate), block.Custodians
+	}
+	return s.prove(run, custodians...)
 }
 
-func (s *server) prove(run []chain.Certificate) (checkpoint remote.Checkpoint, err error) {
+func (s *server) prove(run []chain.Certificate, custodians ...anchor.Custodian) (checkpoint remote.Checkpoint, err error) {
 	var checker *anchor.Checker
 	if err := s.with(func(a *authority.Authority, _ chain.Time) error {
 		checker = a.Checker()
@@ -136,7 +141,7 @@ func (s *server) prove(run []chain.Certificate) (checkpoint remote.Checkpoint, e
 	}); err != nil {
 		return remote.Checkpoint{}, err
 	}
-	proof, err := checker.Check(run)
+	proof, err := checker.Check(run, custodians...)
 	if err != nil {
 		return remote.Checkpoint{}, proofRefusal(err)
 	}

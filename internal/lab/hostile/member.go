@@ -2,6 +2,7 @@ package main
 
 import (
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica"
 )
@@ -40,7 +41,7 @@ func (m *member) Connect(peers []chain.Validator) {
 }
 
 // Prove wastes the member's turns as prover.
-func (m *member) Prove(_ []chain.Certificate, done func(error)) {
+func (m *member) Prove(_ []chain.Certificate, _ []anchor.Custodian, done func(error)) {
 	m.Run(replica.Parallel, func() func() { return func() { done(nil) } })
 }
 

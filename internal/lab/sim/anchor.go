@@ -85,14 +85,14 @@ func (w *world) callAnchor(call func(*authority.Authority) error) error {
 	return err
 }
 
-func (w *world) prove(run []chain.Certificate) error {
+func (w *world) prove(run []chain.Certificate, custodians ...anchor.Custodian) error {
 	if w.anchor.holds > 0 {
 		return errProofHeld
 	}
 	for i := range run {
 		w.model.sawHeader(run[i].Header)
 	}
-	err := w.callAnchor(func(a *authority.Authority) error { return a.Prove(w.now, run) })
+	err := w.callAnchor(func(a *authority.Authority) error { return a.Prove(w.now, run, custodians...) })
 	if err != nil {
 		w.note("proof refused", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/pool"
@@ -278,7 +279,7 @@ func (p *process) Connect(peers []chain.Validator) {
 }
 
 // Prove implements replica.Env.
-func (p *process) Prove(run []chain.Certificate, done func(error)) {
+func (p *process) Prove(run []chain.Certificate, custodians []anchor.Custodian, done func(error)) {
 	if p.doomed() {
 		return
 	}
@@ -287,7 +288,7 @@ func (p *process) Prove(run []chain.Certificate, done func(error)) {
 	p.w.after(p.w.delay()+upload, func() {
 		err := errAnchorUnreachable
 		if !p.cutFromAnchor && upload < replica.ProofTimeout {
-			err = p.w.prove(run)
+			err = p.w.prove(run, custodians...)
 		}
 		p.later(p.w.delay(), func() { p.input(func() { done(err) }) })
 	})

@@ -75,6 +75,8 @@ type Status struct {
 	SitsOut bool `json:"out,omitempty"`
 	// Replaying says that its ledger is still crossing stored batches, so it can't yet build on them.
 	Replaying bool `json:"replaying,omitempty"`
+	// Custody is set while it holds a carry of Fork that is not anchored.
+	Custody *anchor.Custody `json:"custody,omitempty"`
 }
 
 // A Proposal puts a block forward for one round.

@@ -145,7 +145,8 @@ func (c *Chain) Carry(n int) {
 // Finalize anchors the chain up to a height.
 func (c *Chain) Finalize(height chain.Height) {
 	for run := range slices.Chunk(c.Blocks[c.Final+1:height+1], anchor.MaxProof) {
-		must.Do(c.Anchor.Prove(c.anchorNow, run))
+		custody := anchor.SignCustody(c.ChainID, c.Validator, run[len(run)-1].Header)
+		must.Do(c.Anchor.Prove(c.anchorNow, run, anchor.Custodian{Key: c.Validator.Public(), Custody: custody}))
 	}
 	block := c.Blocks[height].Header
 	must.Do(c.Store.Finalize(block))
