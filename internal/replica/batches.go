@@ -87,7 +87,7 @@ func (r *Replica) checkBody(ref chain.BatchRef, body bodySource) {
 	whole, proposed := &chain.Batch{Header: r.chain.Batch(ref.ID).Header}, ref.Seq >= r.chain.Head().Tip.Seq && r.receiver.Expects(ref)
 	r.cfg.Log.Debug("batch arrived", "seq", ref.Seq, "payments", whole.Header.Count)
 	if r.catchUp.Backlog(ref) {
-		r.checkInTurn(waitingCheck{whole, body})
+		r.checkInTurn(waitingCheck{whole, body, r.catchUp.Backfills(ref)})
 		return
 	}
 	r.cfg.Env.Run(Parallel, func() func() {
@@ -125,9 +125,9 @@ func (r *Replica) settleCheck(whole *chain.Batch, err error) {
 	}
 }
 
-// addBatches executes and saves checked batches, each the parent of the next.
-func (r *Replica) addBatches(refs []chain.BatchRef) {
-	if r.chain.Batch(r.chain.Batch(refs[0].ID).Header.Parent).Stage != chainstate.Stored {
+// addBatches gives the store checked batches, each the parent of the next.
+func (r *Replica) addBatches(refs []chain.BatchRef, execute bool) {
+	if first := r.chain.Batch(refs[0].ID).Header; !r.chain.BuildsOn(first.ParentRef()) {
 		r.markInvalid(refs[0], errors.New("it does not descend from the anchored state"))
 		return
 	}
@@ -135,13 +135,19 @@ func (r *Replica) addBatches(refs []chain.BatchRef) {
 	for i, ref := range refs {
 		run[i] = r.chain.BeginAdd(ref.ID)
 		r.cfg.Log.Debug("batch checked", "seq", ref.Seq)
-		r.ledger.noteWorkOn(run[i].Header.ParentRef())
+		if execute {
+			r.ledger.noteWorkOn(run[i].Header.ParentRef())
+		}
+	}
+	add := r.cfg.Store.Keep
+	if execute {
+		add = r.cfg.Store.AddRun
 	}
 	var added int
 	var refusal error
 	r.backlog.adding++
 	r.run(Ledger, "store a batch", func() (err error) {
-		added, err = r.cfg.Store.AddRun(run)
+		added, err = add(run)
 		if errors.Is(err, store.ErrInvalid) || errors.Is(err, store.ErrSettled) {
 			refusal, err = err, nil
 		}
@@ -161,7 +167,7 @@ func (r *Replica) addBatches(refs []chain.BatchRef) {
 }
 
 func (r *Replica) markStored(whole *chain.Batch) {
-	if r.chain.Store(whole.Header) {
+	if r.chain.Add(whole.Header) {
 		r.cfg.Log.Debug("batch stored", "seq", whole.Header.Seq)
 		r.cfg.Observer.Stored(whole)
 		r.serveWaiting(whole)

@@ -8,6 +8,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica/catchup"
+	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/peers"
 )
 
@@ -17,19 +18,23 @@ func (r *Replica) runCatchUp() {
 	work := r.catchUp.Step(catchup.Goal{
 		Fork: r.fork, Set: set, Tips: []chain.BatchRef{r.height.wanted, r.carryGoal()}, Through: r.carryThrough(),
 		Awaited: r.awaited, Backers: r.backersOf, Locked: r.lockedTip(), Accounts: r.cfg.Store.AnchoredAccounts(),
+		End: r.carryEnd(), Wallets: r.cfg.Store.HeadSize(), Votes: set.Has(r.self),
 		Follower: !set.Has(r.self) && !r.joining, DiskFull: r.room.status.Full,
 	})
 	if work.Commits != nil {
 		r.verifyCommits(work.Commits)
 	}
 	if work.Install != nil {
-		r.install(work.Install)
+		r.install(work.Install.(*store.Download))
 	}
 	for _, ref := range work.Empty {
 		r.checkWhole(ref, nil)
 	}
 	if len(work.Add) > 0 {
-		r.addBatches(work.Add)
+		r.addBatches(work.Add, true)
+	}
+	if len(work.Keep) > 0 && r.chain.Batch(work.Keep[0].ID).Stage == chainstate.Checked { // or else Add has just taken it
+		r.addBatches(work.Keep, false)
 	}
 	if !work.Doomed.ID.IsZero() {
 		if work.Doomed == r.chain.Head().Tip {
@@ -137,17 +142,6 @@ func (r *Replica) onBatchHeaders(headers []chain.BatchHeader) {
 	}
 }
 
-type fetchedSnapshot struct {
-	*store.Download
-	store *store.Store
-}
-
-func (s fetchedSnapshot) Install() error { return s.store.Restore(s.Download) }
-
-func (r *Replica) newSnapshot(block chain.Header) catchup.Snapshot {
-	return fetchedSnapshot{r.cfg.Store.NewDownload(block), r.cfg.Store}
-}
-
 func (r *Replica) onPiece(p *peer, piece *store.SnapshotPiece) {
 	snapshot := r.catchUp.OnPiece(p.Peer, piece)
 	if snapshot == nil {
@@ -162,10 +156,14 @@ func (r *Replica) onPiece(p *peer, piece *store.SnapshotPiece) {
 	})
 }
 
-func (r *Replica) install(snapshot catchup.Snapshot) {
+func (r *Replica) install(snapshot *store.Download) {
+	if snapshot.Block().Height == 0 {
+		r.borrow(snapshot)
+		return
+	}
 	// A restart must find the entry that anchored the snapshot, so the Durable lane goes first.
 	r.run(Durable, "save the anchor's log", r.anchorLog.Sync, func() {
-		r.run(Ledger, "install a snapshot", snapshot.Install, func() {
+		r.run(Ledger, "install a snapshot", func() error { return r.cfg.Store.Restore(snapshot) }, func() {
 			r.cfg.Log.Info("installed a snapshot", "height", snapshot.Block().Height)
 			r.catchUp.Installed()
 			r.rebase(snapshot.Block())

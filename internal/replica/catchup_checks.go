@@ -26,6 +26,8 @@ type backlog struct {
 type waitingCheck struct {
 	whole *chain.Batch
 	body  bodySource
+	// vouched says that an honest validator has checked the signatures.
+	vouched bool
 }
 
 func (b *backlog) busy() bool { return b.checking+b.adding > 0 }
@@ -64,8 +66,12 @@ func checkTogether(chainID chain.Hash, verifier chain.Verifier, run []waitingChe
 	errs, ends := make([]error, len(run)), make([]int, len(run))
 	all := &putOff{Verifier: verifier, claims: make([]chain.Claim, 0, claims)}
 	for i, check := range run {
+		before := len(all.claims)
 		if _, errs[i] = check.body.into(check.whole); errs[i] == nil {
 			errs[i] = check.whole.Verify(chainID, all)
+		}
+		if check.vouched {
+			all.claims = all.claims[:before]
 		}
 		ends[i] = len(all.claims)
 	}

@@ -46,7 +46,7 @@ func (j judge) Valid(hash chain.Hash) consensus.Verdict {
 	if b.Known() && (b.Stage == chainstate.Invalid || b.Header.Seq != block.Tip.Seq || (!block.Carrying && b.Header.Parent != r.chain.Head().Tip.ID)) {
 		return consensus.Refuse
 	}
-	if b.Stage != chainstate.Stored {
+	if !b.OnDisk() && !(block.Carrying && r.chain.Holds(block.Tip)) { // only a carry may rest on a loan
 		j.h.wanted = block.Tip
 		return r.progressOf(b, block.Carrying || r.hasQuorum(block.Tip))
 	}

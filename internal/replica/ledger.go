@@ -2,6 +2,7 @@ package replica
 
 import (
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/peers"
 )
@@ -18,6 +19,8 @@ type ledgerJobs struct {
 	finalSince chain.Time
 	weighed    chain.Height
 	newlyFinal newlyFinal
+	// headWeighed is when saving the head state was last considered.
+	headWeighed chain.Time
 }
 
 // noteWorkOn allows for a job that leaves the head state at a batch's parent.
@@ -40,7 +43,7 @@ func (r *Replica) moveLedger() {
 
 // followTo moves the head state to a stored batch, and prunes the pool there.
 func (r *Replica) followTo(tip chain.BatchRef) {
-	if r.ledger.moving || tip == r.ledger.at || r.chain.Batch(tip.ID).Stage != chainstate.Stored {
+	if r.ledger.moving || tip == r.ledger.at || !r.chain.BuildsOn(tip) {
 		return
 	}
 	r.ledger.moving, r.ledger.at = true, tip
@@ -90,4 +93,45 @@ func (r *Replica) finalize() {
 			r.snapshot()
 		}
 	})
+}
+
+// saveHead writes the head state to disk if a start would otherwise take long to reach it: it rests on a loan,
+// or on many unanchored payments. It leaves a carry alone, since every payment waits for that.
+func (r *Replica) saveHead() {
+	l, tip := &r.ledger, r.chain.Head().Tip
+	if l.finalizing || r.carrying() || l.moving || l.at != tip || !r.chain.BuildsOn(tip) {
+		return
+	}
+	loan, counts := r.chain.Loan()
+	saved := r.cfg.Store.SavedHead()
+	if !counts || saved >= loan.Seq {
+		if r.now.Sub(max(l.finalSince, l.headWeighed)) < restingAfter {
+			return
+		}
+		l.headWeighed = r.now
+		// Loading a state costs about as much as executing its size in payments. Once there is one, a newer costs no more.
+		size := r.cfg.Store.SnapshotBytes()
+		if bytesSince(r.chain, r.chain.Final().Tip.Seq) <= size || bytesSince(r.chain, saved) <= size/4 {
+			return
+		}
+	}
+	if !r.hasRoomForSnapshot() {
+		return
+	}
+	l.finalizing = true
+	r.freeze(tip, func(view *store.View) {
+		if view == nil {
+			l.finalizing = false
+			return
+		}
+		r.run(Final, "save the head state", func() error { return r.cfg.Store.SaveHead(view) }, func() { l.finalizing = false })
+	})
+}
+
+// bytesSince measures the payments from the head's tip down to a batch.
+func bytesSince(s *chainstate.State, seq uint64) (bytes int64) {
+	for b := s.Batch(s.Head().Tip.ID); b.Known() && b.Header.Seq > seq; b = s.Batch(b.Header.Parent) {
+		bytes += int64(b.Header.Count) * chain.EntrySize
+	}
+	return bytes
 }

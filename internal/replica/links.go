@@ -97,10 +97,14 @@ func (r *Replica) broadcast(m *wire.Message) {
 }
 
 func (r *Replica) wireStatus() *wire.Status {
+	oldest := r.chain.Oldest().Tip
+	if loan, counts := r.chain.Loan(); counts {
+		oldest = loan
+	}
 	return &wire.Status{
 		Fork: r.fork, Height: r.chain.Head().Height, Wish: r.height.wish(), Valid: r.height.validRank(),
 		Entries: r.anchor.Len(), Registrations: r.anchor.Registrations(),
-		Oldest: r.chain.Oldest().Tip.Seq + 1, Held: r.held(), Snapshots: r.cfg.Store.Snapshots(),
-		Voting: r.freeToSign(), SitsOut: r.sitsOut(), Replaying: r.replaying(), Custody: r.custody(),
+		Oldest: oldest.Seq + 1, Held: r.held(), Snapshots: r.cfg.Store.Snapshots(),
+		Voting: r.freeToSign(), SitsOut: r.sitsOut(), Replaying: r.replaying(), Vouches: r.lender.Vouches(r.lendable()), Custody: r.custody(),
 	}
 }

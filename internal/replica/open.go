@@ -61,13 +61,21 @@ func (r *Replica) openChain() error {
 	r.chain.Discard(func(chain.Header) bool { return true })
 	r.openReset()
 	for _, header := range r.cfg.Store.Stored() {
-		r.chain.Store(header)
+		if header.Seq <= base.Tip.Seq {
+			r.chain.Store(header)
+		} else {
+			r.chain.Add(header)
+		}
 	}
 	valid, best, err := r.loadBlocks()
 	if err != nil {
 		return err
 	}
 	r.announceHistory()
+	if batch, borrowed := r.cfg.Store.Loan(); borrowed {
+		r.chain.Borrow(batch)
+	}
+	r.ledger.arrived = max(r.ledger.arrived, r.cfg.Store.SavedHead())
 	r.enterHeight()
 	if valid != nil && valid.Header.Height == r.chain.Head().Height+1 && r.checkNext(valid.Header) == nil {
 		r.holdValid(valid)

@@ -36,7 +36,7 @@ type knownBatches struct{ *chainstate.State }
 
 func (k knownBatches) Find(id chain.Hash) (reset.Batch, bool) {
 	b := k.Batch(id)
-	return reset.Batch{Header: b.Header, Stored: b.Stage == chainstate.Stored, Published: b.Published}, b.Known()
+	return reset.Batch{Header: b.Header, Stored: b.OnDisk(), Borrowed: b.Stage != chainstate.Stored, Published: b.Published}, b.Known()
 }
 
 func (k knownBatches) Between(ancestor, tip chain.BatchRef) ([]chain.BatchRef, chain.BatchRef) {
@@ -51,6 +51,7 @@ func (r *Replica) stepOrphans() {
 	out := r.orphans.Step(reset.Input{
 		Now: r.now, Head: r.chain.Head(), Final: r.chain.Final(), Partial: r.reportIsPartial(), Published: r.chain.Published() == r.chain.Head(),
 		Oldest: r.chain.Oldest().Tip.Seq, Level: r.ledgerAtTip(), Owed: r.cfg.Pool.Owed(), Peers: min(len(r.connected), r.height.set.Len()),
+		Borrowing: r.catchUp.Borrowing(),
 	})
 	r.reached(out.Wake)
 	if out.Report != nil {

@@ -75,6 +75,7 @@ func (r *Replica) SetTime(now chain.Time) {
 func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 	r.SetTime(now)
 	if r.err == nil && r.startUp() {
+		r.followLoan()
 		r.stepOrphans()
 		r.checkRebuiltBodies()
 		r.runHeight()
@@ -83,6 +84,7 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.publish()
 		r.moveLedger()
 		r.finalize()
+		r.saveHead()
 		r.keepRoom()
 		r.spreadPayments()
 		r.prove()

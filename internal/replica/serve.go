@@ -8,7 +8,6 @@ import (
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/catchup"
-	"harbor.example/kestrel/internal/replica/chainstate"
 )
 
 // serve answers a peer's Want. Every node serves, in or out of the set, ready or not.
@@ -46,7 +45,7 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 		r.serveCommits(p, want)
 		return
 	case wire.WantBatch:
-		if r.chain.Batch(want.ID).Stage != chainstate.Stored {
+		if !r.chain.Batch(want.ID).OnDisk() {
 			r.waiting.Add(r.now, p.Key, want.ID)
 			return
 		}
@@ -58,6 +57,10 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 		})
 		return
 	case wire.WantPiece:
+		if want.From == 0 {
+			r.lend(p, want)
+			return
+		}
 		r.serveFromDisk(p, func(m *wire.Message) (err error) {
 			m.Piece, err = r.cfg.Store.Piece(want.From, want.Count)
 			return err

@@ -15,7 +15,13 @@ import (
 const pauseNoticed = 3 * time.Second
 
 // State is the cheap part of Status, as of the last Step.
-func (r *Replica) State() startup.State { return r.start.State() }
+func (r *Replica) State() startup.State {
+	state := r.start.State()
+	if _, counts := r.chain.Loan(); counts {
+		state.Ready = false // its head state is ahead of any history that it has
+	}
+	return state
+}
 
 // PublishedAt is the time of the newest batch that was announced to clients, or 0 before the chain is open.
 func (r *Replica) PublishedAt() chain.Time {

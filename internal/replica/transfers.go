@@ -18,6 +18,7 @@ type transfers struct {
 
 	catchUp *catchup.Machine
 	budget  *catchup.Budget
+	lender  *catchup.Lender
 	waiting catchup.Waiting
 	backlog backlog
 	// longChecks are in order of arrival.
@@ -33,9 +34,11 @@ func (r *Replica) openTransfers() {
 	r.table = peers.New(r.self, &r.clock, r.cfg.Seed)
 	r.catchUp = catchup.New(catchup.Config{
 		Clock: &r.clock, Peers: r.table, Chain: r.chain, Anchor: r.anchor,
-		Relay: r.cfg.Relay, SnapshotEvery: r.cfg.SnapshotEvery, NewSnapshot: r.newSnapshot, Log: r.cfg.Log,
+		Relay: r.cfg.Relay, SnapshotEvery: r.cfg.SnapshotEvery, Log: r.cfg.Log,
+		NewSnapshot: func(block chain.Header) catchup.Snapshot { return r.cfg.Store.NewDownload(block) },
 	})
 	r.budget = catchup.NewBudget(&r.clock)
+	r.lender = catchup.NewLender(&r.clock)
 	r.openSpreading()
 	r.openOverlay()
 	r.openGatherer()

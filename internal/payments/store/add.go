@@ -54,7 +54,7 @@ func (b *Store) has(id chain.Hash) bool {
 }
 
 func (b *Store) knownParent(batch *chain.Batch) *chain.BatchHeader {
-	if parent, known := b.BatchHeader(batch.Header.Parent); known {
+	if parent, known := b.headerOf(batch.Header.Parent); known {
 		return &parent
 	}
 	return nil

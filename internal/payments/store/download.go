@@ -44,7 +44,7 @@ type Download struct {
 	held   int
 }
 
-// NewDownload starts on the snapshot of an anchored block.
+// NewDownload starts on the snapshot of an anchored block. For a loan, only the block's Tip is set.
 func (b *Store) NewDownload(block chain.Header) *Download {
 	return &Download{block: block, pieceAccounts: uint64(b.options.PieceAccounts)}
 }
@@ -92,22 +92,35 @@ func (d *Download) Done() bool {
 	return d.held > 0 && d.held == len(d.hashes)
 }
 
+func (d *Download) useUp() (*ledger.Loader, error) {
+	loader := d.loader
+	if loader == nil {
+		return nil, errors.New("the snapshot's download was already used")
+	}
+	d.loader = nil
+	return loader, nil
+}
+
+func (d *Download) build(loader *ledger.Loader, rules ledger.Rules) (*ledger.State, error) {
+	state, err := loader.Load(rules, d.block.Tip)
+	if err == nil && state.Root() != d.batch.LedgerRoot {
+		err = fmt.Errorf("the state after batch %d does not match its ledger root", d.batch.Seq)
+	}
+	return state, err
+}
+
 // load writes the snapshot's file while it makes the state, and uses the download up.
 func (d *Download) load(w io.Writer, m manifest, rules ledger.Rules) (state *ledger.State, err error) {
-	loader := d.loader
-	if d.loader = nil; loader == nil {
-		return nil, errors.New("the snapshot's download was already used")
+	loader, err := d.useUp()
+	if err != nil {
+		return nil, err
 	}
 	var writeErr error
 	cores.Beside(m.Total >= leastBeside, func() {
 		writeErr = writeSnapshot(w, m, func(buf []byte, r ledger.Runs, i uint64) ([]byte, chain.Hash) {
 			return loader.Run(buf, r, i), d.hashes[i]
 		})
-	}, func() {
-		if state, err = loader.Load(rules, d.block.Tip); err == nil && state.Root() != d.batch.LedgerRoot {
-			err = fmt.Errorf("the snapshot at height %d does not match its ledger root", d.block.Height)
-		}
-	})
+	}, func() { state, err = d.build(loader, rules) })
 	return state, errors.Join(err, writeErr)
 }
 
@@ -130,20 +143,31 @@ func (b *Store) Restore(d *Download) error {
 		return err
 	}
 	b.install(d.block, d.batch, state)
+	if err := b.dropSavedHead(); err != nil {
+		return err
+	}
 	// Nobody could sync on from an older snapshot: the batches between are missing.
 	return b.snapshots.remove(func(_ *keptSnapshot, newer int) bool { return newer > 0 })
 }
 
-// install makes both states the one after an anchored block.
+// install makes both states the one after an anchored block. A borrowed head that is further on stays.
 func (b *Store) install(block chain.Header, tip chain.BatchHeader, state *ledger.State) {
 	b.batches.put(storedBatch{header: tip})
 	b.children = nil
 	b.changes.dropThrough(tip.Seq)
 	b.finalMu.Lock()
 	defer b.finalMu.Unlock()
-	// The trunk stands in for the head meanwhile, so the old states can be freed before the copy.
-	b.head.Store(state)
 	b.final.Store(state)
 	b.finalBlock = block
-	b.head.Store(state.Branch())
+	if l := b.loan.Load(); l != nil && l.ref.Seq > tip.Seq {
+		b.head.Store(l.head)
+		b.own = state.Branch()
+		return
+	}
+	// The trunk stands in for the head meanwhile, so the old states can be freed before the copy.
+	b.loan.Store(nil)
+	b.head.Store(state)
+	b.own = nil
+	b.own = state.Branch()
+	b.head.Store(b.own)
 }

@@ -35,7 +35,7 @@ type Draft struct {
 // Begin opens a draft that will probably be dated planned. It returns ErrStale unless the head is at the parent.
 func (b *Store) Begin(parent chain.BatchRef, planned chain.Time) (*Draft, error) {
 	head := b.head.Load()
-	header, known := b.BatchHeader(parent.ID)
+	header, known := b.headerOf(parent.ID)
 	if !known || head.At() != parent {
 		return nil, ErrStale
 	}

@@ -52,7 +52,7 @@ func (b *Store) Finalize(block chain.Header) error {
 		path = path[len(run):]
 	}
 	b.changes.dropThrough(block.Tip.Seq)
-	return nil
+	return b.dropSavedHead()
 }
 
 // leap takes the final state to a block without executing the batches between,

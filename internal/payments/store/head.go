@@ -61,12 +61,17 @@ func (b *Store) moveToChild(tip chain.BatchRef) bool {
 
 // MoveTo makes the head the state after a stored batch. It costs nothing if the
 // head is there, and little for a child just added. It returns ErrSettled unless
-// the batch is the final state's or descends from it.
+// the batch is the final state's or a loan's, or descends from one.
 func (b *Store) MoveTo(tip chain.BatchRef) error {
+	b.endLoan()
+	if moved, err := b.moveOnLoan(tip); moved {
+		return err
+	}
 	if err := b.checkOpen(tip); err != nil {
 		return err
 	}
-	head := b.head.Load()
+	head := b.own
+	b.useHead(head)
 	if head.At() == tip || b.moveToChild(tip) {
 		return nil
 	}

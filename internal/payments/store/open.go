@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/payments/ledger"
@@ -20,7 +21,7 @@ const (
 )
 
 // Open starts both states at the newest sound snapshot. If there is none it
-// starts them at genesis, from the accounts file that opening opens.
+// starts them at genesis, from the accounts file that opening opens. A saved head that is further on becomes the head state.
 func Open(dir disk.Dir, g *chain.Genesis, opening func() (io.ReadCloser, error), options ...Options) (*Store, error) {
 	b := &Store{chainID: g.ChainID(), rules: ledger.Rules{Fee: g.Fee, FeeAccount: g.FeeAccount}, maxBatch: g.MaxBatch}
 	b.damage = make(chan error, 1)
@@ -51,14 +52,50 @@ func Open(dir disk.Dir, g *chain.Genesis, opening func() (io.ReadCloser, error),
 // load deletes nothing until it has a state, so a failure leaves the folder as it was.
 func (b *Store) load(names []string, g *chain.Genesis, opening func() (io.ReadCloser, error)) error {
 	var unwanted []string
-	var found []snapshotName // newest first
+	var found, heads []snapshotName // newest first
 	for _, text := range slices.Backward(names) {
 		if name, ok := parseSnapshotName(text); ok {
 			found = append(found, name)
-		} else if strings.HasSuffix(text, disk.TempSuffix) && strings.HasPrefix(text, "snapshot-") {
+		} else if name, ok := parseHeadName(text); ok {
+			heads = append(heads, name)
+		} else if strings.HasSuffix(text, disk.TempSuffix) && (strings.HasPrefix(text, "snapshot-") || strings.HasPrefix(text, "head-")) {
 			unwanted = append(unwanted, text)
 		}
 	}
+	var saved *loan
+	var unsound []string
+	var damage, headErr, finalErr error
+	cores.Beside(len(heads) > 0 && b.options.PieceAccounts >= leastBeside, func() {
+		if len(heads) > 0 {
+			saved, damage, headErr = b.loadHead(heads[0])
+		}
+	}, func() { unsound, finalErr = b.loadFinal(found, slices.Contains(names, borrowedMark), g, opening) })
+	if err := cmp.Or(finalErr, headErr); err != nil {
+		return err
+	}
+	if damage != nil {
+		b.repairs = append(b.repairs, damage)
+	}
+	if saved != nil && saved.ref.Seq > b.base.Tip.Seq {
+		heads = heads[1:]
+		b.savedHead.Store(saved.ref.Seq)
+		b.loan.Store(saved)
+		b.useHead(saved.head)
+		b.endLoan()
+	}
+	for _, name := range heads {
+		unwanted = append(unwanted, name.String())
+	}
+	for _, name := range append(unwanted, unsound...) {
+		if err := b.snapshots.dir.Remove(name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadFinal starts from one of the snapshots found, or from genesis, and returns the files that are of no use.
+func (b *Store) loadFinal(found []snapshotName, borrowed bool, g *chain.Genesis, opening func() (io.ReadCloser, error)) (unwanted []string, err error) {
 	// An older start will do only if the stored batches reach the newest snapshot from it.
 	reaches := func(from chain.BatchRef) bool { return len(found) == 0 || b.batches.leadsOn(from, found[0].seq) }
 	for _, name := range found {
@@ -66,7 +103,7 @@ func (b *Store) load(names []string, g *chain.Genesis, opening func() (io.ReadCl
 		if errors.Is(err, reclog.ErrDamaged) {
 			b.repairs = append(b.repairs, err)
 		} else if err != nil {
-			return err
+			return nil, err
 		}
 		if !keep {
 			unwanted = append(unwanted, name.String())
@@ -75,21 +112,19 @@ func (b *Store) load(names []string, g *chain.Genesis, opening func() (io.ReadCl
 	genesis := g.Batch()
 	if b.final.Load() == nil {
 		if !reaches(genesis.Ref()) {
-			return fmt.Errorf("%w; the stored batches can't rebuild it, so empty the data folder to sync from peers", errors.Join(b.repairs...))
+			return nil, fmt.Errorf("%w; the stored batches can't rebuild it, so empty the data folder to sync from peers", errors.Join(b.repairs...))
 		}
-		if err := b.loadGenesis(g, opening); err != nil {
-			return errors.Join(append(b.repairs, err)...)
+		if err := b.loadGenesis(g, borrowed, opening); err != nil {
+			return nil, errors.Join(append(b.repairs, err)...)
 		}
 	} else if b.batches.leadsOn(genesis.Ref(), 1) || b.finalBlock.Tip.Seq == 0 {
 		b.batches.put(storedBatch{header: genesis})
 	}
-	b.base = b.finalBlock
-	for _, name := range unwanted {
-		if err := b.snapshots.dir.Remove(name); err != nil {
-			return err
-		}
+	if borrowed && b.finalBlock.Height > 0 {
+		unwanted = append(unwanted, borrowedMark)
 	}
-	return nil
+	b.base = b.finalBlock
+	return unwanted, nil
 }
 
 // loadSnapshot keeps a snapshot if it is of any use, and starts from the first such.
@@ -113,9 +148,9 @@ func (b *Store) loadSnapshot(name snapshotName, reaches func(chain.BatchRef) boo
 	return true, nil
 }
 
-func (b *Store) loadGenesis(g *chain.Genesis, opening func() (io.ReadCloser, error)) error {
+func (b *Store) loadGenesis(g *chain.Genesis, borrowed bool, opening func() (io.ReadCloser, error)) error {
 	genesis := g.Batch()
-	if len(b.batches.byID) > 0 && !b.batches.leadsOn(genesis.Ref(), 1) {
+	if !borrowed && len(b.batches.byID) > 0 && !b.batches.leadsOn(genesis.Ref(), 1) {
 		return errors.New("the stored batches start at neither a snapshot nor this genesis. If the genesis file was edited, " +
 			"put the original back. Otherwise a snapshot is missing or the data is another chain's; empty the data folder to sync from peers")
 	}

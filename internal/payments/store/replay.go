@@ -60,7 +60,7 @@ func (b *Store) execute(state *ledger.State, located ledger.Located) error {
 
 // checkRoot compares a state with what its batch says it is.
 func (b *Store) checkRoot(state *ledger.State) error {
-	header, ok := b.BatchHeader(state.At().ID)
+	header, ok := b.headerOf(state.At().ID)
 	if !ok {
 		return settled(state.At()) // it was pruned
 	}

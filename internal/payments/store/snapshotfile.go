@@ -45,15 +45,25 @@ type snapshot struct {
 	pieces chain.MerkleTree
 }
 
-// A snapshotName says where a snapshot was taken even if the file is unreadable.
+// A snapshotName says where a snapshot was taken even if the file is unreadable. A saved head has no height.
 type snapshotName struct {
 	height chain.Height
 	seq    uint64
 }
 
-const snapshotPattern = "snapshot-%012d-%012d"
+func headName(seq uint64) snapshotName { return snapshotName{seq: seq} }
 
-func (n snapshotName) String() string { return fmt.Sprintf(snapshotPattern, n.height, n.seq) }
+func (n snapshotName) String() string {
+	if n.height == 0 {
+		return fmt.Sprintf("head-%012d", n.seq)
+	}
+	return fmt.Sprintf("snapshot-%012d-%012d", n.height, n.seq)
+}
+
+func parseHeadName(text string) (name snapshotName, ok bool) {
+	_, err := fmt.Sscanf(text, "head-%d", &name.seq)
+	return name, err == nil && text == name.String()
+}
 
 func parseSnapshotName(text string) (name snapshotName, ok bool) {
 	_, err := fmt.Sscanf(text, "snapshot-%d-%d", &name.height, &name.seq)

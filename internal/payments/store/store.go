@@ -1,8 +1,8 @@
 // Package store owns a node's copy of the ledger: the stored batches, the head
 // state, the final state, and snapshots of the final state.
 //
-// Three callers run at once. The Ledger lane calls Add, Build, MoveTo and
-// Restore, and works on drafts. The Final lane calls Finalize, Snapshot and Prune. Anyone may read.
+// Three callers run at once. The Ledger lane calls Add, Build, MoveTo, Restore, Borrow, Keep and
+// Freeze, and works on drafts. The Final lane calls Finalize, Snapshot, SaveHead and Prune. Anyone may read.
 package store
 
 import (
@@ -47,12 +47,15 @@ type Store struct {
 	batches   *batchStore
 	snapshots *snapshotStore
 	changes   changeCache
-	// Only Restore replaces the two states.
+	// Only Restore replaces the final state. The head is own, or else the loan's.
 	head, final atomic.Pointer[ledger.State]
+	loan        atomic.Pointer[loan]
+	savedHead   atomic.Uint64
 	// lastFinal answers readers of the final state during a long Finalize.
 	lastFinal atomic.Pointer[ledger.State]
 
 	// These are the Ledger lane's. Only the newest draft writes ahead, since the log has room for one.
+	own         *ledger.State
 	children    []child
 	newestDraft uint64
 	spares      spares
@@ -64,7 +67,7 @@ type Store struct {
 	finalBlock chain.Header
 }
 
-// Base returns the anchored block at which both states were when the store opened.
+// Base returns the anchored block at which the final state was when the store opened.
 func (b *Store) Base() chain.Header { return b.base }
 
 // Repairs lists the damage that Open got round, for the operator's log.

@@ -75,6 +75,8 @@ type Status struct {
 	SitsOut bool `json:"out,omitempty"`
 	// Replaying says that its ledger is still crossing stored batches, so it can't yet build on them.
 	Replaying bool `json:"replaying,omitempty"`
+	// Vouches are carried tips that it has on disk with all before them, and whose states it serves.
+	Vouches []chain.BatchRef `json:"vouches,omitempty"`
 	// Custody is set while it holds a carry of Fork that is not anchored.
 	Custody *anchor.Custody `json:"custody,omitempty"`
 }
@@ -169,7 +171,7 @@ const (
 	WantHeaders                       // Count blocks from height From down
 	WantBatchHeaders                  // Count batch headers from ID down
 	WantBatch                         // the batch ID; with Count, its body may come shorter, packed for so many anchored accounts
-	WantPiece                         // piece Count of the snapshot at height From
+	WantPiece                         // piece Count of the snapshot at height From, or with no From of the state after batch ID
 	WantReport                        // the sender's Report, with its certificates whole
 	WantSurvey                        // a Survey for the challenge ID
 	WantOrphan                        // the batch ID, for the fallback

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -47,11 +48,16 @@ type batchFetch struct {
 	window map[chain.BatchRef]*transfer
 }
 
+func newBatchFetch() batchFetch { return batchFetch{window: map[chain.BatchRef]*transfer{}} }
+
 // Needs reports that a batch is on the way to the goal.
 func (m *Machine) Needs(ref chain.BatchRef) bool {
 	_, onPath := m.batches.place(ref)
-	return onPath || m.batches.window[ref] != nil
+	return onPath || m.batches.window[ref] != nil || m.Backfills(ref)
 }
+
+// Backfills reports that a loan has skipped a batch which is being fetched, so that only its hashes need checking.
+func (m *Machine) Backfills(ref chain.BatchRef) bool { return m.backfill.window[ref] != nil }
 
 // Next returns the first batch to execute on the way to the goal, once its headers are all known.
 func (m *Machine) Next() (chain.BatchRef, bool) {
@@ -63,7 +69,7 @@ func (m *Machine) Next() (chain.BatchRef, bool) {
 
 // Backlog reports that a batch is one of many on the way to the goal, so that no vote waits for it alone.
 func (m *Machine) Backlog(ref chain.BatchRef) bool {
-	return m.batches.window[ref] != nil && ref.Seq+urgentBatches <= m.batches.tip.Seq
+	return m.Backfills(ref) || (m.batches.window[ref] != nil && ref.Seq+urgentBatches <= m.batches.tip.Seq)
 }
 
 // Pulling reports that a batch's first request is on its way, to another peer than the one given.
@@ -74,8 +80,33 @@ func (m *Machine) Pulling(ref chain.BatchRef, notFrom chain.Key) bool {
 
 // Retrace says that known batches have been forgotten or found invalid.
 func (m *Machine) Retrace() {
-	f := &m.batches
-	f.tip, f.path, f.lacks = chain.BatchRef{}, nil, chain.BatchRef{}
+	m.batches.retrace()
+	m.backfill.retrace()
+}
+
+func (f *batchFetch) retrace() { f.tip, f.path, f.lacks = chain.BatchRef{}, nil, chain.BatchRef{} }
+
+// skip leaves out the batches within a snapshot. Those after it are fetched and checked beside it, and executed once it is installed.
+func (f *batchFetch) skip(through uint64) {
+	if through != f.skipped {
+		f.retrace()
+		f.skipped = through
+		maps.DeleteFunc(f.window, func(ref chain.BatchRef, _ *transfer) bool { return ref.Seq <= through })
+	}
+}
+
+// lowest returns the fetch that a snapshot would shorten.
+func (m *Machine) lowest() *batchFetch {
+	if _, counts := m.Chain.Loan(); counts && !m.download.isLoan() {
+		return &m.backfill
+	}
+	return &m.batches
+}
+
+// leavesLinkFree reports that a loan has given this node all that the carry needs, so that history can wait for its end.
+func (m *Machine) leavesLinkFree(goal Goal) bool {
+	_, counts := m.Chain.Loan()
+	return counts && (m.Chain.Head().Carrying || m.Chain.Head().Fork < goal.Fork)
 }
 
 // spared reports that a batch is held, or lies within the snapshot that is arriving.
@@ -83,9 +114,17 @@ func (m *Machine) spared(ref chain.BatchRef) bool {
 	return ref.Seq <= m.batches.skipped || m.Chain.Holds(ref)
 }
 
+// startsFrom reports that a fetch needs neither a batch nor any before it. A loan leads only to later batches than its own.
+func (m *Machine) startsFrom(f *batchFetch, ref chain.BatchRef) bool {
+	loan, _ := m.Chain.Loan()
+	return ref.Seq <= f.skipped || m.Chain.Keeps(ref) || (f.tip.Seq > loan.Seq && m.Chain.BuildsOn(ref))
+}
+
 func (m *Machine) nextTip(goal Goal) (chain.BatchRef, bool) {
 	worthFetching := func(tip chain.BatchRef) bool {
-		return !m.spared(tip) && m.Chain.Batch(tip.ID).Stage != chainstate.Invalid
+		// A loan answers for a carry, but a vote for a fresh batch needs its body.
+		proposed := goal.Backers != nil && goal.Backers(tip) != nil && tip.Seq > m.batches.skipped && !m.Chain.Batch(tip.ID).OnDisk()
+		return (proposed || !m.spared(tip)) && m.Chain.Batch(tip.ID).Stage != chainstate.Invalid
 	}
 	if worthFetching(goal.Through) {
 		return goal.Through, true
@@ -100,38 +139,46 @@ func (m *Machine) nextTip(goal Goal) (chain.BatchRef, bool) {
 }
 
 func (m *Machine) fetchBatches(goal Goal, work *Work) {
-	f := &m.batches
-	// The batches after a snapshot are fetched and checked beside it, and executed once it is installed.
 	var skipped uint64
-	if m.Paused() {
+	if m.arriving() {
 		skipped = m.download.snapshot.Block().Tip.Seq
 	}
-	if skipped != f.skipped {
-		m.Retrace()
-		f.skipped = skipped
-		maps.DeleteFunc(f.window, func(ref chain.BatchRef, _ *transfer) bool { return ref.Seq <= skipped })
+	lowest := m.lowest()
+	lowest.skip(skipped)
+	if lowest != &m.batches {
+		m.batches.skip(0)
 	}
-	tip, ok := m.nextTip(goal)
-	if !ok {
-		m.Retrace() // the window stays, since the next round may want the same batch, and must not start over with a liar
-		return
+	if tip, ok := m.nextTip(goal); ok {
+		work.Add = m.fetchToward(&m.batches, tip, goal, work)
+	} else {
+		m.batches.retrace() // the window stays, since the next round may want the same batch, and must not start over with a liar
 	}
+	if loan, _ := m.Chain.Loan(); lowest == &m.backfill && !m.leavesLinkFree(goal) {
+		work.Keep = m.fetchToward(&m.backfill, loan, goal, work)
+	} else {
+		m.backfill.retrace()
+		clear(m.backfill.window)
+	}
+}
+
+// fetchToward asks for what a tip lacks, and returns the checked batches that come next.
+func (m *Machine) fetchToward(f *batchFetch, tip chain.BatchRef, goal Goal, work *Work) (next []chain.BatchRef) {
 	if tip != f.tip || m.Chain.Batch(f.lacks.ID).Known() {
-		m.trace(tip)
+		m.trace(f, tip)
 	}
 	if !f.lacks.ID.IsZero() {
 		// A round can't wait for one liar after another to fail to send the header of its batch.
-		if m.PullBatchHeaders(&f.headers, f.lacks, max(m.Chain.Published().Tip.Seq, skipped)) && goal.Backers != nil && goal.Backers(f.lacks) != nil {
+		if m.PullBatchHeaders(&f.headers, f.lacks, max(m.Chain.Published().Tip.Seq, f.skipped)) && goal.Backers != nil && goal.Backers(f.lacks) != nil {
 			want := wire.Want{Kind: wire.WantBatchHeaders, ID: f.lacks.ID, Count: 1}
 			m.Peers.AskAnHonestOne(&f.headers, goal.Set, want, holdersOf(f.lacks.Seq).Claims)
 		}
-		return
+		return nil
 	}
-	for len(f.path) > 0 && m.Chain.Holds(f.path[0]) {
+	for len(f.path) > 0 && m.startsFrom(f, f.path[0]) {
 		f.path = f.path[1:]
 	}
 	room, run := true, 0
-	for i, ref := range m.slideWindow() {
+	for i, ref := range m.slideWindow(f) {
 		b, t := m.Chain.Batch(ref.ID), f.window[ref]
 		if b.Stage != chainstate.Missing {
 			m.land(t)
@@ -139,7 +186,7 @@ func (m *Machine) fetchBatches(goal Goal, work *Work) {
 		switch {
 		case b.Stage == chainstate.Invalid:
 			work.Doomed, work.Invalid = tip, ref
-			return
+			return next
 		case b.Stage == chainstate.Missing && b.Header.Count == 0:
 			work.Empty = append(work.Empty, ref)
 		case b.Stage == chainstate.Missing && (room || t.Tries() > 0) && !goal.Awaited(ref):
@@ -148,14 +195,14 @@ func (m *Machine) fetchBatches(goal Goal, work *Work) {
 			}
 			want := wire.Want{Kind: wire.WantBatch, ID: ref.ID, Count: t.packedFor}
 			room = m.pull(t, want, m.sourcesOf(b.Header, t.Tries(), goal), i < urgentBatches) && room
-		case b.Stage == chainstate.Checked && i == len(work.Add) && run < runPayments && skipped == 0:
-			work.Add, run = append(work.Add, ref), run+int(b.Header.Count)
+		case b.Stage == chainstate.Checked && i == len(next) && run < runPayments && f.skipped == 0:
+			next, run = append(next, ref), run+int(b.Header.Count)
 		}
 	}
+	return next
 }
 
-func (m *Machine) slideWindow() []chain.BatchRef {
-	f := &m.batches
+func (m *Machine) slideWindow(f *batchFetch) []chain.BatchRef {
 	size := 0
 	for payments := 0; size < min(len(f.path), fetchWindow) && payments < fetchPayments; size++ {
 		ref := f.path[size]
@@ -183,10 +230,9 @@ func (f *batchFetch) place(ref chain.BatchRef) (int, bool) {
 }
 
 // trace follows headers from tip down to a stored batch, or to an unknown one.
-func (m *Machine) trace(tip chain.BatchRef) {
-	f := &m.batches
+func (m *Machine) trace(f *batchFetch, tip chain.BatchRef) {
 	f.tip, f.path, f.lacks = tip, f.path[:0], chain.BatchRef{}
-	for ref := tip; !m.spared(ref); {
+	for ref := tip; !m.startsFrom(f, ref); {
 		b := m.Chain.Batch(ref.ID)
 		if !b.Known() {
 			f.lacks = ref
@@ -238,7 +284,7 @@ func (m *Machine) OnBatchHeaders(headers []chain.BatchHeader, alsoLacked chain.B
 		return nil
 	}
 	id := headers[0].ID()
-	if id != m.batches.lacks.ID && id != alsoLacked.ID {
+	if id != m.batches.lacks.ID && id != m.backfill.lacks.ID && id != alsoLacked.ID {
 		return nil
 	}
 	headers = headers[:min(len(headers), maxHeaders)]
@@ -253,7 +299,7 @@ func (m *Machine) OnBatchHeaders(headers []chain.BatchHeader, alsoLacked chain.B
 
 // WrongBody says that a batch's body failed its hash, so that another peer is asked at once.
 func (m *Machine) WrongBody(ref chain.BatchRef) {
-	if q := m.batches.window[ref]; q != nil {
+	if q := cmp.Or(m.batches.window[ref], m.backfill.window[ref]); q != nil {
 		q.Spoiled(m.Clock.Now())
 	}
 }

@@ -59,6 +59,9 @@ func (m *Machine) countFlight() {
 	for _, t := range m.batches.window {
 		f.count(t, 1)
 	}
+	for _, t := range m.backfill.window {
+		f.count(t, 1)
+	}
 }
 
 func (f *flight) count(t *transfer, sign int) {

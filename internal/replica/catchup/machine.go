@@ -45,6 +45,8 @@ type Goal struct {
 	// Through, if set, descends from the head's tip and from the first of Tips. It is fetched in their
 	// place, so that the download does not stop short, or lose its work, each time that the head moves.
 	Through chain.BatchRef
+	// End is the end of the carry, or else the head's tip.
+	End chain.BatchRef
 	// Awaited reports that a batch is about to arrive unasked.
 	Awaited func(chain.BatchRef) bool
 	// Backers matches the peers that have proposed or voted for a batch, if it is a candidate for the
@@ -54,6 +56,10 @@ type Goal struct {
 	Locked chain.BatchRef
 	// Accounts is the number of anchored accounts here, which a peer may name by their indexes.
 	Accounts int
+	// Wallets is about how many accounts a state holds.
+	Wallets int
+	// Votes says that the node is in Set.
+	Votes bool
 	// Follower says that no quorum waits for this node.
 	Follower bool
 	// DiskFull says to fetch no batches, so that the node falls behind until it can prune.
@@ -70,6 +76,8 @@ type Work struct {
 	Empty []chain.BatchRef
 	// Add are checked, and the next to execute, in order.
 	Add []chain.BatchRef
+	// Keep are the next that a loan has skipped, in order. They are to be saved, and not executed.
+	Keep []chain.BatchRef
 	// Doomed is a tip that descends from the invalid batch Invalid, or zero.
 	Doomed, Invalid chain.BatchRef
 }
@@ -77,15 +85,17 @@ type Work struct {
 // A Machine fetches blocks, batches and snapshots.
 type Machine struct {
 	Config
-	blocks   blockFetch
-	batches  batchFetch
-	download download
-	flight   flight
+	blocks blockFetch
+	// batches are those that votes need, and backfill those that a loan has skipped.
+	batches, backfill batchFetch
+	borrowing         borrowing
+	download          download
+	flight            flight
 }
 
 // New returns a Machine that lacks nothing yet.
 func New(cfg Config) *Machine {
-	return &Machine{Config: cfg, batches: batchFetch{window: map[chain.BatchRef]*transfer{}}, flight: flight{owed: map[*peers.Peer]int{}}}
+	return &Machine{Config: cfg, batches: newBatchFetch(), backfill: newBatchFetch(), flight: flight{owed: map[*peers.Peer]int{}}}
 }
 
 // Step asks for what the goal still lacks.
@@ -94,6 +104,7 @@ func (m *Machine) Step(goal Goal) (work Work) {
 	work.Commits = m.pullCommits(goal)
 	m.fillGap()
 	m.countFlight()
+	m.considerLoan(goal)
 	work.Install = m.fetchSnapshot(goal)
 	if !goal.DiskFull {
 		m.fetchBatches(goal, &work)
@@ -104,7 +115,7 @@ func (m *Machine) Step(goal Goal) (work Work) {
 // stuck reports that peers have let many requests for the next old data go unanswered.
 func (m *Machine) stuck() bool {
 	const tries = 6
-	f := &m.batches
+	f := m.lowest()
 	if m.blocks.gapTop > 0 && m.blocks.headers.Tries() >= tries {
 		return true
 	}

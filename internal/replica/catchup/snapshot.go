@@ -23,13 +23,12 @@ const (
 	longestPause = 30 * time.Second
 )
 
-// A Snapshot collects the pieces of an anchored block's state. Accept and Install run in the caller's jobs.
+// A Snapshot collects the pieces of an anchored block's state, or of a loan's, whose Block has only a Tip. Accept runs in the caller's jobs.
 type Snapshot interface {
 	Block() chain.Header
 	Missing(limit int) []uint64
 	Done() bool
 	Accept(*store.SnapshotPiece) error
-	Install() error
 }
 
 // download fetches a snapshot from peers, for a node too far behind to replay.
@@ -45,6 +44,8 @@ type download struct {
 	began, next chain.Time
 }
 
+func (d *download) isLoan() bool { return d.snapshot != nil && d.height == 0 }
+
 func listing(height chain.Height) func(*peers.Peer) bool {
 	return func(p *peers.Peer) bool { return slices.Contains(p.Status.Snapshots, height) }
 }
@@ -52,15 +53,18 @@ func listing(height chain.Height) func(*peers.Peer) bool {
 // Downloading reports that a snapshot is being fetched or installed.
 func (m *Machine) Downloading() bool { return m.download.snapshot != nil }
 
-// Installing reports that the ledger is being replaced, so that nothing may be published or finalized.
-func (m *Machine) Installing() bool { return m.download.installing }
+// Installing reports that the anchored state is being replaced, so that nothing may be published or finalized.
+func (m *Machine) Installing() bool { return m.download.installing && !m.download.isLoan() }
 
 // Installed ends the work on a Step's Install.
 func (m *Machine) Installed() { m.download = download{} }
 
-// Paused reports that a snapshot is arriving, so that fetching old batches would be wasted.
+// Paused reports that no batch can be executed until a snapshot has come.
+func (m *Machine) Paused() bool { return m.lowest() == &m.batches && m.arriving() }
+
+// arriving reports that a snapshot is on its way, so that fetching old batches would be wasted.
 // One that only a few list is fetched beside the batches, since those few could drip it.
-func (m *Machine) Paused() bool {
+func (m *Machine) arriving() bool {
 	d := &m.download
 	return d.installing || (d.backed && !m.Clock.Reached(min(d.accepted.Add(piecePause), d.began.Add(longestPause))))
 }
@@ -71,18 +75,18 @@ func (m *Machine) fetchSnapshot(goal Goal) (install Snapshot) {
 	if !behind && d.snapshot == nil {
 		d.began = 0
 	}
-	if behind && !d.installing && now >= d.next {
+	if behind && !d.installing && !d.isLoan() && !m.leavesLinkFree(goal) && now >= d.next {
 		d.next = now.Add(considerEvery)
 		m.consider(goal)
 	}
 	switch {
 	case d.installing || d.snapshot == nil:
-	case d.height <= published.Height:
+	case !d.isLoan() && d.height <= published.Height:
 		*d = download{}
 	case d.snapshot.Done():
 		d.installing = true
 		return d.snapshot
-	case d.requests[0] != nil && m.Peers.Pick(listing(d.height)) == nil:
+	case d.requests[0] != nil && m.Peers.Pick(d.sources()) == nil:
 		// It was retired just as it was chosen, so a newer one is listed.
 		*d = download{began: d.began, next: now.Add(considerEvery)}
 	case m.Clock.Reached(d.accepted.Add(downloadStall)):
@@ -94,6 +98,13 @@ func (m *Machine) fetchSnapshot(goal Goal) (install Snapshot) {
 	return nil
 }
 
+func (d *download) sources() func(*peers.Peer) bool {
+	if d.isLoan() {
+		return vouching(d.snapshot.Block().Tip)
+	}
+	return listing(d.height)
+}
+
 func (m *Machine) pullPieces() {
 	d, room := &m.download, true
 	for i, index := range d.snapshot.Missing(pieceWindow) {
@@ -101,8 +112,8 @@ func (m *Machine) pullPieces() {
 			d.requests[index] = &transfer{bytes: pieceBytes}
 		}
 		if t := d.requests[index]; !t.checking && (room || t.Tries() > 0) {
-			want := wire.Want{Kind: wire.WantPiece, From: uint64(d.height), Count: index}
-			room = m.pull(t, want, peers.Sources{Claims: listing(d.height)}, i == 0) && room
+			want := wire.Want{Kind: wire.WantPiece, From: uint64(d.height), ID: d.snapshot.Block().Tip.ID, Count: index}
+			room = m.pull(t, want, peers.Sources{Claims: d.sources()}, i == 0) && room
 		}
 	}
 }
@@ -196,7 +207,8 @@ func (m *Machine) worthJumpingBeyond(goal Goal) (seq uint64, ok bool) {
 // OnPiece returns the snapshot that is to Accept a piece, or nil if the peer was not asked for it.
 func (m *Machine) OnPiece(p *peers.Peer, piece *store.SnapshotPiece) Snapshot {
 	d := &m.download
-	if piece.Height != d.height || d.requests[piece.Index] == nil || !p.Answered(peers.Question{Kind: wire.WantPiece, Piece: piece.Index}) {
+	if d.requests[piece.Index] == nil || piece.Height != d.height || (d.isLoan() && piece.Batch.Seq != d.snapshot.Block().Tip.Seq) ||
+		!p.Answered(peers.Question{Kind: wire.WantPiece, Piece: piece.Index}) {
 		return nil
 	}
 	m.land(d.requests[piece.Index])

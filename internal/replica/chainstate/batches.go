@@ -1,6 +1,7 @@
 package chainstate
 
 import (
+	"cmp"
 	"slices"
 
 	"harbor.example/kestrel/chain"
@@ -16,7 +17,8 @@ const (
 	Checking       // its hashes and signatures are being checked
 	Checked        // it waits for its parent, to be executed
 	Adding         // it is being executed and saved
-	Stored
+	Ahead          // it is on disk, but some batch before it is not
+	Stored         // it is on disk, with all before it
 	Invalid
 )
 
@@ -34,12 +36,20 @@ func (b Batch) Known() bool { return b.Stage != Unknown }
 // InHand reports that the body has come, and has not been found wrong.
 func (b Batch) InHand() bool { return b.Stage > Missing && b.Stage < Invalid }
 
+// OnDisk reports that the batch is valid, and can be served.
+func (b Batch) OnDisk() bool { return b.Stage == Ahead || b.Stage == Stored }
+
 // Batch looks a batch up by its ID.
 func (s *State) Batch(id chain.Hash) Batch { return s.batches[id] }
 
-// Holds reports whether a batch is checked and on disk, or already in the anchored state.
-func (s *State) Holds(ref chain.BatchRef) bool {
+// Keeps reports whether a batch and all before it are on disk, or already in the anchored state.
+func (s *State) Keeps(ref chain.BatchRef) bool {
 	return s.batches[ref.ID].Stage == Stored || ref.Seq <= s.final.Tip.Seq
+}
+
+// Holds reports whether a vote may rest on a batch: it is kept, or a loan that counts answers for it.
+func (s *State) Holds(ref chain.BatchRef) bool {
+	return s.Keeps(ref) || (s.loan.counts && s.loan.covers[ref.ID])
 }
 
 // A Linkage says whether one batch descends from another.
@@ -78,6 +88,7 @@ func (s *State) Between(ancestor, tip chain.BatchRef) ([]chain.BatchRef, Linkage
 func (s *State) Note(header chain.BatchHeader) {
 	if id := header.ID(); !s.batches[id].Known() {
 		s.batches[id] = Batch{Header: header, Stage: Missing}
+		s.coverAncestors()
 	}
 }
 
@@ -116,11 +127,47 @@ func (s *State) BeginAdd(id chain.Hash) *chain.Batch {
 // Unadd says that a batch was not executed after all, so that it is fetched again if it is still wanted.
 func (s *State) Unadd(id chain.Hash) { s.move(id, Adding, Missing) }
 
-// Store says that a batch is on disk, and reports whether that is news.
+// Store says that a batch is on disk and needs none before it, and reports whether that is news.
 func (s *State) Store(header chain.BatchHeader) bool {
 	s.Note(header)
 	id := header.ID()
-	return s.batches[id].Stage != Stored && s.move(id, s.batches[id].Stage, Stored)
+	was := s.batches[id]
+	s.move(id, was.Stage, Stored)
+	s.settleAhead()
+	return !was.OnDisk()
+}
+
+// Add is Store for a batch whose ancestors may be missing.
+func (s *State) Add(header chain.BatchHeader) bool {
+	if s.follows(header) {
+		return s.Store(header)
+	}
+	s.Note(header)
+	ref := header.Ref()
+	was := s.batches[ref.ID]
+	if was.OnDisk() {
+		return false
+	}
+	s.move(ref.ID, was.Stage, Ahead)
+	at, _ := slices.BinarySearchFunc(s.ahead, ref.Seq, func(r chain.BatchRef, seq uint64) int { return cmp.Compare(r.Seq, seq) })
+	s.ahead = slices.Insert(s.ahead, at, ref)
+	s.coverDescendant(ref)
+	return true
+}
+
+func (s *State) follows(header chain.BatchHeader) bool {
+	return s.batches[header.Parent].Stage == Stored || header.Seq <= s.final.Tip.Seq
+}
+
+// settleAhead promotes the batches whose ancestors have come, and ends a loan that is no longer needed.
+func (s *State) settleAhead() {
+	s.ahead = slices.DeleteFunc(s.ahead, func(ref chain.BatchRef) bool {
+		b := s.batches[ref.ID]
+		return b.Stage != Ahead || (s.follows(b.Header) && s.move(ref.ID, Ahead, Stored))
+	})
+	if s.Keeps(s.loan.tip) {
+		s.EndLoan()
+	}
 }
 
 // Refuse marks a batch as invalid.

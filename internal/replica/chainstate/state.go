@@ -33,7 +33,11 @@ type Reader interface {
 	Published() chain.Header
 	Block(chain.Height) (Block, bool)
 	Batch(chain.Hash) Batch
+	Between(ancestor, tip chain.BatchRef) ([]chain.BatchRef, Linkage)
+	Keeps(chain.BatchRef) bool
 	Holds(chain.BatchRef) bool
+	BuildsOn(chain.BatchRef) bool
+	Loan() (tip chain.BatchRef, counts bool)
 }
 
 // A State is the picture.
@@ -44,6 +48,9 @@ type State struct {
 	batches                        map[chain.Hash]Batch
 	// bodies are those of the Checked batches.
 	bodies map[chain.Hash]*chain.Batch
+	// ahead are the batches at that stage, by rising Seq.
+	ahead []chain.BatchRef
+	loan  loan
 }
 
 // New returns a State that knows nothing.
@@ -103,7 +110,7 @@ func (s *State) Discard(match func(chain.Header) bool) {
 // returns the batches that it adds.
 func (s *State) PublishNext() (added []chain.BatchHeader, ok bool, err error) {
 	next := s.blocks[s.published.Height+1]
-	if !next.Saved || !s.Holds(next.Header.Tip) {
+	if !next.Saved || !s.Keeps(next.Header.Tip) {
 		return nil, false, nil
 	}
 	path, found := s.Between(s.published.Tip, next.Header.Tip)
@@ -132,7 +139,10 @@ func (s *State) Unpublish(checkpoint chain.Header) {
 }
 
 // Finalize says that the anchored state has reached a published block.
-func (s *State) Finalize(block chain.Header) { s.final = block }
+func (s *State) Finalize(block chain.Header) {
+	s.final = block
+	s.settleAhead()
+}
 
 // Rebase starts history at an anchored block whose state is on disk.
 func (s *State) Rebase(base chain.Header) {
@@ -143,7 +153,8 @@ func (s *State) Rebase(base chain.Header) {
 	if s.batches[base.Tip.ID].Stage == Stored {
 		s.markPublished([]chain.BatchRef{base.Tip}, true)
 	}
-	s.oldest, s.published, s.final = base, base, base
+	s.oldest, s.published = base, base
+	s.Finalize(base)
 }
 
 // Prune forgets what is older than an anchored block. It returns the first segment

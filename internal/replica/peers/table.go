@@ -19,6 +19,8 @@ const (
 	goneAfter = 2500 * time.Millisecond
 	// snapshotsHeard is as many as an honest node keeps.
 	snapshotsHeard = 4
+	// VouchesHeard is as many states as an honest node vouches for.
+	VouchesHeard = 3
 )
 
 // A Peer is another node. Only the Table changes it.
@@ -96,6 +98,9 @@ func (t *Table) Hear(from chain.Key, status *wire.Status) *Peer {
 		p.Status = *status
 		if extra := len(status.Snapshots) - snapshotsHeard; extra > 0 {
 			p.Status.Snapshots = slices.Clone(status.Snapshots[extra:])
+		}
+		if len(status.Vouches) > VouchesHeard {
+			p.Status.Vouches = nil
 		}
 	}
 	return p

@@ -168,7 +168,7 @@ func (m *Machine) countTime(now chain.Time) {
 	passed := max(min(now, c.countUntil).Sub(c.counted), 0)
 	c.counted = c.counted.Add(passed)
 	c.waited += passed
-	if !m.missing().ID.IsZero() && m.cfg.Batches.Holds(m.in.Head.Tip) {
+	if !m.missing().ID.IsZero() && m.cfg.Batches.Holds(m.in.Head.Tip) && !m.in.Borrowing {
 		c.behind += passed
 	}
 }
@@ -191,8 +191,11 @@ func (m *Machine) refreshRoute() {
 		}
 	}
 	for ; c.held < len(c.route.path) && m.cfg.Batches.Holds(c.route.path[c.held]); c.held++ {
-		if ref := c.route.path[c.held]; ref.Seq > c.credited {
-			b, _ := m.cfg.Batches.Find(ref.ID)
+		ref := c.route.path[c.held]
+		if ref.Seq <= c.credited {
+			continue
+		}
+		if b, _ := m.cfg.Batches.Find(ref.ID); !b.Borrowed { // its body may yet have to come, and earns the time then
 			c.credited = ref.Seq
 			c.behind = max(c.behind-max(fetchPerBatch, time.Duration(b.Header.Count)*fetchPerPayment), 0)
 		}

@@ -32,7 +32,7 @@ type Anchor interface {
 type Batches interface {
 	// Find returns what is known of a batch.
 	Find(id chain.Hash) (Batch, bool)
-	// Holds reports whether a batch is checked and on disk, or in the anchored state.
+	// Holds reports whether a batch is checked and on disk, or in the anchored state or a borrowed one.
 	Holds(chain.BatchRef) bool
 	// Between returns the batches after ancestor up to tip, or else the one whose
 	// header is unknown. It returns neither if tip does not extend ancestor.
@@ -43,6 +43,8 @@ type Batches interface {
 type Batch struct {
 	Header            chain.BatchHeader
 	Stored, Published bool
+	// Borrowed says that it is held, if at all, only by way of a state that peers vouch for.
+	Borrowed bool
 }
 
 // Config is what a Machine is built from.
@@ -68,6 +70,8 @@ type Input struct {
 	Published, Level bool
 	// Oldest is the number of the batch that the node's history starts at.
 	Oldest uint64
+	// Borrowing says that the state at the target is arriving in place of the orphans.
+	Borrowing bool
 	// Owed is how many of the fallback's payments in the pool could enter a batch.
 	Owed int
 	// Peers is the number of links.

@@ -41,7 +41,7 @@ type rig struct {
 func newRig(t *testing.T) *rig {
 	r := &rig{t: t, batches: map[chain.Hash]Batch{}}
 	first := chain.BatchHeader{Seq: 7}
-	r.batches[first.ID()] = Batch{first, true, true}
+	r.batches[first.ID()] = Batch{Header: first, Stored: true, Published: true}
 	r.base = chain.Header{Height: 10, Cursor: oldCursor, SetCursor: oldCursor, Tip: first.Ref()}
 	draws := uint64(0)
 	draw := func() uint64 { draws += 0x9e3779b97f4a7c15; return draws }

@@ -1,0 +1,132 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+// borrowedMark is an empty file. It says that the log may hold batches whose ancestors never came.
+const borrowedMark = "borrowed"
+
+// A loan is the state after a batch that the stored ones don't lead to yet. Later batches are executed on it.
+type loan struct {
+	batch chain.BatchHeader
+	ref   chain.BatchRef
+	// trunk stays at the batch, and stands to head as the final state does to the store's own.
+	trunk, head *ledger.State
+}
+
+func newLoan(batch chain.BatchHeader, trunk *ledger.State) *loan {
+	return &loan{batch: batch, ref: batch.Ref(), trunk: trunk, head: trunk.Branch()}
+}
+
+// Loan returns the batch of the borrowed state, if there is one.
+func (b *Store) Loan() (chain.BatchHeader, bool) {
+	if l := b.loan.Load(); l != nil {
+		return l.batch, true
+	}
+	return chain.BatchHeader{}, false
+}
+
+// Borrow makes a finished download the head state, in place of any earlier loan, and uses it up.
+// The final state stays where it is. The state is not on disk until SaveHead.
+func (b *Store) Borrow(d *Download) error {
+	if !d.Done() {
+		return errors.New("the state's download is not finished")
+	}
+	if err := disk.Replace(b.snapshots.dir, borrowedMark, disk.Bytes(nil)); err != nil {
+		return err
+	}
+	loader, err := d.useUp()
+	if err != nil {
+		return err
+	}
+	state, err := d.build(loader, b.rules)
+	if err != nil {
+		return err
+	}
+	l := newLoan(d.batch, state)
+	b.loan.Store(l)
+	b.useHead(l.head)
+	return nil
+}
+
+// Keep saves batches that a loan's state already includes, each the parent of the next. They have passed their
+// hashes, and are not executed: whoever vouched for that state has done so.
+func (b *Store) Keep(batches []*chain.Batch) (stored int, err error) {
+	queue := make(chan *chain.Batch, len(batches))
+	for _, batch := range batches {
+		queue <- batch
+	}
+	close(queue)
+	return b.saveAll(queue)
+}
+
+func (b *Store) useHead(head *ledger.State) {
+	if b.head.Swap(head) != head {
+		b.children = nil
+	}
+}
+
+// endLoan makes the borrowed head the store's own once the stored batches lead to it, and drops one that the final state has passed by.
+func (b *Store) endLoan() {
+	l := b.loan.Load()
+	if l == nil {
+		return
+	}
+	if _, led := b.batches.path(b.finalAt(), l.head.At()); !led && b.finalAt().Seq < l.ref.Seq {
+		return // spares the lock, which a long Finalize holds
+	}
+	b.finalMu.Lock()
+	defer b.finalMu.Unlock()
+	final := b.final.Load()
+	if _, led := b.batches.path(final.At(), l.head.At()); led {
+		l.head.Graft(final)
+		b.own = l.head
+	} else if final.At().Seq < l.ref.Seq {
+		return
+	}
+	b.useHead(b.own)
+	b.loan.Store(nil)
+}
+
+// moveOnLoan is MoveTo for a tip that descends from the loan's batch. It reports false for any other.
+func (b *Store) moveOnLoan(tip chain.BatchRef) (moved bool, err error) {
+	l := b.loan.Load()
+	if l == nil {
+		return false, nil
+	}
+	whole, descends := b.batches.path(l.ref, tip)
+	if !descends {
+		return false, nil
+	}
+	b.useHead(l.head)
+	if l.head.At() == tip || b.moveToChild(tip) {
+		return true, nil
+	}
+	b.undo(l.head, tip)
+	path, ok := b.batches.path(l.head.At(), tip)
+	if !ok {
+		l.head.ResetTo(l.trunk)
+		path = whole
+	}
+	if err := b.replay(l.head, path); errors.Is(err, ErrNotFound) && b.finalAt().Seq >= l.ref.Seq {
+		b.endLoan() // the Final lane has pruned the way meanwhile
+		return false, nil
+	} else if err != nil {
+		return true, fmt.Errorf("on the state borrowed at batch %d: %w", l.ref.Seq, err)
+	}
+	return true, b.checkRoot(l.head)
+}
+
+// headerOf also knows the loan's batch, which is not stored.
+func (b *Store) headerOf(id chain.Hash) (chain.BatchHeader, bool) {
+	if l := b.loan.Load(); l != nil && l.ref.ID == id {
+		return l.batch, true
+	}
+	return b.BatchHeader(id)
+}

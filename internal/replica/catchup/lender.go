@@ -1,0 +1,92 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/replica/alarm"
+	"harbor.example/kestrel/internal/replica/peers"
+)
+
+const (
+	// A view goes once nobody has read it for viewIdle, and after viewLife whoever reads it.
+	viewIdle = 10 * time.Second
+	viewLife = 5 * time.Minute
+)
+
+// A Lender serves the state at the end of a carry. That state moves on once any quorum
+// forms, so the first request has it frozen, and a reset with no joiner copies nothing.
+type Lender struct {
+	clock *alarm.Alarm
+	views []lentView
+	// waiting are the requests for the state that is being frozen.
+	freezing chain.BatchRef
+	waiting  []lendRequest
+}
+
+type lentView struct {
+	*store.View
+	tip        chain.BatchRef
+	made, read chain.Time
+}
+
+type lendRequest struct {
+	from  chain.Key
+	serve func(*store.View)
+}
+
+// NewLender returns one with no view.
+func NewLender(clock *alarm.Alarm) *Lender { return &Lender{clock: clock} }
+
+// Vouches lists the states that this node serves. held is the end of the carry if it keeps that, and otherwise zero.
+func (l *Lender) Vouches(held chain.BatchRef) (tips []chain.BatchRef) {
+	now := l.clock.Now()
+	l.views = slices.DeleteFunc(l.views, func(v lentView) bool { return now.Sub(v.read) > viewIdle || now.Sub(v.made) > viewLife })
+	for _, v := range l.views {
+		tips = append(tips, v.tip)
+	}
+	if !held.ID.IsZero() && !slices.Contains(tips, held) {
+		tips = append(tips, held)
+	}
+	return tips
+}
+
+// Request calls serve with the view of a batch, now or once it is frozen, or never if this node does not vouch for it.
+// It reports whether the caller must freeze the state at held, and then call Froze.
+func (l *Lender) Request(from chain.Key, batch chain.Hash, held chain.BatchRef, serve func(*store.View)) (freeze bool) {
+	if i := slices.IndexFunc(l.views, func(v lentView) bool { return v.tip.ID == batch }); i >= 0 {
+		l.views[i].read = l.clock.Now()
+		serve(l.views[i].View)
+		return false
+	}
+	if freeze = l.freezing.ID.IsZero() && !batch.IsZero() && batch == held.ID; freeze {
+		l.freezing = held
+	}
+	queued := 0
+	for _, request := range l.waiting {
+		if request.from == from {
+			queued++
+		}
+	}
+	if !batch.IsZero() && batch == l.freezing.ID && queued < readsEach {
+		l.waiting = append(l.waiting, lendRequest{from, serve})
+	}
+	return freeze
+}
+
+// Froze takes the view that Request called for, or nil if the state could not be reached.
+func (l *Lender) Froze(view *store.View) {
+	tip, waiting := l.freezing, l.waiting
+	l.freezing, l.waiting = chain.BatchRef{}, nil
+	if view == nil {
+		return
+	}
+	now := l.clock.Now()
+	l.views = append(l.views, lentView{View: view, tip: tip, made: now, read: now})
+	l.views = slices.Delete(l.views, 0, max(len(l.views)-(peers.VouchesHeard-1), 0))
+	for _, request := range waiting {
+		request.serve(view)
+	}
+}

@@ -1,0 +1,59 @@
+package chainstate
+
+import "harbor.example/kestrel/chain"
+
+// A loan is the state after a batch that peers have vouched for, taken in place of the batches up to it.
+// It ends once those are kept.
+type loan struct {
+	tip chain.BatchRef
+	// covers has the tip, its ancestors down to oldest, and the batches that were executed on it.
+	covers map[chain.Hash]bool
+	oldest chain.BatchRef
+	// counts says that votes may rest on it.
+	counts bool
+}
+
+// Borrow says that the store has the state after a batch. The loan does not count until CountLoan says so.
+func (s *State) Borrow(header chain.BatchHeader) {
+	tip := header.Ref()
+	s.loan = loan{tip: tip, oldest: tip, covers: map[chain.Hash]bool{tip.ID: true}}
+	s.Note(header)
+	s.coverAncestors()
+	for _, ref := range s.ahead {
+		s.coverDescendant(ref)
+	}
+	s.settleAhead()
+}
+
+// EndLoan forgets the loan, if there is one.
+func (s *State) EndLoan() { s.loan = loan{} }
+
+// Loan returns the batch of the borrowed state, or zero.
+func (s *State) Loan() (tip chain.BatchRef, counts bool) { return s.loan.tip, s.loan.counts }
+
+// CountLoan says whether votes may rest on the loan, and reports whether that is news.
+func (s *State) CountLoan(counts bool) bool {
+	counts = counts && s.loan.covers != nil
+	was := s.loan.counts
+	s.loan.counts = counts
+	return counts != was
+}
+
+// BuildsOn reports whether the store can reach the state after a batch, and so execute a child of it.
+func (s *State) BuildsOn(ref chain.BatchRef) bool {
+	return s.batches[ref.ID].Stage == Stored || (s.loan.counts && s.loan.covers[ref.ID] && ref.Seq >= s.loan.tip.Seq)
+}
+
+func (s *State) coverAncestors() {
+	l := &s.loan
+	for b := s.batches[l.oldest.ID]; b.Known() && !s.Keeps(l.oldest); b = s.batches[l.oldest.ID] {
+		l.oldest = b.Header.ParentRef()
+		l.covers[l.oldest.ID] = true
+	}
+}
+
+func (s *State) coverDescendant(ref chain.BatchRef) {
+	if l := &s.loan; ref.Seq > l.tip.Seq && l.covers[s.batches[ref.ID].Header.Parent] {
+		l.covers[ref.ID] = true
+	}
+}
