@@ -26,7 +26,7 @@ func TestBatchesCheckedTogetherFailApart(t *testing.T) {
 		if kind == wrongBody {
 			body[0]++
 		}
-		run = append(run, waitingCheck{&chain.Batch{Header: header}, func() ([]byte, chain.Verifier, error) { return body, nil, nil }})
+		run = append(run, waitingCheck{whole: &chain.Batch{Header: header}, body: func() ([]byte, chain.Verifier, error) { return body, nil, nil }})
 	}
 	for i, err := range checkTogether(chain.Hash{}, keys.Verifier{}, run, 0) {
 		if (err == nil) != (kinds[i] == sound) || errors.Is(err, chain.ErrWrongBody) != (kinds[i] == wrongBody) {

@@ -87,6 +87,7 @@ func (m *model) acceptProof(last chain.Header) {
 		}
 		m.decide(block)
 		m.checkMembership(block)
+		m.checkCustody(block)
 		run = append(run, block)
 		if block.Parent == checkpoint.Hash() {
 			break

@@ -9,6 +9,7 @@ import (
 
 const (
 	checkHonoured = "no receipt is revoked"
+	checkCustody  = "a quorum holds what is anchored"
 	// The documented waits are 4.5 s for reports and 8 s for batches, and a commit counts for 1.5 s at most.
 	reportWait       = 4500 * time.Millisecond
 	reportWaitBlocks = 3
@@ -130,4 +131,22 @@ func (m *model) carryBlocks(f chain.Fork) (blocks []chain.Header) {
 		blocks = append(blocks, m.decided[slot{f, height}])
 	}
 	return blocks
+}
+
+// checkCustody fails if an anchored block carries orphans that no quorum has had on disk. An honest node announces a block only then.
+func (m *model) checkCustody(block chain.Header) {
+	fork := m.forks[block.Fork]
+	if !block.Carrying || block.Height == fork.base.Height+1 || block.Tip == m.headers[block.Parent].Tip {
+		return
+	}
+	var witnesses []witness
+	if at := int(block.Height - fork.base.Height - 1); at < len(fork.blocks) && fork.blocks[at] != nil {
+		witnesses = fork.blocks[at].witnesses
+	}
+	set := m.w.members.sets[block.SetCursor]
+	if !set.IsQuorum(set.StakeOf(func(key chain.Key) bool {
+		return m.w.isByzantine(key) || slices.ContainsFunc(witnesses, func(s witness) bool { return s.node.id == key })
+	})) {
+		m.w.fail(checkCustody, "%s was anchored when %d nodes had its orphans", describeBlock(block), len(witnesses))
+	}
 }

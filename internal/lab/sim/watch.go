@@ -43,6 +43,9 @@ func (o *watch) Rebased(base chain.Header) {
 
 func (o *watch) Stored(batch *chain.Batch) {
 	id := batch.Header.ID()
+	if loan, borrowed := o.p.store.Loan(); borrowed && loan.Seq < batch.Header.Seq && !o.p.store.HasBody(loan.ID()) {
+		o.p.w.counts["batch executed on a borrowed state"]++
+	}
 	o.p.w.model.bodies[id] = batch
 	o.p.charge(batch.Len(), o.p.w.plan.paymentTime)
 	if o.judged() {
