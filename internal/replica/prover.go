@@ -26,7 +26,7 @@ type prover struct {
 
 // custody waits for a fresh log, since nothing may be signed for a fork that this key has left.
 func (r *Replica) custody() *anchor.Custody {
-	if !r.anchorIsFresh() {
+	if !r.maySignForkBlock() {
 		return nil
 	}
 	return r.prover.custody.Word(r.chainID, r.cfg.Key, r.anchor.Checkpoint().Height)

@@ -49,7 +49,9 @@ func describeMessage(m *wire.Message) string {
 	var text strings.Builder
 	add := func(format string, args ...any) { fmt.Fprintf(&text, " "+format, args...) }
 	if m.Status != nil {
-		add("status%v", *m.Status)
+		status := *m.Status
+		status.Custody = nil // a pointer prints as its address
+		add("status%v custody=%t", status, m.Status.Custody != nil)
 	}
 	for _, v := range m.Votes {
 		add("%s %d/%d/%d:%s", v.Step, v.Fork, v.Height, v.Round, short(v.Value))
