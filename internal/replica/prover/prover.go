@@ -25,8 +25,6 @@ const (
 	urgentRetry = 200 * time.Millisecond
 	// slowProof is the time from which a proof twice as long could time out.
 	slowProof = Timeout / 2
-	// A link that can't carry shortestProof in time could hardly keep up with new blocks.
-	shortestProof = 8
 )
 
 // A View is what the prover needs to know of the chain.
@@ -59,10 +57,12 @@ type Prover struct {
 	failed chain.Time
 	// proved is as far as the anchor has accepted from this node, whose view of it may lag.
 	proved chain.Height
-	// more says that the last proof was full, so the next need not wait for a turn.
+	// more says that the last proof was full or may have been too long, so the next need not wait for a turn.
 	more bool
-	// limit is the most blocks that its link is trusted to carry in time, or 0 at first.
+	// limit is the most blocks that the way to the anchor is trusted to carry, or 0 at first.
 	limit int
+	// outage says that even one block was refused at once, so length was not the cause.
+	outage bool
 	// checkpoint was first seen in the turn checkpointTurn.
 	checkpoint     chain.Height
 	checkpointTurn uint64
@@ -121,19 +121,25 @@ func (p *Prover) isMine(v *View) bool {
 
 // Accepted takes the news that the anchor accepted count blocks of the range.
 func (p *Prover) Accepted(count int, took time.Duration) {
-	if took < slowProof {
+	switch {
+	case p.outage:
+		p.limit, p.outage = anchor.MaxProof, false
+	case took < slowProof:
 		p.limit = min(max(p.sending.Limit, 2*count), anchor.MaxProof)
 	}
 	p.proved, p.more = p.sending.From+chain.Height(count)-1, count == p.sending.Limit
 	p.sending = Range{}
 }
 
-// Failed takes the news that a proof of count blocks was lost or refused.
+// Failed takes the news that a proof of count blocks was lost or refused. A proxy may show its limit on
+// bodies by any status, or by closing or stalling the connection, so half is tried at once whatever the cause.
 func (p *Prover) Failed(now chain.Time, count int, took time.Duration) {
-	if took >= slowProof {
-		p.limit = max(count/2, shortestProof)
+	p.sending, p.failed = Range{}, now
+	p.limit, p.more = max(count/2, 1), count > 1
+	if count == 1 {
+		// The anchor may have lost what it accepted.
+		p.proved, p.outage = 0, took < slowProof
 	}
-	p.sending, p.proved, p.failed = Range{}, 0, now
 }
 
 // Skipped takes the news that the node has no certificates for the range.

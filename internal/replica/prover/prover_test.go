@@ -71,14 +71,46 @@ func TestAFullProofIsFollowedAtOnceAndAShortOneWaitsForTheNextTurn(t *testing.T)
 
 func TestSlowFailuresShortenProofsAndQuickSuccessesLengthenThem(t *testing.T) {
 	p, v := &Prover{}, viewOf(1)
-	for _, limit := range []int{128, 64, 32, 16, 8, 8} {
+	for _, limit := range []int{128, 64, 32, 16, 8, 4, 2, 1, 1} {
 		expect(t, p, v, Range{11, limit})
 		p.Failed(v.Now, limit, Timeout)
 		v.Now = v.Now.Add(proofEvery)
 	}
-	expect(t, p, v, Range{11, 8})
-	p.Accepted(8, 0)
-	expect(t, p, v, Range{19, 16})
+	expect(t, p, v, Range{11, 1})
+	p.Accepted(1, 0)
+	expect(t, p, v, Range{12, 2})
+}
+
+func TestABacklogPassesAnyLimitOnBodiesInOneTurn(t *testing.T) {
+	for _, fits := range []int{1, 3, 10, 127} {
+		p, v := &Prover{}, viewOf(1)
+		anchored, sent := v.Checkpoint, 0
+		for blocks, _ := p.Step(v); blocks.Limit > 0 && sent < 1000; blocks, _ = p.Step(v) {
+			sent++
+			if count := min(blocks.Limit, int(v.Head-blocks.From+1)); count > fits {
+				p.Failed(v.Now, count, 0)
+			} else {
+				p.Accepted(count, 0)
+				anchored = blocks.From + chain.Height(count) - 1
+			}
+		}
+		if anchored != v.Head {
+			t.Errorf("with room for %d blocks, %d proofs anchored up to %d", fits, sent, anchored)
+		}
+	}
+}
+
+func TestAnOutageIsProbedWithOneBlockAndLeavesProofsLong(t *testing.T) {
+	p, v := &Prover{}, viewOf(1)
+	for limit := anchor.MaxProof; limit > 0; limit /= 2 {
+		expect(t, p, v, Range{11, limit})
+		p.Failed(v.Now, limit, 0)
+	}
+	expect(t, p, v, Range{})
+	v.Now = v.Now.Add(proofEvery)
+	expect(t, p, v, Range{11, 1})
+	p.Accepted(1, 0)
+	expect(t, p, v, Range{12, anchor.MaxProof})
 }
 
 func TestAnUrgentProofIsRetriedWithinTheTurn(t *testing.T) {
@@ -91,5 +123,5 @@ func TestAnUrgentProofIsRetriedWithinTheTurn(t *testing.T) {
 		t.Fatalf("got %+v and a wake at %d", blocks, wake)
 	}
 	v.Now = wake
-	expect(t, p, v, Range{11, anchor.MaxProof})
+	expect(t, p, v, Range{11, 1})
 }
