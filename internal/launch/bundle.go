@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 
 	"harbor.example/kestrel/chain"
@@ -42,6 +43,9 @@ func Assemble(dir string, terms chain.Genesis, applicationPaths []string, wallet
 	if err != nil {
 		return nil, err
 	}
+	if err := checkReach(b.AnchorURL, validators); err != nil {
+		return nil, err
+	}
 	if len(validators) > terms.MaxValidators {
 		return nil, fmt.Errorf("%d validators have applied, but the set has room for %d; raise --max-validators", len(validators), terms.MaxValidators)
 	}
@@ -54,7 +58,7 @@ func Assemble(dir string, terms chain.Genesis, applicationPaths []string, wallet
 	}
 	// An attempt that was cut short may have left other applications.
 	folder := filepath.Join(dir, applicationsDir)
-	left, _ := filepath.Glob(filepath.Join(folder, "*.toml"))
+	left, _ := filesIn(folder)
 	if slices.ContainsFunc(left, func(path string) bool {
 		a, err := ReadApplication(path)
 		return err != nil || filepath.Base(path) != a.Key.String()+".toml" || b.Applications[a.Key] == nil
@@ -146,7 +150,7 @@ func (b *Bundle) admit(paths []string) (anchor chain.Key, validators []chain.Val
 		a, err := ReadApplication(path)
 		switch known := b.Applications[a.Key]; {
 		case err != nil:
-			return anchor, nil, err
+			return anchor, nil, fmt.Errorf("%w\nEvery file among the applications must be one, so have it mended or move it elsewhere", err)
 		case a.Chain != b.Genesis.Name:
 			return anchor, nil, fmt.Errorf("%s is for the chain %q, not for %q", path, a.Chain, b.Genesis.Name)
 		case known != nil && *known == *a:
@@ -176,12 +180,14 @@ func (b *Bundle) admit(paths []string) (anchor chain.Key, validators []chain.Val
 	return anchor, validators, nil
 }
 
-// filesIn replaces each folder by the TOML files in it, but for the hidden ones that archives leave.
+// filesIn replaces each folder by all the files in it and beneath it, whatever they are called, but for those that systems leave.
 func filesIn(paths ...string) (files []string, err error) {
 	for _, path := range paths {
-		if info, err := os.Stat(path); err != nil {
+		info, err := os.Stat(path)
+		if err != nil {
 			return nil, err
-		} else if !info.IsDir() {
+		}
+		if !info.IsDir() {
 			files = append(files, path)
 			continue
 		}
@@ -190,10 +196,17 @@ func filesIn(paths ...string) (files []string, err error) {
 			return nil, err
 		}
 		for _, entry := range entries {
-			if name := entry.Name(); name[0] != '.' && filepath.Ext(name) == ".toml" {
-				files = append(files, filepath.Join(path, name))
+			if litter.MatchString(entry.Name()) {
+				continue
 			}
+			within, err := filesIn(filepath.Join(path, entry.Name()))
+			if err != nil {
+				return nil, err
+			}
+			files = append(files, within...)
 		}
 	}
 	return files, nil
 }
+
+var litter = regexp.MustCompile(`(?i)^(\.|thumbs\.db$|desktop\.ini$)|:Zone\.Identifier$`)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
@@ -26,6 +27,11 @@ func Apply(dir string, a *Application, config tomlfile.Document, create func(*ke
 	a.Sign(key)
 	if _, err := tomlfile.Marshal(path, a); err != nil {
 		return err
+	}
+	if a.Role == Anchor {
+		if err := checkAnchorURL(a.Address); err != nil {
+			return err
+		}
 	}
 	earlier, err := ReadApplication(path)
 	switch {
@@ -60,18 +66,33 @@ func (b *Bundle) Join(dir string) (role string, err error) {
 		return "", err
 	}
 	if own.Role == Validator {
-		config := home.DefaultConfig()
-		if err := tomlfile.Read(filepath.Join(dir, home.ConfigFile), &config); err != nil {
-			return "", err
-		}
-		if config.Anchor.URL == home.DefaultConfig().Anchor.URL {
-			config.Anchor.URL = b.AnchorURL
-		}
-		if err := errors.Join(home.WriteConfig(dir, &config), disk.CopyFile(filepath.Join(b.Dir, home.AccountsFile), filepath.Join(dir, home.AccountsFile))); err != nil {
+		if err := errors.Join(b.pointAtAnchor(dir), disk.CopyFile(filepath.Join(b.Dir, home.AccountsFile), filepath.Join(dir, home.AccountsFile))); err != nil {
 			return "", err
 		}
 	}
 	return own.Role, home.WriteGenesis(filepath.Join(dir, home.GenesisFile), b.Genesis)
+}
+
+// anchorApplicationFile is a validator's copy of the anchor's application, as it was at the last join.
+const anchorApplicationFile = "anchor-application.toml"
+
+// pointAtAnchor sets the anchor's URL, unless the operator has chosen one.
+func (b *Bundle) pointAtAnchor(dir string) error {
+	config, kept := home.DefaultConfig(), filepath.Join(dir, anchorApplicationFile)
+	notChosen := []string{config.Anchor.URL}
+	if earlier, err := ReadApplication(kept); err == nil {
+		notChosen = append(notChosen, earlier.Address)
+	}
+	if err := tomlfile.Read(filepath.Join(dir, home.ConfigFile), &config); err != nil {
+		return err
+	}
+	if slices.Contains(notChosen, config.Anchor.URL) {
+		config.Anchor.URL = b.AnchorURL
+	}
+	if err := home.WriteConfig(dir, &config); err != nil {
+		return err
+	}
+	return b.Applications[b.Genesis.Anchor].Write(kept)
 }
 
 // checkNoOtherChain lets a home join a corrected bundle only while it has never run.

@@ -158,3 +158,54 @@ func TestADoubtfulBalanceIsRefusedUnlessATotalSettlesIt(t *testing.T) {
 	_, _, err = ReadBalances(write(t, doubtful+"Total;1250\n"))
 	must.Pass(t, err)
 }
+
+func TestNoApplicationInAFolderIsLeftOut(t *testing.T) {
+	dir := t.TempDir()
+	names := []string{"anchor.TOML", "a.toml.txt", "from b/deeper/application"}
+	for i, path := range applications(t) {
+		to := filepath.Join(dir, names[i])
+		must.Pass(t, os.MkdirAll(filepath.Dir(to), 0o700), os.Rename(path, to))
+	}
+	for _, name := range []string{".DS_Store", "._a.toml", "Thumbs.db"} {
+		must.Pass(t, os.Rename(write(t, "\x00"), filepath.Join(dir, name)))
+	}
+	if b, err := assemble(t, name, clean, dir); err != nil || len(b.Applications) != 3 {
+		t.Fatalf("got %+v, %v", b, err)
+	}
+	must.Pass(t, os.Rename(write(t, "PK\x03\x04"), filepath.Join(dir, "c.zip")))
+	_, err := assemble(t, name, clean, dir)
+	expectError(t, err, "c.zip")
+}
+
+func TestAnAddressThatOthersCannotReachIsRefused(t *testing.T) {
+	good := applications(t)
+	for address, cause := range map[string]string{
+		"http://0.0.0.0:7100": "only where it listens", "http://[::]:7100": "only where it listens", "http://:7100": "only where it listens",
+		"http://localhost:7100": "only from its own machine",
+	} {
+		_, err := assemble(t, name, clean, good[1], apply(t, 0, Application{Chain: name, Role: Anchor, Address: address}))
+		expectError(t, err, cause)
+	}
+	local := apply(t, 3, Application{Chain: name, Role: Validator, Stake: 1, Address: "127.0.0.1:7201"})
+	_, err := assemble(t, name, clean, append(good, local)...)
+	expectError(t, err, "127.0.0.1:7201 can be reached only")
+	must.Get(assemble(t, name, clean, good[0], good[2], local))
+	expectError(t, Apply(t.TempDir(), &Application{Chain: name, Role: Anchor, Address: "http://0.0.0.0:7100"}, nil, nil), "--advertise")
+}
+
+func TestJoiningAgainTakesTheAnchorsNewURLButKeepsTheOperatorsOwn(t *testing.T) {
+	dir, config := filepath.Join(t.TempDir(), "home"), home.DefaultConfig()
+	own := &Application{Chain: name, Role: Validator, Stake: 1, Address: "c.example:7201"}
+	must.Pass(t, Apply(dir, own, &config, func(key *keys.Private) error { return home.CreateNode(dir, key, config, nil) }))
+	join := func(published, want string) {
+		anchor := apply(t, 0, Application{Chain: name, Role: Anchor, Address: published})
+		must.Get(must.Get(assemble(t, name, clean, anchor, filepath.Join(dir, ApplicationFile))).Join(dir))
+		if got := must.Get(home.LoadNode(dir)).Config.Anchor.URL; got != want {
+			t.Errorf("with %s published, the home has %s", published, got)
+		}
+	}
+	join("http://typo.example", "http://typo.example")
+	join("http://anchor.example", "http://anchor.example")
+	edit(t, filepath.Join(dir, home.ConfigFile), strings.NewReplacer("anchor.example", "proxy.example").Replace)
+	join("http://moved.example", "http://proxy.example")
+}
