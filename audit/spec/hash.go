@@ -72,7 +72,10 @@ func (s Secret) Sign(digest Hash) Signature {
 }
 
 // Verify is stricter than ZIP-215, but agrees with it on honest signatures.
-func Verify(key, digest Hash, s Signature) bool { return ed25519.Verify(key[:], digest[:], s[:]) }
+func Verify(key, digest Hash, s Signature) bool {
+	// The library is faster, and accepts only what ZIP-215 does.
+	return ed25519.Verify(key[:], digest[:], s[:]) || verifyZIP215(key, digest, s)
+}
 
 func merkleParent(left, right Hash) Hash { return H("\x01", []Hash{left, right}) }
 
