@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -42,6 +43,9 @@ func Main(args []string) int {
 		args = []string{"--help"}
 	}
 	command, err := newParser(ctx, &root{}).Parse(args)
+	if at := slices.Index(args, "help"); err != nil && at >= 0 {
+		return Main(slices.Concat(args[:at], args[at+1:], []string{"--help"}))
+	}
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "kestrel: %v (see --help)\n", err)
 		return 2

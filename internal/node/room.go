@@ -2,10 +2,7 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/node/home"
@@ -19,14 +16,6 @@ const (
 )
 
 func (n *node) measureDisk() (replica.Disk, error) { return roomAt(n.home.Path(home.DataDir)) }
-
-func roomAt(path string) (replica.Disk, error) {
-	var stat unix.Statfs_t
-	if err := unix.Statfs(path, &stat); err != nil {
-		return replica.Disk{}, fmt.Errorf("measure the room in %s: %w", path, err)
-	}
-	return replica.Disk{Free: int64(stat.Bavail * uint64(stat.Bsize)), Size: int64(stat.Blocks * uint64(stat.Bsize))}, nil
-}
 
 // makeRoom runs before the node writes anything, since deleting is all that a full disk allows.
 // If nothing can go, the node waits: stopping would only bring it back to the same disk.

@@ -15,7 +15,8 @@ func OS(path string) (Dir, error) {
 		return nil, err
 	}
 	// An earlier process may have died between changing a name and syncing it.
-	if err := errors.Join(wholefile.SyncFolder(filepath.Join(path, "..")), wholefile.SyncFolder(path)); err != nil {
+	// The folder may be a link in a read-only home.
+	if err := errors.Join(SyncPath(filepath.Join(path, "..")), SyncPath(path)); err != nil {
 		return nil, err
 	}
 	return osDir(path), nil

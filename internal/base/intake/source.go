@@ -11,6 +11,9 @@ import (
 // siteBits is the IPv6 prefix that one customer is commonly given, and so can use for nothing.
 const siteBits = 48
 
+// mappedBits come before the IPv4 address in ::ffff:10.0.0.1.
+const mappedBits = 96
+
 // A Source is whoever shares in a limit as one: an IPv4 address, an IPv6 site, or a name that the server has checked.
 type Source string
 
@@ -48,7 +51,11 @@ func ParseProxies(texts []string) (Proxies, error) {
 			if err != nil {
 				return nil, fmt.Errorf("%q is neither an IP address nor a prefix such as 10.0.0.0/8", text)
 			}
-			prefix = netip.PrefixFrom(address.Unmap(), address.Unmap().BitLen())
+			prefix = netip.PrefixFrom(address, address.BitLen())
+		}
+		// Clients' addresses are unmapped before they are compared.
+		if prefix.Addr().Is4In6() && prefix.Bits() >= mappedBits {
+			prefix = netip.PrefixFrom(prefix.Addr().Unmap(), prefix.Bits()-mappedBits)
 		}
 		proxies = append(proxies, prefix)
 	}

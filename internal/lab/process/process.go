@@ -95,16 +95,16 @@ func (p *Process) logTail() []byte {
 }
 
 // Pause freezes the process with its sockets open.
-func (p *Process) Pause() error { return p.signal(syscall.SIGSTOP) }
+func (p *Process) Pause() error { return p.signal(pauseSignal) }
 
 // Resume wakes a paused process.
-func (p *Process) Resume() error { return p.signal(syscall.SIGCONT) }
+func (p *Process) Resume() error { return p.signal(resumeSignal) }
 
 func (p *Process) signal(s syscall.Signal) error {
 	if !p.Running() {
 		return errors.New("it is not running")
 	}
-	p.paused.Store(s == syscall.SIGSTOP)
+	p.paused.Store(s == pauseSignal)
 	return p.cmd.Process.Signal(s)
 }
 
