@@ -32,6 +32,8 @@ type Status struct {
 	Fork        chain.Fork   `json:"fork"`
 	Height      chain.Height `json:"height"`
 	FinalHeight chain.Height `json:"final_height"`
+	// Release is the node's build, as `kestrel version` prints it.
+	Release string `json:"release,omitempty"`
 }
 
 // Block answers GET /v1/blocks/{height}, and is the data of a block event.

@@ -17,6 +17,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/genesis"
 )
 
 // A Refusal is a node's error answer. Its Code is one of those in the API's reference.
@@ -77,7 +78,9 @@ func (c *Client) judge(response *http.Response) (api.Coverage, error) {
 	var failure api.Failure
 	switch {
 	case err == nil && covers.ChainID != c.ChainID():
-		return covers, api.WrongChain(covers.ChainID, c.ChainID())
+		refusal := api.WrongChain(covers.ChainID, c.ChainID())
+		refusal.Message += genesis.Respelled(c.genesis, covers.ChainID)
+		return covers, refusal
 	case response.StatusCode != http.StatusOK && (decode(response, &failure) != nil || failure.Error == nil):
 		return covers, fmt.Errorf("HTTP status %d", response.StatusCode)
 	case err != nil && (failure.Error == nil || !failure.Error.Temporary()):

@@ -1,4 +1,5 @@
-# Prometheus alert rules for nodes that are scraped as the job "kestrel". Each links to its section of the runbook.
+# Prometheus alert rules for nodes that are scraped as the job "kestrel", and the anchor as "kestrel-anchor".
+# Each links to its section of the runbook.
 # kestrel_warning is the node's own judgement, the same as `kestrel status --check` gives, so these rules add only how
 # long to wait and whom to wake. They hold at a scrape interval of a minute, but one of 15s warns of a reset sooner.
 groups:
@@ -86,6 +87,25 @@ groups:
         annotations:
           summary: The node does not answer.
           runbook: docs/runbook.md#a-node-is-down-or-waiting
+      - alert: KestrelRestarting
+        expr: changes(process_start_time_seconds{job=~"kestrel|kestrel-anchor"}[15m]) >= 3
+        labels: {severity: critical}
+        annotations:
+          summary: The process keeps stopping and starting. The last line before each start has the cause.
+          runbook: docs/runbook.md#a-node-is-down-or-waiting
+      - alert: KestrelOtherRelease
+        expr: kestrel_warning{code="other_release"} == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Some peers run a release that can't link to this node's.
+          runbook: docs/runbook.md#no-blocks
+      - alert: KestrelAnchorLogDamaged
+        expr: kestrel_anchor_log_damaged == 1
+        labels: {severity: critical}
+        annotations:
+          summary: An old file of the anchor's log, which is the only full copy, is missing or damaged.
+          runbook: docs/runbook.md#a-disk-was-lost
       - alert: KestrelNotReady
         expr: kestrel_ready == 0 or ignoring (code) kestrel_warning{code="waiting"} == 1
         for: 5m
@@ -146,6 +166,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node is at a limit, and turns clients away.
+          runbook: docs/runbook.md#a-node-is-overloaded
+      - alert: KestrelPaymentsSlow
+        expr: kestrel_warning{code="payments_slow"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Blocks commit, but take fewer payments than are sent.
+          runbook: docs/runbook.md#a-node-is-overloaded
+      - alert: KestrelNewAccountsWait
+        expr: kestrel_warning{code="new_accounts_wait"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Payments to new accounts are being rationed.
           runbook: docs/runbook.md#a-node-is-overloaded
       - alert: KestrelSigningRecordLost
         expr: kestrel_recovering == 1

@@ -41,3 +41,32 @@ tests:
       - expr: *firing
         eval_time: 3m
         exp_samples: [{labels: '{alertname="KestrelQuorumAtRisk"}', value: 1}, {labels: '{alertname="KestrelNoBlocks"}', value: 1}]
+  - name: a node that is stuck at its start serves only these
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kestrel"}', values: 1x10}
+      - {series: 'kestrel_ready{job="kestrel"}', values: 0x10}
+      - {series: 'process_start_time_seconds{job="kestrel"}', values: 0x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 6m
+        exp_samples: [{labels: '{alertname="KestrelNotReady"}', value: 1}]
+  - name: a node that restarts every 43 s is up and ready at each scrape
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kestrel"}', values: 1x6}
+      - {series: 'kestrel_ready{job="kestrel"}', values: 1x6}
+      - {series: 'process_start_time_seconds{job="kestrel"}', values: 0 43 86 172 215 258 344}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 2m, exp_samples: []}
+      - expr: *firing
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="KestrelRestarting"}', value: 1}]
+  - name: an anchor that has lost an old file
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_anchor_log_damaged{job="kestrel-anchor"}', values: 0 1}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples: [{labels: '{alertname="KestrelAnchorLogDamaged"}', value: 1}]

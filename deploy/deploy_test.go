@@ -31,15 +31,16 @@ func find(t *testing.T, path, pattern string) (found []string) {
 
 func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 	net := devnettest.Start(t, 10*time.Second)
-	response, err := http.Get(net.URLs[0] + "/metrics")
-	must.Pass(t, err)
-	defer response.Body.Close()
-	served, err := io.ReadAll(response.Body)
-	must.Pass(t, err)
+	var served []byte
+	for _, url := range []string{net.URLs[0], net.Manifest.Anchor.API} {
+		response := must.Get(http.Get(url + "/metrics"))
+		served = append(served, must.Get(io.ReadAll(response.Body))...)
+		must.Pass(t, response.Body.Close())
+	}
 	for _, path := range []string{"alerts.yml", "../docs/operating.md", "../docs/runbook.md"} {
 		for _, name := range find(t, path, `\b(kestrel_[a-z_]+)`) {
 			if !regexp.MustCompile(`(?m)^(# TYPE )?` + name + `[ {]`).Match(served) {
-				t.Errorf("%s names %s, which a node does not serve", path, name)
+				t.Errorf("%s names %s, which neither a node nor the anchor serves", path, name)
 			}
 		}
 	}
@@ -69,5 +70,14 @@ func TestTheUnitRunsARealCommand(t *testing.T) {
 	args[len(args)-1] = t.TempDir()
 	if out, _ := devnettest.Command(t, args...).CombinedOutput(); !strings.Contains(string(out), "is not a home") {
 		t.Errorf("kestrel %v should get as far as reading the home, and says: %s", args, out)
+	}
+}
+
+// A link leads out of the state directory, which is all that ProtectSystem=strict leaves writable.
+func TestTheUnitsLetAHomeLinkToAnotherDisk(t *testing.T) {
+	for _, unit := range []string{"kestrel.service", "kestrel-anchor.service"} {
+		if got := find(t, unit, `(?m)^ProtectSystem=(.+)`); got[0] != "full" {
+			t.Errorf("%s has ProtectSystem=%s", unit, got)
+		}
 	}
 }

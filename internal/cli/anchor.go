@@ -39,8 +39,8 @@ func (c *anchorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return server.Serve(ctx, listener, server.Config{
+	return h.BlameGenesis(server.Serve(ctx, listener, server.Config{
 		Genesis: h.Genesis, Key: h.Key, Token: h.Token,
-		Proxies: proxies, Dir: data, Alone: c.Alone, Log: h.Config.Log.Logger(os.Stderr),
-	})
+		Proxies: proxies, Dir: data, Alone: c.Alone, Log: h.Config.Log.Logger(os.Stderr), Loaded: h.RememberGenesis,
+	}))
 }

@@ -61,12 +61,28 @@ func (c *registerCommand) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Registration %d gives %s a stake of %d at %s.\n%s\n",
 		posted.Seq, registration.Key, c.Stake, cmp.Or(registration.Address, "no address"), describeDeadline(posted))
+	fmt.Print(stallNotice(ctx, h))
 	return nil
 }
 
 func describeDeadline(posted remote.Posted) string {
 	return fmt.Sprintf("It takes effect once a block includes it, and must be anchored by the end of epoch %d (%s at the earliest).",
 		posted.DueEpoch, time.UnixMilli(int64(posted.Deadline)).Format(time.RFC3339))
+}
+
+// stallNotice refuses nothing, since a reset is how a chain that has stopped is started again.
+func stallNotice(ctx context.Context, h *home.Node) string {
+	var overview httpapi.Overview
+	asked, err := (&statusCommand{Home: h.Dir}).node()
+	if err != nil || asked.get(ctx, "/v1/overview", &overview) != nil {
+		return ""
+	}
+	for _, warning := range overview.Warnings {
+		if warning.Code == "not_anchoring" {
+			return "WARNING: " + plainText(warning.Message) + " Unless proofs land again by that deadline, this registration brings a reset.\n"
+		}
+	}
+	return ""
 }
 
 // checkAdvertised refuses an address that the other validators could not dial.

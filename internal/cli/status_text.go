@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -26,6 +27,7 @@ func (r *statusReport) print() error {
 	rows := newTable()
 	rows.add("chain", fmt.Sprintf("%s (%.12s)", o.Name, o.ChainID))
 	rows.add("node", fmt.Sprintf("%.12s, %s", o.Node, role(o)))
+	rows.add("release", plainText(cmp.Or(o.Release, "not given")))
 	rows.add("validators", fmt.Sprintf("%d, with stake %s; linked stake: %s", o.Validators, number(o.TotalStake), stakeByFork(o)))
 	addVoting(rows, &r.Set)
 	rows.add("blocks", fmt.Sprintf("fork %d; FINAL to %d; committed (reversible) to %d", o.Fork, o.FinalHeight, o.Height))

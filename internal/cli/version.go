@@ -3,17 +3,13 @@ package cli
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
+
+	"harbor.example/kestrel/internal/base/release"
 )
 
 type versionCommand struct{}
 
-// Run prints the module version, which the Go tool takes from the tag or commit.
 func (versionCommand) Run() error {
-	version := "unknown"
-	if info, ok := debug.ReadBuildInfo(); ok {
-		version = info.Main.Version
-	}
-	fmt.Printf("kestrel %s %s %s/%s\n", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	fmt.Printf("kestrel %s %s %s/%s\n", release.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 	return nil
 }

@@ -18,7 +18,8 @@ import (
 // listen binds every address before the slow work of loading, so that a wrong one fails at once.
 func (n *node) listen(ctx context.Context) (err error) {
 	config := &n.home.Config
-	if n.peers, err = n.bind("peers.listen", config.Peers.Listen); err != nil {
+	peers, err := n.listenForPeers()
+	if err != nil {
 		return err
 	}
 	clients, err := n.bind("api.listen", config.API.Listen)
@@ -41,11 +42,24 @@ func (n *node) listen(ctx context.Context) (err error) {
 		return err
 	}
 	web := httpapi.NewLoop(config.Limits.APIConnections, proxies, n.log)
-	n.metrics.registry.MustRegister(refusals{web})
+	n.metrics.registry.MustRegister(refusals{web}, scrape{n})
 	n.tasks.Go(func() error { return explain("serve the API", web.Serve(ctx, clients, n.front)) })
 	n.log.Info("node starting", "key", n.home.Key.Public(), "chain", n.chainID,
-		"peers", n.peers.Addr().String(), "api", "http://"+clients.Addr().String(), "anchor", api.Redact(config.Anchor.URL))
+		"peers", peers, "api", "http://"+clients.Addr().String(), "anchor", api.Redact(config.Anchor.URL))
 	return nil
+}
+
+// listenForPeers returns where it listens, for the log.
+func (n *node) listenForPeers() (where string, err error) {
+	config := &n.home.Config.Peers
+	if config.Hidden {
+		n.dialFrom, err = net.ResolveTCPAddr("tcp", config.Listen)
+		return "hidden", explain("peers.listen in "+n.home.Path(home.ConfigFile), err)
+	}
+	if n.peers, err = n.bind("peers.listen", config.Listen); err != nil {
+		return "", err
+	}
+	return n.peers.Addr().String(), nil
 }
 
 func (n *node) bind(key, address string) (net.Listener, error) {

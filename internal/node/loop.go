@@ -65,6 +65,7 @@ func (l *loop) run(ctx context.Context) error {
 		l.clock.committed(l.replica.PublishedAt())
 		l.history.SetState(history.State(l.replica.State()))
 		l.contact.SetKeyInUse(l.mesh.KeyInUse())
+		l.contact.SetOtherRelease(l.mesh.OtherRelease())
 		l.contact.SetAnchorLead(time.Duration(l.clock.anchorLead.Load()))
 		l.stepped.Store(began.UnixNano())
 		for _, done := range l.afterStep {

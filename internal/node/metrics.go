@@ -12,6 +12,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/intake"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/node/httpapi"
 	"harbor.example/kestrel/internal/peer/mesh"
 	"harbor.example/kestrel/internal/replica"
@@ -51,17 +52,21 @@ func (r refusals) Collect(metrics chan<- prometheus.Metric) {
 	}
 }
 
-// A scrape is the collector of a loaded node's metrics.
-type scrape struct {
-	*node
-	overview func(context.Context) (httpapi.Overview, error)
-}
+// A scrape is the collector of the node's metrics.
+type scrape struct{ *node }
 
 // Describe says nothing, which lets the set of metrics vary.
 func (scrape) Describe(chan<- *prometheus.Desc) {}
 
 func (n scrape) Collect(metrics chan<- prometheus.Metric) {
 	out := samples(metrics)
+	out.sample(prometheus.GaugeValue, "build_info", "1, with the release that the node runs.", 1, "release", release.Version())
+	select {
+	case <-n.loaded:
+	default: // it may stay so, as on a full disk
+		out.gauge("ready", readyHelp, 0)
+		return
+	}
 	out.links(n.env.Stats())
 	own, offered := n.pool.Len()
 	out.gauge("pool_own_payments", "Clients' payments that wait at this node.", float64(own))

@@ -37,14 +37,17 @@ type node struct {
 	loaded  chan struct{}
 	metrics *metricSet
 	front   *front
-	peers   net.Listener
+	// A hidden node has no listener for peers, and only an address to dial from.
+	peers    net.Listener
+	dialFrom net.Addr
 
-	store   *store.Store
-	pool    *pool.Pool
-	history *history.History
-	keeper  *archive.Keeper
-	env     *env
-	loop    *loop
+	store    *store.Store
+	pool     *pool.Pool
+	history  *history.History
+	keeper   *archive.Keeper
+	env      *env
+	loop     *loop
+	overview func(context.Context) (httpapi.Overview, error)
 
 	// closers run last to first, once every task has ended.
 	closers []func() error
@@ -72,7 +75,7 @@ func runOnce(ctx context.Context, h *home.Node, clock *clock, host Host, log *sl
 	n.tasks = tasks
 	tasks.Go(func() error {
 		if err := n.start(running); err != nil && ctx.Err() == nil {
-			return err
+			return h.BlameGenesis(err)
 		}
 		return nil
 	})
@@ -116,6 +119,9 @@ func (n *node) start(ctx context.Context) error {
 	if err := n.startReplica(ctx, anchor, challenge); err != nil {
 		return fmt.Errorf("start from %s: %w", n.home.Dir, err)
 	}
+	if err := n.home.RememberGenesis(); err != nil {
+		return err
+	}
 	n.tasks.Go(func() error { return n.stopOnDamage(ctx) })
 	n.tasks.Go(func() error { return n.watchDisk(ctx) })
 	api := httpapi.New(ctx, httpapi.Config{
@@ -128,9 +134,9 @@ func (n *node) start(ctx context.Context) error {
 		},
 	})
 	n.keepArchive(ctx, api.Recent)
-	n.metrics.registry.MustRegister(scrape{n, api.Overview})
-	n.front.opened.Store(&opened{stepped: n.loop.lastPass, renew: n.loop.pass, api: api})
+	n.overview = api.Overview
 	close(n.loaded)
+	n.front.opened.Store(&opened{stepped: n.loop.lastPass, renew: n.loop.pass, api: api})
 	n.log.Info("node loaded", "took", time.Since(began).Round(time.Millisecond))
 	debug.FreeOSMemory()
 	return nil

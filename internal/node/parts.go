@@ -38,7 +38,7 @@ func (n *node) challengeAnchor(ctx context.Context, challenge chain.Hash) *reade
 	client := remote.NewClient(n.home.Config.Anchor.URL, n.home.Key.Public())
 	client.Dated = n.clock.confirm
 	n.closers = append(n.closers, func() error { client.Close(); return nil })
-	anchor := &reader{anchor: client, chainID: n.chainID, key: n.home.Key, loaded: n.loaded, log: n.log}
+	anchor := &reader{anchor: client, genesis: n.home.Genesis, chainID: n.chainID, key: n.home.Key, loaded: n.loaded, log: n.log}
 	n.tasks.Go(func() error { anchor.challenge(ctx, challenge); return nil })
 	return anchor
 }
@@ -99,7 +99,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	}
 	links, err := mesh.Start(mesh.Config{
 		Key: n.home.Key, ChainID: n.chainID, MaxBatch: n.home.Genesis.MaxBatch,
-		Listener: n.peers, Hidden: config.Peers.Hidden, Guests: config.Limits.Guests, Congestion: config.Peers.Congestion, Log: n.log,
+		Listener: n.peers, DialFrom: n.dialFrom, Guests: config.Limits.Guests, Congestion: config.Peers.Congestion, Log: n.log,
 	})
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/wait"
+	"harbor.example/kestrel/internal/genesis"
 	"harbor.example/kestrel/internal/replica"
 )
 
@@ -28,6 +29,7 @@ const (
 // A reader brings the anchor's log to the replica.
 type reader struct {
 	anchor  *remote.Client
+	genesis *chain.Genesis
 	chainID chain.Hash
 	key     chain.Signer
 	// loop may be used once loaded is closed.
@@ -84,15 +86,21 @@ func (r *reader) doubtClock() {
 	r.doubting = lead > 0
 }
 
+// status fails if the anchor is another chain's.
+func (r *reader) status(ctx context.Context) (remote.Status, error) {
+	status, err := r.anchor.Status(ctx)
+	if err == nil && status.ChainID != r.chainID {
+		err = fmt.Errorf("anchor.url names the anchor of chain %s, and this node is on %s%s", status.ChainID, r.chainID, genesis.Respelled(r.genesis, status.ChainID))
+	}
+	return status, err
+}
+
 // handBack gives an anchor that has lost entries the next page of them. To one
 // that has signed others it shows the proof of that, so that it can stop.
 func (r *reader) handBack(ctx context.Context, held remote.Holding, refusal error) error {
-	status, err := r.anchor.Status(ctx)
+	status, err := r.status(ctx)
 	if err != nil {
 		return err
-	}
-	if status.ChainID != r.chainID {
-		return fmt.Errorf("anchor.url names the anchor of chain %s, and this node is on %s", status.ChainID, r.chainID)
 	}
 	var page remote.Page
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
@@ -141,6 +149,10 @@ func (r *reader) deliverHead(ctx context.Context, challenge chain.Hash) {
 			return ctx.Err()
 		}
 		err = r.loop.call(ctx, func(rep *replica.Replica) { refusal = rep.AnchorHead(head) })
+		if refusal != nil {
+			_, cause := r.status(ctx)
+			refusal = errors.Join(refusal, cause)
+		}
 		return errors.Join(err, refusal)
 	})
 }

@@ -10,6 +10,8 @@ type Voter struct {
 	Key    chain.Key   `json:"key"`
 	Stake  chain.Stake `json:"stake"`
 	Linked bool        `json:"linked"`
+	// LostAt is when it was last heard, if it had a link and now has none.
+	LostAt chain.Time `json:"-"`
 	// OutOfSight says that it is hidden and this node is a follower, which hears its vote only if a certificate has it.
 	OutOfSight bool `json:"out_of_sight,omitempty"`
 	// FreeToSign is its own word, in its latest status.
@@ -25,6 +27,9 @@ func (r *Replica) Validators() []Voter {
 	for i, v := range set.Members() {
 		p := r.peers[v.Key]
 		voters[i] = Voter{Key: v.Key, Stake: v.Stake, Linked: v.Key == r.self || (p != nil && p.Up)}
+		if p != nil && !p.Up {
+			voters[i].LostAt = p.Heard
+		}
 		voters[i].OutOfSight = v.Address == "" && !voters[i].Linked && !r.links.member
 		voters[i].FreeToSign = (v.Key == r.self && r.voting()) || (p != nil && p.Status.Voting)
 		switch {

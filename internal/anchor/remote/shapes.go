@@ -45,6 +45,8 @@ type Status struct {
 	HoldProofs   bool       `json:"hold_proofs"`
 	// Waiting says why the anchor signs nothing yet. The rest may be out of date until it is empty.
 	Waiting string `json:"waiting,omitempty"`
+	// Release is the anchor's build.
+	Release string `json:"release,omitempty"`
 	// Damage names an old file of the log that is missing or damaged.
 	Damage string `json:"damage,omitempty"`
 }

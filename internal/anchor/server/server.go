@@ -21,6 +21,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/intake"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/keys"
 )
 
@@ -66,6 +67,8 @@ type Config struct {
 	// Period is for tests. The zero value is anchor.DefaultPeriod.
 	Period anchor.Period
 	Log    *slog.Logger
+	// Loaded, unless it is nil, is called once Dir has proved to be this chain's.
+	Loaded func() error
 
 	verifier chain.Verifier
 	wall     func() time.Time
@@ -81,6 +84,11 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	s, err := newServer(cfg, stop)
 	if err != nil {
 		return err
+	}
+	if cfg.Loaded != nil {
+		if err := cfg.Loaded(); err != nil {
+			return errors.Join(err, s.close())
+		}
 	}
 	log := cfg.Log
 	log.Info("anchor is serving", "address", listener.Addr().String(), "entries", s.authority.Log().Len())
@@ -189,6 +197,7 @@ func (s *server) status() (status remote.Status, err error) {
 	err = s.evenWaiting(func(a *authority.Authority, now chain.Time) error {
 		status = describe(a.Log(), now)
 		status.Key, status.HoldProofs, status.Waiting = s.genesis.Anchor, s.faults.HoldProofs, s.start.waiting(now)
+		status.Release = release.Version()
 		status.Damage, _ = s.damage.Load().(string)
 		return nil
 	})

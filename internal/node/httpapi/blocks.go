@@ -7,6 +7,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
 )
 
 func (s *server) getStatus(c *call) error {
@@ -14,7 +15,7 @@ func (s *server) getStatus(c *call) error {
 	return c.answer(func() (any, error) {
 		return api.Status{
 			ChainID: s.chainID, Fee: s.Genesis.Fee, Ready: now.Ready, Voting: now.Voting, CutOff: now.CutOff,
-			Fork: now.Fork, Height: now.Height, FinalHeight: now.FinalHeight,
+			Fork: now.Fork, Height: now.Height, FinalHeight: now.FinalHeight, Release: release.Version(),
 		}, nil
 	})
 }

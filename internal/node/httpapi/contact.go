@@ -13,8 +13,8 @@ var errCutOff = api.Refuse(api.CodeCutOff,
 // A Contact tells the calls what the node has lately heard from the anchor and its peers.
 type Contact struct {
 	// anchorHeard is in Unix milliseconds.
-	anchorHeard atomic.Int64
-	keyInUse    atomic.Bool
+	anchorHeard            atomic.Int64
+	keyInUse, otherRelease atomic.Bool
 	// anchorLead is how many milliseconds the anchor's clock is ahead of this machine's.
 	anchorLead atomic.Int64
 }
@@ -31,6 +31,9 @@ func (c *Contact) SetAnchorLead(lead time.Duration) { c.anchorLead.Store(lead.Mi
 
 // SetKeyInUse notes whether peers say that they hear another process with this key.
 func (c *Contact) SetKeyInUse(inUse bool) { c.keyInUse.Store(inUse) }
+
+// SetOtherRelease notes whether a peer refuses this node's protocol.
+func (c *Contact) SetOtherRelease(refused bool) { c.otherRelease.Store(refused) }
 
 // HeardAnchor notes that the anchor itself has just answered.
 func (c *Contact) HeardAnchor() { c.anchorHeard.Store(time.Now().UnixMilli()) }

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/genesis"
 )
 
 // cover says on an answer what the node knows, and refuses a request that is meant for another chain.
@@ -20,5 +21,7 @@ func (s *server) cover(c *call) error {
 	if err := parseParameter(api.ChainHeader, text, &wanted); err != nil || wanted == s.chainID {
 		return err
 	}
-	return api.WrongChain(s.chainID, wanted)
+	refusal := api.WrongChain(s.chainID, wanted)
+	refusal.Message += genesis.Respelled(s.Genesis, wanted)
+	return refusal
 }

@@ -202,6 +202,7 @@ paths:
                   fee: {$ref: "#/components/schemas/Decimal"}
                   ready: {type: boolean}
                   voting: {type: boolean, description: The node is in the set and free to sign.}
+                  release: {type: string, description: The node's build.}
                   cut_off: {type: boolean, description: "Blocks may be committing without this node, so it takes no payments."}
                   fork: {type: integer}
                   height: {type: integer}
@@ -691,6 +692,11 @@ components:
         chain_id: {$ref: "#/components/schemas/Hex32"}
         name: {type: string}
         node: {$ref: "#/components/schemas/Hex32"}
+        release: {type: string, description: The node's build.}
+        other_release: {type: boolean, description: A peer keeps refusing the node's protocol.}
+        pool_full: {type: boolean, description: The node refuses payments because too many wait.}
+        payment_wait_ms: {type: integer, description: "The longest that a sampled payment has been able to pay and has not, to within 5 s."}
+        new_account_wait_ms: {type: integer, description: The same for payments that would open an account.}
         block_interval_ms: {type: integer}
         head_time: {type: integer, format: int64, description: "When the newest block reached this node's clients, or else when it started. While its ledger is behind, when the block after the newest known fell due."}
         voting_stake: {type: integer, format: int64, description: As at /v1/validators.}

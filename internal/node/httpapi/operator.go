@@ -10,6 +10,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/replica"
 )
 
@@ -18,6 +19,9 @@ type Overview struct {
 	replica.Status
 	ChainID chain.Hash `json:"chain_id"`
 	Name    string     `json:"name"`
+	// Release is this node's build, and OtherRelease says that a peer keeps refusing its protocol.
+	Release      string `json:"release"`
+	OtherRelease bool   `json:"other_release"`
 	// Node is this node's key.
 	Node chain.Key `json:"node"`
 	// Now is this node's clock, to count down to a deadline by.
@@ -37,6 +41,11 @@ type Overview struct {
 	newlyVital bool
 	// PendingPayments are this node's clients', and in no block yet.
 	PendingPayments int `json:"pending_payments"`
+	// PoolFull says that the node refuses payments because too many wait.
+	PoolFull bool `json:"pool_full"`
+	// PaymentWait is the longest that a sampled payment has been able to pay, and NewAccountWait the same for those that open an account.
+	PaymentWait    int64 `json:"payment_wait_ms"`
+	NewAccountWait int64 `json:"new_account_wait_ms"`
 	// OrphanedPayments are in batches that a reset discarded and no fork has carried.
 	OrphanedPayments uint64         `json:"orphaned_payments"`
 	LastReset        *api.PastReset `json:"last_reset,omitempty"`
@@ -94,6 +103,8 @@ func (s *server) overview(ctx context.Context) (Overview, error) {
 	o.CutOff, o.KeyInUse = s.summary().CutOff, s.Contact.keyInUse.Load()
 	o.LastFailure, o.IndexDamaged = chain.Time(s.vitals.failed.Load()), s.vitals.damaged.Load()
 	o.Archive = s.archiveStatus()
+	o.Release, o.OtherRelease = release.Version(), s.Contact.otherRelease.Load()
+	o.PoolFull, o.PaymentWait, o.NewAccountWait = s.Pool.Full(), s.vitals.paymentWait.Load(), s.vitals.newAccountWait.Load()
 	// The warnings are as of the look, or they could disagree with its count of the votes.
 	o.Warnings = o.Warn()
 	o.Now = chain.TimeOf(time.Now())

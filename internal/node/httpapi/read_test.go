@@ -12,6 +12,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/history/historytest"
 )
@@ -65,7 +66,7 @@ func TestBlocksBatchesAndAccountsThroughAReset(t *testing.T) {
 	n.Reset() // the head state is still at the orphan
 	wantAccount(2, chain.Account{Balance: historytest.Balance})
 	n.wantStatus(paid, chain.StatusReverted)
-	if got := get[api.Status](n, "/v1/status"); got != (api.Status{ChainID: n.ChainID, Fee: 1, Ready: true, Voting: true, Fork: 1, Height: 2, FinalHeight: 1}) {
+	if got := get[api.Status](n, "/v1/status"); got != (api.Status{Release: release.Version(), ChainID: n.ChainID, Fee: 1, Ready: true, Voting: true, Fork: 1, Height: 2, FinalHeight: 1}) {
 		t.Errorf("status is %+v", got)
 	}
 	n.Carry(1)

@@ -29,6 +29,9 @@ type Validator struct {
 // the slowest third, so a validator may miss a few.
 const voteMemory = 10 * time.Second
 
+// lastVoteSlack is how long after a validator's last word its vote may still help to commit a block.
+const lastVoteSlack = time.Second
+
 func quorumOf(total chain.Stake) chain.Stake { return total - (max(total, 1)-1)/3 }
 
 // countVotes works out who is voting. Once blocks have stopped, earlier votes show nothing:
@@ -40,6 +43,10 @@ func (o *Overview) countVotes(voters []replica.Voter) Validators {
 		voting := v.LastVote != 0 && uint64(v.LastVote)+o.blocksIn(voteMemory) > uint64(o.HeadHeight)
 		if stopped {
 			voting = v.LastVote > o.HeadHeight && v.FreeToSign
+		}
+		// One whose link was lost has most likely died, unless a later block has its vote.
+		if v.LostAt != 0 && (v.LastVote < o.HeadHeight || o.HeadTime.Sub(v.LostAt) < lastVoteSlack) {
+			voting = false
 		}
 		if v.Key == o.Node {
 			voting = voting && o.Voting

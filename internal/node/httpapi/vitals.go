@@ -20,15 +20,18 @@ const (
 type vitals struct {
 	// head is when the newest block was announced, and failed when a call last got 500.
 	head, failed atomic.Int64
+	// These are lengths of time, as of the last sample.
+	paymentWait, newAccountWait atomic.Int64
 	// damaged lasts until a restart, as the damage does.
 	damaged atomic.Bool
 }
 
-// watchHead runs until the node stops, and has the index watched for as long.
+// watchHead runs until the node stops, and has the index and the payments' waits watched for as long.
 func (s *server) watchHead() {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	go s.watchIndex(ctx)
+	go s.watchWaits(ctx)
 	for before := s.summary(); ; {
 		select {
 		case <-s.stopping:

@@ -74,6 +74,7 @@ func (o *Overview) judge(v verdict) {
 	o.judgeNode(v)
 	o.judgeArchive(v)
 	o.judgeVoting(v)
+	o.judgePayments(v)
 }
 
 // onOwnClock returns a copy with the anchor's times on this machine's clock. Otherwise a slow anchor
@@ -120,6 +121,8 @@ func (o *Overview) judgeNode(v verdict) {
 	// One peer may lie, so its word only explains why a node has too few links.
 	v.warn(o.KeyInUse && (!o.Ready || o.CutOff), "key_in_use",
 		"Peers refuse this node, because another process is running with its key. Stop one of the two.")
+	v.warn(o.OtherRelease && (!o.Ready || o.VotingStake < quorumOf(o.TotalStake)), "other_release",
+		"Some peers run a release that can't link to this node's, which is %s. All must be upgraded together.", o.Release)
 	v.warn(len(o.SentriesDown) > 0, "sentry_down", "The node has no link to its sentry %s. It can't vote once it has lost them all.", shortKeys(o.SentriesDown))
 	v.warnUnfit(o.CutOff, true, "cut_off", "The node is cut off from over two-thirds of the stake, and is sending its clients elsewhere.")
 	v.warn(o.older(o.AnchorHeard, linkSilence), "anchor_unreachable",
@@ -162,6 +165,19 @@ func (o *Overview) judgeVoting(v verdict) {
 	v.warn(o.SignerFault != "", "signer_fault", "The signing record is at fault: %s.", o.SignerFault)
 	v.warn(o.NewEvidence, "double_signing",
 		"A validator has signed twice. Cases on record: %d. Once that is dealt with, run kestrel status --home DIR --acknowledge.", o.Evidence)
+}
+
+// judgePayments is silent while blocks have stopped, since that has a warning of its own and explains the rest.
+func (o *Overview) judgePayments(v verdict) {
+	moving := !o.older(o.HeadTime, o.blockSilence())
+	wait, toOpen := time.Duration(o.PaymentWait)*time.Millisecond, time.Duration(o.NewAccountWait)*time.Millisecond
+	sign := fmt.Sprintf("some that could pay have waited %s", wait.Round(time.Second))
+	if o.PoolFull {
+		sign = "the node is full and refuses more"
+	}
+	v.warn(moving && (o.PoolFull || wait > o.blockSilence()), "payments_slow", "Blocks take fewer payments than are sent: %d are pending here, and %s.", o.PendingPayments, sign)
+	v.warn(moving && toOpen > o.blockSilence(), "new_accounts_wait",
+		"Payments to new accounts have waited %s. The chain rations new accounts after a burst of them.", toOpen.Round(time.Second))
 }
 
 // UnanchoredBlocks returns how many of the announced blocks a reset would discard now.

@@ -214,6 +214,21 @@ func (h *History) RememberDropped(id chain.Hash, p *chain.Payment) { h.pending.a
 // Remembered returns a payment that this node was sent, and has seen in no block.
 func (h *History) Remembered(id chain.Hash) (chain.Payment, bool) { return h.pending.get(id) }
 
+// SomePending returns the IDs of up to limit pending payments, drawn afresh at each call.
+func (h *History) SomePending(limit int) (ids []chain.Hash) {
+	h.pending.mu.Lock()
+	defer h.pending.mu.Unlock()
+	for id, p := range h.pending.byID {
+		if len(ids) == limit {
+			break
+		}
+		if !p.closed {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // Pending counts the payments that this node has taken and that are not yet in a block or ruled out.
 func (h *History) Pending() int {
 	h.pending.mu.Lock()

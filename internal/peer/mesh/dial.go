@@ -80,6 +80,7 @@ func (m *Mesh) keepLinked(ctx context.Context, peer chain.Key, address string) {
 		if errors.Is(err, errKeyInUse) && time.Since(lost) > complainAfter {
 			m.toldInUse.Store(&began)
 		}
+		m.noteRelease(err)
 		level := slog.LevelDebug
 		if !complained && time.Since(lost) > complainAfter && ctx.Err() == nil && m.linkTo(peer) == nil {
 			level, complained = slog.LevelWarn, true
@@ -106,11 +107,12 @@ func (m *Mesh) dial(ctx context.Context, peer chain.Key, address string) error {
 
 // sourceFor returns the listen IP if there is just one, so that a firewall sees one address a node.
 func (m *Mesh) sourceFor(address string) net.Addr {
-	if m.config.Listener == nil {
-		return nil
+	from := m.config.DialFrom
+	if m.config.Listener != nil {
+		from = m.config.Listener.Addr()
 	}
-	local, ok := m.config.Listener.Addr().(*net.TCPAddr)
-	if !ok || local.IP.IsUnspecified() {
+	local, ok := from.(*net.TCPAddr)
+	if !ok || local.IP == nil || local.IP.IsUnspecified() {
 		return nil
 	}
 	host, _, _ := net.SplitHostPort(address)

@@ -30,8 +30,8 @@ type Config struct {
 	Listener net.Listener
 	// Guests is the most links to keep with peers that Connect did not name.
 	Guests int
-	// Hidden closes the listener at once, so that the only links are those dialed from its address.
-	Hidden bool
+	// DialFrom stands in for the listener's address when there is none. It may be nil.
+	DialFrom net.Addr
 	// Congestion names the TCP algorithm to ask Linux for, or is empty for the system's.
 	Congestion string
 	Log        *slog.Logger
@@ -50,11 +50,12 @@ type Mesh struct {
 	running   sync.WaitGroup
 	accepting sync.Once
 
-	inbox      inbox
-	lobby      lobby
-	bulkQueued atomic.Int64
-	counters   counters
-	toldInUse  atomic.Pointer[time.Time]
+	inbox            inbox
+	lobby            lobby
+	bulkQueued       atomic.Int64
+	counters         counters
+	toldInUse        atomic.Pointer[time.Time]
+	toldOtherRelease atomic.Pointer[time.Time]
 
 	firstDials, redials *rate.Limiter
 
@@ -82,9 +83,6 @@ func Start(config Config) (*Mesh, error) {
 	_, _ = rand.Read(m.boot[:]) // documented never to fail
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.running.Go(m.watch)
-	if config.Hidden {
-		config.Listener.Close()
-	}
 	return m, nil
 }
 

@@ -57,7 +57,7 @@ func (m *Mesh) Connect(peers []chain.Validator) {
 	for _, l := range released[:min(len(released), max(m.guests()-m.config.Guests, 0))] {
 		m.dropLocked(l, errUnwanted)
 	}
-	if m.config.Listener != nil && !m.config.Hidden {
+	if m.config.Listener != nil {
 		m.accepting.Do(func() { m.running.Go(m.accept) })
 	}
 }

@@ -12,11 +12,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-rod/rod/lib/input"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/keys"
 )
 
 var running = flag.Int("running", 4, "how many of the 150 validators to start")
@@ -55,14 +58,24 @@ func TestLookingThingsUp(t *testing.T) {
 	page.see("#name", fmt.Sprintf("node %.12s", net.Manifest.Nodes[0].Key))
 	page.see("title", fmt.Sprintf("%.12s", net.Manifest.Nodes[0].Key))
 
+	page.see("#chain a", `\d`)
+	must.Pass(t, page.Keyboard.Type(input.Tab))
+	page.holds("Tab pass the row of blocks", `() => document.activeElement.id === "query"`)
+
 	payer, payee := devnettest.Wallet(0), devnettest.Wallet(1).Public()
 	overdraft, err := net.Client().Wallet(payer).Pay(net.Context, client.Order{To: payee, Amount: 1 << 60, Reference: 42}, client.Final)
 	must.Pass(t, err)
 	id := overdraft.Receipt.ID.String()
 	page.lookUp("“" + id[:30] + "\n " + id[30:] + "\u200b”.")
 	page.see("#found", fmt.Sprintf(`DROPPED.*balance was less than the amount.*From%sTo%sAmount1,152,921,504,606,846,976Reference42Time%s UTC`,
-		payer.Public(), payee, time.UnixMilli(int64(overdraft.Receipt.Time)).UTC().Format(time.DateTime)))
+		keys.FormatAddress(payer.Public()), keys.FormatAddress(payee), time.UnixMilli(int64(overdraft.Receipt.Time)).UTC().Format(time.DateTime)))
 	page.shoot("payment")
+
+	early := chain.Payment{From: payer.Public(), To: payee, Amount: 1, Nonce: 3, Expires: uint64(time.Now().Add(time.Hour).Unix())}
+	early.Sign(net.Client().ChainID(), payer)
+	must.Pass(t, net.Client(net.URLs[0]).Send(net.Context, &early))
+	page.lookUp(early.ID(net.Client().ChainID()).String())
+	page.see("#found", "Waits forThe payer's payment with nonce 1,")
 
 	page.lookUp(slowID)
 	page.see("#found", "Looking…")
@@ -82,6 +95,7 @@ func TestLookingThingsUp(t *testing.T) {
 	page.MustSetViewport(390, 800, 1, true)
 	page.lookUp(devnettest.Wallet(3).Public().String())
 	page.see("#found tr", `committed\+1.*UTC`)
+	page.see("#found dd", keys.FormatAddress(devnettest.Wallet(3).Public()))
 	page.see("#found a", "Older")
 	focused := page.MustEval(`() => {
 		const id = document.querySelector("#found tr:nth-child(2) td:last-child a");

@@ -3,8 +3,12 @@ package ui
 
 import (
 	"embed"
+	"encoding/json"
 	"io/fs"
 	"net/http"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/keys"
 )
 
 //go:embed assets
@@ -20,10 +24,22 @@ func Handler() http.Handler {
 	files, _ := fs.Sub(assets, "assets") // fails only for an invalid name
 	mux := http.NewServeMux()
 	mux.Handle("/{$}", http.FileServerFS(files))
+	mux.HandleFunc("/ui/address", writeAddress)
 	mux.Handle("/ui/{file}", http.StripPrefix("/ui", http.FileServerFS(files)))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", policy)
 		w.Header().Set("Cache-Control", "no-cache")
 		mux.ServeHTTP(w, r)
 	})
+}
+
+// writeAddress answers with an address as people pass it on, with its checksum.
+func writeAddress(w http.ResponseWriter, r *http.Request) {
+	var address chain.Key
+	if err := address.UnmarshalText([]byte(r.URL.Query().Get("hex"))); err != nil {
+		http.Error(w, "hex must be 64 hex digits", http.StatusBadRequest)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(keys.FormatAddress(address)) // a reader that has gone needs no answer
 }

@@ -155,7 +155,7 @@ func TestThePageThroughAReset(t *testing.T) {
 	net.Release()
 	page.see("#found tr", `FINAL\+700`)
 	page.see("#stake", "100% on fork 1")
-	page.see("#resets tr", "0 → 1")
+	page.see("#resets tr", `:\d\d UTC0 → 1`)
 	page.see("#notices", "All is well")
 	page.shoot("after")
 

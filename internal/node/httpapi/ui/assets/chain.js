@@ -24,7 +24,8 @@ function block(cell, kind, fork, row, column) {
   const made = cell.skipped
     ? element("div", `block ${kind}`, "…", element("small", "", `${cell.skipped} more`))
     : element(kept ? "a" : "div", `block ${kind}`, element("span", "", cell.height), element("small", "", known ? `${known} tx` : ""));
-  if (made.tagName === "A") made.href = `#${cell.height}`;
+  // New blocks come as fast as Tab moves, so it would never leave the row. A height can be typed instead.
+  if (made.tagName === "A") Object.assign(made, { href: `#${cell.height}`, tabIndex: -1 });
   made.title = cell.skipped ? count(cell.skipped, `${kind} block`) : `Block ${cell.height} of fork ${fork}: ${kind}`;
   made.style.gridArea = `${row} / ${column}`;
   return made;

@@ -1,6 +1,6 @@
 // Polls the node's overview and draws it. A poll holds no state, so it can't go wrong across a restart or a reset.
 import { drawChain } from "./chain.js";
-import { byID, count, duration, element, facts, fill, get, note, number, table } from "./common.js";
+import { byID, clock, count, duration, element, facts, fill, get, note, number, table } from "./common.js";
 import { refreshLookup } from "./lookup.js";
 import { refreshValidators } from "./validators.js";
 
@@ -84,7 +84,7 @@ function drawCarry({ carry, last_reset: reset, orphaned_payments: orphaned, warn
 
 function drawResets() {
   const rows = resets.slice(-6).reverse().map((r) => [
-    (r.partial ? "before " : "") + new Date(r.time).toLocaleString("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" }),
+    (r.partial ? "before " : "") + clock(r.time),
     `${r.old_fork} → ${r.fork}`,
     atLeast(r) + number(r.last_discarded + 1 - r.first_discarded),
     atLeast(r) + number(r.payments_rolled_back),
@@ -105,7 +105,7 @@ async function refresh() {
   }
   document.body.classList.remove("offline");
   document.title = `Kestrel node ${o.node.slice(0, 12)} · ${o.name}`;
-  fill("name", `node ${o.node.slice(0, 12)} at ${location.host} · chain ${o.name} ${o.chain_id.slice(0, 12)}`);
+  fill("name", `node ${o.node.slice(0, 12)} at ${location.host} · chain ${o.name} ${o.chain_id.slice(0, 12)} · release ${o.release}`);
   fill("role", `${o.own_votes_seen ? "voting" : o.stake ? "not voting" : "following"} · ${count(o.validators, "validator")} · ${count(o.peers, "peer")}`);
   fill("fork", number(o.fork));
   fill("height", number(o.height));

@@ -24,12 +24,17 @@ const code = (hex) => element("code", "", hex);
 const list = (...pairs) => element("dl", "", ...facts(pairs.filter(Boolean)));
 const pager = (...links) => element("p", "pager", ...links.filter(Boolean));
 
-export function showPayment({ payment, receipt }) {
+// The node writes an address's checksum, since a page that is not served by HTTPS can't hash.
+const checksummed = (address) => get(`ui/address?hex=${address}`);
+
+export async function showPayment({ payment, receipt }) {
+  const [from, to, open] = await Promise.all([checksummed(payment.from), checksummed(payment.to), settled(receipt.status) ? {} : get(`v1/payments/${receipt.id}`)]);
   return [element("p", "", badge(receipt.status), " ", meanings[receipt.status]), list(
+    "waits_for_nonce" in open && ["Waits for", `The payer's payment with nonce ${open.waits_for_nonce}, which is in no block. This one has nonce ${payment.nonce}.`],
     receipt.reason && ["Reason", reasons[receipt.reason]],
     ["Payment", code(receipt.id)],
-    ["From", link(payment.from, code(payment.from))],
-    ["To", link(payment.to, code(payment.to))],
+    ["From", link(from, code(from))],
+    ["To", link(to, code(to))],
     ["Amount", number(payment.amount)],
     ["Reference", payment.reference],
     receipt.time && ["Time", clock(receipt.time)],
@@ -53,7 +58,7 @@ async function accountPage(address, cursor) {
 
 // showAccount returns null for an address that has never been used.
 export async function showAccount(address, cursor) {
-  const [account, page] = await Promise.all([get(`v1/accounts/${address}`), accountPage(address, cursor)]);
+  const [account, page, written] = await Promise.all([get(`v1/accounts/${address}`), accountPage(address, cursor), checksummed(address)]);
   if (!account.committed.exists && !account.final.exists && !page.rows.length) return null;
   const sign = ({ from, to }) => (from === to ? "" : to === address ? "+" : "−");
   const rows = page.rows.map(({ payment, receipt }) => [
@@ -66,7 +71,7 @@ export async function showAccount(address, cursor) {
   ]);
   const balance = (status) => [badge(status), `${number(account[status].balance)}, next nonce ${account[status].nonce}`];
   return [
-    list(["Account", code(address)], balance("final"), balance("committed")),
+    list(["Account", code(written)], balance("final"), balance("committed")),
     rows.length ? table(["Status", "Amount", "With", "Reference", "Time", "ID"], rows) : note("This node has no payments of the account."),
     ...(!page.more && page.from_height > 1 ? [note(`This node keeps nothing from before block ${number(page.from_height)}, so there may be older payments.`)] : []),
     pager(cursor && link(address, "Newest"), page.more && link(`${address}&from=${page.next}`, "Older")),

@@ -1,0 +1,54 @@
+package httpapi
+
+import (
+	"context"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/wait"
+)
+
+// The waits are sampled, so that a payment costs nothing more on its way in (journal/silent-faults.md).
+const (
+	sampleEvery = 5 * time.Second
+	sampleSize  = 1024
+)
+
+// waiting has some pending payments that could pay, and since when each has been seen so.
+type waiting map[chain.Hash]chain.Time
+
+func (s *server) watchWaits(ctx context.Context) {
+	for seen := (waiting{}); wait.For(ctx, sampleEvery) == nil; {
+		s.sampleWaits(seen, s.Now())
+	}
+}
+
+func (s *server) sampleWaits(seen waiting, now chain.Time) {
+	if len(seen) < sampleSize {
+		for _, id := range s.History.SomePending(sampleSize) {
+			if _, known := seen[id]; !known {
+				seen[id] = now
+			}
+		}
+	}
+	var longest, longestToOpen time.Duration
+	for id, since := range seen {
+		p, pending := s.History.Remembered(id)
+		// What the pool has given up is still pending, but is no sign of the present.
+		if !pending || !s.couldPay(&p, now) || !s.Pool.Holds(id) {
+			delete(seen, id)
+		} else if _, exists, _ := s.Store.Head(p.To); exists {
+			longest = max(longest, now.Sub(since))
+		} else {
+			longestToOpen = max(longestToOpen, now.Sub(since))
+		}
+	}
+	s.vitals.paymentWait.Store(longest.Milliseconds())
+	s.vitals.newAccountWait.Store(longestToOpen.Milliseconds())
+}
+
+// couldPay leaves out the waits that a client causes: for a missing nonce, or behind an overdraft's ration.
+func (s *server) couldPay(p *chain.Payment, now chain.Time) bool {
+	sender, _, _ := s.Store.Head(p.From)
+	return p.Nonce == sender.Nonce && !p.ExpiredAt(now) && p.Amount <= sender.Balance && s.Genesis.Fee <= sender.Balance-p.Amount
+}
