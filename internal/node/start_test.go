@@ -71,7 +71,7 @@ func TestAnchoringGoesOnBehindAProxyThatLimitsBodies(t *testing.T) {
 	anchor := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(c.plan.AnchorURL())))
 	anchor.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.ContentLength > 2000 || (r.ContentLength > 0 && held.Load()) {
+		if r.ContentLength > 2000 || (r.URL.Path == "/v1/proofs" && held.Load()) {
 			w.WriteHeader(http.StatusRequestEntityTooLarge)
 			return
 		}
