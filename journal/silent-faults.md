@@ -39,3 +39,7 @@ A node registered its metrics once it had loaded, so one that waited on a full d
 Every store refused to open in its own words, and most advised emptying it. Refusing to start whenever a saved chain ID differs would also stop a node whose first start had a wrong file and stored nothing. So `data/` keeps a copy of the genesis that it last opened under, and only a start that fails is compared with it. The error names the fields that differ.
 
 A name's Unicode form is in the ID of a chain whose file has no `name_form`. Wherever two IDs meet, the node or wallet now tries the name's other forms, and says so if one gives the other's ID.
+
+## Found on the way
+
+The prover's change moved the simulator's timing, and `TestAProposerWhoseLedgerIsReplayingCostsNoWholeRound` failed with a wait of 3.2 s. Over 60 seeds, 5 waited about 3 s before the change and 5 after, so the fault was older. After a power cut, two of seven validators sat out a doubtful height because the other five said that they vote. One of those was still replaying its ledger, and could not vote on a fresh batch. It is no longer counted, and none of the 60 waits over 1.1 s. Three still wait 1.07 to 1.10 s, against the usual 0.6 s, which was not looked into.

@@ -111,7 +111,9 @@ func (m *Machine) lateBlock() time.Duration {
 }
 
 func (m *Machine) othersVote(v *View) bool {
-	return v.Set.IsQuorum(m.stakeSaying(v, func(s *wire.Status) bool { return s.Voting }))
+	// One whose ledger is replaying can vote on a carry, but not on the fresh batch that follows.
+	able := func(s *wire.Status) bool { return s.Voting && (!s.Replaying || s.Held > v.Head.Tip.Seq) }
+	return v.Set.IsQuorum(m.stakeSaying(v, able))
 }
 
 // stakeSaying sums the other validators that were heard lately on this fork, and whose status matches.

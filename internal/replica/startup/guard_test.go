@@ -45,6 +45,16 @@ func TestNodeTrustsItsRecordOnlyWhenTheChainNeedsIt(t *testing.T) {
 		r.pass(100*time.Millisecond, wire.Message{}, 1, 2)
 		r.expect(voting)
 	})
+	t.Run("a peer is replaying", func(t *testing.T) {
+		r := newRig(t, signer.Marks{})
+		r.answer(wire.Survey{Height: 10}, 1, 2, 3)
+		status := wire.Status{Height: 10, Oldest: 1, Voting: true, Replaying: true, Held: 1}
+		r.pass(50*time.Millisecond, wire.Message{Status: &status}, 3)
+		r.expect(ready) // it can still vote on a carry
+		status.Held = 0
+		r.pass(50*time.Millisecond, wire.Message{Status: &status}, 3)
+		r.expect(voting)
+	})
 	t.Run("the chain stalls", func(t *testing.T) {
 		r := newRig(t, signer.Marks{})
 		r.answer(wire.Survey{Height: 10}, 1, 2, 3)
