@@ -44,3 +44,22 @@ A second block with no proposer would meet the letter, but so does the fork bloc
 A follower that came back after all had pruned could not tell its stored orphans from batches that were carried. It offered them, and every node held back other payments to read them.
 
 Ignoring whatever lies before a node's history would end true fallbacks too, when the holder is late. Keeping the carried batches' IDs would not help a node that jumped to a snapshot. But the ledger knows: in a carried batch every nonce is used. So a holder reads such batches in silence, and offers them once one brings a payment that is owed. The test has both cases.
+
+## A hostile old set
+
+The promises assumed that under a third of a discarded set is faulty, though replacing a hostile set is what a reset is for. A test now has the whole old set certify what it likes, in 13 ways, during the carry or after it. Agreement and validity held in all. Progress failed in four, which reading the code had predicted:
+
+| The old set | Before | Cure | New payments held up, in all |
+|---|---|---|---|
+| dates a batch 30 minutes ahead | Holders insisted on it, and no voter would take it. | The carry ignores it. | 0 s |
+| drips small batches into the carry | Each bought back a second, without end. | That time is a credit: as long as an honest set had to make orphans in. After three timeouts, a part of a chain is no longer insisted on. | 24 s; 40 s if it drips quickly |
+| drips them into the fallback | Each bought back 100 ms. | The same credit | 15 s |
+| commits an invalid batch before the deadline | Its followers stopped, and they were the new set. | A node stops only once such a batch is anchored. | 0 s |
+
+A fixed credit was rejected by arithmetic: 800 honest batches over a link of 13 Mbit/s need 70 s of it, and 3,600 need five minutes.
+
+Left open: the fallback keeps every header of a parted chain that a peer serves, so an old set that certifies millions of empty batches costs memory for 70 minutes.
+
+## Two resets in a row
+
+A coalition seed found a receipt revoked with no wait having run out. Fork 1 had given up fork 0's orphans and committed a fresh batch. Fork 2's set still held those orphans, and carried them before it had heard of fork 1's batch: only fresh batches waited for reports. Orphans from before the last fork now wait too. They are fetched meanwhile, so it costs one round of reports.

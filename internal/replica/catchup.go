@@ -37,12 +37,20 @@ func (r *Replica) runCatchUp() {
 		r.addBatches(work.Keep, false)
 	}
 	if !work.Doomed.ID.IsZero() {
-		if work.Doomed == r.chain.Head().Tip {
-			r.fail(fmt.Errorf("batch %s is committed but invalid: a quorum is faulty, or this node's ledger is damaged", work.Invalid.ID))
-		}
-		r.markInvalid(work.Doomed, errors.New("it descends from an invalid batch"))
+		r.doom(work.Doomed, work.Invalid)
 	}
 	r.chain.DropBodies(func(ref chain.BatchRef) bool { return r.catchUp.Needs(ref) || r.receiver.Expects(ref) })
+}
+
+// doom gives up a tip that descends from an invalid batch. If that is the head's, the node stays up
+// for as long as a reset may still discard it, since it may be in the set that replaces a hostile one.
+func (r *Replica) doom(tip, invalid chain.BatchRef) {
+	switch {
+	case tip != r.chain.Head().Tip:
+		r.markInvalid(tip, errors.New("it descends from an invalid batch"))
+	case invalid.Seq <= r.anchor.Checkpoint().Tip.Seq:
+		r.fail(fmt.Errorf("batch %s is anchored but invalid: a quorum is faulty, or this node's ledger is damaged", invalid.ID))
+	}
 }
 
 func (r *Replica) lockedTip() chain.BatchRef {

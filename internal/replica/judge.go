@@ -1,15 +1,11 @@
 package replica
 
 import (
-	"time"
-
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/consensus"
+	"harbor.example/kestrel/internal/replica/reset"
 )
-
-// maxClockLead is how far ahead of a voter's clock a batch may be dated.
-const maxClockLead = 10 * time.Second
 
 // judge answers the consensus machine's questions about blocks.
 type judge struct {
@@ -76,7 +72,7 @@ func (j judge) Welcome(round chain.Round) consensus.Verdict {
 		return consensus.Refuse
 	}
 	// Times never decrease, so the tip speaks for every batch that the block adds.
-	if tip := r.chain.Batch(r.chain.Head().Tip.ID); b.Header.Time > r.now.Add(maxClockLead) && (!tip.Known() || b.Header.Time > tip.Header.Time) {
+	if tip := r.chain.Batch(r.chain.Head().Tip.ID); b.Header.Time > r.now.Add(reset.MaxClockLead) && (!tip.Known() || b.Header.Time > tip.Header.Time) {
 		return consensus.Refuse
 	}
 	return consensus.Accept

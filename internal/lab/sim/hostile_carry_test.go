@@ -170,3 +170,33 @@ func respendInMidFallback(t *testing.T, late time.Duration) {
 		t.Errorf("a respend sent in mid-fallback won in %d of %d seeds", lost, seeds)
 	}
 }
+
+// Fork 1 gives up on fork 0's orphans, and gives a receipt of its own. A second reset brings the first set back, which
+// still holds those orphans, and hears from the second set a moment late. Carrying them would revoke that receipt.
+func TestASecondResetWaitsForReportsBeforeItCarriesOlderOrphans(t *testing.T) {
+	t.Parallel()
+	shape := func(p *plan) { noWallets(p); p.spares, p.snapshotEvery = 4, 1024 }
+	once(t, 0, shape, func(w *world) {
+		w.wallets.stopped = true
+		w.commitBlocks(2)
+		w.holdProofs()
+		first, second := w.nodes[:4], w.nodes[4:]
+		each(second, (*node).kill)
+		w.commitBlocks(3)
+		w.resetWithoutHolders(func() {})
+		w.within(settlementLimit, "the carry ends", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
+		w.commitBlocks(2)
+		pay := w.payThrough(second[0], 1, 1)
+		w.within(commitLimit, "the payment commits", func() bool { return w.hasCommitted(pay) })
+		batch := w.model.batch(w.model.head().Tip.ID)
+
+		heal := w.cut(first, false, false)
+		w.drop(func(_, _ *node, m *wire.Message) bool { return m.Proposal != nil && m.Proposal.Header.Fork == 1 })
+		w.replaceSet()
+		w.awaitReset()
+		w.runFor(2 * time.Second)
+		heal()
+		w.within(settlementLimit, "the carry ends", func() bool { return w.model.head().Fork == 2 && !w.model.head().Carrying })
+		w.expect(w.model.batch(w.model.head().Tip.ID).extends(batch), "the receipt was revoked")
+	})
+}

@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// MaxClockLead is how far ahead of a voter's clock a batch may be dated.
+	MaxClockLead = 10 * time.Second
 	// reportWait outlasts the 4 s by which validators' views of the anchor may differ.
 	reportWait = 4500 * time.Millisecond
 	// fetchWait is how far a download of claimed batches may fall behind before it is given up.
@@ -29,6 +31,8 @@ const (
 type carry struct {
 	// stale says that the head, the orphans or the known headers have changed.
 	stale bool
+	// reported says that the wait for reports was over when the route was found.
+	reported bool
 	// route is what this node insists on. wider adds the optional orphans, which it only accepts.
 	route, wider route
 	// held is how much of the route's path is here.
@@ -102,7 +106,7 @@ func (m *Machine) Carry() Progress {
 	c := &m.carry
 	p := Progress{
 		Target: c.route.target, Path: c.route.path, Held: c.held, Lacks: c.route.lacks,
-		Reported: c.waited >= reportWait || m.enoughReports(), Timeouts: c.timeouts,
+		Reported: c.reported, Timeouts: c.timeouts,
 	}
 	p.Done = p.Reported && len(p.Path) == 0 && p.Lacks.ID.IsZero()
 	return p
@@ -131,7 +135,7 @@ func (m *Machine) JudgeCarry(block chain.Header) Verdict {
 		return Accept
 	case m.in.Now >= m.carry.countUntil:
 		// The carry's clock has stopped, and only a commit starts it again.
-	case !p.Lacks.ID.IsZero() || (!block.Carrying && len(p.Path) == 0):
+	case !p.Lacks.ID.IsZero() || (!block.Carrying && len(p.Path) == 0) || (!p.Reported && m.Origin().Fork+1 < m.fork):
 		return Wait // the missing header or reports may be a moment away
 	}
 	return Refuse
@@ -184,9 +188,12 @@ func (m *Machine) missing() chain.BatchRef {
 
 func (m *Machine) refreshRoute() {
 	c := &m.carry
+	if reported := c.waited >= reportWait || m.enoughReports(); reported != c.reported {
+		c.reported, c.stale = reported, true
+	}
 	if c.stale || slices.ContainsFunc(c.route.spare, func(s spare) bool { return m.cfg.Batches.Holds(s.missing) }) {
 		c.stale, c.held, c.route, c.wider = false, 0, m.findRoute(false), route{}
-		if c.lateTargets >= lateTargets {
+		if c.lateTargets >= lateTargets || c.timeouts >= maxTimeouts {
 			c.wider = m.findRoute(true)
 		}
 	}
@@ -197,7 +204,8 @@ func (m *Machine) refreshRoute() {
 		}
 		if b, _ := m.cfg.Batches.Find(ref.ID); !b.Borrowed { // its body may yet have to come, and earns the time then
 			c.credited = ref.Seq
-			c.behind = max(c.behind-max(fetchPerBatch, time.Duration(b.Header.Count)*fetchPerPayment), 0)
+			earned := time.Duration(b.Header.Count) * fetchPerPayment
+			c.behind = m.buyBack(c.behind, earned, fetchPerBatch-earned)
 		}
 	}
 }
@@ -213,7 +221,7 @@ func (m *Machine) findRoute(withOptional bool) (r route) {
 	}
 	var givenUp []*chain.Certificate
 	for _, o := range m.orphans {
-		if o.Header.Fork < oldest || o.Header.Tip.Seq <= end.Seq {
+		if o.Header.Fork < oldest || o.Header.Tip.Seq <= end.Seq || m.datedAhead(o.Header.Tip) {
 			continue
 		}
 		path, missing := m.cfg.Batches.Between(end, o.Header.Tip)
@@ -221,7 +229,8 @@ func (m *Machine) findRoute(withOptional bool) (r route) {
 			missing = path[held]
 		}
 		switch here := missing.ID.IsZero(); {
-		case o.optional && !withOptional:
+		// The last fork may have parted from an older one's orphans, and given receipts of its own.
+		case (o.optional && !withOptional) || (o.Header.Fork+1 < m.fork && !m.carry.reported):
 			if !here {
 				r.spare = append(r.spare, spare{o.Certificate, missing})
 			}
@@ -234,11 +243,20 @@ func (m *Machine) findRoute(withOptional bool) (r route) {
 			extend(o.Certificate, path)
 		}
 	}
+	if m.carry.timeouts >= maxTimeouts && !withOptional {
+		return r // or a drip could bring one more to insist on before every block
+	}
 	for _, cert := range givenUp {
 		path, _ := m.cfg.Batches.Between(end, cert.Header.Tip)
 		extend(cert, path[:m.heldOf(path)])
 	}
 	return r
+}
+
+// datedAhead reports that no voter would take a batch yet. Only a hostile old set certifies such a one.
+func (m *Machine) datedAhead(ref chain.BatchRef) bool {
+	b, _ := m.cfg.Batches.Find(ref.ID)
+	return b.Header.Time > m.in.Now.Add(MaxClockLead)
 }
 
 func (m *Machine) heldOf(path []chain.BatchRef) (held int) {

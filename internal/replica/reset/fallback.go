@@ -230,7 +230,7 @@ func (m *Machine) feedPool() {
 func (m *Machine) Fed(owed int) {
 	f := &m.fallback
 	f.sure = f.sure || owed > 0
-	f.behind = max(f.behind-time.Duration(min(owed, len(f.feeding)))*holdBackPerBatch-time.Duration(owed)*holdBackPerPayment, 0)
+	f.behind = m.buyBack(f.behind, time.Duration(owed)*holdBackPerPayment, time.Duration(min(owed, len(f.feeding)))*holdBackPerBatch)
 	f.recent, f.feeding, f.lookAt = append(f.recent, f.feeding...), nil, 0
 	kept := 0
 	for i, b := range slices.Backward(f.recent) {

@@ -119,6 +119,7 @@ type Machine struct {
 	reports  reports
 	carry    carry
 	fallback fallback
+	credit   credit
 }
 
 // New returns the Machine of a node that is on the given fork.
@@ -134,7 +135,7 @@ func (m *Machine) Open(fork chain.Fork, now chain.Time) {
 	m.fork, m.in.Now, m.in.Head = fork, now, m.cfg.Anchor.Base(fork)
 	m.reports = reports{recount: true, pulls: map[chain.Ballot]pull{}, sentAt: now}
 	m.carry = carry{stale: true, givenUp: map[chain.BatchRef]bool{}}
-	m.fallback = newFallback()
+	m.fallback, m.credit = newFallback(), credit{}
 	m.dropExpiredOrphans()
 	m.peers.open()
 }
@@ -145,6 +146,7 @@ func (m *Machine) Step(in Input) Output {
 	m.reports.recount = m.reports.recount || in.Partial != m.in.Partial
 	m.in, m.out = in, Output{Wake: never}
 	if m.fork > 0 {
+		m.openCredit()
 		m.readReports()
 		if m.carrying() {
 			m.advanceCarry()

@@ -130,9 +130,13 @@ func (m *Machine) expired(fork chain.Fork) bool {
 	if fork >= m.fork || (m.carrying() && fork >= m.Origin().Fork) {
 		return false
 	}
-	// The next fork opened at the deadline of the last registration that it applies.
-	next, _ := m.cfg.Anchor.ForkBlock(fork + 1)
-	return m.in.Now.Sub(m.cfg.Anchor.Deadline(max(next.Cursor, 1)-1)) > orphanLife
+	return m.in.Now.Sub(m.openedAt(fork+1)) > orphanLife
+}
+
+// openedAt returns the deadline of the last registration that a fork applies.
+func (m *Machine) openedAt(fork chain.Fork) chain.Time {
+	block, _ := m.cfg.Anchor.ForkBlock(fork)
+	return m.cfg.Anchor.Deadline(max(block.Cursor, 1) - 1)
 }
 
 func (m *Machine) dropExpiredOrphans() {
