@@ -38,14 +38,15 @@ func (c *Client) account(ctx context.Context, address chain.Key) (committed, fin
 				a.err = known.check(a.covers)
 			}
 			if a.err == nil {
-				heads.add(sighting{a.node, a.Committed.Account, position{a.covers.Fork, a.Committed.Height}})
-				finals.add(sighting{a.node, a.Final.Account, position{height: a.Final.Height}})
+				heads.add(sighting{a.node, a.Committed.Account, position{a.covers.Fork, a.Committed.Height}, a.Committed.Exists})
+				finals.add(sighting{a.node, a.Final.Account, position{height: a.Final.Height}, a.Final.Exists})
 				a.err = fmt.Errorf("it says %+v", Account{a.Committed.Account, a.Final.Account})
 			} else {
 				heads.forget(a.node)
 				finals.forget(a.node)
 			}
-			if failed.add(a.node, a.err); refused(a.err) {
+			failed.add(a.node, a.err)
+			if refused(a.err) {
 				refusals = append(refusals, a.err)
 			}
 		}
@@ -106,6 +107,7 @@ type sighting struct {
 	node   string
 	figure chain.Account
 	at     position
+	exists bool
 }
 
 // A tally finds the newest figure that enough different nodes have given.

@@ -1,5 +1,5 @@
-// Package client is the library for wallets and exchanges. It signs payments,
-// tracks nonces, resends, fails over between nodes, and waits for outcomes.
+// Package client is the library for wallets and exchanges. It keeps a book
+// of orders, signs and resends their payments, fails over between nodes, and waits for outcomes.
 //
 // It trusts the genesis file and no single node. An outcome counts only with a
 // proof: a quorum's certificate on the fork that the anchor requires now, or
@@ -9,6 +9,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -57,10 +58,19 @@ type shared struct {
 	checker  receiptproof.Checker
 	patience time.Duration
 	http     *http.Client
-	anchor   *remote.Client
+	anchor   anchorCalls
+	clocks   clocks
+	depths   depths
 	// terms are the newest that the anchor has signed for this client, or nil.
 	terms  atomic.Pointer[anchor.Terms]
 	proven proven
+}
+
+// anchorCalls are those of a remote.Client.
+type anchorCalls interface {
+	Status(context.Context) (remote.Status, error)
+	Terms(context.Context, anchor.Question) (*anchor.Terms, error)
+	Close()
 }
 
 // New checks the config. It calls nobody yet.
@@ -82,7 +92,8 @@ func New(cfg Config) (*Client, error) {
 			c.nodes = append(c.nodes, node)
 		}
 	}
-	if c.witnesses = cmp.Or(cfg.Witnesses, min(2, len(c.nodes))); c.witnesses < 1 || c.witnesses > len(c.nodes) {
+	c.witnesses = cmp.Or(cfg.Witnesses, min(2, len(c.nodes)))
+	if c.witnesses < 1 || c.witnesses > len(c.nodes) {
 		return nil, fmt.Errorf("%d witnesses among %d nodes; want at least 1, and no more than there are nodes", c.witnesses, len(c.nodes))
 	}
 	patience := cmp.Or(cfg.Patience, 3*time.Second)
@@ -100,6 +111,8 @@ func New(cfg Config) (*Client, error) {
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
 		anchor: remote.NewClient(anchorURL, chain.Key{}),
+		clocks: clocks{ahead: map[string]time.Duration{}},
+		depths: depths{hosts: map[string]*depth{}},
 	}
 	return c, nil
 }
@@ -112,6 +125,11 @@ func (c *Client) Close() {
 
 // ChainID returns what payments for this chain are signed with.
 func (c *Client) ChainID() chain.Hash { return c.checker.ChainID }
+
+// CollectsFees reports whether an address is paid the chain's fees, which no history lists.
+func (c *Client) CollectsFees(address chain.Key) bool {
+	return address == c.genesis.FeeAccount && c.genesis.Fee > 0
+}
 
 // Each returns a client for every node alone, by its URL. A proof can't show
 // that a node left a payment out, so whoever must see all of them reads each node.

@@ -65,7 +65,10 @@ func TestAFateOutlastsTheWalletsCrash(t *testing.T) {
 			t.Fatal("it ran without a context")
 		}
 		must.Get(w.Pay(ctx, order, client.Committed))
-		must.Get(c.Wallet(devnettest.Wallet(2)).Pay(ctx, client.Order{To: order.To, Nonce: new(uint64(1))}, client.Final))
+		payroll.Sending = func([]client.PayrollOutcome) error {
+			_, err := c.Wallet(devnettest.Wallet(2)).Pay(ctx, client.Order{To: order.To, Nonce: new(uint64(1))}, client.Final)
+			return err
+		}
 		outcomes, err := w.PayMany(ctx, payroll, client.Final)
 		if err != nil || outcomes[0].Payment.Nonce != 3 || outcomes[1].Payment.Nonce != 2 || must.Get(c.Account(ctx, payee)).Final.Balance != 3 {
 			t.Errorf("got %+v, %v", outcomes, err)

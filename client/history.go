@@ -111,7 +111,14 @@ func (c *Client) historyAt(ctx context.Context, node string, q Query, known floo
 		}
 	}
 	var said api.AccountHistory
-	covers, err := c.ask(ctx, node+"/v1/accounts/"+q.Account.String()+"/payments?"+values.Encode(), 0, nil, &said)
+	var covers api.Coverage
+	var err error
+	c.deepest(node, func() (api.Coverage, bool) {
+		said = api.AccountHistory{}
+		covers, err = c.ask(ctx, node+"/v1/accounts/"+q.Account.String()+"/payments?"+values.Encode(), 0, nil, &said)
+		_, oldest := q.reaches(said.More)
+		return covers, err == nil && oldest
+	})
 	if newest, _ := q.reaches(said.More); err == nil && newest {
 		err = known.check(covers)
 	}
@@ -126,9 +133,10 @@ func (c *Client) historyAt(ctx context.Context, node string, q Query, known floo
 		receipt := chain.Receipt{ID: row.Payment.ID(c.ChainID()), Status: chain.StatusReverted, Time: row.Receipt.Time}
 		page.Reverted = append(page.Reverted, Outcome{Receipt: receipt, Payment: &row.Payment})
 	}
-	if page.Outcomes, err = c.proveRows(ctx, node, q, said.Payments); err != nil {
+	page.Outcomes, err = c.proveRows(ctx, node, q, said.Payments)
+	if err != nil {
 		// Not wrapped: a row that was pruned just after it was listed is no refusal of the page.
-		return Page{}, errors.New(err.Error())
+		return Page{}, plain(err)
 	}
 	return page, q.checkOrder(page)
 }
@@ -200,7 +208,7 @@ func (c *Client) stream(ctx context.Context, node string, account chain.Key, cha
 	defer watchdog.Stop()
 	response, _, err := c.open(ctx, node+"/v1/events?account="+account.String(), nil)
 	if err != nil {
-		return errors.New(err.Error()) // not even a refusal ends the watch
+		return plain(err) // not even a refusal ends the watch
 	}
 	defer response.Body.Close()
 	changed()

@@ -34,7 +34,17 @@ func (c *Client) call(ctx context.Context, url string, held time.Duration, body,
 }
 
 // ask is call, for a caller that must know how much of the chain the answer covers.
-func (c *Client) ask(ctx context.Context, url string, held time.Duration, body, into any) (api.Coverage, error) {
+func (c *Client) ask(ctx context.Context, url string, held time.Duration, body, into any) (covers api.Coverage, err error) {
+	c.deepest(url, func() (api.Coverage, bool) {
+		covers, err = c.askOnce(ctx, url, held, body, into)
+		_, pruned := errors.AsType[gap](err)
+		// A wait that found nothing has taken its time, and its caller will ask again.
+		return covers, (pruned && held == 0) || hasCode(err, api.CodeNonceUsed)
+	})
+	return covers, err
+}
+
+func (c *Client) askOnce(ctx context.Context, url string, held time.Duration, body, into any) (api.Coverage, error) {
 	ctx, cancel := context.WithTimeout(ctx, held+c.patience)
 	defer cancel()
 	response, covers, err := c.open(ctx, url, body)
@@ -64,6 +74,7 @@ func (c *Client) open(ctx context.Context, url string, body any) (*http.Response
 	if err != nil {
 		return nil, api.Coverage{}, api.WithoutURL(err)
 	}
+	c.clocks.note(request.URL.Host, response)
 	covers, err := c.judge(response)
 	if err != nil {
 		response.Body.Close()
@@ -137,6 +148,22 @@ func hasCode(err error, code api.Code) bool {
 	return ok && refusal.Code == code
 }
 
+// overload returns err if it is a node's 429.
+func overload(err error) *Refusal {
+	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Code == api.CodeOverloaded {
+		return refusal
+	}
+	return nil
+}
+
+// plain returns an error that no caller can take for a refusal.
+func plain(err error) error {
+	if err == nil {
+		return nil
+	}
+	return errors.New(err.Error())
+}
+
 // errRefused marks a refusal that enough nodes share.
 var errRefused = errors.New("refused")
 
@@ -154,7 +181,8 @@ func (c *Client) sweep(ctx context.Context, try func(node string) error) error {
 			c.first.CompareAndSwap(first, first+i)
 			return nil
 		}
-		if failed.add(node, err); lacks(err) || hasCode(err, api.CodeWrongChain) {
+		failed.add(node, err)
+		if lacks(err) || hasCode(err, api.CodeWrongChain) {
 			abstentions = append(abstentions, err)
 		} else if refused(err) {
 			refusals = append(refusals, err)
@@ -182,7 +210,7 @@ func (f *failures) add(node string, err error) {
 	if i := slices.IndexFunc(*f, func(other failure) bool { return other.cause == err.Error() }); i >= 0 {
 		(*f)[i].nodes += ", " + node
 	} else {
-		*f = append(*f, failure{node, err.Error()})
+		*f = append(*f, failure{nodes: node, cause: err.Error()})
 	}
 }
 
@@ -199,18 +227,18 @@ func commonest(refusals []error) (best error) {
 	counts, most := map[api.Code]int{}, 0
 	for _, err := range refusals {
 		refusal, _ := errors.AsType[*Refusal](err)
-		if counts[refusal.Code]++; counts[refusal.Code] > most {
+		counts[refusal.Code]++
+		if counts[refusal.Code] > most {
 			best, most = err, counts[refusal.Code]
 		}
 	}
 	return best
 }
 
-// retry repeats try until it succeeds, is refused, or ctx ends. The pauses grow
-// to a second, which is what an overloaded node asks for.
+// retry repeats try until it succeeds, is refused, or ctx ends. The pauses grow to a second.
 func retry(ctx context.Context, try func() error) error {
 	var last error
-	for pause := 50 * time.Millisecond; ; pause = min(2*pause, time.Second) {
+	for wait := 50 * time.Millisecond; ; wait = min(2*wait, time.Second) {
 		err := try()
 		if err == nil || errors.Is(err, errRefused) {
 			return err
@@ -218,10 +246,16 @@ func retry(ctx context.Context, try func() error) error {
 		if ctx.Err() == nil || last == nil { // a try that was cut short says less
 			last = err
 		}
-		select {
-		case <-time.After(pause + rand.N(pause/2)):
-		case <-ctx.Done():
+		pause(ctx, wait+rand.N(wait/2))
+		if ctx.Err() != nil {
 			return fmt.Errorf("%w, after:\n%s", context.Cause(ctx), last.Error())
 		}
+	}
+}
+
+func pause(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
 	}
 }

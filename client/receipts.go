@@ -19,11 +19,17 @@ type Outcome struct {
 	// Payment and Block are nil while the payment is pending or reverted.
 	Payment *chain.Payment `json:"payment,omitempty"`
 	// Block is the one that the quorum or the anchor signed. The outcome was settled in it or before it.
+	// It is nil if a Wallet gives the outcome from its book.
 	Block *chain.Header `json:"block,omitempty"`
 	// Rival is the payment that used the nonce of a dropped one, if its proof shows that.
 	Rival *chain.Payment `json:"rival,omitempty"`
 	// WaitsForNonce is a node's word that the payment is held up until another uses this nonce.
 	WaitsForNonce *uint64 `json:"waits_for_nonce,omitempty"`
+
+	// Key and State are the order's, if the outcome comes from a Wallet. Earlier says that this call did not sign the payment.
+	Key     string `json:"key,omitempty"`
+	State   State  `json:"state,omitempty"`
+	Earlier bool   `json:"earlier,omitempty"`
 
 	// outdated says that the anchor has passed the payment's batch, so some node has a firmer proof.
 	outdated bool

@@ -36,19 +36,24 @@ const longestHold = 30 * time.Second
 // Send hands a signed payment to a node, and promises nothing more. Sending it again is always safe.
 // If enough nodes refuse it, the error wraps a *Refusal.
 func (c *Client) Send(ctx context.Context, p *chain.Payment) error {
+	resting := rests{}
 	return retry(ctx, func() error {
 		return c.sweep(ctx, func(node string) error {
-			_, err := c.post(ctx, node, p)
+			_, err := c.post(ctx, node, p, resting)
 			return err
 		})
 	})
 }
 
 // post also reports whether the node may hold the payment: it was reached, and did not say no.
-func (c *Client) post(ctx context.Context, node string, p *chain.Payment) (mayHold bool, err error) {
+func (c *Client) post(ctx context.Context, node string, p *chain.Payment, resting rests) (mayHold bool, err error) {
+	if err := resting.check(node); err != nil {
+		return false, err
+	}
 	reached := false
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { reached = true }})
 	err = c.call(ctx, node+"/v1/payments", api.NewSenderHold(c.genesis), p, new(chain.Receipt))
+	resting.note(node, overload(err))
 	_, saidNo := errors.AsType[*Refusal](err)
 	return reached && !saidNo, err
 }
@@ -75,12 +80,13 @@ func (c *Client) await(ctx context.Context, id chain.Hash, want Firmness, p *cha
 	}
 	// Each node that a payment is sent to forwards it, so resends slow down when the cluster does.
 	hold := c.patience
-	taken := p == nil
+	taken, resting := p == nil, rests{}
 	err = retry(ctx, func() error {
 		err := c.sweep(ctx, func(node string) (err error) {
 			if p != nil {
-				mayHold, err := c.post(ctx, node, p)
-				if taken = taken || mayHold; err != nil {
+				mayHold, err := c.post(ctx, node, p, resting)
+				taken = taken || mayHold
+				if err != nil {
 					return err
 				}
 			}
@@ -94,7 +100,7 @@ func (c *Client) await(ctx context.Context, id chain.Hash, want Firmness, p *cha
 		// A payment that one node may hold can pay whatever the others say, so only a proof ends the wait.
 		// One that has expired may have been sent before, and has a proof as soon as a later batch is anchored.
 		if errors.Is(err, errRefused) && (taken || hasCode(err, api.CodeExpired)) {
-			return errors.New(err.Error())
+			return plain(err)
 		}
 		return err
 	})

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -33,14 +32,18 @@ var errUnbalanced = errors.New("the node's list of payments does not add up to t
 // present final balance, and fails rather than leave out a part of the span that no node keeps.
 // It also fails if the span has ended but holds a payment that is not anchored yet.
 func (c *Client) Statement(ctx context.Context, address chain.Key, from, until chain.Time) (Statement, error) {
-	if address == c.genesis.FeeAccount && c.genesis.Fee > 0 {
+	if c.CollectsFees(address) {
 		return Statement{}, errors.New("the fee account has no statement, since no node lists the fees that it is paid")
 	}
 	_, final, err := c.account(ctx, address)
 	if err != nil {
 		return Statement{}, err
 	}
-	if until <= chain.TimeOf(time.Now()) {
+	now := chain.TimeOf(c.now())
+	if from > now {
+		return Statement{}, fmt.Errorf("the statement would open at %s, which has not come yet", dated(from))
+	}
+	if until <= now {
 		if err := c.checkAllFinal(ctx, address, from, until, final.at.height); err != nil {
 			return Statement{}, err
 		}
@@ -69,7 +72,8 @@ func (c *Client) Statement(ctx context.Context, address chain.Key, from, until c
 				s.Closing = book.Balance
 			}
 		}
-		if q.Cursor = page.Next; page.More {
+		q.Cursor = page.Next
+		if page.More {
 			continue
 		}
 		if err := c.checkNothingOlder(ctx, book.Account, page.FromHeight, from); err != nil {
@@ -114,7 +118,7 @@ func (c *Client) checkNothingOlder(ctx context.Context, before chain.Account, fi
 	})
 	if err == nil && block.Time >= since {
 		err = fmt.Errorf("the nodes that answered keep no payments from before block %d, of %s; start after that, or name a node that keeps more",
-			first, time.UnixMilli(int64(block.Time)).UTC().Format(time.RFC3339))
+			first, dated(block.Time))
 	}
 	return err
 }
@@ -133,7 +137,8 @@ func (r *rewind) undo(outcome Outcome) (Line, error) {
 		if r.Nonce == 0 || p.Nonce != r.Nonce-1 {
 			return Line{}, errUnbalanced
 		}
-		if r.Nonce--; paid {
+		r.Nonce--
+		if paid {
 			line.Sent, line.Fee = p.Amount, r.fee
 		}
 	}

@@ -29,7 +29,7 @@ async function call(path, body) {
     const answer = await response.json();
     if (response.ok) return answer;
     if (!response.headers.has("Retry-After") || tries === 30) throw new Error(answer.error.message);
-    await sleep(1000 * response.headers.get("Retry-After"));
+    await sleep(answer.error.retry_after_ms ?? 1000 * response.headers.get("Retry-After"));
   }
 }
 
@@ -52,6 +52,7 @@ async function pay() {
     const before = receipt.status;
     const wait = before === "committed" || before === "failed" ? "final" : "committed";
     receipt = await call(`/v1/payments/${receipt.id}?wait=${wait}&timeout=10s`);
+    if (receipt.reason === "given_up") receipt = await call("/v1/payments", payment);
     if (receipt.status !== before) console.log(receipt.status, receipt.id);
   }
   if (receipt.status === "dropped") throw new Error(`the payment did not pay: ${receipt.reason}`);

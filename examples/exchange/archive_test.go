@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -15,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -153,5 +155,17 @@ func TestArchivesServeWhatNodesHavePruned(t *testing.T) {
 	}
 	if out := wallet("history", exchange.String(), "--csv"); strings.Count(out, ",final,") != 3 {
 		t.Errorf("the statement is\n%s", out)
+	}
+
+	// One URL leads in turn to the archive and to two nodes that have pruned.
+	var turn atomic.Uint64
+	balancer := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.SetURL(must.Get(url.Parse(net.URLs[1+turn.Add(1)%3])))
+	}})
+	defer balancer.Close()
+	for range 6 {
+		if statement, err := net.Client(balancer.URL).Statement(ctx, exchange, 0, math.MaxInt64); err != nil || len(statement.Lines) != 3 {
+			t.Fatalf("through a balancer, the statement is %+v, %v", statement, err)
+		}
 	}
 }

@@ -143,9 +143,10 @@ func TestAStatementAddsUp(t *testing.T) {
 	if part != "opening balance 0 0 0 1000; final 0 300 1 699; dropped 0 0 0 699" {
 		t.Errorf("a part is %q", part)
 	}
-	if later := export(" --from " + fourth.AddDate(0, 0, 2).Format(time.DateOnly)); len(later) != 1 || later[0] != "opening balance 0 0 0 818" {
-		t.Errorf("a later day is %q", later)
+	if later := export(" --from " + time.Now().Format(time.RFC3339Nano)); len(later) != 1 || later[0] != "opening balance 0 0 0 818" {
+		t.Errorf("a later span is %q", later)
 	}
+	s.fails("wallet history --csv "+bob.Public().String()+" --from "+fourth.AddDate(0, 0, 2).Format(time.DateOnly), "has not come yet")
 	s.fails("wallet history --csv --from 31/01/2027", "is not a day")
 	s.fails("wallet history --csv --from 2027-02-01 --to 2027-01-31", "before --from")
 

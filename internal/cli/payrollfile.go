@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/client"
@@ -18,15 +19,24 @@ var payrollColumns = []sheet.Column{
 	{Names: []string{"reference", "ref"}, Optional: true},
 }
 
-// readPayroll returns a file's orders and their lines, or else all that is wrong with it.
-func readPayroll(path string, expiry time.Duration) (orders []client.Order, lines []int, err error) {
+// A payrollFile is a sheet of orders.
+type payrollFile struct {
+	orders []client.Order
+	// lines has each order's line, skipped the lines with no order, and unclear the amounts that have two readings.
+	lines            []int
+	skipped, unclear []sheet.Note
+}
+
+// readPayroll returns a file's orders, or else all that is wrong with it.
+func readPayroll(path string, expiry time.Duration) (*payrollFile, error) {
 	table, err := sheet.ReadFile(path, maxPayrollBytes, payrollColumns...)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if len(table.Ignored) > 0 {
 		fmt.Fprintf(os.Stderr, "Ignoring the columns %.40q.\n", table.Ignored)
 	}
+	f := new(payrollFile)
 	var problems sheet.Problems
 	for row, err := range table.Rows() {
 		order := client.Order{Expiry: expiry}
@@ -35,19 +45,32 @@ func readPayroll(path string, expiry time.Duration) (orders []client.Order, line
 				err = fmt.Errorf("line %d: %w", row.Line, err)
 			}
 		}
-		orders, lines = append(orders, order), append(lines, row.Line)
+		f.orders, f.lines = append(f.orders, order), append(f.lines, row.Line)
 		problems.Add(err)
-		if len(orders) > client.MaxPayroll {
-			return nil, nil, fmt.Errorf("%s has over %s rows; split it", path, number(client.MaxPayroll))
+		if len(f.orders) > client.MaxPayroll {
+			return nil, fmt.Errorf("%s has over %s rows; split it", path, number(client.MaxPayroll))
 		}
 	}
-	problems.AddDoubts(table)
 	if err := problems.Err(path); err != nil {
-		return nil, nil, fmt.Errorf("nothing was sent, since %w", err)
-	} else if len(orders) == 0 {
-		return nil, nil, fmt.Errorf("%s has no rows below its header", path)
+		return nil, fmt.Errorf("nothing was sent, since %w", err)
+	} else if len(f.orders) == 0 {
+		return nil, fmt.Errorf("%s has no rows below its header", path)
 	}
-	return orders, lines, nil
+	f.skipped, f.unclear = table.Skipped, table.Doubts()
+	return f, nil
+}
+
+// leaveOut skips some rows, which are given in order.
+func (f *payrollFile) leaveOut(rows []int, why string) {
+	orders, lines := f.orders, f.lines
+	f.orders, f.lines = nil, nil
+	for i, line := range lines {
+		if _, left := slices.BinarySearch(rows, i); left {
+			f.skipped = append(f.skipped, sheet.Note{Line: line, Text: why})
+		} else {
+			f.orders, f.lines = append(f.orders, orders[i]), append(f.lines, line)
+		}
+	}
 }
 
 func parseOrder(cells []string, order *client.Order) (err error) {

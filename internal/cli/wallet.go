@@ -15,6 +15,8 @@ type walletCommand struct {
 	Address    walletAddressCommand    `cmd:"" help:"Print a key file's address."`
 	Passphrase walletPassphraseCommand `cmd:"" help:"Set, change or remove a key file's passphrase."`
 	Pay        walletPayCommand        `cmd:"" help:"Pay, and wait for a proven outcome."`
+	Pending    walletPendingCommand    `cmd:"" help:"List the orders that are not yet paid for good, dropped or cancelled."`
+	Cancel     walletCancelCommand     `cmd:"" help:"Cancel orders, unless they pay first."`
 	Balance    walletBalanceCommand    `cmd:"" help:"Show an account's final and committed balances."`
 	Receipt    walletReceiptCommand    `cmd:"" help:"Show a payment's proven outcome."`
 	History    walletHistoryCommand    `cmd:"" help:"List the payments to and from an account, newest first."`

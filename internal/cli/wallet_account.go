@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 
@@ -68,6 +69,9 @@ func (c *walletHistoryCommand) Run(ctx context.Context) error {
 		}
 		if c.Cursor == "" && len(page.Outcomes)+len(page.Reverted) == 0 && page.FromHeight > 1 {
 			return fmt.Errorf("can't tell: the account has no payments from block %d on, and the nodes that answered keep none from before that; name an archive with --node", page.FromHeight)
+		}
+		if nodes.CollectsFees(address) {
+			fmt.Fprintln(os.Stderr, "This account is paid the chain's fees, which are in its balance and in no list.")
 		}
 		if !c.JSON {
 			return printHistory(address, page)

@@ -59,6 +59,20 @@ func stuckOnAccounts(t *testing.T, node string) string {
 	return server.URL
 }
 
+// swallowing passes calls to a node, but loses every payment.
+func swallowing(t *testing.T, node string) string {
+	proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(node)))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			w.WriteHeader(http.StatusBadGateway)
+		} else {
+			proxy.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
 func TestAPaymentsFateIsKnown(t *testing.T) {
 	t.Parallel()
 	net := devnettest.Start(t, time.Minute)
@@ -86,7 +100,7 @@ func TestAPaymentsFateIsKnown(t *testing.T) {
 	t.Run("an order that is tried again with its nonce is paid, once", func(t *testing.T) {
 		s, payee := newPayer(t, net, 2)
 		net.Hold()
-		s.fails("wallet pay "+payee+" 10 --wait final --timeout 2s", "--nonce 0")
+		s.fails("wallet pay "+payee+" 10 --wait final --timeout 2s", "with nonce 0", "--id")
 		s.says("wallet pay "+payee+" 10 --nonce 0", "committed (reversible)")
 		net.Release()
 		s.says("wallet pay "+payee+" 10 --nonce 0 --wait final", "FINAL")
@@ -113,19 +127,19 @@ func TestAPayrollPaysNobodyTwiceThroughACrashAndAReset(t *testing.T) {
 	s.write("pay.csv", file+"1.5;Bo;"+payee+"\r\n1;Cy;12\r\n")
 	s.fails("wallet pay --file pay.csv", "line 1103: amount", "line 1104: to")
 	s.write("pay.csv", file+"1 000 000 000 000 000;Bo;"+payee)
-	s.fails("wallet pay --file pay.csv", "none of them was sent")
+	s.fails("wallet pay --file pay.csv --duplicates pay", "none of them was sent")
 	s.says("wallet history "+payee, "No payments")
 
 	s.write("pay.csv", file)
 	net.Hold()
-	killed := devnettest.Command(t, "wallet", "pay", "--file", "pay.csv", "--devnet", net.Dir, "--key", "wallet.toml")
+	killed := devnettest.Command(t, "wallet", "pay", "--file", "pay.csv", "--duplicates", "pay", "--devnet", net.Dir, "--key", "wallet.toml")
 	killed.Dir = s.dir
 	must.Pass(t, killed.Start())
 	s.eventually("wallet history --limit 1 "+payee, "+2")
 	s.fails("wallet pay --file pay.csv", "by another run")
 	must.Pass(t, killed.Process.Kill())
 	_ = killed.Wait()
-	s.fails("wallet pay --file pay.csv --record elsewhere --wait committed --timeout 20s", "lacks an earlier run")
+	s.fails("wallet pay --file pay.csv --duplicates pay --record elsewhere --wait committed --timeout 20s", "is held")
 	if outcomes := string(must.Get(os.ReadFile(filepath.Join(s.dir, "pay.outcomes.csv")))); strings.Count(outcomes, ",open,") != rows {
 		t.Errorf("any row of a killed run may have paid, but the outcomes are %.500s", outcomes)
 	}
@@ -136,17 +150,16 @@ func TestAPayrollPaysNobodyTwiceThroughACrashAndAReset(t *testing.T) {
 	s.says("wallet pay --file pay.csv", "paid, FINAL 1,100")
 	s.says("wallet pay --file pay.csv --json", `"paid_earlier": 1100`)
 	s.write("copy.csv", file)
-	s.fails("wallet pay --file copy.csv", `another payroll, "pay"`)
+	s.fails("wallet pay --duplicates pay --file copy.csv", `another payroll, "pay"`)
 	s.write("mended.csv", strings.Replace(file, "2;Ann", "3;Ann", 1))
-	s.fails("wallet pay --file mended.csv", "1099 of its 1100", `another payroll, "pay"`)
-	s.fails("wallet pay --file pay.csv --record elsewhere", "lacks an earlier run")
+	s.fails("wallet pay --duplicates pay --file mended.csv", "1099 of its 1100", `another payroll, "pay"`)
+	s.fails("wallet pay --duplicates pay --file pay.csv --record elsewhere", "for 1100 of its 1100 orders, the order is held")
 	s.write("pay.csv", strings.Replace(file, "2;Ann", "3;Ann", 1))
 	s.fails("wallet pay --file pay.csv", "lost or changed an order")
-	s.fails("wallet pay --file pay.csv --name pay --record elsewhere", "lacks an earlier run")
 	must.Pass(t, os.CopyFS(filepath.Join(s.dir, "backup"), os.DirFS(filepath.Join(s.dir, "wallet-record"))))
-	s.write("pay.csv", file+"\"1,000\";Bo;"+payee)
-	s.says("wallet pay --file pay.csv", "paid, FINAL 1,101")
-	s.fails("wallet pay --file pay.csv --record backup", "lacks an earlier run")
+	s.write("pay.csv", file+"1000;Bo;"+payee)
+	s.says("wallet pay --file pay.csv --name pay", "paid now 1 paid earlier 1,100 paid, FINAL 1,101")
+	s.fails("wallet pay --file pay.csv --name pay --record backup", "for 1 of its 1101 orders, the order is held")
 	s.hasFinal(payee, 2*rows+1000)
 	if outcomes := string(must.Get(os.ReadFile(filepath.Join(s.dir, "pay.outcomes.csv")))); strings.Count(outcomes, ",final,") != rows+1 {
 		t.Errorf("the outcomes are %.500s", outcomes)

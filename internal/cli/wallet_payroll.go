@@ -12,9 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
-	"harbor.example/kestrel/internal/base/sheet"
 	"harbor.example/kestrel/internal/base/wholefile"
 	"harbor.example/kestrel/keys"
 )
@@ -25,86 +23,115 @@ const (
 	timePerRow = 10 * time.Millisecond
 )
 
+// payrollFlags go with --file.
+type payrollFlags struct {
+	Name       string         `group:"Payroll" help:"The payroll's name, such as 2027-01 (default: the file's). Runs with one name pay each row once."`
+	DryRun     bool           `group:"Payroll" help:"Show what would be paid, and send nothing."`
+	Yes        bool           `group:"Payroll" short:"y" help:"Ask nothing, as without a terminal. A doubtful payroll is still refused."`
+	Repeated   *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that another payroll or order has too: pay again, or count them as the same."`
+	Duplicates *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that equal one above them."`
+	Cancelled  *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that were cancelled."`
+	AsRead     bool           `group:"Payroll" help:"Accept amounts that have two readings, as the preview reads them."`
+}
+
 // payrollTally sums up a payroll. Unpaid rows are proven so, and open ones are not known yet.
 type payrollTally struct {
 	Rows        int    `json:"rows"`
 	Paid        int    `json:"paid"`
+	PaidNow     int    `json:"paid_now"`
 	PaidEarlier int    `json:"paid_earlier"`
 	Final       int    `json:"final"`
 	Unpaid      int    `json:"unpaid"`
+	Cancelled   int    `json:"cancelled"`
 	Outcomes    string `json:"outcomes"`
 }
 
 func (c *walletPayCommand) payFile(ctx context.Context) error {
-	orders, lines, err := readPayroll(c.File, c.Expiry)
+	file, err := readPayroll(c.File, c.Expiry)
 	if err != nil {
 		return printable(err)
 	}
-	stem := strings.TrimSuffix(c.File, filepath.Ext(c.File))
-	outcomesPath := stem + ".outcomes.csv"
-	earlier, noOutcomes := os.ReadFile(outcomesPath)
-	payroll := client.Payroll{
-		Name: cmp.Or(c.Name, filepath.Base(stem)), Orders: orders, Repeats: c.Name != "", Resumes: c.Name == "" && noOutcomes == nil,
-	}
-	payroll.Signed = signedFor(payroll.Name, earlier)
-	save := func(outcomes []client.PayrollOutcome, running bool) error {
-		return wholefile.Write(outcomesPath, 0o644, func(w io.Writer) error { return writeOutcomes(w, payroll.Name, orders, lines, outcomes, running) })
-	}
-	// A run that is killed must leave its trace beside the file too, or one with another record would pay every row again.
-	payroll.Sending = func(outcomes []client.PayrollOutcome) error { return save(outcomes, true) }
-	known, shown := map[int]bool{}, time.Now()
-	payroll.Progress = func(order int, _ client.PayrollOutcome) {
-		if known[order] = true; time.Since(shown) >= progressEvery {
-			shown = time.Now()
-			fmt.Fprintf(os.Stderr, "%s of %s rows have an outcome.\n", number(len(known)), number(len(orders)))
+	c.Timeout = cmp.Or(c.Timeout, 3*time.Minute+time.Duration(len(file.orders))*timePerRow)
+	// The timeout is for each step with the chain, and not for the person's answers.
+	return c.useWallet(ctx, !c.DryRun, func(_ context.Context, _ *client.Client, wallet *client.Wallet) error {
+		preview, err := c.review(ctx, wallet, file)
+		if err != nil || c.DryRun {
+			return err
 		}
-	}
-	c.Timeout = cmp.Or(c.Timeout, 3*time.Minute+time.Duration(len(orders))*timePerRow)
-	return c.useWallet(ctx, func(ctx context.Context, _ *client.Client, wallet *client.Wallet) error {
-		fmt.Fprintf(os.Stderr, "Running the payroll %q, of %s rows.\n", payroll.Name, number(len(orders)))
-		outcomes, err := wallet.PayMany(ctx, payroll, c.firmness(client.Final))
-		if tally, begun := tallyPayroll(outcomes, outcomesPath); begun {
-			err = errors.Join(err, save(outcomes, false), c.printTally(tally))
-			if err != nil || tally.Paid < tally.Rows {
-				return errors.Join(err, fmt.Errorf("%s rows are not known to be paid; run the same command again, which pays nobody twice", number(tally.Rows-tally.Paid)))
-			}
-		}
-		return advisePayroll(err, outcomesPath)
+		return c.runPayroll(ctx, wallet, file, preview.Due > 0)
 	})
 }
 
-func advisePayroll(err error, outcomesPath string) error {
-	const anew = "To pay every row as a new payroll, give it a new --name"
-	switch {
-	case errors.Is(err, client.ErrPayrollChanged):
-		return fmt.Errorf("%w\nNothing was sent. Put that row back to go on. %s", err, anew)
-	case errors.Is(err, client.ErrPayrollRepeated):
-		return fmt.Errorf("%w\nNothing was sent. Give that one's --name to go on with it. %s", err, anew)
-	case errors.Is(err, client.ErrPayrollUnknown):
-		return fmt.Errorf("%w, though %s shows one\nNothing was sent. Give the key, chain, --record and --name of that run. %s", err, outcomesPath, anew)
+func (c *walletPayCommand) stem() string { return strings.TrimSuffix(c.File, filepath.Ext(c.File)) }
+
+func (c *walletPayCommand) payroll(file *payrollFile) client.Payroll {
+	p := client.Payroll{Name: c.Name, Orders: file.orders, IfRepeated: given(c.Repeated), IfHeld: given(c.Held), IfCancelled: given(c.Cancelled)}
+	if c.Name == "" {
+		p.Name, p.Source = filepath.Base(c.stem()), c.stem()
 	}
-	return err
+	return p
 }
 
-// tallyPayroll also reports whether any row has a payment.
-func tallyPayroll(outcomes []client.PayrollOutcome, path string) (t payrollTally, begun bool) {
-	t = payrollTally{Rows: len(outcomes), Outcomes: path}
+func (c *walletPayCommand) step(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("gave up at the --timeout of %s", c.Timeout))
+}
+
+func (c *walletPayCommand) runPayroll(ctx context.Context, wallet *client.Wallet, file *payrollFile, due bool) error {
+	ctx, cancel := c.step(ctx)
+	defer cancel()
+	payroll, path := c.payroll(file), c.stem()+".outcomes.csv"
+	save := func(outcomes []client.PayrollOutcome, running bool) error {
+		return wholefile.Write(path, 0o644, func(w io.Writer) error { return writeOutcomes(w, payroll.Name, file, outcomes, running) })
+	}
+	payroll.Sending = func(outcomes []client.PayrollOutcome) error { return save(outcomes, true) }
+	known, shown := 0, time.Now()
+	payroll.Progress = func(int, client.PayrollOutcome) {
+		known++
+		if time.Since(shown) >= progressEvery {
+			shown = time.Now()
+			fmt.Fprintf(os.Stderr, "%s of %s rows have an outcome.\n", number(known), number(len(file.orders)))
+		}
+	}
+	outcomes, err := wallet.PayMany(ctx, payroll, c.firmness(client.Final))
+	if outcomes == nil {
+		return advisePayroll(err)
+	}
+	tally := tallyPayroll(outcomes, path)
+	err = errors.Join(err, save(outcomes, false), c.printTally(tally))
+	switch left := counted(tally.Rows-tally.Paid-tally.Cancelled, "row"); {
+	case errors.Is(err, client.ErrNeedsArchive):
+		return fmt.Errorf("%w\nFor %s, run the same command with an archive in --node. Don't pay them in another way", err, left)
+	case errors.Is(err, client.ErrUnfinished):
+		return adviseUnfinished(err)
+	case err != nil || tally.Paid+tally.Cancelled < tally.Rows:
+		return errors.Join(err, fmt.Errorf("%s not known to be paid; run the same command again, which pays nobody twice, or stop with 'kestrel wallet cancel --name %q'", left, payroll.Name))
+	case tally.Cancelled > 0 && payroll.IfCancelled != client.Skip:
+		return fmt.Errorf("%s cancelled while the payroll ran", counted(tally.Cancelled, "row"))
+	case !due && tally.PaidNow == 0:
+		fmt.Fprintln(os.Stderr, "This run paid nobody anew. A new payroll needs a new --name.")
+	}
+	return nil
+}
+
+func tallyPayroll(outcomes []client.PayrollOutcome, path string) payrollTally {
+	t := payrollTally{Rows: len(outcomes), Outcomes: path}
 	for _, o := range outcomes {
-		status := o.Receipt.Status
-		if begun = begun || o.Payment != nil; !status.Paid() {
-			if status.Decided() {
-				t.Unpaid++
-			}
-			continue
-		}
-		if t.Paid++; o.Earlier {
+		switch status := o.Receipt.Status; {
+		case o.State == client.Cancelled:
+			t.Cancelled++
+		case status.Paid() && o.Earlier:
 			t.PaidEarlier++
+		case status.Paid():
+			t.PaidNow++
+		case status.Decided():
+			t.Unpaid++
 		}
-		if status.Settled() {
+		if o.State == client.Paid {
 			t.Final++
 		}
 	}
-	return t, begun
+	t.Paid = t.PaidNow + t.PaidEarlier
+	return t
 }
 
 func (c *walletPayCommand) printTally(t payrollTally) error {
@@ -113,48 +140,42 @@ func (c *walletPayCommand) printTally(t payrollTally) error {
 	}
 	rows := newTable()
 	rows.add("rows", number(t.Rows))
+	rows.add("paid now", number(t.PaidNow))
+	rows.add("paid earlier", number(t.PaidEarlier))
 	rows.add("paid, FINAL", number(t.Final))
 	rows.add("paid (reversible)", number(t.Paid-t.Final))
 	rows.add("not paid", number(t.Unpaid))
-	rows.add("open or not sent", number(t.Rows-t.Paid-t.Unpaid))
+	rows.add("cancelled", number(t.Cancelled))
+	rows.add("open or not sent", number(t.Rows-t.Paid-t.Unpaid-t.Cancelled))
 	rows.add("outcomes", t.Outcomes)
-	if t.PaidEarlier > 0 {
-		fmt.Fprintf(os.Stderr, "%s of the paid rows were sent by an earlier run, and not paid again. A new payroll needs a new --name.\n", number(t.PaidEarlier))
-	}
 	return rows.Flush()
 }
 
-// signedFor returns the payments that a file of outcomes shows for a payroll. It skips what it
-// can't read, since the file is only a second witness, and people may have edited it.
-func signedFor(name string, outcomes []byte) (ids []chain.Hash) {
-	table, err := sheet.Open(outcomes, sheet.Column{Names: []string{"payroll"}}, sheet.Column{Names: []string{"id"}})
-	if err != nil {
-		return nil
-	}
-	for row, err := range table.Rows() {
-		var id chain.Hash
-		if err == nil && row.Cells[0] == strings.TrimSpace(name) && id.UnmarshalText([]byte(row.Cells[1])) == nil {
-			ids = append(ids, id)
-		}
-	}
-	return ids
-}
-
 // writeOutcomes calls every unpaid row open while the payroll is running, so that the file stays true if the run is killed.
-func writeOutcomes(w io.Writer, name string, orders []client.Order, lines []int, outcomes []client.PayrollOutcome, running bool) error {
+func writeOutcomes(w io.Writer, name string, file *payrollFile, outcomes []client.PayrollOutcome, running bool) error {
 	out := csv.NewWriter(w)
 	// The writer keeps its first error for Error.
-	_ = out.Write([]string{"line", "to", "amount", "reference", "status", "reason", "nonce", "id", "payroll"})
+	_ = out.Write([]string{"line", "to", "amount", "reference", "status", "reason", "nonce", "id", "payroll", "paid", "order"})
 	for i, o := range outcomes {
-		status, nonce, id := "not_sent", "", ""
+		status, reason, nonce, id, paid := "not_sent", string(o.Receipt.Reason), "", "", ""
 		if o.Payment != nil {
 			status, nonce, id = cmp.Or(string(o.Receipt.Status), "open"), fmt.Sprint(o.Payment.Nonce), o.Receipt.ID.String()
 		}
-		if running && !o.Receipt.Status.Paid() {
-			status, o.Receipt.Reason = "open", ""
+		switch {
+		case o.Receipt.Status.Paid() && o.Earlier:
+			paid = "earlier"
+		case o.Receipt.Status.Paid():
+			paid = "now"
+		case o.State == client.Cancelled || (o.State == client.Held && !running):
+			status, reason = string(o.State), ""
+		case running:
+			status, reason = "open", ""
 		}
-		order := &orders[i]
-		_ = out.Write([]string{fmt.Sprint(lines[i]), keys.FormatAddress(order.To), fmt.Sprint(order.Amount), fmt.Sprint(order.Reference), status, string(o.Receipt.Reason), nonce, id, name})
+		order := &file.orders[i]
+		_ = out.Write([]string{
+			fmt.Sprint(file.lines[i]), keys.FormatAddress(order.To), fmt.Sprint(order.Amount), fmt.Sprint(order.Reference),
+			status, reason, nonce, id, name, paid, o.Key,
+		})
 	}
 	out.Flush()
 	return out.Error()

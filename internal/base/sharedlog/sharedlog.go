@@ -73,7 +73,11 @@ func (l *Log[T]) Read() (records []T, anew bool, err error) {
 	}
 	defer file.Close()
 	heading, end, count := make([]byte, len(l.heading)), l.end, l.records
-	if _, err := file.ReadAt(heading, 0); err != nil || l.heading == nil || !bytes.Equal(heading, l.heading) {
+	_, err = file.ReadAt(heading, 0)
+	if err == nil && end > 0 { // An older copy that was put back has the same heading, but ends sooner.
+		_, err = file.ReadAt(make([]byte, 1), end-1)
+	}
+	if err != nil || l.heading == nil || !bytes.Equal(heading, l.heading) {
 		anew, end, count = true, 0, 0
 	}
 	text, err := io.ReadAll(io.NewSectionReader(file, end, 1<<62))

@@ -1,0 +1,67 @@
+package client
+
+import (
+	"net/url"
+	"sync"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+// One URL may lead to several nodes, of which only some keep old blocks.
+const (
+	// probes is how often a URL is asked again, once, to find out whether it does.
+	probes = 24
+	// digs is how often one that does is asked again for the node that keeps most.
+	digs = 64
+	// A balancer may choose a node for each connection, so every few tries take a new one.
+	triesPerConnection = 4
+)
+
+// depths keeps what each host's answers have shown of how far back it reaches.
+type depths struct {
+	mu    sync.Mutex
+	hosts map[string]*depth
+}
+
+type depth struct {
+	lowest, last chain.Height
+	// mixed says that the first block has fallen, which pruning never makes it do.
+	mixed, probed bool
+}
+
+// again notes an answer, and reports whether one that pruning has cut short is worth another try.
+func (d *depths) again(host string, first chain.Height, cutShort bool, tries int) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.hosts[host] == nil {
+		d.hosts[host] = &depth{lowest: first}
+	}
+	h := d.hosts[host]
+	h.mixed = h.mixed || first < h.last
+	h.lowest, h.last = min(h.lowest, first), first
+	switch {
+	case !cutShort || first <= 1:
+		return false
+	case !h.mixed:
+		h.probed = h.probed || tries >= probes
+		return !h.probed
+	case tries >= digs: // that node has gone, or has pruned too
+		h.lowest = first
+	}
+	return first > h.lowest
+}
+
+// deepest repeats a call until its answer is whole, or comes from the node behind the URL that keeps most.
+func (c *Client) deepest(address string, call func() (covers api.Coverage, cutShort bool)) {
+	u, err := url.Parse(address)
+	for tries := 1; ; tries++ {
+		covers, cutShort := call()
+		if err != nil || covers.FirstHeight == 0 || !c.depths.again(u.Host, covers.FirstHeight, cutShort, tries) {
+			return
+		}
+		if tries%triesPerConnection == 0 {
+			c.http.CloseIdleConnections()
+		}
+	}
+}

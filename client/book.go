@@ -1,0 +1,189 @@
+package client
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
+
+// keylessKept is for how many more orders a closed one with no key of its caller's is remembered.
+const keylessKept = 10_000
+
+// A book is all that a wallet remembers. It knows no clock and no network.
+type book struct {
+	orders map[string]*Entry
+	// live has the keys of the orders whose payments hold a nonce.
+	live map[uint64][]string
+	// gaps are the nonces that the book's own payments have left unused or are to leave, each with its void or nil.
+	// A void pays nothing to the wallet itself, and so only uses up its nonce.
+	gaps map[uint64]*chain.Payment
+	// strangers are the key's payments on the chain that no order owns, by rising nonce.
+	strangers map[terms][]stranger
+	// accounted has the nonces from compared on whose anchored payment is known.
+	accounted map[uint64]bool
+	// sources has the Source of each payroll.
+	sources map[string]string
+	marks
+
+	// unsaved is what has changed since the last save, and outdated counts the entries that saves have replaced.
+	unsaved  page
+	changed  bool
+	outdated int
+}
+
+// marks only ever rise.
+type marks struct {
+	// Floor says that anchored payments have used every nonce below it.
+	Floor uint64 `json:"floor,omitempty"`
+	// Compared says that the book knows the payment of every nonce below it.
+	Compared uint64 `json:"compared,omitempty"`
+	// Count is the newest order's Number.
+	Count uint64 `json:"count,omitempty"`
+}
+
+type stranger struct {
+	Payment chain.Payment `json:"payment"`
+	// Time is a node's word.
+	Time chain.Time `json:"time"`
+}
+
+type gapNote struct {
+	Nonce uint64         `json:"nonce"`
+	Void  *chain.Payment `json:"void,omitempty"`
+}
+
+// A page is a change to a book. It is saved as one line, and so wholly or not at all.
+type page struct {
+	Orders    []*Entry          `json:"orders,omitempty"`
+	Withdrawn []string          `json:"withdrawn,omitempty"`
+	Gaps      []gapNote         `json:"gaps,omitempty"`
+	Strangers []stranger        `json:"strangers,omitempty"`
+	Accounted []uint64          `json:"accounted,omitempty"`
+	Sources   map[string]string `json:"sources,omitempty"`
+	marks
+}
+
+func newBook() *book {
+	return &book{
+		orders: map[string]*Entry{}, live: map[uint64][]string{}, gaps: map[uint64]*chain.Payment{},
+		strangers: map[terms][]stranger{}, accounted: map[uint64]bool{}, sources: map[string]string{},
+	}
+}
+
+// write makes a change, which is saved when the book is put back.
+func (b *book) write(p page) {
+	b.apply(&p)
+	u := &b.unsaved
+	u.Orders, u.Withdrawn = append(u.Orders, p.Orders...), append(u.Withdrawn, p.Withdrawn...)
+	u.Gaps, u.Strangers = append(u.Gaps, p.Gaps...), append(u.Strangers, p.Strangers...)
+	u.Accounted, u.marks = append(u.Accounted, p.Accounted...), b.marks
+	if p.Sources != nil {
+		u.Sources = b.sources
+	}
+	b.changed = true
+}
+
+func (b *book) apply(p *page) {
+	for _, s := range p.Strangers {
+		b.addStranger(s)
+	}
+	for _, e := range p.Orders {
+		b.remove(e.Key)
+		b.orders[e.Key] = e
+		if e.State.live() {
+			b.live[e.Payment.Nonce] = append(b.live[e.Payment.Nonce], e.Key)
+			b.dropStranger(e.Payment)
+		}
+	}
+	for _, key := range p.Withdrawn {
+		b.remove(key)
+	}
+	for _, g := range p.Gaps {
+		b.gaps[g.Nonce] = g.Void
+	}
+	for _, nonce := range p.Accounted {
+		if nonce >= b.Compared {
+			b.accounted[nonce] = true
+		}
+	}
+	maps.Copy(b.sources, p.Sources)
+	b.marks = marks{max(b.Floor, p.Floor), max(b.Compared, p.Compared), max(b.Count, p.Count)}
+	for ; b.accounted[b.Compared]; b.Compared++ {
+		delete(b.accounted, b.Compared)
+	}
+}
+
+func (b *book) remove(key string) {
+	e := b.orders[key]
+	if e == nil {
+		return
+	}
+	delete(b.orders, key)
+	b.outdated++
+	if e.State.live() {
+		deleteFrom(b.live, e.Payment.Nonce, func(other string) bool { return other == key })
+	}
+}
+
+func (b *book) addStranger(s stranger) {
+	b.dropStranger(&s.Payment)
+	equals := b.strangers[termsOf(&s.Payment)]
+	at, _ := slices.BinarySearchFunc(equals, s.Payment.Nonce, func(s stranger, nonce uint64) int { return cmp.Compare(s.Payment.Nonce, nonce) })
+	b.strangers[termsOf(&s.Payment)] = slices.Insert(equals, at, s)
+}
+
+func (b *book) dropStranger(p *chain.Payment) {
+	deleteFrom(b.strangers, termsOf(p), func(s stranger) bool { return s.Payment.Nonce == p.Nonce && s.Payment.Expires == p.Expires })
+}
+
+func deleteFrom[K comparable, V any](lists map[K][]V, key K, match func(V) bool) {
+	lists[key] = slices.DeleteFunc(lists[key], match)
+	if len(lists[key]) == 0 {
+		delete(lists, key)
+	}
+}
+
+// summary returns one page with all that is still worth keeping.
+func (b *book) summary() page {
+	p := page{Sources: b.sources, marks: b.marks}
+	p.Orders = b.entries(func(e *Entry) bool { return !e.keyless() || !e.State.Closed() || e.Number+keylessKept > b.Count })
+	for nonce, void := range b.gaps {
+		if nonce >= b.Floor {
+			p.Gaps = append(p.Gaps, gapNote{nonce, void})
+		}
+	}
+	for _, equals := range b.strangers {
+		p.Strangers = append(p.Strangers, equals...)
+	}
+	p.Accounted = slices.Collect(maps.Keys(b.accounted))
+	return p
+}
+
+// entries returns the orders that pass a test, oldest first.
+func (b *book) entries(test func(*Entry) bool) (found []*Entry) {
+	for _, e := range b.orders {
+		if test(e) {
+			found = append(found, e)
+		}
+	}
+	slices.SortFunc(found, func(a, b *Entry) int { return cmp.Compare(a.Number, b.Number) })
+	return found
+}
+
+// holders returns the live orders with a nonce.
+func (b *book) holders(nonce uint64) (found []*Entry) {
+	for _, key := range b.live[nonce] {
+		found = append(found, b.orders[key])
+	}
+	return found
+}
+
+// liveEntries returns the live orders by rising nonce.
+func (b *book) liveEntries() (found []*Entry) {
+	for _, nonce := range slices.Sorted(maps.Keys(b.live)) {
+		found = append(found, b.holders(nonce)...)
+	}
+	return found
+}

@@ -1,0 +1,84 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+)
+
+// Pending returns the orders that are not closed, oldest first. It reads only the book: see Refresh.
+func (w *Wallet) Pending(ctx context.Context) (pending []Entry, err error) {
+	err = w.shelf.use(ctx, func(b *book) {
+		for _, e := range b.entries(func(e *Entry) bool { return !e.State.Closed() }) {
+			pending = append(pending, *e)
+		}
+	})
+	return pending, err
+}
+
+// Refresh closes the orders whose fate the chain has anchored. It signs nothing, and sends nothing that could still pay.
+func (w *Wallet) Refresh(ctx context.Context) error {
+	_, err := w.survey(ctx, false)
+	return err
+}
+
+// Resume sees through every order that may have been sent, and returns their outcomes, even with an error.
+// It signs for no order, so one that lapses stays unpaid.
+func (w *Wallet) Resume(ctx context.Context, want Firmness) ([]Outcome, error) {
+	if err := want.check(); err != nil {
+		return nil, err
+	}
+	var tasks []*task
+	err := w.shelf.use(ctx, func(b *book) {
+		for _, e := range b.liveEntries() {
+			if e.State != Signed {
+				tasks = append(tasks, &task{entry: e})
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return w.seeThrough(ctx, tasks, want)
+}
+
+// Cancel closes orders without paying them, if it still can. One that was never signed is just closed. For one that may
+// have been sent, a payment of 0 to the wallet itself races for its nonce, and costs the fee if it wins.
+//
+// It returns the orders' outcomes, even with an error. State is Cancelled, or Paid if the payment won.
+// It is Cancelling if the call ended first: the wallet won't send that payment again, but it may still pay.
+func (w *Wallet) Cancel(ctx context.Context, keys ...string) ([]Outcome, error) {
+	var tasks []*task
+	var unknown error
+	err := w.shelf.use(ctx, func(b *book) {
+		for _, key := range keys {
+			if b.orders[key] == nil {
+				unknown = fmt.Errorf("%w as %q, so nothing was cancelled", ErrNoOrder, key)
+				return
+			}
+		}
+		for _, key := range keys {
+			tasks = append(tasks, &task{entry: b.move(b.orders[key], moveCancel, nil, nil)})
+		}
+	})
+	if err := cmp.Or(err, unknown); err != nil {
+		return nil, err
+	}
+	return w.seeThrough(ctx, tasks, Final)
+}
+
+func (w *Wallet) seeThrough(ctx context.Context, tasks []*task, want Firmness) (outcomes []Outcome, err error) {
+	for _, t := range tasks {
+		if t.entry.State == Cancelling { // No void is needed for what is decided, and one needs the nodes' time.
+			err = w.Refresh(ctx)
+			break
+		}
+	}
+	if err == nil {
+		err = (&errand{Wallet: w, want: want}).run(ctx, tasks)
+	}
+	for _, t := range tasks {
+		outcomes, err = append(outcomes, t.outcome(w.client.ChainID())), cmp.Or(err, t.err)
+	}
+	return outcomes, err
+}

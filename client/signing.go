@@ -1,0 +1,136 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+// ErrUnfinished means that a payroll was stopped with rows that are in no block. A new payment's nonce would
+// follow theirs, and so would make them pay. Run that payroll again, call Resume, or cancel its rows.
+var ErrUnfinished = errors.New("a payroll was stopped while it was sending")
+
+// sign holds, adopts or signs each active order that has no payment, and makes a further move with those that it signs.
+func (e *errand) sign(ctx context.Context, then move) error {
+	unsigned := slices.DeleteFunc(slices.Clone(e.active), func(t *task) bool { return !t.entry.State.unsigned() })
+	if e.view == nil && unsigned[0].order.Nonce != nil {
+		e.view = new(view)
+	} else if e.view == nil {
+		if err := e.look(ctx, then == moveSend); err != nil {
+			return err
+		}
+	}
+	now := e.client.now()
+	return e.shelf.use(ctx, func(b *book) {
+		rule := holdRule{unseen: e.view.unseen > b.Compared, matched: map[terms]int{}}
+		nonce := e.view.Committed.Nonce
+		for _, t := range unsigned {
+			if !t.reread(b) {
+				continue
+			}
+			decision, match := moveSign, (*stranger)(nil)
+			if e.compares {
+				decision, match = rule.judge(b, t.entry.terms(), t.order.IfHeld)
+			}
+			switch decision {
+			case moveHold:
+				t.entry, t.err = b.move(t.entry, moveHold, nil, nil), e.held(match)
+			case moveAdopt:
+				t.entry, t.signatures = b.move(t.entry, moveAdopt, &match.Payment, nil), 0
+				rule.matched[t.entry.terms()]-- // it is a stranger no more
+			default:
+				nonce = b.freeNonce(nonce)
+				t.entry = b.move(b.move(t.entry, moveSign, e.payment(&t.order, nonce, now), nil), then, nil, nil)
+				t.signatures++
+			}
+		}
+		if rule.unseen && unsigned[0].order.IfHeld == PayAnyway { // or every later order would be held too
+			b.write(page{marks: marks{Compared: e.view.unseen}})
+		}
+	})
+}
+
+// reread reports whether the order is still as unsigned as it was before the survey.
+// Another call may have signed for it since, and only a later survey can show why that payment lapsed.
+func (t *task) reread(b *book) bool {
+	before, now := t.entry, b.orders[t.entry.Key]
+	if now == nil {
+		t.err = ErrNoOrder
+		return false
+	}
+	t.entry = now
+	return now.State.unsigned() && (now.Payment == nil || same(now.Payment, before.Payment))
+}
+
+func (e *errand) held(match *stranger) error {
+	if match == nil {
+		return fmt.Errorf("%w: the book lacks the payment with nonce %d, and no node shows it; an archive would", ErrHeld, e.view.unseen-1)
+	}
+	return fmt.Errorf("%w: the book lacks payment %s of %s, which has the same payee, amount and reference",
+		ErrHeld, match.Payment.ID(e.client.ChainID()), dated(match.Time))
+}
+
+func (w *Wallet) payment(o *Order, nonce uint64, now time.Time) *chain.Payment {
+	if o.Nonce != nil {
+		nonce = *o.Nonce
+	}
+	p := &chain.Payment{To: o.To, Amount: o.Amount, Reference: o.Reference, Nonce: nonce, Expires: o.expires(now)}
+	p.Sign(w.client.ChainID(), w.key)
+	return p
+}
+
+// look surveys the chain. Before sending, it gives what stands in the way a moment to pass.
+func (e *errand) look(ctx context.Context, sending bool) error {
+	for began := time.Now(); ; pause(ctx, e.client.grace()) {
+		v, err := e.survey(ctx, e.compares)
+		if err != nil {
+			return err
+		}
+		if sending {
+			err = e.obstacle(ctx, &v)
+		}
+		if err == nil {
+			e.view = &v
+			return nil
+		}
+		if time.Since(began) >= e.client.patience {
+			return err
+		}
+	}
+}
+
+// obstacle says why nothing should be signed now. Only at this point is a refusal the end of an order.
+func (e *errand) obstacle(ctx context.Context, v *view) error {
+	if !v.exists {
+		return api.Refuse(api.CodeUnknownSender, "%s has no account, since it has never been paid", e.key.Public())
+	}
+	own := map[string]bool{}
+	for _, t := range slices.Concat(e.active, e.queue) {
+		own[t.entry.Key] = true
+	}
+	return e.stoppedPayroll(ctx, v, own)
+}
+
+// stoppedPayroll returns an error if rows other than those named may have been sent, are in no block, and have no run.
+func (w *Wallet) stoppedPayroll(ctx context.Context, v *view, own map[string]bool) error {
+	ahead := map[string]int{}
+	now := chain.TimeOf(w.client.now())
+	err := w.shelf.use(ctx, func(b *book) {
+		for _, e := range b.liveEntries() {
+			if e.Payroll != "" && e.State == Sent && e.Receipt == nil && !own[e.Key] && e.Payment.Nonce >= v.Committed.Nonce && !w.decided(b, e.Payment, now) {
+				ahead[e.Payroll]++
+			}
+		}
+	})
+	for name, rows := range ahead {
+		if !w.running(name) {
+			return fmt.Errorf("%w: %d rows of %q are in no block, and a new payment would send them too", ErrUnfinished, rows, name)
+		}
+	}
+	return err
+}

@@ -1,0 +1,103 @@
+package client
+
+import (
+	"strings"
+
+	"harbor.example/kestrel/chain"
+)
+
+// A State says how far an order has come.
+type State string
+
+// The states. The last three never change.
+const (
+	Recorded   State = "recorded"   // nothing is signed
+	Held       State = "held"       // nothing is signed, since the chain may have paid it already
+	Lapsed     State = "lapsed"     // its payment expired or was replaced; it is signed again when asked
+	Signed     State = "signed"     // Sign has handed out its payment, which the wallet won't send unasked
+	Sent       State = "sent"       // nodes may have its payment, so only a proof can end it
+	Cancelling State = "cancelling" // a void is racing its payment for the nonce
+	Paid       State = "paid"
+	Dropped    State = "dropped" // the balance did not cover it
+	Cancelled  State = "cancelled"
+)
+
+// Closed reports whether the state can never change.
+func (s State) Closed() bool { return len(moves[s]) == 0 }
+
+// live reports whether the order has a payment that may yet pay, or have paid.
+func (s State) live() bool { return moves[s][movePay] != "" }
+
+// unsigned reports whether the order needs a new payment before it can pay.
+func (s State) unsigned() bool { return moves[s][moveSign] != "" }
+
+type move string
+
+// The last three are made by anchored proofs.
+const (
+	moveSign     move = "sign"
+	moveSend     move = "send"
+	moveHold     move = "hold"
+	moveAdopt    move = "adopt"
+	moveCancel   move = "cancel"
+	movePay      move = "pay"
+	moveOverdraw move = "overdraw"
+	moveLapse    move = "lapse"
+)
+
+var (
+	unsignedMoves = map[move]State{moveSign: Signed, moveHold: Held, moveAdopt: Sent, moveCancel: Cancelled}
+	liveMoves     = map[move]State{moveSend: Sent, moveCancel: Cancelling, movePay: Paid, moveOverdraw: Dropped, moveLapse: Lapsed}
+
+	// moves is the table in testdata/book.json, which the TypeScript client follows too.
+	moves = map[State]map[move]State{
+		Recorded: unsignedMoves, Held: unsignedMoves, Lapsed: unsignedMoves,
+		Signed: liveMoves, Sent: liveMoves,
+		Cancelling: {moveCancel: Cancelling, movePay: Paid, moveOverdraw: Cancelled, moveLapse: Cancelled},
+	}
+)
+
+// moveFor returns the move that an anchored receipt makes.
+func moveFor(r *chain.Receipt) move {
+	switch {
+	case r.Status.Paid():
+		return movePay
+	case r.Reason == chain.ReasonInsufficientFunds:
+		return moveOverdraw
+	}
+	return moveLapse
+}
+
+// An Entry is an order as the book has it.
+type Entry struct {
+	Key       string    `json:"key"`
+	State     State     `json:"state"`
+	To        chain.Key `json:"to"`
+	Amount    uint64    `json:"amount,string"`
+	Reference uint64    `json:"reference,string"`
+	// Payroll is the name of the payroll that it is a row of, if any.
+	Payroll string `json:"payroll,omitempty"`
+	// Number counts the book's orders as they were recorded.
+	Number uint64 `json:"number"`
+	// Payment is the latest that was signed for it, and Receipt the latest that was proven of that payment.
+	Payment *chain.Payment `json:"payment,omitempty"`
+	Receipt *chain.Receipt `json:"receipt,omitempty"`
+	// Certified is the block that proved Receipt, while that is not anchored.
+	Certified *Certified `json:"certified,omitempty"`
+	// Chosen says that the caller named the nonce.
+	Chosen bool `json:"chosen,omitempty"`
+}
+
+// Certified names a block that a quorum has committed.
+type Certified struct {
+	Fork   chain.Fork   `json:"fork"`
+	Height chain.Height `json:"height"`
+}
+
+func (e *Entry) terms() terms { return terms{e.To, e.Amount, e.Reference} }
+
+// keyless reports whether the order's caller gave it no name.
+func (e *Entry) keyless() bool { return e.Payroll == "" && strings.HasPrefix(e.Key, madeKey) }
+
+// paid reports whether the order is proven to have paid, if only in a block that is not anchored.
+func (e *Entry) paid() bool { return e.Receipt != nil && e.Receipt.Status.Paid() }

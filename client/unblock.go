@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
+
+// signedGrace is how long a payment that Sign handed out may hold up later ones. Its caller has crashed, most likely.
+const signedGrace = 10 * time.Second
+
+// void returns the live void for a nonce, which it signs if there is none.
+func (w *Wallet) void(b *book, nonce uint64, now time.Time) *chain.Payment {
+	if b.gaps[nonce] == nil {
+		b.write(page{Gaps: []gapNote{{nonce, w.payment(&Order{To: w.key.Public()}, nonce, now)}}})
+	}
+	return b.gaps[nonce]
+}
+
+// unblock sends what the book has for the unused nonces below some payments, and reports whether there is anything.
+// It leaves alone a nonce that the book never had, whose payment a reset may be carrying.
+func (w *Wallet) unblock(ctx context.Context, node string, own []posting, waited time.Duration) bool {
+	if !w.unblocking.TryLock() { // one call does it for all
+		return true
+	}
+	defer w.unblocking.Unlock()
+	reading, cancel := context.WithTimeout(ctx, 2*w.client.patience)
+	defer cancel()
+	v, err := w.readAccount(reading)
+	if err != nil {
+		return false
+	}
+	posted := map[uint64]bool{}
+	for _, p := range own {
+		posted[p.payment.Nonce] = true
+	}
+	var ahead []posting
+	now, awaited := w.client.now(), false
+	err = w.shelf.use(ctx, func(b *book) {
+		from := max(v.Committed.Nonce, b.Floor)
+		for nonce := from; nonce < min(own[len(own)-1].payment.Nonce, from+window); nonce++ {
+			if posted[nonce] {
+				continue
+			}
+			_, wanted := b.gaps[nonce]
+			holders := b.holders(nonce)
+			wanted = wanted && (holders == nil || b.gaps[nonce] != nil)
+			for _, e := range holders {
+				switch {
+				case e.State == Sent || w.decided(b, e.Payment, chain.TimeOf(now)):
+					ahead = append(ahead, posting{e.Payment, Final})
+				case e.State == Cancelling || waited >= signedGrace:
+					wanted = true
+				default:
+					awaited = true
+				}
+			}
+			if wanted {
+				ahead = append(ahead, posting{w.void(b, nonce, now), Final})
+			}
+		}
+	})
+	if err != nil || len(ahead) == 0 {
+		return awaited
+	}
+	a, _ := w.client.attempt(ctx, node, ahead) // the caller's next try comes here again
+	return w.learn(ctx, a.proofs) == nil
+}

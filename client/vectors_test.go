@@ -1,0 +1,98 @@
+package client
+
+import (
+	"encoding/json"
+	"os"
+	"slices"
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/keys"
+)
+
+type vectorPayment struct {
+	To                       byte
+	Amount, Reference, Nonce uint64
+}
+
+func (v vectorPayment) payment() *chain.Payment {
+	return &chain.Payment{To: chain.Key{v.To}, Amount: v.Amount, Reference: v.Reference, Nonce: v.Nonce}
+}
+
+// The TypeScript client runs the same file.
+func TestSharedVectors(t *testing.T) {
+	var vectors struct {
+		Moves  []move
+		States map[State]map[move]State
+		Nonces []struct {
+			Name             string
+			Floor, Committed uint64
+			Taken, Want      []uint64
+		}
+		Holds []struct {
+			Name              string
+			Strangers, Orders []vectorPayment
+			Unseen            int
+			IfHeld            Choice `json:"if_held"`
+			Want              []struct {
+				Move  move
+				Match *uint64
+			}
+		}
+		Keys []struct {
+			Key   string
+			Valid bool
+		}
+	}
+	must.Pass(t, json.Unmarshal(must.Get(os.ReadFile("testdata/book.json")), &vectors))
+	if len(vectors.States)*len(vectors.Moves)*len(vectors.Nonces)*len(vectors.Holds)*len(vectors.Keys) == 0 {
+		t.Fatal("a kind of vector is missing")
+	}
+	for state, allowed := range vectors.States {
+		for _, m := range vectors.Moves {
+			want, ok := allowed[m]
+			if !ok {
+				want = state
+			}
+			if got := newBook().move(&Entry{State: state, Payment: new(chain.Payment)}, m, nil, nil).State; got != want {
+				t.Errorf("%s, then %s: got %s, want %s", state, m, got, want)
+			}
+		}
+	}
+	for _, v := range vectors.Nonces {
+		b := newBook()
+		b.Floor = v.Floor
+		take := func(nonce uint64) uint64 {
+			p := &chain.Payment{Nonce: nonce}
+			return b.move(b.recordPayment(p, "", false), moveSign, p, nil).Payment.Nonce
+		}
+		for _, nonce := range v.Taken {
+			take(nonce)
+		}
+		var got []uint64
+		for range v.Want {
+			got = append(got, take(b.freeNonce(v.Committed)))
+		}
+		if !slices.Equal(got, v.Want) {
+			t.Errorf("%s: got nonces %v, want %v", v.Name, got, v.Want)
+		}
+	}
+	for _, v := range vectors.Holds {
+		b, rule := newBook(), holdRule{unseen: v.Unseen > 0, matched: map[terms]int{}}
+		for _, s := range v.Strangers {
+			b.meet(stranger{Payment: *s.payment()}, true)
+		}
+		for i, want := range v.Want {
+			got, match := rule.judge(b, termsOf(v.Orders[i].payment()), v.IfHeld)
+			if got != want.Move || (match == nil) != (want.Match == nil) || (match != nil && match.Payment.Nonce != *want.Match) {
+				t.Errorf("%s, order %d: got %s for %+v", v.Name, i, got, match)
+			}
+		}
+	}
+	for _, v := range vectors.Keys {
+		if err := (&Order{Key: v.Key, To: keys.Generate().Public()}).check(); (err == nil) != v.Valid {
+			t.Errorf("the key %q: got %v", v.Key, err)
+		}
+	}
+}

@@ -1,0 +1,211 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
+)
+
+// bookFlags are those of the commands that use the wallet's book of orders.
+type bookFlags struct {
+	Record string `type:"path" env:"KESTREL_RECORD" placeholder:"DIR" help:"Where the wallet keeps its book of orders (default: wallet-record, beside the key file)."`
+	walletFlags
+	chainFlags
+}
+
+// An onlooker stands for the key in a command that signs nothing, which so needs no passphrase.
+type onlooker chain.Key
+
+func (o onlooker) Public() chain.Key             { return chain.Key(o) }
+func (onlooker) Sign(chain.Hash) chain.Signature { panic("this command signs nothing") }
+
+func (f *bookFlags) useWallet(ctx context.Context, signs bool, run func(context.Context, *client.Client, *client.Wallet) error) error {
+	address, err := f.public()
+	var key chain.Signer = onlooker(address)
+	if err == nil && signs {
+		key, err = f.key()
+	}
+	if err != nil {
+		return err
+	}
+	keyPath, err := filepath.EvalSymlinks(f.Key) // every link to a key leads to one book
+	if err != nil {
+		return err
+	}
+	return f.use(ctx, signs, func(ctx context.Context, nodes *client.Client) error {
+		wallet, err := nodes.OpenWallet(key, cmp.Or(f.Record, filepath.Join(filepath.Dir(keyPath), "wallet-record")))
+		if err != nil {
+			return fmt.Errorf("%w; name another with --record", err)
+		}
+		return run(ctx, nodes, wallet)
+	})
+}
+
+func counted(n int, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return number(n).String() + " " + noun
+}
+
+var stateWords = map[client.State]string{
+	client.Recorded:   "not sent",
+	client.Held:       "held: it may have been paid from elsewhere",
+	client.Lapsed:     "not paid: it expired or was replaced",
+	client.Signed:     "signed, not sent",
+	client.Sent:       "sent: it may pay",
+	client.Cancelling: "being cancelled: it may pay",
+	client.Paid:       "PAID, so not cancelled",
+	client.Dropped:    "DROPPED",
+	client.Cancelled:  "CANCELLED",
+}
+
+type walletPendingCommand struct {
+	Wait bool   `help:"First see through the orders that may have been sent, until they are final or dropped."`
+	Name string `help:"List each row of this payroll."`
+	bookFlags
+}
+
+func (c *walletPendingCommand) Run(ctx context.Context) error {
+	return c.useWallet(ctx, c.Wait, func(online context.Context, _ *client.Client, wallet *client.Wallet) (err error) {
+		if c.Wait {
+			_, err = wallet.Resume(online, client.Final)
+		} else if err := wallet.Refresh(online); err != nil {
+			fmt.Fprintf(os.Stderr, "The list may be out of date: %v\n", printable(err))
+		}
+		pending, unread := wallet.Pending(ctx)
+		if unread != nil {
+			return unread
+		}
+		return errors.Join(c.print(pending), err)
+	})
+}
+
+func (c *walletPendingCommand) print(all []client.Entry) error {
+	pending := []client.Entry{}
+	for _, e := range all {
+		if c.Name == "" || e.Payroll == c.Name {
+			pending = append(pending, e)
+		}
+	}
+	if c.JSON {
+		return printJSON(pending)
+	} else if len(pending) == 0 {
+		_, err := fmt.Println("No orders are pending.")
+		return err
+	}
+	type group struct{ payroll, state string }
+	var groups []group
+	sizes, rows := map[group]int{}, newTable()
+	rows.add("order", "to", "amount", "reference", "state")
+	for _, e := range pending {
+		g := group{e.Payroll, stateWords[e.State]}
+		if e.State == client.Sent && e.Receipt != nil {
+			g.state = statusWords[e.Receipt.Status].label
+		}
+		if e.Payroll == "" || c.Name != "" {
+			rows.add(e.Key, e.To, number(e.Amount), e.Reference, g.state)
+			continue
+		}
+		if sizes[g] == 0 {
+			groups = append(groups, g)
+		}
+		sizes[g]++
+	}
+	for _, g := range groups {
+		rows.add(fmt.Sprintf("%s of the payroll %q", counted(sizes[g], "row"), g.payroll), "", "", "", g.state)
+	}
+	return rows.Flush()
+}
+
+type walletCancelCommand struct {
+	Orders []string `arg:"" optional:"" sep:"none" help:"The orders' IDs, as 'wallet pending' lists them."`
+	Name   string   `help:"Cancel the pending rows of this payroll."`
+	bookFlags
+}
+
+// cancelTally sums up a cancel. Open orders may still pay.
+type cancelTally struct {
+	Cancelled int                     `json:"cancelled"`
+	Paid      int                     `json:"paid"`
+	Open      int                     `json:"open"`
+	Orders    map[string]client.State `json:"orders"`
+}
+
+func (c *walletCancelCommand) Run(ctx context.Context) error {
+	if (len(c.Orders) == 0) == (c.Name == "") {
+		return errors.New("give orders' IDs, or a payroll's --name; 'kestrel wallet pending' lists both")
+	}
+	return c.useWallet(ctx, true, func(ctx context.Context, _ *client.Client, wallet *client.Wallet) error {
+		keys, err := c.keys(ctx, wallet)
+		if err != nil {
+			return err
+		}
+		outcomes, err := wallet.Cancel(ctx, keys...)
+		if outcomes == nil {
+			return err
+		}
+		t := cancelTally{Orders: map[string]client.State{}}
+		for _, o := range outcomes {
+			t.Orders[o.Key] = o.State
+			switch o.State {
+			case client.Paid:
+				t.Paid++
+			case client.Cancelling:
+				t.Open++
+			default:
+				t.Cancelled++
+			}
+		}
+		err = errors.Join(c.print(t, outcomes), err)
+		if t.Open > 0 {
+			return fmt.Errorf("%w\n%s may still pay; run the same command again", err, counted(t.Open, "order"))
+		} else if t.Paid > 0 {
+			return fmt.Errorf("too late for %s, which paid", counted(t.Paid, "order"))
+		}
+		return err
+	})
+}
+
+func (c *walletCancelCommand) keys(ctx context.Context, wallet *client.Wallet) (keys []string, err error) {
+	for _, id := range c.Orders {
+		keys = append(keys, strings.TrimSpace(id))
+	}
+	if c.Name == "" {
+		return keys, nil
+	}
+	pending, err := wallet.Pending(ctx)
+	for _, e := range pending {
+		if e.Payroll == c.Name {
+			keys = append(keys, e.Key)
+		}
+	}
+	if err == nil && keys == nil {
+		err = fmt.Errorf("no payroll %q has pending rows; see 'kestrel wallet pending'", c.Name)
+	}
+	return keys, err
+}
+
+func (c *walletCancelCommand) print(t cancelTally, outcomes []client.Outcome) error {
+	if c.JSON {
+		return printJSON(t)
+	}
+	rows := newTable()
+	if c.Name == "" {
+		for _, o := range outcomes {
+			rows.add(o.Key, stateWords[o.State])
+		}
+	} else {
+		rows.add("CANCELLED", number(t.Cancelled))
+		rows.add("PAID before the cancel", number(t.Paid))
+		rows.add("may still pay", number(t.Open))
+	}
+	return rows.Flush()
+}

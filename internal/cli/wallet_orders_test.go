@@ -1,0 +1,109 @@
+package cli_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+)
+
+// payrollOf returns a payroll with a row for each amount, whose reference is 7.
+func payrollOf(header, payee string, amounts ...int) string {
+	text := header + "\n"
+	for _, amount := range amounts {
+		text += fmt.Sprintf("%s,%d,7\n", payee, amount)
+	}
+	return text
+}
+
+const columns = "to,amount,reference"
+
+func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
+	t.Parallel()
+	net := devnettest.Start(t, time.Minute)
+	wallets := 0
+	run := func(name string, test func(t *testing.T, s shell, payee string)) {
+		wallet := wallets
+		wallets++
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, payee := newPayer(t, net, wallet)
+			test(t, s, payee)
+		})
+	}
+	run("an ID pays once, on one device or two", func(_ *testing.T, s shell, payee string) {
+		pay := "wallet pay " + payee + " 5 --id rent"
+		s.says(pay, "order rent")
+		s.says(pay+" --wait final --json", `"status": "final"`, `"earlier": true`)
+		s.fails("wallet pay "+payee+" 6 --id rent", "other terms")
+		s.fails("wallet pay "+payee+" 6 --id=", "--id is empty")
+		s.fails(pay+" --record laptop", "is held", "--held skip")
+		s.says("wallet pending --record laptop", "rent "+payee+" 5 0 held")
+		s.says(pay+" --record laptop --held skip", "FINAL")
+		s.fails("wallet cancel rent", "PAID", "too late")
+		s.says("wallet pending", "No orders are pending")
+		s.hasFinal(payee, 5)
+	})
+	run("a cancel wins the nonce of a payment that waits", func(t *testing.T, s shell, payee string) {
+		s.fails("wallet pay "+payee+" 5 --id lost --timeout 2s --node "+swallowing(t, net.URLs[0]), "may still pay")
+		s.says("wallet pending", "sent: it may pay")
+		s.fails("wallet cancel lost typo", "nothing was cancelled")
+		s.says("wallet cancel lost", "lost CANCELLED")
+		s.fails("wallet pay "+payee+" 5 --id lost", "was cancelled")
+		s.says("wallet pay "+payee+" 7 --wait final", "FINAL")
+		s.hasFinal(payee, 7)
+	})
+	run("a stopped payroll of the wrong file is not sent by another run", func(t *testing.T, s shell, payee string) {
+		s.write("wrong.csv", payrollOf(columns, payee, 100, 200))
+		s.write("right.csv", payrollOf(columns, payee, 1, 2))
+		s.fails("wallet pay --file wrong.csv --timeout 2s --node "+swallowing(t, net.URLs[0]), "open or not sent 2")
+		s.fails("wallet pay --file right.csv", `2 rows of "wrong"`, "wallet cancel --name")
+		s.says("wallet pending", `2 rows of the payroll "wrong" sent`)
+		s.says("wallet cancel --name wrong", "CANCELLED 2 PAID before the cancel 0")
+		s.fails("wallet pay --file wrong.csv", "was cancelled", "--cancelled pay")
+		s.says("wallet pay --file right.csv", "paid now 2")
+		s.hasFinal(payee, 3)
+	})
+	run("rows that were paid under another name", func(_ *testing.T, s shell, payee string) {
+		s.write("pay.csv", payrollOf(columns, payee, 1, 2))
+		s.says("wallet pay --file pay.csv --name 2027-02 --wait committed", "paid now 2")
+		s.fails("wallet pay --file pay.csv --name 2027-2", `another payroll, "2027-02"`, "--repeated pay")
+		s.write("renamed.csv", payrollOf("to,amount,number", payee, 1, 2))
+		s.fails("wallet pay --file renamed.csv", "2 of its 2")
+		s.write("pasted.csv", payrollOf(columns, payee, 4, 2))
+		s.fails("wallet pay --file pasted.csv --name other", "1 of its 2")
+		s.says("wallet pay --file pasted.csv --name other --repeated skip", "paid now 1 paid earlier 1")
+		s.says("wallet pay --file pay.csv --name 2027-03 --repeated pay", "paid now 2 paid earlier 0")
+		s.hasFinal(payee, 10)
+	})
+	run("next month's file of the same name", func(t *testing.T, s shell, payee string) {
+		must.Pass(t, os.Mkdir(filepath.Join(s.dir, "february"), 0o700))
+		s.write("payroll.csv", payrollOf(columns, payee, 1, 2))
+		s.says("wallet pay --file payroll.csv", "paid now 2")
+		s.says("wallet pay --file payroll.csv", "paid now 0 paid earlier 2")
+		s.write("february/payroll.csv", payrollOf(columns, payee, 1, 2))
+		s.fails("wallet pay --file february/payroll.csv", "give it a new --name")
+		s.write("payroll.csv", payrollOf(columns, payee, 1, 2, 4))
+		s.fails("wallet pay --file payroll.csv", "give it a new --name")
+		s.says("wallet pay --file payroll.csv --repeated skip", "paid now 1 paid earlier 2")
+		s.hasFinal(payee, 7)
+	})
+	run("a preview, and doubts about the sheet", func(t *testing.T, s shell, payee string) {
+		s.write("pay.csv", "March\n"+payrollOf(columns, payee, 1000, 2, 2))
+		s.fails("wallet pay --file pay.csv --dry-run", "to pay now 3 their total 1,004 their fees 3", "duplicates 1 row, at line 5", "skipped line 1: March")
+		s.says("wallet pay --file pay.csv --dry-run --duplicates skip --json", `"total": "1002"`, `"skipped": [ 1, 5 ]`)
+		s.write("unclear.csv", strings.Join([]string{columns, payee + ",1,200"}, "\n"))
+		s.fails("wallet pay --file unclear.csv", "line 2", "--as-read")
+		s.says("wallet pay --file unclear.csv --as-read --dry-run", "their total 1 ")
+		s.says("wallet pending", "No orders are pending")
+		s.says("wallet history "+payee, "No payments")
+		if found, _ := filepath.Glob(filepath.Join(s.dir, "*.outcomes.csv")); found != nil {
+			t.Errorf("it wrote %v", found)
+		}
+	})
+}

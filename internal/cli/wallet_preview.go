@@ -1,0 +1,254 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"os"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"golang.org/x/term"
+
+	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/internal/base/sheet"
+)
+
+// linesShown is how many of a kind of line a preview names.
+const linesShown = 5
+
+var (
+	errDuplicates = errors.New("the file has equal rows")
+	errUnclear    = errors.New("the file has amounts that could mean something else")
+)
+
+// A doubt is a way in which a payroll may be a mistake.
+type doubt struct {
+	err    error
+	advice string
+	// question is put at a terminal, and settle takes one of the answers. Some doubts have none.
+	question string
+	answers  []client.Choice
+	settle   func(*walletPayCommand, client.Choice)
+}
+
+var (
+	payOrSkip = []client.Choice{client.PayAnyway, client.Skip}
+	doubts    = []doubt{
+		{
+			err: client.ErrPayrollChanged,
+			advice: "Put that row back to go on. To pay this file as it is, stop the old rows with 'kestrel wallet cancel --name NAME' if any are pending,\n" +
+				"and give it a new --name with --repeated skip",
+		},
+		{
+			client.ErrPayrollReused, "If this is the next payroll, give it a new --name. To pay only the rows that are not paid yet, add --repeated skip",
+			"Skip the rows that were paid? If this is the next payroll, stop and give it a new --name.", []client.Choice{client.Skip},
+			func(c *walletPayCommand, answer client.Choice) { c.Repeated = &answer },
+		},
+		{
+			client.ErrPayrollRepeated, "If they are owed again, add --repeated pay. If they are the same debts, add --repeated skip",
+			"Pay them again, or skip them as the same debts?", payOrSkip,
+			func(c *walletPayCommand, answer client.Choice) { c.Repeated = &answer },
+		},
+		{
+			client.ErrCancelled, "Add --cancelled pay or --cancelled skip",
+			"Pay them after all, or skip them?", payOrSkip,
+			func(c *walletPayCommand, answer client.Choice) { c.Cancelled = &answer },
+		},
+		{
+			client.ErrHeld, "The book is an old copy, or another device has the key. Name the right book with --record, or an archive with --node.\n" +
+				"To count equal payments as these rows', add --held skip. To pay every row anyway, add --held pay",
+			"Pay them anyway, or skip those that equal a payment?", payOrSkip,
+			func(c *walletPayCommand, answer client.Choice) { c.Held = &answer },
+		},
+		{
+			errDuplicates, "To pay each of them, add --duplicates pay. To pay only the first, add --duplicates skip",
+			"Pay each of them, or skip all but the first?", payOrSkip,
+			func(c *walletPayCommand, answer client.Choice) { c.Duplicates = &answer },
+		},
+		{
+			errUnclear, "Write them without separators, or add --as-read",
+			"Pay them as they were read?", []client.Choice{client.PayAnyway},
+			func(c *walletPayCommand, _ client.Choice) { c.AsRead = true },
+		},
+	}
+)
+
+func doubtOf(err error) *doubt {
+	if i := slices.IndexFunc(doubts, func(d doubt) bool { return errors.Is(err, d.err) }); i >= 0 {
+		return &doubts[i]
+	}
+	return nil
+}
+
+func advisePayroll(err error) error {
+	if d := doubtOf(err); d != nil {
+		return fmt.Errorf("%w\nNothing was sent. %s", err, d.advice)
+	}
+	return err
+}
+
+// review shows what a payroll would do, and returns an error unless it is to run. At a terminal it asks.
+func (c *walletPayCommand) review(ctx context.Context, wallet *client.Wallet, file *payrollFile) (*client.Preview, error) {
+	asks := term.IsTerminal(int(os.Stdin.Fd())) && !c.Yes && !c.DryRun
+	typed := bufio.NewReader(os.Stdin)
+	for {
+		preview, err := c.preview(ctx, wallet, file)
+		if err != nil {
+			return nil, err
+		}
+		if err := c.printPreview(file, preview); err != nil {
+			return nil, err
+		}
+		refusal := c.refusal(file, preview)
+		d := doubtOf(refusal)
+		if asks && refusal == nil && preview.Due+preview.Open > 0 {
+			_, err = prompt(ctx, typed, "Go ahead?", []client.Choice{"yes"})
+			return preview, err
+		}
+		if !asks || d == nil || d.settle == nil {
+			return preview, advisePayroll(refusal)
+		}
+		answer, err := prompt(ctx, typed, fmt.Sprintf("Careful: %v.\n%s", printable(refusal), d.question), d.answers)
+		if err != nil {
+			return nil, err
+		}
+		d.settle(c, answer)
+	}
+}
+
+func (c *walletPayCommand) preview(ctx context.Context, wallet *client.Wallet, file *payrollFile) (*client.Preview, error) {
+	ctx, cancel := c.step(ctx)
+	defer cancel()
+	preview, err := wallet.Preview(ctx, c.payroll(file))
+	if err == nil && len(preview.Duplicates) > 0 && given(c.Duplicates) == client.Skip {
+		file.leaveOut(preview.Duplicates, "a duplicate")
+		return wallet.Preview(ctx, c.payroll(file))
+	}
+	return preview, err
+}
+
+func (c *walletPayCommand) refusal(file *payrollFile, preview *client.Preview) error {
+	switch {
+	case len(file.unclear) > 0 && !c.AsRead && preview.Due > 0:
+		return fmt.Errorf("%w, such as %s", errUnclear, file.unclear[0])
+	case len(preview.Duplicates) > 0 && c.Duplicates == nil:
+		return fmt.Errorf("%w: %s", errDuplicates, file.describe(preview.Duplicates))
+	}
+	return preview.Err()
+}
+
+// prompt returns one of the answers, which may be cut short. Anything else stops the command.
+func prompt(ctx context.Context, typed *bufio.Reader, question string, answers []client.Choice) (client.Choice, error) {
+	fmt.Fprintf(os.Stderr, "%s Type %s, or Enter to stop: ", question, strings.ReplaceAll(strings.Trim(fmt.Sprint(answers), "[]"), " ", " or "))
+	lines := make(chan string, 1)
+	go func() {
+		line, _ := typed.ReadString('\n') // the end of the input is no answer
+		lines <- strings.ToLower(strings.TrimSpace(line))
+	}()
+	select {
+	case <-ctx.Done():
+	case line := <-lines:
+		for _, answer := range answers {
+			if line != "" && strings.HasPrefix(string(answer), line) {
+				return answer, nil
+			}
+		}
+	}
+	return "", errors.New("stopped, and nothing was sent")
+}
+
+// shownPreview is a preview in JSON. Its lists hold line numbers.
+type shownPreview struct {
+	Payroll     string `json:"payroll"`
+	Rows        int    `json:"rows"`
+	Due         int    `json:"due"`
+	Total       string `json:"total"`
+	Fees        string `json:"fees"`
+	Balance     uint64 `json:"balance,string"`
+	PaidEarlier int    `json:"paid_earlier"`
+	Open        int    `json:"open"`
+	Skipped     []int  `json:"skipped,omitempty"`
+	Unclear     []int  `json:"unclear,omitempty"`
+	Duplicates  []int  `json:"duplicates,omitempty"`
+	Repeated    []int  `json:"repeated,omitempty"`
+	Held        []int  `json:"held,omitempty"`
+	Cancelled   []int  `json:"cancelled,omitempty"`
+}
+
+func (c *walletPayCommand) printPreview(file *payrollFile, p *client.Preview) error {
+	name := c.payroll(file).Name
+	if c.DryRun && c.JSON {
+		return printJSON(shownPreview{
+			name, len(file.orders), p.Due, p.Total.String(), p.Fees.String(), p.Balance, p.PaidEarlier, p.Open, linesOf(file.skipped), linesOf(file.unclear),
+			file.linesAt(p.Duplicates), file.linesAt(p.Repeated), file.linesAt(p.Held), file.linesAt(p.Cancelled),
+		})
+	}
+	var out io.Writer = os.Stderr
+	if c.DryRun {
+		out = os.Stdout
+	}
+	rows := table{tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)}
+	rows.add("payroll", name)
+	rows.add("rows", number(len(file.orders)))
+	rows.add("paid before", number(p.PaidEarlier))
+	rows.add("sent before, and open", number(p.Open))
+	rows.add("to pay now", number(p.Due))
+	rows.add("their total", sum(p.Total))
+	rows.add("their fees", sum(p.Fees))
+	rows.add("balance", number(p.Balance))
+	for _, kind := range []struct {
+		label string
+		rows  []int
+	}{{"duplicates", p.Duplicates}, {"in another payroll or order", p.Repeated}, {"paid from elsewhere, it seems", p.Held}, {"cancelled", p.Cancelled}} {
+		if len(kind.rows) > 0 {
+			rows.add(kind.label, file.describe(kind.rows))
+		}
+	}
+	addNotes(rows, "skipped", file.skipped)
+	addNotes(rows, "unclear", file.unclear)
+	return rows.Flush()
+}
+
+func sum(n *big.Int) any {
+	if n.IsUint64() {
+		return number(n.Uint64())
+	}
+	return n
+}
+
+func addNotes(rows table, label string, notes []sheet.Note) {
+	for _, note := range notes[:min(linesShown, len(notes))] {
+		rows.add(label, fmt.Sprintf("%.160s", note))
+	}
+	if len(notes) > linesShown {
+		rows.add(label, counted(len(notes)-linesShown, "more line"))
+	}
+}
+
+func linesOf(notes []sheet.Note) (lines []int) {
+	for _, note := range notes {
+		lines = append(lines, note.Line)
+	}
+	return lines
+}
+
+func (f *payrollFile) linesAt(rows []int) (lines []int) {
+	for _, row := range rows {
+		lines = append(lines, f.lines[row])
+	}
+	return lines
+}
+
+// describe counts some rows, and names the lines of the first few.
+func (f *payrollFile) describe(rows []int) string {
+	lines := strings.ReplaceAll(strings.Trim(fmt.Sprint(f.linesAt(rows[:min(linesShown, len(rows))])), "[]"), " ", ", ")
+	if len(rows) > linesShown {
+		lines += " and more"
+	}
+	return fmt.Sprintf("%s, at line %s", counted(len(rows), "row"), lines)
+}

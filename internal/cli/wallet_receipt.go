@@ -1,0 +1,121 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
+)
+
+// reportOutcome prints an outcome, and fails unless it paid.
+func (f *walletFlags) reportOutcome(o client.Outcome) error {
+	if err := f.printOutcome(o); err != nil || o.Receipt.Status.Paid() {
+		return err
+	}
+	return errors.New("the payment did not pay")
+}
+
+type walletReceiptCommand struct {
+	ID   chain.Hash       `arg:"" help:"The payment's ID."`
+	Wait *client.Firmness `enum:"committed,final" placeholder:"STATUS" help:"Wait until the outcome is committed or final."`
+	walletFlags
+	chainFlags
+}
+
+func (c *walletReceiptCommand) Run(ctx context.Context) error {
+	return c.use(ctx, c.Wait != nil, func(ctx context.Context, nodes *client.Client) (err error) {
+		var outcome client.Outcome
+		if c.Wait != nil {
+			outcome, err = nodes.Wait(ctx, c.ID, *c.Wait)
+		} else {
+			outcome, err = nodes.Receipt(ctx, c.ID)
+		}
+		if err != nil {
+			return err
+		}
+		if c.Wait == nil {
+			return c.printOutcome(outcome)
+		}
+		return c.reportOutcome(outcome)
+	})
+}
+
+// shownOutcome is an outcome in JSON. Its flags spare a script from knowing all six statuses.
+type shownOutcome struct {
+	ID     chain.Hash   `json:"id"`
+	Status chain.Status `json:"status"`
+	Reason chain.Reason `json:"reason,omitempty"`
+	Paid   bool         `json:"paid"`
+	// CanChange is false only for final and dropped.
+	CanChange bool           `json:"can_change"`
+	Payment   *chain.Payment `json:"payment,omitempty"`
+	ProvenBy  *shownBlock    `json:"proven_by,omitempty"`
+	// Order is the order's ID, and Earlier says that an earlier run signed its payment.
+	Order   string `json:"order,omitempty"`
+	Earlier bool   `json:"earlier,omitempty"`
+	// WaitsForNonce is a node's word.
+	WaitsForNonce *uint64 `json:"waits_for_nonce,omitempty"`
+}
+
+type shownBlock struct {
+	Fork   chain.Fork   `json:"fork"`
+	Height chain.Height `json:"height"`
+	Hash   chain.Hash   `json:"hash"`
+}
+
+func show(o client.Outcome) shownOutcome {
+	r := o.Receipt
+	shown := shownOutcome{
+		ID: r.ID, Status: r.Status, Reason: r.Reason, Paid: r.Status.Paid(), CanChange: !r.Status.Settled(),
+		Payment: o.Payment, Order: o.Key, Earlier: o.Earlier, WaitsForNonce: o.WaitsForNonce,
+	}
+	if o.Block != nil {
+		shown.ProvenBy = &shownBlock{o.Block.Fork, o.Block.Height, o.Block.Hash()}
+	}
+	return shown
+}
+
+// Only what can never change is in capitals.
+var statusWords = map[chain.Status]struct{ label, meaning string }{
+	chain.StatusPending:   {"pending", "A node says that it holds the payment. Nothing is promised yet."},
+	chain.StatusCommitted: {"committed (reversible)", "Paid, but not anchored: a reset could still undo it."},
+	chain.StatusFailed:    {"failed (reversible)", "Did not pay, and used its nonce. After a reset it could still pay."},
+	chain.StatusReverted:  {"reverted", "A node says that a reset discarded its block. It is being re-included; don't pay again."},
+	chain.StatusFinal:     {"FINAL", "Paid and anchored. Nothing can undo it."},
+	chain.StatusDropped:   {"DROPPED", "Did not pay, and never can."},
+}
+
+func (f *walletFlags) printOutcome(o client.Outcome) error {
+	if f.JSON {
+		return printJSON(show(o))
+	}
+	words := statusWords[o.Receipt.Status]
+	fmt.Printf("%s\n%s\n", words.label, words.meaning)
+	rows := newTable()
+	if o.Receipt.Reason != "" {
+		rows.add("  reason", o.Receipt.Reason)
+	}
+	if o.WaitsForNonce != nil {
+		rows.add("  waits for", fmt.Sprintf("a payment with nonce %d", *o.WaitsForNonce))
+	}
+	rows.add("  id", o.Receipt.ID)
+	if p := o.Payment; p != nil {
+		rows.add("  from", p.From)
+		rows.add("  to", p.To)
+		rows.add("  amount", number(p.Amount))
+		rows.add("  reference", p.Reference)
+	}
+	if o.Key != "" {
+		rows.add("  order", o.Key)
+	}
+	if o.Block != nil {
+		signer := "a quorum's certificate for"
+		if o.Receipt.Status.Settled() {
+			signer = "the anchor's signature on"
+		}
+		rows.add("  proven by", fmt.Sprintf("%s block %d of fork %d", signer, o.Block.Height, o.Block.Fork))
+	}
+	return rows.Flush()
+}
