@@ -51,7 +51,7 @@ Both now say "before" of a reset that the node missed. The anchor's time would b
 
 ## Left open
 
-- A validator that has just died counts as voting for 10 s, so `quorum_at_risk` comes that much late.
-- `register` does not say that proofs are stalled, though a registration then brings a reset. `status` says so at once.
+The dead validator that counted as voting for 10 s, and the silence of `register` about stalled proofs, were mended with [the silent faults](silent-faults.md). These two belong to the wallet:
+
 - A statement from a date in the future opens at today's balance.
 - The fee account's list says "No payments." beside a balance of fees. Its statement explains that, and the list does not.

@@ -28,7 +28,7 @@ A full pool raises the same warning, since in a collapse most waiting payments a
 
 ## A dead validator counted as voting for 10 s
 
-A vote counted for ten blocks, and blocks had stopped. Counting only linked validators would be wrong when just this node's link has failed. So a validator whose link was lost counts again once a block that came over a second later has its vote. One that dies without closing its connection is missed until the link times out.
+A vote counted for ten blocks, and blocks had stopped. Counting only linked validators would be wrong when just this node's link has failed. So a validator whose link was lost counts again once a block that came over a second later has its vote, and for as long as the next is not a second late. One that dies without closing its connection is missed until the link times out.
 
 ## A start that never ends, or never lasts
 

@@ -9,7 +9,6 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -97,6 +96,6 @@ func TestANodeThatWasUpgradedAloneSaysSo(t *testing.T) {
 	c.startAnchor()
 	c.start(0)
 	await(c, 0, "/v1/overview", func(o httpapi.Overview) bool {
-		return o.Release != "" && slices.ContainsFunc(o.Warnings, func(w httpapi.Warning) bool { return w.Code == "other_release" })
+		return o.Release != "" && warns(o, "other_release")
 	})
 }

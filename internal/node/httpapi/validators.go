@@ -44,8 +44,9 @@ func (o *Overview) countVotes(voters []replica.Voter) Validators {
 		if stopped {
 			voting = v.LastVote > o.HeadHeight && v.FreeToSign
 		}
-		// One whose link was lost has most likely died, unless a later block has its vote.
-		if v.LostAt != 0 && (v.LastVote < o.HeadHeight || o.HeadTime.Sub(v.LostAt) < lastVoteSlack) {
+		// One whose link was lost has most likely died, unless blocks go on with its vote.
+		votedSince := v.LastVote >= o.HeadHeight && o.HeadTime.Sub(v.LostAt) >= lastVoteSlack
+		if v.LostAt != 0 && (!votedSince || o.Overdue > lastVoteSlack) {
 			voting = false
 		}
 		if v.Key == o.Node {

@@ -31,7 +31,7 @@ export async function showPayment({ payment, receipt }) {
   const [from, to, open] = await Promise.all([checksummed(payment.from), checksummed(payment.to), settled(receipt.status) ? {} : get(`v1/payments/${receipt.id}`)]);
   return [element("p", "", badge(receipt.status), " ", meanings[receipt.status]), list(
     "waits_for_nonce" in open && ["Waits for", `The payer's payment with nonce ${open.waits_for_nonce}, which is in no block. This one has nonce ${payment.nonce}.`],
-    receipt.reason && ["Reason", reasons[receipt.reason]],
+    receipt.reason && ["Reason", reasons[receipt.reason] ?? receipt.reason],
     ["Payment", code(receipt.id)],
     ["From", link(from, code(from))],
     ["To", link(to, code(to))],
