@@ -33,7 +33,8 @@ func TestAlertsAndDocsNameRealMetrics(t *testing.T) {
 	net := devnettest.Start(t, 10*time.Second)
 	var served []byte
 	for _, url := range []string{net.URLs[0], net.Manifest.Anchor.API} {
-		response := must.Get(http.Get(url + "/metrics"))
+		response, err := http.Get(url + "/metrics")
+		must.Pass(t, err)
 		served = append(served, must.Get(io.ReadAll(response.Body))...)
 		must.Pass(t, response.Body.Close())
 	}
