@@ -11,12 +11,21 @@ export function formatAddress(address: Hex): string {
 
 /** Reads a payee as a person gave it. It throws if the checksum fails, or if no seed gives such an address. */
 export function parseAddress(text: string): Hex {
-  const address = shaped(Hash, text);
+  const address = digitsOf(text);
   if (![address, address.toUpperCase(), formatAddress(address)].includes(text.trim().slice(-64))) {
     throw new TypeError("the address fails the checksum in its capital letters, so it is mistyped");
   }
   if (!inMainSubgroup(address)) throw new TypeError(`${address} is no wallet's address, so it is mistyped`);
   return address;
+}
+
+function digitsOf(text: string): Hex {
+  if (typeof text !== "string") throw new TypeError(`an address is a string, not ${typeof text}`);
+  const digits = text.trim().replace(/^0x/i, "");
+  const [stray] = /[^0-9a-f]/iu.exec(digits) ?? [];
+  if (stray) throw new TypeError(`an address has only the digits 0 to 9 and a to f, and this one has "${stray}"`);
+  if (digits.length !== 64) throw new TypeError(`an address has 64 hex digits, and this one has ${digits.length}`);
+  return digits.toLowerCase();
 }
 
 function inMainSubgroup(address: Hex): boolean {

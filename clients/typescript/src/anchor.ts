@@ -5,6 +5,8 @@ import { newSeed } from "./key.js";
 import { verifyTerms } from "./proof.js";
 import { fromJSON, Terms } from "./shapes.js";
 
+const gone = 410;
+
 /** An Anchor asks the anchor which certificates count, and holds it to what it has said before. */
 export class Anchor {
   #last?: Terms;
@@ -15,21 +17,29 @@ export class Anchor {
     private readonly patienceMs: number,
   ) {}
 
+  /** The latest terms that any call has had. */
+  get last(): Terms | undefined {
+    return this.#last;
+  }
+
   /** Returns terms that were signed after this call began, so calls never share a request. */
   async terms(signal: AbortSignal, cursor = 0n): Promise<Terms> {
-    const [challenge, last] = [newSeed(), this.#last];
-    const query = `challenge=${challenge}&cursor=${cursor}${last ? `&since=${last.log.len}&have=${last.set_hash}` : ""}`;
     try {
-      const text = await within(signal, this.patienceMs, async (signal) => {
-        const response = await request(`${this.url}/v1/terms?${query}`, signal);
-        ensure(response.status === 200, `HTTP status ${response.status}`);
-        return textOf(response);
-      });
-      const terms = verifyTerms(this.genesis, fromJSON(Terms, text), challenge, last);
-      if (terms.log.len >= (this.#last?.log.len ?? 0n)) this.#last = terms;
-      return terms;
+      return await within(signal, this.patienceMs, (signal) => this.#ask(signal, cursor, this.#last));
     } catch (cause) {
       throw new Error(`the anchor: ${messageOf(cause)}`, { cause });
     }
+  }
+
+  async #ask(signal: AbortSignal, cursor: bigint, last?: Terms): Promise<Terms> {
+    const challenge = newSeed();
+    const query = `challenge=${challenge}&cursor=${cursor}${last ? `&since=${last.log.len}&have=${last.set_hash}` : ""}`;
+    const response = await request(`${this.url}/v1/terms?${query}`, signal);
+    // A restored anchor may have lost that part of its log, and then this client starts as a new one does.
+    if (response.status === gone && last) return this.#ask(signal, cursor);
+    ensure(response.status === 200, `HTTP status ${response.status}`);
+    const terms = verifyTerms(this.genesis, fromJSON(Terms, await textOf(response)), challenge, last);
+    if (!last || terms.log.len >= (this.#last?.log.len ?? 0n)) this.#last = terms;
+    return terms;
   }
 }

@@ -1,7 +1,7 @@
-import * as v from "valibot";
 import { type Account, agreedAccount, provenBalance } from "./accounts.js";
 import { Anchor } from "./anchor.js";
 import { type Chain, Floor } from "./chain.js";
+import { messageOf } from "./errors.js";
 import { type ChainEvent, events } from "./events.js";
 import { Nodes } from "./failover.js";
 import type { Genesis } from "./genesis.js";
@@ -9,19 +9,8 @@ import { paymentID } from "./hashes.js";
 import { cleanURL } from "./http.js";
 import { Node } from "./node.js";
 import type { Outcome, Proven } from "./proof.js";
-import { type Firmness, post, presentOutcome, Wait } from "./receipts.js";
-import {
-  Failure,
-  Hash,
-  type Header,
-  type Hex,
-  type Holding,
-  type Payment,
-  parsePayment,
-  Receipt,
-  shaped,
-  toJSON,
-} from "./shapes.js";
+import { type Firmness, presentOutcome, Wait } from "./receipts.js";
+import { Anything, Hash, type Header, type Hex, type Holding, type Payment, parsePayment, shaped, toJSON } from "./shapes.js";
 
 export interface Config {
   genesis: Genesis;
@@ -51,7 +40,8 @@ export const signalOf = (options: CallOptions): AbortSignal => options.signal ??
 /** A Client reads and sends on one chain. It believes an outcome only with a proof. */
 export class Client {
   readonly genesis: Genesis;
-  readonly #chain: Chain;
+  /** @internal */
+  readonly chain: Chain;
 
   /** Checks the config, and calls nobody yet. */
   constructor(config: Config) {
@@ -66,7 +56,21 @@ export class Client {
     const nodes = urls.map((url) => new Node(url, genesis.chainID, patienceMs));
     const anchor = new Anchor(cleanURL(config.anchor), genesis, patienceMs);
     this.genesis = genesis;
-    this.#chain = { genesis, nodes: new Nodes(nodes, witnesses), anchor, floor: new Floor(), patienceMs };
+    this.chain = { genesis, nodes: new Nodes(nodes, witnesses), anchor, floor: new Floor(), patienceMs };
+  }
+
+  /** Asks the anchor and each node once, and names each that is down or not of this chain. A settings page calls it. */
+  async check(options: CallOptions = {}): Promise<{ usable: boolean; problems: string[] }> {
+    const [{ anchor, nodes }, signal] = [this.chain, signalOf(options)];
+    const problemOf = (call: Promise<unknown>, prefix = "") =>
+      call.then(
+        () => [],
+        (error: unknown) => [prefix + messageOf(error)],
+      );
+    const asking = nodes.all.map((node) => problemOf(node.ask("/v1/status", Anything, signal), `${node.url}: `));
+    const [ofAnchor, ofNodes] = [await problemOf(anchor.terms(signal)), (await Promise.all(asking)).flat()];
+    const usable = !ofAnchor.length && nodes.all.length - ofNodes.length >= nodes.witnesses;
+    return { usable, problems: [...ofAnchor, ...ofNodes] };
   }
 
   idOf(payment: Payment): Hex {
@@ -75,22 +79,26 @@ export class Client {
 
   /** Returns the final balance with a proof. It needs the anchor, which says how recent the proof must be. */
   async balance(address: Hex, options: CallOptions = {}): Promise<Balance> {
-    return provenBalance(this.#chain, shaped(Hash, address), signalOf(options));
+    return provenBalance(this.chain, shaped(Hash, address, "the address"), signalOf(options));
   }
 
   /** Returns the committed and final figures on which enough nodes that are up to date agree. */
   async account(address: Hex, options: CallOptions = {}): Promise<Account> {
-    return agreedAccount(this.#chain, shaped(Hash, address), signalOf(options));
+    return agreedAccount(this.chain, shaped(Hash, address, "the address"), signalOf(options));
   }
 
   /** Returns a payment's present outcome. It throws Unknown if every node lacks it. */
   async receipt(id: Hex, options: CallOptions = {}): Promise<Outcome> {
-    return presentOutcome(this.#chain, shaped(Hash, id), signalOf(options));
+    return presentOutcome(this.chain, shaped(Hash, id, "the ID"), signalOf(options));
   }
 
   /** Returns once a payment that anyone sent has an outcome that is proven that firm. Check its status. */
   async wait(id: Hex, want: Firmness, options: WaitOptions = {}): Promise<Proven> {
-    return new Wait(this.#chain, { id: shaped(Hash, id), want, onChange: options.onChange }, signalOf(options)).untilProven();
+    return new Wait(
+      this.chain,
+      { id: shaped(Hash, id, "the ID"), want, onChange: options.onChange },
+      signalOf(options),
+    ).untilProven();
   }
 
   /**
@@ -100,34 +108,12 @@ export class Client {
    */
   async settle(payment: Payment, want: Firmness, options: WaitOptions = {}): Promise<Proven> {
     const wish = { id: this.idOf(payment), payment: checked(payment), want, onChange: options.onChange };
-    return new Wait(this.#chain, wish, signalOf(options)).untilProven();
-  }
-
-  /**
-   * Hands up to 1,000 payments to a node, and follows none of them. It returns those that have expired outside any block,
-   * by the clock and by the word of as many nodes as a refusal takes. Sending a payment again is always safe.
-   */
-  async resend(payments: Payment[], options: CallOptions = {}): Promise<Payment[]> {
-    const [signal, answers, { nodes }] = [signalOf(options), v.array(v.union([Failure, Receipt])), this.#chain];
-    const late = payments.filter(({ expires }) => expires < Math.floor(Date.now() / 1000));
-    const words: Set<Payment>[] = [];
-    const agreed = () => late.filter((payment) => words.filter((expired) => expired.has(payment)).length >= nodes.witnesses);
-    await nodes
-      .sweep(signal, async (node) => {
-        const { said } = await post(this.#chain, node, payments, answers, signal);
-        const causes = said.map((answer) => ("error" in answer ? answer.error.code : answer.reason));
-        words.push(new Set(payments.filter((_, i) => causes[i] === "expired")));
-        if (agreed().length < late.length) throw new Error("too few nodes have called a payment expired");
-      })
-      .catch((error: unknown) => {
-        if (!words.length) throw error;
-      });
-    return agreed();
+    return new Wait(this.chain, wish, signalOf(options)).untilProven();
   }
 
   /** Yields the chain's events and an account's, until the signal ends or the loop is left. */
   events(address: Hex, options: CallOptions = {}): AsyncGenerator<ChainEvent> {
-    return events(this.#chain, shaped(Hash, address), options.signal ?? new AbortController().signal);
+    return events(this.chain, shaped(Hash, address, "the address"), options.signal ?? new AbortController().signal);
   }
 }
 

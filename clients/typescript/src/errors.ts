@@ -1,3 +1,6 @@
+import type { Terms } from "./orders.js";
+import type { Payment } from "./shapes.js";
+
 /** A node's error answer. Its code is one of those in docs/api.md. A call throws one only if enough nodes give it. */
 export class Refusal extends Error {
   override name = "Refusal";
@@ -6,6 +9,8 @@ export class Refusal extends Error {
     message: string,
     /** The first block that the node keeps. It can't speak for those before. */
     readonly firstHeight = 1n,
+    /** The sender's nonce that a busy node wants before this payment. */
+    readonly sendFirst?: bigint,
   ) {
     super(`${code.slice(0, 40)}: ${message.slice(0, 400)}`);
   }
@@ -19,6 +24,55 @@ export class Unknown extends Error {
 /** The call's signal ended it, and the message says what each node last answered. A payment that was sent may yet pay. */
 export class GaveUp extends Error {
   override name = "GaveUp";
+}
+
+/** The order has a payment whose outcome is not known. Ask for the same key again, or cancel it: a new order could pay twice. */
+export class Unsettled extends Error {
+  override name = "Unsettled";
+  constructor(
+    readonly payment: Payment,
+    cause: unknown,
+    readonly key: string,
+  ) {
+    super(`the payment may have paid, or may yet: ${messageOf(cause)}`, { cause });
+  }
+}
+
+/** The order may have been paid from elsewhere, so nothing was signed. Ask for it again with ifHeld, or cancel it. */
+export class Held extends Error {
+  override name = "Held";
+  constructor(
+    readonly key: string,
+    /** A payment with the same terms that the book doesn't know. */
+    readonly match: Payment | undefined,
+    /** How many of the account's payments the book doesn't know, and could not compare. */
+    readonly unseen: bigint,
+  ) {
+    super(
+      match
+        ? `the chain has an equal payment (nonce ${match.nonce}) that this book doesn't know; give ifHeld "skip" if it was this order, or "pay" if not`
+        : `${unseen} of this account's payments can't be compared, and one may have been this order; give ifHeld "pay" if none was`,
+    );
+  }
+}
+
+/** The order has been cancelled, and its key is spent. */
+export class Cancelled extends Error {
+  override name = "Cancelled";
+  constructor(readonly key: string) {
+    super(`the order ${JSON.stringify(key)} has been cancelled; a new order needs a new key`);
+  }
+}
+
+/** The key belongs to an order with other terms. */
+export class KeyReused extends Error {
+  override name = "KeyReused";
+  constructor(
+    readonly key: string,
+    { to, amount, reference }: Terms,
+  ) {
+    super(`the key ${JSON.stringify(key)} is already an order of ${amount} to ${to} with reference ${reference}`);
+  }
 }
 
 export const hasCode = (error: unknown, ...codes: string[]): error is Refusal =>

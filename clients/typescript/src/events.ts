@@ -1,63 +1,106 @@
 import * as v from "valibot";
 import type { Chain } from "./chain.js";
-import { ensure } from "./errors.js";
+import { ensure, hasCode } from "./errors.js";
 import { chunksOf, sleep, Watchdog } from "./http.js";
-import type { Node } from "./node.js";
+import { cutOff, type Node } from "./node.js";
 import { fromJSON, type Hex, Receipt, Uint } from "./shapes.js";
 
 /** An event is one node's word, and only a reason to ask for a proof. */
 export type ChainEvent =
-  /** Events may have been missed, so read the balance and any open receipts again. Every stream starts with one. */
+  /** Events may have been missed, so read the balance and any open receipts again. It always comes first. */
   | { type: "gap"; node: string }
   | { type: "block" | "final"; fork: bigint; height: bigint }
   | { type: "reset"; fork: bigint }
   /** A payment to or from the account has a new receipt. */
   | { type: "payment"; id: Hex };
 
-/** Three of a node's heartbeats. */
-const silenceMs = 15_000;
-const longestLine = 1 << 20;
+const longestMessage = 1 << 20;
+/** A visit ends once the node has been silent for this long after an event. */
+const quietMs = 50;
+const longestVisitMs = 1000;
 
 const Block = v.object({ fork: Uint, height: Uint });
 const Reset = v.object({ fork: Uint });
 
 /** Yields events until the signal ends, from one node after another. */
 export async function* events(chain: Chain, address: Hex, signal: AbortSignal): AsyncGenerator<ChainEvent> {
+  const pauseMs = Math.min(Math.max(chain.genesis.blockIntervalMs, 250), 1000);
   while (!signal.aborted) {
     for (const node of chain.nodes.all) {
+      const feed = new Feed(node, address, chain.patienceMs);
       try {
-        yield* stream(chain, node, address, signal);
+        for (; !signal.aborted; await sleep(pauseMs, signal)) yield* await feed.visit(signal);
       } catch {
-        // Whatever ended the stream, the remedy is the next node.
+        // Whatever went wrong, the remedy is the next node.
       }
     }
     await sleep(1000, signal);
   }
 }
 
-/** An EventSource would hide the comments, which are how a node says that it is alive or cut off. */
-async function* stream(chain: Chain, node: Node, address: Hex, signal: AbortSignal): AsyncGenerator<ChainEvent> {
-  const watchdog = new Watchdog(signal, chain.patienceMs);
+/**
+ * A Feed reads a node's stream in brief visits, each resuming after the last. A browser has six connections
+ * to a node for all its tabs, so six streams that stayed open would leave none for a payment.
+ */
+class Feed {
+  #lastID = "";
+  /** How far the node had come at the last visit. */
+  #reached = "";
+
+  constructor(
+    private readonly node: Node,
+    private readonly address: Hex,
+    private readonly patienceMs: number,
+  ) {}
+
+  async visit(signal: AbortSignal): Promise<ChainEvent[]> {
+    const watchdog = new Watchdog(signal, this.patienceMs);
+    try {
+      const resume = this.#lastID && `&last_event_id=${encodeURIComponent(this.#lastID)}`;
+      const { response, covers } = await this.node.open(`/v1/events?account=${this.address}${resume}`, watchdog.signal);
+      ensure(!covers.cutOff, cutOff);
+      const reached = `${covers.fork} ${covers.height} ${covers.final}`;
+      const moved = reached !== this.#reached;
+      this.#reached = reached;
+      const heard: ChainEvent[] = moved && !resume ? [{ type: "gap", node: this.node.url }] : [];
+      // A visit that has nothing to resume after waits for an event, to get its ID.
+      watchdog.allow(moved || !resume ? longestVisitMs : quietMs);
+      const began = performance.now();
+      for await (const { id, name, data } of messagesOf(response, watchdog.signal)) {
+        const event = eventOf(name, data);
+        if (event) heard.push(event);
+        this.#lastID = id;
+        if (performance.now() - began > longestVisitMs) break;
+        watchdog.allow(quietMs);
+      }
+      return heard;
+    } catch (error) {
+      if (!this.#lastID || !hasCode(error, "gone")) throw error;
+      this.#lastID = "";
+      this.#reached = "";
+      return [];
+    } finally {
+      watchdog.end();
+    }
+  }
+}
+
+/** Yields a stream's whole messages until the signal ends. It throws if the stream ends first. */
+async function* messagesOf(response: Response, signal: AbortSignal) {
+  let unfinished = "";
   try {
-    const { response, covers } = await node.open(`/v1/events?account=${address}`, watchdog.signal);
-    if (covers.cutOff) return;
-    watchdog.allow(silenceMs);
-    yield { type: "gap", node: node.url };
-    let [name, unfinished] = ["", ""];
     for await (const chunk of chunksOf(response)) {
-      const lines = (unfinished + chunk).split(/\r?\n/);
-      unfinished = lines.pop() ?? "";
-      ensure(unfinished.length < longestLine, "the line is too long");
-      for (const line of lines) {
-        watchdog.allow(silenceMs);
-        if (line === ": cut_off") return;
-        if (line.startsWith("event:")) name = line.slice("event:".length).trim();
-        const event = line.startsWith("data:") && eventOf(name, line.slice("data:".length));
-        if (event) yield event;
+      const messages = (unfinished + chunk).split(/\r?\n\r?\n/);
+      unfinished = messages.pop() ?? "";
+      ensure(unfinished.length < longestMessage, "the event is too long");
+      for (const message of messages) {
+        const field = (name: string) => new RegExp(`^${name}:(.*)$`, "m").exec(message)?.[1]?.trim() ?? "";
+        if (field("id")) yield { id: field("id"), name: field("event"), data: field("data") };
       }
     }
-  } finally {
-    watchdog.end();
+    throw new Error("the stream ended");
+  } catch (error) {
+    if (!signal.aborted) throw error;
   }
 }
 

@@ -32,6 +32,13 @@ export class Nodes {
     readonly witnesses: number,
   ) {}
 
+  /** Returns the time in Unix seconds: this device's, but moved as far as enough nodes say that it is wrong. */
+  now(): bigint {
+    const ahead = this.all.flatMap(({ aheadMs }) => aheadMs ?? []).sort((a, b) => a - b);
+    const [slowMs = 0, fastMs = 0] = [ahead.at(-this.witnesses), ahead.at(this.witnesses - 1)];
+    return BigInt(Math.floor((Date.now() + Math.max(slowMs, 0) + Math.min(fastMs, 0)) / 1000));
+  }
+
   /** Tries each node once, until one succeeds. */
   async sweep<T>(signal: AbortSignal, attempt: (node: Node) => Promise<T>): Promise<T> {
     const failures = new Map<Node, unknown>();
@@ -61,7 +68,10 @@ export class Nodes {
     if (!any || refusals.length - firm.length < this.all.length) return new Error(lines);
     const [fullest] = refusals.filter((e) => e.code !== "wrong_chain").sort((a, b) => Number(a.firstHeight - b.firstHeight));
     if (!fullest) return any;
-    const gap = fullest.firstHeight > 1n ? ` from block ${fullest.firstHeight} on, and they keep nothing older` : "";
+    const gap =
+      fullest.firstHeight > 1n
+        ? ` from block ${fullest.firstHeight} on, and they keep nothing older, so only an archive can tell`
+        : "";
     return new Unknown(`can't tell if it paid, since no node knows the payment${gap}:\n${lines}`);
   }
 }

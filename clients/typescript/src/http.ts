@@ -1,6 +1,6 @@
 // Requests that a browser sends without a preflight, and that no server can hold up or flood.
 
-import { ensure } from "./errors.js";
+import { ensure, GaveUp } from "./errors.js";
 
 /** The largest honest answer is a proof that spans an hour of batches. */
 const maxAnswer = 8 << 20;
@@ -47,21 +47,19 @@ export async function within<T>(parent: AbortSignal, ms: number, work: (signal: 
   }
 }
 
-/** Waits for a promise that never fails, but ends early, and quietly, with the signal. */
-export function untilAborted(done: Promise<unknown>, signal: AbortSignal): Promise<void> {
-  return new Promise((resolve) => {
-    const wake = () => {
-      signal.removeEventListener("abort", wake);
-      resolve();
-    };
-    signal.addEventListener("abort", wake);
-    if (signal.aborted) wake();
-    void done.then(wake);
+/** Waits for work that takes no signal, but only until the signal ends. */
+export function orGiveUp<T>(work: Promise<T>, signal: AbortSignal, what: string): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const giveUp = () => reject(new GaveUp(`gave up waiting for ${what}`, { cause: signal.reason }));
+    signal.addEventListener("abort", giveUp);
+    if (signal.aborted) giveUp();
+    void work.then(resolve, reject).finally(() => signal.removeEventListener("abort", giveUp));
   });
 }
 
+/** Ends early, and quietly, with the signal. */
 export const sleep = (ms: number, signal: AbortSignal): Promise<void> =>
-  untilAborted(new Promise((resolve) => setTimeout(resolve, ms)), signal);
+  orGiveUp(new Promise<void>((resolve) => setTimeout(resolve, ms)), signal, "a pause").catch(() => {});
 
 /** Gets a URL, or posts the body to it. A server must not be able to send its clients anywhere else. */
 export const request = (url: string, signal: AbortSignal, body: string | null = null): Promise<Response> =>

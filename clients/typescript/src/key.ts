@@ -13,7 +13,7 @@ export const newSeed = (): Hex => bytesToHex(randomBytes(32));
 
 /** Returns the key of a seed, as a key file without a passphrase gives it. */
 export function signerOf(seed: Hex): Signer {
-  const secret = hexToBytes(shaped(Hash, seed));
+  const secret = hexToBytes(shaped(Hash, seed, "the seed"));
   return { address: bytesToHex(ed25519.getPublicKey(secret)), sign: (id) => ed25519.sign(id, secret) };
 }
 

@@ -13,18 +13,31 @@ export interface Covers {
 
 export const cutOff = "it is cut off from the validators, so what it knows may be stale";
 
+const tooManyRequests = 429;
+const longestRestMs = 30_000;
+
 const coversForm = /^chain=(\w{64}) fork=(\d{1,20}) first=(\d{1,20}) final=(\d{1,20}) height=(\d{1,20}) cut_off=(true|false)/;
 
 /** A Node is one node's API. It checks that an answer is of this chain and in its shape, and no more. */
 export class Node {
   /** Whether the last request was answered. */
   reachable = false;
+  /** What must be added to performance.now() to get the node's time. Unlike the device's clock, that never jumps. */
+  #clock: { least: number; most: number } | undefined;
+  /** Until when a busy node wants no posts, and no reads. */
+  readonly #busy = new Map<boolean, { until: number; refusal: Refusal }>();
 
   constructor(
     readonly url: string,
     private readonly chainID: Hex,
     private readonly patienceMs: number,
   ) {}
+
+  /** The least by which the node's clock is ahead of this device's, or if negative, behind it. */
+  get aheadMs(): number | undefined {
+    const own = Date.now() - performance.now();
+    return this.#clock && Math.max(this.#clock.least - own, Math.min(0, this.#clock.most - own));
+  }
 
   /** Asks once. A post names how long the node may hold its answer. */
   ask<T>(path: string, shape: Shape<T>, signal: AbortSignal, post?: { body: string; heldMs: number }) {
@@ -36,11 +49,9 @@ export class Node {
 
   /** Returns an answer whose body is unread, if it is a success. */
   async open(path: string, signal: AbortSignal, body?: string): Promise<{ response: Response; covers: Covers }> {
-    const response = await request(this.url + path, signal, body).catch((error: unknown) => {
-      this.reachable = false;
-      throw error;
-    });
-    this.reachable = true;
+    const busy = this.#busy.get(!!body);
+    if (busy && performance.now() < busy.until) throw busy.refusal;
+    const response = await this.#request(path, signal, body);
     const [, chainID, fork = 0, first = 0, final = 0, height = 0, isCutOff] =
       coversForm.exec(response.headers.get("Kestrel-Covers") ?? "") ?? [];
     ensure(chainID, `HTTP status ${response.status}, with no Kestrel-Covers header`);
@@ -53,8 +64,26 @@ export class Node {
       cutOff: isCutOff === "true",
     };
     if (response.status === 200) return { response, covers };
-    const { code, message } = fromJSON(Failure, await textOf(response)).error;
+    const { code, message, send_first, retry_after_ms = 0n } = fromJSON(Failure, await textOf(response)).error;
     ensure(!covers.cutOff || (code !== "not_found" && code !== "gone"), cutOff);
-    throw new Refusal(code, message, covers.first);
+    const refusal = new Refusal(code, message, covers.first, send_first);
+    const until = performance.now() + Math.min(Number(retry_after_ms), longestRestMs);
+    if (response.status === tooManyRequests) this.#busy.set(!!body, { until, refusal });
+    throw refusal;
+  }
+
+  async #request(path: string, signal: AbortSignal, body?: string): Promise<Response> {
+    const asked = performance.now();
+    try {
+      const response = await request(this.url + path, signal, body);
+      // The header is cut to a whole second, and was written at some time between the request and the answer.
+      const dated = Date.parse(response.headers.get("Date") ?? "");
+      if (dated) this.#clock = { least: dated - performance.now(), most: dated + 1000 - asked };
+      this.reachable = true;
+      return response;
+    } catch (error) {
+      this.reachable = false;
+      throw error;
+    }
   }
 }

@@ -1,5 +1,6 @@
 // The checks of "A light wallet" in docs/api.md. They call nobody, and throw unless everything holds.
 
+import * as v from "valibot";
 import { ensure } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import { batchID, blockHash, digest, entryHash, merkleRoot, paymentID, ranked, setHash, termsHash, voteHash } from "./hashes.js";
@@ -10,30 +11,33 @@ import {
   type Batch,
   type Certificate,
   type Entry,
-  type Header,
+  Hash,
+  Header,
   type Hex,
   type Holding,
   max,
-  type Payment,
+  Payment,
   type Proof,
   type Terms,
+  Uint,
 } from "./shapes.js";
 
-/** An outcome that a quorum's certificate or the anchor's signature stands behind. */
-export interface Proven {
-  id: Hex;
+export const Proven = v.object({
+  id: Hash,
   /** Only committed and final mean that money moved, and only final and dropped never change. */
-  status: "committed" | "failed" | "final" | "dropped";
-  reason?: "insufficient_funds" | "replaced" | "expired";
+  status: v.picklist(["committed", "failed", "final", "dropped"]),
+  reason: v.exactOptional(v.picklist(["insufficient_funds", "replaced", "expired"])),
   /** The proof covers every field but the signature. */
-  payment: Payment;
+  payment: Payment,
   /** The payment that used the nonce of a dropped one, if the proof shows that. */
-  rival?: Payment;
+  rival: v.exactOptional(Payment),
   /** The batch's time is in Unix milliseconds. A payment that entered no batch has no place. */
-  place?: { batch: Hex; seq: bigint; index: bigint; time: bigint };
+  place: v.exactOptional(v.object({ batch: Hash, seq: Uint, index: Uint, time: Uint })),
   /** The block that was signed. The outcome was settled in it or before it. */
-  block: Header;
-}
+  block: Header,
+});
+/** An outcome that a quorum's certificate or the anchor's signature stands behind. */
+export type Proven = v.InferOutput<typeof Proven>;
 
 /** Pending and reverted can't be proven: they are a node's word, and promise nothing. */
 export type Outcome = Proven | { id: Hex; status: "pending" | "reverted"; waitsForNonce?: bigint };

@@ -28,7 +28,7 @@ export function post<T>(chain: Chain, node: Node, payments: Payment | Payment[],
 }
 
 /** Gets a proof from one node and checks it. It is outdated if the anchor has passed its batch, so a firmer one exists. */
-async function prove(chain: Chain, node: Node, id: Hex, signal: AbortSignal) {
+export async function prove(chain: Chain, node: Node, id: Hex, signal: AbortSignal) {
   const { said } = await node.ask(`/v1/payments/${id}/proof`, Proof, signal);
   // A certificate outlives its fork, so it counts only against terms that are newer than it.
   const terms = said.certificate && (await chain.anchor.terms(signal, said.certificate.header.set_cursor));
@@ -76,6 +76,8 @@ export interface Wish {
   /** If given, it is sent to each node that is asked. */
   payment?: Payment;
   onChange?: ((outcome: Outcome) => void) | undefined;
+  /** Is told of the lowest nonce that the payment was last said to wait for. It may end the wait's signal. */
+  beforePost?: (node: Node, waitsFor?: bigint) => Promise<void>;
 }
 
 /** A Wait follows one payment from node to node. */
@@ -85,6 +87,9 @@ export class Wait {
   #shown?: Outcome;
   /** How long a node gets. Each node forwards what it is sent, so this grows when the cluster is slow. */
   #stayMs: number;
+  #waitsFor: bigint | undefined;
+  /** The nodes whose history begins after the payment's nonce was used. */
+  readonly #tooYoung = new Set<Node>();
 
   constructor(
     private readonly chain: Chain,
@@ -103,6 +108,7 @@ export class Wait {
     };
     return retry(this.signal, () =>
       this.chain.nodes.sweep(this.signal, attempt).catch((error: unknown) => {
+        if (this.#tooYoung.size === this.chain.nodes.all.length) throw error;
         // One that has expired may have been sent before, and has a proof as soon as a later batch is anchored.
         throw this.#taken || hasCode(error, "expired") ? new Error(messageOf(error)) : error;
       }),
@@ -114,11 +120,16 @@ export class Wait {
     // A browser won't tell a post that never left from one whose answer was lost. So a node
     // that is down must not be posted to, or the others' refusal could never be believed.
     if (!node.reachable) await node.ask("/v1/status", Anything, this.signal);
+    await this.wish.beforePost?.(node, this.#waitsFor);
+    this.signal.throwIfAborted();
     try {
       await post(this.chain, node, this.wish.payment, Anything, this.signal);
       this.#taken = true;
     } catch (error) {
       this.#taken ||= !(error instanceof Refusal);
+      if (hasCode(error, "nonce_used")) this.#tooYoung.add(node);
+      if (hasCode(error, "nonce_too_far")) this.#waitsFor = 0n;
+      if (error instanceof Refusal) this.#waitsFor = error.sendFirst ?? this.#waitsFor;
       throw error;
     }
   }
@@ -129,6 +140,7 @@ export class Wait {
     const { id, want, onChange } = this.wish;
     for (const began = performance.now(); ; await sleep(Math.min(this.#stayMs / 30, 1000), signal)) {
       const { said, covers } = await node.ask(`/v1/payments/${id}`, Receipt, signal);
+      this.#waitsFor = said.waits_for_nonce;
       if (meets(said.status, want)) {
         const { proven } = await prove(chain, node, id, signal);
         ensure(meets(proven.status, want), `it says ${said.status}, but proves only ${proven.status}`);
@@ -137,6 +149,7 @@ export class Wait {
       }
       ensure(!covers.cutOff, cutOff);
       if (onChange) await this.#showProgress(node, said);
+      ensure(said.reason !== "given_up", "it is overloaded, and has given the payment up");
       if (performance.now() - began > this.#stayMs) {
         this.#stayMs = Math.max(chain.patienceMs, Math.min(1.5 * this.#stayMs, longestStayMs));
         const gap = said.waits_for_nonce === undefined ? "" : `, and waiting for a payment with nonce ${said.waits_for_nonce}`;

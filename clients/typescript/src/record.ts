@@ -1,61 +1,114 @@
-// What a wallet has signed, kept so that no tab or reload takes the same nonce twice.
+// A book as a store keeps it: one text for what is open or recent, and one for each older order.
 
 import * as v from "valibot";
-import { fromJSON, Payment, toJSON, Uint } from "./shapes.js";
+import { Book, emptyBook, entryOf } from "./book.js";
+import { messageOf } from "./errors.js";
+import { digest } from "./hashes.js";
+import { orGiveUp } from "./http.js";
+import { automatic, Entry, isClosed } from "./orders.js";
+import { Payment, type Shape, shaped, toJSON, Uint } from "./shapes.js";
+import type { Store } from "./store.js";
 
-/** A Store keeps texts by name. */
-export interface Store {
-  /** Replaces a text in one step, with no other update in between, and resolves once the new one is saved. */
-  update(name: string, change: (text: string | undefined) => string): Promise<void>;
-}
+/** How many closed orders stay in the book's own text, and so can be listed. */
+const recent = 50;
 
-/** Keeps texts in IndexedDB, which all the tabs of a site share. localStorage has no step that another tab can't enter. */
-export function browserStore(): Store {
-  return {
-    update: (name, change) =>
-      new Promise((resolve, reject) => {
-        const opening = indexedDB.open("kestrel");
-        opening.onupgradeneeded = () => opening.result.createObjectStore("records");
-        opening.onerror = () => reject(opening.error);
-        opening.onsuccess = () => {
-          const transaction = opening.result.transaction("records", "readwrite", { durability: "strict" });
-          const records = transaction.objectStore("records");
-          const reading = records.get(name);
-          reading.onsuccess = () => {
-            try {
-              records.put(change(reading.result), name);
-            } catch (error) {
-              reject(error);
-            }
-          };
-          transaction.oncomplete = () => resolve();
-          transaction.onabort = () => reject(transaction.error);
-          opening.result.close();
-        };
-      }),
-  };
-}
+/** What version 0.1 stored. */
+const Claims = v.object({ floor: Uint, claims: v.array(v.object({ payment: Payment, sent: v.boolean() })) });
 
-/** Keeps texts only as long as the program runs, so its wallet must be its key's only one. */
-export function memoryStore(): Store {
-  const texts = new Map<string, string>();
-  return { update: async (name, change) => void texts.set(name, change(texts.get(name))) };
-}
-
-const Claim = v.object({ payment: Payment, sent: v.boolean() });
-export type Claim = v.InferOutput<typeof Claim>;
-
-/** Every nonce under the floor is used for good. The claims hold those above it, until they are settled. */
-const Record = v.object({ floor: Uint, claims: v.array(Claim) });
-export type Record = v.InferOutput<typeof Record>;
-
-/** Changes a record in one step, and returns what the change returned. */
-export async function edit<T>(store: Store, name: string, change: (record: Record) => T): Promise<T> {
-  let result!: T;
-  await store.update(name, (text) => {
-    const record = text ? fromJSON(Record, text) : { floor: 0n, claims: [] };
-    result = change(record);
-    return toJSON({ ...record, claims: record.claims.filter(({ payment }) => payment.nonce >= record.floor) });
+function migrated({ floor, claims }: v.InferOutput<typeof Claims>): Book {
+  const orders = claims.map(({ payment, sent }): Entry => {
+    const { to, amount, reference, signature } = payment;
+    return { key: automatic + signature.slice(0, 32), to, amount, reference, state: sent ? "sent" : "signed", payment };
   });
-  return result;
+  return { ...emptyBook(), orders, floor, compared: floor };
+}
+
+const StoredBook = v.lazy((value) => ("claims" in Object(value) ? v.pipe(Claims, v.transform(migrated)) : Book));
+
+export class Record {
+  /** Most steps only read, and checking a long book's shape is most of their cost. */
+  #parsed = { text: "", book: emptyBook() };
+
+  constructor(
+    private readonly store: Store,
+    private readonly name: string,
+  ) {}
+
+  /** Changes the book in one step, and returns what the change returned. */
+  edit<T>(signal: AbortSignal, change: (book: Book) => T): Promise<T> {
+    return this.#update(this.name, signal, (text) => {
+      const book = structuredClone(this.#bookOf(text));
+      const result = change(book);
+      return [toJSON(book), result];
+    });
+  }
+
+  /** The book that this returns is shared, and must not be changed. */
+  read(signal: AbortSignal): Promise<Readonly<Book>> {
+    return this.#update(this.name, signal, (text = "") => [text, this.#bookOf(text)]);
+  }
+
+  async find(key: string, signal: AbortSignal): Promise<Entry | undefined> {
+    return structuredClone(entryOf(await this.read(signal), key)) ?? this.#shelved(key, signal);
+  }
+
+  /** Returns the order that has an entry's key, which is that entry if there was none. */
+  async enter(entry: Entry, signal: AbortSignal): Promise<Entry> {
+    for (;;) {
+      const before = await this.read(signal);
+      const known = entryOf(before, entry.key) ?? (await this.#shelved(entry.key, signal));
+      if (known) return structuredClone(known);
+      await this.edit(signal, (book) => {
+        // If any order has been shelved meanwhile, it may be this one.
+        if (book.shelved === before.shelved && !entryOf(book, entry.key)) book.orders.push(entry);
+      });
+    }
+  }
+
+  /** Moves the older closed orders out, so that a change costs the same however many have been paid. */
+  async shelve(signal: AbortSignal): Promise<void> {
+    const closed = (await this.read(signal)).orders.filter(isClosed);
+    if (closed.length < 2 * recent) return;
+    const old = closed.slice(0, -recent);
+    for (const entry of old) await this.#update(this.#shelf(entry.key), signal, (text) => [text || toJSON(entry), undefined]);
+    const keys = new Set(old.map(({ key }) => key));
+    await this.edit(signal, (book) => {
+      book.orders = book.orders.filter(({ key }) => !keys.has(key));
+      book.shelved += BigInt(keys.size);
+    });
+  }
+
+  #bookOf(text = ""): Book {
+    if (text !== this.#parsed.text) this.#parsed = { text, book: text ? parse(StoredBook, this.name, text) : emptyBook() };
+    return this.#parsed.book;
+  }
+
+  #shelf(key: string): string {
+    return `${this.name}.${digest(key)}`;
+  }
+
+  #shelved(key: string, signal: AbortSignal): Promise<Entry | undefined> {
+    const name = this.#shelf(key);
+    return this.#update(name, signal, (text) => [text ?? "", text ? parse(Entry, name, text) : undefined]);
+  }
+
+  async #update<T>(name: string, signal: AbortSignal, change: (text?: string) => [string, T]): Promise<T> {
+    let result!: T;
+    const updating = this.store.update(name, (before) => {
+      signal.throwIfAborted(); // The caller has been told that nothing happened.
+      const [after, returned] = change(before);
+      result = returned;
+      return after;
+    });
+    await orGiveUp(updating, signal, "the wallet's store");
+    return result;
+  }
+}
+
+function parse<T>(shape: Shape<T>, name: string, text: string): T {
+  try {
+    return shaped(shape, JSON.parse(text));
+  } catch (cause) {
+    throw new Error(`the store's text ${name} is damaged, or of a later version: ${messageOf(cause)}`, { cause });
+  }
 }

@@ -7,6 +7,7 @@ export type Hex = string;
 
 export const maxUint64 = 2n ** 64n - 1n;
 export const max = (a: bigint, b: bigint): bigint => (a > b ? a : b);
+export const min = (a: bigint, b: bigint): bigint => (a < b ? a : b);
 
 const hex = (bytes: number) =>
   v.pipe(
@@ -122,17 +123,19 @@ export type Receipt = v.InferOutput<typeof Receipt>;
 const State = v.object({ ...Holding.entries, height: Uint });
 export const States = v.object({ committed: State, final: State });
 
-export const Failure = v.object({ error: v.object({ code: v.string(), message: v.string() }) });
+export const Failure = v.object({
+  error: v.object({ code: v.string(), message: v.string(), send_first: v.optional(Uint), retry_after_ms: v.optional(Uint) }),
+});
 export const Anything = v.unknown();
 
 export type Shape<T> = v.GenericSchema<unknown, T>;
 
 /** Returns a value in its shape, or throws an error that names the first field that is wrong. */
-export function shaped<T>(shape: Shape<T>, value: unknown): T {
+export function shaped<T>(shape: Shape<T>, value: unknown, name = "the value"): T {
   const result = v.safeParse(shape, value, { abortEarly: true });
   if (!result.success) {
     const [issue] = result.issues;
-    throw new TypeError(`${v.getDotPath(issue) ?? "the value"}: ${issue.message.slice(0, 200)}`);
+    throw new TypeError(`${v.getDotPath(issue) ?? name}: ${issue.message.slice(0, 200)}`);
   }
   return result.output;
 }

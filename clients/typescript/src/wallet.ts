@@ -1,170 +1,223 @@
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { parseAddress } from "./address.js";
+import { entryOf, type IfHeld, isAccounted, notice } from "./book.js";
 import { type CallOptions, type Client, signalOf, type WaitOptions } from "./client.js";
-import { GaveUp, messageOf, Refusal } from "./errors.js";
-import { paymentID } from "./hashes.js";
-import { untilAborted } from "./http.js";
-import type { Signer } from "./key.js";
+import { type Desk, defaultExpirySeconds, maxExpirySeconds } from "./desk.js";
+import { Cancelled, ensure, Held, KeyReused, Unsettled } from "./errors.js";
+import { Following, type Watch } from "./following.js";
+import { within } from "./http.js";
+import { newSeed, type Signer, signed } from "./key.js";
+import { automatic, checkKey, type Entry, isClosed, isLive, move, needsPayment, samePayment, sameTerms } from "./orders.js";
 import type { Proven } from "./proof.js";
-import { checkFirmness, type Firmness, isSettled } from "./receipts.js";
-import { browserStore, type Claim, edit, type Record, type Store } from "./record.js";
-import { Hash, type Hex, max, maxUint64, type Payment, shaped } from "./shapes.js";
+import { checkFirmness, type Firmness } from "./receipts.js";
+import { Record } from "./record.js";
+import { Hash, type Hex, maxUint64, type Payment, parsePayment, shaped, toJSON } from "./shapes.js";
+import { type Request, Signing } from "./signing.js";
+import { browserStore, type Store } from "./store.js";
 
-/** An Order is a payment to be signed. */
+/** An Order is a payment that is asked for. */
 export interface Order {
+  /** Names the debt, such as an invoice. However often one key is asked for, it pays once. With none, every call pays. */
+  key?: string;
   to: string;
   amount: bigint;
   /** The payer's note to the payee. */
   reference?: bigint;
-  /** How long the payment may take to enter a block, up to an hour. The default is 10 to 20 minutes. */
+  /** The longest that a payment may take to enter a block, up to an hour. It gets at least half. The default is 20 minutes. */
   expirySeconds?: number;
+  /** The answer to Held. */
+  ifHeld?: IfHeld;
 }
 
-/** A payment was signed, and its outcome is not known. Settle this very payment again: a new one could pay twice. */
-export class Unsettled extends Error {
-  override name = "Unsettled";
-  constructor(
-    readonly payment: Payment,
-    cause: unknown,
-  ) {
-    super(`the payment may have paid, or may yet: ${messageOf(cause)}`, { cause });
-  }
-}
+/** What is proven of an order's payment, with the order's key. */
+export type Result = Proven & { key: string };
 
-/** How long a wallet goes by its own count of nonces, and so how long a lost payment can hold up new ones. */
-const rereadEveryMs = 30_000;
-const maxPayments = 1000;
+/** A wallet on a busy key can lose its nonce to another device again and again. */
+const maxSignatures = 5;
+const tidyMs = 500;
 
-const now = () => Math.floor(Date.now() / 1000);
+const automaticKey = () => automatic + newSeed().slice(0, 32);
+const hasLapsed = ({ status, place }: Proven) => status === "dropped" && !place;
 
-/** A Wallet signs with one key, and records each payment before any node sees it. */
+/** A Wallet signs with one key. It keeps a book of orders, and saves each step before it takes it. */
 export class Wallet {
   readonly address: Hex;
-  #read: { at: number; nonce: bigint } | undefined;
-  #signing: Promise<unknown> = Promise.resolve();
+  readonly #record: Record;
+  readonly #signing: Signing;
+  readonly #following: Following;
 
   constructor(
     private readonly client: Client,
-    private readonly signer: Signer,
-    private readonly store: Store = browserStore(),
+    signer: Signer,
+    store: Store = browserStore(),
   ) {
-    this.address = shaped(Hash, signer.address);
+    this.address = shaped(Hash, signer.address, "the signer's address");
+    this.#record = new Record(store, `${client.genesis.chainID}/${this.address}`);
+    const desk: Desk = { chain: client.chain, address: this.address, signer, record: this.#record };
+    this.#signing = new Signing(desk);
+    this.#following = new Following(desk);
   }
 
-  /** Signs an order and settles it. Check the outcome's status. After any error but Unsettled, no node has a payment. */
-  async pay(order: Order, want: Firmness, options: WaitOptions = {}): Promise<Proven> {
+  /** Pays an order, or finds how it ended. Check the status. After any error, it is safe to ask for the same key again. */
+  async pay(order: Order, want: Firmness, options: WaitOptions = {}): Promise<Result> {
+    checkFirmness(want);
+    const request = requestOf(order, true, signalOf(options));
+    const { key, signal } = request;
+    try {
+      for (;;) {
+        const payment = await this.#paymentFor(request);
+        const result = await this.#follow(key, payment, { ...options, want, signal });
+        if (result.status === "dropped" && (await this.order(key, { signal }))?.state === "cancelled") throw new Cancelled(key);
+        // An expiry that this call chose is the caller's limit. An earlier call's is not.
+        const expiredHere = result.reason === "expired" && request.signed.some((p) => samePayment(p, payment));
+        if (!hasLapsed(result) || expiredHere || request.signed.length >= maxSignatures) return result;
+      }
+    } finally {
+      if (!request.keyed) await this.#tidy(key);
+    }
+  }
+
+  /** Takes a nonce and signs, but does not send. The same key gives the same payment, until that is proven to have lapsed. */
+  async sign(order: Order, options: CallOptions = {}): Promise<Payment> {
+    const request = requestOf(order, false, signalOf(options));
+    try {
+      return await this.#paymentFor(request);
+    } finally {
+      if (!request.keyed) await this.#tidy(request.key);
+    }
+  }
+
+  /** Sends a payment of this wallet and sees it through. It never signs that order again. */
+  async settle(signedPayment: Payment, want: Firmness, options: WaitOptions = {}): Promise<Result> {
+    checkFirmness(want);
+    const [payment, signal] = [parsePayment(toJSON(signedPayment)), signalOf(options)];
+    if (payment.from !== this.address) throw new TypeError("the payment is another wallet's");
+    if (!signed(this.address, this.client.idOf(payment), payment.signature))
+      throw new TypeError("the payment's signature is bad");
+    const { to, amount, reference } = payment;
+    const unknown: Entry = { key: automaticKey(), to, amount, reference, state: "sent", payment };
+    const entering = this.#record.edit(signal, (book) => {
+      const known = book.orders.find((entry) => samePayment(entry.payment, payment));
+      if (known) return known.key;
+      // It may be that of an order which the book has lost.
+      if (!isAccounted(book, payment.nonce)) notice(book, payment);
+      book.orders.push(unknown);
+      return unknown.key;
+    });
+    const key = await entering.catch(unsettled(unknown.key, payment));
+    const result = await this.#follow(key, payment, { ...options, want, signal });
+    if (key.startsWith(automatic)) await this.#tidy(key);
+    return result;
+  }
+
+  /** Sees through every order that may have been sent, and returns them as they then stand. A page calls it when it loads. */
+  async resume(want: Firmness, options: WaitOptions = {}): Promise<Entry[]> {
     checkFirmness(want);
     const signal = signalOf(options);
-    const payment = await this.#sign(order, true, signal);
-    return this.#settle(payment, want, { ...options, signal }, true);
-  }
-
-  /** Takes a nonce and signs, but does not send. Later payments wait for this one, until it is settled or expires. */
-  sign(order: Order, options: CallOptions = {}): Promise<Payment> {
-    return this.#sign(order, false, signalOf(options));
-  }
-
-  /** Is Client.settle for a payment of this wallet. It also frees a nonce that turns out to be unused. */
-  async settle(payment: Payment, want: Firmness, options: WaitOptions = {}): Promise<Proven> {
-    checkFirmness(want);
-    if (payment.from !== this.address) throw new TypeError("the payment is another wallet's");
-    const first = await this.#edit((record) => {
-      const claim = record.claims.find((c) => c.payment.signature === payment.signature);
-      const unsent = claim?.sent === false;
-      if (claim) claim.sent = true;
-      else record.claims.push({ payment, sent: true });
-      return unsent;
+    const open = (await this.pending({ signal })).filter(isLive).filter(({ state }) => state !== "signed");
+    const following = open.map(async ({ key, payment }) => {
+      const own = AbortSignal.any([signal]); // Node warns of a leak if many listen to one signal.
+      await this.#follow(key, payment, { ...options, want, signal: own });
+      return this.#existing(key, own);
     });
-    return this.#settle(payment, want, options, first);
+    await Promise.allSettled(following); // One that fails must not leave the others running after the call.
+    return Promise.all(following);
   }
 
-  /** Returns the payments whose nonces are not known to be final. A page settles these when it loads. */
-  unsettled(): Promise<Payment[]> {
-    return this.#edit((record) => record.claims.map((claim) => claim.payment));
-  }
-
-  #edit<T>(change: (record: Record) => T): Promise<T> {
-    return edit(this.store, `${this.client.genesis.chainID}/${this.address}`, change);
-  }
-
-  /** Only on a payment's first sending does a refusal show that no node has it. */
-  async #settle(payment: Payment, want: Firmness, options: WaitOptions, first: boolean): Promise<Proven> {
-    // A failure to save only leaves a nonce claimed until the next reread, so it must not hide the outcome.
-    const note = (change: (record: Record) => void) => this.#edit(change).catch(() => {});
-    const outcome = await this.client.settle(payment, want, options).catch(async (error: unknown) => {
-      this.#read = undefined;
-      if (!first || !(error instanceof Refusal)) throw new Unsettled(payment, error);
-      await note((record) => release(record, [payment]));
-      throw error;
+  /**
+   * Closes an order, and returns it. One that may have been sent is raced by a payment of 0 with its nonce,
+   * which costs the fee if it wins. Check the state: it is paid or dropped if the cancel came too late.
+   */
+  async cancel(key: string, options: CallOptions = {}): Promise<Entry> {
+    const signal = signalOf(options);
+    const listed = await this.#record.edit(signal, (book) => {
+      const entry = entryOf(book, key);
+      if (entry) move(entry, "cancel");
+      return entry;
     });
-    // Someone else signs with this key, or a gap has opened.
-    if (!outcome.place) this.#read = undefined;
-    if (isSettled(outcome.status)) {
-      await note((record) => {
-        release(record, [payment]);
-        if (outcome.place || outcome.rival) record.floor = max(record.floor, payment.nonce + 1n);
-      });
-    }
-    return outcome;
+    const entry = listed ?? (await this.#existing(key, signal));
+    if (isClosed(entry)) return entry;
+    // Another call has recorded it just now.
+    if (!listed || !isLive(entry)) return this.cancel(key, { signal });
+    await this.#follow(key, entry.payment, { want: "final", signal });
+    return this.#existing(key, signal);
   }
 
-  async #sign(order: Order, sent: boolean, signal: AbortSignal): Promise<Payment> {
-    // The expiry is drawn, so that equal orders on two devices don't become one payment that each takes for its own.
-    const { amount, reference = 0n, expirySeconds = 600 + Math.floor(600 * Math.random()) } = order;
-    for (const [name, n] of Object.entries({ amount, reference })) {
-      if (typeof n !== "bigint" || n < 0n || n > maxUint64)
-        throw new RangeError(`the ${name} is ${n}; want a bigint from 0 to 2⁶⁴ − 1`);
-    }
-    if (!Number.isInteger(expirySeconds) || expirySeconds < 1 || expirySeconds > 3600) {
-      throw new RangeError(`the expiry is ${expirySeconds}; want 1 to 3,600 whole seconds`);
-    }
-    const terms = { from: this.address, to: parseAddress(order.to), amount, reference };
-    const before = this.#signing;
-    const signing = untilAborted(before, signal).then(async () => {
-      if (signal.aborted) throw new GaveUp("gave up, and nothing was signed", { cause: signal.reason });
-      const committed = await this.#reread(signal);
-      // A signer may take its time, so the record can't be held meanwhile. If another tab takes the nonce, this signs again.
-      for (;;) {
-        const nonce = await this.#edit((record) => freeNonce(record, committed));
-        const unsigned = { ...terms, nonce, expires: BigInt(now() + expirySeconds) };
-        const signature = await this.signer.sign(hexToBytes(paymentID(this.client.genesis.chainID, unsigned)));
-        const payment = { ...unsigned, signature: bytesToHex(signature) };
-        this.client.idOf(payment); // A signature of the wrong length must not reach the record.
-        const claim = (record: Record) => freeNonce(record, committed) === nonce && record.claims.push({ payment, sent });
-        if (await this.#edit(claim)) return payment;
+  /** Returns the order with a key, however old, or nothing. Like the lists, it asks no node. */
+  order(key: string, options: CallOptions = {}): Promise<Entry | undefined> {
+    return this.#record.find(key, signalOf(options));
+  }
+
+  /** Lists the open orders and at least the last 50 closed ones, oldest first. */
+  async orders(options: CallOptions = {}): Promise<Entry[]> {
+    return structuredClone((await this.#record.read(signalOf(options))).orders);
+  }
+
+  /** Lists the orders that are not closed. */
+  async pending(options: CallOptions = {}): Promise<Entry[]> {
+    return (await this.orders(options)).filter((entry) => !isClosed(entry));
+  }
+
+  /** Lists the payments that may have been sent, and are not known to be final. */
+  async unsettled(options: CallOptions = {}): Promise<Payment[]> {
+    return (await this.pending(options)).flatMap(({ state, payment }) => (state === "sent" && payment ? [payment] : []));
+  }
+
+  async #existing(key: string, signal: AbortSignal): Promise<Entry> {
+    const entry = await this.#record.find(key, signal);
+    if (!entry) throw new RangeError(`the book has no order with the key ${JSON.stringify(key)}`);
+    return entry;
+  }
+
+  /** Returns the order's present payment, which it signs if there is none that could pay. */
+  async #paymentFor(request: Request): Promise<Payment> {
+    const { key, to, amount, reference, keyed, send, signal } = request;
+    const recorded: Entry = { key, to, amount, reference, state: "recorded" };
+    let entry = await (keyed && key.startsWith(automatic) ? this.#existing(key, signal) : this.#record.enter(recorded, signal));
+    if (!sameTerms(entry, request)) throw new KeyReused(key, entry);
+    if (needsPayment(entry)) {
+      const earlier = request.signed.length;
+      try {
+        await this.#signing.sign(request);
+        entry = await this.#existing(key, signal);
+      } catch (error) {
+        const saved = request.signed[earlier];
+        throw saved && send ? new Unsettled(saved, error, key) : error;
       }
-    });
-    this.#signing = signing.catch(() => before);
-    return signing;
+    }
+    if (entry.state === "held") throw new Held(key, entry.match, (await this.#record.read(signal)).unseen);
+    if (entry.state === "cancelled" || (entry.state === "cancelling" && !send)) throw new Cancelled(key);
+    ensure(entry.payment, "the book has been put back to an older copy during the call");
+    return entry.payment;
   }
 
-  /** Returns the chain's next nonce. It also sends again what new payments would wait for, since its tab may have closed. */
-  async #reread(signal: AbortSignal): Promise<bigint> {
-    if (this.#read && Math.abs(Date.now() - this.#read.at) < rereadEveryMs) return this.#read.nonce;
-    const { committed, final } = await this.client.account(this.address, { signal });
-    const due = ({ payment, sent }: Claim) => payment.nonce >= committed.nonce && (sent || payment.expires < now());
-    const open = await this.#edit((record) => record.claims.filter(due).map((claim) => claim.payment));
-    // It takes both the nodes and the clock to free a nonce. A node may lie, and a reset will carry an expired payment that it reverted.
-    const expired = open.length ? await this.client.resend(open.slice(0, maxPayments), { signal }).catch(() => []) : [];
-    await this.#edit((record) => {
-      release(record, expired);
-      // The nodes' word moves the floor only over nonces that were claimed here, so no false figure can stay in the record.
-      for (const { payment } of record.claims)
-        if (payment.nonce < final.nonce) record.floor = max(record.floor, payment.nonce + 1n);
-    });
-    this.#read = { at: Date.now(), nonce: committed.nonce };
-    return committed.nonce;
+  async #follow(key: string, payment: Payment, watch: Watch): Promise<Result> {
+    return { ...(await this.#following.follow(key, payment, watch).catch(unsettled(key, payment))), key };
+  }
+
+  /** Closes an order that has no payment and that no caller can ask for again. If this fails, it only stays listed. */
+  async #tidy(key: string): Promise<void> {
+    await within(new AbortController().signal, tidyMs, (signal) =>
+      this.#record.edit(signal, (book) => {
+        const entry = entryOf(book, key);
+        if (entry && needsPayment(entry)) move(entry, "cancel");
+      }),
+    ).catch(() => {});
   }
 }
 
-/** After a reset the chain's nonce falls back, but the reverted payments still have their claims. */
-function freeNonce({ floor, claims }: Record, committed: bigint): bigint {
-  const claimed = new Set(claims.map(({ payment }) => payment.nonce));
-  let nonce = max(floor, committed);
-  while (claimed.has(nonce)) nonce++;
-  return nonce;
-}
+const unsettled = (key: string, payment: Payment) => (cause: unknown) => Promise.reject(new Unsettled(payment, cause, key));
 
-function release(record: Record, payments: Payment[]): void {
-  record.claims = record.claims.filter((claim) => !payments.some((p) => p.signature === claim.payment.signature));
+function requestOf(order: Order, send: boolean, signal: AbortSignal): Request {
+  const { key = automaticKey(), amount, reference = 0n, expirySeconds = defaultExpirySeconds, ifHeld } = order;
+  checkKey(key);
+  for (const [name, n] of Object.entries({ amount, reference })) {
+    if (typeof n !== "bigint" || n < 0n || n > maxUint64)
+      throw new RangeError(`the ${name} is ${n}; want a bigint from 0 to 2⁶⁴ − 1`);
+  }
+  if (!Number.isInteger(expirySeconds) || expirySeconds < 1 || expirySeconds > maxExpirySeconds) {
+    throw new RangeError(`the expiry is ${expirySeconds}; want 1 to 3,600 whole seconds`);
+  }
+  if (![undefined, "pay", "skip"].includes(ifHeld)) throw new TypeError(`ifHeld is ${ifHeld}; want pay or skip`);
+  const keyed = order.key !== undefined;
+  return { key, keyed, to: parseAddress(order.to), amount, reference, expirySeconds, ifHeld, send, signal, signed: [] };
 }

@@ -3,8 +3,6 @@ package test
 import (
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -41,28 +39,6 @@ func TestPaying(t *testing.T) {
 			test(t)
 		})
 	}
-
-	run("the example page pays, and goes on after a reload", func(t *testing.T) {
-		file := filepath.Join(t.TempDir(), "genesis.toml")
-		must.Pass(t, os.WriteFile(file, []byte(fileOf(net.Genesis)), 0o600))
-		site.connect(t, net, 0, net.URLs...).want(`wallet.sign({to: bob, amount: 11n}).then((p) => p.nonce)`, "0")
-		p := site.open(t, "/")
-		p.MustElement("[name=genesis]").MustSetFiles(file)
-		submit := func(form string, fields map[string]string) {
-			p.MustEval(`(form, fields) => {
-				for (const name in fields) document.forms[form].elements[name].value = fields[name];
-				document.forms[form].querySelector("button").click();
-				if (form === "pay") document.forms[form].querySelector("button").click();
-			}`, form, fields)
-		}
-		submit("open", map[string]string{"anchor": net.Manifest.Anchor.API, "nodes": strings.Join(net.URLs, "/, "), "seed": seedOf(0)})
-		p.await(`/^11 to/.test(payments.textContent)`)
-		submit("pay", map[string]string{"to": strings.Repeat("0", 64), "amount": "1"})
-		p.await(`/no wallet's address/.test(problem.textContent)`)
-		submit("pay", map[string]string{"to": devnettest.Wallet(9).Public().String(), "amount": "2500"})
-		p.await(`/^11 to \w+: FINAL2500 to \w+: FINAL$/.test(payments.textContent)`)
-		p.await(fmt.Sprintf(`balance.textContent.includes("has %d,")`, opening-2511-2*net.Genesis.Fee))
-	})
 
 	run("two tabs never take one nonce", func(t *testing.T) {
 		tabs := []tab{site.connect(t, net, 1, net.URLs...), site.connect(t, net, 1, net.URLs...)}
@@ -106,8 +82,9 @@ func TestPaying(t *testing.T) {
 		p.get(`wallet = new kestrel.Wallet(client, {...signer, sign: (id) => new Promise((resolve) => window.allow = () => resolve(signer.sign(id)))})`)
 		p.get(`void (window.slow = wallet.sign({to: bob, amount: 1n}))`)
 		p.await(`"allow" in window`)
-		p.wantError(`wallet.pay({to: bob, amount: 2n}, "final", {signal: AbortSignal.timeout(1)})`, "GaveUp", "nothing was signed")
-		p.want(`(allow(), slow).then(() => wallet.unsettled()).then((open) => open.map((p) => p.amount))`, "1")
+		p.wantError(`wallet.pay({to: bob, amount: 2n}, "final", {signal: AbortSignal.timeout(200)})`, "GaveUp", "gave up waiting")
+		p.want(`(allow(), slow).then(() => wallet.orders()).then((all) => all.filter((o) => o.payment).map((o) => o.amount))`, "1")
+		p.wantError(`wallet.pay({to: bob, amount: 2n}, "final", {signal: AbortSignal.timeout(200)})`, "GaveUp", "gave up")
 	})
 
 	run("a payment whose tab has closed is sent again, and no node can free its nonce early", func(t *testing.T) {
@@ -115,27 +92,69 @@ func TestPaying(t *testing.T) {
 		p := site.connect(t, net, 5, swallowing)
 		p.get(`wallet.sign({to: bob, amount: 1n}).then((p) => window.lost = p)`)
 		p.wantError(`wallet.settle(lost, "final", {signal: AbortSignal.timeout(100)})`, "Unsettled", "may have paid")
-		p = site.connect(t, net, 5, newLiar(t, net.URLs[0], callingExpired).url, net.URLs[1])
-		p.want(`wallet.sign({to: bob, amount: 2n}).then((p) => p.nonce)`, "1")
+		p.await(`wallet.settle(lost, "final", {signal: AbortSignal.timeout(500)}).catch(() => wallet.unsettled()).then((open) => open.length === 1)`)
+		p = site.connect(t, net, 5, newLiar(t, net.URLs[0], callingExpired).url)
+		p.givesUp(`wallet.resume("final", options)`, "expired")
 		p = site.connect(t, net, 5, net.URLs...)
-		p.get(`wallet.sign({to: bob, amount: 3n})`)
-		p.await(chainNonce + `.then((n) => n === 1n)`)
+		p.want(payBob+`.then((o) => o.payment.nonce)`, "1")
+		p.want(`wallet.resume("final").then(() => wallet.orders()).then((all) => all.map((o) => o.state))`, "paid,paid")
 	})
 
-	run("a payment that has expired by the clock keeps its nonce until two nodes agree", func(t *testing.T) {
+	run("a cancel wins the nonce of a payment that no node has", func(t *testing.T) {
 		p := site.connect(t, net, 7, net.URLs...)
-		p.get(`wallet.sign({to: bob, amount: 1n, expirySeconds: 1}).then((p) => window.late = p)`)
-		p.await(`Date.now() / 1000 > Number(late.expires) + 2`)
-		carrying := func(w http.ResponseWriter, r *http.Request, truth func(string) string) {
-			if r.Method == http.MethodGet {
-				say(w, truth(r.URL.Path))
-			} else {
-				say(w, `[{"id":"`+strings.Repeat("1", 64)+`","status":"reverted"}]`)
+		p.get(`wallet.sign({key: "a", to: bob, amount: 9n}).then((p) => window.lost = p)`)
+		p.want(`wallet.cancel("a").then((o) => o.state + " " + o.outcome.reason)`, "cancelled replaced")
+		p.want(`client.settle(lost, "final")`+status, "dropped")
+		p.want(`client.balance(wallet.address).then((b) => b.balance)`, fmt.Sprint(opening-net.Genesis.Fee))
+	})
+
+	run("a second device with a slow clock pays, but holds an order that the first has paid", func(t *testing.T) {
+		p := site.connect(t, net, 8, net.URLs...)
+		id := p.get(`wallet.pay(window.order = {key: "rent", to: bob, amount: 9n}, "committed").then((o) => o.id)`)
+		p.get(`(wallet = new kestrel.Wallet(client, signer, kestrel.memoryStore()), Date.now = ((now) => () => now() - 25 * 60_000)(Date.now))`)
+		p.wantError(`wallet.pay(order, "final")`, "Held", "nonce 0")
+		p.want(`wallet.pay({...order, ifHeld: "skip"}, "final").then((o) => o.id)`, id)
+		p.want(`wallet.pay({...order, key: "food", amount: 4n}, "final").then((o) => o.status + " " + o.payment.nonce)`, "final 1")
+	})
+
+	run("the record of version 0.1 opens whole", func(t *testing.T) {
+		p := site.connect(t, net, 0, net.URLs...)
+		p.get(`new kestrel.Wallet(client, signer, kestrel.memoryStore()).pay({to: bob, amount: 1n}, "committed")`)
+		p.get(`(async () => {
+			const lender = new kestrel.Wallet(client, signer, kestrel.memoryStore());
+			window.claims = [{payment: await lender.sign({to: bob, amount: 2n}), sent: true}, {payment: await lender.sign({to: bob, amount: 3n}), sent: false}];
+			const opening = indexedDB.open("kestrel");
+			opening.onupgradeneeded = () => opening.result.createObjectStore("records")
+				.put(kestrel.toJSON({floor: 1n, claims}), client.genesis.chainID + "/" + wallet.address);
+			await new Promise((resolve) => opening.onsuccess = resolve);
+			opening.result.close();
+		})()`)
+		const orders = `wallet.orders().then((all) => all.map((o) => o.amount + " " + o.state + " " + o.payment.nonce))`
+		p.want(`wallet.resume("final").then(() => `+orders+`)`, "2 paid 1,3 signed 2")
+		p.want(`Promise.all([wallet.settle(claims[1].payment, "final"), wallet.pay({key: "a", to: bob, amount: 1n}, "final")]).then(() => `+orders+`)`,
+			"2 paid 1,3 paid 2,1 paid 3")
+	})
+
+	run("an anchor that has lost the start of its log is asked anew", func(t *testing.T) {
+		anchor := newGate(t, net.Manifest.Anchor.API)
+		p := site.connect(t, net, 9, net.URLs...)
+		p.get(`client = new kestrel.Client({...config, anchor: "` + anchor.url + `"})`)
+		const balance = `client.balance(bob).then((b) => b.balance > 0n)`
+		p.want(balance, "true")
+		var refusals atomic.Int32
+		anchor.set(func(w http.ResponseWriter, r *http.Request) bool {
+			if !r.URL.Query().Has("since") {
+				return false
 			}
+			refusals.Add(1)
+			w.Header().Set("Access-Control-Allow-Origin", "*")
+			w.WriteHeader(http.StatusGone)
+			return true
+		})
+		p.want(balance, "true")
+		if refusals.Load() == 0 {
+			t.Error("the client never named the log that it had seen")
 		}
-		const nextNonce = `wallet.sign({to: bob, amount: 2n}).then((p) => p.nonce)`
-		site.connect(t, net, 7, newLiar(t, net.URLs[0], callingExpired).url, newLiar(t, net.URLs[1], carrying).url).want(nextNonce, "1")
-		site.connect(t, net, 7, net.URLs...).want(nextNonce, "0")
 	})
 
 	run("what has no proof takes two nodes, and a refusal also that none has taken it", func(t *testing.T) {
@@ -208,14 +227,14 @@ func TestACutOffNodeAndARestart(t *testing.T) {
 	alone.await(`window.gap === 1n && heard.includes("block")`)
 	net.Process(0).Kill()
 	must.Pass(t, net.Start(0))
-	alone.want(`wallet.settle(first, "committed")`+paid, "true")
-	alone.want(`waiting`+status, "final")
+	alone.want(`wallet.settle(first, "committed").then((o) => o.reason !== "expired")`, "true") // a slow restart gets its nonce voided
+	alone.want(`waiting.then((o) => window.done = o)`+status, "final")
 	alone.await(`heard.lastIndexOf("gap 0") > 0 && heard.lastIndexOf("block") > heard.lastIndexOf("gap 0")`)
 	alone.want(chainNonce, "3")
 
 	// The anchor's signature outlives the anchor.
 	net.Process(devnet.Anchor).Kill()
-	alone.want(`client.receipt(client.idOf(first))`+status, "final")
+	alone.want(`client.receipt(done.id)`+status, "final")
 	alone.givesUp(`wallet.pay({to: bob, amount: 3n}, "committed", options)`, "(?s)^Unsettled.*the anchor")
 }
 
@@ -275,8 +294,7 @@ func TestPrunedHistory(t *testing.T) {
 		Configure: func(config *home.Config) { config.Storage.SnapshotEvery, config.Storage.Retain = 2, 0 },
 	})
 	p := site.connect(t, net, 0, net.URLs...)
-	p.want(`wallet.sign({to: bob, amount: 5n}).then((p) => client.resend([window.old = p]))`, "")
-	p.await(`client.balance(wallet.address).then((b) => b.nonce === 1n)`)
+	p.want(`wallet.sign({to: bob, amount: 5n}).then((p) => client.settle(window.old = p, "final"))`+status, "final")
 	anchored := p.get(`client.balance(wallet.address).then((b) => b.block.height)`)
 	for _, node := range net.URLs {
 		devnettest.Eventually(t, "pruning", func() bool {
@@ -287,7 +305,8 @@ func TestPrunedHistory(t *testing.T) {
 	}
 	// It paid, so nothing may read as if it had not.
 	p.wantError(`client.receipt(client.idOf(old))`, "Unknown", "they keep nothing older")
-	p.wantError(`wallet.settle(old, "final")`, "Unsettled", "can't tell if it paid")
+	p.wantError(`wallet.settle(old, "final")`, "Unsettled", "only an archive can tell")
+	p.wantError(`new kestrel.Wallet(client, signer, kestrel.memoryStore()).pay({key: "a", to: bob, amount: 5n}, "final")`, "Held", "can't be compared")
 	p.want(`client.balance(bob).then((b) => b.balance)`, fmt.Sprint(net.Manifest.Balance+5))
 	p.want(`wallet.sign({to: bob, amount: 5n}).then((p) => p.nonce)`, "1")
 }

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -24,23 +25,30 @@ import (
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
 
-// bundle builds the example and the tests' own page into a new folder.
-func bundle(t *testing.T) (dir string) {
-	const esbuild = "../node_modules/.bin/esbuild"
-	if _, err := os.Stat(esbuild); err != nil {
+// esbuild bundles into a new folder.
+func esbuild(t *testing.T, args ...string) (dir string) {
+	const program = "../node_modules/.bin/esbuild"
+	if _, err := os.Stat(program); err != nil {
 		t.Skip("needs npm ci in clients/typescript")
 	}
 	// Go would reuse an old result unless the test itself has looked at the files that changed.
-	for _, source := range append(must.Get(filepath.Glob("../*/*.ts")), "../package-lock.json") {
+	for _, source := range slices.Concat(must.Get(filepath.Glob("../*/*.ts")), must.Get(filepath.Glob("model/*.ts")),
+		[]string{"../package-lock.json", "../../../client/testdata/book.json"}) {
 		must.Get(os.Stat(source))
 	}
 	dir = t.TempDir()
-	build := exec.CommandContext(t.Context(), esbuild, "pay=../example/pay.ts", "page=page.ts", "--bundle", "--outdir="+dir)
+	build := exec.CommandContext(t.Context(), program, append(args, "--bundle", "--format=esm", "--outdir="+dir)...)
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
+	return dir
+}
+
+// bundle builds the example and the tests' own page.
+func bundle(t *testing.T) (dir string) {
+	dir = esbuild(t, "wallet=../example/wallet.ts", "style=../example/style.css", "page=page.ts")
 	must.Pass(t, os.WriteFile(filepath.Join(dir, "index.html"), must.Get(os.ReadFile("../example/index.html")), 0o600))
-	must.Pass(t, os.WriteFile(filepath.Join(dir, "page.html"), []byte(`<meta charset="utf-8"><script src="page.js"></script>`), 0o600))
+	must.Pass(t, os.WriteFile(filepath.Join(dir, "page.html"), []byte(`<meta charset="utf-8"><script type="module" src="page.js"></script>`), 0o600))
 	return dir
 }
 
@@ -66,6 +74,9 @@ func openSite(t *testing.T) site {
 	})
 	return site{browser, server.URL}
 }
+
+// fresh returns the site in a profile of its own, as on another device.
+func (s site) fresh() site { return site{s.browser.MustIncognito(), s.url} }
 
 // A tab is a page in the browser. An exception that nothing catches fails the test.
 type tab struct {

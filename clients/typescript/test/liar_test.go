@@ -85,13 +85,13 @@ func refusing(w http.ResponseWriter, r *http.Request, truth func(string) string)
 	say(w, `{"error":{"code":"bad_signature","message":"no"}}`)
 }
 
-// callingExpired answers a post of one payment in an array.
 func callingExpired(w http.ResponseWriter, r *http.Request, truth func(string) string) {
 	if r.Method == http.MethodGet {
 		say(w, truth(r.URL.Path))
 		return
 	}
-	say(w, `[{"error":{"code":"expired","message":"no"}}]`)
+	w.WriteHeader(http.StatusUnprocessableEntity)
+	say(w, `{"error":{"code":"expired","message":"no"}}`)
 }
 
 func hanging(_ http.ResponseWriter, r *http.Request, _ func(string) string) { <-r.Context().Done() }

@@ -31,16 +31,23 @@ func TestTimings(t *testing.T) {
 	}
 	site, net := openSite(t), devnettest.Start(t, time.Minute)
 	p := site.connect(t, net, 0, net.URLs[:3]...)
-	p.time("pay, committed", payBob)
+	p.time("pay, committed", `wallet.pay({key: kestrel.newSeed(), to: bob, amount: 5n}, "committed")`)
 	p.time("pay, final", `wallet.pay({to: bob, amount: 5n}, "final").then((o) => window.done = o)`)
 	for _, call := range []string{
 		`client.receipt(done.id)`, `client.wait(done.id, "final")`, `client.settle(done.payment, "final")`, `client.balance(bob)`, `client.account(bob)`,
-		`(async () => { for await (const e of client.events(bob)) break })()`, `client.resend(Array(1000).fill(done.payment))`,
-		`wallet.sign({to: bob, amount: 5n})`, `wallet.unsettled()`,
+		`(async () => { for await (const e of client.events(bob)) break })()`,
+		`wallet.orders()`,
 	} {
 		p.time(call, call)
 	}
-	p.get(`Promise.all(Array.from({length: 500}, () => wallet.sign({to: bob, amount: 5n})))`)
+	t.Logf("pay 100 at once, final: %s ms", p.get(`(async (began) => {
+		await Promise.all(Array.from({length: 100}, () => wallet.pay({key: kestrel.newSeed(), to: bob, amount: 5n}, "final")));
+		return Math.round(performance.now() - began);
+	})(performance.now())`))
+	p.time("pay again, once paid", `wallet.pay({key: done.key, to: bob, amount: 5n}, "final")`)
+	p.get(`void (wallet = new kestrel.Wallet(client, kestrel.signerOf("` + seedOf(1) + `")))`)
+	p.time("sign", `wallet.sign({to: bob, amount: 5n})`)
+	p.get(`Promise.all(Array.from({length: 500}, () => wallet.sign({to: bob, amount: 5n}, {signal: AbortSignal.timeout(80_000)})))`)
 	p.time("sign, with 500 unsettled", `wallet.sign({to: bob, amount: 5n})`)
 
 	for _, validators := range []int{4, 150, 1000} {

@@ -253,7 +253,7 @@ func TestTheClientAnswersAsTheGoSideDoes(t *testing.T) {
 	t.Parallel()
 	s := newStory(6)
 	questions := slices.Concat(s.proofQuestions(t), s.termsAndBalanceQuestions(), s.keyQuestions(), s.genesisQuestions(t))
-	node := exec.CommandContext(t.Context(), "node", "--require", filepath.Join(bundle(t), "page.js"), "--eval",
+	node := exec.CommandContext(t.Context(), "node", "--require", filepath.Join(esbuild(t, "page.ts"), "page.js"), "--eval",
 		`answer(...JSON.parse(fs.readFileSync(0))).then((answers) => console.log(JSON.stringify(answers)))`)
 	node.Stdin, node.Stderr = strings.NewReader(text([]any{fileOf(s.Genesis), questions})), t.Output()
 	out, err := node.Output()

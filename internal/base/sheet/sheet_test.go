@@ -135,7 +135,10 @@ func TestSkippedLinesAreListed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for range table.Rows() {
+	for _, err := range table.Rows() {
+		if err != nil {
+			t.Fatal(err)
+		}
 	}
 	if want := []Note{{1, "January"}, {5, "# Ann left"}}; !slices.Equal(table.Skipped, want) {
 		t.Errorf("skipped %q", table.Skipped)

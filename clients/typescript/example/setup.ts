@@ -1,0 +1,51 @@
+// Asks for the chain and the key. To ship a wallet, replace this file: bundle your genesis file and URLs, and keep the key in WebCrypto.
+
+import { Client, parseGenesis, type Signer, signerOf } from "../src/index.js";
+import { element, onSubmit } from "./forms.js";
+
+/** They are kept only as long as the tab, so that a reload goes on at once. */
+interface Settings {
+  genesis: string;
+  anchor: string;
+  nodes: string[];
+  seed: string;
+}
+
+const kept = "kestrel-settings";
+
+export async function setUp(): Promise<{ client: Client; signer: Signer }> {
+  const settings: Settings = JSON.parse(sessionStorage.getItem(kept) ?? "null") ?? (await ask());
+  sessionStorage.setItem(kept, JSON.stringify(settings));
+  return { client: new Client({ ...settings, genesis: parseGenesis(settings.genesis) }), signer: signerOf(settings.seed) };
+}
+
+export function lock(): void {
+  sessionStorage.removeItem(kept);
+  location.reload();
+}
+
+function ask(): Promise<Settings> {
+  const form = element<HTMLFormElement>("setup");
+  form.hidden = false;
+  let warnedOf = "";
+  return new Promise((resolve) => {
+    onSubmit(form, async (field) => {
+      const [text, genesis] = await field("genesis", (text) => [text, parseGenesis(text)] as const);
+      const seed = await field("seed", (text) => {
+        const seed = text.replace(/["']/g, "");
+        signerOf(seed);
+        return seed;
+      });
+      const anchor = await field("anchor", (text) => text);
+      const nodes = await field("nodes", (text) => text.split(/[\s,;]+/).filter(Boolean));
+      const { usable, problems } = await new Client({ genesis, anchor, nodes }).check();
+      // A node may only be down for now, so the same settings are taken the second time.
+      const isNews = problems.length > 0 && warnedOf !== String(nodes);
+      if (usable) warnedOf = String(nodes);
+      if (!usable) throw new Error(`These settings don't work:\n${problems.join("\n")}`);
+      if (isNews) throw new Error(`Some nodes don't work. Open the wallet again to go on without them.\n${problems.join("\n")}`);
+      form.hidden = true;
+      resolve({ genesis: text, anchor, nodes, seed });
+    });
+  });
+}

@@ -1,0 +1,32 @@
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import type { Chain } from "./chain.js";
+import { paymentID } from "./hashes.js";
+import { orGiveUp } from "./http.js";
+import { type Signer, signed } from "./key.js";
+import type { Terms } from "./orders.js";
+import type { Record } from "./record.js";
+import type { Hex, Payment } from "./shapes.js";
+
+/** A Desk is what the parts of one wallet share. */
+export interface Desk {
+  chain: Chain;
+  address: Hex;
+  signer: Signer;
+  record: Record;
+}
+
+export const defaultExpirySeconds = 1200;
+export const maxExpirySeconds = 3600;
+
+/** The expiry is drawn, so that equal orders on two devices seldom become one payment that each takes for its own. */
+export async function signPayment(desk: Desk, terms: Terms, nonce: bigint, expirySeconds: number, signal: AbortSignal) {
+  const { chain, address, signer } = desk;
+  const early = Math.floor(Math.random() * (Math.floor(expirySeconds / 2) + 1));
+  const expires = chain.nodes.now() + BigInt(expirySeconds - early);
+  const unsigned = { from: address, to: terms.to, amount: terms.amount, nonce, expires, reference: terms.reference };
+  const id = paymentID(chain.genesis.chainID, unsigned);
+  const signature = bytesToHex(await orGiveUp(Promise.resolve(signer.sign(hexToBytes(id))), signal, "the signer"));
+  // No node would take such a payment, so nothing could ever prove that it had not paid.
+  if (signature.length !== 128 || !signed(address, id, signature)) throw new Error("the signer's signature is not its address's");
+  return { ...unsigned, signature } satisfies Payment;
+}

@@ -1,0 +1,69 @@
+// An order's states, and the moves between them. The Go client follows the same table.
+
+import * as v from "valibot";
+import { Proven } from "./proof.js";
+import { Hash, Payment, Uint } from "./shapes.js";
+
+const State = v.picklist(["recorded", "held", "lapsed", "signed", "sent", "cancelling", "paid", "dropped", "cancelled"]);
+/** Only paid, dropped and cancelled are closed. docs/typescript.md says what each means. */
+export type State = v.InferOutput<typeof State>;
+export type Move = "sign" | "send" | "hold" | "adopt" | "cancel" | "pay" | "overdraw" | "lapse";
+
+const withoutPayment = { sign: "signed", hold: "held", adopt: "sent", cancel: "cancelled" } as const;
+const withPayment = { send: "sent", cancel: "cancelling", pay: "paid", overdraw: "dropped", lapse: "lapsed" } as const;
+const table: Record<State, Partial<Record<Move, State>>> = {
+  recorded: withoutPayment,
+  held: withoutPayment,
+  lapsed: withoutPayment,
+  signed: withPayment,
+  sent: withPayment,
+  cancelling: { cancel: "cancelling", pay: "paid", overdraw: "cancelled", lapse: "cancelled" },
+  paid: {},
+  dropped: {},
+  cancelled: {},
+};
+
+/** Returns nothing if the move is not allowed. */
+export const next = (state: State, move: Move): State | undefined => table[state][move];
+
+export const Entry = v.object({
+  key: v.string(),
+  to: Hash,
+  amount: Uint,
+  reference: Uint,
+  state: State,
+  /** The latest payment that was signed for it. */
+  payment: v.optional(Payment),
+  /** The latest that was proven of that payment. A reset may have undone one that is committed or failed. */
+  outcome: v.optional(Proven),
+  /** The payment on the chain that a held order resembles. */
+  match: v.optional(Payment),
+});
+/** An Entry is an order as the book holds it. */
+export type Entry = v.InferOutput<typeof Entry>;
+export type Terms = Pick<Entry, "to" | "amount" | "reference">;
+
+/** Makes a move if it is allowed. Nothing else changes a state. */
+export function move(entry: Entry, move: Move): void {
+  entry.state = next(entry.state, move) ?? entry.state;
+}
+
+export const isClosed = (entry: Entry): boolean => !next(entry.state, "cancel");
+export const needsPayment = (entry: Entry): boolean => !!next(entry.state, "sign");
+/** A live order has a payment that may have paid, or may yet. */
+export const isLive = (entry: Entry): entry is Entry & { payment: Payment } => !!next(entry.state, "pay");
+
+export const sameTerms = (a: Terms, b: Terms): boolean => a.to === b.to && a.amount === b.amount && a.reference === b.reference;
+/** Compares two payments of one wallet. A proof doesn't cover the signature, so this leaves it out. */
+export const samePayment = (a: Payment | undefined, b: Payment): boolean =>
+  a?.nonce === b.nonce && a.expires === b.expires && sameTerms(a, b);
+
+/** The wallet makes the keys that start with this, for orders that come without one. */
+export const automatic = "auto-";
+
+export function checkKey(key: string): void {
+  const bytes = typeof key === "string" ? new TextEncoder().encode(key).length : 0;
+  if (bytes < 1 || bytes > 200 || /[\p{Cc}\p{Cs}]/u.test(key)) {
+    throw new RangeError("an order's key must be a string of 1 to 200 bytes, with no control characters");
+  }
+}

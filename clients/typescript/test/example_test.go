@@ -1,0 +1,230 @@
+package test
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+)
+
+var screenshots = flag.String("screenshots", "", "a folder for pictures of the example")
+
+// A desk is one person at the example page, whose only node is behind a gate.
+type desk struct {
+	tab
+	site   site
+	net    *devnettest.Net
+	node   *gate
+	wallet int
+}
+
+var payee = devnettest.Wallet(9).Public().String()
+
+// load opens another tab, and stops at the settings.
+func (d desk) load() desk {
+	d.tab = d.site.open(d.t, "/")
+	d.choose(d.net.Genesis)
+	return d
+}
+
+func (d desk) choose(genesis *chain.Genesis) {
+	file := filepath.Join(d.t.TempDir(), "genesis.toml")
+	must.Pass(d.t, os.WriteFile(file, []byte(fileOf(genesis)), 0o600))
+	d.MustElement("[name=genesis]").MustSetFiles(file)
+}
+
+func (d desk) unlock() desk {
+	d.submit("setup", "anchor", d.net.Manifest.Anchor.API, "nodes", d.node.url+"/, ", "seed", seedOf(d.wallet))
+	d.await(`/^Balance/.test(balance.textContent)`)
+	return d
+}
+
+// submit fills in fields, and double-clicks.
+func (d desk) submit(form string, namesAndValues ...string) {
+	d.await(`!document.forms.` + form + `.querySelector("fieldset").disabled`)
+	d.MustEval(`(name, fields) => {
+		const form = document.forms[name];
+		for (let i = 0; i < fields?.length; i += 2) form.elements[fields[i]].value = fields[i + 1];
+		form.querySelector("button").click();
+		form.querySelector("button").click();
+	}`, form, namesAndValues)
+}
+
+func (d desk) says(selector, text string) {
+	d.t.Helper()
+	d.await(fmt.Sprintf(`document.querySelector(%q)?.textContent.includes(%q)`, selector, text))
+}
+
+// lists waits for the orders' amounts and states, newest first.
+func (d desk) lists(orders string) {
+	d.t.Helper()
+	d.await(`[...document.querySelectorAll("#orders li > :first-child")].map((p) => p.textContent).join(", ") === "` + orders + `"`)
+}
+
+func (d desk) press(button string) {
+	d.t.Helper()
+	d.await(`[...document.querySelectorAll("#orders button")].some((b) => b.textContent === "` + button + `" && (b.click(), true))`)
+}
+
+// spent waits for the page to show the balance after some payments and their fees.
+func (d desk) spent(sum, payments uint64) {
+	d.t.Helper()
+	left := uint64(d.net.Manifest.Balance) - sum - payments*uint64(d.net.Genesis.Fee)
+	d.await(fmt.Sprintf(`balance.textContent.replace(/\D/g, "") === "%d"`, left))
+}
+
+func (d desk) picture(name string) {
+	if *screenshots != "" {
+		d.MustActivate().MustScreenshotFullPage(filepath.Join(*screenshots, name+".png"))
+	}
+}
+
+func TestTheExample(t *testing.T) {
+	t.Parallel()
+	shared, net, wallets := openSite(t), devnettest.Start(t, time.Minute), 0
+	run := func(name string, test func(d desk)) {
+		wallet := wallets
+		wallets++
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(desk{tab{t: t}, shared.fresh(), net, newGate(t, net.URLs[wallet%len(net.URLs)]), wallet})
+		})
+	}
+
+	run("an order that is entered in an outage is shown, and paid once", func(d desk) {
+		d = d.load().unlock()
+		d.node.set(outage)
+		d.get(`(window.timeout = AbortSignal.timeout, AbortSignal.timeout = (ms) => timeout(ms / 10))`) // the page gives up sooner
+		d.submit("pay", "to", payee, "amount", "2,500", "reference", "7")
+		d.says("#orders", "2,500")
+		d.submit("pay", "to", payee, "amount", "2500", "reference", "7")
+		d.says("#pay .problem", "An equal order is still open")
+		d.lists("2,500 Not sent")
+		d.says("#orders .problem", "gave up")
+		d.says("#trouble", "The balance can't be read")
+		d.picture("outage")
+		d.node.set(noFault)
+		d.get(`AbortSignal.timeout = timeout`)
+		d.press("Send")
+		d.lists("2,500 PAID")
+		d.spent(2500, 1)
+		d.await(`trouble.textContent === ""`)
+	})
+
+	run("a reload shows the order that a second tab has seen through", func(d desk) {
+		d = d.load().unlock()
+		d.node.set(losingPosts)
+		d.submit("pay", "to", payee, "amount", "11")
+		d.lists("11 Sending")
+		d.MustNavigate(d.site.url + "/page.html").MustWaitLoad()
+		d.node.set(noFault)
+		second := d.load().unlock()
+		second.submit("pay", "to", payee, "amount", "12")
+		second.lists("12 PAID, 11 PAID")
+		d.MustNavigate(d.site.url).MustWaitLoad()
+		d.lists("12 PAID, 11 PAID")
+		d.spent(23, 2)
+	})
+
+	run("a cancel says that it won", func(d desk) {
+		d = d.load().unlock()
+		d.node.set(losingPosts)
+		d.submit("pay", "to", payee, "amount", "11")
+		d.lists("11 Sending")
+		d.press("Cancel")
+		d.lists("11 Cancelling")
+		d.MustReload().MustWaitLoad() // or a post that was already on its way could win
+		d.node.set(noFault)
+		d.lists("11 CANCELLED")
+		d.spent(0, 1)
+	})
+
+	run("an order that another device has paid is held", func(d desk) {
+		d = d.load().unlock()
+		d.submit("pay", "to", payee, "amount", "40")
+		d.lists("40 PAID")
+		d.site = shared.fresh()
+		d = d.load().unlock()
+		d.submit("pay", "to", payee, "amount", "5")
+		d.submit("pay", "to", payee, "amount", "40")
+		d.lists("40 Held, 5 PAID")
+		d.picture("held")
+		d.press("That was this order")
+		d.lists("40 PAID, 5 PAID")
+		d.spent(45, 2)
+	})
+
+	run("a bad field is named, and what was typed stays", func(d desk) {
+		d = d.load().unlock()
+		for _, c := range [][3]string{
+			{payee[:61], "5", "To: an address has 64 hex digits, and this one has 61"},
+			{strings.Repeat("0", 64), "5", "no wallet's address"},
+			{payee, "2,50", "Amount: want a whole number"},
+		} {
+			d.submit("pay", "to", c[0], "amount", c[1])
+			d.says("#pay .problem", c[2])
+			d.want(`[pay.to.value, pay.amount.value, orders.children.length]`, c[0]+","+c[1]+",0")
+		}
+	})
+
+	run("wrong settings are refused", func(d desk) {
+		d = d.load()
+		anchor, seed := net.Manifest.Anchor.API, seedOf(d.wallet)
+		try := func(anchor, nodes, seed, problem string) {
+			d.t.Helper()
+			d.submit("setup", "anchor", anchor, "nodes", nodes, "seed", seed)
+			d.says("#setup .problem", problem)
+			d.want(`opened.hidden`, "true")
+		}
+		dead := newGate(d.t, net.URLs[0])
+		dead.set(outage)
+		try(anchor, net.URLs[0], seed[1:], "the seed: want 64 hex digits")
+		try(net.URLs[0], net.URLs[0], seed, "the anchor: ")
+		try(anchor, dead.url, seed, dead.url+": Failed to fetch")
+		other := *net.Genesis
+		other.Name = "another"
+		d.choose(&other)
+		try(anchor, net.URLs[0], seed, "it is a node of chain")
+		d.picture("settings")
+		d.choose(net.Genesis)
+		try(anchor, strings.Join([]string{net.URLs[0], net.URLs[1], dead.url}, ","), seed, "Some nodes don't work")
+		d.submit("setup")
+		d.spent(0, 0)
+	})
+
+	run("tabs that follow events leave connections for a payment", func(d desk) {
+		var tabs []tab
+		for range 7 {
+			p := d.site.connect(d.t, net, d.wallet, d.node.url)
+			p.get(listen)
+			tabs = append(tabs, p)
+		}
+		for _, p := range tabs {
+			p.await(`heard.includes("block")`)
+		}
+		tabs[0].want(payBob+paid, "true")
+		for _, p := range tabs {
+			p.await(`heard.includes("payment")`)
+		}
+	})
+
+	run("a site keeps its own database named kestrel, and a store that hangs ends with the call", func(d desk) {
+		p := d.site.connect(d.t, net, d.wallet, d.node.url)
+		p.want(`wallet.orders().then(() => indexedDB.databases()).then((all) => all.some((db) => db.name === "kestrel"))`, "false")
+		p.get(`new Promise((resolve) => {
+			const opening = indexedDB.open("kestrel", 3);
+			opening.onupgradeneeded = () => opening.result.createObjectStore("birds");
+			opening.onsuccess = resolve;
+		})`)
+		p.want(`wallet.pay({key: "a", to: bob, amount: 5n}, "committed")`+paid, "true")
+		p.get(`wallet = new kestrel.Wallet(client, signer, {update: () => new Promise(() => {})})`)
+		p.givesUp(`wallet.pay({to: bob, amount: 5n}, "final", options)`, "the wallet's store")
+	})
+}

@@ -1,0 +1,45 @@
+package test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"harbor.example/kestrel/internal/base/must"
+)
+
+var (
+	firstSeed = flag.Int("first-seed", 0, "the model's first seed")
+	seeds     = flag.Int("seeds", 25, "how many of the model's seeds to play")
+)
+
+// The stories and the checks are in model/.
+func TestTheBookOfOrders(t *testing.T) {
+	t.Parallel()
+	dir := esbuild(t, "model/main.ts", "--alias:@noble/curves/ed25519.js=./model/curves.ts", "--out-extension:.js=.mjs")
+	node := exec.CommandContext(t.Context(), "node", filepath.Join(dir, "main.mjs"), fmt.Sprint(*firstSeed), fmt.Sprint(*seeds))
+	node.Stderr = t.Output()
+	out, err := node.Output()
+	must.Pass(t, err)
+	played := read[struct {
+		Endings map[string]string
+		Seen    map[string]int
+	}](string(out))
+	for _, name := range slices.Sorted(maps.Keys(played.Endings)) {
+		if failure := played.Endings[name]; failure != "" {
+			t.Errorf("%s: %s", name, failure)
+		}
+	}
+	t.Log(played.Seen)
+	for _, what := range []string{
+		"paid", "crash", "Unsettled", "cancel: cancelled", "cancel: paid", "dropped expired", "held for a match", "held for the unseen",
+	} {
+		if *seeds >= 25 && played.Seen[what] == 0 {
+			t.Errorf("no seed reached %q", what)
+		}
+	}
+}
