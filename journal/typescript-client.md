@@ -4,6 +4,8 @@
 
 A page could make the API's calls, but the only example believed the one node that it asked, and rounded numbers past 2⁵³. A wallet needs what the Go client has: proofs, failover and nonces that survive a reset. The anchor's signed terms made that small, since a page no longer has to fold the anchor's whole log.
 
+The wallet's record and its event stream were later replaced: see [typescript-book.md](typescript-book.md).
+
 ## What a browser changes
 
 These follow from how browsers work. The alternatives were not built, so they have no numbers.

@@ -76,7 +76,7 @@ func (d desk) press(button string) {
 // spent waits for the page to show the balance after some payments and their fees.
 func (d desk) spent(sum, payments uint64) {
 	d.t.Helper()
-	left := uint64(d.net.Manifest.Balance) - sum - payments*uint64(d.net.Genesis.Fee)
+	left := d.net.Manifest.Balance - sum - payments*uint64(d.net.Genesis.Fee)
 	d.await(fmt.Sprintf(`balance.textContent.replace(/\D/g, "") === "%d"`, left))
 }
 

@@ -1,0 +1,27 @@
+# No row is lost, and no amount is guessed
+
+## The problem
+
+The reader took everything above the header for a title. A payroll that had been sorted together with its header paid 8 of its 30 rows and said "not paid 0", and a genesis lost the same rows. Four other files were read in one way without a word: `ADDR,1,200` under three columns, `"1,000,00"`, `1,250` between semicolons, and a stray quote that made two rows part of a note.
+
+## Rows
+
+One rule replaces the cases: a line with 32 hex digits in a run is a row or an error. Half an address is enough, so that a damaged one is refused and not skipped. The table starts at the first such line, wherever the header is.
+
+Refusing every row above the header would have been simpler. It was not chosen, because a sorted file has one plain meaning. The price is that a title which quotes an address is now an error, and that one which is shaped just like a row is paid.
+
+## Amounts
+
+`ADDR,1,200` is a good row for whoever pays 1 with reference 200. So it is a *doubt*, apart from errors: a payroll can ask, and a genesis takes a matching `Total` as the answer.
+
+Doubting every such row would flag 900 rows of any file with small amounts and numbered references. So the rest of the file is a witness:
+
+| Cell | Is no doubt if |
+|---|---|
+| `1,200` across two columns | Either is quoted, or 200 occurs once in its column, along with 199 or 201 |
+| `1,250` between semicolons | Another amount has commas that can only be groups, and none has a decimal comma |
+| `"1,00"` between commas | Another amount has a decimal comma too |
+
+A tempting witness was left out: that other amounts are written `1200`. The likeliest bad row is one typed into a file that a program wrote.
+
+Of 59 rewritings of a balances file, in other encodings, delimiters and spellings, 31 gave the same chain, 28 were refused with a cause, and none was misread. `4.5000E+04` stays refused, since a spreadsheet rounds when it writes that.
