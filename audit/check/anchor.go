@@ -44,7 +44,7 @@ func (a *audit) checkAnchor() {
 		switch {
 		case entry.Registration != nil:
 			r := entry.Registration
-			if r.Nonce != nonces[r.Key] || (!r.Imposed() && !spec.Verify(r.Key, r.Digest(a.chain), r.Signature)) {
+			if r.Nonce != nonces[r.Key] || (!r.Imposed() && (spec.Forgeable(r.Key) || !spec.Verify(r.Key, r.Digest(a.chain), r.Signature))) {
 				a.violate(Registrations, "entry %d is a forged or replayed registration", i)
 			}
 			if _, founder := a.Genesis.Stakes[r.Key]; entry.New && (founder || r.Nonce > 0) {

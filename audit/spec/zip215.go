@@ -62,6 +62,12 @@ func (p point) multiply(n *big.Int) point {
 	return sum
 }
 
+// Forgeable reports a key of small order, which anyone can sign for under ZIP-215.
+func Forgeable(key Hash) bool {
+	p, ok := decodePoint(key[:])
+	return ok && p.multiply(big.NewInt(8)).y.Cmp(one) == 0
+}
+
 // verifyZIP215 checks that 8sB = 8R + 8kA.
 func verifyZIP215(key, digest Hash, signature Signature) bool {
 	a, keyOK := decodePoint(key[:])
