@@ -8,11 +8,14 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// payAlone is a wallet with a connection of its own, which posts one payment and waits for a block to
+// payAlone is a wallet that posts one payment and waits for a block to
 // hold it. If the payment is refused or late, it is sent again with the others, and the wallet waits on.
 func (r *run) payAlone(ctx context.Context, p signed) {
-	wallet, node := newWalletClient(), r.roster.pick()
-	defer wallet.Close()
+	wallet, node := r.proxy, r.roster.pick()
+	if !r.KeepAlive {
+		wallet = newWalletClient()
+		defer wallet.Close()
+	}
 	r.with(func() { r.handOver(p.number, r.slot(p.number), node, r.now()) })
 	receipt, err := callJSON[chain.Receipt](ctx, wallet, quickCall, r.roster.urls[node]+"/v1/payments",
 		&posting{"application/json", p.payment.AppendJSON(nil)})

@@ -35,7 +35,9 @@ func NewClient() *Client {
 
 // newWalletClient has small buffers, since thousands wait at once.
 func newWalletClient() *Client {
-	return &Client{http.Client{Transport: &http.Transport{DisableCompression: true, ReadBufferSize: 1 << 10, WriteBufferSize: 1 << 10}}}
+	return &Client{http.Client{Transport: &http.Transport{
+		MaxIdleConnsPerHost: MaxRate, DisableCompression: true, ReadBufferSize: 1 << 10, WriteBufferSize: 1 << 10,
+	}}}
 }
 
 // Close ends the idle connections.

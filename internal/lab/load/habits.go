@@ -17,6 +17,8 @@ type Habits struct {
 	GiveUp time.Duration
 	// Alone is how many payments a second, over all parts, come from wallets that post one in JSON and wait for its receipt.
 	Alone int
+	// KeepAlive makes those wallets share connections that stay open, as behind a proxy. Otherwise each makes its own.
+	KeepAlive bool
 	// Abandon is how many payments each node is given before the load begins, behind nonces that never come.
 	Abandon int
 }

@@ -56,7 +56,9 @@ type Config struct {
 type run struct {
 	Config
 	*tracker
-	client    *Client
+	client *Client
+	// proxy carries the wallets that post alone, if they keep connections alive.
+	proxy     *Client
 	authority *remote.Client
 	roster    *roster
 	purse     *purse
@@ -83,10 +85,11 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	r := &run{Config: config, client: NewClient(), roster: newRoster(config.Nodes, config.Crowd),
+	r := &run{Config: config, client: NewClient(), proxy: newWalletClient(), roster: newRoster(config.Nodes, config.Crowd),
 		requests: make([]atomic.Int32, len(config.Nodes)),
 		agenda:   newAgenda(config.Habits)}
 	defer r.client.Close()
+	defer r.proxy.Close()
 	r.authority = remote.NewClient(config.Anchor, chain.Key{})
 	defer r.authority.Close()
 	ready, err := r.meet(ctx)
