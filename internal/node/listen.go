@@ -22,12 +22,12 @@ func (n *node) listen(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	clients, err := n.bind("api.listen", config.API.Listen)
+	clients, err := n.bind(intake.Listen, "api.listen", config.API.Listen)
 	if err != nil {
 		return err
 	}
 	if config.API.Admin != "" {
-		admin, err := n.bind("api.admin", config.API.Admin)
+		admin, err := n.bind(net.Listen, "api.admin", config.API.Admin)
 		if err != nil {
 			return err
 		}
@@ -56,14 +56,14 @@ func (n *node) listenForPeers() (where string, err error) {
 		n.dialFrom, err = net.ResolveTCPAddr("tcp", config.Listen)
 		return "hidden", explain("peers.listen in "+n.home.Path(home.ConfigFile), err)
 	}
-	if n.peers, err = n.bind("peers.listen", config.Listen); err != nil {
+	if n.peers, err = n.bind(net.Listen, "peers.listen", config.Listen); err != nil {
 		return "", err
 	}
 	return n.peers.Addr().String(), nil
 }
 
-func (n *node) bind(key, address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
+func (n *node) bind(listen func(network, address string) (net.Listener, error), key, address string) (net.Listener, error) {
+	listener, err := listen("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%s in %s: %w", key, n.home.Path(home.ConfigFile), err)
 	}

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"net"
@@ -31,6 +32,8 @@ type link struct {
 	// proxy says that the other end is trusted, and spare that the connection is past the limit.
 	proxy, spare bool
 	hold         Hold
+	// idle is its place among the server's idle links, whose lock guards it.
+	idle *list.Element
 }
 
 type linkKey struct{}

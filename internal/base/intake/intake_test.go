@@ -1,15 +1,19 @@
 package intake
 
 import (
+	"bufio"
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"harbor.example/kestrel/internal/base/must"
 )
@@ -102,7 +106,7 @@ func (l relabeller) Accept() (net.Conn, error) {
 	return relabelled{conn, &net.TCPAddr{IP: net.ParseIP(<-l.addresses)}}, nil
 }
 
-func TestIdleConnectionsShutOutNeitherOthersNorProbes(t *testing.T) {
+func TestSilentConnectionsShutOutNeitherOthersNorProbes(t *testing.T) {
 	listener := relabeller{must.Get(net.Listen("tcp", "127.0.0.1:0")), make(chan string)}
 	server := &Server{Connections: 8, Log: slog.New(slog.DiscardHandler)}
 	ctx, stop := context.WithCancel(t.Context())
@@ -137,6 +141,67 @@ func TestIdleConnectionsShutOutNeitherOthersNorProbes(t *testing.T) {
 	}
 	stop()
 	must.Do(<-served)
+}
+
+func TestIdleConnectionsGiveWayStalestFirstAndBusyOnesStay(t *testing.T) {
+	listener := relabeller{must.Get(Listen("tcp", "127.0.0.1:0")), make(chan string)}
+	server := &Server{Connections: 4, Log: slog.New(slog.DiscardHandler)}
+	ctx, stop := context.WithCancel(t.Context())
+	served, entered, release := make(chan error), make(chan bool), make(chan bool)
+	go func() {
+		served <- server.Serve(ctx, listener, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/wait" {
+				entered <- true
+				<-release
+			}
+		}))
+	}()
+	ask := func(wallet int, path string) *bufio.Reader {
+		conn := must.Get(net.Dial("tcp", listener.Addr().String()))
+		t.Cleanup(func() { conn.Close() })
+		listener.addresses <- fmt.Sprint("192.0.2.", wallet)
+		must.Get(io.WriteString(conn, "GET "+path+" HTTP/1.1\r\nHost: node\r\n\r\n"))
+		return bufio.NewReader(conn)
+	}
+	wantOK := func(from *bufio.Reader) {
+		t.Helper()
+		if line, _ := from.ReadString('\n'); !strings.Contains(line, "200") {
+			t.Fatalf("got %q", line)
+		}
+	}
+	idle := func() int {
+		server.idle.mu.Lock()
+		defer server.idle.mu.Unlock()
+		return server.idle.links.Len()
+	}
+	busy := ask(0, "/wait")
+	<-entered
+	var wallets []*bufio.Reader
+	for i := range 20 {
+		wallets = append(wallets, ask(1+i, "/"))
+		wantOK(wallets[i])
+		for idle() < min(i+1, 3) {
+			time.Sleep(time.Millisecond)
+		}
+		if i >= 3 {
+			_, _ = io.ReadAll(wallets[i-3]) // it returns only because the stalest was closed
+		}
+	}
+	close(release)
+	wantOK(busy)
+	if got := server.Refusals(); len(got) > 0 {
+		t.Errorf("counted %v", got)
+	}
+	stop()
+	must.Do(<-served)
+}
+
+func TestConnectionsLeaveFilesForTheNode(t *testing.T) {
+	for files, want := range map[uint64]int{1024: 512, 20_000: 15_904, 65_536: 60_000, math.MaxUint64: 60_000} {
+		if got := affordable(60_000, files); got != want {
+			t.Errorf("with %d files: %d connections, want %d", files, got, want)
+		}
+	}
 }
 
 func TestAQuotaIsSharedByWeight(t *testing.T) {

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"container/heap"
 	"container/list"
 	"io"
 	"sync"
@@ -17,6 +18,7 @@ type Quota struct {
 	mu     sync.Mutex
 	used   int64
 	shares map[Source]*share
+	ranks  heaviestFirst
 }
 
 // A share is what one source holds.
@@ -25,9 +27,33 @@ type share struct {
 	weight float64
 	// holds are in order of last use, so that the stalest is evicted first.
 	holds list.List
+	rank  int
 }
 
 func (s *share) load(more int64) float64 { return float64(s.used+more) / s.weight }
+
+// heaviestFirst is a heap, since a full quota may have as many sources as places.
+type heaviestFirst []*share
+
+func (h heaviestFirst) Len() int           { return len(h) }
+func (h heaviestFirst) Less(i, j int) bool { return h[i].load(0) > h[j].load(0) }
+
+func (h heaviestFirst) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].rank, h[j].rank = i, j
+}
+
+func (h *heaviestFirst) Push(added any) {
+	s := added.(*share)
+	s.rank = len(*h)
+	*h = append(*h, s)
+}
+
+func (h *heaviestFirst) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
 
 // NewQuota returns a quota of limit things. Their name goes into its refusals.
 func NewQuota(limit int64, name string) *Quota {
@@ -79,12 +105,14 @@ func (h *Hold) take(n int64) error {
 	if own == nil {
 		own = &share{weight: h.client.Weight}
 		b.shares[h.client.Source] = own
+		heap.Push(&b.ranks, own)
 	}
 	if h.place == nil {
 		h.place = own.holds.PushBack(h)
 	}
 	own.holds.MoveToBack(h.place)
 	h.taken, own.used, b.used = h.taken+n, own.used+n, b.used+n
+	heap.Fix(&b.ranks, own.rank)
 	return nil
 }
 
@@ -97,13 +125,10 @@ func (b *Quota) victimFor(client Client, n int64) *Hold {
 	if b.revolving {
 		most = 0
 	}
-	var victim *Hold
-	for _, s := range b.shares {
-		if load := s.load(0); load > most {
-			most, victim = load, s.holds.Front().Value.(*Hold)
-		}
+	if heaviest := b.ranks[0]; heaviest.load(0) > most {
+		return heaviest.holds.Front().Value.(*Hold)
 	}
-	return victim
+	return nil
 }
 
 // Release gives back all that the hold has.
@@ -121,7 +146,9 @@ func (h *Hold) release() {
 	own := b.shares[h.client.Source]
 	own.holds.Remove(h.place)
 	own.used, b.used, h.taken, h.place = own.used-h.taken, b.used-h.taken, 0, nil
+	heap.Fix(&b.ranks, own.rank)
 	if own.holds.Len() == 0 {
+		heap.Remove(&b.ranks, own.rank)
 		delete(b.shares, h.client.Source)
 	}
 }

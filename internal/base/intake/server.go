@@ -33,9 +33,12 @@ type Server struct {
 	Proxies     Proxies
 	// A zero WriteTimeout leaves that deadline to the handler.
 	ReadTimeout, WriteTimeout time.Duration
-	Log                       *slog.Logger
+	// Refuse, if set, answers a request past the limit of connections, in place of a plain 429.
+	Refuse func(http.ResponseWriter, *http.Request, *api.Error)
+	Log    *slog.Logger
 
 	links    sync.Map // from net.Conn to *link
+	idle     idleLinks
 	mu       sync.Mutex
 	refusals map[string]uint64
 	logged   map[string]time.Time
@@ -80,8 +83,12 @@ func (s *Server) admit(ctx context.Context, conn net.Conn, open, spare *Quota) c
 	if l.proxy {
 		client.Weight = proxyWeight
 	}
+	if open.Used() >= open.limit {
+		s.idle.closeStalest()
+	}
 	l.hold = Hold{quota: open, client: client}
-	if l.spare = l.hold.take(1) != nil; l.spare {
+	l.spare = l.hold.take(1) != nil
+	if l.spare {
 		l.hold.quota = spare
 		_ = l.hold.take(1) // a revolving quota refuses nobody
 	}
@@ -90,28 +97,38 @@ func (s *Server) admit(ctx context.Context, conn net.Conn, open, spare *Quota) c
 }
 
 func (s *Server) follow(conn net.Conn, state http.ConnState) {
-	if state != http.StateClosed && state != http.StateHijacked {
-		return
-	}
-	if value, known := s.links.LoadAndDelete(conn); known {
-		l := value.(*link)
+	value, _ := s.links.Load(conn) // admit comes before any state
+	l := value.(*link)
+	s.idle.remove(l)
+	switch state {
+	case http.StateIdle:
+		s.idle.add(l)
+	case http.StateClosed, http.StateHijacked:
+		s.links.Delete(conn)
 		l.hold.Release()
 		l.cancel(nil)
+	case http.StateNew, http.StateActive:
 	}
 }
 
 func (s *Server) guard(handler http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		l := r.Context().Value(linkKey{}).(*link)
-		if l.hold.touch(); l.spare {
+		l.hold.touch()
+		if l.spare {
 			w.Header().Set("Connection", "close")
 		}
-		if l.spare && !slices.Contains(probes, r.URL.Path) {
-			w.Header().Set("Access-Control-Allow-Origin", "*") // a browser may read this, whatever the call
-			api.Refuse(api.CodeOverloaded, "this server is at its limit of %d connections", s.Connections).Send(w, http.StatusTooManyRequests)
+		if !l.spare || slices.Contains(probes, r.URL.Path) {
+			handler.ServeHTTP(w, r)
 			return
 		}
-		handler.ServeHTTP(w, r)
+		w.Header().Set("Access-Control-Allow-Origin", "*") // a browser may read this, whatever the call
+		refusal := api.Refuse(api.CodeOverloaded, "this server is at its limit of %d connections", s.Connections)
+		if s.Refuse == nil {
+			refusal.Send(w, http.StatusTooManyRequests)
+			return
+		}
+		s.Refuse(w, r, refusal)
 	}
 }
 
@@ -128,7 +145,8 @@ func (s *Server) noteRefusal(limit string, source Source) {
 	if s.refusals == nil {
 		s.refusals, s.logged = map[string]uint64{}, map[string]time.Time{}
 	}
-	if s.refusals[limit]++; time.Since(s.logged[limit]) >= logRefusalsEvery {
+	s.refusals[limit]++
+	if time.Since(s.logged[limit]) >= logRefusalsEvery {
 		s.logged[limit] = time.Now()
 		// Logging can block, and the caller may hold a quota's lock.
 		go s.Log.Warn("a client met a limit of the API", "limit", limit, "source", source, "refusals", s.refusals[limit])

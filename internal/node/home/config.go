@@ -81,7 +81,7 @@ type ArchiveConfig struct {
 // LimitsConfig is the [limits] table.
 type LimitsConfig struct {
 	Guests         int `toml:"guests" comment:"The most links to accept from nodes that are neither validators nor extra peers."`
-	APIConnections int `toml:"api_connections" comment:"The most open connections to the HTTP API."`
+	APIConnections int `toml:"api_connections" comment:"The most open connections to the HTTP API. Five in six may wait for a receipt."`
 }
 
 // LogConfig is the [log] table.
@@ -107,7 +107,7 @@ func DefaultConfig() Config {
 		API:     APIConfig{Listen: "127.0.0.1:7101"},
 		Anchor:  AnchorLink{URL: "http://" + anchor.Listen, Relay: true},
 		Storage: StorageConfig{Accounts: AccountsFile, SnapshotEvery: 1024, Retain: 2 << 30},
-		Limits:  LimitsConfig{Guests: 32, APIConnections: 8192},
+		Limits:  LimitsConfig{Guests: 32, APIConnections: 60_000},
 		Log:     anchor.Log,
 	}
 }

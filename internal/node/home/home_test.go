@@ -32,7 +32,7 @@ func testGenesis() *chain.Genesis {
 func testConfig() Config {
 	config := DefaultConfig()
 	config.Peers.Extra = []Peer{{Key: chain.Key{0xef}, Address: "127.0.0.1:7209"}}
-	config.Anchor.Relay, config.Storage.Retain = false, 1536<<20
+	config.Anchor.Relay, config.Storage.Retain, config.Limits.APIConnections = false, 1536<<20, 8192
 	return config
 }
 

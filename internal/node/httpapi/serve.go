@@ -2,8 +2,10 @@ package httpapi
 
 import (
 	"log/slog"
+	"net/http"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/base/intake"
 )
 
@@ -14,5 +16,15 @@ const (
 
 // NewLoop returns the loop that serves a node's API.
 func NewLoop(connections int, proxies intake.Proxies, log *slog.Logger) *intake.Server {
-	return &intake.Server{Connections: connections, Proxies: proxies, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, Log: log}
+	affordable := intake.Affordable(connections)
+	if affordable < connections {
+		log.Warn("the limit on open files allows fewer clients than limits.api_connections", "connections", affordable)
+	}
+	return &intake.Server{
+		Connections: affordable, Proxies: proxies, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, Log: log,
+		Refuse: func(w http.ResponseWriter, r *http.Request, refusal *api.Error) { (&call{w: w, r: r}).fail(refusal) },
+	}
 }
+
+// WaitersAmong leaves a sixth of the connections to calls that don't wait.
+func WaitersAmong(connections int) int { return max(1, intake.Affordable(connections)*5/6) }
