@@ -53,6 +53,7 @@ type loadCommand struct {
 	GiveUp         time.Duration `group:"Clients" help:"Stop sending a payment so long after it was due (default: never)."`
 	Alone          int           `group:"Clients" help:"Payments a second from wallets that post one in JSON, on a connection of their own, and wait for it."`
 	KeepAlive      bool          `group:"Clients" help:"Those wallets share open connections, as behind a proxy."`
+	OneCall        bool          `group:"Clients" help:"Those wallets wait in the post itself, and not in a second call."`
 	Abandon        int           `group:"Clients" help:"First leave so many payments at each node, behind nonces that never come. A later load needs a new chain."`
 
 	Drill     int           `group:"Drill" placeholder:"BLOCKS" help:"Force a reset that discards at least so many blocks."`
@@ -107,7 +108,8 @@ func (c *loadCommand) config(ctx context.Context) (config load.Config, err error
 	}
 	config = load.Config{Plain: c.Plain, Crowd: c.Crowd, Resend: c.Resend, Respend: c.Respend, Storm: c.Storm, Drain: c.Drain,
 		Progress: func(p load.Progress) { fmt.Println(p) }, Say: func(news string) { fmt.Println("      ", news) }}
-	config.Habits = load.Habits{AnyOrder: c.AnyOrder, RetryRate: c.RetryRate, GiveUp: c.GiveUp, Alone: c.Alone, KeepAlive: c.KeepAlive, Abandon: c.Abandon}
+	config.Habits = load.Habits{AnyOrder: c.AnyOrder, RetryRate: c.RetryRate, GiveUp: c.GiveUp,
+		Alone: c.Alone, OneCall: c.OneCall, KeepAlive: c.KeepAlive, Abandon: c.Abandon}
 	if c.Start != 0 {
 		config.Start = time.Unix(c.Start, 0)
 	}

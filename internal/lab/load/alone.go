@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -17,23 +16,29 @@ func (r *run) payAlone(ctx context.Context, p signed) {
 		defer wallet.Close()
 	}
 	r.with(func() { r.handOver(p.number, r.slot(p.number), node, r.now()) })
-	receipt, err := callJSON[chain.Receipt](ctx, wallet, quickCall, r.roster.urls[node]+"/v1/payments",
-		&posting{"application/json", p.payment.AppendJSON(nil)})
+	url := r.roster.urls[node] + "/v1/payments"
+	if r.OneCall {
+		url += "?wait=committed"
+	}
+	receipt, err := callJSON[chain.Receipt](ctx, wallet, slowCall, url, &posting{"application/json", p.payment.AppendJSON(nil)})
 	r.takeAnswer(ctx, node, []signed{p}, []api.Outcome{{Receipt: receipt}}, err, true)
-	answered := r.awaitReceipt(ctx, wallet, node, &p)
+	if !receipt.Status.Decided() {
+		receipt = r.awaitReceipt(ctx, wallet, node, &p)
+	}
+	answered := Never
+	if receipt.ID == p.id && receipt.Status.Paid() != r.Plan.Overdraft(int(p.number)) {
+		answered = r.now()
+	}
 	r.with(func() { r.record.Alone = append(r.record.Alone, Alone{p.number, answered}) })
 }
 
-// awaitReceipt returns when a node said that a block holds the payment, with the result that it was made to have.
-func (r *run) awaitReceipt(ctx context.Context, wallet *Client, node int, p *signed) time.Duration {
+// awaitReceipt asks until the payment is decided. It returns no receipt if the wallet gives up.
+func (r *run) awaitReceipt(ctx context.Context, wallet *Client, node int, p *signed) chain.Receipt {
 	for gaveUp := false; !gaveUp; {
 		url := r.roster.urls[node] + "/v1/payments/" + p.id.String() + "?wait=committed"
 		receipt, err := callJSON[chain.Receipt](ctx, wallet, slowCall, url, nil)
 		if err == nil && receipt.Status.Decided() {
-			if receipt.ID != p.id || receipt.Status.Paid() == r.Plan.Overdraft(int(p.number)) {
-				return Never
-			}
-			return r.now()
+			return receipt
 		}
 		if err != nil {
 			node = r.roster.pick(node)
@@ -43,5 +48,5 @@ func (r *run) awaitReceipt(ctx context.Context, wallet *Client, node int, p *sig
 			break
 		}
 	}
-	return Never
+	return chain.Receipt{}
 }

@@ -19,6 +19,8 @@ type Habits struct {
 	Alone int
 	// KeepAlive makes those wallets share connections that stay open, as behind a proxy. Otherwise each makes its own.
 	KeepAlive bool
+	// OneCall makes them wait in the post itself. Otherwise they ask in a second call.
+	OneCall bool
 	// Abandon is how many payments each node is given before the load begins, behind nonces that never come.
 	Abandon int
 }

@@ -81,6 +81,9 @@ type server struct {
 	lookups, payments, blocks, reports, feeds, scrapes, probes *lane
 	waiters, streams, uploads, downloads                       *intake.Quota
 
+	room    room
+	company company
+
 	// sweeps spaces out the walks of what is pending, in case the pool really holds it all.
 	sweeps    rate.Sometimes
 	encodings *cache
@@ -171,15 +174,18 @@ func newServer(ctx context.Context, cfg Config) *server {
 		sweeps:    rate.Sometimes{Interval: time.Second},
 		encodings: newCache(cacheBytes),
 	}
+	s.company.submit, s.company.lane = s.submit, s.payments
 	if cfg.Keeper != nil {
 		s.past.Past = cfg.Keeper.Archive
 	}
-	if s.summary = s.past.Chain; cfg.History == nil {
+	s.summary = s.past.Chain
+	if cfg.History == nil {
 		s.summary = func() history.Chain { return history.Chain{} }
 	} else {
 		s.vitals.head.Store(time.Now().UnixMilli())
 		s.dropStaleAcknowledgement()
 		go s.watchHead()
+		go s.room.attend(s.summary, s.stopping)
 	}
 	return s
 }
@@ -206,7 +212,7 @@ func (s *server) serve(route route, w http.ResponseWriter, r *http.Request) {
 	if c.allowBrowsers(route) {
 		return
 	}
-	err := cmp.Or(route.lane.pace(r.Context(), c.client), s.cover(c), checkQuery(route.path, r.URL.RawQuery))
+	err := cmp.Or(route.lane.pace(r.Context(), c.client), s.cover(c), c.readQuery(route.path))
 	switch {
 	case err != nil:
 	case r.Method != route.method && (r.Method != http.MethodHead || route.method != http.MethodGet):

@@ -4,6 +4,7 @@ import (
 	"encoding"
 	"encoding/json"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,12 +20,13 @@ const smallAnswer = 16 << 10
 
 // A call is one request and its answer.
 type call struct {
-	w         http.ResponseWriter
-	r         *http.Request
-	client    intake.Client
-	lane      *lane
-	downloads *intake.Quota
-	status    int
+	w          http.ResponseWriter
+	r          *http.Request
+	client     intake.Client
+	lane       *lane
+	downloads  *intake.Quota
+	parameters url.Values
+	status     int
 }
 
 // work runs f as one of the lane's few workers. It must not wait on the client.
@@ -72,12 +74,7 @@ func (c *call) pathValue(name string, into encoding.TextUnmarshaler) error {
 	return parseParameter(name, c.r.PathValue(name), into)
 }
 
-func (c *call) query(name string) string {
-	if c.r.URL.RawQuery == "" {
-		return ""
-	}
-	return strings.TrimSpace(c.r.URL.Query().Get(name))
-}
+func (c *call) query(name string) string { return strings.TrimSpace(c.parameters.Get(name)) }
 
 // choice returns a query parameter that is one of two words, or empty.
 func (c *call) choice(name string, words ...string) (string, error) {

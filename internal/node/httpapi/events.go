@@ -19,7 +19,7 @@ const heartbeat = 5 * time.Second
 
 func (s *server) getEvents(c *call) error {
 	var account *chain.Key
-	if c.r.URL.Query().Has("account") {
+	if c.parameters.Has("account") {
 		account = new(chain.Key)
 		if err := parseParameter("account", c.query("account"), account); err != nil {
 			return err

@@ -27,7 +27,7 @@ type Limits struct {
 func DefaultLimits() Limits {
 	cores := runtime.GOMAXPROCS(0)
 	return Limits{
-		Waiters: 4096, Streams: 1024, Workers: max(1, cores/2),
+		Waiters: 50_000, Streams: 1024, Workers: max(1, cores/2),
 		LookupsPerSecond: 5000 * cores, PostsPerSecond: 3000 * cores, BlocksPerSecond: 2000 * cores, ReportsPerSecond: 1000 * cores,
 		UploadBytes: 64 << 20, DownloadBytes: 128 << 20,
 	}

@@ -8,56 +8,67 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// retryUnknownSenders calls a sender unknown only once the node has a block that was made after
-// the call began. The payment that opened the account may be in one that is still on its way here.
+// retryUnknownSenders takes a payment as soon as its sender's account appears: the payment that opened it may be in a
+// block that is still on its way here. A sender is called unknown only once the node has a block made after the call began.
 func (s *server) retryUnknownSenders(c *call, payments []chain.Payment, outcomes []api.Outcome) error {
-	isUnknown := func(o api.Outcome) bool { return o.Error != nil && o.Error.Code == api.CodeUnknownSender }
-	if !slices.ContainsFunc(outcomes, isUnknown) {
+	if !slices.ContainsFunc(outcomes, isUnknownSender) {
 		return nil
 	}
-	current, err := s.awaitFreshBlock(c)
-	if err != nil {
-		return err
-	}
-	var again []chain.Payment
-	var places []int
-	for i := range outcomes {
-		if isUnknown(outcomes[i]) {
-			again, places = append(again, payments[i]), append(places, i)
-		}
-	}
-	return c.work(func() error {
-		retried := make([]api.Outcome, len(again))
-		s.submit(again, retried)
-		for n, outcome := range retried {
-			if isUnknown(outcome) && !current {
-				outcome.Error = api.Refuse(api.CodeNotReady, "the sender has no account here, but this node has no recent block, so it may have one by now")
-			}
-			outcomes[places[n]] = outcome
-		}
-		return nil
-	})
-}
-
-// awaitFreshBlock reports whether a new block with a batch dated from now on came in time.
-func (s *server) awaitFreshBlock(c *call) (bool, error) {
 	hold, err := s.waiters.Take(c.client, 1)
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer hold.Release()
 	began, first := s.Now(), s.summary()
 	timeout := time.After(api.NewSenderHold(s.Genesis))
-	for seen := first; seen.Height == first.Height || seen.Time < began; seen = s.summary() {
+	for seen := first; ; seen = s.summary() {
+		if err := c.work(func() error { s.submitOpened(payments, outcomes); return nil }); err != nil {
+			return err
+		}
+		if fresh := seen.Height != first.Height && seen.Time >= began; fresh || !slices.ContainsFunc(outcomes, isUnknownSender) {
+			return nil
+		}
 		select {
 		case <-seen.Changed:
 		case <-timeout:
-			return false, nil
+			doubtUnknownSenders(outcomes)
+			return nil
 		case <-s.stopping:
-			return false, errStopping
+			return errStopping
 		case <-c.r.Context().Done():
-			return false, c.r.Context().Err()
+			return c.r.Context().Err()
 		}
 	}
-	return true, nil
+}
+
+func isUnknownSender(o api.Outcome) bool {
+	return o.Error != nil && o.Error.Code == api.CodeUnknownSender
+}
+
+// submitOpened tries again the payments whose senders were unknown, and now have accounts.
+func (s *server) submitOpened(payments []chain.Payment, outcomes []api.Outcome) {
+	var again []chain.Payment
+	var places []int
+	for i := range outcomes {
+		if !isUnknownSender(outcomes[i]) {
+			continue
+		}
+		if _, exists, _ := s.Store.Head(payments[i].From); exists {
+			again, places = append(again, payments[i]), append(places, i)
+		}
+	}
+	retried := make([]api.Outcome, len(again))
+	s.submit(again, retried)
+	for n, outcome := range retried {
+		outcomes[places[n]] = outcome
+	}
+}
+
+func doubtUnknownSenders(outcomes []api.Outcome) {
+	doubt := api.Refuse(api.CodeNotReady, "the sender has no account here, but this node has no recent block, so it may have one by now")
+	for i := range outcomes {
+		if isUnknownSender(outcomes[i]) {
+			outcomes[i].Error = doubt
+		}
+	}
 }

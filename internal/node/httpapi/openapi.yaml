@@ -24,6 +24,8 @@ paths:
         Sending a payment again, to any node, is always safe. One that is already known gets its present receipt.
         So does one that anchored data rules out, even if this node never saw it: it is `dropped`, and its proof can then be fetched.
         A node that is cut off from the validators answers the whole call with 503 `cut_off`.
+        One payment, as a JSON object, can also wait for its receipt.
+      parameters: [{$ref: "#/components/parameters/Wait"}, {$ref: "#/components/parameters/Timeout"}]
       requestBody:
         required: true
         content:
@@ -59,14 +61,8 @@ paths:
       description: 404 and 410 mean that this node can't tell. They never mean that the payment did not pay.
       parameters:
         - $ref: "#/components/parameters/ID"
-        - name: wait
-          in: query
-          description: Hold the answer until the outcome is this firm. At the timeout the present receipt is sent. A node that is cut off ends the wait with 503.
-          schema: {type: string, enum: [committed, final]}
-        - name: timeout
-          in: query
-          description: A duration, or a number of seconds. At most 5m.
-          schema: {type: string, default: 10s}
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
           description: The receipt.
@@ -453,6 +449,16 @@ paths:
         default: {$ref: "#/components/responses/Failure"}
 components:
   parameters:
+    Wait:
+      name: wait
+      in: query
+      description: Hold the answer until the outcome is this firm. At the timeout the present receipt is sent. A node that is cut off ends the wait with 503.
+      schema: {type: string, enum: [committed, final]}
+    Timeout:
+      name: timeout
+      in: query
+      description: A duration, or a number of seconds. At most 5m.
+      schema: {type: string, default: 10s}
     ID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Hex32"}}
     Address: {name: address, in: path, required: true, schema: {$ref: "#/components/schemas/Hex32"}}
   responses:

@@ -25,12 +25,14 @@ const (
 type post struct {
 	payments []chain.Payment
 	outcomes []api.Outcome
+	// single says that the body is one JSON object.
+	single bool
 	// answer encodes the outcomes in the form that suits the body's.
 	answer func([]api.Outcome) ([]byte, error)
 }
 
 func newPost(payments int, answer func([]api.Outcome) ([]byte, error)) *post {
-	return &post{make([]chain.Payment, payments), make([]api.Outcome, payments), answer}
+	return &post{payments: make([]chain.Payment, payments), outcomes: make([]api.Outcome, payments), answer: answer}
 }
 
 func readBody(from io.Reader, declared int64) ([]byte, error) {
@@ -46,8 +48,23 @@ func readBody(from io.Reader, declared int64) ([]byte, error) {
 	return body.Bytes(), err
 }
 
-// parsePost takes any body as JSON unless it says that it is binary, since tools label JSON in many ways.
-func parsePost(contentType string, body []byte) (*post, error) {
+// parsePost needs a worker only for a body that costs more to read than a request's headers can.
+func (c *call) parsePost(body []byte) (p *post, err error) {
+	const smallBody = 4 << 10
+	parse := func() (err error) {
+		p, err = parseBody(c.r.Header.Get("Content-Type"), body)
+		return err
+	}
+	if len(body) <= smallBody {
+		err = parse()
+	} else {
+		err = c.work(parse)
+	}
+	return p, err
+}
+
+// parseBody takes any body as JSON unless it says that it is binary, since tools label JSON in many ways.
+func parseBody(contentType string, body []byte) (*post, error) {
 	if mediaType, _, _ := mime.ParseMediaType(contentType); mediaType == api.BulkType {
 		return parseBulk(body)
 	}
@@ -86,6 +103,7 @@ func parseJSON(body []byte) (*post, error) {
 		texts, answer = elements[:count], answerEach
 	}
 	p := newPost(len(texts), answer)
+	p.single = body[0] != '['
 	for i, text := range texts {
 		if err := p.payments[i].UnmarshalJSON(text); err != nil {
 			p.outcomes[i].Error = api.Refuse(api.CodeMalformedPayment, "%v", err)

@@ -11,17 +11,18 @@ import (
 
 // parameters lists the query parameters of each call that has any.
 var parameters = map[string][]string{
+	"/v1/payments":                    {"wait", "timeout"},
 	"/v1/payments/{id}":               {"wait", "timeout"},
 	"/v1/accounts/{address}/payments": {"status", "order", "limit", "cursor", "since", "until"},
 	"/v1/batches/{id}/listing":        {"from_reference", "to_reference"},
 	"/v1/events":                      {"account", "last_event_id"},
 }
 
-// checkQuery refuses a query that would be understood only in part, since the answer would be to
+// readQuery refuses a query that would be understood only in part, since the answer would be to
 // another question: a mistyped status=final would list reversible payments. A call that takes no
 // parameters has only one answer, so it lets a cache-buster pass.
-func checkQuery(path, query string) error {
-	known := parameters[path]
+func (c *call) readQuery(path string) error {
+	known, query := parameters[path], c.r.URL.RawQuery
 	if query == "" || known == nil {
 		return nil
 	}
@@ -39,5 +40,6 @@ func checkQuery(path, query string) error {
 			return api.Refuse(api.CodeBadRequest, "status is empty; it must be committed or final")
 		}
 	}
+	c.parameters = values
 	return nil
 }

@@ -19,25 +19,11 @@ const (
 )
 
 func (s *server) postPayments(c *call) error {
-	if s.Pool.Full() {
-		return c.client.Refuse("payments waiting", "too many payments are waiting at this node")
-	}
-	upload := s.uploads.Meter(c.client, http.MaxBytesReader(c.w, c.r.Body, maxBody))
-	defer upload.Release()
-	body, err := readBody(upload, c.r.ContentLength)
+	wish, err := c.wish()
 	if err != nil {
 		return err
 	}
-	var p *post
-	err = c.work(func() (err error) {
-		if p, err = parsePost(c.r.Header.Get("Content-Type"), body); err == nil {
-			s.submit(p.payments, p.outcomes)
-		}
-		return err
-	})
-	if err == nil {
-		err = s.retryUnknownSenders(c, p.payments, p.outcomes)
-	}
+	p, err := s.takePost(c, wish)
 	if err != nil {
 		return err
 	}
@@ -45,11 +31,50 @@ func (s *server) postPayments(c *call) error {
 	if len(p.outcomes) > 0 && !slices.ContainsFunc(p.outcomes, lasting) {
 		return p.outcomes[0].Error
 	}
+	if wish.status != "" && p.outcomes[0].Error == nil && !p.outcomes[0].Status.Settled() {
+		c.lane = s.lookups
+		return s.sendReceipt(c, p.outcomes[0].ID, wish)
+	}
 	answer, err := p.answer(p.outcomes)
 	if err != nil {
 		return err
 	}
 	return c.send(jsonType, append(answer, '\n'))
+}
+
+// takePost reads a body, and works out the outcome of each payment in it.
+func (s *server) takePost(c *call, wish wish) (*post, error) {
+	if s.Pool.Full() {
+		return nil, c.client.Refuse("payments waiting", "too many payments are waiting at this node")
+	}
+	upload := s.uploads.Meter(c.client, http.MaxBytesReader(c.w, c.r.Body, maxBody))
+	defer upload.Release()
+	body, err := readBody(upload, c.r.ContentLength)
+	if err != nil {
+		return nil, err
+	}
+	p, err := c.parsePost(body)
+	if err != nil {
+		return nil, err
+	}
+	if wish.status != "" && !p.single {
+		return nil, api.Refuse(api.CodeBadRequest, "only a post of one payment, as a JSON object, can wait for its receipt")
+	}
+	if n := len(p.payments); n > 0 && n < smallPost && !slices.ContainsFunc(p.payments, s.hasUsedNonce) {
+		err = s.company.submitWithOthers(p.payments, p.outcomes)
+	} else {
+		err = c.work(func() error { s.submit(p.payments, p.outcomes); return nil })
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p, s.retryUnknownSenders(c, p.payments, p.outcomes)
+}
+
+// hasUsedNonce marks a payment that takes a search of history, and so must wait for its own source's turn.
+func (s *server) hasUsedNonce(p chain.Payment) bool {
+	sender, _, _ := s.Store.Head(p.From)
+	return p.Nonce < sender.Nonce
 }
 
 // submit works out the outcome of each payment that is not refused already. It checks their signatures together, and admits each in turn.
@@ -84,7 +109,10 @@ func (s *server) submit(payments []chain.Payment, outcomes []api.Outcome) {
 			"the signature is not the sender's over the payment's ID, which is %s on chain %s", claims[forged].Digest, s.chainID)
 	}
 	// Reading the senders together overlaps the cache misses that each check below would wait for in turn.
-	s.Store.HeadAccounts(len(claims), func(n int) *chain.Key { return &claims[n].Key })
+	// A party's were just read, and this would grow the stack of a call that may go on to wait.
+	if len(claims) >= fullParty+smallPost {
+		s.Store.HeadAccounts(len(claims), func(n int) *chain.Key { return &claims[n].Key })
+	}
 	for n, i := range places {
 		if outcomes[i].Error != nil {
 			continue
