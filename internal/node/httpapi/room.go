@@ -29,8 +29,7 @@ func (r *room) enter(hasNews func(now *history.Chain) bool) *seat {
 	s := &seat{woken: make(chan struct{}), hasNews: hasNews}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	// The newest are looked at first: most are in the next block, and those that linger must not hold them up.
-	s.place = r.seats.PushFront(s)
+	s.place = r.seats.PushBack(s) // those who have waited longest are answered first
 	return s
 }
 
