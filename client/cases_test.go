@@ -141,6 +141,17 @@ func TestSingleOrders(t *testing.T) {
 		calls.Wait()
 		s.hasPaid(1, 1, 1, 1, 2, 3)
 	})
+	tell(t, "an order that another device pays meanwhile is held", func(s story) {
+		w := s.wallet()
+		w.Sending = func(*chain.Payment) {
+			w.Sending = nil
+			must.Get(s.open(s.TempDir()).Pay(s.soon(), Order{To: payee, Amount: 1, Expiry: time.Minute}, Final))
+		}
+		if _, err := w.Pay(s.soon(), Order{Key: "a", To: payee, Amount: 1}, Final); !errors.Is(err, ErrHeld) {
+			s.Errorf("got %v", err)
+		}
+		s.hasPaid(1)
+	})
 	tell(t, "equal orders with one expiry are seldom one payment", func(s story) {
 		order, drawn := Order{Expiry: time.Hour}, map[uint64]bool{}
 		for range 100 {

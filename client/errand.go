@@ -198,6 +198,9 @@ func (e *errand) pursue(ctx context.Context, postings []posting) error {
 	if errors.Is(err, errRefused) { // A caller may take a Refusal to mean that it can pay again.
 		return fmt.Errorf("the payment is open until it expires, since a node may have kept it, but it was %w", plain(err))
 	}
+	if err := cmp.Or(err, e.learn(ctx, proofs)); err != nil {
+		return err
+	}
 	proven := map[*chain.Payment]*proof{}
 	for i := range proofs {
 		proven[proofs[i].payment] = &proofs[i]
@@ -205,7 +208,7 @@ func (e *errand) pursue(ctx context.Context, postings []posting) error {
 	for _, t := range e.active {
 		t.proof = cmp.Or(proven[t.entry.Payment], t.proof)
 	}
-	return cmp.Or(err, e.learn(ctx, proofs))
+	return nil
 }
 
 func (e *errand) announce() error {

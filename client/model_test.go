@@ -20,7 +20,7 @@ import (
 	"harbor.example/kestrel/keys"
 )
 
-var modelSeeds = flag.Int("model-seeds", 24, "how many seeds TestModel runs")
+var modelSeeds = flag.Int("model-seeds", 48, "how many seeds TestModel runs")
 
 // The model's orders have the amounts 1 to modelOrders. The first payrollRows of them are one payroll.
 const (
@@ -73,6 +73,7 @@ type process struct {
 // A signing says who signed a payment, and what that device had been asked at the time.
 type signing struct {
 	device    *device
+	number    int
 	asked     []uint64
 	since     time.Time
 	signature chain.Signature
@@ -96,12 +97,13 @@ func (s notingSigner) Sign(id chain.Hash) chain.Signature {
 				note.since = c.began
 			}
 		}
+		note.number = len(s.signed)
 		s.signed[id] = note
 	})
 	return note.signature
 }
 
-// A crashingFile may kill its process before, during or after any write.
+// A crashingFile may kill its process before, during or after any write, or find the disk full.
 type crashingFile struct {
 	bookFile
 	*model
@@ -119,7 +121,7 @@ func (f crashingFile) Replace(pages []page) error {
 }
 
 func (f crashingFile) write(write func() error) error {
-	const before, during, after = 0, 1, 2
+	const before, during, after, full = 0, 1, 2, 3
 	when := -1
 	f.with(func() {
 		if !f.calm {
@@ -134,6 +136,9 @@ func (f crashingFile) write(write func() error) error {
 	if when == before || when == during || f.process.ctx.Err() != nil {
 		f.process.kill()
 		return errCrashed
+	}
+	if when == full {
+		return errors.New("the disk is full")
 	}
 	err := write()
 	if when == after {
@@ -401,7 +406,7 @@ func (m *model) check() {
 				m.t.Errorf("order %d was cancelled, and paid", amount)
 			}
 			for _, other := range paid[:i] {
-				if !m.couldNotSee(id, other.ID(m.ID)) && !m.couldNotSee(other.ID(m.ID), id) {
+				if !m.couldNotSee(id, other.ID(m.ID)) {
 					m.t.Errorf("order %d was paid twice, with nonces %d and %d", amount, other.Nonce, paid[i].Nonce)
 				}
 			}
@@ -409,8 +414,11 @@ func (m *model) check() {
 	}
 }
 
-// couldNotSee is the risk that remains: the book that signed one payment lacked another, which was not yet in a block to stay.
+// couldNotSee is the risk that remains: the book that signed the second of two payments lacked the first, which was not yet in a block to stay.
 func (m *model) couldNotSee(id, other chain.Hash) bool {
+	if m.signed[id].number < m.signed[other].number {
+		id, other = other, id
+	}
 	s, o := m.signed[id], m.signed[other]
 	return (s.device != o.device || o.lost) && !m.entered[other].Before(s.since)
 }

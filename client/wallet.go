@@ -122,11 +122,15 @@ func (e *errand) conclude(ctx context.Context, t *task, err error) (Outcome, err
 	}
 	// A caller with no key will make a new order, so this one must not wait in the book as if it were owed.
 	if t.entry.keyless() && !e.compares && t.entry.State.unsigned() {
-		_ = e.lastUse(ctx, func(b *book) { // if this fails, the order stays unsigned, which is safe
-			if entry := b.orders[t.entry.Key]; entry != nil && entry.State.unsigned() {
-				t.entry = b.move(entry, moveCancel, nil, nil)
+		closed := t.entry
+		unsaved := e.lastUse(ctx, func(b *book) {
+			if entry := b.orders[closed.Key]; entry != nil && entry.State.unsigned() {
+				closed = b.move(entry, moveCancel, nil, nil)
 			}
 		})
+		if unsaved == nil { // or else the order stays unsigned, which is safe
+			t.entry = closed
+		}
 	}
 	outcome := t.outcome(e.client.ChainID())
 	if p := t.entry.Payment; err == nil && t.entry.Chosen && outcome.Receipt.Batch.IsZero() {
