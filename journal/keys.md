@@ -23,8 +23,8 @@ Old entries have no mark, so their keys count as having signed, and old summarie
 
 | From the joiners' start to the block after the fork block | Time |
 |---|---|
-| Simulated, three seeds | 0.70 to 0.74 s |
-| The same, with both reading the anchor 4 s late and no relay | 8.23 to 8.25 s |
+| Simulated, three seeds | 0.70 to 0.76 s |
+| The same, with both reading the anchor 4 s late and no relay | 8.22 to 8.25 s |
 | Real processes on one busy machine, to two blocks, four runs | 0.56 to 0.57 s |
 
 The second row is the price of the kept option: the head and the entry each come one lag late, which leaves under 2 s of promise 5.
@@ -50,7 +50,7 @@ Who asks took three tries:
 
 | From the loss to fresh batches | Time |
 |---|---|
-| Simulated, epochs of 20 s, five kinds of loss, three seeds each | 1.5 to 2.1 epochs |
+| Simulated, epochs of 20 s, six kinds of loss, three seeds each | 1.5 to 2.1 epochs |
 | Real processes, epochs of 6 s, until the wiped nodes vote, four runs | 8.5 to 9.4 s |
 
 The simulator now demands progress with no forced reset. In 4,800 seeds there were 133 renewals, and one failure, seed 1363: a liar voted but did not vouch, so the chain went on and a node with 32% stayed recovering. That is no halt, and it would become one, and so end, if the liar stopped voting. We left it. The simulator forces a reset for that case alone, after it has seen progress.
