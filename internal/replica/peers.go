@@ -25,7 +25,7 @@ type peer struct {
 
 // PeerUp notes a new link.
 func (r *Replica) PeerUp(key chain.Key) {
-	r.links.overlay.LinkUp(key)
+	r.links.overlay.LinkUp(r.now, key)
 	r.peerUp(key, false)
 }
 

@@ -23,6 +23,8 @@ import (
 const (
 	// linkGrace lets a link be made or mended before others are asked to stand in for it.
 	linkGrace = time.Second
+	// linkTime is allowed for each link that a starting node has to make.
+	linkTime = 12 * time.Millisecond
 	// lostAfter is more than two heartbeats.
 	lostAfter = 3 * time.Second
 	// Each widenEvery of a stall takes four times the neighbours, up to all of the largest set.
@@ -77,6 +79,8 @@ type validator struct {
 	stake chain.Stake
 	// unlinkedAt is when its link was lost or first wanted.
 	unlinkedAt chain.Time
+	// linkedAt is when its link came up, or 0 if that was before it was wanted.
+	linkedAt chain.Time
 	// indirect says that it has no link, and that an envelope of its came at heard.
 	indirect bool
 	heard    chain.Time
@@ -128,13 +132,13 @@ func (o *Overlay) find(key chain.Key) *validator {
 }
 
 // LinkUp notes a new link, to a validator or to a guest.
-func (o *Overlay) LinkUp(key chain.Key) {
+func (o *Overlay) LinkUp(now chain.Time, key chain.Key) {
 	if o.linked[key] {
 		return
 	}
 	o.linked[key], o.links = true, append(o.links, key)
 	if v := o.find(key); v != nil {
-		v.indirect, v.vias = false, nil
+		v.indirect, v.vias, v.linkedAt = false, nil, now
 		o.unlinked = slices.DeleteFunc(o.unlinked, func(other *validator) bool { return other == v })
 	}
 }
@@ -176,6 +180,9 @@ func (o *Overlay) Tick(now chain.Time, stalled bool) (lost []chain.Key) {
 	}
 	return lost
 }
+
+// linkingTime is how long a node that starts needs for all its links. Envelopes would only slow it down until then.
+func (o *Overlay) linkingTime() time.Duration { return time.Duration(len(o.validators)) * linkTime }
 
 func (o *Overlay) anyIndirect() bool {
 	return slices.ContainsFunc(o.unlinked, func(v *validator) bool { return v.indirect })

@@ -12,10 +12,11 @@ import (
 
 // A graph delivers hops at once between overlays with real keys.
 type graph struct {
-	t     *testing.T
-	now   chain.Time
-	keys  []chain.Key
-	nodes map[chain.Key]*Overlay
+	t *testing.T
+	// Links count as made when the graph began.
+	began, now chain.Time
+	keys       []chain.Key
+	nodes      map[chain.Key]*Overlay
 	// got counts the messages that each node has had from each other.
 	got  map[[2]chain.Key]int
 	hops int
@@ -40,7 +41,7 @@ func newGraph(t *testing.T, validators, guests int) *graph {
 		}
 		g.nodes[key].Want(g.now, peers, i < validators)
 	}
-	g.now = g.now.Add(linkGrace)
+	g.began, g.now = g.now, g.now.Add(max(linkGrace, g.at(0).linkingTime()))
 	return g
 }
 
@@ -48,8 +49,8 @@ func (g *graph) at(i int) *Overlay { return g.nodes[g.keys[i]] }
 
 func (g *graph) link(a int, others ...int) {
 	for _, b := range others {
-		g.at(a).LinkUp(g.keys[b])
-		g.at(b).LinkUp(g.keys[a])
+		g.at(a).LinkUp(g.began, g.keys[b])
+		g.at(b).LinkUp(g.began, g.keys[a])
 	}
 }
 
@@ -274,4 +275,57 @@ func TestAnswersToOneAskerCrowdOutNothingElse(t *testing.T) {
 		t.Fatal("no budget was used up")
 	}
 	g.expectReach(0, 3)
+}
+
+// hubGraph has node 0 linked only to the hub 1, and the hub to all but the last, which is linked to the rest.
+func hubGraph(t *testing.T, size int) *graph {
+	g := newGraph(t, size, 0)
+	for i := range size - 1 {
+		if i != 1 {
+			g.link(1, i)
+		}
+		if i > 1 {
+			g.link(size-1, i)
+		}
+	}
+	return g
+}
+
+func TestFewOfTheAddresseesPassAnEnvelopeOnToTheRest(t *testing.T) {
+	const size, envelopes = 100, 10
+	g := hubGraph(t, size)
+	for range envelopes {
+		g.now = g.now.Add(probeEvery)
+		g.carry(g.keys[0], g.at(0).Broadcast(g.now, status()))
+	}
+	if copies := g.hops/envelopes - (size - 2); copies < 1 || copies > 2*takers {
+		t.Fatalf("the last node was sent %d copies of each envelope, want about %d", copies, takers)
+	}
+}
+
+func TestAKnownWayAlwaysPassesAnEnvelopeOn(t *testing.T) {
+	const size = 100
+	g := hubGraph(t, size)
+	for i := 3; i < size-1; i++ {
+		g.at(i).LinkDown(g.began, g.keys[size-1])
+		g.at(size-1).LinkDown(g.began, g.keys[i])
+	}
+	g.carry(g.keys[size-1], g.at(size-1).Broadcast(g.now, status()))
+	for range 10 {
+		g.expectReach(0, size-1)
+	}
+}
+
+func TestAValidatorThatIsMakingItsLinksIsLeftInPeace(t *testing.T) {
+	g := newGraph(t, 200, 0)
+	g.link(0, 1)
+	g.at(1).LinkUp(g.now, g.keys[2])
+	g.at(2).LinkUp(g.now, g.keys[1])
+	g.carry(g.keys[0], g.at(0).Broadcast(g.now, status()))
+	if g.at(2).Indirect(g.keys[0]) {
+		t.Fatal("it was sent an envelope at once")
+	}
+	g.now = g.now.Add(g.at(1).linkingTime())
+	g.carry(g.keys[0], g.at(0).Broadcast(g.now, status()))
+	g.expectReach(2, 0)
 }

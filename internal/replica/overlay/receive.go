@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// takers is about how many of the addressees that an envelope has reached pass it on to the rest.
+	takers    = 4
 	barredFor = 10 * time.Second
 	// maxAddressees is the four sets that a node may keep links to.
 	maxAddressees = 4 * chain.MaxSetSize
@@ -113,6 +115,8 @@ func (o *Overlay) onward(now chain.Time, link chain.Key, e *wire.Envelope, seen 
 		links = []chain.Key{to.key}
 	case to != nil && !e.Wide && len(o.ways(now, to)) > 0:
 		links = o.addWay(now, nil, to)
+	case slices.Contains(e.Served, wire.TagOf(o.self)) && o.cfg.Dice.IntN(len(e.Served)) >= takers:
+		// Many others have this same copy, and would all send it to the same few.
 	default:
 		done := make(map[wire.Tag]bool, len(e.Served))
 		for _, tag := range e.Served {
@@ -124,6 +128,8 @@ func (o *Overlay) onward(now chain.Time, link chain.Key, e *wire.Envelope, seen 
 			case done[tag]:
 				served = append(served, tag)
 			case v == nil:
+			case o.linked[v.key] && now.Sub(v.linkedAt) < o.linkingTime():
+				served = append(served, tag) // it may be about to link to the sender
 			case o.linked[v.key]:
 				links, served = append(links, v.key), append(served, tag)
 			default:
@@ -131,8 +137,14 @@ func (o *Overlay) onward(now chain.Time, link chain.Key, e *wire.Envelope, seen 
 			}
 			done[tag] = true
 		}
+		var ways []chain.Key
 		for _, v := range beyond {
-			links = o.addWay(now, links, v)
+			ways = o.addWay(now, ways, v)
+		}
+		// A link that is counted on to pass the envelope on must not take itself for one addressee of many.
+		for _, way := range ways {
+			links = including(links, way)
+			served = slices.DeleteFunc(served, func(tag wire.Tag) bool { return tag == wire.TagOf(way) })
 		}
 		if e.Wide {
 			spares = o.allWays(now, beyond)

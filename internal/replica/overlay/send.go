@@ -60,7 +60,7 @@ func (o *Overlay) seal(now chain.Time, to *validator, m *wire.Message) []Hop {
 	e := &wire.Envelope{From: o.self, Wide: o.alarm > 1}
 	var toward []*validator
 	for _, v := range o.unlinked {
-		if v.indirect || now.Sub(v.unlinkedAt) >= linkGrace {
+		if v.indirect || now.Sub(v.unlinkedAt) >= max(linkGrace, o.linkingTime()) {
 			e.For = append(e.For, wire.TagOf(v.key))
 		}
 		if v.indirect && (to == nil || to == v) {
