@@ -49,7 +49,8 @@ func (c *Client) postAll(ctx context.Context, node string, postings []posting) (
 		c.deepest(node, func() (covers api.Coverage, pruned bool) {
 			answer = api.BulkAnswer{}
 			covers, err = c.ask(ctx, node+"/v1/payments", api.NewSenderHold(c.genesis), body, &answer)
-			return covers, slices.ContainsFunc(answer.Refused, func(r api.BulkRefusal) bool { return r.Error != nil && r.Error.Code == api.CodeNonceUsed })
+			pruned = slices.ContainsFunc(answer.Refused, func(r api.BulkRefusal) bool { return r.Error != nil && r.Error.Code == api.CodeNonceUsed })
+			return covers, pruned && c.depths.mixed(node) // the body is too large to probe with
 		})
 		if busy := overload(err); busy != nil { // so that its advice is read, and the parts before it are proven
 			return append(all, slices.Repeat([]api.Outcome{{Error: busy}}, len(postings)-len(all))...), nil

@@ -1,7 +1,7 @@
 package client
 
 import (
-	"net/url"
+	"strings"
 	"sync"
 
 	"harbor.example/kestrel/api"
@@ -18,10 +18,10 @@ const (
 	triesPerConnection = 4
 )
 
-// depths keeps what each host's answers have shown of how far back it reaches.
+// depths keeps what each URL's answers have shown of how far back it reaches.
 type depths struct {
 	mu    sync.Mutex
-	hosts map[string]*depth
+	nodes map[string]*depth
 }
 
 type depth struct {
@@ -31,13 +31,14 @@ type depth struct {
 }
 
 // again notes an answer, and reports whether one that pruning has cut short is worth another try.
-func (d *depths) again(host string, first chain.Height, cutShort bool, tries int) bool {
+func (d *depths) again(address string, first chain.Height, cutShort bool, tries int) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.hosts[host] == nil {
-		d.hosts[host] = &depth{lowest: first}
+	node := nodeOf(address)
+	if d.nodes[node] == nil {
+		d.nodes[node] = &depth{lowest: first}
 	}
-	h := d.hosts[host]
+	h := d.nodes[node]
 	h.mixed = h.mixed || first < h.last
 	h.lowest, h.last = min(h.lowest, first), first
 	switch {
@@ -52,12 +53,23 @@ func (d *depths) again(host string, first chain.Height, cutShort bool, tries int
 	return first > h.lowest
 }
 
+func (d *depths) mixed(address string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	h := d.nodes[nodeOf(address)]
+	return h != nil && h.mixed
+}
+
+func nodeOf(address string) string {
+	root, _, _ := strings.Cut(address, "/v1/")
+	return root
+}
+
 // deepest repeats a call until its answer is whole, or comes from the node behind the URL that keeps most.
 func (c *Client) deepest(address string, call func() (covers api.Coverage, cutShort bool)) {
-	u, err := url.Parse(address)
 	for tries := 1; ; tries++ {
 		covers, cutShort := call()
-		if err != nil || covers.FirstHeight == 0 || !c.depths.again(u.Host, covers.FirstHeight, cutShort, tries) {
+		if covers.FirstHeight == 0 || !c.depths.again(address, covers.FirstHeight, cutShort, tries) {
 			return
 		}
 		if tries%triesPerConnection == 0 {

@@ -283,6 +283,19 @@ func TestPayrolls(t *testing.T) {
 			s.Errorf("got %v", err)
 		}
 	})
+	tell(t, "a slip in the name of one that repeats each month", func(s story) {
+		monthly := func(name string) Payroll {
+			p := payrollOf(name, 1, 2)
+			p.Repeats = true
+			return p
+		}
+		s.runs(monthly("2027-01"), nil)
+		s.loses(monthly("2027-02"))
+		time.Sleep(2 * DefaultExpiry)
+		s.runs(monthly("2027-2"), ErrUnfinished)
+		s.runs(monthly("2027-02"), nil)
+		s.hasPaid(1, 1, 2, 2)
+	})
 	tell(t, "a wrong row that expired can be removed", func(s story) {
 		s.loses(payrollOf("a", 1, 500))
 		s.runs(payrollOf("a", 1), ErrPayrollChanged)
@@ -306,6 +319,11 @@ func TestPayrolls(t *testing.T) {
 		s.with(func() { s.unanchored = false })
 		s.prune()
 		s.runs(payrollOf("a", 1, 2), ErrNeedsArchive)
+		w := s.wallet()
+		must.Pass(s, w.Refresh(s.soon()))
+		if pending := must.Get(w.Pending(s.soon())); len(pending) != 2 || !pending[0].NonceUsed {
+			s.Errorf("%+v are pending", pending)
+		}
 		must.Get(s.open(s.dir, "a", "archive").PayMany(s.soon(), payrollOf("a", 1, 2, 3), Final))
 		s.hasPaid(1, 2, 3)
 	})

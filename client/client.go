@@ -112,7 +112,7 @@ func New(cfg Config) (*Client, error) {
 		},
 		anchor: remote.NewClient(anchorURL, chain.Key{}),
 		clocks: clocks{ahead: map[string]time.Duration{}},
-		depths: depths{hosts: map[string]*depth{}},
+		depths: depths{nodes: map[string]*depth{}},
 	}
 	return c, nil
 }

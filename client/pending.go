@@ -10,7 +10,9 @@ import (
 func (w *Wallet) Pending(ctx context.Context) (pending []Entry, err error) {
 	err = w.shelf.use(ctx, func(b *book) {
 		for _, e := range b.entries(func(e *Entry) bool { return !e.State.Closed() }) {
-			pending = append(pending, *e)
+			shown := *e
+			shown.NonceUsed = e.State.live() && w.nonceUsed(b, e.Payment)
+			pending = append(pending, shown)
 		}
 	})
 	return pending, err

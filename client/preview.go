@@ -48,6 +48,8 @@ type Preview struct {
 	// entries has the book's order for each of the payroll's, or nil if that is to be recorded.
 	entries   []*Entry
 	withdrawn []string
+	// unfinished names a payroll that this one repeats, and that still has rows to pay.
+	unfinished string
 	// owed is what the open orders will take from the balance.
 	owed *big.Int
 }
@@ -78,6 +80,8 @@ func (p *Preview) Err() error {
 		return fmt.Errorf("%w: %d of its %d orders were paid as %q, by a run that had finished or read another file", ErrPayrollReused, p.PaidEarlier, rows, payroll.Name)
 	case len(p.Repeated) > 0 && payroll.IfRepeated == "":
 		return fmt.Errorf("%d of its %d %w, %s", len(p.Repeated), rows, ErrPayrollRepeated, p.elsewhere())
+	case p.unfinished != "" && payroll.IfRepeated == PayAnyway: // Whoever pays the same rows each month always says so, even with a slip in the name.
+		return fmt.Errorf("%w: %q, which has %d of these %d orders", ErrUnfinished, p.unfinished, p.RepeatedIn[p.unfinished], rows)
 	case len(p.Cancelled) > 0 && payroll.IfCancelled == "":
 		return fmt.Errorf("for %d of its %d orders, %w", len(p.Cancelled), rows, ErrCancelled)
 	case len(p.Held) > 0 && payroll.IfHeld == "":
@@ -113,11 +117,11 @@ func (w *Wallet) plan(b *book, payroll *Payroll, v *view) *Preview {
 	own := b.entries(func(e *Entry) bool { return e.Payroll == payroll.Name })
 	fresh := p.matchOwn(own)
 	if source, known := b.sources[payroll.Name]; known && payroll.Source != "" && slices.ContainsFunc(own, (*Entry).paid) {
-		finished := !slices.ContainsFunc(own, func(e *Entry) bool { return !e.State.Closed() && !e.paid() })
+		finished := !slices.ContainsFunc(own, (*Entry).owed)
 		p.Reused = (source != "" && source != payroll.Source) || (finished && len(fresh) > 0)
 	}
 	if len(fresh) > 0 {
-		p.matchOthers(fresh, b.entries(func(e *Entry) bool { return e.Payroll != payroll.Name }))
+		p.matchOthers(fresh, b.entries(func(e *Entry) bool { return e.Payroll != payroll.Name }), v.Final.Nonce)
 	}
 	p.count(b, v, w.client.genesis.Fee)
 	return p
@@ -169,7 +173,7 @@ func (p *Preview) matchOwn(own []*Entry) (fresh []int) {
 }
 
 // matchOthers looks for each new row among the other orders, newest first.
-func (p *Preview) matchOthers(fresh []int, others []*Entry) {
+func (p *Preview) matchOthers(fresh []int, others []*Entry, finalNonce uint64) {
 	exact, loose, taken := map[terms][]*Entry{}, map[terms][]*Entry{}, map[*Entry]bool{}
 	for _, e := range others {
 		exact[e.terms()] = append(exact[e.terms()], e)
@@ -206,6 +210,12 @@ func (p *Preview) matchOthers(fresh []int, others []*Entry) {
 		p.RepeatedIn[e.Payroll]++
 		if p.payroll.IfRepeated == Skip {
 			p.entries[i] = e
+		}
+	}
+	for _, e := range others {
+		// One whose nonce is used is no longer the wallet's to finish or cancel.
+		if e.Payroll != "" && p.RepeatedIn[e.Payroll] > 0 && e.owed() && (e.State.unsigned() || e.Payment.Nonce >= finalNonce) {
+			p.unfinished = e.Payroll
 		}
 	}
 }

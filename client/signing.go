@@ -11,9 +11,9 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// ErrUnfinished means that a payroll was stopped with rows that are in no block. A new payment's nonce would
-// follow theirs, and so would make them pay. Run that payroll again, call Resume, or cancel its rows.
-var ErrUnfinished = errors.New("a payroll was stopped while it was sending")
+// ErrUnfinished means that a stopped payroll has rows that a new payment would make pay, by waiting
+// for their nonces, or that a new payroll repeats it. Run that payroll again, or cancel its rows.
+var ErrUnfinished = errors.New("another payroll is unfinished")
 
 // sign holds, adopts or signs each active order that has no payment, and makes a further move with those that it signs.
 func (e *errand) sign(ctx context.Context, then move) error {

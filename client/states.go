@@ -86,6 +86,8 @@ type Entry struct {
 	Certified *Certified `json:"certified,omitempty"`
 	// Chosen says that the caller named the nonce.
 	Chosen bool `json:"chosen,omitempty"`
+	// NonceUsed is set by Pending if an anchored payment has used the nonce, and no node has shown which.
+	NonceUsed bool `json:"nonce_used,omitempty"`
 }
 
 // Certified names a block that a quorum has committed.
@@ -101,3 +103,5 @@ func (e *Entry) keyless() bool { return e.Payroll == "" && strings.HasPrefix(e.K
 
 // paid reports whether the order is proven to have paid, if only in a block that is not anchored.
 func (e *Entry) paid() bool { return e.Receipt != nil && e.Receipt.Status.Paid() }
+
+func (e *Entry) owed() bool { return !e.State.Closed() && !e.paid() }

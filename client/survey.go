@@ -83,7 +83,11 @@ func (w *Wallet) readAccount(ctx context.Context) (view, error) {
 
 // decided reports whether posting a payment can do nothing but fetch its proof.
 func (w *Wallet) decided(b *book, p *chain.Payment, now chain.Time) bool {
-	return p.Nonce < max(b.Floor, w.finalNonce.Load()) || p.ExpiredAt(now)
+	return w.nonceUsed(b, p) || p.ExpiredAt(now)
+}
+
+func (w *Wallet) nonceUsed(b *book, p *chain.Payment) bool {
+	return p.Nonce < max(b.Floor, w.finalNonce.Load())
 }
 
 // settleDecided proves what it can of the payments that other calls left open, while nodes still keep them.
@@ -108,10 +112,16 @@ func (w *Wallet) settleDecided(ctx context.Context) error {
 	if err != nil || len(decided) == 0 {
 		return err
 	}
+	slices.SortFunc(decided, func(a, b posting) int { return byNonce(a.payment, b.payment) })
 	var proofs []proof
 	_ = w.client.sweep(ctx, func(node string) error { // what is not proven stays open
-		a, err := w.client.attempt(ctx, node, decided[max(0, len(decided)-window):])
+		// A node that has pruned the newest has pruned them all, so it is spared the rest.
+		a, err := w.client.attempt(ctx, node, decided[len(decided)-1:])
 		proofs = a.proofs
+		if err == nil && a.refusal == nil && len(decided) > 1 {
+			a, err = w.client.attempt(ctx, node, decided[max(0, len(decided)-window):len(decided)-1])
+			proofs = append(proofs, a.proofs...)
+		}
 		if len(proofs) > 0 {
 			return nil
 		}

@@ -109,6 +109,8 @@ func (c *walletPendingCommand) print(all []client.Entry) error {
 		g := group{e.Payroll, stateWords[e.State]}
 		if e.State == client.Sent && e.Receipt != nil {
 			g.state = statusWords[e.Receipt.Status].label
+		} else if e.NonceUsed {
+			g.state = "paid or replaced: these nodes can't show which, but an archive can"
 		}
 		if e.Payroll == "" || c.Name != "" {
 			rows.add(e.Key, e.To, number(e.Amount), e.Reference, g.state)

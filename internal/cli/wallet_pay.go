@@ -19,7 +19,7 @@ type walletPayCommand struct {
 	Amount    *number          `arg:"" optional:"" help:"Whole units, such as 2500 or 2,500. The chain's fee comes on top."`
 	Reference *number          `placeholder:"N" help:"A number for the payee, such as an exchange's deposit number."`
 	Wait      *client.Firmness `enum:"committed,final" placeholder:"STATUS" help:"The outcome to wait for: committed (the default) or final (the default with --file)."`
-	Expiry    time.Duration    `help:"How long the payment may take to enter a block, at most 1h (default: 10m to 20m)."`
+	Expiry    time.Duration    `help:"How long the payment may take to enter a block, at most 1h (default 20m). It gets from half of that to all of it."`
 	ID        *string          `help:"A name for the order, such as an invoice's. The same --id never pays twice."`
 	Held      *client.Choice   `enum:"pay,skip" placeholder:"pay|skip" help:"If the chain has an equal payment that the wallet's book lacks: pay anyway, or count that one as the order's."`
 	Nonce     *uint64          `placeholder:"N" help:"Use this nonce. Of all payments with one nonce, at most one pays."`
@@ -111,7 +111,7 @@ func announce(ctx context.Context, nodes *client.Client, wallet *client.Wallet, 
 		case e.State != client.Sent:
 		case *e.Payment == *p:
 			order = e.Key
-		case e.Receipt == nil && e.Payment.Nonce < p.Nonce:
+		case e.Receipt == nil && !e.NonceUsed && e.Payment.Nonce < p.Nonce:
 			ahead++
 		}
 	}

@@ -54,6 +54,7 @@ var (
 			"Pay them again, or skip them as the same debts?", payOrSkip,
 			func(c *walletPayCommand, answer client.Choice) { c.Repeated = &answer },
 		},
+		{err: client.ErrUnfinished, advice: "Give that one's --name to go on with it, or first stop it with 'kestrel wallet cancel --name NAME'"},
 		{
 			client.ErrCancelled, "Add --cancelled pay or --cancelled skip",
 			"Pay them after all, or skip them?", payOrSkip,
@@ -61,7 +62,7 @@ var (
 		},
 		{
 			client.ErrHeld, "The book is an old copy, or another device has the key. Name the right book with --record, or an archive with --node.\n" +
-				"To count equal payments as these rows', add --held skip. To pay every row anyway, add --held pay",
+				"If payments of those dates were for these rows, add --held skip. To pay the rows anyway, add --held pay",
 			"Pay them anyway, or skip those that equal a payment?", payOrSkip,
 			func(c *walletPayCommand, answer client.Choice) { c.Held = &answer },
 		},
