@@ -94,6 +94,8 @@ func (b *book) apply(p *page) {
 		b.orders[e.Key] = e
 		if e.State.live() {
 			b.live[e.Payment.Nonce] = append(b.live[e.Payment.Nonce], e.Key)
+		}
+		if e.State.live() && !e.Foreign {
 			b.dropStranger(e.Payment)
 		}
 	}

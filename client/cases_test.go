@@ -124,6 +124,25 @@ func TestSingleOrders(t *testing.T) {
 		s.pays(s.wallet(), "a", 1)
 		s.hasPaid(1, 2)
 	})
+	tell(t, "short calls add up to the wait for an unsent payment", func(s story) {
+		w := s.wallet()
+		must.Get(w.Sign(s.soon(), Order{To: payee, Amount: 1}))
+		for range 5 {
+			_, _ = w.Pay(s.within(4*time.Second), Order{Key: "b", To: payee, Amount: 2}, Final)
+		}
+		s.hasPaid(2)
+	})
+	tell(t, "a stored payment that a lost book signed", func(s story) {
+		order := Order{Key: "a", To: payee, Amount: 1}
+		stored := must.Get(s.open(s.TempDir()).Sign(s.soon(), order))
+		must.Get(s.wallet().Settle(s.soon(), stored, Final))
+		if _, err := s.wallet().Pay(s.soon(), order, Final); !errors.Is(err, ErrHeld) {
+			s.Errorf("got %v", err)
+		}
+		order.IfHeld = Skip
+		must.Get(s.wallet().Pay(s.soon(), order, Final))
+		s.hasPaid(1)
+	})
 	tell(t, "two devices take turns, and then pay at once", func(s story) {
 		devices := []*Wallet{s.wallet(), s.open(s.TempDir())}
 		for turn := range 4 {

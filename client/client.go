@@ -111,7 +111,6 @@ func New(cfg Config) (*Client, error) {
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
 		anchor: remote.NewClient(anchorURL, chain.Key{}),
-		clocks: clocks{ahead: map[string]time.Duration{}},
 		depths: depths{nodes: map[string]*depth{}},
 	}
 	return c, nil

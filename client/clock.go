@@ -12,39 +12,49 @@ import (
 // clockSlack is more than a Date header's rounding and its way here.
 const clockSlack = 5 * time.Second
 
-// clocks keeps how far each node's clock is ahead of this machine's.
+// clocks keeps each node's last word of the time, newest first.
 type clocks struct {
-	mu    sync.Mutex
-	ahead map[string]time.Duration
+	mu       sync.Mutex
+	readings []reading
 }
 
-func (c *clocks) note(host string, response *http.Response) {
+// A reading ages by the monotonic clock, so it holds when the wall clock jumps.
+type reading struct {
+	node     string
+	date, at time.Time
+}
+
+func (c *clocks) note(node string, response *http.Response) {
 	date, err := http.ParseTime(response.Header.Get("Date"))
 	if err != nil {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.ahead[host] = time.Until(date)
+	others := slices.DeleteFunc(c.readings, func(r reading) bool { return r.node == node })
+	c.readings = slices.Insert(others, 0, reading{node, date, time.Now()})
 }
 
-// now is this machine's time, moved as far as Config.Witnesses nodes say that it is wrong.
+// now is this machine's time, moved as far as the last Config.Witnesses nodes to answer all say that it is wrong.
 // Nodes judge an expiry by their own clocks, so a payment dated by a slow one would be born expired.
 func (c *Client) now() time.Time {
 	c.clocks.mu.Lock()
 	defer c.clocks.mu.Unlock()
+	now := time.Now()
+	if len(c.clocks.readings) < c.witnesses {
+		return now
+	}
 	var ahead []time.Duration
-	for _, lead := range c.clocks.ahead {
-		ahead = append(ahead, lead)
+	for _, r := range c.clocks.readings[:c.witnesses] {
+		ahead = append(ahead, r.date.Add(now.Sub(r.at)).Sub(now))
 	}
-	slices.Sort(ahead)
-	switch n := len(ahead); {
-	case n >= c.witnesses && ahead[n-c.witnesses] > clockSlack:
-		return time.Now().Add(ahead[n-c.witnesses])
-	case n >= c.witnesses && ahead[c.witnesses-1] < -clockSlack:
-		return time.Now().Add(ahead[c.witnesses-1])
+	switch least, most := slices.Min(ahead), slices.Max(ahead); {
+	case least > clockSlack:
+		return now.Add(least)
+	case most < -clockSlack:
+		return now.Add(most)
 	}
-	return time.Now()
+	return now
 }
 
 func dated(t chain.Time) string { return time.UnixMilli(int64(t)).UTC().Format(time.RFC3339) }

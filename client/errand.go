@@ -162,7 +162,7 @@ func (e *errand) pursue(ctx context.Context, postings []posting) error {
 		return err
 	}
 	var proofs []proof
-	began, tried, taken := time.Now(), false, false
+	tried, taken := false, false
 	err := retry(ctx, func() error {
 		err := e.client.sweep(ctx, func(node string) error {
 			if tried && e.outdated(ctx, postings) {
@@ -176,7 +176,7 @@ func (e *errand) pursue(ctx context.Context, postings []posting) error {
 			e.resting.note(node, a.busy)
 			taken = taken || a.next != nil
 			if err == nil && len(a.proofs) == 0 {
-				err = e.await(ctx, node, &a, postings, time.Since(began))
+				err = e.await(ctx, node, &a, postings)
 			}
 			proofs = a.proofs
 			if len(proofs) > 0 {
@@ -231,7 +231,7 @@ func (e *errand) outdated(ctx context.Context, postings []posting) bool {
 }
 
 // await follows an attempt that proved nothing. It returns nil if it has added a proof to it.
-func (e *errand) await(ctx context.Context, node string, a *attempt, postings []posting, waited time.Duration) (err error) {
+func (e *errand) await(ctx context.Context, node string, a *attempt, postings []posting) (err error) {
 	if a.refusal != nil {
 		return a.refusal
 	}
@@ -250,7 +250,7 @@ func (e *errand) await(ctx context.Context, node string, a *attempt, postings []
 	}
 	first := postings[0].payment.Nonce
 	behind := a.next != nil || (a.busy != nil && a.busy.SendFirst != nil && *a.busy.SendFirst < first)
-	if a.stuck && behind && e.unblock(ctx, node, postings, waited+time.Since(started)) {
+	if a.stuck && behind && e.unblock(ctx, node, postings) {
 		e.hold = e.client.patience
 	} else if time.Since(started) >= e.hold {
 		e.hold = min(e.hold*3/2, max(e.client.patience, longestHold))

@@ -38,6 +38,14 @@ func (b *book) recordPayment(p *chain.Payment, payroll string, chosen bool) *Ent
 	return b.record(newKey(), o, payroll)
 }
 
+// recordForeign holds the nonce of a payment that was signed elsewhere, and keeps it among the strangers.
+func (b *book) recordForeign(s stranger) *Entry {
+	e := *b.recordPayment(&s.Payment, "", false)
+	e.Foreign = true
+	b.write(page{Strangers: []stranger{s}})
+	return b.move(&e, moveAdopt, &s.Payment, nil)
+}
+
 // enter returns the book's entry for an order, which it records if it is new.
 func (b *book) enter(o *Order) (*Entry, error) {
 	switch e := b.orders[o.Key]; {
@@ -63,6 +71,7 @@ func (b *book) move(e *Entry, m move, payment *chain.Payment, receipt *chain.Rec
 	}
 	if payment != nil {
 		moved.Payment, moved.Receipt = payment, nil
+		moved.Foreign = e.Foreign && m == moveAdopt
 	}
 	if receipt != nil {
 		moved.Receipt, moved.Certified = receipt, nil

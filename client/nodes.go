@@ -74,7 +74,7 @@ func (c *Client) open(ctx context.Context, url string, body any) (*http.Response
 	if err != nil {
 		return nil, api.Coverage{}, api.WithoutURL(err)
 	}
-	c.clocks.note(request.URL.Host, response)
+	c.clocks.note(nodeOf(url), response)
 	covers, err := c.judge(response)
 	if err != nil {
 		response.Body.Close()

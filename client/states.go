@@ -86,6 +86,8 @@ type Entry struct {
 	Certified *Certified `json:"certified,omitempty"`
 	// Chosen says that the caller named the nonce.
 	Chosen bool `json:"chosen,omitempty"`
+	// Foreign says that the book did not sign the payment, which may so belong to an order that it has lost.
+	Foreign bool `json:"foreign,omitempty"`
 	// NonceUsed is set by Pending if an anchored payment has used the nonce, and no node has shown which.
 	NonceUsed bool `json:"nonce_used,omitempty"`
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -20,7 +21,7 @@ func (w *Wallet) void(b *book, nonce uint64, now time.Time) *chain.Payment {
 
 // unblock sends what the book has for the unused nonces below some payments, and reports whether there is anything.
 // It leaves alone a nonce that the book never had, whose payment a reset may be carrying.
-func (w *Wallet) unblock(ctx context.Context, node string, own []posting, waited time.Duration) bool {
+func (w *Wallet) unblock(ctx context.Context, node string, own []posting) bool {
 	if !w.unblocking.TryLock() { // one call does it for all
 		return true
 	}
@@ -36,7 +37,7 @@ func (w *Wallet) unblock(ctx context.Context, node string, own []posting, waited
 		posted[p.payment.Nonce] = true
 	}
 	var ahead []posting
-	now, awaited := w.client.now(), false
+	now, awaited := w.client.now(), map[string]time.Time{}
 	err = w.shelf.use(ctx, func(b *book) {
 		from := max(v.Committed.Nonce, b.Floor)
 		for nonce := from; nonce < min(own[len(own)-1].payment.Nonce, from+window); nonce++ {
@@ -50,10 +51,11 @@ func (w *Wallet) unblock(ctx context.Context, node string, own []posting, waited
 				switch {
 				case e.State == Sent || w.decided(b, e.Payment, chain.TimeOf(now)):
 					ahead = append(ahead, posting{e.Payment, Final})
-				case e.State == Cancelling || waited >= signedGrace:
+				case e.State == Cancelling:
 					wanted = true
 				default:
-					awaited = true
+					awaited[e.Key] = cmp.Or(w.blockedSince[e.Key], time.Now())
+					wanted = wanted || time.Since(awaited[e.Key]) >= signedGrace
 				}
 			}
 			if wanted {
@@ -61,8 +63,9 @@ func (w *Wallet) unblock(ctx context.Context, node string, own []posting, waited
 			}
 		}
 	})
+	w.blockedSince = awaited
 	if err != nil || len(ahead) == 0 {
-		return awaited
+		return len(awaited) > 0
 	}
 	a, _ := w.client.attempt(ctx, node, ahead) // the caller's next try comes here again
 	return w.learn(ctx, a.proofs) == nil

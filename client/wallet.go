@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/sharedlog"
@@ -23,10 +24,12 @@ type Wallet struct {
 	client *Client
 	key    chain.Signer
 	// dir is empty if the wallet keeps nothing on disk.
-	dir        string
-	shelf      *shelf
-	surveys    surveys
-	unblocking sync.Mutex
+	dir     string
+	shelf   *shelf
+	surveys surveys
+	// unblocking covers blockedSince, which says when each Signed order was first found in the way.
+	unblocking   sync.Mutex
+	blockedSince map[string]time.Time
 	// finalNonce is the account's, as last read.
 	finalNonce atomic.Uint64
 }
@@ -174,13 +177,13 @@ func (w *Wallet) Settle(ctx context.Context, p *chain.Payment, want Firmness) (O
 	if err := want.check(); err != nil {
 		return Outcome{}, err
 	}
-	t := new(task)
+	t, now := new(task), chain.TimeOf(w.client.now())
 	err := w.shelf.use(ctx, func(b *book) {
 		holders := b.holders(p.Nonce)
 		if i := slices.IndexFunc(holders, func(e *Entry) bool { return same(e.Payment, p) }); i >= 0 {
 			t.entry = holders[i]
 		} else if p.Nonce >= b.Floor {
-			t.entry = b.move(b.recordPayment(p, "", false), moveAdopt, new(*p), nil)
+			t.entry = b.recordForeign(stranger{*p, now})
 		}
 	})
 	if err != nil {

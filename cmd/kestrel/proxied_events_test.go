@@ -21,7 +21,9 @@ import (
 // bufferingProxy holds an answer until it ends, unless the answer forbids both buffering and compressing.
 func bufferingProxy(t *testing.T, node string) string {
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		answer, err := http.DefaultClient.Do(must.Get(http.NewRequestWithContext(r.Context(), r.Method, node+r.URL.RequestURI(), r.Body)))
+		request := must.Get(http.NewRequestWithContext(r.Context(), r.Method, node+r.URL.RequestURI(), r.Body))
+		request.Header.Set("Content-Type", r.Header.Get("Content-Type"))
+		answer, err := http.DefaultClient.Do(request)
 		if err != nil {
 			w.WriteHeader(http.StatusBadGateway)
 			return
