@@ -55,7 +55,8 @@ func (l *lobby) enter(conn net.Conn) {
 	source := intake.SourceAt(conn.RemoteAddr().String())
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.waiting = append(l.waiting, visitor{conn, source}); len(l.waiting) <= lobbySize {
+	l.waiting = append(l.waiting, visitor{conn, source})
+	if len(l.waiting) <= lobbySize {
 		return
 	}
 	counts, most := map[intake.Source]int{}, 0

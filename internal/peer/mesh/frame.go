@@ -107,7 +107,8 @@ func (a *assembler) next(deliver func(message []byte) error) error {
 	if _, err := io.ReadFull(a.from, (*partial)[end-n:end]); err != nil {
 		return err
 	}
-	if *partial = (*partial)[:end]; flags&flagLast == 0 {
+	*partial = (*partial)[:end]
+	if flags&flagLast == 0 {
 		return nil
 	}
 	message := *partial

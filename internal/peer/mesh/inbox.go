@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
@@ -16,6 +17,9 @@ const (
 	shareMessages = 64
 	shareBytes    = 1 << 20
 )
+
+// restAfterDrain lets messages for later blocks gather, since each wake-up costs the loop a whole step.
+const restAfterDrain = 5 * time.Millisecond
 
 // A Kind says what an Event reports.
 type Kind uint8
@@ -41,6 +45,9 @@ type inbox struct {
 	events, spare []Event
 	// senders are the links with input among events.
 	senders []*link
+	// restUntil is when a message for later blocks may next wake the loop. alarm is set if one is waiting for that.
+	restUntil time.Time
+	alarm     *time.Timer
 }
 
 // A share is what one link has waiting. The inbox's lock guards it.
@@ -69,6 +76,10 @@ func (m *Mesh) Drain(handle func(Event)) {
 	}
 	clear(in.senders)
 	in.senders = in.senders[:0]
+	if in.alarm != nil {
+		in.alarm.Stop()
+	}
+	in.restUntil, in.alarm = time.Now().Add(restAfterDrain), nil
 	in.mu.Unlock()
 
 	for _, e := range events {
@@ -87,7 +98,6 @@ func (in *inbox) announce(l *link, kind Kind) {
 
 // put adds a message, and reports whether the link has now used up its share.
 func (in *inbox) put(l *link, message *wire.Message, size int) (full bool) {
-	defer signal(in.ready)
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if l.share.down {
@@ -99,7 +109,22 @@ func (in *inbox) put(l *link, message *wire.Message, size int) (full bool) {
 	l.share.messages++
 	l.share.bytes += size
 	in.events = append(in.events, Event{Kind: Received, Peer: l.peer, Message: message})
+	if message.Priority() == wire.ForLater && !l.share.full() {
+		in.wakeAfterRest()
+	} else {
+		signal(in.ready)
+	}
 	return l.share.full()
+}
+
+// wakeAfterRest is called with the inbox's lock held.
+func (in *inbox) wakeAfterRest() {
+	switch rest := time.Until(in.restUntil); {
+	case rest <= 0:
+		signal(in.ready)
+	case in.alarm == nil:
+		in.alarm = time.AfterFunc(rest, func() { signal(in.ready) })
+	}
 }
 
 // read feeds the inbox until the link fails.

@@ -22,12 +22,14 @@ func (c *joiningConn) Write(record []byte) (int, error) {
 		}
 		c.held = lend()
 	}
-	if c.held = append(c.held, record...); more {
+	c.held = append(c.held, record...)
+	if more {
 		return len(record), nil
 	}
 	_, err := c.Conn.Write(c.held)
 	giveBack(c.held)
-	if c.held = nil; err != nil {
+	c.held = nil
+	if err != nil {
 		return 0, err
 	}
 	return len(record), nil
