@@ -9,13 +9,13 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/wait"
-	"harbor.example/kestrel/internal/peer/shard"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/keys"
 )
@@ -37,22 +37,30 @@ func TestMain(m *testing.M) {
 
 var measuredKey = keys.TestWallet("mesh", 0)
 
-// playValidator sends what a validator does at 3,000 payments a second: each
-// second a shard and two votes, which reach a node spread over 70 ms.
+// wakes counts how often the validators of this process have looked at their inboxes.
+var wakes atomic.Int64
+
+// playValidator sends what a validator does at 200,000 payments a second: each
+// second five runs, and two votes that reach a node spread over 70 ms.
 func playValidator(key *keys.Private, listener net.Listener, peers int) *Mesh {
 	m, err := Start(Config{Key: key, Listener: listener, MaxBatch: 10_000, Guests: peers, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		panic(err)
 	}
 	vote := &wire.Message{Status: &wire.Status{}, Votes: make([]chain.Vote, 1)}
-	relay := &wire.Message{Proposal: &wire.Proposal{Batch: &chain.BatchHeader{}},
-		Shard: &shard.Shard{Data: make([]byte, 2*3000*chain.EntrySize/peers), Path: make([]chain.Hash, 8)}}
+	const runsASecond, paymentBytes = 5, 85
+	run := &wire.Message{Payments: make([]byte, 200_000*paymentBytes/runsASecond/peers)}
+	m.running.Go(func() {
+		for gap := rand.N(time.Second); wait.For(m.ctx, gap) == nil; gap = time.Second / runsASecond {
+			m.Broadcast(run)
+		}
+	})
 	m.running.Go(func() {
 		for m.ctx.Err() == nil {
 			second := time.Now().Truncate(time.Second).Add(time.Second)
-			for i, message := range []*wire.Message{relay, vote, vote} {
+			for i := range 2 {
 				_ = wait.For(m.ctx, time.Until(second.Add(time.Duration(i)*100*time.Millisecond+rand.N(70*time.Millisecond))))
-				m.Broadcast(message)
+				m.Broadcast(vote)
 			}
 		}
 	})
@@ -60,6 +68,7 @@ func playValidator(key *keys.Private, listener net.Listener, peers int) *Mesh {
 		for m.ctx.Err() == nil {
 			select {
 			case <-m.Ready():
+				wakes.Add(1)
 				m.Drain(func(Event) {})
 			case <-m.ctx.Done():
 			}
@@ -83,15 +92,16 @@ func BenchmarkValidatorTraffic(b *testing.B) {
 				b.Fatal("can't start the peers")
 			}
 			defer func() { alive.Close(); _ = others.Wait() }()
-			eventually(b, "traffic on every link", func() bool { return m.Stats().MessagesReceived > uint64(6*peers) })
+			eventually(b, "traffic on every link", func() bool { return m.Stats().MessagesReceived > uint64(20*peers) })
 
 			b.ReportAllocs()
-			before, cpu := m.Stats(), cpuTime()
+			before, cpu, woken := m.Stats(), cpuTime(), wakes.Load()
 			for b.Loop() {
 				time.Sleep(time.Second)
 			}
 			after, used := m.Stats(), cpuTime()-cpu
 			b.ReportMetric(used.Seconds()/b.Elapsed().Seconds(), "cores")
+			b.ReportMetric(float64(wakes.Load()-woken)/b.Elapsed().Seconds(), "wakes/s")
 			b.ReportMetric(float64(used.Microseconds())/float64(after.MessagesReceived-before.MessagesReceived), "µs/sent+received")
 			b.ReportMetric(float64(liveBytes()-heap)/float64(peers)/1024, "KiB/link")
 		})
