@@ -52,6 +52,8 @@ Four validators to a machine each exchange two votes a block with 499 others: ab
 
 With those and a block every 2 s, 500 validators hold 3,000 a second through a reset; [performance](../docs/performance.md) has the figures. The fix for a block a second is to gather votes at a few nodes and send out certificates. It was not built: votes also carry the status that presence, the carry's pace and the cut-off rule rely on, and it adds a hop to each phase at 150.
 
+Votes were [gathered later](gathering-votes.md), and 500 then [ran on separate machines](starting-a-large-set.md).
+
 ## A run that measured nothing
 
 The first run with a fifth of the stake killed gave the same figures as no fault at all. The check's own line said that it had questioned 151 nodes: the script's kill had never fired. It was run again.
