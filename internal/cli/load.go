@@ -180,7 +180,8 @@ func (c *loadCommand) plan(cluster *testnet.Manifest) (load.Plan, error) {
 	var errs [2]error
 	plan.Part, errs[0] = strconv.Atoi(part)
 	plan.Parts, errs[1] = strconv.Atoi(parts)
-	if plan.Part--; errors.Join(errs[:]...) != nil || plan.Parts < 1 {
+	plan.Part--
+	if errors.Join(errs[:]...) != nil || plan.Parts < 1 {
 		return plan, fmt.Errorf("--part is %q; want a share such as 2/3", c.Part)
 	}
 	if plan.Parts > 1 && (c.Seed == 0 || c.Start == 0) {

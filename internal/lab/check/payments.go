@@ -61,7 +61,8 @@ func (j *judge) checkPayments(part Part) {
 		if int(fate.Number) >= r.Sent || !rolledBack[fate.Number] {
 			continue
 		}
-		if asked++; !fate.Included && fate.Status != chain.StatusDropped {
+		asked++
+		if !fate.Included && fate.Status != chain.StatusDropped {
 			j.add(AtMostOnce, "rolled-back payment %s was neither re-included nor reported dropped; its status is %q", fate.ID, fate.Status)
 		}
 	}

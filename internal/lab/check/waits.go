@@ -89,7 +89,8 @@ func (w *waits) spread() Spread {
 	rank := func(percent int) Seconds {
 		left := (w.all*percent + 99) / 100
 		for ms, count := range w.byMillisecond {
-			if left -= int(count); left <= 0 {
+			left -= int(count)
+			if left <= 0 {
 				return Seconds(ms) / 1000
 			}
 		}

@@ -25,8 +25,8 @@ type Habits struct {
 	Abandon int
 }
 
-// Validate says what is wrong with the habits, if anything.
-func (h Habits) Validate() error {
+// CheckHabits says what is wrong with the habits, if anything.
+func (h Habits) CheckHabits() error {
 	if min(h.RetryRate, h.Alone, h.Abandon) < 0 || max(h.RetryRate, h.Alone, h.Abandon) > MaxRate {
 		return fmt.Errorf("the retry rate, and the payments sent alone or abandoned, must be from 0 to %d", MaxRate)
 	}

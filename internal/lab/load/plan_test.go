@@ -18,7 +18,8 @@ func TestRateCountsOnlyValidPayments(t *testing.T) {
 		if due < last || due >= 11*time.Second || (due < time.Second) != (phase == 0) {
 			t.Fatalf("payment %d of phase %d is due at %s, after one due at %s", i, phase, due, last)
 		}
-		if last = due; !plan.Overdraft(i) {
+		last = due
+		if !plan.Overdraft(i) {
 			valid[phase]++
 		}
 	}

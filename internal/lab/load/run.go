@@ -123,7 +123,7 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 }
 
 func (c *Config) validate() error {
-	if err := cmp.Or(c.Plan.Validate(), c.Habits.Validate()); err != nil {
+	if err := cmp.Or(c.Plan.Validate(), c.CheckHabits()); err != nil {
 		return err
 	}
 	switch {
@@ -176,7 +176,8 @@ func (r *run) meet(ctx context.Context) ([]string, error) {
 	}
 	wait := lead
 	if !r.Start.IsZero() {
-		if wait = time.Until(r.Start); wait < 0 {
+		wait = time.Until(r.Start)
+		if wait < 0 {
 			return nil, fmt.Errorf("the start time passed %s ago", -wait.Round(time.Millisecond))
 		}
 	}

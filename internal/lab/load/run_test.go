@@ -33,7 +33,8 @@ func mustSettle(t *testing.T, config Config) *Record {
 	for _, batch := range record.Batches {
 		for paid, numbers := range map[bool]Numbers{true: batch.Paid, false: batch.Failed} {
 			for _, number := range numbers {
-				if counts[number]++; paid == record.Plan.Overdraft(int(number)) {
+				counts[number]++
+				if paid == record.Plan.Overdraft(int(number)) {
 					t.Errorf("payment %d has paid=%t", number, paid)
 				}
 			}

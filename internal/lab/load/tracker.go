@@ -116,7 +116,8 @@ func (t *tracker) hasBatch(id chain.Hash) (known bool) {
 // recognize tells which of this part's payments a line is, if any. It needs the lock.
 func (t *tracker) recognize(line *api.Line) (number uint32, own bool) {
 	listed := fingerprint(line.ShortID())
-	if number, own = t.record.Number(line.Reference()); own && int(number) < t.record.Sent {
+	number, own = t.record.Number(line.Reference())
+	if own && int(number) < t.record.Sent {
 		return number, t.slot(number).fingerprint == listed
 	}
 	number, own = t.numbers[listed]

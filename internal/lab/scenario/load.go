@@ -48,7 +48,7 @@ func (l *Load) check(wallets int) error {
 		return fmt.Errorf("load.warmup must not be negative, and load.warmup_rate must be 1 to %d", load.MaxRate)
 	}
 	plan := l.plan(wallets)
-	if err := cmp.Or(plan.Validate(), l.habits().Validate()); err != nil {
+	if err := cmp.Or(plan.Validate(), l.habits().CheckHabits()); err != nil {
 		return fmt.Errorf("load: %w", err)
 	}
 	return nil

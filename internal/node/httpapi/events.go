@@ -65,7 +65,8 @@ func (s *server) stream(c *call, follower *history.Follower, withPayments bool, 
 	for unsent := opening; c.flush(unsent) == nil && c.r.Context().Err() == nil; {
 		changed := s.summary().Changed
 		var err error
-		if events, idle = nil, false; withPayments {
+		events, idle = nil, false
+		if withPayments {
 			err = s.feeds.work(c.r.Context(), c.client, next)
 		} else {
 			err = next()

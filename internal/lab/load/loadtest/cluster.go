@@ -148,11 +148,13 @@ func (c *Cluster) commit() {
 			if p.Nonce > sender.Nonce {
 				continue
 			}
-			if delete(c.waiting, at); p.Nonce < sender.Nonce {
+			delete(c.waiting, at)
+			if p.Nonce < sender.Nonce {
 				continue
 			}
 			paid := rules.Charge(&sender, &p, Fee)
-			if c.accounts[p.From] = sender; paid {
+			c.accounts[p.From] = sender
+			if paid {
 				c.accounts[p.To] = chain.Account{Balance: c.account(p.To).Balance + p.Amount, Nonce: c.account(p.To).Nonce}
 			}
 			batch.Payments = append(batch.Payments, api.Entry{Payment: p, Result: api.Result{ID: p.ID(chainID), Paid: paid}})
