@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -15,7 +17,6 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/internal/lab/testnet"
-	"harbor.example/kestrel/keys"
 )
 
 // released is what the nodes of the last release said just before they were killed.
@@ -23,7 +24,8 @@ type released struct {
 	Status   api.Status
 	Payee    chain.Key
 	Receipts []chain.Receipt
-	Accounts [2]api.Account
+	Accounts map[chain.Key]api.Account
+	Blocks   []api.Block
 	// Locked is a height at which some validators had precommitted, and none had committed.
 	Locked chain.Height
 }
@@ -45,7 +47,10 @@ func goOnFrom(t *testing.T, homes string) {
 	runTool(t, "tar", "-xpzf", homes, "-C", dir)
 	var before released
 	must.Pass(t, json.Unmarshal(must.Get(os.ReadFile(in("before.json"))), &before))
-	anchor, urls := moveToFreePorts(t, in("net"))
+	if before.Status.Fork < 2 || before.Blocks[before.Status.FinalHeight-1].Fork != 1 {
+		t.Fatalf("the homes must have one reset anchored and one not, but stopped at %+v", before.Status)
+	}
+	anchor, urls := moveToFreePorts(t, dir)
 	lock := lockedBlock(t, in("net"), before.Locked)
 
 	// The fourth stays down at first, so no block can commit against the lock.
@@ -68,8 +73,21 @@ func goOnFrom(t *testing.T, homes string) {
 		}
 		expectSameAnswers(t, url, &before)
 	}
+	for i := range urls {
+		devnettest.Eventually(t, "all to be well", func() bool { return kestrel(t, "status", "--home", in("net/node", i), "--check").Run() == nil })
+	}
+	issueTokens(t, in("net"), anchor, call[struct{ Node chain.Key }](urls[1]+"/v1/overview", nil).Node)
 
-	// The release's own examples, unchanged.
+	// The release's key file and wallet's record, with the new wallet.
+	chainFlags := []string{"--genesis", in("net/genesis.toml"), "--anchor", anchor, "--node", strings.Join(urls, ",")}
+	for _, want := range before.Receipts {
+		if want.Status != chain.StatusDropped {
+			succeed(t, append([]string{"wallet", "receipt", want.ID.String(), "--wait", "final"}, chainFlags...)...)
+		}
+	}
+	succeed(t, append([]string{"wallet", "pay", before.Payee.String(), "50", "--reference", "7", "--key", in("payer.toml")}, chainFlags...)...)
+
+	// The release's own examples, unchanged. The exchange goes on from the book and cursors that it had.
 	runTool(t, "go", "build", "-o", in("exchange"), in("examples/exchange/main.go"), in("examples/exchange/book.go"))
 	exchange := exec.CommandContext(t.Context(), in("exchange"), "-account", before.Payee.String(), "-genesis", in("net/genesis.toml"),
 		"-anchor", anchor, "-nodes", strings.Join(urls, ","), "-book", in("book.json"))
@@ -80,26 +98,51 @@ func goOnFrom(t *testing.T, homes string) {
 	devnettest.Eventually(t, "the exchange to credit the old deposits and the new one", func() bool {
 		var book struct{ Balances map[uint64]uint64 }
 		text, _ := os.ReadFile(in("book.json"))
-		return json.Unmarshal(text, &book) == nil && book.Balances[7] == before.Accounts[1].Committed.Balance+25
+		return json.Unmarshal(text, &book) == nil && book.Balances[7] == before.Accounts[before.Payee].Committed.Balance+50+25
 	})
 }
 
 func expectSameAnswers(t *testing.T, url string, before *released) {
 	for _, want := range before.Receipts {
 		got := call[chain.Receipt](url+"/v1/payments/"+want.ID.String(), nil)
-		if want.Time = got.Time; want.Status == chain.StatusCommitted {
+		want.Time = cmp.Or(want.Time, got.Time) // the first release gave none
+		if want.Status == chain.StatusCommitted {
 			want.Status = chain.StatusFinal
 		}
 		if got != want {
 			t.Errorf("%s gives the receipt %+v, want %+v", url, got, want)
 		}
 	}
-	for i, address := range []chain.Key{keys.TestWallet(keys.DevnetFamily, 0).Public(), before.Payee} {
-		got, want := call[api.Account](url+"/v1/accounts/"+address.String(), nil).Final, before.Accounts[i].Committed
-		if got.Balance != want.Balance || got.Nonce != want.Nonce {
+	for address, account := range before.Accounts {
+		got, want := call[api.Account](url+"/v1/accounts/"+address.String(), nil).Final, account.Committed
+		if !got.Exists || got.Balance != want.Balance || got.Nonce != want.Nonce {
 			t.Errorf("%s gives the account %+v, want %+v", url, got, want)
 		}
 	}
+	for _, want := range before.Blocks {
+		got := call[api.Block](fmt.Sprint(url, "/v1/blocks/", want.Height), nil)
+		if got.Hash != want.Hash || !slices.Equal(got.Batches, want.Batches) {
+			t.Errorf("%s gives the block %+v, want %+v", url, got, want)
+		}
+	}
+	if resets := call[api.Resets](url+"/v1/resets", nil).Resets; len(resets) != int(before.Status.Fork) {
+		t.Errorf("%s lists the resets %+v, on fork %d", url, resets, before.Status.Fork)
+	}
+}
+
+// issueTokens takes the changelog's step for the shared token, and has a validator use its own.
+func issueTokens(t *testing.T, net, anchor string, key chain.Key) {
+	read := func(name string) string {
+		text, _ := os.ReadFile(filepath.Join(net, name))
+		return strings.TrimSpace(string(text))
+	}
+	register := []string{"register", "--home", filepath.Join(net, "node1"), "--stake", "100", "--token"}
+	if shared := read("anchor/registration-token"); shared != "" {
+		refuse(t, "token", append(register, shared)...)
+		must.Pass(t, os.Remove(filepath.Join(net, "anchor/registration-token")))
+	}
+	token := succeed(t, "admit", key.String(), "--max-stake", "100", "--anchor", anchor, "--token", read("anchor/token"))
+	succeed(t, append(register, strings.TrimSpace(token))...)
 }
 
 func runTool(t *testing.T, name string, args ...string) {
@@ -109,7 +152,7 @@ func runTool(t *testing.T, name string, args ...string) {
 	}
 }
 
-func moveToFreePorts(t *testing.T, net string) (anchorURL string, urls []string) {
+func moveToFreePorts(t *testing.T, dir string) (anchorURL string, urls []string) {
 	anchor, places, err := testnet.OnFreePorts(4)
 	must.Pass(t, err)
 	moves := []string{"127.0.0.1:17100", anchor.Listen}
@@ -117,8 +160,8 @@ func moveToFreePorts(t *testing.T, net string) (anchorURL string, urls []string)
 		moves = append(moves, fmt.Sprint("127.0.0.1:", 17101+i), place.API.Listen, fmt.Sprint("127.0.0.1:", 17601+i), place.Peers.Listen)
 		urls = append(urls, "http://"+place.API.Listen)
 	}
-	for _, name := range []string{"config.toml", "genesis.toml"} {
-		for _, path := range must.Get(filepath.Glob(filepath.Join(net, "*", name))) {
+	for _, name := range []string{"net/*/config.toml", "net/*/genesis.toml", "book.json"} {
+		for _, path := range must.Get(filepath.Glob(filepath.Join(dir, name))) {
 			must.Pass(t, os.WriteFile(path, []byte(strings.NewReplacer(moves...).Replace(string(must.Get(os.ReadFile(path))))), 0o600))
 		}
 	}
