@@ -142,7 +142,7 @@ func (r *Replica) nextTip() (tip chain.BatchRef, fresh bool) {
 	if !r.carrying() || carry.Done {
 		return tip, true
 	}
-	reach := min(r.held(), r.carryEnd().Seq)
+	reach := min(r.held(), tip.Seq+uint64(carry.Open))
 	if quorumHeld+peers.Slack < reach {
 		reach = quorumHeld
 	}

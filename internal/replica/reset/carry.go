@@ -31,8 +31,6 @@ const (
 type carry struct {
 	// stale says that the head, the orphans or the known headers have changed.
 	stale bool
-	// reported says that the wait for reports was over when the route was found.
-	reported bool
 	// route is what this node insists on. wider adds the optional orphans, which it only accepts.
 	route, wider route
 	// held is how much of the route's path is here.
@@ -51,6 +49,8 @@ type carry struct {
 type route struct {
 	target *chain.Certificate
 	path   []chain.BatchRef
+	// recent is how much of the path the last fork has certified.
+	recent int
 	// lacks is a header that must come before a better certificate than target can be placed.
 	lacks chain.BatchRef
 	// spare are the orphans that are passed over because they are not here.
@@ -79,6 +79,9 @@ type Progress struct {
 	// Path leads on from the head's tip, and the first Held of it are here.
 	Path []chain.BatchRef
 	Held int
+	// Open is how much of Path may be carried yet. The last fork may have parted from an older
+	// one's orphans, and given receipts of its own, so those wait for the reports.
+	Open int
 	// Lacks is a batch whose header should be fetched, or zero.
 	Lacks chain.BatchRef
 	// Reported says that the wait for reports is over, and Done that a fresh batch may follow the head.
@@ -106,7 +109,10 @@ func (m *Machine) Carry() Progress {
 	c := &m.carry
 	p := Progress{
 		Target: c.route.target, Path: c.route.path, Held: c.held, Lacks: c.route.lacks,
-		Reported: c.reported, Timeouts: c.timeouts,
+		Reported: c.waited >= reportWait || m.enoughReports(), Timeouts: c.timeouts, Open: len(c.route.path),
+	}
+	if !p.Reported {
+		p.Open = c.route.recent
 	}
 	p.Done = p.Reported && len(p.Path) == 0 && p.Lacks.ID.IsZero()
 	return p
@@ -131,11 +137,11 @@ func (m *Machine) JudgeCarry(block chain.Header) Verdict {
 	switch {
 	case !block.Carrying && p.Done:
 		return Accept
-	case block.Carrying && (slices.Contains(p.Path, block.Tip) || slices.Contains(m.carry.wider.path, block.Tip)):
+	case block.Carrying && (slices.Contains(p.Path[:p.Open], block.Tip) || slices.Contains(m.carry.wider.path, block.Tip)):
 		return Accept
 	case m.in.Now >= m.carry.countUntil:
 		// The carry's clock has stopped, and only a commit starts it again.
-	case !p.Lacks.ID.IsZero() || (!block.Carrying && len(p.Path) == 0) || (!p.Reported && m.Origin().Fork+1 < m.fork):
+	case !p.Lacks.ID.IsZero() || (!block.Carrying && len(p.Path) == 0) || slices.Contains(p.Path, block.Tip):
 		return Wait // the missing header or reports may be a moment away
 	}
 	return Refuse
@@ -188,9 +194,6 @@ func (m *Machine) missing() chain.BatchRef {
 
 func (m *Machine) refreshRoute() {
 	c := &m.carry
-	if reported := c.waited >= reportWait || m.enoughReports(); reported != c.reported {
-		c.reported, c.stale = reported, true
-	}
 	if c.stale || slices.ContainsFunc(c.route.spare, func(s spare) bool { return m.cfg.Batches.Holds(s.missing) }) {
 		c.stale, c.held, c.route, c.wider = false, 0, m.findRoute(false), route{}
 		if c.lateTargets >= lateTargets || c.timeouts >= maxTimeouts {
@@ -215,8 +218,12 @@ func (m *Machine) refreshRoute() {
 func (m *Machine) findRoute(withOptional bool) (r route) {
 	end, oldest := m.in.Head.Tip, m.Origin().Fork
 	extend := func(cert *chain.Certificate, path []chain.BatchRef) {
-		if len(path) > 0 {
-			r.target, r.path, end = cert, append(r.path, path...), path[len(path)-1]
+		if len(path) == 0 {
+			return
+		}
+		r.target, r.path, end = cert, append(r.path, path...), path[len(path)-1]
+		if cert.Header.Fork+1 == m.fork {
+			r.recent = len(r.path)
 		}
 	}
 	var givenUp []*chain.Certificate
@@ -229,8 +236,7 @@ func (m *Machine) findRoute(withOptional bool) (r route) {
 			missing = path[held]
 		}
 		switch here := missing.ID.IsZero(); {
-		// The last fork may have parted from an older one's orphans, and given receipts of its own.
-		case (o.optional && !withOptional) || (o.Header.Fork+1 < m.fork && !m.carry.reported):
+		case o.optional && !withOptional:
 			if !here {
 				r.spare = append(r.spare, spare{o.Certificate, missing})
 			}
