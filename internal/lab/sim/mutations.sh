@@ -1,11 +1,14 @@
 #!/usr/bin/env bash
 # Shows that the simulator's checks can fail. It takes one rule at a time out of
 # a build, never out of the tree, and demands that the named check catches it.
+# With --patterns it builds nothing, and shows only that each rule is still where it is looked for.
 set -euo pipefail
 cd "$(dirname "$0")/../../.."
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 missed=0
+patterns_only=false
+[[ ${1-} != --patterns ]] || patterns_only=true
 
 # mutate FILE OLD NEW has the next builds replace OLD.
 mutate() {
@@ -30,13 +33,20 @@ report() {
 
 # random CHECK [FLAG...] demands that CHECK fails on some of the first seeds.
 random() {
-	local seeds=400 pattern="seed [0-9]+: ($1) at .*"
-	go run -overlay "$scratch/overlay.json" ./internal/lab/sim/simulate -count $seeds "${@:2}" >"$scratch/output" 2>&1 || true
-	report "$(grep -cE "$pattern" "$scratch/output") of $seeds seeds" "$(grep -oE "$pattern" "$scratch/output" | sort -k 2n | head -n 1)"
+	! $patterns_only || return 0
+	local step=100 most=4000 first found=
+	go build -overlay "$scratch/overlay.json" -o "$scratch/simulate" ./internal/lab/sim/simulate
+	# Some mutants show in only one seed of 200, and any change to the code changes which.
+	for ((first = 1; first < most; first += step)); do
+		"$scratch/simulate" -seed $first -count $step "${@:2}" >"$scratch/output" 2>&1 || true
+		found=$(grep -m 1 -oE "seed [0-9]+: ($1) at .*" "$scratch/output") && break
+	done
+	report "random seeds" "$found"
 }
 
 # directed TEST CHECK demands that TEST fails on CHECK.
 directed() {
+	! $patterns_only || return 0
 	go test -vet=off -overlay "$scratch/overlay.json" -run "^$1\$" ./internal/lab/sim >"$scratch/output" 2>&1 || true
 	report "$1" "$(grep -m 1 -oE "seed [0-9]+: ($2) at .*" "$scratch/output")"
 }
@@ -51,11 +61,11 @@ mutate internal/replica/signer/signer.go 'if b.Fork < last.Fork {' 'if false {'
 directed TestSignerRefusesALowerForkThatAStaleAnchorAsksFor 'no signature for a lower fork'
 
 echo "without the nonce check"
-mutate internal/payments/ledger/execute.go 'case e.nonce(from) != p.Nonce:' 'case false:'
+mutate internal/payments/ledger/execute.go 'if account.Nonce != p.Nonce {' 'if false {'
 random 'a payment applies once'
 
 echo "without the anchor's overdue check"
-mutate internal/anchor/log.go 'if cutoff <= max(' 'if true || cutoff <= max('
+mutate internal/anchor/reset.go 'if cutoff <= max(' 'if true || cutoff <= max('
 random 'proofs include overdue registrations'
 
 echo "without the voters' defence of the carry"
@@ -69,5 +79,9 @@ directed TestWipedValidatorSitsOutTheHeightThatItVotedAt 'no double signing'
 echo "without the signer's sync"
 mutate internal/replica/signer/record.go 'file.Sync()' 'error(nil)'
 random 'no double signing|the lock rule'
+
+echo "without a steady pace of blocks"
+mutate internal/replica/height.go 'grid := chain.Time(' 'grid := 3 * chain.Time('
+random 'fresh payments wait as long as ever'
 
 exit "$missed"
