@@ -20,8 +20,8 @@ const (
 // A crowd is the plan's extra wallets, paying as internal/lab/load does: at a rate that no answer changes, and at random nodes.
 type crowd struct {
 	w *world
-	// rate is in payments a second.
-	rate int
+	// rate is in payments a second, and senders is how many of the wallets pay.
+	rate, senders int
 	// These are shares of the payments. A swapped one is sent before the nonce that it follows, and a copied one twice.
 	overdrafts, newAccounts, swapped, copied float64
 	// eager has every payment sent again as soon as it is overdue, in any order and without limit.
@@ -59,7 +59,7 @@ type order struct {
 // gatherCrowd returns a crowd that is yet to be given a rate. The plan must be rich, and have extra wallets.
 func (w *world) gatherCrowd() *crowd {
 	c := &crowd{
-		w: w, overdrafts: 0.02, swapped: 0.02, copied: 0.02,
+		w: w, senders: w.plan.extraWallets, overdrafts: 0.02, swapped: 0.02, copied: 0.02,
 		nonces: map[int]uint64{}, orderOf: map[chain.Signature]*order{}, tip: w.model.batch(w.model.head().Tip.ID),
 	}
 	c.tick()
@@ -91,7 +91,7 @@ func (c *crowd) tick() {
 }
 
 func (c *crowd) drawSender() int {
-	d, wallets := c.w.dice, c.w.plan.extraWallets
+	d, wallets := c.w.dice, c.senders
 	if d.chance(busyShare) {
 		return payingWallets + int(math.Pow(float64(min(busySenders, wallets)+1), d.Float64())) - 1
 	}
@@ -101,7 +101,7 @@ func (c *crowd) drawSender() int {
 func (c *crowd) newOrder(sender int) *order {
 	w := c.w
 	p := chain.Payment{
-		To: w.wallets.keys[payingWallets+w.dice.IntN(w.plan.extraWallets)].Public(), Amount: 1,
+		To: w.wallets.keys[payingWallets+w.dice.IntN(c.senders)].Public(), Amount: 1,
 		Nonce: c.nonces[sender], Expires: w.now.Add(longLife).Seconds(),
 	}
 	c.nonces[sender]++

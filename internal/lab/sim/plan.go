@@ -47,6 +47,11 @@ type plan struct {
 	bulky bool
 	// extraWallets pay only when a script has them.
 	extraWallets int
+	// In a drawn plan the first of them are a crowd's, which pays at these rates. Then come the hostile clients', and one bystander's.
+	crowdWallets, crowdRate, burstRate int
+	// pests are the kinds of hostile client. They make up to pestPayments, and pestPost for one post.
+	pests                  []string
+	pestPayments, pestPost int
 	// rich gives each paying wallet enough for any script, since only payments that pay can fill a batch.
 	rich bool
 
@@ -132,8 +137,15 @@ func drawPlan(seed uint64, validators int) plan {
 	if seed%5 == 2 {
 		p.gatherFrom = 1
 	}
+	p.extraWallets, p.pestPayments, p.pestPost = pestWallets+1, min(25*p.maxBatch, 600), 3*p.maxBatch
+	p.pests = someOf(d, pestNames, pick(d, 0, 0, 0.3, 1))
 	return p
 }
+
+func (p *plan) firstPest() int { return payingWallets + p.crowdWallets }
+
+// bystander is the wallet that pays only at the end of a run.
+func (p *plan) bystander() int { return p.firstPest() + pestWallets }
 
 func someOf(d dice, names []string, share float64) (chosen []string) {
 	for _, name := range names {

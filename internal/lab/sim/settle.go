@@ -12,17 +12,21 @@ import (
 // settlementLimit is for a whole cluster that is well again. No promise gives a figure.
 const settlementLimit = 3 * time.Minute
 
-// demandSettlement heals everything. Then each payment that the cluster owes
-// must enter a block, with no client sending it again, and every node must catch up.
-func (w *world) demandSettlement() {
+func (w *world) healAll() {
 	w.endFaults()
 	w.wallets.stopped = true
 	w.note("all healed")
 	for _, n := range w.nodes {
-		n.retired = false
+		n.retired = n.retired && n.byzantine
 		n.start()
 	}
 	w.connect(func(n *node) bool { return !n.faulty() })
+}
+
+// demandSettlement heals everything. Then each payment that the cluster owes
+// must enter a block, with no client sending it again, and every node must catch up.
+func (w *world) demandSettlement() {
+	w.healAll()
 	m, fork := w.model, w.model.fork()
 	w.await(checkSettlement, func() string {
 		if head := m.head(); head.Fork != m.fork() || head.Carrying || head.Cursor != uint64(len(m.postedIn)) {

@@ -19,6 +19,8 @@ type Options struct {
 	Validators int
 	// Coalition has the Byzantine validators act as one, and adapt to what they see.
 	Coalition bool
+	// Load has large batches, a crowd that may overload the machines, and heavier hostile clients.
+	Load bool
 	// OutcomesOnly lets a vote that breaks a rule pass, to show what harm it goes on to do.
 	OutcomesOnly bool
 	// Trace, if set, gets a line for each message, fault, commit and log record.
@@ -33,7 +35,9 @@ type Result struct {
 	Counts map[string]int
 	// SlowestCommit and SlowestAnchoring are the longest waits that a healed quorum had.
 	SlowestCommit, SlowestAnchoring time.Duration
-	Simulated                       time.Duration
+	// SlowestFresh is the longest wait of a payment once all faults had stopped.
+	SlowestFresh time.Duration
+	Simulated    time.Duration
 }
 
 // A Violation is a check that failed. It ends the run.
@@ -48,6 +52,9 @@ func (v *Violation) Error() string { return fmt.Sprintf("%s at %s: %s", v.Check,
 // Run simulates one seed. The same options always give the same result.
 func Run(o Options) Result {
 	p := drawPlan(o.Seed, o.Validators)
+	if o.Load {
+		p = withLoad(p)
+	}
 	if o.Coalition {
 		p = withCoalition(p)
 	}
@@ -56,9 +63,22 @@ func Run(o Options) Result {
 		if share := pick(newDice(o.Seed, 4), 0, 0, 0, 0, 0, 0.2, 0.5, 1); share > 0 {
 			w.thinLinks(share)
 		}
+		var crowd *crowd
+		if o.Load {
+			crowd = w.gatherLoad()
+		}
+		stopPests := w.pester()
 		w.sufferChaos()
 		w.demandProgress(w.healQuorum())
+		stopPests()
+		if crowd != nil {
+			w.healAll()
+			w.stopLiars()
+			crowd.demandRecovery()
+		}
 		w.demandSettlement()
+		w.stopLiars()
+		w.demandNormalWaits()
 	})
 }
 

@@ -38,6 +38,9 @@ func TestSeeds(t *testing.T) {
 		for _, name := range faultNames {
 			expected = append(expected, "fault: "+name)
 		}
+		for _, name := range pestNames {
+			expected = append(expected, "hostile client: "+name)
+		}
 		for _, name := range append(trickNames, stall) {
 			expected = append(expected, "trick: "+name)
 		}

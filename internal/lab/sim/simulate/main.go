@@ -24,6 +24,7 @@ func main() {
 	workers := numberflag.Define(flag.CommandLine, "workers", runtime.GOMAXPROCS(0), "how many seeds to run at once")
 	trace := flag.Bool("trace", false, "print the trace of the first seed, and run no other")
 	coalition := flag.Bool("coalition", false, "have the Byzantine validators act as one, and adapt to what they see")
+	load := flag.Bool("load", false, "have large batches, a crowd that may overload the machines, and heavier hostile clients")
 	outcomes := flag.Bool("outcomes", false, "let a vote that breaks a rule pass, to show what harm it goes on to do")
 	flag.Parse()
 	if flag.NArg() > 0 || *count < 1 || *workers < 1 || *validators < 0 || *validators > 1000 {
@@ -32,7 +33,7 @@ func main() {
 	}
 	debug.SetGCPercent(800) // runs keep little and allocate much
 
-	options := sim.Options{Seed: *first, Validators: *validators, Coalition: *coalition, OutcomesOnly: *outcomes}
+	options := sim.Options{Seed: *first, Validators: *validators, Coalition: *coalition, Load: *load, OutcomesOnly: *outcomes}
 	out := bufio.NewWriter(os.Stdout)
 	if *trace {
 		options.Trace, *count = out, 1
@@ -56,11 +57,11 @@ func main() {
 }
 
 type totals struct {
-	started                         time.Time
-	runs, failed                    int
-	events, seeds                   map[string]int
-	simulated                       time.Duration
-	slowestCommit, slowestAnchoring time.Duration
+	started                                       time.Time
+	runs, failed                                  int
+	events, seeds                                 map[string]int
+	simulated                                     time.Duration
+	slowestCommit, slowestAnchoring, slowestFresh time.Duration
 }
 
 func (t *totals) add(r sim.Result) {
@@ -71,6 +72,7 @@ func (t *totals) add(r sim.Result) {
 	t.simulated += r.Simulated
 	t.slowestCommit = max(t.slowestCommit, r.SlowestCommit)
 	t.slowestAnchoring = max(t.slowestAnchoring, r.SlowestAnchoring)
+	t.slowestFresh = max(t.slowestFresh, r.SlowestFresh)
 	for name, count := range r.Counts {
 		t.events[name] += count
 		t.seeds[name]++
@@ -82,6 +84,6 @@ func (t *totals) print(out *bufio.Writer) {
 	for _, name := range slices.Sorted(maps.Keys(t.events)) {
 		fmt.Fprintf(out, "%10d %12d  %s\n", t.seeds[name], t.events[name], name)
 	}
-	fmt.Fprintf(out, "%d seeds, %d failed; %s simulated in %s; a healed quorum waited at most %s for a commit and %s for anchoring\n",
-		t.runs, t.failed, t.simulated.Round(time.Second), time.Since(t.started).Round(time.Millisecond), t.slowestCommit, t.slowestAnchoring)
+	fmt.Fprintf(out, "%d seeds, %d failed; %s simulated in %s; a healed quorum waited at most %s for a commit and %s for anchoring, and a fresh payment %s\n",
+		t.runs, t.failed, t.simulated.Round(time.Second), time.Since(t.started).Round(time.Millisecond), t.slowestCommit, t.slowestAnchoring, t.slowestFresh)
 }

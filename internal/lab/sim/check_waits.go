@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
+
+const (
+	checkNormalWait = "fresh payments wait as long as ever"
+	// freshPayments are made one after another at the end of a run.
+	freshPayments = 5
+)
+
+// normalWait allows for a payment that just misses a block, and for two proposers that are down.
+func (p *plan) normalWait() time.Duration {
+	return 2*max(p.blockInterval, 500*time.Millisecond) + 12*(p.latency+p.jobTime) + p.maxSkew
+}
+
+// stopLiars ends the last faults of a run that has settled. Liars can't be trusted to turn honest, so they are switched off.
+func (w *world) stopLiars() {
+	for _, n := range w.nodesWhere(func(n *node) bool { return n.byzantine }) {
+		n.retired = true
+		n.kill()
+	}
+	w.severed = nil
+	w.relink(w.nodes...)
+	w.note("liars stopped")
+}
+
+// demandNormalWaits fails if anything that the run left behind still slows a new payment.
+func (w *world) demandNormalWaits() {
+	w.runFor(linkTimeout + w.plan.normalWait()) // for the liars to be missed
+	w.await(checkNormalWait, func() string {
+		if tip := w.model.batch(w.model.head().Tip.ID); int(tip.header.Count) == w.plan.maxBatch {
+			return "batches are still full"
+		}
+		return ""
+	})
+	sender := w.plan.bystander()
+	address := w.wallets.keys[sender].Public()
+	for nonce := range uint64(freshPayments) {
+		pay := w.signPayment(sender, chain.Payment{To: address, Amount: 1, Nonce: nonce, Expires: w.now.Add(longLife).Seconds()})
+		n, began := pick(w.dice, w.nodesWhere(func(n *node) bool { return n.honest() && !n.damaged })...), w.now
+		if !n.process.post(pay) {
+			w.fail(checkNormalWait, "%s refused one\n%s", n, w.describeNodes())
+		}
+		if !w.runUntil(w.plan.normalWait(), func() bool { return w.headAccount(address).Nonce > nonce }) {
+			w.fail(checkNormalWait, "one at %s has waited %s\n%s", n, w.now.Sub(began), w.describeNodes())
+		}
+		w.result.SlowestFresh = max(w.result.SlowestFresh, w.now.Sub(began))
+		w.runFor(w.dice.span(0, w.plan.blockInterval))
+	}
+}
+
+// demandRecovery keeps a crowd at its rate until its payments have their normal wait again, and then has all of them paid.
+func (c *crowd) demandRecovery() {
+	const judged = 5 * time.Second
+	w, normal := c.w, c.w.plan.normalWait()
+	w.runFor(judged + normal)
+	w.await(checkNormalWait, func() string {
+		end := w.now.Add(-normal)
+		if c.wait(0.99, end.Add(-judged), end) > normal {
+			return fmt.Sprintf("over 1%% of a crowd's payments wait over %s, and %d are unpaid", normal, c.unpaid)
+		}
+		return ""
+	})
+	c.rate = 0
+	w.await(checkSettlement, func() string {
+		if c.unpaid > 0 {
+			return fmt.Sprintf("%d of a crowd's payments are unpaid", c.unpaid)
+		}
+		return ""
+	})
+	c.stopped = true
+}
