@@ -63,3 +63,15 @@ Left open: the fallback keeps every header of a parted chain that a peer serves,
 ## Two resets in a row
 
 A coalition seed found a receipt revoked with no wait having run out. Fork 1 had given up fork 0's orphans and committed a fresh batch. Fork 2's set still held those orphans, and carried them before it had heard of fork 1's batch: only fresh batches waited for reports. Orphans from before the last fork now wait too. They are fetched meanwhile, so it costs one round of reports.
+
+## Why the simulator missed them
+
+Its batches held 2 to 100 payments, its machines were free, and its clients were kind. The halt needs some 12,000 payments in one node's runs.
+
+Costs go by what is visible from outside a node: signatures checked, payments stored, and messages with their encoded size. So they hold for any payment path. Charging each payment in a run, as a first sketch did, tied the rig to one message format. With these costs four nodes with a limit of 2,000 a second show the collapse of 150 machines: a minute after a burst they commit 600 a second of 1,200 offered.
+
+A hostile client draws a habit, keeps it for one to five blocks, and draws again. A steady stream of rivals had not halted real nodes, so the changes matter. Nothing in it knows of runs or windows.
+
+With these files on the code of `d42cbc8`, 55 of the first 150 load seeds failed. Of those, 51 had costly machines. Seed 43 had free ones, and is the halt: after every fault and client had stopped, no block came in 2 minutes. With only the halt's fix applied, 158 came.
+
+Two of the old mutants show in only 2 or 3 seeds of 400, so a fixed 400 would miss one of them after about one change in six. The script now goes on until the first catch, or 4,000 seeds. A new mutant, for the closing demand, triples the block interval.
