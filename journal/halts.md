@@ -58,7 +58,7 @@ The promises assumed that under a third of a discarded set is faulty, though rep
 
 A fixed credit was rejected by arithmetic: 800 honest batches over a link of 13 Mbit/s need 70 s of it, and 3,600 need five minutes.
 
-Left open: the fallback keeps every header of a parted chain that a peer serves, so an old set that certifies millions of empty batches costs memory for 70 minutes.
+The fallback also kept every header that a peer served, so millions of empty batches would have cost memory for 70 minutes. It now stops at 131,072.
 
 ## Two resets in a row
 

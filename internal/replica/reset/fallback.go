@@ -19,6 +19,9 @@ const (
 	holdBack           = 4 * time.Second
 	holdBackPerBatch   = 100 * time.Millisecond
 	holdBackPerPayment = 50 * time.Microsecond
+	// mostHeaders are fetched, newest first, since a hostile old set can make any number. At 30 batches
+	// a second they reach back over an hour, and all payments before that have expired.
+	mostHeaders = 1 << 17
 	// insistRounds bounds the refusals of voters that know of orphans which the proposers can't get.
 	insistRounds = 6
 )
@@ -180,7 +183,7 @@ func (m *Machine) planFallback() {
 		ref, anchored := o.Header.Tip, m.cfg.Anchor.Base(o.Header.Fork+1).Tip.Seq
 		for o.planned = true; ref.Seq > anchored && f.known[ref.ID] == nil; {
 			b, found := m.find(ref.ID)
-			if !found {
+			if !found && len(f.headers) < mostHeaders {
 				o.planned, run, f.lacks = false, nil, append(f.lacks, ref)
 			}
 			if !found || b.Published || b.Header.Seq != ref.Seq {
