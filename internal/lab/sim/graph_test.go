@@ -91,3 +91,37 @@ func TestSlowNetworkCommitsWithinAFewRounds(t *testing.T) {
 		w.commitBlocks(5)
 	})
 }
+
+// One validator holds the orphans. The next in line takes the state in their place, and is the only way to the third.
+func TestOrphansCrossANodeThatBorrowedTheState(t *testing.T) {
+	t.Parallel()
+	shape := func(p *plan) { noWallets(p); p.validators, p.spares, p.lateSpares, p.snapshotEvery = 1, 2, 2, 1024 }
+	once(t, 0, shape, func(w *world) {
+		holder, middle, last := w.nodes[0], w.nodes[1], w.nodes[2]
+		w.wallets.stopped = true
+		w.commitBlocks(2)
+		release := w.holdProofs()
+		for nonce := range uint64(10 * w.plan.maxBatch) {
+			holder.process.submit(w.smallPayment(1, nonce))
+		}
+		w.commitBlocks(11)
+		w.drop(func(_, _ *node, m *wire.Message) bool { return m.Proposal != nil && m.Proposal.Header.Fork == 0 })
+		holder.cutFromAnchor = true
+		w.register(middle.key, usualStake/2)
+		w.register(last.key, usualStake)
+		w.awaitReset()
+		release()
+		holder.cutFromAnchor = false
+		holder.askAnchorAgain()
+		w.sever(holder, last)
+		each(w.nodes, (*node).start)
+		borrowed := false
+		w.within(commitLimit, "the carry ends", func() bool {
+			_, lent := middle.process.store.Loan()
+			borrowed = borrowed || lent
+			return w.model.head().Fork == 1 && !w.model.head().Carrying
+		})
+		w.expect(borrowed, "the middle node did not borrow")
+		w.expectNoneRevoked()
+	})
+}

@@ -30,6 +30,9 @@ const timeAPayment = 100 * time.Microsecond
 // mostCopies at once, or of fewer if their answers would take a link of 1 Gbit/s over half a second.
 const mostCopies, copiesBytes = 16, 64 << 20
 
+// backfillPatience is how long a carry has the link to itself. It may be waiting for a neighbour that can get the orphans only from here.
+const backfillPatience = 2 * time.Second
+
 // longestRetry is the most that a source gets for a large batch.
 const longestRetry = 8 * time.Second
 
@@ -105,8 +108,13 @@ func (m *Machine) lowest() *batchFetch {
 
 // leavesLinkFree reports that a loan has given this node all that the carry needs, so that history can wait for its end.
 func (m *Machine) leavesLinkFree(goal Goal) bool {
-	_, counts := m.Chain.Loan()
-	return counts && (m.Chain.Head().Carrying || m.Chain.Head().Fork < goal.Fork)
+	if _, counts := m.Chain.Loan(); !counts || (!m.Chain.Head().Carrying && m.Chain.Head().Fork >= goal.Fork) {
+		return false
+	}
+	if m.borrowing.backfillAt == 0 {
+		m.borrowing.backfillAt = m.Clock.Now().Add(backfillPatience)
+	}
+	return !m.Clock.Reached(m.borrowing.backfillAt)
 }
 
 // spared reports that a batch is held, or lies within the snapshot that is arriving.

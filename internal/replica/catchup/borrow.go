@@ -23,6 +23,8 @@ type borrowing struct {
 	fork  chain.Fork
 	tries int
 	next  chain.Time
+	// backfillAt is when to fetch the skipped batches even if the carry goes on, or zero.
+	backfillAt chain.Time
 }
 
 func vouching(tip chain.BatchRef) func(*peers.Peer) bool {
