@@ -75,3 +75,7 @@ A hostile client draws a habit, keeps it for one to five blocks, and draws again
 With these files on the code of `d42cbc8`, 55 of the first 150 load seeds failed. Of those, 51 had costly machines. Seed 43 had free ones, and is the halt: after every fault and client had stopped, no block came in 2 minutes. With only the halt's fix applied, 158 came.
 
 Two of the old mutants show in only 2 or 3 seeds of 400, so a fixed 400 would miss one of them after about one change in six. The script now goes on until the first catch, or 4,000 seeds. A new mutant, for the closing demand, triples the block interval.
+
+One coalition seed then missed the first block's 10 s. The first guess, three hostile turns, was wrong: it had two, after a round that the heal came too late for. Its honest validators formed a tree with hops of up to 150 ms, so round trips were several times what promise 5 assumes. In such seeds alone, the first block now gets 2.5 s for each hostile turn, as later ones do.
+
+The new seeds also found a carry that never ended. A node had borrowed the state and put off fetching the orphans until the carry's end, but was the only way for them to a voter behind it. It now puts that off for 2 s at most.

@@ -11,6 +11,8 @@ const (
 	commitLimit      = 10 * time.Second
 	hostileTurnLimit = 2500 * time.Millisecond
 	anchoringLimit   = 2 * time.Minute
+	// promisedRoundTrip is the longest for which promise 5 is made.
+	promisedRoundTrip = 300 * time.Millisecond
 	// probeEvery is how often a client makes sure that some payment is waiting for a block.
 	probeEvery = 250 * time.Millisecond
 
@@ -85,7 +87,10 @@ func (w *world) awaitPace(p *pace, moved func() bool) {
 	for {
 		check, turns := checkCommits, 0
 		if p.started {
-			check, turns = checkPayments, w.hostileTurns(p.last)
+			check = checkPayments
+		}
+		if p.started || (w.slowerThanPromised() && p.fork.reached >= p.last) {
+			turns = w.hostileTurns(p.last)
 		}
 		left := p.since.Add(commitLimit + time.Duration(turns)*hostileTurnLimit).Sub(w.now)
 		if left <= 0 {
@@ -96,6 +101,12 @@ func (w *world) awaitPace(p *pace, moved func() bool) {
 			return
 		}
 	}
+}
+
+// slowerThanPromised reports that some validators are two hops apart, and that those take longer
+// than promise 5 assumes. The first block then gets the time for hostile turns that later ones do.
+func (w *world) slowerThanPromised() bool {
+	return len(w.severed) > 0 && 4*w.plan.latency > promisedRoundTrip
 }
 
 // keepsPace reports whether a block that counts has come. The first may be any block.
