@@ -55,7 +55,7 @@ func (n *node) openStore(ctx context.Context) error {
 			context.AfterFunc(ctx, func() { accounts.Close() })
 		}
 		return accounts, err
-	})
+	}, store.Options{DeferOpening: true})
 	if err != nil {
 		return err
 	}

@@ -13,8 +13,8 @@ type ledgerJobs struct {
 	at     chain.BatchRef
 	moving bool
 	// arrived is the batch at which the last move ended, or the one that the ledger started from.
-	arrived    uint64
-	finalizing bool
+	arrived            uint64
+	finalizing, opened bool
 	// finalSince is when the anchored state last moved, and weighed the last block considered for a resting snapshot.
 	finalSince chain.Time
 	weighed    chain.Height
@@ -38,7 +38,11 @@ func (r *Replica) replaying() bool {
 // moveLedger keeps the head state at the tip. In a carry it goes to the target
 // instead, where it usually is already: that is why a reset re-executes nothing.
 func (r *Replica) moveLedger() {
-	r.followTo(r.carryEnd())
+	// An empty node leaves the opening balances unread until it knows that the chain has not moved on from them.
+	unsure := r.anchor.Len() == 0 || (r.carrying() && !r.orphans.Carry().Reported)
+	if end := r.carryEnd(); end.Seq > 0 || !unsure || r.cfg.Store.Loaded() {
+		r.followTo(end)
+	}
 }
 
 // followTo moves the head state to a stored batch, and prunes the pool there.
@@ -65,6 +69,10 @@ func (r *Replica) finalize() {
 	// A carry waits for its coldest voters, so they execute no batch a second time until they hold them all.
 	if r.ledger.finalizing || r.catchUp.Installing() || (r.carrying() && r.backlog.busy()) {
 		return
+	}
+	if r.chain.Published().Tip.Seq > 0 && !r.cfg.Store.Loaded() && !r.ledger.opened {
+		r.ledger.opened = true
+		r.run(Final, "read the opening balances", r.cfg.Store.LoadOpening, nil) // a loan may have put it off until now
 	}
 	if r.restingSnapshotDue() {
 		r.snapshot()

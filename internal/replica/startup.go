@@ -17,9 +17,8 @@ const pauseNoticed = 3 * time.Second
 // State is the cheap part of Status, as of the last Step.
 func (r *Replica) State() startup.State {
 	state := r.start.State()
-	if _, counts := r.chain.Loan(); counts {
-		state.Ready = false // its head state is ahead of any history that it has
-	}
+	_, borrowed := r.chain.Loan() // the head state is then ahead of any history that the node has
+	state.Ready = state.Ready && !borrowed && r.cfg.Store.Loaded()
 	return state
 }
 

@@ -108,6 +108,12 @@ func (at place) paid() bool { return at.batch.body.Paid(at.index) }
 func (p *process) checkBalances() {
 	m := p.w.model
 	address := pick(p.w.dice, p.w.wallets.keys...).Public()
+	if !p.store.Loaded() {
+		if p.replica.State().Ready {
+			p.w.fail("balances match the model", "%s answers clients before it has any balances", p)
+		}
+		return
+	}
 	for _, read := range []func(chain.Key) (chain.Account, bool, chain.BatchRef){p.store.Head, p.store.Final} {
 		got, exists, at := read(address)
 		if want, ok := m.batch(at.ID).accounts[address]; got != want || exists != ok {

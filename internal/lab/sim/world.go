@@ -88,6 +88,7 @@ func (w *world) openStore(dir disk.Dir) (*store.Store, error) {
 	if w.plan.bulky {
 		options = store.Options{SegmentBytes: 1 << 20, PieceAccounts: 4096}
 	}
+	options.DeferOpening = true
 	return store.Open(dir, w.genesis, opening, options)
 }
 

@@ -53,6 +53,11 @@ func Open(opening Opening, rules Rules, at chain.BatchRef) (*State, error) {
 	return loader.Load(rules, at)
 }
 
+// Blank returns a state with no accounts, which can only be read.
+func Blank(rules Rules, at chain.BatchRef) *State {
+	return &State{rules: rules, at: at, shared: &directory{}, own: &directory{}}
+}
+
 // A Loader collects a state's accounts.
 type Loader struct {
 	addresses column[chain.Key]

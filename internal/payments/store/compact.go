@@ -33,5 +33,9 @@ func (b *Store) PackBody(buf []byte, batch *chain.Batch, known int) []byte {
 
 // UnpackBody is Unpack for a batch's body.
 func (b *Store) UnpackBody(packed []byte, limit int) ([]byte, error) {
-	return b.final.Load().Packer().UnpackBody(packed, limit)
+	body, err := b.final.Load().Packer().UnpackBody(packed, limit)
+	if l := b.loan.Load(); l != nil && errors.Is(err, ledger.ErrUnknownAccount) {
+		return l.trunk.Packer().UnpackBody(packed, limit)
+	}
+	return body, err
 }

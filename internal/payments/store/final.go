@@ -24,6 +24,11 @@ func (b *Store) finalAt() chain.BatchRef {
 // Finalize moves the final state to an anchored block, whose batches are stored.
 // It does nothing if the final state is already there or past it.
 func (b *Store) Finalize(block chain.Header) error {
+	if block.Tip.Seq > 0 {
+		if err := b.LoadOpening(); err != nil {
+			return err
+		}
+	}
 	b.finalLane.Lock()
 	defer b.finalLane.Unlock()
 	if block.Height <= b.finalBlock.Height {
@@ -99,7 +104,7 @@ func (b *Store) advance(final *ledger.State, run []chain.BatchRef, block chain.H
 func (b *Store) Snapshot() error {
 	b.finalLane.Lock()
 	defer b.finalLane.Unlock()
-	if b.finalBlock.Height == 0 || slices.Contains(b.Snapshots(), b.finalBlock.Height) {
+	if b.finalBlock.Height == 0 || !b.finalIsLoaded() || slices.Contains(b.Snapshots(), b.finalBlock.Height) {
 		return nil
 	}
 	// Finalize hashes nothing, so this is where the final state is checked.
@@ -161,7 +166,7 @@ func (b *Store) ProveAccount(address chain.Key) (*FinalAccount, error) {
 	b.finalMu.Lock()
 	defer b.finalMu.Unlock()
 	final := b.final.Load()
-	if final.At() != b.finalBlock.Tip {
+	if final.At() != b.finalBlock.Tip || !b.finalIsLoaded() {
 		return nil, ErrBusy
 	}
 	proof, exists := final.Prove(address)

@@ -70,7 +70,10 @@ func (b *Store) MoveTo(tip chain.BatchRef) error {
 	if err := b.checkOpen(tip); err != nil {
 		return err
 	}
-	head := b.own
+	head, err := b.ownHead()
+	if err != nil {
+		return err
+	}
 	b.useHead(head)
 	if head.At() == tip || b.moveToChild(tip) {
 		return nil

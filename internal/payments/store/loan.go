@@ -75,7 +75,7 @@ func (b *Store) useHead(head *ledger.State) {
 // endLoan makes the borrowed head the store's own once the stored batches lead to it, and drops one that the final state has passed by.
 func (b *Store) endLoan() {
 	l := b.loan.Load()
-	if l == nil {
+	if l == nil || !b.finalIsLoaded() {
 		return
 	}
 	if _, led := b.batches.path(b.finalAt(), l.head.At()); !led && b.finalAt().Seq < l.ref.Seq {
@@ -89,6 +89,8 @@ func (b *Store) endLoan() {
 		b.own = l.head
 	} else if final.At().Seq < l.ref.Seq {
 		return
+	} else if b.own == nil {
+		b.own = final.Branch()
 	}
 	b.useHead(b.own)
 	b.loan.Store(nil)

@@ -21,9 +21,10 @@ const (
 )
 
 // Open starts both states at the newest sound snapshot. If there is none it
-// starts them at genesis, from the accounts file that opening opens. A saved head that is further on becomes the head state.
-func Open(dir disk.Dir, g *chain.Genesis, opening func() (io.ReadCloser, error), options ...Options) (*Store, error) {
+// starts them at genesis, from the accounts file that accounts opens. A saved head that is further on becomes the head state.
+func Open(dir disk.Dir, g *chain.Genesis, accounts func() (io.ReadCloser, error), options ...Options) (*Store, error) {
 	b := &Store{chainID: g.ChainID(), rules: ledger.Rules{Fee: g.Fee, FeeAccount: g.FeeAccount}, maxBatch: g.MaxBatch}
+	b.opening = opening{genesis: g, open: accounts}
 	b.damage = make(chan error, 1)
 	b.changes.byBatch = map[chain.BatchRef]*ledger.Change{}
 	b.snapshots = &snapshotStore{dir: dir, chainID: b.chainID}
@@ -43,14 +44,14 @@ func Open(dir disk.Dir, g *chain.Genesis, opening func() (io.ReadCloser, error),
 	if b.batches, err = openBatches(dir, b.chainID, names, b.options.SegmentBytes); err != nil {
 		return nil, err
 	}
-	if err := b.load(names, g, opening); err != nil {
+	if err := b.load(names, g); err != nil {
 		return nil, errors.Join(err, b.Close())
 	}
 	return b, nil
 }
 
 // load deletes nothing until it has a state, so a failure leaves the folder as it was.
-func (b *Store) load(names []string, g *chain.Genesis, opening func() (io.ReadCloser, error)) error {
+func (b *Store) load(names []string, g *chain.Genesis) error {
 	var unwanted []string
 	var found, heads []snapshotName // newest first
 	for _, text := range slices.Backward(names) {
@@ -69,7 +70,7 @@ func (b *Store) load(names []string, g *chain.Genesis, opening func() (io.ReadCl
 		if len(heads) > 0 {
 			saved, damage, headErr = b.loadHead(heads[0])
 		}
-	}, func() { unsound, finalErr = b.loadFinal(found, slices.Contains(names, borrowedMark), g, opening) })
+	}, func() { unsound, finalErr = b.loadFinal(found, slices.Contains(names, borrowedMark), g) })
 	if err := cmp.Or(finalErr, headErr); err != nil {
 		return err
 	}
@@ -95,7 +96,7 @@ func (b *Store) load(names []string, g *chain.Genesis, opening func() (io.ReadCl
 }
 
 // loadFinal starts from one of the snapshots found, or from genesis, and returns the files that are of no use.
-func (b *Store) loadFinal(found []snapshotName, borrowed bool, g *chain.Genesis, opening func() (io.ReadCloser, error)) (unwanted []string, err error) {
+func (b *Store) loadFinal(found []snapshotName, borrowed bool, g *chain.Genesis) (unwanted []string, err error) {
 	// An older start will do only if the stored batches reach the newest snapshot from it.
 	reaches := func(from chain.BatchRef) bool { return len(found) == 0 || b.batches.leadsOn(from, found[0].seq) }
 	for _, name := range found {
@@ -114,7 +115,7 @@ func (b *Store) loadFinal(found []snapshotName, borrowed bool, g *chain.Genesis,
 		if !reaches(genesis.Ref()) {
 			return nil, fmt.Errorf("%w; the stored batches can't rebuild it, so empty the data folder to sync from peers", errors.Join(b.repairs...))
 		}
-		if err := b.loadGenesis(g, borrowed, opening); err != nil {
+		if err := b.loadGenesis(g, borrowed); err != nil {
 			return nil, errors.Join(append(b.repairs, err)...)
 		}
 	} else if b.batches.leadsOn(genesis.Ref(), 1) || b.finalBlock.Tip.Seq == 0 {
@@ -148,23 +149,18 @@ func (b *Store) loadSnapshot(name snapshotName, reaches func(chain.BatchRef) boo
 	return true, nil
 }
 
-func (b *Store) loadGenesis(g *chain.Genesis, borrowed bool, opening func() (io.ReadCloser, error)) error {
+func (b *Store) loadGenesis(g *chain.Genesis, borrowed bool) error {
 	genesis := g.Batch()
 	if !borrowed && len(b.batches.byID) > 0 && !b.batches.leadsOn(genesis.Ref(), 1) {
 		return errors.New("the stored batches start at neither a snapshot nor this genesis. If the genesis file was edited, " +
 			"put the original back. Otherwise a snapshot is missing or the data is another chain's; empty the data folder to sync from peers")
 	}
-	file, err := opening()
-	if err != nil {
-		return fmt.Errorf("open the accounts file: %w", err)
+	if b.options.DeferOpening && !b.batches.leadsOn(genesis.Ref(), 1) {
+		return b.deferOpening()
 	}
-	defer file.Close()
-	state, err := ledger.Open(ledger.ReadOpening(file), b.rules, genesis.Ref())
+	state, err := b.opening.read(b.rules)
 	if err != nil {
-		return fmt.Errorf("opening balances: %w", err)
-	}
-	if root := state.Root(); root != g.LedgerRoot {
-		return fmt.Errorf("the accounts file has ledger root %s, but genesis says %s", root, g.LedgerRoot)
+		return err
 	}
 	b.install(g.Header(), genesis, state)
 	return nil

@@ -26,8 +26,12 @@ var (
 	ErrBusy = errors.New("the final state is catching up")
 )
 
-// Options are sizes that only tests and the simulator change. Zero is the default.
+// Options change how a store starts, and sizes that only tests and the simulator set. Zero is the default.
 type Options struct {
+	// DeferOpening has an empty store read the accounts file only when it first needs those balances. A joiner
+	// that is sent a later state saves over a second by it (journal/cold-joiners.md). A node turns it on. It is
+	// off for other callers, because they would have to ask Loaded before each read.
+	DeferOpening bool
 	// SegmentBytes is the size at which the batch log starts a new file.
 	SegmentBytes int64
 	// PieceAccounts is a power of two from 16 up. All nodes must agree on it.
@@ -41,6 +45,7 @@ type Store struct {
 	maxBatch int
 	options  Options
 	base     chain.Header
+	opening  opening
 	repairs  []error
 	damage   chan error
 
@@ -54,7 +59,8 @@ type Store struct {
 	// lastFinal answers readers of the final state during a long Finalize.
 	lastFinal atomic.Pointer[ledger.State]
 
-	// These are the Ledger lane's. Only the newest draft writes ahead, since the log has room for one.
+	// These are the Ledger lane's. own is nil until it is needed, if the opening was put off.
+	// Only the newest draft writes ahead, since the log has room for one.
 	own         *ledger.State
 	children    []child
 	newestDraft uint64

@@ -3,6 +3,7 @@ package catchup
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -157,7 +158,9 @@ func (m *Machine) fetchBatches(goal Goal, work *Work) {
 		m.batches.skip(0)
 	}
 	if tip, ok := m.nextTip(goal); ok {
-		work.Add = m.fetchToward(&m.batches, tip, goal, work)
+		if next := m.fetchToward(&m.batches, tip, goal, work); len(next) > 0 && !m.expectsLoan(goal) {
+			work.Add = next
+		}
 	} else {
 		m.batches.retrace() // the window stays, since the next round may want the same batch, and must not start over with a liar
 	}
@@ -199,7 +202,7 @@ func (m *Machine) fetchToward(f *batchFetch, tip chain.BatchRef, goal Goal, work
 			work.Empty = append(work.Empty, ref)
 		case b.Stage == chainstate.Missing && (room || t.Tries() > 0) && !goal.Awaited(ref):
 			if t.Tries() == 0 {
-				t.packedFor = uint64(goal.Accounts)
+				t.packedFor = m.accountsFor(f, goal)
 			}
 			want := wire.Want{Kind: wire.WantBatch, ID: ref.ID, Count: t.packedFor}
 			room = m.pull(t, want, m.sourcesOf(b.Header, t.Tries(), goal), i < urgentBatches) && room
@@ -208,6 +211,14 @@ func (m *Machine) fetchToward(f *batchFetch, tip chain.BatchRef, goal Goal, work
 		}
 	}
 	return next
+}
+
+// accountsFor says how many accounts a source may name by index. A loan has all that the batches before it name.
+func (m *Machine) accountsFor(f *batchFetch, goal Goal) uint64 {
+	if f == &m.backfill {
+		return math.MaxInt32
+	}
+	return uint64(goal.Accounts)
 }
 
 func (m *Machine) slideWindow(f *batchFetch) []chain.BatchRef {

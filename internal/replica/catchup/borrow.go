@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type borrowing struct {
 	next  chain.Time
 	// backfillAt is when to fetch the skipped batches even if the carry goes on, or zero.
 	backfillAt chain.Time
+	// expected is when an empty node first put off executing, for the sake of a loan.
+	expected chain.Time
 }
 
 func vouching(tip chain.BatchRef) func(*peers.Peer) bool {
@@ -62,11 +65,23 @@ func (m *Machine) LoanCounts(set *chain.Set, path []chain.BatchRef) bool {
 	return m.vouched(set, func(p *peers.Peer) bool { return slices.ContainsFunc(p.Status.Vouches, leadsOn) })
 }
 
+// expectsLoan reports that an empty node should execute nothing yet. That would have it read the opening
+// balances, which takes both cores for a second, when a few round trips may show that it can do without them.
+func (m *Machine) expectsLoan(goal Goal) bool {
+	vouches := func(p *peers.Peer) bool { return len(p.Status.Vouches) > 0 && goal.Set.Has(p.Key) }
+	if goal.Wallets > 0 || goal.Follower || !slices.ContainsFunc(m.Peers.Connected(), vouches) {
+		return false
+	}
+	b := &m.borrowing
+	b.expected = cmp.Or(b.expected, m.Clock.Now())
+	return !m.Clock.Reached(b.expected.Add(peers.RetryBulk))
+}
+
 // considerLoan starts to fetch a state, or drops one that too few still vouch for.
 func (m *Machine) considerLoan(goal Goal) {
 	d, b := &m.download, &m.borrowing
 	if b.fork != goal.Fork {
-		*b = borrowing{fork: goal.Fork}
+		*b = borrowing{fork: goal.Fork, expected: b.expected}
 	}
 	if d.installing || (!d.isLoan() && (b.tries == loansPerFork || m.Chain.Holds(goal.End))) || !m.Clock.Reached(b.next) {
 		return

@@ -56,7 +56,7 @@ type Goal struct {
 	Locked chain.BatchRef
 	// Accounts is the number of anchored accounts here, which a peer may name by their indexes.
 	Accounts int
-	// Wallets is about how many accounts a state holds.
+	// Wallets is about how many accounts a state holds, or 0 if the node has yet to read any.
 	Wallets int
 	// Votes says that the node is in Set.
 	Votes bool

@@ -1,0 +1,86 @@
+package store
+
+import (
+	"fmt"
+	"io"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+// opening is the way to the state at genesis.
+type opening struct {
+	genesis *chain.Genesis
+	open    func() (io.ReadCloser, error)
+	// blank, which has no accounts, stands in for both states while the reading is put off.
+	blank *ledger.State
+}
+
+func (o *opening) read(rules ledger.Rules) (*ledger.State, error) {
+	file, err := o.open()
+	if err != nil {
+		return nil, fmt.Errorf("open the accounts file: %w", err)
+	}
+	defer file.Close()
+	state, err := ledger.Open(ledger.ReadOpening(file), rules, o.genesis.Header().Tip)
+	if err != nil {
+		return nil, fmt.Errorf("opening balances: %w", err)
+	}
+	if root := state.Root(); root != o.genesis.LedgerRoot {
+		return nil, fmt.Errorf("the accounts file has ledger root %s, but genesis says %s", root, o.genesis.LedgerRoot)
+	}
+	return state, nil
+}
+
+// deferOpening starts at genesis with no accounts. It still refuses a file that is not there.
+func (b *Store) deferOpening() error {
+	file, err := b.opening.open()
+	if err != nil {
+		return fmt.Errorf("open the accounts file: %w", err)
+	}
+	b.finalBlock = b.opening.genesis.Header()
+	b.opening.blank = ledger.Blank(b.rules, b.finalBlock.Tip)
+	b.batches.put(storedBatch{header: b.opening.genesis.Batch()})
+	b.final.Store(b.opening.blank)
+	b.head.Store(b.opening.blank)
+	return file.Close()
+}
+
+// Loaded reports that both states have their accounts. Until then nothing read from them may reach a client.
+func (b *Store) Loaded() bool { return b.finalIsLoaded() && b.head.Load() != b.opening.blank }
+
+func (b *Store) finalIsLoaded() bool { return b.final.Load() != b.opening.blank }
+
+// LoadOpening reads the opening balances into the final state, if that was put off and no snapshot has come. Any lane may call it.
+func (b *Store) LoadOpening() error {
+	if b.finalIsLoaded() {
+		return nil
+	}
+	b.finalLane.Lock()
+	defer b.finalLane.Unlock()
+	if b.finalIsLoaded() {
+		return nil
+	}
+	state, err := b.opening.read(b.rules)
+	if err != nil {
+		return err
+	}
+	b.finalMu.Lock()
+	defer b.finalMu.Unlock()
+	b.final.Store(state)
+	return nil
+}
+
+// ownHead returns the branch of the final state, and first makes both if they were put off.
+func (b *Store) ownHead() (*ledger.State, error) {
+	if b.own != nil {
+		return b.own, nil
+	}
+	if err := b.LoadOpening(); err != nil {
+		return nil, err
+	}
+	b.finalMu.Lock()
+	defer b.finalMu.Unlock()
+	b.own = b.final.Load().Branch()
+	return b.own, nil
+}
