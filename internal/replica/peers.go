@@ -133,6 +133,9 @@ func (r *Replica) proposerPresence(key chain.Key) consensus.Presence {
 	if presence == consensus.Up && p != nil && p.Status.Replaying && !r.replaying() && r.carryEnd() == r.chain.Head().Tip {
 		return consensus.Lagging
 	}
+	if presence == consensus.Lagging && r.carrying() && p != nil && !p.Status.Voting {
+		return consensus.Gone // a joiner that may not sign yet would have said so at once if it now could
+	}
 	return presence
 }
 

@@ -45,7 +45,7 @@ func (r *Replica) propose() {
 		r.proposeFresh(fallback.Only)
 		return
 	}
-	if tip == r.chain.Head().Tip && (!due || (!r.carrying() && r.nearlyHolds(tip) && !r.reached(h.due.Add(tipPatience)))) {
+	if tip == r.chain.Head().Tip && !r.holdsOthersUp() && (!due || (!r.carrying() && r.nearlyHolds(tip) && !r.reached(h.due.Add(tipPatience)))) {
 		return
 	}
 	p := &wire.Proposal{Header: r.child(r.carrying()), Round: round}
@@ -54,6 +54,13 @@ func (r *Replica) propose() {
 	}
 	h.proposed = uint64(round) + 1
 	r.signProposal(p, spread.Plan{})
+}
+
+// holdsOthersUp reports that a fresh batch is overdue, and that a quorum could take one from any proposer but this.
+// An idle block then passes the turn on in three hops, where a lost round would take a wait and two.
+func (r *Replica) holdsOthersUp() bool {
+	tip := r.chain.Head().Tip
+	return r.paymentsOverdue() && r.carryEnd() == tip && !r.chain.Holds(tip) && !r.nearlyHolds(tip) && r.quorumHeld() >= tip.Seq
 }
 
 // nearlyHolds reports that the tip is worth waiting for. A proposer further behind passes
@@ -135,18 +142,20 @@ func (r *Replica) nextTip() (tip chain.BatchRef, fresh bool) {
 	tip = r.chain.Head().Tip
 	quorumHeld := r.quorumHeld()
 	// After a failure in the carry, a block that all can vote for keeps the chain and the carry's timeout going.
-	if !r.chain.Holds(tip) || quorumHeld+peers.Slack < tip.Seq || (r.carrying() && r.height.tipRefused) {
+	if quorumHeld+peers.Slack < tip.Seq || (r.carrying() && r.height.tipRefused) {
 		return tip, false
 	}
 	carry := r.orphans.Carry()
 	if !r.carrying() || carry.Done {
-		return tip, true
+		return tip, r.chain.Holds(tip)
 	}
-	reach := min(r.held(), tip.Seq+uint64(carry.Open))
-	if quorumHeld+peers.Slack < reach {
+	// A carry is only a header, so a proposer need not hold what a quorum does.
+	reach := r.carryHeld()
+	if quorumHeld > reach || quorumHeld+peers.Slack < reach {
 		reach = quorumHeld
 	}
-	if reach > tip.Seq && r.chain.Holds(carry.Path[reach-tip.Seq-1]) {
+	reach = min(reach, tip.Seq+uint64(carry.Open))
+	if reach > tip.Seq {
 		tip = carry.Path[reach-tip.Seq-1]
 	}
 	return tip, false

@@ -14,7 +14,7 @@ import (
 // coldThirdWait is the target for the first fresh batch after a reset that a cold third joins.
 const coldThirdWait = 5 * time.Second
 
-// A coldThird is four warm validators, and three empty ones that join at a deadline.
+// A coldThird is the warm validators, and the empty ones that join at a deadline.
 type coldThird struct {
 	*world
 	warm, joiners []*node
@@ -31,7 +31,7 @@ func slowToReplay(p *plan) {
 
 // coldThirdAfter discards about so many blocks. It returns at the deadline, before the joiners start.
 func (w *world) coldThirdAfter(blocks int, joinerStake chain.Stake) *coldThird {
-	c := &coldThird{world: w, warm: w.nodes[:4], joiners: w.nodes[4:], asked: map[chain.Hash]bool{}}
+	c := &coldThird{world: w, warm: w.nodes[:w.plan.validators], joiners: w.nodes[w.plan.validators:], asked: map[chain.Hash]bool{}}
 	w.commitBlocks(12)
 	release := w.holdProofs()
 	w.commitBlocks(blocks)

@@ -70,6 +70,8 @@ type Machine struct {
 	valid    chain.Ballot
 
 	entered, prevotesIn, precommitsIn chain.Time
+	// laggingAt is when the round's proposer was first seen to lag.
+	laggingAt chain.Time
 	// checked is how long this round has waited for the node's own cores, which were at work at checkingAt.
 	checked    time.Duration
 	checkingAt chain.Time
@@ -166,7 +168,7 @@ func (m *Machine) wishJoined() bool {
 func (m *Machine) enter(round chain.Round) {
 	m.at.Round, m.at.Step, m.leaving = round, chain.Propose, false
 	m.entered, m.prevotesIn, m.precommitsIn = m.now, Never, Never
-	m.checked, m.checkingAt = 0, Never
+	m.checked, m.checkingAt, m.laggingAt = 0, Never, Never
 }
 
 func (m *Machine) nextVote() (chain.Step, chain.Hash, bool) {
@@ -212,7 +214,9 @@ func (m *Machine) prevote() (value chain.Hash, decided bool) {
 	case presence == Gone && short:
 		deadline = m.now
 	case presence == Lagging && short:
-		deadline = m.entered.Add(m.stretch(laggingBy))
+		// It may lag only since a quorum has got ahead, which it hears of as late as this node did.
+		m.laggingAt = min(m.laggingAt, m.now)
+		deadline = min(deadline, m.laggingAt.Add(m.stretch(laggingBy)))
 	}
 	return chain.Hash{}, m.passed(deadline)
 }

@@ -131,10 +131,25 @@ func TestNoPrecommitForABlockNotYetChecked(t *testing.T) {
 func TestWaitDependsOnTheProposersPresence(t *testing.T) {
 	for presence, want := range map[Presence]chain.Time{Up: 1000, Lagging: 400, Gone: 0} {
 		r := newRig(t)
-		if r.presence = presence; want > 0 {
+		r.presence = presence
+		if want > 0 {
+			r.expect()
 			r.now = want - 1
 			r.expect()
 		}
+		r.now = want
+		r.expect(ballot(0, chain.Prevote, noBlock))
+	}
+}
+
+func TestProposerThatBeginsToLagGetsItsGraceButNoLongerRound(t *testing.T) {
+	for from, want := range map[chain.Time]chain.Time{500: 900, 900: 1000} {
+		r := newRig(t)
+		r.expect()
+		r.now, r.presence = from, Lagging
+		r.expect()
+		r.now = want - 1
+		r.expect()
 		r.now = want
 		r.expect(ballot(0, chain.Prevote, noBlock))
 	}
