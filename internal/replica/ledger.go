@@ -19,6 +19,8 @@ type ledgerJobs struct {
 	finalSince chain.Time
 	weighed    chain.Height
 	newlyFinal newlyFinal
+	// began is when the node started.
+	began chain.Time
 	// headWeighed is when saving the head state was last considered.
 	headWeighed chain.Time
 }
@@ -39,7 +41,8 @@ func (r *Replica) replaying() bool {
 // instead, where it usually is already: that is why a reset re-executes nothing.
 func (r *Replica) moveLedger() {
 	// An empty node leaves the opening balances unread until it knows that the chain has not moved on from them.
-	unsure := r.anchor.Len() == 0 || (r.carrying() && !r.orphans.Carry().Reported)
+	// With no word from the anchor it reads them anyway, so that a wrong file is soon reported.
+	unsure := (r.anchor.Len() == 0 && !r.reached(r.ledger.began.Add(startPatience))) || (r.carrying() && !r.orphans.Carry().Reported)
 	if end := r.carryEnd(); end.Seq > 0 || !unsure || r.cfg.Store.Loaded() {
 		r.followTo(end)
 	}

@@ -16,7 +16,7 @@ import (
 func Open(cfg Config, now chain.Time) (*Replica, error) {
 	r := &Replica{
 		cfg: cfg, chainID: cfg.Genesis.ChainID(), self: cfg.Key.Public(), now: now,
-		chain: chainstate.New(),
+		chain: chainstate.New(), ledger: ledgerJobs{began: now},
 	}
 	err := r.loadAnchorLog()
 	if err != nil {

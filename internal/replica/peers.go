@@ -133,8 +133,8 @@ func (r *Replica) proposerPresence(key chain.Key) consensus.Presence {
 	if presence == consensus.Up && p != nil && p.Status.Replaying && !r.replaying() && r.carryEnd() == r.chain.Head().Tip {
 		return consensus.Lagging
 	}
-	if presence == consensus.Lagging && r.carrying() && p != nil && !p.Status.Voting {
-		return consensus.Gone // a joiner that may not sign yet would have said so at once if it now could
+	if presence == consensus.Lagging && r.carrying() && p != nil && !p.Status.Voting && r.now.Sub(p.Voted) > peers.RetrySmall {
+		return consensus.Gone // it has had its grace already, and would say at once if it could now sign
 	}
 	return presence
 }

@@ -158,6 +158,13 @@ func TestHostileOldQuorumVouchesForAFalseRoot(t *testing.T) {
 					}
 					return withVouches(m, vouches...)
 				})
+				// Once a joiner has replayed the orphans it vouches too, and rightly counts.
+				w.drop(func(from, _ *node, m *wire.Message) bool {
+					if slices.Contains(c.joiners, from) && m.Status != nil {
+						m.Status.Vouches = nil
+					}
+					return false
+				})
 				each(c.joiners, (*node).start)
 				sawTarget := false
 				w.within(30*time.Second, "a fresh batch", func() bool {

@@ -155,8 +155,14 @@ func (b *Store) loadGenesis(g *chain.Genesis, borrowed bool) error {
 		return errors.New("the stored batches start at neither a snapshot nor this genesis. If the genesis file was edited, " +
 			"put the original back. Otherwise a snapshot is missing or the data is another chain's; empty the data folder to sync from peers")
 	}
+	file, err := b.opening.open()
+	if err != nil {
+		return fmt.Errorf("open the accounts file: %w", err)
+	}
+	b.opening.file = file
 	if b.options.DeferOpening && !b.batches.leadsOn(genesis.Ref(), 1) {
-		return b.deferOpening()
+		b.deferOpening()
+		return nil
 	}
 	state, err := b.opening.read(b.rules)
 	if err != nil {

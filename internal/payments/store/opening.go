@@ -12,17 +12,15 @@ import (
 type opening struct {
 	genesis *chain.Genesis
 	open    func() (io.ReadCloser, error)
+	// file stays open while the reading is put off.
+	file io.ReadCloser
 	// blank, which has no accounts, stands in for both states while the reading is put off.
 	blank *ledger.State
 }
 
 func (o *opening) read(rules ledger.Rules) (*ledger.State, error) {
-	file, err := o.open()
-	if err != nil {
-		return nil, fmt.Errorf("open the accounts file: %w", err)
-	}
-	defer file.Close()
-	state, err := ledger.Open(ledger.ReadOpening(file), rules, o.genesis.Header().Tip)
+	defer o.close()
+	state, err := ledger.Open(ledger.ReadOpening(o.file), rules, o.genesis.Header().Tip)
 	if err != nil {
 		return nil, fmt.Errorf("opening balances: %w", err)
 	}
@@ -32,18 +30,19 @@ func (o *opening) read(rules ledger.Rules) (*ledger.State, error) {
 	return state, nil
 }
 
-// deferOpening starts at genesis with no accounts. It still refuses a file that is not there.
-func (b *Store) deferOpening() error {
-	file, err := b.opening.open()
-	if err != nil {
-		return fmt.Errorf("open the accounts file: %w", err)
+func (o *opening) close() {
+	if o.file != nil {
+		_ = o.file.Close() // it was only read
 	}
+}
+
+// deferOpening starts at genesis with no accounts.
+func (b *Store) deferOpening() {
 	b.finalBlock = b.opening.genesis.Header()
 	b.opening.blank = ledger.Blank(b.rules, b.finalBlock.Tip)
 	b.batches.put(storedBatch{header: b.opening.genesis.Batch()})
 	b.final.Store(b.opening.blank)
 	b.head.Store(b.opening.blank)
-	return file.Close()
 }
 
 // Loaded reports that both states have their accounts. Until then nothing read from them may reach a client.

@@ -156,4 +156,7 @@ func (b *Store) HeadSize() int { return b.head.Load().Size() }
 func (b *Store) Fee() uint64 { return b.rules.Fee }
 
 // Close releases the files. Every call that returned has already been synced.
-func (b *Store) Close() error { return errors.Join(b.batches.log.Close(), b.snapshots.close()) }
+func (b *Store) Close() error {
+	b.opening.close()
+	return errors.Join(b.batches.log.Close(), b.snapshots.close())
+}

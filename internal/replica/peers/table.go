@@ -31,6 +31,8 @@ type Peer struct {
 	Indirect bool
 	Heard    chain.Time
 	Status   wire.Status
+	// Voted is when it was linked, or last said that it votes.
+	Voted chain.Time
 
 	weight          uint64
 	passedOverUntil chain.Time
@@ -69,6 +71,7 @@ func (t *Table) Up(key chain.Key, indirect bool) *Peer {
 	}
 	if !p.Up {
 		t.connected = append(t.connected, p)
+		p.Voted = t.clock.Now()
 	}
 	p.Up, p.Indirect, p.Heard = true, indirect, t.clock.Now()
 	return p
@@ -96,6 +99,9 @@ func (t *Table) Hear(from chain.Key, status *wire.Status) *Peer {
 	p.Heard = t.clock.Now()
 	if status != nil {
 		p.Status = *status
+		if status.Voting {
+			p.Voted = p.Heard
+		}
 		if extra := len(status.Snapshots) - snapshotsHeard; extra > 0 {
 			p.Status.Snapshots = slices.Clone(status.Snapshots[extra:])
 		}
