@@ -87,7 +87,7 @@ func (r *Replica) checkBody(ref chain.BatchRef, body bodySource) {
 	whole, proposed := &chain.Batch{Header: r.chain.Batch(ref.ID).Header}, ref.Seq >= r.chain.Head().Tip.Seq && r.receiver.Expects(ref)
 	r.cfg.Log.Debug("batch arrived", "seq", ref.Seq, "payments", whole.Header.Count)
 	if r.catchUp.Backlog(ref) {
-		r.checkInTurn(waitingCheck{whole, body, r.catchUp.Backfills(ref)})
+		r.checkInTurn(waitingCheck{whole, body})
 		return
 	}
 	r.cfg.Env.Run(Parallel, func() func() {
@@ -125,23 +125,23 @@ func (r *Replica) settleCheck(whole *chain.Batch, err error) {
 	}
 }
 
-// addBatches gives the store checked batches, each the parent of the next.
-func (r *Replica) addBatches(refs []chain.BatchRef, execute bool) {
+// addBatches executes and saves checked batches, each the parent of the next. skipped says that they lie behind a loan.
+func (r *Replica) addBatches(refs []chain.BatchRef, skipped bool) {
 	if first := r.chain.Batch(refs[0].ID).Header; !r.chain.BuildsOn(first.ParentRef()) {
 		r.markInvalid(refs[0], errors.New("it does not descend from the anchored state"))
 		return
+	}
+	add := r.cfg.Store.AddRun
+	if skipped {
+		add = r.cfg.Store.Backfill
 	}
 	run := make([]*chain.Batch, len(refs))
 	for i, ref := range refs {
 		run[i] = r.chain.BeginAdd(ref.ID)
 		r.cfg.Log.Debug("batch checked", "seq", ref.Seq)
-		if execute {
+		if !skipped {
 			r.ledger.noteWorkOn(run[i].Header.ParentRef())
 		}
-	}
-	add := r.cfg.Store.Keep
-	if execute {
-		add = r.cfg.Store.AddRun
 	}
 	var added int
 	var refusal error

@@ -8,7 +8,6 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica/catchup"
-	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/peers"
 )
 
@@ -31,10 +30,10 @@ func (r *Replica) runCatchUp() {
 		r.checkWhole(ref, nil)
 	}
 	if len(work.Add) > 0 {
-		r.addBatches(work.Add, true)
+		r.addBatches(work.Add, false)
 	}
-	if len(work.Keep) > 0 && r.chain.Batch(work.Keep[0].ID).Stage == chainstate.Checked { // or else Add has just taken it
-		r.addBatches(work.Keep, false)
+	if len(work.Backfill) > 0 {
+		r.backfill(work.Backfill)
 	}
 	if !work.Doomed.ID.IsZero() {
 		r.doom(work.Doomed, work.Invalid)

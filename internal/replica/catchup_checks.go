@@ -26,8 +26,6 @@ type backlog struct {
 type waitingCheck struct {
 	whole *chain.Batch
 	body  bodySource
-	// vouched says that an honest validator has checked the signatures.
-	vouched bool
 }
 
 func (b *backlog) busy() bool { return b.checking+b.adding > 0 }
@@ -41,7 +39,11 @@ func (r *Replica) checkInTurn(check waitingCheck) {
 }
 
 func (r *Replica) startChecks() {
-	for b := &r.backlog; b.checking < backlogChecks && len(b.waiting) > 0; b.checking++ {
+	most := backlogChecks
+	if _, borrowed := r.chain.Loan(); borrowed {
+		most = 1 // no vote waits for these, and votes need the cores
+	}
+	for b := &r.backlog; b.checking < most && len(b.waiting) > 0; b.checking++ {
 		size, claims := 0, 0
 		for ; size < len(b.waiting) && claims < backlogClaims; size++ {
 			claims += min(int(b.waiting[size].whole.Header.Count), r.cfg.Genesis.MaxBatch)
@@ -66,12 +68,8 @@ func checkTogether(chainID chain.Hash, verifier chain.Verifier, run []waitingChe
 	errs, ends := make([]error, len(run)), make([]int, len(run))
 	all := &putOff{Verifier: verifier, claims: make([]chain.Claim, 0, claims)}
 	for i, check := range run {
-		before := len(all.claims)
 		if _, errs[i] = check.body.into(check.whole); errs[i] == nil {
 			errs[i] = check.whole.Verify(chainID, all)
-		}
-		if check.vouched {
-			all.claims = all.claims[:before]
 		}
 		ends[i] = len(all.claims)
 	}

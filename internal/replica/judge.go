@@ -42,7 +42,11 @@ func (j judge) Valid(hash chain.Hash) consensus.Verdict {
 	if b.Known() && (b.Stage == chainstate.Invalid || b.Header.Seq != block.Tip.Seq || (!block.Carrying && b.Header.Parent != r.chain.Head().Tip.ID)) {
 		return consensus.Refuse
 	}
-	if !b.OnDisk() && !(block.Carrying && r.chain.Holds(block.Tip)) { // only a carry may rest on a loan
+	held := b.OnDisk()
+	if block.Carrying {
+		held = r.chain.Holds(block.Tip) // a loan may stand in for the orphans, but never for a fresh batch
+	}
+	if !held {
 		j.h.wanted = block.Tip
 		return r.progressOf(b, block.Carrying || r.hasQuorum(block.Tip))
 	}

@@ -13,8 +13,10 @@ type ledgerJobs struct {
 	at     chain.BatchRef
 	moving bool
 	// arrived is the batch at which the last move ended, or the one that the ledger started from.
-	arrived            uint64
-	finalizing, opened bool
+	arrived    uint64
+	finalizing bool
+	// opening says that a job has been given the opening balances to read.
+	opening bool
 	// finalSince is when the anchored state last moved, and weighed the last block considered for a resting snapshot.
 	finalSince chain.Time
 	weighed    chain.Height
@@ -72,10 +74,6 @@ func (r *Replica) finalize() {
 	// A carry waits for its coldest voters, so they execute no batch a second time until they hold them all.
 	if r.ledger.finalizing || r.catchUp.Installing() || (r.carrying() && r.backlog.busy()) {
 		return
-	}
-	if r.chain.Published().Tip.Seq > 0 && !r.cfg.Store.Loaded() && !r.ledger.opened {
-		r.ledger.opened = true
-		r.run(Final, "read the opening balances", r.cfg.Store.LoadOpening, nil) // a loan may have put it off until now
 	}
 	if r.restingSnapshotDue() {
 		r.snapshot()

@@ -15,7 +15,7 @@ func (r *Replica) followLoan() {
 	}
 }
 
-// borrow makes a fetched state the head's. Only the fetching of the orphans is put off, so no rule of voting changes.
+// borrow makes a fetched state the head's. The orphans are only put off: none is kept, served or anchored on hearsay.
 func (r *Replica) borrow(download *store.Download) {
 	r.chain.EndLoan() // the job replaces it, so nothing more may be queued on it
 	r.catchUp.Retrace()
@@ -31,6 +31,18 @@ func (r *Replica) borrow(download *store.Download) {
 		r.chain.Borrow(batch)
 		r.ledger.at, r.ledger.arrived = chain.BatchRef{}, batch.Seq
 	})
+}
+
+// backfill executes batches that a loan has skipped. If they start from the opening balances, those are read on a lane that no vote needs.
+func (r *Replica) backfill(refs []chain.BatchRef) {
+	switch {
+	case r.chain.Batch(refs[0].ID).Stage != chainstate.Checked: // a vote needs it too, so it is being added
+	case r.cfg.Store.AnchoredAccounts() > 0:
+		r.addBatches(refs, true)
+	case !r.ledger.opening:
+		r.ledger.opening = true
+		r.run(Final, "read the opening balances", r.cfg.Store.LoadOpening, nil)
+	}
 }
 
 // lendable returns the end of the carry if this node can vouch for it, and otherwise zero.

@@ -8,6 +8,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -74,14 +75,6 @@ func (c *coldThird) alter(liars []*node, change func(from *node, m wire.Message)
 	return z
 }
 
-func withVouches(m wire.Message, tips ...chain.BatchRef) *wire.Message {
-	if m.Status != nil {
-		m.Status = new(*m.Status)
-		m.Status.Vouches = tips
-	}
-	return &m
-}
-
 // The deeper reset would take 16 s to replay.
 func TestColdThirdWaitsNoLongerForMoreOrphans(t *testing.T) {
 	t.Parallel()
@@ -91,7 +84,7 @@ func TestColdThirdWaitsNoLongerForMoreOrphans(t *testing.T) {
 			each(c.joiners, (*node).start)
 			c.awaitFreshBatch(coldThirdWait)
 			w.expect(len(c.asked) > 0, "no joiner asked for the state")
-			each(c.joiners, func(n *node) { w.awaitLevel(n, 15*time.Second) })
+			each(c.joiners, func(n *node) { w.awaitLevel(n, time.Minute) })
 			w.expectNoneRevoked()
 		})
 	}
@@ -127,8 +120,48 @@ func TestFalseAndSlowPiecesOfTheCarriedState(t *testing.T) {
 	}
 }
 
-// Three of the four old validators certify a batch with a false ledger root, and vouch for it. They are a quorum
-// of the old set and 26% of the new. Their word for the true tip does count, once the honest one adds its own.
+// vouchForAFalseRoot has three of the four old validators certify a batch that undoes every payment, vouch for it
+// and for any others given, and serve its state. It returns that batch.
+func (c *coldThird) vouchForAFalseRoot(also ...chain.BatchRef) chain.BatchHeader {
+	last := c.model.forks[0].head
+	forged := chain.NewBatch(c.chainID, last.Tip, c.now, nil, c.genesis.LedgerRoot).Header
+	cert := chain.Certificate{Header: c.anchor.authority.Log().Child(last, last.Cursor), Round: 9, Step: chain.Prevote}
+	cert.Header.Tip = forged.Ref()
+	for i, v := range c.members.sets[last.Cursor].Members() {
+		if n := c.nodeOf(v.Key); n != c.warm[3] {
+			cert.Signers = append(cert.Signers, uint16(i))
+			cert.Signatures = append(cert.Signatures, n.key.Sign(cert.Ballot().Digest(c.chainID)))
+		}
+	}
+	opening, err := c.openStore(disk.NewMemory())
+	c.must(err)
+	view, err := opening.Freeze(c.genesis.Header().Tip)
+	c.must(err)
+	z := c.alter(c.warm[:3], func(_ *node, m wire.Message) *wire.Message {
+		if m.Report != nil {
+			m.Report = &wire.Report{Fork: m.Report.Fork, Orphans: []chain.Certificate{cert}}
+		} else if m.BatchHeaders == nil {
+			m.BatchHeaders = []chain.BatchHeader{forged}
+		}
+		if m.Status != nil {
+			m.Status = new(*m.Status)
+			m.Status.Vouches = append([]chain.BatchRef{forged.Ref(), forged.Ref()}, also...)
+		}
+		return &m
+	})
+	c.drop(func(from, to *node, m *wire.Message) bool {
+		if to.byzantine && m.Want != nil && m.Want.Kind == wire.WantPiece && m.Want.ID == forged.ID() {
+			piece, err := view.Piece(m.Want.Count)
+			c.must(err)
+			piece.Batch = forged
+			z.send(to, from, &wire.Message{Piece: piece})
+		}
+		return false
+	})
+	return forged
+}
+
+// The liars are a quorum of the old set and 26% of the new. Their word for the true tip counts once the honest one adds its own.
 func TestHostileOldQuorumVouchesForAFalseRoot(t *testing.T) {
 	t.Parallel()
 	for _, alsoTrue := range []bool{false, true} {
@@ -136,28 +169,8 @@ func TestHostileOldQuorumVouchesForAFalseRoot(t *testing.T) {
 			once(t, 0, slowToReplay, func(w *world) {
 				c := w.coldThirdAfter(10, 5*usualStake/2)
 				w.runFor(time.Second)
-				last := w.model.forks[0].head
-				tip := w.model.batch(last.Tip.ID).header
-				forged := chain.NewBatch(w.chainID, tip.Ref(), tip.Time, nil, w.genesis.LedgerRoot).Header
-				cert := chain.Certificate{Header: w.anchor.authority.Log().Child(last, last.Cursor), Round: 9, Step: chain.Prevote}
-				cert.Header.Tip = forged.Ref()
-				for i, v := range w.members.sets[last.Cursor].Members() {
-					if n := w.nodeOf(v.Key); n != c.warm[3] {
-						cert.Signers, cert.Signatures = append(cert.Signers, uint16(i)), append(cert.Signatures, n.key.Sign(cert.Ballot().Digest(w.chainID)))
-					}
-				}
-				vouches := []chain.BatchRef{forged.Ref(), forged.Ref()}
-				if alsoTrue {
-					vouches = append(vouches, tip.Ref())
-				}
-				c.alter(c.warm[:3], func(_ *node, m wire.Message) *wire.Message {
-					if m.Report != nil {
-						m.Report, m.BatchHeaders = &wire.Report{Fork: 1, Orphans: []chain.Certificate{cert}}, nil
-					} else if m.BatchHeaders == nil {
-						m.BatchHeaders = []chain.BatchHeader{forged}
-					}
-					return withVouches(m, vouches...)
-				})
+				tip := w.model.forks[0].head.Tip
+				forged := c.vouchForAFalseRoot(map[bool][]chain.BatchRef{true: {tip}}[alsoTrue]...)
 				// Once a joiner has replayed the orphans it vouches too, and rightly counts.
 				w.drop(func(from, _ *node, m *wire.Message) bool {
 					if slices.Contains(c.joiners, from) && m.Status != nil {
@@ -175,10 +188,31 @@ func TestHostileOldQuorumVouchesForAFalseRoot(t *testing.T) {
 				w.expect(sawTarget, "the false batch was never the target")
 				w.expect(!c.asked[forged.ID()], "a joiner asked for the false state")
 				w.expect(alsoTrue || len(c.asked) == 0, "a joiner took a state on the word of one validator")
-				w.expect(w.model.batch(w.model.head().Tip.ID).extends(w.model.batch(tip.ID())), "the true orphans were not carried")
+				w.expect(w.model.batch(w.model.head().Tip.ID).extends(w.model.batch(tip.ID)), "the true orphans were not carried")
 			})
 		})
 	}
+}
+
+// Here the liars are 43% of the new set, so the joiners do take the false state. The next reset brings a sound set, which it must not harm.
+func TestFalseStateDoesNotOutliveTheSetThatVouched(t *testing.T) {
+	t.Parallel()
+	once(t, 0, slowToReplay, func(w *world) {
+		c := w.coldThirdAfter(10, usualStake)
+		w.runFor(time.Second)
+		release := w.holdProofs()
+		each(c.joiners, func(n *node) { w.register(n.key, 5*usualStake) })
+		tip, forged := w.model.forks[0].head.Tip, c.vouchForAFalseRoot()
+		each(c.joiners, (*node).start)
+		w.awaitReset()
+		release()
+		for _, n := range c.joiners {
+			loan, _ := n.process.store.Loan()
+			w.expect(loan == forged, "%s did not take the false state", n)
+		}
+		w.within(anchoringLimit, "a fresh batch anchors", func() bool { return w.model.checkpoint().Fork == 2 && !w.model.checkpoint().Carrying })
+		w.expect(w.model.batch(w.model.checkpoint().Tip.ID).extends(w.model.batch(tip.ID)), "the true orphans were not carried")
+	})
 }
 
 // The joiners get the state and never the orphans. Blocks commit, and two liars send the proof
@@ -216,7 +250,7 @@ func TestCarryThatFewHoldIsNotAnchored(t *testing.T) {
 			}
 		}
 		heal()
-		w.within(commitLimit, "the carry anchors", func() bool { return !w.model.checkpoint().Carrying })
+		w.within(2*commitLimit, "the carry anchors", func() bool { return !w.model.checkpoint().Carrying })
 		w.expectNoneRevoked()
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
+	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 // syncBytes bounds what a run leaves unsynced, since a vote's sync may have to wait for it.
@@ -35,17 +36,22 @@ func (b *Store) AddRun(batches []*chain.Batch) (stored int, err error) {
 	if err := b.MoveTo(batches[0].Header.ParentRef()); err != nil {
 		return stored, err
 	}
+	saved, err := b.saveBeside(batches, b.checkAll)
+	return stored + saved, err
+}
+
+// saveBeside saves the batches that checkAll hands on, while it checks the next.
+func (b *Store) saveBeside(batches []*chain.Batch, checkAll func([]*chain.Batch, chan<- *chain.Batch) error) (saved int, err error) {
 	checked := make(chan *chain.Batch, len(batches))
 	var refusal, failure error
-	var saved int
 	cores.Beside(len(batches) > 1, func() { saved, failure = b.saveAll(checked) }, func() {
 		defer close(checked)
-		refusal = b.checkAll(batches, checked)
+		refusal = checkAll(batches, checked)
 	})
 	if failure != nil {
 		b.children = nil
 	}
-	return stored + saved, cmp.Or(failure, refusal)
+	return saved, cmp.Or(failure, refusal)
 }
 
 func (b *Store) has(id chain.Hash) bool {
@@ -93,18 +99,27 @@ func (b *Store) checkAll(batches []*chain.Batch, checked chan<- *chain.Batch) er
 			}
 			b.moveToChild(parent.Ref())
 		}
-		change, err := head.Execute(batch)
+		executed, err := check(head, batch)
 		if err != nil {
-			return invalid(batch, "%v", err)
+			return err
 		}
-		preview := head.Preview(change)
-		if preview.Root != batch.Header.LedgerRoot {
-			return invalid(batch, "its payments don't lead to its ledger root")
-		}
-		b.adopt(child{batch.Header.Ref(), change, preview})
+		b.adopt(executed)
 		checked <- batch
 	}
 	return nil
+}
+
+// check executes a batch on its parent's state, and leaves that as it is.
+func check(state *ledger.State, batch *chain.Batch) (child, error) {
+	change, err := state.Execute(batch)
+	if err != nil {
+		return child{}, invalid(batch, "%v", err)
+	}
+	preview := state.Preview(change)
+	if preview.Root != batch.Header.LedgerRoot {
+		return child{}, invalid(batch, "its payments don't lead to its ledger root")
+	}
+	return child{batch.Header.Ref(), change, preview}, nil
 }
 
 // saveAll saves batches as they come, and returns how many are durable.

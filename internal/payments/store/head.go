@@ -78,6 +78,11 @@ func (b *Store) MoveTo(tip chain.BatchRef) error {
 	if head.At() == tip || b.moveToChild(tip) {
 		return nil
 	}
+	return b.travel(head, tip)
+}
+
+// travel takes the branch of the final state to a batch that checkOpen has passed.
+func (b *Store) travel(head *ledger.State, tip chain.BatchRef) error {
 	b.undo(head, tip)
 	// The Final lane may prune batches from under a head that is behind it. Then
 	// the final state is past them, and the next pass starts from there.

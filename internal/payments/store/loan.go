@@ -55,15 +55,38 @@ func (b *Store) Borrow(d *Download) error {
 	return nil
 }
 
-// Keep saves batches that a loan's state already includes, each the parent of the next. They have passed their
-// hashes, and are not executed: whoever vouched for that state has done so.
-func (b *Store) Keep(batches []*chain.Batch) (stored int, err error) {
-	queue := make(chan *chain.Batch, len(batches))
-	for _, batch := range batches {
-		queue <- batch
+// Backfill is AddRun for batches that a loan has skipped. It executes them on the store's own state, and leaves a borrowed head where it is.
+func (b *Store) Backfill(batches []*chain.Batch) (stored int, err error) {
+	own, err := b.ownHead()
+	if err != nil {
+		return 0, err
 	}
-	close(queue)
-	return b.saveAll(queue)
+	if own == b.head.Load() {
+		b.children = nil
+	}
+	parent := batches[0].Header.ParentRef()
+	if err := b.checkOpen(parent); err != nil {
+		return 0, err
+	}
+	if err := b.travel(own, parent); err != nil {
+		return 0, err
+	}
+	return b.saveBeside(batches, func(batches []*chain.Batch, checked chan<- *chain.Batch) error {
+		before := b.knownParent(batches[0])
+		for _, batch := range batches {
+			if err := b.checkForm(batch, before); err != nil {
+				return err
+			}
+			executed, err := check(own, batch)
+			if err != nil {
+				return err
+			}
+			own.Apply(executed.ref, executed.change, executed.preview)
+			before = &batch.Header
+			checked <- batch
+		}
+		return nil
+	})
 }
 
 func (b *Store) useHead(head *ledger.State) {

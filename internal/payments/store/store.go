@@ -1,7 +1,7 @@
 // Package store owns a node's copy of the ledger: the stored batches, the head
 // state, the final state, and snapshots of the final state.
 //
-// Three callers run at once. The Ledger lane calls Add, Build, MoveTo, Restore, Borrow, Keep and
+// Three callers run at once. The Ledger lane calls Add, Build, MoveTo, Restore, Borrow, Backfill and
 // Freeze, and works on drafts. The Final lane calls Finalize, Snapshot, SaveHead and Prune. Anyone may read.
 package store
 

@@ -22,6 +22,8 @@ const (
 	urgentBatches = 2
 	// runPayments end a run of batches that are executed in one job and share a sync.
 	runPayments = 50_000
+	// backfillPayments end one that votes must wait behind, at about 50 ms.
+	backfillPayments = 12_000
 )
 
 // timeAPayment is what a link of 13 Mbit/s takes.
@@ -40,7 +42,8 @@ const longestRetry = 8 * time.Second
 // batchFetch works toward holding one batch and all before it: headers downward by
 // their hashes, then bodies upward.
 type batchFetch struct {
-	tip chain.BatchRef
+	runPayments int
+	tip         chain.BatchRef
 	// path is what is not yet stored, oldest first. If lacks is set, it is the
 	// newest part only and lacks is the header to fetch next.
 	path    []chain.BatchRef
@@ -52,16 +55,17 @@ type batchFetch struct {
 	window map[chain.BatchRef]*transfer
 }
 
-func newBatchFetch() batchFetch { return batchFetch{window: map[chain.BatchRef]*transfer{}} }
+func newBatchFetch(runPayments int) batchFetch {
+	return batchFetch{runPayments: runPayments, window: map[chain.BatchRef]*transfer{}}
+}
 
 // Needs reports that a batch is on the way to the goal.
 func (m *Machine) Needs(ref chain.BatchRef) bool {
 	_, onPath := m.batches.place(ref)
-	return onPath || m.batches.window[ref] != nil || m.Backfills(ref)
+	return onPath || m.batches.window[ref] != nil || m.backfills(ref)
 }
 
-// Backfills reports that a loan has skipped a batch which is being fetched, so that only its hashes need checking.
-func (m *Machine) Backfills(ref chain.BatchRef) bool { return m.backfill.window[ref] != nil }
+func (m *Machine) backfills(ref chain.BatchRef) bool { return m.backfill.window[ref] != nil }
 
 // Next returns the first batch to execute on the way to the goal, once its headers are all known.
 func (m *Machine) Next() (chain.BatchRef, bool) {
@@ -73,7 +77,7 @@ func (m *Machine) Next() (chain.BatchRef, bool) {
 
 // Backlog reports that a batch is one of many on the way to the goal, so that no vote waits for it alone.
 func (m *Machine) Backlog(ref chain.BatchRef) bool {
-	return m.Backfills(ref) || (m.batches.window[ref] != nil && ref.Seq+urgentBatches <= m.batches.tip.Seq)
+	return m.backfills(ref) || (m.batches.window[ref] != nil && ref.Seq+urgentBatches <= m.batches.tip.Seq)
 }
 
 // Pulling reports that a batch's first request is on its way, to another peer than the one given.
@@ -165,7 +169,7 @@ func (m *Machine) fetchBatches(goal Goal, work *Work) {
 		m.batches.retrace() // the window stays, since the next round may want the same batch, and must not start over with a liar
 	}
 	if loan, _ := m.Chain.Loan(); lowest == &m.backfill && !m.leavesLinkFree(goal) {
-		work.Keep = m.fetchToward(&m.backfill, loan, goal, work)
+		work.Backfill = m.fetchToward(&m.backfill, loan, goal, work)
 	} else {
 		m.backfill.retrace()
 		clear(m.backfill.window)
@@ -206,7 +210,7 @@ func (m *Machine) fetchToward(f *batchFetch, tip chain.BatchRef, goal Goal, work
 			}
 			want := wire.Want{Kind: wire.WantBatch, ID: ref.ID, Count: t.packedFor}
 			room = m.pull(t, want, m.sourcesOf(b.Header, t.Tries(), goal), i < urgentBatches) && room
-		case b.Stage == chainstate.Checked && i == len(next) && run < runPayments && f.skipped == 0:
+		case b.Stage == chainstate.Checked && i == len(next) && run < f.runPayments && f.skipped == 0:
 			next, run = append(next, ref), run+int(b.Header.Count)
 		}
 	}

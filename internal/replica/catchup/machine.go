@@ -76,8 +76,8 @@ type Work struct {
 	Empty []chain.BatchRef
 	// Add are checked, and the next to execute, in order.
 	Add []chain.BatchRef
-	// Keep are the next that a loan has skipped, in order. They are to be saved, and not executed.
-	Keep []chain.BatchRef
+	// Backfill is Add for the batches that a loan has skipped.
+	Backfill []chain.BatchRef
 	// Doomed is a tip that descends from the invalid batch Invalid, or zero.
 	Doomed, Invalid chain.BatchRef
 }
@@ -95,7 +95,7 @@ type Machine struct {
 
 // New returns a Machine that lacks nothing yet.
 func New(cfg Config) *Machine {
-	return &Machine{Config: cfg, batches: newBatchFetch(), backfill: newBatchFetch(), flight: flight{owed: map[*peers.Peer]int{}}}
+	return &Machine{Config: cfg, batches: newBatchFetch(runPayments), backfill: newBatchFetch(backfillPayments), flight: flight{owed: map[*peers.Peer]int{}}}
 }
 
 // Step asks for what the goal still lacks.

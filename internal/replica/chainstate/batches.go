@@ -170,8 +170,14 @@ func (s *State) settleAhead() {
 	}
 }
 
-// Refuse marks a batch as invalid.
-func (s *State) Refuse(id chain.Hash) { s.move(id, s.batches[id].Stage, Invalid) }
+// Refuse marks a batch as invalid. A loan that includes it was false, and ends.
+func (s *State) Refuse(id chain.Hash) {
+	b := s.batches[id]
+	if s.loan.covers[id] && !s.Keeps(chain.BatchRef{ID: id, Seq: b.Header.Seq}) {
+		s.EndLoan()
+	}
+	s.move(id, b.Stage, Invalid)
+}
 
 // DropBodies frees the checked bodies that nothing wants any more.
 func (s *State) DropBodies(wanted func(chain.BatchRef) bool) {
