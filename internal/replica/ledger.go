@@ -17,6 +17,8 @@ type ledgerJobs struct {
 	finalizing bool
 	// opening says that a job has been given the opening balances to read.
 	opening bool
+	// borrowed says that a loan counted at the last Step.
+	borrowed bool
 	// finalSince is when the anchored state last moved, and weighed the last block considered for a resting snapshot.
 	finalSince chain.Time
 	weighed    chain.Height

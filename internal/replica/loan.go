@@ -9,7 +9,11 @@ import (
 
 // followLoan tells the chain whether votes may rest on a borrowed state.
 func (r *Replica) followLoan() {
-	if r.chain.CountLoan(r.catchUp.LoanCounts(r.height.set, r.orphans.Carry().Path)) {
+	counts := r.catchUp.LoanCounts(r.height.set, r.orphans.Carry().Path)
+	r.chain.CountLoan(counts)
+	if counts != r.ledger.borrowed {
+		r.ledger.borrowed = counts
+		r.ledger.at = chain.BatchRef{} // the next move lets the store end its loan too
 		r.catchUp.Retrace()
 		r.carryChanged()
 	}

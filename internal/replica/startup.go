@@ -17,8 +17,7 @@ const pauseNoticed = 3 * time.Second
 // State is the cheap part of Status, as of the last Step.
 func (r *Replica) State() startup.State {
 	state := r.start.State()
-	_, borrowed := r.chain.Loan() // the head state is then ahead of any history that the node has
-	state.Ready = state.Ready && !borrowed && r.cfg.Store.Loaded()
+	state.Ready = state.Ready && !r.ledger.borrowed && r.cfg.Store.Loaded() // a loan is ahead of any history that the node has
 	return state
 }
 

@@ -108,13 +108,16 @@ func (at place) paid() bool { return at.batch.body.Paid(at.index) }
 func (p *process) checkBalances() {
 	m := p.w.model
 	address := pick(p.w.dice, p.w.wallets.keys...).Public()
-	if !p.store.Loaded() {
-		if p.replica.State().Ready {
-			p.w.fail("balances match the model", "%s answers clients before it has any balances", p)
-		}
-		return
+	var reads []func(chain.Key) (chain.Account, bool, chain.BatchRef)
+	// A node that answers nobody may have no balances yet, or a state that a hostile third has made up.
+	ready := p.replica.State().Ready
+	if loan, borrowed := p.store.Loan(); ready || (p.store.HeadSize() > 0 && (!borrowed || m.bodies[loan.ID()] != nil)) {
+		reads = append(reads, p.store.Head)
 	}
-	for _, read := range []func(chain.Key) (chain.Account, bool, chain.BatchRef){p.store.Head, p.store.Final} {
+	if ready || p.store.AnchoredAccounts() > 0 {
+		reads = append(reads, p.store.Final)
+	}
+	for _, read := range reads {
 		got, exists, at := read(address)
 		if want, ok := m.batch(at.ID).accounts[address]; got != want || exists != ok {
 			p.w.fail("balances match the model", "%s has %+v after batch %d, not %+v", p, got, at.Seq, want)

@@ -45,8 +45,11 @@ func (b *Store) deferOpening() {
 	b.head.Store(b.opening.blank)
 }
 
-// Loaded reports that both states have their accounts. Until then nothing read from them may reach a client.
-func (b *Store) Loaded() bool { return b.finalIsLoaded() && b.head.Load() != b.opening.blank }
+// Loaded reports that both states have their accounts, and that neither is borrowed. Otherwise nothing read from them may reach a client.
+func (b *Store) Loaded() bool {
+	head, l := b.head.Load(), b.loan.Load()
+	return b.finalIsLoaded() && head != b.opening.blank && (l == nil || head != l.head)
+}
 
 func (b *Store) finalIsLoaded() bool { return b.final.Load() != b.opening.blank }
 

@@ -31,13 +31,8 @@ func (s *State) EndLoan() { s.loan = loan{} }
 // Loan returns the batch of the borrowed state, or zero.
 func (s *State) Loan() (tip chain.BatchRef, counts bool) { return s.loan.tip, s.loan.counts }
 
-// CountLoan says whether votes may rest on the loan, and reports whether that is news.
-func (s *State) CountLoan(counts bool) bool {
-	counts = counts && s.loan.covers != nil
-	was := s.loan.counts
-	s.loan.counts = counts
-	return counts != was
-}
+// CountLoan says whether votes may rest on the loan.
+func (s *State) CountLoan(counts bool) { s.loan.counts = counts }
 
 // BuildsOn reports whether the store can reach the state after a batch, and so execute a child of it.
 func (s *State) BuildsOn(ref chain.BatchRef) bool {
