@@ -4,7 +4,7 @@
 
 A validator has 0.2 core for everything. With 149 peers it sends and receives about 450 messages a second each way, and nearly every vote arrives alone at an idle process.
 
-`go test ./internal/mesh -run xxx -bench ValidatorTraffic -cpu 2 -benchtime 8x` plays that traffic: a shard and two votes a peer a second, each spread over 70 ms, with the peers in a second process. On loopback a write also pays for its delivery, so the figures run high. All are from a shared AMD EPYC virtual machine. The table is three alternating runs of 8 s.
+`BenchmarkValidatorTraffic`, which has [since moved to runs](cost-of-a-message.md), played that traffic: a shard and two votes a peer a second, each spread over 70 ms, with the peers in a second process. On loopback a write also pays for its delivery, so the figures run high. All are from a shared AMD EPYC virtual machine. The table is three alternating runs of 8 s.
 
 | Option, 149 peers | Cores | Extra code |
 |---|---|---|

@@ -21,11 +21,11 @@ These are single runs, on machines of one core in three regions, with a million 
 | From the first node's start to the first block | 115 s | 11 s |
 | Until the last node had it | 140 s | 13 s |
 | Links dropped before then, counted at both ends | 3,527 | 723 |
-| Messages that a node had sent by then | over 150,000 | about 13,000, by the fifth block |
+| Messages sent by then, at a few nodes looked at | over 140,000 | about 13,000, by the fifth block |
 | Steady p99, in the worst region | 2.60 s, with nodes still catching up | 1.64 s |
 | Reset wait | 1.63 s | 1.63 s |
 
-I had expected the first three to be enough. In the first run nearly every link was up within 20 s, yet a node went on sending 1,800 envelopes a second, of about 5 KB, for over a minute. Some machines were too full to answer a request for metrics.
+I had expected the first three to be enough. In the first run the node that I watched had all its links within 21 s, yet went on sending 1,800 envelopes a second, of about 5 KB, for over a minute. Some machines were too full to answer a request for metrics.
 An allocation profile showed the overlay; the rest is from reading it. A relay delivers to the addressees that it is linked to, and each of those then tried to reach all that it had missed. That is hundreds of copies for each node that is slowest to link, and the backlog stayed valid for a stamp's life of a minute.
 
 - **An addressee passes an envelope on with a chance of four in the number already served.** A link that the relay chose as a known way is left out of that list, so it always does. With four or fewer served nothing changes.
