@@ -10,7 +10,16 @@ A `Store` changes one named text in one step, and programs have their own, so th
 
 That splits "is this key known?" over two reads. Another tab can pay the order and shelve it between them. A counter of shelved orders closes the gap: a new key is recorded only if the counter has not moved.
 
-Each step still costs in proportion to the open orders. Keeping the parsed book while its text is unchanged took 100 payments at once from 6.1 s to 4.5 s, and a signature with 500 open from 109 ms to 94 ms (one run each, on a shared machine). A row for each order would end the growth, but needs a wider `Store`. For the same reason the book compares with 1,000 unknown payments where Go's takes 250,000, and counts the rest as unseen, which holds the order.
+Each step still costs in proportion to the open orders. Keeping the parsed book while its text is unchanged took 100 payments at once from 6.1 s to 4.5 s, and a signature with 500 open from 109 ms to 94 ms (one run each, on a shared machine, so the first gain is within the spread below). A row for each order would end the growth, but needs a wider `Store`. For the same reason the book compares with 1,000 unknown payments where Go's takes 250,000, and counts the rest as unseen, which holds the order.
+
+The book costs time, mostly because every signature now reads the account afresh and saves more steps. These are medians and ranges of three runs on a quiet machine:
+
+| | Nonces only | The book |
+|---|---|---|
+| `pay` to `committed` | 540 ms (448 to 544) | 492 ms (488 to 494) |
+| `sign` | 6 ms (6 to 7) | 35 ms (31 to 41) |
+| `sign` with 500 open | 29 ms (27 to 31) | 75 ms (75 to 97) |
+| 100 payments at once | not measured | 5.0 s (4.7 to 6.0) |
 
 ## Events without a held connection
 

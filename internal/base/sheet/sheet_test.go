@@ -35,6 +35,15 @@ func read(text string) (got string, err error) {
 	return strings.ReplaceAll(got, address, "@"), problems.Err("file")
 }
 
+func expectRefusals(t *testing.T, causes map[string]string) {
+	t.Helper()
+	for text, cause := range causes {
+		if got, err := read(text); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%q gave %q, %v", text, got, err)
+		}
+	}
+}
+
 func TestATableIsTheSameHoweverItWasSaved(t *testing.T) {
 	clean := "to,amount,ref\na,1000000,7\nb,5,\n"
 	for _, text := range []string{
@@ -52,7 +61,7 @@ func TestATableIsTheSameHoweverItWasSaved(t *testing.T) {
 }
 
 func TestWhatCouldBeMisreadIsRefused(t *testing.T) {
-	for text, cause := range map[string]string{
+	expectRefusals(t, map[string]string{
 		"a,5\n":                             `"to" and "amount"`,
 		"to,amount,Amount\n":                "two columns",
 		"title\nto,amount\n\na,1,000\n":     "line 4: it has more cells",
@@ -63,11 +72,7 @@ func TestWhatCouldBeMisreadIsRefused(t *testing.T) {
 		"amount,to\n#REF!,a\n":              "not a whole number",
 		"to,amount\n\"a,5\nb,6\n":           "line 2",
 		"to,amount\na,99999999999999999999": "largest",
-	} {
-		if got, err := read(text); err == nil || !strings.Contains(err.Error(), cause) {
-			t.Errorf("%q gave %q, %v", text, got, err)
-		}
-	}
+	})
 }
 
 func TestEveryLineWithAnAddressIsARow(t *testing.T) {
@@ -85,7 +90,7 @@ func TestEveryLineWithAnAddressIsARow(t *testing.T) {
 }
 
 func TestALineWithAnAddressThatIsNoRowIsRefused(t *testing.T) {
-	for text, cause := range map[string]string{
+	expectRefusals(t, map[string]string{
 		"to,amount,note\n@,1,\"big\n@,2,\n@,3,pipe 3\"\n": "line 2: a quote",
 		"note,to,amount\n\"big,@,1\nAl\",@,2\n":           "line 2: a quote",
 		"to,amount,note\n@,1,\"big\n@,2,\n":               "line 2: a quote",
@@ -93,15 +98,11 @@ func TestALineWithAnAddressThatIsNoRowIsRefused(t *testing.T) {
 		"name,to,amount\n# Ann,@,5\n":                     "line 2: it starts with #",
 		"Paid from @\nto,amount\n@,1\n":                   "line 1: it is above the header",
 		"@;5\nto,amount\n@,1\n":                           "line 1: it is above the header",
-	} {
-		if got, err := read(text); err == nil || !strings.Contains(err.Error(), cause) {
-			t.Errorf("%q gave %q, %v", text, got, err)
-		}
-	}
+	})
 }
 
 func TestAnAmountThatCanBeReadTwoWaysIsNamed(t *testing.T) {
-	for text, cause := range map[string]string{
+	expectRefusals(t, map[string]string{
 		"to,amount,ref\n@,1,200\n":                   `line 2: the amount is read as 1, but may be 1,200`,
 		"to,amount,ref\n@,5,7\n@,12,500.00\n":        "line 3: the amount is read as 12",
 		"to,amount,ref\n@,5,199\n@,5,200\n@,1,200\n": "line 4: the amount is read as 1",
@@ -109,11 +110,7 @@ func TestAnAmountThatCanBeReadTwoWaysIsNamed(t *testing.T) {
 		"to,amount\n@,\"1,00\"\n@,500\n":             `line 2: "1,00" is read as 1`,
 		"to;amount\n@;1,250\n":                       `line 2: "1,250" is read as 1250`,
 		"to\tamount\n@\t1,250\n@\t1.000.000\n":       `line 2: "1,250" is read as 1250`,
-	} {
-		if got, err := read(text); err == nil || !strings.Contains(err.Error(), cause) {
-			t.Errorf("%q gave %q, %v", text, got, err)
-		}
-	}
+	})
 }
 
 func TestTheRestOfAFileCanSettleAnAmount(t *testing.T) {
