@@ -25,11 +25,17 @@ const Reset = v.object({ fork: Uint });
 /** Yields events until the signal ends, from one node after another. */
 export async function* events(chain: Chain, address: Hex, signal: AbortSignal): AsyncGenerator<ChainEvent> {
   const pauseMs = Math.min(Math.max(chain.genesis.blockIntervalMs, 250), 1000);
+  /** The feed that last answered. If no other does meanwhile, it goes on where it was, and nothing is missed. */
+  let last: Feed | undefined;
   while (!signal.aborted) {
     for (const node of chain.nodes.all) {
-      const feed = new Feed(node, address, chain.patienceMs);
+      const feed = last?.node === node ? last : new Feed(node, address, chain.patienceMs);
       try {
-        for (; !signal.aborted; await sleep(pauseMs, signal)) yield* await feed.visit(signal);
+        for (; !signal.aborted; await sleep(pauseMs, signal)) {
+          const heard = await feed.visit(signal);
+          last = feed;
+          yield* heard;
+        }
       } catch {
         // Whatever went wrong, the remedy is the next node.
       }
@@ -48,7 +54,7 @@ class Feed {
   #reached = "";
 
   constructor(
-    private readonly node: Node,
+    readonly node: Node,
     private readonly address: Hex,
     private readonly patienceMs: number,
   ) {}
@@ -61,7 +67,7 @@ class Feed {
       ensure(!covers.cutOff, cutOff);
       const reached = `${covers.fork} ${covers.height} ${covers.final}`;
       const moved = reached !== this.#reached;
-      this.#reached = reached;
+      let lastID = this.#lastID;
       const heard: ChainEvent[] = moved && !resume ? [{ type: "gap", node: this.node.url }] : [];
       // A visit that has nothing to resume after waits for an event, to get its ID.
       watchdog.allow(moved || !resume ? longestVisitMs : quietMs);
@@ -69,10 +75,12 @@ class Feed {
       for await (const { id, name, data } of messagesOf(response, watchdog.signal)) {
         const event = eventOf(name, data);
         if (event) heard.push(event);
-        this.#lastID = id;
+        lastID = id;
         if (performance.now() - began > longestVisitMs) break;
         watchdog.allow(quietMs);
       }
+      this.#lastID = lastID;
+      this.#reached = reached;
       return heard;
     } catch (error) {
       if (!this.#lastID || !hasCode(error, "gone")) throw error;

@@ -33,12 +33,9 @@ func TestPaying(t *testing.T) {
 	t.Parallel()
 	site, net := openSite(t), devnettest.Start(t, time.Minute)
 	opening := net.Manifest.Balance
-	run := func(name string, test func(*testing.T)) {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			test(t)
-		})
-	}
+	var stories together
+	defer stories.Wait()
+	run := func(name string, test func(*testing.T)) { stories.run(t, name, test) }
 
 	run("two tabs never take one nonce", func(t *testing.T) {
 		tabs := []tab{site.connect(t, net, 1, net.URLs...), site.connect(t, net, 1, net.URLs...)}

@@ -76,7 +76,7 @@ func (d desk) press(button string) {
 // spent waits for the page to show the balance after some payments and their fees.
 func (d desk) spent(sum, payments uint64) {
 	d.t.Helper()
-	left := d.net.Manifest.Balance - sum - payments*uint64(d.net.Genesis.Fee)
+	left := d.net.Manifest.Balance - sum - payments*d.net.Genesis.Fee
 	d.await(fmt.Sprintf(`balance.textContent.replace(/\D/g, "") === "%d"`, left))
 }
 
@@ -89,11 +89,12 @@ func (d desk) picture(name string) {
 func TestTheExample(t *testing.T) {
 	t.Parallel()
 	shared, net, wallets := openSite(t), devnettest.Start(t, time.Minute), 0
+	var stories together
+	defer stories.Wait()
 	run := func(name string, test func(d desk)) {
 		wallet := wallets
 		wallets++
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		stories.run(t, name, func(t *testing.T) {
 			test(desk{tab{t: t}, shared.fresh(), net, newGate(t, net.URLs[wallet%len(net.URLs)]), wallet})
 		})
 	}
@@ -213,6 +214,16 @@ func TestTheExample(t *testing.T) {
 		for _, p := range tabs {
 			p.await(`heard.includes("payment")`)
 		}
+	})
+
+	run("events go on after an outage with nothing missed", func(d desk) {
+		p := d.site.connect(d.t, net, d.wallet, d.node.url)
+		p.get(listen)
+		p.await(`heard.includes("block")`)
+		d.node.set(outage)
+		d.site.connect(d.t, net, d.wallet, net.URLs...).want(`wallet.pay({to: bob, amount: 5n}, "final")`+status, "final")
+		d.node.set(noFault)
+		p.await(`heard.filter((type) => type === "payment").length === 2`)
 	})
 
 	run("a site keeps its own database named kestrel, and a store that hangs ends with the call", func(d desk) {

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/go-rod/rod"
@@ -24,6 +25,13 @@ import (
 )
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
+
+// together runs subtests at once, whatever the number of cores, since they mostly wait for blocks.
+type together struct{ sync.WaitGroup }
+
+func (g *together) run(t *testing.T, name string, test func(*testing.T)) {
+	g.Go(func() { t.Run(name, test) })
+}
 
 // esbuild bundles into a new folder.
 func esbuild(t *testing.T, args ...string) (dir string) {
