@@ -22,6 +22,8 @@ Six nodes on two-core machines at 100,000 a second, with 4 million wallets and t
 
 Signatures are the worst gap. The same code takes 1.3 µs on the development machine, so half of the figure is [the shared cores](cpu-per-payment.md) or small lots. No other row outside the pool has more than 0.4 µs to give, and each has been worked over once.
 
+On 150 machines, in one run of an early build of the owners' path at about 190,000 a second, Kestrel took 0.97 core. Signatures were 44% of that, links 8%, the loop 6% and history 3%.
+
 ## The roofline for messages
 
 One two-core reference machine had 150 links to meshes on 30 others, in three regions. Every link carried two votes a second each way, and runs. Nothing was checked or executed, and a step was a spin of 35 µs.
@@ -46,6 +48,7 @@ Two in five packets are bare acknowledgements. Linux holds one back for 40 ms or
 |---|---|
 | All that one step has for a peer leaves in one write | It makes the fifth row possible: 420 fewer packets a second each way and 0.17 core, if runs are cut in the steps that vote. Otherwise it gains only where a step sends a peer two messages. |
 | A message for later blocks wakes the loop no sooner than 5 ms after its last step | 975 steps a second become 464, in four alternating runs of `BenchmarkValidatorTraffic`. The links' own CPU did not move: 0.115 core in both. A real step took about 60 µs at 500 validators, which would make it 0.03 core. That was not run with real nodes. |
+| Batches' bodies are sized for the recent peak | Near the limit, batches swung between 33,000 and 300,000, so few fitted an earlier one's memory: making room took 2.5% of the CPU, against 0.1% in a steady run. With those sizes played on one store, a payment allocates 221 to 239 bytes and not 333 to 351, in three runs; steady sizes take 146 in both. Its CPU fell by 1 to 2%, which is within the noise. It was not run on the cluster. |
 
 [A timer for all messages](peer-links.md) was dropped earlier because it slowed every hop. This one holds no vote, and no run that finds the loop idle.
 

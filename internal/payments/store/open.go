@@ -32,7 +32,7 @@ func Open(dir disk.Dir, g *chain.Genesis, accounts func() (io.ReadCloser, error)
 		b.options = options[0]
 	}
 	b.options.SegmentBytes = cmp.Or(b.options.SegmentBytes, defaultSegmentBytes)
-	b.spares = make(spares, mostSpares)
+	b.spares = newSpares()
 	b.options.PieceAccounts = cmp.Or(b.options.PieceAccounts, defaultPieceAccounts)
 	if err := (ledger.Runs{Total: 1, Size: uint64(b.options.PieceAccounts)}).Check(); err != nil {
 		return nil, err

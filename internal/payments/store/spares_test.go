@@ -7,12 +7,12 @@ import (
 )
 
 func TestABodyIsUsedAgainOnlyOnceNothingHoldsAnyOfIt(t *testing.T) {
-	s := make(spares, mostSpares)
+	s := newSpares()
 	fill := func(b byte) []byte {
 		return append(s.take(leastSpareBytes), bytes.Repeat([]byte{b}, leastSpareBytes)...)
 	}
 	await := func() {
-		for len(s) == 0 {
+		for len(s.free) == 0 {
 			runtime.GC()
 		}
 	}
@@ -26,7 +26,28 @@ func TestABodyIsUsedAgainOnlyOnceNothingHoldsAnyOfIt(t *testing.T) {
 		}
 	}
 	await()
-	if s.take(0); len(s) > 0 || tail[0] != 1 {
+	if s.take(0); len(s.free) > 0 || tail[0] != 1 {
 		t.Error("an idle chain keeps a spare")
 	}
+}
+
+func TestBodiesFitEachOtherWhileBatchesSwingAndShrinkWithTheLoad(t *testing.T) {
+	const small, large = leastSpareBytes, 4 * leastSpareBytes
+	s := newSpares()
+	s.peak = large
+	s.free <- make([]byte, 0, large)
+	kept := s.take(small)
+	if cap(kept) != large {
+		t.Fatalf("a small batch after a large one got %d bytes, and not the spare", cap(kept))
+	}
+	if fresh := s.take(small); cap(fresh) < large/2 {
+		t.Fatalf("a new body of %d bytes could not serve the next large batch", cap(fresh))
+	}
+	for range 20 {
+		s.take(small)
+	}
+	if body := s.take(small); cap(body) > 2*small {
+		t.Fatalf("long after the load fell, a body still has %d bytes", cap(body))
+	}
+	runtime.KeepAlive(kept)
 }
