@@ -28,6 +28,13 @@ const (
 	ReasonExpired           Reason = "expired"
 )
 
+// These say why a payment is still pending at the node that it was posted to.
+const (
+	ReasonOverdraft  Reason = "overdraft"   // the balance does not cover it, so it waits for a ration
+	ReasonNewAccount Reason = "new_account" // it opens an account while those are rationed
+	ReasonGivenUp    Reason = "given_up"    // the node let it go, though a copy elsewhere may still pay; post it again
+)
+
 // Paid reports whether money moved.
 func (s Status) Paid() bool { return s == StatusCommitted || s == StatusFinal }
 

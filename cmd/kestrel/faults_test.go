@@ -15,7 +15,7 @@ func TestFaultScenarios(t *testing.T) {
 	paths, _ := filepath.Glob("../../scenarios/*.toml")
 	for _, path := range paths {
 		name := strings.TrimSuffix(filepath.Base(path), ".toml")
-		if slices.Contains([]string{"demo", "brief", "burst", "query-storm"}, name) || strings.HasPrefix(name, "bench-") || slices.Contains(smallScenarios, name) {
+		if slices.Contains([]string{"demo", "brief", "query-storm"}, name) || strings.HasPrefix(name, "bench-") || slices.Contains(smallScenarios, name) {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/release"
 	"harbor.example/kestrel/internal/node/httpapi"
+	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/mesh"
 	"harbor.example/kestrel/internal/replica"
 )
@@ -68,9 +69,7 @@ func (n scrape) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	out.links(n.env.Stats())
-	own, offered := n.pool.Len()
-	out.gauge("pool_own_payments", "Clients' payments that wait at this node.", float64(own))
-	out.gauge("pool_offered_payments", "Payments that peers forwarded to this node.", float64(offered))
+	out.pool(n.pool.Stats())
 	out.gauge("clock_doubted_seconds", "How far the machine's clock is ahead of the time that the node goes by.", n.clock.doubted().Seconds())
 	out.counter("loop_passes", "Bursts of input that the replica has handled.", n.loop.passes.Load())
 	out.sample(prometheus.CounterValue, "loop_busy_seconds_total", "Time spent in the replica.", time.Duration(n.loop.busy.Load()).Seconds())
@@ -86,6 +85,7 @@ func (n scrape) Collect(metrics chan<- prometheus.Metric) {
 	}
 	out.health(&o)
 	out.progress(&o.Status)
+	out.payments(&o.Payments)
 	out.anchoring(&o.Status)
 	out.events(&o.Counters)
 	out.disk(o.Disk)
@@ -113,6 +113,25 @@ func (out samples) counter(name, help string, value uint64) {
 
 func (out samples) flag(name, help string, set bool) {
 	out.gauge(name, help, map[bool]float64{true: 1}[set])
+}
+
+func (out samples) pool(s pool.Stats) {
+	out.gauge("pool_payments", "Payments that wait at this node.", float64(s.Waiting))
+	out.gauge("pool_own_payments", "Those that its clients posted.", float64(s.Posted))
+	out.gauge("pool_owned_payments", "Those that it is to spread, as their senders' owner.", float64(s.Owned))
+	out.gauge("pool_ready_senders", "Senders whose next payment waits only for this node's credit.", float64(s.Ready))
+	out.gauge("pool_rationed_senders", "Senders whose next payment waits for a ration.", float64(s.Rationed))
+	out.counter("pool_given_up_payments", "Clients' payments that this node let go with their nonce unused.", s.GivenUp)
+	out.counter("pool_handed_again_payments", "Payments that were overdue, and so went to a further owner.", s.HandedAgain)
+	out.counter("pool_recalled_payments", "Payments that this node had to spread twice.", s.Recalled)
+}
+
+func (out samples) payments(s *replica.PaymentsStatus) {
+	out.flag("chain_busy", "1 if payments go to their senders' owners, and not to the proposer.", s.Busy)
+	out.gauge("batch_fullness", "The newest batch's part of max_batch.", s.Fullness)
+	out.gauge("pool_offered_payments", "Payments that were offered to this node as a proposer.", float64(s.Offered))
+	out.gauge("run_payments", "Payments in all owners' runs that may yet enter a batch.", float64(s.InRuns))
+	out.counter("run_wasted_payments", "Payments that entered no batch from the run that brought them, mostly as copies.", s.Wasted)
 }
 
 func (out samples) links(s mesh.Stats) {

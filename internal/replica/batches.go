@@ -40,7 +40,7 @@ func (r *Replica) onBatch(p *peer, m *wire.Message) {
 	}
 	if p.Answered(peers.Question{Kind: wire.WantBatch, Batch: ref.ID}) {
 		r.counters.BatchesPulled++
-	} else if m.Proposal == nil || !r.receiver.TakeWhole(p.Key, m.Proposal.Vote().Position, ref) {
+	} else if m.Proposal == nil || !r.spread.Receiver.TakeWhole(p.Key, m.Proposal.Vote().Position, ref) {
 		return
 	}
 	r.checkWhole(ref, m.Batch.Body)
@@ -75,8 +75,6 @@ func (source bodySource) into(whole *chain.Batch) (verifier chain.Verifier, err 
 	return verifier, err
 }
 
-// checkBody takes two jobs, so that forwarding learns what is in a proposal
-// without waiting for its signatures.
 func (r *Replica) checkBody(ref chain.BatchRef, body bodySource) {
 	if !r.chain.BeginCheck(ref.ID) {
 		if r.chain.Batch(ref.ID).Stage == chainstate.Checking {
@@ -84,7 +82,7 @@ func (r *Replica) checkBody(ref chain.BatchRef, body bodySource) {
 		}
 		return
 	}
-	whole, proposed := &chain.Batch{Header: r.chain.Batch(ref.ID).Header}, ref.Seq >= r.chain.Head().Tip.Seq && r.receiver.Expects(ref)
+	whole := &chain.Batch{Header: r.chain.Batch(ref.ID).Header}
 	r.cfg.Log.Debug("batch arrived", "seq", ref.Seq, "payments", whole.Header.Count)
 	if r.catchUp.Backlog(ref) {
 		r.checkInTurn(waitingCheck{whole, body})
@@ -95,15 +93,7 @@ func (r *Replica) checkBody(ref chain.BatchRef, body bodySource) {
 		if err != nil {
 			return func() { r.settleCheck(whole, err) }
 		}
-		if proposed {
-			r.cfg.Pool.Proposed(whole)
-		}
-		return func() {
-			for _, prop := range r.proposals {
-				prop.seen = prop.seen || prop.signed.Header.Tip == ref
-			}
-			r.checkSignatures(whole, verifier)
-		}
+		return func() { r.checkSignatures(whole, verifier) }
 	})
 }
 

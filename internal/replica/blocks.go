@@ -33,7 +33,6 @@ func (r *Replica) commit(certs ...chain.Certificate) {
 		}
 		r.noteOwnSignature(&cert)
 		r.countCommit(&cert)
-		r.sizeByCommit(cert.Header)
 		r.countCarryBlock(cert.Header)
 		r.chain.Commit(&cert)
 		adopted = append(adopted, cert)

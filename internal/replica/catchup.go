@@ -38,7 +38,7 @@ func (r *Replica) runCatchUp() {
 	if !work.Doomed.ID.IsZero() {
 		r.doom(work.Doomed, work.Invalid)
 	}
-	r.chain.DropBodies(func(ref chain.BatchRef) bool { return r.catchUp.Needs(ref) || r.receiver.Expects(ref) })
+	r.chain.DropBodies(func(ref chain.BatchRef) bool { return r.catchUp.Needs(ref) || r.spread.Receiver.Expects(ref) })
 }
 
 // doom gives up a tip that descends from an invalid batch. If that is the head's, the node stays up
@@ -71,7 +71,7 @@ func (r *Replica) carryThrough() chain.BatchRef {
 // awaited never holds for an orphan: a proposer that names one has no say in when it is pulled.
 func (r *Replica) awaited(ref chain.BatchRef) bool {
 	orphan := r.carrying() && ref.Seq <= r.carryGoal().Seq
-	return !orphan && (r.receiver.Awaits(ref) || (r.receiver.Arriving(ref) && !r.othersBack(ref)))
+	return !orphan && (r.spread.Receiver.Awaits(ref) || (r.spread.Receiver.Arriving(ref) && !r.othersBack(ref)))
 }
 
 // othersBack reports that someone besides the proposer can serve the present round's batch. Were every voter to

@@ -14,9 +14,9 @@ func (r *Replica) draftBatches() {
 	if r.room.status.Full {
 		return
 	}
-	todo := r.receiver.Draft(r.ledger.at)
+	todo := r.spread.Receiver.Draft(r.ledger.at)
 	r.sendEach(todo.Pulls)
-	for _, job := range todo.Gathers {
+	for _, job := range todo.Checks {
 		r.runBeside(job)
 	}
 	for _, work := range todo.Works {
@@ -25,12 +25,11 @@ func (r *Replica) draftBatches() {
 }
 
 func (r *Replica) executePart(work spread.Work) {
-	present := turns{r}.Present() == work.At
-	own := present && r.proposerOf(work.At.Round) == r.self
+	own := turns{r}.Present() == work.At && r.proposerOf(work.At.Round) == r.self
 	draft := work.Draft
 	var built *chain.Batch
 	var refusal error
-	r.cfg.Log.Debug("part checked", "at", work.At, "payments", len(work.Gathered.Payments), "last", work.Last)
+	r.cfg.Log.Debug("part checked", "at", work.At, "runs", len(work.Servings)-1, "last", work.Last)
 	if draft == nil && work.Parent != r.chain.Head().Tip && work.Parent == r.chain.Published().Tip {
 		// A node that trails never holds the head's batch, and yet its runs and clients need the room that blocks free.
 		r.followTo(work.Parent)
@@ -42,31 +41,24 @@ func (r *Replica) executePart(work spread.Work) {
 			draft, err = r.cfg.Store.Begin(work.Parent, work.Time)
 		}
 		if err == nil {
-			_, err = draft.Append(work.Gathered.Payments, work.Gathered.IDs, work.Gathered.Places)
+			err = draft.Append(work.Servings...)
 		}
 		if err == nil && work.Last {
 			r.cfg.Log.Debug("batch executed", "seq", work.Parent.Seq+1, "payments", draft.Len())
 			built, err = draft.Finish(work.Time)
-		}
-		if built != nil && built.Len() == work.Picked {
-			r.cfg.Pool.Drafted(built.Header.Ref(), work.Taken)
-		}
-		if built != nil && own {
-			r.cfg.Pool.EndTurn()
-		}
-		if built != nil && present {
-			r.cfg.Pool.Proposed(built)
 		}
 		if errors.Is(err, store.ErrSettled) || errors.Is(err, store.ErrStale) || errors.Is(err, store.ErrNotFound) {
 			refusal, err = err, nil
 		}
 		return err
 	}, func() {
-		if work.Done(draft, refusal); built == nil {
+		work.Done(draft, built, refusal)
+		if built == nil {
 			return
 		}
-		if r.markStored(built); own && (turns{r}).Present() == work.At {
-			r.proposeBuilt(work.At, built, r.streamer.Close())
+		r.markStored(built)
+		if own && (turns{r}).Present() == work.At {
+			r.proposeBuilt(work.At, built, r.spread.Streamer.Close())
 		}
 	})
 }

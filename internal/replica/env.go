@@ -89,8 +89,8 @@ type Config struct {
 	SegmentBytes int64
 	// DirectBytes is the most that a proposer sends to all peers itself, rather than as shards. 0 is the default.
 	DirectBytes int
-	// LeastRun is how many of its clients' payments must wait at a validator for it to spread them in runs. 0 is the default.
-	LeastRun int
+	// AlwaysBusy sends even one payment to its owner. It is for tests, since on a quiet chain it costs a hop: see journal/owners.md.
+	AlwaysBusy bool
 	// GatherFrom is the number of peers from which votes go by way of collectors. 0 is the default.
 	GatherFrom int
 

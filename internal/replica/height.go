@@ -50,6 +50,8 @@ type height struct {
 	readAtStart uint64
 	// slowRounds have failed although their proposer was there.
 	slowRounds int
+	// plain says that the batch goes whole, since even confirmed runs have just failed.
+	plain bool
 	// accused has each witness and suspect checked, and with no witness each one proven.
 	accused   map[[2]chain.Key]bool
 	pullRound peers.Request
@@ -221,17 +223,11 @@ func (r *Replica) leaveRound(round chain.Round) {
 	h, prop := r.height, r.proposalAt(round)
 	if proposer := r.proposerOf(round); prop != nil || r.proposerPresence(proposer) == consensus.Up {
 		h.slowRounds++
-		r.sizeByFailure(prop)
+		h.plain = h.slowRounds > 1 && r.spread.Receiver.NamedRuns(chain.Position{Fork: r.fork, Height: h.number, Round: round, Step: chain.Propose})
 		r.cfg.Log.Info("a round failed", "fork", r.fork, "height", h.number, "round", round, "proposer", proposer, "proposal_seen", prop != nil)
 	}
 	h.tipRefused = h.tipRefused || (prop != nil && prop.signed.Header.Tip != r.chain.Head().Tip)
 	h.roundBegan = r.now
 	r.clock.WakeAt(r.now)
-	r.cfg.Pool.Proposed(nil)
-	standIn := r.firstUp(h.number, h.round())
-	r.cfg.Pool.Resend(r.slotOf(standIn, h.number)) // it may have had an earlier round, and dropped them then
-	if next := r.firstUp(h.number+1, 0); next == standIn {
-		r.cfg.Pool.Resend(r.slotOf(next, h.number+1)) // it drops all offers when it builds as a stand-in
-	}
 	r.dropOldProposals()
 }

@@ -23,7 +23,7 @@ func (j judge) Proposed(round chain.Round) (chain.Hash, bool) {
 func (j judge) ProposerPresence(round chain.Round) consensus.Presence {
 	proposer := j.r.proposerOf(round)
 	presence := j.r.proposerPresence(proposer)
-	if presence == consensus.Up && j.r.receiver.Streaming(proposer) {
+	if presence == consensus.Up && j.r.spread.Receiver.Streaming(proposer) {
 		return consensus.Streaming
 	}
 	return presence
@@ -88,7 +88,7 @@ func (j judge) Welcome(round chain.Round) consensus.Verdict {
 // done the same work before it proposes, while a hostile one could pile up any amount for nothing.
 func (r *Replica) progressOf(b chainstate.Batch, vouched bool) consensus.Verdict {
 	here := func(b chainstate.Batch) bool {
-		return b.InHand() || (b.Stage == chainstate.Missing && r.receiver.Assembled(b.Header.Ref()))
+		return b.InHand() || (b.Stage == chainstate.Missing && r.spread.Receiver.Assembled(b.Header.Ref()))
 	}
 	follows := func(b chainstate.Batch) bool { return b.Known() && r.chain.Holds(b.Header.ParentRef()) }
 	if !b.Known() || r.catchUp.Paused() || r.room.status.Full {
@@ -101,7 +101,7 @@ func (r *Replica) progressOf(b chainstate.Batch, vouched bool) consensus.Verdict
 		return consensus.Arriving
 	case here(b) && (follows(b) || (here(parent) && follows(parent))):
 		return consensus.Checking
-	case r.receiver.Arriving(ref) || r.catchUp.Pulling(ref, r.proposerOf(r.height.round())):
+	case r.spread.Receiver.Arriving(ref) || r.catchUp.Pulling(ref, r.proposerOf(r.height.round())):
 		return consensus.Arriving // a proposer's word alone buys no time
 	case r.height.round() > 0 && follows(b):
 		return consensus.Arriving // the proposal came after a wait for locks, and the batch may have several hops to go

@@ -58,16 +58,17 @@ func (r *Replica) followTo(tip chain.BatchRef) {
 		return
 	}
 	r.ledger.moving, r.ledger.at = true, tip
-	now, settled := r.now, 0
+	now, settle, settled := r.now, r.spread.Runs.Settle(tip), func() {}
 	r.run(Ledger, "move the ledger", func() error {
 		err := r.cfg.Store.MoveTo(tip)
 		if err == nil {
-			settled = r.cfg.Pool.Prune(now)
+			r.cfg.Pool.Prune(now)
+			settled = settle()
 		}
 		return unlessSettled(err)
 	}, func() {
 		r.ledger.moving, r.ledger.arrived = false, tip.Seq
-		r.pruned(tip, settled)
+		settled()
 	})
 }
 

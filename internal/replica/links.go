@@ -106,5 +106,6 @@ func (r *Replica) wireStatus() *wire.Status {
 		Entries: r.anchor.Len(), Registrations: r.anchor.Registrations(),
 		Oldest: oldest.Seq + 1, Held: r.held(), Snapshots: r.cfg.Store.Snapshots(),
 		Voting: r.freeToSign(), SitsOut: r.sitsOut(), Replaying: r.replaying(), Vouches: r.lender.Vouches(r.lendable()), Custody: r.custody(),
+		Spreads: r.spread.Owner.Spreads(),
 	}
 }

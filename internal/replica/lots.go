@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/spread"
 )
@@ -23,12 +22,7 @@ type longCheck struct {
 func (r *Replica) checkSignatures(whole *chain.Batch, verifier chain.Verifier) {
 	r.cfg.Env.Run(Parallel, func() func() {
 		unchecked := &putOff{Verifier: verifier}
-		collector := r.cfg.Pool.VerifierFor(whole, unchecked)
-		if rest, some := collector.(pool.OnlyAt); some {
-			rest.Verifier = unchecked
-			collector = rest
-		}
-		err := whole.Verify(r.chainID, collector)
+		err := whole.Verify(r.chainID, r.cfg.Pool.VerifierFor(whole, unchecked))
 		if err == nil && len(unchecked.claims) > spread.Lot {
 			return func() {
 				r.longChecks = append(r.longChecks, &longCheck{whole: whole, ref: whole.Header.Ref(), claims: unchecked.claims})
@@ -58,7 +52,7 @@ func (r *Replica) continueChecks() {
 			return true
 		case c.ref == r.height.wanted || c.ref == r.chain.Head().Tip || r.catchUp.Needs(c.ref) || r.isInPlay(c.ref):
 			r.runLot(c)
-		case !r.receiver.Expects(c.ref):
+		case !r.spread.Receiver.Expects(c.ref):
 			r.nextBodies.take(c.ref.ID)
 			r.chain.WrongBody(c.ref.ID) // so that it is fetched again, should it be wanted after all
 			return true
@@ -94,7 +88,7 @@ func (r *Replica) runLot(c *longCheck) {
 // nearlyChecked reports that no more than a lot's work is left on a batch that is all here.
 func (r *Replica) nearlyChecked(b chainstate.Batch) bool {
 	ref, count := b.Header.Ref(), int(b.Header.Count)
-	if effort, inParts := r.receiver.EffortLeft(ref); inParts {
+	if effort, inParts := r.spread.Receiver.EffortLeft(ref); inParts {
 		return effort <= spread.Lot
 	}
 	signatures := max(count-r.cfg.Pool.Owed(), 0)

@@ -22,8 +22,8 @@ type proposal struct {
 	// review is whether the block can follow the head, with sound evidence.
 	review    consensus.Verdict
 	reviewing bool
-	// fresh says that it brings a new batch, and seen that the pool has been told what is in that.
-	fresh, seen bool
+	// fresh says that it brings a new batch.
+	fresh bool
 }
 
 func (r *Replica) proposalAt(round chain.Round) *proposal {
@@ -48,7 +48,7 @@ func (r *Replica) onProposal(p *peer, m *wire.Message) {
 	if prop.vote.Value != vote.Value {
 		r.accuse(p, prop.proposer, prop.vote, vote)
 	} else if m.Shard != nil {
-		toAll, err := r.receiver.OnShard(p.Key, vote.Position, m)
+		toAll, err := r.spread.Receiver.OnShard(p.Key, vote.Position, m)
 		r.shun(p, &p.forgedBulk, err)
 		r.sendToAll(toAll)
 	}
@@ -80,7 +80,8 @@ func (r *Replica) keepProposal(p *wire.Proposal, proposer chain.Key) *proposal {
 	if p.Header.Height > r.height.number {
 		parent = r.height.candidates[p.Header.Parent]
 	}
-	if prop.fresh = r.receiver.Expect(p, proposer, parent.Tip); prop.fresh {
+	prop.fresh = r.spread.Receiver.Expect(p, proposer, parent.Tip)
+	if prop.fresh {
 		r.chain.Note(*p.Batch)
 	}
 	if p.Header.Height == r.height.number && r.checkNext(p.Header) == nil {
@@ -100,7 +101,7 @@ func (r *Replica) dropOldProposals() {
 		}
 		delete(r.proposals, at)
 	}
-	r.receiver.Retain(func(at chain.Position) bool { return r.proposals[at] != nil })
+	r.spread.Receiver.Retain(func(at chain.Position) bool { return r.proposals[at] != nil })
 }
 
 // reviewProposal decides whether this round's proposal is well formed, and takes in its evidence.

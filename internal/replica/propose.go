@@ -2,10 +2,10 @@ package replica
 
 import (
 	"errors"
-	"math"
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/peers"
@@ -18,7 +18,7 @@ const (
 	// checkPatience is how long it waits for a backlog of payments to be checked.
 	checkPatience = 250 * time.Millisecond
 	// streamPatience is how long it goes on streaming a backlog. Voters wait longer only while parts keep coming.
-	streamPatience = 700 * time.Millisecond
+	streamPatience = 400 * time.Millisecond
 	// forwardPatience lets payments reach a proposer that stands in after a failed round.
 	forwardPatience = 120 * time.Millisecond
 )
@@ -71,9 +71,8 @@ func (r *Replica) nearlyHolds(tip chain.BatchRef) bool {
 }
 
 // streams reports that this node's batch goes in parts. The fallback's payments keep their order only in a whole body.
-// After a failed round it goes whole too, since the runs that parts name may be what voters could not get.
 func (r *Replica) streams() bool {
-	return r.height.slowRounds == 0 && !r.orphans.Fallback().Only && r.cfg.Pool.Owed() == 0 && r.carryEnd() == r.chain.Head().Tip && r.streamer.Streams()
+	return !r.height.plain && !r.orphans.Fallback().Only && r.cfg.Pool.Owed() == 0 && r.carryEnd() == r.chain.Head().Tip && r.spread.Streamer.Streams()
 }
 
 // ledgerIsReady reports that the ledger and the pool have followed the head's batch.
@@ -82,16 +81,12 @@ func (r *Replica) ledgerIsReady() bool { return !r.ledger.moving && r.ledger.at 
 func (r *Replica) comingBatch(at chain.Time) spread.Batch {
 	// Earlier batches may have been too much to build, spread or check in time.
 	limit := max(r.cfg.Genesis.MaxBatch>>min(r.height.slowRounds, 4), 1)
-	most := r.sizer.Limit()
-	if owed := r.orphans.BatchLimit(); owed != math.MaxInt {
-		most = owed
-	}
-	return spread.Batch{Parent: r.chain.Head().Tip, Time: at, Limit: min(limit, most)}
+	return spread.Batch{Parent: r.chain.Head().Tip, Time: at, Limit: min(limit, r.orphans.BatchLimit()), FailedRounds: r.height.slowRounds}
 }
 
 func (r *Replica) streamAhead() {
 	if r.ledgerIsReady() && r.streams() {
-		r.runAndSend(r.streamer.NextPart(r.comingBatch(max(r.freshDue(), r.now)), r.planner))
+		r.runAndSend(r.spread.Streamer.NextPart(r.comingBatch(max(r.freshDue(), r.now)), r.planner))
 	}
 }
 
@@ -108,17 +103,14 @@ func (r *Replica) proposeFresh(owedOnly bool) {
 	if streams && !r.ledgerIsReady() {
 		return
 	}
-	if r.streamer.Busy() || (!owedOnly && !r.gathered()) {
+	if r.spread.Streamer.Busy() || (!owedOnly && !r.gathered()) {
 		r.streamAhead()
 		return
 	}
 	h.proposed = uint64(h.round()) + 1
-	if !r.origin.Spreading() {
-		r.forwarder.KeepOwn()
-	}
 	r.cfg.Log.Debug("batch due", "seq", r.chain.Head().Tip.Seq+1, "late", r.now.Sub(h.due), "streamed", streams)
 	if streams {
-		r.runAndSend(r.streamer.LastPart(r.comingBatch(r.now), r.planner()))
+		r.runAndSend(r.spread.Streamer.LastPart(r.comingBatch(r.now), r.planner))
 	} else {
 		r.buildFresh(owedOnly)
 	}
@@ -127,14 +119,15 @@ func (r *Replica) proposeFresh(owedOnly bool) {
 // gathered reports whether to stop waiting for payments.
 func (r *Replica) gathered() bool {
 	h := r.height
-	if h.round() > 0 && !r.carrying() && !r.origin.Spreading() && !r.reached(h.roundBegan.Add(forwardPatience)) {
+	if h.round() > 0 && !r.carrying() && !r.reached(h.roundBegan.Add(forwardPatience)) {
 		return false
 	}
 	began := r.freshDue()
-	if r.streams() && r.streamer.Backlogged() {
+	if r.streams() && r.spread.Streamer.Backlogged() {
 		return r.reached(began.Add(streamPatience))
 	}
-	return r.carrying() || !r.streamer.Unready(began) || r.reached(began.Add(checkPatience))
+	unready := r.spread.Offerer.Owes() || (!r.carrying() && r.spread.Streamer.Unready(began))
+	return !unready || r.reached(began.Add(checkPatience))
 }
 
 // nextTip chooses between a fresh batch, orphans, and leaving the tip where it is.
@@ -163,29 +156,36 @@ func (r *Replica) nextTip() (tip chain.BatchRef, fresh bool) {
 
 func (r *Replica) buildFresh(owedOnly bool) {
 	at, coming, planner := turns{r}.Present(), r.comingBatch(r.now), r.planner()
-	parent, now, limit, lastCheck := coming.Parent, coming.Time, coming.Limit, r.streamer.LastCheck()>>min(r.height.slowRounds, 4)
-	r.streamer.Close()
+	parent, now, limit := coming.Parent, coming.Time, coming.Limit
+	most, others := r.spread.Streamer.Whole(coming)
+	doneReading := func() {}
+	if owedOnly {
+		most = 0
+	}
 	var built *chain.Batch
 	var plan spread.Plan
 	r.ledger.noteWorkOn(parent)
 	r.run(Ledger, "build a batch", func() error {
+		var lots []ledger.Lot
+		lots, doneReading = others()
 		err := r.cfg.Store.MoveTo(parent)
 		if err != nil {
 			return unlessSettled(err)
 		}
-		selectPayments := r.cfg.Pool.SelectOwed
-		if !owedOnly {
-			r.cfg.Pool.Check(lastCheck)
-			selectPayments = r.cfg.Pool.Select
-		}
-		if built, err = r.cfg.Store.Build(parent, now, selectPayments(now, limit), limit); err != nil {
+		owed, rest := r.cfg.Pool.Select(now, limit, most, lots)
+		built, err = r.cfg.Store.BuildFrom(parent, now, limit,
+			&store.Serving{Lot: ledger.NewLot(r.chainID, owed, nil)},
+			&store.Serving{Lot: ledger.NewLot(r.chainID, rest, nil), Ration: new(r.cfg.Pool.OfferedRation())})
+		if err != nil {
 			return unlessSettled(err)
 		}
-		r.cfg.Pool.EndTurn()
-		r.cfg.Pool.Proposed(built)
 		plan = planner.Batch(built)
 		return nil
 	}, func() {
+		doneReading()
+		if (turns{r}).Present() == at {
+			r.spread.Streamer.Close()
+		}
 		if built != nil {
 			r.markStored(built)
 			r.proposeBuilt(at, built, plan)

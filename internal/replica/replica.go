@@ -8,12 +8,12 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/reclog"
-	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/anchorcopy"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/registrations"
 	"harbor.example/kestrel/internal/replica/signer"
+	"harbor.example/kestrel/internal/replica/spread"
 	"harbor.example/kestrel/internal/replica/startup"
 )
 
@@ -48,7 +48,7 @@ type Replica struct {
 	peers     map[chain.Key]*peer
 	connected []*peer
 	transfers
-	spreading
+	spread spread.Machines
 
 	start     *startup.Machine
 	freshness *startup.Freshness
@@ -138,12 +138,6 @@ func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 	}
 	if m.Batch != nil {
 		r.onBatch(p, m)
-	}
-	if len(m.Payments) > 0 {
-		// The sender keeps what doesn't fit, so a full pool is nobody's fault.
-		if err := r.cfg.Pool.Offer(r.offerer(from), r.now, m.Payments); !errors.Is(err, pool.ErrFull) {
-			r.complain(p, err)
-		}
 	}
 	r.onHeaders(m.Headers)
 	r.onBatchHeaders(m.BatchHeaders)

@@ -3,35 +3,19 @@ package replica
 import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
-	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/consensus"
+	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/spread"
 )
 
 const heightsStreamed = spread.HeightsStreamed
 
-// spreading is the machines that get payments to every validator.
-type spreading struct {
-	runs      *spread.Runs
-	origin    *spread.Origin
-	forwarder *spread.Forwarder
-	streamer  *spread.Streamer
-	receiver  *spread.Receiver
-	sizer     *spread.Sizer
-}
-
 func (r *Replica) openSpreading() {
-	shared := spread.Config{
+	r.spread = spread.New(spread.Config{
 		Genesis: r.cfg.Genesis, ChainID: r.chainID, Self: r.self, Key: r.cfg.Key, Verifier: r.cfg.Verifier,
 		Clock: &r.clock, Peers: r.table, Chain: r.chain, Turns: turns{r}, Pool: r.cfg.Pool, Packer: r.cfg.Store,
-		DirectBytes: r.cfg.DirectBytes, LeastRun: r.cfg.LeastRun, Log: r.cfg.Log,
-	}
-	r.runs = spread.NewRuns(shared)
-	r.origin = spread.NewOrigin(r.runs)
-	r.forwarder = spread.NewForwarder(shared, r.cfg.Pool)
-	r.receiver = spread.NewReceiver(r.runs, r.catchUp.Needs)
-	r.streamer = spread.NewStreamer(r.receiver)
-	r.sizer = spread.NewSizer(r.cfg.Genesis.MaxBatch)
+		DirectBytes: r.cfg.DirectBytes, AlwaysBusy: r.cfg.AlwaysBusy, Log: r.cfg.Log,
+	}, r.catchUp.Needs)
 }
 
 // turns answers spread's questions about consensus.
@@ -56,22 +40,16 @@ func (t turns) Proposes(key chain.Key, at chain.Position) bool {
 }
 
 func (t turns) FirstUp(number chain.Height, round chain.Round) chain.Key {
-	return t.r.firstUp(number, round)
-}
-
-func (r *Replica) firstUp(number chain.Height, round chain.Round) chain.Key {
-	rota := r.rotaAt(number)
+	rota := t.r.rotaAt(number)
 	for i := range chain.Round(len(rota)) {
-		if key := rota.Proposer(round + i); r.proposerPresence(key) == consensus.Up {
+		if key := rota.Proposer(round + i); t.r.proposerPresence(key) == consensus.Up {
 			return key
 		}
 	}
-	return r.self
+	return t.r.self
 }
 
-func (r *Replica) slotOf(proposer chain.Key, number chain.Height) uint64 {
-	return spread.Slot(r.fork, number, proposer)
-}
+func (t turns) Level() bool { return t.r.ledger.arrived+peers.Slack >= t.r.carryEnd().Seq }
 
 func (r *Replica) planner() spread.Planner {
 	return spread.Planner{Relays: r.table.Relays(r.progress()), DirectBytes: r.cfg.DirectBytes}
@@ -103,30 +81,36 @@ func (r *Replica) runAndSend(job spread.SendJob) {
 		done := job()
 		return func() {
 			out := done()
-			r.sendEach(out.ToRelays)
 			r.sendToAll(out.ToAll)
+			r.sendEach(out.ToEach)
 		}
 	})
 }
 
-// onSpread takes what a message has of runs and parts.
+// onSpread takes what a message has of payments, runs and parts.
 func (r *Replica) onSpread(p *peer, m *wire.Message) {
 	var toAll *wire.Message
 	var job spread.Job
 	var err error
 	switch {
 	case m.Part != nil:
-		toAll, job, err = r.receiver.OnPart(p.Key, m)
+		toAll, job, err = r.spread.Receiver.OnPart(p.Key, m)
 	case m.Bundle != nil:
-		toAll, job, err = r.runs.OnBundle(p.Key, m)
+		toAll, job, err = r.spread.Runs.OnBundle(p.Key, m)
 	case len(m.Run) > 0:
-		r.runs.OnRun(p.Key, m.Run)
+		r.spread.Runs.OnRun(p.Key, m)
+	case len(m.Checked) > 0:
+		r.spread.Runs.OnChecked(p.Key, m.Checked)
+	case len(m.Handed) > 0:
+		r.complain(p, r.spread.Owner.OnHanded(p.Key, m.Handed))
+	case len(m.Payments) > 0:
+		r.complain(p, r.spread.Tray.OnOffer(p.Key, m.Payments))
 	case len(m.Pulled) > 0:
-		r.counters.RunsPulled += uint64(r.runs.OnPulled(p.Key, m.Pulled))
+		r.counters.RunsPulled += uint64(r.spread.Runs.OnPulled(p.Key, m.Pulled))
 	case len(m.Lacks) > 0:
-		r.runs.OnLacks(p.Key, m.Lacks)
+		r.spread.Runs.OnLacks(p.Key, m.Lacks)
 	case len(m.WantRuns) > 0:
-		r.runs.Serve(p.Key, m.WantRuns, func(answer *wire.Message) bool {
+		r.spread.Runs.Serve(p.Key, m.WantRuns, func(answer *wire.Message) bool {
 			allowed := r.budget.Allows(p.Peer)
 			if allowed {
 				r.answer(p, answer)
@@ -140,7 +124,7 @@ func (r *Replica) onSpread(p *peer, m *wire.Message) {
 }
 
 func (r *Replica) checkRebuiltBodies() {
-	for body, ok := r.receiver.NextBody(); ok; body, ok = r.receiver.NextBody() {
+	for body, ok := r.spread.Receiver.NextBody(); ok; body, ok = r.spread.Receiver.NextBody() {
 		r.checkBody(body.Ref, func() ([]byte, chain.Verifier, error) {
 			whole, err := body.Rebuild()
 			return whole, r.cfg.Verifier, err
@@ -150,48 +134,30 @@ func (r *Replica) checkRebuiltBodies() {
 
 // spreadPayments does all that is due for payments on their way. The batch being voted on comes first.
 func (r *Replica) spreadPayments() {
-	h := r.height
+	h, s := r.height, r.spread
 	r.draftBatches()
-	r.runBeside(r.runs.NextCheck(r.receiver.Finishing(), r.proposerOf(h.round()) == r.self))
-	r.runAndSend(r.runs.NextResend(r.planner))
-	r.runAndSend(r.origin.Next(h.slowRounds > 0, r.sizer.Limit(), r.planner))
-	r.forwardPayments()
+	s.Runs.Age()
+	finishing := s.Receiver.Finishing()
+	r.runBeside(s.Runs.NextCheck(finishing, r.proposerOf(h.round()) == r.self))
+	if !finishing {
+		r.runBeside(s.Tray.NextCheck())
+		r.runBeside(s.Owner.NextCheck())
+	}
+	r.runAndSend(s.Runs.NextResend(r.planner))
+	round := r.offeringRound()
+	r.sendEach(s.Witness.Next(round))
+	r.runAndSend(s.Offerer.Next(round))
+	r.runAndSend(s.Owner.NextBeat(r.planner))
 }
 
-func (r *Replica) forwardPayments() {
+func (r *Replica) offeringRound() spread.Round {
 	h := r.height
-	prop := r.proposalAt(h.round())
-	round := spread.Round{Due: h.due, Carrying: r.carrying(), Spreading: r.origin.Spreading(), Taken: prop != nil || h.machine == nil}
-	if prop != nil && prop.fresh && !prop.seen && r.chain.Batch(prop.signed.Header.Tip.ID).Stage < chainstate.Checked {
-		round.Unseen = &prop.proposer
+	round := spread.Round{Due: h.due, NextDue: h.due.Add(r.cfg.Genesis.BlockInterval), Taken: h.machine == nil || r.proposalAt(h.round()) != nil}
+	if r.paymentsOverdue() {
+		round.Due = r.now
 	}
-	sends, coming := r.forwarder.Step(round)
-	r.sendEach(sends)
-	// It can't propose without the batch before, so that one comes first.
-	if coming.Proposer == r.self && !round.Carrying && !r.orphans.Fallback().Only && !r.receiver.Finishing() {
-		r.runBeside(r.streamer.NextCheck(coming.Height))
+	if r.carrying() || h.machine == nil {
+		round.NextDue = r.now // this block may take only orphans
 	}
-}
-
-// pruned follows the pool's pruning at a tip, which took some of this node's payments.
-func (r *Replica) pruned(tip chain.BatchRef, ownSettled int) {
-	r.cfg.Pool.LimitBacklog(r.forwarder.Settled(ownSettled, r.runs.Basis(r.sizer.Limit())))
-	r.runs.Settled(tip, r.sizer.Full(int(r.chain.Batch(tip.ID).Header.Count)))
-}
-
-// sizeByCommit learns from a fresh batch that this node saw proposed. One that it only caught up on says nothing of the pace.
-func (r *Replica) sizeByCommit(block chain.Header) {
-	h := r.height
-	if prop := r.proposalAt(h.round()); prop != nil && prop.fresh && prop.signed.Header == block {
-		r.sizer.Committed(int(prop.signed.Batch.Count), r.now.Sub(max(h.due, h.roundBegan)), judge{r, h}.RoundTrip())
-	}
-}
-
-// sizeByFailure learns from a round that failed although its proposer was there.
-func (r *Replica) sizeByFailure(prop *proposal) {
-	count := r.receiver.Streamed()
-	if prop != nil && prop.fresh {
-		count = int(prop.signed.Batch.Count)
-	}
-	r.sizer.Failed(count)
+	return round
 }

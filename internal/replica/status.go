@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/spread"
 )
 
 // Status is a replica's state, for clients and operators.
@@ -53,8 +54,17 @@ type Status struct {
 	UnanchoredPayments uint64     `json:"unanchored_payments"`
 	Disk               DiskStatus `json:"disk"`
 
-	Carry    *CarryStatus `json:"carry,omitempty"`
-	Counters Counters     `json:"counters"`
+	Payments PaymentsStatus `json:"-"`
+	Carry    *CarryStatus   `json:"carry,omitempty"`
+	Counters Counters       `json:"counters"`
+}
+
+// PaymentsStatus shows how near the chain is to overload.
+type PaymentsStatus struct {
+	spread.RunStats
+	// Offered counts the payments that wait for this node's turn, and Fullness is the newest batch's part of max_batch.
+	Offered  int
+	Fullness float64
 }
 
 // CarryStatus is the progress of a carry, in batch sequence numbers.
@@ -113,6 +123,8 @@ func (r *Replica) Status() Status {
 		}
 	}
 	s.UnanchoredPayments, s.Disk = r.unanchoredPayments(), r.room.status
+	fullness := float64(r.chain.Batch(r.chain.Head().Tip.ID).Header.Count) / float64(r.cfg.Genesis.MaxBatch)
+	s.Payments = PaymentsStatus{r.spread.Runs.Stats(), r.spread.Tray.Len(), fullness}
 	if r.carrying() {
 		s.Carry = &CarryStatus{
 			From: r.anchor.Base(r.fork).Tip.Seq, Tip: r.chain.Head().Tip.Seq, Held: r.held(), Target: r.carryEnd().Seq,

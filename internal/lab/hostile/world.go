@@ -138,7 +138,8 @@ func (w *world) Batch(tip chain.BatchRef) (batch *chain.Batch) {
 		}
 		built := make(chan *chain.Batch)
 		m.Run(replica.Ledger, func() func() {
-			own, _ := m.node.Store.Build(tip, w.Now(), m.node.Pool.Select(w.Now(), 1), 1) // nil if the node lacks the tip
+			waiting, _ := m.node.Pool.Offers(0, false, 1)
+			own, _ := m.node.Store.Build(tip, w.Now(), waiting, 1) // nil if the node lacks the tip
 			built <- own
 			return nil
 		})

@@ -152,7 +152,8 @@ func (f forger) forgePart(m *wire.Message) bool {
 	case 0:
 		step.Spelled = forged
 	case 1:
-		step.Picks = []pack.Pick{{Run: pack.Name(forged), Chosen: pick(f.w.dice, nil, []byte{1}, []byte{0xff, 0xff})}}
+		step.Picks = []pack.Pick{{Run: pack.Name(forged), Source: pick[uint16](f.w.dice, 0, 1, 0xffff)}}
+		step.Grants = []pack.Grant{{Overdrafts: -1}}
 		for _, n := range f.w.nodes {
 			if f.w.dice.chance(0.7) {
 				f.w.transmit(f.p, n, &wire.Message{Run: forged})

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/shard"
 	"harbor.example/kestrel/internal/peer/wire"
@@ -66,7 +65,7 @@ func (h *heavyTurn) sendSpelled() { h.sendPart(&pack.Step{Spelled: h.packed(h.pa
 
 // sendRuns spreads half of the payments as the proposer's own runs, which its allowance has room for.
 func (h *heavyTurn) sendRuns() (picks []pack.Pick) {
-	for some := range slices.Chunk(h.payments[:len(h.payments)/2], pool.MaxRun/4) {
+	for some := range slices.Chunk(h.payments[:len(h.payments)/2], spread.MaxRun/4) {
 		run := h.packed(some)
 		picks = append(picks, pack.Pick{Run: pack.Name(run)})
 		h.sendAll(&wire.Message{Run: run})

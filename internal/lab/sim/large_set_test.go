@@ -18,6 +18,7 @@ func playLarge(t *testing.T, maxBatch int, script func(*world)) {
 	p := quietPlan(1)
 	noWallets(&p)
 	p.validators, p.maxValidators, p.maxBatch, p.rich = largeSet, largeSet, maxBatch, true
+	p.extraWallets = 10 * largeSet
 	if v := simulate(p, nil, script).Violation; v != nil {
 		t.Fatal(v)
 	}
@@ -80,21 +81,19 @@ func TestLargeSetRelaysEveryShardOfABatchThatIsNotStreamed(t *testing.T) {
 func TestLargeSetCommitsAPileAtTheProposerAndPullsNoBatch(t *testing.T) {
 	t.Parallel()
 	playRelayed(t, 1<<17, func(w *world, turn turn, _ []*node) int {
-		for nonce := range 1000 {
-			turn.proposer.process.submit(w.newPaymentFor(1, uint64(nonce), longLife))
-		}
-		return 1000
+		w.payAt(turn.proposer, 1, 9000)
+		return 9000
 	}, func(shards *relayWatch) bool { return shards.ofProposals == 0 })
 }
 
-// The last run leaves 190 ms before the batch is due, so these are the latest payments that a busy proposer can take.
+// The last run has left by then, so the proposer spells these out.
 func TestLargeSetCommitsABusyProposersLatePayments(t *testing.T) {
 	t.Parallel()
 	const early, late = 12_000, 1000
 	playRelayed(t, 32*early, func(w *world, turn turn, _ []*node) int {
-		w.payAt(turn.proposer, 1, early)
-		w.runToDue(turn, -200*time.Millisecond)
-		w.payAt(turn.proposer, 2, late)
+		w.payAt(turn.proposer, w.senderOwnedBy(turn.proposer, 0), early)
+		w.runToDue(turn, -100*time.Millisecond)
+		w.payAt(turn.proposer, w.senderOwnedBy(turn.proposer, 1), late)
 		return early + late
 	}, func(shards *relayWatch) bool { return shards.ofRuns > 0 })
 }

@@ -9,7 +9,7 @@ func withLoad(p plan) plan {
 	p.maxValidators, p.byzantine = p.validators+p.spares, min(p.byzantine, (p.validators-1)/3)
 	p.faults, p.tricks = someOf(d, p.faults, pick(d, 0, 0, 0.3)), someOf(d, p.tricks, pick(d, 0, 0.5))
 	p.bulky, p.rich, p.realSignatures, p.encode, p.manyLostDisks = true, true, false, false, false
-	p.blockInterval, p.jobTime, p.directBytes, p.leastRun = time.Second, time.Millisecond, 0, 0
+	p.blockInterval, p.jobTime, p.directBytes, p.alwaysBusy = time.Second, time.Millisecond, 0, false
 	p.maxBatch, p.crowdWallets = pick(d, 500, 1000, 2000), 1000
 	p.extraWallets += p.crowdWallets
 	p.pests, p.pestPost, p.pestPayments = someOf(d, pestNames, pick(d, 0.2, 0.5, 1)), pick(d, 2000, 30_000), 500_000

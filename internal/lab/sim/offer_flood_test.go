@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -21,7 +20,7 @@ func TestGuestsFillTheOfferPool(t *testing.T) {
 				w.wallets.stopped = true
 				w.commitBlocks(2)
 				validators, follower := w.nodes[:4], w.nodes[4]
-				room := pool.DefaultLimits(w.plan.maxBatch).Offered
+				room := 1 << 17
 				var junk []byte
 				for i := range uint64(room) {
 					p := chain.Payment{From: w.wallets.keys[2].Public(), Nonce: 1000 + i, Expires: w.now.Add(longLife).Seconds()}

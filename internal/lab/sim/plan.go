@@ -21,8 +21,8 @@ type plan struct {
 	maxBatch             int
 	// directBytes of 1 makes even the smallest batch spread as shards.
 	directBytes int
-	// leastRun of 1 makes validators spread even one payment as a run.
-	leastRun int
+	// alwaysBusy sends even one payment to its owner.
+	alwaysBusy bool
 	// gatherFrom of 1 makes even the smallest set send its votes by way of collectors.
 	gatherFrom int
 	// mayPrune stands in for an archive behind every node.
@@ -130,7 +130,7 @@ func drawPlan(seed uint64, validators int) plan {
 	p.manyLostDisks = d.chance(0.2)
 	p.healedFor = pick(d, 0, 0, 12*time.Second, 30*time.Second)
 	p.directBytes = pick(d, 0, 1)
-	p.leastRun = pick(d, 0, 1, 1, 3)
+	p.alwaysBusy = pick(d, false, true, true, false)
 	if seed%3 != 0 {
 		p.summaries = anchor.Period{Batches: p.snapshotEvery}
 	}

@@ -80,7 +80,7 @@ func (p *process) assemble() (err error) {
 	if p.store, err = w.openStore(p.data); err != nil {
 		return err
 	}
-	p.pool = pool.New(w.chainID, p.verifier(), p.store, pool.DefaultLimits(w.plan.maxBatch))
+	p.pool = pool.New(w.chainID, p.store, pool.DefaultLimit(w.plan.maxBatch))
 	layout := history.TinyLayout
 	if w.plan.bulky {
 		layout = history.Layout{}
@@ -95,7 +95,7 @@ func (p *process) assemble() (err error) {
 	p.watch = &watch{Observer: p.history, p: p}
 	p.replica, err = replica.Open(replica.Config{
 		Genesis: w.genesis, Key: watchedKey{p.node}, Verifier: p.verifier(), Challenge: p.challenge, Seed: binary.BigEndian.Uint64(p.challenge[:]),
-		Relay: w.plan.relay, SnapshotEvery: w.plan.snapshotEvery, MayPrune: w.plan.mayPrune, SegmentBytes: 4096, DirectBytes: w.plan.directBytes, LeastRun: w.plan.leastRun, GatherFrom: w.plan.gatherFrom,
+		Relay: w.plan.relay, SnapshotEvery: w.plan.snapshotEvery, MayPrune: w.plan.mayPrune, SegmentBytes: 4096, DirectBytes: w.plan.directBytes, AlwaysBusy: w.plan.alwaysBusy, GatherFrom: w.plan.gatherFrom,
 		Data: p.data, SignerDir: p.signerDisk, Store: p.store, Pool: p.pool, Env: p, Observer: p.watch, Log: p.logger(),
 	}, p.localTime())
 	return err

@@ -11,7 +11,8 @@ import (
 
 func spreadingSet(p *plan) {
 	noWallets(p)
-	p.validators, p.maxValidators, p.maxBatch, p.leastRun, p.rich, p.latency = 20, 20, 4000, 1, true, 70*time.Millisecond
+	p.validators, p.maxValidators, p.maxBatch, p.alwaysBusy, p.rich, p.latency = 20, 20, 4000, true, true, 70*time.Millisecond
+	p.extraWallets = 200
 }
 
 // expectNoSetback fails if a round has failed or a batch was pulled whole since it was called.
@@ -42,7 +43,7 @@ func TestARunShownToTheProposerAloneCostsNoRound(t *testing.T) {
 			return from == origin && (len(m.Pulled) > 0 || (len(m.Run) > 0 && to != turn.proposer))
 		})()
 		w.runToDue(turn, -200*time.Millisecond)
-		w.payAt(origin, 1, 100)
+		w.payAt(origin, w.senderOwnedBy(origin, 0), 100)
 		w.expectNextBatchOf(100)
 		took := w.now.Sub(turn.due)
 		t.Logf("it committed %s after it was due", took)
@@ -64,7 +65,7 @@ func TestARunGetsPastAFifthOfHostileRelays(t *testing.T) {
 			}
 			return from.index%5 == 0 && (len(m.Pulled) > 0 || (m.Shard != nil && !m.Relay))
 		})()
-		w.payAt(w.bystander(turn), 1, 100)
+		w.payAt(w.bystander(turn), w.senderOwnedBy(w.bystander(turn), 0), 100)
 		w.expectNextBatchOf(100)
 		took := w.now.Sub(turn.due)
 		t.Logf("it committed %s after it was due", took)
@@ -76,7 +77,7 @@ func TestARunGetsPastAFifthOfHostileRelays(t *testing.T) {
 // countSendings counts the messages that carry a payment from its origin to a peer.
 func (w *world) countSendings(origin *node, count *int) (stop func()) {
 	return w.drop(func(from, _ *node, m *wire.Message) bool {
-		if from == origin && (len(m.Run) > 0 || len(m.Payments) > 0) {
+		if from == origin && (len(m.Run) > 0 || len(m.Payments) > 0 || len(m.Handed) > 0) {
 			*count++
 		}
 		return false
@@ -91,7 +92,7 @@ func TestRunsOutliveAFailedRound(t *testing.T) {
 		origin, sendings := w.bystander(turn), 0
 		defer w.countSendings(origin, &sendings)()
 		w.loseProposals(turn, 1)
-		w.payAt(origin, 1, 100)
+		w.payAt(origin, w.senderOwnedBy(origin, 0), 100)
 		w.expectNextBatchOf(100)
 		w.expect(sendings == len(w.nodes)-1, "the origin sent %d messages", sendings)
 	})

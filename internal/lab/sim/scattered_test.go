@@ -31,7 +31,7 @@ func TestAScatteredBacklogClears(t *testing.T) {
 			t.Parallel()
 			shape := func(p *plan) {
 				spreadingSet(p)
-				p.validators, p.maxValidators, p.leastRun, p.extraWallets = s.validators, s.validators, 0, s.senders
+				p.validators, p.maxValidators, p.alwaysBusy, p.extraWallets = s.validators, s.validators, false, s.senders
 			}
 			once(t, 0, shape, func(w *world) {
 				committed := s.play(w)

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 // Each node has too few payments to count as a pile, but together they are more than a proposer spells out.
@@ -11,7 +13,7 @@ func TestASurgeOnAQuietChainEntersTheNextBatch(t *testing.T) {
 	const validators, each = 12, 600
 	shape := func(p *plan) {
 		spreadingSet(p)
-		p.validators, p.maxValidators, p.maxBatch, p.leastRun, p.extraWallets = validators, validators, 20_000, 0, validators
+		p.validators, p.maxValidators, p.maxBatch, p.alwaysBusy, p.extraWallets = validators, validators, 20_000, false, validators
 	}
 	once(t, 0, shape, func(w *world) {
 		w.commitBlocks(3)
@@ -60,11 +62,12 @@ func TestTheBatchThatEndsACarryTakesMoreThanAPart(t *testing.T) {
 	}
 	once(t, 0, shape, func(w *world) {
 		w.commitBlocks(2)
-		w.resetNow()
-		w.runFor(20 * time.Millisecond) // a block of the old fork is due at the deadline, and must take none of them
+		w.untilHealed(w.drop(func(_, _ *node, m *wire.Message) bool { return m.Proposal != nil && m.Proposal.Header.Fork == 0 }))
 		for i := range validators {
 			w.payAt(w.nodes[i], payingWallets+i, each)
 		}
+		w.runFor(time.Second)
+		w.resetNow()
 		began := w.now
 		w.within(commitLimit, "the end of the carry", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
 		tip := w.model.batch(w.model.head().Tip.ID).header

@@ -89,10 +89,10 @@ func describeMessage(m *wire.Message) string {
 	if s := m.Survey; s != nil {
 		add("survey %d/%d valid %d yours=%t recovering=%t", s.Fork, s.Height, s.Valid, s.Yours != nil, s.Recovering)
 	}
-	names := [...]string{"payments", "entries", "commits", "headers", "batch headers", "bytes of a run", "runs wanted", "runs pulled", "runs lacked"}
+	names := [...]string{"payments", "entries", "commits", "headers", "batch headers", "bytes of a run", "runs wanted", "runs pulled", "runs lacked", "handed", "runs checked"}
 	for i, count := range [...]int{
 		len(m.Payments) / chain.PaymentSize, len(m.Entries), len(m.Commits), len(m.Headers), len(m.BatchHeaders),
-		len(m.Run), len(m.WantRuns), len(m.Pulled), len(m.Lacks),
+		len(m.Run), len(m.WantRuns), len(m.Pulled), len(m.Lacks), len(m.Handed) / chain.PaymentSize, len(m.Checked) / len(wire.RunName{}),
 	} {
 		if count > 0 {
 			add("%d %s", count, names[i])

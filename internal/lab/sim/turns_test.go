@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/shard"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/spread"
 )
 
 // A turn is the height after the head, and who proposes around it.
@@ -63,13 +64,28 @@ func (w *world) payAt(n *node, sender, count int) (last *payment) {
 	return last
 }
 
+// senderOwnedBy returns an extra wallet whose first owner is a node, after some others that are.
+func (w *world) senderOwnedBy(n *node, skip int) int {
+	for sender := payingWallets; sender < len(w.wallets.keys); sender++ {
+		if spread.OwnersOf(w.members.latest(), w.wallets.keys[sender].Public())[0] != n.id {
+			continue
+		}
+		if skip == 0 {
+			return sender
+		}
+		skip--
+	}
+	w.fail("the script", "%s owns too few of the plan's extra wallets", n)
+	return 0
+}
+
 func (w *world) expectNextBatchOf(count int) {
 	w.commitBlocks(1)
 	tip := w.model.batch(w.model.head().Tip.ID).header
 	w.expect(int(tip.Count) == count, "batch %d holds %d payments, want %d", tip.Seq, tip.Count, count)
 }
 
-func TestOnlyNewPaymentsGoOnToTheNextProposerOnceAProposalIsDue(t *testing.T) {
+func TestAPaymentIsOfferedOnceToEachTurnThatCanStillTakeIt(t *testing.T) {
 	t.Parallel()
 	play(t, 3, noWallets, func(w *world) {
 		turn := w.awaitTurn(func(t turn) bool { return t.next != t.proposer && t.next != t.standIn })
@@ -87,8 +103,10 @@ func TestOnlyNewPaymentsGoOnToTheNextProposerOnceAProposalIsDue(t *testing.T) {
 		w.runToDue(turn, 50*time.Millisecond)
 		late := w.payAt(w.bystander(turn), 2, 1)
 		w.runToDue(turn, 900*time.Millisecond)
-		w.expect(slices.Equal(sentTo[early.Payment], []*node{turn.proposer}), "the early one went to %v, want %s", sentTo[early.Payment], turn.proposer)
-		w.expect(slices.Equal(sentTo[late.Payment], []*node{turn.next}), "the late one went to %v, want %s", sentTo[late.Payment], turn.next)
+		for name, pay := range map[string]*payment{"early": early, "late": late} {
+			to := sentTo[pay.Payment]
+			w.expect(slices.Equal(to, []*node{turn.proposer, turn.next}), "the %s one went to %v, want %s and %s", name, to, turn.proposer, turn.next)
+		}
 		w.expectNextBatchOf(2) // the stand-in gets both
 	})
 }

@@ -6,23 +6,29 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/payments/pool"
+	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/spread"
 )
 
-// One validator with a stake of 1 in 4,001 sends each honest node 13 runs that no other node gets, and then leaves.
-// Each run has one good payment, so every honest proposer names all 13. They take more room than a voter gives to
-// what it pulls for one proposer, so no voter ever has them all. A voter that lacks only runs takes the batch to be
-// still arriving, and so does not pull it whole. Every round fails, and runs age only when a batch commits.
+// One validator sends each honest node 13 runs that no other node gets, and then leaves. Each run has one good payment.
+// Were an honest proposer to name them all, no voter would get them in time, and every round would fail.
 //
-// The liar first has one run of ordinary payments committed, which earns it the room. max_batch is the default.
+// The liar first has one run of ordinary payments committed, and tells each proposer that it has checked all that it
+// showed. Its stake is 1 in 4,001, whose credit allows only small runs, or just under a third. max_batch is the default.
 // In the control it shows one set of those runs to everyone.
 func TestUnobtainableRunsHaltTheChain(t *testing.T) {
 	const watched = 5 * time.Minute
 	for _, c := range []struct {
 		name          string
 		hidden, reset bool
-	}{{"control", false, false}, {"attack", true, false}, {"attack, and then a reset", true, true}} {
+		stake         chain.Stake
+		size          uint64
+	}{
+		{"control", false, false, 1999, spread.MaxRun}, {"attack", true, false, 1999, spread.MaxRun},
+		{"attack, and then a reset", true, true, 1999, spread.MaxRun},
+		{"attack by a cheap seat", true, false, 1, 100}, {"attack by a cheap seat, and then a reset", true, true, 1, 100},
+	} {
 		t.Run(c.name, func(t *testing.T) {
 			shape := func(p *plan) {
 				noWallets(p)
@@ -30,7 +36,7 @@ func TestUnobtainableRunsHaltTheChain(t *testing.T) {
 			}
 			once(t, 0, shape, func(w *world) {
 				honest, liar := w.nodes[:4], w.nodes[4]
-				w.register(liar.key, 1)
+				w.register(liar.key, c.stake)
 				w.within(commitLimit, "the liar is seated", func() bool { return w.model.head().SetCursor == 1 })
 				liar.byzantine = true
 				const sender = payingWallets
@@ -41,10 +47,14 @@ func TestUnobtainableRunsHaltTheChain(t *testing.T) {
 				}
 				show := func(to []*node, payments []chain.Payment) {
 					run, _ := liar.process.store.Pack(nil, payments, 0)
-					each(to, func(n *node) { w.transmit(liar.process, n, &wire.Message{Run: run}) })
+					name := pack.Name(run)
+					each(to, func(n *node) {
+						w.transmit(liar.process, n, &wire.Message{Run: run})
+						w.transmit(liar.process, n, &wire.Message{Checked: name[:]})
+					})
 				}
 
-				payments, last := make([]chain.Payment, pool.MaxRun), (*payment)(nil)
+				payments, last := make([]chain.Payment, c.size), (*payment)(nil)
 				for i := range payments {
 					last = spend(uint64(i))
 					payments[i] = last.Payment
@@ -54,9 +64,9 @@ func TestUnobtainableRunsHaltTheChain(t *testing.T) {
 				w.within(commitLimit, "the liar's payments commit", func() bool { return w.hasCommitted(last) })
 				w.runFor(200 * time.Millisecond)
 
-				// The rest of each run has a used nonce, so nobody checks it.
+				// The rest of each run has a used nonce.
 				for k := range uint64(13) {
-					good := spend(pool.MaxRun + k).Payment
+					good := spend(c.size + k).Payment
 					for i, n := range honest {
 						for at := range payments {
 							payments[at] = chain.Payment{From: last.From, To: last.From, Amount: math.MaxUint64, Reference: math.MaxUint64 - uint64(i)}

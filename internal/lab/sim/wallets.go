@@ -133,7 +133,7 @@ func (w *world) submitAnywhere(pay *payment) {
 
 // post does what the API does with a POST, and reports whether the payment was taken. A nil process is a node that is down.
 func (p *process) post(pay *payment) (taken bool) {
-	if p == nil || p.pool.Full() || p.pool.Backlogged(p.localTime(), &pay.Payment, pay.id) != nil {
+	if p == nil || p.pool.Full() || p.pool.Backlogged(&pay.Payment, pay.id) != nil {
 		return false
 	}
 	p.charge(1, p.w.plan.signatureTime)
@@ -150,7 +150,7 @@ func (p *process) submit(pay *payment) (taken bool) {
 		if final, _, _ := p.store.Final(pay.From); !exists || pay.Nonce < final.Nonce || pay.ExpiredAt(p.localTime()) {
 			return errRefused
 		}
-		return p.pool.Submit(p.localTime(), &pay.Payment)
+		return p.pool.Submit(p.localTime(), &pay.Payment, pay.id)
 	})
 	if err == nil && p.honest() {
 		p.checkReceipt(pay, receipt)

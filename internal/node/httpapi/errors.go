@@ -7,7 +7,6 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/payments/history"
-	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/payments/store"
 )
 
@@ -39,7 +38,7 @@ func (s *server) explain(err error, route string) *api.Error {
 		code = api.CodeGone
 	case is(history.ErrBadCursor):
 		code = api.CodeBadRequest
-	case is(history.ErrFull), is(pool.ErrFull):
+	case is(history.ErrFull):
 		code = api.CodeOverloaded
 	case isBusy(err), is(context.Canceled), is(context.DeadlineExceeded):
 		code = api.CodeNotReady

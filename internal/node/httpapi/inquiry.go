@@ -69,6 +69,8 @@ func (q *inquiry) answered() bool {
 		return true
 	case q.err != nil:
 		return !errors.Is(q.err, history.ErrUnknown) && !isBusy(q.err)
+	case q.record.Receipt.Reason == chain.ReasonGivenUp:
+		return true
 	case q.status == chain.StatusFinal:
 		return q.record.Receipt.Status.Settled()
 	}

@@ -513,6 +513,8 @@ components:
               enum: [bad_request, malformed_payment, bad_signature, unknown_sender, bad_payee, expired, expiry_too_far, nonce_too_far,
                 nonce_used, no_proof, not_found, method_not_allowed, gone, wrong_chain, too_large, overloaded, internal, not_ready, cut_off]
             message: {type: string}
+            send_first: {type: integer, format: int64, description: "With overloaded: the sender's lowest nonce that the node lacks."}
+            retry_after_ms: {type: integer, description: "With overloaded: how long to wait before sending the payment again."}
     Payment:
       type: object
       description: |
@@ -551,7 +553,7 @@ components:
         height: {type: integer, description: Only if a block holds the payment.}
         batch: {$ref: "#/components/schemas/Hex32"}
         index: {type: integer, description: The payment's place in the batch.}
-        reason: {type: string, enum: [insufficient_funds, replaced, expired]}
+        reason: {type: string, enum: [insufficient_funds, replaced, expired, overdraft, new_account, given_up]}
         time: {type: integer, format: int64, description: "The batch's, in Unix milliseconds."}
         waits_for_nonce: {type: integer, format: int64, description: "In a lookup by ID: the sender's next nonce, if that is below this payment's."}
     AccountPayment:

@@ -6,6 +6,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/history"
 )
 
 const (
@@ -27,7 +28,7 @@ func (s *server) getReceipt(c *call) error {
 }
 
 func (s *server) sendReceipt(c *call, id chain.Hash, wish wish) error {
-	q := &inquiry{wish: wish, watch: s.past.Watch(id)}
+	q := &inquiry{wish: wish, watch: s.watchWithReason(id)}
 	if err := s.pursue(c, q); err != nil {
 		return err
 	}
@@ -35,11 +36,31 @@ func (s *server) sendReceipt(c *call, id chain.Hash, wish wish) error {
 		return about("payment", id, q.err)
 	}
 	record := &q.record
+	s.addReason(record)
 	body := record.Receipt.AppendJSON(make([]byte, 0, 320))
 	if record.WaitsFor != nil {
 		body = fmt.Appendf(body[:len(body)-1], `,"waits_for_nonce":%d}`, *record.WaitsFor)
 	}
 	return c.send(jsonType, append(body, '\n'))
+}
+
+// watchWithReason also finds that the pool has given the payment up, which ends a wait. It asks only when the pool has given up more.
+func (s *server) watchWithReason(id chain.Hash) func() (history.Record, error) {
+	watch, givenUp := s.past.Watch(id), uint64(0)
+	return func() (history.Record, error) {
+		record, err := watch()
+		if now := s.Pool.Stats().GivenUp; err == nil && now != givenUp {
+			givenUp = now
+			s.addReason(&record)
+		}
+		return record, err
+	}
+}
+
+func (s *server) addReason(record *history.Record) {
+	if record.Receipt.Status == chain.StatusPending {
+		record.Receipt.Reason = s.Pool.Why(s.Now(), &record.Payment, record.Receipt.ID)
+	}
 }
 
 func (s *server) getDetails(c *call) error {
@@ -50,6 +71,7 @@ func (s *server) getDetails(c *call) error {
 	return s.whenSteady(c, func() error {
 		return c.answer(func() (any, error) {
 			record, err := s.past.Watch(id)()
+			s.addReason(&record)
 			return api.AccountPayment{Payment: record.Payment, Receipt: record.Receipt}, about("payment", id, err)
 		})
 	})

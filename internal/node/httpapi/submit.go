@@ -44,9 +44,6 @@ func (s *server) postPayments(c *call) error {
 
 // takePost reads a body, and works out the outcome of each payment in it.
 func (s *server) takePost(c *call, wish wish) (*post, error) {
-	if s.Pool.Full() {
-		return nil, c.client.Refuse("payments waiting", "too many payments are waiting at this node")
-	}
 	upload := s.uploads.Meter(c.client, http.MaxBytesReader(c.w, c.r.Body, maxBody))
 	defer upload.Release()
 	body, err := readBody(upload, c.r.ContentLength)
@@ -81,14 +78,11 @@ func (s *server) hasUsedNonce(p chain.Payment) bool {
 func (s *server) submit(payments []chain.Payment, outcomes []api.Outcome) {
 	claims, places := make([]chain.Claim, 0, len(payments)), make([]int, 0, len(payments))
 	now, submitted := s.Now(), false
-	// An overloaded node refuses most payments for one or two causes, so it words each only once.
-	worded := map[error]*api.Error{}
 	refuse := func(i int, id chain.Hash, err error) {
-		if !errors.Is(err, pool.ErrFull) {
+		if full, ok := errors.AsType[*pool.Refusal](err); ok {
+			outcomes[i].Error = overloaded(full)
+		} else {
 			outcomes[i].Error = s.explain(about("payment", id, err), "/v1/payments")
-		} else if outcomes[i].Error = worded[err]; outcomes[i].Error == nil {
-			outcomes[i].Error = s.explain(err, "/v1/payments")
-			worded[err] = outcomes[i].Error
 		}
 	}
 	ids := make([]chain.Hash, len(payments))
@@ -98,7 +92,7 @@ func (s *server) submit(payments []chain.Payment, outcomes []api.Outcome) {
 			continue
 		}
 		claim := chain.Claim{Key: payments[i].From, Digest: ids[i], Signature: payments[i].Signature}
-		if err := s.Pool.Backlogged(now, &payments[i], claim.Digest); err != nil {
+		if err := s.Pool.Backlogged(&payments[i], claim.Digest); err != nil {
 			refuse(i, claim.Digest, err)
 			continue
 		}
@@ -123,7 +117,7 @@ func (s *server) submit(payments []chain.Payment, outcomes []api.Outcome) {
 				return err
 			}
 			submitted = true
-			return s.Pool.Submit(now, p)
+			return s.Pool.Submit(now, p, claims[n].Digest)
 		})
 		if outcomes[i].Receipt = receipt; err != nil {
 			refuse(i, claims[n].Digest, err)
@@ -133,6 +127,11 @@ func (s *server) submit(payments []chain.Payment, outcomes []api.Outcome) {
 		s.Wake()
 	}
 	s.settleFromArchive(payments, ids, outcomes)
+}
+
+// overloaded formats nothing, since a node may refuse most of what it is sent.
+func overloaded(full *pool.Refusal) *api.Error {
+	return &api.Error{Code: api.CodeOverloaded, Message: pool.ErrFull.Error(), SendFirst: &full.SendFirst, RetryAfterMS: full.RetryAfter.Milliseconds()}
 }
 
 // checkPayment refuses a new payment that could not enter a batch soon. A refusal

@@ -17,8 +17,7 @@ import (
 )
 
 func (n *testNode) pooled() int {
-	own, _ := n.server.Pool.Len()
-	return own
+	return n.server.Pool.Stats().Posted
 }
 
 func TestRefusedPaymentsChangeNothing(t *testing.T) {
@@ -135,7 +134,7 @@ func TestAFullPoolRefusesBeforeCheckingSignatures(t *testing.T) {
 	checked := 0
 	n := newTestNode(t, func(cfg *Config) {
 		cfg.Verifier = countingVerifier{checked: &checked}
-		cfg.Pool = pool.New(cfg.Genesis.ChainID(), keys.Verifier{}, cfg.Store, pool.Limits{Own: 4})
+		cfg.Pool = pool.New(cfg.Genesis.ChainID(), cfg.Store, 4)
 	})
 	var payments []chain.Payment
 	for from := range 5 {
@@ -149,6 +148,26 @@ func TestAFullPoolRefusesBeforeCheckingSignatures(t *testing.T) {
 	wantRefusal(t, n.do(http.MethodGet, n.path(payments[4]), nil), 404, api.CodeNotFound, "")
 	if checked != len(payments) {
 		t.Errorf("checked %d signatures", checked)
+	}
+}
+
+func TestARefusalNamesTheNonceToSendFirstAndAReceiptSaysWhyItWaits(t *testing.T) {
+	n := newTestNode(t, func(cfg *Config) { cfg.Pool = pool.New(cfg.Genesis.ChainID(), cfg.Store, 4) })
+	overdraft, gapped := n.Pay(0, 1, 1<<62, 0), n.Pay(1, 0, 1, 1)
+	outcomes := decode[[]api.Outcome](t, n.post([]chain.Payment{overdraft, gapped, n.Pay(0, 1, 1, 2)}))
+	if e := outcomes[2].Error; e == nil || e.SendFirst == nil || *e.SendFirst != 1 || e.RetryAfterMS <= 0 {
+		t.Fatalf("got %+v", outcomes)
+	}
+	reason := func(p chain.Payment, query string) chain.Reason {
+		return decode[chain.Receipt](t, n.do(http.MethodGet, n.path(p)+query, nil)).Reason
+	}
+	if got := reason(overdraft, ""); got != chain.ReasonOverdraft || reason(gapped, "") != "" {
+		t.Errorf("the overdraft waits for %q", got)
+	}
+	n.server.Pool.Reached(n.server.Now().Add(time.Minute))
+	n.server.Pool.Prune(n.server.Now())
+	if got := reason(gapped, "?wait=committed&timeout=5m"); got != chain.ReasonGivenUp {
+		t.Errorf("the payment that a crowded node let go has the reason %q", got)
 	}
 }
 

@@ -13,7 +13,7 @@ func TestOnlyWaitsThatAreNotThePayersFaultAreCounted(t *testing.T) {
 	n := newTestNode(t)
 	seen, began := waiting{}, n.server.Now()
 	post := func(p chain.Payment) chain.Payment {
-		must.Get(n.History.Admit(&p, p.ID(n.ChainID), func() error { return n.server.Pool.Submit(began, &p) }))
+		must.Get(n.History.Admit(&p, p.ID(n.ChainID), func() error { return n.server.Pool.Submit(began, &p, p.ID(n.ChainID)) }))
 		return p
 	}
 	want := func(after, payment, newAccount time.Duration) {

@@ -17,7 +17,8 @@ import (
 // account goes by its index, since no reset can give that index to another, and every node that has it agrees.
 const (
 	leastCompactBytes = 6 + len(chain.Signature{})
-	usualCompactBytes = 88
+	// UsualCompactBytes is about what a payment between anchored accounts takes.
+	UsualCompactBytes = 88
 	// MaxCompactBytes is the most that a payment takes in the compact form. One that can enter a batch takes less than an entry.
 	MaxCompactBytes = 2*(1+len(chain.Key{})) + 4*binary.MaxVarintLen64 + len(chain.Signature{})
 )
@@ -78,6 +79,12 @@ func (p Packer) PackBody(buf []byte, batch *chain.Batch, known int) []byte {
 	return w.buf
 }
 
+// PackedCount returns about how many payments Pack wrote, without reading them. No lie makes it less than the bytes could hold.
+func PackedCount(packed []byte) int {
+	claimed, _ := binary.Uvarint(packed)
+	return max(int(min(claimed, uint64(len(packed)/leastCompactBytes))), len(packed)/MaxCompactBytes)
+}
+
 // Unpack reads at most limit payments that Pack wrote.
 func (p Packer) Unpack(packed []byte, limit int) ([]chain.Payment, []Places, error) {
 	r, count, err := p.newReader(packed, limit)
@@ -124,7 +131,7 @@ type compactWriter struct {
 }
 
 func (p Packer) newWriter(buf []byte, count, known int) compactWriter {
-	return compactWriter{Packer: p, known: known, buf: binary.AppendUvarint(slices.Grow(buf, count*usualCompactBytes), uint64(count))}
+	return compactWriter{Packer: p, known: known, buf: binary.AppendUvarint(slices.Grow(buf, count*UsualCompactBytes), uint64(count))}
 }
 
 // write takes up to half a window of payments.

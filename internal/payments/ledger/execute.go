@@ -83,6 +83,9 @@ func (s *State) ExecuteLocated(l Located) (*Change, error) {
 
 // An Execution runs one batch's payments as they come, and changes no state.
 type Execution struct {
+	// Ration, unless it is nil, keeps out the payments that are beyond it. It may change between calls of Run.
+	Ration *Ration
+
 	rules Rules
 	at    chain.Time
 	own   *overlay
@@ -175,10 +178,14 @@ func (e *Execution) enter(s *State, p *chain.Payment, i int) (paid bool, refusal
 	if account.Nonce != p.Nonce {
 		return false, "its nonce is not the sender's next"
 	}
+	cost, overflow := bits.Add64(p.Amount, e.rules.Fee, 0)
+	pays := overflow == 0 && account.Balance >= cost && (to != absent || e.size < MaxAccounts)
+	if !e.Ration.admits(pays, to == absent) {
+		return false, "it is beyond its source's ration"
+	}
 	sender := e.own.touch(uint32(from))
 	sender.nonce++
-	cost, overflow := bits.Add64(p.Amount, e.rules.Fee, 0)
-	if overflow != 0 || account.Balance < cost || (to == absent && e.size == MaxAccounts) {
+	if !pays {
 		return false, ""
 	}
 	sender.balance -= cost

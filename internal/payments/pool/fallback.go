@@ -2,7 +2,6 @@ package pool
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
 	"time"
 
@@ -17,33 +16,48 @@ const expiredKept = 10 * time.Second
 // are still owed. Those are selected before all others and so win their nonce. They are never forwarded,
 // since every node reads the same ones. They count against no limit: the caller reads more as Owed falls.
 func (p *Pool) Reinclude(now chain.Time, payments []chain.Payment) (taken int) {
-	p.scan.Lock()
-	defer p.scan.Unlock()
+	p.owedMu.Lock()
+	defer p.owedMu.Unlock()
 	before := len(p.owed)
-	p.owed = append(grow(p.owed, len(payments)), payments...)
+	p.owed = append(p.owed, payments...)
 	return p.settleOwed(now, before)
 }
 
 // Owed returns how many of the fallback's payments could enter a batch, as of the last Reinclude or Prune.
-func (p *Pool) Owed() int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.owedReady
-}
+func (p *Pool) Owed() int { return int(p.owedReady.Load()) }
 
-// SelectOwed is Select with the fallback's payments alone.
-func (p *Pool) SelectOwed(now chain.Time, limit int) []chain.Payment {
-	p.scan.Lock()
-	defer p.scan.Unlock()
+// Select returns up to limit owed payments for a batch on the present head, and then up to most from some checked lots.
+func (p *Pool) Select(now chain.Time, limit, most int, lots []ledger.Lot) (owed, others []chain.Payment) {
+	p.owedMu.Lock()
+	defer p.owedMu.Unlock()
 	// A proposer may come here before the last batch has been pruned.
 	rest, nonces := p.owed, p.nonces(p.owed)
 	for len(rest) > 0 && settled(now, &rest[0], nonces[0]) {
 		rest, nonces = rest[1:], nonces[1:]
 	}
-	if first := rest[:min(limit, len(rest))]; inOrder(now, first, nonces) {
-		return slices.Clone(first)
+	if first := rest[:min(limit, len(rest))]; (most == 0 || len(first) == limit) && inOrder(now, first, nonces) {
+		return slices.Clone(first), nil
 	}
-	return p.owedFirst(now, limit, 0).payments()
+	order := p.owedFirst(now, limit)
+	owed = order.Take()
+	order.limit = len(owed) + most
+	for _, lot := range lots {
+		order.Add(lot)
+	}
+	return owed, order.Take()
+}
+
+// settled reports whether a payment can no longer enter a batch, given its sender's next nonce.
+func settled(now chain.Time, payment *chain.Payment, next uint64) bool {
+	return isUsed(payment, next) || payment.ExpiredAt(now)
+}
+
+func (p *Pool) nonces(payments []chain.Payment) []uint64 {
+	nonces := make([]uint64, len(payments))
+	for i, account := range p.head.HeadSenders(len(payments), ledger.Lot{Payments: payments}.Sender) {
+		nonces[i] = account.Nonce
+	}
+	return nonces
 }
 
 // CompareWithOwed reports whether a batch on the present head takes the
@@ -63,17 +77,15 @@ func (p *Pool) CompareWithOwed(batch *chain.Batch) (respends, others bool) {
 	return respends, others
 }
 
-// VerifierFor returns v, or for a batch that is mostly owed payments or those of held runs, a verifier
-// that leaves those out. Their signatures were checked when the orphans were read or the runs came.
+// VerifierFor returns v, or for a batch that is mostly owed payments, a verifier that leaves those out.
+// Their signatures were checked when the orphans were read.
 func (p *Pool) VerifierFor(batch *chain.Batch, v chain.Verifier) chain.Verifier {
-	if p.Owed() == 0 && !p.HasRuns() {
+	if p.Owed() == 0 {
 		return v
 	}
 	checked := make([]bool, batch.Len())
-	if p.markHeld(batch, checked); p.Owed() > 0 {
-		p.matchOwed(batch, func(i int, payment *chain.Payment) { checked[i] = checked[i] || batch.Payment(i) == *payment })
-	}
-	rest := OnlyAt{Verifier: p.verifier}
+	p.matchOwed(batch, func(i int, payment *chain.Payment) { checked[i] = checked[i] || batch.Payment(i) == *payment })
+	rest := OnlyAt{Verifier: v}
 	for i := range checked {
 		if !checked[i] {
 			rest.Indexes = append(rest.Indexes, i)
@@ -87,8 +99,8 @@ func (p *Pool) VerifierFor(batch *chain.Batch, v chain.Verifier) chain.Verifier 
 
 // followOwed visits a batch's payments for as long as they are owed ones in their old order, and reports whether all were.
 func (p *Pool) followOwed(batch *chain.Batch, visit func(i int, payment *chain.Payment)) bool {
-	p.scan.Lock()
-	defer p.scan.Unlock()
+	p.owedMu.Lock()
+	defer p.owedMu.Unlock()
 	rest := p.owed
 	for i := range batch.Len() {
 		at := slices.Index(rest, batch.Payment(i))
@@ -107,21 +119,23 @@ func (p *Pool) matchOwed(batch *chain.Batch, visit func(i int, payment *chain.Pa
 	if p.followOwed(batch, visit) {
 		return
 	}
-	indexes := make(map[place]int, batch.Len())
+	indexes := make(map[nonceOf]int, batch.Len())
 	for i := range batch.Len() {
 		payment := batch.Payment(i)
-		indexes[place{payment.From, payment.Nonce}] = i
+		indexes[nonceOf{payment.From, payment.Nonce}] = i
 	}
-	p.scan.Lock()
-	defer p.scan.Unlock()
+	p.owedMu.Lock()
+	defer p.owedMu.Unlock()
 	for at := range p.owed {
-		if i, ok := indexes[place{p.owed[at].From, p.owed[at].Nonce}]; ok {
+		if i, ok := indexes[nonceOf{p.owed[at].From, p.owed[at].Nonce}]; ok {
 			visit(i, &p.owed[at])
 		}
 	}
 }
 
 func (p *Pool) pruneOwed(now chain.Time) {
+	p.owedMu.Lock()
+	defer p.owedMu.Unlock()
 	if len(p.owed) > 0 {
 		p.settleOwed(now, 0)
 	}
@@ -131,20 +145,21 @@ func (p *Pool) pruneOwed(now chain.Time) {
 // It then counts all that are ready.
 func (p *Pool) settleOwed(now chain.Time, from int) int {
 	nonces, kept := p.nonces(p.owed), 0
-	p.owed = filter(p.owed, func(i int, payment *chain.Payment) bool {
-		if i >= from && settled(now.Add(-expiredKept), payment, nonces[i]) {
-			return false
+	for i := range p.owed {
+		if i < from || !settled(now.Add(-expiredKept), &p.owed[i], nonces[i]) {
+			p.owed[kept], nonces[kept] = p.owed[i], nonces[i]
+			kept++
 		}
-		nonces[kept], kept = nonces[i], kept+1
-		return true
-	})
+	}
+	p.owed = p.owed[:kept]
+	if kept == 0 {
+		p.owed = nil
+	}
 	ready := kept
 	if !inOrder(now, p.owed, nonces) {
-		ready = len(p.owedFirst(now, kept, 0).picked)
+		ready = len(p.owedFirst(now, kept).picked)
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.owedReady = ready
+	p.owedReady.Store(int64(ready))
 	return kept - from
 }
 
@@ -160,26 +175,27 @@ func inOrder(now chain.Time, payments []chain.Payment, nonces []uint64) bool {
 				return false
 			}
 		}
-		if last[sender] = uint32(i); nonces[i] == ledger.NoAccount || payment.Nonce != next || !ledger.Timely(payment, now) {
+		last[sender] = uint32(i)
+		if nonces[i] == ledger.NoAccount || payment.Nonce != next || !ledger.Timely(payment, now) {
 			return false
 		}
 	}
 	return true
 }
 
-// owedFirst starts an order with the owed payments, sized for some others too. It needs scan.
+// owedFirst starts an order with the owed payments. It needs owedMu.
 // It also admits a sender whose account an earlier pick would open: putting that one off
 // for a batch could leave its payees short, and void their receipts.
-func (p *Pool) owedFirst(now chain.Time, limit, others int) *order {
-	o, nonces := p.newOrder(now, limit, len(p.owed)+others), p.nonces(p.owed)
+func (p *Pool) owedFirst(now chain.Time, limit int) *Order {
+	o, nonces := p.NewOrder(now, limit), p.nonces(p.owed)
 	payees, newSenders := map[chain.Key]struct{}{}, slices.Contains(nonces, ledger.NoAccount)
-	for i := 0; i < len(p.owed) && !o.full(); i++ {
+	for i := 0; i < len(p.owed) && !o.Full(); i++ {
 		payment, next := &p.owed[i], nonces[i]
 		if _, paid := payees[payment.From]; paid && next == ledger.NoAccount {
 			next = 0
 		}
 		before := len(o.picked)
-		o.add(candidate{Payment: payment, exempt: true}, chain.Account{Nonce: next, Balance: math.MaxUint64})
+		o.add(payment, next)
 		for ; newSenders && before < len(o.picked); before++ {
 			payees[o.picked[before].To] = struct{}{}
 		}

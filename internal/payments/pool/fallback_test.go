@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 // refusesAll finds every signature bad, and so shows which are checked.
@@ -19,7 +20,6 @@ func (refusesAll) Forged(claims []chain.Claim) (all []int) {
 
 func TestOnlyExactCopiesOfOwedPaymentsGoUnchecked(t *testing.T) {
 	r := newRig(t, roomy)
-	r.Pool.verifier = refusesAll{}
 	owed := run(1, 0, 4)
 	r.Reinclude(0, owed)
 	proposed := append(slices.Clone(owed), pay(2, 0))
@@ -40,8 +40,43 @@ func TestOwedPaymentsAreSelectedByNonceWhateverOrderTheyCameIn(t *testing.T) {
 		for _, i := range order {
 			r.Reinclude(0, want[i:i+1])
 		}
-		if got := r.SelectOwed(0, 10); !slices.Equal(got, want) || r.Owed() != len(want) || len(r.SelectOwed(0, 2)) != 2 {
+		got, _ := r.Select(0, 10, 0, nil)
+		two, _ := r.Select(0, 2, 0, nil)
+		if !slices.Equal(got, want) || r.Owed() != len(want) || len(two) != 2 {
 			t.Errorf("from order %v it selects %d, and owes %d", order, len(got), r.Owed())
+		}
+	}
+}
+
+func TestOwedPaymentsWinTheirNoncesAndOthersFollowThem(t *testing.T) {
+	r := newRig(t, roomy)
+	r.Reinclude(0, run(1, 0, 2))
+	offered := []chain.Payment{pay(1, 3), rival(pay(1, 1)), pay(2, 1), pay(1, 2)}
+	owed, others := r.Select(0, 10, 10, []ledger.Lot{{Payments: offered}})
+	expect(t, owed, run(1, 0, 2)...)
+	expect(t, others, run(1, 2, 2)...)
+}
+
+func TestAnOwedPaymentMayComeFromAnAccountThatAnEarlierOneOpens(t *testing.T) {
+	r := newRig(t, roomy)
+	r.closed[key(2)] = true
+	opening := pay(1, 0)
+	opening.To = key(2)
+	r.Reinclude(0, []chain.Payment{opening, pay(2, 0)})
+	owed, _ := r.Select(0, 10, 0, nil)
+	expect(t, owed, opening, pay(2, 0))
+}
+
+func TestABatchIsComparedWithWhatIsOwed(t *testing.T) {
+	r := newRig(t, roomy)
+	r.Reinclude(0, run(1, 0, 2))
+	for name, c := range map[string]struct {
+		proposed         chain.Payment
+		respends, others bool
+	}{"owed": {pay(1, 0), false, false}, "a rival": {rival(pay(1, 0)), true, true}, "another sender's": {pay(2, 0), false, true}} {
+		respends, others := r.CompareWithOwed(&chain.Batch{Body: chain.AppendEntry(nil, &c.proposed, true)})
+		if respends != c.respends || others != c.others {
+			t.Errorf("%s: respends %t, others %t", name, respends, others)
 		}
 	}
 }

@@ -2,9 +2,7 @@ package pool
 
 import (
 	"encoding/binary"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"harbor.example/kestrel/chain"
@@ -12,58 +10,36 @@ import (
 )
 
 const (
-	unlimited = 1 << 30
-	plenty    = 1 << 50
+	roomy  = 1 << 20
+	plenty = 1 << 50
 )
-
-// marks is a verifier for which a signature is good unless its first byte is set.
-type marks struct{ checked atomic.Int64 }
-
-func (m *marks) Verify(c chain.Claim) bool {
-	m.checked.Add(1)
-	return c.Signature[0] == 0
-}
-
-func (m *marks) Forged(claims []chain.Claim) (forged []int) {
-	for i, c := range claims {
-		if !m.Verify(c) {
-			forged = append(forged, i)
-		}
-	}
-	return forged
-}
 
 // rig is a pool on a ledger of nonces, in which every sender exists unless it is closed,
 // and has plenty unless its balance is set.
 type rig struct {
 	*Pool
 	t        testing.TB
-	verifier marks
 	ledger   sync.RWMutex
 	nonces   map[chain.Key]uint64
 	closed   map[chain.Key]bool
 	balances map[chain.Key]uint64
 	opened   int
+	runs     uint32
 }
 
-func newRig(t testing.TB, limits Limits) *rig {
+func newRig(t testing.TB, limit int) *rig {
 	r := &rig{t: t, nonces: map[chain.Key]uint64{}, closed: map[chain.Key]bool{}, balances: map[chain.Key]uint64{}}
-	r.Pool = New(chain.Hash{}, &r.verifier, r, limits)
+	r.Pool = New(chain.Hash{}, r, limit)
 	return r
 }
 
 func (r *rig) HeadSenders(n int, sender func(int) (*chain.Key, ledger.Places)) []chain.Account {
-	return r.HeadAccounts(n, func(i int) *chain.Key {
-		address, _ := sender(i)
-		return address
-	})
-}
-
-func (r *rig) HeadAccounts(n int, address func(int) *chain.Key) []chain.Account {
 	accounts := make([]chain.Account, n)
 	for i := range accounts {
-		account, exists, _ := r.Head(*address(i))
-		if accounts[i] = account; !exists {
+		address, _ := sender(i)
+		account, exists, _ := r.Head(*address)
+		accounts[i] = account
+		if !exists {
 			accounts[i].Nonce = ledger.NoAccount
 		}
 	}
@@ -97,21 +73,51 @@ func (r *rig) commit(payments []chain.Payment) {
 func (r *rig) submit(now chain.Time, payments ...chain.Payment) {
 	r.t.Helper()
 	for i := range payments {
-		if err := r.Submit(now, &payments[i]); err != nil {
+		if err := r.post(now, payments[i]); err != nil {
 			r.t.Fatal(err)
 		}
 	}
 }
 
-func (r *rig) offer(peer int, now chain.Time, payments ...chain.Payment) {
-	r.t.Helper()
-	if err := r.Offer(seat(peer), now, encode(payments...)); err != nil {
-		r.t.Fatal(err)
-	}
+func (r *rig) post(now chain.Time, p chain.Payment) error {
+	return r.Submit(now, &p, p.ID(chain.Hash{}))
 }
 
-// seat is a validator with next to no stake.
-func seat(i int) Peer { return Peer{key(i), 1e-9} }
+func (r *rig) holds(p chain.Payment) bool { return r.Holds(p.ID(chain.Hash{})) }
+
+func (r *rig) why(now chain.Time, p chain.Payment) chain.Reason {
+	return r.Why(now, &p, p.ID(chain.Hash{}))
+}
+
+// hand gives the pool payments as their owner.
+func (r *rig) hand(now chain.Time, payments ...chain.Payment) {
+	r.Own(now, r.Wanted(now, ledger.NewLot(chain.Hash{}, payments, nil)))
+}
+
+// cut is the next run of an owner that has all the rations.
+func (r *rig) cut(now chain.Time, most int) []chain.Payment {
+	r.runs++
+	return r.Cut(now, r.runs, most, Shares{1, 1}).Payments
+}
+
+// block commits payments, and has the chain reach a time.
+func (r *rig) block(now chain.Time, payments ...chain.Payment) {
+	r.commit(payments)
+	r.Reached(now)
+	r.Prune(now)
+}
+
+// handOver returns the payments that go to an owner of each rank, when all four are able.
+func (r *rig) handOver(now chain.Time, busy bool) (byRank [4][]chain.Payment) {
+	r.HandOver(now, busy, roomy, func(p *chain.Payment, from int) (int, bool, bool) {
+		if from == len(byRank) {
+			return 0, false, false
+		}
+		byRank[from] = append(byRank[from], *p)
+		return from, false, true
+	})
+	return byRank
+}
 
 func key(i int) (k chain.Key) {
 	binary.BigEndian.PutUint64(k[:], uint64(i))
@@ -131,20 +137,6 @@ func run(from int, first uint64, count int) []chain.Payment {
 	return payments
 }
 
-func encode(payments ...chain.Payment) (raw []byte) {
-	for i := range payments {
-		raw = payments[i].Append(raw)
-	}
-	return raw
-}
-
-func decode(raw []byte) (payments []chain.Payment) {
-	for one := range slices.Chunk(raw, chain.PaymentSize) {
-		payments = append(payments, chain.DecodePayment(one))
-	}
-	return payments
-}
-
 func expect(t testing.TB, got []chain.Payment, want ...chain.Payment) {
 	t.Helper()
 	if len(got) != len(want) {
@@ -155,4 +147,9 @@ func expect(t testing.TB, got []chain.Payment, want ...chain.Payment) {
 			t.Fatalf("payment %d is %x/%d/%d, want %x/%d/%d", i, p.From[:8], p.Nonce, p.Amount, w.From[:8], w.Nonce, w.Amount)
 		}
 	}
+}
+
+func rival(p chain.Payment) chain.Payment {
+	p.Reference++
+	return p
 }

@@ -51,38 +51,51 @@ func (b *Store) Begin(parent chain.BatchRef, planned chain.Time) (*Draft, error)
 // Len returns the number of payments that have entered.
 func (d *Draft) Len() int { return len(d.ids) }
 
-// Append executes payments whose signatures were checked, and returns the indexes of those that may not enter or find
-// no room. ids and places save work, and may be nil. It does not move the head, and its only error is ErrStale.
-func (d *Draft) Append(payments []chain.Payment, ids []chain.Hash, places []ledger.Places) (skipped []int, err error) {
+// A Serving is a lot for a draft, and what came of it.
+type Serving struct {
+	ledger.Lot
+	// Ration may be nil, or shared with other servings.
+	Ration *ledger.Ration
+	// Read counts the payments that were looked at before the batch was full, Entered those of them that may
+	// enter it, and Failed those that entered and did not pay.
+	Read, Entered, Failed int
+}
+
+// Append executes payments whose signatures were checked, and skips those that may not enter or find no room.
+// It does not move the head, and its only error is ErrStale.
+func (d *Draft) Append(servings ...*Serving) error {
 	head := d.store.head.Load()
 	if d.execution == nil || head.At() != d.ref {
-		return nil, ErrStale
+		return ErrStale
 	}
-	if ids == nil {
-		ids = make([]chain.Hash, len(payments))
-		chain.PaymentIDs(d.store.chainID, payments, ids)
+	total := 0
+	for _, s := range servings {
+		total += s.Len()
 	}
-	next := 0
-	if d.Len() < d.limit {
-		d.reserve(len(payments))
-		d.execution.Run(head, payments, places, func(i int, paid bool, refusal string) bool {
-			if next = i + 1; refusal == "" {
-				d.enter(&payments[i], &ids[i], paid)
-			} else {
-				skipped = append(skipped, i)
+	d.reserve(total)
+	for _, s := range servings {
+		if d.Len() == d.limit {
+			break
+		}
+		d.execution.Ration = s.Ration
+		d.execution.Run(head, s.Payments, s.Places, func(i int, paid bool, refusal string) bool {
+			s.Read++
+			if refusal == "" {
+				s.Entered++
+				d.enter(&s.Payments[i], &s.IDs[i], paid)
+			}
+			if refusal == "" && !paid {
+				s.Failed++
 			}
 			return d.Len() < d.limit
 		})
 	}
-	for ; next < len(payments); next++ {
-		skipped = append(skipped, next)
-	}
-	cores.Beside(len(payments) >= 4*leastBeside, func() {
+	cores.Beside(total >= 4*leastBeside, func() {
 		if d.number == d.store.newestDraft {
 			d.record.Grow(d.body)
 		}
 	}, func() { d.sealer.Absorb(d.body, d.ids) })
-	return skipped, nil
+	return nil
 }
 
 // reserve expects a batch a little larger than its parent, so that the body is seldom copied.
@@ -162,7 +175,7 @@ func (d *Draft) redo(at chain.Time) (*chain.Batch, error) {
 		for i := range run {
 			run[i].Decode(d.body[(first+i)*chain.EntrySize:])
 		}
-		if _, err := again.Append(run, d.ids[first:], nil); err != nil {
+		if err := again.Append(&Serving{Lot: ledger.Lot{Payments: run, IDs: d.ids[first:]}}); err != nil {
 			return nil, err
 		}
 	}

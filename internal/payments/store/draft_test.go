@@ -18,12 +18,10 @@ func (w *world) appendAll(t *testing.T, b *Store, d *Draft, candidates []chain.P
 		if w.rng.IntN(3) == 0 {
 			slices.Reverse(places) // wrong places must do no harm
 		}
-		skipped, err := d.Append(run, nil, places)
-		must.Pass(t, err)
-		for i := range run {
-			if !slices.Contains(skipped, i) {
-				entered = append(entered, run[i])
-			}
+		served := &Serving{Lot: ledger.NewLot(b.chainID, run, places)}
+		must.Pass(t, d.Append(served))
+		for i := d.Len() - served.Entered; i < d.Len(); i++ {
+			entered = append(entered, chain.DecodePayment(d.body[i*chain.EntrySize:]))
 		}
 		between()
 	}
@@ -94,7 +92,7 @@ func TestALargeDraftIsWholeOrAbsentAfterAPowerLoss(t *testing.T) {
 		must.Get(b.Build(parent, at, candidates[:40], 40)) // this fills the first file
 		d := must.Get(b.Begin(parent, at))
 		for run := range slices.Chunk(candidates, 5000) {
-			must.Get(d.Append(run, nil, nil))
+			must.Pass(t, d.Append(&Serving{Lot: ledger.NewLot(d.store.chainID, run, nil)}))
 		}
 		if _, last := b.batches.log.Segments(); last != 2 {
 			t.Fatal("nothing was written ahead")
@@ -121,7 +119,7 @@ func TestADraftStopsWhenTheHeadGoesElsewhere(t *testing.T) {
 	must.Pass(t, b.Add(ours.Batch), b.Add(other.Batch), b.MoveTo(ours.ref()))
 	d := must.Get(b.Begin(ours.ref(), 0))
 	must.Pass(t, b.MoveTo(other.ref()))
-	_, err = d.Append(w.child(ours).candidates, nil, nil)
+	err = d.Append(&Serving{Lot: ledger.NewLot(d.store.chainID, w.child(ours).candidates, nil)})
 	wantError(t, err, ErrStale)
 	w.wantState(t, b.Head, other)
 }

@@ -26,6 +26,11 @@ type child struct {
 // Build makes and saves a child of parent from the first limit candidates that
 // may enter it. It leaves the head at the parent.
 func (b *Store) Build(parent chain.BatchRef, at chain.Time, candidates []chain.Payment, limit int) (*chain.Batch, error) {
+	return b.BuildFrom(parent, at, limit, &Serving{Lot: ledger.NewLot(b.chainID, candidates, nil)})
+}
+
+// BuildFrom is Build for candidates that have rations.
+func (b *Store) BuildFrom(parent chain.BatchRef, at chain.Time, limit int, servings ...*Serving) (*chain.Batch, error) {
 	if err := b.MoveTo(parent); err != nil {
 		return nil, err
 	}
@@ -33,8 +38,12 @@ func (b *Store) Build(parent chain.BatchRef, at chain.Time, candidates []chain.P
 	if err != nil {
 		return nil, settled(parent)
 	}
-	draft.limit = min(draft.limit, limit, len(candidates))
-	if _, err := draft.Append(candidates, nil, nil); err != nil {
+	candidates := 0
+	for _, s := range servings {
+		candidates += s.Len()
+	}
+	draft.limit = min(draft.limit, limit, candidates)
+	if err := draft.Append(servings...); err != nil {
 		return nil, err
 	}
 	return draft.Finish(at)

@@ -53,7 +53,9 @@ func BenchmarkStream(b *testing.B) {
 					step("unpack", func() { payments, places, err = n.Unpack(packed, 1000) })
 					must.Pass(b, err)
 					step("ids", func() { chain.PaymentIDs(n.chainID, payments, ids) })
-					step("append", func() { must.Get(d.Append(payments, ids, places)) })
+					step("append", func() {
+						must.Pass(b, d.Append(&Serving{Lot: ledger.Lot{Payments: payments, IDs: ids, Places: places}}))
+					})
 				}
 				if d.Len() != size {
 					b.Fatalf("%d of %d payments entered", d.Len(), size)

@@ -10,23 +10,31 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-// A Step adds its payments to a batch, by rising nonce. Those with the same nonce keep the order that they have here.
+// A Step adds to a batch its spelled payments, and then its runs, in order. Payments that may not enter are skipped.
 type Step struct {
 	Parent chain.BatchRef `json:"parent"`
 	// Time is the batch's in the last step, and a guess at it in the first.
-	Time  chain.Time `json:"time"`
-	Last  bool       `json:"last,omitempty"`
-	Picks []Pick     `json:"picks,omitempty"`
+	Time chain.Time `json:"time"`
+	Last bool       `json:"last,omitempty"`
+	// Grants open a ration for each source that is new in this step. The batch's first is for the spelled payments.
+	Grants []Grant `json:"grants,omitempty"`
 	// Spelled are payments in the compact form.
 	Spelled []byte `json:"spelled,omitempty"`
+	Picks   []Pick `json:"picks,omitempty"`
 }
 
-// A Pick is some payments of a run.
+// A Grant is how many of a source's payments may fail, and how many may open an account.
+type Grant struct {
+	_                    struct{} `cbor:",toarray"`
+	Overdrafts, Openings int32
+}
+
+// A Pick is a whole run.
 type Pick struct {
 	_   struct{} `cbor:",toarray"`
 	Run wire.RunName
-	// Chosen has a bit for each payment, the first in the lowest bit. With none, all are chosen.
-	Chosen []byte
+	// Source counts the batch's grants. One that is beyond them has no ration to keep to.
+	Source uint16
 }
 
 // Name returns a run's name. Two runs with one name would only make voters pull a batch whole.

@@ -23,14 +23,18 @@ type Message struct {
 	// Shard is a piece of Part or Bundle, or else of Proposal's batch. Relay asks the receiver to pass it to all.
 	Shard *shard.Shard `json:"shard,omitempty"`
 	Relay bool         `json:"relay,omitempty"`
-	// Run is the sender's own, for all.
-	Run []byte `json:"run,omitempty"`
+	// Run is the sender's own, for all. After names its run before, while that one is on its way.
+	Run   []byte   `json:"run,omitempty"`
+	After *RunName `json:"after,omitempty"`
+	// Checked is the names of runs that the sender has checked, for a coming proposer.
+	Checked []byte `json:"checked,omitempty"`
 	// WantRuns asks for runs, which come as Pulled. Lacks tells a proposer that runs it named did not come from their origins.
 	WantRuns []RunName `json:"want_runs,omitempty"`
 	Pulled   [][]byte  `json:"pulled,omitempty"`
 	Lacks    []RunName `json:"lacks,omitempty"`
-	// Payments are binary payments for a coming proposer.
+	// Payments are binary payments offered to a coming proposer, and Handed are those for their senders' owner.
 	Payments []byte  `json:"payments,omitempty"`
+	Handed   []byte  `json:"handed,omitempty"`
 	Report   *Report `json:"report,omitempty"`
 	Want     *Want   `json:"want,omitempty"`
 	// Unheard tells the receiver that nothing of its own is arriving.
@@ -79,6 +83,8 @@ type Status struct {
 	Vouches []chain.BatchRef `json:"vouches,omitempty"`
 	// Custody is set while it holds a carry of Fork that is not anchored.
 	Custody *anchor.Custody `json:"custody,omitempty"`
+	// Spreads says that it can do an owner's work: it is level with the chain, and has links to a quorum.
+	Spreads bool `json:"spreads,omitempty"`
 }
 
 // A Proposal puts a block forward for one round.

@@ -11,8 +11,12 @@ type RunName = [16]byte
 // A Bundle announces a list of runs that go through relays, as shards.
 type Bundle struct {
 	Origin chain.Key `json:"origin"`
-	// Height is the one that the origin was at, so that others can't send an old bundle again at its cost.
+	// Fork, Height and Round are where the origin was, so that others can't send an old bundle again at its cost.
+	Fork   chain.Fork   `json:"fork"`
 	Height chain.Height `json:"height"`
+	Round  chain.Round  `json:"round,omitempty"`
+	// After names the origin's run before, while that one is on its way.
+	After RunName `json:"after"`
 	// Resent says that the runs are others', which a proposer has picked from. It does not answer for the rest of them.
 	Resent    bool            `json:"resent,omitempty"`
 	Shards    shard.Layout    `json:"shards"`
@@ -25,7 +29,9 @@ func (b *Bundle) Claim(chainID chain.Hash) chain.Claim {
 	if b.Resent {
 		resent = 1
 	}
-	digest := chain.Digest("kestrel/bundle/v1", []chain.Hash{chainID, layoutHash(chain.Hash{}, b.Shards)}, uint64(b.Height), resent)
+	var after chain.Hash
+	copy(after[:], b.After[:])
+	digest := chain.Digest("kestrel/bundle/v2", []chain.Hash{chainID, layoutHash(after, b.Shards)}, uint64(b.Fork), uint64(b.Height), uint64(b.Round), resent)
 	return chain.Claim{Key: b.Origin, Digest: digest, Signature: b.Signature}
 }
 

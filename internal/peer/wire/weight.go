@@ -27,7 +27,7 @@ func (m *Message) Priority() Priority {
 	switch {
 	case m.Piece != nil || m.Summary != nil || (m.Batch != nil && m.Proposal == nil) || len(m.Commits) > 1:
 		return Bulk
-	case len(m.Run) > 0 || m.Bundle != nil || len(m.Payments) > smallData ||
+	case len(m.Run) > 0 || m.Bundle != nil || len(m.Handed) > 0 || len(m.Payments) > smallData ||
 		(m.Envelope != nil && m.Envelope.To != chain.Key{} && len(m.Envelope.Content) > smallData):
 		return ForLater
 	case len(m.Pulled) > 0 || (m.Shard != nil && len(m.Shard.Data) > smallData) || (m.Batch != nil && len(m.Batch.Body) > smallData):
@@ -39,7 +39,7 @@ func (m *Message) Priority() Priority {
 // Weight estimates a message's size without encoding it.
 func (m *Message) Weight() int {
 	const item, piece = 400, 1 << 20
-	size := len(m.Payments) + len(m.Run) + item*(1+len(m.Votes)+len(m.Entries)+len(m.Headers)+len(m.BatchHeaders))
+	size := len(m.Payments) + len(m.Handed) + len(m.Checked) + len(m.Run) + item*(1+len(m.Votes)+len(m.Entries)+len(m.Headers)+len(m.BatchHeaders))
 	size += (len(m.WantRuns) + len(m.Lacks)) * len(RunName{})
 	for _, run := range m.Pulled {
 		size += len(run)

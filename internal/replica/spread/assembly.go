@@ -40,7 +40,8 @@ func (c *Config) collect(from chain.Key, a *assembly, m *wire.Message) (toAll *w
 		return toAll, false, nil
 	}
 	a.have[m.Shard.Index], a.heard = true, c.Clock.Now()
-	if a.shards = append(a.shards, m.Shard); len(a.shards) < a.layout.Needed() {
+	a.shards = append(a.shards, m.Shard)
+	if len(a.shards) < a.layout.Needed() {
 		return toAll, false, nil
 	}
 	layout, shards := a.layout, a.shards

@@ -6,8 +6,8 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/peer/pack"
-	"harbor.example/kestrel/internal/peer/shard"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -17,38 +17,33 @@ const (
 	bundleHeights = 3
 )
 
-type bundleName struct {
-	origin chain.Key
-	height chain.Height
-	resent bool
-	layout shard.Layout
-}
+// bundleName is an announcement without its signature.
+type bundleName = wire.Bundle
 
-// A bundle is runs on their way through relays. It takes their room until they have come, and then only a little.
+// A bundle is runs on their way through relays. It takes their credit until they have come, and then only a little.
 type bundle struct {
 	assembly
-	charge charge
+	cost int
+	came chain.Time
 }
 
 // OnBundle takes a shard of a bundle. It may return a message to pass to all, and a job that opens the bundle.
 func (r *Runs) OnBundle(from chain.Key, m *wire.Message) (toAll *wire.Message, job Job, err error) {
 	announced := m.Bundle
-	name := bundleName{announced.Origin, announced.Height, announced.Resent, announced.Shards}
+	name := *announced
+	name.Signature = chain.Signature{}
 	b := r.bundles[name]
 	if b == nil {
-		if !r.isNear(name.height) || int(name.layout.Size) > maxBundleBytes {
-			return nil, nil, nil
-		}
-		charge, ok := r.charge(name.origin, int(name.layout.Size)+leastCharge)
-		if !ok {
+		cost := r.credit.costOf(int(name.Shards.Size) / ledger.MaxCompactBytes)
+		if !r.isNear(&name) || int(name.Shards.Size) > maxBundleBytes || !r.hasRoomFor(&name, cost) {
 			return nil, nil, nil
 		}
 		if !r.Verifier.Verify(announced.Claim(r.ChainID)) {
-			r.rooms.release(name.origin, &charge, charge.bytes)
 			return nil, nil, errors.New("a bundle is not signed by its origin")
 		}
-		b = &bundle{assembly{layout: name.layout, source: name.origin, cover: wire.Message{Bundle: announced}}, charge}
+		b = &bundle{assembly: assembly{layout: name.Shards, source: name.Origin, cover: wire.Message{Bundle: announced}}, came: r.Clock.Now()}
 		r.bundles[name] = b
+		r.charge(b, cost)
 	}
 	toAll, complete, err := r.collect(from, &b.assembly, m)
 	if complete {
@@ -57,9 +52,30 @@ func (r *Runs) OnBundle(from chain.Key, m *wire.Message) (toAll *wire.Message, j
 	return toAll, job, err
 }
 
-func (r *Runs) isNear(height chain.Height) bool {
-	present := r.Turns.Present().Height
-	return height <= present+bundleHeights && height+bundleHeights >= present
+func (r *Runs) isNear(announced *wire.Bundle) bool {
+	present := r.Turns.Present()
+	return announced.Fork == present.Fork && announced.Height <= present.Height+bundleHeights && announced.Height+bundleHeights >= present.Height
+}
+
+// hasRoomFor counts the runs that a proposer sends again as if they were pulled.
+func (r *Runs) hasRoomFor(announced *wire.Bundle, cost int) bool {
+	if announced.Resent {
+		return r.Turns.Proposes(announced.Origin, chain.Position{Fork: announced.Fork, Height: announced.Height, Round: announced.Round, Step: chain.Propose}) &&
+			r.mayPull(announced.Origin, cost)
+	}
+	return r.admits(announced.Origin, cost)
+}
+
+// charge changes what a bundle costs its origin.
+func (r *Runs) charge(b *bundle, cost int) {
+	if b.cover.Bundle.Resent {
+		r.credit.of(b.source).pulled += cost - b.cost
+	} else if cost > b.cost {
+		r.credit.take(b.source, cost-b.cost)
+	} else {
+		r.credit.release(b.source, b.cost-cost, 0)
+	}
+	b.cost = cost
 }
 
 func (r *Runs) openBundle(b *bundle) Job {
@@ -76,12 +92,12 @@ func (r *Runs) openBundle(b *bundle) Job {
 			names[i] = pack.Name(body)
 		}
 		return func() {
-			r.rooms.release(b.source, &b.charge, max(0, b.charge.bytes-leastCharge))
+			r.charge(b, min(b.cost, r.credit.costOf(0)))
 			for i, body := range bodies {
 				if b.cover.Bundle.Resent {
 					r.takeResent(b.source, names[i], body)
 				} else {
-					r.take(b.source, names[i], body)
+					r.take(b.source, names[i], b.cover.Bundle.After, body)
 				}
 			}
 		}
@@ -90,9 +106,9 @@ func (r *Runs) openBundle(b *bundle) Job {
 
 func (r *Runs) dropOldBundles() {
 	maps.DeleteFunc(r.bundles, func(name bundleName, b *bundle) bool {
-		old := !r.isNear(name.height)
+		old := !r.isNear(&name) || r.Clock.Now().Sub(b.came) > longestLife
 		if old {
-			r.rooms.release(name.origin, &b.charge, b.charge.bytes)
+			r.charge(b, 0)
 		}
 		return old
 	})

@@ -1,7 +1,6 @@
 package spread
 
 import (
-	"encoding/binary"
 	"log/slog"
 
 	"harbor.example/kestrel/chain"
@@ -25,6 +24,8 @@ type Turns interface {
 	Proposes(chain.Key, chain.Position) bool
 	// FirstUp returns the first proposer from a round on that could take its turn.
 	FirstUp(chain.Height, chain.Round) chain.Key
+	// Level reports that this node's ledger is at the chain's tip, or nearly.
+	Level() bool
 }
 
 // Config is what the package's machines read.
@@ -41,8 +42,10 @@ type Config struct {
 	Pool     *pool.Pool
 	Packer   Packer
 	Log      *slog.Logger
-	// DirectBytes is the most to send to all peers without relays, and LeastRun how many payments must wait here to be spread. 0 is the default.
-	DirectBytes, LeastRun int
+	// DirectBytes is the most to send to all peers without relays. 0 is the default.
+	DirectBytes int
+	// AlwaysBusy sends even one payment to its owner. It lets small tests reach that path, and otherwise only costs a hop.
+	AlwaysBusy bool
 }
 
 // A Packer turns payments into their compact form and back. It may be used off the loop.
@@ -58,21 +61,28 @@ type Job func() (done func())
 // A SendJob is a Job that ends with something to send.
 type SendJob func() (done func() Outgoing)
 
-func (c *Config) shareOf(key chain.Key) float64 {
-	set := c.Turns.Set()
-	if i, member := set.Index(key); member {
-		return float64(set.At(i).Stake) / float64(set.Total())
+// Machines are the package's, joined together.
+type Machines struct {
+	Runs     *Runs
+	Owner    *Owner
+	Offerer  *Offerer
+	Witness  *Witness
+	Tray     *Tray
+	Streamer *Streamer
+	Receiver *Receiver
+}
+
+// New takes a test of whether the node is working toward a batch, whose parts are then executed whatever the round.
+func New(cfg Config, needs func(chain.BatchRef) bool) Machines {
+	owners, forgers, known := &draw{turns: cfg.Turns}, newForgers(cfg), &knownAccounts{clock: cfg.Clock, packer: cfg.Packer}
+	runs, tray, traffic := newRuns(cfg, owners, forgers), newTray(cfg, forgers), &traffic{Config: cfg}
+	runs.traffic = traffic
+	receiver := &Receiver{Config: cfg, needs: needs, runs: runs}
+	return Machines{
+		Runs: runs, Tray: tray, Receiver: receiver,
+		Owner:    newOwner(cfg, runs, known),
+		Offerer:  &Offerer{coming: coming{Config: cfg}, traffic: traffic, tray: tray},
+		Witness:  &Witness{coming: coming{Config: cfg}, runs: runs},
+		Streamer: &Streamer{Config: cfg, runs: runs, tray: tray, receiver: receiver, known: known},
 	}
-	return 0
-}
-
-func (c *Config) tipCount() int { return int(c.Chain.Batch(c.Chain.Head().Tip.ID).Header.Count) }
-
-// Slot names one proposer's turn.
-func Slot(fork chain.Fork, height chain.Height, proposer chain.Key) uint64 {
-	return binary.BigEndian.Uint64(proposer[:]) ^ uint64(fork)<<48 ^ uint64(height)
-}
-
-func (c *Config) slot(proposer chain.Key, height chain.Height) uint64 {
-	return Slot(c.Turns.Present().Fork, height, proposer)
 }

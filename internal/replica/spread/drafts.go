@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/payments/pool"
+	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica/chainstate"
 )
@@ -18,20 +18,17 @@ type Work struct {
 	Last   bool
 	// Draft is nil for a first part.
 	Draft    *store.Draft
-	Gathered *pool.Gathered
-	// Picked counts the payments of this part and those before it, of which Taken are the ones from runs.
-	Picked int
-	Taken  []pool.RunPicks
-	// Done must be called on the loop afterwards, with the draft, or the reason why it can't go on.
-	Done func(*store.Draft, error)
+	Servings []*store.Serving
+	// Done must be called on the loop afterwards, with the draft, the batch if that is finished, or the reason why it can't go on.
+	Done func(*store.Draft, *chain.Batch, error)
 }
 
 // Drafting is what the streams need done now.
 type Drafting struct {
 	Pulls []Send
-	// Gathers line up the payments of parts, off the loop.
-	Gathers []Job
-	Works   []Work
+	// Checks verify spelled payments, off the loop.
+	Checks []Job
+	Works  []Work
 }
 
 // Draft moves on the stream of the present round, and those of batches that the node is working toward.
@@ -51,57 +48,31 @@ func (r *Receiver) Draft(ledgerAt chain.BatchRef) (todo Drafting) {
 		}
 		p := s.parts[s.next]
 		switch {
-		case s.busy || s.ended || p == nil || p.step == nil || len(p.unfound) > 0:
-		case s.gathered == nil:
-			if job := r.gather(s, p); job != nil {
-				todo.Gathers = append(todo.Gathers, job)
-			}
-		case len(s.claims) > 0:
-			todo.Gathers = append(todo.Gathers, r.checkLot(s))
-		case d != nil && d.proposal.Batch.ParentRef() != s.parent:
+		case s.busy || s.ended || p == nil || p.step == nil:
+		case len(p.claims) > 0:
+			todo.Checks = append(todo.Checks, r.checkLot(s, p))
+		case len(p.unfound) > 0:
+		case (s.next > 0 && p.step.Parent != s.parts[0].step.Parent) || (s.next == maxParts-1 && !p.step.Last):
+			r.breakStream(s, errors.New("they make no batch"))
+		case d != nil && d.proposal.Batch.ParentRef() != p.step.Parent:
 			r.breakStream(s, errors.New("they follow another batch than the proposal"))
-		case r.Chain.Holds(s.parent) && (needed || (ledgerAt == s.parent && ledgerAt == r.Chain.Head().Tip)):
+		case r.Chain.Holds(p.step.Parent) && (needed || (ledgerAt == p.step.Parent && ledgerAt == r.Chain.Head().Tip)):
 			todo.Works = append(todo.Works, r.work(s, p))
 		}
 	}
 	return todo
 }
 
-func (r *Receiver) gather(s *stream, p *part) Job {
-	if s.next == 0 {
-		s.parent = p.step.Parent
-	}
-	if s.picked += p.picks.Len(); s.picked > r.Genesis.MaxBatch || p.step.Parent != s.parent || (s.next == maxParts-1 && !p.step.Last) {
-		r.breakStream(s, errors.New("they make no batch"))
-		return nil
-	}
-	s.busy = true
-	picks, own := p.picks, s.streamer == r.Self
-	unchecked, _ := r.sizeOf(p)
-	inLots := !own && unchecked > Lot
-	return func() func() {
-		var claims []chain.Claim
-		gathered, err := r.Pool.Gather(picks, own || inLots)
-		if err == nil && inLots {
-			claims = r.Pool.Claims(picks)
-		}
-		return func() {
-			if s.busy, s.gathered, s.claims, p.picks.Spelled = false, gathered, claims, nil; err != nil {
-				r.breakStream(s, err)
-			}
-		}
-	}
-}
-
-// checkLot checks some more of a gathered part. Nothing of the part is executed before the last lot has passed.
-func (r *Receiver) checkLot(s *stream) Job {
-	lot := s.claims[:min(len(s.claims), Lot)]
+// checkLot checks some more of a part's spelled payments. Nothing of the part is executed before the last lot has passed.
+func (r *Receiver) checkLot(s *stream, p *part) Job {
+	lot := p.claims[:min(len(p.claims), Lot)]
 	s.busy = true
 	return func() func() {
 		forged := r.Verifier.Forged(lot)
 		return func() {
-			if s.busy, s.claims = false, s.claims[len(lot):]; len(forged) > 0 {
-				r.breakStream(s, errors.New("a part has a payment with a bad signature"))
+			s.busy, p.claims = false, p.claims[len(lot):]
+			if len(forged) > 0 {
+				r.breakStream(s, errForged)
 			}
 		}
 	}
@@ -109,17 +80,27 @@ func (r *Receiver) checkLot(s *stream) Job {
 
 func (r *Receiver) work(s *stream, p *part) Work {
 	s.busy = true
-	w := Work{At: s.at, Parent: s.parent, Time: p.step.Time, Last: p.step.Last, Draft: s.draft, Gathered: s.gathered, Picked: s.picked}
-	for _, earlier := range s.parts[:s.next+1] {
-		w.Taken = append(w.Taken, earlier.picks.Runs...)
+	for _, grant := range p.step.Grants {
+		s.rations = append(s.rations, &ledger.Ration{Overdrafts: int(grant.Overdrafts), Openings: int(grant.Openings)})
 	}
-	w.Done = func(draft *store.Draft, err error) {
-		s.gathered.Release()
-		s.busy, s.gathered = false, nil
+	w := Work{At: s.at, Parent: p.step.Parent, Time: p.step.Time, Last: p.step.Last, Draft: s.draft}
+	w.Servings = append(w.Servings, &store.Serving{Lot: p.spelled, Ration: s.rationOf(0)})
+	for i, named := range p.runs {
+		w.Servings = append(w.Servings, &store.Serving{Lot: named.lot, Ration: s.rationOf(p.step.Picks[i].Source)})
+	}
+	w.Done = func(draft *store.Draft, built *chain.Batch, err error) {
+		for i, served := range w.Servings[1:] {
+			s.readings = append(s.readings, reading{
+				run: p.runs[i].run, entered: served.Entered,
+				toEnd: served.Read == served.Len(), whole: served.Entered == served.Len(), overdrew: served.Failed > 0,
+			})
+		}
+		s.busy, p.runs, p.spelled = false, nil, ledger.Lot{}
 		switch {
 		case err != nil:
 			r.breakStream(s, err)
-		case p.step.Last:
+		case built != nil:
+			r.runs.drafted[built.Header.Ref()] = drafted{w.Parent, s.readings}
 			s.ended, s.draft = true, nil
 		case !s.ended:
 			s.draft = draft
@@ -127,6 +108,13 @@ func (r *Receiver) work(s *stream, p *part) Work {
 		}
 	}
 	return w
+}
+
+func (s *stream) rationOf(source uint16) *ledger.Ration {
+	if int(source) >= len(s.rations) {
+		return nil
+	}
+	return s.rations[source]
 }
 
 // Finishing reports that the cores are at work on the batch that this node must vote on or has committed.

@@ -2,7 +2,7 @@ package spread
 
 import (
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/payments/pool"
+	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 const (
@@ -22,39 +22,24 @@ func (r *Receiver) EffortLeft(ref chain.BatchRef) (int, bool) {
 	if d == nil || d.source == r.Self {
 		return 0, d != nil
 	}
-	s, signatures, payments := r.streamAt(d.at), 0, 0
-	for i, p := range s.parts[:len(d.proposal.Parts)] {
-		switch {
-		case i < s.next:
-		case i == s.next && s.gathered != nil:
-			signatures, payments = signatures+len(s.claims), payments+len(s.gathered.Payments)
-		default:
-			unchecked, count := r.sizeOf(p)
-			signatures, payments = signatures+unchecked, payments+count
-		}
+	s, effort := r.streamAt(d.at), 0
+	for _, p := range s.parts[min(s.next, len(d.proposal.Parts)):len(d.proposal.Parts)] {
+		effort += r.effortOf(p)
 	}
-	return Effort(signatures, payments), true
+	return effort, true
 }
 
-// sizeOf counts a part's payments, and those still to be checked. What has not been opened is judged by its bytes.
-func (r *Receiver) sizeOf(p *part) (unchecked, count int) {
+// effortOf judges a part that has not been opened by its bytes.
+func (r *Receiver) effortOf(p *part) int {
 	if p.step == nil {
-		count = int(p.layout.Size) / usualBytes
-		return count, count
+		count := int(p.layout.Size) / ledger.UsualCompactBytes
+		return Effort(count, count)
 	}
-	count = len(p.picks.Spelled)
+	unfound := 0
 	for _, i := range p.unfound {
 		if held := r.runs.byName[p.step.Picks[i].Run]; held != nil {
-			count += len(held.body) / usualBytes
+			unfound += held.count()
 		}
 	}
-	return count + p.unchecked, count + p.found
-}
-
-// countFound adds to a part's size what it picks from a run. Counting stops at more than any batch holds.
-func (r *Receiver) countFound(p *part, some pool.RunPicks) {
-	if p.found <= r.Genesis.MaxBatch {
-		p.found += pool.Picks{Runs: []pool.RunPicks{some}}.Len()
-		p.unchecked += some.Unchecked()
-	}
+	return Effort(len(p.claims)+unfound, p.spelled.Len()+p.found+unfound)
 }

@@ -7,7 +7,6 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
-	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/wire"
@@ -28,29 +27,37 @@ type stream struct {
 	parts    [maxParts]*part
 	bytes    int
 	heard    chain.Time
-	// next is the part to execute, and picked counts the payments before it.
-	next, picked int
-	parent       chain.BatchRef
-	gathered     *pool.Gathered
-	draft        *store.Draft
-	// claims are the gathered part's signatures that are still to be checked, if it has more than a lot.
-	claims []chain.Claim
+	// next is the part to execute.
+	next  int
+	draft *store.Draft
+	// spelled and named count the payments of its parts, as far as they are known.
+	spelled, named int
+	rations        []*ledger.Ration
+	readings       []reading
 	// ended says that it has made its batch, or never will.
 	busy, ended bool
 }
 
 type part struct {
 	assembly
-	// step is set once the part has been opened, and picks has its runs as they are found.
-	step  *pack.Step
-	picks pool.Picks
+	// step and spelled are set once the part has been opened. claims are the spelled payments' that are yet to be checked.
+	step    *pack.Step
+	spelled ledger.Lot
+	claims  []chain.Claim
+	// runs are filled in as they are found, and found counts their payments.
+	runs  []namedRun
+	found int
 	// unfound are the indexes of the picks whose runs are not ready, and lacking says that some are not even here.
 	unfound []int
 	lacking bool
 	pullAt  chain.Time
 	tries   int
-	// found counts the payments of the runs found so far, and unchecked those of them that still need a check.
-	found, unchecked int
+}
+
+// A namedRun keeps a run's payments for a part, even if the run ends meanwhile.
+type namedRun struct {
+	run *run
+	lot ledger.Lot
 }
 
 // OnPart takes a shard of a part. It may return a message to pass to all, and a job that opens the part.
@@ -74,7 +81,8 @@ func (r *Receiver) OnPart(from chain.Key, m *wire.Message) (toAll *wire.Message,
 		return nil, nil, nil
 	}
 	toAll, complete, err := r.collect(from, &p.assembly, m)
-	if s.heard = max(s.heard, p.heard); complete {
+	s.heard = max(s.heard, p.heard)
+	if complete {
 		job = r.openPart(s, p)
 	}
 	return toAll, job, err
@@ -107,29 +115,43 @@ func (r *Receiver) addPart(announced *wire.Part) *stream {
 	return s
 }
 
+// addOwnPart takes a part that this node has made, and so has checked.
+func (r *Receiver) addOwnPart(announced *wire.Part, step *pack.Step, spelled ledger.Lot, runs []namedRun) {
+	p := r.addPart(announced).parts[announced.Index]
+	p.step, p.spelled, p.runs, p.done = step, spelled, runs, true
+}
+
 func (r *Receiver) openPart(s *stream, p *part) Job {
 	join := p.join
 	p.join = nil
 	return func() func() {
 		var step *pack.Step
-		var spelled []chain.Payment
+		var payments []chain.Payment
+		var places []ledger.Places
 		joined, err := join()
 		if err == nil {
 			step, err = pack.Decode(joined)
 		}
 		if err == nil && len(step.Spelled) > 0 {
-			spelled, _, err = r.Packer.Unpack(step.Spelled, r.Genesis.MaxBatch)
+			payments, places, err = r.Packer.Unpack(step.Spelled, r.Genesis.MaxBatch)
 		}
+		spelled := ledger.NewLot(r.ChainID, payments, places)
+		claims := spelled.AppendClaims(nil)
 		return func() {
+			s.spelled += spelled.Len()
+			if err == nil && s.spelled > r.Genesis.MaxBatch {
+				err = errors.New("they spell out more than a batch")
+			}
 			if err != nil {
 				r.breakStream(s, err)
 				return
 			}
-			p.step, p.picks, p.pullAt = step, pool.Picks{Runs: make([]pool.RunPicks, len(step.Picks)), Spelled: spelled}, r.Clock.Now().Add(runPatience)
+			p.step, p.spelled, p.claims, p.runs = step, spelled, claims, make([]namedRun, len(step.Picks))
+			p.pullAt = r.Clock.Now().Add(runPatience)
 			for i := range step.Picks {
 				p.unfound = append(p.unfound, i)
 			}
-			r.Log.Debug("part arrived", "at", s.at, "runs", len(step.Picks), "spelled", len(spelled), "last", step.Last)
+			r.Log.Debug("part arrived", "at", s.at, "runs", len(step.Picks), "spelled", spelled.Len(), "last", step.Last)
 		}
 	}
 }
@@ -144,11 +166,11 @@ func (r *Receiver) findRuns(s *stream, p *part) (sends []Send) {
 	var lacks []wire.RunName
 	p.unfound = slices.DeleteFunc(p.unfound, func(i int) bool {
 		pick := &p.step.Picks[i]
-		found, standing := r.runs.need(pick.Run)
+		found, standing := r.runs.need(pick.Run, s.at)
 		switch standing {
 		case ready:
-			p.picks.Runs[i] = pool.RunPicks{Run: found, Chosen: pick.Chosen}
-			r.countFound(p, p.picks.Runs[i])
+			p.runs[i] = namedRun{found, *found.lot}
+			p.found, s.named = p.found+found.lot.Len(), s.named+max(found.count(), 1)
 		case absent:
 			lacks = append(lacks, pick.Run)
 		case unreadable:
@@ -157,7 +179,11 @@ func (r *Receiver) findRuns(s *stream, p *part) (sends []Send) {
 		}
 		return standing == ready
 	})
-	if p.lacking = len(lacks) > 0; p.lacking && !s.ended && r.Clock.Reached(p.pullAt) {
+	if s.named > r.mostNamed() {
+		r.breakStream(s, errors.New("they name more than a batch"))
+	}
+	p.lacking = len(lacks) > 0
+	if p.lacking && !s.ended && r.Clock.Reached(p.pullAt) {
 		r.Log.Debug("pulling runs", "at", s.at, "runs", len(lacks), "tries", p.tries)
 		sends = r.runs.pull(s.streamer, lacks, p.tries)
 		p.tries++
@@ -173,14 +199,10 @@ func (r *Receiver) Streaming(proposer chain.Key) bool {
 	return s != nil && s.streamer == proposer && !r.Clock.Reached(s.heard.Add(streamSilence))
 }
 
-// Streamed returns the most payments that a proposer's parts have brought at the present height.
-func (r *Receiver) Streamed() (count int) {
-	for _, s := range r.streams {
-		if s.at.Height == r.Turns.Present().Height {
-			count = max(count, s.picked)
-		}
-	}
-	return count
+// NamedRuns reports that the parts of the proposal at a position named any run.
+func (r *Receiver) NamedRuns(at chain.Position) bool {
+	s := r.streamAt(at)
+	return s != nil && slices.ContainsFunc(s.parts[:], func(p *part) bool { return p != nil && p.step != nil && len(p.step.Picks) > 0 })
 }
 
 func (r *Receiver) dropOldStreams() {

@@ -1,12 +1,3 @@
-// Package spread owns how payments get from a node's clients into every validator's hands. Clients' payments, runs,
-// parts and shards go in. Out come what to send, and batches to execute.
-//
-// A busy node's Origin spreads its payments to all in runs, which every node's Runs check and keep. A quiet node's
-// Forwarder sends them to the coming proposer. That one's Streamer picks from both, and sends the order ahead in
-// parts. A Receiver drafts the batch from those. A Plan cuts anything large into shards for relays.
-//
-// It changes the pool, asks through the table of peers, and signs its announcements of runs and parts.
-// It only reads the chain, and leaves executing and storing to the caller.
 package spread
 
 import (
@@ -94,10 +85,10 @@ func (p Plan) Messages(cover wire.Message) (toRelays []Send, toAll *wire.Message
 	return toRelays, &cover
 }
 
-// Outgoing is what to send to relays, and to everyone.
+// Outgoing is what to send to single peers, and to everyone.
 type Outgoing struct {
-	ToRelays []Send
-	ToAll    *wire.Message
+	ToEach []Send
+	ToAll  *wire.Message
 }
 
 // shardsUnder is Messages for a cover that says nothing by itself.

@@ -1,6 +1,7 @@
 package spread
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -30,6 +31,14 @@ type pulls struct {
 	lacked [][]byte
 }
 
+// sharing is who has asked for a run.
+type sharing struct {
+	// servedTo has the peers that pulled it, and lackedBy the validators that lacked it in this node's proposal.
+	servedTo, lackedBy map[chain.Key]bool
+	// lacking is the stake of lackedBy.
+	lacking chain.Stake
+}
+
 type want struct {
 	proposer chain.Key
 	until    chain.Time
@@ -39,6 +48,11 @@ type want struct {
 type asked struct {
 	runs  int
 	until chain.Time
+}
+
+func (p *pulls) forget(now chain.Time) {
+	maps.DeleteFunc(p.wanted, func(_ wire.RunName, w want) bool { return w.until < now })
+	maps.DeleteFunc(p.asked, func(_ chain.Key, a asked) bool { return a.until < now })
 }
 
 // pull asks peers, drawn by stake, for the runs that a proposer has named. The first try also tells the proposer.
@@ -97,17 +111,27 @@ func (r *Runs) takeWanted(name wire.RunName, body []byte) bool {
 // takeResent treats a run as if it had been pulled. Its origin may be a liar, so its forgeries and its junk
 // must count against neither the proposer that sends it on nor that one's own runs.
 func (r *Runs) takeResent(from chain.Key, name wire.RunName, body []byte) {
-	if held := r.byName[name]; (held == nil || held.body == nil) && !r.takeWanted(name, body) && r.Turns.Proposes(from, r.Turns.Present()) {
+	if len(body) <= maxRunBytes && !r.takeWanted(name, body) {
 		r.keepFor(from, name, body)
 	}
 }
 
+// keepFor keeps a run that a proposer has named, and that its owner did not bring.
 func (r *Runs) keepFor(proposer chain.Key, name wire.RunName, body []byte) bool {
-	charge, ok := r.chargePull(proposer, len(body))
-	if ok {
-		r.keep(&run{name: name, origin: proposer, body: body, charge: charge, lazy: true})
+	fresh := &run{name: name, origin: proposer, body: body, arrived: r.Clock.Now()}
+	fresh.pulled = r.credit.costOf(fresh.count())
+	if r.byName[name] != nil || !r.mayPull(proposer, fresh.pulled) {
+		return false
 	}
-	return ok
+	r.credit.of(proposer).pulled += fresh.pulled
+	r.byName[name], r.spent = fresh, append(r.spent, fresh)
+	delete(r.pulls.wanted, name)
+	return true
+}
+
+// mayPull allows for two batches, since a proposer may have two turns in a row.
+func (r *Runs) mayPull(proposer chain.Key, cost int) bool {
+	return r.credit.of(proposer).pulled+cost <= 2*r.mostNamed()
 }
 
 // Serve answers a peer with the runs that it asks for, each only once, for as long as send takes them.
@@ -116,13 +140,14 @@ func (r *Runs) Serve(to chain.Key, names []wire.RunName, send func(*wire.Message
 	size := 0
 	for _, name := range names {
 		held := r.byName[name]
-		if held == nil || held.body == nil || held.servedTo[to] {
+		if held == nil || held.servedTo[to] {
 			continue
 		}
-		if r.Turns.Set().Has(to) { // guests come and go, and have one budget
+		if p := r.Peers.Get(to); p != nil && !p.Guest() { // guests come and go, and have one budget
 			held.servedTo = including(held.servedTo, to)
 		}
-		if bodies, size = append(bodies, held.body), size+len(held.body); size >= answerBytes {
+		bodies, size = append(bodies, held.body), size+len(held.body)
+		if size >= answerBytes {
 			if !send(&wire.Message{Pulled: bodies}) {
 				return
 			}
@@ -152,11 +177,12 @@ func (r *Runs) OnLacks(from chain.Key, names []wire.RunName) {
 	}
 	for _, name := range names {
 		held := r.byName[name]
-		if held == nil || held.body == nil || !held.named || held.lackedBy[from] || set.MeetsEveryQuorum(held.lacking) {
+		if held == nil || held.namedIn == (chain.Position{}) || held.lackedBy[from] || set.MeetsEveryQuorum(held.lacking) {
 			continue
 		}
 		held.lackedBy = including(held.lackedBy, from)
-		if held.lacking += set.At(i).Stake; set.MeetsEveryQuorum(held.lacking) {
+		held.lacking += set.At(i).Stake
+		if set.MeetsEveryQuorum(held.lacking) {
 			r.pulls.lacked = append(r.pulls.lacked, held.body)
 		}
 	}
@@ -171,10 +197,10 @@ func (r *Runs) NextResend(planner func() Planner) SendJob {
 	if count == 0 {
 		return nil
 	}
-	bodies, plan, height := r.pulls.lacked[:count:count], planner(), r.Turns.Present().Height
+	bodies, plan, at := r.pulls.lacked[:count:count], planner(), r.Turns.Present()
 	r.pulls.lacked = r.pulls.lacked[count:]
 	return func() func() Outgoing {
-		out := r.bundled(plan, wire.Bundle{Height: height, Resent: true}, bodies...)
+		out := r.bundled(plan, wire.Bundle{Fork: at.Fork, Height: at.Height, Round: at.Round, Resent: true}, bodies...)
 		return func() Outgoing { return out }
 	}
 }

@@ -49,11 +49,6 @@ type delivery struct {
 
 func (d *delivery) tip() chain.BatchRef { return d.proposal.Header.Tip }
 
-// NewReceiver takes a test of whether the node is working toward a batch, whose parts are then executed whatever the round.
-func NewReceiver(runs *Runs, needs func(chain.BatchRef) bool) *Receiver {
-	return &Receiver{Config: runs.Config, needs: needs, runs: runs}
-}
-
 // Expect starts on a signed proposal's fresh batch. It reports false if there is none that could follow
 // parent: memory goes only to what a full batch needs, and a header out of place would never be pruned.
 func (r *Receiver) Expect(p *wire.Proposal, proposer chain.Key, parent chain.BatchRef) bool {

@@ -16,6 +16,9 @@ const reasons = {
   insufficient_funds: "The payer's balance was less than the amount and the fee.",
   replaced: "Another payment by the payer used its nonce.",
   expired: "It expired before any block took it.",
+  overdraft: "The payer's balance does not cover it, and such payments wait their turn.",
+  new_account: "It opens an account while many are being opened, and such payments go in order of age.",
+  given_up: "This node had no room to keep it. It may still pay; send it again.",
 };
 
 const settled = (status) => status === "final" || status === "dropped";

@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
+
+// The load is that of scenarios/burst.toml: three fifths of the limit, and twice the limit for 10 s. That leaves a
+// backlog which the spare rate clears in 25 s, or in 33 s with resends held to half the rate.
+func TestABurstIsWorkedOff(t *testing.T) {
+	const recovery, judged, usual = 45 * time.Second, 10 * time.Second, 2 * time.Second
+	for _, c := range []struct{ validators, limit int }{{4, 2000}, {20, 20_000}} {
+		t.Run(fmt.Sprintf("%d validators, limit %d", c.validators, c.limit), func(t *testing.T) {
+			if c.limit > 2000 && !slowCases {
+				t.Skip("it takes a minute; pass -tags faults")
+			}
+			once(t, 0, loaded(c.validators, c.limit), func(w *world) {
+				w.commitBlocks(2)
+				crowd, steady := w.gatherCrowd(), c.limit*3/5
+				crowd.logEvery(t, 5*time.Second)
+				expectUsual := func(when string, from, to chain.Time) {
+					p99 := crowd.wait(0.99, from, to)
+					w.expect(p99 <= usual, "%s the burst, the p99 is %s", when, describeWait(p99))
+				}
+				began := w.now
+				crowd.offer(steady, judged)
+				expectUsual("before", began.Add(usual), w.now.Add(-usual))
+				crowd.offer(2*c.limit, 10*time.Second)
+				w.expect(crowd.unpaid > 8*c.limit, "the burst left only %d unpaid", crowd.unpaid)
+				ended := w.now
+				crowd.offer(steady, recovery+judged)
+				crowd.offer(0, 2*usual)
+				expectUsual("after", ended.Add(recovery), ended.Add(recovery+judged))
+				w.expect(crowd.unpaid == 0, "%d payments are unpaid", crowd.unpaid)
+			})
+		})
+	}
+}

@@ -1,0 +1,51 @@
+package ledger
+
+import "harbor.example/kestrel/chain"
+
+// A Lot is payments in the order in which they are to be executed, with their IDs. It is not changed once it is shared.
+type Lot struct {
+	Payments []chain.Payment
+	IDs      []chain.Hash
+	// Places saves work, and may be nil.
+	Places []Places
+}
+
+// NewLot hashes payments.
+func NewLot(chainID chain.Hash, payments []chain.Payment, places []Places) Lot {
+	lot := Lot{Payments: payments, IDs: make([]chain.Hash, len(payments)), Places: places}
+	chain.PaymentIDs(chainID, payments, lot.IDs)
+	return lot
+}
+
+// Len returns the number of payments.
+func (l Lot) Len() int { return len(l.Payments) }
+
+// Sender returns a payment's sender, and where that was found if the lot knows.
+func (l Lot) Sender(i int) (*chain.Key, Places) {
+	if l.Places == nil {
+		return &l.Payments[i].From, Places{}
+	}
+	return &l.Payments[i].From, l.Places[i]
+}
+
+// Only returns a lot of the payments that pass.
+func (l Lot) Only(pass func(i int) bool) (kept Lot) {
+	for i := range l.Payments {
+		if !pass(i) {
+			continue
+		}
+		kept.Payments, kept.IDs = append(kept.Payments, l.Payments[i]), append(kept.IDs, l.IDs[i])
+		if l.Places != nil {
+			kept.Places = append(kept.Places, l.Places[i])
+		}
+	}
+	return kept
+}
+
+// AppendClaims adds the check of each payment's signature.
+func (l Lot) AppendClaims(claims []chain.Claim) []chain.Claim {
+	for i := range l.Payments {
+		claims = append(claims, chain.Claim{Key: l.Payments[i].From, Digest: l.IDs[i], Signature: l.Payments[i].Signature})
+	}
+	return claims
+}

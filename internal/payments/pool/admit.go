@@ -1,0 +1,169 @@
+package pool
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+const (
+	// mostReplaced is how many rivals a node takes between two blocks. Each costs a check, and its sender nothing.
+	mostReplaced = 1024
+	// mostRivals is how many payments it holds for one nonce.
+	mostRivals = 8
+)
+
+// ErrFull means that there is no room for a payment now. It may be sent again.
+var ErrFull = errors.New("too many payments are waiting at this node")
+
+// A Refusal is an ErrFull with advice for the client.
+type Refusal struct {
+	// SendFirst is the sender's lowest nonce that is neither used nor here.
+	SendFirst uint64
+	// RetryAfter is about how long payments are waiting for a block.
+	RetryAfter time.Duration
+}
+
+func (r *Refusal) Error() string {
+	return fmt.Sprintf("%s; the nonce to send first is %d", ErrFull, r.SendFirst)
+}
+
+func (r *Refusal) Unwrap() error { return ErrFull }
+
+// hasRoom is the one rule of admission: a payment may be as far ahead of its sender's next nonce as there is room left.
+// So the tails of the longest chains are refused first, and whatever would close a gap last.
+func (p *Pool) hasRoom(payment *chain.Payment, next uint64, limit int) bool {
+	rivals := 0
+	for e := p.senders[payment.From].at(payment.Nonce); e != nil; e = e.beneath {
+		rivals++
+	}
+	if rivals >= mostRivals || (rivals > 0 && p.replaced >= mostReplaced) {
+		return false
+	}
+	return payment.Nonce-next < uint64(max(0, limit-p.counts.Waiting))
+}
+
+// Full reports that Submit would refuse nearly any payment, so that a caller need not even read it.
+func (p *Pool) Full() bool { return p.stats.Load().Waiting >= p.limit }
+
+// Backlogged returns the *Refusal that Submit would, if the queue is crowded. A caller can then skip the signature check.
+func (p *Pool) Backlogged(payment *chain.Payment, id chain.Hash) error {
+	if !p.isCrowded(p.stats.Load().Waiting) && !p.Paused() {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	account, _, _ := p.head.Head(payment.From)
+	if payment.Nonce < account.Nonce || p.holding(payment, id) != nil {
+		return nil
+	}
+	return p.refuse(payment, account.Nonce)
+}
+
+func (p *Pool) refuse(payment *chain.Payment, next uint64) error {
+	if !p.Paused() && p.hasRoom(payment, next, p.limit) {
+		return nil
+	}
+	if s := p.senders[payment.From]; s != nil {
+		next = max(next, s.account.Nonce+uint64(s.gapless()))
+	}
+	return &Refusal{SendFirst: min(next, payment.Nonce), RetryAfter: min(max(p.handovers.wait/2, Patience/4), Patience)}
+}
+
+func (p *Pool) holding(payment *chain.Payment, id chain.Hash) *entry {
+	e := p.senders[payment.From].at(payment.Nonce)
+	for e != nil && e.id != id {
+		e = e.beneath
+	}
+	return e
+}
+
+// Submit keeps a client's payment until its nonce is used, it expires, or the node gives it up. The only error is a *Refusal.
+func (p *Pool) Submit(now chain.Time, payment *chain.Payment, id chain.Hash) error {
+	p.mu.Lock()
+	defer p.unlock()
+	account, _, _ := p.head.Head(payment.From)
+	if payment.Nonce < account.Nonce || payment.ExpiredAt(now) {
+		return nil
+	}
+	e := p.holding(payment, id)
+	if e == nil {
+		if err := p.refuse(payment, account.Nonce); err != nil {
+			return err
+		}
+		e = p.insert(now, payment, id, account)
+		p.settle(e.sender)
+	}
+	if !e.posted {
+		p.notePosted(e)
+		p.offer(now, e, unhanded)
+	}
+	return nil
+}
+
+// Holds reports whether a client's payment is still waiting here.
+func (p *Pool) Holds(id chain.Hash) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_, held := p.posted[id]
+	return held
+}
+
+// Wanted takes payments that were handed to this node as their owner, and returns those that are worth a check.
+func (p *Pool) Wanted(now chain.Time, handed ledger.Lot) ledger.Lot {
+	return handed.Only(p.adopt(now, handed, false))
+}
+
+// Own keeps checked payments that were handed to this node, for its runs.
+func (p *Pool) Own(now chain.Time, checked ledger.Lot) { p.adopt(now, checked, true) }
+
+// adopt owns the payments that are here already, and the others too if they are checked. It reports which others had room.
+func (p *Pool) adopt(now chain.Time, lot ledger.Lot, checked bool) (hadRoom func(i int) bool) {
+	p.mu.Lock()
+	defer p.unlock()
+	wanted := make([]bool, lot.Len())
+	for i, account := range p.head.HeadSenders(lot.Len(), lot.Sender) {
+		payment := &lot.Payments[i]
+		if account.Nonce == ledger.NoAccount || payment.Nonce < account.Nonce || !ledger.Timely(payment, now) {
+			continue
+		}
+		e := p.holding(payment, lot.IDs[i])
+		// Owners have twice the room, so that they keep what other nodes have accepted.
+		wanted[i] = e == nil && p.hasRoom(payment, account.Nonce, 2*p.limit)
+		if wanted[i] && checked {
+			e = p.insert(now, payment, lot.IDs[i], account)
+		}
+		if e != nil {
+			p.follow(now, e.sender, account)
+			p.own(e)
+			p.settle(e.sender)
+		}
+	}
+	return func(i int) bool { return wanted[i] }
+}
+
+func (p *Pool) own(e *entry) {
+	if !e.owned {
+		e.owned = true
+		p.counts.Owned++
+	}
+}
+
+// Why returns what holds up a payment that a client posted here, or "" if only its turn or an earlier nonce does.
+func (p *Pool) Why(now chain.Time, payment *chain.Payment, id chain.Hash) chain.Reason {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	account, _, _ := p.head.Head(payment.From)
+	switch {
+	case payment.Nonce < account.Nonce || payment.ExpiredAt(now):
+		return ""
+	case p.holding(payment, id) == nil:
+		return chain.ReasonGivenUp
+	case payment.Nonce > account.Nonce:
+		return ""
+	}
+	return p.rationFor(payment, account.Balance)
+}

@@ -1,0 +1,136 @@
+package pool
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"harbor.example/kestrel/chain"
+)
+
+func TestAFillingQueueRefusesTheFarthestFirstAndNamesTheNonceThatItLacks(t *testing.T) {
+	r := newRig(t, 100)
+	taken := 0
+	for r.post(0, pay(1, uint64(taken))) == nil {
+		taken++
+	}
+	refusal, _ := errors.AsType[*Refusal](r.post(0, pay(1, 70)))
+	if taken != 50 || refusal == nil || refusal.SendFirst != 50 || !errors.Is(refusal, ErrFull) {
+		t.Fatalf("one sender got %d places, and then %v", taken, refusal)
+	}
+	for sender := range 50 {
+		r.submit(0, pay(2+sender, 0))
+	}
+	if !r.Full() || r.post(0, pay(99, 0)) == nil || r.post(0, pay(1, 0)) != nil {
+		t.Error("a full queue must refuse a new payment, and no other")
+	}
+	r.hand(0, pay(99, 0))
+	expect(t, r.cut(0, 10), pay(99, 0))
+}
+
+func TestACrowdedQueueGivesUpOnlyWhatWasPassedAndCannotPay(t *testing.T) {
+	r, overdraft := newRig(t, 1000), pay(2, 0)
+	overdraft.Amount = plenty
+	r.submit(0, pay(1, 0), pay(1, 1), pay(1, 3), overdraft)
+	for sender := range 600 {
+		r.submit(3000, pay(10+sender, 1))
+	}
+	r.block(4000)
+	for p, want := range map[chain.Payment]chain.Reason{pay(1, 0): "", pay(1, 1): "", pay(1, 3): "given_up", overdraft: "given_up", pay(10, 1): ""} {
+		if got := r.why(4000, p); got != want || r.holds(p) != (want == "") {
+			t.Errorf("%x/%d: the reason is %q, want %q", p.From[:8], p.Nonce, got, want)
+		}
+	}
+	r.Prune(7000) // in overload the chain reaches nothing younger
+	if s := r.Stats(); s.Waiting != 499 || s.GivenUp != 604-499 {
+		t.Errorf("it should stop once it is not crowded: %+v", s)
+	}
+}
+
+func TestANewerRivalGoesFirstAndTheOlderComesBackIfThatExpires(t *testing.T) {
+	r, older := newRig(t, roomy), pay(1, 1)
+	newer := rival(older)
+	newer.Expires = 5
+	r.submit(0, older, newer, older)
+	expect(t, r.handOver(0, true)[0], newer)
+	r.block(6000, pay(1, 0))
+	expect(t, r.handOver(6000, true)[0], older)
+	for range mostRivals - 1 {
+		older = rival(older)
+		r.submit(6000, older)
+	}
+	if r.post(6000, rival(older)) == nil {
+		t.Error("it takes rivals without end")
+	}
+}
+
+func TestABlockVisitsOnlySoManySendersAndInTimeAll(t *testing.T) {
+	const senders = 3 * mostSwept
+	r := newRig(t, roomy)
+	for sender := range senders {
+		r.submit(0, pay(sender, 0))
+		r.nonces[key(sender)]++
+	}
+	for left := senders - mostSwept; left >= 0; left -= mostSwept {
+		r.block(1000)
+		if got := r.Stats().Waiting; got != left {
+			t.Fatalf("%d wait, want %d", got, left)
+		}
+	}
+}
+
+func TestAPausedPoolTakesNothing(t *testing.T) {
+	r := newRig(t, roomy)
+	r.Pause(true)
+	if p := pay(1, 0); r.post(0, p) == nil || r.Backlogged(&p, p.ID(chain.Hash{})) == nil {
+		t.Error("it took a payment")
+	}
+}
+
+// The node is its own senders' owner. Whatever is lost, replaced or undone, it must end with all paid and nothing held.
+func TestRandomTrafficAllCommitsAndLeavesNothingBehind(t *testing.T) {
+	const senders, each = 6, 40
+	for seed := range uint64(100) {
+		dice, r, now := rand.New(rand.NewPCG(seed, 0)), newRig(t, 150), chain.Time(0)
+		var live []uint32
+		runs := map[uint32][]chain.Payment{}
+		step := func(faulty bool) {
+			now += 500
+			r.HandOver(now, true, roomy, func(*chain.Payment, int) (int, bool, bool) { return 0, true, true })
+			cut := r.cut(now, 1+dice.IntN(30))
+			runs[r.runs], live = cut, append(live, r.runs)
+			for len(live) > dice.IntN(3) {
+				for _, p := range runs[live[0]] {
+					if p.Nonce == r.nonces[p.From] && (!faulty || dice.IntN(10) > 0) {
+						r.nonces[p.From]++
+					}
+				}
+				r.Recall(now, live[0])
+				live = live[1:]
+			}
+			r.block(now)
+		}
+		for range 100 {
+			for range 10 {
+				p := pay(dice.IntN(senders), dice.Uint64N(each))
+				p.Reference, p.Amount = dice.Uint64N(3), plenty*(dice.Uint64N(8)/7)
+				p.Expires = max(now.Seconds()+1, 3600*dice.Uint64N(2))
+				_ = r.post(now, p) // it may be refused
+			}
+			r.nonces[key(dice.IntN(10*senders))] /= 2
+			step(true)
+		}
+		for range 150 {
+			for sender := range senders {
+				for nonce := r.nonces[key(sender)]; nonce < each; nonce++ {
+					_ = r.post(now, pay(sender, nonce))
+				}
+			}
+			step(false)
+		}
+		s := r.Stats()
+		if s.Waiting+s.Posted+s.Owned+s.Ready+s.Rationed+s.Offered+len(r.senders)+len(r.all)+len(r.posted) != 0 || r.nonces[key(0)] != each {
+			t.Fatalf("seed %d: %+v, with %d senders", seed, s, len(r.senders))
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package pool
+
+import (
+	"slices"
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+func TestARunHoldsOnlyWhatIsReadyOldestFirstAndNothingTwice(t *testing.T) {
+	r := newRig(t, roomy)
+	r.hand(1, pay(1, 1), pay(1, 3))
+	r.hand(2, pay(2, 0), pay(2, 0))
+	r.submit(3, pay(3, 0)) // posted here, and another's to spread
+	r.hand(4, pay(1, 0))
+	expect(t, r.cut(5, 2), pay(2, 0), pay(1, 0))
+	expect(t, r.cut(6, 10), pay(1, 1))
+	r.hand(7, pay(1, 2), pay(1, 0))
+	expect(t, r.cut(8, 10), run(1, 2, 2)...)
+	expect(t, r.cut(9, 10))
+}
+
+func TestAGapThatAnotherOwnerClosesFreesWhatWaitsBehindIt(t *testing.T) {
+	r := newRig(t, roomy)
+	r.hand(0, pay(1, 1))
+	r.block(1000, pay(1, 0))
+	expect(t, r.cut(1000, 10), pay(1, 1))
+}
+
+func TestWhatARunLeftIsCutAgainOnce(t *testing.T) {
+	r := newRig(t, roomy)
+	r.hand(0, run(1, 0, 4)...)
+	r.cut(0, 2)
+	r.cut(0, 2)
+	r.commit(run(1, 0, 1))
+	r.Recall(0, 1)
+	expect(t, r.cut(0, 10), run(1, 1, 3)...)
+	r.Recall(0, 2)
+	expect(t, r.cut(0, 10))
+}
+
+func TestAResetThatUndoesNoncesStopsTheirFollowersUntilTheyAreBack(t *testing.T) {
+	r := newRig(t, roomy)
+	r.commit(run(1, 0, 2))
+	r.hand(0, pay(1, 2))
+	r.nonces[key(1)] = 1
+	r.block(1000)
+	expect(t, r.cut(1000, 10))
+	r.hand(1000, pay(1, 1))
+	expect(t, r.cut(1000, 10), run(1, 1, 2)...)
+}
+
+func TestOccasionalOverdraftsDoNotSlowTheirSender(t *testing.T) {
+	r, payments := newRig(t, roomy), run(1, 0, 100_000)
+	r.balances[key(1)] = 1_000_000
+	for i := 0; i < len(payments); i += 100 {
+		payments[i].Amount = 1_100_000
+	}
+	r.hand(0, payments...)
+	expect(t, r.cut(1000, len(payments)), payments...)
+}
+
+func TestOverdraftsAloneGetTheirRationInOrderOfAge(t *testing.T) {
+	r := newRig(t, roomy)
+	var overdrafts []chain.Payment
+	for i := range 2000 {
+		r.balances[key(i)] = uint64(i) // the later are the richer
+		p := pay(i, 0)
+		p.Amount = 5000
+		overdrafts = append(overdrafts, p)
+		r.hand(chain.Time(i), p)
+	}
+	const saved = 2 * overdraftsPerSecond
+	expect(t, r.cut(10_000, roomy), overdrafts[:saved]...)
+	expect(t, r.cut(11_000, roomy), overdrafts[saved:saved+overdraftsPerSecond]...)
+	r.balances[key(1999)] = plenty
+	r.block(11_000)
+	expect(t, r.cut(11_000, roomy), overdrafts[1999])
+}
+
+// One client spends the burst of new accounts, and then keeps 1,000 richer payers in line with three openings each.
+func TestOneClientCannotTakeEveryScarceOpening(t *testing.T) {
+	const payers = 1000
+	opening := func(from int, nonce uint64) chain.Payment {
+		p := pay(from, nonce)
+		p.To = key(-2)
+		return p
+	}
+	r := newRig(t, roomy)
+	r.closed[key(-2)] = true
+	r.Prune(0)
+	r.opened += 1 << 17
+	r.Prune(1000)
+	honest, opened := opening(payers, 0), 0
+	r.balances[honest.From] = 10
+	for second := range chain.Time(600) {
+		now := 1000 * (second + 2)
+		for payer := range payers {
+			for ahead := range uint64(3) {
+				r.hand(now, opening(payer, r.nonces[key(payer)]+ahead))
+			}
+		}
+		r.hand(now+1, honest)
+		if got := r.why(now, honest); got != chain.ReasonNewAccount {
+			t.Fatalf("it waits for %q", got)
+		}
+		cut := r.cut(now+2, roomy)
+		if at := slices.Index(cut, honest); at >= 0 {
+			if opened+at != 3*payers || opened > (int(second)+2)*scarceOpenings {
+				t.Errorf("after %d s it came behind %d openings, and %d were older", second, opened+at, 3*payers)
+			}
+			return
+		}
+		opened, r.opened = opened+len(cut), r.opened+len(cut)
+		r.block(now+500, cut...)
+	}
+	t.Errorf("%d accounts were opened for one client, and none for the honest payer", opened)
+}
+
+func TestAnOwnerChecksNothingThatItHoldsOrCouldNotUse(t *testing.T) {
+	r := newRig(t, roomy)
+	r.closed[key(4)] = true
+	r.commit(run(2, 0, 1))
+	r.submit(0, pay(1, 0))
+	expired := pay(3, 0)
+	expired.Expires = 1
+	handed := []chain.Payment{pay(1, 0), pay(2, 0), expired, pay(4, 0), pay(5, 0)}
+	expect(t, r.Wanted(5000, ledger.NewLot(chain.Hash{}, handed, nil)).Payments, pay(5, 0))
+	expect(t, r.cut(5000, 10), pay(1, 0))
+}

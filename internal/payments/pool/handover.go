@@ -1,0 +1,204 @@
+package pool
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
+
+const (
+	// Patience is how far the chain must get past a payment or a run before it counts as left behind.
+	Patience = 2 * time.Second
+	// longestWait bounds what overload adds to that.
+	longestWait = time.Minute
+	// Each time that a payment has been to all its owners and the proposers, its patience doubles, up to mostLaps times.
+	mostLaps = 4
+)
+
+// A payment's stop is the rank of the owner that has it, or one of these, at which it is offered to proposers.
+const (
+	unhanded = -1
+	stranded = -2
+)
+
+// handing is how far a client's payment has been handed on.
+type handing struct {
+	stop, laps int8
+	// parked says that it waits for an earlier nonce, so that handing it on again would be of no use.
+	parked bool
+	since  chain.Time
+	// mark is that of its newest offer.
+	mark uint64
+}
+
+// An offer is a payment that coming proposers are sent.
+type offer struct {
+	*entry
+	at chain.Time
+	// mark rises in the order in which offers were made.
+	mark uint64
+}
+
+func (o offer) isStale() bool { return o.gone || o.mark != o.entry.mark }
+
+// handovers has each client's payment in a list, unless it is parked.
+type handovers struct {
+	offered []offer
+	// withOwners has a list for each number of laps, so that each is in the order in which it falls overdue.
+	withOwners [mostLaps + 1][]*entry
+	unparked   []*entry
+	// wait is about how long this node's clients' payments lately took from their last stop to a block.
+	wait time.Duration
+	// waits and squares sum up the present block's, in seconds.
+	waits, squares float64
+	// timedOut says that one has been handed to a further owner since the last block.
+	timedOut bool
+}
+
+// Reached says that batches have taken what reached them by some time, by this node's clock.
+func (p *Pool) Reached(t chain.Time) { p.reached.Store(int64(t)) }
+
+// isOverdue reports that younger payments have passed one. Waiting alone is no cause: in overload it would bring copies.
+func (p *Pool) isOverdue(since chain.Time, laps int8) bool {
+	return since.Add(max(Patience, 2*p.handovers.wait)<<laps) <= chain.Time(p.reached.Load())
+}
+
+func (h *handovers) noteWait(now chain.Time, e *entry) {
+	if e.posted && !e.parked {
+		wait := min(now.Sub(e.since), longestWait).Seconds()
+		h.waits, h.squares = h.waits+wait, h.squares+float64(wait*wait)
+	}
+}
+
+// endBlock weighs each wait by its length. A copy that a client posts late seems quick, and would pull a plain mean down.
+// If payments fall overdue and none commits, the trouble may be this node's own link, so it backs off.
+func (h *handovers) endBlock(idle bool) {
+	switch {
+	case h.waits > 0:
+		h.wait = max(h.wait/2, time.Duration(h.squares/h.waits*float64(time.Second)))
+	case h.timedOut:
+		h.wait = min(max(2*h.wait, Patience), longestWait)
+	case idle:
+		h.wait /= 2
+	}
+	h.waits, h.squares, h.timedOut = 0, 0, false
+}
+
+func (p *Pool) offer(now chain.Time, e *entry, stop int8) {
+	p.counts.NewestOffer++
+	if stop == stranded {
+		p.counts.NewestStranded = p.counts.NewestOffer
+	}
+	e.stop, e.since, e.mark = stop, now, p.counts.NewestOffer
+	p.handovers.offered = append(p.handovers.offered, offer{e, now, p.counts.NewestOffer})
+}
+
+// Offers returns the payments for a proposer that has had all up to a mark, and the new mark. A busy chain offers
+// only those that no owner took. The nearest to their senders' next nonces come first, since the rest may find no room.
+func (p *Pool) Offers(after uint64, busy bool, most int) (payments []chain.Payment, mark uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	offered := p.handovers.offered
+	first, _ := slices.BinarySearchFunc(offered, after+1, func(e offer, mark uint64) int { return cmp.Compare(e.mark, mark) })
+	chosen := slices.DeleteFunc(slices.Clone(offered[first:]), func(e offer) bool { return e.isStale() || e.run != 0 || (busy && e.stop != stranded) })
+	ahead := func(e offer) uint64 { return e.Nonce - e.sender.account.Nonce }
+	slices.SortStableFunc(chosen, func(a, b offer) int { return cmp.Compare(ahead(a), ahead(b)) })
+	for _, e := range chosen[:min(len(chosen), most)] {
+		payments = append(payments, e.Payment)
+	}
+	return payments, p.counts.NewestOffer
+}
+
+// A Hand gives a payment to the first of its sender's owners, from some rank on, that can take it.
+// It returns that one's rank, and whether it is this node.
+type Hand func(payment *chain.Payment, from int) (rank int, self, ok bool)
+
+// HandOver moves clients' payments to their next stop: the overdue ones, and new ones too if the chain is busy or they
+// are more than a turn is offered. On a quiet chain they are also offered for a while longer. Other nodes' payments of
+// the same senders are with the proposer, and the owner may be hostile.
+func (p *Pool) HandOver(now chain.Time, busy bool, mostOffered int, hand Hand) {
+	p.mu.Lock()
+	defer p.unlock()
+	h := &p.handovers
+	due := h.unparked
+	h.unparked = nil
+	for laps := range h.withOwners {
+		due = append(due, p.takeOverdue(&h.withOwners[laps])...)
+	}
+	unhandedHere := 0
+	for _, o := range h.offered {
+		if !o.gone && o.stop == unhanded {
+			unhandedHere++
+		}
+	}
+	h.offered = slices.DeleteFunc(h.offered, func(o offer) bool {
+		if o.isStale() {
+			return true
+		}
+		moves := o.stop < 0 && (p.isOverdue(o.at, 0) || (o.stop == unhanded && (busy || unhandedHere > mostOffered)))
+		if moves {
+			due = append(due, o.entry)
+		}
+		return (moves || o.stop >= 0) && (busy || p.isOverdue(o.at, 1))
+	})
+	for _, e := range due {
+		if !e.gone {
+			p.handOn(now, e, hand)
+		}
+	}
+}
+
+// takeOverdue parks those whose sender has stood still at an earlier nonce. That one's own node will hand it on.
+func (p *Pool) takeOverdue(list *[]*entry) (due []*entry) {
+	count := 0
+	for _, e := range *list {
+		if !e.gone && !p.isOverdue(e.since, e.laps) {
+			break
+		}
+		count++
+		if s := e.sender; !e.gone && e.Nonce > s.account.Nonce && s.movedAt <= e.since {
+			e.parked, s.parked = true, true
+		} else {
+			due = append(due, e)
+		}
+	}
+	clear((*list)[:count])
+	*list = (*list)[count:]
+	return due
+}
+
+func (h *handovers) unpark(s *sender) {
+	if !s.parked {
+		return
+	}
+	s.parked = false
+	for _, e := range s.waiting {
+		if e.parked {
+			e.parked = false
+			h.unparked = append(h.unparked, e)
+		}
+	}
+}
+
+func (p *Pool) handOn(now chain.Time, e *entry, hand Hand) {
+	if e.stop >= 0 {
+		p.counts.HandedAgain++
+		p.handovers.timedOut = true
+	}
+	rank, self, ok := hand(&e.Payment, max(int(e.stop)+1, 0))
+	if !ok {
+		if e.stop >= 0 {
+			e.laps = min(e.laps+1, mostLaps)
+		}
+		p.offer(now, e, stranded)
+		return
+	}
+	e.stop, e.since = int8(rank), now
+	p.handovers.withOwners[e.laps] = append(p.handovers.withOwners[e.laps], e)
+	if self {
+		p.own(e)
+		p.settle(e.sender)
+	}
+}

@@ -1,0 +1,72 @@
+package pool
+
+import (
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
+
+const (
+	// mostSwept bounds the senders and payments that one block visits, however many wait.
+	mostSwept = 1 << 16
+	// stillAfter is how long a nonce stands still before it counts as stuck, even in overload.
+	stillAfter = 2 * Patience
+	// sendersAtOnce are read from the ledger together.
+	sendersAtOnce = 256
+)
+
+// Prune drops what the ledger's head or the time has settled, and makes room in a crowded queue. Call it whenever the head moves.
+func (p *Pool) Prune(now chain.Time) {
+	p.pruneOwed(now)
+	p.mu.Lock()
+	p.scarce.Store(p.openings.observe(now, p.head.HeadSize()))
+	p.replaced = 0
+	left := len(p.all)
+	p.mu.Unlock()
+	for work := 0; left > 0 && work < mostSwept; left -= sendersAtOnce {
+		work += p.sweep(now, min(left, sendersAtOnce))
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.handovers.endBlock(p.counts.Posted == 0)
+}
+
+// sweep visits the next senders. It goes backward, since the last sender takes the place of one that leaves.
+func (p *Pool) sweep(now chain.Time, count int) (work int) {
+	p.mu.Lock()
+	defer p.unlock()
+	for count > 0 && len(p.all) > 0 {
+		if p.swept == 0 || p.swept > len(p.all) {
+			p.swept = len(p.all)
+		}
+		senders := slices.Clone(p.all[max(0, p.swept-count):p.swept])
+		p.swept -= len(senders)
+		count -= len(senders)
+		p.refresh(now, senders)
+		for _, s := range slices.Backward(senders) {
+			work += 1 + p.shed(now, s)
+			p.settle(s)
+		}
+	}
+	return work
+}
+
+func (p *Pool) isCrowded(waiting int) bool { return waiting >= p.limit/2 }
+
+// shed drops a sender's expired payments. A crowded queue also gives up those that are not next to pay, if
+// younger ones have passed them or their sender has stood still. It returns how many it looked at.
+func (p *Pool) shed(now chain.Time, s *sender) (work int) {
+	crowded := p.isCrowded(p.counts.Waiting)
+	if len(s.waiting) == 0 || (!crowded && !s.waiting[0].ExpiredAt(now)) {
+		return 0
+	}
+	work = len(s.waiting)
+	ready := s.gapless()
+	still := now.Sub(s.movedAt) >= stillAfter
+	if ready > 0 && still && p.rationFor(&s.waiting[0].Payment, s.account.Balance) != "" {
+		ready = 0
+	}
+	stuck := func(e *entry) bool { return p.isOverdue(e.arrived, 0) || (still && now.Sub(e.arrived) >= stillAfter) }
+	p.dropWhere(now, s, func(i int, e *entry) bool { return e.ExpiredAt(now) || (crowded && i >= ready && stuck(e)) })
+	return work
+}

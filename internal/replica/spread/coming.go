@@ -1,0 +1,56 @@
+package spread
+
+import (
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
+
+// A Round is how far the present one has got.
+type Round struct {
+	// Due is when its batch is, and NextDue when the next height's may be.
+	Due, NextDue chain.Time
+	// Taken says that no more payments can enter its block.
+	Taken bool
+}
+
+// coming remembers how much this node has told each coming proposer.
+type coming struct {
+	Config
+	turns []*comingTurn
+}
+
+type turnName struct {
+	at       chain.Position
+	proposer chain.Key
+}
+
+type comingTurn struct {
+	turnName
+	// mark is that of the last thing that the turn was told, and count how many it has been.
+	mark  uint64
+	count int
+}
+
+// within returns the turns whose batch is due within lead. The next height's proposer can't wait to hear what this one's took.
+func (c *coming) within(round Round, lead time.Duration) (near []*comingTurn) {
+	present := c.Turns.Present()
+	c.turns = slices.DeleteFunc(c.turns, func(t *comingTurn) bool { return t.at.Compare(present) < 0 })
+	if !round.Taken && c.Clock.Reached(round.Due.Add(-lead)) {
+		near = append(near, c.turn(present))
+	}
+	if c.Clock.Reached(round.NextDue.Add(-lead)) {
+		near = append(near, c.turn(chain.Position{Fork: present.Fork, Height: present.Height + 1, Step: chain.Propose}))
+	}
+	return near
+}
+
+func (c *coming) turn(at chain.Position) *comingTurn {
+	name := turnName{at, c.Turns.FirstUp(at.Height, at.Round)}
+	i := slices.IndexFunc(c.turns, func(t *comingTurn) bool { return t.turnName == name })
+	if i < 0 {
+		i, c.turns = len(c.turns), append(c.turns, &comingTurn{turnName: name})
+	}
+	return c.turns[i]
+}

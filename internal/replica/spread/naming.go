@@ -1,0 +1,131 @@
+package spread
+
+import (
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/peer/pack"
+)
+
+const (
+	// orderPatience is how long a run waits for the one before it, which may be coming through relays.
+	orderPatience = 300 * time.Millisecond
+	// A run can't have been confirmed until confirmTime after it came: it is checked, waits for a beat, and takes a hop.
+	confirmTime = 500 * time.Millisecond
+	// leastTrust is how many payments of any owner a batch takes unconfirmed.
+	leastTrust = 100
+	// mostPicks keeps a part within the longest list that a message may hold.
+	mostPicks = 8000
+)
+
+// naming is the runs that one turn has named.
+type naming struct {
+	at chain.Position
+	// spelled and fromRuns count the payments that may enter the batch, and fetched those in its runs as voters would pull them.
+	spelled, fromRuns, fetched int
+	// grants are the rations so far, of which parts have sent granted.
+	grants  []pack.Grant
+	granted int
+	owners  map[chain.Key]*namedOwner
+	// full says that a run had to be left to the last part.
+	full bool
+}
+
+type namedOwner struct {
+	// source is the index of its grant.
+	source uint16
+	// trust is how many more of its payments may be named unconfirmed.
+	trust int
+	// part is what is left of its stake's part of the batch.
+	part int
+}
+
+// mostNamed is how many payments a batch's runs may hold, and so how many a voter fetches for it. The batch may begin and end within a run.
+func (c *Config) mostNamed() int { return c.Genesis.MaxBatch + 2*MaxRun }
+
+func (n *naming) grant(ration ledger.Ration) uint16 {
+	n.grants = append(n.grants, pack.Grant{Overdrafts: int32(ration.Overdrafts), Openings: int32(ration.Openings)})
+	return uint16(len(n.grants) - 1)
+}
+
+// name adds a part's worth of runs to a step, oldest first. Steps before the last leave a sixteenth of the limit for
+// the offers that are yet to come. The last names more than fits, since drafts stop at max_batch and may have skipped some.
+func (n *naming) name(runs *Runs, step *pack.Step, batch Batch) (named []namedRun) {
+	limit, until := batch.Limit, n.fromRuns+mostPart
+	// The first pass takes only each owner's own part of a batch, so that none can crowd out the others.
+	// The second also takes the runs that came before those that they follow.
+	for pass := range 2 {
+		for _, held := range runs.live {
+			if held.lot == nil || held.namedIn == n.at || !runs.isNext(held, n.at) {
+				continue
+			}
+			owner := n.ownerOf(runs, held.origin)
+			if pass == 0 && owner.part <= 0 {
+				continue
+			}
+			if !runs.isConfirmed(held) && (batch.FailedRounds > 0 || !owner.trusts(runs, held)) {
+				continue
+			}
+			count := n.spelled + n.fromRuns
+			if n.fromRuns >= until || len(named) == mostPicks {
+				return named
+			}
+			fits := count+held.lot.Len() <= limit-limit/16
+			if step.Last {
+				fits = count < limit || (limit == runs.Genesis.MaxBatch && runs.isConfirmed(held))
+			}
+			if !fits || n.fetched+held.count() > runs.mostNamed() {
+				n.full = true
+				return named
+			}
+			held.namedIn, n.fromRuns, n.fetched = n.at, n.fromRuns+held.lot.Len(), n.fetched+held.count()
+			step.Picks = append(step.Picks, pack.Pick{Run: held.name, Source: owner.source})
+			owner.note(runs, held)
+			named = append(named, namedRun{held, *held.lot})
+		}
+	}
+	return named
+}
+
+func (n *naming) ownerOf(runs *Runs, key chain.Key) *namedOwner {
+	if n.owners == nil {
+		n.owners = map[chain.Key]*namedOwner{}
+	}
+	if n.owners[key] == nil {
+		n.owners[key] = &namedOwner{
+			source: n.grant(runs.Pool.RationOf(runs.credit.rations(key))),
+			part:   int(runs.credit.base(key)),
+			trust:  leastTrust + int(runs.credit.base(key))/16,
+		}
+	}
+	return n.owners[key]
+}
+
+// trusts takes a run that is too young to be confirmed on trust, since waiting would cost every block a hop.
+// An owner earns trust with its confirmed runs, so one that shows its runs to the proposer alone gets little.
+func (o *namedOwner) trusts(runs *Runs, held *run) bool {
+	return held.count() <= o.trust && runs.Clock.Now().Sub(held.arrived) < confirmTime
+}
+
+func (o *namedOwner) note(runs *Runs, held *run) {
+	o.part -= held.cost
+	if runs.isConfirmed(held) {
+		o.trust += 2 * held.lot.Len()
+	} else {
+		o.trust -= held.count()
+	}
+}
+
+func (r *Runs) isConfirmed(held *run) bool {
+	return held.confirmed || r.Turns.Set().IsQuorum(r.ownStake())
+}
+
+// isNext reports that a turn has named the run that one follows, or has no cause to wait for that.
+func (r *Runs) isNext(held *run, turn chain.Position) bool {
+	before := r.byName[held.after]
+	if before == nil {
+		return held.after == [len(held.after)]byte{} || r.Clock.Now().Sub(held.arrived) >= orderPatience
+	}
+	return !before.live || before.namedIn == turn || before.origin != held.origin
+}

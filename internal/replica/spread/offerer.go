@@ -1,0 +1,88 @@
+package spread
+
+import (
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+const (
+	// A proposer is offered payments from offerLead before its batch is due, and then every offerGap.
+	offerLead = 400 * time.Millisecond
+	offerGap  = 10 * time.Millisecond
+	// messageGap is the mean time between messages at the proposer, from all nodes together.
+	// Each costs it a wake-up or more, just when it needs its cores for signatures.
+	messageGap = 400 * time.Microsecond
+)
+
+// An Offerer sends this node's clients' payments to the coming proposers, while no owner has them.
+// Each turn is offered all that still waits, so a payment that one batch misses needs no other care.
+type Offerer struct {
+	coming
+	traffic *traffic
+	tray    *Tray
+	sentAt  chain.Time
+	sending bool
+}
+
+// Next returns a job that makes the offers that are due, or nil.
+func (o *Offerer) Next(round Round) SendJob {
+	busy, newest := o.traffic.busy, o.newest()
+	if o.sending || newest == 0 {
+		return nil
+	}
+	gap := o.Peers.Paced(o.Turns.Set(), offerGap, messageGap)
+	if o.Genesis.BlockInterval < offerLead {
+		gap /= 4 // while blocks follow each other at once, a missed turn costs more than messages do
+	}
+	turns := slices.DeleteFunc(o.within(round, offerLead+gap), func(t *comingTurn) bool { return t.mark >= newest || t.count >= o.mostOffered() })
+	if len(turns) == 0 || !o.Clock.Reached(o.sentAt.Add(gap)) {
+		return nil
+	}
+	o.sending, o.sentAt = true, o.Clock.Now()
+	return func() func() Outgoing {
+		var out Outgoing
+		var own []ledger.Lot
+		marks, counts := make([]uint64, len(turns)), make([]int, len(turns))
+		for i, t := range turns {
+			var payments []chain.Payment
+			payments, marks[i] = o.Pool.Offers(t.mark, busy, o.mostOffered()-t.count)
+			counts[i] = t.count + len(payments)
+			switch {
+			case len(payments) == 0:
+			case t.proposer == o.Self:
+				own = append(own, ledger.NewLot(o.ChainID, payments, nil))
+			default:
+				out.ToEach = append(out.ToEach, Send{t.proposer, &wire.Message{Payments: appendPayments(nil, payments)}})
+			}
+		}
+		return func() Outgoing {
+			o.sending = false
+			for i, t := range turns {
+				t.mark, t.count = marks[i], counts[i]
+			}
+			if len(own) > 0 {
+				o.tray.keep(own, nil)
+			}
+			return out
+		}
+	}
+}
+
+// newest returns the pool's mark of the last payment that may need offering, or 0.
+func (o *Offerer) newest() uint64 {
+	switch stats := o.Pool.Stats(); {
+	case stats.Offered == 0:
+		return 0
+	case o.traffic.busy:
+		return stats.NewestStranded
+	default:
+		return stats.NewestOffer
+	}
+}
+
+// Owes reports that the present turn has yet to be offered anything, although payments wait here.
+func (o *Offerer) Owes() bool { return o.newest() > 0 && o.turn(o.Turns.Present()).mark == 0 }

@@ -1,0 +1,203 @@
+package spread
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/payments/pool"
+	"harbor.example/kestrel/internal/peer/pack"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+const (
+	// MaxRun is the most payments in a run, or in one hand-over.
+	MaxRun = 1 << 14
+	// An owner may always send to all by itself what takes a link a tenth of a second.
+	directRunBytes = 12 << 20
+	// Relays double the bytes, so they are only for an owner that has over busiest times the usual on its way.
+	busiest = 3
+	// relayLead is how much earlier its beats then come, for the second hop.
+	relayLead = 70 * time.Millisecond
+)
+
+// An Owner hands this node's clients' payments to their senders' owners, and spreads those that it owns itself in runs.
+type Owner struct {
+	Config
+	runs  *Runs
+	known *knownAccounts
+	// handed has what peers have handed to this node.
+	handed inbox
+	// number and last are those of its newest run.
+	number uint32
+	last   *run
+	next   chain.Time
+	// relayed says that its newest run went through relays.
+	beating, checking, relayed bool
+}
+
+func newOwner(cfg Config, runs *Runs, known *knownAccounts) *Owner {
+	handed := inbox{Config: cfg, forgers: runs.forgers, limit: pool.DefaultLimit(cfg.Genesis.MaxBatch)}
+	return &Owner{Config: cfg, runs: runs, known: known, handed: handed}
+}
+
+// Spreads reports that this node can do an owner's work.
+func (o *Owner) Spreads() bool {
+	set := o.Turns.Set()
+	// A peer whose ledger is replaying does not count, since it would drop the runs.
+	reached := func(key chain.Key) bool {
+		p := o.Peers.Get(key)
+		return key == o.Self || (o.Peers.Serves(p) && !p.Status.Replaying)
+	}
+	return set.Has(o.Self) && o.Turns.Level() && set.IsQuorum(set.StakeOf(reached))
+}
+
+// OnHanded takes payments that a peer has handed to this node, unchecked.
+func (o *Owner) OnHanded(from chain.Key, payments []byte) error { return o.handed.add(from, payments) }
+
+// NextCheck returns a job that checks hand-overs which are too many to leave to the next beat, or nil.
+func (o *Owner) NextCheck() Job {
+	if o.checking || o.handed.waiting < o.checkAtMost()/2 {
+		return nil
+	}
+	o.checking = true
+	own := o.ownHanded()
+	return func() func() {
+		done := own()
+		return func() {
+			o.checking = false
+			done()
+		}
+	}
+}
+
+// ownHanded returns a job that checks some hand-overs and gives them to the pool. It takes only this node's
+// own senders', or one payment that was handed to every validator would be spread by them all.
+func (o *Owner) ownHanded() Job {
+	parcels, owners, now := o.handed.take(o.checkAtMost()), o.runs.owners.present(), o.Clock.Now()
+	return func() func() {
+		lots, done := o.handed.check(parcels, func(lot ledger.Lot) ledger.Lot {
+			return o.Pool.Wanted(now, lot.Only(func(i int) bool { return owners.includes(&lot.Payments[i].From, o.Self) }))
+		})
+		for _, lot := range lots {
+			o.Pool.Own(now, lot)
+		}
+		return func() {
+			o.handed.release(parcels)
+			done()
+		}
+	}
+}
+
+// NextBeat returns the job of a beat that has come, or nil.
+func (o *Owner) NextBeat(planner func() Planner) SendJob {
+	if o.beating || o.Pool.Stats().Waiting+o.handed.waiting+len(o.runs.ended) == 0 || !o.Clock.Reached(o.next) {
+		return nil
+	}
+	var early time.Duration
+	if o.relayed {
+		early = relayLead
+	}
+	now, busy, spreads, ended := o.Clock.Now(), o.runs.traffic.busy, o.Spreads(), o.runs.ended
+	o.beating, o.next, o.runs.ended = true, nextBeat(now, o.Genesis.BlockInterval, early), nil
+	own, hands := o.ownHanded(), o.newHands(spreads)
+	cut := func() func() Outgoing { return func() Outgoing { return Outgoing{} } }
+	if spreads {
+		cut = o.cutRun(planner)
+	}
+	return func() func() Outgoing {
+		for _, number := range ended {
+			o.Pool.Recall(now, number)
+		}
+		owned := own()
+		o.Pool.HandOver(now, busy, o.mostOffered(), hands.hand)
+		sent := cut()
+		return func() Outgoing {
+			o.beating = false
+			owned()
+			out := sent()
+			out.ToEach = append(out.ToEach, hands.messages()...)
+			return out
+		}
+	}
+}
+
+func (o *Owner) cutRun(planner func() Planner) SendJob {
+	o.number++
+	now, at, rations := o.Clock.Now(), o.Turns.Present(), o.runs.credit.rations(o.Self)
+	own := &run{origin: o.Self, number: o.number}
+	if o.last != nil && o.last.live {
+		own.after = o.last.name
+	}
+	room, known, plan := min(o.runs.credit.room(o.Self), MaxRun), o.known.count(), planner()
+	held, usual := o.runs.credit.of(o.Self).held, o.runs.credit.usual()
+	return func() func() Outgoing {
+		lot := o.Pool.Cut(now, own.number, room, rations)
+		if lot.Len() == 0 {
+			return func() Outgoing { return Outgoing{} }
+		}
+		own.body, lot.Places = o.Packer.Pack(nil, lot.Payments, known)
+		own.name = pack.Name(own.body)
+		out := Outgoing{ToAll: &wire.Message{Run: own.body}}
+		if own.after != (wire.RunName{}) {
+			out.ToAll.After = &own.after
+		}
+		relayed := len(own.body)*len(plan.Relays) > cmp.Or(o.DirectBytes, directRunBytes) && held+lot.Len() > busiest*usual
+		if relayed {
+			plan.Relays = plan.Relays.Levelled()
+			out = o.bundled(plan, wire.Bundle{Fork: at.Fork, Height: at.Height, After: own.after}, own.body)
+		}
+		return func() Outgoing {
+			o.last, o.relayed = own, relayed
+			if lot.Len() == MaxRun {
+				o.next = o.Clock.Now()
+			}
+			o.runs.keepOwn(own, lot)
+			return out
+		}
+	}
+}
+
+// hands collects one beat's hand-overs, off the loop.
+type hands struct {
+	owners *owners
+	self   chain.Key
+	// able says which owners can take payments, and handed has those of each.
+	able   []bool
+	handed [][]byte
+}
+
+func (o *Owner) newHands(spreads bool) *hands {
+	owners := o.runs.owners.present()
+	h := &hands{owners: owners, self: o.Self, able: make([]bool, len(owners.members)), handed: make([][]byte, len(owners.members))}
+	for i, v := range owners.members {
+		p := o.Peers.Get(v.Key)
+		h.able[i] = (v.Key == o.Self && spreads) || (o.Peers.Serves(p) && p.Status.Spreads)
+	}
+	return h
+}
+
+func (h *hands) hand(payment *chain.Payment, from int) (rank int, self, ok bool) {
+	for rank, i := range h.owners.of(&payment.From) {
+		if rank < from || !h.able[i] {
+			continue
+		}
+		self = h.owners.members[i].Key == h.self
+		if !self {
+			h.handed[i] = payment.Append(h.handed[i])
+		}
+		return rank, self, true
+	}
+	return 0, false, false
+}
+
+func (h *hands) messages() (sends []Send) {
+	for i, handed := range h.handed {
+		for some := range slices.Chunk(handed, MaxRun*chain.PaymentSize) {
+			sends = append(sends, Send{h.owners.members[i].Key, &wire.Message{Handed: some}})
+		}
+	}
+	return sends
+}

@@ -1,0 +1,98 @@
+package spread
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/peers"
+)
+
+const (
+	buckets = 4096
+	// ownersEach is how many owners a bucket has. A payment that is handed to them all is spread as many times.
+	ownersEach = 4
+	// mostOwners bounds the validators that send runs to all, however large the set.
+	mostOwners = 200
+)
+
+// A draw keeps the owners of the present set.
+type draw struct {
+	turns  Turns
+	latest *owners
+}
+
+func (d *draw) present() *owners {
+	if set := d.turns.Set(); d.latest == nil || d.latest.set != set {
+		d.latest = newOwners(set)
+	}
+	return d.latest
+}
+
+// owners gives each sender its owners, in order. It is safe for concurrent use.
+type owners struct {
+	set *chain.Set
+	// members have levelled stakes, since a large validator's link is no wider than others'.
+	members peers.Relays
+	shares  map[chain.Key]float64
+	// ranked has each bucket's indexes into members, a byte each, once they have been worked out.
+	ranked [buckets]atomic.Pointer[[]uint8]
+}
+
+func newOwners(set *chain.Set) *owners {
+	largest := slices.SortedStableFunc(slices.Values(set.Members()), func(a, b chain.Validator) int { return cmp.Compare(b.Stake, a.Stake) })
+	o := &owners{set: set, members: peers.Relays(largest[:min(len(largest), mostOwners)]).Levelled(), shares: map[chain.Key]float64{}}
+	var total float64
+	for _, v := range o.members {
+		total += float64(v.Stake)
+	}
+	for _, v := range o.members {
+		o.shares[v.Key] = float64(v.Stake) / total
+	}
+	return o
+}
+
+// of returns the indexes of a sender's owners.
+func (o *owners) of(sender *chain.Key) []uint8 {
+	bucket := mix(binary.LittleEndian.Uint64(sender[:])) % buckets
+	ranked := o.ranked[bucket].Load()
+	if ranked == nil {
+		ranked = new(o.rank(bucket))
+		o.ranked[bucket].Store(ranked)
+	}
+	return *ranked
+}
+
+// rank is weighted rendezvous hashing, so a registration moves only the buckets that its validator wins or loses.
+func (o *owners) rank(bucket uint64) []uint8 {
+	scores, order := make([]float64, len(o.members)), make([]uint8, len(o.members))
+	for i, v := range o.members {
+		drawn := float64(mix(binary.LittleEndian.Uint64(v.Key[:])^mix(bucket+1))>>11+1) / (1 << 53)
+		scores[i], order[i] = -math.Log(drawn)/float64(v.Stake), uint8(i)
+	}
+	slices.SortStableFunc(order, func(a, b uint8) int { return cmp.Compare(scores[a], scores[b]) })
+	return slices.Clone(order[:min(len(order), ownersEach)])
+}
+
+func (o *owners) includes(sender *chain.Key, validator chain.Key) bool {
+	return slices.ContainsFunc(o.of(sender), func(i uint8) bool { return o.members[i].Key == validator })
+}
+
+// OwnersOf returns a sender's owners in a set, in order.
+func OwnersOf(set *chain.Set, sender chain.Key) (keys []chain.Key) {
+	o := newOwners(set)
+	for _, i := range o.of(&sender) {
+		keys = append(keys, o.members[i].Key)
+	}
+	return keys
+}
+
+// mix is the last step of SplitMix64.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

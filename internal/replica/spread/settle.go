@@ -1,0 +1,216 @@
+package spread
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/payments/pool"
+)
+
+const (
+	// farBehind is how many batches the ledger may trail by before runs would be spent by the time it could use them.
+	farBehind = 6
+	// A run ends once mostReadings batches have read it. One is not enough, since its proposer may be hostile.
+	mostReadings = 2
+	// mostStill is how many batches with room may leave the front run waiting.
+	mostStill = 4
+	// A run ends when the chain has passed it by runLife, or after longestLife, even if no block comes.
+	runLife     = 2 * pool.Patience
+	longestLife = time.Minute
+	// A run that has ended is kept for afterlife, since others see blocks at other times.
+	afterlife = 2 * pool.Patience
+	ageEvery  = time.Second
+)
+
+// settling is what the runs know of batches.
+type settling struct {
+	// tip is the last batch that they were settled at.
+	tip     chain.BatchRef
+	drafted map[chain.BatchRef]drafted
+	// front has been the front run since a batch, and a time.
+	front    *run
+	frontSeq uint64
+	frontAt  chain.Time
+	agedAt   chain.Time
+	wasted   uint64
+}
+
+// drafted is what a batch took from runs.
+type drafted struct {
+	parent   chain.BatchRef
+	readings []reading
+}
+
+type reading struct {
+	run     *run
+	entered int
+	// toEnd says that the batch had room for all of it, whole that all of it entered, and overdrew that some failed.
+	toEnd, whole, overdrew bool
+}
+
+// Settle returns a job that ends the runs which the batches up to a tip have spent or left behind.
+// It is to be run once the ledger's head is there. It asks the ledger only about what this node's own drafts can't tell.
+func (r *Runs) Settle(tip chain.BatchRef) Job {
+	readings, at := []reading(nil), tip
+	for d, known := r.drafted[at]; known && at != r.tip; d, known = r.drafted[at] {
+		readings, at = append(readings, d.readings...), d.parent
+	}
+	exact := at == r.tip
+	var doubtful []*run
+	for _, read := range readings {
+		if !read.whole && read.run.lot != nil {
+			doubtful = append(doubtful, read.run)
+		}
+	}
+	if !exact {
+		readings, doubtful = nil, slices.DeleteFunc(slices.Clone(r.live), func(held *run) bool { return held.lot == nil })
+	}
+	lots := make([]ledger.Lot, len(doubtful))
+	for i, held := range doubtful {
+		lots[i] = *held.lot
+	}
+	return func() func() {
+		for i := range lots {
+			lots[i] = r.Pool.Unused(lots[i])
+		}
+		return func() {
+			r.noteReadings(readings)
+			for i, held := range doubtful {
+				r.keepUnused(held, &lots[i], exact)
+			}
+			r.passTo(tip)
+		}
+	}
+}
+
+func (r *Runs) noteReadings(readings []reading) {
+	for _, read := range readings {
+		held := read.run
+		held.entered += read.entered
+		if read.overdrew {
+			r.credit.of(held.origin).overdrewAt = r.Clock.Now()
+		}
+		if read.toEnd {
+			held.readings++
+		}
+		if held.live && (read.whole || held.readings >= mostReadings) {
+			r.end(held)
+		}
+	}
+}
+
+// keepUnused leaves a run the payments that may still enter. Unless counted, the others are taken to have entered from it.
+func (r *Runs) keepUnused(held *run, unused *ledger.Lot, counted bool) {
+	if !held.live {
+		return
+	}
+	if !counted {
+		held.entered += held.lot.Len() - unused.Len()
+	}
+	r.setLot(held, unused)
+	if unused.Len() == 0 {
+		r.end(held)
+	}
+}
+
+// passTo ends the runs that the chain has left behind, and tells the pool how far it has got.
+func (r *Runs) passTo(tip chain.BatchRef) {
+	header := r.Chain.Batch(tip.ID).Header
+	r.tip = tip
+	maps.DeleteFunc(r.drafted, func(ref chain.BatchRef, _ drafted) bool { return ref.Seq <= tip.Seq })
+	r.dropEnded()
+	reached := r.reachedBy(header)
+	r.Pool.Reached(reached)
+	r.traffic.noteBatch(int(header.Count), r.credit.held)
+	// An owner's runs enter in order, so while earlier ones do, the later ones only wait for its link.
+	r.endWhere(func(held *run) bool {
+		return reached.Sub(max(held.arrived, r.credit.of(held.origin).movedAt)) >= runLife
+	})
+	stats := r.Pool.Stats()
+	r.Log.Debug("runs settled", "seq", tip.Seq, "runs", len(r.live), "unchecked", len(r.unchecked), "held", r.credit.held, "wasted", r.wasted,
+		"own", r.credit.of(r.Self).held, "waiting", stats.Waiting, "handed_again", stats.HandedAgain, "behind", r.Clock.Now().Sub(reached))
+}
+
+// reachedBy returns the time up to which a batch has taken what came. That is its own, unless it was full or left
+// out the runs of over a third of the stake. Those then wait their turn, and nothing that came after them has been passed.
+func (r *Runs) reachedBy(batch chain.BatchHeader) chain.Time {
+	reached, front := min(batch.Time, r.Clock.Now()), r.frontRun(r.isFull(int(batch.Count)))
+	if front != r.front || r.isFull(int(batch.Count)) {
+		r.front, r.frontSeq, r.frontAt = front, batch.Seq, reached
+	}
+	// Runs that don't move for longer than a few hostile turns have been lost on their way to the others.
+	if front == nil || (batch.Seq >= r.frontSeq+mostStill && reached.Sub(r.frontAt) >= runLife) {
+		return reached
+	}
+	return min(reached, front.arrived)
+}
+
+// frontRun returns the oldest live run, or unless first, the one with which their owners have over a third of the stake.
+func (r *Runs) frontRun(first bool) *run {
+	shares, counted, waiting := r.owners.present().shares, map[chain.Key]bool{}, 0.0
+	for _, held := range r.live {
+		if !counted[held.origin] {
+			counted[held.origin], waiting = true, waiting+shares[held.origin]
+		}
+		if first || waiting > 1.0/3 {
+			return held
+		}
+	}
+	return nil
+}
+
+func (r *Runs) endWhere(over func(*run) bool) {
+	for _, held := range r.live {
+		if over(held) {
+			r.end(held)
+		}
+	}
+	r.dropEnded()
+}
+
+// end gives a live run's credit back. The caller then calls dropEnded.
+func (r *Runs) end(held *run) {
+	wasted := max(0, held.count()-held.entered)
+	r.credit.release(held.origin, held.cost, wasted)
+	r.wasted += uint64(wasted)
+	if held.entered > 0 {
+		r.credit.of(held.origin).movedAt = r.Clock.Now()
+	}
+	r.setLot(held, nil)
+	held.live, held.arrived = false, r.Clock.Now()
+	r.spent = append(r.spent, held)
+	if held.number > 0 {
+		r.ended = append(r.ended, held.number)
+	}
+}
+
+func (r *Runs) dropEnded() {
+	r.live = slices.DeleteFunc(r.live, func(held *run) bool { return !held.live })
+}
+
+// Age forgets by the clock, so that whatever has clogged the runs goes even if no block comes.
+func (r *Runs) Age() {
+	if len(r.byName)+len(r.bundles)+len(r.pulls.wanted) == 0 || !r.Clock.Every(&r.agedAt, ageEvery) {
+		return
+	}
+	now := r.Clock.Now()
+	r.endWhere(func(held *run) bool { return now.Sub(held.arrived) >= longestLife })
+	forgotten := func(held *run) bool { return !held.live && !held.needed && now.Sub(held.arrived) >= afterlife }
+	r.spent = slices.DeleteFunc(r.spent, func(held *run) bool {
+		if !forgotten(held) {
+			return false
+		}
+		r.credit.of(held.origin).pulled -= held.pulled
+		if r.byName[held.name] == held {
+			delete(r.byName, held.name)
+		}
+		return true
+	})
+	r.unchecked = slices.DeleteFunc(r.unchecked, forgotten)
+	r.dropOldBundles()
+	r.pulls.forget(now)
+	r.credit.forgetIdle()
+}

@@ -1,0 +1,31 @@
+package spread
+
+const (
+	// leastBatch stands in for a smaller max_batch.
+	leastBatch = 1024
+	// largestUnit is what two cores check in 5 ms, or 60 ms without AVX-512 IFMA. More would be no cheaper for each.
+	largestUnit = 4096
+)
+
+// unit is the number of payments from which the sizes below follow. It is less on a chain whose
+// max_batch is small, since that says that its machines or links are.
+func (c *Config) unit() int { return min(largestUnit, max(c.Genesis.MaxBatch, leastBatch)/8) }
+
+// checkAtMost is how many offers or hand-overs one job checks, and how many payments of runs are worth waiting for.
+func (c *Config) checkAtMost() int { return c.unit() }
+
+// runsAtOnce is how many payments of runs one job checks, so that a run that a vote waits for is never far from its turn.
+func (c *Config) runsAtOnce() int { return 4 * c.unit() }
+
+// busyFrom is about what one proposer can take in, check and send on in its turn. Below it, offering
+// payments to the proposer saves a hop, and a packet from every owner to every node. See journal/owners.md.
+func (c *Config) busyFrom() int { return 2 * c.unit() }
+
+// mostSpelled is how many payments a proposer sends itself, in parts or in a whole batch. It is what a quiet
+// chain gathers in a few failed rounds. More of those lower it, since the size may be why they fail.
+func (c *Config) mostSpelled(failedRounds int) int {
+	return 8 * c.unit() >> min(2*max(failedRounds-2, 0), 10)
+}
+
+// mostOffered is how many payments a node offers to one turn. It is enough to make the chain busy.
+func (c *Config) mostOffered() int { return c.busyFrom() }

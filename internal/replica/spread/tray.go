@@ -1,0 +1,128 @@
+package spread
+
+import (
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/payments/pool"
+)
+
+// checkAtOnce is enough offers for a check to be cheap, and few enough to leave to the last moment.
+const checkAtOnce = 256
+
+// A Tray holds the payments that were offered to this node for its turn as a proposer.
+type Tray struct {
+	inbox
+	checked  []*offers
+	checking bool
+}
+
+// offers are checked payments that came together.
+type offers struct {
+	lots    []ledger.Lot
+	parcels []parcel
+	count   int
+	at      chain.Time
+	// readIn is the last turn that took them, and turns how many have.
+	readIn chain.Position
+	turns  int
+}
+
+func newTray(cfg Config, forgers *forgers) *Tray {
+	return &Tray{inbox: inbox{Config: cfg, forgers: forgers, limit: cfg.mostSpelled(0)}}
+}
+
+// OnOffer takes a peer's payments, unchecked.
+func (t *Tray) OnOffer(from chain.Key, payments []byte) error {
+	t.dropOld()
+	return t.add(from, payments)
+}
+
+// dropOld lets go of what came for a turn that never was. Its nodes have offered it to others since.
+func (t *Tray) dropOld() {
+	old := t.Clock.Now().Add(-2 * pool.Patience)
+	t.dropWhere(func(p parcel) bool { return p.arrived < old })
+	t.forget(func(o *offers) bool { return o.at < old })
+}
+
+func (t *Tray) forget(unwanted func(*offers) bool) {
+	t.checked = slices.DeleteFunc(t.checked, func(o *offers) bool {
+		if !unwanted(o) {
+			return false
+		}
+		t.release(o.parcels)
+		return true
+	})
+}
+
+func (t *Tray) keep(lots []ledger.Lot, parcels []parcel) *offers {
+	t.dropOld()
+	o := &offers{lots: lots, parcels: parcels, at: t.Clock.Now()}
+	for _, lot := range lots {
+		o.count += lot.Len()
+	}
+	t.checked = append(t.checked, o)
+	return o
+}
+
+// NextCheck returns a job that checks offers for this node's coming turn, or nil.
+func (t *Tray) NextCheck() Job {
+	at := t.Turns.Present()
+	if t.checking || t.waiting < min(checkAtOnce, t.checkAtMost()/2) || (t.Turns.FirstUp(at.Height, at.Round) != t.Self && t.Turns.FirstUp(at.Height+1, 0) != t.Self) {
+		return nil
+	}
+	t.checking = true
+	parcels := t.take(t.checkAtMost())
+	return func() func() {
+		lots, done := t.check(parcels, t.Pool.Unused)
+		return func() {
+			t.checking = false
+			t.keep(lots, parcels)
+			done()
+		}
+	}
+}
+
+// endTurn lets go of what a turn took. If this node has the next turn too, that one's offers may be among them.
+func (t *Tray) endTurn(turn chain.Position) {
+	again := t.Turns.FirstUp(turn.Height+1, 0) == t.Self
+	t.forget(func(o *offers) bool {
+		if o.readIn != turn {
+			return false
+		}
+		o.turns++
+		return !again || o.turns > 1
+	})
+}
+
+// unread counts the checked payments that a turn has not taken.
+func (t *Tray) unread(turn chain.Position) (count int) {
+	for _, o := range t.checked {
+		if o.readIn != turn {
+			count += o.count
+		}
+	}
+	return count
+}
+
+// read returns a job that gives a turn the offers that are new to it, after it has checked up to more of the others.
+func (t *Tray) read(turn chain.Position, more int) func() (lots []ledger.Lot, done func()) {
+	var earlier []ledger.Lot
+	for _, o := range t.checked {
+		if o.readIn != turn {
+			earlier, o.readIn = append(earlier, o.lots...), turn
+		}
+	}
+	parcels := t.take(more)
+	return func() ([]ledger.Lot, func()) {
+		lots, done := t.check(parcels, t.Pool.Unused)
+		return append(earlier, lots...), func() {
+			t.keep(lots, parcels).readIn = turn
+			done()
+		}
+	}
+}
+
+// Len returns how many payments it holds.
+func (t *Tray) Len() int { return t.held }

@@ -1,0 +1,88 @@
+package spread
+
+import (
+	"math/big"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// A Witness tells the coming proposers which runs this validator has checked. A batch is then made of what
+// a quorum can vote on at once, whether cores or links are short, and no limit has to guess at that.
+type Witness struct {
+	coming
+	runs *Runs
+	next chain.Time
+}
+
+// Next returns what to tell. A turn hears of each run once: when it comes near, and after that on each beat.
+func (w *Witness) Next(round Round) (sends []Send) {
+	if len(w.runs.live) == 0 || !w.Turns.Set().Has(w.Self) {
+		return nil
+	}
+	for _, t := range w.within(round, beatLeads[len(beatLeads)-1]) {
+		if t.proposer == w.Self || t.mark == w.runs.checked || (t.mark > 0 && !w.Clock.Reached(w.next)) {
+			continue
+		}
+		var names []byte
+		for _, held := range w.runs.live {
+			if held.mark > t.mark {
+				names = append(names, held.name[:]...)
+			}
+		}
+		t.mark = w.runs.checked
+		if len(names) > 0 {
+			sends = append(sends, Send{t.proposer, &wire.Message{Checked: names}})
+		}
+	}
+	if now := w.Clock.Now(); now >= w.next {
+		w.next = nextBeat(now, w.Genesis.BlockInterval, 0)
+	}
+	return sends
+}
+
+// witnesses are the validators of a set that say that they have checked a run.
+type witnesses struct {
+	set   *chain.Set
+	seats big.Int
+	stake chain.Stake
+	// confirmed says that with this node they are a quorum.
+	confirmed bool
+}
+
+// OnChecked takes the names of runs that a validator has checked.
+func (r *Runs) OnChecked(from chain.Key, names []byte) {
+	set := r.Turns.Set()
+	seat, member := set.Index(from)
+	if !member {
+		return
+	}
+	own := r.ownStake()
+	const size = len(wire.RunName{})
+	for name := range slices.Chunk(names[:min(len(names)/size, leeway*2*mostRuns)*size], size) {
+		held := r.byName[wire.RunName(name)]
+		if held == nil || held.confirmed {
+			continue
+		}
+		if held.set != set {
+			held.witnesses = witnesses{set: set, stake: own}
+		}
+		if held.seats.Bit(seat) == 0 {
+			held.seats.SetBit(&held.seats, seat, 1)
+			held.stake += set.At(seat).Stake
+		}
+		if set.IsQuorum(held.stake) {
+			held.confirmed = true
+			r.news++
+		}
+	}
+}
+
+func (c *Config) ownStake() chain.Stake {
+	set := c.Turns.Set()
+	if seat, member := set.Index(c.Self); member {
+		return set.At(seat).Stake
+	}
+	return 0
+}
