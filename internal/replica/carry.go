@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/consensus"
 	"harbor.example/kestrel/internal/replica/reset"
@@ -56,6 +54,3 @@ func verdictOf(v reset.Verdict, waiting consensus.Verdict) consensus.Verdict {
 	}
 	return waiting
 }
-
-// idlePace is the time between blocks that leave the tip alone. A short block interval doesn't shorten it.
-func idlePace(g *chain.Genesis) time.Duration { return max(g.BlockInterval, time.Second) }

@@ -1,18 +1,10 @@
 package replica
 
 import (
-	"time"
-
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/consensus"
+	"harbor.example/kestrel/internal/replica/pace"
 	"harbor.example/kestrel/internal/replica/peers"
-)
-
-// A round waits a second for its proposal. These say how much of that may have
-// passed when an honest proposer begins a fresh batch, or proposes an idle block.
-const (
-	headStart     = 500 * time.Millisecond
-	idleHeadStart = 700 * time.Millisecond
 )
 
 // A height is the block being agreed on: the one after the head.
@@ -97,10 +89,29 @@ func (r *Replica) proposerOf(round chain.Round) chain.Key {
 	return r.rotaAt(r.height.number).Proposer(round)
 }
 
+func (r *Replica) paymentsOverdue() bool { return pace.HeadOf(r.chain, r.fork).PaymentsOverdue() }
+
+// nextStart describes the height that is about to be entered.
+func (r *Replica) nextStart() pace.Start {
+	start := pace.Start{Head: pace.HeadOf(r.chain, r.fork), Now: r.now, Interval: r.cfg.Genesis.BlockInterval}
+	last, head := r.height, r.chain.Head()
+	if last == nil {
+		return start
+	}
+	if last.number == head.Height {
+		start.HeadBegan = last.began
+	}
+	if start.SameTip && !start.Carrying {
+		start.TipHeld = r.chain.Holds(head.Tip) && r.quorumHeld() >= head.Tip.Seq
+	}
+	return start
+}
+
 func (r *Replica) enterHeight() {
+	due, firstRound := r.nextStart().Times()
 	h := &height{
 		number: r.chain.Head().Height + 1, setCursor: r.chain.Head().Cursor, unseeded: r.anchor.Len() == 0,
-		due: min(r.dueTime(), r.latestDue()), began: r.now, roundBegan: r.now,
+		due: due, began: r.now, roundBegan: r.now,
 		candidates: map[chain.Hash]chain.Header{}, certifying: map[chain.Ballot]bool{}, accused: map[[2]chain.Key]bool{},
 		showing: map[chain.Key]bool{},
 	}
@@ -113,7 +124,7 @@ func (r *Replica) enterHeight() {
 	h.set = r.anchor.SetAt(h.setCursor)
 	h.tally = consensus.NewTally(h.set)
 	if !forking {
-		h.machine = consensus.NewMachine(r.fork, h.number, h.tally, judge{r, h}, r.now, r.firstRoundStart(h.due))
+		h.machine = consensus.NewMachine(r.fork, h.number, h.tally, judge{r, h}, r.now, firstRound)
 		h.machine.Resume(r.record.Last, r.record.Lock)
 	}
 	r.height = h
@@ -128,58 +139,6 @@ func (r *Replica) enterHeight() {
 			r.onVote(p, vote)
 		}
 	}
-}
-
-// paymentsOverdue reports that the head brought no fresh batch. Then only
-// another idle block waits for its due time, and anything better goes at once.
-func (r *Replica) paymentsOverdue() bool {
-	parent, kept := r.chain.Block(r.chain.Head().Height - 1)
-	return r.carrying() || (kept && parent.Header.Tip == r.chain.Head().Tip)
-}
-
-// firstRoundStart returns the time from which the deadlines of round 0 count.
-func (r *Replica) firstRoundStart(due chain.Time) chain.Time {
-	if r.carrying() || (r.paymentsOverdue() && r.height != nil && r.tipIsHeld()) {
-		return due.Add(-idleHeadStart) // the proposer goes at once, unless it has only an idle block to offer
-	}
-	// By a proposer's slower clock the batch can be due up to a whole interval from now.
-	return max(due, min(r.now.Add(r.cfg.Genesis.BlockInterval), r.latestDue()).Add(-headStart))
-}
-
-// latestDue lets no pause follow a late block that brought no payments. A hostile proposer can get one committed
-// in the round after its own, and could otherwise add the pause to each of its turns.
-func (r *Replica) latestDue() chain.Time {
-	head := r.chain.Head()
-	parent, kept := r.chain.Block(head.Height - 1)
-	if !kept || parent.Header.Fork != r.fork || r.height == nil || r.height.number != head.Height {
-		return consensus.Never
-	}
-	if tip := r.chain.Batch(head.Tip.ID); parent.Header.Tip != head.Tip && (!tip.Known() || tip.Header.Count > 0) {
-		return consensus.Never
-	}
-	return max(r.now, r.height.began.Add(2*idlePace(r.cfg.Genesis)))
-}
-
-// tipIsHeld reports that this node and a quorum could check a fresh batch.
-func (r *Replica) tipIsHeld() bool {
-	tip := r.chain.Head().Tip
-	return r.chain.Holds(tip) && r.quorumHeld() >= tip.Seq
-}
-
-// dueTime paces fresh batches on a grid of the block interval, so that delays don't add up.
-func (r *Replica) dueTime() chain.Time {
-	tip := r.chain.Batch(r.chain.Head().Tip.ID)
-	if parent, kept := r.chain.Block(r.chain.Head().Height - 1); kept && parent.Header.Fork < r.chain.Head().Fork {
-		return r.now.Add(headStart) // so that a hung proposer right after a fork block is found out in a second
-	}
-	if r.paymentsOverdue() {
-		return r.now.Add(idlePace(r.cfg.Genesis))
-	}
-	grid := chain.Time(r.cfg.Genesis.BlockInterval.Milliseconds())
-	if !tip.Known() || grid == 0 {
-		return r.now
-	}
-	return min(max((tip.Header.Time/grid+1)*grid, r.now), r.now+grid)
 }
 
 func (r *Replica) runHeight() {

@@ -4,6 +4,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/consensus"
+	"harbor.example/kestrel/internal/replica/pace"
 	"harbor.example/kestrel/internal/replica/reset"
 )
 
@@ -82,31 +83,23 @@ func (j judge) Welcome(round chain.Round) consensus.Verdict {
 	return consensus.Accept
 }
 
-// progressOf says how far this node is from having checked a batch. Checking earns a long wait, so
-// it needs the cores to be at work: on the batch or its parent, with nothing else left to fetch.
-// Unless a quorum has vouched for the batch, only its last lot earns that wait. An honest proposer has
-// done the same work before it proposes, while a hostile one could pile up any amount for nothing.
+// progressOf says how far this node is from having checked a batch.
 func (r *Replica) progressOf(b chainstate.Batch, vouched bool) consensus.Verdict {
-	here := func(b chainstate.Batch) bool {
-		return b.InHand() || (b.Stage == chainstate.Missing && r.spread.Receiver.Assembled(b.Header.Ref()))
-	}
-	follows := func(b chainstate.Batch) bool { return b.Known() && r.chain.Holds(b.Header.ParentRef()) }
 	if !b.Known() || r.catchUp.Paused() || r.room.status.Full {
 		return consensus.Undecided
 	}
-	ref, parent := b.Header.Ref(), r.chain.Batch(b.Header.Parent)
-	next, _ := r.catchUp.Next()
-	switch {
-	case here(b) && follows(b) && !vouched && !r.nearlyChecked(b):
-		return consensus.Arriving
-	case here(b) && (follows(b) || (here(parent) && follows(parent))):
-		return consensus.Checking
-	case r.spread.Receiver.Arriving(ref) || r.catchUp.Pulling(ref, r.proposerOf(r.height.round())):
-		return consensus.Arriving // a proposer's word alone buys no time
-	case r.height.round() > 0 && follows(b):
-		return consensus.Arriving // the proposal came after a wait for locks, and the batch may have several hops to go
-	case (here(b) && follows(parent)) || here(r.chain.Batch(next.ID)): // it is working its way up to the batch
-		return consensus.Arriving
+	link := func(b chainstate.Batch) pace.Link {
+		return pace.Link{
+			Here:    b.InHand() || (b.Stage == chainstate.Missing && r.spread.Receiver.Assembled(b.Header.Ref())),
+			Follows: b.Known() && r.chain.Holds(b.Header.ParentRef()),
+		}
 	}
-	return consensus.Undecided
+	ref, round := b.Header.Ref(), r.height.round()
+	next, _ := r.catchUp.Next()
+	return pace.Fetch{
+		Tip: link(b), Parent: link(r.chain.Batch(b.Header.Parent)), NextHere: link(r.chain.Batch(next.ID)).Here,
+		Vouched: vouched, LaterRound: round > 0,
+		NearlyChecked: func() bool { return r.nearlyChecked(b) },
+		Arriving:      func() bool { return r.spread.Receiver.Arriving(ref) || r.catchUp.Pulling(ref, r.proposerOf(round)) },
+	}.Verdict()
 }

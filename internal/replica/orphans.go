@@ -6,6 +6,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/chainstate"
+	"harbor.example/kestrel/internal/replica/pace"
 	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/reset"
 )
@@ -25,7 +26,7 @@ type orphans struct {
 // openReset readies the reset's state, once the anchor's log is loaded.
 func (r *Replica) openReset() {
 	r.orphans.Machine = reset.New(reset.Config{
-		Self: r.self, MaxBatch: r.cfg.Genesis.MaxBatch, IdlePace: idlePace(r.cfg.Genesis),
+		Self: r.self, MaxBatch: r.cfg.Genesis.MaxBatch, IdlePace: pace.Idle(r.cfg.Genesis.BlockInterval),
 		Anchor: r.anchor, Batches: knownBatches{r.chain}, Draw: r.table.Draw,
 	}, r.fork, r.now)
 	r.openGate()

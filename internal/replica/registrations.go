@@ -4,11 +4,12 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/consensus"
+	"harbor.example/kestrel/internal/replica/pace"
 	"harbor.example/kestrel/internal/replica/registrations"
 )
 
 func (r *Replica) openGate() {
-	r.gate = registrations.New(r.anchor, r.cfg.Genesis.Epoch, idlePace(r.cfg.Genesis))
+	r.gate = registrations.New(r.anchor, r.cfg.Genesis.Epoch, pace.Idle(r.cfg.Genesis.BlockInterval))
 }
 
 func (r *Replica) gateView() registrations.View {

@@ -81,7 +81,7 @@ mutate internal/replica/signer/record.go 'file.Sync()' 'error(nil)'
 random 'no double signing|the lock rule'
 
 echo "without a steady pace of blocks"
-mutate internal/replica/height.go 'grid := chain.Time(' 'grid := 3 * chain.Time('
+mutate internal/replica/pace/due.go 'grid := chain.Time(' 'grid := 3 * chain.Time('
 random 'fresh payments wait as long as ever'
 
 exit "$missed"
