@@ -98,12 +98,14 @@ func (p plan) trouble(ctx, clients context.Context, r *recorder.Recorder, cluste
 	resets, endResets := context.WithCancel(ctx)
 	nearDeadline := make(chan time.Duration)
 	var group sync.WaitGroup
-	var payErr, faultErr error
+	var payErr, haltErr, faultErr error
 	group.Go(func() { payErr = r.Pay(load, clients, p.rate) })
 	if cluster != nil {
 		cluster.StrandOrphans(ctx, r)
+		haltErr = errors.Join(cluster.JoinCold(ctx, r), cluster.LoseKey(ctx, r), cluster.LoseRecords(ctx, r))
 	}
-	r.Surge()
+	tokenErr := drill.TryTokens(ctx, r)
+	r.Surge(ctx)
 	faults, endFaults := context.WithTimeout(ctx, p.duration)
 	defer endFaults()
 	group.Go(func() { drill.Resets(resets, r, nearDeadline) })
@@ -128,7 +130,7 @@ func (p plan) trouble(ctx, clients context.Context, r *recorder.Recorder, cluste
 	recorder.Sleep(ctx, 20*time.Second) // with the settling, the promised 30 s
 	endLoad()
 	group.Wait()
-	return errors.Join(payErr, faultErr)
+	return errors.Join(payErr, haltErr, tokenErr, faultErr)
 }
 
 func local(ctx context.Context, flags *flag.FlagSet) error {
@@ -147,10 +149,11 @@ func local(ctx context.Context, flags *flag.FlagSet) error {
 	if r == nil {
 		return err
 	}
-	var agedErr error
+	var agedErr, carryErr error
+	r.Carries, carryErr = cluster.OfferCarries(ctx)
 	r.Aged, agedErr = cluster.AgeAnchor(ctx)
 	r.FaultsKnown, r.Surprises = true, append(r.Surprises, crashes...)
-	return errors.Join(err, agedErr, r.Save(filepath.Join(*dir, "record.json.gz")), judge(r, check.Options{MinResets: 3, EveryFault: true}))
+	return errors.Join(err, agedErr, carryErr, r.Save(filepath.Join(*dir, "record.json.gz")), judge(r, check.Options{MinResets: 3, EveryFault: true}))
 }
 
 func remote(ctx context.Context, flags *flag.FlagSet) error {

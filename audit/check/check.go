@@ -27,8 +27,12 @@ const (
 	Carry         Promise = "carry"
 	Fallback      Promise = "fallback"
 	Summaries     Promise = "summaries"
+	Keys          Promise = "keys"
+	Renewals      Promise = "renewals"
+	Custody       Promise = "custody"
 	Archives      Promise = "archives"
 	Overload      Promise = "overload"
+	Waiting       Promise = "waiting"
 	CutOff        Promise = "cut off"
 	Interface     Promise = "interface"
 	// Coverage means that the record is too thin to show anything, which is no pass.
@@ -58,6 +62,7 @@ type audit struct {
 	anchorView
 	chainView
 	ledgerView
+	queueView
 	spells    [][]spell // for each node
 	lostDisks []int
 	liars     map[spec.Hash]record.Time // since when
@@ -75,6 +80,7 @@ func Run(r *record.Record, options Options) *Report {
 	a.checkFinality()
 	a.checkLedger()
 	a.checkAccounts()
+	a.findQueues()
 	a.checkReceipts()
 	a.checkRolledBack()
 	a.checkProofs()
@@ -91,9 +97,18 @@ func Run(r *record.Record, options Options) *Report {
 	}
 	a.checkCovers()
 	a.checkAged()
+	a.checkFirstStarts()
+	a.checkAttempts()
+	a.checkRenewals()
+	a.checkCustody()
 	a.checkArchives(options.Gone)
 	a.checkOrphans(h)
-	a.checkOverload(h)
+	// Older nodes had other rules for a full queue.
+	if r.Version > 2 {
+		a.checkOverload(h)
+		a.checkVigils(h)
+		a.checkCancels()
+	}
 	a.checkRecovery(options.Gone)
 	a.checkSurvey(options.Gone)
 	for _, surprise := range r.Surprises {

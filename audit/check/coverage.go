@@ -29,8 +29,16 @@ func (a *audit) checkCoverage(options Options) {
 	if a.Version > 1 {
 		wanted = append(wanted, "answers that said what they cover", "blocks that had to be carried")
 	}
-	if a.Counts["faults: "+record.Surge] > 0 {
-		wanted = append(wanted, "refusals "+record.OverloadedCode)
+	if a.Version > 2 {
+		wanted = append(wanted, "first starts", "calls that the anchor had to refuse", "registrations with a joiner's token", "vigils", "cancels")
+	}
+	if a.Version > 2 && options.EveryFault {
+		wanted = append(wanted, "first starts with a third of a new fork's stake", "resets that removed a third of the stake",
+			"renewals", "moments with a third of the stake recovering", "carries offered without custody", "carries offered with custody",
+			"cancels that had to win", "pending receipts with the reason overdraft")
+	}
+	if a.Counts["faults: "+record.Surge] > 0 && a.Version > 2 {
+		wanted = append(wanted, "refusals with advice", "pending receipts with the reason given_up", "surges that had to be worked off")
 	}
 	for _, name := range wanted {
 		if a.Counts[name] == 0 {

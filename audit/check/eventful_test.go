@@ -10,9 +10,9 @@ import (
 	"harbor.example/audit/spec"
 )
 
-// eventful loads a real run with a fallback, a surge, a liar, a summary and an archive, from
+// eventful loads a real run with a fallback, three halts, a surge, a liar, a summary and an archive, from
 // `audit local -seed 58 -duration 15s -lying 5s -rate 10`.
-func eventful(t *testing.T) *record.Record { return load(t, "testdata/record-v2.json.gz") }
+func eventful(t *testing.T) *record.Record { return load(t, "testdata/record-v3.json.gz") }
 
 func TestEventfulRecordPasses(t *testing.T) {
 	report := Run(eventful(t), Options{MinResets: 2})
@@ -23,6 +23,12 @@ func TestEventfulRecordPasses(t *testing.T) {
 		if report.Counts[name] == 0 {
 			t.Error("no", name)
 		}
+	}
+}
+
+func TestRecordOfTheSecondVersionStillPasses(t *testing.T) {
+	if found := Run(load(t, "testdata/record-v2.json.gz"), Options{MinResets: 2}).Violations; len(found) > 0 {
+		t.Error(found)
 	}
 }
 
@@ -45,31 +51,6 @@ func TestDoctoredEventfulRecordsFail(t *testing.T) {
 		{"a new payment ahead of owed ones", Fallback, "which was owed", func(r *record.Record) {
 			batch := refill(r)
 			batch.Payments = slices.Insert(batch.Payments, 0, spec.Result{ID: spec.Hash{1}})
-		}},
-
-		{"429 from an idle node", Overload, "payments waiting", func(r *record.Record) {
-			addAnswer(r, record.Call{Asked: r.Start + record.Second, Answered: r.Start + record.Second}, "", record.OverloadedCode)
-		}},
-		{"429 after a slow turn, with a short queue", Overload, "no full queue", func(r *record.Record) {
-			r.Posts = slices.DeleteFunc(r.Posts, func(p record.Posting) bool { return len(p.Sent) > 1 })
-			eachPoll(r, func(p *record.Poll) { p.Pending = min(p.Pending, 10) })
-			first := find(r.Receipts, func(x record.Receipt) bool { return x.Code == record.OverloadedCode })
-			r.Receipts = slices.DeleteFunc(r.Receipts, func(x record.Receipt) bool { return x.Code == record.OverloadedCode })
-			r.Posts = append(r.Posts, record.Posting{Node: first.Node, At: first.Asked - 3*record.Second, Sent: r.Posts[len(r.Posts)-1].Sent})
-			addAnswer(r, record.Call{Node: first.Node, Asked: first.Asked, Answered: first.Asked}, "", record.OverloadedCode)
-		}},
-		{"a read refused in a storm of posts", Overload, "refused a read", func(r *record.Record) { addProbe(r, calm(r), record.Read, record.OverloadedCode, "") }},
-		{"an overload that stops payments", Overload, "no block took", func(r *record.Record) {
-			first := find(r.Receipts, func(x record.Receipt) bool { return x.Code == record.OverloadedCode }).Answered
-			r.Faults = nil
-			for i, block := range r.Blocks {
-				if block.Answered > first-record.Second {
-					r.Blocks[i].Answered += 12 * record.Second
-				}
-			}
-		}},
-		{"a surge that nobody refused", Coverage, "no refusals overloaded", func(r *record.Record) {
-			r.Receipts = slices.DeleteFunc(r.Receipts, func(x record.Receipt) bool { return x.Code == record.OverloadedCode })
 		}},
 
 		{"an honest node signs twice beside a liar", Agreement, "signed both", signTwice},
@@ -99,7 +80,7 @@ func TestDoctoredEventfulRecordsFail(t *testing.T) {
 		{"a restart that loses the fork", Summaries, "after a restart", func(r *record.Record) { r.Aged.Status.Fork-- }},
 		{"a summary of another log", Summaries, "at a proof of the log", func(r *record.Record) { r.Aged.Summary.Last.Time++ }},
 		{"a summary in a carry", Summaries, "in a carry", func(r *record.Record) { r.Aged.Summary.Last = r.Aged.Given[7] }},
-		{"a summary of an hour ago", Summaries, "too young", func(r *record.Record) { r.Aged.Summary.Last = r.Aged.Given[10] }},
+		{"a summary of an hour ago", Summaries, "too young", func(r *record.Record) { r.Aged.Summary.Last = r.Aged.Given[11] }},
 		{"a summary with other stakes", Summaries, "adds up to", func(r *record.Record) { r.Aged.Summary.Last = r.Aged.Given[3] }},
 		{"a forged summary", Summaries, "not signed", func(r *record.Record) { r.Aged.Summary.Signature[0]++ }},
 		{"a forged bridge", Summaries, "no signed bridge", func(r *record.Record) { r.Aged.Bridge.Signature[0]++ }},

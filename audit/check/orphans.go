@@ -16,8 +16,6 @@ type stranded struct {
 	batches map[spec.Hash]record.Block // a discarded block that lists each
 }
 
-func (a *audit) hasPayments(batch spec.Hash) bool { return len(a.batches[batch].Payments) > 0 }
-
 // checkOrphans wants each discarded block carried unless the promises excuse it, and then re-included by the fallback.
 func (a *audit) checkOrphans(h health) {
 	kept, successor := map[spec.Hash]bool{a.firstTip: true}, map[spec.Hash]record.Block{}

@@ -2,113 +2,116 @@ package check
 
 import (
 	"slices"
-	"sort"
 
 	"harbor.example/audit/record"
+	"harbor.example/audit/spec"
 )
 
 const (
-	// leastLimit is the lowest limit on waiting payments: one sender's overdrafts.
-	leastLimit = 256
-	// refusalMemory covers the 2 s for which a node goes on refusing a sender, and a poll's delay.
-	refusalMemory = 4 * record.Second
-	// standingWait is how long a payment has waited once its node's queue stands, after which the node may refuse more.
-	standingWait = 2 * record.Second
-	// congestion is how long a node goes on refusing stalled senders after its full queue stood, and then their later nonces.
-	congestion = 12 * record.Second
 	// workerWait is how long a call waits for a worker before it may be refused for want of one.
 	workerWait = 2 * record.Second
+	// recovery is what the end of a surge may take, beyond the time for blocks to take its backlog at half their limit.
+	recovery = 15 * record.Second
 )
 
-// checkOverload wants a 429 only past a limit, other calls left alone, and blocks that go on taking payments.
+// checkOverload wants a 429 only past a limit and with true advice, other calls left alone, and an overload that ends.
 func (a *audit) checkOverload(h health) {
 	for _, p := range a.Probes {
 		if p.Code == record.OverloadedCode && p.Kind != record.Post && p.Answered-p.Asked < workerWait {
 			a.violate(Overload, "%s refused a %s as overloaded, though the audit stays far under that rate", a.who(p.Call), p.Kind)
 		}
 	}
-	paying, queues := a.payingTimes(), a.standingQueues()
-	judged := map[record.Call]bool{} // One refusal a second speaks for each node.
+	judged := map[record.Call]bool{} // For what is slow to work out, one refusal a second speaks for each node.
 	for _, r := range a.Receipts {
+		payment, valid := a.sent[r.ID]
+		if r.Code != record.OverloadedCode || r.Answered-r.Asked >= workerWait || !valid {
+			continue
+		}
+		a.checkAdvice(r, payment)
 		second := record.Call{Node: r.Node, Answered: r.Answered / record.Second}
-		if r.Code != record.OverloadedCode || judged[second] {
-			continue
+		if !judged[second] && a.rivals[slot{payment.From, payment.Nonce}] == 1 {
+			judged[second] = true
+			a.checkRefusedAsFull(h, r, payment)
 		}
-		judged[second] = true
-		waiting, diskShort := a.mostWaiting(r.Call)
-		if diskShort {
-			continue
-		}
-		stood := slices.ContainsFunc(queues[r.Node], func(q record.Call) bool { return q.Asked <= r.Answered && q.Answered >= r.Asked-congestion })
-		if a.count("overloads judged"); waiting < leastLimit && r.Answered-r.Asked < workerWait && (!stood || !a.latelyFull(r.Call)) {
-			a.violate(Overload, "%s refused %v as overloaded, with at most %d payments waiting and no full queue that had stood", a.who(r.Call), r.ID, waiting)
-		}
-		end := r.Answered + commitBound
-		terms, later := a.termsAt(r.Answered), a.termsAt(end)
-		next := nextEvent(paying, r.Answered, 0)
-		if next > end && terms.Checkpoint.Fork == later.Fork && h.whole(r.Node, r.Answered, end) && next > end+a.hostileTime(r.Answered, next) {
-			a.violate(Overload, "%s was overloaded, and no block took a payment in the next 10 s", a.who(r.Call))
+	}
+	for _, fault := range a.Faults {
+		if fault.Kind == record.Surge {
+			a.checkWorkedOff(h, fault)
 		}
 	}
 }
 
-// mostWaiting is an upper bound on the payments that the node held as it answered.
-func (a *audit) mostWaiting(call record.Call) (waiting int, diskShort bool) {
-	from, to := call.Asked-refusalMemory, call.Answered+record.Second
-	for _, poll := range a.Polls {
-		if poll.Node == call.Node && poll.Answered >= from && poll.Asked <= to {
-			waiting, diskShort = max(waiting, poll.Pending), diskShort || poll.Disk.Paused
-		}
+func (a *audit) checkAdvice(r record.Receipt, payment spec.Payment) {
+	if r.Advice == nil {
+		return
 	}
-	for _, post := range a.Posts {
-		if post.Node == call.Node && post.At >= call.Asked-record.Second && post.At <= call.Answered {
-			waiting += len(post.Sent)
-		}
+	a.count("refusals with advice")
+	switch first := r.Advice.SendFirst; {
+	case first == nil || r.Advice.RetryAfterMS <= 0:
+		a.violate(Overload, "%s refused %v, and did not say what to send first and when", a.who(r.Call), r.ID)
+	case *first > payment.Nonce:
+		a.violate(Overload, "%s refused nonce %d of %v, and asked for the later %d first", a.who(r.Call), payment.Nonce, payment.From, *first)
+	case *first < payment.Nonce && a.finalAt(r.Call, slot{payment.From, *first}):
+		a.violate(Overload, "%s asked for nonce %d of %v first, which it knew to be used", a.who(r.Call), *first, payment.From)
 	}
-	return waiting, diskShort
 }
 
-// latelyFull reports that the node may have been at a limit recently enough to be congested still.
-func (a *audit) latelyFull(call record.Call) bool {
-	for at := call.Asked - congestion; at <= call.Answered; at += record.Second {
-		if waiting, _ := a.mostWaiting(record.Call{Node: call.Node, Asked: at, Answered: at}); waiting >= leastLimit {
-			return true
-		}
-	}
-	return false
+// finalAt says whether the node had called a nonce's block final before a call.
+func (a *audit) finalAt(call record.Call, at slot) bool {
+	user, used := a.usedBy[at]
+	poll, steady := a.pollBefore(call)
+	return used && steady && poll.Ready && poll.FinalHeight >= user.height
 }
 
-// standingQueues lists, for each node, the spans in which a payment that it was sent had waited 2 s for its last block.
-// The wait ends when that node has the block, which is late if it was cut off.
-func (a *audit) standingQueues() map[int][]record.Call {
-	polls := make([][]record.Poll, len(a.Nodes))
-	for node, spells := range a.spells {
-		polls[node] = slices.Concat(spells...)
+func (a *audit) checkRefusedAsFull(h health, r record.Receipt, payment spec.Payment) {
+	if a.diskShort(r.Call) {
+		return
 	}
-	queues := map[int][]record.Call{}
-	for _, post := range a.Posts {
-		var height uint64
-		for _, i := range post.Sent {
-			height = max(height, a.usedBy[slot{a.Sent[i].From, a.Sent[i].Nonce}].height)
-		}
-		later := polls[post.Node]
-		later = later[sort.Search(len(later), func(i int) bool { return later[i].Answered >= post.At }):]
-		fork := a.final[height].Fork
-		i := slices.IndexFunc(later, func(p record.Poll) bool { return p.Fork >= fork && p.Height >= height })
-		if i >= 0 && later[i].Answered >= post.At+standingWait {
-			queues[post.Node] = append(queues[post.Node], record.Call{Asked: post.At + standingWait, Answered: later[i].Answered})
-		}
+	a.count("overloads judged")
+	ahead := payment.Nonce // of its sender's next, at most
+	for ahead > 0 && a.finalAt(r.Call, slot{payment.From, payment.Nonce - ahead}) {
+		ahead--
 	}
-	return queues
+	// A node that has been away may not have seen the blocks that empty its queue.
+	since := r.Asked
+	if !h.whole(r.Node, r.Asked-commitBound, r.Answered) {
+		since -= 3 * commitBound
+	}
+	if waiting := a.mostWaiting(since, r.Answered); waiting+int(ahead) < a.queueLimit() {
+		a.violate(Overload, "%s refused %v as overloaded, with at most %d payments waiting", a.who(r.Call), r.ID, waiting)
+	}
+	end, next := r.Answered+commitBound, never
+	if i := slices.IndexFunc(a.fills, func(f fill) bool { return f.at > r.Answered && f.payments > 0 }); i >= 0 {
+		next = a.fills[i].at
+	}
+	if next > end && h.steady(r.Node, r.Answered, end) && next > end+a.hostileTime(r.Answered, next) {
+		a.violate(Overload, "%s was overloaded, and no block took a payment in the next 10 s", a.who(r.Call))
+	}
 }
 
-// payingTimes lists when clients first saw each block that holds payments.
-func (a *audit) payingTimes() (events []event) {
-	for _, block := range a.blocks {
-		if slices.ContainsFunc(block.Batches, a.hasPayments) {
-			events = append(events, event{block.Answered, block.Fork})
+func (a *audit) diskShort(call record.Call) bool {
+	return slices.ContainsFunc(a.Polls, func(p record.Poll) bool {
+		return p.Node == call.Node && p.Disk.Paused && p.Answered >= call.Asked-2*record.Second && p.Asked <= call.Answered+2*record.Second
+	})
+}
+
+// checkWorkedOff wants all that was posted by a surge's end to be in blocks soon after.
+func (a *audit) checkWorkedOff(h health, surge record.Fault) {
+	backlog, last := 0, surge.To
+	for id, p := range a.sent {
+		if placed := a.placedAt[slot{p.From, p.Nonce}]; a.firstPost[id] <= surge.To && placed > surge.To {
+			backlog, last = backlog+1, max(last, placed)
 		}
 	}
-	slices.SortFunc(events, func(x, y event) int { return int(x.at - y.at) })
-	return events
+	blocks := 2 * uint64(backlog) / a.Genesis.MaxBatch
+	due := surge.To + recovery + record.Time(blocks)*record.Time(a.Genesis.BlockInterval.Milliseconds())
+	end := min(last, due)
+	if !h.quorumUp(surge.To, end) || a.termsAt(surge.To).Fork != a.termsAt(end).Fork {
+		return
+	}
+	a.count("surges that had to be worked off")
+	a.Counts["ms to work off a surge"] = int(last - surge.To)
+	if last > due+a.hostileTime(surge.To, due) {
+		a.violate(Overload, "a surge ended at %s with %d payments waiting, and the last of them was in no block until %s", a.at(surge.To), backlog, a.at(last))
+	}
 }

@@ -92,7 +92,7 @@ func isWait(p record.Probe) bool { return p.Kind == record.WaitCommitted || p.Ki
 
 // unfulfilled says whether a wait ended as it may only at its timeout.
 func unfulfilled(p record.Probe) bool {
-	firm := spec.Settled(p.Status) || p.Kind == record.WaitCommitted && (p.Status == spec.Committed || p.Status == spec.Failed)
+	firm := spec.Settled(p.Status) || p.Reason == spec.GivenUp || p.Kind == record.WaitCommitted && (p.Status == spec.Committed || p.Status == spec.Failed)
 	return !firm && (p.Code == "" || p.Code == "not_found")
 }
 
@@ -112,7 +112,7 @@ func (a *audit) untruth(r record.Receipt) (Promise, string) {
 		if r.Asked == 0 {
 			return Receipts, "an event is never pending"
 		}
-		return "", ""
+		return Receipts, a.falseReason(r, payment)
 	case spec.Committed, spec.Failed:
 		return Receipts, a.misplaced(r)
 	case spec.Reverted:

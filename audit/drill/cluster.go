@@ -16,9 +16,11 @@ import (
 
 const (
 	validators = 5
-	standby    = 2
+	standby    = 3
 	// archivist keeps an archive, and next to no other history.
-	archivist = validators + standby - 1
+	archivist = validators + 1
+	// latecomer first starts at the deadline of its registration.
+	latecomer = validators + 2
 
 	// Each host uses the same ports, all below the range that Linux hands out.
 	anchorPort, apiPort, peerPort = "27100", "27101", "27102"
@@ -72,7 +74,13 @@ func Launch(binary, hostile, dir string, seed uint64, rate float64) (*Cluster, e
 	for i, host := range hosts {
 		node := &process{cluster: c, role: "node", home: testnet.Home(dir, i)}
 		c.nodes = append(c.nodes, node)
-		err = errors.Join(err, c.configure(i, host), node.start())
+		err = errors.Join(err, c.configure(i, host))
+		if i < validators || i == latecomer { // The anchor will know at their starts that they have never signed.
+			err = errors.Join(err, os.RemoveAll(filepath.Join(node.home, "signer")))
+		}
+		if i != latecomer {
+			err = errors.Join(err, node.start())
+		}
 	}
 	if err != nil {
 		c.Close()

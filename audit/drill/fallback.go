@@ -6,7 +6,6 @@ import (
 
 	"harbor.example/audit/record"
 	"harbor.example/audit/recorder"
-	"harbor.example/audit/spec"
 )
 
 // StrandOrphans forces the fallback. The standby nodes are cut off, and then get a quorum of the stake in a reset.
@@ -25,15 +24,12 @@ func (c *Cluster) StrandOrphans(ctx context.Context, r *recorder.Recorder) {
 	recorder.Sleep(ctx, 3*time.Second)
 	old := r.Terms()
 	for _, node := range newcomers {
-		d.register(ctx, node, 3*spec.SetOf(c.Net.Genesis.Stakes, validators).Total())
+		d.register(ctx, node, 3*c.foundersStake())
 	}
 	d.awaitEpoch(ctx, r.Terms().Epoch+2)
 	d.setFaults(ctx, false)
 	r.Fault(record.ProofsHeld, -1, from)
-	recorder.Await(ctx, 30*time.Second, func() bool {
-		now := r.Terms().Checkpoint
-		return now.Fork > old.Fork && !now.Carrying
-	})
+	awaitFreshFork(ctx, r, old)
 	c.wires.partition(nil, false)
 	healed()
 	recorder.Sleep(ctx, 6*time.Second)

@@ -124,7 +124,7 @@ func (d *resetter) changeMembers(ctx context.Context) {
 	for _, i := range d.random.Perm(len(d.Net.Nodes)) {
 		if stakes[d.Net.Nodes[i].Key] > 0 {
 			inside = append(inside, i)
-		} else {
+		} else if !d.Removed(d.Net.Nodes[i].Key) {
 			outside = append(outside, i)
 		}
 	}

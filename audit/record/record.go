@@ -13,7 +13,8 @@ import (
 )
 
 // Version is that of the file format. Version 1 lacks what answers cover, who was posted to, and liars.
-const Version = 2
+// Version 2 lacks attempts, vigils and a refusal's advice.
+const Version = 3
 
 // Time is Unix milliseconds on the recorder's clock. No other machine's clock orders anything.
 type Time int64
@@ -72,6 +73,11 @@ type Record struct {
 	Evidence []Evidence
 	Survey   Survey
 	Aged     *Aged
+	Attempts []Attempt
+	Carries  []Carry
+	Vigils   []Vigil
+	Cancels  []Cancel
+	Ballast  []Ballast
 
 	Votes        []Vote
 	Certificates []spec.Certificate
@@ -113,6 +119,51 @@ type Aged struct {
 		Checkpoint    struct{ Hash spec.Hash }
 		Registrations struct{ Posted uint64 }
 	}
+}
+
+// Attempt is a call that the anchor must take or refuse by its token. Code is empty if it took it.
+type Attempt struct {
+	Asked        Time
+	Path         string
+	Grant        *Grant // nil for the operator's token
+	Registration *spec.Registration
+	Code         string
+}
+
+// Grant is what a joiner's token was made for.
+type Grant struct {
+	Key      spec.Hash `json:"key"`
+	MaxStake uint64    `json:"max_stake"`
+}
+
+// Carry is a well-signed proof of a block that carries orphans, as offered to an anchor. Code is empty if it took it.
+type Carry struct {
+	Block      spec.Header
+	Set        spec.Set
+	Custodians []spec.Custodian
+	Code       string
+}
+
+// Vigil is a client's wait, with no resending, for a payment that a node took.
+// Asked is when the node took it, and Answered when the node last called it pending and not given up.
+type Vigil struct {
+	Call
+	ID spec.Hash
+	// Forgotten is when the node said that it did not know the payment, if it did.
+	Forgotten Time `json:",omitempty"`
+}
+
+// Cancel is a pair of rivals that one node took, the newer last, while the nonce before theirs was unsent.
+// Asked is when the older was posted.
+type Cancel struct {
+	Call
+	Older, Newer spec.Hash
+}
+
+// Ballast is a post of payments behind a gap that never closes. They only fill a queue, so Sent has just the last.
+type Ballast struct {
+	At, Expires Time
+	Payments    int
 }
 
 // Posting is a post as it left, since a node may hold payments whose answer was lost.
@@ -211,6 +262,7 @@ type Probe struct {
 	Kind   string
 	Code   string `json:",omitempty"`
 	Status string `json:",omitempty"` // of the receipt that ended a wait
+	Reason string `json:",omitempty"`
 }
 
 // Stream is one connection to a node's events, open from Asked to Answered.
@@ -252,7 +304,14 @@ type Reset struct {
 type Receipt struct {
 	Call
 	spec.Receipt
-	Code string `json:",omitempty"`
+	Code   string  `json:",omitempty"`
+	Advice *Advice `json:",omitempty"` // of a refusal that was for this payment alone
+}
+
+// Advice is what a node tells a client that it refuses as overloaded.
+type Advice struct {
+	SendFirst    *uint64 `json:"send_first"`
+	RetryAfterMS int64   `json:"retry_after_ms"`
 }
 
 // AccountState is an account as of a block.

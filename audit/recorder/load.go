@@ -28,12 +28,15 @@ type till struct {
 	waiting map[slot]waiter
 	placed  map[slot]bool
 	watched []watch
+
+	patients map[spec.Hash]bool
 }
 
 type waiter struct {
 	payment spec.Payment
 	node    int
 	since   record.Time
+	patient bool // its sender decides when to send it again
 }
 
 // watch is a payment whose receipt is asked for again and again, mostly from one node.
@@ -47,10 +50,14 @@ func longLived(p spec.Payment) bool { return p.Expires > uint64(time.Now().Unix(
 func (t *till) sawInBlock(batch spec.Batch) {
 	for _, result := range batch.Payments {
 		if t.placed != nil && longLived(result.Payment) {
-			t.placed[slot{result.From, result.Nonce}] = true
-			delete(t.waiting, slot{result.From, result.Nonce})
+			t.place(result.Payment)
 		}
 	}
+}
+
+func (t *till) place(p spec.Payment) {
+	t.placed[slot{p.From, p.Nonce}] = true
+	delete(t.waiting, slot{p.From, p.Nonce})
 }
 
 // Pay sends an uneven load, around rate payments a second, until ctx ends.
@@ -62,16 +69,20 @@ func (r *Recorder) Pay(ctx, after context.Context, rate float64) error {
 	}
 	p.fundWhale = rate/whaleShare*r.Net.Genesis.BlockInterval.Seconds() > overdraftRation/2
 	r.mu.Lock()
-	r.till = till{sent: map[spec.Hash]int{}, waiting: map[slot]waiter{}, placed: map[slot]bool{}}
+	r.till = till{sent: map[spec.Hash]int{}, waiting: map[slot]waiter{}, placed: map[slot]bool{}, patients: map[spec.Hash]bool{}}
 	r.mu.Unlock()
 	r.startAsking(after, rate)
+	r.startPatients(ctx, after, p)
 	resending := r.Random(2)
 	r.every(after, time.Second, func() { r.send(after, resending, r.stale()) })
 
 	fork := r.Terms().Fork
 	for ctx.Err() == nil {
-		if r.surgeWanted.Swap(false) {
+		select {
+		case over := <-r.surges:
 			r.surge(ctx, after, p)
+			over()
+		default:
 		}
 		level := []float64{0, 0.1, 0.5, 1, 1, 1, 3}[p.random.IntN(7)]
 		burst := p.random.IntN(8) == 0
@@ -98,7 +109,7 @@ func (r *Recorder) stale() (payments []spec.Payment) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, w := range r.till.waiting {
-		if record.Now()-w.since > resendAfter || r.polls[w.node].CutOff {
+		if !w.patient && (record.Now()-w.since > resendAfter || r.polls[w.node].CutOff) {
 			payments = append(payments, w.payment)
 		}
 	}
@@ -138,7 +149,7 @@ func (r *Recorder) noteSent(p spec.Payment, node int, sampled bool) {
 	defer r.mu.Unlock()
 	_, contested := r.till.waiting[at]
 	if longLived(p) && !r.till.placed[at] {
-		r.till.waiting[at] = waiter{p, node, record.Now()}
+		r.till.waiting[at] = waiter{p, node, record.Now(), r.till.patients[p.From]}
 	}
 	if _, again := r.till.sent[id]; !again {
 		r.till.sent[id] = len(r.record.Sent)

@@ -2,8 +2,8 @@ package recorder
 
 import (
 	"context"
+	"errors"
 	"slices"
-	"time"
 
 	"harbor.example/audit/record"
 	"harbor.example/audit/spec"
@@ -15,12 +15,25 @@ type outcome struct {
 	Error refusal
 }
 
-func (r *Recorder) post(ctx context.Context, node int, payments []spec.Payment, binary bool) {
+// post gives the node's answer to each payment, or nil if none came.
+func (r *Recorder) post(ctx context.Context, node int, payments []spec.Payment, binary bool) []record.Receipt {
 	ids := make([]spec.Hash, len(payments))
 	for i, p := range payments {
 		ids[i] = p.Digest(r.Chain)
 	}
 	r.notePosting(node, ids)
+	answers := r.exchange(ctx, node, payments, ids, binary)
+	add(r, &r.record.Receipts, answers...)
+	for i, answer := range answers {
+		if answer.Code == "nonce_used" || spec.Settled(answer.Status) {
+			r.giveUpIfSpent(ctx, node, payments[i])
+		}
+	}
+	return answers
+}
+
+// exchange makes the call, and records only that it was made.
+func (r *Recorder) exchange(ctx context.Context, node int, payments []spec.Payment, ids []spec.Hash, binary bool) (answers []record.Receipt) {
 	var outcomes []outcome
 	var call record.Call
 	var err error
@@ -29,28 +42,29 @@ func (r *Recorder) post(ctx context.Context, node int, payments []spec.Payment, 
 	} else {
 		call, err = r.ask(ctx, node, "/v1/payments", payments, &outcomes)
 	}
-	if r.addProbe(record.Probe{Call: call, Kind: record.Post}, err); codeOf(err) == record.OverloadedCode {
-		outcomes = slices.Repeat([]outcome{{Error: refusal{Code: record.OverloadedCode}}}, len(payments))
+	r.addProbe(record.Probe{Call: call, Kind: record.Post}, err)
+	whole, refused := errors.AsType[*refusal](err)
+	if refused && whole.Code == record.OverloadedCode {
+		outcomes = slices.Repeat([]outcome{{Error: *whole}}, len(payments))
 	} else if err != nil {
-		return
+		return nil
 	}
 	if len(outcomes) != len(payments) {
 		r.Surprise("node %d gave %d answers to %d payments", node, len(outcomes), len(payments))
-		return
+		return nil
 	}
-	for i, answer := range outcomes {
-		if answer.Error.Code == "" && answer.ID != ids[i] {
-			r.Surprise("node %d answered payment %v with the receipt of %v", node, ids[i], answer.ID)
+	for i, said := range outcomes {
+		if said.Error.Code == "" && said.ID != ids[i] {
+			r.Surprise("node %d answered payment %v with the receipt of %v", node, ids[i], said.ID)
 		}
-		answer.ID = ids[i]
-		add(r, &r.record.Receipts, record.Receipt{Call: call, Receipt: answer.Receipt, Code: answer.Error.Code})
-		if answer.Error.Code == record.OverloadedCode {
-			r.overloads.Add(1)
+		said.ID = ids[i]
+		answer := record.Receipt{Call: call, Receipt: said.Receipt, Code: said.Error.Code}
+		if answer.Code == record.OverloadedCode && (!refused || len(payments) == 1) {
+			answer.Advice = new(said.Error.Advice)
 		}
-		if answer.Error.Code == "nonce_used" || spec.Settled(answer.Status) {
-			r.giveUpIfSpent(ctx, node, payments[i])
-		}
+		answers = append(answers, answer)
 	}
+	return answers
 }
 
 func (r *Recorder) notePosting(node int, ids []spec.Hash) {
@@ -102,41 +116,4 @@ func (r *Recorder) postBinary(ctx context.Context, node int, payments []spec.Pay
 		r.Surprise("node %d counted %d payments in a post of %d", node, answer.Payments, len(payments))
 	}
 	return outcomes, call, err
-}
-
-// maxSurge is the most payments a second that a surge sends, so that the record stays small enough to check.
-const maxSurge = 20_000
-
-// Surge has the load overrun the chain once, if its batches are small enough for that.
-func (r *Recorder) Surge() { r.surgeWanted.Store(true) }
-
-// surge sends one node twice what blocks can take, until it has been refusing for a second.
-func (r *Recorder) surge(ctx, after context.Context, p *payer) {
-	g := r.Net.Genesis
-	rate := max(500, 2*float64(g.MaxBatch)/max(g.BlockInterval, tick).Seconds())
-	if rate > maxSurge {
-		r.Say("no surge: blocks can take %.0f payments a second", rate/2)
-		return
-	}
-	node := r.anyNode(p.random)
-	r.Say("a surge of %.0f payments a second at node %d", rate, node)
-	defer r.Fault(record.Surge, -1, record.Now())
-	before, end := r.overloads.Load(), record.Now()+15*record.Second
-	for ticks := time.Tick(tick); record.Now() < end && ctx.Err() == nil; <-ticks {
-		if !r.LastPoll(node).Serving() {
-			node = r.anyNode(p.random)
-		}
-		var payments []spec.Payment
-		for range int(rate * tick.Seconds()) {
-			payments = append(payments, p.invent()...)
-		}
-		for _, payment := range payments {
-			r.noteSent(payment, node, p.random.IntN(20) == 0)
-		}
-		to := node
-		r.tasks.Go(func() { r.post(after, to, payments, true) })
-		if r.overloads.Load() > before {
-			end = min(end, record.Now()+record.Second)
-		}
-	}
 }

@@ -42,7 +42,7 @@ func (r *Recorder) wait(ctx context.Context, node int, random *rand.Rand) {
 	}
 	kind := []string{record.WaitCommitted, record.WaitFinal}[random.IntN(2)]
 	answer, err := r.askReceipt(ctx, node, sent[len(sent)-1].Digest(r.Chain), fmt.Sprintf("?%s&timeout=%dms", kind, record.WaitTimeout))
-	r.addProbe(record.Probe{Call: answer.Call, Kind: kind, Status: answer.Status}, err)
+	r.addProbe(record.Probe{Call: answer.Call, Kind: kind, Status: answer.Status, Reason: answer.Reason}, err)
 }
 
 func (r *Recorder) addProbe(probe record.Probe, err error) {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"harbor.example/audit/guest"
@@ -24,8 +23,7 @@ type Recorder struct {
 	tasks   sync.WaitGroup
 	stop    context.CancelFunc
 
-	surgeWanted atomic.Bool
-	overloads   atomic.Int64 // payments that were refused as overloaded
+	surges chan func() // each says that its surge is over
 
 	mu      sync.Mutex
 	record  record.Record
@@ -41,7 +39,7 @@ type Recorder struct {
 // Start checks that the anchor runs the expected chain, and begins to watch.
 func Start(ctx context.Context, net *testnet.Net, seed uint64, liars []int) (*Recorder, error) {
 	r := &Recorder{
-		Net: net, Chain: net.Genesis.ChainID(), log: spec.NewLog(&net.Genesis),
+		Net: net, Chain: net.Genesis.ChainID(), log: spec.NewLog(&net.Genesis), surges: make(chan func(), 1),
 		polls: make([]record.Poll, len(net.Nodes)), heard: map[any]bool{}, batches: map[spec.Hash]bool{}, liars: map[int]record.Time{},
 		record: record.Record{
 			Version: record.Version, Seed: seed, Genesis: net.Genesis, Start: record.Now(),
@@ -128,6 +126,13 @@ func (r *Recorder) Stakes() map[spec.Hash]uint64 {
 	return r.log.Stakes(r.log.Posted)
 }
 
+// Removed says whether the key may never register again.
+func (r *Recorder) Removed(key spec.Hash) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.log.Removed[key]
+}
+
 // LastPoll is what the node last said of itself.
 func (r *Recorder) LastPoll(node int) record.Poll {
 	r.mu.Lock()
@@ -144,6 +149,9 @@ func (r *Recorder) Say(format string, args ...any) {
 func (r *Recorder) Fault(kind string, node int, from record.Time) {
 	add(r, &r.record.Faults, record.Fault{Kind: kind, Node: node, From: from, To: record.Now()})
 }
+
+// Attempted records what the anchor made of a call.
+func (r *Recorder) Attempted(attempt record.Attempt) { add(r, &r.record.Attempts, attempt) }
 
 // Surprise records something that no document allows.
 func (r *Recorder) Surprise(format string, args ...any) {

@@ -21,6 +21,17 @@ func (r Registration) Digest(chain Hash) Hash {
 // Imposed says that the anchor made it: a removal, or with the zero key a renewal.
 func (r Registration) Imposed() bool { return r.Signature == Signature{} && r.Stake == 0 }
 
+// Custodian is a validator's word that it has on disk every batch of a fork, up to a height.
+type Custodian struct {
+	Key       Hash      `json:"key"`
+	Height    uint64    `json:"height"`
+	Signature Signature `json:"signature"`
+}
+
+func (c Custodian) Digest(chain Hash, fork uint64) Hash {
+	return H("kestrel/custody/v1", []Hash{chain}, fork, c.Height)
+}
+
 // Epoch is the start of an epoch.
 type Epoch struct {
 	Number uint64 `json:"number"`

@@ -92,6 +92,13 @@ const (
 // Settled says whether a receipt with this status never changes.
 func Settled(status string) bool { return status == Final || status == Dropped }
 
+// The reasons of a pending receipt.
+const (
+	GivenUp    = "given_up"
+	Overdraft  = "overdraft"
+	NewAccount = "new_account"
+)
+
 // Receipt is what a node says of a payment.
 type Receipt struct {
 	ID     Hash   `json:"id"`

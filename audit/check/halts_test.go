@@ -1,0 +1,76 @@
+//go:build faults
+
+package check
+
+import (
+	"slices"
+	"testing"
+
+	"harbor.example/audit/record"
+	"harbor.example/audit/spec"
+)
+
+func TestDoctoredKeysAndHaltsFail(t *testing.T) {
+	failEach(t, eventful, []doctoring{
+		{"founders that are not marked", Keys, "mark the founders", func(r *record.Record) { r.Log[0].New = false }},
+		{"a joiner that is not marked", Keys, "first registration", func(r *record.Record) {
+			find(r.Log[1:], func(e record.Entry) bool { return e.New }).New = false
+		}},
+		{"a vote before the first start", Keys, "before the log had its first start", func(r *record.Record) {
+			joiner := *lastOf(r.Nodes)
+			find(r.Votes, func(v record.Vote) bool { return v.Signer == joiner }).Seen = r.Start
+		}},
+		{"a vote with no first start", Keys, "before the log had its first start", func(r *record.Record) {
+			find(r.Log, func(e record.Entry) bool { return e.Started != nil }).Started = &spec.Hash{1}
+		}},
+		{"a joiner that is taken for recovering", Liveness, "never lost its disk", func(r *record.Record) {
+			find(r.Polls, func(p record.Poll) bool { return p.Node == len(r.Nodes)-1 && p.Up }).Recovering = true
+		}},
+		{"a stall after a cold joiner's fork block", Liveness, "committed in 10 s", func(r *record.Record) {
+			started := find(r.Faults, func(f record.Fault) bool { return f.Kind == record.Killed }).To
+			r.Blocks = slices.DeleteFunc(r.Blocks, func(b record.Block) bool { return b.Answered > started && b.Answered < started+11*record.Second })
+		}},
+
+		{"a stake above the token's", Keys, "rules out", func(r *record.Record) { tried(r, 0).Code = "" }},
+		{"another key's token", Keys, "rules out", func(r *record.Record) { tried(r, 1).Code = "" }},
+		{"a refused stake that is in the log", Keys, "rules out", func(r *record.Record) {
+			r.Log = append(r.Log, record.Entry{Entry: spec.Entry{Registration: tried(r, 0).Registration}})
+		}},
+		{"a good token that gets nothing", Keys, "did not take", func(r *record.Record) { tried(r, 0).Grant = nil }},
+		{"a joiner that makes tokens", Keys, "/v1/tokens", func(r *record.Record) { tried(r, 3).Code = "" }},
+		{"a joiner that removes", Keys, "/v1/removals", func(r *record.Record) { tried(r, 4).Code = "" }},
+		{"a removed key let in by the operator", Keys, "rules out", func(r *record.Record) { lastOf(r.Attempts).Code = "" }},
+		{"a removal that nobody asked for", Keys, "the operator removed", func(r *record.Record) { r.Attempts = r.Attempts[1:] }},
+
+		{"a renewal on a chain that commits", Renewals, "without a pause", func(r *record.Record) {
+			renewal := find(r.Log, isRenewal)
+			renewal.Seen = find(r.Faults, func(f record.Fault) bool { return f.Kind == record.Wiped }).From
+		}},
+		{"a second renewal of one fork", Renewals, "was waiting", func(r *record.Record) {
+			i := slices.IndexFunc(r.Log, isRenewal)
+			r.Log = slices.Insert(r.Log, i, r.Log[i])
+		}},
+		{"lost records that bring no fork", Renewals, "three epochs", func(r *record.Record) {
+			r.Log = r.Log[:slices.IndexFunc(r.Log, isRenewal)]
+			lost := find(r.Faults, func(f record.Fault) bool { return f.Kind == record.Wiped }).To
+			eachPoll(r, func(p *record.Poll) { p.Recovering = p.Answered > lost })
+		}},
+
+		{"a carry with no custodians", Custody, "no quorum had signed", func(r *record.Record) { r.Carries[0].Code = "" }},
+		{"a carry with too few", Custody, "no quorum had signed", func(r *record.Record) { r.Carries[1].Code = "" }},
+		{"custodians counted twice", Custody, "no quorum had signed", func(r *record.Record) { r.Carries[2].Code = "" }},
+		{"custody of a lower block", Custody, "no quorum had signed", func(r *record.Record) { r.Carries[3].Code = "" }},
+		{"custody on another fork", Custody, "no quorum had signed", func(r *record.Record) { r.Carries[4].Code = "" }},
+		{"an anchor that takes no carry", Custody, "refused offer", func(r *record.Record) { lastOf(r.Carries).Code = "bad_proof" }},
+
+		{"a summary that forgets a removal", Summaries, "adds up to", func(r *record.Record) {
+			renewal := spec.Registration{}
+			r.Aged.Given[9].Registration, r.Aged.Served[9].Registration = &renewal, &renewal
+		}},
+	})
+}
+
+// tried is one of the calls made with a joiner's token.
+func tried(r *record.Record, i int) *record.Attempt {
+	return &r.Attempts[slices.IndexFunc(r.Attempts, func(a record.Attempt) bool { return a.Grant != nil })+i]
+}

@@ -1,0 +1,84 @@
+package check
+
+import (
+	"slices"
+
+	"harbor.example/audit/record"
+	"harbor.example/audit/spec"
+)
+
+// leastHalt is the 3 s without a block after which a validator may ask for a fork, less the time that a block takes to reach a client.
+const leastHalt = 2500
+
+func isRenewal(e record.Entry) bool {
+	return e.Registration != nil && e.Registration.Imposed() && e.Registration.Key == spec.Hash{}
+}
+
+// checkRenewals wants a new fork when lost records halt the chain, and no renewal on a chain that commits.
+func (a *audit) checkRenewals() {
+	for i, entry := range a.Log {
+		if !isRenewal(entry) {
+			continue
+		}
+		a.count("renewals")
+		now := a.moments[i]
+		if now.Checkpoint.Cursor != now.Posted-1 {
+			a.violate(Renewals, "entry %d is a renewal, though a registration was waiting", i)
+		}
+		if !a.haltedSince(now.Checkpoint, entry.Seen) {
+			a.violate(Renewals, "entry %d is a renewal, though blocks had come without a pause since the checkpoint", i)
+		}
+	}
+	if !a.FaultsKnown || a.Version < 3 {
+		return
+	}
+	bound := 3 * record.Time(a.Genesis.Epoch.Milliseconds())
+	for t := a.Start; t+bound <= a.End; t += step {
+		terms := a.termsAt(t)
+		set := a.log.Set(max(terms.Checkpoint.Cursor, terms.Cutoff))
+		if !overAThird(set, a.recoveringThroughout(t, t)) {
+			continue
+		}
+		a.count("moments with a third of the stake recovering")
+		if a.termsAt(t+bound).Fork == terms.Fork && !a.during(record.AnchorDown, t, t+bound) && overAThird(set, a.recoveringThroughout(t, t+bound)) {
+			a.violate(Renewals, "over a third of the stake was up without its records from %s, and no fork opened in three epochs", a.at(t))
+			return
+		}
+	}
+}
+
+// haltedSince says whether clients saw a pause in the blocks, from a checkpoint's own until some time.
+func (a *audit) haltedSince(checkpoint spec.Header, until record.Time) bool {
+	last := a.Start
+	if i := slices.IndexFunc(a.Blocks, func(b record.Block) bool { return b.Hash == checkpoint.Hash() }); i >= 0 {
+		last = a.Blocks[i].Answered
+	}
+	for _, commit := range a.commitTimes() {
+		if commit.at >= until || commit.at >= last+leastHalt {
+			break
+		}
+		last = max(last, commit.at)
+	}
+	return until >= last+leastHalt
+}
+
+// recoveringThroughout lists the nodes that were under no fault, and said in every poll that they were recovering.
+func (a *audit) recoveringThroughout(from, to record.Time) map[spec.Hash]bool {
+	nodes := map[spec.Hash]bool{}
+	for node, spells := range a.spells {
+		polled, recovering := false, true
+		for _, s := range spells {
+			for _, poll := range s {
+				if poll.Answered >= from-2*step && poll.Answered <= to {
+					polled, recovering = true, recovering && poll.Recovering
+				}
+			}
+		}
+		nodes[a.Nodes[node]] = polled && recovering && !a.harmed(node, from, to)
+	}
+	return nodes
+}
+
+func (a *audit) harmed(node int, from, to record.Time) bool {
+	return slices.ContainsFunc(a.Faults, func(f record.Fault) bool { return f.Node == node && f.To >= from && f.From <= to })
+}

@@ -1,0 +1,96 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"harbor.example/audit/guest"
+	"harbor.example/audit/recorder"
+	"harbor.example/audit/spec"
+	"harbor.example/audit/testnet"
+)
+
+// madeLog is a history that the audit signs with the anchor's key, to put an anchor in a state that a run can't hold it in.
+type madeLog struct {
+	*spec.Log
+	net     *testnet.Net
+	chain   spec.Hash
+	anchor  spec.Secret
+	at      time.Time
+	entries []spec.Entry
+}
+
+func (c *Cluster) newLog(from time.Time) (*madeLog, error) {
+	secret, err := testnet.ReadKey(c.anchor.home)
+	return &madeLog{Log: spec.NewLog(&c.Net.Genesis), net: c.Net, chain: c.Net.Genesis.ChainID(), anchor: secret, at: from}, err
+}
+
+func (l *madeLog) add(e spec.Entry) {
+	e.Index, e.Prev, e.Time = uint64(len(l.entries)), l.chain, uint64(l.at.UnixMilli())
+	if e.Index > 0 {
+		e.Prev = l.entries[e.Index-1].Link(l.chain)
+	}
+	e.Signature = l.anchor.Sign(e.Digest(l.chain))
+	l.Add(e)
+	l.entries = append(l.entries, e)
+}
+
+func (l *madeLog) epoch(number uint64) {
+	length := l.net.Genesis.Epoch
+	l.at = l.at.Add(length)
+	l.add(spec.Entry{Epoch: &spec.Epoch{Number: number, Ends: uint64(l.at.Add(length).UnixMilli())}, New: number == 0})
+}
+
+func (l *madeLog) register(node int, stake, nonce uint64) {
+	n := l.net.Nodes[node]
+	registration := spec.Registration{Key: n.Key, Stake: stake, Address: n.Address, Nonce: nonce}
+	registration.Signature = n.Secret.Sign(registration.Digest(l.chain))
+	l.add(spec.Entry{Registration: &registration, New: node >= validators && nonce == 0})
+}
+
+func (l *madeLog) prove(seq, setCursor, cursor uint64, carrying bool) {
+	l.add(spec.Entry{Proof: &spec.Header{
+		Fork: l.Fork, Height: seq, Cursor: cursor, CursorHash: l.CursorHash(cursor), SetCursor: setCursor,
+		SetHash: l.Set(setCursor).Hash(), Tip: spec.Tip{Seq: seq}, Carrying: carrying,
+	}})
+}
+
+// anchorWith hands a log to an empty anchor, as validators would. That anchor signs alone from its next start.
+func (c *Cluster) anchorWith(ctx context.Context, name string, entries []spec.Entry) (*process, error) {
+	body, err := guest.Marshal(map[string]any{"entries": entries})
+	if err != nil {
+		return nil, err
+	}
+	anchor := &process{cluster: c, role: "anchor", home: c.anchor.home + "-" + name}
+	if err := errors.Join(copyFolder(anchor.home, c.anchor.home), os.RemoveAll(filepath.Join(anchor.home, "data")), makePrivate(anchor.home)); err != nil {
+		return nil, err
+	}
+	r := &recorder.Recorder{Net: c.Net}
+	if err := anchor.insist(ctx, func() error { return r.CallAnchor(ctx, "POST", "/v1/log", recorder.CBOR(body), nil) }); err != nil {
+		return nil, fmt.Errorf("handing a log to an empty anchor: %w", err)
+	}
+	anchor.flags = []string{"--alone"}
+	return anchor, nil
+}
+
+// insist starts the process, makes a call until it succeeds, and kills it.
+func (p *process) insist(ctx context.Context, call func() error) error {
+	defer p.kill()
+	err := p.start()
+	if err == nil {
+		recorder.Await(ctx, 20*time.Second, func() bool { err = call(); return err == nil })
+	}
+	return err
+}
+
+// makePrivate gives back the modes that a copy loses.
+func makePrivate(home string) (err error) {
+	for _, name := range []string{"key.toml", "token"} {
+		err = errors.Join(err, os.Chmod(filepath.Join(home, name), 0o600))
+	}
+	return err
+}
