@@ -54,7 +54,7 @@ func (r *Replica) extendAnchorLog(entries []anchor.Entry) error {
 
 func (r *Replica) saveAnchorLog(job anchorcopy.Job) {
 	if job != nil {
-		r.run(Durable, "save the anchor's log", job, nil)
+		r.jobs.Run(Durable, "save the anchor's log", job, nil)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/peers"
@@ -88,7 +87,7 @@ func (r *Replica) checkBody(ref chain.BatchRef, body bodySource) {
 		r.checkInTurn(waitingCheck{whole, body})
 		return
 	}
-	r.cfg.Env.Run(Parallel, func() func() {
+	r.jobs.Beside(func() func() {
 		verifier, err := body.into(whole)
 		if err != nil {
 			return func() { r.settleCheck(whole, err) }
@@ -113,47 +112,6 @@ func (r *Replica) settleCheck(whole *chain.Batch, err error) {
 	default:
 		r.markInvalid(ref, err)
 	}
-}
-
-// addBatches executes and saves checked batches, each the parent of the next. skipped says that they lie behind a loan.
-func (r *Replica) addBatches(refs []chain.BatchRef, skipped bool) {
-	if first := r.chain.Batch(refs[0].ID).Header; !r.chain.BuildsOn(first.ParentRef()) {
-		r.markInvalid(refs[0], errors.New("it does not descend from the anchored state"))
-		return
-	}
-	add := r.cfg.Store.AddRun
-	if skipped {
-		add = r.cfg.Store.Backfill
-	}
-	run := make([]*chain.Batch, len(refs))
-	for i, ref := range refs {
-		run[i] = r.chain.BeginAdd(ref.ID)
-		r.cfg.Log.Debug("batch checked", "seq", ref.Seq)
-		if !skipped {
-			r.ledger.noteWorkOn(run[i].Header.ParentRef())
-		}
-	}
-	var added int
-	var refusal error
-	r.backlog.adding++
-	r.run(Ledger, "store a batch", func() (err error) {
-		added, err = add(run)
-		if errors.Is(err, store.ErrInvalid) || errors.Is(err, store.ErrSettled) {
-			refusal, err = err, nil
-		}
-		return err
-	}, func() {
-		r.backlog.adding--
-		for _, whole := range run[:added] {
-			r.markStored(whole)
-		}
-		if refusal != nil && r.chain.Batch(refs[added].ID).Stage == chainstate.Adding {
-			r.markInvalid(refs[added], refusal)
-		}
-		for _, ref := range refs[added:] {
-			r.chain.Unadd(ref.ID) // a snapshot may have settled only the start of the run
-		}
-	})
 }
 
 func (r *Replica) markStored(whole *chain.Batch) {

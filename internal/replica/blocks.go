@@ -65,7 +65,7 @@ func (r *Replica) keepBlocks(records []blockRecord) {
 
 func (r *Replica) saveRecords(records []blockRecord, done func([]reclog.Ref)) {
 	refs := make([]reclog.Ref, len(records))
-	r.run(Durable, "save blocks", func() (err error) {
+	r.jobs.Run(Durable, "save blocks", func() (err error) {
 		for i := range records {
 			if refs[i], err = r.blockLog.Append(codec.Encode(&records[i])); err != nil {
 				return err

@@ -71,7 +71,7 @@ func (r *Replica) runGatherer() {
 		r.sendGathered(g.Bundles())
 	}
 	if check := g.NextCheck(); check != nil {
-		r.cfg.Env.Run(Parallel, func() func() {
+		r.jobs.Beside(func() func() {
 			check.Run()
 			return func() { r.openBulletins(g.Checked(r.now, check)) }
 		})

@@ -18,7 +18,7 @@ func (r *Replica) runCatchUp() {
 		Fork: r.fork, Set: set, Tips: []chain.BatchRef{r.height.wanted, r.carryGoal()}, Through: r.carryThrough(),
 		Awaited: r.awaited, Backers: r.backersOf, Locked: r.lockedTip(), Accounts: r.cfg.Store.AnchoredAccounts(),
 		End: r.carryEnd(), Wallets: r.cfg.Store.HeadSize(), Votes: set.Has(r.self),
-		Follower: !set.Has(r.self) && !r.joining, DiskFull: r.room.status.Full,
+		Follower: !set.Has(r.self) && !r.joining, DiskFull: r.upkeep.Disk().Full,
 	})
 	if work.Commits != nil {
 		r.verifyCommits(work.Commits)
@@ -30,10 +30,10 @@ func (r *Replica) runCatchUp() {
 		r.checkWhole(ref, nil)
 	}
 	if len(work.Add) > 0 {
-		r.addBatches(work.Add, false)
+		r.ledger.Add(work.Add)
 	}
 	if len(work.Backfill) > 0 {
-		r.backfill(work.Backfill)
+		r.ledger.Backfill(work.Backfill)
 	}
 	if !work.Doomed.ID.IsZero() {
 		r.doom(work.Doomed, work.Invalid)
@@ -48,7 +48,7 @@ func (r *Replica) doom(tip, invalid chain.BatchRef) {
 	case tip != r.chain.Head().Tip:
 		r.markInvalid(tip, errors.New("it descends from an invalid batch"))
 	case invalid.Seq <= r.anchor.Checkpoint().Tip.Seq:
-		r.fail(fmt.Errorf("batch %s is anchored but invalid: a quorum is faulty, or this node's ledger is damaged", invalid.ID))
+		r.jobs.Fail(fmt.Errorf("batch %s is anchored but invalid: a quorum is faulty, or this node's ledger is damaged", invalid.ID))
 	}
 }
 
@@ -117,7 +117,7 @@ func (r *Replica) verifyCommits(answer *catchup.Commits) {
 // The job works out the sets, since that can take milliseconds each and anyone can name many.
 func (r *Replica) verifyCertificates(p *peer, certs []chain.Certificate, done func(good []chain.Certificate)) {
 	log := r.anchor.Frozen()
-	r.cfg.Env.Run(Parallel, func() func() {
+	r.jobs.Beside(func() func() {
 		var err error
 		for i := range certs {
 			if err = certs[i].Verify(r.chainID, log.SetAt(certs[i].Header.SetCursor), r.cfg.Verifier); err != nil {
@@ -154,7 +154,7 @@ func (r *Replica) onPiece(p *peer, piece *store.SnapshotPiece) {
 	if snapshot == nil {
 		return
 	}
-	r.cfg.Env.Run(Parallel, func() func() {
+	r.jobs.Beside(func() func() {
 		err := snapshot.Accept(piece)
 		return func() {
 			r.complain(p, err)
@@ -165,12 +165,12 @@ func (r *Replica) onPiece(p *peer, piece *store.SnapshotPiece) {
 
 func (r *Replica) install(snapshot *store.Download) {
 	if snapshot.Block().Height == 0 {
-		r.borrow(snapshot)
+		r.ledger.Borrow(snapshot, r.catchUp.Installed)
 		return
 	}
 	// A restart must find the entry that anchored the snapshot, so the Durable lane goes first.
-	r.run(Durable, "save the anchor's log", r.anchorLog.Sync, func() {
-		r.run(Ledger, "install a snapshot", func() error { return r.cfg.Store.Restore(snapshot) }, func() {
+	r.jobs.Run(Durable, "save the anchor's log", r.anchorLog.Sync, func() {
+		r.jobs.Run(Ledger, "install a snapshot", func() error { return r.cfg.Store.Restore(snapshot) }, func() {
 			r.cfg.Log.Info("installed a snapshot", "height", snapshot.Block().Height)
 			r.catchUp.Installed()
 			r.rebase(snapshot.Block())

@@ -19,16 +19,14 @@ const (
 // backlog is the work that a node has in hand while it catches up on many batches.
 type backlog struct {
 	// waiting are the checks that have yet to start, oldest batch first.
-	waiting          []waitingCheck
-	checking, adding int
+	waiting  []waitingCheck
+	checking int
 }
 
 type waitingCheck struct {
 	whole *chain.Batch
 	body  bodySource
 }
-
-func (b *backlog) busy() bool { return b.checking+b.adding > 0 }
 
 // checkInTurn checks an old batch when its turn comes.
 func (r *Replica) checkInTurn(check waitingCheck) {
@@ -50,7 +48,7 @@ func (r *Replica) startChecks() {
 		}
 		run := slices.Clone(b.waiting[:size])
 		b.waiting = slices.Delete(b.waiting, 0, size)
-		r.cfg.Env.Run(Parallel, func() func() {
+		r.jobs.Beside(func() func() {
 			errs := checkTogether(r.chainID, r.cfg.Verifier, run, claims)
 			return func() {
 				b.checking--

@@ -15,7 +15,7 @@ func (r *Replica) certifyQuorums() {
 		h.certifying[ballot] = true
 		cert := h.tally.Certificate(ballot, block)
 		var forged []int
-		r.run(Parallel, "gather a certificate", func() error {
+		r.jobs.Run(Parallel, "gather a certificate", func() error {
 			claims, err := cert.Claims(r.chainID, h.set)
 			forged = r.cfg.Verifier.Forged(claims)
 			return err
@@ -44,7 +44,7 @@ func (r *Replica) learnValid(cert *chain.Certificate) {
 	if uint64(cert.Round) >= r.height.validRank() {
 		r.saveRecords([]blockRecord{*cert}, nil)
 		if r.height.set.Has(r.self) {
-			r.run(Durable, "signer", func() error { return r.signer.KeepQuorum(cert) }, nil)
+			r.jobs.Run(Durable, "signer", func() error { return r.signer.KeepQuorum(cert) }, nil)
 		}
 	}
 	r.noteOwnSignature(cert)

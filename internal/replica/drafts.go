@@ -11,10 +11,10 @@ import (
 // draftBatches executes proposers' parts as they become ready. A voter thus makes the batch itself, and has
 // only to find its header in the proposal. Whatever the parts say, what comes of them is a valid batch.
 func (r *Replica) draftBatches() {
-	if r.room.status.Full {
+	if r.upkeep.Disk().Full {
 		return
 	}
-	todo := r.spread.Receiver.Draft(r.ledger.at)
+	todo := r.spread.Receiver.Draft(r.ledger.At())
 	r.sendEach(todo.Pulls)
 	for _, job := range todo.Checks {
 		r.runBeside(job)
@@ -32,10 +32,10 @@ func (r *Replica) executePart(work spread.Work) {
 	r.cfg.Log.Debug("part checked", "at", work.At, "runs", len(work.Servings)-1, "last", work.Last)
 	if draft == nil && work.Parent != r.chain.Head().Tip && work.Parent == r.chain.Published().Tip {
 		// A node that trails never holds the head's batch, and yet its runs and clients need the room that blocks free.
-		r.followTo(work.Parent)
+		r.ledger.FollowTo(work.Parent)
 	}
-	r.ledger.noteWorkOn(work.Parent)
-	r.run(Ledger, "execute a part of a batch", func() error {
+	r.ledger.NoteWorkOn(work.Parent)
+	r.jobs.Run(Ledger, "execute a part of a batch", func() error {
 		err := r.cfg.Store.MoveTo(work.Parent)
 		if err == nil && draft == nil {
 			draft, err = r.cfg.Store.Begin(work.Parent, work.Time)

@@ -10,17 +10,18 @@ import (
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/jobs"
 )
 
 // A Lane is a queue of jobs beside the deciding loop.
-type Lane uint8
+type Lane = jobs.Lane
 
-// Each lane but Parallel runs its jobs one at a time, and finishes them in order.
+// The lanes.
 const (
-	Durable  Lane = iota // the node's logs and the signer
-	Ledger               // the head state
-	Final                // the anchored state, snapshots and pruning
-	Parallel             // signatures, shards and reads for peers
+	Durable  = jobs.Durable
+	Ledger   = jobs.Ledger
+	Final    = jobs.Final
+	Parallel = jobs.Parallel
 )
 
 // Env is the world outside a replica. No method may block or call back into it.

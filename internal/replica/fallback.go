@@ -18,13 +18,13 @@ type comparison struct {
 
 // ledgerAtTip reports that the pool has been pruned of all that the head settles, and of nothing else.
 func (r *Replica) ledgerAtTip() bool {
-	return r.chain.Published() == r.chain.Head() && !r.ledger.moving && r.ledger.at == r.chain.Head().Tip
+	return r.chain.Published() == r.chain.Head() && r.ledger.RestsAt(r.chain.Head().Tip)
 }
 
 func (r *Replica) feedFallback(batches []chain.Batch) {
 	fork, now, owed := r.fork, r.now, 0
 	r.orphans.feeding, r.orphans.compared = true, comparison{}
-	r.run(Ledger, "read orphaned batches", func() error {
+	r.jobs.Run(Ledger, "read orphaned batches", func() error {
 		count := 0
 		for i := range batches {
 			count += min(int(batches[i].Header.Count), r.cfg.Genesis.MaxBatch)
@@ -62,7 +62,7 @@ func (r *Replica) compareWithFallback(ref chain.BatchRef) (reset.Comparison, boo
 	if o.compared.batch != ref && !o.feeding && r.ledgerAtTip() {
 		o.compared = comparison{batch: ref}
 		var result reset.Comparison
-		r.run(Ledger, "compare a batch with the fallback's payments", func() error {
+		r.jobs.Run(Ledger, "compare a batch with the fallback's payments", func() error {
 			whole, err := r.cfg.Store.Batch(ref.ID)
 			if err == nil {
 				result.Respends, result.Others = r.cfg.Pool.CompareWithOwed(whole)
@@ -95,7 +95,7 @@ func (r *Replica) checkParted(p *peer, whole *chain.Batch) {
 		return
 	}
 	r.nextParted[id] = nil
-	r.cfg.Env.Run(Parallel, func() func() {
+	r.jobs.Beside(func() func() {
 		err := whole.Verify(r.chainID, r.cfg.Verifier)
 		return func() {
 			r.complain(p, err)

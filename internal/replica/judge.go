@@ -85,7 +85,7 @@ func (j judge) Welcome(round chain.Round) consensus.Verdict {
 
 // progressOf says how far this node is from having checked a batch.
 func (r *Replica) progressOf(b chainstate.Batch, vouched bool) consensus.Verdict {
-	if !b.Known() || r.catchUp.Paused() || r.room.status.Full {
+	if !b.Known() || r.catchUp.Paused() || r.upkeep.Disk().Full {
 		return consensus.Undecided
 	}
 	link := func(b chainstate.Batch) pace.Link {

@@ -20,7 +20,7 @@ type longCheck struct {
 
 // checkSignatures checks all of a batch but its execution, leaving out the signatures that the pool has checked.
 func (r *Replica) checkSignatures(whole *chain.Batch, verifier chain.Verifier) {
-	r.cfg.Env.Run(Parallel, func() func() {
+	r.jobs.Beside(func() func() {
 		unchecked := &putOff{Verifier: verifier}
 		err := whole.Verify(r.chainID, r.cfg.Pool.VerifierFor(whole, unchecked))
 		if err == nil && len(unchecked.claims) > spread.Lot {
@@ -74,7 +74,7 @@ func (r *Replica) hasQuorum(ref chain.BatchRef) bool {
 func (r *Replica) runLot(c *longCheck) {
 	lot := c.claims[:min(len(c.claims), spread.Lot)]
 	c.running = true
-	r.cfg.Env.Run(Parallel, func() func() {
+	r.jobs.Beside(func() func() {
 		err := checkLot(r.cfg.Verifier, lot)
 		return func() {
 			if c.running, c.claims = false, c.claims[len(lot):]; err != nil || len(c.claims) == 0 {

@@ -8,6 +8,7 @@ import (
 	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/replica/anchorcopy"
 	"harbor.example/kestrel/internal/replica/chainstate"
+	"harbor.example/kestrel/internal/replica/jobs"
 	"harbor.example/kestrel/internal/replica/signer"
 )
 
@@ -16,13 +17,15 @@ import (
 func Open(cfg Config, now chain.Time) (*Replica, error) {
 	r := &Replica{
 		cfg: cfg, chainID: cfg.Genesis.ChainID(), self: cfg.Key.Public(), now: now,
-		chain: chainstate.New(), ledger: ledgerJobs{began: now},
+		jobs: jobs.New(cfg.Env.Run), chain: chainstate.New(), began: now,
 	}
 	err := r.loadAnchorLog()
 	if err != nil {
 		return nil, err
 	}
 	r.openTransfers()
+	r.openLedger()
+	r.openUpkeep()
 	if r.signer, err = signer.Open(cfg.SignerDir, r.chainID, cfg.Key); err != nil {
 		return nil, err
 	}
@@ -39,7 +42,7 @@ func Open(cfg Config, now chain.Time) (*Replica, error) {
 		r.openReset()
 		r.enterHeight()
 	}
-	return r, r.err
+	return r, r.jobs.Err()
 }
 
 // chainIsOpen is false while the anchor's log ends before the ledger's snapshot. Such a node can't
@@ -75,7 +78,7 @@ func (r *Replica) openChain() error {
 	if batch, borrowed := r.cfg.Store.Loan(); borrowed {
 		r.chain.Borrow(batch)
 	}
-	r.ledger.arrived = max(r.ledger.arrived, r.cfg.Store.SavedHead())
+	r.ledger.Found(max(base.Tip.Seq, r.cfg.Store.SavedHead()))
 	r.enterHeight()
 	if valid != nil && valid.Header.Height == r.chain.Head().Height+1 && r.checkNext(valid.Header) == nil {
 		r.holdValid(valid)

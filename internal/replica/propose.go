@@ -1,13 +1,13 @@
 package replica
 
 import (
-	"errors"
 	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/headstate"
 	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/spread"
 )
@@ -76,7 +76,7 @@ func (r *Replica) streams() bool {
 }
 
 // ledgerIsReady reports that the ledger and the pool have followed the head's batch.
-func (r *Replica) ledgerIsReady() bool { return !r.ledger.moving && r.ledger.at == r.chain.Head().Tip }
+func (r *Replica) ledgerIsReady() bool { return r.ledger.RestsAt(r.chain.Head().Tip) }
 
 func (r *Replica) comingBatch(at chain.Time) spread.Batch {
 	// Earlier batches may have been too much to build, spread or check in time.
@@ -164,20 +164,20 @@ func (r *Replica) buildFresh(owedOnly bool) {
 	}
 	var built *chain.Batch
 	var plan spread.Plan
-	r.ledger.noteWorkOn(parent)
-	r.run(Ledger, "build a batch", func() error {
+	r.ledger.NoteWorkOn(parent)
+	r.jobs.Run(Ledger, "build a batch", func() error {
 		var lots []ledger.Lot
 		lots, doneReading = others()
 		err := r.cfg.Store.MoveTo(parent)
 		if err != nil {
-			return unlessSettled(err)
+			return headstate.UnlessSettled(err)
 		}
 		owed, rest := r.cfg.Pool.Select(now, limit, most, lots)
 		built, err = r.cfg.Store.BuildFrom(parent, now, limit,
 			&store.Serving{Lot: ledger.NewLot(r.chainID, owed, nil)},
 			&store.Serving{Lot: ledger.NewLot(r.chainID, rest, nil), Ration: new(r.cfg.Pool.OfferedRation())})
 		if err != nil {
-			return unlessSettled(err)
+			return headstate.UnlessSettled(err)
 		}
 		plan = planner.Batch(built)
 		return nil
@@ -214,12 +214,4 @@ func (r *Replica) signProposal(p *wire.Proposal, plan spread.Plan) {
 			r.broadcast(toAll)
 		}
 	})
-}
-
-// unlessSettled drops the error of a job that the anchored state has overtaken.
-func unlessSettled(err error) error {
-	if errors.Is(err, store.ErrSettled) {
-		return nil
-	}
-	return err
 }

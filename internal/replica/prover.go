@@ -74,7 +74,7 @@ func (r *Replica) readProof(blocks proving.Range) {
 	parent, _ := r.headerAt(blocks.From - 1)
 	var run []chain.Certificate
 	var custodians []anchor.Custodian
-	r.run(Parallel, "read certificates for a proof", func() (err error) {
+	r.jobs.Run(Parallel, "read certificates for a proof", func() (err error) {
 		if run, err = read(); errors.Is(err, reclog.ErrDropped) {
 			return nil // another node's proof anchored them, and they were pruned meanwhile
 		}

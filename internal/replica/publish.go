@@ -11,7 +11,7 @@ func (r *Replica) publish() {
 func (r *Replica) publishNext() bool {
 	added, ok, err := r.chain.PublishNext()
 	if err != nil {
-		r.fail(err)
+		r.jobs.Fail(err)
 	}
 	if !ok {
 		return false
@@ -33,7 +33,7 @@ func (r *Replica) rebase(base chain.Header) {
 		r.chain.Store(tip)
 	}
 	r.chain.Rebase(base)
-	r.ledger.at, r.ledger.arrived = chain.BatchRef{}, r.cfg.Store.Base().Tip.Seq
+	r.ledger.Found(r.cfg.Store.Base().Tip.Seq)
 	r.catchUp.Retrace()
 	r.carryChanged()
 	r.cfg.Observer.Rebased(base)

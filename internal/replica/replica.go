@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -11,10 +10,13 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/anchorcopy"
 	"harbor.example/kestrel/internal/replica/chainstate"
+	"harbor.example/kestrel/internal/replica/headstate"
+	"harbor.example/kestrel/internal/replica/jobs"
 	"harbor.example/kestrel/internal/replica/registrations"
 	"harbor.example/kestrel/internal/replica/signer"
 	"harbor.example/kestrel/internal/replica/spread"
 	"harbor.example/kestrel/internal/replica/startup"
+	"harbor.example/kestrel/internal/replica/upkeep"
 )
 
 // A Replica is one node's deciding state.
@@ -22,8 +24,9 @@ type Replica struct {
 	cfg     Config
 	chainID chain.Hash
 	self    chain.Key
-	now     chain.Time
-	err     error
+	// began is when the node started.
+	now, began chain.Time
+	jobs       *jobs.Runner
 
 	// Only jobs on the Durable lane write to these three.
 	signer    *signer.Signer
@@ -53,8 +56,8 @@ type Replica struct {
 	start     *startup.Machine
 	freshness *startup.Freshness
 	links     links
-	ledger    ledgerJobs
-	room      room
+	ledger    *headstate.Machine
+	upkeep    *upkeep.Machine
 	orphans   orphans
 	gate      *registrations.Gate
 	prover    prover
@@ -74,8 +77,8 @@ func (r *Replica) SetTime(now chain.Time) {
 // After an error the node must stop.
 func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 	r.SetTime(now)
-	if r.err == nil && r.startUp() {
-		r.followLoan()
+	if r.jobs.Err() == nil && r.startUp() {
+		r.ledger.CountLoan(r.catchUp.LoanCounts(r.height.set, r.orphans.Carry().Path))
 		r.stepOrphans()
 		r.checkRebuiltBodies()
 		r.runHeight()
@@ -83,9 +86,10 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.continueChecks()
 		r.publish()
 		r.moveLedger()
-		r.finalize()
-		r.saveHead()
-		r.keepRoom()
+		r.upkeep.Step(upkeep.Input{
+			Fork: r.fork, Carrying: r.carrying(), Installing: r.catchUp.Installing(),
+			Executing: r.backlog.checking > 0 || r.ledger.Adding(), AtTip: r.ledgerIsReady(),
+		})
 		r.spreadPayments()
 		r.prove()
 		r.keepLinks()
@@ -93,14 +97,14 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.judgeState()
 	}
 	r.sendAsks()
-	return r.clock.Take(), r.err
+	return r.clock.Take(), r.jobs.Err()
 }
 
 // Receive takes a peer's message. The anchor's entries come first, since they
 // may be what makes sense of the rest.
 func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 	p := r.hear(from, m.Status)
-	if p == nil || r.err != nil {
+	if p == nil || r.jobs.Err() != nil {
 		return
 	}
 	if r.cfg.Relay && !r.shuns(p.forgedLog) {
@@ -163,26 +167,6 @@ func (r *Replica) Close() error {
 		err = errors.Join(err, r.blockLog.Close())
 	}
 	return err
-}
-
-// run runs a job whose failure stops the node, and otherwise calls done.
-func (r *Replica) run(lane Lane, what string, job func() error, done func()) {
-	r.cfg.Env.Run(lane, func() func() {
-		err := job()
-		return func() {
-			if err != nil {
-				r.fail(fmt.Errorf("%s: %w", what, err))
-			} else if done != nil && r.err == nil {
-				done()
-			}
-		}
-	})
-}
-
-func (r *Replica) fail(err error) {
-	if r.err == nil {
-		r.err = err
-	}
 }
 
 // reached reports whether the time has come, and if not asks to be woken then.

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"fmt"
-
 	"harbor.example/kestrel/chain"
 )
 
@@ -52,7 +50,7 @@ func (r *Replica) keepPublishedOrphan() {
 	}
 	read, _ := r.commitReader(r.chain.Published().Height, 1)
 	var certs []chain.Certificate
-	r.run(Durable, "read an orphan's certificate", func() (err error) {
+	r.jobs.Run(Durable, "read an orphan's certificate", func() (err error) {
 		certs, err = read()
 		return err
 	}, func() {
@@ -75,8 +73,7 @@ func (r *Replica) jumpTo(anchored chain.Header) {
 }
 
 func (r *Replica) requireOnChain(anchored chain.Header) {
-	if b, ok := r.chain.Block(anchored.Height); ok && b.Header != anchored {
-		r.fail(fmt.Errorf("the anchor holds block %s at height %d, but this node committed %s: a third of the stake or more has signed both",
-			anchored.Hash(), anchored.Height, b.Header.Hash()))
+	if err := r.chain.Contradicts(anchored); err != nil {
+		r.jobs.Fail(err)
 	}
 }

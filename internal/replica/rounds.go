@@ -81,7 +81,7 @@ func (r *Replica) recallLock() {
 	}
 	h.showing[r.self] = true
 	var cert *chain.Certificate
-	r.run(Durable, "signer", func() (err error) {
+	r.jobs.Run(Durable, "signer", func() (err error) {
 		if cert, err = r.signer.Quorum(); cert != nil && cert.Verify(r.chainID, h.set, r.cfg.Verifier) != nil {
 			cert = nil
 		}

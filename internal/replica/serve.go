@@ -102,7 +102,7 @@ func (r *Replica) serveFromDisk(p *peer, read func(*wire.Message) error) {
 		r.budget.Queue(p.Peer, func() { r.serveFromDisk(p, read) })
 		return
 	}
-	r.cfg.Env.Run(Parallel, func() func() {
+	r.jobs.Beside(func() func() {
 		m := &wire.Message{}
 		err := read(m)
 		return func() {

@@ -46,7 +46,7 @@ func (r *Replica) sign(sign func() (chain.Vote, error), done func(chain.Vote)) {
 
 func (r *Replica) updateSigner(job func() error, done func()) {
 	var record signer.Record
-	r.run(Durable, "signer", func() error {
+	r.jobs.Run(Durable, "signer", func() error {
 		err := job()
 		record = r.signer.Record()
 		return err

@@ -4,7 +4,6 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/consensus"
-	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/spread"
 )
 
@@ -49,7 +48,7 @@ func (t turns) FirstUp(number chain.Height, round chain.Round) chain.Key {
 	return t.r.self
 }
 
-func (t turns) Level() bool { return t.r.ledger.arrived+peers.Slack >= t.r.carryEnd().Seq }
+func (t turns) Level() bool { return t.r.ledger.Near(t.r.carryEnd()) }
 
 func (r *Replica) planner() spread.Planner {
 	return spread.Planner{Relays: r.table.Relays(r.progress()), DirectBytes: r.cfg.DirectBytes}
@@ -69,7 +68,7 @@ func (r *Replica) sendToAll(m *wire.Message) {
 
 func (r *Replica) runBeside(job spread.Job) {
 	if job != nil {
-		r.cfg.Env.Run(Parallel, job)
+		r.jobs.Beside(job)
 	}
 }
 
@@ -77,7 +76,7 @@ func (r *Replica) runAndSend(job spread.SendJob) {
 	if job == nil {
 		return
 	}
-	r.cfg.Env.Run(Parallel, func() func() {
+	r.jobs.Beside(func() func() {
 		done := job()
 		return func() {
 			out := done()

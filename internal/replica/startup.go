@@ -17,7 +17,7 @@ const pauseNoticed = 3 * time.Second
 // State is the cheap part of Status, as of the last Step.
 func (r *Replica) State() startup.State {
 	state := r.start.State()
-	state.Ready = state.Ready && !r.ledger.borrowed && r.cfg.Store.Loaded() // a loan is ahead of any history that the node has
+	state.Ready = state.Ready && !r.ledger.Borrowed() && r.cfg.Store.Loaded() // a loan is ahead of any history that the node has
 	return state
 }
 
@@ -53,7 +53,7 @@ func (r *Replica) startUpView() *startup.View {
 		Now: r.now, Fork: r.fork, ForkBlock: forkBlock.Height, Fresh: r.freshness.Fresh(), NewFork: r.freshness.NewFork(),
 		Head: r.chain.Head(), HeadCert: r.chain.HeadCert(), Valid: r.height.valid, Set: r.height.set, Registrations: r.anchor.Registrations(),
 		Published: r.chain.Published().Height, Final: r.chain.Final().Height, Checkpoint: r.anchor.Checkpoint().Height,
-		LedgerLevel: !r.ledger.moving && (r.carrying() || r.ledger.at.Seq >= r.chain.Published().Tip.Seq), Carrying: r.carrying(),
+		LedgerLevel: !r.ledger.Moving() && (r.carrying() || r.ledger.At().Seq >= r.chain.Published().Tip.Seq), Carrying: r.carrying(),
 		Last: r.record.Last, Lock: r.record.Lock, Recovering: r.record.Recovering,
 	}
 	v.PublishedAt = r.PublishedAt()
@@ -85,9 +85,9 @@ func (r *Replica) linkedKeys(yield func(chain.Key) bool) {
 func (r *Replica) startUp() bool {
 	if r.freshness.Step(); !r.chainIsOpen() {
 		if err := r.openChain(); err != nil {
-			r.fail(err)
+			r.jobs.Fail(err)
 		}
-		if r.err != nil || !r.chainIsOpen() {
+		if r.jobs.Err() != nil || !r.chainIsOpen() {
 			r.reached(r.now.Add(pauseNoticed / 2))
 			return false
 		}

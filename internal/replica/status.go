@@ -122,7 +122,7 @@ func (r *Replica) Status() Status {
 			s.StakeByFork[p.Status.Fork] += v.Stake
 		}
 	}
-	s.UnanchoredPayments, s.Disk = r.unanchoredPayments(), r.room.status
+	s.UnanchoredPayments, s.Disk = r.upkeep.UnanchoredPayments(), r.upkeep.Disk()
 	fullness := float64(r.chain.Batch(r.chain.Head().Tip.ID).Header.Count) / float64(r.cfg.Genesis.MaxBatch)
 	s.Payments = PaymentsStatus{r.spread.Runs.Stats(), r.spread.Tray.Len(), fullness}
 	if r.carrying() {

@@ -35,7 +35,7 @@ func (r *Replica) accuse(accuser *peer, key chain.Key, first, second chain.Vote)
 		return
 	}
 	h.accused[charge] = true
-	r.cfg.Env.Run(Parallel, func() func() {
+	r.jobs.Beside(func() func() {
 		forged := r.cfg.Verifier.Forged([]chain.Claim{first.Claim(r.chainID, key), second.Claim(r.chainID, key)})
 		return func() {
 			if proven := ([2]chain.Key{1: key}); len(forged) == 0 && !h.accused[proven] {

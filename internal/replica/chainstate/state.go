@@ -84,6 +84,15 @@ func (s *State) Blocks() []Block {
 	return slices.SortedFunc(maps.Values(s.blocks), func(a, b Block) int { return cmp.Compare(a.Header.Height, b.Header.Height) })
 }
 
+// Contradicts returns an error if another block is kept at an anchored one's height.
+func (s *State) Contradicts(anchored chain.Header) error {
+	if b, ok := s.blocks[anchored.Height]; ok && b.Header != anchored {
+		return fmt.Errorf("the anchor holds block %s at height %d, but this node committed %s: a third of the stake or more has signed both",
+			anchored.Hash(), anchored.Height, b.Header.Hash())
+	}
+	return nil
+}
+
 // Keep adds a block to the chain.
 func (s *State) Keep(b Block) { s.blocks[b.Header.Height] = b }
 

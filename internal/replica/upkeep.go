@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/upkeep"
+)
+
+// Disk is the room on the disk that holds a node's data, and DiskStatus what the node makes of it.
+type (
+	Disk       = upkeep.Disk
+	DiskStatus = upkeep.DiskStatus
+)
+
+// SetDisk gives the latest measure of the disk. Until the first, room is taken to be unlimited.
+func (r *Replica) SetDisk(disk Disk) { r.upkeep.SetDisk(disk) }
+
+func (r *Replica) openUpkeep() {
+	r.upkeep = upkeep.New(upkeep.Config{
+		SnapshotEvery: r.cfg.SnapshotEvery, RetainBytes: r.cfg.RetainBytes, RetainFor: r.cfg.RetainFor, MayPrune: r.cfg.MayPrune,
+		Clock: &r.clock, Jobs: r.jobs, Chain: r.chain, Anchor: r.anchor, Store: r.cfg.Store, Log: r.cfg.Log,
+		KeepsOrphans: r.keepsOrphans, Freeze: r.ledger.Freeze, Pause: r.cfg.Pool.Pause, Finalized: r.cfg.Observer.Finalized,
+		Pruned: func(through chain.Header) {
+			r.cfg.Observer.Pruned(through)
+			r.catchUp.Retrace()
+			forget, err := r.anchorLog.Forget(through.Height)
+			r.saveAnchorLog(forget)
+			if err != nil {
+				r.jobs.Fail(err)
+			}
+		},
+		DropBlocks: func(firstKept uint32) {
+			r.jobs.Run(Durable, "prune blocks", func() error { return r.blockLog.DropBefore(firstKept) }, nil)
+		},
+	})
+}
+
+// FinalHeaders returns up to limit final blocks in a row. They start at a height, or at the block that kept history starts after.
+func (r *Replica) FinalHeaders(from chain.Height, limit int) (headers []chain.Header) {
+	for height := max(from, r.chain.Oldest().Height); height <= r.chain.Final().Height && len(headers) < limit; height++ {
+		b, _ := r.chain.Block(height)
+		headers = append(headers, b.Header)
+	}
+	return headers
+}

@@ -1,0 +1,102 @@
+package upkeep
+
+import (
+	"math"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/jobs"
+)
+
+// collectFor is how long a block stays once it is final, so that the clients who wait for that can fetch their proofs.
+// After an outage of the provers, more can become final at once than the node retains.
+const collectFor = 3 * time.Second
+
+// newlyFinal lists the steps of the anchored state that are under collectFor old, oldest first.
+type newlyFinal []finalStep
+
+type finalStep struct {
+	first chain.Height
+	at    chain.Time
+}
+
+func (n newlyFinal) asOf(now chain.Time) newlyFinal {
+	for len(n) > 0 && now.Sub(n[0].at) >= collectFor {
+		n = n[1:]
+	}
+	return n
+}
+
+// retains reports whether a block must stay although RetainBytes would let it go.
+// Only what an archive has yet to take stays even when the disk is short.
+func (m *Machine) retains(block chain.Header) bool {
+	if block.Tip.Seq >= m.mayPrune() {
+		return true
+	}
+	if m.status.Shedding {
+		return false
+	}
+	if steps := m.newlyFinal.asOf(m.now()); len(steps) > 0 && block.Height >= steps[0].first {
+		return true
+	}
+	return m.cfg.RetainFor > 0 && m.now().Sub(m.cfg.Chain.Batch(block.Tip.ID).Header.Time) < m.cfg.RetainFor
+}
+
+func (m *Machine) mayPrune() uint64 {
+	if m.cfg.MayPrune == nil {
+		return math.MaxUint64
+	}
+	return m.cfg.MayPrune()
+}
+
+// shed frees bytes at the cost of history, since a node that stops serves none.
+func (m *Machine) shed(bytes int64) {
+	maySnapshot, forgotten := m.hasRoomForSnapshot(), min(m.cfg.Chain.Oldest().Tip.Seq, m.mayPrune())
+	if m.cfg.KeepsOrphans() {
+		forgotten = 0
+	}
+	m.tidy("make room on the disk", func() (uint64, error) {
+		// Batches from before a fetched snapshot are still on disk, though no block leads to them.
+		if err := m.cfg.Store.Prune(forgotten); err != nil {
+			return 0, err
+		}
+		return m.cfg.Store.Shed(bytes, maySnapshot)
+	})
+}
+
+// tidy runs a job on the snapshots, and then prunes up to the batch that it returns.
+func (m *Machine) tidy(what string, job func() (limit uint64, err error)) {
+	m.busy = true
+	var limit uint64
+	m.cfg.Jobs.Run(jobs.Final, what, func() (err error) {
+		limit, err = job()
+		return err
+	}, func() {
+		m.busy = false
+		m.prune(limit)
+	})
+}
+
+// prune forgets history up to a batch, unless a carry or fallback may still need orphans among it.
+func (m *Machine) prune(limit uint64) {
+	through := m.cfg.Chain.Oldest()
+	for {
+		b, kept := m.cfg.Chain.Block(through.Height + 1)
+		if !kept || b.Header.Tip.Seq >= limit || m.retains(b.Header) {
+			break
+		}
+		through = b.Header
+	}
+	if through == m.cfg.Chain.Oldest() || m.cfg.KeepsOrphans() {
+		return
+	}
+	if m.status.Shedding {
+		m.cfg.Log.Warn("the disk is short of room, so this node deletes its oldest history", "through_height", through.Height)
+	}
+	firstSegment := m.cfg.Chain.Prune(through)
+	m.cfg.Pruned(through)
+	m.cfg.Jobs.Run(jobs.Final, "prune batches", func() error { return m.cfg.Store.Prune(through.Tip.Seq) }, nil)
+	if firstSegment > 0 {
+		m.cfg.DropBlocks(firstSegment)
+	}
+}

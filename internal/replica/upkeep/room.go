@@ -1,0 +1,104 @@
+package upkeep
+
+import (
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
+
+const (
+	// mostMargin covers what is in flight when a node starts to push back: 16 s at 200,000 payments a second.
+	mostMargin = 512 << 20
+	shedEvery  = time.Second
+)
+
+// Disk is the room on the disk that holds a node's data, in bytes.
+type Disk struct{ Free, Size int64 }
+
+// Margin is the room that a node keeps beyond what it knows that it will need.
+func (d Disk) Margin() int64 { return min(mostMargin, d.Size/8) }
+
+// DiskStatus says whether a node's disk has room. journal/disk-room.md explains the thresholds.
+type DiskStatus struct {
+	// Free is what the disk has, and Needed what the node keeps for a reset, a snapshot and a margin.
+	Free   int64 `json:"free_bytes"`
+	Needed int64 `json:"needed_bytes"`
+	// Shedding says that the node deletes history that it was set to retain.
+	Shedding bool `json:"shedding"`
+	// Paused says that it takes and proposes no new payments, and Full that it stores no batches either.
+	Paused bool `json:"paused"`
+	Full   bool `json:"full"`
+}
+
+// room keeps a node's disk from filling.
+type room struct {
+	disk   Disk
+	status DiskStatus
+	shedAt chain.Time
+	// fruitless counts the tries in a row that left history starting at oldest.
+	fruitless int
+	oldest    chain.Height
+}
+
+// SetDisk gives the latest measure of the disk.
+func (m *Machine) SetDisk(disk Disk) { m.disk = disk }
+
+// Disk returns the verdict of the last Step.
+func (m *Machine) Disk() DiskStatus { return m.status }
+
+func (m *Machine) keepRoom(in Input) {
+	if m.disk.Size == 0 {
+		return
+	}
+	free, snapshot, margin := m.disk.Free, m.cfg.Store.SnapshotBytes(), m.disk.Margin()
+	// The fallback writes every unanchored payment a second time.
+	needed := snapshot + margin + int64(m.UnanchoredPayments())*chain.EntrySize
+	short := snapshot + 2*margin - free
+	wasPaused := m.status.Paused
+	// Going on only with room to spare keeps the node from flapping.
+	paused := free < needed || (wasPaused && free < needed+margin/4)
+	m.status = DiskStatus{Free: free, Needed: needed, Shedding: short > 0, Paused: paused, Full: free < snapshot+margin/4}
+	if paused != wasPaused {
+		m.announcePause()
+	}
+	switch {
+	case short <= 0:
+		m.fruitless = 0
+	case !m.busy && !in.Installing && m.cfg.Clock.Every(&m.shedAt, shedEvery):
+		m.shedHarder(short)
+	}
+}
+
+func (m *Machine) announcePause() {
+	m.cfg.Pause(m.status.Paused)
+	if m.status.Paused {
+		m.cfg.Log.Warn("the disk is short of room, so this node takes no payments until a proof is anchored or space is freed",
+			"free", m.status.Free, "needed", m.status.Needed)
+	} else {
+		m.cfg.Log.Info("the disk has room for payments again", "free", m.status.Free)
+	}
+}
+
+// shedHarder asks for more after tries that freed nothing. History goes a
+// block at a time, and a carry's block may hold far more than was asked for.
+func (m *Machine) shedHarder(short int64) {
+	m.fruitless++
+	if oldest := m.cfg.Chain.Oldest().Height; oldest != m.oldest || m.cfg.KeepsOrphans() {
+		m.fruitless, m.oldest = 0, oldest
+	}
+	m.shed(short << min(m.fruitless/2, 16))
+}
+
+func (m *Machine) hasRoomForSnapshot() bool {
+	return m.disk.Size == 0 || m.disk.Free > m.cfg.Store.SnapshotBytes()+m.disk.Margin()/16
+}
+
+// UnanchoredPayments is what a reset would roll back now.
+func (m *Machine) UnanchoredPayments() uint64 {
+	checkpoint := m.cfg.Anchor.Checkpoint().Height
+	if at, ok := m.cfg.Chain.Block(checkpoint); ok && checkpoint <= m.cfg.Chain.Published().Height {
+		published, _ := m.cfg.Chain.Block(m.cfg.Chain.Published().Height)
+		return published.Payments - at.Payments
+	}
+	return 0
+}

@@ -1,0 +1,123 @@
+package upkeep
+
+import (
+	"math/bits"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/replica/chainstate"
+	"harbor.example/kestrel/internal/replica/jobs"
+)
+
+// leastSnapshotGap is the fewest bytes of payments that call for a snapshot ahead of SnapshotEvery.
+const leastSnapshotGap = 512 << 20
+
+// restingAfter is how long the checkpoint stands still before its state is worth a snapshot.
+const restingAfter = 10 * time.Second
+
+// restingSnapshotDue reports whether to take a snapshot of a checkpoint that a reset has gone back to, or may.
+// Joiners and restarted nodes then replay only the orphans, and not also the blocks since the last snapshot.
+func (m *Machine) restingSnapshotDue(fork chain.Fork) bool {
+	final := m.cfg.Chain.Final()
+	if m.finalSince == 0 {
+		m.finalSince = m.now()
+	}
+	if final.Height == m.weighed || final != m.cfg.Anchor.Checkpoint() || (final.Fork == fork && m.now().Sub(m.finalSince) < restingAfter) {
+		return false
+	}
+	m.weighed = final.Height
+	since := m.cfg.Chain.Oldest().Height
+	if kept := m.cfg.Store.Snapshots(); len(kept) > 0 {
+		since = max(since, kept[len(kept)-1])
+	}
+	from, _ := m.cfg.Chain.Block(since)
+	to, _ := m.cfg.Chain.Block(final.Height)
+	// A shorter replay costs less than the snapshot would.
+	return int64(to.Payments-from.Payments)*chain.EntrySize > m.cfg.Store.SnapshotBytes()/4
+}
+
+// snapshotDue reports whether to take a snapshot at an anchored block, given the one before.
+// That follows from the chain alone, so it is the same block on every node.
+func (m *Machine) snapshotDue(before, block chain.Header) bool {
+	every := m.cfg.SnapshotEvery
+	if period := block.Tip.Seq / every; period > before.Tip.Seq/every && period+1 >= m.cfg.Anchor.Checkpoint().Tip.Seq/every {
+		return true
+	}
+	// A large ledger waits for at least its own size. Rounding keeps nodes whose heads differ in step.
+	gap := max(leastSnapshotGap, int64(1)<<bits.Len64(uint64(m.cfg.Store.SnapshotBytes())))
+	for tip := block.Tip; tip.Seq > before.Tip.Seq; {
+		header, known := m.cfg.Store.BatchHeader(tip.ID)
+		if !known {
+			return false
+		}
+		if endsStretch(header, every, gap, m.cfg.Store.BatchHeader) {
+			return true
+		}
+		tip = header.ParentRef()
+	}
+	return false
+}
+
+// endsStretch reports whether a batch ends an aligned run of gap bytes. The run's length is the largest power
+// of two that divides the batch's number, so no count since the last snapshot is needed, which nodes might not share.
+func endsStretch(last chain.BatchHeader, longest uint64, gap int64, headerOf func(chain.Hash) (chain.BatchHeader, bool)) bool {
+	header, known := last, true
+	for left := min(last.Seq&-last.Seq, longest); left > 0 && known; left-- {
+		if gap -= int64(header.Count) * chain.EntrySize; gap <= 0 {
+			return true
+		}
+		header, known = headerOf(header.Parent)
+	}
+	return false
+}
+
+func (m *Machine) snapshot() {
+	if m.hasRoomForSnapshot() {
+		m.tidy("write a snapshot", func() (uint64, error) {
+			err := m.cfg.Store.Snapshot()
+			return m.cfg.Store.PruneLimit(m.cfg.RetainBytes), err
+		})
+	}
+}
+
+// saveHead writes the head state to disk if a start would otherwise take long to reach it: it rests on a loan,
+// or on many unanchored payments. It leaves a carry alone, since every payment waits for that.
+func (m *Machine) saveHead(in Input) {
+	tip := m.cfg.Chain.Head().Tip
+	if m.busy || in.Carrying || !in.AtTip || !m.cfg.Chain.BuildsOn(tip) {
+		return
+	}
+	loan, counts := m.cfg.Chain.Loan()
+	saved := m.cfg.Store.SavedHead()
+	if !counts || saved >= loan.Seq {
+		if m.now().Sub(max(m.finalSince, m.headWeighed)) < restingAfter {
+			return
+		}
+		m.headWeighed = m.now()
+		// Loading a state costs about as much as executing its size in payments. Once there is one, a newer costs no more.
+		size := m.cfg.Store.SnapshotBytes()
+		if bytesSince(m.cfg.Chain, m.cfg.Chain.Final().Tip.Seq) <= size || bytesSince(m.cfg.Chain, saved) <= size/4 {
+			return
+		}
+	}
+	if !m.hasRoomForSnapshot() {
+		return
+	}
+	m.busy = true
+	m.cfg.Freeze(tip, func(view *store.View) {
+		if view == nil {
+			m.busy = false
+			return
+		}
+		m.cfg.Jobs.Run(jobs.Final, "save the head state", func() error { return m.cfg.Store.SaveHead(view) }, func() { m.busy = false })
+	})
+}
+
+// bytesSince measures the payments from the head's tip down to a batch.
+func bytesSince(s *chainstate.State, seq uint64) (bytes int64) {
+	for b := s.Batch(s.Head().Tip.ID); b.Known() && b.Header.Seq > seq; b = s.Batch(b.Header.Parent) {
+		bytes += int64(b.Header.Count) * chain.EntrySize
+	}
+	return bytes
+}

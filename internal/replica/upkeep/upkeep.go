@@ -1,0 +1,131 @@
+// Package upkeep owns the work of the Final lane. It moves the anchored state, takes snapshots, prunes
+// history and keeps the disk from filling, with one such job under way at a time.
+package upkeep
+
+import (
+	"log/slog"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/replica/alarm"
+	"harbor.example/kestrel/internal/replica/chainstate"
+	"harbor.example/kestrel/internal/replica/jobs"
+)
+
+// Store is the part of store.Store that holds the anchored state and its history.
+type Store interface {
+	BatchHeader(id chain.Hash) (chain.BatchHeader, bool)
+	Finalize(block chain.Header) error
+	Snapshot() error
+	Snapshots() []chain.Height
+	SnapshotBytes() int64
+	SavedHead() uint64
+	SaveHead(*store.View) error
+	PruneLimit(retainBytes int64) uint64
+	Prune(throughSeq uint64) error
+	Shed(want int64, maySnapshot bool) (limit uint64, err error)
+}
+
+// Anchor is what the anchor's log says is final.
+type Anchor interface {
+	Checkpoint() chain.Header
+	Anchored() []chain.Header
+	AnchoredAt(chain.Height) (int, bool)
+}
+
+// Config is all that the machine may touch. replica.Config explains the settings.
+type Config struct {
+	SnapshotEvery uint64
+	RetainBytes   int64
+	RetainFor     time.Duration
+	MayPrune      func() uint64
+
+	Clock  *alarm.Alarm
+	Jobs   *jobs.Runner
+	Chain  *chainstate.State
+	Anchor Anchor
+	Store  Store
+	Log    *slog.Logger
+	// KeepsOrphans reports that a carry or fallback may still need old batches.
+	KeepsOrphans func() bool
+	// Freeze passes done a view of the head state, or nil.
+	Freeze func(tip chain.BatchRef, done func(*store.View))
+	// Pause stops or resumes the taking of payments.
+	Pause func(bool)
+	// Finalized and Pruned are as in replica.Observer.
+	Finalized, Pruned func(chain.Header)
+	// DropBlocks deletes the block log up to a segment.
+	DropBlocks func(firstKept uint32)
+}
+
+// Input is what the rest of the node is doing.
+type Input struct {
+	Fork chain.Fork
+	// Installing says that a fetched snapshot is replacing the state, and Executing that old batches are being checked or run.
+	Carrying, Installing, Executing bool
+	// AtTip says that the head state rests at the head's tip.
+	AtTip bool
+}
+
+// A Machine decides the next job of the Final lane.
+type Machine struct {
+	cfg  Config
+	busy bool
+	// finalSince is when the anchored state last moved, and weighed the last block considered for a resting snapshot.
+	finalSince chain.Time
+	weighed    chain.Height
+	newlyFinal newlyFinal
+	// headWeighed is when saving the head state was last considered.
+	headWeighed chain.Time
+	room
+}
+
+// New returns a machine that takes room to be unlimited.
+func New(cfg Config) *Machine { return &Machine{cfg: cfg} }
+
+// Step starts the job that is most needed, if none is under way.
+func (m *Machine) Step(in Input) {
+	m.finalize(in)
+	m.saveHead(in)
+	m.keepRoom(in)
+}
+
+func (m *Machine) now() chain.Time { return m.cfg.Clock.Now() }
+
+// finalize brings the anchored state up to the checkpoint, and stops where a snapshot is due.
+func (m *Machine) finalize(in Input) {
+	// A carry waits for its coldest voters, so they execute no batch a second time until they hold them all.
+	if m.busy || in.Installing || (in.Carrying && in.Executing) {
+		return
+	}
+	if m.restingSnapshotDue(in.Fork) {
+		m.snapshot()
+		return
+	}
+	anchored := m.cfg.Anchor.Anchored()
+	block, snapshot := m.cfg.Chain.Final(), false
+	for i, _ := m.cfg.Anchor.AnchoredAt(m.cfg.Chain.Final().Height + 1); i < len(anchored) && anchored[i].Height <= m.cfg.Chain.Published().Height && !snapshot; i++ {
+		block, snapshot = anchored[i], m.snapshotDue(block, anchored[i])
+	}
+	if block == m.cfg.Chain.Final() {
+		return
+	}
+	if err := m.cfg.Chain.Contradicts(block); err != nil {
+		m.cfg.Jobs.Fail(err)
+	}
+	m.busy = true
+	m.cfg.Jobs.Run(jobs.Final, "apply anchored batches", func() error { return m.cfg.Store.Finalize(block) }, func() {
+		m.busy = false
+		if block.Height <= m.cfg.Chain.Final().Height {
+			return // a fetched snapshot has overtaken it
+		}
+		m.newlyFinal = append(m.newlyFinal.asOf(m.now()), finalStep{m.cfg.Chain.Final().Height + 1, m.now()})
+		m.cfg.Chain.Finalize(block)
+		m.finalSince = m.now()
+		m.cfg.Finalized(block)
+		if snapshot {
+			m.snapshot()
+		}
+	})
+}

@@ -1,0 +1,142 @@
+package upkeep
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/alarm"
+	"harbor.example/kestrel/internal/replica/chainstate"
+	"harbor.example/kestrel/internal/replica/chainstate/chainstatetest"
+	"harbor.example/kestrel/internal/replica/jobs/jobstest"
+)
+
+const (
+	blocks        = 10
+	snapshotBytes = 1000
+	diskSize      = 8000
+	margin        = diskSize / 8
+)
+
+// A rig is a machine on a published chain. It is also the anchor, and a store that lets anything be pruned.
+type rig struct {
+	Store
+	m         *Machine
+	queue     *jobstest.Queue
+	clock     alarm.Alarm
+	made      chainstatetest.Chain
+	known     *chainstate.State
+	anchored  int
+	orphans   bool
+	archived  uint64
+	snapshots []chain.Height
+	pauses    []bool
+}
+
+func (r *rig) Checkpoint() chain.Header              { return r.made.Blocks[r.anchored] }
+func (r *rig) Anchored() []chain.Header              { return r.made.Blocks[:r.anchored+1] }
+func (r *rig) AnchoredAt(h chain.Height) (int, bool) { return int(h), int(h) <= r.anchored }
+
+func (r *rig) Finalize(chain.Header) error      { return nil }
+func (r *rig) Snapshots() []chain.Height        { return r.snapshots }
+func (r *rig) SnapshotBytes() int64             { return snapshotBytes }
+func (r *rig) PruneLimit(int64) uint64          { return r.known.Final().Tip.Seq }
+func (r *rig) Shed(int64, bool) (uint64, error) { return r.known.Final().Tip.Seq, nil }
+func (r *rig) Prune(uint64) error               { return nil }
+
+func (r *rig) BatchHeader(id chain.Hash) (chain.BatchHeader, bool) {
+	b := r.known.Batch(id)
+	return b.Header, b.Known()
+}
+
+func (r *rig) Snapshot() error {
+	r.snapshots = append(r.snapshots, r.known.Final().Height)
+	return nil
+}
+
+func newRig(t *testing.T) *rig {
+	t.Helper()
+	r := &rig{queue: jobstest.New(), archived: blocks}
+	r.made, r.known = chainstatetest.New(blocks)
+	r.made.Commit(r.known, blocks)
+	for _, header := range r.made.Batches[1:] {
+		r.known.Store(header)
+		if _, ok, err := r.known.PublishNext(); !ok {
+			t.Fatalf("block %d is not published: %v", header.Seq, err)
+		}
+	}
+	r.clock.Set(1_000_000)
+	r.m = New(Config{
+		SnapshotEvery: 4, MayPrune: func() uint64 { return r.archived },
+		Clock: &r.clock, Jobs: r.queue.Runner, Chain: r.known, Anchor: r, Store: r, Log: slog.New(slog.DiscardHandler),
+		KeepsOrphans: func() bool { return r.orphans }, Pause: func(paused bool) { r.pauses = append(r.pauses, paused) },
+		Finalized: func(chain.Header) {}, Pruned: func(chain.Header) {}, DropBlocks: func(uint32) {},
+	})
+	return r
+}
+
+// anchor moves the checkpoint after a while, and steps until there is nothing more to do.
+func (r *rig) anchor(height int, after time.Duration) {
+	r.anchored = height
+	r.clock.Set(r.clock.Now().Add(after))
+	for r.m.Step(Input{}); r.queue.Len() > 0; r.m.Step(Input{}) {
+		r.queue.Drain()
+	}
+}
+
+func TestTheAnchoredStateStopsForEachSnapshot(t *testing.T) {
+	r := newRig(t)
+	r.anchor(9, 0)
+	if r.known.Final().Height != 9 || !slices.Equal(r.snapshots, []chain.Height{4, 8}) {
+		t.Errorf("block %d is final, with snapshots at %v", r.known.Final().Height, r.snapshots)
+	}
+}
+
+func TestWhatKeepsHistory(t *testing.T) {
+	short := Disk{Free: snapshotBytes + 2*margin - 1, Size: diskSize}
+	for name, c := range map[string]struct {
+		prepare func(*rig)
+		oldest  chain.Height
+	}{
+		"clients collect new proofs": {func(*rig) {}, 5},
+		"but not on a short disk":    {func(r *rig) { r.m.SetDisk(short) }, 7},
+		"an archive lags":            {func(r *rig) { r.archived = 3 }, 2},
+		"even on a short disk":       {func(r *rig) { r.m.SetDisk(short); r.archived = 3 }, 2},
+		"orphans may be needed":      {func(r *rig) { r.m.SetDisk(short); r.orphans = true }, 0},
+		"it is recent":               {func(r *rig) { r.m.cfg.RetainFor = time.Hour }, 0},
+	} {
+		r := newRig(t)
+		r.anchor(5, 0)
+		c.prepare(r)
+		r.anchor(8, collectFor)
+		if got := r.known.Oldest().Height; got != c.oldest {
+			t.Errorf("%s: history starts after block %d, want %d", name, got, c.oldest)
+		}
+	}
+}
+
+func TestAPauseEndsOnlyWithRoomToSpare(t *testing.T) {
+	const needed = snapshotBytes + margin + 2*chain.EntrySize
+	r := newRig(t)
+	for _, c := range []struct {
+		free         int64
+		paused, full bool
+	}{
+		{needed, false, false},
+		{needed - 1, true, false},
+		{snapshotBytes + margin/4 - 1, true, true},
+		{needed + margin/4 - 1, true, false},
+		{needed + margin/4, false, false},
+	} {
+		r.m.SetDisk(Disk{Free: c.free, Size: diskSize})
+		r.anchor(blocks-2, time.Second)
+		if got := r.m.Disk(); got.Needed != needed || got.Paused != c.paused || got.Full != c.full {
+			t.Errorf("with %d bytes free: %+v", c.free, got)
+		}
+	}
+	if !slices.Equal(r.pauses, []bool{true, false}) {
+		t.Errorf("the pool was told %v", r.pauses)
+	}
+}
