@@ -29,15 +29,20 @@ func (w *world) stopLiars() {
 	w.note("liars stopped")
 }
 
+// workOffBacklog runs while full batches keep coming. Hostile clients may have left minutes' worth of payments that pay.
+func (w *world) workOffBacklog() {
+	for {
+		tip := w.model.batch(w.model.head().Tip.ID).header
+		if int(tip.Count) < w.plan.maxBatch || !w.runUntil(commitLimit, func() bool { return w.model.head().Tip != tip.Ref() }) {
+			return
+		}
+	}
+}
+
 // demandNormalWaits fails if anything that the run left behind still slows a new payment.
 func (w *world) demandNormalWaits() {
 	w.runFor(linkTimeout + w.plan.normalWait()) // for the liars to be missed
-	w.await(checkNormalWait, func() string {
-		if tip := w.model.batch(w.model.head().Tip.ID); int(tip.header.Count) == w.plan.maxBatch {
-			return "batches are still full"
-		}
-		return ""
-	})
+	w.workOffBacklog()
 	sender := w.plan.bystander()
 	address := w.wallets.keys[sender].Public()
 	for nonce := range uint64(freshPayments) {
@@ -59,6 +64,7 @@ func (c *crowd) demandRecovery() {
 	const judged = 5 * time.Second
 	w, normal := c.w, c.w.plan.normalWait()
 	w.runFor(judged + normal)
+	w.workOffBacklog()
 	w.await(checkNormalWait, func() string {
 		end := w.now.Add(-normal)
 		if c.wait(0.99, end.Add(-judged), end) > normal {

@@ -14,7 +14,9 @@ func withLoad(p plan) plan {
 	p.extraWallets += p.crowdWallets
 	p.pests, p.pestPost, p.pestPayments = someOf(d, pestNames, pick(d, 0.2, 0.5, 1)), pick(d, 2000, 30_000), 500_000
 	if d.chance(0.5) {
-		p.limitMachines(p.maxBatch)
+		// On a smaller scale, votes would cost as much as payments. Each follower takes every batch from a validator.
+		p.maxBatch = 2000
+		p.limitMachines(p.maxBatch + p.maxBatch*p.spares/p.validators)
 	}
 	p.crowdRate, p.burstRate = p.maxBatch*pick(d, 1, 4)/10, p.maxBatch*pick(d, 0, 2, 3)
 	return p
