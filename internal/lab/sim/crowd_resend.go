@@ -11,8 +11,8 @@ const (
 	resendPatience = 2 * time.Second
 	mostDoublings  = 3
 	firstRetry     = 50 * time.Millisecond
-	// Resends are held to a share of the rate.
-	resendShare, leastResendRate = 0.5, 200
+	// Resends are held to a share of the rate, or to a share of a batch each second if that is more.
+	resendShare, leastResendShare = 0.5, 0.25
 	// A payment that a live node holds, and that was not passed over, is spared for a while.
 	spareFor, mostSpared = 500 * time.Millisecond, 30
 )
@@ -71,7 +71,7 @@ func (c *crowd) passedOver(o *order) bool {
 
 // resend takes the oldest first, since later nonces wait behind them.
 func (c *crowd) resend() {
-	rate := max(resendShare*float64(c.rate), leastResendRate)
+	rate := max(resendShare*float64(c.rate), leastResendShare*float64(c.w.plan.maxBatch))
 	c.allowed = min(c.allowed+rate*crowdTick.Seconds(), rate*resendPatience.Seconds())
 	for from := 0; c.allowed >= 1; from++ {
 		skipped := bytes.IndexByte(c.overdue[from:], 1)

@@ -1,6 +1,9 @@
 package sim
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // withLoad turns a plan into one with large batches, a crowd and heavier hostile clients.
 func withLoad(p plan) plan {
@@ -17,6 +20,9 @@ func withLoad(p plan) plan {
 		// On a smaller scale, votes would cost as much as payments. Each follower takes every batch from a validator.
 		p.maxBatch = 2000
 		p.limitMachines(p.maxBatch + p.maxBatch*p.spares/p.validators)
+		p.faults = slices.DeleteFunc(p.faults, func(name string) bool { // a smaller set could not serve the rest
+			return name == "leave" || name == "new set" || name == "dead old set"
+		})
 	}
 	p.crowdRate, p.burstRate = p.maxBatch*pick(d, 1, 4)/10, p.maxBatch*pick(d, 0, 2, 3)
 	return p

@@ -47,6 +47,9 @@ type process struct {
 	cores    cores
 	uplink   uplink
 
+	// sweptAt is when its history last forgot the pending payments that the pool had let go.
+	sweptAt chain.Time
+
 	second chain.Time
 	steps  int
 }

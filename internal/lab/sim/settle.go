@@ -94,6 +94,9 @@ func (m *model) waiting(pay *payment) bool {
 	if pay.holder == nil || !pay.holder.alive() {
 		return false
 	}
+	if pay.holder.pool.Stats().GivenUp > 0 { // a crowded node may, and its receipt then says so
+		return pay.holder.pool.Holds(pay.id)
+	}
 	for _, batch := range m.batches {
 		if batch.accounts[pay.From].Nonce > pay.Nonce {
 			return pay.holder.pool.Holds(pay.id)

@@ -69,7 +69,11 @@ func Run(o Options) Result {
 		}
 		stopPests := w.pester()
 		w.sufferChaos()
-		w.demandProgress(w.healQuorum())
+		owed := w.healQuorum()
+		if p.signatureTime > 0 {
+			owed = min(owed, blocks) // payments are promised only while the machines keep up
+		}
+		w.demandProgress(owed)
 		stopPests()
 		if crowd != nil {
 			w.healAll()

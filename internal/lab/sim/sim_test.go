@@ -54,6 +54,16 @@ func TestSeeds(t *testing.T) {
 		// Each of these runs for longer, and so costs more.
 		sweep(t, Options{Seed: 1, Coalition: true}, *seedCount/6, expected)
 	})
+	t.Run("load", func(t *testing.T) {
+		if !slowCases {
+			t.Skip("a seed takes 15 s; pass -tags faults")
+		}
+		expected := []string{"burst"}
+		for _, name := range pestNames {
+			expected = append(expected, "hostile client: "+name)
+		}
+		sweep(t, Options{Seed: 1, Load: true}, *seedCount/40, expected)
+	})
 }
 
 // sweep also demands some events, since a generator that has stopped causing a fault would pass for ever.
@@ -62,9 +72,14 @@ func sweep(t *testing.T, first Options, count int, expected []string) {
 		count /= 10
 	}
 	seen := map[string]int{}
-	for seed, result := range Sweep(first, count, runtime.GOMAXPROCS(0)) {
+	workers := runtime.GOMAXPROCS(0)
+	if first.Load {
+		workers = min(workers, 8) // each can take a gigabyte
+	}
+	for seed, result := range Sweep(first, count, workers) {
 		if result.Violation != nil {
-			t.Fatalf("seed %d: %v\nreplay it: go run ./internal/lab/sim/simulate -seed %[1]d -coalition=%[3]t -trace", seed, result.Violation, first.Coalition)
+			t.Fatalf("seed %d: %v\nreplay it: go run ./internal/lab/sim/simulate -seed %[1]d -coalition=%[3]t -load=%[4]t -trace",
+				seed, result.Violation, first.Coalition, first.Load)
 		}
 		if result.Counts["reset"] == 0 {
 			t.Errorf("seed %d had no reset", seed)

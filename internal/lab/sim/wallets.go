@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -145,13 +146,19 @@ func (p *process) submit(pay *payment) (taken bool) {
 	if p.paused || !p.history.Chain().Ready {
 		return false
 	}
-	receipt, err := p.history.Admit(&pay.Payment, pay.id, func() error {
+	keep := func() error {
 		_, exists := p.store.HeadNonce(pay.From)
 		if final, _, _ := p.store.Final(pay.From); !exists || pay.Nonce < final.Nonce || pay.ExpiredAt(p.localTime()) {
 			return errRefused
 		}
 		return p.pool.Submit(p.localTime(), &pay.Payment, pay.id)
-	})
+	}
+	receipt, err := p.history.Admit(&pay.Payment, pay.id, keep)
+	if errors.Is(err, history.ErrFull) && p.w.now >= p.sweptAt.Add(time.Second) {
+		p.sweptAt = p.w.now
+		p.history.ForgetPending(p.pool.Holds)
+		receipt, err = p.history.Admit(&pay.Payment, pay.id, keep)
+	}
 	if err == nil && p.honest() {
 		p.checkReceipt(pay, receipt)
 		if receipt.Status == chain.StatusPending {
