@@ -12,6 +12,9 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
+// callsAtOnce hides the round trips of a payroll's proofs and lookups.
+const callsAtOnce = 64
+
 // A posting is a payment that is to be sent until its outcome is proven that firm.
 type posting struct {
 	payment *chain.Payment
@@ -66,15 +69,16 @@ func (c *Client) postAll(ctx context.Context, node string, postings []posting) (
 	return all, nil
 }
 
-// attempt posts payments in order of nonce, and proves those that the node calls firm enough. It has proofs even with an error.
-func (c *Client) attempt(ctx context.Context, node string, postings []posting) (a attempt, err error) {
+// attempt posts payments in order of nonce, and proves the first of those that the node calls firm enough.
+// It has proofs even with an error.
+func (c *Client) attempt(ctx context.Context, node string, postings []posting, mostProofs int) (a attempt, err error) {
 	answers, err := c.postAll(ctx, node, postings)
 	if err != nil {
 		return a, err
 	}
 	var mu sync.Mutex
 	proving, ctx := errgroup.WithContext(ctx)
-	proving.SetLimit(proofsAtOnce)
+	proving.SetLimit(callsAtOnce)
 	refusals := 0
 	for i, p := range postings {
 		switch refusal := answers[i].Error; {
@@ -85,7 +89,8 @@ func (c *Client) attempt(ctx context.Context, node string, postings []posting) (
 			refusals++
 		case !p.want.metBy(answers[i].Status):
 			a.next, a.stuck = cmp.Or(a.next, &postings[i]), a.stuck || !answers[i].Status.Decided()
-		default:
+		case mostProofs > 0:
+			mostProofs--
 			proving.Go(func() error {
 				outcome, err := c.proveFirm(ctx, node, p.payment.ID(c.ChainID()), p.want)
 				if err == nil {

@@ -172,7 +172,7 @@ func (e *errand) pursue(ctx context.Context, postings []posting) error {
 			if err := e.resting.check(node); err != nil {
 				return err
 			}
-			a, err := e.client.attempt(ctx, node, postings)
+			a, err := e.client.attempt(ctx, node, postings, window/2) // so that the next rows commit while the rest are proven
 			e.resting.note(node, a.busy)
 			taken = taken || a.next != nil
 			if err == nil && len(a.proofs) == 0 {

@@ -116,10 +116,10 @@ func (w *Wallet) settleDecided(ctx context.Context) error {
 	var proofs []proof
 	_ = w.client.sweep(ctx, func(node string) error { // what is not proven stays open
 		// A node that has pruned the newest has pruned them all, so it is spared the rest.
-		a, err := w.client.attempt(ctx, node, decided[len(decided)-1:])
+		a, err := w.client.attempt(ctx, node, decided[len(decided)-1:], 1)
 		proofs = a.proofs
 		if err == nil && a.refusal == nil && len(decided) > 1 {
-			a, err = w.client.attempt(ctx, node, decided[max(0, len(decided)-window):len(decided)-1])
+			a, err = w.client.attempt(ctx, node, decided[max(0, len(decided)-window):len(decided)-1], window)
 			proofs = append(proofs, a.proofs...)
 		}
 		if len(proofs) > 0 {
@@ -196,7 +196,7 @@ func (w *Wallet) compare(ctx context.Context, v, last *view) (unseen uint64, err
 func (w *Wallet) lookUp(ctx context.Context, nonces []uint64, final uint64) ([]*stranger, error) {
 	c, users := w.client, make([]*stranger, len(nonces))
 	lookups, ctx := errgroup.WithContext(ctx)
-	lookups.SetLimit(proofsAtOnce)
+	lookups.SetLimit(callsAtOnce)
 	for i, nonce := range nonces {
 		lookups.Go(func() error {
 			return retry(ctx, func() error {

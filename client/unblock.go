@@ -67,6 +67,6 @@ func (w *Wallet) unblock(ctx context.Context, node string, own []posting) bool {
 	if err != nil || len(ahead) == 0 {
 		return len(awaited) > 0
 	}
-	a, _ := w.client.attempt(ctx, node, ahead) // the caller's next try comes here again
+	a, _ := w.client.attempt(ctx, node, ahead, window) // the caller's next try comes here again
 	return w.learn(ctx, a.proofs) == nil
 }
