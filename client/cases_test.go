@@ -346,6 +346,15 @@ func TestPayrolls(t *testing.T) {
 		must.Get(s.open(s.dir, "a", "archive").PayMany(s.soon(), payrollOf("a", 1, 2, 3), Final))
 		s.hasPaid(1, 2, 3)
 	})
+	tell(t, "a payroll that is longer than the window", func(s story) {
+		s.with(func() { s.blocks[0].account.Balance, s.unanchored = 1<<40, true })
+		p := payrollOf("a", slices.Repeat([]uint64{1}, window+5)...)
+		_, _ = s.wallet().PayMany(s.within(2*time.Second), p, Final) // It can't end, since nothing is anchored.
+		s.hasPaid(slices.Repeat([]uint64{1}, window)...)
+		if pending := must.Get(s.wallet().Pending(s.soon())); pending[window-1].State != Sent || pending[window].State != Recorded {
+			s.Errorf("at the window's end are %+v", pending[window-1:])
+		}
+	})
 	tell(t, "a row that overdrew is still owed", func(s story) {
 		p := payrollOf("a", 600, 300)
 		p.Sending = func([]PayrollOutcome) error {

@@ -91,6 +91,7 @@ func (e *errand) run(ctx context.Context, tasks []*task) error {
 		postings, err := e.review(ctx)
 		switch {
 		case err != nil:
+		case len(e.active) < window && len(e.queue) > 0: // some have ended, so the window is filled again first
 		case slices.ContainsFunc(e.active, func(t *task) bool { return t.entry.State.unsigned() }):
 			err = e.sign(ctx, moveSend)
 		case len(postings) > 0:

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+	"golang.org/x/sync/errgroup"
+
+	"harbor.example/kestrel/api"
 )
 
 // MaxPayroll is the most orders in one payroll. All of them are held in memory.
@@ -136,17 +139,25 @@ func (w *Wallet) checkPayroll(p *Payroll) error {
 	case len(p.Orders) > MaxPayroll:
 		return fmt.Errorf("a payroll may have %d orders, not %d", MaxPayroll, len(p.Orders))
 	}
-	for i := range p.Orders {
-		if o := &p.Orders[i]; o.Nonce != nil || o.Key != "" {
+	var checks errgroup.Group // a payee's check costs as much as a signature
+	for start := 0; start < len(p.Orders); start += api.MaxPayments {
+		checks.Go(func() error { return checkRows(p.Orders[:min(start+api.MaxPayments, len(p.Orders))], start) })
+	}
+	if p.Repeats {
+		p.IfRepeated = cmp.Or(p.IfRepeated, PayAnyway)
+	}
+	return errors.Join(checks.Wait(), p.IfRepeated.check(), p.IfHeld.check(), p.IfCancelled.check())
+}
+
+func checkRows(orders []Order, start int) error {
+	for i := start; i < len(orders); i++ {
+		if o := &orders[i]; o.Nonce != nil || o.Key != "" {
 			return fmt.Errorf("order %d has a nonce or a key, but a payroll chooses its own", i)
 		} else if err := o.check(); err != nil {
 			return fmt.Errorf("order %d: %w", i, err)
 		}
 	}
-	if p.Repeats {
-		p.IfRepeated = cmp.Or(p.IfRepeated, PayAnyway)
-	}
-	return errors.Join(p.IfRepeated.check(), p.IfHeld.check(), p.IfCancelled.check())
+	return nil
 }
 
 func payrollFile(name string) string {
