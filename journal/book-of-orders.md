@@ -50,4 +50,14 @@ The test of released records found that migration waited for the lock which the 
 
 ## Cost
 
-COST
+A payroll of 50,000 rows to `final`, on a devnet of four validators on one 32-core AMD EPYC machine. Each line is its own session, with three runs of each build: the median, and the range.
+
+| Build | Seconds | `d42cbc8` beside it |
+|---|---|---|
+| First: 8 proofs at a time | 42.0 (35.9–43.0) | 29.4 (29.2–29.4), on a busy host |
+| 64 at a time, half a window at once | 30.9 (30.8–31.1) | 18.5 (18.1–18.9) |
+| The window filled as soon as rows end, and payees checked in parallel | 22.9 (22.7–24.8) | 18.1 (18.1–18.6) |
+
+The first guess, too few proofs at once, gained nothing on loopback, and is kept for distant nodes. A trace then showed that the window was filled before the ended rows had left it. The book is still a quarter slower. It makes a preview first, and posts, proves and saves in one loop.
+
+**Open.** Every process reads the whole book, which was 57 MB after that payroll. The next `wallet pay` took 1.8 s and 1.6 s of CPU, against 0.7 s and 0.04 s, since the release kept each payroll in its own file. That grows with every order, so a payer of millions needs closed orders moved to an indexed store.
