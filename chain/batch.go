@@ -127,6 +127,17 @@ var ErrWrongBody = errors.New("body does not match the batch's header")
 // Verify checks all that needs no ledger: the hashes and every signature. It keeps
 // the IDs in the batch, so nobody else may use the batch meanwhile.
 func (b *Batch) Verify(chainID Hash, v Verifier) error {
+	if err := b.VerifyHashes(chainID); err != nil {
+		return err
+	}
+	if forged := v.Forged(b.Claims(chainID)); len(forged) > 0 {
+		return fmt.Errorf("payment %d has a bad signature", forged[0])
+	}
+	return nil
+}
+
+// VerifyHashes is Verify without the signatures.
+func (b *Batch) VerifyHashes(chainID Hash) error {
 	if sha256.Sum256(b.Body) != b.Header.BodyHash {
 		return ErrWrongBody
 	}
@@ -142,9 +153,6 @@ func (b *Batch) Verify(chainID Hash, v Verifier) error {
 	b.ids = b.IDs(chainID)
 	if new(receipts).root(b.Body, b.ids) != b.Header.ReceiptsRoot {
 		return errors.New("receipts root does not match the payments")
-	}
-	if forged := v.Forged(b.Claims(chainID)); len(forged) > 0 {
-		return fmt.Errorf("payment %d has a bad signature", forged[0])
 	}
 	return nil
 }

@@ -83,28 +83,11 @@ func (r *Replica) compareWithFallback(ref chain.BatchRef) (reset.Comparison, boo
 func (r *Replica) onParted(p *peer, m *wire.Message) {
 	r.orphans.OnHeaders(p.Key, m.BatchHeaders)
 	if m.Batch != nil && len(m.Batch.Body) <= int(m.Batch.Header.Count)*chain.EntrySize && r.orphans.OnBatch(p.Key, m.Batch.Header.ID()) {
-		r.checkParted(p, m.Batch)
-	}
-}
-
-// checkParted verifies one body of a batch at a time, so that many true copies cost one check.
-func (r *Replica) checkParted(p *peer, whole *chain.Batch) {
-	id := whole.Header.ID()
-	if _, checking := r.nextParted[id]; checking {
-		r.nextParted.add(id, func() { r.checkParted(p, whole) })
-		return
-	}
-	r.nextParted[id] = nil
-	r.jobs.Beside(func() func() {
-		err := whole.Verify(r.chainID, r.cfg.Verifier)
-		return func() {
+		r.checker.CheckOrphan(m.Batch, func(err error) {
 			r.complain(p, err)
-			r.orphans.BatchChecked(p.Key, whole, err)
-			if waiting := r.nextParted.take(id); errors.Is(err, chain.ErrWrongBody) {
-				waiting.retry()
-			}
-		}
-	})
+			r.orphans.BatchChecked(p.Key, m.Batch, err)
+		})
+	}
 }
 
 // serveParted answers a request of a peer's fallback.

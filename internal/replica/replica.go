@@ -83,12 +83,12 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.checkRebuiltBodies()
 		r.runHeight()
 		r.runCatchUp()
-		r.continueChecks()
+		r.checker.Step()
 		r.publish()
 		r.moveLedger()
 		r.upkeep.Step(upkeep.Input{
 			Fork: r.fork, Carrying: r.carrying(), Installing: r.catchUp.Installing(),
-			Executing: r.backlog.checking > 0 || r.ledger.Adding(), AtTip: r.ledgerIsReady(),
+			Executing: r.checker.CatchingUp() || r.ledger.Adding(), AtTip: r.ledgerIsReady(),
 		})
 		r.spreadPayments()
 		r.prove()

@@ -124,10 +124,7 @@ func (r *Replica) onSpread(p *peer, m *wire.Message) {
 
 func (r *Replica) checkRebuiltBodies() {
 	for body, ok := r.spread.Receiver.NextBody(); ok; body, ok = r.spread.Receiver.NextBody() {
-		r.checkBody(body.Ref, func() ([]byte, chain.Verifier, error) {
-			whole, err := body.Rebuild()
-			return whole, r.cfg.Verifier, err
-		})
+		r.checker.Check(body.Ref, body.Rebuild)
 	}
 }
 

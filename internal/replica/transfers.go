@@ -4,6 +4,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/catchup"
+	"harbor.example/kestrel/internal/replica/checker"
 	"harbor.example/kestrel/internal/replica/peers"
 )
 
@@ -20,16 +21,11 @@ type transfers struct {
 	budget  *catchup.Budget
 	lender  *catchup.Lender
 	waiting catchup.Waiting
-	backlog backlog
-	// longChecks are in order of arrival.
-	longChecks []*longCheck
-	// nextBodies are for the chain's batches, and nextParted for the fallback's.
-	nextBodies, nextParted bodiesInLine
+	checker *checker.Checker
 }
 
 func (r *Replica) openTransfers() {
 	r.proposals, r.peers = map[chain.Position]*proposal{}, map[chain.Key]*peer{}
-	r.nextBodies, r.nextParted = bodiesInLine{}, bodiesInLine{}
 	r.clock.Set(r.now)
 	r.table = peers.New(r.self, &r.clock, r.cfg.Seed)
 	r.catchUp = catchup.New(catchup.Config{
@@ -40,6 +36,7 @@ func (r *Replica) openTransfers() {
 	r.budget = catchup.NewBudget(&r.clock)
 	r.lender = catchup.NewLender(&r.clock)
 	r.openSpreading()
+	r.openChecker()
 	r.openOverlay()
 	r.openGatherer()
 }

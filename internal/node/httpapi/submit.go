@@ -76,7 +76,7 @@ func (s *server) hasUsedNonce(p chain.Payment) bool {
 
 // submit works out the outcome of each payment that is not refused already. It checks their signatures together, and admits each in turn.
 func (s *server) submit(payments []chain.Payment, outcomes []api.Outcome) {
-	claims, places := make([]chain.Claim, 0, len(payments)), make([]int, 0, len(payments))
+	lot, places := ledger.NewLot(s.chainID, payments, nil), make([]int, 0, len(payments))
 	now, submitted := s.Now(), false
 	refuse := func(i int, id chain.Hash, err error) {
 		if full, ok := errors.AsType[*pool.Refusal](err); ok {
@@ -85,48 +85,49 @@ func (s *server) submit(payments []chain.Payment, outcomes []api.Outcome) {
 			outcomes[i].Error = s.explain(about("payment", id, err), "/v1/payments")
 		}
 	}
-	ids := make([]chain.Hash, len(payments))
-	chain.PaymentIDs(s.chainID, payments, ids)
 	for i := range payments {
 		if outcomes[i].Error != nil {
 			continue
 		}
-		claim := chain.Claim{Key: payments[i].From, Digest: ids[i], Signature: payments[i].Signature}
-		if err := s.Pool.Backlogged(&payments[i], claim.Digest); err != nil {
-			refuse(i, claim.Digest, err)
+		if err := s.Pool.Backlogged(&payments[i], lot.IDs[i]); err != nil {
+			refuse(i, lot.IDs[i], err)
 			continue
 		}
-		claims, places = append(claims, claim), append(places, i)
+		places = append(places, i)
 	}
-	for _, forged := range s.Verifier.Forged(claims) {
-		outcomes[places[forged]].Error = api.Refuse(api.CodeBadSignature,
-			"the signature is not the sender's over the payment's ID, which is %s on chain %s", claims[forged].Digest, s.chainID)
+	var signatures ledger.Signatures
+	signatures.AddSome(lot, places)
+	for _, forged := range signatures.Forged(s.Verifier) {
+		i := places[forged.Index]
+		outcomes[i].Error = api.Refuse(api.CodeBadSignature,
+			"the signature is not the sender's over the payment's ID, which is %s on chain %s", lot.IDs[i], s.chainID)
 	}
 	// Reading the senders together overlaps the cache misses that each check below would wait for in turn.
 	// A party's were just read, and this would grow the stack of a call that may go on to wait.
-	if len(claims) >= fullParty+smallPost {
-		s.Store.HeadAccounts(len(claims), func(n int) *chain.Key { return &claims[n].Key })
+	if len(places) >= fullParty+smallPost {
+		s.Store.HeadAccounts(len(places), func(n int) *chain.Key { return &payments[places[n]].From })
 	}
-	for n, i := range places {
+	for _, i := range places {
 		if outcomes[i].Error != nil {
 			continue
 		}
 		p := &payments[i]
-		receipt, err := s.admit(p, claims[n].Digest, func() error {
+		receipt, err := s.admit(p, lot.IDs[i], func() error {
 			if err := s.checkPayment(p, now); err != nil {
 				return err
 			}
 			submitted = true
-			return s.Pool.Submit(now, p, claims[n].Digest)
+			return s.Pool.Submit(now, p, lot.IDs[i])
 		})
-		if outcomes[i].Receipt = receipt; err != nil {
-			refuse(i, claims[n].Digest, err)
+		outcomes[i].Receipt = receipt
+		if err != nil {
+			refuse(i, lot.IDs[i], err)
 		}
 	}
 	if submitted {
 		s.Wake()
 	}
-	s.settleFromArchive(payments, ids, outcomes)
+	s.settleFromArchive(payments, lot.IDs, outcomes)
 }
 
 // overloaded formats nothing, since a node may refuse most of what it is sent.

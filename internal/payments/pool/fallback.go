@@ -77,24 +77,23 @@ func (p *Pool) CompareWithOwed(batch *chain.Batch) (respends, others bool) {
 	return respends, others
 }
 
-// VerifierFor returns v, or for a batch that is mostly owed payments, a verifier that leaves those out.
-// Their signatures were checked when the orphans were read.
-func (p *Pool) VerifierFor(batch *chain.Batch, v chain.Verifier) chain.Verifier {
+// Checked marks a batch's owed payments, whose signatures were checked when the orphans were read.
+// It returns nil unless they are most of the batch.
+func (p *Pool) Checked(batch *chain.Batch) []bool {
 	if p.Owed() == 0 {
-		return v
+		return nil
 	}
-	checked := make([]bool, batch.Len())
-	p.matchOwed(batch, func(i int, payment *chain.Payment) { checked[i] = checked[i] || batch.Payment(i) == *payment })
-	rest := OnlyAt{Verifier: v}
-	for i := range checked {
-		if !checked[i] {
-			rest.Indexes = append(rest.Indexes, i)
+	checked, unchecked := make([]bool, batch.Len()), batch.Len()
+	p.matchOwed(batch, func(i int, payment *chain.Payment) {
+		if !checked[i] && batch.Payment(i) == *payment {
+			checked[i] = true
+			unchecked--
 		}
+	})
+	if unchecked > batch.Len()/2 {
+		return nil
 	}
-	if len(rest.Indexes) > batch.Len()/2 {
-		return v
-	}
-	return rest
+	return checked
 }
 
 // followOwed visits a batch's payments for as long as they are owed ones in their old order, and reports whether all were.

@@ -8,16 +8,6 @@ import (
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
-// refusesAll finds every signature bad, and so shows which are checked.
-type refusesAll struct{ chain.Verifier }
-
-func (refusesAll) Forged(claims []chain.Claim) (all []int) {
-	for i := range claims {
-		all = append(all, i)
-	}
-	return all
-}
-
 func TestOnlyExactCopiesOfOwedPaymentsGoUnchecked(t *testing.T) {
 	r := newRig(t, roomy)
 	owed := run(1, 0, 4)
@@ -28,8 +18,8 @@ func TestOnlyExactCopiesOfOwedPaymentsGoUnchecked(t *testing.T) {
 	for i := range proposed {
 		batch.Body = chain.AppendEntry(batch.Body, &proposed[i], true)
 	}
-	if checked := r.VerifierFor(batch, refusesAll{}).Forged(batch.Claims(chain.Hash{})); !slices.Equal(checked, []int{1, 4}) {
-		t.Errorf("it checks payments %v", checked)
+	if checked := r.Checked(batch); !slices.Equal(checked, []bool{true, false, true, true, false}) {
+		t.Errorf("it takes these as checked: %v", checked)
 	}
 }
 

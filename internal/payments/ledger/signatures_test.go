@@ -1,0 +1,44 @@
+package ledger_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/keys"
+)
+
+// lotForgedAt returns three payments, of which those at some indexes were changed after signing.
+func lotForgedAt(forged ...int) ledger.Lot {
+	payments := make([]chain.Payment, 3)
+	for i := range payments {
+		payments[i].Sign(chain.Hash{}, keys.TestWallet("signatures", i))
+		if slices.Contains(forged, i) {
+			payments[i].Amount++
+		}
+	}
+	return ledger.NewLot(chain.Hash{}, payments, nil)
+}
+
+func TestAForgeryIsFoundInItsOwnGroup(t *testing.T) {
+	batch := &chain.Batch{}
+	for _, p := range lotForgedAt(0, 2).Payments {
+		batch.Body = chain.AppendEntry(batch.Body, &p, true)
+	}
+	var all ledger.Signatures
+	all.AddLot(lotForgedAt(2))
+	all.AddLot(ledger.Lot{})
+	all.AddSome(lotForgedAt(0, 1), []int{1, 2})
+	all.AddBatch(chain.Hash{}, batch, nil)
+	all.AddBatch(chain.Hash{}, batch, []bool{true, false, false})
+	want := []ledger.Forgery{{Group: 0, Index: 2}, {Group: 2, Index: 0}, {Group: 3, Index: 0}, {Group: 3, Index: 2}, {Group: 4, Index: 1}}
+	if got := all.Forged(keys.Verifier{}); !slices.Equal(got, want) {
+		t.Errorf("found %v", got)
+	}
+	first, rest := all.Cut(2)
+	if first.Check(keys.Verifier{}) != nil || !errors.Is(rest.Check(keys.Verifier{}), ledger.ErrForged) || rest.Len() != all.Len()-2 {
+		t.Error("a cut lost or moved a signature")
+	}
+}

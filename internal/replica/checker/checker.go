@@ -1,0 +1,143 @@
+// Package checker checks all of a whole batch but its execution: its hashes and its signatures. Bodies
+// go in, from whatever source. It decides when the cores work on which, and moves each batch to its next stage.
+package checker
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/chainstate"
+	"harbor.example/kestrel/internal/replica/jobs"
+)
+
+// Config is all that the checker may touch.
+type Config struct {
+	ChainID  chain.Hash
+	MaxBatch int
+	// Lot is how many of a proposer's signatures are checked in one job.
+	Lot      int
+	Verifier chain.Verifier
+	Jobs     *jobs.Runner
+	Chain    *chainstate.State
+	Log      *slog.Logger
+	// Checked marks the signatures that need no check, or returns nil. It is called off the loop.
+	Checked func(*chain.Batch) []bool
+	// Old reports that a batch is one of many that the node is catching up on.
+	Old func(chain.BatchRef) bool
+	// Wanted reports that a batch is worth the cores now, and Expected that it may be later.
+	Wanted, Expected func(chain.BatchRef) bool
+	// Refetch says that every body that came was wrong, and Invalid that the batch itself is.
+	Refetch func(chain.BatchRef)
+	Invalid func(chain.BatchRef, error)
+}
+
+// A Body makes a batch's body, off the loop.
+type Body func() ([]byte, error)
+
+// A Checker works on one body of a batch at a time.
+type Checker struct {
+	cfg Config
+	// long are the fresh batches with over a lot of signatures, in order of arrival.
+	long []*check
+	// old are the old batches that have yet to start, oldest first, and oldJobs counts the jobs on others.
+	old     []*check
+	oldJobs int
+	// inLine has a retry for each body that came while another was being checked. Were they dropped,
+	// liars could get a wrong body in just ahead of every true one. Each source gets in line once.
+	inLine map[line][]func()
+}
+
+// A line is for a batch of the chain, or for an orphan that the fallback has fetched.
+type line struct {
+	batch  chain.Hash
+	orphan bool
+}
+
+// New returns an idle checker.
+func New(cfg Config) *Checker { return &Checker{cfg: cfg, inLine: map[line][]func(){}} }
+
+// Check takes a body for a batch that the chain knows.
+func (c *Checker) Check(ref chain.BatchRef, body Body) {
+	if !c.cfg.Chain.BeginCheck(ref.ID) {
+		if c.isChecking(ref) {
+			c.wait(line{batch: ref.ID}, func() { c.Check(ref, body) })
+		}
+		return
+	}
+	k := &check{ref: ref, whole: &chain.Batch{Header: c.cfg.Chain.Batch(ref.ID).Header}, body: body}
+	c.cfg.Log.Debug("batch arrived", "seq", ref.Seq, "payments", k.whole.Header.Count)
+	if c.cfg.Old(ref) {
+		c.queueOld(k)
+	} else {
+		c.startFresh(k)
+	}
+}
+
+// CheckOrphan takes a batch that is no part of the chain, and passes done the outcome. Many true
+// copies cost one check, and done is not called for those that came during it.
+func (c *Checker) CheckOrphan(whole *chain.Batch, done func(error)) {
+	at := line{batch: whole.Header.ID(), orphan: true}
+	if _, checking := c.inLine[at]; checking {
+		c.wait(at, func() { c.CheckOrphan(whole, done) })
+		return
+	}
+	c.inLine[at] = nil
+	k := &check{whole: whole}
+	c.checkTogether([]*check{k}, func() {
+		done(k.err)
+		waiting := c.takeLine(at)
+		if errors.Is(k.err, chain.ErrWrongBody) {
+			retry(waiting)
+		}
+	})
+}
+
+// CatchingUp reports that the cores are at work on old batches.
+func (c *Checker) CatchingUp() bool { return c.oldJobs > 0 }
+
+// SignaturesLeft counts those of a fresh batch that is being checked a lot at a time.
+func (c *Checker) SignaturesLeft(ref chain.BatchRef) (count int, long bool) {
+	i := slices.IndexFunc(c.long, func(k *check) bool { return k.ref == ref })
+	if i < 0 {
+		return 0, false
+	}
+	return c.long[i].left.Len(), true
+}
+
+// settle acts on a finished check.
+func (c *Checker) settle(k *check) {
+	waiting := c.takeLine(line{batch: k.ref.ID})
+	switch {
+	case !c.isChecking(k.ref):
+	case k.err == nil:
+		c.cfg.Chain.Verified(k.whole)
+	case errors.Is(k.err, chain.ErrWrongBody) && k.whole.Header.Count > 0:
+		c.cfg.Chain.WrongBody(k.ref.ID)
+		if len(waiting) == 0 {
+			c.cfg.Refetch(k.ref)
+		}
+		retry(waiting)
+	default:
+		c.cfg.Invalid(k.ref, k.err)
+	}
+}
+
+func (c *Checker) isChecking(ref chain.BatchRef) bool {
+	return c.cfg.Chain.Batch(ref.ID).Stage == chainstate.Checking
+}
+
+func (c *Checker) wait(at line, again func()) { c.inLine[at] = append(c.inLine[at], again) }
+
+func (c *Checker) takeLine(at line) []func() {
+	waiting := c.inLine[at]
+	delete(c.inLine, at)
+	return waiting
+}
+
+func retry(waiting []func()) {
+	for _, again := range waiting {
+		again()
+	}
+}
