@@ -2,7 +2,7 @@
 
 import * as v from "valibot";
 import { paymentID } from "./hashes.js";
-import { Entry, isLive, move, samePayment, sameTerms } from "./orders.js";
+import { Entry, isLive, move, needsPayment, samePayment, sameTerms } from "./orders.js";
 import type { Proven } from "./proof.js";
 import { isSettled } from "./receipts.js";
 import { type Header, type Hex, max, Payment, Uint } from "./shapes.js";
@@ -61,7 +61,8 @@ export type IfHeld = "pay" | "skip";
 /** Holds an order that may have been paid from elsewhere, or adopts that payment. It reports whether to sign. */
 export function vet(book: Book, entry: Entry, ifHeld?: IfHeld): boolean {
   if (ifHeld === "pay") {
-    book.unseen = 0n;
+    // The answer is for this order. Any other that waits may be the one that the unseen payments paid.
+    if (!book.orders.some((other) => other !== entry && needsPayment(other))) book.unseen = 0n;
     return true;
   }
   const match = book.strangers.findLast((stranger) => sameTerms(stranger, entry));

@@ -14,6 +14,8 @@ import { Failure, type Hex, type Payment, Receipt } from "./shapes.js";
 /** How long a payment waits behind one that was signed and never sent, before that nonce is voided. */
 const signedGraceMs = 10_000;
 const maxPosted = 1000;
+/** A clock can be this fast without the nodes' dates showing it. */
+const clockSlackSeconds = 5n;
 
 const Answers = v.array(v.union([Failure, Receipt]));
 
@@ -72,7 +74,7 @@ export class Following {
     const { chain, address, record } = this.desk;
     if (nonce < (await record.read(signal)).floor) return true;
     const { final } = await agreedAccount(chain, address, signal);
-    return nonce < final.nonce || expires < chain.nodes.now();
+    return nonce < final.nonce || expires + clockSlackSeconds < chain.nodes.now();
   }
 
   /** Returns nothing if another call moves the order, since the payment may then be the wrong one to post. */

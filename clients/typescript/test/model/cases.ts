@@ -171,6 +171,29 @@ export const cases: Record<string, (s: Scene) => Promise<void>> = {
     await s.paid("1,2,2");
   },
 
+  async "paying one held order anyway does not free the others"(s) {
+    for (const n of [1, 2]) await s.open().pay(order(n), "final");
+    await s.time.pass(3000);
+    s.cluster.prune();
+    await fails(s.wallet.pay(order(1), "final"), /^Held/);
+    await s.wallet.pay(order(3, { ifHeld: "pay" }), "final");
+    await fails(s.wallet.pay(order(1), "final"), /^Held/);
+    await s.wallet.cancel("k1");
+    await s.wallet.pay(order(4, { ifHeld: "pay" }), "final");
+    await s.wallet.pay(order(5), "final");
+    await s.paid("1,2,3,4,5");
+  },
+
+  async "a cancel posts no payment that has expired only by a clock too little wrong to be set right"(s) {
+    await s.lose(order(1, { expirySeconds: 10 }));
+    const expires = Number((await s.wallet.order("k1"))?.payment?.expires);
+    await s.time.pass(expires * 1000 + 300 - Date.now());
+    s.time.skewMs = 900;
+    s.cluster.posted.length = 0;
+    await s.wallet.cancel("k1");
+    same(s.cluster.posted[0]?.amount, "0");
+  },
+
   async "a rival is remembered after the nodes have pruned it"(s) {
     await s.lose(order(1));
     await s.open().pay(order(1), "final");
