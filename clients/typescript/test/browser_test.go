@@ -97,12 +97,23 @@ func TestPaying(t *testing.T) {
 		p.want(`wallet.resume("final").then(() => wallet.orders()).then((all) => all.map((o) => o.state))`, "paid,paid")
 	})
 
-	run("a cancel wins the nonce of a payment that no node has", func(t *testing.T) {
+	run("only a cancel or a proof takes the nonce of a payment that no node has", func(t *testing.T) {
 		p := site.connect(t, net, 7, net.URLs...)
 		p.get(`wallet.sign({key: "a", to: bob, amount: 9n}).then((p) => window.lost = p)`)
 		p.want(`wallet.cancel("a").then((o) => o.state + " " + o.outcome.reason)`, "cancelled replaced")
 		p.want(`client.settle(lost, "final")`+status, "dropped")
 		p.want(`client.balance(wallet.address).then((b) => b.balance)`, fmt.Sprint(opening-net.Genesis.Fee))
+
+		// One that has expired by the clock keeps its nonce until that is proven, whatever nodes say.
+		p.get(`wallet.sign({key: "late", to: bob, amount: 1n, expirySeconds: 1}).then((p) => window.late = p)`)
+		p.await(`Date.now() / 1000 > Number(late.expires) + 2`)
+		const settle = `wallet.order("late").then((o) => wallet.settle(o.payment, "final", options))`
+		const nextNonce = `wallet.sign({to: bob, amount: 2n}).then((p) => p.nonce)`
+		lied := site.connect(t, net, 7, newLiar(t, net.URLs[0], callingExpired).url, newLiar(t, net.URLs[1], callingExpired).url)
+		lied.givesUp(settle, "expired")
+		lied.want(nextNonce, "2")
+		p.want(`wallet.settle(late, "final").then((o) => o.status + " " + o.reason)`, "dropped expired")
+		p.want(nextNonce, "1")
 	})
 
 	run("a second device with a slow clock pays, but holds an order that the first has paid", func(t *testing.T) {
@@ -219,12 +230,15 @@ func TestACutOffNodeAndARestart(t *testing.T) {
 	alone.get(listen)
 	alone.get(`(async () => {
 		window.first = await wallet.sign({to: bob, amount: 1n});
+		window.began = performance.now();
 		window.waiting = wallet.pay({to: bob, amount: 2n}, "final", {onChange: (o) => window.gap = o.waitsForNonce});
 	})()`)
 	alone.await(`window.gap === 1n && heard.includes("block")`)
 	net.Process(0).Kill()
 	must.Pass(t, net.Start(0))
-	alone.want(`wallet.settle(first, "committed").then((o) => o.reason !== "expired")`, "true") // a slow restart gets its nonce voided
+	// Only a restart that takes over 10 s may get its nonce voided.
+	alone.want(`wallet.settle(first, "committed").then((o) =>
+		["committed", "final"].includes(o.status) || (o.rival?.amount === 0n && performance.now() - began >= 10_000))`, "true")
 	alone.want(`waiting.then((o) => window.done = o)`+status, "final")
 	alone.await(`heard.lastIndexOf("gap 0") > 0 && heard.lastIndexOf("block") > heard.lastIndexOf("gap 0")`)
 	alone.want(chainNonce, "3")
