@@ -29,6 +29,7 @@ type errand struct {
 	want Firmness
 	// signs says that unsigned orders are to be paid, and compares that they have keys, so that the hold rule applies.
 	signs, compares bool
+	heldSince       chain.Time
 	// sending is told before payments first leave, and finished of each task as it ends. Either may be nil.
 	sending  func([]*task) error
 	finished func(*task)
@@ -39,6 +40,8 @@ type errand struct {
 	// hold is how long a node may hold a wait. It grows, so that resends slow down when the cluster does.
 	hold    time.Duration
 	resting rests
+	// halt is why the errand must not go on.
+	halt error
 }
 
 // A task is one order of an errand.
@@ -82,6 +85,12 @@ func (e *errand) run(ctx context.Context, tasks []*task) error {
 	e.hold, e.resting = e.client.patience, rests{}
 	if slices.ContainsFunc(tasks, func(t *task) bool { return t.entry.Certified != nil }) {
 		if err := e.passCheckpoint(ctx); err != nil {
+			return err
+		}
+	}
+	// No void is needed for what is decided, and only the nodes' time can say what is.
+	if slices.ContainsFunc(tasks, func(t *task) bool { return t.entry.State == Cancelling }) {
+		if err := e.Refresh(ctx); err != nil {
 			return err
 		}
 	}
@@ -180,7 +189,7 @@ func (e *errand) pursue(ctx context.Context, postings []posting) error {
 				err = e.await(ctx, node, &a, postings)
 			}
 			proofs = a.proofs
-			if len(proofs) > 0 {
+			if len(proofs) > 0 || e.halt != nil {
 				return nil
 			}
 			return err
@@ -199,7 +208,7 @@ func (e *errand) pursue(ctx context.Context, postings []posting) error {
 	if errors.Is(err, errRefused) { // A caller may take a Refusal to mean that it can pay again.
 		return fmt.Errorf("the payment is open until it expires, since a node may have kept it, but it was %w", plain(err))
 	}
-	if err := cmp.Or(err, e.learn(ctx, proofs)); err != nil {
+	if err := cmp.Or(err, e.halt, e.learn(ctx, proofs)); err != nil {
 		return err
 	}
 	proven := map[*chain.Payment]*proof{}

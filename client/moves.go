@@ -62,6 +62,14 @@ func (b *book) enter(o *Order) (*Entry, error) {
 	}
 }
 
+// share makes another's order stand for a payroll's row, so that later runs find it whatever they are told.
+func (b *book) share(e *Entry, payroll string) *Entry {
+	shared := *e
+	shared.AlsoIn = append(slices.Clone(e.AlsoIn), payroll)
+	b.write(page{Orders: []*Entry{&shared}})
+	return &shared
+}
+
 // move is the only way in which an order's state changes. It does nothing unless the table allows the move.
 func (b *book) move(e *Entry, m move, payment *chain.Payment, receipt *chain.Receipt) *Entry {
 	moved := *e
@@ -93,13 +101,37 @@ func (b *book) freeNonce(from uint64) uint64 {
 // A holdRule decides on the orders of one call. A stranger stands for only one of them.
 type holdRule struct {
 	// unseen says that some of the key's payments are neither in the book nor to be had from a node.
-	unseen  bool
+	unseen bool
+	// since is the time before which a stranger was for another debt.
+	since   chain.Time
 	matched map[terms]int
+}
+
+// holdRule judges by a view. Unseen payments are older than all that a node shows, so they may be too old to count.
+func (b *book) holdRule(v *view, since chain.Time) holdRule {
+	r := holdRule{unseen: v.unseen > b.Compared, since: since, matched: map[terms]int{}}
+	if !r.unseen || since == 0 {
+		return r
+	}
+	older := func(s stranger) bool { return s.Payment.Nonce >= v.unseen && s.Time.Seconds() <= since.Seconds() }
+	for _, equals := range b.strangers {
+		r.unseen = r.unseen && !slices.ContainsFunc(equals, older)
+	}
+	return r
+}
+
+// candidates returns the strangers that could have paid an order, oldest first.
+func (r *holdRule) candidates(b *book, t terms) []stranger {
+	equals := b.strangers[t]
+	for len(equals) > 0 && equals[0].Time < r.since {
+		equals = equals[1:]
+	}
+	return equals
 }
 
 // judge returns the move for an unsigned order, and the stranger that calls for it, if one does.
 func (r *holdRule) judge(b *book, t terms, ifHeld Choice) (move, *stranger) {
-	equals := b.strangers[t]
+	equals := r.candidates(b, t)
 	left := len(equals) - r.matched[t]
 	switch {
 	case ifHeld == PayAnyway || (left <= 0 && !r.unseen):

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
 )
 
 // MaxPayroll is the most orders in one payroll. All of them are held in memory.
@@ -30,6 +31,10 @@ type Payroll struct {
 	// IfRepeated, IfHeld and IfCancelled settle the doubts that a Preview lists. Repeats is IfRepeated: PayAnyway.
 	IfRepeated, IfHeld, IfCancelled Choice
 	Repeats                         bool
+	// RepeatedSince names a payroll, and HeldSince a time. Orders from before that payroll, and unknown
+	// payments from before that time, were for other debts, such as last month's, and raise no doubt.
+	RepeatedSince string
+	HeldSince     chain.Time
 	// Sending, if set, is told of the outcomes so far before a run sends its first payments.
 	// Any order that has not paid may pay from then on. An error from it ends the run.
 	Sending func([]PayrollOutcome) error
@@ -70,7 +75,7 @@ func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([
 		}
 		return all
 	}
-	e := &errand{Wallet: w, want: want, signs: true, compares: true}
+	e := &errand{Wallet: w, want: want, signs: true, compares: true, heldSince: payroll.HeldSince}
 	if payroll.Sending != nil {
 		e.sending = func([]*task) error {
 			e.sending = nil
@@ -110,6 +115,8 @@ func (w *Wallet) begin(ctx context.Context, payroll *Payroll) (tasks []*task, er
 			t.order.IfHeld = payroll.IfHeld
 			if entry == nil {
 				t.entry = b.record(newKey(), &t.order, payroll.Name)
+			} else if !entry.In(payroll.Name) {
+				t.entry = b.share(entry, payroll.Name)
 			}
 			tasks = append(tasks, t)
 		}

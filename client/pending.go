@@ -18,6 +18,16 @@ func (w *Wallet) Pending(ctx context.Context) (pending []Entry, err error) {
 	return pending, err
 }
 
+// Rows returns a payroll's orders in any state, oldest first. It reads only the book.
+func (w *Wallet) Rows(ctx context.Context, payroll string) (rows []Entry, err error) {
+	err = w.shelf.use(ctx, func(b *book) {
+		for _, e := range b.entries(func(e *Entry) bool { return payroll != "" && e.In(payroll) }) {
+			rows = append(rows, *e)
+		}
+	})
+	return rows, err
+}
+
 // Refresh closes the orders whose fate the chain has anchored. It signs nothing, and sends nothing that could still pay.
 func (w *Wallet) Refresh(ctx context.Context) error {
 	_, err := w.survey(ctx, false)
@@ -70,15 +80,7 @@ func (w *Wallet) Cancel(ctx context.Context, keys ...string) ([]Outcome, error) 
 }
 
 func (w *Wallet) seeThrough(ctx context.Context, tasks []*task, want Firmness) (outcomes []Outcome, err error) {
-	for _, t := range tasks {
-		if t.entry.State == Cancelling { // No void is needed for what is decided, and one needs the nodes' time.
-			err = w.Refresh(ctx)
-			break
-		}
-	}
-	if err == nil {
-		err = (&errand{Wallet: w, want: want}).run(ctx, tasks)
-	}
+	err = (&errand{Wallet: w, want: want}).run(ctx, tasks)
 	for _, t := range tasks {
 		outcomes, err = append(outcomes, t.outcome(w.client.ChainID())), cmp.Or(err, t.err)
 	}

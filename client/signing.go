@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// ErrUnfinished means that a stopped payroll has rows that a new payment would make pay, by waiting
+// ErrUnfinished means that a stopped payroll has rows that a later payment would make pay, by waiting
 // for their nonces, or that a new payroll repeats it. Run that payroll again, or cancel its rows.
 var ErrUnfinished = errors.New("another payroll is unfinished")
 
@@ -27,7 +28,7 @@ func (e *errand) sign(ctx context.Context, then move) error {
 	}
 	now := e.client.now()
 	return e.shelf.use(ctx, func(b *book) {
-		rule := holdRule{unseen: e.view.unseen > b.Compared, matched: map[terms]int{}}
+		rule := b.holdRule(e.view, e.heldSince)
 		nonce := e.view.Committed.Nonce
 		for _, t := range unsigned {
 			if !t.reread(b) {
@@ -49,7 +50,8 @@ func (e *errand) sign(ctx context.Context, then move) error {
 				t.signatures++
 			}
 		}
-		if rule.unseen && unsigned[0].order.IfHeld == PayAnyway { // or every later order would be held too
+		// Later orders need not be held too. But any other that waits may be the one that the unseen payments paid.
+		if rule.unseen && unsigned[0].order.IfHeld == PayAnyway && b.entries(func(e *Entry) bool { return e.State.unsigned() }) == nil {
 			b.write(page{marks: marks{Compared: e.view.unseen}})
 		}
 	})
@@ -109,27 +111,28 @@ func (e *errand) obstacle(ctx context.Context, v *view) error {
 	if !v.exists {
 		return api.Refuse(api.CodeUnknownSender, "%s has no account, since it has never been paid", e.key.Public())
 	}
+	return e.stoppedPayroll(ctx, v, math.MaxUint64)
+}
+
+// stoppedPayroll returns an error if rows below a nonce may have been sent, are in no block, and have no run.
+func (e *errand) stoppedPayroll(ctx context.Context, v *view, below uint64) error {
 	own := map[string]bool{}
 	for _, t := range slices.Concat(e.active, e.queue) {
 		own[t.entry.Key] = true
 	}
-	return e.stoppedPayroll(ctx, v, own)
-}
-
-// stoppedPayroll returns an error if rows other than those named may have been sent, are in no block, and have no run.
-func (w *Wallet) stoppedPayroll(ctx context.Context, v *view, own map[string]bool) error {
 	ahead := map[string]int{}
-	now := chain.TimeOf(w.client.now())
-	err := w.shelf.use(ctx, func(b *book) {
-		for _, e := range b.liveEntries() {
-			if e.Payroll != "" && e.State == Sent && e.Receipt == nil && !own[e.Key] && e.Payment.Nonce >= v.Committed.Nonce && !w.decided(b, e.Payment, now) {
-				ahead[e.Payroll]++
+	now := chain.TimeOf(e.client.now())
+	err := e.shelf.use(ctx, func(b *book) {
+		for _, row := range b.liveEntries() {
+			waits := row.State == Sent && row.Receipt == nil && row.Payment.Nonce >= v.Committed.Nonce && row.Payment.Nonce < below
+			if waits && row.Payroll != "" && !own[row.Key] && !e.decided(b, row.Payment, now) {
+				ahead[row.Payroll]++
 			}
 		}
 	})
 	for name, rows := range ahead {
-		if !w.running(name) {
-			return fmt.Errorf("%w: %d rows of %q are in no block, and a new payment would send them too", ErrUnfinished, rows, name)
+		if !e.running(name) {
+			return fmt.Errorf("%w: %d rows of %q are in no block, and any payment after them would send them too", ErrUnfinished, rows, name)
 		}
 	}
 	return err

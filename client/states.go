@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"strings"
 
 	"harbor.example/kestrel/chain"
@@ -77,6 +78,8 @@ type Entry struct {
 	Reference uint64    `json:"reference,string"`
 	// Payroll is the name of the payroll that it is a row of, if any.
 	Payroll string `json:"payroll,omitempty"`
+	// AlsoIn names the later payrolls that have skipped a row as the same debt.
+	AlsoIn []string `json:"also_in,omitempty"`
 	// Number counts the book's orders as they were recorded.
 	Number uint64 `json:"number"`
 	// Payment is the latest that was signed for it, and Receipt the latest that was proven of that payment.
@@ -101,7 +104,17 @@ type Certified struct {
 func (e *Entry) terms() terms { return terms{e.To, e.Amount, e.Reference} }
 
 // keyless reports whether the order's caller gave it no name.
-func (e *Entry) keyless() bool { return e.Payroll == "" && strings.HasPrefix(e.Key, madeKey) }
+func (e *Entry) keyless() bool {
+	return e.Payroll == "" && e.AlsoIn == nil && strings.HasPrefix(e.Key, madeKey)
+}
+
+// In reports whether the order stands for a row of a payroll.
+func (e *Entry) In(payroll string) bool {
+	return e.Payroll == payroll || slices.Contains(e.AlsoIn, payroll)
+}
+
+// givenUp reports whether the order is closed, and paid nothing.
+func (e *Entry) givenUp() bool { return e.State == Cancelled || e.State == Dropped }
 
 // paid reports whether the order is proven to have paid, if only in a block that is not anchored.
 func (e *Entry) paid() bool { return e.Receipt != nil && e.Receipt.Status.Paid() }

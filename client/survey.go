@@ -83,7 +83,7 @@ func (w *Wallet) readAccount(ctx context.Context) (view, error) {
 
 // decided reports whether posting a payment can do nothing but fetch its proof.
 func (w *Wallet) decided(b *book, p *chain.Payment, now chain.Time) bool {
-	return w.nonceUsed(b, p) || p.ExpiredAt(now)
+	return w.nonceUsed(b, p) || p.ExpiredAt(now.Add(-clockSlack)) // a clock that is only this fast is not set right
 }
 
 func (w *Wallet) nonceUsed(b *book, p *chain.Payment) bool {

@@ -21,7 +21,9 @@ func (w *Wallet) void(b *book, nonce uint64, now time.Time) *chain.Payment {
 
 // unblock sends what the book has for the unused nonces below some payments, and reports whether there is anything.
 // It leaves alone a nonce that the book never had, whose payment a reset may be carrying.
-func (w *Wallet) unblock(ctx context.Context, node string, own []posting) bool {
+// If a stopped payroll's rows are among them, it sends nothing and halts the errand.
+func (e *errand) unblock(ctx context.Context, node string, own []posting) bool {
+	w := e.Wallet
 	if !w.unblocking.TryLock() { // one call does it for all
 		return true
 	}
@@ -30,6 +32,10 @@ func (w *Wallet) unblock(ctx context.Context, node string, own []posting) bool {
 	defer cancel()
 	v, err := w.readAccount(reading)
 	if err != nil {
+		return false
+	}
+	e.halt = e.stoppedPayroll(ctx, &v, own[len(own)-1].payment.Nonce)
+	if e.halt != nil {
 		return false
 	}
 	posted := map[uint64]bool{}
@@ -47,15 +53,15 @@ func (w *Wallet) unblock(ctx context.Context, node string, own []posting) bool {
 			_, wanted := b.gaps[nonce]
 			holders := b.holders(nonce)
 			wanted = wanted && (holders == nil || b.gaps[nonce] != nil)
-			for _, e := range holders {
+			for _, entry := range holders {
 				switch {
-				case e.State == Sent || w.decided(b, e.Payment, chain.TimeOf(now)):
-					ahead = append(ahead, posting{e.Payment, Final})
-				case e.State == Cancelling:
+				case entry.State == Sent || w.decided(b, entry.Payment, chain.TimeOf(now)):
+					ahead = append(ahead, posting{entry.Payment, Final})
+				case entry.State == Cancelling:
 					wanted = true
 				default:
-					awaited[e.Key] = cmp.Or(w.blockedSince[e.Key], time.Now())
-					wanted = wanted || time.Since(awaited[e.Key]) >= signedGrace
+					awaited[entry.Key] = cmp.Or(w.blockedSince[entry.Key], time.Now())
+					wanted = wanted || time.Since(awaited[entry.Key]) >= signedGrace
 				}
 			}
 			if wanted {

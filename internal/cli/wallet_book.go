@@ -91,7 +91,7 @@ func (c *walletPendingCommand) Run(ctx context.Context) error {
 func (c *walletPendingCommand) print(all []client.Entry) error {
 	pending := []client.Entry{}
 	for _, e := range all {
-		if c.Name == "" || e.Payroll == c.Name {
+		if c.Name == "" || e.In(c.Name) {
 			pending = append(pending, e)
 		}
 	}
@@ -129,7 +129,7 @@ func (c *walletPendingCommand) print(all []client.Entry) error {
 
 type walletCancelCommand struct {
 	Orders []string `arg:"" optional:"" sep:"none" help:"The orders' IDs, as 'wallet pending' lists them."`
-	Name   string   `help:"Cancel the pending rows of this payroll."`
+	Name   string   `help:"Cancel the rows of this payroll that have not paid."`
 	bookFlags
 }
 
@@ -168,7 +168,7 @@ func (c *walletCancelCommand) Run(ctx context.Context) error {
 		}
 		err = errors.Join(c.print(t, outcomes), err)
 		if t.Open > 0 {
-			return fmt.Errorf("%w\n%s may still pay; run the same command again", err, counted(t.Open, "order"))
+			return fmt.Errorf("%w\n%s may still pay; run the same command again", adviseUnfinished(err), counted(t.Open, "order"))
 		} else if t.Paid > 0 {
 			return fmt.Errorf("too late for %s, which paid", counted(t.Paid, "order"))
 		}
@@ -183,14 +183,12 @@ func (c *walletCancelCommand) keys(ctx context.Context, wallet *client.Wallet) (
 	if c.Name == "" {
 		return keys, nil
 	}
-	pending, err := wallet.Pending(ctx)
-	for _, e := range pending {
-		if e.Payroll == c.Name {
-			keys = append(keys, e.Key)
-		}
+	rows, err := wallet.Rows(ctx, c.Name) // also those that have paid, since the result counts them
+	for _, e := range rows {
+		keys = append(keys, e.Key)
 	}
 	if err == nil && keys == nil {
-		err = fmt.Errorf("no payroll %q has pending rows; see 'kestrel wallet pending'", c.Name)
+		err = fmt.Errorf("the book has no payroll %q; see 'kestrel wallet pending'", c.Name)
 	}
 	return keys, err
 }

@@ -87,11 +87,13 @@ func (c *walletPayCommand) payOne(ctx context.Context, nodes *client.Client, wal
 		return fmt.Errorf("%w\nNothing was sent. To count such a payment as this order's, add --held skip. To pay anyway, add --held pay", err)
 	case errors.Is(err, client.ErrNeedsArchive):
 		return fmt.Errorf("%w\nRun the same command with --id %q, and with an archive in --node", err, outcome.Key)
+	case errors.Is(err, client.ErrUnfinished) && outcome.State != client.Sent && outcome.State != client.Cancelling:
+		return fmt.Errorf("%w\nNothing was sent", adviseUnfinished(err))
 	case outcome.State == client.Sent || outcome.State == client.Cancelling:
 		return fmt.Errorf("%w\nThe payment may still pay. To go on waiting, run the same command with --id %[2]q%s, which pays at most once.\n"+
-			"Without it, you would pay a second time. To stop it, run 'kestrel wallet cancel %[2]q'", err, outcome.Key, withoutNonce(c.Nonce))
+			"Without it, you would pay a second time. To stop it, run 'kestrel wallet cancel %[2]q'", adviseUnfinished(err), outcome.Key, withoutNonce(c.Nonce))
 	}
-	return adviseUnfinished(err)
+	return err
 }
 
 func withoutNonce(nonce *uint64) string {
@@ -123,7 +125,7 @@ func announce(ctx context.Context, nodes *client.Client, wallet *client.Wallet, 
 
 func adviseUnfinished(err error) error {
 	if errors.Is(err, client.ErrUnfinished) {
-		return fmt.Errorf("%w\nNothing was sent. Run that payroll again, stop it with 'kestrel wallet cancel --name NAME', or let those rows pay with 'kestrel wallet pending --wait'", err)
+		return fmt.Errorf("%w\nRun that payroll again, stop it with 'kestrel wallet cancel --name NAME', or let those rows pay with 'kestrel wallet pending --wait'", err)
 	}
 	return err
 }

@@ -25,13 +25,15 @@ const (
 
 // payrollFlags go with --file.
 type payrollFlags struct {
-	Name       string         `group:"Payroll" help:"The payroll's name, such as 2027-01 (default: the file's). Runs with one name pay each row once."`
-	DryRun     bool           `group:"Payroll" help:"Show what would be paid, and send nothing."`
-	Yes        bool           `group:"Payroll" short:"y" help:"Ask nothing, as without a terminal. A doubtful payroll is still refused."`
-	Repeated   *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that another payroll or order has too: pay again, or count them as the same."`
-	Duplicates *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that equal one above them."`
-	Cancelled  *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that were cancelled."`
-	AsRead     bool           `group:"Payroll" help:"Accept amounts that have two readings, as the preview reads them."`
+	Name          string         `group:"Payroll" help:"The payroll's name, such as 2027-01 (default: the file's). Runs with one name pay each row once."`
+	DryRun        bool           `group:"Payroll" help:"Show what would be paid, and send nothing."`
+	Yes           bool           `group:"Payroll" short:"y" help:"Ask nothing, as without a terminal. A doubtful payroll is still refused."`
+	Repeated      *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that another payroll or order has too: pay again, or count them as the same."`
+	Duplicates    *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that equal one above them."`
+	Cancelled     *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that were cancelled."`
+	RepeatedSince string         `group:"Payroll" placeholder:"NAME" help:"Take what is older than this payroll for other debts, such as last month's."`
+	HeldSince     *span          `group:"Payroll" placeholder:"DATE" help:"The same for payments that the book lacks: a day in UTC, or a time."`
+	AsRead        bool           `group:"Payroll" help:"Accept amounts that have two readings, as the preview reads them."`
 }
 
 // payrollTally sums up a payroll. Unpaid rows are proven so, and open ones are not known yet.
@@ -66,6 +68,7 @@ func (c *walletPayCommand) stem() string { return strings.TrimSuffix(c.File, fil
 
 func (c *walletPayCommand) payroll(file *payrollFile) client.Payroll {
 	p := client.Payroll{Name: c.Name, Orders: file.orders, IfRepeated: given(c.Repeated), IfHeld: given(c.Held), IfCancelled: given(c.Cancelled)}
+	p.RepeatedSince, p.HeldSince = c.RepeatedSince, given(c.HeldSince).start
 	if c.Name == "" {
 		p.Name, p.Source = filepath.Base(c.stem()), c.stem()
 	}

@@ -41,8 +41,9 @@ var (
 	doubts    = []doubt{
 		{
 			err: client.ErrPayrollChanged,
-			advice: "Put that row back to go on. To pay this file as it is, stop the old rows with 'kestrel wallet cancel --name NAME' if any are pending,\n" +
-				"and give it a new --name with --repeated skip",
+			advice: "If this is the next payroll, give it a new --name. If it is the same one, put that row back to go on.\n" +
+				"To correct it, stop its pending rows with 'kestrel wallet cancel --name NAME', and give a new --name with --repeated skip.\n" +
+				"A changed row is then paid in full, on top of what it has got",
 		},
 		{
 			client.ErrPayrollReused, "If this is the next payroll, give it a new --name. To pay only the rows that are not paid yet, add --repeated skip",
@@ -53,6 +54,12 @@ var (
 			client.ErrPayrollRepeated, "If they are owed again, add --repeated pay. If they are the same debts, add --repeated skip",
 			"Pay them again, or skip them as the same debts?", payOrSkip,
 			func(c *walletPayCommand, answer client.Choice) { c.Repeated = &answer },
+		},
+		{err: client.ErrSkipUnclear, advice: "Add --repeated-since with the name under which these debts were first run"},
+		{
+			err: client.ErrHeldUnclear,
+			advice: "If this payroll was begun before, say when with --held-since, and add --held skip; 'kestrel wallet history' has the dates.\n" +
+				"Only if none of its rows has been paid, add --held pay",
 		},
 		{err: client.ErrUnfinished, advice: "Give that one's --name to go on with it, or first stop it with 'kestrel wallet cancel --name NAME'"},
 		{

@@ -1,0 +1,222 @@
+package client
+
+import (
+	"cmp"
+	"math/big"
+	"slices"
+	"time"
+)
+
+// heldSpan is the most time over which unknown payments pass for one payroll's.
+const heldSpan = 24 * time.Hour
+
+// plan finds the book's order for each of a payroll's.
+func (w *Wallet) plan(b *book, payroll *Payroll, v *view) *Preview {
+	p := &Preview{
+		Total: new(big.Int), Fees: new(big.Int), owed: new(big.Int), Balance: v.Committed.Balance, RepeatedIn: map[string]int{},
+		payroll: payroll, entries: make([]*Entry, len(payroll.Orders)), recordedAs: make([]uint64, len(payroll.Orders)),
+	}
+	own := b.entries(func(e *Entry) bool { return e.In(payroll.Name) })
+	fresh := p.matchOwn(own)
+	if source, known := b.sources[payroll.Name]; known && payroll.Source != "" && slices.ContainsFunc(own, (*Entry).paid) {
+		finished := !slices.ContainsFunc(own, (*Entry).owed)
+		p.Reused = (source != "" && source != payroll.Source) || (finished && len(fresh) > 0)
+	}
+	if slices.ContainsFunc(p.entries, needsPayment) {
+		recent := p.recent(b.entries(func(*Entry) bool { return true }))
+		others := slices.DeleteFunc(slices.Clone(recent), func(e *Entry) bool { return e.In(payroll.Name) || e.givenUp() })
+		p.matchOthers(others, v.Final.Nonce)
+		p.findOutdated(recent)
+	}
+	p.count(b, v, w.client.genesis.Fee)
+	return p
+}
+
+func needsPayment(e *Entry) bool { return e == nil || e.State.unsigned() }
+
+// standing ranks the orders that could stand for a row. The lowest goes first.
+func standing(e *Entry) int {
+	return slices.Index([]State{Paid, Sent, Signed, Cancelling, Lapsed, Held, Recorded, Cancelled, Dropped}, e.State)
+}
+
+// matchOwn gives each row an order of an earlier run, and returns the rows that have none.
+func (p *Preview) matchOwn(own []*Entry) (fresh []int) {
+	earlier, seen := map[terms][]*Entry{}, map[terms]bool{}
+	for _, e := range slices.SortedStableFunc(slices.Values(own), func(a, b *Entry) int { return cmp.Compare(standing(a), standing(b)) }) {
+		earlier[e.terms()] = append(earlier[e.terms()], e)
+	}
+	for i := range p.entries {
+		t := p.payroll.Orders[i].terms()
+		if len(earlier[t]) > 0 {
+			p.entries[i], earlier[t] = earlier[t][0], earlier[t][1:]
+			p.recordedAs[i] = p.entries[i].Number
+		} else {
+			fresh = append(fresh, i)
+		}
+		switch e := p.entries[i]; {
+		case e == nil && seen[t]:
+			p.Duplicates = append(p.Duplicates, i)
+		case e == nil:
+		case e.State == Cancelled:
+			p.Cancelled = append(p.Cancelled, i)
+			if p.payroll.IfCancelled != Skip {
+				p.entries[i] = nil
+			}
+		case e.State == Dropped: // The row is still owed.
+			p.entries[i] = nil
+		}
+		seen[t] = true
+	}
+	for _, left := range earlier {
+		for _, e := range left {
+			if e.State.unsigned() {
+				p.withdraw(e)
+			} else if e.State.live() || e.State == Paid {
+				p.Missing = append(p.Missing, *e)
+			}
+		}
+	}
+	slices.SortFunc(p.Missing, func(a, b Entry) int { return cmp.Compare(a.Number, b.Number) })
+	return fresh
+}
+
+// withdraw forgets an unsigned order that the payroll no longer needs, unless another has it too.
+func (p *Preview) withdraw(e *Entry) {
+	if e.Payroll == p.payroll.Name && e.AlsoIn == nil {
+		p.withdrawn = append(p.withdrawn, e.Key)
+	}
+}
+
+// recent leaves out the orders from before Payroll.RepeatedSince.
+func (p *Preview) recent(all []*Entry) []*Entry {
+	since := p.payroll.RepeatedSince
+	if since == "" {
+		return all
+	}
+	begun := false
+	all = slices.DeleteFunc(all, func(e *Entry) bool {
+		begun = begun || e.Payroll == since
+		return !begun && !e.In(since)
+	})
+	p.unknownSince = len(all) == 0 && since != p.payroll.Name
+	return all
+}
+
+// findOutdated looks for a payroll with repeated rows whose other rows were owed anew since. Then these may be too.
+func (p *Preview) findOutdated(all []*Entry) {
+	newest := map[terms]*Entry{}
+	for _, e := range all {
+		newest[e.terms()] = e
+	}
+	for _, e := range all {
+		if e.Payroll != "" && p.RepeatedIn[e.Payroll] > 0 && !e.givenUp() && !newest[e.terms()].In(e.Payroll) {
+			p.outdated = e.Payroll
+		}
+	}
+}
+
+// matchOthers looks for each unpaid row among the other orders, newest first. A row of an
+// earlier run has been compared with the older ones, but may have been paid by hand since.
+func (p *Preview) matchOthers(others []*Entry, finalNonce uint64) {
+	exact, loose, taken := map[terms][]*Entry{}, map[terms][]*Entry{}, map[*Entry]bool{}
+	for _, e := range others {
+		exact[e.terms()] = append(exact[e.terms()], e)
+		if !e.State.unsigned() { // or skipping the row would pay it with the other's reference
+			loose[terms{e.To, e.Amount, 0}] = append(loose[terms{e.To, e.Amount, 0}], e)
+		}
+	}
+	newest := func(lists map[terms][]*Entry, t terms, row int) *Entry {
+		for list := lists[t]; len(list) > 0 && list[len(list)-1].Number > p.recordedAs[row]; list = lists[t] {
+			if e := list[len(list)-1]; !taken[e] {
+				return e
+			}
+			lists[t] = list[:len(list)-1]
+		}
+		return nil
+	}
+	for i, own := range p.entries {
+		if !needsPayment(own) {
+			continue
+		}
+		t := p.payroll.Orders[i].terms()
+		bare := terms{t.to, t.amount, 0}
+		e := newest(exact, t, i)
+		if e == nil && t == bare {
+			e = newest(loose, bare, i)
+		} else if other := newest(exact, bare, i); e == nil && other != nil && !other.State.unsigned() {
+			e = other
+		}
+		if e == nil {
+			continue
+		}
+		taken[e] = true
+		p.Repeated = append(p.Repeated, i)
+		p.RepeatedIn[e.Payroll]++
+		if p.payroll.IfRepeated != Skip {
+			continue
+		}
+		p.entries[i] = e
+		if own != nil {
+			p.withdraw(own)
+		}
+	}
+	for _, e := range others {
+		// One whose nonce is used is no longer the wallet's to finish or cancel.
+		if e.Payroll != "" && p.RepeatedIn[e.Payroll] > 0 && e.owed() && (e.State.unsigned() || e.Payment.Nonce >= finalNonce) {
+			p.unfinished = e.Payroll
+		}
+	}
+}
+
+// count applies the hold rule, and adds up what is left to pay.
+func (p *Preview) count(b *book, v *view, fee uint64) {
+	rule, unsigned := b.holdRule(v, p.payroll.HeldSince), map[terms]int{}
+	p.Unseen = rule.unseen
+	add := func(sum *big.Int, n uint64) { sum.Add(sum, new(big.Int).SetUint64(n)) }
+	for i, e := range p.entries {
+		switch {
+		case needsPayment(e):
+			unsigned[p.payroll.Orders[i].terms()]++
+			if p.hold(b, &rule, i) && p.payroll.IfHeld == Skip {
+				p.PaidEarlier++
+				continue
+			}
+			p.Due++
+			add(p.Total, p.payroll.Orders[i].Amount)
+			add(p.Fees, fee)
+		case e.paid():
+			p.PaidEarlier++
+		case e.State.live():
+			p.Open++
+			if e.Payment.Nonce >= v.Committed.Nonce {
+				add(p.owed, e.Amount)
+				add(p.owed, fee)
+			}
+		}
+	}
+	if len(p.Held) > 0 {
+		spread := p.HeldUntil.Sub(p.HeldFrom) > heldSpan || uneven(b, &rule, unsigned)
+		p.heldUnclear = (p.Unseen && p.Due > 0) || (spread && p.payroll.HeldSince == 0)
+	}
+}
+
+// uneven reports whether some rows have been paid more often than others, as when a payroll that repeats was cut short.
+func uneven(b *book, rule *holdRule, rows map[terms]int) bool {
+	times, repeats := map[float64]bool{}, false
+	for t, wanted := range rows {
+		if found := len(rule.candidates(b, t)); found > 0 {
+			times[float64(found)/float64(wanted)] = true
+			repeats = repeats || found > wanted
+		}
+	}
+	return repeats && len(times) > 1
+}
+
+func (p *Preview) hold(b *book, rule *holdRule, row int) bool {
+	_, match := rule.judge(b, p.payroll.Orders[row].terms(), "")
+	if match != nil {
+		p.Held = append(p.Held, row)
+		p.HeldFrom, p.HeldUntil = min(cmp.Or(p.HeldFrom, match.Time), match.Time), max(p.HeldUntil, match.Time)
+	}
+	return match != nil
+}
