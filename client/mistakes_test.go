@@ -51,6 +51,19 @@ func TestLastMonthsPaymentsDoNotPassForThisMonths(t *testing.T) {
 		s.runs(mended, nil)
 		s.hasPaid(1, 1, 2, 2)
 	})
+	tell(t, "a file of the same name, while last month's still owes a row", func(s story) {
+		file := func(amounts ...uint64) Payroll {
+			p := payrollOf("payroll", amounts...)
+			p.Source = "payroll.csv"
+			return p
+		}
+		s.runs(file(1), nil)
+		s.loses(file(1, 2).ifRepeated(Skip))
+		time.Sleep(3 * DefaultExpiry)
+		s.runs(file(1, 2, 3), ErrPayrollReused)
+		s.runs(file(1, 2), nil)
+		s.hasPaid(1, 2)
+	})
 	for name, c := range map[string]struct {
 		february []uint64
 		between  time.Duration

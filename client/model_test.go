@@ -363,7 +363,7 @@ func (m *model) heal() {
 	d := m.devices[0]
 	p := d.processes[0]
 	payroll, amounts := m.payroll()
-	payroll.IfHeld = Skip
+	payroll.IfHeld, payroll.HeldSince = Skip, 1 // the chain has seen no other payroll
 	m.start(d, p, 2*soon, amounts, true, func(ctx context.Context) []Outcome {
 		outcomes, err := p.PayMany(ctx, payroll, Final)
 		if err != nil || slices.ContainsFunc(outcomes, func(o PayrollOutcome) bool { return !o.State.Closed() }) {

@@ -26,7 +26,7 @@ type Payroll struct {
 	// some or reorder them. It may leave out or change only those that can't have paid. Equal orders each pay.
 	Orders []Order
 	// Source is for a Name that nobody chose, such as a file's, and says where the orders came from. If it changes,
-	// or a finished payroll has new orders, then this may be the next payroll, and its paid orders count as repeated.
+	// or the payroll has new orders, then this may be the next payroll, and its paid orders count as repeated.
 	Source string
 	// IfRepeated, IfHeld and IfCancelled settle the doubts that a Preview lists. Repeats is IfRepeated: PayAnyway.
 	IfRepeated, IfHeld, IfCancelled Choice

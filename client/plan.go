@@ -19,8 +19,7 @@ func (w *Wallet) plan(b *book, payroll *Payroll, v *view) *Preview {
 	own := b.entries(func(e *Entry) bool { return e.In(payroll.Name) })
 	fresh := p.matchOwn(own)
 	if source, known := b.sources[payroll.Name]; known && payroll.Source != "" && slices.ContainsFunc(own, (*Entry).paid) {
-		finished := !slices.ContainsFunc(own, (*Entry).owed)
-		p.Reused = (source != "" && source != payroll.Source) || (finished && len(fresh) > 0)
+		p.Reused = (source != "" && source != payroll.Source) || len(fresh) > 0
 	}
 	if slices.ContainsFunc(p.entries, needsPayment) {
 		recent := p.recent(b.entries(func(*Entry) bool { return true }))

@@ -88,7 +88,7 @@ func (p *Preview) Err() error {
 		e := &p.Missing[0]
 		return fmt.Errorf("%w: %d to %s, with reference %d (%d in all)", ErrPayrollChanged, e.Amount, e.To, e.Reference, len(p.Missing))
 	case p.Reused && payroll.IfRepeated != Skip:
-		return fmt.Errorf("%w: %d of its %d orders were paid as %q, by a run that had finished or read another file", ErrPayrollReused, p.PaidEarlier, rows, payroll.Name)
+		return fmt.Errorf("%w: %d of its %d orders were paid as %q, by a run that read another file", ErrPayrollReused, p.PaidEarlier, rows, payroll.Name)
 	case len(p.Repeated) > 0 && payroll.IfRepeated == "":
 		return fmt.Errorf("%d of its %d %w, %s", len(p.Repeated), rows, ErrPayrollRepeated, p.elsewhere())
 	case p.outdated != "" && payroll.IfRepeated == Skip && payroll.RepeatedSince == "":

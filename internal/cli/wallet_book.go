@@ -74,6 +74,9 @@ type walletPendingCommand struct {
 }
 
 func (c *walletPendingCommand) Run(ctx context.Context) error {
+	if c.Wait && c.Name != "" {
+		return errors.New("--wait would send the rows of every payroll, so it takes no --name; to go on with one, run it again")
+	}
 	return c.useWallet(ctx, c.Wait, func(online context.Context, _ *client.Client, wallet *client.Wallet) (err error) {
 		if c.Wait {
 			_, err = wallet.Resume(online, client.Final)

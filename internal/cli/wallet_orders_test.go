@@ -64,6 +64,7 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 		s.fails("wallet pay --file wrong.csv --timeout 2s --node "+swallowing(t, net.URLs[0]), "open or not sent 2")
 		s.fails("wallet pay --file right.csv", `2 rows of "wrong"`, "wallet cancel --name")
 		s.says("wallet pending", `2 rows of the payroll "wrong" sent`)
+		s.fails("wallet pending --wait --name right", "every payroll")
 		s.says("wallet cancel --name wrong", "CANCELLED 2 PAID before the cancel 0")
 		s.fails("wallet pay --file wrong.csv", "was cancelled", "--cancelled pay")
 		s.says("wallet pay --file right.csv", "paid now 2")
