@@ -189,7 +189,7 @@ func (e *errand) pursue(ctx context.Context, postings []posting) error {
 				err = e.await(ctx, node, &a, postings)
 			}
 			proofs = a.proofs
-			if len(proofs) > 0 || e.halt != nil {
+			if len(proofs) > 0 {
 				return nil
 			}
 			return err
@@ -237,7 +237,7 @@ func (e *errand) announce() error {
 // outdated reports whether the payments are no longer those to post. An error will come again in run.
 func (e *errand) outdated(ctx context.Context, postings []posting) bool {
 	now, err := e.review(ctx)
-	return err != nil || len(now) != len(e.active) || !slices.Equal(now, postings)
+	return err != nil || e.halt != nil || len(now) != len(e.active) || !slices.Equal(now, postings)
 }
 
 // await follows an attempt that proved nothing. It returns nil if it has added a proof to it.

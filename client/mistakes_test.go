@@ -45,7 +45,7 @@ func TestLastMonthsPaymentsDoNotPassForThisMonths(t *testing.T) {
 		s.runs(payrollOf("february", 1, 2).ifRepeated(Skip), ErrSkipUnclear)
 		mended := payrollOf("mended", 1, 2).ifRepeated(Skip)
 		s.runs(mended, ErrSkipUnclear)
-		mended.RepeatedSince = "febuary"
+		mended.RepeatedSince = "feb"
 		s.runs(mended, ErrNoOrder)
 		mended.RepeatedSince = "february"
 		s.runs(mended, nil)
