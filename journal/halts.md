@@ -6,7 +6,7 @@ At `d42cbc8` a client with no stake could stop the chain, and a few cheaper atta
 
 A proposer named more runs than a voter would pull. A voter that lacked only runs took the batch to be arriving for good, and runs aged only when a batch committed.
 
-The wait for runs now ends 1 s after the proposal, and the batch is then pulled whole. A proposer also sends its batch whole after a failed round, so that not every voter pulls it from one link. Both were made at once, and not measured apart.
+The wait for runs now ends 1 s after the proposal, and the batch is then pulled whole. A proposer also sends its batch whole after a failed round, so that not every voter pulls it from one link. Both were made at once, and not measured apart. These figures are from before owners replaced that path.
 
 | Attack | Wait for a payment, before | After |
 |---|---|---|
@@ -72,7 +72,9 @@ Costs go by what is visible from outside a node: signatures checked, payments st
 
 A hostile client draws a habit, keeps it for one to five blocks, and draws again. A steady stream of rivals had not halted real nodes, so the changes matter. Nothing in it knows of runs or windows.
 
-With these files on the code of `d42cbc8`, 55 of the first 150 load seeds failed. Of those, 51 had costly machines. Seed 43 had free ones, and is the halt: after every fault and client had stopped, no block came in 2 minutes. With only the halt's fix applied, 158 came.
+The first load seeds asked too much. Of 100, 8 failed on the path with owners, and most of those through the rig: its machines were so small that votes cost as much as payments, a set could shrink until it could not serve its followers, clients resent too slowly to deliver a burst, and a backlog of payments that pay counted as a failure. Seeds with costly machines also demanded payments within 10 s of a threefold overload, which is not promised. With those mended, all 100 pass.
+
+With the same rig on the code of `d42cbc8`, 40 of the first 150 load seeds fail, 37 of them on costly machines. Seed 146 has free machines and no liar, and is the halt: after every fault and client has stopped, no batch commits in 2 minutes. With only the halt's fix applied, it passes. It was the one halt among 24 seeds tried that had free machines and large posts of rivals.
 
 Two of the old mutants show in only 2 or 3 seeds of 400, so a fixed 400 would miss one of them after about one change in six. The script now goes on until the first catch, or 4,000 seeds. A new mutant, for the closing demand, triples the block interval.
 
