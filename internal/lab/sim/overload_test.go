@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// A node holds three shares and forwards two, as each does when default batches are full. So a
-// payment needs three blocks, unless newer ones keep getting ahead of those that a batch left out.
+// Wallets with five batches of payments between them post to one node, half as fast again as blocks take them.
+// Batches must stay full, and no payment may be refused, let go, or overtaken for long.
 func TestOverloadLeavesNoAcceptedPaymentBehind(t *testing.T) {
 	t.Parallel()
 	const validators, maxBatch, tick, overload, longest = 60, 1 << 16 / 60 / 2, 50 * time.Millisecond, 30 * time.Second, 6 * time.Second
@@ -19,28 +19,31 @@ func TestOverloadLeavesNoAcceptedPaymentBehind(t *testing.T) {
 			*payment
 			at time.Duration
 		}
-		n, waiting, sender := w.nodes[0].process, map[int]sent{}, 0
+		n, waiting, sender, paid := w.nodes[0].process, map[int]sent{}, 0, 0
 		var worst time.Duration
-		for now := time.Duration(0); now < overload; now += tick {
+		for now := time.Duration(0); now < overload || (len(waiting) > 0 && worst <= longest); now += tick {
 			for from, pay := range waiting {
-				if worst = max(worst, now-pay.at); !n.pool.Holds(pay.id) {
+				worst = max(worst, now-pay.at)
+				if next, _ := n.store.HeadNonce(pay.From); next > pay.Nonce {
 					delete(waiting, from)
+					paid++
 				}
 			}
 			for range maxBatch * 3 / 2 * tick / time.Second {
 				sender++
 				from := payingWallets + sender%p.extraWallets
-				if _, busy := waiting[from]; !busy {
+				if _, busy := waiting[from]; !busy && now < overload {
 					nonce, _ := n.store.HeadNonce(w.wallets.keys[from].Public())
 					pay := w.newPaymentFor(from, nonce, longLife)
-					n.submit(pay)
+					w.expect(n.submit(pay), "a payment was refused with %d waiting", len(waiting))
 					waiting[from] = sent{pay, now}
 				}
 			}
 			w.runFor(tick)
 		}
-		t.Logf("longest wait %s, %d payments committed", worst, n.replica.Status().Counters.Payments)
+		t.Logf("longest wait %s, %d payments committed", worst, paid)
 		w.expect(worst <= longest, "an accepted payment waited %s", worst)
+		w.expect(paid >= maxBatch*int(overload/time.Second), "only %d payments committed", paid)
 	})
 	if result.Violation != nil {
 		t.Fatal(result.Violation)

@@ -1,0 +1,124 @@
+package pool
+
+import (
+	"slices"
+	"sync"
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+func TestNeitherARunNorAnOrderTakesWhatTheLedgerWouldFindUntimely(t *testing.T) {
+	r, expired, distant := newRig(t, roomy), pay(1, 0), pay(2, 0)
+	expired.Expires, distant.Expires = 10, 2*3600
+	payments := []chain.Payment{expired, distant, pay(1, 1), pay(2, 0)}
+	r.hand(0, payments...)
+	expect(t, r.cut(20_000, 10), pay(2, 0))
+	_, offered := r.Select(20_000, 10, 10, []ledger.Lot{{Payments: payments}})
+	expect(t, offered, pay(2, 0))
+}
+
+func TestOneSenderMayPostTenThousandBackward(t *testing.T) {
+	r, payments := newRig(t, DefaultLimit(1)), run(1, 0, 10_001)
+	for _, p := range slices.Backward(payments) {
+		r.submit(0, p)
+	}
+	expect(t, r.offers(false), payments...)
+	r.hand(0, r.handOver(0, true)[0]...)
+	expect(t, r.cut(0, 20_000), payments...)
+}
+
+func TestAnExpiredOwedPaymentIsStillKnownButGuardsNoNonce(t *testing.T) {
+	r, brief := newRig(t, roomy), pay(2, 0)
+	brief.Expires = 5
+	r.Reinclude(0, []chain.Payment{brief})
+	r.Prune(6000) // a proposer with a slower clock may still include it
+	for i, c := range []struct {
+		at               chain.Time
+		payment          chain.Payment
+		respends, others bool
+	}{{0, brief, false, false}, {0, pay(2, 0), true, true}, {6000, pay(2, 0), false, true}} {
+		batch := &chain.Batch{Header: chain.BatchHeader{Time: c.at}, Body: chain.AppendEntry(nil, &c.payment, true)}
+		if respends, others := r.CompareWithOwed(batch); respends != c.respends || others != c.others {
+			t.Errorf("case %d: respends %t and others %t", i, respends, others)
+		}
+	}
+}
+
+func TestTheFallbackIsNeitherRationedNorPausedButSkipsSendersWithNoAccount(t *testing.T) {
+	r, owed := newRig(t, roomy), run(1, 0, 900)
+	r.balances[key(1)], r.closed[key(4)] = 0, true
+	r.Pause(true)
+	r.Reinclude(0, append(run(4, 0, 1), owed...))
+	got, _ := r.Select(0, 1000, 0, nil)
+	expect(t, got, owed...)
+}
+
+func TestDrainingAnAccountBuysNoRoomForThePaymentsBehind(t *testing.T) {
+	for _, blockBetween := range []bool{false, true} {
+		r, payments := newRig(t, roomy), run(1, 0, 2000)
+		payments[0].Amount = plenty - 1
+		r.hand(0, payments...)
+		first := r.cut(10_000, 1)
+		if blockBetween {
+			r.balances[key(1)] = 0
+			r.block(10_000, first...)
+		}
+		if got := len(r.cut(10_000, roomy)); got != 2*overdraftsPerSecond {
+			t.Errorf("with a block between (%t), %d overdrafts were spread", blockBetween, got)
+		}
+	}
+}
+
+func TestOpeningsKeepToTheirRateOverTime(t *testing.T) {
+	const seconds, mostEach = 3000, 500
+	r, payee := newRig(t, roomy), key(-2)
+	r.closed[payee] = true
+	r.Prune(0)
+	next := uint64(0)
+	for second := range chain.Time(seconds) {
+		now := 1000 * second
+		for ; next < r.nonces[key(1)]+mostEach; next++ {
+			r.hand(now, chain.Payment{From: key(1), To: payee, Nonce: next, Expires: now.Seconds() + 3000})
+		}
+		cut := r.cut(now, roomy)
+		r.opened += len(cut)
+		r.block(now+1000, cut...)
+	}
+	if want := openingBurst + seconds*openingsPerSecond; r.opened < want-2*mostEach || r.opened > want+2*mostEach {
+		t.Errorf("%d accounts were opened, want about %d", r.opened, want)
+	}
+}
+
+func TestEveryPaymentCommitsOnceUnderConcurrentUse(t *testing.T) {
+	const senders, each = 8, 300
+	r := newRig(t, roomy)
+	var wg sync.WaitGroup
+	for sender := range senders {
+		wg.Go(func() {
+			for _, p := range run(sender, 0, each) {
+				if err := r.post(0, p); err != nil {
+					t.Error(err)
+				}
+				r.hand(0, p)
+				r.why(0, p)
+				if p.Nonce%50 == 0 {
+					r.offers(false)
+					r.handOver(0, true)
+					r.Prune(0)
+				}
+			}
+		})
+	}
+	for committed := 0; committed < senders*each && !t.Failed(); r.Recall(0, r.runs) {
+		cut := r.cut(0, 100)
+		r.block(0, cut...)
+		committed += len(cut)
+	}
+	wg.Wait()
+	r.Prune(0)
+	if s := r.Stats(); s.Waiting+s.Posted+s.Owned != 0 {
+		t.Errorf("some are left: %+v", s)
+	}
+}
