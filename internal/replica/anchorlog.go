@@ -125,13 +125,13 @@ func (r *Replica) hearAnchorLog(p *peer, m *wire.Message) {
 		}
 	}
 	if m.Summary != nil {
-		r.shun(p, &p.forgedLog, r.takeSummary(m.Summary, nil))
+		r.net.Shun(p, &r.forgedLog, r.takeSummary(m.Summary, nil))
 	}
 	if r.now < r.awaitsBridge && r.anchor.Len() < r.bridgeTo {
 		return
 	}
 	if err := r.extendAnchorLog(m.Entries); !errors.Is(err, anchor.ErrGap) {
-		r.shun(p, &p.forgedLog, err)
+		r.net.Shun(p, &r.forgedLog, err)
 	}
 }
 

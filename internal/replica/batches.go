@@ -4,9 +4,6 @@ import (
 	"math"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/peer/wire"
-	"harbor.example/kestrel/internal/replica/chainstate"
-	"harbor.example/kestrel/internal/replica/peers"
 )
 
 // held returns the highest batch that this node holds on the way to what it expects to commit.
@@ -26,22 +23,6 @@ func (r *Replica) held() uint64 {
 		return valid.Header.Tip.Seq // it will be proposed again, and others must then find its batch
 	}
 	return tip.Seq
-}
-
-// onBatch takes a whole batch from a peer that was asked for it, or once from its proposer.
-func (r *Replica) onBatch(p *peer, m *wire.Message) {
-	ref := m.Batch.Header.Ref()
-	b := r.chain.Batch(ref.ID)
-	mayWait := b.Stage == chainstate.Checking && len(m.Batch.Body) <= int(b.Header.Count)*chain.EntrySize
-	if (b.Stage != chainstate.Missing && !mayWait) || b.Header.Count == 0 {
-		return
-	}
-	if p.Answered(peers.Question{Kind: wire.WantBatch, Batch: ref.ID}) {
-		r.counters.BatchesPulled++
-	} else if m.Proposal == nil || !r.spread.Receiver.TakeWhole(p.Key, m.Proposal.Vote().Position, ref) {
-		return
-	}
-	r.checkWhole(ref, m.Batch.Body)
 }
 
 // packed returns a batch in the shortest form that a peer with so many anchored accounts can read.

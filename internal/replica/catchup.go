@@ -18,7 +18,7 @@ func (r *Replica) runCatchUp() {
 		Fork: r.fork, Set: set, Tips: []chain.BatchRef{r.height.wanted, r.carryGoal()}, Through: r.carryThrough(),
 		Awaited: r.awaited, Backers: r.backersOf, Locked: r.lockedTip(), Accounts: r.cfg.Store.AnchoredAccounts(),
 		End: r.carryEnd(), Wallets: r.cfg.Store.HeadSize(), Votes: set.Has(r.self),
-		Follower: !set.Has(r.self) && !r.joining, DiskFull: r.upkeep.Disk().Full,
+		Follower: !set.Has(r.self) && !r.net.Joining(), DiskFull: r.upkeep.Disk().Full,
 	})
 	if work.Commits != nil {
 		r.verifyCommits(work.Commits)
@@ -107,7 +107,7 @@ func (r *Replica) verifyCommits(answer *catchup.Commits) {
 	}); end >= 0 {
 		certs = certs[:end]
 	}
-	r.verifyCertificates(r.peers[answer.From], certs, func(good []chain.Certificate) {
+	r.verifyCertificates(r.net.Find(answer.From), certs, func(good []chain.Certificate) {
 		r.commit(good...)
 		r.catchUp.CommitsDone()
 	})
@@ -126,7 +126,7 @@ func (r *Replica) verifyCertificates(p *peer, certs []chain.Certificate, done fu
 			}
 		}
 		return func() {
-			r.complain(p, err)
+			r.net.Complain(p, err)
 			done(certs)
 		}
 	})
@@ -142,13 +142,6 @@ func (r *Replica) onHeaders(headers []chain.Header) {
 	}
 }
 
-func (r *Replica) onBatchHeaders(headers []chain.BatchHeader) {
-	for _, header := range r.catchUp.OnBatchHeaders(headers, r.carryLacks()) {
-		r.chain.Note(header)
-		r.carryChanged()
-	}
-}
-
 func (r *Replica) onPiece(p *peer, piece *store.SnapshotPiece) {
 	snapshot := r.catchUp.OnPiece(p.Peer, piece)
 	if snapshot == nil {
@@ -157,7 +150,7 @@ func (r *Replica) onPiece(p *peer, piece *store.SnapshotPiece) {
 	r.jobs.Beside(func() func() {
 		err := snapshot.Accept(piece)
 		return func() {
-			r.complain(p, err)
+			r.net.Complain(p, err)
 			r.catchUp.PieceChecked(snapshot, piece.Index, err == nil)
 		}
 	})

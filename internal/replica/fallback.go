@@ -79,17 +79,6 @@ func (r *Replica) compareWithFallback(ref chain.BatchRef) (reset.Comparison, boo
 	return reset.Comparison{}, false
 }
 
-// onParted takes the parts of a message that answer the fallback's requests.
-func (r *Replica) onParted(p *peer, m *wire.Message) {
-	r.orphans.OnHeaders(p.Key, m.BatchHeaders)
-	if m.Batch != nil && len(m.Batch.Body) <= int(m.Batch.Header.Count)*chain.EntrySize && r.orphans.OnBatch(p.Key, m.Batch.Header.ID()) {
-		r.checker.CheckOrphan(m.Batch, func(err error) {
-			r.complain(p, err)
-			r.orphans.BatchChecked(p.Key, m.Batch, err)
-		})
-	}
-}
-
 // serveParted answers a request of a peer's fallback.
 func (r *Replica) serveParted(p *peer, want wire.Want) {
 	if want.Kind == wire.WantOrphanHeaders {

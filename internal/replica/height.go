@@ -131,10 +131,10 @@ func (r *Replica) enterHeight() {
 	r.carryChanged()
 	r.dropOldProposals()
 	r.markSeenRegistrations()
-	for _, p := range r.connected {
+	for _, p := range r.net.Connected() {
 		r.hearStatus(p)
-		early := p.early
-		p.early = nil
+		early := p.Early
+		p.Early = nil
 		for _, vote := range early {
 			r.onVote(p, vote)
 		}

@@ -5,8 +5,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
-	"harbor.example/kestrel/internal/replica/gather"
-	"harbor.example/kestrel/internal/replica/overlay"
+	"harbor.example/kestrel/internal/replica/network"
 )
 
 const (
@@ -16,29 +15,45 @@ const (
 	newsHeartbeat    = 100 * time.Millisecond
 	// heartbeatGap slows the two above in a large set, where heartbeats would feed the stall.
 	heartbeatGap = 2500 * time.Microsecond
-	// reconnectEvery stops a flood from working out a new set for each registration.
-	reconnectEvery = 250 * time.Millisecond
 )
 
-// links is what a node last told its peers, and whom it keeps links to.
+// links is what a node last told its peers.
 type links struct {
-	wanted    map[chain.Key]bool
-	cursors   [4]uint64
-	connected chain.Time
-	told      wire.Status
-	toldAt    chain.Time
-	overlay   *overlay.Overlay
-	gatherer  *gather.Gatherer
-	// member says that peers keep links to this node, and gathered that it has lately sent by way of collectors.
-	member, gathered bool
-	pings            pings
+	told   wire.Status
+	toldAt chain.Time
+	pings  pings
+}
+
+func (r *Replica) openNetwork() {
+	r.net = network.New(network.Config{
+		ChainID: r.chainID, Key: r.cfg.Key, Verifier: r.cfg.Verifier, GatherFrom: r.cfg.GatherFrom,
+		Links: r.cfg.Env, Clock: &r.clock, Table: r.table, Jobs: r.jobs, Log: r.cfg.Log, SetAt: r.anchor.SetAt, Deliver: r.Receive,
+		Round: func() network.Round {
+			return network.Round{Set: r.height.set, Height: r.height.number, Began: max(r.height.due, r.height.roundBegan)}
+		},
+		Seed: func() chain.Hash { return r.anchor.Seed(r.fork, r.height.setCursor) },
+		Greet: func(p *peer) {
+			r.net.Send(p.Key, r.heartbeat())
+			r.askForSurvey(p)
+		},
+		Resend: func() { r.broadcast(r.heartbeat()) },
+	})
+}
+
+// linkedSets are the set that pending registrations would bring, the present one, and those that hold what a reset would need.
+func (r *Replica) linkedSets() network.Cursors {
+	checkpoint := r.anchor.Checkpoint()
+	holders := checkpoint.SetCursor
+	if r.carrying() {
+		holders = r.carryOrigin().Cursor
+	}
+	return network.Cursors{r.anchor.Registrations(), r.height.setCursor, checkpoint.Cursor, holders}
 }
 
 func (r *Replica) keepLinks() {
-	r.connectAhead()
+	r.net.Want(r.linkedSets())
 	stalled := r.reached(r.height.due.Add(stalledHeartbeat))
-	r.dropIndirect(r.links.overlay.Tick(r.now, stalled || r.height.round() > 0))
-	r.runGatherer()
+	r.net.Step(stalled || r.height.round() > 0)
 	r.ping()
 	period, told := quietHeartbeat, &r.links.told
 	switch {
@@ -52,37 +67,6 @@ func (r *Replica) keepLinks() {
 	}
 }
 
-// connectAhead links to the present set, to the one that pending registrations
-// would bring, and to those that hold what a reset would need.
-func (r *Replica) connectAhead() {
-	checkpoint := r.anchor.Checkpoint()
-	holders := checkpoint.SetCursor
-	if r.carrying() {
-		holders = r.carryOrigin().Cursor
-	}
-	// The newest comes first, since it has each key's newest address.
-	cursors := [4]uint64{r.anchor.Registrations(), r.height.setCursor, checkpoint.Cursor, holders}
-	if (r.links.wanted != nil && cursors == r.links.cursors) || !r.every(&r.links.connected, reconnectEvery) {
-		return
-	}
-	r.links.cursors, r.links.wanted = cursors, map[chain.Key]bool{}
-	var peers []chain.Validator
-	member := false
-	for _, cursor := range cursors {
-		for _, v := range r.anchor.SetAt(cursor).Members() {
-			member = member || v.Key == r.self
-			if v.Key != r.self && !r.links.wanted[v.Key] {
-				r.links.wanted[v.Key] = true
-				peers = append(peers, v)
-			}
-		}
-	}
-	r.links.member = member
-	r.cfg.Env.Connect(peers)
-	r.links.gatherer.Want(peers)
-	r.dropIndirect(r.links.overlay.Want(r.now, peers, member))
-}
-
 // heartbeat re-sends this height's latest votes, since a link may have lost them.
 func (r *Replica) heartbeat() *wire.Message {
 	return &wire.Message{Status: r.wireStatus(), Votes: r.height.mine}
@@ -93,7 +77,7 @@ func (r *Replica) broadcast(m *wire.Message) {
 		m.Status = r.wireStatus()
 	}
 	r.links.told, r.links.toldAt = *m.Status, r.now
-	r.cfg.Env.Broadcast(m)
+	r.net.Broadcast(m)
 }
 
 func (r *Replica) wireStatus() *wire.Status {

@@ -51,15 +51,15 @@ func (k knownBatches) Between(ancestor, tip chain.BatchRef) ([]chain.BatchRef, c
 func (r *Replica) stepOrphans() {
 	out := r.orphans.Step(reset.Input{
 		Now: r.now, Head: r.chain.Head(), Final: r.chain.Final(), Partial: r.reportIsPartial(), Published: r.chain.Published() == r.chain.Head(),
-		Oldest: r.chain.Oldest().Tip.Seq, Level: r.ledgerAtTip(), Owed: r.cfg.Pool.Owed(), Peers: min(len(r.connected), r.height.set.Len()),
+		Oldest: r.chain.Oldest().Tip.Seq, Level: r.ledgerAtTip(), Owed: r.cfg.Pool.Owed(), Peers: min(len(r.net.Connected()), r.height.set.Len()),
 		Borrowing: r.catchUp.Borrowing(),
 	})
 	r.reached(out.Wake)
 	if out.Report != nil {
-		r.cfg.Env.Broadcast(&wire.Message{Report: out.Report}) // it must not put off the heartbeat, which re-sends votes
+		r.net.Broadcast(&wire.Message{Report: out.Report}) // it must not put off the heartbeat, which re-sends votes
 	}
 	for _, ask := range out.Asks {
-		r.cfg.Env.Send(ask.To, &wire.Message{Want: &ask.Want})
+		r.net.Send(ask.To, &wire.Message{Want: &ask.Want})
 	}
 	for _, check := range out.Checks {
 		r.checkOrphans(check)
@@ -82,7 +82,7 @@ func (r *Replica) stepOrphans() {
 func (r *Replica) announceReset() {
 	m := &wire.Message{Report: r.orphans.Report(r.reportIsPartial(), false)}
 	// In a large set only the first to switch send the entries, since each copy reaches everyone.
-	told := r.inLargeSet() && slices.ContainsFunc(r.connected, func(p *peer) bool { return p.Status.Fork == r.fork })
+	told := r.net.InLargeSet() && slices.ContainsFunc(r.net.Connected(), func(p *peer) bool { return p.Status.Fork == r.fork })
 	if r.cfg.Relay && !told {
 		m.Entries = r.anchor.Entries(max(r.anchor.Len(), relayedTail)-relayedTail, relayedTail)
 	}
@@ -91,7 +91,7 @@ func (r *Replica) announceReset() {
 	for range wholeReports {
 		if p := r.table.Pick(func(p *peers.Peer) bool { return !slices.Contains(sent, p) }); p != nil {
 			sent = append(sent, p)
-			r.cfg.Env.Send(p.Key, whole)
+			r.net.Send(p.Key, whole)
 		}
 	}
 }
@@ -102,11 +102,11 @@ func (r *Replica) onReport(p *peer, report wire.Report) {
 	if p.Indirect {
 		report.Serves = wire.Span{} // batches can't come that way
 	}
-	r.complain(p, r.orphans.OnReport(p.Key, &report, r.now))
+	r.net.Complain(p, r.orphans.OnReport(p.Key, &report, r.now))
 }
 
 func (r *Replica) checkOrphans(check reset.Check) {
-	p, fork := r.peers[check.From], r.fork
+	p, fork := r.net.Find(check.From), r.fork
 	r.verifyCertificates(p, check.Certificates, func(good []chain.Certificate) {
 		for i := range good {
 			r.learnOrphan(&good[i])

@@ -40,7 +40,7 @@ func (r *Replica) onProposal(p *peer, m *wire.Message) {
 			return
 		}
 		if !r.cfg.Verifier.Verify(vote.Claim(r.chainID, proposer)) {
-			r.shun(p, &p.forgedBulk, fmt.Errorf("proposal at %s is not signed by its proposer", vote.Position))
+			r.net.Shun(p, &r.forgedBulk, fmt.Errorf("proposal at %s is not signed by its proposer", vote.Position))
 			return
 		}
 		prop = r.keepProposal(m.Proposal, proposer)
@@ -49,7 +49,7 @@ func (r *Replica) onProposal(p *peer, m *wire.Message) {
 		r.accuse(p, prop.proposer, prop.vote, vote)
 	} else if m.Shard != nil {
 		toAll, err := r.spread.Receiver.OnShard(p.Key, vote.Position, m)
-		r.shun(p, &p.forgedBulk, err)
+		r.net.Shun(p, &r.forgedBulk, err)
 		r.sendToAll(toAll)
 	}
 }
@@ -74,7 +74,7 @@ func (r *Replica) keepProposal(p *wire.Proposal, proposer chain.Key) *proposal {
 	r.proposals[prop.vote.Position] = prop
 	r.cfg.Log.Debug("proposal", "at", prop.vote.Position, "mine", proposer == r.self, "bytes", p.Shards.Size)
 	if proposer != r.self {
-		r.peer(proposer).noteSigned(prop.vote)
+		r.net.Peer(proposer).NoteSigned(prop.vote)
 	}
 	parent := r.chain.Head()
 	if p.Header.Height > r.height.number {
@@ -117,7 +117,7 @@ func (r *Replica) reviewProposal() {
 		return // the registrations are on their way, and are no reason to refuse
 	}
 	if err != nil {
-		r.complain(r.peer(prop.proposer), err)
+		r.net.Complain(r.net.Peer(prop.proposer), err)
 		prop.review = consensus.Refuse
 		return
 	}
@@ -129,7 +129,7 @@ func (r *Replica) reviewProposal() {
 		return
 	}
 	prop.reviewing = true
-	r.verifyCertificates(r.peer(prop.proposer), []chain.Certificate{*evidence}, func(good []chain.Certificate) {
+	r.verifyCertificates(r.net.Peer(prop.proposer), []chain.Certificate{*evidence}, func(good []chain.Certificate) {
 		prop.review = consensus.Accept
 		switch {
 		case len(good) == 0 || r.height != h:

@@ -37,7 +37,7 @@ func (r *Replica) custodyHeard() proving.Words {
 	if own := r.custody(); own != nil {
 		words.Heard = append(words.Heard, anchor.Custodian{Key: r.self, Custody: *own})
 	}
-	for _, p := range r.connected {
+	for _, p := range r.net.Connected() {
 		if s := &p.Status; s.Custody != nil && s.Fork == r.fork && !p.Guest() {
 			words.Heard = append(words.Heard, anchor.Custodian{Key: p.Key, Custody: *s.Custody})
 		}

@@ -7,8 +7,8 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/reclog"
-	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/anchorcopy"
+	"harbor.example/kestrel/internal/replica/bars"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/headstate"
 	"harbor.example/kestrel/internal/replica/jobs"
@@ -48,8 +48,8 @@ type Replica struct {
 	height    *height
 	proposals map[chain.Position]*proposal
 
-	peers     map[chain.Key]*peer
-	connected []*peer
+	// forgedLog have sent a bad piece of the anchor's log, and forgedBulk a bad announcement or shard.
+	forgedLog, forgedBulk bars.List
 	transfers
 	spread spread.Machines
 
@@ -93,68 +93,11 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.spreadPayments()
 		r.prove()
 		r.keepLinks()
-		r.followSets()
+		r.net.FollowSets()
 		r.judgeState()
 	}
-	r.sendAsks()
+	r.net.SendAsks()
 	return r.clock.Take(), r.jobs.Err()
-}
-
-// Receive takes a peer's message. The anchor's entries come first, since they
-// may be what makes sense of the rest.
-func (r *Replica) Receive(from chain.Key, m *wire.Message) {
-	p := r.hear(from, m.Status)
-	if p == nil || r.jobs.Err() != nil {
-		return
-	}
-	if r.cfg.Relay && !r.shuns(p.forgedLog) {
-		r.hearAnchorLog(p, m)
-	}
-	if m.Status != nil {
-		r.hearStatus(p)
-	}
-	if m.Envelope != nil {
-		r.onEnvelope(p, m.Envelope)
-	}
-	if len(m.Bulletins) > 0 {
-		r.links.gatherer.Receive(r.now, from, m)
-	}
-	r.onPing(p, m)
-	if r.start.Hear(r.now, from, m); !r.chainIsOpen() {
-		return
-	}
-	if m.Report != nil {
-		r.onReport(p, *m.Report)
-	}
-	if len(m.Commits) > 0 {
-		r.catchUp.OnCommits(p.Peer, m.Commits)
-	}
-	if m.Valid != nil {
-		r.onValid(p, m.Valid)
-	}
-	for _, vote := range m.Votes[:min(len(m.Votes), earlyVotesKept)] {
-		r.onVote(p, vote)
-	}
-	if !r.shuns(p.forgedBulk) {
-		if r.onSpread(p, m); m.Proposal != nil && m.Part == nil && m.Bundle == nil {
-			r.onProposal(p, m)
-		}
-	}
-	if m.Batch != nil {
-		r.onBatch(p, m)
-	}
-	r.onHeaders(m.Headers)
-	r.onBatchHeaders(m.BatchHeaders)
-	r.onParted(p, m)
-	if m.Piece != nil {
-		r.onPiece(p, m.Piece)
-	}
-	if m.Survey != nil {
-		r.onSurvey(p, m.Survey)
-	}
-	if m.Want != nil {
-		r.serve(p, *m.Want)
-	}
 }
 
 // Anchor returns this node's copy of the anchor's log.

@@ -69,7 +69,7 @@ func (r *Replica) showLock() {
 		h.lockShownFor, h.lockShownAt = wish, 0
 	}
 	if r.every(&h.lockShownAt, showLockEvery) {
-		r.cfg.Env.Send(proposer, &wire.Message{Valid: h.valid})
+		r.net.Send(proposer, &wire.Message{Valid: h.valid})
 	}
 }
 
@@ -126,7 +126,7 @@ func (r *Replica) pullRound() {
 		if p.Status.Valid > rank {
 			return true
 		}
-		newest := r.peers[p.Key].newest
+		newest := r.net.Find(p.Key).Newest
 		return lacksProposal && newest != nil && newest.Compare(prevote) >= 0 && !newest.Value.IsZero() && newest.Round == round
 	}})
 }
@@ -141,7 +141,7 @@ func (r *Replica) onValid(p *peer, cert *chain.Certificate) {
 	}
 	if err := r.checkNext(cert.Header); err != nil {
 		if !errors.Is(err, anchor.ErrUnseen) {
-			r.complain(p, err)
+			r.net.Complain(p, err)
 		}
 		return
 	}
@@ -164,11 +164,11 @@ func (r *Replica) ping() {
 }
 
 func (r *Replica) onPing(p *peer, m *wire.Message) {
-	if (m.Ping == 0 && m.Pong == 0) || !r.height.set.Has(p.Key) {
+	if !r.height.set.Has(p.Key) {
 		return
 	}
 	if m.Ping != 0 {
-		r.cfg.Env.Send(p.Key, &wire.Message{Pong: m.Ping})
+		r.net.Send(p.Key, &wire.Message{Pong: m.Ping})
 	}
 	r.links.pings.Answered(r.height.set, r.self, p.Key, m.Pong, r.now)
 }

@@ -67,7 +67,7 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 		})
 		return
 	default:
-		r.complain(p, fmt.Errorf("unknown kind of request %d", want.Kind))
+		r.net.Complain(p, fmt.Errorf("unknown kind of request %d", want.Kind))
 		return
 	}
 	m.Status = r.wireStatus()
@@ -76,7 +76,7 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 
 func (r *Replica) serveWaiting(whole *chain.Batch) {
 	for _, key := range r.waiting.Take(r.now, whole.Header.ID()) {
-		if p := r.peers[key]; p != nil && r.budget.Allows(p.Peer) {
+		if p := r.net.Find(key); p != nil && r.budget.Allows(p.Peer) {
 			r.answer(p, &wire.Message{Batch: whole})
 		}
 	}
@@ -84,7 +84,7 @@ func (r *Replica) serveWaiting(whole *chain.Batch) {
 
 func (r *Replica) answer(p *peer, m *wire.Message) {
 	r.budget.Spend(p.Peer, m)
-	r.cfg.Env.Send(p.Key, m)
+	r.net.Send(p.Key, m)
 }
 
 func (r *Replica) serveCommits(p *peer, want wire.Want) {

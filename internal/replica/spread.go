@@ -56,13 +56,13 @@ func (r *Replica) planner() spread.Planner {
 
 func (r *Replica) sendEach(sends []spread.Send) {
 	for _, send := range sends {
-		r.cfg.Env.Send(send.To, send.Message)
+		r.net.Send(send.To, send.Message)
 	}
 }
 
 func (r *Replica) sendToAll(m *wire.Message) {
 	if m != nil {
-		r.cfg.Env.Broadcast(m)
+		r.net.Broadcast(m)
 	}
 }
 
@@ -84,42 +84,6 @@ func (r *Replica) runAndSend(job spread.SendJob) {
 			r.sendEach(out.ToEach)
 		}
 	})
-}
-
-// onSpread takes what a message has of payments, runs and parts.
-func (r *Replica) onSpread(p *peer, m *wire.Message) {
-	var toAll *wire.Message
-	var job spread.Job
-	var err error
-	switch {
-	case m.Part != nil:
-		toAll, job, err = r.spread.Receiver.OnPart(p.Key, m)
-	case m.Bundle != nil:
-		toAll, job, err = r.spread.Runs.OnBundle(p.Key, m)
-	case len(m.Run) > 0:
-		r.spread.Runs.OnRun(p.Key, m)
-	case len(m.Checked) > 0:
-		r.spread.Runs.OnChecked(p.Key, m.Checked)
-	case len(m.Handed) > 0:
-		r.complain(p, r.spread.Owner.OnHanded(p.Key, m.Handed))
-	case len(m.Payments) > 0:
-		r.complain(p, r.spread.Tray.OnOffer(p.Key, m.Payments))
-	case len(m.Pulled) > 0:
-		r.counters.RunsPulled += uint64(r.spread.Runs.OnPulled(p.Key, m.Pulled))
-	case len(m.Lacks) > 0:
-		r.spread.Runs.OnLacks(p.Key, m.Lacks)
-	case len(m.WantRuns) > 0:
-		r.spread.Runs.Serve(p.Key, m.WantRuns, func(answer *wire.Message) bool {
-			allowed := r.budget.Allows(p.Peer)
-			if allowed {
-				r.answer(p, answer)
-			}
-			return allowed
-		})
-	}
-	r.shun(p, &p.forgedBulk, err)
-	r.sendToAll(toAll)
-	r.runBeside(job)
 }
 
 func (r *Replica) checkRebuiltBodies() {

@@ -40,7 +40,7 @@ func (r *Replica) openStartUp() {
 	r.start = startup.New(startup.Config{
 		ChainID: r.chainID, Self: r.self, Verifier: r.cfg.Verifier, Challenge: r.cfg.Challenge,
 		BlockInterval: r.cfg.Genesis.BlockInterval, Epoch: r.cfg.Genesis.Epoch, Log: r.cfg.Log,
-		SetAt: r.anchor.SetAt, SettledAt: r.settledAt, Linked: r.linkedKeys, Unstarted: r.unstarted,
+		SetAt: r.anchor.SetAt, SettledAt: r.settledAt, Linked: r.net.Keys, Unstarted: r.unstarted,
 	}, r.record)
 	if foreign := r.signer.Foreign(); foreign != nil {
 		r.cfg.Log.Error("found a foreign signing record", "cause", foreign)
@@ -72,14 +72,6 @@ func (r *Replica) settledAt(fork chain.Fork) chain.Height {
 	return max(forkBlock.Height, r.anchor.Checkpoint().Height)
 }
 
-func (r *Replica) linkedKeys(yield func(chain.Key) bool) {
-	for _, p := range r.connected {
-		if !yield(p.Key) {
-			return
-		}
-	}
-}
-
 // startUp comes first in a Step, so that the Durable lane saves its marks ahead of any signature that they allow.
 // It reports whether the rest of the replica can run.
 func (r *Replica) startUp() bool {
@@ -97,10 +89,10 @@ func (r *Replica) startUp() bool {
 		r.updateSigner(func() error { return r.signer.Mark(*marks) }, func() {})
 	}
 	for _, key := range out.Ask {
-		r.table.Ask(r.peers[key].Peer, out.Question)
+		r.table.Ask(r.net.Find(key).Peer, out.Question)
 	}
 	for _, key := range out.Unheard {
-		r.cfg.Env.Send(key, &wire.Message{Unheard: true})
+		r.net.Send(key, &wire.Message{Unheard: true})
 	}
 	if out.Need != "" {
 		r.cfg.Env.Request(r.anchor.Request(out.Need, r.cfg.Key))
@@ -124,7 +116,7 @@ func (r *Replica) askForSurvey(p *peer) {
 }
 
 func (r *Replica) surveyFor(p *peer, challenge chain.Hash) *wire.Survey {
-	return r.start.Answer(r.startUpView(), p.Key, challenge, p.newest)
+	return r.start.Answer(r.startUpView(), p.Key, challenge, p.Newest)
 }
 
 func (r *Replica) onSurvey(p *peer, survey *wire.Survey) {

@@ -108,7 +108,7 @@ func (r *Replica) Status() Status {
 		Deadline: r.anchor.NextDeadline(), Counters: r.counters,
 	}
 	r.describeStartUp(&s)
-	for _, p := range r.connected {
+	for _, p := range r.net.Connected() {
 		if !p.Indirect {
 			s.Linked = append(s.Linked, p.Key)
 		}
@@ -118,7 +118,7 @@ func (r *Replica) Status() Status {
 		if v.Key == r.self {
 			s.Stake = v.Stake
 			s.StakeByFork[r.fork] += v.Stake
-		} else if p := r.peers[v.Key]; p != nil && p.Up {
+		} else if p := r.net.Find(v.Key); p != nil && p.Up {
 			s.StakeByFork[p.Status.Fork] += v.Stake
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"harbor.example/kestrel/internal/replica/alarm"
 	"harbor.example/kestrel/internal/replica/catchup"
 	"harbor.example/kestrel/internal/replica/checker"
+	"harbor.example/kestrel/internal/replica/network"
 	"harbor.example/kestrel/internal/replica/peers"
 )
 
@@ -12,10 +13,7 @@ import (
 type transfers struct {
 	clock alarm.Alarm
 	table *peers.Table
-	// followed are the cursors of the sets whose stake the table counts.
-	followed *[4]uint64
-	// joining says that the registrations read so far give this node a seat.
-	joining bool
+	net   *network.Network
 
 	catchUp *catchup.Machine
 	budget  *catchup.Budget
@@ -25,7 +23,7 @@ type transfers struct {
 }
 
 func (r *Replica) openTransfers() {
-	r.proposals, r.peers = map[chain.Position]*proposal{}, map[chain.Key]*peer{}
+	r.proposals = map[chain.Position]*proposal{}
 	r.clock.Set(r.now)
 	r.table = peers.New(r.self, &r.clock, r.cfg.Seed)
 	r.catchUp = catchup.New(catchup.Config{
@@ -37,6 +35,5 @@ func (r *Replica) openTransfers() {
 	r.lender = catchup.NewLender(&r.clock)
 	r.openSpreading()
 	r.openChecker()
-	r.openOverlay()
-	r.openGatherer()
+	r.openNetwork()
 }

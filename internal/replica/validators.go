@@ -25,20 +25,20 @@ func (r *Replica) Validators() []Voter {
 	set := r.height.set
 	voters := make([]Voter, set.Len())
 	for i, v := range set.Members() {
-		p := r.peers[v.Key]
+		p := r.net.Find(v.Key)
 		voters[i] = Voter{Key: v.Key, Stake: v.Stake, Linked: v.Key == r.self || (p != nil && p.Up)}
 		if p != nil && !p.Up {
 			voters[i].LostAt = p.Heard
 		}
-		voters[i].OutOfSight = v.Address == "" && !voters[i].Linked && !r.links.member
+		voters[i].OutOfSight = v.Address == "" && !voters[i].Linked && !r.net.Member()
 		voters[i].FreeToSign = (v.Key == r.self && r.voting()) || (p != nil && p.Status.Voting)
 		switch {
 		case v.Key == r.self && len(r.height.mine) > 0:
 			voters[i].LastVote = r.height.number
 		case v.Key == r.self && r.voting():
 			voters[i].LastVote = r.chain.Head().Height
-		case p != nil && p.newest != nil && p.newest.Fork == r.fork:
-			voters[i].LastVote = p.newest.Height
+		case p != nil && p.Newest != nil && p.Newest.Fork == r.fork:
+			voters[i].LastVote = p.Newest.Height
 		}
 	}
 	if cert := r.chain.HeadCert(); cert != nil && cert.Header.Fork == r.fork && cert.Header.SetHash == set.Hash() {

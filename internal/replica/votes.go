@@ -10,7 +10,7 @@ import (
 const earlyVotesKept = 4
 
 func (r *Replica) onVote(p *peer, vote chain.Vote) {
-	p.noteSigned(vote)
+	p.NoteSigned(vote)
 	h := r.height
 	switch {
 	case vote.Fork == r.fork && vote.Height == h.number:
@@ -22,8 +22,8 @@ func (r *Replica) onVote(p *peer, vote chain.Vote) {
 				r.accuse(p, p.Key, *earlier, vote)
 			}
 		}
-	case (vote.Fork > r.fork || (vote.Fork == r.fork && vote.Height > h.number)) && !slices.Contains(p.early, vote):
-		p.early = append(p.early[max(len(p.early)+1-earlyVotesKept, 0):], vote)
+	case (vote.Fork > r.fork || (vote.Fork == r.fork && vote.Height > h.number)) && !slices.Contains(p.Early, vote):
+		p.Early = append(p.Early[max(len(p.Early)+1-earlyVotesKept, 0):], vote)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 	"harbor.example/kestrel/internal/peer/shard"
 )
 
-// A Message holds any mix of parts, so that a status rides along with a vote.
+// A Message has a Subject, news that rides along, or both.
 type Message struct {
 	Status   *Status      `json:"status,omitempty"`
 	Votes    []chain.Vote `json:"votes,omitempty"`

@@ -10,7 +10,6 @@
 package gather
 
 import (
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/bars"
 )
 
 const (
@@ -63,8 +63,8 @@ type Gatherer struct {
 	waiting  []arrival
 	checking bool
 	queued   map[chain.Key]int
-	// barred has the links that brought a forgery, and until when their bulletins are ignored.
-	barred map[chain.Key]chain.Time
+	// barred has the links that brought a forgery, and whose bulletins are ignored.
+	barred bars.List
 
 	bundles  [audiences][]wire.Bulletin
 	bundleAt chain.Time
@@ -72,7 +72,7 @@ type Gatherer struct {
 
 // New returns a Gatherer that knows no validators.
 func New(cfg Config) *Gatherer {
-	return &Gatherer{cfg: cfg, self: cfg.Key.Public(), queued: map[chain.Key]int{}, barred: map[chain.Key]chain.Time{}}
+	return &Gatherer{cfg: cfg, self: cfg.Key.Public(), queued: map[chain.Key]int{}}
 }
 
 // Keys choose their own group and audience, which can only make those a little busier.
@@ -91,7 +91,7 @@ func (g *Gatherer) Want(peers []chain.Validator) {
 		g.senders[wire.TagOf(v.Key)] = s
 		g.members[audienceOf(v.Key)] = append(g.members[audienceOf(v.Key)], v.Key)
 	}
-	maps.DeleteFunc(g.barred, func(key chain.Key, _ chain.Time) bool { return g.senders[wire.TagOf(key)] == nil })
+	g.barred.LiftWhere(func(key chain.Key) bool { return g.senders[wire.TagOf(key)] == nil })
 }
 
 // Carries reports whether a message is small enough to be a bulletin, and not one that all are waiting for.

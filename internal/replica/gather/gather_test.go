@@ -124,7 +124,7 @@ func TestForgeryIsBlamedOnItsLinkAndHidesNothing(t *testing.T) {
 	if g.Receive(h.now, h.key(1), &wire.Message{Bulletins: []wire.Bulletin{h.post(0, 2)[0].Message.Bulletins[0]}}); g.NextCheck() != nil {
 		t.Fatal("the forger's link is still heard")
 	}
-	if g.Want(nil); len(g.barred) > 0 {
+	if g.Want(nil); g.barred.Len() > 0 {
 		t.Error("a forger is remembered after it has left the set")
 	}
 }

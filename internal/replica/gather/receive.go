@@ -46,7 +46,7 @@ type arrival struct {
 
 // Receive takes a peer's bulletins: a bundle, or the peer's own to be collected.
 func (g *Gatherer) Receive(now chain.Time, link chain.Key, m *wire.Message) {
-	if peer := g.senders[wire.TagOf(link)]; peer == nil || peer.key != link || now < g.barred[link] {
+	if peer := g.senders[wire.TagOf(link)]; peer == nil || peer.key != link || g.barred.Has(now, link) {
 		return
 	}
 	for _, b := range m.Bulletins {
@@ -120,8 +120,9 @@ type Opened struct {
 func (g *Gatherer) Checked(now chain.Time, c *Check) (opened []Opened, forgers []chain.Key) {
 	g.checking = false
 	for _, a := range c.arrivals {
-		if a.forged && now >= g.barred[a.link] {
-			g.barred[a.link], forgers = now.Add(barredFor), append(forgers, a.link)
+		if a.forged && !g.barred.Has(now, a.link) {
+			g.barred.Add(now, a.link, barredFor)
+			forgers = append(forgers, a.link)
 		}
 		if a.message == nil {
 			continue

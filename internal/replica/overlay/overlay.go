@@ -18,6 +18,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/bars"
 )
 
 const (
@@ -69,8 +70,8 @@ type Overlay struct {
 	raised, stalled chain.Time
 	// common pays for passing envelopes on, commonSpare for their spare hops, and ownSpare for this node's.
 	common, commonSpare, ownSpare budget
-	// barred has the links that brought a forgery, and until when their envelopes are ignored.
-	barred map[chain.Key]chain.Time
+	// barred has the links that brought a forgery, and whose envelopes are ignored.
+	barred bars.List
 }
 
 // A validator is one that this node wants a link to.
@@ -99,7 +100,7 @@ type via struct {
 
 // New returns an overlay with no links.
 func New(cfg Config) *Overlay {
-	return &Overlay{cfg: cfg, self: cfg.Key.Public(), linked: map[chain.Key]bool{}, barred: map[chain.Key]chain.Time{}}
+	return &Overlay{cfg: cfg, self: cfg.Key.Public(), linked: map[chain.Key]bool{}}
 }
 
 // Want names the validators to reach, in place of the last list, and says whether this node is one.
@@ -149,7 +150,7 @@ func (o *Overlay) LinkDown(now chain.Time, key chain.Key) {
 		return
 	}
 	delete(o.linked, key)
-	delete(o.barred, key)
+	o.barred.Lift(key)
 	o.links = slices.DeleteFunc(o.links, func(other chain.Key) bool { return other == key })
 	if v := o.find(key); v != nil {
 		v.unlinkedAt, o.unlinked = now, append(o.unlinked, v)

@@ -30,7 +30,7 @@ type Opened struct {
 // Receive takes an envelope that came over a link. An error is the fault of that link.
 func (o *Overlay) Receive(now chain.Time, link chain.Key, e *wire.Envelope) (opened Opened, err error) {
 	from := o.find(e.From)
-	if from == nil || !o.linked[link] || now < o.barred[link] || !e.Stamp.Fresh(now) {
+	if from == nil || !o.linked[link] || o.barred.Has(now, link) || !e.Stamp.Fresh(now) {
 		return opened, nil
 	}
 	if len(e.Content) > maxContent || len(e.For) > maxAddressees || len(e.Served) > len(e.For) {
@@ -53,7 +53,7 @@ func (o *Overlay) Receive(now chain.Time, link chain.Key, e *wire.Envelope) (ope
 	if seen == nil || opens || passes || seen.signature != e.Signature {
 		claim := e.Claim(o.cfg.ChainID)
 		if (seen == nil || claim.Digest != seen.digest || claim.Signature != seen.signature) && !o.cfg.Verifier.Verify(claim) {
-			o.barred[link] = now.Add(barredFor)
+			o.barred.Add(now, link, barredFor)
 			return opened, fmt.Errorf("an envelope is not signed by validator %s", e.From)
 		}
 		if seen == nil {

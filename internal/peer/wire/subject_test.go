@@ -1,0 +1,37 @@
+package wire
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+)
+
+// A field that is added to Message with no subject would never reach a handler.
+func TestEachFieldIsOneSubjectOrRidesAlong(t *testing.T) {
+	news := []string{"Status", "Votes", "Unheard", "Summary", "Entries"}
+	details := []string{"Shard", "Relay", "After", "Audiences"}
+	seen := map[Subject]bool{}
+	for _, field := range reflect.VisibleFields(reflect.TypeFor[Message]()) {
+		if slices.Contains(news, field.Name) || slices.Contains(details, field.Name) {
+			continue
+		}
+		var m Message
+		value := reflect.ValueOf(&m).Elem().FieldByIndex(field.Index)
+		switch value.Kind() {
+		case reflect.Pointer:
+			value.Set(reflect.New(field.Type.Elem()))
+		case reflect.Slice:
+			value.Set(reflect.MakeSlice(field.Type, 1, 1))
+		case reflect.Int64:
+			value.SetInt(1)
+		}
+		about := slices.Collect(m.Subjects())
+		if len(about) != 1 {
+			t.Fatalf("a message with only %s has subjects %v", field.Name, about)
+		}
+		seen[about[0]] = true
+	}
+	if len(seen) != int(subjects) {
+		t.Errorf("fields make %d of the %d subjects", len(seen), subjects)
+	}
+}

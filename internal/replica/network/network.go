@@ -1,0 +1,187 @@
+// Package network owns a node's links: whom it keeps them to, who is up, and which way each message goes.
+// A message may go straight, through others to a validator with no link, or by way of a large set's collectors.
+// The rest of the node sees only peers and their messages.
+package network
+
+import (
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/alarm"
+	"harbor.example/kestrel/internal/replica/gather"
+	"harbor.example/kestrel/internal/replica/jobs"
+	"harbor.example/kestrel/internal/replica/overlay"
+	"harbor.example/kestrel/internal/replica/peers"
+)
+
+// reconnectEvery stops a flood from working out a new set for each registration.
+const reconnectEvery = 250 * time.Millisecond
+
+// Links are the sockets, as in replica.Env.
+type Links interface {
+	Send(to chain.Key, m *wire.Message)
+	SendAll(to []chain.Key, m *wire.Message)
+	Broadcast(m *wire.Message)
+	Connect(peers []chain.Validator)
+}
+
+// Config is all that the network may touch.
+type Config struct {
+	ChainID  chain.Hash
+	Key      chain.Signer
+	Verifier chain.Verifier
+	// GatherFrom is as in replica.Config.
+	GatherFrom int
+
+	Links Links
+	Clock *alarm.Alarm
+	Table *peers.Table
+	Jobs  *jobs.Runner
+	Log   *slog.Logger
+	SetAt func(cursor uint64) *chain.Set
+	// Round describes the present round, and Seed draws its collectors.
+	Round func() Round
+	Seed  func() chain.Hash
+	// Greet is called for a peer that has come up.
+	Greet func(*Peer)
+	// Deliver takes a message that came through others.
+	Deliver func(from chain.Key, m *wire.Message)
+	// Resend says that collectors may have lost what this node sent.
+	Resend func()
+}
+
+// A Round is the one that the node votes in.
+type Round struct {
+	Set    *chain.Set
+	Height chain.Height
+	// Began is when it began, or when its block was due if that is later.
+	Began chain.Time
+}
+
+// Cursors name the sets to keep links to. The newest comes first, since it has each key's newest address.
+type Cursors [4]uint64
+
+// A Network routes messages.
+type Network struct {
+	cfg       Config
+	self      chain.Key
+	peers     map[chain.Key]*Peer
+	connected []*Peer
+	overlay   *overlay.Overlay
+	gatherer  *gather.Gatherer
+
+	// wanted are the members of the sets at cursors, as of connectedAt.
+	wanted      map[chain.Key]bool
+	cursors     Cursors
+	connectedAt chain.Time
+	// followed are the cursors of the sets whose stake the table counts.
+	followed *Cursors
+	// gathered says that this node has lately sent by way of collectors.
+	member, joining, gathered bool
+}
+
+// New returns a network with no links.
+func New(cfg Config) *Network {
+	dice := rand.New(rand.NewPCG(cfg.Table.Draw(), 0))
+	return &Network{
+		cfg: cfg, self: cfg.Key.Public(), peers: map[chain.Key]*Peer{},
+		overlay: overlay.New(overlay.Config{ChainID: cfg.ChainID, Key: cfg.Key, Verifier: cfg.Verifier, Dice: dice}),
+		gatherer: gather.New(gather.Config{
+			ChainID: cfg.ChainID, Key: cfg.Key, Verifier: cfg.Verifier,
+			Serves: func(key chain.Key) bool { return cfg.Table.Serves(cfg.Table.Get(key)) },
+		}),
+	}
+}
+
+func (n *Network) now() chain.Time { return n.cfg.Clock.Now() }
+
+// Want keeps links to the members of some sets.
+func (n *Network) Want(cursors Cursors) {
+	if (n.wanted != nil && cursors == n.cursors) || !n.cfg.Clock.Every(&n.connectedAt, reconnectEvery) {
+		return
+	}
+	n.cursors, n.wanted, n.member = cursors, map[chain.Key]bool{}, false
+	var others []chain.Validator
+	for _, cursor := range cursors {
+		for _, v := range n.cfg.SetAt(cursor).Members() {
+			if v.Key == n.self {
+				n.member = true
+			} else if !n.wanted[v.Key] {
+				n.wanted[v.Key] = true
+				others = append(others, v)
+			}
+		}
+	}
+	n.cfg.Links.Connect(others)
+	n.gatherer.Want(others)
+	n.drop(n.overlay.Want(n.now(), others, n.member))
+}
+
+// FollowSets has the table count the stake of the sets that this node keeps links to.
+func (n *Network) FollowSets() {
+	if n.followed != nil && *n.followed == n.cursors {
+		return
+	}
+	n.followed = new(n.cursors)
+	sets := make([]*chain.Set, len(n.cursors))
+	for i, cursor := range n.cursors {
+		sets[i] = n.cfg.SetAt(cursor)
+	}
+	n.cfg.Table.Follow(sets...)
+	n.joining = sets[0].Has(n.self)
+	maps.DeleteFunc(n.peers, func(key chain.Key, p *Peer) bool { return !p.Up && !n.wanted[key] })
+}
+
+// Member reports that peers keep links to this node.
+func (n *Network) Member() bool { return n.member }
+
+// Joining reports that the registrations read so far give this node a seat.
+func (n *Network) Joining() bool { return n.joining }
+
+// Step does what is due for messages that go through others. stalled says that blocks are late.
+func (n *Network) Step(stalled bool) {
+	n.drop(n.overlay.Tick(n.now(), stalled))
+	n.stepGatherer()
+}
+
+// Up notes a new link.
+func (n *Network) Up(key chain.Key) {
+	n.overlay.LinkUp(n.now(), key)
+	n.up(key, false)
+}
+
+// up may turn a direct peer into an indirect one, or back. An indirect peer's small messages travel
+// through others. It counts for presence and statuses, but is never pulled from or made a relay.
+func (n *Network) up(key chain.Key, indirect bool) {
+	p := n.Peer(key)
+	if !p.Up {
+		n.connected = append(n.connected, p)
+	}
+	p.Peer = n.cfg.Table.Up(key, indirect)
+	n.cfg.Greet(p)
+}
+
+// Down notes a lost link.
+func (n *Network) Down(key chain.Key) {
+	n.overlay.LinkDown(n.now(), key)
+	p := n.peers[key]
+	if p == nil {
+		return
+	}
+	n.cfg.Table.Down(key)
+	n.connected = slices.DeleteFunc(n.connected, func(other *Peer) bool { return other == p })
+	if p.Guest() {
+		delete(n.peers, key)
+	}
+}
+
+func (n *Network) drop(lost []chain.Key) {
+	for _, key := range lost {
+		n.Down(key)
+	}
+}

@@ -1,0 +1,50 @@
+package network
+
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/overlay"
+)
+
+// Send goes through others to a peer that has no link.
+func (n *Network) Send(to chain.Key, m *wire.Message) {
+	if n.overlay.Indirect(to) {
+		n.sendHops(n.overlay.Send(n.now(), to, m))
+	} else {
+		n.cfg.Links.Send(to, m)
+	}
+}
+
+// Broadcast reaches every peer, linked or not.
+func (n *Network) Broadcast(m *wire.Message) {
+	if !n.postBulletin(m) {
+		n.cfg.Links.Broadcast(m)
+	}
+	n.sendHops(n.overlay.Broadcast(n.now(), m))
+}
+
+// SendAsks sends the requests that the table has made.
+func (n *Network) SendAsks() {
+	for _, ask := range n.cfg.Table.TakeAsks() {
+		n.Send(ask.To, &wire.Message{Want: &ask.Want})
+	}
+}
+
+func (n *Network) sendHops(hops []overlay.Hop) {
+	for _, hop := range hops {
+		n.Send(hop.Link, &wire.Message{Envelope: hop.Envelope})
+	}
+}
+
+// OnEnvelope passes an envelope on, or delivers what it holds for this node.
+func (n *Network) OnEnvelope(p *Peer, e *wire.Envelope) {
+	opened, err := n.overlay.Receive(n.now(), p.Key, e)
+	n.Complain(p, err)
+	n.sendHops(opened.Hops)
+	if opened.Arrived {
+		n.up(e.From, true)
+	}
+	if opened.Message != nil {
+		n.cfg.Deliver(e.From, opened.Message)
+	}
+}

@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/chainstate"
+	"harbor.example/kestrel/internal/replica/peers"
+	"harbor.example/kestrel/internal/replica/spread"
+)
+
+// Receive takes a peer's message. The news that rides along comes first, since it may be what makes sense of the rest.
+func (r *Replica) Receive(from chain.Key, m *wire.Message) {
+	p := r.net.Hear(from, m.Status)
+	if p == nil || r.jobs.Err() != nil {
+		return
+	}
+	r.hearNews(p, m)
+	for subject := range m.Subjects() {
+		if r.heeds(p, subject) {
+			r.onSubject(p, subject, m)
+		}
+	}
+}
+
+func (r *Replica) hearNews(p *peer, m *wire.Message) {
+	if r.cfg.Relay && !r.forgedLog.Has(r.now, p.Key) {
+		r.hearAnchorLog(p, m)
+	}
+	if m.Status != nil {
+		r.hearStatus(p)
+	}
+	r.start.Hear(r.now, p.Key, m)
+	if r.chainIsOpen() {
+		for _, vote := range m.Votes[:min(len(m.Votes), earlyVotesKept)] {
+			r.onVote(p, vote)
+		}
+	}
+}
+
+// heeds reports whether to look at a subject at all.
+func (r *Replica) heeds(p *peer, subject wire.Subject) bool {
+	switch subject {
+	case wire.AboutEnvelope, wire.AboutBulletins, wire.AboutPing:
+		return true
+	case wire.AboutPart, wire.AboutBundle, wire.AboutRun, wire.AboutChecked, wire.AboutHanded,
+		wire.AboutPayments, wire.AboutPulled, wire.AboutLacks, wire.AboutWantRuns:
+		return r.chainIsOpen() && !r.forgedBulk.Has(r.now, p.Key)
+	}
+	return r.chainIsOpen()
+}
+
+func (r *Replica) onSubject(p *peer, subject wire.Subject, m *wire.Message) {
+	passOn := func(toAll *wire.Message, job spread.Job, err error) {
+		r.net.Shun(p, &r.forgedBulk, err)
+		r.sendToAll(toAll)
+		r.runBeside(job)
+	}
+	switch subject {
+	case wire.AboutEnvelope:
+		r.net.OnEnvelope(p, m.Envelope)
+	case wire.AboutBulletins:
+		r.net.OnBulletins(p, m)
+	case wire.AboutPing:
+		r.onPing(p, m)
+	case wire.AboutReport:
+		r.onReport(p, *m.Report)
+	case wire.AboutCommits:
+		r.catchUp.OnCommits(p.Peer, m.Commits)
+	case wire.AboutRound:
+		r.onRound(p, m)
+	case wire.AboutPart:
+		passOn(r.spread.Receiver.OnPart(p.Key, m))
+	case wire.AboutBundle:
+		passOn(r.spread.Runs.OnBundle(p.Key, m))
+	case wire.AboutRun:
+		r.spread.Runs.OnRun(p.Key, m)
+	case wire.AboutChecked:
+		r.spread.Runs.OnChecked(p.Key, m.Checked)
+	case wire.AboutHanded:
+		r.net.Complain(p, r.spread.Owner.OnHanded(p.Key, m.Handed))
+	case wire.AboutPayments:
+		r.net.Complain(p, r.spread.Tray.OnOffer(p.Key, m.Payments))
+	case wire.AboutPulled:
+		r.counters.RunsPulled += uint64(r.spread.Runs.OnPulled(p.Key, m.Pulled))
+	case wire.AboutLacks:
+		r.spread.Runs.OnLacks(p.Key, m.Lacks)
+	case wire.AboutWantRuns:
+		r.spread.Runs.Serve(p.Key, m.WantRuns, func(answer *wire.Message) bool {
+			allowed := r.budget.Allows(p.Peer)
+			if allowed {
+				r.answer(p, answer)
+			}
+			return allowed
+		})
+	case wire.AboutBatch:
+		r.onBatch(p, m.Batch, nil)
+	case wire.AboutHeaders:
+		r.onHeaders(m.Headers)
+	case wire.AboutBatchHeaders:
+		r.onBatchHeaders(p, m.BatchHeaders)
+	case wire.AboutPiece:
+		r.onPiece(p, m.Piece)
+	case wire.AboutSurvey:
+		r.onSurvey(p, m.Survey)
+	case wire.AboutWant:
+		r.serve(p, *m.Want)
+	}
+}
+
+func (r *Replica) onRound(p *peer, m *wire.Message) {
+	if m.Valid != nil {
+		r.onValid(p, m.Valid)
+	}
+	if m.Proposal == nil {
+		return
+	}
+	if !r.forgedBulk.Has(r.now, p.Key) {
+		r.onProposal(p, m)
+	}
+	if m.Batch != nil {
+		r.onBatch(p, m.Batch, m.Proposal)
+	}
+}
+
+// onBatch offers a whole batch to the chain and to the fallback, since either may have asked for it.
+func (r *Replica) onBatch(p *peer, whole *chain.Batch, cover *wire.Proposal) {
+	ref := whole.Header.Ref()
+	if r.takesBody(p, whole, cover) {
+		r.checkWhole(ref, whole.Body)
+	}
+	if len(whole.Body) <= int(whole.Header.Count)*chain.EntrySize && r.orphans.OnBatch(p.Key, ref.ID) {
+		r.checker.CheckOrphan(whole, func(err error) {
+			r.net.Complain(p, err)
+			r.orphans.BatchChecked(p.Key, whole, err)
+		})
+	}
+}
+
+// takesBody lets the chain have a body from a peer that was asked for it, or once from its proposer.
+func (r *Replica) takesBody(p *peer, whole *chain.Batch, cover *wire.Proposal) bool {
+	ref := whole.Header.Ref()
+	b := r.chain.Batch(ref.ID)
+	mayWait := b.Stage == chainstate.Checking && len(whole.Body) <= int(b.Header.Count)*chain.EntrySize
+	if (b.Stage != chainstate.Missing && !mayWait) || b.Header.Count == 0 {
+		return false
+	}
+	if p.Answered(peers.Question{Kind: wire.WantBatch, Batch: ref.ID}) {
+		r.counters.BatchesPulled++
+		return true
+	}
+	return cover != nil && r.spread.Receiver.TakeWhole(p.Key, cover.Vote().Position, ref)
+}
+
+func (r *Replica) onBatchHeaders(p *peer, headers []chain.BatchHeader) {
+	for _, header := range r.catchUp.OnBatchHeaders(headers, r.carryLacks()) {
+		r.chain.Note(header)
+		r.carryChanged()
+	}
+	r.orphans.OnHeaders(p.Key, headers)
+}
