@@ -23,22 +23,23 @@ The API was built and measured for gateways. Real wallets each connect, post one
 
 ## What a wallet costs
 
-`bench/door --rate 2000 --alone 3000`: one validator on two cores of an otherwise idle AMD EPYC virtual machine. The figures are the whole process's µs for each payment, as the median and range of three runs. About 25 of them are what the node spends when idle.
+`bench/door --rate 2000 --alone 3000`: one validator on two cores of an otherwise idle AMD EPYC virtual machine. The figures are the whole process's µs for each payment, as the median and range of three runs. About 25 of them are what a load of almost no payments costs too.
 
 | | Kept connections | A connection each |
 |---|--:|--:|
-| Before, two calls | 445 (443–484) | 538 (532–571) |
-| After, two calls | 389 (367–396) | 475 (442–482) |
-| One call, sharing only the signatures' check | 332 (310–340) | |
-| **After, one call** | **290 (273–295)** | **384 (363–389)** |
-| Floor: `net/http` with an empty handler, one call | 164 (159–170) | 297 (281–297) |
-| Floor: a goroutine that reads and writes the socket, with no HTTP | 88 (81–93) | 205 (198–206) |
+| Before, two calls | 463 (429–464) | 544 (518–555) |
+| After, two calls | 349 (329–360) | 429 (403–439) |
+| **After, one call** | **256 (254–285)** | **345 (339–373)** |
+| The same at 5,000 a second | 226 (225–244) | 280 (278–305) |
+| Floor: `net/http` with an empty handler, one call | 152 (140–168) | 275 (255–279) |
 
-**The target of 150 µs is missed,** and on this machine an empty `net/http` server misses it too. The wrong guess was that the handler was the cost: in a loop it takes 63 µs for a post and a receipt. But a wallet's request comes to a sleeping thread and cold caches, so the same signature takes 80 µs and a write 20.
+An earlier session, with more running beside it, compared two more things on kept connections. Sharing only the check of signatures cost 332 (310–340), against 290 (273–295) for sharing the whole submission. A goroutine that only reads and writes the socket cost 88 (81–93), against 164 (159–170) for the empty `net/http` server.
 
-Of the 125 µs over the floor, 25 are the idle node's. A profile put about 15 in the signature, and 12 each in JSON, reading the receipt from the log, and the collector. None is worth a second code path.
+**The target of 150 µs is missed,** and on this machine an empty `net/http` server only just reaches it. The wrong guess was that the handler was the cost: in a loop it took 63 µs for a post and a receipt. But a wallet's request comes to a sleeping thread and cold caches, so a lone signature takes 80 µs and a write 20.
 
-Not built: an HTTP server of our own, or fasthttp. It could save at most the 76 µs between the two floors, which still leaves over 200. The waits, streams and evictions also rest on `net/http` noticing that a client has left.
+Of the 100 µs over the floor, a profile put about 15 in the signature, and 12 each in JSON, reading the receipt from the log, and the collector. None is worth a second code path. All of this was measured before senders had owners.
+
+Not built: an HTTP server of our own, or fasthttp. It could save at most the 76 µs between the two floors, which still leaves 180. The waits, streams and evictions also rest on `net/http` noticing that a client has left.
 
 The losers are `alternatives/company-for-signatures-only.patch` and `alternatives/door-floor.patch`.
 
@@ -46,14 +47,14 @@ The losers are `alternatives/company-for-signatures-only.patch` and `alternative
 
 | Calls that wait for payments that don't come | Further cores | Further MB |
 |---|--:|--:|
-| Before, 4,000 | 0.064 | 156 |
-| After, 4,000 | 0.010 | 128 |
-| After, 13,000 | 0.028 | 418 |
+| Before, 4,000 | 0.071 | 157 |
+| After, 4,000 | 0.008 | 127 |
+| After, 13,253 | 0.024 | 484 |
 
-Those are single runs on a shared machine, on real sockets. Its limit was 20,000 open files, so 50,000 have waited only in a test without sockets. At 32 KB each they would take 1.6 GB, in `net/http`'s two goroutines and buffers for each connection.
+Those are medians of three runs, on real sockets. The machine allowed 20,000 open files, so 50,000 have waited only in a test without sockets. At about 35 KB each they would take 1.8 GB, in `net/http`'s two goroutines and buffers for each connection.
 
-The room first looked at the newest waiters first, so that those who linger would hold up nobody. That added about 40 ms to the p99, which belongs to the oldest.
+The room first looked at the newest waiters first, so that those who linger would hold up nobody. The p99, which belongs to the oldest, was then 1.23 s. Oldest first it is 1.14 s, against 1.18 before.
 
 ## Bulk posts
 
-At 200,000 a second on 150 nodes, each gets about ten posts of 130 a second. In that shape a profile put 1.5% of a core in the API, of which the pool and the signatures, which must be checked anyway, are nearly half. The budget for the payments of all nodes is 70% of a core, so nothing was changed. At 40,000 a second on one node the API took 9 µs a payment: 2.8 for the signature, 1.6 in history, 1 in the pool and about 2 in HTTP.
+At 200,000 a second on 150 nodes, each gets about ten posts of 130 a second. In that shape a profile put 1.5% of a core in the API, of which the pool and the signatures, which must be checked anyway, are nearly half. The budget for the payments of all nodes is 70% of a core, so nothing was changed: the whole node took 0.07 core before and after. At 40,000 a second on one node the API took 9 µs a payment: 2.8 for the signature, 1.6 in history, 1 in the pool and about 2 in HTTP.
