@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"math"
-
 	"harbor.example/kestrel/chain"
 )
 
@@ -25,19 +23,11 @@ func (r *Replica) held() uint64 {
 	return tip.Seq
 }
 
-// packed returns a batch in the shortest form that a peer with so many anchored accounts can read.
-func (r *Replica) packed(whole *chain.Batch, accounts uint64) *chain.Batch {
-	if body := r.cfg.Store.PackBody(nil, whole, int(min(accounts, math.MaxInt32))); len(body) < len(whole.Body) {
-		return &chain.Batch{Header: whole.Header, Body: body}
-	}
-	return whole
-}
-
 func (r *Replica) markStored(whole *chain.Batch) {
 	if r.chain.Add(whole.Header) {
 		r.cfg.Log.Debug("batch stored", "seq", whole.Header.Seq)
 		r.cfg.Observer.Stored(whole)
-		r.serveWaiting(whole)
+		r.server.Stored(whole)
 	}
 }
 

@@ -4,14 +4,8 @@ import (
 	"errors"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/codec"
-	"harbor.example/kestrel/internal/base/reclog"
-	"harbor.example/kestrel/internal/replica/chainstate"
+	"harbor.example/kestrel/internal/replica/blocklog"
 )
-
-// A blockRecord is one record of the block log: a commit, a prevote quorum, an
-// orphan's certificate, or with no step just the header of an anchored block.
-type blockRecord = chain.Certificate
 
 // checkNext says why a header can't follow the head, if it can't.
 func (r *Replica) checkNext(header chain.Header) error {
@@ -26,7 +20,7 @@ func (r *Replica) checkNext(header chain.Header) error {
 
 // commit extends the head by verified commit certificates, as far as they follow it.
 func (r *Replica) commit(certs ...chain.Certificate) {
-	var adopted []blockRecord
+	var adopted []blocklog.Record
 	for _, cert := range certs {
 		if r.checkNext(cert.Header) != nil {
 			continue
@@ -38,7 +32,7 @@ func (r *Replica) commit(certs ...chain.Certificate) {
 		adopted = append(adopted, cert)
 	}
 	if len(adopted) > 0 {
-		r.keepBlocks(adopted)
+		r.blockLog.Keep(adopted...)
 		r.enterHeight()
 	}
 }
@@ -51,59 +45,13 @@ func (r *Replica) countCommit(cert *chain.Certificate) {
 	r.cfg.Log.Debug("committed", "fork", cert.Header.Fork, "height", cert.Header.Height, "round", cert.Round, "tip", cert.Header.Tip.Seq)
 }
 
-// keepBlocks adds blocks to the chain. The Durable lane syncs them before any later signature.
-func (r *Replica) keepBlocks(records []blockRecord) {
-	for _, record := range records {
-		r.chain.Keep(chainstate.Block{Header: record.Header, Certified: record.Step == chain.Precommit})
-	}
-	r.saveRecords(records, func(refs []reclog.Ref) {
-		for i, record := range records {
-			r.chain.Saved(record.Header, refs[i])
-		}
-	})
-}
-
-func (r *Replica) saveRecords(records []blockRecord, done func([]reclog.Ref)) {
-	refs := make([]reclog.Ref, len(records))
-	r.jobs.Run(Durable, "save blocks", func() (err error) {
-		for i := range records {
-			if refs[i], err = r.blockLog.Append(codec.Encode(&records[i])); err != nil {
-				return err
-			}
-		}
-		return r.blockLog.Sync()
-	}, func() {
-		if done != nil {
-			done(refs)
-		}
-	})
-}
-
-// commitReader returns a job that reads up to limit commit certificates, and how many it will read.
-func (r *Replica) commitReader(from chain.Height, limit int) (read func() ([]chain.Certificate, error), count int) {
-	var refs []reclog.Ref
-	for b, _ := r.chain.Block(from); b.Saved && b.Certified && len(refs) < limit; b, _ = r.chain.Block(b.Header.Height + 1) {
-		refs = append(refs, b.Ref)
-	}
-	return func() ([]chain.Certificate, error) {
-		certs := make([]chain.Certificate, len(refs))
-		for i, ref := range refs {
-			data, err := r.blockLog.Read(ref)
-			if err == nil {
-				err = codec.Decode(data, &certs[i])
-			}
-			if err != nil {
-				return nil, err
-			}
-		}
-		return certs, nil
-	}, len(refs)
-}
-
 // Certificate returns a function, to be called off the loop, that reads a
 // block's commit certificate. A block learned from the anchor has none.
 func (r *Replica) Certificate(height chain.Height) (read func() (*chain.Certificate, error), ok bool) {
-	readRun, count := r.commitReader(height, 1)
+	if !r.chainIsOpen() {
+		return nil, false
+	}
+	readRun, count := r.blockLog.Commits(height, 1)
 	return func() (*chain.Certificate, error) {
 		certs, err := readRun()
 		if len(certs) == 0 {

@@ -7,6 +7,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/replica/blocklog"
 	"harbor.example/kestrel/internal/replica/catchup"
 	"harbor.example/kestrel/internal/replica/peers"
 )
@@ -133,12 +134,12 @@ func (r *Replica) verifyCertificates(p *peer, certs []chain.Certificate, done fu
 }
 
 func (r *Replica) onHeaders(headers []chain.Header) {
-	var records []blockRecord
+	var records []blocklog.Record
 	for _, header := range r.catchUp.OnHeaders(headers) {
-		records = append(records, blockRecord{Header: header})
+		records = append(records, blocklog.Record{Header: header})
 	}
 	if len(records) > 0 {
-		r.keepBlocks(records)
+		r.blockLog.Keep(records...)
 	}
 }
 

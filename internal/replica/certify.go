@@ -42,7 +42,7 @@ func (r *Replica) certifyQuorums() {
 // propose the locked block again, and after a reset to carry it.
 func (r *Replica) learnValid(cert *chain.Certificate) {
 	if uint64(cert.Round) >= r.height.validRank() {
-		r.saveRecords([]blockRecord{*cert}, nil)
+		r.blockLog.SaveAside(cert)
 		if r.height.set.Has(r.self) {
 			r.jobs.Run(Durable, "signer", func() error { return r.signer.KeepQuorum(cert) }, nil)
 		}

@@ -5,7 +5,6 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/store"
-	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/reset"
 )
 
@@ -77,19 +76,4 @@ func (r *Replica) compareWithFallback(ref chain.BatchRef) (reset.Comparison, boo
 		})
 	}
 	return reset.Comparison{}, false
-}
-
-// serveParted answers a request of a peer's fallback.
-func (r *Replica) serveParted(p *peer, want wire.Want) {
-	if want.Kind == wire.WantOrphanHeaders {
-		r.answer(p, &wire.Message{BatchHeaders: r.orphans.Headers(want.ID)})
-		return
-	}
-	inMemory := r.orphans.Body(want.ID)
-	r.serveFromDisk(p, func(m *wire.Message) (err error) {
-		if m.Batch = inMemory; m.Batch == nil {
-			m.Batch, err = r.cfg.Store.Batch(want.ID)
-		}
-		return err
-	})
 }

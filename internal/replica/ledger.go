@@ -2,6 +2,7 @@ package replica
 
 import (
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/anchorcopy"
 	"harbor.example/kestrel/internal/replica/headstate"
 	"harbor.example/kestrel/internal/replica/jobs"
 )
@@ -33,7 +34,7 @@ func (r *Replica) replaying() bool {
 func (r *Replica) moveLedger() {
 	// An empty node leaves the opening balances unread until it knows that the chain has not moved on from them.
 	// With no word from the anchor it reads them anyway, so that a wrong file is soon reported.
-	unsure := (r.anchor.Len() == 0 && !r.reached(r.began.Add(startPatience))) || (r.carrying() && !r.orphans.Carry().Reported)
+	unsure := (r.anchor.Len() == 0 && !r.reached(r.began.Add(anchorcopy.StartPatience))) || (r.carrying() && !r.orphans.Carry().Reported)
 	if end := r.carryEnd(); end.Seq > 0 || !unsure || r.cfg.Store.Loaded() {
 		r.ledger.FollowTo(end)
 	}

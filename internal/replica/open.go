@@ -4,9 +4,9 @@ import (
 	"fmt"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/replica/anchorcopy"
+	"harbor.example/kestrel/internal/replica/blocklog"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/jobs"
 	"harbor.example/kestrel/internal/replica/signer"
@@ -23,6 +23,7 @@ func Open(cfg Config, now chain.Time) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.openFeed()
 	r.openTransfers()
 	r.openLedger()
 	r.openUpkeep()
@@ -104,39 +105,35 @@ func (r *Replica) loadAnchorLog() (err error) {
 func (r *Replica) loadBlocks() (valid *chain.Certificate, best map[chain.Fork]chain.Position, err error) {
 	best = map[chain.Fork]chain.Position{}
 	var newest *chain.Certificate
-	r.blockLog, err = reclog.Open(r.cfg.Data, reclog.Name{Chain: r.chainID, Log: "blocks"}, r.cfg.SegmentBytes, func(ref reclog.Ref, data []byte) error {
-		var record blockRecord
-		if err := codec.Decode(data, &record); err != nil {
-			return err
-		}
+	cfg := blocklog.Config{ChainID: r.chainID, Dir: r.cfg.Data, SegmentBytes: r.cfg.SegmentBytes, Jobs: r.jobs, Chain: r.chain}
+	r.blockLog, err = blocklog.Open(cfg, func(ref reclog.Ref, record *blocklog.Record) {
 		header := record.Header
 		if header.Fork > r.fork || header.Cursor > r.anchor.Registrations() {
-			return nil // the anchor's log lost its tail, so this is fetched again
+			return // the anchor's log lost its tail, so this is fetched again
 		}
 		if first := r.anchor.Anchored()[0]; header.Fork < first.Fork || header.Height < first.Height {
-			return nil // the summary does not say whether it was anchored
+			return // the summary does not say whether it was anchored
 		}
 		if record.Step != 0 && header.Height > r.settledAt(header.Fork) {
-			r.noteOwnSignature(&record)
+			r.noteOwnSignature(record)
 			if record.Position().Compare(best[header.Fork]) > 0 {
 				best[header.Fork] = record.Position()
 			}
 		}
 		switch {
 		case r.abandoned(header):
-			r.keepOrphan(&record)
+			r.keepOrphan(record)
 		case record.Step == chain.Prevote:
 			if valid == nil || record.Position().Compare(valid.Position()) > 0 {
-				valid = &record
+				valid = record
 			}
 		default:
 			certified := record.Step == chain.Precommit
 			r.chain.Keep(chainstate.Block{Header: header, Ref: ref, Saved: true, Certified: certified})
 			if certified {
-				newest = &record
+				newest = record
 			}
 		}
-		return nil
 	})
 	if err != nil {
 		return nil, nil, err

@@ -124,7 +124,7 @@ func (r *Replica) abandoned(block chain.Header) bool        { return r.orphans.A
 
 func (r *Replica) learnOrphan(cert *chain.Certificate) {
 	if r.orphans.Keep(cert) {
-		r.saveRecords([]blockRecord{*cert}, nil)
+		r.blockLog.SaveAside(cert)
 	}
 }
 

@@ -65,7 +65,7 @@ func (r *Replica) prove() {
 }
 
 func (r *Replica) readProof(blocks proving.Range) {
-	read, count := r.commitReader(blocks.From, blocks.Limit)
+	read, count := r.blockLog.Commits(blocks.From, blocks.Limit)
 	if count == 0 {
 		r.prover.Skipped()
 		return

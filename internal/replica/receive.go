@@ -24,7 +24,7 @@ func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 
 func (r *Replica) hearNews(p *peer, m *wire.Message) {
 	if r.cfg.Relay && !r.forgedLog.Has(r.now, p.Key) {
-		r.hearAnchorLog(p, m)
+		r.net.Shun(p, &r.forgedLog, r.feed.Hear(m.Summary, m.Entries))
 	}
 	if m.Status != nil {
 		r.hearStatus(p)
@@ -85,13 +85,7 @@ func (r *Replica) onSubject(p *peer, subject wire.Subject, m *wire.Message) {
 	case wire.AboutLacks:
 		r.spread.Runs.OnLacks(p.Key, m.Lacks)
 	case wire.AboutWantRuns:
-		r.spread.Runs.Serve(p.Key, m.WantRuns, func(answer *wire.Message) bool {
-			allowed := r.budget.Allows(p.Peer)
-			if allowed {
-				r.answer(p, answer)
-			}
-			return allowed
-		})
+		r.spread.Runs.Serve(p.Key, m.WantRuns, func(answer *wire.Message) bool { return r.server.Offer(p.Peer, answer) })
 	case wire.AboutBatch:
 		r.onBatch(p, m.Batch, nil)
 	case wire.AboutHeaders:

@@ -6,9 +6,9 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/replica/anchorcopy"
 	"harbor.example/kestrel/internal/replica/bars"
+	"harbor.example/kestrel/internal/replica/blocklog"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/headstate"
 	"harbor.example/kestrel/internal/replica/jobs"
@@ -31,17 +31,13 @@ type Replica struct {
 	// Only jobs on the Durable lane write to these three.
 	signer    *signer.Signer
 	anchorLog *anchorcopy.Copy
-	blockLog  *reclog.Log
+	blockLog  *blocklog.Log
 	// record is the signer's record as of the last finished job.
 	record signer.Record
 
 	anchor *anchor.Log
 	fork   chain.Fork
-	// Until awaitsBridge, peers add nothing to a log that is shorter than bridgeTo.
-	awaitsBridge chain.Time
-	bridgeTo     uint64
-	// Until awaitsAnchor, they add nothing to an empty one. It is set when one first tries.
-	awaitsAnchor chain.Time
+	feed   *anchorcopy.Feed
 
 	chain *chainstate.State
 

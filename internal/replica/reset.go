@@ -2,6 +2,7 @@ package replica
 
 import (
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/blocklog"
 )
 
 // relayedTail is enough of the log for a peer that was in step to switch without asking.
@@ -48,7 +49,7 @@ func (r *Replica) keepPublishedOrphan() {
 	if r.chain.Published() == r.chain.Head() {
 		return
 	}
-	read, _ := r.commitReader(r.chain.Published().Height, 1)
+	read, _ := r.blockLog.Commits(r.chain.Published().Height, 1)
 	var certs []chain.Certificate
 	r.jobs.Run(Durable, "read an orphan's certificate", func() (err error) {
 		certs, err = read()
@@ -65,7 +66,7 @@ func (r *Replica) keepPublishedOrphan() {
 func (r *Replica) jumpTo(anchored chain.Header) {
 	r.requireOnChain(anchored)
 	if _, ok := r.chain.Block(anchored.Height); !ok {
-		r.keepBlocks([]blockRecord{{Header: anchored}})
+		r.blockLog.Keep(blocklog.Record{Header: anchored})
 	}
 	r.chain.JumpTo(anchored)
 	r.carryChanged()

@@ -16,9 +16,8 @@ type transfers struct {
 	net   *network.Network
 
 	catchUp *catchup.Machine
-	budget  *catchup.Budget
+	server  *catchup.Server
 	lender  *catchup.Lender
-	waiting catchup.Waiting
 	checker *checker.Checker
 }
 
@@ -31,9 +30,11 @@ func (r *Replica) openTransfers() {
 		Relay: r.cfg.Relay, SnapshotEvery: r.cfg.SnapshotEvery, Log: r.cfg.Log,
 		NewSnapshot: func(block chain.Header) catchup.Snapshot { return r.cfg.Store.NewDownload(block) },
 	})
-	r.budget = catchup.NewBudget(&r.clock)
 	r.lender = catchup.NewLender(&r.clock)
 	r.openSpreading()
 	r.openChecker()
 	r.openNetwork()
+	r.server = catchup.NewServer(catchup.ServerConfig{
+		Clock: &r.clock, Jobs: r.jobs, Peers: r.table, Chain: r.chain, Store: r.cfg.Store, Log: r.cfg.Log, Send: r.net.Send,
+	})
 }

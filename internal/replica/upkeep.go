@@ -22,15 +22,9 @@ func (r *Replica) openUpkeep() {
 		Pruned: func(through chain.Header) {
 			r.cfg.Observer.Pruned(through)
 			r.catchUp.Retrace()
-			forget, err := r.anchorLog.Forget(through.Height)
-			r.saveAnchorLog(forget)
-			if err != nil {
-				r.jobs.Fail(err)
-			}
+			r.feed.Forget(through.Height)
 		},
-		DropBlocks: func(firstKept uint32) {
-			r.jobs.Run(Durable, "prune blocks", func() error { return r.blockLog.DropBefore(firstKept) }, nil)
-		},
+		DropBlocks: func(firstKept uint32) { r.blockLog.DropBefore(firstKept) },
 	})
 }
 

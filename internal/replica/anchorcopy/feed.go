@@ -1,0 +1,162 @@
+package anchorcopy
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"math"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/replica/alarm"
+	"harbor.example/kestrel/internal/replica/jobs"
+)
+
+// leastRetainedBatch is the fewest bytes that a batch counts for against FeedConfig.RetainBytes.
+const leastRetainedBatch = 4 << 10
+
+// bridgePatience is how long a node that should skip to a summary takes entries from the anchor alone. A bridge
+// starts at the log that the node had when it asked, so a peer that added one entry each time would spoil them all.
+const bridgePatience = 30 * time.Second
+
+// StartPatience is how long an empty node leaves it to the anchor to start its log. A peer could
+// start it inside a gap that a restore has left, and the anchor can't lead a node on from there.
+const StartPatience = 2 * time.Second
+
+// FeedConfig is all that a Feed may touch.
+type FeedConfig struct {
+	Copy        *Copy
+	Clock       *alarm.Alarm
+	Jobs        *jobs.Runner
+	Log         *slog.Logger
+	RetainBytes int64
+	// AllAnchored reports that the node has no block past the checkpoint. That must hold for a skip, since a summary does
+	// not say where old forks were cut. A node that reads on gets there at the next proof past its head, or at the next reset.
+	AllAnchored func() bool
+	// Newest returns the number of the newest batch that the node has executed.
+	Newest func() uint64
+	// Extended and Skipped follow a change of the log, once its write is queued.
+	Extended, Skipped func()
+}
+
+// A Feed decides what a Copy takes from the anchor and from peers, and saves it. Nothing else can start a reset.
+type Feed struct {
+	cfg FeedConfig
+	log *anchor.Log
+	// Until awaitsBridge, peers add nothing to a log that is shorter than bridgeTo.
+	awaitsBridge chain.Time
+	bridgeTo     uint64
+	// Until awaitsAnchor, they add nothing to an empty one. It is set when one first tries.
+	awaitsAnchor chain.Time
+}
+
+// NewFeed returns a Feed that waits for nothing yet.
+func NewFeed(cfg FeedConfig) *Feed { return &Feed{cfg: cfg, log: cfg.Copy.Log()} }
+
+// Entries takes a run of the log.
+func (f *Feed) Entries(entries []anchor.Entry) error {
+	save, err := f.cfg.Copy.Extend(entries)
+	if save != nil {
+		// This write is the switch. The lane puts it ahead of any signature for the new fork.
+		f.save(save)
+		f.cfg.Extended()
+	}
+	return err
+}
+
+// Summarized returns the length that a summary must pass to be of use to this node.
+func (f *Feed) Summarized() uint64 {
+	if f.log.Len() == 0 && !f.cfg.AllAnchored() {
+		return math.MaxUint64
+	}
+	return f.cfg.Copy.Summarized()
+}
+
+// Summary takes one from the anchor itself, with its bridge from this node's log if there is one.
+func (f *Feed) Summary(s *anchor.Summary, bridge *anchor.Bridge) error {
+	err := f.takeSummary(s, bridge)
+	if err == nil && f.isAhead(s) && f.farBehind(s) {
+		f.awaitsBridge, f.bridgeTo = f.cfg.Clock.Now().Add(bridgePatience), s.Len()
+	}
+	return err
+}
+
+func (f *Feed) takeSummary(s *anchor.Summary, bridge *anchor.Bridge) error {
+	if !f.isAhead(s) {
+		save, err := f.cfg.Copy.Keep(s)
+		f.save(save)
+		return err
+	}
+	if !f.cfg.AllAnchored() || !f.farBehind(s) {
+		return nil
+	}
+	save, err := f.cfg.Copy.SkipTo(s, bridge)
+	if err != nil {
+		return unlessGap(err) // only the anchor can bridge, and it may have answered for a shorter log
+	}
+	f.save(save)
+	f.cfg.Log.Info("starting from the anchor's summary", "entries", s.Len(), "height", s.Last.Proof.Height)
+	f.cfg.Skipped()
+	return nil
+}
+
+func (f *Feed) isAhead(s *anchor.Summary) bool { return s.Last.Proof != nil && s.Len() > f.log.Len() }
+
+// farBehind reports that this node would keep no receipt from before a summary, and so needs no proof from there.
+func (f *Feed) farBehind(s *anchor.Summary) bool {
+	have := f.cfg.Newest()
+	return f.log.Len() == 0 || have == 0 || s.Last.Proof.Tip.Seq > have+uint64(f.cfg.RetainBytes/leastRetainedBatch)
+}
+
+// Hear takes what a peer relays, and returns an error if that is forged. The summary may be nil.
+func (f *Feed) Hear(summary *anchor.Summary, entries []anchor.Entry) (err error) {
+	now := f.cfg.Clock.Now()
+	if f.log.Len() == 0 && (summary != nil || len(entries) > 0) {
+		f.awaitsAnchor = cmp.Or(f.awaitsAnchor, now.Add(StartPatience))
+		if now < f.awaitsAnchor {
+			return nil
+		}
+	}
+	if summary != nil {
+		err = f.takeSummary(summary, nil)
+	}
+	if now < f.awaitsBridge && f.log.Len() < f.bridgeTo {
+		return err
+	}
+	return cmp.Or(err, unlessGap(f.Entries(entries)))
+}
+
+// Relay returns up to limit entries for a peer, and starts an empty one from the newest
+// summary. One whose part of the log is gone here must ask the anchor.
+func (f *Feed) Relay(from uint64, limit int) (summary *anchor.Summary, entries []anchor.Entry) {
+	if newest := f.cfg.Copy.Newest(); from == 0 && newest != nil {
+		summary, from = newest, newest.Len()
+	}
+	if from >= f.log.First() {
+		entries = f.log.Entries(from, limit)
+	}
+	return summary, entries
+}
+
+// Forget drops what only blocks before a height need.
+func (f *Feed) Forget(oldest chain.Height) {
+	save, err := f.cfg.Copy.Forget(oldest)
+	f.save(save)
+	if err != nil {
+		f.cfg.Jobs.Fail(err)
+	}
+}
+
+func (f *Feed) save(job Job) {
+	if job != nil {
+		f.cfg.Jobs.Run(jobs.Durable, "save the anchor's log", job, nil)
+	}
+}
+
+func unlessGap(err error) error {
+	if errors.Is(err, anchor.ErrGap) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,102 @@
+// Package blocklog keeps certificates and headers on disk, and tells the chain where each block's record is.
+package blocklog
+
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/reclog"
+	"harbor.example/kestrel/internal/replica/chainstate"
+	"harbor.example/kestrel/internal/replica/jobs"
+)
+
+// A Record is a commit, a prevote quorum, an orphan's certificate, or with no step just the header of an anchored block.
+type Record = chain.Certificate
+
+// Config is all that the log may touch.
+type Config struct {
+	ChainID      chain.Hash
+	Dir          disk.Dir
+	SegmentBytes int64
+	Jobs         *jobs.Runner
+	Chain        *chainstate.State
+}
+
+// A Log writes only on the Durable lane, which syncs each record before any later signature.
+type Log struct {
+	cfg   Config
+	files *reclog.Log
+}
+
+// Open passes each saved record to visit, oldest first.
+func Open(cfg Config, visit func(reclog.Ref, *Record)) (*Log, error) {
+	files, err := reclog.Open(cfg.Dir, reclog.Name{Chain: cfg.ChainID, Log: "blocks"}, cfg.SegmentBytes, func(ref reclog.Ref, data []byte) error {
+		var record Record
+		if err := codec.Decode(data, &record); err != nil {
+			return err
+		}
+		visit(ref, &record)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Log{cfg, files}, nil
+}
+
+// Keep adds blocks to the chain, and saves them.
+func (l *Log) Keep(records ...Record) {
+	for _, record := range records {
+		l.cfg.Chain.Keep(chainstate.Block{Header: record.Header, Certified: record.Step == chain.Precommit})
+	}
+	l.save(records, func(refs []reclog.Ref) {
+		for i, record := range records {
+			l.cfg.Chain.Saved(record.Header, refs[i])
+		}
+	})
+}
+
+// SaveAside saves a certificate that adds no block to the chain.
+func (l *Log) SaveAside(cert *chain.Certificate) { l.save([]Record{*cert}, func([]reclog.Ref) {}) }
+
+func (l *Log) save(records []Record, done func([]reclog.Ref)) {
+	refs := make([]reclog.Ref, len(records))
+	l.cfg.Jobs.Run(jobs.Durable, "save blocks", func() (err error) {
+		for i := range records {
+			refs[i], err = l.files.Append(codec.Encode(&records[i]))
+			if err != nil {
+				return err
+			}
+		}
+		return l.files.Sync()
+	}, func() { done(refs) })
+}
+
+// Commits returns a function, to be called off the loop, that reads up to limit commit certificates, and how many it will read.
+func (l *Log) Commits(from chain.Height, limit int) (read func() ([]chain.Certificate, error), count int) {
+	var refs []reclog.Ref
+	for b, _ := l.cfg.Chain.Block(from); b.Saved && b.Certified && len(refs) < limit; b, _ = l.cfg.Chain.Block(b.Header.Height + 1) {
+		refs = append(refs, b.Ref)
+	}
+	return func() ([]chain.Certificate, error) {
+		certs := make([]chain.Certificate, len(refs))
+		for i, ref := range refs {
+			data, err := l.files.Read(ref)
+			if err == nil {
+				err = codec.Decode(data, &certs[i])
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		return certs, nil
+	}, len(refs)
+}
+
+// DropBefore deletes the segments before one.
+func (l *Log) DropBefore(segment uint32) {
+	l.cfg.Jobs.Run(jobs.Durable, "prune blocks", func() error { return l.files.DropBefore(segment) }, nil)
+}
+
+// Close releases the files.
+func (l *Log) Close() error { return l.files.Close() }

@@ -1,0 +1,133 @@
+package catchup
+
+import (
+	"errors"
+	"log/slog"
+	"math"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/alarm"
+	"harbor.example/kestrel/internal/replica/chainstate"
+	"harbor.example/kestrel/internal/replica/jobs"
+	"harbor.example/kestrel/internal/replica/peers"
+)
+
+// Shelf is the part of store.Store that peers read.
+type Shelf interface {
+	Batch(id chain.Hash) (*chain.Batch, error)
+	PackBody(buf []byte, batch *chain.Batch, known int) []byte
+	Piece(height, index uint64) (*store.SnapshotPiece, error)
+}
+
+// ServerConfig is all that a Server may touch.
+type ServerConfig struct {
+	Clock *alarm.Alarm
+	Jobs  *jobs.Runner
+	Peers *peers.Table
+	Chain chainstate.Reader
+	Store Shelf
+	Log   *slog.Logger
+	Send  func(to chain.Key, m *wire.Message)
+}
+
+// A Server sends answers within a Budget, and reads those that are on disk.
+type Server struct {
+	cfg     ServerConfig
+	budget  *Budget
+	waiting Waiting
+}
+
+// NewServer returns a Server with nothing spent.
+func NewServer(cfg ServerConfig) *Server { return &Server{cfg: cfg, budget: NewBudget(cfg.Clock)} }
+
+// Allows reports whether to look at a peer's request at all.
+func (s *Server) Allows(p *peers.Peer) bool { return s.budget.Allows(p) }
+
+// Answer sends an answer, and counts it.
+func (s *Server) Answer(p *peers.Peer, m *wire.Message) {
+	s.budget.Spend(p, m)
+	s.cfg.Send(p.Key, m)
+}
+
+// Offer is Answer if the budget allows it, and reports whether it did.
+func (s *Server) Offer(p *peers.Peer, m *wire.Message) bool {
+	allowed := s.Allows(p)
+	if allowed {
+		s.Answer(p, m)
+	}
+	return allowed
+}
+
+// Batch answers a WantBatch, now or when the batch is stored.
+func (s *Server) Batch(p *peers.Peer, want wire.Want) {
+	if !s.cfg.Chain.Batch(want.ID).OnDisk() {
+		s.waiting.Add(s.cfg.Clock.Now(), p.Key, want.ID)
+		return
+	}
+	s.FromDisk(p, func(m *wire.Message) (err error) {
+		m.Batch, err = s.cfg.Store.Batch(want.ID)
+		if err == nil && want.Count > 0 {
+			m.Batch = s.packed(m.Batch, want.Count)
+		}
+		return err
+	})
+}
+
+// packed returns a batch in the shortest form that a peer with so many anchored accounts can read.
+func (s *Server) packed(whole *chain.Batch, accounts uint64) *chain.Batch {
+	if body := s.cfg.Store.PackBody(nil, whole, int(min(accounts, math.MaxInt32))); len(body) < len(whole.Body) {
+		return &chain.Batch{Header: whole.Header, Body: body}
+	}
+	return whole
+}
+
+// Stored sends a batch to the peers that asked for it too soon.
+func (s *Server) Stored(whole *chain.Batch) {
+	for _, key := range s.waiting.Take(s.cfg.Clock.Now(), whole.Header.ID()) {
+		if p := s.cfg.Peers.Get(key); p != nil {
+			s.Offer(p, &wire.Message{Batch: whole})
+		}
+	}
+}
+
+// Orphan answers a WantOrphan from disk, unless the fallback has the batch in memory.
+func (s *Server) Orphan(p *peers.Peer, id chain.Hash, inMemory *chain.Batch) {
+	s.FromDisk(p, func(m *wire.Message) (err error) {
+		m.Batch = inMemory
+		if inMemory == nil {
+			m.Batch, err = s.cfg.Store.Batch(id)
+		}
+		return err
+	})
+}
+
+// Piece answers a WantPiece for a snapshot.
+func (s *Server) Piece(p *peers.Peer, want wire.Want) {
+	s.FromDisk(p, func(m *wire.Message) (err error) {
+		m.Piece, err = s.cfg.Store.Piece(want.From, want.Count)
+		return err
+	})
+}
+
+// FromDisk has a job fill in an answer, once the budget has room for a read.
+func (s *Server) FromDisk(p *peers.Peer, read func(*wire.Message) error) {
+	end := s.budget.BeginRead(p)
+	if end == nil {
+		s.budget.Queue(p, func() { s.FromDisk(p, read) })
+		return
+	}
+	s.cfg.Jobs.Beside(func() func() {
+		m := &wire.Message{}
+		err := read(m)
+		return func() {
+			end()
+			if err == nil {
+				s.Answer(p, m)
+			} else if !errors.Is(err, store.ErrNotFound) {
+				s.cfg.Log.Warn("could not read what a peer asked for", "peer", p.Key, "cause", err)
+			}
+		}
+	})
+}

@@ -1,0 +1,50 @@
+package catchup_test
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/catchup"
+	"harbor.example/kestrel/internal/replica/chainstate/chainstatetest"
+	"harbor.example/kestrel/internal/replica/jobs/jobstest"
+	"harbor.example/kestrel/internal/replica/peers/peerstest"
+)
+
+// A halvingShelf holds one batch, and packs it to half its size.
+type halvingShelf struct {
+	catchup.Shelf
+	whole *chain.Batch
+}
+
+func (s halvingShelf) Batch(chain.Hash) (*chain.Batch, error)          { return s.whole, nil }
+func (s halvingShelf) PackBody(_ []byte, b *chain.Batch, _ int) []byte { return b.Body[:len(b.Body)/2] }
+
+func TestABatchIsSentOnceStoredAndPackedOnlyOnRequest(t *testing.T) {
+	made, known := chainstatetest.New(1)
+	net, queue := peerstest.New(1, 1), jobstest.New()
+	whole := &chain.Batch{Header: made.Batches[1], Body: make([]byte, 10)}
+	var sizes []int
+	server := catchup.NewServer(catchup.ServerConfig{
+		Clock: net.Clock, Jobs: queue.Runner, Peers: net.Table, Chain: known, Store: halvingShelf{whole: whole}, Log: slog.New(slog.DiscardHandler),
+		Send: func(_ chain.Key, m *wire.Message) { sizes = append(sizes, len(m.Batch.Body)) },
+	})
+	ask := func(accounts uint64) {
+		server.Batch(net.Get(peerstest.Key(1)), wire.Want{Kind: wire.WantBatch, ID: whole.Header.ID(), Count: accounts})
+		queue.Drain()
+	}
+	ask(0)
+	if len(sizes) > 0 {
+		t.Fatal("it sent a batch that it had not stored")
+	}
+	known.Store(whole.Header)
+	server.Stored(whole)
+	server.Stored(whole)
+	ask(0)
+	ask(7)
+	if !slices.Equal(sizes, []int{10, 10, 5}) {
+		t.Errorf("it sent bodies of %v bytes", sizes)
+	}
+}
