@@ -17,7 +17,7 @@ func (r *Replica) held() uint64 {
 	if prop := r.proposalAt(r.height.round()); prop != nil && prop.fresh && r.chain.Holds(prop.signed.Header.Tip) {
 		return tip.Seq + 1
 	}
-	if valid := r.height.valid; valid != nil && r.chain.Holds(valid.Header.Tip) {
+	if valid := r.height.evidence.Valid(); valid != nil && r.chain.Holds(valid.Header.Tip) {
 		return valid.Header.Tip.Seq // it will be proposed again, and others must then find its batch
 	}
 	return tip.Seq

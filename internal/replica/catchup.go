@@ -17,7 +17,7 @@ func (r *Replica) runCatchUp() {
 	set := r.height.set
 	work := r.catchUp.Step(catchup.Goal{
 		Fork: r.fork, Set: set, Tips: []chain.BatchRef{r.height.wanted, r.carryGoal()}, Through: r.carryThrough(),
-		Awaited: r.awaited, Backers: r.backersOf, Locked: r.lockedTip(), Accounts: r.cfg.Store.AnchoredAccounts(),
+		Awaited: r.awaited, Backers: r.backersOf, Locked: r.height.evidence.ValidTip(), Accounts: r.cfg.Store.AnchoredAccounts(),
 		End: r.carryEnd(), Wallets: r.cfg.Store.HeadSize(), Votes: set.Has(r.self),
 		Follower: !set.Has(r.self) && !r.net.Joining(), DiskFull: r.upkeep.Disk().Full,
 	})
@@ -51,13 +51,6 @@ func (r *Replica) doom(tip, invalid chain.BatchRef) {
 	case invalid.Seq <= r.anchor.Checkpoint().Tip.Seq:
 		r.jobs.Fail(fmt.Errorf("batch %s is anchored but invalid: a quorum is faulty, or this node's ledger is damaged", invalid.ID))
 	}
-}
-
-func (r *Replica) lockedTip() chain.BatchRef {
-	if r.height.valid == nil {
-		return chain.BatchRef{}
-	}
-	return r.height.valid.Header.Tip
 }
 
 // carryThrough returns the end of the carry, unless a vote waits for a batch that is off its way.
@@ -97,7 +90,8 @@ func (r *Replica) backersOf(ref chain.BatchRef) func(*peers.Peer) bool {
 			return false
 		}
 		vote, voted := h.tally.Cast(i, chain.Position{Fork: r.fork, Height: h.number, Round: h.round(), Step: chain.Prevote})
-		return voted && h.candidates[vote.Value].Tip == ref
+		block, _ := h.evidence.Candidate(vote.Value)
+		return voted && block.Tip == ref
 	}
 }
 

@@ -32,11 +32,7 @@ func (r *Replica) checkWhole(ref chain.BatchRef, body []byte) {
 // isInPlay reports that the present round may yet commit a batch, or that a quorum has prevoted for it.
 func (r *Replica) isInPlay(ref chain.BatchRef) bool {
 	prop := r.proposalAt(r.height.round())
-	return (prop != nil && prop.signed.Header.Tip == ref) || r.hasQuorum(ref)
-}
-
-func (r *Replica) hasQuorum(ref chain.BatchRef) bool {
-	return r.height.valid != nil && r.height.valid.Header.Tip == ref
+	return (prop != nil && prop.signed.Header.Tip == ref) || r.height.evidence.Backs(ref)
 }
 
 // nearlyChecked reports that no more than a lot's work is left on a batch that is all here.

@@ -3,8 +3,8 @@ package replica
 import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/consensus"
+	"harbor.example/kestrel/internal/replica/evidence"
 	"harbor.example/kestrel/internal/replica/pace"
-	"harbor.example/kestrel/internal/replica/peers"
 )
 
 // A height is the block being agreed on: the one after the head.
@@ -23,17 +23,14 @@ type height struct {
 	// machine is nil for a fork block, which has one valid value and so no rounds.
 	machine   *consensus.Machine
 	forkBlock chain.Header
-	// candidates are the blocks that could follow the head, by hash.
-	candidates map[chain.Hash]chain.Header
-	valid      *chain.Certificate
+	evidence  *evidence.Book
 	// wanted is the tip that the machine is waiting to have checked.
 	wanted chain.BatchRef
 
 	// mine are this node's latest votes. The slice is replaced, never changed.
-	mine       []chain.Vote
-	resent     bool
-	signing    bool
-	certifying map[chain.Ballot]bool
+	mine    []chain.Vote
+	resent  bool
+	signing bool
 	// proposed is one more than the last round that this node began a proposal for.
 	proposed uint64
 	// tipRefused means that a proposal to move the tip has failed at this height.
@@ -44,16 +41,6 @@ type height struct {
 	slowRounds int
 	// plain says that the batch goes whole, since even confirmed runs have just failed.
 	plain bool
-	// accused has each witness and suspect checked, and with no witness each one proven.
-	accused   map[[2]chain.Key]bool
-	pullRound peers.Request
-	// Peers have claimed a prevote quorum of rank claimed, and voted for a block in the round before backed.
-	claimed, backed uint64
-	// showing has the peers whose prevote quorum is being checked, or was bad.
-	showing map[chain.Key]bool
-	// This node last sent its own to the proposer of lockShownFor.
-	lockShownFor chain.Round
-	lockShownAt  chain.Time
 }
 
 func (h *height) round() chain.Round {
@@ -68,13 +55,6 @@ func (h *height) wish() chain.Round {
 		return 0
 	}
 	return h.machine.Wish()
-}
-
-func (h *height) validRank() uint64 {
-	if h.valid == nil {
-		return 0
-	}
-	return uint64(h.valid.Round) + 1
 }
 
 func (r *Replica) rotaAt(number chain.Height) chain.Rota {
@@ -112,27 +92,36 @@ func (r *Replica) enterHeight() {
 	h := &height{
 		number: r.chain.Head().Height + 1, setCursor: r.chain.Head().Cursor, unseeded: r.anchor.Len() == 0,
 		due: due, began: r.now, roundBegan: r.now,
-		candidates: map[chain.Hash]chain.Header{}, certifying: map[chain.Ballot]bool{}, accused: map[[2]chain.Key]bool{},
-		showing: map[chain.Key]bool{},
 	}
 	forking := r.chain.Head().Fork < r.fork
 	if forking {
 		h.forkBlock, _ = r.anchor.ForkBlock(r.fork)
 		h.setCursor, h.due = h.forkBlock.SetCursor, r.now
-		h.candidates[h.forkBlock.Hash()] = h.forkBlock
 	}
 	h.set = r.anchor.SetAt(h.setCursor)
 	h.tally = consensus.NewTally(h.set)
+	book := evidence.Config{
+		ChainID: r.chainID, Self: r.self, Fork: r.fork, Height: h.number, Set: h.set, Verifier: r.cfg.Verifier, Tally: h.tally,
+		Clock: &r.clock, Jobs: r.jobs, Peers: r.table, Log: r.cfg.Log, Node: clerk{r},
+	}
 	if !forking {
 		h.machine = consensus.NewMachine(r.fork, h.number, h.tally, judge{r, h}, r.now, firstRound)
 		h.machine.Resume(r.record.Last, r.record.Lock)
+		book.Rounds = h.machine
+	}
+	h.evidence = evidence.New(book)
+	if forking {
+		h.evidence.AddCandidate(h.forkBlock)
+	}
+	if r.height != nil {
+		r.height.evidence.Close()
 	}
 	r.height = h
 	r.carryChanged()
 	r.dropOldProposals()
 	r.markSeenRegistrations()
 	for _, p := range r.net.Connected() {
-		r.hearStatus(p)
+		r.height.evidence.OnStatus(p.Key, &p.Status)
 		early := p.Early
 		p.Early = nil
 		for _, vote := range early {
@@ -143,7 +132,7 @@ func (r *Replica) enterHeight() {
 
 func (r *Replica) runHeight() {
 	h := r.height
-	r.certifyQuorums()
+	h.evidence.Certify()
 	if h.machine == nil {
 		if !h.resent && r.maySignForkBlock() && h.set.Has(r.self) {
 			h.resent = true
@@ -171,11 +160,16 @@ func (r *Replica) runHeight() {
 		r.leaveRound(round)
 	}
 	r.tellWish(ballots)
-	r.showLock()
-	if voting && r.proposerOf(h.round()) == r.self && r.knowsLocks() {
+	if r.anchorIsFresh() {
+		h.evidence.RecallLock(r.record.Lock, r.signer.Quorum)
+	}
+	if voting && r.proposalAt(h.wish()) == nil {
+		h.evidence.ShowLock(r.proposerOf)
+	}
+	if voting && r.proposerOf(h.round()) == r.self && h.evidence.KnowsLocks() {
 		r.propose()
 	}
-	r.pullRound()
+	h.evidence.Pull(r.proposalAt(h.round()) == nil)
 }
 
 func (r *Replica) leaveRound(round chain.Round) {

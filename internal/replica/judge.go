@@ -32,7 +32,7 @@ func (j judge) ProposerPresence(round chain.Round) consensus.Presence {
 
 func (j judge) Valid(hash chain.Hash) consensus.Verdict {
 	r := j.r
-	block, ok := j.h.candidates[hash]
+	block, ok := j.h.evidence.Candidate(hash)
 	if !ok {
 		return consensus.Undecided
 	}
@@ -49,7 +49,7 @@ func (j judge) Valid(hash chain.Hash) consensus.Verdict {
 	}
 	if !held {
 		j.h.wanted = block.Tip
-		return r.progressOf(b, block.Carrying || r.hasQuorum(block.Tip))
+		return r.progressOf(b, block.Carrying || r.height.evidence.Backs(block.Tip))
 	}
 	if _, found := r.chain.Between(r.chain.Head().Tip, block.Tip); found != chainstate.Linked {
 		return consensus.Refuse

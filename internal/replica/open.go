@@ -82,7 +82,7 @@ func (r *Replica) openChain() error {
 	r.ledger.Found(max(base.Tip.Seq, r.cfg.Store.SavedHead()))
 	r.enterHeight()
 	if valid != nil && valid.Header.Height == r.chain.Head().Height+1 && r.checkNext(valid.Header) == nil {
-		r.holdValid(valid)
+		r.height.evidence.Restore(valid)
 	}
 	// What the node fetches or signs from now on would hide the loss from the next start.
 	if marks := r.start.Inspect(r.startUpView(), r.record, best); marks != nil {

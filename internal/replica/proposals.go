@@ -46,7 +46,7 @@ func (r *Replica) onProposal(p *peer, m *wire.Message) {
 		prop = r.keepProposal(m.Proposal, proposer)
 	}
 	if prop.vote.Value != vote.Value {
-		r.accuse(p, prop.proposer, prop.vote, vote)
+		r.height.evidence.Accuse(p.Key, prop.proposer, prop.vote, vote)
 	} else if m.Shard != nil {
 		toAll, err := r.spread.Receiver.OnShard(p.Key, vote.Position, m)
 		r.net.Shun(p, &r.forgedBulk, err)
@@ -62,7 +62,7 @@ func (r *Replica) expectedProposer(p *wire.Proposal) (chain.Key, bool) {
 	case header.Height == h.number && h.machine != nil && p.Round <= h.round()+roundsAhead:
 		return r.proposerOf(p.Round), true
 	case header.Height == h.number+1 && p.Round <= roundsAhead:
-		if parent, ok := h.candidates[header.Parent]; ok {
+		if parent, ok := h.evidence.Candidate(header.Parent); ok {
 			return r.anchor.Rota(r.fork, parent.Cursor, header.Height).Proposer(p.Round), true
 		}
 	}
@@ -78,14 +78,14 @@ func (r *Replica) keepProposal(p *wire.Proposal, proposer chain.Key) *proposal {
 	}
 	parent := r.chain.Head()
 	if p.Header.Height > r.height.number {
-		parent = r.height.candidates[p.Header.Parent]
+		parent, _ = r.height.evidence.Candidate(p.Header.Parent)
 	}
 	prop.fresh = r.spread.Receiver.Expect(p, proposer, parent.Tip)
 	if prop.fresh {
 		r.chain.Note(*p.Batch)
 	}
 	if p.Header.Height == r.height.number && r.checkNext(p.Header) == nil {
-		r.height.candidates[prop.hash] = p.Header
+		r.height.evidence.AddCandidate(p.Header)
 	}
 	return prop
 }
@@ -121,7 +121,7 @@ func (r *Replica) reviewProposal() {
 		prop.review = consensus.Refuse
 		return
 	}
-	h.candidates[prop.hash] = p.Header
+	h.evidence.AddCandidate(p.Header)
 	evidence := p.Evidence
 	isValid := evidence != nil && evidence.Step == chain.Prevote && evidence.Header == p.Header
 	if !isValid && (evidence == nil || !r.isNewOrphan(evidence)) {
@@ -134,7 +134,7 @@ func (r *Replica) reviewProposal() {
 		switch {
 		case len(good) == 0 || r.height != h:
 		case isValid:
-			r.learnValid(evidence)
+			h.evidence.Learn(evidence)
 		default:
 			r.learnOrphan(evidence)
 		}

@@ -30,9 +30,9 @@ func (r *Replica) propose() {
 	if r.proposerOf(round) != r.self || h.proposed > uint64(round) || !h.machine.AwaitsProposal() {
 		return
 	}
-	if h.valid != nil {
+	if valid := h.evidence.Valid(); valid != nil {
 		h.proposed = uint64(round) + 1
-		r.signProposal(&wire.Proposal{Header: h.valid.Header, Round: round, Evidence: h.valid}, spread.Plan{})
+		r.signProposal(&wire.Proposal{Header: valid.Header, Round: round, Evidence: valid}, spread.Plan{})
 		return
 	}
 	due, fallback := r.reached(h.due), r.orphans.Fallback()

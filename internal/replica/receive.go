@@ -27,7 +27,7 @@ func (r *Replica) hearNews(p *peer, m *wire.Message) {
 		r.net.Shun(p, &r.forgedLog, r.feed.Hear(m.Summary, m.Entries))
 	}
 	if m.Status != nil {
-		r.hearStatus(p)
+		r.height.evidence.OnStatus(p.Key, &p.Status)
 	}
 	r.start.Hear(r.now, p.Key, m)
 	if r.chainIsOpen() {
@@ -103,7 +103,7 @@ func (r *Replica) onSubject(p *peer, subject wire.Subject, m *wire.Message) {
 
 func (r *Replica) onRound(p *peer, m *wire.Message) {
 	if m.Valid != nil {
-		r.onValid(p, m.Valid)
+		r.height.evidence.OnValid(p.Peer, m.Valid)
 	}
 	if m.Proposal == nil {
 		return

@@ -18,7 +18,7 @@ func (r *Replica) reset() {
 		"checkpoint", cut.Height, "blocks_discarded", max(r.chain.Head().Height, cut.Height)-cut.Height)
 	r.counters.Resets++
 
-	for _, cert := range []*chain.Certificate{r.chain.HeadCert(), r.height.valid} {
+	for _, cert := range []*chain.Certificate{r.chain.HeadCert(), r.height.evidence.Valid()} {
 		if cert != nil && r.abandoned(cert.Header) {
 			r.keepOrphan(cert)
 		}

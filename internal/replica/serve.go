@@ -31,7 +31,7 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 			r.serveCommits(p, want)
 			return
 		}
-		m := wire.Message{Valid: r.height.valid}
+		m := wire.Message{Valid: r.height.evidence.Valid()}
 		if prop := r.proposalAt(chain.Round(want.Count)); prop != nil {
 			m.Proposal = prop.signed
 		}

@@ -51,7 +51,7 @@ func (r *Replica) startUpView() *startup.View {
 	forkBlock, _ := r.anchor.ForkBlock(r.fork)
 	v := &startup.View{
 		Now: r.now, Fork: r.fork, ForkBlock: forkBlock.Height, Fresh: r.freshness.Fresh(), NewFork: r.freshness.NewFork(),
-		Head: r.chain.Head(), HeadCert: r.chain.HeadCert(), Valid: r.height.valid, Set: r.height.set, Registrations: r.anchor.Registrations(),
+		Head: r.chain.Head(), HeadCert: r.chain.HeadCert(), Valid: r.height.evidence.Valid(), Set: r.height.set, Registrations: r.anchor.Registrations(),
 		Published: r.chain.Published().Height, Final: r.chain.Final().Height, Checkpoint: r.anchor.Checkpoint().Height,
 		LedgerLevel: !r.ledger.Moving() && (r.carrying() || r.ledger.At().Seq >= r.chain.Published().Tip.Seq), Carrying: r.carrying(),
 		Last: r.record.Last, Lock: r.record.Lock, Recovering: r.record.Recovering,

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/consensus"
 )
 
 // earlyVotesKept is how many of a peer's votes for later heights wait for this node to get there.
@@ -14,36 +16,40 @@ func (r *Replica) onVote(p *peer, vote chain.Vote) {
 	h := r.height
 	switch {
 	case vote.Fork == r.fork && vote.Height == h.number:
-		if !vote.Value.IsZero() {
-			h.backed = max(h.backed, uint64(vote.Round)+1)
-		}
-		if i, ok := h.set.Index(p.Key); ok {
-			if earlier := h.tally.Add(i, vote); earlier != nil {
-				r.accuse(p, p.Key, *earlier, vote)
-			}
-		}
+		h.evidence.OnVote(p.Key, vote)
 	case (vote.Fork > r.fork || (vote.Fork == r.fork && vote.Height > h.number)) && !slices.Contains(p.Early, vote):
 		p.Early = append(p.Early[max(len(p.Early)+1-earlyVotesKept, 0):], vote)
 	}
 }
 
-// accuse reports a validator that signed two values. Each peer's word against
-// it is checked once a height, so a forgery can't hide another peer's evidence.
-func (r *Replica) accuse(accuser *peer, key chain.Key, first, second chain.Vote) {
-	h, charge := r.height, [2]chain.Key{accuser.Key, key}
-	if h.accused[charge] || h.accused[[2]chain.Key{1: key}] {
-		return
-	}
-	h.accused[charge] = true
-	r.jobs.Beside(func() func() {
-		forged := r.cfg.Verifier.Forged([]chain.Claim{first.Claim(r.chainID, key), second.Claim(r.chainID, key)})
-		return func() {
-			if proven := ([2]chain.Key{1: key}); len(forged) == 0 && !h.accused[proven] {
-				h.accused[proven] = true
-				r.counters.Equivocations++
-				r.cfg.Log.Warn("a validator signed two values", "validator", key, "at", first.Position)
-				r.cfg.Observer.Equivocated(chain.Equivocation{Validator: key, First: first, Second: second})
-			}
+// A clerk acts on one height's evidence.
+type clerk struct{ r *Replica }
+
+func (c clerk) CheckNext(block chain.Header) error { return c.r.checkNext(block) }
+func (c clerk) Committed(cert *chain.Certificate)  { c.r.commit(*cert) }
+func (c clerk) Complain(peer chain.Key, err error) { c.r.net.Complain(c.r.net.Find(peer), err) }
+func (c clerk) Send(to chain.Key, m *wire.Message) { c.r.net.Send(to, m) }
+func (c clerk) Gone(key chain.Key) bool            { return c.r.presence(key) == consensus.Gone }
+func (c clerk) Newest(peer chain.Key) *chain.Vote  { return c.r.net.Find(peer).Newest }
+
+func (c clerk) Verify(from chain.Key, cert *chain.Certificate, done func(sound bool)) {
+	c.r.verifyCertificates(c.r.net.Find(from), []chain.Certificate{*cert}, func(good []chain.Certificate) { done(len(good) > 0) })
+}
+
+// Prevoted saves the best quorum ahead of the precommit that it leads to: after a crash
+// it is needed to propose the locked block again, and after a reset to carry it.
+func (c clerk) Prevoted(cert *chain.Certificate, best bool) {
+	r := c.r
+	if best {
+		r.blockLog.SaveAside(cert)
+		if r.height.set.Has(r.self) {
+			r.jobs.Run(Durable, "signer", func() error { return r.signer.KeepQuorum(cert) }, nil)
 		}
-	})
+	}
+	r.noteOwnSignature(cert)
+}
+
+func (c clerk) Equivocated(proof chain.Equivocation) {
+	c.r.counters.Equivocations++
+	c.r.cfg.Observer.Equivocated(proof)
 }
