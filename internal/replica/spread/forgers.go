@@ -3,6 +3,7 @@ package spread
 import (
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -30,17 +31,18 @@ func (f *forgers) bar(peer chain.Key) {
 
 func (f *forgers) barred(peer chain.Key) bool { return f.Clock.Now() < f.until[peer] }
 
+var spareClaims = sync.Pool{New: func() any { return new([]chain.Claim) }}
+
 // dropForged checks the signatures of some lots together, which is cheapest, and takes out the forged
 // payments. It returns the indexes of the lots that had any. It may be called off the loop.
 func dropForged(verifier chain.Verifier, lots []ledger.Lot) (faulty []int) {
-	total := 0
-	for _, lot := range lots {
-		total += lot.Len()
-	}
-	claims := make([]chain.Claim, 0, total)
+	spare := spareClaims.Get().(*[]chain.Claim)
+	defer spareClaims.Put(spare)
+	claims := (*spare)[:0]
 	for _, lot := range lots {
 		claims = lot.AppendClaims(claims)
 	}
+	*spare = claims
 	forged, first := verifier.Forged(claims), 0
 	for i, lot := range lots {
 		count, _ := slices.BinarySearch(forged, first+lot.Len())

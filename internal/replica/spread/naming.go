@@ -15,6 +15,8 @@ const (
 	confirmTime = 500 * time.Millisecond
 	// leastTrust is how many payments of any owner a batch takes unconfirmed.
 	leastTrust = 100
+	// Each confirmed payment earns trust for trustEarned more.
+	trustEarned = 2
 	// mostPicks keeps a part within the longest list that a message may hold.
 	mostPicks = 8000
 )
@@ -28,15 +30,16 @@ type naming struct {
 	grants  []pack.Grant
 	granted int
 	owners  map[chain.Key]*namedOwner
-	// full says that a run had to be left to the last part.
-	full bool
+	// more says that runs had to be left to the next part, and full that they had to be left to the last.
+	more, full bool
 }
 
 type namedOwner struct {
 	// source is the index of its grant.
 	source uint16
-	// trust is how many more of its payments may be named unconfirmed.
-	trust int
+	// trust is how many more of its payments may be named unconfirmed, and trusted are the runs that have been.
+	trust   int
+	trusted []*run
 	// part is what is left of its stake's part of the batch.
 	part int
 }
@@ -53,6 +56,7 @@ func (n *naming) grant(ration ledger.Ration) uint16 {
 // the offers that are yet to come. The last names more than fits, since drafts stop at max_batch and may have skipped some.
 func (n *naming) name(runs *Runs, step *pack.Step, batch Batch) (named []namedRun) {
 	limit, until := batch.Limit, n.fromRuns+mostPart
+	n.more = false
 	// The first pass takes only each owner's own part of a batch, so that none can crowd out the others.
 	// The second also takes the runs that came before those that they follow.
 	for pass := range 2 {
@@ -69,6 +73,7 @@ func (n *naming) name(runs *Runs, step *pack.Step, batch Batch) (named []namedRu
 			}
 			count := n.spelled + n.fromRuns
 			if n.fromRuns >= until || len(named) == mostPicks {
+				n.more = true
 				return named
 			}
 			fits := count+held.lot.Len() <= limit-limit/16
@@ -105,15 +110,23 @@ func (n *naming) ownerOf(runs *Runs, key chain.Key) *namedOwner {
 // trusts takes a run that is too young to be confirmed on trust, since waiting would cost every block a hop.
 // An owner earns trust with its confirmed runs, so one that shows its runs to the proposer alone gets little.
 func (o *namedOwner) trusts(runs *Runs, held *run) bool {
+	o.review()
 	return held.count() <= o.trust && runs.Clock.Now().Sub(held.arrived) < confirmTime
 }
 
 func (o *namedOwner) note(runs *Runs, held *run) {
 	o.part -= held.cost
 	if runs.isConfirmed(held) {
-		o.trust += 2 * held.lot.Len()
+		o.trust += trustEarned * held.count()
 	} else {
-		o.trust -= held.count()
+		o.trust, o.trusted = o.trust-held.count(), append(o.trusted, held)
+	}
+}
+
+// review pays back the trust for runs that have been confirmed since they were named.
+func (o *namedOwner) review() {
+	for ; len(o.trusted) > 0 && o.trusted[0].confirmed; o.trusted = o.trusted[1:] {
+		o.trust += (1 + trustEarned) * o.trusted[0].count()
 	}
 }
 

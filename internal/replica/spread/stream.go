@@ -14,10 +14,10 @@ import (
 
 const (
 	// A part has leastPart payments or a 32nd of a batch, and comes streamEvery after the last unless there are more than
-	// a part takes. That is mostPart, so that voters execute one while the next is on its way.
+	// a part takes, which is mostPart. Each part costs the proposer a packet to every node, when it can least spare the time.
 	leastPart   = 2048
-	mostPart    = 1 << 15
-	streamEvery = 100 * time.Millisecond
+	mostPart    = 1 << 16
+	streamEvery = 150 * time.Millisecond
 )
 
 // A Streamer is a proposer's work ahead of its proposal. Once the batch before has committed, it names runs and spells
@@ -78,7 +78,8 @@ func (s *Streamer) NextPart(batch Batch, planner func() Planner) SendJob {
 	}
 	// A part just before the last would only hold that up.
 	nearlyDue := batch.Time.Sub(s.Clock.Now()) < streamEvery/2 && !s.behind()
-	if !s.Backlogged() && (s.fresh() < s.leastPart() || nearlyDue || !s.Clock.Reached(t.sentAt.Add(streamEvery))) {
+	urgent := t.more || (s.Backlogged() && batch.Time <= s.Clock.Now())
+	if !urgent && (s.fresh() < s.leastPart() || nearlyDue || !s.Clock.Reached(t.sentAt.Add(streamEvery))) {
 		return nil
 	}
 	return s.cut(batch, planner, false)
