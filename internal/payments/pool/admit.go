@@ -3,6 +3,7 @@ package pool
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -33,8 +34,15 @@ func (r *Refusal) Error() string {
 
 func (r *Refusal) Unwrap() error { return ErrFull }
 
-// hasRoom is the one rule of admission: a payment may be as far ahead of its sender's next nonce as there is room left.
-// So the tails of the longest chains are refused first, and whatever would close a gap last.
+// horizon is how far ahead of its sender's next nonce a payment may be. In the second half of a queue it halves with
+// each equal step, so the tails of chains are refused first, and the last of the room is for whatever closes a gap.
+func horizon(waiting, limit int) uint64 {
+	if waiting >= limit {
+		return 0
+	}
+	return uint64(math.Pow(float64(limit), min(1, 2*float64(limit-waiting)/float64(limit))))
+}
+
 func (p *Pool) hasRoom(payment *chain.Payment, next uint64, limit int) bool {
 	rivals := 0
 	for e := p.senders[payment.From].at(payment.Nonce); e != nil; e = e.beneath {
@@ -43,7 +51,7 @@ func (p *Pool) hasRoom(payment *chain.Payment, next uint64, limit int) bool {
 	if rivals >= mostRivals || (rivals > 0 && p.replaced >= mostReplaced) {
 		return false
 	}
-	return payment.Nonce-next < uint64(max(0, limit-p.counts.Waiting))
+	return payment.Nonce-next < horizon(p.counts.Waiting, limit)
 }
 
 // Full reports that Submit would refuse nearly any payment, so that a caller need not even read it.

@@ -15,10 +15,10 @@ func TestAFillingQueueRefusesTheFarthestFirstAndNamesTheNonceThatItLacks(t *test
 		taken++
 	}
 	refusal, _ := errors.AsType[*Refusal](r.post(0, pay(1, 70)))
-	if taken != 50 || refusal == nil || refusal.SendFirst != 50 || !errors.Is(refusal, ErrFull) {
+	if taken != 57 || refusal == nil || refusal.SendFirst != 57 || !errors.Is(refusal, ErrFull) {
 		t.Fatalf("one sender got %d places, and then %v", taken, refusal)
 	}
-	for sender := range 50 {
+	for sender := range 43 {
 		r.submit(0, pay(2+sender, 0))
 	}
 	if !r.Full() || r.post(0, pay(99, 0)) == nil || r.post(0, pay(1, 0)) != nil {

@@ -17,8 +17,8 @@ import (
 
 // DefaultLimit is how many payments may wait before clients are refused, on a chain whose batches hold up to maxBatch.
 func DefaultLimit(maxBatch int) int {
-	// The floor has room for a payroll on any chain. The ceiling keeps a full queue to about 170 MB.
-	return min(max(1<<17, 2*maxBatch), 1<<18)
+	// A longer queue would mostly hold clients' resends, each at the cost of a check. The ceiling keeps it to about 170 MB.
+	return min(max(1<<12, 8*maxBatch), 1<<18)
 }
 
 // Head reads the ledger's head, which a reset can move back.

@@ -66,7 +66,7 @@ func (p *Pool) shed(now chain.Time, s *sender) (work int) {
 	if ready > 0 && still && p.rationFor(&s.waiting[0].Payment, s.account.Balance) != "" {
 		ready = 0
 	}
-	stuck := func(e *entry) bool { return p.isOverdue(e.arrived, 0) || (still && now.Sub(e.arrived) >= stillAfter) }
+	stuck := func(e *entry) bool { return p.isOverdue(e.arrived, 2) || (still && now.Sub(e.arrived) >= stillAfter) }
 	p.dropWhere(now, s, func(i int, e *entry) bool { return e.ExpiredAt(now) || (crowded && i >= ready && stuck(e)) })
 	return work
 }
