@@ -164,7 +164,7 @@ func TestARefusalNamesTheNonceToSendFirstAndAReceiptSaysWhyItWaits(t *testing.T)
 	if got := reason(overdraft, ""); got != chain.ReasonOverdraft || reason(gapped, "") != "" {
 		t.Errorf("the overdraft waits for %q", got)
 	}
-	n.server.Pool.Reached(n.server.Now().Add(time.Minute))
+	n.server.Pool.Reached(n.server.Now().Add(time.Minute), true)
 	n.server.Pool.Prune(n.server.Now())
 	if got := reason(gapped, "?wait=committed&timeout=5m"); got != chain.ReasonGivenUp {
 		t.Errorf("the payment that a crowded node let go has the reason %q", got)

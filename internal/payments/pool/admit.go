@@ -43,7 +43,7 @@ func horizon(waiting, limit int) uint64 {
 	return uint64(math.Pow(float64(limit), min(1, 2*float64(limit-waiting)/float64(limit))))
 }
 
-func (p *Pool) hasRoom(payment *chain.Payment, next uint64, limit int) bool {
+func (p *Pool) hasRoom(payment *chain.Payment, next, horizon uint64) bool {
 	rivals := 0
 	for e := p.senders[payment.From].at(payment.Nonce); e != nil; e = e.beneath {
 		rivals++
@@ -51,15 +51,18 @@ func (p *Pool) hasRoom(payment *chain.Payment, next uint64, limit int) bool {
 	if rivals >= mostRivals || (rivals > 0 && p.replaced >= mostReplaced) {
 		return false
 	}
-	return payment.Nonce-next < horizon(p.counts.Waiting, limit)
+	return payment.Nonce-next < horizon
 }
 
+// ownerLimit is larger than the clients', so that even a busy owner keeps what other nodes have accepted.
+func (p *Pool) ownerLimit() int { return 2 * p.limit }
+
 // Full reports that Submit would refuse nearly any payment, so that a caller need not even read it.
-func (p *Pool) Full() bool { return p.stats.Load().Waiting >= p.limit }
+func (p *Pool) Full() bool { return p.stats.Load().Posted >= p.limit }
 
 // Backlogged returns the *Refusal that Submit would, if the queue is crowded. A caller can then skip the signature check.
 func (p *Pool) Backlogged(payment *chain.Payment, id chain.Hash) error {
-	if !p.isCrowded(p.stats.Load().Waiting) && !p.Paused() {
+	if p.stats.Load().Posted < p.limit/2 && !p.Paused() {
 		return nil
 	}
 	p.mu.Lock()
@@ -72,7 +75,7 @@ func (p *Pool) Backlogged(payment *chain.Payment, id chain.Hash) error {
 }
 
 func (p *Pool) refuse(payment *chain.Payment, next uint64) error {
-	if !p.Paused() && p.hasRoom(payment, next, p.limit) {
+	if !p.Paused() && p.hasRoom(payment, next, horizon(p.counts.Posted, p.limit)) {
 		return nil
 	}
 	if s := p.senders[payment.From]; s != nil {
@@ -139,8 +142,7 @@ func (p *Pool) adopt(now chain.Time, lot ledger.Lot, checked bool) (hadRoom func
 			continue
 		}
 		e := p.holding(payment, lot.IDs[i])
-		// Owners have twice the room, so that they keep what other nodes have accepted.
-		wanted[i] = e == nil && p.hasRoom(payment, account.Nonce, 2*p.limit)
+		wanted[i] = e == nil && p.hasRoom(payment, account.Nonce, horizon(p.counts.Owned, p.ownerLimit()))
 		if wanted[i] && checked {
 			e = p.insert(now, payment, lot.IDs[i], account)
 		}

@@ -57,8 +57,11 @@ type handovers struct {
 	timedOut bool
 }
 
-// Reached says that batches have taken what reached them by some time, by this node's clock.
-func (p *Pool) Reached(t chain.Time) { p.reached.Store(int64(t)) }
+// Reached says that batches have taken what reached them by some time, by this node's clock, and whether the last left nothing waiting.
+func (p *Pool) Reached(t chain.Time, hadRoom bool) {
+	p.reached.Store(int64(t))
+	p.hadRoom.Store(hadRoom)
+}
 
 // isOverdue reports that younger payments have passed one. Waiting alone is no cause: in overload it would bring copies.
 func (p *Pool) isOverdue(since chain.Time, laps int8) bool {
@@ -73,15 +76,15 @@ func (h *handovers) noteWait(now chain.Time, e *entry) {
 }
 
 // endBlock weighs each wait by its length. A copy that a client posts late seems quick, and would pull a plain mean down.
-// If payments fall overdue and none commits, the trouble may be this node's own link, so it backs off.
-func (h *handovers) endBlock(idle bool) {
+// If payments fall overdue and none commits while runs wait, the trouble may be this node's own link, so it backs off a little.
+func (h *handovers) endBlock(hadRoom bool) {
 	switch {
 	case h.waits > 0:
 		h.wait = max(h.wait/2, time.Duration(h.squares/h.waits*float64(time.Second)))
-	case h.timedOut:
-		h.wait = min(max(2*h.wait, Patience), longestWait)
-	case idle:
+	case hadRoom:
 		h.wait /= 2
+	case h.timedOut:
+		h.wait = max(h.wait, Patience)
 	}
 	h.waits, h.squares, h.timedOut = 0, 0, false
 }

@@ -73,14 +73,18 @@ func TestAQuietChainOffersAPaymentFirstAndAWhileBesideItsOwner(t *testing.T) {
 	expect(t, r.offers(false))
 }
 
-func TestANodeWhosePaymentsAllFallOverdueBacksOff(t *testing.T) {
-	r := newRig(t, roomy)
-	r.submit(0, pay(1, 0))
-	for now := chain.Time(0); now <= 30_000; now += 1000 {
-		r.handOver(now, true)
-		r.block(now + 1000)
-	}
-	if again := r.Stats().HandedAgain; again != 4 {
-		t.Errorf("in 30 s it was handed on %d times, want after 2, 6, 14 and 30 s", again)
+// With nothing of its own to compare, a node can't tell hostile owners from a slow link.
+func TestALonePaymentPassesItsOwnersSoonEvenIfNothingCommits(t *testing.T) {
+	for behind, want := range map[bool]chain.Time{false: 8000, true: 14_000} {
+		r, now := newRig(t, roomy), chain.Time(0)
+		r.behind = behind
+		r.submit(0, pay(1, 0))
+		for r.handOver(now, true); len(r.offers(true)) == 0; r.handOver(now, true) {
+			now += 1000
+			r.block(now)
+		}
+		if now != want {
+			t.Errorf("with runs waiting %t, it reached the proposers at %d", behind, now)
+		}
 	}
 }

@@ -23,8 +23,10 @@ type rig struct {
 	nonces   map[chain.Key]uint64
 	closed   map[chain.Key]bool
 	balances map[chain.Key]uint64
-	opened   int
-	runs     uint32
+	// behind has blocks leave runs waiting.
+	behind bool
+	opened int
+	runs   uint32
 }
 
 func newRig(t testing.TB, limit int) *rig {
@@ -103,7 +105,7 @@ func (r *rig) cut(now chain.Time, most int) []chain.Payment {
 // block commits payments, and has the chain reach a time.
 func (r *rig) block(now chain.Time, payments ...chain.Payment) {
 	r.commit(payments)
-	r.Reached(now)
+	r.Reached(now, !r.behind)
 	r.Prune(now)
 }
 

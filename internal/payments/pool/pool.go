@@ -15,9 +15,9 @@ import (
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
-// DefaultLimit is how many payments may wait before clients are refused, on a chain whose batches hold up to maxBatch.
+// DefaultLimit is how many of its clients' payments a node holds, on a chain whose batches hold up to maxBatch.
 func DefaultLimit(maxBatch int) int {
-	// A longer queue would mostly hold clients' resends, each at the cost of a check. The ceiling keeps it to about 170 MB.
+	// A longer queue would mostly hold clients' resends, each at the cost of a check. The ceiling keeps it to about 80 MB.
 	return min(max(1<<12, 8*maxBatch), 1<<18)
 }
 
@@ -40,6 +40,7 @@ type Pool struct {
 
 	// These are read without a lock, so that the deciding loop never waits for the ledger.
 	scarce, paused atomic.Bool
+	hadRoom        atomic.Bool
 	stats          atomic.Pointer[Stats]
 	reached        atomic.Int64
 	owedReady      atomic.Int64

@@ -28,7 +28,7 @@ func (p *Pool) Prune(now chain.Time) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.handovers.endBlock(p.counts.Posted == 0)
+	p.handovers.endBlock(p.hadRoom.Load() || p.counts.Posted == 0)
 }
 
 // sweep visits the next senders. It goes backward, since the last sender takes the place of one that leaves.
@@ -51,13 +51,11 @@ func (p *Pool) sweep(now chain.Time, count int) (work int) {
 	return work
 }
 
-func (p *Pool) isCrowded(waiting int) bool { return waiting >= p.limit/2 }
-
 // shed drops a sender's expired payments. A crowded queue also gives up those that are not next to pay, if
 // younger ones have passed them or their sender has stood still. It returns how many it looked at.
 func (p *Pool) shed(now chain.Time, s *sender) (work int) {
-	crowded := p.isCrowded(p.counts.Waiting)
-	if len(s.waiting) == 0 || (!crowded && !s.waiting[0].ExpiredAt(now)) {
+	manyPosted, manyOwned := p.counts.Posted >= p.limit/2, p.counts.Owned >= p.ownerLimit()/2
+	if len(s.waiting) == 0 || (!manyPosted && !manyOwned && !s.waiting[0].ExpiredAt(now)) {
 		return 0
 	}
 	work = len(s.waiting)
@@ -67,6 +65,9 @@ func (p *Pool) shed(now chain.Time, s *sender) (work int) {
 		ready = 0
 	}
 	stuck := func(e *entry) bool { return p.isOverdue(e.arrived, 2) || (still && now.Sub(e.arrived) >= stillAfter) }
-	p.dropWhere(now, s, func(i int, e *entry) bool { return e.ExpiredAt(now) || (crowded && i >= ready && stuck(e)) })
+	p.dropWhere(now, s, func(i int, e *entry) bool {
+		crowded := (e.posted && manyPosted) || (e.owned && manyOwned)
+		return e.ExpiredAt(now) || (crowded && i >= ready && stuck(e))
+	})
 	return work
 }

@@ -123,7 +123,8 @@ func (r *Runs) passTo(tip chain.BatchRef) {
 	maps.DeleteFunc(r.drafted, func(ref chain.BatchRef, _ drafted) bool { return ref.Seq <= tip.Seq })
 	r.dropEnded()
 	reached := r.reachedBy(header)
-	r.Pool.Reached(reached)
+	leftRuns := len(r.live) > 0 && min(header.Time, r.Clock.Now()).Sub(r.live[0].arrived) > confirmTime
+	r.Pool.Reached(reached, !leftRuns && !r.isFull(int(header.Count)))
 	r.traffic.noteBatch(int(header.Count), r.credit.held)
 	// An owner's runs enter in order, so while earlier ones do, the later ones only wait for its link.
 	r.endWhere(func(held *run) bool {
