@@ -180,7 +180,7 @@ func (e *Execution) enter(s *State, p *chain.Payment, i int) (paid bool, refusal
 	}
 	cost, overflow := bits.Add64(p.Amount, e.rules.Fee, 0)
 	pays := overflow == 0 && account.Balance >= cost && (to != absent || e.size < MaxAccounts)
-	if !e.Ration.admits(pays, to == absent) {
+	if !e.Ration.Admits(pays, to == absent) {
 		return false, "it is beyond its source's ration"
 	}
 	sender := e.own.touch(uint32(from))

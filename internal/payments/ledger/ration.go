@@ -10,8 +10,8 @@ type Ration struct {
 	paid                 int
 }
 
-// admits spends the ration on a payment, if it needs any. A nil ration admits all.
-func (r *Ration) admits(pays, opens bool) bool {
+// Admits spends the ration on a payment, if it needs any. A nil ration admits all.
+func (r *Ration) Admits(pays, opens bool) bool {
 	switch {
 	case r == nil:
 		return true

@@ -4,12 +4,12 @@ import "testing"
 
 func TestARationIsSpentByFailuresAndOpeningsAndEarnedByPaying(t *testing.T) {
 	r := &Ration{Overdrafts: 1, Openings: 1}
-	got := [...]bool{r.admits(false, true), r.admits(false, false), r.admits(true, true), r.admits(true, true)}
+	got := [...]bool{r.Admits(false, true), r.Admits(false, false), r.Admits(true, true), r.Admits(true, true)}
 	if got != [...]bool{true, false, true, false} {
 		t.Fatalf("it must admit one of each, and gave %v", got)
 	}
 	for range PaidPerOverdraft - 1 {
-		r.admits(true, false)
+		r.Admits(true, false)
 	}
 	if r.Overdrafts != 1 {
 		t.Errorf("%d paid earned %d overdrafts", PaidPerOverdraft, r.Overdrafts)

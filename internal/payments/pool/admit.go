@@ -170,7 +170,7 @@ func (p *Pool) Why(now chain.Time, payment *chain.Payment, id chain.Hash) chain.
 	switch {
 	case payment.Nonce < account.Nonce || payment.ExpiredAt(now):
 		return ""
-	case p.holding(payment, id) == nil:
+	case p.holding(payment, id) == nil && p.Owed() == 0:
 		return chain.ReasonGivenUp
 	case payment.Nonce > account.Nonce:
 		return ""

@@ -11,6 +11,16 @@ type cuts struct {
 	saved    savings
 }
 
+// isReady reports that a payment is the next for this node to spread. It can't be while the one before may
+// expire on its way, or a client could have whole chains spread for nothing, at the cost of this node's credit.
+func (e *entry) isReady() bool {
+	if e == nil || !e.owned || e.Nonce != e.sender.unsent {
+		return false
+	}
+	before := e.sender.at(e.Nonce - 1)
+	return before == nil || !before.fleeting
+}
+
 // A cut is a run in the making.
 type cut struct {
 	*Pool
@@ -52,39 +62,53 @@ func (c *cut) serve(l *line, atOnce int, affordable func() bool) {
 	}
 }
 
-// takeFrom takes a sender's next payments that came by some time, up to one that must wait for a ration.
+// takeFrom takes a sender's next payments that came by some time, up to one that must wait.
 func (c *cut) takeFrom(s *sender, by chain.Time) {
-	saved := &c.cuts.saved
 	first, _ := s.search(s.unsent)
-	for _, e := range s.waiting[first:] {
-		if e.Nonce != s.unsent || !e.owned || e.arrived > by || len(c.entries) == c.most {
+	for i, e := range s.waiting[first:] {
+		if !e.isReady() || (i > 0 && e.arrived > by) || len(c.entries) == c.most {
 			return
 		}
 		if !ledger.Timely(&e.Payment, c.now) {
 			c.dropWhere(c.now, s, func(_ int, e *entry) bool { return !ledger.Timely(&e.Payment, c.now) })
 			return
 		}
-		needs := c.rationFor(&e.Payment, s.account.Balance-min(s.spent, s.account.Balance))
-		switch {
-		case needs == chain.ReasonOverdraft && saved.overdrafts < 1:
-			c.overdrawn.join(s, e.arrived)
+		if !c.afford(e) {
 			return
-		case needs == chain.ReasonNewAccount && saved.openings < 1:
-			c.opening.join(s, e.arrived)
-			return
-		case needs == chain.ReasonOverdraft:
-			saved.overdrafts--
-		case needs == chain.ReasonNewAccount:
-			saved.openings--
-			fallthrough
-		default:
-			saved.overdrafts += 1.0 / ledger.PaidPerOverdraft
-			e.cost = e.Amount + c.fee
 		}
-		e.run = c.number
+		e.run, e.fleeting = c.number, e.ExpiredAt(c.now.Add(2*Patience+2*c.handovers.wait))
 		s.unsent, s.spent = s.unsent+1, s.spent+e.cost
 		c.entries = append(c.entries, e)
 	}
+}
+
+// afford spends what a payment needs of the rations, or has its sender wait in line for that.
+func (c *cut) afford(e *entry) bool {
+	s, saved := e.sender, &c.cuts.saved
+	needs := c.rationFor(&e.Payment, s.account.Balance-min(s.spent, s.account.Balance))
+	if needs == chain.ReasonOverdraft {
+		return c.ration(e, &c.overdrawn, &saved.overdrafts, s.paid >= ledger.PaidPerOverdraft)
+	}
+	if needs == chain.ReasonNewAccount && !c.ration(e, &c.opening, &saved.openings, false) {
+		return false
+	}
+	saved.overdrafts += 1.0 / ledger.PaidPerOverdraft
+	e.cost = e.Amount + c.fee
+	s.paid++
+	return true
+}
+
+// ration goes by age, but a sender that has just had one goes to the back, or one long chain would take them all.
+func (c *cut) ration(e *entry, l *line, saved *float64, earned bool) bool {
+	s := e.sender
+	since := max(e.arrived, s.rationedAt)
+	if !earned && (*saved < 1 || (l.Len() > 0 && (*l)[0].since < since)) {
+		l.join(s, since)
+		return false
+	}
+	*saved--
+	s.rationedAt, s.paid = c.now, 0
+	return true
 }
 
 // Recall ends the run with a number, from which proposers take no more. Whatever is left of it will be cut again.

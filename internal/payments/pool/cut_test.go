@@ -107,8 +107,8 @@ func TestOneClientCannotTakeEveryScarceOpening(t *testing.T) {
 		}
 		cut := r.cut(now+2, roomy)
 		if at := slices.Index(cut, honest); at >= 0 {
-			if opened+at != 3*payers || opened > (int(second)+2)*scarceOpenings {
-				t.Errorf("after %d s it came behind %d openings, and %d were older", second, opened+at, 3*payers)
+			if opened+at < payers || opened+at > payers+2*scarceOpenings || opened > (int(second)+2)*scarceOpenings {
+				t.Errorf("after %d s it came behind %d openings, and %d payers were before it", second, opened+at, payers)
 			}
 			return
 		}

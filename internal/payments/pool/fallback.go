@@ -40,7 +40,7 @@ func (p *Pool) Select(now chain.Time, limit, most int, lots []ledger.Lot) (owed,
 	}
 	order := p.owedFirst(now, limit)
 	owed = order.Take()
-	order.limit = len(owed) + most
+	order.limit, order.ration = len(owed)+most, new(p.OfferedRation())
 	for _, lot := range lots {
 		order.Add(lot)
 	}
@@ -186,15 +186,17 @@ func inOrder(now chain.Time, payments []chain.Payment, nonces []uint64) bool {
 // It also admits a sender whose account an earlier pick would open: putting that one off
 // for a batch could leave its payees short, and void their receipts.
 func (p *Pool) owedFirst(now chain.Time, limit int) *Order {
-	o, nonces := p.NewOrder(now, limit), p.nonces(p.owed)
-	payees, newSenders := map[chain.Key]struct{}{}, slices.Contains(nonces, ledger.NoAccount)
+	o, accounts := p.NewOrder(now, limit), p.head.HeadSenders(len(p.owed), ledger.Lot{Payments: p.owed}.Sender)
+	o.ration = nil
+	payees := map[chain.Key]struct{}{}
+	newSenders := slices.ContainsFunc(accounts, func(a chain.Account) bool { return a.Nonce == ledger.NoAccount })
 	for i := 0; i < len(p.owed) && !o.Full(); i++ {
-		payment, next := &p.owed[i], nonces[i]
-		if _, paid := payees[payment.From]; paid && next == ledger.NoAccount {
-			next = 0
+		payment, account := &p.owed[i], accounts[i]
+		if _, paid := payees[payment.From]; paid && account.Nonce == ledger.NoAccount {
+			account.Nonce = 0
 		}
 		before := len(o.picked)
-		o.add(payment, next)
+		o.add(payment, account)
 		for ; newSenders && before < len(o.picked); before++ {
 			payees[o.picked[before].To] = struct{}{}
 		}

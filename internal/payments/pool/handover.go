@@ -2,6 +2,7 @@ package pool
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -51,8 +52,8 @@ type handovers struct {
 	unparked   []*entry
 	// wait is about how long this node's clients' payments lately took from their last stop to a block.
 	wait time.Duration
-	// waits and squares sum up the present block's, in seconds.
-	waits, squares float64
+	// These sum up the present block's, in seconds.
+	count, logs, waits, squares float64
 	// timedOut says that one has been handed to a further owner since the last block.
 	timedOut bool
 }
@@ -70,23 +71,28 @@ func (p *Pool) isOverdue(since chain.Time, laps int8) bool {
 
 func (h *handovers) noteWait(now chain.Time, e *entry) {
 	if e.posted && !e.parked {
-		wait := min(now.Sub(e.since), longestWait).Seconds()
+		wait := min(max(now.Sub(e.since), Patience/20), longestWait).Seconds()
+		h.count, h.logs = h.count+1, h.logs+math.Log(wait)
 		h.waits, h.squares = h.waits+wait, h.squares+float64(wait*wait)
 	}
 }
 
-// endBlock weighs each wait by its length. A copy that a client posts late seems quick, and would pull a plain mean down.
-// If payments fall overdue and none commits while runs wait, the trouble may be this node's own link, so it backs off a little.
+// endBlock takes the geometric mean while batches have room, which slow owners with under a third can't stretch. In
+// overload it weighs each wait by its length, since a copy that a client posts late seems quick. If payments then
+// fall overdue and none commits, the trouble may be this node's own link, so it backs off a little.
 func (h *handovers) endBlock(hadRoom bool) {
+	seconds := func(s float64) time.Duration { return time.Duration(s * float64(time.Second)).Round(time.Millisecond) }
 	switch {
-	case h.waits > 0:
-		h.wait = max(h.wait/2, time.Duration(h.squares/h.waits*float64(time.Second)))
+	case h.count > 0 && hadRoom:
+		h.wait = max(h.wait/2, seconds(math.Exp(h.logs/h.count)))
+	case h.count > 0:
+		h.wait = max(h.wait/2, seconds(h.squares/h.waits))
 	case hadRoom:
 		h.wait /= 2
 	case h.timedOut:
 		h.wait = max(h.wait, Patience)
 	}
-	h.waits, h.squares, h.timedOut = 0, 0, false
+	h.count, h.logs, h.waits, h.squares, h.timedOut = 0, 0, 0, 0, false
 }
 
 func (p *Pool) offer(now chain.Time, e *entry, stop int8) {
@@ -105,7 +111,7 @@ func (p *Pool) Offers(after uint64, busy bool, most int) (payments []chain.Payme
 	defer p.mu.Unlock()
 	offered := p.handovers.offered
 	first, _ := slices.BinarySearchFunc(offered, after+1, func(e offer, mark uint64) int { return cmp.Compare(e.mark, mark) })
-	chosen := slices.DeleteFunc(slices.Clone(offered[first:]), func(e offer) bool { return e.isStale() || e.run != 0 || (busy && e.stop != stranded) })
+	chosen := slices.DeleteFunc(slices.Clone(offered[first:]), func(e offer) bool { return e.isStale() || (e.stop != stranded && (busy || e.run != 0)) })
 	ahead := func(e offer) uint64 { return e.Nonce - e.sender.account.Nonce }
 	slices.SortStableFunc(chosen, func(a, b offer) int { return cmp.Compare(ahead(a), ahead(b)) })
 	for _, e := range chosen[:min(len(chosen), most)] {

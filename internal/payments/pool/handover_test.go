@@ -34,6 +34,7 @@ func TestAPaymentThatOthersPassGoesToEachOwnerAndThenToTheProposer(t *testing.T)
 // Twice as many come as commit, and copies would only lengthen the wait.
 func TestWaitingInOverloadBringsNoCopies(t *testing.T) {
 	r := newRig(t, roomy)
+	r.behind = true
 	for second := range 80 {
 		now := chain.Time(1000 * second)
 		r.submit(now, pay(2*second, 0), pay(2*second+1, 0))

@@ -8,13 +8,16 @@ import (
 // An Order lines up payments that no owner has, so that each sender's follow the ledger's nonce with no gap.
 // Of rivals, the first added wins. It holds only while the head stays where it is, and is not safe for concurrent use.
 type Order struct {
-	head   Head
+	pool *Pool
+	// ration keeps out what the batch would skip, so that it takes no room. It is nil for owed payments.
+	ration *ledger.Ration
 	at     chain.Time
 	limit  int
 	picked []*chain.Payment
 	// taken counts the picks that Take has returned.
 	taken int
-	next  map[chain.Key]uint64
+	// accounts are the senders' after the picks.
+	accounts map[chain.Key]chain.Account
 	// early holds payments that wait for an earlier nonce.
 	early map[nonceOf]*chain.Payment
 }
@@ -26,7 +29,10 @@ type nonceOf struct {
 
 // NewOrder starts on up to limit payments for a batch that will be dated about at.
 func (p *Pool) NewOrder(at chain.Time, limit int) *Order {
-	return &Order{head: p.head, at: at, limit: limit, next: map[chain.Key]uint64{}, early: map[nonceOf]*chain.Payment{}}
+	return &Order{
+		pool: p, ration: new(p.OfferedRation()), at: at, limit: limit,
+		accounts: map[chain.Key]chain.Account{}, early: map[nonceOf]*chain.Payment{},
+	}
 }
 
 // Full reports that the order has no more room.
@@ -37,31 +43,32 @@ func (o *Order) Add(lot ledger.Lot) {
 	if o.Full() {
 		return
 	}
-	for i, account := range o.head.HeadSenders(lot.Len(), lot.Sender) {
-		o.add(&lot.Payments[i], account.Nonce)
+	for i, account := range o.pool.head.HeadSenders(lot.Len(), lot.Sender) {
+		o.add(&lot.Payments[i], account)
 	}
 }
 
-func (o *Order) add(payment *chain.Payment, inLedger uint64) {
+func (o *Order) add(payment *chain.Payment, inLedger chain.Account) {
 	from := payment.From
-	next, seen := o.next[from]
+	account, seen := o.accounts[from]
 	if !seen {
-		next = inLedger
+		account = inLedger
 	}
-	if next == ledger.NoAccount || payment.Nonce < next || !ledger.Timely(payment, o.at) {
+	if account.Nonce == ledger.NoAccount || payment.Nonce < account.Nonce || !ledger.Timely(payment, o.at) {
 		return
 	}
-	if payment.Nonce > next {
+	if payment.Nonce > account.Nonce {
 		if at := (nonceOf{from, payment.Nonce}); o.early[at] == nil {
 			o.early[at] = payment
 		}
 		return
 	}
-	for ; payment != nil && !o.Full(); payment = o.early[nonceOf{from, next}] {
+	for payment != nil && !o.Full() && o.pool.spend(o.ration, &account.Balance, payment) {
 		o.picked = append(o.picked, payment)
-		next++
+		account.Nonce++
+		payment = o.early[nonceOf{from, account.Nonce}]
 	}
-	o.next[from] = next
+	o.accounts[from] = account
 }
 
 // Take returns the payments that have been lined up since the last call.

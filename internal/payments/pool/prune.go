@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 const (
@@ -51,6 +52,17 @@ func (p *Pool) sweep(now chain.Time, count int) (work int) {
 	return work
 }
 
+// payable counts a sender's first payments that need neither an earlier nonce nor more of a ration than they earn.
+func (p *Pool) payable(s *sender) int {
+	balance, ration := s.account.Balance, ledger.Ration{}
+	for i, e := range s.waiting[:s.gapless()] {
+		if !p.spend(&ration, &balance, &e.Payment) {
+			return i
+		}
+	}
+	return s.gapless()
+}
+
 // shed drops a sender's expired payments. A crowded queue also gives up those that are not next to pay, if
 // younger ones have passed them or their sender has stood still. It returns how many it looked at.
 func (p *Pool) shed(now chain.Time, s *sender) (work int) {
@@ -59,11 +71,7 @@ func (p *Pool) shed(now chain.Time, s *sender) (work int) {
 		return 0
 	}
 	work = len(s.waiting)
-	ready := s.gapless()
-	still := now.Sub(s.movedAt) >= stillAfter
-	if ready > 0 && still && p.rationFor(&s.waiting[0].Payment, s.account.Balance) != "" {
-		ready = 0
-	}
+	ready, still := p.payable(s), now.Sub(s.movedAt) >= stillAfter
 	stuck := func(e *entry) bool { return p.isOverdue(e.arrived, 2) || (still && now.Sub(e.arrived) >= stillAfter) }
 	p.dropWhere(now, s, func(i int, e *entry) bool {
 		crowded := (e.posted && manyPosted) || (e.owned && manyOwned)

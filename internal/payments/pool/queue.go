@@ -35,6 +35,9 @@ type sender struct {
 	waiting []*entry
 	// unsent is the first nonce that is in none of this node's runs, and spent what those before it will cost.
 	unsent, spent uint64
+	// rationedAt is when it last had a ration, and paid counts its payments in runs since.
+	rationedAt chain.Time
+	paid       int
 	// parked says that some of its payments are handed on only when its nonce moves.
 	parked bool
 	index  int
@@ -52,6 +55,8 @@ type entry struct {
 	// run is the number of the run that it is in, and cost its part of the sender's spent.
 	run  uint32
 	cost uint64
+	// fleeting says that it may expire before that run enters a batch.
+	fleeting bool
 	// beneath is a client's older rival, which comes back if this one leaves with the nonce unused.
 	beneath *entry
 }
@@ -100,7 +105,8 @@ func (p *Pool) insert(now chain.Time, payment *chain.Payment, id chain.Hash, acc
 		return e
 	}
 	rival := s.waiting[at]
-	s.waiting[at], e.run, e.cost, e.beneath = e, rival.run, rival.cost, rival.beneath
+	s.waiting[at], e.beneath = e, rival.beneath
+	e.run, e.cost, e.fleeting = rival.run, rival.cost, rival.fleeting
 	rival.cost = 0
 	p.replaced++
 	p.forget(rival)
@@ -155,7 +161,7 @@ func (p *Pool) refresh(now chain.Time, senders []*sender) {
 
 // settle puts a sender that has changed where it belongs: in line, or out of the queue.
 func (p *Pool) settle(s *sender) {
-	if e := s.at(s.unsent); e != nil && e.owned {
+	if e := s.at(s.unsent); e.isReady() {
 		if s.line == nil {
 			p.ready.join(s, e.arrived)
 		}

@@ -17,6 +17,8 @@ const (
 	// openingBurst accounts may open at once, and openingsPerSecond over a long time.
 	openingBurst      = 1 << 16
 	openingsPerSecond = 100
+	// mostOwed allows for the burst and a full batch, since openings count only once they have committed.
+	mostOwed = openingBurst + 1<<19
 	// scarceOpenings is how many may open each second while the burst is spent. It is lower, so that the burst returns.
 	scarceOpenings = 64
 	// An owner saves up its rations for savedFor.
@@ -59,6 +61,18 @@ func (p *Pool) rationFor(payment *chain.Payment, balance uint64) chain.Reason {
 	return ""
 }
 
+// spend takes a payment out of a balance, or out of a ration if it needs one. It reports false if that is used up.
+func (p *Pool) spend(ration *ledger.Ration, balance *uint64, payment *chain.Payment) bool {
+	needs := p.rationFor(payment, *balance)
+	if !ration.Admits(needs != chain.ReasonOverdraft, needs == chain.ReasonNewAccount) {
+		return false
+	}
+	if needs != chain.ReasonOverdraft {
+		*balance -= payment.Amount + p.fee
+	}
+	return true
+}
+
 // savings are the rations that this node may spend as an owner.
 type savings struct {
 	overdrafts, openings float64
@@ -89,6 +103,6 @@ func (o *openings) observe(now chain.Time, accounts int) (scarce bool) {
 	}
 	opened, passed := float64(max(0, accounts-o.most)), max(0, now.Sub(o.at)).Seconds()
 	o.most, o.at = max(o.most, accounts), now
-	o.spent = min(max(0, o.spent-float64(passed*openingsPerSecond))+opened, 4*openingBurst)
+	o.spent = min(max(0, o.spent-float64(passed*openingsPerSecond))+opened, mostOwed)
 	return o.spent >= openingBurst
 }

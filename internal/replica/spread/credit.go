@@ -35,9 +35,10 @@ type account struct {
 	held, pulled int
 	debt         float64
 	debtAt       chain.Time
-	// claimedAt is when it last used all of its stake's part. movedAt is when a batch
-	// last spent a run of its, and overdrewAt when one held a payment that failed.
-	claimedAt, movedAt, overdrewAt chain.Time
+	// claimedAt is when it last used all of its stake's part, and overdrewAt when a run of its held a payment that failed.
+	claimedAt, overdrewAt chain.Time
+	// movedAt is when a batch last took from a run of its, and movedTo when the newest such run came.
+	movedAt, movedTo chain.Time
 }
 
 func (c *credit) batch() float64 { return float64(max(c.Genesis.MaxBatch, 4*leastBatch)) }

@@ -91,7 +91,7 @@ func (r *Receiver) work(s *stream, p *part) Work {
 	w.Done = func(draft *store.Draft, built *chain.Batch, err error) {
 		for i, served := range w.Servings[1:] {
 			s.readings = append(s.readings, reading{
-				run: p.runs[i].run, entered: served.Entered,
+				run: p.runs[i].run, seq: w.Parent.Seq + 1, entered: served.Entered,
 				toEnd: served.Read == served.Len(), whole: served.Entered == served.Len(), overdrew: served.Failed > 0,
 			})
 		}

@@ -38,6 +38,8 @@ type owners struct {
 	// members have levelled stakes, since a large validator's link is no wider than others'.
 	members peers.Relays
 	shares  map[chain.Key]float64
+	// seed changes with every member.
+	seed uint64
 	// ranked has each bucket's indexes into members, a byte each, once they have been worked out.
 	ranked [buckets]atomic.Pointer[[]uint8]
 }
@@ -48,6 +50,7 @@ func newOwners(set *chain.Set) *owners {
 	var total float64
 	for _, v := range o.members {
 		total += float64(v.Stake)
+		o.seed = mix(o.seed ^ binary.LittleEndian.Uint64(v.Key[:]))
 	}
 	for _, v := range o.members {
 		o.shares[v.Key] = float64(v.Stake) / total
@@ -66,15 +69,23 @@ func (o *owners) of(sender *chain.Key) []uint8 {
 	return *ranked
 }
 
-// rank is weighted rendezvous hashing, so a registration moves only the buckets that its validator wins or loses.
+// rank draws the first owner by the keys alone, so a registration moves only the buckets that its validator wins or
+// loses. A key can be chosen to win a bucket, so the others are drawn anew for each set, and no key wins those for good.
 func (o *owners) rank(bucket uint64) []uint8 {
+	first := o.draw(mix(bucket + 1))[0]
+	others := slices.DeleteFunc(o.draw(mix(bucket^o.seed)), func(i uint8) bool { return i == first })
+	return append([]uint8{first}, others[:min(len(others), ownersEach-1)]...)
+}
+
+// draw orders the members by weighted rendezvous hashing.
+func (o *owners) draw(lot uint64) []uint8 {
 	scores, order := make([]float64, len(o.members)), make([]uint8, len(o.members))
 	for i, v := range o.members {
-		drawn := float64(mix(binary.LittleEndian.Uint64(v.Key[:])^mix(bucket+1))>>11+1) / (1 << 53)
+		drawn := float64(mix(binary.LittleEndian.Uint64(v.Key[:])^lot)>>11+1) / (1 << 53)
 		scores[i], order[i] = -math.Log(drawn)/float64(v.Stake), uint8(i)
 	}
-	slices.SortStableFunc(order, func(a, b uint8) int { return cmp.Compare(scores[a], scores[b]) })
-	return slices.Clone(order[:min(len(order), ownersEach)])
+	slices.SortFunc(order, func(a, b uint8) int { return cmp.Or(cmp.Compare(scores[a], scores[b]), cmp.Compare(a, b)) })
+	return order
 }
 
 func (o *owners) includes(sender *chain.Key, validator chain.Key) bool {

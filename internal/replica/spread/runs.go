@@ -51,6 +51,8 @@ type run struct {
 	pulled int
 	// entered counts its payments that committed batches took, and readings those batches that read it to its end.
 	entered, readings int
+	// readIn is the last of those batches.
+	readIn uint64
 	// queued says that it waits for the cores or has them, and needed that a batch waits for it.
 	queued, needed bool
 	// unreadable says that it could not be opened, and triedFor is the last batch that had it tried.
@@ -87,7 +89,13 @@ func (r *Runs) OnRun(origin chain.Key, m *wire.Message) {
 }
 
 func (r *Runs) take(origin chain.Key, name, after wire.RunName, body []byte) {
-	if held := r.byName[name]; len(body) > maxRunBytes || (held != nil && held.live) {
+	if len(body) > maxRunBytes {
+		return
+	}
+	if held := r.byName[name]; held != nil && held.live {
+		if held.origin != origin {
+			held.after = wire.RunName{} // the first to bring it may be a thief, which would have it wait for ever
+		}
 		return
 	}
 	fresh := &run{name: name, after: after, origin: origin, body: body}

@@ -34,8 +34,10 @@ type settling struct {
 	front    *run
 	frontSeq uint64
 	frontAt  chain.Time
-	agedAt   chain.Time
-	wasted   uint64
+	// newestEntered is when the newest run came that a batch has taken from.
+	newestEntered chain.Time
+	agedAt        chain.Time
+	wasted        uint64
 }
 
 // drafted is what a batch took from runs.
@@ -45,7 +47,9 @@ type drafted struct {
 }
 
 type reading struct {
-	run     *run
+	run *run
+	// seq is the batch's.
+	seq     uint64
 	entered int
 	// toEnd says that the batch had room for all of it, whole that all of it entered, and overdrew that some failed.
 	toEnd, whole, overdrew bool
@@ -89,16 +93,25 @@ func (r *Runs) Settle(tip chain.BatchRef) Job {
 func (r *Runs) noteReadings(readings []reading) {
 	for _, read := range readings {
 		held := read.run
-		held.entered += read.entered
+		r.noteEntered(held, read.entered)
 		if read.overdrew {
 			r.credit.of(held.origin).overdrewAt = r.Clock.Now()
 		}
-		if read.toEnd {
-			held.readings++
+		if read.toEnd && held.readIn != read.seq {
+			held.readings, held.readIn = held.readings+1, read.seq
 		}
 		if held.live && (read.whole || held.readings >= mostReadings) {
 			r.end(held)
 		}
+	}
+}
+
+func (r *Runs) noteEntered(held *run, count int) {
+	held.entered += count
+	if count > 0 && held.live {
+		a := r.credit.of(held.origin)
+		a.movedAt, a.movedTo = r.Clock.Now(), max(a.movedTo, held.arrived)
+		r.newestEntered = max(r.newestEntered, held.arrived)
 	}
 }
 
@@ -108,7 +121,7 @@ func (r *Runs) keepUnused(held *run, unused *ledger.Lot, counted bool) {
 		return
 	}
 	if !counted {
-		held.entered += held.lot.Len() - unused.Len()
+		r.noteEntered(held, held.lot.Len()-unused.Len())
 	}
 	r.setLot(held, unused)
 	if unused.Len() == 0 {
@@ -123,40 +136,55 @@ func (r *Runs) passTo(tip chain.BatchRef) {
 	maps.DeleteFunc(r.drafted, func(ref chain.BatchRef, _ drafted) bool { return ref.Seq <= tip.Seq })
 	r.dropEnded()
 	reached := r.reachedBy(header)
-	leftRuns := len(r.live) > 0 && min(header.Time, r.Clock.Now()).Sub(r.live[0].arrived) > confirmTime
-	r.Pool.Reached(reached, !leftRuns && !r.isFull(int(header.Count)))
+	r.Pool.Reached(reached, !r.isFull(int(header.Count)) && !r.leftOut(header))
 	r.traffic.noteBatch(int(header.Count), r.credit.held)
-	// An owner's runs enter in order, so while earlier ones do, the later ones only wait for its link.
-	r.endWhere(func(held *run) bool {
-		return reached.Sub(max(held.arrived, r.credit.of(held.origin).movedAt)) >= runLife
-	})
+	r.endWhere(func(held *run) bool { return reached.Sub(r.waitingSince(held)) >= runLife })
 	stats := r.Pool.Stats()
 	r.Log.Debug("runs settled", "seq", tip.Seq, "runs", len(r.live), "unchecked", len(r.unchecked), "held", r.credit.held, "wasted", r.wasted,
 		"own", r.credit.of(r.Self).held, "waiting", stats.Waiting, "handed_again", stats.HandedAgain, "behind", r.Clock.Now().Sub(reached))
 }
 
+// waitingSince allows for an owner's runs entering in order: while earlier ones do, a later one only waits for its link.
+func (r *Runs) waitingSince(held *run) chain.Time {
+	if a := r.credit.of(held.origin); a.movedTo <= held.arrived {
+		return max(held.arrived, a.movedAt)
+	}
+	return held.arrived
+}
+
+// leftOut reports that a batch left waiting the runs of over a third of the stake, or this node's own.
+func (r *Runs) leftOut(batch chain.BatchHeader) bool {
+	old := min(batch.Time, r.Clock.Now()).Add(-confirmTime)
+	return slices.ContainsFunc(r.live, func(held *run) bool { return (held == r.front || held.number > 0) && held.arrived < old })
+}
+
 // reachedBy returns the time up to which a batch has taken what came. That is its own, unless it was full or left
 // out the runs of over a third of the stake. Those then wait their turn, and nothing that came after them has been passed.
 func (r *Runs) reachedBy(batch chain.BatchHeader) chain.Time {
-	reached, front := min(batch.Time, r.Clock.Now()), r.frontRun(r.isFull(int(batch.Count)))
-	if front != r.front || r.isFull(int(batch.Count)) {
+	reached, front, full := min(batch.Time, r.Clock.Now()), r.frontRun(), r.isFull(int(batch.Count))
+	if front != r.front {
 		r.front, r.frontSeq, r.frontAt = front, batch.Seq, reached
 	}
-	// Runs that don't move for longer than a few hostile turns have been lost on their way to the others.
-	if front == nil || (batch.Seq >= r.frontSeq+mostStill && reached.Sub(r.frontAt) >= runLife) {
+	switch {
+	case full && len(r.live) > 0:
+		reached = min(reached, max(r.newestEntered, r.live[0].arrived))
+	case batch.Seq >= r.frontSeq+mostStill && reached.Sub(r.frontAt) >= runLife:
+		return reached // runs that don't move for longer than a few hostile turns were lost on their way to the others
+	}
+	if front == nil {
 		return reached
 	}
 	return min(reached, front.arrived)
 }
 
-// frontRun returns the oldest live run, or unless first, the one with which their owners have over a third of the stake.
-func (r *Runs) frontRun(first bool) *run {
+// frontRun returns the live run with which the oldest ones' owners have over a third of the stake, or nil.
+func (r *Runs) frontRun() *run {
 	shares, counted, waiting := r.owners.present().shares, map[chain.Key]bool{}, 0.0
 	for _, held := range r.live {
 		if !counted[held.origin] {
 			counted[held.origin], waiting = true, waiting+shares[held.origin]
 		}
-		if first || waiting > 1.0/3 {
+		if waiting > 1.0/3 {
 			return held
 		}
 	}
@@ -177,9 +205,6 @@ func (r *Runs) end(held *run) {
 	wasted := max(0, held.count()-held.entered)
 	r.credit.release(held.origin, held.cost, wasted)
 	r.wasted += uint64(wasted)
-	if held.entered > 0 {
-		r.credit.of(held.origin).movedAt = r.Clock.Now()
-	}
 	r.setLot(held, nil)
 	held.live, held.arrived = false, r.Clock.Now()
 	r.spent = append(r.spent, held)

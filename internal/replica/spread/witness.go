@@ -58,24 +58,31 @@ func (r *Runs) OnChecked(from chain.Key, names []byte) {
 	if !member {
 		return
 	}
-	own := r.ownStake()
 	const size = len(wire.RunName{})
 	for name := range slices.Chunk(names[:min(len(names)/size, leeway*2*mostRuns)*size], size) {
-		held := r.byName[wire.RunName(name)]
-		if held == nil || held.confirmed {
-			continue
+		if held := r.byName[wire.RunName(name)]; held != nil && !held.confirmed {
+			r.addWitness(held, set, seat)
 		}
-		if held.set != set {
-			held.witnesses = witnesses{set: set, stake: own}
-		}
-		if held.seats.Bit(seat) == 0 {
+	}
+}
+
+// addWitness also counts this node, and the run's owner, whose word may have come before a relayed run did.
+func (r *Runs) addWitness(held *run, set *chain.Set, seat int) {
+	add := func(seat int, member bool) {
+		if member && held.seats.Bit(seat) == 0 {
 			held.seats.SetBit(&held.seats, seat, 1)
 			held.stake += set.At(seat).Stake
 		}
-		if set.IsQuorum(held.stake) {
-			held.confirmed = true
-			r.news++
-		}
+	}
+	if held.set != set {
+		held.witnesses = witnesses{set: set}
+		add(set.Index(r.Self))
+		add(set.Index(held.origin))
+	}
+	add(seat, true)
+	if set.IsQuorum(held.stake) {
+		held.confirmed = true
+		r.news++
 	}
 }
 
