@@ -156,7 +156,8 @@ func (c *Client) proveRows(ctx context.Context, node string, q Query, rows []api
 	for i, row := range rows {
 		proofs.Go(func() (err error) {
 			id := row.Payment.ID(c.ChainID())
-			if outcomes[i], err = c.prove(ctx, node, id); err == nil && !q.firmness().metBy(outcomes[i].Receipt.Status) {
+			outcomes[i], err = c.prove(ctx, node, id)
+			if err == nil && !q.firmness().metBy(outcomes[i].Receipt.Status) {
 				return fmt.Errorf("it lists payment %s as final, but proves only %s", id, outcomes[i].Receipt.Status)
 			}
 			outcomes[i].listedAt = row.Receipt.Height

@@ -82,7 +82,8 @@ func (a *audit) checkWaits() {
 		if !isWait(p) {
 			continue
 		}
-		if a.count("waits"); unfulfilled(p) && p.Answered-p.Asked < record.WaitTimeout-step {
+		a.count("waits")
+		if unfulfilled(p) && p.Answered-p.Asked < record.WaitTimeout-step {
 			a.violate(Receipts, "%s ended a %s early, with %s%s", a.who(p.Call), p.Kind, p.Status, p.Code)
 		}
 	}

@@ -34,7 +34,8 @@ func (c *Cluster) AgeAnchor(ctx context.Context) (*record.Aged, error) {
 		err := errors.Join(
 			r.CallAnchor(ctx, "GET", fmt.Sprintf("/v1/log?from=2&after=%v&summary=0", aged.Given[2].Prev), nil, &bridged),
 			r.CallAnchor(ctx, "GET", "/v1/log?from=0", nil, &whole), r.CallAnchor(ctx, "GET", "/v1/status", nil, &aged.Status))
-		if aged.Summary, aged.Bridge, aged.Served = bridged.Summary, bridged.Bridge, whole.Entries; err == nil && aged.Summary == nil {
+		aged.Summary, aged.Bridge, aged.Served = bridged.Summary, bridged.Bridge, whole.Entries
+		if err == nil && aged.Summary == nil {
 			return errors.New("an anchor with an old log has signed no summary")
 		}
 		return err

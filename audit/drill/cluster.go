@@ -179,7 +179,8 @@ func (p *process) signal(s syscall.Signal) {
 }
 
 func (p *process) kill() {
-	if p.signal(syscall.SIGKILL); p.command != nil {
+	p.signal(syscall.SIGKILL)
+	if p.command != nil {
 		<-p.ended
 	}
 }

@@ -82,7 +82,8 @@ func (r *Recorder) ask(ctx context.Context, node int, path string, body, answer 
 		return call, errLiar
 	}
 	header, err := r.call(ctx, method, r.Net.Nodes[node].API+path, "", body, answer)
-	if call.Answered = record.Now(); header != nil {
+	call.Answered = record.Now()
+	if header != nil {
 		call.Covers = r.covers(node, path, header.Get("Kestrel-Covers"))
 	}
 	if refused, ok := errors.AsType[*refusal](err); ok && (statuses[refused.Code] != refused.status || refused.temporary() && refused.retryAfter == "") {

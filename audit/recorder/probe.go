@@ -46,7 +46,8 @@ func (r *Recorder) wait(ctx context.Context, node int, random *rand.Rand) {
 }
 
 func (r *Recorder) addProbe(probe record.Probe, err error) {
-	if probe.Code = codeOf(err); err == nil || probe.Code != "" {
+	probe.Code = codeOf(err)
+	if err == nil || probe.Code != "" {
 		add(r, &r.record.Probes, probe)
 	}
 }

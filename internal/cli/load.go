@@ -113,15 +113,18 @@ func (c *loadCommand) config(ctx context.Context) (config load.Config, err error
 	if c.Start != 0 {
 		config.Start = time.Unix(c.Start, 0)
 	}
-	if config.Nodes, err = nodeURLs(c.Nodes, cluster); err != nil {
+	config.Nodes, err = nodeURLs(c.Nodes, cluster)
+	if err != nil {
 		return config, err
 	}
 	if anchor := cmp.Or(c.Anchor, cluster.Anchor.API); anchor != "" && !c.Plain {
-		if config.Anchor, err = client.CleanURL(anchor); err != nil {
+		config.Anchor, err = client.CleanURL(anchor)
+		if err != nil {
 			return config, err
 		}
 	}
-	if config.Plan, err = c.plan(cluster); err != nil || c.Drill == 0 {
+	config.Plan, err = c.plan(cluster)
+	if err != nil || c.Drill == 0 {
 		return config, err
 	}
 	config.Drill = &load.Drill{Token: cmp.Or(c.Token, cluster.Anchor.Token), MaxLag: c.Lag, HoldAt: c.HoldAt,

@@ -74,14 +74,17 @@ func (f *payrollFile) leaveOut(rows []int, why string) {
 }
 
 func parseOrder(cells []string, order *client.Order) (err error) {
-	if order.To, err = keys.ParseAddress(cells[0]); err != nil {
+	order.To, err = keys.ParseAddress(cells[0])
+	if err != nil {
 		return fmt.Errorf("to: %.20q: %w", cells[0], err)
 	}
-	if order.Amount, err = sheet.Number(cells[1]); err != nil {
+	order.Amount, err = sheet.Number(cells[1])
+	if err != nil {
 		return fmt.Errorf("amount: %w", err)
 	}
 	if cells[2] != "" {
-		if order.Reference, err = sheet.Number(cells[2]); err != nil {
+		order.Reference, err = sheet.Number(cells[2])
+		if err != nil {
 			return fmt.Errorf("reference: %w", err)
 		}
 	}

@@ -50,7 +50,8 @@ func Assemble(dir string, terms chain.Genesis, applicationPaths []string, wallet
 		return nil, fmt.Errorf("%d validators have applied, but the set has room for %d; raise --max-validators", len(validators), terms.MaxValidators)
 	}
 	terms.Anchor, terms.Validators = anchor, validators
-	if terms.LedgerRoot, err = b.count(ledger.Wallets(wallets)); err != nil {
+	terms.LedgerRoot, err = b.count(ledger.Wallets(wallets))
+	if err != nil {
 		return nil, err
 	}
 	if _, err := genesis.Marshal(genesisPath, &terms); err != nil {
@@ -85,7 +86,8 @@ func Assemble(dir string, terms chain.Genesis, applicationPaths []string, wallet
 // Verify reads a bundle, and checks that its genesis file follows from its applications and balances.
 func Verify(dir string) (b *Bundle, err error) {
 	b = &Bundle{Dir: dir}
-	if b.Genesis, err = genesis.Read(filepath.Join(dir, home.GenesisFile)); err != nil {
+	b.Genesis, err = genesis.Read(filepath.Join(dir, home.GenesisFile))
+	if err != nil {
 		return nil, err
 	}
 	paths, err := filesIn(filepath.Join(dir, applicationsDir))
@@ -132,7 +134,8 @@ func (b *Bundle) Opens(wallets []ledger.Wallet) (bool, error) {
 func (b *Bundle) count(opening ledger.Opening) (chain.Hash, error) {
 	return ledger.Root(ledger.ForNewChain(func(yield func(ledger.Wallet, error) bool) {
 		for wallet, err := range opening {
-			if b.Accounts, b.Supply = b.Accounts+1, b.Supply+wallet.Balance; !yield(wallet, err) {
+			b.Accounts, b.Supply = b.Accounts+1, b.Supply+wallet.Balance
+			if !yield(wallet, err) {
 				return
 			}
 		}

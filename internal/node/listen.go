@@ -56,7 +56,8 @@ func (n *node) listenForPeers() (where string, err error) {
 		n.dialFrom, err = net.ResolveTCPAddr("tcp", config.Listen)
 		return "hidden", explain("peers.listen in "+n.home.Path(home.ConfigFile), err)
 	}
-	if n.peers, err = n.bind(net.Listen, "peers.listen", config.Listen); err != nil {
+	n.peers, err = n.bind(net.Listen, "peers.listen", config.Listen)
+	if err != nil {
 		return "", err
 	}
 	return n.peers.Addr().String(), nil

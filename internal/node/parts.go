@@ -116,7 +116,8 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 		Data: data, SignerDir: signerDir, Store: n.store, Pool: n.pool, Env: n.env, Observer: n.history, Log: n.log,
 	}
 	n.host.Wrap(&wiring)
-	if n.loop.replica, err = replica.Open(wiring, n.loop.clock.now()); err != nil {
+	n.loop.replica, err = replica.Open(wiring, n.loop.clock.now())
+	if err != nil {
 		return err
 	}
 

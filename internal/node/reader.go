@@ -63,7 +63,8 @@ func (r *reader) follow(ctx context.Context) {
 			if page.Roll != nil {
 				roll = *page.Roll
 			}
-			if r.loop.contact.HeardAnchor(); len(page.Entries) == 0 && page.Summary == nil {
+			r.loop.contact.HeardAnchor()
+			if len(page.Entries) == 0 && page.Summary == nil {
 				return nil
 			}
 			err = r.loop.call(ctx, func(rep *replica.Replica) {

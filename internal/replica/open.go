@@ -27,7 +27,8 @@ func Open(cfg Config, now chain.Time) (*Replica, error) {
 	r.openTransfers()
 	r.openLedger()
 	r.openUpkeep()
-	if r.signer, err = signer.Open(cfg.SignerDir, r.chainID, cfg.Key); err != nil {
+	r.signer, err = signer.Open(cfg.SignerDir, r.chainID, cfg.Key)
+	if err != nil {
 		return nil, err
 	}
 	r.record = r.signer.Record()
@@ -92,7 +93,8 @@ func (r *Replica) openChain() error {
 }
 
 func (r *Replica) loadAnchorLog() (err error) {
-	if r.anchorLog, err = anchorcopy.Open(r.cfg.Genesis, r.cfg.Verifier, r.cfg.Data, r.cfg.SegmentBytes); err != nil {
+	r.anchorLog, err = anchorcopy.Open(r.cfg.Genesis, r.cfg.Verifier, r.cfg.Data, r.cfg.SegmentBytes)
+	if err != nil {
 		return err
 	}
 	r.anchor = r.anchorLog.Log()

@@ -59,7 +59,8 @@ func (r *Replica) prove() {
 		},
 		Present: func(key chain.Key) bool { return r.presence(key) != consensus.Gone },
 	})
-	if r.reached(wake); blocks.Limit > 0 {
+	r.reached(wake)
+	if blocks.Limit > 0 {
 		r.readProof(blocks)
 	}
 }

@@ -75,7 +75,8 @@ func (r *Replica) settledAt(fork chain.Fork) chain.Height {
 // startUp comes first in a Step, so that the Durable lane saves its marks ahead of any signature that they allow.
 // It reports whether the rest of the replica can run.
 func (r *Replica) startUp() bool {
-	if r.freshness.Step(); !r.chainIsOpen() {
+	r.freshness.Step()
+	if !r.chainIsOpen() {
 		if err := r.openChain(); err != nil {
 			r.jobs.Fail(err)
 		}
@@ -104,7 +105,8 @@ func (r *Replica) startUp() bool {
 // judgeState comes last in a Step, so that clients are told of a state that agrees with all that it did.
 func (r *Replica) judgeState() {
 	was := r.State().CutOff
-	if r.start.Publish(r.startUpView()); r.State().CutOff && !was {
+	r.start.Publish(r.startUpView())
+	if r.State().CutOff && !was {
 		r.counters.CutOffs++
 	}
 }

@@ -144,7 +144,8 @@ func (s *Shelf) Registration(seq, length uint64) (entry anchor.Entry, due anchor
 	err = s.scan(at, length, func(e *anchor.Entry) bool {
 		switch {
 		case e.Registration != nil:
-			if at.Registrations++; at.Registrations == seq+1 {
+			at.Registrations++
+			if at.Registrations == seq+1 {
 				entry = *e
 			}
 		case e.Epoch != nil && entry.Registration != nil:

@@ -60,11 +60,13 @@ func Load(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir) (*
 
 func load(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir, skipping bool) (a *Authority, err error) {
 	shelf := newShelf(dir, g.ChainID())
-	if shelf.index, err = openTable[place](dir, g.ChainID(), indexName); err != nil {
+	shelf.index, err = openTable[place](dir, g.ChainID(), indexName)
+	if err != nil {
 		return nil, err
 	}
 	left := &departed{salt: key.Sign(chain.Digest("kestrel/departed/v1", []chain.Hash{g.ChainID()}))}
-	if left.table, err = openTable[departure](dir, g.ChainID(), departedName); err != nil {
+	left.table, err = openTable[departure](dir, g.ChainID(), departedName)
+	if err != nil {
 		return nil, errors.Join(err, shelf.close())
 	}
 	a = &Authority{
@@ -107,7 +109,8 @@ func (a *Authority) readStart() (from reclog.Ref, err error) {
 	}
 	a.admissions.floor = head.NonceFloor
 	left := a.admissions.departed
-	if left.departedEnds = head.Departed; left.Rows > 0 {
+	left.departedEnds = head.Departed
+	if left.Rows > 0 {
 		if _, err := left.read(uint64(left.Rows - 1)); err != nil {
 			return from, err
 		}

@@ -143,7 +143,8 @@ func (q *query) hex(name string, into interface{ UnmarshalText([]byte) error }) 
 }
 
 func (q *query) challenge() (challenge chain.Hash) {
-	if q.hex("challenge", &challenge); q.err == nil && q.request.URL.Query().Get("challenge") == "" {
+	q.hex("challenge", &challenge)
+	if q.err == nil && q.request.URL.Query().Get("challenge") == "" {
 		q.err = api.Refuse(api.CodeBadRequest, "challenge is missing; want 64 random hex digits")
 	}
 	return challenge

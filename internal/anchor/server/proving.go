@@ -108,7 +108,8 @@ func (s *server) checkAt(desk *proofDesk, client intake.Client, r *http.Request,
 		return nil, err
 	}
 	if v != nil {
-		if v.honored = sha256.Sum256(body) == v.Body; !v.honored {
+		v.honored = sha256.Sum256(body) == v.Body
+		if !v.honored {
 			return nil, api.Refuse(api.CodeBadRequest, "the body is not the one that %s names", remote.ProverHeader)
 		}
 	}

@@ -82,7 +82,8 @@ func (s *server) getHead(r *http.Request) (any, error) {
 	var reader chain.Key
 	q := query{request: r}
 	challenge := q.challenge()
-	if q.hex("reader", &reader); q.err != nil {
+	q.hex("reader", &reader)
+	if q.err != nil {
 		return nil, q.err
 	}
 	var head anchor.Head

@@ -153,7 +153,8 @@ func (s *server) getRegistration(r *http.Request) (any, error) {
 func (s *server) getKey(r *http.Request) (any, error) {
 	var key chain.Key
 	q := query{request: r}
-	if q.hex("key", &key); q.err != nil {
+	q.hex("key", &key)
+	if q.err != nil {
 		return nil, q.err
 	}
 	var standing anchor.Standing

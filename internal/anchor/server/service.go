@@ -108,7 +108,8 @@ func (s *service) tick(now chain.Time) (err error) {
 	if err := s.skipGap(); err != nil {
 		return err
 	}
-	if s.endWaiting(now); !s.start.over {
+	s.endWaiting(now)
+	if !s.start.over {
 		return nil
 	}
 	s.due, err = s.authority.Tick(now)

@@ -42,10 +42,12 @@ type segment struct {
 func openSegment(dir disk.Dir, log Name, number uint32) (s *segment, err error) {
 	name := FileName(log.Log, number)
 	s = &segment{name: name, number: number, version: version, label: disk.Label(log.Chain, name)}
-	if s.file, err = dir.Open(name); err != nil {
+	s.file, err = dir.Open(name)
+	if err != nil {
 		return nil, err
 	}
-	if s.size, err = s.file.Size(); err != nil {
+	s.size, err = s.file.Size()
+	if err != nil {
 		return nil, errors.Join(err, s.file.Close())
 	}
 	return s, nil

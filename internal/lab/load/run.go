@@ -158,7 +158,8 @@ func (r *run) meet(ctx context.Context) ([]string, error) {
 			r.before = status
 		}
 	}
-	if record.AnchorAhead, err = r.meetAnchor(ctx); err != nil {
+	record.AnchorAhead, err = r.meetAnchor(ctx)
+	if err != nil {
 		return nil, err
 	}
 	r.purse = newPurse(record)
@@ -169,7 +170,8 @@ func (r *run) meet(ctx context.Context) ([]string, error) {
 		}
 	}
 	if r.Abandon > 0 && r.Plan.Part == 0 {
-		if record.Traffic.Abandoned, err = r.abandon(ctx, ready); err != nil {
+		record.Traffic.Abandoned, err = r.abandon(ctx, ready)
+		if err != nil {
 			return nil, err
 		}
 		r.say("the nodes accepted %d of %d payments that are abandoned behind gaps", record.Traffic.Abandoned, r.Abandon*len(ready))

@@ -104,7 +104,8 @@ func readAhead[T any](ctx context.Context, nodes []string, count int,
 		go func() {
 			var a answer
 			for try := range 3 * len(nodes) {
-				if a.value, a.err = read(ctx, nodes[(i+try)%len(nodes)], i); a.err == nil || !pause(ctx, retryGap) {
+				a.value, a.err = read(ctx, nodes[(i+try)%len(nodes)], i)
+				if a.err == nil || !pause(ctx, retryGap) {
 					break
 				}
 			}

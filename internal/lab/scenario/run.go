@@ -105,12 +105,14 @@ func Run(ctx context.Context, s *Scenario, options Options) (*Report, error) {
 	defer r.cluster.Kill()
 	defer func() { r.hostile.Kill() }()
 	if s.needsProxies() {
-		if r.network, err = listenProxies(r.plan.Nodes); err != nil {
+		r.network, err = listenProxies(r.plan.Nodes)
+		if err != nil {
 			return nil, err
 		}
 		defer r.network.Close()
 	}
-	if r.eavesdropper, err = newEavesdropper(r.plan); err != nil {
+	r.eavesdropper, err = newEavesdropper(r.plan)
+	if err != nil {
 		return nil, err
 	}
 
@@ -138,7 +140,8 @@ func (r *run) prepare(dir string) error {
 	if err != nil {
 		return err
 	}
-	if r.report.Notes, err = r.fit(memory, disk); err != nil {
+	r.report.Notes, err = r.fit(memory, disk)
+	if err != nil {
 		return err
 	}
 	r.report.Notes = append(r.report.Notes, r.slowProcessor(cpu.X86.HasAVX512IFMA)...)
@@ -152,7 +155,8 @@ func (r *run) prepare(dir string) error {
 	if err != nil {
 		return err
 	}
-	if r.plan, err = testnet.NewPlan(r.rules(strconv.FormatUint(r.Seed, 10)), anchor, places); err != nil {
+	r.plan, err = testnet.NewPlan(r.rules(strconv.FormatUint(r.Seed, 10)), anchor, places)
+	if err != nil {
 		return err
 	}
 	r.plan.Progress = r.Out

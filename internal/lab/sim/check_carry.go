@@ -115,7 +115,8 @@ func (m *model) timedOut(f chain.Fork) bool {
 	}
 	still := 0
 	for i := 1; i < len(blocks); i++ {
-		if still++; blocks[i].Tip != blocks[i-1].Tip {
+		still++
+		if blocks[i].Tip != blocks[i-1].Tip {
 			still = 0
 		}
 		if still >= fetchWaitBlocks && blocks[i-still].Height < fork.calmFrom {

@@ -101,7 +101,8 @@ func (p *process) closeLink(peer *node) {
 	if p == nil || p.links[peer.index] == nil {
 		return
 	}
-	if p.links[peer.index] = nil; !p.linkedTo(peer.id) {
+	p.links[peer.index] = nil
+	if !p.linkedTo(peer.id) {
 		p.input(func() { p.replica.PeerDown(peer.id) })
 	}
 }

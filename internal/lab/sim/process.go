@@ -80,7 +80,8 @@ func (p *process) open() {
 
 func (p *process) assemble() (err error) {
 	w := p.w
-	if p.store, err = w.openStore(p.data); err != nil {
+	p.store, err = w.openStore(p.data)
+	if err != nil {
 		return err
 	}
 	p.pool = pool.New(w.chainID, p.store, pool.DefaultLimit(w.plan.maxBatch))
@@ -171,7 +172,8 @@ func (p *process) step() {
 	if second := p.w.now / 1000; second != p.second {
 		p.second, p.steps = second, 0
 	}
-	if p.steps++; p.steps > maxStepsAtOnce {
+	p.steps++
+	if p.steps > maxStepsAtOnce {
 		p.w.fail("busy loop", "%s stepped %d times in a second", p, p.steps)
 	}
 	p.replica.SetTime(p.localTime())
@@ -196,7 +198,8 @@ func (p *process) Run(name replica.Lane, job func() func()) {
 		return
 	}
 	queue := &p.lanes[name]
-	if *queue = append(*queue, job); len(*queue) > 1 {
+	*queue = append(*queue, job)
+	if len(*queue) > 1 {
 		return
 	}
 	if wait := p.ledgerBusyUntil.Sub(p.w.now); name == replica.Ledger && wait > 0 {
@@ -208,7 +211,8 @@ func (p *process) Run(name replica.Lane, job func() func()) {
 
 func (p *process) runLane(queue *lane) {
 	p.runJob((*queue)[0], func() {
-		if *queue = (*queue)[1:]; len(*queue) > 0 {
+		*queue = (*queue)[1:]
+		if len(*queue) > 0 {
 			p.runLane(queue)
 		}
 	})

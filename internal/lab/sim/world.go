@@ -68,7 +68,8 @@ func (w *world) populate() {
 	w.adversary = w.corruptValidators()
 	w.startAnchor()
 	for i, n := range w.nodes {
-		if n.unborn = p.startsLate(i); !n.unborn {
+		n.unborn = p.startsLate(i)
+		if !n.unborn {
 			w.after(w.dice.span(0, 300*time.Millisecond), n.start)
 		}
 	}

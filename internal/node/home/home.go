@@ -120,7 +120,8 @@ func LoadNode(dir string) (*Node, error) {
 func LoadAnchor(dir string) (a *Anchor, err error) {
 	a = &Anchor{Config: DefaultAnchorConfig()}
 	a.Config.Version = 0
-	if a.Token, err = readToken(filepath.Join(dir, TokenFile)); errors.Is(err, os.ErrNotExist) {
+	a.Token, err = readToken(filepath.Join(dir, TokenFile))
+	if errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("%s is not an anchor's home: %w", dir, err)
 	} else if err != nil {
 		return nil, err
@@ -147,7 +148,8 @@ func readToken(path string) (string, error) {
 
 func (h *Home) load(dir string, config tomlfile.Document) (err error) {
 	h.Dir = dir
-	if h.Key, err = keyfile.Read(h.Path(KeyFile)); errors.Is(err, os.ErrNotExist) {
+	h.Key, err = keyfile.Read(h.Path(KeyFile))
+	if errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%s is not a home: %w", dir, err)
 	} else if err != nil {
 		return err
@@ -155,7 +157,8 @@ func (h *Home) load(dir string, config tomlfile.Document) (err error) {
 	if err := tomlfile.Read(h.Path(ConfigFile), config); err != nil {
 		return err
 	}
-	if h.Genesis, err = genesis.Read(h.Path(GenesisFile)); errors.Is(err, os.ErrNotExist) {
+	h.Genesis, err = genesis.Read(h.Path(GenesisFile))
+	if errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%w; a home that has applied to launch a chain gets it from 'kestrel launch join'", err)
 	}
 	return err

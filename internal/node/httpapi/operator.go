@@ -143,7 +143,8 @@ func (s *server) look(ctx context.Context) (look, error) {
 	if resets := s.History.Resets(); len(resets) > 0 {
 		o.LastReset = &resets[len(resets)-1]
 	}
-	if o.Evidence = s.History.Cases(); o.Evidence > 0 {
+	o.Evidence = s.History.Cases()
+	if o.Evidence > 0 {
 		o.NewEvidence = o.Evidence > ReadAcknowledgement(s.DataDir).Cases
 	}
 	validators := o.countVotes(voters)
@@ -163,7 +164,8 @@ func proofTimes(log *anchor.Log, final chain.Height) (last, due chain.Time) {
 		if entry.Proof == nil {
 			continue
 		}
-		if proofs++; entry.Proof.Height <= final || proofs > enough {
+		proofs++
+		if entry.Proof.Height <= final || proofs > enough {
 			break
 		}
 		due = entry.Time

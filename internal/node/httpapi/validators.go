@@ -53,7 +53,8 @@ func (o *Overview) countVotes(voters []replica.Voter) Validators {
 			voting = voting && o.Voting
 			o.OwnVotesSeen = voting
 		}
-		if set.Validators[i] = (Validator{v, voting}); voting {
+		set.Validators[i] = (Validator{v, voting})
+		if voting {
 			set.VotingStake += v.Stake
 		} else if v.OutOfSight {
 			o.UnseenStake += v.Stake

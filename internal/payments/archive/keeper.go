@@ -122,7 +122,8 @@ func (k *Keeper) fill(ctx context.Context, after chain.Height) (took bool, err e
 		if took, err = k.takeFrom(ctx, source, after); err != nil {
 			return false, err
 		}
-		if k.slowness[source] = time.Since(began).Seconds() / float64(missing-k.Archive.Missing()); took {
+		k.slowness[source] = time.Since(began).Seconds() / float64(missing-k.Archive.Missing())
+		if took {
 			return true, nil
 		}
 		k.resting[question{source, after}] = time.Now().Add(restFor)

@@ -52,7 +52,8 @@ func (a *Archive) Payments(span Span, q history.Query) (api.AccountHistory, erro
 		}
 		last = here
 	}
-	if page.Next = end.String(); page.More {
+	page.Next = end.String()
+	if page.More {
 		page.Next = last.String()
 	}
 	return page, nil

@@ -20,7 +20,8 @@ func (j Joined) PaymentsIn(p Period, q history.Query) (page api.AccountHistory, 
 		start, past = p.Until, early
 	}
 	if q.Cursor == "" && start != 0 {
-		if q.Cursor, err = j.cursorAt(start, q); err != nil {
+		q.Cursor, err = j.cursorAt(start, q)
+		if err != nil {
 			return page, err
 		}
 	}
@@ -37,7 +38,8 @@ func (j Joined) PaymentsIn(p Period, q history.Query) (page api.AccountHistory, 
 		if err != nil {
 			return page, err
 		}
-		if page.Next = endOf(next).String(); i == 0 && q.Cursor != "" {
+		page.Next = endOf(next).String()
+		if i == 0 && q.Cursor != "" {
 			page.Next = q.Cursor // which may already be past the period
 		}
 	}

@@ -35,7 +35,8 @@ type reading struct {
 func (r *reading) payment(place uint64) (found api.AccountPayment, err error) {
 	seq, index := place>>indexBits, uint32(place&lastIndex)
 	if r.batch.Header.Seq != seq {
-		if r.batch, err = readRow[batchRow](&r.batches, seq); err != nil {
+		r.batch, err = readRow[batchRow](&r.batches, seq)
+		if err != nil {
 			return found, err
 		}
 		r.id = r.batch.Header.ID()
@@ -76,7 +77,8 @@ func (a *Archive) Prove(id chain.Hash) (*receiptproof.Proof, error) {
 		return nil, err
 	}
 	in := &receiptproof.Inclusion{Paid: found.Receipt.Status.Paid(), Index: found.Receipt.Index}
-	if in.Path, err = a.path(&r.batch, int(in.Index)); err != nil {
+	in.Path, err = a.path(&r.batch, int(in.Index))
+	if err != nil {
 		return nil, err
 	}
 	own, err := readRow[blockRow](&a.blocks, uint64(r.batch.Height))

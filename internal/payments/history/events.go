@@ -35,7 +35,8 @@ type eventLog struct {
 func (l *eventLog) last() uint64 { return l.forgotten + uint64(len(l.kept)) }
 
 func (l *eventLog) add(e event) {
-	if l.kept = append(l.kept, e); len(l.kept) > MaxEvents {
+	l.kept = append(l.kept, e)
+	if len(l.kept) > MaxEvents {
 		l.kept[0] = event{}
 		l.kept, l.forgotten = l.kept[1:], l.forgotten+1
 	}

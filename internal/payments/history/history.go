@@ -108,10 +108,12 @@ func Open(cfg Config) (*History, error) {
 		cfg.Layout = DefaultLayout
 	}
 	var err error
-	if h.incidents, err = openIncidents(cfg.Dir, h.chainID); err != nil {
+	h.incidents, err = openIncidents(cfg.Dir, h.chainID)
+	if err != nil {
 		return nil, err
 	}
-	if h.index, err = openIndex(cfg.IndexDir, cfg.Layout, h.chainID, cfg.Store.BatchHeader); err != nil {
+	h.index, err = openIndex(cfg.IndexDir, cfg.Layout, h.chainID, cfg.Store.BatchHeader)
+	if err != nil {
 		return nil, fmt.Errorf("open the receipt index, which can be deleted to have it rebuilt: %w", err)
 	}
 	// Every indexed batch is an orphan until a block is announced that holds it.

@@ -148,7 +148,8 @@ func (x *index) startRun(file *runFile) {
 	x.lastLabel = file.label
 	usual := 2 * slotSize * int(x.RunPayments) >> x.BucketBits
 	for i, page := range x.pages {
-		if x.pages[i] = page[:0]; cap(page) > 4*usual {
+		x.pages[i] = page[:0]
+		if cap(page) > 4*usual {
 			x.pages[i] = nil // a busy account's
 		}
 	}

@@ -137,7 +137,8 @@ func (x *index) loadRun(run uint32, headerOf func(chain.Hash) (chain.BatchHeader
 		}
 		batches = append(batches, b)
 	}
-	if x.runs = append(x.runs, batches); run != x.openRun() {
+	x.runs = append(x.runs, batches)
+	if run != x.openRun() {
 		return ErrDamaged
 	}
 	return nil
@@ -146,7 +147,8 @@ func (x *index) loadRun(run uint32, headerOf func(chain.Hash) (chain.BatchHeader
 // openFile opens a run's file, and returns it with its list of batches.
 func (x *index) openFile(run uint32) (f *runFile, list []byte, err error) {
 	f = &runFile{name: fmt.Sprintf(runName, run), bounds: make([]uint32, 1, len(x.pages)+1)}
-	if f.File, err = x.dir.Open(f.name); err != nil {
+	f.File, err = x.dir.Open(f.name)
+	if err != nil {
 		return nil, nil, err
 	}
 	if list, err = x.readHead(f, run); err != nil {

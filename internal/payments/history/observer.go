@@ -136,7 +136,8 @@ func (h *History) Committed(header chain.Header, added []chain.BatchHeader) {
 		batches := make([]*batch, len(added))
 		for i := range added {
 			var err error
-			if batches[i], err = h.record(&added[i]); err != nil {
+			batches[i], err = h.record(&added[i])
+			if err != nil {
 				return err
 			}
 		}
@@ -196,7 +197,8 @@ func (h *History) record(header *chain.BatchHeader) (b *batch, err error) {
 		return b, nil
 	}
 	if arrived.extract == nil && arrived.batch == nil {
-		if arrived.batch, err = h.store.Batch(b.ID); err != nil {
+		arrived.batch, err = h.store.Batch(b.ID)
+		if err != nil {
 			if _, kept := h.store.BatchHeader(b.ID); kept {
 				return nil, err
 			}

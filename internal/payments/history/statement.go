@@ -123,7 +123,8 @@ func (h *History) findPage(q Query) (page api.AccountHistory, found []sighting, 
 		if at.batch.height == 0 || here.compare(after) <= 0 || here.compare(before) >= 0 {
 			return true
 		}
-		if page.More = len(found) == q.Limit; page.More {
+		page.More = len(found) == q.Limit
+		if page.More {
 			last := found[len(found)-1]
 			next = cursorAt(last.batch.BatchRef, last.index)
 			return false

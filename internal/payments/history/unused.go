@@ -30,7 +30,8 @@ func (h *History) watchNew(p *chain.Payment, id chain.Hash) Watch {
 		r = h.reachAfter(at)
 		h.lastReach.Store(r)
 	}
-	if w.fromRun = min(r.laterRun, h.firstHiddenRun); p.Expires <= r.orphanExpiry {
+	w.fromRun = min(r.laterRun, h.firstHiddenRun)
+	if p.Expires <= r.orphanExpiry {
 		w.fromRun = min(w.fromRun, r.orphanRun)
 	}
 	if w.fromRun == lastRun {

@@ -91,7 +91,8 @@ func parseLines(lines []accountLine, chunk []byte) []accountLine {
 	cores.Split(len(lines), func(from, to int) {
 		for i := from; i < to; i++ {
 			line := &lines[i]
-			if line.ok = parsePlain(line.text, &line.wallet); !line.ok {
+			line.ok = parsePlain(line.text, &line.wallet)
+			if !line.ok {
 				line.wallet, line.ok, line.err = parseLine(line.text)
 			}
 		}
@@ -141,7 +142,8 @@ func parseLine(line []byte) (wallet Wallet, ok bool, err error) {
 	if err := wallet.Address.UnmarshalText(address); err != nil {
 		return wallet, false, fmt.Errorf("address: %w", err)
 	}
-	if wallet.Balance, err = strconv.ParseUint(string(balance), 10, 64); err != nil {
+	wallet.Balance, err = strconv.ParseUint(string(balance), 10, 64)
+	if err != nil {
 		return wallet, false, fmt.Errorf("balance %.40q is not a whole number from 0 to 18446744073709551615", balance)
 	}
 	return wallet, true, nil

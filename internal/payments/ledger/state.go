@@ -99,13 +99,15 @@ func (s *State) readAccounts(addresses []*chain.Key, places []Places, into []cha
 	var indexes [window]int
 	var unplaced [window]chain.Key
 	for i, address := range addresses {
-		if indexes[i], _ = places[i].below(s.sharedLen); indexes[i] == absent {
+		indexes[i], _ = places[i].below(s.sharedLen)
+		if indexes[i] == absent {
 			unplaced[i] = *address
 		}
 	}
 	s.findRest(unplaced[:len(addresses)], indexes[:len(addresses)])
 	for i, index := range indexes[:len(addresses)] {
-		if into[i].Nonce = NoAccount; index != absent {
+		into[i].Nonce = NoAccount
+		if index != absent {
 			into[i] = *s.accounts.at(index)
 		}
 	}

@@ -104,7 +104,8 @@ func (c Checker) Verify(p *Proof, id chain.Hash, terms *anchor.Terms) (Verdict, 
 	if receipt.Batch.IsZero() {
 		return Verdict{}, errors.New("only an anchored block can show that a payment was replaced or has expired")
 	}
-	if receipt.Status = chain.StatusFailed; p.Inclusion.Paid {
+	receipt.Status = chain.StatusFailed
+	if p.Inclusion.Paid {
 		receipt.Status = chain.StatusCommitted
 	}
 	if p.Parent != nil {

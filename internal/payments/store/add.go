@@ -127,7 +127,8 @@ func (b *Store) saveAll(batches <-chan *chain.Batch) (saved int, err error) {
 	var written []storedBatch
 	taken, unsynced := 0, 0
 	for batch := range batches {
-		if taken++; b.has(batch.Header.ID()) {
+		taken++
+		if b.has(batch.Header.ID()) {
 			continue
 		}
 		stored, err := b.batches.write(batch, b.batches.newRecord())

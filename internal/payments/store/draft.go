@@ -39,7 +39,8 @@ func (b *Store) Begin(parent chain.BatchRef, planned chain.Time) (*Draft, error)
 	if !known || head.At() != parent {
 		return nil, ErrStale
 	}
-	if b.newestDraft++; header.Count == 0 {
+	b.newestDraft++
+	if header.Count == 0 {
 		b.spares.fitting(0)
 	}
 	return &Draft{

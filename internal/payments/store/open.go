@@ -41,7 +41,8 @@ func Open(dir disk.Dir, g *chain.Genesis, accounts func() (io.ReadCloser, error)
 	if err != nil {
 		return nil, err
 	}
-	if b.batches, err = openBatches(dir, b.chainID, names, b.options.SegmentBytes); err != nil {
+	b.batches, err = openBatches(dir, b.chainID, names, b.options.SegmentBytes)
+	if err != nil {
 		return nil, err
 	}
 	if err := b.load(names, g); err != nil {

@@ -26,7 +26,8 @@ func (b *Store) replay(state *ledger.State, path []chain.BatchRef) error {
 		}
 		var err error
 		if this.Batch == nil {
-			if this.Batch, err = b.batches.read(ref.ID); err != nil {
+			this.Batch, err = b.batches.read(ref.ID)
+			if err != nil {
 				return err
 			}
 		}

@@ -65,7 +65,8 @@ func (s *snapshotStore) retire() error {
 	pinned := 0
 	return s.remove(func(k *keptSnapshot, newer int) bool {
 		read := k.read
-		if k.read = false; newer < keptSnapshots {
+		k.read = false
+		if newer < keptSnapshots {
 			return false
 		}
 		if !read || k.reprieves == maxReprieve || pinned == maxPinned {

@@ -50,7 +50,8 @@ func (a *Alarm) Every(last *chain.Time, period time.Duration) bool {
 // Take returns the earliest time waited for since the last call, or Never.
 func (a *Alarm) Take() chain.Time {
 	wake := a.wake
-	if a.wake = 0; wake == 0 {
+	a.wake = 0
+	if wake == 0 {
 		return Never
 	}
 	return wake

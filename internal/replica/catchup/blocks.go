@@ -40,7 +40,8 @@ func (m *Machine) pullCommits(goal Goal) *Commits {
 		for len(answer.Certificates) > 0 && answer.Certificates[0].Header.Height <= head {
 			answer.Certificates = answer.Certificates[1:]
 		}
-		if f.verifying = len(answer.Certificates) > 0; f.verifying {
+		f.verifying = len(answer.Certificates) > 0
+		if f.verifying {
 			return &answer
 		}
 	}

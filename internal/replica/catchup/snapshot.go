@@ -122,7 +122,8 @@ func (m *Machine) pullPieces() {
 // an honest validator's listing against none, or any validator's against only guests'.
 func (m *Machine) consider(goal Goal) {
 	d, now := &m.download, m.Clock.Now()
-	if d.backed = d.snapshot != nil && m.Peers.IncludeHonest(listing(d.height)); d.backed {
+	d.backed = d.snapshot != nil && m.Peers.IncludeHonest(listing(d.height))
+	if d.backed {
 		return
 	}
 	block, byValidator := m.bestListed(goal)

@@ -41,7 +41,8 @@ func (w *window) find(stamp wire.Stamp) (seen *sighting, tooOld bool) {
 func (w *window) add(stamp wire.Stamp, claim chain.Claim) *sighting {
 	at, _ := w.search(stamp)
 	seen := &sighting{stamp: stamp, digest: claim.Digest, signature: claim.Signature}
-	if w.sightings = slices.Insert(w.sightings, at, seen); len(w.sightings) > windowSize {
+	w.sightings = slices.Insert(w.sightings, at, seen)
+	if len(w.sightings) > windowSize {
 		w.sightings = slices.Delete(w.sightings, 0, 1)
 	}
 	return seen

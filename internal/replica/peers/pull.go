@@ -176,7 +176,8 @@ func (t *Table) pick(match func(*Peer) bool, guestsTurn bool) *Peer {
 			among = &failedValidator
 		}
 		weight := max(p.weight, 1)
-		if among.sum += weight; t.dice.Uint64N(among.sum) < weight {
+		among.sum += weight
+		if t.dice.Uint64N(among.sum) < weight {
 			among.picked = p
 		}
 	}

@@ -71,7 +71,8 @@ type Prover struct {
 // Step returns the range to prove now, and when to step again at the latest.
 func (p *Prover) Step(v *View) (_ Range, wake chain.Time) {
 	more := p.more
-	if p.more = false; p.sending != (Range{}) || v.Head <= v.Checkpoint {
+	p.more = false
+	if p.sending != (Range{}) || v.Head <= v.Checkpoint {
 		return Range{}, math.MaxInt64
 	}
 	period := chain.Time(max(min(proofEvery, v.Epoch/5).Milliseconds(), 1))
@@ -89,7 +90,8 @@ func (p *Prover) Step(v *View) (_ Range, wake chain.Time) {
 		if turn == p.turn && !again {
 			return Range{}, wake
 		}
-		if p.turn, p.head, p.failed = turn, v.Head, 0; !p.isMine(v) {
+		p.turn, p.head, p.failed = turn, v.Head, 0
+		if !p.isMine(v) {
 			return Range{}, wake
 		}
 	}

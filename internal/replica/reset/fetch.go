@@ -132,7 +132,8 @@ func (m *Machine) fetchHeaders(servers []*peer, serving func(uint64) []*peer) {
 	due := len(servers) > 0 && m.in.Now >= f.headersAt
 	for _, ref := range f.lacks {
 		from := serving(ref.Seq)
-		if f.coming = f.coming || len(from) > 0; len(from) == 0 {
+		f.coming = f.coming || len(from) > 0
+		if len(from) == 0 {
 			from = servers // one that is reading the batches in order knows the headers of all
 		}
 		if due {

@@ -52,7 +52,8 @@ func (m *Machine) IsNew(cert *chain.Certificate) bool {
 	higher := 0
 	for _, known := range m.orphans {
 		if known.Header.Fork == header.Fork && known.Position().Compare(cert.Position()) >= 0 {
-			if higher++; known.Header.Tip == header.Tip {
+			higher++
+			if known.Header.Tip == header.Tip {
 				return false
 			}
 		}

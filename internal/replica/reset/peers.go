@@ -102,7 +102,8 @@ func (m *Machine) firstNewCursor() uint64 {
 func (m *Machine) choose(candidates []*peer) (chosen *peer) {
 	shares, guests := make([]float64, len(candidates)), 0.0
 	for i, p := range candidates {
-		if shares[i] = m.share(p); shares[i] == 0 {
+		shares[i] = m.share(p)
+		if shares[i] == 0 {
 			guests++
 		}
 	}

@@ -124,7 +124,8 @@ func (m *Machine) readReports() {
 			case m.Wants(cert):
 				known, counts = false, counts && !m.raises(cert)
 				ballot := chain.Ballot{Position: cert.Position(), Value: cert.Header.Tip.ID}
-				if claimants[ballot] = append(claimants[ballot], p); len(claimants[ballot]) == 1 {
+				claimants[ballot] = append(claimants[ballot], p)
+				if len(claimants[ballot]) == 1 {
 					news = append(news, ballot)
 				}
 			}
@@ -189,7 +190,8 @@ func (m *Machine) checkWhole(p *peer) {
 			check.Certificates = append(check.Certificates, p.whole[i])
 		}
 	}
-	if p.whole = nil; len(check.Certificates) > 0 {
+	p.whole = nil
+	if len(check.Certificates) > 0 {
 		*turn = p
 		m.out.Checks = append(m.out.Checks, check)
 	}

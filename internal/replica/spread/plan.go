@@ -79,7 +79,8 @@ func (p Plan) Messages(cover wire.Message) (toRelays []Send, toAll *wire.Message
 		m.Shard, m.Relay = &p.shards[i], true
 		toRelays = append(toRelays, Send{relay, &m})
 	}
-	if cover.Batch = p.inline; len(p.relays) == 0 && len(p.shards) == 1 {
+	cover.Batch = p.inline
+	if len(p.relays) == 0 && len(p.shards) == 1 {
 		cover.Shard = &p.shards[0]
 	}
 	return toRelays, &cover

@@ -62,7 +62,8 @@ func (f *Freshness) judge(head anchor.Head, fault error) {
 		f.unread = nil // the log has moved on too far to say, and the next challenge will
 		return
 	}
-	if f.fault, f.unread = fault, nil; fault == nil && !f.fresh {
+	f.fault, f.unread = fault, nil
+	if fault == nil && !f.fresh {
 		f.fresh, f.oldFork = true, f.log.Fork()
 		if f.oldFork > 0 && f.openedAfter(head) {
 			f.oldFork--

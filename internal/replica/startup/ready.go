@@ -57,7 +57,8 @@ func (m *Machine) honestPeerAbove(v *View, limit chain.Height) bool {
 		if p == nil {
 			continue
 		}
-		if *highest = max(*highest, p.status.Height); p.status.Fork == v.Fork && p.status.Height > limit {
+		*highest = max(*highest, p.status.Height)
+		if p.status.Fork == v.Fork && p.status.Height > limit {
 			if i, ok := set.Index(key); ok {
 				ahead += set.At(i).Stake
 			}

@@ -25,7 +25,8 @@ func Find(dir rowfile.Folder, runs []Run, s Search) (found []uint64, err error) 
 
 // First sorts places, and keeps the first few or the last.
 func First(found []uint64, limit int, backward bool) []uint64 {
-	if slices.Sort(found); backward {
+	slices.Sort(found)
+	if backward {
 		slices.Reverse(found)
 	}
 	return found[:min(limit, len(found))]

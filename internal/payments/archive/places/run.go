@@ -86,7 +86,8 @@ func (r Run) open(dir rowfile.Folder, ahead uint64) (*reader, error) {
 func (r *reader) page(l level, number uint64) (page []byte, slots int, err error) {
 	at := l.first + number
 	if at-r.first >= uint64(len(r.pages)/pageBytes) {
-		if r.pages, err = r.file.Read(r.pages[:0], at, int(min(r.ahead, l.pages()-number))); err != nil {
+		r.pages, err = r.file.Read(r.pages[:0], at, int(min(r.ahead, l.pages()-number)))
+		if err != nil {
 			return nil, 0, err
 		}
 		r.first = at

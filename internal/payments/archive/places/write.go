@@ -34,7 +34,8 @@ func (w *writer) add(s Slot) error {
 		}
 	}
 	w.pages = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(w.pages, s.Key), s.Place)
-	if w.added++; w.added%pageSlots != 0 && w.added != w.slots {
+	w.added++
+	if w.added%pageSlots != 0 && w.added != w.slots {
 		return nil
 	}
 	w.pages = append(w.pages, make([]byte, pageBytes-len(w.pages)%pageBytes)...)
@@ -42,7 +43,8 @@ func (w *writer) add(s Slot) error {
 		return nil
 	}
 	err := w.file.Write(w.first+w.written, w.pages)
-	if w.written, w.pages = w.written+streamPages, w.pages[:0]; err == nil && w.written%syncPages == 0 {
+	w.written, w.pages = w.written+streamPages, w.pages[:0]
+	if err == nil && w.written%syncPages == 0 {
 		err = w.file.Sync()
 	}
 	return err
@@ -109,11 +111,13 @@ func Merge(ctx context.Context, dir rowfile.Folder, number uint64, runs []Run) (
 	merged.Number = number
 	streams, heads := make([]stream, len(runs)), make([]Slot, len(runs))
 	for i, run := range runs {
-		if streams[i].reader, err = run.open(dir, streamPages); err != nil {
+		streams[i].reader, err = run.open(dir, streamPages)
+		if err != nil {
 			return merged, err
 		}
 		defer streams[i].file.Close()
-		if heads[i], err = streams[i].next(); err != nil {
+		heads[i], err = streams[i].next()
+		if err != nil {
 			return merged, err
 		}
 		merged.Slots += run.Slots
