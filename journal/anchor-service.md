@@ -41,3 +41,24 @@ Nodes already use CBOR with each other, so it costs one header to offer. The gai
 **Options.** Taking turns by source address needs no change to clients, but tells nobody apart behind a proxy. Asking for the operator's token would put it on every node. Neither was built.
 
 **Choice.** Nodes sign their requests, and validators have a queue of their own, with one place each. In `TestBadProofsDoNotHoldUpAValidator` a good proof waits for 1 of the 20 bad ones sent before it. A flood of plain requests can still fill the server, so it still belongs behind a proxy.
+
+## What the finished service cost
+
+Each figure is the range of three runs, on a shared 32-core AMD EPYC virtual machine with AVX-512 IFMA and a load average near 30. Clients run in the same process as the anchor, on the same cores.
+
+| Work | Cores | Time |
+|---|---|---|
+| 5,000 registrations in arrays | 4 | 0.24–0.25 s |
+| The same, one a request, from 32 senders | 4 | 0.56–0.58 s |
+| The same, from one sender that waits for each disk sync | 4 | 4.4–5.4 s |
+| From 32 senders, until 500 readers have decoded them all | 4 | 7.3–7.4 s |
+| From one sender, with those readers | 4 | 16–18 s |
+| Checking 128 blocks of 500 signatures | 2 | 0.10–0.12 s |
+| Worst delay until 500 readers know of an epoch's end, during such checks | 2 | 88–112 ms |
+| Working out a new set from 5,150 stakes | 2 | 2.7–2.8 ms |
+
+```sh
+go test ./internal/anchor/server -run '^$' -bench Flood -benchtime 1x -cpu 4 -count 3
+go test ./internal/anchor/server -run '^$' -bench Epochs -benchtime 10x -cpu 2 -count 3
+go test ./internal/anchor -run '^$' -bench . -cpu 2 -count 3
+```
