@@ -80,3 +80,25 @@ node keeps for its own snapshot.
   `Append` took 504 to 515 ns against 448 to 550, and unpacking 128 to 131 against 131 to 153.
 - **Drafts on an uncommitted parent** ([patch](alternatives/draft-on-uncommitted-parent.patch)). The parent's deltas lay under the draft's as a second overlay. With a block a second,
   a parent commits long before its child's payments are in order, so nothing called it.
+
+## What the finished store cost
+
+Medians on two cores of a busy, shared AMD EPYC virtual machine with ext4 and AVX-512, without which [hashing](hashing.md) takes about four times as long. Senders and payees are uniformly random, which is the worst case. The sync is included, and signature checks are not.
+
+| Payments in a batch, among 4 million wallets | CPU for each | Wait after the last arrives |
+|---|---|---|
+| 3,000 | 2.6 µs | 5 ms |
+| 200,000 | 1.0 µs | 42 ms |
+| 1,000,000 | 0.9 µs | 90 ms |
+
+| | 4 million wallets | 40 million |
+|---|---|---|
+| Start from the accounts file; from a snapshot | 0.5 to 1.1 s; 0.2 to 0.4 s | 5 s; 2.3 to 7 s |
+| Execute 800 stored batches of 3,000 | 0.8 s | 2.5 s |
+| Write a snapshot | 0.2 to 0.9 s | 6 to 9 s |
+| Live heap, without up to 256 MiB of unanchored changes | 350 MB | 3,409 MB |
+
+```sh
+go test ./internal/payments/store -run '^$' -cpu 2 -bench 'Stream|Block' -benchtime 15x -wallets 4000000
+go test ./internal/payments/store -run '^$' -cpu 2 -bench Restart -benchtime 3x -wallets 4000000
+```

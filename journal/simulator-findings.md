@@ -41,3 +41,12 @@ Refusing a proposal sooner when no data follows would beat this adversary, but n
 - **Removing "a missing record means recovering" was too weak a mutation**: 1 seed in about 3,000 caught it, because peers show the node its lost votes. The script removes the floor instead. 400 random seeds miss that too, so it has a directed test in which every vote is lost.
 - **Tiny batches never used shards.** A burst of 2,000 payments did, in 34 of 20,000 seeds. `Config.DirectBytes` gets there in nearly half.
 - The first 300 seeds gave 106 failures. All that were read came from the model, which judged receipts by the replica's head while the indexer was behind it.
+
+## What the seeds draw, and what they let pass
+
+These were in the manual, and matter only to someone who changes the checks.
+
+- **Faults.** Kills, power loss, a crash at any write or sync, pauses and slow jobs; full disks, flipped bits, wipes and restores; delay, reordering, loss, repeats and one-way partitions; clocks up to 4 s off, and a minute at faulty nodes; an anchor that lags, is down, crashes or holds proofs; joins, leaves, floods, a disjoint new set and a reset during a reset; clients' rivals, copies, gaps, overdrafts and new accounts; twins, equivocation, withheld or forged data, lies and bad proofs.
+- **Progress.** The first block after a heal or a reset has 10 s, or a later block's limit if missing links make round trips longer than is promised. Byzantine validators may open 18 heights in a row, since chance gives more less than once in a billion. A client keeps one payment waiting at one honest validator, so an empty block is the cluster's own doing. Any block counts where only the newest sets have a quorum up, since the ledger may be out of reach.
+- **Receipts.** One may be revoked only if the carry went through a whole wait before the heal, or a third of the block's set is faulty.
+- **Simplifications.** A node that lost a disk counts as down until it votes again. A follower has all its links after the heal. With `anchor.relay` off, two snapshot intervals outlast a node's lag behind the anchor. Only checks of signatures wait for the cores, and receiving has no limit. A coalition's member withholds any kind of message that the coalition has not been taught.

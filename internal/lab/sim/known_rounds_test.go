@@ -9,7 +9,7 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-// The known_*_test.go files try what has broken other chains. docs/simulator.md has the table.
+// The known_*_test.go files try what has broken other chains. journal/failures-of-other-chains.md has the table.
 
 func TestVoteSignedBeforeACrashGoesOutAgain(t *testing.T) {
 	t.Parallel()
