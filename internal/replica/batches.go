@@ -14,7 +14,7 @@ func (r *Replica) held() uint64 {
 	if carried := r.carryHeld(); carried > 0 {
 		return max(tip.Seq, carried)
 	}
-	if prop := r.proposalAt(r.height.round()); prop != nil && prop.fresh && r.chain.Holds(prop.signed.Header.Tip) {
+	if prop := r.proposalAt(r.height.round()); prop != nil && prop.Fresh && r.chain.Holds(prop.Signed.Header.Tip) {
 		return tip.Seq + 1
 	}
 	if valid := r.height.evidence.Valid(); valid != nil && r.chain.Holds(valid.Header.Tip) {

@@ -41,7 +41,7 @@ func (r *Replica) judgeOrphans(block chain.Header, round chain.Round) consensus.
 	if !r.chain.Holds(block.Tip) {
 		return consensus.Accept // the batch is still to be checked, and the question is then put again
 	}
-	compare := func() (reset.Comparison, bool) { return r.compareWithFallback(block.Tip) }
+	compare := func() (reset.Comparison, bool) { return r.orphans.worker.Compare(block.Tip, r.ledgerAtTip()) }
 	return verdictOf(r.orphans.JudgeFresh(round, compare), consensus.Arriving)
 }
 

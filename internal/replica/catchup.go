@@ -82,7 +82,7 @@ func (r *Replica) backersOf(ref chain.BatchRef) func(*peers.Peer) bool {
 	}
 	prop := r.proposalAt(h.round())
 	return func(p *peers.Peer) bool {
-		if prop != nil && prop.proposer == p.Key && prop.signed.Batch != nil && prop.signed.Header.Tip == ref {
+		if prop != nil && prop.Proposer == p.Key && prop.Signed.Batch != nil && prop.Signed.Header.Tip == ref {
 			return true
 		}
 		i, member := h.set.Index(p.Key)

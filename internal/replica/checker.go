@@ -32,7 +32,7 @@ func (r *Replica) checkWhole(ref chain.BatchRef, body []byte) {
 // isInPlay reports that the present round may yet commit a batch, or that a quorum has prevoted for it.
 func (r *Replica) isInPlay(ref chain.BatchRef) bool {
 	prop := r.proposalAt(r.height.round())
-	return (prop != nil && prop.signed.Header.Tip == ref) || r.height.evidence.Backs(ref)
+	return (prop != nil && prop.Signed.Header.Tip == ref) || r.height.evidence.Backs(ref)
 }
 
 // nearlyChecked reports that no more than a lot's work is left on a batch that is all here.

@@ -148,7 +148,7 @@ func (r *Replica) runHeight() {
 			r.castBallot(last)
 		}
 	}
-	r.reviewProposal()
+	r.proposals.Review()
 	round := h.round()
 	h.wanted = chain.BatchRef{}
 	ballots, wake := h.machine.Step(r.now, voting)
@@ -179,7 +179,7 @@ func (r *Replica) leaveRound(round chain.Round) {
 		h.plain = h.slowRounds > 1 && r.spread.Receiver.NamedRuns(chain.Position{Fork: r.fork, Height: h.number, Round: round, Step: chain.Propose})
 		r.cfg.Log.Info("a round failed", "fork", r.fork, "height", h.number, "round", round, "proposer", proposer, "proposal_seen", prop != nil)
 	}
-	h.tipRefused = h.tipRefused || (prop != nil && prop.signed.Header.Tip != r.chain.Head().Tip)
+	h.tipRefused = h.tipRefused || (prop != nil && prop.Signed.Header.Tip != r.chain.Head().Tip)
 	h.roundBegan = r.now
 	r.clock.WakeAt(r.now)
 	r.dropOldProposals()

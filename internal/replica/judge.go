@@ -16,7 +16,7 @@ type judge struct {
 
 func (j judge) Proposed(round chain.Round) (chain.Hash, bool) {
 	if prop := j.r.proposalAt(round); prop != nil {
-		return prop.hash, true
+		return prop.Hash, true
 	}
 	return chain.Hash{}, false
 }
@@ -59,10 +59,10 @@ func (j judge) Valid(hash chain.Hash) consensus.Verdict {
 
 func (j judge) Welcome(round chain.Round) consensus.Verdict {
 	r, prop := j.r, j.r.proposalAt(round)
-	if prop.review != consensus.Accept {
-		return prop.review
+	if prop.Review != consensus.Accept {
+		return prop.Review
 	}
-	block := prop.signed.Header
+	block := prop.Signed.Header
 	if !r.gate.Allows(r.gateView(), block, round) {
 		return consensus.Refuse
 	}

@@ -25,6 +25,7 @@ func Open(cfg Config, now chain.Time) (*Replica, error) {
 	}
 	r.openFeed()
 	r.openTransfers()
+	r.openProposals()
 	r.openLedger()
 	r.openUpkeep()
 	r.signer, err = signer.Open(cfg.SignerDir, r.chainID, cfg.Key)
@@ -168,23 +169,11 @@ func (r *Replica) findHead() {
 // kept, and of the batches that abandoned forks had committed.
 func (r *Replica) announceHistory() {
 	base := r.cfg.Store.Base()
-	oldest := base
-	// History stops at a fetched snapshot, whose tip has only a header here.
-	for oldest.Height > 0 && (oldest.Tip.Seq == 0 || r.cfg.Store.HasBody(oldest.Tip.ID)) {
-		parent := r.cfg.Genesis.Header()
-		if oldest.Height > 1 {
-			b, ok := r.chain.Block(oldest.Height - 1)
-			if !ok {
-				break
-			}
-			parent = b.Header
-		}
-		if _, found := r.chain.Between(parent.Tip, oldest.Tip); found != chainstate.Linked || !r.chain.Batch(parent.Tip.ID).Known() {
-			break
-		}
-		oldest = parent
+	history := chainstate.History{State: r.chain, Genesis: r.cfg.Genesis.Header(), HasBody: r.cfg.Store.HasBody}
+	oldest := history.Start(base)
+	for block, added := range history.Earlier(oldest) {
+		r.cfg.Observer.Kept(block, added)
 	}
-	r.announceEarlier(oldest)
 	r.rebase(oldest)
 	for r.chain.Published().Height < base.Height && r.publishNext() {
 	}
@@ -196,5 +185,5 @@ func (r *Replica) announceHistory() {
 		r.cfg.Observer.Reset(r.fork-1, r.fork, r.chain.Head()) // no block of the new fork will say so yet
 	}
 	r.counters = Counters{}
-	r.cfg.Observer.Orphaned(r.orphanedBatches(chain.Precommit))
+	r.cfg.Observer.Orphaned(history.Orphaned(r.orphans.Tips(chain.Precommit)))
 }

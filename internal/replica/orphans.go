@@ -6,6 +6,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/chainstate"
+	"harbor.example/kestrel/internal/replica/fallback"
 	"harbor.example/kestrel/internal/replica/pace"
 	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/reset"
@@ -18,9 +19,8 @@ const wholeReports = 8
 // orphans is the reset machine, with the requests and jobs that are under way for it.
 type orphans struct {
 	*reset.Machine
-	headers  peers.Request
-	compared comparison
-	feeding  bool
+	headers peers.Request
+	worker  *fallback.Worker
 }
 
 // openReset readies the reset's state, once the anchor's log is loaded.
@@ -29,6 +29,9 @@ func (r *Replica) openReset() {
 		Self: r.self, MaxBatch: r.cfg.Genesis.MaxBatch, IdlePace: pace.Idle(r.cfg.Genesis.BlockInterval),
 		Anchor: r.anchor, Batches: knownBatches{r.chain}, Draw: r.table.Draw,
 	}, r.fork, r.now)
+	r.orphans.worker = fallback.New(fallback.Config{
+		MaxBatch: r.cfg.Genesis.MaxBatch, Jobs: r.jobs, Pool: r.cfg.Pool, Read: r.cfg.Store.Batch, Fed: r.orphans.Fed,
+	}, r.fork)
 	r.openGate()
 }
 
@@ -65,7 +68,7 @@ func (r *Replica) stepOrphans() {
 		r.checkOrphans(check)
 	}
 	if len(out.Feed) > 0 {
-		r.feedFallback(out.Feed)
+		r.orphans.worker.Feed(r.now, out.Feed)
 	}
 	if lacks := r.carryLacks(); !lacks.ID.IsZero() {
 		r.catchUp.PullBatchHeaders(&r.orphans.headers, lacks, r.chain.Head().Tip.Seq)
@@ -128,28 +131,7 @@ func (r *Replica) learnOrphan(cert *chain.Certificate) {
 	}
 }
 
-// orphanedBatches returns the stored batches that are not on the published
-// chain but lead to an orphan's certificate of at least the given step, oldest first.
-func (r *Replica) orphanedBatches(least chain.Step) []chain.BatchHeader {
-	var all []chain.BatchHeader
-	listed := map[chain.BatchHeader]bool{}
-	for _, tip := range r.orphans.Tips(least) {
-		var run []chain.BatchHeader
-		b := r.chain.Batch(tip.ID)
-		for ; b.Known() && !b.Published && !listed[b.Header]; b = r.chain.Batch(b.Header.Parent) {
-			if b.Stage == chainstate.Stored {
-				listed[b.Header], run = true, append(run, b.Header)
-			}
-		}
-		// A run that meets no kept batch may be anchored history that a snapshot skipped.
-		if b.Known() {
-			slices.Reverse(run)
-			all = append(all, run...)
-		} else {
-			for i := range run {
-				delete(listed, run[i])
-			}
-		}
-	}
-	return all
+// ledgerAtTip reports that the pool has been pruned of all that the head settles, and of nothing else.
+func (r *Replica) ledgerAtTip() bool {
+	return r.chain.Published() == r.chain.Head() && r.ledger.RestsAt(r.chain.Head().Tip)
 }

@@ -208,7 +208,7 @@ func (r *Replica) signProposal(p *wire.Proposal, plan spread.Plan) {
 	r.sign(func() (chain.Vote, error) { return r.signer.Sign(ballot) }, func(vote chain.Vote) {
 		if r.height == h {
 			p.Signature = vote.Signature
-			r.keepProposal(p, r.self)
+			r.proposals.Keep(p, r.self)
 			toRelays, toAll := plan.Messages(wire.Message{Proposal: p})
 			r.sendEach(toRelays)
 			r.broadcast(toAll)

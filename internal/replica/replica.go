@@ -12,6 +12,7 @@ import (
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/headstate"
 	"harbor.example/kestrel/internal/replica/jobs"
+	"harbor.example/kestrel/internal/replica/proposals"
 	"harbor.example/kestrel/internal/replica/registrations"
 	"harbor.example/kestrel/internal/replica/signer"
 	"harbor.example/kestrel/internal/replica/spread"
@@ -42,7 +43,7 @@ type Replica struct {
 	chain *chainstate.State
 
 	height    *height
-	proposals map[chain.Position]*proposal
+	proposals *proposals.Table
 
 	// forgedLog have sent a bad piece of the anchor's log, and forgedBulk a bad announcement or shard.
 	forgedLog, forgedBulk bars.List

@@ -3,6 +3,7 @@ package replica
 import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/blocklog"
+	"harbor.example/kestrel/internal/replica/peers"
 )
 
 // relayedTail is enough of the log for a peer that was in step to switch without asking.
@@ -38,7 +39,8 @@ func (r *Replica) reset() {
 
 func (r *Replica) enterFork() {
 	r.fork, r.prover = r.anchor.Fork(), prover{}
-	r.orphans = orphans{Machine: r.orphans.Machine}
+	r.orphans.headers = peers.Request{}
+	r.orphans.worker.Open(r.fork)
 	r.orphans.Open(r.fork, r.now)
 	r.openGate()
 }

@@ -33,7 +33,7 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 		}
 		m := wire.Message{Valid: r.height.evidence.Valid()}
 		if prop := r.proposalAt(chain.Round(want.Count)); prop != nil {
-			m.Proposal = prop.signed
+			m.Proposal = prop.Signed
 		}
 		answer(m)
 	case wire.WantHeaders:

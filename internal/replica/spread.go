@@ -4,6 +4,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/consensus"
+	"harbor.example/kestrel/internal/replica/proposals"
 	"harbor.example/kestrel/internal/replica/spread"
 )
 
@@ -35,7 +36,7 @@ func (t turns) Proposes(key chain.Key, at chain.Position) bool {
 	if at.Height == h.number {
 		first = h.round()
 	}
-	return at.Round >= first && at.Round <= first+roundsAhead && t.r.rotaAt(at.Height).Proposer(at.Round) == key
+	return at.Round >= first && at.Round <= first+proposals.RoundsAhead && t.r.rotaAt(at.Height).Proposer(at.Round) == key
 }
 
 func (t turns) FirstUp(number chain.Height, round chain.Round) chain.Key {

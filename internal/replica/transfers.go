@@ -22,7 +22,6 @@ type transfers struct {
 }
 
 func (r *Replica) openTransfers() {
-	r.proposals = map[chain.Position]*proposal{}
 	r.clock.Set(r.now)
 	r.table = peers.New(r.self, &r.clock, r.cfg.Seed)
 	r.catchUp = catchup.New(catchup.Config{

@@ -27,13 +27,13 @@ type clerk struct{ r *Replica }
 
 func (c clerk) CheckNext(block chain.Header) error { return c.r.checkNext(block) }
 func (c clerk) Committed(cert *chain.Certificate)  { c.r.commit(*cert) }
-func (c clerk) Complain(peer chain.Key, err error) { c.r.net.Complain(c.r.net.Find(peer), err) }
+func (c clerk) Complain(peer chain.Key, err error) { c.r.net.Complain(c.r.net.Peer(peer), err) }
 func (c clerk) Send(to chain.Key, m *wire.Message) { c.r.net.Send(to, m) }
 func (c clerk) Gone(key chain.Key) bool            { return c.r.presence(key) == consensus.Gone }
 func (c clerk) Newest(peer chain.Key) *chain.Vote  { return c.r.net.Find(peer).Newest }
 
 func (c clerk) Verify(from chain.Key, cert *chain.Certificate, done func(sound bool)) {
-	c.r.verifyCertificates(c.r.net.Find(from), []chain.Certificate{*cert}, func(good []chain.Certificate) { done(len(good) > 0) })
+	c.r.verifyCertificates(c.r.net.Peer(from), []chain.Certificate{*cert}, func(good []chain.Certificate) { done(len(good) > 0) })
 }
 
 // Prevoted saves the best quorum ahead of the precommit that it leads to: after a crash

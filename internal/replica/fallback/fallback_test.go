@@ -1,0 +1,76 @@
+package fallback
+
+import (
+	"slices"
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/replica/jobs/jobstest"
+)
+
+// A rig's store has only the batch stored, and its pool finds that every batch respends.
+type rig struct {
+	*Worker
+	queue  *jobstest.Queue
+	nonces []uint64
+	fed    []int
+}
+
+var stored = batchOf(2)
+
+func batchOf(nonce uint64) chain.Batch {
+	return chain.Batch{Header: chain.BatchHeader{Seq: nonce, Count: 1}, Body: chain.AppendEntry(nil, &chain.Payment{Nonce: nonce}, true)}
+}
+
+func (r *rig) CompareWithOwed(*chain.Batch) (respends, others bool) { return true, false }
+
+func (r *rig) Reinclude(_ chain.Time, payments []chain.Payment) int {
+	for _, p := range payments {
+		r.nonces = append(r.nonces, p.Nonce)
+	}
+	return len(payments)
+}
+
+func newRig() *rig {
+	r := &rig{queue: jobstest.New()}
+	r.Worker = New(Config{
+		MaxBatch: 1, Jobs: r.queue.Runner, Pool: r, Fed: func(owed int) { r.fed = append(r.fed, owed) },
+		Read: func(id chain.Hash) (*chain.Batch, error) {
+			if id != stored.Header.ID() {
+				return nil, store.ErrNotFound
+			}
+			return &stored, nil
+		},
+	}, 1)
+	return r
+}
+
+func TestOrphansAreFedInOrderAndReportedOnlyToTheirFork(t *testing.T) {
+	r := newRig()
+	r.Feed(0, []chain.Batch{batchOf(0), {Header: batchOf(1).Header}, {Header: stored.Header}})
+	r.queue.Drain()
+	r.Feed(0, []chain.Batch{batchOf(3)})
+	r.Open(2)
+	r.queue.Drain()
+	if !slices.Equal(r.nonces, []uint64{0, 2, 3}) || !slices.Equal(r.fed, []int{2}) || r.queue.Err() != nil {
+		t.Errorf("the pool got %v, and the machine %v; error %v", r.nonces, r.fed, r.queue.Err())
+	}
+}
+
+func TestABatchIsComparedOnlyWithAPoolAtRest(t *testing.T) {
+	r := newRig()
+	settles := func(level bool) bool {
+		r.Compare(stored.Header.Ref(), level)
+		r.queue.Drain()
+		result, known := r.Compare(stored.Header.Ref(), false)
+		return known && result.Respends
+	}
+	if settles(false) || !settles(true) {
+		t.Error("it does not wait for the ledger, or does not end")
+	}
+	r.Feed(0, nil)
+	if settles(true) || !settles(true) {
+		t.Error("it does not compare again after a feed")
+	}
+}
