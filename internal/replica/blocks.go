@@ -39,7 +39,7 @@ func (r *Replica) commit(certs ...chain.Certificate) {
 
 func (r *Replica) countCommit(cert *chain.Certificate) {
 	r.counters.ExtraRounds += uint64(cert.Round)
-	if r.voting() && r.record.Lock.Value != cert.Header.Hash() && !r.height.signing {
+	if r.voting() && r.signing.Record().Lock.Value != cert.Header.Hash() && !r.height.signing {
 		r.counters.MissedBlocks++
 	}
 	r.cfg.Log.Debug("committed", "fork", cert.Header.Fork, "height", cert.Header.Height, "round", cert.Round, "tip", cert.Header.Tip.Seq)

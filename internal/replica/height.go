@@ -106,7 +106,7 @@ func (r *Replica) enterHeight() {
 	}
 	if !forking {
 		h.machine = consensus.NewMachine(r.fork, h.number, h.tally, judge{r, h}, r.now, firstRound)
-		h.machine.Resume(r.record.Last, r.record.Lock)
+		h.machine.Resume(r.signing.Record().Last, r.signing.Record().Lock)
 		book.Rounds = h.machine
 	}
 	h.evidence = evidence.New(book)
@@ -136,12 +136,12 @@ func (r *Replica) runHeight() {
 	if h.machine == nil {
 		if !h.resent && r.maySignForkBlock() && h.set.Has(r.self) {
 			h.resent = true
-			r.castVote(func() (chain.Vote, error) { return r.signer.SignForkBlock(h.forkBlock) })
+			r.signing.SignForkBlock(h.forkBlock, r.casting(h))
 		}
 		return
 	}
 	voting := r.voting()
-	if last := r.record.Last; voting && !h.resent {
+	if last := r.signing.Record().Last; voting && !h.resent {
 		// A crash may have come between signing and sending.
 		h.resent = true
 		if last.Fork == r.fork && last.Height == h.number && last.Step != chain.Propose {
@@ -161,7 +161,7 @@ func (r *Replica) runHeight() {
 	}
 	r.tellWish(ballots)
 	if r.anchorIsFresh() {
-		h.evidence.RecallLock(r.record.Lock, r.signer.Quorum)
+		h.evidence.RecallLock(r.signing.Record().Lock, r.signer.Quorum)
 	}
 	if voting && r.proposalAt(h.wish()) == nil {
 		h.evidence.ShowLock(r.proposerOf)

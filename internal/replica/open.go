@@ -28,11 +28,12 @@ func Open(cfg Config, now chain.Time) (*Replica, error) {
 	r.openProposals()
 	r.openLedger()
 	r.openUpkeep()
+	r.openProver()
 	r.signer, err = signer.Open(cfg.SignerDir, r.chainID, cfg.Key)
 	if err != nil {
 		return nil, err
 	}
-	r.record = r.signer.Record()
+	r.signing = signer.NewQueue(r.signer, r.jobs, cfg.Log, func() chain.Fork { return r.fork })
 	r.openStartUp()
 	if err := r.openChain(); err != nil {
 		return nil, err
@@ -87,7 +88,7 @@ func (r *Replica) openChain() error {
 		r.height.evidence.Restore(valid)
 	}
 	// What the node fetches or signs from now on would hide the loss from the next start.
-	if marks := r.start.Inspect(r.startUpView(), r.record, best); marks != nil {
+	if marks := r.start.Inspect(r.startUpView(), r.signing.Record(), best); marks != nil {
 		return r.signer.Mark(*marks)
 	}
 	return nil

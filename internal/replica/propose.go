@@ -205,7 +205,7 @@ func (r *Replica) proposeBuilt(at chain.Position, built *chain.Batch, plan sprea
 
 func (r *Replica) signProposal(p *wire.Proposal, plan spread.Plan) {
 	h, ballot := r.height, p.Vote().Ballot
-	r.sign(func() (chain.Vote, error) { return r.signer.Sign(ballot) }, func(vote chain.Vote) {
+	r.signing.Sign(ballot, func(vote chain.Vote) {
 		if r.height == h {
 			p.Signature = vote.Signature
 			r.proposals.Keep(p, r.self)

@@ -33,8 +33,8 @@ type Replica struct {
 	signer    *signer.Signer
 	anchorLog *anchorcopy.Copy
 	blockLog  *blocklog.Log
-	// record is the signer's record as of the last finished job.
-	record signer.Record
+
+	signing *signer.Queue
 
 	anchor *anchor.Log
 	fork   chain.Fork

@@ -38,7 +38,9 @@ func (r *Replica) reset() {
 }
 
 func (r *Replica) enterFork() {
-	r.fork, r.prover = r.anchor.Fork(), prover{}
+	r.fork = r.anchor.Fork()
+	r.prover.Close()
+	r.openProver()
 	r.orphans.headers = peers.Request{}
 	r.orphans.worker.Open(r.fork)
 	r.orphans.Open(r.fork, r.now)

@@ -41,7 +41,7 @@ func (r *Replica) openStartUp() {
 		ChainID: r.chainID, Self: r.self, Verifier: r.cfg.Verifier, Challenge: r.cfg.Challenge,
 		BlockInterval: r.cfg.Genesis.BlockInterval, Epoch: r.cfg.Genesis.Epoch, Log: r.cfg.Log,
 		SetAt: r.anchor.SetAt, SettledAt: r.settledAt, Linked: r.net.Keys, Unstarted: r.unstarted,
-	}, r.record)
+	}, r.signing.Record())
 	if foreign := r.signer.Foreign(); foreign != nil {
 		r.cfg.Log.Error("found a foreign signing record", "cause", foreign)
 	}
@@ -54,7 +54,7 @@ func (r *Replica) startUpView() *startup.View {
 		Head: r.chain.Head(), HeadCert: r.chain.HeadCert(), Valid: r.height.evidence.Valid(), Set: r.height.set, Registrations: r.anchor.Registrations(),
 		Published: r.chain.Published().Height, Final: r.chain.Final().Height, Checkpoint: r.anchor.Checkpoint().Height,
 		LedgerLevel: !r.ledger.Moving() && (r.carrying() || r.ledger.At().Seq >= r.chain.Published().Tip.Seq), Carrying: r.carrying(),
-		Last: r.record.Last, Lock: r.record.Lock, Recovering: r.record.Recovering,
+		Last: r.signing.Record().Last, Lock: r.signing.Record().Lock, Recovering: r.signing.Record().Recovering,
 	}
 	v.PublishedAt = r.PublishedAt()
 	return v
@@ -87,7 +87,7 @@ func (r *Replica) startUp() bool {
 	}
 	out := r.start.Step(r.startUpView())
 	if marks := out.Save; marks != nil {
-		r.updateSigner(func() error { return r.signer.Mark(*marks) }, func() {})
+		r.signing.Mark(*marks)
 	}
 	for _, key := range out.Ask {
 		r.table.Ask(r.net.Find(key).Peer, out.Question)
@@ -123,14 +123,14 @@ func (r *Replica) surveyFor(p *peer, challenge chain.Hash) *wire.Survey {
 
 func (r *Replica) onSurvey(p *peer, survey *wire.Survey) {
 	if r.start.Answers(survey) && p.Answered(peers.Question{Kind: wire.WantSurvey}) {
-		r.start.Answered(p.Key, survey, r.record.Last.Position)
+		r.start.Answered(p.Key, survey, r.signing.Record().Last.Position)
 	}
 }
 
 // noteOwnSignature must be shown every verified certificate, which may hold a signature that some record has lost.
 func (r *Replica) noteOwnSignature(cert *chain.Certificate) {
 	if cert.Header.SetCursor >= r.anchor.FirstCursor() {
-		r.start.Certified(cert, r.record.Last.Position)
+		r.start.Certified(cert, r.signing.Record().Last.Position)
 	}
 }
 
@@ -149,7 +149,7 @@ func (r *Replica) sitsOut() bool { return r.start.SitsOut(r.fork, r.height.numbe
 
 // freeToSign reports whether the node would vote at this height, were it in the set.
 func (r *Replica) freeToSign() bool {
-	return r.start.MaySign(r.fork, r.height.number, r.record.Last.Position)
+	return r.start.MaySign(r.fork, r.height.number, r.signing.Record().Last.Position)
 }
 
 func (r *Replica) voting() bool { return r.freeToSign() && r.height.set.Has(r.self) }

@@ -43,7 +43,7 @@ func (c clerk) Prevoted(cert *chain.Certificate, best bool) {
 	if best {
 		r.blockLog.SaveAside(cert)
 		if r.height.set.Has(r.self) {
-			r.jobs.Run(Durable, "signer", func() error { return r.signer.KeepQuorum(cert) }, nil)
+			r.signing.KeepQuorum(cert)
 		}
 	}
 	r.noteOwnSignature(cert)

@@ -41,11 +41,3 @@ func (l Lot) Only(pass func(i int) bool) (kept Lot) {
 	}
 	return kept
 }
-
-// AppendClaims adds the check of each payment's signature.
-func (l Lot) AppendClaims(claims []chain.Claim) []chain.Claim {
-	for i := range l.Payments {
-		claims = append(claims, chain.Claim{Key: l.Payments[i].From, Digest: l.IDs[i], Signature: l.Payments[i].Signature})
-	}
-	return claims
-}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"slices"
+	"sync"
 
 	"harbor.example/kestrel/chain"
 )
@@ -86,4 +87,26 @@ func (s *Signatures) Check(verifier chain.Verifier) error {
 		return ErrForged
 	}
 	return nil
+}
+
+var spareSignatures = sync.Pool{New: func() any { return new(Signatures) }}
+
+// DropForged checks some lots together, and takes out the forged payments. It returns the indexes of the lots that had any.
+func DropForged(verifier chain.Verifier, lots []Lot) (faulty []int) {
+	all := spareSignatures.Get().(*Signatures)
+	defer spareSignatures.Put(all)
+	all.claims, all.ends = all.claims[:0], all.ends[:0]
+	for _, lot := range lots {
+		all.AddLot(lot)
+	}
+	bad := map[Forgery]bool{}
+	for _, forged := range all.Forged(verifier) {
+		bad[forged] = true
+		faulty = append(faulty, forged.Group)
+	}
+	faulty = slices.Compact(faulty)
+	for _, group := range faulty {
+		lots[group] = lots[group].Only(func(i int) bool { return !bad[Forgery{group, i}] })
+	}
+	return faulty
 }

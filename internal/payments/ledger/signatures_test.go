@@ -42,3 +42,14 @@ func TestAForgeryIsFoundInItsOwnGroup(t *testing.T) {
 		t.Error("a cut lost or moved a signature")
 	}
 }
+
+func TestOnlyForgedPaymentsAreDropped(t *testing.T) {
+	for range 2 { // the second check may reuse the first one's memory
+		lots := []ledger.Lot{lotForgedAt(), lotForgedAt(0, 2), {}, lotForgedAt(1)}
+		kept := lots[1].IDs[1]
+		faulty := ledger.DropForged(keys.Verifier{}, lots)
+		if !slices.Equal(faulty, []int{1, 3}) || lots[0].Len() != 3 || !slices.Equal(lots[1].IDs, []chain.Hash{kept}) || lots[3].Len() != 2 {
+			t.Errorf("lots %v were faulty, and left %v", faulty, lots)
+		}
+	}
+}

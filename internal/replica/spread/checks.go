@@ -75,8 +75,6 @@ func (r *Runs) nextInLine(waiting []*run) (chosen []*run, count int) {
 	return chosen, count
 }
 
-var errForged = errors.New("a payment has a bad signature")
-
 // open runs off the loop. What it leaves out of a run is what every node's draft would skip.
 func (r *Runs) open(bodies [][]byte) (lots []ledger.Lot, faults []error) {
 	lots, faults = make([]ledger.Lot, len(bodies)), make([]error, len(bodies))
@@ -90,8 +88,8 @@ func (r *Runs) open(bodies [][]byte) (lots []ledger.Lot, faults []error) {
 		}
 		lots[i] = lot
 	}
-	for _, i := range dropForged(r.Verifier, lots) {
-		faults[i] = errForged
+	for _, i := range ledger.DropForged(r.Verifier, lots) {
+		faults[i] = ledger.ErrForged
 	}
 	return lots, faults
 }
@@ -99,7 +97,7 @@ func (r *Runs) open(bodies [][]byte) (lots []ledger.Lot, faults []error) {
 func (r *Runs) finishCheck(lots []ledger.Lot, faults []error) {
 	for i, held := range r.checking {
 		fault := faults[i]
-		held.queued, held.needed, held.unreadable = false, false, fault != nil && !errors.Is(fault, errForged)
+		held.queued, held.needed, held.unreadable = false, false, fault != nil && !errors.Is(fault, ledger.ErrForged)
 		if held.live && fault != nil && !errors.Is(fault, ledger.ErrUnknownAccount) {
 			r.forgers.bar(held.origin)
 		}

@@ -49,7 +49,7 @@ func (r *Receiver) Draft(ledgerAt chain.BatchRef) (todo Drafting) {
 		p := s.parts[s.next]
 		switch {
 		case s.busy || s.ended || p == nil || p.step == nil:
-		case len(p.claims) > 0:
+		case p.unchecked.Len() > 0:
 			todo.Checks = append(todo.Checks, r.checkLot(s, p))
 		case len(p.unfound) > 0:
 		case (s.next > 0 && p.step.Parent != s.parts[0].step.Parent) || (s.next == maxParts-1 && !p.step.Last):
@@ -65,14 +65,14 @@ func (r *Receiver) Draft(ledgerAt chain.BatchRef) (todo Drafting) {
 
 // checkLot checks some more of a part's spelled payments. Nothing of the part is executed before the last lot has passed.
 func (r *Receiver) checkLot(s *stream, p *part) Job {
-	lot := p.claims[:min(len(p.claims), Lot)]
+	lot, rest := p.unchecked.Cut(Lot)
 	s.busy = true
 	return func() func() {
-		forged := r.Verifier.Forged(lot)
+		err := lot.Check(r.Verifier)
 		return func() {
-			s.busy, p.claims = false, p.claims[len(lot):]
-			if len(forged) > 0 {
-				r.breakStream(s, errForged)
+			s.busy, p.unchecked = false, rest
+			if err != nil {
+				r.breakStream(s, err)
 			}
 		}
 	}

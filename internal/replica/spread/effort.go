@@ -41,5 +41,5 @@ func (r *Receiver) effortOf(p *part) int {
 			unfound += held.count()
 		}
 	}
-	return Effort(len(p.claims)+unfound, p.spelled.Len()+p.found+unfound)
+	return Effort(p.unchecked.Len()+unfound, p.spelled.Len()+p.found+unfound)
 }

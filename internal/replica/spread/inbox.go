@@ -128,7 +128,7 @@ func (b *inbox) check(parcels []parcel, wanted func(ledger.Lot) ledger.Lot) (lot
 		}
 		lots[i] = wanted(ledger.NewLot(b.ChainID, payments, nil))
 	}
-	faulty := dropForged(b.Verifier, lots)
+	faulty := ledger.DropForged(b.Verifier, lots)
 	return lots, func() {
 		for _, i := range faulty {
 			b.forgers.bar(parcels[i].from.key)

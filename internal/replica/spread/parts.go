@@ -40,10 +40,10 @@ type stream struct {
 
 type part struct {
 	assembly
-	// step and spelled are set once the part has been opened. claims are the spelled payments' that are yet to be checked.
-	step    *pack.Step
-	spelled ledger.Lot
-	claims  []chain.Claim
+	// step and spelled are set once the part has been opened. unchecked are what is left of the spelled payments' signatures.
+	step      *pack.Step
+	spelled   ledger.Lot
+	unchecked ledger.Signatures
 	// runs are filled in as they are found, and found counts their payments.
 	runs  []namedRun
 	found int
@@ -136,7 +136,8 @@ func (r *Receiver) openPart(s *stream, p *part) Job {
 			payments, places, err = r.Packer.Unpack(step.Spelled, r.Genesis.MaxBatch)
 		}
 		spelled := ledger.NewLot(r.ChainID, payments, places)
-		claims := spelled.AppendClaims(nil)
+		var unchecked ledger.Signatures
+		unchecked.AddLot(spelled)
 		return func() {
 			s.spelled += spelled.Len()
 			if err == nil && s.spelled > r.Genesis.MaxBatch {
@@ -146,7 +147,7 @@ func (r *Receiver) openPart(s *stream, p *part) Job {
 				r.breakStream(s, err)
 				return
 			}
-			p.step, p.spelled, p.claims, p.runs = step, spelled, claims, make([]namedRun, len(step.Picks))
+			p.step, p.spelled, p.unchecked, p.runs = step, spelled, unchecked, make([]namedRun, len(step.Picks))
 			p.pullAt = r.Clock.Now().Add(runPatience)
 			for i := range step.Picks {
 				p.unfound = append(p.unfound, i)
