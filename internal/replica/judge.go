@@ -43,6 +43,9 @@ func (j judge) Valid(hash chain.Hash) consensus.Verdict {
 	if b.Known() && (b.Stage == chainstate.Invalid || b.Header.Seq != block.Tip.Seq || (!block.Carrying && b.Header.Parent != r.chain.Head().Tip.ID)) {
 		return consensus.Refuse
 	}
+	if valid := j.h.evidence.Valid(); block.Carrying && valid != nil && valid.Header == block {
+		return consensus.Accept // a quorum has answered for it, and a lock on it must not wait for a replay
+	}
 	held := b.OnDisk()
 	if block.Carrying {
 		held = r.chain.Holds(block.Tip) // a loan may stand in for the orphans, but never for a fresh batch

@@ -75,7 +75,7 @@ func (c *coldThird) alter(liars []*node, change func(from *node, m wire.Message)
 	return z
 }
 
-// The deeper reset would take 16 s to replay.
+// These checks are too small to take time. TestColdThirdWaitsForNoReplayOfFullBatches has orphans that do.
 func TestColdThirdWaitsNoLongerForMoreOrphans(t *testing.T) {
 	t.Parallel()
 	for _, blocks := range []int{10, 70} {
@@ -84,7 +84,7 @@ func TestColdThirdWaitsNoLongerForMoreOrphans(t *testing.T) {
 			each(c.joiners, (*node).start)
 			c.awaitFreshBatch(coldThirdWait)
 			w.expect(len(c.asked) > 0, "no joiner asked for the state")
-			each(c.joiners, func(n *node) { w.awaitLevel(n, time.Minute) })
+			each(c.joiners, func(n *node) { w.awaitLevel(n, 15*time.Second) })
 			w.expectNoneRevoked()
 		})
 	}
@@ -250,7 +250,7 @@ func TestCarryThatFewHoldIsNotAnchored(t *testing.T) {
 			}
 		}
 		heal()
-		w.within(2*commitLimit, "the carry anchors", func() bool { return !w.model.checkpoint().Carrying })
+		w.within(commitLimit, "the carry anchors", func() bool { return !w.model.checkpoint().Carrying })
 		w.expectNoneRevoked()
 	})
 }

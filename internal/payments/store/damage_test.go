@@ -186,11 +186,16 @@ func TestVersion1Opens(t *testing.T) {
 	must.Pass(t, os.CopyFS(path, os.DirFS(golden)))
 	real, err := disk.OS(path)
 	must.Pass(t, err)
-	must.Pass(t, w.open(t, real).Close()) // the indexes of version 1 name no chain, so it writes them again
+	first := w.open(t, real) // the indexes of version 1 name no chain, so it writes them again
+	stored := first.Stored()
+	if !slices.Equal(first.Snapshots(), []chain.Height{8, 12}) || len(first.Repairs()) > 0 {
+		t.Fatalf("at first, snapshots %v and repairs %v", first.Snapshots(), first.Repairs())
+	}
+	must.Pass(t, first.Close())
 	dir := countingDir{real, map[string]int{}}
 	b := w.open(t, dir)
 	defer b.Close()
-	if !slices.Equal(b.Snapshots(), []chain.Height{8, 12}) || dir.read["batches-000001.log"] > 64 {
+	if !slices.Equal(b.Snapshots(), []chain.Height{8, 12}) || !slices.Equal(b.Stored(), stored) || dir.read["batches-000001.log"] > 64 {
 		t.Fatalf("snapshots %v, reads %v, repairs %v", b.Snapshots(), dir.read, b.Repairs())
 	}
 	tip := w.root
