@@ -62,8 +62,14 @@ type Coalition struct {
 	// shown has the one that each node has been offered.
 	shown map[chain.Key]*chain.Certificate
 
-	// lastRun is the newest honest run that members have copied.
-	lastRun []byte
+	// lastRun is the newest honest run, and seenRuns the last few, oldest first.
+	lastRun  []byte
+	seenRuns [][]byte
+	// ownerDrip is how long members sit on lastOwnRun.
+	lastOwnRun []byte
+	ownerDrip  time.Duration
+	// flooded is the last height that had a flood.
+	flooded *height
 
 	// siege is set while the coalition also rules the honest nodes' links and machines.
 	siege *siege
@@ -105,6 +111,11 @@ func (c *Coalition) Observe(from chain.Key, m *wire.Message) {
 	}
 	if len(m.Run) > 0 {
 		c.onRun(m.Run)
+	}
+	for _, payments := range [][]byte{m.Handed, m.Payments} {
+		if len(payments) > 0 {
+			c.flood(payments)
+		}
 	}
 	if m.Part != nil && m.Shard != nil && m.Part.Shards.Count == 1 {
 		c.onPart(m.Part.Streamer, m.Shard.Data[:min(len(m.Shard.Data), int(m.Part.Shards.Size))])

@@ -53,6 +53,9 @@ func (c *Coalition) Censor(from, to chain.Key, m *wire.Message) {
 	if told.Want != nil || told.Status != nil || told.Survey != nil || told.Report != nil {
 		c.world.Send(from, to, &told)
 	}
+	if len(m.Run) > 0 {
+		c.spreadOwn(from, to, m)
+	}
 	c.answer(from, to, m)
 }
 
@@ -83,7 +86,7 @@ func (c *Coalition) statusFor(listener chain.Key, truth wire.Status) *wire.Statu
 	}
 	c.world.Played(falseStatus)
 	s := r.status
-	s.Voting, s.Wish = true, 0
+	s.Voting, s.Wish, s.Spreads = true, 0, c.claimsToSpread()
 	if d := c.division(); d != nil {
 		s.Wish = r.status.Wish
 		s.Height, s.Held, s.Oldest = max(s.Height, min(truth.Height, d.horizon)), max(s.Held, truth.Held), truth.Oldest

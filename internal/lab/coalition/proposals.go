@@ -108,7 +108,7 @@ func (t *turn) freshBlock(dripped bool) *wire.Message {
 	if batch != nil {
 		p.Header.Tip, p.Header.Carrying, p.Batch = batch.Header.Ref(), false, &batch.Header
 		if dripped && batch.Len() > 0 {
-			pick(t.dice, t.cutIntoDrops, t.nameMissingRun)(p)
+			pick(t.dice, t.cutIntoDrops, t.nameMissingRun, t.misnameRuns)(p)
 		}
 	}
 	return t.signed(p, batch)

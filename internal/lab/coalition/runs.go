@@ -3,7 +3,9 @@ package coalition
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/codec"
@@ -26,7 +28,13 @@ const (
 	spreadEchoes
 	// spreadHollow announces it through relays, and stays one shard short.
 	spreadHollow
+	// spreadFirst races the run itself to all, as a member's own that follows another.
+	spreadFirst
+	// spreadJunk fills every member's credit with all the recent runs, which are mostly spent.
+	spreadJunk
 )
+
+const runsKept = 8
 
 // renamed returns the same payments in other bytes, by padding the varint that counts them.
 func renamed(run []byte, padding int) []byte {
@@ -41,11 +49,12 @@ func renamed(run []byte, padding int) []byte {
 
 func (c *Coalition) onRun(run []byte) {
 	h, lie := c.newest, c.strategy.origin
-	if h == nil || lie == spreadNothing || c.division() != nil || bytes.Equal(run, c.lastRun) {
+	if h == nil || c.division() != nil || bytes.Equal(run, c.lastRun) {
 		return
 	}
+	c.lastRun, c.seenRuns = run, append(c.seenRuns[max(len(c.seenRuns)+1-runsKept, 0):], run)
 	members, honest := c.membersIn(h.Set), c.live(h.Set)
-	if c.lastRun = run; len(members) == 0 {
+	if lie == spreadNothing || len(members) == 0 {
 		return
 	}
 	c.world.Played(stolenRun)
@@ -69,8 +78,19 @@ func (c *Coalition) onRun(run []byte) {
 		for i, relay := range honest[:min(len(honest), layout.Needed()-1)] {
 			c.send(member, &wire.Message{Bundle: bundle, Shard: &shards[i], Relay: true}, relay)
 		}
+	case spreadFirst:
+		c.send(member, &wire.Message{Run: run, After: c.falseAfter(run)}, honest...)
+	case spreadJunk:
+		c.world.Played(junkRuns)
+		for i, member := range members {
+			for _, seen := range c.seenRuns {
+				c.send(member, &wire.Message{Run: renamed(seen, i)}, honest...)
+			}
+		}
 	case spreadNothing:
 	}
+	// Its word counts only once the run is there.
+	c.world.After(100*time.Millisecond, func() { c.vouch(members, copied.Run, h.Rota.Proposer(h.reached)) })
 }
 
 // onPart has every member claim to lack all that an honest proposer names, and ask it for that.
@@ -92,7 +112,22 @@ func (c *Coalition) onPart(proposer chain.Key, whole []byte) {
 
 // nameMissingRun makes a proposal depend on one whole part, which picks from a run that nobody has.
 func (t *turn) nameMissingRun(p *wire.Proposal) {
-	step := pack.Step{Parent: p.Batch.ParentRef(), Time: p.Batch.Time, Last: true, Picks: []pack.Pick{{Run: pack.Name(p.Batch.BodyHash[:])}}}
+	t.dependOn(p, pack.Step{Picks: []pack.Pick{{Run: pack.Name(p.Batch.BodyHash[:])}}})
+}
+
+// misnameRuns has voters draft from the recent honest runs, newest first and twice each, under rations that no owner has.
+func (t *turn) misnameRuns(p *wire.Proposal) {
+	step := pack.Step{Grants: []pack.Grant{{}, {Overdrafts: -1, Openings: -1}, {Overdrafts: math.MaxInt32, Openings: math.MaxInt32}}}
+	for _, run := range slices.Backward(t.seenRuns) {
+		t.world.Played(misnamedRuns)
+		picked := pack.Pick{Run: pack.Name(run), Source: uint16(t.dice.IntN(len(step.Grants) + 1))}
+		step.Picks = append(step.Picks, picked, picked)
+	}
+	t.dependOn(p, step)
+}
+
+func (t *turn) dependOn(p *wire.Proposal, step pack.Step) {
+	step.Parent, step.Time, step.Last = p.Batch.ParentRef(), p.Batch.Time, true
 	layout, shards := shard.Split(step.Encode(), 1)
 	p.Parts = []shard.Layout{layout}
 	t.drops = []*wire.Message{{Part: t.signedPart(0, layout), Shard: &shards[0]}, {Proposal: p}}

@@ -9,28 +9,36 @@ import (
 
 // The tactics, as World.Played names them.
 const (
-	keptLine      = "keep a line that cost an honest round"
-	splitVotes    = "show each camp another vote"
-	tippedQuorum  = "hold votes until they tip a quorum"
-	echoedVote    = "echo a node's own vote"
-	splitProposal = "show each camp another proposal"
-	staleProposal = "propose an outdated block"
-	drippedShards = "drip shards"
-	drippedAnswer = "drip answers"
-	shownHoard    = "show a hoarded certificate"
-	falseStatus   = "lie in a status"
-	falseSurvey   = "lie in a survey"
-	falseReport   = "lie in a report"
-	falseWish     = "wish for another round"
-	falsePong     = "answer a ping falsely"
-	falseRelay    = "relay falsely"
-	stolenRun     = "spread an honest run's payments"
-	falseLack     = "claim to lack runs"
-	starvedCamp   = "starve a camp of honest messages"
-	splitChain    = "let one camp commit alone"
-	turnedNode    = "move a node to the camp behind"
-	boughtTurn    = "register again for a better draw"
-	groundKey     = "grind a key"
+	keptLine       = "keep a line that cost an honest round"
+	splitVotes     = "show each camp another vote"
+	tippedQuorum   = "hold votes until they tip a quorum"
+	echoedVote     = "echo a node's own vote"
+	splitProposal  = "show each camp another proposal"
+	staleProposal  = "propose an outdated block"
+	drippedShards  = "drip shards"
+	drippedAnswer  = "drip answers"
+	shownHoard     = "show a hoarded certificate"
+	falseStatus    = "lie in a status"
+	falseSurvey    = "lie in a survey"
+	falseReport    = "lie in a report"
+	falseWish      = "wish for another round"
+	falsePong      = "answer a ping falsely"
+	falseRelay     = "relay falsely"
+	stolenRun      = "spread an honest run's payments"
+	falseLack      = "claim to lack runs"
+	withheldRun    = "withhold an owner's run"
+	drippedRun     = "drip an owner's runs"
+	falseOrder     = "lie about the run before"
+	falseCheck     = "claim to have checked a run"
+	falseSpreads   = "lie about being able to spread"
+	floodedInboxes = "flood hand-overs and offers"
+	junkRuns       = "fill credit with junk"
+	misnamedRuns   = "name runs out of order, with false grants"
+	starvedCamp    = "starve a camp of honest messages"
+	splitChain     = "let one camp commit alone"
+	turnedNode     = "move a node to the camp behind"
+	boughtTurn     = "register again for a better draw"
+	groundKey      = "grind a key"
 )
 
 // Tactics lists them all, so that a test can see that none has fallen out of use.
@@ -38,6 +46,7 @@ var Tactics = []string{
 	keptLine, splitVotes, tippedQuorum, echoedVote, splitProposal, staleProposal, drippedShards, drippedAnswer,
 	shownHoard, falseStatus, falseSurvey, falseReport, falseWish, falsePong, falseRelay,
 	stolenRun, falseLack, starvedCamp, splitChain, turnedNode, boughtTurn, groundKey,
+	withheldRun, drippedRun, falseOrder, falseCheck, falseSpreads, floodedInboxes, junkRuns, misnamedRuns,
 }
 
 // A strategy is what stays the same for a whole run.
@@ -48,6 +57,9 @@ type strategy struct {
 	draws  int
 	relay  relayLie
 	origin originLie
+	owner  ownerLie
+	// These have members vouch for runs unchecked, flood inboxes, and say now and then that they can't spread.
+	vouches, floods, flickers bool
 	// pongAge is how much older than it is members make each ping seem. If it is never, they don't answer.
 	pongAge time.Duration
 	// answerDelay is how long members sit on what they are asked for. If it is never, they don't answer.
@@ -62,7 +74,11 @@ func drawStrategy(d *rand.Rand) strategy {
 	return strategy{
 		status:      pick(d, mirror, mirror, dawdle, dawdle, hurry, boast, boastOfData, playCold),
 		relay:       pick(d, relayNothing, relayChatter, relayChatter, relayAsServed, relayToFew, relayLate),
-		origin:      pick(d, spreadNothing, spreadToProposers, spreadToProposers, spreadToFew, spreadEchoes, spreadHollow),
+		origin:      pick(d, spreadNothing, spreadToProposers, spreadToProposers, spreadToFew, spreadEchoes, spreadHollow, spreadFirst, spreadJunk),
+		owner:       pick(d, ownNothing, ownSlowly, ownOutOfOrder),
+		vouches:     pick(d, false, true),
+		floods:      pick(d, false, false, true),
+		flickers:    pick(d, false, false, true),
 		pongAge:     pick(d, never, 0, 5*time.Second, time.Hour),
 		report:      pick(d, reportNothing, reportNothing, reportHoard, reportHoardToFew, claimTooMuch, withholdReport),
 		draws:       pick(d, 0, 0, 0, 0, 0, 0, 0, 250),

@@ -148,7 +148,7 @@ func (f forger) forgePart(m *wire.Message) bool {
 		return false
 	}
 	step := &pack.Step{Parent: f.w.model.head().Tip, Time: f.w.now, Last: f.w.dice.chance(0.5)}
-	switch forged := f.forgedRun(); f.w.dice.IntN(4) {
+	switch forged := f.forgedRun(); f.w.dice.IntN(5) {
 	case 0:
 		step.Spelled = forged
 	case 1:
@@ -161,12 +161,27 @@ func (f forger) forgePart(m *wire.Message) bool {
 		}
 	case 2:
 		step.Parent.Seq -= uint64(f.w.dice.IntN(2))
+	case 3:
+		step = f.misnamed(m, step)
 	default:
 		*m = *f.part(*m.Part, f.flip(m.Shard.Data))
 		return true
 	}
 	*m = *f.part(*m.Part, step.Encode())
 	return true
+}
+
+// misnamed returns the step that a part holds, or else another, with its runs shuffled and repeated, under false grants.
+func (f forger) misnamed(m *wire.Message, other *pack.Step) *pack.Step {
+	step, err := pack.Decode(m.Shard.Data[:min(len(m.Shard.Data), int(m.Part.Shards.Size))])
+	if err != nil {
+		return other
+	}
+	step.Picks = shuffled(f.w.dice, slices.Concat(step.Picks, step.Picks))
+	for i := range step.Grants {
+		step.Grants[i] = pack.Grant{Overdrafts: int32(f.far()), Openings: int32(f.far())}
+	}
+	return step
 }
 
 // forgedRun packs a recent payment, perhaps with another amount than its sender signed.
@@ -177,14 +192,33 @@ func (f forger) forgedRun() []byte {
 	return run
 }
 
-// spoilRuns withholds a run from one receiver, or gives it another, in an answer too.
+// spoilRuns withholds a run from one receiver, or gives it another, in an answer too. It also lies about runs.
 func (f forger) spoilRuns(m *wire.Message) bool {
+	if f.w.dice.chance(0.5) && f.lieAboutRuns(m) {
+		return true
+	}
 	if (len(m.Run) == 0 && len(m.Pulled) == 0 && m.Bundle == nil) || len(f.w.wallets.payments) == 0 {
 		return false
 	}
 	other := pick(f.w.dice, nil, nil, f.forgedRun(), f.flip(m.Run))
 	if *m = (wire.Message{Run: other}); len(other) > 0 && f.w.dice.chance(0.3) {
 		*m = wire.Message{Pulled: [][]byte{other}}
+	}
+	return true
+}
+
+// lieAboutRuns changes which run one follows, which have been checked, or whether the node can spread any.
+func (f forger) lieAboutRuns(m *wire.Message) bool {
+	switch {
+	case len(m.Run) > 0:
+		m.After = pick(f.w.dice, nil, new(pack.Name(m.Run)), new(pack.Name(nil)))
+	case len(m.Checked) > 0:
+		m.Checked = pick(f.w.dice, nil, m.Checked[1:], slices.Repeat(m.Checked, 3), f.flip(m.Checked))
+	case m.Status != nil:
+		m.Status = new(*m.Status)
+		m.Status.Spreads = !m.Status.Spreads
+	default:
+		return false
 	}
 	return true
 }
@@ -232,6 +266,8 @@ func (f forger) forwardJunk(m *wire.Message) bool {
 	}
 	stolen := f.w.recentPayment().Payment
 	stolen.Amount += uint64(f.w.dice.IntN(2))
-	m.Payments = append(stolen.Append(slices.Clone(m.Payments)), make([]byte, pick(f.w.dice, 0, 0, 7))...)
+	copies := slices.Repeat(stolen.Append(nil), pick(f.w.dice, 1, 1, 1, 100))
+	inbox := pick(f.w.dice, &m.Payments, &m.Handed)
+	*inbox = slices.Concat(*inbox, copies, make([]byte, pick(f.w.dice, 0, 0, 7)))
 	return true
 }
