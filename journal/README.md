@@ -4,50 +4,52 @@ Each entry records one design decision: the problem, the options with their numb
 
 [alternatives/](alternatives) keeps the options that lost, each as a patch that names its base commit.
 
+## Start here
+
+These twelve decisions shaped Kestrel most.
+
+1. [reset-and-carry](reset-and-carry.md): batches belong to no fork, so a reset has nothing to roll back.
+2. [carry-and-fallback](carry-and-fallback.md): a receipt outranks a timeout.
+3. [cold-joiners](cold-joiners.md): a joiner borrows the state, and the anchor demands custody.
+4. [rounds-without-gossip](rounds-without-gossip.md): rounds change by wishes, since gossip costs too much.
+5. [start-up-guard](start-up-guard.md): no node trusts its disk at a start.
+6. [keys](keys.md): the anchor ends three halts: a first start, lost signing records and a lost key.
+7. [owners](owners.md): each sender has one owner, so overload ends by itself.
+8. [signatures-in-lanes](signatures-in-lanes.md): Ed25519 with AVX-512 IFMA, on which the high rates rest.
+9. [cost-of-a-message](cost-of-a-message.md): the whole machine's roofline, where packets count more than bytes.
+10. [summaries](summaries.md): costs stay flat as the anchor's log ages.
+11. [book-of-orders](book-of-orders.md): a wallet pays each order once.
+12. [halts](halts.md): how a few could stop the chain, and why the simulator had missed it.
+
 ## The anchor
 
 - [deadlines-research](deadlines-research.md): how other rollups enforce deadlines on their settlement layer.
 - [anchor-rules](anchor-rules.md): the log, epochs and validator sets.
 - [anchor-service](anchor-service.md): serving floods of registrations and readers.
-- [summaries](summaries.md): keeping costs flat as the log ages.
 - [absent-joiners](absent-joiners.md): when a registration enters a block.
 
 ## The reset
 
-- [reset-and-carry](reset-and-carry.md): why there is nothing to roll back.
 - [rollback-state](rollback-state.md): keeping the tip's state, against executing again.
-- [carry-and-fallback](carry-and-fallback.md): why a receipt outranks a timeout.
 - [bad-resets](bad-resets.md): lost turns, power cuts and the fallback.
-- [cold-joiners](cold-joiners.md): a reset whose new validators have no data.
 
 ## Consensus and peers
 
 - [consensus-core](consensus-core.md): the first departures from the paper.
-- [rounds-without-gossip](rounds-without-gossip.md): wishes, hidden locks, the draw and missing links.
-- [start-up-guard](start-up-guard.md): signing safely from a lost or restored disk.
 - [no-peer-extends-a-wait](no-peer-extends-a-wait.md): fetching from peers that stall.
 - [large-sets](large-sets.md): what broke at 150 and 500 validators.
+- [starting-a-large-set](starting-a-large-set.md): what swamped 500 validators as they linked.
 - [gathering-votes](gathering-votes.md): collectors, for 1,000 validators.
 - [peer-links](peer-links.md): what a message costs, and how links share bandwidth.
-
-## How payments travel
-
-- [how-payments-travel](how-payments-travel.md): the first three designs.
-- [runs](runs.md): the hybrid that replaced them.
 - [shards](shards.md): the choice of erasure code.
-- [pool](pool.md): what the pool keeps, checks and refuses.
-- [who-gets-room](who-gets-room.md): rationing what costs its sender nothing.
-- [saturation](saturation.md): overload, when every payment went through the proposer.
-- [congestion](congestion.md): overload and slow links, with runs.
-- [scattered-backlogs](scattered-backlogs.md): why a backlog that clients had scattered crawled through empty blocks.
 
 ## The cost of a payment
 
-- [signatures-in-lanes](signatures-in-lanes.md): Ed25519 with AVX-512 IFMA.
 - [hashing](hashing.md): sixteen SHA-256 hashes at once.
 - [ledger-layout](ledger-layout.md): two states in little memory.
 - [ledger-speed](ledger-speed.md): a microsecond a payment.
 - [way-in-and-out](way-in-and-out.md): posts and results at 200,000 a second.
+- [the-door](the-door.md): 50,000 waiting wallets, and what one payment with its receipt costs.
 - [cpu-per-payment](cpu-per-payment.md): where the time goes on separate machines.
 - [runs-on-150-machines](runs-on-150-machines.md): what 48 machines hid, and the audit that passed on 32.
 - [node-loop](node-loop.md): the collector, and the loop around the replica.
@@ -58,15 +60,18 @@ Each entry records one design decision: the problem, the options with their numb
 - [archive](archive.md): keeping every final payment.
 - [client](client.md): what a client can believe.
 - [stale-answers](stale-answers.md): telling a stale, partial or foreign answer from the truth.
-- [fate](fate.md): finding a payment by its nonce, and paying a payroll once.
 - [cut-off-nodes](cut-off-nodes.md): sending clients elsewhere.
 - [sharing-limits](sharing-limits.md): keeping one client from shutting out the rest.
 - [typescript-client](typescript-client.md): a client for browsers.
+- [typescript-book](typescript-book.md): the book of orders in a browser.
+- [sheets](sheets.md): reading a spreadsheet so that no row is lost and no amount guessed.
 
 ## Operating
 
 - [launch-ceremony](launch-ceremony.md): starting a real chain with no shared key.
 - [health](health.md): one judgement for the status, the probes and the alerts.
+- [silent-faults](silent-faults.md): alarms for slow payments, dead validators and stuck starts.
+- [misplaced-bytes](misplaced-bytes.md): what each checksum covers, and how released files were carried over.
 - [disk-room](disk-room.md): going on when the disk fills.
 - [ordinary-mistakes](ordinary-mistakes.md): old backups, jumping clocks and failed syncs.
 - [cold-build](cold-build.md): the time to a first demo.
@@ -75,11 +80,13 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [simulator-findings](simulator-findings.md): the bugs that random faults found.
 - [coalition](coalition.md): hostile validators that act as one.
+- [failures-of-other-chains](failures-of-other-chains.md): faults that broke other chains, and the test of each.
 - [scenarios](scenarios.md): faults on real processes.
 - [load-and-check](load-and-check.md): the load and its checker.
-- [baseline](baseline.md): the first build that was measured.
+- [honest-load](honest-load.md): overdrafts near the balance, careless clients, and recovery as a figure.
 - [audit-on-32-machines](audit-on-32-machines.md): an audit that failed, and why.
 - [auditing-the-carry-and-overload](auditing-the-carry-and-overload.md): checking the carry, overload and summaries from outside.
+- [auditing-halts-and-owners](auditing-halts-and-owners.md): the same for the three halts, custody and owners.
 
 ## Reviews
 
@@ -89,8 +96,23 @@ Each entry records one design decision: the problem, the options with their numb
 - [fourth-review-of-the-protocol](fourth-review-of-the-protocol.md): what a hostile turn may cost, and silent sources in a carry.
 - [fifth-review-of-the-protocol](fifth-review-of-the-protocol.md): locks on empty blocks, and pruning beside a write.
 - [sixth-review-of-the-protocol](sixth-review-of-the-protocol.md): many liars that hide the header of a locked batch.
+- [seventh-review-of-the-protocol](seventh-review-of-the-protocol.md): loans, custody, first starts and renewals under attack.
 - [review-of-the-lanes](review-of-the-lanes.md): the arithmetic of the signature and hash kernels.
 - [false-answers-review](false-answers-review.md): a hunt for false answers, from the manual alone.
 - [second-hunt-for-false-answers](second-hunt-for-false-answers.md): where the first had not looked.
 - [third-hunt-for-false-answers](third-hunt-for-false-answers.md): where neither had looked.
 - [fourth-hunt-for-false-answers](fourth-hunt-for-false-answers.md): full disks, thin quorums and what `register` checks.
+
+## Outdated
+
+These tell of designs that are gone, in whole or in part. Their measurements and wrong guesses still hold for the code of their day.
+
+- [how-payments-travel](how-payments-travel.md): the first three designs. Replaced by runs, and then by owners.
+- [runs](runs.md): spreading payments ahead of the proposal. Runs and parts remain, but owners replaced its origins and forwarding.
+- [pool](pool.md): what the first pool kept, checked and refused. Replaced by owners.
+- [who-gets-room](who-gets-room.md): rationing what costs its sender nothing. The rations remain, but owners changed their order and the room.
+- [saturation](saturation.md): overload, when every payment went through the proposer. Replaced by owners.
+- [congestion](congestion.md): overload and slow links, before owners.
+- [scattered-backlogs](scattered-backlogs.md): why a scattered backlog crawled through empty blocks, which led to owners.
+- [fate](fate.md): finding a payment by its nonce, which stands, and the wallet's record, which the book of orders replaced.
+- [baseline](baseline.md): the first build that was measured.
