@@ -201,7 +201,8 @@ func (f forger) spoilRuns(m *wire.Message) bool {
 		return false
 	}
 	other := pick(f.w.dice, nil, nil, f.forgedRun(), f.flip(m.Run))
-	if *m = (wire.Message{Run: other}); len(other) > 0 && f.w.dice.chance(0.3) {
+	*m = (wire.Message{Run: other})
+	if len(other) > 0 && f.w.dice.chance(0.3) {
 		*m = wire.Message{Pulled: [][]byte{other}}
 	}
 	return true
