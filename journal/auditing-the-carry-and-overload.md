@@ -26,5 +26,5 @@
 
 | Change | Does it flatter a figure? |
 |---|---|
-| From 4,000 a second, larger posts go to fewer nodes | Not the waits: the clock still starts when a payment is due, nothing is held longer, and nodes are drawn anew every 4 ms. It does flatter CPU a payment, and the highest rate with it. Three clients at 200,000 a second make about 1,500 posts a second, fewer than at 3,000 a second, so the cost of each further payment has no cost of a request in it. Posted one by one, each would add up to the 52 µs of [a single post](../docs/api.md#cost) at one node of 150, which is 0.35 µs a payment before the kernel's part. This is worked out, not measured. |
+| From 4,000 a second, larger posts go to fewer nodes | Not the waits: the clock still starts when a payment is due, nothing is held longer, and nodes are drawn anew every 4 ms. It does flatter CPU a payment, and the highest rate with it. Three clients at 200,000 a second make about 1,500 posts a second, fewer than at 3,000 a second, so the cost of each further payment has no cost of a request in it. Posted one by one, each would add up to the 52 µs of a single post at one node of 150, which is 0.35 µs a payment before the kernel's part. This is worked out, not measured. |
 | Payments whose node is gone skip the cap on resends | Not by itself: their clocks run on, and the cluster gets more load, sooner. But the 7.15 s for a region that is cut off was measured with the cap. Some 15,000 to 30,000 stranded payments at 15,000 a second are 1 to 2 s of that, also worked out. So a gain over that figure is partly the client's. |

@@ -61,3 +61,18 @@ Refusing a lookup costs about as much as answering it, so 429 alone would not pr
 rests. Calls over the rate are paused first. That is reasoning, not a measurement: our storm stayed under the rate.
 With 30,000 queries a second around a 25-block reset on five nodes (GOMAXPROCS=2, not pinned), the reset wait was 1.06,
 1.08 and 1.10 s, against 1.07 s in one run without.
+
+## What the finished index cost
+
+On a shared AMD EPYC virtual machine:
+
+| The receipt index, holding | 12 million payments in blocks of 200,000 |
+|---|---|
+| CPU a payment | 0.18–0.21 µs |
+| Disk a payment, freed as the batches are pruned | 24 bytes |
+| Go heap | 45 MB |
+| From a commit to its announcement | 3 ms |
+| Finding a random receipt's place; finding that there is none | 22–23; 42–47 µs |
+| A reset and a carry of them all | under 1 ms |
+
+`go test ./internal/payments/history -run '^$' -bench 'Index/60x' -benchtime 1x -cpu 2`, the range of three runs, with the files in the page cache. A search makes one read for every 262,144 or more payments that it passes.
