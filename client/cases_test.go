@@ -267,8 +267,8 @@ func TestPayrolls(t *testing.T) {
 	tell(t, "no other call sends a stopped payroll's rows", func(s story) {
 		s.loses(payrollOf("wrong", 100, 200))
 		s.runs(payrollOf("right", 1), ErrUnfinished)
-		if _, err := s.wallet().Pay(s.soon(), Order{To: payee, Amount: 7}, Final); !errors.Is(err, ErrUnfinished) {
-			s.Errorf("got %v", err)
+		if outcome := s.fails(s.wallet(), Order{To: payee, Amount: 7}, ErrUnfinished); outcome.Payment != nil {
+			s.Errorf("it signed %+v", outcome.Payment)
 		}
 		s.hasPaid()
 		time.Sleep(2 * DefaultExpiry)
