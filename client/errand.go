@@ -40,6 +40,8 @@ type errand struct {
 	// hold is how long a node may hold a wait. It grows, so that resends slow down when the cluster does.
 	hold    time.Duration
 	resting rests
+	// lackingVoids has the nodes that had no room for the voids of a cancel when last asked.
+	lackingVoids map[string]bool
 	// halt is why the errand must not go on.
 	halt error
 }
@@ -82,7 +84,7 @@ func (e *errand) run(ctx context.Context, tasks []*task) error {
 		return ^uint64(0)
 	}
 	e.queue = slices.SortedStableFunc(slices.Values(tasks), func(a, b *task) int { return cmp.Compare(rank(a), rank(b)) })
-	e.hold, e.resting = e.client.patience, rests{}
+	e.hold, e.resting, e.lackingVoids = e.client.patience, rests{}, map[string]bool{}
 	if slices.ContainsFunc(tasks, func(t *task) bool { return t.entry.Certified != nil }) {
 		if err := e.passCheckpoint(ctx); err != nil {
 			return err
@@ -184,6 +186,10 @@ func (e *errand) pursue(ctx context.Context, postings []posting) error {
 			}
 			a, err := e.client.attempt(ctx, node, postings, window/2) // so that the next rows commit while the rest are proven
 			e.resting.note(node, a.busy)
+			delete(e.lackingVoids, node)
+			if a.voidRefused {
+				e.lackingVoids[node] = true
+			}
 			taken = taken || a.next != nil
 			if err == nil && len(a.proofs) == 0 {
 				err = e.await(ctx, node, &a, postings)
@@ -244,6 +250,10 @@ func (e *errand) outdated(ctx context.Context, postings []posting) bool {
 func (e *errand) await(ctx context.Context, node string, a *attempt, postings []posting) (err error) {
 	if a.refusal != nil {
 		return a.refusal
+	}
+	// Such a node may hold the payments that are being cancelled, which would pay if their way were cleared.
+	if len(e.lackingVoids) > 0 {
+		return errors.New("a node has no room yet for some of the voids")
 	}
 	started := time.Now()
 	if a.next != nil {

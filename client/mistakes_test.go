@@ -168,6 +168,15 @@ func TestNothingIsSentUnasked(t *testing.T) {
 		must.Get(s.wallet().Resume(s.soon(), Final))
 		s.hasPaid(100, 200)
 	})
+	tell(t, "a cancel does not clear the way for a payment whose void was refused", func(s story) {
+		s.losesOrder(order)
+		_, _ = s.wallet().Pay(s.within(time.Second), Order{Key: "b", To: payee, Amount: 2}, Final)
+		s.with(func() { s.full = true })
+		_, _ = s.wallet().Cancel(s.soon(), "b")
+		s.with(func() { s.full = false })
+		must.Get(s.wallet().Cancel(s.soon(), "b"))
+		s.hasPaid(7)
+	})
 	tell(t, "a cancelled payment that has expired only by a fast clock", func(s story) {
 		s.with(func() { s.ahead = -25 * time.Minute })
 		s.losesOrder(order)

@@ -217,7 +217,7 @@ func (b *book) meet(s stranger, anchored bool) {
 		return
 	}
 	owned := slices.ContainsFunc(b.holders(p.Nonce), func(e *Entry) bool { return same(e.Payment, p) })
-	if !owned && termsOf(p) != (terms{to: p.From}) {
+	if !owned && !isVoid(p) {
 		b.write(page{Strangers: []stranger{s}})
 	}
 	if anchored {

@@ -90,7 +90,7 @@ export class Following {
       }
       if (entry && (await record.find(entry.key, signal))?.state !== entry.state) moved.abort();
     };
-    const wish = { id, payment, want, onChange, beforePost };
+    const wish = { id, payment, racing: !!entry && !samePayment(entry.payment, payment), want, onChange, beforePost };
     const proven = await new Wait(chain, wish, AbortSignal.any([signal, moved.signal])).untilProven().catch((error: unknown) => {
       if (!moved.signal.aborted) throw error;
       return undefined;

@@ -194,6 +194,16 @@ export const cases: Record<string, (s: Scene) => Promise<void>> = {
     same(s.cluster.posted[0]?.amount, "0");
   },
 
+  async "a cancel does not clear the way for a payment whose void was refused"(s) {
+    await s.lose(order(1));
+    await fails(s.wallet.pay(order(2), "final", briefly()), /^Unsettled/);
+    for (const node of s.cluster.nodes) node.busy = true;
+    await s.wallet.cancel("k2", briefly(20_000)).catch(() => {});
+    for (const node of s.cluster.nodes) node.busy = false;
+    await s.wallet.cancel("k2");
+    await s.paid("1,0");
+  },
+
   async "a rival is remembered after the nodes have pruned it"(s) {
     await s.lose(order(1));
     await s.open().pay(order(1), "final");
