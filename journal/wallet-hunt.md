@@ -1,0 +1,54 @@
+# A hunt through the book of orders
+
+The book was tried by someone who had not written it, as a payroll clerk, an exchange and a wallet's author. The chain's balances were the judge. Devnets had four nodes and blocks 0.5 s apart.
+
+## What held
+
+Crashes found nothing. A script cut payrolls short with SIGINT or SIGKILL and reran them shuffled. It put back old and cut books, ran each `pay --id` twice at once, and raced half of those with a cancel.
+
+| Run | Faults | Rows | Single orders (cancelled) | Wrong |
+|---|---|---|---|---|
+| Before the fixes | 5 resets, 10 paused nodes | 60,000 | 411 (139) | 0 |
+| Before the fixes | One node's queue flooded | 36,000 | 237 (104) | 0 |
+| After all but fix 10, 30,000 rows a payroll | 5 resets, 10 paused nodes | 210,000 | 444 (167) | 0 |
+| After all fixes | 4 resets, 8 paused nodes | 55,000 | 293 (98) | 0 |
+
+Through a flooded node, a counting proxy saw `send_first` in a 429 and in a bulk answer, and 5 receipts with `given_up`. Every payment paid once. The TypeScript client has met those only in its model. The exchange credited 24 of 24 deposits through six kills and pruning. Of 60 ways to save a sheet, 45 gave the same total, and 15 were refused, rightly or with a cause.
+
+## What did not
+
+Each of the 15 findings has a test that failed first: in `client/mistakes_test.go`, `internal/cli/wallet_orders_test.go`, or the TypeScript model's cases. Reading the code found 14, and a flooded devnet led to number 10. The models missed them because they have one payroll, one month, and no two orders on equal terms.
+
+| | Kind | Steps | Now |
+|---|---|---|---|
+| 1 | Twice | Pay a file, cancel a copy of it, and run it under a third name. The cancelled copy hid the paid one. | Cancelled and dropped orders hide nothing. |
+| 2 | Twice | `--repeated skip`, then the same name with `--repeated pay` | The book records that the order stands for both. |
+| 3 | Twice | An old book, pruned nodes, and `--held pay` on one order freed all. Both clients. | It frees later orders only if no unsigned one is left. |
+| 4 | Twice | Pay a stopped or overdrawn row by hand, and resume the payroll. | An unpaid row is compared with every order newer than its own. |
+| 5 | Twice | A lost book, with last month pruned. Only `--held pay` got through, which repays the rows that match. | `--held-since` |
+| 6 | Unasked | Cancel or resume an order whose nonce follows a stopped payroll. It sent that payroll's rows. | It stops, and names the payroll. |
+| 7 | Unasked | Ask again for a cancelling order with a fast clock. It posted the payment as expired. | The nodes' time is read first. |
+| 8 | Unasked | A clock too little wrong to be corrected did the same for a list or a cancel. Both clients. | Expiry is believed 5 s late. |
+| 9 | Unasked | `pending --wait --name A` sent every payroll's rows. | Refused. |
+| 10 | Unasked | Cancel 5,000 rows that wait behind a lost order. A node takes 1,024 rivals a block, the cancel sent the lost order, and 3,976 paid. TypeScript did so after a 429. | It clears no way while a node turns its voids away. All 5,000 were cancelled in three runs, of 12 to 19 s. |
+| 11 | Not at all | Next month's file has one raise. The error advised `--repeated skip`, which paid only that person. | The advice asks first whether this is the next payroll. |
+| 12 | Not at all | `--repeated skip` took January's payment for a row that February had forgotten. | Refused until `--repeated-since`. |
+| 13 | Not at all | `--held skip` did the same after a book was lost in mid-payroll. | Refused until `--held-since`. |
+| 14 | Not at all | January still owed one row, so February's file of the same name passed for a resumed run. | New rows always raise the doubt. |
+| 15 | Other | `cancel --name` said that 0 had paid, and exited 0, if the paid rows were already final. | It counts every row. |
+
+For 12 and 13, guessing the month from the newest payroll or from a gap in time was considered. Either guess pays a pasted row twice when it is wrong, so the wallet asks. It asks about unknown payments if some rows match more of them than others do, or if the matches span over a day.
+
+## Can the tests fail?
+
+Twenty-four faults were put in by hand, about one for each reported case, and 22 failed a test at once. A payment behind a stopped payroll was still refused by fix 6, so that test now demands that nothing is signed. The balancer's first fault was hidden by its probes, and turning its retries off failed the test. The tests for six tabs and for a reload were read, not broken.
+
+Two browser tests had become weaker with the book. No test had a payment that was expired by the clock while nodes lied about it, and the restart test took any outcome but expiry. Both checks are back.
+
+## What remains
+
+- Next month's file with the same path, the same rows and no `--name` is a rerun. It pays nobody, says so, and exits 0.
+- A cancel is a race. If its own first void closes a gap, or a later payment does after the cancel timed out, rows whose voids were turned away can pay. While the chain is halted, a node takes only 1,024 voids for payments that it holds. This is by reading.
+- A book that is older than an order can't hold it once `--held pay` has waived the pruned payments.
+- In a tiny sheet, the unquoted amounts `1,199` and `2,200` pass for 1 and 2 with running references.
+- The browser's example offers "That was this order" without the payment's date.
