@@ -51,3 +51,15 @@ With two copies of a book, 12 orders in those 500 seeds were paid twice, among 3
 ## The example
 
 The page keeps no state of its own about a payment. It clears its form once the book has the order, and draws its list from the book twice a second. That one rule mends the lost form, the silent outage and the payment that vanished on a reload.
+
+## What the finished client's calls took
+
+| Call | Time |
+|---|---|
+| `pay`, to `committed`; to `final`; 100 at once to `final` | 0.5 s; 2 s; 5 s |
+| `pay` of a key that has paid | 8 ms |
+| `sign`; with 500 open orders | 35 ms; 75 ms |
+| `balance`, `account`, `receipt` | 5 to 10 ms |
+| Checking a `committed` proof with 150 validators; with 1,000 | 50 ms; 330 ms |
+
+The last row keeps the page's thread busy, so run the client in a worker on a large chain. These are medians of three runs in Chromium on an AMD EPYC virtual machine, with four local validators and blocks 0.5 s apart: `go test ./clients/typescript/test -run Timings -timings -v`.
