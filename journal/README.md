@@ -76,8 +76,9 @@ These twelve decisions shaped Kestrel most.
 - [ordinary-mistakes](ordinary-mistakes.md): old backups, jumping clocks and failed syncs.
 - [cold-build](cold-build.md): the time to a first demo.
 
-## Testing
+## The code and its tests
 
+- [taking-replica-apart](taking-replica-apart.md): splitting the core into machines, with the simulator's traces as the check.
 - [simulator-findings](simulator-findings.md): the bugs that random faults found.
 - [coalition](coalition.md): hostile validators that act as one.
 - [failures-of-other-chains](failures-of-other-chains.md): faults that broke other chains, and the test of each.
@@ -102,6 +103,7 @@ These twelve decisions shaped Kestrel most.
 - [second-hunt-for-false-answers](second-hunt-for-false-answers.md): where the first had not looked.
 - [third-hunt-for-false-answers](third-hunt-for-false-answers.md): where neither had looked.
 - [fourth-hunt-for-false-answers](fourth-hunt-for-false-answers.md): full disks, thin quorums and what `register` checks.
+- [wallet-hunt](wallet-hunt.md): a hunt through the book of orders for money paid twice, unasked or not at all.
 
 ## Outdated
 
