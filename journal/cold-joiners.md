@@ -1,9 +1,78 @@
 # Cold joiners
 
-**Problem.** With over a third of the new stake empty at the deadline, the reset wait was 41 s. The target is 8 s, with
-2.4 million payments and 4 million wallets, on two cores and 1 Gbit/s.
+**Problem.** With over a third of the new stake empty at the deadline, the reset wait was 41 s. Tuning the replay, which the second half
+of this page records, brought it to 15.9 s on 150 machines. For 13 s of that the joiners' cores were full, verifying what the warm nodes
+already held, and that grows with depth. The target is 5 s at any depth.
 
-## The roofline
+## Borrowing the state
+
+[protocol.md](../docs/protocol.md#joiners-borrow-the-state) has the rule and its argument. The roofline is the state's 192 MB, which take
+1.6 s at 1 Gbit/s, and two blocks. On 150 machines, with 2.5 million payments rolled back and each machine held to 1 Gbit/s, one run gave **4.76 s**. It came before senders had owners, and before history yielded to late blocks.
+
+| After the deadline | What had happened |
+|---|---|
+| 0.1 to 0.3 s | The joiners had started. Opening took 50 ms, where reading the opening balances had taken 1.6 s. |
+| 0.4 to 0.7 s | They had over a third's word, and asked for the state. |
+| 4.0 to 6.6 s | Those of the farthest region had it. A quorum needs only the quickest. |
+| 4.1 s; 4.75 s | The carry committed; the first fresh batch did. |
+| 13 to 20 s | They had verified the orphans. The p99 to a final receipt was 18.8 s. |
+
+So the fetch takes twice its roofline. One joiner's trace in a later run shows why: 0.85 s before bytes flow, 2.3 s at up to the link's rate, then a tail
+from the busiest sources, and 0.6 s to index and copy the state. Two-thirds of its busy time was the kernel's, for tunnels and fresh pages. I blamed the first 0.85 s on
+each source freezing its copy when first asked, and made them freeze it at the reset if a quorum needs joiners. **The next trace still showed about 1 s,** so that gain
+is not shown. That run was at 100,000 a second, where the sources are busier.
+
+On one idle machine without IFMA, `reset-cold-third` gave 4.04 s in one run, and a p99 of 41 s to a final receipt. `reset-cold-set`, which must replay, gave 34.5 s there.
+No depth of 10 million has been timed: that machine could not take the load that leads up to it. In the simulator 10 and 70 blocks both stay under 5 s, where the longer replay would take 16 s.
+
+### Choices
+
+| Question | Options | Chosen |
+|---|---|---|
+| How does the anchor know that a quorum holds the orphans? | A flag in the header, which changes every block hash that clients check and fails once a flagged stretch outgrows one proof. A certificate for each carrying block, on which signers would seldom agree while a replay moves the tip. | Each validator's newest signed height, which rides in its status. The anchor's log is unchanged, so old logs replay and no reader changes. |
+| Are the skipped orphans verified later? | On their hashes alone, which should take about 3 s and not 13 ([patch](alternatives/backfill-by-hash.patch); not timed). | In full. I built the other first, and it passed every attack that I had written. But a hostile third could then get a false state anchored with honest joiners' votes and custody, where that had taken two-thirds, and the false batches would have counted as verified in the next fork. |
+| Is the state synced before the first vote? | Yes, as first planned: 192 MB more on the critical path. | No: it is saved just after the carry. Safety needs only the fresh batches and custody on disk. A power cut in between costs a second loan or a replay. |
+| May a joiner vote on the carry before it has the state? | It would save one block. | No. The chain could then take a tip that nobody who is up can build on. |
+| How long does a loan count? | For good, once taken. | Only while over a third vouches, or once the chain has taken its tip. Otherwise joiners would insist for ever on orphans whose holders are gone. |
+| When does history come? | After the carry. That halted a thin graph, where a needed voter's only source was a borrower. | After the carry or 2 s, and then while blocks are on time. |
+
+### At 100,000 a second
+
+Missed. The chain stands still for 5 s before the deadline, since the absent joiners' registrations are due, so a million payments wait when it resumes. One run of each on 150 machines, at different depths:
+
+| | Rolled back | Time between the first blocks | Committed in the first 20 s after the carry | Reset wait |
+|---|---|---|---|---|
+| History at once | 1.5 million | 2.2 s | 0.7 million | not judged; the longest wait passed 44 s |
+| History yields to late blocks, for 30 s at most | 3.5 million | 1.3 s | 1.9 million | **27.7 s**; p50 6.5 s |
+
+In the first, the joiners' cores were full, and every block waited for their votes. In the second they had room, and the limit was the payment path: the first five batches held 39,000 to
+111,000 while runs held up to 600,000, and some senders waited 40 s. Yielding has a price, which is that nothing more became final for over 45 s.
+
+### Rounds lost to joiners
+
+A joiner that lacked the orphans proposed only an idle block, and only when that was due. Voters gave it 400 ms from the round's start, which had passed by the time that a quorum
+was ready. A failed round then made the next proposer wait out the idle pace too. In the simulator (`cold_turns_test.go`, 40 seeds), from a ready quorum to the first fresh batch:
+
+| | Mean | Worst | Rounds lost |
+|---|---|---|---|
+| Before | 662 ms | 1,597 ms | 25 |
+| A cold proposer offers the carry that a quorum holds, or passes its turn on at once | 452 ms | 980 ms | 6 |
+| And the 400 ms count from when it began to lag | 390 ms | 696 ms | 0 |
+
+A joiner that may not sign yet still loses its turn. Not waiting for one that has said so for 400 ms took the mean from the deadline, with views 4 s apart, from 2.3 to 1.9 s.
+Not waiting for it at all gained no more, and cost two rounds after a power cut. The idle block after a failed round now goes at once, which one run on real processes showed to cost 0.9 s.
+
+### A saved head
+
+The file that saves a loan also spares a restart its replay. It is written when the checkpoint has stood for 10 s and the unanchored payments outweigh a snapshot.
+**It did not shorten the power cut on 150 machines:** 5.50 s in one run, against 5.10 s before. The first fresh batch came at 3.0 s, since a node took
+3.7 s to load the opening balances and the head from a cold disk, and the last payments came 2.5 s later still, after the clients' back-off. A head of balances alone, 64 MB on the anchored state's addresses, was not built.
+
+## The replay
+
+It remains for when under a third is warm.
+
+### The roofline
 
 | For 2.4 million payments | Bytes | Core-seconds |
 |---|---|---|
@@ -17,7 +86,7 @@
 The core-seconds are from profiles, but for the state's. The link needs 1.5 s, or 3.1 s with the state. Two cores need
 5.8 s, or 6.6 s. So the cores are the limit, and the aim was to keep both busy from the first second.
 
-## What each change gained
+### What each change gained
 
 One empty node with two cores fetched 2.47 million payments in 1,000 batches from two others, over loopback on a shared
 machine. Each row is one run, from its start to the last batch stored.
@@ -49,7 +118,7 @@ that wide, since a slow link would otherwise time out on everything.
 I first planned a cap on each peer's open requests. With the large validators full, the cheap seats would then have got
 every request, and each wave of them would have cost a timeout. Drawing six by stake bounds their gain at six times their share.
 
-## The checkpoint's own state
+### The checkpoint's own state
 
 The last periodic snapshot can be 3 million payments older than the checkpoint, which would more than double the work.
 
@@ -60,10 +129,7 @@ The last periodic snapshot can be 3 million payments older than the checkpoint, 
 
 In `reset-cold-hostile-twice` the state was fetched and installed in 1.8 s, while the first orphans were being checked.
 
-## Not taken
+### Not taken
 
 - **Checking only the last batch's ledger root** would save about 1.1 s. But a hostile old quorum could then certify a batch
   that cold nodes accept and warm ones refuse, and any batch can become a checkpoint's tip.
-- **Taking the carried tip's state on the word of a third of the stake** would take about 3 s in all, by the table above. It was not
-  built or measured. A quorum would then vote for data that it does not hold.
-- **Linking before the opening balances are loaded** would overlap about 0.3 s of handshakes. The load itself keeps both cores busy.

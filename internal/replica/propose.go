@@ -56,10 +56,13 @@ func (r *Replica) propose() {
 	r.signProposal(p, spread.Plan{})
 }
 
-// holdsOthersUp reports that a fresh batch is overdue, and that a quorum could take one from any proposer but this.
-// An idle block then passes the turn on in three hops, where a lost round would take a wait and two.
+// holdsOthersUp reports that payments are overdue, and that the next height could bring them where this proposer can't.
+// An idle block then passes the turn on in three hops, without waiting to be due.
 func (r *Replica) holdsOthersUp() bool {
 	tip := r.chain.Head().Tip
+	if r.carrying() && r.height.tipRefused {
+		return true
+	}
 	return r.paymentsOverdue() && r.carryEnd() == tip && !r.chain.Holds(tip) && !r.nearlyHolds(tip) && r.quorumHeld() >= tip.Seq
 }
 

@@ -80,6 +80,7 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.checkRebuiltBodies()
 		r.runHeight()
 		r.runCatchUp()
+		r.expectJoiners()
 		r.checker.Step()
 		r.publish()
 		r.moveLedger()

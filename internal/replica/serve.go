@@ -80,6 +80,13 @@ func (r *Replica) lendable() chain.BatchRef {
 	return r.carryEnd()
 }
 
+// expectJoiners readies the state for those that the carry needs.
+func (r *Replica) expectJoiners() {
+	if tip := r.lendable(); r.lender.Expects(tip, r.height.set, r.table, r.self) {
+		r.ledger.Freeze(tip, r.lender.Froze)
+	}
+}
+
 // lend serves a piece of the head state, to validators only, since no quorum waits for anyone else.
 func (r *Replica) lend(p *peer, want wire.Want) {
 	serve := func(view *store.View) {

@@ -24,6 +24,8 @@ const (
 	runPayments = 50_000
 	// backfillPayments end one that votes must wait behind, at about 50 ms.
 	backfillPayments = 12_000
+	// backfillWindow is small, so that little is left to finish when the live batches need the cores.
+	backfillWindow = 100_000
 )
 
 // timeAPayment is what a link of 13 Mbit/s takes.
@@ -42,8 +44,10 @@ const longestRetry = 8 * time.Second
 // batchFetch works toward holding one batch and all before it: headers downward by
 // their hashes, then bodies upward.
 type batchFetch struct {
-	runPayments int
-	tip         chain.BatchRef
+	runPayments, windowPayments int
+	// resting says to start nothing more.
+	resting bool
+	tip     chain.BatchRef
 	// path is what is not yet stored, oldest first. If lacks is set, it is the
 	// newest part only and lacks is the header to fetch next.
 	path    []chain.BatchRef
@@ -55,8 +59,8 @@ type batchFetch struct {
 	window map[chain.BatchRef]*transfer
 }
 
-func newBatchFetch(runPayments int) batchFetch {
-	return batchFetch{runPayments: runPayments, window: map[chain.BatchRef]*transfer{}}
+func newBatchFetch(runPayments, windowPayments int) batchFetch {
+	return batchFetch{runPayments: runPayments, windowPayments: windowPayments, window: map[chain.BatchRef]*transfer{}}
 }
 
 // Needs reports that a batch is on the way to the goal.
@@ -169,6 +173,7 @@ func (m *Machine) fetchBatches(goal Goal, work *Work) {
 		m.batches.retrace() // the window stays, since the next round may want the same batch, and must not start over with a liar
 	}
 	if loan, _ := m.Chain.Loan(); lowest == &m.backfill && !m.leavesLinkFree(goal) {
+		m.backfill.resting = m.yields(goal)
 		work.Backfill = m.fetchToward(&m.backfill, loan, goal, work)
 	} else {
 		m.backfill.retrace()
@@ -192,7 +197,7 @@ func (m *Machine) fetchToward(f *batchFetch, tip chain.BatchRef, goal Goal, work
 	for len(f.path) > 0 && m.startsFrom(f, f.path[0]) {
 		f.path = f.path[1:]
 	}
-	room, run := true, 0
+	room, run := !f.resting, 0
 	for i, ref := range m.slideWindow(f) {
 		b, t := m.Chain.Batch(ref.ID), f.window[ref]
 		if b.Stage != chainstate.Missing {
@@ -210,7 +215,7 @@ func (m *Machine) fetchToward(f *batchFetch, tip chain.BatchRef, goal Goal, work
 			}
 			want := wire.Want{Kind: wire.WantBatch, ID: ref.ID, Count: t.packedFor}
 			room = m.pull(t, want, m.sourcesOf(b.Header, t.Tries(), goal), i < urgentBatches) && room
-		case b.Stage == chainstate.Checked && i == len(next) && run < f.runPayments && f.skipped == 0:
+		case b.Stage == chainstate.Checked && i == len(next) && run < f.runPayments && f.skipped == 0 && !f.resting:
 			next, run = append(next, ref), run+int(b.Header.Count)
 		}
 	}
@@ -227,7 +232,7 @@ func (m *Machine) accountsFor(f *batchFetch, goal Goal) uint64 {
 
 func (m *Machine) slideWindow(f *batchFetch) []chain.BatchRef {
 	size := 0
-	for payments := 0; size < min(len(f.path), fetchWindow) && payments < fetchPayments; size++ {
+	for payments := 0; size < min(len(f.path), fetchWindow) && payments < f.windowPayments; size++ {
 		ref := f.path[size]
 		if f.window[ref] == nil {
 			f.window[ref] = &transfer{bytes: int(m.Chain.Batch(ref.ID).Header.Count) * chain.EntrySize}

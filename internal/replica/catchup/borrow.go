@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -26,6 +27,7 @@ type borrowing struct {
 	next  chain.Time
 	// backfillAt is when to fetch the skipped batches even if the carry goes on, or zero.
 	backfillAt chain.Time
+	yielding   yielding
 	// expected is when an empty node first put off executing, for the sake of a loan.
 	expected chain.Time
 }
@@ -69,7 +71,8 @@ func (m *Machine) LoanCounts(set *chain.Set, path []chain.BatchRef) bool {
 // balances, which takes both cores for a second, when a few round trips may show that it can do without them.
 func (m *Machine) expectsLoan(goal Goal) bool {
 	vouches := func(p *peers.Peer) bool { return len(p.Status.Vouches) > 0 && goal.Set.Has(p.Key) }
-	if goal.Wallets > 0 || goal.Follower || !slices.ContainsFunc(m.Peers.Connected(), vouches) {
+	carrying := m.Chain.Head().Carrying || m.Chain.Head().Fork < goal.Fork
+	if !goal.empty() || (!carrying && !slices.ContainsFunc(m.Peers.Connected(), vouches)) {
 		return false
 	}
 	b := &m.borrowing
@@ -83,7 +86,8 @@ func (m *Machine) considerLoan(goal Goal) {
 	if b.fork != goal.Fork {
 		*b = borrowing{fork: goal.Fork, expected: b.expected}
 	}
-	if d.installing || (!d.isLoan() && (b.tries == loansPerFork || m.Chain.Holds(goal.End))) || !m.Clock.Reached(b.next) {
+	needy := goal.Votes && !goal.DiskFull && b.tries < loansPerFork && (goal.empty() || !m.Chain.Holds(goal.End))
+	if d.installing || (!needy && !d.isLoan()) || !m.Clock.Reached(b.next) {
 		return
 	}
 	b.next = m.Clock.Now().Add(tallyEvery)
@@ -94,7 +98,7 @@ func (m *Machine) considerLoan(goal Goal) {
 		*d = download{}
 	}
 	tip := m.bestVouched(goal)
-	if b.tries == loansPerFork || !m.worthBorrowing(tip, goal) {
+	if !needy || !m.worthBorrowing(tip, goal) {
 		return
 	}
 	b.tries++
@@ -118,10 +122,10 @@ func (m *Machine) bestVouched(goal Goal) (best chain.BatchRef) {
 		}
 	}
 	for tip, stake := range support {
-		if tip.Seq <= best.Seq || !goal.Set.MeetsEveryQuorum(stake) {
+		if cmp.Or(cmp.Compare(tip.Seq, best.Seq), bytes.Compare(tip.ID[:], best.ID[:])) <= 0 || !goal.Set.MeetsEveryQuorum(stake) {
 			continue
 		}
-		if _, found := m.Chain.Between(tip, goal.End); found == chainstate.Linked {
+		if _, found := m.Chain.Between(tip, goal.End); found == chainstate.Linked || goal.empty() {
 			best = tip
 		}
 	}
@@ -130,8 +134,8 @@ func (m *Machine) bestVouched(goal Goal) (best chain.BatchRef) {
 
 // worthBorrowing reports that the batches known to be missing up to a tip would take longer than its state.
 func (m *Machine) worthBorrowing(tip chain.BatchRef, goal Goal) bool {
-	if !goal.Votes || goal.DiskFull {
-		return false
+	if goal.empty() {
+		return !m.Chain.Holds(tip) // it needs some state anyway, and waiting for reports and headers would cost it half a second
 	}
 	batches, payments := 0, 0
 	for b := m.Chain.Batch(tip.ID); b.Known() && !m.Chain.Holds(tip); b = m.Chain.Batch(tip.ID) {

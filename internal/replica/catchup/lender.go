@@ -17,7 +17,7 @@ const (
 )
 
 // A Lender serves the state at the end of a carry. That state moves on once any quorum
-// forms, so the first request has it frozen, and a reset with no joiner copies nothing.
+// forms, so it is frozen when a joiner is expected or asks. A reset with no joiner copies nothing.
 type Lender struct {
 	clock *alarm.Alarm
 	views []lentView
@@ -53,6 +53,23 @@ func (l *Lender) Vouches(held chain.BatchRef) (tips []chain.BatchRef) {
 	return tips
 }
 
+// Expects reports whether the caller must freeze the state at held now, and then call Froze. That is so if those who
+// hold the tip could lend it but are no quorum, since a joiner's first requests would otherwise each wait for the copy.
+func (l *Lender) Expects(held chain.BatchRef, set *chain.Set, table *peers.Table, self chain.Key) bool {
+	if held.ID.IsZero() || !l.freezing.ID.IsZero() || slices.ContainsFunc(l.views, func(v lentView) bool { return v.tip == held }) {
+		return false
+	}
+	warm := set.StakeOf(func(key chain.Key) bool {
+		p := table.Get(key)
+		return key == self || (p != nil && p.Status.Held+peers.Slack >= held.Seq)
+	})
+	if set.IsQuorum(warm) || !set.MeetsEveryQuorum(warm) {
+		return false
+	}
+	l.freezing = held
+	return true
+}
+
 // Request calls serve with the view of a batch, now or once it is frozen, or never if this node does not vouch for it.
 // It reports whether the caller must freeze the state at held, and then call Froze.
 func (l *Lender) Request(from chain.Key, batch chain.Hash, held chain.BatchRef, serve func(*store.View)) (freeze bool) {
@@ -76,7 +93,7 @@ func (l *Lender) Request(from chain.Key, batch chain.Hash, held chain.BatchRef, 
 	return freeze
 }
 
-// Froze takes the view that Request called for, or nil if the state could not be reached.
+// Froze takes the view that was called for, or nil if the state could not be reached.
 func (l *Lender) Froze(view *store.View) {
 	tip, waiting := l.freezing, l.waiting
 	l.freezing, l.waiting = chain.BatchRef{}, nil

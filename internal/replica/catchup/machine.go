@@ -5,6 +5,7 @@ package catchup
 
 import (
 	"log/slog"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/alarm"
@@ -56,6 +57,8 @@ type Goal struct {
 	Locked chain.BatchRef
 	// Accounts is the number of anchored accounts here, which a peer may name by their indexes.
 	Accounts int
+	// Pace is the usual time between blocks.
+	Pace time.Duration
 	// Wallets is about how many accounts a state holds, or 0 if the node has yet to read any.
 	Wallets int
 	// Votes says that the node is in Set.
@@ -65,6 +68,8 @@ type Goal struct {
 	// DiskFull says to fetch no batches, so that the node falls behind until it can prune.
 	DiskFull bool
 }
+
+func (g Goal) empty() bool { return g.Wallets == 0 }
 
 // Work is what a Step leaves for the caller's jobs.
 type Work struct {
@@ -95,7 +100,7 @@ type Machine struct {
 
 // New returns a Machine that lacks nothing yet.
 func New(cfg Config) *Machine {
-	return &Machine{Config: cfg, batches: newBatchFetch(runPayments), backfill: newBatchFetch(backfillPayments), flight: flight{owed: map[*peers.Peer]int{}}}
+	return &Machine{Config: cfg, batches: newBatchFetch(runPayments, fetchPayments), backfill: newBatchFetch(backfillPayments, backfillWindow), flight: flight{owed: map[*peers.Peer]int{}}}
 }
 
 // Step asks for what the goal still lacks.
