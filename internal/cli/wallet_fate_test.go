@@ -156,6 +156,7 @@ func TestAPayrollPaysNobodyTwiceThroughACrashAndAReset(t *testing.T) {
 	s.fails("wallet pay --duplicates pay --file pay.csv --record elsewhere", "for 1100 of its 1100 orders, the order is held")
 	s.write("pay.csv", strings.Replace(file, "2;Ann", "3;Ann", 1))
 	s.fails("wallet pay --file pay.csv", "lost or changed an order")
+	s.fails("wallet pay --duplicates pay --file pay.csv --name pay --record elsewhere", "the order is held")
 	must.Pass(t, os.CopyFS(filepath.Join(s.dir, "backup"), os.DirFS(filepath.Join(s.dir, "wallet-record"))))
 	s.write("pay.csv", file+"1000;Bo;"+payee)
 	s.says("wallet pay --file pay.csv --name pay", "paid now 1 paid earlier 1,100 paid, FINAL 1,101")
