@@ -75,3 +75,24 @@ func TestTheBatchThatEndsACarryTakesMoreThanAPart(t *testing.T) {
 		w.expect(tip.Count == validators*each, "the first fresh batch holds %d payments", tip.Count)
 	})
 }
+
+// Payments that reach their owners after the deadline need no hand-over, so they are in time as well.
+func TestTheBatchThatEndsACarryTakesWhatOwnersGotAfterTheDeadline(t *testing.T) {
+	t.Parallel()
+	const validators, each = 6, 11_000
+	shape := func(p *plan) {
+		spreadingSet(p)
+		p.validators, p.maxBatch, p.jobTime = validators, 1<<17, time.Millisecond
+	}
+	once(t, 0, shape, func(w *world) {
+		w.commitBlocks(2)
+		w.resetNow()
+		w.runFor(20 * time.Millisecond) // a block of the old fork is due at the deadline, and must take none of them
+		for _, n := range w.nodes[:validators] {
+			w.payAt(n, w.senderOwnedBy(n, 0), each)
+		}
+		w.within(commitLimit, "the end of the carry", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
+		tip := w.model.batch(w.model.head().Tip.ID).header
+		w.expect(tip.Count == validators*each, "the first fresh batch holds %d payments", tip.Count)
+	})
+}
