@@ -29,12 +29,18 @@ func (w *world) stopLiars() {
 	w.note("liars stopped")
 }
 
-// workOffBacklog runs while full batches keep coming. Hostile clients may have left minutes' worth of payments that pay.
+// workOffBacklog runs while full batches keep coming. Hostile clients may have left minutes' worth of payments that pay,
+// so the limit is on the pace, which must be at least half the usual one.
 func (w *world) workOffBacklog() {
-	for {
+	began, allowed := w.now, commitLimit
+	for batches := 0; ; batches++ {
 		tip := w.model.batch(w.model.head().Tip.ID).header
 		if int(tip.Count) < w.plan.maxBatch || !w.runUntil(commitLimit, func() bool { return w.model.head().Tip != tip.Ref() }) {
 			return
+		}
+		allowed += 2 * max(w.plan.blockInterval, time.Second)
+		if took := w.now.Sub(began); took > allowed {
+			w.fail(checkNormalWait, "%d full batches of a backlog took %s\n%s", batches+1, took, w.describeNodes())
 		}
 	}
 }
