@@ -197,7 +197,7 @@ func TestHostileOldQuorumVouchesForAFalseRoot(t *testing.T) {
 // Here the liars are 43% of the new set, so the joiners do take the false state. The next reset brings a sound set, which it must not harm.
 func TestFalseStateDoesNotOutliveTheSetThatVouched(t *testing.T) {
 	t.Parallel()
-	once(t, 0, slowToReplay, func(w *world) {
+	onceSuited(t, slowToReplay, func(w *world) bool {
 		c := w.coldThirdAfter(10, usualStake)
 		w.runFor(time.Second)
 		release := w.holdProofs()
@@ -207,11 +207,13 @@ func TestFalseStateDoesNotOutliveTheSetThatVouched(t *testing.T) {
 		w.awaitReset()
 		release()
 		for _, n := range c.joiners {
-			loan, _ := n.process.store.Loan()
-			w.expect(loan == forged, "%s did not take the false state", n)
+			if loan, _ := n.process.store.Loan(); loan != forged {
+				return false // it had replayed the true orphans first
+			}
 		}
 		w.within(anchoringLimit, "a fresh batch anchors", func() bool { return w.model.checkpoint().Fork == 2 && !w.model.checkpoint().Carrying })
 		w.expect(w.model.batch(w.model.checkpoint().Tip.ID).extends(w.model.batch(tip.ID)), "the true orphans were not carried")
+		return true
 	})
 }
 

@@ -57,8 +57,12 @@ func (s *server) watchWithReason(id chain.Hash) func() (history.Record, error) {
 	}
 }
 
+// addReason leaves out a payment that is pending only because its batch is not yet announced, which the pool may never have had.
 func (s *server) addReason(record *history.Record) {
-	if record.Receipt.Status == chain.StatusPending {
+	if record.Receipt.Status != chain.StatusPending {
+		return
+	}
+	if _, postedHere := s.History.Remembered(record.Receipt.ID); postedHere {
 		record.Receipt.Reason = s.Pool.Why(s.Now(), &record.Payment, record.Receipt.ID)
 	}
 }

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/keys"
 )
@@ -168,6 +170,28 @@ func TestARefusalNamesTheNonceToSendFirstAndAReceiptSaysWhyItWaits(t *testing.T)
 	n.server.Pool.Prune(n.server.Now())
 	if got := reason(gapped, "?wait=committed&timeout=5m"); got != chain.ReasonGivenUp {
 		t.Errorf("the payment that a crowded node let go has the reason %q", got)
+	}
+}
+
+func TestAGivenUpPaymentThatIsRefusedAgainIsNotCalledPending(t *testing.T) {
+	n := newTestNode(t)
+	p := n.Pay(0, 1, 1, 0)
+	id := p.ID(n.Genesis.ChainID())
+	if _, err := n.server.admit(&p, id, func() error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := n.server.admit(&p, id, func() error { return &pool.Refusal{} }); !errors.Is(err, pool.ErrFull) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestAPaymentThatWasPostedElsewhereIsNeverGivenUp(t *testing.T) {
+	n := newTestNode(t)
+	p := n.Pay(0, 1, 1, 0)
+	record := history.Record{Payment: p, Receipt: chain.Receipt{ID: p.ID(n.Genesis.ChainID()), Status: chain.StatusPending}}
+	n.server.addReason(&record)
+	if record.Receipt.Reason != "" {
+		t.Errorf("it has the reason %q", record.Receipt.Reason)
 	}
 }
 

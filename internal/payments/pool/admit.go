@@ -37,10 +37,13 @@ func (r *Refusal) Unwrap() error { return ErrFull }
 // horizon is how far ahead of its sender's next nonce a payment may be. In the second half of a queue it halves with
 // each equal step, so the tails of chains are refused first, and the last of the room is for whatever closes a gap.
 func horizon(waiting, limit int) uint64 {
-	if waiting >= limit {
+	switch {
+	case waiting >= limit:
 		return 0
+	case waiting < limit/2:
+		return math.MaxUint64
 	}
-	return uint64(math.Pow(float64(limit), min(1, 2*float64(limit-waiting)/float64(limit))))
+	return uint64(math.Pow(float64(limit), 2*float64(limit-waiting)/float64(limit)))
 }
 
 func (p *Pool) hasRoom(payment *chain.Payment, next, horizon uint64) bool {
@@ -165,12 +168,13 @@ func (p *Pool) own(e *entry) {
 // Why returns what holds up a payment that a client posted here, or "" if only its turn or an earlier nonce does.
 func (p *Pool) Why(now chain.Time, payment *chain.Payment, id chain.Hash) chain.Reason {
 	p.mu.Lock()
-	defer p.mu.Unlock()
 	account, _, _ := p.head.Head(payment.From)
+	held := p.holding(payment, id) != nil
+	p.mu.Unlock()
 	switch {
 	case payment.Nonce < account.Nonce || payment.ExpiredAt(now):
 		return ""
-	case p.holding(payment, id) == nil && p.Owed() == 0:
+	case !held && !p.isOwed(payment):
 		return chain.ReasonGivenUp
 	case payment.Nonce > account.Nonce:
 		return ""

@@ -26,6 +26,15 @@ func (p *Pool) Reinclude(now chain.Time, payments []chain.Payment) (taken int) {
 // Owed returns how many of the fallback's payments could enter a batch, as of the last Reinclude or Prune.
 func (p *Pool) Owed() int { return int(p.owedReady.Load()) }
 
+func (p *Pool) isOwed(payment *chain.Payment) bool {
+	p.owedMu.Lock()
+	defer p.owedMu.Unlock()
+	return slices.ContainsFunc(p.owed, func(owed chain.Payment) bool {
+		owed.Signature = payment.Signature // a payment's ID leaves its signature out
+		return owed == *payment
+	})
+}
+
 // Select returns up to limit owed payments for a batch on the present head, and then up to most from some checked lots.
 func (p *Pool) Select(now chain.Time, limit, most int, lots []ledger.Lot) (owed, others []chain.Payment) {
 	p.owedMu.Lock()

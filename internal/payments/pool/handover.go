@@ -153,10 +153,21 @@ func (p *Pool) HandOver(now chain.Time, busy bool, mostOffered int, hand Hand) {
 		return (moves || o.stop >= 0) && (busy || p.isOverdue(o.at, 1))
 	})
 	for _, e := range due {
-		if !e.gone {
+		switch {
+		case e.gone:
+		case e.stop >= 0 && p.isBehindRation(e):
+			e.parked, e.sender.parked = true, true
+		default:
 			p.handOn(now, e, hand)
 		}
 	}
+}
+
+// isBehindRation reports that a payment's owner is not to blame for its wait. If all four had it, each would spread it.
+func (p *Pool) isBehindRation(e *entry) bool {
+	s := e.sender
+	next := s.waiting[0]
+	return next != e && next.Nonce == s.account.Nonce && p.rationFor(&next.Payment, s.account.Balance) != ""
 }
 
 // takeOverdue parks those whose sender has stood still at an earlier nonce. That one's own node will hand it on.

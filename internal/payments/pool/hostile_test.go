@@ -138,6 +138,9 @@ func TestAnOwedPaymentIsNotReportedAsGivenUp(t *testing.T) {
 	if got := r.why(2000, pay(1, 0)); got != "" {
 		t.Errorf("it has the reason %q, with %d owed", got, r.Owed())
 	}
+	if got := r.why(2000, pay(3, 0)); got != chain.ReasonGivenUp {
+		t.Errorf("one that is neither here nor owed has the reason %q", got)
+	}
 }
 
 // An owner with a hundredth of the stake opens 0.64 accounts a second. One client posts a chain of 400 openings
@@ -163,4 +166,15 @@ func TestOneLongChainCannotTakeEveryScarceOpening(t *testing.T) {
 			t.Errorf("%d accounts were opened for one sender, and none for the honest payer", r.nonces[key(1)])
 		})
 	}
+}
+
+// If the rest went on to all four owners, each would spread it once the overdraft had had its turn.
+func TestPaymentsBehindARationStayWithTheirOwner(t *testing.T) {
+	r, payments := newRig(t, roomy), run(1, 0, 4)
+	payments[1].Amount = 2 * plenty
+	r.submit(0, payments...)
+	r.handOver(0, true)
+	r.block(1000, payments[0])
+	r.Reached(10_000, true)
+	expect(t, r.handOver(10_000, true)[1], payments[1])
 }

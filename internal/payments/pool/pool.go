@@ -17,8 +17,9 @@ import (
 
 // DefaultLimit is how many of its clients' payments a node holds, on a chain whose batches hold up to maxBatch.
 func DefaultLimit(maxBatch int) int {
-	// A longer queue would mostly hold clients' resends, each at the cost of a check. The ceiling keeps it to about 80 MB.
-	return min(max(1<<12, 8*maxBatch), 1<<18)
+	// A longer queue would mostly hold clients' resends, each at the cost of a check. The floor lets one sender post
+	// 10,000 in any order on any chain, and the ceiling keeps a queue to about 80 MB.
+	return min(max(1<<15, 8*maxBatch), 1<<18)
 }
 
 // Head reads the ledger's head, which a reset can move back.

@@ -19,6 +19,11 @@ type Round struct {
 type coming struct {
 	Config
 	turns []*comingTurn
+	// height is the last at which there was something to tell, and inTime says that a turn came near in it.
+	height chain.Height
+	inTime bool
+	// lagging says that none did in the height before, as when this node's clock is behind the proposers'.
+	lagging bool
 }
 
 type turnName struct {
@@ -37,10 +42,16 @@ type comingTurn struct {
 func (c *coming) within(round Round, lead time.Duration) (near []*comingTurn) {
 	present := c.Turns.Present()
 	c.turns = slices.DeleteFunc(c.turns, func(t *comingTurn) bool { return t.at.Compare(present) < 0 })
-	if !round.Taken && c.Clock.Reached(round.Due.Add(-lead)) {
+	if present.Height != c.height {
+		c.lagging = present.Height == c.height+1 && !c.inTime
+		c.height, c.inTime = present.Height, false
+	}
+	presentIsNear, nextIsNear := !round.Taken && c.Clock.Reached(round.Due.Add(-lead)), c.Clock.Reached(round.NextDue.Add(-lead))
+	c.inTime = c.inTime || presentIsNear || nextIsNear
+	if presentIsNear || (c.lagging && !round.Taken) {
 		near = append(near, c.turn(present))
 	}
-	if c.Clock.Reached(round.NextDue.Add(-lead)) {
+	if nextIsNear || (c.lagging && round.Taken) {
 		near = append(near, c.turn(chain.Position{Fork: present.Fork, Height: present.Height + 1, Step: chain.Propose}))
 	}
 	return near
