@@ -38,6 +38,7 @@ func (a *audit) checkAnchor() {
 		if entry.Registration != nil && a.log.Removed[entry.Registration.Key] {
 			a.violate(Registrations, "entry %d registers a key that was removed", i)
 		}
+		stillUnstarted := entry.Registration != nil && a.log.Unstarted[entry.Registration.Key]
 		a.log.Add(entry.Entry)
 		now := moment{a.log.Terms, entry.Absent, entry.Seen}
 		a.moments = append(a.moments, now)
@@ -47,7 +48,7 @@ func (a *audit) checkAnchor() {
 			if r.Nonce != nonces[r.Key] || (!r.Imposed() && (spec.Forgeable(r.Key) || !spec.Verify(r.Key, r.Digest(a.chain), r.Signature))) {
 				a.violate(Registrations, "entry %d is a forged or replayed registration", i)
 			}
-			if _, founder := a.Genesis.Stakes[r.Key]; entry.New && (founder || r.Nonce > 0) {
+			if _, founder := a.Genesis.Stakes[r.Key]; entry.New && (founder || r.Nonce > 0) && !stillUnstarted { // no run is old enough for a summary to forget a key
 				a.violate(Registrations, "entry %d calls a key new that has had stake", i)
 			}
 			nonces[r.Key]++

@@ -25,7 +25,7 @@ func (a *audit) checkFirstStarts() {
 			a.countFirstStart(*entry.Started, a.moments[i].Terms)
 		case r == nil:
 		case r.Stake == 0:
-			freed[r.Key], known[r.Key] = min(freed[r.Key], entry.Absent), true
+			known[r.Key] = true
 		case !known[r.Key]:
 			freed[r.Key], known[r.Key] = never, true
 			if !entry.New {

@@ -73,10 +73,14 @@ func (a *audit) foldIsTrue(fold spec.Fold, entries []spec.Entry) bool {
 			waiting = waiting[1:]
 		}
 	}
+	stakes, named := log.Stakes(cursor), map[spec.Hash]bool{}
+	for _, p := range fold.Posted {
+		named[p.Registration.Key] = true
+	}
+	maps.DeleteFunc(log.Unstarted, func(key spec.Hash, _ bool) bool { return stakes[key] == 0 && !named[key] })
 	if !listsAll(fold.Unstarted, log.Unstarted) || !listsAll(fold.Removed, log.Removed) {
 		return false
 	}
-	stakes := log.Stakes(cursor)
 	for _, v := range fold.Base.Staked {
 		if stakes[v.Key] != v.Stake || nonces[v.Key] != v.NextNonce {
 			return false

@@ -115,9 +115,6 @@ func (l *Log) Add(e Entry) {
 		if e.New {
 			l.Unstarted[e.Registration.Key] = true
 		}
-		if e.Registration.Stake == 0 {
-			delete(l.Unstarted, e.Registration.Key)
-		}
 		if e.Registration.Imposed() && e.Registration.Key != (Hash{}) {
 			l.Removed[e.Registration.Key] = true
 		}

@@ -23,7 +23,7 @@ type Entry struct {
 	Epoch *Epoch        `json:"epoch,omitempty"`
 	// Started is a key that may sign from here on.
 	Started *chain.Key `json:"started,omitempty"`
-	// New says that the keys which this entry brings have never signed: a registration's, or at index 0 the founders'.
+	// New says that the keys which this entry brings have signed nothing past the checkpoint: a registration's, or at index 0 the founders'.
 	New       bool            `json:"new,omitempty"`
 	Signature chain.Signature `json:"signature"`
 }

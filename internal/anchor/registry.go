@@ -83,6 +83,9 @@ func (r *registry) add(p posted) {
 	r.latest[p.Registration.Key] = len(r.base.Staked) + len(r.posted)
 }
 
+// names reports that a key has stake at the base, or has registered since.
+func (r *registry) names(key chain.Key) bool { return r.latest[key] > 0 }
+
 // Registrations counts the registrations posted so far.
 func (r *registry) Registrations() uint64 { return r.base.Cursor + uint64(len(r.posted)) }
 

@@ -9,7 +9,8 @@ import (
 
 // A roster is what the log says of keys, apart from their stakes.
 type roster struct {
-	// unstarted holds the keys that have signed nothing, and may not until an entry names them.
+	// unstarted holds the keys that have signed nothing past the checkpoint, and may not until an entry names them.
+	// A key that leaves stays in it until a summary forgets the key.
 	unstarted map[chain.Key]bool
 	// removed holds the keys that may never register again.
 	removed map[chain.Key]bool
@@ -36,9 +37,7 @@ func (r roster) note(e *Entry, g *chain.Genesis) {
 	case e.Started != nil:
 		delete(r.unstarted, *e.Started)
 	case e.Registration != nil && e.Registration.Stake == 0:
-		key := e.Registration.Key
-		delete(r.unstarted, key) // so the list is no longer than that of the stakes
-		if e.Registration.Imposed() && key != (chain.Key{}) {
+		if key := e.Registration.Key; e.Registration.Imposed() && key != (chain.Key{}) {
 			r.removed[key] = true
 		}
 	case e.Registration != nil && e.New:
@@ -50,11 +49,21 @@ func (r roster) note(e *Entry, g *chain.Genesis) {
 	}
 }
 
+// forgetAllBut drops the marks of keys that a summary does not name, so that their list is no longer than that of the stakes.
+func (r roster) forgetAllBut(named registry) {
+	maps.DeleteFunc(r.unstarted, func(key chain.Key, _ bool) bool { return !named.names(key) })
+}
+
+// NeedsMark reports that a registration which gives a key stake must be marked as new. A key that the log no longer
+// names was in no set after the summary's block. One that is unstarted is marked again, since the next summary
+// may end before this registration, and forget the key.
+func (l *Log) NeedsMark(key chain.Key) bool { return !l.names(key) || l.Unstarted(key) }
+
 func (r roster) lists() rosterLists {
 	return rosterLists{Unstarted: listOf(r.unstarted), Removed: listOf(r.removed)}
 }
 
-// Unstarted reports that a key has never signed a ballot, and must first have the anchor record its start.
+// Unstarted reports that a key has signed no ballot past the checkpoint, and must first have the anchor record its start.
 func (r roster) Unstarted(key chain.Key) bool { return r.unstarted[key] }
 
 // Removed reports that the anchor's operator has removed a key.

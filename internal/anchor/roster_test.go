@@ -6,6 +6,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 )
 
@@ -87,4 +88,56 @@ func TestSummariesKeepWhoIsUnstarted(t *testing.T) {
 	w.wantUnstarted(w.fromSummary(), "..xxx")
 	w.restart(w.disk)
 	w.wantUnstarted(w.log, "..xxx")
+}
+
+// summarizeAll anchors blocks until a summary stands for every registration.
+func (w *world) summarizeAll() {
+	for w.log.FirstCursor() < w.log.Registrations() {
+		w.accepts(w.next(6)...)
+	}
+}
+
+func TestAKeyThatLeavesUnstartedKeepsItsMark(t *testing.T) {
+	w := newWorld(t, 2, 8)
+	w.authority.SetPeriod(tiny)
+	w.register(2, 10)
+	w.register(2, 0)
+	w.wantUnstarted(w.log, "xxx")
+	w.summarizeAll()
+	w.wantUnstarted(w.log, "xx.")
+	w.wantUnstarted(w.fromSummary(), "xx.")
+	w.register(2, 10)
+	w.wantUnstarted(w.log, "xxx")
+}
+
+// The summary that forgets the key is signed after it has come back.
+func TestAMarkOutlastsASummaryThatEndsBeforeTheReturn(t *testing.T) {
+	for wait := range 4 {
+		w := newWorld(t, 2, 8)
+		w.authority.SetPeriod(tiny)
+		w.register(2, 10)
+		w.register(2, 0)
+		for range wait {
+			w.accepts(w.next(6)...)
+		}
+		w.register(2, 10)
+		w.summarizeAll()
+		w.wantUnstarted(w.log, "xxx")
+		w.wantUnstarted(w.fromSummary(), "xxx")
+	}
+}
+
+func TestAfterAGapOnlyKeysThatTheLogDoesNotNameAreMarked(t *testing.T) {
+	w := newWorld(t, 2, 8)
+	w.authority.SetPeriod(tiny)
+	w.register(2, 10)
+	w.ask(anchor.NeedStart, 0, 1, 2)
+	w.summarizeAll()
+	summary := w.authority.Summary()
+	w.restart(disk.NewMemory())
+	w.must(w.authority.SkipTo(summary))
+	w.register(2, 0)
+	w.register(2, 10)
+	w.register(3, 10)
+	w.wantUnstarted(w.log, "...x")
 }

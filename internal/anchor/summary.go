@@ -114,7 +114,9 @@ func (l *Log) foldAt(i int) *fold {
 		first = min(first, f.Posted[0].DueEpoch)
 	}
 	f.Epochs = epochs[first-epochs[0].Number:]
-	f.rosterLists = l.rosterAfter(l.firstRoster, l.entries[:i]).lists()
+	roster := l.rosterAfter(l.firstRoster, l.entries[:i])
+	roster.forgetAllBut(newRegistry(f.Base, f.Posted, l.maxValidators))
+	f.rosterLists = roster.lists()
 	return f
 }
 
@@ -161,6 +163,7 @@ func (l *Log) StartFrom(s *Summary) error {
 	l.forks = slices.Clone(l.forks[block.Fork-l.FirstFork():])
 	l.anchored = slices.Clone(l.anchored[at:])
 	l.registry = newRegistry(f.Base, l.posted[f.Base.Cursor-l.base.Cursor:], l.maxValidators)
+	l.roster = l.rosterAfter(l.firstRoster, l.entries)
 	return nil
 }
 

@@ -56,7 +56,7 @@ func (r *Replica) startUpView() *startup.View {
 		LedgerLevel: !r.ledger.Moving() && (r.carrying() || r.ledger.At().Seq >= r.chain.Published().Tip.Seq), Carrying: r.carrying(),
 		Last: r.signing.Record().Last, Lock: r.signing.Record().Lock, Recovering: r.signing.Record().Recovering,
 	}
-	v.PublishedAt = r.PublishedAt()
+	v.PublishedAt, v.CheckpointFork = r.PublishedAt(), r.anchor.Checkpoint().Fork
 	return v
 }
 

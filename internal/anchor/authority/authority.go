@@ -194,7 +194,7 @@ func (a *Authority) RegisterAll(now chain.Time, registrations []chain.Registrati
 		if rulings[i].Err == nil {
 			rulings[i].Seq = a.log.Registrations() + uint64(len(entries))
 			a.admissions.admit(&r)
-			entries = append(entries, anchor.Entry{Registration: &r, New: was == anchor.Standing{}})
+			entries = append(entries, anchor.Entry{Registration: &r, New: was.Stake == 0 && a.log.NeedsMark(r.Key)})
 		}
 	}
 	if err := a.publish(now, entries...); err != nil {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/disk"
 )
 
@@ -88,4 +89,39 @@ func TestEmptyDiskIsBelievedOnlyAtTheFirstStart(t *testing.T) {
 			w.expect(statusOf(n).Recovering && !statusOf(n).Voting, "%s votes, though its record is lost", n)
 		}
 	})
+}
+
+func TestAKeyThatLeftComesBackWithAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ signed, forgotten bool }{
+		"it never started":                    {},
+		"it never started, and was forgotten": {forgotten: true},
+		"it signed, and was forgotten":        {signed: true, forgotten: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 2, func(p *plan) {
+				withTwoColdSpares(p)
+				if test.forgotten {
+					p.summaries = anchor.Period{Batches: p.snapshotEvery}
+				}
+			}, func(w *world) {
+				spares, log := w.nodes[4:], w.anchor.authority.Log()
+				each(spares, func(n *node) { w.expect(w.register(n.key, 1), "the anchor refused a registration") })
+				if test.signed {
+					each(spares, (*node).start)
+					w.within(anchoringLimit, "both vote", func() bool { return statusOf(spares[0]).Voting && statusOf(spares[1]).Voting })
+					w.commitBlocks(3)
+					each(spares, (*node).kill)
+				}
+				each(spares, func(n *node) { w.expect(w.register(n.key, 0), "the anchor refused a leave") })
+				w.commitBlocks(25)
+				if test.forgotten {
+					w.within(anchoringLimit, "a summary forgets them", func() bool { return log.FirstCursor() == log.Registrations() })
+				}
+				each(spares, func(n *node) { n.data = disk.NewMemory() })
+				each(w.joinAtTheDeadline(), (*node).start)
+				w.awaitBlockAfterForkBlock()
+			})
+		})
+	}
 }

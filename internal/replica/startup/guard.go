@@ -5,6 +5,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/signer"
 )
 
 // stallAfter is how late a block may be, which is longer than one hung proposer makes it.
@@ -58,9 +59,8 @@ func (m *Machine) stepGuard(v *View) {
 	if g.movedAt == 0 || g.head != v.Head.Height || !m.survey.done {
 		g.head, g.movedAt = v.Head.Height, v.Now
 	}
-	if m.cfg.Unstarted() && m.marks.Floor == 0 {
-		// No key signs before the anchor has recorded its start, so this one has lost nothing.
-		m.marks.Recovering, m.marks.LostData = false, false
+	if m.cfg.Unstarted() {
+		m.startAboveCheckpoint(v)
 	}
 	if v.NewFork && (!g.bounded || g.fork < v.Fork) {
 		g.bounded, g.fork, g.bound = true, v.Fork, 0 // the fork is younger than anything that the key has lost
@@ -86,6 +86,15 @@ func (m *Machine) stepGuard(v *View) {
 	renewed := m.survey.done && v.Head.Height > m.survey.height && (m.lastAtStart.Fork < v.Fork || m.lastAtStart.Height <= v.Head.Height)
 	if m.marks.LostData && renewed && !v.Carrying && m.MaySign(v.Fork, next, v.Last.Position) {
 		m.marks.LostData = false
+	}
+}
+
+// startAboveCheckpoint ends the doubt about an unstarted key. It may have had stake that the anchor has forgotten,
+// so it sits out every anchored height. A signature above those shows the mark to be wrong.
+func (m *Machine) startAboveCheckpoint(v *View) {
+	anchored := signer.Marks{}.WithFloor(v.CheckpointFork, v.Checkpoint)
+	if m.marks.Recovering && anchored.UnderFloor(m.marks.FloorFork, m.marks.Floor) {
+		m.marks = anchored
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/signer"
@@ -46,4 +47,16 @@ func TestAStartedKeyWithNoRecordAsksForAForkInstead(t *testing.T) {
 	r.expect(waiting)
 	r.moveTo(11)
 	r.expectNeed("")
+}
+
+// The anchor marks any key that its summary has forgotten, so the key may have signed up to the checkpoint.
+func TestAnUnstartedKeySitsOutEveryAnchoredHeight(t *testing.T) {
+	for signed, believed := range map[chain.Height]bool{0: true, 7: true, 8: false} {
+		r := newRig(t, lost.WithFloor(0, signed))
+		r.unstarted, r.Checkpoint = true, 7
+		r.step()
+		if r.onDisk.Recovering == believed || !r.SitsOut(0, 7) || r.SitsOut(0, 9) == believed {
+			t.Errorf("having signed at height %d, it saved %+v", signed, r.onDisk)
+		}
+	}
 }

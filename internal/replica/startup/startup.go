@@ -54,6 +54,7 @@ type View struct {
 	// Published is the newest block announced to clients, and PublishedAt the time of its batch.
 	Published, Final, Checkpoint chain.Height
 	PublishedAt                  chain.Time
+	CheckpointFork               chain.Fork
 	// LedgerLevel says that balances are those of the published block.
 	LedgerLevel bool
 	Carrying    bool
