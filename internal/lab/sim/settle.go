@@ -88,21 +88,44 @@ func (w *world) owedPayment() *payment {
 	return nil
 }
 
-// waiting reports whether a node must still forward the payment. A pool may let go
-// once some batch has used the nonce, even if that batch is never carried.
+// waiting reports whether a node must still forward the payment.
 func (m *model) waiting(pay *payment) bool {
 	if pay.holder == nil || !pay.holder.alive() {
 		return false
 	}
-	if pay.holder.pool.Stats().GivenUp > 0 { // a crowded node may, and its receipt then says so
+	if m.nonceWasUsed(pay) || m.givenUp(pay) {
 		return pay.holder.pool.Holds(pay.id)
 	}
+	return true
+}
+
+// nonceWasUsed lets a pool forget a payment, even if the batch that used its nonce is never carried.
+func (m *model) nonceWasUsed(pay *payment) bool {
 	for _, batch := range m.batches {
 		if batch.accounts[pay.From].Nonce > pay.Nonce {
-			return pay.holder.pool.Holds(pay.id)
+			return true
 		}
 	}
-	return true
+	return false
+}
+
+// givenUp reports that the payment's receipt says so. A pool says that of whatever it lacks,
+// so it is believed only if it has also counted every one of them.
+func (m *model) givenUp(pay *payment) bool {
+	p := pay.holder
+	reported := func(pay *payment) bool {
+		return pay.holder == p && p.pool.Why(p.localTime(), &pay.Payment, pay.id) == chain.ReasonGivenUp && !m.nonceWasUsed(pay)
+	}
+	if !reported(pay) {
+		return false
+	}
+	var count uint64
+	for _, other := range m.w.wallets.payments {
+		if reported(other) {
+			count++
+		}
+	}
+	return count <= p.pool.Stats().GivenUp
 }
 
 // witnessed reports whether a validator that announced the payment's block still has
