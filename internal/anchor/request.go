@@ -8,7 +8,7 @@ type Need string
 const (
 	// NeedStart asks for the entry without which an unstarted key may not sign.
 	NeedStart Need = "start"
-	// NeedFork asks for a renewal, since the chain can't go on without validators that have lost their signing records.
+	// NeedFork asks for a renewal, since the quorum needs validators that have lost their signing records, or nobody supplies a carry.
 	NeedFork Need = "fork"
 )
 

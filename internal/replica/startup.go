@@ -57,7 +57,15 @@ func (r *Replica) startUpView() *startup.View {
 		Last: r.signing.Record().Last, Lock: r.signing.Record().Lock, Recovering: r.signing.Record().Recovering,
 	}
 	v.PublishedAt, v.CheckpointFork = r.PublishedAt(), r.anchor.Checkpoint().Fork
+	v.LacksCarry, v.Stored = r.lacksCarry(), r.chain.StoredSoFar()
 	return v
+}
+
+func (r *Replica) lacksCarry() bool {
+	published, checkpoint := r.chain.Published(), r.anchor.Checkpoint()
+	next, known := r.chain.Block(published.Height + 1)
+	level := checkpoint.Fork == r.fork && published.Height >= checkpoint.Height
+	return level && known && next.Header.Carrying && !r.chain.Keeps(next.Header.Tip)
 }
 
 // settledAt returns the height up to which a fork's blocks follow from the anchor's log alone.

@@ -132,10 +132,16 @@ func (s *State) Store(header chain.BatchHeader) bool {
 	s.Note(header)
 	id := header.ID()
 	was := s.batches[id]
+	if !was.OnDisk() {
+		s.stored++
+	}
 	s.move(id, was.Stage, Stored)
 	s.settleAhead()
 	return !was.OnDisk()
 }
+
+// StoredSoFar grows with each batch that is new to Store, and so not with those that rest on a loan.
+func (s *State) StoredSoFar() uint64 { return s.stored }
 
 // Add is Store for a batch whose ancestors may be missing.
 func (s *State) Add(header chain.BatchHeader) bool {

@@ -51,6 +51,8 @@ type State struct {
 	// ahead are the batches at that stage, by rising Seq.
 	ahead []chain.BatchRef
 	loan  loan
+	// stored counts the batches that have come to be kept.
+	stored uint64
 }
 
 // New returns a State that knows nothing.

@@ -21,16 +21,25 @@ type requests struct {
 	// head has been the newest block since headAt.
 	head   chain.Header
 	headAt chain.Time
+	// unsupplied is how long blocks have gone on with a carry lacking, since stored last changed.
+	unsupplied time.Duration
+	stored     uint64
 }
 
 func (m *Machine) stepRequests(v *View) {
 	r := &m.requests
+	switch {
+	case !v.Fresh || !v.LacksCarry || r.stored != v.Stored:
+		r.unsupplied, r.stored = 0, v.Stored
+	case r.head != v.Head:
+		r.unsupplied += min(v.Now.Sub(r.headAt), m.lateBlock()) // a halt does not count, since the holders may be what it waits for
+	}
 	if !v.Fresh || r.headAt == 0 || r.head != v.Head {
 		r.head, r.headAt = v.Head, v.Now
 	}
 	// The record must be sound on disk first: a crash after the anchor's entry would leave it lost for good.
 	starting := m.cfg.Unstarted() && !v.Recovering
-	if (!starting && !m.halted(v)) || !m.reached(v, r.considered.Add(requestEvery)) {
+	if (!starting && !m.halted(v) && !m.stranded(v)) || !m.reached(v, r.considered.Add(requestEvery)) {
 		return
 	}
 	r.considered = v.Now
@@ -38,7 +47,7 @@ func (m *Machine) stepRequests(v *View) {
 	switch {
 	case starting:
 		m.out.Need = anchor.NeedStart
-	case m.forkWouldHelp(v):
+	case m.stranded(v) || m.forkWouldHelp(v):
 		m.out.Need = anchor.NeedFork
 	}
 }
@@ -47,6 +56,11 @@ func (m *Machine) stepRequests(v *View) {
 // does not count, since a node that sits out signs that too.
 func (m *Machine) halted(v *View) bool {
 	return v.Fresh && v.Head.Fork == v.Fork && m.reached(v, m.requests.headAt.Add(max(m.cfg.Epoch/4, m.lateBlock())))
+}
+
+// stranded reports that blocks commit on a carry which nobody supplies, so that none can be anchored.
+func (m *Machine) stranded(v *View) bool {
+	return m.requests.unsupplied > m.lateBlock()+beyondLuck && v.Set.Has(m.cfg.Self)
 }
 
 // forkWouldHelp reports that this validator sits out, or that those who do would make up the quorum.

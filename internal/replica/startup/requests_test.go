@@ -60,3 +60,24 @@ func TestAnUnstartedKeySitsOutEveryAnchoredHeight(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyBlocksOnACarryThatNobodySuppliesAskForAFork(t *testing.T) {
+	r := newRig(t, signer.Marks{})
+	blocks := func(count int, want anchor.Need) {
+		t.Helper()
+		for range count {
+			r.moveTo(r.Head.Height + 1)
+			r.expectNeed(want)
+		}
+	}
+	blocks(100, "")
+	r.LacksCarry = true
+	blocks(40, "")
+	r.Now = r.Now.Add(time.Hour)
+	blocks(5, "")
+	r.Stored++
+	blocks(54, "")
+	blocks(5, anchor.NeedFork)
+	r.LacksCarry = false
+	blocks(1, "")
+}

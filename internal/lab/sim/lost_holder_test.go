@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// loneHolder has three joiners of seven borrow the state, and carry the orphans without getting any. Of the four
+// warm validators two are liars, who vote but serve no orphan, and one is down.
+func (w *world) loneHolder() (c *coldThird, holder *node, heal func()) {
+	c = w.coldThirdAfter(10, 2*usualStake)
+	base := w.model.checkpoint().Tip.Seq
+	isOrphan := func(m *wire.Message) bool {
+		return m.Batch != nil && m.Batch.Header.Seq > base && m.Batch.Header.Seq <= c.tip.Seq
+	}
+	c.alter(c.warm[:2], func(_ *node, m wire.Message) *wire.Message {
+		if isOrphan(&m) {
+			return nil
+		}
+		return &m
+	})
+	heal = w.drop(func(_, to *node, m *wire.Message) bool { return slices.Contains(c.joiners, to) && isOrphan(m) })
+	each(c.joiners, (*node).start)
+	c.awaitFreshBatch(coldThirdWait)
+	c.warm[2].kill()
+	return c, c.warm[3], heal
+}
+
+// The honest holders come back with empty data, so all but the liars are sound, and none can get the orphans.
+func TestACarryThatNobodyCanSupplyBringsARenewal(t *testing.T) {
+	t.Parallel()
+	play(t, 2, slowToReplay, func(w *world) {
+		c, holder, heal := w.loneHolder()
+		began := w.now
+		holder.kill()
+		each(c.warm[2:], func(n *node) {
+			n.replaceDisks(disk.NewMemory(), n.signerDisk)
+			n.start()
+		})
+		heal()
+		head := statusOf(c.joiners[0]).HeadHeight
+		w.within(30*time.Second, "blocks go on", func() bool { return statusOf(c.joiners[0]).HeadHeight > head+10 })
+		w.within(anchoringLimit, "a fresh batch anchors", func() bool { return w.model.checkpoint().Fork == 2 && !w.model.checkpoint().Carrying })
+		each(c.joiners, func(n *node) { w.awaitLevel(n, commitLimit) })
+		t.Logf("a fresh batch anchored after %s, with epochs of %s", w.now.Sub(began), w.plan.epoch)
+	})
+}
+
+// Liars ask for a fork all the time, and no proof lands, so one honest request would bring a reset.
+func TestNoRenewalWhileACarryIsOnlySlow(t *testing.T) {
+	t.Parallel()
+	for name, trouble := range map[string]func(c *coldThird, holder *node, heal func()){
+		"the orphans have come": func(_ *coldThird, _ *node, heal func()) { heal() },
+		"an orphan comes every 20 s": func(c *coldThird, _ *node, heal func()) {
+			base, began := c.model.checkpoint().Tip.Seq, c.now
+			c.untilHealed(c.drop(func(_, to *node, m *wire.Message) bool {
+				due := base + uint64(c.now.Sub(began)/(20*time.Second))
+				return slices.Contains(c.joiners, to) && m.Batch != nil && m.Batch.Header.Seq > due && m.Batch.Header.Seq <= c.tip.Seq
+			}))
+			heal()
+		},
+		"the chain has halted": func(c *coldThird, holder *node, heal func()) {
+			each([]*node{holder, c.joiners[0]}, (*node).kill)
+			heal()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 1, slowToReplay, func(w *world) {
+				c, holder, heal := w.loneHolder()
+				w.untilHealed(w.holdProofs())
+				trouble(c, holder, heal)
+				posted := len(w.model.postedIn)
+				for range 90 {
+					each(c.warm[:2], func(n *node) { n.process.Request(w.anchor.authority.Log().Request(anchor.NeedFork, n.key)) })
+					w.runFor(time.Second)
+				}
+				w.expect(len(w.model.postedIn) == posted, "a renewal was posted")
+			})
+		})
+	}
+}
