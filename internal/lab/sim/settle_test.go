@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/internal/payments/pool"
+)
+
+func TestPaymentsThatWereGivenUpExcuseNoOtherLoss(t *testing.T) {
+	t.Parallel()
+	once(t, 0, nil, func(w *world) {
+		w.commitBlocks(2)
+		w.wallets.stopped = true
+		p := w.nodes[0].process
+		var gapped []*payment
+		for i := range pool.DefaultLimit(w.plan.maxBatch) {
+			pay := w.newPaymentFor(1+i%(payingWallets-1), uint64(100+i/(payingWallets-1)), longLife)
+			if p.submit(pay) {
+				gapped = append(gapped, pay)
+			}
+		}
+		w.runFor(10 * time.Second)
+		i := slices.IndexFunc(gapped, func(pay *payment) bool { return !p.pool.Holds(pay.id) })
+		w.expect(i >= 0 && !w.model.waiting(gapped[i]), "no payment was given up and excused")
+
+		lost := w.newPaymentFor(1, 99, longLife)
+		lost.holder = p
+		w.expect(w.model.waiting(lost), "a payment that the node lost was excused")
+	})
+}
