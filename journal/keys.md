@@ -31,6 +31,23 @@ The second row is the price of the kept option: the head and the entry each come
 
 **A wrong guess.** We first let an unstarted key skip the survey, since it has nothing to ask. Founders then voted before they had links, and failed the first round of new chains, which two tests of shards caught. Now the node only gets the record that `init` would have written.
 
+### Keys that leave, and keys after a gap
+
+The [seventh review](seventh-review-of-the-protocol.md) found two keys that had never signed and yet had no mark: one that left before its first start, and any that joined after a restore with a gap. The anchor had marked only a nonce of zero. With 37% of the stake on such keys, no block followed the fork block until a renewal.
+
+| Option | Verdict |
+|---|---|
+| Keep the mark of a key that left, for ever | Every summary would list each key that ever joined and left unstarted, and a flood has 5,000. It does nothing for a gap. |
+| Note in the anchor's file of departed keys whether each had started | Nodes don't have that file, so the key could sign between its leave and the block that includes it. A gap loses the file too. |
+| After a gap, mark every key with no stake, and give it a blank record | Unsafe: it may have signed in the gap, on this very fork. |
+| **Mark each key that the log has not named since its summary, and give a marked key the checkpoint as its floor** | Kept. One rule covers both cases. A leave keeps the mark until a summary forgets the key. |
+
+A mark now says "has signed nothing past the checkpoint", and no longer "has never signed". A summary ends outside a carry, so a key that it does not name was in no later set, and its report counts in no later carry. The floor bars it from every height at which it can have signed, as it does any node that has lost its record. A signature above the checkpoint still overrules the mark.
+
+**A trap.** A summary trails the log. It can forget a key that left, and be signed after the key has come back. So the registration that brings back an unstarted key is marked again, which `TestAMarkOutlastsASummaryThatEndsBeforeTheReturn` holds.
+
+A request for a start names no mark. Someone who recorded a key's first request could end its second mark early, which is safe and costs at worst a renewal.
+
 ## A new fork for lost records
 
 | Option | Verdict |
@@ -57,6 +74,22 @@ The simulator now demands progress with no forced reset. In 4,800 seeds there we
 
 A liar can still have honest nodes ask when it holds the balance, by saying that it sits out while a third is down. The chain has then halted anyway, and the liar's own token could bring the same reset.
 
+### A carry that nobody supplies
+
+If every honest holder of a committed carry is lost, the borrowers go on committing, but announce nothing and anchor nothing. The seventh review saw that by reading. In `TestACarryThatNobodyCanSupplyBringsARenewal` the checkpoint stayed at the fork block for the whole two minutes.
+
+| Who asks | Verdict |
+|---|---|
+| Anyone who sees no anchoring for long | Not built. A slow prover or anchor would bring resets. |
+| Anyone who hears no quorum's custody | Not built. Liars could withhold theirs while an honest joiner is merely slow. |
+| **A validator that has all that is anchored, and has got no orphan of a committed carry in 53 s of blocks** | Kept. It goes by the node's own disk, and the anchor has no new rule. |
+
+Blocks that go on without an honest holder have over a third of honest voters that lack the carry, which is enough to ask. Liars need one honest request, and a holder in reach leaves none. If they do get a renewal, it brings a reset only if nothing anchors for an epoch more, and holders carry again after that.
+
+**A wrong guess.** We first restarted the wait whenever the chain counted as halted, so that an outage of the holders would bring no reset. With short epochs a gap of 3 s counts as a halt, so a few dead or hostile proposers could restart it for ever. Now each block adds its own gap, up to that of a late block.
+
+From the loss to a fresh batch that is anchored took 72 to 74 s, in 12 simulated seeds with epochs of 6 s. Liars that hold the orphans can still drip one every 53 s. We left that, since a bound on the rate would also reset a chain whose joiners are only slow.
+
 ## Removal and tokens
 
 | Option for tokens | Verdict |
@@ -73,10 +106,14 @@ An anchor that restarts while a hostile key holds two-thirds waits in its roll c
 
 | Rule | Caught by |
 |---|---|
-| An unstarted key gets a blank record | `TestJoinersWithOnlyAKeyStartAfterTheDeadline` |
+| An unstarted key gets a record | `TestJoinersWithOnlyAKeyStartAfterTheDeadline` |
 | Only an unstarted key does | `TestAStartedKeyWithNoRecordAsksForAForkInstead`. The simulator's script missed it, since peers showed the node its signatures. |
 | The record is synced before the node asks | `TestJoinersWithOnlyAKeyLosePowerDuringTheirFirstStart` |
 | No vote before the entry | `TestSeeds`, at its first seed |
 | Over a third must ask | `TestAFewCannotForceAResetOrADraw` |
 | Ask only if a fork would help | `TestNoRenewalWhereAForkWouldNotHelp` |
 | The very long halt | `TestLiarsCannotKeepARecoveringNodeFromANewFork` |
+| A leave keeps the mark, and a forgotten key gets one | `TestAKeyThatLeftComesBackWithAnEmptyDisk`, `TestAfterAGapOnlyKeysThatTheLogDoesNotNameAreMarked` |
+| The checkpoint is a marked key's floor | `TestAnUnstartedKeySitsOutEveryAnchoredHeight` |
+| Each orphan restarts the wait | `TestNoRenewalWhileACarryIsOnlySlow` |
+| Only a carry that is lacking counts, and a halt does not | `TestOnlyBlocksOnACarryThatNobodySuppliesAskForAFork` |

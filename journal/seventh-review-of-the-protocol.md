@@ -19,21 +19,22 @@ Two liars of seven vouch to two joiners and not to the third. They prevote the c
 
 ## A key can lose its mark without starting
 
-A key that registers and leaves before its first start is no longer listed as unstarted, so that the list stays short. If it joins again with an empty disk, and the quorum needs it, no block comes until a renewal. By reading, the same holds for every key that is registered after a restore with a gap, since its nonce is then above zero. Both are safe. Neither is mended, and `docs/promises.md` now names them.
+A key that registers and leaves before its first start is no longer listed as unstarted, so that the list stays short. If it joins again with an empty disk, and the quorum needs it, no block comes until a renewal. By reading, the same holds for every key that is registered after a restore with a gap, since its nonce is then above zero. Both were safe, and [both are now mended](keys.md#keys-that-leave-and-keys-after-a-gap).
 
 ## What held
 
 - **Liars that pose as the overlay's ways.** One needed validator of 148 had one honest link and 49 to liars, who brought it envelopes and passed none on. The budget for spare hops left 40 blocks in 90 s, with no gap over 6.5 s.
 - **By reading only:** custody after restarts and second resets, a false loan across a reset, the saved head, replayed requests, tokens, and the guard's discount of replaying peers. That last only brings forward what a late block or any liar's status already allowed.
 
-## Left open
+## A carry can lose its last holder
 
-If the only honest holder of a carry is lost after it commits, blocks go on and none becomes final. No renewal comes, since the chain has not halted, so someone must post a registration.
+If the only honest holder of a carry is lost after it commits, blocks go on and none becomes final. No renewal came, since the chain had not halted. [Now one does](keys.md#a-carry-that-nobody-supplies).
 
 ## Tests that had become weaker
 
 - The test of a cold third's wait could not be late: the simulator makes no node wait for a check of under 150 signatures, so its "16 s" replay took about 3 s. A second test now has full batches, and fails with loans taken out.
 - Two limits in the tests of borrowed state had been raised, from 15 s to a minute and from 10 s to 20 s. The old ones pass, and are back.
+- The simulator excused any lost payment at a node that had given one up. Asking the pool about that payment is not enough, since it says `given_up` of whatever it lacks. So it must also have counted as many as it reports.
 - The store's test of version 1 no longer looked at the first opening, which is the one that converts.
 
 ## Seeds
