@@ -88,6 +88,8 @@ Blocks that go on without an honest holder have over a third of honest voters th
 
 **A wrong guess.** We first restarted the wait whenever the chain counted as halted, so that an outage of the holders would bring no reset. With short epochs a gap of 3 s counts as a halt, so a few dead or hostile proposers could restart it for ever. Now each block adds its own gap, up to that of a late block.
 
+A borrower puts off its own backfill for up to 32 s, so the wait must stay well above that.
+
 From the loss to a fresh batch that is anchored took 72 to 74 s, in 12 simulated seeds with epochs of 6 s. Liars that hold the orphans can still drip one every 53 s. We left that, since a bound on the rate would also reset a chain whose joiners are only slow.
 
 ## Removal and tokens
