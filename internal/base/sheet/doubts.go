@@ -23,8 +23,9 @@ type amounts struct {
 	suspects []suspect
 	// commaGroups and decimalCommas count the amounts that can only be written in that style.
 	commaGroups, decimalCommas int
-	// following counts the numbers up to 1,000 in the next column.
+	// following counts the numbers up to 1,000 in the next column, and apart marks those that are surely no part of an amount.
 	following [1001]int
+	apart     [1001]bool
 }
 
 // A suspect has the next cell only if it may have run on into it.
@@ -38,11 +39,13 @@ func (a *amounts) see(r record, delimiter rune) {
 		return
 	}
 	amount, next := r.cell(a.place), r.cell(a.place+1)
+	runsOn := delimiter == ',' && firstGroup.MatchString(amount) && laterGroup.MatchString(next) && bytes.Contains(r.text, []byte(amount+","+next))
 	if n, err := strconv.Atoi(next); err == nil && n >= 0 && n < len(a.following) {
 		a.following[n]++
+		a.apart[n] = !runsOn
 	}
 	switch {
-	case delimiter == ',' && firstGroup.MatchString(amount) && laterGroup.MatchString(next) && bytes.Contains(r.text, []byte(amount+","+next)):
+	case runsOn:
 		a.suspects = append(a.suspects, suspect{r.line, amount, next})
 	case oneComma.MatchString(amount) || shortGroup.MatchString(amount):
 		a.suspects = append(a.suspects, suspect{line: r.line, amount: amount})
@@ -57,6 +60,7 @@ func (a *amounts) see(r record, delimiter rune) {
 // Doubts names each amount by which a person could mean something else than Number reads,
 // unless the rest of the file settles it. Call it once Rows has ended.
 func (t *Table) Doubts() (doubts []Note) {
+	t.amounts.followSeries()
 	for _, s := range t.amounts.suspects {
 		if text := t.amounts.doubt(s, t.delimiter); text != "" {
 			doubts = append(doubts, Note{s.line, text})
@@ -80,8 +84,19 @@ func (a *amounts) doubt(s suspect, delimiter rune) string {
 	return ""
 }
 
-// isRunningNumber reports whether a cell is one of a series such as 199, 200, 201, and so no part of an amount.
+// followSeries marks the numbers that run on from one that is apart, as in 99, 100, 101.
+// A series of suspects alone shows nothing: 1,499 and 2,500 are likely amounts.
+func (a *amounts) followSeries() {
+	for n := 1; n < len(a.apart); n++ {
+		a.apart[n] = a.apart[n] || (a.following[n] > 0 && a.apart[n-1])
+	}
+	for n := len(a.apart) - 2; n >= 0; n-- {
+		a.apart[n] = a.apart[n] || (a.following[n] > 0 && a.apart[n+1])
+	}
+}
+
+// isRunningNumber reports whether a cell is alone in its place in such a series.
 func (a *amounts) isRunningNumber(cell string) bool {
 	n, err := strconv.Atoi(cell)
-	return err == nil && a.following[n] == 1 && (a.following[n+1] > 0 || (n > 0 && a.following[n-1] > 0))
+	return err == nil && a.following[n] == 1 && a.apart[n]
 }

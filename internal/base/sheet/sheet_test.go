@@ -103,23 +103,26 @@ func TestALineWithAnAddressThatIsNoRowIsRefused(t *testing.T) {
 
 func TestAnAmountThatCanBeReadTwoWaysIsNamed(t *testing.T) {
 	expectRefusals(t, map[string]string{
-		"to,amount,ref\n@,1,200\n":                   `line 2: the amount is read as 1, but may be 1,200`,
-		"to,amount,ref\n@,5,7\n@,12,500.00\n":        "line 3: the amount is read as 12",
-		"to,amount,ref\n@,5,199\n@,5,200\n@,1,200\n": "line 4: the amount is read as 1",
-		"to,amount\n@,\"1,000,00\"\n":                "last group",
-		"to,amount\n@,\"1,00\"\n@,500\n":             `line 2: "1,00" is read as 1`,
-		"to;amount\n@;1,250\n":                       `line 2: "1,250" is read as 1250`,
-		"to\tamount\n@\t1,250\n@\t1.000.000\n":       `line 2: "1,250" is read as 1250`,
+		"to,amount,ref\n@,1,200\n":                          `line 2: the amount is read as 1, but may be 1,200`,
+		"to,amount,ref\n@,5,7\n@,12,500.00\n":               "line 3: the amount is read as 12",
+		"to,amount,ref\n@,5,199\n@,5,200\n@,1,200\n":        "line 4: the amount is read as 1",
+		"to,amount,ref\n@,1,199\n@,2,200\n":                 "may be 1,199",
+		"to,amount,ref\n@,9,7\n@,1,499\n@,2,500\n@,3,501\n": "may be 2,500",
+		"to,amount\n@,\"1,000,00\"\n":                       "last group",
+		"to,amount\n@,\"1,00\"\n@,500\n":                    `line 2: "1,00" is read as 1`,
+		"to;amount\n@;1,250\n":                              `line 2: "1,250" is read as 1250`,
+		"to\tamount\n@\t1,250\n@\t1.000.000\n":              `line 2: "1,250" is read as 1250`,
 	})
 }
 
 func TestTheRestOfAFileCanSettleAnAmount(t *testing.T) {
 	for text, want := range map[string]string{
-		"to,amount,ref\n@,1,99\n@,1,100\n@,2,101\n":  "@:1:99 @:1:100 @:2:101 ",
-		"to,amount,ref\n@,\"1\",200\n@, 1, 300\n":    "@:1:200 @:1:300 ",
-		"to,amount,ref\n@,\"1,200\",7\n@,1200,300\n": "@:1200:7 @:1200:300 ",
-		"to;amount\n@;1,250\n@;1,000,000\n":          "@:1250: @:1000000: ",
-		"to,amount\n@,\"1,00\"\n@,\"25,00\"\n":       "@:1: @:25: ",
+		"to,amount,ref\n@,1,99\n@,1,100\n@,2,101\n":     "@:1:99 @:1:100 @:2:101 ",
+		"to,amount,ref\n@,\"1\",200\n@, 1, 300\n":       "@:1:200 @:1:300 ",
+		"to,amount,ref\n@,\"1,200\",7\n@,1200,300\n":    "@:1200:7 @:1200:300 ",
+		"to,amount,ref\n@,5,301\n@,6,302\n@,1200,303\n": "@:5:301 @:6:302 @:1200:303 ",
+		"to;amount\n@;1,250\n@;1,000,000\n":             "@:1250: @:1000000: ",
+		"to,amount\n@,\"1,00\"\n@,\"25,00\"\n":          "@:1: @:25: ",
 	} {
 		if got, err := read(text); got != want || err != nil {
 			t.Errorf("%q gave %q, %v", text, got, err)
