@@ -64,6 +64,23 @@ func TestLastMonthsPaymentsDoNotPassForThisMonths(t *testing.T) {
 		s.runs(file(1, 2), nil)
 		s.hasPaid(1, 2)
 	})
+	unnamed := payrollOf("payroll", 1, 2)
+	unnamed.Source = "payroll.csv"
+	tell(t, "the very same file, once it is finished", func(s story) {
+		s.runs(unnamed, nil)
+		s.runs(unnamed, ErrPayrollReused)
+		s.runs(unnamed.ifRepeated(Skip), nil)
+		s.hasPaid(1, 2)
+	})
+	tell(t, "the very same file, long after a run that was cut short", func(s story) {
+		first := unnamed
+		first.Orders = first.Orders[:1]
+		s.runs(first, nil)
+		s.loses(unnamed.ifRepeated(Skip))
+		s.with(func() { s.ahead = heldSpan + time.Minute })
+		s.runs(unnamed, ErrPayrollReused)
+		s.hasPaid(1)
+	})
 	for name, c := range map[string]struct {
 		february []uint64
 		between  time.Duration

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -18,6 +19,9 @@ import (
 // MaxPayroll is the most orders in one payroll. All of them are held in memory.
 const MaxPayroll = 250_000
 
+// finishedSource takes the place of a payroll's Source in the book once a run has left nothing to do.
+const finishedSource = "(finished)"
+
 // A Payroll is a list of orders, each to be paid once however often it is run.
 type Payroll struct {
 	// Name says which runs are of one payroll, such as "2027-01".
@@ -25,8 +29,9 @@ type Payroll struct {
 	// Orders have no keys. They are known again by their payee, amount and reference, so a later run may add
 	// some or reorder them. It may leave out or change only those that can't have paid. Equal orders each pay.
 	Orders []Order
-	// Source is for a Name that nobody chose, such as a file's, and says where the orders came from. If it changes,
-	// or the payroll has new orders, then this may be the next payroll, and its paid orders count as repeated.
+	// Source is for a Name that nobody chose, such as a file's, and says where the orders came from. This may be
+	// the next payroll if Source changes, if there are new orders, if a run has finished, or if an order was paid
+	// over a day ago. Its paid orders then count as repeated.
 	Source string
 	// IfRepeated, IfHeld and IfCancelled settle the doubts that a Preview lists. Repeats is IfRepeated: PayAnyway.
 	IfRepeated, IfHeld, IfCancelled Choice
@@ -89,8 +94,14 @@ func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([
 	for _, t := range tasks {
 		err = cmp.Or(err, t.err)
 	}
-	return outcomes(), err
+	all := outcomes()
+	if err == nil && payroll.Source != "" && !slices.ContainsFunc(all, PayrollOutcome.owed) {
+		err = w.lastUse(ctx, func(b *book) { b.write(page{Sources: map[string]string{payroll.Name: finishedSource}}) })
+	}
+	return all, err
 }
+
+func (o PayrollOutcome) owed() bool { return !o.Receipt.Status.Paid() && o.State != Cancelled }
 
 // begin plans a payroll and records its new orders in one step, so that no other payroll can come between.
 func (w *Wallet) begin(ctx context.Context, payroll *Payroll) (tasks []*task, err error) {

@@ -5,9 +5,11 @@ import (
 	"math/big"
 	"slices"
 	"time"
+
+	"harbor.example/kestrel/chain"
 )
 
-// heldSpan is the most time over which unknown payments pass for one payroll's.
+// heldSpan is the most time over which payments pass for one payroll's.
 const heldSpan = 24 * time.Hour
 
 // plan finds the book's order for each of a payroll's.
@@ -18,8 +20,11 @@ func (w *Wallet) plan(b *book, payroll *Payroll, v *view) *Preview {
 	}
 	own := b.entries(func(e *Entry) bool { return e.In(payroll.Name) })
 	fresh := p.matchOwn(own)
-	if source, known := b.sources[payroll.Name]; known && payroll.Source != "" && slices.ContainsFunc(own, (*Entry).paid) {
-		p.Reused = (source != "" && source != payroll.Source) || len(fresh) > 0
+	if payroll.Source != "" && slices.ContainsFunc(own, (*Entry).paid) {
+		source, known := b.sources[payroll.Name] // a released record that was cut short has none, and lacks rows
+		now := chain.TimeOf(w.client.now())
+		old := slices.ContainsFunc(own, func(e *Entry) bool { return e.paid() && now.Sub(e.Receipt.Time) > heldSpan })
+		p.Reused = (source != "" && source != payroll.Source) || (known && len(fresh) > 0) || old
 	}
 	if slices.ContainsFunc(p.entries, needsPayment) {
 		recent := p.recent(b.entries(func(*Entry) bool { return true }))
@@ -51,6 +56,9 @@ func (p *Preview) matchOwn(own []*Entry) (fresh []int) {
 			p.recordedAs[i] = p.entries[i].Number
 		} else {
 			fresh = append(fresh, i)
+		}
+		if e := p.entries[i]; seen[t] && (e == nil || !e.paid()) {
+			p.UnpaidDuplicates = append(p.UnpaidDuplicates, i)
 		}
 		switch e := p.entries[i]; {
 		case e == nil && seen[t]:

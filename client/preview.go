@@ -30,8 +30,8 @@ type Preview struct {
 	Balance     uint64
 	// PaidEarlier counts those that are proven paid or would be skipped as paid, and Open those that may have been sent.
 	PaidEarlier, Open int
-	// Duplicates are new, and equal to an order before them.
-	Duplicates []int
+	// Duplicates are new, and equal to an order before them. UnpaidDuplicates adds those of earlier runs that have not paid.
+	Duplicates, UnpaidDuplicates []int
 	// Repeated are unpaid, but the book has their payee and amount elsewhere, with the same reference or with none on
 	// one side. RepeatedIn counts them by payroll, and single orders under "". Skip takes those for them.
 	Repeated   []int
@@ -88,7 +88,7 @@ func (p *Preview) Err() error {
 		e := &p.Missing[0]
 		return fmt.Errorf("%w: %d to %s, with reference %d (%d in all)", ErrPayrollChanged, e.Amount, e.To, e.Reference, len(p.Missing))
 	case p.Reused && payroll.IfRepeated != Skip:
-		return fmt.Errorf("%w: %d of its %d orders were paid as %q, by a run that read another file", ErrPayrollReused, p.PaidEarlier, rows, payroll.Name)
+		return fmt.Errorf("%w: %d of its %d orders were paid as %q, by an earlier run", ErrPayrollReused, p.PaidEarlier, rows, payroll.Name)
 	case len(p.Repeated) > 0 && payroll.IfRepeated == "":
 		return fmt.Errorf("%d of its %d %w, %s", len(p.Repeated), rows, ErrPayrollRepeated, p.elsewhere())
 	case p.outdated != "" && payroll.IfRepeated == Skip && payroll.RepeatedSince == "":

@@ -148,7 +148,7 @@ func TestAPayrollPaysNobodyTwiceThroughACrashAndAReset(t *testing.T) {
 	net.Release()
 
 	s.says("wallet pay --file pay.csv", "paid, FINAL 1,100")
-	s.says("wallet pay --file pay.csv --json", `"paid_earlier": 1100`)
+	s.says("wallet pay --file pay.csv --name pay --json", `"paid_earlier": 1100`)
 	s.write("copy.csv", file)
 	s.fails("wallet pay --duplicates pay --file copy.csv", `another payroll, "pay"`)
 	s.write("mended.csv", strings.Replace(file, "2;Ann", "3;Ann", 1))

@@ -133,8 +133,8 @@ func (c *walletPayCommand) preview(ctx context.Context, wallet *client.Wallet, f
 	ctx, cancel := c.step(ctx)
 	defer cancel()
 	preview, err := wallet.Preview(ctx, c.payroll(file))
-	if err == nil && len(preview.Duplicates) > 0 && given(c.Duplicates) == client.Skip {
-		file.leaveOut(preview.Duplicates, "a duplicate")
+	if err == nil && len(preview.UnpaidDuplicates) > 0 && given(c.Duplicates) == client.Skip {
+		file.leaveOut(preview.UnpaidDuplicates, "a duplicate")
 		return wallet.Preview(ctx, c.payroll(file))
 	}
 	return preview, err
