@@ -1,5 +1,93 @@
 # Owners: one place for each sender
 
-**Problem.** On 150 machines a burst of 200,000 a second for 10 s left the chain collapsed 75 s later, with 790,000 payments unpaid. A client with no stake could [halt it](halts.md). Each node admitted and spread payments while it saw 1/150 of a sender, so it guessed which were behind a gap. Wrong guesses shrank its window, refusals opened more gaps, and resends became copies that all had to carry. The same nodes held 140,000 a second when each sender posted to one node, which is how we knew.
+## The problem
 
-**Chosen.** Each sender has an owner that orders its payments and spreads only what can commit. [docs/payments.md](../docs/payments.md) has the result. The old path is whole at `d42cbc8`.
+On 150 machines, a burst of 200,000 a second for 10 s left the chain collapsed 75 s later, with 790,000 payments unpaid. A client with no stake could [halt it](halts.md).
+
+Each node admitted and spread payments while it saw 1/150 of a sender, so it had to guess which were behind a gap. Wrong guesses shrank its window, refusals opened more gaps, and resends became copies that all had to check. We knew because the same nodes held 140,000 a second when each sender posted to one node. Five rounds of rules for overload ([congestion](congestion.md), [saturation](saturation.md), [scattered backlogs](scattered-backlogs.md)) had each mended one symptom.
+
+## The choice
+
+Each sender has an owner, which orders its payments and spreads only what can commit. [docs/payments.md](../docs/payments.md) has the result, and `d42cbc8` the old path. [First node or owner](first-node-or-owner.md) measures the main alternative.
+
+| 150 machines | Before | With owners |
+|---|---|---|
+| At 100,000 a second, a burst of 200,000 for 10 s | collapsed | absorbed, and none unpaid |
+| Offered 230,000 a second | | about 180,000 commit, and none is lost |
+| Held for two minutes with a p99 of 2 s | 100,000 | 150,000, barely |
+| Checks spent on copies and junk, in overload | most | about 1% |
+
+[docs/performance.md](../docs/performance.md) has the final runs. The figures below were taken on the way, mostly once each.
+
+## What each part gains by itself
+
+*Simulated* rows charge for CPU and bytes. *Small* is 4 nodes that can take 2,000 a second. *Slow* is 7 nodes on lossy links of 100 KB/s, which can carry about 1,090 a second, with clients that keep resending. *Real* rows are 4 processes on a crowded machine.
+
+| Change | Where | Without | With |
+|---|---|---|---|
+| Owners, with runs that have no gap | Real, one sender with overdrafts | 300 to 360 a second | 19,966 of 20,000 |
+| The same | Real, `burst.toml` | no recovery | 26 to 29 s |
+| Sizes follow `max_batch` | Small, a burst | collapsed for 25 s | recovers |
+| A node's usual wait weighs each wait by its length | Small, a burst | 13,255 payments handed on again at each node | 315 |
+| After a failed round, name only runs that a quorum has checked | Slow | 0 a second | 200 to 840 |
+| A run lives while its owner's earlier ones move | Slow | 200 to 840, and 9 to 13 failed rounds | 700 to 860, and 1 |
+| The horizon halves as a queue fills, where it fell evenly | Real, twice the limit with retries in any order | 4,000 to 5,000 of 20,000 a second | all 20,000 for the 60 s |
+| The wait backs off only while runs are waiting | 600 coalition seeds | 3 fail, with waits of minutes | none |
+| Payments behind a ration stay with their owner | Load seed 97 | four owners spread one chain, and the debt delays others | passes |
+| A node that missed a turn offers early | 2 of 2,500 seeds, with slow clocks | a wait of over 4 s | passes |
+
+## Where we left the design, and why
+
+- **A quiet chain skips the owners.** With 150 owners and four beats, every node would get 600 packets a second for 3,000 payments, and [a packet costs more than its bytes](cost-of-a-message.md). Below 8,192 a batch, payments go straight to the proposer, so the good day is as it was. It is the one real mode that remains. In the simulator it wins at the lowest rates and loses near its threshold.
+- **A backlog is shown, not declared.** An owner claims more credit only by using what it has, so there is no number to lie about.
+- **Waste is debt.** Credit for a payment that never enters comes back over 4 s. Without it, junk is free.
+- **Witnesses replace the sizer.** The old proposer guessed a batch's size from past rounds. Now validators say which runs they have checked, so a batch is what a quorum could do. Waiting for that would cost a hop, so the newest runs go on trust, which an owner earns.
+- **Overdue means passed, not old.** A payment moves to its next owner only once younger ones have committed. A timeout alone makes copies in overload, which is how the old path collapsed.
+
+## Wrong guesses
+
+- **A whole batch is the safe thing after a failed round.** On slow links it was the killer: it competed with the runs, and nothing committed. It now comes only after two failures.
+- **The mean wait says when a payment is late.** A copy that a client posts late commits at once, so the mean fell just when waits were longest.
+- **Longer patience is always safe.** A hostile owner stretched the very estimate that set its patience, to 46 s and rising. While batches have room, the estimate is now a geometric mean, and it decays.
+- **Earlier beats help slow machines.** Leads of 120, 300, 580 and 820 ms gave a p99 of 9.7 to 12.9 s at 175,000 a second, against 3.1 to 3.4 s for 120, 280, 500 and 750 on the same machines. We ran each once, and don't know why.
+- **Load seed 97 was the end of a scarcity of openings.** A patch for that changed nothing. By reading, the effect is real: when the burst returns, all owners let their lines go at once, and one batch ends the plenty. It costs an attacker a batch of fees, so we left it.
+- **A floor of 4,096 payments would do for a small chain's queue.** It refused a sender that posted 10,000 in reverse, which the release allowed.
+
+## The review
+
+An independent reader made 13 findings, each with a failing test. Twelve were mended, and one changed the manual: a batch may open more accounts than the burst. The worst four:
+
+- 64 empty accounts closed the door to 64% of honest posts, since gapless overdrafts counted as ready.
+- A guest's hand-overs filled the queue that clients were judged by.
+- One stuck run from a stake of 1 stopped all failover for 62 s.
+- A payment that expired at the head of a chain burned its honest owner's credit.
+
+All four had one cause: a count or a clock that the whole node relied on could be moved by someone with nothing at stake. By reading, it also found three ways to say `given_up` or `pending` wrongly, which are mended.
+
+## The roofline
+
+A validator uses 0.61 core at 100,000 a second and 1.03 at 200,000, so each further payment costs 4.2 µs. Signatures are 44% of that. The kernel and the tunnels take 0.47 core more, and the host steals 0.12. So the median machine is four-fifths full at 200,000, and would be full near 260,000.
+
+The slowest machines fill first. On one set of machines about six could not keep up at 175,000. They pull whole batches, hold their senders' payments, and in their turns propose an idle block, after which a batch of up to 524,288 makes everyone late. That, and not the median, sets the p99.
+
+Not built: runs that ride on votes, which would halve the packets; and a slow validator that gives up its turns and its senders.
+
+## Fewer rules: not achieved
+
+The aim was under half of the old constants and modes. One script counted both packages, without tests:
+
+| | Before | After |
+|---|---|---|
+| Named constants | 111 | 85 |
+| Boolean fields | 41 | 39 |
+| Lines | 5,022 | 4,671 |
+
+The windows, the sizer and the guesses about gaps are gone. Credit, trust, failover and the rations took their place, and each finding of the review added a little.
+
+## Left open
+
+- **One very busy sender among many nodes.** With half of 2,400 a second on 24 simulated nodes, it got 300 to 550. Its owner's credit binds, and once it is 2 s behind, the other owners spread copies. Keeping it at its owner while its nonce moves cut the waste from 10–19% to under 2%, but gave only 580, and would let a hostile owner drip.
+- **A fifth of owners withholding** gives a simulated p99 of 7.2 s, since some senders have two such owners in a row.
+- **A rival that drains the account** after its chain was spread burns an honest owner's credit, for one fee.
+- **The hop costs a block at a bad moment.** Of 66,000 payments posted 20 ms after a deadline, the first fresh batch takes 11,000, and the rest commit at 1.13 s. The old path took them all at 0.42 s.
+- **Of 5,000 fresh seeds,** two failed the closing demand for a normal wait. Both have batches of 2, and older payments were ahead in line.
