@@ -51,6 +51,7 @@ These twelve decisions shaped Kestrel most.
 - [way-in-and-out](way-in-and-out.md): posts and results at 200,000 a second.
 - [the-door](the-door.md): 50,000 waiting wallets, and what one payment with its receipt costs.
 - [cpu-per-payment](cpu-per-payment.md): where the time goes on separate machines.
+- [first-node-or-owner](first-node-or-owner.md): spreading from the node that takes a payment, measured against owners, and what the quiet route gains.
 - [runs-on-150-machines](runs-on-150-machines.md): what 48 machines hid, and the audit that passed on 32.
 - [node-loop](node-loop.md): the collector, and the loop around the replica.
 
