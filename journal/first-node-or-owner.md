@@ -100,7 +100,7 @@ B loses on the tail, and any client can raise every node's load from 57% to 74% 
 - **It brings back what owners removed:** a guess about what other nodes spread, and a mode with two tuned constants.
 - **It is not finished.** With it on, four of the simulator's default tests fail that pass with it off, in a run that was cut off at 140 s: random seed 96 goes 10 s without a payment, a flood with a silent reader, a power cut before a deadline, and an overload in which a payment waits 6.95 s against a limit of 6. We did not find the causes. No adversary aims at the new rules, and it has not run on real machines.
 
-Take it up again if 0.12 s at the median or a fifth of the messages matter. Measure the highest held rate on 150 machines first: [packets cost more there](cost-of-a-message.md) than the simulator charges, which favours B++.
+Take it up again if 0.12 s at the median matters, and measure the highest held rate on 150 machines first. [Packets cost far more there](cost-of-a-message.md) than the simulator charges. But a hand-over leaves together with a run, so a fifth fewer messages may be few packets less.
 
 ## The quiet route
 
