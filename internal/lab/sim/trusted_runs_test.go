@@ -19,15 +19,7 @@ func TestRunsThatAreNamedAndWithheldCostNoRound(t *testing.T) {
 		size, others int
 	}{{"on trust", 6000, 0}, {"confirmed", 16_000, 2}} {
 		t.Run(c.name, func(t *testing.T) {
-			shape := func(p *plan) {
-				noWallets(p)
-				p.spares, p.maxBatch, p.rich, p.extraWallets, p.snapshotEvery, p.epoch = 1, 1<<19, true, 1, 1024, time.Minute
-			}
-			once(t, 0, shape, func(w *world) {
-				honest, liar := w.nodes[:4], w.nodes[4]
-				w.register(liar.key, 1999)
-				w.within(commitLimit, "the liar is seated", func() bool { return w.model.head().SetCursor == 1 })
-				liar.byzantine = true
+			withSeatedLiar(t, 1999, func(w *world, honest []*node, liar *node) {
 				pulls := 0
 				w.drop(func(from, _ *node, m *wire.Message) bool {
 					if from != liar && len(m.Lacks) > 0 {
@@ -57,4 +49,19 @@ func TestRunsThatAreNamedAndWithheldCostNoRound(t *testing.T) {
 			})
 		})
 	}
+}
+
+// withSeatedLiar plays a chain of four honest validators, large batches and no wallets, once a liar has joined them.
+func withSeatedLiar(t *testing.T, stake chain.Stake, play func(w *world, honest []*node, liar *node)) {
+	shape := func(p *plan) {
+		noWallets(p)
+		p.spares, p.maxBatch, p.rich, p.extraWallets, p.snapshotEvery, p.epoch = 1, 1<<19, true, 1, 1024, time.Minute
+	}
+	once(t, 0, shape, func(w *world) {
+		honest, liar := w.nodes[:4], w.nodes[4]
+		w.register(liar.key, stake)
+		w.within(commitLimit, "the liar is seated", func() bool { return w.model.head().SetCursor == 1 })
+		liar.byzantine = true
+		play(w, honest, liar)
+	})
 }

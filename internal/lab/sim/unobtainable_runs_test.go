@@ -30,15 +30,7 @@ func TestUnobtainableRunsHaltTheChain(t *testing.T) {
 		{"attack by a cheap seat", true, false, 1, 100}, {"attack by a cheap seat, and then a reset", true, true, 1, 100},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			shape := func(p *plan) {
-				noWallets(p)
-				p.spares, p.maxBatch, p.rich, p.extraWallets, p.snapshotEvery, p.epoch = 1, 1<<19, true, 1, 1024, time.Minute
-			}
-			once(t, 0, shape, func(w *world) {
-				honest, liar := w.nodes[:4], w.nodes[4]
-				w.register(liar.key, c.stake)
-				w.within(commitLimit, "the liar is seated", func() bool { return w.model.head().SetCursor == 1 })
-				liar.byzantine = true
+			withSeatedLiar(t, c.stake, func(w *world, honest []*node, liar *node) {
 				const sender = payingWallets
 				spend := func(nonce uint64) *payment {
 					return w.signPayment(sender, chain.Payment{
