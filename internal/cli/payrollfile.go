@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"time"
 
@@ -19,10 +20,12 @@ var payrollColumns = []sheet.Column{
 	{Names: []string{"reference", "ref"}, Optional: true},
 }
 
+var likeReference = regexp.MustCompile(`(?i)(\b|[^p])reference|(\b|_)ref(s|no|id)?(\b|_)`)
+
 // A payrollFile is a sheet of orders.
 type payrollFile struct {
 	orders []client.Order
-	// lines has each order's line, skipped the lines with no order, and unclear the amounts that have two readings.
+	// lines has each order's line, skipped the lines with no order, and unclear what has two readings.
 	lines            []int
 	skipped, unclear []sheet.Note
 }
@@ -56,8 +59,18 @@ func readPayroll(path string, expiry time.Duration) (*payrollFile, error) {
 	} else if len(f.orders) == 0 {
 		return nil, fmt.Errorf("%s has no rows below its header", path)
 	}
-	f.skipped, f.unclear = table.Skipped, table.Doubts()
+	f.skipped, f.unclear = table.Skipped, append(table.Doubts(), f.lostReferences(table)...)
 	return f, nil
+}
+
+// lostReferences doubts a file whose references seem to be under another name. An exchange credits nobody without them.
+func (f *payrollFile) lostReferences(table *sheet.Table) []sheet.Note {
+	i := slices.IndexFunc(table.Ignored, likeReference.MatchString)
+	if i < 0 || slices.ContainsFunc(f.orders, func(o client.Order) bool { return o.Reference != 0 }) {
+		return nil
+	}
+	text := fmt.Sprintf(`the column %.40q is ignored, so no payment has a reference; to send them, name it "reference"`, table.Ignored[i])
+	return []sheet.Note{{Line: table.HeaderLine, Text: text}}
 }
 
 // leaveOut skips some rows, which are given in order.

@@ -132,6 +132,11 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 		s.write("unclear.csv", strings.Join([]string{columns, payee + ",1,200"}, "\n"))
 		s.fails("wallet pay --file unclear.csv", "line 2", "--as-read")
 		s.says("wallet pay --file unclear.csv --as-read --dry-run", "their total 1 ")
+		s.write("deposit.csv", payrollOf("to,amount,Payment Ref.", payee, 1300))
+		s.fails("wallet pay --file deposit.csv --dry-run", `line 1: the column "Payment Ref."`, "--as-read")
+		s.says("wallet pay --file deposit.csv --as-read --dry-run", "their total 1,300")
+		s.write("deposit.csv", payrollOf(columns+",bank ref", payee, 1300))
+		s.says("wallet pay --file deposit.csv --dry-run", "their total 1,300")
 		s.says("wallet pending", "No orders are pending")
 		s.says("wallet history "+payee, "No payments")
 		if found, _ := filepath.Glob(filepath.Join(s.dir, "*.outcomes.csv")); found != nil {

@@ -33,7 +33,7 @@ type payrollFlags struct {
 	Cancelled     *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that were cancelled."`
 	RepeatedSince string         `group:"Payroll" placeholder:"NAME" help:"Take what is older than this payroll for other debts, such as last month's."`
 	HeldSince     *span          `group:"Payroll" placeholder:"DATE" help:"The same for payments that the book lacks: a day in UTC, or a time."`
-	AsRead        bool           `group:"Payroll" help:"Accept amounts that have two readings, as the preview reads them."`
+	AsRead        bool           `group:"Payroll" help:"Accept a file that has two readings, as the preview reads it."`
 }
 
 // payrollTally sums up a payroll. Unpaid rows are proven so, and open ones are not known yet.

@@ -23,7 +23,7 @@ const linesShown = 5
 
 var (
 	errDuplicates = errors.New("the file has equal rows")
-	errUnclear    = errors.New("the file has amounts that could mean something else")
+	errUnclear    = errors.New("the file could mean something else")
 )
 
 // A doubt is a way in which a payroll may be a mistake.
@@ -79,8 +79,8 @@ var (
 			func(c *walletPayCommand, answer client.Choice) { c.Duplicates = &answer },
 		},
 		{
-			errUnclear, "Write them without separators, or add --as-read",
-			"Pay them as they were read?", []client.Choice{client.PayAnyway},
+			errUnclear, "Mend the file, or add --as-read",
+			"Pay it as it was read?", []client.Choice{client.PayAnyway},
 			func(c *walletPayCommand, _ client.Choice) { c.AsRead = true },
 		},
 	}

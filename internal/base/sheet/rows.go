@@ -121,7 +121,7 @@ func (t *Table) check(r record) error {
 		return r.err
 	case comment.MatchString(r.cells[0]) && hasAddress(r.text):
 		return errComment
-	case r.line < t.headerLine && !slices.ContainsFunc(r.cells[1:], isFilled) && hasAddress(r.text):
+	case r.line < t.HeaderLine && !slices.ContainsFunc(r.cells[1:], isFilled) && hasAddress(r.text):
 		return errTitle
 	case t.overflows(r.cells):
 		return errOverflow

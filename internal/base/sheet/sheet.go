@@ -48,14 +48,14 @@ func (n Note) String() string { return fmt.Sprintf("line %d: %s", n.Line, n.Text
 // A Table is a file whose header has been found.
 type Table struct {
 	// Ignored are the header's other names.
-	Ignored []string
+	Ignored    []string
+	HeaderLine int
 	// Skipped are the titles and comments, with their text. It is whole once Rows has ended.
 	Skipped []Note
 
-	header     []string
-	headerLine int
-	places     []int
-	delimiter  rune
+	header    []string
+	places    []int
+	delimiter rune
 	// above are the rows that sorting has put before the header.
 	above, below part
 	amounts      amounts
@@ -81,7 +81,7 @@ func Open(text []byte, columns ...Column) (*Table, error) {
 			}
 		} else if t := withHeader(line, columns); t != nil {
 			above.text = above.text[:max(0, len(above.text)-len(text))]
-			t.Skipped, t.headerLine = titles, number
+			t.Skipped, t.HeaderLine = titles, number
 			t.above, t.below = above, part{rest, number + 1}
 			return t, t.checkHeader()
 		} else {
@@ -161,7 +161,7 @@ func (t *Table) checkHeader() error {
 	for i, cell := range t.header {
 		switch name := trim(cell); {
 		case slices.Contains(t.places, i) && slices.ContainsFunc(t.header[i+1:], isNamed(name)):
-			return fmt.Errorf("line %d: two columns are named %q", t.headerLine, name)
+			return fmt.Errorf("line %d: two columns are named %q", t.HeaderLine, name)
 		case !slices.Contains(t.places, i) && name != "":
 			t.Ignored = append(t.Ignored, name)
 		}
