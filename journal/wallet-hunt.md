@@ -45,10 +45,30 @@ Twenty-four faults were put in by hand, about one for each reported case, and 22
 
 Two browser tests had become weaker with the book. No test had a payment that was expired by the clock while nodes lied about it, and the restart test took any outcome but expiry. Both checks are back.
 
+## A second hunt
+
+Another reader used the command line on a devnet of four. Six wallets at once ran single orders, payrolls of 3 to 2,500 shuffled rows, cancels, corrections and old books, each to a fresh payee whose final balance was the judge. TypeScript and the examples were not run.
+
+| Run | Faults | Commands cut short by a signal | Cases | Wrong |
+|---|---|---|---|---|
+| Before the fixes | 9 pauses of two nodes or the anchor | 420 | 300 | 0 |
+| After 16 to 18 | 4 resets, 6 pauses of nodes or the anchor | 356 | 280 | 0 |
+
+None of 60 ways to save a sheet was misread. A person's slips again did what crashes could not. The first hunt had left 16 and 17. Each has a test that failed first.
+
+| | Kind | Steps | Now |
+|---|---|---|---|
+| 16 | Not at all | Next month's equal file with no `--name` paid nobody, and exited 0. So did `pay.2027.02` after `pay.2027.01`, which share a name. | Refused once a run has finished, or a row was paid over a day ago. |
+| 17 | Too little | Unquoted `1,499` and `2,500` vouched for each other as running references. | A series counts only if it reaches a row with one reading. |
+| 18 | Twice | Stop a run with `--duplicates pay`, and resume it with `skip`. It paid them. | Unsigned ones are withdrawn, and sent ones must be cancelled first. |
+| 19 | Not credited | A column named `Reference No.` was ignored with a note, so deposits had no reference. | Refused until it is renamed, or `--as-read`. |
+
+For 16, refusing every run that finds all rows paid would break "repeat it after a timeout", since the rows often pay meanwhile. The file's time would miss a file that nobody saves again, and age alone would miss a daily payroll. So the book notes that a run finished, and age covers one that never did. The cost is that a script which reruns a finished file needs `--name`. For 17, doubting every such row would refuse any sheet of small amounts that is numbered past 99.
+
 ## What remains
 
-- Next month's file with the same path, the same rows and no `--name` is a rerun. It pays nobody, says so, and exits 0.
 - A cancel is a race. If its own first void closes a gap, or a later payment does after the cancel timed out, rows whose voids were turned away can pay. While the chain is halted, a node takes only 1,024 voids for payments that it holds. This is by reading.
 - A book that is older than an order can't hold it once `--held pay` has waived the pruned payments.
-- In a tiny sheet, the unquoted amounts `1,199` and `2,200` pass for 1 and 2 with running references.
+- The unquoted amount `1,20,000`, with two columns after it, is read as 1. So is `1,200` in a row with no reference, if another row surely has the reference 199 or 201 and none has 200. The second is by reading.
+- Rows that a stopped run recorded under `--repeated pay` are still paid if it is resumed with `--repeated skip`, which may also mean "only the rest". This is by reading.
 - The browser's example offers "That was this order" without the payment's date.
