@@ -4,7 +4,7 @@
 
 On 150 machines, a burst of 200,000 a second for 10 s left the chain collapsed 75 s later, with 790,000 payments unpaid. A client with no stake could [halt it](halts.md).
 
-Each node admitted and spread payments while it saw 1/150 of a sender, so it had to guess which were behind a gap. Wrong guesses shrank its window, refusals opened more gaps, and resends became copies that all had to check. We knew because the same nodes held 140,000 a second when each sender posted to one node. Five rounds of rules for overload ([congestion](congestion.md), [saturation](saturation.md), [scattered backlogs](scattered-backlogs.md)) had each mended one symptom.
+Each node admitted and spread payments while it saw 1/150 of a sender, so it had to guess which were behind a gap. Wrong guesses shrank its window, refusals opened more gaps, and resends became copies that all had to check. We knew because the same nodes held 140,000 a second when each sender posted to one node. Three sets of rules for overload ([congestion](congestion.md), [saturation](saturation.md), [scattered backlogs](scattered-backlogs.md)) had each mended one symptom.
 
 ## The choice
 
@@ -14,8 +14,8 @@ Each sender has an owner, which orders its payments and spreads only what can co
 |---|---|---|
 | At 100,000 a second, a burst of 200,000 for 10 s | collapsed | absorbed, and none unpaid |
 | Offered 230,000 a second | | about 180,000 commit, and none is lost |
-| Held for two minutes with a p99 of 2 s | 100,000 | 150,000, barely |
-| Checks spent on copies and junk, in overload | most | about 1% |
+| Held for two minutes through a reset | 100,000, with a p99 of 1.5 s | 150,000, with 2.0 to 2.3 s |
+| Checks spent on copies and junk, in overload | | about 1% |
 
 [docs/performance.md](../docs/performance.md) has the final runs. The figures below were taken on the way, mostly once each.
 
@@ -66,7 +66,7 @@ All four had one cause: a count or a clock that the whole node relied on could b
 
 ## The roofline
 
-A validator uses 0.61 core at 100,000 a second and 1.03 at 200,000, so each further payment costs 4.2 µs. Signatures are 44% of that. The kernel and the tunnels take 0.47 core more, and the host steals 0.12. So the median machine is four-fifths full at 200,000, and would be full near 260,000.
+A validator uses 0.61 core at 100,000 a second and 1.03 at 200,000, so each further payment costs 4.2 µs. Signatures are 44% of that. The kernel and the tunnels take 0.47 core more, and the host steals 0.12. So the median machine is four-fifths full at 200,000, and could not pass 290,000.
 
 The slowest machines fill first. On one set of machines about six could not keep up at 175,000. They pull whole batches, hold their senders' payments, and in their turns propose an idle block, after which a batch of up to 524,288 makes everyone late. That, and not the median, sets the p99.
 
