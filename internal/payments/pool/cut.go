@@ -38,7 +38,7 @@ func (p *Pool) Cut(now chain.Time, number uint32, most int, shares Shares) (run 
 	c, saved := &cut{Pool: p, now: now, number: number, most: most}, &p.cuts.saved
 	saved.refill(now, shares)
 	c.serve(&p.overdrawn, 1, func() bool { return saved.overdrafts >= 1 })
-	c.serve(&p.opening, 1, func() bool { return saved.openings >= 1 || !p.Scarce() })
+	c.serve(&p.opening, 1, func() bool { return saved.openings >= 1 })
 	c.serve(&p.ready, sendersAtOnce, func() bool { return true })
 	if len(c.entries) == 0 {
 		return run

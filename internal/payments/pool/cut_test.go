@@ -107,7 +107,7 @@ func TestOneClientCannotTakeEveryScarceOpening(t *testing.T) {
 		}
 		cut := r.cut(now+2, roomy)
 		if at := slices.Index(cut, honest); at >= 0 {
-			if opened+at < payers || opened+at > payers+2*scarceOpenings || opened > (int(second)+2)*scarceOpenings {
+			if opened+at < payers || opened+at > payers+2*openingsPerSecond || opened > (int(second)+2)*openingsPerSecond {
 				t.Errorf("after %d s it came behind %d openings, and %d payers were before it", second, opened+at, payers)
 			}
 			return

@@ -143,7 +143,7 @@ func TestAnOwedPaymentIsNotReportedAsGivenUp(t *testing.T) {
 	}
 }
 
-// An owner with a hundredth of the stake opens 0.64 accounts a second. One client posts a chain of 400 openings
+// An owner with a hundredth of the stake opens one account a second. One client posts a chain of 400 openings
 // first, which by age alone would have them all for ten minutes. In the control the chain has 3.
 func TestOneLongChainCannotTakeEveryScarceOpening(t *testing.T) {
 	for name, length := range map[string]int{"control": 3, "attack": 400} {

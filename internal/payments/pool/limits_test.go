@@ -122,3 +122,18 @@ func TestEveryPaymentCommitsOnceUnderConcurrentUse(t *testing.T) {
 		t.Errorf("some are left: %+v", s)
 	}
 }
+
+func TestALineOfOpeningsKeepsItsPaceWhenTheBurstReturns(t *testing.T) {
+	r, payee := newRig(t, roomy), key(-2)
+	r.closed[payee] = true
+	r.Prune(0)
+	r.opened += openingBurst
+	r.Prune(0)
+	for nonce := range uint64(5000) {
+		r.hand(0, chain.Payment{From: key(1), To: payee, Nonce: nonce, Expires: 3000})
+	}
+	r.block(10_000, r.cut(0, roomy)...)
+	if got := len(r.cut(10_000, roomy)); r.Scarce() || got != 2*openingsPerSecond {
+		t.Errorf("%d openings were spread at once; scarce is %t", got, r.Scarce())
+	}
+}

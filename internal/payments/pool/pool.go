@@ -40,11 +40,12 @@ type Pool struct {
 	fee     uint64
 
 	// These are read without a lock, so that the deciding loop never waits for the ledger.
-	scarce, paused atomic.Bool
-	hadRoom        atomic.Bool
-	stats          atomic.Pointer[Stats]
-	reached        atomic.Int64
-	owedReady      atomic.Int64
+	scarce, paused  atomic.Bool
+	hadRoom         atomic.Bool
+	rationsOpenings atomic.Bool
+	stats           atomic.Pointer[Stats]
+	reached         atomic.Int64
+	owedReady       atomic.Int64
 
 	// mu is held while accounts are read too, so that no sender goes back to an older one.
 	mu sync.Mutex

@@ -21,6 +21,8 @@ func (p *Pool) Prune(now chain.Time) {
 	p.pruneOwed(now)
 	p.mu.Lock()
 	p.scarce.Store(p.openings.observe(now, p.head.HeadSize()))
+	// A line that left all at once would end the plenty with one batch, and the rest of it would be spread for nothing.
+	p.rationsOpenings.Store(p.Scarce() || p.opening.Len() > 0)
 	p.replaced = 0
 	left := len(p.all)
 	p.mu.Unlock()

@@ -19,8 +19,6 @@ const (
 	openingsPerSecond = 100
 	// mostOwed allows for the burst and a full batch, since openings count only once they have committed.
 	mostOwed = openingBurst + 1<<19
-	// scarceOpenings is how many may open each second while the burst is spent. It is lower, so that the burst returns.
-	scarceOpenings = 64
 	// An owner saves up its rations for savedFor.
 	savedFor = 2 * time.Second
 	// offeredOpenings is the part of the scarce openings that a proposer gives to payments that came through no owner.
@@ -35,7 +33,7 @@ func (p *Pool) RationOf(shares Shares) ledger.Ration {
 	seconds := 2 * savedFor.Seconds()
 	ration := ledger.Ration{Overdrafts: int(math.Round(seconds * shares.Overdrafts * overdraftsPerSecond)), Openings: math.MaxInt32}
 	if p.Scarce() {
-		ration.Openings = int(math.Round(seconds * shares.Openings * scarceOpenings))
+		ration.Openings = int(math.Round(seconds * shares.Openings * openingsPerSecond))
 	}
 	return ration
 }
@@ -53,7 +51,7 @@ func (p *Pool) rationFor(payment *chain.Payment, balance uint64) chain.Reason {
 	if cost, overflow := bits.Add64(payment.Amount, p.fee, 0); overflow != 0 || cost > balance {
 		return chain.ReasonOverdraft
 	}
-	if p.Scarce() {
+	if p.rationsOpenings.Load() {
 		if _, exists, _ := p.head.Head(payment.To); !exists {
 			return chain.ReasonNewAccount
 		}
@@ -84,7 +82,7 @@ func (s *savings) refill(now chain.Time, shares Shares) {
 	grown := func(saved, perSecond float64) float64 {
 		return min(saved+float64(passed*perSecond), max(1, savedFor.Seconds()*perSecond))
 	}
-	*s = savings{grown(s.overdrafts, shares.Overdrafts*overdraftsPerSecond), grown(s.openings, shares.Openings*scarceOpenings), now}
+	*s = savings{grown(s.overdrafts, shares.Overdrafts*overdraftsPerSecond), grown(s.openings, shares.Openings*openingsPerSecond), now}
 }
 
 // openings follows the ledger's growth, whoever proposed it, so the limit is the whole chain's.
