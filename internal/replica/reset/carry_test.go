@@ -173,3 +173,20 @@ func TestOnlyAbandonedBlocksOfSetsNotYetRetiredAreOrphans(t *testing.T) {
 		}
 	}
 }
+
+func TestRivalsAtOnePositionGiveOneTargetInAnyOrder(t *testing.T) {
+	const rivals = orphansKeptPerFork + 2
+	targets := map[chain.BatchRef]bool{}
+	for first := range chain.Time(rivals) {
+		r := newRig(t)
+		for i := range chain.Time(rivals) {
+			headers, cert := r.run(1, (first+i)%rivals)
+			r.learn(headers, true)
+			r.Keep(cert)
+		}
+		targets[r.Carry().Target.Header.Tip] = true
+	}
+	if len(targets) != 1 {
+		t.Errorf("%d orders gave %d targets", rivals, len(targets))
+	}
+}

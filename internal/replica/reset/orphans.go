@@ -1,6 +1,8 @@
 package reset
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,6 +26,13 @@ type orphan struct {
 	planned, parted bool
 	// done says that nothing in it is owed any longer. It is kept so that a replay is not news.
 	done bool
+}
+
+// rank orders certificates alike at every node. A hostile old set can certify rivals at one
+// position, and validators that each preferred the one they saw first would refuse each other's carries for ever.
+func rank(a, b *chain.Certificate) int {
+	tipA, tipB := a.Header.Tip, b.Header.Tip
+	return cmp.Or(a.Position().Compare(b.Position()), cmp.Compare(tipA.Seq, tipB.Seq), bytes.Compare(tipA.ID[:], tipB.ID[:]))
 }
 
 // Abandoned reports whether a later fork has cut this block off.
@@ -51,7 +60,7 @@ func (m *Machine) IsNew(cert *chain.Certificate) bool {
 	}
 	higher := 0
 	for _, known := range m.orphans {
-		if known.Header.Fork == header.Fork && known.Position().Compare(cert.Position()) >= 0 {
+		if known.Header.Fork == header.Fork && rank(known.Certificate, cert) >= 0 {
 			higher++
 			if known.Header.Tip == header.Tip {
 				return false
@@ -70,7 +79,7 @@ func (m *Machine) firstCursor(fork chain.Fork) uint64 {
 // outranksOwn reports whether cert would become its fork's best commit whose batches are here.
 func (m *Machine) outranksOwn(cert *chain.Certificate) bool {
 	own := m.bestOwn(cert.Header.Fork)
-	return m.cfg.Batches.Holds(cert.Header.Tip) && (own == nil || own.Position().Compare(cert.Position()) < 0)
+	return m.cfg.Batches.Holds(cert.Header.Tip) && (own == nil || rank(own.Certificate, cert) < 0)
 }
 
 // bestOwn returns a fork's best commit whose batches are here. This node's receipts depend on it.
@@ -105,8 +114,8 @@ func (m *Machine) Keep(cert *chain.Certificate) bool {
 		kept.optional, kept.parted, kept.done = known.optional, known.parted, known.done
 		return known.Step <= cert.Step
 	})
-	at, _ := slices.BinarySearchFunc(m.orphans, cert.Position(),
-		func(known *orphan, p chain.Position) int { return p.Compare(known.Position()) })
+	at, _ := slices.BinarySearchFunc(m.orphans, cert,
+		func(known *orphan, cert *chain.Certificate) int { return rank(cert, known.Certificate) })
 	m.orphans = slices.Insert(m.orphans, at, kept)
 
 	first := slices.Index(m.orphans, m.best(fork, nil))
@@ -123,7 +132,7 @@ func (m *Machine) Keep(cert *chain.Certificate) bool {
 // raises reports whether a certificate would change its fork's best tip.
 func (m *Machine) raises(cert *chain.Certificate) bool {
 	best := m.best(cert.Header.Fork, nil)
-	return best == nil || (best.Header.Tip != cert.Header.Tip && best.Position().Compare(cert.Position()) < 0)
+	return best == nil || (best.Header.Tip != cert.Header.Tip && rank(best.Certificate, cert) < 0)
 }
 
 // expired reports that neither the carry nor the fallback can gain anything from a fork's orphans.
