@@ -43,7 +43,8 @@ func (j judge) Valid(hash chain.Hash) consensus.Verdict {
 	if b.Known() && (b.Stage == chainstate.Invalid || b.Header.Seq != block.Tip.Seq || (!block.Carrying && b.Header.Parent != r.chain.Head().Tip.ID)) {
 		return consensus.Refuse
 	}
-	if valid := j.h.evidence.Valid(); block.Carrying && valid != nil && valid.Header == block {
+	needsReplay := block.Carrying || !r.chain.Holds(r.chain.Head().Tip)
+	if valid := j.h.evidence.Valid(); needsReplay && valid != nil && valid.Header == block {
 		return consensus.Accept // a quorum has answered for it, and a lock on it must not wait for a replay
 	}
 	held := b.OnDisk()

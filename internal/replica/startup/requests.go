@@ -21,22 +21,18 @@ type requests struct {
 	// head has been the newest block since headAt.
 	head   chain.Header
 	headAt chain.Time
-	// unsupplied is how long blocks have gone on with a carry lacking, since stored last changed.
+	// unsupplied is how long a quorum has been there with a carry lacking, from when stored last changed until counted.
 	unsupplied time.Duration
+	counted    chain.Time
 	stored     uint64
 }
 
 func (m *Machine) stepRequests(v *View) {
 	r := &m.requests
-	switch {
-	case !v.Fresh || !v.LacksCarry || r.stored != v.Stored:
-		r.unsupplied, r.stored = 0, v.Stored
-	case r.head != v.Head:
-		r.unsupplied += min(v.Now.Sub(r.headAt), m.lateBlock()) // a halt does not count, since the holders may be what it waits for
-	}
 	if !v.Fresh || r.headAt == 0 || r.head != v.Head {
 		r.head, r.headAt = v.Head, v.Now
 	}
+	m.countUnsupplied(v)
 	// The record must be sound on disk first: a crash after the anchor's entry would leave it lost for good.
 	starting := m.cfg.Unstarted() && !v.Recovering
 	if (!starting && !m.halted(v) && !m.stranded(v)) || !m.reached(v, r.considered.Add(requestEvery)) {
@@ -52,13 +48,35 @@ func (m *Machine) stepRequests(v *View) {
 	}
 }
 
+// countUnsupplied leaves out the time without a quorum, since the holders may be among the absent.
+// It can't go by blocks alone: liars can keep those rare while some voters lack the ledger.
+func (m *Machine) countUnsupplied(v *View) {
+	r := &m.requests
+	if !v.Fresh || !v.LacksCarry || r.stored != v.Stored {
+		r.unsupplied, r.counted, r.stored = 0, v.Now, v.Stored
+	}
+	passed := v.Now.Sub(r.counted)
+	if passed < requestEvery {
+		return
+	}
+	r.counted = v.Now
+	if v.Now.Sub(r.headAt) <= m.lateBlock() || m.hearsAQuorum(v) {
+		r.unsupplied += min(passed, m.lateBlock())
+	}
+}
+
+func (m *Machine) hearsAQuorum(v *View) bool {
+	own, member := v.Set.Index(m.cfg.Self)
+	return member && v.Set.IsQuorum(v.Set.At(own).Stake+m.stakeSaying(v, func(*wire.Status) bool { return true }))
+}
+
 // halted waits a quarter of an epoch, so that the fork comes within three. A fork block that is missing
 // does not count, since a node that sits out signs that too.
 func (m *Machine) halted(v *View) bool {
 	return v.Fresh && v.Head.Fork == v.Fork && m.reached(v, m.requests.headAt.Add(max(m.cfg.Epoch/4, m.lateBlock())))
 }
 
-// stranded reports that blocks commit on a carry which nobody supplies, so that none can be anchored.
+// stranded reports that nobody supplies a committed carry, so that no block can be anchored.
 func (m *Machine) stranded(v *View) bool {
 	return m.requests.unsupplied > m.lateBlock()+beyondLuck && v.Set.Has(m.cfg.Self)
 }

@@ -61,7 +61,7 @@ func TestAnUnstartedKeySitsOutEveryAnchoredHeight(t *testing.T) {
 	}
 }
 
-func TestOnlyBlocksOnACarryThatNobodySuppliesAskForAFork(t *testing.T) {
+func TestBlocksOnACarryThatNobodySuppliesAskForAFork(t *testing.T) {
 	r := newRig(t, signer.Marks{})
 	blocks := func(count int, want anchor.Need) {
 		t.Helper()
@@ -80,4 +80,16 @@ func TestOnlyBlocksOnACarryThatNobodySuppliesAskForAFork(t *testing.T) {
 	blocks(5, anchor.NeedFork)
 	r.LacksCarry = false
 	blocks(1, "")
+}
+
+func TestAHaltOnACarryThatNobodySuppliesCountsOnlyWithAQuorum(t *testing.T) {
+	r := newRig(t, signer.Marks{})
+	r.LacksCarry = true
+	status := wire.Message{Status: &wire.Status{Height: r.Head.Height, Voting: true}}
+	r.pass(2*time.Minute, status, 1)
+	r.expectNeed("")
+	r.pass(40*time.Second, status, 1, 2)
+	r.expectNeed("")
+	r.pass(15*time.Second, status, 1, 2)
+	r.expectNeed(anchor.NeedFork)
 }
