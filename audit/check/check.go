@@ -101,6 +101,7 @@ func Run(r *record.Record, options Options) *Report {
 	a.checkAttempts()
 	a.checkRenewals()
 	a.checkCustody()
+	a.checkWords()
 	a.checkArchives(options.Gone)
 	a.checkOrphans(h)
 	// Older nodes had other rules for a full queue.

@@ -37,6 +37,9 @@ func (a *audit) checkCoverage(options Options) {
 			"renewals", "moments with a third of the stake recovering", "carries offered without custody", "carries offered with custody",
 			"cancels that had to win", "pending receipts with the reason overdraft")
 	}
+	if a.Version > 3 {
+		wanted = append(wanted, "words of custody")
+	}
 	if a.Counts["faults: "+record.Surge] > 0 && a.Version > 2 {
 		wanted = append(wanted, "refusals with advice", "pending receipts with the reason given_up", "surges that had to be worked off")
 	}

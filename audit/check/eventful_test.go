@@ -12,14 +12,14 @@ import (
 
 // eventful loads a real run with a fallback, three halts, a surge, a liar, a summary and an archive, from
 // `audit local -seed 58 -duration 15s -lying 5s -rate 10`.
-func eventful(t *testing.T) *record.Record { return load(t, "testdata/record-v3.json.gz") }
+func eventful(t *testing.T) *record.Record { return load(t, "testdata/record-v4.json.gz") }
 
 func TestEventfulRecordPasses(t *testing.T) {
 	report := Run(eventful(t), Options{MinResets: 2})
 	if len(report.Violations) > 0 {
 		t.Error(report.Violations)
 	}
-	for _, name := range []string{"blocks that were not carried", "payments that the fallback had to keep in order", "overloads judged", "blocks committed beside a liar", "summaries", "receipts from an archive"} {
+	for _, name := range []string{"blocks that were not carried", "payments that the fallback had to keep in order", "overloads judged", "words of custody", "blocks committed beside a liar", "summaries", "receipts from an archive"} {
 		if report.Counts[name] == 0 {
 			t.Error("no", name)
 		}

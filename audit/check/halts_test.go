@@ -63,11 +63,34 @@ func TestDoctoredKeysAndHaltsFail(t *testing.T) {
 		{"custody on another fork", Custody, "no quorum had signed", func(r *record.Record) { r.Carries[4].Code = "" }},
 		{"an anchor that takes no carry", Custody, "refused offer", func(r *record.Record) { lastOf(r.Carries).Code = "bad_proof" }},
 
+		{"a forged word of custody", Custody, "not validly signed", func(r *record.Record) { addWord(r, 1, anchoring(r, 1).Height).Height++ }},
+		{"custody on a fork that is yet to come", Custody, "no reset had opened", func(r *record.Record) { addWord(r, 900, 1) }},
+		{"custody of a block that never was", Custody, "nobody committed", func(r *record.Record) { addWord(r, 1, 9000) }},
+		{"custody on a lower fork after a vote on a higher", Agreement, "and then at", func(r *record.Record) {
+			addVote(r, spec.Vote{Position: spec.Position{Fork: 2, Height: 900, Step: spec.Prevote}})
+			addWord(r, 1, anchoring(r, 1).Height)
+		}},
+
 		{"a summary that forgets a removal", Summaries, "adds up to", func(r *record.Record) {
 			renewal := spec.Registration{}
 			r.Aged.Given[9].Registration, r.Aged.Served[9].Registration = &renewal, &renewal
 		}},
 	})
+}
+
+func TestTrueWordOfCustodyPasses(t *testing.T) {
+	r := eventful(t)
+	addWord(r, 1, anchoring(r, 1).Height)
+	if found := Run(r, Options{}).Violations; len(found) > 0 {
+		t.Error(found)
+	}
+}
+
+func addWord(r *record.Record, fork, height uint64) *record.Word {
+	word := spec.Custodian{Key: forger.Key(), Height: height}
+	word.Signature = forger.Sign(word.Digest(r.Genesis.ChainID(), fork))
+	r.Words = append(r.Words, record.Word{Custodian: word, Fork: fork, Message: len(r.Votes), Seen: r.End})
+	return lastOf(r.Words)
 }
 
 // tried is one of the calls made with a joiner's token.

@@ -98,23 +98,3 @@ func (a *audit) removals() map[spec.Hash]record.Time {
 	}
 	return removed
 }
-
-// checkCustody wants a carry anchored with a quorum's word that they hold it, and only then.
-func (a *audit) checkCustody() {
-	for i, offer := range a.Carries {
-		holders := map[spec.Hash]bool{}
-		for _, c := range offer.Custodians {
-			holders[c.Key] = c.Height >= offer.Block.Height && spec.Verify(c.Key, c.Digest(a.chain, offer.Block.Fork), c.Signature)
-		}
-		switch held, taken := offer.Set.Quorum(holders), offer.Code == ""; {
-		case taken && !held:
-			a.violate(Custody, "the anchor took offer %d of a carry, which no quorum had signed that it holds", i)
-		case held && !taken:
-			a.violate(Custody, "the anchor refused offer %d of a carry, which a quorum holds, with %q", i, offer.Code)
-		case held:
-			a.count("carries offered with custody")
-		default:
-			a.count("carries offered without custody")
-		}
-	}
-}

@@ -12,6 +12,9 @@ const (
 	workerWait = 2 * record.Second
 	// recovery is what the end of a surge may take, beyond the time for blocks to take its backlog at half their limit.
 	recovery = 15 * record.Second
+	// A node holds mostRivals for one nonce, and takes rivalsABlock between blocks.
+	mostRivals   = 8
+	rivalsABlock = 1024
 )
 
 // checkOverload wants a 429 only past a limit and with true advice, other calls left alone, and an overload that ends.
@@ -21,17 +24,27 @@ func (a *audit) checkOverload(h health) {
 			a.violate(Overload, "%s refused a %s as overloaded, though the audit stays far under that rate", a.who(p.Call), p.Kind)
 		}
 	}
-	judged := map[record.Call]bool{} // For what is slow to work out, one refusal a second speaks for each node.
+	// A cause is slow to work out, so in each second one refusal of each kind speaks for a node.
+	type sample struct {
+		node        int
+		second      record.Time
+		next, rival bool
+	}
+	judged := map[sample]bool{}
 	for _, r := range a.Receipts {
 		payment, valid := a.sent[r.ID]
 		if r.Code != record.OverloadedCode || r.Answered-r.Asked >= workerWait || !valid {
 			continue
 		}
 		a.checkAdvice(r, payment)
-		second := record.Call{Node: r.Node, Answered: r.Answered / record.Second}
-		if !judged[second] && a.rivals[slot{payment.From, payment.Nonce}] == 1 {
-			judged[second] = true
-			a.checkRefusedAsFull(h, r, payment)
+		kind := sample{r.Node, r.Answered / record.Second, a.nextInLine(r.Call, payment), a.rivals[slot{payment.From, payment.Nonce}] > 1}
+		if judged[kind] {
+			continue
+		}
+		judged[kind] = true
+		crowded := a.checkCause(h, r, payment)
+		if crowded {
+			a.checkStillCommits(h, r)
 		}
 	}
 	for _, fault := range a.Faults {
@@ -63,23 +76,33 @@ func (a *audit) finalAt(call record.Call, at slot) bool {
 	return used && steady && poll.Ready && poll.FinalHeight >= user.height
 }
 
-func (a *audit) checkRefusedAsFull(h health, r record.Receipt, payment spec.Payment) {
-	if a.diskShort(r.Call) {
-		return
-	}
-	a.count("overloads judged")
-	ahead := payment.Nonce // of its sender's next, at most
-	for ahead > 0 && a.finalAt(r.Call, slot{payment.From, payment.Nonce - ahead}) {
-		ahead--
-	}
+// checkCause wants a cause for a refusal, and says whether that can only be a crowded queue.
+func (a *audit) checkCause(h health, r record.Receipt, payment spec.Payment) (crowded bool) {
 	// A node that has been away may not have seen the blocks that empty its queue.
 	since := r.Asked
 	if !h.whole(r.Node, r.Asked-commitBound, r.Answered) {
 		since -= 3 * commitBound
 	}
-	if waiting := a.mostWaiting(since, r.Answered); waiting+int(ahead) < a.queueLimit() {
-		a.violate(Overload, "%s refused %v as overloaded, with at most %d payments waiting", a.who(r.Call), r.ID, waiting)
+	rivals := a.rivals[slot{payment.From, payment.Nonce}]
+	if a.diskShort(r.Call) || rivals > mostRivals || rivals > 1 && a.contested.between(since, r.Answered) > rivalsABlock {
+		return false
 	}
+	a.count("overloads judged")
+	switch waiting, limit := a.mostWaiting(since, r.Answered), a.Genesis.QueueLimit(); {
+	case waiting < limit/2:
+		a.violate(Overload, "%s refused %v as overloaded, with at most %d payments waiting", a.who(r.Call), r.ID, waiting)
+	case waiting < limit && a.nextInLine(r.Call, payment):
+		a.violate(Overload, "%s refused %v, its sender's next, with room for %d more", a.who(r.Call), r.ID, limit-waiting)
+	}
+	return true
+}
+
+// nextInLine says whether the node knew every lower nonce of the sender to be used.
+func (a *audit) nextInLine(call record.Call, payment spec.Payment) bool {
+	return payment.Nonce == 0 || a.finalAt(call, slot{payment.From, payment.Nonce - 1})
+}
+
+func (a *audit) checkStillCommits(h health, r record.Receipt) {
 	end, next := r.Answered+commitBound, never
 	if i := slices.IndexFunc(a.fills, func(f fill) bool { return f.at > r.Answered && f.payments > 0 }); i >= 0 {
 		next = a.fills[i].at

@@ -16,7 +16,16 @@ func TestDoctoredQueuesFail(t *testing.T) {
 			addAnswer(r, record.Call{Asked: r.Start + record.Second, Answered: r.Start + record.Second}, "", record.OverloadedCode)
 		}},
 		{"429 long after the ballast expired", Overload, "payments waiting", func(r *record.Record) { addAnswer(r, calm(r), "", record.OverloadedCode) }},
-		{"429 with a queue that was not full", Overload, "payments waiting", func(r *record.Record) { r.Ballast = r.Ballast[:len(r.Ballast)/4] }},
+		{"429 with a queue that was under half full", Overload, "payments waiting", func(r *record.Record) { holdBallast(r, 12_000) }},
+		{"429 for a next nonce while there is room", Overload, "its sender's next", func(r *record.Record) {
+			holdBallast(r, 20_000)
+			refusal := *advised(r)
+			refusal.ID, refusal.Advice = plainPending(r).ID, nil
+			r.Receipts = append(r.Receipts, refusal)
+		}},
+		{"429 for one of two rivals", Overload, "payments waiting", func(r *record.Record) {
+			r.Receipts = append(r.Receipts, record.Receipt{Call: calm(r), Receipt: spec.Receipt{ID: r.Cancels[0].Newer}, Code: record.OverloadedCode})
+		}},
 		{"a read refused in a storm of posts", Overload, "refused a read", func(r *record.Record) { addProbe(r, calm(r), record.Read, record.OverloadedCode, "") }},
 		{"429 with no nonce", Overload, "did not say", func(r *record.Record) { advised(r).Advice.SendFirst = nil }},
 		{"429 with no time", Overload, "did not say", func(r *record.Record) { advised(r).Advice.RetryAfterMS = 0 }},
@@ -62,6 +71,14 @@ func TestDoctoredQueuesFail(t *testing.T) {
 
 func surge(r *record.Record) *record.Fault {
 	return find(r.Faults, func(f record.Fault) bool { return f.Kind == record.Surge })
+}
+
+// holdBallast has the node refuse all but so many payments of the ballast.
+func holdBallast(r *record.Record, held int) {
+	for i, b := range r.Ballast {
+		r.Ballast[i].Refused = b.Payments - min(held, b.Payments)
+		held -= min(held, b.Payments)
+	}
 }
 
 func advised(r *record.Record) *record.Receipt {

@@ -13,12 +13,30 @@ const lingering = 5 * record.Second
 
 // queueView is what the record shows of the payments that waited.
 type queueView struct {
-	firstPost map[spec.Hash]record.Time
-	rivals    map[slot]int
-	placedAt  map[slot]record.Time // when clients first saw a block use the nonce
-	fills     []fill
-	// arrived and gone list, in order, when each valid payment first could be in a queue, and last.
-	arrived, gone []record.Time
+	firstPost      map[spec.Hash]record.Time
+	rivals         map[slot]int
+	placedAt       map[slot]record.Time // when clients first saw a block use the nonce
+	fills          []fill
+	all, contested stays // of the valid payments, and of those that have a rival
+}
+
+// stays lists, in order, when each of some payments first could be in a queue, and last.
+type stays struct{ arrived, gone []record.Time }
+
+func (s *stays) add(arrived, gone record.Time) {
+	s.arrived, s.gone = append(s.arrived, arrived), append(s.gone, max(arrived, gone))
+}
+
+func (s *stays) sort() {
+	slices.Sort(s.arrived)
+	slices.Sort(s.gone)
+}
+
+// between counts the stays that overlap two moments.
+func (s *stays) between(from, to record.Time) int {
+	arrived, _ := slices.BinarySearch(s.arrived, to+1)
+	gone, _ := slices.BinarySearch(s.gone, from)
+	return arrived - gone
 }
 
 // fill is a batch, as clients first saw it in a block.
@@ -48,17 +66,22 @@ func (a *audit) findQueues() {
 			}
 		}
 	}
+	for _, p := range a.sent {
+		a.rivals[slot{p.From, p.Nonce}]++
+	}
 	for id, p := range a.sent {
 		at := slot{p.From, p.Nonce}
-		a.rivals[at]++
 		left := a.sweptAfter(record.Time(p.Expires) * record.Second)
 		if user, used := a.usedBy[at]; used {
 			left = min(left, a.sweptAfter(a.anchoredAt(user.height)))
 		}
-		a.arrived, a.gone = append(a.arrived, a.firstPost[id]), append(a.gone, max(left, a.firstPost[id]))
+		a.all.add(a.firstPost[id], left)
+		if a.rivals[at] > 1 {
+			a.contested.add(a.firstPost[id], left)
+		}
 	}
-	slices.Sort(a.arrived)
-	slices.Sort(a.gone)
+	a.all.sort()
+	a.contested.sort()
 }
 
 func (a *audit) addFill(batch spec.Batch, at record.Time) {
@@ -87,23 +110,18 @@ func (a *audit) anchoredAt(height uint64) record.Time {
 
 // mostWaiting is an upper bound on what one node held between two moments. Nodes hand payments to each other, so it counts all posts.
 func (a *audit) mostWaiting(from, to record.Time) int {
-	arrived, _ := slices.BinarySearch(a.arrived, to+1)
-	gone, _ := slices.BinarySearch(a.gone, from)
-	waiting := arrived - gone
+	waiting := a.all.between(from, to)
 	for _, b := range a.Ballast {
 		if b.At <= to && a.sweptAfter(b.Expires) >= from {
-			waiting += b.Payments
+			waiting += b.Payments - b.Refused
 		}
 	}
 	return waiting
 }
 
-// queueLimit is how many payments may wait at a node.
-func (a *audit) queueLimit() int { return min(max(1<<17, 2*int(a.Genesis.MaxBatch)), 1<<18) }
-
 // crowded says whether a queue may have been half full between two moments.
 func (a *audit) crowded(from, to record.Time) bool {
-	return a.mostWaiting(from, to) >= a.queueLimit()/2
+	return a.mostWaiting(from, to) >= a.Genesis.QueueLimit()/2
 }
 
 // busy says whether a batch was over half full between two moments.

@@ -7,14 +7,23 @@ import (
 	"harbor.example/audit/spec"
 )
 
-// leastHalt is the 3 s without a block after which a validator may ask for a fork, less the time that a block takes to reach a client.
-const leastHalt = 2500
+const (
+	// toClient is the time that a block may take to reach a client.
+	toClient = record.Second / 2
+	// lostCarry is how long a carry may go unsupplied before validators ask for a fork.
+	lostCarry = 53 * record.Second
+)
+
+func (a *audit) epoch() record.Time { return record.Time(a.Genesis.Epoch.Milliseconds()) }
+
+// leastHalt is the time without a block after which a validator may ask for a fork.
+func (a *audit) leastHalt() record.Time { return max(a.epoch()/4, 3*record.Second) }
 
 func isRenewal(e record.Entry) bool {
 	return e.Registration != nil && e.Registration.Imposed() && e.Registration.Key == spec.Hash{}
 }
 
-// checkRenewals wants a new fork when lost records halt the chain, and no renewal on a chain that commits.
+// checkRenewals wants a new fork when lost records halt the chain, and no renewal on a chain that commits, unless its carry is lost.
 func (a *audit) checkRenewals() {
 	for i, entry := range a.Log {
 		if !isRenewal(entry) {
@@ -25,14 +34,14 @@ func (a *audit) checkRenewals() {
 		if now.Checkpoint.Cursor != now.Posted-1 {
 			a.violate(Renewals, "entry %d is a renewal, though a registration was waiting", i)
 		}
-		if !a.haltedSince(now.Checkpoint, entry.Seen) {
+		if !a.haltedSince(now.Checkpoint, entry.Seen) && !a.carryLost(now) {
 			a.violate(Renewals, "entry %d is a renewal, though blocks had come without a pause since the checkpoint", i)
 		}
 	}
 	if !a.FaultsKnown || a.Version < 3 {
 		return
 	}
-	bound := 3 * record.Time(a.Genesis.Epoch.Milliseconds())
+	bound := 3 * a.epoch()
 	for t := a.Start; t+bound <= a.End; t += step {
 		terms := a.termsAt(t)
 		set := a.log.Set(max(terms.Checkpoint.Cursor, terms.Cutoff))
@@ -47,19 +56,28 @@ func (a *audit) checkRenewals() {
 	}
 }
 
+// carryLost says whether a fork had been open for long enough, with nothing anchored past its fork block's tip.
+func (a *audit) carryLost(now moment) bool {
+	if now.Fork == 0 {
+		return false
+	}
+	reset := a.resets[now.Fork-1]
+	return now.Checkpoint.Tip == reset.Checkpoint.Tip && now.Seen >= reset.Absent+lostCarry
+}
+
 // haltedSince says whether clients saw a pause in the blocks, from a checkpoint's own until some time.
 func (a *audit) haltedSince(checkpoint spec.Header, until record.Time) bool {
-	last := a.Start
+	last, pause := a.Start, a.leastHalt()-toClient
 	if i := slices.IndexFunc(a.Blocks, func(b record.Block) bool { return b.Hash == checkpoint.Hash() }); i >= 0 {
 		last = a.Blocks[i].Answered
 	}
 	for _, commit := range a.commitTimes() {
-		if commit.at >= until || commit.at >= last+leastHalt {
+		if commit.at >= until || commit.at >= last+pause {
 			break
 		}
 		last = max(last, commit.at)
 	}
-	return until >= last+leastHalt
+	return until >= last+pause
 }
 
 // recoveringThroughout lists the nodes that were under no fault, and said in every poll that they were recovering.

@@ -89,8 +89,10 @@ func (a *audit) checkCertificate(t tally, c spec.Certificate) {
 // checkForkOrder holds the second half of the first promise. The record has each
 // signature where it first arrived, so one that is merely sent again doesn't count.
 func (a *audit) checkForkOrder() {
+	signed := slices.Concat(a.Votes, a.wordsAsVotes())
+	slices.SortStableFunc(signed, func(x, y record.Vote) int { return x.Message - y.Message })
 	highest := map[spec.Hash]record.Vote{}
-	for _, vote := range a.Votes {
+	for _, vote := range signed {
 		top := highest[vote.Signer]
 		switch {
 		case vote.Relayed, a.lied(vote.Signer, vote.Seen):

@@ -16,6 +16,10 @@ var ErrMalformed = errors.New("malformed message")
 type Message struct {
 	Votes    []spec.Vote    `json:"votes"`
 	Proposal *spec.Proposal `json:"proposal"`
+	Status   struct {
+		Fork    uint64          `json:"fork"`
+		Custody *spec.Custodian `json:"custody"` // with no key, since it is the sender's
+	} `json:"status"`
 	// Certificates are gathered from anywhere in the message.
 	Certificates []spec.Certificate `json:"certificates"`
 }
@@ -32,7 +36,7 @@ func parse(data []byte) (m Message, err error) {
 		return m, errors.Join(fmt.Errorf("%w: not a CBOR map", ErrMalformed), err)
 	}
 	text, err := json.Marshal(map[string]any{
-		"votes": fields["votes"], "proposal": fields["proposal"], "certificates": certificates(fields),
+		"votes": fields["votes"], "proposal": fields["proposal"], "status": fields["status"], "certificates": certificates(fields),
 	})
 	if err == nil {
 		err = json.Unmarshal(text, &m)

@@ -13,8 +13,8 @@ import (
 )
 
 // Version is that of the file format. Version 1 lacks what answers cover, who was posted to, and liars.
-// Version 2 lacks attempts, vigils and a refusal's advice.
-const Version = 3
+// Version 2 lacks attempts, vigils and a refusal's advice. Version 3 lacks words of custody, and how much ballast was refused.
+const Version = 4
 
 // Time is Unix milliseconds on the recorder's clock. No other machine's clock orders anything.
 type Time int64
@@ -80,6 +80,7 @@ type Record struct {
 	Ballast  []Ballast
 
 	Votes        []Vote
+	Words        []Word
 	Certificates []spec.Certificate
 	Headers      []spec.Header
 	BatchHeaders []spec.BatchHeader
@@ -160,10 +161,11 @@ type Cancel struct {
 	Older, Newer spec.Hash
 }
 
-// Ballast is a post of payments behind a gap that never closes. They only fill a queue, so Sent has just the last.
+// Ballast is a post of payments behind a gap that never closes. They only fill a queue, so Sent has just the first and the last.
 type Ballast struct {
 	At, Expires Time
 	Payments    int
+	Refused     int
 }
 
 // Posting is a post as it left, since a node may hold payments whose answer was lost.
@@ -341,6 +343,14 @@ type Vote struct {
 	Signer  spec.Hash
 	Relayed bool // it came from a node other than the signer
 	Message int  // rises with each message from one node
+	Seen    Time
+}
+
+// Word is a node's signature that it has custody of a carry, as it first arrived in that node's status.
+type Word struct {
+	spec.Custodian
+	Fork    uint64
+	Message int // counted with that node's votes
 	Seen    Time
 }
 

@@ -39,6 +39,10 @@ func (r *Recorder) addMessage(m guest.Message, arrival record.Vote) {
 		arrival.Vote = vote
 		addOnce(r, vote, &r.record.Votes, arrival)
 	}
+	if custody := m.Status.Custody; custody != nil {
+		custody.Key = arrival.Signer
+		addOnce(r, *custody, &r.record.Words, record.Word{Custodian: *custody, Fork: m.Status.Fork, Message: arrival.Message, Seen: arrival.Seen})
+	}
 	for _, c := range m.Certificates {
 		addOnce(r, fmt.Sprint(c.Vote(), c.Signers), &r.record.Certificates, c)
 	}

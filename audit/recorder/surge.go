@@ -14,10 +14,8 @@ const (
 	maxSurge    = 20_000
 	surgeLength = 10 * time.Second
 
-	// The ballast is a quarter more than a small chain's queue holds.
 	ballastWallets = 8
-	ballastPosts   = 5
-	maxBinary      = 4096
+	ballastPost    = 1024
 	calmBallast    = 10 * time.Second
 )
 
@@ -73,30 +71,44 @@ func (r *Recorder) surge(ctx, after context.Context, p *payer) {
 	}
 }
 
-// postBallast does as clients who send long chains, but never the nonces below first.
+// postBallast does as clients who send long chains, but never the nonces below first. It sends a quarter more than a queue holds.
 func (r *Recorder) postBallast(ctx context.Context, node int, first uint64, life time.Duration) {
 	last := len(r.wallets) - 1
 	expires := uint64(time.Now().Add(life).Unix())
 	for _, wallet := range r.wallets[last-ballastWallets : last] {
 		r.tasks.Go(func() {
-			payments, ids := make([]spec.Payment, ballastPosts*maxBinary), make([]spec.Hash, ballastPosts*maxBinary)
+			payments := make([]spec.Payment, r.Net.Genesis.QueueLimit()*5/4/ballastWallets)
 			for i := range payments {
 				payments[i] = spec.Payment{From: wallet.Key(), To: r.wallets[0].Key(), Amount: 1, Nonce: first + uint64(i), Expires: expires}
-				ids[i] = payments[i].Digest(r.Chain)
-				payments[i].Signature = wallet.Sign(ids[i])
+				payments[i].Signature = wallet.Sign(payments[i].Digest(r.Chain))
 			}
-			sample := ids[maxBinary-1]
-			for post := range slices.Chunk(payments, maxBinary) {
-				add(r, &r.record.Ballast, record.Ballast{At: record.Now(), Expires: record.Time(expires) * record.Second, Payments: maxBinary})
-				r.noteSent(post[maxBinary-1], node, true)
-				if answers := r.exchange(ctx, node, post, ids[:maxBinary], true); answers != nil {
-					add(r, &r.record.Receipts, answers[maxBinary-1])
-				}
-				ids = ids[maxBinary:]
+			for post := range slices.Chunk(payments, ballastPost) {
+				r.postUnlisted(ctx, node, post)
 			}
 			for time.Now().Unix() < int64(expires) && Sleep(ctx, 500*time.Millisecond) {
-				_, _ = r.askReceipt(ctx, node, sample, "") // to see it given up
+				_, _ = r.askReceipt(ctx, node, payments[ballastPost-1].Digest(r.Chain), "") // to see it given up
 			}
 		})
+	}
+}
+
+// postUnlisted records how many payments of a post were refused, but only its first and its last.
+func (r *Recorder) postUnlisted(ctx context.Context, node int, post []spec.Payment) {
+	ballast := record.Ballast{At: record.Now(), Expires: record.Time(post[0].Expires) * record.Second, Payments: len(post)}
+	ids := make([]spec.Hash, len(post))
+	for i, p := range post {
+		ids[i] = p.Digest(r.Chain)
+	}
+	r.noteSent(post[0], node, true)
+	r.noteSent(post[len(post)-1], node, true)
+	answers := r.exchange(ctx, node, post, ids, true)
+	for _, answer := range answers {
+		if answer.Code != "" {
+			ballast.Refused++
+		}
+	}
+	add(r, &r.record.Ballast, ballast)
+	if answers != nil {
+		add(r, &r.record.Receipts, answers[0], answers[len(post)-1])
 	}
 }

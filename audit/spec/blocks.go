@@ -25,6 +25,9 @@ func (g *Genesis) ChainID() Hash {
 		uint64(g.Time.UnixMilli()), uint64(g.Epoch), uint64(g.BlockInterval), g.Fee, g.MaxValidators, g.MaxBatch)
 }
 
+// QueueLimit is how many of its clients' payments a node holds.
+func (g *Genesis) QueueLimit() int { return min(max(8*int(g.MaxBatch), 1<<15), 1<<18) }
+
 // Batch is the batch that the ledger starts with.
 func (g *Genesis) Batch() BatchHeader {
 	return BatchHeader{Parent: g.ChainID(), Time: uint64(g.Time.UnixMilli()), LedgerRoot: g.LedgerRoot}
