@@ -24,7 +24,12 @@ func TestDoctoredKeysAndHaltsFail(t *testing.T) {
 			find(r.Log, func(e record.Entry) bool { return e.Started != nil }).Started = &spec.Hash{1}
 		}},
 		{"a joiner that is taken for recovering", Liveness, "never lost its disk", func(r *record.Record) {
-			find(r.Polls, func(p record.Poll) bool { return p.Node == len(r.Nodes)-1 && p.Up }).Recovering = true
+			r.Polls = append(r.Polls, joinerRecovering(r, 0))
+		}},
+		{"a joiner that is ready and recovering before its first start", Liveness, "never lost its disk", func(r *record.Record) {
+			poll := joinerRecovering(r, -step)
+			poll.Ready = true
+			r.Polls = append(r.Polls, poll)
 		}},
 		{"a stall after a cold joiner's fork block", Liveness, "committed in 10 s", func(r *record.Record) {
 			started := find(r.Faults, func(f record.Fault) bool { return f.Kind == record.Killed }).To
@@ -76,6 +81,23 @@ func TestDoctoredKeysAndHaltsFail(t *testing.T) {
 			r.Aged.Given[9].Registration, r.Aged.Served[9].Registration = &renewal, &renewal
 		}},
 	})
+}
+
+func TestNewKeyMayBeRecoveringUntilItHasReadTheLog(t *testing.T) {
+	r := eventful(t)
+	poll := joinerRecovering(r, -step)
+	next := slices.IndexFunc(r.Polls, func(p record.Poll) bool { return p.Node == poll.Node && p.Asked > poll.Asked })
+	r.Polls = slices.Insert(r.Polls, next, poll)
+	if found := Run(r, Options{}).Violations; len(found) > 0 {
+		t.Error(found)
+	}
+}
+
+// joinerRecovering is a poll of the joiner, this long after the log showed its first start.
+func joinerRecovering(r *record.Record, after record.Time) record.Poll {
+	node := len(r.Nodes) - 1
+	at := find(r.Log, func(e record.Entry) bool { return e.Started != nil && *e.Started == r.Nodes[node] }).Seen + after
+	return record.Poll{Call: record.Call{Node: node, Asked: at, Answered: at}, Up: true, Recovering: true}
 }
 
 func TestTrueWordOfCustodyPasses(t *testing.T) {

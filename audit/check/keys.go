@@ -41,6 +41,13 @@ func (a *audit) checkFirstStarts() {
 	}
 }
 
+// awaitsFirstRecord says whether a new key's node may not yet have read that it is new, and so takes its missing record for a lost one.
+func (a *audit) awaitsFirstRecord(poll record.Poll) bool {
+	return !poll.Ready && slices.ContainsFunc(a.Log, func(e record.Entry) bool {
+		return e.Started != nil && *e.Started == a.Nodes[poll.Node] && e.Seen > poll.Asked
+	})
+}
+
 func (a *audit) countFirstStart(key spec.Hash, terms spec.Terms) {
 	a.count("first starts")
 	if terms.Fork > terms.Checkpoint.Fork && overAThird(a.log.Set(terms.Cutoff), map[spec.Hash]bool{key: true}) {

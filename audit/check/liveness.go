@@ -66,7 +66,7 @@ func (a *audit) checkWholeNodes(h health) {
 	for _, s := range slices.Concat(a.spells...) {
 		for _, poll := range s {
 			since := poll.Asked - commitBound
-			if poll.Recovering && !a.mayHaveLostDisk(poll.Node, a.Start, poll.Answered) {
+			if poll.Recovering && !a.mayHaveLostDisk(poll.Node, a.Start, poll.Answered) && !a.awaitsFirstRecord(poll) {
 				a.violate(Liveness, "%s was recovering, though it had never lost its disk", a.who(poll.Call))
 				break
 			}
