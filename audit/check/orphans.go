@@ -161,17 +161,29 @@ func (a *audit) debts(run stranded, kept map[spec.Hash]bool) (debts map[spec.Has
 	for _, id := range line {
 		block, listed := run.batches[id]
 		holders := a.holders(block, run.parting.Answered)
-		// A signer of the old fork that missed the block may still hold its payments as offers.
-		signers := a.log.Set(a.headers[block.Hash].SetCursor)
-		inReach := slices.ContainsFunc(signers, func(v spec.Validator) bool { return !holders[v.Key] && a.node(v.Key) >= 0 })
+		reset := a.resets[block.Fork].Absent
 		for _, p := range a.batches[id].Payments {
 			_, included := a.outcomes[p.ID]
 			excused[p.From] = excused[p.From] || !included && p.ExpiredAt(uint64(a.End))
-			sealed := listed && !inReach && len(posts[p.Payment]) > 0 && !slices.ContainsFunc(posts[p.Payment], func(post record.Posting) bool {
-				return post.At >= a.resets[block.Fork].Absent || !holders[a.Nodes[post.Node]]
+			sealed := listed && len(posts[p.Payment]) > 0 && !slices.ContainsFunc(posts[p.Payment], func(post record.Posting) bool {
+				return post.At >= reset || !holders[a.Nodes[post.Node]] || !a.onlyInReach(holders, post.At-step, reset)
 			})
 			debts[p.ID] = owed{len(debts), sealed}
 		}
 	}
 	return debts, excused
+}
+
+// onlyInReach says whether every node but these is known to have been dead or cut off between two moments.
+// A run goes to all nodes, so any other that missed the block may still hold its payments.
+func (a *audit) onlyInReach(nodes map[spec.Hash]bool, from, to record.Time) bool {
+	for node, key := range a.Nodes {
+		away := func(f record.Fault) bool {
+			return f.Node == node && (f.Kind == record.CutOff || f.Kind == record.Killed) && f.From <= from && f.To >= to
+		}
+		if !nodes[key] && !slices.ContainsFunc(a.Faults, away) {
+			return false
+		}
+	}
+	return true
 }
