@@ -56,3 +56,14 @@ The 11 traces that changed have two causes. Votes are now read before a ping or 
 `propose.go` and the views that `startup`, `reset` and `registrations` are given make up a third of the methods that remain. About a dozen methods only forward a call. Inlining them would lower the count and teach nothing.
 
 One load seed seemed to change at the first step. It failed both before and after, and its report printed a pointer.
+
+## A fresh reader
+
+A model that had not seen the project was given the README and 20 minutes. From five pages it outlined correctly how a payment reaches a block, what happens in overload and what a joiner does, and it named a file for each step. It then checked itself against the code.
+
+| It got wrong, or could not find | Mended |
+|---|---|
+| Five steps had no file in the architecture's tables: witnesses, the choice of route, a first start, later verifying, and signing custody | Rows added |
+| It took a queue for eight batches. With the default `max_batch` it is half of one. | The number comes first |
+| The manual left out that owners' stakes are capped, when a chain turns quiet again, when a joiner begins to verify, and the 429 for a full disk | A clause each |
+| "Level with the chain", "the signing set" and "17 times" meant nothing to it | Reworded |
