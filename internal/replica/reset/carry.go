@@ -217,7 +217,16 @@ func (m *Machine) refreshRoute() {
 // descendants, and so on. Of one that it has given up, it still takes the batches that are here.
 func (m *Machine) findRoute(withOptional bool) (r route) {
 	end, oldest := m.in.Head.Tip, m.Origin().Fork
+	// A higher certificate overrules the batches that it parts from, even if it came too late to be waited for.
+	// Otherwise each voter could be left insisting on a branch of its own.
+	higher := map[uint64][]chain.Hash{}
+	overruled := func(ref chain.BatchRef) bool {
+		return slices.ContainsFunc(higher[ref.Seq], func(id chain.Hash) bool { return id != ref.ID })
+	}
 	extend := func(cert *chain.Certificate, path []chain.BatchRef) {
+		if i := slices.IndexFunc(path, overruled); i >= 0 {
+			path = path[:i]
+		}
 		if len(path) == 0 {
 			return
 		}
@@ -237,6 +246,9 @@ func (m *Machine) findRoute(withOptional bool) (r route) {
 		}
 		switch here := missing.ID.IsZero(); {
 		case o.optional && !withOptional:
+			for _, ref := range path {
+				higher[ref.Seq] = append(higher[ref.Seq], ref.ID)
+			}
 			if !here {
 				r.spare = append(r.spare, spare{o.Certificate, missing})
 			}

@@ -190,3 +190,28 @@ func TestRivalsAtOnePositionGiveOneTargetInAnyOrder(t *testing.T) {
 		t.Errorf("%d orders gave %d targets", rivals, len(targets))
 	}
 }
+
+func TestALateRivalFreesOnlyTheBatchesThatItPartsFrom(t *testing.T) {
+	r := newRig(t)
+	r.idle(5)
+	var headers []chain.BatchHeader
+	var cert *chain.Certificate
+	for length := 1; length <= lateTargets; length++ {
+		headers, cert = r.run(length, 1)
+		r.learn(headers, true)
+		r.Keep(cert)
+	}
+	shared, parting := headers[2].Ref(), headers[3]
+	parting.Time++
+	rival := *cert
+	rival.Header.Height, rival.Header.Tip = cert.Header.Height+1, parting.Ref()
+	r.learn([]chain.BatchHeader{parting}, true)
+	r.Keep(&rival)
+
+	r.expectFresh(Refuse, "before the shared batches are carried")
+	r.commit(shared)
+	r.expectFresh(Accept, "with only overruled batches left")
+	if r.JudgeCarry(chain.Header{Carrying: true, Tip: parting.Ref()}) != Accept {
+		t.Error("it refuses the rival, which another voter may insist on")
+	}
+}
