@@ -56,7 +56,7 @@ The promises assumed that under a third of a discarded set is faulty, though rep
 | drips them into the fallback | Each bought back 100 ms. | The same credit | 15 s |
 | commits an invalid batch before the deadline | Its followers stopped, and they were the new set. | A node stops only once such a batch is anchored. | 0 s |
 
-A fifth way had passed by the luck of one seed, until a change to the pool moved the dice. Rival certificates at one position were ordered by arrival, so four validators split two and two, and refused each other's carries for 200 blocks, until the test ended. The tip's number and hash now break the tie; the unit test had given 10 targets for 10 orders. The same split was possible once the late targets were used up: in the machine's rig, each of four voters accepted only its own branch. So a higher certificate now overrules the batches that it parts from, even if it is too late to be waited for. Accepting any certified branch was rejected, since a lower round's prevote quorum could then revoke a receipt. Still open, by reading: eight higher certificates whose headers are hidden can crowd that rival out of what a node keeps.
+A fifth way had passed by the luck of one seed, until a change to the pool moved the dice. Rival certificates at one position were ordered by arrival, so four validators split two and two, and refused each other's carries for 200 blocks, until the test ended. The tip's number and hash now break the tie; the unit test had given 10 targets for 10 orders. The same split was possible once the late targets were used up: in the machine's rig, each of four voters accepted only its own branch. So a higher certificate now overrules the batches that it parts from, even if it is too late to be waited for. Accepting any certified branch was rejected, since a lower round's prevote quorum could then revoke a receipt. A third form was then reproduced in the simulator: eight higher certificates with hidden batches filled every place but that of a node's own best commit, so it never fetched its peers' rivals. It now spends every other turn of its spare download on a better commit that a proposer has carried to. Payments are held up for 29 s there.
 
 A fixed credit was rejected by arithmetic: 800 honest batches over a link of 13 Mbit/s need 70 s of it, and 3,600 need five minutes.
 

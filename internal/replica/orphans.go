@@ -131,6 +131,11 @@ func (r *Replica) learnOrphan(cert *chain.Certificate) {
 	}
 }
 
+func (r *Replica) learnProposedOrphan(cert *chain.Certificate) {
+	r.learnOrphan(cert)
+	r.orphans.Proposed(cert)
+}
+
 // ledgerAtTip reports that the pool has been pruned of all that the head settles, and of nothing else.
 func (r *Replica) ledgerAtTip() bool {
 	return r.chain.Published() == r.chain.Head() && r.ledger.RestsAt(r.chain.Head().Tip)

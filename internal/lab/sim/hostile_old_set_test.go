@@ -122,19 +122,27 @@ var oldSetAttacks = map[string]func(*oldSet){
 	"a wrong ledger root": func(o *oldSet) {
 		o.report(o.serve(chain.NewBatch(o.w.chainID, o.tip, o.w.now, nil, chain.Hash{1})).Header.Ref())
 	},
-	"a wrong number":     func(o *oldSet) { o.report(chain.BatchRef{ID: o.extend(1).ID, Seq: math.MaxUint64}) },
-	"a batch not made":   func(o *oldSet) { o.report(chain.BatchRef{ID: chain.Hash{1}, Seq: o.tip.Seq + 1}) },
-	"hidden bodies":      func(o *oldSet) { o.hidden = true; o.report(o.extend(3)) },
-	"a batch dated late": func(o *oldSet) { o.report(o.build(o.tip, o.w.now.Add(30*time.Minute), o.spend()).Header.Ref()) },
-	"a slow drip":        func(o *oldSet) { o.gap = 900 * time.Millisecond; o.report(o.extend(200)) },
-	"a quick drip":       func(o *oldSet) { o.gap = 90 * time.Millisecond; o.report(o.extend(1200)) },
-	"a branch for each node": func(o *oldSet) {
-		shared, branches := o.spend(), map[*node][]chain.Certificate{}
-		for i, n := range o.w.nodesWhere((*node).honest) {
-			rival := o.w.newPaymentFor(payingWallets, o.nonce, longLife).Payment
-			branches[n] = []chain.Certificate{o.certify(o.build(o.tip, o.w.now, shared, rival).Header.Ref(), 100+chain.Height(i%2))}
+	"a wrong number":         func(o *oldSet) { o.report(chain.BatchRef{ID: o.extend(1).ID, Seq: math.MaxUint64}) },
+	"a batch not made":       func(o *oldSet) { o.report(chain.BatchRef{ID: chain.Hash{1}, Seq: o.tip.Seq + 1}) },
+	"hidden bodies":          func(o *oldSet) { o.hidden = true; o.report(o.extend(3)) },
+	"a batch dated late":     func(o *oldSet) { o.report(o.build(o.tip, o.w.now.Add(30*time.Minute), o.spend()).Header.Ref()) },
+	"a slow drip":            func(o *oldSet) { o.gap = 900 * time.Millisecond; o.report(o.extend(200)) },
+	"a quick drip":           func(o *oldSet) { o.gap = 90 * time.Millisecond; o.report(o.extend(1200)) },
+	"a branch for each node": func(o *oldSet) { o.reportBranches(2) },
+	"a branch for each node, under hidden ones": func(o *oldSet) {
+		o.reportBranches(4)
+		var hidden []chain.Certificate
+		for i := range byte(8) {
+			hidden = append(hidden, o.certify(chain.BatchRef{ID: chain.Hash{1 + i}, Seq: o.tip.Seq + 1}, 200+chain.Height(i)))
 		}
-		o.reported = func(to *node) []chain.Certificate { return branches[to] }
+		branchOf, told := o.reported, map[*node]bool{}
+		o.reported = func(to *node) []chain.Certificate {
+			if told[to] {
+				return hidden
+			}
+			told[to] = true
+			return branchOf(to)
+		}
 	},
 	"ever new batches": func(o *oldSet) { o.reportEverMore() },
 	"ever new hidden batches": func(o *oldSet) {
@@ -160,6 +168,16 @@ var oldSetAttacks = map[string]func(*oldSet){
 		}
 		o.w.expect(o.w.nodes[4].process.replica.Status().HeadHeight == cert.Header.Height, "the invalid block was not taken")
 	},
+}
+
+// reportBranches shows each node a batch of its own, certified at one of so many heights.
+func (o *oldSet) reportBranches(heights int) {
+	shared, branches := o.spend(), map[*node][]chain.Certificate{}
+	for i, n := range o.w.nodesWhere((*node).honest) {
+		rival := o.w.newPaymentFor(payingWallets, o.nonce, longLife).Payment
+		branches[n] = []chain.Certificate{o.certify(o.build(o.tip, o.w.now, shared, rival).Header.Ref(), 100+chain.Height(i%heights))}
+	}
+	o.reported = func(to *node) []chain.Certificate { return branches[to] }
 }
 
 func (o *oldSet) reportEverMore() {

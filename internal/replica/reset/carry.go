@@ -43,6 +43,8 @@ type carry struct {
 	credited              uint64
 	givenUp               map[chain.BatchRef]bool
 	timeouts, lateTargets int
+	// crowdedOut is the tip of the last commit that a proposer carried to, and that found no room among the orphans.
+	crowdedOut chain.BatchRef
 }
 
 // A route leads from the head's tip through orphans.
@@ -122,11 +124,18 @@ func (m *Machine) Carry() Progress {
 // were passed over, since an honest voter that holds one will go on refusing blocks that part from it.
 func (m *Machine) Goal() chain.BatchRef {
 	p, c := m.Carry(), &m.carry
-	switch {
-	case p.Held < len(p.Path):
+	turn := int(c.waited / spareTurn)
+	if p.Held < len(p.Path) {
 		return p.Path[len(p.Path)-1]
-	case m.carrying() && len(c.route.spare) > 0:
-		return c.route.spare[int(c.waited/spareTurn)%len(c.route.spare)].cert.Header.Tip
+	}
+	if m.carrying() && !c.crowdedOut.ID.IsZero() && !m.cfg.Batches.Holds(c.crowdedOut) {
+		if turn%2 == 0 {
+			return c.crowdedOut
+		}
+		turn /= 2
+	}
+	if m.carrying() && len(c.route.spare) > 0 {
+		return c.route.spare[turn%len(c.route.spare)].cert.Header.Tip
 	}
 	return m.in.Head.Tip
 }

@@ -129,6 +129,15 @@ func (m *Machine) Keep(cert *chain.Certificate) bool {
 	return true
 }
 
+// Proposed takes a proposal's verified certificate, after Keep. Hidden batches can fill every place but that of this
+// node's best commit, and a better commit takes that place only once its batches are here.
+func (m *Machine) Proposed(cert *chain.Certificate) {
+	own := m.bestOwn(cert.Header.Fork)
+	if cert.Step == chain.Precommit && m.IsNew(cert) && own != nil && rank(own.Certificate, cert) < 0 {
+		m.carry.crowdedOut = cert.Header.Tip
+	}
+}
+
 // raises reports whether a certificate would change its fork's best tip.
 func (m *Machine) raises(cert *chain.Certificate) bool {
 	best := m.best(cert.Header.Fork, nil)
