@@ -113,9 +113,17 @@ func (p *Pool) Submit(now chain.Time, payment *chain.Payment, id chain.Hash) err
 	}
 	if !e.posted {
 		p.notePosted(e)
+	}
+	p.answerFor(now, e)
+	return nil
+}
+
+// answerFor has a payment handed on until its nonce is used, if it is a client's or has taken the place of one.
+// Owning it is not enough, since this node may cease to spread.
+func (p *Pool) answerFor(now chain.Time, e *entry) {
+	if e.mark == 0 && e == e.sender.at(e.Nonce) && (e.posted || e.beneath != nil) {
 		p.offer(now, e, unhanded)
 	}
-	return nil
 }
 
 // Holds reports whether a client's payment is still waiting here.
@@ -148,6 +156,7 @@ func (p *Pool) adopt(now chain.Time, lot ledger.Lot, checked bool) (hadRoom func
 		wanted[i] = e == nil && p.hasRoom(payment, account.Nonce, horizon(p.counts.Owned, p.ownerLimit()))
 		if wanted[i] && checked {
 			e = p.insert(now, payment, lot.IDs[i], account)
+			p.answerFor(now, e)
 		}
 		if e != nil {
 			p.follow(now, e.sender, account)

@@ -178,3 +178,12 @@ func TestPaymentsBehindARationStayWithTheirOwner(t *testing.T) {
 	r.Reached(10_000, true)
 	expect(t, r.handOver(10_000, true)[1], payments[1])
 }
+
+// This node may leave the set before it has spread the rival.
+func TestAHandedRivalOfAClientsPaymentIsHandedOn(t *testing.T) {
+	r, rival := newRig(t, roomy), pay(1, 0)
+	rival.Reference++
+	r.submit(0, pay(1, 0))
+	r.hand(0, rival)
+	expect(t, r.handOver(0, true)[0], rival)
+}
