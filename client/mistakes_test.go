@@ -169,6 +169,57 @@ func TestNoRowIsPaidTwice(t *testing.T) {
 	})
 }
 
+func TestSkipHoldsForTheRowsOfAStoppedRun(t *testing.T) {
+	since := func(name string) Payroll {
+		p := payrollOf("b", 1, 2).ifRepeated(Skip)
+		p.RepeatedSince = name
+		return p
+	}
+	stops := func(s story) {
+		s.runs(payrollOf("a", 1), nil)
+		s.loses(payrollOf("b", 1, 2).ifRepeated(PayAnyway))
+		s.runs(since(""), ErrSkipUnclear)
+	}
+	cancels := func(s story) {
+		for _, e := range must.Get(s.wallet().Pending(s.soon())) {
+			must.Get(s.wallet().Cancel(s.soon(), e.Key))
+		}
+	}
+	tell(t, "repeated rows that have expired", func(s story) {
+		stops(s)
+		time.Sleep(3 * DefaultExpiry)
+		s.runs(since(""), ErrSkipUnclear)
+		s.runs(since("a"), nil)
+		s.hasPaid(1, 2)
+	})
+	tell(t, "repeated rows that were sent", func(s story) {
+		stops(s)
+		p := since("a")
+		s.runs(p, ErrSkipSent)
+		cancels(s)
+		p.IfCancelled = PayAnyway
+		s.runs(p, nil)
+		s.hasPaid(1, 2)
+	})
+	tell(t, "repeated rows that are owed after all", func(s story) {
+		stops(s)
+		s.runs(since("b"), nil)
+		s.hasPaid(1, 1, 2)
+	})
+	tell(t, "held rows that were sent", func(s story) {
+		s.runs(payrollOf("a", 1), nil)
+		s.losesBook()
+		p := payrollOf("a", 1, 2)
+		p.IfHeld = PayAnyway
+		s.loses(p)
+		p.IfHeld = Skip
+		s.runs(p, ErrSkipSent)
+		time.Sleep(3 * DefaultExpiry)
+		s.runs(p, nil)
+		s.hasPaid(1, 2)
+	})
+}
+
 func TestNothingIsSentUnasked(t *testing.T) {
 	order := Order{Key: "a", To: payee, Amount: 7}
 	tell(t, "an order behind a stopped payroll", func(s story) {

@@ -16,7 +16,7 @@ const heldSpan = 24 * time.Hour
 func (w *Wallet) plan(b *book, payroll *Payroll, v *view) *Preview {
 	p := &Preview{
 		Total: new(big.Int), Fees: new(big.Int), owed: new(big.Int), Balance: v.Committed.Balance, RepeatedIn: map[string]int{},
-		payroll: payroll, entries: make([]*Entry, len(payroll.Orders)), recordedAs: make([]uint64, len(payroll.Orders)),
+		payroll: payroll, entries: make([]*Entry, len(payroll.Orders)), earlier: make([]*Entry, len(payroll.Orders)),
 	}
 	own := b.entries(func(e *Entry) bool { return e.In(payroll.Name) })
 	fresh := p.matchOwn(own)
@@ -26,10 +26,10 @@ func (w *Wallet) plan(b *book, payroll *Payroll, v *view) *Preview {
 		old := slices.ContainsFunc(own, func(e *Entry) bool { return e.paid() && now.Sub(e.Receipt.Time) > heldSpan })
 		p.Reused = (source != "" && source != payroll.Source) || (known && len(fresh) > 0) || old
 	}
-	if slices.ContainsFunc(p.entries, needsPayment) {
+	if payroll.IfRepeated == Skip || slices.ContainsFunc(p.entries, needsPayment) {
 		recent := p.recent(b.entries(func(*Entry) bool { return true }))
 		others := slices.DeleteFunc(slices.Clone(recent), func(e *Entry) bool { return e.In(payroll.Name) || e.givenUp() })
-		p.matchOthers(others, v.Final.Nonce)
+		p.matchOthers(others, v)
 		p.findOutdated(recent)
 	}
 	p.count(b, v, w.client.genesis.Fee)
@@ -53,7 +53,7 @@ func (p *Preview) matchOwn(own []*Entry) (fresh []int) {
 		t := p.payroll.Orders[i].terms()
 		if len(earlier[t]) > 0 {
 			p.entries[i], earlier[t] = earlier[t][0], earlier[t][1:]
-			p.recordedAs[i] = p.entries[i].Number
+			p.earlier[i] = p.entries[i]
 		} else {
 			fresh = append(fresh, i)
 		}
@@ -122,9 +122,24 @@ func (p *Preview) findOutdated(all []*Entry) {
 	}
 }
 
-// matchOthers looks for each unpaid row among the other orders, newest first. A row of an
-// earlier run has been compared with the older ones, but may have been paid by hand since.
-func (p *Preview) matchOthers(others []*Entry, finalNonce uint64) {
+// comparedUpTo returns the Number of the newest order that an earlier run has told apart from a row.
+// Skip takes back that run's PayAnyway, so the payroll's own rows are then compared afresh.
+func (p *Preview) comparedUpTo(row int) uint64 {
+	e := p.earlier[row]
+	if e == nil || (p.payroll.IfRepeated == Skip && e.Payroll == p.payroll.Name) {
+		return 0
+	}
+	return e.Number
+}
+
+// stoppable reports whether an earlier run of this payroll has sent a row that is in no block.
+func (p *Preview) stoppable(e *Entry, v *view) bool {
+	return e != nil && e.Payroll == p.payroll.Name && e.State == Sent && !e.paid() && e.Payment.Nonce >= v.Committed.Nonce
+}
+
+// matchOthers looks for each unpaid row among the other orders, newest first.
+// A row of an earlier run may have been paid by hand since.
+func (p *Preview) matchOthers(others []*Entry, v *view) {
 	exact, loose, taken := map[terms][]*Entry{}, map[terms][]*Entry{}, map[*Entry]bool{}
 	for _, e := range others {
 		exact[e.terms()] = append(exact[e.terms()], e)
@@ -133,7 +148,7 @@ func (p *Preview) matchOthers(others []*Entry, finalNonce uint64) {
 		}
 	}
 	newest := func(lists map[terms][]*Entry, t terms, row int) *Entry {
-		for list := lists[t]; len(list) > 0 && list[len(list)-1].Number > p.recordedAs[row]; list = lists[t] {
+		for list := lists[t]; len(list) > 0 && list[len(list)-1].Number > p.comparedUpTo(row); list = lists[t] {
 			if e := list[len(list)-1]; !taken[e] {
 				return e
 			}
@@ -142,7 +157,8 @@ func (p *Preview) matchOthers(others []*Entry, finalNonce uint64) {
 		return nil
 	}
 	for i, own := range p.entries {
-		if !needsPayment(own) {
+		sent := p.payroll.IfRepeated == Skip && p.stoppable(own, v)
+		if !needsPayment(own) && !sent {
 			continue
 		}
 		t := p.payroll.Orders[i].terms()
@@ -162,6 +178,13 @@ func (p *Preview) matchOthers(others []*Entry, finalNonce uint64) {
 		if p.payroll.IfRepeated != Skip {
 			continue
 		}
+		if p.earlier[i] != nil && e.Number < p.earlier[i].Number {
+			p.overruled++
+		}
+		if sent {
+			p.sentToSkip++
+			continue
+		}
 		p.entries[i] = e
 		if own != nil {
 			p.withdraw(own)
@@ -169,7 +192,7 @@ func (p *Preview) matchOthers(others []*Entry, finalNonce uint64) {
 	}
 	for _, e := range others {
 		// One whose nonce is used is no longer the wallet's to finish or cancel.
-		if e.Payroll != "" && p.RepeatedIn[e.Payroll] > 0 && e.owed() && (e.State.unsigned() || e.Payment.Nonce >= finalNonce) {
+		if e.Payroll != "" && p.RepeatedIn[e.Payroll] > 0 && e.owed() && (e.State.unsigned() || e.Payment.Nonce >= v.Final.Nonce) {
 			p.unfinished = e.Payroll
 		}
 	}
@@ -199,6 +222,11 @@ func (p *Preview) count(b *book, v *view, fee uint64) {
 				add(p.owed, e.Amount)
 				add(p.owed, fee)
 			}
+		}
+	}
+	for _, e := range p.entries {
+		if p.payroll.IfHeld == Skip && p.stoppable(e, v) && len(rule.candidates(b, e.terms())) > rule.matched[e.terms()] {
+			p.sentToSkip++
 		}
 	}
 	if len(p.Held) > 0 {

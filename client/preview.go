@@ -20,6 +20,8 @@ var (
 	// Payroll.RepeatedSince settles the first, and Payroll.HeldSince the second.
 	ErrSkipUnclear = errors.New("some of the orders to skip may be other debts")
 	ErrHeldUnclear = fmt.Errorf("%w, and it is unclear which payments were this payroll's", ErrHeld)
+	// ErrSkipSent means that an earlier run was told to pay what this one is told to skip. Cancel those orders first.
+	ErrSkipSent = errors.New("some of the orders to skip have been sent, and may still pay")
 )
 
 // A Preview says what a payroll would do now. Its lists hold indexes into the payroll's orders.
@@ -51,8 +53,10 @@ type Preview struct {
 	// entries has the book's order for each of the payroll's, or nil if that is to be recorded.
 	entries   []*Entry
 	withdrawn []string
-	// recordedAs has the Number of each row's order in an earlier run, or 0.
-	recordedAs []uint64
+	// earlier has each row's order in an earlier run, or nil.
+	earlier []*Entry
+	// overruled counts the repeated rows to skip that an earlier run took for new debts, and sentToSkip those to skip that one has sent.
+	overruled, sentToSkip int
 	// unfinished names a payroll that this one repeats, and that still has rows to pay.
 	unfinished string
 	// outdated names a payroll that this one repeats, and that a later one has repeated too.
@@ -93,6 +97,10 @@ func (p *Preview) Err() error {
 		return fmt.Errorf("%d of its %d %w, %s", len(p.Repeated), rows, ErrPayrollRepeated, p.elsewhere())
 	case p.outdated != "" && payroll.IfRepeated == Skip && payroll.RepeatedSince == "":
 		return fmt.Errorf("%w: %d are in %q, whose orders a later payroll has repeated", ErrSkipUnclear, p.RepeatedIn[p.outdated], p.outdated)
+	case p.overruled > 0 && payroll.RepeatedSince == "": // Skip may also mean "only the rest", and last month's payments must not pass for those.
+		return fmt.Errorf("%w: an earlier run of %q took %d for new ones, though they equal orders of %s", ErrSkipUnclear, payroll.Name, p.overruled, p.elsewhere())
+	case p.sentToSkip > 0:
+		return fmt.Errorf("%w: %d of %q", ErrSkipSent, p.sentToSkip, payroll.Name)
 	case p.unfinished != "" && payroll.IfRepeated == PayAnyway: // Whoever pays the same rows each month always says so, even with a slip in the name.
 		return fmt.Errorf("%w: %q, which has %d of these %d orders", ErrUnfinished, p.unfinished, p.RepeatedIn[p.unfinished], rows)
 	case len(p.Cancelled) > 0 && payroll.IfCancelled == "":

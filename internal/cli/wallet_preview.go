@@ -55,7 +55,8 @@ var (
 			"Pay them again, or skip them as the same debts?", payOrSkip,
 			func(c *walletPayCommand, answer client.Choice) { c.Repeated = &answer },
 		},
-		{err: client.ErrSkipUnclear, advice: "Add --repeated-since with the name under which these debts were first run"},
+		{err: client.ErrSkipUnclear, advice: "Add --repeated-since with the name under which these debts were first run, which is this payroll's own if they are new"},
+		{err: client.ErrSkipSent, advice: "Stop them with 'kestrel wallet cancel --name NAME', and run this again with --cancelled pay"},
 		{
 			err: client.ErrHeldUnclear,
 			advice: "If this payroll was begun before, say when with --held-since, and add --held skip; 'kestrel wallet history' has the dates.\n" +

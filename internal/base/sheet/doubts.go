@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -11,6 +12,7 @@ import (
 var (
 	firstGroup   = regexp.MustCompile(`^\+?[1-9]\d{0,2}$`)
 	laterGroup   = regexp.MustCompile(`^\d{3}(\.\d+)?$`)
+	pairGroup    = regexp.MustCompile(`^\d{2}$`)
 	oneComma     = regexp.MustCompile(`^\+?[1-9]\d{0,2},\d{3}$`)
 	shortGroup   = regexp.MustCompile(`^\+?[1-9]\d{0,2},00?$`)
 	commaGroups  = regexp.MustCompile(`,\d{3}[,.]|\.00?$`)
@@ -23,12 +25,13 @@ type amounts struct {
 	suspects []suspect
 	// commaGroups and decimalCommas count the amounts that can only be written in that style.
 	commaGroups, decimalCommas int
-	// following counts the numbers up to 1,000 in the next column, and apart marks those that are surely no part of an amount.
-	following [1001]int
-	apart     [1001]bool
+	// following counts the numbers under 1,000 in the next column.
+	following [1000]int
+	// small says that some amount is surely under 1,000.
+	small bool
 }
 
-// A suspect has the next cell only if it may have run on into it.
+// A suspect has the next cells only if it may have run on into them.
 type suspect struct {
 	line         int
 	amount, next string
@@ -38,12 +41,12 @@ func (a *amounts) see(r record, delimiter rune) {
 	if a.place < 0 {
 		return
 	}
-	amount, next := r.cell(a.place), r.cell(a.place+1)
-	runsOn := delimiter == ',' && firstGroup.MatchString(amount) && laterGroup.MatchString(next) && bytes.Contains(r.text, []byte(amount+","+next))
-	if n, err := strconv.Atoi(next); err == nil && n >= 0 && n < len(a.following) {
+	amount, next := r.cell(a.place), r.groupsAfter(a.place)
+	runsOn := delimiter == ',' && firstGroup.MatchString(amount) && next != "" && bytes.Contains(r.text, []byte(amount+","+r.cell(a.place+1)))
+	if n, err := strconv.Atoi(r.cell(a.place + 1)); err == nil && n >= 0 && n < len(a.following) {
 		a.following[n]++
-		a.apart[n] = !runsOn
 	}
+	a.small = a.small || (!runsOn && firstGroup.MatchString(amount))
 	switch {
 	case runsOn:
 		a.suspects = append(a.suspects, suspect{r.line, amount, next})
@@ -57,10 +60,25 @@ func (a *amounts) see(r record, delimiter rune) {
 	}
 }
 
+// groupsAfter joins the cells that could be the rest of a number, as in 1,200,000 or in India's 12,00,000.
+func (r record) groupsAfter(place int) string {
+	pairs := place + 1
+	for pairGroup.MatchString(r.cell(pairs)) {
+		pairs++
+	}
+	end := pairs
+	for laterGroup.MatchString(r.cell(end)) {
+		end++
+	}
+	if end == pairs {
+		return ""
+	}
+	return strings.Join(r.cells[place+1:end], ",")
+}
+
 // Doubts names each amount by which a person could mean something else than Number reads,
 // unless the rest of the file settles it. Call it once Rows has ended.
 func (t *Table) Doubts() (doubts []Note) {
-	t.amounts.followSeries()
 	for _, s := range t.amounts.suspects {
 		if text := t.amounts.doubt(s, t.delimiter); text != "" {
 			doubts = append(doubts, Note{s.line, text})
@@ -84,19 +102,9 @@ func (a *amounts) doubt(s suspect, delimiter rune) string {
 	return ""
 }
 
-// followSeries marks the numbers that run on from one that is apart, as in 99, 100, 101.
-// A series of suspects alone shows nothing: 1,499 and 2,500 are likely amounts.
-func (a *amounts) followSeries() {
-	for n := 1; n < len(a.apart); n++ {
-		a.apart[n] = a.apart[n] || (a.following[n] > 0 && a.apart[n-1])
-	}
-	for n := len(a.apart) - 2; n >= 0; n-- {
-		a.apart[n] = a.apart[n] || (a.following[n] > 0 && a.apart[n+1])
-	}
-}
-
-// isRunningNumber reports whether a cell is alone in its place in such a series.
+// isRunningNumber reports whether a cell numbers its row, in a sheet of small amounts that counts up to it from 1.
+// A few neighbours show nothing: beside a reference of 199, 1,200 is still a likely amount.
 func (a *amounts) isRunningNumber(cell string) bool {
 	n, err := strconv.Atoi(cell)
-	return err == nil && a.following[n] == 1 && a.apart[n]
+	return err == nil && cell[0] != '0' && a.small && a.following[n] == 1 && !slices.Contains(a.following[1:n], 0)
 }

@@ -108,6 +108,16 @@ func TestAnAmountThatCanBeReadTwoWaysIsNamed(t *testing.T) {
 		"to,amount,ref\n@,5,199\n@,5,200\n@,1,200\n":        "line 4: the amount is read as 1",
 		"to,amount,ref\n@,1,199\n@,2,200\n":                 "may be 1,199",
 		"to,amount,ref\n@,9,7\n@,1,499\n@,2,500\n@,3,501\n": "may be 2,500",
+		"to,amount,ref,note\n@,1,20,000\n":                  "may be 1,20,000",
+		"to,amount,ref,a,b\n@,12,05,00,000.00\n":            "may be 12,05,00,000.00",
+		"to,amount,ref\n@,1500,199\n@,1,200\n":              "may be 1,200",
+		"to,amount,ref\n@,1500,199\n@,1,200\n@,\"7\",201\n": "may be 1,200",
+		"to,amount,ref\n@,5,99\n@,1,100\n":                  "may be 1,100",
+		"to,amount,ref\n@,5,1\n@,1,000\n":                   "may be 1,000",
+		numbered(1500, 199) + "@,1,200\n":                   "may be 1,200",
+		numbered(5, 49) + "@,1,050\n":                       "may be 1,050",
+		numbered(5, 200) + "@,1,200\n":                      "may be 1,200",
+		numbered(5, 199) + "@,1,200,000\n":                  "may be 1,200,000",
 		"to,amount\n@,\"1,000,00\"\n":                       "last group",
 		"to,amount\n@,\"1,00\"\n@,500\n":                    `line 2: "1,00" is read as 1`,
 		"to;amount\n@;1,250\n":                              `line 2: "1,250" is read as 1250`,
@@ -117,16 +127,30 @@ func TestAnAmountThatCanBeReadTwoWaysIsNamed(t *testing.T) {
 
 func TestTheRestOfAFileCanSettleAnAmount(t *testing.T) {
 	for text, want := range map[string]string{
-		"to,amount,ref\n@,1,99\n@,1,100\n@,2,101\n":     "@:1:99 @:1:100 @:2:101 ",
-		"to,amount,ref\n@,\"1\",200\n@, 1, 300\n":       "@:1:200 @:1:300 ",
-		"to,amount,ref\n@,\"1,200\",7\n@,1200,300\n":    "@:1200:7 @:1200:300 ",
-		"to,amount,ref\n@,5,301\n@,6,302\n@,1200,303\n": "@:5:301 @:6:302 @:1200:303 ",
-		"to;amount\n@;1,250\n@;1,000,000\n":             "@:1250: @:1000000: ",
-		"to,amount\n@,\"1,00\"\n@,\"25,00\"\n":          "@:1: @:25: ",
+		"to,amount,ref,note\n@,1,20,rent\n":          "@:1:20 ",
+		"to,amount,ref\n@,\"1\",200\n@, 1, 300\n":    "@:1:200 @:1:300 ",
+		"to,amount,ref\n@,\"1,200\",7\n@,1200,300\n": "@:1200:7 @:1200:300 ",
+		"to;amount\n@;1,250\n@;1,000,000\n":          "@:1250: @:1000000: ",
+		"to,amount\n@,\"1,00\"\n@,\"25,00\"\n":       "@:1: @:25: ",
 	} {
 		if got, err := read(text); got != want || err != nil {
 			t.Errorf("%q gave %q, %v", text, got, err)
 		}
+	}
+}
+
+// numbered returns a sheet of equal amounts, whose references count its rows.
+func numbered(amount, rows int) string {
+	lines := []string{"to,amount,ref,note\n"}
+	for n := range rows {
+		lines = append(lines, fmt.Sprintf("@,%d,%d\n", amount, n+1))
+	}
+	return strings.Join(lines, "")
+}
+
+func TestSmallAmountsMayBeNumberedPastNinetyNine(t *testing.T) {
+	if _, err := read(numbered(5, 1100)); err != nil {
+		t.Error(err)
 	}
 }
 
