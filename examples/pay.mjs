@@ -15,6 +15,14 @@ function bytes(hex) {
   return Buffer.from(digits, "hex");
 }
 
+// The case of an address's letters is a checksum, unless all have the same.
+function checkAddress(address) {
+  const sum = sha256(Buffer.from("kestrel/address/v1"), bytes(address));
+  const [typed, lower] = [address.slice(-64), address.slice(-64).toLowerCase()];
+  const summed = lower.replace(/[a-f]/g, (letter, i) => (sum[i >> 3] & (128 >> i % 8) ? letter.toUpperCase() : letter));
+  if (![lower, lower.toUpperCase(), summed].includes(typed)) throw new Error(`${address} fails its checksum, so it is mistyped`);
+}
+
 // Amounts go up to 2^64-1, which a JavaScript number can't hold.
 function uint64(value) {
   if (!/^\d+$/.test(value)) throw new Error(`${value} is not a whole number`);
@@ -28,13 +36,34 @@ async function call(path, body) {
     const response = await fetch(new URL(path, url), body && { method: "POST", body: JSON.stringify(body) });
     const answer = await response.json();
     if (response.ok) return answer;
-    if (!response.headers.has("Retry-After") || tries === 30) throw new Error(answer.error.message);
+    if (!response.headers.has("Retry-After") || tries === 30) throw Object.assign(new Error(answer.error.message), { code: answer.error.code });
     await sleep(answer.error.retry_after_ms ?? 1000 * response.headers.get("Retry-After"));
+  }
+}
+
+// Only a receipt ends a payment that may have been sent. Posting it again is safe, but signing another could pay twice.
+async function follow(payment, id) {
+  for (let receipt, shown, failures = 0; ; ) {
+    try {
+      const wait = shown === "committed" || shown === "failed" ? "final" : "committed";
+      const lost = !receipt || receipt.reason === "given_up";
+      receipt = await (lost ? call("/v1/payments", payment) : call(`/v1/payments/${id}?wait=${wait}&timeout=10s`));
+    } catch (error) {
+      if (error.code && !shown && failures === 0) throw error; // The first post was refused.
+      if (++failures === 120) throw new Error(`payment ${id} may have paid, or may yet; look it up before you pay again:`, { cause: error });
+      receipt = undefined;
+      await sleep(1000);
+      continue;
+    }
+    if (receipt.status !== shown) console.log(receipt.status, id);
+    shown = receipt.status;
+    if (shown === "final" || shown === "dropped") return receipt;
   }
 }
 
 async function pay() {
   if (!amount) throw new Error("usage: node pay.mjs NODE_URL WALLET_NUMBER TO AMOUNT [REFERENCE]");
+  checkAddress(to);
   // Node takes an Ed25519 seed only inside a PKCS #8 envelope.
   const seed = sha256(Buffer.from(`kestrel/devnet/${wallet}`));
   const key = createPrivateKey({ key: Buffer.concat([Buffer.from("302e020100300506032b657004220420", "hex"), seed]), format: "der", type: "pkcs8" });
@@ -46,15 +75,7 @@ async function pay() {
   const id = sha256(Buffer.from("kestrel/payment/v1"), ...[chain_id, from, to].map(bytes), ...[amount, nonce, expires, reference].map(uint64));
   const payment = { from, to, amount, nonce, expires, reference, signature: sign(null, id, key).toString("hex") };
 
-  let receipt = await call("/v1/payments", payment);
-  console.log(receipt.status, receipt.id);
-  while (receipt.status !== "final" && receipt.status !== "dropped") {
-    const before = receipt.status;
-    const wait = before === "committed" || before === "failed" ? "final" : "committed";
-    receipt = await call(`/v1/payments/${receipt.id}?wait=${wait}&timeout=10s`);
-    if (receipt.reason === "given_up") receipt = await call("/v1/payments", payment);
-    if (receipt.status !== before) console.log(receipt.status, receipt.id);
-  }
+  const receipt = await follow(payment, id.toString("hex"));
   if (receipt.status === "dropped") throw new Error(`the payment did not pay: ${receipt.reason}`);
 }
 

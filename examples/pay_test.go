@@ -1,16 +1,41 @@
 package examples
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/keys"
 )
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
+
+// restarting stands for a node that dies as it takes a payment, and later forgets it for a moment.
+func restarting(t *testing.T, node string) string {
+	forward := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(node)))
+	var died, forgot atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Method == http.MethodPost && !died.Swap(true):
+			forward.ServeHTTP(httptest.NewRecorder(), r)
+			panic(http.ErrAbortHandler)
+		case strings.HasPrefix(r.URL.Path, "/v1/payments/") && !forgot.Swap(true):
+			http.Error(w, `{"error": {"code": "not_found", "message": "no such payment"}}`, http.StatusNotFound)
+		default:
+			forward.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
 
 func TestPayFromJavaScript(t *testing.T) {
 	if _, err := exec.LookPath("node"); err != nil {
@@ -23,8 +48,9 @@ func TestPayFromJavaScript(t *testing.T) {
 		pays             bool
 	}{
 		{"0x" + strings.ToUpper(payee.String()), "2500", "\nfinal ", true},
-		{payee.String(), "18446744073709551000", "did not pay: insufficient_funds", false},
+		{keys.FormatAddress(payee), "18446744073709551000", "did not pay: insufficient_funds", false},
 		{payee.String(), "2.5", "not a whole number", false},
+		{keys.FormatAddress(devnettest.Wallet(1).Public())[:63] + "0", "1", "checksum", false},
 		{payee.String()[1:], "1", "not 64 hex digits", false},
 	} {
 		out, err := exec.CommandContext(net.Context, "node", "pay.mjs", net.URLs[0], "0", run.to, run.amount, "42").CombinedOutput()
@@ -32,7 +58,11 @@ func TestPayFromJavaScript(t *testing.T) {
 			t.Errorf("paying %s: want %q, got %v\n%s", run.amount, run.says, err, out)
 		}
 	}
-	if account, err := net.Client().Account(net.Context, payee); err != nil || account.Final.Balance != 2500 {
+	out, err := exec.CommandContext(net.Context, "node", "pay.mjs", restarting(t, net.URLs[0]), "0", payee.String(), "7").CombinedOutput()
+	if err != nil {
+		t.Errorf("through a node that restarts: %v\n%s", err, out)
+	}
+	if account, err := net.Client().Account(net.Context, payee); err != nil || account.Final.Balance != 2507 {
 		t.Errorf("the payee has %+v: %v", account, err)
 	}
 }
