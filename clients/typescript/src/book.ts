@@ -29,6 +29,8 @@ export const Book = v.object({
   own: v.array(Uint),
   /** How many used nonces no node could show. */
   unseen: Uint,
+  /** The latest of those nonces, to ask for again, since an archive may be named later or come back. */
+  missed: v.optional(v.array(Uint), []),
 });
 export type Book = v.InferOutput<typeof Book>;
 
@@ -43,6 +45,7 @@ export const emptyBook = (): Book => ({
   compared: 0n,
   own: [],
   unseen: 0n,
+  missed: [],
 });
 
 export const entryOf = (book: Book, key: string): Entry | undefined => book.orders.find((entry) => entry.key === key);
@@ -62,7 +65,7 @@ export type IfHeld = "pay" | "skip";
 export function vet(book: Book, entry: Entry, ifHeld?: IfHeld): boolean {
   if (ifHeld === "pay") {
     // The answer is for this order. Any other that waits may be the one that the unseen payments paid.
-    if (!book.orders.some((other) => other !== entry && needsPayment(other))) book.unseen = 0n;
+    if (!book.orders.some((other) => other !== entry && needsPayment(other))) Object.assign(book, { unseen: 0n, missed: [] });
     return true;
   }
   const match = book.strangers.findLast((stranger) => sameTerms(stranger, entry));
@@ -94,6 +97,21 @@ export function notice(book: Book, payment: Payment): void {
   const others = book.strangers.filter((stranger) => !samePayment(stranger, payment));
   book.strangers = [...others, payment].sort((a, b) => Number(a.nonce - b.nonce));
   book.unseen += BigInt(book.strangers.splice(0, book.strangers.length - maxStrangers).length);
+}
+
+/** Notes a used nonce whose payment no node could show. */
+export function miss(book: Book, nonce: bigint): void {
+  if (book.missed.includes(nonce)) return;
+  book.unseen++;
+  book.missed = [...book.missed, nonce].slice(-maxStrangers);
+}
+
+/** Notes the payment of a nonce that was missed, unless another call has. */
+export function recover(book: Book, payment: Payment): void {
+  if (!book.missed.includes(payment.nonce)) return;
+  book.unseen--;
+  book.missed = book.missed.filter((nonce) => nonce !== payment.nonce);
+  notice(book, payment);
 }
 
 /** Notes that every nonce below the given one is accounted for. */

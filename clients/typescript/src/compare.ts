@@ -2,7 +2,7 @@
 
 import * as v from "valibot";
 import type { Account } from "./accounts.js";
-import { advance, isAccounted, maxStrangers, notice } from "./book.js";
+import { advance, isAccounted, maxStrangers, miss, notice, recover } from "./book.js";
 import type { Desk } from "./desk.js";
 import { ensure, hasCode, messageOf } from "./errors.js";
 import { retry } from "./failover.js";
@@ -17,12 +17,17 @@ const Details = v.object({ payment: Payment });
 
 /** Notes each payment by this key that the book doesn't know. It saves as it goes, so a call that gives up is not wasted. */
 export async function compare(desk: Desk, { committed, final }: Account, signal: AbortSignal): Promise<void> {
-  const { compared, own } = await desk.record.edit(signal, (book) => {
+  const { compared, own, missed } = await desk.record.edit(signal, (book) => {
     const first = min(committed.nonce - BigInt(maxStrangers), final.nonce);
     if (first > book.compared) book.unseen += first - book.compared - BigInt(book.own.filter((n) => n < first).length);
     advance(book, first);
     return book;
   });
+  for (const nonce of missed.toReversed()) {
+    const payment = await byNonce(desk, nonce, signal);
+    if (!payment) break; // The older ones are pruned too.
+    await desk.record.edit(signal, (book) => recover(book, payment));
+  }
   for (let from = compared; from < committed.nonce; from += atOnce) {
     const to = min(from + atOnce, committed.nonce);
     const nonces = Array.from({ length: Number(to - from) }, (_, i) => from + BigInt(i)).filter((n) => !own.includes(n));
@@ -32,7 +37,7 @@ export async function compare(desk: Desk, { committed, final }: Account, signal:
         const payment = found[i];
         if (isAccounted(book, nonce)) continue;
         if (payment) notice(book, payment);
-        else book.unseen++;
+        else miss(book, nonce);
       }
       // A reset can change who used a nonce that is not final.
       advance(book, min(to, final.nonce));

@@ -51,7 +51,7 @@ export class Held extends Error {
     super(
       match
         ? `the chain has an equal payment (nonce ${match.nonce}) that this book doesn't know; give ifHeld "skip" if it was this order, or "pay" if not`
-        : `${unseen} of this account's payments can't be compared, and one may have been this order; give ifHeld "pay" if none was`,
+        : `${unseen} of this account's payments can't be compared, and one may have been this order; name an archive, or give ifHeld "pay" if none was`,
     );
   }
 }

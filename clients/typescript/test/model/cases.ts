@@ -262,6 +262,18 @@ export const cases: Record<string, (s: Scene) => Promise<void>> = {
     await s.paid("1,2");
   },
 
+  async "an archive settles what was held for pruned payments"(s) {
+    for (const n of [1, 2]) await s.open().pay(order(n), "final");
+    await s.time.pass(3000);
+    s.cluster.prune();
+    for (const n of [1, 3]) await fails(s.wallet.pay(order(n), "final"), /^Held: 2 of/);
+    s.cluster.first = 1;
+    await fails(s.wallet.pay(order(1), "final"), /^Held.*nonce 0/);
+    same((await s.wallet.pay(order(1, { ifHeld: "skip" }), "final")).payment.nonce, "0");
+    await s.wallet.pay(order(3), "final");
+    await s.paid("1,2,3");
+  },
+
   async "two devices take turns, and pay at once"(s) {
     const other = s.open();
     for (const n of [1, 2, 3, 4]) same((await (n % 2 ? s.wallet : other).pay(order(n), "committed")).reason, "undefined");
