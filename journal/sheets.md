@@ -18,7 +18,7 @@ Doubting every such row would flag 900 rows of any file with small amounts and n
 
 | Cell | Is no doubt if |
 |---|---|
-| `1,200` across two columns | Either is quoted, or 200 occurs once in its column, along with 199 or 201 |
+| `1,200` across two columns | Either is quoted; or 200 occurs once in a column that has all of 1 to 199, and some amount is surely under 1,000 |
 | `1,250` between semicolons | Another amount has commas that can only be groups, and none has a decimal comma |
 | `"1,00"` between commas | Another amount has a decimal comma too |
 

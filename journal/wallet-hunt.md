@@ -65,10 +65,35 @@ None of 60 ways to save a sheet was misread. A person's slips again did what cra
 
 For 16, refusing every run that finds all rows paid would break "repeat it after a timeout", since the rows often pay meanwhile. The file's time would miss a file that nobody saves again, and age alone would miss a daily payroll. So the book notes that a run finished, and age covers one that never did. The cost is that a script which reruns a finished file needs `--name`. For 17, doubting every such row would refuse any sheet of small amounts that is numbered past 99.
 
+## A third hunt
+
+A third reader mended what the second had left, and then used the TypeScript client under Node, `pay.mjs` and the exchange. The devnet had four validators that pruned within seconds, and an archive. One or two validators at a time were killed with SIGKILL and restarted. Each order had its own payee or reference, and final balances were the judge. There were no resets, and the browser's page ran only in its tests.
+
+| Run | Nodes killed | Other faults | Orders (paid) | Wrong |
+|---|---|---|---|---|
+| TypeScript, before 26 | 11 | 74 crashes at a write, 7 old books | 678 (227) | 0 |
+| TypeScript, after | 8 | 50 crashes, 6 old books | 486 (195) | 0 |
+| The same, naming the archive when held | 6 | 26 crashes, 6 old books | 195 (165) | 0 |
+| `pay.mjs` after 24 and 25, and `wallet pay --id`, to the exchange | The second run's 8 | 12 kills of the exchange; first tries of `wallet pay` killed after 0.05 to 1 s | 289 (277, all credited once) | 0 |
+
+The first two runs seldom named the archive, so 324 and 202 orders ended held. The last one's 12 unpaid orders found their node down, and said so. The hunt was not clean: reading found 24 to 26. Each row below has a test that failed first.
+
+| | Kind | Steps | Now |
+|---|---|---|---|
+| 20 | Too little | Unquoted `1,20,000` | Groups of two count as part of an amount, if a group of three ends them. |
+| 21 | Too little | Unquoted `1,200` beside a reference of 199, or `1,000` beside one of 1 | Only a sheet of small amounts that counts up from 1 settles it. |
+| 22 | Twice | Stop a run with `--repeated pay`, and resume it with `skip`. | Refused until `--repeated-since`. Sent rows must be cancelled first. |
+| 23 | Twice | The same with `--held`, for rows that were sent | They must be cancelled first. |
+| 24 | Unasked | `pay.mjs` paid an address that failed its checksum. | Refused. |
+| 25 | Twice | Its node died as it took the payment. It exited 1 and the payment paid, so a rerun would pay again. | It posts the same payment for two minutes, and then says that it may have paid. |
+| 26 | Twice, or not at all | TypeScript never asked again for a pruned payment. An archive changed nothing, and only paying anyway got through. | The book keeps those nonces, and asks again. |
+
+For 21, two sheets that a test accepted are now doubted: references 99 to 101, and 301 to 303. Nothing tells them from the mistake. For 22, `skip` may also mean "only the rest", and obeying it would take last month's payments for this month's. So the wallet asks.
+
 ## What remains
 
 - A cancel is a race. If its own first void closes a gap, or a later payment does after the cancel timed out, rows whose voids were turned away can pay. While the chain is halted, a node takes only 1,024 voids for payments that it holds. This is by reading.
 - A book that is older than an order can't hold it once `--held pay` has waived the pruned payments.
-- The unquoted amount `1,20,000`, with two columns after it, is read as 1. So is `1,200` in a row with no reference, if another row surely has the reference 199 or 201 and none has 200. The second is by reading.
-- Rows that a stopped run recorded under `--repeated pay` are still paid if it is resumed with `--repeated skip`, which may also mean "only the rest". This is by reading.
+- In a sheet of small amounts that is numbered from 1, an unquoted `1,200` is read as 1 if its row has no reference, the rows reach 199, and no other has 200.
+- `pay.mjs` keeps no book. If it is killed, or its node is away for two minutes, running it again can pay twice.
 - The browser's example offers "That was this order" without the payment's date.
