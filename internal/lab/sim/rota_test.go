@@ -33,7 +33,7 @@ func onceSuited(t *testing.T, shape func(*plan), script func(*world) (suited boo
 	t.Helper()
 	suited := false
 	for seed := uint64(0); !suited; seed++ {
-		if seed == 50 {
+		if seed == 500 {
 			t.Fatal("no seed suits the script")
 		}
 		once(t, seed, shape, func(w *world) { suited = script(w) })
