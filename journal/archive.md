@@ -64,6 +64,52 @@ The first test with a lying source never met the liar. A restarted node finds pr
 The same test then failed now and then, with a deposit missing. It had made a new wallet for each deposit, and one made during the reset could take the rolled-back nonce again, so that
 deposit never paid. It now uses one wallet, and checks that each deposit paid.
 
+## What it costs
+
+One run of each, on 2 cores of a machine whose 32 had a load average of 40 to 130, with ext4 on a virtual disk. The chain is synthetic: 100 million
+payments among 4 million accounts, 3,000 to a block, with a hundredth of them to one exchange. The archive checks it as it would a real one.
+
+| | |
+|---|---|
+| Building it, with the index's merges | 195 s, of which 61 s made the chain: 510,000 payments a second |
+| The same for 20 million, in blocks of 200,000 | 520,000 a second |
+| Filling in 20 million from another over HTTP on loopback, with both on the same 2 cores | 480,000 a second |
+| Working a lost index out again, for 10 million | under 16 s |
+| Disk | 21.4 GB, or 214 bytes a payment |
+| Resident memory while building, at 10 million; at 100 million | 220 MB; 214 MB, with the chain's maker |
+| The process's open files while building, at most; afterwards | 28; 10 |
+| Live heap afterwards | 0.3 MB |
+
+Each question was asked 200 times of the store itself, without HTTP. *Cold* is with none of the archive in the page cache, and *warm* is the same question again.
+
+| Milliseconds | Warm p50 | Warm p99 | Cold p50 | Cold p99 |
+|---|---|---|---|---|
+| Opening it after a restart | 0.5 | 7.8 | 0.7 | 5.2 |
+| A receipt | 0.3 | 2.3 | 8.5 | 35 |
+| An unknown ID | 0.3 | 0.9 | 6.2 | 34 |
+| A proof | 0.5 | 1.7 | 6.9 | 30 |
+| The payment that used a nonce | 1.1 | 5.0 | 8.9 | 54 |
+| A wallet's history, of about 50 payments | 1.7 | 3.4 | 17 | 41 |
+| 100 of the exchange's payments since a time | 1.9 | 3.3 | 17 | 48 |
+
+```sh
+run() { go test ./internal/payments/archive -run '^$' -cpu 2 -folder $PWD/big "$@"; }
+run -bench Build -benchtime 1x -payments 100000000
+run -bench Ask -benchtime 200x
+run -bench FillIn -benchtime 1x -payments 20000000
+```
+
+A real follower with an archive ran beside two validators on the same machine, with 200,000 wallets, for 120 s at each rate. It was looked at every five seconds.
+No real node has been run faster with an archive.
+
+| Payments a second | Most blocks that its archive was behind what was final | Most memory; a validator's | Most open files |
+|---|---|---|---|
+| 30,000 | 2 | 263 MB; 236 MB | 58 |
+| 100,000 | 4 | 835 MB; 733 MB | 90 |
+
+Disk is what limits an archive: a year at 3,000 a second is 20 TB, and a day at 200,000 is 3.7 TB. A search reads every file of the index. There were 15 here,
+and that works out at up to about 50 after such a year, so searches would take about three times as long. Nothing larger than 100 million has been built.
+
 ## Not done
 
 There is no scrub, and no repair of one damaged row from a source. Only the index can be worked out again. The node's own memory is not in the figures for 100 million, since that chain is synthetic and no node can follow it.

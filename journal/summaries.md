@@ -2,7 +2,7 @@
 
 **Problem.** The anchor, every node and every verifying wallet folded the whole log in memory. With a proof every 2 s,
 a year cost a node 7.8 GB and a restart of 131 s, and a wallet 5 GB to check its first `committed`.
-[performance.md](../docs/performance.md#age) has the figures now.
+[The figures now](#costs-by-age) are below.
 
 ## What each part gains
 
@@ -56,3 +56,20 @@ The maps of the node, the anchor and the client were listed and searched for wha
 | Peers, their held votes, pings, offers, quotas | Dropped with the link, the set or a timer. |
 | Metrics' labels | Only routes and status codes are kept between scrapes. |
 | The wallet's record | Rewritten once it is four times its open payments. |
+
+## Costs by age
+
+`go run ./bench/age` writes the anchor's log of 150 validators, with a proof every 2 s, one validator replaced every 10 minutes and a reset every hour. The anchor's code and a node's copy of the log take it in, on real files, and the node keeps 70 minutes. There is no ledger, so the figures are the log's share of each cost. Each age is measured an hour after a [summary](../docs/anchor.md#summaries), since what is held rises and falls between two.
+
+| | A day | A month | A year |
+|---|---|---|---|
+| Entries; resets | 48,814; 26 | 1,350,914; 721 | 16,402,902; 8,762 |
+| A node's heap; open files; disk | 2.17 MB; 4; 1.8 MB | 2.17 MB; 4; 1.7 MB | 2.17 MB; 4; 1.9 MB |
+| A node's restart | 25 ms (16–48) | 23 ms (15–55) | 23 ms (13–55) |
+| The anchor's heap; open files; disk | 2.31 MB; 4; 18 MB | 2.31 MB; 3; 518 MB | 2.31 MB; 3; 6,325 MB |
+| The anchor's restart | 28 ms (17–57) | 19 ms (12–27) | 25 ms (18–39) |
+| A new node reads the log over HTTP | 1.53 MB; 41 ms (30–53) | 1.54 MB; 38 ms (26–65) | 1.56 MB; 36 ms (28–56) |
+| A wallet gets and checks its first terms | 14.2 KB; 0.9 ms | 14.3 KB; 0.9 ms | 14.3 KB; 1.0 ms |
+| The log's first 2,048 entries, from disk | 15 ms (9–23) | 13 ms (9–21) | 12 ms (8–21) |
+
+Times are the median and range of 41 tries with a warm file cache, in one run on four cores of a busy machine, so they vary by more than age moves them. The whole run took 9 minutes and at most 65 MB of memory.
