@@ -133,3 +133,7 @@ In `reset-cold-hostile-twice` the state was fetched and installed in 1.8 s, whil
 
 - **Checking only the last batch's ledger root** would save about 1.1 s. But a hostile old quorum could then certify a batch
   that cold nodes accept and warm ones refuse, and any batch can become a checkpoint's tip.
+
+## A loan does not have every account
+
+Random seed 89000972 left two borrowers voting for ever without a ledger of their own. They asked for the orphans with all accounts by index, since a loan was thought to have every account that those name. Three batches named one that it lacked, and each copy was taken for a wrong body, 5,000 times over. By reading, a failed payment names a payee that it does not open, and a later batch may. A skipped batch that can't be read is now asked for with its accounts in full.

@@ -210,7 +210,7 @@ func (m *Machine) fetchToward(f *batchFetch, tip chain.BatchRef, goal Goal, work
 		case b.Stage == chainstate.Missing && b.Header.Count == 0:
 			work.Empty = append(work.Empty, ref)
 		case b.Stage == chainstate.Missing && (room || t.Tries() > 0) && !goal.Awaited(ref):
-			if t.Tries() == 0 {
+			if t.Tries() == 0 && !t.unreadable {
 				t.packedFor = m.accountsFor(f, goal)
 			}
 			want := wire.Want{Kind: wire.WantBatch, ID: ref.ID, Count: t.packedFor}
@@ -222,7 +222,7 @@ func (m *Machine) fetchToward(f *batchFetch, tip chain.BatchRef, goal Goal, work
 	return next
 }
 
-// accountsFor says how many accounts a source may name by index. A loan has all that the batches before it name.
+// accountsFor says how many accounts a source may name by index. A loan has nearly all that the batches before it name.
 func (m *Machine) accountsFor(f *batchFetch, goal Goal) uint64 {
 	if f == &m.backfill {
 		return math.MaxInt32
@@ -325,9 +325,13 @@ func (m *Machine) OnBatchHeaders(headers []chain.BatchHeader, alsoLacked chain.B
 	return headers
 }
 
-// WrongBody says that a batch's body failed its hash, so that another peer is asked at once.
+// WrongBody says that a batch's body failed its hash, so that another peer is asked at once. A skipped
+// batch is then asked for with its accounts in full, since a failed payment may name one that opened after the loan.
 func (m *Machine) WrongBody(ref chain.BatchRef) {
 	if q := cmp.Or(m.batches.window[ref], m.backfill.window[ref]); q != nil {
 		q.Spoiled(m.Clock.Now())
+	}
+	if q := m.backfill.window[ref]; q != nil {
+		q.packedFor, q.unreadable = 0, true
 	}
 }

@@ -24,6 +24,8 @@ type transfer struct {
 	bytes int
 	// packedFor is the Count of a batch's Want, which must not change between tries.
 	packedFor uint64
+	// unreadable says that a body came which could not be read.
+	unreadable bool
 	// owedBy is the peer that was asked last, until an answer comes.
 	owedBy *peers.Peer
 	// checking says that a piece has come, so that busy cores don't count against its source.
