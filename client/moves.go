@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -63,11 +64,26 @@ func (b *book) enter(o *Order) (*Entry, error) {
 }
 
 // share makes another's order stand for a payroll's row, so that later runs find it whatever they are told.
-func (b *book) share(e *Entry, payroll string) *Entry {
+func (b *book) share(e *Entry, payroll string, row *Order) *Entry {
 	shared := *e
 	shared.AlsoIn = append(slices.Clone(e.AlsoIn), payroll)
+	if row.Reference != e.Reference {
+		shared.RowReferences = map[string]uint64{payroll: row.Reference}
+		maps.Copy(shared.RowReferences, e.RowReferences)
+	}
 	b.write(page{Orders: []*Entry{&shared}})
 	return &shared
+}
+
+// cancel also marks an order that is Dropped, whose row a payroll would otherwise pay with a new order.
+func (b *book) cancel(e *Entry) *Entry {
+	if e.State != Dropped {
+		return b.move(e, moveCancel, nil, nil)
+	}
+	marked := *e
+	marked.CalledOff = true
+	b.write(page{Orders: []*Entry{&marked}})
+	return &marked
 }
 
 // move is the only way in which an order's state changes. It does nothing unless the table allows the move.

@@ -76,7 +76,7 @@ func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([
 	outcomes := func() []PayrollOutcome {
 		all := make([]PayrollOutcome, len(tasks))
 		for i, t := range tasks {
-			all[i].Outcome = t.outcome(w.client.ChainID())
+			all[i] = t.rowOutcome(w.client.ChainID())
 		}
 		return all
 	}
@@ -88,7 +88,7 @@ func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([
 		}
 	}
 	if payroll.Progress != nil {
-		e.finished = func(t *task) { payroll.Progress(t.row, PayrollOutcome{t.outcome(w.client.ChainID())}) }
+		e.finished = func(t *task) { payroll.Progress(t.row, t.rowOutcome(w.client.ChainID())) }
 	}
 	err = e.run(ctx, tasks)
 	for _, t := range tasks {
@@ -99,6 +99,14 @@ func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([
 		err = w.lastUse(ctx, func(b *book) { b.write(page{Sources: map[string]string{payroll.Name: finishedSource}}) })
 	}
 	return all, err
+}
+
+func (t *task) rowOutcome(chainID chain.Hash) PayrollOutcome {
+	o := t.outcome(chainID)
+	if t.entry.CalledOff {
+		o.State = Cancelled
+	}
+	return PayrollOutcome{o}
 }
 
 func (o PayrollOutcome) owed() bool { return !o.Receipt.Status.Paid() && o.State != Cancelled }
@@ -127,7 +135,7 @@ func (w *Wallet) begin(ctx context.Context, payroll *Payroll) (tasks []*task, er
 			if entry == nil {
 				t.entry = b.record(newKey(), &t.order, payroll.Name)
 			} else if !entry.In(payroll.Name) {
-				t.entry = b.share(entry, payroll.Name)
+				t.entry = b.share(entry, payroll.Name, &t.order)
 			}
 			tasks = append(tasks, t)
 		}

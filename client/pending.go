@@ -70,7 +70,7 @@ func (w *Wallet) Cancel(ctx context.Context, keys ...string) ([]Outcome, error) 
 			}
 		}
 		for _, key := range keys {
-			tasks = append(tasks, &task{entry: b.move(b.orders[key], moveCancel, nil, nil)})
+			tasks = append(tasks, &task{entry: b.cancel(b.orders[key])})
 		}
 	})
 	if err := cmp.Or(err, unknown); err != nil {

@@ -47,7 +47,8 @@ func standing(e *Entry) int {
 func (p *Preview) matchOwn(own []*Entry) (fresh []int) {
 	earlier, seen := map[terms][]*Entry{}, map[terms]bool{}
 	for _, e := range slices.SortedStableFunc(slices.Values(own), func(a, b *Entry) int { return cmp.Compare(standing(a), standing(b)) }) {
-		earlier[e.terms()] = append(earlier[e.terms()], e)
+		t := e.rowTerms(p.payroll.Name)
+		earlier[t] = append(earlier[t], e)
 	}
 	for i := range p.entries {
 		t := p.payroll.Orders[i].terms()
@@ -64,7 +65,7 @@ func (p *Preview) matchOwn(own []*Entry) (fresh []int) {
 		case e == nil && seen[t]:
 			p.Duplicates = append(p.Duplicates, i)
 		case e == nil:
-		case e.State == Cancelled:
+		case e.State == Cancelled || e.CalledOff:
 			p.Cancelled = append(p.Cancelled, i)
 			if p.payroll.IfCancelled != Skip {
 				p.entries[i] = nil

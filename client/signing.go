@@ -46,6 +46,7 @@ func (e *errand) sign(ctx context.Context, then move) error {
 				rule.matched[t.entry.terms()]-- // it is a stranger no more
 			default:
 				nonce = b.freeNonce(nonce)
+				t.order.Reference = t.entry.Reference // a payroll's row may stand for an order with another
 				t.entry = b.move(b.move(t.entry, moveSign, e.payment(&t.order, nonce, now), nil), then, nil, nil)
 				t.signatures++
 			}

@@ -80,6 +80,10 @@ type Entry struct {
 	Payroll string `json:"payroll,omitempty"`
 	// AlsoIn names the later payrolls that have skipped a row as the same debt.
 	AlsoIn []string `json:"also_in,omitempty"`
+	// RowReferences has the reference of each of those rows that differs from the order's.
+	RowReferences map[string]uint64 `json:"row_references,omitempty"`
+	// CalledOff says that a cancel came after it was Dropped, so that a payroll no longer owes its row.
+	CalledOff bool `json:"called_off,omitempty"`
 	// Number counts the book's orders as they were recorded.
 	Number uint64 `json:"number"`
 	// Payment is the latest that was signed for it, and Receipt the latest that was proven of that payment.
@@ -102,6 +106,14 @@ type Certified struct {
 }
 
 func (e *Entry) terms() terms { return terms{e.To, e.Amount, e.Reference} }
+
+// rowTerms returns the terms of the payroll's row that the order stands for.
+func (e *Entry) rowTerms(payroll string) terms {
+	if reference, differs := e.RowReferences[payroll]; differs {
+		return terms{e.To, e.Amount, reference}
+	}
+	return e.terms()
+}
 
 // keyless reports whether the order's caller gave it no name.
 func (e *Entry) keyless() bool {
