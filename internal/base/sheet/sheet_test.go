@@ -113,6 +113,8 @@ func TestAnAmountThatCanBeReadTwoWaysIsNamed(t *testing.T) {
 		"to,amount,ref\n@,1500,199\n@,1,200\n":              "may be 1,200",
 		"to,amount,ref\n@,1500,199\n@,1,200\n@,\"7\",201\n": "may be 1,200",
 		"to,amount,ref\n@,5,99\n@,1,100\n":                  "may be 1,100",
+		"to,amount,ref\n@,1,99\n@,1,100\n@,2,101\n":         "may be 2,101",
+		"to,amount,ref\n@,5,301\n@,6,302\n@,1200,303\n":     "may be 5,301",
 		"to,amount,ref\n@,5,1\n@,1,000\n":                   "may be 1,000",
 		numbered(1500, 199) + "@,1,200\n":                   "may be 1,200",
 		numbered(5, 49) + "@,1,050\n":                       "may be 1,050",
@@ -149,8 +151,8 @@ func numbered(amount, rows int) string {
 }
 
 func TestSmallAmountsMayBeNumberedPastNinetyNine(t *testing.T) {
-	if _, err := read(numbered(5, 1100)); err != nil {
-		t.Error(err)
+	if got, err := read(numbered(5, 1100)); err != nil || !strings.Contains(got, "@:5:99 @:5:100 @:5:101 ") {
+		t.Errorf("got %.80q, %v", got, err)
 	}
 }
 
