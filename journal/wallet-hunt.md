@@ -90,8 +90,32 @@ The first two runs seldom named the archive, so 324 and 202 orders ended held. T
 
 For 21, two sheets that a test accepted are now doubted: references 99 to 101, and 301 to 303. Nothing tells them from the mistake. For 22, `skip` may also mean "only the rest", and obeying it would take last month's payments for this month's. So the wallet asks.
 
+## A fourth hunt
+
+A fourth reader ran three rounds on a devnet of four validators, with final balances as the judge. Each round paused two validators for 14 to 18 s. The third had one reset, which reported no payments rolled back. No node was killed or pruned, and the browser's page was only read.
+
+| Run | Faults | Orders | Wrong |
+|---|---|---|---|
+| 3 payrolls | Killed 3 or 4 times each, and rerun from an old book | 80,000 | 0 |
+| 3 payrolls, cancelled and then run with `--cancelled pay` | Killed, and so was the first cancel. The first kill came before any row was recorded. | 75,000 | 0 |
+| `wallet pay --id`, two at once, 60 of them to the exchange | First tries and the exchange killed | 72 | 0 |
+| TypeScript under Node, three wallets on one book, with cancels | 136 crashes at a write | 80 (65 paid) | 0 |
+| `pay.mjs` | None but the pause | 1 | 0 |
+
+The hunt was not clean: reading found 27 to 29, and each has a test that failed first. On the devnet, 28 paid 1,000 for a debt of 500 before the mend, and 500 after.
+
+| | Kind | Steps | Now |
+|---|---|---|---|
+| 27 | Refused | `--repeated skip` takes an order for a row, and only one of them has a reference. Every later run said that a row was lost, so a stopped payroll could not resume. | The book keeps the row's reference with the order. |
+| 28 | Twice | The same, but the order's payment expires. The payroll paid the row afresh, and the order's `--id` paid too. | The row stays that order, which is signed again with its own reference. |
+| 29 | Unasked | A row is dropped for a short balance, and `cancel --name` counts it as cancelled. The next run paid it without a question. | The cancel marks it, and a run needs `--cancelled`. |
+
+The change to the sheets' test for 21 is as strict as before: it caught each of 7 changes that broke the rule of running numbers. The two sheets had left it with no case in their place, so it now asserts that they are doubted.
+
 ## What remains
 
+- `cancel --name` counts orders, so a row that was dropped or cancelled and later paid counts as both cancelled and paid. This is by reading.
+- For a row that was skipped as in 27, the outcomes file shows the row's reference, and not the payment's.
 - A cancel is a race. If its own first void closes a gap, or a later payment does after the cancel timed out, rows whose voids were turned away can pay. While the chain is halted, a node takes only 1,024 voids for payments that it holds. This is by reading.
 - A book that is older than an order can't hold it once `--held pay` has waived the pruned payments.
 - In a sheet of small amounts that is numbered from 1, an unquoted `1,200` is read as 1 if its row has no reference, the rows reach 199, and no other has 200.
