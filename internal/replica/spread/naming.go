@@ -56,12 +56,13 @@ func (n *naming) grant(ration ledger.Ration) uint16 {
 // the offers that are yet to come. The last names more than fits, since drafts stop at max_batch and may have skipped some.
 func (n *naming) name(runs *Runs, step *pack.Step, batch Batch) (named []namedRun) {
 	limit, until := batch.Limit, n.fromRuns+mostPart
+	failed := runs.lastToFail(n.at, batch)
 	n.more = false
 	// The first pass takes only each owner's own part of a batch, so that none can crowd out the others.
 	// The second also takes the runs that came before those that they follow.
 	for pass := range 2 {
 		for _, held := range runs.live {
-			if held.lot == nil || held.namedIn == n.at || !runs.isNext(held, n.at) {
+			if held.lot == nil || held.namedIn == n.at || held.origin == failed || !runs.isNext(held, n.at) {
 				continue
 			}
 			owner := n.ownerOf(runs, held.origin)
@@ -91,6 +92,18 @@ func (n *naming) name(runs *Runs, step *pack.Step, batch Batch) (named []namedRu
 		}
 	}
 	return named
+}
+
+// lastToFail returns the proposer of the round before a turn, if it failed, and otherwise no key. Its runs are left to the
+// next height: a liar's word helps to confirm them, so honest voters that the turn needs may have yet to check them.
+func (r *Runs) lastToFail(turn chain.Position, batch Batch) (proposer chain.Key) {
+	if batch.FailedRounds > 0 && turn.Round > 0 {
+		proposer = r.Turns.FirstUp(turn.Height, turn.Round-1)
+	}
+	if proposer == r.Self {
+		return chain.Key{}
+	}
+	return proposer
 }
 
 func (n *naming) ownerOf(runs *Runs, key chain.Key) *namedOwner {
