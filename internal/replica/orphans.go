@@ -21,6 +21,8 @@ type orphans struct {
 	*reset.Machine
 	headers peers.Request
 	worker  *fallback.Worker
+	// disputed says that a fresh batch has been refused here since this node last proposed a carry.
+	disputed bool
 }
 
 // openReset readies the reset's state, once the anchor's log is loaded.
@@ -120,15 +122,18 @@ func (r *Replica) checkOrphans(check reset.Check) {
 	})
 }
 
-func (r *Replica) isNewOrphan(cert *chain.Certificate) bool { return r.orphans.Wants(cert) }
-func (r *Replica) keepOrphan(cert *chain.Certificate)       { r.orphans.Keep(cert) }
-func (r *Replica) keepsOrphans() bool                       { return r.orphans.KeepsOrphans() }
-func (r *Replica) abandoned(block chain.Header) bool        { return r.orphans.Abandoned(block) }
+func (r *Replica) keepOrphan(cert *chain.Certificate) { r.orphans.Keep(cert) }
+func (r *Replica) keepsOrphans() bool                 { return r.orphans.KeepsOrphans() }
+func (r *Replica) abandoned(block chain.Header) bool  { return r.orphans.Abandoned(block) }
 
 func (r *Replica) learnOrphan(cert *chain.Certificate) {
 	if r.orphans.Keep(cert) {
 		r.blockLog.SaveAside(cert)
 	}
+}
+
+func (r *Replica) wantsProposedOrphan(cert *chain.Certificate) bool {
+	return r.orphans.WantsProposed(cert)
 }
 
 func (r *Replica) learnProposedOrphan(cert *chain.Certificate) {

@@ -9,7 +9,7 @@ import (
 func (r *Replica) openProposals() {
 	r.proposals = proposals.New(proposals.Config{
 		ChainID: r.chainID, Self: r.self, Verifier: r.cfg.Verifier, Log: r.cfg.Log,
-		CheckNext: r.checkNext, WantsOrphan: r.isNewOrphan, Orphan: r.learnProposedOrphan, Verify: clerk{r}.Verify, Complain: clerk{r}.Complain,
+		CheckNext: r.checkNext, WantsOrphan: r.wantsProposedOrphan, Orphan: r.learnProposedOrphan, Verify: clerk{r}.Verify, Complain: clerk{r}.Complain,
 		View: func() proposals.View {
 			return proposals.View{Fork: r.fork, Head: r.chain.Head(), Round: r.height.round(), Evidence: r.height.evidence}
 		},

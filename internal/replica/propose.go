@@ -51,6 +51,7 @@ func (r *Replica) propose() {
 	p := &wire.Proposal{Header: r.child(r.carrying()), Round: round}
 	if tip != r.chain.Head().Tip {
 		p.Header.Tip, p.Evidence = tip, r.orphans.Carry().Target
+		r.orphans.disputed = false
 	}
 	h.proposed = uint64(round) + 1
 	r.signProposal(p, spread.Plan{})
@@ -147,7 +148,8 @@ func (r *Replica) nextTip() (tip chain.BatchRef, fresh bool) {
 	}
 	// A carry is only a header, so a proposer need not hold what a quorum does.
 	reach := r.carryHeld()
-	if quorumHeld > reach || quorumHeld+peers.Slack < reach {
+	// Whoever proposed a fresh batch is fetching nothing, and may learn of these orphans only from a proposal.
+	if quorumHeld > reach || (quorumHeld+peers.Slack < reach && !r.orphans.disputed) {
 		reach = quorumHeld
 	}
 	reach = min(reach, tip.Seq+uint64(carry.Open))

@@ -31,8 +31,8 @@ const (
 type carry struct {
 	// stale says that the head, the orphans or the known headers have changed.
 	stale bool
-	// route is what this node insists on. wider adds the optional orphans, which it only accepts.
-	route, wider route
+	// route is what this node insists on.
+	route route
 	// held is how much of the route's path is here.
 	held int
 
@@ -43,7 +43,7 @@ type carry struct {
 	credited              uint64
 	givenUp               map[chain.BatchRef]bool
 	timeouts, lateTargets int
-	// crowdedOut is the tip of the last commit that a proposer carried to, and that found no room among the orphans.
+	// crowdedOut is the tip of the last certificate that a proposer carried to, and that found no room among the orphans.
 	crowdedOut chain.BatchRef
 }
 
@@ -146,7 +146,7 @@ func (m *Machine) JudgeCarry(block chain.Header) Verdict {
 	switch {
 	case !block.Carrying && p.Done:
 		return Accept
-	case block.Carrying && (slices.Contains(p.Path[:p.Open], block.Tip) || slices.Contains(m.carry.wider.path, block.Tip)):
+	case block.Carrying && (slices.Contains(p.Path[:p.Open], block.Tip) || m.tolerates(p, block.Tip)):
 		return Accept
 	case m.in.Now >= m.carry.countUntil:
 		// The carry's clock has stopped, and only a commit starts it again.
@@ -154,6 +154,24 @@ func (m *Machine) JudgeCarry(block chain.Header) Verdict {
 		return Wait // the missing header or reports may be a moment away
 	}
 	return Refuse
+}
+
+// tolerates reports that a certified batch lies beyond the route, where this node would take a fresh one too.
+// It can't know which certificates other voters have kept or given up, and so which they insist on.
+func (m *Machine) tolerates(p Progress, tip chain.BatchRef) bool {
+	if !p.Reported || !p.Lacks.ID.IsZero() {
+		return false
+	}
+	end, oldest := m.in.Head.Tip, m.Origin().Fork
+	if len(p.Path) > 0 {
+		end = p.Path[len(p.Path)-1]
+	}
+	leadsTo := func(certified chain.BatchRef) bool {
+		path, _ := m.cfg.Batches.Between(end, certified)
+		return slices.Contains(path, tip)
+	}
+	return leadsTo(m.carry.crowdedOut) ||
+		slices.ContainsFunc(m.orphans, func(o *orphan) bool { return o.Header.Fork >= oldest && leadsTo(o.Header.Tip) })
 }
 
 func (m *Machine) advanceCarry() {
@@ -204,10 +222,7 @@ func (m *Machine) missing() chain.BatchRef {
 func (m *Machine) refreshRoute() {
 	c := &m.carry
 	if c.stale || slices.ContainsFunc(c.route.spare, func(s spare) bool { return m.cfg.Batches.Holds(s.missing) }) {
-		c.stale, c.held, c.route, c.wider = false, 0, m.findRoute(false), route{}
-		if c.lateTargets >= lateTargets || c.timeouts >= maxTimeouts {
-			c.wider = m.findRoute(true)
-		}
+		c.stale, c.held, c.route = false, 0, m.findRoute()
 	}
 	for ; c.held < len(c.route.path) && m.cfg.Batches.Holds(c.route.path[c.held]); c.held++ {
 		ref := c.route.path[c.held]
@@ -224,7 +239,7 @@ func (m *Machine) refreshRoute() {
 
 // findRoute takes the highest certificate that extends the tip, then the highest among its
 // descendants, and so on. Of one that it has given up, it still takes the batches that are here.
-func (m *Machine) findRoute(withOptional bool) (r route) {
+func (m *Machine) findRoute() (r route) {
 	end, oldest := m.in.Head.Tip, m.Origin().Fork
 	// A higher certificate overrules the batches that it parts from, even if it came too late to be waited for.
 	// Otherwise each voter could be left insisting on a branch of its own.
@@ -254,7 +269,7 @@ func (m *Machine) findRoute(withOptional bool) (r route) {
 			missing = path[held]
 		}
 		switch here := missing.ID.IsZero(); {
-		case o.optional && !withOptional:
+		case o.optional:
 			for _, ref := range path {
 				higher[ref.Seq] = append(higher[ref.Seq], ref.ID)
 			}
@@ -270,7 +285,7 @@ func (m *Machine) findRoute(withOptional bool) (r route) {
 			extend(o.Certificate, path)
 		}
 	}
-	if m.carry.timeouts >= maxTimeouts && !withOptional {
+	if m.carry.timeouts >= maxTimeouts {
 		return r // or a drip could bring one more to insist on before every block
 	}
 	for _, cert := range givenUp {

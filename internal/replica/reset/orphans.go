@@ -52,22 +52,27 @@ func (m *Machine) Origin() chain.Header {
 
 // IsNew reports whether a certificate, if its signatures are sound, would add to the orphans known.
 func (m *Machine) IsNew(cert *chain.Certificate) bool {
+	higher, unknown := m.placeOf(cert)
+	return unknown && (higher < orphansKeptPerFork || (cert.Step == chain.Precommit && higher == orphansKeptPerFork && m.outranksOwn(cert)))
+}
+
+// placeOf counts the orphans that outrank a certificate. It reports false if that is no orphan, or its tip is known.
+func (m *Machine) placeOf(cert *chain.Certificate) (higher int, unknown bool) {
 	header := &cert.Header
 	// Keys that the checkpoint had already removed have nothing to lose, so their word is worth nothing.
 	if cert.Step == 0 || !m.Abandoned(*header) || header.Cursor > m.cfg.Anchor.Registrations() ||
 		header.SetCursor > header.Cursor || header.SetCursor < m.firstCursor(header.Fork) {
-		return false
+		return 0, false
 	}
-	higher := 0
 	for _, known := range m.orphans {
 		if known.Header.Fork == header.Fork && rank(known.Certificate, cert) >= 0 {
 			higher++
 			if known.Header.Tip == header.Tip {
-				return false
+				return 0, false
 			}
 		}
 	}
-	return higher < orphansKeptPerFork || (cert.Step == chain.Precommit && higher == orphansKeptPerFork && m.outranksOwn(cert))
+	return higher, true
 }
 
 // firstCursor gives the set that signs the first block which a reset cut from a fork.
@@ -129,11 +134,20 @@ func (m *Machine) Keep(cert *chain.Certificate) bool {
 	return true
 }
 
-// Proposed takes a proposal's verified certificate, after Keep. Hidden batches can fill every place but that of this
-// node's best commit, and a better commit takes that place only once its batches are here.
+// WantsProposed is Wants for a proposal's certificate, which matters even if there is no room to keep it.
+func (m *Machine) WantsProposed(cert *chain.Certificate) bool {
+	return m.Wants(cert) || m.isCrowdedOut(cert)
+}
+
+func (m *Machine) isCrowdedOut(cert *chain.Certificate) bool {
+	_, unknown := m.placeOf(cert)
+	return unknown && m.carrying() && cert.Header.Fork >= m.Origin().Fork
+}
+
+// Proposed takes a proposal's verified certificate, after Keep. A hostile old set can fill every place here,
+// while the proposer and others insist on this one.
 func (m *Machine) Proposed(cert *chain.Certificate) {
-	own := m.bestOwn(cert.Header.Fork)
-	if cert.Step == chain.Precommit && m.IsNew(cert) && own != nil && rank(own.Certificate, cert) < 0 {
+	if m.isCrowdedOut(cert) {
 		m.carry.crowdedOut = cert.Header.Tip
 	}
 }
