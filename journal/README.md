@@ -100,6 +100,7 @@ These twelve decisions shaped Kestrel most.
 - [sixth-review-of-the-protocol](sixth-review-of-the-protocol.md): many liars that hide the header of a locked batch.
 - [seventh-review-of-the-protocol](seventh-review-of-the-protocol.md): loans, custody, first starts and renewals under attack.
 - [eighth-review-of-the-protocol](eighth-review-of-the-protocol.md): locks and false claims while a needed voter lacks the ledger.
+- [ninth-review-of-the-protocol](ninth-review-of-the-protocol.md): voters that a hostile old set leaves with different targets, and false prevote quorums.
 - [review-of-the-lanes](review-of-the-lanes.md): the arithmetic of the signature and hash kernels.
 - [false-answers-review](false-answers-review.md): a hunt for false answers, from the manual alone.
 - [second-hunt-for-false-answers](second-hunt-for-false-answers.md): where the first had not looked.
