@@ -89,6 +89,7 @@ These twelve decisions shaped Kestrel most.
 - [audit-on-32-machines](audit-on-32-machines.md): an audit that failed, and why.
 - [auditing-the-carry-and-overload](auditing-the-carry-and-overload.md): checking the carry, overload and summaries from outside.
 - [auditing-halts-and-owners](auditing-halts-and-owners.md): the same for the three halts, custody and owners.
+- [auditing-the-final-code](auditing-the-final-code.md): the last rules, two that were wrong, and every run since.
 
 ## Reviews
 
