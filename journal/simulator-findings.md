@@ -28,6 +28,16 @@ A seed means something only on the commit where it failed, since any change resh
 
 The fuzzer's first failure was its own: it replayed the anchor's entries from later in the same run. It now verifies only signatures already made.
 
+## Four seeds after payments moved to runs
+
+**A voter could not pull a run again (89100489, coalition; mended).** It forgets a pulled run after 4 s, but peers served each run to it only once. A run that fed many batches soon had no source left, and each batch that named it cost that voter about a second and a pull of the whole batch. Peers now serve a run once in those 4 s. `TestAVoterThatHasForgottenARunCanPullItAgain`.
+
+**The check takes one short batch for the end of a backlog (89002876 and 89100489; both still fail).** With `max_batch` 2, a run of about 30 or 50 payments feeds many batches. A proposer that lacks it makes a short batch, so `workOffBacklog` returns while the run still waits at the others. The fresh payment then queues behind it, oldest first, as designed. In 89002876 that proposer had restarted after the run was spread. The check should wait until no honest node holds a backlog, and is unchanged. The system's own cost is that such a proposer wastes its turn.
+
+**The generator's summaries are too young (89002520; still fails).** Every holder of the orphans came back after the new fork had a summary, and skipped to it. A summary forgets earlier forks, so their orphans count as expired. That is true of a real summary, which is 70 minutes old, but the plan sets `Period.Age` to 0 while its payments live 50 minutes. The seed passes with summaries off. The model should not owe a payment whose witnesses have all skipped its fork, and is unchanged.
+
+**Runs are never confirmed across a missing link (89100797, coalition; open).** Of five validators one was hostile, so a quorum needed all the others, and one of those had links only to the liar and one honest peer. Runs and the word that they are checked go only over direct links. Proposers name an unconfirmed run only in its first half second, so blocks stayed empty for 12.5 s. In a trial, the last part also named old unconfirmed runs while the batch stayed within 100 payments, and the seed passed.
+
 ## Not fixed
 
 A Byzantine proposer that sends a proposal and no batch costs 2.5 s, stretched to 3.75 s in round 1 and 5 s in round 3. Three in a row can pass 10 s. The fork block needs no proposer, so the first commit after a reset is safe from this, but any other block can be hit, the first after a heal too. With a third of the stake stalling, three in a row come once in 27 heights.

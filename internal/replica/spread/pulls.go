@@ -33,8 +33,10 @@ type pulls struct {
 
 // sharing is who has asked for a run.
 type sharing struct {
-	// servedTo has the peers that pulled it, and lackedBy the validators that lacked it in this node's proposal.
-	servedTo, lackedBy map[chain.Key]bool
+	// servedAt is when each peer last pulled it.
+	servedAt map[chain.Key]chain.Time
+	// lackedBy has the validators that lacked it in this node's proposal.
+	lackedBy map[chain.Key]bool
 	// lacking is the stake of lackedBy.
 	lacking chain.Stake
 }
@@ -134,17 +136,21 @@ func (r *Runs) mayPull(proposer chain.Key, cost int) bool {
 	return r.credit.of(proposer).pulled+cost <= 2*r.mostNamed()
 }
 
-// Serve answers a peer with the runs that it asks for, each only once, for as long as send takes them.
+// Serve answers a peer with the runs that it asks for, for as long as send takes them.
+// A peer gets each only once in the afterlife for which it keeps what it has pulled.
 func (r *Runs) Serve(to chain.Key, names []wire.RunName, send func(*wire.Message) bool) {
 	var bodies [][]byte
-	size := 0
+	size, now := 0, r.Clock.Now()
 	for _, name := range names {
 		held := r.byName[name]
-		if held == nil || held.servedTo[to] {
+		if held == nil {
+			continue
+		}
+		if at, served := held.servedAt[to]; served && now.Sub(at) < afterlife {
 			continue
 		}
 		if p := r.Peers.Get(to); p != nil && !p.Guest() { // guests come and go, and have one budget
-			held.servedTo = including(held.servedTo, to)
+			held.servedAt = including(held.servedAt, to, now)
 		}
 		bodies, size = append(bodies, held.body), size+len(held.body)
 		if size >= answerBytes {
@@ -159,11 +165,11 @@ func (r *Runs) Serve(to chain.Key, names []wire.RunName, send func(*wire.Message
 	}
 }
 
-func including(keys map[chain.Key]bool, key chain.Key) map[chain.Key]bool {
+func including[V any](keys map[chain.Key]V, key chain.Key, value V) map[chain.Key]V {
 	if keys == nil {
-		keys = map[chain.Key]bool{}
+		keys = map[chain.Key]V{}
 	}
-	keys[key] = true
+	keys[key] = value
 	return keys
 }
 
@@ -180,7 +186,7 @@ func (r *Runs) OnLacks(from chain.Key, names []wire.RunName) {
 		if held == nil || held.namedIn == (chain.Position{}) || held.lackedBy[from] || set.MeetsEveryQuorum(held.lacking) {
 			continue
 		}
-		held.lackedBy = including(held.lackedBy, from)
+		held.lackedBy = including(held.lackedBy, from, true)
 		held.lacking += set.At(i).Stake
 		if set.MeetsEveryQuorum(held.lacking) {
 			r.pulls.lacked = append(r.pulls.lacked, held.body)

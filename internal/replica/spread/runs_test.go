@@ -156,3 +156,23 @@ func TestARunIsServedOnceToAKeyOfAnotherSet(t *testing.T) {
 		t.Errorf("it was served %d times", served)
 	}
 }
+
+// A long run can feed more batches than a voter keeps what it has pulled.
+func TestAVoterThatHasForgottenARunCanPullItAgain(t *testing.T) {
+	r, body := newEqualRig(), runOf(0, 10, 0)
+	r.show(2, body)
+	serves := func() (served bool) {
+		r.Runs.Serve(peerstest.Key(3), []wire.RunName{pack.Name(body)}, func(*wire.Message) bool { served = true; return true })
+		return served
+	}
+	for pull := range 3 {
+		if !serves() {
+			t.Fatalf("pull %d was refused", pull)
+		}
+		r.Wait(afterlife - time.Second)
+		if serves() {
+			t.Fatalf("pull %d was served again while the voter still had it", pull)
+		}
+		r.Wait(time.Second)
+	}
+}
