@@ -137,3 +137,9 @@ In `reset-cold-hostile-twice` the state was fetched and installed in 1.8 s, whil
 ## A loan does not have every account
 
 Random seed 89000972 left two borrowers voting for ever without a ledger of their own. They asked for the orphans with all accounts by index, since a loan was thought to have every account that those name. Three batches named one that it lacked, and each copy was taken for a wrong body, 5,000 times over. By reading, a failed payment names a payee that it does not open, and a later batch may. A skipped batch that can't be read is now asked for with its accounts in full.
+
+## The final runs
+
+On 150 machines with owners, the cold third's reset wait was 4.58, 9.51 and 9.72 s, and 4.90 s from keys alone. The carry committed after 3.6 to 3.9 s in all four. In the two slow runs a part of the queued payments came about 5 s after the rest. Those runs kept no debug logs. Our guess is that they had gone to owners that the reset removed or that were still cold, and waited for failover.
+
+At 100,000 a second, a build whose borrowers did not yet yield gave 42.0 s, with none lost. Two heights each lost three rounds, 12 s in all: the joiners voted late while they verified orphans, and proposed over a second late. The backlog then drained at about 170,000 a second.
