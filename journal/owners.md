@@ -52,6 +52,7 @@ Each sender has an owner, which orders its payments and spreads only what can co
 - **Earlier beats help slow machines.** Leads of 120, 300, 580 and 820 ms gave a p99 of 9.7 to 12.9 s at 175,000 a second, against 3.1 to 3.4 s for 120, 280, 500 and 750 on the same machines. We ran each once, and don't know why.
 - **Openings can be free as soon as the burst returns.** All owners then let their lines go at once, one batch ended the plenty, and the rest became their debt, every 6 s. We first blamed this for load seed 97, wrongly, and took the patch out. Seed 2 then showed it. An owner now rations until its own line is empty, which also saved a constant.
 - **An owner needs no failover for what it owns.** A handed rival took the place of a client's payment, the node then left the set, and nobody moved that sender again. One random seed in several thousand showed it. Whatever covers a client's payment is now handed on like one.
+- **Confirmations always come.** They need direct links, and a quorum may need a validator that has only one. No run was then confirmed, and blocks stayed empty (coalition seed 89100797). A batch of up to 100 payments now takes unconfirmed runs of any age.
 - **A floor of 4,096 payments would do for a small chain's queue.** It refused a sender that posted 10,000 in reverse, which the release allowed.
 
 ## The review

@@ -69,10 +69,13 @@ func (n *naming) name(runs *Runs, step *pack.Step, batch Batch) (named []namedRu
 			if pass == 0 && owner.part <= 0 {
 				continue
 			}
-			if !runs.isConfirmed(held) && (batch.FailedRounds > 0 || !owner.trusts(runs, held)) {
+			count := n.spelled + n.fromRuns
+			// Confirmations need links, so they may never come. A batch that stays tiny has the time for voters to pull.
+			tiny := step.Last && count+held.count() <= leastTrust
+			young := runs.Clock.Now().Sub(held.arrived) < confirmTime
+			if !runs.isConfirmed(held) && (batch.FailedRounds > 0 || !owner.trusts(held) || (!young && !tiny)) {
 				continue
 			}
-			count := n.spelled + n.fromRuns
 			if n.fromRuns >= until || len(named) == mostPicks {
 				n.more = true
 				return named
@@ -120,11 +123,11 @@ func (n *naming) ownerOf(runs *Runs, key chain.Key) *namedOwner {
 	return n.owners[key]
 }
 
-// trusts takes a run that is too young to be confirmed on trust, since waiting would cost every block a hop.
+// trusts reports that a run may be named unconfirmed, since waiting would cost every block a hop.
 // An owner earns trust with its confirmed runs, so one that shows its runs to the proposer alone gets little.
-func (o *namedOwner) trusts(runs *Runs, held *run) bool {
+func (o *namedOwner) trusts(held *run) bool {
 	o.review()
-	return held.count() <= o.trust && runs.Clock.Now().Sub(held.arrived) < confirmTime
+	return held.count() <= o.trust
 }
 
 func (o *namedOwner) note(runs *Runs, held *run) {

@@ -21,6 +21,8 @@ const (
 	busiest = 3
 	// relayLead is how much earlier its beats then come, for the second hop.
 	relayLead = 70 * time.Millisecond
+	// Every status asks for a count of the whole set, so one stands for recountEach a validator.
+	recountEach = 100 * time.Microsecond
 )
 
 // An Owner hands this node's clients' payments to their senders' owners, and spreads those that it owns itself in runs.
@@ -36,6 +38,9 @@ type Owner struct {
 	next   chain.Time
 	// relayed says that its newest run went through relays.
 	beating, checking, relayed bool
+	// reaches says that it was linked to a quorum when it last counted.
+	reaches   bool
+	recountAt chain.Time
 }
 
 func newOwner(cfg Config, runs *Runs, known *knownAccounts) *Owner {
@@ -46,12 +51,21 @@ func newOwner(cfg Config, runs *Runs, known *knownAccounts) *Owner {
 // Spreads reports that this node can do an owner's work.
 func (o *Owner) Spreads() bool {
 	set := o.Turns.Set()
+	return set.Has(o.Self) && o.Turns.Level() && o.reachesQuorum(set)
+}
+
+func (o *Owner) reachesQuorum(set *chain.Set) bool {
+	now := o.Clock.Now()
+	if now < o.recountAt {
+		return o.reaches
+	}
 	// A peer whose ledger is replaying does not count, since it would drop the runs.
 	reached := func(key chain.Key) bool {
 		p := o.Peers.Get(key)
 		return key == o.Self || (o.Peers.Serves(p) && !p.Status.Replaying)
 	}
-	return set.Has(o.Self) && o.Turns.Level() && set.IsQuorum(set.StakeOf(reached))
+	o.reaches, o.recountAt = set.IsQuorum(set.StakeOf(reached)), now.Add(time.Duration(set.Len())*recountEach)
+	return o.reaches
 }
 
 // OnHanded takes payments that a peer has handed to this node, unchecked.

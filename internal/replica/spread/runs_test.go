@@ -176,3 +176,14 @@ func TestAVoterThatHasForgottenARunCanPullItAgain(t *testing.T) {
 		r.Wait(time.Second)
 	}
 }
+
+// A quorum may need a validator that has no link to the proposer or the owner, and then no run is ever confirmed.
+func TestABatchWithRoomTakesSmallRunsThatStayUnconfirmed(t *testing.T) {
+	r := newRigOf(proposer, 8192, equalStakes...)
+	r.show(2, runOf(0, 10, 0), runOf(0, 10, 1))
+	r.show(3, runOf(100, leastTrust, 0))
+	r.Wait(confirmTime)
+	if got := r.commitUnconfirmed(); got != 20 {
+		t.Errorf("the batch took %d, want 20", got)
+	}
+}
