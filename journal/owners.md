@@ -92,4 +92,3 @@ The windows, the sizer and the guesses about gaps are gone. Credit, trust, failo
 - **A fifth of owners withholding** gives a simulated p99 of 7.2 s, since some senders have two such owners in a row.
 - **A rival that drains the account** after its chain was spread burns an honest owner's credit, for one fee.
 - **The hop costs a block at a bad moment.** Of 66,000 payments posted 20 ms after a deadline, the first fresh batch takes 11,000, and the rest commit at 1.13 s. The old path took them all at 0.42 s.
-- **Of 5,000 fresh seeds,** two failed the closing demand for a normal wait. Both have batches of 2, and older payments were ahead in line.

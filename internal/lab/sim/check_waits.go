@@ -38,7 +38,7 @@ func (w *world) workOffBacklog() {
 		if int(tip.Count) < w.plan.maxBatch || !w.runUntil(commitLimit, func() bool { return w.model.head().Tip != tip.Ref() }) {
 			return
 		}
-		allowed += 2 * max(w.plan.blockInterval, time.Second)
+		allowed += w.plan.backlogPace()
 		if took := w.now.Sub(began); took > allowed {
 			w.fail(checkNormalWait, "%d full batches of a backlog took %s\n%s", batches+1, took, w.describeNodes())
 		}
@@ -57,13 +57,32 @@ func (w *world) demandNormalWaits() {
 		if !n.process.post(pay) {
 			w.fail(checkNormalWait, "%s refused one\n%s", n, w.describeNodes())
 		}
-		if !w.runUntil(w.plan.normalWait(), func() bool { return w.headAccount(address).Nonce > nonce }) {
+		if !w.commitsInTurn(func() bool { return w.headAccount(address).Nonce > nonce }) {
 			w.fail(checkNormalWait, "one at %s has waited %s\n%s", n, w.now.Sub(began), w.describeNodes())
 		}
 		w.result.SlowestFresh = max(w.result.SlowestFresh, w.now.Sub(began))
 		w.runFor(w.dice.span(0, w.plan.blockInterval))
 	}
 }
+
+// commitsInTurn allows a payment its normal wait, and a backlog's pace for each full batch that goes ahead of it.
+// A gap that closes late frees older payments, which come first.
+func (w *world) commitsInTurn(committed func() bool) bool {
+	deadline, tip := w.now.Add(w.plan.normalWait()), w.model.head().Tip
+	for w.runUntil(deadline.Sub(w.now), func() bool { return committed() || w.model.head().Tip != tip }) {
+		if committed() {
+			return true
+		}
+		tip = w.model.head().Tip
+		if int(w.model.batch(tip.ID).header.Count) == w.plan.maxBatch {
+			deadline = deadline.Add(w.plan.backlogPace())
+		}
+	}
+	return false
+}
+
+// backlogPace is the most that a full batch may take, on average.
+func (p *plan) backlogPace() time.Duration { return 2 * max(p.blockInterval, time.Second) }
 
 // demandRecovery keeps a crowd at its rate until its payments have their normal wait again, and then has all of them paid.
 func (c *crowd) demandRecovery() {
