@@ -36,7 +36,7 @@ The fuzzer's first failure was its own: it replayed the anchor's entries from la
 
 **The generator's summaries are too young (89002520; still fails).** Every holder of the orphans came back after the new fork had a summary, and skipped to it. A summary forgets earlier forks, so their orphans count as expired. That is true of a real summary, which is 70 minutes old, but the plan sets `Period.Age` to 0 while its payments live 50 minutes. The seed passes with summaries off. The model should not owe a payment whose witnesses have all skipped its fork, and is unchanged.
 
-**Runs are never confirmed across a missing link (89100797, coalition; open).** Of five validators one was hostile, so a quorum needed all the others, and one of those had links only to the liar and one honest peer. Runs and the word that they are checked go only over direct links. Proposers name an unconfirmed run only in its first half second, so blocks stayed empty for 12.5 s. In a trial, the last part also named old unconfirmed runs while the batch stayed within 100 payments, and the seed passed.
+**Runs are never confirmed across a missing link (89100797, coalition).** Of five validators one was hostile, so a quorum needed all the others, and one of those had links only to the liar and one honest peer. Runs and the word that they are checked go only over direct links. Proposers name an unconfirmed run only in its first half second, so blocks stayed empty for 12.5 s. The last part now also names old unconfirmed runs while the batch stays within 100 payments.
 
 ## Not fixed
 
