@@ -66,7 +66,7 @@ func (w *world) demandNormalWaits() {
 }
 
 // commitsInTurn allows a payment its normal wait, and a backlog's pace for each full batch that goes ahead of it.
-// A gap that closes late frees older payments, which come first.
+// A gap that closes late frees older payments, which come first. Time that they leave unused is not saved up.
 func (w *world) commitsInTurn(committed func() bool) bool {
 	deadline, tip := w.now.Add(w.plan.normalWait()), w.model.head().Tip
 	for w.runUntil(deadline.Sub(w.now), func() bool { return committed() || w.model.head().Tip != tip }) {
@@ -75,7 +75,7 @@ func (w *world) commitsInTurn(committed func() bool) bool {
 		}
 		tip = w.model.head().Tip
 		if int(w.model.batch(tip.ID).header.Count) == w.plan.maxBatch {
-			deadline = deadline.Add(w.plan.backlogPace())
+			deadline = min(deadline.Add(w.plan.backlogPace()), w.now.Add(w.plan.normalWait()))
 		}
 	}
 	return false
