@@ -75,6 +75,18 @@ func (b *book) share(e *Entry, payroll string, row *Order) *Entry {
 	return &shared
 }
 
+// replace marks an order that was given up for each of these rows, which now have other orders.
+func (b *book) replace(payroll string, rows map[terms]int) {
+	for _, e := range b.entries(func(e *Entry) bool { return e.givenUp() && e.StandsIn(payroll) }) {
+		if row := e.rowTerms(payroll); rows[row] > 0 {
+			rows[row]--
+			marked := *e
+			marked.ReplacedIn = append(slices.Clone(e.ReplacedIn), payroll)
+			b.write(page{Orders: []*Entry{&marked}})
+		}
+	}
+}
+
 // cancel also marks an order that is Dropped, whose row a payroll would otherwise pay with a new order.
 func (b *book) cancel(e *Entry) *Entry {
 	if e.State != Dropped {

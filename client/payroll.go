@@ -129,7 +129,11 @@ func (w *Wallet) begin(ctx context.Context, payroll *Payroll) (tasks []*task, er
 		if payroll.Source != "" && payroll.Source != b.sources[payroll.Name] {
 			b.write(page{Sources: map[string]string{payroll.Name: payroll.Source}})
 		}
+		replaced := map[terms]int{}
 		for i, entry := range plan.entries {
+			if was := plan.earlier[i]; was != nil && was != entry && was.givenUp() {
+				replaced[payroll.Orders[i].terms()]++
+			}
 			t := &task{order: payroll.Orders[i], entry: entry, row: i}
 			t.order.IfHeld = payroll.IfHeld
 			if entry == nil {
@@ -139,6 +143,7 @@ func (w *Wallet) begin(ctx context.Context, payroll *Payroll) (tasks []*task, er
 			}
 			tasks = append(tasks, t)
 		}
+		b.replace(payroll.Name, replaced)
 	})
 	return tasks, cmp.Or(err, refusal)
 }

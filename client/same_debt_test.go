@@ -61,3 +61,24 @@ func TestACancelReachesARowThatWasDropped(t *testing.T) {
 		s.hasPaid(1, 900)
 	})
 }
+
+func TestARowThatWasDroppedAndThenPaidHasOneOrder(t *testing.T) {
+	tell(t, "beside an equal row that paid at once", func(s story) {
+		january := payrollOf("january", 400, 400)
+		s.loses(january)
+		s.with(func() { s.head().account.Balance = 500 })
+		must.Get(s.wallet().Resume(s.soon(), Final))
+		s.with(func() { s.head().account.Balance = 1000 })
+		s.runs(january, nil)
+		orders := must.Get(s.wallet().Rows(s.soon(), january.Name))
+		if len(orders) != 3 {
+			s.Fatalf("the orders are %+v", orders)
+		}
+		for _, e := range orders {
+			if e.StandsIn(january.Name) != (e.State == Paid) {
+				s.Errorf("an order that is %s was replaced in %v", e.State, e.ReplacedIn)
+			}
+		}
+		s.hasPaid(400, 400)
+	})
+}

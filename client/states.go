@@ -84,6 +84,8 @@ type Entry struct {
 	RowReferences map[string]uint64 `json:"row_references,omitempty"`
 	// CalledOff says that a cancel came after it was Dropped, so that a payroll no longer owes its row.
 	CalledOff bool `json:"called_off,omitempty"`
+	// ReplacedIn names the payrolls in which another order has taken over its row, after it was Dropped or Cancelled.
+	ReplacedIn []string `json:"replaced_in,omitempty"`
 	// Number counts the book's orders as they were recorded.
 	Number uint64 `json:"number"`
 	// Payment is the latest that was signed for it, and Receipt the latest that was proven of that payment.
@@ -123,6 +125,11 @@ func (e *Entry) keyless() bool {
 // In reports whether the order stands for a row of a payroll.
 func (e *Entry) In(payroll string) bool {
 	return e.Payroll == payroll || slices.Contains(e.AlsoIn, payroll)
+}
+
+// StandsIn is like In, but leaves out an order whose row another has taken over. So it counts each row once.
+func (e *Entry) StandsIn(payroll string) bool {
+	return e.In(payroll) && !slices.Contains(e.ReplacedIn, payroll)
 }
 
 // givenUp reports whether the order is closed, and paid nothing.

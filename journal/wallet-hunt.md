@@ -112,10 +112,17 @@ The hunt was not clean: reading found 27 to 29, and each has a test that failed 
 
 The change to the sheets' test for 21 is as strict as before: it caught each of 7 changes that broke the rule of running numbers. The two sheets had left it with no case in their place, so it now asserts that they are doubted.
 
+That hunt left two wrong reports. Neither moved money, and each has a test that failed first.
+
+| | Steps | Now |
+|---|---|---|
+| 30 | A row is dropped or cancelled, and a later run gives it a new order. `cancel --name` counted both: two rows showed as 4 cancelled and 1 paid. | That run marks the old order as replaced, and the count leaves it out. |
+| 31 | A row is skipped as in 27. The outcomes file showed its own reference, which the payee never saw. | The file shows the payment's reference. |
+
+For 30, leaving out any order that has a later one with equal terms would need no mark. But it would miss a cancelled row whose duplicate paid.
+
 ## What remains
 
-- `cancel --name` counts orders, so a row that was dropped or cancelled and later paid counts as both cancelled and paid. This is by reading.
-- For a row that was skipped as in 27, the outcomes file shows the row's reference, and not the payment's.
 - A cancel is a race. If its own first void closes a gap, or a later payment does after the cancel timed out, rows whose voids were turned away can pay. While the chain is halted, a node takes only 1,024 voids for payments that it holds. This is by reading.
 - A book that is older than an order can't hold it once `--held pay` has waived the pruned payments.
 - In a sheet of small amounts that is numbered from 1, an unquoted `1,200` is read as 1 if its row has no reference, the rows reach 199, and no other has 200.

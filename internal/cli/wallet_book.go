@@ -149,7 +149,7 @@ func (c *walletCancelCommand) Run(ctx context.Context) error {
 		return errors.New("give orders' IDs, or a payroll's --name; 'kestrel wallet pending' lists both")
 	}
 	return c.useWallet(ctx, true, func(ctx context.Context, _ *client.Client, wallet *client.Wallet) error {
-		keys, err := c.keys(ctx, wallet)
+		keys, replaced, err := c.keys(ctx, wallet)
 		if err != nil {
 			return err
 		}
@@ -160,6 +160,9 @@ func (c *walletCancelCommand) Run(ctx context.Context) error {
 		t := cancelTally{Orders: map[string]client.State{}}
 		for _, o := range outcomes {
 			t.Orders[o.Key] = o.State
+			if replaced[o.Key] {
+				continue
+			}
 			switch o.State {
 			case client.Paid:
 				t.Paid++
@@ -179,21 +182,24 @@ func (c *walletCancelCommand) Run(ctx context.Context) error {
 	})
 }
 
-func (c *walletCancelCommand) keys(ctx context.Context, wallet *client.Wallet) (keys []string, err error) {
+// keys returns the orders to cancel, and which of them no longer stand for a row.
+func (c *walletCancelCommand) keys(ctx context.Context, wallet *client.Wallet) (keys []string, replaced map[string]bool, err error) {
 	for _, id := range c.Orders {
 		keys = append(keys, strings.TrimSpace(id))
 	}
 	if c.Name == "" {
-		return keys, nil
+		return keys, nil, nil
 	}
 	rows, err := wallet.Rows(ctx, c.Name) // also those that have paid, since the result counts them
+	replaced = map[string]bool{}
 	for _, e := range rows {
 		keys = append(keys, e.Key)
+		replaced[e.Key] = !e.StandsIn(c.Name)
 	}
 	if err == nil && keys == nil {
 		err = fmt.Errorf("the book has no payroll %q; see 'kestrel wallet pending'", c.Name)
 	}
-	return keys, err
+	return keys, replaced, err
 }
 
 func (c *walletCancelCommand) print(t cancelTally, outcomes []client.Outcome) error {

@@ -70,7 +70,7 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 		s.says("wallet pay --file right.csv", "paid now 2")
 		s.hasFinal(payee, 3)
 	})
-	run("rows that were paid under another name", func(_ *testing.T, s shell, payee string) {
+	run("rows that were paid under another name", func(t *testing.T, s shell, payee string) {
 		s.write("pay.csv", payrollOf(columns, payee, 1, 2))
 		s.says("wallet pay --file pay.csv --name 2027-02 --wait committed", "paid now 2")
 		s.fails("wallet pay --file pay.csv --name 2027-2", `another payroll, "2027-02"`, "--repeated pay")
@@ -80,7 +80,14 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 		s.fails("wallet pay --file pasted.csv --name other", "1 of its 2")
 		s.says("wallet pay --file pasted.csv --name other --repeated skip", "paid now 1 paid earlier 1")
 		s.says("wallet pay --file pay.csv --name 2027-03 --repeated pay", "paid now 2 paid earlier 0")
-		s.hasFinal(payee, 10)
+		s.says("wallet pay "+payee+" 5 --id rent --wait final", "FINAL")
+		s.write("rent.csv", payrollOf(columns, payee, 5, 6))
+		s.says("wallet pay --file rent.csv --repeated skip", "paid now 1 paid earlier 1")
+		outcomes := string(must.Get(os.ReadFile(filepath.Join(s.dir, "rent.outcomes.csv"))))
+		if !strings.Contains(outcomes, ",5,0,final,") || !strings.Contains(outcomes, ",6,7,final,") {
+			t.Errorf("the outcomes lack the references that the payee saw:\n%s", outcomes)
+		}
+		s.hasFinal(payee, 21)
 	})
 	run("next month's file of the same name", func(t *testing.T, s shell, payee string) {
 		must.Pass(t, os.Mkdir(filepath.Join(s.dir, "february"), 0o700))
@@ -115,6 +122,16 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 		s.write("pay.csv", payrollOf(columns, payee, 1, 2))
 		s.fails("wallet pay --file pay.csv --name a --timeout 2s --node "+swallowing(t, net.URLs[0]), "open or not sent 1")
 		s.fails("wallet cancel --name a", "CANCELLED 1 PAID before the cancel 1", "too late for 1")
+		s.hasFinal(payee, 1)
+	})
+	run("a cancel counts a row once, however many orders it took", func(t *testing.T, s shell, payee string) {
+		s.write("pay.csv", payrollOf(columns, payee, 1, 1))
+		for range 2 {
+			s.fails("wallet pay --file pay.csv --duplicates pay --cancelled pay --timeout 2s --node "+swallowing(t, net.URLs[0]), "open or not sent 2")
+			s.says("wallet cancel --name pay", "CANCELLED 2 PAID before the cancel 0")
+		}
+		s.says("wallet pay --file pay.csv --duplicates skip --cancelled pay", "paid now 1")
+		s.fails("wallet cancel --name pay", "CANCELLED 1 PAID before the cancel 1")
 		s.hasFinal(payee, 1)
 	})
 	run("a clerk who thinks better of paying duplicates", func(t *testing.T, s shell, payee string) {

@@ -161,7 +161,9 @@ func writeOutcomes(w io.Writer, name string, file *payrollFile, outcomes []clien
 	_ = out.Write([]string{"line", "to", "amount", "reference", "status", "reason", "nonce", "id", "payroll", "paid", "order"})
 	for i, o := range outcomes {
 		status, reason, nonce, id, paid := "not_sent", string(o.Receipt.Reason), "", "", ""
+		order := file.orders[i]
 		if o.Payment != nil {
+			order.Reference = o.Payment.Reference // a skipped row may have been paid with another
 			status, nonce, id = cmp.Or(string(o.Receipt.Status), "open"), fmt.Sprint(o.Payment.Nonce), o.Receipt.ID.String()
 		}
 		switch {
@@ -174,7 +176,6 @@ func writeOutcomes(w io.Writer, name string, file *payrollFile, outcomes []clien
 		case running:
 			status, reason = "open", ""
 		}
-		order := &file.orders[i]
 		_ = out.Write([]string{
 			fmt.Sprint(file.lines[i]), keys.FormatAddress(order.To), fmt.Sprint(order.Amount), fmt.Sprint(order.Reference),
 			status, reason, nonce, id, name, paid, o.Key,
