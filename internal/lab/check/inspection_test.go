@@ -93,6 +93,20 @@ func TestAPrunedChainIsReplayedFromTheTranscript(t *testing.T) {
 	}
 }
 
+func TestAMissingReceiptIsExcusedOnlyIfItsBlockIsPruned(t *testing.T) {
+	for _, kept := range []bool{true, false} {
+		id := chain.Hash{1}
+		s := &inspector{Inspection: &Inspection{}, answers: &answers{sampled: []chain.Hash{id}}, record: &load.Record{},
+			places: map[chain.Hash]*chain.Receipt{id: {ID: id, Height: 2}}}
+		s.onBlock(&api.Block{Height: 1}, false)
+		s.onBlock(&api.Block{Height: 2}, kept)
+		s.compareReceipts()
+		if broken := len(s.violations) > 0; broken != kept {
+			t.Errorf("with the block kept (%t): %v", kept, s.violations)
+		}
+	}
+}
+
 func TestInspectionCatchesLyingNodes(t *testing.T) {
 	t.Parallel()
 	cluster := loadtest.Start(t, 3)
