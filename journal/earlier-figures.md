@@ -87,3 +87,28 @@ On the reference setup, with rates stepped up in one run for each column: 12 to 
 - **1,000 validators** have run only in the simulator. There a block costs a node 132 messages, and the first fresh batch comes 0.84 s after a deadline.
 - 50 machines of 8 cores, and the bytes sent with hostile relays.
 - These were measured only on the previous release: a reset after a true 800 s at 3,000 a second (1.34, 1.35 and 1.40 s), a tenth of the stake down (a p99 of 1.37 s), a restart with 800 blocks unanchored (4.6 to 5.3 s), 40 million wallets (1.12 s, at 4,160 MB a node) and 3,794 blocks discarded (0.13 s, with 100 ms blocks).
+
+## Calls and commands
+
+`bench/timings` times every call and command from one client on loopback, against two validators that have taken 3,000 payments a second for a minute and still do. `{busiest}` sends a tenth of them. The table sums up one run on a busy machine with 32 AMD EPYC cores, with each process held to 4 threads.
+
+| Median ms | 1,000 wallets | 4 million |
+|---|--:|--:|
+| Any call not below, at a node or the anchor | under 1 | under 1 |
+| A payment's proof | 3.3 | 2.5 |
+| A page of `{busiest}`'s payments; one of 1,000 | 1.9; 14 | 1.6; 11 |
+| A page of another account's | 2.9 | 0.5 |
+| A batch of 3,000; its IDs | 6.2; 2.4 | 8.5; 2.0 |
+| `/metrics` | 3.8 | 10 |
+| A post of 1,000 in JSON | 24 | 18 |
+| `version`, `status`, `register`, `wallet new`, `balance`, `receipt` | 16 to 30 | 13 to 27 |
+| `wallet history {busiest}`; 1,000 rows; all as CSV | 50; 313; 6,331 | 38; 242; 5,250 |
+| `wallet pay`; until final | 1,002; 2,001 | 1,004; 2,001 |
+| `devnet`, until ready | 221 | 6,556 |
+| `testnet` of 4 nodes; `init` | 73; 26 | 4,735; 1,407 |
+| `node` until ready, from an empty disk; after a restart | 547; 377 | 1,693; 1,056 |
+| `node`, SIGTERM until exit | 77 | 65 |
+
+- `testnet` and a new `devnet` derive every test wallet's key. `testnet --accounts FILE` reuses the result.
+- `wallet pay` waits for the next block, and `wallet history` checks a proof for each row.
+- A block is found by its hash with a search, which takes 5 ms among a million, so ask by height if you can.

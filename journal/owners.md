@@ -74,6 +74,20 @@ The slowest machines fill first. On one set of machines about six could not keep
 
 Not built: runs that ride on votes, which would halve the packets; and a slow validator that gives up its turns and its senders.
 
+## Twice the limit
+
+One run on 150 machines offered 340,000 a second for 60 s, and then 20,000 for 60 s, with retries in any order. The hosts lost four of the machines just before or during it.
+
+| Time | Committed a second |
+|---|---|
+| The overload | 142,000, with blocks about 1.4 s apart and few refusals |
+| The next 60 s | 178,000 |
+| From about 70 s after the overload | 6,000 to 25,000, with 4 to 6% of the payments left |
+
+It was stopped with 812,000 of 22.6 million unpaid, while blocks and payments still came. Four nodes show the same tail, and there all were paid in the end. We have not found its cause. Our guess is the busiest senders: each of their many payments waits at some node, with a patience that the overload has stretched to a minute or more. By reading, a full owner drops a hand-over silently, and the long waits of what does commit keep that patience high even once batches have room.
+
+The run's check also reported that no node had a receipt for 6 and 12 sampled payments. Six is one batch's sample. The run had made 3.5 GB of history, of which nodes keep 2 GiB, and it was still committing. So we think that the oldest batches were pruned between choosing and asking, which the check did not allow for. It now does. The run was not repeated, so that cause is not confirmed.
+
 ## Fewer rules: not achieved
 
 The aim was under half of the old constants and modes. One script counted both packages, without tests:
@@ -81,8 +95,8 @@ The aim was under half of the old constants and modes. One script counted both p
 | | Before | After |
 |---|---|---|
 | Named constants | 111 | 85 |
-| Boolean fields | 41 | 39 |
-| Lines | 5,022 | 4,671 |
+| Boolean fields | 41 | 41 |
+| Lines | 5,022 | 4,717 |
 
 The windows, the sizer and the guesses about gaps are gone. Credit, trust, failover and the rations took their place, and each finding of the review added a little.
 
