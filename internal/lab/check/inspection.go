@@ -84,8 +84,6 @@ type inspector struct {
 	// The next batch to replay is this one of this block.
 	block, batch int
 	lastBatch    chain.Hash
-	// pruned is the last block that was gone after the questions. A busy chain prunes between choosing and asking.
-	pruned chain.Height
 }
 
 // Inspect questions every node about a sample of blocks, balances and receipts,
@@ -129,10 +127,7 @@ func Inspect(ctx context.Context, record *load.Record, cluster Cluster) (*Inspec
 	return s.Inspection, ctx.Err()
 }
 
-func (s *inspector) onBlock(b *api.Block, kept bool) {
-	if !kept {
-		s.pruned = b.Height
-	}
+func (s *inspector) onBlock(b *api.Block, _ bool) {
 	if n := len(s.blocks); b.Height != chain.Height(n+1) || (n > 0 && b.Parent != s.blocks[n-1].Hash) {
 		s.add(Agreement, "the nodes' block %d does not build on their block %d", b.Height, n)
 	}
@@ -214,7 +209,7 @@ func (s *inspector) compareReceipts() {
 		}
 	}
 	for _, id := range s.sampled {
-		if place := s.places[id]; statuses[id] == "" && (place == nil || place.Height > s.pruned) {
+		if place := s.places[id]; statuses[id] == "" && (place == nil || !s.pruned[place.Height]) {
 			s.add(Receipts, "no node has a receipt for payment %s, which is on the chain", id)
 		}
 	}

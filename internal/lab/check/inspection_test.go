@@ -93,16 +93,25 @@ func TestAPrunedChainIsReplayedFromTheTranscript(t *testing.T) {
 	}
 }
 
-func TestAMissingReceiptIsExcusedOnlyIfItsBlockIsPruned(t *testing.T) {
-	for _, kept := range []bool{true, false} {
+func TestAMissingReceiptIsExcusedOnlyIfEveryNodePrunedItsBlock(t *testing.T) {
+	t.Parallel()
+	keeping, pruning := loadtest.Start(t, 2), loadtest.Start(t, 2)
+	loadInParts(t, keeping)
+	loadInParts(t, pruning)
+	pruning.Prune(1)
+	client := load.NewClient()
+	defer client.Close()
+	for _, c := range []struct {
+		nodes   []string
+		excused bool
+	}{{keeping.URLs, false}, {[]string{pruning.URLs[0], keeping.URLs[0]}, false}, {pruning.URLs, true}} {
 		id := chain.Hash{1}
-		s := &inspector{Inspection: &Inspection{}, answers: &answers{sampled: []chain.Hash{id}}, record: &load.Record{},
-			places: map[chain.Hash]*chain.Receipt{id: {ID: id, Height: 2}}}
-		s.onBlock(&api.Block{Height: 1}, false)
-		s.onBlock(&api.Block{Height: 2}, kept)
+		pruned := map[chain.Height]bool{1: prunedEverywhere(t.Context(), client, c.nodes, 1)}
+		s := &inspector{Inspection: &Inspection{}, answers: &answers{sampled: []chain.Hash{id}, pruned: pruned}, record: &load.Record{},
+			places: map[chain.Hash]*chain.Receipt{id: {ID: id, Height: 1}}}
 		s.compareReceipts()
-		if broken := len(s.violations) > 0; broken != kept {
-			t.Errorf("with the block kept (%t): %v", kept, s.violations)
+		if excused := len(s.violations) == 0; excused != c.excused {
+			t.Errorf("%+v gave %v", c, s.violations)
 		}
 	}
 }

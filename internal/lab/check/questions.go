@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 
@@ -31,6 +32,8 @@ type answers struct {
 	unanswered int
 	// sampled are the payments of the chain that every node was asked about.
 	sampled []chain.Hash
+	// pruned has their blocks, and is true of one that no node kept after the questions. A busy chain prunes between choosing and asking.
+	pruned map[chain.Height]bool
 	// height is the highest that any answer speaks of, and walker reads from the nodes on the highest fork.
 	height chain.Height
 	walker *load.Walker
@@ -56,7 +59,7 @@ type receiptAnswer struct {
 
 // question comes before the replay, so that the replay can reach every height that an answer names.
 func question(ctx context.Context, client *load.Client, record *load.Record, nodes []string, statuses []api.Status) *answers {
-	a := &answers{balances: map[chain.Height][]balanceAnswer{}}
+	a := &answers{balances: map[chain.Height][]balanceAnswer{}, pruned: map[chain.Height]bool{}}
 	lead := 0
 	for i, status := range statuses {
 		if best := statuses[lead]; status.Fork > best.Fork || (status.Fork == best.Fork && status.Height > best.Height) {
@@ -86,7 +89,24 @@ func question(ctx context.Context, client *load.Client, record *load.Record, nod
 		})
 	}
 	asking.Wait()
+	for height := range a.pruned {
+		a.pruned[height] = prunedEverywhere(ctx, client, nodes, height)
+	}
 	return a
+}
+
+// prunedEverywhere reports whether some node has pruned a block and none serves it.
+func prunedEverywhere(ctx context.Context, client *load.Client, nodes []string, height chain.Height) (pruned bool) {
+	for _, node := range nodes {
+		_, err := client.Block(ctx, node, height)
+		if err == nil {
+			return false
+		}
+		if refusal, ok := errors.AsType[*load.Refusal](err); ok && refusal.Cause.Code == api.CodeGone {
+			pruned = true
+		}
+	}
+	return pruned
 }
 
 // choose picks payments from random batches that the nodes still keep, and returns the test wallets to ask about.
@@ -96,10 +116,14 @@ func (a *answers) choose(ctx context.Context, record *load.Record) (addresses []
 		addresses = append(addresses, keys.TestWallet(plan.Family, i).Public(), keys.TestWallet(plan.Family, plan.Wallets-1-i).Public())
 	}
 	var batches []chain.Hash
+	heights := map[chain.Hash]chain.Height{}
 	// The replay reports a failure to read the chain.
 	_ = a.walker.Walk(ctx, a.height, func(b *api.Block, kept bool) {
 		if kept && b.Payments > 0 {
 			batches = append(batches, b.Batches...)
+			for _, id := range b.Batches {
+				heights[id] = b.Height
+			}
 		}
 	}, nil)
 	rand.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
@@ -107,6 +131,7 @@ func (a *answers) choose(ctx context.Context, record *load.Record) (addresses []
 		if len(batch.Payments) == 0 {
 			return
 		}
+		a.pruned[heights[batch.ID]] = false
 		for range sampledPayments {
 			entry := batch.Payments[rand.IntN(len(batch.Payments))]
 			a.sampled = append(a.sampled, entry.ID)
