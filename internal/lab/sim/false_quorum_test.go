@@ -75,6 +75,9 @@ func (w *world) showFalseQuorums(kind string, carrying bool) {
 		}
 		cert := z.certifiedBy(signed, signer)
 		cert.Header, cert.Round = block, 0
+		if kind == "control" { // this quorum is real, so the lock rule must know of it
+			each(w.nodesWhere((*node).honest), func(n *node) { w.model.count(n, cert.Ballot()) })
+		}
 		each(liars, func(liar *node) { each(c.joiners, func(n *node) { z.send(liar, n, &wire.Message{Valid: cert}) }) })
 		z.vote(c.joiners, cert.Position(), block.Hash())
 	}
