@@ -29,3 +29,32 @@ The saved record was made anew with the same command. The old one passes every n
 | `5c0e9a4` | One machine | 642592659 | **Failed**: two founders and the fallback. The same record passes the two replaced rules. |
 | `598dd8c` | One machine | 531325452 | Passed: 16 resets, 37,721 payments rolled back, 1 receipt revoked as the docs allow |
 | `598dd8c` | 32 nodes on one machine, with kills, pauses, wipes and restores only | 667188179 | Passed: 12 resets, 92,977 rolled back, none revoked |
+| `67d2695` | 32 separate machines | 646939731 | Passed as recorded, at the first try, with nobody named as gone |
+
+## The run on separate machines
+
+28 validators with uneven stakes and 4 followers ran on 2 cores each, at three sites 70 to 140 ms apart. The anchor and the client had machines of their own. One validator lied throughout, and one follower kept an archive. The record lasts 435 s, and was checked with `-lost-disks 7,9,12,15,23`.
+
+The load was `-rate 500`, with a surge of 10,000 a second and a flood of 5,000 registrations. The plan had 1,000; it was halved before the run, to leave time to check the record.
+
+| Fault | What happened |
+|---|---|
+| Partitions | Four, of 12 to 14 s. Two were one-way. |
+| Slow links | Two sites at 250 ms, 1% loss and 20 Mbit/s for 35 s; one node at 2.5 s and 2 Mbit/s for 25 s |
+| Clock jumps | One node 1 h ahead, one 5 min back and the anchor 10 min ahead, each for 30 s. The second node started afresh by itself. |
+| Pauses | The largest stake for 12 s, and a site for 10 s |
+| Full disks | One node stopped at a failed write, and was started again once it had room. One with 300 MiB left paused payments and pruned. The anchor, with 116 KiB left, kept running, so its failed write went untested. |
+| Power cuts | Two single nodes, a site, the anchor twice, and all nodes three times, once with the anchor |
+| Wiped disks | Three, two of them with the signing record |
+| A restore, then a power cut | Two whole homes, one synced and one not, cut 8 and 7 s later. Both nodes found their records old, and were in the final survey. |
+
+| Count | |
+|---|---|
+| Resets; those with 30 s of quorum after them | 11; 4 |
+| Payments anchored; rolled back; receipts revoked | 299,405; 118,540; 0 |
+| Signatures; words of custody | 22,547; 361 |
+| The longest wait for a commit with a quorum up | 5.9 s |
+| Time to work off the surge | 19.9 s |
+| Unchecked | The hashes of 35 of 424 batches, and 4 receipts in a discarded block |
+
+No log has a panic or an error, and no other process stopped by itself. This run had no fallback or renewal, and can't judge the rules that need the times of faults: only `audit/run` covers those.
