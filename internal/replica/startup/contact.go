@@ -29,7 +29,8 @@ type contact struct {
 	certified, unsettled chain.Time
 	cert                 *chain.Certificate
 	set                  chain.Hash
-	cutOff               bool
+	// linked says that it has been in touch with a quorum since it started.
+	linked, cutOff bool
 }
 
 // since is the start of the time in which a peer must have been heard.
@@ -54,8 +55,9 @@ func (m *Machine) stepContact(v *View) {
 	if v.HeadCert != nil && v.HeadCert != c.cert {
 		c.certified = v.Now
 	}
-	// A new set needs time to be linked.
-	if !c.cutOff && (!m.readiness.caughtUp || v.Set.Hash() != c.set) {
+	// A new set needs time to be linked. A starting node has had that time once it has heard a quorum, and may lose it before it is ready.
+	c.linked = c.linked || m.inTouch(v, v.Set)
+	if !c.cutOff && ((!m.readiness.caughtUp && !c.linked) || v.Set.Hash() != c.set) {
 		c.unsettled = v.Now
 	}
 	c.cert, c.set = v.HeadCert, v.Set.Hash()
