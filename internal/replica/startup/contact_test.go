@@ -83,3 +83,14 @@ func TestReadinessEndsWhenFarBehindOrPaused(t *testing.T) {
 	r.answer(wire.Survey{Height: 11}, 1, 2, 3)
 	r.expect(voting)
 }
+
+func TestACutBeforeReadinessIsKnownOnceReady(t *testing.T) {
+	r := newRig(t, signer.Marks{})
+	r.LedgerLevel = false
+	r.answer(wire.Survey{Height: 10, Unconfirmed: true}, 1, 2, 3)
+	r.pass(2*time.Second, wire.Message{}, 1, 2, 3)
+	r.pass(2*time.Second, wire.Message{})
+	r.LedgerLevel = true
+	r.pass(lookEvery, wire.Message{})
+	r.expect(cutOff)
+}

@@ -28,7 +28,7 @@ type survey struct {
 
 // Paused takes the news that the node has slept, so the chain may have gone on without it.
 func (m *Machine) Paused() {
-	m.survey.done, m.readiness.caughtUp = false, false
+	m.survey.done, m.readiness.caughtUp, m.contact.linked = false, false, false
 	m.forgetAnswers()
 }
 
