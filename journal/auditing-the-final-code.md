@@ -30,6 +30,10 @@ The saved record was made anew with the same command. The old one passes every n
 | `598dd8c` | One machine | 531325452 | Passed: 16 resets, 37,721 payments rolled back, 1 receipt revoked as the docs allow |
 | `598dd8c` | 32 nodes on one machine, with kills, pauses, wipes and restores only | 667188179 | Passed: 12 resets, 92,977 rolled back, none revoked |
 | `67d2695` | 32 separate machines | 646939731 | Passed as recorded, at the first try, with nobody named as gone |
+| `63a4a07` | One machine | 299969515 | **Failed**: a node had not noticed a cut after 3.2 s |
+| `0ee683b` | One machine | 299969515 | Passed: 17 resets, 28,632 rolled back, 5 receipts revoked as the docs allow |
+
+That last failure was the product's. The node was cut off 1.5 s after a restart, and became ready 1.9 s later on what it had already heard. Its 1.5 s of grace for linking began only then, so it took payments meanwhile. The grace now ends once it has heard a quorum. The run on separate machines came before this mend.
 
 ## The run on separate machines
 
