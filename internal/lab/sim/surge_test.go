@@ -62,6 +62,28 @@ func TestTheBatchThatEndsACarryTakesMoreThanAPart(t *testing.T) {
 	}
 	once(t, 0, shape, func(w *world) {
 		w.commitBlocks(2)
+		w.resetNow()
+		w.runFor(20 * time.Millisecond) // a block of the old fork is due at the deadline, and must take none of them
+		for i := range validators {
+			w.payAt(w.nodes[i], payingWallets+i, each)
+		}
+		began := w.now
+		w.within(commitLimit, "the end of the carry", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
+		tip := w.model.batch(w.model.head().Tip.ID).header
+		t.Logf("it committed %s after the deadline", w.now.Sub(began))
+		w.expect(tip.Count == validators*each, "the first fresh batch holds %d payments", tip.Count)
+	})
+}
+
+func TestTheBatchThatEndsACarryTakesWhatTheOldForkLeft(t *testing.T) {
+	t.Parallel()
+	const validators, each = 6, 11_000
+	shape := func(p *plan) {
+		spreadingSet(p)
+		p.validators, p.maxBatch, p.extraWallets, p.jobTime = validators, 1<<17, validators, time.Millisecond
+	}
+	once(t, 0, shape, func(w *world) {
+		w.commitBlocks(2)
 		w.untilHealed(w.drop(func(_, _ *node, m *wire.Message) bool { return m.Proposal != nil && m.Proposal.Header.Fork == 0 }))
 		for i := range validators {
 			w.payAt(w.nodes[i], payingWallets+i, each)

@@ -14,7 +14,7 @@ type cuts struct {
 // isReady reports that a payment is the next for this node to spread. It can't be while the one before may
 // expire on its way, or a client could have whole chains spread for nothing, at the cost of this node's credit.
 func (e *entry) isReady() bool {
-	if e == nil || !e.owned || e.Nonce != e.sender.unsent {
+	if !e.owned || e.Nonce != e.sender.unsent {
 		return false
 	}
 	before := e.sender.at(e.Nonce - 1)
@@ -66,7 +66,7 @@ func (c *cut) serve(l *line, atOnce int, affordable func() bool) {
 func (c *cut) takeFrom(s *sender, by chain.Time) {
 	first, _ := s.search(s.unsent)
 	for i, e := range s.waiting[first:] {
-		if !e.isReady() || (i > 0 && e.arrived > by) || len(c.entries) == c.most {
+		if !e.isReady() || (i > 0 && s.tickets[first+i] > by) || len(c.entries) == c.most {
 			return
 		}
 		if !ledger.Timely(&e.Payment, c.now) {

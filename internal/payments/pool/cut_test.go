@@ -14,11 +14,22 @@ func TestARunHoldsOnlyWhatIsReadyOldestFirstAndNothingTwice(t *testing.T) {
 	r.hand(2, pay(2, 0), pay(2, 0))
 	r.submit(3, pay(3, 0)) // posted here, and another's to spread
 	r.hand(4, pay(1, 0))
-	expect(t, r.cut(5, 2), pay(2, 0), pay(1, 0))
-	expect(t, r.cut(6, 10), pay(1, 1))
+	expect(t, r.cut(5, 2), pay(1, 0), pay(1, 1))
+	expect(t, r.cut(6, 10), pay(2, 0))
 	r.hand(7, pay(1, 2), pay(1, 0))
 	expect(t, r.cut(8, 10), run(1, 2, 2)...)
 	expect(t, r.cut(9, 10))
+}
+
+// At the back of the line, each gap would cost its sender the whole of an overload's wait.
+func TestAPaymentThatClosesAGapTakesATurnOfItsSenderAndAddsNone(t *testing.T) {
+	r := newRig(t, roomy)
+	r.hand(1, pay(1, 1))
+	r.hand(2, pay(2, 0))
+	r.hand(3, pay(1, 0))
+	for i, want := range []chain.Payment{pay(1, 0), pay(2, 0), pay(1, 1)} {
+		expect(t, r.cut(chain.Time(4+i), 1), want)
+	}
 }
 
 func TestAGapThatAnotherOwnerClosesFreesWhatWaitsBehindIt(t *testing.T) {

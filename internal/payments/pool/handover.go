@@ -29,7 +29,9 @@ type handing struct {
 	stop, laps int8
 	// parked says that it waits for an earlier nonce, so that handing it on again would be of no use.
 	parked bool
-	since  chain.Time
+	// since is when it came to its stop, and nonceThen where its sender was.
+	since     chain.Time
+	nonceThen uint64
 	// mark is that of its newest offer.
 	mark uint64
 }
@@ -46,10 +48,9 @@ func (o offer) isStale() bool { return o.gone || o.mark != o.entry.mark }
 
 // handovers has each client's payment in a list, unless it is parked.
 type handovers struct {
-	offered []offer
-	// withOwners has a list for each number of laps, so that each is in the order in which it falls overdue.
-	withOwners [mostLaps + 1][]*entry
-	unparked   []*entry
+	offered  []offer
+	routes   routes
+	unparked []*entry
 	// wait is about how long this node's clients' payments lately took from their last stop to a block.
 	wait time.Duration
 	// These sum up the present block's, in seconds.
@@ -71,8 +72,9 @@ func (p *Pool) isOverdue(since chain.Time, laps int8) bool {
 
 func (h *handovers) noteWait(now chain.Time, e *entry) {
 	if e.posted && !e.parked {
-		wait := min(max(now.Sub(e.since), Patience/20), longestWait).Seconds()
-		h.count, h.logs = h.count+1, h.logs+math.Log(wait)
+		secondsSince := func(t chain.Time) float64 { return min(max(now.Sub(t), Patience/20), longestWait).Seconds() }
+		wait := secondsSince(e.since)
+		h.count, h.logs = h.count+1, h.logs+math.Log(secondsSince(max(e.since, e.sender.movedAt)))
 		h.waits, h.squares = h.waits+wait, h.squares+float64(wait*wait)
 	}
 }
@@ -120,22 +122,19 @@ func (p *Pool) Offers(after uint64, busy bool, most int) (payments []chain.Payme
 	return payments, p.counts.NewestOffer
 }
 
-// A Hand gives a payment to the first of its sender's owners, from some rank on, that can take it.
-// It returns that one's rank, and whether it is this node.
-type Hand func(payment *chain.Payment, from int) (rank int, self, ok bool)
-
 // HandOver moves clients' payments to their next stop: the overdue ones, and new ones too if the chain is busy or they
 // are more than a turn is offered. On a quiet chain they are also offered for a while longer. Other nodes' payments of
 // the same senders are with the proposer, and the owner may be hostile.
-func (p *Pool) HandOver(now chain.Time, busy bool, mostOffered int, hand Hand) {
+func (p *Pool) HandOver(now chain.Time, busy bool, mostOffered int, owners Owners) {
 	p.mu.Lock()
 	defer p.unlock()
 	h := &p.handovers
 	due := h.unparked
 	h.unparked = nil
-	for laps := range h.withOwners {
-		due = append(due, p.takeOverdue(&h.withOwners[laps])...)
+	for _, r := range slices.Clone(h.routes.all) {
+		due = append(due, p.takeOverdue(now, r, owners)...)
 	}
+	h.routes.dropEmpty()
 	unhandedHere := 0
 	for _, o := range h.offered {
 		if !o.gone && o.stop == unhanded {
@@ -158,7 +157,7 @@ func (p *Pool) HandOver(now chain.Time, busy bool, mostOffered int, hand Hand) {
 		case e.stop >= 0 && p.isBehindRation(e):
 			e.parked, e.sender.parked = true, true
 		default:
-			p.handOn(now, e, hand)
+			p.handOn(now, e, owners, max(int(e.stop)+1, 0))
 		}
 	}
 }
@@ -168,25 +167,6 @@ func (p *Pool) isBehindRation(e *entry) bool {
 	s := e.sender
 	next := s.waiting[0]
 	return next != e && next.Nonce == s.account.Nonce && p.rationFor(&next.Payment, s.account.Balance) != ""
-}
-
-// takeOverdue parks those whose sender has stood still at an earlier nonce. That one's own node will hand it on.
-func (p *Pool) takeOverdue(list *[]*entry) (due []*entry) {
-	count := 0
-	for _, e := range *list {
-		if !e.gone && !p.isOverdue(e.since, e.laps) {
-			break
-		}
-		count++
-		if s := e.sender; !e.gone && e.Nonce > s.account.Nonce && s.movedAt <= e.since {
-			e.parked, s.parked = true, true
-		} else {
-			due = append(due, e)
-		}
-	}
-	clear((*list)[:count])
-	*list = (*list)[count:]
-	return due
 }
 
 func (h *handovers) unpark(s *sender) {
@@ -202,12 +182,12 @@ func (h *handovers) unpark(s *sender) {
 	}
 }
 
-func (p *Pool) handOn(now chain.Time, e *entry, hand Hand) {
+func (p *Pool) handOn(now chain.Time, e *entry, owners Owners, from int) {
 	if e.stop >= 0 {
 		p.counts.HandedAgain++
 		p.handovers.timedOut = true
 	}
-	rank, self, ok := hand(&e.Payment, max(int(e.stop)+1, 0))
+	to, ok := owners.Hand(&e.Payment, from)
 	if !ok {
 		if e.stop >= 0 {
 			e.laps = min(e.laps+1, mostLaps)
@@ -215,9 +195,9 @@ func (p *Pool) handOn(now chain.Time, e *entry, hand Hand) {
 		p.offer(now, e, stranded)
 		return
 	}
-	e.stop, e.since = int8(rank), now
-	p.handovers.withOwners[e.laps] = append(p.handovers.withOwners[e.laps], e)
-	if self {
+	e.stop = int8(to.Rank)
+	p.handovers.routes.to(now, to.Key, e.laps).add(now, e)
+	if to.IsSelf {
 		p.own(e)
 		p.settle(e.sender)
 	}

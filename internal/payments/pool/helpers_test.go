@@ -24,9 +24,10 @@ type rig struct {
 	closed   map[chain.Key]bool
 	balances map[chain.Key]uint64
 	// behind has blocks leave runs waiting.
-	behind bool
-	opened int
-	runs   uint32
+	behind     bool
+	goneOwners [4]bool
+	opened     int
+	runs       uint32
 }
 
 func newRig(t testing.TB, limit int) *rig {
@@ -109,17 +110,33 @@ func (r *rig) block(now chain.Time, payments ...chain.Payment) {
 	r.Prune(now)
 }
 
-// handOver returns the payments that go to an owner of each rank, when all four are able.
+// handOver returns the payments that go to an owner of each rank.
 func (r *rig) handOver(now chain.Time, busy bool) (byRank [4][]chain.Payment) {
-	r.HandOver(now, busy, roomy, func(p *chain.Payment, from int) (int, bool, bool) {
-		if from == len(byRank) {
-			return 0, false, false
-		}
-		byRank[from] = append(byRank[from], *p)
-		return from, false, true
-	})
-	return byRank
+	owners := fourOwners{gone: r.goneOwners}
+	r.HandOver(now, busy, roomy, &owners)
+	return owners.handed
 }
+
+// fourOwners are every sender's. The key of each is its rank.
+type fourOwners struct {
+	handed [4][]chain.Payment
+	gone   [4]bool
+	isSelf bool
+}
+
+const ownersShare = 100
+
+func (o *fourOwners) Hand(p *chain.Payment, from int) (Owner, bool) {
+	for rank := from; rank < len(o.handed); rank++ {
+		if !o.gone[rank] {
+			o.handed[rank] = append(o.handed[rank], *p)
+			return Owner{chain.Key{byte(rank)}, rank, o.isSelf}, true
+		}
+	}
+	return Owner{}, false
+}
+
+func (o *fourOwners) Share(owner chain.Key) (int, bool) { return ownersShare, !o.gone[owner[0]] }
 
 func key(i int) (k chain.Key) {
 	binary.BigEndian.PutUint64(k[:], uint64(i))

@@ -61,6 +61,7 @@ type Pool struct {
 // New returns an empty pool that refuses clients once limit payments wait.
 func New(chainID chain.Hash, head Head, limit int) *Pool {
 	p := &Pool{chainID: chainID, head: head, limit: limit, fee: head.Fee(), queue: newQueue(), cuts: cuts{byNumber: map[uint32][]*entry{}}}
+	p.handovers.routes.byName = map[routeName]*route{}
 	p.stats.Store(&Stats{})
 	return p
 }

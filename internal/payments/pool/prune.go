@@ -75,6 +75,12 @@ func (p *Pool) shed(now chain.Time, s *sender) (work int) {
 	work = len(s.waiting)
 	ready, still := p.payable(s), now.Sub(s.movedAt) >= stillAfter
 	stuck := func(e *entry) bool { return p.isOverdue(e.arrived, 2) || (still && now.Sub(e.arrived) >= stillAfter) }
+	for _, e := range s.waiting[ready:] {
+		// Other nodes give up their copies too, and count on the owner's.
+		if manyPosted && e.posted && e.owned && stuck(e) {
+			p.dropPosted(e)
+		}
+	}
 	p.dropWhere(now, s, func(i int, e *entry) bool {
 		crowded := (e.posted && manyPosted) || (e.owned && manyOwned)
 		return e.ExpiredAt(now) || (crowded && i >= ready && stuck(e))

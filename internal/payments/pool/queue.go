@@ -33,6 +33,8 @@ type sender struct {
 	movedAt chain.Time
 	// waiting is by rising nonce.
 	waiting []*entry
+	// tickets are when they came, oldest first. A payment that closes a gap so takes the turn of those that wait for it.
+	tickets []chain.Time
 	// unsent is the first nonce that is in none of this node's runs, and spent what those before it will cost.
 	unsent, spent uint64
 	// rationedAt is when it last had a ration, and paid counts its payments in runs since.
@@ -101,7 +103,7 @@ func (p *Pool) insert(now chain.Time, payment *chain.Payment, id chain.Hash, acc
 	p.counts.Waiting++
 	at, found := s.search(e.Nonce)
 	if !found {
-		s.waiting = slices.Insert(s.waiting, at, e)
+		s.waiting, s.tickets = slices.Insert(s.waiting, at, e), append(s.tickets, now)
 		return e
 	}
 	rival := s.waiting[at]
@@ -109,12 +111,13 @@ func (p *Pool) insert(now chain.Time, payment *chain.Payment, id chain.Hash, acc
 	e.run, e.cost, e.fleeting = rival.run, rival.cost, rival.fleeting
 	rival.cost = 0
 	p.replaced++
-	p.forget(rival)
 	if rival.posted {
 		e.beneath = &entry{Payment: rival.Payment, id: rival.id, sender: s, arrived: rival.arrived, beneath: rival.beneath}
 		p.counts.Waiting++
+		p.dropPosted(rival)
 		p.notePosted(e.beneath)
 	}
+	p.forget(rival)
 	s.leaveLine()
 	if rival.owned {
 		p.own(e)
@@ -144,7 +147,8 @@ func (p *Pool) follow(now chain.Time, s *sender, account chain.Account) {
 		}
 	}
 	clear(s.waiting[:used])
-	s.waiting, s.movedAt, s.unsent = s.waiting[used:], now, max(s.unsent, account.Nonce)
+	s.waiting, s.tickets = s.waiting[used:], s.tickets[used:]
+	s.movedAt, s.unsent = now, max(s.unsent, account.Nonce)
 	if account.Nonce < before {
 		s.rewind(account.Nonce)
 	}
@@ -161,9 +165,9 @@ func (p *Pool) refresh(now chain.Time, senders []*sender) {
 
 // settle puts a sender that has changed where it belongs: in line, or out of the queue.
 func (p *Pool) settle(s *sender) {
-	if e := s.at(s.unsent); e.isReady() {
+	if at, found := s.search(s.unsent); found && s.waiting[at].isReady() {
 		if s.line == nil {
-			p.ready.join(s, e.arrived)
+			p.ready.join(s, s.tickets[at])
 		}
 		return
 	}
@@ -197,22 +201,36 @@ func (p *Pool) dropWhere(now chain.Time, s *sender, unwanted func(i int, e *entr
 		for e := s.waiting[i]; !e.gone && unwanted(i, e); e = s.waiting[i] {
 			s.rewind(e.Nonce)
 			s.leaveLine()
-			p.forget(e)
 			if e.posted && !e.ExpiredAt(now) {
 				p.counts.GivenUp++
 			}
+			p.forget(e)
 			if e.beneath != nil {
 				s.waiting[i] = e.beneath
 				p.offer(now, e.beneath, unhanded)
 			}
 		}
 	}
-	s.waiting = slices.DeleteFunc(s.waiting, func(e *entry) bool { return e.gone })
+	kept := 0
+	for i, e := range s.waiting {
+		if !e.gone {
+			s.waiting[kept], s.tickets[kept] = e, s.tickets[i]
+			kept++
+		}
+	}
+	clear(s.waiting[kept:])
+	s.waiting, s.tickets = s.waiting[:kept], s.tickets[:kept]
 }
 
 func (p *Pool) notePosted(e *entry) {
 	e.posted, p.posted[e.id] = true, struct{}{}
 	p.counts.Posted++
+}
+
+func (p *Pool) dropPosted(e *entry) {
+	e.posted = false
+	p.counts.Posted--
+	delete(p.posted, e.id)
 }
 
 func (p *Pool) forget(e *entry) {
@@ -224,7 +242,6 @@ func (p *Pool) forget(e *entry) {
 		p.counts.Owned--
 	}
 	if e.posted {
-		p.counts.Posted--
-		delete(p.posted, e.id)
+		p.dropPosted(e)
 	}
 }

@@ -2,7 +2,6 @@ package spread
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -72,6 +71,7 @@ func (o *Owner) reachesQuorum(set *chain.Set) bool {
 func (o *Owner) OnHanded(from chain.Key, payments []byte) error { return o.handed.add(from, payments) }
 
 // NextCheck returns a job that checks hand-overs which are too many to leave to the next beat, or nil.
+// They are worth their own packets too, so a beat follows at once.
 func (o *Owner) NextCheck() Job {
 	if o.checking || o.handed.waiting < o.checkAtMost()/2 {
 		return nil
@@ -81,7 +81,7 @@ func (o *Owner) NextCheck() Job {
 	return func() func() {
 		done := own()
 		return func() {
-			o.checking = false
+			o.checking, o.next = false, o.Clock.Now()
 			done()
 		}
 	}
@@ -126,7 +126,7 @@ func (o *Owner) NextBeat(planner func() Planner) SendJob {
 			o.Pool.Recall(now, number)
 		}
 		owned := own()
-		o.Pool.HandOver(now, busy, o.mostOffered(), hands.hand)
+		o.Pool.HandOver(now, busy, o.mostOffered(), hands)
 		sent := cut()
 		return func() Outgoing {
 			o.beating = false
@@ -172,46 +172,4 @@ func (o *Owner) cutRun(planner func() Planner) SendJob {
 			return out
 		}
 	}
-}
-
-// hands collects one beat's hand-overs, off the loop.
-type hands struct {
-	owners *owners
-	self   chain.Key
-	// able says which owners can take payments, and handed has those of each.
-	able   []bool
-	handed [][]byte
-}
-
-func (o *Owner) newHands(spreads bool) *hands {
-	owners := o.runs.owners.present()
-	h := &hands{owners: owners, self: o.Self, able: make([]bool, len(owners.members)), handed: make([][]byte, len(owners.members))}
-	for i, v := range owners.members {
-		p := o.Peers.Get(v.Key)
-		h.able[i] = (v.Key == o.Self && spreads) || (o.Peers.Serves(p) && p.Status.Spreads)
-	}
-	return h
-}
-
-func (h *hands) hand(payment *chain.Payment, from int) (rank int, self, ok bool) {
-	for rank, i := range h.owners.of(&payment.From) {
-		if rank < from || !h.able[i] {
-			continue
-		}
-		self = h.owners.members[i].Key == h.self
-		if !self {
-			h.handed[i] = payment.Append(h.handed[i])
-		}
-		return rank, self, true
-	}
-	return 0, false, false
-}
-
-func (h *hands) messages() (sends []Send) {
-	for i, handed := range h.handed {
-		for some := range slices.Chunk(handed, MaxRun*chain.PaymentSize) {
-			sends = append(sends, Send{h.owners.members[i].Key, &wire.Message{Handed: some}})
-		}
-	}
-	return sends
 }

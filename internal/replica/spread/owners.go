@@ -38,6 +38,7 @@ type owners struct {
 	// members have levelled stakes, since a large validator's link is no wider than others'.
 	members peers.Relays
 	shares  map[chain.Key]float64
+	indexes map[chain.Key]int
 	// seed changes with every member.
 	seed uint64
 	// ranked has each bucket's indexes into members, a byte each, once they have been worked out.
@@ -46,14 +47,14 @@ type owners struct {
 
 func newOwners(set *chain.Set) *owners {
 	largest := slices.SortedStableFunc(slices.Values(set.Members()), func(a, b chain.Validator) int { return cmp.Compare(b.Stake, a.Stake) })
-	o := &owners{set: set, members: peers.Relays(largest[:min(len(largest), mostOwners)]).Levelled(), shares: map[chain.Key]float64{}}
+	o := &owners{set: set, members: peers.Relays(largest[:min(len(largest), mostOwners)]).Levelled(), shares: map[chain.Key]float64{}, indexes: map[chain.Key]int{}}
 	var total float64
 	for _, v := range o.members {
 		total += float64(v.Stake)
 		o.seed = mix(o.seed ^ binary.LittleEndian.Uint64(v.Key[:]))
 	}
-	for _, v := range o.members {
-		o.shares[v.Key] = float64(v.Stake) / total
+	for i, v := range o.members {
+		o.shares[v.Key], o.indexes[v.Key] = float64(v.Stake)/total, i
 	}
 	return o
 }

@@ -6,10 +6,19 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/pack"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/peers/peerstest"
 )
+
+// silentOwners take every payment, and spread none.
+type silentOwners struct{}
+
+func (silentOwners) Hand(_ *chain.Payment, from int) (pool.Owner, bool) {
+	return pool.Owner{Rank: from}, true
+}
+func (silentOwners) Share(chain.Key) (int, bool) { return 1, true }
 
 // Batches are four-fifths full, and a cheap seat has sent a run that names itself in After, so no proposer names it.
 // Payments must still leave an owner that withholds them.
@@ -24,7 +33,7 @@ func TestOneStuckRunDoesNotStopFailover(t *testing.T) {
 			r.submit(t, pay(800_000, 0))
 			began := r.Clock.Now()
 			for block := uint64(0); r.cfg.Pool.Stats().HandedAgain == 0; block++ {
-				r.cfg.Pool.HandOver(r.Clock.Now(), true, 0, func(_ *chain.Payment, from int) (int, bool, bool) { return from, false, true })
+				r.cfg.Pool.HandOver(r.Clock.Now(), true, 0, silentOwners{})
 				for owner := 1; owner <= 16; owner++ {
 					r.show(owner, runOf(400*owner, 400, block))
 				}

@@ -1,0 +1,96 @@
+package pool
+
+import (
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
+
+// Owners are those of all senders, as one node sees them at a beat.
+type Owners interface {
+	// Hand gives a payment to the first of its sender's owners, from some rank on, that is able to take it.
+	// Those before that one get it again, since they may have had no room.
+	Hand(payment *chain.Payment, from int) (to Owner, ok bool)
+	// Share returns an owner's part of a batch, and whether it is able to take payments.
+	Share(owner chain.Key) (payments int, able bool)
+}
+
+// An Owner is one of a sender's.
+type Owner struct {
+	Key    chain.Key
+	Rank   int
+	IsSelf bool
+}
+
+// A route has the clients' payments that are with one owner on the same lap, so they fall overdue in order.
+type route struct {
+	routeName
+	entries []*entry
+	// ableAt is when the owner was last able to take payments.
+	ableAt chain.Time
+}
+
+type routeName struct {
+	owner chain.Key
+	laps  int8
+}
+
+type routes struct {
+	all    []*route
+	byName map[routeName]*route
+}
+
+func (rs *routes) to(now chain.Time, owner chain.Key, laps int8) *route {
+	name := routeName{owner, laps}
+	r := rs.byName[name]
+	if r == nil {
+		r = &route{routeName: name, ableAt: now}
+		rs.all, rs.byName[name] = append(rs.all, r), r
+	}
+	return r
+}
+
+func (rs *routes) dropEmpty() {
+	rs.all = slices.DeleteFunc(rs.all, func(r *route) bool {
+		if len(r.entries) == 0 {
+			delete(rs.byName, r.routeName)
+		}
+		return len(r.entries) == 0
+	})
+}
+
+func (r *route) add(now chain.Time, e *entry) {
+	e.since, e.nonceThen = now, e.sender.account.Nonce
+	r.entries = append(r.entries, e)
+}
+
+// takeOverdue returns the payments that are for a further owner. Two owners at the head of one chain waste each
+// other's credit, so a sender stays while it moves by its owner's share. One that has stood still at an earlier nonce
+// is parked, since that one's own node will hand it on.
+func (p *Pool) takeOverdue(now chain.Time, r *route, owners Owners) (due []*entry) {
+	share, able := owners.Share(r.owner)
+	if able {
+		r.ableAt = now
+	}
+	// The usual wait is no reason to stay with an owner that has gone.
+	lost := r.ableAt.Add(Patience) <= chain.Time(p.reached.Load())
+	for left := len(r.entries); left > 0; left-- {
+		e := r.entries[0]
+		if !e.gone && !lost && !p.isOverdue(e.since, e.laps) {
+			break
+		}
+		r.entries[0], r.entries = nil, r.entries[1:]
+		switch s := e.sender; {
+		case e.gone:
+		case lost:
+			p.handOn(now, e, owners, int(e.stop))
+		case s.account.Nonce > e.nonceThen+uint64(share):
+			r.add(now, e)
+		case e.Nonce > s.account.Nonce && s.movedAt <= e.since:
+			e.parked, s.parked = true, true
+		default:
+			due = append(due, e)
+		}
+	}
+	return due
+}

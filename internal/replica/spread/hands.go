@@ -1,0 +1,61 @@
+package spread
+
+import (
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/pool"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// hands collects one beat's hand-overs, off the loop.
+type hands struct {
+	owners *owners
+	self   chain.Key
+	batch  float64
+	// able says which owners can take payments, and handed has those of each.
+	able   []bool
+	handed [][]byte
+}
+
+func (o *Owner) newHands(spreads bool) *hands {
+	owners := o.runs.owners.present()
+	h := &hands{owners: owners, self: o.Self, batch: o.runs.credit.batch(), able: make([]bool, len(owners.members)), handed: make([][]byte, len(owners.members))}
+	for i, v := range owners.members {
+		p := o.Peers.Get(v.Key)
+		h.able[i] = (v.Key == o.Self && spreads) || (o.Peers.Serves(p) && p.Status.Spreads)
+	}
+	return h
+}
+
+func (h *hands) Hand(payment *chain.Payment, from int) (to pool.Owner, ok bool) {
+	ranked := h.owners.of(&payment.From)
+	rank := from
+	for rank < len(ranked) && !h.able[ranked[rank]] {
+		rank++
+	}
+	if rank >= len(ranked) {
+		return to, false
+	}
+	for _, i := range ranked[:rank+1] {
+		if h.able[i] && h.owners.members[i].Key != h.self {
+			h.handed[i] = payment.Append(h.handed[i])
+		}
+	}
+	key := h.owners.members[ranked[rank]].Key
+	return pool.Owner{Key: key, Rank: rank, IsSelf: key == h.self}, true
+}
+
+func (h *hands) Share(owner chain.Key) (payments int, able bool) {
+	i, member := h.owners.indexes[owner]
+	return int(h.owners.shares[owner] * h.batch), member && h.able[i]
+}
+
+func (h *hands) messages() (sends []Send) {
+	for i, handed := range h.handed {
+		for some := range slices.Chunk(handed, MaxRun*chain.PaymentSize) {
+			sends = append(sends, Send{h.owners.members[i].Key, &wire.Message{Handed: some}})
+		}
+	}
+	return sends
+}
