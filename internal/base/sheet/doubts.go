@@ -25,10 +25,12 @@ type amounts struct {
 	suspects []suspect
 	// commaGroups and decimalCommas count the amounts that can only be written in that style.
 	commaGroups, decimalCommas int
-	// following counts the numbers under 1,000 in the next column.
-	following [1000]int
+	// following counts the numbers up to 1,000 in the next column.
+	following [1001]int
 	// small says that some amount is surely under 1,000.
 	small bool
+	// sizes counts the amounts under 1,000.
+	sizes [1000]int
 }
 
 // A suspect has the next cells only if it may have run on into them.
@@ -47,6 +49,9 @@ func (a *amounts) see(r record, delimiter rune) {
 		a.following[n]++
 	}
 	a.small = a.small || (!runsOn && firstGroup.MatchString(amount))
+	if n, err := Number(amount); err == nil && n < uint64(len(a.sizes)) {
+		a.sizes[n]++
+	}
 	switch {
 	case runsOn:
 		a.suspects = append(a.suspects, suspect{r.line, amount, next})
@@ -92,7 +97,7 @@ func (a *amounts) doubt(s suspect, delimiter rune) string {
 	decimalLocale := delimiter == ';' && a.commaGroups == 0
 	before, after, _ := strings.Cut(s.amount, ",")
 	switch {
-	case s.next != "" && !a.isRunningNumber(s.next):
+	case s.next != "" && (!a.isRunningNumber(s.next) || a.isOddLastRow(s)):
 		return fmt.Sprintf(`the amount is read as %[1]s, but may be %[1]s,%[2]s; put quotes around the one that is meant: "%[1]s" or "%[1]s,%[2]s"`, s.amount, s.next)
 	case len(after) == 3 && (decimalLocale || a.decimalCommas > 0):
 		return fmt.Sprintf("%q is read as %s, but in this file a comma may mark decimals; write it with digits alone", s.amount, before+after)
@@ -107,4 +112,16 @@ func (a *amounts) doubt(s suspect, delimiter rune) string {
 func (a *amounts) isRunningNumber(cell string) bool {
 	n, err := strconv.Atoi(cell)
 	return err == nil && cell[0] != '0' && a.small && a.following[n] == 1 && !slices.Contains(a.following[1:n], 0)
+}
+
+// isOddLastRow reports whether a running number is the last, which no later row vouches for,
+// and its amount is under half of every other. After references 1 to 199, that is how 1,200 looks.
+func (a *amounts) isOddLastRow(s suspect) bool {
+	amount, _ := strconv.Atoi(s.amount) // both have been matched as digits
+	n, _ := strconv.Atoi(s.next)
+	upToDouble := 0
+	for _, rows := range a.sizes[:min(2*amount+1, len(a.sizes))] {
+		upToDouble += rows
+	}
+	return upToDouble == 1 && a.following[n+1] == 0
 }

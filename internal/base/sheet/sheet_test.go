@@ -117,6 +117,9 @@ func TestAnAmountThatCanBeReadTwoWaysIsNamed(t *testing.T) {
 		"to,amount,ref\n@,5,301\n@,6,302\n@,1200,303\n":     "may be 5,301",
 		"to,amount,ref\n@,5,1\n@,1,000\n":                   "may be 1,000",
 		numbered(1500, 199) + "@,1,200\n":                   "may be 1,200",
+		numbered(5, 199) + "@,1,200\n":                      "line 201: the amount is read as 1",
+		numbered(900, 249) + "@,12,250\n":                   "may be 12,250",
+		numbered(5, 998) + "@,1,999\n":                      "may be 1,999",
 		numbered(5, 49) + "@,1,050\n":                       "may be 1,050",
 		numbered(5, 200) + "@,1,200\n":                      "may be 1,200",
 		numbered(5, 199) + "@,1,200,000\n":                  "may be 1,200,000",
@@ -153,6 +156,23 @@ func numbered(amount, rows int) string {
 func TestSmallAmountsMayBeNumberedPastNinetyNine(t *testing.T) {
 	if got, err := read(numbered(5, 1100)); err != nil || !strings.Contains(got, "@:5:99 @:5:100 @:5:101 ") {
 		t.Errorf("got %.80q, %v", got, err)
+	}
+}
+
+func TestNumberedAmountsMayVary(t *testing.T) {
+	for name, amount := range map[string]func(row int) int{
+		"all 1":          func(int) int { return 1 },
+		"falling to 1":   func(row int) int { return 201 - row },
+		"rising from 1":  func(row int) int { return row },
+		"a 1 in between": func(row int) int { return 1 + 5*max(row-150, 150-row) },
+	} {
+		text := "to,amount,ref\n"
+		for row := 1; row <= 200; row++ {
+			text += fmt.Sprintf("@,%d,%d\n", amount(row), row)
+		}
+		if _, err := read(text); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }
 
