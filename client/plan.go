@@ -26,7 +26,7 @@ func (w *Wallet) plan(b *book, payroll *Payroll, v *view) *Preview {
 		old := slices.ContainsFunc(own, func(e *Entry) bool { return e.paid() && now.Sub(e.Receipt.Time) > heldSpan })
 		p.Reused = (source != "" && source != payroll.Source) || (known && len(fresh) > 0) || old
 	}
-	if payroll.IfRepeated == Skip || slices.ContainsFunc(p.entries, needsPayment) {
+	if payroll.IfRepeated == Skip || slices.ContainsFunc(p.entries, func(e *Entry) bool { return p.mayYetPay(e, v) }) {
 		recent := p.recent(b.entries(func(*Entry) bool { return true }))
 		others := slices.DeleteFunc(slices.Clone(recent), func(e *Entry) bool { return e.In(payroll.Name) || e.givenUp() })
 		p.matchOthers(others, v)
@@ -40,7 +40,11 @@ func needsPayment(e *Entry) bool { return e == nil || e.State.unsigned() }
 
 // standing ranks the orders that could stand for a row. The lowest goes first.
 func standing(e *Entry) int {
-	return slices.Index([]State{Paid, Sent, Signed, Cancelling, Lapsed, Held, Recorded, Cancelled, Dropped}, e.State)
+	state := e.State
+	if e.CalledOff {
+		state = Cancelled
+	}
+	return slices.Index([]State{Paid, Sent, Signed, Cancelling, Lapsed, Held, Recorded, Cancelled, Dropped}, state)
 }
 
 // matchOwn gives each row an order of an earlier run, and returns the rows that have none.
@@ -49,6 +53,12 @@ func (p *Preview) matchOwn(own []*Entry) (fresh []int) {
 	for _, e := range slices.SortedStableFunc(slices.Values(own), func(a, b *Entry) int { return cmp.Compare(standing(a), standing(b)) }) {
 		t := e.rowTerms(p.payroll.Name)
 		earlier[t] = append(earlier[t], e)
+	}
+	// Each replacement leaves one order with no row. Equal rows can't be told apart, so the last goes, and a cancel stays.
+	for _, e := range own {
+		if t := e.rowTerms(p.payroll.Name); !e.StandsIn(p.payroll.Name) {
+			earlier[t] = earlier[t][:len(earlier[t])-1]
+		}
 	}
 	for i := range p.entries {
 		t := p.payroll.Orders[i].terms()
@@ -112,13 +122,15 @@ func (p *Preview) recent(all []*Entry) []*Entry {
 
 // findOutdated looks for a payroll with repeated rows whose other rows were owed anew since. Then these may be too.
 func (p *Preview) findOutdated(all []*Entry) {
-	newest := map[terms]*Entry{}
+	later := newDebts(all, nil)
 	for _, e := range all {
-		newest[e.terms()] = e
-	}
-	for _, e := range all {
-		if e.Payroll != "" && p.RepeatedIn[e.Payroll] > 0 && !e.givenUp() && !newest[e.terms()].In(e.Payroll) {
-			p.outdated = e.Payroll
+		if e.Payroll == "" || p.RepeatedIn[e.Payroll] == 0 || e.givenUp() {
+			continue
+		}
+		for _, anew := range []*Entry{later.exact(e.terms(), e.Number), later.loose(e.terms(), e.Number)} {
+			if anew != nil && !anew.In(e.Payroll) {
+				p.outdated = e.Payroll
+			}
 		}
 	}
 }
@@ -138,42 +150,53 @@ func (p *Preview) stoppable(e *Entry, v *view) bool {
 	return e != nil && e.Payroll == p.payroll.Name && e.State == Sent && !e.paid() && e.Payment.Nonce >= v.Committed.Nonce
 }
 
-// matchOthers looks for each unpaid row among the other orders, newest first.
-// A row of an earlier run may have been paid by hand since.
-func (p *Preview) matchOthers(others []*Entry, v *view) {
-	exact, loose, taken := map[terms][]*Entry{}, map[terms][]*Entry{}, map[*Entry]bool{}
-	for _, e := range others {
-		exact[e.terms()] = append(exact[e.terms()], e)
-		if !e.State.unsigned() { // or skipping the row would pay it with the other's reference
-			loose[terms{e.To, e.Amount, 0}] = append(loose[terms{e.To, e.Amount, 0}], e)
+// mayYetPay reports whether this run could make a row pay. One that was sent may expire meanwhile, and be signed again.
+func (p *Preview) mayYetPay(e *Entry, v *view) bool { return needsPayment(e) || p.stoppable(e, v) }
+
+// pair returns the other order that each unpaid row repeats, or nil. The surest kind of match goes first for all
+// rows, so that their order in the file decides nothing.
+func (p *Preview) pair(others []*Entry, v *view) []*Entry {
+	pairs, taken := make([]*Entry, len(p.entries)), map[*Entry]bool{}
+	pass := func(find func(t terms, after uint64, found *Entry) *Entry) {
+		for i, own := range p.entries {
+			if !p.mayYetPay(own, v) {
+				continue
+			}
+			if e := find(p.payroll.Orders[i].terms(), p.comparedUpTo(i), pairs[i]); e != nil {
+				pairs[i], taken[e] = e, true
+			}
 		}
 	}
-	newest := func(lists map[terms][]*Entry, t terms, row int) *Entry {
-		for list := lists[t]; len(list) > 0 && list[len(list)-1].Number > p.comparedUpTo(row); list = lists[t] {
-			if e := list[len(list)-1]; !taken[e] {
-				return e
-			}
-			lists[t] = list[:len(list)-1]
+	all := newDebts(others, taken)
+	signed := newDebts(slices.DeleteFunc(slices.Clone(others), needsPayment), taken)
+	pass(func(t terms, after uint64, _ *Entry) *Entry { return all.exact(t, after) })
+	pass(func(t terms, after uint64, found *Entry) *Entry {
+		if found == nil {
+			return signed.loose(t, after)
+		}
+		// An unsigned order may have been paid since in another way, though not by a row of its own payroll.
+		since := signed.loose(t, found.Number)
+		if found.State.unsigned() && since != nil && (found.Payroll == "" || !since.In(found.Payroll)) {
+			return since
 		}
 		return nil
-	}
-	for i, own := range p.entries {
-		sent := p.payroll.IfRepeated == Skip && p.stoppable(own, v)
-		if !needsPayment(own) && !sent {
-			continue
+	})
+	pass(func(t terms, after uint64, found *Entry) *Entry {
+		if found != nil {
+			return nil
 		}
-		t := p.payroll.Orders[i].terms()
-		bare := terms{t.to, t.amount, 0}
-		e := newest(exact, t, i)
-		if e == nil && t == bare {
-			e = newest(loose, bare, i)
-		} else if other := newest(exact, bare, i); e == nil && other != nil && !other.State.unsigned() {
-			e = other
-		}
+		return all.loose(t, after)
+	})
+	return pairs
+}
+
+// matchOthers looks for each unpaid row among the other orders. A row of an earlier run may have been paid by hand since.
+func (p *Preview) matchOthers(others []*Entry, v *view) {
+	for i, e := range p.pair(others, v) {
 		if e == nil {
 			continue
 		}
-		taken[e] = true
+		own := p.entries[i]
 		p.Repeated = append(p.Repeated, i)
 		p.RepeatedIn[e.Payroll]++
 		if p.payroll.IfRepeated != Skip {
@@ -182,9 +205,12 @@ func (p *Preview) matchOthers(others []*Entry, v *view) {
 		if p.earlier[i] != nil && e.Number < p.earlier[i].Number {
 			p.overruled++
 		}
-		if sent {
+		if p.stoppable(own, v) {
 			p.sentToSkip++
 			continue
+		}
+		if e.State.unsigned() && e.Reference != p.payroll.Orders[i].Reference {
+			p.unpaidToSkip = e
 		}
 		p.entries[i] = e
 		if own != nil {

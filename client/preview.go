@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ var (
 	ErrHeldUnclear = fmt.Errorf("%w, and it is unclear which payments were this payroll's", ErrHeld)
 	// ErrSkipSent means that an earlier run was told to pay what this one is told to skip. Cancel those orders first.
 	ErrSkipSent = errors.New("some of the orders to skip have been sent, and may still pay")
+	// ErrSkipUnpaid means that Skip would pay a row with another order's reference. Pay or cancel that order first.
+	ErrSkipUnpaid = errors.New("some of the orders to skip are unpaid, and have another reference than their rows")
 )
 
 // A Preview says what a payroll would do now. Its lists hold indexes into the payroll's orders.
@@ -57,6 +60,8 @@ type Preview struct {
 	earlier []*Entry
 	// overruled counts the repeated rows to skip that an earlier run took for new debts, and sentToSkip those to skip that one has sent.
 	overruled, sentToSkip int
+	// unpaidToSkip is an unsigned order that would be paid for a row, though its reference differs.
+	unpaidToSkip *Entry
 	// unfinished names a payroll that this one repeats, and that still has rows to pay.
 	unfinished string
 	// outdated names a payroll that this one repeats, and that a later one has repeated too.
@@ -101,6 +106,8 @@ func (p *Preview) Err() error {
 		return fmt.Errorf("%w: an earlier run of %q took %d for new ones, though they equal orders of %s", ErrSkipUnclear, payroll.Name, p.overruled, p.elsewhere())
 	case p.sentToSkip > 0:
 		return fmt.Errorf("%w: %d of %q", ErrSkipSent, p.sentToSkip, payroll.Name)
+	case p.unpaidToSkip != nil:
+		return fmt.Errorf("%w, as with %q", ErrSkipUnpaid, cmp.Or(p.unpaidToSkip.Payroll, p.unpaidToSkip.Key))
 	case p.unfinished != "" && payroll.IfRepeated == PayAnyway: // Whoever pays the same rows each month always says so, even with a slip in the name.
 		return fmt.Errorf("%w: %q, which has %d of these %d orders", ErrUnfinished, p.unfinished, p.RepeatedIn[p.unfinished], rows)
 	case len(p.Cancelled) > 0 && payroll.IfCancelled == "":

@@ -121,10 +121,32 @@ That hunt left two wrong reports. Neither moved money, and each has a test that 
 
 For 30, leaving out any order that has a later one with equal terms would need no mark. But it would miss a cancelled row whose duplicate paid.
 
+## A fifth hunt
+
+A fifth reader used the command line on a devnet of four validators: 17 odd sheets, 60 ways to save one, and an old book. Three payrolls of 6,000 rows were each killed four times, shuffled, and finished from an old or lost book. With 24 orders run twice at once, every committed balance was right. No node was stopped, pruned or reset, and TypeScript was only read.
+
+The hunt was not clean: reading found 32 to 38. Each has a test in `client/same_debt_test.go` that failed first. All are in a payroll's plan, which TypeScript lacks.
+
+| | Kind | Steps | Now |
+|---|---|---|---|
+| 32 | Twice | A row is dropped, and paid by a later run. Paste it twice. The copy took the dropped order, so it was no duplicate. | Each replacement leaves one order with no row. |
+| 33 | Unasked | A row is dropped twice, and its newer order is cancelled by ID. The next run took the older one, and paid. | A cancelled order goes before a dropped one. |
+| 34 | Twice | An `--id` order lapses. A payroll pays that payee and amount with no doubt, if only one has a reference. The ID can still pay. | Doubted. Skipping is refused until that order is paid or cancelled, since the reference would change. |
+| 35 | Twice | A stopped row is paid by hand without its reference. A copy of the payroll with `--repeated skip` took the stopped row, and paid it. | A later payment goes before an unsigned order. |
+| 36 | Twice, and not at all | Two rows differ only in that one has no reference. With `--repeated skip`, the upper took the lower's payment, so one reference was paid twice. | All exact matches are made first. |
+| 37 | Not at all | As 12, but only one of the months has references. | Refused until `--repeated-since`. |
+| 38 | Twice | A row expires while the anchor is away, and is paid by hand. The payroll is resumed before the expiry is proven, and signs it again. | Rows that are sent and in no block are compared too. |
+
+The first mend of 32 left out the orders with the mark of 30. That would pay a cancelled row, since stored books have the mark on the oldest order on equal terms. So the marks are only counted.
+
+An unquoted `1,200` after references 1 to 199 has the same bytes as a row that pays 1, so only the other rows can tell. Doubting every last row would refuse any sheet of 100 to 999 small amounts, and doubting the smallest would refuse one that is sorted downwards. So the last number is doubted if its amount is under half of every other. In random order that is at most one sheet in 100.
+
 ## What remains
 
 - A cancel is a race. If its own first void closes a gap, or a later payment does after the cancel timed out, rows whose voids were turned away can pay. While the chain is halted, a node takes only 1,024 voids for payments that it holds. This is by reading.
 - A book that is older than an order can't hold it once `--held pay` has waived the pruned payments.
-- In a sheet of small amounts that is numbered from 1, an unquoted `1,200` is read as 1 if its row has no reference, the rows reach 199, and no other has 200.
+- In a sheet of small amounts that is numbered from 1, an unquoted `1,200` is read as 1 if its row has no reference, the rows reach 199, no other has 200, and either one has 201 or another pays 2 or less.
+- `--repeated pay` answers for every row. Kept on the command that resumes a payroll, it also pays a row that was paid by hand since.
+- 38 covers only a payroll's own rows, and not an open order that it has skipped a row for. This is by reading.
 - `pay.mjs` keeps no book. If it is killed, or its node is away for two minutes, running it again can pay twice.
 - The browser's example offers "That was this order" without the payment's date.
