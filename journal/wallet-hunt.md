@@ -123,7 +123,7 @@ For 30, leaving out any order that has a later one with equal terms would need n
 
 ## A fifth hunt
 
-A fifth reader used the command line on a devnet of four validators: 17 odd sheets, 60 ways to save one, and an old book. Three payrolls of 6,000 rows were each killed four times, shuffled, and finished from an old or lost book. With 24 orders run twice at once, every committed balance was right. No node was stopped, pruned or reset, and TypeScript was only read.
+A fifth reader used the command line on a devnet of four validators: 17 odd sheets, 60 ways to save one, and an old book. Three payrolls of 6,000 rows were each killed four times, shuffled, and finished from an old or lost book. With 24 orders run twice at once, every committed balance was right. Under Node, 30 TypeScript orders met 21 crashes at a write, cancels and an old book: 27 paid once, and 3 were cancelled. No node was stopped, pruned or reset, and the browser's page was only read.
 
 The hunt was not clean: reading found 32 to 38. Each has a test in `client/same_debt_test.go` that failed first. All are in a payroll's plan, which TypeScript lacks.
 
