@@ -85,6 +85,9 @@ func (s *stage) holdsLostVote(peer, n *node) bool {
 	}
 	cert, err := read()
 	s.w.must(err)
+	if h := cert.Header; h.Fork > 0 && h.Height == s.w.model.forks[h.Fork].base.Height+1 {
+		return false // n signs a fork block again before it hears anyone, so that vote shows it nothing
+	}
 	i, member := s.w.members.sets[cert.Header.SetCursor].Index(n.id)
 	saved, err := signer.Open(n.backup.signerDisk.Clone(), s.w.chainID, n.key)
 	s.w.must(err)
