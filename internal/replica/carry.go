@@ -36,11 +36,7 @@ func (r *Replica) countCarryBlock(block chain.Header) { r.orphans.Committed(bloc
 // judgeOrphans applies the carry's or the fallback's rule to a first proposal that moves the tip.
 func (r *Replica) judgeOrphans(block chain.Header, round chain.Round) consensus.Verdict {
 	if r.carrying() {
-		verdict := r.orphans.JudgeCarry(block)
-		if verdict == reset.Refuse && !block.Carrying {
-			r.orphans.disputed = true
-		}
-		return verdictOf(verdict, consensus.Undecided)
+		return verdictOf(r.orphans.JudgeCarry(block), consensus.Undecided)
 	}
 	if !r.chain.Holds(block.Tip) {
 		return consensus.Accept // the batch is still to be checked, and the question is then put again

@@ -21,7 +21,7 @@ type orphans struct {
 	*reset.Machine
 	headers peers.Request
 	worker  *fallback.Worker
-	// disputed says that a fresh batch has been refused here since this node last proposed a carry.
+	// disputed says that a voter has given the carry up for ended since this node last proposed one.
 	disputed bool
 }
 
@@ -106,6 +106,9 @@ func (r *Replica) report() *wire.Report { return r.orphans.Report(r.reportIsPart
 func (r *Replica) onReport(p *peer, report wire.Report) {
 	if p.Indirect {
 		report.Serves = wire.Span{} // batches can't come that way
+	}
+	if r.height.set.Has(p.Key) && r.orphans.Disputes(&report) {
+		r.orphans.disputed = true
 	}
 	r.net.Complain(p, r.orphans.OnReport(p.Key, &report, r.now))
 }

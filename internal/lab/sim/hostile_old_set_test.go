@@ -64,7 +64,11 @@ func (o *oldSet) spoil(change func(*chain.Payment)) chain.BatchRef {
 }
 
 func (o *oldSet) certify(tip chain.BatchRef, heightsOn chain.Height) chain.Certificate {
-	cert := chain.Certificate{Step: chain.Precommit, Header: o.w.anchor.authority.Log().Child(o.base, o.base.Cursor)}
+	return o.certifyAs(chain.Precommit, tip, heightsOn)
+}
+
+func (o *oldSet) certifyAs(step chain.Step, tip chain.BatchRef, heightsOn chain.Height) chain.Certificate {
+	cert := chain.Certificate{Step: step, Header: o.w.anchor.authority.Log().Child(o.base, o.base.Cursor)}
 	cert.Header.Height, cert.Header.Tip = o.base.Height+heightsOn, tip
 	for i, v := range o.w.members.sets[0].Members() {
 		cert.Signers = append(cert.Signers, uint16(i))

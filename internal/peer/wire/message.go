@@ -143,6 +143,8 @@ type Report struct {
 	Orphans []chain.Certificate `json:"orphans"`
 	// Partial means that the sender lost data, so it may have known of better ones.
 	Partial bool `json:"partial,omitempty"`
+	// Done means that the sender is still carrying, but knows of nothing more to carry.
+	Done bool `json:"done,omitempty"`
 	// Serves are the orphans that the new fork has parted from, and that the sender gives out for the fallback.
 	Serves Span `json:"serves"`
 }

@@ -43,14 +43,16 @@ type carry struct {
 	credited              uint64
 	givenUp               map[chain.BatchRef]bool
 	timeouts, lateTargets int
-	// crowdedOut is the tip of the last certificate that a proposer carried to, and that found no room among the orphans.
-	crowdedOut chain.BatchRef
+	// crowdedOut is the last certificate that a proposer carried to, and that found no room among the orphans.
+	crowdedOut *chain.Certificate
 }
 
 // A route leads from the head's tip through orphans.
 type route struct {
+	path []chain.BatchRef
+	// target is the certificate that chose the way, and led is how much of the path it covers.
 	target *chain.Certificate
-	path   []chain.BatchRef
+	led    int
 	// recent is how much of the path the last fork has certified.
 	recent int
 	// lacks is a header that must come before a better certificate than target can be placed.
@@ -76,13 +78,12 @@ const (
 
 // Progress is how far a carry has got.
 type Progress struct {
-	// Target certifies the end of Path, or a batch beyond it.
+	// Target certifies the start of Path. Others may lead on from it.
 	Target *chain.Certificate
 	// Path leads on from the head's tip, and the first Held of it are here.
 	Path []chain.BatchRef
 	Held int
-	// Open is how much of Path may be carried yet. The last fork may have parted from an older
-	// one's orphans, and given receipts of its own, so those wait for the reports.
+	// Open is how much of Path to propose. It ends with Target, since that is what must convince a voter on another route.
 	Open int
 	// Lacks is a batch whose header should be fetched, or zero.
 	Lacks chain.BatchRef
@@ -111,13 +112,20 @@ func (m *Machine) Carry() Progress {
 	c := &m.carry
 	p := Progress{
 		Target: c.route.target, Path: c.route.path, Held: c.held, Lacks: c.route.lacks,
-		Reported: c.waited >= reportWait || m.enoughReports(), Timeouts: c.timeouts, Open: len(c.route.path),
+		Reported: c.waited >= reportWait || m.enoughReports(), Timeouts: c.timeouts,
 	}
-	if !p.Reported {
-		p.Open = c.route.recent
-	}
+	p.Open = min(c.route.led, len(m.ripe(p)))
 	p.Done = p.Reported && len(p.Path) == 0 && p.Lacks.ID.IsZero()
 	return p
+}
+
+// ripe returns as much of the path as may be carried yet. The last fork may have parted from an
+// older one's orphans, and given receipts of its own, so those wait for the reports.
+func (m *Machine) ripe(p Progress) []chain.BatchRef {
+	if p.Reported {
+		return p.Path
+	}
+	return p.Path[:m.carry.route.recent]
 }
 
 // Goal returns the batch to fetch, with all before it. Once the route is here it turns to the orphans that
@@ -128,9 +136,9 @@ func (m *Machine) Goal() chain.BatchRef {
 	if p.Held < len(p.Path) {
 		return p.Path[len(p.Path)-1]
 	}
-	if m.carrying() && !c.crowdedOut.ID.IsZero() && !m.cfg.Batches.Holds(c.crowdedOut) {
+	if m.carrying() && c.crowdedOut != nil && !m.cfg.Batches.Holds(c.crowdedOut.Header.Tip) {
 		if turn%2 == 0 {
-			return c.crowdedOut
+			return c.crowdedOut.Header.Tip
 		}
 		turn /= 2
 	}
@@ -146,7 +154,7 @@ func (m *Machine) JudgeCarry(block chain.Header) Verdict {
 	switch {
 	case !block.Carrying && p.Done:
 		return Accept
-	case block.Carrying && (slices.Contains(p.Path[:p.Open], block.Tip) || m.tolerates(p, block.Tip)):
+	case block.Carrying && (slices.Contains(m.ripe(p), block.Tip) || m.tolerates(p, block.Tip)):
 		return Accept
 	case m.in.Now >= m.carry.countUntil:
 		// The carry's clock has stopped, and only a commit starts it again.
@@ -156,7 +164,8 @@ func (m *Machine) JudgeCarry(block chain.Header) Verdict {
 	return Refuse
 }
 
-// tolerates reports that a certified batch lies beyond the route, where this node would take a fresh one too.
+// tolerates reports that a certified batch lies beyond the route, where this node would take a fresh one too, or that its
+// certificate outranks the target. So every voter takes the highest of the honest voters' targets.
 // It can't know which certificates other voters have kept or given up, and so which they insist on.
 func (m *Machine) tolerates(p Progress, tip chain.BatchRef) bool {
 	if !p.Reported || !p.Lacks.ID.IsZero() {
@@ -166,12 +175,16 @@ func (m *Machine) tolerates(p Progress, tip chain.BatchRef) bool {
 	if len(p.Path) > 0 {
 		end = p.Path[len(p.Path)-1]
 	}
-	leadsTo := func(certified chain.BatchRef) bool {
-		path, _ := m.cfg.Batches.Between(end, certified)
+	backs := func(cert *chain.Certificate) bool {
+		from := end
+		if p.Target != nil && rank(cert, p.Target) > 0 {
+			from = m.in.Head.Tip
+		}
+		path, _ := m.cfg.Batches.Between(from, cert.Header.Tip)
 		return slices.Contains(path, tip)
 	}
-	return leadsTo(m.carry.crowdedOut) ||
-		slices.ContainsFunc(m.orphans, func(o *orphan) bool { return o.Header.Fork >= oldest && leadsTo(o.Header.Tip) })
+	return (m.carry.crowdedOut != nil && backs(m.carry.crowdedOut)) ||
+		slices.ContainsFunc(m.orphans, func(o *orphan) bool { return o.Header.Fork >= oldest && backs(o.Certificate) })
 }
 
 func (m *Machine) advanceCarry() {
@@ -254,7 +267,10 @@ func (m *Machine) findRoute() (r route) {
 		if len(path) == 0 {
 			return
 		}
-		r.target, r.path, end = cert, append(r.path, path...), path[len(path)-1]
+		if r.target == nil {
+			r.target, r.led = cert, len(path)
+		}
+		r.path, end = append(r.path, path...), path[len(path)-1]
 		if cert.Header.Fork+1 == m.fork {
 			r.recent = len(r.path)
 		}

@@ -148,7 +148,7 @@ func (m *Machine) isCrowdedOut(cert *chain.Certificate) bool {
 // while the proposer and others insist on this one.
 func (m *Machine) Proposed(cert *chain.Certificate) {
 	if m.isCrowdedOut(cert) {
-		m.carry.crowdedOut = cert.Header.Tip
+		m.carry.crowdedOut = cert
 	}
 }
 

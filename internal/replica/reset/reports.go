@@ -42,7 +42,7 @@ type pull struct {
 // Report lists each abandoned fork's best certificate, its best commit, the best that this node can
 // serve, and any that it is re-including. Unless it is whole, they go as claims, without their signatures.
 func (m *Machine) Report(partial, whole bool) *wire.Report {
-	report := &wire.Report{Fork: m.fork, Partial: partial, Serves: m.serves()}
+	report := &wire.Report{Fork: m.fork, Partial: partial, Done: m.Carry().Done, Serves: m.serves()}
 	for _, o := range m.orphans {
 		fork := o.Header.Fork
 		matters := o.parted || o.Certificate == m.carry.route.target || o == m.best(fork, nil) || o == m.bestOwn(fork) ||
@@ -77,6 +77,12 @@ func (m *Machine) repeatReport() {
 
 func (m *Machine) reportPeriod() time.Duration {
 	return max(repeatEvery, time.Duration(m.in.Peers)*repeatPerPeer)
+}
+
+// Disputes reports that a report's sender would end a carry that goes on here. While reports are
+// still awaited it may yet learn better by itself, so a liar's word costs the first blocks nothing.
+func (m *Machine) Disputes(report *wire.Report) bool {
+	return report.Done && report.Fork == m.fork && m.carry.waited >= reportWait && len(m.Carry().Path) > 0
 }
 
 // OnReport takes a peer's report. One for a later fork waits until this node gets there.
