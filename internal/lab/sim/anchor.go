@@ -166,6 +166,7 @@ func (w *world) showLog(p *process, from *authority.Authority, length uint64, su
 			w.must(p.replica.AnchorSummary(summary, bridge))
 			if log.Len() > known {
 				w.note("skipped to a summary", p)
+				p.skippedTo = log.FirstFork()
 			} else if known < summary.Len() {
 				until = min(known+page, length)
 			}

@@ -58,6 +58,8 @@ type node struct {
 	damaged bool
 	// losses counts its wipes and restores.
 	losses int
+	// skippedTo is the fork of the last summary that it skipped to.
+	skippedTo chain.Fork
 
 	signatures signatures
 	// shown is the last receipt that it gave for each payment.

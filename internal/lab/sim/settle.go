@@ -129,7 +129,8 @@ func (m *model) givenUp(pay *payment) bool {
 }
 
 // witnessed reports whether a validator that announced the payment's block still has
-// its disk. With none, the payment waits for a resend or its expiry.
+// its disk. With none, the payment waits for a resend or its expiry. One that skipped the block's
+// fork doesn't count: only the simulator makes a summary before that fork's payments have expired.
 func (m *model) witnessed(pay *payment) bool {
 	set := m.w.members.latest()
 	for _, at := range pay.places {
@@ -137,7 +138,7 @@ func (m *model) witnessed(pay *payment) bool {
 			for _, block := range fork.blocks {
 				if block != nil && m.batch(block.Tip.ID).extends(at.batch) {
 					for _, s := range block.witnesses {
-						if s.intact() && set.Has(s.node.id) {
+						if s.intact() && set.Has(s.node.id) && s.node.skippedTo <= block.Fork {
 							return true
 						}
 					}
