@@ -34,7 +34,7 @@ The fuzzer's first failure was its own: it replayed the anchor's entries from la
 
 **The check takes one short batch for the end of a backlog (89002876, 89100489, 289 and coalition 28).** With `max_batch` 2, a run of about 30 or 50 payments feeds many batches. A proposer that lacks it makes a short batch, so `workOffBacklog` returns while the run still waits at the others. The fresh payment then queues behind it, oldest first, as designed. In 89002876 that proposer had restarted after the run was spread. A gap that closes late does the same. The check now allows a fresh payment the pace of a backlog for each full batch that goes ahead of it, and nothing for any other batch. It never has more than a normal wait left, or quick batches would save up time for a later delay. With offers withheld for 3 s in every 4, the same 9 of seeds 1 to 40 fail under the old check and the new. The system's own cost is that such a proposer wastes its turn.
 
-**The generator's summaries are too young (89002520; still fails).** Every holder of the orphans came back after the new fork had a summary, and skipped to it. A summary forgets earlier forks, so their orphans count as expired. That is true of a real summary, which is 70 minutes old, but the plan sets `Period.Age` to 0 while its payments live 50 minutes. The seed passes with summaries off. The model should not owe a payment whose witnesses have all skipped its fork, and is unchanged.
+**The generator's summaries are too young (89002520).** Every holder of the orphans came back after the new fork had a summary, and skipped to it. A summary forgets earlier forks, so their orphans count as expired. That is true of a real summary, which is 70 minutes old, but the plan sets `Period.Age` to 0 while its payments live 50 minutes. The seed passes with summaries off. The model now owes no payment whose witnesses have all skipped its fork.
 
 **Runs are never confirmed across a missing link (89100797, coalition).** Of five validators one was hostile, so a quorum needed all the others, and one of those had links only to the liar and one honest peer. Runs and the word that they are checked go only over direct links. Proposers name an unconfirmed run only in its first half second, so blocks stayed empty for 12.5 s. The last part now also names old unconfirmed runs while the batch stays within 100 payments.
 
