@@ -79,9 +79,8 @@ func (s story) prune() {
 	s.with(func() { s.first = s.final + 1 })
 }
 
-// hasPaid checks all that the payee has got, after a moment for stragglers.
-func (s story) hasPaid(want ...uint64) {
-	s.Helper()
+// payeeGot returns all that the payee has got, sorted, after a moment for stragglers.
+func (s story) payeeGot() []uint64 {
 	time.Sleep(3 * time.Second)
 	var got []uint64
 	s.with(func() {
@@ -92,7 +91,12 @@ func (s story) hasPaid(want ...uint64) {
 		}
 	})
 	slices.Sort(got)
-	if !slices.Equal(got, want) {
+	return got
+}
+
+func (s story) hasPaid(want ...uint64) {
+	s.Helper()
+	if got := s.payeeGot(); !slices.Equal(got, want) {
 		s.Errorf("the payee got %v, want %v", got, want)
 	}
 }

@@ -145,9 +145,9 @@ func (p *Preview) comparedUpTo(row int) uint64 {
 	return e.Number
 }
 
-// stoppable reports whether an earlier run of this payroll has sent a row that is in no block.
+// stoppable reports whether a row's order, whoever recorded it, has been sent and is in no block.
 func (p *Preview) stoppable(e *Entry, v *view) bool {
-	return e != nil && e.Payroll == p.payroll.Name && e.State == Sent && !e.paid() && e.Payment.Nonce >= v.Committed.Nonce
+	return e != nil && e.State == Sent && !e.paid() && e.Payment.Nonce >= v.Committed.Nonce
 }
 
 // mayYetPay reports whether this run could make a row pay. One that was sent may expire meanwhile, and be signed again.
@@ -200,6 +200,9 @@ func (p *Preview) matchOthers(others []*Entry, v *view) {
 		p.Repeated = append(p.Repeated, i)
 		p.RepeatedIn[e.Payroll]++
 		if p.payroll.IfRepeated != Skip {
+			if first := p.earlier[i]; first != nil && first.State != Cancelled && !first.CalledOff {
+				p.overtaken++
+			}
 			continue
 		}
 		if p.earlier[i] != nil && e.Number < p.earlier[i].Number {

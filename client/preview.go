@@ -21,6 +21,8 @@ var (
 	// Payroll.RepeatedSince settles the first, and Payroll.HeldSince the second.
 	ErrSkipUnclear = errors.New("some of the orders to skip may be other debts")
 	ErrHeldUnclear = fmt.Errorf("%w, and it is unclear which payments were this payroll's", ErrHeld)
+	// ErrOvertaken means that PayAnyway may have been said before the equal orders existed. Skip those rows, or cancel them first.
+	ErrOvertaken = errors.New("some unpaid rows equal orders that were made after them, and may have been paid that way")
 	// ErrSkipSent means that an earlier run was told to pay what this one is told to skip. Cancel those orders first.
 	ErrSkipSent = errors.New("some of the orders to skip have been sent, and may still pay")
 	// ErrSkipUnpaid means that Skip would pay a row with another order's reference. Pay or cancel that order first.
@@ -60,6 +62,8 @@ type Preview struct {
 	earlier []*Entry
 	// overruled counts the repeated rows to skip that an earlier run took for new debts, and sentToSkip those to skip that one has sent.
 	overruled, sentToSkip int
+	// overtaken counts the rows that were repeated after an earlier run recorded them.
+	overtaken int
 	// unpaidToSkip is an unsigned order that would be paid for a row, though its reference differs.
 	unpaidToSkip *Entry
 	// unfinished names a payroll that this one repeats, and that still has rows to pay.
@@ -110,6 +114,8 @@ func (p *Preview) Err() error {
 		return fmt.Errorf("%w, as with %q", ErrSkipUnpaid, cmp.Or(p.unpaidToSkip.Payroll, p.unpaidToSkip.Key))
 	case p.unfinished != "" && payroll.IfRepeated == PayAnyway: // Whoever pays the same rows each month always says so, even with a slip in the name.
 		return fmt.Errorf("%w: %q, which has %d of these %d orders", ErrUnfinished, p.unfinished, p.RepeatedIn[p.unfinished], rows)
+	case p.overtaken > 0:
+		return fmt.Errorf("%w: %d of %q", ErrOvertaken, p.overtaken, payroll.Name)
 	case len(p.Cancelled) > 0 && payroll.IfCancelled == "":
 		return fmt.Errorf("for %d of its %d orders, %w", len(p.Cancelled), rows, ErrCancelled)
 	case p.heldUnclear && payroll.IfHeld != PayAnyway:

@@ -141,12 +141,21 @@ The first mend of 32 left out the orders with the mark of 30. That would pay a c
 
 An unquoted `1,200` after references 1 to 199 has the same bytes as a row that pays 1, so only the other rows can tell. Doubting every last row would refuse any sheet of 100 to 999 small amounts, and doubting the smallest would refuse one that is sorted downwards. So the last number is doubted if its amount is under half of every other. In random order that is at most one sheet in 100.
 
+## A sixth hunt
+
+This one was short, and used only the Go client on its toy chain. Resets, pruning, stopped nodes, two live devices, the exchange and TypeScript were not run. Both suspicions of the fifth were true, and each has a test in `client/overtaken_test.go` that failed first.
+
+| | Kind | Steps | Now |
+|---|---|---|---|
+| 39 | Twice | Stop a run with `--repeated pay`, pay a row by hand, and repeat the command. | `pay` never answers for an order that is newer than the row's. Skip the row, or cancel it first. |
+| 40 | Twice | As 38, but the row was skipped for another open order. | Every sent order of a row is compared, whoever recorded it. |
+
+`TestAClerk` draws 150 seeds of 10 steps: sheets under three names, lost runs, payments by hand, cancels and expiry. It found no debt paid twice, but was first run after the mend of 40, and never says `--repeated pay`. Its first rule, that a run with no error pays every row, failed on seed 13. There a row was skipped for an order whose cancel had been refused but stayed in force. The run reports that row as cancelled, so the rule now allows that.
+
 ## What remains
 
 - A cancel is a race. If its own first void closes a gap, or a later payment does after the cancel timed out, rows whose voids were turned away can pay. While the chain is halted, a node takes only 1,024 voids for payments that it holds. This is by reading.
 - A book that is older than an order can't hold it once `--held pay` has waived the pruned payments.
 - In a sheet of small amounts that is numbered from 1, an unquoted `1,200` is read as 1 if its row has no reference, the rows reach 199, no other has 200, and either one has 201 or another pays 2 or less.
-- `--repeated pay` answers for every row. Kept on the command that resumes a payroll, it also pays a row that was paid by hand since.
-- 38 covers only a payroll's own rows, and not an open order that it has skipped a row for. This is by reading.
 - `pay.mjs` keeps no book. If it is killed, or its node is away for two minutes, running it again can pay twice.
 - The browser's example offers "That was this order" without the payment's date.

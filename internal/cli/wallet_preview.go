@@ -57,6 +57,7 @@ var (
 		},
 		{err: client.ErrSkipUnclear, advice: "Add --repeated-since with the name under which these debts were first run, which is this payroll's own if they are new"},
 		{err: client.ErrSkipSent, advice: "Stop them with 'kestrel wallet cancel --name NAME', and run this again with --cancelled pay"},
+		{err: client.ErrOvertaken, advice: "If so, use --repeated skip. If they are still owed, run 'kestrel wallet cancel --name NAME', and this again with --cancelled pay"},
 		{err: client.ErrSkipUnpaid, advice: "First pay those, or stop them with 'kestrel wallet cancel'; 'kestrel wallet pending' lists them"},
 		{
 			err: client.ErrHeldUnclear,
