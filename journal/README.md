@@ -14,7 +14,7 @@ These twelve decisions shaped Kestrel most.
 4. [rounds-without-gossip](rounds-without-gossip.md): rounds change by wishes, since gossip costs too much.
 5. [start-up-guard](start-up-guard.md): no node trusts its disk at a start.
 6. [keys](keys.md): the anchor ends three halts: a first start, lost signing records and a lost key.
-7. [owners](owners.md): each sender has one owner, so overload ends by itself.
+7. [owners](owners.md): each sender has one owner, so overload ends by itself, and [without a slow tail](the-slow-tail.md).
 8. [signatures-in-lanes](signatures-in-lanes.md): Ed25519 with AVX-512 IFMA, on which the high rates rest.
 9. [cost-of-a-message](cost-of-a-message.md): the whole machine's roofline, where packets count more than bytes.
 10. [summaries](summaries.md): costs stay flat as the anchor's log ages.

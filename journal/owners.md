@@ -84,7 +84,7 @@ One run on 150 machines offered 340,000 a second for 60 s, and then 20,000 for 6
 | The next 60 s | 178,000 |
 | From about 70 s after the overload | 6,000 to 25,000, with 4 to 6% of the payments left |
 
-It was stopped with 812,000 of 22.6 million unpaid, while blocks and payments still came. Four nodes show the same tail, and there all were paid in the end. We have not found its cause. Our guess is the busiest senders: each of their many payments waits at some node, with a patience that the overload has stretched to a minute or more. By reading, a full owner drops a hand-over silently, and the long waits of what does commit keep that patience high even once batches have room.
+It was stopped with 812,000 of 22.6 million unpaid, while blocks and payments still came. Four nodes show the same tail, and there all were paid in the end. [The slow tail](the-slow-tail.md) has the cause.
 
 The run's check also reported that no node had a receipt for 6 and 12 sampled payments. Six is one batch's sample. The run had made 3.5 GB of history, of which nodes keep 2 GiB, and it was still committing. So we think that the oldest batches were pruned between choosing and asking, which the check did not allow for. It now does, but only for a block that no node serves just after the questions. The run was not repeated, so that cause is not confirmed. A throwaway test found no other cause in the receipt index: it indexed eight batches, five of them of 524,288 payments, over a made-up store, pruned the oldest five in turn and reopened the index, and all 12,000 lookups in kept batches were right.
 
@@ -105,4 +105,3 @@ The windows, the sizer and the guesses about gaps are gone. Credit, trust, failo
 - **One very busy sender among many nodes.** With half of 2,400 a second on 24 simulated nodes, it got 300 to 550. Its owner's credit binds, and once it is 2 s behind, the other owners spread copies. Keeping it at its owner while its nonce moves cut the waste from 10–19% to under 2%, but gave only 580, and would let a hostile owner drip.
 - **A fifth of owners withholding** gives a simulated p99 of 7.2 s, since some senders have two such owners in a row.
 - **A rival that drains the account** after its chain was spread burns an honest owner's credit, for one fee.
-- **The hop costs a block at a bad moment.** Of 66,000 payments posted 20 ms after a deadline, the first fresh batch takes 11,000, and the rest commit at 1.13 s. The old path took them all at 0.42 s.
