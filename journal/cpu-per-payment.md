@@ -45,6 +45,36 @@ Huge pages had [gained nothing](ledger-speed.md#tried-and-dropped) on one machin
 | Fetch a part's payments together as they are gathered | Gathering took 3.9% beside 4.0%. |
 | Skip execution's check of the places | It would save 1.4%. It stays, since it keeps a slip from paying the wrong account. |
 
+### Hints for senders' keys
+
+This second try at the square roots ([patch](alternatives/lanes-hints.patch)) keeps y + x for each key, in 32 bytes that are fetched two stages ahead. A hint is tested against the
+curve and the key's sign at each use, so it needs no lock, and the keys without one are packed into whole groups. To keep a quiet node under 600 MB, the table is made
+after 4 s of 20,000 signatures a second, and dropped after 60 s of fewer. True, zero, random, flipped, stale, torn and mirrored hints all gave voi's answers, and the tests fail if either check is taken out.
+
+These figures are CPU time on one Zen 5 that other work kept busy, and none is from the cluster. The first table has five runs, each the median of 100 turns with the old code, which took 1.4 to 2.2 µs.
+
+| A signature in lots of 2,048, beside the old code | Warm caches | After a sweep of 96 MiB |
+|---|---|---|
+| Every key known | 12 to 15% less | 12 to 14% less |
+| No key known | 7 to 12% more | 10 to 11% more |
+| No table | 2% less to 1% more | 0 to 3% more |
+
+Then an old and a new validator ran side by side in one chain, four times, changing places. A third took all posts, which were the usual load of 50,000 a second from 4 million wallets.
+
+| | Old | New | Change within a run |
+|---|---|---|---|
+| CPU a payment, in the first 70 s | 6.44 to 6.79 µs | 6.67 to 6.88 µs | 0.09 to 0.23 µs more |
+| In the second 70 s | 6.45 to 6.67 µs | 6.17 to 6.49 µs | 0.13 to 0.35 µs less |
+| In the third | 6.41 to 6.56 µs | 6.21 to 6.32 µs | **0.20 to 0.29 µs less**, or 3 to 4% |
+| Peak memory | 592 to 611 MB | 790 to 792 MB | 180 to 200 MB more |
+| Peak memory in two runs of 45 s at 3,000 a second | 463 and 464 MB | 447 and 464 MB | No table is made |
+
+In profiles of the last 140 s, squaring fell by 0.27 µs a payment, and finding and testing hints took half of that back. So signatures fell only from 2.24 to 2.11 µs. The other 0.11 µs
+was spread over the rest of the node, and its cause was not found.
+
+**It is not kept.** The gain is real, but would take 4.2 µs to about 4.0. Sparing every key's root at no cost would give about 3.8, by the profiles, so the idea can't reach 3.5. It takes 200 MB, about 350 lines and a mode with three thresholds.
+And the first 3.5 million payments of a burst cost more, just when a node has least to spare.
+
 ## Where it ended
 
 | Offered a second | Committed | p99 in each region | CPU a payment |

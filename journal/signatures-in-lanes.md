@@ -83,6 +83,7 @@ Stopping at four groups and not two made no difference. The dearest pattern that
 | Idea | Result |
 |---|---|
 | Spread the bucket addition's moves between its products ([patch](alternatives/lanes-spread-moves.patch)) | I expected a quarter off, from filling the multiplier's idle time. It took 108.6 ns beside 108.8. |
+| Keep a hint for each key, in place of its square root ([patch](alternatives/lanes-hints.patch)) | A known key takes 12 to 15% less, and a new one 7 to 12% more. [A whole node](cpu-per-payment.md#hints-for-senders-keys) saves 3 to 4%, for 200 MB. |
 | Merge equal keys in a batch | Worked out: the load repeats 11 to 14% of its keys in a batch, so it would save about 5%, and ranges could no longer be summed apart. |
 | Multiply by 19 with shifts and additions | Worked out: a square would take 20.5 cycles and not 18, since the other pipes fill. |
 | Signed 5-bit digits and a cheaper table for single checks | Worked out: about 12% off dense forgeries for two or three more kernels, which still misses 8. |
