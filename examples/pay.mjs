@@ -3,7 +3,9 @@
 //   node examples/pay.mjs NODE_URL WALLET_NUMBER TO AMOUNT [REFERENCE]
 //
 // It believes the one node that it asks. The Go package `client` checks proofs.
+// Until a payment has ended, it is kept in a file in the current folder. The same command goes on with it from there.
 import { createHash, createPrivateKey, createPublicKey, sign } from "node:crypto";
+import { existsSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 
 const [url, wallet, to, amount, reference = "0"] = process.argv.slice(2).map((word) => word.trim());
@@ -42,22 +44,28 @@ async function call(path, body) {
 }
 
 // Only a receipt ends a payment that may have been sent. Posting it again is safe, but signing another could pay twice.
-async function follow(payment, id) {
+async function follow({ payment, id }, file, resumed) {
   for (let receipt, shown, failures = 0; ; ) {
     try {
       const wait = shown === "committed" || shown === "failed" ? "final" : "committed";
       const lost = !receipt || receipt.reason === "given_up";
       receipt = await (lost ? call("/v1/payments", payment) : call(`/v1/payments/${id}?wait=${wait}&timeout=10s`));
     } catch (error) {
-      if (error.code && !shown && failures === 0) throw error; // The first post was refused.
-      if (++failures === 120) throw new Error(`payment ${id} may have paid, or may yet; look it up before you pay again:`, { cause: error });
+      if (error.code && !resumed && !shown && failures === 0) {
+        rmSync(file); // The very first post was refused.
+        throw error;
+      }
+      if (++failures === 120) throw new Error(`payment ${id} may have paid, or may yet; run this again, and keep ${file}:`, { cause: error });
       receipt = undefined;
       await sleep(1000);
       continue;
     }
     if (receipt.status !== shown) console.log(receipt.status, id);
     shown = receipt.status;
-    if (shown === "final" || shown === "dropped") return receipt;
+    if (shown === "final" || shown === "dropped") {
+      rmSync(file, { force: true });
+      return receipt;
+    }
   }
 }
 
@@ -75,7 +83,13 @@ async function pay() {
   const id = sha256(Buffer.from("kestrel/payment/v1"), ...[chain_id, from, to].map(bytes), ...[amount, nonce, expires, reference].map(uint64));
   const payment = { from, to, amount, nonce, expires, reference, signature: sign(null, id, key).toString("hex") };
 
-  const receipt = await follow(payment, id.toString("hex"));
+  const terms = sha256(...[chain_id, from, to].map(bytes), ...[amount, reference].map(uint64));
+  const file = `payment-${terms.toString("hex").slice(0, 16)}.json`;
+  const resumed = existsSync(file);
+  if (resumed) console.log(`going on with the payment in ${file}`);
+  else writeFileSync(file, JSON.stringify({ payment, id: id.toString("hex") }), { flag: "wx", flush: true });
+
+  const receipt = await follow(JSON.parse(readFileSync(file, "utf8")), file, resumed);
   if (receipt.status === "dropped") throw new Error(`the payment did not pay: ${receipt.reason}`);
 }
 

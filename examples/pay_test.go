@@ -1,11 +1,14 @@
 package examples
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -37,6 +40,35 @@ func restarting(t *testing.T, node string) string {
 	return server.URL
 }
 
+// killsAndRepeats pays 30 with a script that is killed once a node has its payment, and run again once that has paid.
+func killsAndRepeats(t *testing.T, net *devnettest.Net, payee string) {
+	dir, script := t.TempDir(), must.Get(filepath.Abs("pay.mjs"))
+	pay := func(ctx context.Context, node string) ([]byte, error) {
+		cmd := exec.CommandContext(ctx, "node", script, node, "0", payee, "30")
+		cmd.Dir = dir
+		return cmd.CombinedOutput()
+	}
+	first, kill := context.WithCancel(net.Context)
+	defer kill()
+	forward := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(net.URLs[0])))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		forward.ServeHTTP(w, r)
+		if r.URL.Query().Get("wait") == "committed" {
+			kill()
+		}
+	}))
+	defer server.Close()
+	if out, err := pay(first, server.URL); err == nil {
+		t.Errorf("it was not killed:\n%s", out)
+	}
+	if out, err := pay(net.Context, net.URLs[0]); err != nil {
+		t.Errorf("run again: %v\n%s", err, out)
+	}
+	if left := must.Get(os.ReadDir(dir)); len(left) > 0 {
+		t.Errorf("it left %v", left)
+	}
+}
+
 func TestPayFromJavaScript(t *testing.T) {
 	if _, err := exec.LookPath("node"); err != nil {
 		t.Skip("node is not on PATH")
@@ -62,7 +94,8 @@ func TestPayFromJavaScript(t *testing.T) {
 	if err != nil {
 		t.Errorf("through a node that restarts: %v\n%s", err, out)
 	}
-	if account, err := net.Client().Account(net.Context, payee); err != nil || account.Final.Balance != 2507 {
+	killsAndRepeats(t, net, payee.String())
+	if account, err := net.Client().Account(net.Context, payee); err != nil || account.Final.Balance != 2537 {
 		t.Errorf("the payee has %+v: %v", account, err)
 	}
 }

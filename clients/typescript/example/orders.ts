@@ -28,9 +28,12 @@ function viewOf({ state, match, outcome }: Entry, working: boolean): View {
   if (state === "sent" && outcome?.status === "failed") return ["Failing", "The balance was too low. That is not yet final."];
   if (working && ["recorded", "lapsed", "held"].includes(state)) return ["Connecting", "Nothing has been sent yet.", "Cancel"];
   if (state === "held" && match) {
+    // A payment enters a block at most an hour before it expires.
+    const made = new Date(Number(match.expires) * 1000).toLocaleString();
+    const reference = match.reference ? `reference ${match.reference}` : "no reference";
     return [
       "Held",
-      "An equal payment was made from another device, or before this browser lost its data.",
+      `This amount was sent to this payee with ${reference} in the hour before ${made}, from another device or before this browser lost its data.`,
       "That was this order",
       "Pay anyway",
       "Cancel",

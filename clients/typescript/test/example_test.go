@@ -156,6 +156,7 @@ func TestTheExample(t *testing.T) {
 		d.submit("pay", "to", payee, "amount", "5")
 		d.submit("pay", "to", payee, "amount", "40")
 		d.lists("40 Held, 5 PAID")
+		d.says("#orders", "with no reference in the hour before ")
 		d.picture("held")
 		d.press("That was this order")
 		d.lists("40 PAID, 5 PAID")
