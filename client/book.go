@@ -21,6 +21,8 @@ type book struct {
 	gaps map[uint64]*chain.Payment
 	// strangers are the key's payments on the chain that no order owns, by rising nonce.
 	strangers map[terms][]stranger
+	// references has, by bare terms, the references that strangers have had.
+	references map[terms]map[uint64]bool
 	// accounted has the nonces from compared on whose anchored payment is known.
 	accounted map[uint64]bool
 	// sources has the Source of each payroll.
@@ -68,7 +70,7 @@ type page struct {
 func newBook() *book {
 	return &book{
 		orders: map[string]*Entry{}, live: map[uint64][]string{}, gaps: map[uint64]*chain.Payment{},
-		strangers: map[terms][]stranger{}, accounted: map[uint64]bool{}, sources: map[string]string{},
+		strangers: map[terms][]stranger{}, references: map[terms]map[uint64]bool{}, accounted: map[uint64]bool{}, sources: map[string]string{},
 	}
 }
 
@@ -134,6 +136,11 @@ func (b *book) addStranger(s stranger) {
 	equals := b.strangers[termsOf(&s.Payment)]
 	at, _ := slices.BinarySearchFunc(equals, s.Payment.Nonce, func(s stranger, nonce uint64) int { return cmp.Compare(s.Payment.Nonce, nonce) })
 	b.strangers[termsOf(&s.Payment)] = slices.Insert(equals, at, s)
+	bare := termsOf(&s.Payment).bare()
+	if b.references[bare] == nil {
+		b.references[bare] = map[uint64]bool{}
+	}
+	b.references[bare][s.Payment.Reference] = true
 }
 
 func (b *book) dropStranger(p *chain.Payment) {

@@ -406,6 +406,7 @@ func TestReleasedRecordsOpenWhole(t *testing.T) {
 		}
 		settled := february
 		settled.IfHeld, settled.IfRepeated = Skip, Skip
+		settled.RepeatedSince = must.Get(s.wallet().Preview(s.soon(), settled)).RepeatedUnder[0]
 		must.Get(s.wallet().PayMany(s.within(time.Minute), settled, Final))
 		s.hasPaid(1, 11, 12, 21, 21, 22, 23, 24, 25, 25, 26)
 	})

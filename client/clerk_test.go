@@ -1,78 +1,384 @@
 package client
 
 import (
+	"context"
+	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
+	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
 )
 
-// TestAClerk draws a month's work on four debts, each known by its amount. A payroll never pays a debt that was paid
-// before it ran, and one that ends leaves no row unpaid unless it reports it as cancelled. The clerk pays by hand only what is
-// unpaid and has no live payment, and never answers PayAnyway to a repeat, since no debt is owed twice.
+var clerkSeeds = flag.Uint64("clerk-seeds", 100, "how many seeds TestAClerk runs")
+
+// Each month owes the amounts 1 to 3 once, and twins twice. A debt's reference is the same every month, or left out.
+const (
+	twins      = 4
+	clerkSteps = 16
+)
+
+var monthlyDebts = []terms{{payee, 1, 10}, {payee, 2, 20}, {payee, 3, 30}, {payee, twins, 41}, {payee, twins, 42}}
+
+// TestAClerk plays a clerk who forgets what has been paid, but answers truly what the wallet asks. Whatever the clerk
+// and the faults do:
+//   - no month's debt is paid twice;
+//   - a command that ends well has paid each of its debts, or reports it as dropped or cancelled;
+//   - what was cancelled under a name is not paid under it without a new yes;
+//   - once the faults end, the wallet's advice leads to a month that is paid in full.
 func TestAClerk(t *testing.T) {
-	for seed := range uint64(150) {
+	for seed := range *clerkSeeds {
 		tell(t, fmt.Sprint(seed), func(s story) {
-			draw := rand.New(rand.NewPCG(seed, 0))
-			for step := range 10 {
-				var sheet Payroll
-				sheet.Name = []string{"a", "b", "c"}[draw.IntN(3)]
-				for _, debt := range draw.Perm(4)[:1+draw.IntN(4)] {
-					amount := uint64(debt + 1)
-					sheet.Orders = append(sheet.Orders, Order{To: payee, Amount: amount, Reference: amount * draw.Uint64N(2)})
-				}
-				switch draw.IntN(6) {
-				case 0:
-					s.clerkPaysByHand(fmt.Sprint("by hand ", step), sheet.Orders[0])
-				case 1:
-					if open := must.Get(s.wallet().Pending(s.soon())); len(open) > 0 {
-						key := open[draw.IntN(len(open))].Key
-						_, err := s.wallet().Cancel(s.soon(), key)
-						s.Log("cancels", key, err)
-					}
-				case 2:
-					s.Log("waits")
-					s.expires()
-				default:
-					s.clerkRuns(sheet, draw)
-				}
-				if got := s.payeeGot(); len(slices.Compact(slices.Clone(got))) != len(got) {
-					s.Fatalf("the payee got %v", got)
-				}
+			c := &clerk{story: s, draw: rand.New(rand.NewPCG(seed, 0)), otherDir: s.TempDir(), signedBy: map[chain.Hash]*command{}}
+			c.monthOf, c.calledOff = map[string]int{}, map[string]map[string]terms{}
+			c.began = []chain.Time{chain.TimeOf(s.now())}
+			for range clerkSteps {
+				c.step()
+				c.audit()
 			}
+			c.closeMonth()
 		})
 	}
 }
 
-func (s story) clerkPaysByHand(key string, order Order) {
-	s.expires()
-	if slices.Contains(s.payeeGot(), order.Amount) {
-		return
-	}
-	order.Key = key
-	s.Log("pays by hand", order.Amount, order.Reference)
-	must.Get(s.wallet().Pay(s.soon(), order, Final))
+type clerk struct {
+	story
+	draw *rand.Rand
+	// otherDir is the book of the device that is not in use, and backup an old copy of this one's.
+	otherDir string
+	backup   []byte
+	// began has each month's start, and monthOf the month of each name or ID.
+	began   []chain.Time
+	monthOf map[string]int
+	// typed has the last command of each name or ID, and signedBy the one that signed each payment.
+	typed    []*command
+	signedBy map[chain.Hash]*command
+	// signedLate says that this month has seen a payment for an earlier one, so that dates don't tell them apart.
+	signedLate bool
+	// calledOff has the orders that were cancelled under each name or ID.
+	calledOff     map[string]map[string]terms
+	archive, calm bool
 }
 
-func (s story) clerkRuns(sheet Payroll, draw *rand.Rand) {
-	if draw.IntN(3) > 0 {
-		sheet.IfRepeated = Skip
+// A command pays a sheet, or a single order whose ID is the Name.
+type command struct {
+	Payroll
+	single     bool
+	month      int
+	duplicates Choice
+}
+
+func (c *clerk) month() int { return len(c.began) - 1 }
+
+func (c *clerk) step() {
+	switch n := c.draw.IntN(24); {
+	case n < 6 || len(c.typed) == 0:
+		c.enter(c.sheet())
+	case n < 11:
+		c.enter(*c.typed[c.draw.IntN(len(c.typed))])
+	case n < 14:
+		debt := monthlyDebts[c.draw.IntN(len(monthlyDebts))]
+		c.enter(command{Payroll: Payroll{Name: c.newName("id"), Orders: []Order{c.row(debt)}}, single: true, month: c.month()})
+	case n < 16:
+		c.cancel(c.typed[c.draw.IntN(len(c.typed))].Name, c.draw.IntN(2) == 0)
+	case n < 19:
+		c.waits(3 * DefaultExpiry)
+	case n < 21:
+		c.nextMonth()
+	case n < 22:
+		c.Log("resumes")
+		w, ctx := c.start(nil)
+		_, _ = w.Resume(ctx, Final)
+		c.recovers()
+	case n < 23:
+		c.changesBook()
+	default:
+		c.Log("backs up, and nodes may prune")
+		c.backup, _ = os.ReadFile(c.wallet().path("book")) // if there is none, to put it back is to lose the book
+		if c.draw.IntN(2) == 0 {
+			c.prune()
+		}
 	}
-	if draw.IntN(2) > 0 {
-		sheet.IfCancelled = PayAnyway
+}
+
+func (c *clerk) row(debt terms) Order {
+	return Order{To: debt.to, Amount: debt.amount, Reference: debt.reference * c.draw.Uint64N(2)}
+}
+
+func (c *clerk) newName(kind string) string {
+	name := fmt.Sprintf("%s %d.%d", kind, c.month(), len(c.monthOf))
+	c.monthOf[name] = c.month()
+	return name
+}
+
+// sheet draws some of this month's debts, perhaps with a row pasted twice, under a name that may have been used.
+func (c *clerk) sheet() command {
+	cmd := command{month: c.month()}
+	for _, i := range c.draw.Perm(twins)[:1+c.draw.IntN(twins)] {
+		cmd.Orders = append(cmd.Orders, c.row(monthlyDebts[i]))
+		if i+1 == twins {
+			cmd.Orders = append(cmd.Orders, c.row(monthlyDebts[twins]))
+		}
 	}
-	lost := draw.IntN(2) == 0
-	s.with(func() { s.deaf = lost })
-	rows, err := s.wallet().PayMany(s.soon(), sheet, Final)
-	s.with(func() { s.deaf = false })
-	s.Logf("runs %s, repeated %v, cancelled %v, lost %t: %v", sheet.Name, sheet.IfRepeated, sheet.IfCancelled, lost, err)
-	got := s.payeeGot()
-	for i, row := range sheet.Orders {
-		s.Log("  row", row.Amount, row.Reference)
-		if err == nil && !slices.Contains(got, row.Amount) && rows[i].State != Cancelled {
-			s.Errorf("%d is unpaid, and its row is %s", row.Amount, rows[i].State)
+	if rowsOf(cmd.Orders, twins) == 0 && c.draw.IntN(6) == 0 {
+		cmd.Orders = append(cmd.Orders, c.row(monthlyDebts[cmd.Orders[0].Amount-1]))
+	}
+	c.draw.Shuffle(len(cmd.Orders), func(i, j int) { cmd.Orders[i], cmd.Orders[j] = cmd.Orders[j], cmd.Orders[i] })
+	if i := c.draw.IntN(2*len(c.typed) + 1); i < len(c.typed) && !c.typed[i].single && c.typed[i].month == c.month() {
+		cmd.Name, cmd.Source = c.typed[i].Name, c.typed[i].Source
+	} else if c.draw.IntN(6) == 0 {
+		cmd.Name, cmd.Source = "payroll", "payroll.csv"
+	} else {
+		cmd.Name = c.newName("sheet")
+	}
+	for key, row := range c.calledOff[cmd.Name] {
+		if row.amount == twins { // in a new sheet, nothing says which of them it was
+			delete(c.calledOff[cmd.Name], key)
+		}
+	}
+	return cmd
+}
+
+func rowsOf(orders []Order, amount uint64) (n int) {
+	for _, o := range orders {
+		if o.Amount == amount {
+			n++
+		}
+	}
+	return n
+}
+
+func (c *clerk) waits(span time.Duration) {
+	c.Log("waits", span)
+	c.with(func() { c.ahead += span })
+	time.Sleep(3 * time.Second)
+}
+
+func (c *clerk) nextMonth() {
+	c.waits(2 * heldSpan)
+	c.began = append(c.began, chain.TimeOf(c.now()))
+	c.signedLate = false
+	c.Log("begins month", c.month())
+	c.forgetAnswers(func(cmd *command) {
+		if cmd.IfRepeated == Skip { // It was said of other orders than the new month's.
+			cmd.IfRepeated, cmd.RepeatedSince = "", ""
+		}
+	})
+}
+
+// changesBook waits first, since no book can see a payment that is in no block.
+func (c *clerk) changesBook() {
+	c.waits(3 * DefaultExpiry)
+	switch path := c.wallet().path("book"); {
+	case c.draw.IntN(2) == 0:
+		c.Log("takes the other device")
+		c.dir, c.otherDir = c.otherDir, c.dir
+	case c.backup == nil:
+		c.Log("loses the book")
+		must.Pass(c, os.RemoveAll(path))
+	default:
+		c.Log("puts the backup back")
+		must.Pass(c, os.WriteFile(path, c.backup, 0o600))
+	}
+	clear(c.calledOff) // a cancel speaks only for its own book
+	c.forgetAnswers(func(cmd *command) { cmd.IfRepeated, cmd.RepeatedSince, cmd.IfHeld, cmd.HeldSince = "", "", "", 0 })
+}
+
+func (c *clerk) forgetAnswers(forget func(*command)) {
+	for _, cmd := range c.typed {
+		forget(cmd)
+	}
+}
+
+// start draws a fault, and returns a new process for a command.
+func (c *clerk) start(cmd *command) (*Wallet, context.Context) {
+	ctx, kill := context.WithCancel(c.within(30 * time.Second))
+	w := c.process(cmd)
+	fault, n := c.draw.IntN(10), c.draw.IntN(8)
+	if c.calm {
+		fault = -1
+	}
+	c.Cleanup(kill)
+	c.with(func() {
+		switch fault {
+		case 0, 1, 2:
+			c.Log("  no node keeps its payments")
+			c.deaf = true
+		case 3:
+			c.Log("  the anchor is away")
+			c.unanchored = true
+		case 4:
+			c.Log("  it stops at write", n/2)
+			open, file := w.shelf.open, &stoppingFile{left: n / 2, saves: n%2 == 0, kill: kill}
+			w.shelf.open = func() bookFile { file.bookFile = open(); return file }
+		case 5:
+			c.Log("  the balance falls to", n)
+			w.key = clerksKey{w.key, func(chain.Hash) { c.with(func() { c.head().account.Balance = uint64(n) }) }}
+		}
+	})
+	return w, ctx
+}
+
+func (c *clerk) process(cmd *command) *Wallet {
+	w := c.wallet()
+	if c.archive {
+		w = c.open(c.dir, "a", "archive")
+	}
+	w.key = clerksKey{c.payer, func(id chain.Hash) {
+		c.with(func() { c.signedBy[id], c.signedLate = cmd, c.signedLate || (cmd != nil && cmd.month < c.month()) })
+	}}
+	return w
+}
+
+// recovers ends a command's fault. The anchor may stay away, or come back during the next command.
+func (c *clerk) recovers() {
+	time.Sleep(2 * time.Second)
+	back := time.Duration(c.draw.IntN(6)) * 10 * time.Second
+	c.with(func() {
+		c.deaf, c.head().account.Balance = false, 1000
+		if c.unanchored {
+			timer := time.AfterFunc(back, func() { c.with(func() { c.unanchored = false }) })
+			c.Cleanup(func() { timer.Stop() })
+		}
+	})
+}
+
+type clerksKey struct {
+	chain.Signer
+	note func(chain.Hash)
+}
+
+func (k clerksKey) Sign(id chain.Hash) chain.Signature {
+	k.note(id)
+	return k.Signer.Sign(id)
+}
+
+// A stoppingFile kills its process at a write, which it may still save.
+type stoppingFile struct {
+	bookFile
+	left  int
+	saves bool
+	kill  func()
+}
+
+func (f *stoppingFile) Append(pages ...page) error {
+	return f.write(func() error { return f.bookFile.Append(pages...) })
+}
+
+func (f *stoppingFile) Replace(pages []page) error {
+	return f.write(func() error { return f.bookFile.Replace(pages) })
+}
+
+func (f *stoppingFile) write(write func() error) error {
+	f.left--
+	if f.left >= 0 {
+		return write()
+	}
+	if f.left == -1 && f.saves {
+		_ = write() // the process never hears how it went
+	}
+	f.kill()
+	return errCrashed
+}
+
+// paid returns a month's payments of an amount.
+func (c *clerk) paid(month int, amount uint64) (orders []Order) {
+	c.with(func() {
+		for nonce := range c.users {
+			b, i := c.user(uint64(nonce))
+			if p := b.payments[i]; b.paid[i] && p.Amount == amount && c.signedBy[p.ID(c.ID)].month == month {
+				orders = append(orders, Order{Amount: amount, Reference: p.Reference})
+			}
+		}
+	})
+	return orders
+}
+
+func timesOwed(amount uint64) int { return 1 + int(amount/twins) }
+
+func (c *clerk) audit() {
+	for month := range c.began {
+		for _, debt := range monthlyDebts {
+			paid := c.paid(month, debt.amount)
+			named := slices.DeleteFunc(slices.Clone(paid), func(o Order) bool { return o.Reference != debt.reference })
+			if len(paid) > timesOwed(debt.amount) || len(named) > 1 {
+				c.Fatalf("TWICE: month %d has paid %s", month, listed(paid))
+			}
+		}
+	}
+}
+
+func listed(orders []Order) (text string) {
+	for _, o := range orders {
+		text += fmt.Sprintf("%d/%d ", o.Amount, o.Reference)
+	}
+	return text
+}
+
+// cancel stops a payroll as 'wallet cancel --name' does, or one of its orders.
+func (c *clerk) cancel(name string, whole bool) {
+	var keys []string
+	for _, e := range c.orders() {
+		if e.In(name) || e.Key == name {
+			keys = append(keys, e.Key)
+		}
+	}
+	if !whole && len(keys) > 0 {
+		keys = keys[c.draw.IntN(len(keys)):][:1]
+	}
+	c.Log("cancels", len(keys), "of", name)
+	w, ctx := c.start(nil)
+	outcomes, err := w.Cancel(ctx, keys...)
+	c.recovers()
+	for _, o := range outcomes {
+		e := c.order(o.Key)
+		c.Logf("  %d/%d is %s: %v", e.Amount, e.Reference, o.State, err)
+		for _, under := range append([]string{e.Key, e.Payroll}, e.AlsoIn...) {
+			if (o.State == Cancelled || o.State == Dropped) && (under == e.Key || e.StandsIn(under)) {
+				if c.calledOff[under] == nil {
+					c.calledOff[under] = map[string]terms{}
+				}
+				c.calledOff[under][e.Key] = e.rowTerms(under)
+			}
+		}
+	}
+	c.forgetAnswers(func(cmd *command) { cmd.IfCancelled = "" })
+}
+
+func (c *clerk) orders() (all []*Entry) {
+	must.Pass(c, c.wallet().shelf.use(c.soon(), func(b *book) { all = b.entries(func(*Entry) bool { return true }) }))
+	return all
+}
+
+func (c *clerk) order(key string) *Entry {
+	for _, e := range c.orders() {
+		if e.Key == key {
+			return e
+		}
+	}
+	return nil
+}
+
+func (c *clerk) closeMonth() {
+	c.calm, c.archive = true, true
+	c.waits(3 * DefaultExpiry)
+	time.Sleep(time.Minute) // for the anchor
+	all := command{Payroll: Payroll{Name: c.newName("closing")}, month: c.month()}
+	for _, debt := range monthlyDebts {
+		all.Orders = append(all.Orders, c.row(debt))
+	}
+	excused := c.enter(all)
+	for try := 0; try < 5 && !excused; try++ { // a row that is skipped for a dropped payment is reported, and paid by the next run
+		excused = c.enter(*c.typed[len(c.typed)-1])
+	}
+	c.audit()
+	for _, debt := range monthlyDebts {
+		if !excused && len(c.paid(c.month(), debt.amount)) < timesOwed(debt.amount) {
+			c.Fatalf("STUCK: %d is still owed", debt.amount)
 		}
 	}
 }

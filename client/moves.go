@@ -15,8 +15,8 @@ var (
 	ErrKeyReused = errors.New("the key belongs to an order with other terms")
 	ErrCancelled = errors.New("the order was cancelled")
 	ErrNoOrder   = errors.New("the book has no such order")
-	// ErrHeld means that the chain has a payment which the book doesn't know, on the same terms or too old for the
-	// nodes to show. The book is an old copy, or another device has the key. Order.IfHeld settles it.
+	// ErrHeld means that the chain has a payment which the book doesn't know, and that may be the same debt or is
+	// too old for the nodes to show. The book is an old copy, or another device has the key. Order.IfHeld settles it.
 	ErrHeld = errors.New("the order is held, since it may have been paid already")
 )
 
@@ -124,54 +124,6 @@ func (b *book) freeNonce(from uint64) uint64 {
 		nonce++
 	}
 	return nonce
-}
-
-// A holdRule decides on the orders of one call. A stranger stands for only one of them.
-type holdRule struct {
-	// unseen says that some of the key's payments are neither in the book nor to be had from a node.
-	unseen bool
-	// since is the time before which a stranger was for another debt.
-	since   chain.Time
-	matched map[terms]int
-}
-
-// holdRule judges by a view. Unseen payments are older than all that a node shows, so they may be too old to count.
-func (b *book) holdRule(v *view, since chain.Time) holdRule {
-	r := holdRule{unseen: v.unseen > b.Compared, since: since, matched: map[terms]int{}}
-	if !r.unseen || since == 0 {
-		return r
-	}
-	older := func(s stranger) bool { return s.Payment.Nonce >= v.unseen && s.Time.Seconds() <= since.Seconds() }
-	for _, equals := range b.strangers {
-		r.unseen = r.unseen && !slices.ContainsFunc(equals, older)
-	}
-	return r
-}
-
-// candidates returns the strangers that could have paid an order, oldest first.
-func (r *holdRule) candidates(b *book, t terms) []stranger {
-	equals := b.strangers[t]
-	for len(equals) > 0 && equals[0].Time < r.since {
-		equals = equals[1:]
-	}
-	return equals
-}
-
-// judge returns the move for an unsigned order, and the stranger that calls for it, if one does.
-func (r *holdRule) judge(b *book, t terms, ifHeld Choice) (move, *stranger) {
-	equals := r.candidates(b, t)
-	left := len(equals) - r.matched[t]
-	switch {
-	case ifHeld == PayAnyway || (left <= 0 && !r.unseen):
-		return moveSign, nil
-	case left <= 0:
-		return moveHold, nil
-	}
-	r.matched[t]++
-	if ifHeld == Skip {
-		return moveAdopt, new(equals[left-1])
-	}
-	return moveHold, new(equals[left-1])
 }
 
 // learn takes in the proven outcome of a payment, which may be an order's or a void.

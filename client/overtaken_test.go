@@ -19,7 +19,8 @@ func TestARowThatWasPaidByHandSinceIsNotPaidAgain(t *testing.T) {
 		s.hasPaid(1, 1)
 		must.Get(s.wallet().Cancel(s.soon(), must.Get(s.wallet().Pending(s.soon()))[0].Key))
 		february.IfCancelled = PayAnyway
-		s.runs(february, nil)
+		s.runs(february, ErrOvertaken)
+		s.runs(payrollOf("still owed", 1).ifRepeated(PayAnyway), nil)
 		s.hasPaid(1, 1, 1)
 	})
 	for name, choice := range map[string]func(Payroll) Payroll{"skip": func(p Payroll) Payroll { return p.ifRepeated(Skip) }, "no flag": func(p Payroll) Payroll { return p }} {

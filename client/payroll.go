@@ -36,7 +36,7 @@ type Payroll struct {
 	// IfRepeated, IfHeld and IfCancelled settle the doubts that a Preview lists. Repeats is IfRepeated: PayAnyway.
 	IfRepeated, IfHeld, IfCancelled Choice
 	Repeats                         bool
-	// RepeatedSince names a payroll, and HeldSince a time. Orders from before that payroll, and unknown
+	// RepeatedSince names a payroll or an order's key, and HeldSince a time. Orders from before that one, and unknown
 	// payments from before that time, were for other debts, such as last month's, and raise no doubt.
 	RepeatedSince string
 	HeldSince     chain.Time
@@ -134,7 +134,7 @@ func (w *Wallet) begin(ctx context.Context, payroll *Payroll) (tasks []*task, er
 			if was := plan.earlier[i]; was != nil && was != entry && was.givenUp() {
 				replaced[payroll.Orders[i].terms()]++
 			}
-			t := &task{order: payroll.Orders[i], entry: entry, row: i}
+			t := &task{order: payroll.Orders[i], entry: entry, row: i, matchesExactly: payroll.IfHeld == Skip && plan.heldExactly[i]}
 			t.order.IfHeld = payroll.IfHeld
 			if entry == nil {
 				t.entry = b.record(newKey(), &t.order, payroll.Name)

@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/big"
 	"slices"
+	"strings"
 
 	"harbor.example/kestrel/chain"
 )
@@ -21,13 +21,18 @@ var (
 	// Payroll.RepeatedSince settles the first, and Payroll.HeldSince the second.
 	ErrSkipUnclear = errors.New("some of the orders to skip may be other debts")
 	ErrHeldUnclear = fmt.Errorf("%w, and it is unclear which payments were this payroll's", ErrHeld)
-	// ErrOvertaken means that PayAnyway may have been said before the equal orders existed. Skip those rows, or cancel them first.
+	// ErrOvertaken means that PayAnyway may have been said before the equal orders existed. Skip those rows, or move them to a new payroll.
 	ErrOvertaken = errors.New("some unpaid rows equal orders that were made after them, and may have been paid that way")
 	// ErrSkipSent means that an earlier run was told to pay what this one is told to skip. Cancel those orders first.
 	ErrSkipSent = errors.New("some of the orders to skip have been sent, and may still pay")
-	// ErrSkipUnpaid means that Skip would pay a row with another order's reference. Pay or cancel that order first.
-	ErrSkipUnpaid = errors.New("some of the orders to skip are unpaid, and have another reference than their rows")
+	// ErrSkipCrossed means that it is unclear which rows are the paid ones. Give each row its reference,
+	// or move the unpaid ones to a new payroll.
+	ErrSkipCrossed = errors.New("rows with and without a reference can be matched to earlier payments in two ways")
+	// ErrSkipUnpaid means that there is no payment to skip a row for. Pay or cancel the order that it repeats first.
+	ErrSkipUnpaid = errors.New("some of the orders to skip are unpaid")
 )
+
+const namesShown = 12
 
 // A Preview says what a payroll would do now. Its lists hold indexes into the payroll's orders.
 type Preview struct {
@@ -37,12 +42,14 @@ type Preview struct {
 	Balance     uint64
 	// PaidEarlier counts those that are proven paid or would be skipped as paid, and Open those that may have been sent.
 	PaidEarlier, Open int
-	// Duplicates are new, and equal to an order before them. UnpaidDuplicates adds those of earlier runs that have not paid.
+	// Duplicates are new, and equal to another of the orders, if only by having no reference. UnpaidDuplicates adds those of earlier runs that have not paid.
 	Duplicates, UnpaidDuplicates []int
 	// Repeated are unpaid, but the book has their payee and amount elsewhere, with the same reference or with none on
-	// one side. RepeatedIn counts them by payroll, and single orders under "". Skip takes those for them.
-	Repeated   []int
-	RepeatedIn map[string]int
+	// one side. RepeatedIn counts those orders by payroll, and single ones under "". RepeatedUnder has the payrolls' names
+	// and the single orders' keys, oldest first.
+	Repeated      []int
+	RepeatedIn    map[string]int
+	RepeatedUnder []string
 	// Reused says that the payroll's paid orders may be those of the one before: see Payroll.Source.
 	Reused bool
 	// Held match payments that the book lacks, dated from HeldFrom to HeldUntil: see ErrHeld. Unseen says that no node shows some.
@@ -60,18 +67,20 @@ type Preview struct {
 	withdrawn []string
 	// earlier has each row's order in an earlier run, or nil.
 	earlier []*Entry
-	// overruled counts the repeated rows to skip that an earlier run took for new debts, and sentToSkip those to skip that one has sent.
-	overruled, sentToSkip int
-	// overtaken counts the rows that were repeated after an earlier run recorded them.
-	overtaken int
-	// unpaidToSkip is an unsigned order that would be paid for a row, though its reference differs.
+	// heldExactly has the held rows whose match has their very terms.
+	heldExactly map[int]bool
+	// sentToSkip counts the rows to skip that an earlier run has sent, and overtaken the rows whose match is newer than they are.
+	sentToSkip, overtaken int
+	// unpaidToSkip is an unsigned order that a row to skip repeats.
 	unpaidToSkip *Entry
+	// crossed is a row that may have been paid by the match of one with no reference.
+	crossed *Order
 	// unfinished names a payroll that this one repeats, and that still has rows to pay.
 	unfinished string
-	// outdated names a payroll that this one repeats, and that a later one has repeated too.
-	outdated string
-	// heldUnclear says that the held orders' matches may be of several payrolls, and unknownSince that the book lacks RepeatedSince.
-	heldUnclear, unknownSince bool
+	// repeatedUnclear and heldUnclear say why the matches may be of other debts, if they may.
+	repeatedUnclear, heldUnclear string
+	// unknownSince says that the book lacks RepeatedSince.
+	unknownSince bool
 	// owed is what the open orders will take from the balance.
 	owed *big.Int
 }
@@ -96,18 +105,16 @@ func (p *Preview) Err() error {
 	needed.Add(needed, p.owed)
 	switch {
 	case p.unknownSince:
-		return fmt.Errorf("%w: it has no payroll %q", ErrNoOrder, payroll.RepeatedSince)
+		return fmt.Errorf("%w: it has no payroll or order %q", ErrNoOrder, payroll.RepeatedSince)
 	case len(p.Missing) > 0: // A corrected amount would be paid on top of the first.
 		e := &p.Missing[0]
 		return fmt.Errorf("%w: %d to %s, with reference %d (%d in all)", ErrPayrollChanged, e.Amount, e.To, e.Reference, len(p.Missing))
 	case p.Reused && payroll.IfRepeated != Skip:
 		return fmt.Errorf("%w: %d of its %d orders were paid as %q, by an earlier run", ErrPayrollReused, p.PaidEarlier, rows, payroll.Name)
 	case len(p.Repeated) > 0 && payroll.IfRepeated == "":
-		return fmt.Errorf("%d of its %d %w, %s", len(p.Repeated), rows, ErrPayrollRepeated, p.elsewhere())
-	case p.outdated != "" && payroll.IfRepeated == Skip && payroll.RepeatedSince == "":
-		return fmt.Errorf("%w: %d are in %q, whose orders a later payroll has repeated", ErrSkipUnclear, p.RepeatedIn[p.outdated], p.outdated)
-	case p.overruled > 0 && payroll.RepeatedSince == "": // Skip may also mean "only the rest", and last month's payments must not pass for those.
-		return fmt.Errorf("%w: an earlier run of %q took %d for new ones, though they equal orders of %s", ErrSkipUnclear, payroll.Name, p.overruled, p.elsewhere())
+		return fmt.Errorf("%d of its %d %w, %s", len(p.Repeated), rows, ErrPayrollRepeated, p.Elsewhere())
+	case p.repeatedUnclear != "" && payroll.IfRepeated == Skip && payroll.RepeatedSince == "":
+		return fmt.Errorf("%w: they match %s, and %s", ErrSkipUnclear, p.Elsewhere(), p.repeatedUnclear)
 	case p.sentToSkip > 0:
 		return fmt.Errorf("%w: %d of %q", ErrSkipSent, p.sentToSkip, payroll.Name)
 	case p.unpaidToSkip != nil:
@@ -115,39 +122,46 @@ func (p *Preview) Err() error {
 	case p.unfinished != "" && payroll.IfRepeated == PayAnyway: // Whoever pays the same rows each month always says so, even with a slip in the name.
 		return fmt.Errorf("%w: %q, which has %d of these %d orders", ErrUnfinished, p.unfinished, p.RepeatedIn[p.unfinished], rows)
 	case p.overtaken > 0:
-		return fmt.Errorf("%w: %d of %q", ErrOvertaken, p.overtaken, payroll.Name)
+		return fmt.Errorf("%w: %s", ErrOvertaken, p.Elsewhere())
 	case len(p.Cancelled) > 0 && payroll.IfCancelled == "":
 		return fmt.Errorf("for %d of its %d orders, %w", len(p.Cancelled), rows, ErrCancelled)
-	case p.heldUnclear && payroll.IfHeld != PayAnyway:
-		return fmt.Errorf("for %d of its %d orders, %w: the book lacks equal payments of %s to %s, and %s",
-			len(p.Held), rows, ErrHeldUnclear, dated(p.HeldFrom), dated(p.HeldUntil), p.whyUnclear())
+	case len(p.Held) > 0 && p.Unseen && p.Due > 0 && payroll.IfHeld != PayAnyway:
+		return p.errHeldUnclear("older ones that only an archive can show")
+	case p.heldUnclear != "" && payroll.IfHeld == Skip && payroll.HeldSince == 0:
+		return p.errHeldUnclear(p.heldUnclear)
 	case len(p.Held) > 0 && payroll.IfHeld == "":
 		return fmt.Errorf("for %d of its %d orders, %w: the book lacks equal payments of %s to %s", len(p.Held), rows, ErrHeld, dated(p.HeldFrom), dated(p.HeldUntil))
 	case p.Unseen && p.Due > 0 && payroll.IfHeld != PayAnyway:
 		return fmt.Errorf("for %d of its %d orders, %w: the book lacks some of the account's payments, and no node shows them; an archive would", p.Due, rows, ErrHeld)
+	case p.crossed != nil:
+		return fmt.Errorf("%w, as with those of %d to %s", ErrSkipCrossed, p.crossed.Amount, p.crossed.To)
 	case p.Due > 0 && needed.Cmp(new(big.Int).SetUint64(p.Balance)) > 0:
 		return fmt.Errorf("the %d payments to be made need %d with their fees, but the wallet has %d, so none of them was sent", p.Due+p.Open, needed, p.Balance)
 	}
 	return nil
 }
 
-func (p *Preview) whyUnclear() string {
-	if p.Unseen {
-		return "older ones that only an archive can show"
-	}
-	return "they seem to be of several payrolls"
+func (p *Preview) errHeldUnclear(why string) error {
+	return fmt.Errorf("for %d of its %d orders, %w: the book lacks equal payments of %s to %s, and %s",
+		len(p.Held), len(p.entries), ErrHeldUnclear, dated(p.HeldFrom), dated(p.HeldUntil), why)
 }
 
-func (p *Preview) elsewhere() (text string) {
-	for i, name := range slices.Sorted(maps.Keys(p.RepeatedIn)) {
-		if i > 0 {
-			text += " and "
+// Elsewhere lists the oldest and the newest few of RepeatedUnder.
+func (p *Preview) Elsewhere() string {
+	var places []string
+	left := len(p.RepeatedUnder) - namesShown
+	for i, name := range p.RepeatedUnder {
+		if i > 0 && i <= left {
+			continue
 		}
-		if name == "" {
-			text += fmt.Sprintf("or are single orders (%d)", p.RepeatedIn[name])
+		if rows := p.RepeatedIn[name]; rows > 0 {
+			places = append(places, fmt.Sprintf("%q (%d)", name, rows))
 		} else {
-			text += fmt.Sprintf("%q (%d)", name, p.RepeatedIn[name])
+			places = append(places, fmt.Sprintf("the order %q", name))
 		}
 	}
-	return text
+	if left > 0 {
+		places = slices.Insert(places, 1, fmt.Sprintf("%d more", left))
+	}
+	return strings.Join(places, ", then ")
 }

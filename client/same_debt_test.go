@@ -130,9 +130,10 @@ func TestADebtIsKnownWithOrWithoutItsReference(t *testing.T) {
 			must.Get(s.wallet().Pay(s.soon(), Order{To: payee, Amount: 1, Reference: c.second}, Final))
 			copied := referenced("copy", c.first).ifRepeated(Skip)
 			copied.RepeatedSince = "january"
-			s.runs(copied, nil)
-			s.hasPaid(1)
+			s.runs(copied, ErrSkipUnpaid)
 			s.runs(referenced("january", c.first), ErrPayrollRepeated)
+			s.runs(referenced("january", c.first).ifRepeated(Skip), nil)
+			s.runs(copied, nil)
 			s.hasPaid(1)
 		})
 		tell(t, name+", and is last month's, and this month forgot a row", func(s story) {
@@ -146,6 +147,12 @@ func TestADebtIsKnownWithOrWithoutItsReference(t *testing.T) {
 		})
 		tell(t, name+", and a row above it takes nothing that is exactly another's", func(s story) {
 			s.runs(referenced("january", c.first), nil)
+			if c.first == 0 { // That payment may as well have been the upper row's.
+				s.runs(referenced("mended", c.second, c.first).ifRepeated(Skip), ErrSkipCrossed)
+				s.runs(referenced("the rest", c.second).ifRepeated(PayAnyway), nil)
+				s.hasPaid(1, 1)
+				return
+			}
 			rows := must.Get(s.wallet().PayMany(s.soon(), referenced("mended", c.second, c.first).ifRepeated(Skip), Final))
 			if rows[0].Payment.Reference != c.second || rows[1].Payment.Reference != c.first {
 				s.Errorf("the references paid are %d and %d", rows[0].Payment.Reference, rows[1].Payment.Reference)
@@ -156,6 +163,8 @@ func TestADebtIsKnownWithOrWithoutItsReference(t *testing.T) {
 			s.expires()
 			second := must.Get(s.wallet().Pending(s.soon()))[1]
 			must.Get(s.wallet().Pay(s.soon(), Order{Key: second.Key, To: payee, Amount: 1, Reference: c.second}, Final))
+			s.runs(referenced("copy", c.first).ifRepeated(Skip), ErrSkipUnpaid)
+			s.runs(referenced("january", c.first, c.second), nil)
 			s.runs(referenced("copy", c.first).ifRepeated(Skip), nil)
 			s.hasPaid(1, 1)
 		})

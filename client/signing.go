@@ -36,14 +36,13 @@ func (e *errand) sign(ctx context.Context, then move) error {
 			}
 			decision, match := moveSign, (*stranger)(nil)
 			if e.compares {
-				decision, match = rule.judge(b, t.entry.terms(), t.order.IfHeld)
+				decision, match = rule.judge(t.entry.terms(), t.order.IfHeld)
 			}
 			switch decision {
 			case moveHold:
 				t.entry, t.err = b.move(t.entry, moveHold, nil, nil), e.held(match)
 			case moveAdopt:
 				t.entry, t.signatures = b.move(t.entry, moveAdopt, &match.Payment, nil), 0
-				rule.matched[t.entry.terms()]-- // it is a stranger no more
 			default:
 				nonce = b.freeNonce(nonce)
 				t.order.Reference = t.entry.Reference // a payroll's row may stand for an order with another
@@ -74,8 +73,8 @@ func (e *errand) held(match *stranger) error {
 	if match == nil {
 		return fmt.Errorf("%w: the book lacks the payment with nonce %d, and no node shows it; an archive would", ErrHeld, e.view.unseen-1)
 	}
-	return fmt.Errorf("%w: the book lacks payment %s of %s, which has the same payee, amount and reference",
-		ErrHeld, match.Payment.ID(e.client.ChainID()), dated(match.Time))
+	return fmt.Errorf("%w: the book lacks payment %s of %s, which has the same payee and amount, and the reference %d",
+		ErrHeld, match.Payment.ID(e.client.ChainID()), dated(match.Time), match.Payment.Reference)
 }
 
 func (w *Wallet) payment(o *Order, nonce uint64, now time.Time) *chain.Payment {

@@ -79,12 +79,13 @@ func TestSharedVectors(t *testing.T) {
 		}
 	}
 	for _, v := range vectors.Holds {
-		b, rule := newBook(), holdRule{unseen: v.Unseen > 0, matched: map[terms]int{}}
+		b := newBook()
+		rule := b.holdRule(&view{unseen: uint64(v.Unseen)}, 0)
 		for _, s := range v.Strangers {
 			b.meet(stranger{Payment: *s.payment()}, true)
 		}
 		for i, want := range v.Want {
-			got, match := rule.judge(b, termsOf(v.Orders[i].payment()), v.IfHeld)
+			got, match := rule.judge(termsOf(v.Orders[i].payment()), v.IfHeld)
 			if got != want.Move || (match == nil) != (want.Match == nil) || (match != nil && match.Payment.Nonce != *want.Match) {
 				t.Errorf("%s, order %d: got %s for %+v", v.Name, i, got, match)
 			}

@@ -29,9 +29,9 @@ type payrollFlags struct {
 	DryRun        bool           `group:"Payroll" help:"Show what would be paid, and send nothing."`
 	Yes           bool           `group:"Payroll" short:"y" help:"Ask nothing, as without a terminal. A doubtful payroll is still refused."`
 	Repeated      *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that another payroll or order has too: pay again, or count them as the same."`
-	Duplicates    *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that equal one above them."`
+	Duplicates    *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that equal another, if only by having no reference."`
 	Cancelled     *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that were cancelled."`
-	RepeatedSince string         `group:"Payroll" placeholder:"NAME" help:"Take what is older than this payroll for other debts, such as last month's."`
+	RepeatedSince string         `group:"Payroll" placeholder:"NAME" help:"Take what is older than this payroll or order for other debts, such as last month's."`
 	HeldSince     *span          `group:"Payroll" placeholder:"DATE" help:"The same for payments that the book lacks: a day in UTC, or a time."`
 	AsRead        bool           `group:"Payroll" help:"Accept a file that has two readings, as the preview reads it."`
 }

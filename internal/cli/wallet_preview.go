@@ -51,13 +51,14 @@ var (
 			func(c *walletPayCommand, answer client.Choice) { c.Repeated = &answer },
 		},
 		{
-			client.ErrPayrollRepeated, "If they are owed again, add --repeated pay. If they are the same debts, add --repeated skip",
+			client.ErrPayrollRepeated, "If all are owed again, add --repeated pay. If any of those was for the same debts, add --repeated skip",
 			"Pay them again, or skip them as the same debts?", payOrSkip,
 			func(c *walletPayCommand, answer client.Choice) { c.Repeated = &answer },
 		},
-		{err: client.ErrSkipUnclear, advice: "Add --repeated-since with the name under which these debts were first run, which is this payroll's own if they are new"},
+		{err: client.ErrSkipUnclear, advice: "Add --repeated-since with the first of those that was for these debts. If none was, give this payroll's own name"},
 		{err: client.ErrSkipSent, advice: "Stop them with 'kestrel wallet cancel --name NAME', and run this again with --cancelled pay"},
-		{err: client.ErrOvertaken, advice: "If so, use --repeated skip. If they are still owed, run 'kestrel wallet cancel --name NAME', and this again with --cancelled pay"},
+		{err: client.ErrOvertaken, advice: "If so, use --repeated skip. If they are still owed, move those rows to a file of their own"},
+		{err: client.ErrSkipCrossed, advice: "Give each of those rows its reference, or move the ones that are not paid to a file of their own"},
 		{err: client.ErrSkipUnpaid, advice: "First pay those, or stop them with 'kestrel wallet cancel'; 'kestrel wallet pending' lists them"},
 		{
 			err: client.ErrHeldUnclear,
@@ -77,8 +78,8 @@ var (
 			func(c *walletPayCommand, answer client.Choice) { c.Held = &answer },
 		},
 		{
-			errDuplicates, "To pay each of them, add --duplicates pay. To pay only the first, add --duplicates skip",
-			"Pay each of them, or skip all but the first?", payOrSkip,
+			errDuplicates, "To pay each of them, add --duplicates pay. To pay only one, add --duplicates skip",
+			"Pay each of them, or skip all but one?", payOrSkip,
 			func(c *walletPayCommand, answer client.Choice) { c.Duplicates = &answer },
 		},
 		{
@@ -219,6 +220,9 @@ func (c *walletPayCommand) printPreview(file *payrollFile, p *client.Preview) er
 		if len(kind.rows) > 0 {
 			rows.add(kind.label, file.describe(kind.rows))
 		}
+	}
+	if len(p.Repeated) > 0 {
+		rows.add("those match", p.Elsewhere())
 	}
 	addNotes(rows, "skipped", file.skipped)
 	addNotes(rows, "unclear", file.unclear)

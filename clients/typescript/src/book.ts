@@ -2,7 +2,7 @@
 
 import * as v from "valibot";
 import { paymentID } from "./hashes.js";
-import { Entry, isLive, move, needsPayment, samePayment, sameTerms } from "./orders.js";
+import { alike, Entry, isLive, move, needsPayment, samePayment, sameTerms } from "./orders.js";
 import type { Proven } from "./proof.js";
 import { isSettled } from "./receipts.js";
 import { type Header, type Hex, max, Payment, Uint } from "./shapes.js";
@@ -68,10 +68,13 @@ export function vet(book: Book, entry: Entry, ifHeld?: IfHeld): boolean {
     if (!book.orders.some((other) => other !== entry && needsPayment(other))) Object.assign(book, { unseen: 0n, missed: [] });
     return true;
   }
-  const match = book.strangers.findLast((stranger) => sameTerms(stranger, entry));
+  const match = book.strangers.findLast((stranger) => alike(stranger, entry));
   if (match && ifHeld === "skip") {
-    book.strangers = book.strangers.filter((stranger) => stranger !== match);
-    give(entry, "adopt", match);
+    // The answer was about the match, so an exact one goes first only if it is of the same day.
+    const taken =
+      book.strangers.findLast((other) => sameTerms(other, entry) && match.expires - other.expires <= 86_400n) ?? match;
+    book.strangers = book.strangers.filter((stranger) => stranger !== taken);
+    give(entry, "adopt", taken);
   } else if (match || book.unseen > 0n) {
     move(entry, "hold");
     entry.match = match;

@@ -43,14 +43,14 @@ export class Held extends Error {
   override name = "Held";
   constructor(
     readonly key: string,
-    /** A payment with the same terms that the book doesn't know. */
+    /** The newest payment that the book doesn't know with this payee and amount, and this reference or none on one side. */
     readonly match: Payment | undefined,
     /** How many of the account's payments the book doesn't know, and could not compare. */
     readonly unseen: bigint,
   ) {
     super(
       match
-        ? `the chain has an equal payment (nonce ${match.nonce}) that this book doesn't know; give ifHeld "skip" if it was this order, or "pay" if not`
+        ? `the chain has a like payment (nonce ${match.nonce}) that this book doesn't know; give ifHeld "skip" if it was this order, or "pay" if not`
         : `${unseen} of this account's payments can't be compared, and one may have been this order; name an archive, or give ifHeld "pay" if none was`,
     );
   }

@@ -54,6 +54,9 @@ export const needsPayment = (entry: Entry): boolean => !!next(entry.state, "sign
 export const isLive = (entry: Entry): entry is Entry & { payment: Payment } => !!next(entry.state, "pay");
 
 export const sameTerms = (a: Terms, b: Terms): boolean => a.to === b.to && a.amount === b.amount && a.reference === b.reference;
+/** Two may be one debt if they differ only in that one has no reference. */
+export const alike = (a: Terms, b: Terms): boolean =>
+  a.to === b.to && a.amount === b.amount && (a.reference === b.reference || a.reference === 0n || b.reference === 0n);
 /** Compares two payments of one wallet. A proof doesn't cover the signature, so this leaves it out. */
 export const samePayment = (a: Payment | undefined, b: Payment): boolean =>
   a?.nonce === b.nonce && a.expires === b.expires && sameTerms(a, b);

@@ -1,0 +1,93 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
+
+// A holdRule decides on the orders of one call. A stranger stands for only one of them.
+type holdRule struct {
+	*book
+	// unseen says that some of the key's payments are neither in the book nor to be had from a node.
+	unseen bool
+	// since is the time before which a stranger was for another debt.
+	since chain.Time
+	// exact and loose have the strangers that were looked up for some terms, oldest first: see debts.
+	exact, loose map[terms][]stranger
+	taken        map[chain.Payment]bool
+}
+
+// holdRule judges by a view. Unseen payments are older than all that a node shows, so they may be too old to count.
+func (b *book) holdRule(v *view, since chain.Time) holdRule {
+	r := holdRule{b, v.unseen > b.Compared, since, map[terms][]stranger{}, map[terms][]stranger{}, map[chain.Payment]bool{}}
+	if !r.unseen || since == 0 {
+		return r
+	}
+	older := func(s stranger) bool { return s.Payment.Nonce >= v.unseen && s.Time.Seconds() <= since.Seconds() }
+	for _, equals := range b.strangers {
+		r.unseen = r.unseen && !slices.ContainsFunc(equals, older)
+	}
+	return r
+}
+
+// findExact returns the newest stranger on these terms that no order has taken, or nil.
+func (r *holdRule) findExact(t terms) *stranger {
+	if _, known := r.exact[t]; !known {
+		r.exact[t] = slices.Clone(r.strangers[t])
+	}
+	return r.newest(r.exact, t)
+}
+
+// findLoose is like findExact, for the strangers that match because one side has no reference.
+func (r *holdRule) findLoose(t terms) *stranger {
+	if t != t.bare() {
+		return r.findExact(t.bare())
+	}
+	if _, known := r.loose[t]; !known {
+		var all []stranger
+		for reference := range r.references[t] {
+			all = append(all, r.strangers[terms{t.to, t.amount, reference}]...)
+		}
+		slices.SortFunc(all, func(a, b stranger) int { return byNonce(&a.Payment, &b.Payment) })
+		r.loose[t] = all
+	}
+	return r.newest(r.loose, t)
+}
+
+func (r *holdRule) newest(lists map[terms][]stranger, t terms) *stranger {
+	for list := lists[t]; len(list) > 0 && list[len(list)-1].Time >= r.since; list = lists[t] {
+		if s := &list[len(list)-1]; !r.taken[s.Payment] {
+			return s
+		}
+		lists[t] = list[:len(list)-1]
+	}
+	return nil
+}
+
+// findLatest returns the newer of the two, which is the one to show: the exact one may be last month's.
+func (r *holdRule) findLatest(t terms) *stranger {
+	exact, loose := r.findExact(t), r.findLoose(t)
+	if exact != nil && loose != nil && loose.Payment.Nonce > exact.Payment.Nonce {
+		return loose
+	}
+	return cmp.Or(exact, loose)
+}
+
+// judge returns the move for an unsigned order, and the stranger that calls for it, if one does.
+func (r *holdRule) judge(t terms, ifHeld Choice) (move, *stranger) {
+	match := r.findLatest(t)
+	switch {
+	case ifHeld == PayAnyway || (match == nil && !r.unseen):
+		return moveSign, nil
+	case match == nil || ifHeld != Skip:
+		return moveHold, match
+	}
+	// The answer was about the date of the latest.
+	if exact := r.findExact(t); exact != nil && (r.since != 0 || match.Time.Sub(exact.Time) <= heldSpan) {
+		match = exact
+	}
+	r.taken[match.Payment] = true
+	return moveAdopt, match
+}

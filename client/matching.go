@@ -1,0 +1,197 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
+
+// A row may have been paid in another way: by another order in the book, or by a stranger. Both are matched alike.
+// Exact matches are made first, for all rows, so that their order in the file decides nothing. A doubt covers all
+// that could be a match, and Skip is obeyed only where it leaves the wallet no choice between months.
+
+// mayYetPay reports whether a run could make a row pay. One that was sent may lapse meanwhile, and be signed again.
+func mayYetPay(e *Entry) bool { return needsPayment(e) || (e.State == Sent && e.Receipt == nil) }
+
+// recent leaves out the orders from before Payroll.RepeatedSince.
+func (p *Preview) recent(all []*Entry) []*Entry {
+	since := p.payroll.RepeatedSince
+	if since == "" {
+		return all
+	}
+	start := slices.IndexFunc(all, func(e *Entry) bool { return e.Payroll == since || e.Key == since })
+	if start < 0 { // all its rows were skipped
+		start = slices.IndexFunc(all, func(e *Entry) bool { return e.In(since) })
+	}
+	if start < 0 {
+		p.unknownSince = since != p.payroll.Name
+		return nil
+	}
+	first := all[start].Number
+	return slices.DeleteFunc(all, func(e *Entry) bool { return e.Number < first && !e.In(since) })
+}
+
+// comparedUpTo returns the Number of the newest order that an earlier run has told apart from a row.
+// Skip takes back that run's PayAnyway, so the rows are then compared afresh.
+func (p *Preview) comparedUpTo(row int) uint64 {
+	if e := p.earlier[row]; e != nil && p.payroll.IfRepeated != Skip {
+		return e.Number
+	}
+	return 0
+}
+
+// matchOthers looks for each unpaid row among the other orders. A row of an earlier run may have been paid by hand since.
+// It returns them, with the matches taken.
+func (p *Preview) matchOthers(recent []*Entry, v *view) debts {
+	others := slices.DeleteFunc(slices.Clone(recent), func(e *Entry) bool { return e.In(p.payroll.Name) || e.givenUp() })
+	d, pairs := newDebts(others), make([]*Entry, len(p.entries))
+	for _, find := range []func(terms, uint64) *Entry{d.exact, d.loose} {
+		for i, own := range p.entries {
+			if pairs[i] == nil && mayYetPay(own) {
+				pairs[i] = find(p.payroll.Orders[i].terms(), p.comparedUpTo(i))
+				d.taken[pairs[i]] = true
+			}
+		}
+	}
+	repeated := newLikeness()
+	for i, e := range pairs {
+		if e != nil {
+			repeated.add(p.payroll.Orders[i].terms(), p.comparedUpTo(i))
+			p.repeat(i, e)
+		}
+	}
+	alike := slices.DeleteFunc(slices.Clone(others), func(e *Entry) bool { return !repeated.has(e) })
+	if len(alike) == 0 {
+		return d
+	}
+	p.name(alike)
+	first := alike[0]
+	later := slices.IndexFunc(recent, func(e *Entry) bool { return e.Number > first.Number && e.Payroll != "" && e.Payroll != first.Payroll })
+	switch {
+	case len(p.RepeatedUnder) > 1:
+		p.repeatedUnclear = "those may be of different times"
+	case later >= 0:
+		p.repeatedUnclear = fmt.Sprintf("%q was run since", recent[later].Payroll)
+	case p.Reused:
+		p.repeatedUnclear = "the skip may be meant only for this payroll's paid rows"
+	}
+	for _, e := range others {
+		// One whose nonce is used is no longer the wallet's to finish or cancel.
+		if e.Payroll != "" && p.RepeatedIn[e.Payroll] > 0 && e.owed() && (e.State.unsigned() || e.Payment.Nonce >= v.Final.Nonce) {
+			p.unfinished = e.Payroll
+		}
+	}
+	return d
+}
+
+// name notes where the orders are that the repeated rows may be.
+func (p *Preview) name(alike []*Entry) {
+	for _, e := range alike {
+		if e.Payroll == "" || p.RepeatedIn[e.Payroll] == 0 {
+			p.RepeatedUnder = append(p.RepeatedUnder, cmp.Or(e.Payroll, e.Key))
+		}
+		p.RepeatedIn[e.Payroll]++
+		if e.State.unsigned() && p.payroll.IfRepeated == Skip {
+			p.unpaidToSkip = e
+		}
+	}
+}
+
+// repeat notes that a row matches another order, and takes that for it if it is to be skipped.
+func (p *Preview) repeat(row int, e *Entry) {
+	p.Repeated = append(p.Repeated, row)
+	switch own := p.entries[row]; {
+	case p.payroll.IfRepeated != Skip:
+		if p.earlier[row] != nil {
+			p.overtaken++
+		}
+	case !needsPayment(own):
+		p.sentToSkip++
+	case own != nil && !p.withdraw(own):
+		p.unpaidToSkip = own
+	default:
+		p.entries[row] = e
+	}
+}
+
+// matchStrangers applies the hold rule to the rows.
+func (p *Preview) matchStrangers(rule holdRule, now chain.Time) {
+	p.Unseen, p.heldExactly = rule.unseen, map[int]bool{}
+	date := func(s *stranger) {
+		p.HeldFrom, p.HeldUntil = min(cmp.Or(p.HeldFrom, s.Time), s.Time), max(p.HeldUntil, s.Time)
+	}
+	for pass, find := range []func(terms) *stranger{rule.findExact, rule.findLoose} {
+		for i, e := range p.entries {
+			if !needsPayment(e) || p.heldExactly[i] {
+				continue
+			}
+			if match := find(p.termsToPay(i)); match != nil {
+				rule.taken[match.Payment], p.heldExactly[i] = true, pass == 0
+				p.Held = append(p.Held, i)
+				date(match)
+			}
+		}
+	}
+	slices.Sort(p.Held)
+	for i, e := range p.entries {
+		if !mayYetPay(e) {
+			continue
+		}
+		switch spare := rule.findLatest(p.termsToPay(i)); {
+		case spare == nil:
+		case needsPayment(e):
+			p.HeldUntil = max(p.HeldUntil, spare.Time)
+			p.heldUnclear = "they seem to be of several payrolls"
+		case p.payroll.IfHeld == Skip:
+			p.sentToSkip++
+		}
+	}
+	if len(p.Held) > 0 && now.Sub(p.HeldFrom) > heldSpan {
+		p.heldUnclear = "some are over a day old"
+	}
+}
+
+// findCrossed looks for a row that may be due only because another has taken its match, for want of a reference.
+// Rows with the references 1 and none may be the payments with none and 2, or 1 may be a new debt.
+func (p *Preview) findCrossed(rule holdRule, others debts) {
+	due := func(row int) bool { return needsPayment(p.entries[row]) && !p.skipsHeld(row) }
+	// By bare terms: whether a row is not due and lacks a reference on either side, and whether such a row has none and was skipped.
+	vague, skipped := map[terms]bool{}, map[terms]bool{}
+	for i, e := range p.entries {
+		switch t := p.payroll.Orders[i].terms(); {
+		case due(i):
+		case t == t.bare():
+			vague[t], skipped[t] = true, skipped[t] || p.skipsHeld(i) || e.Payroll != p.payroll.Name
+		case p.skipsHeld(i):
+			vague[t.bare()] = vague[t.bare()] || !p.heldExactly[i]
+		case e.Payment != nil && e.Payment.Reference == 0:
+			vague[t.bare()] = true
+		}
+	}
+	for i := range p.entries {
+		t := p.payroll.Orders[i].terms()
+		if t == t.bare() || !due(i) || !vague[t.bare()] {
+			continue
+		}
+		spareOrder := p.payroll.IfRepeated != PayAnyway && others.loose(t.bare(), p.comparedUpTo(i)) != nil
+		spareStranger := p.payroll.IfHeld != PayAnyway && rule.findLoose(t.bare()) != nil
+		if skipped[t.bare()] || spareOrder || spareStranger {
+			p.crossed = &p.payroll.Orders[i]
+		}
+	}
+}
+
+func (p *Preview) skipsHeld(row int) bool {
+	_, held := slices.BinarySearch(p.Held, row)
+	return held && p.payroll.IfHeld == Skip
+}
+
+// termsToPay differs from the row's own terms if it stands for an order with another reference.
+func (p *Preview) termsToPay(row int) terms {
+	if e := p.entries[row]; e != nil {
+		return e.terms()
+	}
+	return p.payroll.Orders[row].terms()
+}

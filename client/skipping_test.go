@@ -1,0 +1,101 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+// These are the shortest of the stories that TestAClerk has found. Some take it thousands of seeds.
+
+func TestSkipLeavesNoChoice(t *testing.T) {
+	tell(t, "a correction of a payroll that paid nobody", func(s story) {
+		s.runs(payrollOf("january", 1), nil)
+		s.loses(payrollOf("february", 1).ifRepeated(PayAnyway))
+		must.Get(s.wallet().Cancel(s.soon(), must.Get(s.wallet().Pending(s.soon()))[0].Key))
+		s.runs(payrollOf("mended", 1).ifRepeated(Skip), ErrSkipUnclear)
+	})
+	tell(t, "last month's exact match, and a payment by hand with no reference", func(s story) {
+		s.runs(referenced("january", 7), nil)
+		s.pays(s.wallet(), "advance", 1)
+		february := payrollOf("february", 1, 2).withReference(7).ifRepeated(Skip)
+		if under := must.Get(s.wallet().Preview(s.soon(), february)).RepeatedUnder; !slices.Equal(under, []string{"january", "advance"}) {
+			s.Errorf("the preview names %q", under)
+		}
+		s.runs(february, ErrSkipUnclear)
+		february.RepeatedSince = "advance"
+		s.runs(february, nil)
+		s.hasPaid(1, 1, 2)
+	})
+	tell(t, "two debts of one amount, of which each file names one", func(s story) {
+		s.runs(referenced("first", 0, 42), nil)
+		s.runs(referenced("second", 41, 0).ifRepeated(Skip), ErrSkipCrossed)
+		s.runs(referenced("second", 41, 42).ifRepeated(Skip), nil)
+		s.hasPaid(1, 1)
+	})
+	tell(t, "a payment with no reference stays the debt that it was taken for", func(s story) {
+		s.pays(s.wallet(), "by hand", 1)
+		s.runs(referenced("first", 42).ifRepeated(Skip), nil)
+		s.runs(referenced("second", 41), nil)
+		s.hasPaid(1, 1)
+	})
+	tell(t, "a lost book, and a row that has gained its reference", func(s story) {
+		s.runs(referenced("january", 0), nil)
+		s.losesBook()
+		january := referenced("january", 7)
+		s.runs(january, ErrHeld)
+		january.IfHeld = Skip
+		s.runs(january, nil)
+		s.hasPaid(1)
+	})
+	tell(t, "a lost book, with only last month's payments to skip", func(s story) {
+		s.runs(payrollOf("january", 1), nil)
+		s.losesBook()
+		s.with(func() { s.ahead = 2 * heldSpan })
+		february := payrollOf("february", 1)
+		february.IfHeld = Skip
+		s.runs(february, ErrHeldUnclear)
+		february.HeldSince = chain.TimeOf(s.now())
+		s.runs(february, nil)
+		s.hasPaid(1, 1)
+	})
+	tell(t, "a held order takes the payment that it was shown, and not last month's", func(s story) {
+		s.runs(referenced("january", 7), nil)
+		s.with(func() { s.ahead = 2 * heldSpan })
+		shown := s.pays(s.wallet(), "by hand", 1)
+		s.losesBook()
+		if o := s.fails(s.wallet(), Order{Key: "a", To: payee, Amount: 1, Reference: 7, IfHeld: Skip}, nil); !same(o.Payment, shown.Payment) {
+			s.Errorf("it took %+v", o.Payment)
+		}
+	})
+	tell(t, "next month's file of the same name, while the anchor is away", func(s story) {
+		file := payrollOf("payroll", 1)
+		file.Source = "payroll.csv"
+		s.with(func() { s.unanchored = true })
+		s.runs(file, context.DeadlineExceeded)
+		s.with(func() { s.ahead = 2 * heldSpan })
+		s.runs(file, ErrPayrollReused)
+	})
+}
+
+func TestARowWithNoReferenceMayBeADuplicate(t *testing.T) {
+	for name, c := range map[string]struct {
+		before func(story)
+		want   int
+	}{
+		"both are new":     {func(story) {}, 0},
+		"it has lapsed":    {func(s story) { s.loses(referenced("a", 0)); s.expires() }, 0},
+		"it has been paid": {func(s story) { s.runs(referenced("a", 0), nil) }, 1},
+	} {
+		tell(t, name, func(s story) {
+			c.before(s)
+			p := must.Get(s.wallet().Preview(s.soon(), referenced("a", 0, 7)))
+			if want := []int{c.want}; !slices.Equal(p.Duplicates, want) || !slices.Equal(p.UnpaidDuplicates, want) {
+				s.Errorf("the duplicates are %v, and the unpaid ones %v", p.Duplicates, p.UnpaidDuplicates)
+			}
+		})
+	}
+}
