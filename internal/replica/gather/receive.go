@@ -34,6 +34,13 @@ func (s *sender) isNew(stamp wire.Stamp) bool {
 	return !found && (at > 0 || len(s.stamps) < stampsKept)
 }
 
+// LinkUp forgets a validator's stamps. It may have restarted with its clock set back, and would go unheard until that caught up.
+func (g *Gatherer) LinkUp(key chain.Key) {
+	if s := g.senders[wire.TagOf(key)]; s != nil && s.key == key {
+		s.stamps = nil
+	}
+}
+
 type arrival struct {
 	link     chain.Key
 	sender   *sender

@@ -152,6 +152,7 @@ func (n *Network) Step(stalled bool) {
 // Up notes a new link.
 func (n *Network) Up(key chain.Key) {
 	n.overlay.LinkUp(n.now(), key)
+	n.gatherer.LinkUp(key)
 	n.up(key, false)
 }
 
