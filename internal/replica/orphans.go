@@ -107,7 +107,10 @@ func (r *Replica) onReport(p *peer, report wire.Report) {
 	if p.Indirect {
 		report.Serves = wire.Span{} // batches can't come that way
 	}
-	if r.height.set.Has(p.Key) && r.orphans.Disputes(&report) {
+	if !r.height.set.Has(p.Key) {
+		report.Done, report.Insists = false, false // it has no vote to withhold
+	}
+	if r.orphans.Disputes(&report) {
 		r.orphans.disputed = true
 	}
 	r.net.Complain(p, r.orphans.OnReport(p.Key, &report, r.now))

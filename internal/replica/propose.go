@@ -40,7 +40,7 @@ func (r *Replica) propose() {
 		r.streamAhead()
 		return
 	}
-	tip, fresh := r.nextTip()
+	tip, evidence, fresh := r.nextTip()
 	if fresh {
 		r.proposeFresh(fallback.Only)
 		return
@@ -50,7 +50,7 @@ func (r *Replica) propose() {
 	}
 	p := &wire.Proposal{Header: r.child(r.carrying()), Round: round}
 	if tip != r.chain.Head().Tip {
-		p.Header.Tip, p.Evidence = tip, r.orphans.Carry().Target
+		p.Header.Tip, p.Evidence = tip, evidence
 		r.orphans.disputed = false
 	}
 	h.proposed = uint64(round) + 1
@@ -135,16 +135,19 @@ func (r *Replica) gathered() bool {
 }
 
 // nextTip chooses between a fresh batch, orphans, and leaving the tip where it is.
-func (r *Replica) nextTip() (tip chain.BatchRef, fresh bool) {
+func (r *Replica) nextTip() (tip chain.BatchRef, evidence *chain.Certificate, fresh bool) {
 	tip = r.chain.Head().Tip
 	quorumHeld := r.quorumHeld()
 	// After a failure in the carry, a block that all can vote for keeps the chain and the carry's timeout going.
 	if quorumHeld+peers.Slack < tip.Seq || (r.carrying() && r.height.tipRefused) {
-		return tip, false
+		return tip, nil, false
+	}
+	if demanded, cert := r.orphans.Demanded(); cert != nil {
+		return demanded, cert, false
 	}
 	carry := r.orphans.Carry()
 	if !r.carrying() || carry.Done {
-		return tip, r.chain.Holds(tip)
+		return tip, nil, r.chain.Holds(tip)
 	}
 	// A carry is only a header, so a proposer need not hold what a quorum does.
 	reach := r.carryHeld()
@@ -156,7 +159,7 @@ func (r *Replica) nextTip() (tip chain.BatchRef, fresh bool) {
 	if reach > tip.Seq {
 		tip = carry.Path[reach-tip.Seq-1]
 	}
-	return tip, false
+	return tip, carry.Target, false
 }
 
 func (r *Replica) buildFresh(owedOnly bool) {

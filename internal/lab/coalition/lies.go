@@ -129,7 +129,7 @@ func (c *Coalition) reportFor(listener chain.Key, fork chain.Fork) *wire.Report 
 		return nil
 	}
 	c.world.Played(falseReport)
-	report := &wire.Report{Fork: fork, Done: true}
+	report := &wire.Report{Fork: fork, Done: true, Insists: true}
 	if lie == claimTooMuch && c.newest != nil && fork > 0 {
 		invented := c.newest.Idle
 		invented.Fork, invented.Height = fork-1, invented.Height+50

@@ -11,8 +11,8 @@ import (
 )
 
 // hideARival holds the carry open, and then certifies a batch that it serves, and a higher one that it never made.
-// Just before, it uses up the late targets of so many validators, who therefore never wait for the higher one.
-func (o *oldSet) hideARival(usedUp int) {
+// Just before, it sends so many validators a full list of certificates that lead nowhere.
+func (o *oldSet) hideARival(filled int) {
 	unmade := func(id byte, seq uint64, heightsOn chain.Height) chain.Certificate {
 		return o.certify(chain.BatchRef{ID: chain.Hash{id}, Seq: seq}, heightsOn)
 	}
@@ -32,7 +32,7 @@ func (o *oldSet) hideARival(usedUp int) {
 		switch {
 		case o.w.now.Sub(began) < 7*time.Second:
 			return opening
-		case slices.Contains(honest[:usedUp], to):
+		case slices.Contains(honest[:filled], to):
 			return slices.Concat(fillers, rivals)
 		}
 		return rivals
@@ -82,10 +82,7 @@ func TestAMisledVoterNeedsNoTurnToLearnOfACarry(t *testing.T) {
 		t.Run(fmt.Sprint("misled=", misled), func(t *testing.T) {
 			once(t, 0, newSetOf(5), func(w *world) {
 				w.sufferOldSet(t, func(o *oldSet) {
-					for i, stake := range []chain.Stake{300, 7333, 7333, 7333, 11000} {
-						w.expect(w.post(w.nodes[4+i].key, stake), "the anchor refused a stake")
-					}
-					w.nodes[8].kill()
+					o.needTheSmallest()
 					o.crowdOut(misled)
 				}, false)
 			})

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"io"
+	"os"
 	"testing"
 	"time"
 
@@ -15,7 +17,11 @@ func once(t *testing.T, seed uint64, shape func(*plan), script func(*world)) {
 	if shape != nil {
 		shape(&p)
 	}
-	if r := simulate(p, nil, func(w *world) { w.runFor(time.Second); script(w) }); r.Violation != nil {
+	var trace io.Writer
+	if *traceScripts {
+		trace = os.Stdout
+	}
+	if r := simulate(p, trace, func(w *world) { w.runFor(time.Second); script(w) }); r.Violation != nil {
 		t.Fatalf("seed %d: %.600v", seed, r.Violation.Error())
 	}
 }

@@ -145,6 +145,8 @@ type Report struct {
 	Partial bool `json:"partial,omitempty"`
 	// Done means that the sender is still carrying, but knows of nothing more to carry.
 	Done bool `json:"done,omitempty"`
+	// Insists says that the first of Orphans is the sender's target, and that it holds batches on the way there.
+	Insists bool `json:"insists,omitempty"`
 	// Serves are the orphans that the new fork has parted from, and that the sender gives out for the fallback.
 	Serves Span `json:"serves"`
 }

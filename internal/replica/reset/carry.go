@@ -17,10 +17,8 @@ const (
 	fetchWait       = 8 * time.Second
 	fetchPerBatch   = time.Second
 	fetchPerPayment = 25 * time.Microsecond
-	// After maxTimeouts the carry waits for no batch that is not here, and after lateTargets
-	// for no new target. So an old set that hides batches, or goes on making them, has a bound.
-	maxTimeouts = 3
-	lateTargets = 8
+	// carryWait bounds all the waits together. It runs at every voter at once, so an old set can't use up one voter's after another's.
+	carryWait = 2 * fetchWait
 	// commitGap is how much later than the idle pace a commit may come, with all its time counted.
 	commitGap = 500 * time.Millisecond
 	// spareTurn is how long the download stays with one of the orphans that nothing waits for.
@@ -38,13 +36,23 @@ type carry struct {
 
 	// The carry's clock runs only for a while after each commit, so a partition doesn't use it up.
 	counted, countUntil chain.Time
-	waited, behind      time.Duration
+	// spent is what counts toward carryWait: the time waited, less that which batches have bought back.
+	waited, behind, spent time.Duration
 	// credited is the highest batch that has bought back time.
-	credited              uint64
-	givenUp               map[chain.BatchRef]bool
-	timeouts, lateTargets int
-	// crowdedOut is the last certificate that a proposer carried to, and that found no room among the orphans.
-	crowdedOut *chain.Certificate
+	credited uint64
+	givenUp  map[chain.BatchRef]bool
+	timeouts int
+	// closed says that carryWait is over. The route is then made of the legs that were held at that time,
+	// so nothing that an old set certifies or serves later can change what this node insists on.
+	closed bool
+	legs   []leg
+	others demands
+}
+
+// A leg is the orphans up to tip, with a certificate for them or for more.
+type leg struct {
+	cert *chain.Certificate
+	tip  chain.BatchRef
 }
 
 // A route leads from the head's tip through orphans.
@@ -92,6 +100,11 @@ type Progress struct {
 	Timeouts       int
 }
 
+// outrankedBy reports that a certificate comes before the whole route.
+func (p Progress) outrankedBy(cert *chain.Certificate) bool {
+	return p.Target == nil || rank(cert, p.Target) > 0
+}
+
 // Changed says that the head has moved, or that batch headers have been learned, forgotten or found invalid.
 func (m *Machine) Changed(head chain.Header) { m.in.Head, m.carry.stale = head, true }
 
@@ -128,21 +141,27 @@ func (m *Machine) ripe(p Progress) []chain.BatchRef {
 	return p.Path[:m.carry.route.recent]
 }
 
-// Goal returns the batch to fetch, with all before it. Once the route is here it turns to the orphans that
-// were passed over, since an honest voter that holds one will go on refusing blocks that part from it.
+// Goal returns the batch to fetch, with all before it. Once the route is here it turns
+// to the orphans that other voters insist on, and to those that were passed over.
 func (m *Machine) Goal() chain.BatchRef {
 	p, c := m.Carry(), &m.carry
 	turn := int(c.waited / spareTurn)
 	if p.Held < len(p.Path) {
 		return p.Path[len(p.Path)-1]
 	}
-	if m.carrying() && c.crowdedOut != nil && !m.cfg.Batches.Holds(c.crowdedOut.Header.Tip) {
+	if !m.carrying() {
+		return m.in.Head.Tip
+	}
+	if lacked := m.lackedDemands(); len(lacked) > 0 {
+		if len(c.route.spare) == 0 {
+			return lacked[turn%len(lacked)]
+		}
 		if turn%2 == 0 {
-			return c.crowdedOut.Header.Tip
+			return lacked[turn/2%len(lacked)]
 		}
 		turn /= 2
 	}
-	if m.carrying() && len(c.route.spare) > 0 {
+	if len(c.route.spare) > 0 {
 		return c.route.spare[turn%len(c.route.spare)].cert.Header.Tip
 	}
 	return m.in.Head.Tip
@@ -177,13 +196,13 @@ func (m *Machine) tolerates(p Progress, tip chain.BatchRef) bool {
 	}
 	backs := func(cert *chain.Certificate) bool {
 		from := end
-		if p.Target != nil && rank(cert, p.Target) > 0 {
+		if p.outrankedBy(cert) {
 			from = m.in.Head.Tip
 		}
 		path, _ := m.cfg.Batches.Between(from, cert.Header.Tip)
 		return slices.Contains(path, tip)
 	}
-	return (m.carry.crowdedOut != nil && backs(m.carry.crowdedOut)) ||
+	return (m.carry.others.proposed != nil && backs(m.carry.others.proposed)) ||
 		slices.ContainsFunc(m.orphans, func(o *orphan) bool { return o.Header.Fork >= oldest && backs(o.Certificate) })
 }
 
@@ -196,12 +215,16 @@ func (m *Machine) advanceCarry() {
 	m.countTime(m.in.Now)
 	missing := m.missing()
 	if !missing.ID.IsZero() && c.behind >= fetchWait {
-		c.givenUp[missing], c.behind, c.stale = true, 0, true
-		c.timeouts++
-		m.out.GaveUp = missing
+		m.giveUp(missing)
+	}
+	if !c.closed && c.spent >= carryWait {
+		m.closeCarry()
 	}
 	if m.reached(c.countUntil) {
 		return
+	}
+	if !c.closed {
+		m.reached(m.in.Now.Add(carryWait - c.spent))
 	}
 	if c.waited < reportWait {
 		m.reached(m.in.Now.Add(reportWait - c.waited))
@@ -218,9 +241,37 @@ func (m *Machine) countTime(now chain.Time) {
 	passed := max(min(now, c.countUntil).Sub(c.counted), 0)
 	c.counted = c.counted.Add(passed)
 	c.waited += passed
-	if !m.missing().ID.IsZero() && m.cfg.Batches.Holds(m.in.Head.Tip) && !m.in.Borrowing {
+	if !m.cfg.Batches.Holds(m.in.Head.Tip) || m.in.Borrowing {
+		return
+	}
+	c.spent += passed
+	if !m.missing().ID.IsZero() {
 		c.behind += passed
 	}
+}
+
+// closeCarry ends all waits, and fixes the orphans that this node insists on.
+func (m *Machine) closeCarry() {
+	c := &m.carry
+	for _, l := range m.legs() {
+		path, _ := m.cfg.Batches.Between(m.in.Head.Tip, l.tip)
+		if held := m.heldOf(path); held > 0 {
+			c.legs = append(c.legs, leg{l.cert, path[held-1]})
+		}
+	}
+	if missing := m.missing(); !missing.ID.IsZero() {
+		m.giveUp(missing)
+	}
+	c.closed, c.stale = true, true
+}
+
+func (m *Machine) giveUp(missing chain.BatchRef) {
+	c := &m.carry
+	if !c.givenUp[missing] {
+		c.timeouts++
+	}
+	c.givenUp[missing], c.behind, c.stale = true, 0, true
+	m.out.GaveUp = missing
 }
 
 // missing returns the batch that the carry is waiting for, or zero.
@@ -245,68 +296,54 @@ func (m *Machine) refreshRoute() {
 		if b, _ := m.cfg.Batches.Find(ref.ID); !b.Borrowed { // its body may yet have to come, and earns the time then
 			c.credited = ref.Seq
 			earned := time.Duration(b.Header.Count) * fetchPerPayment
-			c.behind = m.buyBack(c.behind, earned, fetchPerBatch-earned)
+			bought := c.behind - m.buyBack(c.behind, earned, fetchPerBatch-earned)
+			c.behind, c.spent = c.behind-bought, c.spent-bought
 		}
 	}
+}
+
+// legs returns what the route is chosen from, highest first.
+func (m *Machine) legs() (legs []leg) {
+	if m.carry.closed {
+		return m.carry.legs
+	}
+	oldest := m.Origin().Fork
+	for _, o := range m.orphans {
+		if o.Header.Fork >= oldest && !m.datedAhead(o.Header.Tip) {
+			legs = append(legs, leg{o.Certificate, o.Header.Tip})
+		}
+	}
+	return legs
 }
 
 // findRoute takes the highest certificate that extends the tip, then the highest among its
 // descendants, and so on. Of one that it has given up, it still takes the batches that are here.
 func (m *Machine) findRoute() (r route) {
-	end, oldest := m.in.Head.Tip, m.Origin().Fork
-	// A higher certificate overrules the batches that it parts from, even if it came too late to be waited for.
-	// Otherwise each voter could be left insisting on a branch of its own.
-	higher := map[uint64][]chain.Hash{}
-	overruled := func(ref chain.BatchRef) bool {
-		return slices.ContainsFunc(higher[ref.Seq], func(id chain.Hash) bool { return id != ref.ID })
-	}
-	extend := func(cert *chain.Certificate, path []chain.BatchRef) {
-		if i := slices.IndexFunc(path, overruled); i >= 0 {
-			path = path[:i]
-		}
-		if len(path) == 0 {
-			return
-		}
-		if r.target == nil {
-			r.target, r.led = cert, len(path)
-		}
-		r.path, end = append(r.path, path...), path[len(path)-1]
-		if cert.Header.Fork+1 == m.fork {
-			r.recent = len(r.path)
-		}
-	}
-	var givenUp []*chain.Certificate
-	for _, o := range m.orphans {
-		if o.Header.Fork < oldest || o.Header.Tip.Seq <= end.Seq || m.datedAhead(o.Header.Tip) {
-			continue
-		}
-		path, missing := m.cfg.Batches.Between(end, o.Header.Tip)
-		if held := m.heldOf(path); held < len(path) {
+	end := m.in.Head.Tip
+	for _, l := range m.legs() {
+		path, missing := m.cfg.Batches.Between(end, l.tip)
+		held := m.heldOf(path)
+		if held < len(path) {
 			missing = path[held]
 		}
-		switch here := missing.ID.IsZero(); {
-		case o.optional:
-			for _, ref := range path {
-				higher[ref.Seq] = append(higher[ref.Seq], ref.ID)
-			}
-			if !here {
-				r.spare = append(r.spare, spare{o.Certificate, missing})
-			}
-		case !here && (m.carry.givenUp[missing] || m.carry.timeouts >= maxTimeouts):
-			r.spare, givenUp = append(r.spare, spare{o.Certificate, missing}), append(givenUp, o.Certificate)
-		case !here && len(path) == 0:
+		switch {
+		case missing.ID.IsZero():
+		case m.carry.closed || m.carry.givenUp[missing]:
+			r.spare, path = append(r.spare, spare{l.cert, missing}), path[:held]
+		case len(path) == 0:
 			r.lacks = missing
 			return r
-		default:
-			extend(o.Certificate, path)
 		}
-	}
-	if m.carry.timeouts >= maxTimeouts {
-		return r // or a drip could bring one more to insist on before every block
-	}
-	for _, cert := range givenUp {
-		path, _ := m.cfg.Batches.Between(end, cert.Header.Tip)
-		extend(cert, path[:m.heldOf(path)])
+		if len(path) == 0 {
+			continue
+		}
+		if r.target == nil {
+			r.target, r.led = l.cert, len(path)
+		}
+		r.path, end = append(r.path, path...), path[len(path)-1]
+		if l.cert.Header.Fork+1 == m.fork {
+			r.recent = len(r.path)
+		}
 	}
 	return r
 }

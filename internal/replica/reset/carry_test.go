@@ -1,6 +1,7 @@
 package reset
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -86,7 +87,7 @@ func TestHeldBatchesAreNeverGivenUp(t *testing.T) {
 	r.learn(headers, false)
 	r.learn(headers[:2], true)
 	r.Keep(cert)
-	r.idle(500)
+	r.idle(12)
 	r.expectFresh(Refuse, "with two batches held")
 	if c := r.Carry(); len(c.Path) != 2 || c.Timeouts != 1 || r.Goal() != cert.Header.Tip {
 		t.Fatalf("the carry is at %+v", c)
@@ -95,6 +96,8 @@ func TestHeldBatchesAreNeverGivenUp(t *testing.T) {
 	r.expectFresh(Accept, "once they are carried")
 	r.batches[headers[2].ID()] = Batch{Header: headers[2], Stored: true}
 	r.expectFresh(Refuse, "once the batch that was given up has come after all")
+	r.idle(500)
+	r.expectFresh(Refuse, "long after the carry's time is up")
 }
 
 func TestClaimedBatchesGetAWaitThatDrippingCannotRenew(t *testing.T) {
@@ -128,7 +131,7 @@ func TestColdNodeDoesNotWaitOutTheOrphans(t *testing.T) {
 	}
 }
 
-func TestHiddenOrphansCostThreeTimeoutsAtMost(t *testing.T) {
+func TestHiddenOrphansCostTwoTimeoutsAtMost(t *testing.T) {
 	r := newRig(t)
 	headers, own := r.run(1, 1)
 	r.learn(headers, true)
@@ -138,7 +141,7 @@ func TestHiddenOrphansCostThreeTimeoutsAtMost(t *testing.T) {
 		r.Keep(hidden)
 	}
 	r.idle(25)
-	if c := r.Carry(); c.Target != own || c.Timeouts != maxTimeouts || !c.Lacks.ID.IsZero() {
+	if c := r.Carry(); c.Target != own || c.Timeouts != 2 || !c.Lacks.ID.IsZero() {
 		t.Errorf("the carry is at %+v", c)
 	}
 }
@@ -146,16 +149,19 @@ func TestHiddenOrphansCostThreeTimeoutsAtMost(t *testing.T) {
 func TestOldSetThatGoesOnCertifyingCannotHoldTheCarry(t *testing.T) {
 	r := newRig(t)
 	r.idle(5)
-	for length := 1; length <= lateTargets+1; length++ {
+	for length := 1; ; length++ {
 		headers, cert := r.run(length, 1)
 		r.learn(headers, true)
 		r.Keep(cert)
-		if length <= lateTargets {
-			r.expectFresh(Refuse, "after a late report")
-			r.commit(cert.Header.Tip)
-		} else if r.expectFresh(Accept, "after too many"); r.JudgeCarry(chain.Header{Carrying: true, Tip: cert.Header.Tip}) != Accept {
-			t.Error("it refuses a carry that another voter may insist on")
+		if time.Duration(4+length)*time.Second >= carryWait {
+			if r.expectFresh(Accept, "once its time is up"); r.JudgeCarry(chain.Header{Carrying: true, Tip: cert.Header.Tip}) != Accept {
+				t.Error("it refuses a carry that another voter may insist on")
+			}
+			return
 		}
+		r.expectFresh(Refuse, "after a late report")
+		r.commit(cert.Header.Tip)
+		r.idle(1)
 	}
 }
 
@@ -191,27 +197,61 @@ func TestRivalsAtOnePositionGiveOneTargetInAnyOrder(t *testing.T) {
 	}
 }
 
-func TestALateRivalFreesOnlyTheBatchesThatItPartsFrom(t *testing.T) {
+func TestAClosedCarryKeepsItsOrphansAndTakesAHigherRival(t *testing.T) {
 	r := newRig(t)
-	r.idle(5)
-	var headers []chain.BatchHeader
-	var cert *chain.Certificate
-	for length := 1; length <= lateTargets; length++ {
-		headers, cert = r.run(length, 1)
-		r.learn(headers, true)
-		r.Keep(cert)
-	}
-	shared, parting := headers[2].Ref(), headers[3]
+	headers, cert := r.run(8, 1)
+	r.learn(headers, true)
+	r.Keep(cert)
+	r.idle(25)
+	parting := headers[3]
 	parting.Time++
-	rival := *cert
-	rival.Header.Height, rival.Header.Tip = cert.Header.Height+1, parting.Ref()
 	r.learn([]chain.BatchHeader{parting}, true)
-	r.Keep(&rival)
+	for i := range chain.Height(orphansKeptPerFork + 1) {
+		rival := *cert
+		rival.Header.Height, rival.Header.Tip = cert.Header.Height+1+i, chain.BatchRef{ID: chain.Hash{byte(i)}}
+		if i == orphansKeptPerFork {
+			rival.Header.Tip = parting.Ref()
+		}
+		r.Keep(&rival)
+	}
 
-	r.expectFresh(Refuse, "before the shared batches are carried")
-	r.commit(shared)
-	r.expectFresh(Accept, "with only overruled batches left")
+	r.expectFresh(Refuse, "with orphans held")
+	if own := r.Report(false, false); !own.Insists || own.Orphans[0].Header != cert.Header {
+		t.Errorf("its report is %+v", own)
+	}
 	if r.JudgeCarry(chain.Header{Carrying: true, Tip: parting.Ref()}) != Accept {
 		t.Error("it refuses the rival, which another voter may insist on")
+	}
+	r.commit(parting.Ref())
+	r.expectFresh(Accept, "once the rival is carried")
+}
+
+func TestACertificateThatFindsNoRoomIsNotNewsAgain(t *testing.T) {
+	r := newRig(t)
+	headers, own := r.run(1, 1)
+	r.learn(headers, true)
+	r.Keep(own)
+	var hidden []*chain.Certificate
+	for i := range 2 * orphansKeptPerFork {
+		_, cert := r.run(2+i, chain.Time(2+i))
+		r.Keep(cert)
+		hidden = append(hidden, cert)
+	}
+	if i := slices.IndexFunc(hidden, r.IsNew); i >= 0 {
+		t.Errorf("certificate %d would be checked and saved again", i)
+	}
+}
+
+// A liar can demand one old certificate after another, and each is news.
+func TestPeersTakeTurnsToHaveCertificatesChecked(t *testing.T) {
+	r := newRig(t)
+	_, cert := r.run(2, 1)
+	whole := wire.Report{Orphans: []chain.Certificate{*cert}}
+	r.report(1, whole)
+	r.report(2, whole)
+	r.report(1, whole)
+	r.Checked(key(1), true)
+	if checks := r.step().Checks; len(checks) != 1 || checks[0].From != key(2) {
+		t.Errorf("the next checks are %v", checks)
 	}
 }

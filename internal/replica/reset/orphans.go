@@ -20,8 +20,6 @@ const (
 // An orphan is the certificate of an abandoned block, which vouches for its tip and every batch before it.
 type orphan struct {
 	*chain.Certificate
-	// optional says that it came after too many others for the carry to wait for it.
-	optional bool
 	// planned says that the fallback knows which of its batches are off the chain, and parted that some are.
 	planned, parted bool
 	// done says that nothing in it is owed any longer. It is kept so that a replay is not news.
@@ -104,52 +102,35 @@ func (m *Machine) best(fork chain.Fork, match func(*orphan) bool) *orphan {
 
 // Keep files a verified certificate, and reports whether it was new.
 func (m *Machine) Keep(cert *chain.Certificate) bool {
+	m.carry.others.stale = true
 	if !m.IsNew(cert) {
+		m.keepDemand(cert)
 		return false
 	}
-	fork, kept := cert.Header.Fork, &orphan{Certificate: cert, optional: m.carry.lateTargets >= lateTargets}
-	if m.raises(cert) && m.carry.waited >= reportWait {
-		m.carry.lateTargets++
-	}
+	fork, kept := cert.Header.Fork, &orphan{Certificate: cert}
 	// One certificate a tip is enough, but a commit also says that receipts were given.
 	m.orphans = slices.DeleteFunc(m.orphans, func(known *orphan) bool {
 		if known.Header.Fork != fork || known.Header.Tip != cert.Header.Tip {
 			return false
 		}
-		kept.optional, kept.parted, kept.done = known.optional, known.parted, known.done
+		kept.parted, kept.done = known.parted, known.done
 		return known.Step <= cert.Step
 	})
 	at, _ := slices.BinarySearchFunc(m.orphans, cert,
 		func(known *orphan, cert *chain.Certificate) int { return rank(cert, known.Certificate) })
 	m.orphans = slices.Insert(m.orphans, at, kept)
 
-	first := slices.Index(m.orphans, m.best(fork, nil))
-	if last := first + orphansKeptPerFork; last < len(m.orphans) && m.orphans[last].Header.Fork == fork {
-		if m.orphans[last] == m.bestOwn(fork) {
-			last--
+	// The best commit that is here has a place beside the others. If it took one of theirs, that one would be news for ever.
+	own, places := m.bestOwn(fork), 0
+	m.orphans = slices.DeleteFunc(m.orphans, func(o *orphan) bool {
+		if o.Header.Fork != fork {
+			return false
 		}
-		m.orphans = slices.Delete(m.orphans, last, last+1)
-	}
+		places++
+		return places > orphansKeptPerFork && o != own
+	})
 	m.carry.stale, m.reports.recount, m.fallback.replan, m.peers.sets = true, true, true, nil
 	return true
-}
-
-// WantsProposed is Wants for a proposal's certificate, which matters even if there is no room to keep it.
-func (m *Machine) WantsProposed(cert *chain.Certificate) bool {
-	return m.Wants(cert) || m.isCrowdedOut(cert)
-}
-
-func (m *Machine) isCrowdedOut(cert *chain.Certificate) bool {
-	_, unknown := m.placeOf(cert)
-	return unknown && m.carrying() && cert.Header.Fork >= m.Origin().Fork
-}
-
-// Proposed takes a proposal's verified certificate, after Keep. A hostile old set can fill every place here,
-// while the proposer and others insist on this one.
-func (m *Machine) Proposed(cert *chain.Certificate) {
-	if m.isCrowdedOut(cert) {
-		m.carry.crowdedOut = cert
-	}
 }
 
 // raises reports whether a certificate would change its fork's best tip.

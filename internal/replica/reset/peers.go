@@ -29,6 +29,8 @@ type peer struct {
 	whole     []chain.Certificate
 	wholeFork chain.Fork
 	serves    wire.Span
+	// demand is the target that it claims to insist on, or nil.
+	demand *chain.Certificate
 	// counted says that it has reported in full for this fork, and lied that it sent a bad certificate.
 	counted, lied bool
 	// failures counts the requests that it has left unanswered. A good batch clears none, or a liar would answer every other time.
@@ -46,6 +48,12 @@ func (ps *peers) open() {
 	ps.sets = nil
 	for _, p := range ps.list {
 		*p = peer{key: p.key, heard: p.heard, report: p.report, whole: p.whole, wholeFork: p.wholeFork}
+	}
+}
+
+func (ps *peers) putLast(p *peer) {
+	if i := slices.Index(ps.list, p); i >= 0 {
+		ps.list = append(slices.Delete(ps.list, i, i+1), p)
 	}
 }
 

@@ -39,22 +39,27 @@ type pull struct {
 	tries int
 }
 
-// Report lists each abandoned fork's best certificate, its best commit, the best that this node can
+// Report lists the target, and each abandoned fork's best certificate, its best commit, the best that this node can
 // serve, and any that it is re-including. Unless it is whole, they go as claims, without their signatures.
 func (m *Machine) Report(partial, whole bool) *wire.Report {
-	report := &wire.Report{Fork: m.fork, Partial: partial, Done: m.Carry().Done, Serves: m.serves()}
-	for _, o := range m.orphans {
-		fork := o.Header.Fork
-		matters := o.parted || o.Certificate == m.carry.route.target || o == m.best(fork, nil) || o == m.bestOwn(fork) ||
-			o == m.best(fork, func(o *orphan) bool { return o.Step == chain.Precommit })
-		if !matters || o.done || len(report.Orphans) == orphansReported {
-			continue
-		}
-		cert := *o.Certificate
+	p := m.Carry()
+	report := &wire.Report{Fork: m.fork, Partial: partial, Done: p.Done, Insists: p.Held > 0, Serves: m.serves()}
+	list := func(cert chain.Certificate) {
 		if !whole {
 			cert.Signers, cert.Signatures = nil, nil
 		}
 		report.Orphans = append(report.Orphans, cert)
+	}
+	if p.Target != nil {
+		list(*p.Target)
+	}
+	for _, o := range m.orphans {
+		fork := o.Header.Fork
+		matters := o.parted || o == m.best(fork, nil) || o == m.bestOwn(fork) ||
+			o == m.best(fork, func(o *orphan) bool { return o.Step == chain.Precommit })
+		if matters && !o.done && o.Certificate != p.Target && len(report.Orphans) < orphansReported {
+			list(*o.Certificate)
+		}
 	}
 	return report
 }
@@ -101,6 +106,9 @@ func (m *Machine) OnReport(from chain.Key, report *wire.Report, now chain.Time) 
 	if slices.ContainsFunc(report.Orphans, func(c chain.Certificate) bool { return len(c.Signatures) > 0 }) {
 		p.whole, p.wholeFork = report.Orphans, report.Fork
 	}
+	if report.Fork == m.fork {
+		m.noteDemand(p, report)
+	}
 	if report.Fork == m.fork && p.serves != report.Serves {
 		p.serves, m.fallback.lookAt = report.Serves, 0
 	}
@@ -127,7 +135,7 @@ func (m *Machine) readReports() {
 			switch cert := &p.report.Orphans[i]; {
 			case cert.Header.Cursor > m.cfg.Anchor.Registrations():
 				known, counts = false, false // it can't be checked until the log has been read that far
-			case m.Wants(cert):
+			case m.wantsFrom(p, cert):
 				known, counts = false, counts && !m.raises(cert)
 				ballot := chain.Ballot{Position: cert.Position(), Value: cert.Header.Tip.ID}
 				claimants[ballot] = append(claimants[ballot], p)
@@ -192,7 +200,7 @@ func (m *Machine) checkWhole(p *peer) {
 	}
 	check := Check{From: p.key}
 	for i := range p.whole {
-		if !p.lied && len(p.whole[i].Signatures) > 0 && m.Wants(&p.whole[i]) {
+		if !p.lied && len(p.whole[i].Signatures) > 0 && m.wantsFrom(p, &p.whole[i]) {
 			check.Certificates = append(check.Certificates, p.whole[i])
 		}
 	}
@@ -211,6 +219,7 @@ func (m *Machine) Checked(from chain.Key, allSound bool) {
 			if allSound {
 				p.failures = 0
 			}
+			m.peers.putLast(p) // or one that always has news would keep the turn
 		}
 	}
 }
