@@ -96,6 +96,9 @@ func (c *clerk) answer(cmd *command, p *Preview) bool {
 	case errors.Is(err, ErrNoOrder): // Its rows have since been taken out.
 		cmd.RepeatedSince = ""
 	case errors.Is(err, ErrSkipCrossed):
+		if !slices.ContainsFunc(cmd.Orders, func(o Order) bool { return o.Amount == twins && o.Reference == 0 }) {
+			return false // The other advice needs a clerk who knows which row is unpaid.
+		}
 		cmd.Orders = slices.DeleteFunc(slices.Clone(cmd.Orders), func(o Order) bool { return o.Amount == twins })
 		cmd.Orders = append(cmd.Orders, Order{To: payee, Amount: twins, Reference: 41}, Order{To: payee, Amount: twins, Reference: 42})
 	case errors.Is(err, ErrSkipSent):
@@ -134,6 +137,9 @@ func (c *clerk) answerHeld(cmd *command, p *Preview) {
 func (c *clerk) remember(cmd command, begun bool) {
 	if !begun {
 		cmd = command{Payroll: Payroll{Name: cmd.Name, Source: cmd.Source, Orders: cmd.Orders}, month: cmd.month, single: cmd.single}
+	}
+	if cmd.month < c.month() {
+		cmd.forgetSkip()
 	}
 	c.typed = append(slices.DeleteFunc(c.typed, func(old *command) bool { return old.Name == cmd.Name }), &cmd)
 	c.archive = c.calm

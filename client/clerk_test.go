@@ -29,7 +29,7 @@ var monthlyDebts = []terms{{payee, 1, 10}, {payee, 2, 20}, {payee, 3, 30}, {paye
 //   - no month's debt is paid twice;
 //   - a command that ends well has paid each of its debts, or reports it as dropped or cancelled;
 //   - what was cancelled under a name is not paid under it without a new yes;
-//   - once the faults end, the wallet's advice leads to a month that is paid in full.
+//   - once the faults end, the wallet's advice leads to a month that is paid in full, unless no answer is sure to be true.
 func TestAClerk(t *testing.T) {
 	for seed := range *clerkSeeds {
 		tell(t, fmt.Sprint(seed), func(s story) {
@@ -48,6 +48,8 @@ func TestAClerk(t *testing.T) {
 type clerk struct {
 	story
 	draw *rand.Rand
+	// steps and faults are the seed's favourites.
+	steps, faults []int
 	// otherDir is the book of the device that is not in use, and backup an old copy of this one's.
 	otherDir string
 	backup   []byte
@@ -74,17 +76,70 @@ type command struct {
 
 func (c *clerk) month() int { return len(c.began) - 1 }
 
+// favour draws from a few numbers of each seed's own, since a long story needs the same few steps or faults again and again.
+func (c *clerk) favour(favourites *[]int, n, few int) int {
+	for len(*favourites) < few {
+		*favourites = append(*favourites, c.draw.IntN(n))
+	}
+	if c.draw.IntN(3) == 0 {
+		return c.draw.IntN(n)
+	}
+	return (*favourites)[c.draw.IntN(few)]
+}
+
+// recall returns an earlier command, most often the latest sheet.
+func (c *clerk) recall() command {
+	for _, cmd := range slices.Backward(c.typed) {
+		if !cmd.single && c.draw.IntN(3) > 0 {
+			return *cmd
+		}
+	}
+	return *c.typed[c.draw.IntN(len(c.typed))]
+}
+
+// edit pastes, removes or adds a row, or one's reference.
+func (c *clerk) edit(old command) command {
+	if old.single || old.month < c.month() {
+		return c.sheet()
+	}
+	cmd := command{Payroll: Payroll{Name: old.Name, Source: old.Source, Orders: slices.Clone(old.Orders)}, month: old.month}
+	debt := monthlyDebts[c.draw.IntN(twins-1)]
+	if c.draw.IntN(2) == 0 || rowsOf(cmd.Orders, twins) > 0 { // beside twins, no answer about duplicates would be true
+		cmd.Orders = slices.DeleteFunc(cmd.Orders, func(o Order) bool { return o.Amount == debt.amount })
+	}
+	if c.draw.IntN(4) > 0 || len(cmd.Orders) == 0 {
+		cmd.Orders = append(cmd.Orders, c.row(debt))
+	}
+	return cmd
+}
+
+func (c *clerk) byHand(sheet command) {
+	debt := monthlyDebts[sheet.Orders[c.draw.IntN(len(sheet.Orders))].Amount-1]
+	if debt.amount == twins {
+		debt = monthlyDebts[twins-c.draw.IntN(2)]
+	}
+	c.enter(command{Payroll: Payroll{Name: c.newName("id"), Orders: []Order{c.row(debt)}}, single: true, month: c.month()})
+}
+
 func (c *clerk) step() {
-	switch n := c.draw.IntN(24); {
-	case n < 6 || len(c.typed) == 0:
+	switch n := c.favour(&c.steps, 24, 5); {
+	case n < 4 || len(c.typed) == 0:
 		c.enter(c.sheet())
+	case n < 7:
+		c.enter(c.edit(c.recall()))
 	case n < 11:
-		c.enter(*c.typed[c.draw.IntN(len(c.typed))])
-	case n < 14:
-		debt := monthlyDebts[c.draw.IntN(len(monthlyDebts))]
-		c.enter(command{Payroll: Payroll{Name: c.newName("id"), Orders: []Order{c.row(debt)}}, single: true, month: c.month()})
-	case n < 16:
-		c.cancel(c.typed[c.draw.IntN(len(c.typed))].Name, c.draw.IntN(2) == 0)
+		c.enter(c.recall())
+	case n < 13:
+		c.byHand(c.recall())
+	case n < 15:
+		sheet := c.recall()
+		c.with(func() { c.unanchored = n == 13 }) // then no expiry can be proven
+		c.waits(3 * DefaultExpiry)
+		c.byHand(sheet)
+		c.enter(sheet)
+		c.recovers()
+	case n < 18:
+		c.cancel(c.recall().Name, c.draw.IntN(2) == 0)
 	case n < 19:
 		c.waits(3 * DefaultExpiry)
 	case n < 21:
@@ -163,11 +218,14 @@ func (c *clerk) nextMonth() {
 	c.began = append(c.began, chain.TimeOf(c.now()))
 	c.signedLate = false
 	c.Log("begins month", c.month())
-	c.forgetAnswers(func(cmd *command) {
-		if cmd.IfRepeated == Skip { // It was said of other orders than the new month's.
-			cmd.IfRepeated, cmd.RepeatedSince = "", ""
-		}
-	})
+	c.forgetAnswers((*command).forgetSkip)
+}
+
+// forgetSkip is for a past month's command, whose Skip would also cover the orders of this one.
+func (cmd *command) forgetSkip() {
+	if cmd.IfRepeated == Skip {
+		cmd.IfRepeated, cmd.RepeatedSince = "", ""
+	}
 }
 
 // changesBook waits first, since no book can see a payment that is in no block.
@@ -198,7 +256,7 @@ func (c *clerk) forgetAnswers(forget func(*command)) {
 func (c *clerk) start(cmd *command) (*Wallet, context.Context) {
 	ctx, kill := context.WithCancel(c.within(30 * time.Second))
 	w := c.process(cmd)
-	fault, n := c.draw.IntN(10), c.draw.IntN(8)
+	fault, n := c.favour(&c.faults, 10, 2), c.draw.IntN(8)
 	if c.calm {
 		fault = -1
 	}
@@ -215,7 +273,7 @@ func (c *clerk) start(cmd *command) (*Wallet, context.Context) {
 			c.Log("  it stops at write", n/2)
 			open, file := w.shelf.open, &stoppingFile{left: n / 2, saves: n%2 == 0, kill: kill}
 			w.shelf.open = func() bookFile { file.bookFile = open(); return file }
-		case 5:
+		case 5, 6:
 			c.Log("  the balance falls to", n)
 			w.key = clerksKey{w.key, func(chain.Hash) { c.with(func() { c.head().account.Balance = uint64(n) }) }}
 		}
@@ -376,8 +434,12 @@ func (c *clerk) closeMonth() {
 		excused = c.enter(*c.typed[len(c.typed)-1])
 	}
 	c.audit()
+	if excused {
+		c.Log("no answer is sure to be true, so the month is left open")
+		return
+	}
 	for _, debt := range monthlyDebts {
-		if !excused && len(c.paid(c.month(), debt.amount)) < timesOwed(debt.amount) {
+		if len(c.paid(c.month(), debt.amount)) < timesOwed(debt.amount) {
 			c.Fatalf("STUCK: %d is still owed", debt.amount)
 		}
 	}

@@ -191,7 +191,7 @@ func (p *Preview) skipsHeld(row int) bool {
 // termsToPay differs from the row's own terms if it stands for an order with another reference.
 func (p *Preview) termsToPay(row int) terms {
 	if e := p.entries[row]; e != nil {
-		return e.terms()
+		return e.debt()
 	}
 	return p.payroll.Orders[row].terms()
 }

@@ -21,15 +21,17 @@ func (w *Wallet) plan(b *book, payroll *Payroll, v *view) *Preview {
 	own := b.entries(func(e *Entry) bool { return e.In(payroll.Name) })
 	fresh, now := p.matchOwn(own), chain.TimeOf(w.client.now())
 	p.findDuplicates()
-	// A payment that is in a block has no proof while the anchor is away.
-	inBlock := func(e *Entry) bool { return e.paid() || (e.State.live() && e.Payment.Nonce < v.Committed.Nonce) }
-	if payroll.Source != "" && slices.ContainsFunc(own, inBlock) {
+	// A payment that is in a block has no proof while the anchor is away, and an order that a row was skipped for may pay by itself.
+	asPaid := func(e *Entry) bool {
+		return e.paid() || (e.State.live() && e.Payment.Nonce < v.Committed.Nonce) || (e.Payroll != payroll.Name && e.Payment != nil && !e.givenUp())
+	}
+	if payroll.Source != "" && slices.ContainsFunc(own, asPaid) {
 		source, known := b.sources[payroll.Name] // a released record that was cut short has none, and lacks rows
 		old := slices.ContainsFunc(own, func(e *Entry) bool {
 			if e.paid() {
 				return now.Sub(e.Receipt.Time) > heldSpan
 			}
-			return inBlock(e) && e.Payment.ExpiredAt(now.Add(chain.MaxExpiry-heldSpan))
+			return asPaid(e) && e.Payment.ExpiredAt(now.Add(chain.MaxExpiry-heldSpan))
 		})
 		p.Reused = (source != "" && source != payroll.Source) || (known && len(fresh) > 0) || old
 	}
@@ -99,12 +101,12 @@ func (p *Preview) matchOwn(own []*Entry) (fresh []int) {
 }
 
 // findDuplicates lists the rows that may be the same debt as another of the payroll. Of a row with a reference and
-// one with none, that is the one with none, unless it has been sent.
+// one with none, that is the one with none, unless it has been sent. A row that needs a new order is doubted anew.
 func (p *Preview) findDuplicates() {
 	sent := func(e *Entry) bool { return e != nil && (e.paid() || e.State.live()) }
 	// These are by bare terms.
 	referenced, newlyReferenced, sentBare := map[terms]bool{}, map[terms]bool{}, map[terms]bool{}
-	for i, e := range p.earlier {
+	for i, e := range p.entries {
 		if t := p.payroll.Orders[i].terms(); t == t.bare() {
 			sentBare[t] = sentBare[t] || sent(e)
 		} else {
@@ -112,7 +114,7 @@ func (p *Preview) findDuplicates() {
 		}
 	}
 	seen := map[terms]bool{}
-	for i, e := range p.earlier {
+	for i, e := range p.entries {
 		t := p.payroll.Orders[i].terms()
 		repeats, anew := seen[t], e == nil
 		switch {

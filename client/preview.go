@@ -42,7 +42,7 @@ type Preview struct {
 	Balance     uint64
 	// PaidEarlier counts those that are proven paid or would be skipped as paid, and Open those that may have been sent.
 	PaidEarlier, Open int
-	// Duplicates are new, and equal to another of the orders, if only by having no reference. UnpaidDuplicates adds those of earlier runs that have not paid.
+	// Duplicates need new orders, and are equal to another of the orders, if only by having no reference. UnpaidDuplicates adds those of earlier runs that have not paid.
 	Duplicates, UnpaidDuplicates []int
 	// Repeated are unpaid, but the book has their payee and amount elsewhere, with the same reference or with none on
 	// one side. RepeatedIn counts those orders by payroll, and single ones under "". RepeatedUnder has the payrolls' names

@@ -36,7 +36,7 @@ func (e *errand) sign(ctx context.Context, then move) error {
 			}
 			decision, match := moveSign, (*stranger)(nil)
 			if e.compares {
-				decision, match = rule.judge(t.entry.terms(), t.order.IfHeld)
+				decision, match = rule.judge(t.entry.debt(), t.order.IfHeld)
 			}
 			switch decision {
 			case moveHold:

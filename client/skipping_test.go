@@ -86,8 +86,15 @@ func TestARowWithNoReferenceMayBeADuplicate(t *testing.T) {
 		before func(story)
 		want   int
 	}{
-		"both are new":     {func(story) {}, 0},
-		"it has lapsed":    {func(s story) { s.loses(referenced("a", 0)); s.expires() }, 0},
+		"both are new":  {func(story) {}, 0},
+		"it has lapsed": {func(s story) { s.loses(referenced("a", 0)); s.expires() }, 0},
+		"it was dropped, and the other has been paid": {func(s story) {
+			s.loses(referenced("a", 0))
+			s.with(func() { s.head().account.Balance = 0 })
+			must.Get(s.wallet().Resume(s.soon(), Final))
+			s.with(func() { s.head().account.Balance = 1000 })
+			s.runs(referenced("a", 7), nil)
+		}, 0},
 		"it has been paid": {func(s story) { s.runs(referenced("a", 0), nil) }, 1},
 	} {
 		tell(t, name, func(s story) {

@@ -150,12 +150,39 @@ This one was short, and used only the Go client on its toy chain. Resets, prunin
 | 39 | Twice | Stop a run with `--repeated pay`, pay a row by hand, and repeat the command. | `pay` never answers for an order that is newer than the row's. Skip the row, or cancel it first. |
 | 40 | Twice | As 38, but the row was skipped for another open order. | Every sent order of a row is compared, whoever recorded it. |
 
-`TestAClerk` draws 150 seeds of 10 steps: sheets under three names, lost runs, payments by hand, cancels and expiry. It found no debt paid twice, but was first run after the mend of 40, and never says `--repeated pay`. Its first rule, that a run with no error pays every row, failed on seed 13. There a row was skipped for an order whose cancel had been refused but stayed in force. The run reports that row as cancelled, so the rule now allows that.
+## A clerk's model
+
+Six hunts had found 15, 4, 7, 3, 7 and 2 faults, nearly all by reading the plan. So `TestAClerk` now plays a clerk who has five debts a month, two of them for one amount. The clerk forgets what is paid, and answers each refusal truly by what it shows. It draws sheets, edits, IDs, cancels, late work, short balances, stops at any write, expiry with and without proof, pruning, old and lost books, and a second device. Its four rules are at the test's head.
+
+Its first form failed 221 of 600 seeds against the plan of the sixth hunt. Most faults had one cause: the plan chose one of several matches, and showed only that. Each earlier mend had refined the choice. Now a doubt names every order that could be the row, and a skip is refused wherever there is a choice.
+
+| | Kind | Steps | Now |
+|---|---|---|---|
+| 41 | Twice | A lost book, and a row that has gained or lost its reference | Both clients hold it. |
+| 42 | Not at all | `--repeated skip` matched rows of two months, or followed a payroll that was wholly cancelled. | It needs `--repeated-since`, unless one payroll or order matches and no payroll was run since. That replaces the rules of 12, 22 and 37. |
+| 43 | Twice | Last month's exact match, or a late row, hid this month's payment by hand. | The refusal lists all, and `--repeated-since` takes an ID. |
+| 44 | Twice | Two debts of one amount, of which two files name different ones | Refused. A payment keeps the reference that it was taken for. |
+| 45 | Twice | A row is pasted without its reference, or comes back after it was dropped. | It is a duplicate. |
+| 46 | Not at all | With no `--name`, next month's file passed for a resumed run while last month's payments were unproven or skipped. | Those count as paid. |
+| 47 | Not at all | A held ID was shown this month's payment, and took last month's. | It takes an exact one only from the same day. |
+
+Reading added three refusals: skipping for an unsigned order, as in 35; `--held skip` for payments over a day old; and 39 after a cancel. Five older cases that ran now expect a refusal first, and a vector that signed beside a payment with another reference has become four. The cost is that a payroll which repeats needs `--repeated-since` for any skip after its first month. `pay.mjs` now keeps its payment in a file, and the browser's example dates a held one.
+
+All of 8,000 seeds pass now; the default is 100. The run before had four failures. Two were mended, under 44 and 46. For the others the clerk was changed: a past month's command is not repeated with `skip`, which took a later month's order, and the clerk gives up on 44 if every row has its reference. Before that, 4 seeds of 500 ended with no true answer. Faults kept turning up at about one in 2,000 seeds, so more seeds may find more.
+
+| Taken out | Seeds of 400 that fail |
+|---|---|
+| 29, 34, 35, 36 | 9, 306, 1, 18 |
+| 37 and 42; 38 and 40; 39 | 94; 3; 2 |
+| 41; the question about cancelled rows | 39; 22 |
+| 27, 32 | 0. The first only refuses, and the rule of 45 covers the second. |
+
+With steps drawn evenly, 600 seeds missed 38 to 40. So each seed favours five steps and two faults. The model has no resets or calls at once, which are `TestModel`'s, and it copies the command line's handling of duplicates. Its clerk never waives pruned payments, and never types `pay` unasked.
 
 ## What remains
+
+[The manual](../docs/wallets.md#a-payroll) lists the risks that the clerk avoids. Three more details:
 
 - A cancel is a race. If its own first void closes a gap, or a later payment does after the cancel timed out, rows whose voids were turned away can pay. While the chain is halted, a node takes only 1,024 voids for payments that it holds. This is by reading.
 - A book that is older than an order can't hold it once `--held pay` has waived the pruned payments.
 - In a sheet of small amounts that is numbered from 1, an unquoted `1,200` is read as 1 if its row has no reference, the rows reach 199, no other has 200, and either one has 201 or another pays 2 or less.
-- `pay.mjs` keeps no book. If it is killed, or its node is away for two minutes, running it again can pay twice.
-- The browser's example offers "That was this order" without the payment's date.
