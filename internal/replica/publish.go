@@ -10,7 +10,8 @@ func (r *Replica) publish() {
 
 func (r *Replica) publishNext() bool {
 	added, ok, err := r.chain.PublishNext()
-	if err != nil {
+	// Until the block is anchored a reset may discard it, and this node may be in the set that replaces a hostile one.
+	if err != nil && r.chain.Published().Height < r.anchor.Checkpoint().Height {
 		r.jobs.Fail(err)
 	}
 	if !ok {

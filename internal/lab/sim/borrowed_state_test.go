@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -123,8 +124,17 @@ func TestFalseAndSlowPiecesOfTheCarriedState(t *testing.T) {
 // vouchForAFalseRoot has three of the four old validators certify a batch that undoes every payment, vouch for it
 // and for any others given, and serve its state. It returns that batch.
 func (c *coldThird) vouchForAFalseRoot(also ...chain.BatchRef) chain.BatchHeader {
+	opening, err := c.openStore(disk.NewMemory())
+	c.must(err)
+	view, err := opening.Freeze(c.genesis.Header().Tip)
+	c.must(err)
+	return c.vouchForRoot(c.genesis.LedgerRoot, view.Piece, also...)
+}
+
+// vouchForRoot is vouchForAFalseRoot for any root, with the pieces that lead to it.
+func (c *coldThird) vouchForRoot(root chain.Hash, pieces func(uint64) (*store.SnapshotPiece, error), also ...chain.BatchRef) chain.BatchHeader {
 	last := c.model.forks[0].head
-	forged := chain.NewBatch(c.chainID, last.Tip, c.now, nil, c.genesis.LedgerRoot).Header
+	forged := chain.NewBatch(c.chainID, last.Tip, c.now, nil, root).Header
 	cert := chain.Certificate{Header: c.anchor.authority.Log().Child(last, last.Cursor), Round: 9, Step: chain.Prevote}
 	cert.Header.Tip = forged.Ref()
 	for i, v := range c.members.sets[last.Cursor].Members() {
@@ -133,10 +143,6 @@ func (c *coldThird) vouchForAFalseRoot(also ...chain.BatchRef) chain.BatchHeader
 			cert.Signatures = append(cert.Signatures, n.key.Sign(cert.Ballot().Digest(c.chainID)))
 		}
 	}
-	opening, err := c.openStore(disk.NewMemory())
-	c.must(err)
-	view, err := opening.Freeze(c.genesis.Header().Tip)
-	c.must(err)
 	z := c.alter(c.warm[:3], func(_ *node, m wire.Message) *wire.Message {
 		if m.Report != nil {
 			m.Report = &wire.Report{Fork: m.Report.Fork, Orphans: []chain.Certificate{cert}}
@@ -151,7 +157,7 @@ func (c *coldThird) vouchForAFalseRoot(also ...chain.BatchRef) chain.BatchHeader
 	})
 	c.drop(func(from, to *node, m *wire.Message) bool {
 		if to.byzantine && m.Want != nil && m.Want.Kind == wire.WantPiece && m.Want.ID == forged.ID() {
-			piece, err := view.Piece(m.Want.Count)
+			piece, err := pieces(m.Want.Count)
 			c.must(err)
 			piece.Batch = forged
 			z.send(to, from, &wire.Message{Piece: piece})

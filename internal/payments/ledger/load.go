@@ -79,16 +79,13 @@ func (l *Loader) add(address chain.Key, account chain.Account) error {
 	return nil
 }
 
-// NewLoader makes room for a ledger that comes in runs. The caller checks them against a root.
-func NewLoader(r Runs) *Loader {
-	l := &Loader{}
-	l.addresses.resize(int(r.Total))
-	l.accounts.resize(int(r.Total))
-	return l
-}
-
-// SetRun takes run i in the form that State.Run gives.
+// SetRun takes run i in the form that State.Run gives. The caller checks the runs against a root.
+// Room is made only up to that run, since a false root can claim any Total.
 func (l *Loader) SetRun(r Runs, i uint64, run []byte) {
+	if _, end := r.bounds(i); end > l.accounts.len {
+		l.addresses.resize(end)
+		l.accounts.resize(end)
+	}
 	for at, end := r.bounds(i); at < end; {
 		accounts := l.accounts.span(at, end)
 		decodeAddresses(l.addresses.span(at, end), run)

@@ -39,9 +39,8 @@ type Download struct {
 	batch  chain.BatchHeader
 	runs   ledger.Runs
 	loader *ledger.Loader
-	// hashes has each piece's subtree root, or zero until it has come.
-	hashes []chain.Hash
-	held   int
+	// hashes has the subtree root of each piece that has come.
+	hashes map[uint64]chain.Hash
 }
 
 // NewDownload starts on the snapshot of an anchored block. For a loan, only the block's Tip is set.
@@ -60,14 +59,13 @@ func (d *Download) Accept(piece *SnapshotPiece) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.held == 0 { // the ledger root covers Total, so every piece has the same
+	if len(d.hashes) == 0 { // the ledger root covers Total, so every piece has the same
 		d.batch, d.runs = piece.Batch, ledger.Runs{Total: piece.Total, Size: d.pieceAccounts}
-		d.loader, d.hashes = ledger.NewLoader(d.runs), make([]chain.Hash, d.runs.Count())
+		d.loader, d.hashes = &ledger.Loader{}, map[uint64]chain.Hash{}
 	}
 	if d.hashes[piece.Index].IsZero() {
 		d.loader.SetRun(d.runs, piece.Index, piece.Accounts)
 		d.hashes[piece.Index] = hash
-		d.held++
 	}
 	return nil
 }
@@ -77,9 +75,9 @@ func (d *Download) Missing(limit int) []uint64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	var missing []uint64
-	for i := 0; i < max(1, len(d.hashes)) && len(missing) < limit; i++ {
-		if d.held == 0 || d.hashes[i].IsZero() {
-			missing = append(missing, uint64(i))
+	for i := uint64(0); i < d.pieces() && len(missing) < limit; i++ {
+		if d.hashes[i].IsZero() {
+			missing = append(missing, i)
 		}
 	}
 	return missing
@@ -89,7 +87,15 @@ func (d *Download) Missing(limit int) []uint64 {
 func (d *Download) Done() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.held > 0 && d.held == len(d.hashes)
+	return uint64(len(d.hashes)) == d.pieces()
+}
+
+// pieces is how many are known to exist.
+func (d *Download) pieces() uint64 {
+	if len(d.hashes) == 0 {
+		return 1
+	}
+	return d.runs.Count()
 }
 
 func (d *Download) useUp() (*ledger.Loader, error) {

@@ -33,7 +33,7 @@ func (b *Store) Loan() (chain.BatchHeader, bool) {
 }
 
 // Borrow makes a finished download the head state, in place of any earlier loan, and uses it up.
-// The final state stays where it is. The state is not on disk until SaveHead.
+// The final state stays where it is. The state is not on disk until SaveHead. It returns ErrInvalid if the accounts are no ledger.
 func (b *Store) Borrow(d *Download) error {
 	if !d.Done() {
 		return errors.New("the state's download is not finished")
@@ -47,7 +47,7 @@ func (b *Store) Borrow(d *Download) error {
 	}
 	state, err := d.build(loader, b.rules)
 	if err != nil {
-		return err
+		return fmt.Errorf("the lent state is %w: %w", ErrInvalid, err)
 	}
 	l := newLoan(d.batch, state)
 	b.loan.Store(l)

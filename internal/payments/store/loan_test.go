@@ -1,12 +1,14 @@
 package store
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 func (w *world) openDeferred(t must.Test, dir disk.Dir) *Store {
@@ -135,5 +137,25 @@ func TestSavedHeadIsOnlyAShortcut(t *testing.T) {
 		if names := must.Get(dir.List()); slices.Contains(names, name) || slices.Contains(names, headName(6).String()) {
 			t.Errorf("the folder still has %v", names)
 		}
+	}
+}
+
+// A false root can claim any number of accounts, and one piece is enough to lead to it.
+func TestLoanTakesMemoryOnlyForWhatHasCome(t *testing.T) {
+	const levels = 18
+	b := newWorld(t, 50, 4).openDeferred(t, disk.NewMemory())
+	size := small.PieceAccounts
+	piece := &SnapshotPiece{Total: uint64(size) << levels, Accounts: make([]byte, size*ledger.AccountBytes), Path: make([]chain.Hash, levels)}
+	leaf := chain.HashLeaf(chain.HashAddresses(make([]chain.Key, chain.LeafAccounts)), make([]chain.Account, chain.LeafAccounts))
+	top, _ := chain.MerkleRoot(chain.NewMerkleTree(slices.Repeat([]chain.Hash{leaf}, size/chain.LeafAccounts)).Root(), 0, piece.Path)
+	piece.Batch = chain.BatchHeader{Seq: 1, LedgerRoot: chain.LedgerRoot(top, piece.Total)}
+	d := b.NewDownload(chain.Header{Tip: piece.Batch.Ref()})
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	must.Pass(t, d.Accept(piece))
+	runtime.ReadMemStats(&after)
+	if took := after.TotalAlloc - before.TotalAlloc; took > piece.Total {
+		t.Errorf("a piece of %d bytes took %d", len(piece.Accounts), took)
 	}
 }

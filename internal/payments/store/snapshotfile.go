@@ -165,7 +165,7 @@ func (s *snapshot) readRun(buf []byte, i uint64) ([]byte, error) {
 
 // load returns the state, once it has matched the batch's ledger root.
 func (s *snapshot) load(rules ledger.Rules) (*ledger.State, error) {
-	loader := ledger.NewLoader(s.runs())
+	loader := &ledger.Loader{}
 	var run, next []byte
 	run, err := s.readRun(nil, 0)
 	for i := uint64(0); i < s.runs().Count() && err == nil; i++ {

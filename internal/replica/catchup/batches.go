@@ -266,6 +266,10 @@ func (m *Machine) trace(f *batchFetch, tip chain.BatchRef) {
 			f.lacks = ref
 			break
 		}
+		if b.Header.Seq != ref.Seq {
+			f.path = nil // a hostile set has named it, and out of its place a valid batch would be taken for invalid
+			return
+		}
 		f.path = append(f.path, ref)
 		ref = chain.BatchRef{ID: b.Header.Parent, Seq: ref.Seq - 1}
 	}

@@ -49,7 +49,7 @@ func (s *State) Keeps(ref chain.BatchRef) bool {
 
 // Holds reports whether a vote may rest on a batch: it is kept, or a loan that counts answers for it.
 func (s *State) Holds(ref chain.BatchRef) bool {
-	return s.Keeps(ref) || (s.loan.counts && s.loan.covers[ref.ID])
+	return s.Keeps(ref) || (s.loan.counts && s.loan.covers[ref])
 }
 
 // A Linkage says whether one batch descends from another.
@@ -179,7 +179,7 @@ func (s *State) settleAhead() {
 // Refuse marks a batch as invalid. A loan that includes it was false, and ends.
 func (s *State) Refuse(id chain.Hash) {
 	b := s.batches[id]
-	if s.loan.covers[id] && !s.Keeps(chain.BatchRef{ID: id, Seq: b.Header.Seq}) {
+	if ref := (chain.BatchRef{ID: id, Seq: b.Header.Seq}); s.loan.covers[ref] && !s.Keeps(ref) {
 		s.EndLoan()
 	}
 	s.move(id, b.Stage, Invalid)

@@ -7,7 +7,8 @@ import "harbor.example/kestrel/chain"
 type loan struct {
 	tip chain.BatchRef
 	// covers has the tip, its ancestors down to oldest, and the batches that were executed on it.
-	covers map[chain.Hash]bool
+	// It goes by number too, since a false tip can name any batch as its parent.
+	covers map[chain.BatchRef]bool
 	oldest chain.BatchRef
 	// counts says that votes may rest on it.
 	counts bool
@@ -16,7 +17,7 @@ type loan struct {
 // Borrow says that the store has the state after a batch. The loan does not count until CountLoan says so.
 func (s *State) Borrow(header chain.BatchHeader) {
 	tip := header.Ref()
-	s.loan = loan{tip: tip, oldest: tip, covers: map[chain.Hash]bool{tip.ID: true}}
+	s.loan = loan{tip: tip, oldest: tip, covers: map[chain.BatchRef]bool{tip: true}}
 	s.Note(header)
 	s.coverAncestors()
 	for _, ref := range s.ahead {
@@ -36,19 +37,19 @@ func (s *State) CountLoan(counts bool) { s.loan.counts = counts }
 
 // BuildsOn reports whether the store can reach the state after a batch, and so execute a child of it.
 func (s *State) BuildsOn(ref chain.BatchRef) bool {
-	return s.batches[ref.ID].Stage == Stored || (s.loan.counts && s.loan.covers[ref.ID] && ref.Seq >= s.loan.tip.Seq)
+	return s.batches[ref.ID].Stage == Stored || (s.loan.counts && s.loan.covers[ref] && ref.Seq >= s.loan.tip.Seq)
 }
 
 func (s *State) coverAncestors() {
 	l := &s.loan
-	for b := s.batches[l.oldest.ID]; b.Known() && !s.Keeps(l.oldest); b = s.batches[l.oldest.ID] {
+	for b := s.batches[l.oldest.ID]; b.Known() && b.Header.Seq == l.oldest.Seq && !s.Keeps(l.oldest); b = s.batches[l.oldest.ID] {
 		l.oldest = b.Header.ParentRef()
-		l.covers[l.oldest.ID] = true
+		l.covers[l.oldest] = true
 	}
 }
 
 func (s *State) coverDescendant(ref chain.BatchRef) {
-	if l := &s.loan; ref.Seq > l.tip.Seq && l.covers[s.batches[ref.ID].Header.Parent] {
-		l.covers[ref.ID] = true
+	if l, b := &s.loan, s.batches[ref.ID]; ref.Seq > l.tip.Seq && l.covers[b.Header.ParentRef()] {
+		l.covers[ref] = true
 	}
 }

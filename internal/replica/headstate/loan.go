@@ -1,6 +1,8 @@
 package headstate
 
 import (
+	"errors"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica/chainstate"
@@ -25,13 +27,21 @@ func (m *Machine) Borrow(download *store.Download, installed func()) {
 	m.cfg.Chain.EndLoan() // the job replaces it, so nothing more may be queued on it
 	m.cfg.LoanChanged()
 	var batch chain.BatchHeader
+	var refusal error
 	m.cfg.Jobs.Run(jobs.Ledger, "take the state at the carried tip", func() error {
 		err := m.cfg.Store.Borrow(download)
+		if errors.Is(err, store.ErrInvalid) {
+			refusal, err = err, nil // this node may be in the set that replaces the lenders
+		}
 		batch, _ = m.cfg.Store.Loan()
 		return err
 	}, func() {
-		m.cfg.Log.Info("took the state at the carried tip", "seq", batch.Seq)
 		installed()
+		if refusal != nil {
+			m.cfg.Log.Warn("a third of the stake has lent a false state", "cause", refusal)
+			return
+		}
+		m.cfg.Log.Info("took the state at the carried tip", "seq", batch.Seq)
 		m.cfg.Chain.Borrow(batch)
 		m.Found(batch.Seq)
 	})
