@@ -37,10 +37,18 @@ type height struct {
 	tipRefused bool
 	// readAtStart is how many registrations a quorum had read when the height began.
 	readAtStart uint64
+	setbacks
+}
+
+// setbacks are the failures of the next batch. They outlast an idle block that one of them has
+// brought, or a liar that says it lacks the ledger could keep every remedy from being tried.
+type setbacks struct {
 	// slowRounds have failed although their proposer was there.
 	slowRounds int
 	// plain says that the batch goes whole, since even confirmed runs have just failed.
 	plain bool
+	// earlier is how many heights before this one have lost a round to it.
+	earlier chain.Round
 }
 
 func (h *height) round() chain.Round {
@@ -88,10 +96,15 @@ func (r *Replica) nextStart() pace.Start {
 }
 
 func (r *Replica) enterHeight() {
-	due, firstRound := r.nextStart().Times()
+	start := r.nextStart()
+	due, firstRound := start.Times()
 	h := &height{
 		number: r.chain.Head().Height + 1, setCursor: r.chain.Head().Cursor, unseeded: r.anchor.Len() == 0,
 		due: due, began: r.now, roundBegan: r.now,
+	}
+	if last := r.height; last != nil && last.tipRefused && start.SameTip && !start.Carrying {
+		h.setbacks = last.setbacks
+		h.earlier++
 	}
 	forking := r.chain.Head().Fork < r.fork
 	if forking {

@@ -61,7 +61,7 @@ func (r *Replica) propose() {
 // An idle block then passes the turn on in three hops, without waiting to be due.
 func (r *Replica) holdsOthersUp() bool {
 	tip := r.chain.Head().Tip
-	if r.carrying() && r.height.tipRefused {
+	if r.idleAfterFailure() {
 		return true
 	}
 	return r.paymentsOverdue() && r.carryEnd() == tip && !r.chain.Holds(tip) && !r.nearlyHolds(tip) && r.quorumHeld() >= tip.Seq
@@ -134,12 +134,17 @@ func (r *Replica) gathered() bool {
 	return !unready || r.reached(began.Add(checkPatience))
 }
 
+// idleAfterFailure reports that a block which all can vote for is due. In a carry that keeps the chain and the carry's
+// timeout going. After one, the quorum may need a validator that lacks the ledger, whatever the others claim to hold.
+func (r *Replica) idleAfterFailure() bool {
+	return r.height.tipRefused && (r.carrying() || r.table.AnyLacks(r.progress(), r.chain.Head().Tip.Seq))
+}
+
 // nextTip chooses between a fresh batch, orphans, and leaving the tip where it is.
 func (r *Replica) nextTip() (tip chain.BatchRef, evidence *chain.Certificate, fresh bool) {
 	tip = r.chain.Head().Tip
 	quorumHeld := r.quorumHeld()
-	// After a failure in the carry, a block that all can vote for keeps the chain and the carry's timeout going.
-	if quorumHeld+peers.Slack < tip.Seq || (r.carrying() && r.height.tipRefused) {
+	if quorumHeld+peers.Slack < tip.Seq || r.idleAfterFailure() {
 		return tip, nil, false
 	}
 	if demanded, cert := r.orphans.Demanded(); cert != nil {

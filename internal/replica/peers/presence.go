@@ -1,6 +1,8 @@
 package peers
 
 import (
+	"slices"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 )
@@ -62,4 +64,12 @@ func (t *Table) Reached(set *chain.Set, fork chain.Fork, enough func(chain.Stake
 // QuorumHeld returns the highest batch that a quorum could vote on at once.
 func (t *Table) QuorumHeld(own Progress) uint64 {
 	return t.Reached(own.Set, own.Fork, own.Set.IsQuorum, own.Held, func(s *wire.Status) uint64 { return s.Held })
+}
+
+// AnyLacks reports that some validator which can vote says that it is far short of a batch.
+func (t *Table) AnyLacks(own Progress, seq uint64) bool {
+	return slices.ContainsFunc(t.connected, func(p *Peer) bool {
+		s := &p.Status
+		return t.live(p) && s.Voting && s.Fork == own.Fork && s.Held+Slack < seq && own.Set.Has(p.Key)
+	})
 }
