@@ -59,16 +59,21 @@ func (w *world) sufferLoan(faults []string) {
 		case w.dice.chance(0.4) && len(faults) > 0:
 			w.inject(pick(w.dice, faults...))
 		}
-		for _, n := range c.joiners {
-			for _, pay := range w.wallets.payments {
-				if n.running() && n.process.history.Chain().Ready {
-					n.process.askReceipt(pay)
-				}
-			}
-		}
+		each(c.joiners, w.askAboutHistory)
 	}
 	w.endFaults()
 	w.demandSettlement()
+}
+
+// askAboutHistory asks a node that answers clients for every receipt, and sends it an old payment again. The model judges the answers.
+func (w *world) askAboutHistory(n *node) {
+	if !n.running() || !n.process.history.Chain().Ready {
+		return
+	}
+	for _, pay := range w.wallets.payments {
+		n.process.askReceipt(pay)
+	}
+	n.process.submit(pick(w.dice, w.wallets.payments...))
 }
 
 // fickleLender gives and takes back its word, to each node apart, and serves little.
