@@ -104,6 +104,7 @@ These twelve decisions shaped Kestrel most.
 - [ninth-review-of-the-protocol](ninth-review-of-the-protocol.md): voters that a hostile old set leaves with different targets, and false prevote quorums.
 - [tenth-review-of-the-protocol](tenth-review-of-the-protocol.md): voters on rival routes, a misled voter with few turns, and two old seeds.
 - [review-of-the-routes](review-of-the-routes.md): tickets, failover by owner and early beats.
+- [review-of-the-loan](review-of-the-loan.md): false ledgers, misnumbered tips, and false claims to be warm or cold.
 - [review-of-the-lanes](review-of-the-lanes.md): the arithmetic of the signature and hash kernels.
 - [false-answers-review](false-answers-review.md): a hunt for false answers, from the manual alone.
 - [second-hunt-for-false-answers](second-hunt-for-false-answers.md): where the first had not looked.
