@@ -56,21 +56,30 @@ func TestHostileCollectorsCostNoRound(t *testing.T) {
 	})
 }
 
-// A validator's clock is 40 s fast, and is put right by a restart. Its bulletins then have lower stamps than its earlier ones.
+// A validator's clock is 40 s fast, and is put right by a restart. Its bulletins and envelopes then have lower stamps than its earlier ones.
 func TestAValidatorIsHeardAfterItsClockIsSetBack(t *testing.T) {
 	t.Parallel()
-	once(t, 0, func(p *plan) { p.gatherFrom = 1 }, func(w *world) {
-		n := w.nodes[0]
-		for _, skew := range []time.Duration{40 * time.Second, 0} {
-			n.kill()
-			w.runFor(time.Second)
-			n.skew, n.wildClock = skew, skew != 0
-			n.start()
-			w.runFor(5 * time.Second)
-		}
-		extraRounds := func() uint64 { return w.nodes[1].process.replica.Status().Counters.ExtraRounds }
-		before := extraRounds()
-		w.runFor(20 * time.Second)
-		w.expect(extraRounds() == before, "%d rounds failed", extraRounds()-before)
+	t.Run("through collectors", func(t *testing.T) { once(t, 0, func(p *plan) { p.gatherFrom = 1 }, (*world).setAClockBack) })
+	t.Run("through a neighbour", func(t *testing.T) {
+		once(t, 0, nil, func(w *world) {
+			w.sever(w.nodes[0], w.nodes[1])
+			w.sever(w.nodes[0], w.nodes[2])
+			w.setAClockBack()
+		})
 	})
+}
+
+func (w *world) setAClockBack() {
+	n := w.nodes[0]
+	for _, skew := range []time.Duration{40 * time.Second, 0} {
+		n.kill()
+		w.runFor(time.Second)
+		n.skew, n.wildClock = skew, skew != 0
+		n.start()
+		w.runFor(5 * time.Second)
+	}
+	extraRounds := func() uint64 { return w.nodes[1].process.replica.Status().Counters.ExtraRounds }
+	before := extraRounds()
+	w.runFor(20 * time.Second)
+	w.expect(extraRounds() == before, "%d rounds failed", extraRounds()-before)
 }

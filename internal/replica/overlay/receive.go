@@ -36,6 +36,7 @@ func (o *Overlay) Receive(now chain.Time, link chain.Key, e *wire.Envelope) (ope
 	if len(e.Content) > maxContent || len(e.For) > maxAddressees || len(e.Served) > len(e.For) {
 		return opened, errors.New("an envelope is too large")
 	}
+	from.seen.forgetFuture(now)
 	seen, tooOld := from.seen.find(e.Stamp)
 	if tooOld {
 		return opened, nil
@@ -57,7 +58,7 @@ func (o *Overlay) Receive(now chain.Time, link chain.Key, e *wire.Envelope) (ope
 			return opened, fmt.Errorf("an envelope is not signed by validator %s", e.From)
 		}
 		if seen == nil {
-			seen = from.seen.add(e.Stamp, claim)
+			seen = from.seen.add(now, e.Stamp, claim)
 		}
 	}
 	opened.Hops = o.passOn(now, from, e, seen, onward)
