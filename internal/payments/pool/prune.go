@@ -76,9 +76,8 @@ func (p *Pool) shed(now chain.Time, s *sender) (work int) {
 	ready, still := p.payable(s), now.Sub(s.movedAt) >= stillAfter
 	stuck := func(e *entry) bool { return p.isOverdue(e.arrived, 2) || (still && now.Sub(e.arrived) >= stillAfter) }
 	for _, e := range s.waiting[ready:] {
-		// Other nodes give up their copies too, and count on the owner's.
-		if manyPosted && e.posted && e.owned && stuck(e) {
-			p.dropPosted(e)
+		if manyPosted && e.owned {
+			p.keepOnlyAsOwner(e, stuck)
 		}
 	}
 	p.dropWhere(now, s, func(i int, e *entry) bool {
@@ -86,4 +85,19 @@ func (p *Pool) shed(now chain.Time, s *sender) (work int) {
 		return e.ExpiredAt(now) || (crowded && i >= ready && stuck(e))
 	})
 	return work
+}
+
+// keepOnlyAsOwner frees the clients' room that a stuck payment and the rivals beneath it take.
+// The payment itself stays: other nodes give up their copies too, and count on the owner's.
+func (p *Pool) keepOnlyAsOwner(e *entry, stuck func(*entry) bool) {
+	if e.posted && stuck(e) {
+		p.dropPosted(e)
+	}
+	for e.beneath != nil && !stuck(e.beneath) {
+		e = e.beneath
+	}
+	for ; e.beneath != nil; e.beneath = e.beneath.beneath {
+		p.counts.GivenUp++
+		p.forget(e.beneath)
+	}
 }
