@@ -53,6 +53,8 @@ type entry struct {
 	arrived chain.Time
 	// gone says that it has left the queue. Lists that still point to it skip it.
 	posted, owned, gone bool
+	// accepted says that a client posted it here, even if it takes the clients' room no more.
+	accepted bool
 	handing
 	// run is the number of the run that it is in, and cost its part of the sender's spent.
 	run  uint32
@@ -201,7 +203,7 @@ func (p *Pool) dropWhere(now chain.Time, s *sender, unwanted func(i int, e *entr
 		for e := s.waiting[i]; !e.gone && unwanted(i, e); e = s.waiting[i] {
 			s.rewind(e.Nonce)
 			s.leaveLine()
-			if e.posted && !e.ExpiredAt(now) {
+			if e.accepted && !e.ExpiredAt(now) {
 				p.counts.GivenUp++
 			}
 			p.forget(e)
@@ -223,7 +225,7 @@ func (p *Pool) dropWhere(now chain.Time, s *sender, unwanted func(i int, e *entr
 }
 
 func (p *Pool) notePosted(e *entry) {
-	e.posted, p.posted[e.id] = true, struct{}{}
+	e.posted, e.accepted, p.posted[e.id] = true, true, struct{}{}
 	p.counts.Posted++
 }
 
