@@ -48,7 +48,9 @@ func (h *hands) Hand(payment *chain.Payment, from int) (to pool.Owner, ok bool) 
 
 func (h *hands) Share(owner chain.Key) (payments int, able bool) {
 	i, member := h.owners.indexes[owner]
-	return int(h.owners.shares[owner] * h.batch), member && h.able[i]
+	// A cheap seat's own part may be nothing, and it could then keep a sender by dripping.
+	share := max(h.owners.shares[owner], 1/float64(len(h.owners.members)))
+	return int(share * h.batch), member && h.able[i]
 }
 
 func (h *hands) messages() (sends []Send) {
