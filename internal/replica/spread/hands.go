@@ -37,12 +37,11 @@ func (h *hands) Hand(payment *chain.Payment, from int) (to pool.Owner, ok bool) 
 	if rank >= len(ranked) {
 		return to, false
 	}
-	for _, i := range ranked[:rank+1] {
-		if h.able[i] && h.owners.members[i].Key != h.self {
-			h.handed[i] = payment.Append(h.handed[i])
-		}
+	i := ranked[rank]
+	key := h.owners.members[i].Key
+	if key != h.self {
+		h.handed[i] = payment.Append(h.handed[i])
 	}
-	key := h.owners.members[ranked[rank]].Key
 	return pool.Owner{Key: key, Rank: rank, IsSelf: key == h.self}, true
 }
 
