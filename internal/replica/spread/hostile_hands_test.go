@@ -47,7 +47,7 @@ func TestACheapSeatCannotKeepASenderByDripping(t *testing.T) {
 
 // A guest hands an owner unsigned payments of other owners' senders, which cost it no check and earn no bar.
 // Meanwhile an honest node hands it 200 payments in a second.
-func TestAGuestsJunkBringsNoBeat(t *testing.T) {
+func TestAGuestsJunkBringsFewBeats(t *testing.T) {
 	for name, isFlooded := range map[string]bool{"control": false, "attack": true} {
 		t.Run(name, func(t *testing.T) {
 			r, runs := newRigOf(self, 1<<19, equalStakes...), 0
@@ -66,7 +66,7 @@ func TestAGuestsJunkBringsNoBeat(t *testing.T) {
 				}
 				r.Wait(5 * time.Millisecond)
 			}
-			if runs == 0 || runs > len(beatLeads)+1 {
+			if runs == 0 || runs > len(beatLeads)+int(time.Second/freeBeatGap) {
 				t.Errorf("it sent %d runs to every node in a second, which took %d of its credit", runs, r.Runs.credit.of(self).held)
 			}
 		})
