@@ -33,7 +33,7 @@ type sender struct {
 	movedAt chain.Time
 	// waiting is by rising nonce.
 	waiting []*entry
-	// tickets are when they came, oldest first. A payment that closes a gap so takes the turn of those that wait for it.
+	// tickets are their places in line.
 	tickets []chain.Time
 	// unsent is the first nonce that is in none of this node's runs, and spent what those before it will cost.
 	unsent, spent uint64
@@ -105,13 +105,15 @@ func (p *Pool) insert(now chain.Time, payment *chain.Payment, id chain.Hash, acc
 	p.counts.Waiting++
 	at, found := s.search(e.Nonce)
 	if !found {
-		s.waiting, s.tickets = slices.Insert(s.waiting, at, e), append(s.tickets, now)
+		s.waiting, s.tickets = slices.Insert(s.waiting, at, e), slices.Insert(s.tickets, at, now)
+		s.issueTicket(now, at)
 		return e
 	}
 	rival := s.waiting[at]
 	s.waiting[at], e.beneath = e, rival.beneath
 	e.run, e.cost, e.fleeting = rival.run, rival.cost, rival.fleeting
 	rival.cost = 0
+	s.issueTicket(now, at)
 	p.replaced++
 	if rival.posted {
 		e.beneath = &entry{Payment: rival.Payment, id: rival.id, sender: s, arrived: rival.arrived, beneath: rival.beneath}
