@@ -73,7 +73,9 @@ func (p *Pool) shed(now chain.Time, s *sender) (work int) {
 	work = len(s.waiting)
 	ready := p.payable(s)
 	// A sender that moves is closing its gaps. That counts only for a while, or a drip would keep junk here for good.
-	stuck := func(e *entry) bool { return p.isOverdue(min(max(s.movedAt, e.arrived), e.arrived.Add(2*longestWait)), 2) }
+	stuck := func(e *entry) bool {
+		return p.isOverdue(min(max(s.movedAt, e.arrived), e.arrived.Add(2*longestWait)), 2)
+	}
 	for _, e := range s.waiting[ready:] {
 		if manyPosted && e.owned {
 			p.keepOnlyAsOwner(e, stuck)
