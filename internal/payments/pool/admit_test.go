@@ -35,9 +35,9 @@ func TestACrowdedQueueGivesUpOnlyWhatWasPassedAndCannotPay(t *testing.T) {
 	for sender := range 600 {
 		r.submit(3000, pay(10+sender, 1))
 	}
-	r.block(8000)
+	r.block(4000)
 	for p, want := range map[chain.Payment]chain.Reason{pay(1, 0): "", pay(1, 1): "", pay(1, 3): "given_up", overdraft: "given_up", pay(10, 1): ""} {
-		if got := r.why(8000, p); got != want || r.holds(p) != (want == "") {
+		if got := r.why(4000, p); got != want || r.holds(p) != (want == "") {
 			t.Errorf("%x/%d: the reason is %q, want %q", p.From[:8], p.Nonce, got, want)
 		}
 	}
@@ -54,10 +54,10 @@ func TestACrowdedQueueGivesUpOnlyWhatWasPassedAndCannotPay(t *testing.T) {
 func TestASenderThatMovesKeepsWhatIsBehindItsGapForTwoMinutes(t *testing.T) {
 	r := newRig(t, 1000)
 	r.submit(0, run(1, 100, 500)...)
-	for nonce := range uint64(30) {
-		now := chain.Time(5000 * (nonce + 1))
+	for nonce := range uint64(50) {
+		now := chain.Time(3000 * (nonce + 1))
 		r.block(now, pay(1, nonce))
-		if givenUp := r.Stats().GivenUp > 0; givenUp != (now >= 130_000) {
+		if givenUp := r.Stats().GivenUp > 0; givenUp != (now >= 124_000) {
 			t.Fatalf("after %d ms: %+v", now, r.Stats())
 		}
 	}

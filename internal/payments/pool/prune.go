@@ -72,9 +72,10 @@ func (p *Pool) shed(now chain.Time, s *sender) (work int) {
 	}
 	work = len(s.waiting)
 	ready := p.payable(s)
-	// A sender that moves is closing its gaps. That counts only for a while, or a drip would keep junk here for good.
+	// A sender that has moved is closing its gaps. That counts only for a while, or a drip would keep junk here for good.
+	spared := s.movedAt.Add(2 * Patience)
 	stuck := func(e *entry) bool {
-		return p.isOverdue(min(max(s.movedAt, e.arrived), e.arrived.Add(2*longestWait)), 2)
+		return p.isOverdue(max(e.arrived, min(spared, e.arrived.Add(2*longestWait))), 1)
 	}
 	for _, e := range s.waiting[ready:] {
 		if manyPosted && e.owned {

@@ -2,11 +2,15 @@ package pool
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
+
+// never is before any time, with room to add to it.
+const never = math.MinInt64 / 2
 
 // A queue has one payment on its way for each nonce of each sender.
 type queue struct {
@@ -97,7 +101,7 @@ func (s *sender) gapless() int {
 func (p *Pool) insert(now chain.Time, payment *chain.Payment, id chain.Hash, account chain.Account) *entry {
 	s := p.senders[payment.From]
 	if s == nil {
-		s = &sender{key: payment.From, account: account, unsent: account.Nonce, movedAt: now, index: len(p.all)}
+		s = &sender{key: payment.From, account: account, unsent: account.Nonce, movedAt: never, index: len(p.all)}
 		p.senders[s.key], p.all = s, append(p.all, s)
 	}
 	p.follow(now, s, account)
