@@ -11,7 +11,7 @@ const views: Record<State, View> = {
   signed: ["Not sent", "It is signed, and this wallet has not sent it.", "Send", "Cancel"],
   held: [
     "Held",
-    "This account has made payments that can't be checked from here. One may have been this.",
+    "It may have been paid from elsewhere, by a payment that can't be checked from here or that another order has taken.",
     "Pay anyway",
     "Cancel",
   ],

@@ -75,6 +75,9 @@ export function vet(book: Book, entry: Entry, ifHeld?: IfHeld): boolean {
       book.strangers.findLast((other) => sameTerms(other, entry) && match.expires - other.expires <= 86_400n) ?? match;
     book.strangers = book.strangers.filter((stranger) => stranger !== taken);
     give(entry, "adopt", taken);
+    // Another order that still showed it would be skipped for it, and so pay.
+    for (const other of book.orders.filter((held) => samePayment(held.match, taken)))
+      other.match = book.strangers.findLast((stranger) => alike(stranger, other));
   } else if (match || book.unseen > 0n) {
     move(entry, "hold");
     entry.match = match;

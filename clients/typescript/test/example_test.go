@@ -25,7 +25,7 @@ type desk struct {
 	wallet int
 }
 
-var payee = devnettest.Wallet(9).Public().String()
+var payee = devnettest.Wallet(10).Public().String() // no story pays from it
 
 // load opens another tab, and stops at the settings.
 func (d desk) load() desk {
@@ -161,6 +161,22 @@ func TestTheExample(t *testing.T) {
 		d.press("That was this order")
 		d.lists("40 PAID, 5 PAID")
 		d.spent(45, 2)
+	})
+
+	run("a payment that one held order has taken is not offered to another", func(d desk) {
+		d = d.load().unlock()
+		d.submit("pay", "to", payee, "amount", "40", "reference", "7")
+		d.lists("40 PAID")
+		d.site = shared.fresh()
+		d = d.load().unlock()
+		d.submit("pay", "to", payee, "amount", "40")
+		d.lists("40 Held")
+		d.submit("pay", "to", payee, "amount", "40", "reference", "7")
+		d.lists("40 Held, 40 Held")
+		d.press("That was this order")
+		d.lists("40 PAID, 40 Held")
+		d.want(`[...orders.querySelectorAll("button")].map((button) => button.textContent)`, "Pay anyway,Cancel") // a skip would now pay
+		d.spent(40, 1)
 	})
 
 	run("a bad field is named, and what was typed stays", func(d desk) {
