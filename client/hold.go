@@ -14,14 +14,16 @@ type holdRule struct {
 	unseen bool
 	// since is the time before which a stranger was for another debt.
 	since chain.Time
+	// earliest says that a skip takes the first match from since on. A later one may be the next payroll's, which would pay again.
+	earliest bool
 	// exact and loose have the strangers that were looked up for some terms, oldest first: see debts.
 	exact, loose map[terms][]stranger
 	taken        map[chain.Payment]bool
 }
 
 // holdRule judges by a view. Unseen payments are older than all that a node shows, so they may be too old to count.
-func (b *book) holdRule(v *view, since chain.Time) holdRule {
-	r := holdRule{b, v.unseen > b.Compared, since, map[terms][]stranger{}, map[terms][]stranger{}, map[chain.Payment]bool{}}
+func (b *book) holdRule(v *view, since chain.Time, ifHeld Choice) holdRule {
+	r := holdRule{b, v.unseen > b.Compared, since, since != 0 && ifHeld == Skip, map[terms][]stranger{}, map[terms][]stranger{}, map[chain.Payment]bool{}}
 	if !r.unseen || since == 0 {
 		return r
 	}
@@ -32,12 +34,12 @@ func (b *book) holdRule(v *view, since chain.Time) holdRule {
 	return r
 }
 
-// findExact returns the newest stranger on these terms that no order has taken, or nil.
+// findExact returns a stranger on these terms that no order has taken, or nil. It is the newest, or else the earliest.
 func (r *holdRule) findExact(t terms) *stranger {
 	if _, known := r.exact[t]; !known {
 		r.exact[t] = slices.Clone(r.strangers[t])
 	}
-	return r.newest(r.exact, t)
+	return r.next(r.exact, t)
 }
 
 // findLoose is like findExact, for the strangers that match because one side has no reference.
@@ -53,15 +55,19 @@ func (r *holdRule) findLoose(t terms) *stranger {
 		slices.SortFunc(all, func(a, b stranger) int { return byNonce(&a.Payment, &b.Payment) })
 		r.loose[t] = all
 	}
-	return r.newest(r.loose, t)
+	return r.next(r.loose, t)
 }
 
-func (r *holdRule) newest(lists map[terms][]stranger, t terms) *stranger {
-	for list := lists[t]; len(list) > 0 && list[len(list)-1].Time >= r.since; list = lists[t] {
-		if s := &list[len(list)-1]; !r.taken[s.Payment] {
+func (r *holdRule) next(lists map[terms][]stranger, t terms) *stranger {
+	for list := lists[t]; len(list) > 0; list = lists[t] {
+		s, rest := &list[len(list)-1], list[:len(list)-1]
+		if r.earliest {
+			s, rest = &list[0], list[1:]
+		}
+		if s.Time >= r.since && !r.taken[s.Payment] {
 			return s
 		}
-		lists[t] = list[:len(list)-1]
+		lists[t] = rest
 	}
 	return nil
 }

@@ -117,7 +117,7 @@ func (p *Preview) repeat(row int, e *Entry) {
 }
 
 // matchStrangers applies the hold rule to the rows.
-func (p *Preview) matchStrangers(rule holdRule, now chain.Time) {
+func (p *Preview) matchStrangers(rule holdRule, v *view, now chain.Time) {
 	p.Unseen, p.heldExactly = rule.unseen, map[int]bool{}
 	date := func(s *stranger) {
 		p.HeldFrom, p.HeldUntil = min(cmp.Or(p.HeldFrom, s.Time), s.Time), max(p.HeldUntil, s.Time)
@@ -134,7 +134,6 @@ func (p *Preview) matchStrangers(rule holdRule, now chain.Time) {
 			}
 		}
 	}
-	slices.Sort(p.Held)
 	for i, e := range p.entries {
 		if !mayYetPay(e) {
 			continue
@@ -146,8 +145,12 @@ func (p *Preview) matchStrangers(rule holdRule, now chain.Time) {
 			p.heldUnclear = "they seem to be of several payrolls"
 		case p.payroll.IfHeld == Skip:
 			p.sentToSkip++
+		case p.payroll.IfHeld == "" && e.Payment.Nonce >= v.Committed.Nonce: // The run would send it again, and so make it pay.
+			p.Held = append(p.Held, i)
+			date(spare)
 		}
 	}
+	slices.Sort(p.Held)
 	if len(p.Held) > 0 && now.Sub(p.HeldFrom) > heldSpan {
 		p.heldUnclear = "some are over a day old"
 	}

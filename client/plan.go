@@ -39,8 +39,8 @@ func (w *Wallet) plan(b *book, payroll *Payroll, v *view) *Preview {
 	if slices.ContainsFunc(p.entries, mayYetPay) {
 		others = p.matchOthers(p.recent(b.entries(func(*Entry) bool { return true })), v)
 	}
-	rule := b.holdRule(v, payroll.HeldSince)
-	p.matchStrangers(rule, now)
+	rule := b.holdRule(v, payroll.HeldSince, payroll.IfHeld)
+	p.matchStrangers(rule, v, now)
 	p.findCrossed(rule, others)
 	p.count(v, w.client.genesis.Fee)
 	return p

@@ -21,6 +21,8 @@ var (
 	// Payroll.RepeatedSince settles the first, and Payroll.HeldSince the second.
 	ErrSkipUnclear = errors.New("some of the orders to skip may be other debts")
 	ErrHeldUnclear = fmt.Errorf("%w, and it is unclear which payments were this payroll's", ErrHeld)
+	// ErrHeldPruned is settled by an archive. HeldSince settles it too, but a row that was paid before that time pays again.
+	ErrHeldPruned = fmt.Errorf("%w, since older ones are pruned", ErrHeldUnclear)
 	// ErrOvertaken means that PayAnyway may have been said before the equal orders existed. Skip those rows, or move them to a new payroll.
 	ErrOvertaken = errors.New("some unpaid rows equal orders that were made after them, and may have been paid that way")
 	// ErrSkipSent means that an earlier run was told to pay what this one is told to skip. Cancel those orders first.
@@ -126,9 +128,9 @@ func (p *Preview) Err() error {
 	case len(p.Cancelled) > 0 && payroll.IfCancelled == "":
 		return fmt.Errorf("for %d of its %d orders, %w", len(p.Cancelled), rows, ErrCancelled)
 	case len(p.Held) > 0 && p.Unseen && p.Due > 0 && payroll.IfHeld != PayAnyway:
-		return p.errHeldUnclear("older ones that only an archive can show")
+		return p.errHeld(ErrHeldPruned, "only an archive can show whether the other rows were paid before")
 	case p.heldUnclear != "" && payroll.IfHeld == Skip && payroll.HeldSince == 0:
-		return p.errHeldUnclear(p.heldUnclear)
+		return p.errHeld(ErrHeldUnclear, p.heldUnclear)
 	case len(p.Held) > 0 && payroll.IfHeld == "":
 		return fmt.Errorf("for %d of its %d orders, %w: the book lacks equal payments of %s to %s", len(p.Held), rows, ErrHeld, dated(p.HeldFrom), dated(p.HeldUntil))
 	case p.Unseen && p.Due > 0 && payroll.IfHeld != PayAnyway:
@@ -141,27 +143,28 @@ func (p *Preview) Err() error {
 	return nil
 }
 
-func (p *Preview) errHeldUnclear(why string) error {
+func (p *Preview) errHeld(kind error, why string) error {
 	return fmt.Errorf("for %d of its %d orders, %w: the book lacks equal payments of %s to %s, and %s",
-		len(p.Held), len(p.entries), ErrHeldUnclear, dated(p.HeldFrom), dated(p.HeldUntil), why)
+		len(p.Held), len(p.entries), kind, dated(p.HeldFrom), dated(p.HeldUntil), why)
 }
 
-// Elsewhere lists the oldest and the newest few of RepeatedUnder.
-func (p *Preview) Elsewhere() string {
-	var places []string
-	left := len(p.RepeatedUnder) - namesShown
-	for i, name := range p.RepeatedUnder {
-		if i > 0 && i <= left {
-			continue
-		}
+// Places describes each of RepeatedUnder.
+func (p *Preview) Places() (places []string) {
+	for _, name := range p.RepeatedUnder {
 		if rows := p.RepeatedIn[name]; rows > 0 {
 			places = append(places, fmt.Sprintf("%q (%d)", name, rows))
 		} else {
 			places = append(places, fmt.Sprintf("the order %q", name))
 		}
 	}
-	if left > 0 {
-		places = slices.Insert(places, 1, fmt.Sprintf("%d more", left))
+	return places
+}
+
+// Elsewhere lists the oldest and the newest few of Places.
+func (p *Preview) Elsewhere() string {
+	places := p.Places()
+	if left := len(places) - namesShown; left > 0 {
+		places = slices.Replace(places, 1, 1+left, fmt.Sprintf("%d more", left))
 	}
 	return strings.Join(places, ", then ")
 }

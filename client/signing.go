@@ -28,7 +28,7 @@ func (e *errand) sign(ctx context.Context, then move) error {
 	}
 	now := e.client.now()
 	return e.shelf.use(ctx, func(b *book) {
-		rule := b.holdRule(e.view, e.heldSince)
+		rule := b.holdRule(e.view, e.heldSince, unsigned[0].order.IfHeld)
 		nonce := e.view.Committed.Nonce
 		for _, t := range unsigned {
 			if !t.reread(b) {

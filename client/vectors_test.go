@@ -80,7 +80,7 @@ func TestSharedVectors(t *testing.T) {
 	}
 	for _, v := range vectors.Holds {
 		b := newBook()
-		rule := b.holdRule(&view{unseen: uint64(v.Unseen)}, 0)
+		rule := b.holdRule(&view{unseen: uint64(v.Unseen)}, 0, v.IfHeld)
 		for _, s := range v.Strangers {
 			b.meet(stranger{Payment: *s.payment()}, true)
 		}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -162,4 +163,24 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 			t.Errorf("it wrote %v", found)
 		}
 	})
+}
+
+func TestADryRunNamesEveryOrderThatASkipCouldStartAt(t *testing.T) {
+	t.Parallel()
+	s, payee := newPayer(t, devnettest.Start(t, time.Minute), 0)
+	amounts := []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13}
+	s.write("pay.csv", payrollOf(columns, payee, amounts...))
+	s.says("wallet pay --file pay.csv --name jan --wait committed", "paid now 13")
+	var advances sync.WaitGroup
+	s.says("wallet pay "+payee+" 1 --id first", "order first")
+	for _, amount := range amounts[1:12] {
+		advances.Go(func() { s.says(fmt.Sprintf("wallet pay %s %d", payee, amount), "order") })
+	}
+	advances.Wait()
+	feb := "wallet pay --file pay.csv --name feb --repeated skip"
+	s.fails(feb, "1 more", "--dry-run lists them all")
+	s.fails(feb+" --dry-run", `those match the order "first"`)
+	s.says(feb+" --repeated-since first --dry-run --json", `"repeated_under": [ "first",`)
+	s.says(feb+" --repeated-since first", "paid now 1 paid earlier 12")
+	s.hasFinal(payee, 182)
 }

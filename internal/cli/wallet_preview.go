@@ -21,6 +21,9 @@ import (
 // linesShown is how many of a kind of line a preview names.
 const linesShown = 5
 
+// paidLate warns that a skip would take the next month's payment for a row that is still owed.
+const paidLate = "If a later payroll has run since, move any row that is still owed to a file of its own"
+
 var (
 	errDuplicates = errors.New("the file has equal rows")
 	errUnclear    = errors.New("the file could mean something else")
@@ -55,15 +58,25 @@ var (
 			"Pay them again, or skip them as the same debts?", payOrSkip,
 			func(c *walletPayCommand, answer client.Choice) { c.Repeated = &answer },
 		},
-		{err: client.ErrSkipUnclear, advice: "Add --repeated-since with the first of those that was for these debts. If none was, give this payroll's own name"},
+		{
+			err: client.ErrSkipUnclear,
+			advice: "Add --repeated-since with the first of those that was for these debts; --dry-run lists them all.\n" +
+				"If none was, give this payroll's own name. " + paidLate,
+		},
 		{err: client.ErrSkipSent, advice: "Stop them with 'kestrel wallet cancel --name NAME', and run this again with --cancelled pay"},
 		{err: client.ErrOvertaken, advice: "If so, use --repeated skip. If they are still owed, move those rows to a file of their own"},
 		{err: client.ErrSkipCrossed, advice: "Give each of those rows its reference, or move the ones that are not paid to a file of their own"},
 		{err: client.ErrSkipUnpaid, advice: "First pay those, or stop them with 'kestrel wallet cancel'; 'kestrel wallet pending' lists them"},
 		{
+			err: client.ErrHeldPruned,
+			advice: "Name an archive with --node. These nodes' history may begin in the middle of this payroll, and rows paid before that would pay again.\n" +
+				"Only if you know that none was, give the first of those times with --held-since, and add --held skip.\n" +
+				"Only if none of its rows has been paid at all, add --held pay",
+		},
+		{
 			err: client.ErrHeldUnclear,
-			advice: "If this payroll was begun before, say when with --held-since, and add --held skip; 'kestrel wallet history' has the dates.\n" +
-				"Only if none of its rows has been paid, add --held pay",
+			advice: "If any of its rows has been paid, even by hand, give the first one's date with --held-since, and add --held skip.\n" +
+				"'kestrel wallet history' has the dates, in UTC. Only if none of its rows has been paid, add --held pay.\n" + paidLate,
 		},
 		{err: client.ErrUnfinished, advice: "Give that one's --name to go on with it, or first stop it with 'kestrel wallet cancel --name NAME'"},
 		{
@@ -190,6 +203,8 @@ type shownPreview struct {
 	Repeated    []int  `json:"repeated,omitempty"`
 	Held        []int  `json:"held,omitempty"`
 	Cancelled   []int  `json:"cancelled,omitempty"`
+	// RepeatedUnder has names and IDs, oldest first.
+	RepeatedUnder []string `json:"repeated_under,omitempty"`
 }
 
 func (c *walletPayCommand) printPreview(file *payrollFile, p *client.Preview) error {
@@ -197,7 +212,7 @@ func (c *walletPayCommand) printPreview(file *payrollFile, p *client.Preview) er
 	if c.DryRun && c.JSON {
 		return printJSON(shownPreview{
 			name, len(file.orders), p.Due, p.Total.String(), p.Fees.String(), p.Balance, p.PaidEarlier, p.Open, linesOf(file.skipped), linesOf(file.unclear),
-			file.linesAt(p.Duplicates), file.linesAt(p.Repeated), file.linesAt(p.Held), file.linesAt(p.Cancelled),
+			file.linesAt(p.Duplicates), file.linesAt(p.Repeated), file.linesAt(p.Held), file.linesAt(p.Cancelled), p.RepeatedUnder,
 		})
 	}
 	var out io.Writer = os.Stderr
@@ -221,7 +236,11 @@ func (c *walletPayCommand) printPreview(file *payrollFile, p *client.Preview) er
 			rows.add(kind.label, file.describe(kind.rows))
 		}
 	}
-	if len(p.Repeated) > 0 {
+	if c.DryRun { // any of them may be the answer to --repeated-since
+		for _, place := range p.Places() {
+			rows.add("those match", place)
+		}
+	} else if len(p.Repeated) > 0 {
 		rows.add("those match", p.Elsewhere())
 	}
 	addNotes(rows, "skipped", file.skipped)

@@ -1,0 +1,50 @@
+package client
+
+import (
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+func TestARowThatAnotherBookHasPaidIsNotPaidAgain(t *testing.T) {
+	tell(t, "a lost book, and two months that are run again in their order", func(s story) {
+		months := []Payroll{payrollOf("january", 1), payrollOf("february", 1).ifRepeated(PayAnyway)}
+		for i := range months {
+			began := chain.TimeOf(s.now())
+			s.runs(months[i], nil)
+			months[i].IfHeld, months[i].HeldSince = Skip, began
+			s.with(func() { s.ahead += 30 * heldSpan })
+		}
+		s.losesBook()
+		for _, month := range months {
+			s.runs(month, nil)
+		}
+		s.hasPaid(1, 1)
+	})
+	tell(t, "a lost book, and nodes that have pruned the payroll's first rows", func(s story) {
+		january := payrollOf("january", 1, 2, 3)
+		january.IfHeld, january.HeldSince = Skip, chain.TimeOf(s.now())
+		s.runs(payrollOf("january", 1), nil)
+		s.prune()
+		s.runs(payrollOf("january", 1, 2), nil)
+		s.losesBook()
+		s.runs(january, ErrHeldPruned) // whose advice is not to take the first date that the nodes show
+		must.Get(s.open(s.dir, "a", "archive").PayMany(s.soon(), january, Final))
+		s.hasPaid(1, 2, 3)
+	})
+	tell(t, "a row that was sent and lost, and then paid from another device", func(s story) {
+		january := payrollOf("january", 1, 2)
+		s.loses(january)
+		s.pays(s.open(s.TempDir()), "by hand", 2)
+		s.runs(january, ErrHeld)
+		january.IfHeld = Skip
+		s.runs(january, ErrSkipSent)
+		for _, row := range must.Get(s.wallet().Rows(s.soon(), "january")) {
+			must.Get(s.wallet().Cancel(s.soon(), row.Key))
+		}
+		january.IfCancelled = PayAnyway
+		s.runs(january, nil)
+		s.hasPaid(1, 2)
+	})
+}
