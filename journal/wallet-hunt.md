@@ -179,10 +179,35 @@ All of 8,000 seeds pass now; the default is 100. The run before had four failure
 
 With steps drawn evenly, 600 seeds missed 38 to 40. So each seed favours five steps and two faults. The model has no resets or calls at once, which are `TestModel`'s, and it copies the command line's handling of duplicates. Its clerk never waives pruned payments, and never types `pay` unasked.
 
+## A seventh hunt
+
+A seventh reader used a devnet of four validators that pruned within seconds, and an archive. Scripted clerks paid monthly payrolls with raises, leavers and new hires, and followed each refusal's advice. Final balances were the judge. The first three rows shared 5 resets and 13 pauses of nodes or the anchor. No node was killed.
+
+| Run | Faults | Orders | Wrong |
+|---|---|---|---|
+| 45 payrolls | 53 runs cut short, 16 of them followed by an old, lost or second book, or a cancel | 25,870 | 0 |
+| TypeScript under Node | First tries killed, 12 lost books | 77 | 0 |
+| `wallet pay --id` and `pay.mjs`, all to the exchange | First tries killed, a second book, 18 kills of the exchange | 658 | 0 |
+| After 48 and 49: 47 payrolls | 24 runs cut short, 8 followed by another book or a cancel | 14,251 | 0 |
+| After all: 92 payrolls, from two devices at once | First tries killed, paused nodes | 6,686 | 0 |
+
+An ordinary month needs one `--repeated pay`, or one more answer at a terminal. The hunt was not clean: reading found 48 to 52, and each was then reproduced. The clerk's model can't reach them, since it gives up on a held row of a past month, waits out every payment before it changes books, and knows every name and date without being shown them.
+
+| | Kind | Steps | Now |
+|---|---|---|---|
+| 48 | Twice | Lose the book, and run January and then February again, each with its `--held-since`. January took February's payments, so February paid again. | A skip takes the earliest match from that date on. |
+| 49 | Twice | A row is sent and lost, and a second device pays it. The resumed payroll sent it again, with no doubt. | It is held, as 38 is doubted within one book. |
+| 50 | Twice | In the browser, two held orders show one payment, since one has no reference. "That was this order" on the second paid it. | A payment that is taken leaves the other orders. |
+| 51 | Twice | Nodes have pruned a payroll's first rows, and the book is lost. The advice was to take `--held-since` from the history, which begins too late. | A refusal of its own asks for an archive, and names the risk. |
+| 52 | No true answer | Over 12 orders match, and the one that `--repeated-since` needs is among the "more". | `--dry-run` lists all. |
+
+For 51, only the advice is mended. Demanding an unknown payment from before the date would end the risk, but undo 5 on a chain with no archive. The advice for `--held-since` now also counts a payment by hand, and both skips warn of a later month. After 48 and 49, 2,500 seeds of the clerk's model pass.
+
 ## What remains
 
-[The manual](../docs/wallets.md#a-payroll) lists the risks that the clerk avoids. Three more details:
+[The manual](../docs/wallets.md#a-payroll) lists the risks that the clerk avoids. More details:
 
 - A cancel is a race. If its own first void closes a gap, or a later payment does after the cancel timed out, rows whose voids were turned away can pay. While the chain is halted, a node takes only 1,024 voids for payments that it holds. This is by reading.
+- Unknown payments never age, so after a lost book every equal payroll needs `--held pay` or `--held-since`.
 - A book that is older than an order can't hold it once `--held pay` has waived the pruned payments.
 - In a sheet of small amounts that is numbered from 1, an unquoted `1,200` is read as 1 if its row has no reference, the rows reach 199, no other has 200, and either one has 201 or another pays 2 or less.
