@@ -155,6 +155,10 @@ func (r *Replica) reportIsPartial() bool { return r.start.LostData() }
 
 func (r *Replica) sitsOut() bool { return r.start.SitsOut(r.fork, r.height.number) }
 
+func (r *Replica) awaitsFork() bool {
+	return r.start.AwaitsFork(r.fork, r.height.number, r.signing.Record().Last.Position)
+}
+
 // freeToSign reports whether the node would vote at this height, were it in the set.
 func (r *Replica) freeToSign() bool {
 	return r.start.MaySign(r.fork, r.height.number, r.signing.Record().Last.Position)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -84,6 +85,11 @@ func TestNoRenewalWhereAForkWouldNotHelp(t *testing.T) {
 	t.Parallel()
 	for name, trouble := range map[string]func(*world){
 		"one lost record": func(w *world) { wipe(w.nodes[0])() },
+		"three of seven lose data that the rest hold": func(w *world) {
+			w.commitBlocks(3)
+			each(w.nodes[:3], func(n *node) { n.replaceDisks(disk.NewMemory(), nil) })
+			each(w.nodes[:3], (*node).start)
+		},
 		"a power cut": func(w *world) {
 			each(w.nodes, (*node).cutPower)
 			w.runFor(2 * w.plan.epoch)

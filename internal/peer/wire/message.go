@@ -75,7 +75,7 @@ type Status struct {
 	Held      uint64         `json:"held"`
 	Snapshots []chain.Height `json:"snaps,omitempty"`
 	Voting    bool           `json:"voting,omitempty"`
-	// SitsOut says that lost signatures bar it from the next height, which a new fork would end.
+	// SitsOut says that lost signatures, or its record, bar it from the next height, which a new fork would end.
 	SitsOut bool `json:"out,omitempty"`
 	// Replaying says that its ledger is still crossing stored batches, so it can't yet build on them.
 	Replaying bool `json:"replaying,omitempty"`

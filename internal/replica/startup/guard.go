@@ -21,7 +21,7 @@ type guard struct {
 	trusts bool
 	// settled says that further answers can no longer matter.
 	settled bool
-	// head was first seen at movedAt.
+	// The chain has stood still since movedAt. head is its height at the last step.
 	head    chain.Height
 	movedAt chain.Time
 }
@@ -35,6 +35,12 @@ func (m *Machine) MaySign(fork chain.Fork, height chain.Height, last chain.Posit
 // SitsOut reports whether signatures that are known to be lost bar the node from a height.
 func (m *Machine) SitsOut(fork chain.Fork, height chain.Height) bool {
 	return m.marks.SitsOut(fork, height)
+}
+
+// AwaitsFork reports that the node is barred from a height, and would not be on a new fork. A record that is
+// above the height bars it too: the commit that it had seen may have been lost with its data folder.
+func (m *Machine) AwaitsFork(fork chain.Fork, height chain.Height, last chain.Position) bool {
+	return m.marks.SitsOut(fork, height) || (last.Fork == fork && last.Height > height)
 }
 
 // confirmed reports that the node stands by its record from this height on, and so may sign and vouch.
@@ -56,9 +62,10 @@ func (m *Machine) stepGuard(v *View) {
 	if !v.Fresh {
 		return
 	}
-	if g.movedAt == 0 || g.head != v.Head.Height || !m.survey.done {
-		g.head, g.movedAt = v.Head.Height, v.Now
+	if g.movedAt == 0 || !m.standsStill(v) {
+		g.movedAt = v.Now
 	}
+	g.head = v.Head.Height
 	if m.cfg.Unstarted() {
 		m.startAboveCheckpoint(v)
 	}
@@ -87,6 +94,15 @@ func (m *Machine) stepGuard(v *View) {
 	if m.marks.LostData && renewed && !v.Carrying && m.MaySign(v.Fork, next, v.Last.Position) {
 		m.marks.LostData = false
 	}
+}
+
+// standsStill reports that a quorum is there, and has done nothing without this node since the last step. The fork block
+// doesn't count: a node that sits out signs it too, and liars that anchor it unseen can make a node learn of it late.
+func (m *Machine) standsStill(v *View) bool {
+	if v.Fork > 0 && v.Head.Height <= v.ForkBlock && !m.guard.settled {
+		return v.Set.IsQuorum(v.Set.StakeOf(func(key chain.Key) bool { return key == m.cfg.Self || m.answerOf(v, key) != nil }))
+	}
+	return m.survey.done && m.guard.head == v.Head.Height
 }
 
 // startAboveCheckpoint ends the doubt about an unstarted key. It may have had stake that the anchor has forgotten,

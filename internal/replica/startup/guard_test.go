@@ -179,3 +179,29 @@ func TestARecordAheadOfTheChainIsReported(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWaitForALateBlockRunsThroughTheForkBlock(t *testing.T) {
+	r := newRig(t, signer.Marks{})
+	r.Fork, r.ForkBlock = 1, 11
+	r.answer(wire.Survey{Fork: 1, Height: 11}, 1, 2)
+	r.answer(wire.Survey{Height: 10}, 3)
+	r.pass(time.Second, wire.Message{}, 1, 2, 3)
+	r.answer(wire.Survey{Fork: 1, Height: 11}, 3)
+	r.pass(time.Second, wire.Message{}, 1, 2, 3)
+	r.moveTo(11)
+	r.pass(900*time.Millisecond, wire.Message{}, 1, 2, 3)
+	r.expect(ready)
+	r.pass(100*time.Millisecond, wire.Message{}, 1, 2, 3)
+	r.expect(voting)
+}
+
+func TestPeersOnTheOldForkDoNotStartThatWait(t *testing.T) {
+	r := newRig(t, signer.Marks{})
+	r.Fork, r.ForkBlock = 1, 11
+	r.answer(wire.Survey{Height: 10}, 1, 2, 3)
+	r.pass(time.Minute, wire.Message{}, 1, 2, 3)
+	r.moveTo(11)
+	r.answer(wire.Survey{Fork: 1, Height: 11}, 1, 2, 3)
+	r.pass(2900*time.Millisecond, wire.Message{}, 1, 2, 3)
+	r.expect(ready)
+}

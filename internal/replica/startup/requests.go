@@ -84,7 +84,7 @@ func (m *Machine) stranded(v *View) bool {
 // forkWouldHelp reports that this validator sits out, or that those who do would make up the quorum.
 func (m *Machine) forkWouldHelp(v *View) bool {
 	own, member := v.Set.Index(m.cfg.Self)
-	if !member || m.marks.SitsOut(v.Fork, v.Head.Height+1) {
+	if !member || m.AwaitsFork(v.Fork, v.Head.Height+1, v.Last.Position) {
 		return member
 	}
 	// A sound node counts though it may not vote yet, since after a restart it waits for a quorum of sound ones.

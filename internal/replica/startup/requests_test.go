@@ -93,3 +93,14 @@ func TestAHaltOnACarryThatNobodySuppliesCountsOnlyWithAQuorum(t *testing.T) {
 	r.pass(15*time.Second, status, 1, 2)
 	r.expectNeed(anchor.NeedFork)
 }
+
+func TestARecordAboveAHaltedHeightAsksForAFork(t *testing.T) {
+	for signed, want := range map[chain.Height]anchor.Need{11: "", 12: anchor.NeedFork} {
+		r := newRig(t, signer.Marks{})
+		r.Last = ballotAt(0, signed, chain.Prevote)
+		r.answer(wire.Survey{Height: 10}, 1, 2, 3)
+		r.expectNeed("")
+		r.Now = r.Now.Add(time.Minute)
+		r.expectNeed(want)
+	}
+}
