@@ -38,6 +38,18 @@ The fuzzer's first failure was its own: it replayed the anchor's entries from la
 
 **Runs are never confirmed across a missing link (89100797, coalition).** Of five validators one was hostile, so a quorum needed all the others, and one of those had links only to the liar and one honest peer. Runs and the word that they are checked go only over direct links. Proposers name an unconfirmed run only in its first half second, so blocks stayed empty for 12.5 s. The last part now also names old unconfirmed runs while the batch stays within 100 payments.
 
+## Eight seeds at `0a98316`
+
+**A record ahead of the chain halted it for good (125000720, coalition; mended).** One validator of four saw a commit alone, voted above it, and had its `data/` restored. Its record barred it from the height that the others were at, and a liar kept back the third vote. A new fork would have freed it, but only lost signatures counted as sitting out, so nobody asked for one. The payment that entered no batch was a symptom. Such a node now counts too. Sending its old precommit again was not built, since it helps only if the other precommits of that round survive. `TestARecordAheadOfTheChainBringsAFork`.
+
+**The guard's wait began again at the fork block (125000801, coalition; mended).** With the relay off, two validators started 4 s behind the anchor. Liars kept the fork block's commit to themselves and anchored it. A node that takes a block from the anchor has no certificate to serve, so those two waited out their lag again. Only then did the 3 s for a late block begin, since the liars claimed to vote: 11 s in all. That wait now runs from when a quorum has answered on the fork, and through the fork block. `TestALateForkBlockDoesNotRestartTheGuardsWait` missed the 10 s, and now takes 8.2 s. Ignoring only the move of the head was not enough, because the survey ends late too. The second lag remains, and is now a stated limit. A key's first start pays it even with no liar.
+
+**The same seed was also outside promise 5.** Its honest graph had three hops of up to 150 ms, so round trips took up to 900 ms. Once the guard was mended, an honest turn failed because its batch had to be pulled across them, and the block came after 12.9 s. The first block now also gets 2.5 s for each failed honest turn of the first four, but only where two sound validators lack a link and two hops exceed the promised round trip.
+
+**The crowd kept posting to dead nodes (127000008, 29, 42 and 48, load with a coalition).** Each had eight recruits, so once the liars stopped, half to three-quarters of the nodes were down. The crowd drew only four times for a running node, so up to a third of its posts were lost, and its resends never closed the gaps. Batches were a quarter to a half full. `kestrel load` shuns a node that is down, and draws eight times for each node. The crowd now draws as often, and no limit changed. With that switched on only when the liars stop, so that the runs were the same until then, all four passed.
+
+**Two were slow to leave an overload (127000021 and 54).** They fail at `0a98316` even with that crowd. Both pass, with the old crowd, once a queue gives up only what the chain has passed. That change also reshuffles them, so it is no proof of their cause.
+
 ## Not fixed
 
 A Byzantine proposer that sends a proposal and no batch costs 2.5 s, stretched to 3.75 s in round 1 and 5 s in round 3. Three in a row can pass 10 s. The fork block needs no proposer, so the first commit after a reset is safe from this, but any other block can be hit, the first after a heal too. With a third of the stake stalling, three in a row come once in 27 heights.

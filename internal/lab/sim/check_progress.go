@@ -11,8 +11,6 @@ const (
 	commitLimit      = 10 * time.Second
 	hostileTurnLimit = 2500 * time.Millisecond
 	anchoringLimit   = 2 * time.Minute
-	// restLimit allows for the cursor's rest of 16 blocks, with their hostile turns, and a proof.
-	restLimit = 30 * time.Second
 	// promisedRoundTrip is the longest for which promise 5 is made.
 	promisedRoundTrip = 300 * time.Millisecond
 	// probeEvery is how often a client makes sure that some payment is waiting for a block.
@@ -58,7 +56,6 @@ func (w *world) demandOfFork(owed demand, healed chain.Time) bool {
 	began := max(healed, fork.opened)
 	from, fromTip := max(fork.reached, fork.base.Height+1), fork.head.Tip
 	p, anchored := pace{fork: fork, last: from, tip: fromTip, since: began}, false
-	var posted uint64
 	for m.current() == fork {
 		checkpoint, reached, head := m.checkpoint(), fork.reached, fork.head.Height
 		if !anchored && checkpoint.Fork == m.fork() && checkpoint.Height > from {
@@ -66,11 +63,7 @@ func (w *world) demandOfFork(owed demand, healed chain.Time) bool {
 			w.result.SlowestAnchoring = max(w.result.SlowestAnchoring, w.now.Sub(began))
 		}
 		paying := owed != payments || (!checkpoint.Carrying && checkpoint.Tip.Seq > fromTip.Seq)
-		// Where the cursor rests, a coalition may register for ever, and its newest need never be all anchored at once.
-		if w.plan.epoch < restfulEpoch || w.now.Sub(began) < anchoringLimit-restLimit {
-			posted = uint64(len(m.postedIn))
-		}
-		if anchored && paying && checkpoint.Cursor >= posted && w.now.Sub(healed) >= w.plan.healedFor {
+		if anchored && paying && checkpoint.Cursor == uint64(len(m.postedIn)) && w.now.Sub(healed) >= w.plan.healedFor {
 			return true
 		}
 		if w.now.Sub(began) > anchoringLimit {
@@ -98,10 +91,13 @@ func (w *world) awaitPace(p *pace, moved func() bool) {
 		}
 		if p.started || (w.slowerThanPromised() && p.fork.reached >= p.last) {
 			turns = w.hostileTurns(p.last)
+			if !p.started {
+				turns += w.turnsLostToDistance(p.last)
+			}
 		}
 		left := p.since.Add(commitLimit + time.Duration(turns)*hostileTurnLimit).Sub(w.now)
 		if left <= 0 {
-			w.fail(check, "fork %d is at height %d, %s and %d hostile turns after height %d\n%s",
+			w.fail(check, "fork %d is at height %d, %s and %d excused turns after height %d\n%s",
 				w.model.fork(), p.fork.reached, w.now.Sub(p.since), turns, p.last, w.describeNodes())
 		}
 		if w.runUntil(left, moved) {
@@ -114,6 +110,26 @@ func (w *world) awaitPace(p *pace, moved func() bool) {
 // than promise 5 assumes. The first block then gets the time for hostile turns that later ones do.
 func (w *world) slowerThanPromised() bool {
 	return len(w.severed) > 0 && 4*w.plan.latency > promisedRoundTrip
+}
+
+// turnsLostToDistance counts the honest turns that have failed after a block, if two sound validators have no link.
+// It is only for a network that is slower than promised, where a batch can take longer than a round to cross. It stops at the rota's end.
+func (w *world) turnsLostToDistance(after chain.Height) (count int) {
+	sound := w.nodesWhere(w.servesClients)
+	lacksLink := func(a *node) bool {
+		return slices.ContainsFunc(sound, func(b *node) bool { return w.severed[pairOf(a, b)] })
+	}
+	if !slices.ContainsFunc(sound, lacksLink) {
+		return 0
+	}
+	parent := w.model.decided[slot{w.model.fork(), after}]
+	rota := w.rotaAfter(parent, w.members.sets[parent.Cursor])
+	for _, leader := range rota[:min(len(rota), int(w.roundReached(after+1)))] {
+		if !w.isByzantine(leader) {
+			count++
+		}
+	}
+	return count
 }
 
 // keepsPace reports whether a block that counts has come. The first may be any block.
