@@ -39,3 +39,26 @@ func TestABurstIsWorkedOff(t *testing.T) {
 		})
 	}
 }
+
+// The clients send all that is overdue again at once, which comes to ten times the limit. The machines are full, so
+// each resend that a node takes or checks needlessly is at the cost of a block.
+func TestABurstIsWorkedOffUnderAStormOfResends(t *testing.T) {
+	if !slowCases {
+		t.Skip("it takes half a minute; pass -tags faults")
+	}
+	t.Parallel()
+	const limit, steady, recovery, judged = 2000, 800, 120 * time.Second, 10 * time.Second
+	once(t, 0, loaded(4, limit), func(w *world) {
+		w.commitBlocks(2)
+		crowd := w.gatherCrowd()
+		crowd.senders, crowd.eager = 1000, true
+		crowd.logEvery(t, 10*time.Second)
+		crowd.offer(steady, 3*time.Second)
+		crowd.offer(3*limit, 10*time.Second)
+		w.expect(crowd.unpaid > 20*limit, "the burst left only %d unpaid", crowd.unpaid)
+		ended := w.now
+		crowd.offer(steady, recovery+2*judged)
+		p99 := crowd.wait(0.99, ended.Add(recovery), ended.Add(recovery+judged))
+		w.expect(p99 <= 2*time.Second, "the p99 is %s, and %d are unpaid", describeWait(p99), crowd.unpaid)
+	})
+}

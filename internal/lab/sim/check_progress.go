@@ -11,6 +11,8 @@ const (
 	commitLimit      = 10 * time.Second
 	hostileTurnLimit = 2500 * time.Millisecond
 	anchoringLimit   = 2 * time.Minute
+	// restLimit allows for the cursor's rest of 16 blocks, with their hostile turns, and a proof.
+	restLimit = 30 * time.Second
 	// promisedRoundTrip is the longest for which promise 5 is made.
 	promisedRoundTrip = 300 * time.Millisecond
 	// probeEvery is how often a client makes sure that some payment is waiting for a block.
@@ -56,6 +58,7 @@ func (w *world) demandOfFork(owed demand, healed chain.Time) bool {
 	began := max(healed, fork.opened)
 	from, fromTip := max(fork.reached, fork.base.Height+1), fork.head.Tip
 	p, anchored := pace{fork: fork, last: from, tip: fromTip, since: began}, false
+	var posted uint64
 	for m.current() == fork {
 		checkpoint, reached, head := m.checkpoint(), fork.reached, fork.head.Height
 		if !anchored && checkpoint.Fork == m.fork() && checkpoint.Height > from {
@@ -63,7 +66,11 @@ func (w *world) demandOfFork(owed demand, healed chain.Time) bool {
 			w.result.SlowestAnchoring = max(w.result.SlowestAnchoring, w.now.Sub(began))
 		}
 		paying := owed != payments || (!checkpoint.Carrying && checkpoint.Tip.Seq > fromTip.Seq)
-		if anchored && paying && checkpoint.Cursor == uint64(len(m.postedIn)) && w.now.Sub(healed) >= w.plan.healedFor {
+		// Where the cursor rests, a coalition may register for ever, and its newest need never be all anchored at once.
+		if w.plan.epoch < restfulEpoch || w.now.Sub(began) < anchoringLimit-restLimit {
+			posted = uint64(len(m.postedIn))
+		}
+		if anchored && paying && checkpoint.Cursor >= posted && w.now.Sub(healed) >= w.plan.healedFor {
 			return true
 		}
 		if w.now.Sub(began) > anchoringLimit {

@@ -26,6 +26,7 @@ var regressions = []Options{
 	{Seed: 88100458}, {Seed: 88800647}, {Seed: 89000972}, {Seed: 89002520}, {Seed: 101000557}, {Seed: 114000013},
 	{Seed: 173, Coalition: true}, {Seed: 944, Coalition: true}, {Seed: 979, Coalition: true}, {Seed: 1001, Coalition: true}, {Seed: 2845, Coalition: true},
 	{Seed: 125000720, Coalition: true}, {Seed: 125000801, Coalition: true},
+	{Seed: 91000056, Load: true}, {Seed: 91000130, Load: true}, {Seed: 91000256, Load: true}, {Seed: 91000276, Load: true},
 	{Seed: 38, Validators: 150}, {Seed: 80, Validators: 150},
 }
 
@@ -103,7 +104,7 @@ func sweep(t *testing.T, first Options, count int, expected []string) {
 func TestSeedsThatOnceFailed(t *testing.T) {
 	for _, o := range regressions {
 		t.Run(strconv.FormatUint(o.Seed, 10), func(t *testing.T) {
-			if o.Validators > 20 && !slowCases {
+			if (o.Validators > 20 || o.Load) && !slowCases {
 				t.Skip("it takes a minute; pass -tags faults")
 			}
 			t.Parallel()

@@ -134,10 +134,16 @@ func (w *world) submitAnywhere(pay *payment) {
 
 // post does what the API does with a POST, and reports whether the payment was taken. A nil process is a node that is down.
 func (p *process) post(pay *payment) (taken bool) {
-	if p == nil || p.pool.Full() || p.pool.Backlogged(&pay.Payment, pay.id) != nil {
+	if p == nil || p.pool.Full() {
 		return false
 	}
-	p.charge(1, p.w.plan.signatureTime)
+	checked, err := p.pool.Screen(&pay.Payment, pay.id)
+	if err != nil {
+		return false
+	}
+	if !checked {
+		p.charge(1, p.w.plan.signatureTime)
+	}
 	return p.submit(pay)
 }
 

@@ -76,7 +76,8 @@ func (s *server) hasUsedNonce(p chain.Payment) bool {
 
 // submit works out the outcome of each payment that is not refused already. It checks their signatures together, and admits each in turn.
 func (s *server) submit(payments []chain.Payment, outcomes []api.Outcome) {
-	lot, places := ledger.NewLot(s.chainID, payments, nil), make([]int, 0, len(payments))
+	lot := ledger.NewLot(s.chainID, payments, nil)
+	places, unchecked := make([]int, 0, len(payments)), make([]int, 0, len(payments))
 	now, submitted := s.Now(), false
 	refuse := func(i int, id chain.Hash, err error) {
 		if full, ok := errors.AsType[*pool.Refusal](err); ok {
@@ -89,16 +90,20 @@ func (s *server) submit(payments []chain.Payment, outcomes []api.Outcome) {
 		if outcomes[i].Error != nil {
 			continue
 		}
-		if err := s.Pool.Backlogged(&payments[i], lot.IDs[i]); err != nil {
+		checked, err := s.Pool.Screen(&payments[i], lot.IDs[i])
+		if err != nil {
 			refuse(i, lot.IDs[i], err)
 			continue
 		}
 		places = append(places, i)
+		if !checked {
+			unchecked = append(unchecked, i)
+		}
 	}
 	var signatures ledger.Signatures
-	signatures.AddSome(lot, places)
+	signatures.AddSome(lot, unchecked)
 	for _, forged := range signatures.Forged(s.Verifier) {
-		i := places[forged.Index]
+		i := unchecked[forged.Index]
 		outcomes[i].Error = api.Refuse(api.CodeBadSignature,
 			"the signature is not the sender's over the payment's ID, which is %s on chain %s", lot.IDs[i], s.chainID)
 	}

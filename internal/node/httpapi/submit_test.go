@@ -148,7 +148,13 @@ func TestAFullPoolRefusesBeforeCheckingSignatures(t *testing.T) {
 	}
 	wantRefusal(t, n.post(payments[4]), 429, api.CodeOverloaded, "waiting")
 	wantRefusal(t, n.do(http.MethodGet, n.path(payments[4]), nil), 404, api.CodeNotFound, "")
-	if checked != len(payments) {
+	forged := payments[1]
+	forged.Signature[0]++
+	outcomes = decode[[]api.Outcome](t, n.post([]chain.Payment{payments[0], forged}))
+	if outcomes[0].Status != chain.StatusPending || outcomes[1].Error.Code != api.CodeBadSignature {
+		t.Errorf("a copy and its forgery got %+v", outcomes)
+	}
+	if checked != len(payments)+1 {
 		t.Errorf("checked %d signatures", checked)
 	}
 }

@@ -63,18 +63,22 @@ func (p *Pool) ownerLimit() int { return 2 * p.limit }
 // Full reports that Submit would refuse nearly any payment, so that a caller need not even read it.
 func (p *Pool) Full() bool { return p.stats.Load().Posted >= p.limit }
 
-// Backlogged returns the *Refusal that Submit would, if the queue is crowded. A caller can then skip the signature check.
-func (p *Pool) Backlogged(payment *chain.Payment, id chain.Hash) error {
-	if p.stats.Load().Posted < p.limit/2 && !p.Paused() {
-		return nil
+// Screen spares a crowded node the check of a signature, since it is mostly sent what it must refuse or has already.
+// It returns the *Refusal that Submit would, or reports that this very payment has been checked.
+func (p *Pool) Screen(payment *chain.Payment, id chain.Hash) (checked bool, err error) {
+	if p.Stats().Waiting < p.limit/2 && !p.Paused() {
+		return false, nil
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	account, _, _ := p.head.Head(payment.From)
-	if payment.Nonce < account.Nonce || p.holding(payment, id) != nil {
-		return nil
+	if e := p.holding(payment, id); e != nil {
+		return e.Signature == payment.Signature, nil // a payment's ID leaves its signature out
 	}
-	return p.refuse(payment, account.Nonce)
+	account, _, _ := p.head.Head(payment.From)
+	if payment.Nonce < account.Nonce {
+		return false, nil
+	}
+	return false, p.refuse(payment, account.Nonce)
 }
 
 func (p *Pool) refuse(payment *chain.Payment, next uint64) error {

@@ -41,9 +41,37 @@ func TestACrowdedQueueGivesUpOnlyWhatWasPassedAndCannotPay(t *testing.T) {
 			t.Errorf("%x/%d: the reason is %q, want %q", p.From[:8], p.Nonce, got, want)
 		}
 	}
-	r.Prune(7000) // in overload the chain reaches nothing younger
+	r.Prune(60_000) // in overload the chain reaches nothing younger
+	if s := r.Stats(); s.GivenUp != 2 {
+		t.Errorf("it should give up nothing that has not been passed: %+v", s)
+	}
+	r.block(60_000)
 	if s := r.Stats(); s.Waiting != 499 || s.GivenUp != 604-499 {
 		t.Errorf("it should stop once it is not crowded: %+v", s)
+	}
+}
+
+func TestASenderThatMovesKeepsWhatIsBehindItsGapForTwoMinutes(t *testing.T) {
+	r := newRig(t, 1000)
+	r.submit(0, run(1, 100, 500)...)
+	for nonce := range uint64(50) {
+		now := chain.Time(3000 * (nonce + 1))
+		r.block(now, pay(1, nonce))
+		if givenUp := r.Stats().GivenUp > 0; givenUp != (now >= 124_000) {
+			t.Fatalf("after %d ms: %+v", now, r.Stats())
+		}
+	}
+}
+
+func TestACrowdedQueueKnowsOnlyExactCopiesAsChecked(t *testing.T) {
+	r, held := newRig(t, 1000), run(1, 1, 500)
+	r.submit(0, held...)
+	forged := held[0]
+	forged.Signature[0]++
+	for p, want := range map[chain.Payment]bool{held[0]: true, forged: false, rival(held[0]): false, pay(1, 0): false} {
+		if checked, err := r.Screen(&p, p.ID(chain.Hash{})); checked != want || err != nil {
+			t.Errorf("nonce %d: checked is %t, with %v", p.Nonce, checked, err)
+		}
 	}
 }
 
@@ -82,7 +110,8 @@ func TestABlockVisitsOnlySoManySendersAndInTimeAll(t *testing.T) {
 func TestAPausedPoolTakesNothing(t *testing.T) {
 	r := newRig(t, roomy)
 	r.Pause(true)
-	if p := pay(1, 0); r.post(0, p) == nil || r.Backlogged(&p, p.ID(chain.Hash{})) == nil {
+	p := pay(1, 0)
+	if _, err := r.Screen(&p, p.ID(chain.Hash{})); err == nil || r.post(0, p) == nil {
 		t.Error("it took a payment")
 	}
 }

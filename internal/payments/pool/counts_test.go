@@ -2,7 +2,6 @@ package pool
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"harbor.example/kestrel/chain"
@@ -27,7 +26,7 @@ func (r *rig) checkBooks() {
 	}
 	var counted Stats
 	for _, s := range r.all {
-		if len(s.tickets) != len(s.waiting) || !slices.IsSorted(s.tickets) {
+		if len(s.tickets) != len(s.waiting) {
 			r.t.Fatalf("%d payments have the tickets %v", len(s.waiting), s.tickets)
 		}
 		for _, top := range s.waiting {

@@ -10,8 +10,6 @@ import (
 const (
 	// mostSwept bounds the senders and payments that one block visits, however many wait.
 	mostSwept = 1 << 16
-	// stillAfter is how long a nonce stands still before it counts as stuck, even in overload.
-	stillAfter = 2 * Patience
 	// sendersAtOnce are read from the ledger together.
 	sendersAtOnce = 256
 )
@@ -65,20 +63,23 @@ func (p *Pool) payable(s *sender) int {
 	return s.gapless()
 }
 
-// shed drops a sender's expired payments. A crowded queue also gives up those that are not next to pay, if
-// younger ones have passed them or their sender has stood still. It returns how many it looked at.
+// shed drops a sender's expired payments. A crowded queue also gives up those that are not next to pay, if younger ones
+// have passed them. Age alone would free room in a stall, for resends that each cost a check. It returns how many it looked at.
 func (p *Pool) shed(now chain.Time, s *sender) (work int) {
 	manyPosted, manyOwned := p.counts.Posted >= p.limit/2, p.counts.Owned >= p.ownerLimit()/2
 	if len(s.waiting) == 0 || (!manyPosted && !manyOwned && !s.waiting[0].ExpiredAt(now)) {
 		return 0
 	}
 	work = len(s.waiting)
-	ready, still := p.payable(s), now.Sub(s.movedAt) >= stillAfter
-	stuck := func(e *entry) bool { return p.isOverdue(e.arrived, 2) || (still && now.Sub(e.arrived) >= stillAfter) }
+	ready := p.payable(s)
+	// A sender that has moved is closing its gaps. That counts only for a while, or a drip would keep junk here for good.
+	spared := s.movedAt.Add(2 * Patience)
+	stuck := func(e *entry) bool {
+		return p.isOverdue(max(e.arrived, min(spared, e.arrived.Add(2*longestWait))), 1)
+	}
 	for _, e := range s.waiting[ready:] {
-		// Other nodes give up their copies too, and count on the owner's.
-		if manyPosted && e.posted && e.owned && stuck(e) {
-			p.dropPosted(e)
+		if manyPosted && e.owned {
+			p.keepOnlyAsOwner(e, stuck)
 		}
 	}
 	p.dropWhere(now, s, func(i int, e *entry) bool {
@@ -86,4 +87,19 @@ func (p *Pool) shed(now chain.Time, s *sender) (work int) {
 		return e.ExpiredAt(now) || (crowded && i >= ready && stuck(e))
 	})
 	return work
+}
+
+// keepOnlyAsOwner frees the clients' room that a stuck payment and the rivals beneath it take.
+// The payment itself stays: other nodes give up their copies too, and count on the owner's.
+func (p *Pool) keepOnlyAsOwner(e *entry, stuck func(*entry) bool) {
+	if e.posted && stuck(e) {
+		p.dropPosted(e)
+	}
+	for e.beneath != nil && !stuck(e.beneath) {
+		e = e.beneath
+	}
+	for ; e.beneath != nil; e.beneath = e.beneath.beneath {
+		p.counts.GivenUp++
+		p.forget(e.beneath)
+	}
 }

@@ -2,11 +2,15 @@ package pool
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
+
+// never is before any time, with room to add to it.
+const never = math.MinInt64 / 2
 
 // A queue has one payment on its way for each nonce of each sender.
 type queue struct {
@@ -33,7 +37,7 @@ type sender struct {
 	movedAt chain.Time
 	// waiting is by rising nonce.
 	waiting []*entry
-	// tickets are when they came, oldest first. A payment that closes a gap so takes the turn of those that wait for it.
+	// tickets are their places in line.
 	tickets []chain.Time
 	// unsent is the first nonce that is in none of this node's runs, and spent what those before it will cost.
 	unsent, spent uint64
@@ -53,6 +57,8 @@ type entry struct {
 	arrived chain.Time
 	// gone says that it has left the queue. Lists that still point to it skip it.
 	posted, owned, gone bool
+	// accepted says that a client posted it here, even if it takes the clients' room no more.
+	accepted bool
 	handing
 	// run is the number of the run that it is in, and cost its part of the sender's spent.
 	run  uint32
@@ -95,7 +101,7 @@ func (s *sender) gapless() int {
 func (p *Pool) insert(now chain.Time, payment *chain.Payment, id chain.Hash, account chain.Account) *entry {
 	s := p.senders[payment.From]
 	if s == nil {
-		s = &sender{key: payment.From, account: account, unsent: account.Nonce, movedAt: now, index: len(p.all)}
+		s = &sender{key: payment.From, account: account, unsent: account.Nonce, movedAt: never, index: len(p.all)}
 		p.senders[s.key], p.all = s, append(p.all, s)
 	}
 	p.follow(now, s, account)
@@ -103,13 +109,15 @@ func (p *Pool) insert(now chain.Time, payment *chain.Payment, id chain.Hash, acc
 	p.counts.Waiting++
 	at, found := s.search(e.Nonce)
 	if !found {
-		s.waiting, s.tickets = slices.Insert(s.waiting, at, e), append(s.tickets, now)
+		s.waiting, s.tickets = slices.Insert(s.waiting, at, e), slices.Insert(s.tickets, at, now)
+		s.issueTicket(now, at)
 		return e
 	}
 	rival := s.waiting[at]
 	s.waiting[at], e.beneath = e, rival.beneath
 	e.run, e.cost, e.fleeting = rival.run, rival.cost, rival.fleeting
 	rival.cost = 0
+	s.issueTicket(now, at)
 	p.replaced++
 	if rival.posted {
 		e.beneath = &entry{Payment: rival.Payment, id: rival.id, sender: s, arrived: rival.arrived, beneath: rival.beneath}
@@ -201,7 +209,7 @@ func (p *Pool) dropWhere(now chain.Time, s *sender, unwanted func(i int, e *entr
 		for e := s.waiting[i]; !e.gone && unwanted(i, e); e = s.waiting[i] {
 			s.rewind(e.Nonce)
 			s.leaveLine()
-			if e.posted && !e.ExpiredAt(now) {
+			if e.accepted && !e.ExpiredAt(now) {
 				p.counts.GivenUp++
 			}
 			p.forget(e)
@@ -223,7 +231,7 @@ func (p *Pool) dropWhere(now chain.Time, s *sender, unwanted func(i int, e *entr
 }
 
 func (p *Pool) notePosted(e *entry) {
-	e.posted, p.posted[e.id] = true, struct{}{}
+	e.posted, e.accepted, p.posted[e.id] = true, true, struct{}{}
 	p.counts.Posted++
 }
 

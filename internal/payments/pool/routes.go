@@ -9,7 +9,6 @@ import (
 // Owners are those of all senders, as one node sees them at a beat.
 type Owners interface {
 	// Hand gives a payment to the first of its sender's owners, from some rank on, that is able to take it.
-	// Those before that one get it again, since they may have had no room.
 	Hand(payment *chain.Payment, from int) (to Owner, ok bool)
 	// Share returns an owner's part of a batch, and whether it is able to take payments.
 	Share(owner chain.Key) (payments int, able bool)

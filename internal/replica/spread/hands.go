@@ -37,18 +37,19 @@ func (h *hands) Hand(payment *chain.Payment, from int) (to pool.Owner, ok bool) 
 	if rank >= len(ranked) {
 		return to, false
 	}
-	for _, i := range ranked[:rank+1] {
-		if h.able[i] && h.owners.members[i].Key != h.self {
-			h.handed[i] = payment.Append(h.handed[i])
-		}
+	i := ranked[rank]
+	key := h.owners.members[i].Key
+	if key != h.self {
+		h.handed[i] = payment.Append(h.handed[i])
 	}
-	key := h.owners.members[ranked[rank]].Key
 	return pool.Owner{Key: key, Rank: rank, IsSelf: key == h.self}, true
 }
 
 func (h *hands) Share(owner chain.Key) (payments int, able bool) {
 	i, member := h.owners.indexes[owner]
-	return int(h.owners.shares[owner] * h.batch), member && h.able[i]
+	// A cheap seat's own part may be nothing, and it could then keep a sender by dripping.
+	share := max(h.owners.shares[owner], 1/float64(len(h.owners.members)))
+	return int(share * h.batch), member && h.able[i]
 }
 
 func (h *hands) messages() (sends []Send) {

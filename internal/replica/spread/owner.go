@@ -34,7 +34,8 @@ type Owner struct {
 	// number and last are those of its newest run.
 	number uint32
 	last   *run
-	next   chain.Time
+	// beatAt is when its last beat was, and next when another is due.
+	beatAt, next chain.Time
 	// relayed says that its newest run went through relays.
 	beating, checking, relayed bool
 	// reaches says that it was linked to a quorum when it last counted.
@@ -71,7 +72,7 @@ func (o *Owner) reachesQuorum(set *chain.Set) bool {
 func (o *Owner) OnHanded(from chain.Key, payments []byte) error { return o.handed.add(from, payments) }
 
 // NextCheck returns a job that checks hand-overs which are too many to leave to the next beat, or nil.
-// They are worth their own packets too, so a beat follows at once.
+// They are worth their own packets too, so a beat follows. Any guest can make a pile of junk or copies, so those are paced.
 func (o *Owner) NextCheck() Job {
 	if o.checking || o.handed.waiting < o.checkAtMost()/2 {
 		return nil
@@ -81,26 +82,31 @@ func (o *Owner) NextCheck() Job {
 	return func() func() {
 		done := own()
 		return func() {
-			o.checking, o.next = false, o.Clock.Now()
-			done()
+			o.checking, o.next = false, min(o.next, o.beatAt.Add(freeBeatGap))
+			if done() >= o.checkAtMost()/4 {
+				o.next = o.Clock.Now()
+			}
 		}
 	}
 }
 
 // ownHanded returns a job that checks some hand-overs and gives them to the pool. It takes only this node's
 // own senders', or one payment that was handed to every validator would be spread by them all.
-func (o *Owner) ownHanded() Job {
+func (o *Owner) ownHanded() func() (done func() (taken int)) {
 	parcels, owners, now := o.handed.take(o.checkAtMost()), o.runs.owners.present(), o.Clock.Now()
-	return func() func() {
+	return func() func() int {
 		lots, done := o.handed.check(parcels, func(lot ledger.Lot) ledger.Lot {
 			return o.Pool.Wanted(now, lot.Only(func(i int) bool { return owners.includes(&lot.Payments[i].From, o.Self) }))
 		})
+		taken := 0
 		for _, lot := range lots {
 			o.Pool.Own(now, lot)
+			taken += lot.Len()
 		}
-		return func() {
+		return func() int {
 			o.handed.release(parcels)
 			done()
+			return taken
 		}
 	}
 }
@@ -116,6 +122,7 @@ func (o *Owner) NextBeat(planner func() Planner) SendJob {
 	}
 	now, busy, spreads, ended := o.Clock.Now(), o.runs.traffic.busy, o.Spreads(), o.runs.ended
 	o.beating, o.next, o.runs.ended = true, nextBeat(now, o.Genesis.BlockInterval, early), nil
+	o.beatAt = now
 	own, hands := o.ownHanded(), o.newHands(spreads)
 	cut := func() func() Outgoing { return func() Outgoing { return Outgoing{} } }
 	if spreads {
