@@ -50,6 +50,10 @@ The fuzzer's first failure was its own: it replayed the anchor's entries from la
 
 **Two were slow to leave an overload (127000021 and 54).** They fail at `0a98316` even with that crowd. Both pass, with the old crowd, once a queue gives up only what the chain has passed. That change also reshuffles them, so it is no proof of their cause.
 
+**One still fails (127000025 at `2b20f4c`, the only one of the same 60).** After a burst and the loss of a validator, 30,000 of 77,000 unpaid payments were at no node. The crowd sends at most 500 again each second, so for 115 s over half of the senders had a next payment that only the client held, and batches were a third full. Then they filled, but 21,000 were left at the check's 3 minutes, which no promise gives. That points at the crowd's allowance, though it is not known how many of the 30,000 the nodes had given up. The limit and the workload are unchanged.
+
+At `2b20f4c`, 3,000 random seeds from 133000000 and 1,500 coalition seeds from 132000000 passed.
+
 ## Not fixed
 
 A Byzantine proposer that sends a proposal and no batch costs 2.5 s, stretched to 3.75 s in round 1 and 5 s in round 3. Three in a row can pass 10 s. The fork block needs no proposer, so the first commit after a reset is safe from this, but any other block can be hit, the first after a heal too. With a third of the stake stalling, three in a row come once in 27 heights.
