@@ -47,6 +47,14 @@ func TestDoctoredQueuesFail(t *testing.T) {
 		}},
 
 		{"given up with room to spare", Receipts, "no queue was half full", func(r *record.Record) { plainPending(r).Reason = spec.GivenUp }},
+		{"given up at once", Receipts, "under 4 s", func(r *record.Record) {
+			end := surge(r).To
+			for i, x := range r.Receipts {
+				if x.Status == spec.Pending && x.Answered > end-2*record.Second && x.Answered < end {
+					r.Receipts[i].Reason = spec.GivenUp
+				}
+			}
+		}},
 		{"an overdraft that is none", Receipts, "always covered", func(r *record.Record) { plainPending(r).Reason = spec.Overdraft }},
 		{"a new account that is old", Receipts, "from the start", func(r *record.Record) { plainPending(r).Reason = spec.NewAccount }},
 		{"an unknown reason", Receipts, "no reason", func(r *record.Record) { plainPending(r).Reason = spec.Expired }},

@@ -7,8 +7,12 @@ import (
 	"harbor.example/audit/spec"
 )
 
-// patience is how long a steady cluster with room in its batches may leave a payment that is next in line.
-const patience = 15 * record.Second
+const (
+	// patience is how long a steady cluster with room in its batches may leave a payment that is next in line.
+	patience = 15 * record.Second
+	// overtaken is how much younger the payments must be that commit before a node gives one up.
+	overtaken = 4 * record.Second
+)
 
 // falseReason says what is wrong with why a payment is said to be pending, if anything.
 func (a *audit) falseReason(r record.Receipt, p spec.Payment) string {
@@ -18,8 +22,12 @@ func (a *audit) falseReason(r record.Receipt, p spec.Payment) string {
 	a.count("pending receipts with the reason " + r.Reason)
 	switch r.Reason {
 	case spec.GivenUp:
-		if a.rivals[slot{p.From, p.Nonce}] == 1 && !a.crowded(a.firstPost[r.ID], r.Answered) && !p.ExpiredAt(uint64(r.Answered+clockSkew)) {
+		switch {
+		case a.rivals[slot{p.From, p.Nonce}] != 1 || p.ExpiredAt(uint64(r.Answered+clockSkew)):
+		case !a.crowded(a.firstPost[r.ID], r.Answered):
 			return "it had no rival, and no queue was half full"
+		case r.Answered < a.firstPost[r.ID]+overtaken:
+			return "it had no rival, and had waited under 4 s"
 		}
 	case spec.Overdraft:
 		if !a.mayOverdraw(p) {

@@ -13,6 +13,13 @@ func TestWantCommitsIsTheDocumentedMessage(t *testing.T) {
 	}
 }
 
+func TestAReportThatInsistsYieldsItsCertificate(t *testing.T) {
+	m, err := parse([]byte("\xa1\x66report\xa2\x67insists\xf5\x67orphans\x81\xa2\x65round\x03\x67signers\x81\x00"))
+	if err != nil || len(m.Certificates) != 1 || m.Certificates[0].Round != 3 {
+		t.Errorf("got %+v, %v", m.Certificates, err)
+	}
+}
+
 func FuzzParse(f *testing.F) {
 	f.Add(wantCommits(1))
 	f.Add([]byte("\xa1\x65votes\x81\xa2\x64fork\x07\x65value\x41\x00"))
