@@ -17,6 +17,7 @@ func (c *clerk) enter(cmd command) (excused bool) {
 		c.payOne(cmd)
 		return false
 	}
+	tookBack := false
 	for range mostAnswers {
 		payroll := cmd.Payroll
 		p, err := c.process(nil).Preview(c.soon(), payroll)
@@ -32,6 +33,8 @@ func (c *clerk) enter(cmd command) (excused bool) {
 		switch {
 		case len(p.Duplicates) > 0 && cmd.duplicates == "":
 			cmd.duplicates = map[bool]Choice{true: PayAnyway, false: Skip}[rowsOf(cmd.Orders, twins) > 0]
+		case p.Err() == nil && cmd.month < c.month() && c.namesOtherMonth(&cmd, p) && !tookBack:
+			cmd.IfRepeated, cmd.RepeatedSince, tookBack = "", "", true // It was said before those orders were made.
 		case p.Err() == nil && cmd.RepeatedSince != "" && c.namesOtherMonth(&cmd, p):
 			return true
 		case p.Err() == nil:
@@ -88,6 +91,12 @@ func (c *clerk) answer(cmd *command, p *Preview) bool {
 			return false
 		}
 		cmd.IfRepeated = map[bool]Choice{true: Skip, false: PayAnyway}[same]
+	case errors.Is(err, ErrSinceUnclear):
+		given := cmd.RepeatedSince
+		cmd.RepeatedSince = orderInText.FindStringSubmatch(err.Error())[1]
+		if i := slices.Index(c.months(p), cmd.month); i >= 0 && p.RepeatedUnder[i] != given {
+			cmd.RepeatedSince = p.RepeatedUnder[i]
+		}
 	case errors.Is(err, ErrSkipUnclear):
 		cmd.RepeatedSince = cmd.Name
 		if i := slices.Index(c.months(p), cmd.month); i >= 0 {
@@ -97,7 +106,7 @@ func (c *clerk) answer(cmd *command, p *Preview) bool {
 		cmd.RepeatedSince = ""
 	case errors.Is(err, ErrSkipCrossed):
 		if !slices.ContainsFunc(cmd.Orders, func(o Order) bool { return o.Amount == twins && o.Reference == 0 }) {
-			return false // The other advice needs a clerk who knows which row is unpaid.
+			return false // The other advice needs a clerk who knows which row is unpaid: see TestACrossedRowIsPaidFromAFileOfItsOwn.
 		}
 		cmd.Orders = slices.DeleteFunc(slices.Clone(cmd.Orders), func(o Order) bool { return o.Amount == twins })
 		cmd.Orders = append(cmd.Orders, Order{To: payee, Amount: twins, Reference: 41}, Order{To: payee, Amount: twins, Reference: 42})
@@ -137,9 +146,6 @@ func (c *clerk) answerHeld(cmd *command, p *Preview) {
 func (c *clerk) remember(cmd command, begun bool) {
 	if !begun {
 		cmd = command{Payroll: Payroll{Name: cmd.Name, Source: cmd.Source, Orders: cmd.Orders}, month: cmd.month, single: cmd.single}
-	}
-	if cmd.month < c.month() {
-		cmd.forgetSkip()
 	}
 	c.typed = append(slices.DeleteFunc(c.typed, func(old *command) bool { return old.Name == cmd.Name }), &cmd)
 	c.archive = c.calm
@@ -247,4 +253,7 @@ func (c *clerk) payOne(cmd command) {
 	}
 }
 
-var dateInText = regexp.MustCompile(`\d{4}-\d\d-\d\d`)
+var (
+	dateInText  = regexp.MustCompile(`\d{4}-\d\d-\d\d`)
+	orderInText = regexp.MustCompile(`with the order "(.*)"`)
+)

@@ -218,14 +218,6 @@ func (c *clerk) nextMonth() {
 	c.began = append(c.began, chain.TimeOf(c.now()))
 	c.signedLate = false
 	c.Log("begins month", c.month())
-	c.forgetAnswers((*command).forgetSkip)
-}
-
-// forgetSkip is for a past month's command, whose Skip would also cover the orders of this one.
-func (cmd *command) forgetSkip() {
-	if cmd.IfRepeated == Skip {
-		cmd.IfRepeated, cmd.RepeatedSince = "", ""
-	}
 }
 
 // changesBook waits first, since no book can see a payment that is in no block.

@@ -52,8 +52,8 @@ type task struct {
 	order Order
 	entry *Entry
 	row   int
-	// matchesExactly says that a stranger has the very terms of the row.
-	matchesExactly bool
+	// match is the stranger that a payroll's plan has skipped the row for, or nil.
+	match *stranger
 	// signatures counts the payments that this call has signed for it, and told is the last of which sending knows.
 	signatures int
 	told       *chain.Payment
@@ -83,7 +83,7 @@ func (e *errand) run(ctx context.Context, tasks []*task) error {
 		if t.entry.State.live() {
 			return t.entry.Payment.Nonce
 		}
-		if t.matchesExactly { // before a row that is only alike takes its payment
+		if t.match != nil { // before a like row takes its payment
 			return ^uint64(0) - 1
 		}
 		return ^uint64(0)

@@ -81,6 +81,14 @@ func (r *holdRule) findLatest(t terms) *stranger {
 	return cmp.Or(exact, loose)
 }
 
+// take reports whether a stranger was still free for an order.
+func (r *holdRule) take(s *stranger) bool {
+	equal := func(other stranger) bool { return same(&other.Payment, &s.Payment) }
+	free := !r.taken[s.Payment] && slices.ContainsFunc(r.strangers[termsOf(&s.Payment)], equal)
+	r.taken[s.Payment] = true
+	return free
+}
+
 // judge returns the move for an unsigned order, and the stranger that calls for it, if one does.
 func (r *holdRule) judge(t terms, ifHeld Choice) (move, *stranger) {
 	match := r.findLatest(t)

@@ -67,6 +67,7 @@ func (p *Preview) matchOthers(recent []*Entry, v *view) debts {
 		return d
 	}
 	p.name(alike)
+	p.findFalseStart(recent, alike)
 	first := alike[0]
 	later := slices.IndexFunc(recent, func(e *Entry) bool { return e.Number > first.Number && e.Payroll != "" && e.Payroll != first.Payroll })
 	switch {
@@ -84,6 +85,21 @@ func (p *Preview) matchOthers(recent []*Entry, v *view) debts {
 		}
 	}
 	return d
+}
+
+// findFalseStart notes if RepeatedSince names two times. A name whose orders were all given up is free to be used
+// again, and the matches between its two uses may be last month's or this month's.
+func (p *Preview) findFalseStart(recent, alike []*Entry) {
+	since := p.payroll.RepeatedSince
+	var start *Entry
+	for _, e := range recent {
+		if since != "" && e.Payroll == since && (start == nil || start.givenUp()) {
+			start = e
+		}
+	}
+	if start != nil && slices.ContainsFunc(alike, func(e *Entry) bool { return e.Number < start.Number && !e.In(since) }) {
+		p.secondStart = start.Key
+	}
 }
 
 // name notes where the orders are that the repeated rows may be.
@@ -118,21 +134,24 @@ func (p *Preview) repeat(row int, e *Entry) {
 
 // matchStrangers applies the hold rule to the rows.
 func (p *Preview) matchStrangers(rule holdRule, v *view, now chain.Time) {
-	p.Unseen, p.heldExactly = rule.unseen, map[int]bool{}
+	p.Unseen, p.heldFor = rule.unseen, map[int]*stranger{}
 	date := func(s *stranger) {
 		p.HeldFrom, p.HeldUntil = min(cmp.Or(p.HeldFrom, s.Time), s.Time), max(p.HeldUntil, s.Time)
 	}
-	for pass, find := range []func(terms) *stranger{rule.findExact, rule.findLoose} {
+	for _, find := range []func(terms) *stranger{rule.findExact, rule.findLoose} {
 		for i, e := range p.entries {
-			if !needsPayment(e) || p.heldExactly[i] {
+			if !needsPayment(e) || p.heldFor[i] != nil {
 				continue
 			}
 			if match := find(p.termsToPay(i)); match != nil {
-				rule.taken[match.Payment], p.heldExactly[i] = true, pass == 0
+				rule.taken[match.Payment], p.heldFor[i] = true, match
 				p.Held = append(p.Held, i)
 				date(match)
 			}
 		}
+	}
+	if rule.earliest {
+		p.leaveLaterMatches(rule)
 	}
 	for i, e := range p.entries {
 		if !mayYetPay(e) {
@@ -156,6 +175,17 @@ func (p *Preview) matchStrangers(rule holdRule, v *view, now chain.Time) {
 	}
 }
 
+// leaveLaterMatches gives a row a payment that is only like it, if its exact match is so much later that it may be
+// the next payroll's. The latest matches go first.
+func (p *Preview) leaveLaterMatches(rule holdRule) {
+	latestFirst := func(a, b int) int { return byNonce(&p.heldFor[b].Payment, &p.heldFor[a].Payment) }
+	for _, i := range slices.SortedFunc(slices.Values(p.Held), latestFirst) {
+		if spare := rule.findLoose(p.termsToPay(i)); spare != nil && p.heldFor[i].Time.Sub(spare.Time) > heldSpan {
+			rule.taken[spare.Payment], p.heldFor[i] = true, spare
+		}
+	}
+}
+
 // findCrossed looks for a row that may be due only because another has taken its match, for want of a reference.
 // Rows with the references 1 and none may be the payments with none and 2, or 1 may be a new debt.
 func (p *Preview) findCrossed(rule holdRule, others debts) {
@@ -168,7 +198,7 @@ func (p *Preview) findCrossed(rule holdRule, others debts) {
 		case t == t.bare():
 			vague[t], skipped[t] = true, skipped[t] || p.skipsHeld(i) || e.Payroll != p.payroll.Name
 		case p.skipsHeld(i):
-			vague[t.bare()] = vague[t.bare()] || !p.heldExactly[i]
+			vague[t.bare()] = vague[t.bare()] || p.heldFor[i] == nil || termsOf(&p.heldFor[i].Payment) != p.termsToPay(i)
 		case e.Payment != nil && e.Payment.Reference == 0:
 			vague[t.bare()] = true
 		}

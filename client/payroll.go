@@ -134,7 +134,10 @@ func (w *Wallet) begin(ctx context.Context, payroll *Payroll) (tasks []*task, er
 			if was := plan.earlier[i]; was != nil && was != entry && was.givenUp() {
 				replaced[payroll.Orders[i].terms()]++
 			}
-			t := &task{order: payroll.Orders[i], entry: entry, row: i, matchesExactly: payroll.IfHeld == Skip && plan.heldExactly[i]}
+			t := &task{order: payroll.Orders[i], entry: entry, row: i}
+			if payroll.IfHeld == Skip {
+				t.match = plan.heldFor[i]
+			}
 			t.order.IfHeld = payroll.IfHeld
 			if entry == nil {
 				t.entry = b.record(newKey(), &t.order, payroll.Name)

@@ -21,6 +21,8 @@ var (
 	// Payroll.RepeatedSince settles the first, and Payroll.HeldSince the second.
 	ErrSkipUnclear = errors.New("some of the orders to skip may be other debts")
 	ErrHeldUnclear = fmt.Errorf("%w, and it is unclear which payments were this payroll's", ErrHeld)
+	// ErrSinceUnclear means that RepeatedSince names a payroll which was given up, and begun again after some matches.
+	ErrSinceUnclear = fmt.Errorf("%w, since one name was used twice", ErrSkipUnclear)
 	// ErrHeldPruned is settled by an archive. HeldSince settles it too, but a row that was paid before that time pays again.
 	ErrHeldPruned = fmt.Errorf("%w, since older ones are pruned", ErrHeldUnclear)
 	// ErrOvertaken means that PayAnyway may have been said before the equal orders existed. Skip those rows, or move them to a new payroll.
@@ -69,8 +71,8 @@ type Preview struct {
 	withdrawn []string
 	// earlier has each row's order in an earlier run, or nil.
 	earlier []*Entry
-	// heldExactly has the held rows whose match has their very terms.
-	heldExactly map[int]bool
+	// heldFor has the match of each held row that needs a payment.
+	heldFor map[int]*stranger
 	// sentToSkip counts the rows to skip that an earlier run has sent, and overtaken the rows whose match is newer than they are.
 	sentToSkip, overtaken int
 	// unpaidToSkip is an unsigned order that a row to skip repeats.
@@ -83,6 +85,8 @@ type Preview struct {
 	repeatedUnclear, heldUnclear string
 	// unknownSince says that the book lacks RepeatedSince.
 	unknownSince bool
+	// secondStart is the key of the order with which the payroll RepeatedSince began again, if matches came before that.
+	secondStart string
 	// owed is what the open orders will take from the balance.
 	owed *big.Int
 }
@@ -117,6 +121,9 @@ func (p *Preview) Err() error {
 		return fmt.Errorf("%d of its %d %w, %s", len(p.Repeated), rows, ErrPayrollRepeated, p.Elsewhere())
 	case p.repeatedUnclear != "" && payroll.IfRepeated == Skip && payroll.RepeatedSince == "":
 		return fmt.Errorf("%w: they match %s, and %s", ErrSkipUnclear, p.Elsewhere(), p.repeatedUnclear)
+	case p.secondStart != "" && payroll.IfRepeated == Skip:
+		return fmt.Errorf("%w: they match %s, and %q was given up before those and begun again with the order %q",
+			ErrSinceUnclear, p.Elsewhere(), payroll.RepeatedSince, p.secondStart)
 	case p.sentToSkip > 0:
 		return fmt.Errorf("%w: %d of %q", ErrSkipSent, p.sentToSkip, payroll.Name)
 	case p.unpaidToSkip != nil:

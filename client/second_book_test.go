@@ -48,3 +48,34 @@ func TestARowThatAnotherBookHasPaidIsNotPaidAgain(t *testing.T) {
 		s.hasPaid(1, 2)
 	})
 }
+
+func TestARowTakesItsOwnMonthsPaymentThoughALaterOneIsExact(t *testing.T) {
+	for name, c := range map[string]struct{ hand, row uint64 }{"the row has a reference": {0, 7}, "the payment has one": {7, 0}} {
+		tell(t, name, func(s story) {
+			january, february := referenced("january", c.row), referenced("february", c.row).ifRepeated(PayAnyway)
+			january.IfHeld, january.HeldSince = Skip, chain.TimeOf(s.now())
+			must.Get(s.wallet().Pay(s.soon(), Order{To: payee, Amount: 1, Reference: c.hand}, Final))
+			s.with(func() { s.ahead += 30 * heldSpan })
+			february.IfHeld, february.HeldSince = Skip, chain.TimeOf(s.now())
+			s.runs(february, nil)
+			s.losesBook()
+			s.runs(january, nil)
+			s.runs(february, nil)
+			s.hasPaid(1, 1)
+		})
+	}
+	tell(t, "beside an equal debt whose own payment came days later", func(s story) {
+		january, february := referenced("january", 41, 42), referenced("february", 41, 42).ifRepeated(PayAnyway)
+		january.IfHeld, january.HeldSince = Skip, chain.TimeOf(s.now())
+		s.pays(s.wallet(), "42 by hand", 1)
+		s.with(func() { s.ahead += 3 * heldSpan })
+		s.runs(referenced("the rest", 41).ifRepeated(PayAnyway), nil)
+		s.with(func() { s.ahead += 30 * heldSpan })
+		february.IfHeld, february.HeldSince = Skip, chain.TimeOf(s.now())
+		s.runs(february, nil)
+		s.losesBook()
+		s.runs(january, nil)
+		s.runs(february, nil)
+		s.hasPaid(1, 1, 1, 1)
+	})
+}

@@ -35,7 +35,9 @@ func (e *errand) sign(ctx context.Context, then move) error {
 				continue
 			}
 			decision, match := moveSign, (*stranger)(nil)
-			if e.compares {
+			if t.match != nil && rule.take(t.match) {
+				decision, match = moveAdopt, t.match
+			} else if e.compares {
 				decision, match = rule.judge(t.entry.debt(), t.order.IfHeld)
 			}
 			switch decision {

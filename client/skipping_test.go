@@ -106,3 +106,90 @@ func TestARowWithNoReferenceMayBeADuplicate(t *testing.T) {
 		})
 	}
 }
+
+func TestANameFromAFalseStartDoesNotReachBackToLastMonth(t *testing.T) {
+	tell(t, "the wrong file was cancelled under it", func(s story) {
+		s.loses(payrollOf("payroll", 9))
+		must.Get(s.wallet().Cancel(s.soon(), must.Get(s.wallet().Pending(s.soon()))[0].Key))
+		s.runs(payrollOf("january", 1, 2), nil)
+		s.runs(payrollOf("payroll", 1).ifRepeated(PayAnyway), nil)
+		mended := payrollOf("mended", 1, 2).ifRepeated(Skip)
+		s.runs(mended, ErrSkipUnclear)
+		mended.RepeatedSince = "payroll"
+		s.runs(mended, ErrSinceUnclear)
+		mended.RepeatedSince = orderInText.FindStringSubmatch(must.Get(s.wallet().Preview(s.soon(), mended)).Err().Error())[1]
+		s.runs(mended, nil)
+		s.hasPaid(1, 1, 2, 2)
+	})
+	tell(t, "but what came between may be this month's", func(s story) {
+		s.loses(payrollOf("payroll", 9))
+		must.Get(s.wallet().Cancel(s.soon(), must.Get(s.wallet().Pending(s.soon()))[0].Key))
+		s.runs(payrollOf("urgent", 2), nil)
+		s.runs(payrollOf("payroll", 1), nil)
+		mended := payrollOf("mended", 1, 2).ifRepeated(Skip)
+		mended.RepeatedSince = "payroll"
+		s.runs(mended, ErrSinceUnclear)
+		mended.RepeatedSince = "urgent"
+		s.runs(mended, nil)
+		s.hasPaid(1, 2)
+	})
+}
+
+// The clerk's model gives these rows their references. If they have them, it can't know which is unpaid.
+func TestACrossedRowIsPaidFromAFileOfItsOwn(t *testing.T) {
+	tell(t, "an intact book", func(s story) {
+		s.runs(referenced("first", 0, 43), nil) // 41, and another debt
+		second := referenced("second", 41, 42).ifRepeated(Skip)
+		s.runs(second, ErrSkipCrossed)
+		s.runs(referenced("second", 41).ifRepeated(Skip), nil)
+		s.runs(referenced("unpaid", 42), nil)
+		second.Name, second.RepeatedSince = "check", "first"
+		s.runs(second, nil)
+		s.hasPaid(1, 1, 1)
+	})
+	tell(t, "an intact book, and the unpaid row goes first", func(s story) {
+		s.runs(referenced("first", 0, 42), nil) // 43 and 42
+		s.runs(referenced("second", 41, 0).ifRepeated(Skip), ErrSkipCrossed)
+		s.runs(referenced("unpaid", 41), ErrPayrollRepeated)
+		s.runs(referenced("unpaid", 41).ifRepeated(PayAnyway), nil)
+		rest := referenced("second", 0).ifRepeated(Skip)
+		s.runs(rest, ErrSkipUnclear)
+		rest.RepeatedSince = "first"
+		s.runs(rest, nil)
+		s.hasPaid(1, 1, 1)
+	})
+	tell(t, "a lost book", func(s story) {
+		s.runs(referenced("first", 0, 43), nil)
+		s.losesBook()
+		second := referenced("second", 41, 42)
+		second.IfHeld = Skip
+		s.runs(second, ErrSkipCrossed)
+		second.Orders = second.Orders[:1]
+		s.runs(second, nil)
+		s.runs(referenced("unpaid", 42), nil)
+		s.hasPaid(1, 1, 1)
+	})
+}
+
+// The clerk's model takes back a past month's Skip once the preview shows this.
+func TestAPastMonthsSkipShowsTheLaterPaymentThatItWouldTake(t *testing.T) {
+	tell(t, "and the row is paid from a file of its own", func(s story) {
+		s.pays(s.wallet(), "advance", 1)
+		january := payrollOf("january", 1, 2).ifRepeated(Skip)
+		s.loses(january)
+		s.expires()
+		must.Pass(s, s.wallet().Refresh(s.soon()))
+		s.pays(s.wallet(), "february's", 2)
+		if under := must.Get(s.wallet().Preview(s.soon(), january)).RepeatedUnder; !slices.Equal(under, []string{"february's"}) {
+			s.Errorf("the preview names %q", under)
+		}
+		s.runs(january.ifRepeated(PayAnyway), ErrOvertaken)
+		late := payrollOf("late", 2).ifRepeated(PayAnyway)
+		s.runs(late, ErrUnfinished)
+		for _, row := range must.Get(s.wallet().Rows(s.soon(), "january")) {
+			must.Get(s.wallet().Cancel(s.soon(), row.Key))
+		}
+		s.runs(late, nil)
+		s.hasPaid(1, 2, 2)
+	})
+}

@@ -59,6 +59,11 @@ var (
 			func(c *walletPayCommand, answer client.Choice) { c.Repeated = &answer },
 		},
 		{
+			err: client.ErrSinceUnclear,
+			advice: "Give --repeated-since the first of those that was for these debts. If that is the name which you gave, or none was,\n" +
+				"give that order's ID in its place",
+		},
+		{
 			err: client.ErrSkipUnclear,
 			advice: "Add --repeated-since with the first of those that was for these debts; --dry-run lists them all.\n" +
 				"If none was, give this payroll's own name. " + paidLate,
