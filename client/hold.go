@@ -48,14 +48,20 @@ func (r *holdRule) findLoose(t terms) *stranger {
 		return r.findExact(t.bare())
 	}
 	if _, known := r.loose[t]; !known {
-		var all []stranger
-		for reference := range r.references[t] {
-			all = append(all, r.strangers[terms{t.to, t.amount, reference}]...)
-		}
-		slices.SortFunc(all, func(a, b stranger) int { return byNonce(&a.Payment, &b.Payment) })
-		r.loose[t] = all
+		r.loose[t] = r.alike(t)
 	}
 	return r.next(r.loose, t)
+}
+
+// alike returns every stranger that may be the same debt, oldest first.
+func (b *book) alike(t terms) (all []stranger) {
+	for reference := range b.references[t.bare()] {
+		if t.reference == 0 || reference == 0 || reference == t.reference {
+			all = append(all, b.strangers[terms{t.to, t.amount, reference}]...)
+		}
+	}
+	slices.SortFunc(all, func(a, b stranger) int { return byNonce(&a.Payment, &b.Payment) })
+	return all
 }
 
 func (r *holdRule) next(lists map[terms][]stranger, t terms) *stranger {

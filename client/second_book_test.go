@@ -1,6 +1,7 @@
 package client
 
 import (
+	"strings"
 	"testing"
 
 	"harbor.example/kestrel/chain"
@@ -78,4 +79,27 @@ func TestARowTakesItsOwnMonthsPaymentThoughALaterOneIsExact(t *testing.T) {
 		s.runs(february, nil)
 		s.hasPaid(1, 1, 1, 1)
 	})
+}
+
+// Whoever is shown only February's date for January's order takes it for unpaid.
+func TestAHeldOrderIsToldOfOlderPaymentsToo(t *testing.T) {
+	for _, pruned := range []bool{false, true} {
+		tell(t, map[bool]string{false: "that a node shows", true: "that are pruned"}[pruned], func(s story) {
+			older := "1 older payment like it, from " + dated(s.pays(s.wallet(), "january", 1).Receipt.Time)
+			if pruned {
+				older = "older payments that no node shows"
+				s.prune()
+			}
+			s.with(func() { s.ahead += 30 * heldSpan })
+			s.pays(s.wallet(), "february", 1)
+			s.losesBook()
+			if _, err := s.wallet().Pay(s.soon(), Order{Key: "january", To: payee, Amount: 1}, Final); err == nil || !strings.Contains(err.Error(), older) {
+				s.Errorf("got %v, want %q in it", err, older)
+			}
+			for _, key := range []string{"february", "january"} {
+				must.Get(s.open(s.dir, "a", "archive").Pay(s.soon(), Order{Key: key, To: payee, Amount: 1, IfHeld: Skip}, Final))
+			}
+			s.hasPaid(1, 1)
+		})
+	}
 }

@@ -42,7 +42,7 @@ func (e *errand) sign(ctx context.Context, then move) error {
 			}
 			switch decision {
 			case moveHold:
-				t.entry, t.err = b.move(t.entry, moveHold, nil, nil), e.held(match)
+				t.entry, t.err = b.move(t.entry, moveHold, nil, nil), e.held(&rule, t.entry.debt(), match)
 			case moveAdopt:
 				t.entry, t.signatures = b.move(t.entry, moveAdopt, &match.Payment, nil), 0
 			default:
@@ -71,12 +71,21 @@ func (t *task) reread(b *book) bool {
 	return now.State.unsigned() && (now.Payment == nil || same(now.Payment, before.Payment))
 }
 
-func (e *errand) held(match *stranger) error {
+// held also names what is older than the match, whose date alone would make an older order seem unpaid.
+func (e *errand) held(rule *holdRule, t terms, match *stranger) error {
 	if match == nil {
 		return fmt.Errorf("%w: the book lacks the payment with nonce %d, and no node shows it; an archive would", ErrHeld, e.view.unseen-1)
 	}
-	return fmt.Errorf("%w: the book lacks payment %s of %s, which has the same payee and amount, and the reference %d",
+	err := fmt.Errorf("%w: the book lacks payment %s of %s, which has the same payee and amount, and the reference %d",
 		ErrHeld, match.Payment.ID(e.client.ChainID()), dated(match.Time), match.Payment.Reference)
+	if older := rule.alike(t); len(older) > 1 {
+		noun := map[bool]string{true: "payment", false: "payments"}[len(older) == 2]
+		err = fmt.Errorf("%w; it also lacks %d older %s like it, from %s on, and a skip takes the newest", err, len(older)-1, noun, dated(older[0].Time))
+	}
+	if rule.unseen {
+		err = fmt.Errorf("%w; it also lacks older payments that no node shows, and an archive would", err)
+	}
+	return err
 }
 
 func (w *Wallet) payment(o *Order, nonce uint64, now time.Time) *chain.Payment {

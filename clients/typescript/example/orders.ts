@@ -33,7 +33,7 @@ function viewOf({ state, match, outcome }: Entry, working: boolean): View {
     const reference = match.reference ? `reference ${match.reference}` : "no reference";
     return [
       "Held",
-      `This amount was sent to this payee with ${reference} in the hour before ${made}, from another device or before this browser lost its data.`,
+      `This amount was sent to this payee with ${reference} in the hour before ${made}, from another device or before this browser lost its data. There may be older payments like it.`,
       "That was this order",
       "Pay anyway",
       "Cancel",

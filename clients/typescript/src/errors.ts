@@ -47,10 +47,14 @@ export class Held extends Error {
     readonly match: Payment | undefined,
     /** How many of the account's payments the book doesn't know, and could not compare. */
     readonly unseen: bigint,
+    /** The other such payments, oldest first. A skip takes the newest, so ask for newer orders first. */
+    readonly older: Payment[] = [],
   ) {
+    const others = older[0] ? `, and ${older.length} older, from nonce ${older[0].nonce} on` : "";
+    const hidden = unseen ? `, and ${unseen} more can't be compared` : "";
     super(
       match
-        ? `the chain has a like payment (nonce ${match.nonce}) that this book doesn't know; give ifHeld "skip" if it was this order, or "pay" if not`
+        ? `the chain has a like payment (nonce ${match.nonce}) that this book doesn't know${others}${hidden}; give ifHeld "skip" if one was this order, or "pay" if none was`
         : `${unseen} of this account's payments can't be compared, and one may have been this order; name an archive, or give ifHeld "pay" if none was`,
     );
   }

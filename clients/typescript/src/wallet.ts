@@ -6,7 +6,18 @@ import { Cancelled, ensure, Held, KeyReused, Unsettled } from "./errors.js";
 import { Following, type Watch } from "./following.js";
 import { within } from "./http.js";
 import { newSeed, type Signer, signed } from "./key.js";
-import { automatic, checkKey, type Entry, isClosed, isLive, move, needsPayment, samePayment, sameTerms } from "./orders.js";
+import {
+  alike,
+  automatic,
+  checkKey,
+  type Entry,
+  isClosed,
+  isLive,
+  move,
+  needsPayment,
+  samePayment,
+  sameTerms,
+} from "./orders.js";
 import type { Proven } from "./proof.js";
 import { checkFirmness, type Firmness } from "./receipts.js";
 import { Record } from "./record.js";
@@ -184,7 +195,12 @@ export class Wallet {
         throw saved && send ? new Unsettled(saved, error, key) : error;
       }
     }
-    if (entry.state === "held") throw new Held(key, entry.match, (await this.#record.read(signal)).unseen);
+    if (entry.state === "held") {
+      const { match } = entry;
+      const { unseen, strangers } = await this.#record.read(signal);
+      const older = strangers.filter((stranger) => alike(stranger, request) && !samePayment(match, stranger));
+      throw new Held(key, match, unseen, structuredClone(older));
+    }
     if (entry.state === "cancelled" || (entry.state === "cancelling" && !send)) throw new Cancelled(key);
     ensure(entry.payment, "the book has been put back to an older copy during the call");
     return entry.payment;

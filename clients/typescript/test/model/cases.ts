@@ -213,6 +213,17 @@ export const cases: Record<string, (s: Scene) => Promise<void>> = {
     await fails(s.wallet.pay(order(1), "final"), /^Held.*nonce 0/);
   },
 
+  async "a held order is told of older payments too"(s) {
+    const rent = (key: string) => order(1, { key });
+    const lost = s.open();
+    for (const key of ["january", "february"]) await lost.pay(rent(key), "final");
+    await fails(s.wallet.pay(rent("january"), "final"), /^Held.*nonce 1.*1 older.*nonce 0/);
+    await s.time.pass(3000);
+    s.cluster.prune();
+    await lost.pay(rent("march"), "final");
+    await fails(s.open().pay(rent("january"), "final"), /^Held.*nonce 2.*2 more can't be compared/);
+  },
+
   async "a nonce that a reset has freed is compared again"(s) {
     s.cluster.anchorHeld = true;
     await s.open().pay(order(1), "committed");
