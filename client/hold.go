@@ -34,6 +34,16 @@ func (b *book) holdRule(v *view, since chain.Time, ifHeld Choice) holdRule {
 	return r
 }
 
+// lacksPaymentAfter reports whether a later nonce was used by a stranger, or by a payment that no node shows.
+func (b *book) lacksPaymentAfter(nonce uint64, v *view) bool {
+	for _, equals := range b.strangers {
+		if equals[len(equals)-1].Payment.Nonce > nonce {
+			return true
+		}
+	}
+	return v.unseen > max(b.Compared, nonce+1)
+}
+
 // findExact returns a stranger on these terms that no order has taken, or nil. It is the newest, or else the earliest.
 func (r *holdRule) findExact(t terms) *stranger {
 	if _, known := r.exact[t]; !known {

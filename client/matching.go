@@ -44,7 +44,8 @@ func (p *Preview) comparedUpTo(row int) uint64 {
 
 // matchOthers looks for each unpaid row among the other orders. A row of an earlier run may have been paid by hand since.
 // It returns them, with the matches taken.
-func (p *Preview) matchOthers(recent []*Entry, v *view) debts {
+func (p *Preview) matchOthers(b *book, v *view, now chain.Time) debts {
+	recent := p.recent(b.entries(func(*Entry) bool { return true }))
 	others := slices.DeleteFunc(slices.Clone(recent), func(e *Entry) bool { return e.In(p.payroll.Name) || e.givenUp() })
 	d, pairs := newDebts(others), make([]*Entry, len(p.entries))
 	for _, find := range []func(terms, uint64) *Entry{d.exact, d.loose} {
@@ -77,6 +78,10 @@ func (p *Preview) matchOthers(recent []*Entry, v *view) debts {
 		p.repeatedUnclear = fmt.Sprintf("%q was run since", recent[later].Payroll)
 	case p.Reused:
 		p.repeatedUnclear = "the skip may be meant only for this payroll's paid rows"
+	case first.dayOld(now):
+		p.repeatedUnclear = "some are over a day old"
+	case first.Payment != nil && b.lacksPaymentAfter(first.Payment.Nonce, v):
+		p.repeatedUnclear = "another book has paid since"
 	}
 	for _, e := range others {
 		// One whose nonce is used is no longer the wallet's to finish or cancel.

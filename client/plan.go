@@ -27,23 +27,26 @@ func (w *Wallet) plan(b *book, payroll *Payroll, v *view) *Preview {
 	}
 	if payroll.Source != "" && slices.ContainsFunc(own, asPaid) {
 		source, known := b.sources[payroll.Name] // a released record that was cut short has none, and lacks rows
-		old := slices.ContainsFunc(own, func(e *Entry) bool {
-			if e.paid() {
-				return now.Sub(e.Receipt.Time) > heldSpan
-			}
-			return asPaid(e) && e.Payment.ExpiredAt(now.Add(chain.MaxExpiry-heldSpan))
-		})
+		old := slices.ContainsFunc(own, func(e *Entry) bool { return asPaid(e) && e.dayOld(now) })
 		p.Reused = (source != "" && source != payroll.Source) || (known && len(fresh) > 0) || old
 	}
 	var others debts
 	if slices.ContainsFunc(p.entries, mayYetPay) {
-		others = p.matchOthers(p.recent(b.entries(func(*Entry) bool { return true })), v)
+		others = p.matchOthers(b, v, now)
 	}
 	rule := b.holdRule(v, payroll.HeldSince, payroll.IfHeld)
 	p.matchStrangers(rule, v, now)
 	p.findCrossed(rule, others)
 	p.count(v, w.client.genesis.Fee)
 	return p
+}
+
+// dayOld reports whether the order's payment may be older than heldSpan.
+func (e *Entry) dayOld(now chain.Time) bool {
+	if e.paid() {
+		return now.Sub(e.Receipt.Time) > heldSpan
+	}
+	return e.Payment != nil && e.Payment.ExpiredAt(now.Add(chain.MaxExpiry-heldSpan))
 }
 
 func needsPayment(e *Entry) bool { return e == nil || e.State.unsigned() }

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
@@ -100,6 +102,30 @@ func TestAHeldOrderIsToldOfOlderPaymentsToo(t *testing.T) {
 				must.Get(s.open(s.dir, "a", "archive").Pay(s.soon(), Order{Key: key, To: payee, Amount: 1, IfHeld: Skip}, Final))
 			}
 			s.hasPaid(1, 1)
+		})
+	}
+}
+
+func TestACorrectionFromAnOldBookDoesNotTakeLastMonthsPayments(t *testing.T) {
+	for name, c := range map[string]struct {
+		month time.Duration
+		paid  []uint64
+	}{"february paid a row": {30 * heldSpan, []uint64{1}}, "on the same day": {0, []uint64{1}}, "february paid nobody": {30 * heldSpan, nil}} {
+		tell(t, name, func(s story) {
+			s.runs(payrollOf("january", 1, 2), nil)
+			backup := must.Get(os.ReadFile(s.wallet().path("book")))
+			s.with(func() { s.ahead += c.month })
+			mended := payrollOf("mended", 1, 2).ifRepeated(Skip)
+			mended.IfHeld, mended.HeldSince = Skip, chain.TimeOf(s.now())
+			s.runs(payrollOf("february", c.paid...).ifRepeated(PayAnyway), nil)
+			must.Pass(s, os.WriteFile(s.wallet().path("book"), backup, 0o600))
+			mended.RepeatedSince = "february"
+			s.runs(mended, ErrNoOrder)
+			mended.RepeatedSince = ""
+			s.runs(mended, ErrSkipUnclear)
+			mended.RepeatedSince = mended.Name
+			s.runs(mended, nil)
+			s.hasPaid(1, 1, 2, 2)
 		})
 	}
 }
