@@ -235,7 +235,12 @@ func (c *clerk) changesBook() {
 		must.Pass(c, os.WriteFile(path, c.backup, 0o600))
 	}
 	clear(c.calledOff) // a cancel speaks only for its own book
-	c.forgetAnswers(func(cmd *command) { cmd.IfRepeated, cmd.RepeatedSince, cmd.IfHeld, cmd.HeldSince = "", "", "", 0 })
+	c.forgetAnswers(func(cmd *command) {
+		cmd.IfHeld, cmd.HeldSince = "", 0
+		if cmd.IfRepeated == PayAnyway { // It would also cover orders that only this book has.
+			cmd.IfRepeated, cmd.RepeatedSince = "", ""
+		}
+	})
 }
 
 func (c *clerk) forgetAnswers(forget func(*command)) {
