@@ -203,6 +203,30 @@ An ordinary month needs one `--repeated pay`, or one more answer at a terminal. 
 
 For 51, only the advice is mended. Demanding an unknown payment from before the date would end the risk, but undo 5 on a chain with no archive. The advice for `--held-since` now also counts a payment by hand, and both skips warn of a later month. After 48 and 49, 2,500 seeds of the clerk's model pass.
 
+## An eighth hunt
+
+An eighth reader used a devnet of four validators that pruned early, and an archive. All runs shared its faults: 5 resets, and 18 times that one or two validators or the anchor were killed with SIGKILL. Final balances were the judge. The mends below were added as the payrolls ran. The TypeScript runs had none of them.
+
+| Run | Faults | Orders | Wrong |
+|---|---|---|---|
+| 148 monthly payrolls, with raises, leavers and payments by hand | 167 runs cut short, followed by 63 other books, 30 new names and 20 cancels | 7,076 | 0 |
+| The Go client, from two devices at once, for three minutes | Calls cut short, 18 cancels | 2,531 | 0 |
+| TypeScript under Node, `wallet pay --id` from two devices, and `pay.mjs`, all to the exchange | First tries killed, 30 lost books, 34 kills of the exchange | 618 | 0 |
+| The browser's example, in two tabs | 45 tabs closed or reloaded, 31 lost books, 5 cancels | 79 | 0 |
+
+The hunt was not clean: reading found 53 to 56, and each has a test that failed first. On the devnet, 56 left a payee 200 short before the mend, and exited 0.
+
+| | Kind | Book | Steps | Now |
+|---|---|---|---|---|
+| 53 | Twice | Lost | As 48, but January's row was paid by hand without its reference. It took February's exact payment. | A row takes a like payment that is over a day earlier than its exact one. The run adopts what the plan chose. |
+| 54 | Not at all | Intact | Cancel a wrong file under one name, pay January under another, and use the first again for February. `--repeated-since` with that name reached back to January. | Refused, with the ID at which the name began again. |
+| 55 | Twice | Lost | January's and February's IDs have equal terms. January's was shown only February's date, so the true answer seemed to be `pay`. Both clients. | The refusal names older and pruned payments too. |
+| 56 | Not at all | Old, or a second device | Correct February from a book that ends with January. It had one match and no later payroll, so the skip took January's payments. | It needs `--repeated-since` if the match is a day old, or another book has paid since. |
+
+For 54, starting at the name's second use would need no question. But what came between may be this month's, and would pay twice. For 55, a skip still takes the newest payment, so the advice is to repeat newer orders first. The browser's page only warns that there may be older ones.
+
+The clerk's model again repeats a past month's `skip`, and now also one from another book. It takes the answer back only if the preview names another month. In 1,000 seeds, 275 previews accepted a past month's skip, and one seed fails if the clerk never takes it back: that is the manual's first risk of a payroll. All of 1,500 seeds pass. Without the mend of 56, 1,000 still pass, so only its own test holds it. The clerk still gives up on 44 if every row has its reference, since only a person knows which is unpaid. `TestACrossedRowIsPaidFromAFileOfItsOwn` follows that advice instead.
+
 ## What remains
 
 [The manual](../docs/wallets.md#a-payroll) lists the risks that the clerk avoids. More details:
@@ -211,3 +235,4 @@ For 51, only the advice is mended. Demanding an unknown payment from before the 
 - Unknown payments never age, so after a lost book every equal payroll needs `--held pay` or `--held-since`.
 - A book that is older than an order can't hold it once `--held pay` has waived the pruned payments.
 - In a sheet of small amounts that is numbered from 1, an unquoted `1,200` is read as 1 if its row has no reference, the rows reach 199, no other has 200, and either one has 201 or another pays 2 or less.
+- A payment by hand with no `--id` raises no doubt after 10,000 more orders. A file that `pay.mjs` left behind makes next month's equal command report the old payment. Both are by reading.
