@@ -80,8 +80,12 @@ func (j judge) Welcome(round chain.Round) consensus.Verdict {
 	if !b.Known() {
 		return consensus.Refuse
 	}
+	ahead := b.Header.Time > r.now.Add(reset.MaxClockLead)
+	if block.Carrying {
+		ahead = r.orphans.DatedAhead(block.Tip)
+	}
 	// Times never decrease, so the tip speaks for every batch that the block adds.
-	if tip := r.chain.Batch(r.chain.Head().Tip.ID); b.Header.Time > r.now.Add(reset.MaxClockLead) && (!tip.Known() || b.Header.Time > tip.Header.Time) {
+	if tip := r.chain.Batch(r.chain.Head().Tip.ID); ahead && (!tip.Known() || b.Header.Time > tip.Header.Time) {
 		return consensus.Refuse
 	}
 	return consensus.Accept

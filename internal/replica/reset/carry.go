@@ -10,6 +10,8 @@ import (
 const (
 	// MaxClockLead is how far ahead of a voter's clock a batch may be dated.
 	MaxClockLead = 10 * time.Second
+	// orphanLead is the same for an orphan, which voters with faster clocks may have taken.
+	orphanLead = 2 * MaxClockLead
 	// reportWait outlasts the 4 s by which validators' views of the anchor may differ.
 	reportWait = 4500 * time.Millisecond
 	// fetchWait is how far a download of claimed batches may fall behind before it is given up.
@@ -23,6 +25,8 @@ const (
 	commitGap = 500 * time.Millisecond
 	// spareTurn is how long the download stays with one of the orphans that nothing waits for.
 	spareTurn = 3 * time.Second
+	// headerTurn is the same for one whose headers are unknown, while the route waits for a higher one's.
+	headerTurn = 500 * time.Millisecond
 )
 
 // carry works out which orphans the new fork must take over before any fresh batch.
@@ -38,6 +42,8 @@ type carry struct {
 	counted, countUntil chain.Time
 	// spent is what counts toward carryWait: the time waited, less that which batches have bought back.
 	waited, behind, spent time.Duration
+	// onLoan is behind for the bodies that a loan stands in for. Nothing is given up for it, but they buy it back.
+	onLoan time.Duration
 	// credited is the highest batch that has bought back time.
 	credited uint64
 	givenUp  map[chain.BatchRef]bool
@@ -65,6 +71,9 @@ type route struct {
 	recent int
 	// lacks is a header that must come before a better certificate than target can be placed.
 	lacks chain.BatchRef
+	// below leads on from path to the best of the lower certificates, and unplaced are the tips of those that lack headers
+	// too. They are fetched meanwhile, or hidden blocks could use up every wait before an honest holder was asked.
+	below, unplaced []chain.BatchRef
 	// spare are the orphans that are passed over because they are not here.
 	spare []spare
 }
@@ -152,6 +161,12 @@ func (m *Machine) Goal() chain.BatchRef {
 	if !m.carrying() {
 		return m.in.Head.Tip
 	}
+	if below := c.route.below; len(below) > 0 && !m.cfg.Batches.Holds(below[len(below)-1]) {
+		return below[len(below)-1]
+	}
+	if unplaced := c.route.unplaced; len(unplaced) > 0 {
+		return unplaced[int(c.waited/headerTurn)%len(unplaced)]
+	}
 	if lacked := m.lackedDemands(); len(lacked) > 0 {
 		if len(c.route.spare) == 0 {
 			return lacked[turn%len(lacked)]
@@ -234,20 +249,34 @@ func (m *Machine) advanceCarry() {
 	}
 }
 
-// countTime reads no status, so no peer can hurry it. A node that lacks the tip
-// itself is still catching up, and has not begun to wait for orphans.
+// countTime reads no status, so no peer can hurry it. A node that lacks the tip itself, or has it
+// by a loan that may yet be taken back, is still catching up, and has not begun to wait for orphans.
 func (m *Machine) countTime(now chain.Time) {
 	c := &m.carry
 	passed := max(min(now, c.countUntil).Sub(c.counted), 0)
 	c.counted = c.counted.Add(passed)
 	c.waited += passed
-	if !m.cfg.Batches.Holds(m.in.Head.Tip) || m.in.Borrowing {
+	if !m.cfg.Batches.Holds(m.in.Head.Tip) || m.in.Borrowing || (c.held > 0 && m.lent(m.in.Head.Tip) && m.lent(c.route.path[0])) {
 		return
 	}
 	c.spent += passed
 	if !m.missing().ID.IsZero() {
 		c.behind += passed
+	} else if c.held > 0 && m.borrowed(c.route.path[c.held-1]) {
+		c.onLoan += passed
 	}
+}
+
+// lent reports that a batch which is held has no body here.
+func (m *Machine) lent(ref chain.BatchRef) bool {
+	b, _ := m.cfg.Batches.Find(ref.ID)
+	return b.Borrowed && !b.Stored
+}
+
+// borrowed reports that a batch which is held rests on a loan.
+func (m *Machine) borrowed(ref chain.BatchRef) bool {
+	b, _ := m.cfg.Batches.Find(ref.ID)
+	return b.Borrowed
 }
 
 // closeCarry ends all waits, and fixes the orphans that this node insists on.
@@ -288,17 +317,26 @@ func (m *Machine) refreshRoute() {
 	if c.stale || slices.ContainsFunc(c.route.spare, func(s spare) bool { return m.cfg.Batches.Holds(s.missing) }) {
 		c.stale, c.held, c.route = false, 0, m.findRoute()
 	}
-	for ; c.held < len(c.route.path) && m.cfg.Batches.Holds(c.route.path[c.held]); c.held++ {
-		ref := c.route.path[c.held]
-		if ref.Seq <= c.credited {
-			continue
+	c.held += m.heldOf(c.route.path[c.held:])
+	m.earnTime(c.route.path)
+	m.earnTime(c.route.below)
+}
+
+// earnTime gives time back for the batches of a path that have newly come. One that a loan covers earns it when its body does.
+func (m *Machine) earnTime(path []chain.BatchRef) {
+	c := &m.carry
+	if len(path) > 0 && path[0].Seq <= c.credited {
+		path = path[min(c.credited-path[0].Seq+1, uint64(len(path))):]
+	}
+	for _, ref := range path {
+		b, _ := m.cfg.Batches.Find(ref.ID)
+		if b.Borrowed || !m.cfg.Batches.Holds(ref) {
+			return
 		}
-		if b, _ := m.cfg.Batches.Find(ref.ID); !b.Borrowed { // its body may yet have to come, and earns the time then
-			c.credited = ref.Seq
-			earned := time.Duration(b.Header.Count) * fetchPerPayment
-			bought := c.behind - m.buyBack(c.behind, earned, fetchPerBatch-earned)
-			c.behind, c.spent = c.behind-bought, c.spent-bought
-		}
+		earned := time.Duration(b.Header.Count) * fetchPerPayment
+		left := m.buyBack(c.behind+c.onLoan, earned, fetchPerBatch-earned)
+		c.credited, c.spent = ref.Seq, c.spent-(c.behind+c.onLoan-left)
+		c.behind, c.onLoan = max(left-c.onLoan, 0), min(left, c.onLoan)
 	}
 }
 
@@ -309,7 +347,7 @@ func (m *Machine) legs() (legs []leg) {
 	}
 	oldest := m.Origin().Fork
 	for _, o := range m.orphans {
-		if o.Header.Fork >= oldest && !m.datedAhead(o.Header.Tip) {
+		if o.Header.Fork >= oldest && !m.DatedAhead(o.Header.Tip) {
 			legs = append(legs, leg{o.Certificate, o.Header.Tip})
 		}
 	}
@@ -319,8 +357,8 @@ func (m *Machine) legs() (legs []leg) {
 // findRoute takes the highest certificate that extends the tip, then the highest among its
 // descendants, and so on. Of one that it has given up, it still takes the batches that are here.
 func (m *Machine) findRoute() (r route) {
-	end := m.in.Head.Tip
-	for _, l := range m.legs() {
+	end, legs := m.in.Head.Tip, m.legs()
+	for i, l := range legs {
 		path, missing := m.cfg.Batches.Between(end, l.tip)
 		held := m.heldOf(path)
 		if held < len(path) {
@@ -332,6 +370,7 @@ func (m *Machine) findRoute() (r route) {
 			r.spare, path = append(r.spare, spare{l.cert, missing}), path[:held]
 		case len(path) == 0:
 			r.lacks = missing
+			r.below, r.unplaced = m.lookBelow(end, legs[i+1:])
 			return r
 		}
 		if len(path) == 0 {
@@ -348,10 +387,25 @@ func (m *Machine) findRoute() (r route) {
 	return r
 }
 
-// datedAhead reports that no voter would take a batch yet. Only a hostile old set certifies such a one.
-func (m *Machine) datedAhead(ref chain.BatchRef) bool {
+// lookBelow returns the path to the first of some legs that leads on from a batch, and the tips of those before it that lack a header.
+func (m *Machine) lookBelow(from chain.BatchRef, legs []leg) (path, unplaced []chain.BatchRef) {
+	for _, l := range legs {
+		path, lacks := m.cfg.Batches.Between(from, l.tip)
+		if len(path) > 0 {
+			return path, unplaced
+		}
+		if !lacks.ID.IsZero() {
+			unplaced = append(unplaced, l.tip)
+		}
+	}
+	return nil, unplaced
+}
+
+// DatedAhead reports that no voter would carry a batch yet. Only a hostile old set certifies such a one.
+// The deadline has passed, however slow this node's clock is.
+func (m *Machine) DatedAhead(ref chain.BatchRef) bool {
 	b, _ := m.cfg.Batches.Find(ref.ID)
-	return b.Header.Time > m.in.Now.Add(MaxClockLead)
+	return b.Header.Time > max(m.in.Now, m.openedAt(m.fork)).Add(orphanLead)
 }
 
 func (m *Machine) heldOf(path []chain.BatchRef) (held int) {

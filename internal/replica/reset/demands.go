@@ -101,7 +101,7 @@ func (m *Machine) Demanded() (chain.BatchRef, *chain.Certificate) {
 			break
 		}
 		path, _ := m.cfg.Batches.Between(m.in.Head.Tip, cert.Header.Tip)
-		if held := m.heldOf(path); held > 0 && !m.datedAhead(cert.Header.Tip) {
+		if held := m.heldOf(path); held > 0 && !m.DatedAhead(cert.Header.Tip) {
 			return path[held-1], cert
 		}
 	}
