@@ -43,24 +43,28 @@ func TestSlowClocksRevokeNoReceiptThatIsDatedAhead(t *testing.T) {
 }
 
 // Half of the old set dies, an honest validator has missed its last blocks, and a liar reports so many of those and serves
-// nothing. The new set is cold. The honest one reports the earlier blocks at once, and would serve them.
+// nothing, or only their headers down to a gap. The new set is cold. The honest one reports the earlier blocks, and would serve them.
 func TestHiddenLastBlocksRevokeNoEarlierReceipt(t *testing.T) {
 	t.Parallel()
-	for _, hidden := range []chain.Height{1, 2, 7} {
-		t.Run(fmt.Sprint("hidden=", hidden), func(t *testing.T) {
+	for _, c := range []struct {
+		hidden  chain.Height
+		headers bool
+	}{{1, false}, {2, false}, {7, false}, {12, false}, {12, true}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			once(t, 0, func(p *plan) { p.spares, p.lateSpares, p.snapshotEvery = 4, 4, 1024 }, func(w *world) {
 				liar, holder, joiners := w.nodes[0], w.nodes[1], w.nodes[4:]
 				w.commitBlocks(3)
 				release := w.holdProofs()
 				w.commitBlocks(6)
 				holder.kill()
+				gap := w.model.head().Tip.Seq + 2
 				held := w.model.forks[0].blocks[w.model.head().Height-3]
 				w.commitBlocks(9)
 				each(joiners, func(n *node) { w.post(n.key, 5*usualStake) })
 				each(w.nodes[:4], func(n *node) { w.post(n.key, 0) })
 				w.awaitReset()
 				var certs []chain.Certificate
-				for back := range hidden {
+				for back := range c.hidden {
 					read, _ := liar.process.replica.Certificate(statusOf(liar).HeadHeight - back)
 					cert, err := read()
 					w.must(err)
@@ -70,7 +74,12 @@ func TestHiddenLastBlocksRevokeNoEarlierReceipt(t *testing.T) {
 				z := w.takeOver([]*node{liar}, func() bool { return false })
 				w.drop(func(from, to *node, m *wire.Message) bool {
 					if from == liar && !z.allowed[m] && m.Status != nil {
-						z.send(liar, to, &wire.Message{Status: &wire.Status{Fork: 1}, Report: &wire.Report{Fork: 1, Orphans: certs}})
+						said := &wire.Message{Status: &wire.Status{Fork: 1}, Report: &wire.Report{Fork: 1, Orphans: certs}}
+						if c.headers {
+							said.Status.Held = certs[0].Header.Tip.Seq
+							said.BatchHeaders = slices.DeleteFunc(slices.Clone(m.BatchHeaders), func(h chain.BatchHeader) bool { return h.Seq <= gap })
+						}
+						z.send(liar, to, said)
 					}
 					return from == liar && !z.allowed[m]
 				})

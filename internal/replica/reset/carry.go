@@ -53,6 +53,8 @@ type carry struct {
 	closed bool
 	legs   []leg
 	others demands
+	// offers are verified, and have no room among the orphans.
+	offers []*chain.Certificate
 }
 
 // A leg is the orphans up to tip, with a certificate for them or for more.
@@ -165,7 +167,10 @@ func (m *Machine) Goal() chain.BatchRef {
 		return below[len(below)-1]
 	}
 	if unplaced := c.route.unplaced; len(unplaced) > 0 {
-		return unplaced[int(c.waited/headerTurn)%len(unplaced)]
+		if turn = int(c.waited / headerTurn); turn%2 == 0 {
+			return unplaced[len(unplaced)-1] // the lowest has the most holders
+		}
+		return unplaced[turn/2%len(unplaced)]
 	}
 	if lacked := m.lackedDemands(); len(lacked) > 0 {
 		if len(c.route.spare) == 0 {
@@ -351,7 +356,7 @@ func (m *Machine) legs() (legs []leg) {
 			legs = append(legs, leg{o.Certificate, o.Header.Tip})
 		}
 	}
-	return legs
+	return m.withOffers(legs)
 }
 
 // findRoute takes the highest certificate that extends the tip, then the highest among its

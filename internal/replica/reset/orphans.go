@@ -105,6 +105,7 @@ func (m *Machine) Keep(cert *chain.Certificate) bool {
 	m.carry.others.stale = true
 	if !m.IsNew(cert) {
 		m.keepDemand(cert)
+		m.keepOffer(cert)
 		return false
 	}
 	fork, kept := cert.Header.Fork, &orphan{Certificate: cert}

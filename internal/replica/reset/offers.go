@@ -1,0 +1,48 @@
+package reset
+
+import (
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// noteOffer gives a peer one place of its own. Liars can fill the orphans' places with later blocks whose
+// holders are all down, and an honest peer's earlier receipts would then be revoked though it could supply them.
+func (p *peer) noteOffer(report *wire.Report) {
+	p.offer = nil
+	for _, claim := range report.Orphans {
+		if claim.Step == chain.Precommit && claim.Header.Fork+1 == report.Fork && (p.offer == nil || rank(&claim, p.offer) < 0) {
+			claim.Signers, claim.Signatures = nil, nil
+			p.offer = &claim
+		}
+	}
+}
+
+// isNewOffer holds only while the route waits for a header, since a route that is placed has the earlier blocks in it.
+func (m *Machine) isNewOffer(cert *chain.Certificate) bool {
+	return m.isCrowdedOut(cert) && !m.Carry().Lacks.ID.IsZero() &&
+		!slices.ContainsFunc(m.carry.offers, func(known *chain.Certificate) bool { return meets(known, cert) })
+}
+
+// keepOffer takes a verified certificate that has no room among the orphans, and drops those that nobody offers now.
+func (m *Machine) keepOffer(cert *chain.Certificate) {
+	if !m.isNewOffer(cert) {
+		return
+	}
+	c := &m.carry
+	c.offers, c.stale = slices.DeleteFunc(append(c.offers, cert), func(known *chain.Certificate) bool {
+		return !slices.ContainsFunc(m.peers.list, func(p *peer) bool { return meets(known, p.offer) })
+	}), true
+}
+
+// withOffers adds the offers to some legs, highest first.
+func (m *Machine) withOffers(legs []leg) []leg {
+	for _, cert := range m.carry.offers {
+		if !m.DatedAhead(cert.Header.Tip) {
+			legs = append(legs, leg{cert, cert.Header.Tip})
+		}
+	}
+	slices.SortStableFunc(legs, func(a, b leg) int { return rank(b.cert, a.cert) })
+	return legs
+}
