@@ -255,3 +255,15 @@ func TestPeersTakeTurnsToHaveCertificatesChecked(t *testing.T) {
 		t.Errorf("the next checks are %v", checks)
 	}
 }
+
+func TestAClosedCarryKeepsThePartThatItHolds(t *testing.T) {
+	r := newRig(t)
+	headers, cert := r.run(4, 1)
+	r.learn(headers, false)
+	r.learn(headers[:2], true)
+	r.Keep(cert)
+	r.idle(500)
+	r.expectFresh(Refuse, "with two batches held")
+	r.commit(headers[1].Ref())
+	r.expectFresh(Accept, "once they are carried")
+}
