@@ -9,6 +9,7 @@
 | A 429 | Excused by any rival, and ballast counted even if refused | Needs a half-full queue of the documented size, or the limits on rivals. A sender's next nonce needs a full one. |
 | Custody | Only offers to an anchor | Also each node's own word: signed, for a block that its fork reached, and never after a signature for a higher fork |
 | A renewal | Only after a pause | Also after 53 s with no carry anchored. No run has had one. |
+| `given_up` | Needed a rival or a half-full queue | With no rival, also 4 s since the first post. The ballast expires too soon to be judged by either. |
 
 **A loan is still unaudited.** The joiner has a few dozen small orphans to verify, so one that answered or signed custody early would look the same.
 
@@ -32,8 +33,11 @@ The saved record was made anew with the same command. The old one passes every n
 | `67d2695` | 32 separate machines | 646939731 | Passed as recorded, at the first try, with nobody named as gone |
 | `63a4a07` | One machine | 299969515 | **Failed**: a node had not noticed a cut after 3.2 s |
 | `0ee683b` | One machine | 299969515 | Passed: 17 resets, 28,632 rolled back, 5 receipts revoked as the docs allow |
+| `391f709` | One machine, before the 4 s rule | 278487010 | Passed: 15 resets, 37,688 rolled back, 7 receipts revoked as the docs allow |
+| `2b20f4c` | 32 nodes on one machine at `-rate 1000`, before that rule, with kills, pauses, wipes, restores and full disks only | 418072653 | Passed: 11 resets, 194,528 rolled back, none revoked. The anchor stopped at a failed write, and went on once it had room. The record took 247 MB, and 74 s and 4 GB to check. |
+| `c5e6c5b` | The same, with that rule and a shorter timetable | 418072653 | Passed: 10 resets, 131,237 rolled back, none revoked |
 
-That last failure was the product's. The node was cut off 1.5 s after a restart, and became ready 1.9 s later on what it had already heard. Its 1.5 s of grace for linking began only then, so it took payments meanwhile. The grace now ends once it has heard a quorum. The run on separate machines came before this mend.
+The failure of `63a4a07` was the product's. The node was cut off 1.5 s after a restart, and became ready 1.9 s later on what it had already heard. Its 1.5 s of grace for linking began only then, so it took payments meanwhile. The grace now ends once it has heard a quorum. The run on separate machines came before this mend.
 
 ## The run on separate machines
 
