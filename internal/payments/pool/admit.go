@@ -114,6 +114,8 @@ func (p *Pool) Submit(now chain.Time, payment *chain.Payment, id chain.Hash) err
 		}
 		e = p.insert(now, payment, id, account)
 		p.settle(e.sender)
+	} else if !e.posted && payment.Nonce-account.Nonce >= horizon(p.counts.Posted, p.limit) {
+		return p.refuse(payment, account.Nonce) // what it holds as an owner would take the clients' room too
 	}
 	if !e.posted {
 		p.notePosted(e)
