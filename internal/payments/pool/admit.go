@@ -145,8 +145,16 @@ func (p *Pool) Wanted(now chain.Time, handed ledger.Lot) ledger.Lot {
 	return handed.Only(p.adopt(now, handed, false))
 }
 
-// Own keeps checked payments that were handed to this node, for its runs.
-func (p *Pool) Own(now chain.Time, checked ledger.Lot) { p.adopt(now, checked, true) }
+// Own keeps checked payments that were handed to this node, for its runs. It returns how many were new and had room.
+func (p *Pool) Own(now chain.Time, checked ledger.Lot) (taken int) {
+	hadRoom := p.adopt(now, checked, true)
+	for i := range checked.Len() {
+		if hadRoom(i) {
+			taken++
+		}
+	}
+	return taken
+}
 
 // adopt owns the payments that are here already, and the others too if they are checked. It reports which others had room.
 func (p *Pool) adopt(now chain.Time, lot ledger.Lot, checked bool) (hadRoom func(i int) bool) {

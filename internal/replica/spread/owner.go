@@ -100,8 +100,7 @@ func (o *Owner) ownHanded() func() (done func() (taken int)) {
 		})
 		taken := 0
 		for _, lot := range lots {
-			o.Pool.Own(now, lot)
-			taken += lot.Len()
+			taken += o.Pool.Own(now, lot)
 		}
 		return func() int {
 			o.handed.release(parcels)
