@@ -124,6 +124,8 @@ func (p *Pool) insert(now chain.Time, payment *chain.Payment, id chain.Hash, acc
 		p.counts.Waiting++
 		p.dropPosted(rival)
 		p.notePosted(e.beneath)
+	} else if rival.accepted {
+		p.counts.GivenUp++
 	}
 	p.forget(rival)
 	s.leaveLine()
