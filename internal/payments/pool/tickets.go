@@ -20,12 +20,25 @@ func (s *sender) issueTicket(now chain.Time, at int) {
 	first := sort.Search(at, func(i int) bool {
 		return missingBefore(i) == missingBefore(at) && s.waiting[i].Nonce >= s.unsent && s.tickets[i] > later[0]
 	})
-	merged := s.tickets[first:first]
-	for _, ticket := range slices.Clone(s.tickets[first : at+1]) {
-		older, _ := slices.BinarySearch(later, ticket)
-		merged, later = append(append(merged, later[:older]...), ticket), later[older:]
-	}
+	mergeInPlace(s.tickets[first:at+1+behind], at+1-first)
 	if s.waiting[first].Nonce == s.unsent {
 		s.leaveLine()
+	}
+}
+
+// mergeInPlace sorts tickets that are sorted before and from an index. It copies only the shorter side, and moves the other in blocks.
+func mergeInPlace(tickets []chain.Time, mid int) {
+	if mid <= len(tickets)-mid {
+		merged, later := tickets[:0], tickets[mid:]
+		for _, ticket := range slices.Clone(tickets[:mid]) {
+			older, _ := slices.BinarySearch(later, ticket)
+			merged, later = append(append(merged, later[:older]...), ticket), later[older:]
+		}
+		return
+	}
+	for i, ticket := range slices.Backward(slices.Clone(tickets[mid:])) {
+		older, _ := slices.BinarySearch(tickets[:mid], ticket)
+		copy(tickets[older+i+1:], tickets[older:mid])
+		tickets[older+i], mid = ticket, older
 	}
 }
