@@ -1,23 +1,30 @@
 package spread
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
 )
 
-// Each of a guest's piles is one new, signed payment behind a gap, many times over. No fee is paid.
-// Meanwhile an honest node hands the owner 200 payments in a second. In the control the piles are of the same payment.
-func TestAPileOfOneNewPaymentBringsFewBeats(t *testing.T) {
-	for name, step := range map[string]uint64{"control": 0, "attack": 1} {
+// A guest hands an owner piles of signed payments behind a gap, so no fee is paid.
+// Meanwhile an honest node hands it 200 payments in a second.
+func TestPilesBehindAGapBringFewBeats(t *testing.T) {
+	for name, nonceOf := range map[string]func(pile, i uint64) uint64{
+		"control":           func(_, _ uint64) uint64 { return 1 },
+		"copies of one new": func(pile, _ uint64) uint64 { return 1 + pile },
+		"all new":           func(pile, i uint64) uint64 { return 1 + 200*pile + i },
+	} {
 		t.Run(name, func(t *testing.T) {
-			r, runs := newRigOf(self, 1<<19, equalStakes...), 0
+			r, runs := newRigOf(self, 2000, equalStakes...), 0
 			sender, guests := r.senderOf(self, 0), r.senderOf(self, 1)
+			junk := make([]chain.Payment, r.cfg.checkAtMost()/2)
 			for nonce := range uint64(200) {
+				for i := range junk {
+					junk[i] = pay(guests, nonceOf(nonce, uint64(i)))
+				}
 				r.hand(t, 2, pay(sender, nonce))
-				r.hand(t, 100, slices.Repeat([]chain.Payment{pay(guests, 1+step*nonce)}, r.cfg.checkAtMost()/2)...)
+				r.hand(t, 100, junk...)
 				for job := r.Owner.NextCheck(); job != nil; job = r.Owner.NextCheck() {
 					job()()
 				}
