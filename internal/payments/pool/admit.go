@@ -142,22 +142,18 @@ func (p *Pool) Holds(id chain.Hash) bool {
 
 // Wanted takes payments that were handed to this node as their owner, and returns those that are worth a check.
 func (p *Pool) Wanted(now chain.Time, handed ledger.Lot) ledger.Lot {
-	return handed.Only(p.adopt(now, handed, false))
+	hadRoom, _ := p.adopt(now, handed, false)
+	return handed.Only(hadRoom)
 }
 
-// Own keeps checked payments that were handed to this node, for its runs. It returns how many were new and had room.
-func (p *Pool) Own(now chain.Time, checked ledger.Lot) (taken int) {
-	hadRoom := p.adopt(now, checked, true)
-	for i := range checked.Len() {
-		if hadRoom(i) {
-			taken++
-		}
-	}
-	return taken
+// Own keeps checked payments that were handed to this node, for its runs. It returns how many more then have no gap before them.
+func (p *Pool) Own(now chain.Time, checked ledger.Lot) (freed int) {
+	_, freed = p.adopt(now, checked, true)
+	return freed
 }
 
 // adopt owns the payments that are here already, and the others too if they are checked. It reports which others had room.
-func (p *Pool) adopt(now chain.Time, lot ledger.Lot, checked bool) (hadRoom func(i int) bool) {
+func (p *Pool) adopt(now chain.Time, lot ledger.Lot, checked bool) (hadRoom func(i int) bool, freed int) {
 	p.mu.Lock()
 	defer p.unlock()
 	wanted := make([]bool, lot.Len())
@@ -169,7 +165,11 @@ func (p *Pool) adopt(now chain.Time, lot ledger.Lot, checked bool) (hadRoom func
 		e := p.holding(payment, lot.IDs[i])
 		wanted[i] = e == nil && p.hasRoom(payment, account.Nonce, horizon(p.counts.Owned, p.ownerLimit()))
 		if wanted[i] && checked {
+			isRival := p.senders[payment.From].at(payment.Nonce) != nil
 			e = p.insert(now, payment, lot.IDs[i], account)
+			if ahead, gapless := payment.Nonce-account.Nonce, uint64(e.sender.gapless()); !isRival && ahead < gapless {
+				freed += int(gapless - ahead)
+			}
 			p.answerFor(now, e)
 		}
 		if e != nil {
@@ -178,7 +178,7 @@ func (p *Pool) adopt(now chain.Time, lot ledger.Lot, checked bool) (hadRoom func
 			p.settle(e.sender)
 		}
 	}
-	return func(i int) bool { return wanted[i] }
+	return func(i int) bool { return wanted[i] }, freed
 }
 
 func (p *Pool) own(e *entry) {
