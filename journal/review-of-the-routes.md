@@ -47,3 +47,26 @@ Four fail on each commit. Seed 91000086 fails only on the older, and 91000056 on
 Counts, tickets and routes stay right through crowding, rivals, owners that come and go, and nonces that go back: see `TestTheBooksBalanceThroughFailoverAndResets`. By reading only, we saw no way for a hostile few to make an honest owner look unable, and no list that grows without bound.
 
 By reading too, the witnesses' faster pace applies to any height that is a whole interval late, and not only to a carry. So it adds packets in overload.
+
+## A second review
+
+Another model that wrote none of it reviewed the mends, as they stand in `2b20f4c`. It was not empty.
+
+| | Shown by | Cause | Mend that was tried |
+|---|---|---|---|
+| 1 | `TestCopiesPostedToTheirOwnersCannotCloseEveryDoor`: 200 of 200 wallets are refused their next payment, for no fee. It lasts while the client posts again after each block. | A post of what a node holds as an owner skips the horizon, and so takes the last of the room. That is older than the mends, but now it costs no check. | Hold it to the horizon. |
+| 2 | `TestClosingManyGapsCostsNoCopyOfTheChainForEach`. One sender's 262,144 payments, even nonces first, held the pool's lock for 78 s in all, against 0.4 s in order. | Each gap that closes copies and walks all the newer tickets before it. | Merge from the shorter side, which took 4 s. |
+| 3 | `TestPilesBehindAGapBringFewBeats`: a guest with one account still brings 200 runs a second | Any signed payment counts as new, even behind a gap or many times in one pile. | Count only those with no gap before them. Chains of overdrafts would still count. |
+| 4 | `TestAPaymentThatIsKeptOnlyAsOwnerIsCountedWhenARivalEndsIt`: the receipt says `given_up`, and no waiting client is woken | The rival forgets it without counting it. | Count it. |
+
+The times are from a crowded machine. The same 262,144 in reverse order took 39 s, since each insert moves the whole chain. That is older, and no mend was tried.
+
+**The simulator's door is too cheap.** It charges nothing for an exact copy. At the real door a copy took about half the time of a new payment in binary, and 70% in JSON, with AVX-512 IFMA. `TestABurstIsWorkedOffUnderAStormOfResends` passes if a copy costs a quarter. At a half it fails: the chain recovers by itself, but after about 160 s, not 120. The simulator's door also refuses copies once the pool is full, and the real one does not.
+
+**The changed tests.**
+
+- `checkBooks` became weaker. Tickets that are scrambled when a payment is dropped failed it before, and then passed the pool's tests. So did three other faults put into tickets. `tickets_test.go` catches all four.
+- `TestAGuestsJunkBringsFewBeats` allows what the pace does: 13 runs were sent, and 200 without the pace. Its control sends 5 and is allowed 14 too, so it no longer notices a beat every 100 ms with no junk.
+- `TestACrowdedQueueGivesUpOnlyWhatWasPassedAndCannotPay` and `TestAFullPoolRefusesBeforeCheckingSignatures` are at least as strict. Each caught the three faults put in.
+
+**Nothing found.** By reading, `Screen` lets no forgery in, since all that the pool holds has been checked. Load seeds 131240000 to 131240339 all pass. So does 91000086, on `2b20f4c` and on `391f709`, so we could not tell whether its old halt was the product's or the model's.
