@@ -51,3 +51,33 @@ func TestColdProposersLoseNoRound(t *testing.T) {
 		t.Errorf("%d rounds were lost", lost)
 	}
 }
+
+// The owners go on spreading while the joiners fetch the state, which takes 3 s. No such run can be confirmed unless
+// the joiners get it later.
+func TestRunsThatJoinersMissedWaitForNoRecall(t *testing.T) {
+	t.Parallel()
+	const fetching, limit = 3 * time.Second, 2 * time.Second
+	shape := func(p *plan) {
+		slowToReplay(p)
+		p.alwaysBusy, p.maxBatch, p.signatureTime, p.rich, p.paymentGap = true, 4096, 0, true, 24*time.Hour
+	}
+	for seed := range uint64(4) {
+		once(t, seed, shape, func(w *world) {
+			crowd := w.gatherCrowd()
+			crowd.rate, crowd.overdrafts = 200, 0
+			c := w.coldThirdAfter(2, usualStake)
+			deadline := w.now
+			w.drop(func(_, to *node, m *wire.Message) bool {
+				return slices.Contains(c.joiners, to) && (m.Batch != nil || m.Piece != nil) && w.now.Sub(deadline) < fetching
+			})
+			each(c.joiners, (*node).start)
+			c.awaitFreshBatch(commitLimit)
+			resumed := w.now
+			w.runFor(limit)
+			missed := slices.DeleteFunc(slices.Clone(crowd.orders), func(o *order) bool { return o.due < deadline || o.due > resumed })
+			queued := len(missed)
+			missed = slices.DeleteFunc(missed, func(o *order) bool { return o.paid })
+			w.expect(len(missed) <= queued/5, "%d of %d are unpaid %s after the first fresh batch", len(missed), queued, limit)
+		})
+	}
+}

@@ -2,6 +2,7 @@ package spread
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -124,8 +125,10 @@ func (o *Owner) NextBeat(planner func() Planner) SendJob {
 	o.beatAt = now
 	own, hands := o.ownHanded(), o.newHands(spreads)
 	cut := func() func() Outgoing { return func() Outgoing { return Outgoing{} } }
+	var repeats []Send
 	if spreads {
-		cut = o.cutRun(planner)
+		present := o.presentAudience()
+		repeats, cut = o.repeatRuns(present), o.cutRun(planner, present)
 	}
 	return func() func() Outgoing {
 		for _, number := range ended {
@@ -138,16 +141,16 @@ func (o *Owner) NextBeat(planner func() Planner) SendJob {
 			o.beating = false
 			owned()
 			out := sent()
-			out.ToEach = append(out.ToEach, hands.messages()...)
+			out.ToEach = slices.Concat(repeats, out.ToEach, hands.messages())
 			return out
 		}
 	}
 }
 
-func (o *Owner) cutRun(planner func() Planner) SendJob {
+func (o *Owner) cutRun(planner func() Planner, present audience) SendJob {
 	o.number++
 	now, at, rations := o.Clock.Now(), o.Turns.Present(), o.runs.credit.rations(o.Self)
-	own := &run{origin: o.Self, number: o.number}
+	own := &run{origin: o.Self, number: o.number, audience: present}
 	if o.last != nil && o.last.live {
 		own.after = o.last.name
 	}
@@ -160,10 +163,7 @@ func (o *Owner) cutRun(planner func() Planner) SendJob {
 		}
 		own.body, lot.Places = o.Packer.Pack(nil, lot.Payments, known)
 		own.name = pack.Name(own.body)
-		out := Outgoing{ToAll: &wire.Message{Run: own.body}}
-		if own.after != (wire.RunName{}) {
-			out.ToAll.After = &own.after
-		}
+		out := Outgoing{ToAll: own.message()}
 		relayed := len(own.body)*len(plan.Relays) > cmp.Or(o.DirectBytes, directRunBytes) && held+lot.Len() > busiest*usual
 		if relayed {
 			plan.Relays = plan.Relays.Levelled()

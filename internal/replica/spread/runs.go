@@ -42,8 +42,9 @@ type run struct {
 	lot *ledger.Lot
 	// arrived is when it came, or for a run that is not live, when it ended.
 	arrived chain.Time
-	// number is set on this node's own.
-	number uint32
+	// These are set on this node's own.
+	number   uint32
+	audience audience
 	// live says that this node's batches may name it. It then holds cost of its origin's credit.
 	live bool
 	cost int
