@@ -72,3 +72,15 @@ checking at about 5 µs a payment, and 0.2 s of hops.
 The last two rows had loads of 53 and 30 on the machine, so some of that gain is the machine's. The profile's figure
 is firmer: ordering and indexing had been 28% of a node's time. What is left is about 4 s before the first batch, and that the
 voters execute each batch only after its proposer has. Streaming the owed payments ahead would overlap the two, but parts don't keep their order yet.
+
+### On separate machines
+
+One run had 15 holders and 15 newcomers on two cores each, in three regions. The holders started 10.5 s after the deadline, and the last of 2.5 million payments was back 44 s after that. No receipt was lost. The run was stopped 6 s later, with 341 live payments still on their way.
+
+A block of 131,072 took 2 s: about 0.55 s to build, 0.75 s for its 21 MB to cross the relays, 0.3 s to check and store, and 0.35 s of votes. Every voter already holds those payments, so naming them would save the second part, and streaming would overlap the first and third. Neither is built.
+
+A try on 150 machines is void as a fallback. Its script stopped the newcomers before the checkpoint, so nobody who was up had a ledger. By their logs they committed idle blocks from 0.1 s after the deadline, but they answered no client until the holders were back, so the load's check reported that promise 5 was broken. The carry then ended 17 s after the holders' start.
+
+## A region cut off, with owners
+
+On 30 machines at 30,000 a second, cutting off 30% of the stake for 10 s gave a p99 of 3.67 s and a longest wait of 5.7 s. On 150 the longest was 6.8 s, and all were paid. The checks of that run, and of two of the three clients on 30, were stopped before they gave a p99. A payment whose owner is cut off waits 2 s for the next owner. Lost turns add to that.

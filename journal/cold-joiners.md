@@ -140,6 +140,38 @@ Random seed 89000972 left two borrowers voting for ever without a ledger of thei
 
 ## The final runs
 
-On 150 machines with owners, the cold third's reset wait was 4.58, 9.51 and 9.72 s, and 4.90 s from keys alone. The carry committed after 3.6 to 3.9 s in all four. In the two slow runs a part of the queued payments came about 5 s after the rest. Those runs kept no debug logs. Our guess is that they had gone to owners that the reset removed or that were still cold, and waited for failover.
+On 150 machines with owners, the cold third's reset wait was 4.58, 9.51 and 9.72 s, and 4.90 s from keys alone. The carry committed after 3.6 to 3.9 s in all four. In the two slow runs a part of the queued payments came about 5 s after the rest. Those runs kept no debug logs. We guessed that they had gone to owners that the reset removed or that were still cold. That was wrong: see below.
 
 At 100,000 a second, a build whose borrowers did not yet yield gave 42.0 s, with none lost. Two heights each lost three rounds, 12 s in all: the joiners voted late while they verified orphans, and proposed over a second late. The backlog then drained at about 170,000 a second.
+
+## Runs that joiners missed
+
+Two more cold thirds gave 4.63 and 4.73 s. Then one with 10.3 million rolled back gave 9.64 s, although the carry committed after 3.5 s, just as at a quarter of that depth. This run kept debug logs. At the first fresh batch a warm node held 1,705 live runs and a joiner 236. The next batches took 262 to 1,078 payments, until those runs all ended 5 s later.
+
+The chain had been busy just before the reset, so owners went on spreading while the joiners fetched the state. A joiner drops runs until it has a ledger. So no quorum could confirm them, and they waited to be recalled. A chain that had been quiet for 5 s spreads no runs, which probably explains why only some cold thirds were slow.
+
+| Option | Verdict |
+|---|---|
+| Joiners keep runs while they load | They still lack those sent before they started. |
+| Owners recall their runs when a quorum returns | Every warm node checks them twice, and the first copies become debt. |
+| Send runs again to any peer that catches up | In overload, slow nodes would get up to two batches of copies each time. |
+| **Each run remembers who could take it. If those are no quorum, its owner sends it to others once they can.** | Kept. It sends nothing while a quorum has heard, and each run once to each peer. |
+
+| | Without | With |
+|---|---|---|
+| Simulated, four seeds: of the payments made during the fetch, those unpaid 2 s after the first fresh batch | 91, 45, 1 and 42% | 2, 11, 1 and 15% |
+| A cold third at 100,000 a second: reset wait; back to normal | 20.2 s; 36 s, on 150 machines | 9.9 s; 15 s, on 30 |
+
+The second row changes the machines too, so it does not give the gain by itself. On 30, the first fresh batches held 38,000, 267,000, 236,000 and 321,000. On 150 without it, the first six held 30,000 to 82,000.
+
+## Depth, and a wholly cold set
+
+On 150 machines, with one run each:
+
+| | Rolled back | Until those are back | Reset wait |
+|---|---|---|---|
+| Borrowing | 2.5 million | 3.6 to 3.9 s | 4.6 s at best |
+| Borrowing | 10.3 million | 3.6 s | 9.6 s, as above |
+| Replaying, with all 75 cold | 2.6 million | 16.4 s | 21.3 s |
+
+A replay of 10 million was not run. At that pace it would take about a minute.

@@ -41,6 +41,31 @@ Simulated, at twice the limit, one seed each.
 | Never give up a payment whose sender stands still | Worse: 60,000 and 267,000 unpaid in two runs. Refusals take the place of give-ups, and open the same gaps. |
 | Call a payment overdue once a younger one from the same owner commits, as TCP's RACK does | Not built. A client's late copy commits at once, so everything before it would seem lost. |
 
+## A storm of resends
+
+[The review](review-of-the-routes.md) mended six faults of the above, and took out the copies to earlier owners. It also left three load seeds that never recovered. Two had clients that resend without limit, at ten times what the chain takes.
+
+The cause was a rule that gave up any payment whose sender had stood still for 4 s. When blocks are slow, that is every sender. The queue then always had room, so the node took each resend, checked it and handed it over again, which slowed the blocks more. **Above we had kept that rule because it helps slow clients. That was the wrong trade:** without it they are slower, and with it eager ones collapse the chain.
+
+Simulated, with a limit of 2,000 a second, 10 s at three times that, and then two-fifths of it. The figure is the time to work off the backlog, or what was unpaid after 150 s.
+
+| | 4 validators | 7, one killed | 7, after all restart |
+|---|---|---|---|
+| Before | 153,000 and growing | 121,000 | 160,000 |
+| No second check of a copy, by itself | 134,000 | 80,000 | 150,000 |
+| Giving up only what the chain has passed, by itself | 130 s | not run | 34,000 and falling |
+| Both | 69 s | 79 s | 111 s |
+
+Careful and careless clients with capped resends took 41 to 85 s either way. Holding the simulated door to half the cores, as the real one is, changed little, so the model was left alone. A copy is free in that model, and the second review measured 160 s for the first column when it costs half a check.
+
+The third seed had clients that make 800 payments a second and resend only 500. A node gave up their oldest payments, which were the next to be needed. A sender that moves now keeps them for up to two minutes, and the seed recovers. Such clients still set the pace: seed 91000098 recovers a few seconds after the model's three minutes, and a careless crowd of that kind never catches up.
+
+## On 150 machines
+
+One run offered 340,000 a second for 60 s and then 20,000, with resends in any order at 170,000 a second throughout. It committed 129,000 a second in the overload and 140,000 after it, at one core a validator. Few posts were refused, and 5% of the payments were spread twice. Seventeen rounds failed, mostly for want of a proposal.
+
+There was no tail. The clients stopped 105 s after the overload, with 106,847 of 22.9 million unpaid, so their check failed. A node's log shows that the next four batches held exactly that many, and that all later ones were empty. The check found every sampled receipt this time, though one node did not answer it.
+
 ## Left
 
 On simulated machines that are nearly full, three of six cold thirds still had waits of 7 to 10 s. The pile was more than one proposer takes, while batches stayed too small to make the chain busy, and joiners' turns gave idle blocks.
