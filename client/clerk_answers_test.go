@@ -36,7 +36,8 @@ func (c *clerk) enter(cmd command) (excused bool) {
 		case p.Err() == nil && cmd.month < c.month() && c.namesOtherMonth(&cmd, p) && !tookBack:
 			cmd.IfRepeated, cmd.RepeatedSince, tookBack = "", "", true // It was said before those orders were made.
 		case p.Err() == nil && cmd.RepeatedSince != "" && c.namesOtherMonth(&cmd, p):
-			return true
+			others := slices.DeleteFunc(slices.Clone(p.RepeatedUnder), func(name string) bool { return c.monthOf[name] == cmd.month })
+			cmd.OtherDebts = slices.Concat(cmd.OtherDebts, others)
 		case p.Err() == nil:
 			c.run(cmd, payroll)
 			return false
@@ -103,7 +104,7 @@ func (c *clerk) answer(cmd *command, p *Preview) bool {
 			cmd.RepeatedSince = p.RepeatedUnder[i]
 		}
 	case errors.Is(err, ErrNoOrder): // Its rows have since been taken out.
-		cmd.RepeatedSince = ""
+		cmd.RepeatedSince, cmd.OtherDebts = "", nil
 	case errors.Is(err, ErrSkipCrossed):
 		if !slices.ContainsFunc(cmd.Orders, func(o Order) bool { return o.Amount == twins && o.Reference == 0 }) {
 			return false // The other advice needs a clerk who knows which row is unpaid: see TestACrossedRowIsPaidFromAFileOfItsOwn.

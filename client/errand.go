@@ -52,8 +52,8 @@ type task struct {
 	order Order
 	entry *Entry
 	row   int
-	// match is the stranger that a payroll's plan has skipped the row for, or nil.
-	match *stranger
+	// match is the stranger that a payroll's plan has skipped the row for, and spare another that it could be. Either may be nil.
+	match, spare *stranger
 	// signatures counts the payments that this call has signed for it, and told is the last of which sending knows.
 	signatures int
 	told       *chain.Payment

@@ -74,6 +74,18 @@ func (b *book) alike(t terms) (all []stranger) {
 	return all
 }
 
+// firstTime returns the time of the oldest stranger that counts and may be the same debt. There must be one.
+func (r *holdRule) firstTime(t terms) chain.Time {
+	var all []stranger
+	if t == t.bare() {
+		all = r.alike(t)
+	} else { // alike would go through every reference, for each of a payroll's
+		all = slices.Concat(r.strangers[t], r.strangers[t.bare()])
+	}
+	all = slices.DeleteFunc(all, func(s stranger) bool { return s.Time < r.since })
+	return slices.MinFunc(all, func(a, b stranger) int { return cmp.Compare(a.Time, b.Time) }).Time
+}
+
 func (r *holdRule) next(lists map[terms][]stranger, t terms) *stranger {
 	for list := lists[t]; len(list) > 0; list = lists[t] {
 		s, rest := &list[len(list)-1], list[:len(list)-1]

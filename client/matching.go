@@ -26,11 +26,35 @@ func (p *Preview) recent(all []*Entry) []*Entry {
 		start = slices.IndexFunc(all, func(e *Entry) bool { return e.In(since) })
 	}
 	if start < 0 {
-		p.unknownSince = since != p.payroll.Name
+		if since != p.payroll.Name {
+			p.unknown = since
+		}
 		return nil
 	}
 	first := all[start].Number
 	return slices.DeleteFunc(all, func(e *Entry) bool { return e.Number < first && !e.In(since) })
+}
+
+// place is the name under which a doubt lists an order.
+func (e *Entry) place() string { return cmp.Or(e.Payroll, e.Key) }
+
+// otherDebts returns Payroll.OtherDebts as a set. A slip in a name must not pass, since the skip would take those orders.
+func (p *Preview) otherDebts(all []*Entry) map[string]bool {
+	found := map[string]bool{}
+	for _, name := range p.payroll.OtherDebts {
+		found[name] = false
+	}
+	for _, e := range all {
+		if _, named := found[e.place()]; named {
+			found[e.place()] = true
+		}
+	}
+	for _, name := range p.payroll.OtherDebts {
+		if !found[name] {
+			p.unknown = name
+		}
+	}
+	return found
 }
 
 // comparedUpTo returns the Number of the newest order that an earlier run has told apart from a row.
@@ -45,8 +69,10 @@ func (p *Preview) comparedUpTo(row int) uint64 {
 // matchOthers looks for each unpaid row among the other orders. A row of an earlier run may have been paid by hand since.
 // It returns them, with the matches taken.
 func (p *Preview) matchOthers(b *book, v *view, now chain.Time) debts {
-	recent := p.recent(b.entries(func(*Entry) bool { return true }))
-	others := slices.DeleteFunc(slices.Clone(recent), func(e *Entry) bool { return e.In(p.payroll.Name) || e.givenUp() })
+	all := b.entries(func(*Entry) bool { return true })
+	recent := p.recent(slices.Clone(all))
+	otherDebts := p.otherDebts(all)
+	others := slices.DeleteFunc(slices.Clone(recent), func(e *Entry) bool { return e.In(p.payroll.Name) || e.givenUp() || otherDebts[e.place()] })
 	d, pairs := newDebts(others), make([]*Entry, len(p.entries))
 	for _, find := range []func(terms, uint64) *Entry{d.exact, d.loose} {
 		for i, own := range p.entries {
@@ -111,7 +137,7 @@ func (p *Preview) findFalseStart(recent, alike []*Entry) {
 func (p *Preview) name(alike []*Entry) {
 	for _, e := range alike {
 		if e.Payroll == "" || p.RepeatedIn[e.Payroll] == 0 {
-			p.RepeatedUnder = append(p.RepeatedUnder, cmp.Or(e.Payroll, e.Key))
+			p.RepeatedUnder = append(p.RepeatedUnder, e.place())
 		}
 		p.RepeatedIn[e.Payroll]++
 		if e.State.unsigned() && p.payroll.IfRepeated == Skip {
@@ -139,7 +165,7 @@ func (p *Preview) repeat(row int, e *Entry) {
 
 // matchStrangers applies the hold rule to the rows.
 func (p *Preview) matchStrangers(rule holdRule, v *view, now chain.Time) {
-	p.Unseen, p.heldFor = rule.unseen, map[int]*stranger{}
+	p.Unseen, p.heldFor, p.spareFor = rule.unseen, map[int]*stranger{}, map[int]*stranger{}
 	date := func(s *stranger) {
 		p.HeldFrom, p.HeldUntil = min(cmp.Or(p.HeldFrom, s.Time), s.Time), max(p.HeldUntil, s.Time)
 	}
@@ -165,7 +191,7 @@ func (p *Preview) matchStrangers(rule holdRule, v *view, now chain.Time) {
 		switch spare := rule.findLatest(p.termsToPay(i)); {
 		case spare == nil:
 		case needsPayment(e):
-			p.HeldUntil = max(p.HeldUntil, spare.Time)
+			p.HeldUntil, p.spareFor[i] = max(p.HeldUntil, spare.Time), spare
 			p.heldUnclear = "they seem to be of several payrolls"
 		case p.payroll.IfHeld == Skip:
 			p.sentToSkip++
@@ -175,6 +201,13 @@ func (p *Preview) matchStrangers(rule holdRule, v *view, now chain.Time) {
 		}
 	}
 	slices.Sort(p.Held)
+	// Shown only the newest matches, an older payroll would seem unpaid.
+	seen := map[terms]bool{}
+	for _, i := range p.Held {
+		if t := p.termsToPay(i); !seen[t] {
+			seen[t], p.HeldFrom = true, min(p.HeldFrom, rule.firstTime(t))
+		}
+	}
 	if len(p.Held) > 0 && now.Sub(p.HeldFrom) > heldSpan {
 		p.heldUnclear = "some are over a day old"
 	}

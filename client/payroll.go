@@ -40,6 +40,8 @@ type Payroll struct {
 	// payments from before that time, were for other debts, such as last month's, and raise no doubt.
 	RepeatedSince string
 	HeldSince     chain.Time
+	// OtherDebts names the payrolls and orders after RepeatedSince that were for other debts too, as RepeatedUnder has them.
+	OtherDebts []string
 	// Sending, if set, is told of the outcomes so far before a run sends its first payments.
 	// Any order that has not paid may pay from then on. An error from it ends the run.
 	Sending func([]PayrollOutcome) error
@@ -93,6 +95,9 @@ func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([
 	err = e.run(ctx, tasks)
 	for _, t := range tasks {
 		err = cmp.Or(err, t.err)
+		if err == nil && t.mayHaveBeenRetried() {
+			err = fmt.Errorf("%w: a row was skipped for a payment that was dropped, and the next run would count one of %s as that row's", ErrHeld, dated(t.spare.Time))
+		}
 	}
 	all := outcomes()
 	if err == nil && payroll.Source != "" && !slices.ContainsFunc(all, PayrollOutcome.owed) {
@@ -105,9 +110,14 @@ func (t *task) rowOutcome(chainID chain.Hash) PayrollOutcome {
 	o := t.outcome(chainID)
 	if t.entry.CalledOff {
 		o.State = Cancelled
+	} else if t.mayHaveBeenRetried() {
+		o = Outcome{Key: o.Key, State: Held}
 	}
 	return PayrollOutcome{o}
 }
+
+// mayHaveBeenRetried reports whether the row was skipped for a dropped payment, which does not show it unpaid while another matches.
+func (t *task) mayHaveBeenRetried() bool { return t.spare != nil && t.entry.State == Dropped }
 
 func (o PayrollOutcome) owed() bool { return !o.Receipt.Status.Paid() && o.State != Cancelled }
 
@@ -136,7 +146,7 @@ func (w *Wallet) begin(ctx context.Context, payroll *Payroll) (tasks []*task, er
 			}
 			t := &task{order: payroll.Orders[i], entry: entry, row: i}
 			if payroll.IfHeld == Skip {
-				t.match = plan.heldFor[i]
+				t.match, t.spare = plan.heldFor[i], plan.spareFor[i]
 			}
 			t.order.IfHeld = payroll.IfHeld
 			if entry == nil {

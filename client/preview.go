@@ -18,7 +18,7 @@ var (
 	ErrPayrollRepeated = errors.New("orders belong to another payroll")
 	ErrPayrollReused   = errors.New("the payroll's name was used before")
 	// ErrSkipUnclear and ErrHeldUnclear mean that Skip could take last month's payment for this month's.
-	// Payroll.RepeatedSince settles the first, and Payroll.HeldSince the second.
+	// Payroll.RepeatedSince and OtherDebts settle the first, and Payroll.HeldSince the second.
 	ErrSkipUnclear = errors.New("some of the orders to skip may be other debts")
 	ErrHeldUnclear = fmt.Errorf("%w, and it is unclear which payments were this payroll's", ErrHeld)
 	// ErrSinceUnclear means that RepeatedSince names a payroll which was given up, and begun again after some matches.
@@ -56,7 +56,8 @@ type Preview struct {
 	RepeatedUnder []string
 	// Reused says that the payroll's paid orders may be those of the one before: see Payroll.Source.
 	Reused bool
-	// Held match payments that the book lacks, dated from HeldFrom to HeldUntil: see ErrHeld. Unseen says that no node shows some.
+	// Held match payments that the book lacks: see ErrHeld. Those are dated from HeldFrom to HeldUntil, and may be
+	// of several payrolls. Unseen says that no node shows some.
 	Held                []int
 	HeldFrom, HeldUntil chain.Time
 	Unseen              bool
@@ -73,6 +74,8 @@ type Preview struct {
 	earlier []*Entry
 	// heldFor has the match of each held row that needs a payment.
 	heldFor map[int]*stranger
+	// spareFor has a further match of a row, which no row has taken.
+	spareFor map[int]*stranger
 	// sentToSkip counts the rows to skip that an earlier run has sent, and overtaken the rows whose match is newer than they are.
 	sentToSkip, overtaken int
 	// unpaidToSkip is an unsigned order that a row to skip repeats.
@@ -83,8 +86,8 @@ type Preview struct {
 	unfinished string
 	// repeatedUnclear and heldUnclear say why the matches may be of other debts, if they may.
 	repeatedUnclear, heldUnclear string
-	// unknownSince says that the book lacks RepeatedSince.
-	unknownSince bool
+	// unknown is a name in RepeatedSince or OtherDebts that the book lacks.
+	unknown string
 	// secondStart is the key of the order with which the payroll RepeatedSince began again, if matches came before that.
 	secondStart string
 	// owed is what the open orders will take from the balance.
@@ -110,8 +113,8 @@ func (p *Preview) Err() error {
 	needed := new(big.Int).Add(p.Total, p.Fees)
 	needed.Add(needed, p.owed)
 	switch {
-	case p.unknownSince:
-		return fmt.Errorf("%w: it has no payroll or order %q", ErrNoOrder, payroll.RepeatedSince)
+	case p.unknown != "":
+		return fmt.Errorf("%w: it has no payroll or order %q", ErrNoOrder, p.unknown)
 	case len(p.Missing) > 0: // A corrected amount would be paid on top of the first.
 		e := &p.Missing[0]
 		return fmt.Errorf("%w: %d to %s, with reference %d (%d in all)", ErrPayrollChanged, e.Amount, e.To, e.Reference, len(p.Missing))
@@ -134,8 +137,8 @@ func (p *Preview) Err() error {
 		return fmt.Errorf("%w: %s", ErrOvertaken, p.Elsewhere())
 	case len(p.Cancelled) > 0 && payroll.IfCancelled == "":
 		return fmt.Errorf("for %d of its %d orders, %w", len(p.Cancelled), rows, ErrCancelled)
-	case len(p.Held) > 0 && p.Unseen && p.Due > 0 && payroll.IfHeld != PayAnyway:
-		return p.errHeld(ErrHeldPruned, "only an archive can show whether the other rows were paid before")
+	case len(p.Held) > 0 && p.Unseen && (p.Due > 0 || payroll.HeldSince != 0) && payroll.IfHeld != PayAnyway: // Those that nodes show may all be the next payroll's.
+		return p.errHeld(ErrHeldPruned, "only an archive can show whether rows were paid before")
 	case p.heldUnclear != "" && payroll.IfHeld == Skip && payroll.HeldSince == 0:
 		return p.errHeld(ErrHeldUnclear, p.heldUnclear)
 	case len(p.Held) > 0 && payroll.IfHeld == "":

@@ -193,3 +193,26 @@ func TestAPastMonthsSkipShowsTheLaterPaymentThatItWouldTake(t *testing.T) {
 		s.hasPaid(1, 2, 2)
 	})
 }
+
+func TestASkipLeavesOutWhatIsNamedAsOtherDebts(t *testing.T) {
+	tell(t, "an advance on february, before january's payroll", func(s story) {
+		s.pays(s.wallet(), "advance", 1)
+		s.runs(payrollOf("january", 1, 2).ifRepeated(PayAnyway), nil)
+		february := payrollOf("february", 1, 2).ifRepeated(Skip)
+		s.runs(february, ErrSkipUnclear)
+		february.RepeatedSince, february.OtherDebts = "advance", []string{"jan"}
+		s.runs(february, ErrNoOrder)
+		february.OtherDebts = []string{"january"}
+		s.runs(february, nil)
+		s.runs(february, nil)
+		s.hasPaid(1, 1, 2, 2)
+	})
+	tell(t, "a row that january forgot, after february's payroll", func(s story) {
+		s.runs(payrollOf("january", 1), nil)
+		s.runs(payrollOf("february", 1, 2).ifRepeated(PayAnyway), nil)
+		mended := payrollOf("mended", 1, 2).ifRepeated(Skip)
+		mended.RepeatedSince, mended.OtherDebts = "january", []string{"february"}
+		s.runs(mended, nil)
+		s.hasPaid(1, 1, 2, 2)
+	})
+}

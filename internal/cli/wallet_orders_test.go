@@ -183,4 +183,11 @@ func TestADryRunNamesEveryOrderThatASkipCouldStartAt(t *testing.T) {
 	s.says(feb+" --repeated-since first --dry-run --json", `"repeated_under": [ "first",`)
 	s.says(feb+" --repeated-since first", "paid now 1 paid earlier 12")
 	s.hasFinal(payee, 182)
+
+	// Had "first" been an advance on March, the later orders would be other debts.
+	s.write("pay.csv", payrollOf(columns, payee, 1, 13))
+	march := "wallet pay --file pay.csv --name march --repeated skip"
+	s.fails(march, `the order "first", then "feb"`, "--other-debts")
+	s.says(march+" --repeated-since first --other-debts feb", "paid now 1 paid earlier 1")
+	s.hasFinal(payee, 195)
 }

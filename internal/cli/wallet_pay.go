@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"reflect"
 	"strings"
 	"time"
 
@@ -48,7 +49,7 @@ func (c *walletPayCommand) Run(ctx context.Context) error {
 		return c.payFile(ctx)
 	case c.Amount == nil:
 		return errors.New("give a payee and an amount, or --file")
-	case c.payrollFlags != payrollFlags{}:
+	case !reflect.ValueOf(c.payrollFlags).IsZero():
 		return errors.New("--name, --dry-run and a payroll's other flags go only with --file")
 	case c.ID != nil && strings.TrimSpace(*c.ID) == "":
 		return errors.New("--id is empty")

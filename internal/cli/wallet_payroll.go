@@ -32,7 +32,8 @@ type payrollFlags struct {
 	Duplicates    *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that equal another, if only by having no reference."`
 	Cancelled     *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that were cancelled."`
 	RepeatedSince string         `group:"Payroll" placeholder:"NAME" help:"Take what is older than this payroll or order for other debts, such as last month's."`
-	HeldSince     *span          `group:"Payroll" placeholder:"DATE" help:"The same for payments that the book lacks: a day in UTC, or a time."`
+	OtherDebts    []string       `group:"Payroll" sep:"none" placeholder:"NAME" help:"A later payroll or order that was for other debts too. Repeat the flag for each."`
+	HeldSince     *span          `group:"Payroll" placeholder:"DATE" help:"Like --repeated-since, for payments that the book lacks: a day in UTC, or a time."`
 	AsRead        bool           `group:"Payroll" help:"Accept a file that has two readings, as the preview reads it."`
 }
 
@@ -68,7 +69,7 @@ func (c *walletPayCommand) stem() string { return strings.TrimSuffix(c.File, fil
 
 func (c *walletPayCommand) payroll(file *payrollFile) client.Payroll {
 	p := client.Payroll{Name: c.Name, Orders: file.orders, IfRepeated: given(c.Repeated), IfHeld: given(c.Held), IfCancelled: given(c.Cancelled)}
-	p.RepeatedSince, p.HeldSince = c.RepeatedSince, given(c.HeldSince).start
+	p.RepeatedSince, p.OtherDebts, p.HeldSince = c.RepeatedSince, c.OtherDebts, given(c.HeldSince).start
 	if c.Name == "" {
 		p.Name, p.Source = filepath.Base(c.stem()), c.stem()
 	}

@@ -21,8 +21,8 @@ import (
 // linesShown is how many of a kind of line a preview names.
 const linesShown = 5
 
-// paidLate warns that a skip would take the next month's payment for a row that is still owed.
-const paidLate = "If a later payroll has run since, move any row that is still owed to a file of its own"
+// paidLate warns that a skip would take another month's payment for a row that is still owed.
+const paidLate = "If another month's rows were paid after that time, skip only the rows that you know to be paid, and move the rest to a file of their own"
 
 var (
 	errDuplicates = errors.New("the file has equal rows")
@@ -65,8 +65,8 @@ var (
 		},
 		{
 			err: client.ErrSkipUnclear,
-			advice: "Add --repeated-since with the first of those that was for these debts; --dry-run lists them all.\n" +
-				"If none was, give this payroll's own name. " + paidLate,
+			advice: "Add --repeated-since with the first of those that was for these debts, or if none was, with this payroll's own name.\n" +
+				"Add --other-debts with each later one that was for other debts, or its payments are taken too; --dry-run lists them all",
 		},
 		{err: client.ErrSkipSent, advice: "Stop them with 'kestrel wallet cancel --name NAME', and run this again with --cancelled pay"},
 		{err: client.ErrOvertaken, advice: "If so, use --repeated skip. If they are still owed, move those rows to a file of their own"},
@@ -75,12 +75,12 @@ var (
 		{
 			err: client.ErrHeldPruned,
 			advice: "Name an archive with --node. These nodes' history may begin in the middle of this payroll, and rows paid before that would pay again.\n" +
-				"Only if you know that none was, give the first of those times with --held-since, and add --held skip.\n" +
-				"Only if none of its rows has been paid at all, add --held pay",
+				"Only if you know that none was, give --held-since the time of this payroll's own first payment, and add --held skip.\n" +
+				"'kestrel wallet history' has the times; the first of those above may be last month's. Only if none of its rows has been paid at all, add --held pay.\n" + paidLate,
 		},
 		{
 			err: client.ErrHeldUnclear,
-			advice: "If any of its rows has been paid, even by hand, give the first one's date with --held-since, and add --held skip.\n" +
+			advice: "If any of its rows has been paid, even by hand, give --held-since the date of this payroll's own first payment, and add --held skip.\n" +
 				"'kestrel wallet history' has the dates, in UTC. Only if none of its rows has been paid, add --held pay.\n" + paidLate,
 		},
 		{err: client.ErrUnfinished, advice: "Give that one's --name to go on with it, or first stop it with 'kestrel wallet cancel --name NAME'"},
@@ -91,8 +91,8 @@ var (
 		},
 		{
 			client.ErrHeld, "The book is an old copy, or another device has the key. Name the right book with --record, or an archive with --node.\n" +
-				"If payments of those dates were for these rows, add --held skip. To pay the rows anyway, add --held pay",
-			"Pay them anyway, or skip those that equal a payment?", payOrSkip,
+				"If any payment between those dates was for these rows, add --held skip. Only if none was, add --held pay",
+			"Pay them anyway, or skip, if any payment between those dates was for these rows?", payOrSkip,
 			func(c *walletPayCommand, answer client.Choice) { c.Held = &answer },
 		},
 		{
