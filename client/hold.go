@@ -74,16 +74,18 @@ func (b *book) alike(t terms) (all []stranger) {
 	return all
 }
 
-// firstTime returns the time of the oldest stranger that counts and may be the same debt. There must be one.
-func (r *holdRule) firstTime(t terms) chain.Time {
-	var all []stranger
+// firstTime returns the time of the oldest stranger that counts and may be the same debt, if that is before a limit.
+func (r *holdRule) firstTime(t terms, limit chain.Time) chain.Time {
+	lists := [][]stranger{r.strangers[t], r.strangers[t.bare()]} // alike is too slow for a payroll with many references
 	if t == t.bare() {
-		all = r.alike(t)
-	} else { // alike would go through every reference, for each of a payroll's
-		all = slices.Concat(r.strangers[t], r.strangers[t.bare()])
+		lists = [][]stranger{r.alike(t)}
 	}
-	all = slices.DeleteFunc(all, func(s stranger) bool { return s.Time < r.since })
-	return slices.MinFunc(all, func(a, b stranger) int { return cmp.Compare(a.Time, b.Time) }).Time
+	for _, list := range lists {
+		if i, _ := slices.BinarySearchFunc(list, r.since, func(s stranger, since chain.Time) int { return cmp.Compare(s.Time, since) }); i < len(list) {
+			limit = min(limit, list[i].Time)
+		}
+	}
+	return limit
 }
 
 func (r *holdRule) next(lists map[terms][]stranger, t terms) *stranger {

@@ -205,7 +205,7 @@ func (p *Preview) matchStrangers(rule holdRule, v *view, now chain.Time) {
 	seen := map[terms]bool{}
 	for _, i := range p.Held {
 		if t := p.termsToPay(i); !seen[t] {
-			seen[t], p.HeldFrom = true, min(p.HeldFrom, rule.firstTime(t))
+			seen[t], p.HeldFrom = true, rule.firstTime(t, p.HeldFrom)
 		}
 	}
 	if len(p.Held) > 0 && now.Sub(p.HeldFrom) > heldSpan {
