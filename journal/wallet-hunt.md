@@ -227,6 +227,35 @@ For 54, starting at the name's second use would need no question. But what came 
 
 The clerk's model again repeats a past month's `skip`, and now also one from another book. It takes the answer back only if the preview names another month. In 1,000 seeds, 275 previews accepted a past month's skip, and one seed fails if the clerk never takes it back: that is the manual's first risk of a payroll. All of 1,500 seeds pass. Without the mend of 56, 1,000 still pass, so only its own test holds it. The clerk still gives up on 44 if every row has its reference, since only a person knows which is unpaid. `TestACrossedRowIsPaidFromAFileOfItsOwn` follows that advice instead.
 
+## A ninth hunt
+
+A ninth reader used a devnet of four validators, with final balances as the judge. The first run had one node killed with SIGKILL. The others shared two paused validators and one reset, which rolled nothing back. Pruning and short balances were tried only on the toy chain. The browser's page and `pay.mjs` were only read, and no two devices paid at once.
+
+| Run | Faults | Orders | Wrong |
+|---|---|---|---|
+| 55 monthly payrolls, each followed by an ID | 164 commands killed, 48 old or lost books | 13,255 | 0 |
+| 33 more, with the mends | 103 commands killed, 34 old or lost books | 7,953 | 0 |
+| TypeScript under Node, to the exchange | First tries and the exchange killed, 11 lost books | 44 | 0 |
+
+The hunt was not clean: reading found 57 to 61, and each was reproduced on the toy chain before its mend. For 59 and 60, the lasting test follows the new advice.
+
+| | Kind | Book | Steps | Now |
+|---|---|---|---|---|
+| 57 | Twice | Old or lost | As 55, for a payroll. January was shown only February's dates, so the true answer seemed to be `pay`. | The dates begin at the oldest like payment. |
+| 58 | Twice | Lost | January is pruned, and is run again with its own `--held-since`. Every row took February's payment, so February paid again. | It needs an archive, even if no row is due. |
+| 59 | Not at all | Lost | Nodes show the end of January and the start of February. The advice of 51 was to give the first time shown, which was January's. | It asks for the payroll's own first payment. Only the advice is mended. |
+| 60 | Not at all | Intact | An advance on February comes before January's payroll. `--repeated-since` with the advance, as advised, took all of January's payments. | `--other-debts` leaves those out. |
+| 61 | Wrong report | Lost | A row is dropped, and then paid. `--held-since` took the dropped payment, and the row was reported as unpaid. | It is reported as held, and the next run takes the payment. |
+
+Findings 57 to 60 have one cause, which 48 and 53 to 56 share: an answer gives only where a month starts, and the wallet infers the rest. One rule would end the kind: *show every candidate, and skip only for those that the user has accepted.* For the book's orders the user can now sort the whole list, so the clerk's model no longer gives up where no name divides two months, and 2,000 seeds pass. A list of what to leave out was chosen over a list of what to take, since a repeated command would then pay a row that was paid by hand meanwhile. The wallet does not demand the flag. Payments that the book lacks have no names, so they would need a list of spans of time. That is not built, and it remains the manual's first risk of a payroll. The clerk still gives up on a past month's held rows, so only `held_dates_test.go` covers those.
+
+The eighth hunt's change to the clerk is as strict as before. It changed no assertion, and its clerk forgets fewer answers. With one refusal taken out at a time, the old and the new clerk failed equally often in 300 seeds:
+
+| Refusal taken out | Seeds that fail |
+|---|---|
+| `ErrSkipUnclear`, `ErrSkipCrossed`, `ErrCancelled` | 75, 40, 17 |
+| `ErrSkipSent`, `ErrHeldUnclear`, `ErrOvertaken` | 3, 2, 0 |
+
 ## What remains
 
 [The manual](../docs/wallets.md#a-payroll) lists the risks that the clerk avoids. More details:
