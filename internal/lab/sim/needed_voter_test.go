@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -68,4 +69,41 @@ func TestARecordAheadOfTheChainBringsAFork(t *testing.T) {
 		w.within(time.Minute+3*w.plan.epoch, "a reset", func() bool { return w.model.fork() == 1 })
 		w.commitBlocks(4)
 	})
+}
+
+// One validator of four is down. Another alone sees the fork block's commit, votes above it, and loses
+// its newest data before anyone has its precommit. In the control it loses nothing.
+func TestARecordAboveTheForkBlockStillSignsIt(t *testing.T) {
+	t.Parallel()
+	for name, loses := range map[string]bool{"control": false, "old data": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 3, nil, func(w *world) {
+				ahead := w.nodes[1]
+				w.commitBlocks(2)
+				release := w.holdProofs()
+				w.expect(w.nudgeStake(), "the anchor refused a registration")
+				ahead.takeBackup()
+				w.nodes[0].kill()
+				heal := w.drop(func(from, _ *node, _ *wire.Message) bool { return from == ahead })
+				w.awaitReset()
+				forkBlock := w.model.checkpoint().Height + 1
+				w.within(commitLimit, "a vote above the fork block", func() bool {
+					return slices.ContainsFunc(slices.Collect(maps.Keys(ahead.signatures.left)), func(at chain.Position) bool {
+						return at.Fork == 1 && at.Height > forkBlock
+					})
+				})
+				ahead.cutPower()
+				if loses {
+					ahead.replaceDisks(ahead.backup.data.Clone(), nil)
+				}
+				heal()
+				release()
+				ahead.start()
+				w.within(time.Minute+3*w.plan.epoch, "a block is anchored after the reset", func() bool {
+					return w.model.checkpoint().Fork > 0 && !w.model.checkpoint().Carrying
+				})
+				w.nodes[0].start()
+			})
+		})
+	}
 }

@@ -267,3 +267,20 @@ func TestAClosedCarryKeepsThePartThatItHolds(t *testing.T) {
 	r.commit(headers[1].Ref())
 	r.expectFresh(Accept, "once they are carried")
 }
+
+// A later fork's carry outranks the older orphans that lead on from it.
+func TestOlderOrphansBeyondALowerCarryAreFetchedMeanwhile(t *testing.T) {
+	r := newRig(t)
+	r.Open(2, dawn)
+	headers, _ := r.run(9, 1)
+	r.learn(headers[:6], false)
+	r.learn(headers[:2], true)
+	for length, fork := range map[int]chain.Fork{2: 1, 6: 0, 9: 1} {
+		_, cert := r.run(length, 1)
+		cert.Header.Fork, cert.Header.Cursor, cert.Header.SetCursor = fork, newCursor, newCursor
+		r.Keep(cert)
+	}
+	if r.Carry().Lacks != headers[8].Ref() || r.Goal() != headers[5].Ref() {
+		t.Fatalf("it fetches batch %d, with the carry at %+v", r.Goal().Seq, r.Carry())
+	}
+}
