@@ -19,8 +19,8 @@ const wholeReports = 8
 // orphans is the reset machine, with the requests and jobs that are under way for it.
 type orphans struct {
 	*reset.Machine
-	headers peers.Request
-	worker  *fallback.Worker
+	headers, lowerHeaders peers.Request
+	worker                *fallback.Worker
 	// disputed says that a voter has given the carry up for ended since this node last proposed one.
 	disputed bool
 }
@@ -74,6 +74,9 @@ func (r *Replica) stepOrphans() {
 	}
 	if lacks := r.carryLacks(); !lacks.ID.IsZero() {
 		r.catchUp.PullBatchHeaders(&r.orphans.headers, lacks, r.chain.Head().Tip.Seq)
+	}
+	if lacks := r.orphans.Unplaced(); !lacks.ID.IsZero() {
+		r.catchUp.PullBatchHeaders(&r.orphans.lowerHeaders, lacks, r.chain.Head().Tip.Seq)
 	}
 	if !out.GaveUp.ID.IsZero() {
 		r.cfg.Log.Warn("the carry timed out", "fork", r.fork, "batch", out.GaveUp.ID, "seq", out.GaveUp.Seq)

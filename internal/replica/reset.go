@@ -41,7 +41,7 @@ func (r *Replica) enterFork() {
 	r.fork = r.anchor.Fork()
 	r.prover.Close()
 	r.openProver()
-	r.orphans.headers = peers.Request{}
+	r.orphans.headers, r.orphans.lowerHeaders = peers.Request{}, peers.Request{}
 	r.orphans.worker.Open(r.fork)
 	r.orphans.Open(r.fork, r.now)
 	r.openGate()

@@ -311,12 +311,12 @@ func (m *Machine) PullBatchHeaders(q *peers.Request, from chain.BatchRef, downTo
 
 // OnBatchHeaders returns those of a peer's headers that lead down from the one that
 // this machine lacks, or from alsoLacked. The caller notes them.
-func (m *Machine) OnBatchHeaders(headers []chain.BatchHeader, alsoLacked chain.BatchRef) []chain.BatchHeader {
+func (m *Machine) OnBatchHeaders(headers []chain.BatchHeader, alsoLacked ...chain.BatchRef) []chain.BatchHeader {
 	if len(headers) == 0 {
 		return nil
 	}
 	id := headers[0].ID()
-	if id != m.batches.lacks.ID && id != m.backfill.lacks.ID && id != alsoLacked.ID {
+	if id != m.batches.lacks.ID && id != m.backfill.lacks.ID && !slices.ContainsFunc(alsoLacked, func(ref chain.BatchRef) bool { return ref.ID == id }) {
 		return nil
 	}
 	headers = headers[:min(len(headers), maxHeaders)]

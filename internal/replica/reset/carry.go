@@ -73,8 +73,8 @@ type route struct {
 	recent int
 	// lacks is a header that must come before a better certificate than target can be placed.
 	lacks chain.BatchRef
-	// below leads on from path to the best of the lower certificates, and unplaced are the tips of those that lack headers
-	// too. They are fetched meanwhile, or hidden blocks could use up every wait before an honest holder was asked.
+	// below leads on from path through the lower certificates, and unplaced are the headers that others of those
+	// lack. They are fetched meanwhile, or hidden blocks could use up every wait before an honest holder was asked.
 	below, unplaced []chain.BatchRef
 	// spare are the orphans that are passed over because they are not here.
 	spare []spare
@@ -166,12 +166,6 @@ func (m *Machine) Goal() chain.BatchRef {
 	if below := c.route.below; len(below) > 0 && !m.cfg.Batches.Holds(below[len(below)-1]) {
 		return below[len(below)-1]
 	}
-	if unplaced := c.route.unplaced; len(unplaced) > 0 {
-		if turn = int(c.waited / headerTurn); turn%2 == 0 {
-			return unplaced[len(unplaced)-1] // the lowest has the most holders
-		}
-		return unplaced[turn/2%len(unplaced)]
-	}
 	if lacked := m.lackedDemands(); len(lacked) > 0 {
 		if len(c.route.spare) == 0 {
 			return lacked[turn%len(lacked)]
@@ -185,6 +179,19 @@ func (m *Machine) Goal() chain.BatchRef {
 		return c.route.spare[turn%len(c.route.spare)].cert.Header.Tip
 	}
 	return m.in.Head.Tip
+}
+
+// Unplaced returns a header that a lower certificate lacks, or zero. It is pulled
+// apart from the Goal, or a liar could keep it waiting behind a body that never comes.
+func (m *Machine) Unplaced() chain.BatchRef {
+	if m.Carry().Lacks.ID.IsZero() || len(m.carry.route.unplaced) == 0 {
+		return chain.BatchRef{}
+	}
+	unplaced, turn := m.carry.route.unplaced, int(m.carry.waited/headerTurn)
+	if turn%2 == 0 {
+		return unplaced[len(unplaced)-1] // the lowest has the most holders
+	}
+	return unplaced[turn/2%len(unplaced)]
 }
 
 // JudgeCarry is the rule for a first proposal that moves the tip during a carry.
@@ -335,7 +342,7 @@ func (m *Machine) earnTime(path []chain.BatchRef) {
 	}
 	for _, ref := range path {
 		b, _ := m.cfg.Batches.Find(ref.ID)
-		if b.Borrowed || !m.cfg.Batches.Holds(ref) {
+		if m.lent(ref) || !m.cfg.Batches.Holds(ref) {
 			return
 		}
 		earned := time.Duration(b.Header.Count) * fetchPerPayment
@@ -392,18 +399,16 @@ func (m *Machine) findRoute() (r route) {
 	return r
 }
 
-// lookBelow returns the path to the first of some legs that leads on from a batch, and the tips of those before it that lack a header.
+// lookBelow returns the path that some legs would give from a batch on, and the headers that they lack.
 func (m *Machine) lookBelow(from chain.BatchRef, legs []leg) (path, unplaced []chain.BatchRef) {
 	for _, l := range legs {
-		path, lacks := m.cfg.Batches.Between(from, l.tip)
-		if len(path) > 0 {
-			return path, unplaced
-		}
-		if !lacks.ID.IsZero() {
-			unplaced = append(unplaced, l.tip)
+		if more, lacks := m.cfg.Batches.Between(from, l.tip); len(more) > 0 {
+			path, from = append(path, more...), l.tip
+		} else if !lacks.ID.IsZero() {
+			unplaced = append(unplaced, lacks)
 		}
 	}
-	return nil, unplaced
+	return path, unplaced
 }
 
 // DatedAhead reports that no voter would carry a batch yet. Only a hostile old set certifies such a one.

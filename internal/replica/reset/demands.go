@@ -35,7 +35,7 @@ func (m *Machine) noteDemand(p *peer, report *wire.Report) {
 
 // wantsFrom is Wants for a certificate in a peer's report.
 func (m *Machine) wantsFrom(p *peer, cert *chain.Certificate) bool {
-	return m.Wants(cert) || (meets(cert, p.demand) && m.isNewDemand(cert)) || (meets(cert, p.offer) && m.isNewOffer(cert))
+	return m.Wants(cert) || (meets(cert, p.demand) && m.isNewDemand(cert)) || (p.offered(cert) && m.isNewOffer(cert))
 }
 
 func (m *Machine) isNewDemand(cert *chain.Certificate) bool {

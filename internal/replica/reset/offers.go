@@ -7,17 +7,19 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-// noteOffer gives a peer one place of its own. Liars can fill the orphans' places with later blocks whose
+// noteOffers gives a peer a place of its own for each fork. Liars can fill the orphans' places with later blocks whose
 // holders are all down, and an honest peer's earlier receipts would then be revoked though it could supply them.
-func (p *peer) noteOffer(report *wire.Report) {
-	p.offer = nil
+func (p *peer) noteOffers(report *wire.Report) {
+	p.offers = map[chain.Fork]*chain.Certificate{}
 	for _, claim := range report.Orphans {
-		if claim.Step == chain.Precommit && claim.Header.Fork+1 == report.Fork && (p.offer == nil || rank(&claim, p.offer) < 0) {
+		if lowest := p.offers[claim.Header.Fork]; claim.Step == chain.Precommit && (lowest == nil || rank(&claim, lowest) < 0) {
 			claim.Signers, claim.Signatures = nil, nil
-			p.offer = &claim
+			p.offers[claim.Header.Fork] = &claim
 		}
 	}
 }
+
+func (p *peer) offered(cert *chain.Certificate) bool { return meets(cert, p.offers[cert.Header.Fork]) }
 
 // isNewOffer holds only while the route waits for a header, since a route that is placed has the earlier blocks in it.
 func (m *Machine) isNewOffer(cert *chain.Certificate) bool {
@@ -32,7 +34,7 @@ func (m *Machine) keepOffer(cert *chain.Certificate) {
 	}
 	c := &m.carry
 	c.offers, c.stale = slices.DeleteFunc(append(c.offers, cert), func(known *chain.Certificate) bool {
-		return !slices.ContainsFunc(m.peers.list, func(p *peer) bool { return meets(known, p.offer) })
+		return !slices.ContainsFunc(m.peers.list, func(p *peer) bool { return p.offered(known) })
 	}), true
 }
 

@@ -31,8 +31,8 @@ type peer struct {
 	serves    wire.Span
 	// demand is the target that it claims to insist on, or nil.
 	demand *chain.Certificate
-	// offer is the lowest commit that it reports, which it may be alone in holding, or nil.
-	offer *chain.Certificate
+	// offers are the lowest commit that it reports of each fork, which it may be alone in holding.
+	offers map[chain.Fork]*chain.Certificate
 	// counted says that it has reported in full for this fork, and lied that it sent a bad certificate.
 	counted, lied bool
 	// failures counts the requests that it has left unanswered. A good batch clears none, or a liar would answer every other time.

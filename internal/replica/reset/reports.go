@@ -108,7 +108,7 @@ func (m *Machine) OnReport(from chain.Key, report *wire.Report, now chain.Time) 
 	}
 	if report.Fork == m.fork {
 		m.noteDemand(p, report)
-		p.noteOffer(report)
+		p.noteOffers(report)
 	}
 	if report.Fork == m.fork && p.serves != report.Serves {
 		p.serves, m.fallback.lookAt = report.Serves, 0

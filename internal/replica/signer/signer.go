@@ -90,7 +90,12 @@ func (s *Signer) SignForkBlock(block chain.Header) (chain.Vote, error) {
 		return chain.Vote{}, fmt.Errorf("%w: fork %d, after lost signatures on fork %d", ErrRefused, block.Fork, s.record.FloorFork)
 	}
 	commit := chain.Certificate{Header: block, Step: chain.Precommit}
-	return s.sign(commit.Ballot())
+	b := commit.Ballot()
+	if last := s.record.Last; last.Fork == b.Fork && last.Height > b.Height {
+		// The commit that it had seen may have been lost with its data folder. The record stays where it is.
+		return s.vote(b), nil
+	}
+	return s.sign(b)
 }
 
 func (s *Signer) sign(b chain.Ballot) (chain.Vote, error) {
@@ -113,7 +118,11 @@ func (s *Signer) sign(b chain.Ballot) (chain.Vote, error) {
 			return chain.Vote{}, err
 		}
 	}
-	return chain.Vote{Ballot: b, Signature: s.key.Sign(b.Digest(s.owner.ChainID))}, nil
+	return s.vote(b), nil
+}
+
+func (s *Signer) vote(b chain.Ballot) chain.Vote {
+	return chain.Vote{Ballot: b, Signature: s.key.Sign(b.Digest(s.owner.ChainID))}
 }
 
 // Mark saves new marks. The floor stays if theirs is lower.

@@ -239,3 +239,14 @@ func TestAVoteWhoseSyncFailedIsSavedBeforeItIsSent(t *testing.T) {
 		t.Fatalf("after a power loss the record holds %v, not the vote that was sent", last)
 	}
 }
+
+func TestForkBlockIsSignedBelowTheRecordButNotBelowItsFork(t *testing.T) {
+	s, last := open(t, created(t)), ballot(2, 9, 0, chain.Prevote, 1)
+	must.Get(s.Sign(last))
+	if vote := must.Get(s.SignForkBlock(chain.Header{Fork: 2, Height: 8})); vote.Height != 8 || s.Record().Last != last {
+		t.Fatalf("signed %+v, with the record at %+v", vote.Ballot, s.Record().Last)
+	}
+	if _, err := s.SignForkBlock(chain.Header{Fork: 1, Height: 8}); !errors.Is(err, ErrRefused) {
+		t.Fatalf("got %v", err)
+	}
+}
