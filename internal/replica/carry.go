@@ -27,9 +27,17 @@ func (r *Replica) carryHeld() uint64 {
 // carryChanged says that the head or the known batches have changed.
 func (r *Replica) carryChanged() { r.orphans.Changed(r.chain.Head()) }
 
-func (r *Replica) carryLacks() chain.BatchRef { return r.orphans.Carry().Lacks }
-func (r *Replica) carryGoal() chain.BatchRef  { return r.orphans.Goal() }
-func (r *Replica) carryOrigin() chain.Header  { return r.orphans.Origin() }
+// carryLacks returns the batches whose headers the carry needs.
+func (r *Replica) carryLacks() []chain.BatchRef {
+	c := r.orphans.Carry()
+	if c.Lacks.ID.IsZero() {
+		return nil
+	}
+	return append([]chain.BatchRef{c.Lacks}, c.Unplaced...)
+}
+
+func (r *Replica) carryGoal() chain.BatchRef { return r.orphans.Goal() }
+func (r *Replica) carryOrigin() chain.Header { return r.orphans.Origin() }
 
 func (r *Replica) countCarryBlock(block chain.Header) { r.orphans.Committed(block, r.now) }
 

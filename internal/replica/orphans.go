@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"harbor.example/kestrel/chain"
@@ -19,8 +20,8 @@ const wholeReports = 8
 // orphans is the reset machine, with the requests and jobs that are under way for it.
 type orphans struct {
 	*reset.Machine
-	headers, lowerHeaders peers.Request
-	worker                *fallback.Worker
+	headers map[chain.BatchRef]*peers.Request
+	worker  *fallback.Worker
 	// disputed says that a voter has given the carry up for ended since this node last proposed one.
 	disputed bool
 }
@@ -72,17 +73,25 @@ func (r *Replica) stepOrphans() {
 	if len(out.Feed) > 0 {
 		r.orphans.worker.Feed(r.now, out.Feed)
 	}
-	if lacks := r.carryLacks(); !lacks.ID.IsZero() {
-		r.catchUp.PullBatchHeaders(&r.orphans.headers, lacks, r.chain.Head().Tip.Seq)
-	}
-	if lacks := r.orphans.Unplaced(); !lacks.ID.IsZero() {
-		r.catchUp.PullBatchHeaders(&r.orphans.lowerHeaders, lacks, r.chain.Head().Tip.Seq)
-	}
+	r.pullOrphanHeaders()
 	if !out.GaveUp.ID.IsZero() {
 		r.cfg.Log.Warn("the carry timed out", "fork", r.fork, "batch", out.GaveUp.ID, "seq", out.GaveUp.Seq)
 	}
 	if out.Parted > 0 {
 		r.cfg.Log.Warn("the new fork parted from orphaned batches; re-including their payments", "batches", out.Parted)
+	}
+}
+
+func (r *Replica) pullOrphanHeaders() {
+	lacked := r.carryLacks()
+	if len(lacked)+len(r.orphans.headers) == 0 {
+		return
+	}
+	before := r.orphans.headers
+	r.orphans.headers = map[chain.BatchRef]*peers.Request{}
+	for _, ref := range lacked {
+		r.orphans.headers[ref] = cmp.Or(r.orphans.headers[ref], before[ref], &peers.Request{})
+		r.catchUp.PullBatchHeaders(r.orphans.headers[ref], ref, r.chain.Head().Tip.Seq)
 	}
 }
 

@@ -146,7 +146,7 @@ func (r *Replica) takesBody(p *peer, whole *chain.Batch, cover *wire.Proposal) b
 }
 
 func (r *Replica) onBatchHeaders(p *peer, headers []chain.BatchHeader) {
-	for _, header := range r.catchUp.OnBatchHeaders(headers, r.carryLacks(), r.orphans.Unplaced()) {
+	for _, header := range r.catchUp.OnBatchHeaders(headers, r.carryLacks()...) {
 		r.chain.Note(header)
 		r.carryChanged()
 	}

@@ -3,7 +3,6 @@ package replica
 import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/blocklog"
-	"harbor.example/kestrel/internal/replica/peers"
 )
 
 // relayedTail is enough of the log for a peer that was in step to switch without asking.
@@ -41,7 +40,7 @@ func (r *Replica) enterFork() {
 	r.fork = r.anchor.Fork()
 	r.prover.Close()
 	r.openProver()
-	r.orphans.headers, r.orphans.lowerHeaders = peers.Request{}, peers.Request{}
+	r.orphans.headers = nil
 	r.orphans.worker.Open(r.fork)
 	r.orphans.Open(r.fork, r.now)
 	r.openGate()

@@ -37,14 +37,19 @@ func (w *world) hidePrevoteQuorum(from *node) chain.Certificate {
 }
 
 // As in TestHiddenLastBlocksRevokeNoEarlierReceipt, a liar reports last blocks that nobody serves, and an honest holder of the earlier
-// ones is heard 2 s later. Either a second reset has come, or the liar adds an early batch that was only prevoted, and serves its header alone.
+// ones is heard 2 s later. Either a second reset has come, or the liar adds an early batch that was only prevoted, and serves at most its header.
 func TestHiddenBlocksRevokeNoReceiptWithARivalOrASecondReset(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
-		hidden          chain.Height
-		rival, twoForks bool
-	}{{3, false, false}, {3, true, false}, {12, false, false}, {3, false, true}, {12, false, true}} {
+		hidden                  chain.Height
+		rival, header, twoForks bool
+		runs                    int
+	}{
+		{hidden: 3, runs: 1}, {hidden: 3, rival: true, header: true, runs: 1}, {hidden: 6, rival: true, runs: 12},
+		{hidden: 3, twoForks: true, runs: 1}, {hidden: 12, twoForks: true, runs: 1},
+	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			runs := 0
 			onceSuited(t, func(p *plan) { p.spares, p.lateSpares, p.snapshotEvery = 4, 4, 1024 }, func(w *world) bool {
 				liar, holder, joiners := w.nodes[0], w.nodes[1], w.nodes[4:]
 				w.commitBlocks(3)
@@ -81,9 +86,9 @@ func TestHiddenBlocksRevokeNoReceiptWithARivalOrASecondReset(t *testing.T) {
 				z := w.takeOver([]*node{liar}, func() bool { return false })
 				w.drop(func(from, to *node, m *wire.Message) bool {
 					if from == liar && !z.allowed[m] && m.Status != nil {
-						z.send(liar, to, &wire.Message{Status: &wire.Status{Fork: fork}, Report: &wire.Report{Fork: fork, Orphans: certs}})
+						z.send(liar, to, &wire.Message{Status: &wire.Status{Fork: fork, Oldest: 1, Held: certs[0].Header.Tip.Seq}, Report: &wire.Report{Fork: fork, Orphans: certs}})
 					}
-					if want := m.Want; want != nil && want.Kind == wire.WantBatchHeaders && want.ID == rival.Header.Tip.ID {
+					if want := m.Want; c.header && want != nil && want.Kind == wire.WantBatchHeaders && want.ID == rival.Header.Tip.ID {
 						var headers []chain.BatchHeader
 						for b := w.model.batch(want.ID); b.header.Seq > 0; b = b.parent {
 							headers = append(headers, b.header)
@@ -93,13 +98,15 @@ func TestHiddenBlocksRevokeNoReceiptWithARivalOrASecondReset(t *testing.T) {
 					return from == liar && !z.allowed[m]
 				})
 				release()
+				w.plan.latency = 150 * time.Millisecond
 				each(joiners, (*node).start)
 				w.runFor(2 * time.Second)
 				holder.start()
 				w.within(time.Minute, "a fresh batch", func() bool { return w.model.head().Fork == fork && !w.model.head().Carrying })
 				w.expect(held.Tip.Seq > rival.Header.Tip.Seq, "the holder has no orphan above the rival")
 				w.expect(!held.revoked, "the receipts of %s were revoked", describeBlock(held.Header))
-				return true
+				runs++
+				return runs == c.runs
 			})
 		})
 	}

@@ -25,8 +25,6 @@ const (
 	commitGap = 500 * time.Millisecond
 	// spareTurn is how long the download stays with one of the orphans that nothing waits for.
 	spareTurn = 3 * time.Second
-	// headerTurn is the same for one whose headers are unknown, while the route waits for a higher one's.
-	headerTurn = 500 * time.Millisecond
 )
 
 // carry works out which orphans the new fork must take over before any fresh batch.
@@ -106,6 +104,8 @@ type Progress struct {
 	Open int
 	// Lacks is a batch whose header should be fetched, or zero.
 	Lacks chain.BatchRef
+	// Unplaced are those that lower certificates lack. All are pulled at once and apart from the Goal, or a liar's could take the turns.
+	Unplaced []chain.BatchRef
 	// Reported says that the wait for reports is over, and Done that a fresh batch may follow the head.
 	Reported, Done bool
 	Timeouts       int
@@ -135,7 +135,7 @@ func (m *Machine) Carry() Progress {
 	m.refreshRoute()
 	c := &m.carry
 	p := Progress{
-		Target: c.route.target, Path: c.route.path, Held: c.held, Lacks: c.route.lacks,
+		Target: c.route.target, Path: c.route.path, Held: c.held, Lacks: c.route.lacks, Unplaced: c.route.unplaced,
 		Reported: c.waited >= reportWait || m.enoughReports(), Timeouts: c.timeouts,
 	}
 	p.Open = min(c.route.led, len(m.ripe(p)))
@@ -179,19 +179,6 @@ func (m *Machine) Goal() chain.BatchRef {
 		return c.route.spare[turn%len(c.route.spare)].cert.Header.Tip
 	}
 	return m.in.Head.Tip
-}
-
-// Unplaced returns a header that a lower certificate lacks, or zero. It is pulled
-// apart from the Goal, or a liar could keep it waiting behind a body that never comes.
-func (m *Machine) Unplaced() chain.BatchRef {
-	if m.Carry().Lacks.ID.IsZero() || len(m.carry.route.unplaced) == 0 {
-		return chain.BatchRef{}
-	}
-	unplaced, turn := m.carry.route.unplaced, int(m.carry.waited/headerTurn)
-	if turn%2 == 0 {
-		return unplaced[len(unplaced)-1] // the lowest has the most holders
-	}
-	return unplaced[turn/2%len(unplaced)]
 }
 
 // JudgeCarry is the rule for a first proposal that moves the tip during a carry.
@@ -404,7 +391,7 @@ func (m *Machine) lookBelow(from chain.BatchRef, legs []leg) (path, unplaced []c
 	for _, l := range legs {
 		if more, lacks := m.cfg.Batches.Between(from, l.tip); len(more) > 0 {
 			path, from = append(path, more...), l.tip
-		} else if !lacks.ID.IsZero() {
+		} else if !lacks.ID.IsZero() && !slices.Contains(unplaced, lacks) {
 			unplaced = append(unplaced, lacks)
 		}
 	}
