@@ -17,7 +17,7 @@ func (c *clerk) enter(cmd command) (excused bool) {
 		c.payOne(cmd)
 		return false
 	}
-	tookBack := false
+	tookBack, since := false, cmd.RepeatedSince
 	for range mostAnswers {
 		payroll := cmd.Payroll
 		p, err := c.process(nil).Preview(c.soon(), payroll)
@@ -35,9 +35,8 @@ func (c *clerk) enter(cmd command) (excused bool) {
 			cmd.duplicates = map[bool]Choice{true: PayAnyway, false: Skip}[rowsOf(cmd.Orders, twins) > 0]
 		case p.Err() == nil && cmd.month < c.month() && c.namesOtherMonth(&cmd, p) && !tookBack:
 			cmd.IfRepeated, cmd.RepeatedSince, tookBack = "", "", true // It was said before those orders were made.
-		case p.Err() == nil && cmd.RepeatedSince != "" && c.namesOtherMonth(&cmd, p):
-			others := slices.DeleteFunc(slices.Clone(p.RepeatedUnder), func(name string) bool { return c.monthOf[name] == cmd.month })
-			cmd.OtherDebts = slices.Concat(cmd.OtherDebts, others)
+		case p.Err() == nil && since != "" && !tookBack && c.namesOtherMonth(&cmd, p): // A fresh answer gets no second look.
+			c.nameOthers(&cmd, p.RepeatedUnder)
 		case p.Err() == nil:
 			c.run(cmd, payroll)
 			return false
@@ -70,6 +69,11 @@ func (c *clerk) namesOtherMonth(cmd *command, p *Preview) bool {
 	return cmd.IfRepeated == Skip && slices.ContainsFunc(c.months(p), func(month int) bool { return month != cmd.month })
 }
 
+func (c *clerk) nameOthers(cmd *command, names []string) {
+	others := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return c.monthOf[name] == cmd.month })
+	cmd.OtherDebts = slices.Concat(cmd.OtherDebts, others)
+}
+
 // answer changes a command as its refusal advises, going only by what that shows. It returns false if no answer is true.
 func (c *clerk) answer(cmd *command, p *Preview) bool {
 	late := cmd.month < c.month()
@@ -98,10 +102,17 @@ func (c *clerk) answer(cmd *command, p *Preview) bool {
 		if i := slices.Index(c.months(p), cmd.month); i >= 0 && p.RepeatedUnder[i] != given {
 			cmd.RepeatedSince = p.RepeatedUnder[i]
 		}
+		c.nameOthers(cmd, p.RepeatedUnder)
+	case errors.Is(err, ErrSinceIncomplete):
+		if i := slices.Index(c.months(p), cmd.month); i >= 0 {
+			cmd.RepeatedSince = p.RepeatedUnder[i]
+		}
+		c.nameOthers(cmd, p.RepeatedUnder)
 	case errors.Is(err, ErrSkipUnclear):
 		cmd.RepeatedSince = cmd.Name
 		if i := slices.Index(c.months(p), cmd.month); i >= 0 {
 			cmd.RepeatedSince = p.RepeatedUnder[i]
+			c.nameOthers(cmd, p.RepeatedUnder[i:])
 		}
 	case errors.Is(err, ErrNoOrder): // Its rows have since been taken out.
 		cmd.RepeatedSince, cmd.OtherDebts = "", nil

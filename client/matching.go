@@ -94,6 +94,7 @@ func (p *Preview) matchOthers(b *book, v *view, now chain.Time) debts {
 		return d
 	}
 	p.name(alike)
+	p.findNotLeftOut(p.sortByStart(all), recent, alike)
 	p.findFalseStart(recent, alike)
 	first := alike[0]
 	later := slices.IndexFunc(recent, func(e *Entry) bool { return e.Number > first.Number && e.Payroll != "" && e.Payroll != first.Payroll })
@@ -130,6 +131,38 @@ func (p *Preview) findFalseStart(recent, alike []*Entry) {
 	}
 	if start != nil && slices.ContainsFunc(alike, func(e *Entry) bool { return e.Number < start.Number && !e.In(since) }) {
 		p.secondStart = start.Key
+	}
+}
+
+// sortByStart puts RepeatedUnder in the order by which RepeatedSince cuts it. It returns the Number of each place's
+// first order that was not given up.
+func (p *Preview) sortByStart(all []*Entry) map[string]uint64 {
+	starts := map[string]uint64{}
+	for _, e := range all {
+		if !e.givenUp() && starts[e.place()] == 0 {
+			starts[e.place()] = e.Number
+		}
+	}
+	slices.SortFunc(p.RepeatedUnder, func(a, b string) int { return cmp.Compare(starts[a], starts[b]) })
+	return starts
+}
+
+// findNotLeftOut looks for a match that RepeatedSince only seems to leave out: one in a payroll that is listed before it,
+// or any at all if it is the payroll's own name. To leave that out unasked would pay again if it was for these debts.
+func (p *Preview) findNotLeftOut(starts map[string]uint64, recent, alike []*Entry) {
+	since := p.payroll.RepeatedSince
+	if since == p.payroll.Name {
+		p.notLeftOut = p.RepeatedUnder[0]
+	}
+	if since == "" || p.notLeftOut != "" {
+		return
+	}
+	start := starts[since]
+	if i := slices.IndexFunc(recent, func(e *Entry) bool { return e.Payroll == since || e.Key == since }); start == 0 {
+		start = recent[max(i, 0)].Number
+	}
+	if i := slices.IndexFunc(alike, func(e *Entry) bool { return starts[e.place()] < start && !e.In(since) }); i >= 0 {
+		p.notLeftOut = alike[i].place()
 	}
 }
 

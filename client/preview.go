@@ -23,6 +23,9 @@ var (
 	ErrHeldUnclear = fmt.Errorf("%w, and it is unclear which payments were this payroll's", ErrHeld)
 	// ErrSinceUnclear means that RepeatedSince names a payroll which was given up, and begun again after some matches.
 	ErrSinceUnclear = fmt.Errorf("%w, since one name was used twice", ErrSkipUnclear)
+	// ErrSinceIncomplete means that a payroll began before RepeatedSince and has matches after it, or that RepeatedSince
+	// is the payroll's own name and there are later matches. Name those in OtherDebts, or the first in RepeatedSince.
+	ErrSinceIncomplete = fmt.Errorf("%w, since the name that was given does not leave them out", ErrSkipUnclear)
 	// ErrHeldPruned is settled by an archive. HeldSince settles it too, but a row that was paid before that time pays again.
 	ErrHeldPruned = fmt.Errorf("%w, since older ones are pruned", ErrHeldUnclear)
 	// ErrOvertaken means that PayAnyway may have been said before the equal orders existed. Skip those rows, or move them to a new payroll.
@@ -50,7 +53,7 @@ type Preview struct {
 	Duplicates, UnpaidDuplicates []int
 	// Repeated are unpaid, but the book has their payee and amount elsewhere, with the same reference or with none on
 	// one side. RepeatedIn counts those orders by payroll, and single ones under "". RepeatedUnder has the payrolls' names
-	// and the single orders' keys, oldest first.
+	// and the single orders' keys, in the order in which they began.
 	Repeated      []int
 	RepeatedIn    map[string]int
 	RepeatedUnder []string
@@ -90,6 +93,8 @@ type Preview struct {
 	unknown string
 	// secondStart is the key of the order with which the payroll RepeatedSince began again, if matches came before that.
 	secondStart string
+	// notLeftOut names a payroll or order that RepeatedSince only seems to leave out.
+	notLeftOut string
 	// owed is what the open orders will take from the balance.
 	owed *big.Int
 }
@@ -127,6 +132,8 @@ func (p *Preview) Err() error {
 	case p.secondStart != "" && payroll.IfRepeated == Skip:
 		return fmt.Errorf("%w: they match %s, and %q was given up before those and begun again with the order %q",
 			ErrSinceUnclear, p.Elsewhere(), payroll.RepeatedSince, p.secondStart)
+	case p.notLeftOut != "" && payroll.IfRepeated == Skip:
+		return fmt.Errorf("%w: they match %s, and %q has some from after %q began", ErrSinceIncomplete, p.Elsewhere(), p.notLeftOut, payroll.RepeatedSince)
 	case p.sentToSkip > 0:
 		return fmt.Errorf("%w: %d of %q", ErrSkipSent, p.sentToSkip, payroll.Name)
 	case p.unpaidToSkip != nil:

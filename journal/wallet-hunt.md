@@ -256,6 +256,27 @@ The eighth hunt's change to the clerk is as strict as before. It changed no asse
 | `ErrSkipUnclear`, `ErrSkipCrossed`, `ErrCancelled` | 75, 40, 17 |
 | `ErrSkipSent`, `ErrHeldUnclear`, `ErrOvertaken` | 3, 2, 0 |
 
+## A tenth hunt
+
+A tenth reader used a devnet of four validators, with final balances as the judge. Two validators were paused three times, and so was the anchor. One validator was killed with SIGKILL, and one reset rolled nothing back. Nothing was pruned, and the browser's page and `pay.mjs` were only read.
+
+| Run | Faults | Orders | Wrong |
+|---|---|---|---|
+| 204 monthly payrolls with advances, cancels and new names, after the mend of 62 | 291 commands killed, 72 lost books | 16,320 | 0 |
+| 150 more, after 63 | 210 commands killed, 50 lost books | 12,000 | 0 |
+| TypeScript under Node, and `wallet pay --id` from two devices at once, all to the exchange | First tries and the exchange killed, lost books in TypeScript | 318 | 0 |
+
+The hunt was not clean. Reading found 62, which on the devnet left a payee 2,000 short and exited 0. A stricter clerk's model found 63. Both have tests in `client/late_rows_test.go` that failed first.
+
+| | Kind | Book | Steps | Now |
+|---|---|---|---|---|
+| 62 | Not at all | Intact | January gains or retries a row after an advance on February. The list puts January first, so the answer is `--repeated-since` with the advance, and the skip took January's late row. The list could also put a payroll after one that it began before. | The list is in the order in which its names began. A skip is refused while an earlier name has later matches. |
+| 63 | Not at all | Intact | January has an unpaid row, and February's is paid by ID. None of the matches was for January, so the advice is its own name, and the skip took February's payment. | A payroll's own name is refused while any match is left. |
+
+Both have one cause: the user answers by a list of names, and the wallet cut by the orders' numbers. Leaving such matches out unasked would pay twice if the command is repeated after a payment by hand, so the wallet refuses until each is named.
+
+The ninth hunt's change to the clerk is as strict as before. It changed no assertion, and a case that gave up now runs and is judged. In 400 seeds, the clerk left 5 months open both before and after it. One seed fails if `--other-debts` is ignored, and 2 if it leaves out everything. But that clerk chose `--other-debts` from a second preview, which a script never sees, and before that it gave up there. That hid 62 and 63. Now a fresh answer goes by the refusal's list alone. Without the two mends 3 of 400 seeds fail, and with them all of 2,500 pass, with 15 months left open.
+
 ## What remains
 
 [The manual](../docs/wallets.md#a-payroll) lists the risks that the clerk avoids. More details:

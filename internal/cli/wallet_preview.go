@@ -61,7 +61,11 @@ var (
 		{
 			err: client.ErrSinceUnclear,
 			advice: "Give --repeated-since the first of those that was for these debts. If that is the name which you gave, or none was,\n" +
-				"give that order's ID in its place",
+				"give that order's ID in its place. Add --other-debts with each of those that was for other debts",
+		},
+		{
+			err:    client.ErrSinceIncomplete,
+			advice: "Add --other-debts with each of those that was for other debts. If any was for these, give --repeated-since the first such",
 		},
 		{
 			err: client.ErrSkipUnclear,
