@@ -222,3 +222,22 @@ func TestFollowerWithHistoryJumpsOnlyIfItMust(t *testing.T) {
 		t.Error("it never jumps although nobody serves its batches")
 	}
 }
+
+func TestDrippingBlockHeadersKeepsNoTurnAndSpoilsNoAnswer(t *testing.T) {
+	r := newRig(0, 4)
+	r.state.Keep(chainstate.Block{Header: r.Blocks[9]})
+	r.state.JumpTo(r.Blocks[9])
+	r.net.Say(1, wire.Status{Height: 9})
+	liar := r.step(0, wire.WantHeaders)[0].To
+	r.state.Keep(chainstate.Block{Header: r.OnHeaders(r.Blocks[8:9])[0]})
+	if asks := r.step(peers.RetrySmall/2, wire.WantHeaders); len(asks) > 0 {
+		t.Errorf("one header bought a new try: %v", asks)
+	}
+	r.net.Say(2, wire.Status{Height: 9})
+	if asks := r.step(peers.RetrySmall/2, wire.WantHeaders); len(asks) != 1 || asks[0].To == liar || asks[0].Want.From != 7 {
+		t.Errorf("it then asked %v", asks)
+	}
+	if taken := r.OnHeaders([]chain.Header{r.Blocks[8], r.Blocks[7], r.Blocks[6]}); len(taken) != 2 {
+		t.Errorf("it took %d headers of an answer whose first had come already", len(taken))
+	}
+}

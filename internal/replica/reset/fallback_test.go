@@ -151,3 +151,24 @@ func TestPeersAreDrawnByStakeAndNotBySeats(t *testing.T) {
 		t.Errorf("the one validator among 100 guests was drawn %d times in 1,000", holder)
 	}
 }
+
+func TestDrippingPartedHeadersKeepsNoTurnAndSpoilsNoAnswer(t *testing.T) {
+	r := newRig(t)
+	headers, offer := r.part(40, false)
+	r.report(1, offer)
+	r.report(100, offer) // the holder, which has no stake
+	left := len(headers)
+	for !slices.ContainsFunc(r.asked(wire.WantOrphanHeaders), func(a Ask) bool { return a.To == key(100) }) {
+		if r.wait(retrySmall / 2); r.in.Now.Sub(dawn) > holdBack/2 {
+			t.Error("the holder was not asked in half of the time that other payments wait")
+			break
+		}
+		left--
+		r.report(1, offer)
+		r.report(100, offer)
+		r.sendHeaders(1, headers[left:left+1])
+	}
+	if r.sendHeaders(100, headers); len(r.asked(wire.WantOrphan)) == 0 {
+		t.Error("it took nothing of an answer whose first header had come already")
+	}
+}

@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// The only honest holder of 100 orphans has little stake, and answers at once. A liar with just under a third claims them too,
+// and serves no body. It may answer with one header at a time, or send each unasked, just ahead of a round trip of 250 ms.
+// It may also report later blocks, and a prevoted rival, that nobody serves.
+func TestALiarCannotKeepASmallHolderFromBeingAsked(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		hidden               chain.Height
+		drip, unasked, rival bool
+		lead                 time.Duration
+	}{{}, {drip: true}, {unasked: true}, {hidden: 3, drip: true}, {hidden: 3, drip: true, lead: 2 * time.Second}, {hidden: 3, rival: true, lead: 2 * time.Second}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			t.Parallel()
+			runs := 0
+			onceSuited(t, func(p *plan) { p.spares, p.lateSpares, p.snapshotEvery = 3, 3, 1024 }, func(w *world) bool {
+				liar, holder, joiners := w.nodes[0], w.nodes[1], w.nodes[4:]
+				for _, change := range [][2]int{{2, 321}, {3, 321}, {0, 320}, {1, 2}} {
+					w.expect(w.post(w.nodes[change[0]].key, chain.Stake(change[1])*usualStake), "the anchor refused a stake")
+				}
+				w.within(anchoringLimit, "the stakes are anchored", func() bool {
+					s := statusOf(holder)
+					return s.Stake == 2*usualStake && s.Checkpoint.SetCursor == s.Registrations
+				})
+				release := w.holdProofs()
+				w.commitBlocks(2)
+				rival := w.hidePrevoteQuorum(holder)
+				w.commitBlocks(100)
+				w.runFor(300 * time.Millisecond)
+				holder.kill()
+				held := w.model.forks[0].blocks[w.model.head().Height-3]
+				w.commitBlocks(4)
+				each(joiners, func(n *node) { w.post(n.key, 321*usualStake) })
+				each(w.nodes[2:4], func(n *node) { w.post(n.key, 0) })
+				w.awaitReset()
+				var certs []chain.Certificate
+				for back := range c.hidden {
+					read, _ := liar.process.replica.Certificate(statusOf(liar).HeadHeight - back)
+					cert, err := read()
+					w.must(err)
+					certs = append(certs, *cert)
+				}
+				if c.rival {
+					certs = append(certs, rival)
+				}
+				each(w.nodes[2:4], (*node).kill)
+				z, last := w.takeOver([]*node{liar}, func() bool { return false }), w.model.batch(held.Tip.ID).header.Seq+3
+				late := map[*wire.Message]bool{}
+				w.drop(func(from, to *node, m *wire.Message) bool {
+					if from == liar && !z.allowed[m] && m.Status != nil {
+						z.send(liar, to, &wire.Message{Status: &wire.Status{Fork: 1, Oldest: 1, Held: last}, Report: &wire.Report{Fork: 1, Orphans: certs}})
+					}
+					if want := m.Want; want != nil && want.Kind == wire.WantBatchHeaders && w.model.batch(want.ID).header.Seq <= last {
+						one := &wire.Message{BatchHeaders: []chain.BatchHeader{w.model.batch(want.ID).header}}
+						if c.drip && to == liar {
+							w.at(w.now.Add(300*time.Millisecond), func() { z.send(liar, from, one) })
+						}
+						if c.unasked && to != liar {
+							w.at(w.now.Add(200*time.Millisecond), func() { z.send(liar, from, one) })
+						}
+					}
+					if c.unasked && from != liar && len(m.BatchHeaders) > 0 && !late[m] {
+						late[m] = true
+						w.at(w.now.Add(250*time.Millisecond), func() { w.transmit(from.process, to, m) })
+						return true
+					}
+					return from == liar && !z.allowed[m]
+				})
+				release()
+				holder.start()
+				w.runFor(c.lead)
+				each(joiners, (*node).start)
+				w.within(time.Minute, "a fresh batch", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
+				w.expect(!held.revoked, "the receipts of %s were revoked", describeBlock(held.Header))
+				runs++
+				return runs == 3
+			})
+		})
+	}
+}
