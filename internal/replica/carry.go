@@ -28,12 +28,11 @@ func (r *Replica) carryHeld() uint64 {
 func (r *Replica) carryChanged() { r.orphans.Changed(r.chain.Head()) }
 
 // carryLacks returns the batches whose headers the carry needs.
-func (r *Replica) carryLacks() []chain.BatchRef {
-	c := r.orphans.Carry()
-	if c.Lacks.ID.IsZero() {
-		return nil
+func (r *Replica) carryLacks() (lacked []chain.BatchRef) {
+	for _, gap := range r.orphans.Carry().Gaps {
+		lacked = append(lacked, gap.Lacks)
 	}
-	return append([]chain.BatchRef{c.Lacks}, c.Unplaced...)
+	return lacked
 }
 
 func (r *Replica) carryGoal() chain.BatchRef { return r.orphans.Goal() }

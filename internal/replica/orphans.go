@@ -20,6 +20,7 @@ const wholeReports = 8
 // orphans is the reset machine, with the requests and jobs that are under way for it.
 type orphans struct {
 	*reset.Machine
+	// headers go by the certificate's tip, so that a request outlasts a short answer.
 	headers map[chain.BatchRef]*peers.Request
 	worker  *fallback.Worker
 	// disputed says that a voter has given the carry up for ended since this node last proposed one.
@@ -83,15 +84,15 @@ func (r *Replica) stepOrphans() {
 }
 
 func (r *Replica) pullOrphanHeaders() {
-	lacked := r.carryLacks()
-	if len(lacked)+len(r.orphans.headers) == 0 {
+	gaps := r.orphans.Carry().Gaps
+	if len(gaps)+len(r.orphans.headers) == 0 {
 		return
 	}
 	before := r.orphans.headers
 	r.orphans.headers = map[chain.BatchRef]*peers.Request{}
-	for _, ref := range lacked {
-		r.orphans.headers[ref] = cmp.Or(r.orphans.headers[ref], before[ref], &peers.Request{})
-		r.catchUp.PullBatchHeaders(r.orphans.headers[ref], ref, r.chain.Head().Tip.Seq)
+	for _, gap := range gaps {
+		r.orphans.headers[gap.Tip] = cmp.Or(before[gap.Tip], &peers.Request{})
+		r.catchUp.PullBatchHeaders(r.orphans.headers[gap.Tip], gap.Lacks, r.chain.Head().Tip.Seq)
 	}
 }
 

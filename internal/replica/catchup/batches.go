@@ -306,12 +306,23 @@ func holdersOf(seq uint64) peers.Sources {
 
 // PullBatchHeaders asks for the headers from a batch down to the one after downTo. It reports whether it has just asked.
 func (m *Machine) PullBatchHeaders(q *peers.Request, from chain.BatchRef, downTo uint64) bool {
-	return m.Peers.Pull(q, wire.Want{Kind: wire.WantBatchHeaders, ID: from.ID, Count: max(from.Seq, downTo+1) - downTo}, holdersOf(from.Seq))
+	pull := m.Peers.Pull
+	if asked, top := q.Want(), m.Chain.Batch(q.Want().ID); top.Known() && top.Header.Seq-from.Seq < min(asked.Count, maxHeaders) {
+		if came, found := m.Chain.Between(from, top.Header.Ref()); found == chainstate.Linked && len(came) > 0 {
+			pull = m.Peers.PullRest
+		}
+	}
+	return pull(q, wire.Want{Kind: wire.WantBatchHeaders, ID: from.ID, Count: max(from.Seq, downTo+1) - downTo}, holdersOf(from.Seq))
 }
 
 // OnBatchHeaders returns those of a peer's headers that lead down from the one that
-// this machine lacks, or from alsoLacked. The caller notes them.
+// this machine lacks, or from alsoLacked. The caller notes them. Known ones
+// may come first, or a liar could spoil each answer by sending its first header sooner.
 func (m *Machine) OnBatchHeaders(headers []chain.BatchHeader, alsoLacked ...chain.BatchRef) []chain.BatchHeader {
+	headers = headers[:min(len(headers), maxHeaders)]
+	for len(headers) > 0 && m.Chain.Batch(headers[0].ID()).Known() {
+		headers = headers[1:]
+	}
 	if len(headers) == 0 {
 		return nil
 	}
@@ -319,7 +330,6 @@ func (m *Machine) OnBatchHeaders(headers []chain.BatchHeader, alsoLacked ...chai
 	if id != m.batches.lacks.ID && id != m.backfill.lacks.ID && !slices.ContainsFunc(alsoLacked, func(ref chain.BatchRef) bool { return ref.ID == id }) {
 		return nil
 	}
-	headers = headers[:min(len(headers), maxHeaders)]
 	for i, header := range headers {
 		if header.ID() != id {
 			return headers[:i]

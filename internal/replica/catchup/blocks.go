@@ -88,7 +88,11 @@ func (m *Machine) fillGap() {
 		}
 	}
 	want := wire.Want{Kind: wire.WantHeaders, From: uint64(*top - 1), Count: uint64(*top - next)}
-	m.Peers.Pull(&m.blocks.headers, want, peers.Sources{Claims: func(p *peers.Peer) bool { return p.Status.Height >= *top-1 }})
+	pull := m.Peers.Pull
+	if asked := m.blocks.headers.Want(); want.From < asked.From && asked.From-want.From < min(asked.Count, maxHeaders) {
+		pull = m.Peers.PullRest
+	}
+	pull(&m.blocks.headers, want, peers.Sources{Claims: func(p *peers.Peer) bool { return p.Status.Height >= *top-1 }})
 }
 
 // OnHeaders returns those of a peer's headers that fill the gap, newest first. The caller keeps them.
@@ -98,6 +102,9 @@ func (m *Machine) OnHeaders(headers []chain.Header) []chain.Header {
 		return nil
 	}
 	child := top.Header
+	for len(headers) > 0 && headers[0].Height >= child.Height {
+		headers = headers[1:] // a liar could otherwise spoil each answer, by sending its first header sooner
+	}
 	for i, header := range headers {
 		if header.Hash() != child.Parent || header.Height <= m.Chain.Published().Height || m.hasBlock(header.Height) {
 			return headers[:i]

@@ -37,6 +37,9 @@ type Request struct {
 	others []*Peer
 }
 
+// Want returns what was last pulled.
+func (q *Request) Want() wire.Want { return q.want }
+
 // Tries is how often the present thing has been asked for.
 func (q *Request) Tries() int { return q.tries }
 
@@ -135,6 +138,16 @@ func (t *Table) Pull(q *Request, want wire.Want, from Sources) bool {
 	}
 	t.clock.Reached(q.next)
 	return q.last != nil
+}
+
+// PullRest is Pull for what is left of a thing that has come in part. The source gets no more time for
+// that, or a liar could keep every try to itself by sending a little at once.
+func (t *Table) PullRest(q *Request, rest wire.Want, from Sources) bool {
+	if !t.clock.Reached(q.next) {
+		return false
+	}
+	q.want = rest
+	return t.Pull(q, rest, from)
 }
 
 // AskAnHonestOne asks, beside the peer that q last did, matching validators with over a third

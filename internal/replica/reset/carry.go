@@ -71,12 +71,16 @@ type route struct {
 	recent int
 	// lacks is a header that must come before a better certificate than target can be placed.
 	lacks chain.BatchRef
-	// below leads on from path through the lower certificates, and unplaced are the headers that others of those
-	// lack. They are fetched meanwhile, or hidden blocks could use up every wait before an honest holder was asked.
-	below, unplaced []chain.BatchRef
+	// below leads on from path through the lower certificates, and gaps are lacks and the headers that others of
+	// those lack. They are fetched meanwhile, or hidden blocks could use up every wait before an honest holder was asked.
+	below []chain.BatchRef
+	gaps  []Gap
 	// spare are the orphans that are passed over because they are not here.
 	spare []spare
 }
+
+// A Gap is the first unknown header below a certificate's tip.
+type Gap struct{ Tip, Lacks chain.BatchRef }
 
 type spare struct {
 	cert    *chain.Certificate
@@ -104,8 +108,8 @@ type Progress struct {
 	Open int
 	// Lacks is a batch whose header should be fetched, or zero.
 	Lacks chain.BatchRef
-	// Unplaced are those that lower certificates lack. All are pulled at once and apart from the Goal, or a liar's could take the turns.
-	Unplaced []chain.BatchRef
+	// Gaps are that one and those that lower certificates lack. All are pulled at once and apart from the Goal, or a liar's could take the turns.
+	Gaps []Gap
 	// Reported says that the wait for reports is over, and Done that a fresh batch may follow the head.
 	Reported, Done bool
 	Timeouts       int
@@ -135,7 +139,7 @@ func (m *Machine) Carry() Progress {
 	m.refreshRoute()
 	c := &m.carry
 	p := Progress{
-		Target: c.route.target, Path: c.route.path, Held: c.held, Lacks: c.route.lacks, Unplaced: c.route.unplaced,
+		Target: c.route.target, Path: c.route.path, Held: c.held, Lacks: c.route.lacks, Gaps: c.route.gaps,
 		Reported: c.waited >= reportWait || m.enoughReports(), Timeouts: c.timeouts,
 	}
 	p.Open = min(c.route.led, len(m.ripe(p)))
@@ -369,7 +373,7 @@ func (m *Machine) findRoute() (r route) {
 			r.spare, path = append(r.spare, spare{l.cert, missing}), path[:held]
 		case len(path) == 0:
 			r.lacks = missing
-			r.below, r.unplaced = m.lookBelow(end, legs[i+1:])
+			r.below, r.gaps = m.lookBelow(end, legs[i:])
 			return r
 		}
 		if len(path) == 0 {
@@ -387,15 +391,15 @@ func (m *Machine) findRoute() (r route) {
 }
 
 // lookBelow returns the path that some legs would give from a batch on, and the headers that they lack.
-func (m *Machine) lookBelow(from chain.BatchRef, legs []leg) (path, unplaced []chain.BatchRef) {
+func (m *Machine) lookBelow(from chain.BatchRef, legs []leg) (path []chain.BatchRef, gaps []Gap) {
 	for _, l := range legs {
 		if more, lacks := m.cfg.Batches.Between(from, l.tip); len(more) > 0 {
 			path, from = append(path, more...), l.tip
-		} else if !lacks.ID.IsZero() && !slices.Contains(unplaced, lacks) {
-			unplaced = append(unplaced, lacks)
+		} else if !lacks.ID.IsZero() && !slices.ContainsFunc(gaps, func(g Gap) bool { return g.Lacks == lacks }) {
+			gaps = append(gaps, Gap{l.tip, lacks})
 		}
 	}
-	return path, unplaced
+	return path, gaps
 }
 
 // DatedAhead reports that no voter would carry a batch yet. Only a hostile old set certifies such a one.

@@ -207,17 +207,24 @@ func (m *Machine) OnHeaders(from chain.Key, headers []chain.BatchHeader) {
 	if len(headers) == 0 || len(f.lacks) == 0 {
 		return
 	}
-	id := headers[0].ID()
-	if !slices.ContainsFunc(f.lacks, func(ref chain.BatchRef) bool { return ref.ID == id }) {
-		return
-	}
-	for _, header := range headers[:min(len(headers), maxHeaders)] {
-		if header.ID() != id {
-			break
+	// Known ones may come first, or a liar could spoil each answer by sending its first header sooner.
+	headers = headers[:min(len(headers), maxHeaders)]
+	id, taken := headers[0].ID(), 0
+	for !slices.ContainsFunc(f.lacks, func(ref chain.BatchRef) bool { return ref.ID == id }) {
+		if _, known := m.find(id); !known || len(headers) == 1 {
+			return
 		}
-		f.headers[id], id = header, header.Parent
+		headers = headers[1:]
+		id = headers[0].ID()
 	}
-	f.replan, f.headersAt, f.headerTries = true, 0, 0
+	for ; taken < len(headers) && headers[taken].ID() == id; taken++ {
+		f.headers[id], id = headers[taken], headers[taken].Parent
+	}
+	f.replan = true
+	if _, placed := m.find(id); !placed && taken < maxHeaders {
+		return // a short answer counts as none, or a liar could keep every try to itself
+	}
+	f.headersAt, f.headerTries = 0, 0
 	if p := m.peers.byKey[from]; p != nil && p.failures > 0 {
 		p.failures--
 	}
