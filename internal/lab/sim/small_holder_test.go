@@ -9,16 +9,19 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-// The only honest holder of 100 orphans has little stake, and answers at once. A liar with just under a third claims them too,
+// The only honest holder of 100 orphans has little stake, and serves one at each pace. A liar with just under a third claims them too,
 // and serves no body. It may answer with one header at a time, or send each unasked, just ahead of a round trip of 250 ms.
-// It may also report later blocks, and a prevoted rival, that nobody serves.
+// It may also report later blocks, and a prevoted rival, that nobody serves. Warm joiners have the checkpoint, so their waits end with the holder's.
 func TestALiarCannotKeepASmallHolderFromBeingAsked(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
-		hidden               chain.Height
-		drip, unasked, rival bool
-		lead                 time.Duration
-	}{{}, {drip: true}, {unasked: true}, {hidden: 3, drip: true}, {hidden: 3, drip: true, lead: 2 * time.Second}, {hidden: 3, rival: true, lead: 2 * time.Second}} {
+		hidden                     chain.Height
+		drip, unasked, rival, warm bool
+		pace                       time.Duration
+	}{
+		{}, {drip: true}, {unasked: true}, {hidden: 3, drip: true}, {warm: true}, {hidden: 3, warm: true},
+		{hidden: 3, warm: true, pace: 300 * time.Millisecond}, {hidden: 3, warm: true, rival: true}, {hidden: 3, warm: true, rival: true, pace: 300 * time.Millisecond},
+	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			t.Parallel()
 			runs := 0
@@ -31,8 +34,15 @@ func TestALiarCannotKeepASmallHolderFromBeingAsked(t *testing.T) {
 					s := statusOf(holder)
 					return s.Stake == 2*usualStake && s.Checkpoint.SetCursor == s.Registrations
 				})
+				if c.warm {
+					each(joiners, (*node).start)
+					w.commitBlocks(5)
+				}
 				release := w.holdProofs()
 				w.commitBlocks(2)
+				if c.warm {
+					each(joiners, (*node).kill)
+				}
 				rival := w.hidePrevoteQuorum(holder)
 				w.commitBlocks(100)
 				w.runFor(300 * time.Millisecond)
@@ -54,8 +64,14 @@ func TestALiarCannotKeepASmallHolderFromBeingAsked(t *testing.T) {
 				}
 				each(w.nodes[2:4], (*node).kill)
 				z, last := w.takeOver([]*node{liar}, func() bool { return false }), w.model.batch(held.Tip.ID).header.Seq+3
-				late := map[*wire.Message]bool{}
+				late, reset, base := map[*wire.Message]bool{}, w.now, w.model.checkpoint().Tip.Seq
 				w.drop(func(from, to *node, m *wire.Message) bool {
+					if b := m.Batch; b != nil && from == holder && b.Header.Time < reset && b.Header.Seq > base {
+						if due := reset.Add(time.Duration(b.Header.Seq-base) * c.pace); due > w.now {
+							w.at(due, func() { w.transmit(from.process, to, m) })
+							return true
+						}
+					}
 					if from == liar && !z.allowed[m] && m.Status != nil {
 						z.send(liar, to, &wire.Message{Status: &wire.Status{Fork: 1, Oldest: 1, Held: last}, Report: &wire.Report{Fork: 1, Orphans: certs}})
 					}
@@ -77,7 +93,7 @@ func TestALiarCannotKeepASmallHolderFromBeingAsked(t *testing.T) {
 				})
 				release()
 				holder.start()
-				w.runFor(c.lead)
+				w.runFor(2 * time.Second)
 				each(joiners, (*node).start)
 				w.within(time.Minute, "a fresh batch", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
 				w.expect(!held.revoked, "the receipts of %s were revoked", describeBlock(held.Header))
