@@ -2,6 +2,7 @@ package reset
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -154,6 +155,19 @@ func (m *Machine) ripe(p Progress) []chain.BatchRef {
 		return p.Path
 	}
 	return p.Path[:m.carry.route.recent]
+}
+
+// HeldBelow returns the highest batch that is here of the lower certificates, while a higher one lacks a header, or 0.
+// Others find a holder by its claim, so hidden blocks must not silence that.
+func (m *Machine) HeldBelow() uint64 {
+	if p := m.Carry(); p.Lacks.ID.IsZero() || p.Held < len(p.Path) {
+		return 0
+	}
+	below := m.carry.route.below
+	if held := sort.Search(len(below), func(i int) bool { return !m.cfg.Batches.Holds(below[i]) }); held > 0 {
+		return below[held-1].Seq
+	}
+	return 0
 }
 
 // Goal returns the batch to fetch, with all before it. Once the route is here it turns
