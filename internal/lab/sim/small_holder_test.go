@@ -103,3 +103,54 @@ func TestALiarCannotKeepASmallHolderFromBeingAsked(t *testing.T) {
 		})
 	}
 }
+
+// A liar fills the places for certificates with last blocks that nobody serves, and the holder of an earlier one returns after the carry.
+func TestHiddenBlocksDoNotStopTheFallback(t *testing.T) {
+	t.Parallel()
+	for _, hidden := range []chain.Height{0, 12} {
+		t.Run(fmt.Sprint("hidden=", hidden), func(t *testing.T) {
+			once(t, 0, func(p *plan) { p.spares, p.lateSpares, p.snapshotEvery, p.paymentGap = 4, 4, 1024, 24*time.Hour }, func(w *world) {
+				liar, holder, joiners := w.nodes[0], w.nodes[1], w.nodes[4:]
+				w.wallets.stopped = true
+				each(joiners, (*node).start)
+				w.commitBlocks(10)
+				release := w.holdProofs()
+				w.commitBlocks(3)
+				each(joiners, (*node).kill)
+				paid, _ := w.twoSpends()
+				holder.process.submit(paid)
+				w.commitBlocks(5)
+				w.expect(statusAt(holder, paid).Status.Paid(), "the holder gave no receipt")
+				holder.kill()
+				w.commitBlocks(14)
+				each(joiners, func(n *node) { w.post(n.key, 5*usualStake) })
+				each(w.nodes[1:4], func(n *node) { w.post(n.key, 0) })
+				w.awaitReset()
+				var certs []chain.Certificate
+				for back := range hidden {
+					read, _ := liar.process.replica.Certificate(statusOf(liar).HeadHeight - back)
+					cert, err := read()
+					w.must(err)
+					certs = append(certs, *cert)
+				}
+				each(w.nodes[2:4], (*node).kill)
+				z := w.takeOver([]*node{liar}, func() bool { return false })
+				w.drop(func(from, to *node, m *wire.Message) bool {
+					if from == liar && !z.allowed[m] && m.Status != nil {
+						z.send(liar, to, &wire.Message{Status: &wire.Status{Fork: 1, Oldest: 1}, Report: &wire.Report{Fork: 1, Orphans: certs}})
+					}
+					return from == liar && !z.allowed[m]
+				})
+				release()
+				each(joiners, (*node).start)
+				w.within(time.Minute, "a fresh batch", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
+				w.commitBlocks(50)
+				heal := w.drop(func(from, _ *node, m *wire.Message) bool { return from == holder && m.Report != nil })
+				holder.start()
+				w.runFor(10 * time.Second) // it hears the liar first
+				heal()
+				w.within(commitLimit, "the payment is re-included", func() bool { return statusAt(holder, paid).Status.Paid() && statusAt(joiners[0], paid).Status.Paid() })
+			})
+		})
+	}
+}
