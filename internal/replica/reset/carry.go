@@ -52,8 +52,8 @@ type carry struct {
 	closed bool
 	legs   []leg
 	others demands
-	// offers are verified, and have no room among the orphans.
-	offers []*chain.Certificate
+	// offers are verified, and have no room among the orphans. The fallback reads them too.
+	offers []*orphan
 }
 
 // A leg is the orphans up to tip, with a certificate for them or for more.

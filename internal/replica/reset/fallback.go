@@ -175,7 +175,7 @@ func (f *fallback) forget(count int) {
 func (m *Machine) planFallback() {
 	f := &m.fallback
 	f.replan, f.lacks, f.lookAt = false, nil, 0
-	for _, o := range m.orphans {
+	for _, o := range slices.Concat(m.orphans, m.carry.offers) {
 		if o.planned || o.done || m.expired(o.Header.Fork) {
 			continue
 		}

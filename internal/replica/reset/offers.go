@@ -21,10 +21,14 @@ func (p *peer) noteOffers(report *wire.Report) {
 
 func (p *peer) offered(cert *chain.Certificate) bool { return meets(cert, p.offers[cert.Header.Fork]) }
 
-// isNewOffer holds only while the route waits for a header, since a route that is placed has the earlier blocks in it.
+// isNewOffer holds only while the route or the fallback waits for a header, since what is placed has the earlier blocks in it.
 func (m *Machine) isNewOffer(cert *chain.Certificate) bool {
-	return m.isCrowdedOut(cert) && !m.Carry().Lacks.ID.IsZero() &&
-		!slices.ContainsFunc(m.carry.offers, func(known *chain.Certificate) bool { return meets(known, cert) })
+	waits := m.isCrowdedOut(cert) && !m.Carry().Lacks.ID.IsZero()
+	if !m.carrying() {
+		_, unknown := m.placeOf(cert)
+		waits = unknown && len(m.fallback.lacks) > 0 && !m.expired(cert.Header.Fork)
+	}
+	return waits && !slices.ContainsFunc(m.carry.offers, func(known *orphan) bool { return meets(known.Certificate, cert) })
 }
 
 // keepOffer takes a verified certificate that has no room among the orphans, and drops those that nobody offers now.
@@ -33,16 +37,17 @@ func (m *Machine) keepOffer(cert *chain.Certificate) {
 		return
 	}
 	c := &m.carry
-	c.offers, c.stale = slices.DeleteFunc(append(c.offers, cert), func(known *chain.Certificate) bool {
-		return !slices.ContainsFunc(m.peers.list, func(p *peer) bool { return p.offered(known) })
-	}), true
+	c.stale, m.fallback.replan = true, true
+	c.offers = slices.DeleteFunc(append(c.offers, &orphan{Certificate: cert}), func(known *orphan) bool {
+		return !slices.ContainsFunc(m.peers.list, func(p *peer) bool { return p.offered(known.Certificate) })
+	})
 }
 
 // withOffers adds the offers to some legs, highest first.
 func (m *Machine) withOffers(legs []leg) []leg {
-	for _, cert := range m.carry.offers {
-		if !m.DatedAhead(cert.Header.Tip) {
-			legs = append(legs, leg{cert, cert.Header.Tip})
+	for _, o := range m.carry.offers {
+		if !m.DatedAhead(o.Header.Tip) {
+			legs = append(legs, leg{o.Certificate, o.Header.Tip})
 		}
 	}
 	slices.SortStableFunc(legs, func(a, b leg) int { return rank(b.cert, a.cert) })
