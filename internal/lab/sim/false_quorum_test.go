@@ -47,6 +47,8 @@ func (w *world) showFalseQuorums(kind string, carrying bool) {
 	w.within(commitLimit, "the fork block", func() bool { return w.model.head().Fork == 1 })
 	signer := func(member *node) *node {
 		switch {
+		case kind == "control" && slices.Contains(c.joiners[:2], member):
+			return nil // one that is shown a signature of its own which it never made sits out
 		case member.byzantine || (kind != "too few" && kind != "forged"):
 			return member
 		case kind == "forged":
