@@ -106,6 +106,7 @@ These twelve decisions shaped Kestrel most.
 - [eleventh-review-of-the-protocol](eleventh-review-of-the-protocol.md): one clock that closes a carry, holds that add up, and clocks that are set back.
 - [twelfth-review-of-the-protocol](twelfth-review-of-the-protocol.md): receipts lost to a date, to hidden blocks, and to a loan that is taken back.
 - [thirteenth-review-of-the-protocol](thirteenth-review-of-the-protocol.md): a fork block that a record barred, and receipts lost to a rival, a second reset or a low loan.
+- [fourteenth-review-of-the-protocol](fourteenth-review-of-the-protocol.md): dripped headers, a holder that claimed nothing, and hidden blocks that stopped the fallback.
 - [review-of-the-routes](review-of-the-routes.md): tickets, failover by owner and early beats.
 - [review-of-the-loan](review-of-the-loan.md): false ledgers, misnumbered tips, and false claims to be warm or cold.
 - [review-of-the-lanes](review-of-the-lanes.md): the arithmetic of the signature and hash kernels.
