@@ -21,7 +21,7 @@ func (p *Preview) recent(all []*Entry) []*Entry {
 	if since == "" {
 		return all
 	}
-	start := slices.IndexFunc(all, func(e *Entry) bool { return e.Payroll == since || e.Key == since })
+	start := slices.IndexFunc(all, p.isSince)
 	if start < 0 { // all its rows were skipped
 		start = slices.IndexFunc(all, func(e *Entry) bool { return e.In(since) })
 	}
@@ -35,8 +35,19 @@ func (p *Preview) recent(all []*Entry) []*Entry {
 	return slices.DeleteFunc(all, func(e *Entry) bool { return e.Number < first && !e.In(since) })
 }
 
-// place is the name under which a doubt lists an order.
-func (e *Entry) place() string { return cmp.Or(e.Payroll, e.Key) }
+// place is the name under which a doubt lists an order. A key that is also a payroll's name is marked, so that an
+// answer can mean one without the other.
+func (p *Preview) place(e *Entry) string {
+	if e.Payroll == "" && p.payrolls[e.Key] {
+		return "id:" + e.Key
+	}
+	return cmp.Or(e.Payroll, e.Key)
+}
+
+// isSince reports whether RepeatedSince names an order or its payroll.
+func (p *Preview) isSince(e *Entry) bool {
+	return p.place(e) == p.payroll.RepeatedSince || e.Key == p.payroll.RepeatedSince
+}
 
 // otherDebts returns Payroll.OtherDebts as a set. A slip in a name must not pass, since the skip would take those orders.
 func (p *Preview) otherDebts(all []*Entry) map[string]bool {
@@ -45,8 +56,8 @@ func (p *Preview) otherDebts(all []*Entry) map[string]bool {
 		found[name] = false
 	}
 	for _, e := range all {
-		if _, named := found[e.place()]; named {
-			found[e.place()] = true
+		if _, named := found[p.place(e)]; named {
+			found[p.place(e)] = true
 		}
 	}
 	for _, name := range p.payroll.OtherDebts {
@@ -70,9 +81,13 @@ func (p *Preview) comparedUpTo(row int) uint64 {
 // It returns them, with the matches taken.
 func (p *Preview) matchOthers(b *book, v *view, now chain.Time) debts {
 	all := b.entries(func(*Entry) bool { return true })
+	p.payrolls = map[string]bool{p.payroll.Name: true}
+	for _, e := range all {
+		p.payrolls[e.Payroll] = true
+	}
 	recent := p.recent(slices.Clone(all))
 	otherDebts := p.otherDebts(all)
-	others := slices.DeleteFunc(slices.Clone(recent), func(e *Entry) bool { return e.In(p.payroll.Name) || e.givenUp() || otherDebts[e.place()] })
+	others := slices.DeleteFunc(slices.Clone(recent), func(e *Entry) bool { return e.In(p.payroll.Name) || e.givenUp() || otherDebts[p.place(e)] })
 	d, pairs := newDebts(others), make([]*Entry, len(p.entries))
 	for _, find := range []func(terms, uint64) *Entry{d.exact, d.loose} {
 		for i, own := range p.entries {
@@ -139,8 +154,8 @@ func (p *Preview) findFalseStart(recent, alike []*Entry) {
 func (p *Preview) sortByStart(all []*Entry) map[string]uint64 {
 	starts := map[string]uint64{}
 	for _, e := range all {
-		if !e.givenUp() && starts[e.place()] == 0 {
-			starts[e.place()] = e.Number
+		if !e.givenUp() && starts[p.place(e)] == 0 {
+			starts[p.place(e)] = e.Number
 		}
 	}
 	slices.SortFunc(p.RepeatedUnder, func(a, b string) int { return cmp.Compare(starts[a], starts[b]) })
@@ -158,11 +173,11 @@ func (p *Preview) findNotLeftOut(starts map[string]uint64, recent, alike []*Entr
 		return
 	}
 	start := starts[since]
-	if i := slices.IndexFunc(recent, func(e *Entry) bool { return e.Payroll == since || e.Key == since }); start == 0 {
+	if i := slices.IndexFunc(recent, p.isSince); start == 0 {
 		start = recent[max(i, 0)].Number
 	}
-	if i := slices.IndexFunc(alike, func(e *Entry) bool { return starts[e.place()] < start && !e.In(since) }); i >= 0 {
-		p.notLeftOut = alike[i].place()
+	if i := slices.IndexFunc(alike, func(e *Entry) bool { return starts[p.place(e)] < start && !e.In(since) }); i >= 0 {
+		p.notLeftOut = p.place(alike[i])
 	}
 }
 
@@ -170,7 +185,7 @@ func (p *Preview) findNotLeftOut(starts map[string]uint64, recent, alike []*Entr
 func (p *Preview) name(alike []*Entry) {
 	for _, e := range alike {
 		if e.Payroll == "" || p.RepeatedIn[e.Payroll] == 0 {
-			p.RepeatedUnder = append(p.RepeatedUnder, e.place())
+			p.RepeatedUnder = append(p.RepeatedUnder, p.place(e))
 		}
 		p.RepeatedIn[e.Payroll]++
 		if e.State.unsigned() && p.payroll.IfRepeated == Skip {

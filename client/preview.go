@@ -53,7 +53,7 @@ type Preview struct {
 	Duplicates, UnpaidDuplicates []int
 	// Repeated are unpaid, but the book has their payee and amount elsewhere, with the same reference or with none on
 	// one side. RepeatedIn counts those orders by payroll, and single ones under "". RepeatedUnder has the payrolls' names
-	// and the single orders' keys, in the order in which they began.
+	// and the single orders' keys, in the order in which they began. A key that is also a payroll's name has "id:" before it.
 	Repeated      []int
 	RepeatedIn    map[string]int
 	RepeatedUnder []string
@@ -73,6 +73,8 @@ type Preview struct {
 	// entries has the book's order for each of the payroll's, or nil if that is to be recorded.
 	entries   []*Entry
 	withdrawn []string
+	// payrolls has the name of this payroll and of each in the book.
+	payrolls map[string]bool
 	// earlier has each row's order in an earlier run, or nil.
 	earlier []*Entry
 	// heldFor has the match of each held row that needs a payment.

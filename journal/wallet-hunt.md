@@ -277,6 +277,36 @@ Both have one cause: the user answers by a list of names, and the wallet cut by 
 
 The ninth hunt's change to the clerk is as strict as before. It changed no assertion, and a case that gave up now runs and is judged. In 400 seeds, the clerk left 5 months open both before and after it. One seed fails if `--other-debts` is ignored, and 2 if it leaves out everything. But that clerk chose `--other-debts` from a second preview, which a script never sees, and before that it gave up there. That hid 62 and 63. Now a fresh answer goes by the refusal's list alone. Without the two mends 3 of 400 seeds fail, and with them all of 2,500 pass, with 15 months left open.
 
+## An eleventh hunt
+
+An eleventh reader used a devnet of four validators, with final balances as the judge. The last two runs shared two pauses of two validators, one validator killed with SIGKILL, and one reset, which rolled nothing back. Nothing was pruned, no two devices paid at once, `pay.mjs` was only read, and the browser's page was not tried.
+
+| Run | Faults | Orders | Wrong |
+|---|---|---|---|
+| 132 monthly payrolls with advances, cancels and new names | 166 commands killed, 16 lost books | 1,584 | 0 |
+| 78 more after the mend, where an advance's ID is its payroll's name | 107 commands killed, 14 lost books | 936 | 0 |
+| TypeScript under Node, to the exchange | 232 crashes at a write, 62 cancels, 19 lost books, the exchange killed every 4 s | 268 (239 paid) | 0 |
+
+The hunt was not clean: reading found 64. Its cases in `client/shared_name_test.go` failed first, on the toy chain.
+
+| | Kind | Book | Steps | Now |
+|---|---|---|---|---|
+| 64 | Not at all, or twice | Intact | One month has `advance.csv`, and the other `--id advance`. A refusal listed both as the payroll. `--repeated-since advance` took last month's payments too, and `--other-debts advance` left this month's out. An ID with its own payroll's name had no answer that got through. | Such an ID is listed, and named in an answer, as `id:advance`. |
+
+Refusing an ID that is also a payroll's name would be simpler, but books already have both, and `--id rent` beside `rent.csv` is ordinary.
+
+The tenth hunt's change to the clerk is as strict as before. It changed no assertion, and it sees one fault that the old clerk missed. The old one leaves a debt stuck in 1 of 300 seeds with nothing taken out, so its counts may be one too high.
+
+| Taken out | Seeds of 300 that fail the old clerk | The new |
+|---|---|---|
+| `ErrSinceIncomplete` | 0 | 3 |
+| `ErrSkipUnclear` | 75 | 75 |
+| `ErrSkipCrossed` | 42 | 40 |
+| `ErrSkipSent` | 4 | 3 |
+| `--other-debts` | 2 | 3 |
+
+A command that is repeated with its `--repeated-since` still gets a second look at the preview, which a script would not take.
+
 ## What remains
 
 [The manual](../docs/wallets.md#a-payroll) lists the risks that the clerk avoids. More details:

@@ -83,7 +83,7 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 		s.says("wallet pay --file pay.csv --name 2027-03 --repeated pay", "paid now 2 paid earlier 0")
 		s.says("wallet pay "+payee+" 5 --id rent --wait final", "FINAL")
 		s.write("rent.csv", payrollOf(columns, payee, 5, 6))
-		s.says("wallet pay --file rent.csv --repeated skip --dry-run", `the order "rent"`)
+		s.says("wallet pay --file rent.csv --repeated skip --dry-run", `the order "id:rent"`)
 		s.says("wallet pay --file rent.csv --repeated skip", "paid now 1 paid earlier 1")
 		outcomes := string(must.Get(os.ReadFile(filepath.Join(s.dir, "rent.outcomes.csv"))))
 		if !strings.Contains(outcomes, ",5,0,final,") || !strings.Contains(outcomes, ",6,7,final,") {
