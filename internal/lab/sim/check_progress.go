@@ -18,6 +18,9 @@ const (
 	// probeEvery is how often a client makes sure that some payment is waiting for a block.
 	probeEvery = 250 * time.Millisecond
 
+	// mostResets in a row may start a healed quorum's clocks again. Endless ones would otherwise never fail.
+	mostResets = 100
+
 	// longestLuck is how many heights in a row Byzantine validators may open. With under
 	// a third of the stake, chance gives them that many less than once in a billion.
 	longestLuck = 19
@@ -37,7 +40,10 @@ func (w *world) demandProgress(owed demand) {
 		defer w.keepProbing()()
 	}
 	healed := w.now
-	for !w.demandOfFork(owed, healed) {
+	for resets := 0; !w.demandOfFork(owed, healed); resets++ {
+		if resets == mostResets {
+			w.fail(checkAnchoring, "%d resets have each come before the last was anchored\n%s", resets, w.describeNodes())
+		}
 	}
 }
 
