@@ -36,6 +36,7 @@ The saved record was made anew with the same command. The old one passes every n
 | `391f709` | One machine, before the 4 s rule | 278487010 | Passed: 15 resets, 37,688 rolled back, 7 receipts revoked as the docs allow |
 | `2b20f4c` | 32 nodes on one machine at `-rate 1000`, before that rule, with kills, pauses, wipes, restores and full disks only | 418072653 | Passed: 11 resets, 194,528 rolled back, none revoked. The anchor stopped at a failed write, and went on once it had room. The record took 247 MB, and 74 s and 4 GB to check. |
 | `c5e6c5b` | The same, with that rule and a shorter timetable | 418072653 | Passed: 10 resets, 131,237 rolled back, none revoked |
+| `62fa8ab` | 32 separate machines of one core, at `-rate 1000` | 418072653 | **Failed** for coverage: its surge could not be judged. No promise was violated. |
 
 The failure of `63a4a07` was the product's. The node was cut off 1.5 s after a restart, and became ready 1.9 s later on what it had already heard. Its 1.5 s of grace for linking began only then, so it took payments meanwhile. The grace now ends once it has heard a quorum. The run on separate machines came before this mend.
 
@@ -66,3 +67,9 @@ The load was `-rate 500`, with a surge of 10,000 a second and a flood of 5,000 r
 | Unchecked | The hashes of 35 of 424 batches, and 4 receipts in a discarded block |
 
 No log has a panic or an error, and no other process stopped by itself. This run had no fallback or renewal, and can't judge the rules that need the times of faults: only `audit/run` covers those.
+
+## A second run on separate machines
+
+This one had the same kinds of fault in 55 steps, twice the load, and one core a node. It saw 10 resets, 146,247 payments rolled back, 393,287 anchored and no receipt revoked. With a quorum up, the longest wait for a commit was 3.3 s. One node and the anchor each stopped at a failed write on a full disk, and came back.
+
+**It does not pass as recorded.** The check wants one surge that was worked off with a quorum up. The surge ended at 44 s, the first faults came at 65 s, and the check found no quorum for some of the time that the backlog needed. At half the load on two cores that backlog had taken 20 s, so the timetable probably left too little room. We did not rule out that the nodes were too slow to count as up. A repeat should start its faults after the drill's first `proofs are held`. The recorder also reached its time limit as it saved, but the survey was whole.

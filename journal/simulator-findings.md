@@ -76,3 +76,7 @@ These were in the manual, and matter only to someone who changes the checks.
 - **Progress.** The first block after a heal or a reset has 10 s, or a later block's limit if missing links make round trips longer than is promised. Byzantine validators may open 18 heights in a row, since chance gives more less than once in a billion. A client keeps one payment waiting at one honest validator, so an empty block is the cluster's own doing. Any block counts where only the newest sets have a quorum up, since the ledger may be out of reach.
 - **Receipts.** One may be revoked only if the carry went through a whole wait before the heal, or a third of the block's set is faulty.
 - **Simplifications.** A node that lost a disk counts as down until it votes again. A follower has all its links after the heal. With `anchor.relay` off, two snapshot intervals outlast a node's lag behind the anchor. Only checks of signatures wait for the cores, and receiving has no limit. A coalition's member withholds any kind of message that the coalition has not been taught.
+
+## Endless resets could not fail a seed
+
+Each reset starts a healed quorum's clocks again. With the anchor's overdue check taken out, seed 33 reset for ever, and `mutations.sh` ran for 26 minutes and took 28 GB before it was stopped. A seed now fails after 100 resets in a row.
