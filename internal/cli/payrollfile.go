@@ -59,7 +59,7 @@ func readPayroll(path string, expiry time.Duration) (*payrollFile, error) {
 	} else if len(f.orders) == 0 {
 		return nil, fmt.Errorf("%s has no rows below its header", path)
 	}
-	f.skipped, f.unclear = table.Skipped, append(table.Doubts(), f.lostReferences(table)...)
+	f.skipped, f.unclear = table.Skipped, slices.Concat(table.Doubts(), f.lostReferences(table), otherPayees(table))
 	return f, nil
 }
 
@@ -70,6 +70,15 @@ func (f *payrollFile) lostReferences(table *sheet.Table) []sheet.Note {
 		return nil
 	}
 	text := fmt.Sprintf(`the column %.40q is ignored, so no payment has a reference; to send them, name it "reference"`, table.Ignored[i])
+	return []sheet.Note{{Line: table.HeaderLine, Text: text}}
+}
+
+// otherPayees doubts a heading that does not say whose addresses it has, if another column has some too.
+func otherPayees(table *sheet.Table) []sheet.Note {
+	if table.Name(0) != "address" || table.OtherAddresses == "" {
+		return nil
+	}
+	text := fmt.Sprintf(`the column "address" is paid, but %.40q may hold the payees; name their column "to"`, table.OtherAddresses)
 	return []sheet.Note{{Line: table.HeaderLine, Text: text}}
 }
 

@@ -97,7 +97,7 @@ func (a *amounts) doubt(s suspect, delimiter rune) string {
 	decimalLocale := delimiter == ';' && a.commaGroups == 0
 	before, after, _ := strings.Cut(s.amount, ",")
 	switch {
-	case s.next != "" && (!a.isRunningNumber(s.next) || a.isOddLastRow(s)):
+	case s.next != "" && (!a.isRunningNumber(s.next) || a.isOddAmount(s.amount)):
 		return fmt.Sprintf(`the amount is read as %[1]s, but may be %[1]s,%[2]s; put quotes around the one that is meant: "%[1]s" or "%[1]s,%[2]s"`, s.amount, s.next)
 	case len(after) == 3 && (decimalLocale || a.decimalCommas > 0):
 		return fmt.Sprintf("%q is read as %s, but in this file a comma may mark decimals; write it with digits alone", s.amount, before+after)
@@ -114,14 +114,13 @@ func (a *amounts) isRunningNumber(cell string) bool {
 	return err == nil && cell[0] != '0' && a.small && a.following[n] == 1 && !slices.Contains(a.following[1:n], 0)
 }
 
-// isOddLastRow reports whether a running number is the last, which no later row vouches for,
-// and its amount is under half of every other. After references 1 to 199, that is how 1,200 looks.
-func (a *amounts) isOddLastRow(s suspect) bool {
-	amount, _ := strconv.Atoi(s.amount) // both have been matched as digits
-	n, _ := strconv.Atoi(s.next)
+// isOddAmount reports whether an amount is under half of every other. Among references that count
+// past 199, that is how 1,200 looks.
+func (a *amounts) isOddAmount(cell string) bool {
+	amount, _ := strconv.Atoi(cell) // it has been matched as digits
 	upToDouble := 0
 	for _, rows := range a.sizes[:min(2*amount+1, len(a.sizes))] {
 		upToDouble += rows
 	}
-	return upToDouble == 1 && a.following[n+1] == 0
+	return upToDouble == 1
 }

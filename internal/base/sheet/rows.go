@@ -85,7 +85,7 @@ func (t *Table) isFiller(r record) bool {
 	if !slices.ContainsFunc(r.cells[1:], isFilled) {
 		return r.cells[0] == "" || (strings.HasPrefix(r.cells[0], "#") && !hasAddress(r.text))
 	}
-	return slices.EqualFunc(r.cells, t.header, func(cell, name string) bool { return cell == trim(name) })
+	return slices.Equal(r.cells, t.header)
 }
 
 func isFilled(cell string) bool { return trim(cell) != "" }
@@ -105,6 +105,7 @@ func (t *Table) row(r record) (Row, error) {
 		row.Cells[i] = r.cell(place)
 	}
 	t.amounts.see(r, t.delimiter)
+	t.noteOtherAddresses(r)
 	return row, nil
 }
 
@@ -126,7 +127,7 @@ func (t *Table) check(r record) error {
 	case t.overflows(r.cells):
 		return errOverflow
 	}
-	return nil
+	return t.checkNamesakes(r)
 }
 
 // overflows catches a number whose commas lack quotes: it runs on into the next cells, and would be read short.

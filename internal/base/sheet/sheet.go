@@ -19,11 +19,14 @@ const (
 	delimiters = ",;\t|"
 	// maxTitleLines is how many lines without an address may be above the header.
 	maxTitleLines = 1000
+	// maxHeaderBytes keeps a title's stray quote from costing a read of the whole file.
+	maxHeaderBytes = 64 << 10
 	// addressDigits is well under an address's 64, so that a damaged one still counts.
 	addressDigits = 32
 )
 
 // A Column is known by the first of its Names that the header has. Names are in lower case.
+// A row is refused if a column with another of them holds a different address or number.
 type Column struct {
 	Names    []string
 	Optional bool
@@ -50,11 +53,14 @@ type Table struct {
 	// Ignored are the header's other names.
 	Ignored    []string
 	HeaderLine int
+	// OtherAddresses is the name of an ignored column that holds an address, if one does. It is known once Rows has ended.
+	OtherAddresses string
 	// Skipped are the titles and comments, with their text. It is whole once Rows has ended.
 	Skipped []Note
 
 	header    []string
 	places    []int
+	namesakes []namesake
 	delimiter rune
 	// above are the rows that sorting has put before the header.
 	above, below part
@@ -67,7 +73,7 @@ type part struct {
 	firstLine int
 }
 
-// Open finds the first line that names every column that is not optional.
+// Open finds the first record that names every column that is not optional.
 func Open(text []byte, columns ...Column) (*Table, error) {
 	text, _, _ = transform.Bytes(utf.BOMOverride(transform.Nop), text) // these decoders replace what is invalid
 	text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
@@ -79,10 +85,10 @@ func Open(text []byte, columns ...Column) (*Table, error) {
 			if above.text == nil {
 				above = part{text, number}
 			}
-		} else if t := withHeader(line, columns); t != nil {
+		} else if t, header := withHeader(text, columns); t != nil {
 			above.text = above.text[:max(0, len(above.text)-len(text))]
 			t.Skipped, t.HeaderLine = titles, number
-			t.above, t.below = above, part{rest, number + 1}
+			t.above, t.below = above, part{text[len(header):], number + bytes.Count(header, []byte("\n"))}
 			return t, t.checkHeader()
 		} else {
 			others++
@@ -101,16 +107,18 @@ func Open(text []byte, columns ...Column) (*Table, error) {
 	return nil, fmt.Errorf("no line is a header that names the columns %s; save the table as CSV, with such a header", strings.Join(names, " and "))
 }
 
-// withHeader returns nil if the line is no header.
-func withHeader(line []byte, columns []Column) *Table {
+// withHeader returns nil unless the text starts with a header, whose cells may be wrapped over several lines.
+func withHeader(text []byte, columns []Column) (t *Table, header []byte) {
 	for _, delimiter := range delimiters {
 		t := &Table{delimiter: delimiter}
-		t.header, _ = t.reader(line).Read() // a line that can't be read is no header
-		if t.findColumns(columns) {
-			return t
+		for r := range t.records(part{text: text[:min(len(text), maxHeaderBytes)]}) {
+			if t.header = r.cells; r.err == nil && r.line == 0 && !hasAddress(r.text) && t.findColumns(columns) {
+				return t, r.text
+			}
+			break
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 func hasAddress[Text string | []byte](text Text) bool {
@@ -135,16 +143,22 @@ func trim(cell string) string {
 	return strings.TrimFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) })
 }
 
+func unwrapped(heading string) string { return strings.Join(strings.Fields(heading), " ") }
+
 func isNamed(name string) func(string) bool {
-	return func(cell string) bool { return strings.EqualFold(trim(cell), name) }
+	return func(cell string) bool { return strings.EqualFold(unwrapped(cell), name) }
 }
 
 func (t *Table) findColumns(columns []Column) bool {
 	t.amounts.place = -1
 	for _, column := range columns {
 		place := -1
-		for i := 0; i < len(column.Names) && place < 0; i++ {
-			place = slices.IndexFunc(t.header, isNamed(column.Names[i]))
+		for _, name := range column.Names {
+			if named := slices.IndexFunc(t.header, isNamed(name)); place < 0 {
+				place = named
+			} else if named >= 0 {
+				t.namesakes = append(t.namesakes, namesake{read: place, ignored: named})
+			}
 		}
 		if place < 0 && !column.Optional {
 			return false
@@ -159,7 +173,7 @@ func (t *Table) findColumns(columns []Column) bool {
 
 func (t *Table) checkHeader() error {
 	for i, cell := range t.header {
-		switch name := trim(cell); {
+		switch name := unwrapped(cell); {
 		case slices.Contains(t.places, i) && slices.ContainsFunc(t.header[i+1:], isNamed(name)):
 			return fmt.Errorf("line %d: two columns are named %q", t.HeaderLine, name)
 		case !slices.Contains(t.places, i) && name != "":

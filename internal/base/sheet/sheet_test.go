@@ -164,7 +164,7 @@ func TestNumberedAmountsMayVary(t *testing.T) {
 		"all 1":          func(int) int { return 1 },
 		"falling to 1":   func(row int) int { return 201 - row },
 		"rising from 1":  func(row int) int { return row },
-		"a 1 in between": func(row int) int { return 1 + 5*max(row-150, 150-row) },
+		"a 1 in between": func(row int) int { return 1 + max(row-150, 150-row) },
 	} {
 		text := "to,amount,ref\n"
 		for row := 1; row <= 200; row++ {
@@ -188,5 +188,58 @@ func TestSkippedLinesAreListed(t *testing.T) {
 	}
 	if want := []Note{{1, "January"}, {5, "# Ann left"}}; !slices.Equal(table.Skipped, want) {
 		t.Errorf("skipped %q", table.Skipped)
+	}
+}
+
+func TestASmallAmountAloneAmongLargerOnesIsDoubtedInAnyRow(t *testing.T) {
+	expectRefusals(t, map[string]string{
+		numbered(500, 199) + "@,1,200\n@,500,201\n":  "line 201: the amount is read as 1, but may be 1,200",
+		numbered(900, 249) + "@,12,250\n@,900,251\n": "may be 12,250",
+	})
+}
+
+func TestAHeadingMayBeWrapped(t *testing.T) {
+	for _, text := range []string{
+		"\"Employee\nname\",to,amount\nAnn,@,5\n",
+		"to,amount,\"Cost\r\ncentre\"\r\n@,5,x\r\n",
+		"\"Payroll\nJanuary\";;\n\"To\n\";amount;\"a\n\nb\"\n@;5;x\n",
+		"Ann,@,5\n\"Employee\nname\",to,amount\n",
+		"to,amount,size in \",note\n@,5,3,x\n",
+	} {
+		if got, err := read(text); got != "@:5: " {
+			t.Errorf("%q gave %q, %v", text, got, err)
+		}
+	}
+	expectRefusals(t, map[string]string{
+		"to,amount,\"Cost\ncentre\"\n@,5,x,y\n": "line 3: it has more cells",
+		"to,amount,\"note\n@,5,x\"\n@,6,y\n":    "no line is a header",
+	})
+	table, err := Open([]byte("\"Opening\nbalance\"\n5\n"), Column{Names: []string{"opening balance"}})
+	if err != nil || table.HeaderLine != 1 {
+		t.Errorf("a wrapped name gave %+v, %v", table, err)
+	}
+}
+
+func TestTwoColumnsThatCouldBothBeTheOneAreRefused(t *testing.T) {
+	other := strings.Repeat("4e", 32)
+	expectRefusals(t, map[string]string{
+		"to,Payee,amount\n@," + other + ",5\n":          `line 2: the columns "to" and "Payee"`,
+		"payee,amount,to\nAnn,5,@\n" + other + ",6,@\n": `line 3: the columns "to" and "payee"`,
+	})
+	for _, text := range []string{"to,payee,amount\n@,Ann,5\n", "to,payee,amount\n@,@,5\n", "from,to,amount\n" + other + ",@,5\n"} {
+		if got, err := read(text); got != "@:5: " {
+			t.Errorf("%q gave %q, %v", text, got, err)
+		}
+	}
+	for text, refused := range map[string]bool{"balance,amount\n5,6\n": true, "balance,amount\n,6\n": true, "balance,amount\n5000,\"5,000\"\n": false} {
+		table, err := Open([]byte(text), Column{Names: []string{"balance", "amount"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, err := range table.Rows() {
+			if (err != nil) != refused {
+				t.Errorf("%q gave %v", text, err)
+			}
+		}
 	}
 }
