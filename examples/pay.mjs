@@ -1,14 +1,16 @@
-// Pays from a devnet wallet and waits until the payment is final, with only Node's own library (18 or later).
+// Pays from a devnet wallet and waits until the payment is final, with only Node's own library (18.3 or later).
 //
-//   node examples/pay.mjs NODE_URL WALLET_NUMBER TO AMOUNT [REFERENCE]
+//   node examples/pay.mjs NODE_URL WALLET_NUMBER TO AMOUNT [REFERENCE] [--id ID]
 //
 // It believes the one node that it asks. The Go package `client` checks proofs.
-// Until a payment has ended, it is kept in a file in the current folder. The same command goes on with it from there.
+// A payment is kept in a file in the current folder, so one ID pays once from there, however often it is repeated.
 import { createHash, createPrivateKey, createPublicKey, sign } from "node:crypto";
-import { existsSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, linkSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
+import { parseArgs } from "node:util";
 
-const [url, wallet, to, amount, reference = "0"] = process.argv.slice(2).map((word) => word.trim());
+const { values: flags, positionals } = parseArgs({ options: { id: { type: "string" } }, allowPositionals: true });
+const [url, wallet, to, amount, reference = "0"] = positionals.map((word) => word.trim());
 const sha256 = (...parts) => createHash("sha256").update(Buffer.concat(parts)).digest();
 
 function bytes(hex) {
@@ -62,15 +64,23 @@ async function follow({ payment, id }, file, resumed) {
     }
     if (receipt.status !== shown) console.log(receipt.status, id);
     shown = receipt.status;
-    if (shown === "final" || shown === "dropped") {
-      rmSync(file, { force: true });
-      return receipt;
-    }
+    if (shown === "final" || shown === "dropped") return receipt;
+  }
+}
+
+// The file gets its name only once it is whole. linkSync fails if the name is taken, and renameSync does not.
+function save(file, content, place) {
+  const draft = `${file}.${process.pid}.draft`;
+  try {
+    writeFileSync(draft, JSON.stringify(content), { flush: true });
+    place(draft, file);
+  } finally {
+    rmSync(draft, { force: true });
   }
 }
 
 async function pay() {
-  if (!amount) throw new Error("usage: node pay.mjs NODE_URL WALLET_NUMBER TO AMOUNT [REFERENCE]");
+  if (!amount) throw new Error("usage: node pay.mjs NODE_URL WALLET_NUMBER TO AMOUNT [REFERENCE] [--id ID]");
   checkAddress(to);
   // Node takes an Ed25519 seed only inside a PKCS #8 envelope.
   const seed = sha256(Buffer.from(`kestrel/devnet/${wallet}`));
@@ -83,13 +93,21 @@ async function pay() {
   const id = sha256(Buffer.from("kestrel/payment/v1"), ...[chain_id, from, to].map(bytes), ...[amount, nonce, expires, reference].map(uint64));
   const payment = { from, to, amount, nonce, expires, reference, signature: sign(null, id, key).toString("hex") };
 
-  const terms = sha256(...[chain_id, from, to].map(bytes), ...[amount, reference].map(uint64));
-  const file = `payment-${terms.toString("hex").slice(0, 16)}.json`;
+  const termsOf = (p) => sha256(...[chain_id, p.from, p.to].map(bytes), ...[p.amount, p.reference].map(uint64)).toString("hex").slice(0, 16);
+  const order = flags.id ?? termsOf(payment);
+  const file = `payment-${encodeURIComponent(order)}.json`;
   const resumed = existsSync(file);
+  // Equal terms don't say whether this is the same debt or the next one.
+  if (resumed && flags.id === undefined) throw new Error(`an earlier run left ${file}; to go on with that payment add --id ${order}, and for a new debt a new ID`);
   if (resumed) console.log(`going on with the payment in ${file}`);
-  else writeFileSync(file, JSON.stringify({ payment, id: id.toString("hex") }), { flag: "wx", flush: true });
+  else save(file, { payment, id: id.toString("hex") }, linkSync);
 
-  const receipt = await follow(JSON.parse(readFileSync(file, "utf8")), file, resumed);
+  const saved = JSON.parse(readFileSync(file, "utf8"));
+  if (termsOf(saved.payment) !== termsOf(payment)) throw new Error(`the ID ${order} was used with other terms`);
+  if (saved.receipt) console.log(saved.receipt.status, saved.id);
+  const receipt = saved.receipt ?? (await follow(saved, file, resumed));
+  if (flags.id === undefined) rmSync(file, { force: true });
+  else if (!saved.receipt) save(file, { ...saved, receipt }, renameSync);
   if (receipt.status === "dropped") throw new Error(`the payment did not pay: ${receipt.reason}`);
 }
 

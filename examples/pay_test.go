@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -40,17 +41,33 @@ func restarting(t *testing.T, node string) string {
 	return server.URL
 }
 
-// killsAndRepeats pays 30 with a script that is killed once a node has its payment, and run again once that has paid.
-func killsAndRepeats(t *testing.T, net *devnettest.Net, payee string) {
-	dir, script := t.TempDir(), must.Get(filepath.Abs("pay.mjs"))
-	pay := func(ctx context.Context, node string) ([]byte, error) {
-		cmd := exec.CommandContext(ctx, "node", script, node, "0", payee, "30")
-		cmd.Dir = dir
-		return cmd.CombinedOutput()
+// A payer runs the script in a folder of its own, always with the same terms.
+type payer struct {
+	*testing.T
+	net        *devnettest.Net
+	dir, payee string
+}
+
+func (p payer) command(ctx context.Context, node string, flags ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, "node", append([]string{must.Get(filepath.Abs("pay.mjs")), node, "0", p.payee, "30"}, flags...)...)
+	cmd.Dir = p.dir
+	return cmd
+}
+
+func (p payer) expect(pays bool, flags ...string) string {
+	p.Helper()
+	out, err := p.command(p.net.Context, p.net.URLs[0], flags...).CombinedOutput()
+	if (err == nil) != pays {
+		p.Errorf("with %q: want success %t, got %v\n%s", flags, pays, err, out)
 	}
-	first, kill := context.WithCancel(net.Context)
+	return string(out)
+}
+
+// killed ends the script once a node has its payment.
+func (p payer) killed(flags ...string) {
+	first, kill := context.WithCancel(p.net.Context)
 	defer kill()
-	forward := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(net.URLs[0])))
+	forward := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(p.net.URLs[0])))
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		forward.ServeHTTP(w, r)
 		if r.URL.Query().Get("wait") == "committed" {
@@ -58,14 +75,42 @@ func killsAndRepeats(t *testing.T, net *devnettest.Net, payee string) {
 		}
 	}))
 	defer server.Close()
-	if out, err := pay(first, server.URL); err == nil {
-		t.Errorf("it was not killed:\n%s", out)
+	if out, err := p.command(first, server.URL, flags...).CombinedOutput(); err == nil {
+		p.Errorf("it was not killed:\n%s", out)
 	}
-	if out, err := pay(net.Context, net.URLs[0]); err != nil {
-		t.Errorf("run again: %v\n%s", err, out)
+}
+
+// paysAnIDOnce pays 30.
+func (p payer) paysAnIDOnce() {
+	p.killed("--id", "invoice/7")
+	p.expect(true, "--id", "invoice/7")
+	p.expect(true, "--id", "invoice/7")
+	if out := p.expect(false, "9", "--id", "invoice/7"); !strings.Contains(out, "other terms") {
+		p.Errorf("with another reference it said %s", out)
 	}
-	if left := must.Get(os.ReadDir(dir)); len(left) > 0 {
-		t.Errorf("it left %v", left)
+}
+
+// takesNoOldPaymentForANewDebt pays 30.
+func (p payer) takesNoOldPaymentForANewDebt() {
+	p.killed()
+	p.expect(false)
+	advice := regexp.MustCompile(`--id (\w+)`).FindStringSubmatch(p.expect(false))
+	if advice == nil {
+		p.Fatal("it named no ID to go on with")
+	}
+	p.expect(true, "--id", advice[1])
+}
+
+// paysAfterAFullDisk pays 30.
+func (p payer) paysAfterAFullDisk() {
+	full := exec.Command("sh", append([]string{"-c", `trap "" XFSZ; ulimit -f 0; exec "$@"`, "sh"}, p.command(p.net.Context, p.net.URLs[0]).Args...)...)
+	full.Dir = p.dir
+	if out, err := full.CombinedOutput(); err == nil {
+		p.Errorf("it needed no room:\n%s", out)
+	}
+	p.expect(true)
+	if left := must.Get(os.ReadDir(p.dir)); len(left) > 0 {
+		p.Errorf("it left %v", left)
 	}
 }
 
@@ -94,8 +139,10 @@ func TestPayFromJavaScript(t *testing.T) {
 	if err != nil {
 		t.Errorf("through a node that restarts: %v\n%s", err, out)
 	}
-	killsAndRepeats(t, net, payee.String())
-	if account, err := net.Client().Account(net.Context, payee); err != nil || account.Final.Balance != 2537 {
+	for _, pay := range []func(payer){payer.paysAnIDOnce, payer.takesNoOldPaymentForANewDebt, payer.paysAfterAFullDisk} {
+		pay(payer{t, net, t.TempDir(), payee.String()})
+	}
+	if account, err := net.Client().Account(net.Context, payee); err != nil || account.Final.Balance != 2597 {
 		t.Errorf("the payee has %+v: %v", account, err)
 	}
 }
