@@ -2,6 +2,7 @@ package check
 
 import (
 	"maps"
+	"slices"
 
 	"harbor.example/audit/guest"
 	"harbor.example/audit/record"
@@ -78,7 +79,7 @@ func (a *audit) foldIsTrue(fold spec.Fold, entries []spec.Entry) bool {
 		named[p.Registration.Key] = true
 	}
 	maps.DeleteFunc(log.Unstarted, func(key spec.Hash, _ bool) bool { return stakes[key] == 0 && !named[key] })
-	if !listsAll(fold.Unstarted, log.Unstarted) || !listsAll(fold.Removed, log.Removed) {
+	if !listsAll(fold.Unstarted, log.Unstarted) || !listsAll(fold.Removed, log.Removed) || !slices.Equal(fold.Tokens, log.Tokens) {
 		return false
 	}
 	for _, v := range fold.Base.Staked {

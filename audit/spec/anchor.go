@@ -47,6 +47,7 @@ type Entry struct {
 	Proof        *Header       `json:"proof,omitempty"`
 	Epoch        *Epoch        `json:"epoch,omitempty"`
 	Started      *Hash         `json:"started,omitempty"`
+	Token        *Hash         `json:"token,omitempty"`
 	New          bool          `json:"new,omitempty"`
 	Signature    Signature     `json:"signature"`
 }
@@ -65,6 +66,9 @@ func (e Entry) Digest(chain Hash) Hash {
 	digest := H("kestrel/anchor-entry/v1", []Hash{chain, e.Prev, registration, block, epoch}, e.Index, e.Time)
 	if e.Started != nil {
 		digest = H("kestrel/started/v1", []Hash{digest, *e.Started})
+	}
+	if e.Token != nil {
+		digest = H("kestrel/token-mark/v1", []Hash{digest, *e.Token})
 	}
 	if e.New {
 		digest = H("kestrel/new/v1", []Hash{digest})
@@ -91,7 +95,9 @@ type Log struct {
 	// Unstarted holds the keys that may not sign until an entry names them.
 	Unstarted map[Hash]bool
 	// Removed holds those that may never register again.
-	Removed       map[Hash]bool
+	Removed map[Hash]bool
+	// Tokens holds the marks of the operator's tokens, oldest first.
+	Tokens        []Hash
 	genesis       *Genesis
 	chain         Hash
 	registrations []Registration
@@ -118,6 +124,8 @@ func (l *Log) Add(e Entry) {
 		if e.Registration.Imposed() && e.Registration.Key != (Hash{}) {
 			l.Removed[e.Registration.Key] = true
 		}
+	case e.Token != nil:
+		l.Tokens = append(l.Tokens, *e.Token)
 	case e.Started != nil:
 		delete(l.Unstarted, *e.Started)
 	case e.Proof != nil:

@@ -34,8 +34,8 @@ type Fold struct {
 			NextNonce uint64 `json:"next_nonce"`
 		}
 	}
-	Unstarted, Removed []Hash
-	Posted             []struct {
+	Unstarted, Removed, Tokens []Hash
+	Posted                     []struct {
 		Registration Registration
 		DueEpoch     uint64 `json:"due_epoch"`
 	}

@@ -63,6 +63,7 @@ func TestAnyChangeToAnyEntryIsRefused(t *testing.T) {
 		"signature": func(e *anchor.Entry) { e.Signature[40]++ },
 		"emptied":   func(e *anchor.Entry) { e.Registration, e.Proof, e.Epoch = nil, nil, nil },
 		"started":   func(e *anchor.Entry) { e.Started = &chain.Key{} },
+		"token":     func(e *anchor.Entry) { e.Token = &chain.Hash{} },
 		"new":       func(e *anchor.Entry) { e.New = !e.New },
 		"proof":     func(e *anchor.Entry) { e.Proof = &chain.Header{Height: 99} },
 		"epoch":     func(e *anchor.Entry) { e.Epoch = &anchor.Epoch{Number: 1} },

@@ -7,33 +7,37 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// A roster is what the log says of keys, apart from their stakes.
+// A roster is what the log says of keys and tokens, apart from stakes.
 type roster struct {
 	// unstarted holds the keys that have signed nothing past the checkpoint, and may not until an entry names them.
 	// A key that leaves stays in it until a summary forgets the key.
 	unstarted map[chain.Key]bool
 	// removed holds the keys that may never register again.
 	removed map[chain.Key]bool
+	tokens  []chain.Hash
 }
 
 // rosterLists is a roster as a summary holds it. Logs from before there were rosters give empty
 // lists, so their keys count as having signed, and their summaries keep their bytes.
 type rosterLists struct {
-	Unstarted []chain.Key `json:"unstarted,omitempty"`
-	Removed   []chain.Key `json:"removed,omitempty"`
+	Unstarted []chain.Key  `json:"unstarted,omitempty"`
+	Removed   []chain.Key  `json:"removed,omitempty"`
+	Tokens    []chain.Hash `json:"tokens,omitempty"`
 }
 
 // rosterAfter returns what some entries make of the lists that held before them.
 func (l *Log) rosterAfter(lists rosterLists, entries []Entry) roster {
-	r := roster{unstarted: setOf(lists.Unstarted), removed: setOf(lists.Removed)}
+	r := roster{unstarted: setOf(lists.Unstarted), removed: setOf(lists.Removed), tokens: slices.Clone(lists.Tokens)}
 	for i := range entries {
 		r.note(&entries[i], l.genesis)
 	}
 	return r
 }
 
-func (r roster) note(e *Entry, g *chain.Genesis) {
+func (r *roster) note(e *Entry, g *chain.Genesis) {
 	switch {
+	case e.Token != nil:
+		r.tokens = append(r.tokens, *e.Token)
 	case e.Started != nil:
 		delete(r.unstarted, *e.Started)
 	case e.Registration != nil && e.Registration.Stake == 0:
@@ -50,7 +54,7 @@ func (r roster) note(e *Entry, g *chain.Genesis) {
 }
 
 // forgetAllBut drops the marks of keys that a summary does not name, so that their list is no longer than that of the stakes.
-func (r roster) forgetAllBut(named registry) {
+func (r *roster) forgetAllBut(named registry) {
 	maps.DeleteFunc(r.unstarted, func(key chain.Key, _ bool) bool { return !named.names(key) })
 }
 
@@ -59,15 +63,18 @@ func (r roster) forgetAllBut(named registry) {
 // may end before this registration, and forget the key.
 func (l *Log) NeedsMark(key chain.Key) bool { return !l.names(key) || l.Unstarted(key) }
 
-func (r roster) lists() rosterLists {
-	return rosterLists{Unstarted: listOf(r.unstarted), Removed: listOf(r.removed)}
+func (r *roster) lists() rosterLists {
+	return rosterLists{Unstarted: listOf(r.unstarted), Removed: listOf(r.removed), Tokens: r.tokens}
 }
 
 // Unstarted reports that a key has signed no ballot past the checkpoint, and must first have the anchor record its start.
-func (r roster) Unstarted(key chain.Key) bool { return r.unstarted[key] }
+func (r *roster) Unstarted(key chain.Key) bool { return r.unstarted[key] }
 
 // Removed reports that the anchor's operator has removed a key.
-func (r roster) Removed(key chain.Key) bool { return r.removed[key] }
+func (r *roster) Removed(key chain.Key) bool { return r.removed[key] }
+
+// Tokens returns the marks of the operator's tokens, oldest first. Only the last is good.
+func (r *roster) Tokens() []chain.Hash { return slices.Clip(r.tokens) }
 
 func setOf(keys []chain.Key) map[chain.Key]bool {
 	set := make(map[chain.Key]bool, len(keys))

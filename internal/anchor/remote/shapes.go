@@ -49,6 +49,8 @@ type Status struct {
 	Release string `json:"release,omitempty"`
 	// Damage names an old file of the log that is missing or damaged.
 	Damage string `json:"damage,omitempty"`
+	// TokenRevoked says that the operator's token in the anchor's home has been replaced, so that no token is accepted.
+	TokenRevoked bool `json:"token_revoked,omitempty"`
 }
 
 // Checkpoint names the last anchored block.

@@ -87,7 +87,7 @@ func TestASlowProofHoldsUpNoEpochAndNoReader(t *testing.T) {
 			proved <- s.send(t.Context(), http.MethodPost, "/v1/proofs", remote.CBORType, codec.Encode(run)).Code
 		}()
 
-		for i, path := range []string{"/v1/log?from=2&wait=1m", "/v1/log?from=3&wait=1m"} {
+		for i, path := range []string{"/v1/log?from=3&wait=1m", "/v1/log?from=4&wait=1m"} {
 			s.send(t.Context(), http.MethodGet, path, "", nil)
 			if got, want := time.Since(began), time.Duration(i+1)*c.Genesis.Epoch; got != want {
 				t.Errorf("epoch %d was read after %s, want %s", i+1, got, want)

@@ -17,7 +17,7 @@ func (s *server) postToken(r *http.Request) (any, error) {
 	if grant.MaxStake == 0 || grant.MaxStake > chain.MaxStake {
 		return nil, api.Refuse(api.CodeBadRequest, "the largest stake is %d, and must be from 1 to %d", grant.MaxStake, chain.MaxStake)
 	}
-	if err := s.with(func(a *authority.Authority, _ chain.Time) error { return asRefusal(a.CheckEligible(grant.Key)) }); err != nil {
+	if err := s.withToken(func(a *authority.Authority, _ chain.Time) error { return asRefusal(a.CheckEligible(grant.Key)) }); err != nil {
 		return nil, err
 	}
 	return remote.Granted{Token: s.tokenFor(grant)}, nil
@@ -29,7 +29,7 @@ func (s *server) postRemoval(r *http.Request) (any, error) {
 		return nil, err
 	}
 	var posted remote.Posted
-	err := s.with(func(a *authority.Authority, now chain.Time) error {
+	err := s.withToken(func(a *authority.Authority, now chain.Time) error {
 		seq, err := a.Remove(now, removal.Key)
 		if err != nil {
 			return asRefusal(err)

@@ -48,10 +48,19 @@ func (g *registrar) take() (group []*filing, all []chain.Registration) {
 }
 
 func (s *server) register(registrations []chain.Registration) (replies []remote.Reply, err error) {
+	// A refused filing must not stay in the queue, for a later caller to save.
+	if !s.isSigning() {
+		if err := s.with(func(*authority.Authority, chain.Time) error { return nil }); err != nil {
+			return nil, err
+		}
+	}
+	if s.operator.RevokedBy(s.latest.Load().log) {
+		return nil, errRevoked
+	}
 	mine := &filing{registrations: registrations}
 	s.registrar.add(mine)
 	for replies == nil && err == nil {
-		err = s.with(func(a *authority.Authority, now chain.Time) (err error) {
+		err = s.withToken(func(a *authority.Authority, now chain.Time) (err error) {
 			if mine.replies == nil {
 				err = s.saveGroup(a, now)
 			}

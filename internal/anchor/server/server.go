@@ -197,7 +197,7 @@ func (s *server) status() (status remote.Status, err error) {
 	err = s.evenWaiting(func(a *authority.Authority, now chain.Time) error {
 		status = describe(a.Log(), now)
 		status.Key, status.HoldProofs, status.Waiting = s.genesis.Anchor, s.faults.HoldProofs, s.start.waiting(now)
-		status.Release = release.Version()
+		status.Release, status.TokenRevoked = release.Version(), s.operator.RevokedBy(a.Log())
 		status.Damage, _ = s.damage.Load().(string)
 		return nil
 	})

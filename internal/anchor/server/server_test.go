@@ -89,13 +89,13 @@ func TestLagDelaysOneReadersEntriesAndHead(t *testing.T) {
 	slow, blind := s.reader(chain.Key{1}), s.reader(chain.Key{2})
 	s.setFaults(remote.Faults{Lag: map[chain.Key]time.Duration{{1}: lag, {2}: time.Hour}})
 	s.register(4)
-	if s.sync(); s.log.Len() != 2 {
+	if s.sync(); s.log.Len() != 3 {
 		t.Fatal("a reader with no lag was held back")
 	}
 	if entries, err := blind.AllEntries(t.Context()); len(entries) != 0 || err != nil {
 		t.Fatalf("a lagged reader saw %v, %v", entries, err)
 	}
-	entries, err := slow.Entries(t.Context(), 1)
+	entries, err := slow.Entries(t.Context(), 2)
 	if s.must(err); len(entries) != 1 || chain.TimeOf(time.Now()).Sub(entries[0].Time) < lag {
 		t.Fatalf("got %+v, early or not at all", entries)
 	}
@@ -105,7 +105,7 @@ func TestLagDelaysOneReadersEntriesAndHead(t *testing.T) {
 	head, err := slow.Head(t.Context(), chain.Hash{9})
 	s.must(err)
 	s.must(s.log.CheckHead(keys.Verifier{}, head, chain.Hash{9}))
-	if took := time.Since(asked); took < lag || head.Len != 3 {
+	if took := time.Since(asked); took < lag || head.Len != 4 {
 		t.Errorf("head has %d entries after %s; want it late, and not backdated", head.Len, took)
 	}
 
@@ -213,7 +213,7 @@ func TestBadRequestsGetAClearErrorAndChangeNothing(t *testing.T) {
 		{"GET /", "", "", 404, "no path"},
 		{"DELETE /v1/status", "", "", 405, "takes GET"},
 		{"GET /v1/log?from=-1", "", "", 400, "from: want a whole number"},
-		{"GET /v1/log?from=2", "", "", 409, "lose its disk"},
+		{"GET /v1/log?from=3", "", "", 409, "lose its disk"},
 		{"GET /v1/log?wait=1h", "", "", 400, "wait: want a duration"},
 		{"GET /v1/log?reader=zz", "", "", 400, "reader: want 64 hex digits"},
 		{"GET /v1/head", "", "", 400, "challenge is missing"},
@@ -247,7 +247,7 @@ func TestBadRequestsGetAClearErrorAndChangeNothing(t *testing.T) {
 			t.Errorf("%s %.40s: got %d %s, want %d and %q", c.request, c.body, status, answer, c.status, c.message)
 		}
 	}
-	if status := s.status(); status.Entries != 1 || status.HoldProofs {
+	if status := s.status(); status.Entries != 2 || status.HoldProofs {
 		t.Errorf("status is %+v", status)
 	}
 }

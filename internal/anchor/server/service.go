@@ -29,7 +29,8 @@ type service struct {
 	// failed stops the server when the log can't be saved, or is not the chain's.
 	failed func(error)
 
-	clock *steadyClock
+	clock    *steadyClock
+	operator authority.Token
 	// signing is closed once the roll call has ended and the chain has begun.
 	signing chan struct{}
 
@@ -39,6 +40,8 @@ type service struct {
 	authority *authority.Authority
 	faults    *remote.Faults
 	closed    bool
+	// revoked is set once the log has shown that the operator's token was replaced.
+	revoked bool
 }
 
 // A snapshot is what readers may see. It never changes.
@@ -57,8 +60,13 @@ func newService(cfg Config, failed func(error)) (*service, error) {
 		return nil, fmt.Errorf("%w; if the genesis file was edited, put the original back; if the log can't be mended, move the data folder away and start again, and the validators will hand the log back", err)
 	}
 	a.SetPeriod(cmp.Or(cfg.Period, anchor.DefaultPeriod))
+	operator, err := a.Token(hashToken(cfg.Token))
+	if err != nil {
+		return nil, errors.Join(err, a.Close())
+	}
 	s := &service{
-		log: cfg.Log, failed: failed, clock: newSteadyClock(cfg.wall), signing: make(chan struct{}), authority: a, faults: &remote.Faults{},
+		operator: operator,
+		log:      cfg.Log, failed: failed, clock: newSteadyClock(cfg.wall), signing: make(chan struct{}), authority: a, faults: &remote.Faults{},
 		start: start{roll: authority.NewRollCall(a.Log()), rollID: newRollID(), alone: cfg.Alone, begins: cfg.Genesis.Time, listening: time.Now()},
 	}
 	s.latest.Store(s.snapshot())
@@ -112,8 +120,10 @@ func (s *service) tick(now chain.Time) (err error) {
 	if !s.start.over {
 		return nil
 	}
-	s.due, err = s.authority.Tick(now)
-	return err
+	if s.due, err = s.authority.Tick(now); err != nil {
+		return err
+	}
+	return s.settleToken(now)
 }
 
 func (s *service) snapshot() *snapshot {
@@ -153,11 +163,11 @@ func (s *service) keepTime(ctx context.Context) {
 }
 
 func (s *service) setFaults(faults *remote.Faults) error {
-	return s.evenWaiting(func(*authority.Authority, chain.Time) error {
+	return s.evenWaiting(s.unlessRevoked(func(*authority.Authority, chain.Time) error {
 		s.faults = faults
 		s.log.Info("simulated faults replaced", "hold_proofs", faults.HoldProofs, "lagged_readers", len(faults.Lag))
 		return nil
-	})
+	}))
 }
 
 func (s *service) close() error {

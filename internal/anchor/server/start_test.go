@@ -1,8 +1,6 @@
 package server
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -51,9 +49,13 @@ func lived(c *anchortest.Chain) (log *anchor.Log, old, whole *disk.Memory) {
 }
 
 func startOn(t *testing.T, c *anchortest.Chain, dir disk.Dir, held *anchor.Log) *restart {
+	return startWith(t, c, "t", dir, held)
+}
+
+func startWith(t *testing.T, c *anchortest.Chain, token string, dir disk.Dir, held *anchor.Log) *restart {
 	r := &restart{T: t, Chain: c, held: held}
 	r.server = must.Get(newServer(Config{
-		Genesis: c.Genesis, Key: c.Anchor, Token: "t", Dir: dir, Log: slog.New(slog.DiscardHandler),
+		Genesis: c.Genesis, Key: c.Anchor, Token: token, Dir: dir, Log: slog.New(slog.DiscardHandler),
 		verifier: keys.Verifier{}, wall: func() time.Time { return time.Now().Add(time.Duration(r.wallOff.Load())) },
 	}, func(err error) { r.stopped = err }))
 	go r.keepTime(t.Context())
@@ -211,11 +213,11 @@ func TestEpochsKeepTheirLengthWhenTheClockIsSet(t *testing.T) {
 			time.AfterFunc(testEpoch-time.Second+wrongFor, func() { r.wallOff.Store(0) })
 			followed := false
 			for epoch := 1; epoch < 25; epoch++ {
-				r.get(fmt.Sprintf("/v1/log?from=%d&wait=1m", epoch))
+				r.get(fmt.Sprintf("/v1/log?from=%d&wait=1m", epoch+1)) // the token has an entry too
 				if got := time.Since(began); got != time.Duration(epoch)*testEpoch {
 					t.Fatalf("epoch %d began after %s", epoch, got)
 				}
-				followed = followed || r.latest.Load().log.Entries(uint64(epoch), 1)[0].Time != chain.TimeOf(time.Now())
+				followed = followed || r.latest.Load().log.Entries(uint64(epoch+1), 1)[0].Time != chain.TimeOf(time.Now())
 			}
 			if followed != (wrongFor > settleTime) || r.clock.lead() != 0 {
 				t.Errorf("wrong for %s: followed is %v, and it ends %s off", wrongFor, followed, r.clock.lead())
@@ -228,11 +230,7 @@ func TestAJoinersTokenOnlyRegisters(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := begun(t, anchortest.New(4, 8, testEpoch))
 		as := func(method, path string, body any) int {
-			request := httptest.NewRequest(method, path, bytes.NewReader(must.Get(json.Marshal(body))))
-			request.Header.Set("Authorization", "Bearer "+r.tokenFor(remote.Grant{Key: r.Key(4).Public(), MaxStake: 1}))
-			answer := httptest.NewRecorder()
-			r.routes().ServeHTTP(answer, request)
-			return answer.Code
+			return r.callAs(r.tokenFor(remote.Grant{Key: r.Key(4).Public(), MaxStake: 1}), method, path, body)
 		}
 		if hold, join := as("PUT", "/v1/faults", remote.Faults{HoldProofs: true}), as("POST", "/v1/registrations", r.Registration(4, 1, 0)); hold != 401 || join != 200 {
 			t.Errorf("holding proofs got %d, and registering %d", hold, join)

@@ -10,6 +10,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
 )
 
@@ -31,16 +32,50 @@ func tokenOf(r *http.Request) string {
 	return strings.TrimSpace(token)
 }
 
+const revokedAdvice = "the token in the anchor's home is not the newest, as after a restore; " +
+	"write the newest or a new one to that file, and restart the anchor"
+
+// settleToken runs once the log is whole. The anchor signs on with a revoked token, since finality needs none.
+func (s *service) settleToken(now chain.Time) error {
+	if !s.revoked && s.operator.RevokedBy(s.authority.Log()) {
+		s.revoked, s.faults = true, &remote.Faults{} // those were set before the log was back
+		s.log.Error("no token is accepted: " + revokedAdvice)
+	}
+	return s.authority.Adopt(now, s.operator)
+}
+
+// withToken is with for a job that a token allows. Only a whole log can say that the token is still good.
+func (s *service) withToken(job job) error { return s.with(s.unlessRevoked(job)) }
+
+func (s *service) unlessRevoked(job job) job {
+	return func(a *authority.Authority, now chain.Time) error {
+		if s.operator.RevokedBy(a.Log()) {
+			return errRevoked
+		}
+		return job(a, now)
+	}
+}
+
+var errRevoked = api.Refuse(api.CodeUnauthorized, revokedAdvice)
+
+// refuseToken tells whoever has the newest token why that fails too.
+func (s *server) refuseToken(need string) error {
+	if s.operator.RevokedBy(s.latest.Load().log) {
+		return errRevoked
+	}
+	return api.Refuse(api.CodeUnauthorized, "this call needs %s", need)
+}
+
 func (s *server) forOperator(handle handler) handler {
 	return func(r *http.Request) (any, error) {
 		if !bears(r, s.token) {
-			return nil, api.Refuse(api.CodeUnauthorized, "this call needs the anchor operator's token, as Authorization: Bearer <token>")
+			return nil, s.refuseToken("the anchor operator's token, as Authorization: Bearer <token>")
 		}
 		return handle(r)
 	}
 }
 
-// tokenFor needs nothing stored, so no restore can lose or revive a token. It rests on the anchor's key, so that it
+// tokenFor needs nothing stored. It rests on the anchor's key, so that it
 // tells nothing of the operator's token, and on that token, so that changing it revokes all that it was used to get.
 func (s *server) tokenFor(g remote.Grant) string {
 	seal := s.key.Sign(chain.Digest("kestrel/token/v1", []chain.Hash{s.chainID, chain.Hash(g.Key), s.token}, uint64(g.MaxStake)))
@@ -58,8 +93,7 @@ func (s *server) grantOf(r *http.Request) (*remote.Grant, error) {
 	maxStake, err := strconv.ParseUint(stake, 10, 64)
 	g.MaxStake = chain.Stake(maxStake)
 	if err != nil || g.Key.UnmarshalText([]byte(key)) != nil || !bears(r, hashToken(s.tokenFor(g))) {
-		return nil, api.Refuse(api.CodeUnauthorized,
-			"this call needs the key's own token, as Authorization: Bearer <token>; the anchor's operator makes one with 'kestrel admit'")
+		return nil, s.refuseToken("the key's own token, as Authorization: Bearer <token>; the anchor's operator makes one with 'kestrel admit'")
 	}
 	return &g, nil
 }

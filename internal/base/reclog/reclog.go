@@ -131,8 +131,8 @@ func (l *Log) load(skip func(uint32) bool, visit Visitor) error {
 	if err := l.last.loadLast(l.original, visit); err != nil {
 		return err
 	}
-	// A file of version 1 is read as it is, and takes no further record.
-	l.ending = l.last.version == unlabelled
+	// A file of an earlier version is read as it is, and takes no further record.
+	l.ending = l.last.version != version
 	for i := 1; i < len(l.segments); i++ {
 		if l.segments[i].version < l.segments[i-1].version {
 			return l.segments[i].damaged("it is of an older format than the file before it")

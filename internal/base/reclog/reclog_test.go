@@ -243,12 +243,31 @@ func TestASegmentOfAnotherChainOrLogIsRefused(t *testing.T) {
 func TestALaterVersionIsRefused(t *testing.T) {
 	dir := disk.NewMemory()
 	header := []byte(version1[:24])
-	header[11] = 4
+	header[11] = 5
 	disktest.Rewrite(t, dir, "x-000001.log", func([]byte) []byte {
 		return binary.BigEndian.AppendUint32(header, crc32.Checksum(header, castagnoli))
 	})
-	if _, _, err := open(dir); err == nil || !strings.Contains(err.Error(), "format version 4") {
+	if _, _, err := open(dir); err == nil || !strings.Contains(err.Error(), "format version 5") {
 		t.Fatal(err)
+	}
+}
+
+func TestAFileOfVersion3IsReadAndLeftAsItIs(t *testing.T) {
+	dir := disk.NewMemory()
+	log := must.Get(Open(dir, Name{Log: "x"}, 1<<20, nil))
+	log.last.version = previous
+	must.Get(log.Append([]byte("old")))
+	must.Pass(t, log.Sync())
+	before, seen := must.Get(disk.ReadAll(dir, "x-000001.log")), ""
+	for range 2 {
+		log = must.Get(Open(dir, Name{Log: "x"}, 1<<20, func(_ Ref, record []byte) error { seen += string(record); return nil }))
+		if ref := must.Get(log.Append([]byte("new"))); ref.Segment != 2 {
+			t.Errorf("a new record went to segment %d", ref.Segment)
+		}
+		must.Pass(t, log.Sync())
+	}
+	if seen != "oldoldnew" || string(before) != string(must.Get(disk.ReadAll(dir, "x-000001.log"))) {
+		t.Errorf("read %q, or the old file changed", seen)
 	}
 }
 

@@ -20,8 +20,10 @@ import (
 // tells a torn tail, which lies past it, from damage, which lies before it.
 // The label stands for the chain and the file's name. In version 1 it is only the segment's number.
 const (
-	magic       = "KSTRLLOG"
-	version     = 3
+	magic   = "KSTRLLOG"
+	version = 4
+	// previous has the same layout. The number keeps its programs from records that they would misread.
+	previous    = 3
 	unlabelled  = 1
 	headerBytes = 28
 	frameBytes  = 8
@@ -95,12 +97,14 @@ func (s *segment) readHeader() error {
 		return s.damaged("its header fails its checksum")
 	}
 	switch found, label := binary.BigEndian.Uint32(header[8:]), binary.BigEndian.Uint32(header[12:]); {
-	case found != version && found != unlabelled:
-		return fmt.Errorf("%s has format version %d, and this program reads versions %d and %d", s.name, found, unlabelled, version)
+	case found != version && found != previous && found != unlabelled:
+		return fmt.Errorf("%s has format version %d, and this program reads versions %d, %d and %d", s.name, found, unlabelled, previous, version)
 	case found == unlabelled && label == s.number:
 		s.version, s.label = found, label
 	case label != s.label:
 		return s.damaged("it is a file of another chain, or was written under another name")
+	case found == previous:
+		s.version = found
 	}
 	s.mark = int64(binary.BigEndian.Uint64(header[16:]))
 	return nil

@@ -1,0 +1,61 @@
+package authority
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/disk"
+)
+
+// firstTokenName holds the mark of the token with which the folder was first opened.
+const firstTokenName = "first-token"
+
+// unrecorded stands first in the log for any tokens that were used before it kept them.
+var unrecorded chain.Hash
+
+// A Token is the operator's token that this start was given.
+type Token struct {
+	// mark stands for it in the log. It rests on the anchor's key, so that no reader can try guesses on it.
+	mark chain.Hash
+	// inherited means that the operator has not been seen to write it, so it may have come from an old backup.
+	inherited bool
+}
+
+// Token takes the hash of the operator's token.
+func (a *Authority) Token(hash chain.Hash) (Token, error) {
+	seal := a.key.Sign(chain.Digest("kestrel/operator/v1", []chain.Hash{a.log.ChainID(), hash}))
+	mark := sha256.Sum256(seal[:])
+	names, err := a.dir.List()
+	if err != nil {
+		return Token{}, err
+	}
+	if !slices.Contains(names, firstTokenName) {
+		return Token{mark, true}, disk.Replace(a.dir, firstTokenName, disk.Bytes(mark[:]))
+	}
+	first, err := disk.ReadAll(a.dir, firstTokenName)
+	return Token{mark, len(first) != len(mark) || bytes.Equal(first, mark[:])}, err
+}
+
+// RevokedBy reports that the log has a later token. A log that lacks its first tokens takes an inherited one for one of those.
+func (t Token) RevokedBy(log *anchor.Log) bool {
+	used := log.Tokens()
+	if len(used) == 0 || used[len(used)-1] == t.mark {
+		return false
+	}
+	return slices.Contains(used, t.mark) || (t.inherited && used[0] == unrecorded && len(used) > 1)
+}
+
+// Adopt puts a new token in the log, which revokes all before it.
+func (a *Authority) Adopt(now chain.Time, t Token) error {
+	used := a.log.Tokens()
+	switch {
+	case slices.Contains(used, t.mark) || t.RevokedBy(a.log):
+		return nil
+	case len(used) == 0 && a.log.Len() > 1:
+		return a.publish(now, anchor.Entry{Token: new(unrecorded)}, anchor.Entry{Token: &t.mark})
+	}
+	return a.publish(now, anchor.Entry{Token: &t.mark})
+}
