@@ -14,6 +14,9 @@ const (
 	// MaxExpiry bounds how long a payment's fate can stay open.
 	MaxExpiry = time.Hour
 
+	// saltMask is bits 32 to 52 of Expires, so the number still fits a JSON double.
+	saltMask = 1<<53 - 1<<32
+
 	paymentTag = "kestrel/payment/v1"
 	// signedSize is the part of the binary form that the ID covers: all but the signature.
 	signedSize = PaymentSize - len(Signature{})
@@ -24,7 +27,7 @@ type Payment struct {
 	From, To  Key
 	Amount    uint64
 	Nonce     uint64
-	Expires   uint64 // Unix seconds
+	Expires   uint64 // Unix seconds, and a salt: read it with Expiry
 	Reference uint64
 	Signature Signature
 }
@@ -59,8 +62,21 @@ func (p *Payment) Claim(chainID Hash) Claim {
 	return Claim{Key: p.From, Digest: p.ID(chainID), Signature: p.Signature}
 }
 
+// Salted returns the Expires for a last second, with 21 bits of a random number as its salt. Nothing else can differ
+// between the equal orders of two wallets with one key, and each would take the very same payment for its own.
+func Salted(expiry, random uint64) uint64 { return expiry | random<<32&saltMask }
+
+// Unsalted returns the last second that an Expires names.
+func Unsalted(expires uint64) uint64 { return expires &^ saltMask }
+
+// Expiry is the last Unix second in which the payment may enter a batch.
+func (p *Payment) Expiry() uint64 { return Unsalted(p.Expires) }
+
 // ExpiredAt reports whether a batch dated t is too late for the payment.
-func (p *Payment) ExpiredAt(t Time) bool { return t.Seconds() > p.Expires }
+func (p *Payment) ExpiredAt(t Time) bool { return t.Seconds() > p.Expiry() }
+
+// IsVoid reports that the payment only uses up its nonce, as a wallet does to cancel another.
+func (p *Payment) IsVoid() bool { return p.Amount == 0 && p.Reference == 0 && p.To == p.From }
 
 // Append adds the binary form to buf.
 func (p *Payment) Append(buf []byte) []byte {

@@ -24,7 +24,7 @@ func TestAFateOutlastsTheWalletsCrash(t *testing.T) {
 
 	t.Run("a stored payment that expired is proven dropped, and frees no other's nonce", func(t *testing.T) {
 		stored := must.Get(open(0).Sign(ctx, client.Order{To: order.To, Amount: 7, Expiry: time.Second}))
-		time.Sleep(time.Until(time.Unix(int64(stored.Expires)+1, 0)))
+		time.Sleep(time.Until(time.Unix(int64(stored.Expiry())+1, 0)))
 		w := open(0)
 		settle := func() {
 			t.Helper()

@@ -256,7 +256,7 @@ func TestNothingIsSentUnasked(t *testing.T) {
 	})
 	tell(t, "a list of orders, by a clock that is too little wrong to be set right", func(s story) {
 		s.with(func() { s.ahead = -4 * time.Second })
-		time.Sleep(time.Until(time.Unix(int64(s.losesOrder(order).Expires)+1, 0)))
+		time.Sleep(time.Until(time.Unix(int64(s.losesOrder(order).Expiry())+1, 0)))
 		must.Pass(s, s.wallet().Refresh(s.soon()))
 		s.hasPaid()
 	})

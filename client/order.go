@@ -72,11 +72,10 @@ func (o *Order) check() error {
 
 func (o *Order) longestExpiry() time.Duration { return cmp.Or(o.Expiry, 2*DefaultExpiry) }
 
-// expires is drawn at random, since nothing else can differ between the equal orders of two devices.
-// If they signed the very same payment, each would take it for its own.
+// expires is drawn at random and salted, since nothing else can differ between the equal orders of two devices.
 func (o *Order) expires(now time.Time) uint64 {
 	seconds := uint64(o.longestExpiry() / time.Second)
-	return uint64(now.Unix()) + seconds - mathrand.Uint64N(seconds/2+1)
+	return chain.Salted(uint64(now.Unix())+seconds-mathrand.Uint64N(seconds/2+1), mathrand.Uint64())
 }
 
 func newKey() string { return madeKey + strings.ToLower(rand.Text()[:16]) }

@@ -106,7 +106,7 @@ func (c *toyChain) tick() {
 	c.carry = nil
 	now := max(chain.TimeOf(c.now()), c.head().batch.Time)
 	var payments []chain.Payment
-	for nonce := c.head().account.Nonce; c.pool[nonce].Expires >= now.Seconds(); nonce++ {
+	for nonce := c.head().account.Nonce; chain.Unsalted(c.pool[nonce].Expires) >= now.Seconds(); nonce++ {
 		payments = append(payments, c.pool[nonce])
 	}
 	c.commit(now, payments)
@@ -212,7 +212,7 @@ func (c *toyChain) post(node string, p chain.Payment) (o api.Outcome) {
 	case o.Status != chain.StatusPending || p.Nonce < next:
 	case p.ExpiredAt(chain.TimeOf(c.now())):
 		o.Error = api.Refuse(api.CodeExpired, "too late")
-	case int64(p.Expires) > c.now().Add(chain.MaxExpiry+30*time.Second).Unix():
+	case int64(p.Expiry()) > c.now().Add(chain.MaxExpiry+30*time.Second).Unix():
 		o.Error = api.Refuse(api.CodeExpiryTooFar, "too far")
 	case c.full && p.Nonce > next:
 		o.Error = &api.Error{Code: api.CodeOverloaded, SendFirst: &next, RetryAfterMS: toyRetryAfter.Milliseconds()}

@@ -150,7 +150,7 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			r.Log = r.Log[:slices.IndexFunc(r.Log, func(e record.Entry) bool { return e.Proof == anchoring(r, lastFork(r)) })]
 		}},
 		{"a payment that never gets in", Liveness, "has used the nonce", func(r *record.Record) {
-			p := spec.Payment{From: forger.Key(), Expires: 1 << 40}
+			p := spec.Payment{From: forger.Key(), Expires: 1<<32 - 1}
 			p.Signature = forger.Sign(p.Digest(r.Genesis.ChainID()))
 			r.Sent = append(r.Sent, p)
 		}},

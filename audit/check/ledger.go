@@ -140,7 +140,7 @@ func (a *audit) checkBatchHeader(batch spec.Batch) {
 	}
 	for _, result := range batch.Payments {
 		if result.ExpiredAt(header.Time) {
-			a.violate(Ledger, "batch %v of time %d holds payment %v, which expired at %d", batch.ID, header.Time, result.ID, result.Expires)
+			a.violate(Ledger, "batch %v of time %d holds payment %v, which expired at %d", batch.ID, header.Time, result.ID, result.Expiry())
 		}
 	}
 }

@@ -71,7 +71,7 @@ func (a *audit) findQueues() {
 	}
 	for id, p := range a.sent {
 		at := slot{p.From, p.Nonce}
-		left := a.sweptAfter(record.Time(p.Expires) * record.Second)
+		left := a.sweptAfter(record.Time(p.Expiry()) * record.Second)
 		if user, used := a.usedBy[at]; used {
 			left = min(left, a.sweptAfter(a.anchoredAt(user.height)))
 		}

@@ -45,7 +45,7 @@ type watch struct {
 	node int
 }
 
-func longLived(p spec.Payment) bool { return p.Expires > uint64(time.Now().Unix())+60 }
+func longLived(p spec.Payment) bool { return p.Expiry() > uint64(time.Now().Unix())+60 }
 
 func (t *till) sawInBlock(batch spec.Batch) {
 	for _, result := range batch.Payments {

@@ -61,9 +61,10 @@ func (p *payer) invent() []spec.Payment {
 		from = p.wallets[0].Key() // the whale
 	}
 	now := uint64(time.Now().Unix())
+	salt := p.next[from] % spec.Salts << 32
 	plain := spec.Payment{
 		From: from, To: p.wallets[p.random.IntN(stuck)].Key(),
-		Amount: 1 + p.random.Uint64N(10_000), Nonce: p.next[from], Expires: now + longLife,
+		Amount: 1 + p.random.Uint64N(10_000), Nonce: p.next[from], Expires: salt + now + longLife,
 	}
 	if p.fundWhale && p.random.IntN(8) == 0 {
 		plain.To = p.wallets[0].Key()
@@ -86,7 +87,7 @@ func (p *payer) invent() []spec.Payment {
 		odd.Amount = math.MaxUint64 // overflows with the fee
 		beside = append(beside, p.sign(odd))
 	case 14:
-		odd.Expires = now + p.random.Uint64N(3)
+		odd.Expires = salt + now + p.random.Uint64N(3)
 		beside = append(beside, p.sign(odd))
 	case 15:
 		odd.From, odd.Nonce, odd.Expires = p.wallets[stuck].Key(), 1+p.random.Uint64N(1000), now+2+p.random.Uint64N(8)

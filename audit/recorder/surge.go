@@ -33,7 +33,7 @@ func (r *Recorder) sentAndWaiting(before record.Time) (count int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, w := range r.till.waiting {
-		if record.Time(w.payment.Expires-longLife)*record.Second <= before {
+		if record.Time(w.payment.Expiry()-longLife)*record.Second <= before {
 			count++
 		}
 	}

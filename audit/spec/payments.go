@@ -30,7 +30,13 @@ func (p Payment) AppendBytes(data []byte) []byte {
 }
 
 // ExpiredAt says whether a batch of this time, in milliseconds, is past the second that Expires names.
-func (p Payment) ExpiredAt(millis uint64) bool { return millis/1000 > p.Expires }
+func (p Payment) ExpiredAt(millis uint64) bool { return millis/1000 > p.Expiry() }
+
+// Salts is how many values the salt in Expires can take. It is bits 32 to 52.
+const Salts = 1 << 21
+
+// Expiry is Expires without its salt.
+func (p Payment) Expiry() uint64 { return p.Expires - p.Expires>>32%Salts<<32 }
 
 // Result is a payment in a batch.
 type Result struct {

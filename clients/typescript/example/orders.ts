@@ -1,6 +1,16 @@
 // The list of orders. It shows the book and nothing else, so every tab and reload shows the same.
 
-import { Cancelled, type Entry, formatAddress, Held, type Order, type State, Unsettled, type Wallet } from "../src/index.js";
+import {
+  Cancelled,
+  type Entry,
+  expiryOf,
+  formatAddress,
+  Held,
+  type Order,
+  type State,
+  Unsettled,
+  type Wallet,
+} from "../src/index.js";
 import { amountText, element, messageOf, part } from "./forms.js";
 
 type Action = "Send" | "Pay again" | "Pay anyway" | "That was this order" | "Cancel";
@@ -29,7 +39,7 @@ function viewOf({ state, match, outcome }: Entry, working: boolean): View {
   if (working && ["recorded", "lapsed", "held"].includes(state)) return ["Connecting", "Nothing has been sent yet.", "Cancel"];
   if (state === "held" && match) {
     // A payment enters a block at most an hour before it expires.
-    const made = new Date(Number(match.expires) * 1000).toLocaleString();
+    const made = new Date(Number(expiryOf(match)) * 1000).toLocaleString();
     const reference = match.reference ? `reference ${match.reference}` : "no reference";
     return [
       "Held",

@@ -1,6 +1,7 @@
 // The rules of a wallet's book. They call nobody and read no clock.
 
 import * as v from "valibot";
+import { expiryOf } from "./expiry.js";
 import { paymentID } from "./hashes.js";
 import { alike, Entry, isLive, move, needsPayment, samePayment, sameTerms } from "./orders.js";
 import type { Proven } from "./proof.js";
@@ -72,7 +73,7 @@ export function vet(book: Book, entry: Entry, ifHeld?: IfHeld): boolean {
   if (match && ifHeld === "skip") {
     // The answer was about the match, so an exact one goes first only if it is of the same day.
     const taken =
-      book.strangers.findLast((other) => sameTerms(other, entry) && match.expires - other.expires <= 86_400n) ?? match;
+      book.strangers.findLast((other) => sameTerms(other, entry) && expiryOf(match) - expiryOf(other) <= 86_400n) ?? match;
     book.strangers = book.strangers.filter((stranger) => stranger !== taken);
     give(entry, "adopt", taken);
     // Another order that still showed it would be skipped for it, and so pay.

@@ -1,5 +1,6 @@
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
+import { salted } from "./expiry.js";
 import { paymentID } from "./hashes.js";
 import { orGiveUp } from "./http.js";
 import { type Signer, signed } from "./key.js";
@@ -18,11 +19,11 @@ export interface Desk {
 export const defaultExpirySeconds = 1200;
 export const maxExpirySeconds = 3600;
 
-/** The expiry is drawn, so that equal orders on two devices seldom become one payment that each takes for its own. */
+/** The expiry is drawn and salted, since nothing else can differ between equal orders on two devices. */
 export async function signPayment(desk: Desk, terms: Terms, nonce: bigint, expirySeconds: number, signal: AbortSignal) {
   const { chain, address, signer } = desk;
   const early = Math.floor(Math.random() * (Math.floor(expirySeconds / 2) + 1));
-  const expires = chain.nodes.now() + BigInt(expirySeconds - early);
+  const expires = salted(chain.nodes.now() + BigInt(expirySeconds - early));
   const unsigned = { from: address, to: terms.to, amount: terms.amount, nonce, expires, reference: terms.reference };
   const id = paymentID(chain.genesis.chainID, unsigned);
   const signature = bytesToHex(await orGiveUp(Promise.resolve(signer.sign(hexToBytes(id))), signal, "the signer"));

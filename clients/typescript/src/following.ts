@@ -4,6 +4,7 @@ import * as v from "valibot";
 import { agreedAccount } from "./accounts.js";
 import { blockers, entryOf, promote, take } from "./book.js";
 import { type Desk, defaultExpirySeconds, maxExpirySeconds, signPayment } from "./desk.js";
+import { expiryOf } from "./expiry.js";
 import { paymentID } from "./hashes.js";
 import type { Node } from "./node.js";
 import { type Entry, move, samePayment } from "./orders.js";
@@ -70,11 +71,12 @@ export class Following {
   }
 
   /** Reports whether posting a payment can do no more than fetch its proof. */
-  async #isHarmless({ nonce, expires }: Payment, signal: AbortSignal): Promise<boolean> {
+  async #isHarmless(payment: Payment, signal: AbortSignal): Promise<boolean> {
+    const { nonce } = payment;
     const { chain, address, record } = this.desk;
     if (nonce < (await record.read(signal)).floor) return true;
     const { final } = await agreedAccount(chain, address, signal);
-    return nonce < final.nonce || expires + clockSlackSeconds < chain.nodes.now();
+    return nonce < final.nonce || expiryOf(payment) + clockSlackSeconds < chain.nodes.now();
   }
 
   /** Returns nothing if another call moves the order, since the payment may then be the wrong one to post. */
@@ -142,7 +144,7 @@ export class Following {
   async #voidOf(nonce: bigint, signal: AbortSignal): Promise<Payment | undefined> {
     const { chain, address, record } = this.desk;
     const now = chain.nodes.now();
-    const isTimely = (p: Payment) => p.nonce === nonce && p.expires >= now && p.expires <= now + BigInt(maxExpirySeconds);
+    const isTimely = (p: Payment) => p.nonce === nonce && expiryOf(p) >= now && expiryOf(p) <= now + BigInt(maxExpirySeconds);
     const before = await record.read(signal);
     const kept = before.voids.find(isTimely);
     if (kept) return kept;

@@ -5,6 +5,7 @@ export { formatAddress, parseAddress } from "./address.js";
 export { type Balance, type CallOptions, Client, type Config, type WaitOptions } from "./client.js";
 export { Cancelled, GaveUp, Held, KeyReused, Refusal, Unknown, Unsettled } from "./errors.js";
 export type { ChainEvent } from "./events.js";
+export { expiryOf } from "./expiry.js";
 export { type Genesis, parseGenesis } from "./genesis.js";
 export { newSeed, type Signer, signerOf } from "./key.js";
 export type { Entry, State } from "./orders.js";

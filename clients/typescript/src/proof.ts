@@ -2,6 +2,7 @@
 
 import * as v from "valibot";
 import { ensure } from "./errors.js";
+import { expiryOf } from "./expiry.js";
 import type { Genesis } from "./genesis.js";
 import { batchID, blockHash, digest, entryHash, merkleRoot, paymentID, ranked, setHash, termsHash, voteHash } from "./hashes.js";
 import { signed } from "./key.js";
@@ -69,7 +70,7 @@ export function verifyProof(genesis: Genesis, proof: Proof, id: Hex, terms?: Ter
 /** Returns the outcome that holds if the batch is anchored. */
 function verifyFact(genesis: Genesis, proof: Proof, id: Hex, batch: Batch): Omit<Proven, "id" | "payment" | "block"> {
   const { payment, inclusion, account } = proof;
-  const expired = batch.time / 1000n > payment.expires;
+  const expired = batch.time / 1000n > expiryOf(payment);
   if (account && !inclusion) {
     ensure(expired, "the batch is not dated past the payment's expiry");
     const sender = verifyAccount(account, batch, payment.from);

@@ -56,7 +56,7 @@ func TestPaying(t *testing.T) {
 		p.want(`wallet.pay({to: bob, amount: 2n ** 63n + 1n}, "final")`+outcome, "dropped insufficient_funds 0")
 		p.want(`client.settle(rival, "final")`+outcome, "dropped replaced 0")
 		p.get(`wallet.sign({to: bob, amount: 1n, expirySeconds: 1}).then((p) => window.late = p)`)
-		p.await(`Date.now() / 1000 > Number(late.expires) + 2`)
+		p.await(`Date.now() / 1000 > Number(late.expires % 2n ** 32n) + 2`)
 		p.want(`wallet.settle(late, "final")`+outcome, "dropped expired 1")
 		p.want(payBob+`.then((o) => o.payment.nonce)`, "1")
 	})
@@ -106,7 +106,7 @@ func TestPaying(t *testing.T) {
 
 		// One that has expired by the clock keeps its nonce until that is proven, whatever nodes say.
 		p.get(`wallet.sign({key: "late", to: bob, amount: 1n, expirySeconds: 1}).then((p) => window.late = p)`)
-		p.await(`Date.now() / 1000 > Number(late.expires) + 2`)
+		p.await(`Date.now() / 1000 > Number(late.expires % 2n ** 32n) + 2`)
 		const settle = `wallet.order("late").then((o) => wallet.settle(o.payment, "final", options))`
 		const nextNonce = `wallet.sign({to: bob, amount: 2n}).then((p) => p.nonce)`
 		lied := site.connect(t, net, 7, newLiar(t, net.URLs[0], callingExpired).url, newLiar(t, net.URLs[1], callingExpired).url)

@@ -63,7 +63,7 @@ func newStory(validators int) *story {
 }
 
 func (s *story) payment(nonce, expires uint64) chain.Payment {
-	p := chain.Payment{To: devnettest.Wallet(1).Public(), Amount: 1<<53 + 1, Nonce: nonce, Expires: expires, Reference: math.MaxUint64 - 1}
+	p := chain.Payment{To: devnettest.Wallet(1).Public(), Amount: 1<<53 + 1, Nonce: nonce, Expires: chain.Salted(expires, math.MaxUint64-nonce), Reference: math.MaxUint64 - 1}
 	p.Sign(s.ID, devnettest.Wallet(0))
 	return p
 }

@@ -73,7 +73,9 @@ func (w *pen) write(p *chain.Payment, part int, number uint32, o order) (payee u
 	payee = uint32(plan.Wallets - 1 - uneven(w.rng, plan.Wallets))
 	due, _ := plan.Due(i)
 	p.From, p.To, p.Amount, p.Nonce = w.addresses[o.sender], w.addresses[payee], 1+w.rng.Uint64N(10_000), w.firstNonce(o.sender)+uint64(o.nonce)
-	p.Expires, p.Reference = uint64(w.record.Start.Unix())+uint64((due+lifetime)/time.Second), w.record.reference(part, number)
+	// It is salted as wallets' are, which costs bytes in runs.
+	p.Expires = chain.Salted(uint64(w.record.Start.Unix())+uint64((due+lifetime)/time.Second), uint64(p.To[0])<<13|uint64(number))
+	p.Reference = w.record.reference(part, number)
 	switch {
 	case plan.Overdraft(i) && (plan.Balance == 0 || w.rng.IntN(hugeEvery) == 0):
 		p.Amount += hugeAmount

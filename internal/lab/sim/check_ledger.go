@@ -76,7 +76,7 @@ func (m *model) apply(state *batchState, index int) {
 	switch {
 	case !exists || pay.Nonce != next:
 		m.w.fail(checkAppliedOnce, "payment %s has nonce %d, and its sender's next is %d", short(pay.id), pay.Nonce, next)
-	case state.header.Time.Seconds() > pay.Expires || paid != state.body.Paid(index):
+	case state.header.Time.Seconds() > pay.Expiry() || paid != state.body.Paid(index):
 		m.w.fail("batches are valid", "payment %s is expired or has the wrong result", short(pay.id))
 	}
 	state.accounts[pay.From] = sender

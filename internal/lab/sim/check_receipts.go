@@ -92,7 +92,7 @@ func (p *payment) dropReason(final *batchState) chain.Reason {
 		return chain.ReasonInsufficientFunds
 	case final.accounts[p.From].Nonce > p.Nonce:
 		return chain.ReasonReplaced
-	case final.header.Time.Seconds() > p.Expires:
+	case final.header.Time.Seconds() > p.Expiry():
 		return chain.ReasonExpired
 	}
 	return ""

@@ -104,7 +104,7 @@ func (w *world) newPayment(sender int, nonce uint64) *payment {
 func (w *world) newPaymentFor(sender int, nonce uint64, life time.Duration) *payment {
 	p := chain.Payment{
 		To: pick(w.dice, w.wallets.keys...).Public(), Amount: uint64(w.dice.between(1, openingBalance/2)),
-		Nonce: nonce, Expires: w.now.Add(life).Seconds(), Reference: uint64(len(w.wallets.payments)),
+		Nonce: nonce, Expires: chain.Salted(w.now.Add(life).Seconds(), uint64(len(w.wallets.payments))), Reference: uint64(len(w.wallets.payments)),
 	}
 	if w.dice.chance(0.03) {
 		p.To, p.Amount = chain.Key(w.dice.hash()), 1

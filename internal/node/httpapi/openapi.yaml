@@ -526,7 +526,7 @@ components:
         to: {$ref: "#/components/schemas/Hex32"}
         amount: {$ref: "#/components/schemas/Decimal"}
         nonce: {type: integer, format: int64, description: "The sender's payments count from 0."}
-        expires: {type: integer, format: int64, description: "Unix seconds, at most an hour ahead."}
+        expires: {type: integer, format: int64, description: "Unix seconds, at most an hour ahead. Bits 32 to 52 are a salt, to be drawn at random, and no part of the time."}
         reference: {$ref: "#/components/schemas/Decimal"}
         signature: {$ref: "#/components/schemas/Hex64"}
     Entry:
@@ -538,7 +538,7 @@ components:
         to: {$ref: "#/components/schemas/Hex32"}
         amount: {$ref: "#/components/schemas/Decimal"}
         nonce: {type: integer, format: int64}
-        expires: {type: integer, format: int64}
+        expires: {type: integer, format: int64, description: "Unix seconds in the low 32 bits, and a salt above them."}
         reference: {$ref: "#/components/schemas/Decimal"}
         signature: {$ref: "#/components/schemas/Hex64"}
         id: {$ref: "#/components/schemas/Hex32"}

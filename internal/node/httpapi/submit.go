@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -155,12 +156,20 @@ func (s *server) checkPayment(p *chain.Payment, now chain.Time) error {
 		return api.Refuse(api.CodeNonceUsed, "nonce %d is used in anchored state, and the sender's next is %d. "+
 			"It was used before this node's history begins, perhaps by this very payment", p.Nonce, next)
 	case p.ExpiredAt(now):
-		return api.Refuse(api.CodeExpired, "the payment expired at %d, and it is now %d (Unix seconds)", p.Expires, now.Seconds())
-	case p.Expires > now.Add(chain.MaxExpiry+expirySlack).Seconds():
-		return api.Refuse(api.CodeExpiryTooFar, "expires is %d, over an hour ahead: it is now %d (Unix seconds)", p.Expires, now.Seconds())
+		return api.Refuse(api.CodeExpired, "the payment expired at %s, and it is now %d (Unix seconds)", describeExpiry(p), now.Seconds())
+	case p.Expiry() > now.Add(chain.MaxExpiry+expirySlack).Seconds():
+		return api.Refuse(api.CodeExpiryTooFar, "the payment expires at %s, over an hour ahead: it is now %d (Unix seconds)", describeExpiry(p), now.Seconds())
 	// A rollback lowers the sender's next nonce for a while, by at most the payments rolled back.
 	case p.Nonce > next+window && p.Nonce > next+window+s.summary().Orphaned:
 		return api.Refuse(api.CodeNonceTooFar, "nonce %d is over %d ahead of the sender's next, which is %d", p.Nonce, window, next)
 	}
 	return nil
+}
+
+// describeExpiry names the salt too, since a time in milliseconds reads as a salted one.
+func describeExpiry(p *chain.Payment) string {
+	if p.Expiry() == p.Expires {
+		return fmt.Sprint(p.Expires)
+	}
+	return fmt.Sprintf("%d, which is %d without the salt in bits 32 to 52", p.Expiry(), p.Expires)
 }

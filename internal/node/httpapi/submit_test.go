@@ -46,7 +46,7 @@ func TestRefusedPaymentsChangeNothing(t *testing.T) {
 	}{
 		{forged, 400, api.CodeBadSignature, forged.ID(n.ChainID).String()},
 		{signed(n.Wallets[0], func(p *chain.Payment) { p.Expires = lapsed }), 422, api.CodeExpired, "expired at"},
-		{signed(n.Wallets[0], func(p *chain.Payment) { p.Expires = uint64(n.Now) }), 422, api.CodeExpiryTooFar, "Unix seconds"},
+		{signed(n.Wallets[0], func(p *chain.Payment) { p.Expires = 1_803_800_000_000 }), 422, api.CodeExpiryTooFar, "1803800000000 without the salt"},
 		{signed(n.Wallets[0], func(p *chain.Payment) { p.Nonce = nonceWindow + 1 }), 422, api.CodeNonceTooFar, "next, which is 0"},
 		{signed(n.Wallets[1], func(*chain.Payment) {}), 409, api.CodeNonceUsed, "next is 1"},
 		{signed(n.Wallets[0], func(p *chain.Payment) { p.To = chain.Key{} }), 422, api.CodeBadPayee, "anyone could spend"},
@@ -61,7 +61,7 @@ func TestRefusedPaymentsChangeNothing(t *testing.T) {
 		t.Fatal("a refused payment reached the pool")
 	}
 
-	farthest := signed(n.Wallets[0], func(p *chain.Payment) { p.Nonce, p.Expires = nonceWindow, n.Now.Seconds()+3600 })
+	farthest := signed(n.Wallets[0], func(p *chain.Payment) { p.Nonce, p.Expires = nonceWindow, chain.Salted(n.Now.Seconds()+3600, 1) })
 	outcomes := decode[[]api.Outcome](t, n.post([]any{"text", all[0], all[1], all[2], all[3], all[4], all[5], farthest}))
 	for i, c := range cases {
 		if got := outcomes[i+1].Error; got == nil || got.Code != c.code {

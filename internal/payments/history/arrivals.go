@@ -25,7 +25,7 @@ func (h *History) extract(stored *chain.Batch) *extract {
 	e := &extract{ids: stored.IDs(h.chainID), listing: api.NewListing(stored.Header.Parent, stored.Len())}
 	for i := range e.ids {
 		entry := stored.Body[i*chain.EntrySize:][:chain.EntrySize]
-		e.maxExpires = max(e.maxExpires, binary.BigEndian.Uint64(entry[expiresAt:]))
+		e.maxExpires = max(e.maxExpires, chain.Unsalted(binary.BigEndian.Uint64(entry[expiresAt:])))
 		e.listing = e.listing.Append(api.NewLine(binary.BigEndian.Uint64(entry[referenceAt:]), &e.ids[i], stored.Paid(i)))
 	}
 	e.slots = h.index.sort(stored, e.ids)

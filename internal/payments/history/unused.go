@@ -31,7 +31,7 @@ func (h *History) watchNew(p *chain.Payment, id chain.Hash) Watch {
 		h.lastReach.Store(r)
 	}
 	w.fromRun = min(r.laterRun, h.firstHiddenRun)
-	if p.Expires <= r.orphanExpiry {
+	if p.Expiry() <= r.orphanExpiry {
 		w.fromRun = min(w.fromRun, r.orphanRun)
 	}
 	if w.fromRun == lastRun {

@@ -19,7 +19,7 @@ const (
 	leastCompactBytes = 6 + len(chain.Signature{})
 	// UsualCompactBytes is about what a payment between anchored accounts takes.
 	UsualCompactBytes = 88
-	// MaxCompactBytes is the most that a payment takes in the compact form. One that can enter a batch takes less than an entry.
+	// MaxCompactBytes is the most that a payment takes in the compact form.
 	MaxCompactBytes = 2*(1+len(chain.Key{})) + 4*binary.MaxVarintLen64 + len(chain.Signature{})
 )
 

@@ -23,7 +23,7 @@ type Rules struct {
 
 // Timely reports whether a batch dated at may hold the payment.
 func Timely(p *chain.Payment, at chain.Time) bool {
-	return !p.ExpiredAt(at) && p.Expires-at.Seconds() <= uint64((chain.MaxExpiry+ExpirySkew)/time.Second)
+	return !p.ExpiredAt(at) && p.Expiry()-at.Seconds() <= uint64((chain.MaxExpiry+ExpirySkew)/time.Second)
 }
 
 // Execute checks that every payment in a batch may enter it and has the result

@@ -37,6 +37,9 @@ func TestPaymentRules(t *testing.T) {
 		"no sender":         {payment: chain.Payment{From: stranger, To: bob, Expires: second}, refusal: "no account"},
 		"nonce ahead":       {payment: chain.Payment{From: alice, To: bob, Nonce: 1, Expires: second}, refusal: "nonce"},
 		"expired":           {payment: chain.Payment{From: alice, To: bob, Expires: second - 1}, refusal: "expired"},
+		"salted":            {payment: chain.Payment{From: alice, To: bob, Expires: second + 1<<53 - 1<<32}, paid: true, after: free},
+		"salted, expired":   {payment: chain.Payment{From: alice, To: bob, Expires: second - 1 + 1<<32}, refusal: "expired"},
+		"beyond the salt":   {payment: chain.Payment{From: alice, To: bob, Expires: second + 1<<53}, refusal: "too far"},
 		"expires too late":  {payment: chain.Payment{From: alice, To: bob, Expires: second + 3661}, refusal: "too far"},
 	} {
 		t.Run(name, func(t *testing.T) {

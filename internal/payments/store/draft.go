@@ -113,10 +113,10 @@ func (d *Draft) reserve(more int) {
 }
 
 func (d *Draft) enter(p *chain.Payment, id *chain.Hash, paid bool) {
-	if d.Len() == 0 || p.Expires < d.soonest.Expires {
-		d.soonest.Expires = p.Expires
+	if d.Len() == 0 || p.Expiry() < d.soonest.Expires {
+		d.soonest.Expires = p.Expiry()
 	}
-	d.latest.Expires = max(d.latest.Expires, p.Expires)
+	d.latest.Expires = max(d.latest.Expires, p.Expiry())
 	d.body, d.ids = chain.AppendEntry(d.body, p, paid), append(d.ids, *id)
 }
 

@@ -2,6 +2,7 @@
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { ensure } from "../../src/errors.js";
+import { expiryOf } from "../../src/expiry.js";
 import { digest } from "../../src/hashes.js";
 import * as kestrel from "../../src/index.js";
 import { Cluster } from "./cluster.js";
@@ -186,7 +187,7 @@ export const cases: Record<string, (s: Scene) => Promise<void>> = {
 
   async "a cancel posts no payment that has expired only by a clock too little wrong to be set right"(s) {
     await s.lose(order(1, { expirySeconds: 10 }));
-    const expires = Number((await s.wallet.order("k1"))?.payment?.expires);
+    const expires = Number(expiryOf((await s.wallet.order("k1"))?.payment ?? { expires: 0n }));
     await s.time.pass(expires * 1000 + 300 - Date.now());
     s.time.skewMs = 900;
     s.cluster.posted.length = 0;
@@ -339,7 +340,7 @@ export const cases: Record<string, (s: Scene) => Promise<void>> = {
   },
 
   async "more payments from elsewhere than can be compared are asked about once"(s) {
-    const lone = { from: payer, to, amount: 1n, expires: 2n ** 40n, reference: 0n };
+    const lone = { from: payer, to, amount: 1n, expires: 2n ** 32n - 1n, reference: 0n };
     const { genesis } = s.cluster.ledger;
     const client = new kestrel.Client(s.cluster.config(99));
     for (let nonce = 0n; nonce < 1003n; nonce++) {

@@ -1,5 +1,6 @@
 // Three nodes and an anchor, which answer in place of fetch.
 
+import { expiryOf } from "../../src/expiry.js";
 import { Anything, fromJSON, type Hex, type Payment, parsePayment, toJSON } from "../../src/shapes.js";
 import { idOf, Ledger } from "./ledger.js";
 import type { Time } from "./time.js";
@@ -74,7 +75,7 @@ export class Cluster {
     });
   }
 
-  #isLate = (payment: Payment) => payment.expires < Math.floor(this.time.now / 1000);
+  #isLate = (payment: Payment) => expiryOf(payment) < Math.floor(this.time.now / 1000);
 
   async #fetch(url: URL, { body, signal }: RequestInit) {
     const { time, ledger } = this;
@@ -116,7 +117,7 @@ export class Cluster {
     if (!this.ledger.decided(payment)) {
       if (head.balance + head.nonce === 0n) return refusal(422, "unknown_sender");
       if (this.#isLate(payment)) return refusal(422, "expired");
-      if (payment.expires > this.time.now / 1000 + 3630) return refusal(422, "expiry_too_far");
+      if (expiryOf(payment) > this.time.now / 1000 + 3630) return refusal(422, "expiry_too_far");
       if (node.busy && payment.nonce > head.nonce)
         return refusal(429, "overloaded", { send_first: head.nonce, retry_after_ms: restMs });
       node.pool.set(payment.nonce, payment);

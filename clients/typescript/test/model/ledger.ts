@@ -1,6 +1,7 @@
 // A chain with one validator and one paying account, which makes true proofs.
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { expiryOf } from "../../src/expiry.js";
 import type { Genesis } from "../../src/genesis.js";
 import { batchID, digest, entryHash, paymentID, setHash, termsHash, voteHash, zero } from "../../src/hashes.js";
 import { signerOf } from "../../src/key.js";
@@ -114,7 +115,7 @@ export class Ledger {
       return { status: statuses[Number(use.paid && !rival)] as string, proof };
     }
     const { batch, balance, nonce } = this.final;
-    if (batch.time / 1000n <= payment.expires) return undefined;
+    if (batch.time / 1000n <= expiryOf(payment)) return undefined;
     const account = { total: 1, leaf: 0, addresses: [payer], accounts: [{ balance, nonce }], path: [] };
     return { status: "dropped", proof: { payment, account, ...this.#seal(this.final) } };
   }

@@ -58,7 +58,8 @@ func (m *Model) clone() *Model {
 func (m *Model) pay(p *chain.Payment, at chain.Time) (entered, paid bool) {
 	sender, exists := m.Accounts[p.From]
 	now := uint64(at / 1000)
-	if !exists || sender.Nonce != p.Nonce || p.Expires < now || p.Expires > now+61*60 {
+	expiry := p.Expires>>53<<53 + p.Expires%(1<<32) // without the salt
+	if !exists || sender.Nonce != p.Nonce || expiry < now || expiry > now+61*60 {
 		return false, false
 	}
 	paid = rules.Charge(&sender, p, m.Fee)
@@ -128,6 +129,7 @@ func (m *Model) Traffic(rng *rand.Rand, n int, at chain.Time) []chain.Payment {
 		case 7:
 			p.From, p.Nonce = Address(-2), 0
 		}
+		p.Expires = chain.Salted(p.Expires, p.Reference*(p.Reference>>63))
 		ahead.pay(&p, at)
 		payments[i] = p
 	}
