@@ -70,3 +70,8 @@ func DecodeResults(data []byte) ([]Result, error) {
 	}
 	return results, nil
 }
+
+// Headers answers GET /v1/batches/{id}/headers: that batch's, and then its ancestors'.
+type Headers struct {
+	Headers []chain.BatchHeader `json:"headers"`
+}

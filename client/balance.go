@@ -13,6 +13,8 @@ import (
 type ProvenAccount struct {
 	chain.Account
 	Block chain.Header `json:"block"`
+	// Time is that of the block's tip. No later batch is dated before it.
+	Time chain.Time `json:"time"`
 }
 
 // ProvenAccount returns the final figures on the anchor's signature, so one node is enough. They are at least
@@ -29,31 +31,37 @@ func (c *Client) ProvenAccount(ctx context.Context, address chain.Key) (proven P
 	}); err != nil {
 		return proven, err
 	}
-	err = retry(ctx, func() error {
-		var absent []error
-		err := c.sweep(ctx, func(node string) error {
-			var p receiptproof.Balance
-			if covers, err := c.ask(ctx, node+"/v1/accounts/"+address.String()+"/proof", 0, nil, &p); err != nil {
-				if hasCode(err, api.CodeNoProof) && (floor{final: checkpoint}).check(covers) == nil {
-					absent = append(absent, err)
-				}
-				return err
-			}
-			account, block, err := c.checker.VerifyBalance(&p, address)
-			switch {
-			case err != nil:
-				return fmt.Errorf("its proof does not hold: %w", err)
-			case block.Height < checkpoint:
-				return fmt.Errorf("it is behind: block %d is anchored, and not yet final there", checkpoint)
-			}
-			c.proven.note(&block, true)
-			proven = ProvenAccount{account, block}
-			return nil
-		})
-		if err != nil && len(absent) >= c.witnesses {
-			return fmt.Errorf("%w: %w", errRefused, absent[0])
-		}
+	err = retry(ctx, func() (err error) {
+		proven, err = c.proveAccount(ctx, address, checkpoint)
 		return err
 	})
+	return proven, err
+}
+
+// proveAccount asks each node once, until one proves the account at the checkpoint or later.
+func (c *Client) proveAccount(ctx context.Context, address chain.Key, checkpoint chain.Height) (proven ProvenAccount, err error) {
+	var absent []error
+	err = c.sweep(ctx, func(node string) error {
+		var p receiptproof.Balance
+		if covers, err := c.ask(ctx, node+"/v1/accounts/"+address.String()+"/proof", 0, nil, &p); err != nil {
+			if hasCode(err, api.CodeNoProof) && (floor{final: checkpoint}).check(covers) == nil {
+				absent = append(absent, err)
+			}
+			return err
+		}
+		account, block, err := c.checker.VerifyBalance(&p, address)
+		switch {
+		case err != nil:
+			return fmt.Errorf("its proof does not hold: %w", err)
+		case block.Height < checkpoint:
+			return fmt.Errorf("it is behind: block %d is anchored, and not yet final there", checkpoint)
+		}
+		c.proven.note(&block, true)
+		proven = ProvenAccount{account, block, p.Batch.Time}
+		return nil
+	})
+	if err != nil && len(absent) >= c.witnesses {
+		return proven, fmt.Errorf("%w: %w", errRefused, absent[0])
+	}
 	return proven, err
 }

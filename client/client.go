@@ -39,7 +39,7 @@ type Config struct {
 	// Witnesses is how many nodes must agree on what has no proof: a balance,
 	// a nonce or a refusal. The default is 2, or 1 if there is only one node.
 	Witnesses int
-	// Patience is how long a node gets before the next is asked. The default is 3 s.
+	// Patience is how long a node may be silent before the next is asked. One answer may take ten times that. The default is 3 s.
 	Patience time.Duration
 }
 
@@ -64,6 +64,8 @@ type shared struct {
 	// terms are the newest that the anchor has signed for this client, or nil.
 	terms  atomic.Pointer[anchor.Terms]
 	proven proven
+	walks  walks
+	rows   provedRows
 }
 
 // anchorCalls are those of a remote.Client.
@@ -112,6 +114,8 @@ func New(cfg Config) (*Client, error) {
 		},
 		anchor: remote.NewClient(anchorURL, chain.Key{}),
 		depths: depths{nodes: map[string]*depth{}},
+		walks:  walks{byTip: map[chain.BatchRef]*walk{}},
+		rows:   provedRows{most: rowsKept},
 	}
 	return c, nil
 }

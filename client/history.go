@@ -48,17 +48,14 @@ const proofsAtOnce = 8
 // A page that reaches the newest payments comes from a node that is up to date, and one that
 // reaches the oldest from the node that keeps the most.
 func (c *Client) History(ctx context.Context, q Query) (Page, error) {
-	return c.history(ctx, q, c.floorNow(ctx))
-}
-
-func (c *Client) history(ctx context.Context, q Query, known floor) (Page, error) {
 	if _, ok := api.ParseCursor(q.Cursor); !ok && q.Cursor != "" {
 		return Page{}, api.Refuse(api.CodeBadRequest, "%.60q is not a cursor that a node gave out", q.Cursor)
 	}
 	var best *Page
+	known := c.floorNow(ctx)
 	err := retry(ctx, func() error {
 		err := c.sweep(ctx, func(node string) error {
-			page, err := c.historyAt(ctx, node, q, known)
+			page, err := c.historyAt(ctx, node, q, known, &c.rows)
 			if err != nil {
 				return err
 			}
@@ -97,7 +94,7 @@ func (q Query) firmness() Firmness {
 	return Committed
 }
 
-func (c *Client) historyAt(ctx context.Context, node string, q Query, known floor) (Page, error) {
+func (c *Client) historyAt(ctx context.Context, node string, q Query, known floor, proved *provedRows) (Page, error) {
 	values := url.Values{"cursor": {q.Cursor}, "status": {string(q.firmness())}}
 	if q.NewestFirst {
 		values.Set("order", "newest")
@@ -133,7 +130,7 @@ func (c *Client) historyAt(ctx context.Context, node string, q Query, known floo
 		receipt := chain.Receipt{ID: row.Payment.ID(c.ChainID()), Status: chain.StatusReverted, Time: row.Receipt.Time}
 		page.Reverted = append(page.Reverted, Outcome{Receipt: receipt, Payment: &row.Payment})
 	}
-	page.Outcomes, err = c.proveRows(ctx, node, q, said.Payments)
+	page.Outcomes, err = c.proveRows(ctx, node, q, said.Payments, proved)
 	if err != nil {
 		// Not wrapped: a row that was pruned just after it was listed is no refusal of the page.
 		return Page{}, plain(err)
@@ -141,7 +138,7 @@ func (c *Client) historyAt(ctx context.Context, node string, q Query, known floo
 	return page, q.checkOrder(page)
 }
 
-func (c *Client) proveRows(ctx context.Context, node string, q Query, rows []api.AccountPayment) ([]Outcome, error) {
+func (c *Client) proveRows(ctx context.Context, node string, q Query, rows []api.AccountPayment, proved *provedRows) ([]Outcome, error) {
 	listed := map[chain.Hash]bool{}
 	for _, row := range rows {
 		id := row.Payment.ID(c.ChainID())
@@ -156,11 +153,10 @@ func (c *Client) proveRows(ctx context.Context, node string, q Query, rows []api
 	for i, row := range rows {
 		proofs.Go(func() (err error) {
 			id := row.Payment.ID(c.ChainID())
-			outcomes[i], err = c.prove(ctx, node, id)
+			outcomes[i], err = proved.get(id, func() (Outcome, error) { return c.prove(ctx, node, id) })
 			if err == nil && !q.firmness().metBy(outcomes[i].Receipt.Status) {
 				return fmt.Errorf("it lists payment %s as final, but proves only %s", id, outcomes[i].Receipt.Status)
 			}
-			outcomes[i].listedAt = row.Receipt.Height
 			return err
 		})
 	}

@@ -23,8 +23,7 @@ import (
 // A Refusal is a node's error answer. Its Code is one of those in the API's reference.
 type Refusal = api.Error
 
-// maxAnswer bounds what a node can make a client read. The largest honest answer
-// is a proof that spans an hour of batches.
+// maxAnswer bounds what a node can make a client read. No honest answer comes near it.
 const maxAnswer = 8 << 20
 
 // call asks one node once. held is how long the node was told that it may hold its answer.
@@ -45,13 +44,14 @@ func (c *Client) ask(ctx context.Context, url string, held time.Duration, body, 
 }
 
 func (c *Client) askOnce(ctx context.Context, url string, held time.Duration, body, into any) (api.Coverage, error) {
-	ctx, cancel := context.WithTimeout(ctx, held+c.patience)
-	defer cancel()
+	ctx, watchdog, stop := c.watch(ctx, held, body)
+	defer stop()
 	response, covers, err := c.open(ctx, url, body)
 	if err != nil {
 		return covers, err
 	}
 	defer response.Body.Close()
+	response.Body = watchedBody{response.Body, watchdog}
 	return covers, decode(response, into)
 }
 
@@ -127,9 +127,11 @@ func fullest(refusals []error) error {
 }
 
 func decode(response *http.Response, into any) error {
-	text, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
+	text, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer+1))
 	if err != nil {
 		return err
+	} else if len(text) > maxAnswer {
+		return fmt.Errorf("its answer is over %d MiB", maxAnswer>>20)
 	}
 	return json.Unmarshal(text, into)
 }

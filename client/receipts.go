@@ -35,8 +35,6 @@ type Outcome struct {
 	outdated bool
 	// place is the payment's own in the ledger, if Receipt has a batch.
 	place api.Cursor
-	// listedAt is the height at which a page of history lists it, which is the node's word.
-	listedAt chain.Height
 }
 
 // ErrUnknown means that every node answered, and none has the payment. It may still have paid, in history that they lack.
@@ -91,7 +89,7 @@ func isOpen(s chain.Status) bool { return s == chain.StatusPending || s == chain
 // prove gets a proof from one node and checks it.
 func (c *Client) prove(ctx context.Context, node string, id chain.Hash) (Outcome, error) {
 	var p receiptproof.Proof
-	if err := c.call(ctx, node+"/v1/payments/"+id.String()+"/proof", 0, nil, &p); err != nil {
+	if err := c.call(ctx, fmt.Sprintf("%s/v1/payments/%s/proof?headers=%d", node, id, headersInProof), 0, nil, &p); err != nil {
 		return Outcome{}, err
 	}
 	var terms *anchor.Terms
@@ -103,7 +101,7 @@ func (c *Client) prove(ctx context.Context, node string, id chain.Hash) (Outcome
 			return Outcome{}, errors.New("it has a certificate, but only the anchor can tell if that still counts: " + err.Error())
 		}
 	}
-	verdict, err := c.checker.Verify(&p, id, terms)
+	verdict, err := c.checker.VerifyShort(&p, id, terms, func(batch, tip chain.BatchRef) error { return c.checkAncestor(ctx, node, batch, tip) })
 	if err != nil {
 		return Outcome{}, fmt.Errorf("its proof does not hold: %w", err)
 	}

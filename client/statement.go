@@ -26,101 +26,87 @@ type Line struct {
 	Balance uint64
 }
 
-var errUnbalanced = errors.New("the node's list of payments does not add up to the account's balance and nonce")
+var errUnbalanced = errors.New("the nodes' list of payments does not add up to the account's balance and nonce")
 
-// Statement lists the payments from one time until just before another. It works back from the
-// present final balance, and fails rather than leave out a part of the span that no node keeps.
-// It also fails if the span has ended but holds a payment that is not anchored yet.
+// Statement lists the payments from one time until just before another. It works back from a proven balance,
+// and fails rather than leave out a part of the span that no node keeps. It waits until the anchored
+// ledger's time has reached the span's start, and its end if that has passed, since until then a block can still add to it.
 func (c *Client) Statement(ctx context.Context, address chain.Key, from, until chain.Time) (Statement, error) {
 	if c.CollectsFees(address) {
 		return Statement{}, errors.New("the fee account has no statement, since no node lists the fees that it is paid")
 	}
-	_, final, err := c.account(ctx, address)
+	var final anchoredAccount
+	err := retry(ctx, func() (err error) {
+		if final, err = c.anchoredAccount(ctx, address); err != nil {
+			return err
+		}
+		now, needed := chain.TimeOf(c.now()), from
+		if until <= now {
+			needed = until
+		}
+		if final.time < needed && from <= now {
+			return fmt.Errorf("the ledger is anchored only up to %s, so payments before %s may be in blocks that are not anchored yet; ask again once they are",
+				dated(final.time), dated(needed))
+		}
+		return nil
+	})
+	if err != nil {
+		return Statement{}, err
+	} else if final.time < from {
+		return Statement{}, fmt.Errorf("the statement would open at %s, which has not come yet", dated(from))
+	}
+	g := gathering{
+		Client: c, address: address, block: final.block, since: from,
+		proved: new(provedRows), rows: map[chain.Hash]Outcome{}, lists: map[string]*list{},
+	}
+	rows, err := g.gather(ctx, func(rows []Outcome) bool {
+		r := rewind{address, c.genesis.Fee, final.Account}
+		_, err := r.statement(rows, until)
+		return err == nil && r.Account == chain.Account{}
+	})
 	if err != nil {
 		return Statement{}, err
 	}
-	now := chain.TimeOf(c.now())
-	if from > now {
-		return Statement{}, fmt.Errorf("the statement would open at %s, which has not come yet", dated(from))
+	r := rewind{address, c.genesis.Fee, final.Account}
+	s, err := r.statement(rows, until)
+	if err == nil && from == 0 && r.Nonce != 0 {
+		return Statement{}, errUnbalanced
 	}
-	if until <= now {
-		if err := c.checkAllFinal(ctx, address, from, until, final.at.height); err != nil {
-			return Statement{}, err
-		}
-	}
-	book := rewind{address: address, fee: c.genesis.Fee, Account: final.figure}
-	s := Statement{Closing: book.Balance}
-	for q := (Query{Account: address, FinalOnly: true, NewestFirst: true}); ; {
-		page, err := c.history(ctx, q, floor{final: final.at.height})
-		if err != nil {
-			return Statement{}, err
-		}
-		for _, outcome := range page.Outcomes {
-			if outcome.listedAt > final.at.height {
-				continue // it became final after the balance was read
-			}
-			if outcome.Receipt.Time < from {
-				return s.openingAt(book.Balance), nil
-			}
-			line, err := book.undo(outcome)
-			if err != nil {
-				return Statement{}, err
-			}
-			if outcome.Receipt.Time < until {
-				s.Lines = append(s.Lines, line)
-			} else {
-				s.Closing = book.Balance
-			}
-		}
-		q.Cursor = page.Next
-		if page.More {
-			continue
-		}
-		if err := c.checkNothingOlder(ctx, book.Account, page.FromHeight, from); err != nil {
-			return Statement{}, err
-		}
-		return s.openingAt(book.Balance), nil
-	}
+	return s, err
 }
 
-func (s Statement) openingAt(balance uint64) Statement {
-	slices.Reverse(s.Lines)
-	s.Opening = balance
-	return s
+// An anchoredAccount is an account at an anchored block, whose tip has that time.
+type anchoredAccount struct {
+	chain.Account
+	block chain.Header
+	time  chain.Time
 }
 
-// checkAllFinal makes sure that a span holds no payment after the final block, which would be missing from a closed store.
-func (c *Client) checkAllFinal(ctx context.Context, address chain.Key, from, until chain.Time, final chain.Height) error {
-	page, err := c.History(ctx, Query{Account: address, NewestFirst: true, Until: until, Limit: 1})
+// anchoredAccount asks each node once. It needs the anchor only for an address with no account, which has no proof to carry the time.
+func (c *Client) anchoredAccount(ctx context.Context, address chain.Key) (anchoredAccount, error) {
+	proven, err := c.proveAccount(ctx, address, c.floorNow(ctx).final)
+	if !hasCode(err, api.CodeNoProof) {
+		return anchoredAccount{proven.Account, proven.Block, proven.Time}, err
+	}
+	terms, err := c.freshTerms(ctx, 0)
 	if err != nil {
-		return err
+		return anchoredAccount{}, plain(err)
 	}
-	for _, outcome := range slices.Concat(page.Outcomes, page.Reverted) {
-		if r := outcome.Receipt; from <= r.Time && r.Time < until && (outcome.listedAt > final || r.Status == chain.StatusReverted) {
-			return fmt.Errorf("payment %s is in that span, and was not anchored yet; ask again once it is final", r.ID)
+	if proven, err = c.proveAccount(ctx, address, terms.Checkpoint.Height); !hasCode(err, api.CodeNoProof) {
+		return anchoredAccount{proven.Account, proven.Block, proven.Time}, err
+	}
+	absent := anchoredAccount{block: terms.Checkpoint}
+	if terms.Checkpoint.Height == 0 {
+		return absent, nil
+	}
+	err = c.sweep(ctx, func(node string) error {
+		tip, err := c.headers(ctx, node, terms.Checkpoint.Tip, 1)
+		if err == nil {
+			absent.time = tip[0].Time
 		}
-	}
-	return nil
-}
-
-// checkNothingOlder makes sure that no payment since a time is in the blocks before first.
-// before is the account as it stood at that block.
-func (c *Client) checkNothingOlder(ctx context.Context, before chain.Account, first chain.Height, since chain.Time) error {
-	switch {
-	case first <= 1 && before.Nonce != 0:
-		return errUnbalanced
-	case first <= 1 || before == chain.Account{}:
-		return nil
-	}
-	var block api.Block
-	err := c.sweep(ctx, func(node string) error {
-		return c.call(ctx, fmt.Sprintf("%s/v1/blocks/%d", node, first), 0, nil, &block)
+		return err
 	})
-	if err == nil && block.Time >= since {
-		err = fmt.Errorf("the nodes that answered keep no payments from before block %d, of %s; start after that, or name a node that keeps more",
-			first, dated(block.Time))
-	}
-	return err
+	return absent, err
 }
 
 // A rewind takes an account back through its payments, newest first.
@@ -128,6 +114,24 @@ type rewind struct {
 	address chain.Key
 	fee     uint64
 	chain.Account
+}
+
+func (r *rewind) statement(newestFirst []Outcome, until chain.Time) (Statement, error) {
+	s := Statement{Closing: r.Balance}
+	for _, outcome := range newestFirst {
+		line, err := r.undo(outcome)
+		if err != nil {
+			return Statement{}, err
+		}
+		if outcome.Receipt.Time < until {
+			s.Lines = append(s.Lines, line)
+		} else {
+			s.Closing = r.Balance
+		}
+	}
+	slices.Reverse(s.Lines)
+	s.Opening = r.Balance
+	return s, nil
 }
 
 func (r *rewind) undo(outcome Outcome) (Line, error) {

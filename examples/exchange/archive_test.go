@@ -89,8 +89,8 @@ func TestArchivesServeWhatNodesHavePruned(t *testing.T) {
 		t.Errorf("the node that retains an hour starts at block %d", o.FirstHeight)
 	}
 	stuck := book.cursor(net.URLs[2])
-	if must.Pass(t, catchUp(ctx, net.URLs[2], ordinary, ordinary, book)); book.cursor(net.URLs[2]) != stuck {
-		t.Fatal("with no archive, the exchange skipped what was pruned")
+	if must.Pass(t, catchUp(ctx, net.URLs[2], ordinary, ordinary, book)); len(book.Gaps) != 1 || book.Gaps[0].From != stuck {
+		t.Fatalf("with no archive, the exchange forgot what was pruned: its gaps are %v", book.Gaps)
 	}
 
 	// Another exchange first reads node 1 while that still lacks its past.
@@ -126,8 +126,8 @@ func TestArchivesServeWhatNodesHavePruned(t *testing.T) {
 		t.Errorf("once its archive was whole, the new exchange credited %v", newcomer.Balances)
 	}
 	all := net.Client(net.URLs[2], net.URLs[1])
-	if must.Pass(t, catchUp(ctx, net.URLs[2], ordinary, all, book)); !maps.Equal(book.Balances, map[uint64]uint64{1: 10, 2: 10, 3: 10}) || book.cursor(net.URLs[2]) == stuck {
-		t.Errorf("the exchange credited %v", book.Balances)
+	if must.Pass(t, catchUp(ctx, net.URLs[2], ordinary, all, book)); !maps.Equal(book.Balances, map[uint64]uint64{1: 10, 2: 10, 3: 10}) || len(book.Gaps) > 0 {
+		t.Errorf("the exchange credited %v, and has the gaps %v", book.Balances, book.Gaps)
 	}
 	// A payer that was down as long learns the fate of what it had stored, and of a rival.
 	rival := *first.Payment

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"maps"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/google/renameio/v2"
@@ -32,12 +34,16 @@ type book struct {
 	Cursors  map[string]string   `json:"cursors"`
 	// Starts gives the block from which each node was read.
 	Starts map[string]chain.Height `json:"starts"`
+	// Unbroken gives a cursor from which each node was read with nothing left out.
+	Unbroken map[string]string `json:"unbroken"`
+	Gaps     []gap             `json:"gaps"`
 }
 
 func openBook(path string, chainID chain.Hash, account chain.Key) (*book, error) {
 	b := &book{
 		path: path, Version: bookVersion, Chain: chainID, Account: account,
 		Balances: map[uint64]uint64{}, Credited: map[chain.Hash]bool{}, Cursors: map[string]string{}, Starts: map[string]chain.Height{},
+		Unbroken: map[string]string{},
 	}
 	text, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
@@ -70,7 +76,30 @@ func (b *book) start(node string, first chain.Height) chain.Height {
 	return b.Starts[node]
 }
 
+// credit takes the page that follows a node's cursor.
 func (b *book) credit(node string, page client.Page) error {
+	return b.take(page, func() {
+		if _, known := b.Unbroken[node]; b.Cursors[node] == "" && page.FromHeight <= 1 {
+			b.Unbroken[node] = ""
+		} else if b.Cursors[node] == "" || !known {
+			b.Unbroken[node] = page.Next
+		}
+		b.Cursors[node] = page.Next
+	})
+}
+
+// creditGap takes the page that follows the start of a gap.
+func (b *book) creditGap(from string, page client.Page) error {
+	return b.take(page, func() {
+		for i := range b.Gaps {
+			if b.Gaps[i].From == from {
+				b.Gaps[i].From = page.Next
+			}
+		}
+	})
+}
+
+func (b *book) take(page client.Page, moveOn func()) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var fresh []client.Outcome
@@ -83,19 +112,25 @@ func (b *book) credit(node string, page client.Page) error {
 			fresh = append(fresh, outcome)
 		}
 	}
-	if fresh == nil && b.Cursors[node] == page.Next {
+	cursors, gaps := maps.Clone(b.Cursors), slices.Clone(b.Gaps)
+	moveOn()
+	b.narrowGaps()
+	if fresh == nil && maps.Equal(cursors, b.Cursors) && slices.Equal(gaps, b.Gaps) {
 		return nil
 	}
-	b.Cursors[node] = page.Next
-	text, err := json.MarshalIndent(b, "", "  ")
-	if err != nil {
-		return err
-	}
-	if err := renameio.WriteFile(b.path, text, 0o600); err != nil {
+	if err := b.save(); err != nil {
 		return err
 	}
 	for _, outcome := range fresh {
 		log.Printf("credited %d to customer %d for payment %s", outcome.Payment.Amount, outcome.Payment.Reference, outcome.Receipt.ID)
 	}
 	return nil
+}
+
+func (b *book) save() error {
+	text, err := json.MarshalIndent(b, "", "  ")
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(b.path, text, 0o600)
 }

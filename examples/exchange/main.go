@@ -5,9 +5,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"log"
 	"os"
 	"os/signal"
@@ -15,6 +17,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/gofrs/flock"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -46,6 +50,11 @@ func run() error {
 	if err != nil {
 		return err
 	}
+	lock := flock.New(*path + ".lock")
+	if locked, err := lock.TryLock(); !locked {
+		return cmp.Or(err, fmt.Errorf("another exchange is using %s", *path))
+	}
+	defer lock.Close()
 	book, err := openBook(*path, c.ChainID(), account)
 	if err != nil {
 		return err
@@ -96,8 +105,11 @@ func catchUp(ctx context.Context, url string, node, all *client.Client, book *bo
 	for {
 		cursor := book.cursor(url)
 		page, err := read(ctx, node, book.Account, cursor)
-		if refusal, ok := errors.AsType[*client.Refusal](err); ok && refusal.Code == api.CodeGone {
-			return bridge(ctx, url, all, book)
+		if refusal, ok := errors.AsType[*client.Refusal](err); ok && refusal.Code == api.CodeGone && cursor != "" {
+			if err := book.skip(url); err != nil {
+				return err
+			}
+			continue
 		}
 		if err != nil {
 			if ctx.Err() == nil {
@@ -111,30 +123,10 @@ func catchUp(ctx context.Context, url string, node, all *client.Client, book *bo
 		if page.FromHeight < book.start(url, page.FromHeight) {
 			page.Next, page.More = "", true // an archive has filled in blocks behind the cursor, so read it again from the top
 		}
-		if err := book.credit(url, page); err != nil || !page.More {
+		if err := book.credit(url, page); err != nil {
 			return err
-		}
-	}
-}
-
-// bridge is for a node that has pruned past its cursor. It reads on from an archive, and only then starts the node
-// again at the oldest that it has. The archive's cursor is never saved as the node's, so it can't hide what the node has.
-func bridge(ctx context.Context, url string, all *client.Client, book *book) error {
-	stuck := book.cursor(url)
-	for cursor := stuck; ; {
-		page, err := read(ctx, all, book.Account, cursor)
-		if err != nil {
-			if ctx.Err() == nil {
-				// The cursor stays put, since going on would skip deposits.
-				log.Printf("%s has pruned what comes next, and no other node gave it; add an archive to -nodes: %q", api.Redact(url), err)
-			}
-			return nil
-		}
-		if cursor, page.Next = page.Next, stuck; !page.More {
-			page.Next = ""
-		}
-		if err := book.credit(url, page); err != nil || !page.More {
-			return err
+		} else if !page.More {
+			return bridge(ctx, url, all, book)
 		}
 	}
 }

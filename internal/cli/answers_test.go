@@ -153,10 +153,10 @@ func TestAStatementAddsUp(t *testing.T) {
 	// A span that has ended is exported whole or not at all.
 	net.Hold()
 	late := time.UnixMilli(int64(must.Get(wallet.Pay(net.Context, client.Order{To: bob.Public(), Amount: 7}, client.Committed)).Receipt.Time)).UTC()
-	before, after := " --to "+late.Format(time.RFC3339Nano), " --to "+late.Add(time.Millisecond).Format(time.RFC3339Nano)
-	s.fails("wallet history --csv "+bob.Public().String()+after, "not anchored yet")
-	if len(export(before)) != 125 || len(export("")) != 125 {
-		t.Error("a span before the payment, or one that has not ended, should list what is final")
+	before, after := " --to "+fourth.Format(time.RFC3339Nano), " --to "+late.Add(time.Millisecond).Format(time.RFC3339Nano)
+	s.fails("wallet history --timeout 3s --csv "+bob.Public().String()+after, "not anchored yet")
+	if len(export(before)) != 4 || len(export("")) != 125 {
+		t.Error("a span that is anchored, or one that has not ended, should list what is final")
 	}
 	net.Release()
 	s.hasFinal(bob.Public().String(), 825)

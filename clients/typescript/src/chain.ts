@@ -1,3 +1,4 @@
+import type { Ancestry } from "./ancestry.js";
 import type { Anchor } from "./anchor.js";
 import { ensure } from "./errors.js";
 import type { Nodes } from "./failover.js";
@@ -10,6 +11,7 @@ export interface Chain {
   nodes: Nodes;
   anchor: Anchor;
   floor: Floor;
+  ancestry: Ancestry;
   patienceMs: number;
 }
 

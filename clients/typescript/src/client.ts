@@ -1,4 +1,5 @@
 import { type Account, agreedAccount, provenBalance } from "./accounts.js";
+import { Ancestry } from "./ancestry.js";
 import { Anchor } from "./anchor.js";
 import { type Chain, Floor } from "./chain.js";
 import { messageOf } from "./errors.js";
@@ -56,7 +57,14 @@ export class Client {
     const nodes = urls.map((url) => new Node(url, genesis.chainID, patienceMs));
     const anchor = new Anchor(cleanURL(config.anchor), genesis, patienceMs);
     this.genesis = genesis;
-    this.chain = { genesis, nodes: new Nodes(nodes, witnesses), anchor, floor: new Floor(), patienceMs };
+    this.chain = {
+      genesis,
+      nodes: new Nodes(nodes, witnesses),
+      anchor,
+      floor: new Floor(),
+      ancestry: new Ancestry(),
+      patienceMs,
+    };
   }
 
   /** Asks the anchor and each node once, and names each that is down or not of this chain. A settings page calls it. */

@@ -1,7 +1,7 @@
 import * as v from "valibot";
 import type { Chain } from "./chain.js";
 import { ensure, hasCode } from "./errors.js";
-import { chunksOf, sleep, Watchdog } from "./http.js";
+import { chunksOf, sleep, staysInPatiences, Watchdog } from "./http.js";
 import { cutOff, type Node } from "./node.js";
 import { fromJSON, type Hex, Receipt, Uint } from "./shapes.js";
 
@@ -14,7 +14,8 @@ export type ChainEvent =
   /** A payment to or from the account has a new receipt. */
   | { type: "payment"; id: Hex };
 
-const longestMessage = 1 << 20;
+/** A block's event lists the batches that it carries. */
+const longestMessage = 16 << 20;
 /** A visit ends once the node has been silent for this long after an event. */
 const quietMs = 50;
 const longestVisitMs = 1000;
@@ -72,10 +73,16 @@ class Feed {
       // A visit that has nothing to resume after waits for an event, to get its ID.
       watchdog.allow(moved || !resume ? longestVisitMs : quietMs);
       const began = performance.now();
-      for await (const { id, name, data } of messagesOf(response, watchdog.signal)) {
-        const event = eventOf(name, data);
+      for await (const message of messagesOf(response, watchdog.signal)) {
+        if (performance.now() - began > staysInPatiences * this.patienceMs) return this.#startOver();
+        // A visit that ended where its ID can't resume would be followed by the very same one.
+        watchdog.allow(this.patienceMs);
+        if (message === "unfinished") continue;
+        const event = eventOf(message.name, message.data);
         if (event) heard.push(event);
-        lastID = id;
+        const sharesID = message.id === lastID || mayShareID(message.name, message.data);
+        lastID = message.id;
+        if (sharesID) continue;
         if (performance.now() - began > longestVisitMs) break;
         watchdog.allow(quietMs);
       }
@@ -84,16 +91,21 @@ class Feed {
       return heard;
     } catch (error) {
       if (!this.#lastID || !hasCode(error, "gone")) throw error;
-      this.#lastID = "";
-      this.#reached = "";
-      return [];
+      return this.#startOver();
     } finally {
       watchdog.end();
     }
   }
+
+  /** The next visit tells of a gap. */
+  #startOver(): ChainEvent[] {
+    this.#lastID = "";
+    this.#reached = "";
+    return [];
+  }
 }
 
-/** Yields a stream's whole messages until the signal ends. It throws if the stream ends first. */
+/** Yields a stream's whole messages, and word of one that is still arriving, until the signal ends. It throws if the stream ends first. */
 async function* messagesOf(response: Response, signal: AbortSignal) {
   let unfinished = "";
   try {
@@ -105,11 +117,17 @@ async function* messagesOf(response: Response, signal: AbortSignal) {
         const field = (name: string) => new RegExp(`^${name}:(.*)$`, "m").exec(message)?.[1]?.trim() ?? "";
         if (field("id")) yield { id: field("id"), name: field("event"), data: field("data") };
       }
+      if (unfinished) yield "unfinished" as const;
     }
     throw new Error("the stream ended");
   } catch (error) {
     if (!signal.aborted) throw error;
   }
+}
+
+/** All the payments that one event dropped outside a block come under one ID. */
+function mayShareID(type: string, data: string): boolean {
+  return type === "payment" && ["replaced", "expired"].includes(fromJSON(Receipt, data).reason ?? "");
 }
 
 function eventOf(type: string, data: string): ChainEvent | undefined {

@@ -2,8 +2,11 @@
 
 import { ensure, GaveUp } from "./errors.js";
 
-/** The largest honest answer is a proof that spans an hour of batches. */
+/** No honest answer comes near it. */
 const maxAnswer = 8 << 20;
+
+/** Bounds what one node can cost by answering a little at a time. */
+export const staysInPatiences = 10;
 
 /** Returns the URL of an API as it may have been typed: with spaces, a last slash, or no scheme. */
 export function cleanURL(text: string): string {
@@ -38,10 +41,14 @@ export class Watchdog {
   }
 }
 
-export async function within<T>(parent: AbortSignal, ms: number, work: (signal: AbortSignal) => Promise<T>): Promise<T> {
+export async function within<T>(
+  parent: AbortSignal,
+  ms: number,
+  work: (signal: AbortSignal, watchdog: Watchdog) => Promise<T>,
+): Promise<T> {
   const watchdog = new Watchdog(parent, ms);
   try {
-    return await work(watchdog.signal);
+    return await work(watchdog.signal, watchdog);
   } finally {
     watchdog.end();
   }
@@ -81,10 +88,11 @@ export async function* chunksOf(response: Response): AsyncGenerator<string> {
   }
 }
 
-export async function textOf(response: Response): Promise<string> {
+export async function textOf(response: Response, onChunk?: () => void): Promise<string> {
   let text = "";
   for await (const chunk of chunksOf(response)) {
     text += chunk;
+    onChunk?.();
     ensure(text.length <= maxAnswer, "its answer is over 8 MiB");
   }
   return text;

@@ -1,5 +1,5 @@
 import { ensure, Refusal } from "./errors.js";
-import { request, textOf, within } from "./http.js";
+import { request, staysInPatiences, textOf, within } from "./http.js";
 import { Failure, fromJSON, type Hex, type Shape } from "./shapes.js";
 
 /** How much of the chain a node had when it answered. */
@@ -15,6 +15,8 @@ export const cutOff = "it is cut off from the validators, so what it knows may b
 
 const tooManyRequests = 429;
 const longestRestMs = 30_000;
+/** How much of a post a slow link is expected to carry in one patience, during which nothing comes back. */
+const uploadPerPatience = 128 << 10;
 
 const coversForm = /^chain=(\w{64}) fork=(\d{1,20}) first=(\d{1,20}) final=(\d{1,20}) height=(\d{1,20}) cut_off=(true|false)/;
 
@@ -30,7 +32,7 @@ export class Node {
   constructor(
     readonly url: string,
     private readonly chainID: Hex,
-    private readonly patienceMs: number,
+    readonly patienceMs: number,
   ) {}
 
   /** The least by which the node's clock is ahead of this device's, or if negative, behind it. */
@@ -39,12 +41,17 @@ export class Node {
     return this.#clock && Math.max(this.#clock.least - own, Math.min(0, this.#clock.most - own));
   }
 
-  /** Asks once. A post names how long the node may hold its answer. */
+  /** Asks once, until the node falls silent, so that a slow link costs only time. A post names how long it may hold its answer. */
   ask<T>(path: string, shape: Shape<T>, signal: AbortSignal, post?: { body: string; heldMs: number }) {
-    return within(signal, this.patienceMs + (post?.heldMs ?? 0), async (signal) => {
-      const { response, covers } = await this.open(path, signal, post?.body);
-      return { said: fromJSON(shape, await textOf(response)), covers };
-    });
+    const { patienceMs } = this;
+    const heldMs = post ? post.heldMs + patienceMs * Math.floor(post.body.length / uploadPerPatience) : 0;
+    return within(signal, heldMs + staysInPatiences * patienceMs, (stay) =>
+      within(stay, heldMs + patienceMs, async (signal, silence) => {
+        const { response, covers } = await this.open(path, signal, post?.body);
+        silence.allow(patienceMs);
+        return { said: fromJSON(shape, await textOf(response, () => silence.allow(patienceMs))), covers };
+      }),
+    );
   }
 
   /** Returns an answer whose body is unread, if it is a success. */

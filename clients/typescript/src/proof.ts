@@ -1,6 +1,7 @@
 // The checks of "A light wallet" in docs/api.md. They call nobody, and throw unless everything holds.
 
 import * as v from "valibot";
+import { type BatchRef, notAncestor } from "./ancestry.js";
 import { ensure } from "./errors.js";
 import { expiryOf } from "./expiry.js";
 import type { Genesis } from "./genesis.js";
@@ -45,8 +46,11 @@ export type Outcome = Proven | { id: Hex; status: "pending" | "reverted"; waitsF
 
 const precommit = 3n;
 
-/** Returns what a proof shows. One with a certificate needs checked terms that are newer than it. */
-export function verifyProof(genesis: Genesis, proof: Proof, id: Hex, terms?: Terms): Proven {
+/**
+ * Returns what a proof shows. One with a certificate needs checked terms that are newer than it.
+ * If its last batch is not the block's tip, it holds only once the caller has shown that it leads there.
+ */
+export function verifyProof(genesis: Genesis, proof: Proof, id: Hex, terms?: Terms): { proven: Proven; last: BatchRef } {
   const { payment, batches, certificate, anchored, parent } = proof;
   const [batch] = batches;
   ensure(paymentID(genesis.chainID, payment) === id, "the proof is for another payment");
@@ -54,9 +58,9 @@ export function verifyProof(genesis: Genesis, proof: Proof, id: Hex, terms?: Ter
   const fact = verifyFact(genesis, proof, id, batch);
   const block = certificate?.header ?? anchored?.proof;
   ensure(block && !(certificate && anchored), "the proof must have either a certificate or an anchor entry");
-  verifyBatches(batches, block);
+  const last = verifyBatches(batch, batches.slice(1), block);
   if (anchored) verifyEntry(genesis, anchored);
-  if (!certificate) return { id, payment, block, ...fact };
+  if (!certificate) return { proven: { id, payment, block, ...fact }, last };
 
   ensure(fact.place, "only an anchored block can show that a payment was replaced or has expired");
   ensure(
@@ -64,7 +68,7 @@ export function verifyProof(genesis: Genesis, proof: Proof, id: Hex, terms?: Ter
     "the certificate is not that of the block that added the payment",
   );
   verifyCertificate(genesis, certificate, terms);
-  return { id, payment, block, ...fact, status: fact.status === "final" ? "committed" : "failed" };
+  return { proven: { id, payment, block, ...fact, status: fact.status === "final" ? "committed" : "failed" }, last };
 }
 
 /** Returns the outcome that holds if the batch is anchored. */
@@ -95,12 +99,14 @@ function verifyFact(genesis: Genesis, proof: Proof, id: Hex, batch: Batch): Omit
   return paid ? { status: "final", place } : { status: "dropped", reason: "insufficient_funds", place };
 }
 
-function verifyBatches(batches: Batch[], block: Header): void {
-  let { tip } = block;
-  for (const batch of batches.toReversed()) {
-    ensure(batchID(batch) === tip.id && batch.seq === tip.seq, "the proof's batches do not lead to the block's tip");
-    tip = { id: batch.parent, seq: batch.seq - 1n };
+function verifyBatches(first: Batch, later: Batch[], { tip }: Header): BatchRef {
+  let last = { id: batchID(first), seq: first.seq };
+  for (const batch of later) {
+    ensure(batch.parent === last.id && batch.seq === last.seq + 1n, notAncestor);
+    last = { id: batchID(batch), seq: batch.seq };
   }
+  ensure(last.id === tip.id ? last.seq === tip.seq : last.seq < tip.seq, notAncestor);
+  return last;
 }
 
 function verifyAccount(proof: AccountProof, batch: Batch, address: Hex): Holding {
@@ -156,6 +162,6 @@ export function verifyTerms({ chainID, anchor }: Genesis, terms: Terms, challeng
 export function verifyBalance(genesis: Genesis, proof: BalanceProof, address: Hex): Holding & { block: Header } {
   if (proof.anchored) verifyEntry(genesis, proof.anchored);
   const block = proof.anchored?.proof ?? genesis.block;
-  verifyBatches([proof.batch], block);
+  ensure(verifyBatches(proof.batch, [], block).id === block.tip.id, notAncestor);
   return { ...verifyAccount(proof.account, proof.batch, address), block };
 }

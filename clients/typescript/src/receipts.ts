@@ -1,5 +1,6 @@
 // Sending a payment, and following it until its outcome is proven.
 
+import { headersInProof } from "./ancestry.js";
 import type { Chain } from "./chain.js";
 import { ensure, hasCode, messageOf, Refusal } from "./errors.js";
 import { retry } from "./failover.js";
@@ -29,10 +30,11 @@ export function post<T>(chain: Chain, node: Node, payments: Payment | Payment[],
 
 /** Gets a proof from one node and checks it. It is outdated if the anchor has passed its batch, so a firmer one exists. */
 export async function prove(chain: Chain, node: Node, id: Hex, signal: AbortSignal) {
-  const { said } = await node.ask(`/v1/payments/${id}/proof`, Proof, signal);
+  const { said } = await node.ask(`/v1/payments/${id}/proof?headers=${headersInProof}`, Proof, signal);
   // A certificate outlives its fork, so it counts only against terms that are newer than it.
   const terms = said.certificate && (await chain.anchor.terms(signal, said.certificate.header.set_cursor));
-  const proven = verifyProof(chain.genesis, said, id, terms);
+  const { proven, last } = verifyProof(chain.genesis, said, id, terms);
+  if (last.id !== proven.block.tip.id) await chain.ancestry.check(node, last, proven.block.tip, signal);
   chain.floor.raise(proven.block, !terms);
   return { proven, outdated: terms && proven.place && proven.place.seq <= terms.checkpoint.tip.seq };
 }

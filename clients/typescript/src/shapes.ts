@@ -51,7 +51,7 @@ export const Header = v.object({
 });
 export type Header = v.InferOutput<typeof Header>;
 
-const Batch = v.object({
+export const Batch = v.object({
   parent: Hash,
   seq: Uint,
   time: Uint,

@@ -1,6 +1,7 @@
 // Answers the questions that vectors_test.go asks, which it compares with the Go side's own answers.
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { ensure } from "../src/errors.js";
 import { blockHash, paymentID, setHash } from "../src/hashes.js";
 import { formatAddress, parseAddress, parseGenesis, parsePayment, signerOf, toJSON } from "../src/index.js";
 import { signed } from "../src/key.js";
@@ -29,7 +30,9 @@ function callsOn(genesisFile: string) {
     terms: (text: string, challenge: string, last: string) =>
       setHash(verifyTerms(genesis, fromJSON(Terms, text), challenge, last ? fromJSON(Terms, last) : undefined).validators),
     proof(text: string, id: string, terms: string) {
-      const { status, reason = "", place, block } = verifyProof(genesis, fromJSON(Proof, text), id, fromJSON(Terms, terms));
+      const { proven, last } = verifyProof(genesis, fromJSON(Proof, text), id, fromJSON(Terms, terms));
+      const { status, reason = "", place, block } = proven;
+      ensure(last.id === block.tip.id, "the proof stops short of the tip");
       return `${status} ${reason} ${place ? `${place.batch} ${place.index} ${place.time}` : "nowhere"} ${blockHash(block)}`;
     },
     balance(text: string, address: string) {

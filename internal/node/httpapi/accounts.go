@@ -58,10 +58,8 @@ func (s *server) getAccountPayments(c *call) error {
 		return err
 	}
 	q.FinalOnly, q.NewestFirst = status == string(chain.StatusFinal), order == "newest"
-	if text := c.query("limit"); text != "" {
-		if q.Limit, err = strconv.Atoi(text); err != nil || q.Limit < 1 || q.Limit > maxPage {
-			return api.Refuse(api.CodeBadRequest, "limit must be a number from 1 to %d, not %.40q", maxPage, text)
-		}
+	if q.Limit, err = c.count("limit", q.Limit, maxPage); err != nil {
+		return err
 	}
 	var period archive.Period
 	if err := cmp.Or(c.time("since", &period.Since), c.time("until", &period.Until)); err != nil {

@@ -116,6 +116,7 @@ func (s *server) routes() []route {
 		{get, "/v1/genesis", s.reports, true, s.getGenesis},
 		{get, "/v1/blocks/{height}", s.blocks, false, s.getBlock},
 		{get, "/v1/batches/{id}", s.blocks, false, s.getBatch},
+		{get, "/v1/batches/{id}/headers", s.reports, false, s.getHeaders},
 		{get, "/v1/batches/{id}/ids", s.blocks, false, s.getBatchIDs},
 		{get, "/v1/batches/{id}/listing", s.blocks, false, s.getListing},
 		{get, "/v1/batches/{id}/body", s.reports, false, s.getBody},

@@ -73,7 +73,9 @@ paths:
       operationId: getProof
       summary: The evidence for a payment's outcome
       description: 409 `no_proof` while the payment is pending or reverted.
-      parameters: [{$ref: "#/components/parameters/ID"}]
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - {name: headers, in: query, description: "The most headers to list in `batches`. By default it has all, up to the block's tip.", schema: {type: integer, minimum: 1, maximum: 1000}}
       responses:
         "200":
           description: The proof.
@@ -335,6 +337,24 @@ paths:
                   blocks: {type: array, description: The block before comes first., items: {$ref: "#/components/schemas/Header"}}
                   batches: {type: array, description: From the first block's tip to the last's., items: {$ref: "#/components/schemas/BatchHeader"}}
                   anchored: {type: array, description: The anchor's entries for these blocks., items: {$ref: "#/components/schemas/AnchorEntry"}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/batches/{id}/headers:
+    get:
+      operationId: getHeaders
+      summary: The headers of a batch and of those before it
+      parameters:
+        - $ref: "#/components/parameters/ID"
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1}}
+      responses:
+        "200":
+          description: Newest first. There are fewer than the limit only if the node has no older one.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [headers]
+                properties:
+                  headers: {type: array, items: {$ref: "#/components/schemas/BatchHeader"}}
         default: {$ref: "#/components/responses/Failure"}
   /v1/batches/{id}/listing:
     get:

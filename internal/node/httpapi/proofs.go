@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"sort"
 
@@ -19,15 +20,20 @@ func (s *server) getProof(c *call) error {
 	if err := c.pathValue("id", &id); err != nil {
 		return err
 	}
+	headers, err := c.count("headers", math.MaxInt, maxPage)
+	if err != nil {
+		return err
+	}
 	return s.whenSteady(c, func() error {
 		p, err := s.prove(c, id)
 		p, err = archive.OrArchived(s.past.Past, p, err, func() (old *receiptproof.Proof, err error) {
-			err = c.work(func() error { old, err = s.past.ProveArchived(id); return err })
+			err = c.work(func() error { old, err = s.past.ProveArchived(id, headers); return err })
 			return old, err
 		})
 		if err != nil {
 			return about("payment", id, err)
 		}
+		p.Batches = p.Batches[:min(len(p.Batches), headers)]
 		return c.answer(func() (any, error) { return p, nil })
 	})
 }

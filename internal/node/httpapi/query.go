@@ -4,6 +4,7 @@ import (
 	"maps"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 
 	"harbor.example/kestrel/api"
@@ -14,6 +15,8 @@ var parameters = map[string][]string{
 	"/v1/payments":                    {"wait", "timeout"},
 	"/v1/payments/{id}":               {"wait", "timeout"},
 	"/v1/accounts/{address}/payments": {"status", "order", "limit", "cursor", "since", "until"},
+	"/v1/payments/{id}/proof":         {"headers"},
+	"/v1/batches/{id}/headers":        {"limit"},
 	"/v1/batches/{id}/listing":        {"from_reference", "to_reference"},
 	"/v1/events":                      {"account", "last_event_id"},
 }
@@ -42,4 +45,17 @@ func (c *call) readQuery(path string) error {
 	}
 	c.parameters = values
 	return nil
+}
+
+// count reads a parameter that is a number from 1 to most.
+func (c *call) count(name string, byDefault, most int) (int, error) {
+	text := c.query(name)
+	if text == "" {
+		return byDefault, nil
+	}
+	n, err := strconv.Atoi(text)
+	if err != nil || n < 1 || n > most {
+		return 0, api.Refuse(api.CodeBadRequest, "%s must be a number from 1 to %d, not %.40q", name, most, text)
+	}
+	return n, nil
 }

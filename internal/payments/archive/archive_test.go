@@ -106,7 +106,7 @@ func wantPayment(t *testing.T, a *Archive, m *madeChain, batch *chain.Batch, i i
 	p := batch.Payment(i)
 	id := p.ID(m.chainID)
 	row := must.Get(a.Payment(id))
-	verdict, err := m.checker().Verify(must.Get(a.Prove(id)), id, nil)
+	verdict, err := m.checker().Verify(must.Get(a.Prove(id, 1<<20)), id, nil)
 	verdict.Receipt.Height = height
 	if err != nil || row.Payment != p || row.Receipt != verdict.Receipt || row.Receipt.Status.Paid() != batch.Paid(i) || must.Get(a.ByNonce(p.From, p.Nonce)) != row {
 		t.Fatalf("payment %d of batch %d is %+v, and its proof shows %+v: %v", i, batch.Header.Seq, row, verdict.Receipt, err)
@@ -271,7 +271,7 @@ func TestNeverAnswersFromDamagedFiles(t *testing.T) {
 			disktest.Rewrite(t, dir, name, damage)
 			a, err := Open(t.Context(), Config{Genesis: m.genesis, Dir: dir})
 			if err == nil {
-				_, err = a.Prove(id)
+				_, err = a.Prove(id, 1<<20)
 			}
 			if !errors.Is(err, reclog.ErrDamaged) || !strings.Contains(err.Error(), name) {
 				t.Errorf("damage to %s gave %v", name, err)

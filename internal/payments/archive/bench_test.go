@@ -143,7 +143,7 @@ func BenchmarkAsk(b *testing.B) {
 		{"restart", func(*chain.Payment, chain.Time) { openFolder(b, m) }},
 		{"receipt", func(p *chain.Payment, _ chain.Time) { must.Get(a.Payment(p.ID(m.chainID))) }},
 		{"unknown", func(p *chain.Payment, _ chain.Time) { _, _ = a.Payment(p.ID(chain.Hash{})) }},
-		{"proof", func(p *chain.Payment, _ chain.Time) { must.Get(a.Prove(p.ID(m.chainID))) }},
+		{"proof", func(p *chain.Payment, _ chain.Time) { must.Get(a.Prove(p.ID(m.chainID), 1<<20)) }},
 		{"nonce", func(p *chain.Payment, _ chain.Time) { must.Get(a.ByNonce(p.From, p.Nonce)) }},
 		{"wallet", func(p *chain.Payment, _ chain.Time) { page(history.Query{Account: p.From, Limit: 100}, 0) }},
 		{"exchange-since", func(_ *chain.Payment, at chain.Time) { page(history.Query{Account: account(0), Limit: 100}, at) }},

@@ -47,7 +47,7 @@ func TestVersion1IsConvertedThroughPowerCuts(t *testing.T) {
 		for id, batch := range m.batches {
 			if batch.Len() > 0 {
 				must.Get(a.Batch(id))
-				must.Get(a.Prove(batch.IDs(m.chainID)[0]))
+				must.Get(a.Prove(batch.IDs(m.chainID)[0], 1<<20))
 			}
 		}
 	}
@@ -73,7 +73,7 @@ func TestAFileFromElsewhereIsNeverBelieved(t *testing.T) {
 	wantRefusal := func(from disk.Dir, name, over string) {
 		dir := ours.Clone()
 		copyOver(t, from, name, dir, over)
-		if _, err := m.open(dir).Prove(m.batches[m.blocks[1].Tip.ID].IDs(m.chainID)[0]); !errors.Is(err, reclog.ErrDamaged) {
+		if _, err := m.open(dir).Prove(m.batches[m.blocks[1].Tip.ID].IDs(m.chainID)[0], 1<<20); !errors.Is(err, reclog.ErrDamaged) {
 			t.Errorf("%s in place of %s gave %v", name, over, err)
 		}
 	}

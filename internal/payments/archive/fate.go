@@ -41,8 +41,8 @@ func (j Joined) archived(id chain.Hash) (history.Record, error) {
 }
 
 // ProveArchived proves an outcome from the archive alone, or returns history.ErrUnknown.
-func (j Joined) ProveArchived(id chain.Hash) (*receiptproof.Proof, error) {
-	p, err := j.Past.Prove(id)
+func (j Joined) ProveArchived(id chain.Hash, headers int) (*receiptproof.Proof, error) {
+	p, err := j.Past.Prove(id, headers)
 	if !errors.Is(err, history.ErrUnknown) {
 		return p, err
 	}
@@ -51,9 +51,9 @@ func (j Joined) ProveArchived(id chain.Hash) (*receiptproof.Proof, error) {
 		return nil, err
 	}
 	if dropped.Rival == nil {
-		return j.Past.Prove(id) // it has just been archived
+		return j.Past.Prove(id, headers) // it has just been archived
 	}
-	if p, err = j.Past.Prove(dropped.Rival.ID); err != nil {
+	if p, err = j.Past.Prove(dropped.Rival.ID, headers); err != nil {
 		return nil, err
 	}
 	p.Inclusion.Rival, p.Payment = new(p.Payment), dropped.Payment

@@ -3,6 +3,7 @@ package archive
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -69,8 +70,8 @@ func (a *Archive) Payment(id chain.Hash) (api.AccountPayment, error) {
 	return (&reading{Archive: a}).byID(id)
 }
 
-// Prove returns the proof of a payment's receipt, or history.ErrUnknown.
-func (a *Archive) Prove(id chain.Hash) (*receiptproof.Proof, error) {
+// Prove returns the proof of a payment's receipt, with at most so many headers, or history.ErrUnknown.
+func (a *Archive) Prove(id chain.Hash, headers int) (*receiptproof.Proof, error) {
 	r := reading{Archive: a}
 	found, err := r.byID(id)
 	if err != nil {
@@ -89,7 +90,7 @@ func (a *Archive) Prove(id chain.Hash) (*receiptproof.Proof, error) {
 	if err != nil {
 		return nil, err
 	}
-	rows, err := readRows[batchRow](&a.batches, r.batch.Header.Seq, int(block.Header.Tip.Seq-r.batch.Header.Seq+1))
+	rows, err := readRows[batchRow](&a.batches, r.batch.Header.Seq, min(int(block.Header.Tip.Seq-r.batch.Header.Seq+1), headers))
 	p := &receiptproof.Proof{Payment: found.Payment, Inclusion: in, Anchored: new(own.Entry.of(&block.Header))}
 	for i := range rows {
 		p.Batches = append(p.Batches, rows[i].Header)
@@ -159,16 +160,35 @@ func (r *reading) firstSent(sender chain.Key, from, until uint64) (found api.Acc
 	}
 }
 
-// Batch returns a batch, or history.ErrUnknown.
-func (a *Archive) Batch(id chain.Hash) (*chain.Batch, error) {
-	row, err := lookUp(a, byBatch, id, func(seq uint64) (batchRow, chain.Hash, error) {
+func (a *Archive) batchByID(id chain.Hash) (batchRow, error) {
+	return lookUp(a, byBatch, id, func(seq uint64) (batchRow, chain.Hash, error) {
 		row, err := readRow[batchRow](&a.batches, seq)
 		return row, row.Header.ID(), err
 	})
+}
+
+// Batch returns a batch, or history.ErrUnknown.
+func (a *Archive) Batch(id chain.Hash) (*chain.Batch, error) {
+	row, err := a.batchByID(id)
 	if err != nil {
 		return nil, fmt.Errorf("batch %s: %w", id, err)
 	}
 	return a.readBatch(&row)
+}
+
+// Headers returns at most so many headers, of a batch and its ancestors, or history.ErrUnknown.
+func (a *Archive) Headers(id chain.Hash, most int) (headers []chain.BatchHeader, err error) {
+	newest, err := a.batchByID(id)
+	if err != nil {
+		return nil, err
+	}
+	span, _ := a.spanAt(newest.Height)
+	count := min(uint64(most), newest.Header.Seq-span.AfterTip.Seq)
+	rows, err := readRows[batchRow](&a.batches, newest.Header.Seq-count+1, int(count))
+	for _, row := range slices.Backward(rows) {
+		headers = append(headers, row.Header)
+	}
+	return headers, err
 }
 
 func (a *Archive) readBatch(row *batchRow) (*chain.Batch, error) {

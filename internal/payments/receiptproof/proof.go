@@ -22,7 +22,7 @@ type Proof struct {
 	// Account is the sender's, with the payment's nonce still unused.
 	Account *chain.AccountProof `json:"account,omitempty"`
 
-	// Batches follow one another up to the tip of the block.
+	// Batches follow one another up to the tip of the block, or for as far as the caller asked.
 	Batches []chain.BatchHeader `json:"batches"`
 
 	// Exactly one of these is set, and holds the block.
@@ -53,6 +53,8 @@ type Verdict struct {
 }
 
 var (
+	// ErrNotAncestor means that the proof's batches are not the block's.
+	ErrNotAncestor = errors.New("the batch does not lead to the block's tip")
 	// ErrUnseen means that a certificate is ahead of the terms. Get newer ones and check again.
 	ErrUnseen = errors.New("the certificate is of a fork or validator set that the anchor's log does not show yet")
 	// ErrStale means that a certificate no longer counts. The node may be honest but behind, so ask again.
@@ -77,6 +79,12 @@ func NewChecker(g *chain.Genesis, v chain.Verifier) Checker {
 // Verify returns what p shows of the payment with the given ID. terms must be checked, newer
 // than p, and for its certificate's SetCursor. They may be nil if p has no certificate.
 func (c Checker) Verify(p *Proof, id chain.Hash, terms *anchor.Terms) (Verdict, error) {
+	return c.VerifyShort(p, id, terms, func(_, _ chain.BatchRef) error { return ErrNotAncestor })
+}
+
+// VerifyShort is Verify for a proof whose batches may stop short of the tip. checkAncestor is then
+// called once the block's signature holds, and must show that the last of them leads there.
+func (c Checker) VerifyShort(p *Proof, id chain.Hash, terms *anchor.Terms, checkAncestor func(batch, tip chain.BatchRef) error) (Verdict, error) {
 	if p.Payment.ID(c.ChainID) != id {
 		return Verdict{}, errors.New("the proof is for another payment")
 	}
@@ -91,12 +99,8 @@ func (c Checker) Verify(p *Proof, id chain.Hash, terms *anchor.Terms) (Verdict, 
 	if err != nil {
 		return Verdict{}, err
 	}
-	tip := block.Tip
-	for i := len(p.Batches) - 1; i >= 0; i-- {
-		if p.Batches[i].Ref() != tip {
-			return Verdict{}, fmt.Errorf("batch %d of the proof does not lead to the block's tip", i)
-		}
-		tip = p.Batches[i].ParentRef()
+	if err := checkBatches(p.Batches, block.Tip, checkAncestor); err != nil {
+		return Verdict{}, err
 	}
 	if p.Certificate == nil {
 		return Verdict{Receipt: receipt, Block: block}, nil
@@ -115,6 +119,22 @@ func (c Checker) Verify(p *Proof, id chain.Hash, terms *anchor.Terms) (Verdict, 
 		receipt.Fork, receipt.Height = block.Fork, block.Height
 	}
 	return Verdict{Receipt: receipt, Block: block, Outdated: p.Batches[0].Seq <= terms.Checkpoint.Tip.Seq}, nil
+}
+
+func checkBatches(batches []chain.BatchHeader, tip chain.BatchRef, checkAncestor func(batch, tip chain.BatchRef) error) error {
+	for i := 1; i < len(batches); i++ {
+		if batches[i].ParentRef() != batches[i-1].Ref() {
+			return ErrNotAncestor
+		}
+	}
+	switch last := batches[len(batches)-1].Ref(); {
+	case last == tip:
+		return nil
+	case last.Seq >= tip.Seq:
+		return ErrNotAncestor
+	default:
+		return checkAncestor(last, tip)
+	}
 }
 
 // outcome returns the receipt that holds if the first batch is anchored.

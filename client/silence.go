@@ -1,0 +1,42 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+)
+
+// uploadPerPatience is how much of a post a slow link is expected to carry in one patience, during which nothing comes back.
+const uploadPerPatience = 128 << 10
+
+// longestStay bounds what one node can cost by answering a little at a time.
+func (c *Client) longestStay() time.Duration { return 10 * c.patience }
+
+// A watchdog ends a call when its node falls silent, so that a slow link costs only time.
+type watchdog struct {
+	silence  *time.Timer
+	patience time.Duration
+}
+
+// watch returns the context of a call whose answer may take held longer to begin.
+func (c *Client) watch(ctx context.Context, held time.Duration, body any) (context.Context, watchdog, func()) {
+	if bulk, isBulk := body.(bulkBody); isBulk {
+		held += c.patience * time.Duration(len(bulk)/uploadPerPatience)
+	}
+	ctx, end := context.WithTimeout(ctx, held+c.longestStay())
+	ctx, cancel := context.WithCancelCause(ctx)
+	silence := time.AfterFunc(held+c.patience, func() { cancel(fmt.Errorf("it said nothing for %s", c.patience)) })
+	return ctx, watchdog{silence, c.patience}, func() { silence.Stop(); cancel(nil); end() }
+}
+
+// A watchedBody tells a watchdog of each piece of an answer.
+type watchedBody struct {
+	io.ReadCloser
+	watchdog
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	b.silence.Reset(b.patience)
+	return b.ReadCloser.Read(p)
+}

@@ -1,0 +1,120 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+// A gathering joins several nodes' lists of an account's final payments, back to a time.
+// Each row is proven, so no node can add one, and one that any node lists can't be hidden by another.
+type gathering struct {
+	*Client
+	address chain.Key
+	// block is the newest that counts, and since the oldest time.
+	block  chain.Header
+	since  chain.Time
+	proved *provedRows
+	rows   map[chain.Hash]Outcome
+	lists  map[string]*list
+}
+
+// A list is how far one node has been read.
+type list struct {
+	cursor string
+	ended  bool
+	// short says why the node does not reach back far enough, if it does not.
+	short error
+}
+
+// gather returns the rows, newest first. whole reports whether they leave no room for older ones.
+// They must come from Config.Witnesses nodes that keep them all, or else from every node.
+func (g *gathering) gather(ctx context.Context, whole func([]Outcome) bool) (rows []Outcome, err error) {
+	var short error
+	err = retry(ctx, func() error {
+		err := g.sweep(ctx, func(node string) error {
+			if err := g.read(ctx, node); err != nil {
+				return plain(err)
+			}
+			rows = slices.SortedFunc(maps.Values(g.rows), func(a, b Outcome) int { return b.place.Compare(a.place) })
+			nothingOlder, ended, reaching := whole(rows), 0, 0
+			for _, l := range g.lists {
+				if l.ended {
+					ended++
+				}
+				if l.ended && (l.short == nil || nothingOlder) {
+					reaching++
+				}
+			}
+			if reaching < g.witnesses && ended < len(g.nodes) {
+				return errors.New("it has given its list")
+			}
+			if reaching == 0 {
+				short = g.lists[node].short
+			}
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("too few nodes have listed the payments, and one alone could leave some out:\n%w", err)
+		}
+		return nil
+	})
+	return rows, errors.Join(err, short)
+}
+
+// read goes on with a node's list, for one stay.
+func (g *gathering) read(ctx context.Context, node string) error {
+	if g.lists[node] == nil {
+		g.lists[node] = new(list)
+	}
+	for l, began := g.lists[node], time.Now(); !l.ended; {
+		if time.Since(began) > g.longestStay() {
+			return errors.New("its list is still being read")
+		}
+		q := Query{Account: g.address, FinalOnly: true, NewestFirst: true, Cursor: l.cursor}
+		page, err := g.historyAt(ctx, node, q, floor{final: g.block.Height}, g.proved)
+		if hasCode(err, api.CodeGone) {
+			l.cursor = "" // it pruned the rest meanwhile, and will say where it starts now
+		}
+		if err != nil {
+			return err
+		}
+		for _, outcome := range page.Outcomes {
+			if outcome.Receipt.Time < g.since {
+				l.ended = true
+			} else if outcome.place.Seq <= g.block.Tip.Seq {
+				g.rows[outcome.Receipt.ID] = outcome
+			}
+		}
+		if l.cursor = page.Next; !l.ended && !page.More {
+			l.short, err = g.shortfall(ctx, node, page.FromHeight)
+			if l.ended = err == nil; err != nil {
+				l.cursor = q.Cursor
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// shortfall says whether payments since the time could be in the blocks before a node's first.
+func (g *gathering) shortfall(ctx context.Context, node string, first chain.Height) (short, err error) {
+	if first <= 1 {
+		return nil, nil
+	}
+	block := api.Block{Time: g.since} // a node with no block yet has nothing earlier
+	if first <= g.block.Height {
+		err = g.call(ctx, fmt.Sprintf("%s/v1/blocks/%d", node, first), 0, nil, &block)
+	}
+	if block.Time >= g.since {
+		short = fmt.Errorf("the nodes that answered keep no payments from before block %d, of %s; start after that, or name a node that keeps more",
+			first, dated(block.Time))
+	}
+	return short, err
+}

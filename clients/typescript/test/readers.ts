@@ -1,0 +1,86 @@
+// Long answers and slow links, against a mock node. readers_test.go runs each case, which throws if it fails.
+
+import { Ancestry } from "../src/ancestry.js";
+import type { Chain } from "../src/chain.js";
+import { ensure } from "../src/errors.js";
+import { events } from "../src/events.js";
+import { batchID } from "../src/hashes.js";
+import { sleep } from "../src/http.js";
+import { Node } from "../src/node.js";
+import { Anything, type Batch, toJSON } from "../src/shapes.js";
+
+const hash = (n: number) => n.toString(16).padStart(64, "0");
+const patienceMs = 1000;
+
+/** Each piece of an answer comes a pause after the last. A stream then stays open. */
+function mockNode(answer: (url: URL) => string[], pauseMs: number, staysOpen = false): Node {
+  const fetch = async (url: string, { signal }: { signal: AbortSignal }) => {
+    const pieces = answer(new URL(url));
+    const body = new ReadableStream({
+      start: (stream) => signal.addEventListener("abort", () => stream.error(signal.reason)),
+      async pull(stream) {
+        await sleep(pauseMs, signal);
+        const piece = pieces.shift();
+        if (signal.aborted) return;
+        if (piece !== undefined) stream.enqueue(new TextEncoder().encode(piece));
+        else if (!staysOpen) stream.close();
+      },
+    });
+    return new Response(body, {
+      headers: { "Kestrel-Covers": `chain=${hash(1)} fork=0 first=1 final=1 height=1 cut_off=false` },
+    });
+  };
+  Object.assign(globalThis, { fetch });
+  return new Node("http://node.invalid", hash(1), patienceMs);
+}
+
+const fails = (work: Promise<unknown>) =>
+  work.then(
+    () => false,
+    () => true,
+  );
+
+export const cases: Record<string, (signal: AbortSignal) => Promise<void>> = {
+  async "an answer that keeps coming is waited for"(signal) {
+    await mockNode(() => [..."[1, 2, 3, 4, 5, 6, 7]"], patienceMs / 10).ask("/", Anything, signal);
+    ensure(await fails(mockNode(() => ["["], 0, true).ask("/", Anything, signal)), "a silent node was believed");
+  },
+
+  async "a carry is walked once, from where a failure left it"(signal) {
+    const batches: Batch[] = [];
+    for (let seq = 1n, parent = hash(0); seq <= 1000n; seq++) {
+      const batch = { parent, seq, time: seq, count: 0n, body_hash: hash(2), receipts_root: hash(3), ledger_root: hash(4) };
+      batches.unshift(batch);
+      parent = batchID(batch);
+    }
+    const refs = batches.map((batch) => ({ id: batchID(batch), seq: batch.seq }));
+    let [calls, served] = [0, 0];
+    const node = mockNode((url) => {
+      const from = refs.findIndex(({ id }) => url.pathname.includes(id));
+      const headers = batches.slice(from, from + Number(url.searchParams.get("limit")));
+      if (++calls === 2) return [toJSON({ headers: headers.map((header) => ({ ...header, count: 1n })) })];
+      served += headers.length;
+      return [toJSON({ headers })];
+    }, 0);
+    const [ancestry, [tip, oldest]] = [new Ancestry(), [refs.at(0), refs.at(-1)]];
+    ensure(tip && oldest && (await fails(ancestry.check(node, oldest, tip, signal))), "forged headers were believed");
+    await Promise.all(refs.slice(-50).map((batch) => ancestry.check(node, batch, tip, signal)));
+    ensure(served === refs.length - 1, `${served} headers were fetched`);
+    ensure(await fails(ancestry.check(node, { ...oldest, id: hash(9) }, tip, signal)), "another fork's batch was believed");
+  },
+
+  async "events go on past many receipts under one ID"(signal) {
+    const message = (id: string, name: string, data: unknown) => `id: ${id}\nevent: ${name}\ndata: ${toJSON(data)}\n\n`;
+    const dropped = Array.from({ length: 20 }, (_, i) =>
+      message("1", "payment", { id: hash(i), status: "dropped", reason: "expired" }),
+    );
+    const block = message("2", "block", { fork: 0n, height: 2n, batches: Array(20_000).fill(hash(5)) });
+    const inPieces = [block.slice(0, -10), block.slice(-10)];
+    const node = mockNode((url) => (url.searchParams.get("last_event_id") === "2" ? [] : [...dropped, ...inPieces]), 80, true);
+    const chain = { genesis: { blockIntervalMs: 250 }, nodes: { all: [node] }, patienceMs } as Chain;
+    for await (const event of events(chain, hash(7), signal)) if (event.type === "block") return;
+    throw new Error("the block never came");
+  },
+};
+
+Object.assign(globalThis, { cases });

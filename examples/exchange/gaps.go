@@ -1,0 +1,81 @@
+package main
+
+import (
+	"context"
+	"log"
+	"slices"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/client"
+)
+
+// A gap lies between two cursors of a node that pruned it before it was read. Another node must give it.
+// To is empty until that node has been read again.
+type gap struct {
+	Node string `json:"node"`
+	From string `json:"from"`
+	To   string `json:"to"`
+}
+
+// before orders cursors. The empty one is the chain's start.
+func before(a, b string) bool {
+	first, _ := api.ParseCursor(a)
+	second, _ := api.ParseCursor(b)
+	return first.Compare(second) < 0
+}
+
+// skip starts a node again at the oldest block that it has, and remembers what that leaves out.
+// The node keeps a cursor of its own, so no other can hide what it still has.
+func (b *book) skip(node string) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if i := slices.IndexFunc(b.Gaps, func(g gap) bool { return g.Node == node }); i >= 0 {
+		b.Gaps[i].To = "" // one for each node, or a liar could fill the book with them
+	} else {
+		b.Gaps = append(b.Gaps, gap{Node: node, From: b.Cursors[node]})
+	}
+	b.Cursors[node] = ""
+	return b.save()
+}
+
+// narrowGaps takes out of each gap what some node has been read through.
+func (b *book) narrowGaps() {
+	for i := range b.Gaps {
+		g := &b.Gaps[i]
+		if g.To == "" {
+			g.To = b.Cursors[g.Node]
+		}
+		for node, cursor := range b.Cursors {
+			if since, known := b.Unbroken[node]; known && !before(g.From, since) && before(g.From, cursor) {
+				g.From = cursor
+			}
+		}
+	}
+	b.Gaps = slices.DeleteFunc(b.Gaps, func(g gap) bool { return g.To != "" && !before(g.From, g.To) })
+}
+
+func (b *book) gapsOf(node string) []gap {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(b.Gaps), func(g gap) bool { return g.Node != node || g.To == "" })
+}
+
+// bridge reads a node's gaps from whichever node has them, such as an archive.
+func bridge(ctx context.Context, url string, all *client.Client, book *book) error {
+	for _, g := range book.gapsOf(url) {
+		for more := true; more && before(g.From, g.To); {
+			page, err := read(ctx, all, book.Account, g.From)
+			if err != nil {
+				if ctx.Err() == nil {
+					log.Printf("%s pruned blocks before they were read, and no other node gave them, so deposits may be missing; add an archive to -nodes: %q", api.Redact(url), err)
+				}
+				break
+			}
+			if err := book.creditGap(g.From, page); err != nil {
+				return err
+			}
+			g.From, more = page.Next, page.More
+		}
+	}
+	return nil
+}
