@@ -43,7 +43,7 @@ func (s story) soon() context.Context { return s.within(20 * time.Second) }
 func (s story) wallet() *Wallet       { return s.open(s.dir) }
 
 func payrollOf(name string, amounts ...uint64) Payroll {
-	p := Payroll{Name: name}
+	p := Payroll{Name: name, PayDuplicates: true}
 	for _, amount := range amounts {
 		p.Orders = append(p.Orders, Order{To: payee, Amount: amount})
 	}
@@ -397,6 +397,10 @@ func TestReleasedRecordsOpenWhole(t *testing.T) {
 		s.runs(payrollOf("january", 11, 12), nil)
 		s.runs(february, nil)
 		s.hasPaid(1, 11, 12, 21, 21, 22, 23, 24, 25, 25, 26)
+	})
+	tell(t, "a payment that the record never listed", func(s story) {
+		open(s)
+		s.runs(payrollOf("copy", 1), ErrHeld)
 	})
 	tell(t, "with a payroll's file cut short", func(s story) {
 		open(s)

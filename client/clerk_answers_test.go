@@ -20,6 +20,7 @@ func (c *clerk) enter(cmd command) (excused bool) {
 	tookBack, since := false, cmd.RepeatedSince
 	for range mostAnswers {
 		payroll := cmd.Payroll
+		payroll.PayDuplicates = cmd.duplicates != ""
 		p, err := c.process(nil).Preview(c.soon(), payroll)
 		if err == nil && cmd.duplicates == Skip && len(p.UnpaidDuplicates) > 0 {
 			payroll.Orders = without(payroll.Orders, p.UnpaidDuplicates)

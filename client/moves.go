@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"harbor.example/kestrel/chain"
 )
@@ -52,8 +51,8 @@ func (b *book) enter(o *Order) (*Entry, error) {
 	switch e := b.orders[o.Key]; {
 	case o.Key == "":
 		return b.record(newKey(), o, ""), nil
-	case e == nil && strings.HasPrefix(o.Key, madeKey):
-		return nil, fmt.Errorf("%w as %q, and only a wallet makes keys that start so", ErrNoOrder, o.Key)
+	case e == nil && madeKeys.MatchString(o.Key):
+		return nil, fmt.Errorf("%w as %q, and only a wallet makes keys of that shape; choose another", ErrNoOrder, o.Key)
 	case e == nil:
 		return b.record(o.Key, o, ""), nil
 	case e.terms() != o.terms():

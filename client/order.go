@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
+	"regexp"
 	"strings"
 	"time"
 	"unicode"
@@ -22,6 +23,9 @@ const (
 	// madeKey starts the keys that a wallet makes up.
 	madeKey = "auto-"
 )
+
+// madeKeys is the shape of those keys, here and in the TypeScript client. Any other is a caller's.
+var madeKeys = regexp.MustCompile(`^auto-([a-z2-7]{16}|[0-9a-f]{32})$`)
 
 // An Order asks for one payment.
 type Order struct {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
@@ -27,8 +28,11 @@ type Payroll struct {
 	// Name says which runs are of one payroll, such as "2027-01".
 	Name string
 	// Orders have no keys. They are known again by their payee, amount and reference, so a later run may add
-	// some or reorder them. It may leave out or change only those that can't have paid. Equal orders each pay.
+	// some or reorder them. It may leave out or change only those that can't have paid.
 	Orders []Order
+	// PayDuplicates pays each of several equal orders, which are otherwise refused. To pay only one, leave out
+	// those in Preview.UnpaidDuplicates.
+	PayDuplicates bool
 	// Source is for a Name that nobody chose, such as a file's, and says where the orders came from. This may be
 	// the next payroll if Source changes, if there are new orders, if a run has finished, or if an order was paid
 	// over a day ago. Its paid orders then count as repeated.
@@ -180,6 +184,8 @@ func (w *Wallet) checkPayroll(p *Payroll) error {
 		return errors.New("a payroll needs a wallet from OpenWallet, or a crash would make it pay twice")
 	case p.Name == "":
 		return errors.New("a payroll needs a name, by which a later run is known")
+	case !utf8.ValidString(p.Name) || !utf8.ValidString(p.Source): // the book would save another name, and find no rows under this one
+		return fmt.Errorf("the payroll's name %.40q or its source %.40q is not UTF-8 text", p.Name, p.Source)
 	case len(p.Orders) > MaxPayroll:
 		return fmt.Errorf("a payroll may have %d orders, not %d", MaxPayroll, len(p.Orders))
 	}

@@ -15,7 +15,7 @@ const heldSpan = 24 * time.Hour
 // plan finds the book's order for each of a payroll's.
 func (w *Wallet) plan(b *book, payroll *Payroll, v *view) *Preview {
 	p := &Preview{
-		Total: new(big.Int), Fees: new(big.Int), owed: new(big.Int), Balance: v.Committed.Balance, RepeatedIn: map[string]int{},
+		Total: new(big.Int), Fees: new(big.Int), Owed: new(big.Int), Balance: v.Committed.Balance, RepeatedIn: map[string]int{},
 		payroll: payroll, entries: make([]*Entry, len(payroll.Orders)), earlier: make([]*Entry, len(payroll.Orders)),
 	}
 	own := b.entries(func(e *Entry) bool { return e.In(payroll.Name) })
@@ -37,7 +37,7 @@ func (w *Wallet) plan(b *book, payroll *Payroll, v *view) *Preview {
 	rule := b.holdRule(v, payroll.HeldSince, payroll.IfHeld)
 	p.matchStrangers(rule, v, now)
 	p.findCrossed(rule, others)
-	p.count(v, w.client.genesis.Fee)
+	p.count(b, v, w.client.genesis.Fee)
 	return p
 }
 
@@ -147,7 +147,7 @@ func (p *Preview) withdraw(e *Entry) bool {
 }
 
 // count adds up what is left to pay.
-func (p *Preview) count(v *view, fee uint64) {
+func (p *Preview) count(b *book, v *view, fee uint64) {
 	add := func(sum *big.Int, n uint64) { sum.Add(sum, new(big.Int).SetUint64(n)) }
 	for i, e := range p.entries {
 		switch {
@@ -161,10 +161,23 @@ func (p *Preview) count(v *view, fee uint64) {
 			p.PaidEarlier++
 		case e.State.live():
 			p.Open++
-			if e.Payment.Nonce >= v.Committed.Nonce {
-				add(p.owed, e.Amount)
-				add(p.owed, fee)
-			}
+		}
+	}
+	// Of the payments with one nonce only one pays, and a void costs the fee.
+	first := map[uint64]uint64{}
+	for nonce := range b.gaps {
+		if b.gaps[nonce] != nil {
+			first[nonce] = 0
+		}
+	}
+	for _, e := range b.liveEntries() {
+		first[e.Payment.Nonce] = max(first[e.Payment.Nonce], map[bool]uint64{true: e.Amount}[e.State != Cancelling])
+	}
+	for nonce, amount := range first {
+		// One that overdraws by itself takes nothing.
+		if nonce >= v.Committed.Nonce && amount < v.Committed.Balance {
+			add(p.Owed, amount)
+			add(p.Owed, fee)
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 var (
 	ErrPayrollChanged  = errors.New("the payroll has lost or changed an order that has paid, or may yet")
 	ErrPayrollRepeated = errors.New("orders belong to another payroll")
+	ErrDuplicates      = errors.New("the payroll has equal rows")
 	ErrPayrollReused   = errors.New("the payroll's name was used before")
 	// ErrSkipUnclear and ErrHeldUnclear mean that Skip could take last month's payment for this month's.
 	// Payroll.RepeatedSince and OtherDebts settle the first, and Payroll.HeldSince the second.
@@ -47,6 +48,8 @@ type Preview struct {
 	Due         int
 	Total, Fees *big.Int
 	Balance     uint64
+	// Owed is what the book's open orders will take from the balance first, be they this payroll's or not.
+	Owed *big.Int
 	// PaidEarlier counts those that are proven paid or would be skipped as paid, and Open those that may have been sent.
 	PaidEarlier, Open int
 	// Duplicates need new orders, and are equal to another of the orders, if only by having no reference. UnpaidDuplicates adds those of earlier runs that have not paid.
@@ -97,8 +100,6 @@ type Preview struct {
 	secondStart string
 	// notLeftOut names a payroll or order that RepeatedSince only seems to leave out.
 	notLeftOut string
-	// owed is what the open orders will take from the balance.
-	owed *big.Int
 }
 
 // Preview signs nothing, records no order, and sends nothing that could pay.
@@ -118,8 +119,10 @@ func (w *Wallet) Preview(ctx context.Context, payroll Payroll) (preview *Preview
 func (p *Preview) Err() error {
 	payroll, rows := p.payroll, len(p.entries)
 	needed := new(big.Int).Add(p.Total, p.Fees)
-	needed.Add(needed, p.owed)
+	needed.Add(needed, p.Owed)
 	switch {
+	case len(p.Duplicates) > 0 && !payroll.PayDuplicates:
+		return fmt.Errorf("%w: %d of its %d orders, such as order %d", ErrDuplicates, len(p.Duplicates), rows, p.Duplicates[0])
 	case p.unknown != "":
 		return fmt.Errorf("%w: it has no payroll or order %q", ErrNoOrder, p.unknown)
 	case len(p.Missing) > 0: // A corrected amount would be paid on top of the first.
@@ -157,9 +160,16 @@ func (p *Preview) Err() error {
 	case p.crossed != nil:
 		return fmt.Errorf("%w, as with those of %d to %s", ErrSkipCrossed, p.crossed.Amount, p.crossed.To)
 	case p.Due > 0 && needed.Cmp(new(big.Int).SetUint64(p.Balance)) > 0:
-		return fmt.Errorf("the %d payments to be made need %d with their fees, but the wallet has %d, so none of them was sent", p.Due+p.Open, needed, p.Balance)
+		return fmt.Errorf("the %d payments to be made need %d with their fees%s, but the wallet has %d, so none of them was sent", p.Due, needed, p.owedText(), p.Balance)
 	}
 	return nil
+}
+
+func (p *Preview) owedText() string {
+	if p.Owed.Sign() == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" and the %d that open orders take first", p.Owed)
 }
 
 func (p *Preview) errHeld(kind error, why string) error {

@@ -53,8 +53,7 @@ func (w *Wallet) readReleased(b *book) error {
 			delete(claims, *c.Release)
 		}
 	}
-	compared, err := w.readReleasedPayrolls(b, claims)
-	if err != nil {
+	if err := w.readReleasedPayrolls(b, claims); err != nil {
 		return err
 	}
 	for _, c := range slices.SortedFunc(maps.Values(claims), func(a, b releasedClaim) int { return byNonce(&a.Payment, &b.Payment) }) {
@@ -65,18 +64,17 @@ func (w *Wallet) readReleased(b *book) error {
 			}
 		}
 	}
-	if floor > 0 {
-		b.write(page{marks: marks{Floor: floor, Compared: min(floor, compared)}})
+	if floor > 0 { // It says that those nonces are used, but not by which payments.
+		b.write(page{marks: marks{Floor: floor}})
 	}
 	return nil
 }
 
-// readReleasedPayrolls takes its rows' payments out of the claims. It returns
-// the nonce from which a payroll may have payments that its file has lost.
-func (w *Wallet) readReleasedPayrolls(b *book, claims map[chain.Payment]releasedClaim) (compared uint64, err error) {
+// readReleasedPayrolls takes its rows' payments out of the claims.
+func (w *Wallet) readReleasedPayrolls(b *book, claims map[chain.Payment]releasedClaim) error {
 	marks, err := readReleasedFile[releasedMark](w.path("payrolls"))
 	if err != nil {
-		return 0, err
+		return err
 	}
 	var files []string
 	names, planned := map[string]string{}, map[string]int{}
@@ -93,25 +91,22 @@ func (w *Wallet) readReleasedPayrolls(b *book, claims map[chain.Payment]released
 			files, names[file] = append(files, file), file
 		}
 	}
-	compared = ^uint64(0)
 	for _, file := range files {
 		rows, err := readReleasedFile[releasedRow](w.path(file))
 		if err != nil {
-			return 0, err
+			return err
 		}
-		signed, next := map[terms]bool{}, uint64(0)
+		signed := map[terms]bool{}
 		for _, row := range rows {
 			delete(claims, row.Payment)
-			signed[termsOf(&row.Payment)], next = true, max(next, row.Payment.Nonce+1)
+			signed[termsOf(&row.Payment)] = true
 		}
 		w.enterReleasedRows(b, names[file], rows)
-		if len(signed) < planned[file] {
-			compared = min(compared, next)
-		} else {
+		if len(signed) >= planned[file] {
 			b.write(page{Sources: map[string]string{names[file]: ""}})
 		}
 	}
-	return compared, err
+	return err
 }
 
 func (w *Wallet) enterReleasedRows(b *book, payroll string, rows []releasedRow) {

@@ -87,7 +87,7 @@ func TestARowThatWasDroppedAndThenPaidHasOneOrder(t *testing.T) {
 
 // referenced returns a payroll that pays 1 with each reference.
 func referenced(name string, references ...uint64) Payroll {
-	p := Payroll{Name: name}
+	p := Payroll{Name: name, PayDuplicates: true}
 	for _, reference := range references {
 		p.Orders = append(p.Orders, Order{To: payee, Amount: 1, Reference: reference})
 	}

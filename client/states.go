@@ -2,7 +2,6 @@ package client
 
 import (
 	"slices"
-	"strings"
 
 	"harbor.example/kestrel/chain"
 )
@@ -119,7 +118,7 @@ func (e *Entry) rowTerms(payroll string) terms {
 
 // keyless reports whether the order's caller gave it no name.
 func (e *Entry) keyless() bool {
-	return e.Payroll == "" && e.AlsoIn == nil && strings.HasPrefix(e.Key, madeKey)
+	return e.Payroll == "" && e.AlsoIn == nil && madeKeys.MatchString(e.Key)
 }
 
 // In reports whether the order stands for a row of a payroll.

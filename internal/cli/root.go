@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"slices"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 
@@ -41,6 +42,11 @@ func Main(args []string) int {
 	defer stop()
 	if len(args) == 0 {
 		args = []string{"--help"}
+	}
+	// The parser would turn every such byte into one character, and so take two names for one.
+	if at := slices.IndexFunc(args, func(arg string) bool { return !utf8.ValidString(arg) }); at >= 0 {
+		fmt.Fprintf(os.Stderr, "kestrel: the argument %.60q is not UTF-8 text; convert it, or use only ASCII\n", args[at])
+		return 2
 	}
 	command, err := newParser(ctx, &root{}).Parse(args)
 	if at := slices.Index(args, "help"); err != nil && at >= 0 {

@@ -70,6 +70,7 @@ func (c *walletPayCommand) stem() string { return strings.TrimSuffix(c.File, fil
 func (c *walletPayCommand) payroll(file *payrollFile) client.Payroll {
 	p := client.Payroll{Name: c.Name, Orders: file.orders, IfRepeated: given(c.Repeated), IfHeld: given(c.Held), IfCancelled: given(c.Cancelled)}
 	p.RepeatedSince, p.OtherDebts, p.HeldSince = c.RepeatedSince, c.OtherDebts, given(c.HeldSince).start
+	p.PayDuplicates = c.Duplicates != nil // those to skip have been left out
 	if c.Name == "" {
 		p.Name, p.Source = filepath.Base(c.stem()), c.stem()
 	}

@@ -24,10 +24,7 @@ const linesShown = 5
 // paidLate warns that a skip would take another month's payment for a row that is still owed.
 const paidLate = "If another month's rows were paid after that time, skip only the rows that you know to be paid, and move the rest to a file of their own"
 
-var (
-	errDuplicates = errors.New("the file has equal rows")
-	errUnclear    = errors.New("the file could mean something else")
-)
+var errUnclear = errors.New("the file could mean something else")
 
 // A doubt is a way in which a payroll may be a mistake.
 type doubt struct {
@@ -100,7 +97,7 @@ var (
 			func(c *walletPayCommand, answer client.Choice) { c.Held = &answer },
 		},
 		{
-			errDuplicates, "To pay each of them, add --duplicates pay. To pay only one, add --duplicates skip",
+			client.ErrDuplicates, "To pay each of them, add --duplicates pay. To pay only one, add --duplicates skip",
 			"Pay each of them, or skip all but one?", payOrSkip,
 			func(c *walletPayCommand, answer client.Choice) { c.Duplicates = &answer },
 		},
@@ -171,7 +168,7 @@ func (c *walletPayCommand) refusal(file *payrollFile, preview *client.Preview) e
 	case len(file.unclear) > 0 && !c.AsRead && preview.Due > 0:
 		return fmt.Errorf("%w, such as %s", errUnclear, file.unclear[0])
 	case len(preview.Duplicates) > 0 && c.Duplicates == nil:
-		return fmt.Errorf("%w: %s", errDuplicates, file.describe(preview.Duplicates))
+		return fmt.Errorf("%w: %s", client.ErrDuplicates, file.describe(preview.Duplicates))
 	}
 	return preview.Err()
 }
@@ -203,6 +200,7 @@ type shownPreview struct {
 	Due         int    `json:"due"`
 	Total       string `json:"total"`
 	Fees        string `json:"fees"`
+	Owed        string `json:"owed"`
 	Balance     uint64 `json:"balance,string"`
 	PaidEarlier int    `json:"paid_earlier"`
 	Open        int    `json:"open"`
@@ -220,7 +218,7 @@ func (c *walletPayCommand) printPreview(file *payrollFile, p *client.Preview) er
 	name := c.payroll(file).Name
 	if c.DryRun && c.JSON {
 		return printJSON(shownPreview{
-			name, len(file.orders), p.Due, p.Total.String(), p.Fees.String(), p.Balance, p.PaidEarlier, p.Open, linesOf(file.skipped), linesOf(file.unclear),
+			name, len(file.orders), p.Due, p.Total.String(), p.Fees.String(), p.Owed.String(), p.Balance, p.PaidEarlier, p.Open, linesOf(file.skipped), linesOf(file.unclear),
 			file.linesAt(p.Duplicates), file.linesAt(p.Repeated), file.linesAt(p.Held), file.linesAt(p.Cancelled), p.RepeatedUnder,
 		})
 	}
@@ -236,6 +234,9 @@ func (c *walletPayCommand) printPreview(file *payrollFile, p *client.Preview) er
 	rows.add("to pay now", number(p.Due))
 	rows.add("their total", sum(p.Total))
 	rows.add("their fees", sum(p.Fees))
+	if p.Owed.Sign() > 0 {
+		rows.add("open orders take first", sum(p.Owed))
+	}
 	rows.add("balance", number(p.Balance))
 	for _, kind := range []struct {
 		label string

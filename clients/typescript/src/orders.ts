@@ -63,6 +63,8 @@ export const samePayment = (a: Payment | undefined, b: Payment): boolean =>
 
 /** The wallet makes the keys that start with this, for orders that come without one. */
 export const automatic = "auto-";
+/** The shape of those keys, here and in the Go client. Any other is a caller's. */
+export const isAutomatic = (key: string): boolean => /^auto-([a-z2-7]{16}|[0-9a-f]{32})$/.test(key);
 
 export function checkKey(key: string): void {
   const bytes = typeof key === "string" ? new TextEncoder().encode(key).length : 0;

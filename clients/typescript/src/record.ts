@@ -20,7 +20,8 @@ function migrated({ floor, claims }: v.InferOutput<typeof Claims>): Book {
     const { to, amount, reference, signature } = payment;
     return { key: automatic + signature.slice(0, 32), to, amount, reference, state: sent ? "sent" : "signed", payment };
   });
-  return { ...emptyBook(), orders, floor, compared: floor };
+  // The floor says that those nonces are used, but not by which payments.
+  return { ...emptyBook(), orders, floor };
 }
 
 const StoredBook = v.lazy((value) => ("claims" in Object(value) ? v.pipe(Claims, v.transform(migrated)) : Book));

@@ -11,6 +11,7 @@ import {
   automatic,
   checkKey,
   type Entry,
+  isAutomatic,
   isClosed,
   isLive,
   move,
@@ -116,7 +117,7 @@ export class Wallet {
     });
     const key = await entering.catch(unsettled(unknown.key, payment));
     const result = await this.#follow(key, payment, { ...options, want, signal });
-    if (key.startsWith(automatic)) await this.#tidy(key);
+    if (isAutomatic(key)) await this.#tidy(key);
     return result;
   }
 
@@ -175,7 +176,8 @@ export class Wallet {
 
   async #existing(key: string, signal: AbortSignal): Promise<Entry> {
     const entry = await this.#record.find(key, signal);
-    if (!entry) throw new RangeError(`the book has no order with the key ${JSON.stringify(key)}`);
+    const rule = isAutomatic(key) ? ", and only a wallet makes keys of that shape" : "";
+    if (!entry) throw new RangeError(`the book has no order with the key ${JSON.stringify(key)}${rule}`);
     return entry;
   }
 
@@ -183,7 +185,7 @@ export class Wallet {
   async #paymentFor(request: Request): Promise<Payment> {
     const { key, to, amount, reference, keyed, send, signal } = request;
     const recorded: Entry = { key, to, amount, reference, state: "recorded" };
-    let entry = await (keyed && key.startsWith(automatic) ? this.#existing(key, signal) : this.#record.enter(recorded, signal));
+    let entry = await (keyed && isAutomatic(key) ? this.#existing(key, signal) : this.#record.enter(recorded, signal));
     if (!sameTerms(entry, request)) throw new KeyReused(key, entry);
     if (needsPayment(entry)) {
       const earlier = request.signed.length;
@@ -201,8 +203,9 @@ export class Wallet {
       const older = strangers.filter((stranger) => alike(stranger, request) && !samePayment(match, stranger));
       throw new Held(key, match, unseen, structuredClone(older));
     }
-    if (entry.state === "cancelled" || (entry.state === "cancelling" && !send)) throw new Cancelled(key);
+    if (entry.state === "cancelled") throw new Cancelled(key);
     ensure(entry.payment, "the book has been put back to an older copy during the call");
+    if (entry.state === "cancelling" && !send) throw new Unsettled(entry.payment, "its cancel has not ended", key);
     return entry.payment;
   }
 

@@ -127,7 +127,7 @@ func TestPaying(t *testing.T) {
 
 	run("the record of version 0.1 opens whole", func(t *testing.T) {
 		p := site.connect(t, net, 0, net.URLs...)
-		p.get(`new kestrel.Wallet(client, signer, kestrel.memoryStore()).pay({to: bob, amount: 1n}, "committed")`)
+		p.get(`new kestrel.Wallet(client, signer, kestrel.memoryStore()).pay({to: bob, amount: 7n}, "committed")`)
 		p.get(`(async () => {
 			const lender = new kestrel.Wallet(client, signer, kestrel.memoryStore());
 			window.claims = [{payment: await lender.sign({to: bob, amount: 2n}), sent: true}, {payment: await lender.sign({to: bob, amount: 3n}), sent: false}];

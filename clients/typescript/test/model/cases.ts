@@ -74,8 +74,26 @@ export const cases: Record<string, (s: Scene) => Promise<void>> = {
     results.push(await s.wallet.pay(order(1), "committed"));
     same(new Set(results.map(({ id, status, key }) => `${id} ${status} ${key}`)).size, "1");
     await fails(s.wallet.pay(order(1, { amount: 2n }), "final"), /^KeyReused.*an order of 1 /);
-    await fails(s.wallet.pay(order(1, { key: "auto-1" }), "final"), /no order with the key/);
+    await fails(s.wallet.pay(order(1, { key: `auto-${"1".repeat(32)}` }), "final"), /only a wallet makes/);
     await s.paid("1");
+  },
+
+  async "a caller's key may start as the wallet's do"(s) {
+    for (const _ of [1, 2]) await s.wallet.pay(order(1, { key: "auto-loan-2027-01" }), "final");
+    await s.paid("1");
+  },
+
+  async "an order whose cancel has not ended is not called cancelled"(s) {
+    s.cluster.anchorHeld = true;
+    await s.wallet.pay(order(1), "committed");
+    await fails(s.wallet.cancel("k1", briefly()), /^Unsettled/);
+    await fails(s.wallet.sign(order(1)), /^Unsettled.*cancel has not ended/);
+  },
+
+  async "a record from before the book holds what another device has paid"(s) {
+    await s.open().pay(order(1), "final");
+    s.texts.set(`${s.cluster.ledger.genesis.chainID}/${payer}`, '{"floor":"1","claims":[]}');
+    await fails(s.wallet.pay(order(1), "final"), /^Held.*nonce 0/);
   },
 
   async "an order that was never signed leaves only when it is asked for"(s) {
