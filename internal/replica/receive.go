@@ -77,7 +77,7 @@ func (r *Replica) onSubject(p *peer, subject wire.Subject, m *wire.Message) {
 	case wire.AboutChecked:
 		r.spread.Runs.OnChecked(p.Key, m.Checked)
 	case wire.AboutHanded:
-		r.net.Complain(p, r.spread.Owner.OnHanded(p.Key, m.Handed))
+		r.net.Complain(p, r.spread.Owner.OnHanded(p.Key, m.Handed, m.Notice))
 	case wire.AboutPayments:
 		r.net.Complain(p, r.spread.Tray.OnOffer(p.Key, m.Payments))
 	case wire.AboutPulled:

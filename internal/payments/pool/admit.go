@@ -7,14 +7,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/payments/ledger"
-)
-
-const (
-	// mostReplaced is how many rivals a node takes between two blocks. Each costs a check, and its sender nothing.
-	mostReplaced = 1024
-	// mostRivals is how many payments it holds for one nonce.
-	mostRivals = 8
 )
 
 // ErrFull means that there is no room for a payment now. It may be sent again.
@@ -46,20 +38,6 @@ func horizon(waiting, limit int) uint64 {
 	return uint64(math.Pow(float64(limit), 2*float64(limit-waiting)/float64(limit)))
 }
 
-func (p *Pool) hasRoom(payment *chain.Payment, next, horizon uint64) bool {
-	rivals := 0
-	for e := p.senders[payment.From].at(payment.Nonce); e != nil; e = e.beneath {
-		rivals++
-	}
-	if rivals >= mostRivals || (rivals > 0 && p.replaced >= mostReplaced) {
-		return false
-	}
-	return payment.Nonce-next < horizon
-}
-
-// ownerLimit is larger than the clients', so that even a busy owner keeps what other nodes have accepted.
-func (p *Pool) ownerLimit() int { return 2 * p.limit }
-
 // Full reports that Submit would refuse nearly any payment, so that a caller need not even read it.
 func (p *Pool) Full() bool { return p.stats.Load().Posted >= p.limit }
 
@@ -82,7 +60,9 @@ func (p *Pool) Screen(payment *chain.Payment, id chain.Hash) (checked bool, err 
 }
 
 func (p *Pool) refuse(payment *chain.Payment, next uint64) error {
-	if !p.Paused() && p.hasRoom(payment, next, horizon(p.counts.Posted, p.limit)) {
+	top := p.senders[payment.From].at(payment.Nonce)
+	hasRoom := (top.isCancelledBy(payment) && top.posted) || payment.Nonce-next < horizon(p.counts.Posted, p.limit)
+	if hasRoom && p.takesRival(top, payment) && !p.Paused() {
 		return nil
 	}
 	if s := p.senders[payment.From]; s != nil {
@@ -92,14 +72,19 @@ func (p *Pool) refuse(payment *chain.Payment, next uint64) error {
 }
 
 func (p *Pool) holding(payment *chain.Payment, id chain.Hash) *entry {
-	e := p.senders[payment.From].at(payment.Nonce)
+	return p.senders[payment.From].at(payment.Nonce).find(id)
+}
+
+// find looks at an entry and those beneath it.
+func (e *entry) find(id chain.Hash) *entry {
 	for e != nil && e.id != id {
 		e = e.beneath
 	}
 	return e
 }
 
-// Submit keeps a client's payment until its nonce is used, it expires, or the node gives it up. The only error is a *Refusal.
+// Submit keeps a client's payment until its nonce is used, it expires, a void cancels it, or the node gives it up.
+// The only error is a *Refusal.
 func (p *Pool) Submit(now chain.Time, payment *chain.Payment, id chain.Hash) error {
 	p.mu.Lock()
 	defer p.unlock()
@@ -112,13 +97,24 @@ func (p *Pool) Submit(now chain.Time, payment *chain.Payment, id chain.Hash) err
 		if err := p.refuse(payment, account.Nonce); err != nil {
 			return err
 		}
+		top := p.senders[payment.From].at(payment.Nonce)
+		if top.outranks(now, payment, math.MaxInt64) {
+			p.replaced++
+			return nil
+		}
 		e = p.insert(now, payment, id, account)
+		if top != nil {
+			p.succeed(e, top)
+		}
 		p.settle(e.sender)
 	} else if !e.posted && payment.Nonce-account.Nonce >= horizon(p.counts.Posted, p.limit) {
 		return p.refuse(payment, account.Nonce) // what it holds as an owner would take the clients' room too
 	}
 	if !e.posted {
 		p.notePosted(e)
+	}
+	if e.IsVoid() && (e.notice == nil || !e.notice.repeats) {
+		p.announce(e)
 	}
 	p.answerFor(now, e)
 	return nil
@@ -140,62 +136,16 @@ func (p *Pool) Holds(id chain.Hash) bool {
 	return held
 }
 
-// Wanted takes payments that were handed to this node as their owner, and returns those that are worth a check.
-func (p *Pool) Wanted(now chain.Time, handed ledger.Lot) ledger.Lot {
-	hadRoom, _ := p.adopt(now, handed, false)
-	return handed.Only(hadRoom)
-}
-
-// Own keeps checked payments that were handed to this node, for its runs. It returns how many more then have no gap before them.
-func (p *Pool) Own(now chain.Time, checked ledger.Lot) (freed int) {
-	_, freed = p.adopt(now, checked, true)
-	return freed
-}
-
-// adopt owns the payments that are here already, and the others too if they are checked. It reports which others had room.
-func (p *Pool) adopt(now chain.Time, lot ledger.Lot, checked bool) (hadRoom func(i int) bool, freed int) {
-	p.mu.Lock()
-	defer p.unlock()
-	wanted := make([]bool, lot.Len())
-	for i, account := range p.head.HeadSenders(lot.Len(), lot.Sender) {
-		payment := &lot.Payments[i]
-		if account.Nonce == ledger.NoAccount || payment.Nonce < account.Nonce || !ledger.Timely(payment, now) {
-			continue
-		}
-		e := p.holding(payment, lot.IDs[i])
-		wanted[i] = e == nil && p.hasRoom(payment, account.Nonce, horizon(p.counts.Owned, p.ownerLimit()))
-		if wanted[i] && checked {
-			isRival := p.senders[payment.From].at(payment.Nonce) != nil
-			e = p.insert(now, payment, lot.IDs[i], account)
-			if ahead, gapless := payment.Nonce-account.Nonce, uint64(e.sender.gapless()); !isRival && ahead < gapless {
-				freed += int(gapless - ahead)
-			}
-			p.answerFor(now, e)
-		}
-		if e != nil {
-			p.follow(now, e.sender, account)
-			p.own(e)
-			p.settle(e.sender)
-		}
-	}
-	return func(i int) bool { return wanted[i] }, freed
-}
-
-func (p *Pool) own(e *entry) {
-	if !e.owned {
-		e.owned = true
-		p.counts.Owned++
-	}
-}
-
 // Why returns what holds up a payment that a client posted here, or "" if only its turn or an earlier nonce does.
 func (p *Pool) Why(now chain.Time, payment *chain.Payment, id chain.Hash) chain.Reason {
 	p.mu.Lock()
 	account, _, _ := p.head.Head(payment.From)
-	held := p.holding(payment, id) != nil
+	top := p.senders[payment.From].at(payment.Nonce)
+	held := top.find(id) != nil
+	cancelled := !held && top != nil && top.IsVoid()
 	p.mu.Unlock()
 	switch {
-	case payment.Nonce < account.Nonce || payment.ExpiredAt(now):
+	case payment.Nonce < account.Nonce || payment.ExpiredAt(now) || cancelled:
 		return ""
 	case !held && !p.isOwed(payment):
 		return chain.ReasonGivenUp

@@ -14,7 +14,7 @@ type cuts struct {
 // isReady reports that a payment is the next for this node to spread. It can't be while the one before may
 // expire on its way, or a client could have whole chains spread for nothing, at the cost of this node's credit.
 func (e *entry) isReady() bool {
-	if !e.owned || e.Nonce != e.sender.unsent {
+	if !e.owned || e.guards || e.Nonce != e.sender.unsent {
 		return false
 	}
 	before := e.sender.at(e.Nonce - 1)

@@ -137,6 +137,6 @@ func TestAnOwnerChecksNothingThatItHoldsOrCouldNotUse(t *testing.T) {
 	expired := pay(3, 0)
 	expired.Expires = 1
 	handed := []chain.Payment{pay(1, 0), pay(2, 0), expired, pay(4, 0), pay(5, 0)}
-	expect(t, r.Wanted(5000, ledger.NewLot(chain.Hash{}, handed, nil)).Payments, pay(5, 0))
+	expect(t, r.Wanted(5000, ledger.NewLot(chain.Hash{}, handed, nil), Delivery{At: 5000}).Payments, pay(5, 0))
 	expect(t, r.cut(5000, 10), pay(1, 0))
 }

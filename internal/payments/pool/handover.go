@@ -196,9 +196,12 @@ func (p *Pool) handOn(now chain.Time, e *entry, owners Owners, from int) {
 		return
 	}
 	e.stop = int8(to.Rank)
-	p.handovers.routes.to(now, to.Key, e.laps).add(now, e)
+	r := p.handovers.routes.to(now, to.Key, e.laps)
+	r.add(now, e)
 	if to.IsSelf {
 		p.own(e)
 		p.settle(e.sender)
+	} else {
+		e.holders = e.holders.with(r.holder)
 	}
 }

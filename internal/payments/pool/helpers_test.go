@@ -94,7 +94,11 @@ func (r *rig) why(now chain.Time, p chain.Payment) chain.Reason {
 
 // hand gives the pool payments as their owner.
 func (r *rig) hand(now chain.Time, payments ...chain.Payment) {
-	r.Own(now, r.Wanted(now, ledger.NewLot(chain.Hash{}, payments, nil)))
+	r.deliver(now, Delivery{From: key(-9), At: now}, payments...)
+}
+
+func (r *rig) deliver(now chain.Time, d Delivery, payments ...chain.Payment) {
+	r.Own(now, r.Wanted(now, ledger.NewLot(chain.Hash{}, payments, nil), d), d)
 }
 
 // cut is the next run of an owner that has all the rations.
@@ -137,6 +141,8 @@ func (o *fourOwners) Hand(p *chain.Payment, from int) (Owner, bool) {
 }
 
 func (o *fourOwners) Share(owner chain.Key) (int, bool) { return ownersShare, !o.gone[owner[0]] }
+
+func (o *fourOwners) Tell(*chain.Payment, []chain.Key, bool) {}
 
 func key(i int) (k chain.Key) {
 	binary.BigEndian.PutUint64(k[:], uint64(i))

@@ -6,7 +6,8 @@ import (
 )
 
 // An Order lines up payments that no owner has, so that each sender's follow the ledger's nonce with no gap.
-// Of rivals, the first added wins. It holds only while the head stays where it is, and is not safe for concurrent use.
+// Of rivals that are next, the first added wins. Of those behind a gap, an owed one does, then a void, then the last.
+// It holds only while the head stays where it is, and is not safe for concurrent use.
 type Order struct {
 	pool *Pool
 	// ration keeps out what the batch would skip, so that it takes no room. It is nil for owed payments.
@@ -19,7 +20,12 @@ type Order struct {
 	// accounts are the senders' after the picks.
 	accounts map[chain.Key]chain.Account
 	// early holds payments that wait for an earlier nonce.
-	early map[nonceOf]*chain.Payment
+	early map[nonceOf]earlyPayment
+}
+
+type earlyPayment struct {
+	*chain.Payment
+	owed bool
 }
 
 type nonceOf struct {
@@ -31,7 +37,7 @@ type nonceOf struct {
 func (p *Pool) NewOrder(at chain.Time, limit int) *Order {
 	return &Order{
 		pool: p, ration: new(p.OfferedRation()), at: at, limit: limit,
-		accounts: map[chain.Key]chain.Account{}, early: map[nonceOf]*chain.Payment{},
+		accounts: map[chain.Key]chain.Account{}, early: map[nonceOf]earlyPayment{},
 	}
 }
 
@@ -43,8 +49,9 @@ func (o *Order) Add(lot ledger.Lot) {
 	if o.Full() {
 		return
 	}
+	payments := o.pool.withVoids(o.at, lot.Payments)
 	for i, account := range o.pool.head.HeadSenders(lot.Len(), lot.Sender) {
-		o.add(&lot.Payments[i], account)
+		o.add(payments[i], account)
 	}
 }
 
@@ -58,15 +65,16 @@ func (o *Order) add(payment *chain.Payment, inLedger chain.Account) {
 		return
 	}
 	if payment.Nonce > account.Nonce {
-		if at := (nonceOf{from, payment.Nonce}); o.early[at] == nil {
-			o.early[at] = payment
+		at := nonceOf{from, payment.Nonce}
+		if rival, found := o.early[at]; !found || (!rival.owed && !rival.IsVoid()) {
+			o.early[at] = earlyPayment{payment, o.ration == nil}
 		}
 		return
 	}
 	for payment != nil && !o.Full() && o.pool.spend(o.ration, &account.Balance, payment) {
 		o.picked = append(o.picked, payment)
 		account.Nonce++
-		payment = o.early[nonceOf{from, account.Nonce}]
+		payment = o.early[nonceOf{from, account.Nonce}].Payment
 	}
 	o.accounts[from] = account
 }

@@ -1,8 +1,9 @@
 // Package pool owns the payments that wait at one node. They are in one queue, by sender and nonce, for two reasons:
 //
 //   - a client posted them here, so the node hands them on until their nonce is used (handover.go);
-//   - the node is their sender's owner, so it cuts them into runs, in order (cut.go).
+//   - the node is their sender's owner, so it cuts them into runs, in order (adopt.go, cut.go).
 //
+// Of rivals for one nonce only one goes on (rivals.go).
 // Beside the queue are the owed payments, which the fallback re-includes from orphans (fallback.go).
 // Callers check signatures. A Pool has no clock and starts no goroutine. It is safe for concurrent use.
 package pool
@@ -51,6 +52,7 @@ type Pool struct {
 	mu sync.Mutex
 	queue
 	handovers handovers
+	notices   notices
 	cuts      cuts
 	openings  openings
 
@@ -70,6 +72,8 @@ func New(chainID chain.Hash, head Head, limit int) *Pool {
 type Stats struct {
 	// Waiting is all payments. Posted came from this node's clients, and Owned are for it to spread. Some are both.
 	Waiting, Posted, Owned int
+	// Voids are among those that wait.
+	Voids int
 	// Ready and Rationed count the senders whose next payment waits for credit, and for a ration.
 	Ready, Rationed int
 	// Offered payments are for coming proposers.

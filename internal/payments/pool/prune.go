@@ -78,7 +78,7 @@ func (p *Pool) shed(now chain.Time, s *sender) (work int) {
 		return p.isOverdue(max(e.arrived, min(spared, e.arrived.Add(2*longestWait))), 1)
 	}
 	for _, e := range s.waiting[ready:] {
-		if manyPosted && e.owned {
+		if manyPosted && e.owned && !e.guards {
 			p.keepOnlyAsOwner(e, stuck)
 		}
 	}

@@ -59,6 +59,10 @@ type entry struct {
 	posted, owned, gone bool
 	// accepted says that a client posted it here, even if it takes the clients' room no more.
 	accepted bool
+	// guards says that it takes an owner's room only to keep rivals out, and is another's to spread.
+	guards  bool
+	holders *holders
+	notice  *notice
 	handing
 	// run is the number of the run that it is in, and cost its part of the sender's spent.
 	run  uint32
@@ -97,7 +101,7 @@ func (s *sender) gapless() int {
 	return low
 }
 
-// insert adds a payment whose nonce is unused. It takes the place of a rival, so that a wallet can cancel what still waits.
+// insert adds a payment whose nonce is unused. It takes the place of a rival.
 func (p *Pool) insert(now chain.Time, payment *chain.Payment, id chain.Hash, account chain.Account) *entry {
 	s := p.senders[payment.From]
 	if s == nil {
@@ -107,31 +111,19 @@ func (p *Pool) insert(now chain.Time, payment *chain.Payment, id chain.Hash, acc
 	p.follow(now, s, account)
 	e := &entry{Payment: *payment, id: id, sender: s, arrived: now}
 	p.counts.Waiting++
+	if e.IsVoid() {
+		p.counts.Voids++
+	}
 	at, found := s.search(e.Nonce)
 	if !found {
 		s.waiting, s.tickets = slices.Insert(s.waiting, at, e), slices.Insert(s.tickets, at, now)
 		s.issueTicket(now, at)
 		return e
 	}
-	rival := s.waiting[at]
-	s.waiting[at], e.beneath = e, rival.beneath
-	e.run, e.cost, e.fleeting = rival.run, rival.cost, rival.fleeting
-	rival.cost = 0
+	p.oust(s.waiting[at], e)
+	s.waiting[at] = e
 	s.issueTicket(now, at)
-	p.replaced++
-	if rival.posted {
-		e.beneath = &entry{Payment: rival.Payment, id: rival.id, sender: s, arrived: rival.arrived, beneath: rival.beneath}
-		p.counts.Waiting++
-		p.dropPosted(rival)
-		p.notePosted(e.beneath)
-	} else if rival.accepted {
-		p.counts.GivenUp++
-	}
-	p.forget(rival)
 	s.leaveLine()
-	if rival.owned {
-		p.own(e)
-	}
 	return e
 }
 
@@ -218,6 +210,7 @@ func (p *Pool) dropWhere(now chain.Time, s *sender, unwanted func(i int, e *entr
 			if e.beneath != nil {
 				s.waiting[i] = e.beneath
 				p.offer(now, e.beneath, unhanded)
+				p.succeed(e.beneath, e)
 			}
 		}
 	}
@@ -248,6 +241,9 @@ func (p *Pool) forget(e *entry) {
 	e.sender.spent -= e.cost
 	e.cost = 0
 	p.counts.Waiting--
+	if e.IsVoid() {
+		p.counts.Voids--
+	}
 	if e.owned {
 		p.counts.Owned--
 	}

@@ -12,6 +12,8 @@ type Owners interface {
 	Hand(payment *chain.Payment, from int) (to Owner, ok bool)
 	// Share returns an owner's part of a batch, and whether it is able to take payments.
 	Share(owner chain.Key) (payments int, able bool)
+	// Tell sends some peers a payment as a notice, and perhaps all its sender's owners too.
+	Tell(payment *chain.Payment, peers []chain.Key, owners bool)
 }
 
 // An Owner is one of a sender's.
@@ -25,6 +27,8 @@ type Owner struct {
 type route struct {
 	routeName
 	entries []*entry
+	// holder is the owner alone.
+	holder *holders
 	// ableAt is when the owner was last able to take payments.
 	ableAt chain.Time
 }
@@ -43,7 +47,7 @@ func (rs *routes) to(now chain.Time, owner chain.Key, laps int8) *route {
 	name := routeName{owner, laps}
 	r := rs.byName[name]
 	if r == nil {
-		r = &route{routeName: name, ableAt: now}
+		r = &route{routeName: name, holder: &holders{key: owner}, ableAt: now}
 		rs.all, rs.byName[name] = append(rs.all, r), r
 	}
 	return r

@@ -33,10 +33,12 @@ type Message struct {
 	Pulled   [][]byte  `json:"pulled,omitempty"`
 	Lacks    []RunName `json:"lacks,omitempty"`
 	// Payments are binary payments offered to a coming proposer, and Handed are those for their senders' owner.
-	Payments []byte  `json:"payments,omitempty"`
-	Handed   []byte  `json:"handed,omitempty"`
-	Report   *Report `json:"report,omitempty"`
-	Want     *Want   `json:"want,omitempty"`
+	Payments []byte `json:"payments,omitempty"`
+	Handed   []byte `json:"handed,omitempty"`
+	// Notice says that Handed are only to take the place of their rivals, at any node.
+	Notice bool    `json:"notice,omitempty"`
+	Report *Report `json:"report,omitempty"`
+	Want   *Want   `json:"want,omitempty"`
 	// Unheard tells the receiver that nothing of its own is arriving.
 	Unheard bool `json:"unheard,omitempty"`
 	// Envelope is another's message, on its way to a validator that has no link to it.

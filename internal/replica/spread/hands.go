@@ -16,11 +16,15 @@ type hands struct {
 	// able says which owners can take payments, and handed has those of each.
 	able   []bool
 	handed [][]byte
+	// notices are for the peers in told.
+	notices map[chain.Key][]byte
+	told    []chain.Key
 }
 
 func (o *Owner) newHands(spreads bool) *hands {
 	owners := o.runs.owners.present()
 	h := &hands{owners: owners, self: o.Self, batch: o.runs.credit.batch(), able: make([]bool, len(owners.members)), handed: make([][]byte, len(owners.members))}
+	h.notices = map[chain.Key][]byte{}
 	for i, v := range owners.members {
 		p := o.Peers.Get(v.Key)
 		h.able[i] = (v.Key == o.Self && spreads) || (o.Peers.Serves(p) && p.Status.Spreads)
@@ -52,7 +56,33 @@ func (h *hands) Share(owner chain.Key) (payments int, able bool) {
 	return int(share * h.batch), member && h.able[i]
 }
 
+func (h *hands) Tell(payment *chain.Payment, peers []chain.Key, owners bool) {
+	tell := func(peer chain.Key) {
+		if h.notices[peer] == nil {
+			h.told = append(h.told, peer)
+		}
+		h.notices[peer] = payment.Append(h.notices[peer])
+	}
+	for _, peer := range peers {
+		tell(peer)
+	}
+	if !owners {
+		return
+	}
+	for _, i := range h.owners.of(&payment.From) {
+		if owner := h.owners.members[i].Key; owner != h.self && !slices.Contains(peers, owner) {
+			tell(owner)
+		}
+	}
+}
+
+// messages has the notices first, since a hand-over may close the gap below what they cancel.
 func (h *hands) messages() (sends []Send) {
+	for _, peer := range h.told {
+		for some := range slices.Chunk(h.notices[peer], MaxRun*chain.PaymentSize) {
+			sends = append(sends, Send{peer, &wire.Message{Handed: some, Notice: true}})
+		}
+	}
 	for i, handed := range h.handed {
 		for some := range slices.Chunk(handed, MaxRun*chain.PaymentSize) {
 			sends = append(sends, Send{h.owners.members[i].Key, &wire.Message{Handed: some}})

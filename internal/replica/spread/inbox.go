@@ -119,14 +119,14 @@ func (b *inbox) dropWhere(unwanted func(parcel) bool) {
 
 // check runs off the loop. Of each parcel it checks the payments that wanted returns, and returns the sound ones.
 // done bars the forgers, on the loop.
-func (b *inbox) check(parcels []parcel, wanted func(ledger.Lot) ledger.Lot) (lots []ledger.Lot, done func()) {
+func (b *inbox) check(parcels []parcel, wanted func(parcel, ledger.Lot) ledger.Lot) (lots []ledger.Lot, done func()) {
 	lots = make([]ledger.Lot, len(parcels))
 	for i, p := range parcels {
 		payments := make([]chain.Payment, p.count())
 		for at := range payments {
 			payments[at].Decode(p.bytes[at*chain.PaymentSize:])
 		}
-		lots[i] = wanted(ledger.NewLot(b.ChainID, payments, nil))
+		lots[i] = wanted(p, ledger.NewLot(b.ChainID, payments, nil))
 	}
 	faulty := ledger.DropForged(b.Verifier, lots)
 	return lots, func() {

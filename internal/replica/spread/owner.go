@@ -30,8 +30,8 @@ type Owner struct {
 	Config
 	runs  *Runs
 	known *knownAccounts
-	// handed has what peers have handed to this node.
-	handed inbox
+	// handed has what peers have handed to this node. Notices have their own room, so that an overload keeps out no cancel.
+	handed, notices inbox
 	// number and last are those of its newest run.
 	number uint32
 	last   *run
@@ -46,7 +46,7 @@ type Owner struct {
 
 func newOwner(cfg Config, runs *Runs, known *knownAccounts) *Owner {
 	handed := inbox{Config: cfg, forgers: runs.forgers, limit: pool.DefaultLimit(cfg.Genesis.MaxBatch)}
-	return &Owner{Config: cfg, runs: runs, known: known, handed: handed}
+	return &Owner{Config: cfg, runs: runs, known: known, handed: handed, notices: handed}
 }
 
 // Spreads reports that this node can do an owner's work.
@@ -70,12 +70,19 @@ func (o *Owner) reachesQuorum(set *chain.Set) bool {
 }
 
 // OnHanded takes payments that a peer has handed to this node, unchecked.
-func (o *Owner) OnHanded(from chain.Key, payments []byte) error { return o.handed.add(from, payments) }
+func (o *Owner) OnHanded(from chain.Key, payments []byte, notice bool) error {
+	if notice {
+		return o.notices.add(from, payments)
+	}
+	return o.handed.add(from, payments)
+}
+
+func (o *Owner) unchecked() int { return o.handed.waiting + o.notices.waiting }
 
 // NextCheck returns a job that checks hand-overs which are too many to leave to the next beat, or nil.
 // They are worth their own packets too, so a beat follows. Any guest can make a pile of junk or copies, so those are paced.
 func (o *Owner) NextCheck() Job {
-	if o.checking || o.handed.waiting < o.checkAtMost()/2 {
+	if o.checking || o.unchecked() < o.checkAtMost()/2 {
 		return nil
 	}
 	o.checking = true
@@ -91,20 +98,29 @@ func (o *Owner) NextCheck() Job {
 	}
 }
 
-// ownHanded returns a job that checks some hand-overs and gives them to the pool. It takes only this node's
-// own senders', or one payment that was handed to every validator would be spread by them all.
+// ownHanded returns a job that checks some notices and hand-overs, and gives them to the pool.
 func (o *Owner) ownHanded() func() (done func() (taken int)) {
-	parcels, owners, now := o.handed.take(o.checkAtMost()), o.runs.owners.present(), o.Clock.Now()
+	notices, handed := o.deliver(&o.notices, true), o.deliver(&o.handed, false)
 	return func() func() int {
-		lots, done := o.handed.check(parcels, func(lot ledger.Lot) ledger.Lot {
-			return o.Pool.Wanted(now, lot.Only(func(i int) bool { return owners.includes(&lot.Payments[i].From, o.Self) }))
+		noticed, owned := notices(), handed()
+		return func() int { return noticed() + owned() }
+	}
+}
+
+// deliver takes hand-overs only for this node's own senders, or one payment that was handed to every validator would be spread by them all.
+func (o *Owner) deliver(from *inbox, notice bool) func() (done func() (taken int)) {
+	parcels, owners, now := from.take(o.checkAtMost()), o.runs.owners.present(), o.Clock.Now()
+	delivery := func(p parcel) pool.Delivery { return pool.Delivery{From: p.from.key, At: p.arrived, Notice: notice} }
+	return func() func() int {
+		lots, done := from.check(parcels, func(p parcel, lot ledger.Lot) ledger.Lot {
+			return o.Pool.Wanted(now, lot.Only(func(i int) bool { return notice || owners.includes(&lot.Payments[i].From, o.Self) }), delivery(p))
 		})
 		taken := 0
-		for _, lot := range lots {
-			taken += o.Pool.Own(now, lot)
+		for i, lot := range lots {
+			taken += o.Pool.Own(now, lot, delivery(parcels[i]))
 		}
 		return func() int {
-			o.handed.release(parcels)
+			from.release(parcels)
 			done()
 			return taken
 		}
@@ -113,7 +129,7 @@ func (o *Owner) ownHanded() func() (done func() (taken int)) {
 
 // NextBeat returns the job of a beat that has come, or nil.
 func (o *Owner) NextBeat(planner func() Planner) SendJob {
-	if o.beating || o.Pool.Stats().Waiting+o.handed.waiting+len(o.runs.ended) == 0 || !o.Clock.Reached(o.next) {
+	if o.beating || o.Pool.Stats().Waiting+o.unchecked()+len(o.runs.ended) == 0 || !o.Clock.Reached(o.next) {
 		return nil
 	}
 	var early time.Duration
@@ -136,6 +152,7 @@ func (o *Owner) NextBeat(planner func() Planner) SendJob {
 		}
 		owned := own()
 		o.Pool.HandOver(now, busy, o.mostOffered(), hands)
+		o.Pool.Tell(now, o.mostRepeated(), hands)
 		sent := cut()
 		return func() Outgoing {
 			o.beating = false

@@ -38,7 +38,7 @@ func (r *rig) senderOf(owner chain.Key, rank int) (sender int) {
 
 func (r *rig) hand(t *testing.T, from int, payments ...chain.Payment) {
 	t.Helper()
-	if err := r.Owner.OnHanded(peerstest.Key(from), appendPayments(nil, payments)); err != nil {
+	if err := r.Owner.OnHanded(peerstest.Key(from), appendPayments(nil, payments), false); err != nil {
 		t.Fatal(err)
 	}
 }

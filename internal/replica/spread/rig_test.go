@@ -119,7 +119,7 @@ func (r *rig) planner() Planner {
 }
 
 func pay(sender int, nonce uint64) chain.Payment {
-	return chain.Payment{From: chain.Key{byte(sender), byte(sender >> 8), byte(sender >> 16)}, Nonce: nonce, Expires: 3600}
+	return chain.Payment{From: chain.Key{byte(sender), byte(sender >> 8), byte(sender >> 16)}, Nonce: nonce, Expires: 3600, Reference: 1}
 }
 
 func (r *rig) submit(t *testing.T, payments ...chain.Payment) {

@@ -29,3 +29,6 @@ func (c *Config) mostSpelled(failedRounds int) int {
 
 // mostOffered is how many payments a node offers to one turn. It is enough to make the chain busy.
 func (c *Config) mostOffered() int { return c.busyFrom() }
+
+// mostRepeated is how many payments' notices one beat repeats.
+func (c *Config) mostRepeated() int { return c.unit() / 4 }

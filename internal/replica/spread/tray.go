@@ -75,7 +75,7 @@ func (t *Tray) NextCheck() Job {
 	t.checking = true
 	parcels := t.take(t.checkAtMost())
 	return func() func() {
-		lots, done := t.check(parcels, t.Pool.Unused)
+		lots, done := t.check(parcels, t.unused)
 		return func() {
 			t.checking = false
 			t.keep(lots, parcels)
@@ -83,6 +83,8 @@ func (t *Tray) NextCheck() Job {
 		}
 	}
 }
+
+func (t *Tray) unused(_ parcel, lot ledger.Lot) ledger.Lot { return t.Pool.Unused(lot) }
 
 // endTurn lets go of what a turn took. If this node has the next turn too, that one's offers may be among them.
 func (t *Tray) endTurn(turn chain.Position) {
@@ -116,7 +118,7 @@ func (t *Tray) read(turn chain.Position, more int) func() (lots []ledger.Lot, do
 	}
 	parcels := t.take(more)
 	return func() ([]ledger.Lot, func()) {
-		lots, done := t.check(parcels, t.Pool.Unused)
+		lots, done := t.check(parcels, t.unused)
 		return append(earlier, lots...), func() {
 			t.keep(lots, parcels).readIn = turn
 			done()

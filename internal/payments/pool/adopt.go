@@ -1,0 +1,86 @@
+package pool
+
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+// A Delivery is how some payments came from a peer.
+type Delivery struct {
+	From chain.Key
+	At   chain.Time
+	// Notice says that they only take the place of rivals, now or later. Otherwise they are for this node to spread.
+	Notice bool
+}
+
+// Wanted takes payments that a peer has sent, and returns those that are worth a check.
+func (p *Pool) Wanted(now chain.Time, sent ledger.Lot, d Delivery) ledger.Lot {
+	wanted, _ := p.adopt(now, sent, d, false)
+	return sent.Only(func(i int) bool { return wanted[i] })
+}
+
+// Own keeps checked payments that a peer has sent. It returns how many more of its own then have no gap before them.
+func (p *Pool) Own(now chain.Time, checked ledger.Lot, d Delivery) (freed int) {
+	_, freed = p.adopt(now, checked, d, true)
+	return freed
+}
+
+// adopt takes the payments that are here already, and the others too if they are checked. It reports which others it has room for.
+func (p *Pool) adopt(now chain.Time, lot ledger.Lot, d Delivery, checked bool) (wanted []bool, freed int) {
+	p.mu.Lock()
+	defer p.unlock()
+	wanted = make([]bool, lot.Len())
+	peer := &holders{key: d.From}
+	for i, account := range p.head.HeadSenders(lot.Len(), lot.Sender) {
+		payment := &lot.Payments[i]
+		if account.Nonce == ledger.NoAccount || payment.Nonce < account.Nonce || !ledger.Timely(payment, now) {
+			continue
+		}
+		e := p.senders[payment.From].at(payment.Nonce)
+		switch top := e; {
+		case top != nil && top.id == lot.IDs[i]:
+			e.noteHolder(peer)
+		case top.find(lot.IDs[i]) != nil || top.outranks(now, payment, d.At):
+			if !top.IsVoid() || !payment.IsVoid() {
+				p.noteMisled(top, d.From)
+			}
+		case !p.takesRival(top, payment) || !(top.isCancelledBy(payment) || payment.Nonce-account.Nonce < horizon(p.counts.Owned, p.ownerLimit())):
+			continue
+		case !checked:
+			wanted[i] = true
+			continue
+		default:
+			e = p.insert(now, payment, lot.IDs[i], account)
+			e.arrived = d.At
+			// Only voids have an order that all nodes share, so only they are passed on from a notice.
+			if top != nil && (e.IsVoid() || !d.Notice) {
+				p.succeed(e, top)
+			}
+			e.noteHolder(peer)
+			if ahead, gapless := payment.Nonce-account.Nonce, uint64(e.sender.gapless()); top == nil && !d.Notice && ahead < gapless {
+				freed += int(gapless - ahead)
+			}
+			p.answerFor(now, e)
+		}
+		p.follow(now, e.sender, account)
+		if !d.Notice {
+			p.own(e)
+		} else if !e.posted && !e.owned {
+			p.own(e)
+			e.guards = true
+		}
+		p.settle(e.sender)
+	}
+	return wanted, freed
+}
+
+// ownerLimit is larger than the clients', so that even a busy owner keeps what other nodes have accepted.
+func (p *Pool) ownerLimit() int { return 2 * p.limit }
+
+func (p *Pool) own(e *entry) {
+	e.guards = false
+	if !e.owned {
+		e.owned = true
+		p.counts.Owned++
+	}
+}

@@ -1,0 +1,199 @@
+package pool
+
+import (
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+// Of the payments for one nonce, one is on top, and only that is handed on, offered or cut:
+//
+//   - a void, over any that is no void, and over voids that expire sooner. What it ousts is gone for good;
+//   - otherwise the one that came last. Clients' older ones wait beneath it.
+//
+// Copies of an ousted payment are at other nodes, so those are told of the one that ousted it, until its nonce is used.
+
+const (
+	// mostReplaced is how many rivals a node takes between two blocks. Each costs a check, and its sender nothing.
+	// The void that cancels a payment is exempt, since there is only one for each payment that was let in.
+	mostReplaced = 1024
+	// mostRivals is how many payments it holds for one nonce.
+	mostRivals = 8
+	// mostHolders is how many peers are remembered to have a payment, or a rival of it.
+	mostHolders = 16
+)
+
+// holders are peers that have a payment. Many entries share one list, so it never changes.
+type holders struct {
+	key  chain.Key
+	rest *holders
+}
+
+func (h *holders) with(added *holders) *holders {
+	if h == nil {
+		return added
+	}
+	count := 0
+	for each := h; each != nil; each = each.rest {
+		if count++; each.key == added.key || count == mostHolders {
+			return h
+		}
+	}
+	return &holders{added.key, h}
+}
+
+// A notice has a payment sent to those that may have a rival of it.
+type notice struct {
+	misled []chain.Key
+	sentAt chain.Time
+	// fresh says that it goes at the next beat, and repeats that it has been sent before.
+	fresh, repeats bool
+}
+
+// notices has the entries with one. Those that repeat are in the order in which they were last repeated.
+type notices struct{ fresh, repeating []*entry }
+
+// outranks reports that the payment on top stays there, although a rival came at some time.
+func (e *entry) outranks(now chain.Time, rival *chain.Payment, came chain.Time) bool {
+	switch {
+	case e == nil || e.ExpiredAt(now):
+		return false
+	case e.IsVoid():
+		return !rival.IsVoid() || e.Expiry() >= rival.Expiry()
+	}
+	return !rival.IsVoid() && e.arrived > came
+}
+
+func (e *entry) isCancelledBy(rival *chain.Payment) bool {
+	return e != nil && rival.IsVoid() && !e.IsVoid()
+}
+
+// takesRival reports that there is room for one more payment for the nonce of that on top, if there is any.
+func (p *Pool) takesRival(top *entry, rival *chain.Payment) bool {
+	if top == nil || top.isCancelledBy(rival) {
+		return true
+	}
+	held := 0
+	for e := top; e != nil; e = e.beneath {
+		held++
+	}
+	return held < mostRivals && p.replaced < mostReplaced
+}
+
+// oust gives a new entry the place, the run and the duties of its rival.
+func (p *Pool) oust(rival, e *entry) {
+	e.run, e.cost, e.fleeting, e.beneath = rival.run, rival.cost, rival.fleeting, rival.beneath
+	rival.cost = 0
+	if !rival.isCancelledBy(&e.Payment) {
+		p.replaced++
+	}
+	switch {
+	case e.IsVoid():
+		if rival.posted || rival.beneath != nil {
+			p.notePosted(e)
+		}
+		for ; e.beneath != nil; e.beneath = e.beneath.beneath {
+			p.forget(e.beneath)
+		}
+	case rival.posted && !rival.IsVoid(): // a void is ousted only once it has expired
+		e.beneath = &entry{Payment: rival.Payment, id: rival.id, sender: e.sender, arrived: rival.arrived, beneath: rival.beneath}
+		p.counts.Waiting++
+		p.dropPosted(rival)
+		p.notePosted(e.beneath)
+	case rival.accepted:
+		p.counts.GivenUp++
+	}
+	p.forget(rival)
+	if rival.owned {
+		p.own(e)
+		e.guards = rival.guards
+	}
+}
+
+// succeed has an entry sent to all that may still take another for the one on top.
+func (p *Pool) succeed(e, former *entry) {
+	for h := former.holders; h != nil; h = h.rest {
+		p.noteMisled(e, h.key)
+	}
+	if former.notice != nil {
+		for _, key := range former.notice.misled {
+			p.noteMisled(e, key)
+		}
+	}
+}
+
+func (p *Pool) noteMisled(e *entry, peer chain.Key) {
+	if e.notice == nil || (!slices.Contains(e.notice.misled, peer) && len(e.notice.misled) < mostHolders) {
+		p.announce(e)
+		e.notice.misled = append(e.notice.misled, peer)
+	}
+}
+
+func (p *Pool) announce(e *entry) {
+	if e.notice == nil {
+		e.notice = &notice{}
+	}
+	if !e.notice.fresh {
+		e.notice.fresh, p.notices.fresh = true, append(p.notices.fresh, e)
+	}
+}
+
+// noteHolder also ends the notices to that peer.
+func (e *entry) noteHolder(peer *holders) {
+	e.holders = e.holders.with(peer)
+	if e.notice != nil {
+		e.notice.misled = slices.DeleteFunc(e.notice.misled, func(key chain.Key) bool { return key == peer.key })
+	}
+}
+
+// Tell sends the new notices, and repeats up to most old ones, since a peer may have had no room or have restarted.
+// A client's void also goes to all its sender's owners, since another node may have handed any of them the payment.
+func (p *Pool) Tell(now chain.Time, most int, owners Owners) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	n := &p.notices
+	send := func(e *entry) {
+		owners.Tell(&e.Payment, e.notice.misled, e.accepted && e.IsVoid())
+		e.notice.sentAt = now
+	}
+	n.repeating = slices.DeleteFunc(n.repeating, func(e *entry) bool { return e.gone })
+	for ; most > 0 && len(n.repeating) > 0 && now.Sub(n.repeating[0].notice.sentAt) >= Patience; most-- {
+		e := n.repeating[0]
+		n.repeating = append(n.repeating[1:], e)
+		send(e)
+	}
+	for _, e := range n.fresh {
+		if e.gone {
+			continue
+		}
+		repeatedAt := e.notice.sentAt
+		send(e)
+		if e.notice.repeats {
+			e.notice.sentAt = repeatedAt
+		} else {
+			n.repeating = append(n.repeating, e)
+		}
+		e.notice.fresh, e.notice.repeats = false, true
+	}
+	n.fresh = nil
+}
+
+// withVoids returns some payments, with each that a void here has cancelled replaced by that.
+func (p *Pool) withVoids(at chain.Time, payments []chain.Payment) []*chain.Payment {
+	chosen := make([]*chain.Payment, len(payments))
+	for i := range payments {
+		chosen[i] = &payments[i]
+	}
+	if p.Stats().Voids == 0 {
+		return chosen
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i, payment := range chosen {
+		if top := p.senders[payment.From].at(payment.Nonce); top != nil && top.IsVoid() && ledger.Timely(&top.Payment, at) {
+			chosen[i] = &top.Payment
+		}
+	}
+	return chosen
+}
