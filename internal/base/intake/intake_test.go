@@ -9,6 +9,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -214,5 +215,18 @@ func TestAQuotaIsSharedByWeight(t *testing.T) {
 	}
 	if _, err := q.Take(Client{Source: "heavy", Weight: 100}, 10); err != nil || q.Used() != 70 {
 		t.Errorf("a heavy source got %v, with %d used", err, q.Used())
+	}
+}
+
+func TestARequestWithVeryManyHeadersIsNotHeld(t *testing.T) {
+	for fields, want := range map[int]int{mostHeaders: http.StatusNotFound, mostHeaders + 1: http.StatusRequestEntityTooLarge} {
+		ctx := context.WithValue(t.Context(), linkKey{}, &link{hold: Hold{quota: NewQuota(1, "connections")}})
+		request, got := httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil), httptest.NewRecorder()
+		for i := range fields {
+			request.Header.Set(fmt.Sprint("x", i), "")
+		}
+		if new(Server).guard(http.NotFoundHandler())(got, request); got.Code != want {
+			t.Errorf("%d fields got %d", fields, got.Code)
+		}
 	}
 }

@@ -20,6 +20,8 @@ const (
 	// proxyWeight keeps a proxy's connections, which carry many clients, from being the first to go.
 	proxyWeight  = 64
 	shutdownWait = 2 * time.Second
+	// mostHeaders bounds what a call holds while it waits, since a field of five bytes takes about a hundred in memory.
+	mostHeaders = 100
 	// logRefusalsEvery keeps a flood from filling the log.
 	logRefusalsEvery = 10 * time.Second
 )
@@ -117,6 +119,11 @@ func (s *Server) guard(handler http.Handler) http.HandlerFunc {
 		l.hold.touch()
 		if l.spare {
 			w.Header().Set("Connection", "close")
+		}
+		if len(r.Header) > mostHeaders {
+			w.Header().Set("Connection", "close")
+			api.Refuse(api.CodeTooLarge, "the request has over %d header fields", mostHeaders).Send(w, api.StatusOf[api.CodeTooLarge])
+			return
 		}
 		if !l.spare || slices.Contains(probes, r.URL.Path) {
 			handler.ServeHTTP(w, r)

@@ -18,19 +18,21 @@ const (
 	fullParty = 32
 )
 
-// parties take their turns at the workers as one source.
-var parties = intake.Client{Source: "small posts", Weight: 1}
+// openParty is the source under which a party that did not fill takes its turn. Only one is open, so it has no queue.
+var openParty = intake.Client{Source: "small posts", Weight: 1}
 
 // A company submits small posts together, so that they share one check of signatures and one step of the replica. A post waits
 // for others only while posts overlap, so a quiet node answers at once, and so does one whose only client posts one after another.
+//
+// A post joins in its own source's turn at the workers, and the one that fills a party submits it in that turn. So posts
+// queue only under their own names.
 type company struct {
 	submit func([]chain.Payment, []api.Outcome)
 	lane   *lane
 
 	mu sync.Mutex
-	// open is the party that may still be joined, and working counts those that no longer may.
-	open    *party
-	working int
+	// open is the party that may still be joined.
+	open *party
 	// crowded says that the last post to come joined another.
 	crowded bool
 }
@@ -38,61 +40,72 @@ type company struct {
 type party struct {
 	payments []chain.Payment
 	// outcomes and err may be read once done is closed.
-	outcomes   []api.Outcome
-	err        error
-	full, done chan struct{}
+	outcomes []api.Outcome
+	err      error
+	done     chan struct{}
+	// whileOpen ends when it is closed.
+	whileOpen context.Context
+	close     context.CancelFunc
 }
 
-// submitWithOthers needs at least one payment. The first post of a party does its work, whatever becomes of that post's client.
-func (c *company) submitWithOthers(payments []chain.Payment, outcomes []api.Outcome) error {
-	p, first, waits := c.join(payments, outcomes)
-	if first == 0 {
-		c.lead(p, waits)
-	}
-	<-p.done
-	copy(outcomes, p.outcomes[first:])
-	return p.err
-}
-
-// join returns where the first of the payments is in the party.
-func (c *company) join(payments []chain.Payment, outcomes []api.Outcome) (p *party, first int, waits bool) {
+// join needs a worker, and at least one payment. The caller must then call wait with none, whatever becomes of its client.
+func (c *company) join(payments []chain.Payment, outcomes []api.Outcome) (wait func() error) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	if c.open == nil {
-		c.open = &party{full: make(chan struct{}), done: make(chan struct{})}
+		c.open = &party{done: make(chan struct{})}
+		c.open.whileOpen, c.open.close = context.WithCancel(context.Background())
 	}
-	p, first = c.open, len(c.open.payments)
+	p, first := c.open, len(c.open.payments)
 	p.payments, p.outcomes = append(p.payments, payments...), append(p.outcomes, outcomes...)
-	waits = c.crowded || c.working > 0
+	full, waits := len(p.payments) >= fullParty, c.crowded
 	c.crowded = first > 0
-	if len(p.payments) >= fullParty {
-		close(p.full)
+	if full {
 		c.open = nil
 	}
-	return p, first, waits
+	c.mu.Unlock()
+	if full {
+		c.end(p, nil)
+	}
+	return func() error {
+		if first == 0 {
+			c.lead(p, waits)
+		}
+		<-p.done
+		copy(outcomes, p.outcomes[first:])
+		return p.err
+	}
 }
 
+// lead submits a party that nobody fills in time.
 func (c *company) lead(p *party, waits bool) {
 	if waits {
 		select {
-		case <-p.full:
+		case <-p.whileOpen.Done():
+			return
 		case <-time.After(partyWait):
 		}
 	}
-	c.mu.Lock()
-	if c.open == p {
-		c.open = nil
-	}
-	c.working++
-	c.mu.Unlock()
-
-	p.err = c.lane.work(context.Background(), parties, func() error {
-		c.submit(p.payments, p.outcomes)
+	endIfOpen := func(err error) error {
+		c.mu.Lock()
+		open := c.open == p
+		if open {
+			c.open = nil
+		}
+		c.mu.Unlock()
+		if open {
+			c.end(p, err)
+		}
 		return nil
-	})
+	}
+	if err := c.lane.work(p.whileOpen, openParty, func() error { return endIfOpen(nil) }); err != nil {
+		_ = endIfOpen(err)
+	}
+}
 
-	c.mu.Lock()
-	c.working--
-	c.mu.Unlock()
+func (c *company) end(p *party, err error) {
+	p.close()
+	if p.err = err; err == nil {
+		c.submit(p.payments, p.outcomes)
+	}
 	close(p.done)
 }

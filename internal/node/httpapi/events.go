@@ -46,32 +46,26 @@ func (s *server) getEvents(c *call) error {
 	}
 	c.openStream()
 	if c.r.Method != http.MethodHead {
-		s.stream(c, follower, account != nil, opening)
+		s.stream(c, follower, opening)
 	}
 	return nil
 }
 
 // stream sends events until the client leaves or is too slow. It just ends on
 // any failure: the client resumes, and is then told if that can't be done.
-func (s *server) stream(c *call, follower *history.Follower, withPayments bool, opening []byte) {
-	var events []history.Event
-	var idle bool
-	next := func() (err error) {
-		events, idle, err = follower.Next()
-		return err
-	}
+func (s *server) stream(c *call, follower *history.Follower, opening []byte) {
 	var cutsTold uint64
 	beat := time.NewTicker(heartbeat)
 	for unsent := opening; c.flush(unsent) == nil && c.r.Context().Err() == nil; {
 		changed := s.summary().Changed
-		var err error
-		events, idle = nil, false
-		if withPayments {
-			err = s.feeds.work(c.r.Context(), c.client, next)
-		} else {
-			err = next()
-		}
-		unsent = appendEvents(nil, events)
+		idle := false
+		unsent = nil
+		// One call may replay thousands of events, so each chunk takes a turn.
+		err := s.feeds.work(c.r.Context(), c.client, func() error {
+			events, caughtUp, err := follower.Next()
+			unsent, idle = appendEvents(nil, events), caughtUp
+			return err
+		})
 		if now := s.summary(); now.CutOff && now.Cuts > cutsTold {
 			// The stream stays open, since resets still come from the anchor, and its IDs are good only here.
 			cutsTold, unsent = now.Cuts, append(unsent, api.CutOffComment+"\n\n"...)

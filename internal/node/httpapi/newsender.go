@@ -8,12 +8,17 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
+// parsedBytes is about what a post holds for each element, however short its text: a payment, its outcome, and both as JSON.
+const parsedBytes = 600
+
 // retryUnknownSenders takes a payment as soon as its sender's account appears: the payment that opened it may be in a
 // block that is still on its way here. A sender is called unknown only once the node has a block made after the call began.
 func (s *server) retryUnknownSenders(c *call, payments []chain.Payment, outcomes []api.Outcome) error {
-	if !slices.ContainsFunc(outcomes, isUnknownSender) {
-		return nil
+	memory, err := s.uploads.Take(c.client, len(payments)*parsedBytes)
+	if err != nil {
+		return err
 	}
+	defer memory.Release()
 	hold, err := s.waiters.Take(c.client, 1)
 	if err != nil {
 		return err

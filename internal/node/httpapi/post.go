@@ -18,7 +18,7 @@ const (
 	// maxBody holds a full array even if it is indented.
 	maxBody = 1 << 20
 	// trustedLength is how much room a body gets on its header's word, before any of it has come.
-	trustedLength = 16 << 10
+	trustedLength = 1 << 10
 )
 
 // A post is the payments in a body. One that could not be read has its outcome already.
@@ -29,7 +29,12 @@ type post struct {
 	single bool
 	// answer encodes the outcomes in the form that suits the body's.
 	answer func([]api.Outcome) ([]byte, error)
+	// encoded and refusal are what it last gave.
+	encoded []byte
+	refusal error
 }
+
+func (p *post) encode() { p.encoded, p.refusal = p.answer(p.outcomes) }
 
 func newPost(payments int, answer func([]api.Outcome) ([]byte, error)) *post {
 	return &post{payments: make([]chain.Payment, payments), outcomes: make([]api.Outcome, payments), answer: answer}
@@ -46,21 +51,6 @@ func readBody(from io.Reader, declared int64) ([]byte, error) {
 		return nil, api.Refuse(api.CodeBadRequest, "the body was cut short, or took over %s to arrive", readTimeout)
 	}
 	return body.Bytes(), err
-}
-
-// parsePost needs a worker only for a body that costs more to read than a request's headers can.
-func (c *call) parsePost(body []byte) (p *post, err error) {
-	const smallBody = 4 << 10
-	parse := func() (err error) {
-		p, err = parseBody(c.r.Header.Get("Content-Type"), body)
-		return err
-	}
-	if len(body) <= smallBody {
-		err = parse()
-	} else {
-		err = c.work(parse)
-	}
-	return p, err
 }
 
 // parseBody takes any body as JSON unless it says that it is binary, since tools label JSON in many ways.

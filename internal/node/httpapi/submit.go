@@ -36,14 +36,14 @@ func (s *server) postPayments(c *call) error {
 		c.lane = s.lookups
 		return s.sendReceipt(c, p.outcomes[0].ID, wish)
 	}
-	answer, err := p.answer(p.outcomes)
-	if err != nil {
-		return err
+	if p.refusal != nil {
+		return p.refusal
 	}
-	return c.send(jsonType, append(answer, '\n'))
+	return c.send(jsonType, append(p.encoded, '\n'))
 }
 
-// takePost reads a body, and works out the outcome of each payment in it.
+// takePost reads a body, and works out and encodes the outcome of each payment in it. Even a small body may hold a
+// thousand elements, so none is parsed without a worker.
 func (s *server) takePost(c *call, wish wish) (*post, error) {
 	upload := s.uploads.Meter(c.client, http.MaxBytesReader(c.w, c.r.Body, maxBody))
 	defer upload.Release()
@@ -51,22 +51,33 @@ func (s *server) takePost(c *call, wish wish) (*post, error) {
 	if err != nil {
 		return nil, err
 	}
-	p, err := c.parsePost(body)
-	if err != nil {
+	var p *post
+	var waitForParty func() error
+	err = c.work(func() (err error) {
+		p, err = parseBody(c.r.Header.Get("Content-Type"), body)
+		switch {
+		case err != nil:
+		case wish.status != "" && !p.single:
+			err = api.Refuse(api.CodeBadRequest, "only a post of one payment, as a JSON object, can wait for its receipt")
+		case len(p.payments) > 0 && len(p.payments) < smallPost && !slices.ContainsFunc(p.payments, s.hasUsedNonce):
+			waitForParty = s.company.join(p.payments, p.outcomes)
+		default:
+			s.submit(p.payments, p.outcomes)
+			p.encode()
+		}
+		return err
+	})
+	if waitForParty != nil {
+		err = waitForParty()
+		p.encode()
+	}
+	if err != nil || !slices.ContainsFunc(p.outcomes, isUnknownSender) {
+		return p, err
+	}
+	if err := s.retryUnknownSenders(c, p.payments, p.outcomes); err != nil {
 		return nil, err
 	}
-	if wish.status != "" && !p.single {
-		return nil, api.Refuse(api.CodeBadRequest, "only a post of one payment, as a JSON object, can wait for its receipt")
-	}
-	if n := len(p.payments); n > 0 && n < smallPost && !slices.ContainsFunc(p.payments, s.hasUsedNonce) {
-		err = s.company.submitWithOthers(p.payments, p.outcomes)
-	} else {
-		err = c.work(func() error { s.submit(p.payments, p.outcomes); return nil })
-	}
-	if err != nil {
-		return nil, err
-	}
-	return p, s.retryUnknownSenders(c, p.payments, p.outcomes)
+	return p, c.work(func() error { p.encode(); return nil })
 }
 
 // hasUsedNonce marks a payment that takes a search of history, and so must wait for its own source's turn.

@@ -97,7 +97,7 @@ func TestSmallPostsWaitForCompanyOnlyWhileTheyOverlap(t *testing.T) {
 		}}
 		post := func(i uint32, limit time.Duration) {
 			began, got := time.Now(), make([]api.Outcome, 2)
-			err := c.submitWithOthers([]chain.Payment{{Nonce: uint64(i)}, {Nonce: uint64(i + 1000)}}, got)
+			err := c.post(t.Context(), "wallet", []chain.Payment{{Nonce: uint64(i)}, {Nonce: uint64(i + 1000)}}, got)
 			if err != nil || got[0].Index != i || got[1].Index != i+1000 || time.Since(began) > limit {
 				t.Errorf("post %d got %v, %v after %s", i, got, err, time.Since(began))
 			}

@@ -1,0 +1,15 @@
+# A storm of 3 KB posts starved voting
+
+**Found by** a tester, a model, from one address with no account.
+
+**How it showed.** 5,000 connections posted arrays of 1,000 empty objects. The chain made 21 to 24 blocks in 30 s, and status took up to 4.9 s. A lead from the same tester had 15,000 such connections take a node from 0.5 to 1.6 GB.
+
+**Cause.** A body of up to 4 KiB was parsed without a worker, and every answer was encoded without one. Each of those posts is a thousand decodings and a thousand errors, all held until the answer had gone.
+
+**Fix.** A post is parsed, submitted and encoded in one turn at the workers, whatever its size. So it exists in parsed form only during that turn. One that goes on to wait for its sender's account is charged for that form. A body gets 1 KiB on its header's word, not 16, and a request with over 100 header fields is refused before it can wait.
+
+**Cost.** A single payment takes one more turn at the workers.
+
+**Left.** Go's server parses headers before any code of ours runs. A request whose headers never end can hold up to 20 KiB of them, and more once parsed, for the 5 s that it is allowed. Only the limit on connections bounds that.
+
+**Tests.** `TestNoBodyIsParsedWithoutAWorker`, `TestAPostThatWaitsForItsSenderIsChargedForWhatItHolds` and `TestARequestWithVeryManyHeadersIsNotHeld`.
