@@ -44,7 +44,7 @@ func (p *Pool) adopt(now chain.Time, lot ledger.Lot, d Delivery, checked bool) (
 			if !top.IsVoid() || !payment.IsVoid() {
 				p.noteMisled(top, d.From)
 			}
-		case !p.takesRival(top, payment) || !(top.isCancelledBy(payment) || payment.Nonce-account.Nonce < horizon(p.counts.Owned, p.ownerLimit())):
+		case !p.takesRival(top, payment) || (!top.isCancelledBy(payment) && payment.Nonce-account.Nonce >= horizon(p.counts.Owned, p.ownerLimit())):
 			continue
 		case !checked:
 			wanted[i] = true

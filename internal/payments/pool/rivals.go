@@ -36,7 +36,8 @@ func (h *holders) with(added *holders) *holders {
 	}
 	count := 0
 	for each := h; each != nil; each = each.rest {
-		if count++; each.key == added.key || count == mostHolders {
+		count++
+		if each.key == added.key || count == mostHolders {
 			return h
 		}
 	}
