@@ -11,6 +11,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/keys"
 )
 
@@ -52,7 +53,7 @@ func (w *world) must(err error) {
 }
 
 func (w *world) tryRegister(validator int, stake chain.Stake) error {
-	nonce := w.authority.Standing(w.Key(validator).Public()).NextNonce
+	nonce := must.Get(w.authority.Standing(w.Key(validator).Public())).NextNonce
 	_, err := w.authority.Register(w.now, w.Registration(validator, stake, nonce))
 	return err
 }

@@ -136,17 +136,23 @@ func TestLogTornAtEveryByte(t *testing.T) {
 	}
 }
 
-// An unfinished copy has lost entries that readers hold, so going on would sign a second history.
-func TestLogThatLostSyncedEntriesIsRefusedAndLeftAlone(t *testing.T) {
+// A tool that takes a file's size and reads it later makes such a copy. The roll call brings the rest back.
+func TestALogThatStopsShortIsAnOlderCopy(t *testing.T) {
 	w := storiedWorld(t)
-	data := w.saved()
+	data, kept := w.saved(), uint64(0)
 	for cut := headerBytes; cut < len(data); cut++ {
-		w.disk = diskWith(t, data[:cut])
-		_, err := authority.Open(w.Genesis, w.Anchor, verifier, w.disk, w.now)
-		wantError(t, err, logFile)
-		if !bytes.Equal(w.saved(), data[:cut]) {
-			t.Fatalf("cut at %d: the file was changed", cut)
+		a, err := authority.Load(w.Genesis, w.Anchor, verifier, diskWith(t, data[:cut]))
+		w.must(err)
+		if a.Log().Len() < kept || a.Log().Hash() != w.log.HashAt(a.Log().Len()) {
+			t.Fatalf("cut at %d: kept %d entries after %d, or not a prefix", cut, a.Log().Len(), kept)
 		}
+		kept = a.Log().Len()
+		if _, err := a.TakeBack(w.entries()[kept:]); err != nil || a.Log().Hash() != w.log.Hash() {
+			t.Fatalf("cut at %d: the rest gave %v", cut, err)
+		}
+	}
+	if kept != w.log.Len()-1 {
+		t.Errorf("a file that lacks one byte gave %d entries of %d", kept, w.log.Len())
 	}
 }
 

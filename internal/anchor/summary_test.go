@@ -97,7 +97,7 @@ func TestASummaryMustBeSignedAndExtendTheReadersLog(t *testing.T) {
 // oldHome returns a folder as version 1 left it after some hours: the log, and no other file.
 func oldHome(span time.Duration) (*anchortest.Life, []anchor.Entry, *disk.Memory) {
 	life, dir := anchortest.NewLife(anchortest.New(3, 3, time.Minute), start), disk.NewMemory()
-	store, entries := must.Get(reclog.OpenOriginal(dir, reclog.Name{Chain: life.ID, Log: "anchor"}, 256<<10, nil)), life.Run(span)
+	store, entries := must.Get(reclog.Open(dir, reclog.Name{Chain: life.ID, Log: "anchor"}, 256<<10, nil)), life.Run(span)
 	for i := range entries {
 		must.Get(store.Append(codec.Encode(&entries[i])))
 	}
@@ -119,7 +119,7 @@ func wantWhole(t *testing.T, life *anchortest.Life, dir disk.Dir, entries []anch
 		}
 	}
 	for i := range life.Left {
-		if got, want := a.Standing(life.Key(i).Public()), (anchor.Standing{NextNonce: min(uint64(i/3), 1) + 1}); got != want {
+		if got, want := must.Get(a.Standing(life.Key(i).Public())), (anchor.Standing{NextNonce: min(uint64(i/3), 1) + 1}); got != want {
 			t.Fatalf("validator %d has left with %+v, not %+v", i, got, want)
 		}
 	}
@@ -194,7 +194,7 @@ func TestAnAnchorWithNoDiskGoesOnFromASummary(t *testing.T) {
 		}
 		for i := range life.Left + 3 {
 			key := life.Key(i).Public()
-			if got, want := a.Standing(key), was.Standing(key); got != want && (got.Stake+want.Stake > 0 || got.NextNonce < want.NextNonce) {
+			if got, want := must.Get(a.Standing(key)), must.Get(was.Standing(key)); got != want && (got.Stake+want.Stake > 0 || got.NextNonce < want.NextNonce) {
 				t.Errorf("validator %d has %+v, where it had %+v", i, got, want)
 			}
 		}
@@ -208,7 +208,7 @@ func TestAnAnchorWithNoDiskGoesOnFromASummary(t *testing.T) {
 		}
 		// A key that left in the gap, and one that is new, can still join.
 		for _, i := range []int{3, 1000} {
-			must.Get(a.Register(life.Now, life.Registration(i, 100, a.Standing(life.Key(i).Public()).NextNonce)))
+			must.Get(a.Register(life.Now, life.Registration(i, 100, must.Get(a.Standing(life.Key(i).Public())).NextNonce)))
 		}
 	}
 }

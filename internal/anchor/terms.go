@@ -55,10 +55,21 @@ func (l *Log) Terms(cursor uint64) *Terms {
 }
 
 // ListValidators fills in Validators from Set.
-func (t *Terms) ListValidators() {
-	for _, v := range t.Set.Members() {
-		t.Validators = append(t.Validators, Member{v.Key, v.Stake})
+func (t *Terms) ListValidators() { t.Validators = membersOf(t.Set) }
+
+func membersOf(set *chain.Set) (members []Member) {
+	for _, v := range set.Members() {
+		members = append(members, Member{v.Key, v.Stake})
 	}
+	return members
+}
+
+func setOfMembers(members []Member) *chain.Set {
+	validators := make([]chain.Validator, len(members))
+	for i, m := range members {
+		validators[i] = chain.Validator{Key: m.Key, Stake: m.Stake}
+	}
+	return chain.NewSet(validators, chain.MaxSetSize)
 }
 
 // Digest is what the anchor signs.
@@ -89,11 +100,7 @@ func (t *Terms) Check(chainID chain.Hash, anchor chain.Key, v chain.Verifier, q 
 	}
 	set := q.Set
 	if set == nil || set.Hash() != t.SetHash {
-		validators := make([]chain.Validator, len(t.Validators))
-		for i, m := range t.Validators {
-			validators[i] = chain.Validator{Key: m.Key, Stake: m.Stake}
-		}
-		set = chain.NewSet(validators, chain.MaxSetSize)
+		set = setOfMembers(t.Validators)
 	}
 	if set.Hash() != t.SetHash {
 		return errors.New("the validators are not the set that the anchor signed for")

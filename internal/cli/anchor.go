@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/server"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/intake"
@@ -41,6 +42,7 @@ func (c *anchorCommand) Run(ctx context.Context) error {
 	}
 	return h.BlameGenesis(server.Serve(ctx, listener, server.Config{
 		Genesis: h.Genesis, Key: h.Key, Token: h.Token,
-		Proxies: proxies, Dir: data, Alone: c.Alone, Log: h.Config.Log.Logger(os.Stderr), Loaded: h.RememberGenesis,
+		Proxies: proxies, Dir: data, Alone: c.Alone, AloneAfter: authority.RollCallTime,
+		Log: h.Config.Log.Logger(os.Stderr), Loaded: h.RememberGenesis,
 	}))
 }

@@ -39,13 +39,13 @@ type removeCommand struct {
 func (c *removeCommand) Run(ctx context.Context) error {
 	client := remote.NewClient(c.Anchor, chain.Key{})
 	defer client.Close()
-	standing, err := client.Standing(ctx, c.Key)
+	standing, err := client.Key(ctx, c.Key)
 	if err != nil {
 		return err
 	}
 	// A key that has left is no typing error, and a hostile one must not escape by leaving.
-	if standing.Stake == 0 && standing.NextNonce == 0 && !c.Unstaked {
-		return fmt.Errorf("key %s has never had stake; check it, or pass --unstaked to revoke its token", c.Key)
+	if !standing.Known && !c.Unstaked {
+		return fmt.Errorf("key %s has never had stake, as far as the anchor's log shows; check it, or pass --unstaked to revoke its token", c.Key)
 	}
 	posted, err := client.Remove(ctx, c.Token, c.Key)
 	if err != nil {
@@ -53,5 +53,5 @@ func (c *removeCommand) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Registration %d takes a stake of %d from %s, which can never register again.\n%s\nIf blocks have stopped, a reset then applies it.\n",
 		posted.Seq, standing.Stake, c.Key, describeDeadline(posted))
-	return nil
+	return confirmCopies(ctx, client, posted.Seq, func(r chain.Registration) bool { return r.Key == c.Key && r.Imposed() })
 }

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
+	"slices"
+	"sync"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -22,6 +25,8 @@ const (
 	lastRetry  = time.Second
 	// headPatience is how long the first request for a head may take.
 	headPatience = 10 * time.Second
+	// savePatience is how long a slow disk may hold up the next poll.
+	savePatience = 200 * time.Millisecond
 	// challengeEvery is the time between checks that the anchor still has its history.
 	challengeEvery = 10 * time.Second
 )
@@ -37,44 +42,79 @@ type reader struct {
 	loaded   <-chan struct{}
 	log      *slog.Logger
 	doubting bool
+	body     bodySize
+	// ahead is a summary past the node's log, kept so that it is fetched only once.
+	ahead      *anchor.Summary
+	newSummary chan uint64
 }
 
 // follow hands over new entries until ctx ends.
 func (r *reader) follow(ctx context.Context) {
+	r.body, r.newSummary = bodySize{bytes: firstBody}, make(chan uint64, 1)
+	var summaries sync.WaitGroup
+	defer summaries.Wait()
+	summaries.Go(func() { r.keepSummaries(ctx) })
 	var roll chain.Hash
 	for ctx.Err() == nil {
-		r.persist(ctx, "read the anchor's log", func() (refusal error) {
-			var length, summarized uint64
-			var hash chain.Hash
-			if err := r.loop.call(ctx, func(rep *replica.Replica) {
-				length, hash, summarized = rep.Anchor().Len(), rep.Anchor().Hash(), rep.Summarized()
-			}); err != nil {
-				return err
-			}
-			r.doubtClock()
-			held := remote.Answer(r.chainID, r.key, length, hash, roll)
-			page, err := r.anchor.Follow(ctx, held, summarized)
-			if refusal, ok := errors.AsType[*api.Error](err); ok && length > 0 && (refusal.Code == api.CodeAheadOfLog || refusal.Code == api.CodeOtherHistory) {
-				return r.handBack(ctx, held, err)
-			}
-			if err != nil {
-				return err
-			}
-			if page.Roll != nil {
-				roll = *page.Roll
-			}
-			r.loop.contact.HeardAnchor()
-			if len(page.Entries) == 0 && page.Summary == nil {
-				return nil
-			}
-			err = r.loop.call(ctx, func(rep *replica.Replica) {
-				if page.Summary != nil {
-					refusal = rep.AnchorSummary(page.Summary, page.Bridge)
-				}
-				refusal = errors.Join(refusal, rep.AnchorEntries(page.Entries))
-			})
-			return errors.Join(err, refusal)
-		})
+		r.persist(ctx, "read the anchor's log", func() error { return r.read(ctx, &roll) })
+	}
+}
+
+func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
+	var length, saved, summarized uint64
+	var hash chain.Hash
+	if err := r.loop.call(ctx, func(rep *replica.Replica) {
+		length, saved, hash, summarized = rep.Anchor().Len(), rep.AnchorSaved(), rep.Anchor().Hash(), rep.Summarized()
+	}); err != nil {
+		return err
+	}
+	r.doubtClock()
+	held, unwanted := remote.Answer(r.chainID, r.key, length, saved, hash, *roll), uint64(math.MaxUint64)
+	if length == 0 {
+		unwanted = summarized
+	}
+	page, err := r.anchor.Follow(ctx, held, unwanted)
+	if refusal, ok := errors.AsType[*api.Error](err); ok && length > 0 && (refusal.Code == api.CodeAheadOfLog || refusal.Code == api.CodeOtherHistory) {
+		return r.handBack(ctx, held, err)
+	}
+	if err != nil {
+		return err
+	}
+	if page.Roll != nil {
+		*roll = *page.Roll
+	}
+	r.body = bodySize{bytes: firstBody}
+	r.loop.contact.HeardAnchor()
+	if page, err = r.withSummary(ctx, page, held, summarized); err != nil || (len(page.Entries) == 0 && page.Summary == nil) {
+		return err
+	}
+	return r.deliver(ctx, page)
+}
+
+func (r *reader) deliver(ctx context.Context, page remote.Page) (refusal error) {
+	if err := r.loop.call(ctx, func(rep *replica.Replica) {
+		if page.Summary != nil && page.Gap {
+			refusal = rep.AnchorGap(page.Summary, page.Bridge)
+		} else if page.Summary != nil {
+			refusal = rep.AnchorSummary(page.Summary, page.Bridge)
+		}
+		refusal = errors.Join(refusal, rep.AnchorEntries(page.Entries))
+	}); err != nil {
+		return err
+	}
+	if refusal == nil && slices.ContainsFunc(page.Entries, func(e anchor.Entry) bool { return e.Registration != nil }) {
+		r.awaitSaved(ctx, page.Entries[len(page.Entries)-1].Index+1)
+	}
+	return refusal
+}
+
+// awaitSaved lets the next poll say that a registration is on this disk, since its sender waits to hear that.
+func (r *reader) awaitSaved(ctx context.Context, length uint64) {
+	ctx, cancel := context.WithTimeout(ctx, savePatience)
+	defer cancel()
+	saved := make(chan uint64, 1)
+	for r.loop.call(ctx, func(rep *replica.Replica) { saved <- rep.AnchorSaved() }) == nil && <-saved < length {
+		_ = wait.For(ctx, savePatience/20)
 	}
 }
 
@@ -94,29 +134,6 @@ func (r *reader) status(ctx context.Context) (remote.Status, error) {
 		err = fmt.Errorf("anchor.url names the anchor of chain %s, and this node is on %s%s", status.ChainID, r.chainID, genesis.Respelled(r.genesis, status.ChainID))
 	}
 	return status, err
-}
-
-// handBack gives an anchor that has lost entries the next page of them. To one
-// that has signed others it shows the proof of that, so that it can stop.
-func (r *reader) handBack(ctx context.Context, held remote.Holding, refusal error) error {
-	status, err := r.status(ctx)
-	if err != nil {
-		return err
-	}
-	var page remote.Page
-	if err := r.loop.call(ctx, func(rep *replica.Replica) {
-		page.Entries = rep.Anchor().Entries(min(status.Entries, held.Len-1), remote.MaxPage)
-		if status.Entries < rep.Anchor().First() {
-			page.Summary = rep.AnchorBase()
-		}
-	}); err != nil {
-		return err
-	}
-	back, err := r.anchor.HandBack(ctx, held, page)
-	if err == nil && back.Entries <= status.Entries {
-		return refusal
-	}
-	return err
 }
 
 // challenge gets the fresh head without which the replica signs nothing. It then

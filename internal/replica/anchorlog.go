@@ -33,9 +33,11 @@ func (r *Replica) skipToAnchor() {
 	if !r.chainIsOpen() {
 		return
 	}
-	if r.anchor.Fork() > r.fork {
-		r.enterFork()
+	if r.anchor.Fork() == r.fork {
+		r.followAnchor()
+		return
 	}
+	r.enterFork()
 	r.jumpTo(r.anchor.Checkpoint())
 }
 
@@ -52,6 +54,16 @@ func (r *Replica) AnchorSummary(s *anchor.Summary, bridge *anchor.Bridge) error 
 	r.freshness.Refused(err)
 	return err
 }
+
+// AnchorGap is AnchorSummary when the anchor has lost the entries that lead there.
+func (r *Replica) AnchorGap(s *anchor.Summary, bridge *anchor.Bridge) error {
+	err := r.feed.Gap(s, bridge)
+	r.freshness.Refused(err)
+	return err
+}
+
+// AnchorSaved counts the entries of the anchor's log that are on this node's disk.
+func (r *Replica) AnchorSaved() uint64 { return r.anchorLog.Saved() }
 
 // Summarized returns the length that a summary must pass to be of use to this node.
 func (r *Replica) Summarized() uint64 { return r.feed.Summarized() }

@@ -89,7 +89,7 @@ func (a *Authority) SkipTo(s *anchor.Summary) error {
 	if a.failure != nil || s.Len() <= a.log.Len() {
 		return a.failure
 	}
-	if err := a.log.CheckSummary(a.verifier, s); err != nil {
+	if err := cmp.Or(a.log.CheckSummary(a.verifier, s), a.CheckSkip(s)); err != nil {
 		return err
 	}
 	if err := a.skipGap(s); err != nil {
@@ -99,6 +99,15 @@ func (a *Authority) SkipTo(s *anchor.Summary) error {
 		return a.fail(err)
 	}
 	return a.saveStart()
+}
+
+// CheckSkip checks that a summary past the log can follow it. No hash spans a gap, but a
+// second history is signed after the first has ended, and so after all of the first's summaries.
+func (a *Authority) CheckSkip(s *anchor.Summary) error {
+	if a.log.Len() > 0 && a.log.Entries(a.log.Len()-1, 1)[0].Time > s.Last.Time {
+		return fmt.Errorf("%w (its entry %d is newer than a summary's entry %d)", anchor.ErrDiverged, a.log.Len()-1, s.Last.Index)
+	}
+	return nil
 }
 
 // Close releases the log's files.
@@ -115,16 +124,21 @@ func (a *Authority) Shelf() *Shelf { return a.shelf }
 // Summary returns the newest summary, or nil.
 func (a *Authority) Summary() *anchor.Summary { return a.summary }
 
-// Standing returns a key's stake and next nonce after all posted registrations. It holds only if Err is nil afterwards.
-func (a *Authority) Standing(key chain.Key) anchor.Standing {
-	standing, err := a.admissions.standing(key)
-	if err != nil {
-		_ = a.fail(err)
-	}
-	return standing
+// Standing returns a key's stake and next nonce after all posted registrations. A damaged table fails only this call.
+func (a *Authority) Standing(key chain.Key) (anchor.Standing, error) {
+	return a.admissions.standing(key)
 }
 
-// Err returns the ErrStorage that has stopped the anchor, or nil.
+// Knows reports that a key has had stake or was removed, as far as the entries that are not lost show.
+func (a *Authority) Knows(key chain.Key) (bool, error) {
+	if _, held := a.admissions.keys[key]; held || a.log.Removed(key) {
+		return true, nil
+	}
+	nextNonce, err := a.admissions.departed.nextNonce(key)
+	return nextNonce > 0, err
+}
+
+// Err returns the ErrStorage or ErrSecondHistory that has stopped the anchor, or nil.
 func (a *Authority) Err() error { return a.failure }
 
 // Head answers a challenge with the log's present length.
@@ -185,11 +199,8 @@ func (a *Authority) RegisterAll(now chain.Time, registrations []chain.Registrati
 	for i, r := range registrations {
 		var was anchor.Standing
 		if rulings[i].Err == nil {
-			was = a.Standing(r.Key)
-			rulings[i].Err = cmp.Or(a.CheckEligible(r.Key), a.admissions.check(&r, was))
-		}
-		if a.failure != nil {
-			return nil, a.failure
+			was, rulings[i].Err = a.Standing(r.Key)
+			rulings[i].Err = cmp.Or(rulings[i].Err, a.CheckEligible(r.Key), a.admissions.check(&r, was))
 		}
 		if rulings[i].Err == nil {
 			rulings[i].Seq = a.log.Registrations() + uint64(len(entries))

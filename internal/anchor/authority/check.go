@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"errors"
 	"fmt"
 
 	"harbor.example/kestrel/chain"
@@ -9,7 +10,7 @@ import (
 )
 
 // Check reads every finished file of the log, which a start does not, and returns an error that names the first to be
-// missing or damaged. It calls pause after each file, and ends with pause's error.
+// missing, short or damaged. It calls pause after each file, and ends with pause's error.
 func (s *Shelf) Check(pause func() error) error {
 	numbers, err := reclog.Numbers(s.dir, logName)
 	if err != nil {
@@ -21,7 +22,7 @@ func (s *Shelf) Check(pause func() error) error {
 		}
 	}
 	// Files of version 1 have no label, so only the links between entries show that they belong.
-	hash := chain.Hash(s.name.Chain)
+	hash, next := chain.Hash(s.name.Chain), uint64(0)
 	follow := func(_ reclog.Ref, record []byte) error {
 		e, gap, err := anchor.DecodeRecord(record)
 		if err != nil {
@@ -30,16 +31,39 @@ func (s *Shelf) Check(pause func() error) error {
 		if gap == nil && e.Prev != hash {
 			return fmt.Errorf("entry %d is %w or of another chain: it does not follow the one before", e.Index, reclog.ErrDamaged)
 		}
-		hash = e.Hash(s.name.Chain)
+		hash, next = e.Hash(s.name.Chain), e.Index+1
 		return nil
 	}
-	for number := 1; number < len(numbers); number++ {
-		if err := reclog.CheckShelved(s.dir, s.name, uint32(number), follow); err != nil {
+	for number := uint32(1); int(number) < len(numbers); number++ {
+		if err := reclog.CheckShelved(s.dir, s.name, number, follow); err != nil {
 			return err
+		}
+		// A copy that was made while the file was being written looks finished. Only its successor shows that it is not.
+		if first := s.firstOf(number + 1); first > next {
+			return fmt.Errorf("%s is %w: it lacks entries %d to %d, as a copy from before it was finished would",
+				reclog.FileName(logName, number), reclog.ErrDamaged, next, first-1)
 		}
 		if err := pause(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// firstOf returns the index of the entry that starts a file, or 0 if a gap does, or nothing that can be read.
+func (s *Shelf) firstOf(segment uint32) (index uint64) {
+	_ = reclog.Scan(s.dir, s.name, reclog.Start(segment), func(record []byte) (bool, error) {
+		if e, gap, err := anchor.DecodeRecord(record); err == nil && gap == nil {
+			index = e.Index
+		}
+		return false, nil
+	})
+	return index
+}
+
+// TableCheck returns a check of the tables as they are now. It may run beside the writer.
+func (a *Authority) TableCheck() func() error {
+	index, left := a.shelf.index, a.admissions.departed.table
+	indexRows, leftRows := a.shelf.rows, uint64(a.admissions.departed.Rows)
+	return func() error { return errors.Join(index.check(indexRows), left.check(leftRows)) }
 }

@@ -20,7 +20,7 @@ func (a *Authority) Remove(now chain.Time, key chain.Key) (seq uint64, err error
 	if err := a.CheckEligible(key); err != nil {
 		return 0, err
 	}
-	if a.Standing(key).Stake > 0 && a.admissions.staked == 1 {
+	if a.admissions.keys[key].Stake > 0 && a.admissions.staked == 1 {
 		return 0, errors.New("the last validator can't be removed; let another join first")
 	}
 	seq = a.log.Registrations()
@@ -37,10 +37,11 @@ func (a *Authority) CheckEligible(key chain.Key) error {
 
 // impose posts a registration with no stake, on the anchor's word alone.
 func (a *Authority) impose(now chain.Time, key chain.Key) error {
-	r := &chain.Registration{Key: key, Nonce: a.Standing(key).NextNonce}
-	if a.failure != nil {
-		return a.failure
+	was, err := a.Standing(key)
+	if err != nil {
+		return err
 	}
+	r := &chain.Registration{Key: key, Nonce: was.NextNonce}
 	a.admissions.admit(r)
 	return a.publish(now, anchor.Entry{Registration: r})
 }

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// rollCallTime covers several of a node's retries, so every node that can reach the anchor has.
-	rollCallTime = 3 * time.Second
-	// minorityTime is how long a quorum is waited for. A reset must be possible without one.
-	minorityTime = 15 * time.Second
+	// RollCallTime covers several of a node's retries, so every node that can reach the anchor has.
+	RollCallTime = 3 * time.Second
+	// MinorityTime is how long a quorum is waited for. A reset must be possible without one.
+	MinorityTime = 15 * time.Second
 )
 
 // A RollCall decides when an anchor that has just started may sign. Its own disk
@@ -21,6 +21,9 @@ type RollCall struct {
 	log *anchor.Log
 	// agree holds the readers whose logs are part of this one, and differ those that showed another.
 	agree, differ map[chain.Key]bool
+	// newest is the highest proof that anyone has shown, and signers is its block's set.
+	newest  *anchor.Entry
+	signers *chain.Set
 }
 
 // NewRollCall begins one for a log that was just loaded. A new chain needs one
@@ -29,41 +32,84 @@ func NewRollCall(log *anchor.Log) *RollCall {
 	return &RollCall{log: log, agree: map[chain.Key]bool{}, differ: map[chain.Key]bool{}}
 }
 
+// Show notes a checked proof. It is the anchor's own word, so it counts whoever shows it.
+func (c *RollCall) Show(proof *anchor.Entry, signers *chain.Set) {
+	if c.newest == nil || proof.Proof.Height > c.newest.Proof.Height {
+		c.newest, c.signers = proof, signers
+	}
+}
+
+// Lacks reports that the anchor has anchored a block past this log's checkpoint.
+func (c *RollCall) Lacks() bool {
+	return c.newest != nil && c.newest.Proof.Height > c.log.Checkpoint().Height
+}
+
+// Leads reports that nobody has shown a higher proof.
+func (c *RollCall) Leads(proof *anchor.Entry) bool {
+	return proof.Proof.Height >= c.newest.Proof.Height
+}
+
+// Precludes reports that some entry can't be of the history that has anchored the most: it
+// stands before that history's newest proof, and yet was signed after it.
+func (c *RollCall) Precludes(entries []anchor.Entry) bool {
+	return c.Lacks() && slices.ContainsFunc(entries, func(e anchor.Entry) bool { return e.Index < c.newest.Index && e.Time > c.newest.Time })
+}
+
 // Agrees notes a validator that holds nothing that the anchor lacks.
 func (c *RollCall) Agrees(validator chain.Key) { c.agree[validator] = true }
+
+// HasAgreed reports whether Agrees has noted a key.
+func (c *RollCall) HasAgreed(key chain.Key) bool { return c.agree[key] }
 
 // Differs notes a validator that holds another history, and reports whether over
 // a third of the stake does. No block could be anchored on this one then.
 func (c *RollCall) Differs(validator chain.Key) bool {
 	c.differ[validator] = true
-	return c.anySet(c.differ, overAThird)
+	return c.OverAThird(c.HasDiffered)
 }
 
-// Complete reports whether the anchor may sign, given how long it has listened
-// since it started or last got an entry back.
+// HasDiffered reports whether Differs has noted a key.
+func (c *RollCall) HasDiffered(key chain.Key) bool { return c.differ[key] }
+
+// Complete reports whether the anchor may sign, given how long it has listened since it started or last got an
+// entry back. Only a quorum outweighs a higher proof, which may be of a second history that was given up.
 func (c *RollCall) Complete(listened time.Duration) bool {
 	set := c.log.SetAt(c.log.Checkpoint().Cursor)
 	switch {
-	case stakeOf(set, c.agree) == set.Total():
+	case set.StakeOf(c.HasAgreed) == set.Total() && !c.Lacks():
 		return true
-	case listened < rollCallTime:
+	case listened < RollCallTime:
 		return false
-	case c.anySet(c.agree, (*chain.Set).IsQuorum):
+	case c.Quorum(c.HasAgreed):
 		return true
 	}
-	return listened >= minorityTime && c.anySet(c.agree, overAThird)
+	return listened >= MinorityTime && c.OverAThird(c.HasAgreed) && !c.Lacks()
 }
 
-// anySet looks at each set that can be signing now, or after a reset.
-func (c *RollCall) anySet(readers map[chain.Key]bool, enough func(*chain.Set, chain.Stake) bool) bool {
-	return slices.ContainsFunc([]uint64{c.log.Checkpoint().Cursor, c.log.Overdue(), c.log.Registrations()}, func(cursor uint64) bool {
-		set := c.log.SetAt(cursor)
-		return enough(set, stakeOf(set, readers))
-	})
+// IsValidator reports that a key's answer counts.
+func (c *RollCall) IsValidator(key chain.Key) bool {
+	return slices.ContainsFunc(c.sets(), func(set *chain.Set) bool { return set.Has(key) })
+}
+
+// Quorum reports that some keys have over two-thirds of a set.
+func (c *RollCall) Quorum(has func(chain.Key) bool) bool {
+	return slices.ContainsFunc(c.sets(), func(set *chain.Set) bool { return set.IsQuorum(set.StakeOf(has)) })
+}
+
+// OverAThird reports that some keys have over a third of a set.
+func (c *RollCall) OverAThird(has func(chain.Key) bool) bool {
+	return slices.ContainsFunc(c.sets(), func(set *chain.Set) bool { return set.StakeOf(has) > set.Total()/3 })
+}
+
+// sets returns each that can be signing now, or after a reset. An old copy of the log may know none of the present validators.
+func (c *RollCall) sets() []*chain.Set {
+	sets := []*chain.Set{c.log.SetAt(c.log.Checkpoint().Cursor), c.log.SetAt(c.log.Overdue()), c.log.SetAt(c.log.Registrations())}
+	if c.Lacks() {
+		sets = append(sets, c.signers)
+	}
+	return sets
 }
 
 func stakeOf(set *chain.Set, readers map[chain.Key]bool) chain.Stake {
 	return set.StakeOf(func(key chain.Key) bool { return readers[key] })
 }
-
-func overAThird(set *chain.Set, stake chain.Stake) bool { return stake > set.Total()/3 }

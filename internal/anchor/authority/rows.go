@@ -25,8 +25,17 @@ func (t table[Row]) write(at uint64, row Row) error {
 func (t table[Row]) read(at uint64) (row Row, err error) {
 	data, err := t.file.Read(nil, at, 1)
 	if err != nil {
-		return row, fmt.Errorf("%w; delete it, and the anchor works it out again when it starts", err)
+		return row, fmt.Errorf("%w; restart the anchor, and it works that file out again", err)
 	}
 	must.Get(binary.Decode(data, binary.BigEndian, &row))
 	return row, nil
+}
+
+func (t table[Row]) check(rows uint64) error {
+	for at := range rows {
+		if _, err := t.read(at); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -22,7 +22,7 @@ const (
 )
 
 // ErrLost means that the anchor was restored from a summary, and that the entry lies in the gap before that.
-var ErrLost = errors.New("the anchor lost that part of its log with its disk")
+var ErrLost = errors.New("the anchor lost that part of its log")
 
 // A Shelf is the whole log on disk. Its exported methods may run beside the writer, and
 // take the log's length as the caller has seen it, since later records may be unfinished.

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -42,20 +43,35 @@ func Load(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir) (*
 	if err != nil {
 		return nil, err
 	}
+	if slices.Contains(names, condemnedName) {
+		return nil, ErrSecondHistory
+	}
 	if slices.Contains(names, startName) {
 		// A copy that was made of a running anchor may have a start that is newer than its other files.
-		if a, err := load(g, key, v, dir, true); err == nil {
+		a, failure := load(g, key, v, dir, true)
+		if failure == nil && a.TableCheck()() == nil {
 			return a, nil
 		}
 		// The start may be all that leads past a lost file.
-		if err := newShelf(dir, g.ChainID()).Check(func() error { return nil }); err != nil {
+		switch err := newShelf(dir, g.ChainID()).Check(func() error { return nil }); {
+		case err != nil && failure == nil:
+			return a, nil
+		case err != nil:
 			return nil, fmt.Errorf("open the anchor's log: %w", err)
+		case failure == nil:
+			if err := a.Close(); err != nil {
+				return nil, err
+			}
 		}
 		if err := dir.Remove(startName); err != nil {
 			return nil, err
 		}
 	}
-	return load(g, key, v, dir, false)
+	a, err := load(g, key, v, dir, false)
+	if err != nil { // it may blame the file after a short one
+		err = cmp.Or(newShelf(dir, g.ChainID()).Check(func() error { return nil }), err)
+	}
+	return a, err
 }
 
 func load(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir, skipping bool) (a *Authority, err error) {
@@ -108,13 +124,7 @@ func (a *Authority) readStart() (from reclog.Ref, err error) {
 		return from, err
 	}
 	a.admissions.floor = head.NonceFloor
-	left := a.admissions.departed
-	left.departedEnds = head.Departed
-	if left.Rows > 0 {
-		if _, err := left.read(uint64(left.Rows - 1)); err != nil {
-			return from, err
-		}
-	}
+	a.admissions.departed.departedEnds = head.Departed
 	at, err := a.shelf.index.read(summary.Last.Index / indexEvery)
 	a.shelf.rows = summary.Last.Index/indexEvery + 1
 	return at.Ref, errors.Join(err, a.startFrom(summary))

@@ -160,9 +160,15 @@ func (c *Client) NextNonce(ctx context.Context, key chain.Key) (uint64, error) {
 }
 
 // Standing returns where a key's registrations have left it.
-func (c *Client) Standing(ctx context.Context, key chain.Key) (standing anchor.Standing, err error) {
-	err = c.do(ctx, call{path: "/v1/keys/" + key.String()}, &standing)
-	return standing, err
+func (c *Client) Standing(ctx context.Context, key chain.Key) (anchor.Standing, error) {
+	record, err := c.Key(ctx, key)
+	return record.Standing, err
+}
+
+// Key returns all that the anchor knows of a key.
+func (c *Client) Key(ctx context.Context, key chain.Key) (record KeyRecord, err error) {
+	err = c.do(ctx, call{path: "/v1/keys/" + key.String()}, &record)
+	return record, err
 }
 
 // Status returns the anchor's unsigned account of its log.
@@ -176,24 +182,29 @@ func (c *Client) SetFaults(ctx context.Context, token string, faults Faults) err
 	return c.do(ctx, call{method: http.MethodPut, path: "/v1/faults", token: token, body: faults}, new(Faults))
 }
 
-// A call is a GET in JSON within TransferTimeout, unless it says otherwise.
+// A call is a GET in JSON, unless it says otherwise.
 type call struct {
 	method, path, token string
 	body                any
-	cbor                bool
-	timeout             time.Duration
-	voucher             func(body []byte) string
+	// encoded is a body that is sent as it is.
+	encoded []byte
+	cbor    bool
+	// timeout limits the wait for the answer, and then each silence within it. It is TransferTimeout by default.
+	timeout time.Duration
+	voucher func(body []byte) string
 }
 
 func (c *Client) do(ctx context.Context, call call, into any) error {
 	if call.timeout == 0 {
 		call.timeout = TransferTimeout
 	}
-	ctx, cancel := context.WithTimeout(ctx, call.timeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(call.timeout, func() { cancel(context.DeadlineExceeded) })
+	defer silence.Stop()
 	request, err := call.request(ctx, c.url)
 	if err == nil {
-		err = c.exchange(request, into)
+		err = c.exchange(request, func() { silence.Reset(call.timeout) }, into)
 	}
 	if err != nil {
 		return fmt.Errorf("anchor %s: %w", api.Redact(c.url), api.WithoutURL(err))
@@ -202,7 +213,7 @@ func (c *Client) do(ctx context.Context, call call, into any) error {
 }
 
 func (c *call) request(ctx context.Context, url string) (request *http.Request, err error) {
-	var body []byte
+	body := c.encoded
 	mediaType := JSONType
 	if c.cbor {
 		mediaType = CBORType
@@ -222,13 +233,23 @@ func (c *call) request(ctx context.Context, url string) (request *http.Request, 
 	if c.voucher != nil {
 		request.Header.Set(ProverHeader, c.voucher(body))
 	}
-	if c.token != "" {
-		request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(c.token))
+	if token := strings.TrimSpace(c.token); token != "" && request.URL.User != nil {
+		request.Header.Set(TokenHeader, token)
+	} else if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
 	}
 	return request, nil
 }
 
-func (c *Client) exchange(request *http.Request, into any) error {
+// heard is called for each piece of a body.
+type heard func()
+
+func (h heard) Write(piece []byte) (int, error) {
+	h()
+	return len(piece), nil
+}
+
+func (c *Client) exchange(request *http.Request, progress heard, into any) error {
 	response, err := c.http.Do(request)
 	if err != nil {
 		return err
@@ -237,7 +258,7 @@ func (c *Client) exchange(request *http.Request, into any) error {
 	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil && c.Dated != nil {
 		c.Dated(date)
 	}
-	body, err := io.ReadAll(io.LimitReader(response.Body, MaxPageBytes))
+	body, err := io.ReadAll(io.TeeReader(io.LimitReader(response.Body, MaxPageBytes), progress))
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 	"net/http"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/codec"
 )
 
 // A Holding is a node's signed word that its copy of the log has Len entries, the last with this Hash.
@@ -13,6 +15,8 @@ type Holding struct {
 	Reader chain.Key
 	Len    uint64
 	Hash   chain.Hash
+	// Saved counts those that are on its disk.
+	Saved uint64
 	// Roll names the roll call that it answers, so that it can't be replayed at a later one.
 	Roll      chain.Hash
 	Signature chain.Signature
@@ -20,38 +24,58 @@ type Holding struct {
 
 // Hold signs for a copy of the log, in answer to no roll call.
 func Hold(chainID chain.Hash, reader chain.Signer, length uint64, hash chain.Hash) Holding {
-	return Answer(chainID, reader, length, hash, chain.Hash{})
+	return Answer(chainID, reader, length, 0, hash, chain.Hash{})
 }
 
 // Answer signs for a copy of the log as it was after the reader heard of a roll call.
-func Answer(chainID chain.Hash, reader chain.Signer, length uint64, hash, roll chain.Hash) Holding {
-	h := Holding{Reader: reader.Public(), Len: length, Hash: hash, Roll: roll}
+func Answer(chainID chain.Hash, reader chain.Signer, length, saved uint64, hash, roll chain.Hash) Holding {
+	h := Holding{Reader: reader.Public(), Len: length, Hash: hash, Saved: saved, Roll: roll}
 	h.Signature = reader.Sign(h.Claim(chainID).Digest)
 	return h
 }
 
 // Claim returns what the reader signed.
 func (h *Holding) Claim(chainID chain.Hash) chain.Claim {
-	return chain.Claim{Key: h.Reader, Signature: h.Signature, Digest: chain.Digest("kestrel/reader/v1", []chain.Hash{chainID, h.Hash, h.Roll}, h.Len)}
+	return chain.Claim{Key: h.Reader, Signature: h.Signature, Digest: chain.Digest("kestrel/reader/v2", []chain.Hash{chainID, h.Hash, h.Roll}, h.Len, h.Saved)}
 }
 
-func (h *Holding) path() string {
-	return fmt.Sprintf("/v1/log?from=%d&after=%s&reader=%s&roll=%s&signature=%x", h.Len, h.Hash, h.Reader, h.Roll, h.Signature)
+// Path is where its reader reads the log, and hands it back.
+func (h *Holding) Path() string {
+	return fmt.Sprintf("/v1/log?from=%d&after=%s&saved=%d&reader=%s&roll=%s&signature=%x", h.Len, h.Hash, h.Saved, h.Reader, h.Roll, h.Signature)
 }
 
 // Follow is Entries for a node, whose newest summary stands for so many entries. It also answers the roll call of an anchor that has just started.
 func (c *Client) Follow(ctx context.Context, h Holding, summarized uint64) (Page, error) {
-	return c.page(ctx, fmt.Sprintf("%s&wait=%s&summary=%d", h.path(), pollWait, summarized))
+	return c.page(ctx, fmt.Sprintf("%s&wait=%s&summary=%d", h.Path(), pollWait, summarized))
 }
 
-// HandBack gives the anchor a page of its own log, after it has refused a Holding.
-func (c *Client) HandBack(ctx context.Context, h Holding, page Page) (back HandedBack, err error) {
-	err = c.do(ctx, call{method: http.MethodPost, path: h.path(), body: page, cbor: true}, &back)
+// Summary returns a page with the newest summary, if there is one, and no entries.
+func (c *Client) Summary(ctx context.Context, h Holding) (Page, error) {
+	return c.page(ctx, h.Path()+"&limit=0&summary=0")
+}
+
+// HandBack gives the anchor a page of its own log, after it has refused a Holding. No request's body is over partBytes.
+func (c *Client) HandBack(ctx context.Context, h Holding, page HandBack, partBytes int) (back HandedBack, err error) {
+	body := codec.Encode(page)
+	for at := 0; at < len(body) && err == nil; at += partBytes {
+		path := fmt.Sprintf("%s&at=%d&size=%d", h.Path(), at, len(body))
+		err = c.do(ctx, call{method: http.MethodPost, path: path, encoded: body[at:min(at+partBytes, len(body))], cbor: true}, &back)
+	}
 	return back, err
 }
 
-// HandedBack answers POST /v1/log.
+// A HandBack is the body of POST /v1/log.
+type HandBack struct {
+	Entries []anchor.Entry `json:"entries"`
+	// First is the first entry that the reader holds, and Summary, if the anchor wants it, is the one that ends there.
+	First   uint64          `json:"first,omitempty"`
+	Summary *anchor.Summary `json:"summary,omitempty"`
+	Newest  *anchor.Newest  `json:"newest,omitempty"`
+}
+
+// HandedBack answers the last part of one.
 type HandedBack struct {
 	// Entries is the length of the anchor's log now.
-	Entries uint64 `json:"entries"`
+	Entries      uint64 `json:"entries"`
+	WantsSummary bool   `json:"wants_summary,omitempty"`
 }

@@ -22,6 +22,9 @@ const (
 	// TransferTimeout bounds the reading of a request and the writing of an answer.
 	TransferTimeout = 30 * time.Second
 
+	// TokenHeader holds the token when a proxy's password takes Authorization.
+	TokenHeader = "Kestrel-Token"
+
 	// JSONType and CBORType name the two encodings that the anchor speaks.
 	JSONType = "application/json"
 	CBORType = "application/cbor"
@@ -103,14 +106,27 @@ type Removal struct {
 type Record struct {
 	Posted
 	Registration chain.Registration `json:"registration"`
+	// Copied says that over two-thirds of the stake has saved it, so that it would survive the loss of the anchor's disk.
+	Copied bool `json:"copied"`
+}
+
+// A KeyRecord answers GET /v1/keys/{key}.
+type KeyRecord struct {
+	anchor.Standing
+	// Known says that the key has had stake, as far as the anchor's log shows.
+	Known bool `json:"known"`
 }
 
 // A Page answers GET /v1/log.
 type Page struct {
 	Entries []anchor.Entry `json:"entries"`
-	// Summary is for a reader that named an older one. Bridge comes with it if it lies past that reader's log.
+	// Summarized counts the entries that the newest summary stands for. Bridge leads to that, if it lies past the reader's log.
+	Summarized uint64         `json:"summarized,omitempty"`
+	Bridge     *anchor.Bridge `json:"bridge,omitempty"`
+	// Summary is for a reader that named an older one.
 	Summary *anchor.Summary `json:"summary,omitempty"`
-	Bridge  *anchor.Bridge  `json:"bridge,omitempty"`
+	// Gap says that the anchor can't serve the next entry, so that the bridge is the only way on.
+	Gap bool `json:"gap,omitempty"`
 	// Roll comes alone, for a node that has yet to answer the roll call of an anchor that has just started.
 	Roll *chain.Hash `json:"roll,omitempty"`
 }

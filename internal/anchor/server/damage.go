@@ -2,8 +2,11 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/wait"
 )
 
@@ -17,14 +20,18 @@ const (
 // anchor signs on, since it needs none of them for that, and a stop would end finality and mend nothing.
 func (s *server) watchFiles(ctx context.Context) {
 	for {
-		err := s.authority.Shelf().Check(func() error { return wait.For(ctx, checkPause) })
+		var checkTables func() error
+		if s.evenWaiting(func(a *authority.Authority, _ chain.Time) error { checkTables = a.TableCheck(); return nil }) != nil {
+			return
+		}
+		err := errors.Join(s.authority.Shelf().Check(func() error { return wait.For(ctx, checkPause) }), checkTables())
 		if ctx.Err() != nil {
 			return
 		}
 		damage := ""
 		if err != nil {
 			damage = err.Error()
-			s.log.Error("the only full copy of the log is not whole; put the file back from a backup", "cause", err)
+			s.log.Error("a file is not whole, and this is the only full copy of the log", "cause", err)
 		}
 		s.damage.Store(damage)
 		_ = wait.For(ctx, checkEvery)

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/codec"
@@ -37,5 +39,7 @@ func TestAnAnchorNamesAnOldFileThatIsLostOrDamaged(t *testing.T) {
 			}
 			time.Sleep(10 * time.Millisecond)
 		}
+		_, err := s.client.Terms(t.Context(), anchor.Question{Since: anchor.Prefix{Len: 400}})
+		wantCode(t, err, api.CodeGone)
 	}
 }

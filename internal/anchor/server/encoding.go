@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -51,16 +52,28 @@ func writeError(w http.ResponseWriter, err error) {
 // beginAnswer starts the write deadline. The server has none of its own: a long
 // poll would outlast it, and net/http does not promise to extend one that has passed.
 func beginAnswer(w http.ResponseWriter) {
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(remote.TransferTimeout))
+	extendDeadline(w)
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 }
+
+func extendDeadline(w http.ResponseWriter) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(remote.TransferTimeout))
+}
+
+// pieceBytes is how much a reader must take within each deadline, so that a large summary passes a thin link.
+const pieceBytes = 64 << 10
 
 func write(w http.ResponseWriter, asCBOR bool, value any) {
 	beginAnswer(w)
 	if asCBOR {
 		w.Header().Set("Content-Type", remote.CBORType)
-		_, _ = w.Write(codec.Encode(value))
+		for piece := range slices.Chunk(codec.Encode(value), pieceBytes) {
+			extendDeadline(w)
+			if _, err := w.Write(piece); err != nil {
+				break
+			}
+		}
 		return
 	}
 	w.Header().Set("Content-Type", remote.JSONType)

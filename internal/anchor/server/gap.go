@@ -1,41 +1,85 @@
 package server
 
 import (
-	"fmt"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/remote"
 )
 
-// A skip loses the entries before a summary for good, and anyone can show one. So the anchor first
-// waits for them until none has come for gapPatience, or for longestGapWait in all, since entries and summaries could be dripped.
 const (
-	gapPatience    = 3 * time.Second
-	longestGapWait = 15 * time.Second
+	// entryCredit is the patience that each entry earns from under a third of the stake, which may be dripping them.
+	entryCredit = 20 * time.Millisecond
+	// offerLife outlasts one slow request.
+	offerLife = remote.TransferTimeout + 5*time.Second
 )
 
-// consider takes a checked summary that lies past the log. Once the anchor signs, such a one is of another history.
+// An offer is a validator's word that it holds the entries from first, and before end.
+type offer struct {
+	first, end uint64
+	heard      time.Time
+}
+
+// wantsSummary reports that a reader whose log starts at an entry has a better summary than any received.
+func (s *service) wantsSummary(first uint64) bool {
+	return !s.start.over && first > s.authority.Log().Len() && (s.start.ahead == nil || first+1 < s.start.ahead.Len())
+}
+
+// isHandingBack reports that a validator is in touch, and has something that the anchor needs.
+func (s *service) isHandingBack(key chain.Key) bool {
+	o, held := s.start.offers[key], s.authority.Log().Len()
+	return o.end > held && (o.first <= held || s.wantsSummary(o.first)) && time.Since(o.heard) < offerLife && !s.start.roll.HasDiffered(key)
+}
+
+func (s *service) hasAnswered(key chain.Key) bool {
+	return s.start.roll.HasAgreed(key) || s.start.offers[key].end > 0
+}
+
+// isArriving reports that the anchor should wait for entries that it lacks. Over a third
+// of the stake includes an honest validator, and so is waited for however slow it is.
+func (s *service) isArriving() bool {
+	start := &s.start
+	if start.roll.OverAThird(s.isHandingBack) {
+		return true
+	}
+	if time.Since(start.answered) >= authority.MinorityTime+time.Duration(start.takenBack)*entryCredit {
+		return false
+	}
+	for key := range start.offers {
+		if s.isHandingBack(key) {
+			return true
+		}
+	}
+	return time.Since(start.listening) < authority.RollCallTime
+}
+
+// consider takes a checked summary that lies past the log.
 func (s *service) consider(summary *anchor.Summary) error {
-	switch start := &s.start; {
-	case start.over:
-		return fmt.Errorf("%w (it signs from %d entries, and a summary has %d)", anchor.ErrDiverged, s.authority.Log().Len(), summary.Len())
-	case start.aheadSince.IsZero():
-		start.ahead, start.aheadSince = summary, time.Now()
-	case start.ahead == nil || summary.Len() < start.ahead.Len():
-		start.ahead = summary
+	if err := s.authority.CheckSkip(summary); err != nil {
+		return err
+	}
+	if s.wantsSummary(summary.Last.Index) {
+		s.start.ahead = summary
 	}
 	return nil
 }
 
-// skipGap goes on from the summary ahead, once the entries before it are not coming.
+// skipGap goes on from the summary ahead, which loses the entries before it for good. Anyone can
+// show a summary, so the validators must first have had their chance, as for signing.
 func (s *service) skipGap() error {
 	start, held := &s.start, s.authority.Log().Len()
 	summary := start.ahead
-	if summary == nil || summary.Len() <= held {
+	if summary == nil || summary.Len() <= held || s.authority.CheckSkip(summary) != nil {
 		start.ahead = nil
 		return nil
 	}
-	if time.Since(start.listening) < gapPatience && time.Since(start.aheadSince) < longestGapWait {
+	patience := authority.MinorityTime
+	if start.roll.Quorum(s.hasAnswered) {
+		patience = authority.RollCallTime
+	}
+	if start.answered.IsZero() || time.Since(start.answered) < patience || s.isArriving() {
 		return nil
 	}
 	start.ahead, start.listening = nil, time.Now()

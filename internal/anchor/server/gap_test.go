@@ -1,54 +1,198 @@
 package server
 
 import (
+	"encoding/json"
+	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/keys"
 )
 
-// offered starts an anchor that has lost its disk, and has an outsider show it a true summary before anyone else is heard.
-func offered(t *testing.T) (*restart, *anchor.Summary) {
+const outsider = 99
+
+// aged returns a log of five minutes, in which validator 4 has replaced validator 0, and a summary of its first third.
+func aged() (*anchortest.Chain, *anchor.Log, *anchor.Summary) {
 	c := anchortest.New(4, 4, time.Minute)
 	held := anchor.NewLog(c.Genesis)
 	held.Append(anchortest.NewLife(c, 1).Run(5 * time.Minute))
-	r, summary := startOn(t, c, disk.NewMemory(), held), held.Summarize(c.Anchor, anchor.Period{Batches: 100})
-	if reply := r.send(t.Context(), http.MethodPost, "/v1/log", remote.CBORType, codec.Encode(remote.Page{Summary: summary})); reply.Code != http.StatusOK {
-		t.Fatal(reply.Body)
+	return c, held, held.Summarize(c.Anchor, anchor.Period{Batches: 100})
+}
+
+// backupOf returns a disk with the first entries of a log.
+func backupOf(c *anchortest.Chain, log *anchor.Log, count int) *disk.Memory {
+	dir := disk.NewMemory()
+	must.Get(must.Get(authority.Load(c.Genesis, c.Anchor, keys.Verifier{}, dir)).TakeBack(log.Entries(0, count)))
+	return dir
+}
+
+func (r *restart) length() uint64 { return r.latest.Load().log.Len() }
+
+func (r *restart) post(i int, page remote.HandBack) int {
+	return r.send(r.Context(), http.MethodPost, r.pathOf(i), remote.CBORType, codec.Encode(page)).Code
+}
+
+// handOver has a reader with the whole log hand back the next entries.
+func (r *restart) handOver(i, count int) {
+	r.post(i, remote.HandBack{Entries: r.held.Entries(r.length(), count), Newest: r.held.Newest()})
+}
+
+// showSummary has readers say that they hold nothing before a summary.
+func (r *restart) showSummary(summary *anchor.Summary, readers ...int) {
+	for _, i := range readers {
+		r.post(i, remote.HandBack{First: summary.Last.Index, Newest: r.held.Newest()})
+		r.post(i, remote.HandBack{Summary: summary})
 	}
+}
+
+// offered starts an anchor that has lost its disk, and has an outsider show it a true summary before anyone else is heard.
+func offered(t *testing.T) (*restart, *anchor.Summary) {
+	c, held, summary := aged()
+	r := startOn(t, c, disk.NewMemory(), held)
+	r.showSummary(summary, outsider)
 	return r, summary
 }
 
+func (r *restart) wantWhole() {
+	r.Helper()
+	r.handOver(1, remote.MaxPage)
+	for i := 1; i <= 4; i++ {
+		r.show(i)
+	}
+	r.signsAfter(time.Minute, true)
+	for from := range r.held.Len() {
+		if reply := r.get(fmt.Sprintf("/v1/log?from=%d&limit=1", from)); reply.Code != http.StatusOK {
+			r.Fatalf("entry %d, which a validator holds, gives %s", from, reply.Body)
+		}
+	}
+}
+
 func TestAnOutsidersSummaryLeavesNoGapThatValidatorsCanFill(t *testing.T) {
+	for _, away := range []time.Duration{authority.RollCallTime, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			r, _ := offered(t)
+			time.Sleep(away)
+			r.wantWhole()
+		})
+	}
+}
+
+func TestOverAThirdMayHandTheLogBackAsSlowlyAsItLikes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, _ := offered(t)
-		time.Sleep(time.Second)
-		r.show(0, r.held.Entries(0, remote.MaxPage)...)
-		for i := range 4 {
-			r.show(i)
+		r, summary := offered(t)
+		r.showSummary(summary, 3, 4)
+		for range 20 {
+			r.handOver(1, 1)
+			r.handOver(2, 1)
+			r.signsAfter(20*time.Second, false)
 		}
-		r.signsAfter(time.Minute, true)
-		if reply := r.get("/v1/log?from=1&limit=1"); reply.Code != http.StatusOK {
-			t.Errorf("an entry that a validator handed back gives %s", reply.Body)
-		}
+		r.wantWhole()
+	})
+}
+
+func TestEachEntryEarnsALoneHolderTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, summary := offered(t)
+		r.showSummary(summary, 2, 3, 4)
+		r.handOver(1, 50)
+		r.signsAfter(authority.MinorityTime+40*entryCredit, false)
+		r.wantWhole()
 	})
 }
 
 func TestDrippedEntriesPutASummaryOffOnlySoLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, summary := offered(t)
+		r.showSummary(summary, 2, 3, 4)
 		for i := range uint64(17) {
-			r.show(0, r.held.Entries(i, 1)...)
+			r.show(1, r.held.Entries(i, 1)...)
 			r.signsAfter(time.Second, false)
 		}
-		if length := r.latest.Load().log.Len(); length != summary.Len() || length <= 17 {
+		if length := r.length(); length != summary.Len() || length <= 17 {
 			t.Errorf("the log has %d entries, and the summary %d", length, summary.Len())
+		}
+	})
+}
+
+func TestAQuorumThatIsBehindWaitsForAHolderOfLaterProofs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, held, _ := aged()
+		behind := anchor.NewLog(c.Genesis)
+		behind.Append(held.Entries(0, 100))
+		r := startOn(t, c, backupOf(c, held, 100), behind)
+		for i := 2; i <= 4; i++ {
+			r.show(i)
+		}
+		r.held = held
+		r.handOver(1, 1)
+		r.signsAfter(10*time.Second, false)
+		r.wantWhole()
+	})
+}
+
+func TestASummaryComesInParts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, held, summary := aged()
+		r, body, at := startOn(t, c, disk.NewMemory(), held), codec.Encode(remote.HandBack{Summary: summary}), 0
+		send := func(i int, part []byte) int {
+			return r.send(t.Context(), http.MethodPost, fmt.Sprintf("%s&at=%d&size=%d", r.pathOf(i), at, len(body)), remote.CBORType, part).Code
+		}
+		for part := range slices.Chunk(body, 100) {
+			if first, second, late := send(1, part), send(2, part), at > 0 && send(3, part) != http.StatusBadRequest; first != 200 || second != 200 || late {
+				t.Fatalf("at byte %d: got %d and %d, or a part with no beginning was taken", at, first, second)
+			}
+			at += len(part)
+		}
+		at = 0
+		send(outsider, body[:100])
+		if r.signsAfter(time.Minute, false); r.length() != summary.Len() || r.uploads.quota.Used() != 0 {
+			t.Errorf("the log has %d entries, and %d bytes are still held", r.length(), r.uploads.quota.Used())
+		}
+	})
+}
+
+func TestANodeAtTheEdgeOfAGapIsBridgedAcross(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, held, summary := aged()
+		r, node := startOn(t, c, backupOf(c, held, 20), held), anchor.NewLog(c.Genesis)
+		read := func() (page remote.Page) {
+			h := remote.Answer(c.ID, c.Key(outsider), node.Len(), 0, node.Hash(), r.start.rollID)
+			must.Pass(t, json.Unmarshal(r.get(h.Path()+"&summary=1").Body.Bytes(), &page))
+			return page
+		}
+		if page := read(); len(page.Entries) > 0 {
+			t.Fatal("a waiting anchor led an empty node into its old copy")
+		}
+		r.showSummary(summary, 1, 2, 3, 4)
+		r.signsAfter(2*authority.RollCallTime, false)
+		r.handOver(1, remote.MaxPage)
+		for i := 1; i <= 4; i++ {
+			r.show(i)
+		}
+		r.signsAfter(0, true)
+		must.Get(node.Extend(keys.Verifier{}, read().Entries))
+		page := read()
+		if node.Len() != 20 || !page.Gap || page.Summary == nil {
+			t.Fatalf("a node with %d entries got %+v", node.Len(), page)
+		}
+		must.Pass(t, node.CheckBridge(keys.Verifier{}, page.Summary, page.Bridge))
+
+		for key, want := range map[chain.Key]bool{c.Key(4).Public(): true, c.Key(outsider).Public(): false} {
+			var record remote.KeyRecord
+			if must.Pass(t, json.Unmarshal(r.get("/v1/keys/"+key.String()).Body.Bytes(), &record)); record.Known != want || record.NextNonce == 0 {
+				t.Errorf("after the gap a key is %+v", record)
+			}
 		}
 	})
 }

@@ -1,12 +1,14 @@
 package server
 
 import (
+	"errors"
 	"net/http"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/reclog"
 )
 
 func (s *server) postToken(r *http.Request) (any, error) {
@@ -44,6 +46,9 @@ func (s *server) postRemoval(r *http.Request) (any, error) {
 func asRefusal(err error) error {
 	if err == nil {
 		return nil
+	}
+	if errors.Is(err, reclog.ErrDamaged) {
+		return api.Refuse(api.CodeInternal, "%v", err)
 	}
 	return api.Refuse(api.CodeBadRegistration, "%v", err)
 }

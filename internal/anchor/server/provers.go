@@ -9,7 +9,6 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/keys"
@@ -36,9 +35,6 @@ func readVoucher(chainID chain.Hash, header string) (v voucher, err error) {
 // stakeOf returns the most that a key has in the sets that can be signing now.
 func stakeOf(a *authority.Authority, key chain.Key) (stake chain.Stake) {
 	log := a.Log()
-	if a.Standing(key) == (anchor.Standing{}) {
-		return 0
-	}
 	for _, cursor := range []uint64{log.Checkpoint().Cursor, log.Overdue(), log.Registrations()} {
 		set := log.SetAt(cursor)
 		if i, member := set.Index(key); member {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"math"
 	"net/http"
 	"sort"
@@ -36,13 +37,24 @@ func (s *server) getLog(r *http.Request) (any, error) {
 	if !s.answerRoll(&held) {
 		return remote.Page{Entries: []anchor.Entry{}, Roll: &s.start.rollID}, nil
 	}
-	for giveUp := time.Now().Add(hold); r.Context().Err() == nil; {
-		latest := s.latest.Load()
+	s.noteCopy(&held)
+	giveUp, isNode := time.Now().Add(hold), held.Signature != chain.Signature{}
+	// A node takes nothing from a log that may yet prove to be a second history, or to end at a gap.
+	if isNode && !s.isSigning() {
+		if _ = wait.ForOr(r.Context(), hold, s.signing); !s.isSigning() {
+			return remote.Page{Entries: []anchor.Entry{}}, nil
+		}
+	}
+	for r.Context().Err() == nil {
+		latest, none := s.latest.Load(), remote.Page{Entries: []anchor.Entry{}}
 		if held.Len == 0 && summarized == 0 && latest.summary != nil {
-			return remote.Page{Entries: []anchor.Entry{}, Summary: latest.summary}, nil
+			return s.withSummary(none, latest, prefix, 0), nil
 		}
 		rest, err := s.entries(r, latest.log, held.Len, int(limit))
-		if err != nil {
+		if err != nil && isNode && !errors.Is(err, errStopping) {
+			none.Gap = true
+			return s.withSummary(none, latest, prefix, summarized), nil
+		} else if err != nil {
 			return nil, err
 		}
 		visible, next := reveal(rest, latest.faults.Lag[held.Reader], s.clock.now())

@@ -92,7 +92,7 @@ func replyTo(log *anchor.Log, result authority.Ruling) remote.Reply {
 	case errors.Is(result.Err, authority.ErrNonce):
 		return remote.Reply{Error: api.Refuse(api.CodeWrongNonce, "%v", result.Err)}
 	case result.Err != nil:
-		return remote.Reply{Error: api.Refuse(api.CodeBadRegistration, "%v", result.Err)}
+		return remote.Reply{Error: refusalOf(asRefusal(result.Err))}
 	}
 	return remote.Reply{Posted: new(place(log, result.Seq))}
 }
@@ -149,7 +149,7 @@ func (s *server) getRegistration(r *http.Request) (any, error) {
 			return api.Refuse(api.CodeNotFound, "there is no registration %d: %d are posted, numbered from 0", seq, posted)
 		}
 		if shelved = seq < a.Log().FirstCursor(); !shelved {
-			record = remote.Record{Posted: place(a.Log(), seq), Registration: a.Log().Registration(seq)}
+			record = remote.Record{Posted: place(a.Log(), seq), Registration: a.Log().Registration(seq), Copied: seq < s.copied(a.Log())}
 		}
 		return nil
 	})
@@ -166,10 +166,15 @@ func (s *server) getKey(r *http.Request) (any, error) {
 	if q.err != nil {
 		return nil, q.err
 	}
-	var standing anchor.Standing
-	err := s.with(func(a *authority.Authority, _ chain.Time) error {
-		standing = a.Standing(key)
+	var record remote.KeyRecord
+	err := s.with(func(a *authority.Authority, _ chain.Time) (err error) {
+		if record.Standing, err = a.Standing(key); err == nil {
+			record.Known, err = a.Knows(key)
+		}
+		if err != nil {
+			return api.Refuse(api.CodeInternal, "%v", err)
+		}
 		return nil
 	})
-	return standing, err
+	return record, err
 }

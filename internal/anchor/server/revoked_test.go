@@ -12,6 +12,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
@@ -27,6 +28,7 @@ func runWith(t *testing.T, c *anchortest.Chain, token string, dir disk.Dir, held
 func (r *restart) handAllBack() {
 	r.Helper()
 	if length := r.latest.Load().log.Len(); length < r.held.Len() {
+		time.Sleep(authority.RollCallTime)
 		r.show(0, r.held.Entries(length, remote.MaxPage)...)
 	}
 	for i := range 4 {

@@ -39,7 +39,6 @@ type server struct {
 	key        chain.Signer
 	token      [sha256.Size]byte
 	metrics    *metrics
-	handBacks  *intake.Quota
 	requests   *intake.Quota
 	shelfTurns *intake.Turns
 	registrar  registrar
@@ -64,6 +63,8 @@ type Config struct {
 	// Alone skips the roll call, for a chain whose validators are gone. It is off because an
 	// old copy of the log would then become a second history: see journal/ordinary-mistakes.md.
 	Alone bool
+	// AloneAfter is how long that anchor still listens for lost entries first.
+	AloneAfter time.Duration
 	// Period is for tests. The zero value is anchor.DefaultPeriod.
 	Period anchor.Period
 	Log    *slog.Logger
@@ -117,7 +118,6 @@ func newServer(cfg Config, failed func(error)) (*server, error) {
 	s := &server{
 		service: service, genesis: g, key: cfg.Key, chainID: g.ChainID(),
 		token:      hashToken(cfg.Token),
-		handBacks:  intake.NewQuota(4*remote.MaxPageBytes, "bytes of entries being handed back"),
 		shelfTurns: intake.NewTurns(shelfReaders),
 		requests:   intake.NewQuota(maxRequests, "requests at once"),
 		validators: newProofDesk(g), public: newProofDesk(g),

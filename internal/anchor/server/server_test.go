@@ -264,7 +264,7 @@ func TestInputAsPeopleTypeIt(t *testing.T) {
 	}
 	registration, _ := json.Marshal(s.Registration(4, 100, 0))
 	s.raw(http.MethodPost, "/v1/registrations", bearer, "\ufeff ["+string(registration)+"]\r\n")
-	if _, answer := s.raw(http.MethodGet, "/v1/keys/0x"+strings.ToUpper(key), "", ""); answer != `{"stake":100,"next_nonce":1}`+"\n" {
+	if _, answer := s.raw(http.MethodGet, "/v1/keys/0x"+strings.ToUpper(key), "", ""); answer != `{"stake":100,"next_nonce":1,"known":true}`+"\n" {
 		t.Errorf("got %s", answer)
 	}
 

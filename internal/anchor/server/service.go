@@ -31,6 +31,8 @@ type service struct {
 
 	clock    *steadyClock
 	operator authority.Token
+	copies   copies
+	uploads  *uploads
 	// signing is closed once the roll call has ended and the chain has begun.
 	signing chan struct{}
 
@@ -49,6 +51,8 @@ type snapshot struct {
 	// log is frozen. Its sets are not to be asked for, since that writes to a cache.
 	log     *anchor.Log
 	summary *anchor.Summary
+	// signers is the set that signs the block after the checkpoint.
+	signers *chain.Set
 	faults  *remote.Faults
 	// stale is closed when there is a newer snapshot.
 	stale chan struct{}
@@ -56,8 +60,10 @@ type snapshot struct {
 
 func newService(cfg Config, failed func(error)) (*service, error) {
 	a, err := authority.Load(cfg.Genesis, cfg.Key, cfg.verifier, cfg.Dir)
-	if err != nil {
-		return nil, fmt.Errorf("%w; if the genesis file was edited, put the original back; if the log can't be mended, move the data folder away and start again, and the validators will hand the log back", err)
+	if errors.Is(err, authority.ErrSecondHistory) {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("%w; if the genesis file was edited, put the original back; if the log can't be mended, move the data folder away, put back the newest backup if there is one, and start again: the validators will hand back the rest", err)
 	}
 	a.SetPeriod(cmp.Or(cfg.Period, anchor.DefaultPeriod))
 	operator, err := a.Token(hashToken(cfg.Token))
@@ -67,7 +73,7 @@ func newService(cfg Config, failed func(error)) (*service, error) {
 	s := &service{
 		operator: operator,
 		log:      cfg.Log, failed: failed, clock: newSteadyClock(cfg.wall), signing: make(chan struct{}), authority: a, faults: &remote.Faults{},
-		start: start{roll: authority.NewRollCall(a.Log()), rollID: newRollID(), alone: cfg.Alone, begins: cfg.Genesis.Time, listening: time.Now()},
+		start: newStart(cfg, a.Log()), copies: copies{saved: map[chain.Key]uint64{}}, uploads: newUploads(),
 	}
 	s.latest.Store(s.snapshot())
 	return s, nil
@@ -106,19 +112,17 @@ func (s *service) evenWaiting(job job) error {
 		err = cmp.Or(s.authority.Err(), err)
 		s.publish()
 	}
-	if errors.Is(err, authority.ErrStorage) || errors.Is(err, errSecondHistory) {
+	if errors.Is(err, authority.ErrStorage) || errors.Is(err, authority.ErrSecondHistory) {
 		s.failed(err)
 	}
 	return err
 }
 
 func (s *service) tick(now chain.Time) (err error) {
-	if err := s.skipGap(); err != nil {
-		return err
-	}
-	s.endWaiting(now)
 	if !s.start.over {
-		return nil
+		if err := s.goOnStarting(now); err != nil || !s.start.over {
+			return err
+		}
 	}
 	if s.due, err = s.authority.Tick(now); err != nil {
 		return err
@@ -127,7 +131,8 @@ func (s *service) tick(now chain.Time) (err error) {
 }
 
 func (s *service) snapshot() *snapshot {
-	return &snapshot{log: s.authority.Log().Frozen(), summary: s.authority.Summary(), faults: s.faults, stale: make(chan struct{})}
+	log := s.authority.Log()
+	return &snapshot{log: log.Frozen(), signers: log.SetAt(log.Checkpoint().Cursor), summary: s.authority.Summary(), faults: s.faults, stale: make(chan struct{})}
 }
 
 func (s *service) publish() {
@@ -146,6 +151,7 @@ func (s *service) publish() {
 // keepTime starts each epoch when it is due, until ctx ends.
 func (s *service) keepTime(ctx context.Context) {
 	for ctx.Err() == nil {
+		s.uploads.sweep()
 		left := startPoll
 		if err := s.evenWaiting(func(_ *authority.Authority, now chain.Time) error {
 			if s.start.over {

@@ -67,20 +67,24 @@ func (s *server) oldRegistration(r *http.Request, seq uint64) (record remote.Rec
 		if due.Number == 0 { // it was posted in the present epoch
 			due = anchor.Epoch{Number: log.Epochs(), Ends: log.Epoch().Ends.Add(s.genesis.Epoch)}
 		}
-		record = remote.Record{Posted: remote.Posted{Seq: seq, DueEpoch: due.Number, Deadline: due.Ends, Anchored: true}, Registration: *entry.Registration}
+		record = remote.Record{Posted: remote.Posted{Seq: seq, DueEpoch: due.Number, Deadline: due.Ends, Anchored: true}, Registration: *entry.Registration, Copied: true}
 		return nil
 	})
 	return record, err
 }
 
-// withSummary adds the newest summary for a reader that holds an older one, and a bridge if it lies past that reader's log.
-// A waiting anchor signs no bridge, since its own log may be an old copy.
+// withSummary names the newest summary, and adds it for a reader that holds an older one. It adds a bridge if that lies past
+// the reader's log. A waiting anchor signs none, since its own log may be an old copy.
 func (s *server) withSummary(page remote.Page, latest *snapshot, held anchor.Prefix, summarized uint64) remote.Page {
-	if latest.summary == nil || latest.summary.Len() <= summarized {
+	summary := latest.summary
+	if summary == nil {
 		return page
 	}
-	if page.Summary = latest.summary; held.Len > 0 && held.Len < page.Summary.Len() && s.isSigning() {
-		page.Bridge = page.Summary.BridgeFrom(held, s.chainID, s.key)
+	if page.Summarized = summary.Len(); summary.Len() > summarized {
+		page.Summary = summary
+	}
+	if held.Len > 0 && held.Len < summary.Len() && s.isSigning() {
+		page.Bridge = summary.BridgeFrom(held, s.chainID, s.key)
 	}
 	return page
 }

@@ -26,7 +26,7 @@ func TestAnAgedAnchorAnswersForItsWholeLog(t *testing.T) {
 		t.Fatalf("it served %d entries, which are not the %d that it was given", s.log.Len(), len(entries))
 	}
 	for seq := range s.log.Registrations() {
-		want := remote.Record{Registration: s.log.Registration(seq), Posted: remote.Posted{
+		want := remote.Record{Registration: s.log.Registration(seq), Copied: seq < s.log.Checkpoint().Cursor, Posted: remote.Posted{
 			Seq: seq, DueEpoch: s.log.DueEpoch(seq), Deadline: s.log.Deadline(seq), Anchored: seq < s.log.Checkpoint().Cursor,
 		}}
 		if got, err := s.client.Registration(t.Context(), seq); got != want {
@@ -66,9 +66,9 @@ func TestAnAnchorThatSignsFromNothingStopsWhenValidatorsShowASummary(t *testing.
 	c := anchortest.New(4, 4, time.Minute)
 	held := anchor.NewLog(c.Genesis)
 	held.Append(anchortest.NewLife(c, 1).Run(time.Minute))
-	s, page := serve(t, c, disk.NewMemory()), remote.Page{Summary: held.Summarize(c.Anchor, anchor.Period{Batches: 10})}
+	s, page := serve(t, c, disk.NewMemory()), remote.HandBack{Summary: held.Summarize(c.Anchor, anchor.Period{Batches: 10})}
 	for i := range 2 {
-		if _, err := s.client.HandBack(t.Context(), remote.Hold(c.ID, c.Key(i), held.Len(), held.Hash()), page); err == nil {
+		if _, err := s.client.HandBack(t.Context(), remote.Hold(c.ID, c.Key(i), held.Len(), held.Hash()), page, 1<<20); err == nil {
 			t.Fatal("it went on from the summary")
 		}
 	}

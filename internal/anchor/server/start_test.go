@@ -64,8 +64,8 @@ func startWith(t *testing.T, c *anchortest.Chain, token string, dir disk.Dir, he
 
 // pathOf is where validator i reads the log.
 func (r *restart) pathOf(i int) string {
-	h := remote.Answer(r.ID, r.Key(i), r.held.Len(), r.held.Hash(), r.start.rollID)
-	return fmt.Sprintf("/v1/log?from=%d&after=%s&reader=%s&roll=%s&signature=%x", h.Len, h.Hash, h.Reader, h.Roll, h.Signature)
+	h := remote.Answer(r.ID, r.Key(i), r.held.Len(), r.held.Len(), r.held.Hash(), r.start.rollID)
+	return h.Path()
 }
 
 // show reads the log as validator i, or hands entries back.
@@ -74,7 +74,7 @@ func (r *restart) show(i int, entries ...anchor.Entry) int {
 	if entries == nil {
 		return r.get(path).Code
 	}
-	return r.send(r.Context(), http.MethodPost, path, remote.CBORType, codec.Encode(remote.Page{Entries: entries})).Code
+	return r.send(r.Context(), http.MethodPost, path, remote.CBORType, codec.Encode(remote.HandBack{Entries: entries})).Code
 }
 
 func (r *restart) get(path string) *httptest.ResponseRecorder {
@@ -156,6 +156,7 @@ func TestASecondHistoryStopsTheAnchor(t *testing.T) {
 		_, _, other := lived(c)
 		r := startOn(t, c, other, held)
 		last := held.Entries(held.Len()-1, 1)[0]
+		time.Sleep(authority.RollCallTime)
 		forged := last
 		forged.Time++
 		if read, lie := r.show(0), r.show(0, forged); read != http.StatusConflict || lie != http.StatusBadRequest {
@@ -166,7 +167,7 @@ func TestASecondHistoryStopsTheAnchor(t *testing.T) {
 				t.Fatalf("a quarter of the stake got %d, and stopped the anchor with %v", code, r.stopped)
 			}
 		}
-		if r.show(1, last); !errors.Is(r.stopped, errSecondHistory) {
+		if r.show(1, last); !errors.Is(r.stopped, authority.ErrSecondHistory) {
 			t.Errorf("half the stake stopped it with %v", r.stopped)
 		}
 	})

@@ -3,6 +3,7 @@ package server
 import (
 	"net/http"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
@@ -29,7 +30,9 @@ func (s *server) getTerms(r *http.Request) (any, error) {
 	terms := log.Terms(cursor)
 	since = min(since, log.Len())
 	hash, err := s.hashAt(r, log, since)
-	if err != nil {
+	if err != nil && refusalOf(err).Code == api.CodeInternal { // a wallet goes on from gone as a new one does
+		return nil, api.Refuse(api.CodeGone, "%s", refusalOf(err).Message)
+	} else if err != nil {
 		return nil, err
 	}
 	terms.Challenge, terms.Since = challenge, anchor.Prefix{Len: since, Hash: hash}

@@ -25,6 +25,9 @@ func bears(r *http.Request, want [sha256.Size]byte) bool {
 }
 
 func tokenOf(r *http.Request) string {
+	if token := r.Header.Get(remote.TokenHeader); token != "" {
+		return token
+	}
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return ""

@@ -138,6 +138,13 @@ func (h *Hold) Release() {
 	h.release()
 }
 
+// Evicted reports that the hold has been taken away, to make room for another source.
+func (h *Hold) Evicted() bool {
+	h.quota.mu.Lock()
+	defer h.quota.mu.Unlock()
+	return h.lost != nil
+}
+
 func (h *Hold) release() {
 	if h.place == nil {
 		return

@@ -47,8 +47,6 @@ type Log struct {
 	dir          disk.Dir
 	name         Name
 	segmentBytes int64
-	// original means that no other copy could give back what this one has lost.
-	original bool
 
 	writing sync.Mutex
 	last    *segment
@@ -69,27 +67,18 @@ func Open(dir disk.Dir, name Name, segmentBytes int64, visit Visitor) (*Log, err
 	return OpenSkipping(dir, name, segmentBytes, skipNone, visit)
 }
 
-// OpenOriginal is Open for a log that can't be fetched again. A last segment
-// that stops short of what was synced is then damage, and not an older copy.
-func OpenOriginal(dir disk.Dir, name Name, segmentBytes int64, visit Visitor) (*Log, error) {
-	return (&Log{dir: dir, name: name, segmentBytes: segmentBytes, original: true}).open(skipNone, visit)
-}
-
 // OpenSkipping is Open for a caller that already knows what some segments hold.
 // It asks skip about each segment but the last.
 func OpenSkipping(dir disk.Dir, name Name, segmentBytes int64, skip func(segment uint32) bool, visit Visitor) (*Log, error) {
-	return (&Log{dir: dir, name: name, segmentBytes: segmentBytes}).open(skip, visit)
-}
-
-func skipNone(uint32) bool { return false }
-
-func (l *Log) open(skip func(uint32) bool, visit Visitor) (*Log, error) {
+	l := &Log{dir: dir, name: name, segmentBytes: segmentBytes}
 	if err := l.load(skip, visit); err != nil {
 		l.Close()
 		return nil, err
 	}
 	return l, nil
 }
+
+func skipNone(uint32) bool { return false }
 
 // FileName returns the name of a log's segment.
 func FileName(log string, segment uint32) string { return fmt.Sprintf("%s-%06d.log", log, segment) }
@@ -128,7 +117,7 @@ func (l *Log) load(skip func(uint32) bool, visit Visitor) error {
 			}
 		}
 	}
-	if err := l.last.loadLast(l.original, visit); err != nil {
+	if err := l.last.loadLast(visit); err != nil {
 		return err
 	}
 	// A file of an earlier version is read as it is, and takes no further record.

@@ -183,14 +183,11 @@ func (s *segment) loadSealed(skip bool, visit Visitor) error {
 }
 
 // loadLast cuts the segment back to its last sound record, and makes what is left durable.
-func (s *segment) loadLast(original bool, visit Visitor) error {
+func (s *segment) loadLast(visit Visitor) error {
 	if err := s.readHeader(); errors.Is(err, ErrDamaged) && s.size <= headerBytes {
 		return s.begin()
 	} else if err != nil {
 		return err
-	}
-	if original && s.size < s.mark {
-		return s.damaged("it has %d bytes but was synced with %d", s.size, s.mark)
 	}
 	end, short, err := s.scan(func(ref Ref, record []byte) error {
 		// After a failed fsync the system may keep bytes in its cache that it will

@@ -13,10 +13,10 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 )
 
-// OpenShelved is OpenOriginal for a log that is kept whole. It opens no segment before first, and
+// OpenShelved is Open for a log that is kept whole. It opens no segment before first, and
 // its DropBefore closes segments without deleting them. Scan reads those.
 func OpenShelved(dir disk.Dir, name Name, segmentBytes int64, first uint32, visit Visitor) (*Log, error) {
-	return OpenOriginal(shelf{dir, name.Log, first}, name, segmentBytes, visit)
+	return Open(shelf{dir, name.Log, first}, name, segmentBytes, visit)
 }
 
 type shelf struct {
@@ -41,10 +41,13 @@ func (s shelf) List() ([]string, error) {
 
 func (shelf) Remove(string) error { return nil }
 
+// Start returns the place of a segment's first record, for Scan.
+func Start(segment uint32) Ref { return Ref{Segment: segment, Offset: headerBytes} }
+
 // Scan shows visit the records from one on, with one file open at a time. It can run beside
 // the log's writer, so visit must stop it at the last record that it knows to be there.
 func Scan(dir disk.Dir, name Name, from Ref, visit func(record []byte) (more bool, err error)) error {
-	for ; ; from = (Ref{Segment: from.Segment + 1, Offset: headerBytes}) {
+	for ; ; from = Start(from.Segment + 1) {
 		s, err := openSegment(dir, name, from.Segment)
 		if err != nil {
 			return err

@@ -22,7 +22,7 @@ const (
 	anchorSilence = 6 * time.Second
 	// clockSlack is the most that two clocks may differ before an epoch would seem late.
 	clockSlack = 5 * time.Second
-	// proofSilence allows for that, and for a few missed turns of the provers.
+	// proofSilence allows for that, and for a few missed turns of the provers. There is nothing to prove between two blocks.
 	proofSilence = 12 * time.Second
 	// linkSilence outlasts two of the reader's long polls.
 	linkSilence = 12 * time.Second
@@ -94,7 +94,9 @@ func (o *Overview) since(t chain.Time) time.Duration { return o.Now.Sub(t).Round
 // older reports whether a time is known, and more than so long ago.
 func (o *Overview) older(t chain.Time, age time.Duration) bool { return t != 0 && o.since(t) > age }
 
-func (o *Overview) proofsStalled() bool { return o.older(o.CheckpointTime, proofSilence) }
+func (o *Overview) proofsStalled() bool {
+	return o.older(o.CheckpointTime, proofSilence+o.blockInterval())
+}
 
 func (o *Overview) judgeAnchoring(v verdict) {
 	// A healthy cluster anchors a registration in seconds, so one that has outlived its own epoch is late.

@@ -21,12 +21,15 @@ import (
 func TestWarnings(t *testing.T) {
 	const now, second, head = chain.Time(1_000_000), 1000, 600
 	type voters = []replica.Voter
-	stalledProofs := func(o *Overview) { o.CheckpointTime = now - 13*second }
+	stalledProofs := func(o *Overview) { o.CheckpointTime = now - 14*second }
 	for name, test := range map[string]struct {
 		change func(*Overview, voters)
 		want   string
 	}{
-		"healthy":                       {func(*Overview, voters) {}, ""},
+		"healthy": {func(*Overview, voters) {}, ""},
+		"slow blocks": {func(o *Overview, _ voters) {
+			o.BlockInterval, o.HeadTime, o.CheckpointTime = 20*second, now-19*second, now-19*second
+		}, ""},
 		"a new registration":            {func(o *Overview, _ voters) { o.Deadline = o.EpochEnds + 60*second }, ""},
 		"one in its last epoch":         {func(o *Overview, _ voters) { o.Deadline = o.EpochEnds }, "deadline_near"},
 		"a new one, and stalled proofs": {func(o *Overview, _ voters) { o.Deadline = o.EpochEnds + 60*second; stalledProofs(o) }, "deadline_near not_anchoring"},

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
@@ -27,6 +28,7 @@ type Copy struct {
 	verifier chain.Verifier
 	// summaries are oldest first. The log starts from the first, unless it starts at entry 0.
 	summaries []*anchor.Summary
+	saved     atomic.Uint64
 
 	// Only jobs use these. starts has the first entry of each file, for the present run of entries.
 	store  *reclog.Log
@@ -66,6 +68,7 @@ func Open(g *chain.Genesis, v chain.Verifier, dir disk.Dir, segmentBytes int64) 
 	if err := c.fold(run); err != nil {
 		return nil, errors.Join(fmt.Errorf("the saved copy of the anchor's log is not this chain's: %w", err), c.Close())
 	}
+	c.saved.Store(c.log.Len())
 	return c, nil
 }
 
@@ -103,9 +106,20 @@ func (c *Copy) Extend(entries []anchor.Entry) (Job, error) {
 			}
 			c.note(ref, added[i].Index)
 		}
-		return c.store.Sync()
+		return c.syncUpTo(added[len(added)-1].Index + 1)
 	}, err
 }
+
+func (c *Copy) syncUpTo(length uint64) error {
+	err := c.store.Sync()
+	if err == nil {
+		c.saved.Store(length)
+	}
+	return err
+}
+
+// Saved counts the entries that are on the disk, or that a summary there stands for.
+func (c *Copy) Saved() uint64 { return c.saved.Load() }
 
 func (c *Copy) note(ref reclog.Ref, entry uint64) {
 	if len(c.starts) == 0 || c.starts[len(c.starts)-1].segment != ref.Segment {
@@ -166,7 +180,7 @@ func (c *Copy) SkipTo(s *anchor.Summary, bridge *anchor.Bridge) (Job, error) {
 	c.summaries = []*anchor.Summary{s}
 	return func() error {
 		ref, err := c.store.Append(s.Record())
-		if err = errors.Join(err, c.store.Sync()); err != nil {
+		if err = errors.Join(err, c.syncUpTo(s.Len())); err != nil {
 			return err
 		}
 		c.starts = []fileStart{{ref.Segment, s.Last.Index}}

@@ -91,6 +91,26 @@ func (f *Feed) takeSummary(s *anchor.Summary, bridge *anchor.Bridge) error {
 	if !f.cfg.AllAnchored() || !f.farBehind(s) {
 		return nil
 	}
+	return f.skipTo(s, bridge)
+}
+
+// ErrStranded means that a node can neither read on nor skip.
+var ErrStranded = errors.New("the anchor lost the entries that say which of this node's blocks a reset discarded; " +
+	"unless a peer still relays them, stop the node, empty its data folder and start it again")
+
+// Gap is Summary when the entries before it are lost, so the node skips whatever it retains.
+// With no reset in between, it has no block to roll back either.
+func (f *Feed) Gap(s *anchor.Summary, bridge *anchor.Bridge) error {
+	switch {
+	case !f.isAhead(s):
+		return nil
+	case !f.cfg.AllAnchored() && s.Last.Proof.Fork != f.log.Fork():
+		return ErrStranded
+	}
+	return f.skipTo(s, bridge)
+}
+
+func (f *Feed) skipTo(s *anchor.Summary, bridge *anchor.Bridge) error {
 	save, err := f.cfg.Copy.SkipTo(s, bridge)
 	if err != nil {
 		return unlessGap(err) // only the anchor can bridge, and it may have answered for a shorter log

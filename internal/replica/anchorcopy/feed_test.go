@@ -1,6 +1,7 @@
 package anchorcopy
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"testing"
@@ -58,5 +59,39 @@ func TestPeersCannotSpoilABridgeButTheWaitForOneEnds(t *testing.T) {
 			t.Fatalf("the log has %d entries, want %d", f.log.Len(), want)
 		}
 		f.wait(bridgePatience)
+	}
+}
+
+func TestANodeSkipsAGapWhateverItRetainsUnlessAResetMayHaveCutItsBlocks(t *testing.T) {
+	world := anchortest.New(3, 3, 4*time.Second)
+	for _, c := range []struct {
+		allAnchored, reset bool
+		want               error
+	}{{true, true, nil}, {false, false, nil}, {false, true, ErrStranded}} {
+		f, entries, summary := newFeed()
+		f.cfg.AllAnchored, f.cfg.Newest, f.cfg.RetainBytes = func() bool { return c.allAnchored }, func() uint64 { return 1 }, 1<<40
+		must.Do(f.Entries(entries[:2]))
+		if c.reset {
+			summary.Last.Proof = new(*summary.Last.Proof)
+			summary.Last.Proof.Fork++
+			summary.Signature = world.Anchor.Sign(summary.Digest(world.ID))
+		}
+		bridge := summary.BridgeFrom(anchor.Prefix{Len: 2, Hash: f.log.Hash()}, world.ID, world.Anchor)
+		if must.Do(f.Summary(summary, bridge)); f.log.Len() != 2 {
+			t.Fatal("it skipped entries that it could have read")
+		}
+		if err := f.Gap(summary, bridge); !errors.Is(err, c.want) || (f.log.Len() == summary.Len()) != (err == nil) {
+			t.Errorf("%+v: got %v, and %d entries", c, err, f.log.Len())
+		}
+	}
+}
+
+func TestOnlySyncedEntriesCountAsSaved(t *testing.T) {
+	f, entries, _ := newFeed()
+	c := f.cfg.Copy
+	save := must.Get(c.Extend(entries[:2]))
+	before := c.Saved()
+	if must.Do(save()); before != 0 || c.Saved() != 2 {
+		t.Errorf("%d entries were saved before the write, and %d after", before, c.Saved())
 	}
 }

@@ -1,0 +1,115 @@
+package server
+
+import (
+	"errors"
+	"log/slog"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/anchortest"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/keys"
+)
+
+// signOn has an anchor sign a second history from a disk, and returns its log.
+func signOn(c *anchortest.Chain, dir disk.Dir, proofs int) *anchor.Log {
+	now := chain.TimeOf(time.Now())
+	a := must.Get(authority.Open(c.Genesis, c.Anchor, keys.Verifier{}, dir, now))
+	must.Get(a.Register(now, c.Registration(50, 1, 0)))
+	for range proofs {
+		must.Do(a.Prove(now, c.Run(a.Log(), a.Log().Checkpoint(), a.Log().Checkpoint().Cursor, anchor.MaxProof)))
+	}
+	return a.Log()
+}
+
+func (r *restart) wantCondemned(dir disk.Dir) {
+	r.Helper()
+	_, again := newServer(Config{Genesis: r.Genesis, Key: r.Anchor, Token: "t", Dir: dir, Log: slog.New(slog.DiscardHandler), verifier: keys.Verifier{}, wall: time.Now}, nil)
+	if !errors.Is(r.stopped, authority.ErrSecondHistory) || !errors.Is(again, authority.ErrSecondHistory) {
+		r.Errorf("it stopped with %v, and a restart gave %v", r.stopped, again)
+	}
+}
+
+func TestAnyoneCanShowALoneAnchorThatItHasAnchoredMore(t *testing.T) {
+	for _, pruned := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c, held, summary := aged()
+			dir := backupOf(c, held, 20)
+			r := startOn(t, c, dir, held)
+			must.Pass(t, r.evenWaiting(func(*authority.Authority, chain.Time) error { r.start.alone = true; return nil }))
+			if r.signsAfter(time.Second, true); pruned {
+				r.post(outsider, remote.HandBack{First: summary.Last.Index, Newest: held.Newest()})
+			} else {
+				r.handOver(outsider, 10)
+			}
+			r.wantCondemned(dir)
+		})
+	}
+}
+
+func TestASecondHistoryIsNotJoinedToTheFirstByASummary(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, held, summary := aged()
+		dir := backupOf(c, held, 20)
+		signOn(c, dir, 0) // and is stopped before anyone has told it
+		r := startOn(t, c, dir, held)
+		r.showSummary(summary, 3, 4)
+		r.wantCondemned(dir)
+	})
+}
+
+func TestASecondHistoryThatWasGivenUpStopsNoSoundAnchor(t *testing.T) {
+	for _, proofs := range []int{0, 3} { // with three it has anchored more than the first
+		synctest.Test(t, func(t *testing.T) {
+			c, held, _ := aged()
+			second := signOn(c, backupOf(c, held, 20), proofs)
+			r := startOn(t, c, backupOf(c, held, remote.MaxPage), held)
+			showSecond := func() {
+				for _, i := range []int{outsider, 1} {
+					r.post(i, remote.HandBack{Entries: second.Entries(20, 10), Newest: second.Newest()})
+				}
+			}
+			showSecond()
+			for i := 2; i <= 4; i++ {
+				r.show(i)
+			}
+			r.signsAfter(authority.RollCallTime, true)
+			if showSecond(); r.stopped != nil {
+				t.Error(r.stopped)
+			}
+		})
+	}
+}
+
+func TestAHolderOfASecondHistoryCannotSpoilARestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, held, _ := aged()
+		second := signOn(c, backupOf(c, held, 20), 0)
+		r := startOn(t, c, backupOf(c, held, 20), held)
+		r.post(outsider, remote.HandBack{Entries: second.Entries(20, 10), Newest: second.Newest()})
+		r.post(2, remote.HandBack{Newest: held.Newest()})
+		time.Sleep(authority.RollCallTime)
+		if code := r.post(outsider, remote.HandBack{Entries: second.Entries(20, 10), Newest: held.Newest()}); code != http.StatusBadRequest || r.length() != 20 {
+			t.Fatalf("got %d, and the log has %d entries", code, r.length())
+		}
+		r.wantWhole()
+	})
+}
+
+func TestANewestProofMustNameItsOwnSigners(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, held, _ := aged()
+		r, forged := startOn(t, c, disk.NewMemory(), held), held.Newest()
+		forged.Signers[0].Key = c.Key(outsider).Public()
+		if code := r.post(outsider, remote.HandBack{Newest: forged}); code != http.StatusBadRequest {
+			t.Errorf("got %d", code)
+		}
+	})
+}

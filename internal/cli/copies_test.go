@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+// Most of these tests run an anchor with no validators, so no copy ever comes.
+func init() { copyPatience = 200 * time.Millisecond }
+
+func TestARegistrationIsSafeOnlyOnceItIsCopied(t *testing.T) {
+	ours := chain.Registration{Stake: 1}
+	for _, c := range []struct {
+		second     remote.Record
+		patience   time.Duration
+		safe, lost bool
+	}{
+		{remote.Record{Registration: ours, Copied: true}, time.Minute, true, false},
+		{remote.Record{Registration: ours}, 100 * time.Millisecond, false, false},
+		{remote.Record{Copied: true}, time.Minute, false, true},
+	} {
+		var asked atomic.Bool
+		anchor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(w).Encode(map[bool]remote.Record{false: {Registration: ours}, true: c.second}[asked.Swap(true)])
+		}))
+		t.Cleanup(anchor.Close)
+		safe, err := awaitCopies(t.Context(), remote.NewClient(anchor.URL, chain.Key{}), c.patience, 0, func(r chain.Registration) bool { return r == ours })
+		if safe != c.safe || (err != nil) != c.lost {
+			t.Errorf("%+v: got %v, %v", c, safe, err)
+		}
+	}
+}
+
+func TestTheOperatorsCommandsPassAProxyWithAPassword(t *testing.T) {
+	h, token := joiner(t)
+	anchor := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(h.Config.Anchor.URL)))
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, password, _ := r.BasicAuth(); password != "secret" {
+			w.WriteHeader(http.StatusUnauthorized)
+			return
+		}
+		anchor.ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	flags := operatorFlags{Key: h.Key.Public(), Anchor: strings.Replace(proxy.URL, "//", "//op:secret@", 1), Token: token}
+	must.Pass(t, (&admitCommand{flags, 1}).Run(t.Context()))
+	if err := (&removeCommand{operatorFlags: flags}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "never had stake") {
+		t.Errorf("removing an unknown key gave %v", err)
+	}
+	must.Pass(t, (&removeCommand{flags, true}).Run(t.Context()))
+	if flags.Token = "wrong"; (&admitCommand{flags, 1}).Run(t.Context()) == nil {
+		t.Error("the proxy's password stood in for the token")
+	}
+}

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/replica"
+)
+
+const (
+	// entryBytes is a little over a proof's size in CBOR.
+	entryBytes   = 512
+	leastEntries = 16
+	firstBody    = 32 << 10
+	// quickHandBack leaves a body of twice the size far within the anchor's patience.
+	quickHandBack = 2 * time.Second
+)
+
+// A bodySize finds how much one request can take through the link and any proxy. It doubles until a request fails, and then only falls.
+type bodySize struct {
+	bytes  int
+	capped bool
+}
+
+func (b *bodySize) learn(took time.Duration, err error) {
+	_, refused := errors.AsType[*api.Error](err)
+	switch {
+	case err != nil && !refused:
+		b.bytes, b.capped = max(b.bytes/2, entryBytes/2), true
+	case err == nil && took < quickHandBack && !b.capped:
+		b.bytes = min(2*b.bytes, remote.MaxPage*entryBytes)
+	}
+}
+
+// handBack gives an anchor that has lost entries the next page of them. To one
+// that has signed others it shows the proof of that, so that it can stop.
+func (r *reader) handBack(ctx context.Context, held remote.Holding, refusal error) error {
+	status, err := r.status(ctx)
+	if err != nil {
+		return err
+	}
+	var page, withSummary remote.HandBack
+	if err := r.loop.call(ctx, func(rep *replica.Replica) {
+		log := rep.Anchor()
+		page = remote.HandBack{First: log.First(), Newest: log.Newest()}
+		if status.Entries >= log.First() {
+			page.Entries = log.Entries(min(status.Entries, held.Len-1), max(r.body.bytes/entryBytes, leastEntries))
+		}
+		withSummary = remote.HandBack{Summary: rep.AnchorBase()}
+	}); err != nil {
+		return err
+	}
+	began := time.Now()
+	back, err := r.anchor.HandBack(ctx, held, page, r.body.bytes)
+	if err == nil && back.WantsSummary {
+		back, err = r.anchor.HandBack(ctx, held, withSummary, r.body.bytes)
+	}
+	if r.body.learn(time.Since(began), err); err == nil && back.Entries <= status.Entries {
+		return refusal
+	}
+	return err
+}
