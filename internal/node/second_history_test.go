@@ -6,6 +6,8 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"net/http"
+	"net/http/httputil"
 	"testing"
 
 	"harbor.example/kestrel/api"
@@ -17,6 +19,13 @@ import (
 
 func TestARunningNodeReportsAnAnchorThatLostItsHistory(t *testing.T) {
 	c, kept := newCluster(t, 1, 1), disk.NewMemory()
+	// Shown the node's log, the anchor itself would notice, and stop.
+	c.throughProxy(func(anchor *httputil.ReverseProxy) http.Handler {
+		calls := http.NewServeMux()
+		calls.Handle("/", anchor)
+		calls.Handle("POST /v1/log", http.NotFoundHandler())
+		return calls
+	})
 	serve := func(dir disk.Dir) (stop func()) {
 		listener := must.Get(net.Listen("tcp", c.plan.Anchor.Listen))
 		return c.background(func(ctx context.Context) error {
@@ -29,7 +38,7 @@ func TestARunningNodeReportsAnAnchorThatLostItsHistory(t *testing.T) {
 	stopValidator := c.start(0)
 	c.start(1)
 	await(c, 1, "/v1/status", func(s api.Status) bool { return s.FinalHeight > 0 })
-	stopValidator() // its stake would make the anchor itself notice, and stop
+	stopValidator()
 	stop()
 	stop = serve(disk.NewMemory())
 	await(c, 1, "/v1/overview", func(s replica.Status) bool { return s.AnchorFault != "" })
