@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -71,7 +72,7 @@ func (s *service) consider(summary *anchor.Summary) error {
 func (s *service) skipGap() error {
 	start, held := &s.start, s.authority.Log().Len()
 	summary := start.ahead
-	if summary == nil || summary.Len() <= held || s.authority.CheckSkip(summary) != nil {
+	if summary == nil || summary.Len() <= held || errors.Is(s.authority.CheckSkip(summary), anchor.ErrDiverged) {
 		start.ahead = nil
 		return nil
 	}
