@@ -98,6 +98,11 @@ func (n *node) start(ctx context.Context) error {
 		return err
 	}
 	n.closers = append(n.closers, lock.Close)
+	signerLock, err := n.home.LockSigner()
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, signerLock.Close)
 	if err := n.listen(ctx); err != nil {
 		return err
 	}

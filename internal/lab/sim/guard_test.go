@@ -168,7 +168,6 @@ func TestForeignSigningRecordIsReportedAndRecoveredFrom(t *testing.T) {
 		n := w.nodes[0]
 		w.commitBlocks(2)
 		foreign := disk.NewMemory()
-		w.must(signer.Create(foreign))
 		other, err := signer.Open(foreign, chain.Hash{1}, n.key)
 		w.must(err)
 		_, err = other.SignForkBlock(chain.Header{Fork: 9, Height: 90_000})

@@ -93,10 +93,16 @@ func (w *world) addNode(key chain.Signer) *node {
 		lag: w.dice.span(0, w.plan.maxLag), skew: w.dice.span(-w.plan.maxSkew, w.plan.maxSkew),
 		signatures: newSignatures(), shown: map[*payment]shownReceipt{},
 	}
-	w.must(signer.Create(n.signerDisk))
 	w.nodes = append(w.nodes, n)
 	w.byKey[n.id] = append(w.byKey[n.id], n)
 	return n
+}
+
+// giveSoundRecord makes a node one that has run before, and signed nothing.
+func (n *node) giveSoundRecord() {
+	record, err := signer.Open(n.signerDisk, n.w.chainID, n.key)
+	n.w.must(err)
+	n.w.must(errors.Join(record.Mark(signer.Marks{}), record.Close()))
 }
 
 func (n *node) String() string { return "n" + strconv.Itoa(n.index) }

@@ -16,6 +16,8 @@ type plan struct {
 	lateSpares    int
 	maxValidators int
 	unevenStake   bool
+	// newHomes starts every node with no signing record, as a real one starts.
+	newHomes bool
 
 	epoch, blockInterval time.Duration
 	maxBatch             int
@@ -134,6 +136,7 @@ func drawPlan(seed uint64, validators int) plan {
 	if seed%3 != 0 {
 		p.summaries = anchor.Period{Batches: p.snapshotEvery}
 	}
+	p.newHomes = seed%4 != 0
 	if seed%5 == 2 {
 		p.gatherFrom = 1
 	}

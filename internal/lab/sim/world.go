@@ -68,6 +68,9 @@ func (w *world) populate() {
 	w.adversary = w.corruptValidators()
 	w.startAnchor()
 	for i, n := range w.nodes {
+		if !p.newHomes {
+			n.giveSoundRecord()
+		}
 		n.unborn = p.startsLate(i)
 		if !n.unborn {
 			w.after(w.dice.span(0, 300*time.Millisecond), n.start)

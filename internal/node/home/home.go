@@ -19,7 +19,6 @@ import (
 	"harbor.example/kestrel/internal/base/wholefile"
 	"harbor.example/kestrel/internal/genesis"
 	"harbor.example/kestrel/internal/keyfile"
-	"harbor.example/kestrel/internal/replica/signer"
 	"harbor.example/kestrel/keys"
 )
 
@@ -56,16 +55,13 @@ type Anchor struct {
 	Token string
 }
 
-// CreateNode makes a home for a key that has never signed. Before a launch there is no genesis.
+// CreateNode makes a node's home. Before a launch there is no genesis.
+// It writes no signing record: only the anchor's log can say that a key has never signed.
 func CreateNode(dir string, key *keys.Private, config Config, genesis *chain.Genesis) error {
 	if err := prepare(dir, &config, genesis); err != nil {
 		return err
 	}
-	record, err := disk.OS(filepath.Join(dir, SignerDir))
-	if err != nil {
-		return err
-	}
-	if err := signer.Create(record); err != nil {
+	if err := disk.MakeFolder(filepath.Join(dir, SignerDir), 0o700); err != nil {
 		return err
 	}
 	// The key comes last, so that a home that has one is whole.
@@ -175,19 +171,31 @@ func (h *Home) Path(name string) string {
 // Lock keeps other processes out of the home until the result is closed or this process ends.
 // It also syncs the home and the other named files, since a power cut can empty a fresh copy.
 func (h *Home) Lock(others ...string) (io.Closer, error) {
-	if err := disk.MakeFolder(h.Path(DataDir), 0o700); err != nil {
-		return nil, err
-	}
-	lock := flock.New(filepath.Join(h.Path(DataDir), "lock"))
-	held, err := lock.TryLock()
+	lock, err := h.lockFolder(DataDir)
 	if err != nil {
-		return nil, fmt.Errorf("lock %s: %w", h.Dir, err)
-	}
-	if !held {
-		return nil, fmt.Errorf("another process is running on %s; stop it first", h.Dir)
+		return nil, err
 	}
 	if err := h.syncWith(disk.SyncPath, others); err != nil {
 		return nil, errors.Join(fmt.Errorf("sync %s: %w", h.Dir, err), lock.Close())
+	}
+	return lock, nil
+}
+
+// LockSigner keeps other processes from the signing record. The home's lock goes with an emptied
+// data folder, and two homes may link to one signer folder.
+func (n *Node) LockSigner() (io.Closer, error) { return n.lockFolder(SignerDir) }
+
+func (h *Home) lockFolder(name string) (io.Closer, error) {
+	if err := disk.MakeFolder(h.Path(name), 0o700); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(h.Path(name), "lock"))
+	held, err := lock.TryLock()
+	if err != nil {
+		return nil, fmt.Errorf("lock %s: %w", h.Path(name), err)
+	}
+	if !held {
+		return nil, fmt.Errorf("another process is running on %s; stop it first", h.Path(name))
 	}
 	return lock, nil
 }

@@ -71,9 +71,21 @@ func TestNodeHomeRoundTrips(t *testing.T) {
 	if mode := must.Get(os.Stat(filepath.Join(dir, KeyFile))).Mode(); mode != 0o600 {
 		t.Errorf("key has mode %s", mode)
 	}
-	if len(must.Get(os.ReadDir(filepath.Join(dir, SignerDir)))) == 0 {
-		t.Error("no signing record")
+}
+
+func TestANewHomeHasNoSigningRecord(t *testing.T) {
+	if len(must.Get(os.ReadDir(filepath.Join(newHome(t), SignerDir)))) > 0 {
+		t.Fatal("a key that may have signed got a new record")
 	}
+}
+
+func TestAnEmptiedDataFolderLetsNoSecondProcessSign(t *testing.T) {
+	n := must.Get(LoadNode(newHome(t)))
+	defer must.Get(n.Lock()).Close()
+	defer must.Get(n.LockSigner()).Close()
+	must.Do(os.RemoveAll(n.Path(DataDir)))
+	_, err := n.LockSigner()
+	expectError(t, err, "another process is running")
 }
 
 func TestVersionOneFilesStillOpen(t *testing.T) {
@@ -83,14 +95,10 @@ func TestVersionOneFilesStillOpen(t *testing.T) {
 	expectTestHome(t, dir)
 }
 
-func TestWipedSignerIsNotMadeAgain(t *testing.T) {
+func TestAHomeIsNotMadeTwice(t *testing.T) {
 	dir := newHome(t)
-	must.Do(os.RemoveAll(filepath.Join(dir, SignerDir)))
 	expectError(t, CreateNode(dir, nodeKey, DefaultConfig(), testGenesis()), "already holds a key")
 	expectTestHome(t, dir)
-	if _, err := os.Stat(filepath.Join(dir, SignerDir)); err == nil {
-		t.Fatal("a key that may have signed got a new record")
-	}
 }
 
 func TestAnchorHome(t *testing.T) {

@@ -16,8 +16,10 @@ const (
 	recordName = "record"
 	// foreignName keeps the record of another chain or key, which may be that key's only one.
 	foreignName = "record.foreign"
-	// Version 2 adds fields at the end, where version 1 has zeros.
-	recordVersion = 2
+	// Each version adds fields at the end, where the one before has zeros.
+	recordVersion = 3
+	// imprintedFrom is the first version that only a running node writes, and that has an imprint.
+	imprintedFrom = 3
 	// The record fills one sector, so that overwriting it is atomic. It has no
 	// second copy: falling back to an older one would be forgetting a signature.
 	sectorSize = 512
@@ -64,7 +66,7 @@ func (m Marks) WithFloor(fork chain.Fork, height chain.Height) Marks {
 	return m
 }
 
-// An owner is the chain and key that a record belongs to. It is zero until the record is first opened.
+// An owner is the chain and key that a record belongs to. It is zero in version 1, and in a blank of version 2.
 type owner struct {
 	ChainID chain.Hash
 	Key     chain.Key
@@ -74,17 +76,36 @@ type storedRecord struct {
 	Version uint32
 	Record  Record
 	Owner   owner
+	Imprint disk.Imprint
+}
+
+// isWhole reports that nothing suggests a signature which the record doesn't show. Earlier releases put a blank
+// in every home that they made, even for a key that had signed, so a record of theirs counts only once it shows one.
+func (stored *storedRecord) isWhole(file disk.File) (bool, error) {
+	if stored.Version < imprintedFrom {
+		return stored.Record.Last != chain.Ballot{}, nil
+	}
+	return file.Bears(stored.Imprint)
 }
 
 func lostRecord() Record { return Record{Marks: Marks{Recovering: true, LostData: true}} }
 
 func writeRecord(file disk.File, r Record, o owner) error {
+	imprint, err := file.Imprint()
+	if err != nil {
+		return err
+	}
 	sector := make([]byte, sectorSize)
-	if _, err := binary.Encode(sector, binary.BigEndian, storedRecord{recordVersion, r, o}); err != nil {
+	if _, err := binary.Encode(sector, binary.BigEndian, storedRecord{recordVersion, r, o, imprint}); err != nil {
 		return err
 	}
 	binary.BigEndian.PutUint32(sector[checkedLen:], crc32.ChecksumIEEE(sector[:checkedLen]))
-	if _, err := file.WriteAt(sector, 0); err != nil {
+	_, err = file.WriteAt(sector, 0)
+	return err
+}
+
+func saveRecord(file disk.File, r Record, o owner) error {
+	if err := writeRecord(file, r, o); err != nil {
 		return err
 	}
 	return file.Sync()
@@ -105,6 +126,13 @@ func readRecord(file disk.File) (stored storedRecord, err error) {
 	if stored.Version < 1 || stored.Version > recordVersion {
 		return stored, fmt.Errorf("the signing record has version %d, and this release reads versions up to %d", stored.Version, recordVersion)
 	}
+	whole, err := stored.isWhole(file)
+	if err != nil {
+		return stored, fmt.Errorf("examine the signing record's file: %w", err)
+	}
+	if !whole {
+		stored.Record.Recovering, stored.Record.LostData = true, true
+	}
 	return stored, nil
 }
 
@@ -113,5 +141,5 @@ func setAside(dir disk.Dir, foreign storedRecord) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(writeRecord(file, foreign.Record, foreign.Owner), file.Close())
+	return errors.Join(saveRecord(file, foreign.Record, foreign.Owner), file.Close())
 }

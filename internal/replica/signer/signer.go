@@ -23,19 +23,7 @@ type Signer struct {
 	foreign error
 }
 
-// Create writes the record of a key that has never signed.
-func Create(dir disk.Dir) error {
-	file, err := dir.Open(recordName)
-	if err != nil {
-		return err
-	}
-	if size, err := file.Size(); err != nil || size > 0 {
-		return errors.Join(errors.New("a signing record already exists"), err, file.Close())
-	}
-	return errors.Join(writeRecord(file, Record{}, owner{}), file.Close())
-}
-
-// Open loads the record. One that is missing, damaged, or another chain's or key's opens as recovering.
+// Open loads the record. One that is missing, damaged, a copy, or another chain's or key's opens as recovering.
 func Open(dir disk.Dir, chainID chain.Hash, key chain.Signer) (*Signer, error) {
 	file, err := dir.Open(recordName)
 	if err != nil {
@@ -133,7 +121,7 @@ func (s *Signer) Mark(marks Marks) error {
 }
 
 func (s *Signer) save(next Record) error {
-	if err := writeRecord(s.file, next, s.owner); err != nil {
+	if err := saveRecord(s.file, next, s.owner); err != nil {
 		return fmt.Errorf("save the signing record: %w", err)
 	}
 	s.record = next

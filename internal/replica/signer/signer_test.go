@@ -25,7 +25,7 @@ func open(t must.Test, dir disk.Dir) *Signer {
 
 func created(t must.Test) *disk.Memory {
 	dir := disk.NewMemory()
-	must.Pass(t, Create(dir))
+	must.Pass(t, open(t, dir).Mark(Marks{}))
 	return dir
 }
 
@@ -145,12 +145,6 @@ func TestAnotherChainsOrKeysRecordIsSetAsideAndReported(t *testing.T) {
 	}
 }
 
-func TestCreateNeverOverwrites(t *testing.T) {
-	if err := Create(created(t)); err == nil {
-		t.Fatal("a second Create succeeded")
-	}
-}
-
 func TestVersion1OpensAndAnyDamageMeansRecovering(t *testing.T) {
 	golden, err := os.ReadFile("testdata/record-v1")
 	must.Pass(t, err)
@@ -226,7 +220,7 @@ func (f *cachedFile) Sync() error {
 
 func TestAVoteWhoseSyncFailedIsSavedBeforeItIsSent(t *testing.T) {
 	file := &cachedFile{Dir: disk.NewMemory()}
-	must.Pass(t, Create(file))
+	must.Pass(t, open(t, file).Mark(Marks{}))
 	s, vote := open(t, file), ballot(0, 1, 0, chain.Prevote, 1)
 	file.failure = errors.New("I/O error")
 	if _, err := s.Sign(vote); err == nil {

@@ -79,7 +79,9 @@ func (m *Machine) stepGuard(v *View) {
 	if g.bounded && m.marks.Recovering {
 		m.marks = m.marks.WithFloor(g.fork, g.bound)
 		m.marks.Recovering = false
-		m.cfg.Log.Warn("recovered from a lost signing record", "fork", m.marks.FloorFork, "signs_above", m.marks.Floor)
+		if v.Set.Has(m.cfg.Self) { // every follower begins with no record
+			m.cfg.Log.Warn("recovered from a lost signing record", "fork", m.marks.FloorFork, "signs_above", m.marks.Floor)
+		}
 	}
 	next := v.Head.Height + 1
 	past := g.pastBound(v.Fork, next)

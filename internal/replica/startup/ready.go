@@ -70,7 +70,7 @@ func (m *Machine) honestPeerAbove(v *View, limit chain.Height) bool {
 // Waiting says what keeps the node from being ready or voting, once the anchor's log is fresh.
 func (m *Machine) Waiting(v *View) string {
 	switch {
-	case m.marks.Recovering:
+	case m.marks.Recovering && v.Set.Has(m.cfg.Self):
 		return "a quorum of the other validators, or a new fork, since the signing record was lost"
 	case !m.survey.done:
 		return "a quorum of validators to show their newest block"
