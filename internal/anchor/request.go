@@ -8,7 +8,7 @@ type Need string
 const (
 	// NeedStart asks for the entry without which an unstarted key may not sign.
 	NeedStart Need = "start"
-	// NeedFork asks for a renewal, since the quorum needs validators that have lost their signing records, or nobody supplies a carry.
+	// NeedFork asks for a renewal, since the quorum needs validators that have lost their signing records, or nobody supplies a batch.
 	NeedFork Need = "fork"
 )
 

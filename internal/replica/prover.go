@@ -4,6 +4,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/replica/consensus"
+	"harbor.example/kestrel/internal/replica/peers"
 	proving "harbor.example/kestrel/internal/replica/prover"
 )
 
@@ -59,13 +60,23 @@ func (r *Replica) prove() {
 		return
 	}
 	checkpoint := r.anchor.Checkpoint()
+	last := r.chain.LastKept(checkpoint)
 	r.prover.Step(&proving.View{
-		Now: r.now, Epoch: r.cfg.Genesis.Epoch, Self: r.self, Head: r.chain.Head().Height, Checkpoint: checkpoint.Height,
+		Now: r.now, Epoch: r.cfg.Genesis.Epoch, Self: r.self, Head: last.Height, Checkpoint: checkpoint.Height,
 		Urgent: checkpoint.Fork < r.fork || (r.chain.Head().Cursor > checkpoint.Cursor && r.deadlineNear(checkpoint.Cursor)),
 		// Turns draw from their own range of rotas.
 		Rota: func(turn uint64) chain.Rota {
 			return r.anchor.Rota(r.fork, r.chain.Head().SetCursor, chain.Height(turn)|1<<63)
 		},
-		Present: func(key chain.Key) bool { return r.presence(key) != consensus.Gone },
+		Present: func(key chain.Key) bool { return r.couldProve(key, checkpoint.Tip, last.Tip) },
 	})
+}
+
+// couldProve reports that a validator is there, and says that it has about as many of the unanchored batches as this node.
+func (r *Replica) couldProve(key chain.Key, anchored, kept chain.BatchRef) bool {
+	if r.presence(key) == consensus.Gone {
+		return false
+	}
+	p := r.net.Find(key)
+	return p == nil || kept == anchored || (p.Status.Oldest <= anchored.Seq+1 && p.Status.Held+peers.Slack >= kept.Seq)
 }

@@ -57,15 +57,21 @@ func (r *Replica) startUpView() *startup.View {
 		Last: r.signing.Record().Last, Lock: r.signing.Record().Lock, Recovering: r.signing.Record().Recovering,
 	}
 	v.PublishedAt, v.CheckpointFork = r.PublishedAt(), r.anchor.Checkpoint().Fork
-	v.LacksCarry, v.Stored = r.lacksCarry(), r.chain.StoredSoFar()
+	v.LacksBatch, v.Stored = r.lacksBatch(), r.chain.StoredSoFar()
 	return v
 }
 
-func (r *Replica) lacksCarry() bool {
+// lacksBatch reports that nothing more can be anchored until a batch comes: a committed one, or one that a lock may hold voters to.
+func (r *Replica) lacksBatch() bool {
 	published, checkpoint := r.chain.Published(), r.anchor.Checkpoint()
-	next, known := r.chain.Block(published.Height + 1)
-	level := checkpoint.Fork == r.fork && published.Height >= checkpoint.Height
-	return level && known && next.Header.Carrying && !r.chain.Keeps(next.Header.Tip)
+	if published.Height < checkpoint.Height {
+		return false
+	}
+	if next, known := r.chain.Block(published.Height + 1); known {
+		return checkpoint.Fork == r.fork && !r.chain.Keeps(next.Header.Tip)
+	}
+	valid := r.height.evidence.Valid()
+	return valid != nil && !r.chain.Holds(valid.Header.Tip)
 }
 
 // settledAt returns the height up to which a fork's blocks follow from the anchor's log alone.

@@ -32,12 +32,13 @@ type View struct {
 	Now   chain.Time
 	Epoch time.Duration
 	Self  chain.Key
-	// Head is the newest block, and must be on disk.
+	// Head is the newest block to prove. It must be on disk, with every unanchored batch up to it.
 	Head, Checkpoint chain.Height
 	// Urgent says that a fork block is not anchored, or that a deadline is near.
 	Urgent bool
 	// Rota returns the validators in the order drawn for a turn. One may come up several times.
-	Rota    func(turn uint64) chain.Rota
+	Rota func(turn uint64) chain.Rota
+	// Present reports that a validator could take its turn.
 	Present func(chain.Key) bool
 }
 

@@ -50,12 +50,12 @@ func (s *Sender) Step(v *View) {
 	blocks, wake := s.turns.Step(v)
 	s.cfg.Clock.Reached(wake)
 	if blocks.Limit > 0 {
-		s.read(blocks)
+		s.read(blocks, v.Head)
 	}
 }
 
-func (s *Sender) read(blocks Range) {
-	read, count := s.cfg.Commits(blocks.From, blocks.Limit)
+func (s *Sender) read(blocks Range, last chain.Height) {
+	read, count := s.cfg.Commits(blocks.From, min(blocks.Limit, int(last-blocks.From)+1))
 	if count == 0 {
 		s.turns.Skipped()
 		return

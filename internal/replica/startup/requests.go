@@ -21,7 +21,7 @@ type requests struct {
 	// head has been the newest block since headAt.
 	head   chain.Header
 	headAt chain.Time
-	// unsupplied is how long a quorum has been there with a carry lacking, from when stored last changed until counted.
+	// unsupplied is how long a quorum has been there with a batch lacking, from when stored last changed until counted.
 	unsupplied time.Duration
 	counted    chain.Time
 	stored     uint64
@@ -52,7 +52,7 @@ func (m *Machine) stepRequests(v *View) {
 // It can't go by blocks alone: liars can keep those rare while some voters lack the ledger.
 func (m *Machine) countUnsupplied(v *View) {
 	r := &m.requests
-	if !v.Fresh || !v.LacksCarry || r.stored != v.Stored {
+	if !v.Fresh || !v.LacksBatch || r.stored != v.Stored {
 		r.unsupplied, r.counted, r.stored = 0, v.Now, v.Stored
 	}
 	passed := v.Now.Sub(r.counted)
@@ -76,7 +76,7 @@ func (m *Machine) halted(v *View) bool {
 	return v.Fresh && v.Head.Fork == v.Fork && m.reached(v, m.requests.headAt.Add(max(m.cfg.Epoch/4, m.lateBlock())))
 }
 
-// stranded reports that nobody supplies a committed carry, so that no block can be anchored.
+// stranded reports that nobody supplies a batch that the chain has taken, so that no block can be anchored.
 func (m *Machine) stranded(v *View) bool {
 	return m.requests.unsupplied > m.lateBlock()+beyondLuck && v.Set.Has(m.cfg.Self)
 }

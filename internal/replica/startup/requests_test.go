@@ -71,20 +71,20 @@ func TestBlocksOnACarryThatNobodySuppliesAskForAFork(t *testing.T) {
 		}
 	}
 	blocks(100, "")
-	r.LacksCarry = true
+	r.LacksBatch = true
 	blocks(40, "")
 	r.Now = r.Now.Add(time.Hour)
 	blocks(5, "")
 	r.Stored++
 	blocks(54, "")
 	blocks(5, anchor.NeedFork)
-	r.LacksCarry = false
+	r.LacksBatch = false
 	blocks(1, "")
 }
 
 func TestAHaltOnACarryThatNobodySuppliesCountsOnlyWithAQuorum(t *testing.T) {
 	r := newRig(t, signer.Marks{})
-	r.LacksCarry = true
+	r.LacksBatch = true
 	status := wire.Message{Status: &wire.Status{Height: r.Head.Height, Voting: true}}
 	r.pass(2*time.Minute, status, 1)
 	r.expectNeed("")

@@ -58,9 +58,9 @@ type View struct {
 	// LedgerLevel says that balances are those of the published block.
 	LedgerLevel bool
 	Carrying    bool
-	// LacksCarry says that the node has all that is anchored, but not the orphans that the next block carries.
-	// Stored changes whenever one more of them has come.
-	LacksCarry bool
+	// LacksBatch says that the node has all that is anchored, but not the batches of the next block.
+	// Stored changes whenever one more batch has come.
+	LacksBatch bool
 	Stored     uint64
 	// Last, Lock and Recovering are from the signing record, as it is on disk.
 	Last, Lock chain.Ballot
