@@ -40,7 +40,7 @@ func (r *Registration) Claim(chainID Hash) Claim {
 }
 
 // Imposed reports, of a registration in the anchor's log, that the anchor made it and no key signed it.
-// It has no stake. It removes its key for good, or with the zero key is a renewal, which changes nothing.
+// It has no stake. It removes its key for good, or changes nothing if that is zero, as in older logs.
 func (r *Registration) Imposed() bool { return r.Signature == Signature{} }
 
 // Validator returns the validator that the registration asks for.

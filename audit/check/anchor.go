@@ -62,9 +62,9 @@ func (a *audit) checkAnchor() {
 				a.violate(Registrations, "entry %d starts epoch %d before epoch %d has run its time", i, now.Epoch, before.Epoch)
 			}
 			epochStart = &entry
-			if now.Fork > before.Fork {
-				a.resets = append(a.resets, now)
-			}
+		}
+		if now.Fork > before.Fork {
+			a.resets = append(a.resets, now)
 		}
 	}
 }

@@ -55,6 +55,11 @@ func TestDoctoredKeysAndHaltsFail(t *testing.T) {
 			i := slices.IndexFunc(r.Log, isRenewal)
 			r.Log = slices.Insert(r.Log, i, r.Log[i])
 		}},
+		{"a renewal right after a renewal", Renewals, "only just opened", func(r *record.Record) {
+			i := slices.IndexFunc(r.Log, isRenewal)
+			r.Log[i].Registration, r.Log[i].Renewal = nil, true
+			r.Log = append(r.Log[:i+1], r.Log[i])
+		}},
 		{"lost records that bring no fork", Renewals, "three epochs", func(r *record.Record) {
 			r.Log = r.Log[:slices.IndexFunc(r.Log, isRenewal)]
 			lost := find(r.Faults, func(f record.Fault) bool { return f.Kind == record.Wiped }).To

@@ -16,11 +16,20 @@ const (
 
 func (a *audit) epoch() record.Time { return record.Time(a.Genesis.Epoch.Milliseconds()) }
 
-// leastHalt is the time without a block after which a validator may ask for a fork.
-func (a *audit) leastHalt() record.Time { return max(a.epoch()/4, 3*record.Second) }
+// renewalWait is the least time from a fork's opening to its renewal.
+func (a *audit) renewalWait() record.Time { return min(a.epoch(), 15*record.Second) }
 
+// leastHalt is the time without a block after which a validator may ask for a renewal of either kind.
+func (a *audit) leastHalt(renewal record.Entry) record.Time {
+	if renewal.Renewal {
+		return max(a.renewalWait(), 3*record.Second)
+	}
+	return max(a.epoch()/4, 3*record.Second)
+}
+
+// isRenewal also knows the kind in older records: a registration of the zero key, which had to fall overdue.
 func isRenewal(e record.Entry) bool {
-	return e.Registration != nil && e.Registration.Imposed() && e.Registration.Key == spec.Hash{}
+	return e.Renewal || e.Registration != nil && e.Registration.Imposed() && e.Registration.Key == spec.Hash{}
 }
 
 // checkRenewals wants a new fork when lost records halt the chain, and no renewal on a chain that commits, unless its carry is lost.
@@ -30,18 +39,22 @@ func (a *audit) checkRenewals() {
 			continue
 		}
 		a.count("renewals")
-		now := a.moments[i]
-		if now.Checkpoint.Cursor != now.Posted-1 {
+		before := a.moments[i-1]
+		before.Seen = entry.Seen
+		if !entry.Renewal && before.Checkpoint.Cursor != before.Posted {
 			a.violate(Renewals, "entry %d is a renewal, though a registration was waiting", i)
 		}
-		if !a.haltedSince(now.Checkpoint, entry.Seen) && !a.carryLost(now) {
+		if entry.Renewal && before.Fork > 0 && entry.Seen < a.resets[before.Fork-1].Absent+a.renewalWait() {
+			a.violate(Renewals, "entry %d renews a fork that had only just opened", i)
+		}
+		if !a.haltedSince(before.Checkpoint, entry.Seen, a.leastHalt(entry)) && !a.carryLost(before) {
 			a.violate(Renewals, "entry %d is a renewal, though blocks had come without a pause since the checkpoint", i)
 		}
 	}
 	if !a.FaultsKnown || a.Version < 3 {
 		return
 	}
-	bound := 3 * a.epoch()
+	bound := min(3*a.epoch(), 60*record.Second)
 	for t := a.Start; t+bound <= a.End; t += step {
 		terms := a.termsAt(t)
 		set := a.log.Set(max(terms.Checkpoint.Cursor, terms.Cutoff))
@@ -50,7 +63,7 @@ func (a *audit) checkRenewals() {
 		}
 		a.count("moments with a third of the stake recovering")
 		if a.termsAt(t+bound).Fork == terms.Fork && !a.during(record.AnchorDown, t, t+bound) && overAThird(set, a.recoveringThroughout(t, t+bound)) {
-			a.violate(Renewals, "over a third of the stake was up without its records from %s, and no fork opened in three epochs", a.at(t))
+			a.violate(Renewals, "over a third of the stake was up without its records from %s, and no fork opened in three epochs or a minute", a.at(t))
 			return
 		}
 	}
@@ -66,8 +79,8 @@ func (a *audit) carryLost(now moment) bool {
 }
 
 // haltedSince says whether clients saw a pause in the blocks, from a checkpoint's own until some time.
-func (a *audit) haltedSince(checkpoint spec.Header, until record.Time) bool {
-	last, pause := a.Start, a.leastHalt()-toClient
+func (a *audit) haltedSince(checkpoint spec.Header, until, least record.Time) bool {
+	last, pause := a.Start, least-toClient
 	if i := slices.IndexFunc(a.Blocks, func(b record.Block) bool { return b.Hash == checkpoint.Hash() }); i >= 0 {
 		last = a.Blocks[i].Answered
 	}

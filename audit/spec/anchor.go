@@ -18,7 +18,7 @@ func (r Registration) Digest(chain Hash) Hash {
 	return H("kestrel/registration/v1", []Hash{chain, r.Key, sha256.Sum256([]byte(r.Address))}, r.Stake, r.Nonce)
 }
 
-// Imposed says that the anchor made it: a removal, or with the zero key a renewal.
+// Imposed says that the anchor made it: a removal, or with the zero key a renewal of older logs.
 func (r Registration) Imposed() bool { return r.Signature == Signature{} && r.Stake == 0 }
 
 // Custodian is a validator's word that it has on disk every batch of a fork, up to a height.
@@ -48,6 +48,7 @@ type Entry struct {
 	Epoch        *Epoch        `json:"epoch,omitempty"`
 	Started      *Hash         `json:"started,omitempty"`
 	Token        *Hash         `json:"token,omitempty"`
+	Renewal      bool          `json:"renewal,omitempty"`
 	New          bool          `json:"new,omitempty"`
 	Signature    Signature     `json:"signature"`
 }
@@ -69,6 +70,9 @@ func (e Entry) Digest(chain Hash) Hash {
 	}
 	if e.Token != nil {
 		digest = H("kestrel/token-mark/v1", []Hash{digest, *e.Token})
+	}
+	if e.Renewal {
+		digest = H("kestrel/renewal/v1", []Hash{digest})
 	}
 	if e.New {
 		digest = H("kestrel/new/v1", []Hash{digest})
@@ -130,6 +134,9 @@ func (l *Log) Add(e Entry) {
 		delete(l.Unstarted, *e.Started)
 	case e.Proof != nil:
 		l.Checkpoint = *e.Proof
+	case e.Renewal:
+		l.Fork++
+		l.Cutoff = max(l.Overdue, l.Checkpoint.Cursor)
 	case e.Epoch != nil:
 		for founder := range l.genesis.Stakes {
 			if e.New {

@@ -11,7 +11,7 @@ import (
 )
 
 // An Entry is one fact in the anchor's log. Exactly one of Registration, Proof,
-// Epoch, Started and Token is set. It is never changed once signed.
+// Epoch, Started, Token and Renewal is set. It is never changed once signed.
 type Entry struct {
 	Index uint64 `json:"index"`
 	// Prev is the Hash of the entry before, or the chain ID at index 0.
@@ -25,6 +25,8 @@ type Entry struct {
 	Started *chain.Key `json:"started,omitempty"`
 	// Token is the mark of the operator's token from here on. It revokes every earlier one.
 	Token *chain.Hash `json:"token,omitempty"`
+	// Renewal opens the next fork at once, since validators say that this one can't go on.
+	Renewal bool `json:"renewal,omitempty"`
 	// New says that the keys which this entry brings have signed nothing past the checkpoint: a registration's, or at index 0 the founders'.
 	New       bool            `json:"new,omitempty"`
 	Signature chain.Signature `json:"signature"`
@@ -57,6 +59,9 @@ func (e *Entry) Digest(chainID chain.Hash) chain.Hash {
 	if e.Token != nil {
 		digest = chain.Digest("kestrel/token-mark/v1", []chain.Hash{digest, *e.Token})
 	}
+	if e.Renewal {
+		digest = chain.Digest("kestrel/renewal/v1", []chain.Hash{digest})
+	}
 	if e.New {
 		digest = chain.Digest("kestrel/new/v1", []chain.Hash{digest})
 	}
@@ -81,7 +86,7 @@ func (e *Entry) Verify(chainID chain.Hash, anchor chain.Key, v chain.Verifier) e
 }
 
 func (e *Entry) parts() (count int) {
-	for _, set := range [...]bool{e.Registration != nil, e.Proof != nil, e.Epoch != nil, e.Started != nil, e.Token != nil} {
+	for _, set := range [...]bool{e.Registration != nil, e.Proof != nil, e.Epoch != nil, e.Started != nil, e.Token != nil, e.Renewal} {
 		if set {
 			count++
 		}

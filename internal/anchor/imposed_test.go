@@ -3,6 +3,7 @@ package anchor_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
@@ -10,13 +11,6 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 )
-
-func (w *world) wantPosted(count uint64) {
-	w.Helper()
-	if w.log.Registrations() != count {
-		w.Fatalf("%d registrations are posted, want %d", w.log.Registrations(), count)
-	}
-}
 
 func (w *world) tryRemove(validator int) error {
 	_, err := w.authority.Remove(w.now, w.Key(validator).Public())
@@ -28,16 +22,17 @@ func TestARenewalNeedsOverAThirdAndComesOnce(t *testing.T) {
 	before, seed := w.log.SetAt(0).Hash(), w.log.Seed(0, 0)
 	w.ask(anchor.NeedFork, 0, 1, 1, 0, 6, 7, 8)
 	w.endEpochs(3)
-	w.wantPosted(0)
 	w.wantFork(0)
 
 	w.ask(anchor.NeedFork, 2, 3, 4, 5, 0)
-	w.endEpochs(1)
-	w.restart(w.disk)
-	w.ask(anchor.NeedFork, 0, 1, 2, 3)
-	w.wantPosted(1)
-	w.endEpochs(1)
 	w.wantFork(1)
+	w.restart(w.disk)
+	w.now = w.now.Add(anchor.RenewalWait(w.Genesis.Epoch) - time.Millisecond)
+	w.ask(anchor.NeedFork, 0, 1, 2, 3)
+	w.wantFork(1)
+	w.endEpochs(3)
+	w.wantFork(1)
+	w.accepts(w.Commit(w.log, w.forkBlock()))
 	if block := w.forkBlock(); block.SetHash != before || w.log.Seed(0, 0) != seed {
 		t.Error("the renewal changed the set, or the old fork's draw")
 	}
@@ -46,7 +41,7 @@ func TestARenewalNeedsOverAThirdAndComesOnce(t *testing.T) {
 func TestRequestsForAForkLapseWhenTheLogMoves(t *testing.T) {
 	for name, move := range map[string]func(*world){
 		"a proof": func(w *world) { w.accepts(w.next(1)...) },
-		"a fork":  func(w *world) { w.register(0, 100); w.endEpochs(2) },
+		"a fork":  func(w *world) { w.register(0, 100); w.endEpochs(3) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 6, 6)
@@ -56,7 +51,7 @@ func TestRequestsForAForkLapseWhenTheLogMoves(t *testing.T) {
 			}
 			w.ask(anchor.NeedFork, 0, 1)
 			move(w)
-			posted := w.log.Registrations()
+			fork := w.log.Fork()
 			for _, old := range saved {
 				w.must(w.authority.Consider(w.now, must.Get(authority.CheckRequest(w.ID, verifier, old))))
 				old.Progress = w.log.Progress()
@@ -64,30 +59,50 @@ func TestRequestsForAForkLapseWhenTheLogMoves(t *testing.T) {
 				wantError(t, err, "not signed")
 			}
 			w.ask(anchor.NeedFork, 2, 3)
-			w.wantPosted(posted)
+			w.wantFork(fork)
 			w.ask(anchor.NeedFork, 4)
-			w.wantPosted(posted + 1)
+			w.wantFork(fork + 1)
 		})
 	}
 }
 
-func TestARenewalUndoesNoLeaveOrRemoval(t *testing.T) {
-	w := newWorld(t, 6, 6)
+func TestARenewalHurriesNoRegistrationAndUndoesNone(t *testing.T) {
+	w := newWorld(t, 6, 7)
 	w.register(0, 0)
 	w.must(w.tryRemove(1))
-	w.ask(anchor.NeedFork, 0, 1, 2, 3, 4, 5)
-	w.wantPosted(2)
 	w.accepts(w.next(1)...)
+	w.register(6, 1)
+	deadline := w.log.NextDeadline()
 	w.ask(anchor.NeedFork, 0, 1, 2)
-	w.wantPosted(2)
-
-	leave := w.Registration(2, 0, 0)
+	w.wantFork(0)
 	w.ask(anchor.NeedFork, 3)
-	w.wantPosted(3)
-	must.Get(w.authority.Register(w.now, leave)) // it was signed before the renewal, and its nonce is still good
+	w.wantFork(1)
+	if w.forkBlock().Cursor != 2 || w.log.NextDeadline() != deadline {
+		t.Errorf("the fork block has %d registrations, and the deadline went from %d to %d", w.forkBlock().Cursor, deadline, w.log.NextDeadline())
+	}
 	w.endEpochs(2)
-	if set := w.log.SetAt(w.forkBlock().Cursor); set.Len() != 3 || set.Has(w.Key(0).Public()) || set.Has(w.Key(1).Public()) {
-		t.Errorf("the new set is %v", set.Members())
+	w.wantFork(2)
+}
+
+func TestNeitherALeavingNorAComingSetGetsARenewalAlone(t *testing.T) {
+	for _, askers := range [][]int{{0, 1}, {2, 3}} {
+		w := newWorld(t, 2, 4)
+		for i, stake := range []chain.Stake{100, 100, 0, 0} {
+			w.register((i+2)%4, stake)
+		}
+		w.ask(anchor.NeedFork, askers...)
+		w.wantFork(0)
+	}
+}
+
+func TestAForkDatesFromItsOpeningAndNotFromTheDeadline(t *testing.T) {
+	w := newWorld(t, 2, 2)
+	w.register(0, 5)
+	w.endEpochs(1)
+	w.now = w.now.Add(3 * time.Hour)
+	must.Get(w.authority.Tick(w.now))
+	if got := w.log.Opening(1); got != (anchor.Opening{Index: w.log.Len() - 1, Time: w.now}) {
+		t.Errorf("after an outage, it opened at %+v", got)
 	}
 }
 

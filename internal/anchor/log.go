@@ -45,6 +45,14 @@ type forkTerms struct {
 	Block chain.Header `json:"block"`
 	// Seed is the hash of the entry that opened the fork, which covers the anchor's signature.
 	Seed chain.Hash `json:"seed"`
+	// A summary leaves the opening out, since it trails any fork whose orphans still matter.
+	opening Opening
+}
+
+// An Opening is the place and time of the entry that opened a fork.
+type Opening struct {
+	Index uint64
+	Time  chain.Time
 }
 
 // NewLog returns the empty log of a chain.
@@ -100,7 +108,7 @@ func (l *Log) checkRun(entries []Entry) error {
 		e := &entries[i]
 		switch {
 		case e.parts() != 1:
-			return fmt.Errorf("entry %d must hold one registration, proof, epoch, start or token, and holds %d", e.Index, e.parts())
+			return fmt.Errorf("entry %d must hold one registration, proof, epoch, start, token or renewal, and holds %d", e.Index, e.parts())
 		case e.Epoch == nil && nextEpoch == 0:
 			return errors.New("entry 0 must start epoch 0")
 		case e.Epoch != nil && e.Epoch.Number != nextEpoch:
@@ -120,7 +128,9 @@ func (l *Log) fold(entries []Entry) {
 		case e.Proof != nil:
 			l.anchored = append(l.anchored, *e.Proof)
 		case e.Epoch != nil:
-			l.startEpoch(*e.Epoch, e.Hash(l.chainID))
+			l.startEpoch(&e)
+		case e.Renewal:
+			l.openFork(&e)
 		}
 		l.note(&e, l.genesis)
 	}
@@ -207,6 +217,14 @@ func (l *Log) ForkBlock(f chain.Fork) (chain.Header, bool) {
 		return chain.Header{}, false
 	}
 	return l.terms(f).Block, true
+}
+
+// Opening is zero for fork 0, and for one that opened before the summary. f must not be past Fork.
+func (l *Log) Opening(f chain.Fork) Opening {
+	if f <= l.FirstFork() {
+		return Opening{}
+	}
+	return l.terms(f).opening
 }
 
 // Base returns the checkpoint that a fork builds on. f must not be past Fork.

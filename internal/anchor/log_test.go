@@ -62,6 +62,7 @@ func TestAnyChangeToAnyEntryIsRefused(t *testing.T) {
 		"prev":      func(e *anchor.Entry) { e.Prev[0]++ },
 		"signature": func(e *anchor.Entry) { e.Signature[40]++ },
 		"emptied":   func(e *anchor.Entry) { e.Registration, e.Proof, e.Epoch = nil, nil, nil },
+		"renewal":   func(e *anchor.Entry) { e.Renewal = true },
 		"started":   func(e *anchor.Entry) { e.Started = &chain.Key{} },
 		"token":     func(e *anchor.Entry) { e.Token = &chain.Hash{} },
 		"new":       func(e *anchor.Entry) { e.New = !e.New },

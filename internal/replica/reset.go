@@ -14,7 +14,7 @@ func (r *Replica) reset() {
 	old, cut := r.fork, r.anchor.Base(r.fork+1)
 	r.enterFork()
 	r.requireOnChain(cut)
-	r.cfg.Log.Warn("reset: a registration missed its deadline", "old_fork", old, "fork", r.fork,
+	r.cfg.Log.Warn("reset: the anchor requires a new fork", "old_fork", old, "fork", r.fork,
 		"checkpoint", cut.Height, "blocks_discarded", max(r.chain.Head().Height, cut.Height)-cut.Height)
 	r.counters.Resets++
 

@@ -43,20 +43,21 @@ func (a *Authority) Consider(now chain.Time, request Request) error {
 	return nil
 }
 
-// petitionForFork posts a renewal once over a third of the stake has asked. That is a registration
-// of the zero key with no stake, so it changes no set and uses up nobody's nonce.
+// petitionForFork posts a renewal once over a third has asked, both of the set that would sign the fork block and
+// of the one that is coming. So a set that is being replaced can't keep resetting the chain meanwhile.
 func (a *Authority) petitionForFork(now chain.Time, key chain.Key) error {
-	set := a.log.SetAt(a.log.Registrations())
-	// Any registration that waits brings the fork by itself, an earlier renewal included.
-	if a.log.NextDeadline() != 0 || !set.Has(key) {
+	set, coming := a.log.SetAt(a.log.Required()), a.log.SetAt(a.log.Registrations())
+	// An opening that lies ahead was dated by a clock that has since been set back.
+	age := now.Sub(a.log.Opening(a.log.Fork()).Time)
+	if age.Abs() < anchor.RenewalWait(a.epoch) || (!set.Has(key) && !coming.Has(key)) {
 		return nil
 	}
 	if a.petition.Progress != a.log.Progress() {
 		a.petition = petition{a.log.Progress(), map[chain.Key]bool{}}
 	}
 	a.petition.signers[key] = true
-	if !set.MeetsEveryQuorum(stakeOf(set, a.petition.signers)) {
+	if !set.MeetsEveryQuorum(stakeOf(set, a.petition.signers)) || !coming.MeetsEveryQuorum(stakeOf(coming, a.petition.signers)) {
 		return nil
 	}
-	return a.impose(now, chain.Key{})
+	return a.publish(now, anchor.Entry{Renewal: true})
 }

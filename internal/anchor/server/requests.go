@@ -1,7 +1,9 @@
 package server
 
 import (
+	"math"
 	"net/http"
+	"slices"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -22,10 +24,10 @@ func (s *server) postRequest(r *http.Request) (any, error) {
 		return nil, api.Refuse(api.CodeBadRequest, "%v", err)
 	}
 	return struct{}{}, s.with(func(a *authority.Authority, now chain.Time) error {
-		posted := a.Log().Registrations()
+		read := a.Log().Len()
 		err := a.Consider(now, checked)
-		if a.Log().Registrations() > posted {
-			s.log.Warn("posted a renewal: over a third of the stake says that lost signing records have stopped the chain", "registration", posted)
+		if slices.ContainsFunc(a.Log().Entries(read, math.MaxInt), func(e anchor.Entry) bool { return e.Renewal }) {
+			s.log.Warn("posted a renewal: over a third of the stake says that lost records or data have stopped the chain", "fork", a.Log().Fork())
 		}
 		return err
 	})

@@ -143,7 +143,7 @@ func (s *service) publish() {
 	s.latest.Store(s.snapshot())
 	close(old.stale)
 	if log.Fork() != old.log.Fork() && s.start.over {
-		s.log.Warn("a registration missed its deadline", "required_fork", log.Fork(),
+		s.log.Warn("a new fork is required", "required_fork", log.Fork(),
 			"checkpoint", log.Checkpoint().Height, "overdue", log.Required()-log.Checkpoint().Cursor)
 	}
 }

@@ -19,7 +19,7 @@ type proof struct {
 	header *chain.Header
 }
 
-// A reset is a deadline at which a registration newly became overdue.
+// A reset is a deadline at which a registration newly became overdue, or a renewal.
 type reset struct {
 	fork     chain.Fork
 	deadline time.Time
@@ -55,6 +55,8 @@ func (j *judge) readLog() {
 		switch {
 		case entry.Registration != nil:
 			posted++
+		case entry.Renewal:
+			j.log.resets = append(j.log.resets, reset{chain.Fork(len(j.log.resets) + 1), at, checkpoint})
 		case entry.Epoch != nil:
 			if due > max(past, anchored.Cursor) {
 				j.log.resets = append(j.log.resets, reset{chain.Fork(len(j.log.resets) + 1), at, checkpoint})

@@ -22,21 +22,16 @@ func (m *model) readLog(log *anchor.Log) bool {
 		case e.Registration != nil:
 			m.postedIn = append(m.postedIn, m.epoch)
 			m.w.members.admit(e.Registration, m.w.plan.maxValidators)
-			if e.Registration.Key == (chain.Key{}) {
-				m.w.note("renewal")
-			}
 			m.w.note("registration", m.w.byKey[e.Registration.Key], e.Registration.Stake)
 		case e.Proof != nil:
 			m.acceptProof(*e.Proof)
 		case e.Started != nil:
 			m.w.note("first start", m.w.byKey[*e.Started])
-		default:
-			fork := m.fork()
-			m.startEpoch(e.Epoch.Number)
-			if block, ok := log.ForkBlock(fork + 1); ok {
-				m.sawHeader(block)
-				m.w.adversary.onReset(block)
-			}
+		case e.Renewal:
+			m.w.note("renewal")
+			m.openFork(log)
+		case e.Epoch != nil:
+			m.startEpoch(log, e.Epoch.Number)
 		}
 	}
 	return len(fresh) > 0
@@ -48,27 +43,35 @@ func (m *model) overdue() uint64 {
 	return uint64(count)
 }
 
-func (m *model) startEpoch(number uint64) {
+func (m *model) startEpoch(log *anchor.Log, number uint64) {
 	m.epoch = number
 	m.w.tracef("epoch %d", number)
-	checkpoint, old := m.checkpoint(), m.current()
-	if m.overdue() <= max(checkpoint.Cursor, old.cutoff) {
-		return
+	if m.overdue() > max(m.checkpoint().Cursor, m.current().cutoff) {
+		m.openFork(log)
 	}
+}
+
+func (m *model) openFork(log *anchor.Log) {
+	checkpoint, old := m.checkpoint(), m.current()
+	cutoff := max(m.overdue(), checkpoint.Cursor)
 	if checkpoint.Fork < m.fork() {
 		m.w.note("reset during a reset")
 	}
-	m.forks = append(m.forks, &forkState{opened: m.w.now, base: checkpoint, head: checkpoint, cutoff: m.overdue()})
+	m.forks = append(m.forks, &forkState{opened: m.w.now, base: checkpoint, head: checkpoint, cutoff: cutoff})
 	if old.calmFrom == math.MaxUint64 {
 		m.current().calmFrom = math.MaxUint64
 	}
-	m.w.note("reset", m.fork(), "from", describeBlock(checkpoint), "cutoff", m.overdue())
+	m.w.note("reset", m.fork(), "from", describeBlock(checkpoint), "cutoff", cutoff)
 	m.w.counts["block discarded"] += int(max(old.head.Height, checkpoint.Height) - checkpoint.Height)
-	before, after := m.w.members.sets[checkpoint.Cursor], m.w.members.sets[m.overdue()]
+	before, after := m.w.members.sets[checkpoint.Cursor], m.w.members.sets[cutoff]
 	if after.StakeOf(before.Has) == 0 {
 		m.w.note("reset to a disjoint set")
 	}
 	m.w.attackRollback(checkpoint)
+	if block, ok := log.ForkBlock(m.fork()); ok {
+		m.sawHeader(block)
+		m.w.adversary.onReset(block)
+	}
 }
 
 func (m *model) acceptProof(last chain.Header) {

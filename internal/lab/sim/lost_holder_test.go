@@ -74,12 +74,12 @@ func TestNoRenewalWhileACarryIsOnlySlow(t *testing.T) {
 				c, holder, heal := w.loneHolder()
 				w.untilHealed(w.holdProofs())
 				trouble(c, holder, heal)
-				posted := len(w.model.postedIn)
+				fork := w.model.fork()
 				for range 90 {
 					each(c.warm[:2], func(n *node) { n.process.Request(w.anchor.authority.Log().Request(anchor.NeedFork, n.key)) })
 					w.runFor(time.Second)
 				}
-				w.expect(len(w.model.postedIn) == posted, "a renewal was posted")
+				w.expect(w.model.fork() == fork, "a renewal was posted")
 			})
 		})
 	}

@@ -41,11 +41,24 @@ func TestLostRecordsBringAForkByThemselves(t *testing.T) {
 				w.within(3*w.plan.epoch, "fresh batches resume on a new fork", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
 				t.Logf("fresh batches after %.2f epochs", w.now.Sub(began).Seconds()/w.plan.epoch.Seconds())
 				w.runFor(3 * w.plan.epoch)
-				w.expect(w.model.fork() == 1 && len(w.model.postedIn) == 1, "%d forks and %d registrations", w.model.fork(), len(w.model.postedIn))
+				w.expect(w.model.fork() == 1 && len(w.model.postedIn) == 0, "%d forks and %d registrations", w.model.fork(), len(w.model.postedIn))
 				w.expectNoneRevoked()
 			})
 		})
 	}
+}
+
+func TestAHaltFromLostRecordsIsShortHoweverLongAnEpochIs(t *testing.T) {
+	t.Parallel()
+	play(t, 2, func(p *plan) { p.epoch, p.manyLostDisks = 10*time.Minute, true }, func(w *world) {
+		w.commitBlocks(2)
+		w.expect(w.post(w.newKey(), 2*usualStake), "the anchor refused an absent joiner")
+		each(w.nodes[:2], func(n *node) { wipeSigner(n)() })
+		w.within(25*time.Second, "fresh batches resume", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
+		w.expect(w.model.head().Cursor == 0, "the renewal seated the absent joiner")
+		w.expectNoneRevoked()
+		w.remove(w.members.latest().At(0).Key)
+	})
 }
 
 // The nodes that come back just after the renewal's fork has opened can't know that they never signed for it.
@@ -107,7 +120,7 @@ func TestNoRenewalWhereAForkWouldNotHelp(t *testing.T) {
 				w.commitBlocks(2)
 				trouble(w)
 				w.runFor(90 * time.Second)
-				w.expect(len(w.model.postedIn) == 0, "a renewal was posted")
+				w.expect(w.model.fork() == 0, "a renewal was posted")
 			})
 		})
 	}
@@ -135,6 +148,6 @@ func TestAFewCannotForceAResetOrADraw(t *testing.T) {
 			each(liars, func(n *node) { n.process.Request(w.anchor.authority.Log().Request(anchor.NeedFork, n.key)) })
 			w.runFor(time.Second)
 		}
-		w.expect(len(w.model.postedIn) == 0 && w.model.fork() == 0, "a renewal was posted")
+		w.expect(w.model.fork() == 0, "a renewal was posted")
 	})
 }

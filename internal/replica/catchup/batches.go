@@ -147,12 +147,25 @@ func (m *Machine) nextTip(goal Goal) (chain.BatchRef, bool) {
 		return goal.Through, true
 	}
 	if tip := m.Chain.Head().Tip; !m.spared(tip) {
-		return tip, true
+		return m.reachable(tip), true
 	}
 	if i := slices.IndexFunc(goal.Tips, worthFetching); i >= 0 {
 		return goal.Tips[i], true
 	}
 	return chain.BatchRef{}, false
+}
+
+// reachable returns the checkpoint's tip while that is lacking, if nobody has served a header above it. That
+// batch may be lost, and a node that stayed behind the checkpoint would never know, nor ask for a renewal.
+func (m *Machine) reachable(tip chain.BatchRef) chain.BatchRef {
+	anchored := m.Anchor.Checkpoint().Tip
+	if f := &m.batches; f.lacks.Seq > anchored.Seq && f.headers.Tries() >= stuckTries {
+		m.unserved = f.lacks
+	}
+	if m.unserved.Seq > anchored.Seq && !m.Chain.Batch(m.unserved.ID).Known() && !m.spared(anchored) {
+		return anchored
+	}
+	return tip
 }
 
 func (m *Machine) fetchBatches(goal Goal, work *Work) {

@@ -93,9 +93,11 @@ type Machine struct {
 	blocks blockFetch
 	// batches are those that votes need, and backfill those that a loan has skipped.
 	batches, backfill batchFetch
-	borrowing         borrowing
-	download          download
-	flight            flight
+	// unserved is the last unanchored batch whose header peers failed to send.
+	unserved  chain.BatchRef
+	borrowing borrowing
+	download  download
+	flight    flight
 }
 
 // New returns a Machine that lacks nothing yet.
@@ -117,15 +119,16 @@ func (m *Machine) Step(goal Goal) (work Work) {
 	return work
 }
 
+const stuckTries = 6
+
 // stuck reports that peers have let many requests for the next old data go unanswered.
 func (m *Machine) stuck() bool {
-	const tries = 6
 	f := m.lowest()
-	if m.blocks.gapTop > 0 && m.blocks.headers.Tries() >= tries {
+	if m.blocks.gapTop > 0 && m.blocks.headers.Tries() >= stuckTries {
 		return true
 	}
 	if !f.lacks.ID.IsZero() {
-		return f.headers.Tries() >= tries
+		return f.headers.Tries() >= stuckTries
 	}
-	return len(f.path) > 0 && f.window[f.path[0]] != nil && f.window[f.path[0]].Tries() >= tries
+	return len(f.path) > 0 && f.window[f.path[0]] != nil && f.window[f.path[0]].Tries() >= stuckTries
 }

@@ -417,7 +417,7 @@ func (m *Machine) lookBelow(from chain.BatchRef, legs []leg) (path []chain.Batch
 }
 
 // DatedAhead reports that no voter would carry a batch yet. Only a hostile old set certifies such a one.
-// The deadline has passed, however slow this node's clock is.
+// The fork has opened, however slow this node's clock is.
 func (m *Machine) DatedAhead(ref chain.BatchRef) bool {
 	b, _ := m.cfg.Batches.Find(ref.ID)
 	return b.Header.Time > max(m.in.Now, m.openedAt(m.fork)).Add(orphanLead)

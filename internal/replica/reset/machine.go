@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -24,7 +25,7 @@ type Anchor interface {
 	Base(chain.Fork) chain.Header
 	ForkBlock(chain.Fork) (chain.Header, bool)
 	Registrations() uint64
-	Deadline(seq uint64) chain.Time
+	Opening(chain.Fork) anchor.Opening
 	SetAt(cursor uint64) *chain.Set
 }
 

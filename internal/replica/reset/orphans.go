@@ -148,11 +148,7 @@ func (m *Machine) expired(fork chain.Fork) bool {
 	return m.in.Now.Sub(m.openedAt(fork+1)) > orphanLife
 }
 
-// openedAt returns the deadline of the last registration that a fork applies.
-func (m *Machine) openedAt(fork chain.Fork) chain.Time {
-	block, _ := m.cfg.Anchor.ForkBlock(fork)
-	return m.cfg.Anchor.Deadline(max(block.Cursor, 1) - 1)
-}
+func (m *Machine) openedAt(fork chain.Fork) chain.Time { return m.cfg.Anchor.Opening(fork).Time }
 
 func (m *Machine) dropExpiredOrphans() {
 	m.orphans = slices.DeleteFunc(m.orphans, func(o *orphan) bool { return m.expired(o.Header.Fork) })

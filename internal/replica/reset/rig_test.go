@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -55,7 +56,8 @@ func newRig(t *testing.T) *rig {
 
 func (r *rig) Base(chain.Fork) chain.Header { return r.base }
 func (r *rig) Registrations() uint64        { return newCursor }
-func (r *rig) Deadline(uint64) chain.Time   { return dawn }
+
+func (r *rig) Opening(chain.Fork) anchor.Opening { return anchor.Opening{Time: dawn} }
 
 func (r *rig) ForkBlock(f chain.Fork) (chain.Header, bool) {
 	if f == 0 {

@@ -3,8 +3,6 @@ package startup
 import (
 	"errors"
 	"fmt"
-	"math"
-	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
@@ -65,20 +63,10 @@ func (f *Freshness) judge(head anchor.Head, fault error) {
 	f.fault, f.unread = fault, nil
 	if fault == nil && !f.fresh {
 		f.fresh, f.oldFork = true, f.log.Fork()
-		if f.oldFork > 0 && f.openedAfter(head) {
+		if f.oldFork > f.log.FirstFork() && f.log.Opening(f.oldFork).Index >= head.Len {
 			f.oldFork--
 		}
 	}
-}
-
-// openedAfter reports that the present fork opened after a head. It opens with
-// the epoch that follows the deadline of its fork block's last registration.
-func (f *Freshness) openedAfter(head anchor.Head) bool {
-	block, _ := f.log.ForkBlock(f.log.Fork())
-	opening := f.log.DueEpoch(block.Cursor-1) + 1
-	return slices.ContainsFunc(f.log.Entries(head.Len, math.MaxInt), func(e anchor.Entry) bool {
-		return e.Epoch != nil && e.Epoch.Number == opening
-	})
 }
 
 // Refused takes the reason why the log refused entries that came from the anchor itself.

@@ -70,10 +70,9 @@ func (m *Machine) hearsAQuorum(v *View) bool {
 	return member && v.Set.IsQuorum(v.Set.At(own).Stake+m.stakeSaying(v, func(*wire.Status) bool { return true }))
 }
 
-// halted waits a quarter of an epoch, so that the fork comes within three. A fork block that is missing
-// does not count, since a node that sits out signs that too.
+// halted does not count a fork block that is missing, since a node that sits out signs that too.
 func (m *Machine) halted(v *View) bool {
-	return v.Fresh && v.Head.Fork == v.Fork && m.reached(v, m.requests.headAt.Add(max(m.cfg.Epoch/4, m.lateBlock())))
+	return v.Fresh && v.Head.Fork == v.Fork && m.reached(v, m.requests.headAt.Add(max(anchor.RenewalWait(m.cfg.Epoch), m.lateBlock())))
 }
 
 // stranded reports that nobody supplies a batch that the chain has taken, so that no block can be anchored.
