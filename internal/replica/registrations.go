@@ -31,10 +31,18 @@ func (r *Replica) quorumRead() uint64 {
 	return min(own, r.reachedBy(r.height.set.IsQuorum, own, func(s *wire.Status) uint64 { return s.Registrations }))
 }
 
-// live asks more of a newcomer than of a validator: it must also have caught up.
+// live is the one test of whether a key could vote in a coming set. A newcomer must also have caught up.
+// Its status can't show that it has yet to read its own registration, but the anchor's log does.
 func (r *Replica) live(key chain.Key) bool {
 	presence := r.presence(key)
-	return presence == consensus.Up || (presence != consensus.Gone && r.height.set.Has(key))
+	if presence == consensus.Gone || r.anchor.Unstarted(key) {
+		return false
+	}
+	if presence == consensus.Up {
+		return true
+	}
+	status := &r.net.Find(key).Status
+	return r.height.set.Has(key) && status.Voting && status.Fork == r.fork
 }
 
 func (r *Replica) headerAt(height chain.Height) (chain.Header, bool) {

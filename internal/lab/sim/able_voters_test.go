@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+func TestARegistrationWaitsForValidatorsThatAreLinkedButCannotVote(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(w *world, fourth, spare *node){
+		"one that can't reach the anchor after a restart": func(w *world, fourth, _ *node) {
+			fourth.cutFromAnchor = true
+			crash(fourth)()
+			w.runFor(5 * time.Second)
+			w.remove(w.nodes[0].id)
+		},
+		"a joiner that has not read its registration": func(w *world, fourth, spare *node) {
+			fourth.kill()
+			spare.cutFromAnchor = true
+			w.runFor(5 * time.Second)
+			w.post(spare.key, usualStake)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 2, func(p *plan) { p.spares, p.relay, p.epoch = 1, false, 10*time.Minute }, func(w *world) {
+				w.commitBlocks(4)
+				change(w, w.nodes[3], w.nodes[4])
+				w.commitBlocks(25)
+				w.expect(w.model.head().Cursor == 0, "the registration was included")
+				each(w.nodes, func(n *node) {
+					n.cutFromAnchor = false
+					n.askAnchorAgain()
+				})
+			})
+		})
+	}
+}
