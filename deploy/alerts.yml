@@ -39,6 +39,13 @@ groups:
         annotations:
           summary: The new fork is still not anchored.
           runbook: docs/runbook.md#a-reset-happened
+      - alert: KestrelLeaverStillNeeded
+        expr: kestrel_warning{code="still_needed"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The node has left the set, but the validators may lack payments that it holds.
+          runbook: docs/runbook.md#a-leaver-is-still-needed
       - alert: KestrelAnchorSilent
         expr: kestrel_warning{code="anchor_silent"} == 1
         for: 30s

@@ -31,7 +31,7 @@ type Env interface {
 	// SendAll is Send to several linked peers, with the message encoded once.
 	SendAll(to []chain.Key, m *wire.Message)
 	Broadcast(m *wire.Message)
-	// Connect names the peers to keep links to, in place of the last list.
+	// Connect names the peers to keep links to, in place of the last list. One with no address must dial in.
 	Connect(peers []chain.Validator)
 	// Run runs job on a lane, and then the function that it returns on the loop.
 	Run(lane Lane, job func() (done func()))

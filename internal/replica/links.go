@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -40,18 +41,28 @@ func (r *Replica) openNetwork() {
 	})
 }
 
-// linkedSets are the set that pending registrations would bring, the present one, and those that hold what a reset would need.
+// linkedSets are the set that pending registrations would bring, the present one, and those that hold the ledger or what a reset would need.
 func (r *Replica) linkedSets() network.Cursors {
-	checkpoint := r.anchor.Checkpoint()
+	checkpoint, ledger := r.anchor.Checkpoint(), r.anchor.LedgerHolders()
 	holders := checkpoint.SetCursor
 	if r.carrying() {
 		holders = r.carryOrigin().Cursor
 	}
-	return network.Cursors{r.anchor.Registrations(), r.height.setCursor, checkpoint.Cursor, holders}
+	return network.Cursors{r.anchor.Registrations(), r.height.setCursor, checkpoint.Cursor, holders, ledger[1], ledger[0]}
+}
+
+// stillNeeded reports that this node has left the set, and that those who stay are not yet known to have all that it holds.
+func (r *Replica) stillNeeded() bool {
+	seated := func(cursor uint64) bool { return r.anchor.SetAt(cursor).Has(r.self) }
+	linked := r.linkedSets()
+	if seated(r.height.setCursor) {
+		return false
+	}
+	return slices.ContainsFunc(linked[1:], seated) || (r.keepsOrphans() && slices.ContainsFunc(r.orphans.Holders(), seated))
 }
 
 func (r *Replica) keepLinks() {
-	r.net.Want(r.linkedSets())
+	r.net.Want(r.linkedSets(), r.orphans.Holders())
 	stalled := r.reached(r.height.due.Add(stalledHeartbeat))
 	r.net.Step(stalled || r.height.round() > 0)
 	r.ping()

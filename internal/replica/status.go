@@ -18,6 +18,8 @@ type Status struct {
 	// Waiting says what keeps the node from being ready or voting.
 	Waiting    string `json:"waiting,omitempty"`
 	Recovering bool   `json:"recovering"`
+	// StillNeeded says that the node has left the set, and must not stop yet.
+	StillNeeded bool `json:"still_needed"`
 	// SignerFault says that the signing record is another chain's or key's, or is ahead of the chain.
 	SignerFault string `json:"signer_fault,omitempty"`
 	// AnchorFault says that the anchor shows another history than the one that this node holds.
@@ -98,7 +100,7 @@ func (r *Replica) Status() Status {
 	set, checkpoint, epoch := r.height.set, r.anchor.Checkpoint(), r.anchor.Epoch()
 	state := r.State()
 	s := Status{
-		Ready: state.Ready, Voting: state.Voting, CutOff: state.CutOff, Recovering: r.sitsOut(),
+		Ready: state.Ready, Voting: state.Voting, CutOff: state.CutOff, Recovering: r.sitsOut(), StillNeeded: r.stillNeeded(),
 		Fork: r.fork, Height: r.chain.Published().Height, HeadHeight: r.chain.Head().Height, FinalHeight: r.chain.Final().Height,
 		Round: r.height.round(), Checkpoint: checkpoint, Overdue: max(0, r.now.Sub(r.height.due)),
 		Validators: set.Len(), TotalStake: set.Total(),

@@ -33,6 +33,7 @@ type process struct {
 	// empty says that it started with no log, and has not yet heard from the anchor.
 	empty bool
 
+	// wanted has the peers that get a place beyond the guests', and says whether it dials them.
 	wanted map[chain.Key]bool
 	links  []*process
 	// inbox holds inputs until the loop's next pass, which is at wake.
@@ -280,7 +281,7 @@ func (p *process) sendTo(peers []*node, m *wire.Message) {
 func (p *process) Connect(peers []chain.Validator) {
 	p.wanted = make(map[chain.Key]bool, len(peers))
 	for _, v := range peers {
-		p.wanted[v.Key] = true
+		p.wanted[v.Key] = v.Address != ""
 	}
 	p.later(p.w.dice.span(0, 4*p.w.plan.latency), func() { p.w.relink(p.node) })
 }

@@ -64,7 +64,7 @@ type Round struct {
 }
 
 // Cursors name the sets to keep links to. The newest comes first, since it has each key's newest address.
-type Cursors [4]uint64
+type Cursors [6]uint64
 
 // A Network routes messages.
 type Network struct {
@@ -78,6 +78,7 @@ type Network struct {
 	// wanted are the members of the sets at cursors, as of connectedAt.
 	wanted      map[chain.Key]bool
 	cursors     Cursors
+	former      []uint64
 	connectedAt chain.Time
 	// followed are the cursors of the sets whose stake the table counts.
 	followed *Cursors
@@ -100,12 +101,12 @@ func New(cfg Config) *Network {
 
 func (n *Network) now() chain.Time { return n.cfg.Clock.Now() }
 
-// Want keeps links to the members of some sets.
-func (n *Network) Want(cursors Cursors) {
-	if (n.wanted != nil && cursors == n.cursors) || !n.cfg.Clock.Every(&n.connectedAt, reconnectEvery) {
+// Want keeps links to the members of some sets. Those of the former sets count as guests, but always have a place.
+func (n *Network) Want(cursors Cursors, former []uint64) {
+	if (n.wanted != nil && cursors == n.cursors && slices.Equal(former, n.former)) || !n.cfg.Clock.Every(&n.connectedAt, reconnectEvery) {
 		return
 	}
-	n.cursors, n.wanted, n.member = cursors, map[chain.Key]bool{}, false
+	n.cursors, n.former, n.wanted, n.member = cursors, former, map[chain.Key]bool{}, false
 	var others []chain.Validator
 	for _, cursor := range cursors {
 		for _, v := range n.cfg.SetAt(cursor).Members() {
@@ -117,9 +118,23 @@ func (n *Network) Want(cursors Cursors) {
 			}
 		}
 	}
-	n.cfg.Links.Connect(others)
+	n.cfg.Links.Connect(slices.Concat(others, n.formerMembers()))
 	n.gatherer.Want(others)
 	n.drop(n.overlay.Want(n.now(), others, n.member))
+}
+
+// formerMembers have no address, so nobody dials them: most are gone for good.
+func (n *Network) formerMembers() (members []chain.Validator) {
+	listed := map[chain.Key]bool{n.self: true}
+	for _, cursor := range n.former {
+		for _, v := range n.cfg.SetAt(cursor).Members() {
+			if !n.wanted[v.Key] && !listed[v.Key] {
+				listed[v.Key] = true
+				members = append(members, chain.Validator{Key: v.Key})
+			}
+		}
+	}
+	return members
 }
 
 // FollowSets has the table count the stake of the sets that this node keeps links to.

@@ -71,7 +71,7 @@ func newCluster(links ...[2]int) *cluster {
 			SetAt: func(uint64) *chain.Set { return set }, Round: func() Round { return Round{Set: set} },
 			Greet: func(*Peer) {}, Deliver: n.receive,
 		})
-		n.Want(Cursors{})
+		n.Want(Cursors{}, nil)
 		n.FollowSets()
 		c.nodes = append(c.nodes, n)
 	}
@@ -119,7 +119,7 @@ func TestAFloodOfRegistrationsIsFollowedAtAPace(t *testing.T) {
 	c := newCluster()
 	for cursor := range uint64(100) {
 		c.clock.Set(c.clock.Now().Add(reconnectEvery / 10))
-		c.nodes[0].Want(Cursors{cursor})
+		c.nodes[0].Want(Cursors{cursor}, nil)
 	}
 	if got := c.nodes[0].connects; got != 11 {
 		t.Errorf("it named its peers %d times", got)

@@ -1,6 +1,7 @@
 package reset
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -22,6 +23,9 @@ const (
 	// mostHeaders are fetched, newest first, since a hostile old set can make any number. At 30 batches
 	// a second they reach back over an hour, and all payments before that have expired.
 	mostHeaders = 1 << 17
+	// holeWait is how long the chain goes on, with nothing to feed, before batches pass a missing one. They wait at all
+	// since a payment may spend what an earlier one brought.
+	holeWait = carryWait
 	// insistRounds bounds the refusals of voters that know of orphans which the proposers can't get.
 	insistRounds = 6
 )
@@ -35,7 +39,7 @@ type fallback struct {
 	headers map[chain.Hash]chain.BatchHeader
 	lacks   []chain.BatchRef
 	known   map[chain.Hash]*parted
-	// queue is what has not been fed to the pool, with each batch after its parent.
+	// queue is what has not been fed to the pool, in the order that it is fetched.
 	queue []*parted
 	// feeding is on its way into the pool, and recent is kept for peers that are behind.
 	feeding, recent []*parted
@@ -51,6 +55,8 @@ type fallback struct {
 	coming  bool
 	behind  time.Duration
 	counted chain.Time
+	// starved is how long the chain has gone on since the queue last had a batch to feed.
+	starved time.Duration
 	// busyAt is when this node last had payments of the fallback on hand.
 	busyAt chain.Time
 }
@@ -58,10 +64,13 @@ type fallback struct {
 // A parted batch is an orphan that can no longer be carried.
 type parted struct {
 	header chain.BatchHeader
-	parent *parted
-	body   []byte
+	// fork is the abandoned one that it expires with.
+	fork chain.Fork
+	body []byte
 	// here says that it is checked and in memory, or on disk if stored.
 	here, stored, fed bool
+	// skips says that it has given up waiting for its parent.
+	skips bool
 	request
 }
 
@@ -129,7 +138,8 @@ func (m *Machine) KeepsOrphans() bool {
 	if !slices.ContainsFunc(m.orphans, func(o *orphan) bool { return !o.done }) {
 		return false
 	}
-	return !m.carryAnchored() || f.replan || m.in.Owed > 0 || slices.ContainsFunc(f.queue, func(b *parted) bool { return b.stored })
+	return !m.carryAnchored() || f.replan || m.in.Owed > 0 || f.feeding != nil ||
+		slices.ContainsFunc(f.queue, func(b *parted) bool { return b.stored })
 }
 
 func (m *Machine) carryAnchored() bool { return m.in.Final.Fork == m.fork && !m.in.Final.Carrying }
@@ -142,7 +152,15 @@ func (m *Machine) advanceFallback() {
 	if f.sure && f.coming && m.in.Owed < m.cfg.MaxBatch {
 		f.behind = min(f.behind+m.in.Now.Sub(f.counted), holdBack)
 	}
+	if len(f.queue) == 0 || f.feeding != nil || m.in.Owed >= m.cfg.MaxBatch {
+		f.starved = 0
+	} else if m.in.Level {
+		f.starved += max(min(m.in.Now, m.carry.countUntil).Sub(f.counted), 0)
+	}
 	f.counted = m.in.Now
+	if f.starved >= holeWait {
+		m.passHoles()
+	}
 	m.fetchParted()
 	if f.sure {
 		m.out.Parted, f.untold = f.untold, 0
@@ -171,7 +189,7 @@ func (f *fallback) forget(count int) {
 	f.recent = f.recent[count:]
 }
 
-// planFallback queues the batches that lead from the chain to each orphan's tip.
+// planFallback queues the batches that lead from the chain to each orphan's tip, as far as their headers are known.
 func (m *Machine) planFallback() {
 	f := &m.fallback
 	f.replan, f.lacks, f.lookAt = false, nil, 0
@@ -179,29 +197,81 @@ func (m *Machine) planFallback() {
 		if o.planned || o.done || m.expired(o.Header.Fork) {
 			continue
 		}
-		var run []*parted
-		ref, anchored := o.Header.Tip, m.cfg.Anchor.Base(o.Header.Fork+1).Tip.Seq
-		for o.planned = true; ref.Seq > anchored && f.known[ref.ID] == nil; {
-			b, found := m.find(ref.ID)
-			if !found && len(f.headers) < mostHeaders {
-				o.planned, run, f.lacks = false, nil, append(f.lacks, ref)
-			}
-			if !found || b.Published || b.Header.Seq != ref.Seq {
-				break
-			}
-			run = append(run, &parted{header: b.Header, stored: b.Stored, here: b.Stored || b.Header.Count == 0})
-			ref = b.Header.ParentRef()
+		run, lacks := m.partedUpTo(o)
+		o.planned = lacks.ID.IsZero()
+		if !o.planned && !slices.Contains(f.lacks, lacks) {
+			f.lacks = append(f.lacks, lacks)
 		}
 		for _, b := range slices.Backward(run) {
-			b.parent, f.known[b.header.ID()], f.queue = f.known[b.header.Parent], b, append(f.queue, b)
+			f.known[b.header.ID()], f.queue = b, append(f.queue, b)
 			if b.stored {
 				f.onDisk = f.onDisk.with(b.header.Seq)
 			}
+		}
+		if len(run) > 0 && run[0].header.Seq < o.Header.Tip.Seq { // their descendants were queued first
+			slices.SortStableFunc(f.queue, func(a, b *parted) int { return cmp.Compare(a.header.Seq, b.header.Seq) })
 		}
 		o.parted = o.parted || len(run) > 0
 		f.sure = f.sure || (len(run) > 0 && o.Header.Tip.Seq > m.in.Oldest)
 		f.untold += len(run)
 	}
+}
+
+// partedUpTo returns an orphan's batches that are off the chain and new here, newest first, and any header that it lacks.
+func (m *Machine) partedUpTo(o *orphan) (run []*parted, lacks chain.BatchRef) {
+	f := &m.fallback
+	for ref, anchored := o.Header.Tip, m.cfg.Anchor.Base(o.Header.Fork+1).Tip.Seq; ref.Seq > anchored; {
+		if known := f.known[ref.ID]; known != nil && known.header.Seq == ref.Seq {
+			ref = known.header.ParentRef()
+			continue
+		}
+		b, found := m.find(ref.ID)
+		if !found && len(f.headers) < mostHeaders {
+			return run, ref
+		}
+		if !found || b.Published || b.Header.Seq != ref.Seq {
+			break
+		}
+		run = append(run, &parted{header: b.Header, fork: o.Header.Fork, stored: b.Stored, here: b.Stored || b.Header.Count == 0})
+		ref = b.Header.ParentRef()
+	}
+	return run, chain.BatchRef{}
+}
+
+// waits reports that a batch is held up by its parent, which it returns if the header is known.
+func (f *fallback) waits(b *parted) (parent *parted, held bool) {
+	if b.skips {
+		return nil, false
+	}
+	if parent = f.known[b.header.Parent]; parent != nil {
+		return parent, !parent.fed
+	}
+	return nil, slices.Contains(f.lacks, b.header.ParentRef())
+}
+
+// passHoles lets each batch that can be had pass a parent that does not come. The parent stays in the queue, in case its holder returns.
+func (m *Machine) passHoles() {
+	f, servers := &m.fallback, m.servers()
+	hopeful := func(b *parted) bool {
+		return b.here || (b.tries == 0 && len(serving(servers, b.header.Seq)) > 0)
+	}
+	for _, b := range f.queue {
+		if parent, held := f.waits(b); held && hopeful(b) && (parent == nil || !hopeful(parent) || (b.stored && !parent.here)) {
+			b.skips = true
+		}
+	}
+	// Those that were asked for in vain must not fill the window.
+	slices.SortStableFunc(f.queue, func(a, b *parted) int { return cmp.Compare(min(a.tries, 1), min(b.tries, 1)) })
+	f.starved, f.lookAt = 0, 0
+}
+
+// expire forgets the batches of forks whose payments can no longer pay.
+func (f *fallback) expire(firstLive chain.Fork) {
+	f.queue = slices.DeleteFunc(f.queue, func(b *parted) bool {
+		b.fed = b.fork < firstLive
+		return b.fed
+	})
+	f.replan = true
 }
 
 func (m *Machine) find(id chain.Hash) (Batch, bool) {
@@ -212,7 +282,7 @@ func (m *Machine) find(id chain.Hash) (Batch, bool) {
 	return Batch{Header: header}, found
 }
 
-// feedPool tops the pool up. No batch passes its parent, since a payment may spend what an earlier one brought.
+// feedPool tops the pool up. No batch passes its parent before holeWait is over.
 func (m *Machine) feedPool() {
 	f := &m.fallback
 	room := batchesFed*m.cfg.MaxBatch - m.in.Owed
@@ -220,7 +290,7 @@ func (m *Machine) feedPool() {
 		return
 	}
 	f.queue = slices.DeleteFunc(f.queue, func(b *parted) bool {
-		if room > 0 && b.here && (b.parent == nil || b.parent.fed) {
+		if _, held := f.waits(b); room > 0 && b.here && !held {
 			room -= int(b.header.Count)
 			b.fed, f.feeding = true, append(f.feeding, b)
 			m.out.Feed = append(m.out.Feed, chain.Batch{Header: b.header, Body: b.body})

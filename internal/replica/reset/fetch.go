@@ -88,17 +88,9 @@ func (m *Machine) fetchParted() {
 		return
 	}
 	f.lookAt, f.coming = m.in.Now.Add(lookEvery), f.feeding != nil
-	var servers []*peer
-	for _, p := range m.peers.list {
-		if p.serves != (wire.Span{}) && m.in.Now.Sub(p.heard) < 4*m.reportPeriod() {
-			servers = append(servers, p)
-		}
-	}
+	servers := m.servers()
 	f.sure = f.sure || len(servers) > 0
-	serving := func(seq uint64) []*peer {
-		return slices.DeleteFunc(slices.Clone(servers), func(p *peer) bool { return !span(p.serves).has(seq) })
-	}
-	m.fetchHeaders(servers, serving)
+	m.fetchHeaders(servers)
 
 	// A batch is of use only if all before it can be had too.
 	ahead, payments := map[*parted]bool{}, 0
@@ -106,11 +98,11 @@ func (m *Machine) fetchParted() {
 		if len(ahead) == fetchWindow || payments >= batchesFed*m.cfg.MaxBatch {
 			break
 		}
-		if b.parent != nil && !b.parent.fed && !ahead[b.parent] {
+		if parent, held := f.waits(b); held && !ahead[parent] {
 			continue
 		}
 		if !b.here && b.checking == 0 {
-			from := serving(b.header.Seq)
+			from := serving(servers, b.header.Seq)
 			if len(from) == 0 {
 				continue
 			}
@@ -121,17 +113,31 @@ func (m *Machine) fetchParted() {
 	m.wakeIfComing()
 }
 
+// servers returns the peers that have lately offered parted batches.
+func (m *Machine) servers() (servers []*peer) {
+	for _, p := range m.peers.list {
+		if p.serves != (wire.Span{}) && m.in.Now.Sub(p.heard) < 4*m.reportPeriod() {
+			servers = append(servers, p)
+		}
+	}
+	return servers
+}
+
+func serving(servers []*peer, seq uint64) []*peer {
+	return slices.DeleteFunc(slices.Clone(servers), func(p *peer) bool { return !span(p.serves).has(seq) })
+}
+
 func (m *Machine) wakeIfComing() {
 	if m.fallback.coming {
 		m.reached(m.fallback.lookAt)
 	}
 }
 
-func (m *Machine) fetchHeaders(servers []*peer, serving func(uint64) []*peer) {
+func (m *Machine) fetchHeaders(servers []*peer) {
 	f := &m.fallback
 	due := len(servers) > 0 && m.in.Now >= f.headersAt
 	for _, ref := range f.lacks {
-		from := serving(ref.Seq)
+		from := serving(servers, ref.Seq)
 		f.coming = f.coming || len(from) > 0
 		if len(from) == 0 {
 			from = servers // one that is reading the batches in order knows the headers of all

@@ -114,6 +114,9 @@ type Machine struct {
 	in   Input
 	out  Output
 
+	// firstLive is the oldest fork that has not expired. holders is nil when it must be worked out again.
+	firstLive chain.Fork
+	holders   []uint64
 	// orphans are in falling order of position. They and peers outlive a reset.
 	orphans  []*orphan
 	peers    peers
@@ -137,7 +140,11 @@ func (m *Machine) Open(fork chain.Fork, now chain.Time) {
 	m.reports = reports{recount: true, pulls: map[chain.Ballot]pull{}, sentAt: now}
 	m.carry = carry{stale: true, givenUp: map[chain.BatchRef]bool{}}
 	m.fallback, m.credit = newFallback(), credit{}
-	m.dropExpiredOrphans()
+	m.holders = nil
+	m.expire()
+	for _, o := range m.orphans {
+		o.planned = false
+	}
 	m.peers.open()
 }
 
@@ -147,6 +154,7 @@ func (m *Machine) Step(in Input) Output {
 	m.reports.recount = m.reports.recount || in.Partial != m.in.Partial
 	m.in, m.out = in, Output{Wake: never}
 	if m.fork > 0 {
+		m.expire()
 		m.openCredit()
 		m.readReports()
 		if m.carrying() {

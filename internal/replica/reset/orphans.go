@@ -150,11 +150,28 @@ func (m *Machine) expired(fork chain.Fork) bool {
 
 func (m *Machine) openedAt(fork chain.Fork) chain.Time { return m.cfg.Anchor.Opening(fork).Time }
 
-func (m *Machine) dropExpiredOrphans() {
-	m.orphans = slices.DeleteFunc(m.orphans, func(o *orphan) bool { return m.expired(o.Header.Fork) })
-	for _, o := range m.orphans {
-		o.planned = false
+// expire forgets the forks that have expired since it was last called.
+func (m *Machine) expire() {
+	was := m.firstLive
+	for m.expired(m.firstLive) {
+		m.firstLive++
 	}
+	if m.firstLive != was {
+		m.orphans = slices.DeleteFunc(m.orphans, func(o *orphan) bool { return o.Header.Fork < m.firstLive })
+		m.fallback.expire(m.firstLive)
+		m.peers.sets, m.holders = nil, nil
+	}
+}
+
+// Holders returns the cursors of the sets that a reset found at work, for as long as their orphans are of use.
+func (m *Machine) Holders() []uint64 {
+	if m.holders == nil {
+		for fork := m.firstLive; fork < m.fork; fork++ {
+			m.holders = append(m.holders, m.firstCursor(fork))
+		}
+		m.holders = slices.Compact(m.holders)
+	}
+	return m.holders
 }
 
 // Tips returns those of the abandoned blocks with a certificate of at least the given step, highest first.

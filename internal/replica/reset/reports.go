@@ -11,6 +11,8 @@ import (
 
 const (
 	orphansReported = 16
+	// reportTurn is long enough for peers to hear a claim and pull its certificate, in the largest set too.
+	reportTurn = 5 * time.Second
 	// claimGrace lets more claimants be heard, so that the first is not asked by everyone.
 	claimGrace = 50 * time.Millisecond
 	retrySmall = 400 * time.Millisecond
@@ -53,13 +55,23 @@ func (m *Machine) Report(partial, whole bool) *wire.Report {
 	if p.Target != nil {
 		list(*p.Target)
 	}
+	var mattering []*orphan
 	for _, o := range m.orphans {
 		fork := o.Header.Fork
 		matters := o.parted || o == m.best(fork, nil) || o == m.bestOwn(fork) ||
 			o == m.best(fork, func(o *orphan) bool { return o.Step == chain.Precommit })
-		if matters && !o.done && o.Certificate != p.Target && len(report.Orphans) < orphansReported {
-			list(*o.Certificate)
+		if matters && !o.done && o.Certificate != p.Target {
+			mattering = append(mattering, o)
 		}
+	}
+	room := orphansReported - len(report.Orphans)
+	// A carry needs the highest. After it those that don't fit take turns, since this node may be the only one to know any of them.
+	if len(mattering) > room && !m.carrying() {
+		first := int(int64(m.in.Now) / reportTurn.Milliseconds() * int64(room) % int64(len(mattering)))
+		mattering = slices.Concat(mattering[first:], mattering[:first])
+	}
+	for _, o := range mattering[:min(room, len(mattering))] {
+		list(*o.Certificate)
 	}
 	return report
 }
