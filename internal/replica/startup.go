@@ -2,11 +2,13 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/consensus"
 	"harbor.example/kestrel/internal/replica/peers"
 	"harbor.example/kestrel/internal/replica/startup"
 )
@@ -57,21 +59,31 @@ func (r *Replica) startUpView() *startup.View {
 		Last: r.signing.Record().Last, Lock: r.signing.Record().Lock, Recovering: r.signing.Record().Recovering,
 	}
 	v.PublishedAt, v.CheckpointFork = r.PublishedAt(), r.anchor.Checkpoint().Fork
-	v.LacksBatch, v.Stored = r.lacksBatch(), r.chain.StoredSoFar()
+	block, lacked := r.lackedBlock()
+	v.LacksBatch, v.Unclaimed, v.Stored = lacked, lacked && r.unclaimed(block), r.chain.StoredSoFar()
 	return v
 }
 
-// lacksBatch reports that nothing more can be anchored until a batch comes: a committed one, or one that a lock may hold voters to.
-func (r *Replica) lacksBatch() bool {
+// lackedBlock returns the one whose batch must come before more can be anchored: a committed one, or one that a lock may hold voters to.
+func (r *Replica) lackedBlock() (block chain.Header, lacked bool) {
 	published, checkpoint := r.chain.Published(), r.anchor.Checkpoint()
 	if published.Height < checkpoint.Height {
-		return false
+		return block, false
 	}
 	if next, known := r.chain.Block(published.Height + 1); known {
-		return checkpoint.Fork == r.fork && !r.chain.Keeps(next.Header.Tip)
+		return next.Header, checkpoint.Fork == r.fork && !r.chain.Keeps(next.Header.Tip)
 	}
-	valid := r.height.evidence.Valid()
-	return valid != nil && !r.chain.Holds(valid.Header.Tip)
+	if valid := r.height.evidence.Valid(); valid != nil {
+		return valid.Header, !r.chain.Holds(valid.Header.Tip)
+	}
+	return block, false
+}
+
+// unclaimed reports that all who could have voted for a block are there, and that no peer says it has the next batch.
+func (r *Replica) unclaimed(block chain.Header) bool {
+	claims := func(p *peer) bool { return p.Status.Held > r.chain.Published().Tip.Seq }
+	gone := func(v chain.Validator) bool { return r.presence(v.Key) == consensus.Gone }
+	return !slices.ContainsFunc(r.net.Connected(), claims) && !slices.ContainsFunc(r.anchor.SetAt(block.SetCursor).Members(), gone)
 }
 
 // settledAt returns the height up to which a fork's blocks follow from the anchor's log alone.

@@ -37,7 +37,7 @@ func TestABatchThatNobodyHasIsNeverAnchored(t *testing.T) {
 				heal()
 				release()
 				each(w.nodes, (*node).start)
-				w.within(anchoringLimit, "a fresh batch anchors", func() bool { return w.model.checkpoint().Tip.Seq > head.Tip.Seq+1 })
+				w.within(40*time.Second, "a fresh batch anchors", func() bool { return w.model.checkpoint().Tip.Seq > head.Tip.Seq+1 })
 			})
 		})
 	}

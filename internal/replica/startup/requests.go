@@ -25,6 +25,8 @@ type requests struct {
 	unsupplied time.Duration
 	counted    chain.Time
 	stored     uint64
+	// hopedAt is when the batch last could have come from someone.
+	hopedAt chain.Time
 }
 
 func (m *Machine) stepRequests(v *View) {
@@ -55,6 +57,9 @@ func (m *Machine) countUnsupplied(v *View) {
 	if !v.Fresh || !v.LacksBatch || r.stored != v.Stored {
 		r.unsupplied, r.counted, r.stored = 0, v.Now, v.Stored
 	}
+	if !v.Unclaimed || r.unsupplied == 0 {
+		r.hopedAt = v.Now
+	}
 	passed := v.Now.Sub(r.counted)
 	if passed < requestEvery {
 		return
@@ -72,12 +77,17 @@ func (m *Machine) hearsAQuorum(v *View) bool {
 
 // halted does not count a fork block that is missing, since a node that sits out signs that too.
 func (m *Machine) halted(v *View) bool {
-	return v.Fresh && v.Head.Fork == v.Fork && m.reached(v, m.requests.headAt.Add(max(anchor.RenewalWait(m.cfg.Epoch), m.lateBlock())))
+	return v.Fresh && v.Head.Fork == v.Fork && m.reached(v, m.requests.headAt.Add(m.renewalWait()))
+}
+
+func (m *Machine) renewalWait() time.Duration {
+	return max(anchor.RenewalWait(m.cfg.Epoch), m.lateBlock())
 }
 
 // stranded reports that nobody supplies a batch that the chain has taken, so that no block can be anchored.
 func (m *Machine) stranded(v *View) bool {
-	return m.requests.unsupplied > m.lateBlock()+beyondLuck && v.Set.Has(m.cfg.Self)
+	r := &m.requests
+	return (r.unsupplied > m.lateBlock()+beyondLuck || v.Now.Sub(r.hopedAt) > m.renewalWait()) && v.Set.Has(m.cfg.Self)
 }
 
 // forkWouldHelp reports that this validator sits out, or that those who do would make up the quorum.

@@ -62,6 +62,8 @@ type View struct {
 	// Stored changes whenever one more batch has come.
 	LacksBatch bool
 	Stored     uint64
+	// Unclaimed says that no holder of those batches can be among the absent, and that no peer says it is one.
+	Unclaimed bool
 	// Last, Lock and Recovering are from the signing record, as it is on disk.
 	Last, Lock chain.Ballot
 	Recovering bool
