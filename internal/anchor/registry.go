@@ -132,20 +132,25 @@ func (r *registry) SetAt(cursor uint64) *chain.Set {
 	}
 	found := r.sets[i]
 	if found.set == nil || found.cursor != cursor {
-		found = setAt{cursor, r.buildSet(cursor)}
+		found = setAt{cursor, r.buildSet(cursor, r.maxValidators)}
 	}
 	copy(r.sets[1:i+1], r.sets[:i])
 	r.sets[0] = found
 	return found.set
 }
 
-func (r *registry) buildSet(cursor uint64) *chain.Set {
+// Candidates returns the set after every registration, and then the key that would take a freed seat. It is not cached.
+func (r *registry) Candidates() []chain.Validator {
+	return r.buildSet(r.Registrations(), r.maxValidators+1).Members()
+}
+
+func (r *registry) buildSet(cursor uint64, seats int) *chain.Set {
 	all := r.stakesAt(cursor).Staked
 	candidates := make([]chain.Validator, len(all))
 	for i := range all {
 		candidates[i] = all[i].Validator
 	}
-	return chain.NewSet(candidates, r.maxValidators)
+	return chain.NewSet(candidates, seats)
 }
 
 // stakesAt reads only what never changes, so it also works on a frozen copy.

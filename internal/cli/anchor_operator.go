@@ -33,7 +33,8 @@ func (c *admitCommand) Run(ctx context.Context) error {
 
 type removeCommand struct {
 	operatorFlags
-	Unstaked bool `help:"Go on though the key has never had stake, to revoke its token."`
+	Unstaked bool   `help:"Go on though the key has never had stake, to revoke its token."`
+	Node     string `placeholder:"URL" help:"A validator's HTTP API. Refuse if those that it sees voting would be no quorum afterwards."`
 }
 
 func (c *removeCommand) Run(ctx context.Context) error {
@@ -46,6 +47,11 @@ func (c *removeCommand) Run(ctx context.Context) error {
 	// A key that has left is no typing error, and a hostile one must not escape by leaving.
 	if !standing.Known && !c.Unstaked {
 		return fmt.Errorf("key %s has never had stake, as far as the anchor's log shows; check it, or pass --unstaked to revoke its token", c.Key)
+	}
+	if c.Node != "" {
+		if err := checkRemoval(ctx, c.Node, c.Key); err != nil {
+			return err
+		}
 	}
 	posted, err := client.Remove(ctx, c.Token, c.Key)
 	if err != nil {

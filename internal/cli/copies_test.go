@@ -58,7 +58,7 @@ func TestTheOperatorsCommandsPassAProxyWithAPassword(t *testing.T) {
 	if err := (&removeCommand{operatorFlags: flags}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "never had stake") {
 		t.Errorf("removing an unknown key gave %v", err)
 	}
-	must.Pass(t, (&removeCommand{flags, true}).Run(t.Context()))
+	must.Pass(t, (&removeCommand{operatorFlags: flags, Unstaked: true}).Run(t.Context()))
 	if flags.Token = "wrong"; (&admitCommand{flags, 1}).Run(t.Context()) == nil {
 		t.Error("the proxy's password stood in for the token")
 	}

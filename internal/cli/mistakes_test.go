@@ -99,9 +99,10 @@ func TestRegisterKeepsAQuorumThatNoOneValidatorCanBreak(t *testing.T) {
 		}
 	}
 	register(0, registerCommand{Stake: 1000}, "could stop the chain alone")
-	for _, down := range []int{5, 6} {
-		key := must.Get(home.LoadNode(testnet.NodeHome(dir, down))).Key.Public()
+	for i := range 7 {
+		key := must.Get(home.LoadNode(testnet.NodeHome(dir, i))).Key.Public()
 		set.Validators = append(set.Validators, httpapi.Validator{Voter: replica.Voter{Key: key}})
+		set.Candidates = append(set.Candidates, replica.Candidate{Key: key, Stake: 100, Seated: true, Able: i < 5})
 	}
 	register(0, registerCommand{}, "only 400 of a stake of 600 would be voting")
 	for _, leaver := range []int{6, 5, 0} {

@@ -6,14 +6,21 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/node/httpapi"
+	"harbor.example/kestrel/internal/replica"
 	"harbor.example/kestrel/keys"
 )
+
+// newcomerPatience lets a joiner that has just registered read that, up to 4 s late, and start.
+const newcomerPatience = 5 * time.Second
 
 // checkSetAfter refuses a stake that would leave the set without a quorum, or at one validator's mercy.
 // It counts the registrations that no block has yet, since the chain may stop after any of them.
@@ -28,23 +35,103 @@ func checkSetAfter(ctx context.Context, h *home.Node, client *remote.Client, sta
 	if err != nil {
 		return fmt.Errorf("ask the anchor for the validator set: %w", err)
 	}
-	self, before := h.Key.Public(), terms.Set
-	members := slices.DeleteFunc(slices.Clone(before.Members()), func(v chain.Validator) bool { return v.Key == self })
-	if stake > 0 {
-		members = append(members, chain.Validator{Key: self, Stake: stake})
+	c := stakeChange{h.Key.Public(), stake, h.Genesis.MaxValidators}
+	asked, err := (&statusCommand{Home: h.Dir}).node()
+	if err != nil {
+		return err
 	}
-	after := chain.NewSet(members, h.Genesis.MaxValidators)
-
 	const advice = "check the stake, let new validators join before old ones leave, or pass --fragile"
-	if _, was := indispensable(before); !was {
-		if v, is := indispensable(after); is {
-			return fmt.Errorf("validator %.12s would hold %d of a stake of %d, and so could stop the chain alone; %s", v.Key, v.Stake, after.Total(), advice)
+	for giveUp := time.Now().Add(newcomerPatience); ; {
+		// A node that is down knows of no silent validator, and must still be able to leave.
+		var seen httpapi.Validators
+		_ = asked.get(ctx, "/v1/validators", &seen)
+		candidates := asTheAnchorHasThem(seen.Candidates, terms.Set, c.seats)
+		before, after := c.sets(candidates)
+		if _, was := indispensable(before); !was {
+			if v, is := indispensable(after); is {
+				return fmt.Errorf("validator %.12s would hold %d of a stake of %d, and so could stop the chain alone; %s", v.Key, v.Stake, after.Total(), advice)
+			}
+		}
+		err := c.checkQuorum(candidates)
+		if err == nil {
+			return nil
+		}
+		if !awaitsNewcomer(candidates, seen.Validators) || time.Now().After(giveUp) || wait.For(ctx, 100*time.Millisecond) != nil {
+			return fmt.Errorf("%w; bring the other validators back, %s", err, advice)
 		}
 	}
-	silent := silentValidators(ctx, h)
-	votes := func(key chain.Key) bool { return !silent[key] }
+}
+
+// asTheAnchorHasThem joins the anchor's set to what a node says of it, which may be a few registrations older.
+func asTheAnchorHasThem(seen []replica.Candidate, set *chain.Set, seats int) (candidates []replica.Candidate) {
+	able := map[chain.Key]bool{}
+	for _, c := range seen {
+		able[c.Key] = c.Able
+		if !c.Seated && !set.Has(c.Key) && set.Len() == seats {
+			candidates = append(candidates, c)
+		}
+	}
+	for _, v := range set.Members() {
+		candidates = append(candidates, replica.Candidate{Key: v.Key, Stake: v.Stake, Seated: true, Able: able[v.Key] || seen == nil})
+	}
+	return candidates
+}
+
+func awaitsNewcomer(candidates []replica.Candidate, present []httpapi.Validator) bool {
+	return slices.ContainsFunc(candidates, func(c replica.Candidate) bool {
+		return !c.Able && !slices.ContainsFunc(present, func(v httpapi.Validator) bool { return v.Key == c.Key })
+	})
+}
+
+// A stakeChange gives a key its whole stake, in a set of so many seats.
+type stakeChange struct {
+	key   chain.Key
+	stake chain.Stake
+	seats int
+}
+
+func (c stakeChange) sets(candidates []replica.Candidate) (before, after *chain.Set) {
+	var all []chain.Validator
+	for _, candidate := range candidates {
+		all = append(all, chain.Validator{Key: candidate.Key, Stake: candidate.Stake})
+	}
+	before = chain.NewSet(all, c.seats)
+	others := slices.DeleteFunc(all, func(v chain.Validator) bool { return v.Key == c.key })
+	return before, chain.NewSet(append(others, chain.Validator{Key: c.key, Stake: c.stake}), c.seats)
+}
+
+// checkQuorum refuses a change that takes the quorum away. A joiner's own readiness has a check of its own.
+func (c stakeChange) checkQuorum(candidates []replica.Candidate) error {
+	able := map[chain.Key]bool{c.key: true}
+	for _, candidate := range candidates {
+		able[candidate.Key] = candidate.Able
+	}
+	votes := func(key chain.Key) bool { return able[key] }
+	before, after := c.sets(candidates)
 	if voting := after.StakeOf(votes); before.IsQuorum(before.StakeOf(votes)) && !after.IsQuorum(voting) {
-		return fmt.Errorf("only %d of a stake of %d would be voting, so blocks would stop; bring the other validators back, %s", voting, after.Total(), advice)
+		return fmt.Errorf("only %d of a stake of %d would be voting, so blocks would stop", voting, after.Total())
+	}
+	return nil
+}
+
+// checkRemoval asks a node whether those who stay are a quorum. A chain that has stopped already is no reason to refuse.
+func checkRemoval(ctx context.Context, node string, key chain.Key) error {
+	asked, err := (&statusCommand{Node: []string{node}}).node()
+	if err != nil {
+		return err
+	}
+	var seen httpapi.Validators
+	if err := asked.get(ctx, "/v1/validators", &seen); err != nil {
+		return printable(fmt.Errorf("the node at %s: %w", api.Redact(asked.url), err))
+	}
+	c := stakeChange{key: key}
+	for _, candidate := range seen.Candidates {
+		if candidate.Seated {
+			c.seats++
+		}
+	}
+	if err := c.checkQuorum(seen.Candidates); err != nil {
+		return fmt.Errorf("%w; bring the other validators back or remove them first, or leave out --node", err)
 	}
 	return nil
 }
@@ -57,17 +144,4 @@ func indispensable(set *chain.Set) (chain.Validator, bool) {
 		}
 	}
 	return chain.Validator{}, false
-}
-
-// silentValidators are those that the home's node sees not voting. A node that is down knows of none, and must still be able to leave.
-func silentValidators(ctx context.Context, h *home.Node) map[chain.Key]bool {
-	var set httpapi.Validators
-	if asked, err := (&statusCommand{Home: h.Dir}).node(); err != nil || asked.get(ctx, "/v1/validators", &set) != nil {
-		return nil
-	}
-	silent := map[chain.Key]bool{}
-	for _, v := range set.Validators {
-		silent[v.Key] = !v.Voting
-	}
-	return silent
 }

@@ -50,15 +50,16 @@ type Replica struct {
 	transfers
 	spread spread.Machines
 
-	start     *startup.Machine
-	freshness *startup.Freshness
-	links     links
-	ledger    *headstate.Machine
-	upkeep    *upkeep.Machine
-	orphans   orphans
-	gate      *registrations.Gate
-	prover    prover
-	counters  Counters
+	start      *startup.Machine
+	freshness  *startup.Freshness
+	links      links
+	ledger     *headstate.Machine
+	upkeep     *upkeep.Machine
+	orphans    orphans
+	gate       *registrations.Gate
+	prover     prover
+	candidates candidates
+	counters   Counters
 }
 
 // SetTime gives the time for the inputs that follow. It must never go back.

@@ -49,6 +49,33 @@ func (r *Replica) Validators() []Voter {
 	return voters
 }
 
+// A Candidate has a seat once every posted registration is in a block, or else is next in line for one.
+type Candidate struct {
+	Key    chain.Key   `json:"key"`
+	Stake  chain.Stake `json:"stake"`
+	Seated bool        `json:"seated"`
+	// Able says that it could vote, by the test that holds a registration back.
+	Able bool `json:"able"`
+}
+
+// candidates are those of the anchor's log when it had so many registrations.
+type candidates struct {
+	registrations uint64
+	list          []chain.Validator
+}
+
+// Candidates returns the coming set, largest stake first, and the first key outside it.
+func (r *Replica) Candidates() []Candidate {
+	if r.candidates.list == nil || r.candidates.registrations != r.anchor.Registrations() {
+		r.candidates = candidates{r.anchor.Registrations(), r.anchor.Candidates()}
+	}
+	all := make([]Candidate, len(r.candidates.list))
+	for i, v := range r.candidates.list {
+		all[i] = Candidate{v.Key, v.Stake, i < r.cfg.Genesis.MaxValidators, r.live(v.Key) && (v.Key != r.self || r.freeToSign())}
+	}
+	return all
+}
+
 // EntriesBehind returns how many more of the anchor's entries over a third of the stake says that it has read.
 // Registrations don't count, since thousands can arrive in a moment.
 func (r *Replica) EntriesBehind() uint64 {

@@ -33,6 +33,7 @@ var openAPI []byte
 type Replica interface {
 	Status() replica.Status
 	Validators() []replica.Voter
+	Candidates() []replica.Candidate
 	EntriesBehind() uint64
 	Anchor() *anchor.Log
 	FinalHeaders(from chain.Height, limit int) []chain.Header

@@ -51,6 +51,10 @@ func (r testReplica) Validators() []replica.Voter {
 	return []replica.Voter{{Key: chain.Key{1}, Stake: 1, Linked: true, LastVote: r.Head().Height}}
 }
 
+func (r testReplica) Candidates() []replica.Candidate {
+	return []replica.Candidate{{Key: chain.Key{1}, Stake: 1, Seated: true, Able: true}}
+}
+
 func (r testReplica) FinalHeaders(from chain.Height, limit int) (headers []chain.Header) {
 	for height := max(from, r.Base); height <= r.Final && len(headers) < limit; height++ {
 		headers = append(headers, r.Blocks[height].Header)

@@ -269,6 +269,17 @@ paths:
                         free_to_sign: {type: boolean, description: "Its own word, which is false while it is not linked."}
                         last_vote_height: {type: integer, description: "The last height of this fork at which its vote was seen or certified, or 0."}
                         voting: {type: boolean, description: "It voted in the last 10 s of blocks or, if blocks have stopped, is free to sign and has voted at the next height."}
+                  candidates:
+                    description: The set once every posted registration is in a block, and then the key that would take a freed seat.
+                    type: array
+                    items:
+                      type: object
+                      required: [key, stake, seated, able]
+                      properties:
+                        key: {$ref: "#/components/schemas/Hex32"}
+                        stake: {type: integer, format: int64}
+                        seated: {type: boolean}
+                        able: {type: boolean, description: "This node hears it, and it could vote."}
         default: {$ref: "#/components/responses/Failure"}
   /v1/blocks/{height}:
     get:

@@ -125,8 +125,9 @@ func (s *server) look(ctx context.Context) (look, error) {
 		HeadTime: chain.Time(s.vitals.head.Load()), AnchorHeard: chain.Time(s.Contact.anchorHeard.Load()), AnchorLead: s.Contact.anchorLead.Load(),
 	}
 	var voters []replica.Voter
+	var candidates []replica.Candidate
 	err := s.OnLoop(ctx, func(r Replica) {
-		o.Status, voters, o.EntriesBehind = r.Status(), r.Validators(), r.EntriesBehind()
+		o.Status, voters, candidates, o.EntriesBehind = r.Status(), r.Validators(), r.Candidates(), r.EntriesBehind()
 		o.CheckpointTime, o.FinalDue = proofTimes(r.Anchor(), summary.FinalHeight)
 	})
 	if err != nil {
@@ -148,6 +149,7 @@ func (s *server) look(ctx context.Context) (look, error) {
 		o.NewEvidence = o.Evidence > ReadAcknowledgement(s.DataDir).Cases
 	}
 	validators := o.countVotes(voters)
+	validators.Candidates = candidates
 	last.look, last.taken = look{o, validators}, time.Now()
 	return last.look, nil
 }

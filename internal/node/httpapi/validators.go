@@ -15,8 +15,9 @@ type Validators struct {
 	TotalStake  chain.Stake  `json:"total_stake"`
 	VotingStake chain.Stake  `json:"voting_stake"`
 	// Quorum is the least stake that commits a block.
-	Quorum     chain.Stake `json:"quorum"`
-	Validators []Validator `json:"validators"`
+	Quorum     chain.Stake         `json:"quorum"`
+	Validators []Validator         `json:"validators"`
+	Candidates []replica.Candidate `json:"candidates"`
 }
 
 // A Validator is a member of the present set, and whether its stake counts as voting.
