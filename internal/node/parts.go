@@ -110,7 +110,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	n.closers = append(n.closers, n.env.stop)
 
 	wiring := replica.Config{
-		Genesis: n.home.Genesis, Key: n.home.Key, Verifier: keys.Verifier{}, Challenge: challenge, Seed: mathrand.Uint64(),
+		Genesis: n.home.Genesis, Key: n.home.Key, Verifier: keys.Verifier{}, Challenge: challenge, Seed: mathrand.Uint64(), Boot: links.Boot(),
 		Relay: config.Anchor.Relay, SnapshotEvery: min(uint64(config.Storage.SnapshotEvery), anchorlog.DefaultPeriod.Batches),
 		RetainBytes: int64(config.Storage.Retain), RetainFor: config.Storage.RetainFor.Duration, MayPrune: n.mayPrune, SegmentBytes: blockSegmentBytes,
 		Data: data, SignerDir: signerDir, Store: n.store, Pool: n.pool, Env: n.env, Observer: n.history, Log: n.log,

@@ -33,6 +33,8 @@ type Env interface {
 	Broadcast(m *wire.Message)
 	// Connect names the peers to keep links to, in place of the last list. One with no address must dial in.
 	Connect(peers []chain.Validator)
+	// HeardThroughOthers says which process has a peer's key, so that no other gets a link.
+	HeardThroughOthers(peer chain.Key, boot uint64)
 	// Run runs job on a lane, and then the function that it returns on the loop.
 	Run(lane Lane, job func() (done func()))
 	// Prove sends a run of commit certificates to the anchor, and then calls done on the loop.
@@ -75,6 +77,8 @@ type Config struct {
 	Challenge chain.Hash
 	// Seed decides whom the node asks and sends through, so it must be unguessable too. Peers are shown the challenge.
 	Seed uint64
+	// Boot is the name that the links know this process by.
+	Boot uint64
 	// Relay passes the anchor's log between peers.
 	Relay bool
 	// SnapshotEvery is the number of batches between snapshots. Nodes that agree

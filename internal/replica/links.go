@@ -27,7 +27,7 @@ type links struct {
 
 func (r *Replica) openNetwork() {
 	r.net = network.New(network.Config{
-		ChainID: r.chainID, Key: r.cfg.Key, Verifier: r.cfg.Verifier, GatherFrom: r.cfg.GatherFrom,
+		ChainID: r.chainID, Key: r.cfg.Key, Verifier: r.cfg.Verifier, GatherFrom: r.cfg.GatherFrom, Boot: r.cfg.Boot,
 		Links: r.cfg.Env, Clock: &r.clock, Table: r.table, Jobs: r.jobs, Log: r.cfg.Log, SetAt: r.anchor.SetAt, Deliver: r.Receive,
 		Round: func() network.Round {
 			return network.Round{Set: r.height.set, Height: r.height.number, Began: max(r.height.due, r.height.roundBegan)}

@@ -286,6 +286,9 @@ func (p *process) Connect(peers []chain.Validator) {
 	p.later(p.w.dice.span(0, 4*p.w.plan.latency), func() { p.w.relink(p.node) })
 }
 
+// HeardThroughOthers implements replica.Env. Simulated links let every twin in.
+func (p *process) HeardThroughOthers(chain.Key, uint64) {}
+
 // Prove implements replica.Env.
 func (p *process) Prove(run []chain.Certificate, custodians []anchor.Custodian, done func(error)) {
 	if p.doomed() {

@@ -35,6 +35,9 @@ const (
 type dialer struct {
 	address string
 	stop    context.CancelFunc
+	// boot is the process whose envelope came at heard.
+	boot  bootID
+	heard time.Time
 }
 
 func (m *Mesh) startDialer(peer chain.Key, address string) *dialer {

@@ -15,7 +15,7 @@ import (
 const handshakeTimeout = 4 * time.Second
 
 // A bootID tells a restarted peer from the process that it replaces.
-type bootID [8]byte
+type bootID uint64
 
 // A hello follows TLS. The higher key sends one, and the lower decides and answers.
 type hello struct {

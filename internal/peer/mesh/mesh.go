@@ -5,9 +5,9 @@ package mesh
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -80,7 +80,7 @@ func Start(config Config) (*Mesh, error) {
 		firstDials: rate.NewLimiter(firstDialsPerSecond, dialBurst), redials: rate.NewLimiter(redialsPerSecond, dialBurst),
 		links: map[chain.Key]*link{}, wanted: map[chain.Key]*dialer{},
 	}
-	_, _ = rand.Read(m.boot[:]) // documented never to fail
+	m.boot = bootID(rand.Uint64() | 1) // zero is no process
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.running.Go(m.watch)
 	return m, nil

@@ -24,15 +24,31 @@ var (
 	errKeyInUse      = errors.New("the peer is linked to another process with this node's key")
 )
 
-// runningAs returns the process that a peer's link leads to, or zero if none is heard. The caller holds m.mu.
+// Boot names this process to its peers.
+func (m *Mesh) Boot() uint64 { return uint64(m.boot) }
+
+// HeardThroughOthers takes word of a process that has no link. Only a peer with no address needs that,
+// since any other has links, and a relay could use it to delay a restart.
+func (m *Mesh) HeardThroughOthers(peer chain.Key, boot uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if d := m.wanted[peer]; d != nil && d.address == "" {
+		d.boot, d.heard = bootID(boot), time.Now()
+	}
+}
+
+// runningAs returns the process that is heard with a peer's key, or zero. The caller holds m.mu.
 func (m *Mesh) runningAs(peer chain.Key) bootID {
 	if l := m.links[peer]; l != nil && l.ticksUnheard.Load() <= aliveTicks {
 		return l.boot
 	}
-	return bootID{}
+	if d := m.wanted[peer]; d != nil && time.Since(d.heard) <= aliveTicks*tick {
+		return d.boot
+	}
+	return 0
 }
 
-func (b bootID) excludes(other bootID) bool { return b != bootID{} && b != other }
+func (b bootID) excludes(other bootID) bool { return b != 0 && b != other }
 
 // KeyInUse reports that a peer keeps refusing this node, since it hears another process with the same key.
 func (m *Mesh) KeyInUse() bool {

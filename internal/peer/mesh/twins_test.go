@@ -3,6 +3,7 @@ package mesh
 import (
 	"testing"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/keys"
 )
 
@@ -26,5 +27,23 @@ func TestASecondProcessWithAKeyGetsNoLinkUntilTheFirstStops(t *testing.T) {
 		a.expect(Up, second)
 		second.expect(Up, a)
 		exchange(a, second)
+	})
+}
+
+func TestASecondProcessGetsNoLinkWhileAHiddenOneIsHeard(t *testing.T) {
+	eitherOrder(t, func(t *testing.T, keyA, keyB *keys.Private) {
+		a, hidden, second := startNode(t, keyA), startNode(t, keyB), startNode(t, keyB)
+		a.Connect([]chain.Validator{{Key: hidden.self}})
+		a.HeardThroughOthers(hidden.self, hidden.Boot())
+
+		second.want(a)
+		eventually(t, "the second process told, or linked", func() bool {
+			a.HeardThroughOthers(hidden.self, hidden.Boot())
+			return second.KeyInUse() || second.Stats().LinksOpened > 0
+		})
+		if second.Stats().LinksOpened > 0 {
+			t.Fatal("the second process got a link")
+		}
+		a.expect(Up, second) // once the hidden one has been silent for long enough
 	})
 }

@@ -10,6 +10,8 @@ import (
 // An Envelope carries a message through other nodes, to validators that its sender has no link to.
 type Envelope struct {
 	From chain.Key `json:"from"`
+	// Boot tells the process that sent it from any other with the key.
+	Boot uint64 `json:"boot,omitempty"`
 	// To is the one addressee, or zero if all of For are.
 	To chain.Key `json:"to"`
 	// For lists the validators that the sender has no link to.
@@ -41,5 +43,5 @@ func (e *Envelope) Claim(chainID chain.Hash) chain.Claim {
 		wide = 1
 	}
 	hashes := []chain.Hash{chainID, chain.Hash(e.To), sha256.Sum256(tags), sha256.Sum256(e.Content)}
-	return chain.Claim{Key: e.From, Digest: chain.Digest("kestrel/envelope/v1", hashes, uint64(e.Stamp), wide), Signature: e.Signature}
+	return chain.Claim{Key: e.From, Digest: chain.Digest("kestrel/envelope/v1", hashes, uint64(e.Stamp), wide, e.Boot), Signature: e.Signature}
 }

@@ -19,8 +19,8 @@ type Stamp uint64
 // Next returns the stamp after s.
 func (s Stamp) Next(now chain.Time) Stamp { return max(s+1, Stamp(now)<<stampBits) }
 
+// Age is by the sender's clock and the caller's, which may differ.
+func (s Stamp) Age(now chain.Time) time.Duration { return now.Sub(chain.Time(s >> stampBits)) }
+
 // Fresh reports whether the stamp is within StampLife of now.
-func (s Stamp) Fresh(now chain.Time) bool {
-	made := chain.Time(s >> stampBits)
-	return made >= now.Add(-StampLife) && made <= now.Add(StampLife)
-}
+func (s Stamp) Fresh(now chain.Time) bool { return s.Age(now).Abs() <= StampLife }

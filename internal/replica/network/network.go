@@ -28,6 +28,7 @@ type Links interface {
 	SendAll(to []chain.Key, m *wire.Message)
 	Broadcast(m *wire.Message)
 	Connect(peers []chain.Validator)
+	HeardThroughOthers(peer chain.Key, boot uint64)
 }
 
 // Config is all that the network may touch.
@@ -35,8 +36,9 @@ type Config struct {
 	ChainID  chain.Hash
 	Key      chain.Signer
 	Verifier chain.Verifier
-	// GatherFrom is as in replica.Config.
+	// GatherFrom and Boot are as in replica.Config.
 	GatherFrom int
+	Boot       uint64
 
 	Links Links
 	Clock *alarm.Alarm
@@ -91,7 +93,7 @@ func New(cfg Config) *Network {
 	dice := rand.New(rand.NewPCG(cfg.Table.Draw(), 0))
 	return &Network{
 		cfg: cfg, self: cfg.Key.Public(), peers: map[chain.Key]*Peer{},
-		overlay: overlay.New(overlay.Config{ChainID: cfg.ChainID, Key: cfg.Key, Verifier: cfg.Verifier, Dice: dice}),
+		overlay: overlay.New(overlay.Config{ChainID: cfg.ChainID, Key: cfg.Key, Verifier: cfg.Verifier, Dice: dice, Boot: cfg.Boot}),
 		gatherer: gather.New(gather.Config{
 			ChainID: cfg.ChainID, Key: cfg.Key, Verifier: cfg.Verifier,
 			Serves: func(key chain.Key) bool { return cfg.Table.Serves(cfg.Table.Get(key)) },

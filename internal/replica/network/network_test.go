@@ -31,9 +31,12 @@ type node struct {
 	linked   []chain.Key
 	heard    map[chain.Key]int
 	connects int
+	boots    map[chain.Key]uint64
 }
 
 func (n *node) Connect([]chain.Validator) { n.connects++ }
+
+func (n *node) HeardThroughOthers(peer chain.Key, boot uint64) { n.boots[peer] = boot }
 
 type sockets struct{ *node }
 
@@ -64,12 +67,12 @@ func newCluster(links ...[2]int) *cluster {
 	set := anchor.NewLog(world.Genesis).SetAt(0)
 	c.clock.Set(1_000_000)
 	for i := range 4 {
-		n := &node{c: c, heard: map[chain.Key]int{}}
+		n := &node{c: c, heard: map[chain.Key]int{}, boots: map[chain.Key]uint64{}}
 		n.Network = New(Config{
 			ChainID: world.ID, Key: world.Key(i), Verifier: keys.Verifier{}, Links: sockets{n}, Clock: &c.clock, Jobs: c.Runner,
 			Table: peers.New(world.Key(i).Public(), &c.clock, uint64(i)), Log: slog.New(slog.DiscardHandler),
 			SetAt: func(uint64) *chain.Set { return set }, Round: func() Round { return Round{Set: set} },
-			Greet: func(*Peer) {}, Deliver: n.receive,
+			Greet: func(*Peer) {}, Deliver: n.receive, Boot: uint64(70 + i),
 		})
 		n.Want(Cursors{}, nil)
 		n.FollowSets()
@@ -101,6 +104,17 @@ func TestVotesReachValidatorsWithNoLink(t *testing.T) {
 	c.Drain()
 	if before == 0 || last.heard[first.self] != before+1 || !last.Find(first.self).Indirect {
 		t.Errorf("the far end heard %d broadcasts, and %d messages in all", before, last.heard[first.self])
+	}
+	if last.boots[first.self] != 70 {
+		t.Errorf("its links were told of the processes %v", last.boots)
+	}
+
+	clear(last.boots)
+	first.Send(last.self, &wire.Message{Votes: make([]chain.Vote, 1)})
+	c.clock.Set(c.clock.Now().Add(2 * showsLife))
+	c.Drain()
+	if last.heard[first.self] != before+2 || len(last.boots) > 0 {
+		t.Error("an envelope that was held back was lost, or passed for a sign of life")
 	}
 }
 

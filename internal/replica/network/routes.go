@@ -1,10 +1,16 @@
 package network
 
 import (
+	"time"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/overlay"
 )
+
+// showsLife is the age up to which an envelope shows that its process runs. It allows for clocks that differ,
+// and bounds how long a relay that has saved some up can keep the next process from its links.
+const showsLife = 5 * time.Second
 
 // Send goes through others to a peer that has no link.
 func (n *Network) Send(to chain.Key, m *wire.Message) {
@@ -45,6 +51,9 @@ func (n *Network) OnEnvelope(p *Peer, e *wire.Envelope) {
 		n.up(e.From, true)
 	}
 	if opened.Message != nil {
+		if e.Stamp.Age(n.now()) <= showsLife {
+			n.cfg.Links.HeardThroughOthers(e.From, e.Boot)
+		}
 		n.cfg.Deliver(e.From, opened.Message)
 	}
 }

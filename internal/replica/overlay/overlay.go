@@ -41,6 +41,8 @@ type Config struct {
 	Key      chain.Signer
 	Verifier chain.Verifier
 	Dice     *rand.Rand
+	// Boot is as in wire.Envelope.
+	Boot uint64
 }
 
 // A Hop is an envelope to send over one link.

@@ -15,8 +15,8 @@ const (
 	// takers is about how many of the addressees that an envelope has reached pass it on to the rest.
 	takers    = 4
 	barredFor = 10 * time.Second
-	// maxAddressees is the four sets that a node may keep links to.
-	maxAddressees = 4 * chain.MaxSetSize
+	// maxAddressees is the six sets that a node may keep links to.
+	maxAddressees = 6 * chain.MaxSetSize
 )
 
 // An Opened envelope may hold a message for this node, and may have to be passed on.

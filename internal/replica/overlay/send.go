@@ -57,7 +57,7 @@ func (o *Overlay) seal(now chain.Time, to *validator, m *wire.Message) []Hop {
 	if !o.member || len(o.links) == 0 || m.Weight() > maxContent {
 		return nil
 	}
-	e := &wire.Envelope{From: o.self, Wide: o.alarm > 1}
+	e := &wire.Envelope{From: o.self, Boot: o.cfg.Boot, Wide: o.alarm > 1}
 	var toward []*validator
 	for _, v := range o.unlinked {
 		if v.indirect || now.Sub(v.unlinkedAt) >= max(linkGrace, o.linkingTime()) {
