@@ -41,6 +41,11 @@ func TestHomesOfTheSecondReleaseGoOnAsTheSameChain(t *testing.T) {
 	goOnFrom(t, "testdata/released-homes-2.tar.gz")
 }
 
+func TestHomesOfTheThirdReleaseGoOnAsTheSameChain(t *testing.T) {
+	t.Parallel()
+	goOnFrom(t, "testdata/released-homes-3.tar.gz")
+}
+
 func goOnFrom(t *testing.T, homes string) {
 	dir := t.TempDir()
 	in := func(name ...any) string { return filepath.Join(dir, fmt.Sprint(name...)) }
