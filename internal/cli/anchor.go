@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/server"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/intake"
+	"harbor.example/kestrel/internal/base/logqueue"
 	"harbor.example/kestrel/internal/node/home"
 )
 
@@ -40,9 +41,11 @@ func (c *anchorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	log, flush := logqueue.Open(os.Stderr, h.Config.Log.Logger)
+	defer flush()
 	return h.BlameGenesis(server.Serve(ctx, listener, server.Config{
 		Genesis: h.Genesis, Key: h.Key, Token: h.Token,
 		Proxies: proxies, Dir: data, Alone: c.Alone, AloneAfter: authority.RollCallTime,
-		Log: h.Config.Log.Logger(os.Stderr), Loaded: h.RememberGenesis,
+		Log: log, Loaded: h.RememberGenesis,
 	}))
 }

@@ -6,6 +6,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"harbor.example/kestrel/internal/base/logqueue"
 	"harbor.example/kestrel/internal/base/numberflag"
 )
 
@@ -57,7 +59,13 @@ func Main(args []string) int {
 		return 2
 	}
 	if err := command.Run(); err != nil {
-		fmt.Fprintf(os.Stderr, "kestrel: %v\n", err)
+		var out io.Writer = os.Stderr
+		if name := command.Command(); name == "node" || name == "anchor" { // a server that has failed must exit, to be restarted
+			queue := logqueue.New(out, nil)
+			defer queue.Flush()
+			out = queue
+		}
+		fmt.Fprintf(out, "kestrel: %v\n", err)
 		return 1
 	}
 	return 0

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/logqueue"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/node/httpapi"
 	"harbor.example/kestrel/internal/payments/archive"
@@ -57,7 +58,8 @@ type node struct {
 func Run(ctx context.Context, h *home.Node) error { return RunIn(ctx, h, alone{}) }
 
 func runOn(ctx context.Context, h *home.Node, clock *clock, host Host) error {
-	log := h.Config.Log.Logger(os.Stderr)
+	log, flush := logqueue.Open(os.Stderr, h.Config.Log.Logger)
+	defer flush()
 	for {
 		err := runOnce(ctx, h, clock, host, log)
 		if !errors.Is(err, errClockAhead) {
