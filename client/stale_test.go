@@ -184,3 +184,19 @@ func TestACursorNeverLeadsBack(t *testing.T) {
 		return c.History(ctx, client.Query{Cursor: api.Cursor{Seq: 9}.String()})
 	})
 }
+
+func TestShortCallsGetPastFrozenNodes(t *testing.T) {
+	const patience = 300 * time.Millisecond
+	s := newStage(t)
+	frozen := map[string]any{"": func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }}
+	working := mock(t, map[string]any{"": api.AccountHistory{Next: api.Cursor{}.String(), FromHeight: 1}})
+	c := must.Get(client.New(client.Config{Genesis: s.genesis, Anchor: downNode(), Nodes: []string{mock(t, frozen), mock(t, frozen), working}, Patience: patience}))
+	for range 20 {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*patience-patience/10)
+		_, err := c.History(ctx, client.Query{})
+		if cancel(); err == nil {
+			return
+		}
+	}
+	t.Error("no call reached the node that works")
+}

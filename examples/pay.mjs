@@ -4,7 +4,7 @@
 //
 // It believes the one node that it asks. The Go package `client` checks proofs.
 // A payment is kept in a file in the current folder, so one ID pays once from there, however often it is repeated.
-import { createHash, createPrivateKey, createPublicKey, sign } from "node:crypto";
+import { createHash, createPrivateKey, createPublicKey, randomInt, sign } from "node:crypto";
 import { existsSync, linkSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
@@ -89,7 +89,8 @@ async function pay() {
 
   const { chain_id } = await call("/v1/status");
   const { nonce } = (await call(`/v1/accounts/${from}`)).committed;
-  const expires = Math.floor(Date.now() / 1000) + 600;
+  // The bits above the time are a salt, so that equal orders from two folders are two payments.
+  const expires = Math.floor(Date.now() / 1000) + 600 + randomInt(2 ** 21) * 2 ** 32;
   const id = sha256(Buffer.from("kestrel/payment/v1"), ...[chain_id, from, to].map(bytes), ...[amount, nonce, expires, reference].map(uint64));
   const payment = { from, to, amount, nonce, expires, reference, signature: sign(null, id, key).toString("hex") };
 

@@ -30,10 +30,15 @@ func ParseAddress(text string) (address chain.Key, err error) {
 	}
 	text = strings.TrimSpace(text)
 	digits := text[len(text)-2*len(address):]
-	if digits != strings.ToLower(digits) && digits != strings.ToUpper(digits) && digits != FormatAddress(address) {
+	if digits != strings.ToLower(digits) && digits != strings.ToUpper(digits) && !HasChecksum(text, address) {
 		return address, errors.New("the address fails the checksum in its capital letters, so it is mistyped")
 	}
 	return address, CheckPayee(address)
+}
+
+// HasChecksum reports whether text spells an address as FormatAddress does.
+func HasChecksum(text string, address chain.Key) bool {
+	return strings.HasSuffix(strings.TrimSpace(text), FormatAddress(address))
 }
 
 // CheckPayee refuses an address that no seed gives, since money sent there is

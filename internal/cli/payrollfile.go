@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/sheet"
 	"harbor.example/kestrel/keys"
@@ -28,6 +29,8 @@ type payrollFile struct {
 	// lines has each order's line, skipped the lines with no order, and unclear what has two readings.
 	lines            []int
 	skipped, unclear []sheet.Note
+	// unchecked has the first line of each payee that is written with no checksum.
+	unchecked map[chain.Key]int
 }
 
 // readPayroll returns a file's orders, or else all that is wrong with it.
@@ -39,13 +42,15 @@ func readPayroll(path string, expiry time.Duration) (*payrollFile, error) {
 	if len(table.Ignored) > 0 {
 		fmt.Fprintf(os.Stderr, "Ignoring the columns %.40q.\n", table.Ignored)
 	}
-	f := new(payrollFile)
+	f := &payrollFile{unchecked: map[chain.Key]int{}}
 	var problems sheet.Problems
 	for row, err := range table.Rows() {
 		order := client.Order{Expiry: expiry}
 		if err == nil {
 			if err = parseOrder(row.Cells, &order); err != nil {
 				err = fmt.Errorf("line %d: %w", row.Line, err)
+			} else if !keys.HasChecksum(row.Cells[0], order.To) && f.unchecked[order.To] == 0 {
+				f.unchecked[order.To] = row.Line
 			}
 		}
 		f.orders, f.lines = append(f.orders, order), append(f.lines, row.Line)

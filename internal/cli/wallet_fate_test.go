@@ -23,7 +23,7 @@ import (
 func newPayer(t *testing.T, net *devnettest.Net, wallet int) (s shell, payee string) {
 	s = shell{t, t.TempDir(), net.Dir}
 	s.says(fmt.Sprint("wallet new --test-wallet ", wallet))
-	return s, keys.Generate().Public().String()
+	return s, keys.FormatAddress(keys.Generate().Public())
 }
 
 func (s shell) write(name, text string) {

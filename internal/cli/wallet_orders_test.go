@@ -44,7 +44,7 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 		s.fails("wallet pay "+payee+" 6 --id rent", "other terms")
 		s.fails("wallet pay "+payee+" 6 --id=", "--id is empty")
 		s.fails(pay+" --record laptop", "is held", "--held skip")
-		s.says("wallet pending --record laptop", "rent "+payee+" 5 0 held")
+		s.says("wallet pending --record laptop", "rent "+strings.ToLower(payee)+" 5 0 held")
 		s.says(pay+" --record laptop --held skip", "FINAL")
 		s.fails("wallet cancel rent", "PAID", "too late")
 		s.says("wallet pending", "No orders are pending")

@@ -12,7 +12,6 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
-	"harbor.example/kestrel/keys"
 )
 
 type walletPayCommand struct {
@@ -27,15 +26,6 @@ type walletPayCommand struct {
 	File      string           `type:"path" placeholder:"CSV" help:"Pay each row of a file with the columns to, amount and, if wanted, reference. Run again, it pays nobody twice."`
 	payrollFlags
 	bookFlags
-}
-
-// A payee is an address that is checked for slips, since money sent to a mistyped one is gone.
-type payee chain.Key
-
-func (p *payee) UnmarshalText(text []byte) error {
-	address, err := keys.ParseAddress(string(text))
-	*p = payee(address)
-	return err
 }
 
 // signingTimeout keeps a chain that is down from taking the whole default wait to say so.
@@ -70,12 +60,15 @@ func (c *walletPayCommand) payOne(ctx context.Context, nodes *client.Client, wal
 	patience := cmp.Or(c.Timeout, signingTimeout)
 	unsigned := time.AfterFunc(patience, func() { cancel(fmt.Errorf("nothing was sent: gave up at %s", patience)) })
 	defer unsigned.Stop()
+	if err := c.To.check(ctx, nodes, wallet); err != nil {
+		return err
+	}
 	wallet.Sending = func(p *chain.Payment) {
 		unsigned.Stop()
 		announce(ctx, nodes, wallet, p)
 	}
 	outcome, err := wallet.Pay(ctx, client.Order{
-		Key: strings.TrimSpace(given(c.ID)), To: chain.Key(*c.To), Amount: uint64(*c.Amount), Reference: uint64(given(c.Reference)),
+		Key: strings.TrimSpace(given(c.ID)), To: c.To.address, Amount: uint64(*c.Amount), Reference: uint64(given(c.Reference)),
 		Expiry: c.Expiry, IfHeld: given(c.Held), Nonce: c.Nonce,
 	}, c.firmness(client.Committed))
 	switch {

@@ -34,7 +34,7 @@ type payrollFlags struct {
 	RepeatedSince string         `group:"Payroll" placeholder:"NAME" help:"Take what is older than this payroll or order for other debts, such as last month's."`
 	OtherDebts    []string       `group:"Payroll" sep:"none" placeholder:"NAME" help:"A later payroll or order that was for other debts too. Repeat the flag for each."`
 	HeldSince     *span          `group:"Payroll" placeholder:"DATE" help:"Like --repeated-since, for payments that the book lacks: a day in UTC, or a time."`
-	AsRead        bool           `group:"Payroll" help:"Accept a file that has two readings, as the preview reads it."`
+	AsRead        bool           `group:"Payroll" help:"Accept a file that has two readings, or new payees with no checksum, as the preview reads it."`
 }
 
 // payrollTally sums up a payroll. Unpaid rows are proven so, and open ones are not known yet.
@@ -56,7 +56,14 @@ func (c *walletPayCommand) payFile(ctx context.Context) error {
 	}
 	c.Timeout = cmp.Or(c.Timeout, 3*time.Minute+time.Duration(len(file.orders))*timePerRow)
 	// The timeout is for each step with the chain, and not for the person's answers.
-	return c.useWallet(ctx, !c.DryRun, func(_ context.Context, _ *client.Client, wallet *client.Wallet) error {
+	return c.useWallet(ctx, !c.DryRun, func(_ context.Context, nodes *client.Client, wallet *client.Wallet) error {
+		if !c.AsRead {
+			looking, cancel := c.step(ctx)
+			defer cancel()
+			if err := file.doubtUncheckablePayees(looking, nodes); err != nil {
+				return err
+			}
+		}
 		preview, err := c.review(ctx, wallet, file)
 		if err != nil || c.DryRun {
 			return err

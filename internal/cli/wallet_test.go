@@ -72,7 +72,7 @@ func TestWalletAndStatusThroughAReset(t *testing.T) {
 	s.says("wallet new --test-wallet 0", keys.FormatAddress(devnettest.Wallet(0).Public()))
 	bob := strings.TrimSpace(s.says("wallet new --key bob.toml"))
 	s.fails("wallet pay "+bob+" 1 --key bob.toml", "has no account")
-	s.says("wallet pay 0x"+strings.ToUpper(bob)+" 2,500 --reference 42 --wait final", "FINAL Paid and anchored", "amount 2,500 reference 42")
+	s.says("wallet pay 0x"+bob+" 2,500 --reference 42 --wait final", "FINAL Paid and anchored", "amount 2,500 reference 42")
 	s.says("status --check", "All is well", "voting with stake 100", "resets 0")
 
 	net.Hold()

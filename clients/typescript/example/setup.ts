@@ -39,11 +39,15 @@ function ask(): Promise<Settings> {
       const anchor = await field("anchor", (text) => text);
       const nodes = await field("nodes", (text) => text.split(/[\s,;]+/).filter(Boolean));
       const { usable, problems } = await new Client({ genesis, anchor, nodes }).check();
-      // A node may only be down for now, so the same settings are taken the second time.
-      const isNews = problems.length > 0 && warnedOf !== String(nodes);
-      if (usable) warnedOf = String(nodes);
-      if (!usable) throw new Error(`These settings don't work:\n${problems.join("\n")}`);
-      if (isNews) throw new Error(`Some nodes don't work. Open the wallet again to go on without them.\n${problems.join("\n")}`);
+      // They may only be down for now, and the orders are in the browser, so the same settings are taken the second time.
+      const settings = JSON.stringify([text, anchor, nodes]);
+      if (problems.length > 0 && warnedOf !== settings) {
+        warnedOf = settings;
+        const advice = usable
+          ? "Some nodes don't work. Open the wallet again to go on without them."
+          : "The chain can't be reached. It may be down, or a setting may be wrong. Open the wallet again to see your orders meanwhile.";
+        throw new Error([advice, ...problems].join("\n"));
+      }
       form.hidden = true;
       resolve({ genesis: text, anchor, nodes, seed });
     });

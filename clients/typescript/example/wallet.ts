@@ -1,6 +1,6 @@
 // A wallet's page: the balance, a form that records orders, and their list.
 
-import { type Client, formatAddress, newSeed, parseAddress, Unknown, Wallet } from "../src/index.js";
+import { alike, type Client, formatAddress, newSeed, parseAddress, Unknown, Wallet } from "../src/index.js";
 import { amountText, element, messageOf, onSubmit, parseWhole } from "./forms.js";
 import { Orders } from "./orders.js";
 import { lock, setUp } from "./setup.js";
@@ -10,27 +10,46 @@ const balanceMs = 5000;
 
 const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 
-function takeOrders(wallet: Wallet, orders: Orders): void {
+function takeOrders(client: Client, wallet: Wallet, orders: Orders): void {
+  let warnedOf = "";
+  async function readPayee(text: string): Promise<string> {
+    const address = parseAddress(text);
+    if (text.trim().endsWith(formatAddress(address)) || warnedOf === address || (await hasAccount(client, address)))
+      return address;
+    warnedOf = address;
+    throw new Error(
+      "it has no checksum in its capital letters, and no account was found for it, so a slip would go unnoticed. Check every digit, and press Pay again.",
+    );
+  }
   onSubmit(element("pay"), async (field) => {
-    const to = await field("to", parseAddress);
+    const to = await field("to", readPayee);
     const amount = await field("amount", parseWhole);
     const reference = await field("reference", (text) => (text.trim() ? parseWhole(text) : 0n));
-    const twin = (await wallet.pending()).some(
-      (open) => open.to === to && open.amount === amount && open.reference === reference,
-    );
-    if (twin) throw new Error("An equal order is still open below. Let it end or cancel it, or give this one another reference.");
-    const key = newSeed();
-    let ended: unknown;
-    void orders.pay({ key, to, amount, reference }).then((error) => {
-      ended = error;
-    });
-    // The form is cleared only once the book has the order, and from then on the list answers for it.
-    for (; ; await pause(50)) {
-      const error = ended;
-      if (await wallet.order(key)) return orders.refresh();
-      if (error) throw error;
-    }
+    // No other tab may enter an order between the look at the book and the write to it.
+    await navigator.locks.request(`kestrel-entering/${wallet.address}`, () => enter(wallet, orders, { to, amount, reference }));
   });
+}
+
+const hasAccount = (client: Client, address: string) =>
+  client.account(address, { signal: AbortSignal.timeout(balanceMs) }).then(
+    ({ committed }) => committed.balance + committed.nonce > 0n,
+    () => false,
+  );
+
+/** Returns once the book has the order. From then on the list answers for it. */
+async function enter(wallet: Wallet, orders: Orders, terms: { to: string; amount: bigint; reference: bigint }): Promise<void> {
+  if ((await wallet.pending()).some((open) => alike(open, terms)))
+    throw new Error("An equal order is still open below. Let it end or cancel it, or give both a reference of their own.");
+  const key = newSeed();
+  let ended: unknown;
+  void orders.pay({ key, ...terms }).then((error) => {
+    ended = error;
+  });
+  for (; ; await pause(50)) {
+    const error = ended;
+    if (await wallet.order(key)) return orders.refresh();
+    if (error) throw error;
+  }
 }
 
 /** Each of these troubles is shown for as long as it lasts. */
@@ -70,12 +89,12 @@ async function followBalance(client: Client, address: string): Promise<void> {
 
 const { client, signer } = await setUp();
 const wallet = new Wallet(client, signer);
-const orders = new Orders(wallet);
+const orders = new Orders(client, wallet);
 element("chain").textContent = client.genesis.name;
 element("fee").textContent = amountText(client.genesis.fee);
 element("address").textContent = formatAddress(wallet.address);
 element("lock").onclick = lock;
-takeOrders(wallet, orders);
+takeOrders(client, wallet, orders);
 element("opened").hidden = false;
 void followBalance(client, wallet.address);
 void (async () => {

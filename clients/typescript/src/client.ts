@@ -4,7 +4,7 @@ import { Anchor } from "./anchor.js";
 import { type Chain, Floor } from "./chain.js";
 import { messageOf } from "./errors.js";
 import { type ChainEvent, events } from "./events.js";
-import { Nodes } from "./failover.js";
+import { Nodes, retry } from "./failover.js";
 import type { Genesis } from "./genesis.js";
 import { paymentID } from "./hashes.js";
 import { cleanURL } from "./http.js";
@@ -93,6 +93,12 @@ export class Client {
   /** Returns the committed and final figures on which enough nodes that are up to date agree. */
   async account(address: Hex, options: CallOptions = {}): Promise<Account> {
     return agreedAccount(this.chain, shaped(Hash, address, "the address"), signalOf(options));
+  }
+
+  /** Returns the fork that the anchor requires now. A reset has undone every block of an earlier one that was not anchored. */
+  async fork(options: CallOptions = {}): Promise<bigint> {
+    const signal = signalOf(options);
+    return (await retry(signal, () => this.chain.anchor.terms(signal))).fork;
   }
 
   /** Returns a payment's present outcome. It throws Unknown if every node lacks it. */

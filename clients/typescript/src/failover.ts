@@ -22,6 +22,9 @@ export async function retry<T>(signal: AbortSignal, attempt: () => Promise<T>): 
   throw new GaveUp(`gave up${last ? `, after:\n${messageOf(last)}` : ""}`, { cause: signal.reason });
 }
 
+const linesOf = (failures: Map<Node, unknown>) =>
+  [...failures].map(([node, error]) => `  ${node.url}: ${messageOf(error)}`).join("\n");
+
 /** Nodes are those that a client may ask, and how many must agree on what has no proof. */
 export class Nodes {
   /** Later calls start at the node that last worked. */
@@ -49,7 +52,11 @@ export class Nodes {
         return result;
       } catch (error) {
         failures.set(node, error);
-        if (signal.aborted) break;
+        if (!signal.aborted) continue;
+        // Or calls that are too short to get past the first nodes would never reach the others.
+        this.#first = this.all.indexOf(node);
+        // The nodes that were not asked may not share a refusal.
+        throw new Error(linesOf(failures));
       }
     }
     throw this.verdict(failures);
@@ -63,7 +70,7 @@ export class Nodes {
     const [commonest] = firm.toSorted((a, b) => sharing(b) - sharing(a));
     if (commonest && firm.length >= this.witnesses) return commonest;
 
-    const lines = [...failures].map(([node, error]) => `  ${node.url}: ${messageOf(error)}`).join("\n");
+    const lines = linesOf(failures);
     const [any] = refusals;
     if (!any || refusals.length - firm.length < this.all.length) return new Error(lines);
     const [fullest] = refusals.filter((e) => e.code !== "wrong_chain").sort((a, b) => Number(a.firstHeight - b.firstHeight));

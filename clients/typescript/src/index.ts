@@ -9,6 +9,7 @@ export { expiryOf } from "./expiry.js";
 export { type Genesis, parseGenesis } from "./genesis.js";
 export { newSeed, type Signer, signerOf } from "./key.js";
 export type { Entry, State } from "./orders.js";
+export { alike } from "./orders.js";
 export type { Outcome, Proven } from "./proof.js";
 export type { Firmness } from "./receipts.js";
 export { type Header, type Hex, type Payment, parsePayment, type Status, toJSON } from "./shapes.js";

@@ -12,6 +12,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/keys"
 )
 
 var screenshots = flag.String("screenshots", "", "a folder for pictures of the example")
@@ -25,7 +26,7 @@ type desk struct {
 	wallet int
 }
 
-var payee = devnettest.Wallet(10).Public().String() // no story pays from it
+var payee = keys.FormatAddress(devnettest.Wallet(10).Public()) // no story pays from it
 
 // load opens another tab, and stops at the settings.
 func (d desk) load() desk {
@@ -70,7 +71,7 @@ func (d desk) lists(orders string) {
 
 func (d desk) press(button string) {
 	d.t.Helper()
-	d.await(`[...document.querySelectorAll("#orders button")].some((b) => b.textContent === "` + button + `" && (b.click(), true))`)
+	d.await(`[...document.querySelectorAll("#orders button")].some((b) => b.textContent === "` + button + `" && !b.disabled && (b.click(), true))`)
 }
 
 // spent waits for the page to show the balance after some payments and their fees.
@@ -86,18 +87,24 @@ func (d desk) picture(name string) {
 	}
 }
 
-func TestTheExample(t *testing.T) {
-	t.Parallel()
-	shared, net, wallets := openSite(t), devnettest.Start(t, time.Minute), 0
+// exampleStories gives each story a browser profile, a wallet and a gate of its own.
+func exampleStories(t *testing.T, net *devnettest.Net) (run func(name string, test func(d desk)), wait func()) {
+	shared, wallets := openSite(t), 0
 	var stories together
-	defer stories.Wait()
-	run := func(name string, test func(d desk)) {
+	return func(name string, test func(d desk)) {
 		wallet := wallets
 		wallets++
 		stories.run(t, name, func(t *testing.T) {
 			test(desk{tab{t: t}, shared.fresh(), net, newGate(t, net.URLs[wallet%len(net.URLs)]), wallet})
 		})
-	}
+	}, stories.Wait
+}
+
+func TestTheExample(t *testing.T) {
+	t.Parallel()
+	net := devnettest.Start(t, time.Minute)
+	run, wait := exampleStories(t, net)
+	defer wait()
 
 	run("an order that is entered in an outage is shown, and paid once", func(d desk) {
 		d = d.load().unlock()
@@ -151,12 +158,12 @@ func TestTheExample(t *testing.T) {
 		d = d.load().unlock()
 		d.submit("pay", "to", payee, "amount", "40")
 		d.lists("40 PAID")
-		d.site = shared.fresh()
+		d.site = d.site.fresh()
 		d = d.load().unlock()
 		d.submit("pay", "to", payee, "amount", "5")
 		d.submit("pay", "to", payee, "amount", "40")
 		d.lists("40 Held, 5 PAID")
-		d.says("#orders", "with no reference in the hour before ")
+		d.says("#orders", "with no reference some time after ")
 		d.picture("held")
 		d.press("That was this order")
 		d.lists("40 PAID, 5 PAID")
@@ -167,11 +174,12 @@ func TestTheExample(t *testing.T) {
 		d = d.load().unlock()
 		d.submit("pay", "to", payee, "amount", "40", "reference", "7")
 		d.lists("40 PAID")
-		d.site = shared.fresh()
+		d.site = d.site.fresh()
 		d = d.load().unlock()
 		d.submit("pay", "to", payee, "amount", "40")
 		d.lists("40 Held")
-		d.submit("pay", "to", payee, "amount", "40", "reference", "7")
+		// The page refuses a like order while one is open, so this one comes from a program.
+		d.site.connect(d.t, net, d.wallet, d.node.url).wantError(`wallet.pay({key: "k", to: "`+payee+`", amount: 40n, reference: 7n}, "final")`, "Held", "")
 		d.lists("40 Held, 40 Held")
 		d.press("That was this order")
 		d.lists("40 PAID, 40 Held")

@@ -77,8 +77,11 @@ func (s *server) prove(c *call, id chain.Hash) (*receiptproof.Proof, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.Batches, err = s.batchesFrom(first, block.Tip)
-	if err != nil && receipt.Height != 0 && receipt.Height < s.History.Chain().FirstHeight {
+	err = c.work(func() (err error) {
+		p.Batches, err = s.batchesFrom(first, block.Tip)
+		return err
+	})
+	if errors.Is(err, history.ErrBusy) && receipt.Height != 0 && receipt.Height < s.History.Chain().FirstHeight {
 		return nil, history.ErrGone // the block that was anchored with it is in a gap
 	}
 	return p, err

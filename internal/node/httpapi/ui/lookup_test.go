@@ -76,6 +76,8 @@ func TestLookingThingsUp(t *testing.T) {
 	must.Pass(t, net.Client(net.URLs[0]).Send(net.Context, &early))
 	page.lookUp(early.ID(net.Client().ChainID()).String())
 	page.see("#found", "Waits forThe payer's payment with nonce 1,")
+	page.lookUp(devnettest.Wallet(8).Public().String())
+	page.see("#found", "Pending ones are not listed, and may still pay")
 
 	page.lookUp(slowID)
 	page.see("#found", "Looking…")

@@ -122,7 +122,7 @@ func TestThePageThroughAReset(t *testing.T) {
 		t.Error("what the user typed became markup")
 	}
 	page.lookUp(strings.Repeat("ab", 32))
-	page.see("#found", "no such payment, account or block")
+	page.see("#found", "no such payment, account or block.* may be pending at another node")
 
 	// Half of the stake sees the deadline late, so the page's node is left waiting in mid-reset.
 	net.Hold(2, 3)

@@ -19,7 +19,7 @@ async function find({ typed, from }) {
   const block = await orNull(`v1/blocks/${text}`);
   if (block) return showBlock(block, 0);
   const { first_height: first, cut_off: cutOff } = await get("v1/overview");
-  return [note("This node knows no such payment, account or block." +
+  return [note("This node knows no such payment, account or block. A payment that is in no block yet may be pending at another node, and may still pay." +
     (first > 1 ? ` It keeps nothing from before block ${number(first)}, so another node may.` : "") +
     (cutOff ? " It is cut off from the validators, so another node may know more." : ""))];
 }

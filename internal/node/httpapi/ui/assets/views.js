@@ -75,7 +75,7 @@ export async function showAccount(address, cursor) {
   const balance = (status) => [badge(status), `${number(account[status].balance)}, next nonce ${account[status].nonce}`];
   return [
     list(["Account", code(written)], balance("final"), balance("committed")),
-    rows.length ? table(["Status", "Amount", "With", "Reference", "Time", "ID"], rows) : note("This node has no payments of the account."),
+    rows.length ? table(["Status", "Amount", "With", "Reference", "Time", "ID"], rows) : note("No block at this node has a payment of the account. Pending ones are not listed, and may still pay."),
     ...(!page.more && page.from_height > 1 ? [note(`This node keeps nothing from before block ${number(page.from_height)}, so there may be older payments.`)] : []),
     pager(cursor && link(address, "Newest"), page.more && link(`${address}&from=${page.next}`, "Older")),
   ];

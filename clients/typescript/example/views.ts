@@ -1,0 +1,76 @@
+// What the list says of an order.
+
+import { type Entry, expiryOf, GaveUp, type Payment, type State } from "../src/index.js";
+import { amountText, messageOf } from "./forms.js";
+
+export type Action = "Send" | "Pay again" | "Pay anyway" | "That was this order" | "Cancel";
+export type View = [label: string, detail: string, ...actions: Action[]];
+
+/** What the page knows beside the book. */
+export interface Facts {
+  /** Some tab has a call under way for the order. */
+  working: boolean;
+  /** The newest fork that the anchor is known to require. */
+  fork: bigint;
+  fee: bigint;
+}
+
+const views: Record<State, View> = {
+  recorded: ["Not sent", "Nothing has been sent, and nothing will be unless you ask.", "Send", "Cancel"],
+  signed: ["Not sent", "It is signed, and this wallet has not sent it.", "Send", "Cancel"],
+  held: [
+    "Held",
+    "It may have been paid from elsewhere, by a payment that can't be checked from here or that another order has taken.",
+    "Pay anyway",
+    "Cancel",
+  ],
+  sent: ["Sending", "It may have paid, or may yet. Don't enter it again.", "Cancel"],
+  cancelling: ["Cancelling", "It may still pay, if it gets there first."],
+  lapsed: ["Not paid", "Its payment expired or was replaced.", "Pay again", "Cancel"],
+  paid: ["PAID", ""],
+  dropped: ["NOT PAID", "The balance was too low."],
+  cancelled: ["CANCELLED", ""],
+};
+
+const isVoid = (payment?: Payment) => payment?.amount === 0n && payment.to === payment.from;
+
+/** The fork of the block that an open order's payment was last proven to be in. */
+export const certifiedFork = ({ state, outcome }: Entry) =>
+  state === "sent" && (outcome?.status === "committed" || outcome?.status === "failed") ? outcome.block.fork : undefined;
+
+export function viewOf(entry: Entry, { working, fork, fee }: Facts): View {
+  const { state, match, outcome } = entry;
+  const certified = certifiedFork(entry);
+  if (certified !== undefined && certified < fork)
+    return ["Undone", "A reset undid its block, and it is being put in another. It may still pay, so don't enter it again."];
+  if (certified !== undefined && outcome?.status === "committed") return ["Committed", "It is in a block, and not yet final."];
+  if (certified !== undefined) return ["Failing", "The balance was too low. That is not yet final."];
+  if (working && ["recorded", "lapsed", "held"].includes(state))
+    return ["Connecting", "It will be sent once a node answers.", "Cancel"];
+  if (state === "cancelling")
+    return [views[state][0], `${views[state][1]} If not, the cancel costs the fee of ${amountText(fee)}.`];
+  if (state === "cancelled" && isVoid(outcome?.rival)) return [views[state][0], `The cancel cost the fee of ${amountText(fee)}.`];
+  if (state === "held" && match) {
+    // A payment enters a block at most an hour before it expires.
+    const earliest = new Date(Number(expiryOf(match) - 3600n) * 1000).toLocaleString();
+    const reference = match.reference ? `reference ${match.reference}` : "no reference";
+    return [
+      "Held",
+      `This amount was sent to this payee with ${reference} some time after ${earliest}, and within an hour of that, from another device or before this browser lost its data. There may be older payments like it.`,
+      "That was this order",
+      "Pay anyway",
+      "Cancel",
+    ];
+  }
+  return views[state];
+}
+
+/** A call that ran out of time has not ended a payment that was sent, since the page calls again. */
+export function remarksOn({ state }: Entry, error: unknown): { waiting: string; problem: string } {
+  if (!error || ["paid", "dropped", "cancelled"].includes(state)) return { waiting: "", problem: "" };
+  if (!(error instanceof GaveUp) || (state !== "sent" && state !== "cancelling"))
+    return { waiting: "", problem: messageOf(error) };
+  const answers = error.message.split("\n").slice(1).join("\n");
+  const waiting = state === "sent" ? "Still waiting for its payment." : "Still waiting for the cancel, a payment of 0.";
+  return { waiting: answers ? `${waiting} The nodes' last word on that:\n${answers}` : waiting, problem: "" };
+}

@@ -1,0 +1,156 @@
+package test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/keys"
+)
+
+// hasten makes the page give up ten times sooner, until it is reloaded.
+func (d desk) hasten() {
+	d.get(`(window.timeout = AbortSignal.timeout, AbortSignal.timeout = (ms) => timeout(ms === 10_000 ? 1000 : ms))`)
+}
+
+func frozen(_ http.ResponseWriter, r *http.Request) bool {
+	<-r.Context().Done()
+	return true
+}
+
+func TestTheExampleSaysOnlyWhatIsTrue(t *testing.T) {
+	t.Parallel()
+	run, wait := exampleStories(t, devnettest.Start(t, time.Minute))
+	defer wait()
+
+	run("every tab says that an order is being sent", func(d desk) {
+		first, second := d.load().unlock(), d.load().unlock()
+		d.node.set(outage)
+		first.submit("pay", "to", payee, "amount", "5")
+		second.await(`orders.children.length === 1`)
+		second.want(`orders.textContent.includes("nothing will be")`, "false")
+		second.lists("5 Connecting")
+	})
+
+	run("an address with no checksum and no account is asked about", func(d desk) {
+		d = d.load().unlock()
+		d.submit("pay", "to", keys.Generate().Public().String(), "amount", "5")
+		d.await(`orders.children.length > 0 || pay.querySelector(".problem").textContent !== ""`)
+		d.want(`orders.children.length`, "0")
+		d.says("#pay .problem", "no checksum")
+		d.submit("pay")
+		d.lists("5 PAID")
+		d.submit("pay", "to", devnettest.Wallet(9).Public().String(), "amount", "6")
+		d.lists("6 PAID, 5 PAID")
+	})
+
+	run("a second click lands on no other button", func(d desk) {
+		d = d.load().unlock()
+		d.node.set(outage)
+		d.hasten()
+		d.submit("pay", "to", payee, "amount", "5")
+		d.lists("5 Not sent")
+		d.await(`!orders.querySelector("button").disabled`)
+		// The page's timers are stopped, so that a slow machine does not let the buttons wake between the clicks.
+		d.want(`(async () => {
+			const later = setTimeout;
+			setTimeout = (work, ms) => (ms === 1000 ? 0 : later(work, ms));
+			orders.querySelector("button").click();
+			while (orders.querySelector("button").textContent === "Send") await new Promise((resolve) => later(resolve, 10));
+			return orders.querySelector("button").disabled;
+		})()`, "true")
+	})
+
+	run("an open order is not entered again, from another tab or without its reference", func(d desk) {
+		first, second := d.load().unlock(), d.load().unlock()
+		d.node.set(losingPosts)
+		const enter = `(pay.to.value = "PAYEE", pay.amount.value = "5", pay.reference.value = "7", pay.querySelector("button").click())`
+		for _, tab := range []desk{first, second} {
+			tab.get(`(window.go = new BroadcastChannel("go"), go.onmessage = () => ` + strings.Replace(enter, "PAYEE", payee, 1) + `)`)
+		}
+		first.get(`new BroadcastChannel("go").postMessage(1)`)
+		for _, tab := range []desk{first, second} {
+			tab.await(`orders.children.length > 0 && !pay.querySelector("fieldset").disabled`)
+		}
+		first.submit("pay", "to", payee, "amount", "5", "reference", "")
+		first.await(`!pay.querySelector("fieldset").disabled`)
+		first.want(`orders.children.length`, "1")
+		first.says("#pay .problem", "An equal order is still open")
+	})
+
+	run("the balance comes though the first two nodes are frozen", func(d desk) {
+		d = d.load()
+		other := newGate(d.t, d.net.URLs[0])
+		d.submit("setup", "anchor", d.net.Manifest.Anchor.API, "nodes", d.node.url+","+other.url+","+strings.Join(d.net.URLs[1:], ","), "seed", seedOf(d.wallet))
+		d.spent(0, 0)
+		d.node.set(frozen)
+		other.set(frozen)
+		d.MustReload().MustWaitLoad()
+		d.spent(0, 0)
+	})
+
+	run("a new tab lists the orders in an outage", func(d desk) {
+		first := d.load().unlock()
+		first.submit("pay", "to", payee, "amount", "5")
+		first.lists("5 PAID")
+		d.node.set(outage)
+		d = d.load()
+		d.submit("setup", "anchor", d.net.Manifest.Anchor.API, "nodes", d.node.url, "seed", seedOf(d.wallet))
+		d.says("#setup .problem", "may be down")
+		d.submit("setup")
+		d.lists("5 PAID")
+	})
+
+	run("a list that is cut short says so", func(d desk) {
+		p := d.site.connect(d.t, d.net, d.wallet, d.node.url)
+		d.node.set(outage)
+		p.want(`(async () => {
+			for (let i = 0; i < 101; i++) {
+				const [key, call] = ["k" + i, new AbortController()];
+				const paying = wallet.pay({key, to: bob, amount: 1n}, "final", call).catch(() => {});
+				while (!(await wallet.order(key)));
+				call.abort();
+				await paying;
+				await wallet.cancel(key);
+			}
+			return (await wallet.orders()).length < 101;
+		})()`, "true")
+		d.node.set(noFault)
+		d.load().unlock().await(`document.querySelector("#older")?.hidden === false`)
+	})
+}
+
+func TestTheExampleWhileNothingBecomesFinal(t *testing.T) {
+	t.Parallel()
+	net := devnettest.Start(t, 2*time.Second)
+	run, wait := exampleStories(t, net)
+	defer wait()
+	run("it waits, says whose status it shows, and tells of a reset", func(d desk) {
+		d = d.load().unlock()
+		net.Hold()
+		d.submit("pay", "to", payee, "amount", "5")
+		d.lists("5 Committed")
+		d.hasten()
+		d.says("#orders", "Still waiting")
+		d.want(`orders.querySelector(".problem").textContent`, "")
+
+		d.node.set(losingPosts)
+		d.submit("pay", "to", payee, "amount", "6")
+		d.lists("6 Sending, 5 Committed")
+		d.press("Cancel")
+		d.says("#orders", "costs the fee of 1")
+		d.says("#orders", "Still waiting for the cancel, a payment of 0")
+
+		d.node.set(outage)
+		net.Register()
+		d.lists("6 Cancelling, 5 Undone")
+		d.MustReload().MustWaitLoad()
+		d.lists("6 Cancelling, 5 Undone")
+		d.node.set(noFault)
+		net.Release()
+		d.lists("6 CANCELLED, 5 PAID")
+		d.says("#orders", "cost the fee of 1")
+	})
+}

@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/internal/base/sheet"
+	"harbor.example/kestrel/keys"
+)
+
+const (
+	lookupsAtOnce = 32
+	uncheckable   = "the address has no checksum in its capital letters and no account, so a slip in it would go unnoticed"
+)
+
+// A payee is an address that is checked for slips, since money sent to a mistyped one is gone.
+type payee struct {
+	address chain.Key
+	// checksummed is false for letters of one case, in which one slip in 16 still gives an address.
+	checksummed bool
+}
+
+func (p *payee) UnmarshalText(text []byte) (err error) {
+	p.address, err = keys.ParseAddress(string(text))
+	p.checksummed = keys.HasChecksum(string(text), p.address)
+	return err
+}
+
+// check refuses a payee for whom neither a checksum, an account nor an open order vouches.
+func (p payee) check(ctx context.Context, nodes *client.Client, wallet *client.Wallet) error {
+	if p.checksummed {
+		return nil
+	}
+	open, err := wallet.Pending(ctx)
+	if err != nil || slices.ContainsFunc(open, func(e client.Entry) bool { return e.To == p.address }) {
+		return err
+	}
+	switch account, err := nodes.Account(ctx, p.address); {
+	case err != nil:
+		return fmt.Errorf("nothing was sent, since the payee could not be looked up: %w", err)
+	case account == client.Account{}:
+		return fmt.Errorf("nothing was sent, since %s. Get it from the payee with its capitals, or check every digit and give %s",
+			uncheckable, keys.FormatAddress(p.address))
+	}
+	return nil
+}
+
+// doubtUncheckablePayees marks each row whose payee has no checksum in the file, and no account.
+func (f *payrollFile) doubtUncheckablePayees(ctx context.Context, nodes *client.Client) error {
+	addresses := slices.Collect(maps.Keys(f.unchecked))
+	unknown := make([]bool, len(addresses))
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(lookupsAtOnce)
+	for i, address := range addresses {
+		lookups.Go(func() error {
+			account, err := nodes.Account(ctx, address)
+			unknown[i] = account == client.Account{}
+			return err
+		})
+	}
+	if err := lookups.Wait(); err != nil {
+		return fmt.Errorf("nothing was sent, since the payees could not be looked up: %w", err)
+	}
+	for i, address := range addresses {
+		if unknown[i] {
+			f.unclear = append(f.unclear, sheet.Note{Line: f.unchecked[address], Text: uncheckable})
+		}
+	}
+	slices.SortStableFunc(f.unclear, func(a, b sheet.Note) int { return a.Line - b.Line })
+	return nil
+}
