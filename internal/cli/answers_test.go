@@ -41,7 +41,7 @@ func TestTwoChainsAreNeverMixed(t *testing.T) {
 		out, err := cmd.CombinedOutput()
 		return string(out), err
 	}
-	if out, err := inA(fmt.Sprintf("wallet pay %s 7 --devnet %s", bob, b.Dir)); err != nil {
+	if out, err := inA(fmt.Sprintf("wallet pay %s 7 --devnet %s", keys.FormatAddress(bob), b.Dir)); err != nil {
 		t.Fatal(out)
 	}
 	onA, onB := must.Get(a.Client().Account(a.Context, bob)), must.Get(b.Client().Account(b.Context, bob))
