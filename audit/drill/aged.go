@@ -26,6 +26,9 @@ func (c *Cluster) AgeAnchor(ctx context.Context) (*record.Aged, error) {
 		return nil, err
 	}
 	ask := func() error {
+		if err := r.CallAnchor(ctx, "GET", "/readyz", nil, nil); err != nil { // it signs no bridge before
+			return err
+		}
 		var bridged struct {
 			Summary *spec.Summary
 			Bridge  *spec.Bridge

@@ -21,6 +21,9 @@ import (
 // pageDecoder's limit stops a small body from swelling in memory.
 var pageDecoder = must.Get(cbor.DecOptions{MaxArrayElements: max(remote.MaxPage, chain.MaxSetSize)}.DecMode())
 
+// errListening meets the first reader to come. It may hold a second history, which the validators' newest proof will expose.
+var errListening = api.Refuse(api.CodeNotReady, "the anchor takes no entry until it has heard more validators; send them again")
+
 // postLog needs no token, since only the anchor's own signature makes an entry count.
 func (s *server) postLog(r *http.Request) (any, error) {
 	q := query{request: r}
@@ -102,7 +105,7 @@ func (s *server) takeBack(h *remote.Holding, page *remote.HandBack) error {
 			return s.authority.Condemn()
 		}
 		return api.Refuse(api.CodeOtherHistory, "%v", err)
-	case err != nil && !errors.Is(err, authority.ErrStorage):
+	case err != nil && !errors.Is(err, authority.ErrStorage) && !errors.Is(err, errListening):
 		return api.Refuse(api.CodeBadRequest, "%v", err)
 	default:
 		return err
@@ -122,9 +125,9 @@ func (s *server) take(page *remote.HandBack, byValidator bool) error {
 		return fmt.Errorf("%w (it signs from %d entries, and the reader holds only later ones)", anchor.ErrDiverged, log.Len())
 	case isAhead:
 		return s.consider(page.Summary)
-	case start.over:
+	case start.over || len(page.Entries) == 0:
 	case time.Since(start.began) < authority.RollCallTime && !start.roll.OverAThird(s.hasShown):
-		return nil // the first reader to come may hold a second history, which the validators' newest proof will expose
+		return errListening
 	case start.roll.Precludes(page.Entries) && (!byValidator || newest == nil || !start.roll.Leads(&newest.Proof)):
 		return errors.New("these entries are of a second history, which was given up")
 	}

@@ -93,7 +93,9 @@ func TestAHolderOfASecondHistoryCannotSpoilARestore(t *testing.T) {
 		c, held, _ := aged()
 		second := signOn(c, backupOf(c, held, 20), 0)
 		r := startOn(t, c, backupOf(c, held, 20), held)
-		r.post(outsider, remote.HandBack{Entries: second.Entries(20, 10), Newest: second.Newest()})
+		if code := r.post(outsider, remote.HandBack{Entries: second.Entries(20, 10), Newest: second.Newest()}); code != http.StatusServiceUnavailable {
+			t.Fatalf("entries that were not taken got %d", code)
+		}
 		r.post(2, remote.HandBack{Newest: held.Newest()})
 		time.Sleep(authority.RollCallTime)
 		if code := r.post(outsider, remote.HandBack{Entries: second.Entries(20, 10), Newest: held.Newest()}); code != http.StatusBadRequest || r.length() != 20 {
