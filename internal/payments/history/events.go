@@ -88,6 +88,9 @@ func (h *History) Follow(lastID string, account *chain.Key) (*Follower, error) {
 	if slices.ContainsFunc(missed, func(e event) bool { return len(e.batches) > 0 && e.batches[0].gone }) {
 		return nil, fmt.Errorf("%w: the payments since that event are pruned", ErrGone)
 	}
+	if slices.ContainsFunc(missed, func(e event) bool { return h.pending.lacks(e.closed) }) {
+		return nil, errDropsForgotten
+	}
 	f.account.begin(missed[0], offset)
 	return f, nil
 }

@@ -23,6 +23,8 @@ type accountFeed struct {
 	offsets    []uint64
 	closed     []chain.Hash
 	unchecked  []place
+	// lost says that some of those that it dropped are forgotten.
+	lost bool
 
 	// reverted are the account's places in orphans that are not yet settled.
 	reverted     []place
@@ -37,17 +39,20 @@ func (a *accountFeed) begin(e event, sent uint64) {
 		a.orphansStale = true
 	case api.EventFinal:
 		a.closed = a.h.pending.closedFor(a.address, e.closed)
+		a.lost = a.h.pending.lacks(e.closed)
 		a.wantsOrphans = len(e.batches) > 0
 	}
 }
 
 func (a *accountFeed) busy() bool {
-	return len(a.unsearched)+len(a.found)+len(a.closed)+len(a.unchecked) > 0 || a.wantsOrphans
+	return len(a.unsearched)+len(a.found)+len(a.closed)+len(a.unchecked) > 0 || a.wantsOrphans || a.lost
 }
 
 // next does a bounded step of the event's work.
 func (a *accountFeed) next(emit func(offset uint64, r chain.Receipt)) error {
 	switch {
+	case a.lost:
+		return errDropsForgotten
 	case len(a.found) > 0:
 		return a.readFound(emit)
 	case len(a.unsearched) > 0:
@@ -126,6 +131,8 @@ func (a *accountFeed) tellClosed(emit func(uint64, chain.Receipt)) error {
 			emit(a.passed, receipt)
 		} else if !lacksHistory(err) {
 			return err
+		} else if a.h.pending.lacks(a.event.closed) {
+			return errDropsForgotten
 		}
 		a.closed = a.closed[1:]
 	}

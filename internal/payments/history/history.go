@@ -57,6 +57,8 @@ type History struct {
 	chainID chain.Hash
 	session uint64
 	now     func() chain.Time
+	// openedAt is the seq up to which the stored ledger was anchored at the start.
+	openedAt uint64
 
 	inbox     inbox
 	pending   pending
@@ -120,15 +122,26 @@ func Open(cfg Config) (*History, error) {
 	h.line.orphans = map[chain.Hash]*batch{}
 	for _, run := range h.index.runs {
 		for _, b := range run {
+			if replaced := h.line.orphans[b.ID]; replaced != nil {
+				replaced.gone = true
+				h.line.adopt(replaced)
+			}
 			h.line.orphan(b)
 		}
 	}
+	_, _, final := cfg.Store.Final(chain.Key{})
+	h.openedAt = final.Seq
 	h.summary.Store(&Chain{Changed: make(chan struct{})})
 	return h, nil
 }
 
 // Chain returns the present summary. It takes no lock.
-func (h *History) Chain() Chain { return *h.summary.Load() }
+func (h *History) Chain() Chain {
+	unready := h.inbox.unready.Load() > 0 // first, since it falls only once the summary has changed
+	now := *h.summary.Load()
+	now.Ready = now.Ready && !unready
+	return now
+}
 
 // Drain applies all that has been announced. Only one goroutine may call it, and an error is fatal.
 func (h *History) Drain() error { return h.drain(context.Background()) }

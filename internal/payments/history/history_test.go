@@ -351,6 +351,12 @@ func TestDroppedPaymentsThatNeverEnteredABlockAreBounded(t *testing.T) {
 	c.Commit()
 	wantAll(t, c.History, []chain.Hash{id(0)}, chain.StatusPending)
 	c.Finalize(1)
+	wantAll(t, c.History, []chain.Hash{id(0)}, chain.StatusDropped)
+	later := c.Pay(0, 1, 1, 1)
+	must.Get(c.History.Admit(&later, later.ID(c.ChainID), func() error { return nil }))
+	c.Now += 61_000
+	c.Commit()
+	c.Finalize(2)
 	wantAll(t, c.History, []chain.Hash{id(1), id(history.MaxClosed)}, chain.StatusDropped)
 	if _, err := c.History.Receipt(id(0)); !errors.Is(err, history.ErrUnknown) || c.History.Pending() != 0 {
 		t.Errorf("the oldest gave %v, and %d are pending", err, c.History.Pending())

@@ -212,14 +212,9 @@ func readPage(run []*batch, slots []byte, tag uint32, backward bool, visit func(
 
 // runsOf returns the runs that hold a stretch of one chain. first is past last if none does.
 func runsOf(batches []*batch) (first, last uint32) {
-	indexed := func(b *batch) bool { return b.count > 0 && !b.gone }
-	i := slices.IndexFunc(batches, indexed)
+	i := slices.IndexFunc(batches, (*batch).indexed)
 	if i < 0 {
 		return lastRun, 0
 	}
-	j := len(batches) - 1
-	for !indexed(batches[j]) {
-		j--
-	}
-	return batches[i].run, batches[j].run
+	return batches[i].run, lastIndexed(batches).run
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 
 	"harbor.example/kestrel/api"
@@ -15,14 +16,11 @@ func (h *History) ByNonce(sender chain.Key, nonce uint64) (api.AccountPayment, e
 		return api.AccountPayment{}, err
 	}
 	if nonce >= account.Committed.Nonce {
-		found, _, err := h.reverted(sender, 1, func(p *chain.Payment) bool { return p.From == sender && p.Nonce == nonce })
-		if err != nil {
-			return api.AccountPayment{}, err
+		user, err := h.revertedAt(sender, nonce)
+		if errors.Is(err, ErrUnknown) {
+			err = fmt.Errorf("%w: the sender's next nonce at height %d is %d", err, account.Committed.Height, account.Committed.Nonce)
 		}
-		if len(found) == 0 {
-			return api.AccountPayment{}, fmt.Errorf("%w: the sender's next nonce at height %d is %d", ErrUnknown, account.Committed.Height, account.Committed.Nonce)
-		}
-		return found[0], nil
+		return user, err
 	}
 	h.mu.RLock()
 	defer h.mu.RUnlock()

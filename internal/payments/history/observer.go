@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -17,6 +18,8 @@ type inbox struct {
 	queue []func() error
 	state State
 	wake  chan struct{}
+	// unready counts the queued states that are not ready.
+	unready atomic.Int32
 }
 
 func (in *inbox) post(apply func() error) {
@@ -45,14 +48,20 @@ type State struct {
 	CutOff bool
 }
 
-// SetState passes on the replica's state, from its loop. It takes effect only
-// after all that was announced before it, so no answer comes from a stale index.
+// SetState passes on the replica's state, from its loop. It takes effect only after all that was announced
+// before it, so no answer comes from a stale index. But a node that is not ready is so at once.
 func (h *History) SetState(state State) {
 	if h.inbox.state == state {
 		return
 	}
 	h.inbox.state = state
+	if !state.Ready {
+		h.inbox.unready.Add(1)
+	}
 	h.inbox.post(func() error {
+		if !state.Ready {
+			defer h.inbox.unready.Add(-1)
+		}
 		h.update(func() {
 			if state.CutOff && !h.state.CutOff {
 				h.cuts++
@@ -133,15 +142,14 @@ func (h *History) Committed(header chain.Header, added []chain.BatchHeader) {
 			return fmt.Errorf("block %d of fork %d with %d batches does not extend the announced block %d",
 				header.Height, header.Fork, len(added), h.line.height())
 		}
-		batches := make([]*batch, len(added))
-		for i := range added {
-			var err error
-			batches[i], err = h.record(&added[i])
-			if err != nil {
-				return err
-			}
+		batches, replaced, err := h.recordInOrder(added)
+		if err != nil {
+			return err
 		}
 		h.update(func() {
+			for _, b := range replaced {
+				b.gone = true
+			}
 			h.line.extend(&header, batches)
 			if header.Carrying {
 				h.incidents.noteCarry(header.Fork, &h.line)
@@ -161,7 +169,7 @@ func (h *History) Orphaned(headers []chain.BatchHeader) {
 			if err != nil {
 				return err
 			}
-			h.update(func() { h.line.orphan(b) })
+			h.update(func() { h.line.discard(b) })
 		}
 		return nil
 	})
@@ -187,12 +195,17 @@ func (h *History) withAncestors(headers []chain.BatchHeader) (all []chain.BatchH
 
 // record returns a batch's record, and indexes it if it is new. A new one stays
 // hidden until it is put on the chain or among the orphans.
-func (h *History) record(header *chain.BatchHeader) (b *batch, err error) {
-	b = newBatch(header)
-	arrived := h.uncommitted.take(b.ID)
-	if orphan := h.line.orphans[b.ID]; orphan != nil {
+func (h *History) record(header *chain.BatchHeader) (*batch, error) {
+	id := header.ID()
+	arrived := h.uncommitted.take(id)
+	if orphan := h.line.orphans[id]; orphan != nil {
 		return orphan, nil
 	}
+	return h.indexAnew(header, arrived)
+}
+
+func (h *History) indexAnew(header *chain.BatchHeader, arrived arrival) (b *batch, err error) {
+	b = newBatch(header)
 	if b.count == 0 {
 		return b, nil
 	}

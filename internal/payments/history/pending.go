@@ -2,8 +2,10 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -13,7 +15,7 @@ import (
 const (
 	// MaxPending bounds the payments that this node has called pending and that are not yet settled.
 	MaxPending = 1 << 19
-	// MaxClosed is how many that were dropped without ever entering a block are remembered.
+	// MaxClosed is how many that were dropped without ever entering a block are remembered, beside those of the last block that dropped any.
 	MaxClosed = 1 << 15
 )
 
@@ -43,6 +45,8 @@ type pending struct {
 	// closed lists the closed ones, oldest first. forgotten counts those before them.
 	closed    []chain.Hash
 	forgotten uint64
+	// lastClosed counts those of the last block that closed any, which streams must have time to tell.
+	lastClosed int
 	// sieve has the bit of every ID in byID, and of some that have left. It spares most of a batch's payments a look in the map.
 	sieve sieve
 }
@@ -92,7 +96,7 @@ func (t *pending) addClosed(id chain.Hash, p *chain.Payment) {
 }
 
 func (t *pending) forgetOldest() {
-	for len(t.closed) > MaxClosed {
+	for len(t.closed) > MaxClosed+t.lastClosed {
 		delete(t.byID, t.closed[0])
 		t.closed, t.forgotten = t.closed[1:], t.forgotten+1
 	}
@@ -113,6 +117,15 @@ func (t *pending) remove(ids []chain.Hash) {
 			t.sieve.add(&id)
 		}
 	}
+}
+
+var errDropsForgotten = fmt.Errorf("%w: it has forgotten some payments that were dropped since that event", ErrGone)
+
+// lacks reports whether a part of a range is forgotten.
+func (t *pending) lacks(r closedRange) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return r.from < min(r.to, t.forgotten)
 }
 
 // closedFor returns those in a range that an account sent or was to receive.
@@ -150,6 +163,7 @@ func (h *History) closePending(final block) closedRange {
 	}
 	slices.SortFunc(t.closed[before:], func(a, b chain.Hash) int { return bytes.Compare(a[:], b[:]) })
 	closed := closedRange{t.forgotten + uint64(before), t.forgotten + uint64(len(t.closed))}
+	t.lastClosed = cmp.Or(len(t.closed)-before, t.lastClosed)
 	t.forgetOldest()
 	return closed
 }

@@ -1,6 +1,8 @@
 package history
 
 import (
+	"math"
+
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 )
@@ -8,17 +10,17 @@ import (
 // maxOrphanReads bounds the work of one look at an account's payments in discarded batches.
 const maxOrphanReads = 2048
 
-// reverted returns up to limit of an account's reverted payments that are wanted, newest first.
+// reverted returns up to limit of an account's reverted payments, newest first.
 // more says that it stopped before it had looked at them all.
-func (h *History) reverted(account chain.Key, limit int, wanted func(*chain.Payment) bool) (found []api.AccountPayment, more bool, err error) {
-	places, more, err := h.orphanPlaces(account)
+func (h *History) reverted(account chain.Key, limit int) (found []api.AccountPayment, more bool, err error) {
+	places, more, err := h.orphanPlaces(account, maxOrphanReads)
 	if err != nil {
 		return nil, false, err
 	}
 	listed := map[chain.Hash]bool{} // two resets may each have discarded a payment
 	for _, at := range places {
 		row, ours, err := h.readSighting(account, sighting{place: at})
-		if err == nil && ours && wanted(&row.Payment) && !listed[row.Receipt.ID] {
+		if err == nil && ours && !listed[row.Receipt.ID] {
 			row.Receipt, err = h.Receipt(row.Receipt.ID)
 		}
 		switch {
@@ -35,12 +37,43 @@ func (h *History) reverted(account chain.Key, limit int, wanted func(*chain.Paym
 	return found, more, nil
 }
 
+// revertedAt returns the newest reverted payment with a sender's nonce, or ErrUnknown.
+// A sender's nonces in one batch are consecutive, so one read for each batch tells where to look.
+func (h *History) revertedAt(sender chain.Key, nonce uint64) (api.AccountPayment, error) {
+	places, _, err := h.orphanPlaces(sender, math.MaxInt)
+	if err != nil {
+		return api.AccountPayment{}, err
+	}
+	var in *batch
+	var skip uint64
+	for _, at := range places {
+		if !at.sender {
+			continue
+		} else if at.batch == in && skip > 0 {
+			skip--
+			continue
+		}
+		row, _, err := h.readSighting(sender, sighting{place: at})
+		in, skip = at.batch, 0
+		if p := &row.Payment; err == nil && p.From == sender {
+			if skip = p.Nonce - nonce - 1; p.Nonce == nonce { // a lower nonce wraps, and so skips the rest of the batch
+				row.Receipt, err = h.Receipt(row.Receipt.ID)
+			}
+		}
+		if err != nil && !lacksHistory(err) {
+			return api.AccountPayment{}, err
+		} else if err == nil && row.Receipt.Status == chain.StatusReverted {
+			return row, nil
+		}
+	}
+	return api.AccountPayment{}, ErrUnknown
+}
+
 // orphanPlaces finds an account in the discarded batches that may still hold an unsettled payment.
-func (h *History) orphanPlaces(account chain.Key) (places []place, more bool, err error) {
+func (h *History) orphanPlaces(account chain.Key, most int) (places []place, more bool, err error) {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	anchoredAt := h.line.block(h.line.final).time.Seconds()
-	unsettled := func(b *batch) bool { return h.line.orphans[b.ID] == b && b.maxExpires >= anchoredAt }
+	unsettled := h.line.unsettled
 	s := search{table: byAccount, key: account, first: lastRun, backward: true}
 	for _, b := range h.line.orphans {
 		if unsettled(b) {
@@ -51,7 +84,7 @@ func (h *History) orphanPlaces(account chain.Key) (places []place, more bool, er
 		if at.batch.height != 0 || !unsettled(at.batch) {
 			return true
 		}
-		if more = len(places) == maxOrphanReads; !more {
+		if more = len(places) == most; !more {
 			places = append(places, at)
 		}
 		return !more

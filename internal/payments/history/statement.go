@@ -75,7 +75,7 @@ func (h *History) Payments(q Query) (api.AccountHistory, error) {
 	if atHead := (q.NewestFirst && q.Cursor == "") || (!q.NewestFirst && !page.More); q.FinalOnly || !atHead {
 		return page, nil
 	}
-	page.Reverted, page.RevertedMore, err = h.reverted(q.Account, q.Limit, func(*chain.Payment) bool { return true })
+	page.Reverted, page.RevertedMore, err = h.reverted(q.Account, q.Limit)
 	if err == nil && !h.stillAt(&before) {
 		err = ErrBusy // a payment that moved between the two lists could be in neither
 	}
@@ -103,7 +103,7 @@ func (h *History) findPage(q Query) (page api.AccountHistory, found []sighting, 
 	}
 	page.FromHeight = h.line.base + 1
 	if q.Cursor != "" {
-		given, err := h.parseCursor(q.Cursor, after)
+		given, err := h.parseCursor(q.Cursor, after, top.tip.Seq)
 		switch {
 		case err != nil:
 			return page, nil, err
@@ -136,14 +136,15 @@ func (h *History) findPage(q Query) (page api.AccountHistory, found []sighting, 
 	return page, found, err
 }
 
-func (h *History) parseCursor(text string, oldest cursor) (c cursor, err error) {
+// parseCursor judges a cursor's batch only up to a seq, since above the final one it may be this node's that a reset has discarded.
+func (h *History) parseCursor(text string, oldest cursor, through uint64) (c cursor, err error) {
 	if _, err := fmt.Sscanf(text, cursorFormat, &c.seq, &c.index, &c.id); err != nil || c.String() != text {
 		return c, ErrBadCursor
 	}
 	if c.compare(oldest) < 0 {
 		return c, fmt.Errorf("%w: it keeps blocks from height %d, and the cursor is older", ErrGone, h.line.base+1)
 	}
-	if id := h.line.idAt(c.seq); !id.IsZero() && cursorAt(chain.BatchRef{ID: id}, 0).id != c.id {
+	if id := h.line.idAt(c.seq); c.seq <= through && !id.IsZero() && cursorAt(chain.BatchRef{ID: id}, 0).id != c.id {
 		return c, fmt.Errorf("%w: a reset discarded the cursor's batch", ErrGone)
 	}
 	return c, nil

@@ -23,6 +23,8 @@ type batch struct {
 	gone bool
 	// hidden says that it is indexed but not yet announced, so its payments are still pending.
 	hidden bool
+	// discarded says that a reset is known to have taken it off the chain. At a start, every batch is an orphan at first.
+	discarded bool
 }
 
 func newBatch(header *chain.BatchHeader) *batch {
@@ -113,7 +115,7 @@ func (t *timeline) extend(header *chain.Header, added []*batch) {
 
 // place records the block that holds a batch.
 func (t *timeline) place(b *batch, in *chain.Header) {
-	b.height, b.fork, b.hidden = in.Height, in.Fork, false
+	b.height, b.fork, b.hidden, b.discarded = in.Height, in.Fork, false, false
 	t.adopt(b)
 }
 
@@ -139,7 +141,7 @@ func (t *timeline) discardAbove(height chain.Height) []*batch {
 	}
 	discarded := slices.Clone(t.added(height, t.height()))
 	for _, b := range discarded {
-		t.orphan(b)
+		t.discard(b)
 	}
 	t.blocks, t.batches = t.blocks[:height-t.base+1], t.batches[:len(t.batches)-len(discarded)]
 	return discarded
@@ -159,11 +161,22 @@ func (t *timeline) startAt(base *chain.Header, tipTime chain.Time) {
 	}
 	t.base, t.final, t.fork = base.Height, max(t.final, base.Height), max(t.fork, base.Fork)
 	for _, b := range t.orphans {
-		if b.Seq <= base.Tip.Seq {
+		// A skip is no pruning: it deletes no batch, and what it passes over may settle payments that nobody has asked for yet.
+		if needed := b.discarded && (!onChain || t.unsettled(b)); b.Seq <= base.Tip.Seq && !needed {
 			b.gone = true
 			t.adopt(b)
 		}
 	}
+}
+
+// unsettled reports whether an orphan may hold a payment that can still enter a block.
+func (t *timeline) unsettled(b *batch) bool {
+	return t.orphans[b.ID] == b && b.maxExpires >= t.block(t.final).time.Seconds()
+}
+
+func (t *timeline) discard(b *batch) {
+	b.discarded = true
+	t.orphan(b)
 }
 
 func (t *timeline) orphan(b *batch) {
