@@ -110,3 +110,13 @@ type AccountPayment struct {
 	Payment chain.Payment `json:"payment"`
 	Receipt chain.Receipt `json:"receipt"`
 }
+
+// Unanchored answers GET /v1/accounts/{address}/unanchored.
+type Unanchored struct {
+	// Payments are the sender's from a nonce on, in no order: in blocks, reverted, or waiting at this node.
+	Payments []chain.Payment `json:"payments"`
+	// Next is the nonce to ask from for more, if there may be any.
+	Next *uint64 `json:"next,omitempty"`
+	// Resetting says that a reset may yet bring back payments that this node lacks.
+	Resetting bool `json:"resetting"`
+}

@@ -33,7 +33,11 @@ func (c *Client) account(ctx context.Context, address chain.Key) (committed, fin
 	err = retry(ctx, func() error {
 		var failed failures
 		var refusals []error
-		for a := range c.askAll(ctx, address, agreed) {
+		for a := range askAll(c, agreed, func(node string) accountAnswer {
+			a := accountAnswer{node: node}
+			a.covers, a.err = c.ask(ctx, node+"/v1/accounts/"+address.String(), 0, nil, &a.Account)
+			return a
+		}) {
 			if a.err == nil {
 				a.err = known.check(a.covers)
 			}
@@ -75,16 +79,12 @@ type accountAnswer struct {
 }
 
 // askAll asks every node at once. Once it has enough, it waits only briefly for the rest.
-func (c *Client) askAll(ctx context.Context, address chain.Key, enough func() bool) iter.Seq[accountAnswer] {
-	answers := make(chan accountAnswer, len(c.nodes))
+func askAll[T any](c *Client, enough func() bool, ask func(node string) T) iter.Seq[T] {
+	answers := make(chan T, len(c.nodes))
 	for _, node := range c.nodes {
-		go func() {
-			a := accountAnswer{node: node}
-			a.covers, a.err = c.ask(ctx, node+"/v1/accounts/"+address.String(), 0, nil, &a.Account)
-			answers <- a
-		}()
+		go func() { answers <- ask(node) }()
 	}
-	return func(yield func(accountAnswer) bool) {
+	return func(yield func(T) bool) {
 		var tooLate <-chan time.Time
 		for range c.nodes {
 			select {

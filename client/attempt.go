@@ -36,8 +36,6 @@ type attempt struct {
 	// busy is the first refusal that will pass. refusal is set if every payment was refused for good.
 	busy    *Refusal
 	refusal error
-	// voidRefused says that the node's queue turned a void away.
-	voidRefused bool
 }
 
 // A bulkBody is payments in their binary form, which is posted as it is.
@@ -86,7 +84,6 @@ func (c *Client) attempt(ctx context.Context, node string, postings []posting, m
 		switch refusal := answers[i].Error; {
 		case refusal != nil && refusal.Temporary():
 			a.busy, a.stuck = cmp.Or(a.busy, refusal), true
-			a.voidRefused = a.voidRefused || (refusal.SendFirst != nil && isVoid(p.payment))
 		// One that has expired has a proof as soon as a later batch is anchored.
 		case refusal != nil && refusal.Code != api.CodeExpired && refused(refusal):
 			refusals++

@@ -8,7 +8,7 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// keylessKept is for how many more orders a closed one with no key of its caller's is remembered.
+// keylessKept is for how many more orders a closed one with no key of its caller's is remembered: see summary.
 const keylessKept = 10_000
 
 // A book is all that a wallet remembers. It knows no clock and no network.
@@ -16,11 +16,13 @@ type book struct {
 	orders map[string]*Entry
 	// live has the keys of the orders whose payments hold a nonce.
 	live map[uint64][]string
-	// gaps are the nonces that the book's own payments have left unused or are to leave, each with its void or nil.
+	// gaps are the nonces that the book's own payments have left unused or are to leave.
 	// A void pays nothing to the wallet itself, and so only uses up its nonce.
-	gaps map[uint64]*chain.Payment
-	// strangers are the key's payments on the chain that no order owns, by rising nonce.
+	gaps map[uint64]gapNote
+	// strangers are the key's payments that no order owns, and that have paid or may yet, by rising nonce.
 	strangers map[terms][]stranger
+	// unproven has, by nonce, those that have no receipt.
+	unproven map[uint64][]chain.Payment
 	// references has, by bare terms, the references that strangers have had.
 	references map[terms]map[uint64]bool
 	// accounted has the nonces from compared on whose anchored payment is known.
@@ -39,29 +41,40 @@ type book struct {
 type marks struct {
 	// Floor says that anchored payments have used every nonce below it.
 	Floor uint64 `json:"floor,omitempty"`
-	// Compared says that the book knows the payment of every nonce below it.
+	// Compared says that the book knows the payment of every nonce below it, or was told to do without.
 	Compared uint64 `json:"compared,omitempty"`
-	// Count is the newest order's Number.
+	// Count is the newest Number of an order or a stranger.
 	Count uint64 `json:"count,omitempty"`
+	// Anchored is a time that the anchored ledger has reached, and Fork one that the anchor has required.
+	Anchored chain.Time `json:"anchored,omitempty"`
+	Fork     chain.Fork `json:"fork,omitempty"`
 }
 
 type stranger struct {
 	Payment chain.Payment `json:"payment"`
-	// Time is a node's word.
-	Time chain.Time `json:"time"`
+	// Time is the Receipt's, or else when the book met it. Receipt is nil until it is proven final.
+	Time    chain.Time     `json:"time"`
+	Receipt *chain.Receipt `json:"receipt,omitempty"`
+	// Number and Unrelated are as an Entry's.
+	Number    uint64 `json:"number,omitempty"`
+	Unrelated bool   `json:"unrelated,omitempty"`
 }
 
 type gapNote struct {
 	Nonce uint64         `json:"nonce"`
 	Void  *chain.Payment `json:"void,omitempty"`
+	// Certified is the block that has the void, if one is proven.
+	Certified *Certified `json:"certified,omitempty"`
 }
 
 // A page is a change to a book. It is saved as one line, and so wholly or not at all.
 type page struct {
-	Orders    []*Entry          `json:"orders,omitempty"`
-	Withdrawn []string          `json:"withdrawn,omitempty"`
-	Gaps      []gapNote         `json:"gaps,omitempty"`
-	Strangers []stranger        `json:"strangers,omitempty"`
+	Orders    []*Entry   `json:"orders,omitempty"`
+	Withdrawn []string   `json:"withdrawn,omitempty"`
+	Gaps      []gapNote  `json:"gaps,omitempty"`
+	Strangers []stranger `json:"strangers,omitempty"`
+	// Dismissed are strangers that can never pay.
+	Dismissed []chain.Payment   `json:"dismissed,omitempty"`
 	Accounted []uint64          `json:"accounted,omitempty"`
 	Sources   map[string]string `json:"sources,omitempty"`
 	marks
@@ -69,7 +82,7 @@ type page struct {
 
 func newBook() *book {
 	return &book{
-		orders: map[string]*Entry{}, live: map[uint64][]string{}, gaps: map[uint64]*chain.Payment{},
+		orders: map[string]*Entry{}, live: map[uint64][]string{}, gaps: map[uint64]gapNote{}, unproven: map[uint64][]chain.Payment{},
 		strangers: map[terms][]stranger{}, references: map[terms]map[uint64]bool{}, accounted: map[uint64]bool{}, sources: map[string]string{},
 	}
 }
@@ -80,7 +93,7 @@ func (b *book) write(p page) {
 	u := &b.unsaved
 	u.Orders, u.Withdrawn = append(u.Orders, p.Orders...), append(u.Withdrawn, p.Withdrawn...)
 	u.Gaps, u.Strangers = append(u.Gaps, p.Gaps...), append(u.Strangers, p.Strangers...)
-	u.Accounted, u.marks = append(u.Accounted, p.Accounted...), b.marks
+	u.Dismissed, u.Accounted, u.marks = append(u.Dismissed, p.Dismissed...), append(u.Accounted, p.Accounted...), b.marks
 	if p.Sources != nil {
 		u.Sources = b.sources
 	}
@@ -90,6 +103,9 @@ func (b *book) write(p page) {
 func (b *book) apply(p *page) {
 	for _, s := range p.Strangers {
 		b.addStranger(s)
+	}
+	for i := range p.Dismissed {
+		b.dropStranger(&p.Dismissed[i])
 	}
 	for _, e := range p.Orders {
 		b.remove(e.Key)
@@ -105,15 +121,16 @@ func (b *book) apply(p *page) {
 		b.remove(key)
 	}
 	for _, g := range p.Gaps {
-		b.gaps[g.Nonce] = g.Void
+		b.gaps[g.Nonce] = g
 	}
 	for _, nonce := range p.Accounted {
 		if nonce >= b.Compared {
 			b.accounted[nonce] = true
 		}
+		delete(b.gaps, nonce)
 	}
 	maps.Copy(b.sources, p.Sources)
-	b.marks = marks{max(b.Floor, p.Floor), max(b.Compared, p.Compared), max(b.Count, p.Count)}
+	b.marks = marks{max(b.Floor, p.Floor), max(b.Compared, p.Compared), max(b.Count, p.Count), max(b.Anchored, p.Anchored), max(b.Fork, p.Fork)}
 	for ; b.accounted[b.Compared]; b.Compared++ {
 		delete(b.accounted, b.Compared)
 	}
@@ -136,6 +153,9 @@ func (b *book) addStranger(s stranger) {
 	equals := b.strangers[termsOf(&s.Payment)]
 	at, _ := slices.BinarySearchFunc(equals, s.Payment.Nonce, func(s stranger, nonce uint64) int { return cmp.Compare(s.Payment.Nonce, nonce) })
 	b.strangers[termsOf(&s.Payment)] = slices.Insert(equals, at, s)
+	if s.Receipt == nil {
+		b.unproven[s.Payment.Nonce] = append(b.unproven[s.Payment.Nonce], s.Payment)
+	}
 	bare := termsOf(&s.Payment).bare()
 	if b.references[bare] == nil {
 		b.references[bare] = map[uint64]bool{}
@@ -145,6 +165,41 @@ func (b *book) addStranger(s stranger) {
 
 func (b *book) dropStranger(p *chain.Payment) {
 	deleteFrom(b.strangers, termsOf(p), func(s stranger) bool { return s.Payment.Nonce == p.Nonce && s.Payment.Expires == p.Expires })
+	deleteFrom(b.unproven, p.Nonce, func(other chain.Payment) bool { return same(&other, p) })
+}
+
+func (b *book) findStranger(p *chain.Payment) *stranger {
+	equals := b.strangers[termsOf(p)]
+	if i := slices.IndexFunc(equals, func(s stranger) bool { return s.Payment.Nonce == p.Nonce && s.Payment.Expires == p.Expires }); i >= 0 {
+		return new(equals[i])
+	}
+	return nil
+}
+
+func (b *book) gapAt(nonce uint64) gapNote {
+	gap := b.gaps[nonce]
+	gap.Nonce = nonce
+	return gap
+}
+
+// open returns the nonces of the book's payments whose fate it does not know, each with the latest block that is proven to have one, or nil.
+func (b *book) open() map[uint64]*Certified {
+	open := map[uint64]*Certified{}
+	for nonce, gap := range b.gaps {
+		if gap.Void != nil && !b.knows(nonce) {
+			open[nonce] = gap.Certified
+		}
+	}
+	for nonce, keys := range b.live {
+		block := open[nonce]
+		for _, key := range keys {
+			if own := b.orders[key].Certified; block == nil || (own != nil && own.Fork > block.Fork) {
+				block = own
+			}
+		}
+		open[nonce] = block
+	}
+	return open
 }
 
 func deleteFrom[K comparable, V any](lists map[K][]V, key K, match func(V) bool) {
@@ -154,19 +209,21 @@ func deleteFrom[K comparable, V any](lists map[K][]V, key K, match func(V) bool)
 	}
 }
 
-// summary returns one page with all that is still worth keeping.
-func (b *book) summary() page {
+// summary returns one page with all that is still worth keeping. A book that serves payrolls keeps every paid order, which a row may repeat.
+func (b *book) summary(payrolls bool) page {
 	p := page{Sources: b.sources, marks: b.marks}
-	p.Orders = b.entries(func(e *Entry) bool { return !e.keyless() || !e.State.Closed() || e.Number+keylessKept > b.Count })
-	for nonce, void := range b.gaps {
-		if nonce >= b.Floor {
-			p.Gaps = append(p.Gaps, gapNote{nonce, void})
+	p.Orders = b.entries(func(e *Entry) bool {
+		return !e.keyless() || !e.State.Closed() || e.Number+keylessKept > b.Count || (payrolls && e.State == Paid)
+	})
+	for nonce, gap := range b.gaps {
+		if nonce >= b.Floor || (gap.Void != nil && !b.knows(nonce)) {
+			p.Gaps = append(p.Gaps, gap)
 		}
 	}
 	for _, equals := range b.strangers {
 		p.Strangers = append(p.Strangers, equals...)
 	}
-	p.Accounted = slices.Collect(maps.Keys(b.accounted))
+	p.Accounted = slices.DeleteFunc(slices.Collect(maps.Keys(b.accounted)), func(nonce uint64) bool { return nonce < b.Compared })
 	return p
 }
 

@@ -74,6 +74,15 @@ func (s story) loses(p Payroll) {
 	s.with(func() { s.deaf = false })
 }
 
+// cancels stops a payroll as 'wallet cancel --name' does.
+func (s story) cancels(name string) {
+	var keys []string
+	for _, row := range must.Get(s.wallet().Rows(s.soon(), name)) {
+		keys = append(keys, row.Key)
+	}
+	must.Get(s.wallet().Cancel(s.soon(), keys...))
+}
+
 func (s story) prune() {
 	time.Sleep(3 * time.Second)
 	s.with(func() { s.first = s.final + 1 })
@@ -195,13 +204,17 @@ func TestSingleOrders(t *testing.T) {
 		s.pays(s.wallet(), "b", 2)
 		s.hasPaid(1, 2)
 	})
-	tell(t, "a new book asks once about history that no node shows", func(s story) {
+	tell(t, "a new book asks about history that no node shows, until that is waived", func(s story) {
 		s.pays(s.open(s.TempDir()), "a", 1)
 		s.prune()
 		if _, err := s.wallet().Pay(s.soon(), Order{Key: "b", To: payee, Amount: 2}, Final); !errors.Is(err, ErrHeld) {
 			s.Fatalf("got %v", err)
 		}
 		must.Get(s.wallet().Pay(s.soon(), Order{Key: "b", To: payee, Amount: 2, IfHeld: PayAnyway}, Final))
+		s.fails(s.wallet(), Order{Key: "a", To: payee, Amount: 1}, ErrHeld)
+		if waived := must.Get(s.wallet().WaiveUnseen(s.soon())); waived != 1 {
+			s.Errorf("it waived %d payments", waived)
+		}
 		s.pays(s.wallet(), "c", 3)
 	})
 	tell(t, "an overdraft closes its key", func(s story) {

@@ -72,6 +72,7 @@ type shared struct {
 type anchorCalls interface {
 	Status(context.Context) (remote.Status, error)
 	Terms(context.Context, anchor.Question) (*anchor.Terms, error)
+	FirstProof(ctx context.Context, height chain.Height, seq uint64) (anchor.Entry, error)
 	Close()
 }
 

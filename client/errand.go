@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -30,6 +31,8 @@ type errand struct {
 	// signs says that unsigned orders are to be paid, and compares that they have keys, so that the hold rule applies.
 	signs, compares bool
 	heldSince       chain.Time
+	// onlyVoids says that nothing is to be posted that could pay.
+	onlyVoids bool
 	// sending is told before payments first leave, and finished of each task as it ends. Either may be nil.
 	sending  func([]*task) error
 	finished func(*task)
@@ -40,8 +43,8 @@ type errand struct {
 	// hold is how long a node may hold a wait. It grows, so that resends slow down when the cluster does.
 	hold    time.Duration
 	resting rests
-	// lackingVoids has the nodes that had no room for the voids of a cancel when last asked.
-	lackingVoids map[string]bool
+	// spreadVoids are those that the nodes have taken, and have had the time to pass on.
+	spreadVoids map[chain.Payment]bool
 	// halt is why the errand must not go on.
 	halt error
 }
@@ -89,15 +92,23 @@ func (e *errand) run(ctx context.Context, tasks []*task) error {
 		return ^uint64(0)
 	}
 	e.queue = slices.SortedStableFunc(slices.Values(tasks), func(a, b *task) int { return cmp.Compare(rank(a), rank(b)) })
-	e.hold, e.resting, e.lackingVoids = e.client.patience, rests{}, map[string]bool{}
+	e.hold, e.resting, e.spreadVoids = e.client.patience, rests{}, map[chain.Payment]bool{}
+	for _, t := range tasks {
+		e.attended.Store(t.entry.Key, nil)
+	}
+	defer func() {
+		for _, t := range tasks {
+			e.attended.Delete(t.entry.Key)
+		}
+	}()
 	if slices.ContainsFunc(tasks, func(t *task) bool { return t.entry.Certified != nil }) {
 		if err := e.passCheckpoint(ctx); err != nil {
 			return err
 		}
 	}
-	// No void is needed for what is decided, and only the nodes' time can say what is.
+	// No void is needed for what is decided.
 	if slices.ContainsFunc(tasks, func(t *task) bool { return t.entry.State == Cancelling }) {
-		if err := e.Refresh(ctx); err != nil {
+		if _, err := e.survey(ctx, false); err != nil {
 			return err
 		}
 	}
@@ -117,6 +128,7 @@ func (e *errand) run(ctx context.Context, tasks []*task) error {
 			return err
 		}
 	}
+	e.proveAhead(ctx, tasks)
 	return nil
 }
 
@@ -134,7 +146,7 @@ func (e *errand) review(ctx context.Context) (postings []posting, err error) {
 			case e.done(t) || !t.entry.State.live():
 			case t.entry.State != Cancelling:
 				postings = append(postings, posting{p, e.want})
-			case e.decided(b, p, chain.TimeOf(now)):
+			case p.Nonce < b.Floor: // so posting it only fetches its proof
 				postings = append(postings, posting{p, Final})
 			default:
 				postings = append(postings, posting{e.void(b, p.Nonce, now), Final})
@@ -179,7 +191,7 @@ func (e *errand) pursue(ctx context.Context, postings []posting) error {
 		return err
 	}
 	var proofs []proof
-	tried, taken := false, false
+	tried, taken, began, pruned := false, false, time.Now(), map[string]bool{}
 	err := retry(ctx, func() error {
 		err := e.client.sweep(ctx, func(node string) error {
 			if tried && e.outdated(ctx, postings) {
@@ -189,12 +201,12 @@ func (e *errand) pursue(ctx context.Context, postings []posting) error {
 			if err := e.resting.check(node); err != nil {
 				return err
 			}
+			if waited, err := e.shield(ctx, postings); err != nil || e.halt != nil || (waited && e.outdated(ctx, postings)) {
+				return err
+			}
 			a, err := e.client.attempt(ctx, node, postings, window/2) // so that the next rows commit while the rest are proven
 			e.resting.note(node, a.busy)
-			delete(e.lackingVoids, node)
-			if a.voidRefused {
-				e.lackingVoids[node] = true
-			}
+			pruned[node] = hasCode(a.refusal, api.CodeNonceUsed)
 			taken = taken || a.next != nil
 			if err == nil && len(a.proofs) == 0 {
 				err = e.await(ctx, node, &a, postings)
@@ -205,14 +217,24 @@ func (e *errand) pursue(ctx context.Context, postings []posting) error {
 			}
 			return err
 		})
-		if taken { // that node may yet have a proof, whatever the others say
+		// A node that has taken them, or has yet to answer, may have a proof whatever the others say.
+		if taken || (hasCode(err, api.CodeNonceUsed) && e.client.allBut(pruned) != nil && time.Since(began) < e.client.absence()) {
 			return plain(err)
 		}
 		return err
 	})
+	if errors.Is(err, errRefused) { // The anchored ledger may settle what no node will take.
+		if _, unread := e.survey(ctx, false); unread == nil && e.outdated(ctx, postings) {
+			return e.halt
+		}
+	}
 	if hasCode(err, api.CodeNonceUsed) {
+		cause := ErrNeedsArchive
+		if silent := e.client.allBut(pruned); silent != nil {
+			cause = fmt.Errorf("%w; %s gave no answer", cause, strings.Join(silent, " and "))
+		}
 		for _, t := range e.active {
-			t.err = fmt.Errorf("nonce %d: %w", t.entry.Payment.Nonce, ErrNeedsArchive)
+			t.err = fmt.Errorf("nonce %d: %w", t.entry.Payment.Nonce, cause)
 		}
 		return nil
 	}
@@ -230,6 +252,16 @@ func (e *errand) pursue(ctx context.Context, postings []posting) error {
 		t.proof = cmp.Or(proven[t.entry.Payment], t.proof)
 	}
 	return nil
+}
+
+// allBut names the nodes that are not in a set.
+func (c *Client) allBut(set map[string]bool) (others []string) {
+	for _, node := range c.nodes {
+		if !set[node] {
+			others = append(others, api.Redact(node))
+		}
+	}
+	return others
 }
 
 func (e *errand) announce() error {
@@ -256,10 +288,6 @@ func (e *errand) await(ctx context.Context, node string, a *attempt, postings []
 	if a.refusal != nil {
 		return a.refusal
 	}
-	// Such a node may hold the payments that are being cancelled, which would pay if their way were cleared.
-	if len(e.lackingVoids) > 0 {
-		return errors.New("a node has no room yet for some of the voids")
-	}
 	started := time.Now()
 	if a.next != nil {
 		var outcome Outcome
@@ -275,7 +303,13 @@ func (e *errand) await(ctx context.Context, node string, a *attempt, postings []
 	}
 	first := postings[0].payment.Nonce
 	behind := a.next != nil || (a.busy != nil && a.busy.SendFirst != nil && *a.busy.SendFirst < first)
-	if a.stuck && behind && e.unblock(ctx, node, postings) {
+	busy := false
+	if a.stuck && behind {
+		var inWay error
+		busy, inWay = e.unblock(ctx, node, postings)
+		err = cmp.Or(inWay, err)
+	}
+	if busy {
 		e.hold = e.client.patience
 	} else if time.Since(started) >= e.hold {
 		e.hold = min(e.hold*3/2, max(e.client.patience, longestHold))

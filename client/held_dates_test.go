@@ -70,12 +70,7 @@ func TestARowIsNotCalledUnpaidBesideThePaymentThatPaidIt(t *testing.T) {
 		s.runs(january, nil)
 		s.losesBook()
 		january.IfHeld = Skip
-		s.runs(january, ErrHeldUnclear)
 		january.HeldSince = began
-		rows, err := s.wallet().PayMany(s.soon(), january, Final)
-		if rows[0].Receipt.Status.Decided() || rows[0].State != Held || !errors.Is(err, ErrHeld) {
-			s.Errorf("the row is %s, with the status %q and the error %v", rows[0].State, rows[0].Receipt.Status, err)
-		}
 		s.runs(january, nil)
 		s.hasPaid(400)
 	})

@@ -180,11 +180,6 @@ func TestSkipHoldsForTheRowsOfAStoppedRun(t *testing.T) {
 		s.loses(payrollOf("b", 1, 2).ifRepeated(PayAnyway))
 		s.runs(since(""), ErrSkipUnclear)
 	}
-	cancels := func(s story) {
-		for _, e := range must.Get(s.wallet().Pending(s.soon())) {
-			must.Get(s.wallet().Cancel(s.soon(), e.Key))
-		}
-	}
 	tell(t, "repeated rows that have expired", func(s story) {
 		stops(s)
 		time.Sleep(3 * DefaultExpiry)
@@ -196,7 +191,7 @@ func TestSkipHoldsForTheRowsOfAStoppedRun(t *testing.T) {
 		stops(s)
 		p := since("a")
 		s.runs(p, ErrSkipSent)
-		cancels(s)
+		s.cancels("b")
 		p.IfCancelled = PayAnyway
 		s.runs(p, nil)
 		s.hasPaid(1, 2)
@@ -242,7 +237,7 @@ func TestNothingIsSentUnasked(t *testing.T) {
 		s.with(func() { s.full = true })
 		_, _ = s.wallet().Cancel(s.soon(), "b")
 		s.with(func() { s.full = false })
-		must.Get(s.wallet().Cancel(s.soon(), "b"))
+		must.Get(s.wallet().Resume(s.soon(), Final))
 		s.hasPaid(7)
 	})
 	tell(t, "a cancelled payment that has expired only by a fast clock", func(s story) {

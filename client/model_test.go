@@ -276,7 +276,7 @@ func (m *model) call() {
 
 func (m *model) fault() {
 	d, often := m.devices[m.draw.IntN(len(m.devices))], m.draw.IntN(3) == 0
-	switch m.draw.IntN(14) {
+	switch m.draw.IntN(17) {
 	case 0:
 		m.with(func() { m.down = often })
 	case 1:
@@ -305,6 +305,16 @@ func (m *model) fault() {
 		m.process(d, m.draw.IntN(2)).kill()
 	case 11:
 		d.backup, _ = os.ReadFile(m.process(d, 0).path("book"))
+	case 12:
+		m.with(func() {
+			if m.stranded = nil; !often {
+				m.strand("a")
+			}
+		})
+	case 13:
+		m.with(func() { m.dateAhead = map[bool]time.Duration{true: 45 * time.Second}[often] })
+	case 14:
+		m.with(func() { m.anchorDelay = map[bool]time.Duration{true: 600 * time.Millisecond}[often] })
 	default:
 		if m.mayLose && often {
 			m.putBack(d)

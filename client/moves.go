@@ -42,7 +42,7 @@ func (b *book) recordPayment(p *chain.Payment, payroll string, chosen bool) *Ent
 func (b *book) recordForeign(s stranger) *Entry {
 	e := *b.recordPayment(&s.Payment, "", false)
 	e.Foreign = true
-	b.write(page{Strangers: []stranger{s}})
+	b.meet(s)
 	return b.move(&e, moveAdopt, &s.Payment, nil)
 }
 
@@ -119,87 +119,8 @@ func (b *book) move(e *Entry, m move, payment *chain.Payment, receipt *chain.Rec
 // After a reset the chain's nonce falls back, but the reverted payments still hold theirs.
 func (b *book) freeNonce(from uint64) uint64 {
 	nonce := max(from, b.Floor)
-	for b.live[nonce] != nil || b.gaps[nonce] != nil {
+	for b.live[nonce] != nil || b.gaps[nonce].Void != nil {
 		nonce++
 	}
 	return nonce
-}
-
-// learn takes in the proven outcome of a payment, which may be an order's or a void.
-func (b *book) learn(p *chain.Payment, o *Outcome, chainID chain.Hash) {
-	receipt := o.Receipt
-	if !receipt.Status.Settled() {
-		b.noteCertificate(p, &receipt, Certified{o.Block.Fork, o.Block.Height})
-		return
-	}
-	user := o.Rival
-	if !receipt.Batch.IsZero() {
-		user = p
-	}
-	known := same(user, b.gaps[p.Nonce])
-	for _, e := range b.holders(p.Nonce) {
-		switch {
-		case same(e.Payment, p):
-			b.move(e, moveFor(&receipt), nil, &receipt)
-			known = known || user == p
-			if user == nil && b.gaps[p.Nonce] == nil {
-				b.write(page{Gaps: []gapNote{{Nonce: p.Nonce}}})
-			}
-		case user != nil && !same(e.Payment, user):
-			b.move(e, moveLapse, nil, &chain.Receipt{ID: e.Payment.ID(chainID), Status: chain.StatusDropped, Reason: chain.ReasonReplaced})
-		}
-	}
-	if same(p, b.gaps[p.Nonce]) {
-		b.write(page{Gaps: []gapNote{{Nonce: p.Nonce}}})
-	}
-	if known {
-		b.write(page{Accounted: []uint64{p.Nonce}})
-	}
-	if user != nil && p.Nonce >= b.Floor {
-		b.write(page{marks: marks{Floor: p.Nonce + 1}})
-	}
-}
-
-func (b *book) noteCertificate(p *chain.Payment, receipt *chain.Receipt, block Certified) {
-	for _, e := range b.holders(p.Nonce) {
-		if same(e.Payment, p) && (e.Receipt == nil || *e.Receipt != *receipt || e.Certified.Fork != block.Fork) {
-			noted := *e
-			noted.Receipt, noted.Certified = receipt, &block
-			b.write(page{Orders: []*Entry{&noted}})
-		}
-	}
-}
-
-// learnCheckpoint settles the orders whose blocks the anchor has passed on the same fork. Most
-// callers wait only for committed, and nodes may have pruned the payment before the wallet next runs.
-func (b *book) learnCheckpoint(checkpoint Certified, chainID chain.Hash) {
-	for _, e := range b.liveEntries() {
-		if e.Certified == nil || e.Certified.Fork != checkpoint.Fork || e.Certified.Height > checkpoint.Height {
-			continue
-		}
-		receipt := *e.Receipt
-		receipt.Status, receipt.Fork, receipt.Height = chain.StatusDropped, 0, 0
-		if e.paid() {
-			receipt.Status = chain.StatusFinal
-		}
-		b.learn(e.Payment, &Outcome{Receipt: receipt}, chainID)
-	}
-}
-
-// knows reports whether the book has the anchored payment of a nonce.
-func (b *book) knows(nonce uint64) bool { return nonce < b.Compared || b.accounted[nonce] }
-
-// meet takes in a node's word that a payment of this key is in a block.
-func (b *book) meet(s stranger, anchored bool) {
-	p := &s.Payment
-	if b.knows(p.Nonce) {
-		return
-	}
-	owned := slices.ContainsFunc(b.holders(p.Nonce), func(e *Entry) bool { return same(e.Payment, p) })
-	if !owned && !isVoid(p) {
-		b.write(page{Strangers: []stranger{s}})
-	}
-	if anchored {
-		b.write(page{Accounted: []uint64{p.Nonce}})
-	}
 }

@@ -98,6 +98,4 @@ func same(a, b *chain.Payment) bool {
 	return a != nil && b != nil && termsOf(a) == termsOf(b) && a.Nonce == b.Nonce && a.Expires == b.Expires
 }
 
-func isVoid(p *chain.Payment) bool { return termsOf(p) == terms{to: p.From} }
-
 func byNonce(a, b *chain.Payment) int { return cmp.Compare(a.Nonce, b.Nonce) }

@@ -166,7 +166,7 @@ func (p *Preview) count(b *book, v *view, fee uint64) {
 	// Of the payments with one nonce only one pays, and a void costs the fee.
 	first := map[uint64]uint64{}
 	for nonce := range b.gaps {
-		if b.gaps[nonce] != nil {
+		if b.gaps[nonce].Void != nil {
 			first[nonce] = 0
 		}
 	}

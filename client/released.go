@@ -140,3 +140,30 @@ func readReleasedFile[T any](path string) ([]T, error) {
 	}
 	return lines, nil
 }
+
+// mend works out afresh which nonces a book of the last release knows. That one also counted those that it had only
+// a node's word for, that an older record had passed, or that an answer for one order had waived.
+func (b *book) mend() {
+	var known []uint64
+	for _, e := range b.entries(func(*Entry) bool { return true }) {
+		// A payment that was replaced with no stranger in its place was voided.
+		if r := e.Receipt; r != nil && r.Status.Settled() && (!r.Batch.IsZero() || (r.Reason == chain.ReasonReplaced && e.State == Cancelled && b.knows(e.Payment.Nonce))) {
+			known = append(known, e.Payment.Nonce)
+		}
+		if e.Payroll != "" {
+			e.Ruled = e.Number
+		}
+	}
+	for _, nonce := range slices.Sorted(maps.Keys(b.unproven)) {
+		if b.knows(nonce) {
+			known = append(known, nonce)
+		}
+		for _, p := range slices.Clone(b.unproven[nonce]) {
+			s := b.findStranger(&p)
+			s.Number = b.Count + 1
+			b.write(page{Strangers: []stranger{*s}, marks: marks{Count: s.Number}})
+		}
+	}
+	b.Compared, b.accounted = 0, map[uint64]bool{}
+	b.write(page{Accounted: known})
+}

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"testing"
 	"time"
@@ -176,7 +175,7 @@ func TestARowThatIsStillOpenIsComparedToo(t *testing.T) {
 		s.loses(payrollOf("january", 1))
 		s.with(func() { s.unanchored = true })
 		time.Sleep(3 * DefaultExpiry)
-		s.fails(s.wallet(), Order{Key: "by hand", To: payee, Amount: 1}, context.DeadlineExceeded)
+		must.Get(s.wallet().Sign(s.soon(), Order{Key: "by hand", To: payee, Amount: 1}))
 		time.AfterFunc(15*time.Second, func() { s.with(func() { s.unanchored = false }) })
 		if _, err := s.wallet().PayMany(s.within(time.Minute), payrollOf("january", 1), Final); !errors.Is(err, ErrPayrollRepeated) {
 			s.Errorf("the payroll gave %v", err)

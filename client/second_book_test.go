@@ -43,9 +43,7 @@ func TestARowThatAnotherBookHasPaidIsNotPaidAgain(t *testing.T) {
 		s.runs(january, ErrHeld)
 		january.IfHeld = Skip
 		s.runs(january, ErrSkipSent)
-		for _, row := range must.Get(s.wallet().Rows(s.soon(), "january")) {
-			must.Get(s.wallet().Cancel(s.soon(), row.Key))
-		}
+		s.cancels("january")
 		january.IfCancelled = PayAnyway
 		s.runs(january, nil)
 		s.hasPaid(1, 2)

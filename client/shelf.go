@@ -15,6 +15,7 @@ type bookFile interface {
 	Append(...page) error
 	Replace([]page) error
 	Len() int
+	Former() bool
 }
 
 // A shelf lends a book to one goroutine of one process at a time.
@@ -78,6 +79,9 @@ func (s *shelf) read() error {
 	for i := range pages {
 		s.book.apply(&pages[i])
 	}
+	if s.file.Former() {
+		s.book.mend()
+	}
 	if s.file.Len() == 0 && s.book.Count == 0 {
 		return s.first(s.book)
 	}
@@ -88,8 +92,8 @@ func (s *shelf) save() (err error) {
 	if !s.book.changed {
 		return nil
 	}
-	if p, whole := s.turnPage(); whole || s.file.Len() == 0 {
-		err = s.file.Replace([]page{s.book.summary()})
+	if p, whole := s.turnPage(); whole || s.file.Len() == 0 || s.file.Former() {
+		err = s.file.Replace([]page{s.book.summary(true)})
 	} else {
 		err = s.file.Append(p)
 	}
@@ -106,7 +110,7 @@ func (s *shelf) turnPage() (unsaved page, afresh bool) {
 	b.unsaved, b.changed = page{}, false
 	if afresh {
 		s.book = newBook()
-		s.book.apply(new(b.summary()))
+		s.book.apply(new(b.summary(s.open != nil)))
 	}
 	return unsaved, afresh
 }

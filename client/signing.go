@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -11,10 +10,6 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 )
-
-// ErrUnfinished means that a stopped payroll has rows that a later payment would make pay, by waiting
-// for their nonces, or that a new payroll repeats it. Run that payroll again, or cancel its rows.
-var ErrUnfinished = errors.New("another payroll is unfinished")
 
 // sign holds, adopts or signs each active order that has no payment, and makes a further move with those that it signs.
 func (e *errand) sign(ctx context.Context, then move) error {
@@ -44,17 +39,13 @@ func (e *errand) sign(ctx context.Context, then move) error {
 			case moveHold:
 				t.entry, t.err = b.move(t.entry, moveHold, nil, nil), e.held(&rule, t.entry.debt(), match)
 			case moveAdopt:
-				t.entry, t.signatures = b.move(t.entry, moveAdopt, &match.Payment, nil), 0
+				t.entry, t.signatures = b.adopt(t.entry, match), 0
 			default:
 				nonce = b.freeNonce(nonce)
 				t.order.Reference = t.entry.Reference // a payroll's row may stand for an order with another
 				t.entry = b.move(b.move(t.entry, moveSign, e.payment(&t.order, nonce, now), nil), then, nil, nil)
 				t.signatures++
 			}
-		}
-		// Later orders need not be held too. But any other that waits may be the one that the unseen payments paid.
-		if rule.unseen && unsigned[0].order.IfHeld == PayAnyway && b.entries(func(e *Entry) bool { return e.State.unsigned() }) == nil {
-			b.write(page{marks: marks{Compared: e.view.unseen}})
 		}
 	})
 }
@@ -74,7 +65,7 @@ func (t *task) reread(b *book) bool {
 // held also names what is older than the match, whose date alone would make an older order seem unpaid.
 func (e *errand) held(rule *holdRule, t terms, match *stranger) error {
 	if match == nil {
-		return fmt.Errorf("%w: the book lacks the payment with nonce %d, and no node shows it; an archive would", ErrHeld, e.view.unseen-1)
+		return fmt.Errorf("%w: the book lacks the payment with nonce %d, and %s", ErrHeld, e.view.unseen-1, e.view.unshown())
 	}
 	err := fmt.Errorf("%w: the book lacks payment %s of %s, which has the same payee and amount, and the reference %d",
 		ErrHeld, match.Payment.ID(e.client.ChainID()), dated(match.Time), match.Payment.Reference)
@@ -122,29 +113,5 @@ func (e *errand) obstacle(ctx context.Context, v *view) error {
 	if !v.exists {
 		return api.Refuse(api.CodeUnknownSender, "%s has no account, since it has never been paid", e.key.Public())
 	}
-	return e.stoppedPayroll(ctx, v, math.MaxUint64)
-}
-
-// stoppedPayroll returns an error if rows below a nonce may have been sent, are in no block, and have no run.
-func (e *errand) stoppedPayroll(ctx context.Context, v *view, below uint64) error {
-	own := map[string]bool{}
-	for _, t := range slices.Concat(e.active, e.queue) {
-		own[t.entry.Key] = true
-	}
-	ahead := map[string]int{}
-	now := chain.TimeOf(e.client.now())
-	err := e.shelf.use(ctx, func(b *book) {
-		for _, row := range b.liveEntries() {
-			waits := row.State == Sent && row.Receipt == nil && row.Payment.Nonce >= v.Committed.Nonce && row.Payment.Nonce < below
-			if waits && row.Payroll != "" && !own[row.Key] && !e.decided(b, row.Payment, now) {
-				ahead[row.Payroll]++
-			}
-		}
-	})
-	for name, rows := range ahead {
-		if !e.running(name) {
-			return fmt.Errorf("%w: %d rows of %q are in no block, and any payment after them would send them too", ErrUnfinished, rows, name)
-		}
-	}
-	return err
+	return e.stoppedPayroll(ctx, v.Committed.Nonce, math.MaxUint64)
 }

@@ -87,6 +87,12 @@ type Entry struct {
 	ReplacedIn []string `json:"replaced_in,omitempty"`
 	// Number counts the book's orders as they were recorded.
 	Number uint64 `json:"number"`
+	// Ruled says that no order or unknown payment with a Number up to it has paid this row, and RuledUnseen
+	// that none has of the unknown payments below that nonce which no node shows. The payer has accepted both.
+	Ruled       uint64 `json:"ruled,omitempty"`
+	RuledUnseen uint64 `json:"ruled_unseen,omitempty"`
+	// Unrelated says that it is for no payroll's row.
+	Unrelated bool `json:"unrelated,omitempty"`
 	// Payment is the latest that was signed for it, and Receipt the latest that was proven of that payment.
 	Payment *chain.Payment `json:"payment,omitempty"`
 	Receipt *chain.Receipt `json:"receipt,omitempty"`
@@ -104,6 +110,13 @@ type Entry struct {
 type Certified struct {
 	Fork   chain.Fork   `json:"fork"`
 	Height chain.Height `json:"height"`
+	// Batch has the payment. A reset that carries it keeps its ID.
+	Batch chain.BatchRef `json:"batch,omitzero"`
+}
+
+// within reports whether the block is an anchored one, or one of its ancestors.
+func (c *Certified) within(anchored *chain.Header) bool {
+	return c.Fork == anchored.Fork && c.Height <= anchored.Height
 }
 
 func (e *Entry) terms() terms { return terms{e.To, e.Amount, e.Reference} }

@@ -1,13 +1,17 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -56,6 +60,11 @@ type toyFaults struct {
 	// lossy is the chance that a call, or its answer, is lost. full makes nodes take only the sender's next nonce.
 	lossy float64
 	full  bool
+	// dateAhead is how fast the clock of a proxy before the nodes is, and anchorDelay how long the anchor takes to answer.
+	dateAhead, anchorDelay time.Duration
+	// away is a node that does not answer, and stranded has the chain of one that is left behind.
+	away     string
+	stranded map[string]*toyChain
 }
 
 type toyBlock struct {
@@ -216,14 +225,19 @@ func (c *toyChain) post(node string, p chain.Payment) (o api.Outcome) {
 		o.Error = api.Refuse(api.CodeExpiryTooFar, "too far")
 	case c.full && p.Nonce > next:
 		o.Error = &api.Error{Code: api.CodeOverloaded, SendFirst: &next, RetryAfterMS: toyRetryAfter.Milliseconds()}
-	case !c.deaf:
+	case !c.deaf && !c.outranked(p):
 		c.pool[p.Nonce] = p
 	}
 	return o
 }
 
+func (c *toyChain) outranked(p chain.Payment) bool {
+	held, found := c.pool[p.Nonce]
+	return found && held.IsVoid() && !p.IsVoid() && !held.ExpiredAt(chain.TimeOf(c.now()))
+}
+
 // answer returns the body for a call to a node, or a *api.Error.
-func (c *toyChain) answer(node string, path []string, body []byte) any {
+func (c *toyChain) answer(node string, path []string, query url.Values, body []byte) any {
 	notFound := api.Refuse(api.CodeNotFound, "no")
 	switch {
 	case len(body) > 0:
@@ -237,12 +251,29 @@ func (c *toyChain) answer(node string, path []string, body []byte) any {
 			return api.AccountState{Account: b.account, Exists: b.account != chain.Account{}, Height: b.header.Height}
 		}
 		return api.Account{Committed: state(c.head()), Final: state(c.blocks[c.final])}
+	case path[0] == "accounts" && path[2] == "proof":
+		b := c.blocks[c.final]
+		if b.account == (chain.Account{}) {
+			return api.Refuse(api.CodeNoProof, "no account")
+		}
+		return receiptproof.Balance{Account: *c.accountProof(b), Batch: b.batch, Anchored: c.anchored(b)}
+	case path[0] == "accounts" && path[2] == "unanchored":
+		return c.unanchoredFrom(node, must.Get(strconv.ParseUint(query.Get("from"), 10, 64)))
+	case path[0] == "batches":
+		var page api.Headers
+		for i := slices.IndexFunc(c.blocks, func(b *toyBlock) bool { return b.batch.ID().String() == path[1] }); i >= 0 && fmt.Sprint(len(page.Headers)) != query.Get("limit"); i-- {
+			page.Headers = append(page.Headers, c.blocks[i].batch)
+		}
+		return page
 	case path[0] == "accounts":
 		nonce := must.Get(strconv.ParseUint(path[3], 10, 64))
-		if nonce >= uint64(len(c.users)) || c.pruned(node, nonce) {
+		if nonce >= uint64(len(c.users)) {
 			return notFound
+		} else if c.pruned(node, nonce) {
+			return api.Refuse(api.CodeGone, "pruned")
 		}
 		b, i := c.user(nonce)
+		c.posted[b.payments[i].ID(c.ID)] = b.payments[i]
 		return api.AccountPayment{Payment: b.payments[i], Receipt: chain.Receipt{Time: b.batch.Time}}
 	}
 	var id chain.Hash
@@ -258,13 +289,44 @@ func (c *toyChain) answer(node string, path []string, body []byte) any {
 	case proof == nil:
 		return api.Refuse(api.CodeNoProof, "pending")
 	case status.Settled():
-		proof.Anchored = &anchor.Entry{Proof: &b.header}
-		proof.Anchored.Signature = c.Anchor.Sign(proof.Anchored.Digest(c.ID))
+		proof.Anchored = c.anchored(b)
 	default:
 		proof.Certificate = new(c.Certify(b.header, c.Genesis.Set(), 1))
 	}
 	proof.Batches = []chain.BatchHeader{b.batch}
 	return proof
+}
+
+func (c *toyChain) anchored(b *toyBlock) *anchor.Entry {
+	entry := &anchor.Entry{Proof: &b.header}
+	entry.Signature = c.Anchor.Sign(entry.Digest(c.ID))
+	return entry
+}
+
+// unanchoredFrom leaves out what a reset is to carry, as a node that never had it does.
+func (c *toyChain) unanchoredFrom(node string, from uint64) any {
+	list := api.Unanchored{Resetting: c.carry != nil}
+	for nonce := from; nonce < uint64(len(c.users)); nonce++ {
+		if c.pruned(node, nonce) {
+			return api.Refuse(api.CodeGone, "pruned")
+		}
+		b, i := c.user(nonce)
+		list.Payments = append(list.Payments, b.payments[i])
+	}
+	for nonce, p := range c.pool {
+		if nonce >= from {
+			list.Payments = append(list.Payments, p)
+		}
+	}
+	return list
+}
+
+// strand keeps a node where the chain is now, on a fork that a reset may end. It does not know that it is cut off.
+func (c *toyChain) strand(node string) {
+	c.stranded = map[string]*toyChain{node: {
+		Chain: c.Chain, payer: c.payer, blocks: slices.Clone(c.blocks), final: c.final, first: c.first, fork: c.fork, users: slices.Clone(c.users),
+		pool: map[uint64]chain.Payment{}, posted: maps.Clone(c.posted), posts: map[chain.Hash]int{}, toyFaults: toyFaults{ahead: c.ahead, deaf: true},
+	}}
 }
 
 var errLost = errors.New("no answer")
@@ -291,12 +353,20 @@ func (c *toyChain) RoundTrip(r *http.Request) (*http.Response, error) {
 	pause(r.Context(), 10*time.Millisecond)
 	for end := time.Now().Add(hold); r.Context().Err() == nil && !c.lost(); pause(r.Context(), 250*time.Millisecond) {
 		w, answer := httptest.NewRecorder(), any(nil)
+		away := false
 		c.with(func() {
-			answer = c.answer(r.URL.Host, strings.Split(r.URL.Path, "/")[2:], body)
+			if away = c.away == r.URL.Host; away {
+				return
+			}
+			date, c := c.now().Add(c.dateAhead), cmp.Or(c.stranded[r.URL.Host], c)
+			answer = c.answer(r.URL.Host, strings.Split(r.URL.Path, "/")[2:], r.URL.Query(), body)
 			covers := api.Coverage{ChainID: c.ID, Fork: c.fork, FirstHeight: 1, FinalHeight: chain.Height(c.final), Height: c.head().header.Height}
 			w.Header().Set(api.CoverageHeader, covers.String())
-			w.Header().Set("Date", c.now().UTC().Format(http.TimeFormat))
+			w.Header().Set("Date", date.UTC().Format(http.TimeFormat))
 		})
+		if away {
+			break
+		}
 		if receipt, ok := answer.(chain.Receipt); ok && time.Now().Before(end) && !Firmness(r.URL.Query().Get("wait")).metBy(receipt.Status) {
 			continue
 		}
@@ -317,8 +387,29 @@ func (c *toyChain) Close() {}
 
 func (c *toyChain) Status(context.Context) (remote.Status, error) { return remote.Status{}, errLost }
 
-func (c *toyChain) Terms(_ context.Context, q anchor.Question) (t *anchor.Terms, err error) {
-	if c.lost() {
+func (c *toyChain) anchorLost(ctx context.Context) bool {
+	var delay time.Duration
+	c.with(func() { delay = c.anchorDelay })
+	pause(ctx, delay)
+	return c.lost() || ctx.Err() != nil
+}
+
+func (c *toyChain) FirstProof(ctx context.Context, height chain.Height, seq uint64) (entry anchor.Entry, err error) {
+	if err = errLost; !c.anchorLost(ctx) {
+		c.with(func() {
+			if at := max(int(height), int(seq)); at <= c.final {
+				entry, err = *c.anchored(c.blocks[min(at+1, c.final)]), nil // a carry is anchored with what follows it
+				if c.blocks[at].header.Fork != entry.Proof.Fork {
+					entry = *c.anchored(c.blocks[at])
+				}
+			}
+		})
+	}
+	return entry, err
+}
+
+func (c *toyChain) Terms(ctx context.Context, q anchor.Question) (t *anchor.Terms, err error) {
+	if c.anchorLost(ctx) {
 		return nil, errLost
 	}
 	c.with(func() {

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -11,51 +12,68 @@ import (
 // signedGrace is how long a payment that Sign handed out may hold up later ones. Its caller has crashed, most likely.
 const signedGrace = 10 * time.Second
 
-// void returns the live void for a nonce, which it signs if there is none.
+// void returns a void for a nonce. It lasts as long as the payments that it is to stop, which nodes would otherwise take again.
 func (w *Wallet) void(b *book, nonce uint64, now time.Time) *chain.Payment {
-	if b.gaps[nonce] == nil {
-		b.write(page{Gaps: []gapNote{{nonce, w.payment(&Order{To: w.key.Public()}, nonce, now)}}})
+	// No node takes what a wrong clock has dated past latest.
+	least, latest := uint64(now.Unix()), uint64(now.Add(chain.MaxExpiry+clockSlack).Unix())
+	for _, e := range b.holders(nonce) {
+		if e.Payment.Expiry() <= latest {
+			least = max(least, e.Payment.Expiry())
+		}
 	}
-	return b.gaps[nonce]
+	gap := b.gaps[nonce]
+	inBlock := gap.Certified != nil && gap.Certified.Fork >= b.Fork
+	if gap.Void == nil || (!inBlock && (gap.Void.Expiry() < least || gap.Void.Expiry() > latest)) {
+		void := &chain.Payment{To: w.key.Public(), Nonce: nonce, Expires: max(least, uint64(now.Add(2*DefaultExpiry).Unix()))}
+		void.Sign(w.client.ChainID(), w.key)
+		b.write(page{Gaps: []gapNote{{Nonce: nonce, Void: void}}})
+	}
+	return b.gaps[nonce].Void
 }
 
 // unblock sends what the book has for the unused nonces below some payments, and reports whether there is anything.
 // It leaves alone a nonce that the book never had, whose payment a reset may be carrying.
 // If a stopped payroll's rows are among them, it sends nothing and halts the errand.
-func (e *errand) unblock(ctx context.Context, node string, own []posting) bool {
+func (e *errand) unblock(ctx context.Context, node string, own []posting) (busy bool, err error) {
 	w := e.Wallet
 	if !w.unblocking.TryLock() { // one call does it for all
-		return true
+		return true, nil
 	}
 	defer w.unblocking.Unlock()
-	reading, cancel := context.WithTimeout(ctx, 2*w.client.patience)
+	reading, cancel := context.WithTimeout(ctx, 4*w.client.patience)
 	defer cancel()
-	v, err := w.readAccount(reading)
+	v, err := w.survey(reading, false)
 	if err != nil {
-		return false
+		return false, nil //nolint:nilerr // the payment's own error says more
 	}
-	e.halt = e.stoppedPayroll(ctx, &v, own[len(own)-1].payment.Nonce)
-	if e.halt != nil {
-		return false
+	if e.outdated(ctx, own) {
+		return true, nil
+	}
+	last := own[len(own)-1].payment.Nonce
+	if e.halt = e.stoppedPayroll(ctx, v.Committed.Nonce, last); e.halt != nil {
+		return false, nil
 	}
 	posted := map[uint64]bool{}
 	for _, p := range own {
 		posted[p.payment.Nonce] = true
 	}
 	var ahead []posting
+	var inWay error
 	now, awaited := w.client.now(), map[string]time.Time{}
 	err = w.shelf.use(ctx, func(b *book) {
 		from := max(v.Committed.Nonce, b.Floor)
-		for nonce := from; nonce < min(own[len(own)-1].payment.Nonce, from+window); nonce++ {
+		for nonce := from; nonce < min(last, from+window); nonce++ {
 			if posted[nonce] {
 				continue
 			}
-			_, wanted := b.gaps[nonce]
+			gap, wanted := b.gaps[nonce]
 			holders := b.holders(nonce)
-			wanted = wanted && (holders == nil || b.gaps[nonce] != nil)
+			wanted = wanted && (holders == nil || gap.Void != nil)
 			for _, entry := range holders {
 				switch {
-				case entry.State == Sent || w.decided(b, entry.Payment, chain.TimeOf(now)):
+				case entry.State == Sent && e.onlyVoids:
+					inWay = cmp.Or(inWay, fmt.Errorf("the cancel waits behind the order %q, which is in no block; repeat that one, or cancel it too", entry.Key))
+				case entry.State == Sent:
 					ahead = append(ahead, posting{entry.Payment, Final})
 				case entry.State == Cancelling:
 					wanted = true
@@ -71,8 +89,11 @@ func (e *errand) unblock(ctx context.Context, node string, own []posting) bool {
 	})
 	w.blockedSince = awaited
 	if err != nil || len(ahead) == 0 {
-		return len(awaited) > 0
+		return len(awaited) > 0, inWay
+	}
+	if waited, err := e.shield(ctx, ahead); err != nil || waited || e.halt != nil {
+		return true, err // The book may have changed meanwhile, so the caller's next try reads it again.
 	}
 	a, _ := w.client.attempt(ctx, node, ahead, window) // the caller's next try comes here again
-	return w.learn(ctx, a.proofs) == nil
+	return w.learn(ctx, a.proofs) == nil, inWay
 }

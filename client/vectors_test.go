@@ -82,7 +82,7 @@ func TestSharedVectors(t *testing.T) {
 		b := newBook()
 		rule := b.holdRule(&view{unseen: uint64(v.Unseen)}, 0, v.IfHeld)
 		for _, s := range v.Strangers {
-			b.meet(stranger{Payment: *s.payment()}, true)
+			b.meet(stranger{Payment: *s.payment()})
 		}
 		for i, want := range v.Want {
 			got, match := rule.judge(termsOf(v.Orders[i].payment()), v.IfHeld)

@@ -30,6 +30,8 @@ type Wallet struct {
 	// unblocking covers blockedSince, which says when each Signed order was first found in the way.
 	unblocking   sync.Mutex
 	blockedSince map[string]time.Time
+	// attended has the keys of the orders that a call is seeing through.
+	attended sync.Map
 	// finalNonce is the account's, as last read.
 	finalNonce atomic.Uint64
 }
@@ -183,7 +185,7 @@ func (w *Wallet) Settle(ctx context.Context, p *chain.Payment, want Firmness) (O
 		if i := slices.IndexFunc(holders, func(e *Entry) bool { return same(e.Payment, p) }); i >= 0 {
 			t.entry = holders[i]
 		} else if p.Nonce >= b.Floor {
-			t.entry = b.recordForeign(stranger{*p, now})
+			t.entry = b.recordForeign(stranger{Payment: *p, Time: now})
 		}
 	})
 	if err != nil {

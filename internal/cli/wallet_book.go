@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"harbor.example/kestrel/chain"
@@ -110,7 +111,7 @@ func (c *walletPendingCommand) print(all []client.Entry) error {
 	rows.add("order", "to", "amount", "reference", "state")
 	for _, e := range pending {
 		g := group{e.Payroll, stateWords[e.State]}
-		if e.State == client.Sent && e.Receipt != nil {
+		if e.State == client.Sent && e.Receipt != nil && (!e.NonceUsed || e.Receipt.Status != chain.StatusReverted) {
 			g.state = statusWords[e.Receipt.Status].label
 		} else if e.NonceUsed {
 			g.state = "paid or replaced: these nodes can't show which, but an archive can"
@@ -132,7 +133,7 @@ func (c *walletPendingCommand) print(all []client.Entry) error {
 
 type walletCancelCommand struct {
 	Orders []string `arg:"" optional:"" sep:"none" help:"The orders' IDs, as 'wallet pending' lists them."`
-	Name   string   `help:"Cancel the rows of this payroll that have not paid."`
+	Name   string   `help:"Cancel the rows of this payroll that have not paid, with any orders that are given too."`
 	bookFlags
 }
 
@@ -145,8 +146,8 @@ type cancelTally struct {
 }
 
 func (c *walletCancelCommand) Run(ctx context.Context) error {
-	if (len(c.Orders) == 0) == (c.Name == "") {
-		return errors.New("give orders' IDs, or a payroll's --name; 'kestrel wallet pending' lists both")
+	if len(c.Orders) == 0 && c.Name == "" {
+		return errors.New("give orders' IDs, a payroll's --name, or both; 'kestrel wallet pending' lists them")
 	}
 	return c.useWallet(ctx, true, func(ctx context.Context, _ *client.Client, wallet *client.Wallet) error {
 		keys, replaced, err := c.keys(ctx, wallet)
@@ -193,10 +194,12 @@ func (c *walletCancelCommand) keys(ctx context.Context, wallet *client.Wallet) (
 	rows, err := wallet.Rows(ctx, c.Name) // also those that have paid, since the result counts them
 	replaced = map[string]bool{}
 	for _, e := range rows {
-		keys = append(keys, e.Key)
+		if !slices.Contains(keys[:len(c.Orders)], e.Key) {
+			keys = append(keys, e.Key)
+		}
 		replaced[e.Key] = !e.StandsIn(c.Name)
 	}
-	if err == nil && keys == nil {
+	if err == nil && rows == nil {
 		err = fmt.Errorf("the book has no payroll %q; see 'kestrel wallet pending'", c.Name)
 	}
 	return keys, replaced, err
@@ -207,14 +210,28 @@ func (c *walletCancelCommand) print(t cancelTally, outcomes []client.Outcome) er
 		return printJSON(t)
 	}
 	rows := newTable()
-	if c.Name == "" {
-		for _, o := range outcomes {
-			rows.add(o.Key, stateWords[o.State])
-		}
-	} else {
+	for _, o := range outcomes[:len(c.Orders)] {
+		rows.add(o.Key, stateWords[o.State])
+	}
+	if c.Name != "" {
 		rows.add("CANCELLED", number(t.Cancelled))
 		rows.add("PAID before the cancel", number(t.Paid))
 		rows.add("may still pay", number(t.Open))
 	}
 	return rows.Flush()
+}
+
+type walletWaiveCommand struct{ bookFlags }
+
+func (c *walletWaiveCommand) Run(ctx context.Context) error {
+	return c.useWallet(ctx, false, func(ctx context.Context, _ *client.Client, wallet *client.Wallet) error {
+		waived, err := wallet.WaiveUnseen(ctx)
+		if err != nil {
+			return err
+		} else if c.JSON {
+			return printJSON(map[string]uint64{"waived": waived})
+		}
+		_, err = fmt.Printf("Waived %s that no node shows. An order that one of them has paid would pay again.\n", counted(int(waived), "past payment"))
+		return err
+	})
 }

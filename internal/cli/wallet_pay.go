@@ -79,7 +79,7 @@ func (c *walletPayCommand) payOne(ctx context.Context, nodes *client.Client, wal
 		return c.reportOutcome(outcome)
 	case errors.Is(err, client.ErrHeld):
 		return fmt.Errorf("%w\nNothing was sent. To count such a payment as this order's, add --held skip, and repeat newer orders first.\n"+
-			"Only if none was this order's, add --held pay", err)
+			"Only if none was this order's, add --held pay. To stop asking about payments that no node shows, see 'kestrel wallet waive --help'", err)
 	case errors.Is(err, client.ErrNeedsArchive):
 		return fmt.Errorf("%w\nRun the same command with --id %q, and with an archive in --node", err, outcome.Key)
 	case errors.Is(err, client.ErrUnfinished) && outcome.State != client.Sent && outcome.State != client.Cancelling:

@@ -40,13 +40,17 @@ export async function provenBalance(chain: Chain, address: Hex, signal: AbortSig
   });
 }
 
+/** A Sight is an account with the blocks at which it had its figures. */
+export type Sight = Account & { at: Position; finalHeight: bigint };
+
 /** Returns the newest figures that enough nodes give, of those that are neither cut off nor behind. */
-export async function agreedAccount(chain: Chain, address: Hex, signal: AbortSignal): Promise<Account> {
+export async function sightAccount(chain: Chain, address: Hex, signal: AbortSignal): Promise<Sight> {
   const { nodes, patienceMs } = chain;
   const graceMs = patienceMs / 6;
   // Reads must go on while the anchor is down.
-  const terms = await within(signal, graceMs, (signal) => chain.anchor.terms(signal)).catch(() => undefined);
-  if (terms) chain.floor.raise(terms.checkpoint, true);
+  const terms = await within(signal, graceMs, (signal) => chain.anchor.terms(signal)).catch(() => chain.anchor.last);
+  // The checkpoint is still of the old fork until the new one has anchored a block.
+  if (terms) chain.floor.raise({ fork: terms.fork, height: terms.checkpoint.height }, true);
   const floor = chain.floor.copy();
   // Answers count across attempts: a node that lags gives a busy account's figures late, but gives the same ones.
   const [heads, finals] = [new Tally(nodes.witnesses), new Tally(nodes.witnesses)];
@@ -81,7 +85,8 @@ export async function agreedAccount(chain: Chain, address: Hex, signal: AbortSig
     // If a lone node is truly ahead, the others catch up or find themselves cut off within this time. If not, it lies.
     if ((heads.outdates(committed) || finals.outdates(final)) && performance.now() - began < patienceMs) throw verdict;
     const holding = ({ balance, nonce }: Holding) => ({ balance, nonce });
-    return { committed: holding(committed), final: holding(final) };
+    const at = { fork: committed.fork, height: committed.height };
+    return { committed: holding(committed), final: holding(final), at, finalHeight: final.height };
   });
 }
 

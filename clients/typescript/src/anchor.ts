@@ -2,8 +2,8 @@ import { ensure, messageOf } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import { request, textOf, within } from "./http.js";
 import { newSeed } from "./key.js";
-import { verifyTerms } from "./proof.js";
-import { fromJSON, Terms } from "./shapes.js";
+import { verifyEntry, verifyTerms } from "./proof.js";
+import { Entry, fromJSON, type Header, Terms } from "./shapes.js";
 
 const gone = 410;
 
@@ -29,6 +29,17 @@ export class Anchor {
     } catch (cause) {
       throw new Error(`the anchor: ${messageOf(cause)}`, { cause });
     }
+  }
+
+  /** Returns the first block that the anchor accepted at or past both a height and a batch's seq. */
+  firstProof(height: bigint, seq: bigint, signal: AbortSignal): Promise<Header> {
+    return within(signal, this.patienceMs, async (signal) => {
+      const response = await request(`${this.url}/v1/first-proof?height=${height}&seq=${seq}`, signal);
+      ensure(response.status === 200, `HTTP status ${response.status}`);
+      const entry = fromJSON(Entry, await textOf(response));
+      verifyEntry(this.genesis, entry);
+      return entry.proof;
+    });
   }
 
   async #ask(signal: AbortSignal, cursor: bigint, last?: Terms): Promise<Terms> {

@@ -3,8 +3,10 @@
 import * as v from "valibot";
 import { expiryOf } from "./expiry.js";
 import { paymentID } from "./hashes.js";
-import { alike, Entry, isLive, move, needsPayment, samePayment, sameTerms } from "./orders.js";
-import type { Proven } from "./proof.js";
+import { signed } from "./key.js";
+import { alike, Entry, isLive, isVoid, move, samePayment, sameTerms } from "./orders.js";
+import { Proven } from "./proof.js";
+import { has, including, Ranges } from "./ranges.js";
 import { isSettled } from "./receipts.js";
 import { type Header, type Hex, max, Payment, Uint } from "./shapes.js";
 
@@ -12,7 +14,7 @@ import { type Header, type Hex, max, Payment, Uint } from "./shapes.js";
 export const maxStrangers = 1000;
 
 export const Book = v.object({
-  version: v.literal("3"),
+  version: v.literal("4"),
   /** The open orders and the latest closed ones, oldest first. */
   orders: v.array(Entry),
   /** How many closed orders have been moved out, each to a text of its own. */
@@ -21,32 +23,33 @@ export const Book = v.object({
   floor: Uint,
   /** Payments of 0 to the wallet itself, which only use up a nonce. */
   voids: v.array(Payment),
+  /** The voids that are proven to be in blocks, which are not yet known to be anchored. */
+  certifiedVoids: v.array(Proven),
   /** Nonces whose payments expired, so that later payments wait for them. */
   freed: v.array(Uint),
   /** Payments by this key that no order owns: from another device, or lost with a newer copy of the book. */
   strangers: v.array(Payment),
-  /** Every nonce below this is accounted for, and so are those in own. */
-  compared: Uint,
-  own: v.array(Uint),
-  /** How many used nonces no node could show. */
-  unseen: Uint,
-  /** The latest of those nonces, to ask for again, since an archive may be named later or come back. */
-  missed: v.optional(v.array(Uint), []),
+  /** The nonces whose anchored payments the book knows, or was told to do without. */
+  known: Ranges,
+  /** How many strangers it has had no room for. */
+  forgotten: Uint,
+  /** A Unix second that the anchored ledger has reached. */
+  anchoredSecond: Uint,
 });
 export type Book = v.InferOutput<typeof Book>;
 
 export const emptyBook = (): Book => ({
-  version: "3",
+  version: "4",
   orders: [],
   shelved: 0n,
   floor: 0n,
   voids: [],
+  certifiedVoids: [],
   freed: [],
   strangers: [],
-  compared: 0n,
-  own: [],
-  unseen: 0n,
-  missed: [],
+  known: [],
+  forgotten: 0n,
+  anchoredSecond: 0n,
 });
 
 export const entryOf = (book: Book, key: string): Entry | undefined => book.orders.find((entry) => entry.key === key);
@@ -63,12 +66,8 @@ export function freeNonce(book: Book, committed: bigint): bigint {
 export type IfHeld = "pay" | "skip";
 
 /** Holds an order that may have been paid from elsewhere, or adopts that payment. It reports whether to sign. */
-export function vet(book: Book, entry: Entry, ifHeld?: IfHeld): boolean {
-  if (ifHeld === "pay") {
-    // The answer is for this order. Any other that waits may be the one that the unseen payments paid.
-    if (!book.orders.some((other) => other !== entry && needsPayment(other))) Object.assign(book, { unseen: 0n, missed: [] });
-    return true;
-  }
+export function vet(book: Book, entry: Entry, unseen: bigint, ifHeld?: IfHeld): boolean {
+  if (ifHeld === "pay") return true;
   const match = book.strangers.findLast((stranger) => alike(stranger, entry));
   if (match && ifHeld === "skip") {
     // The answer was about the match, so an exact one goes first only if it is of the same day.
@@ -79,7 +78,7 @@ export function vet(book: Book, entry: Entry, ifHeld?: IfHeld): boolean {
     // Another order that still showed it would be skipped for it, and so pay.
     for (const other of book.orders.filter((held) => samePayment(held.match, taken)))
       other.match = book.strangers.findLast((stranger) => alike(stranger, other));
-  } else if (match || book.unseen > 0n) {
+  } else if (match || unseen + book.forgotten > 0n) {
     move(entry, "hold");
     entry.match = match;
   } else {
@@ -94,42 +93,35 @@ export function give(entry: Entry, how: "sign" | "adopt", payment: Payment): voi
 }
 
 const owns = (book: Book, payment: Payment): boolean =>
-  book.orders.some((entry) => samePayment(entry.payment, payment)) || (payment.to === payment.from && payment.amount === 0n);
+  isVoid(payment) || book.orders.some((entry) => samePayment(entry.payment, payment));
 
-export const isAccounted = (book: Book, nonce: bigint): boolean => nonce < book.compared || book.own.includes(nonce);
+export const isStrange = (book: Book, payment: Payment): boolean =>
+  !has(book.known, payment.nonce) && !owns(book, payment) && !book.strangers.some((stranger) => samePayment(stranger, payment));
 
-/** Notes a payment by this key, if the book doesn't know it. */
+/** Notes a payment by this key, if the book doesn't know it. Its signature must be good. */
 export function notice(book: Book, payment: Payment): void {
-  if (owns(book, payment)) return;
-  const others = book.strangers.filter((stranger) => !samePayment(stranger, payment));
-  book.strangers = [...others, payment].sort((a, b) => Number(a.nonce - b.nonce));
-  book.unseen += BigInt(book.strangers.splice(0, book.strangers.length - maxStrangers).length);
+  if (!isStrange(book, payment)) return;
+  book.strangers = [...book.strangers, payment].sort((a, b) => Number(a.nonce - b.nonce));
+  book.forgotten += BigInt(book.strangers.splice(0, book.strangers.length - maxStrangers).length);
 }
 
-/** Notes a used nonce whose payment no node could show. */
-export function miss(book: Book, nonce: bigint): void {
-  if (book.missed.includes(nonce)) return;
-  book.unseen++;
-  book.missed = [...book.missed, nonce].slice(-maxStrangers);
+/** Returns what is proven of the book's payments that are in blocks, and not known to be anchored, by rising nonce. */
+export const certifiedIn = (book: Book): Proven[] =>
+  [...book.orders.filter(isLive).flatMap(({ outcome }) => outcome ?? []), ...book.certifiedVoids].sort((a, b) =>
+    Number(a.payment.nonce - b.payment.nonce),
+  );
+
+const openPayments = (book: Book): Payment[] => [...book.orders.filter(isLive).map(({ payment }) => payment), ...book.voids];
+
+/** Returns the nonces of the book's payments whose fate it does not know, newest first, each with the latest fork that certified one. */
+export function openNonces(book: Book): Map<bigint, bigint | undefined> {
+  const nonces = openPayments(book).map(({ nonce }) => nonce);
+  const open = new Map<bigint, bigint | undefined>(nonces.sort((a, b) => Number(b - a)).map((nonce) => [nonce, undefined]));
+  for (const { payment, block } of certifiedIn(book)) open.set(payment.nonce, max(block.fork, open.get(payment.nonce) ?? 0n));
+  return open;
 }
 
-/** Notes the payment of a nonce that was missed, unless another call has. */
-export function recover(book: Book, payment: Payment): void {
-  if (!book.missed.includes(payment.nonce)) return;
-  book.unseen--;
-  book.missed = book.missed.filter((nonce) => nonce !== payment.nonce);
-  notice(book, payment);
-}
-
-/** Notes that every nonce below the given one is accounted for. */
-export function advance(book: Book, compared: bigint): void {
-  const own = new Set(book.own);
-  book.compared = max(book.compared, compared);
-  while (own.has(book.compared)) book.compared++;
-  book.own = [...own].filter((nonce) => nonce >= book.compared).slice(-maxStrangers);
-}
-
-/** Makes every move that follows from a proof. */
+/** Makes every move that follows from a proof. The signature of its payment must be good, unless the book has that. */
 export function take(book: Book, chainID: Hex, proven: Proven): void {
   const { payment, status, place, rival, block } = proven;
   const { nonce } = payment;
@@ -140,27 +132,47 @@ export function take(book: Book, chainID: Hex, proven: Proven): void {
       if (isSettled(status)) move(entry, status === "final" ? "pay" : place ? "overdraw" : "lapse");
     } else if (isSettled(status) && user && entry.payment.nonce === nonce && !samePayment(entry.payment, user)) {
       const id = paymentID(chainID, entry.payment);
-      entry.outcome = { id, status: "dropped", reason: "replaced", payment: entry.payment, rival: user, block };
+      const reason = place && place.time / 1000n > expiryOf(entry.payment) ? "expired" : "replaced";
+      entry.outcome = { id, status: "dropped", reason, payment: entry.payment, rival: user, block };
       move(entry, "lapse");
     }
   }
-  if (!isSettled(status)) return;
-  if (user) {
-    book.floor = max(book.floor, nonce + 1n);
-    if (rival) notice(book, rival);
-    if (owns(book, user)) book.own.push(nonce);
-    advance(book, 0n);
+  if (!isSettled(status)) {
+    if (isVoid(payment)) book.certifiedVoids = [...book.certifiedVoids.filter((p) => p.payment.nonce !== nonce), proven];
+    return;
+  }
+  if (proven.reason === "expired") book.anchoredSecond = max(book.anchoredSecond, expiryOf(payment) + 1n);
+  if (user) book.floor = max(book.floor, nonce + 1n);
+  // A proof does not cover its rival's signature, without which no order could adopt that.
+  if (user && !has(book.known, nonce) && (place || signed(user.from, paymentID(chainID, user), user.signature))) {
+    const mayHavePaid = status === "final" || !place;
+    book.strangers = book.strangers.filter((other) => other.nonce !== nonce || (mayHavePaid && samePayment(other, user)));
+    if (mayHavePaid) notice(book, user);
+    book.known = including(book.known, nonce);
   }
   book.freed = [...new Set([...book.freed, nonce])].filter((n) => n >= book.floor);
-  book.voids = book.voids.filter((p) => p.nonce >= book.floor && !samePayment(p, payment));
+  const isOpen = (p: Payment) => !has(book.known, p.nonce) && !samePayment(p, payment);
+  book.voids = book.voids.filter(isOpen);
+  book.certifiedVoids = book.certifiedVoids.filter((p) => isOpen(p.payment));
 }
 
-/** Closes the orders whose certified blocks the anchor has passed on the same fork, so that no node need remember them. */
-export function promote(book: Book, chainID: Hex, terms: { fork: bigint; checkpoint: Pick<Header, "height"> }): void {
-  for (const { outcome } of book.orders.filter(isLive)) {
-    if (outcome?.block.fork !== terms.fork || outcome.block.height > terms.checkpoint.height) continue;
-    take(book, chainID, { ...outcome, status: outcome.status === "committed" ? "final" : "dropped" });
-  }
+/** Takes in that the nonces from one on were unused in an anchored block, whose tip has a time. */
+export function passTime(book: Book, chainID: Hex, { nonce, block, time }: { nonce: bigint; block: Header; time: bigint }): void {
+  const hasExpired = (payment: Payment) => payment.nonce >= nonce && expiryOf(payment) < time / 1000n;
+  for (const payment of openPayments(book).filter(hasExpired))
+    take(book, chainID, { id: paymentID(chainID, payment), status: "dropped", reason: "expired", payment, block });
+  book.anchoredSecond = max(book.anchoredSecond, time / 1000n);
+  book.strangers = book.strangers.filter((stranger) => !hasExpired(stranger));
+}
+
+/** Reports whether a certified block is an anchored one, or one of its ancestors. */
+export const isWithin = ({ block }: Proven, anchored: Header): boolean =>
+  block.fork === anchored.fork && block.height <= anchored.height;
+
+/** Settles the certified payments that are now known to be anchored, so that no node need remember them. */
+export function promote(book: Book, chainID: Hex, isAnchored: (certified: Proven) => boolean): void {
+  for (const proven of certifiedIn(book).filter(isAnchored))
+    take(book, chainID, { ...proven, status: proven.status === "committed" ? "final" : "dropped" });
 }
 
 /** Returns what to post, and which nonces to void, so that nothing from one nonce up to another holds up later payments. */

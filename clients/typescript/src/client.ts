@@ -1,4 +1,4 @@
-import { type Account, agreedAccount, provenBalance } from "./accounts.js";
+import { type Account, provenBalance, sightAccount } from "./accounts.js";
 import { Ancestry } from "./ancestry.js";
 import { Anchor } from "./anchor.js";
 import { type Chain, Floor } from "./chain.js";
@@ -92,7 +92,8 @@ export class Client {
 
   /** Returns the committed and final figures on which enough nodes that are up to date agree. */
   async account(address: Hex, options: CallOptions = {}): Promise<Account> {
-    return agreedAccount(this.chain, shaped(Hash, address, "the address"), signalOf(options));
+    const { committed, final } = await sightAccount(this.chain, shaped(Hash, address, "the address"), signalOf(options));
+    return { committed, final };
   }
 
   /** Returns the fork that the anchor requires now. A reset has undone every block of an earlier one that was not anchored. */

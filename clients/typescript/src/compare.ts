@@ -1,70 +1,107 @@
-// Comparing the book with the account's payments on the chain. An old copy of the book and a second device look alike.
+// Comparing the book with the account's payments. An old copy of the book and a second device look alike.
+// Only an anchored proof tells a book who used a nonce. Any signed payment, from any node, may hold an order.
 
 import * as v from "valibot";
-import type { Account } from "./accounts.js";
-import { advance, isAccounted, maxStrangers, miss, notice, recover } from "./book.js";
+import type { Sight } from "./accounts.js";
+import { isStrange, maxStrangers, notice, openNonces } from "./book.js";
+import { Floor } from "./chain.js";
 import type { Desk } from "./desk.js";
-import { ensure, hasCode, messageOf } from "./errors.js";
+import { ensure, messageOf } from "./errors.js";
+import { expiryOf } from "./expiry.js";
 import { retry } from "./failover.js";
 import { paymentID } from "./hashes.js";
+import { staysInPatiences, Watchdog } from "./http.js";
 import { signed } from "./key.js";
-import { min, Payment } from "./shapes.js";
+import type { Node } from "./node.js";
+import { has, lacking, newestFirst, sizeOf } from "./ranges.js";
+import { Payment, Uint } from "./shapes.js";
+import { findUser, learnUsers, Pruned, survey } from "./survey.js";
 
-/** A browser has six connections to a node, and other calls need some. */
-const atOnce = 4n;
+/** For how many patiences a node that may be an archive is waited for, when the others have pruned something. */
+const absence = 4;
 
-const Details = v.object({ payment: Payment });
+const Unanchored = v.object({ payments: v.nullish(v.array(Payment), []), next: v.optional(Uint), resetting: v.boolean() });
 
-/** Notes each payment by this key that the book doesn't know. It saves as it goes, so a call that gives up is not wasted. */
-export async function compare(desk: Desk, { committed, final }: Account, signal: AbortSignal): Promise<void> {
-  const { compared, own, missed } = await desk.record.edit(signal, (book) => {
-    const first = min(committed.nonce - BigInt(maxStrangers), final.nonce);
-    if (first > book.compared) book.unseen += first - book.compared - BigInt(book.own.filter((n) => n < first).length);
-    advance(book, first);
-    return book;
-  });
-  for (const nonce of missed.toReversed()) {
-    const payment = await byNonce(desk, nonce, signal);
-    if (!payment) break; // The older ones are pruned too.
-    await desk.record.edit(signal, (book) => recover(book, payment));
-  }
-  for (let from = compared; from < committed.nonce; from += atOnce) {
-    const to = min(from + atOnce, committed.nonce);
-    const nonces = Array.from({ length: Number(to - from) }, (_, i) => from + BigInt(i)).filter((n) => !own.includes(n));
-    const found = await Promise.all(nonces.map((nonce) => byNonce(desk, nonce, signal)));
-    await desk.record.edit(signal, (book) => {
-      for (const [i, nonce] of nonces.entries()) {
-        const payment = found[i];
-        if (isAccounted(book, nonce)) continue;
-        if (payment) notice(book, payment);
-        else miss(book, nonce);
-      }
-      // A reset can change who used a nonce that is not final.
-      advance(book, min(to, final.nonce));
-    });
-  }
+/** What a comparison could not see: how many used nonces, and which nodes never said whether they have them. */
+export interface Unseen {
+  nonces: bigint;
+  silent: string[];
 }
 
-/** Returns the payment that used a nonce, or nothing if the nodes no longer have it. */
-function byNonce({ chain, address }: Desk, nonce: bigint, signal: AbortSignal): Promise<Payment | undefined> {
-  const floor = chain.floor.copy();
-  return retry(signal, async () => {
-    let lacking = 0;
-    try {
-      return await chain.nodes.sweep(signal, async (node) => {
-        const { said, covers } = await node.ask(`/v1/accounts/${address}/nonces/${nonce}`, Details, signal).catch((error) => {
-          if (hasCode(error, "not_found", "gone", "nonce_used")) lacking++;
-          throw error;
-        });
-        floor.check(covers);
-        const { payment } = said;
-        ensure(payment.from === address && payment.nonce === nonce, "it gave another payment");
-        ensure(signed(address, paymentID(chain.genesis.chainID, payment), payment.signature), "it gave a forged payment");
-        return payment;
-      });
-    } catch (error) {
-      if (lacking >= chain.nodes.witnesses && !signal.aborted) return undefined;
-      throw new Error(messageOf(error));
-    }
+/** Notes each payment by this key that the book doesn't know. It saves as it goes, so a call that gives up is not wasted. */
+export async function compare(desk: Desk, first: Sight, signal: AbortSignal): Promise<{ sight: Sight; unseen: Unseen }> {
+  let tries = 0;
+  const sight = await retry(signal, async () => {
+    const sight = tries++ ? await survey(desk, signal) : first;
+    await meetUnanchored(desk, sight, signal);
+    return sight;
   });
+  const before = await desk.record.read(signal);
+  const [open, unknown] = [openNonces(before), [] as bigint[]];
+  for (const nonce of newestFirst(lacking(before.known, sight.final.nonce))) {
+    if (unknown.length + before.strangers.filter((stranger) => stranger.nonce > nonce).length >= maxStrangers) break;
+    if (open.get(nonce) !== sight.at.fork) unknown.push(nonce);
+  }
+  let silent: string[] = [];
+  await learnUsers(desk, unknown, signal, (nonce) => {
+    const until = performance.now() + absence * desk.chain.patienceMs;
+    return retry(signal, () =>
+      findUser(desk, nonce, true, signal).catch((error: unknown) => {
+        if (!(error instanceof Pruned) || (error.silent.length && performance.now() < until)) throw error;
+        silent = error.silent;
+        return undefined;
+      }),
+    );
+  });
+  const book = await desk.record.read(signal);
+  const left = lacking(book.known, sight.final.nonce);
+  const own = [...openNonces(book)].filter(([nonce, fork]) => fork === sight.at.fork && has(left, nonce));
+  return { sight, unseen: { nonces: sizeOf(left) - BigInt(own.length), silent } };
+}
+
+/**
+ * Takes in what any node has of the key's payments that are not anchored: in blocks, reverted or waiting. Enough nodes
+ * must be on the account's fork and done with its reset, before which they may lack payments that it will bring back.
+ */
+async function meetUnanchored(desk: Desk, sight: Sight, signal: AbortSignal): Promise<void> {
+  const { chain, address, record } = desk;
+  const { nodes, patienceMs, genesis } = chain;
+  const book = await record.read(signal);
+  const open = openNonces(book);
+  let from = sight.final.nonce;
+  while (from < sight.committed.nonce && (open.get(from) === sight.at.fork || has(book.known, from))) from++;
+
+  const found = new Map<string, Payment>();
+  const watchdog = new Watchdog(signal, 2 * staysInPatiences * patienceMs);
+  let whole = 0;
+  const list = async (node: Node) => {
+    const doubts = [];
+    for (let next: bigint | undefined = from; next !== undefined; ) {
+      const path: string = `/v1/accounts/${address}/unanchored?from=${next}`;
+      const { said, covers } = await node.ask(path, Unanchored, AbortSignal.any([watchdog.signal]));
+      for (const payment of said.payments) found.set(paymentID(genesis.chainID, payment) + payment.signature, payment);
+      doubts.push({ covers, resetting: said.resetting || covers.fork > sight.at.fork });
+      ensure(said.next === undefined || said.next > next, "its list does not end");
+      next = said.next;
+    }
+    for (const { covers, resetting } of doubts) {
+      ensure(!resetting, "a reset is under way, and may bring payments back");
+      new Floor(sight.at).check(covers);
+    }
+    // Once enough nodes have answered, the rest get only a moment.
+    if (++whole === nodes.witnesses) watchdog.allow(patienceMs / 6);
+    return [];
+  };
+  const failures = await Promise.all(
+    nodes.all.map((node) => list(node).catch((error) => [`  ${node.url}: ${messageOf(error)}`])),
+  );
+  watchdog.end();
+  ensure(whole >= nodes.witnesses, `the payments that are not yet anchored can't be listed:\n${failures.flat().join("\n")}`);
+
+  const now = await record.read(signal);
+  const isDead = (payment: Payment) => payment.nonce >= sight.committed.nonce && expiryOf(payment) < now.anchoredSecond;
+  const strangers = [...found.values()]
+    .filter((payment) => payment.from === address && payment.nonce >= from && !isDead(payment) && isStrange(now, payment))
+    .filter((payment) => signed(address, paymentID(genesis.chainID, payment), payment.signature));
+  if (strangers.length) await record.edit(signal, (book) => strangers.map((payment) => notice(book, payment)));
 }

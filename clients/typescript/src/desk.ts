@@ -19,11 +19,14 @@ export interface Desk {
 export const defaultExpirySeconds = 1200;
 export const maxExpirySeconds = 3600;
 
-/** The expiry is drawn and salted, since nothing else can differ between equal orders on two devices. */
-export async function signPayment(desk: Desk, terms: Terms, nonce: bigint, expirySeconds: number, signal: AbortSignal) {
-  const { chain, address, signer } = desk;
+/** An order's expiry is drawn and salted, since nothing else can differ between equal orders on two devices. */
+export function drawExpires({ chain }: Desk, expirySeconds: number): bigint {
   const early = Math.floor(Math.random() * (Math.floor(expirySeconds / 2) + 1));
-  const expires = salted(chain.nodes.now() + BigInt(expirySeconds - early));
+  return salted(chain.nodes.now() + BigInt(expirySeconds - early));
+}
+
+export async function signPayment(desk: Desk, terms: Terms, nonce: bigint, expires: bigint, signal: AbortSignal) {
+  const { chain, address, signer } = desk;
   const unsigned = { from: address, to: terms.to, amount: terms.amount, nonce, expires, reference: terms.reference };
   const id = paymentID(chain.genesis.chainID, unsigned);
   const signature = bytesToHex(await orGiveUp(Promise.resolve(signer.sign(hexToBytes(id))), signal, "the signer"));

@@ -49,13 +49,16 @@ export class Held extends Error {
     readonly unseen: bigint,
     /** The other such payments, oldest first. A skip takes the newest, so ask for newer orders first. */
     readonly older: Payment[] = [],
+    /** The nodes that never said whether they have the unseen payments. */
+    silent: string[] = [],
   ) {
     const others = older[0] ? `, and ${older.length} older, from nonce ${older[0].nonce} on` : "";
     const hidden = unseen ? `, and ${unseen} more can't be compared` : "";
+    const remedy = silent.length ? `ask again once ${silent.join(" or ")} answers` : "name an archive";
     super(
       match
         ? `the chain has a like payment (nonce ${match.nonce}) that this book doesn't know${others}${hidden}; give ifHeld "skip" if one was this order, or "pay" if none was`
-        : `${unseen} of this account's payments can't be compared, and one may have been this order; name an archive, or give ifHeld "pay" if none was`,
+        : `${unseen} of this account's payments can't be compared, and one may have been this order; ${remedy}, or give ifHeld "pay" if none was`,
     );
   }
 }

@@ -1,29 +1,27 @@
 // Seeing an order's payment through to a proof, and clearing the nonces that it waits for.
 
 import * as v from "valibot";
-import { agreedAccount } from "./accounts.js";
-import { blockers, entryOf, promote, take } from "./book.js";
-import { type Desk, defaultExpirySeconds, maxExpirySeconds, signPayment } from "./desk.js";
-import { expiryOf } from "./expiry.js";
+import { blockers, entryOf, isWithin, openNonces, promote, take } from "./book.js";
+import type { Desk } from "./desk.js";
+import { Refusal, Unknown } from "./errors.js";
 import { paymentID } from "./hashes.js";
 import type { Node } from "./node.js";
 import { type Entry, move, samePayment } from "./orders.js";
 import type { Outcome, Proven } from "./proof.js";
 import { type Firmness, isSettled, post, prove, Wait } from "./receipts.js";
-import { Failure, type Hex, type Payment, Receipt } from "./shapes.js";
+import type { Hex, Payment } from "./shapes.js";
+import { findUser, learnUsers, survey } from "./survey.js";
+import { Answers, maxPosted, Shield, voidOf } from "./voids.js";
 
 /** How long a payment waits behind one that was signed and never sent, before that nonce is voided. */
 const signedGraceMs = 10_000;
-const maxPosted = 1000;
-/** A clock can be this fast without the nodes' dates showing it. */
-const clockSlackSeconds = 5n;
-
-const Answers = v.array(v.union([Failure, Receipt]));
 
 export interface Watch {
   want: Firmness;
   signal: AbortSignal;
   onChange?: ((outcome: Outcome) => void) | undefined;
+  /** Whether to post no earlier order that could pay. */
+  onlyVoids?: boolean | undefined;
 }
 
 export class Following {
@@ -33,27 +31,54 @@ export class Following {
   /** When each payment was first found waiting for a lower nonce. It outlasts a call, which may be shorter than the grace. */
   readonly #blockedSince = new Map<Hex, number>();
 
-  constructor(private readonly desk: Desk) {}
+  /** The nonces of the payments that some call is following. */
+  readonly #attended = new Set<bigint>();
+
+  readonly #shield: Shield;
+
+  constructor(private readonly desk: Desk) {
+    this.#shield = new Shield(desk);
+  }
 
   /** Returns what is proven of an order's payment. It posts the payment, or a void if the order is being cancelled. */
   async follow(key: string, payment: Payment, watch: Watch): Promise<Proven> {
-    const { signal, onChange } = watch;
-    await this.#prepare(key, payment, signal);
-    for (;;) {
-      const entry = await this.desk.record.find(key, signal);
+    this.#attended.add(payment.nonce);
+    try {
+      await this.#prepare(key, payment, watch.signal);
+      return await this.#follow(key, payment, watch);
+    } finally {
+      this.#attended.delete(payment.nonce);
+    }
+  }
+
+  async #follow(key: string, payment: Payment, watch: Watch): Promise<Proven> {
+    const [{ signal, onChange, onlyVoids }, { record }] = [watch, this.desk];
+    for (let surveyed = false, refusal: unknown; ; ) {
+      const entry = await record.find(key, signal);
       const own = samePayment(entry?.payment, payment) ? entry : undefined;
       if (own?.outcome && isSettled(own.outcome.status)) {
         const { outcome } = own;
         queueMicrotask(() => onChange?.(outcome));
         return outcome;
       }
+      if (refusal) throw refusal;
       const cancelling = own?.state === "cancelling";
-      if (cancelling && !(await this.#isHarmless(payment, signal))) {
-        const rival = await this.#voidOf(payment.nonce, signal);
-        if (rival) await this.#wait(rival, own, { want: "final", signal });
-      } else {
-        const proven = await this.#wait(payment, entry, cancelling ? { ...watch, want: "final" } : watch);
-        if (proven) return proven;
+      try {
+        if (cancelling && !surveyed) {
+          await survey(this.desk, signal); // No void is needed for what is decided.
+          surveyed = true;
+        } else if (cancelling && payment.nonce >= (await record.read(signal)).floor) {
+          const rival = await voidOf(this.desk, payment.nonce, signal);
+          if (rival) await this.#wait(rival, own, { want: "final", signal, onlyVoids });
+        } else {
+          // A cancelled payment is posted only to fetch its proof, once an anchored one has used its nonce.
+          const proven = await this.#wait(payment, entry, cancelling ? { ...watch, want: "final" } : watch);
+          if (proven) return proven;
+        }
+      } catch (error) {
+        if (!(error instanceof Refusal || error instanceof Unknown)) throw error;
+        refusal = error;
+        await survey(this.desk, signal).catch(() => {}); // The anchored ledger may settle what no node will take.
       }
     }
   }
@@ -67,20 +92,19 @@ export class Following {
       return entry?.outcome && !isSettled(entry.outcome.status);
     });
     const terms = certified && (await chain.anchor.terms(signal).catch(() => undefined));
-    if (terms) await record.edit(signal, (book) => promote(book, chain.genesis.chainID, terms));
+    if (terms) await record.edit(signal, (book) => promote(book, chain.genesis.chainID, (p) => isWithin(p, terms.checkpoint)));
   }
 
-  /** Reports whether posting a payment can do no more than fetch its proof. */
-  async #isHarmless(payment: Payment, signal: AbortSignal): Promise<boolean> {
-    const { nonce } = payment;
-    const { chain, address, record } = this.desk;
-    if (nonce < (await record.read(signal)).floor) return true;
-    const { final } = await agreedAccount(chain, address, signal);
-    return nonce < final.nonce || expiryOf(payment) + clockSlackSeconds < chain.nodes.now();
+  /** Learns the outcomes of the payments below a nonce that no call is waiting for. Nodes may have pruned them by the next call. */
+  async #proveAhead(below: bigint, signal: AbortSignal): Promise<void> {
+    const open = [...openNonces(await this.desk.record.read(signal))];
+    const ahead = open.filter(([n, fork]) => n < below && fork === undefined && !this.#attended.has(n)).map(([n]) => n);
+    await learnUsers(this.desk, ahead, signal, (nonce) => findUser(this.desk, nonce, false, signal));
   }
 
   /** Returns nothing if another call moves the order, since the payment may then be the wrong one to post. */
-  async #wait(payment: Payment, entry: Entry | undefined, { want, signal, onChange }: Watch): Promise<Proven | undefined> {
+  async #wait(payment: Payment, entry: Entry | undefined, watch: Watch): Promise<Proven | undefined> {
+    const { want, signal, onChange } = watch;
     const { chain, record } = this.desk;
     const moved = new AbortController();
     const id = paymentID(chain.genesis.chainID, payment);
@@ -88,16 +112,18 @@ export class Following {
       if (waitsFor !== undefined && waitsFor < payment.nonce) {
         const blockedSince = this.#blockedSince.get(id) ?? performance.now();
         this.#blockedSince.set(id, blockedSince);
-        await this.#clearWay(node, waitsFor, payment.nonce, performance.now() - blockedSince >= signedGraceMs, signal);
+        await this.#clearWay(node, waitsFor, payment.nonce, performance.now() - blockedSince >= signedGraceMs, watch);
       }
+      await this.#shield.cover(payment.nonce, signal);
       if (entry && (await record.find(entry.key, signal))?.state !== entry.state) moved.abort();
     };
-    const wish = { id, payment, racing: !!entry && !samePayment(entry.payment, payment), want, onChange, beforePost };
+    const wish = { id, payment, want, onChange, beforePost };
     const proven = await new Wait(chain, wish, AbortSignal.any([signal, moved.signal])).untilProven().catch((error: unknown) => {
       if (!moved.signal.aborted) throw error;
       return undefined;
     });
-    if (proven) await this.#take(proven, signal);
+    if (proven) await this.#take({ ...proven, payment }, signal);
+    if (proven?.place) await this.#proveAhead(payment.nonce, signal).catch(() => {}); // What is not proven stays open.
     return proven && { ...proven, payment };
   }
 
@@ -107,12 +133,13 @@ export class Following {
   }
 
   /** Posts what the book has for the nonces from one up to another. Their tab may have closed, or a node given them up. */
-  async #clearWay(node: Node, from: bigint, to: bigint, voidSigned: boolean, signal: AbortSignal): Promise<void> {
+  async #clearWay(node: Node, from: bigint, to: bigint, voidSigned: boolean, watch: Watch): Promise<void> {
     if (this.#clearing.has(node)) return;
     this.#clearing.add(node);
     try {
+      await survey(this.desk, watch.signal);
       // Each payment that turns out to be dropped leaves a nonce to void.
-      while (await this.#postBlockers(node, from, to, voidSigned, signal));
+      while (await this.#postBlockers(node, from, to, voidSigned, watch));
     } catch {
       // The next try does this again, and the payment's own post says what is wrong.
     } finally {
@@ -121,39 +148,25 @@ export class Following {
   }
 
   /** Reports whether any of them was proven dropped. */
-  async #postBlockers(node: Node, from: bigint, to: bigint, voidSigned: boolean, signal: AbortSignal): Promise<boolean> {
+  async #postBlockers(node: Node, from: bigint, to: bigint, voidSigned: boolean, { signal, onlyVoids }: Watch): Promise<boolean> {
     const { chain, record } = this.desk;
     const { toVoid } = blockers(await record.read(signal), from, to, voidSigned);
     const voids = [];
-    for (const nonce of toVoid.slice(0, maxPosted)) voids.push(await this.#voidOf(nonce, signal));
-    // The signer may have been slow, so the book is read again, for an order that has been cancelled meanwhile.
+    for (const nonce of toVoid.slice(0, maxPosted)) voids.push(await voidOf(this.desk, nonce, signal));
+    await this.#shield.cover(from, signal);
+    // That may have been slow, so the book is read again, for an order that has been cancelled meanwhile.
     const { payments } = blockers(await record.read(signal), from, to, voidSigned);
-    const posted = [...payments, ...voids.filter((p) => !!p)].sort((a, b) => Number(a.nonce - b.nonce)).slice(0, maxPosted);
+    const posted = [...(onlyVoids ? [] : payments), ...voids.filter((p) => !!p)]
+      .sort((a, b) => Number(a.nonce - b.nonce))
+      .slice(0, maxPosted);
     if (!posted.length) return false;
     const { said } = await post(chain, node, posted, Answers, signal);
     const dropped = posted.filter((_, i) => v.is(v.object({ status: v.literal("dropped") }), said[i]));
     for (const payment of dropped) {
       const { proven } = await prove(chain, node, paymentID(chain.genesis.chainID, payment), signal);
       if (!isSettled(proven.status)) return false;
-      await this.#take(proven, signal);
+      await this.#take({ ...proven, payment }, signal);
     }
     return dropped.length > 0;
-  }
-
-  /** Returns a void that nodes will take, unless another call has put the nonce to use meanwhile. */
-  async #voidOf(nonce: bigint, signal: AbortSignal): Promise<Payment | undefined> {
-    const { chain, address, record } = this.desk;
-    const now = chain.nodes.now();
-    const isTimely = (p: Payment) => p.nonce === nonce && expiryOf(p) >= now && expiryOf(p) <= now + BigInt(maxExpirySeconds);
-    const before = await record.read(signal);
-    const kept = before.voids.find(isTimely);
-    if (kept) return kept;
-    const fresh = await signPayment(this.desk, { to: address, amount: 0n, reference: 0n }, nonce, defaultExpirySeconds, signal);
-    return record.edit(signal, (book) => {
-      if (!blockers(book, nonce, nonce + 1n, true).toVoid.length) return undefined;
-      const chosen = book.voids.find(isTimely) ?? fresh;
-      book.voids = [...book.voids.filter((p) => p.nonce !== nonce), chosen];
-      return chosen;
-    });
   }
 }

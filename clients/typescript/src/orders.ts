@@ -61,6 +61,9 @@ export const alike = (a: Terms, b: Terms): boolean =>
 export const samePayment = (a: Payment | undefined, b: Payment): boolean =>
   a?.nonce === b.nonce && a.expires === b.expires && sameTerms(a, b);
 
+/** A void only uses up its nonce. */
+export const isVoid = ({ from, to, amount, reference }: Payment): boolean => to === from && amount === 0n && reference === 0n;
+
 /** The wallet makes the keys that start with this, for orders that come without one. */
 export const automatic = "auto-";
 /** The shape of those keys, here and in the Go client. Any other is a caller's. */

@@ -119,7 +119,7 @@ function verifyAccount(proof: AccountProof, batch: Batch, address: Hex): Holding
   return holding;
 }
 
-function verifyEntry({ chainID, anchor }: Genesis, entry: Entry): void {
+export function verifyEntry({ chainID, anchor }: Genesis, entry: Entry): void {
   ensure(signed(anchor, entryHash(chainID, entry), entry.signature), "the entry is not signed by this chain's anchor");
 }
 

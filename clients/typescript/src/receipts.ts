@@ -77,8 +77,6 @@ export interface Wish {
   want: Firmness;
   /** If given, it is sent to each node that is asked. */
   payment?: Payment;
-  /** It is a cancel's void. A node that turns it away may hold its rival, which would pay if the way were cleared. */
-  racing?: boolean;
   onChange?: ((outcome: Outcome) => void) | undefined;
   /** Is told of the lowest nonce that the payment was last said to wait for. It may end the wait's signal. */
   beforePost?: (node: Node, waitsFor?: bigint) => Promise<void>;
@@ -133,8 +131,7 @@ export class Wait {
       this.#taken ||= !(error instanceof Refusal);
       if (hasCode(error, "nonce_used")) this.#tooYoung.add(node);
       if (hasCode(error, "nonce_too_far")) this.#waitsFor = 0n;
-      if (error instanceof Refusal && error.sendFirst !== undefined)
-        this.#waitsFor = this.wish.racing ? undefined : error.sendFirst;
+      if (error instanceof Refusal && error.sendFirst !== undefined) this.#waitsFor = error.sendFirst;
       throw error;
     }
   }

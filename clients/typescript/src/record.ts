@@ -5,7 +5,9 @@ import { Book, emptyBook, entryOf } from "./book.js";
 import { messageOf } from "./errors.js";
 import { digest } from "./hashes.js";
 import { orGiveUp } from "./http.js";
-import { automatic, Entry, isClosed } from "./orders.js";
+import { automatic, Entry, isClosed, isLive, isVoid } from "./orders.js";
+import { including, lacking, type Ranges } from "./ranges.js";
+import { isSettled } from "./receipts.js";
 import { Payment, type Shape, shaped, toJSON, Uint } from "./shapes.js";
 import type { Store } from "./store.js";
 
@@ -24,7 +26,37 @@ function migrated({ floor, claims }: v.InferOutput<typeof Claims>): Book {
   return { ...emptyBook(), orders, floor };
 }
 
-const StoredBook = v.lazy((value) => ("claims" in Object(value) ? v.pipe(Claims, v.transform(migrated)) : Book));
+const Book3 = v.object({
+  ...v.pick(Book, ["orders", "shelved", "floor", "voids", "freed", "strangers"]).entries,
+  compared: Uint,
+  own: v.array(Uint),
+  unseen: Uint,
+  missed: v.optional(v.array(Uint), []),
+});
+
+/** Version 3 also counted as compared the nonces that it had only a node's word for, had waived, or found below a floor. */
+function mended({ compared, own, unseen, missed, ...kept }: v.InferOutput<typeof Book3>): Book {
+  const book = { ...emptyBook(), ...kept };
+  const settled = kept.orders.flatMap(({ outcome }) => (outcome && isSettled(outcome.status) ? [outcome] : []));
+  const shown = settled.filter(({ place, rival }) => place || (rival && isVoid(rival))).map(({ payment }) => payment.nonce);
+  const met = kept.strangers.map(({ nonce }) => nonce).filter((nonce) => nonce < compared);
+  if (kept.shelved) {
+    // A store can't list the shelved orders, so the old marks must speak for their nonces.
+    const doubted = [...missed, ...kept.orders.filter(isLive).map(({ payment }) => payment.nonce)];
+    book.known = lacking(
+      doubted.reduce((ranges, nonce) => including(ranges, nonce), [] as Ranges),
+      compared,
+    );
+    book.forgotten = unseen - BigInt(missed.length);
+  }
+  for (const nonce of [...shown, ...met, ...own]) book.known = including(book.known, nonce);
+  return book;
+}
+
+const StoredBook = v.lazy((value) => {
+  if ("claims" in Object(value)) return v.pipe(Claims, v.transform(migrated));
+  return Object(value).version === "3" ? v.pipe(Book3, v.transform(mended)) : Book;
+});
 
 export class Record {
   /** Most steps only read, and checking a long book's shape is most of their cost. */

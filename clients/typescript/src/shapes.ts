@@ -66,7 +66,7 @@ const Certificate = v.object({ header: Header, round: Uint, step: Uint, signers:
 export type Certificate = v.InferOutput<typeof Certificate>;
 
 /** An entry of the anchor's log. Only one that holds an accepted proof is of use to a wallet. */
-const Entry = v.object({ index: Uint, prev: Hash, time: Uint, proof: Header, signature: Signature });
+export const Entry = v.object({ index: Uint, prev: Hash, time: Uint, proof: Header, signature: Signature });
 export type Entry = v.InferOutput<typeof Entry>;
 
 const Holding = v.object({ balance: Uint, nonce: Uint });

@@ -1,13 +1,14 @@
 // Giving an order its payment.
 
-import { type Account, agreedAccount } from "./accounts.js";
-import { entryOf, freeNonce, give, type IfHeld, promote, vet } from "./book.js";
-import { compare } from "./compare.js";
-import { type Desk, signPayment } from "./desk.js";
+import type { Account, Sight } from "./accounts.js";
+import { entryOf, freeNonce, give, type IfHeld, vet } from "./book.js";
+import { compare, type Unseen } from "./compare.js";
+import { type Desk, drawExpires, signPayment } from "./desk.js";
 import { Refusal } from "./errors.js";
 import { orGiveUp, sleep } from "./http.js";
 import { move, needsPayment, type Terms } from "./orders.js";
 import type { Payment } from "./shapes.js";
+import { survey } from "./survey.js";
 
 /** A Request is one call's wish to have an order signed. */
 export interface Request extends Terms {
@@ -21,13 +22,15 @@ export interface Request extends Terms {
   signal: AbortSignal;
   /** The payments that this call has put in the book, or begun to. */
   signed: Payment[];
+  /** What its last comparison could not see. */
+  unseen?: Unseen;
 }
 
 /** Signing takes a wallet's calls one at a time, so that they don't vie for a nonce. */
 export class Signing {
   #queue: Promise<unknown> = Promise.resolve();
   #surveysBegun = 0;
-  #survey?: { number: number; account: Account; compared: boolean };
+  #survey?: { number: number; sight: Sight; unseen?: Unseen };
 
   constructor(private readonly desk: Desk) {}
 
@@ -43,27 +46,23 @@ export class Signing {
   }
 
   /** Calls at once share a look at the chain, if it began after they did. */
-  async #account({ keyed, send, signal }: Request, staleSurveys: number): Promise<Account> {
-    const { chain, address, record } = this.desk;
+  async #account(request: Request, staleSurveys: number): Promise<Account> {
+    const { keyed, send, signal } = request;
     if (!this.#survey || this.#survey.number <= staleSurveys) {
       const number = ++this.#surveysBegun;
-      let account = await agreedAccount(chain, address, signal);
-      if (send && isEmpty(account)) {
-        await sleep(chain.patienceMs, signal); // It may just have been paid.
-        account = await agreedAccount(chain, address, signal);
+      let sight = await survey(this.desk, signal);
+      if (send && isEmpty(sight)) {
+        await sleep(this.desk.chain.patienceMs, signal); // It may just have been paid.
+        sight = await survey(this.desk, signal);
       }
-      const terms = chain.anchor.last;
-      if (terms) await record.edit(signal, (book) => promote(book, chain.genesis.chainID, terms));
-      this.#survey = { number, account, compared: false };
+      this.#survey = { number, sight };
     }
-    const survey = this.#survey;
-    if (send && isEmpty(survey.account))
+    const shared = this.#survey;
+    if (send && isEmpty(shared.sight))
       throw new Refusal("unknown_sender", "this wallet has never been paid, so nothing was signed");
-    if (keyed && !survey.compared) {
-      await compare(this.desk, survey.account, signal);
-      survey.compared = true;
-    }
-    return survey.account;
+    if (keyed && !shared.unseen) Object.assign(shared, await compare(this.desk, shared.sight, signal));
+    if (shared.unseen) request.unseen = shared.unseen;
+    return shared.sight;
   }
 
   /** A signer may take its time, so the book can't be held meanwhile. If another tab takes the nonce, this signs again. */
@@ -72,7 +71,8 @@ export class Signing {
     for (let payment: Payment | undefined; ; ) {
       const nonce = await this.desk.record.edit(signal, (book) => {
         const entry = entryOf(book, key);
-        if (!entry || !needsPayment(entry) || (keyed && !vet(book, entry, ifHeld))) return undefined;
+        if (!entry || !needsPayment(entry) || (keyed && !vet(book, entry, request.unseen?.nonces ?? 0n, ifHeld)))
+          return undefined;
         const nonce = freeNonce(book, account.committed.nonce);
         if (payment?.nonce !== nonce) return nonce;
         give(entry, "sign", payment);
@@ -81,7 +81,7 @@ export class Signing {
         return undefined;
       });
       if (nonce === undefined) return;
-      payment = await signPayment(this.desk, request, nonce, expirySeconds, signal);
+      payment = await signPayment(this.desk, request, nonce, drawExpires(this.desk, expirySeconds), signal);
     }
   }
 }

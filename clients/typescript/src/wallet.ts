@@ -1,6 +1,7 @@
 import { parseAddress } from "./address.js";
-import { entryOf, type IfHeld, isAccounted, notice } from "./book.js";
+import { entryOf, type IfHeld, notice } from "./book.js";
 import { type CallOptions, type Client, signalOf, type WaitOptions } from "./client.js";
+import { compare } from "./compare.js";
 import { type Desk, defaultExpirySeconds, maxExpirySeconds } from "./desk.js";
 import { Cancelled, ensure, Held, KeyReused, Unsettled } from "./errors.js";
 import { Following, type Watch } from "./following.js";
@@ -20,11 +21,13 @@ import {
   sameTerms,
 } from "./orders.js";
 import type { Proven } from "./proof.js";
+import { including } from "./ranges.js";
 import { checkFirmness, type Firmness } from "./receipts.js";
 import { Record } from "./record.js";
 import { Hash, type Hex, maxUint64, type Payment, parsePayment, shaped, toJSON } from "./shapes.js";
 import { type Request, Signing } from "./signing.js";
 import { browserStore, type Store } from "./store.js";
+import { survey } from "./survey.js";
 
 /** An Order is a payment that is asked for. */
 export interface Order {
@@ -53,6 +56,7 @@ const hasLapsed = ({ status, place }: Proven) => status === "dropped" && !place;
 /** A Wallet signs with one key. It keeps a book of orders, and saves each step before it takes it. */
 export class Wallet {
   readonly address: Hex;
+  readonly #desk: Desk;
   readonly #record: Record;
   readonly #signing: Signing;
   readonly #following: Following;
@@ -64,9 +68,9 @@ export class Wallet {
   ) {
     this.address = shaped(Hash, signer.address, "the signer's address");
     this.#record = new Record(store, `${client.genesis.chainID}/${this.address}`);
-    const desk: Desk = { chain: client.chain, address: this.address, signer, record: this.#record };
-    this.#signing = new Signing(desk);
-    this.#following = new Following(desk);
+    this.#desk = { chain: client.chain, address: this.address, signer, record: this.#record };
+    this.#signing = new Signing(this.#desk);
+    this.#following = new Following(this.#desk);
   }
 
   /** Pays an order, or finds how it ended. Check the status. After any error, it is safe to ask for the same key again. */
@@ -111,7 +115,7 @@ export class Wallet {
       const known = book.orders.find((entry) => samePayment(entry.payment, payment));
       if (known) return known.key;
       // It may be that of an order which the book has lost.
-      if (!isAccounted(book, payment.nonce)) notice(book, payment);
+      notice(book, payment);
       book.orders.push(unknown);
       return unknown.key;
     });
@@ -138,6 +142,7 @@ export class Wallet {
   /**
    * Closes an order, and returns it. One that may have been sent is raced by a payment of 0 with its nonce,
    * which costs the fee if it wins. Check the state: it is paid or dropped if the cancel came too late.
+   * It sends no other order, so it waits behind an earlier one that is in no block, until that is repeated or cancelled too.
    */
   async cancel(key: string, options: CallOptions = {}): Promise<Entry> {
     const signal = signalOf(options);
@@ -150,8 +155,22 @@ export class Wallet {
     if (isClosed(entry)) return entry;
     // Another call has recorded it just now.
     if (!listed || !isLive(entry)) return this.cancel(key, { signal });
-    await this.#follow(key, entry.payment, { want: "final", signal });
+    await this.#follow(key, entry.payment, { want: "final", signal, onlyVoids: true });
     return this.#existing(key, signal);
+  }
+
+  /**
+   * Gives up comparing orders with the past payments that can't be compared, for good, and returns how many those are.
+   * An order that one of them has paid will pay again, so call it only once no such order can be asked for.
+   */
+  async waiveUnseen(options: CallOptions = {}): Promise<bigint> {
+    const [desk, signal] = [this.#desk, signalOf(options)];
+    const { sight, unseen } = await compare(desk, await survey(desk, signal), signal);
+    return this.#record.edit(signal, (book) => {
+      const waived = unseen.nonces + book.forgotten;
+      Object.assign(book, { known: including(book.known, 0n, sight.final.nonce), forgotten: 0n });
+      return waived;
+    });
   }
 
   /** Returns the order with a key, however old, or nothing. Like the lists, it asks no node. */
@@ -199,9 +218,9 @@ export class Wallet {
     }
     if (entry.state === "held") {
       const { match } = entry;
-      const { unseen, strangers } = await this.#record.read(signal);
+      const { forgotten, strangers } = await this.#record.read(signal);
       const older = strangers.filter((stranger) => alike(stranger, request) && !samePayment(match, stranger));
-      throw new Held(key, match, unseen, structuredClone(older));
+      throw new Held(key, match, forgotten + (request.unseen?.nonces ?? 0n), structuredClone(older), request.unseen?.silent);
     }
     if (entry.state === "cancelled") throw new Cancelled(key);
     ensure(entry.payment, "the book has been put back to an older copy during the call");

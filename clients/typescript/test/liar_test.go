@@ -85,8 +85,9 @@ func refusing(w http.ResponseWriter, r *http.Request, truth func(string) string)
 	say(w, `{"error":{"code":"bad_signature","message":"no"}}`)
 }
 
+// callingExpired gives no proof of that, not even the account's, which has the anchored time.
 func callingExpired(w http.ResponseWriter, r *http.Request, truth func(string) string) {
-	if r.Method == http.MethodGet {
+	if r.Method == http.MethodGet && !strings.HasSuffix(r.URL.Path, "/proof") {
 		say(w, truth(r.URL.Path))
 		return
 	}

@@ -89,6 +89,12 @@ func (c *Client) Head(ctx context.Context, challenge chain.Hash) (head anchor.He
 	return head, err
 }
 
+// FirstProof returns the entry of the first accepted proof that reaches both a height and a batch's seq.
+func (c *Client) FirstProof(ctx context.Context, height chain.Height, seq uint64) (entry anchor.Entry, err error) {
+	err = c.do(ctx, call{path: fmt.Sprintf("/v1/first-proof?height=%d&seq=%d", height, seq)}, &entry)
+	return entry, err
+}
+
 // Terms asks which certificates count now.
 func (c *Client) Terms(ctx context.Context, q anchor.Question) (*anchor.Terms, error) {
 	path := fmt.Sprintf("/v1/terms?challenge=%s&cursor=%d&since=%d", q.Challenge, q.Cursor, q.Since.Len)

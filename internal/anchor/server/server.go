@@ -140,6 +140,7 @@ func (s *server) routes() http.Handler {
 		{http.MethodGet, "/v1/log", s.getLog},
 		{http.MethodGet, "/v1/head", s.onceSigning(s.getHead)},
 		{http.MethodGet, termsPath, s.onceSigning(s.getTerms)},
+		{http.MethodGet, firstProofPath, s.getFirstProof},
 		{http.MethodGet, "/v1/keys/{key}", s.onceSigning(s.getKey)},
 		{http.MethodGet, "/v1/registrations/{seq}", s.onceSigning(s.getRegistration)},
 		{http.MethodPost, "/v1/registrations", s.onceSigning(s.postRegistrations)},
@@ -165,7 +166,7 @@ func (s *server) routes() http.Handler {
 
 func (s *server) answer(handle handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == termsPath { // wallets in browsers read it, and it is public
+		if r.URL.Path == termsPath || r.URL.Path == firstProofPath { // wallets in browsers read these, and they are public
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 		}
 		hold, err := s.requests.Take(intake.ClientOf(r), 1)

@@ -33,6 +33,17 @@ func TestAnAgedAnchorAnswersForItsWholeLog(t *testing.T) {
 			t.Fatalf("got %+v, %v; want %+v", got, err, want)
 		}
 	}
+	var before chain.Height
+	for i, entry := range entries {
+		if entry.Proof != nil && i%97 == 0 {
+			if got, err := s.client.FirstProof(t.Context(), before+1, entry.Proof.Tip.Seq); err != nil || got.Index != entry.Index {
+				t.Fatalf("the first proof past block %d is entry %d, and it gave %d, %v", before, i, got.Index, err)
+			}
+		}
+		if entry.Proof != nil {
+			before = entry.Proof.Height
+		}
+	}
 	old := anchor.Question{Since: anchor.Prefix{Len: 100, Hash: s.log.HashAt(100)}}
 	s.must(must.Get(s.client.Terms(t.Context(), old)).Check(c.ID, c.Genesis.Anchor, keys.Verifier{}, old))
 
@@ -52,7 +63,7 @@ func TestAnAgedAnchorAnswersForItsWholeLog(t *testing.T) {
 
 func TestABrowserMayReadTheTermsAndTheirErrors(t *testing.T) {
 	s := newSite(t, time.Hour)
-	for path, want := range map[string]string{"/v1/terms": "*", "/v1/terms?challenge=" + s.ID.String(): "*", "/v1/status": ""} {
+	for path, want := range map[string]string{"/v1/terms": "*", "/v1/terms?challenge=" + s.ID.String(): "*", "/v1/first-proof": "*", "/v1/status": ""} {
 		response, err := http.Get(s.url + path)
 		s.must(err)
 		s.must(response.Body.Close())

@@ -27,7 +27,9 @@ import (
 )
 
 const (
-	format   = "kestrel records v3 "
+	format = "kestrel records v4 "
+	// format3 differs only in what its writers knew, and they refuse a file that a later one has replaced.
+	format3  = "kestrel records v3 "
 	lockPoll = 2 * time.Millisecond
 	sumWidth = len("00000000 ")
 )
@@ -87,7 +89,7 @@ func (l *Log[T]) Read() (records []T, anew bool, err error) {
 	for line := range bytes.Lines(text) {
 		var record T
 		switch whole := bytes.HasSuffix(line, []byte("\n")); {
-		case end == 0 && (bytes.HasPrefix(line, []byte(l.title())) && whole || headingOfVersion1.Match(line)):
+		case end == 0 && ((l.hasTitle(line, format) || l.hasTitle(line, format3)) && whole || headingOfVersion1.Match(line)):
 			heading, end = bytes.Clone(line), int64(len(line))
 		case end > 0 && whole && decode(line, seed(heading, end), &record):
 			records, end = append(records, record), end+int64(len(line))
@@ -103,10 +105,17 @@ func (l *Log[T]) Read() (records []T, anew bool, err error) {
 	return records, anew, nil
 }
 
-func (l *Log[T]) title() string { return format + filepath.Base(l.path) + " " }
+// Former reports whether the file, as last read, is of an earlier version. Replace brings it up to date.
+func (l *Log[T]) Former() bool { return l.heading != nil && !l.hasTitle(l.heading, format) }
+
+func (l *Log[T]) title(format string) string { return format + filepath.Base(l.path) + " " }
+
+func (l *Log[T]) hasTitle(line []byte, format string) bool {
+	return bytes.HasPrefix(line, []byte(l.title(format)))
+}
 
 func seed(heading []byte, offset int64) uint32 {
-	if !bytes.HasPrefix(heading, []byte(format)) {
+	if bytes.HasPrefix(heading, []byte("kestrel records v1 ")) {
 		return 0
 	}
 	return crc32.ChecksumIEEE(heading) + uint32(offset)
@@ -161,7 +170,7 @@ func (l *Log[T]) Append(records ...T) error {
 
 // Replace makes these the only records, all at once.
 func (l *Log[T]) Replace(records []T) error {
-	heading := []byte(l.title() + rand.Text() + "\n")
+	heading := []byte(l.title(format) + rand.Text() + "\n")
 	text, err := encode(heading, int64(len(heading)), records)
 	if err != nil {
 		return err

@@ -113,6 +113,7 @@ func (s *server) routes() []route {
 		{get, "/v1/accounts/{address}/proof", s.reports, false, s.getAccountProof},
 		{get, "/v1/accounts/{address}/payments", s.reports, false, s.getAccountPayments},
 		{get, "/v1/accounts/{address}/nonces/{nonce}", s.reports, false, s.getNonce},
+		{get, "/v1/accounts/{address}/unanchored", s.reports, false, s.getUnanchored},
 		{get, "/v1/status", s.lookups, true, s.getStatus},
 		{get, "/v1/genesis", s.reports, true, s.getGenesis},
 		{get, "/v1/blocks/{height}", s.blocks, false, s.getBlock},

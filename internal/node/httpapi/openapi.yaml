@@ -170,6 +170,27 @@ paths:
                   more: {type: boolean, description: There are more payments already.}
                   from_height: {type: integer, description: The first block that this node still has.}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/accounts/{address}/unanchored:
+    get:
+      operationId: getUnanchored
+      summary: A sender's payments from a nonce on, in blocks, reverted or waiting at this node
+      description: Ask from the sender's final nonce or a later one. 410 if a nonce was used before the node's history begins.
+      parameters:
+        - $ref: "#/components/parameters/Address"
+        - {name: from, in: query, schema: {type: integer, format: int64, minimum: 0}}
+      responses:
+        "200":
+          description: The payments, in no order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [payments, resetting]
+                properties:
+                  payments: {type: array, items: {$ref: "#/components/schemas/Payment"}}
+                  next: {type: integer, format: int64, description: The nonce to ask from for more.}
+                  resetting: {type: boolean, description: A reset may yet bring back payments that this node lacks.}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/accounts/{address}/nonces/{nonce}:
     get:
       operationId: getNonce

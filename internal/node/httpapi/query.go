@@ -12,13 +12,14 @@ import (
 
 // parameters lists the query parameters of each call that has any.
 var parameters = map[string][]string{
-	"/v1/payments":                    {"wait", "timeout"},
-	"/v1/payments/{id}":               {"wait", "timeout"},
-	"/v1/accounts/{address}/payments": {"status", "order", "limit", "cursor", "since", "until"},
-	"/v1/payments/{id}/proof":         {"headers"},
-	"/v1/batches/{id}/headers":        {"limit"},
-	"/v1/batches/{id}/listing":        {"from_reference", "to_reference"},
-	"/v1/events":                      {"account", "last_event_id"},
+	"/v1/payments":                      {"wait", "timeout"},
+	"/v1/payments/{id}":                 {"wait", "timeout"},
+	"/v1/accounts/{address}/payments":   {"status", "order", "limit", "cursor", "since", "until"},
+	"/v1/accounts/{address}/unanchored": {"from"},
+	"/v1/payments/{id}/proof":           {"headers"},
+	"/v1/batches/{id}/headers":          {"limit"},
+	"/v1/batches/{id}/listing":          {"from_reference", "to_reference"},
+	"/v1/events":                        {"account", "last_event_id"},
 }
 
 // readQuery refuses a query that would be understood only in part, since the answer would be to

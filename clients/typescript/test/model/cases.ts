@@ -10,14 +10,14 @@ import { payer } from "./ledger.js";
 import type { Time } from "./time.js";
 
 const to = digest("bob");
-const order = (n: number, more: Partial<kestrel.Order> = {}) => ({ key: `k${n}`, to, amount: BigInt(n), ...more });
-const briefly = (ms = 1000) => ({ signal: AbortSignal.timeout(ms) });
+export const order = (n: number, more: Partial<kestrel.Order> = {}) => ({ key: `k${n}`, to, amount: BigInt(n), ...more });
+export const briefly = (ms = 1000) => ({ signal: AbortSignal.timeout(ms) });
 
-function same(got: unknown, want: string): void {
+export function same(got: unknown, want: string): void {
   ensure(String(got) === want, `got ${got}, want ${want}`);
 }
 
-async function fails(call: Promise<unknown>, cause: RegExp): Promise<void> {
+export async function fails(call: Promise<unknown>, cause: RegExp): Promise<void> {
   const got = await call.then(kestrel.toJSON, String);
   ensure(cause.test(got), `got ${got}, want ${cause}`);
 }
@@ -159,8 +159,9 @@ export const cases: Record<string, (s: Scene) => Promise<void>> = {
   },
 
   async "a payment behind one that expired does not wait long"(s) {
-    await s.lose(order(1, { expirySeconds: 2 }));
-    await s.time.pass(5000);
+    await s.lose(order(1, { expirySeconds: 6 }));
+    await s.lose(order(2));
+    await s.time.pass(8000);
     await s.wallet.pay(order(2), "final", briefly(10_000));
     await s.paid("0,2");
   },
@@ -199,6 +200,8 @@ export const cases: Record<string, (s: Scene) => Promise<void>> = {
     await fails(s.wallet.pay(order(1), "final"), /^Held/);
     await s.wallet.cancel("k1");
     await s.wallet.pay(order(4, { ifHeld: "pay" }), "final");
+    await fails(s.wallet.pay(order(2), "final"), /^Held/);
+    same(await s.wallet.waiveUnseen(), "2");
     await s.wallet.pay(order(5), "final");
     await s.paid("1,2,3,4,5");
   },
@@ -219,7 +222,7 @@ export const cases: Record<string, (s: Scene) => Promise<void>> = {
     for (const node of s.cluster.nodes) node.busy = true;
     await s.wallet.cancel("k2", briefly(20_000)).catch(() => {});
     for (const node of s.cluster.nodes) node.busy = false;
-    await s.wallet.cancel("k2");
+    await Promise.all([s.wallet.cancel("k2"), s.wallet.pay(order(1), "final")]);
     await s.paid("1,0");
   },
 
@@ -357,7 +360,7 @@ export const cases: Record<string, (s: Scene) => Promise<void>> = {
     await fails(s.wallet.pay(order(1, { amount: 2n }), "final"), /^KeyReused/);
   },
 
-  async "more payments from elsewhere than can be compared are asked about once"(s) {
+  async "more payments from elsewhere than can be compared can be waived"(s) {
     const lone = { from: payer, to, amount: 1n, expires: 2n ** 32n - 1n, reference: 0n };
     const { genesis } = s.cluster.ledger;
     const client = new kestrel.Client(s.cluster.config(99));
@@ -369,6 +372,7 @@ export const cases: Record<string, (s: Scene) => Promise<void>> = {
     await s.time.pass(3000);
     await fails(s.wallet.pay(order(2), "final"), /^Held: 3 of/);
     await s.wallet.pay(order(2, { ifHeld: "pay" }), "final");
+    await s.wallet.waiveUnseen();
     await s.wallet.pay(order(3), "final");
     await fails(s.wallet.pay(order(1), "final"), /^Held.*nonce 1002/);
   },

@@ -16,8 +16,6 @@ class Copy {
   closed = new Map<string, string>();
   /** The references that it has said will not be paid. */
   denied = new Set<bigint>();
-  /** Its user has answered "pay" for payments that could not be compared, and so has taken that risk. */
-  waived = false;
   cut = false;
   constructor(public texts = new Map<string, string>()) {}
 }
@@ -163,7 +161,7 @@ export class Model {
 
   /** Answers a hold as someone would who had looked at the payee's books. */
   async #pay(
-    { wallet, copy }: Tab,
+    { wallet }: Tab,
     order: kestrel.Order & { reference: bigint },
     want: kestrel.Firmness,
     options: kestrel.CallOptions,
@@ -176,7 +174,6 @@ export class Model {
       this.saw(error.match ? "held for a match" : "held for the unseen");
       if (error.match) return wallet.pay({ ...order, ifHeld: "skip" }, want, options);
       if (this.#cluster.ledger.uses.some(({ payment }) => payment.reference === order.reference)) throw error;
-      copy.waived = true;
       return wallet.pay({ ...order, ifHeld: "pay" }, want, options);
     }
   }
@@ -199,6 +196,10 @@ export class Model {
       () => awhile(cluster, "anchorHeld", true, false),
       () => awhile(cluster, "anchorDown", true, false),
       () => cluster.reset(time.pick([0, 0.5, 1])),
+      () => cluster.resetAndCarry(),
+      () => cluster.nodes.some(({ stranded }) => stranded) || awhile(node, "stranded", cluster.ledger.copy(), undefined),
+      () => awhile(cluster, "anchorDelayMs", 600, 0),
+      () => awhile(cluster, "dateAheadMs", 45_000, 0),
       () => cluster.prune(),
       () => Object.assign(cluster.ledger, { deposit: 1000n }),
       () => Object.assign(time, { skewMs: time.pick([0, -1_500_000, 7_200_000]) }),
@@ -276,7 +277,7 @@ export class Model {
     const began = Math.min(...asks.map((call) => call.began));
     for (const earlier of paid.filter((use) => use.payment.reference === reference && use.payment.nonce < payment.nonce)) {
       // The risk that remains: another copy's payment that was in no block when this one was asked for.
-      const hidden = earlier.block.batch.time >= began || origin.copy.waived;
+      const hidden = earlier.block.batch.time >= began;
       ensure(this.#signed.get(idOf(earlier.payment))?.copy !== origin.copy && hidden, `order ${reference} was paid twice`);
       this.saw("paid twice by two copies, as is allowed");
     }

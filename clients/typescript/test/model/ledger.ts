@@ -103,6 +103,35 @@ export class Ledger {
     return this.uses.splice(Number(this.final.nonce)).map(({ payment }) => payment);
   }
 
+  carry(blocks: Block[]): void {
+    for (const old of blocks) {
+      const block = { ...old, header: { ...old.header, fork: this.fork } };
+      block.uses = old.uses.map((use) => ({ ...use, block }));
+      this.blocks.push(block);
+      this.uses.push(...block.uses);
+    }
+  }
+
+  copy(): Ledger {
+    const copy = Object.assign(new Ledger(0n, 0), this);
+    return Object.assign(copy, {
+      blocks: [...this.blocks],
+      uses: [...this.uses],
+      isFinal: (use: Use) => use.block.header.height <= copy.anchored,
+    });
+  }
+
+  balanceProof(): object {
+    const { batch, balance, nonce } = this.final;
+    const account = { total: 1, leaf: 0, addresses: [payer], accounts: [{ balance, nonce }], path: [] };
+    return { account, batch, anchored: this.entryOf(this.final) };
+  }
+
+  entryOf({ header }: Block): object {
+    const entry = { index: 0n, prev: zero, time: 0n, proof: header, signature: "" };
+    return { ...entry, signature: sign(anchorKey, entryHash(chainID, entry)) };
+  }
+
   /** Returns a payment's status and proof, if the chain has decided it. */
   decided(payment: Payment): { status: string; proof: object } | undefined {
     const use = this.uses[Number(payment.nonce)];
@@ -136,10 +165,9 @@ export class Ledger {
     return { ...whole, signature: sign(anchorKey, termsHash(chainID, whole)) };
   }
 
-  #seal({ header, batch }: Block): object {
-    const entry = { index: 0n, prev: zero, time: 0n, proof: header, signature: "" };
-    if (header.height <= this.anchored)
-      return { batches: [batch], anchored: { ...entry, signature: sign(anchorKey, entryHash(chainID, entry)) } };
+  #seal(block: Block): object {
+    const { header, batch } = block;
+    if (header.height <= this.anchored) return { batches: [batch], anchored: this.entryOf(block) };
     const vote = { header, round: 0n, step: 3n, signers: [0n], signatures: [] };
     return { batches: [batch], certificate: { ...vote, signatures: [sign(validator, voteHash(chainID, vote))] } };
   }

@@ -32,11 +32,11 @@ export function runVectors(): void {
     }
   }
   for (const { name, strangers, unseen, if_held, orders, want } of vectors.holds) {
-    const book = { ...emptyBook(), unseen: BigInt(unseen) };
+    const book = emptyBook();
     for (const stranger of strangers) notice(book, paymentOf(stranger));
     const got = orders.map((terms) => {
       const entry: Entry = { ...paymentOf(terms), key: "", state: "recorded" };
-      if (vet(book, entry, (if_held || undefined) as IfHeld)) return { move: "sign" };
+      if (vet(book, entry, BigInt(unseen), (if_held || undefined) as IfHeld)) return { move: "sign" };
       const match = entry.match ?? entry.payment;
       return { move: entry.state === "held" ? "hold" : "adopt", match: match && Number(match.nonce) };
     });

@@ -1,0 +1,117 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"harbor.example/kestrel/api"
+)
+
+// ErrUnfinished means that a stopped payroll has rows that this call would make pay, by using the nonces that they
+// wait for or by waiting for theirs, or that a new payroll repeats it. Run that payroll again, or cancel its rows.
+var ErrUnfinished = errors.New("another payroll is unfinished")
+
+// shield comes before every post. A payment that the payer has stopped may still wait at a node, for no more than a
+// lower nonce. So a stopped payroll's rows above the postings halt the errand, and cancelled orders there get their voids first.
+// It reports whether it took its time.
+func (e *errand) shield(ctx context.Context, postings []posting) (waited bool, err error) {
+	lowest := postings[0].payment.Nonce
+	voids, err := e.voidsFrom(ctx, lowest+1)
+	if err != nil || (voids == nil && e.stoppedPayroll(ctx, lowest+1, math.MaxUint64) == nil) {
+		return false, err
+	}
+	v, err := e.survey(ctx, false)
+	unused := slices.IndexFunc(postings, func(p posting) bool { return p.payment.Nonce >= v.Committed.Nonce })
+	if err != nil || unused < 0 {
+		return false, plain(err)
+	}
+	lowest = postings[unused].payment.Nonce
+	e.halt = e.stoppedPayroll(ctx, lowest+1, math.MaxUint64)
+	if voids, err = e.voidsFrom(ctx, lowest+1); err != nil || voids == nil || e.halt != nil {
+		return false, err
+	}
+	if err := e.spread(ctx, voids); err != nil {
+		return false, err
+	}
+	pause(ctx, e.client.patience) // for the nodes to tell the others that have the payments
+	for _, void := range voids {
+		e.spreadVoids[*void.payment] = true
+	}
+	return true, nil
+}
+
+// voidsFrom returns the voids that this errand has yet to spread, of the cancelled orders from a nonce on.
+func (e *errand) voidsFrom(ctx context.Context, from uint64) (voids []posting, err error) {
+	now := e.client.now()
+	err = e.shelf.use(ctx, func(b *book) {
+		for nonce := range b.live {
+			if nonce >= max(from, b.Floor) && slices.ContainsFunc(b.holders(nonce), func(entry *Entry) bool { return entry.State == Cancelling }) {
+				if void := e.void(b, nonce, now); !e.spreadVoids[*void] {
+					voids = append(voids, posting{void, Final})
+				}
+			}
+		}
+	})
+	slices.SortFunc(voids, func(a, b posting) int { return byNonce(a.payment, b.payment) })
+	return voids, err
+}
+
+// spread posts voids to every node. The witnesses must take them all.
+func (e *errand) spread(ctx context.Context, voids []posting) error {
+	c, taken, resting := e.client, 0, maps.Clone(e.resting)
+	type answer struct {
+		node string
+		err  error
+	}
+	var failed failures
+	for a := range askAll(c, func() bool { return taken >= c.witnesses }, func(node string) answer {
+		if err := resting.check(node); err != nil {
+			return answer{node, plain(err)}
+		}
+		outcomes, err := c.postAll(ctx, node, voids)
+		for _, o := range outcomes {
+			if o.Error != nil && o.Error.Code != api.CodeNonceUsed && o.Error.Code != api.CodeUnknownSender { // those rule out the payment too
+				return answer{node, o.Error}
+			}
+		}
+		return answer{node, err}
+	}) {
+		if e.resting.note(a.node, overload(a.err)); a.err != nil {
+			failed.add(a.node, a.err)
+		} else {
+			taken++
+		}
+	}
+	if taken < c.witnesses {
+		return fmt.Errorf("cancelled orders could pay, until nodes take their voids:\n%w", failed)
+	}
+	return nil
+}
+
+// stoppedPayroll returns an error if rows from one nonce to before another may have been sent, are in no block, and have no run.
+func (e *errand) stoppedPayroll(ctx context.Context, from, below uint64) error {
+	own := map[string]bool{}
+	for _, t := range slices.Concat(e.active, e.queue) {
+		own[t.entry.Key] = true
+	}
+	stopped := map[string]int{}
+	err := e.shelf.use(ctx, func(b *book) {
+		for nonce := range b.live {
+			for _, row := range b.holders(nonce) {
+				if row.State == Sent && row.Receipt == nil && row.Payroll != "" && !own[row.Key] && nonce >= max(from, b.Floor) && nonce < below {
+					stopped[row.Payroll]++
+				}
+			}
+		}
+	})
+	for _, name := range slices.Sorted(maps.Keys(stopped)) {
+		if !e.running(name) {
+			return fmt.Errorf("%w: %d rows of %q are in no block, and this could make them pay", ErrUnfinished, stopped[name], name)
+		}
+	}
+	return err
+}

@@ -1,0 +1,39 @@
+package httpapi
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+const noncesListed = 256
+
+// getUnanchored lets a wallet see what another with its key has sent, and that may yet pay.
+func (s *server) getUnanchored(c *call) error {
+	var sender chain.Key
+	if err := c.pathValue("address", &sender); err != nil {
+		return err
+	}
+	from, err := strconv.ParseUint(cmp.Or(c.query("from"), "0"), 10, 64)
+	if err != nil {
+		return api.Refuse(api.CodeBadRequest, "from must be a nonce, not %.40q", c.query("from"))
+	}
+	return s.whenSteady(c, func() error {
+		return c.answer(func() (any, error) {
+			// Payments move from the pool into blocks, so none can slip between these two looks.
+			owed, waiting := s.Pool.Owed() > 0, s.Pool.Waiting(sender, from, noncesListed)
+			list, err := s.History.Unanchored(sender, from, noncesListed)
+			if list.Resetting = list.Resetting || owed; len(waiting) >= noncesListed {
+				after := waiting[len(waiting)-1].Nonce + 1
+				list.Next = new(min(after, *cmp.Or(list.Next, &after)))
+			}
+			list.Payments = slices.DeleteFunc(append(append([]chain.Payment{}, list.Payments...), waiting...), func(p chain.Payment) bool {
+				return list.Next != nil && p.Nonce >= *list.Next
+			})
+			return list, about("nonce", from, err)
+		})
+	})
+}

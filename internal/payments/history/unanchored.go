@@ -1,0 +1,46 @@
+package history
+
+import (
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+// Unanchored returns a sender's payments for up to so many nonces from one on, of those in blocks, and after those the reverted ones.
+func (h *History) Unanchored(sender chain.Key, from uint64, nonces int) (list api.Unanchored, err error) {
+	list.Resetting = h.resetting()
+	head, _, _ := h.store.Head(sender)
+	account, err := h.Account(sender)
+	if err != nil {
+		return list, err
+	}
+	if head.Nonce > account.Committed.Nonce && !list.Resetting {
+		return list, ErrBusy // those payments have left the pool, and their block is yet to be announced
+	}
+	for nonce := from; nonce < account.Committed.Nonce; nonce++ {
+		if len(list.Payments) == nonces {
+			list.Next = &nonce
+			return list, nil
+		}
+		user, err := h.ByNonce(sender, nonce)
+		if err != nil {
+			return list, err
+		}
+		list.Payments = append(list.Payments, user.Payment)
+	}
+	reverted, _, err := h.reverted(sender, maxOrphanReads)
+	for i := range reverted {
+		if p := reverted[i].Payment; p.From == sender && p.Nonce >= from {
+			list.Payments = append(list.Payments, p)
+		}
+	}
+	list.Resetting = list.Resetting || h.resetting()
+	return list, err
+}
+
+// resetting holds from a reset until the new fork's first fresh batch.
+func (h *History) resetting() bool {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	head := h.line.head()
+	return head.fork < h.line.fork || (head.header != nil && head.header.Carrying)
+}

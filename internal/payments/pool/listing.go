@@ -1,0 +1,20 @@
+package pool
+
+import "harbor.example/kestrel/chain"
+
+// Waiting returns a sender's payments for up to so many nonces from one on, by rising nonce and with their rivals.
+func (p *Pool) Waiting(sender chain.Key, from uint64, nonces int) (payments []chain.Payment) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := p.senders[sender]
+	if s == nil {
+		return nil
+	}
+	at, _ := s.search(from)
+	for _, e := range s.waiting[at:min(at+nonces, len(s.waiting))] {
+		for ; e != nil; e = e.beneath {
+			payments = append(payments, e.Payment)
+		}
+	}
+	return payments
+}

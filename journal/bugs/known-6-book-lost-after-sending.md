@@ -1,0 +1,15 @@
+# A book that was lost just after sending paid an invoice twice
+
+**Found by.** A reviewer, a model, had listed it; a tester, a model, showed it on real processes.
+
+**How it showed.** Two invoices waited in a halt. A new book repeated the second, took the first one's nonce, and so let the second's old payment follow.
+
+**Cause.** Only payments in blocks were compared.
+
+**Fix.** Before it signs an order with a key, the wallet asks every node for the key's payments that are not anchored, and any signed one may hold the order. Nodes list those at `/v1/accounts/{address}/unanchored`.
+
+**What remains.** A payment that only unlisted or unreachable nodes hold can't be seen by any wallet: to it, the chain is the same as one on which nothing was sent. Waiting would take an hour for each order, the longest expiry.
+
+**Cost.** Anyone can read a sender's waiting payments from a node.
+
+**Test.** `TestAnySignedPaymentHoldsAnOrder`. The story "a lost book sees the payments that wait" in `TestTheBookOfOrders`.

@@ -1,0 +1,13 @@
+# A large payroll made the book forget a payment by hand
+
+**Found by.** A reviewer, a model, had listed it; a tester, a model, showed it on real processes.
+
+**How it showed.** After 10,001 rows, a payroll paid again an invoice that had been paid by hand seconds before.
+
+**Cause.** Closed orders with no key were dropped by count, and their nonces stayed known.
+
+**Fix.** A book on disk keeps every paid order. Keeping it as a stranger, as first planned, would have made an intact book hold single orders for its own payments. A wallet with no folder runs no payroll, and still forgets.
+
+**Cost.** The book grows with orders that have no key, as it does with the others.
+
+**Test.** `TestAnySignedPaymentHoldsAnOrder`.
