@@ -61,7 +61,7 @@ type Observer interface {
 	Finalized(block chain.Header)
 	// Reset discards the announced blocks above checkpoint, if any.
 	Reset(oldFork, fork chain.Fork, checkpoint chain.Header)
-	// Orphaned lists, after a restart, stored batches that an abandoned fork had committed.
+	// Orphaned lists stored batches that an abandoned fork had committed, after a restart and once the new fork has parted from some.
 	Orphaned(batches []chain.BatchHeader)
 	// Pruned says that blocks up to this anchored one, and their batches, are about to go.
 	Pruned(through chain.Header)

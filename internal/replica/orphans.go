@@ -25,6 +25,8 @@ type orphans struct {
 	worker  *fallback.Worker
 	// disputed says that a voter has given the carry up for ended since this node last proposed one.
 	disputed bool
+	// untold says that the fork has parted from orphans which the observer may not know of.
+	untold bool
 }
 
 // openReset readies the reset's state, once the anchor's log is loaded.
@@ -80,6 +82,17 @@ func (r *Replica) stepOrphans() {
 	}
 	if out.Parted > 0 {
 		r.cfg.Log.Warn("the new fork parted from orphaned batches; re-including their payments", "batches", out.Parted)
+		r.orphans.untold = true
+	}
+	r.announceParted()
+}
+
+// announceParted gives receipts to what was committed on a loan, and so never announced here. It waits until
+// no reset can carry those batches any more, since the observer must get a batch's ancestors first.
+func (r *Replica) announceParted() {
+	if final := r.chain.Final(); r.orphans.untold && final.Fork == r.fork && !final.Carrying {
+		r.orphans.untold = false
+		r.cfg.Observer.Orphaned(r.chain.OffChain(r.orphans.Tips(chain.Precommit)))
 	}
 }
 

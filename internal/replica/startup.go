@@ -59,6 +59,9 @@ func (r *Replica) startUpView() *startup.View {
 		Last: r.signing.Record().Last, Lock: r.signing.Record().Lock, Recovering: r.signing.Record().Recovering,
 	}
 	v.PublishedAt, v.CheckpointFork = r.PublishedAt(), r.anchor.Checkpoint().Fork
+	if v.Registrations > 0 {
+		v.ComingBy = r.anchor.Deadline(v.Registrations - 1)
+	}
 	block, lacked := r.lackedBlock()
 	v.LacksBatch, v.Unclaimed, v.Stored = lacked, lacked && r.unclaimed(block), r.chain.StoredSoFar()
 	return v

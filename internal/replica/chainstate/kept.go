@@ -1,6 +1,8 @@
 package chainstate
 
 import (
+	"cmp"
+	"slices"
 	"sort"
 
 	"harbor.example/kestrel/chain"
@@ -21,4 +23,20 @@ func (s *State) LastKept(checkpoint chain.Header) chain.Header {
 		return last
 	}
 	return s.blocks[last.Height+chain.Height(idle)].Header
+}
+
+// OffChain returns the batches on disk that lead to some tips and are not on the published chain, oldest first.
+// Those from before kept history are left out, since they may be on it.
+func (s *State) OffChain(tips []chain.BatchRef) (all []chain.BatchHeader) {
+	listed := map[chain.Hash]bool{}
+	for _, ref := range tips {
+		for b := s.batches[ref.ID]; b.Known() && !b.Published && !listed[ref.ID] && b.Header.Seq > s.oldest.Tip.Seq; b = s.batches[ref.ID] {
+			listed[ref.ID], ref = true, b.Header.ParentRef()
+			if b.OnDisk() {
+				all = append(all, b.Header)
+			}
+		}
+	}
+	slices.SortStableFunc(all, func(a, b chain.BatchHeader) int { return cmp.Compare(a.Seq, b.Seq) })
+	return all
 }

@@ -29,6 +29,8 @@ const (
 type Anchor interface {
 	Registrations() uint64
 	Deadline(seq uint64) chain.Time
+	DueEpoch(seq uint64) uint64
+	Epochs() uint64
 	SetAt(cursor uint64) *chain.Set
 }
 
@@ -70,7 +72,7 @@ func (g *Gate) Cursor(v View, carrying bool) uint64 {
 // closed reports that the cursor must stay where it is, unless a deadline is near: while it rests,
 // and in a block that is still carrying, since the fork block's set is the one promised to make progress.
 func (g *Gate) closed(v View, carrying bool) bool {
-	if g.DeadlineNear(v.Head.Cursor, v.Now) {
+	if g.isDue(v.Head.Cursor, v.Now) {
 		return false
 	}
 	for back := chain.Height(0); !carrying && back+1 < g.rest && back < v.Head.Height; back++ {
@@ -125,10 +127,15 @@ func (g *Gate) DeadlineNear(cursor uint64, now chain.Time) bool {
 	return cursor < g.anchor.Registrations() && g.anchor.Deadline(cursor).Sub(now) < g.epoch/2
 }
 
+// isDue also wants the deadline's epoch to have begun. While the anchor is down it never does, and no joiner can start.
+func (g *Gate) isDue(cursor uint64, now chain.Time) bool {
+	return g.DeadlineNear(cursor, now) && g.anchor.DueEpoch(cursor) < g.anchor.Epochs()
+}
+
 // due returns the cursor after the registrations that can wait no longer.
 func (g *Gate) due(v View) uint64 {
 	head := v.Head.Cursor
-	return head + uint64(sort.Search(int(g.anchor.Registrations()-head), func(i int) bool { return !g.DeadlineNear(head+uint64(i), v.Now) }))
+	return head + uint64(sort.Search(int(g.anchor.Registrations()-head), func(i int) bool { return !g.isDue(head+uint64(i), v.Now) }))
 }
 
 // keepsQuorum reports whether the set at cursor has a live quorum. A node that sees none in the

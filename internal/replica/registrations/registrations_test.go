@@ -15,7 +15,9 @@ type rig struct {
 	View
 	stakes []chain.Stake
 	absent map[byte]bool
-	blocks map[chain.Height]chain.Header
+	// anchorDown keeps the log in the epoch that all were posted in.
+	anchorDown bool
+	blocks     map[chain.Height]chain.Header
 }
 
 func newRig(stakes ...chain.Stake) *rig {
@@ -33,6 +35,15 @@ func (r *rig) Registrations() uint64 { return uint64(len(r.stakes) - 4) }
 
 // Deadline is an epoch later for each registration.
 func (r *rig) Deadline(seq uint64) chain.Time { return chain.Time(0).Add(time.Duration(seq+1) * epoch) }
+
+func (r *rig) DueEpoch(uint64) uint64 { return 1 }
+
+func (r *rig) Epochs() uint64 {
+	if r.anchorDown {
+		return 1
+	}
+	return 2
+}
 
 func (r *rig) SetAt(cursor uint64) *chain.Set {
 	var members []chain.Validator
@@ -123,5 +134,13 @@ func TestCursorRestsAfterItMoves(t *testing.T) {
 func TestNodeWithAPoorViewAsksOnlyThatItGetNoWorse(t *testing.T) {
 	r := newRig(1, 20)
 	r.absent[3], r.absent[4], r.absent[6] = true, true, true
+	r.expect(t, false, 1, 0, 1)
+}
+
+func TestAnAbsentJoinerWaitsOutAnOutageOfTheAnchor(t *testing.T) {
+	r := newRig(100)
+	r.absent[5], r.anchorDown, r.Now = true, true, r.Deadline(0).Add(epoch)
+	r.expect(t, false, 0, 0)
+	r.anchorDown = false
 	r.expect(t, false, 1, 0, 1)
 }

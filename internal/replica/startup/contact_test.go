@@ -94,3 +94,12 @@ func TestACutBeforeReadinessIsKnownOnceReady(t *testing.T) {
 	r.pass(lookEvery, wire.Message{})
 	r.expect(cutOff)
 }
+
+func TestTheComingSetStandsInOnlyUntilItsResetIsOverdue(t *testing.T) {
+	r := running(t)
+	r.Registrations, r.ComingBy = 1, r.Now.Add(10*time.Second)
+	r.pass(15*time.Second, heartbeat, 4, 5, 6)
+	r.expect(voting)
+	r.pass(2*time.Second, heartbeat, 4, 5, 6)
+	r.expect(cutOff)
+}

@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/internal/base/disk"
+)
+
+// Only the joiners keep what was committed on the loan. Whatever of it can pay must, and they must answer for the rest.
+func TestPaymentsOnAStrandedLoanPayOrHaveAReceipt(t *testing.T) {
+	t.Parallel()
+	play(t, 2, func(p *plan) { slowToReplay(p); p.snapshotEvery = 1024 }, func(w *world) {
+		c, holder, heal := w.loneHolder()
+		w.commitBlocks(3)
+		onLoan := w.model.batch(w.model.head().Tip.ID)
+		w.runFor(500 * time.Millisecond)
+		holder.kill()
+		each(c.warm[2:], func(n *node) {
+			n.replaceDisks(disk.NewMemory(), n.signerDisk)
+			n.start()
+		})
+		each(c.joiners, func(n *node) { crash(n)() })
+		heal()
+		w.within(anchoringLimit, "a fresh batch anchors", func() bool { return w.model.checkpoint().Fork == 2 && !w.model.checkpoint().Carrying })
+		w.runFor(30 * time.Second)
+
+		asked, accounts := 0, w.model.batch(w.model.head().Tip.ID).accounts
+		for _, pay := range w.wallets.payments {
+			_, committed := pay.placeIn(onLoan)
+			if _, inHole := pay.placeIn(w.model.batch(c.tip.ID)); !committed || inHole {
+				continue
+			}
+			asked++
+			w.expect(accounts[pay.From].Nonce != pay.Nonce || pay.ExpiredAt(w.now), "payment %s was left out", short(pay.id))
+			_, known := c.joiners[0].process.askReceipt(pay)
+			w.expect(known, "a holder of payment %s has no receipt", short(pay.id))
+		}
+		w.expect(asked > 0, "no payment was committed on the loan")
+	})
+}
