@@ -86,6 +86,12 @@ func (r *registry) add(p posted) {
 // names reports that a key has stake at the base, or has registered since.
 func (r *registry) names(key chain.Key) bool { return r.latest[key] > 0 }
 
+// LeftSince reports that a key's newest registration is a leave, and is not among the first cursor.
+func (r *registry) LeftSince(key chain.Key, cursor uint64) bool {
+	i := r.latest[key] - len(r.base.Staked) - 1
+	return i >= 0 && r.posted[i].Registration.Stake == 0 && r.base.Cursor+uint64(i) >= cursor
+}
+
 // Registrations counts the registrations posted so far.
 func (r *registry) Registrations() uint64 { return r.base.Cursor + uint64(len(r.posted)) }
 

@@ -58,7 +58,9 @@ func (r *Replica) stillNeeded() bool {
 	if seated(r.height.setCursor) {
 		return false
 	}
-	return slices.ContainsFunc(linked[1:], seated) || (r.keepsOrphans() && slices.ContainsFunc(r.orphans.Holders(), seated))
+	// It may have joined and left between two of those sets.
+	held := slices.ContainsFunc(linked[1:], seated) || r.anchor.LeftSince(r.self, slices.Min(linked[:]))
+	return held || (r.keepsOrphans() && slices.ContainsFunc(r.orphans.Holders(), seated))
 }
 
 func (r *Replica) keepLinks() {

@@ -12,6 +12,16 @@ func (w *world) sufferChaos() {
 			w.after(w.dice.span(0, 2*w.plan.faultGap), inject)
 		}
 	}
+	var release func()
+	release = func() {
+		if raging {
+			w.releaseLeavers()
+			w.after(250*time.Millisecond, release)
+		}
+	}
+	if w.plan.leaversGo {
+		release()
+	}
 	if len(w.plan.faults) > 0 {
 		w.after(w.dice.span(0, 5*time.Second), inject)
 	}

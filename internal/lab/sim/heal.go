@@ -12,7 +12,7 @@ type demand uint8
 const (
 	nothing demand = iota
 	blocks
-	// payments needs a quorum of every set so far, since only they are sure to hold the ledger.
+	// payments needs a quorum of every set since the last that is sure to hold the ledger.
 	payments
 )
 
@@ -20,6 +20,7 @@ const (
 // sets can spare. Byzantine validators carry on. It returns what can now be demanded.
 func (w *world) healQuorum() demand {
 	w.endFaults()
+	w.demandRecovery()
 	up := map[chain.Key]bool{}
 	for _, n := range w.nodes {
 		up[n.id] = !n.faulty() && !n.retired
@@ -29,7 +30,7 @@ func (w *world) healQuorum() demand {
 			return !set.IsQuorum(set.StakeOf(func(key chain.Key) bool { return up[key] }))
 		})
 	}
-	owed, sets := payments, w.members.distinct
+	owed, sets := payments, slices.Compact(slices.Clone(w.members.sets[w.model.ledgerHolders():]))
 	if !quorumOfAll(sets) || w.dice.chance(0.3) {
 		owed, sets = blocks, slices.Compact(slices.Clone(w.members.sets[w.model.checkpoint().SetCursor:]))
 	}
@@ -67,6 +68,61 @@ func (w *world) healQuorum() demand {
 		fork.calmFrom = max(fork.reached, fork.base.Height) + 2
 	}
 	return owed
+}
+
+// ledgerHolders returns the cursor of the set that signed for the newest anchored fresh batch.
+func (m *model) ledgerHolders() uint64 {
+	for height := len(m.anchored) - 1; height > 0; height-- {
+		if block := m.anchored[height]; !block.Carrying && block.Tip != m.anchored[height-1].Tip {
+			return block.SetCursor
+		}
+	}
+	return 0
+}
+
+// demandRecovery covers the runs in which the quorum needs validators that have lost a disk. With
+// every honest node up, fresh batches must anchor again, though that may take a renewal.
+func (w *world) demandRecovery() {
+	quorumOfAll := func(counts func(*node) bool) bool {
+		return !slices.ContainsFunc(w.members.sets[w.model.ledgerHolders():], func(set *chain.Set) bool {
+			return !set.IsQuorum(set.StakeOf(func(key chain.Key) bool {
+				return len(w.byKey[key]) > 0 && !w.byKey[key][0].retired && counts(w.byKey[key][0])
+			}))
+		})
+	}
+	sound, willRecover := func(n *node) bool { return !n.faulty() }, func(n *node) bool { return !n.untrusted() }
+	if quorumOfAll(sound) || !quorumOfAll(willRecover) || w.plan.signatureTime > 0 {
+		return
+	}
+	w.note("quorum needs lost disks")
+	for _, n := range w.nodesWhere((*node).honest) {
+		n.start()
+	}
+	w.connect(func(n *node) bool { return willRecover(n) && !n.retired })
+	m, from := w.model, w.model.checkpoint().Tip.Seq
+	if !w.runUntil(anchoringLimit, func() bool { return !m.checkpoint().Carrying && m.checkpoint().Tip.Seq > from }) {
+		w.fail(checkAnchoring, "with lost disks, the checkpoint is %s\n%s", describeBlock(m.checkpoint()), w.describeNodes())
+	}
+}
+
+// releaseLeavers switches off each honest node that has left, as soon as its status lets it go.
+func (w *world) releaseLeavers() {
+	posted := uint64(len(w.model.postedIn))
+	for _, n := range w.nodes {
+		wasSeated := slices.ContainsFunc(w.members.distinct, func(set *chain.Set) bool { return set.Has(n.id) })
+		if !wasSeated || isMember(n) || n.faulty() || !n.running() {
+			continue
+		}
+		if s := n.process.replica.Status(); !s.Ready || s.Included < posted || s.Stake > 0 || s.StillNeeded {
+			continue
+		}
+		if w.members.sets[w.model.ledgerHolders()].Has(n.id) {
+			w.fail("a leaver stays while it is needed", "%s may stop at the checkpoint %s", n, describeBlock(w.model.checkpoint()))
+		}
+		w.note("leaver released", n)
+		n.kill()
+		n.retired = true
+	}
 }
 
 // awaitResetToLatestSet reports false if the old set anchored its own replacement

@@ -55,7 +55,7 @@ type forkState struct {
 	opened chain.Time
 	base   chain.Header
 	cutoff uint64
-	// calmFrom is the height from which a quorum of every set so far was up and connected.
+	// calmFrom is the height from which a quorum of every set that may hold orphans was up and connected.
 	calmFrom chain.Height
 	// blocks are the ones above base that an honest node has announced.
 	blocks []*committedBlock

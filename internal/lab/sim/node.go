@@ -37,7 +37,7 @@ type node struct {
 	slowerBy float64
 	// ledgerBusyUntil holds back the jobs of the Ledger lane.
 	ledgerBusyUntil chain.Time
-	// unborn is a spare that has never run. retired is a member of a dead old set.
+	// unborn is a spare that has never run. retired is a member of a dead old set, or a leaver that has gone.
 	unborn, retired bool
 	// cutFromAnchor means that the node can neither read nor prove.
 	cutFromAnchor bool

@@ -18,6 +18,8 @@ type plan struct {
 	unevenStake   bool
 	// newHomes starts every node with no signing record, as a real one starts.
 	newHomes bool
+	// leaversGo switches a node off once it has left and its status allows that.
+	leaversGo bool
 
 	epoch, blockInterval time.Duration
 	maxBatch             int
@@ -136,7 +138,7 @@ func drawPlan(seed uint64, validators int) plan {
 	if seed%3 != 0 {
 		p.summaries = anchor.Period{Batches: p.snapshotEvery}
 	}
-	p.newHomes = seed%4 != 0
+	p.newHomes, p.leaversGo = seed%4 != 0, seed%7 < 4
 	if seed%5 == 2 {
 		p.gatherFrom = 1
 	}

@@ -36,7 +36,7 @@ func TestSeeds(t *testing.T) {
 			"reset during a reset", "reset to a disjoint set", "dead old set removed", "carry of several batches", "batch executed on a borrowed state",
 			"skipped to a summary", "started from a relayed summary", "snapshot installed", "pruning", "crashed between two writes", "stopped by a full disk", "recovered from a lost disk",
 			"shard sent to a relay", "proposal packed against parts", "run spread", "run sent through relays", "run pulled",
-			"links thinned", "equivocation reported", "receipt reverted", "receipt failed", "receipt dropped", "receipt final",
+			"leaver released", "links thinned", "equivocation reported", "receipt reverted", "receipt failed", "receipt dropped", "receipt final",
 		}
 		for _, name := range faultNames {
 			expected = append(expected, "fault: "+name)
