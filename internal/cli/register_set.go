@@ -46,11 +46,8 @@ func checkSetAfter(ctx context.Context, h *home.Node, client *remote.Client, sta
 		var seen httpapi.Validators
 		_ = asked.get(ctx, "/v1/validators", &seen)
 		candidates := asTheAnchorHasThem(seen.Candidates, terms.Set, c.seats)
-		before, after := c.sets(candidates)
-		if _, was := indispensable(before); !was {
-			if v, is := indispensable(after); is {
-				return fmt.Errorf("validator %.12s would hold %d of a stake of %d, and so could stop the chain alone; %s", v.Key, v.Stake, after.Total(), advice)
-			}
+		if err := c.checkPower(candidates); err != nil {
+			return fmt.Errorf("%w; %s", err, advice)
 		}
 		err := c.checkQuorum(candidates)
 		if err == nil {
@@ -100,6 +97,20 @@ func (c stakeChange) sets(candidates []replica.Candidate) (before, after *chain.
 	return before, chain.NewSet(append(others, chain.Validator{Key: c.key, Stake: c.stake}), c.seats)
 }
 
+// checkPower refuses a change after which a validator could newly stop the chain alone. A set that
+// is too small to avoid that may still grow, as long as no such validator outweighs the largest before.
+func (c stakeChange) checkPower(candidates []replica.Candidate) error {
+	before, after := c.sets(candidates)
+	largest := float64(before.At(0).Stake) / float64(before.Total())
+	for _, v := range after.Members() {
+		was := before.StakeOf(func(key chain.Key) bool { return key == v.Key })
+		if !after.IsQuorum(after.Total()-v.Stake) && before.IsQuorum(before.Total()-was) && float64(v.Stake)/float64(after.Total()) > largest {
+			return fmt.Errorf("validator %.12s would hold %d of a stake of %d, and so could stop the chain alone", v.Key, v.Stake, after.Total())
+		}
+	}
+	return nil
+}
+
 // checkQuorum refuses a change that takes the quorum away. A joiner's own readiness has a check of its own.
 func (c stakeChange) checkQuorum(candidates []replica.Candidate) error {
 	able := map[chain.Key]bool{c.key: true}
@@ -134,14 +145,4 @@ func checkRemoval(ctx context.Context, node string, key chain.Key) error {
 		return fmt.Errorf("%w; bring the other validators back or remove them first, or leave out --node", err)
 	}
 	return nil
-}
-
-// indispensable returns a validator without which there is no quorum.
-func indispensable(set *chain.Set) (chain.Validator, bool) {
-	for _, v := range set.Members() {
-		if !set.IsQuorum(set.Total() - v.Stake) {
-			return v, true
-		}
-	}
-	return chain.Validator{}, false
 }

@@ -27,3 +27,25 @@ func TestALeaveCountsTheKeyThatWouldTakeTheSeat(t *testing.T) {
 		}
 	}
 }
+
+func TestAFragileSetMayGrowButNotGainAMaster(t *testing.T) {
+	for _, test := range []struct {
+		stakes  []chain.Stake
+		joiner  chain.Stake
+		refused bool
+	}{
+		{[]chain.Stake{100}, 100, false},
+		{[]chain.Stake{100, 100}, 100, false},
+		{[]chain.Stake{150, 100, 100, 100}, 100, false},
+		{[]chain.Stake{150, 100, 100, 100}, 100_000, true},
+		{[]chain.Stake{100, 100, 100, 100}, 200, true},
+	} {
+		var candidates []replica.Candidate
+		for i, stake := range test.stakes {
+			candidates = append(candidates, replica.Candidate{Key: chain.Key{byte(i)}, Stake: stake})
+		}
+		if err := (stakeChange{chain.Key{9}, test.joiner, 10}).checkPower(candidates); (err != nil) != test.refused {
+			t.Errorf("%+v: got %v", test, err)
+		}
+	}
+}
