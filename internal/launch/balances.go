@@ -47,8 +47,8 @@ func ReadBalances(path string) (wallets []ledger.Wallet, ignored []string, err e
 			rows = append(rows, balanceRow{line: row.Line, cells: row.Cells})
 		}
 	}
-	// A total that matches settles every doubt.
-	if statedTotal == nil {
+	// A total that matches settles every doubt, unless it can be misread as the rows can.
+	if statedTotal == nil || slices.ContainsFunc(table.Doubts(), func(doubt sheet.Note) bool { return doubt.Line == statedTotal.Line }) {
 		problems.AddDoubts(table)
 	}
 	// Checking that an address is a point of the curve is most of the work.

@@ -157,6 +157,13 @@ func TestADoubtfulBalanceIsRefusedUnlessATotalSettlesIt(t *testing.T) {
 	expectError(t, err, `line 2: "1,250" is read as 1250`)
 	_, _, err = ReadBalances(write(t, doubtful+"Total;1250\n"))
 	must.Pass(t, err)
+	for _, misreadAlike := range []string{
+		doubtful + "Total;1,250\n",
+		"address,balance,note\n" + address(1) + ",5,000\n" + address(2) + ",20,000\nTotal,25,000\n",
+	} {
+		_, _, err = ReadBalances(write(t, misreadAlike))
+		expectError(t, err, "line 2: ")
+	}
 }
 
 func TestNoApplicationInAFolderIsLeftOut(t *testing.T) {

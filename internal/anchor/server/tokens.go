@@ -35,8 +35,8 @@ func tokenOf(r *http.Request) string {
 	return strings.TrimSpace(token)
 }
 
-const revokedAdvice = "the token in the anchor's home is not the newest, as after a restore; " +
-	"write the newest or a new one to that file, and restart the anchor"
+const revokedAdvice = "the token in the anchor's home was replaced, or came with a restore and may have been; " +
+	"write the newest token or another new one to that file, and restart the anchor"
 
 // settleToken runs once the log is whole. The anchor signs on with a revoked token, since finality needs none.
 func (s *service) settleToken(now chain.Time) error {

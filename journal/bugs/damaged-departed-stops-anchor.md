@@ -1,6 +1,6 @@
 # Damage to the anchor's tables stopped it, or went unnamed
 
-**Found by** a tester, a model, from reading.
+**Found by** a tester, a model, from reading. Another showed it on real processes.
 
 **How it showed.** A bad row of `departed` made any look-up that met it stop the anchor, and anyone may look a key up. A restart read only the last row, so it stopped again. Nothing checked `index`.
 
