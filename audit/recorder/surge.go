@@ -17,6 +17,8 @@ const (
 	ballastWallets = 8
 	ballastPost    = 1024
 	calmBallast    = 10 * time.Second
+	// A node takes over half a queue of each wave, and gives some up only once they overflow it.
+	calmWaves, waveGap = 4, 6 * time.Second
 )
 
 // Surge has the load overrun the chain once, if its batches are small enough for that, and waits until the backlog has gone.
@@ -51,8 +53,11 @@ func (r *Recorder) surge(ctx, after context.Context, p *payer) {
 	node := r.anyNode(p.random)
 	r.Say("a surge of %.0f payments a second at node %d", rate, node)
 	defer r.Fault(record.Surge, -1, record.Now())
-	r.postBallast(after, node, 1, calmBallast)
-	Sleep(ctx, calmBallast+2*time.Second)
+	for wave := range calmWaves {
+		r.postBallast(after, node, uint64(1+wave*r.ballastEach()), calmBallast+time.Duration(calmWaves-1-wave)*waveGap)
+		Sleep(ctx, waveGap)
+	}
+	Sleep(ctx, calmBallast+2*time.Second-waveGap)
 	r.postBallast(after, node, 2, surgeLength+5*time.Second)
 	end := time.Now().Add(surgeLength)
 	for ticks := time.Tick(tick); time.Now().Before(end) && ctx.Err() == nil; <-ticks {
@@ -71,13 +76,15 @@ func (r *Recorder) surge(ctx, after context.Context, p *payer) {
 	}
 }
 
+func (r *Recorder) ballastEach() int { return r.Net.Genesis.QueueLimit() * 5 / 4 / ballastWallets }
+
 // postBallast does as clients who send long chains, but never the nonces below first. It sends a quarter more than a queue holds.
 func (r *Recorder) postBallast(ctx context.Context, node int, first uint64, life time.Duration) {
 	last := len(r.wallets) - 1
 	expires := uint64(time.Now().Add(life).Unix())
 	for _, wallet := range r.wallets[last-ballastWallets : last] {
 		r.tasks.Go(func() {
-			payments := make([]spec.Payment, r.Net.Genesis.QueueLimit()*5/4/ballastWallets)
+			payments := make([]spec.Payment, r.ballastEach())
 			for i := range payments {
 				payments[i] = spec.Payment{From: wallet.Key(), To: r.wallets[0].Key(), Amount: 1, Nonce: first + uint64(i), Expires: expires}
 				payments[i].Signature = wallet.Sign(payments[i].Digest(r.Chain))

@@ -119,6 +119,7 @@ func (out samples) pool(s pool.Stats) {
 	out.gauge("pool_payments", "Payments that wait at this node.", float64(s.Waiting))
 	out.gauge("pool_own_payments", "Those that its clients posted.", float64(s.Posted))
 	out.gauge("pool_owned_payments", "Those that it is to spread, as their senders' owner.", float64(s.Owned))
+	out.gauge("pool_aside_payments", "Those that wait behind a gap or a ration, and take neither's room.", float64(s.Aside))
 	out.gauge("pool_ready_senders", "Senders whose next payment waits only for this node's credit.", float64(s.Ready))
 	out.gauge("pool_rationed_senders", "Senders whose next payment waits for a ration.", float64(s.Rationed))
 	out.counter("pool_given_up_payments", "Clients' payments that this node let go with their nonce unused.", s.GivenUp)

@@ -63,7 +63,7 @@ func (n *node) openStore(ctx context.Context) error {
 	for _, repair := range n.store.Repairs() {
 		n.log.Warn("repaired the ledger's files", "cause", repair)
 	}
-	n.pool = pool.New(n.chainID, n.store, pool.DefaultLimit(n.home.Genesis.MaxBatch))
+	n.pool = pool.New(n.chainID, n.store, pool.DefaultLimit(n.home.Genesis.MaxBatch), n.home.Genesis.BlockInterval)
 	return nil
 }
 

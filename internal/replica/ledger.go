@@ -11,9 +11,9 @@ func (r *Replica) openLedger() {
 	r.ledger = headstate.New(headstate.Config{
 		Jobs: r.jobs, Chain: r.chain, Store: r.cfg.Store, Log: r.cfg.Log, Stored: r.markStored, Invalid: r.markInvalid,
 		Settle: func(tip chain.BatchRef) jobs.Job {
-			now, settle := r.now, r.spread.Runs.Settle(tip)
+			now, dated, settle := r.now, r.chain.Batch(tip.ID).Header.Time, r.spread.Runs.Settle(tip)
 			return func() func() {
-				r.cfg.Pool.Prune(now)
+				r.cfg.Pool.Prune(now, dated)
 				return settle()
 			}
 		},

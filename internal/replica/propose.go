@@ -171,7 +171,7 @@ func (r *Replica) buildFresh(owedOnly bool) {
 	at, coming, planner := turns{r}.Present(), r.comingBatch(r.now), r.planner()
 	parent, now, limit := coming.Parent, coming.Time, coming.Limit
 	most, others := r.spread.Streamer.Whole(coming)
-	doneReading := func() {}
+	ration, doneReading := r.spread.Streamer.OfferedRation(coming), func() {}
 	if owedOnly {
 		most = 0
 	}
@@ -185,10 +185,10 @@ func (r *Replica) buildFresh(owedOnly bool) {
 		if err != nil {
 			return headstate.UnlessSettled(err)
 		}
-		owed, rest := r.cfg.Pool.Select(now, limit, most, lots)
+		owed, rest := r.cfg.Pool.Select(now, limit, most, ration, lots)
 		built, err = r.cfg.Store.BuildFrom(parent, now, limit,
 			&store.Serving{Lot: ledger.NewLot(r.chainID, owed, nil)},
-			&store.Serving{Lot: ledger.NewLot(r.chainID, rest, nil), Ration: new(r.cfg.Pool.OfferedRation())})
+			&store.Serving{Lot: ledger.NewLot(r.chainID, rest, nil), Ration: &ration})
 		if err != nil {
 			return headstate.UnlessSettled(err)
 		}

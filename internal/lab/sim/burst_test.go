@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,5 +61,46 @@ func TestABurstIsWorkedOffUnderAStormOfResends(t *testing.T) {
 		crowd.offer(steady, recovery+2*judged)
 		p99 := crowd.wait(0.99, ended.Add(recovery), ended.Add(recovery+judged))
 		w.expect(p99 <= 2*time.Second, "the p99 is %s, and %d are unpaid", describeWait(p99), crowd.unpaid)
+	})
+}
+
+// A burst overfills every queue. The client then goes round its unpaid payments in any order, at twice what blocks take.
+// Its first round takes 50 s, and full blocks 100 s more.
+func TestAClientThatResendsInAnyOrderCatchesUp(t *testing.T) {
+	if !slowCases {
+		t.Skip("it takes half a minute; pass -tags faults")
+	}
+	t.Parallel()
+	const batch, senders, each, seconds = 2000, 100, 2000, 170
+	shape := func(p *plan) {
+		noWallets(p)
+		p.maxBatch, p.extraWallets, p.rich, p.bulky, p.epoch = batch, senders, true, true, time.Minute
+	}
+	once(t, 0, shape, func(w *world) {
+		w.commitBlocks(2)
+		var unpaid, round []*payment
+		for i := range senders * each {
+			p := chain.Payment{To: w.genesis.FeeAccount, Amount: 1, Nonce: uint64(i / senders), Expires: w.now.Add(longLife).Seconds()}
+			unpaid = append(unpaid, w.signPayment(payingWallets+i%senders, p))
+		}
+		isPaid := func(pay *payment) bool { return pay.Nonce < w.headAccount(pay.From).Nonce }
+		for second, most := 0, len(unpaid); second < seconds && len(unpaid) > 0; second, most = second+1, 2*batch {
+			if len(round) == 0 {
+				round = slices.Clone(unpaid)
+				w.dice.Shuffle(len(round), func(i, j int) { round[i], round[j] = round[j], round[i] })
+			}
+			for ; most > 0 && len(round) > 0; round = round[1:] {
+				if !isPaid(round[0]) {
+					w.nodes[most%len(w.nodes)].process.post(round[0])
+					most--
+				}
+			}
+			w.runFor(time.Second)
+			if second%10 == 9 {
+				unpaid = slices.DeleteFunc(unpaid, isPaid)
+				t.Logf("%3d s: %6d unpaid; %+v", second+1, len(unpaid), w.nodes[0].process.pool.Stats())
+			}
+		}
+		w.expect(len(unpaid) == 0, "%d are unpaid after %d s", len(unpaid), seconds)
 	})
 }

@@ -85,7 +85,7 @@ func (p *process) assemble() (err error) {
 	if err != nil {
 		return err
 	}
-	p.pool = pool.New(w.chainID, p.store, pool.DefaultLimit(w.plan.maxBatch))
+	p.pool = pool.New(w.chainID, p.store, pool.DefaultLimit(w.plan.maxBatch), w.genesis.BlockInterval)
 	layout := history.TinyLayout
 	if w.plan.bulky {
 		layout = history.Layout{}

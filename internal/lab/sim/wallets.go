@@ -134,16 +134,18 @@ func (w *world) submitAnywhere(pay *payment) {
 
 // post does what the API does with a POST, and reports whether the payment was taken. A nil process is a node that is down.
 func (p *process) post(pay *payment) (taken bool) {
-	if p == nil || p.pool.Full() {
+	if p == nil {
 		return false
 	}
-	checked, err := p.pool.Screen(&pay.Payment, pay.id)
+	checked, err := p.pool.Screen(p.localTime(), &pay.Payment, pay.id)
 	if err != nil {
 		return false
 	}
-	if !checked {
-		p.charge(1, p.w.plan.signatureTime)
+	cost := p.w.plan.signatureTime
+	if checked {
+		cost /= 2 // as measured at a real door, in binary
 	}
+	p.charge(1, cost)
 	return p.submit(pay)
 }
 

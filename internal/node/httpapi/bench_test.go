@@ -72,7 +72,7 @@ func BenchmarkNewPayments(b *testing.B) {
 				c.History.ForgetPending(func(chain.Hash) bool { return false })
 				n := newTestNode(b, func(cfg *Config) {
 					cfg.Genesis, cfg.Store, cfg.History, cfg.Verifier, cfg.Limits.PostsPerSecond = c.Genesis, c.Store, c.History, trusting{}, 1<<30
-					cfg.Pool = pool.New(c.ChainID, c.Store, 1<<19)
+					cfg.Pool = pool.New(c.ChainID, c.Store, 1<<19, time.Second)
 				})
 				b.StartTimer()
 				for _, body := range bodies[contentType] {

@@ -72,7 +72,7 @@ func newTestNode(t testing.TB, changes ...func(*Config)) *testNode {
 	n := &testNode{Chain: historytest.New(40, chain.TimeOf(time.Now())), t: t}
 	cfg := Config{
 		Genesis: n.Genesis, Store: n.Store, History: n.History, Verifier: keys.Verifier{}, Log: slog.New(slog.DiscardHandler),
-		Pool: pool.New(n.ChainID, n.Store, pool.DefaultLimit(1000)),
+		Pool: pool.New(n.ChainID, n.Store, pool.DefaultLimit(1000), time.Second),
 		Wake: func() { n.woken.Add(1) },
 		OnLoop: func(_ context.Context, f func(Replica)) error {
 			f(testReplica{n.Chain})

@@ -102,7 +102,7 @@ func (s *server) submit(payments []chain.Payment, outcomes []api.Outcome) {
 		if outcomes[i].Error != nil {
 			continue
 		}
-		checked, err := s.Pool.Screen(&payments[i], lot.IDs[i])
+		checked, err := s.Pool.Screen(now, &payments[i], lot.IDs[i])
 		if err != nil {
 			refuse(i, lot.IDs[i], err)
 			continue

@@ -136,7 +136,7 @@ func TestAFullPoolRefusesBeforeCheckingSignatures(t *testing.T) {
 	checked := 0
 	n := newTestNode(t, func(cfg *Config) {
 		cfg.Verifier = countingVerifier{checked: &checked}
-		cfg.Pool = pool.New(cfg.Genesis.ChainID(), cfg.Store, 4)
+		cfg.Pool = pool.New(cfg.Genesis.ChainID(), cfg.Store, 4, time.Second)
 	})
 	var payments []chain.Payment
 	for from := range 5 {
@@ -160,7 +160,7 @@ func TestAFullPoolRefusesBeforeCheckingSignatures(t *testing.T) {
 }
 
 func TestARefusalNamesTheNonceToSendFirstAndAReceiptSaysWhyItWaits(t *testing.T) {
-	n := newTestNode(t, func(cfg *Config) { cfg.Pool = pool.New(cfg.Genesis.ChainID(), cfg.Store, 4) })
+	n := newTestNode(t, func(cfg *Config) { cfg.Pool = pool.New(cfg.Genesis.ChainID(), cfg.Store, 4, time.Second) })
 	overdraft, gapped := n.Pay(0, 1, 1<<62, 0), n.Pay(1, 0, 1, 1)
 	outcomes := decode[[]api.Outcome](t, n.post([]chain.Payment{overdraft, gapped, n.Pay(0, 1, 1, 9)}))
 	if e := outcomes[2].Error; e == nil || e.SendFirst == nil || *e.SendFirst != 1 || e.RetryAfterMS <= 0 {
@@ -173,8 +173,13 @@ func TestARefusalNamesTheNonceToSendFirstAndAReceiptSaysWhyItWaits(t *testing.T)
 		t.Errorf("the overdraft waits for %q", got)
 	}
 	n.server.Pool.Reached(n.server.Now().Add(time.Minute), true)
-	n.server.Pool.Prune(n.server.Now())
-	if got := reason(gapped, "?wait=committed&timeout=5m"); got != chain.ReasonGivenUp {
+	for nearer := range 2 { // these fill the room for what is set aside, which leaves the last the farthest
+		n.server.Pool.Prune(n.server.Now(), n.server.Now())
+		gapped = n.Pay(3+2*nearer, 0, 1, 2)
+		decode[[]api.Outcome](t, n.post([]chain.Payment{n.Pay(2+2*nearer, 0, 1, 1), gapped}))
+	}
+	n.server.Pool.Prune(n.server.Now(), n.server.Now())
+	if got := reason(gapped, "?wait=committed&timeout=30s"); got != chain.ReasonGivenUp {
 		t.Errorf("the payment that a crowded node let go has the reason %q", got)
 	}
 }

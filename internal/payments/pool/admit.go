@@ -38,12 +38,12 @@ func horizon(waiting, limit int) uint64 {
 	return uint64(math.Pow(float64(limit), 2*float64(limit-waiting)/float64(limit)))
 }
 
-// Full reports that Submit would refuse nearly any payment, so that a caller need not even read it.
+// Full reports that Submit would refuse nearly any payment.
 func (p *Pool) Full() bool { return p.stats.Load().Posted >= p.limit }
 
 // Screen spares a crowded node the check of a signature, since it is mostly sent what it must refuse or has already.
 // It returns the *Refusal that Submit would, or reports that this very payment has been checked.
-func (p *Pool) Screen(payment *chain.Payment, id chain.Hash) (checked bool, err error) {
+func (p *Pool) Screen(now chain.Time, payment *chain.Payment, id chain.Hash) (checked bool, err error) {
 	if p.Stats().Waiting < p.limit/2 && !p.Paused() {
 		return false, nil
 	}
@@ -56,17 +56,17 @@ func (p *Pool) Screen(payment *chain.Payment, id chain.Hash) (checked bool, err 
 	if payment.Nonce < account.Nonce {
 		return false, nil
 	}
-	return false, p.refuse(payment, account.Nonce)
+	return false, p.refuse(now, payment, account.Nonce)
 }
 
-func (p *Pool) refuse(payment *chain.Payment, next uint64) error {
+func (p *Pool) refuse(now chain.Time, payment *chain.Payment, next uint64) error {
 	top := p.senders[payment.From].at(payment.Nonce)
 	hasRoom := (top.isCancelledBy(payment) && top.posted) || payment.Nonce-next < horizon(p.counts.Posted, p.limit)
-	if hasRoom && p.takesRival(top, payment) && !p.Paused() {
+	if hasRoom && p.takesRival(now, top, payment) && !p.Paused() {
 		return nil
 	}
 	if s := p.senders[payment.From]; s != nil {
-		next = max(next, s.account.Nonce+uint64(s.gapless()))
+		next = max(next, s.gap)
 	}
 	return &Refusal{SendFirst: min(next, payment.Nonce), RetryAfter: min(max(p.handovers.wait/2, Patience/4), Patience)}
 }
@@ -94,7 +94,7 @@ func (p *Pool) Submit(now chain.Time, payment *chain.Payment, id chain.Hash) err
 	}
 	e := p.holding(payment, id)
 	if e == nil {
-		if err := p.refuse(payment, account.Nonce); err != nil {
+		if err := p.refuse(now, payment, account.Nonce); err != nil {
 			return err
 		}
 		top := p.senders[payment.From].at(payment.Nonce)
@@ -107,8 +107,8 @@ func (p *Pool) Submit(now chain.Time, payment *chain.Payment, id chain.Hash) err
 			p.succeed(e, top)
 		}
 		p.settle(e.sender)
-	} else if !e.posted && payment.Nonce-account.Nonce >= horizon(p.counts.Posted, p.limit) {
-		return p.refuse(payment, account.Nonce) // what it holds as an owner would take the clients' room too
+	} else if !e.posted && !e.aside && payment.Nonce-account.Nonce >= horizon(p.counts.Posted, p.limit) {
+		return p.refuse(now, payment, account.Nonce) // what it holds as an owner would take the clients' room too
 	}
 	if !e.posted {
 		p.notePosted(e)

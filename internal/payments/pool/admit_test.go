@@ -28,48 +28,13 @@ func TestAFillingQueueRefusesTheFarthestFirstAndNamesTheNonceThatItLacks(t *test
 	expect(t, r.cut(0, 10), pay(99, 0))
 }
 
-func TestACrowdedQueueGivesUpOnlyWhatWasPassedAndCannotPay(t *testing.T) {
-	r, overdraft := newRig(t, 1000), pay(2, 0)
-	overdraft.Amount = plenty
-	r.submit(0, pay(1, 0), pay(1, 1), pay(1, 3), overdraft)
-	for sender := range 600 {
-		r.submit(3000, pay(10+sender, 1))
-	}
-	r.block(4000)
-	for p, want := range map[chain.Payment]chain.Reason{pay(1, 0): "", pay(1, 1): "", pay(1, 3): "given_up", overdraft: "given_up", pay(10, 1): ""} {
-		if got := r.why(4000, p); got != want || r.holds(p) != (want == "") {
-			t.Errorf("%x/%d: the reason is %q, want %q", p.From[:8], p.Nonce, got, want)
-		}
-	}
-	r.Prune(60_000) // in overload the chain reaches nothing younger
-	if s := r.Stats(); s.GivenUp != 2 {
-		t.Errorf("it should give up nothing that has not been passed: %+v", s)
-	}
-	r.block(60_000)
-	if s := r.Stats(); s.Waiting != 499 || s.GivenUp != 604-499 {
-		t.Errorf("it should stop once it is not crowded: %+v", s)
-	}
-}
-
-func TestASenderThatMovesKeepsWhatIsBehindItsGapForTwoMinutes(t *testing.T) {
-	r := newRig(t, 1000)
-	r.submit(0, run(1, 100, 500)...)
-	for nonce := range uint64(50) {
-		now := chain.Time(3000 * (nonce + 1))
-		r.block(now, pay(1, nonce))
-		if givenUp := r.Stats().GivenUp > 0; givenUp != (now >= 124_000) {
-			t.Fatalf("after %d ms: %+v", now, r.Stats())
-		}
-	}
-}
-
 func TestACrowdedQueueKnowsOnlyExactCopiesAsChecked(t *testing.T) {
 	r, held := newRig(t, 1000), run(1, 1, 500)
 	r.submit(0, held...)
 	forged := held[0]
 	forged.Signature[0]++
 	for p, want := range map[chain.Payment]bool{held[0]: true, forged: false, rival(held[0]): false, pay(1, 0): false} {
-		if checked, err := r.Screen(&p, p.ID(chain.Hash{})); checked != want || err != nil {
+		if checked, err := r.Screen(0, &p, p.ID(chain.Hash{})); checked != want || err != nil {
 			t.Errorf("nonce %d: checked is %t, with %v", p.Nonce, checked, err)
 		}
 	}
@@ -111,7 +76,7 @@ func TestAPausedPoolTakesNothing(t *testing.T) {
 	r := newRig(t, roomy)
 	r.Pause(true)
 	p := pay(1, 0)
-	if _, err := r.Screen(&p, p.ID(chain.Hash{})); err == nil || r.post(0, p) == nil {
+	if _, err := r.Screen(0, &p, p.ID(chain.Hash{})); err == nil || r.post(0, p) == nil {
 		t.Error("it took a payment")
 	}
 }
@@ -161,5 +126,21 @@ func TestRandomTrafficAllCommitsAndLeavesNothingBehind(t *testing.T) {
 		if s.Waiting+s.Posted+s.Owned+s.Ready+s.Rationed+s.Offered+len(r.senders)+len(r.all)+len(r.posted) != 0 || r.nonces[key(0)] != each {
 			t.Fatalf("seed %d: %+v, with %d senders", seed, s, len(r.senders))
 		}
+	}
+}
+
+func TestExpiredRivalsLeaveRoomForNewOnes(t *testing.T) {
+	r, p := newRig(t, roomy), pay(1, 2)
+	r.submit(0, pay(1, 1))
+	for round := range uint64(3) {
+		for range mostRivals {
+			p = rival(p)
+			p.Expires = 10*round + 5
+			r.submit(chain.Time(10_000*round), p)
+		}
+		r.checkBooks()
+	}
+	if s := r.Stats(); s.Waiting != 1+mostRivals {
+		t.Errorf("it holds %+v", s)
 	}
 }

@@ -44,7 +44,7 @@ func (p *Pool) adopt(now chain.Time, lot ledger.Lot, d Delivery, checked bool) (
 			if !top.IsVoid() || !payment.IsVoid() {
 				p.noteMisled(top, d.From)
 			}
-		case !p.takesRival(top, payment) || (!top.isCancelledBy(payment) && payment.Nonce-account.Nonce >= horizon(p.counts.Owned, p.ownerLimit())):
+		case !p.takesRival(now, top, payment) || (!top.isCancelledBy(payment) && payment.Nonce-account.Nonce >= horizon(p.counts.Owned, p.ownerLimit())):
 			continue
 		case !checked:
 			wanted[i] = true
@@ -57,8 +57,8 @@ func (p *Pool) adopt(now chain.Time, lot ledger.Lot, d Delivery, checked bool) (
 				p.succeed(e, top)
 			}
 			e.noteHolder(peer)
-			if ahead, gapless := payment.Nonce-account.Nonce, uint64(e.sender.gapless()); top == nil && !d.Notice && ahead < gapless {
-				freed += int(gapless - ahead)
+			if top == nil && !d.Notice && e.Nonce < e.sender.gap {
+				freed += int(e.sender.gap - e.Nonce)
 			}
 			p.answerFor(now, e)
 		}
@@ -80,7 +80,8 @@ func (p *Pool) ownerLimit() int { return 2 * p.limit }
 func (p *Pool) own(e *entry) {
 	e.guards = false
 	if !e.owned {
+		p.count(e, -1)
 		e.owned = true
-		p.counts.Owned++
+		p.count(e, 1)
 	}
 }

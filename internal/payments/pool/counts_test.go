@@ -25,11 +25,16 @@ func (r *rig) checkBooks() {
 		}
 	}
 	var counted Stats
+	posted := 0
 	for _, s := range r.all {
-		if len(s.tickets) != len(s.waiting) {
-			r.t.Fatalf("%d payments have the tickets %v", len(s.waiting), s.tickets)
+		gap := s.account.Nonce
+		for s.at(gap) != nil {
+			gap++
 		}
-		for _, top := range s.waiting {
+		if s.gap != gap || uint64(len(s.tickets)) != gap-s.unsent {
+			r.t.Fatalf("nonces %d to %d have the tickets %v, and the gap is said to be %d", s.unsent, gap, s.tickets, s.gap)
+		}
+		for top := range s.waiting.between(0, noNonce) {
 			if top.parked && s.parked {
 				listed[top]++
 			}
@@ -39,6 +44,13 @@ func (r *rig) checkBooks() {
 			for e := top; e != nil; e = e.beneath {
 				counted.Waiting++
 				if e.posted {
+					posted++
+				}
+				if e.aside {
+					counted.Aside++
+					continue
+				}
+				if e.posted {
 					counted.Posted++
 				}
 				if e.owned {
@@ -47,7 +59,7 @@ func (r *rig) checkBooks() {
 			}
 		}
 	}
-	if s := r.Stats(); s.Waiting != counted.Waiting || s.Posted != counted.Posted || s.Owned != counted.Owned || len(r.posted) != s.Posted {
+	if s := r.Stats(); s.Waiting != counted.Waiting || s.Posted != counted.Posted || s.Owned != counted.Owned || s.Aside != counted.Aside || len(r.posted) != posted {
 		r.t.Fatalf("it says %+v, and holds %+v", s, counted)
 	}
 }
@@ -61,6 +73,9 @@ func TestTheBooksBalanceThroughFailoverAndResets(t *testing.T) {
 			from := dice.IntN(senders)
 			p := pay(from, r.nonces[key(from)]+dice.Uint64N(20))
 			p.Reference, p.Expires = dice.Uint64N(3), now.Seconds()+1+dice.Uint64N(30)
+			if dice.IntN(8) == 0 {
+				return void(p)
+			}
 			return p
 		}
 		for range 200 {
@@ -71,6 +86,7 @@ func TestTheBooksBalanceThroughFailoverAndResets(t *testing.T) {
 			}
 			r.goneOwners[dice.IntN(4)], r.behind = dice.IntN(3) == 0, dice.IntN(2) == 0
 			r.HandOver(now, dice.IntN(4) > 0, roomy, &fourOwners{gone: r.goneOwners, isSelf: dice.IntN(3) == 0})
+			r.Tell(now, 10, &fourOwners{})
 			r.checkBooks()
 			r.cut(now, dice.IntN(5))
 			r.Recall(now, r.runs-1)

@@ -36,7 +36,7 @@ func (p *Pool) Cut(now chain.Time, number uint32, most int, shares Shares) (run 
 	p.mu.Lock()
 	defer p.unlock()
 	c, saved := &cut{Pool: p, now: now, number: number, most: most}, &p.cuts.saved
-	saved.refill(now, shares)
+	saved.refill(now, shares.Overdrafts*overdraftsPerSecond, p.openingRate(shares))
 	c.serve(&p.overdrawn, 1, func() bool { return saved.overdrafts >= 1 })
 	c.serve(&p.opening, 1, func() bool { return saved.openings >= 1 })
 	c.serve(&p.ready, sendersAtOnce, func() bool { return true })
@@ -64,19 +64,20 @@ func (c *cut) serve(l *line, atOnce int, affordable func() bool) {
 
 // takeFrom takes a sender's next payments that came by some time, up to one that must wait.
 func (c *cut) takeFrom(s *sender, by chain.Time) {
-	first, _ := s.search(s.unsent)
-	for i, e := range s.waiting[first:] {
-		if !e.isReady() || (i > 0 && s.tickets[first+i] > by) || len(c.entries) == c.most {
+	first := s.unsent
+	for e := range s.waiting.between(first, s.gap) {
+		if !e.isReady() || (e.Nonce > first && s.tickets[0] > by) || len(c.entries) == c.most {
 			return
 		}
 		if !ledger.Timely(&e.Payment, c.now) {
-			c.dropWhere(c.now, s, func(_ int, e *entry) bool { return !ledger.Timely(&e.Payment, c.now) })
+			c.dropWhere(c.now, s, func(e *entry) bool { return !ledger.Timely(&e.Payment, c.now) })
 			return
 		}
 		if !c.afford(e) {
 			return
 		}
-		e.run, e.fleeting = c.number, e.ExpiredAt(c.now.Add(2*Patience+2*c.handovers.wait))
+		// Its wait here is over, and credit keeps a run's to a few blocks, however long the backlog.
+		e.run, e.ticket, e.fleeting = c.number, s.tickets.spend(), e.ExpiredAt(c.now.Add(2*max(Patience, 2*c.interval)))
 		s.unsent, s.spent = s.unsent+1, s.spent+e.cost
 		c.entries = append(c.entries, e)
 	}

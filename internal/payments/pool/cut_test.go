@@ -100,9 +100,9 @@ func TestOneClientCannotTakeEveryScarceOpening(t *testing.T) {
 	}
 	r := newRig(t, roomy)
 	r.closed[key(-2)] = true
-	r.Prune(0)
+	r.Prune(0, 0)
 	r.opened += 1 << 17
-	r.Prune(1000)
+	r.Prune(1000, 1000)
 	honest, opened := opening(payers, 0), 0
 	r.balances[honest.From] = 10
 	for second := range chain.Time(600) {
@@ -139,4 +139,14 @@ func TestAnOwnerChecksNothingThatItHoldsOrCouldNotUse(t *testing.T) {
 	handed := []chain.Payment{pay(1, 0), pay(2, 0), expired, pay(4, 0), pay(5, 0)}
 	expect(t, r.Wanted(5000, ledger.NewLot(chain.Hash{}, handed, nil), Delivery{At: 5000}).Payments, pay(5, 0))
 	expect(t, r.cut(5000, 10), pay(1, 0))
+}
+
+func TestALongBacklogMakesNoPaymentFleeting(t *testing.T) {
+	r, now := overloaded(t)
+	payments := run(1, 0, 100)
+	for i := range payments {
+		payments[i].Expires = now.Seconds() + 10
+	}
+	r.hand(now, payments...)
+	expect(t, r.cut(now, roomy), payments...)
 }

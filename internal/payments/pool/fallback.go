@@ -36,7 +36,7 @@ func (p *Pool) isOwed(payment *chain.Payment) bool {
 }
 
 // Select returns up to limit owed payments for a batch on the present head, and then up to most from some checked lots.
-func (p *Pool) Select(now chain.Time, limit, most int, lots []ledger.Lot) (owed, others []chain.Payment) {
+func (p *Pool) Select(now chain.Time, limit, most int, ration ledger.Ration, lots []ledger.Lot) (owed, others []chain.Payment) {
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
 	// A proposer may come here before the last batch has been pruned.
@@ -49,7 +49,7 @@ func (p *Pool) Select(now chain.Time, limit, most int, lots []ledger.Lot) (owed,
 	}
 	order := p.owedFirst(now, limit)
 	owed = order.Take()
-	order.limit, order.ration = len(owed)+most, new(p.OfferedRation())
+	order.limit, order.ration = len(owed)+most, &ration
 	for _, lot := range lots {
 		order.Add(lot)
 	}
@@ -195,7 +195,7 @@ func inOrder(now chain.Time, payments []chain.Payment, nonces []uint64) bool {
 // It also admits a sender whose account an earlier pick would open: putting that one off
 // for a batch could leave its payees short, and void their receipts.
 func (p *Pool) owedFirst(now chain.Time, limit int) *Order {
-	o, accounts := p.NewOrder(now, limit), p.head.HeadSenders(len(p.owed), ledger.Lot{Payments: p.owed}.Sender)
+	o, accounts := p.NewOrder(now, limit, ledger.Ration{}), p.head.HeadSenders(len(p.owed), ledger.Lot{Payments: p.owed}.Sender)
 	o.ration = nil
 	payees := map[chain.Key]struct{}{}
 	newSenders := slices.ContainsFunc(accounts, func(a chain.Account) bool { return a.Nonce == ledger.NoAccount })

@@ -16,6 +16,8 @@ const (
 	longestWait = time.Minute
 	// Each time that a payment has been to all its owners and the proposers, its patience doubles, up to mostLaps times.
 	mostLaps = 4
+	// A sender that moves frees reachPerMove times as many of the nonces after it.
+	reachPerMove = 4
 )
 
 // A payment's stop is the rank of the owner that has it, or one of these, at which it is offered to proposers.
@@ -113,10 +115,13 @@ func (p *Pool) Offers(after uint64, busy bool, most int) (payments []chain.Payme
 	defer p.mu.Unlock()
 	offered := p.handovers.offered
 	first, _ := slices.BinarySearchFunc(offered, after+1, func(e offer, mark uint64) int { return cmp.Compare(e.mark, mark) })
-	chosen := slices.DeleteFunc(slices.Clone(offered[first:]), func(e offer) bool { return e.isStale() || (e.stop != stranded && (busy || e.run != 0)) })
-	ahead := func(e offer) uint64 { return e.Nonce - e.sender.account.Nonce }
-	slices.SortStableFunc(chosen, func(a, b offer) int { return cmp.Compare(ahead(a), ahead(b)) })
-	for _, e := range chosen[:min(len(chosen), most)] {
+	var chosen []*entry
+	for _, o := range offered[first:] {
+		if !o.isStale() && (o.stop == stranded || (!busy && o.run == 0)) {
+			chosen = append(chosen, o.entry)
+		}
+	}
+	for _, e := range byDistance(chosen)[:min(len(chosen), most)] {
 		payments = append(payments, e.Payment)
 	}
 	return payments, p.counts.NewestOffer
@@ -165,16 +170,26 @@ func (p *Pool) HandOver(now chain.Time, busy bool, mostOffered int, owners Owner
 // isBehindRation reports that a payment's owner is not to blame for its wait. If all four had it, each would spread it.
 func (p *Pool) isBehindRation(e *entry) bool {
 	s := e.sender
-	next := s.waiting[0]
+	next := s.waiting.first()
 	return next != e && next.Nonce == s.account.Nonce && p.rationFor(&next.Payment, s.account.Balance) != ""
 }
 
-func (h *handovers) unpark(s *sender) {
+// unpark frees the payments near a sender's nonce, which has moved. Either its owner is at fault and another has moved
+// it, or a gap has closed and the next is just ahead. Only the first needs copies, and then each move is longer than the last.
+func (h *handovers) unpark(s *sender, from uint64) {
 	if !s.parked {
 		return
 	}
 	s.parked = false
-	for _, e := range s.waiting {
+	reach := uint64(noNonce)
+	if nonce := s.account.Nonce; nonce > from {
+		reach = max(s.gap, nonce+reachPerMove*(nonce-from))
+	}
+	for e := range s.waiting.between(0, noNonce) {
+		if e.parked && e.Nonce >= reach {
+			s.parked = true
+			return
+		}
 		if e.parked {
 			e.parked = false
 			h.unparked = append(h.unparked, e)

@@ -89,3 +89,16 @@ func TestALonePaymentPassesItsOwnersSoonEvenIfNothingCommits(t *testing.T) {
 		}
 	}
 }
+
+// Were all handed on at every move, each owner would soon hold every sender's, and have no room for its own.
+func TestASmallMoveHandsOnOnlyWhatIsNear(t *testing.T) {
+	r, behindGap := newRig(t, roomy), run(1, 2, 1000)
+	r.submit(0, behindGap...)
+	r.handOver(0, true)
+	r.block(3000)
+	r.handOver(3000, true)
+	r.block(4000, pay(1, 0))
+	expect(t, r.handOver(4000, true)[1], behindGap[:reachPerMove-1]...)
+	r.block(5000, pay(1, 1))
+	expect(t, r.handOver(5000, true)[1], behindGap[reachPerMove-1:]...) // with no gap left, the owner has no excuse
+}

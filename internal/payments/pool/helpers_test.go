@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"sync"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
@@ -13,6 +14,8 @@ const (
 	roomy  = 1 << 20
 	plenty = 1 << 50
 )
+
+var usualRation = ledger.Ration{Overdrafts: overdraftsPerSecond, Openings: roomy}
 
 // rig is a pool on a ledger of nonces, in which every sender exists unless it is closed,
 // and has plenty unless its balance is set.
@@ -32,7 +35,7 @@ type rig struct {
 
 func newRig(t testing.TB, limit int) *rig {
 	r := &rig{t: t, nonces: map[chain.Key]uint64{}, closed: map[chain.Key]bool{}, balances: map[chain.Key]uint64{}}
-	r.Pool = New(chain.Hash{}, r, limit)
+	r.Pool = New(chain.Hash{}, r, limit, time.Second)
 	return r
 }
 
@@ -111,7 +114,7 @@ func (r *rig) cut(now chain.Time, most int) []chain.Payment {
 func (r *rig) block(now chain.Time, payments ...chain.Payment) {
 	r.commit(payments)
 	r.Reached(now, !r.behind)
-	r.Prune(now)
+	r.Prune(now, now)
 }
 
 // handOver returns the payments that go to an owner of each rank.

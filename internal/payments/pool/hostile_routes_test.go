@@ -47,9 +47,15 @@ func TestWhatAnOwnerGivesUpIsCounted(t *testing.T) {
 	const limit = 1000
 	r, behindGap := newRig(t, limit), run(1, 1, limit/2)
 	r.submit(0, behindGap...)
-	r.hand(0, run(2, 0, limit)...) // so that it is crowded as an owner too
+	for sender := range limit {
+		r.hand(0, pay(10+sender, 0)) // so that it is crowded as an owner too
+	}
 	r.hand(0, behindGap...)
 	r.block(10_000)
+	for sender := range 3 * limit / 4 {
+		r.hand(10_000, pay(5000+sender, 1)) // these are nearer
+	}
+	r.block(20_000)
 	givenUp := 0
 	for _, p := range behindGap {
 		if r.why(10_000, p) == chain.ReasonGivenUp {

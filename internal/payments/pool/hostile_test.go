@@ -150,9 +150,9 @@ func TestOneLongChainCannotTakeEveryScarceOpening(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r, payments := newRig(t, roomy), append(run(1, 0, length), pay(2, 0))
 			r.closed[key(-1)] = true
-			r.Prune(0)
+			r.Prune(0, 0)
 			r.opened += 1 << 18
-			r.Prune(1000)
+			r.Prune(1000, 1000)
 			r.hand(1000, payments[:length]...)
 			r.hand(1001, payments[length])
 			for second := range chain.Time(600) {

@@ -15,7 +15,7 @@ func TestNeitherARunNorAnOrderTakesWhatTheLedgerWouldFindUntimely(t *testing.T) 
 	payments := []chain.Payment{expired, distant, pay(1, 1), pay(2, 0)}
 	r.hand(0, payments...)
 	expect(t, r.cut(20_000, 10), pay(2, 0))
-	_, offered := r.Select(20_000, 10, 10, []ledger.Lot{{Payments: payments}})
+	_, offered := r.Select(20_000, 10, 10, usualRation, []ledger.Lot{{Payments: payments}})
 	expect(t, offered, pay(2, 0))
 }
 
@@ -33,7 +33,7 @@ func TestAnExpiredOwedPaymentIsStillKnownButGuardsNoNonce(t *testing.T) {
 	r, brief := newRig(t, roomy), pay(2, 0)
 	brief.Expires = 5
 	r.Reinclude(0, []chain.Payment{brief})
-	r.Prune(6000) // a proposer with a slower clock may still include it
+	r.Prune(6000, 6000) // a proposer with a slower clock may still include it
 	for i, c := range []struct {
 		at               chain.Time
 		payment          chain.Payment
@@ -51,7 +51,7 @@ func TestTheFallbackIsNeitherRationedNorPausedButSkipsSendersWithNoAccount(t *te
 	r.balances[key(1)], r.closed[key(4)] = 0, true
 	r.Pause(true)
 	r.Reinclude(0, append(run(4, 0, 1), owed...))
-	got, _ := r.Select(0, 1000, 0, nil)
+	got, _ := r.Select(0, 1000, 0, usualRation, nil)
 	expect(t, got, owed...)
 }
 
@@ -75,7 +75,7 @@ func TestOpeningsKeepToTheirRateOverTime(t *testing.T) {
 	const seconds, mostEach = 3000, 500
 	r, payee := newRig(t, roomy), key(-2)
 	r.closed[payee] = true
-	r.Prune(0)
+	r.Prune(0, 0)
 	next := uint64(0)
 	for second := range chain.Time(seconds) {
 		now := 1000 * second
@@ -106,7 +106,7 @@ func TestEveryPaymentCommitsOnceUnderConcurrentUse(t *testing.T) {
 				if p.Nonce%50 == 0 {
 					r.offers(false)
 					r.handOver(0, true)
-					r.Prune(0)
+					r.Prune(0, 0)
 				}
 			}
 		})
@@ -117,7 +117,7 @@ func TestEveryPaymentCommitsOnceUnderConcurrentUse(t *testing.T) {
 		committed += len(cut)
 	}
 	wg.Wait()
-	r.Prune(0)
+	r.Prune(0, 0)
 	if s := r.Stats(); s.Waiting+s.Posted+s.Owned != 0 {
 		t.Errorf("some are left: %+v", s)
 	}
@@ -126,14 +126,14 @@ func TestEveryPaymentCommitsOnceUnderConcurrentUse(t *testing.T) {
 func TestALineOfOpeningsKeepsItsPaceWhenTheBurstReturns(t *testing.T) {
 	r, payee := newRig(t, roomy), key(-2)
 	r.closed[payee] = true
-	r.Prune(0)
+	r.Prune(0, 0)
 	r.opened += openingBurst
-	r.Prune(0)
+	r.Prune(0, 0)
 	for nonce := range uint64(5000) {
 		r.hand(0, chain.Payment{From: key(1), To: payee, Nonce: nonce, Expires: 3000})
 	}
 	r.block(10_000, r.cut(0, roomy)...)
-	if got := len(r.cut(10_000, roomy)); r.Scarce() || got != 2*openingsPerSecond {
+	if got, plenty := len(r.cut(10_000, roomy)), 10*openingsPerSecond; r.Scarce() || got != plenty/2 {
 		t.Errorf("%d openings were spread at once; scarce is %t", got, r.Scarce())
 	}
 }

@@ -34,9 +34,9 @@ type nonceOf struct {
 }
 
 // NewOrder starts on up to limit payments for a batch that will be dated about at.
-func (p *Pool) NewOrder(at chain.Time, limit int) *Order {
+func (p *Pool) NewOrder(at chain.Time, limit int, ration ledger.Ration) *Order {
 	return &Order{
-		pool: p, ration: new(p.OfferedRation()), at: at, limit: limit,
+		pool: p, ration: &ration, at: at, limit: limit,
 		accounts: map[chain.Key]chain.Account{}, early: map[nonceOf]earlyPayment{},
 	}
 }

@@ -11,6 +11,7 @@ package pool
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
@@ -39,6 +40,8 @@ type Pool struct {
 	head    Head
 	limit   int
 	fee     uint64
+	// interval is the time between blocks.
+	interval time.Duration
 
 	// These are read without a lock, so that the deciding loop never waits for the ledger.
 	scarce, paused  atomic.Bool
@@ -61,8 +64,8 @@ type Pool struct {
 }
 
 // New returns an empty pool that refuses clients once limit payments wait.
-func New(chainID chain.Hash, head Head, limit int) *Pool {
-	p := &Pool{chainID: chainID, head: head, limit: limit, fee: head.Fee(), queue: newQueue(), cuts: cuts{byNumber: map[uint32][]*entry{}}}
+func New(chainID chain.Hash, head Head, limit int, interval time.Duration) *Pool {
+	p := &Pool{chainID: chainID, head: head, limit: limit, interval: interval, fee: head.Fee(), queue: newQueue(), cuts: cuts{byNumber: map[uint32][]*entry{}}}
 	p.handovers.routes.byName = map[routeName]*route{}
 	p.stats.Store(&Stats{})
 	return p
@@ -72,8 +75,8 @@ func New(chainID chain.Hash, head Head, limit int) *Pool {
 type Stats struct {
 	// Waiting is all payments. Posted came from this node's clients, and Owned are for it to spread. Some are both.
 	Waiting, Posted, Owned int
-	// Voids are among those that wait.
-	Voids int
+	// Aside are stuck, and count as neither. Voids may be any of these.
+	Aside, Voids int
 	// Ready and Rationed count the senders whose next payment waits for credit, and for a ration.
 	Ready, Rationed int
 	// Offered payments are for coming proposers.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 const (
@@ -14,26 +13,29 @@ const (
 	sendersAtOnce = 256
 )
 
-// Prune drops what the ledger's head or the time has settled, and makes room in a crowded queue. Call it whenever the head moves.
-func (p *Pool) Prune(now chain.Time) {
+// Prune drops what the ledger's head or the time has settled, and makes room in a crowded queue. Call it whenever
+// the head moves, with the time of its batch.
+func (p *Pool) Prune(now, dated chain.Time) {
 	p.pruneOwed(now)
 	p.mu.Lock()
-	p.scarce.Store(p.openings.observe(now, p.head.HeadSize()))
+	p.scarce.Store(p.openings.observe(dated, p.head.HeadSize()))
 	// A line that left all at once would end the plenty with one batch, and the rest of it would be spread for nothing.
+	// So it stays a line, which moves as fast as the plenty allows.
 	p.rationsOpenings.Store(p.Scarce() || p.opening.Len() > 0)
 	p.replaced = 0
-	left := len(p.all)
+	left, crowd := len(p.all), p.crowding()
 	p.mu.Unlock()
 	for work := 0; left > 0 && work < mostSwept; left -= sendersAtOnce {
-		work += p.sweep(now, min(left, sendersAtOnce))
+		work += p.sweep(now, min(left, sendersAtOnce), crowd)
 	}
 	p.mu.Lock()
-	defer p.mu.Unlock()
+	defer p.unlock()
+	p.giveUpFarthest(now)
 	p.handovers.endBlock(p.hadRoom.Load() || p.counts.Posted == 0)
 }
 
 // sweep visits the next senders. It goes backward, since the last sender takes the place of one that leaves.
-func (p *Pool) sweep(now chain.Time, count int) (work int) {
+func (p *Pool) sweep(now chain.Time, count int, crowd crowding) (work int) {
 	p.mu.Lock()
 	defer p.unlock()
 	for count > 0 && len(p.all) > 0 {
@@ -45,61 +47,9 @@ func (p *Pool) sweep(now chain.Time, count int) (work int) {
 		count -= len(senders)
 		p.refresh(now, senders)
 		for _, s := range slices.Backward(senders) {
-			work += 1 + p.shed(now, s)
+			work += 1 + p.shed(now, s, crowd)
 			p.settle(s)
 		}
 	}
 	return work
-}
-
-// payable counts a sender's first payments that need neither an earlier nonce nor more of a ration than they earn.
-func (p *Pool) payable(s *sender) int {
-	balance, ration := s.account.Balance, ledger.Ration{}
-	for i, e := range s.waiting[:s.gapless()] {
-		if !p.spend(&ration, &balance, &e.Payment) {
-			return i
-		}
-	}
-	return s.gapless()
-}
-
-// shed drops a sender's expired payments. A crowded queue also gives up those that are not next to pay, if younger ones
-// have passed them. Age alone would free room in a stall, for resends that each cost a check. It returns how many it looked at.
-func (p *Pool) shed(now chain.Time, s *sender) (work int) {
-	manyPosted, manyOwned := p.counts.Posted >= p.limit/2, p.counts.Owned >= p.ownerLimit()/2
-	if len(s.waiting) == 0 || (!manyPosted && !manyOwned && !s.waiting[0].ExpiredAt(now)) {
-		return 0
-	}
-	work = len(s.waiting)
-	ready := p.payable(s)
-	// A sender that has moved is closing its gaps. That counts only for a while, or a drip would keep junk here for good.
-	spared := s.movedAt.Add(2 * Patience)
-	stuck := func(e *entry) bool {
-		return p.isOverdue(max(e.arrived, min(spared, e.arrived.Add(2*longestWait))), 1)
-	}
-	for _, e := range s.waiting[ready:] {
-		if manyPosted && e.owned && !e.guards {
-			p.keepOnlyAsOwner(e, stuck)
-		}
-	}
-	p.dropWhere(now, s, func(i int, e *entry) bool {
-		crowded := (e.posted && manyPosted) || (e.owned && manyOwned)
-		return e.ExpiredAt(now) || (crowded && i >= ready && stuck(e))
-	})
-	return work
-}
-
-// keepOnlyAsOwner frees the clients' room that a stuck payment and the rivals beneath it take.
-// The payment itself stays: other nodes give up their copies too, and count on the owner's.
-func (p *Pool) keepOnlyAsOwner(e *entry, stuck func(*entry) bool) {
-	if e.posted && stuck(e) {
-		p.dropPosted(e)
-	}
-	for e.beneath != nil && !stuck(e.beneath) {
-		e = e.beneath
-	}
-	for ; e.beneath != nil; e.beneath = e.beneath.beneath {
-		p.counts.GivenUp++
-		p.forget(e.beneath)
-	}
 }

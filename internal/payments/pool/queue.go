@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -11,6 +10,9 @@ import (
 
 // never is before any time, with room to add to it.
 const never = math.MinInt64 / 2
+
+// noNonce is above any.
+const noNonce = math.MaxUint64
 
 // A queue has one payment on its way for each nonce of each sender.
 type queue struct {
@@ -23,7 +25,9 @@ type queue struct {
 	ready, overdrawn, opening line
 	// replaced counts the rivals that were let in since the last Prune.
 	replaced int
-	counts   Stats
+	// aside has the entries that are set aside, and some that have gone.
+	aside  []*entry
+	counts Stats
 }
 
 func newQueue() queue {
@@ -35,10 +39,10 @@ type sender struct {
 	account chain.Account
 	// movedAt is when its nonce was last seen to change.
 	movedAt chain.Time
-	// waiting is by rising nonce.
-	waiting []*entry
-	// tickets are their places in line.
-	tickets []chain.Time
+	waiting byNonce
+	// gap is the first nonce that is neither used nor here.
+	gap     uint64
+	tickets tickets
 	// unsent is the first nonce that is in none of this node's runs, and spent what those before it will cost.
 	unsent, spent uint64
 	// rationedAt is when it last had a ration, and paid counts its payments in runs since.
@@ -55,6 +59,10 @@ type entry struct {
 	id      chain.Hash
 	sender  *sender
 	arrived chain.Time
+	// ticket is its place in line, while its sender does not hold that.
+	ticket chain.Time
+	// aside says that it takes no room as posted or owned, and unwanted that it is being given up.
+	aside, unwanted bool
 	// gone says that it has left the queue. Lists that still point to it skip it.
 	posted, owned, gone bool
 	// accepted says that a client posted it here, even if it takes the clients' room no more.
@@ -73,57 +81,32 @@ type entry struct {
 	beneath *entry
 }
 
-func (s *sender) search(nonce uint64) (at int, found bool) {
-	return slices.BinarySearchFunc(s.waiting, nonce, func(e *entry, nonce uint64) int { return cmp.Compare(e.Nonce, nonce) })
-}
-
 // at returns nil if the nonce is not here, or if s is nil.
 func (s *sender) at(nonce uint64) *entry {
 	if s == nil {
 		return nil
 	}
-	if i, found := s.search(nonce); found {
-		return s.waiting[i]
-	}
-	return nil
-}
-
-// gapless counts the payments that follow the ledger's nonce with no gap.
-func (s *sender) gapless() int {
-	low, high := 0, len(s.waiting)
-	for low < high {
-		if mid := (low + high) / 2; s.waiting[mid].Nonce == s.account.Nonce+uint64(mid) {
-			low = mid + 1
-		} else {
-			high = mid
-		}
-	}
-	return low
+	return s.waiting.at(nonce)
 }
 
 // insert adds a payment whose nonce is unused. It takes the place of a rival.
 func (p *Pool) insert(now chain.Time, payment *chain.Payment, id chain.Hash, account chain.Account) *entry {
 	s := p.senders[payment.From]
 	if s == nil {
-		s = &sender{key: payment.From, account: account, unsent: account.Nonce, movedAt: never, index: len(p.all)}
+		s = &sender{key: payment.From, account: account, unsent: account.Nonce, gap: account.Nonce, movedAt: never, index: len(p.all)}
 		p.senders[s.key], p.all = s, append(p.all, s)
 	}
 	p.follow(now, s, account)
-	e := &entry{Payment: *payment, id: id, sender: s, arrived: now}
-	p.counts.Waiting++
-	if e.IsVoid() {
-		p.counts.Voids++
+	e := &entry{Payment: *payment, id: id, sender: s, arrived: now, ticket: now}
+	p.count(e, 1)
+	if rival := s.at(e.Nonce); rival != nil {
+		p.oust(now, rival, e)
+		s.leaveLine()
 	}
-	at, found := s.search(e.Nonce)
-	if !found {
-		s.waiting, s.tickets = slices.Insert(s.waiting, at, e), slices.Insert(s.tickets, at, now)
-		s.issueTicket(now, at)
-		return e
+	s.waiting.put(e)
+	if e.Nonce == s.gap {
+		s.closeGaps()
 	}
-	p.oust(s.waiting[at], e)
-	s.waiting[at] = e
-	s.issueTicket(now, at)
-	s.leaveLine()
 	return e
 }
 
@@ -141,20 +124,24 @@ func (p *Pool) follow(now chain.Time, s *sender, account chain.Account) {
 	if account.Nonce == before {
 		return
 	}
-	used, _ := s.search(account.Nonce)
-	for _, e := range s.waiting[:used] {
+	for e := range s.waiting.between(0, account.Nonce) {
 		p.handovers.noteWait(now, e)
 		for ; e != nil; e = e.beneath {
 			p.forget(e)
 		}
 	}
-	clear(s.waiting[:used])
-	s.waiting, s.tickets = s.waiting[used:], s.tickets[used:]
-	s.movedAt, s.unsent = now, max(s.unsent, account.Nonce)
+	s.waiting.dropBelow(account.Nonce)
 	if account.Nonce < before {
+		s.returnTickets()
 		s.rewind(account.Nonce)
+		s.retakeTickets()
 	}
-	p.handovers.unpark(s)
+	for ; s.unsent < account.Nonce && len(s.tickets) > 0; s.unsent++ {
+		s.tickets.spend()
+	}
+	s.movedAt, s.unsent, s.gap = now, max(s.unsent, account.Nonce), max(s.gap, account.Nonce)
+	s.closeGaps()
+	p.handovers.unpark(s, before)
 }
 
 // refresh is follow for many senders, whose cache misses then overlap.
@@ -167,9 +154,9 @@ func (p *Pool) refresh(now chain.Time, senders []*sender) {
 
 // settle puts a sender that has changed where it belongs: in line, or out of the queue.
 func (p *Pool) settle(s *sender) {
-	if at, found := s.search(s.unsent); found && s.waiting[at].isReady() {
+	if s.unsent < s.gap && s.at(s.unsent).isReady() {
 		if s.line == nil {
-			p.ready.join(s, s.tickets[at])
+			p.ready.join(s, s.tickets[0])
 		}
 		return
 	}
@@ -187,67 +174,72 @@ func (s *sender) rewind(nonce uint64) {
 	if nonce >= s.unsent {
 		return
 	}
-	from, _ := s.search(nonce)
-	to, _ := s.search(s.unsent)
-	for _, e := range s.waiting[from:to] {
+	for e := range s.waiting.between(nonce, s.unsent) {
 		s.spent -= e.cost
 		e.run, e.cost = 0, 0
+		s.tickets.add(e.ticket)
 	}
 	s.unsent = nonce
 	s.leaveLine()
 }
 
 // dropWhere lets go of some of a sender's payments, although their nonces are unused.
-func (p *Pool) dropWhere(now chain.Time, s *sender, unwanted func(i int, e *entry) bool) {
-	for i := range s.waiting {
-		for e := s.waiting[i]; !e.gone && unwanted(i, e); e = s.waiting[i] {
+func (p *Pool) dropWhere(now chain.Time, s *sender, unwanted func(*entry) bool) {
+	s.returnTickets()
+	s.waiting.replaceEach(func(e *entry) *entry {
+		for ; e != nil && unwanted(e); e = e.beneath {
 			s.rewind(e.Nonce)
-			s.leaveLine()
 			if e.accepted && !e.ExpiredAt(now) {
 				p.counts.GivenUp++
 			}
 			p.forget(e)
 			if e.beneath != nil {
-				s.waiting[i] = e.beneath
+				e.beneath.ticket = e.ticket
 				p.offer(now, e.beneath, unhanded)
 				p.succeed(e.beneath, e)
 			}
 		}
+		return e
+	})
+	s.retakeTickets()
+}
+
+// count adds an entry to the counts, or with -1 takes it out. A change to what they go by must come between the two.
+func (p *Pool) count(e *entry, sign int) {
+	p.counts.Waiting += sign
+	if e.IsVoid() {
+		p.counts.Voids += sign
 	}
-	kept := 0
-	for i, e := range s.waiting {
-		if !e.gone {
-			s.waiting[kept], s.tickets[kept] = e, s.tickets[i]
-			kept++
-		}
+	if e.aside {
+		p.counts.Aside += sign
+		return
 	}
-	clear(s.waiting[kept:])
-	s.waiting, s.tickets = s.waiting[:kept], s.tickets[:kept]
+	if e.posted {
+		p.counts.Posted += sign
+	}
+	if e.owned {
+		p.counts.Owned += sign
+	}
 }
 
 func (p *Pool) notePosted(e *entry) {
+	p.count(e, -1)
 	e.posted, e.accepted, p.posted[e.id] = true, true, struct{}{}
-	p.counts.Posted++
+	p.count(e, 1)
 }
 
 func (p *Pool) dropPosted(e *entry) {
+	p.count(e, -1)
 	e.posted = false
-	p.counts.Posted--
 	delete(p.posted, e.id)
+	p.count(e, 1)
 }
 
 func (p *Pool) forget(e *entry) {
-	e.gone = true
-	e.sender.spent -= e.cost
-	e.cost = 0
-	p.counts.Waiting--
-	if e.IsVoid() {
-		p.counts.Voids--
-	}
-	if e.owned {
-		p.counts.Owned--
-	}
 	if e.posted {
 		p.dropPosted(e)
 	}
+	p.count(e, -1)
+	e.sender.spent -= e.cost
+	e.gone, e.cost = true, 0
 }

@@ -21,16 +21,16 @@ const (
 	mostOwed = openingBurst + 1<<19
 	// An owner saves up its rations for savedFor.
 	savedFor = 2 * time.Second
-	// offeredOpenings is the part of the scarce openings that a proposer gives to payments that came through no owner.
-	offeredOpenings = 1.0 / 16
+	// Of a ration that owners use too, a proposer gives one part in offeredPart to payments that came through no owner.
+	offeredPart = 4
 )
 
 // Shares are an owner's parts of the two rations.
 type Shares struct{ Overdrafts, Openings float64 }
 
-// RationOf returns what one batch takes from an owner. It is twice what the owner can save up.
+// RationOf returns what one batch takes from an owner. It is twice what the owner can save up, or spread between two batches.
 func (p *Pool) RationOf(shares Shares) ledger.Ration {
-	seconds := 2 * savedFor.Seconds()
+	seconds := 2 * max(savedFor, p.interval).Seconds()
 	ration := ledger.Ration{Overdrafts: int(math.Round(seconds * shares.Overdrafts * overdraftsPerSecond)), Openings: math.MaxInt32}
 	if p.Scarce() {
 		ration.Openings = int(math.Round(seconds * shares.Openings * openingsPerSecond))
@@ -38,9 +38,27 @@ func (p *Pool) RationOf(shares Shares) ledger.Ration {
 	return ration
 }
 
-// OfferedRation returns what one batch takes of the payments that its proposer spells out.
-func (p *Pool) OfferedRation() ledger.Ration {
-	return ledger.Ration{Overdrafts: overdraftsPerSecond, Openings: p.RationOf(Shares{Openings: offeredOpenings}).Openings}
+// OfferedRation returns what a batch takes of the payments that its proposer spells out, given its parent's time and its own.
+// It leaves most of the overdrafts to the owners while they use any.
+func (p *Pool) OfferedRation(parent, at chain.Time, ownersOverdraw bool) ledger.Ration {
+	since := max(parent, at.Add(-max(time.Second, p.interval)))
+	// Rounding the two times, and not their difference, loses nothing however short the batches.
+	between := func(perSecond chain.Time) int { return int(max(0, at*perSecond/1000-since*perSecond/1000)) }
+	ration := ledger.Ration{Overdrafts: between(overdraftsPerSecond), Openings: math.MaxInt32}
+	if ownersOverdraw {
+		ration.Overdrafts = between(overdraftsPerSecond / offeredPart)
+	}
+	if p.Scarce() {
+		ration.Openings = between(openingsPerSecond / offeredPart)
+	}
+	return ration
+}
+
+// openingRate is how many accounts an owner may open in a second while it has a line for that. Its share would leave
+// most of the chain's rate unused, so it may also spend what has built up, slowly enough to see others do the same.
+func (p *Pool) openingRate(shares Shares) float64 {
+	plenty := max(0, openingBurst-p.openings.spent)
+	return max(shares.Openings*openingsPerSecond, plenty/(2*max(savedFor, p.interval).Seconds()))
 }
 
 // Scarce reports that new accounts are rationed.
@@ -77,12 +95,12 @@ type savings struct {
 	at                   chain.Time
 }
 
-func (s *savings) refill(now chain.Time, shares Shares) {
+func (s *savings) refill(now chain.Time, overdrafts, openings float64) {
 	passed := max(0, now.Sub(s.at)).Seconds()
 	grown := func(saved, perSecond float64) float64 {
 		return min(saved+float64(passed*perSecond), max(1, savedFor.Seconds()*perSecond))
 	}
-	*s = savings{grown(s.overdrafts, shares.Overdrafts*overdraftsPerSecond), grown(s.openings, shares.Openings*openingsPerSecond), now}
+	*s = savings{grown(s.overdrafts, overdrafts), grown(s.openings, openings), now}
 }
 
 // openings follows the ledger's growth, whoever proposed it, so the limit is the whole chain's.
@@ -94,13 +112,13 @@ type openings struct {
 	spent float64
 }
 
-// observe reports whether the burst is spent. It caps the debt, since a node that catches up sees days of growth in a moment.
-func (o *openings) observe(now chain.Time, accounts int) (scarce bool) {
+// observe reports whether the burst is spent. It goes by batches' times, since a node that catches up sees days of growth in a moment.
+func (o *openings) observe(dated chain.Time, accounts int) (scarce bool) {
 	if o.most == 0 {
-		o.most, o.at = accounts, now
+		o.most, o.at = accounts, dated
 	}
-	opened, passed := float64(max(0, accounts-o.most)), max(0, now.Sub(o.at)).Seconds()
-	o.most, o.at = max(o.most, accounts), now
-	o.spent = min(max(0, o.spent-float64(passed*openingsPerSecond))+opened, mostOwed)
+	opened, passed := float64(max(0, accounts-o.most)), max(0, dated.Sub(o.at)).Seconds()
+	o.most, o.at = max(o.most, accounts), max(o.at, dated)
+	o.spent = min(max(0, o.spent+opened-float64(passed*openingsPerSecond)), mostOwed)
 	return o.spent >= openingBurst
 }

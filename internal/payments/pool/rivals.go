@@ -71,41 +71,55 @@ func (e *entry) isCancelledBy(rival *chain.Payment) bool {
 }
 
 // takesRival reports that there is room for one more payment for the nonce of that on top, if there is any.
-func (p *Pool) takesRival(top *entry, rival *chain.Payment) bool {
+func (p *Pool) takesRival(now chain.Time, top *entry, rival *chain.Payment) bool {
 	if top == nil || top.isCancelledBy(rival) {
 		return true
 	}
 	held := 0
 	for e := top; e != nil; e = e.beneath {
-		held++
+		if !e.ExpiredAt(now) {
+			held++
+		}
 	}
 	return held < mostRivals && p.replaced < mostReplaced
 }
 
-// oust gives a new entry the place, the run and the duties of its rival.
-func (p *Pool) oust(rival, e *entry) {
-	e.run, e.cost, e.fleeting, e.beneath = rival.run, rival.cost, rival.fleeting, rival.beneath
+// oust gives a new entry the place, the turn, the run and the duties of its rival.
+func (p *Pool) oust(now chain.Time, rival, e *entry) {
+	e.run, e.cost, e.fleeting, e.ticket, e.beneath = rival.run, rival.cost, rival.fleeting, rival.ticket, rival.beneath
 	rival.cost = 0
 	if !rival.isCancelledBy(&e.Payment) {
 		p.replaced++
 	}
 	switch {
 	case e.IsVoid():
+		if rival.aside {
+			p.setAside(e)
+		}
 		if rival.posted || rival.beneath != nil {
 			p.notePosted(e)
 		}
 		for ; e.beneath != nil; e.beneath = e.beneath.beneath {
 			p.forget(e.beneath)
 		}
-	case rival.posted && !rival.IsVoid(): // a void is ousted only once it has expired
+	case rival.ExpiredAt(now):
+	case rival.posted:
 		e.beneath = &entry{Payment: rival.Payment, id: rival.id, sender: e.sender, arrived: rival.arrived, beneath: rival.beneath}
-		p.counts.Waiting++
+		p.count(e.beneath, 1)
 		p.dropPosted(rival)
 		p.notePosted(e.beneath)
 	case rival.accepted:
 		p.counts.GivenUp++
 	}
 	p.forget(rival)
+	for link := &e.beneath; *link != nil; {
+		if older := *link; older.ExpiredAt(now) {
+			p.forget(older)
+			*link = older.beneath
+		} else {
+			link = &older.beneath
+		}
+	}
 	if rival.owned {
 		p.own(e)
 		e.guards = rival.guards

@@ -1,44 +1,60 @@
 package pool
 
 import (
+	"container/heap"
 	"slices"
-	"sort"
 
 	"harbor.example/kestrel/chain"
 )
 
-// issueTicket dates the payment at an index. Payments with no gap between them hold their tickets oldest first, so one
-// that closes a gap takes the turn of those that waited for it. None crosses a gap, or junk far ahead would buy a place in line.
-func (s *sender) issueTicket(now chain.Time, at int) {
-	s.tickets[at] = now
-	missingBefore := func(i int) uint64 { return s.waiting[i].Nonce - uint64(i) }
-	behind := sort.Search(len(s.waiting)-at-1, func(i int) bool { return missingBefore(at+1+i) > missingBefore(at) })
-	if behind == 0 || s.waiting[at].Nonce < s.unsent {
-		return
-	}
-	later := s.tickets[at+1:][:behind]
-	first := sort.Search(at, func(i int) bool {
-		return missingBefore(i) == missingBefore(at) && s.waiting[i].Nonce >= s.unsent && s.tickets[i] > later[0]
-	})
-	mergeInPlace(s.tickets[first:at+1+behind], at+1-first)
-	if s.waiting[first].Nonce == s.unsent {
-		s.leaveLine()
+// tickets are a heap of places in line. A sender has one for each of its unsent payments with no gap before it, and
+// spends the oldest first, so a payment that closes a gap takes the turn of those that waited for it. None counts while
+// it is behind a gap, or junk far ahead would buy a place in line.
+type tickets []chain.Time
+
+func (t tickets) Len() int           { return len(t) }
+func (t tickets) Less(i, j int) bool { return t[i] < t[j] }
+func (t tickets) Swap(i, j int)      { t[i], t[j] = t[j], t[i] }
+
+// Push and Pop only change the length, since passing a number through them would allocate.
+func (t *tickets) Push(any) { *t = append(*t, 0) }
+func (t *tickets) Pop() any { *t = (*t)[:len(*t)-1]; return nil }
+
+func (t *tickets) add(ticket chain.Time) {
+	*t = append(*t, ticket)
+	heap.Fix(t, len(*t)-1)
+}
+
+func (t *tickets) spend() chain.Time {
+	oldest := (*t)[0]
+	heap.Pop(t)
+	return oldest
+}
+
+// closeGaps moves a sender's gap past the payments that are here, and takes their tickets.
+func (s *sender) closeGaps() {
+	for e := range s.waiting.between(s.gap, noNonce) {
+		if e.Nonce != s.gap {
+			return
+		}
+		if s.line != nil && e.ticket < s.tickets[0] {
+			s.leaveLine()
+		}
+		s.tickets.add(e.ticket)
+		s.gap++
 	}
 }
 
-// mergeInPlace sorts tickets that are sorted before and from an index. It copies only the shorter side, and moves the other in blocks.
-func mergeInPlace(tickets []chain.Time, mid int) {
-	if mid <= len(tickets)-mid {
-		merged, later := tickets[:0], tickets[mid:]
-		for _, ticket := range slices.Clone(tickets[:mid]) {
-			older, _ := slices.BinarySearch(later, ticket)
-			merged, later = append(append(merged, later[:older]...), ticket), later[older:]
-		}
-		return
+// returnTickets gives them back to the payments, oldest first, before some of those leave. retakeTickets must follow.
+func (s *sender) returnTickets() {
+	slices.Sort(s.tickets)
+	for e := range s.waiting.between(s.unsent, s.gap) {
+		e.ticket = s.tickets[e.Nonce-s.unsent]
 	}
-	for i, ticket := range slices.Backward(slices.Clone(tickets[mid:])) {
-		older, _ := slices.BinarySearch(tickets[:mid], ticket)
-		copy(tickets[older+i+1:], tickets[older:mid])
-		tickets[older+i], mid = ticket, older
-	}
+}
+
+func (s *sender) retakeTickets() {
+	s.leaveLine()
+	s.tickets, s.gap = s.tickets[:0], s.unsent
+	s.closeGaps()
 }

@@ -86,8 +86,11 @@ func (c *credit) extra(owner chain.Key) float64 { return c.batch() * c.partAmong
 
 // rations shares the overdrafts among the owners that use them. Openings that go unused soon end the scarcity.
 func (c *credit) rations(owner chain.Key) pool.Shares {
-	overdraws := func(other chain.Key) bool { return c.isRecent(c.of(other).overdrewAt) }
-	return pool.Shares{Overdrafts: c.partAmong(owner, overdraws), Openings: c.owners.present().shares[owner]}
+	return pool.Shares{Overdrafts: c.partAmong(owner, c.overdraws), Openings: c.owners.present().shares[owner]}
+}
+
+func (c *credit) overdraws(owner chain.Key) bool {
+	return c.accounts[owner] != nil && c.isRecent(c.accounts[owner].overdrewAt)
 }
 
 // room is how many more payments an owner may spread. Its claim counts only from the run after the one

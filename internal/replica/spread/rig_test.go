@@ -42,7 +42,7 @@ func newRigOf(key chain.Key, batch int, stakes ...chain.Stake) *rig {
 		Genesis: &chain.Genesis{MaxBatch: batch, BlockInterval: time.Second}, Self: key, Key: r, Log: slog.New(slog.DiscardHandler),
 		Verifier: r, Clock: r.Clock, Peers: r.Table, Chain: r.state, Turns: r, Packer: r,
 	}
-	r.cfg.Pool = pool.New(chain.Hash{}, r, pool.DefaultLimit(batch))
+	r.cfg.Pool = pool.New(chain.Hash{}, r, pool.DefaultLimit(batch), time.Second)
 	r.Machines = New(r.cfg, func(chain.BatchRef) bool { return false })
 	r.Runs.Settle(r.state.Head().Tip)()()
 	return r
@@ -249,7 +249,7 @@ func (r *rig) settle(batch chain.BatchHeader) {
 	r.state.Store(batch)
 	r.state.JumpTo(chain.Header{Height: r.state.Head().Height + 1, Tip: batch.Ref()})
 	r.Receiver.Retain(func(chain.Position) bool { return false })
-	r.cfg.Pool.Prune(r.Clock.Now())
+	r.cfg.Pool.Prune(r.Clock.Now(), r.Clock.Now())
 	r.Runs.Settle(batch.Ref())()()
 	r.Wait(time.Second)
 	r.Runs.Age()

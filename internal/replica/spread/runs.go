@@ -119,6 +119,9 @@ func (r *Runs) keepOwn(own *run, lot ledger.Lot) {
 }
 
 func (r *Runs) keepLive(fresh *run) {
+	if r.byName[fresh.name] != nil {
+		fresh.after = wire.RunName{} // it has been cut again, and the run that it would follow may be waiting for its name
+	}
 	fresh.live, fresh.cost, fresh.arrived = true, r.credit.costOf(fresh.count()), r.Clock.Now()
 	r.credit.take(fresh.origin, fresh.cost)
 	r.byName[fresh.name], r.live = fresh, append(r.live, fresh)

@@ -187,3 +187,18 @@ func TestABatchWithRoomTakesSmallRunsThatStayUnconfirmed(t *testing.T) {
 		t.Errorf("the batch took %d, want 20", got)
 	}
 }
+
+// Its first cut has ended, and the run that followed that is still here.
+func TestARunThatIsCutAgainDoesNotWaitForItsOwnFollower(t *testing.T) {
+	leader := newRigOf(proposer, maxBatch, equalStakes...)
+	first, later := runOf(0, 10, 0), runOf(0, 10, 1)
+	leader.show(2, first)
+	leader.Runs.OnRun(peerstest.Key(2), &wire.Message{Run: later, After: new(pack.Name(first))})
+	leader.Runs.endWhere(func(held *run) bool { return held.name == pack.Name(first) })
+	leader.Runs.OnRun(peerstest.Key(2), &wire.Message{Run: first, After: new(pack.Name(later))})
+	leader.show(2, first)
+	leader.lastPart()
+	if got := len(leader.execute(leader.follow(nil))); got != 20 {
+		t.Errorf("the batch has %d of the 20 payments", got)
+	}
+}

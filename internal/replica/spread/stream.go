@@ -120,8 +120,9 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 	t := s.present()
 	step := &pack.Step{Parent: batch.Parent, Time: batch.Time, Last: last}
 	if t.offers == nil {
-		t.offers = s.Pool.NewOrder(batch.Time, min(batch.Limit, s.mostSpelled(batch.FailedRounds)))
-		t.grant(s.Pool.OfferedRation())
+		ration := s.OfferedRation(batch)
+		t.offers = s.Pool.NewOrder(batch.Time, min(batch.Limit, s.mostSpelled(batch.FailedRounds)), ration)
+		t.grant(ration)
 	}
 	named := t.name(s.runs, step, batch)
 	if len(named) == 0 {
@@ -158,6 +159,12 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 			return plan.shardsUnder(wire.Message{Part: announced})
 		}
 	}
+}
+
+// OfferedRation returns what a batch takes of the payments that this node sends itself.
+func (s *Streamer) OfferedRation(batch Batch) ledger.Ration {
+	overdraws := func(v chain.Validator) bool { return s.runs.credit.overdraws(v.Key) }
+	return s.Pool.OfferedRation(s.Chain.Batch(batch.Parent.ID).Header.Time, batch.Time, slices.ContainsFunc(s.runs.owners.present().members, overdraws))
 }
 
 // Whole returns how many payments a batch that is sent whole may take, and a job that gives them, the offers first.

@@ -1,0 +1,96 @@
+package pool
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+)
+
+// chunkSize bounds the entries that one insertion moves, in whatever order a sender's nonces come.
+const chunkSize = 512
+
+// byNonce is one sender's entries, by rising nonce, in chunks of which none is empty.
+type byNonce [][]*entry
+
+// search returns where a nonce is, or belongs. The list must not be empty.
+func (l byNonce) search(nonce uint64) (chunk, at int, found bool) {
+	chunk, _ = slices.BinarySearchFunc(l[:len(l)-1], nonce, func(c []*entry, nonce uint64) int { return cmp.Compare(c[len(c)-1].Nonce, nonce) })
+	at, found = slices.BinarySearchFunc(l[chunk], nonce, func(e *entry, nonce uint64) int { return cmp.Compare(e.Nonce, nonce) })
+	return chunk, at, found
+}
+
+func (l byNonce) at(nonce uint64) *entry {
+	if len(l) > 0 {
+		if chunk, at, found := l.search(nonce); found {
+			return l[chunk][at]
+		}
+	}
+	return nil
+}
+
+func (l byNonce) first() *entry { return l[0][0] }
+
+// put replaces the entry with the same nonce, if there is one.
+func (l *byNonce) put(e *entry) {
+	if len(*l) == 0 {
+		*l = byNonce{{e}}
+		return
+	}
+	chunk, at, found := l.search(e.Nonce)
+	if found {
+		(*l)[chunk][at] = e
+		return
+	}
+	grown := slices.Insert((*l)[chunk], at, e)
+	(*l)[chunk] = grown
+	if len(grown) > chunkSize {
+		half := len(grown) / 2
+		*l = slices.Replace(*l, chunk, chunk+1, slices.Clone(grown[:half]), slices.Clone(grown[half:]))
+	}
+}
+
+// between yields the entries from one nonce up to, but not with, another.
+func (l byNonce) between(from, to uint64) iter.Seq[*entry] {
+	return func(yield func(*entry) bool) {
+		if len(l) == 0 {
+			return
+		}
+		for chunk, at, _ := l.search(from); chunk < len(l); chunk, at = chunk+1, 0 {
+			for _, e := range l[chunk][at:] {
+				if e.Nonce >= to || !yield(e) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (l *byNonce) dropBelow(nonce uint64) {
+	if len(*l) == 0 {
+		return
+	}
+	chunk, at, _ := l.search(nonce)
+	clear((*l)[chunk][:at])
+	(*l)[chunk] = (*l)[chunk][at:]
+	if len((*l)[chunk]) == 0 {
+		chunk++
+	}
+	clear((*l)[:chunk])
+	*l = (*l)[chunk:]
+}
+
+// replaceEach keeps what with returns for each entry, unless that is nil.
+func (l *byNonce) replaceEach(with func(*entry) *entry) {
+	var kept []*entry
+	for _, chunk := range *l {
+		for _, e := range chunk {
+			if top := with(e); top != nil {
+				kept = append(kept, top)
+			}
+		}
+	}
+	*l = nil
+	for chunk := range slices.Chunk(kept, chunkSize/2) {
+		*l = append(*l, slices.Clone(chunk))
+	}
+}

@@ -1,0 +1,145 @@
+package pool
+
+import (
+	"cmp"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+// A crowded queue sets aside the payments that can't pay yet, once younger ones have passed them. They go on as before, but
+// keep nothing out. Only when their room is needed are the farthest of them given up.
+// Giving up by age would open gaps as fast as a slow client closes them.
+
+// crowding says which of the two rooms is half full.
+type crowding struct{ posted, owned bool }
+
+func (p *Pool) crowding() crowding {
+	return crowding{p.counts.Posted >= p.limit/2, p.counts.Owned >= p.ownerLimit()/2}
+}
+
+// firstUnpayable returns a sender's first nonce that needs an earlier one, or more of a ration than those before it earn.
+func (p *Pool) firstUnpayable(s *sender) uint64 {
+	balance, ration := s.account.Balance, ledger.Ration{}
+	for e := range s.waiting.between(0, s.gap) {
+		if !p.spend(&ration, &balance, &e.Payment) {
+			return e.Nonce
+		}
+	}
+	return s.gap
+}
+
+// isStuck goes by younger payments. Age alone would free room in a stall, for resends that each cost a check.
+// The usual wait of an overload that has passed is no excuse, once batches have room.
+func (p *Pool) isStuck(e *entry) bool {
+	return p.isOverdue(e.arrived, 1) || (p.hadRoom.Load() && e.arrived.Add(2*Patience) <= chain.Time(p.reached.Load()))
+}
+
+// shed drops a sender's expired payments, and sets aside its stuck ones if there is a crowd. It returns how many it looked at.
+func (p *Pool) shed(now chain.Time, s *sender, crowd crowding) (work int) {
+	if len(s.waiting) == 0 || (crowd == crowding{} && !s.waiting.first().ExpiredAt(now)) {
+		return 0
+	}
+	unpayable, far, expired := p.firstUnpayable(s), horizon(p.counts.Posted, p.limit), false
+	for e := range s.waiting.between(0, noNonce) {
+		work, expired = work+1, expired || e.ExpiredAt(now)
+		if e.Nonce < unpayable {
+			continue
+		}
+		if crowd.posted {
+			p.giveUpStuckRivals(e)
+		}
+		switch {
+		case e.aside:
+		case !p.isStuck(e):
+			if e.posted && e.Nonce-s.account.Nonce >= far && p.yieldsToNearer() {
+				p.setAside(e)
+			}
+		case e.owned && crowd.owned:
+			p.setAside(e)
+		case e.posted && crowd.posted && e.owned && !e.guards:
+			p.dropPosted(e) // it stays in the owner's room, where other nodes count on it
+		case e.posted && crowd.posted:
+			p.setAside(e)
+		}
+	}
+	if expired {
+		p.dropWhere(now, s, func(e *entry) bool { return e.ExpiredAt(now) })
+	}
+	return work
+}
+
+// yieldsToNearer reports that payments which would be refused now are set aside before they are stuck, so that they
+// keep no nearer ones out. In a backlog those would only be more to check. None can be given up yet, so there is a limit.
+func (p *Pool) yieldsToNearer() bool {
+	return p.handovers.wait < Patience && p.counts.Aside < p.limit/2
+}
+
+func (p *Pool) giveUpStuckRivals(e *entry) {
+	for e.beneath != nil && !p.isStuck(e.beneath) {
+		e = e.beneath
+	}
+	for ; e.beneath != nil; e.beneath = e.beneath.beneath {
+		p.counts.GivenUp++
+		p.forget(e.beneath)
+	}
+}
+
+func (p *Pool) setAside(e *entry) {
+	p.count(e, -1)
+	e.aside, p.aside = true, append(p.aside, e)
+	p.count(e, 1)
+}
+
+// giveUpFarthest makes room among what is set aside, for clients or as an owner, once that and the rest fill it.
+// It frees an eighth, so that it seldom has to sort.
+func (p *Pool) giveUpFarthest(now chain.Time) {
+	p.aside = slices.DeleteFunc(p.aside, func(e *entry) bool { return e.gone })
+	var posted, owned []*entry
+	for _, e := range p.aside {
+		if e.owned {
+			owned = append(owned, e)
+		} else {
+			posted = append(posted, e)
+		}
+	}
+	p.trim(now, posted, p.counts.Posted, p.limit)
+	p.trim(now, owned, p.counts.Owned, p.ownerLimit())
+}
+
+func (p *Pool) trim(now chain.Time, aside []*entry, others, room int) {
+	if others+len(aside) <= room {
+		return
+	}
+	unpayable := map[*sender]uint64{}
+	var senders []*sender
+	for _, e := range byDistance(aside)[max(0, room-room/8-others):] {
+		if _, seen := unpayable[e.sender]; !seen {
+			unpayable[e.sender], senders = p.firstUnpayable(e.sender), append(senders, e.sender)
+		}
+		e.unwanted = e.Nonce >= unpayable[e.sender] && p.isStuck(e)
+	}
+	for _, s := range senders {
+		p.dropWhere(now, s, func(e *entry) bool { return e.unwanted })
+		p.settle(s)
+	}
+}
+
+// byDistance returns entries with those nearest to their senders' next nonces first, and otherwise in their order.
+func byDistance(entries []*entry) []*entry {
+	type rank struct {
+		distance uint64
+		index    int
+	}
+	ranks := make([]rank, len(entries))
+	for i, e := range entries {
+		ranks[i] = rank{e.Nonce - e.sender.account.Nonce, i}
+	}
+	slices.SortFunc(ranks, func(a, b rank) int { return cmp.Or(cmp.Compare(a.distance, b.distance), a.index-b.index) })
+	sorted := make([]*entry, len(entries))
+	for i, r := range ranks {
+		sorted[i] = entries[r.index]
+	}
+	return sorted
+}
