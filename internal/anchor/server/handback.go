@@ -43,6 +43,10 @@ func (s *server) postLog(r *http.Request) (any, error) {
 		return remote.HandedBack{}, err
 	}
 	defer release()
+	if s.checks.Enter(r.Context(), intake.ClientOf(r).Source) != nil {
+		return nil, errStopping
+	}
+	defer s.checks.Leave()
 	var page remote.HandBack
 	if err := pageDecoder.Unmarshal(body, &page); err != nil {
 		return nil, api.Refuse(api.CodeBadRequest, "want a page of entries in CBOR: %v", err)

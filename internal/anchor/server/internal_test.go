@@ -224,6 +224,20 @@ func TestLimitsOnWaitingWork(t *testing.T) {
 	}
 }
 
+func TestWhatAnyoneMayPostIsCheckedOnlyInItsSourcesTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openServer(t, anchortest.New(1, 1, time.Hour), keys.Verifier{})
+		for _, path := range []string{"/v1/log", "/v1/requests"} {
+			must.Do(s.checks.Enter(t.Context(), "another"))
+			time.AfterFunc(time.Second, s.checks.Leave)
+			began := time.Now()
+			if got := s.send(t.Context(), http.MethodPost, path, remote.JSONType, []byte("{}")); got.Code != http.StatusBadRequest || time.Since(began) < time.Second {
+				t.Fatalf("%s got %d after %s", path, got.Code, time.Since(began))
+			}
+		}
+	})
+}
+
 func FuzzRequests(f *testing.F) {
 	c := anchortest.New(2, 4, time.Hour)
 	log := anchor.NewLog(c.Genesis)

@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/keys"
 )
 
@@ -19,6 +20,10 @@ func (s *server) postRequest(r *http.Request) (any, error) {
 	if err := readJSON(r, maxRequestBytes, "request", &request); err != nil {
 		return nil, err
 	}
+	if s.checks.Enter(r.Context(), intake.ClientOf(r).Source) != nil {
+		return nil, errStopping
+	}
+	defer s.checks.Leave()
 	checked, err := authority.CheckRequest(s.chainID, keys.Verifier{}, request)
 	if err != nil {
 		return nil, api.Refuse(api.CodeBadRequest, "%v", err)

@@ -41,8 +41,10 @@ type server struct {
 	metrics    *metrics
 	requests   *intake.Quota
 	shelfTurns *intake.Turns
-	registrar  registrar
-	chainID    chain.Hash
+	// checks has sources take turns at the pages and requests that anyone may post, one at a time.
+	checks    *intake.Turns
+	registrar registrar
+	chainID   chain.Hash
 	// damage is a string that says what the last check of the files found.
 	damage atomic.Value
 
@@ -119,6 +121,7 @@ func newServer(cfg Config, failed func(error)) (*server, error) {
 		service: service, genesis: g, key: cfg.Key, chainID: g.ChainID(),
 		token:      hashToken(cfg.Token),
 		shelfTurns: intake.NewTurns(shelfReaders),
+		checks:     intake.NewTurns(1),
 		requests:   intake.NewQuota(maxRequests, "requests at once"),
 		validators: newProofDesk(g), public: newProofDesk(g),
 		seats: seats{taken: map[chain.Key]bool{}, barred: map[chain.Key]time.Time{}},
