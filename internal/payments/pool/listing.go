@@ -10,8 +10,11 @@ func (p *Pool) Waiting(sender chain.Key, from uint64, nonces int) (payments []ch
 	if s == nil {
 		return nil
 	}
-	at, _ := s.search(from)
-	for _, e := range s.waiting[at:min(at+nonces, len(s.waiting))] {
+	for e := range s.waiting.between(from, noNonce) {
+		if nonces <= 0 {
+			break
+		}
+		nonces--
 		for ; e != nil; e = e.beneath {
 			payments = append(payments, e.Payment)
 		}
