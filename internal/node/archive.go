@@ -18,6 +18,11 @@ func (n *node) openArchive(ctx context.Context) error {
 	if !config.Keep {
 		return nil
 	}
+	lock, err := n.home.LockArchive()
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, lock.Close)
 	dir, err := disk.OS(n.home.Path(home.ArchiveDir))
 	if err != nil {
 		return err

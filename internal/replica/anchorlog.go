@@ -8,6 +8,7 @@ import (
 func (r *Replica) openFeed() {
 	r.feed = anchorcopy.NewFeed(anchorcopy.FeedConfig{
 		Copy: r.anchorLog, Clock: &r.clock, Jobs: r.jobs, Log: r.cfg.Log, RetainBytes: r.cfg.RetainBytes,
+		RetainFor: r.cfg.RetainFor, Archive: r.keepsArchive(),
 		AllAnchored: func() bool { return !r.chainIsOpen() || r.chain.Head() == r.anchor.Checkpoint() },
 		Newest:      func() uint64 { return max(r.chain.Published().Tip.Seq, r.cfg.Store.Base().Tip.Seq) },
 		Extended:    r.followAnchor, Skipped: r.skipToAnchor,

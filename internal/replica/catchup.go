@@ -21,6 +21,7 @@ func (r *Replica) runCatchUp() {
 		Awaited: r.awaited, Backers: r.backersOf, Locked: r.height.evidence.ValidTip(), Accounts: r.cfg.Store.AnchoredAccounts(),
 		End: r.carryEnd(), Pace: pace.Idle(r.cfg.Genesis.BlockInterval), Wallets: r.cfg.Store.HeadSize(), Votes: set.Has(r.self),
 		Follower: !set.Has(r.self) && !r.net.Joining(), DiskFull: r.upkeep.Disk().Full,
+		NoRoomForSnapshot: !r.upkeep.HasRoomToJump(), Archive: r.keepsArchive(), Unarchived: r.unarchived(),
 	})
 	if work.Commits != nil {
 		r.verifyCommits(work.Commits)

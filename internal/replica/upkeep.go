@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"math"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/upkeep"
 )
@@ -26,6 +28,16 @@ func (r *Replica) openUpkeep() {
 		},
 		DropBlocks: func(firstKept uint32) { r.blockLog.DropBefore(firstKept) },
 	})
+}
+
+func (r *Replica) keepsArchive() bool {
+	return r.cfg.MayPrune != nil && r.cfg.MayPrune() != math.MaxUint64
+}
+
+// unarchived reports that the archive could still take final blocks that a jump would leave behind.
+func (r *Replica) unarchived() bool {
+	final := r.chain.Final()
+	return r.keepsArchive() && r.cfg.MayPrune() < final.Tip.Seq && final.Height > max(r.chain.Oldest().Height, r.anchor.Anchored()[0].Height)
 }
 
 // FinalHeaders returns up to limit final blocks in a row. They start at a height, or at the block that kept history starts after.

@@ -6,6 +6,8 @@ import (
 
 	"github.com/shirou/gopsutil/v4/disk"
 	"github.com/shirou/gopsutil/v4/mem"
+
+	"harbor.example/kestrel/chain"
 )
 
 // What a run uses, in bytes, measured on bench-reset.toml and rounded up.
@@ -21,6 +23,7 @@ const (
 	nodeDiskByPayment = 210
 	nodeDiskByWallet  = 50 // in each snapshot
 	keptSnapshots     = 3  // two, and one being written
+	savedHeads        = 2  // one, and one being written
 	accountsByWallet  = 80
 
 	// usableShare leaves some of what is free to the machine's other work.
@@ -47,6 +50,9 @@ func (s *Scenario) needs() (memory, disk float64) {
 	payments, rate := s.Load.volume(s.length())
 	batches := int64(s.length() / max(s.Cluster.BlockInterval.Duration, 100*time.Millisecond))
 	snapshots := float64(min(keptSnapshots, batches/max(s.Cluster.SnapshotEvery, 1)))
+	if payments*chain.EntrySize > wallets*nodeDiskByWallet { // a node saves its head state once its unanchored payments outweigh that
+		snapshots += savedHeads
+	}
 	memory = nodes*(nodeMemory+nodes*nodeMemoryByPeer+wallets*nodeMemoryByWallet+rate*nodeMemoryByRate) + runnerMemory + (wallets+payments)*runnerMemoryByItem
 	disk = nodes*(nodeDisk+payments*nodeDiskByPayment+snapshots*wallets*nodeDiskByWallet) + wallets*accountsByWallet
 	return memory, disk

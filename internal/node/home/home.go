@@ -185,6 +185,9 @@ func (h *Home) Lock(others ...string) (io.Closer, error) {
 // data folder, and two homes may link to one signer folder.
 func (n *Node) LockSigner() (io.Closer, error) { return n.lockFolder(SignerDir) }
 
+// LockArchive keeps other processes from the archive, which may be on a disk that two homes link to.
+func (n *Node) LockArchive() (io.Closer, error) { return n.lockFolder(ArchiveDir) }
+
 func (h *Home) lockFolder(name string) (io.Closer, error) {
 	if err := disk.MakeFolder(h.Path(name), 0o700); err != nil {
 		return nil, err

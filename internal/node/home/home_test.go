@@ -163,3 +163,11 @@ func TestMissingKeysKeepTheirDefaults(t *testing.T) {
 	_, err := LoadNode(dir)
 	expectError(t, err, "version: is missing")
 }
+
+func TestTwoHomesCannotShareAnArchive(t *testing.T) {
+	first, second := must.Get(LoadNode(newHome(t))), must.Get(LoadNode(newHome(t)))
+	defer must.Get(first.LockArchive()).Close()
+	must.Do(os.Symlink(first.Path(ArchiveDir), second.Path(ArchiveDir)))
+	_, err := second.LockArchive()
+	expectError(t, err, "another process is running")
+}

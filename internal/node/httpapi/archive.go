@@ -51,14 +51,17 @@ type recent struct{ *server }
 func (recent) String() string { return "this node" }
 
 func (s recent) Outline(ctx context.Context, after chain.Height) (*archive.Outline, error) {
+	// Final blocks hold whether or not the node is ready, and one that is behind waits for its archive before it jumps.
 	now := s.History.Chain()
-	if !now.Ready {
-		return nil, history.ErrBusy
-	}
 	var blocks []chain.Header
 	var entries []anchor.Entry
 	if err := s.OnLoop(ctx, func(r Replica) {
-		blocks, entries = r.FinalHeaders(after, archive.MaxOutline), r.Anchor().Entries(0, int(r.Anchor().Len()))
+		entries = r.Anchor().Entries(0, int(r.Anchor().Len()))
+		// A log that starts at a summary vouches for no block long before its first proof.
+		if first := slices.IndexFunc(entries, func(e anchor.Entry) bool { return e.Proof != nil }); first >= 0 {
+			after = max(after+anchor.MaxProof, entries[first].Proof.Height) - anchor.MaxProof
+		}
+		blocks = r.FinalHeaders(after, archive.MaxOutline)
 	}); err != nil {
 		return nil, errStopping
 	}

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -9,9 +10,11 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/payments/archive"
+	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/keys"
 )
 
@@ -183,5 +186,36 @@ func TestPruningChangesNoAnswerToAPostOnAnArchive(t *testing.T) {
 	n.Prune(n.Final)
 	if got := answers(); !slices.Equal(got, want) {
 		t.Errorf("got\n%s\nwant\n%s", got, want)
+	}
+}
+
+// summarized is a replica whose copy of the anchor's log starts at a summary.
+type summarized struct {
+	testReplica
+	log *anchor.Log
+}
+
+func (r summarized) Anchor() *anchor.Log { return r.log }
+
+func TestAnOutlinePassesOverBlocksFromBeforeTheSummary(t *testing.T) {
+	n := newTestNode(t)
+	for range archive.MaxOutline + 100 {
+		n.Idle()
+	}
+	n.Commit()
+	n.Commit()
+	n.Finalize(n.Head().Height)
+	n.Commit()
+	n.Commit()
+	n.Finalize(n.Head().Height)
+	whole := n.Anchor.Log()
+	log := anchor.NewLog(n.Genesis)
+	must.Pass(t, log.StartFrom(whole.Summarize(keys.TestWallet("anchor", 0), anchor.Period{Batches: 2})))
+	log.Append(whole.Entries(log.Len(), 100))
+	n.server.OnLoop = func(_ context.Context, f func(Replica)) error { f(summarized{testReplica{n.Chain}, log}); return nil }
+	n.History.SetState(history.State{})
+	outline, err := recent{n.server}.Outline(t.Context(), 0)
+	if err != nil || log.First() == 0 || outline.Blocks[len(outline.Blocks)-1].Height != n.Final {
+		t.Errorf("with a log from entry %d: %v", log.First(), err)
 	}
 }

@@ -116,7 +116,7 @@ func Open(ctx context.Context, cfg Config) (*Archive, error) {
 	var kept []string
 	whole := !a.contents.Load().Converting
 	for _, run := range a.contents.Load().Runs {
-		kept, whole = append(kept, run.Name()), whole && slices.Contains(names, run.Name())
+		kept, whole = append(kept, run.Name()), whole && slices.Contains(names, run.Name()) && !run.IsCutShort(a.folder)
 		a.lastRun.Store(max(a.lastRun.Load(), run.Number))
 	}
 	for _, name := range names {

@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/internal/base/disk/disktest"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/reclog"
+	"harbor.example/kestrel/internal/payments/archive/places"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/keys"
 )
@@ -269,6 +270,10 @@ func TestNeverAnswersFromDamagedFiles(t *testing.T) {
 		for _, damage := range []func([]byte) []byte{func(b []byte) []byte { return b[:0] }, func(b []byte) []byte { slices.Reverse(b); return b }} {
 			dir := whole.Clone()
 			disktest.Rewrite(t, dir, name, damage)
+			if strings.HasPrefix(name, places.FilePrefix) && len(must.Get(disk.ReadAll(dir, name))) == 0 {
+				wantWhole(t, m.open(dir), m) // a search leaves such a file in place of one that was deleted
+				continue
+			}
 			a, err := Open(t.Context(), Config{Genesis: m.genesis, Dir: dir})
 			if err == nil {
 				_, err = a.Prove(id, 1<<20)

@@ -191,8 +191,8 @@ func (h *History) seal() error {
 		return nil
 	}
 	file, err := h.index.write()
-	if err != nil {
-		return fmt.Errorf("write the receipt index: %w", err)
+	if err != nil { // on a full disk the run stays open, in memory
+		return disk.UnlessFull(fmt.Errorf("write the receipt index: %w", err))
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()

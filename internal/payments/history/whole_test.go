@@ -3,12 +3,14 @@ package history_test
 import (
 	"errors"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"pgregory.net/rapid"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/history/historytest"
@@ -219,4 +221,15 @@ func TestAFallOfReadinessDoesNotWaitItsTurn(t *testing.T) {
 	if must.Pass(t, h.Drain()); !h.Chain().Ready {
 		t.Error("it is not ready again")
 	}
+}
+
+func TestAFullDiskLeavesTheIndexInMemory(t *testing.T) {
+	c := historytest.New(2, start)
+	c.IndexDir.(*disk.Memory).FailAfter(0, syscall.ENOSPC)
+	ids := payMany(c, 10)
+	c.IndexDir.(*disk.Memory).SetHook(nil)
+	ids = append(ids, payMany(c, 2)...)
+	c.Restart()
+	wantAll(t, c.History, ids, chain.StatusCommitted)
+	wantWhole(t, c)
 }

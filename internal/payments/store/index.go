@@ -42,7 +42,7 @@ func (s *batchStore) writeIndex(segment uint32) error {
 		return nil // it has just been pruned
 	}
 	index = binary.BigEndian.AppendUint32(index, s.indexSum(segment, index))
-	return disk.Replace(s.dir, indexName(segment), disk.Bytes(index))
+	return disk.UnlessFull(disk.Replace(s.dir, indexName(segment), disk.Bytes(index)))
 }
 
 // readIndex reports whether the index was sound. If so, its batches are now known.

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"strings"
+	"syscall"
 	"testing"
 
 	"harbor.example/kestrel/internal/base/disk"
@@ -52,4 +54,24 @@ func TestSheddingFreesAHistoryThatFillsLessThanOneFile(t *testing.T) {
 	}
 	must.Do(b.MoveTo(line[39].ref()))
 	w.wantState(t, b.Head, line[39])
+}
+
+func TestAStoreOpensThoughItsIndexFilesDoNotFit(t *testing.T) {
+	w, dir, line := sample(t)
+	removed := 0
+	for _, name := range must.Get(dir.List()) {
+		if strings.HasSuffix(name, ".index") {
+			must.Pass(t, dir.Remove(name))
+			removed++
+		}
+	}
+	dir.SetHook(func(op disk.Op, name string) error {
+		if op == disk.Write && strings.Contains(name, ".index") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	if _, err := w.openDeferred(t, dir).Batch(line[8].ref().ID); err != nil || removed == 0 {
+		t.Errorf("with %d index files gone: %v", removed, err)
+	}
 }

@@ -31,6 +31,9 @@ type FeedConfig struct {
 	Jobs        *jobs.Runner
 	Log         *slog.Logger
 	RetainBytes int64
+	RetainFor   time.Duration
+	// Archive says that the node keeps one, which takes a block only with the anchor's entry for it.
+	Archive bool
 	// AllAnchored reports that the node has no block past the checkpoint. That must hold for a skip, since a summary does
 	// not say where old forks were cut. A node that reads on gets there at the next proof past its head, or at the next reset.
 	AllAnchored func() bool
@@ -126,7 +129,11 @@ func (f *Feed) isAhead(s *anchor.Summary) bool { return s.Last.Proof != nil && s
 // farBehind reports that this node would keep no receipt from before a summary, and so needs no proof from there.
 func (f *Feed) farBehind(s *anchor.Summary) bool {
 	have := f.cfg.Newest()
-	return f.log.Len() == 0 || have == 0 || s.Last.Proof.Tip.Seq > have+uint64(f.cfg.RetainBytes/leastRetainedBatch)
+	isNew, pastRetained := f.log.Len() == 0 || have == 0, s.Last.Proof.Tip.Seq > have+uint64(f.cfg.RetainBytes/leastRetainedBatch)
+	if f.cfg.Archive {
+		return isNew && pastRetained // its peers are unlikely to keep those blocks either
+	}
+	return isNew || (pastRetained && (f.cfg.RetainFor == 0 || f.cfg.Clock.Now().Sub(s.Last.Time) >= f.cfg.RetainFor))
 }
 
 // Hear takes what a peer relays, and returns an error if that is forged. The summary may be nil.

@@ -95,3 +95,30 @@ func TestOnlySyncedEntriesCountAsSaved(t *testing.T) {
 		t.Errorf("%d entries were saved before the write, and %d after", before, c.Saved())
 	}
 }
+
+func TestANodeSkipsNoEntryThatItsHistoryNeeds(t *testing.T) {
+	world := anchortest.New(3, 3, 4*time.Second)
+	for name, c := range map[string]struct {
+		change func(*FeedConfig)
+		read   int
+		skips  bool
+	}{
+		"far behind":                          {func(*FeedConfig) {}, 2, true},
+		"an archive":                          {func(c *FeedConfig) { c.Archive = true }, 2, false},
+		"within retain_for":                   {func(c *FeedConfig) { c.RetainFor = 100 * 365 * 24 * time.Hour }, 2, false},
+		"a new archive, on a short chain":     {func(c *FeedConfig) { c.Archive, c.RetainBytes = true, 1<<40 }, 0, false},
+		"a new archive, past what peers keep": {func(c *FeedConfig) { c.Archive = true }, 0, true},
+	} {
+		f, entries, summary := newFeed()
+		f.cfg.Clock.Set(summary.Last.Time.Add(time.Hour))
+		f.cfg.Newest = func() uint64 { return uint64(c.read) }
+		c.change(&f.cfg)
+		var bridge *anchor.Bridge
+		if must.Do(f.Entries(entries[:c.read])); c.read > 0 {
+			bridge = summary.BridgeFrom(anchor.Prefix{Len: 2, Hash: f.log.Hash()}, world.ID, world.Anchor)
+		}
+		if must.Do(f.Summary(summary, bridge)); (f.log.Len() == summary.Len()) != c.skips {
+			t.Errorf("%s: it has %d entries, and the summary %d", name, f.log.Len(), summary.Len())
+		}
+	}
+}

@@ -66,7 +66,10 @@ type Goal struct {
 	// Follower says that no quorum waits for this node.
 	Follower bool
 	// DiskFull says to fetch no batches, so that the node falls behind until it can prune.
-	DiskFull bool
+	DiskFull          bool
+	NoRoomForSnapshot bool
+	// Archive says that the node keeps one, and Unarchived that it has yet to take some of the node's final blocks.
+	Archive, Unarchived bool
 }
 
 func (g Goal) empty() bool { return g.Wallets == 0 }
@@ -97,6 +100,7 @@ type Machine struct {
 	unserved  chain.BatchRef
 	borrowing borrowing
 	download  download
+	stall     stall
 	flight    flight
 }
 

@@ -73,7 +73,7 @@ func (m *Machine) fetchSnapshot(goal Goal) (install Snapshot) {
 	d, now, published := &m.download, m.Clock.Now(), m.Chain.Published()
 	behind := m.Anchor.Checkpoint().Tip.Seq > published.Tip.Seq
 	if !behind && d.snapshot == nil {
-		d.began = 0
+		d.began, m.stall = 0, stall{}
 	}
 	if behind && !d.installing && !d.isLoan() && !m.leavesLinkFree(goal) && now >= d.next {
 		d.next = now.Add(considerEvery)
@@ -82,6 +82,8 @@ func (m *Machine) fetchSnapshot(goal Goal) (install Snapshot) {
 	switch {
 	case d.installing || d.snapshot == nil:
 	case !d.isLoan() && d.height <= published.Height:
+		*d = download{}
+	case d.snapshot.Done() && !d.isLoan() && goal.NoRoomForSnapshot:
 		*d = download{}
 	case d.snapshot.Done():
 		d.installing = true
@@ -184,25 +186,6 @@ func (m *Machine) bestListed(goal Goal) (best chain.Header, byValidator bool) {
 		count(p)
 	}
 	return best, false
-}
-
-// worthJumpingBeyond returns the batch that a snapshot must be past. A node that jumps misses
-// the receipts in between, so one with history replays unless it is far behind.
-func (m *Machine) worthJumpingBeyond(goal Goal) (seq uint64, ok bool) {
-	published := m.Chain.Published()
-	have := published.Tip.Seq
-	keeps := func(p *peers.Peer) bool {
-		return p.Status.Oldest > 0 && p.Status.Oldest <= have+1 && p.Status.Held > have
-	}
-	switch {
-	case goal.DiskFull:
-		return have, true // it has no room to replay
-	case m.Peers.Pick(keeps) == nil || m.stuck(): // liars can claim to keep old batches, so a refusal to serve counts too
-		return have, true
-	case published.Height == 0:
-		return have + m.SnapshotEvery/8, true
-	}
-	return have + m.SnapshotEvery, !goal.Follower // a follower is run for its history
 }
 
 // OnPiece returns the snapshot that is to Accept a piece, or nil if the peer was not asked for it.

@@ -38,6 +38,11 @@ func (t *Table) IncludeHonest(match func(*Peer) bool) bool {
 	return t.held((*chain.Set).MeetsEveryQuorum, match)
 }
 
+// IncludeQuorum reports that the serving peers which match are a quorum of a followed set.
+func (t *Table) IncludeQuorum(match func(*Peer) bool) bool {
+	return t.held((*chain.Set).IsQuorum, match)
+}
+
 // held reports that the serving peers which match hold enough of a followed set's stake.
 func (t *Table) held(enough func(*chain.Set, chain.Stake) bool, match func(*Peer) bool) bool {
 	return slices.ContainsFunc(t.sets, func(set *chain.Set) bool {

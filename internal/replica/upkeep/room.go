@@ -89,6 +89,11 @@ func (m *Machine) shedHarder(short int64) {
 	m.shed(short << min(m.fruitless/2, 16))
 }
 
+// HasRoomToJump keeps no margin, since a fetched snapshot lets all that the node has stored go.
+func (m *Machine) HasRoomToJump() bool {
+	return m.disk.Size == 0 || m.disk.Free > m.cfg.Store.SnapshotBytes()*17/16
+}
+
 func (m *Machine) hasRoomForSnapshot() bool {
 	return m.disk.Size == 0 || m.disk.Free > m.cfg.Store.SnapshotBytes()+m.disk.Margin()/16
 }

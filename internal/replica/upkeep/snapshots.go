@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/jobs"
@@ -75,7 +76,7 @@ func endsStretch(last chain.BatchHeader, longest uint64, gap int64, headerOf fun
 func (m *Machine) snapshot() {
 	if m.hasRoomForSnapshot() {
 		m.tidy("write a snapshot", func() (uint64, error) {
-			err := m.cfg.Store.Snapshot()
+			err := disk.UnlessFull(m.cfg.Store.Snapshot())
 			return m.cfg.Store.PruneLimit(m.cfg.RetainBytes), err
 		})
 	}
@@ -110,7 +111,7 @@ func (m *Machine) saveHead(in Input) {
 			m.busy = false
 			return
 		}
-		m.cfg.Jobs.Run(jobs.Final, "save the head state", func() error { return m.cfg.Store.SaveHead(view) }, func() { m.busy = false })
+		m.cfg.Jobs.Run(jobs.Final, "save the head state", func() error { return disk.UnlessFull(m.cfg.Store.SaveHead(view)) }, func() { m.busy = false })
 	})
 }
 

@@ -82,6 +82,21 @@ func (r Run) open(dir rowfile.Folder, ahead uint64) (*reader, error) {
 	return &reader{file: file, levels: r.levels(), ahead: ahead}, err
 }
 
+// IsCutShort reports that the run's file lacks pages. A search makes an empty one in place of one that was deleted.
+func (r Run) IsCutShort(dir rowfile.Folder) bool {
+	file, err := dir.Open(r.Name())
+	if err != nil {
+		return true
+	}
+	defer file.Close()
+	var pages uint64
+	for _, l := range r.levels() {
+		pages += l.pages()
+	}
+	size, err := file.Size()
+	return err != nil || uint64(size) < pages*pageBytes
+}
+
 // page returns a level's page, which is lent until the next call, and how many slots it has.
 func (r *reader) page(l level, number uint64) (page []byte, slots int, err error) {
 	at := l.first + number

@@ -1,0 +1,53 @@
+package catchup
+
+import (
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/peers"
+)
+
+// An archive waits for its next batch: briefly once a quorum has said that it lacks it, and otherwise long enough to outlast a restart.
+const (
+	archiveGrace    = 5 * time.Second
+	archivePatience = 2 * time.Minute
+)
+
+// A stall is how long the node has stood at one batch while it was behind.
+type stall struct {
+	at    uint64
+	since chain.Time
+}
+
+// worthJumpingBeyond returns the batch that a snapshot must be past. A node that jumps misses
+// the receipts in between, so one with history replays unless it is far behind.
+func (m *Machine) worthJumpingBeyond(goal Goal) (seq uint64, ok bool) {
+	published := m.Chain.Published()
+	have := published.Tip.Seq
+	keeps := func(p *peers.Peer) bool {
+		return p.Status.Oldest > 0 && p.Status.Oldest <= have+1 && p.Status.Held > have
+	}
+	if m.stall.since == 0 || m.stall.at != have || goal.DiskFull {
+		m.stall = stall{have, m.Clock.Now()}
+	}
+	unclaimed := m.Peers.Pick(keeps) == nil
+	// Liars can claim to keep old batches, so a refusal to serve counts too.
+	unserved := unclaimed || m.stuck()
+	switch {
+	case goal.NoRoomForSnapshot:
+		return 0, false
+	case goal.Archive && published.Height < m.Anchor.Anchored()[0].Height:
+		return have, true // without the anchor's entries, the archive could not take what the node replays
+	case goal.Archive:
+		patience := archivePatience
+		if unclaimed && m.Peers.IncludeQuorum(func(p *peers.Peer) bool { return p.Status.Oldest > 0 }) {
+			patience = archiveGrace
+		}
+		return have, unserved && !goal.Unarchived && m.Clock.Reached(m.stall.since.Add(patience))
+	case goal.DiskFull || unserved:
+		return have, true
+	case published.Height == 0:
+		return have + m.SnapshotEvery/8, true
+	}
+	return have + m.SnapshotEvery, !goal.Follower // a follower is run for its history
+}

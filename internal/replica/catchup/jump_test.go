@@ -1,0 +1,58 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// jumpsWithin has the peers repeat their statuses and answer nothing.
+func (r *rig) jumpsWithin(d time.Duration, statuses ...wire.Status) bool {
+	for range d / considerEvery {
+		for i, status := range statuses {
+			r.net.Say(i+1, status)
+		}
+		if r.step(considerEvery, wire.WantPiece); r.Downloading() {
+			return true
+		}
+	}
+	return false
+}
+
+func TestAnArchiveJumpsOnlyOverWhatNobodyServes(t *testing.T) {
+	lacks, keeps := listsOnly(95), wire.Status{Oldest: 1, Held: 100, Snapshots: []chain.Height{95}}
+	for name, c := range map[string]struct {
+		goal         func(*Goal)
+		peers        []wire.Status
+		notFor, then time.Duration
+	}{
+		"a quorum lacks its next batch":    {nil, []wire.Status{lacks, lacks, lacks}, 4 * time.Second, 2 * time.Second},
+		"only one peer has been heard":     {nil, []wire.Status{lacks}, time.Minute, 2 * time.Minute},
+		"one claims it and serves nothing": {nil, []wire.Status{lacks, lacks, keeps}, time.Minute, 2 * time.Minute},
+		"its disk is full":                 {func(g *Goal) { g.DiskFull = true }, []wire.Status{keeps, keeps, keeps}, 5 * time.Minute, 0},
+		"it has yet to take final blocks":  {func(g *Goal) { g.Unarchived = true }, []wire.Status{lacks, lacks, lacks}, 5 * time.Minute, 0},
+	} {
+		r := newRig(100, 4)
+		if r.goal.Archive = true; c.goal != nil {
+			c.goal(&r.goal)
+		}
+		if r.jumpsWithin(c.notFor, c.peers...) {
+			t.Errorf("%s: it jumped within %s", name, c.notFor)
+		} else if c.then > 0 && !r.jumpsWithin(c.then, c.peers...) {
+			t.Errorf("%s: it never jumped", name)
+		}
+	}
+}
+
+func TestNoSnapshotIsFetchedThatWouldNotFit(t *testing.T) {
+	r := newRig(100, 4)
+	r.goal.DiskFull, r.goal.NoRoomForSnapshot = true, true
+	if r.jumpsWithin(time.Minute, listsOnly(95), listsOnly(95)) {
+		t.Error("it fetches one")
+	}
+	if r.goal.NoRoomForSnapshot = false; !r.jumpsWithin(time.Second, listsOnly(95), listsOnly(95)) {
+		t.Error("it fetches none once there is room")
+	}
+}

@@ -1,0 +1,40 @@
+package upkeep
+
+import (
+	"syscall"
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/store"
+)
+
+// fullStore is on a disk that filled up since it was last measured.
+type fullStore struct {
+	*rig
+	tried map[string]bool
+}
+
+func (s fullStore) SavedHead() uint64 { return 0 }
+
+func (s fullStore) Snapshot() error {
+	s.tried["snapshot"] = true
+	return syscall.ENOSPC
+}
+
+func (s fullStore) SaveHead(*store.View) error {
+	s.tried["head"] = true
+	return syscall.ENOSPC
+}
+
+func TestAShortcutThatDoesNotFitStopsNothing(t *testing.T) {
+	r := newRig(t)
+	full := fullStore{r, map[string]bool{}}
+	r.m.cfg.Store, r.m.cfg.Freeze = full, func(_ chain.BatchRef, done func(*store.View)) { done(new(store.View)) }
+	r.anchor(4, 0)
+	r.known.Borrow(r.made.Batches[blocks])
+	r.m.Step(Input{AtTip: true})
+	r.queue.Drain()
+	if err := r.queue.Err(); err != nil || len(full.tried) != 2 {
+		t.Errorf("after trying %v: %v", full.tried, err)
+	}
+}
