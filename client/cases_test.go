@@ -59,8 +59,19 @@ func (s story) pays(w *Wallet, key string, amount uint64) Outcome {
 	return outcome
 }
 
+// accepted returns a payroll as it is run by a payer who accepts what its preview lists.
+func accepted(ctx context.Context, w *Wallet, p Payroll) Payroll {
+	if preview, err := w.Preview(ctx, p); err == nil {
+		p.Accept = preview.Token
+	}
+	return p
+}
+
 func (s story) runs(p Payroll, want error) {
 	s.Helper()
+	if !errors.Is(want, ErrNotAccepted) {
+		p = accepted(s.soon(), s.wallet(), p)
+	}
 	if _, err := s.wallet().PayMany(s.soon(), p, Final); !errors.Is(err, want) {
 		s.Fatalf("the payroll gave %v, want %v", err, want)
 	}
@@ -360,7 +371,7 @@ func TestPayrolls(t *testing.T) {
 		if pending := must.Get(w.Pending(s.soon())); len(pending) != 2 || !pending[0].NonceUsed {
 			s.Errorf("%+v are pending", pending)
 		}
-		must.Get(s.open(s.dir, "a", "archive").PayMany(s.soon(), payrollOf("a", 1, 2, 3), Final))
+		must.Get(s.open(s.dir, "a", "archive").PayMany(s.soon(), accepted(s.soon(), s.open(s.dir, "a", "archive"), payrollOf("a", 1, 2, 3)), Final))
 		s.hasPaid(1, 2, 3)
 	})
 	tell(t, "a payroll that is longer than the window", func(s story) {
@@ -424,7 +435,7 @@ func TestReleasedRecordsOpenWhole(t *testing.T) {
 		settled := february
 		settled.IfHeld, settled.IfRepeated = Skip, Skip
 		settled.RepeatedSince = must.Get(s.wallet().Preview(s.soon(), settled)).RepeatedUnder[0]
-		must.Get(s.wallet().PayMany(s.within(time.Minute), settled, Final))
+		must.Get(s.wallet().PayMany(s.within(time.Minute), accepted(s.soon(), s.wallet(), settled), Final))
 		s.hasPaid(1, 11, 12, 21, 21, 22, 23, 24, 25, 25, 26)
 	})
 }

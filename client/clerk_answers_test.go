@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 
@@ -17,7 +19,6 @@ func (c *clerk) enter(cmd command) (excused bool) {
 		c.payOne(cmd)
 		return false
 	}
-	tookBack, since := false, cmd.RepeatedSince
 	for range mostAnswers {
 		payroll := cmd.Payroll
 		payroll.PayDuplicates = cmd.duplicates != ""
@@ -30,14 +31,10 @@ func (c *clerk) enter(cmd command) (excused bool) {
 			c.Fatal(err)
 		}
 		c.Logf("%q of month %d: %s repeated %q %q, held %q %t, cancelled %q: %v", cmd.Name, cmd.month, listed(payroll.Orders),
-			cmd.IfRepeated, cmd.RepeatedSince, cmd.IfHeld, cmd.HeldSince != 0, cmd.IfCancelled, p.Err())
+			cmd.IfRepeated, cmd.OtherDebts, cmd.IfHeld, cmd.Accept != "", cmd.IfCancelled, p.Err())
 		switch {
 		case len(p.Duplicates) > 0 && cmd.duplicates == "":
 			cmd.duplicates = map[bool]Choice{true: PayAnyway, false: Skip}[rowsOf(cmd.Orders, twins) > 0]
-		case p.Err() == nil && cmd.month < c.month() && c.namesOtherMonth(&cmd, p) && !tookBack:
-			cmd.IfRepeated, cmd.RepeatedSince, tookBack = "", "", true // It was said before those orders were made.
-		case p.Err() == nil && since != "" && !tookBack && c.namesOtherMonth(&cmd, p): // A fresh answer gets no second look.
-			c.nameOthers(&cmd, p.RepeatedUnder)
 		case p.Err() == nil:
 			c.run(cmd, payroll)
 			return false
@@ -57,22 +54,31 @@ func without(orders []Order, rows []int) (left []Order) {
 	return left
 }
 
-// months returns the months of the orders that a refusal names.
-func (c *clerk) months(p *Preview) (months []int) {
-	for _, name := range p.RepeatedUnder {
-		months = append(months, c.monthOf[name])
+// rule answers for each candidate that the preview lists, since the clerk knows which month each was for.
+// It reports whether the answers stand, so that the list can be accepted.
+func (c *clerk) rule(cmd *command, p *Preview) bool {
+	before := fmt.Sprint(cmd.IfRepeated, cmd.IfHeld, cmd.OtherDebts)
+	answer := func(choice *Choice, name string, month int) {
+		switch {
+		case month == cmd.month:
+			*choice = Skip
+		case !slices.Contains(cmd.OtherDebts, name):
+			*choice, cmd.OtherDebts = cmp.Or(*choice, PayAnyway), append(slices.Clone(cmd.OtherDebts), name)
+		}
 	}
-	return months
-}
-
-// namesOtherMonth is for work on two months at once, where no name divides them.
-func (c *clerk) namesOtherMonth(cmd *command, p *Preview) bool {
-	return cmd.IfRepeated == Skip && slices.ContainsFunc(c.months(p), func(month int) bool { return month != cmd.month })
-}
-
-func (c *clerk) nameOthers(cmd *command, names []string) {
-	others := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return c.monthOf[name] == cmd.month })
-	cmd.OtherDebts = slices.Concat(cmd.OtherDebts, others)
+	shown := p.Others
+	for _, pair := range p.Pairs {
+		shown = append(shown, pair.Candidate)
+	}
+	for _, name := range p.RepeatedUnder {
+		answer(&cmd.IfRepeated, name, c.monthOf[name])
+	}
+	for _, candidate := range shown {
+		if id := new(chain.Hash); candidate.State == "" && id.UnmarshalText([]byte(candidate.Name)) == nil {
+			c.with(func() { answer(&cmd.IfHeld, candidate.Name, c.signedBy[*id].month) })
+		}
+	}
+	return before == fmt.Sprint(cmd.IfRepeated, cmd.IfHeld, cmd.OtherDebts)
 }
 
 // answer changes a command as its refusal advises, going only by what that shows. It returns false if no answer is true.
@@ -91,38 +97,14 @@ func (c *clerk) answer(cmd *command, p *Preview) bool {
 		if errors.Is(err, ErrPayrollChanged) && c.monthOf[old] == cmd.month { // the advice for a correction
 			cmd.IfRepeated = Skip
 		}
-	case errors.Is(err, ErrPayrollRepeated), errors.Is(err, ErrOvertaken):
-		same := slices.Contains(c.months(p), cmd.month)
-		if !same && errors.Is(err, ErrOvertaken) {
-			return false
+	case errors.Is(err, ErrHeld) && p.Unseen && !c.archive:
+		c.archive = true
+	case errors.Is(err, ErrPayrollRepeated), errors.Is(err, ErrHeld), errors.Is(err, ErrNotAccepted):
+		if c.rule(cmd, p) {
+			cmd.Accept = p.Token
 		}
-		cmd.IfRepeated = map[bool]Choice{true: Skip, false: PayAnyway}[same]
-	case errors.Is(err, ErrSinceUnclear):
-		given := cmd.RepeatedSince
-		cmd.RepeatedSince = orderInText.FindStringSubmatch(err.Error())[1]
-		if i := slices.Index(c.months(p), cmd.month); i >= 0 && p.RepeatedUnder[i] != given {
-			cmd.RepeatedSince = p.RepeatedUnder[i]
-		}
-		c.nameOthers(cmd, p.RepeatedUnder)
-	case errors.Is(err, ErrSinceIncomplete):
-		if i := slices.Index(c.months(p), cmd.month); i >= 0 {
-			cmd.RepeatedSince = p.RepeatedUnder[i]
-		}
-		c.nameOthers(cmd, p.RepeatedUnder)
-	case errors.Is(err, ErrSkipUnclear):
-		cmd.RepeatedSince = cmd.Name
-		if i := slices.Index(c.months(p), cmd.month); i >= 0 {
-			cmd.RepeatedSince = p.RepeatedUnder[i]
-			c.nameOthers(cmd, p.RepeatedUnder[i:])
-		}
-	case errors.Is(err, ErrNoOrder): // Its rows have since been taken out.
-		cmd.RepeatedSince, cmd.OtherDebts = "", nil
-	case errors.Is(err, ErrSkipCrossed):
-		if !slices.ContainsFunc(cmd.Orders, func(o Order) bool { return o.Amount == twins && o.Reference == 0 }) {
-			return false // The other advice needs a clerk who knows which row is unpaid: see TestACrossedRowIsPaidFromAFileOfItsOwn.
-		}
-		cmd.Orders = slices.DeleteFunc(slices.Clone(cmd.Orders), func(o Order) bool { return o.Amount == twins })
-		cmd.Orders = append(cmd.Orders, Order{To: payee, Amount: twins, Reference: 41}, Order{To: payee, Amount: twins, Reference: 42})
+	case errors.Is(err, ErrNoOrder): // Its rows have since been taken out, or the book is another.
+		cmd.OtherDebts = nil
 	case errors.Is(err, ErrSkipSent):
 		c.cancel(cmd.Name, true)
 	case errors.Is(err, ErrSkipUnpaid):
@@ -134,25 +116,10 @@ func (c *clerk) answer(cmd *command, p *Preview) bool {
 		if c.calm {
 			cmd.IfCancelled = PayAnyway
 		}
-	case errors.Is(err, ErrHeld) && !late && !c.signedLate:
-		c.answerHeld(cmd, p)
 	default:
 		return false
 	}
 	return true
-}
-
-func (c *clerk) answerHeld(cmd *command, p *Preview) {
-	switch began := c.began[cmd.month]; {
-	case p.Unseen && !c.archive:
-		c.archive = true
-	case errors.Is(p.Err(), ErrHeldUnclear) && p.HeldUntil >= began:
-		cmd.IfHeld, cmd.HeldSince = Skip, began
-	case p.HeldUntil >= began:
-		cmd.IfHeld = Skip
-	default:
-		cmd.IfHeld = PayAnyway
-	}
 }
 
 // remember keeps a command to be repeated. Its answers go with it only if the wallet has acted on them.
@@ -266,7 +233,4 @@ func (c *clerk) payOne(cmd command) {
 	}
 }
 
-var (
-	dateInText  = regexp.MustCompile(`\d{4}-\d\d-\d\d`)
-	orderInText = regexp.MustCompile(`with the order "(.*)"`)
-)
+var dateInText = regexp.MustCompile(`\d{4}-\d\d-\d\d`)

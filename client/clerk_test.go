@@ -236,9 +236,8 @@ func (c *clerk) changesBook() {
 	}
 	clear(c.calledOff) // a cancel speaks only for its own book
 	c.forgetAnswers(func(cmd *command) {
-		cmd.IfHeld, cmd.HeldSince = "", 0
-		if cmd.IfRepeated == PayAnyway { // It would also cover orders that only this book has.
-			cmd.IfRepeated, cmd.RepeatedSince = "", ""
+		if cmd.IfRepeated == PayAnyway { // The standing answer would also cover payrolls that only this book has.
+			cmd.IfRepeated = ""
 		}
 	})
 }

@@ -30,7 +30,8 @@ type errand struct {
 	want Firmness
 	// signs says that unsigned orders are to be paid, and compares that they have keys, so that the hold rule applies.
 	signs, compares bool
-	heldSince       chain.Time
+	// payroll is the name of the one whose rows the orders are, if any.
+	payroll string
 	// onlyVoids says that nothing is to be posted that could pay.
 	onlyVoids bool
 	// sending is told before payments first leave, and finished of each task as it ends. Either may be nil.
@@ -55,8 +56,6 @@ type task struct {
 	order Order
 	entry *Entry
 	row   int
-	// match is the stranger that a payroll's plan has skipped the row for, and spare another that it could be. Either may be nil.
-	match, spare *stranger
 	// signatures counts the payments that this call has signed for it, and told is the last of which sending knows.
 	signatures int
 	told       *chain.Payment
@@ -85,9 +84,6 @@ func (e *errand) run(ctx context.Context, tasks []*task) error {
 	rank := func(t *task) uint64 {
 		if t.entry.State.live() {
 			return t.entry.Payment.Nonce
-		}
-		if t.match != nil { // before a like row takes its payment
-			return ^uint64(0) - 1
 		}
 		return ^uint64(0)
 	}

@@ -23,7 +23,7 @@ func TestAHeldPayrollIsToldOfOlderPaymentsToo(t *testing.T) {
 				s.expires()
 				backup = must.Get(os.ReadFile(s.wallet().path("book")))
 			}
-			paid := must.Get(s.wallet().PayMany(s.soon(), january, Final))[0].Receipt.Time
+			paid := must.Get(s.wallet().PayMany(s.soon(), accepted(s.soon(), s.wallet(), january), Final))[0].Receipt.Time
 			s.with(func() { s.ahead += 30 * heldSpan })
 			s.runs(referenced("february", c.february).ifRepeated(PayAnyway), nil)
 			s.losesBook()
@@ -54,7 +54,7 @@ func TestAPrunedMonthDoesNotTakeTheNextOnesPayments(t *testing.T) {
 			s.Errorf("with no archive, january gave %v", err)
 		}
 		for _, month := range []Payroll{january, february} {
-			must.Get(s.open(s.dir, "a", "archive").PayMany(s.soon(), month, Final))
+			must.Get(s.open(s.dir, "a", "archive").PayMany(s.soon(), accepted(s.soon(), s.open(s.dir, "a", "archive"), month), Final))
 		}
 		s.hasPaid(1, 1)
 	})
@@ -82,7 +82,7 @@ func TestLastMonthMayBeAmongThePaymentsThatPrunedNodesShow(t *testing.T) {
 		s.prune()
 		s.runs(payrollOf("january", 1, 2), nil)
 		s.with(func() { s.ahead += 30 * heldSpan })
-		first := must.Get(s.wallet().PayMany(s.soon(), payrollOf("february", 1).ifRepeated(PayAnyway), Final))[0].Receipt.Time
+		first := must.Get(s.wallet().PayMany(s.soon(), accepted(s.soon(), s.wallet(), payrollOf("february", 1).ifRepeated(PayAnyway)), Final))[0].Receipt.Time
 		s.losesBook()
 		february := payrollOf("february", 1, 2)
 		s.runs(february, ErrHeldPruned)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
@@ -11,17 +10,11 @@ import (
 // skipsAsAdvised answers a refusal by its list alone, given the names that were for the payroll's debts.
 func (s story) skipsAsAdvised(p Payroll, same ...string) {
 	p.IfRepeated = Skip
-	s.runs(p, ErrSkipUnclear)
+	s.runs(p, ErrNotAccepted)
 	for _, name := range must.Get(s.wallet().Preview(s.soon(), p)).RepeatedUnder {
-		switch ours := slices.Contains(same, name); {
-		case p.RepeatedSince == "" && ours:
-			p.RepeatedSince = name
-		case p.RepeatedSince != "" && !ours:
+		if !slices.Contains(same, name) {
 			p.OtherDebts = append(p.OtherDebts, name)
 		}
-	}
-	if preview := must.Get(s.wallet().Preview(s.soon(), p)); errors.Is(preview.Err(), ErrSinceIncomplete) {
-		p.OtherDebts = append(p.OtherDebts, preview.notLeftOut)
 	}
 	s.runs(p, nil)
 	s.runs(p, nil)
@@ -62,7 +55,7 @@ func TestASkipDoesNotDropLateRowsOfTheSameDebts(t *testing.T) {
 		s.runs(payrollOf("february", 9, 2), nil)
 		mended := payrollOf("mended", 1, 2, 3).ifRepeated(Skip)
 		mended.RepeatedSince = "urgent"
-		s.runs(mended, ErrSinceIncomplete)
+		s.runs(mended, ErrNotAccepted)
 		mended.RepeatedSince = "february"
 		s.runs(mended, nil)
 		s.hasPaid(1, 2, 3, 9)
@@ -83,7 +76,7 @@ func TestAPayrollsOwnNameTakesNoOtherPayment(t *testing.T) {
 			s.with(func() { s.head().account.Balance = 1000 })
 			s.pays(s.wallet(), "by hand", 400)
 			january.IfRepeated, january.RepeatedSince = Skip, "january" // the answer for "none was for these debts"
-			s.runs(january, ErrSinceIncomplete)
+			s.runs(january, ErrNotAccepted)
 			january.RepeatedSince, january.OtherDebts = c.since, c.others
 			s.runs(january, nil)
 			s.hasPaid(c.want...)

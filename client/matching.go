@@ -2,315 +2,226 @@ package client
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 
 	"harbor.example/kestrel/chain"
 )
 
-// A row may have been paid in another way: by another order in the book, or by a stranger. Both are matched alike.
-// Exact matches are made first, for all rows, so that their order in the file decides nothing. A doubt covers all
-// that could be a match, and Skip is obeyed only where it leaves the wallet no choice between months.
+// A row may have been paid in another way: by another order in the book, or by a stranger. Nothing on the chain says
+// which, so the wallet decides nothing. It lists every candidate, proposes pairs, and acts only on a list that was accepted.
 
-// mayYetPay reports whether a run could make a row pay. One that was sent may lapse meanwhile, and be signed again.
-func mayYetPay(e *Entry) bool { return needsPayment(e) || (e.State == Sent && e.Receipt == nil) }
+// A Candidate is an order or an unknown payment that is like an unpaid row, and so may have paid it.
+type Candidate struct {
+	// Name is what Payroll.OtherDebts knows it by: an order's key, or an unknown payment's ID.
+	Name string `json:"name"`
+	// Payroll is the one that it is a row of, if any. State is empty for a payment that the book lacks.
+	Payroll   string    `json:"payroll,omitempty"`
+	State     State     `json:"state,omitempty"`
+	To        chain.Key `json:"to"`
+	Amount    uint64    `json:"amount,string"`
+	Reference uint64    `json:"reference,string"`
+	// Time is when it paid, or when the wallet first saw it unanchored. It is 0 for an order that has not paid.
+	Time chain.Time `json:"time,omitempty"`
 
-// recent leaves out the orders from before Payroll.RepeatedSince.
-func (p *Preview) recent(all []*Entry) []*Entry {
-	since := p.payroll.RepeatedSince
-	if since == "" {
-		return all
-	}
-	start := slices.IndexFunc(all, p.isSince)
-	if start < 0 { // all its rows were skipped
-		start = slices.IndexFunc(all, func(e *Entry) bool { return e.In(since) })
-	}
-	if start < 0 {
-		if since != p.payroll.Name {
-			p.unknown = since
-		}
-		return nil
-	}
-	first := all[start].Number
-	return slices.DeleteFunc(all, func(e *Entry) bool { return e.Number < first && !e.In(since) })
+	number   uint64
+	order    *Entry
+	stranger *stranger
 }
 
-// place is the name under which a doubt lists an order. A key that is also a payroll's name is marked, so that an
-// answer can mean one without the other.
-func (p *Preview) place(e *Entry) string {
-	if e.Payroll == "" && p.payrolls[e.Key] {
-		return "id:" + e.Key
-	}
-	return cmp.Or(e.Payroll, e.Key)
+func (c *Candidate) terms() terms { return terms{c.To, c.Amount, c.Reference} }
+
+// A Pair proposes that a row has been paid by a candidate.
+type Pair struct {
+	Row int
+	Candidate
 }
 
-// isSince reports whether RepeatedSince names an order or its payroll.
-func (p *Preview) isSince(e *Entry) bool {
-	return p.place(e) == p.payroll.RepeatedSince || e.Key == p.payroll.RepeatedSince
-}
-
-// otherDebts returns Payroll.OtherDebts as a set. A slip in a name must not pass, since the skip would take those orders.
-func (p *Preview) otherDebts(all []*Entry) map[string]bool {
-	found := map[string]bool{}
-	for _, name := range p.payroll.OtherDebts {
-		found[name] = false
+// candidates returns the orders, oldest first, and then the strangers, that are like some rows.
+func (b *book) candidates(payroll string, rows likeness, chainID chain.Hash) (found []*Candidate) {
+	for _, e := range b.entries(func(e *Entry) bool {
+		return !e.In(payroll) && !e.givenUp() && !e.Foreign && !e.Unrelated && rows.has(e.debt(), e.Number)
+	}) {
+		c := &Candidate{Name: e.Key, Payroll: e.Payroll, State: e.State, To: e.To, Amount: e.Amount, Reference: e.debt().reference, number: e.Number, order: e}
+		if e.paid() {
+			c.Time = e.Receipt.Time
+		}
+		found = append(found, c)
 	}
-	for _, e := range all {
-		if _, named := found[p.place(e)]; named {
-			found[p.place(e)] = true
+	orders := len(found)
+	for t, equals := range b.strangers {
+		for _, s := range equals {
+			if !s.Unrelated && rows.has(t, s.Number) {
+				found = append(found, &Candidate{
+					Name: s.Payment.ID(chainID).String(), To: t.to, Amount: t.amount, Reference: t.reference, Time: s.Time, number: s.Number, stranger: &s,
+				})
+			}
 		}
 	}
-	for _, name := range p.payroll.OtherDebts {
-		if !found[name] {
-			p.unknown = name
-		}
-	}
+	slices.SortFunc(found[orders:], func(a, b *Candidate) int {
+		return cmp.Or(byNonce(&a.stranger.Payment, &b.stranger.Payment), cmp.Compare(a.Name, b.Name))
+	})
 	return found
 }
 
-// comparedUpTo returns the Number of the newest order that an earlier run has told apart from a row.
-// Skip takes back that run's PayAnyway, so the rows are then compared afresh.
-func (p *Preview) comparedUpTo(row int) uint64 {
-	if e := p.earlier[row]; e != nil && p.payroll.IfRepeated != Skip {
-		return e.Number
-	}
-	return 0
+// An openRow is one that a run could make pay.
+type openRow struct {
+	row int
+	// like is its terms, less the reference if another row's lack of one leaves it unclear which debt is which.
+	terms, like terms
+	ruled       uint64
 }
 
-// matchOthers looks for each unpaid row among the other orders. A row of an earlier run may have been paid by hand since.
-// It returns them, with the matches taken.
-func (p *Preview) matchOthers(b *book, v *view, now chain.Time) debts {
-	all := b.entries(func(*Entry) bool { return true })
-	p.payrolls = map[string]bool{p.payroll.Name: true}
-	for _, e := range all {
-		p.payrolls[e.Payroll] = true
-	}
-	recent := p.recent(slices.Clone(all))
-	otherDebts := p.otherDebts(all)
-	others := slices.DeleteFunc(slices.Clone(recent), func(e *Entry) bool { return e.In(p.payroll.Name) || e.givenUp() || otherDebts[p.place(e)] })
-	d, pairs := newDebts(others), make([]*Entry, len(p.entries))
-	for _, find := range []func(terms, uint64) *Entry{d.exact, d.loose} {
-		for i, own := range p.entries {
-			if pairs[i] == nil && mayYetPay(own) {
-				pairs[i] = find(p.payroll.Orders[i].terms(), p.comparedUpTo(i))
-				d.taken[pairs[i]] = true
-			}
-		}
-	}
-	repeated := newLikeness()
-	for i, e := range pairs {
-		if e != nil {
-			repeated.add(p.payroll.Orders[i].terms(), p.comparedUpTo(i))
-			p.repeat(i, e)
-		}
-	}
-	alike := slices.DeleteFunc(slices.Clone(others), func(e *Entry) bool { return !repeated.has(e) })
-	if len(alike) == 0 {
-		return d
-	}
-	p.name(alike)
-	p.findNotLeftOut(p.sortByStart(all), recent, alike)
-	p.findFalseStart(recent, alike)
-	first := alike[0]
-	later := slices.IndexFunc(recent, func(e *Entry) bool { return e.Number > first.Number && e.Payroll != "" && e.Payroll != first.Payroll })
-	switch {
-	case len(p.RepeatedUnder) > 1:
-		p.repeatedUnclear = "those may be of different times"
-	case later >= 0:
-		p.repeatedUnclear = fmt.Sprintf("%q was run since", recent[later].Payroll)
-	case p.Reused:
-		p.repeatedUnclear = "the skip may be meant only for this payroll's paid rows"
-	case first.dayOld(now):
-		p.repeatedUnclear = "some are over a day old"
-	case first.Payment != nil && b.lacksPaymentAfter(first.Payment.Nonce, v):
-		p.repeatedUnclear = "another book has paid since"
-	}
-	for _, e := range others {
-		// One whose nonce is used is no longer the wallet's to finish or cancel.
-		if e.Payroll != "" && p.RepeatedIn[e.Payroll] > 0 && e.owed() && (e.State.unsigned() || e.Payment.Nonce >= v.Final.Nonce) {
-			p.unfinished = e.Payroll
-		}
-	}
-	return d
-}
-
-// findFalseStart notes if RepeatedSince names two times. A name whose orders were all given up is free to be used
-// again, and the matches between its two uses may be last month's or this month's.
-func (p *Preview) findFalseStart(recent, alike []*Entry) {
-	since := p.payroll.RepeatedSince
-	var start *Entry
-	for _, e := range recent {
-		if since != "" && e.Payroll == since && (start == nil || start.givenUp()) {
-			start = e
-		}
-	}
-	if start != nil && slices.ContainsFunc(alike, func(e *Entry) bool { return e.Number < start.Number && !e.In(since) }) {
-		p.secondStart = start.Key
-	}
-}
-
-// sortByStart puts RepeatedUnder in the order by which RepeatedSince cuts it. It returns the Number of each place's
-// first order that was not given up.
-func (p *Preview) sortByStart(all []*Entry) map[string]uint64 {
-	starts := map[string]uint64{}
-	for _, e := range all {
-		if !e.givenUp() && starts[p.place(e)] == 0 {
-			starts[p.place(e)] = e.Number
-		}
-	}
-	slices.SortFunc(p.RepeatedUnder, func(a, b string) int { return cmp.Compare(starts[a], starts[b]) })
-	return starts
-}
-
-// findNotLeftOut looks for a match that RepeatedSince only seems to leave out: one in a payroll that is listed before it,
-// or any at all if it is the payroll's own name. To leave that out unasked would pay again if it was for these debts.
-func (p *Preview) findNotLeftOut(starts map[string]uint64, recent, alike []*Entry) {
-	since := p.payroll.RepeatedSince
-	if since == p.payroll.Name {
-		p.notLeftOut = p.RepeatedUnder[0]
-	}
-	if since == "" || p.notLeftOut != "" {
-		return
-	}
-	start := starts[since]
-	if i := slices.IndexFunc(recent, p.isSince); start == 0 {
-		start = recent[max(i, 0)].Number
-	}
-	if i := slices.IndexFunc(alike, func(e *Entry) bool { return starts[p.place(e)] < start && !e.In(since) }); i >= 0 {
-		p.notLeftOut = p.place(alike[i])
-	}
-}
-
-// name notes where the orders are that the repeated rows may be.
-func (p *Preview) name(alike []*Entry) {
-	for _, e := range alike {
-		if e.Payroll == "" || p.RepeatedIn[e.Payroll] == 0 {
-			p.RepeatedUnder = append(p.RepeatedUnder, p.place(e))
-		}
-		p.RepeatedIn[e.Payroll]++
-		if e.State.unsigned() && p.payroll.IfRepeated == Skip {
-			p.unpaidToSkip = e
-		}
-	}
-}
-
-// repeat notes that a row matches another order, and takes that for it if it is to be skipped.
-func (p *Preview) repeat(row int, e *Entry) {
-	p.Repeated = append(p.Repeated, row)
-	switch own := p.entries[row]; {
-	case p.payroll.IfRepeated != Skip:
-		if p.earlier[row] != nil {
-			p.overtaken++
-		}
-	case !needsPayment(own):
-		p.sentToSkip++
-	case own != nil && !p.withdraw(own):
-		p.unpaidToSkip = own
-	default:
-		p.entries[row] = e
-	}
-}
-
-// matchStrangers applies the hold rule to the rows.
-func (p *Preview) matchStrangers(rule holdRule, v *view, now chain.Time) {
-	p.Unseen, p.heldFor, p.spareFor = rule.unseen, map[int]*stranger{}, map[int]*stranger{}
-	date := func(s *stranger) {
-		p.HeldFrom, p.HeldUntil = min(cmp.Or(p.HeldFrom, s.Time), s.Time), max(p.HeldUntil, s.Time)
-	}
-	for _, find := range []func(terms) *stranger{rule.findExact, rule.findLoose} {
-		for i, e := range p.entries {
-			if !needsPayment(e) || p.heldFor[i] != nil {
-				continue
-			}
-			if match := find(p.termsToPay(i)); match != nil {
-				rule.taken[match.Payment], p.heldFor[i] = true, match
-				p.Held = append(p.Held, i)
-				date(match)
-			}
-		}
-	}
-	if rule.earliest {
-		p.leaveLaterMatches(rule)
-	}
+func (p *Preview) openRows(v *view) (open []openRow) {
+	vague := map[terms]bool{}
 	for i, e := range p.entries {
-		if !mayYetPay(e) {
-			continue
-		}
-		switch spare := rule.findLatest(p.termsToPay(i)); {
-		case spare == nil:
-		case needsPayment(e):
-			p.HeldUntil, p.spareFor[i] = max(p.HeldUntil, spare.Time), spare
-			p.heldUnclear = "they seem to be of several payrolls"
-		case p.payroll.IfHeld == Skip:
-			p.sentToSkip++
-		case p.payroll.IfHeld == "" && e.Payment.Nonce >= v.Committed.Nonce: // The run would send it again, and so make it pay.
-			p.Held = append(p.Held, i)
-			date(spare)
-		}
-	}
-	slices.Sort(p.Held)
-	// Shown only the newest matches, an older payroll would seem unpaid.
-	seen := map[terms]bool{}
-	for _, i := range p.Held {
-		if t := p.termsToPay(i); !seen[t] {
-			seen[t], p.HeldFrom = true, rule.firstTime(t, p.HeldFrom)
-		}
-	}
-	if len(p.Held) > 0 && now.Sub(p.HeldFrom) > heldSpan {
-		p.heldUnclear = "some are over a day old"
-	}
-}
-
-// leaveLaterMatches gives a row a payment that is only like it, if its exact match is so much later that it may be
-// the next payroll's. The latest matches go first.
-func (p *Preview) leaveLaterMatches(rule holdRule) {
-	latestFirst := func(a, b int) int { return byNonce(&p.heldFor[b].Payment, &p.heldFor[a].Payment) }
-	for _, i := range slices.SortedFunc(slices.Values(p.Held), latestFirst) {
-		if spare := rule.findLoose(p.termsToPay(i)); spare != nil && p.heldFor[i].Time.Sub(spare.Time) > heldSpan {
-			rule.taken[spare.Payment], p.heldFor[i] = true, spare
-		}
-	}
-}
-
-// findCrossed looks for a row that may be due only because another has taken its match, for want of a reference.
-// Rows with the references 1 and none may be the payments with none and 2, or 1 may be a new debt.
-func (p *Preview) findCrossed(rule holdRule, others debts) {
-	due := func(row int) bool { return needsPayment(p.entries[row]) && !p.skipsHeld(row) }
-	// By bare terms: whether a row is not due and lacks a reference on either side, and whether such a row has none and was skipped.
-	vague, skipped := map[terms]bool{}, map[terms]bool{}
-	for i, e := range p.entries {
-		switch t := p.payroll.Orders[i].terms(); {
-		case due(i):
-		case t == t.bare():
-			vague[t], skipped[t] = true, skipped[t] || p.skipsHeld(i) || e.Payroll != p.payroll.Name
-		case p.skipsHeld(i):
-			vague[t.bare()] = vague[t.bare()] || p.heldFor[i] == nil || termsOf(&p.heldFor[i].Payment) != p.termsToPay(i)
-		case e.Payment != nil && e.Payment.Reference == 0:
+		if t := p.payroll.Orders[i].terms(); t == t.bare() || (e != nil && e.Payment != nil && e.Payment.Reference == 0) {
 			vague[t.bare()] = true
 		}
 	}
-	for i := range p.entries {
-		t := p.payroll.Orders[i].terms()
-		if t == t.bare() || !due(i) || !vague[t.bare()] {
+	for i, e := range p.entries {
+		if !needsPayment(e) && (e.State != Sent || e.Receipt != nil || e.Payment.Nonce < v.Committed.Nonce) {
 			continue
 		}
-		spareOrder := p.payroll.IfRepeated != PayAnyway && others.loose(t.bare(), p.comparedUpTo(i)) != nil
-		spareStranger := p.payroll.IfHeld != PayAnyway && rule.findLoose(t.bare()) != nil
-		if skipped[t.bare()] || spareOrder || spareStranger {
-			p.crossed = &p.payroll.Orders[i]
+		r := openRow{row: i, terms: p.payroll.Orders[i].terms()}
+		if e != nil {
+			r.terms = e.debt()
+		}
+		if r.like = r.terms; vague[r.terms.bare()] {
+			r.like = r.terms.bare()
+		}
+		if p.earlier[i] != nil {
+			r.ruled = p.earlier[i].Ruled
+		}
+		open = append(open, r)
+	}
+	return open
+}
+
+// match lists the candidates of the open rows, proposes pairs, and makes the token that accepts both.
+func (p *Preview) match(b *book, v *view, chainID chain.Hash) {
+	open := p.openRows(v)
+	if open == nil {
+		return
+	}
+	all, unruled, resumed := newLikeness(), newLikeness(), newLikeness()
+	for _, r := range open {
+		all.add(r.like, 0)
+		unruled.add(r.like, r.ruled)
+		if p.earlier[r.row] != nil {
+			resumed.add(r.like, r.ruled)
+		}
+	}
+	candidates := b.candidates(p.payroll.Name, all, chainID)
+	unfinished := p.notePayrolls(b, v)
+	possible := p.possible(b, chainID)
+	paired := p.propose(open, candidates, possible)
+
+	token, needed := sha256.New(), len(p.Pairs) > 0
+	fmt.Fprintf(token, "%q %t %d\n", p.payroll.Name, p.payroll.Unrelated, v.unseen)
+	orders, strangers := newLatest(), newLatest()
+	for _, c := range candidates {
+		if !paired[c] && !unruled.has(c.terms(), c.number) {
+			continue
+		}
+		fmt.Fprintf(token, "%q\n", c.Name)
+		if c.order == nil {
+			strangers.add(c)
+			p.HeldFrom, p.HeldUntil = min(cmp.Or(p.HeldFrom, c.Time), c.Time), max(p.HeldUntil, c.Time)
+			p.asksHeld = p.asksHeld || possible(c)
+		} else {
+			orders.add(c)
+			p.name(c.order)
+			p.asksRepeated = p.asksRepeated || possible(c)
+			if unfinished[c.Payroll] && possible(c) {
+				p.unfinished = c.Payroll
+			}
+		}
+		// The one standing answer is for new rows, and other payrolls that are finished.
+		ofPayroll := c.order != nil && (c.Payroll != "" || c.order.AlsoIn != nil)
+		finished := ofPayroll && !unfinished[c.Payroll] && !slices.ContainsFunc(c.order.AlsoIn, func(name string) bool { return unfinished[name] })
+		if p.payroll.IfRepeated == PayAnyway && finished && !resumed.has(c.terms(), c.number) {
+			continue
+		}
+		if needed = true; !paired[c] && c.Payroll == "" {
+			p.Others = append(p.Others, *c)
+		}
+	}
+	for _, r := range open {
+		fmt.Fprintln(token, r.row, r.terms)
+		if orders.after(r.like, r.ruled) {
+			p.Repeated = append(p.Repeated, r.row)
+		}
+		if strangers.after(r.like, r.ruled) {
+			p.Held = append(p.Held, r.row)
+		}
+		if e := p.earlier[r.row]; needsPayment(p.entries[r.row]) && v.unseen > b.Compared && (e == nil || e.RuledUnseen < v.unseen) {
+			needed, p.Unseen = true, !b.showsBackTo(p.payroll.HeldSince, v)
+		}
+	}
+	for _, pair := range p.Pairs {
+		fmt.Fprintf(token, "%d %q\n", pair.Row, pair.Name)
+	}
+	if needed {
+		p.Token = fmt.Sprintf("%x", token.Sum(nil)[:8])
+	}
+}
+
+// notePayrolls notes the names of the book's payrolls, and returns those that still have rows to pay.
+func (p *Preview) notePayrolls(b *book, v *view) (unfinished map[string]bool) {
+	p.payrolls, unfinished = map[string]bool{p.payroll.Name: true}, map[string]bool{}
+	for _, e := range b.orders {
+		p.payrolls[e.Payroll] = true
+		// One whose nonce is used is no longer the wallet's to finish or cancel.
+		if e.Payroll != "" && e.owed() && (e.State.unsigned() || e.Payment.Nonce >= v.Final.Nonce) {
+			unfinished[e.Payroll] = true
+		}
+	}
+	return unfinished
+}
+
+// showsBackTo reports whether the unseen payments, which are older than all that nodes show, are from before a time.
+func (b *book) showsBackTo(since chain.Time, v *view) bool {
+	for _, equals := range b.strangers {
+		if slices.ContainsFunc(equals, func(s stranger) bool { return s.Payment.Nonce >= v.unseen && s.Time.Seconds() <= since.Seconds() }) {
+			return true
+		}
+	}
+	return false
+}
+
+// rule saves that the candidates which have no pair did not pay a row.
+func (b *book) rule(row *Entry, v *view) *Entry {
+	ruled := *row
+	ruled.Ruled, ruled.RuledUnseen = b.Count, max(row.RuledUnseen, v.unseen)
+	b.write(page{Orders: []*Entry{&ruled}})
+	return &ruled
+}
+
+// setAside saves that some candidates are no payroll's.
+func (b *book) setAside(candidates []Candidate) {
+	for _, c := range candidates {
+		if c.order == nil {
+			marked := *c.stranger
+			marked.Unrelated = true
+			b.write(page{Strangers: []stranger{marked}})
+		} else if c.order.AlsoIn == nil {
+			marked := *c.order
+			marked.Unrelated = true
+			b.write(page{Orders: []*Entry{&marked}})
 		}
 	}
 }
 
-func (p *Preview) skipsHeld(row int) bool {
-	_, held := slices.BinarySearch(p.Held, row)
-	return held && p.payroll.IfHeld == Skip
-}
-
-// termsToPay differs from the row's own terms if it stands for an order with another reference.
-func (p *Preview) termsToPay(row int) terms {
-	if e := p.entries[row]; e != nil {
-		return e.debt()
+// newCandidates returns a test for rows that have gained a candidate since their payroll began.
+func (b *book) newCandidates(payroll string, rows []*task, chainID chain.Hash) func(*Entry) bool {
+	unruled, found := newLikeness(), newLatest()
+	for _, t := range rows {
+		unruled.add(t.entry.debt(), t.entry.Ruled)
 	}
-	return p.payroll.Orders[row].terms()
+	for _, c := range b.candidates(payroll, unruled, chainID) {
+		found.add(c)
+	}
+	return func(row *Entry) bool { return found.after(row.debt(), row.Ruled) }
 }

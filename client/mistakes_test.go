@@ -42,9 +42,9 @@ func TestLastMonthsPaymentsDoNotPassForThisMonths(t *testing.T) {
 	tell(t, "a row that was forgotten", func(s story) {
 		s.runs(payrollOf("january", 1, 2), nil)
 		s.runs(payrollOf("february", 1).ifRepeated(PayAnyway), nil)
-		s.runs(payrollOf("february", 1, 2).ifRepeated(Skip), ErrSkipUnclear)
+		s.runs(payrollOf("february", 1, 2).ifRepeated(Skip), ErrNotAccepted)
 		mended := payrollOf("mended", 1, 2).ifRepeated(Skip)
-		s.runs(mended, ErrSkipUnclear)
+		s.runs(mended, ErrNotAccepted)
 		mended.RepeatedSince = "feb"
 		s.runs(mended, ErrNoOrder)
 		mended.RepeatedSince = "february"
@@ -97,7 +97,7 @@ func TestLastMonthsPaymentsDoNotPassForThisMonths(t *testing.T) {
 			s.losesBook()
 			february := payrollOf("february", c.february...)
 			february.IfHeld = Skip
-			s.runs(february, ErrHeldUnclear)
+			s.runs(february, ErrNotAccepted)
 			february.HeldSince = began
 			s.runs(february, nil)
 			s.hasPaid(c.want...)
@@ -110,7 +110,7 @@ func TestLastMonthsPaymentsDoNotPassForThisMonths(t *testing.T) {
 		s.losesBook()
 		february := payrollOf("february", 1, 2)
 		february.IfHeld, february.HeldSince = Skip, 1
-		s.runs(february, ErrHeldUnclear)
+		s.runs(february, ErrHeldPruned)
 		february.HeldSince = must.Get(s.wallet().Preview(s.soon(), february)).HeldFrom
 		s.runs(february, nil)
 		s.hasPaid(1, 1, 2, 2)
@@ -178,12 +178,12 @@ func TestSkipHoldsForTheRowsOfAStoppedRun(t *testing.T) {
 	stops := func(s story) {
 		s.runs(payrollOf("a", 1), nil)
 		s.loses(payrollOf("b", 1, 2).ifRepeated(PayAnyway))
-		s.runs(since(""), ErrSkipUnclear)
+		s.runs(since(""), ErrSkipSent)
 	}
 	tell(t, "repeated rows that have expired", func(s story) {
 		stops(s)
 		time.Sleep(3 * DefaultExpiry)
-		s.runs(since(""), ErrSkipUnclear)
+		s.runs(since(""), ErrNotAccepted)
 		s.runs(since("a"), nil)
 		s.hasPaid(1, 2)
 	})

@@ -268,7 +268,9 @@ func (m *model) call() {
 		})
 	case 5:
 		payroll.IfHeld = order.IfHeld
-		m.start(d, p, limit, amounts, true, func(ctx context.Context) []Outcome { return rows(p.PayMany(ctx, payroll, want)) })
+		m.start(d, p, limit, amounts, true, func(ctx context.Context) []Outcome {
+			return rows(p.PayMany(ctx, accepted(ctx, p.Wallet, payroll), want))
+		})
 	default:
 		m.start(d, p, limit, []uint64{order.Amount}, true, func(ctx context.Context) []Outcome { return one(p.Pay(ctx, order, want)) })
 	}
@@ -375,7 +377,7 @@ func (m *model) heal() {
 	payroll, amounts := m.payroll()
 	payroll.IfHeld, payroll.HeldSince = Skip, 1 // the chain has seen no other payroll
 	m.start(d, p, 2*soon, amounts, true, func(ctx context.Context) []Outcome {
-		outcomes, err := p.PayMany(ctx, payroll, Final)
+		outcomes, err := p.PayMany(ctx, accepted(ctx, p.Wallet, payroll), Final)
 		if err != nil || slices.ContainsFunc(outcomes, func(o PayrollOutcome) bool { return !o.State.Closed() }) {
 			m.t.Errorf("the payroll ends with %v: %+v", err, outcomes)
 		}

@@ -25,6 +25,9 @@ func (b *book) record(key string, o *Order, payroll string) *Entry {
 		Key: key, State: Recorded, To: o.To, Amount: o.Amount, Reference: o.Reference,
 		Payroll: payroll, Number: b.Count + 1, Chosen: o.Nonce != nil,
 	}
+	if payroll != "" {
+		e.Ruled = b.Count
+	}
 	b.write(page{Orders: []*Entry{e}, marks: marks{Count: e.Number}})
 	return e
 }

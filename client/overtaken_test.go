@@ -15,11 +15,11 @@ func TestARowThatWasPaidByHandSinceIsNotPaidAgain(t *testing.T) {
 		s.loses(february)
 		s.expires()
 		s.pays(s.wallet(), "by hand", 1)
-		s.runs(february, ErrOvertaken)
+		s.runs(february, ErrNotAccepted)
 		s.hasPaid(1, 1)
 		must.Get(s.wallet().Cancel(s.soon(), must.Get(s.wallet().Pending(s.soon()))[0].Key))
 		february.IfCancelled = PayAnyway
-		s.runs(february, ErrOvertaken)
+		s.runs(february, ErrNotAccepted)
 		s.runs(payrollOf("still owed", 1).ifRepeated(PayAnyway), nil)
 		s.hasPaid(1, 1, 1)
 	})

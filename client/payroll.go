@@ -37,15 +37,19 @@ type Payroll struct {
 	// the next payroll if Source changes, if there are new orders, if a run has finished, or if an order was paid
 	// over a day ago. Its paid orders then count as repeated.
 	Source string
-	// IfRepeated, IfHeld and IfCancelled settle the doubts that a Preview lists. Repeats is IfRepeated: PayAnyway.
+	// IfRepeated, IfHeld and IfCancelled answer the doubts that a Preview lists. Repeats is IfRepeated: PayAnyway.
+	// That is enough for new rows that repeat finished payrolls. Any other answer about a Candidate needs Accept.
 	IfRepeated, IfHeld, IfCancelled Choice
 	Repeats                         bool
-	// RepeatedSince names a payroll or an order's key, and HeldSince a time. Orders from before that one, and unknown
-	// payments from before that time, were for other debts, such as last month's, and raise no doubt.
-	RepeatedSince string
-	HeldSince     chain.Time
-	// OtherDebts names the payrolls and orders after RepeatedSince that were for other debts too, as RepeatedUnder has them.
-	OtherDebts []string
+	// These shape the pairs that Skip proposes. Orders from before the payroll or key RepeatedSince were for other debts, such as
+	// last month's. So were unknown payments before HeldSince or from any HeldUntil on, and the payrolls and Candidates in OtherDebts.
+	RepeatedSince        string
+	HeldSince, HeldUntil chain.Time
+	OtherDebts           []string
+	// Unrelated says that the Preview's Others are for no payroll's rows, so that no later one is doubted for them.
+	Unrelated bool
+	// Accept is the Token of a Preview whose Pairs and other candidates are right. The book saves that ruling.
+	Accept string
 	// Sending, if set, is told of the outcomes so far before a run sends its first payments.
 	// Any order that has not paid may pay from then on. An error from it ends the run.
 	Sending func([]PayrollOutcome) error
@@ -86,7 +90,7 @@ func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([
 		}
 		return all
 	}
-	e := &errand{Wallet: w, want: want, signs: true, compares: true, heldSince: payroll.HeldSince}
+	e := &errand{Wallet: w, want: want, signs: true, compares: true, payroll: payroll.Name}
 	if payroll.Sending != nil {
 		e.sending = func([]*task) error {
 			e.sending = nil
@@ -99,9 +103,6 @@ func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([
 	err = e.run(ctx, tasks)
 	for _, t := range tasks {
 		err = cmp.Or(err, t.err)
-		if err == nil && t.mayHaveBeenRetried() {
-			err = fmt.Errorf("%w: a row was skipped for a payment that was dropped, and the next run would count one of %s as that row's", ErrHeld, dated(t.spare.Time))
-		}
 	}
 	all := outcomes()
 	if err == nil && payroll.Source != "" && !slices.ContainsFunc(all, PayrollOutcome.owed) {
@@ -114,20 +115,15 @@ func (t *task) rowOutcome(chainID chain.Hash) PayrollOutcome {
 	o := t.outcome(chainID)
 	if t.entry.CalledOff {
 		o.State = Cancelled
-	} else if t.mayHaveBeenRetried() {
-		o = Outcome{Key: o.Key, State: Held}
 	}
 	return PayrollOutcome{o}
 }
-
-// mayHaveBeenRetried reports whether the row was skipped for a dropped payment, which does not show it unpaid while another matches.
-func (t *task) mayHaveBeenRetried() bool { return t.spare != nil && t.entry.State == Dropped }
 
 func (o PayrollOutcome) owed() bool { return !o.Receipt.Status.Paid() && o.State != Cancelled }
 
 // begin plans a payroll and records its new orders in one step, so that no other payroll can come between.
 func (w *Wallet) begin(ctx context.Context, payroll *Payroll) (tasks []*task, err error) {
-	v, err := w.surveyFor(ctx, payroll)
+	v, err := w.survey(ctx, true)
 	if err != nil {
 		return nil, err
 	}
@@ -143,39 +139,31 @@ func (w *Wallet) begin(ctx context.Context, payroll *Payroll) (tasks []*task, er
 		if payroll.Source != "" && payroll.Source != b.sources[payroll.Name] {
 			b.write(page{Sources: map[string]string{payroll.Name: payroll.Source}})
 		}
+		if payroll.Unrelated {
+			b.setAside(plan.Others)
+		}
 		replaced := map[terms]int{}
 		for i, entry := range plan.entries {
 			if was := plan.earlier[i]; was != nil && was != entry && was.givenUp() {
 				replaced[payroll.Orders[i].terms()]++
 			}
 			t := &task{order: payroll.Orders[i], entry: entry, row: i}
-			if payroll.IfHeld == Skip {
-				t.match, t.spare = plan.heldFor[i], plan.spareFor[i]
-			}
-			t.order.IfHeld = payroll.IfHeld
 			if entry == nil {
 				t.entry = b.record(newKey(), &t.order, payroll.Name)
 			} else if !entry.In(payroll.Name) {
 				t.entry = b.share(entry, payroll.Name, &t.order)
+			}
+			if plan.Token != "" && !t.entry.State.Closed() {
+				t.entry = b.rule(t.entry, &v)
+			}
+			if paid := plan.heldFor[i]; paid != nil {
+				t.entry = b.adopt(t.entry, paid)
 			}
 			tasks = append(tasks, t)
 		}
 		b.replace(payroll.Name, replaced)
 	})
 	return tasks, cmp.Or(err, refusal)
-}
-
-// surveyFor also waits for the account to stand still, if rows are to be skipped as paid by a run that the book lacks.
-// That run may still have payments on their way to a block, where no comparison can see them.
-func (w *Wallet) surveyFor(ctx context.Context, payroll *Payroll) (view, error) {
-	v, err := w.survey(ctx, true)
-	for moving := payroll.IfHeld == Skip; err == nil && moving; {
-		before := v.Committed.Nonce
-		pause(ctx, w.client.patience)
-		v, err = w.survey(ctx, true)
-		moving = v.Committed.Nonce != before
-	}
-	return v, err
 }
 
 func (w *Wallet) checkPayroll(p *Payroll) error {

@@ -4,18 +4,15 @@ import (
 	"cmp"
 	"math/big"
 	"slices"
-	"time"
 
 	"harbor.example/kestrel/chain"
 )
-
-// heldSpan is how long a payment passes for the present payroll's without anyone saying so.
-const heldSpan = 24 * time.Hour
 
 // plan finds the book's order for each of a payroll's.
 func (w *Wallet) plan(b *book, payroll *Payroll, v *view) *Preview {
 	p := &Preview{
 		Total: new(big.Int), Fees: new(big.Int), Owed: new(big.Int), Balance: v.Committed.Balance, RepeatedIn: map[string]int{},
+		heldFor: map[int]*stranger{}, unshown: v.unshown(),
 		payroll: payroll, entries: make([]*Entry, len(payroll.Orders)), earlier: make([]*Entry, len(payroll.Orders)),
 	}
 	own := b.entries(func(e *Entry) bool { return e.In(payroll.Name) })
@@ -30,13 +27,7 @@ func (w *Wallet) plan(b *book, payroll *Payroll, v *view) *Preview {
 		old := slices.ContainsFunc(own, func(e *Entry) bool { return asPaid(e) && e.dayOld(now) })
 		p.Reused = (source != "" && source != payroll.Source) || (known && len(fresh) > 0) || old
 	}
-	var others debts
-	if slices.ContainsFunc(p.entries, mayYetPay) {
-		others = p.matchOthers(b, v, now)
-	}
-	rule := b.holdRule(v, payroll.HeldSince, payroll.IfHeld)
-	p.matchStrangers(rule, v, now)
-	p.findCrossed(rule, others)
+	p.match(b, v, w.client.ChainID())
 	p.count(b, v, w.client.genesis.Fee)
 	return p
 }
@@ -151,7 +142,7 @@ func (p *Preview) count(b *book, v *view, fee uint64) {
 	add := func(sum *big.Int, n uint64) { sum.Add(sum, new(big.Int).SetUint64(n)) }
 	for i, e := range p.entries {
 		switch {
-		case p.skipsHeld(i):
+		case p.heldFor[i] != nil:
 			p.PaidEarlier++
 		case needsPayment(e):
 			p.Due++

@@ -18,24 +18,13 @@ var (
 	ErrPayrollRepeated = errors.New("orders belong to another payroll")
 	ErrDuplicates      = errors.New("the payroll has equal rows")
 	ErrPayrollReused   = errors.New("the payroll's name was used before")
-	// ErrSkipUnclear and ErrHeldUnclear mean that Skip could take last month's payment for this month's.
-	// Payroll.RepeatedSince and OtherDebts settle the first, and Payroll.HeldSince the second.
-	ErrSkipUnclear = errors.New("some of the orders to skip may be other debts")
-	ErrHeldUnclear = fmt.Errorf("%w, and it is unclear which payments were this payroll's", ErrHeld)
-	// ErrSinceUnclear means that RepeatedSince names a payroll which was given up, and begun again after some matches.
-	ErrSinceUnclear = fmt.Errorf("%w, since one name was used twice", ErrSkipUnclear)
-	// ErrSinceIncomplete means that a payroll began before RepeatedSince and has matches after it, or that RepeatedSince
-	// is the payroll's own name and there are later matches. Name those in OtherDebts, or the first in RepeatedSince.
-	ErrSinceIncomplete = fmt.Errorf("%w, since the name that was given does not leave them out", ErrSkipUnclear)
-	// ErrHeldPruned is settled by an archive. HeldSince settles it too, but a row that was paid before that time pays again.
-	ErrHeldPruned = fmt.Errorf("%w, since older ones are pruned", ErrHeldUnclear)
-	// ErrOvertaken means that PayAnyway may have been said before the equal orders existed. Skip those rows, or move them to a new payroll.
-	ErrOvertaken = errors.New("some unpaid rows equal orders that were made after them, and may have been paid that way")
+	// ErrNotAccepted means that an answer is about orders or payments which the payer may not have seen.
+	// Check the Preview's Pairs and other candidates, and give its Token as Payroll.Accept.
+	ErrNotAccepted = errors.New("the list of what has paid the rows, and what has not, needs accepting")
+	// ErrHeldPruned is settled by an archive, or by a HeldSince that the nodes' history reaches.
+	ErrHeldPruned = fmt.Errorf("%w, and older payments are pruned", ErrHeld)
 	// ErrSkipSent means that an earlier run was told to pay what this one is told to skip. Cancel those orders first.
 	ErrSkipSent = errors.New("some of the orders to skip have been sent, and may still pay")
-	// ErrSkipCrossed means that it is unclear which rows are the paid ones. Give each row its reference,
-	// or move the unpaid ones to a new payroll.
-	ErrSkipCrossed = errors.New("rows with and without a reference can be matched to earlier payments in two ways")
 	// ErrSkipUnpaid means that there is no payment to skip a row for. Pay or cancel the order that it repeats first.
 	ErrSkipUnpaid = errors.New("some of the orders to skip are unpaid")
 )
@@ -56,7 +45,7 @@ type Preview struct {
 	Duplicates, UnpaidDuplicates []int
 	// Repeated are unpaid, but the book has their payee and amount elsewhere, with the same reference or with none on
 	// one side. RepeatedIn counts those orders by payroll, and single ones under "". RepeatedUnder has the payrolls' names
-	// and the single orders' keys, in the order in which they began. A key that is also a payroll's name has "id:" before it.
+	// and the single orders' keys, oldest first. A key that is also a payroll's name has "id:" before it.
 	Repeated      []int
 	RepeatedIn    map[string]int
 	RepeatedUnder []string
@@ -67,6 +56,12 @@ type Preview struct {
 	Held                []int
 	HeldFrom, HeldUntil chain.Time
 	Unseen              bool
+	// Pairs are the rows that Skip would take as paid. Every other candidate would count as another debt: those of
+	// the payrolls in RepeatedIn, and Others, which are single orders and unknown payments.
+	Pairs  []Pair
+	Others []Candidate
+	// Token stands for the rows, all their candidates and the pairs. It is empty if nothing needs accepting.
+	Token string
 	// Cancelled were cancelled in an earlier run.
 	Cancelled []int
 	// Missing are orders of an earlier run that have paid or may yet, and that the payroll no longer has.
@@ -80,29 +75,23 @@ type Preview struct {
 	payrolls map[string]bool
 	// earlier has each row's order in an earlier run, or nil.
 	earlier []*Entry
-	// heldFor has the match of each held row that needs a payment.
+	// heldFor has the stranger of each row that is paired with one.
 	heldFor map[int]*stranger
-	// spareFor has a further match of a row, which no row has taken.
-	spareFor map[int]*stranger
-	// sentToSkip counts the rows to skip that an earlier run has sent, and overtaken the rows whose match is newer than they are.
-	sentToSkip, overtaken int
+	// sentToSkip counts the rows to skip that an earlier run has sent.
+	sentToSkip int
+	// asksRepeated and asksHeld say that some orders, or some strangers, have not been called other debts.
+	asksRepeated, asksHeld bool
 	// unpaidToSkip is an unsigned order that a row to skip repeats.
 	unpaidToSkip *Entry
-	// crossed is a row that may have been paid by the match of one with no reference.
-	crossed *Order
 	// unfinished names a payroll that this one repeats, and that still has rows to pay.
 	unfinished string
-	// repeatedUnclear and heldUnclear say why the matches may be of other debts, if they may.
-	repeatedUnclear, heldUnclear string
+	// unshown says why some payments are unseen.
+	unshown string
 	// unknown is a name in RepeatedSince or OtherDebts that the book lacks.
 	unknown string
-	// secondStart is the key of the order with which the payroll RepeatedSince began again, if matches came before that.
-	secondStart string
-	// notLeftOut names a payroll or order that RepeatedSince only seems to leave out.
-	notLeftOut string
 }
 
-// Preview signs nothing, records no order, and sends nothing that could pay.
+// Preview signs nothing, records no order, and sends nothing.
 func (w *Wallet) Preview(ctx context.Context, payroll Payroll) (preview *Preview, err error) {
 	if err := w.checkPayroll(&payroll); err != nil {
 		return nil, err
@@ -130,37 +119,26 @@ func (p *Preview) Err() error {
 		return fmt.Errorf("%w: %d to %s, with reference %d (%d in all)", ErrPayrollChanged, e.Amount, e.To, e.Reference, len(p.Missing))
 	case p.Reused && payroll.IfRepeated != Skip:
 		return fmt.Errorf("%w: %d of its %d orders were paid as %q, by an earlier run", ErrPayrollReused, p.PaidEarlier, rows, payroll.Name)
-	case len(p.Repeated) > 0 && payroll.IfRepeated == "":
+	case p.asksRepeated && payroll.IfRepeated == "":
 		return fmt.Errorf("%d of its %d %w, %s", len(p.Repeated), rows, ErrPayrollRepeated, p.Elsewhere())
-	case p.repeatedUnclear != "" && payroll.IfRepeated == Skip && payroll.RepeatedSince == "":
-		return fmt.Errorf("%w: they match %s, and %s", ErrSkipUnclear, p.Elsewhere(), p.repeatedUnclear)
-	case p.secondStart != "" && payroll.IfRepeated == Skip:
-		return fmt.Errorf("%w: they match %s, and %q was given up before those and begun again with the order %q",
-			ErrSinceUnclear, p.Elsewhere(), payroll.RepeatedSince, p.secondStart)
-	case p.notLeftOut != "" && payroll.IfRepeated == Skip:
-		return fmt.Errorf("%w: they match %s, and %q has some from after %q began", ErrSinceIncomplete, p.Elsewhere(), p.notLeftOut, payroll.RepeatedSince)
 	case p.sentToSkip > 0:
 		return fmt.Errorf("%w: %d of %q", ErrSkipSent, p.sentToSkip, payroll.Name)
 	case p.unpaidToSkip != nil:
 		return fmt.Errorf("%w, as with %q", ErrSkipUnpaid, cmp.Or(p.unpaidToSkip.Payroll, p.unpaidToSkip.Key))
 	case p.unfinished != "" && payroll.IfRepeated == PayAnyway: // Whoever pays the same rows each month always says so, even with a slip in the name.
 		return fmt.Errorf("%w: %q, which has %d of these %d orders", ErrUnfinished, p.unfinished, p.RepeatedIn[p.unfinished], rows)
-	case p.overtaken > 0:
-		return fmt.Errorf("%w: %s", ErrOvertaken, p.Elsewhere())
 	case len(p.Cancelled) > 0 && payroll.IfCancelled == "":
 		return fmt.Errorf("for %d of its %d orders, %w", len(p.Cancelled), rows, ErrCancelled)
-	case len(p.Held) > 0 && p.Unseen && (p.Due > 0 || payroll.HeldSince != 0) && payroll.IfHeld != PayAnyway: // Those that nodes show may all be the next payroll's.
-		return p.errHeld(ErrHeldPruned, "only an archive can show whether rows were paid before")
-	case p.heldUnclear != "" && payroll.IfHeld == Skip && payroll.HeldSince == 0:
-		return p.errHeld(ErrHeldUnclear, p.heldUnclear)
-	case len(p.Held) > 0 && payroll.IfHeld == "":
-		return fmt.Errorf("for %d of its %d orders, %w: the book lacks equal payments of %s to %s", len(p.Held), rows, ErrHeld, dated(p.HeldFrom), dated(p.HeldUntil))
+	case p.Unseen && p.HeldUntil != 0 && (p.Due > 0 || payroll.HeldSince != 0) && payroll.IfHeld != PayAnyway: // Those that nodes show may all be the next payroll's.
+		return p.errHeld(ErrHeldPruned)
+	case p.asksHeld && payroll.IfHeld == "":
+		return p.errHeld(ErrHeld)
 	case p.Unseen && p.Due > 0 && payroll.IfHeld != PayAnyway:
-		return fmt.Errorf("for %d of its %d orders, %w: the book lacks some of the account's payments, and no node shows them; an archive would", p.Due, rows, ErrHeld)
-	case p.crossed != nil:
-		return fmt.Errorf("%w, as with those of %d to %s", ErrSkipCrossed, p.crossed.Amount, p.crossed.To)
+		return fmt.Errorf("for %d of its %d orders, %w: the book lacks some of the account's payments, and %s", p.Due, rows, ErrHeld, p.unshown)
 	case p.Due > 0 && needed.Cmp(new(big.Int).SetUint64(p.Balance)) > 0:
 		return fmt.Errorf("the %d payments to be made need %d with their fees%s, but the wallet has %d, so none of them was sent", p.Due, needed, p.owedText(), p.Balance)
+	case p.Token != "" && payroll.Accept != p.Token:
+		return fmt.Errorf("%w: it takes %d rows as paid, and pays %d; its token is %s", ErrNotAccepted, len(p.Pairs), p.Due, p.Token)
 	}
 	return nil
 }
@@ -172,9 +150,8 @@ func (p *Preview) owedText() string {
 	return fmt.Sprintf(" and the %d that open orders take first", p.Owed)
 }
 
-func (p *Preview) errHeld(kind error, why string) error {
-	return fmt.Errorf("for %d of its %d orders, %w: the book lacks equal payments of %s to %s, and %s",
-		len(p.Held), len(p.entries), kind, dated(p.HeldFrom), dated(p.HeldUntil), why)
+func (p *Preview) errHeld(kind error) error {
+	return fmt.Errorf("for %d of its %d orders, %w: the book lacks equal payments of %s to %s", len(p.Held), len(p.entries), kind, dated(p.HeldFrom), dated(p.HeldUntil))
 }
 
 // Places describes each of RepeatedUnder.

@@ -52,7 +52,7 @@ func TestACancelReachesARowThatWasDropped(t *testing.T) {
 		s.with(func() { s.head().account.Balance = 1000 })
 		s.runs(january, ErrCancelled)
 		january.IfCancelled = Skip
-		if rows := must.Get(s.wallet().PayMany(s.soon(), january, Final)); rows[1].State != Cancelled {
+		if rows := must.Get(s.wallet().PayMany(s.soon(), accepted(s.soon(), s.wallet(), january), Final)); rows[1].State != Cancelled {
 			s.Errorf("the skipped row is %s", rows[1].State)
 		}
 		s.hasPaid(1)
@@ -139,7 +139,7 @@ func TestADebtIsKnownWithOrWithoutItsReference(t *testing.T) {
 			s.runs(payrollOf("january", 1, 2).withReference(c.first), nil)
 			s.runs(payrollOf("february", 1).withReference(c.second).ifRepeated(PayAnyway), nil)
 			mended := payrollOf("mended", 1, 2).withReference(c.second).ifRepeated(Skip)
-			s.runs(mended, ErrSkipUnclear)
+			s.runs(mended, ErrNotAccepted)
 			mended.RepeatedSince = "february"
 			s.runs(mended, nil)
 			s.hasPaid(1, 1, 2, 2)
@@ -147,12 +147,12 @@ func TestADebtIsKnownWithOrWithoutItsReference(t *testing.T) {
 		tell(t, name+", and a row above it takes nothing that is exactly another's", func(s story) {
 			s.runs(referenced("january", c.first), nil)
 			if c.first == 0 { // That payment may as well have been the upper row's.
-				s.runs(referenced("mended", c.second, c.first).ifRepeated(Skip), ErrSkipCrossed)
+				s.runs(referenced("mended", c.second, c.first).ifRepeated(Skip), ErrNotAccepted)
 				s.runs(referenced("the rest", c.second).ifRepeated(PayAnyway), nil)
 				s.hasPaid(1, 1)
 				return
 			}
-			rows := must.Get(s.wallet().PayMany(s.soon(), referenced("mended", c.second, c.first).ifRepeated(Skip), Final))
+			rows := must.Get(s.wallet().PayMany(s.soon(), accepted(s.soon(), s.wallet(), referenced("mended", c.second, c.first).ifRepeated(Skip)), Final))
 			if rows[0].Payment.Reference != c.second || rows[1].Payment.Reference != c.first {
 				s.Errorf("the references paid are %d and %d", rows[0].Payment.Reference, rows[1].Payment.Reference)
 			}

@@ -33,7 +33,7 @@ func TestARowThatAnotherBookHasPaidIsNotPaidAgain(t *testing.T) {
 		s.runs(payrollOf("january", 1, 2), nil)
 		s.losesBook()
 		s.runs(january, ErrHeldPruned) // whose advice is not to take the first date that the nodes show
-		must.Get(s.open(s.dir, "a", "archive").PayMany(s.soon(), january, Final))
+		must.Get(s.open(s.dir, "a", "archive").PayMany(s.soon(), accepted(s.soon(), s.open(s.dir, "a", "archive"), january), Final))
 		s.hasPaid(1, 2, 3)
 	})
 	tell(t, "a row that was sent and lost, and then paid from another device", func(s story) {
@@ -58,6 +58,7 @@ func TestARowTakesItsOwnMonthsPaymentThoughALaterOneIsExact(t *testing.T) {
 			must.Get(s.wallet().Pay(s.soon(), Order{To: payee, Amount: 1, Reference: c.hand}, Final))
 			s.with(func() { s.ahead += 30 * heldSpan })
 			february.IfHeld, february.HeldSince = Skip, chain.TimeOf(s.now())
+			january.HeldUntil = february.HeldSince
 			s.runs(february, nil)
 			s.losesBook()
 			s.runs(january, nil)
@@ -73,6 +74,7 @@ func TestARowTakesItsOwnMonthsPaymentThoughALaterOneIsExact(t *testing.T) {
 		s.runs(referenced("the rest", 41).ifRepeated(PayAnyway), nil)
 		s.with(func() { s.ahead += 30 * heldSpan })
 		february.IfHeld, february.HeldSince = Skip, chain.TimeOf(s.now())
+		january.HeldUntil = february.HeldSince
 		s.runs(february, nil)
 		s.losesBook()
 		s.runs(january, nil)
@@ -120,7 +122,7 @@ func TestACorrectionFromAnOldBookDoesNotTakeLastMonthsPayments(t *testing.T) {
 			mended.RepeatedSince = "february"
 			s.runs(mended, ErrNoOrder)
 			mended.RepeatedSince = ""
-			s.runs(mended, ErrSkipUnclear)
+			s.runs(mended, ErrNotAccepted)
 			mended.RepeatedSince = mended.Name
 			s.runs(mended, nil)
 			s.hasPaid(1, 1, 2, 2)

@@ -10,7 +10,7 @@ import (
 // skipsFrom answers a refusal with the name at a place in its list, and calls those at some later places other debts.
 func (s story) skipsFrom(p Payroll, first int, others ...int) {
 	p.IfRepeated = Skip
-	s.runs(p, ErrSkipUnclear)
+	s.runs(p, ErrNotAccepted)
 	names := must.Get(s.wallet().Preview(s.soon(), p)).RepeatedUnder
 	p.RepeatedSince = names[first]
 	for _, i := range others {
@@ -18,9 +18,6 @@ func (s story) skipsFrom(p Payroll, first int, others ...int) {
 	}
 	if slices.Contains(names[:first], p.RepeatedSince) {
 		s.Errorf("the list %q has one name for two places", names)
-	}
-	if must.Get(s.wallet().Preview(s.soon(), p)).notLeftOut == names[0] && first > 0 {
-		p.OtherDebts = append(p.OtherDebts, names[0])
 	}
 	s.runs(p, nil)
 	s.runs(p, nil)

@@ -23,21 +23,25 @@ func (e *errand) sign(ctx context.Context, then move) error {
 	}
 	now := e.client.now()
 	return e.shelf.use(ctx, func(b *book) {
-		rule := b.holdRule(e.view, e.heldSince, unsigned[0].order.IfHeld)
+		var hasCandidate func(*Entry) bool
+		if e.payroll != "" {
+			hasCandidate = b.newCandidates(e.payroll, unsigned, e.client.ChainID())
+		}
 		nonce := e.view.Committed.Nonce
 		for _, t := range unsigned {
 			if !t.reread(b) {
 				continue
 			}
 			decision, match := moveSign, (*stranger)(nil)
-			if t.match != nil && rule.take(t.match) {
-				decision, match = moveAdopt, t.match
-			} else if e.compares {
-				decision, match = rule.judge(t.entry.debt(), t.order.IfHeld)
+			if e.payroll != "" && (hasCandidate(t.entry) || e.view.unseen > max(b.Compared, t.entry.RuledUnseen)) {
+				t.entry, t.err = b.move(t.entry, moveHold, nil, nil), fmt.Errorf("%w: a like order or payment has come since the payroll began", ErrHeld)
+				continue
+			} else if e.payroll == "" && e.compares {
+				decision, match = b.judge(t.entry.debt(), t.order.IfHeld, e.view)
 			}
 			switch decision {
 			case moveHold:
-				t.entry, t.err = b.move(t.entry, moveHold, nil, nil), e.held(&rule, t.entry.debt(), match)
+				t.entry, t.err = b.move(t.entry, moveHold, nil, nil), e.held(b, t.entry.debt(), match)
 			case moveAdopt:
 				t.entry, t.signatures = b.adopt(t.entry, match), 0
 			default:
@@ -63,17 +67,17 @@ func (t *task) reread(b *book) bool {
 }
 
 // held also names what is older than the match, whose date alone would make an older order seem unpaid.
-func (e *errand) held(rule *holdRule, t terms, match *stranger) error {
+func (e *errand) held(b *book, t terms, match *stranger) error {
 	if match == nil {
 		return fmt.Errorf("%w: the book lacks the payment with nonce %d, and %s", ErrHeld, e.view.unseen-1, e.view.unshown())
 	}
 	err := fmt.Errorf("%w: the book lacks payment %s of %s, which has the same payee and amount, and the reference %d",
 		ErrHeld, match.Payment.ID(e.client.ChainID()), dated(match.Time), match.Payment.Reference)
-	if older := rule.alike(t); len(older) > 1 {
+	if older := b.alike(t); len(older) > 1 {
 		noun := map[bool]string{true: "payment", false: "payments"}[len(older) == 2]
 		err = fmt.Errorf("%w; it also lacks %d older %s like it, from %s on, and a skip takes the newest", err, len(older)-1, noun, dated(older[0].Time))
 	}
-	if rule.unseen {
+	if e.view.unseen > b.Compared {
 		err = fmt.Errorf("%w; it also lacks older payments that no node shows, and an archive would", err)
 	}
 	return err

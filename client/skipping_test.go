@@ -16,7 +16,7 @@ func TestSkipLeavesNoChoice(t *testing.T) {
 		s.runs(payrollOf("january", 1), nil)
 		s.loses(payrollOf("february", 1).ifRepeated(PayAnyway))
 		must.Get(s.wallet().Cancel(s.soon(), must.Get(s.wallet().Pending(s.soon()))[0].Key))
-		s.runs(payrollOf("mended", 1).ifRepeated(Skip), ErrSkipUnclear)
+		s.runs(payrollOf("mended", 1).ifRepeated(Skip), ErrNotAccepted)
 	})
 	tell(t, "last month's exact match, and a payment by hand with no reference", func(s story) {
 		s.runs(referenced("january", 7), nil)
@@ -25,14 +25,14 @@ func TestSkipLeavesNoChoice(t *testing.T) {
 		if under := must.Get(s.wallet().Preview(s.soon(), february)).RepeatedUnder; !slices.Equal(under, []string{"january", "advance"}) {
 			s.Errorf("the preview names %q", under)
 		}
-		s.runs(february, ErrSkipUnclear)
+		s.runs(february, ErrNotAccepted)
 		february.RepeatedSince = "advance"
 		s.runs(february, nil)
 		s.hasPaid(1, 1, 2)
 	})
 	tell(t, "two debts of one amount, of which each file names one", func(s story) {
 		s.runs(referenced("first", 0, 42), nil)
-		s.runs(referenced("second", 41, 0).ifRepeated(Skip), ErrSkipCrossed)
+		s.runs(referenced("second", 41, 0).ifRepeated(Skip), ErrNotAccepted)
 		s.runs(referenced("second", 41, 42).ifRepeated(Skip), nil)
 		s.hasPaid(1, 1)
 	})
@@ -57,7 +57,7 @@ func TestSkipLeavesNoChoice(t *testing.T) {
 		s.with(func() { s.ahead = 2 * heldSpan })
 		february := payrollOf("february", 1)
 		february.IfHeld = Skip
-		s.runs(february, ErrHeldUnclear)
+		s.runs(february, ErrNotAccepted)
 		february.HeldSince = chain.TimeOf(s.now())
 		s.runs(february, nil)
 		s.hasPaid(1, 1)
@@ -114,10 +114,10 @@ func TestANameFromAFalseStartDoesNotReachBackToLastMonth(t *testing.T) {
 		s.runs(payrollOf("january", 1, 2), nil)
 		s.runs(payrollOf("payroll", 1).ifRepeated(PayAnyway), nil)
 		mended := payrollOf("mended", 1, 2).ifRepeated(Skip)
-		s.runs(mended, ErrSkipUnclear)
+		s.runs(mended, ErrNotAccepted)
 		mended.RepeatedSince = "payroll"
-		s.runs(mended, ErrSinceUnclear)
-		mended.RepeatedSince = orderInText.FindStringSubmatch(must.Get(s.wallet().Preview(s.soon(), mended)).Err().Error())[1]
+		s.runs(mended, ErrNotAccepted)
+		mended.RepeatedSince = must.Get(s.wallet().Rows(s.soon(), "payroll"))[1].Key
 		s.runs(mended, nil)
 		s.hasPaid(1, 1, 2, 2)
 	})
@@ -128,7 +128,7 @@ func TestANameFromAFalseStartDoesNotReachBackToLastMonth(t *testing.T) {
 		s.runs(payrollOf("payroll", 1), nil)
 		mended := payrollOf("mended", 1, 2).ifRepeated(Skip)
 		mended.RepeatedSince = "payroll"
-		s.runs(mended, ErrSinceUnclear)
+		s.runs(mended, ErrNotAccepted)
 		mended.RepeatedSince = "urgent"
 		s.runs(mended, nil)
 		s.hasPaid(1, 2)
@@ -140,7 +140,7 @@ func TestACrossedRowIsPaidFromAFileOfItsOwn(t *testing.T) {
 	tell(t, "an intact book", func(s story) {
 		s.runs(referenced("first", 0, 43), nil) // 41, and another debt
 		second := referenced("second", 41, 42).ifRepeated(Skip)
-		s.runs(second, ErrSkipCrossed)
+		s.runs(second, ErrNotAccepted)
 		s.runs(referenced("second", 41).ifRepeated(Skip), nil)
 		s.runs(referenced("unpaid", 42), nil)
 		second.Name, second.RepeatedSince = "check", "first"
@@ -149,11 +149,11 @@ func TestACrossedRowIsPaidFromAFileOfItsOwn(t *testing.T) {
 	})
 	tell(t, "an intact book, and the unpaid row goes first", func(s story) {
 		s.runs(referenced("first", 0, 42), nil) // 43 and 42
-		s.runs(referenced("second", 41, 0).ifRepeated(Skip), ErrSkipCrossed)
+		s.runs(referenced("second", 41, 0).ifRepeated(Skip), ErrNotAccepted)
 		s.runs(referenced("unpaid", 41), ErrPayrollRepeated)
 		s.runs(referenced("unpaid", 41).ifRepeated(PayAnyway), nil)
 		rest := referenced("second", 0).ifRepeated(Skip)
-		s.runs(rest, ErrSkipUnclear)
+		s.runs(rest, ErrNotAccepted)
 		rest.RepeatedSince = "first"
 		s.runs(rest, nil)
 		s.hasPaid(1, 1, 1)
@@ -163,7 +163,7 @@ func TestACrossedRowIsPaidFromAFileOfItsOwn(t *testing.T) {
 		s.losesBook()
 		second := referenced("second", 41, 42)
 		second.IfHeld = Skip
-		s.runs(second, ErrSkipCrossed)
+		s.runs(second, ErrNotAccepted)
 		second.Orders = second.Orders[:1]
 		s.runs(second, nil)
 		s.runs(referenced("unpaid", 42), nil)
@@ -183,7 +183,7 @@ func TestAPastMonthsSkipShowsTheLaterPaymentThatItWouldTake(t *testing.T) {
 		if under := must.Get(s.wallet().Preview(s.soon(), january)).RepeatedUnder; !slices.Equal(under, []string{"february's"}) {
 			s.Errorf("the preview names %q", under)
 		}
-		s.runs(january.ifRepeated(PayAnyway), ErrOvertaken)
+		s.runs(january.ifRepeated(PayAnyway), ErrNotAccepted)
 		late := payrollOf("late", 2).ifRepeated(PayAnyway)
 		s.runs(late, ErrUnfinished)
 		for _, row := range must.Get(s.wallet().Rows(s.soon(), "january")) {
@@ -199,7 +199,7 @@ func TestASkipLeavesOutWhatIsNamedAsOtherDebts(t *testing.T) {
 		s.pays(s.wallet(), "advance", 1)
 		s.runs(payrollOf("january", 1, 2).ifRepeated(PayAnyway), nil)
 		february := payrollOf("february", 1, 2).ifRepeated(Skip)
-		s.runs(february, ErrSkipUnclear)
+		s.runs(february, ErrNotAccepted)
 		february.RepeatedSince, february.OtherDebts = "advance", []string{"jan"}
 		s.runs(february, ErrNoOrder)
 		february.OtherDebts = []string{"january"}

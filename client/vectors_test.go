@@ -80,12 +80,14 @@ func TestSharedVectors(t *testing.T) {
 	}
 	for _, v := range vectors.Holds {
 		b := newBook()
-		rule := b.holdRule(&view{unseen: uint64(v.Unseen)}, 0, v.IfHeld)
 		for _, s := range v.Strangers {
 			b.meet(stranger{Payment: *s.payment()})
 		}
 		for i, want := range v.Want {
-			got, match := rule.judge(termsOf(v.Orders[i].payment()), v.IfHeld)
+			got, match := b.judge(termsOf(v.Orders[i].payment()), v.IfHeld, &view{unseen: uint64(v.Unseen)})
+			if got == moveAdopt {
+				b.adopt(b.record(newKey(), new(Order), ""), match)
+			}
 			if got != want.Move || (match == nil) != (want.Match == nil) || (match != nil && match.Payment.Nonce != *want.Match) {
 				t.Errorf("%s, order %d: got %s for %+v", v.Name, i, got, match)
 			}

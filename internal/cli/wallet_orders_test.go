@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -79,12 +81,12 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 		s.fails("wallet pay --file renamed.csv", "2 of its 2")
 		s.write("pasted.csv", payrollOf(columns, payee, 4, 2))
 		s.fails("wallet pay --file pasted.csv --name other", "1 of its 2")
-		s.says("wallet pay --file pasted.csv --name other --repeated skip", "paid now 1 paid earlier 1")
+		s.accepts("wallet pay --file pasted.csv --name other --repeated skip", "paid now 1 paid earlier 1")
 		s.says("wallet pay --file pay.csv --name 2027-03 --repeated pay", "paid now 2 paid earlier 0")
 		s.says("wallet pay "+payee+" 5 --id rent --wait final", "FINAL")
 		s.write("rent.csv", payrollOf(columns, payee, 5, 6))
-		s.says("wallet pay --file rent.csv --repeated skip --dry-run", `the order "id:rent"`)
-		s.says("wallet pay --file rent.csv --repeated skip", "paid now 1 paid earlier 1")
+		s.accepts("wallet pay --file rent.csv --repeated skip --dry-run", `the order "id:rent"`)
+		s.accepts("wallet pay --file rent.csv --repeated skip", "paid now 1 paid earlier 1")
 		outcomes := string(must.Get(os.ReadFile(filepath.Join(s.dir, "rent.outcomes.csv"))))
 		if !strings.Contains(outcomes, ",5,0,final,") || !strings.Contains(outcomes, ",6,7,final,") {
 			t.Errorf("the outcomes lack the references that the payee saw:\n%s", outcomes)
@@ -115,8 +117,8 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 		s.fails("wallet pay --file payroll.csv --name feb --repeated skip", "--repeated-since")
 		s.fails("wallet pay --file payroll.csv --name feb --record laptop", "--held skip")
 		s.fails("wallet pay --file payroll.csv --name feb --record laptop --held skip", "--held-since")
-		s.says("wallet pay --file payroll.csv --name feb --record laptop --held-since 2999-01-01 --dry-run", "to pay now 3")
-		s.says("wallet pay --file payroll.csv --name feb --repeated-since feb", "paid now 1 paid earlier 2")
+		s.accepts("wallet pay --file payroll.csv --name feb --record laptop --held-since 2999-01-01 --dry-run", "to pay now 3")
+		s.accepts("wallet pay --file payroll.csv --name feb --repeated-since feb", "paid now 1 paid earlier 2")
 		s.hasFinal(payee, 10)
 	})
 	run("a cancel counts the rows that had paid", func(t *testing.T, s shell, payee string) {
@@ -178,16 +180,40 @@ func TestADryRunNamesEveryOrderThatASkipCouldStartAt(t *testing.T) {
 	}
 	advances.Wait()
 	feb := "wallet pay --file pay.csv --name feb --repeated skip"
-	s.fails(feb, "1 more", "--dry-run lists them all")
+	s.fails(feb, `those match the order "first"`, "line 2 is paid by", "--accept")
 	s.fails(feb+" --dry-run", `those match the order "first"`)
-	s.says(feb+" --repeated-since first --dry-run --json", `"repeated_under": [ "first",`)
-	s.says(feb+" --repeated-since first", "paid now 1 paid earlier 12")
+	s.accepts(feb+" --repeated-since first --dry-run --json", `"repeated_under": [ "jan", "first",`, `"pairs": [ { "line": 2, "name": "first",`)
+	s.accepts(feb+" --repeated-since first", "paid now 1 paid earlier 12")
 	s.hasFinal(payee, 182)
 
 	// Had "first" been an advance on March, the later orders would be other debts.
 	s.write("pay.csv", payrollOf(columns, payee, 1, 13))
 	march := "wallet pay --file pay.csv --name march --repeated skip"
-	s.fails(march, `the order "first", then "feb"`, "--other-debts")
-	s.says(march+" --repeated-since first --other-debts feb", "paid now 1 paid earlier 1")
+	s.fails(march, `those match the order "first"`, `those match "feb"`, "--other-debts")
+	s.accepts(march+" --repeated-since first --other-debts feb", "paid now 1 paid earlier 1")
 	s.hasFinal(payee, 195)
+}
+
+// accepts repeats a payroll's command with the token that its refusal gives.
+func (s shell) accepts(line string, words ...string) {
+	s.t.Helper()
+	out, refusal, _ := s.run(strings.Fields(line)...)
+	token := regexp.MustCompile(`its token is (\w+)`).FindStringSubmatch(out + refusal)
+	if token == nil {
+		s.t.Fatalf("%s asks for no token:\n%s%s", line, out, refusal)
+	}
+	s.says(line+" --accept "+token[1], words...)
+}
+
+func TestAPayrollWhoseOutcomesCannotBeWrittenHoldsUpNothing(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has a folder in which not even root can make a file")
+	}
+	s, payee := newPayer(t, devnettest.Start(t, time.Minute), 0)
+	s.write("pay.csv", payrollOf(columns, payee, 1))
+	sheet := must.Get(os.Open(filepath.Join(s.dir, "pay.csv")))
+	defer sheet.Close()
+	s.fails(fmt.Sprintf("wallet pay --file /proc/%d/fd/%d --name jan", os.Getpid(), sheet.Fd()), "nothing was sent")
+	s.says("wallet pending", "No orders")
 }

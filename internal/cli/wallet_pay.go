@@ -24,6 +24,8 @@ type walletPayCommand struct {
 	Held      *client.Choice   `enum:"pay,skip" placeholder:"pay|skip" help:"If the chain has an equal payment that the wallet's book lacks: pay anyway, or count that one as the order's."`
 	Nonce     *uint64          `placeholder:"N" help:"Use this nonce. Of all payments with one nonce, at most one pays."`
 	File      string           `type:"path" placeholder:"CSV" help:"Pay each row of a file with the columns to, amount and, if wanted, reference. Run again, it pays nobody twice."`
+	// shownToken is that of the last preview, which a yes at a terminal accepts.
+	shownToken string
 	payrollFlags
 	bookFlags
 }

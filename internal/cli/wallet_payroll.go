@@ -32,8 +32,11 @@ type payrollFlags struct {
 	Duplicates    *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that equal another, if only by having no reference."`
 	Cancelled     *client.Choice `group:"Payroll" enum:"pay,skip" placeholder:"pay|skip" help:"For rows that were cancelled."`
 	RepeatedSince string         `group:"Payroll" placeholder:"NAME" help:"Take what is older than this payroll or order for other debts, such as last month's."`
-	OtherDebts    []string       `group:"Payroll" sep:"none" placeholder:"NAME" help:"A later payroll or order that was for other debts too. Repeat the flag for each."`
+	OtherDebts    []string       `group:"Payroll" sep:"none" placeholder:"NAME" help:"A payroll, order or payment that was for other debts. Repeat the flag for each."`
 	HeldSince     *span          `group:"Payroll" placeholder:"DATE" help:"Like --repeated-since, for payments that the book lacks: a day in UTC, or a time."`
+	HeldUntil     *span          `group:"Payroll" placeholder:"DATE" help:"Take the payments that the book lacks from after this day or time for other debts."`
+	Unrelated     bool           `group:"Payroll" help:"The single orders and unknown payments that the preview calls other debts are no payroll's, so never ask again."`
+	Accept        string         `group:"Payroll" placeholder:"TOKEN" help:"Accept the preview's list of what has paid the rows and what has not, by its token."`
 	AsRead        bool           `group:"Payroll" help:"Accept a file that has two readings, or new payees with no checksum, as the preview reads it."`
 }
 
@@ -77,6 +80,7 @@ func (c *walletPayCommand) stem() string { return strings.TrimSuffix(c.File, fil
 func (c *walletPayCommand) payroll(file *payrollFile) client.Payroll {
 	p := client.Payroll{Name: c.Name, Orders: file.orders, IfRepeated: given(c.Repeated), IfHeld: given(c.Held), IfCancelled: given(c.Cancelled)}
 	p.RepeatedSince, p.OtherDebts, p.HeldSince = c.RepeatedSince, c.OtherDebts, given(c.HeldSince).start
+	p.HeldUntil, p.Unrelated, p.Accept = given(c.HeldUntil).end, c.Unrelated, strings.TrimSpace(c.Accept)
 	p.PayDuplicates = c.Duplicates != nil // those to skip have been left out
 	if c.Name == "" {
 		p.Name, p.Source = filepath.Base(c.stem()), c.stem()
@@ -92,6 +96,14 @@ func (c *walletPayCommand) runPayroll(ctx context.Context, wallet *client.Wallet
 	ctx, cancel := c.step(ctx)
 	defer cancel()
 	payroll, path := c.payroll(file), c.stem()+".outcomes.csv"
+	// Rows that are signed hold up the wallet's other orders, so a folder that takes no file must stop the run before that.
+	probe, err := os.CreateTemp(filepath.Dir(path), ".outcomes")
+	if err != nil {
+		return fmt.Errorf("nothing was sent, since %s can't be written; copy the sheet to a folder that can: %w", path, err)
+	}
+	if err := errors.Join(probe.Close(), os.Remove(probe.Name())); err != nil {
+		return err
+	}
 	save := func(outcomes []client.PayrollOutcome, running bool) error {
 		return wholefile.Write(path, 0o644, func(w io.Writer) error { return writeOutcomes(w, payroll.Name, file, outcomes, running) })
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"golang.org/x/term"
 
@@ -20,9 +21,6 @@ import (
 
 // linesShown is how many of a kind of line a preview names.
 const linesShown = 5
-
-// paidLate warns that a skip would take another month's payment for a row that is still owed.
-const paidLate = "If another month's rows were paid after that time, skip only the rows that you know to be paid, and move the rest to a file of their own"
 
 var errUnclear = errors.New("the file could mean something else")
 
@@ -56,33 +54,19 @@ var (
 			func(c *walletPayCommand, answer client.Choice) { c.Repeated = &answer },
 		},
 		{
-			err: client.ErrSinceUnclear,
-			advice: "Give --repeated-since the first of those that was for these debts. If that is the name which you gave, or none was,\n" +
-				"give that order's ID in its place. Add --other-debts with each of those that was for other debts",
-		},
-		{
-			err:    client.ErrSinceIncomplete,
-			advice: "Add --other-debts with each of those that was for other debts. If any was for these, give --repeated-since the first such",
-		},
-		{
-			err: client.ErrSkipUnclear,
-			advice: "Add --repeated-since with the first of those that was for these debts, or if none was, with this payroll's own name.\n" +
-				"Add --other-debts with each later one that was for other debts, or its payments are taken too; --dry-run lists them all",
+			client.ErrNotAccepted, "If all that is listed above is right, add --accept with that token. If a row is taken as paid by another debt's payment,\n" +
+				"leave that out with --other-debts, --repeated-since, --held-since or --held-until. If one that is called another debt did pay a row,\n" +
+				"use --repeated skip or --held skip. Add --unrelated if no later payroll is to ask about those either",
+			"Is all that is listed above right?", []client.Choice{"yes"},
+			func(c *walletPayCommand, _ client.Choice) { c.Accept = c.shownToken },
 		},
 		{err: client.ErrSkipSent, advice: "Stop them with 'kestrel wallet cancel --name NAME', and run this again with --cancelled pay"},
-		{err: client.ErrOvertaken, advice: "If so, use --repeated skip. If they are still owed, move those rows to a file of their own"},
-		{err: client.ErrSkipCrossed, advice: "Give each of those rows its reference, or move the ones that are not paid to a file of their own"},
 		{err: client.ErrSkipUnpaid, advice: "First pay those, or stop them with 'kestrel wallet cancel'; 'kestrel wallet pending' lists them"},
 		{
 			err: client.ErrHeldPruned,
 			advice: "Name an archive with --node. These nodes' history may begin in the middle of this payroll, and rows paid before that would pay again.\n" +
 				"Only if you know that none was, give --held-since the time of this payroll's own first payment, and add --held skip.\n" +
-				"'kestrel wallet history' has the times; the first of those above may be last month's. Only if none of its rows has been paid at all, add --held pay.\n" + paidLate,
-		},
-		{
-			err: client.ErrHeldUnclear,
-			advice: "If any of its rows has been paid, even by hand, give --held-since the date of this payroll's own first payment, and add --held skip.\n" +
-				"'kestrel wallet history' has the dates, in UTC. Only if none of its rows has been paid, add --held pay.\n" + paidLate,
+				"'kestrel wallet history' has the times; the first of those above may be last month's. Only if none of its rows has been paid at all, add --held pay",
 		},
 		{err: client.ErrUnfinished, advice: "Give that one's --name to go on with it, or first stop it with 'kestrel wallet cancel --name NAME'"},
 		{
@@ -135,6 +119,7 @@ func (c *walletPayCommand) review(ctx context.Context, wallet *client.Wallet, fi
 		if err := c.printPreview(file, preview); err != nil {
 			return nil, err
 		}
+		c.shownToken = preview.Token
 		refusal := c.refusal(file, preview)
 		d := doubtOf(refusal)
 		if asks && refusal == nil && preview.Due+preview.Open > 0 {
@@ -212,14 +197,29 @@ type shownPreview struct {
 	Cancelled   []int  `json:"cancelled,omitempty"`
 	// RepeatedUnder has names and IDs, oldest first.
 	RepeatedUnder []string `json:"repeated_under,omitempty"`
+	// Token accepts that Pairs are paid, and that Others, the rest of RepeatedUnder and any Unseen payments are other debts.
+	Pairs  []shownPair        `json:"pairs,omitempty"`
+	Others []client.Candidate `json:"others,omitempty"`
+	Unseen bool               `json:"unseen,omitempty"`
+	Token  string             `json:"token,omitempty"`
+}
+
+type shownPair struct {
+	Line int `json:"line"`
+	client.Candidate
 }
 
 func (c *walletPayCommand) printPreview(file *payrollFile, p *client.Preview) error {
 	name := c.payroll(file).Name
 	if c.DryRun && c.JSON {
+		var pairs []shownPair
+		for _, pair := range p.Pairs {
+			pairs = append(pairs, shownPair{file.lines[pair.Row], pair.Candidate})
+		}
 		return printJSON(shownPreview{
 			name, len(file.orders), p.Due, p.Total.String(), p.Fees.String(), p.Owed.String(), p.Balance, p.PaidEarlier, p.Open, linesOf(file.skipped), linesOf(file.unclear),
 			file.linesAt(p.Duplicates), file.linesAt(p.Repeated), file.linesAt(p.Held), file.linesAt(p.Cancelled), p.RepeatedUnder,
+			pairs, p.Others, p.Unseen, p.Token,
 		})
 	}
 	var out io.Writer = os.Stderr
@@ -246,16 +246,46 @@ func (c *walletPayCommand) printPreview(file *payrollFile, p *client.Preview) er
 			rows.add(kind.label, file.describe(kind.rows))
 		}
 	}
-	if c.DryRun { // any of them may be the answer to --repeated-since
+	unaccepted := p.Token != "" && p.Token != c.Accept
+	if c.DryRun || unaccepted { // an answer covers only what was shown
 		for _, place := range p.Places() {
 			rows.add("those match", place)
 		}
 	} else if len(p.Repeated) > 0 {
 		rows.add("those match", p.Elsewhere())
 	}
+	if c.DryRun || unaccepted {
+		addCandidates(rows, file, p)
+	}
 	addNotes(rows, "skipped", file.skipped)
 	addNotes(rows, "unclear", file.unclear)
 	return rows.Flush()
+}
+
+// addCandidates lists all that a token stands for, however long that is.
+func addCandidates(rows table, file *payrollFile, p *client.Preview) {
+	for _, pair := range p.Pairs {
+		rows.add(fmt.Sprintf("line %d is paid by", file.lines[pair.Row]), describeCandidate(&pair.Candidate))
+	}
+	for i := range p.Others {
+		rows.add("like a row, but another debt", describeCandidate(&p.Others[i]))
+	}
+	if p.Unseen {
+		rows.add("taken for other debts", "all past payments that no node shows")
+	}
+}
+
+func describeCandidate(c *client.Candidate) string {
+	what, when := "the payment "+c.Name, stateWords[c.State]
+	if c.Payroll != "" {
+		what = fmt.Sprintf("the order %q of the payroll %q", c.Name, c.Payroll)
+	} else if c.State != "" {
+		what = fmt.Sprintf("the order %q", c.Name)
+	}
+	if c.Time != 0 {
+		when = time.UnixMilli(int64(c.Time)).UTC().Format(time.RFC3339)
+	}
+	return fmt.Sprintf("%s, %s to %.8s, reference %d: %s", when, number(c.Amount), c.To, c.Reference, what)
 }
 
 func sum(n *big.Int) any {
