@@ -27,6 +27,9 @@ func (r *Replica) commit(certs ...chain.Certificate) {
 		}
 		r.noteOwnSignature(&cert)
 		r.countCommit(&cert)
+		if cert.Header.Height == r.height.number {
+			r.noteOwnBatch(r.height.round(), cert.Round == r.height.round())
+		}
 		r.countCarryBlock(cert.Header)
 		r.chain.Commit(&cert)
 		adopted = append(adopted, cert)

@@ -193,6 +193,7 @@ func (r *Replica) leaveRound(round chain.Round) {
 		r.cfg.Log.Info("a round failed", "fork", r.fork, "height", h.number, "round", round, "proposer", proposer, "proposal_seen", prop != nil)
 	}
 	h.tipRefused = h.tipRefused || (prop != nil && prop.Signed.Header.Tip != r.chain.Head().Tip)
+	r.noteOwnBatch(round, false)
 	h.roundBegan = r.now
 	r.clock.WakeAt(r.now)
 	r.dropOldProposals()

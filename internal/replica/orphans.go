@@ -27,6 +27,8 @@ type orphans struct {
 	disputed bool
 	// untold says that the fork has parted from orphans which the observer may not know of.
 	untold bool
+	// fits is how many owed payments this node expects to get through a round, or 0 if none of its batches has failed.
+	fits int
 }
 
 // openReset readies the reset's state, once the anchor's log is loaded.
@@ -176,4 +178,30 @@ func (r *Replica) learnProposedOrphan(cert *chain.Certificate) {
 // ledgerAtTip reports that the pool has been pruned of all that the head settles, and of nothing else.
 func (r *Replica) ledgerAtTip() bool {
 	return r.chain.Published() == r.chain.Head() && r.ledger.RestsAt(r.chain.Head().Tip)
+}
+
+// leastFit is a batch of 160 kB, which is not worth making smaller.
+const leastFit = 1000
+
+// fallbackLimit remembers across heights that a batch was too large. A holder reads the orphans far faster than
+// its link can carry them, and would otherwise fill that link with a useless body at each of its turns.
+func (r *Replica) fallbackLimit() int {
+	if r.orphans.fits > 0 && r.orphans.Fallback().Active {
+		return min(r.orphans.fits, r.orphans.BatchLimit())
+	}
+	return r.orphans.BatchLimit()
+}
+
+// noteOwnBatch takes the outcome of a round. Only one that this node opened with owed payments counts.
+func (r *Replica) noteOwnBatch(round chain.Round, committed bool) {
+	prop := r.proposalAt(round)
+	if prop == nil || prop.Proposer != r.self || prop.Signed.Batch == nil || !r.orphans.Fallback().Active {
+		return
+	}
+	switch count := int(prop.Signed.Batch.Count); {
+	case !committed:
+		r.orphans.fits = max(count/4, leastFit)
+	case r.orphans.fits > 0:
+		r.orphans.fits = max(r.orphans.fits, count*3/2)
+	}
 }

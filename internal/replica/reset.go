@@ -40,7 +40,7 @@ func (r *Replica) enterFork() {
 	r.fork = r.anchor.Fork()
 	r.prover.Close()
 	r.openProver()
-	r.orphans.headers = nil
+	r.orphans.headers, r.orphans.fits = nil, 0
 	r.orphans.worker.Open(r.fork)
 	r.orphans.Open(r.fork, r.now)
 	r.openGate()

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"net"
+	"slices"
 	"sync"
 
 	"harbor.example/kestrel/internal/peer/wire"
@@ -12,6 +13,9 @@ var queueBytes = [streams]int{urgent: 8 << 20, wire.ForBlock: 16 << 20, wire.For
 
 // allBulkBytes bounds the bulk queues together. Past it a link gets one message at a time.
 const allBulkBytes = 128 << 20
+
+// bulkTurn is how often a write takes bulk ahead of other data, so that no flow of that can starve a peer that is catching up.
+const bulkTurn = 8
 
 // An outbox holds what a link has yet to send.
 type outbox struct {
@@ -26,6 +30,13 @@ type queue struct {
 	parcels []*parcel
 	head    int
 	bytes   int
+	// sending is what was last taken, which may be far from written.
+	sending answer
+}
+
+// holds reports that a peer has asked again for what is still waiting here. On a slow link the copies would crowd out all else.
+func (q *queue) holds(a answer) bool {
+	return a != answer{} && (a == q.sending || slices.ContainsFunc(q.parcels[q.head:], func(p *parcel) bool { return p.answer == a }))
 }
 
 // enqueue is called with the mesh's lock held.
@@ -34,6 +45,9 @@ func (l *link) enqueue(p *parcel) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	q := &o.queues[p.stream]
+	if q.holds(p.answer) {
+		return
+	}
 	crowded := p.stream == bulk && q.bytes > 0 && l.mesh.bulkQueued.Load() >= allBulkBytes
 	if o.shut || q.bytes >= queueBytes[p.stream] || crowded {
 		l.mesh.counters.overflowed.Add(1)
@@ -49,10 +63,11 @@ func (l *link) dequeue(s stream) *parcel {
 	defer l.outbox.mu.Unlock()
 	q := &l.outbox.queues[s]
 	if q.head == len(q.parcels) {
+		q.sending = answer{}
 		return nil
 	}
 	p := q.parcels[q.head]
-	q.parcels[q.head] = nil
+	q.parcels[q.head], q.sending = nil, p.answer
 	q.head++
 	if 2*q.head >= len(q.parcels) {
 		waiting := copy(q.parcels, q.parcels[q.head:])
@@ -98,9 +113,12 @@ func (l *link) flush() error {
 	buffer := lend()
 	defer giveBack(buffer)
 	var unsent [streams][]byte
-	for {
-		record := buffer
-		for s := range streams {
+	for write := 1; ; write++ {
+		record := l.fill(buffer, urgent, &unsent[urgent])
+		if write%bulkTurn == 0 {
+			record = l.fill(record, bulk, &unsent[bulk])
+		}
+		for s := urgent + 1; s < streams; s++ {
 			record = l.fill(record, s, &unsent[s])
 		}
 		if len(record) == 0 {

@@ -3,6 +3,7 @@ package mesh
 import (
 	"sync"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/peer/wire"
 )
@@ -13,15 +14,34 @@ type parcel struct {
 	message *wire.Message
 	stream  stream
 	weight  int
+	answer  answer
 
 	once    sync.Once
 	encoded []byte
 }
 
+// An answer names a batch or a piece of a state, in one form. It is zero for any other message.
+type answer struct {
+	batch  chain.Hash
+	height chain.Height
+	piece  uint64
+	size   int
+}
+
+func answerOf(m *wire.Message) answer {
+	switch {
+	case m.Piece != nil:
+		return answer{m.Piece.Batch.ID(), m.Piece.Height, m.Piece.Index + 1, len(m.Piece.Accounts)}
+	case m.Batch != nil && m.Batch.Header.Count > 0 && m.Proposal == nil:
+		return answer{batch: m.Batch.Header.ID(), size: len(m.Batch.Body)}
+	}
+	return answer{}
+}
+
 var ping = &parcel{weight: headerSize}
 
 func newParcel(message *wire.Message) *parcel {
-	return &parcel{message: message, stream: message.Priority(), weight: message.Weight()}
+	return &parcel{message: message, stream: message.Priority(), weight: message.Weight(), answer: answerOf(message)}
 }
 
 func (p *parcel) bytes() []byte {

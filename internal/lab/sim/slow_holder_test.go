@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// The only holder of 30,000 revoked payments returns as one of four validators, on a link that carries a batch of
+// orphans a second, and no body of 10,000 payments in time.
+func TestAHolderOnASlowLinkStopsProposingWhatItCannotSend(t *testing.T) {
+	t.Parallel()
+	const payments, each = 30_000, 1000
+	shape := func(p *plan) {
+		noWallets(p)
+		p.validators, p.spares, p.lateSpares, p.snapshotEvery, p.bulky = 1, 3, 3, 1024, true
+		p.maxBatch, p.rich, p.extraWallets = payments, true, 1
+	}
+	once(t, 0, shape, func(w *world) {
+		holder, release := w.nodes[0], w.holdProofs()
+		w.commitBlocks(2)
+		for i := range uint64(payments) {
+			holder.process.submit(w.smallPayment(payingWallets, i))
+			if (i+1)%each == 0 {
+				w.commitBlocks(1)
+			}
+		}
+		w.commitBlocks(2)
+		holder.kill()
+		for _, joiner := range w.nodes[1:] {
+			w.post(joiner.key, usualStake)
+			joiner.start()
+		}
+		release()
+		w.awaitReset()
+		w.within(anchoringLimit, "the new fork goes on", func() bool { return w.model.checkpoint().Fork == 1 && !w.model.checkpoint().Carrying })
+
+		tooLarge, free := map[*wire.Proposal]bool{}, w.now
+		w.drop(func(from, _ *node, m *wire.Message) bool {
+			switch p := m.Proposal; {
+			case from != holder:
+			case p != nil && p.Batch != nil && p.Batch.Count >= payments/3:
+				tooLarge[p] = true
+				return true
+			case p == nil && m.Batch != nil:
+				if w.now < free {
+					return true
+				}
+				free = w.now.Add(time.Second)
+			}
+			return false
+		})
+		holder.start()
+		began, payer := w.now, w.wallets.keys[payingWallets].Public()
+		w.within(3*time.Minute, "all are re-included", func() bool { return w.model.batch(w.model.head().Tip.ID).accounts[payer].Nonce == payments })
+		t.Logf("it took %s, and %d bodies were too large", w.now.Sub(began), len(tooLarge))
+		w.expect(len(tooLarge) <= 4, "it proposed %d batches that its link can't carry", len(tooLarge))
+	})
+}

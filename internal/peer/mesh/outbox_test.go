@@ -1,0 +1,49 @@
+package mesh
+
+import (
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/store"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+func batchNumber(seq uint64) *wire.Message {
+	return &wire.Message{Batch: &chain.Batch{Header: chain.BatchHeader{Seq: seq, Count: 1}, Body: make([]byte, chain.EntrySize)}}
+}
+
+func TestAnAnswerThatIsStillQueuedIsNotSentTwice(t *testing.T) {
+	a, b := linkedPair(t)
+	piece := &wire.Message{Piece: &store.SnapshotPiece{Height: 4}}
+	a.Hold()
+	for range 3 {
+		a.Send(b.self, batchNumber(1))
+		a.Send(b.self, piece)
+	}
+	a.Send(b.self, batchNumber(2))
+	a.Release()
+	if first, second, third := b.expect(Received, a), b.expect(Received, a), b.expect(Received, a); first.Batch.Header.Seq != 1 ||
+		second.Piece == nil || third.Batch == nil || third.Batch.Header.Seq != 2 {
+		t.Fatalf("got %+v, %+v and %+v", first, second, third)
+	}
+	a.Send(b.self, batchNumber(2))
+	b.expect(Received, a)
+}
+
+func TestBlocksDataCannotStarveCatchingUp(t *testing.T) {
+	const ahead = 100
+	a, b := linkedPair(t)
+	a.Hold()
+	for range ahead {
+		a.Send(b.self, &wire.Message{Pulled: [][]byte{make([]byte, writeSize)}})
+	}
+	a.Send(b.self, batchNumber(1))
+	a.Release()
+	passed := 0
+	for b.expect(Received, a).Batch == nil {
+		passed++
+	}
+	if passed > ahead/2 {
+		t.Errorf("the batch waited for %d messages", passed)
+	}
+}
