@@ -36,9 +36,10 @@ type Replica struct {
 
 	signing *signer.Queue
 
-	anchor *anchor.Log
-	fork   chain.Fork
-	feed   *anchorcopy.Feed
+	anchor     *anchor.Log
+	fork       chain.Fork
+	feed       *anchorcopy.Feed
+	anchorLost bool
 
 	chain *chainstate.State
 

@@ -17,8 +17,6 @@ const (
 	deafFor   = 5 * lookEvery
 	// toldAtOnce keeps a large set that is short of CPU from adding a message between every pair to its load.
 	toldAtOnce = 32
-	// resetUnseen allows for a view of the anchor that is 4 s late.
-	resetUnseen = 6 * time.Second
 	// levelWithin is how many blocks behind a node may be and still know whom to forward payments to.
 	levelWithin = 2
 )
@@ -71,8 +69,8 @@ func (m *Machine) stepContact(v *View) {
 	switch {
 	// If those apart are not a quorum, every block needs a validator in touch with this node, and no node is better placed.
 	// The coming set matters when the present one has died: payments held here then commit right after the reset.
-	// Once that reset is overdue, it may have been averted or have come unseen.
-	case !c.cutOff && !excused && set.IsQuorum(apart) && (!m.inTouch(v, coming) || v.Now.Sub(v.ComingBy) > resetUnseen):
+	// Only the anchor can tell that from a partition, by showing no block that this node lacks.
+	case !c.cutOff && !excused && set.IsQuorum(apart) && (!m.inTouch(v, coming) || v.AnchorLost || v.Checkpoint > v.Published):
 		c.cutOff = true
 		m.cfg.Log.Warn("cut off: sending clients to other nodes", "silent_stake", apart-deaf, "deaf_stake", deaf, "total_stake", set.Total())
 	case c.cutOff && (excused || m.inTouch(v, set)) && m.level(v):

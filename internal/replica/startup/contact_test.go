@@ -95,11 +95,14 @@ func TestACutBeforeReadinessIsKnownOnceReady(t *testing.T) {
 	r.expect(cutOff)
 }
 
-func TestTheComingSetStandsInOnlyUntilItsResetIsOverdue(t *testing.T) {
-	r := running(t)
-	r.Registrations, r.ComingBy = 1, r.Now.Add(10*time.Second)
-	r.pass(15*time.Second, heartbeat, 4, 5, 6)
-	r.expect(voting)
-	r.pass(2*time.Second, heartbeat, 4, 5, 6)
-	r.expect(cutOff)
+func TestTheComingSetStandsInOnlyWhileTheAnchorShowsAHalt(t *testing.T) {
+	for _, doubt := range []func(*View){func(v *View) { v.AnchorLost = true }, func(v *View) { v.Checkpoint = v.Published + 1 }} {
+		r := running(t)
+		r.Registrations, r.Checkpoint = 1, r.Published
+		r.pass(15*time.Second, heartbeat, 4, 5, 6)
+		r.expect(voting)
+		doubt(r.View)
+		r.pass(lookEvery, heartbeat, 4, 5, 6)
+		r.expect(cutOff)
+	}
 }
