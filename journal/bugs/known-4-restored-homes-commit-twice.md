@@ -12,4 +12,8 @@
 
 **Still open.** A snapshot of the whole disk brings back the inode and its times, and so does not show. Nor does a restored record that an earlier release wrote.
 
+**Tried: a new fork in place of all trust.** `alternatives/fork-in-place-of-trust.patch` has a node ask for a renewal wherever it would have signed on its record's word, unless its key first started in this process. That would close snapshots too, since no lost signature is for a fork that opens later. It needs a renewal to come within a second of the last fork.
+
+Random seeds 1 to 400 passed with it. But 186 of them had a renewal, against 50 of 1,500 without it, and the slowest anchoring went from 8.3 s to 20 s. Each reset also restarts the simulator's clocks, so those passes show less than they seem to. Twelve directed tests failed. Some only assume the old rule, or nodes that begin with a record. Others are promises: a power cut caused a reset, joiners that lost power during their first start had no block within 10 s of the fork block in one seed, and joiners that lost power while they borrowed the state did not get their fork's carry anchored. Those causes were not traced. So every upgrade, and every restart of a node that the quorum needs, would be a reset that takes all unanchored receipts back and may revoke some. That is a common harm in exchange for a rare one, and it was not kept.
+
 **Test.** `TestARestoredRecordIsNotTrusted`.
