@@ -168,7 +168,9 @@ groups:
           summary: Most blocks commit without this validator's vote.
           runbook: docs/runbook.md#a-node-is-overloaded
       - alert: KestrelRefusingClients
-        expr: sum without (route, status) (rate(kestrel_api_request_seconds_count{status="429"}[5m])) > 1
+        expr: >
+          sum without (route, status) (rate(kestrel_api_request_seconds_count{status="429"}[5m])) > 1
+          or sum without (limit) (rate(kestrel_api_refusals_total[5m])) > 1
         for: 5m
         labels: {severity: warning}
         annotations:

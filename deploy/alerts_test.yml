@@ -70,3 +70,14 @@ tests:
       - expr: *firing
         eval_time: 1m
         exp_samples: [{labels: '{alertname="KestrelAnchorLogDamaged"}', value: 1}]
+  - name: calls that are refused before any route raise one alert
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_api_refusals_total{instance="a",limit="connections"}', values: 0+600x15}
+      - {series: 'kestrel_api_refusals_total{instance="b",limit="waits"}', values: 0+600x15}
+      - {series: 'kestrel_api_request_seconds_count{instance="b",route="r",status="429"}', values: 0+600x15}
+      - {series: 'kestrel_api_refusals_total{instance="c",limit="connections"}', values: 0+6x15}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="KestrelRefusingClients",alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{instance="a"}', value: 1}, {labels: '{instance="b"}', value: 1}]

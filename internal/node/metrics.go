@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"strconv"
 	"time"
@@ -48,7 +49,9 @@ type refusals struct{ *intake.Server }
 func (refusals) Describe(chan<- *prometheus.Desc) {}
 
 func (r refusals) Collect(metrics chan<- prometheus.Metric) {
-	for limit, count := range r.Refusals() {
+	counts := map[string]uint64{"connections": 0} // a rate needs the series from before its first rise
+	maps.Copy(counts, r.Refusals())
+	for limit, count := range counts {
 		samples(metrics).sample(prometheus.CounterValue, "api_refusals_total", "Calls and connections that a limit refused or ended.", float64(count), "limit", limit)
 	}
 }
