@@ -25,7 +25,7 @@ func (r *rig) checkBooks() {
 		}
 	}
 	var counted Stats
-	posted := 0
+	posted, ownedAside := 0, 0
 	for _, s := range r.all {
 		gap := s.account.Nonce
 		for s.at(gap) != nil {
@@ -48,6 +48,9 @@ func (r *rig) checkBooks() {
 				}
 				if e.aside {
 					counted.Aside++
+					if e.owned {
+						ownedAside++
+					}
 					continue
 				}
 				if e.posted {
@@ -59,7 +62,7 @@ func (r *rig) checkBooks() {
 			}
 		}
 	}
-	if s := r.Stats(); s.Waiting != counted.Waiting || s.Posted != counted.Posted || s.Owned != counted.Owned || s.Aside != counted.Aside || len(r.posted) != posted {
+	if s := r.Stats(); s.Waiting != counted.Waiting || s.Posted != counted.Posted || s.Owned != counted.Owned || s.Aside != counted.Aside || r.ownedAside != ownedAside || len(r.posted) != posted {
 		r.t.Fatalf("it says %+v, and holds %+v", s, counted)
 	}
 }

@@ -95,26 +95,23 @@ func (p *Pool) setAside(e *entry) {
 // giveUpFarthest makes room among what is set aside, for clients or as an owner, once that and the rest fill it.
 // It frees an eighth, so that it seldom has to sort.
 func (p *Pool) giveUpFarthest(now chain.Time) {
-	p.aside = slices.DeleteFunc(p.aside, func(e *entry) bool { return e.gone })
-	var posted, owned []*entry
-	for _, e := range p.aside {
-		if e.owned {
-			owned = append(owned, e)
-		} else {
-			posted = append(posted, e)
-		}
+	if len(p.aside) > 2*p.counts.Aside {
+		p.aside = slices.DeleteFunc(p.aside, func(e *entry) bool { return e.gone })
 	}
-	p.trim(now, posted, p.counts.Posted, p.limit)
-	p.trim(now, owned, p.counts.Owned, p.ownerLimit())
+	if p.counts.Posted+p.counts.Aside-p.ownedAside > p.limit {
+		p.trim(now, false, p.limit-p.limit/8-p.counts.Posted)
+	}
+	if room := p.ownerLimit(); p.counts.Owned+p.ownedAside > room {
+		p.trim(now, true, room-room/8-p.counts.Owned)
+	}
 }
 
-func (p *Pool) trim(now chain.Time, aside []*entry, others, room int) {
-	if others+len(aside) <= room {
-		return
-	}
+// trim keeps so many of the nearest in one room, and any that could pay or have not been passed.
+func (p *Pool) trim(now chain.Time, owned bool, keep int) {
+	aside := slices.DeleteFunc(slices.Clone(p.aside), func(e *entry) bool { return e.gone || e.owned != owned })
 	unpayable := map[*sender]uint64{}
 	var senders []*sender
-	for _, e := range byDistance(aside)[max(0, room-room/8-others):] {
+	for _, e := range byDistance(aside)[max(0, keep):] {
 		if _, seen := unpayable[e.sender]; !seen {
 			unpayable[e.sender], senders = p.firstUnpayable(e.sender), append(senders, e.sender)
 		}

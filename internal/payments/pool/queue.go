@@ -25,9 +25,10 @@ type queue struct {
 	ready, overdrawn, opening line
 	// replaced counts the rivals that were let in since the last Prune.
 	replaced int
-	// aside has the entries that are set aside, and some that have gone.
-	aside  []*entry
-	counts Stats
+	// aside has the entries that are set aside, and some that have gone. ownedAside counts those in the owner's room.
+	aside      []*entry
+	ownedAside int
+	counts     Stats
 }
 
 func newQueue() queue {
@@ -212,6 +213,9 @@ func (p *Pool) count(e *entry, sign int) {
 	}
 	if e.aside {
 		p.counts.Aside += sign
+		if e.owned {
+			p.ownedAside += sign
+		}
 		return
 	}
 	if e.posted {
