@@ -12,4 +12,4 @@
 
 **Test.** `TestASkipToASnapshotKeepsRevertedPayments`.
 
-**What is left.** By reading, a restart after such a skip still forgets them, since no kept block leads to them.
+**Later.** A restart after such a skip still forgot them: see [restart-after-skip-forgets-reverted](restart-after-skip-forgets-reverted.md).

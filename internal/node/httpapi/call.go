@@ -11,6 +11,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/base/intake"
+	"harbor.example/kestrel/internal/payments/history"
 )
 
 const jsonType = "application/json"
@@ -27,6 +28,9 @@ type call struct {
 	downloads  *intake.Quota
 	parameters url.Values
 	status     int
+	// server is nil for a call that is refused before it is routed. seen is the chain just before the call last looked.
+	server *server
+	seen   history.Chain
 }
 
 // work runs f as one of the lane's few workers. It must not wait on the client.
@@ -56,6 +60,7 @@ func (c *call) send(contentType string, body []byte) error {
 		}
 		defer hold.Release()
 	}
+	c.tellCoverage()
 	c.w.Header().Set("Content-Type", contentType)
 	c.w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	c.w.WriteHeader(c.status)

@@ -6,13 +6,22 @@ import (
 	"harbor.example/kestrel/internal/genesis"
 )
 
-// cover says on an answer what the node knows, and refuses a request that is meant for another chain.
-func (s *server) cover(c *call) error {
-	now := s.summary()
+// tellCoverage goes just before an answer. That speaks for the blocks that the node had both before its last look and now.
+func (c *call) tellCoverage() {
+	if c.server == nil {
+		return
+	}
+	before, now := &c.seen, c.server.summary()
 	c.w.Header().Set(api.CoverageHeader, api.Coverage{
-		ChainID: s.chainID, Fork: now.Fork, CutOff: now.CutOff,
-		FirstHeight: now.FirstHeight, FinalHeight: now.FinalHeight, Height: now.Height,
+		ChainID: c.server.chainID, Fork: before.Fork, CutOff: before.CutOff || now.CutOff,
+		FirstHeight: max(before.FirstHeight, now.FirstHeight), FinalHeight: before.FinalHeight, Height: before.Height,
 	}.String())
+}
+
+// cover says what the node knows, for answers that look nothing up, and refuses a request that is meant for another chain.
+func (s *server) cover(c *call) error {
+	c.server, c.seen = s, s.summary()
+	c.tellCoverage()
 	text := c.r.Header.Get(api.ChainHeader)
 	if text == "" {
 		return nil

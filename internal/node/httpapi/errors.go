@@ -12,6 +12,7 @@ import (
 
 func (c *call) fail(refusal *api.Error) {
 	c.status = api.StatusOf[refusal.Code]
+	c.tellCoverage()
 	if refusal.Temporary() && c.isEventSource() {
 		c.openStream()
 		_ = c.flush(appendRefusal(nil, "unavailable", refusal)) // the stream then ends, and the browser comes again

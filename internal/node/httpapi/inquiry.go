@@ -16,7 +16,7 @@ const (
 	maxWait     = 5 * time.Minute
 )
 
-// A wish is how firm a call wants its receipt, and how long it will wait for that. The zero value does not wait.
+// A wish is how firm a call wants its receipt, and how long it will wait for that. With no status it does not wait.
 type wish struct {
 	status  chain.Status
 	timeout time.Duration
@@ -24,7 +24,7 @@ type wish struct {
 
 func (c *call) wish() (wish, error) {
 	status, err := c.choice("wait", string(chain.StatusCommitted), string(chain.StatusFinal))
-	if err != nil || status == "" {
+	if err != nil {
 		return wish{}, err
 	}
 	timeout, err := parseTimeout(c.query("timeout"))

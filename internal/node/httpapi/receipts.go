@@ -32,7 +32,7 @@ func (s *server) sendReceipt(c *call, id chain.Hash, wish wish) error {
 	if err := s.pursue(c, q); err != nil {
 		return err
 	}
-	if q.err != nil {
+	if c.seen = q.seen; q.err != nil {
 		return about("payment", id, q.err)
 	}
 	record := &q.record
@@ -85,14 +85,14 @@ func (s *server) getDetails(c *call) error {
 func (s *server) whenSteady(c *call, try func() error) error {
 	var waited time.Duration
 	for pause := busyPoll; ; pause = min(2*pause, maxBusy/16) {
-		changed := s.summary().Changed
+		c.seen = s.summary()
 		err := try()
 		if !isBusy(err) || waited >= maxBusy {
 			return err
 		}
 		paused := time.Now()
 		select {
-		case <-changed:
+		case <-c.seen.Changed:
 		case <-time.After(pause):
 		case <-s.stopping:
 			return errStopping

@@ -54,6 +54,7 @@ type Config struct {
 // A History is a replica.Observer, and is safe for concurrent use.
 type History struct {
 	store   Store
+	dir     disk.Dir
 	chainID chain.Hash
 	session uint64
 	now     func() chain.Time
@@ -77,6 +78,8 @@ type History struct {
 	cuts   uint64
 	// firstHiddenRun is the run of the oldest hidden batch, or lastRun.
 	firstHiddenRun uint32
+	// unindexed are discarded batches that a start has yet to index again.
+	unindexed []chain.BatchHeader
 }
 
 // Chain sums up the announced chain.
@@ -100,7 +103,7 @@ type Chain struct {
 
 // Open loads the index. Nothing is known of the chain until the replica announces it.
 func Open(cfg Config) (*History, error) {
-	h := &History{store: cfg.Store, chainID: cfg.Genesis.ChainID(), session: cfg.Session, now: cfg.Now, firstHiddenRun: lastRun}
+	h := &History{store: cfg.Store, dir: cfg.Dir, chainID: cfg.Genesis.ChainID(), session: cfg.Session, now: cfg.Now, firstHiddenRun: lastRun}
 	h.inbox.wake = make(chan struct{}, 1)
 	h.pending.byID = map[chain.Hash]held{}
 	if h.now == nil {
@@ -128,6 +131,9 @@ func Open(cfg Config) (*History, error) {
 			}
 			h.line.orphan(b)
 		}
+	}
+	if err := h.loadDiscarded(); err != nil {
+		return nil, errors.Join(err, h.index.close())
 	}
 	_, _, final := cfg.Store.Final(chain.Key{})
 	h.openedAt = final.Seq
@@ -158,7 +164,7 @@ func (h *History) drain(ctx context.Context) error {
 	if err := h.sealIfFull(); err != nil {
 		return err
 	}
-	return h.incidents.save()
+	return errors.Join(h.saveDiscarded(), h.incidents.save())
 }
 
 // Run drains whenever something is announced, until ctx ends.

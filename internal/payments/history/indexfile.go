@@ -22,7 +22,7 @@ import (
 //	each page that is not empty: slots, checksum (4)
 //
 // A run's label is its head's checksum, and a page's checksum starts from that and the page's number. Version 1 has
-// no labels. It is read as it is until it is pruned, since only the index remembers settled orphans.
+// no labels. It is read as it is until it is pruned, since only it remembers the orphans that its release settled.
 const (
 	indexVersion    = 3
 	unlabelledIndex = 1

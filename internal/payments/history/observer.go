@@ -61,6 +61,8 @@ func (h *History) SetState(state State) {
 	h.inbox.post(func() error {
 		if !state.Ready {
 			defer h.inbox.unready.Add(-1)
+		} else if err := h.indexDiscarded(); err != nil {
+			return err
 		}
 		h.update(func() {
 			if state.CutOff && !h.state.CutOff {

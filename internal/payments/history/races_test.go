@@ -99,3 +99,32 @@ func TestADropIsToldOnceAndSurvivesACrash(t *testing.T) {
 		t.Errorf("a stream that began after the drop got %+v", events)
 	}
 }
+
+// prunedStore has lost a batch before the history has heard of the pruning.
+type prunedStore struct{ gappedStore }
+
+func (s *prunedStore) Entry(id chain.Hash, index int) (chain.Payment, bool, error) {
+	if id == s.lacks {
+		return chain.Payment{}, false, errors.New("no such batch")
+	}
+	return s.Store.Entry(id, index)
+}
+
+func TestNothingIsGoneFromWithinWhatHistoryCovers(t *testing.T) {
+	c := historytest.New(2, start)
+	store := &prunedStore{gappedStore{Store: c.Store}}
+	c.WrappedStore = store
+	c.Restart()
+	p := c.Pay(0, 1, 1, 0)
+	store.lacks = c.Commit(p).Header.ID()
+	c.Finalize(1)
+	_, byID := c.History.Receipt(p.ID(c.ChainID))
+	_, byNonce := c.History.ByNonce(p.From, 0)
+	_, page := c.History.Payments(history.Query{Account: p.From, Limit: 1})
+	_, repost := c.History.Admit(&p, p.ID(c.ChainID), func() error { return errors.New("the nonce is used") })
+	for _, err := range []error{byID, byNonce, page, repost} {
+		if !errors.Is(err, history.ErrBusy) {
+			t.Errorf("got %v", err)
+		}
+	}
+}

@@ -92,7 +92,8 @@ func (w *Watch) lookUp() (Record, error) {
 		case at.batch.height != 0:
 			found = Record{Receipt: h.standingOf(at.batch).receipt(w.id, at, paid), Payment: p}
 			return false
-		case found.Receipt.Status != chain.StatusReverted:
+		case found.Receipt.Status != chain.StatusReverted || (!at.batch.hidden && at.batch.time > found.Receipt.Time):
+			// Of several discarded batches the newest counts, and a start may have indexed an older one after it.
 			found = Record{Receipt: h.standingOf(at.batch).receipt(w.id, at, paid), Payment: p}
 		}
 		return failure == nil
@@ -119,14 +120,16 @@ func (h *History) read(at place) (chain.Payment, bool, error) {
 	if at.batch.gone {
 		return chain.Payment{}, false, ErrGone
 	}
-	return h.readStored(at)
+	return h.readStored(at, at.batch.height > h.line.base)
 }
 
-// readStored needs no lock.
-func (h *History) readStored(at place) (chain.Payment, bool, error) {
+// readStored needs no lock. The store prunes before history hears of it, and until then a batch that is covered is not called gone.
+func (h *History) readStored(at place, covered bool) (chain.Payment, bool, error) {
 	p, paid, err := h.store.Entry(at.batch.ID, int(at.index))
 	if err != nil {
-		if _, kept := h.store.BatchHeader(at.batch.ID); !kept {
+		if _, kept := h.store.BatchHeader(at.batch.ID); !kept && covered {
+			err = ErrBusy
+		} else if !kept {
 			err = ErrGone
 		}
 	}

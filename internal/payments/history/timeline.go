@@ -55,6 +55,8 @@ type timeline struct {
 
 	orphans        map[chain.Hash]*batch
 	orphanPayments uint64
+	// discardsUnsaved says that the orphans that are discarded have changed.
+	discardsUnsaved bool
 }
 
 func (t *timeline) height() chain.Height { return t.base + chain.Height(max(len(t.blocks), 1)-1) }
@@ -115,8 +117,8 @@ func (t *timeline) extend(header *chain.Header, added []*batch) {
 
 // place records the block that holds a batch.
 func (t *timeline) place(b *batch, in *chain.Header) {
-	b.height, b.fork, b.hidden, b.discarded = in.Height, in.Fork, false, false
 	t.adopt(b)
+	b.height, b.fork, b.hidden, b.discarded = in.Height, in.Fork, false, false
 }
 
 // finalize moves the final height up.
@@ -175,6 +177,7 @@ func (t *timeline) unsettled(b *batch) bool {
 }
 
 func (t *timeline) discard(b *batch) {
+	t.discardsUnsaved = t.discardsUnsaved || (!b.discarded && b.indexed())
 	b.discarded = true
 	t.orphan(b)
 }
@@ -192,6 +195,7 @@ func (t *timeline) adopt(b *batch) {
 	if t.orphans[b.ID] != nil {
 		delete(t.orphans, b.ID)
 		t.orphanPayments -= uint64(b.count)
+		t.discardsUnsaved = t.discardsUnsaved || b.discarded
 	}
 }
 

@@ -1,0 +1,78 @@
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+)
+
+// The file of this name lists the kept batches that resets have discarded: their IDs, and then a checksum. Nothing else
+// can tell a start which they are, once a snapshot parts them from the chain or the replica has stopped listing them.
+const discardedName = "discarded"
+
+// loadDiscarded follows the opening of the index. A damaged list counts as empty, as a damaged index does.
+func (h *History) loadDiscarded() error {
+	names, err := h.dir.List()
+	if err != nil || !slices.Contains(names, discardedName) {
+		return err
+	}
+	file, err := disk.ReadAll(h.dir, discardedName)
+	if err != nil {
+		return err
+	}
+	ids := file[:len(file)-len(file)%len(chain.Hash{})]
+	if !bytes.Equal(file, appendChecked(nil, disk.Label(h.chainID, discardedName), ids)) {
+		return nil
+	}
+	for id := range slices.Chunk(ids, len(chain.Hash{})) {
+		if b := h.line.orphans[chain.Hash(id)]; b != nil {
+			b.discarded = true
+		} else if header, kept := h.store.BatchHeader(chain.Hash(id)); kept {
+			h.unindexed = append(h.unindexed, header)
+		}
+	}
+	return nil
+}
+
+// indexDiscarded indexes the listed batches that the index had lost. It waits for the node to be ready, since the chain must come first.
+func (h *History) indexDiscarded() error {
+	slices.SortFunc(h.unindexed, func(a, b chain.BatchHeader) int { return cmp.Compare(a.Seq, b.Seq) })
+	for ; len(h.unindexed) > 0; h.unindexed = h.unindexed[1:] {
+		header := &h.unindexed[0]
+		if h.line.holds(header.Ref()) {
+			continue // it was carried meanwhile
+		}
+		b, err := h.record(header)
+		if err != nil {
+			return err
+		}
+		h.update(func() { h.line.discard(b) })
+	}
+	return nil
+}
+
+func (h *History) saveDiscarded() error {
+	if !h.line.discardsUnsaved {
+		return nil
+	}
+	var ids []chain.Hash
+	for i := range h.unindexed {
+		ids = append(ids, h.unindexed[i].ID())
+	}
+	for id, b := range h.line.orphans {
+		if b.discarded {
+			ids = append(ids, id)
+		}
+	}
+	slices.SortFunc(ids, func(a, b chain.Hash) int { return bytes.Compare(a[:], b[:]) })
+	var list []byte
+	for _, id := range slices.Compact(ids) {
+		list = append(list, id[:]...)
+	}
+	err := disk.Replace(h.dir, discardedName, disk.Bytes(appendChecked(nil, disk.Label(h.chainID, discardedName), list)))
+	h.line.discardsUnsaved = err != nil
+	return disk.UnlessFull(err)
+}

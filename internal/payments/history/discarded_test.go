@@ -1,0 +1,55 @@
+package history_test
+
+import (
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/payments/history/historytest"
+)
+
+func TestDiscardedPaymentsKeepTheirReceiptsThroughAnyRestart(t *testing.T) {
+	for name, stop := range map[string]func(*historytest.Chain){
+		"a clean stop":    func(c *historytest.Chain) { must.Do(c.History.Close()) },
+		"a crash":         func(*historytest.Chain) {},
+		"a deleted index": func(c *historytest.Chain) { c.IndexDir = disk.NewMemory() },
+	} {
+		for _, skips := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				c := historytest.New(3, start)
+				brief := c.Pay(0, 1, 1, 0)
+				c.Now = c.Now.Add(50 * time.Second)
+				lasting := c.Pay(2, 1, 1, 0)
+				c.Commit(brief, lasting)
+				c.Reset()
+				c.Silent, c.Now = skips, c.Now.Add(30*time.Second)
+				c.Commit()
+				c.Commit()
+				if c.Finalize(c.Head().Height); skips {
+					c.Join()
+				}
+				for range 2 {
+					stop(c)
+					c.Restart()
+					wantAll(t, c.History, []chain.Hash{brief.ID(c.ChainID)}, chain.StatusDropped)
+					wantAll(t, c.History, []chain.Hash{lasting.ID(c.ChainID)}, chain.StatusReverted)
+				}
+			})
+		}
+	}
+}
+
+func TestACarriedBatchIsNoOrphanAfterARestart(t *testing.T) {
+	c := historytest.New(2, start)
+	payMany(c, 6)
+	c.Reset()
+	c.Carry(6)
+	c.Commit()
+	c.Finalize(c.Head().Height)
+	c.Base = c.Final
+	if c.Restart(); c.History.Chain().Orphaned != 0 {
+		t.Errorf("%d payments count as orphaned", c.History.Chain().Orphaned)
+	}
+}
