@@ -97,7 +97,7 @@ type AccountHistory struct {
 	// Next is the cursor after the last payment looked at. More says that it is worth asking again now.
 	Next string `json:"next"`
 	More bool   `json:"more"`
-	// FromHeight is the first block that this node still has.
+	// FromHeight is the first block of the unbroken history that the page is from.
 	FromHeight chain.Height `json:"from_height"`
 	// Reverted are payments that a reset took out of their blocks, newest first. They are only on a page that
 	// reaches the newest block, and the cursor does not pass them. RevertedMore says that there may be older ones.

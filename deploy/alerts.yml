@@ -148,14 +148,14 @@ groups:
           summary: The archive has no room to grow.
           runbook: docs/runbook.md#the-archive-has-stopped-or-has-a-gap
       - alert: KestrelArchiveIncomplete
-        expr: kestrel_warning{code="archive_incomplete"} == 1
+        expr: kestrel_warning{code=~"archive_incomplete|archive_behind"} == 1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: The archive lacks older blocks.
+          summary: The archive lacks blocks.
           runbook: docs/runbook.md#the-archive-has-stopped-or-has-a-gap
       - alert: KestrelReadsFailing
-        expr: kestrel_warning{code=~"reads_failing|index_damaged"} == 1
+        expr: kestrel_warning{code=~"reads_failing|index_damaged|archive_damaged"} == 1
         labels: {severity: critical}
         annotations:
           summary: The node can't read its own data.

@@ -112,4 +112,4 @@ and that works out at up to about 50 after such a year, so searches would take a
 
 ## Not done
 
-There is no scrub, and no repair of one damaged row from a source. Only the index can be worked out again. The node's own memory is not in the figures for 100 million, since that chain is synthetic and no node can follow it.
+A scrub and the repair of rows came later: see [archive-damage-and-gaps](bugs/archive-damage-and-gaps.md). The node's own memory is not in the figures for 100 million, since that chain is synthetic and no node can follow it.

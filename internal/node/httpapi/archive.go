@@ -103,6 +103,8 @@ type ArchiveStatus struct {
 	Missing chain.Height `json:"missing_blocks"`
 	// Stopped says that it has no room to grow.
 	Stopped bool `json:"stopped"`
+	// Damaged says that it has found damage that is not yet mended.
+	Damaged bool `json:"damaged"`
 }
 
 func (s *server) archiveStatus() *ArchiveStatus {
@@ -110,7 +112,7 @@ func (s *server) archiveStatus() *ArchiveStatus {
 		return nil
 	}
 	past := s.Keeper.Archive
-	return &ArchiveStatus{Payments: past.Size(), Through: past.Top(), Missing: past.Missing(), Stopped: s.Keeper.Stopped() != nil}
+	return &ArchiveStatus{Payments: past.Size(), Through: past.Top(), Missing: past.Missing(), Stopped: s.Keeper.Stopped() != nil, Damaged: past.Damaged()}
 }
 
 func (o *Overview) judgeArchive(v verdict) {
@@ -119,5 +121,8 @@ func (o *Overview) judgeArchive(v verdict) {
 		a = *o.Archive
 	}
 	v.warn(a.Stopped, "archive_stopped", "The archive has stopped at block %d for want of room. It deletes nothing, and goes on once space is freed.", a.Through)
+	v.warn(o.Archive != nil && !a.Stopped && o.FinalHeight > a.Through+archive.MaxOutline, "archive_behind",
+		"The archive ends at block %d, and its node is final at %d. The node deletes nothing that the archive has yet to take.", a.Through, o.FinalHeight)
+	v.warn(a.Damaged, "archive_damaged", "Part of the archive is damaged, and calls that need it fail. It mends that from this node or archive.sources, if any has those blocks.")
 	v.warn(a.Missing > 0, "archive_incomplete", "The archive lacks %d older blocks. It fills them in from the nodes in archive.sources, if any has them.", a.Missing)
 }

@@ -45,6 +45,9 @@ func (s *server) explain(err error, route string) *api.Error {
 		code = api.CodeNotReady
 	default:
 		s.vitals.noteFailure(err)
+		if s.past.Past != nil {
+			s.past.Past.Suspect()
+		}
 		s.Log.Error("an API call failed", "route", route, "error", err)
 		return api.Refuse(code, "this node could not read its own data; its log has the cause")
 	}

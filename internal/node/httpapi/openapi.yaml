@@ -168,7 +168,7 @@ paths:
                   reverted_more: {type: boolean, description: There may be older reverted payments.}
                   next: {type: string, description: "The cursor to go on from, now or later."}
                   more: {type: boolean, description: There are more payments already.}
-                  from_height: {type: integer, description: The first block that this node still has.}
+                  from_height: {type: integer, description: The first block of the unbroken history that the page is from.}
         default: {$ref: "#/components/responses/Failure"}
   /v1/accounts/{address}/unanchored:
     get:
@@ -781,6 +781,7 @@ components:
             through_height: {type: integer, description: Its newest block.}
             missing_blocks: {type: integer, description: The older blocks that it lacks.}
             stopped: {type: boolean, description: It has no room to grow.}
+            damaged: {type: boolean, description: It has found damage that is not yet mended.}
         now: {$ref: "#/components/schemas/Millis"}
         ready: {type: boolean}
         voting: {type: boolean}

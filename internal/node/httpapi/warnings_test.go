@@ -69,6 +69,8 @@ func TestWarnings(t *testing.T) {
 		"a second process with the key":   {func(o *Overview, _ voters) { o.KeyInUse, o.Ready = true, false }, "waiting! key_in_use"},
 		"one peer that says so":           {func(o *Overview, _ voters) { o.KeyInUse = true }, ""},
 		"an archive with no room":         {func(o *Overview, _ voters) { o.Archive = &ArchiveStatus{Stopped: true} }, "archive_stopped"},
+		"a damaged archive":               {func(o *Overview, _ voters) { o.Archive = &ArchiveStatus{Damaged: true} }, "archive_damaged"},
+		"an archive that trails":          {func(o *Overview, _ voters) { o.Archive, o.FinalHeight = &ArchiveStatus{}, 2000 }, "archive_behind"},
 		"an archive with a gap":           {func(o *Overview, _ voters) { o.Archive = &ArchiveStatus{Missing: 1} }, "archive_incomplete"},
 		"a full disk":                     {func(o *Overview, _ voters) { o.Disk.Paused = true }, "disk_low"},
 		"an anchor with a second history": {func(o *Overview, _ voters) { o.AnchorFault, o.EpochEnds = "x", now-7*second }, "anchor_fault"},

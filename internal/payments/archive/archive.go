@@ -65,6 +65,8 @@ type contents struct {
 	// Payments and Tops count the rows of their tables.
 	Payments uint64 `json:"payments"`
 	Tops     uint64 `json:"tops"`
+	// Stranded counts the payments' rows that a repair has stored again elsewhere.
+	Stranded uint64 `json:"stranded,omitempty"`
 }
 
 // An Archive may be read by any goroutine, while one calls Take and others Merge.
@@ -83,6 +85,9 @@ type Archive struct {
 	// saving guards changes to the contents, and merging.
 	saving  sync.Mutex
 	merging map[places.Run]bool
+	// writing is held while the tables are written.
+	writing sync.Mutex
+	damage  damage
 }
 
 // Open reads the contents, and deletes what an interrupted step left. That takes no longer with age,
@@ -93,6 +98,7 @@ func Open(ctx context.Context, cfg Config) (*Archive, error) {
 	}
 	a := &Archive{
 		cfg: cfg, chainID: cfg.Genesis.ChainID(), merging: map[places.Run]bool{},
+		damage: damage{sections: map[chain.Height]bool{}, suspected: make(chan struct{}, 1)},
 		blocks: table("blocks", binary.Size(blockRow{})), batches: table("batches", binary.Size(batchRow{})),
 		payments: table("payments", chain.EntrySize), tops: table("tops", len(chain.Hash{})),
 	}
@@ -130,7 +136,12 @@ func Open(ctx context.Context, cfg Config) (*Archive, error) {
 		return a, nil
 	}
 	cfg.Log.Warn("the archive's index lacks a file or is of an older format, so the node works it out again before it starts", "payments", a.Size())
-	return a, a.reindex(ctx)
+	old := a.contents.Load()
+	if err = a.reindex(ctx, old); errors.Is(err, reclog.ErrDamaged) && !old.Converting {
+		a.condemnIndex(err) // the node must run to mend the tables, and searches fail until it has
+		return a, nil
+	}
+	return a, err
 }
 
 func (a *Archive) load() error {
@@ -157,6 +168,10 @@ func (a *Archive) load() error {
 
 func (a *Archive) tables() []*rowfile.Table {
 	return []*rowfile.Table{&a.blocks, &a.batches, &a.payments, &a.tops}
+}
+
+func (a *Archive) sync() error {
+	return errors.Join(a.blocks.Sync(), a.batches.Sync(), a.payments.Sync(), a.tops.Sync())
 }
 
 func (a *Archive) useOwner(owner chain.Hash) {
@@ -210,7 +225,10 @@ func (c *contents) add(span Span) {
 func (a *Archive) Spans() []Span { return a.contents.Load().Spans }
 
 // Size counts the payments.
-func (a *Archive) Size() uint64 { return a.contents.Load().Payments }
+func (a *Archive) Size() uint64 {
+	c := a.contents.Load()
+	return c.Payments - c.Stranded
+}
 
 // spanAt returns the span that holds a block, or that starts just after it.
 func (a *Archive) spanAt(height chain.Height) (Span, bool) {

@@ -30,11 +30,11 @@ const (
 	maxRuns = 96
 )
 
-// A Keeper has an archive follow its node, and fill its gaps from others.
+// A Keeper has an archive follow its node, and fill its gaps and mend its damage from others.
 type Keeper struct {
 	Archive *Archive
 	Node    Source
-	// Others are asked only about gaps. Each is logged by its String.
+	// Others are asked only about gaps and damage. Each is logged by its String.
 	Others []Source
 	Log    *slog.Logger
 
@@ -73,6 +73,8 @@ func (k *Keeper) Run(ctx context.Context) error {
 		})
 	}
 	repeat(takeEvery, k.take)
+	repeat(takeEvery, k.Archive.scrubAndRest)
+	repeat(takeEvery, k.mend)
 	for range mergers {
 		repeat(mergeEvery, k.Archive.Merge)
 	}

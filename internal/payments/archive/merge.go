@@ -3,8 +3,10 @@ package archive
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 
+	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/payments/archive/places"
 )
 
@@ -25,22 +27,44 @@ func (a *Archive) Merge(ctx context.Context) (merged bool, err error) {
 	a.promised.Add(bytes)
 	defer a.promised.Add(-bytes)
 	run, err := places.Merge(ctx, a.folder, a.lastRun.Add(1), due)
-	if err != nil {
+	if errors.Is(err, reclog.ErrDamaged) {
+		if a.mayMerge(due) {
+			a.condemnIndex(err)
+		}
+		return false, a.remove([]places.Run{run})
+	} else if err != nil {
 		return false, err // the next Open deletes the unfinished file
 	}
-	if err := a.save(func(c *contents) { c.Runs = replaced(c.Runs, due, run) }); err != nil {
+	spent := []places.Run{run}
+	if err := a.save(func(c *contents) {
+		if a.mayMerge(due) {
+			c.Runs, spent = replaced(c.Runs, due, run), due
+		}
+	}); err != nil {
 		return false, err
 	}
-	// Searches that begin after this see the new contents.
+	return true, a.retire(spent)
+}
+
+// mayMerge is false for runs that a new index will replace, or has replaced.
+func (a *Archive) mayMerge(runs []places.Run) bool {
+	condemned := a.damage.index.Load()
+	return !slices.ContainsFunc(runs, func(r places.Run) bool {
+		return !slices.Contains(a.contents.Load().Runs, r) || (condemned != nil && slices.Contains(condemned.Runs, r))
+	})
+}
+
+// retire deletes runs that the contents no longer name.
+func (a *Archive) retire(runs []places.Run) error {
 	a.searching.Lock()
 	a.searching.Unlock() //nolint:staticcheck // it only waits for the searches in progress
-	return true, a.remove(due)
+	return a.remove(runs)
 }
 
 func (a *Archive) claimRuns() []places.Run {
 	a.saving.Lock()
 	defer a.saving.Unlock()
-	due := places.Due(slices.DeleteFunc(slices.Clone(a.contents.Load().Runs), func(r places.Run) bool { return a.merging[r] }))
+	due := places.Due(slices.DeleteFunc(slices.Clone(a.contents.Load().Runs), func(r places.Run) bool { return a.merging[r] || !a.mayMerge([]places.Run{r}) }))
 	for _, run := range due {
 		a.merging[run] = true
 	}
@@ -57,7 +81,10 @@ func (a *Archive) releaseRuns(runs []places.Run) {
 
 func (a *Archive) remove(runs []places.Run) (err error) {
 	for _, run := range runs {
-		err = errors.Join(err, a.cfg.Dir.Remove(run.Name()))
+		// A run may be condemned because its file is missing.
+		if failure := a.cfg.Dir.Remove(run.Name()); !errors.Is(failure, fs.ErrNotExist) {
+			err = errors.Join(err, failure)
+		}
 	}
 	return err
 }

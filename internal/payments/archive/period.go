@@ -11,8 +11,19 @@ import (
 // A Period runs from Since until just before Until, by the times of batches. Zero leaves that end open.
 type Period struct{ Since, Until chain.Time }
 
+// unbroken is a part of history with no gap.
+type unbroken interface {
+	Payments(history.Query) (api.AccountHistory, error)
+	cursorAt(chain.Time, history.Query) (string, error)
+	lastBefore(at chain.Time, finalOnly bool) (chain.BatchRef, error)
+}
+
 // PaymentsIn is Payments for a period. Batches' times never fall, so a period is a stretch of the pages.
 func (j Joined) PaymentsIn(p Period, q history.Query) (page api.AccountHistory, err error) {
+	part, err := j.partFor(p, q)
+	if err != nil {
+		return page, err
+	}
 	early := func(row api.AccountPayment) bool { return row.Receipt.Time < p.Since }
 	late := func(row api.AccountPayment) bool { return p.Until != 0 && row.Receipt.Time >= p.Until }
 	start, past := p.Since, late
@@ -20,12 +31,12 @@ func (j Joined) PaymentsIn(p Period, q history.Query) (page api.AccountHistory, 
 		start, past = p.Until, early
 	}
 	if q.Cursor == "" && start != 0 {
-		q.Cursor, err = j.cursorAt(start, q)
+		q.Cursor, err = part.cursorAt(start, q)
 		if err != nil {
 			return page, err
 		}
 	}
-	if page, err = j.Payments(q); err != nil {
+	if page, err = part.Payments(q); err != nil {
 		return page, err
 	}
 	if i := slices.IndexFunc(page.Payments, past); i >= 0 {
@@ -34,7 +45,7 @@ func (j Joined) PaymentsIn(p Period, q history.Query) (page api.AccountHistory, 
 		if q.NewestFirst {
 			end = p.Since
 		}
-		next, err := j.lastBefore(end, q.FinalOnly)
+		next, err := part.lastBefore(end, q.FinalOnly)
 		if err != nil {
 			return page, err
 		}

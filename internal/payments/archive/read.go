@@ -206,7 +206,7 @@ func (a *Archive) HeightOf(hash chain.Hash) (chain.Height, error) {
 
 // Block returns the block at a height, or history.ErrUnknown.
 func (a *Archive) Block(height chain.Height) (api.Block, error) {
-	if span, ok := a.spanAt(height); !ok || height == span.After.Height {
+	if _, held := a.holds(height); !held {
 		return api.Block{}, history.ErrUnknown
 	}
 	row, added, err := a.readBlock(height)

@@ -38,12 +38,7 @@ func (e SourceError) Unwrap() error { return e.error }
 // Take adds the oldest stretch that a source has in the gap after a height, which is 0 or the end
 // of a span. It wraps history.ErrUnknown if the source has none. Any error but a SourceError or ErrNoRoom is fatal.
 func (a *Archive) Take(ctx context.Context, source Source, after chain.Height) error {
-	asking, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	o, err := source.Outline(asking, after)
-	if err == nil {
-		err = a.check(o)
-	}
+	o, err := a.outlineFrom(ctx, source, after)
 	var span Span
 	if err == nil {
 		span, err = a.newPart(o, after)
@@ -51,10 +46,12 @@ func (a *Archive) Take(ctx context.Context, source Source, after chain.Height) e
 	if err != nil {
 		return SourceError{err}
 	}
+	a.writing.Lock()
+	defer a.writing.Unlock()
 	t := taking{Archive: a, next: *a.contents.Load()}
 	t.next.Runs = nil
 	err = t.write(ctx, source, o, span)
-	if failure := errors.Join(a.blocks.Sync(), a.batches.Sync(), a.payments.Sync(), a.tops.Sync()); failure != nil {
+	if failure := a.sync(); failure != nil {
 		return failure
 	}
 	if err != nil {
@@ -69,12 +66,36 @@ func (a *Archive) Take(ctx context.Context, source Source, after chain.Height) e
 	})
 }
 
+// outlineFrom returns an anchored outline that differs from no block that the archive can still read.
+func (a *Archive) outlineFrom(ctx context.Context, source Source, after chain.Height) (*Outline, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	o, err := source.Outline(ctx, after)
+	if err == nil {
+		err = a.check(o)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if o.Blocks[0].Height < after {
+		return nil, fmt.Errorf("it was asked for blocks after %d, and gave earlier ones", after)
+	}
+	for _, theirs := range o.Blocks {
+		span, held := a.holds(theirs.Height)
+		if !held {
+			continue
+		}
+		ours, err := readRow[blockRow](&a.blocks, uint64(theirs.Height))
+		if (err == nil && ours.Header != theirs) || (theirs.Height == span.Through.Height && span.Through != theirs) {
+			return nil, fmt.Errorf("the anchor has signed for its block %d, and also for another that this archive holds", theirs.Height)
+		}
+	}
+	return o, nil
+}
+
 // newPart returns the part of an outline that lies in the gap after a height.
 func (a *Archive) newPart(o *Outline, after chain.Height) (Span, error) {
 	span := Span{After: o.Blocks[0], AfterTip: o.Batches[0], Through: o.Blocks[len(o.Blocks)-1]}
-	if span.After.Height < after {
-		return span, fmt.Errorf("it was asked for blocks after %d, and gave earlier ones", after)
-	}
 	if span.After.Height > after && span.After.Height < a.Top() && len(a.Spans()) >= maxSpans {
 		return span, errNothingLater
 	}
@@ -111,36 +132,20 @@ type taking struct {
 }
 
 func (t *taking) write(ctx context.Context, source Source, o *Outline, span Span) error {
-	base := span.AfterTip.Seq
-	batches, payments := make([]batchRow, span.Through.Tip.Seq-base), int64(0)
-	for i := range batches {
-		batches[i].Header = o.Batches[i+1]
-		payments += int64(batches[i].Header.Count)
-	}
+	blocks, batches := o.rows(span.Through)
+	payments := paymentsIn(batches)
 	if err := t.needRoom(payments*bytesPerPayment + int64(len(o.Blocks)+len(batches))*bytesPerHeader); err != nil {
 		return err
 	}
 	t.slots = make([]places.Slot, 0, min(runSlots, 3*int(payments)+len(o.Blocks)+len(batches)))
 	var rows []byte
-	for i, anchored := 1, o.Anchored; o.Blocks[i-1] != span.Through; i++ {
-		header, entry := o.Blocks[i], &anchored[0]
-		added := batches[o.Blocks[i-1].Tip.Seq-base : header.Tip.Seq-base]
-		for j := range added {
-			added[j].Fork, added[j].Height = header.Fork, header.Height
-		}
-		row := blockRow{
-			Header: header, Batches: uint64(len(added)), Time: o.Batches[header.Tip.Seq-base].Time,
-			AnchoredAt: entry.Proof.Height, Entry: entryRow{entry.Index, entry.Prev, entry.Time, entry.Signature},
-		}
-		if row.AnchoredAt == header.Height {
-			anchored = anchored[1:]
-		}
-		rows, t.slots = appendRow(rows, &row), append(t.slots, blockSlot(&header))
+	for i := range blocks {
+		rows, t.slots = appendRow(rows, &blocks[i]), append(t.slots, blockSlot(&blocks[i].Header))
 	}
 	if err := t.blocks.Write(uint64(span.After.Height+1), rows); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience+time.Duration(payments/slowestRate)*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, patienceFor(batches))
 	defer cancel()
 	for rest := batches; len(rest) > 0; {
 		bodies, err := t.fetch(ctx, source, rest)
@@ -158,10 +163,41 @@ func (t *taking) write(ctx context.Context, source Source, o *Outline, span Span
 	for i := range batches {
 		rows = appendRow(rows, &batches[i])
 	}
-	if err := t.batches.Write(base+1, rows); err != nil {
+	if err := t.batches.Write(span.AfterTip.Seq+1, rows); err != nil {
 		return err
 	}
 	return t.writeRun()
+}
+
+// rows returns the rows of an outline's stretch, through one of its blocks. They lack the places of the batches' bodies.
+func (o *Outline) rows(through chain.Header) (blocks []blockRow, batches []batchRow) {
+	base := o.Batches[0].Seq
+	batches = make([]batchRow, through.Tip.Seq-base)
+	for i, anchored := 1, o.Anchored; o.Blocks[i-1] != through; i++ {
+		header, entry := o.Blocks[i], &anchored[0]
+		for seq := o.Blocks[i-1].Tip.Seq + 1; seq <= header.Tip.Seq; seq++ {
+			batches[seq-base-1] = batchRow{Header: o.Batches[seq-base], Fork: header.Fork, Height: header.Height}
+		}
+		blocks = append(blocks, blockRow{
+			Header: header, Batches: header.Tip.Seq - o.Blocks[i-1].Tip.Seq, Time: o.Batches[header.Tip.Seq-base].Time,
+			AnchoredAt: entry.Proof.Height, Entry: entryRow{entry.Index, entry.Prev, entry.Time, entry.Signature},
+		})
+		if entry.Proof.Height == header.Height {
+			anchored = anchored[1:]
+		}
+	}
+	return blocks, batches
+}
+
+func paymentsIn(batches []batchRow) (count int64) {
+	for i := range batches {
+		count += int64(batches[i].Header.Count)
+	}
+	return count
+}
+
+func patienceFor(batches []batchRow) time.Duration {
+	return patience + time.Duration(paymentsIn(batches)/slowestRate)*time.Second
 }
 
 // A body is a batch's payments, which match its header, and what the archive works out from them.
@@ -171,7 +207,7 @@ type body struct {
 }
 
 // fetch returns the bodies of the first few batches.
-func (t *taking) fetch(ctx context.Context, source Source, batches []batchRow) ([]body, error) {
+func (a *Archive) fetch(ctx context.Context, source Source, batches []batchRow) ([]body, error) {
 	count := 0
 	for payments := 0; count < len(batches) && payments < paymentsAtOnce; count++ {
 		payments += int(batches[count].Header.Count)
@@ -184,7 +220,7 @@ func (t *taking) fetch(ctx context.Context, source Source, batches []batchRow) (
 			fetches.Go(func() error {
 				entries, err := source.Body(ctx, header)
 				if err == nil {
-					bodies[i], err = t.digest(&chain.Batch{Header: *header, Body: entries})
+					bodies[i], err = a.digest(&chain.Batch{Header: *header, Body: entries})
 				}
 				if err != nil {
 					// Not wrapped: a source that outlines a batch and then lacks it is at fault.

@@ -62,6 +62,23 @@ func (r Run) levels() []level {
 	return levels
 }
 
+// Pages counts the pages of the run's file.
+func (r Run) Pages() uint64 {
+	levels := r.levels()
+	top := levels[len(levels)-1]
+	return top.first + top.pages()
+}
+
+// Check reads up to count pages from one on, and returns an error if any is damaged.
+func (r Run) Check(dir rowfile.Folder, first, count uint64) error {
+	file, err := rowfile.Open(dir, r.Name(), pageBytes)
+	if err != nil {
+		return err
+	}
+	_, err = file.Read(nil, first, int(min(count, r.Pages()-first)))
+	return errors.Join(err, file.Close())
+}
+
 func slotAt(page []byte, i int) Slot {
 	at := page[i*slotBytes:][:slotBytes]
 	return Slot{binary.BigEndian.Uint64(at), binary.BigEndian.Uint64(at[8:])}
@@ -89,12 +106,8 @@ func (r Run) IsCutShort(dir rowfile.Folder) bool {
 		return true
 	}
 	defer file.Close()
-	var pages uint64
-	for _, l := range r.levels() {
-		pages += l.pages()
-	}
 	size, err := file.Size()
-	return err != nil || uint64(size) < pages*pageBytes
+	return err != nil || uint64(size) < r.Pages()*pageBytes
 }
 
 // page returns a level's page, which is lent until the next call, and how many slots it has.
