@@ -78,7 +78,7 @@ func (c *Client) checkAncestor(ctx context.Context, node string, batch, tip chai
 		}
 		return true, nil
 	}
-	for began := time.Now(); time.Since(began) < c.longestStay(); {
+	for end := time.Now().Add(c.longestStay(ctx)); time.Now().Before(end); {
 		if done, err := step(); done {
 			return err
 		}

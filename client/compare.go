@@ -194,7 +194,7 @@ func (c *Client) unanchoredAt(ctx context.Context, node string, sender chain.Key
 		}
 		if said.Next == nil {
 			return all, doubt
-		} else if *said.Next <= from || len(all) > lookBack || time.Since(began) > 2*c.longestStay() {
+		} else if *said.Next <= from || len(all) > lookBack || time.Since(began) > 2*c.longestStay(ctx) {
 			return all, errors.New("its list does not end")
 		}
 		from = *said.Next

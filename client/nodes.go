@@ -190,7 +190,7 @@ func (c *Client) sweep(ctx context.Context, try func(node string) error) error {
 			refusals = append(refusals, err)
 		}
 		if ctx.Err() != nil {
-			c.first.CompareAndSwap(first, first+i) // or calls too short to get past the first nodes would never reach the others
+			c.first.CompareAndSwap(first, first+i+1) // or calls too short to get past the first nodes would never reach the others
 			return failed
 		}
 	}

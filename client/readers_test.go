@@ -154,3 +154,20 @@ func TestACallTimesOutOnSilence(t *testing.T) {
 	}
 	disbelieves(t, "over 8 MiB", account(func(w http.ResponseWriter, _ []byte) { _, _ = w.Write(bytes.Repeat([]byte(" "), 9<<20)) }))
 }
+
+func TestANodeThatDripsDoesNotUseUpAShortCall(t *testing.T) {
+	const patience = 500 * time.Millisecond
+	dripping := mock(t, map[string]any{"": func(w http.ResponseWriter, r *http.Request) {
+		for ; r.Context().Err() == nil; time.Sleep(patience / 10) {
+			_, _ = w.Write([]byte(" "))
+			_ = http.NewResponseController(w).Flush()
+		}
+	}})
+	working := mock(t, map[string]any{"": api.AccountHistory{Next: api.Cursor{}.String(), FromHeight: 1}})
+	c := must.Get(client.New(client.Config{Genesis: newStage(t).genesis, Anchor: downNode(), Nodes: []string{dripping, working}, Patience: patience}))
+	ctx, cancel := context.WithTimeout(t.Context(), 9*patience)
+	defer cancel()
+	if _, err := c.History(ctx, client.Query{}); err != nil {
+		t.Error(err)
+	}
+}

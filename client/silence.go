@@ -10,8 +10,14 @@ import (
 // uploadPerPatience is how much of a post a slow link is expected to carry in one patience, during which nothing comes back.
 const uploadPerPatience = 128 << 10
 
-// longestStay bounds what one node can cost by answering a little at a time.
-func (c *Client) longestStay() time.Duration { return 10 * c.patience }
+// longestStay bounds what one node can cost by answering a little at a time. It leaves the others half of the call's time.
+func (c *Client) longestStay(ctx context.Context) time.Duration {
+	stay := 10 * c.patience
+	if deadline, ok := ctx.Deadline(); ok && len(c.nodes) > 1 {
+		stay = min(stay, max(c.patience, time.Until(deadline)/2))
+	}
+	return stay
+}
 
 // A watchdog ends a call when its node falls silent, so that a slow link costs only time.
 type watchdog struct {
@@ -24,7 +30,7 @@ func (c *Client) watch(ctx context.Context, held time.Duration, body any) (conte
 	if bulk, isBulk := body.(bulkBody); isBulk {
 		held += c.patience * time.Duration(len(bulk)/uploadPerPatience)
 	}
-	ctx, end := context.WithTimeout(ctx, held+c.longestStay())
+	ctx, end := context.WithTimeout(ctx, held+c.longestStay(ctx))
 	ctx, cancel := context.WithCancelCause(ctx)
 	silence := time.AfterFunc(held+c.patience, func() { cancel(fmt.Errorf("it said nothing for %s", c.patience)) })
 	return ctx, watchdog{silence, c.patience}, func() { silence.Stop(); cancel(nil); end() }

@@ -73,8 +73,8 @@ func (g *gathering) read(ctx context.Context, node string) error {
 	if g.lists[node] == nil {
 		g.lists[node] = new(list)
 	}
-	for l, began := g.lists[node], time.Now(); !l.ended; {
-		if time.Since(began) > g.longestStay() {
+	for l, end := g.lists[node], time.Now().Add(g.longestStay(ctx)); !l.ended; {
+		if time.Now().After(end) {
 			return errors.New("its list is still being read")
 		}
 		q := Query{Account: g.address, FinalOnly: true, NewestFirst: true, Cursor: l.cursor}

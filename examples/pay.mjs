@@ -46,7 +46,7 @@ async function call(path, body) {
 }
 
 // Only a receipt ends a payment that may have been sent. Posting it again is safe, but signing another could pay twice.
-async function follow({ payment, id }, file, resumed) {
+async function follow({ payment, id }, resumed, forget) {
   for (let receipt, shown, failures = 0; ; ) {
     try {
       const wait = shown === "committed" || shown === "failed" ? "final" : "committed";
@@ -54,10 +54,10 @@ async function follow({ payment, id }, file, resumed) {
       receipt = await (lost ? call("/v1/payments", payment) : call(`/v1/payments/${id}?wait=${wait}&timeout=10s`));
     } catch (error) {
       if (error.code && !resumed && !shown && failures === 0) {
-        rmSync(file); // The very first post was refused.
+        forget(); // The very first post was refused.
         throw error;
       }
-      if (++failures === 120) throw new Error(`payment ${id} may have paid, or may yet; run this again, and keep ${file}:`, { cause: error });
+      if (++failures === 120) throw new Error(`payment ${id} may have paid, or may yet; run this again, from this folder:`, { cause: error });
       receipt = undefined;
       await sleep(1000);
       continue;
@@ -95,20 +95,24 @@ async function pay() {
   const payment = { from, to, amount, nonce, expires, reference, signature: sign(null, id, key).toString("hex") };
 
   const termsOf = (p) => sha256(...[chain_id, p.from, p.to].map(bytes), ...[p.amount, p.reference].map(uint64)).toString("hex").slice(0, 16);
-  const order = flags.id ?? termsOf(payment);
-  const file = `payment-${encodeURIComponent(order)}.json`;
-  const resumed = existsSync(file);
+  // An ID's file is never deleted, since another run may be paying from it.
+  const unnamed = `payment-${termsOf(payment)}.json`;
+  const file = flags.id === undefined ? unnamed : `order-${encodeURIComponent(flags.id)}.json`;
+  const forget = () => file === unnamed && rmSync(file, { force: true });
+  const left = existsSync(unnamed) && JSON.parse(readFileSync(unnamed, "utf8")).id.slice(0, 16);
   // Equal terms don't say whether this is the same debt or the next one.
-  if (resumed && flags.id === undefined) throw new Error(`an earlier run left ${file}; to go on with that payment add --id ${order}, and for a new debt a new ID`);
+  if (left && file === unnamed) throw new Error(`an earlier run left ${unnamed}; to go on with that payment add --id ${left}, and for a new debt a new ID`);
+  if (left === flags.id) renameSync(unnamed, file);
+  const resumed = existsSync(file);
   if (resumed) console.log(`going on with the payment in ${file}`);
   else save(file, { payment, id: id.toString("hex") }, linkSync);
 
   const saved = JSON.parse(readFileSync(file, "utf8"));
-  if (termsOf(saved.payment) !== termsOf(payment)) throw new Error(`the ID ${order} was used with other terms`);
+  if (termsOf(saved.payment) !== termsOf(payment)) throw new Error(`the ID ${flags.id} was used with other terms`);
   if (saved.receipt) console.log(saved.receipt.status, saved.id);
-  const receipt = saved.receipt ?? (await follow(saved, file, resumed));
-  if (flags.id === undefined) rmSync(file, { force: true });
-  else if (!saved.receipt) save(file, { ...saved, receipt }, renameSync);
+  const receipt = saved.receipt ?? (await follow(saved, resumed, forget));
+  if (file !== unnamed && !saved.receipt) save(file, { ...saved, receipt }, renameSync);
+  forget();
   if (receipt.status === "dropped") throw new Error(`the payment did not pay: ${receipt.reason}`);
 }
 

@@ -101,6 +101,24 @@ func (p payer) takesNoOldPaymentForANewDebt() {
 	p.expect(true, "--id", advice[1])
 }
 
+// keepsAnIDThatAnotherRunHasPaid pays 30.
+func (p payer) keepsAnIDThatAnotherRunHasPaid() {
+	forward := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(p.net.URLs[0])))
+	refusing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost {
+			forward.ServeHTTP(w, r)
+			return
+		}
+		p.expect(true, "--id", "7")
+		http.Error(w, `{"error": {"code": "cut_off", "message": "try another node"}}`, http.StatusServiceUnavailable)
+	}))
+	defer refusing.Close()
+	if out, err := p.command(p.net.Context, refusing.URL, "--id", "7").CombinedOutput(); err == nil {
+		p.Errorf("it was not refused:\n%s", out)
+	}
+	p.expect(true, "--id", "7")
+}
+
 // paysAfterAFullDisk pays 30.
 func (p payer) paysAfterAFullDisk() {
 	full := exec.Command("sh", append([]string{"-c", `trap "" XFSZ; ulimit -f 0; exec "$@"`, "sh"}, p.command(p.net.Context, p.net.URLs[0]).Args...)...)
@@ -139,10 +157,10 @@ func TestPayFromJavaScript(t *testing.T) {
 	if err != nil {
 		t.Errorf("through a node that restarts: %v\n%s", err, out)
 	}
-	for _, pay := range []func(payer){payer.paysAnIDOnce, payer.takesNoOldPaymentForANewDebt, payer.paysAfterAFullDisk} {
+	for _, pay := range []func(payer){payer.paysAnIDOnce, payer.takesNoOldPaymentForANewDebt, payer.keepsAnIDThatAnotherRunHasPaid, payer.paysAfterAFullDisk} {
 		pay(payer{t, net, t.TempDir(), payee.String()})
 	}
-	if account, err := net.Client().Account(net.Context, payee); err != nil || account.Final.Balance != 2597 {
+	if account, err := net.Client().Account(net.Context, payee); err != nil || account.Final.Balance != 2627 {
 		t.Errorf("the payee has %+v: %v", account, err)
 	}
 }

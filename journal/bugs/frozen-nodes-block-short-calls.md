@@ -6,7 +6,7 @@
 
 **Cause.** Both clients remembered where to start only after a success.
 
-**Fix.** A call that runs out of time leaves the next to start at the node that it had reached. That showed a second fault in TypeScript: a sweep that was cut short could report a refusal that the nodes it had not asked did not share. It now reports none, as in Go.
+**Fix.** A call that runs out of time leaves the next to start after the node that it had reached. That showed a second fault in TypeScript: a sweep that was cut short could report a refusal that the nodes it had not asked did not share. It now reports none, as in Go.
 
 **Cost.** None.
 

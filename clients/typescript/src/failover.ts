@@ -54,7 +54,7 @@ export class Nodes {
         failures.set(node, error);
         if (!signal.aborted) continue;
         // Or calls that are too short to get past the first nodes would never reach the others.
-        this.#first = this.all.indexOf(node);
+        this.#first = (this.all.indexOf(node) + 1) % this.all.length;
         // The nodes that were not asked may not share a refusal.
         throw new Error(linesOf(failures));
       }

@@ -69,15 +69,19 @@ export const sleep = (ms: number, signal: AbortSignal): Promise<void> =>
   orGiveUp(new Promise<void>((resolve) => setTimeout(resolve, ms)), signal, "a pause").catch(() => {});
 
 /** Gets a URL, or posts the body to it. A server must not be able to send its clients anywhere else. */
-export const request = (url: string, signal: AbortSignal, body: string | null = null): Promise<Response> =>
-  fetch(url, {
+export async function request(url: string, signal: AbortSignal, body: string | null = null): Promise<Response> {
+  const response = await fetch(url, {
     method: body ? "POST" : "GET",
     body,
     signal,
-    redirect: "error",
+    // With "error", Node no longer passes an abort on to the body once it has collected garbage.
+    redirect: "manual",
     credentials: "omit",
     referrerPolicy: "no-referrer",
   });
+  ensure(response.type !== "opaqueredirect" && !response.headers.has("Location"), "it redirects to another URL");
+  return response;
+}
 
 /** Yields an answer's text as it arrives. */
 export async function* chunksOf(response: Response): AsyncGenerator<string> {

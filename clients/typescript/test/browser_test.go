@@ -190,7 +190,7 @@ func TestPaying(t *testing.T) {
 			{showing("final", oldBalance), `balance(wallet.address, options).then((b) => b.balance)`, "it is behind", balance},
 			{inflating, `balance(wallet.address, options).then((b) => b.balance)`, "ledger root", balance},
 			{flooding, `receipt("` + id + `", options)` + status, "over 8 MiB", "final"},
-			{redirecting(net.URLs[0]), `receipt("` + id + `", options)` + status, "Failed to fetch", "final"},
+			{redirecting(net.URLs[0]), `receipt("` + id + `", options)` + status, "it redirects", "final"},
 		} {
 			p := site.connect(t, net, 3, newLiar(t, net.URLs[0], c.lie).url, net.URLs[1])
 			p.want(`((options) => client.`+c.call+`)({})`, c.want)

@@ -83,4 +83,7 @@ export const cases: Record<string, (signal: AbortSignal) => Promise<void>> = {
   },
 };
 
-Object.assign(globalThis, { cases });
+const askOnce = (url: string, path: string) =>
+  new Node(url, hash(1), patienceMs).ask(path, Anything, new AbortController().signal);
+
+Object.assign(globalThis, { cases, askOnce });

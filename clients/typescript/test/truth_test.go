@@ -132,7 +132,6 @@ func TestTheExampleWhileNothingBecomesFinal(t *testing.T) {
 		net.Hold()
 		d.submit("pay", "to", payee, "amount", "5")
 		d.lists("5 Committed")
-		d.hasten()
 		d.says("#orders", "Still waiting")
 		d.want(`orders.querySelector(".problem").textContent`, "")
 
@@ -140,6 +139,7 @@ func TestTheExampleWhileNothingBecomesFinal(t *testing.T) {
 		d.submit("pay", "to", payee, "amount", "6")
 		d.lists("6 Sending, 5 Committed")
 		d.press("Cancel")
+		d.lists("6 Cancelling, 5 Committed")
 		d.says("#orders", "costs the fee of 1")
 		d.says("#orders", "Still waiting for the cancel, a payment of 0")
 
