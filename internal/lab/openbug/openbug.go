@@ -1,0 +1,25 @@
+// Package openbug marks the tests that show a bug which is not fixed yet. The README's known issues list each.
+package openbug
+
+import "testing"
+
+// Expect takes the outcome of a case: an error that describes the wrong behaviour, or nil if the system did right.
+// The test fails once the bug is gone, so that the mark and the README's line go with it.
+func Expect(t testing.TB, wrong error) {
+	t.Helper()
+	if wrong == nil {
+		t.Error("the bug no longer shows; make this an ordinary test, and take it out of the README's known issues")
+		return
+	}
+	t.Logf("fails as expected: %v", wrong)
+}
+
+// Racy is Expect for a bug that shows only in some runs, and so can't fail the test either way.
+func Racy(t testing.TB, wrong error) {
+	t.Helper()
+	if wrong == nil {
+		t.Log("the bug did not show in this run")
+		return
+	}
+	Expect(t, wrong)
+}
