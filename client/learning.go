@@ -145,11 +145,11 @@ func (b *book) meet(s stranger) {
 	b.write(page{Strangers: []stranger{s}, marks: marks{Count: s.Number}})
 }
 
-// adopt makes a stranger an order's payment.
+// adopt makes a stranger an order's payment. It returns the order as sent, since none may be called paid before the book is saved.
 func (b *book) adopt(e *Entry, s *stranger) *Entry {
 	e = b.move(e, moveAdopt, &s.Payment, nil)
 	if s.Receipt != nil {
-		e = b.move(e, movePay, nil, s.Receipt)
+		b.move(e, movePay, nil, s.Receipt)
 	}
 	return e
 }

@@ -77,6 +77,8 @@ type signing struct {
 	asked     []uint64
 	since     time.Time
 	signature chain.Signature
+	// waiting has the payments that nodes had held since before the call.
+	waiting map[chain.Hash]bool
 	// lost says that the device's book was put back to before the payment.
 	lost bool
 }
@@ -96,6 +98,10 @@ func (s notingSigner) Sign(id chain.Hash) chain.Signature {
 			if c.began.Before(note.since) {
 				note.since = c.began
 			}
+		}
+		note.waiting = map[chain.Hash]bool{}
+		for _, p := range s.pool {
+			note.waiting[p.ID(s.ID)] = s.pooled[p].Before(note.since)
 		}
 		note.number = len(s.signed)
 		s.signed[id] = note
@@ -426,13 +432,13 @@ func (m *model) check() {
 	}
 }
 
-// couldNotSee is the risk that remains: the book that signed the second of two payments lacked the first, which was not yet in a block to stay.
+// couldNotSee is the risk that remains: the book that signed the second of two payments lacked the first, which no node had.
 func (m *model) couldNotSee(id, other chain.Hash) bool {
 	if m.signed[id].number < m.signed[other].number {
 		id, other = other, id
 	}
 	s, o := m.signed[id], m.signed[other]
-	return (s.device != o.device || o.lost) && !m.entered[other].Before(s.since)
+	return (s.device != o.device || o.lost) && !m.entered[other].Before(s.since) && !s.waiting[other]
 }
 
 func TestModel(t *testing.T) {

@@ -49,6 +49,8 @@ type toyChain struct {
 	posted  map[chain.Hash]chain.Payment
 	posts   map[chain.Hash]int
 	entered map[chain.Hash]time.Time
+	// pooled is since when each payment in the pool has been there.
+	pooled map[chain.Payment]time.Time
 	// users has the height of the block that used each nonce.
 	users []int
 }
@@ -82,7 +84,7 @@ func newToyChain(t *testing.T, seed uint64, balance uint64) *toyChain {
 	c := &toyChain{
 		Chain: anchortest.New(1, 1, time.Hour), payer: keys.TestWallet("toy", 0), random: rand.New(rand.NewPCG(seed, 1)), first: 1,
 		blocks: []*toyBlock{{account: chain.Account{Balance: balance}}}, pool: map[uint64]chain.Payment{},
-		posted: map[chain.Hash]chain.Payment{}, posts: map[chain.Hash]int{}, entered: map[chain.Hash]time.Time{},
+		posted: map[chain.Hash]chain.Payment{}, posts: map[chain.Hash]int{}, entered: map[chain.Hash]time.Time{}, pooled: map[chain.Payment]time.Time{},
 	}
 	go func() {
 		for t.Context().Err() == nil {
@@ -157,7 +159,7 @@ func (c *toyChain) reset(carried bool) {
 	if !carried {
 		for _, b := range discarded {
 			for _, p := range b.payments {
-				c.pool[p.Nonce] = p
+				c.pool[p.Nonce], c.pooled[p] = p, time.Now()
 			}
 		}
 		c.carry = nil
@@ -225,8 +227,8 @@ func (c *toyChain) post(node string, p chain.Payment) (o api.Outcome) {
 		o.Error = api.Refuse(api.CodeExpiryTooFar, "too far")
 	case c.full && p.Nonce > next:
 		o.Error = &api.Error{Code: api.CodeOverloaded, SendFirst: &next, RetryAfterMS: toyRetryAfter.Milliseconds()}
-	case !c.deaf && !c.outranked(p):
-		c.pool[p.Nonce] = p
+	case !c.deaf && !c.outranked(p) && c.pool[p.Nonce] != p:
+		c.pool[p.Nonce], c.pooled[p] = p, time.Now()
 	}
 	return o
 }
