@@ -12,6 +12,9 @@ import (
 // clockSlack is more than a Date header's rounding and its way here.
 const clockSlack = 5 * time.Second
 
+// readingLasts is for how long a node that has stopped answering has a say.
+const readingLasts = time.Minute
+
 // clocks keeps each node's last word of the time, newest first.
 type clocks struct {
 	mu       sync.Mutex
@@ -35,20 +38,24 @@ func (c *clocks) note(node string, response *http.Response) {
 	c.readings = slices.Insert(others, 0, reading{node, date, time.Now()})
 }
 
-// now is this machine's time, moved as far as the last Config.Witnesses nodes to answer all say that it is wrong.
-// Nodes judge an expiry by their own clocks, so a payment dated by a slow one would be born expired.
+// now is this machine's time, moved as far as most of the nodes that have answered lately, and Config.Witnesses at least,
+// say that it is wrong. Nodes judge an expiry by their own clocks, so a payment dated by a slow one would be born expired.
 func (c *Client) now() time.Time {
 	c.clocks.mu.Lock()
 	defer c.clocks.mu.Unlock()
 	now := time.Now()
-	if len(c.clocks.readings) < c.witnesses {
+	var ahead []time.Duration
+	for i, r := range c.clocks.readings {
+		if i < c.witnesses || c.clocks.readings[0].at.Sub(r.at) < readingLasts {
+			ahead = append(ahead, r.date.Add(now.Sub(r.at)).Sub(now))
+		}
+	}
+	needed := max(c.witnesses, len(ahead)/2+1)
+	if len(ahead) < needed {
 		return now
 	}
-	var ahead []time.Duration
-	for _, r := range c.clocks.readings[:c.witnesses] {
-		ahead = append(ahead, r.date.Add(now.Sub(r.at)).Sub(now))
-	}
-	switch least, most := slices.Min(ahead), slices.Max(ahead); {
+	slices.Sort(ahead)
+	switch least, most := ahead[len(ahead)-needed], ahead[needed-1]; {
 	case least > clockSlack:
 		return now.Add(least)
 	case most < -clockSlack:

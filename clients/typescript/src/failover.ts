@@ -2,6 +2,9 @@ import { GaveUp, messageOf, Refusal, Unknown } from "./errors.js";
 import { sleep } from "./http.js";
 import type { Node } from "./node.js";
 
+/** For how long a node that has stopped answering has a say in the time. */
+const readingLastsMs = 60_000;
+
 const passing = ["overloaded", "not_ready", "cut_off", "internal", "no_proof"];
 /** These say only what one node lacks, so they are no witness of what the others have. */
 const abstaining = ["not_found", "gone", "wrong_chain", "nonce_used"];
@@ -35,10 +38,15 @@ export class Nodes {
     readonly witnesses: number,
   ) {}
 
-  /** Returns the time in Unix seconds: this device's, but moved as far as enough nodes say that it is wrong. */
+  /** Returns the time in Unix seconds: this device's, moved as far as most nodes that have answered lately say that it is wrong. */
   now(): bigint {
-    const ahead = this.all.flatMap(({ aheadMs }) => aheadMs ?? []).sort((a, b) => a - b);
-    const [slowMs = 0, fastMs = 0] = [ahead.at(-this.witnesses), ahead.at(this.witnesses - 1)];
+    const newestFirst = this.all.toSorted((a, b) => b.datedAt - a.datedAt || 0);
+    const lately = newestFirst.filter(
+      (node, i) => i < this.witnesses || node.datedAt > (newestFirst[0]?.datedAt ?? 0) - readingLastsMs,
+    );
+    const ahead = lately.flatMap(({ aheadMs }) => aheadMs ?? []).sort((a, b) => a - b);
+    const needed = Math.max(this.witnesses, Math.floor(ahead.length / 2) + 1);
+    const [slowMs = 0, fastMs = 0] = [ahead.at(-needed), ahead.at(needed - 1)];
     return BigInt(Math.floor((Date.now() + Math.max(slowMs, 0) + Math.min(fastMs, 0)) / 1000));
   }
 

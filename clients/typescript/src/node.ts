@@ -24,6 +24,8 @@ const coversForm = /^chain=(\w{64}) fork=(\d{1,20}) first=(\d{1,20}) final=(\d{1
 export class Node {
   /** Whether the last request was answered. */
   reachable = false;
+  /** When it last gave its time, by performance.now(). */
+  datedAt = Number.NEGATIVE_INFINITY;
   /** What must be added to performance.now() to get the node's time. Unlike the device's clock, that never jumps. */
   #clock: { least: number; most: number } | undefined;
   /** Until when a busy node wants no posts, and no reads. */
@@ -86,6 +88,7 @@ export class Node {
       // The header is cut to a whole second, and was written at some time between the request and the answer.
       const dated = Date.parse(response.headers.get("Date") ?? "");
       if (dated) this.#clock = { least: dated - performance.now(), most: dated + 1000 - asked };
+      if (dated) this.datedAt = performance.now();
       this.reachable = true;
       return response;
     } catch (error) {

@@ -13,6 +13,8 @@ const table = "records";
 
 /** Keeps texts in IndexedDB, which all the tabs of a site share. localStorage has no step that another tab can't enter. */
 export function browserStore(): Store {
+  // A browser that is short of room clears the data of sites that have not asked. Workers and insecure pages can't ask.
+  void globalThis.navigator?.storage?.persist?.().catch(() => {});
   return {
     async update(name, change) {
       const changed = await updateText(name, (text) => (text === undefined ? undefined : change(text)));

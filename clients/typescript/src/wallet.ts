@@ -133,7 +133,7 @@ export class Wallet {
     const following = open.map(async ({ key, payment }) => {
       const own = AbortSignal.any([signal]); // Node warns of a leak if many listen to one signal.
       await this.#follow(key, payment, { ...options, want, signal: own });
-      return this.#existing(key, own);
+      return this.#existing(key, own).catch(unsettled(key, payment));
     });
     await Promise.allSettled(following); // One that fails must not leave the others running after the call.
     return Promise.all(following);
@@ -156,7 +156,7 @@ export class Wallet {
     // Another call has recorded it just now.
     if (!listed || !isLive(entry)) return this.cancel(key, { signal });
     await this.#follow(key, entry.payment, { want: "final", signal, onlyVoids: true });
-    return this.#existing(key, signal);
+    return this.#existing(key, signal).catch(unsettled(key, entry.payment));
   }
 
   /**

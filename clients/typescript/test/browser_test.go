@@ -125,6 +125,11 @@ func TestPaying(t *testing.T) {
 		p.want(`wallet.pay({...order, key: "food", amount: 4n}, "final").then((o) => o.status + " " + o.payment.nonce)`, "final 1")
 	})
 
+	run("the browser is asked to keep the book", func(t *testing.T) {
+		p := site.connect(t, net, 0, net.URLs...)
+		p.want(`new Promise((resolve) => { navigator.storage.persist = async () => resolve("asked"); kestrel.browserStore(); resolve("not asked"); })`, "asked")
+	})
+
 	run("the record of version 0.1 opens whole", func(t *testing.T) {
 		p := site.connect(t, net, 0, net.URLs...)
 		p.get(`new kestrel.Wallet(client, signer, kestrel.memoryStore()).pay({to: bob, amount: 7n}, "committed")`)

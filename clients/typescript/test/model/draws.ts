@@ -172,7 +172,7 @@ export class Model {
     } catch (error) {
       if (!(error instanceof kestrel.Held) || this.time.chance(0.3)) throw error;
       this.saw(error.match ? "held for a match" : "held for the unseen");
-      if (error.match) return wallet.pay({ ...order, ifHeld: "skip" }, want, options);
+      if (error.match?.reference === order.reference) return wallet.pay({ ...order, ifHeld: "skip" }, want, options);
       if (this.#cluster.ledger.uses.some(({ payment }) => payment.reference === order.reference)) throw error;
       return wallet.pay({ ...order, ifHeld: "pay" }, want, options);
     }

@@ -174,6 +174,28 @@ export const faults: Record<string, (s: Scene) => Promise<void>> = {
     await s.paid("0");
   },
 
+  async "nodes that are gone have no say in the time"(s) {
+    const config = s.cluster.config(9);
+    const nodes = [...config.nodes, "n0.spare", "n1.spare"];
+    const client = new kestrel.Client({ ...config, nodes });
+    s.cluster.dateAheadMs = 3_600_000;
+    await client.account(payer);
+    s.cluster.dateAheadMs = 0;
+    first(s).down = true;
+    await s.time.pass(120_000);
+    await client.account(payer);
+    same(client.chain.nodes.now() - BigInt(Math.floor(s.time.now / 1000)) < 5n, "true");
+  },
+
+  async "a store that fails after resume has sent leaves the order unsettled"(s) {
+    await s.lose(order(1));
+    let steps = 0;
+    const failing = s.open(s.texts, async (name) => {
+      if (s.texts.get(name)?.includes('"paid"') && steps++ > 1) throw new Error("the disk failed");
+    });
+    await fails(failing.resume("final"), /^Unsettled.*the disk failed/);
+  },
+
   async "a void outlives its payment"(s) {
     s.cluster.stalled = true;
     await fails(s.wallet.pay(order(1, { expirySeconds: 3600 }), "final", briefly()), /^Unsettled/);
