@@ -16,6 +16,9 @@ type fullStore struct {
 
 func (s fullStore) SavedHead() uint64 { return 0 }
 
+// SnapshotBytes is small, so that the unanchored payments outweigh it.
+func (s fullStore) SnapshotBytes() int64 { return 1 }
+
 func (s fullStore) Snapshot() error {
 	s.tried["snapshot"] = true
 	return syscall.ENOSPC
@@ -31,7 +34,7 @@ func TestAShortcutThatDoesNotFitStopsNothing(t *testing.T) {
 	full := fullStore{r, map[string]bool{}}
 	r.m.cfg.Store, r.m.cfg.Freeze = full, func(_ chain.BatchRef, done func(*store.View)) { done(new(store.View)) }
 	r.anchor(4, 0)
-	r.known.Borrow(r.made.Batches[blocks])
+	r.anchor(4, restingAfter)
 	r.m.Step(Input{AtTip: true})
 	r.queue.Drain()
 	if err := r.queue.Err(); err != nil || len(full.tried) != 2 {
