@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. An entry tells of the code as it was then, so the [manual](../README.md#documents) has the last word. The reviews and hunts were done by models that had not written the code under review.
 
-[alternatives/](alternatives) keeps the options that lost, each as a patch that names its base commit.
+[bugs/](bugs) has a file for each bug that testers showed after `bc27dc4`: its cause, fix, cost and test. [alternatives/](alternatives) keeps the options that lost, each as a patch that names its base commit.
 
 ## Start here
 
