@@ -23,6 +23,12 @@ func (w *Wallet) Pending(ctx context.Context) (pending []Entry, err error) {
 	return pending, err
 }
 
+// Has reports whether the book has an order with a key, in any state.
+func (w *Wallet) Has(ctx context.Context, key string) (has bool, err error) {
+	err = w.shelf.use(ctx, func(b *book) { has = b.orders[key] != nil })
+	return has, err
+}
+
 // Rows returns a payroll's orders in any state, oldest first. It reads only the book.
 func (w *Wallet) Rows(ctx context.Context, payroll string) (rows []Entry, err error) {
 	err = w.shelf.use(ctx, func(b *book) {

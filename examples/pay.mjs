@@ -82,6 +82,8 @@ function save(file, content, place) {
 async function pay() {
   if (!amount) throw new Error("usage: node pay.mjs NODE_URL WALLET_NUMBER TO AMOUNT [REFERENCE] [--id ID]");
   checkAddress(to);
+  // Node reads each byte that is not UTF-8 as U+FFFD, so two such IDs would pass for one.
+  if (flags.id?.trim() === "" || flags.id?.includes("\ufffd")) throw new Error("the ID is empty, or is not UTF-8");
   // Node takes an Ed25519 seed only inside a PKCS #8 envelope.
   const seed = sha256(Buffer.from(`kestrel/devnet/${wallet}`));
   const key = createPrivateKey({ key: Buffer.concat([Buffer.from("302e020100300506032b657004220420", "hex"), seed]), format: "der", type: "pkcs8" });

@@ -82,6 +82,8 @@ func (p payer) killed(flags ...string) {
 
 // paysAnIDOnce pays 30.
 func (p payer) paysAnIDOnce() {
+	p.expect(false, "--id", "M\xfcller")
+	p.expect(false, "--id", "")
 	p.killed("--id", "invoice/7")
 	p.expect(true, "--id", "invoice/7")
 	p.expect(true, "--id", "invoice/7")

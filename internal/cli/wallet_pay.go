@@ -62,7 +62,7 @@ func (c *walletPayCommand) payOne(ctx context.Context, nodes *client.Client, wal
 	patience := cmp.Or(c.Timeout, signingTimeout)
 	unsigned := time.AfterFunc(patience, func() { cancel(fmt.Errorf("nothing was sent: gave up at %s", patience)) })
 	defer unsigned.Stop()
-	if err := c.To.check(ctx, nodes, wallet); err != nil {
+	if err := c.To.check(ctx, nodes, wallet, strings.TrimSpace(given(c.ID))); err != nil {
 		return err
 	}
 	wallet.Sending = func(p *chain.Payment) {

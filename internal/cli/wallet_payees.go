@@ -32,18 +32,17 @@ func (p *payee) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// check refuses a payee for whom neither a checksum, an account nor an open order vouches.
-func (p payee) check(ctx context.Context, nodes *client.Client, wallet *client.Wallet) error {
+// check refuses a payee for whom neither a checksum nor an account vouches. An order that is repeated has been through it.
+func (p payee) check(ctx context.Context, nodes *client.Client, wallet *client.Wallet, key string) error {
 	if p.checksummed {
 		return nil
 	}
-	open, err := wallet.Pending(ctx)
-	if err != nil || slices.ContainsFunc(open, func(e client.Entry) bool { return e.To == p.address }) {
+	if repeated, err := wallet.Has(ctx, key); err != nil || repeated {
 		return err
 	}
 	switch account, err := nodes.Account(ctx, p.address); {
 	case err != nil:
-		return fmt.Errorf("nothing was sent, since the payee could not be looked up: %w", err)
+		return fmt.Errorf("the payee could not be looked up: %w", err)
 	case account == client.Account{}:
 		return fmt.Errorf("nothing was sent, since %s. Get it from the payee with its capitals, or check every digit and give %s",
 			uncheckable, keys.FormatAddress(p.address))
