@@ -92,6 +92,16 @@ func (r *registry) LeftSince(key chain.Key, cursor uint64) bool {
 	return i >= 0 && r.posted[i].Registration.Stake == 0 && r.base.Cursor+uint64(i) >= cursor
 }
 
+// LeaversSince returns the keys of the leaves after the first cursor registrations, as many as fill a set at most.
+func (r *registry) LeaversSince(cursor uint64) (keys []chain.Key) {
+	for _, p := range r.posted[max(cursor, r.base.Cursor)-r.base.Cursor:] {
+		if p.Registration.Stake == 0 && p.replaces > 0 && len(keys) < r.maxValidators {
+			keys = append(keys, p.Registration.Key)
+		}
+	}
+	return keys
+}
+
 // Registrations counts the registrations posted so far.
 func (r *registry) Registrations() uint64 { return r.base.Cursor + uint64(len(r.posted)) }
 

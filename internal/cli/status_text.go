@@ -100,7 +100,9 @@ func addVoting(rows table, set *httpapi.Validators) {
 
 func role(o *httpapi.Overview) string {
 	role := "following, not in the set"
-	if o.OwnVotesSeen {
+	if o.MayStop {
+		role = "not in the set, which it has left, and free to stop"
+	} else if o.OwnVotesSeen {
 		role = fmt.Sprintf("voting with stake %s", number(o.Stake))
 	} else if o.Stake > 0 {
 		role = fmt.Sprintf("in the set with stake %s, but not voting", number(o.Stake))

@@ -28,7 +28,7 @@ type links struct {
 func (r *Replica) openNetwork() {
 	r.net = network.New(network.Config{
 		ChainID: r.chainID, Key: r.cfg.Key, Verifier: r.cfg.Verifier, GatherFrom: r.cfg.GatherFrom, Boot: r.cfg.Boot,
-		Links: r.cfg.Env, Clock: &r.clock, Table: r.table, Jobs: r.jobs, Log: r.cfg.Log, SetAt: r.anchor.SetAt, Deliver: r.Receive,
+		Links: r.cfg.Env, Clock: &r.clock, Table: r.table, Jobs: r.jobs, Log: r.cfg.Log, SetAt: r.anchor.SetAt, LeaversSince: r.anchor.LeaversSince, Deliver: r.Receive,
 		Round: func() network.Round {
 			return network.Round{Set: r.height.set, Height: r.height.number, Began: max(r.height.due, r.height.roundBegan)}
 		},
@@ -58,9 +58,9 @@ func (r *Replica) stillNeeded() bool {
 	if seated(r.height.setCursor) {
 		return false
 	}
-	// It may have joined and left between two of those sets.
-	held := slices.ContainsFunc(linked[1:], seated) || r.anchor.LeftSince(r.self, slices.Min(linked[:]))
-	return held || (r.keepsOrphans() && slices.ContainsFunc(r.orphans.Holders(), seated))
+	// It may also have joined and left between two of those sets.
+	wasIn := func(cursor uint64) bool { return seated(cursor) || r.anchor.LeftSince(r.self, cursor) }
+	return slices.ContainsFunc(linked[1:], wasIn) || (r.keepsOrphans() && slices.ContainsFunc(r.orphans.Holders(), wasIn))
 }
 
 func (r *Replica) keepLinks() {

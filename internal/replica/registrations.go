@@ -8,12 +8,15 @@ import (
 	"harbor.example/kestrel/internal/replica/registrations"
 )
 
+// liveWithin is how many batches a validator may trail by, as it may and still answer clients.
+const liveWithin = 8
+
 func (r *Replica) openGate() {
 	r.gate = registrations.New(r.anchor, r.cfg.Genesis.Epoch, pace.Idle(r.cfg.Genesis.BlockInterval))
 }
 
 func (r *Replica) gateView() registrations.View {
-	return registrations.View{Now: r.now, Head: r.chain.Head(), Read: r.countedAsRead, Live: r.live, Block: r.headerAt}
+	return registrations.View{Now: r.now, Head: r.chain.Head(), Read: r.countedAsRead, Live: r.live, HasRead: r.hasRead, Block: r.headerAt}
 }
 
 // countedAsRead stops following a flood once a round has failed. Those who say that they have read it need
@@ -42,7 +45,12 @@ func (r *Replica) live(key chain.Key) bool {
 		return true
 	}
 	status := &r.net.Find(key).Status
-	return r.height.set.Has(key) && status.Voting && status.Fork == r.fork
+	return r.height.set.Has(key) && status.Voting && status.Fork == r.fork && status.Held+liveWithin >= r.quorumHeld()
+}
+
+func (r *Replica) hasRead(key chain.Key, cursor uint64) bool {
+	p := r.net.Find(key)
+	return key == r.self || (p != nil && p.Status.Registrations >= cursor)
 }
 
 func (r *Replica) headerAt(height chain.Height) (chain.Header, bool) {

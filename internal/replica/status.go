@@ -18,8 +18,9 @@ type Status struct {
 	// Waiting says what keeps the node from being ready or voting.
 	Waiting    string `json:"waiting,omitempty"`
 	Recovering bool   `json:"recovering"`
-	// StillNeeded says that the node has left the set, and must not stop yet.
+	// StillNeeded says that the node has left the set, and must not stop yet. MayStop says that it has left, and may.
 	StillNeeded bool `json:"still_needed"`
+	MayStop     bool `json:"may_stop"`
 	// SignerFault says that the signing record is another chain's or key's, or is ahead of the chain.
 	SignerFault string `json:"signer_fault,omitempty"`
 	// AnchorFault says that the anchor shows another history than the one that this node holds.
@@ -100,7 +101,7 @@ func (r *Replica) Status() Status {
 	set, checkpoint, epoch := r.height.set, r.anchor.Checkpoint(), r.anchor.Epoch()
 	state := r.State()
 	s := Status{
-		Ready: state.Ready, Voting: state.Voting, CutOff: state.CutOff, Recovering: r.sitsOut(), StillNeeded: r.stillNeeded(),
+		Ready: state.Ready, Voting: state.Voting, CutOff: state.CutOff, Recovering: r.sitsOut() && set.Has(r.self), StillNeeded: r.stillNeeded(),
 		Fork: r.fork, Height: r.chain.Published().Height, HeadHeight: r.chain.Head().Height, FinalHeight: r.chain.Final().Height,
 		Round: r.height.round(), Checkpoint: checkpoint, Overdue: max(0, r.now.Sub(r.height.due)),
 		Validators: set.Len(), TotalStake: set.Total(),
@@ -109,6 +110,7 @@ func (r *Replica) Status() Status {
 		Registrations: r.anchor.Registrations(), Included: r.chain.Head().Cursor, Anchored: checkpoint.Cursor,
 		Deadline: r.anchor.NextDeadline(), Counters: r.counters,
 	}
+	s.MayStop = r.chainIsOpen() && !set.Has(r.self) && !s.StillNeeded && r.anchor.LeftSince(r.self, 0)
 	r.describeStartUp(&s)
 	for _, p := range r.net.Connected() {
 		if !p.Indirect {

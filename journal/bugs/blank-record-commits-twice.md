@@ -8,6 +8,8 @@
 
 **Fix.** Nothing makes a record but the running node, and `signer.Create` is gone. A new key begins through the log's `started` entry, as a joiner with an empty disk always could. Three of four random seeds in the simulator now begin that way too. Blanks that earlier releases left, opened or not, are told by their version and by showing no signature, and count as lost.
 
+The audit then caught a new follower that called itself `recovering`. Only a member of the set now does.
+
 `signer/` also has a lock of its own. The home's lock lies in `data/`, so emptying that under a running node let a second process sign.
 
 **Cost.** The record's version is 3. A founder or joiner waits for one entry of the anchor's log before its first vote. A new follower is ready only once a quorum has answered firmly.

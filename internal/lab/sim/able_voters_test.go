@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"harbor.example/kestrel/internal/replica"
 )
 
 func TestARegistrationWaitsForValidatorsThatAreLinkedButCannotVote(t *testing.T) {
@@ -12,6 +14,15 @@ func TestARegistrationWaitsForValidatorsThatAreLinkedButCannotVote(t *testing.T)
 			fourth.cutFromAnchor = true
 			crash(fourth)()
 			w.runFor(5 * time.Second)
+			w.remove(w.nodes[0].id)
+		},
+		"one that votes, but can't read the anchor": func(w *world, fourth, _ *node) {
+			fourth.cutFromAnchor = true
+			w.remove(w.nodes[0].id)
+		},
+		"one that can't store batches": func(w *world, fourth, _ *node) {
+			fourth.process.replica.SetDisk(replica.Disk{Size: 1 << 30})
+			w.commitBlocks(12)
 			w.remove(w.nodes[0].id)
 		},
 		"a joiner that has not read its registration": func(w *world, fourth, spare *node) {
@@ -29,7 +40,7 @@ func TestARegistrationWaitsForValidatorsThatAreLinkedButCannotVote(t *testing.T)
 				w.expect(w.model.head().Cursor == 0, "the registration was included")
 				each(w.nodes, func(n *node) {
 					n.cutFromAnchor = false
-					n.askAnchorAgain()
+					crash(n)()
 				})
 			})
 		})

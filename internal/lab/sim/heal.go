@@ -113,7 +113,7 @@ func (w *world) releaseLeavers() {
 		if !wasSeated || isMember(n) || n.faulty() || !n.running() {
 			continue
 		}
-		if s := n.process.replica.Status(); !s.Ready || s.Included < posted || s.Stake > 0 || s.StillNeeded {
+		if s := n.process.replica.Status(); !s.MayStop || s.Registrations < posted {
 			continue
 		}
 		if w.members.sets[w.model.ledgerHolders()].Has(n.id) {

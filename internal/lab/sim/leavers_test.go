@@ -12,7 +12,7 @@ import (
 // stopLeavers stops each node for good as soon as its status lets it.
 func (w *world) stopLeavers(leavers []*node) {
 	for _, n := range leavers {
-		if n.running() && statusOf(n).Stake == 0 && !statusOf(n).StillNeeded {
+		if n.running() && statusOf(n).MayStop {
 			n.kill()
 			n.retired = true
 		}
@@ -93,5 +93,35 @@ func TestALeaverKeepsItsPlaceForTheFallback(t *testing.T) {
 		heal()
 		w.within(time.Minute, "all are let go", func() bool { return !slices.ContainsFunc(leavers, (*node).running) })
 		w.expectPaidIn(owed)
+	})
+}
+
+// Its join, its payments and its leave are all discarded, and the others have none of its batches.
+func TestAValidatorWhoseSeatWasNeverAnchoredStaysForTheFallback(t *testing.T) {
+	t.Parallel()
+	play(t, 2, func(p *plan) { p.spares, p.epoch, p.paymentGap = 1, 20*time.Second, 24*time.Hour }, func(w *world) {
+		w.wallets.stopped = true
+		founders, brief := w.nodes[:4], w.nodes[4]
+		w.commitBlocks(3)
+		release := w.holdProofs()
+		w.post(brief.key, 100*usualStake)
+		w.within(commitLimit, "it is seated", func() bool { return w.model.head().SetCursor == 1 })
+		heal := w.drop(func(from, _ *node, m *wire.Message) bool {
+			return from == brief && (m.Batch != nil || m.Shard != nil || m.Proposal != nil || len(m.Payments)+len(m.Handed)+len(m.Run) > 0)
+		})
+		for i := range 3 {
+			brief.process.submit(w.newPaymentFor(1, uint64(i), longLife))
+		}
+		w.commitBlocks(3)
+		w.post(brief.key, 0)
+		w.awaitReset()
+		release()
+		w.within(anchoringLimit, "the founders go on", func() bool { return w.model.checkpoint().Fork == 1 && !w.model.checkpoint().Carrying })
+		w.commitBlocks(8)
+		w.expect(statusOf(brief).StillNeeded && !statusOf(brief).MayStop, "it may stop")
+		w.expectPlaces([]*node{brief}, founders)
+		heal()
+		w.within(time.Minute, "it may stop", func() bool { return statusOf(brief).MayStop })
+		w.expectPaidIn(w.model.forks[0].head.Tip)
 	})
 }

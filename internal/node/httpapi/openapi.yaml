@@ -787,8 +787,9 @@ components:
         voting: {type: boolean}
         cut_off: {type: boolean}
         waiting: {type: string, description: What keeps the node from being ready or voting.}
-        recovering: {type: boolean, description: The node lost its signing record and sits out.}
+        recovering: {type: boolean, description: The validator lost its signing record and sits out.}
         still_needed: {type: boolean, description: "The node has left the set, and must not stop yet."}
+        may_stop: {type: boolean, description: "The node has left the set, and the validators have all that it held."}
         fork: {type: integer}
         height: {type: integer, description: The newest block announced to clients.}
         head_height: {type: integer, description: The newest block known.}

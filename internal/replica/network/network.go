@@ -46,6 +46,8 @@ type Config struct {
 	Jobs  *jobs.Runner
 	Log   *slog.Logger
 	SetAt func(cursor uint64) *chain.Set
+	// LeaversSince is as in anchor.Log.
+	LeaversSince func(cursor uint64) []chain.Key
 	// Round describes the present round, and Seed draws its collectors.
 	Round func() Round
 	Seed  func() chain.Hash
@@ -128,12 +130,19 @@ func (n *Network) Want(cursors Cursors, former []uint64) {
 // formerMembers have no address, so nobody dials them: most are gone for good.
 func (n *Network) formerMembers() (members []chain.Validator) {
 	listed := map[chain.Key]bool{n.self: true}
+	list := func(key chain.Key) {
+		if !n.wanted[key] && !listed[key] {
+			listed[key] = true
+			members = append(members, chain.Validator{Key: key})
+		}
+	}
 	for _, cursor := range n.former {
 		for _, v := range n.cfg.SetAt(cursor).Members() {
-			if !n.wanted[v.Key] && !listed[v.Key] {
-				listed[v.Key] = true
-				members = append(members, chain.Validator{Key: v.Key})
-			}
+			list(v.Key)
+		}
+		// Some may have had their seats only in discarded blocks.
+		for _, key := range n.cfg.LeaversSince(cursor) {
+			list(key)
 		}
 	}
 	return members

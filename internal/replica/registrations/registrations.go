@@ -42,6 +42,8 @@ type View struct {
 	Read func() uint64
 	// Live reports whether a validator could vote on the next blocks.
 	Live func(chain.Key) bool
+	// HasRead reports that a validator says it has read so many registrations.
+	HasRead func(key chain.Key, cursor uint64) bool
 	// Block returns a block at or below Head, if this node has it.
 	Block func(chain.Height) (chain.Header, bool)
 }
@@ -90,12 +92,12 @@ func (g *Gate) ripe(v View) uint64 {
 		return head
 	}
 	read := max(v.Read(), head)
-	if read == head || g.keepsQuorum(v, read) {
+	if read == head || g.isRipe(v, read) {
 		return read
 	}
 	// Trying every prefix of a flood would cost too much. The search ends at one that is safe, if not the longest.
 	least := min(g.due(v), read)
-	return least + uint64(sort.Search(int(read-least), func(i int) bool { return !g.keepsQuorum(v, least+uint64(i)+1) }))
+	return least + uint64(sort.Search(int(read-least), func(i int) bool { return !g.isRipe(v, least+uint64(i)+1) }))
 }
 
 // Observe notes, at the start of a height, what this node would include.
@@ -110,7 +112,7 @@ func (g *Gate) Allows(v View, block chain.Header, round chain.Round) bool {
 	if g.closed(v, block.Carrying) {
 		return block.Cursor == v.Head.Cursor
 	}
-	if block.Cursor > g.due(v) && !g.keepsQuorum(v, block.Cursor) {
+	if block.Cursor > g.due(v) && !g.keepsQuorum(v, block.Cursor, v.Live) {
 		return false
 	}
 	// Taking the due ones a few at a time would buy a new draw at every height.
@@ -119,7 +121,7 @@ func (g *Gate) Allows(v View, block chain.Header, round chain.Round) bool {
 	}
 	omits := !block.Carrying && round < insistRounds && block.Cursor < g.owed && v.Now.Sub(g.owedSince) > longSeen
 	// The newcomer may have gone since the height began.
-	return !omits || (block.Cursor >= g.due(v) && !g.keepsQuorum(v, g.owed))
+	return !omits || (block.Cursor >= g.due(v) && !g.isRipe(v, g.owed))
 }
 
 // DeadlineNear reports whether the registration at cursor is due within half an epoch.
@@ -138,11 +140,17 @@ func (g *Gate) due(v View) uint64 {
 	return head + uint64(sort.Search(int(g.anchor.Registrations()-head), func(i int) bool { return !g.isDue(head+uint64(i), v.Now) }))
 }
 
+// isRipe counts only those who have read up to the cursor, since the rest could not take the block. A voter
+// does not hold a proposer to that: in a flood it may just not have heard yet how far each has read.
+func (g *Gate) isRipe(v View, cursor uint64) bool {
+	return g.keepsQuorum(v, cursor, func(key chain.Key) bool { return v.Live(key) && v.HasRead(key, cursor) })
+}
+
 // keepsQuorum reports whether the set at cursor has a live quorum. A node that sees none in the
 // present set either, although blocks commit, has a poor view, and asks only that it get no worse.
-func (g *Gate) keepsQuorum(v View, cursor uint64) bool {
+func (g *Gate) keepsQuorum(v View, cursor uint64, counts func(chain.Key) bool) bool {
 	next, present := g.anchor.SetAt(cursor), g.anchor.SetAt(v.Head.Cursor)
-	live := next.StakeOf(v.Live)
+	live := next.StakeOf(counts)
 	return next.IsQuorum(live) ||
 		float64(live)/float64(next.Total()) >= float64(present.StakeOf(v.Live))/float64(present.Total())
 }

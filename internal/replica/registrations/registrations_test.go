@@ -25,8 +25,9 @@ func newRig(stakes ...chain.Stake) *rig {
 	r.Gate = New(r, epoch, time.Second)
 	r.View = View{
 		Head: chain.Header{Height: 100}, Read: r.Registrations,
-		Live:  func(key chain.Key) bool { return !r.absent[key[0]] },
-		Block: func(height chain.Height) (chain.Header, bool) { b, ok := r.blocks[height]; return b, ok },
+		Live:    func(key chain.Key) bool { return !r.absent[key[0]] },
+		HasRead: func(chain.Key, uint64) bool { return true },
+		Block:   func(height chain.Height) (chain.Header, bool) { b, ok := r.blocks[height]; return b, ok },
 	}
 	return r
 }
