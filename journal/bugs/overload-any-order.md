@@ -12,7 +12,7 @@
 | Every move of a sender's nonce handed all its waiting payments to their next owner. Soon each owner held every sender's, and had no room for its own. | A move hands on only four times as many nonces as it covered, and those with no gap before them. | 167 s |
 | In the first seconds a node refused near nonces while it held far ones, and one refusal costs such a client a whole round. | While payments commit promptly, what would now be refused is set aside at once. | 137 s |
 
-The client's first round takes 50 s, and little can be paid before it ends.
+On real processes all were paid after 136 s. The client's first round takes 50 s, and little can be paid before it ends.
 
 **What failed.** A separate room for what is set aside, as large as the clients', overflowed while the other rooms stood empty. Setting the far ones aside early in a backlog too let a storm of resends in to be checked, and the storm's test failed.
 

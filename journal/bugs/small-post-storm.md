@@ -8,6 +8,8 @@
 
 **Fix.** A post is parsed, submitted and encoded in one turn at the workers, whatever its size. So it exists in parsed form only during that turn. One that goes on to wait for its sender's account is charged for that form. A body gets 1 KiB on its header's word, not 16, and a request with over 100 header fields is refused before it can wait.
 
+**Result.** The chain made 30 blocks in 30 s, and status took 2 ms at the median. With 15,000 connections to one node, its memory peaked at 0.83 GB, against 1.28 GB before the fix.
+
 **Cost.** A single payment takes one more turn at the workers.
 
 **Left.** Go's server parses headers before any code of ours runs. A request whose headers never end can hold up to 20 KiB of them, and more once parsed, for the 5 s that it is allowed. Only the limit on connections bounds that.
