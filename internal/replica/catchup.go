@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica/blocklog"
 	"harbor.example/kestrel/internal/replica/catchup"
@@ -148,6 +149,9 @@ func (r *Replica) onPiece(p *peer, piece *store.SnapshotPiece) {
 		err := snapshot.Accept(piece)
 		return func() {
 			r.net.Complain(p, err)
+			if err == nil && piece.Height > 0 {
+				r.upkeep.Offered(piece.SnapshotBytes())
+			}
 			r.catchUp.PieceChecked(snapshot, piece.Index, err == nil)
 		}
 	})
@@ -160,9 +164,20 @@ func (r *Replica) install(snapshot *store.Download) {
 	}
 	// A restart must find the entry that anchored the snapshot, so the Durable lane goes first.
 	r.jobs.Run(Durable, "save the anchor's log", r.anchorLog.Sync, func() {
-		r.jobs.Run(Ledger, "install a snapshot", func() error { return r.cfg.Store.Restore(snapshot) }, func() {
-			r.cfg.Log.Info("installed a snapshot", "height", snapshot.Block().Height)
+		var unwritten error
+		r.jobs.Run(Ledger, "install a snapshot", func() error {
+			err := r.cfg.Store.Restore(snapshot)
+			if disk.UnlessFull(err) == nil && !slices.Contains(r.cfg.Store.Snapshots(), snapshot.Block().Height) {
+				unwritten, err = err, nil // the disk filled since it was measured, and nothing has changed
+			}
+			return err
+		}, func() {
 			r.catchUp.Installed()
+			if unwritten != nil {
+				r.cfg.Log.Warn("a fetched snapshot did not fit, so this node stays behind until there is room", "cause", unwritten)
+				return
+			}
+			r.cfg.Log.Info("installed a snapshot", "height", snapshot.Block().Height)
 			r.rebase(snapshot.Block())
 		})
 	})

@@ -12,6 +12,9 @@ const (
 // SnapshotBytes is about how much room the next snapshot needs.
 func (b *Store) SnapshotBytes() int64 { return accountBytes * int64(b.HeadSize()) }
 
+// SnapshotBytes is about how much room the piece's whole snapshot needs.
+func (p *SnapshotPiece) SnapshotBytes() int64 { return accountBytes * int64(p.Total) }
+
 // Shed gives up spare data so that about want bytes can be freed, and returns the highest batch that
 // may then go. The oldest history goes first, and then every snapshot but the newest. If
 // maySnapshot is set, it takes a snapshot ahead of time when that frees more than it costs.

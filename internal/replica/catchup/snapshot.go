@@ -83,7 +83,7 @@ func (m *Machine) fetchSnapshot(goal Goal) (install Snapshot) {
 	case d.installing || d.snapshot == nil:
 	case !d.isLoan() && d.height <= published.Height:
 		*d = download{}
-	case d.snapshot.Done() && !d.isLoan() && goal.NoRoomForSnapshot:
+	case !d.isLoan() && goal.NoRoomForSnapshot:
 		*d = download{}
 	case d.snapshot.Done():
 		d.installing = true

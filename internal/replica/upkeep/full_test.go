@@ -41,3 +41,13 @@ func TestAShortcutThatDoesNotFitStopsNothing(t *testing.T) {
 		t.Errorf("after trying %v: %v", full.tried, err)
 	}
 }
+
+func TestRoomToJumpIsRoomForTheSnapshotOnOffer(t *testing.T) {
+	r := newRig(t)
+	if r.m.SetDisk(Disk{Free: 2 * snapshotBytes, Size: diskSize}); !r.m.HasRoomToJump() {
+		t.Fatal("it has no room for a snapshot of its own size")
+	}
+	if r.m.Offered(2 * snapshotBytes); r.m.HasRoomToJump() {
+		t.Error("it has room for one that fills the disk")
+	}
+}

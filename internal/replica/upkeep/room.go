@@ -38,6 +38,7 @@ type room struct {
 	// fruitless counts the tries in a row that left history starting at oldest.
 	fruitless int
 	oldest    chain.Height
+	offered   int64
 }
 
 // SetDisk gives the latest measure of the disk.
@@ -91,8 +92,11 @@ func (m *Machine) shedHarder(short int64) {
 
 // HasRoomToJump keeps no margin, since a fetched snapshot lets all that the node has stored go.
 func (m *Machine) HasRoomToJump() bool {
-	return m.disk.Size == 0 || m.disk.Free > m.cfg.Store.SnapshotBytes()*17/16
+	return m.disk.Size == 0 || m.disk.Free > max(m.cfg.Store.SnapshotBytes(), m.offered)*17/16
 }
+
+// Offered gives the proved size of a peer's snapshot, which may have outgrown this node's ledger.
+func (m *Machine) Offered(bytes int64) { m.offered = max(m.offered, bytes) }
 
 func (m *Machine) hasRoomForSnapshot() bool {
 	return m.disk.Size == 0 || m.disk.Free > m.cfg.Store.SnapshotBytes()+m.disk.Margin()/16
