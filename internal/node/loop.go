@@ -23,6 +23,8 @@ type loop struct {
 	contact *httpapi.Contact
 	clock   *clock
 	host    Host
+	// linked is nil unless the node keeps an archive.
+	linked *linked
 
 	// stepped is the wall time at which the last finished pass began, in Unix nanoseconds.
 	stepped atomic.Int64
@@ -82,6 +84,9 @@ func (l *loop) run(ctx context.Context) error {
 }
 
 func (l *loop) receive(e mesh.Event) {
+	if l.linked != nil {
+		l.linked.hear(e)
+	}
 	switch e.Kind {
 	case mesh.Up:
 		l.replica.PeerUp(e.Peer)

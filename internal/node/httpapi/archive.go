@@ -123,6 +123,6 @@ func (o *Overview) judgeArchive(v verdict) {
 	v.warn(a.Stopped, "archive_stopped", "The archive has stopped at block %d for want of room. It deletes nothing, and goes on once space is freed.", a.Through)
 	v.warn(o.Archive != nil && !a.Stopped && o.FinalHeight > a.Through+archive.MaxOutline, "archive_behind",
 		"The archive ends at block %d, and its node is final at %d. The node deletes nothing that the archive has yet to take.", a.Through, o.FinalHeight)
-	v.warn(a.Damaged, "archive_damaged", "Part of the archive is damaged, and calls that need it fail. It mends that from this node or archive.sources, if any has those blocks.")
-	v.warn(a.Missing > 0, "archive_incomplete", "The archive lacks %d older blocks. It fills them in from the nodes in archive.sources, if any has them.", a.Missing)
+	v.warn(a.Damaged, "archive_damaged", "Part of the archive is damaged, and calls that need it fail. It mends that from its peers or archive.sources, if any has those blocks.")
+	v.warn(a.Missing > 0, "archive_incomplete", "The archive lacks %d older blocks. It fills them in from its peers or archive.sources, if any has them.", a.Missing)
 }

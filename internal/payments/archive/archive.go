@@ -240,6 +240,16 @@ func (a *Archive) spanAt(height chain.Height) (Span, bool) {
 	return Span{}, false
 }
 
+// GapEndsBy reports whether a gap follows one height, and has ended by another.
+func (a *Archive) GapEndsBy(after, height chain.Height) bool {
+	for _, span := range a.Spans() {
+		if span.Through.Height > after {
+			return after < span.After.Height && span.After.Height <= height
+		}
+	}
+	return false
+}
+
 // Top returns the height of the newest block, or 0.
 func (a *Archive) Top() (top chain.Height) {
 	for _, span := range a.Spans() {

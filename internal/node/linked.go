@@ -1,0 +1,261 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/payments/archive"
+	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/internal/peer/mesh"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica"
+)
+
+const (
+	// linkedStretch blocks are outlined at once. Their headers fit one answer.
+	linkedStretch = 2 * anchor.MaxProof
+	// A peer has answerWithin, and more for a body at slowestBytes a second, since many share its link.
+	answerWithin = 3 * time.Second
+	slowestBytes = 64 << 10
+)
+
+var (
+	errNoPeerKeeps = fmt.Errorf("those blocks are %w and its peers", history.ErrUnknown)
+	errWrongAnswer = errors.New("its answer does not match the hash")
+)
+
+// linked is the archive's source in the node's peers. They keep blocks from before any snapshot that they
+// offer, which the node itself can't replay. It asks what a node that catches up asks, and the node's own log vouches for it.
+type linked struct {
+	archive *archive.Archive
+	loop    *loop
+
+	mu        sync.Mutex
+	peers     map[chain.Key]*linkedPeer
+	questions map[*question]bool
+}
+
+type linkedPeer struct {
+	key chain.Key
+	// oldest and held bound the batches that it says it serves.
+	oldest, held uint64
+	// doubt orders the peers: validators first, and each failure puts one further back.
+	doubt int
+}
+
+type question struct {
+	to       chain.Key
+	answers  func(*wire.Message) bool
+	answered chan *wire.Message
+}
+
+func newLinked(past *archive.Archive, on *loop) *linked {
+	return &linked{archive: past, loop: on, peers: map[chain.Key]*linkedPeer{}, questions: map[*question]bool{}}
+}
+
+func (*linked) String() string { return "this node's peers" }
+
+// hear runs on the loop, for every event of the mesh.
+func (l *linked) hear(e mesh.Event) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if e.Kind != mesh.Received {
+		delete(l.peers, e.Peer)
+		return
+	}
+	if status := e.Message.Status; status != nil {
+		if l.peers[e.Peer] == nil {
+			l.peers[e.Peer] = &linkedPeer{key: e.Peer}
+		}
+		l.peers[e.Peer].oldest, l.peers[e.Peer].held = status.Oldest, status.Held
+	}
+	for q := range l.questions {
+		if q.to == e.Peer && q.answers(e.Message) {
+			q.answered <- e.Message
+			delete(l.questions, q)
+		}
+	}
+}
+
+func (l *linked) ask(ctx context.Context, to chain.Key, want wire.Want, within time.Duration, answers func(*wire.Message) bool) (*wire.Message, error) {
+	q := &question{to, answers, make(chan *wire.Message, 1)}
+	l.mu.Lock()
+	l.questions[q] = true
+	l.mu.Unlock()
+	defer func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		delete(l.questions, q)
+	}()
+	l.loop.mesh.Send(to, &wire.Message{Want: &want})
+	select {
+	case m := <-q.answered:
+		return m, nil
+	case <-time.After(within):
+		return nil, errors.New("it did not answer")
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// tryEach returns nil once try does for one of the peers. try returns errNoPeerKeeps for a peer that is of no use.
+func (l *linked) tryEach(ctx context.Context, try func(linkedPeer) error) error {
+	var voters []replica.Voter
+	if err := l.loop.call(ctx, func(r *replica.Replica) { voters = r.Validators() }); err != nil {
+		return err
+	}
+	var order []linkedPeer
+	l.mu.Lock()
+	for _, p := range l.peers {
+		order = append(order, *p)
+	}
+	l.mu.Unlock()
+	for i := range order {
+		if !slices.ContainsFunc(voters, func(v replica.Voter) bool { return v.Key == order[i].key }) {
+			order[i].doubt += math.MaxInt16 // anyone can be many guests
+		}
+	}
+	rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+	slices.SortStableFunc(order, func(a, b linkedPeer) int { return cmp.Compare(a.doubt, b.doubt) })
+	failure := errNoPeerKeeps
+	for _, p := range order {
+		err := try(p)
+		if err == nil || ctx.Err() != nil {
+			return err
+		} else if !errors.Is(err, errNoPeerKeeps) {
+			failure = fmt.Errorf("peer %.12s: %w", p.key, err)
+			l.blame(p.key)
+		}
+	}
+	return failure
+}
+
+func (l *linked) blame(key chain.Key) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if p := l.peers[key]; p != nil {
+		p.doubt++
+	}
+}
+
+// Outline implements archive.Source.
+func (l *linked) Outline(ctx context.Context, after chain.Height) (o *archive.Outline, err error) {
+	var entries []anchor.Entry
+	if err := l.loop.call(ctx, func(r *replica.Replica) { entries = r.Anchor().Entries(0, int(r.Anchor().Len())) }); err != nil {
+		return nil, err
+	}
+	var later []anchor.Entry
+	for _, entry := range entries {
+		if entry.Proof != nil && entry.Proof.Height > after {
+			later = append(later, entry)
+		}
+	}
+	err = l.tryEach(ctx, func(p linkedPeer) (err error) {
+		o, err = l.outlineAt(ctx, p, after, later)
+		return err
+	})
+	return o, err
+}
+
+// outlineAt returns the oldest stretch that a peer has after a height, if the archive has a use for it.
+func (l *linked) outlineAt(ctx context.Context, p linkedPeer, after chain.Height, later []anchor.Entry) (*archive.Outline, error) {
+	start := after
+	for ; len(later) > 0 && later[0].Proof.Tip.Seq+1 < p.oldest; later = later[1:] {
+		start = later[0].Proof.Height
+	}
+	if len(later) == 0 || p.oldest == 0 || later[0].Proof.Tip.Seq > p.held {
+		return nil, errNoPeerKeeps
+	}
+	start = max(start+anchor.MaxProof, later[0].Proof.Height) - anchor.MaxProof
+	if l.archive.GapEndsBy(after, start) {
+		return nil, errNoPeerKeeps
+	}
+	if end := slices.IndexFunc(later, func(e anchor.Entry) bool { return e.Proof.Height > start+linkedStretch || e.Proof.Tip.Seq > p.held }); end >= 0 {
+		later = later[:end]
+	}
+	blocks, err := l.blocksAt(ctx, p, start, *later[len(later)-1].Proof)
+	if err != nil {
+		return nil, err
+	}
+	if len(blocks) < 2 || l.archive.GapEndsBy(after, blocks[0].Height) {
+		return nil, errNoPeerKeeps
+	}
+	batches, err := l.batchesAt(ctx, p, blocks[0].Tip.Seq, blocks[len(blocks)-1].Tip)
+	if err != nil {
+		return nil, err
+	}
+	for later[0].Proof.Height <= blocks[0].Height {
+		later = later[1:]
+	}
+	return archive.NewOutline(blocks, later, func(ref chain.BatchRef) (chain.BatchHeader, error) { return batches[ref.Seq], nil })
+}
+
+// blocksAt returns the blocks from a height up to one, or the newest of them that the peer still serves.
+func (l *linked) blocksAt(ctx context.Context, p linkedPeer, from chain.Height, top chain.Header) (blocks []chain.Header, err error) {
+	want := wire.Want{Kind: wire.WantHeaders, From: uint64(top.Height), Count: uint64(top.Height - from + 1)}
+	m, err := l.ask(ctx, p.key, want, answerWithin, func(m *wire.Message) bool { return len(m.Headers) > 0 && m.Headers[0] == top })
+	if err != nil {
+		return nil, err
+	}
+	for i, header := range m.Headers {
+		if i > 0 && header.Hash() != m.Headers[i-1].Parent {
+			return nil, errWrongAnswer
+		}
+		if header.Height >= from && header.Tip.Seq+1 >= p.oldest {
+			blocks = append(blocks, header)
+		}
+	}
+	slices.Reverse(blocks)
+	return blocks, nil
+}
+
+// batchesAt returns the headers from a seq up to a tip, by their seqs.
+func (l *linked) batchesAt(ctx context.Context, p linkedPeer, from uint64, tip chain.BatchRef) (map[uint64]chain.BatchHeader, error) {
+	headers := map[uint64]chain.BatchHeader{}
+	for {
+		first, want := tip, wire.Want{Kind: wire.WantBatchHeaders, ID: tip.ID, Count: tip.Seq - from + 1}
+		m, err := l.ask(ctx, p.key, want, answerWithin, func(m *wire.Message) bool { return len(m.BatchHeaders) > 0 && m.BatchHeaders[0].Ref() == first })
+		if err != nil {
+			return nil, err
+		}
+		for _, header := range m.BatchHeaders {
+			if header.Ref() != tip {
+				return nil, errWrongAnswer
+			}
+			if headers[header.Seq] = header; header.Seq == from {
+				return headers, nil
+			}
+			tip = header.ParentRef()
+		}
+	}
+}
+
+// Body implements archive.Source.
+func (l *linked) Body(ctx context.Context, header *chain.BatchHeader) (body []byte, err error) {
+	within := answerWithin + time.Duration(header.Count)*chain.EntrySize*time.Second/slowestBytes
+	err = l.tryEach(ctx, func(p linkedPeer) error {
+		if p.oldest > header.Seq || p.held < header.Seq {
+			return errNoPeerKeeps
+		}
+		want := wire.Want{Kind: wire.WantBatch, ID: header.ID()}
+		m, err := l.ask(ctx, p.key, want, within, func(m *wire.Message) bool { return m.Batch != nil && m.Batch.Header == *header })
+		if err != nil {
+			return err
+		}
+		if body = m.Batch.Body; sha256.Sum256(body) != header.BodyHash {
+			return errWrongAnswer
+		}
+		return nil
+	})
+	return body, err
+}
