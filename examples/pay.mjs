@@ -5,7 +5,7 @@
 // It believes the one node that it asks. The Go package `client` checks proofs.
 // A payment is kept in a file in the current folder, so one ID pays once from there, however often it is repeated.
 import { createHash, createPrivateKey, createPublicKey, randomInt, sign } from "node:crypto";
-import { existsSync, linkSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, fsyncSync, linkSync, openSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 
@@ -19,12 +19,13 @@ function bytes(hex) {
   return Buffer.from(digits, "hex");
 }
 
-// The case of an address's letters is a checksum, unless all have the same.
+// The case of an address's letters is a checksum, unless all have the same. It returns the address with that checksum.
 function checkAddress(address) {
   const sum = sha256(Buffer.from("kestrel/address/v1"), bytes(address));
   const [typed, lower] = [address.slice(-64), address.slice(-64).toLowerCase()];
   const summed = lower.replace(/[a-f]/g, (letter, i) => (sum[i >> 3] & (128 >> i % 8) ? letter.toUpperCase() : letter));
   if (![lower, lower.toUpperCase(), summed].includes(typed)) throw new Error(`${address} fails its checksum, so it is mistyped`);
+  return summed;
 }
 
 // Amounts go up to 2^64-1, which a JavaScript number can't hold.
@@ -74,6 +75,7 @@ function save(file, content, place) {
   try {
     writeFileSync(draft, JSON.stringify(content), { flush: true });
     place(draft, file);
+    if (process.platform !== "win32") fsyncSync(openSync(".", "r")); // or a power cut could lose the name
   } finally {
     rmSync(draft, { force: true });
   }
@@ -81,7 +83,7 @@ function save(file, content, place) {
 
 async function pay() {
   if (!amount) throw new Error("usage: node pay.mjs NODE_URL WALLET_NUMBER TO AMOUNT [REFERENCE] [--id ID]");
-  checkAddress(to);
+  const checksummed = checkAddress(to);
   // Node reads each byte that is not UTF-8 as U+FFFD, so two such IDs would pass for one.
   if (flags.id?.trim() === "" || flags.id?.includes("\ufffd")) throw new Error("the ID is empty, or is not UTF-8");
   // Node takes an Ed25519 seed only inside a PKCS #8 envelope.
@@ -99,7 +101,7 @@ async function pay() {
   const termsOf = (p) => sha256(...[chain_id, p.from, p.to].map(bytes), ...[p.amount, p.reference].map(uint64)).toString("hex").slice(0, 16);
   // An ID's file is never deleted, since another run may be paying from it.
   const unnamed = `payment-${termsOf(payment)}.json`;
-  const file = flags.id === undefined ? unnamed : `order-${encodeURIComponent(flags.id)}.json`;
+  const file = flags.id === undefined ? unnamed : `order-${sha256(Buffer.from(flags.id)).toString("hex")}.json`;
   const forget = () => file === unnamed && rmSync(file, { force: true });
   const left = existsSync(unnamed) && JSON.parse(readFileSync(unnamed, "utf8")).id.slice(0, 16);
   // Equal terms don't say whether this is the same debt or the next one.
@@ -107,6 +109,8 @@ async function pay() {
   if (left === flags.id) renameSync(unnamed, file);
   const resumed = existsSync(file);
   if (resumed) console.log(`going on with the payment in ${file}`);
+  else if (!to.endsWith(checksummed) && !(await call(`/v1/accounts/${checksummed}`)).committed.exists)
+    throw new Error(`the address has no checksum and no account; check every digit, and give ${checksummed}`);
   else save(file, { payment, id: id.toString("hex") }, linkSync);
 
   const saved = JSON.parse(readFileSync(file, "utf8"));

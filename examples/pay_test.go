@@ -144,7 +144,9 @@ func TestPayFromJavaScript(t *testing.T) {
 		to, amount, says string
 		pays             bool
 	}{
-		{"0x" + strings.ToUpper(payee.String()), "2500", "\nfinal ", true},
+		{payee.String(), "1", "no checksum", false},
+		{keys.FormatAddress(payee), "2000", "\nfinal ", true},
+		{"0x" + strings.ToUpper(payee.String()), "500", "\nfinal ", true},
 		{keys.FormatAddress(payee), "18446744073709551000", "did not pay: insufficient_funds", false},
 		{payee.String(), "2.5", "not a whole number", false},
 		{keys.FormatAddress(devnettest.Wallet(1).Public())[:63] + "0", "1", "checksum", false},

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestPayFromJavaScript`, in `paysAnIDOnce`.
+
+The same tester noted from reading that IDs which differ in case would share a file on some disks, and that the folder was never synced. The file is now named by the ID's hash, and the folder is synced. Neither has a test.
