@@ -12,6 +12,8 @@ type Need string
 const (
 	// NeedStart asks for the entry without which an unstarted key may not sign.
 	NeedStart Need = "start"
+	// NeedUpgrade asks for the entry without which an earlier release's signing record may not be used.
+	NeedUpgrade Need = "upgrade"
 	// NeedFork asks for a renewal, since the quorum needs validators that have lost their signing records, or nobody supplies a batch.
 	NeedFork Need = "fork"
 )

@@ -46,6 +46,8 @@ func (r *Replica) openStartUp() {
 		ChainID: r.chainID, Self: r.self, Verifier: r.cfg.Verifier, Challenge: r.cfg.Challenge,
 		BlockInterval: r.cfg.Genesis.BlockInterval, Epoch: r.cfg.Genesis.Epoch, Log: r.cfg.Log,
 		SetAt: r.anchor.SetAt, SettledAt: r.settledAt, Linked: r.net.Keys, Unstarted: r.unstarted,
+		Inherited: r.signer.Inherited(),
+		Upgraded:  func() bool { return r.anchor.Upgraded(r.self) }, AwaitsUpgrade: func() bool { return r.anchor.AwaitsUpgrade(r.self) },
 	}, r.signing.Record())
 	if foreign := r.signer.Foreign(); foreign != nil {
 		r.cfg.Log.Error("found a foreign signing record", "cause", foreign)
@@ -118,6 +120,9 @@ func (r *Replica) startUp() bool {
 	out := r.start.Step(r.startUpView())
 	if marks := out.Save; marks != nil {
 		r.signing.Mark(*marks)
+	}
+	if out.Adopt {
+		r.signing.Adopt()
 	}
 	for _, key := range out.Ask {
 		r.table.Ask(r.net.Find(key).Peer, out.Question)

@@ -10,7 +10,7 @@
 
 **Cost.** One `fstat` for each signature. A record that was moved to another disk, or touched by `chown` or `chmod`, counts as lost. So can one whose last, unsynced write a power cut tore from its inode. Such a node sits out a block or two, and if the quorum needs it there is a renewal.
 
-**Still open.** A snapshot of the whole disk brings back the inode and its times, and so does not show. Nor does a restored record that an earlier release wrote.
+**Still open.** A snapshot of the whole disk brings back the inode and its times, and so does not show. A record that an earlier release wrote has no imprint, and [a guard of its own](pre-upgrade-backup-commits-twice.md).
 
 **Tried: a new fork in place of all trust.** `alternatives/fork-in-place-of-trust.patch` has a node ask for a renewal wherever it would have signed on its record's word, unless its key first started in this process. That would close snapshots too, since no lost signature is for a fork that opens later. It needs a renewal to come within a second of the last fork.
 

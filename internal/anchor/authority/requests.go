@@ -20,8 +20,8 @@ type petition struct {
 
 // CheckRequest needs no Authority, so that a forgery never holds one up.
 func CheckRequest(chainID chain.Hash, v chain.Verifier, r anchor.Request) (Request, error) {
-	if r.Need != anchor.NeedStart && r.Need != anchor.NeedFork {
-		return Request{}, fmt.Errorf("need is %.20q, and must be %q or %q", r.Need, anchor.NeedStart, anchor.NeedFork)
+	if r.Need != anchor.NeedStart && r.Need != anchor.NeedUpgrade && r.Need != anchor.NeedFork {
+		return Request{}, fmt.Errorf("need is %.20q, and must be %q, %q or %q", r.Need, anchor.NeedStart, anchor.NeedUpgrade, anchor.NeedFork)
 	}
 	if !v.Verify(r.Claim(chainID)) {
 		return Request{}, errors.New("request is not signed by its key for this chain")
@@ -37,6 +37,8 @@ func (a *Authority) Consider(now chain.Time, request Request) error {
 	switch r := request.checked; {
 	case r.Need == anchor.NeedStart && a.log.Unstarted(r.Key):
 		return a.publish(now, anchor.Entry{Started: &r.Key})
+	case r.Need == anchor.NeedUpgrade && a.log.AwaitsUpgrade(r.Key):
+		return a.publish(now, anchor.Entry{Upgraded: &r.Key})
 	case r.Need == anchor.NeedFork && r.Progress == a.log.Progress():
 		return a.petitionForFork(now, r.Key)
 	}

@@ -21,7 +21,7 @@ const (
 // A lock outlives the data folder, and a node that could not show its quorum would refuse every proposal.
 func (s *Signer) KeepQuorum(cert *chain.Certificate) error {
 	// Any write to the file needs a new imprint.
-	if err := writeRecord(s.file, s.record, s.owner); err != nil {
+	if err := writeRecord(s.file, s.version, s.record, s.owner); err != nil {
 		return fmt.Errorf("write the signing record: %w", err)
 	}
 	data := codec.Encode(cert)

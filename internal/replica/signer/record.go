@@ -90,13 +90,13 @@ func (stored *storedRecord) isWhole(file disk.File) (bool, error) {
 
 func lostRecord() Record { return Record{Marks: Marks{Recovering: true, LostData: true}} }
 
-func writeRecord(file disk.File, r Record, o owner) error {
+func writeRecord(file disk.File, version uint32, r Record, o owner) error {
 	imprint, err := file.Imprint()
 	if err != nil {
 		return err
 	}
 	sector := make([]byte, sectorSize)
-	if _, err := binary.Encode(sector, binary.BigEndian, storedRecord{recordVersion, r, o, imprint}); err != nil {
+	if _, err := binary.Encode(sector, binary.BigEndian, storedRecord{version, r, o, imprint}); err != nil {
 		return err
 	}
 	binary.BigEndian.PutUint32(sector[checkedLen:], crc32.ChecksumIEEE(sector[:checkedLen]))
@@ -104,8 +104,8 @@ func writeRecord(file disk.File, r Record, o owner) error {
 	return err
 }
 
-func saveRecord(file disk.File, r Record, o owner) error {
-	if err := writeRecord(file, r, o); err != nil {
+func saveRecord(file disk.File, version uint32, r Record, o owner) error {
+	if err := writeRecord(file, version, r, o); err != nil {
 		return err
 	}
 	return file.Sync()
@@ -118,7 +118,7 @@ func readRecord(file disk.File) (stored storedRecord, err error) {
 		return stored, fmt.Errorf("read the signing record: %w", err)
 	}
 	if n < sectorSize || binary.BigEndian.Uint32(sector[checkedLen:]) != crc32.ChecksumIEEE(sector[:checkedLen]) {
-		return storedRecord{Record: lostRecord()}, nil
+		return storedRecord{Version: recordVersion, Record: lostRecord()}, nil
 	}
 	if err := binary.Read(bytes.NewReader(sector), binary.BigEndian, &stored); err != nil {
 		return stored, err
@@ -141,5 +141,5 @@ func setAside(dir disk.Dir, foreign storedRecord) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(saveRecord(file, foreign.Record, foreign.Owner), file.Close())
+	return errors.Join(saveRecord(file, foreign.Version, foreign.Record, foreign.Owner), file.Close())
 }

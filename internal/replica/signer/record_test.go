@@ -75,3 +75,16 @@ func TestARestoredRecordIsNotTrusted(t *testing.T) {
 		t.Fatalf("the record itself opens as %+v", got)
 	}
 }
+
+func TestARecordStaysInheritedUntilItIsAdopted(t *testing.T) {
+	dir := withRecord(t, sectorOf(storedRecord{Version: 1, Record: Record{Last: ballot(0, 7, 0, chain.Prevote, 1)}}))
+	must.Pass(t, open(t, dir).Mark(Marks{LostData: true}))
+	s := open(t, dir)
+	if !s.Inherited() || open(t, disk.NewMemory()).Inherited() {
+		t.Fatal("a restart hid where the record came from")
+	}
+	must.Pass(t, s.Adopt())
+	if s = open(t, dir); s.Inherited() || s.Record().Recovering || s.Record().Last.Height != 7 {
+		t.Fatalf("it opens as %+v", s.Record())
+	}
+}

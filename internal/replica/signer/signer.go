@@ -21,6 +21,8 @@ type Signer struct {
 	file    disk.File
 	record  Record
 	foreign error
+	// version stays an earlier release's until Adopt, so that a restart does not pass the record off as this one's.
+	version uint32
 }
 
 // Open loads the record. One that is missing, damaged, a copy, or another chain's or key's opens as recovering.
@@ -49,6 +51,7 @@ func (s *Signer) load(dir disk.Dir) error {
 			stored.Owner.Key, stored.Owner.ChainID, foreignName)
 		stored.Record = lostRecord()
 	}
+	s.version = max(stored.Version, imprintedFrom-1)
 	// A vote that is on record is sent again with no new write, and the last process's sync may
 	// not have happened. If it failed, Linux keeps the page but won't sync it until it is written again.
 	return s.save(stored.Record)
@@ -56,6 +59,15 @@ func (s *Signer) load(dir disk.Dir) error {
 
 // Foreign says whose record Open found in place of this key's, or returns nil.
 func (s *Signer) Foreign() error { return s.foreign }
+
+// Inherited reports that the record is an earlier release's, and so can't show whether it is a copy.
+func (s *Signer) Inherited() bool { return s.version < imprintedFrom }
+
+// Adopt makes an inherited record this release's.
+func (s *Signer) Adopt() error {
+	s.version = recordVersion
+	return s.save(s.record)
+}
 
 // Close releases the record's file.
 func (s *Signer) Close() error { return s.file.Close() }
@@ -121,7 +133,7 @@ func (s *Signer) Mark(marks Marks) error {
 }
 
 func (s *Signer) save(next Record) error {
-	if err := saveRecord(s.file, next, s.owner); err != nil {
+	if err := saveRecord(s.file, s.version, next, s.owner); err != nil {
 		return fmt.Errorf("save the signing record: %w", err)
 	}
 	s.record = next

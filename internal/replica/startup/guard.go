@@ -45,7 +45,7 @@ func (m *Machine) AwaitsFork(fork chain.Fork, height chain.Height, last chain.Po
 
 // confirmed reports that the node stands by its record from this height on, and so may sign and vouch.
 func (m *Machine) confirmed(fork chain.Fork, height chain.Height) bool {
-	return (m.guard.trusts || m.guard.pastBound(fork, height)) && !m.marks.SitsOut(fork, height) && !m.cfg.Unstarted()
+	return (m.guard.trusts || m.guard.pastBound(fork, height)) && !m.marks.SitsOut(fork, height) && !m.cfg.Unstarted() && !m.inheritance.open
 }
 
 func (g *guard) pastBound(fork chain.Fork, height chain.Height) bool {

@@ -78,7 +78,7 @@ func (m *Machine) Waiting(v *View) string {
 		return "the ledger to catch up"
 	case m.state.Voting || !v.Set.Has(m.cfg.Self):
 		return ""
-	case m.cfg.Unstarted():
+	case m.cfg.Unstarted() || m.inheritance.open:
 		return "the anchor to record this key's first start"
 	case m.marks.SitsOut(v.Fork, v.Head.Height+1):
 		return fmt.Sprintf("height %d, since the signing record was lost", m.marks.Floor+1)

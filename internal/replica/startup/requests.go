@@ -37,7 +37,8 @@ func (m *Machine) stepRequests(v *View) {
 	m.countUnsupplied(v)
 	// The record must be sound on disk first: a crash after the anchor's entry would leave it lost for good.
 	starting := m.cfg.Unstarted() && !v.Recovering
-	if (!starting && !m.halted(v) && !m.stranded(v)) || !m.reached(v, r.considered.Add(requestEvery)) {
+	upgrading := m.inheritance.open && m.inheritance.checked
+	if (!starting && !upgrading && !m.halted(v) && !m.stranded(v)) || !m.reached(v, r.considered.Add(requestEvery)) {
 		return
 	}
 	r.considered = v.Now
@@ -45,6 +46,8 @@ func (m *Machine) stepRequests(v *View) {
 	switch {
 	case starting:
 		m.out.Need = anchor.NeedStart
+	case upgrading:
+		m.out.Need = anchor.NeedUpgrade
 	case m.stranded(v) || m.forkWouldHelp(v):
 		m.out.Need = anchor.NeedFork
 	}

@@ -35,6 +35,9 @@ type Config struct {
 	Linked iter.Seq[chain.Key]
 	// Unstarted reports that the anchor's log awaits this key's first start.
 	Unstarted func() bool
+	// Inherited says that the signing record is an earlier release's. The two calls are then as in anchor.Log, for this key.
+	Inherited               bool
+	Upgraded, AwaitsUpgrade func() bool
 }
 
 // A View is the node's own chain at one moment.
@@ -95,6 +98,8 @@ type State struct {
 type Output struct {
 	// Save, if set, must reach the signing record ahead of any later signature.
 	Save *signer.Marks
+	// Adopt says to make an inherited record this release's, after Save and ahead of any later signature.
+	Adopt bool
 	// Ask lists the peers to send Question to.
 	Ask      []chain.Key
 	Question wire.Want
@@ -115,12 +120,13 @@ type Machine struct {
 	// lastAtStart is the highest thing that the record showed at this start.
 	lastAtStart chain.Position
 
-	survey    survey
-	guard     guard
-	readiness readiness
-	contact   contact
-	requests  requests
-	held      map[chain.Key]chain.Vote
+	inheritance inheritance
+	survey      survey
+	guard       guard
+	readiness   readiness
+	contact     contact
+	requests    requests
+	held        map[chain.Key]chain.Vote
 
 	state State
 	out   Output
@@ -142,7 +148,7 @@ func New(cfg Config, record signer.Record) *Machine {
 	m := &Machine{
 		cfg: cfg, peers: map[chain.Key]*peer{}, held: map[chain.Key]chain.Vote{},
 		marks: record.Marks, saved: record.Marks, lastAtStart: record.Last.Position,
-		survey: survey{challenge: cfg.Challenge},
+		survey: survey{challenge: cfg.Challenge}, inheritance: inheritance{open: cfg.Inherited},
 	}
 	m.marks.LostData = m.marks.LostData || m.marks.Recovering
 	return m
@@ -190,6 +196,7 @@ func (m *Machine) Hear(now chain.Time, from chain.Key, message *wire.Message) {
 // Step acts on the inputs so far.
 func (m *Machine) Step(v *View) Output {
 	m.out = Output{Wake: math.MaxInt64}
+	m.stepInheritance(v)
 	m.stepSurvey(v)
 	m.stepGuard(v)
 	m.stepReadiness(v)
