@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -13,7 +14,7 @@ const (
 	archivePatience = 2 * time.Minute
 )
 
-// A stall is how long the node has stood at one batch while it was behind.
+// A stall is how long the node has stood at one batch while it was behind, and had someone to ask.
 type stall struct {
 	at    uint64
 	since chain.Time
@@ -27,7 +28,9 @@ func (m *Machine) worthJumpingBeyond(goal Goal) (seq uint64, ok bool) {
 	keeps := func(p *peers.Peer) bool {
 		return p.Status.Oldest > 0 && p.Status.Oldest <= have+1 && p.Status.Held > have
 	}
-	if m.stall.since == 0 || m.stall.at != have || goal.DiskFull {
+	tells := func(p *peers.Peer) bool { return p.Status.Oldest > 0 }
+	heard := slices.ContainsFunc(m.Peers.Connected(), func(p *peers.Peer) bool { return m.Peers.Serves(p) && tells(p) })
+	if m.stall.since == 0 || m.stall.at != have || goal.DiskFull || !heard {
 		m.stall = stall{have, m.Clock.Now()}
 	}
 	unclaimed := m.Peers.Pick(keeps) == nil
@@ -40,7 +43,7 @@ func (m *Machine) worthJumpingBeyond(goal Goal) (seq uint64, ok bool) {
 		return have, true // without the anchor's entries, the archive could not take what the node replays
 	case goal.Archive:
 		patience := archivePatience
-		if unclaimed && m.Peers.IncludeQuorum(func(p *peers.Peer) bool { return p.Status.Oldest > 0 }) {
+		if unclaimed && m.Peers.IncludeQuorum(tells) {
 			patience = archiveGrace
 		}
 		return have, unserved && !goal.Unarchived && m.Clock.Reached(m.stall.since.Add(patience))

@@ -56,3 +56,11 @@ func TestNoSnapshotIsFetchedThatWouldNotFit(t *testing.T) {
 		t.Error("it fetches none once there is room")
 	}
 }
+
+func TestAnArchiveSpendsNoPatienceWhileItHearsNobody(t *testing.T) {
+	r := newRig(100, 4)
+	r.goal.Archive = true
+	if r.jumpsWithin(5*time.Minute) || r.jumpsWithin(time.Minute, listsOnly(95)) {
+		t.Error("it jumped at the word of the first peer to link")
+	}
+}
