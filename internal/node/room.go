@@ -2,10 +2,16 @@ package node
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"math"
+	"os"
 	"time"
 
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/replica"
 )
 
@@ -13,23 +19,29 @@ const (
 	measureDiskEvery = 250 * time.Millisecond
 	// leastRoom lets a node write its logs while it works out what else it can delete.
 	leastRoom = 1 << 20
+	// shedEveryTries is a minute, in which discarded payments may have expired.
+	shedEveryTries = 240
 )
 
 func (n *node) measureDisk() (replica.Disk, error) { return roomAt(n.home.Path(home.DataDir)) }
 
 // makeRoom runs before the node writes anything, since deleting is all that a full disk allows.
 // If nothing can go, the node waits: stopping would only bring it back to the same disk.
-func (n *node) makeRoom(ctx context.Context, measure func() (replica.Disk, error)) error {
+func (n *node) makeRoom(ctx context.Context, measure func() (replica.Disk, error), oldestOwed func() (uint64, error)) error {
 	for tries := 0; ; tries++ {
 		disk, err := measure()
 		switch {
 		case err != nil:
 			return err
-		case tries == 0 && disk.Free < max(leastRoom, disk.Margin()/4):
+		case tries%shedEveryTries == 0 && disk.Free < max(leastRoom, disk.Margin()/4):
 			n.log.Warn("the disk is nearly full, so this node deletes its oldest history", "free", disk.Free)
 			limit, err := n.store.Shed(disk.Margin(), false)
+			if err != nil {
+				return err
+			}
+			owed, err := oldestOwed()
 			if err == nil {
-				err = n.store.Prune(min(limit, n.mayPrune()))
+				err = n.store.Prune(min(limit, owed, n.mayPrune()))
 			}
 			if err != nil {
 				return err
@@ -37,13 +49,25 @@ func (n *node) makeRoom(ctx context.Context, measure func() (replica.Disk, error
 			continue
 		case disk.Free >= leastRoom:
 			return nil
-		case tries%240 == 1:
+		case tries%shedEveryTries == 1:
 			n.log.Error("the disk is full and this node has nothing left to delete; it will go on once space is freed", "free", disk.Free)
 		}
 		if err := wait.For(ctx, measureDiskEvery); err != nil {
 			return err
 		}
 	}
+}
+
+// oldestOwed stands in for the replica, which once it runs keeps the batches that a fallback may need.
+func (n *node) oldestOwed() (uint64, error) {
+	if _, err := os.Stat(n.dataPath(historyDir)); errors.Is(err, fs.ErrNotExist) {
+		return math.MaxUint64, nil // making the folder would take room
+	}
+	dir, err := disk.OS(n.dataPath(historyDir))
+	if err != nil {
+		return 0, err
+	}
+	return history.OldestOwed(dir, n.chainID, n.store, n.clock.now())
 }
 
 func (n *node) watchDisk(ctx context.Context) error {

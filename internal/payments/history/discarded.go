@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"harbor.example/kestrel/chain"
@@ -13,28 +14,49 @@ import (
 // can tell a start which they are, once a snapshot parts them from the chain or the replica has stopped listing them.
 const discardedName = "discarded"
 
-// loadDiscarded follows the opening of the index. A damaged list counts as empty, as a damaged index does.
-func (h *History) loadDiscarded() error {
-	names, err := h.dir.List()
+// readDiscarded returns the listed batches that the store still has. A damaged list counts as empty, as a damaged index does.
+func readDiscarded(dir disk.Dir, chainID chain.Hash, store Store) (kept []chain.BatchHeader, err error) {
+	names, err := dir.List()
 	if err != nil || !slices.Contains(names, discardedName) {
-		return err
+		return nil, err
 	}
-	file, err := disk.ReadAll(h.dir, discardedName)
-	if err != nil {
-		return err
-	}
+	file, err := disk.ReadAll(dir, discardedName)
 	ids := file[:len(file)-len(file)%len(chain.Hash{})]
-	if !bytes.Equal(file, appendChecked(nil, disk.Label(h.chainID, discardedName), ids)) {
-		return nil
+	if err != nil || !bytes.Equal(file, appendChecked(nil, disk.Label(chainID, discardedName), ids)) {
+		return nil, err
 	}
 	for id := range slices.Chunk(ids, len(chain.Hash{})) {
-		if b := h.line.orphans[chain.Hash(id)]; b != nil {
+		if header, ok := store.BatchHeader(chain.Hash(id)); ok {
+			kept = append(kept, header)
+		}
+	}
+	return kept, nil
+}
+
+// OldestOwed returns the lowest seq of a discarded batch whose payments may not all have expired, or the largest number.
+// It writes nothing, so it can tell a node that starts on a full disk what not to delete.
+func OldestOwed(dir disk.Dir, chainID chain.Hash, store Store, now chain.Time) (uint64, error) {
+	kept, err := readDiscarded(dir, chainID, store)
+	oldest := uint64(math.MaxUint64)
+	for _, header := range kept {
+		if now.Sub(header.Time) <= chain.MaxExpiry {
+			oldest = min(oldest, header.Seq)
+		}
+	}
+	return oldest, err
+}
+
+// loadDiscarded follows the opening of the index.
+func (h *History) loadDiscarded() error {
+	kept, err := readDiscarded(h.dir, h.chainID, h.store)
+	for _, header := range kept {
+		if b := h.line.orphans[header.ID()]; b != nil {
 			b.discarded = true
-		} else if header, kept := h.store.BatchHeader(chain.Hash(id)); kept {
+		} else {
 			h.unindexed = append(h.unindexed, header)
 		}
 	}
-	return nil
+	return err
 }
 
 // indexDiscarded indexes the listed batches that the index had lost. It waits for the node to be ready, since the chain must come first.
