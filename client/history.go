@@ -14,6 +14,9 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
+// lastWritable ends the year 9999. RFC 3339 has no later time.
+const lastWritable = chain.Time(253_402_300_799_999)
+
 // A Query asks for one page of the payments to and from an account.
 type Query struct {
 	Account chain.Key
@@ -104,7 +107,7 @@ func (c *Client) historyAt(ctx context.Context, node string, q Query, known floo
 	}
 	for name, at := range map[string]chain.Time{"since": q.Since, "until": q.Until} {
 		if at != 0 {
-			values.Set(name, time.UnixMilli(int64(at)).UTC().Format(time.RFC3339Nano))
+			values.Set(name, time.UnixMilli(int64(min(at, lastWritable))).UTC().Format(time.RFC3339Nano))
 		}
 	}
 	var said api.AccountHistory

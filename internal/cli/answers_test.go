@@ -147,6 +147,7 @@ func TestAStatementAddsUp(t *testing.T) {
 		t.Errorf("a later span is %q", later)
 	}
 	s.fails("wallet history --csv "+bob.Public().String()+" --from "+fourth.AddDate(0, 0, 2).Format(time.DateOnly), "has not come yet")
+	s.says("wallet history --to 9999-12-31 " + bob.Public().String())
 	s.fails("wallet history --csv --from 31/01/2027", "is not a day")
 	s.fails("wallet history --csv --from 2027-02-01 --to 2027-01-31", "before --from")
 
