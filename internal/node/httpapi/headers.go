@@ -24,6 +24,9 @@ func (s *server) getHeaders(c *call) error {
 		for next := id; len(page.Headers) < limit; {
 			header, kept := s.Store.BatchHeader(next)
 			if !kept {
+				header, kept = s.History.CarriedHeader(next)
+			}
+			if !kept {
 				older, err := archive.OrArchived(s.past.Past, nil, store.ErrNotFound, func() ([]chain.BatchHeader, error) {
 					return s.past.Past.Headers(next, limit-len(page.Headers))
 				})

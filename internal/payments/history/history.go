@@ -76,6 +76,8 @@ type History struct {
 	events eventLog
 	state  State
 	cuts   uint64
+	// carried has the headers that were anchored with a carry, by ID.
+	carried map[chain.Hash]chain.BatchHeader
 	// firstHiddenRun is the run of the oldest hidden batch, or lastRun.
 	firstHiddenRun uint32
 	// unindexed are discarded batches that a start has yet to index again.
@@ -132,7 +134,7 @@ func Open(cfg Config) (*History, error) {
 			h.line.orphan(b)
 		}
 	}
-	if err := h.loadDiscarded(); err != nil {
+	if err := errors.Join(h.loadDiscarded(), h.loadCarried()); err != nil {
 		return nil, errors.Join(err, h.index.close())
 	}
 	_, _, final := cfg.Store.Final(chain.Key{})

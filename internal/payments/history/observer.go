@@ -247,6 +247,9 @@ func (h *History) Finalized(header chain.Header) {
 		if err := h.checkAnnounced("finalized", &header); err != nil {
 			return err
 		}
+		if err := h.keepCarried(&header); err != nil {
+			return err
+		}
 		closed := h.closePending(h.line.block(header.Height))
 		h.update(func() {
 			h.events.add(event{
