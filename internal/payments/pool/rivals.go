@@ -162,28 +162,35 @@ func (e *entry) noteHolder(peer *holders) {
 	}
 }
 
-// Tell sends the new notices, and repeats up to most old ones, since a peer may have had no room or have restarted.
-// A client's void also goes to all its sender's owners, since another node may have handed any of them the payment.
+// Tell sends the new notices, and repeats old ones, since a peer may have had no room or have restarted. A client's void
+// goes to all validators, since a copy of its payment may reach any owner or proposer through a node that has not heard.
+// That multiplies its bytes, so past most sends a new one goes only to its owners, and repeats wait.
 func (p *Pool) Tell(now chain.Time, most int, owners Owners) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	n := &p.notices
-	send := func(e *entry) {
-		owners.Tell(&e.Payment, e.notice.misled, e.accepted && e.IsVoid())
+	send := func(e *entry, audience Audience) (sent int) {
+		if !e.accepted || !e.IsVoid() {
+			audience = NobodyElse
+		}
 		e.notice.sentAt = now
+		return owners.Tell(&e.Payment, e.notice.misled, audience)
 	}
 	n.repeating = slices.DeleteFunc(n.repeating, func(e *entry) bool { return e.gone })
-	for ; most > 0 && len(n.repeating) > 0 && now.Sub(n.repeating[0].notice.sentAt) >= Patience; most-- {
+	for left := most; left > 0 && len(n.repeating) > 0 && now.Sub(n.repeating[0].notice.sentAt) >= Patience; {
 		e := n.repeating[0]
 		n.repeating = append(n.repeating[1:], e)
-		send(e)
+		left -= send(e, AllValidators)
 	}
 	for _, e := range n.fresh {
 		if e.gone {
 			continue
 		}
-		repeatedAt := e.notice.sentAt
-		send(e)
+		repeatedAt, audience := e.notice.sentAt, AllValidators
+		if most <= 0 {
+			audience = ItsOwners
+		}
+		most -= send(e, audience)
 		if e.notice.repeats {
 			e.notice.sentAt = repeatedAt
 		} else {

@@ -82,6 +82,30 @@ func TestNoLimitKeepsOutAVoidThatCancels(t *testing.T) {
 	expect(t, owner.cut(0, roomy)[1:][:len(payments)], voids(payments)...)
 }
 
+func TestAFloodOfVoidsReachesAllValidatorsOnlyAtAPace(t *testing.T) {
+	const count, most, others = 100, 90, 9
+	r, w := newRig(t, roomy), &web{nodes: make([]*rig, 1+others)}
+	r.submit(0, voids(run(1, 1, count))...)
+	r.Tell(0, most, post{w, 0})
+	if toAll := most / others; len(w.letters) != toAll*others+(count-toAll)*3 {
+		t.Errorf("it sent %d at first", len(w.letters))
+	}
+	atLast := map[uint64]bool{}
+	for beat := range chain.Time(count * others / most) {
+		w.letters = nil
+		r.Tell(2000+beat, most, post{w, 0})
+		if len(w.letters) != most {
+			t.Fatalf("it repeated %d", len(w.letters))
+		}
+		for _, l := range w.letters {
+			atLast[l.payment.Nonce] = atLast[l.payment.Nonce] || l.to == others
+		}
+	}
+	if len(atLast) != count || !atLast[count] {
+		t.Errorf("%d were repeated", len(atLast))
+	}
+}
+
 func TestANoticeIsNotSpread(t *testing.T) {
 	r := newRig(t, roomy)
 	r.deliver(0, Delivery{Notice: true}, void(pay(1, 0)))
@@ -134,12 +158,13 @@ func (p post) Hand(payment *chain.Payment, rank int) (Owner, bool) {
 
 func (post) Share(chain.Key) (int, bool) { return ownersShare, true }
 
-func (p post) Tell(payment *chain.Payment, peers []chain.Key, owners bool) {
+func (p post) Tell(payment *chain.Payment, peers []chain.Key, also Audience) (sent int) {
 	for to := range p.nodes {
-		if to != p.self && (slices.Contains(peers, chain.Key{byte(to)}) || (owners && to < 4)) {
-			p.letters = append(p.letters, letter{p.self, to, true, *payment})
+		if to != p.self && (slices.Contains(peers, chain.Key{byte(to)}) || also == AllValidators || (also == ItsOwners && to < 4)) {
+			p.letters, sent = append(p.letters, letter{p.self, to, true, *payment}), sent+1
 		}
 	}
+	return sent
 }
 
 // run plays some seconds, in each of which one node's run or offers make the block.
@@ -223,8 +248,12 @@ func TestTheWinningRivalIsSpreadInAnyOrderOfDelivery(t *testing.T) {
 		w.run(w.dice.IntN(4))
 		w.loss = 0
 		w.run(8)
+		late := anywhere()
 		for ; next < last; next++ {
-			anywhere().submit(w.now, pay(1, next))
+			late.submit(w.now, pay(1, next))
+		}
+		if cancels {
+			late.submit(w.now, old) // as a stopped payroll would, if it were run again
 		}
 		for second := 0; w.nodes[0].nonces[old.From] <= last; second++ {
 			if w.run(1); second == 200 {

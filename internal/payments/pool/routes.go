@@ -12,9 +12,19 @@ type Owners interface {
 	Hand(payment *chain.Payment, from int) (to Owner, ok bool)
 	// Share returns an owner's part of a batch, and whether it is able to take payments.
 	Share(owner chain.Key) (payments int, able bool)
-	// Tell sends some peers a payment as a notice, and perhaps all its sender's owners too.
-	Tell(payment *chain.Payment, peers []chain.Key, owners bool)
+	// Tell sends a payment as a notice to some peers and an audience, and returns to how many.
+	Tell(payment *chain.Payment, peers []chain.Key, also Audience) (sent int)
 }
+
+// An Audience is who is sent a notice although it is not known to have a rival.
+type Audience int
+
+// The audiences, of which each includes the one before.
+const (
+	NobodyElse Audience = iota
+	ItsOwners
+	AllValidators
+)
 
 // An Owner is one of a sender's.
 type Owner struct {

@@ -56,24 +56,33 @@ func (h *hands) Share(owner chain.Key) (payments int, able bool) {
 	return int(share * h.batch), member && h.able[i]
 }
 
-func (h *hands) Tell(payment *chain.Payment, peers []chain.Key, owners bool) {
+func (h *hands) Tell(payment *chain.Payment, peers []chain.Key, also pool.Audience) (sent int) {
 	tell := func(peer chain.Key) {
 		if h.notices[peer] == nil {
 			h.told = append(h.told, peer)
 		}
-		h.notices[peer] = payment.Append(h.notices[peer])
+		h.notices[peer], sent = payment.Append(h.notices[peer]), sent+1
+	}
+	tellToo := func(v chain.Validator) {
+		if v.Key != h.self && !slices.Contains(peers, v.Key) {
+			tell(v.Key)
+		}
 	}
 	for _, peer := range peers {
 		tell(peer)
 	}
-	if !owners {
-		return
-	}
-	for _, i := range h.owners.of(&payment.From) {
-		if owner := h.owners.members[i].Key; owner != h.self && !slices.Contains(peers, owner) {
-			tell(owner)
+	switch also {
+	case pool.NobodyElse:
+	case pool.ItsOwners:
+		for _, i := range h.owners.of(&payment.From) {
+			tellToo(h.owners.members[i])
+		}
+	case pool.AllValidators:
+		for _, v := range h.owners.set.Members() {
+			tellToo(v)
 		}
 	}
+	return sent
 }
 
 // messages has the notices first, since a hand-over may close the gap below what they cancel.

@@ -152,7 +152,7 @@ func (o *Owner) NextBeat(planner func() Planner) SendJob {
 		}
 		owned := own()
 		o.Pool.HandOver(now, busy, o.mostOffered(), hands)
-		o.Pool.Tell(now, o.mostRepeated(), hands)
+		o.Pool.Tell(now, o.mostTold(), hands)
 		sent := cut()
 		return func() Outgoing {
 			o.beating = false

@@ -30,5 +30,5 @@ func (c *Config) mostSpelled(failedRounds int) int {
 // mostOffered is how many payments a node offers to one turn. It is enough to make the chain busy.
 func (c *Config) mostOffered() int { return c.busyFrom() }
 
-// mostRepeated is how many payments' notices one beat repeats.
-func (c *Config) mostRepeated() int { return c.unit() / 4 }
+// mostTold is how many notices one beat repeats, and how many new ones it sends to all validators, counting each copy.
+func (c *Config) mostTold() int { return c.unit() }

@@ -18,8 +18,8 @@ type silentOwners struct{}
 func (silentOwners) Hand(_ *chain.Payment, from int) (pool.Owner, bool) {
 	return pool.Owner{Rank: from}, true
 }
-func (silentOwners) Share(chain.Key) (int, bool)            { return 1, true }
-func (silentOwners) Tell(*chain.Payment, []chain.Key, bool) {}
+func (silentOwners) Share(chain.Key) (int, bool)                         { return 1, true }
+func (silentOwners) Tell(*chain.Payment, []chain.Key, pool.Audience) int { return 0 }
 
 // Batches are four-fifths full, and a cheap seat has sent a run that names itself in After, so no proposer names it.
 // Payments must still leave an owner that withholds them.
