@@ -6,7 +6,7 @@
 
 **Cause.** Letters of one case carry no checksum, and one string in 16 is a valid key.
 
-**Fix.** The page, `wallet pay`, `pay.mjs` and a payroll ask before paying an address that has neither a checksum nor an account. The page takes a second press, the command the address with its capitals, and a payroll `--as-read`. The libraries take keys and not typed text, so they are unchanged.
+**Fix.** The page, `wallet pay`, `pay.mjs` and a payroll ask before paying an address that has neither a checksum nor an account. The page and the commands then take the address with its capitals, and a payroll `--as-read`. The libraries take keys and not typed text, so they are unchanged.
 
 **Cost.** A lookup for each such address. A script that pays new payees in lower case must write them with `FormatAddress`, or add `--as-read`.
 

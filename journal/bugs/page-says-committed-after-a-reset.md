@@ -6,8 +6,8 @@
 
 **Cause.** The row showed the last certificate in the book, whatever its fork.
 
-**Fix.** While an order rests on a certificate, the page asks the anchor for its fork, with the new `client.fork()`. A certificate of an earlier fork shows as "Undone". A node's word would not do, since no node may answer during a reset.
+**Fix.** While an order rests on a certificate, the page asks the anchor for its fork, with the new `client.fork()`. A certificate of an earlier fork shows as "Unconfirmed". A node's word would not do, since no node may answer during a reset.
 
-**Cost.** A call to the anchor every 2 s meanwhile. The row stays "Undone" until it is final.
+**Cost.** A call to the anchor every 2 s meanwhile. The row stays so until it is final.
 
 **Test.** `TestTheExampleWhileNothingBecomesFinal`.

@@ -42,7 +42,10 @@ export function viewOf(entry: Entry, { working, fork, fee }: Facts): View {
   const { state, match, outcome } = entry;
   const certified = certifiedFork(entry);
   if (certified !== undefined && certified < fork)
-    return ["Undone", "A reset undid its block, and it is being put in another. It may still pay, so don't enter it again."];
+    return [
+      "Unconfirmed",
+      "A reset has undone its block, unless that was final by then. It has paid or may still pay, so don't enter it again.",
+    ];
   if (certified !== undefined && outcome?.status === "committed") return ["Committed", "It is in a block, and not yet final."];
   if (certified !== undefined) return ["Failing", "The balance was too low. That is not yet final."];
   if (working && ["recorded", "lapsed", "held"].includes(state))

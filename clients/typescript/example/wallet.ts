@@ -11,14 +11,11 @@ const balanceMs = 5000;
 const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 
 function takeOrders(client: Client, wallet: Wallet, orders: Orders): void {
-  let warnedOf = "";
   async function readPayee(text: string): Promise<string> {
     const address = parseAddress(text);
-    if (text.trim().endsWith(formatAddress(address)) || warnedOf === address || (await hasAccount(client, address)))
-      return address;
-    warnedOf = address;
+    if (text.trim().endsWith(formatAddress(address)) || (await hasAccount(client, address))) return address;
     throw new Error(
-      "it has no checksum in its capital letters, and no account was found for it, so a slip would go unnoticed. Check every digit, and press Pay again.",
+      `it has no checksum in its capital letters, and no account was found for it, so a slip would go unnoticed. Get it from the payee with its capitals, or check every digit and enter ${formatAddress(address)}`,
     );
   }
   onSubmit(element("pay"), async (field) => {

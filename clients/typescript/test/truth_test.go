@@ -36,11 +36,14 @@ func TestTheExampleSaysOnlyWhatIsTrue(t *testing.T) {
 
 	run("an address with no checksum and no account is asked about", func(d desk) {
 		d = d.load().unlock()
-		d.submit("pay", "to", keys.Generate().Public().String(), "amount", "5")
-		d.await(`orders.children.length > 0 || pay.querySelector(".problem").textContent !== ""`)
-		d.want(`orders.children.length`, "0")
+		stranger := keys.Generate().Public()
+		for range 2 { // a second press may be half of a double click
+			d.submit("pay", "to", stranger.String(), "amount", "5")
+			d.await(`orders.children.length > 0 || pay.querySelector(".problem").textContent !== ""`)
+			d.want(`orders.children.length`, "0")
+		}
 		d.says("#pay .problem", "no checksum")
-		d.submit("pay")
+		d.submit("pay", "to", keys.FormatAddress(stranger))
 		d.lists("5 PAID")
 		d.submit("pay", "to", devnettest.Wallet(9).Public().String(), "amount", "6")
 		d.lists("6 PAID, 5 PAID")
@@ -145,9 +148,10 @@ func TestTheExampleWhileNothingBecomesFinal(t *testing.T) {
 
 		d.node.set(outage)
 		net.Register()
-		d.lists("6 Cancelling, 5 Undone")
+		d.lists("6 Cancelling, 5 Unconfirmed")
 		d.MustReload().MustWaitLoad()
-		d.lists("6 Cancelling, 5 Undone")
+		d.lists("6 Cancelling, 5 Unconfirmed")
+		d.says("#orders", "unless that was final by then") // which the page can't know while no node answers
 		d.node.set(noFault)
 		net.Release()
 		d.lists("6 CANCELLED, 5 PAID")
