@@ -1,0 +1,47 @@
+package client
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/openbug"
+)
+
+func (s story) paidTwice(amount uint64) error {
+	got, times := s.payeeGot(), 0
+	for _, paid := range got {
+		if paid == amount {
+			times++
+		}
+	}
+	if times > 1 {
+		return fmt.Errorf("one order of %d was paid twice: the payee got %v", amount, got)
+	}
+	return nil
+}
+
+func TestOpenALostBookPaysAgainWhatOnlyAnUnreachableNodeHolds(t *testing.T) {
+	tell(t, "the payment waits behind a gap", func(s story) {
+		s.losesOrder(invoice(1))
+		s.timesOut(invoice(2))
+		s.losesBook()
+		var unreachable map[uint64]chain.Payment
+		s.with(func() { unreachable = maps.Clone(s.pool); clear(s.pool) })
+		_, _ = s.wallet().Pay(s.soon(), invoice(2), Final) // to hold it would be right
+		s.with(func() { maps.Copy(s.pool, unreachable) })
+		openbug.Expect(s.T, s.paidTwice(2))
+	})
+}
+
+func TestOpenAPaymentSkippedForOneOrderHoldsNoOther(t *testing.T) {
+	tell(t, "a lost book", func(s story) {
+		s.pays(s.wallet(), "january", 1)
+		s.losesBook()
+		must.Get(s.wallet().Pay(s.soon(), Order{Key: "retyped", To: payee, Amount: 1, IfHeld: Skip}, Final))
+		_, _ = s.wallet().Pay(s.soon(), Order{Key: "january", To: payee, Amount: 1}, Final) // to hold it would be right
+		openbug.Expect(s.T, s.paidTwice(1))
+	})
+}

@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/lab/openbug"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// firstMiss plays seeds until the script returns what went wrong, or the named check does. Any other check fails the test.
+func firstMiss(t *testing.T, seeds uint64, check string, shape func(*plan), script func(*world) error) (wrong error) {
+	t.Helper()
+	for seed := range seeds {
+		p := quietPlan(seed)
+		shape(&p)
+		if v := simulate(p, nil, func(w *world) { w.runFor(time.Second); wrong = script(w) }).Violation; v != nil {
+			if v.Check != check {
+				t.Fatalf("seed %d: %.600v", seed, v.Error())
+			}
+			wrong = v
+		}
+		if wrong != nil {
+			return fmt.Errorf("seed %d: %w", seed, wrong)
+		}
+	}
+	return nil
+}
+
+// One of four lies, and one comes back from a snapshot of its disk. The only honest witness of its later votes is out of reach.
+func TestOpenADiskSnapshotCommitsASecondBlock(t *testing.T) {
+	t.Parallel()
+	openbug.Expect(t, firstMiss(t, 10, checkAgreement, withTwins(4, 1), func(w *world) error {
+		honest, first, _, hearBoth := w.castTwins()
+		restored, witness := honest[0], honest[1]
+		w.commitBlocks(3)
+		w.holdProofs()
+		split := w.splitAfterABlock()
+		restored.takeBackup()
+
+		ahead := []*node{first[0], restored, witness}
+		hearBoth()
+		w.drop(func(from, to *node, _ *wire.Message) bool {
+			return slices.Contains(ahead, from) != slices.Contains(ahead, to)
+		})
+		w.within(commitLimit, "one side commits", func() bool { return witness.process.watch.head.Height > split })
+		restored.cutPower()
+		ahead = []*node{first[0], witness}
+		restore(restored)()
+		w.runFor(time.Minute)
+		return nil
+	}))
+}
+
+// One of four stops, and the rest lose their data as they commit. A hostile prover then posts that block.
+func TestOpenAHostileProverAnchorsALostBatch(t *testing.T) {
+	t.Parallel()
+	shape := func(p *plan) { p.manyLostDisks, p.paymentGap = true, 2*time.Second }
+	openbug.Expect(t, firstMiss(t, 5, checkCustody, shape, func(w *world) error {
+		survivor, losers := w.nodes[0], w.nodes[1:]
+		w.commitBlocks(3)
+		release := w.holdProofs()
+		w.awaitLevel(survivor, commitLimit)
+		survivor.kill()
+		before := w.model.head().Tip.Seq
+		w.within(time.Minute, "a batch commits without it", func() bool { return losers[0].process.watch.head.Tip.Seq > before+1 })
+		lost := losers[0].process.watch.head
+		var run []chain.Certificate
+		for h := w.model.checkpoint().Height + 1; h <= lost.Height; h++ {
+			read, _ := losers[0].process.replica.Certificate(h)
+			cert, err := read()
+			w.must(err)
+			run = append(run, *cert)
+		}
+		each(losers, func(n *node) { n.replaceDisks(disk.NewMemory(), nil) })
+		release()
+		_ = w.prove(run) // to refuse it would be right
+		each(w.nodes, (*node).start)
+		if !w.runUntil(anchoringLimit, func() bool { return w.model.checkpoint().Tip.Seq > lost.Tip.Seq }) {
+			return fmt.Errorf("batch %d is final and nobody has it, so none followed in %s", lost.Tip.Seq, anchoringLimit)
+		}
+		return nil
+	}))
+}
+
+// The whole old set dies with a committed payment, and a reset replaces it.
+func TestOpenAPaymentWithNoHolderIsNeverReportedDropped(t *testing.T) {
+	t.Parallel()
+	shape := func(p *plan) { p.spares, p.lateSpares, p.paymentGap = 4, 4, 24*time.Hour }
+	openbug.Expect(t, firstMiss(t, 1, "", shape, func(w *world) error {
+		w.wallets.stopped = true
+		release, fresh := w.holdProofs(), w.nodes[4:]
+		w.commitBlocks(2)
+		pay := w.newPaymentFor(1, 0, 20*time.Second)
+		w.nodes[0].process.submit(pay)
+		w.within(commitLimit, "the payment commits", func() bool { return statusAt(w.nodes[0], pay).Status.Paid() })
+		w.resetWithoutHolders(release)
+		w.runFor(anchoringLimit)
+		w.expect(w.model.checkpoint().Fork == 1 && !w.model.checkpoint().Carrying, "the new fork is not anchored")
+		if !slices.ContainsFunc(fresh, func(n *node) bool { _, err := n.process.history.Receipt(pay.id); return err == nil }) {
+			return errors.New("the payment has expired, and no node has a receipt for it")
+		}
+		return nil
+	}))
+}
