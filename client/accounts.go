@@ -33,7 +33,7 @@ func (c *Client) account(ctx context.Context, address chain.Key) (committed, fin
 	err = retry(ctx, func() error {
 		var failed failures
 		var refusals []error
-		for a := range askAll(c, agreed, func(node string) accountAnswer {
+		for a := range askAll(c, c.grace(), agreed, func(node string) accountAnswer {
 			a := accountAnswer{node: node}
 			a.covers, a.err = c.ask(ctx, node+"/v1/accounts/"+address.String(), 0, nil, &a.Account)
 			return a
@@ -78,8 +78,8 @@ type accountAnswer struct {
 	err    error
 }
 
-// askAll asks every node at once. Once it has enough, it waits only briefly for the rest.
-func askAll[T any](c *Client, enough func() bool, ask func(node string) T) iter.Seq[T] {
+// askAll asks every node at once. Once it has enough, it waits only so long for the rest.
+func askAll[T any](c *Client, linger time.Duration, enough func() bool, ask func(node string) T) iter.Seq[T] {
 	answers := make(chan T, len(c.nodes))
 	for _, node := range c.nodes {
 		go func() { answers <- ask(node) }()
@@ -96,7 +96,7 @@ func askAll[T any](c *Client, enough func() bool, ask func(node string) T) iter.
 				}
 			}
 			if tooLate == nil && enough() {
-				tooLate = time.After(c.grace())
+				tooLate = time.After(linger)
 			}
 		}
 	}

@@ -29,6 +29,8 @@ type book struct {
 	accounted map[uint64]bool
 	// sources has the Source of each payroll.
 	sources map[string]string
+	// asked is true for a payroll whose last run was stopped only by another, and so not by its payer.
+	asked map[string]bool
 	marks
 
 	// unsaved is what has changed since the last save, and outdated counts the entries that saves have replaced.
@@ -77,6 +79,7 @@ type page struct {
 	Dismissed []chain.Payment   `json:"dismissed,omitempty"`
 	Accounted []uint64          `json:"accounted,omitempty"`
 	Sources   map[string]string `json:"sources,omitempty"`
+	Asked     map[string]bool   `json:"asked,omitempty"`
 	marks
 }
 
@@ -84,6 +87,7 @@ func newBook() *book {
 	return &book{
 		orders: map[string]*Entry{}, live: map[uint64][]string{}, gaps: map[uint64]gapNote{}, unproven: map[uint64][]chain.Payment{},
 		strangers: map[terms][]stranger{}, references: map[terms]map[uint64]bool{}, accounted: map[uint64]bool{}, sources: map[string]string{},
+		asked: map[string]bool{},
 	}
 }
 
@@ -96,6 +100,9 @@ func (b *book) write(p page) {
 	u.Dismissed, u.Accounted, u.marks = append(u.Dismissed, p.Dismissed...), append(u.Accounted, p.Accounted...), b.marks
 	if p.Sources != nil {
 		u.Sources = b.sources
+	}
+	if p.Asked != nil {
+		u.Asked = b.asked
 	}
 	b.changed = true
 }
@@ -130,6 +137,7 @@ func (b *book) apply(p *page) {
 		delete(b.gaps, nonce)
 	}
 	maps.Copy(b.sources, p.Sources)
+	maps.Copy(b.asked, p.Asked)
 	b.marks = marks{max(b.Floor, p.Floor), max(b.Compared, p.Compared), max(b.Count, p.Count), max(b.Anchored, p.Anchored), max(b.Fork, p.Fork)}
 	for ; b.accounted[b.Compared]; b.Compared++ {
 		delete(b.accounted, b.Compared)
@@ -211,7 +219,7 @@ func deleteFrom[K comparable, V any](lists map[K][]V, key K, match func(V) bool)
 
 // summary returns one page with all that is still worth keeping. A book that serves payrolls keeps every paid order, which a row may repeat.
 func (b *book) summary(payrolls bool) page {
-	p := page{Sources: b.sources, marks: b.marks}
+	p := page{Sources: b.sources, Asked: b.asked, marks: b.marks}
 	p.Orders = b.entries(func(e *Entry) bool {
 		return !e.keyless() || !e.State.Closed() || e.Number+keylessKept > b.Count || (payrolls && e.State == Paid)
 	})

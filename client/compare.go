@@ -149,7 +149,8 @@ func (w *Wallet) meetUnanchored(ctx context.Context, v *view, from uint64) error
 	defer cancel()
 	var failed failures
 	found := map[chain.Payment]bool{}
-	for l := range askAll(c, func() bool { return whole >= c.witnesses }, func(node string) listing {
+	// A payment may wait at one node alone, so each gets its full patience.
+	for l := range askAll(c, c.patience, func() bool { return whole >= c.witnesses }, func(node string) listing {
 		payments, err := c.unanchoredAt(asking, node, w.key.Public(), from, v.at)
 		return listing{node, payments, err}
 	}) {
@@ -183,7 +184,10 @@ func (c *Client) unanchoredAt(ctx context.Context, node string, sender chain.Key
 	for began := time.Now(); ; {
 		var said api.Unanchored
 		covers, err := c.ask(ctx, fmt.Sprintf("%s/v1/accounts/%s/unanchored?from=%d", node, sender, from), 0, nil, &said)
-		if err != nil {
+		if overload(err) != nil && ctx.Err() == nil && time.Since(began) < c.patience {
+			pause(ctx, c.grace())
+			continue
+		} else if err != nil {
 			return all, plain(err)
 		}
 		all = append(all, said.Payments...)

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -78,6 +79,15 @@ func TestAnySignedPaymentHoldsAnOrder(t *testing.T) {
 		time.Sleep(3 * DefaultExpiry)
 		s.pays(s.wallet(), invoice(2).Key, 2)
 		s.hasPaid(2)
+	})
+	tell(t, "one that waits only at a slow node", func(s story) {
+		s.losesOrder(invoice(1))
+		waiting := s.losesOrder(invoice(2))
+		s.with(func() {
+			s.strand("c")
+			s.stranded["c"].pool[1], s.slow = *waiting, map[string]time.Duration{"c": 2 * time.Second}
+		})
+		s.fails(s.open(s.TempDir()), invoice(2), ErrHeld)
 	})
 	tell(t, "one that a book of the last release has passed unseen", func(s story) {
 		s.pays(s.open(s.TempDir()), "a", 1)
@@ -237,5 +247,31 @@ func TestWhatWasStoppedDoesNotPay(t *testing.T) {
 		if s.with(func() { void = s.pool[0] }); !void.IsVoid() || void.Expiry() < paid.Expiry() {
 			s.Errorf("%+v is to stop %+v", void, paid)
 		}
+	})
+}
+
+func TestARepeatFinishesWhatWasBegun(t *testing.T) {
+	tell(t, "a skip for a payment that waits behind a lost book's gap", func(s story) {
+		s.losesOrder(invoice(1))
+		s.timesOut(invoice(2))
+		s.losesBook()
+		order := invoice(2)
+		order.IfHeld = Skip
+		s.fails(s.wallet(), order, nil)
+		s.hasPaid(2)
+	})
+	tell(t, "two payrolls that one outage has stopped", func(s story) {
+		s.with(func() { s.deaf = true })
+		var runs sync.WaitGroup
+		for _, p := range []Payroll{payrollOf("staff", 1), payrollOf("vendors", 2)} {
+			runs.Go(func() { _, _ = s.wallet().PayMany(s.within(2*time.Second), p, Final) })
+			time.Sleep(time.Second / 2)
+		}
+		runs.Wait()
+		s.with(func() { s.deaf = false })
+		s.runs(payrollOf("staff", 1), ErrUnfinished)
+		s.runs(payrollOf("vendors", 2), nil)
+		s.runs(payrollOf("staff", 1), nil)
+		s.hasPaid(1, 2)
 	})
 }

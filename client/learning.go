@@ -153,3 +153,12 @@ func (b *book) adopt(e *Entry, s *stranger) *Entry {
 	}
 	return e
 }
+
+// claimGaps lets the book void the unused nonces below an adopted payment that no node has anything for.
+func (b *book) claimGaps(from, below uint64) {
+	for nonce := from; nonce < min(below, from+window); nonce++ {
+		if b.live[nonce] == nil && b.unproven[nonce] == nil {
+			b.write(page{Gaps: []gapNote{b.gapAt(nonce)}})
+		}
+	}
+}

@@ -101,6 +101,9 @@ func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([
 		e.finished = func(t *task) { payroll.Progress(t.row, t.rowOutcome(w.client.ChainID())) }
 	}
 	err = e.run(ctx, tasks)
+	if errors.Is(err, ErrUnfinished) { // or two that were stopped together would refuse each other
+		err = errors.Join(err, w.lastUse(ctx, func(b *book) { b.write(page{Asked: map[string]bool{payroll.Name: true}}) }))
+	}
 	for _, t := range tasks {
 		err = cmp.Or(err, t.err)
 	}
@@ -139,10 +142,13 @@ func (w *Wallet) begin(ctx context.Context, payroll *Payroll) (tasks []*task, er
 		if payroll.Source != "" && payroll.Source != b.sources[payroll.Name] {
 			b.write(page{Sources: map[string]string{payroll.Name: payroll.Source}})
 		}
+		if b.asked[payroll.Name] {
+			b.write(page{Asked: map[string]bool{payroll.Name: false}})
+		}
 		if payroll.Unrelated {
 			b.setAside(plan.Others)
 		}
-		replaced := map[terms]int{}
+		replaced, adopted := map[terms]int{}, uint64(0)
 		for i, entry := range plan.entries {
 			if was := plan.earlier[i]; was != nil && was != entry && was.givenUp() {
 				replaced[payroll.Orders[i].terms()]++
@@ -157,10 +163,11 @@ func (w *Wallet) begin(ctx context.Context, payroll *Payroll) (tasks []*task, er
 				t.entry = b.rule(t.entry, &v)
 			}
 			if paid := plan.heldFor[i]; paid != nil {
-				t.entry = b.adopt(t.entry, paid)
+				t.entry, adopted = b.adopt(t.entry, paid), max(adopted, paid.Payment.Nonce)
 			}
 			tasks = append(tasks, t)
 		}
+		b.claimGaps(v.Committed.Nonce, adopted)
 		b.replace(payroll.Name, replaced)
 	})
 	return tasks, cmp.Or(err, refusal)

@@ -68,7 +68,7 @@ func (e *errand) spread(ctx context.Context, voids []posting) error {
 		err  error
 	}
 	var failed failures
-	for a := range askAll(c, func() bool { return taken >= c.witnesses }, func(node string) answer {
+	for a := range askAll(c, c.grace(), func() bool { return taken >= c.witnesses }, func(node string) answer {
 		if err := resting.check(node); err != nil {
 			return answer{node, plain(err)}
 		}
@@ -92,7 +92,7 @@ func (e *errand) spread(ctx context.Context, voids []posting) error {
 	return nil
 }
 
-// stoppedPayroll returns an error if rows from one nonce to before another may have been sent, are in no block, and have no run.
+// stoppedPayroll returns an error if rows from one nonce to before another may have been sent, are in no block, and are not asked for.
 func (e *errand) stoppedPayroll(ctx context.Context, from, below uint64) error {
 	own := map[string]bool{}
 	for _, t := range slices.Concat(e.active, e.queue) {
@@ -102,7 +102,7 @@ func (e *errand) stoppedPayroll(ctx context.Context, from, below uint64) error {
 	err := e.shelf.use(ctx, func(b *book) {
 		for nonce := range b.live {
 			for _, row := range b.holders(nonce) {
-				if row.State == Sent && row.Receipt == nil && row.Payroll != "" && !own[row.Key] && nonce >= max(from, b.Floor) && nonce < below {
+				if row.State == Sent && row.Receipt == nil && row.Payroll != "" && !b.asked[row.Payroll] && !own[row.Key] && nonce >= max(from, b.Floor) && nonce < below {
 					stopped[row.Payroll]++
 				}
 			}

@@ -44,6 +44,7 @@ func (e *errand) sign(ctx context.Context, then move) error {
 				t.entry, t.err = b.move(t.entry, moveHold, nil, nil), e.held(b, t.entry.debt(), match)
 			case moveAdopt:
 				t.entry, t.signatures = b.adopt(t.entry, match), 0
+				b.claimGaps(e.view.Committed.Nonce, match.Payment.Nonce)
 			default:
 				nonce = b.freeNonce(nonce)
 				t.order.Reference = t.entry.Reference // a payroll's row may stand for an order with another

@@ -66,6 +66,7 @@ type toyFaults struct {
 	dateAhead, anchorDelay time.Duration
 	// away is a node that does not answer, and stranded has the chain of one that is left behind.
 	away     string
+	slow     map[string]time.Duration
 	stranded map[string]*toyChain
 }
 
@@ -352,7 +353,9 @@ func (c *toyChain) RoundTrip(r *http.Request) (*http.Response, error) {
 		body = p.Append(nil)
 	}
 	hold, _ := time.ParseDuration(r.URL.Query().Get("timeout"))
-	pause(r.Context(), 10*time.Millisecond)
+	delay := 10 * time.Millisecond
+	c.with(func() { delay += c.slow[r.URL.Host] })
+	pause(r.Context(), delay)
 	for end := time.Now().Add(hold); r.Context().Err() == nil && !c.lost(); pause(r.Context(), 250*time.Millisecond) {
 		w, answer := httptest.NewRecorder(), any(nil)
 		away := false

@@ -87,6 +87,13 @@ export function vet(book: Book, entry: Entry, unseen: bigint, ifHeld?: IfHeld): 
   return false;
 }
 
+/** Lets the book void the unused nonces below an adopted payment that no node has anything for. */
+export function claimGaps(book: Book, from: bigint, below: bigint): void {
+  const taken = new Set([...book.freed, ...[...openPayments(book), ...book.strangers].map(({ nonce }) => nonce)]);
+  for (let nonce = from; nonce < below && nonce < from + BigInt(maxStrangers); nonce++)
+    if (!taken.has(nonce)) book.freed.push(nonce);
+}
+
 export function give(entry: Entry, how: "sign" | "adopt", payment: Payment): void {
   move(entry, how);
   Object.assign(entry, { payment, outcome: undefined, match: undefined });

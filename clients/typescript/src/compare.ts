@@ -6,11 +6,11 @@ import type { Sight } from "./accounts.js";
 import { isStrange, maxStrangers, notice, openNonces } from "./book.js";
 import { Floor } from "./chain.js";
 import type { Desk } from "./desk.js";
-import { ensure, messageOf } from "./errors.js";
+import { ensure, hasCode, messageOf } from "./errors.js";
 import { expiryOf } from "./expiry.js";
 import { retry } from "./failover.js";
 import { paymentID } from "./hashes.js";
-import { staysInPatiences, Watchdog } from "./http.js";
+import { sleep, staysInPatiences, Watchdog } from "./http.js";
 import { signed } from "./key.js";
 import type { Node } from "./node.js";
 import { has, lacking, newestFirst, sizeOf } from "./ranges.js";
@@ -74,11 +74,21 @@ async function meetUnanchored(desk: Desk, sight: Sight, signal: AbortSignal): Pr
   const found = new Map<string, Payment>();
   const watchdog = new Watchdog(signal, 2 * staysInPatiences * patienceMs);
   let whole = 0;
+  const ask = async (node: Node, path: string) => {
+    const own = AbortSignal.any([watchdog.signal]);
+    for (const began = performance.now(); ; await sleep(patienceMs / 6, own)) {
+      try {
+        return await node.ask(path, Unanchored, own);
+      } catch (error) {
+        if (!hasCode(error, "overloaded") || own.aborted || performance.now() - began > patienceMs) throw error;
+      }
+    }
+  };
   const list = async (node: Node) => {
     const doubts = [];
     for (let next: bigint | undefined = from; next !== undefined; ) {
       const path: string = `/v1/accounts/${address}/unanchored?from=${next}`;
-      const { said, covers } = await node.ask(path, Unanchored, AbortSignal.any([watchdog.signal]));
+      const { said, covers } = await ask(node, path);
       for (const payment of said.payments) found.set(paymentID(genesis.chainID, payment) + payment.signature, payment);
       doubts.push({ covers, resetting: said.resetting || covers.fork > sight.at.fork });
       ensure(said.next === undefined || said.next > next, "its list does not end");
@@ -88,8 +98,8 @@ async function meetUnanchored(desk: Desk, sight: Sight, signal: AbortSignal): Pr
       ensure(!resetting, "a reset is under way, and may bring payments back");
       new Floor(sight.at).check(covers);
     }
-    // Once enough nodes have answered, the rest get only a moment.
-    if (++whole === nodes.witnesses) watchdog.allow(patienceMs / 6);
+    // A payment may wait at one node alone, so each gets its full patience.
+    if (++whole === nodes.witnesses) watchdog.allow(patienceMs);
     return [];
   };
   const failures = await Promise.all(

@@ -1,12 +1,12 @@
 // Giving an order its payment.
 
 import type { Account, Sight } from "./accounts.js";
-import { entryOf, freeNonce, give, type IfHeld, vet } from "./book.js";
+import { claimGaps, entryOf, freeNonce, give, type IfHeld, vet } from "./book.js";
 import { compare, type Unseen } from "./compare.js";
 import { type Desk, drawExpires, signPayment } from "./desk.js";
 import { Refusal } from "./errors.js";
 import { orGiveUp, sleep } from "./http.js";
-import { move, needsPayment, type Terms } from "./orders.js";
+import { isLive, move, needsPayment, type Terms } from "./orders.js";
 import type { Payment } from "./shapes.js";
 import { survey } from "./survey.js";
 
@@ -71,8 +71,11 @@ export class Signing {
     for (let payment: Payment | undefined; ; ) {
       const nonce = await this.desk.record.edit(signal, (book) => {
         const entry = entryOf(book, key);
-        if (!entry || !needsPayment(entry) || (keyed && !vet(book, entry, request.unseen?.nonces ?? 0n, ifHeld)))
+        if (!entry || !needsPayment(entry)) return undefined;
+        if (keyed && !vet(book, entry, request.unseen?.nonces ?? 0n, ifHeld)) {
+          if (isLive(entry)) claimGaps(book, account.committed.nonce, entry.payment.nonce);
           return undefined;
+        }
         const nonce = freeNonce(book, account.committed.nonce);
         if (payment?.nonce !== nonce) return nonce;
         give(entry, "sign", payment);

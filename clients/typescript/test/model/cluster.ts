@@ -14,6 +14,7 @@ export class ModelNode {
   down = false;
   /** A busy node takes only the sender's next nonce. */
   busy = false;
+  delayMs = 0;
   /** The chain as it was when the node was left behind. It does not know that it is cut off. */
   stranded: Ledger | undefined;
   known = new Map<Hex, Payment>();
@@ -109,6 +110,7 @@ export class Cluster {
     if (body && time.now < (this.#restsUntil.get(url.host) ?? 0)) this.hasty++;
     const node = this.nodes[Number(url.host[1])];
     if (!node && this.anchorDelayMs) await time.pass(this.anchorDelayMs);
+    if (node?.delayMs) await time.pass(node.delayMs);
     await leg(node ? node.down : this.anchorDown);
     const ledger = node?.stranded ?? this.ledger;
     const outcomes = payments.map((payment) => this.#post(node as ModelNode, payment));

@@ -66,6 +66,16 @@ export const faults: Record<string, (s: Scene) => Promise<void>> = {
     await fails(s.open().pay(order(2), "final", briefly(5000)), /^Held.*nonce 1/);
   },
 
+  async "a payment that waits only at a slow node holds an order, and a skip fills its gap"(s) {
+    for (const n of [1, 2]) await s.lose(order(n));
+    first(s).pool.set(1n, (await s.wallet.order("k2"))?.payment as kestrel.Payment);
+    first(s).delayMs = 2000;
+    const office = s.open();
+    await fails(office.pay(order(2), "final"), /^Held.*nonce 1/);
+    await office.pay(order(2, { ifHeld: "skip" }), "final");
+    await s.paid("0,2");
+  },
+
   async "a reset and pruning hold no order of an intact book"(s) {
     await s.wallet.pay(order(1), "committed");
     await s.time.pass(3000);
