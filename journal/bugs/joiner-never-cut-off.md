@@ -12,4 +12,6 @@ A related lead is no bug. With the relay off and a view of the anchor that is 4 
 
 **Cost.** During such a handover a cut takes up to 7 s to notice, which is one long poll of the anchor, and not 3 s.
 
+**Still open.** With proofs held as well, the anchor shows no new block, so a partition still looks like a dead set. A run of a tester's load with random faults had such a node stand 14 blocks behind for 7 s, unmarked. No node can tell the two cases apart. Next: drop the exception, or keep taking posts and mark only the reads. The first makes a dead set's successors refuse payments until the reset, which `TestConnectedNodesAreNeverCutOff` forbids. Neither was tried.
+
 **Test.** `TestTheComingSetStandsInOnlyWhileTheAnchorShowsAHalt`.
