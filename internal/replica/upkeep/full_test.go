@@ -51,3 +51,15 @@ func TestRoomToJumpIsRoomForTheSnapshotOnOffer(t *testing.T) {
 		t.Error("it has room for one that fills the disk")
 	}
 }
+
+func TestANodeShedsForTheSnapshotOnOffer(t *testing.T) {
+	r := newRig(t)
+	r.m.SetDisk(Disk{Free: snapshotBytes + 2*margin, Size: diskSize})
+	if r.anchor(4, 0); r.m.Disk().Shedding {
+		t.Fatal("it sheds with room for its own snapshot")
+	}
+	r.m.Offered(snapshotBytes + 2*margin)
+	if r.anchor(4, shedEvery); !r.m.Disk().Shedding {
+		t.Error("it waits for room that it could make")
+	}
+}

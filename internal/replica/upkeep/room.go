@@ -51,7 +51,7 @@ func (m *Machine) keepRoom(in Input) {
 	if m.disk.Size == 0 {
 		return
 	}
-	free, snapshot, margin := m.disk.Free, m.cfg.Store.SnapshotBytes(), m.disk.Margin()
+	free, snapshot, margin := m.disk.Free, m.nextSnapshotBytes(), m.disk.Margin()
 	// The fallback writes every unanchored payment a second time.
 	needed := snapshot + margin + int64(m.UnanchoredPayments())*chain.EntrySize
 	short := snapshot + 2*margin - free
@@ -92,8 +92,10 @@ func (m *Machine) shedHarder(short int64) {
 
 // HasRoomToJump keeps no margin, since a fetched snapshot lets all that the node has stored go.
 func (m *Machine) HasRoomToJump() bool {
-	return m.disk.Size == 0 || m.disk.Free > max(m.cfg.Store.SnapshotBytes(), m.offered)*17/16
+	return m.disk.Size == 0 || m.disk.Free > m.nextSnapshotBytes()*17/16
 }
+
+func (m *Machine) nextSnapshotBytes() int64 { return max(m.cfg.Store.SnapshotBytes(), m.offered) }
 
 // Offered gives the proved size of a peer's snapshot, which may have outgrown this node's ledger.
 func (m *Machine) Offered(bytes int64) { m.offered = max(m.offered, bytes) }
