@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/payments/archive"
@@ -24,6 +26,10 @@ import (
 const (
 	// linkedStretch blocks are outlined at once. Their headers fit one answer.
 	linkedStretch = 2 * anchor.MaxProof
+	// A stretch is taken whole or not at all, so it ends at the first proof by which it has linkedPayments.
+	linkedPayments = 1 << 14
+	// bodyBytesAtOnce, or one larger body, are asked for at a time, so that a slow link still carries the node's own traffic.
+	bodyBytesAtOnce = 256 << 10
 	// A peer has answerWithin, and more for a body at slowestBytes a second, since many share its link.
 	answerWithin = 3 * time.Second
 	slowestBytes = 64 << 10
@@ -37,8 +43,9 @@ var (
 // linked is the archive's source in the node's peers. They keep blocks from before any snapshot that they
 // offer, which the node itself can't replay. It asks what a node that catches up asks, and the node's own log vouches for it.
 type linked struct {
-	archive *archive.Archive
-	loop    *loop
+	archive  *archive.Archive
+	loop     *loop
+	inFlight *semaphore.Weighted
 
 	mu        sync.Mutex
 	peers     map[chain.Key]*linkedPeer
@@ -60,7 +67,7 @@ type question struct {
 }
 
 func newLinked(past *archive.Archive, on *loop) *linked {
-	return &linked{archive: past, loop: on, peers: map[chain.Key]*linkedPeer{}, questions: map[*question]bool{}}
+	return &linked{archive: past, loop: on, inFlight: semaphore.NewWeighted(bodyBytesAtOnce), peers: map[chain.Key]*linkedPeer{}, questions: map[*question]bool{}}
 }
 
 func (*linked) String() string { return "this node's peers" }
@@ -197,7 +204,22 @@ func (l *linked) outlineAt(ctx context.Context, p linkedPeer, after chain.Height
 	for later[0].Proof.Height <= blocks[0].Height {
 		later = later[1:]
 	}
+	later = firstFew(later, blocks[0].Tip.Seq, batches)
 	return archive.NewOutline(blocks, later, func(ref chain.BatchRef) (chain.BatchHeader, error) { return batches[ref.Seq], nil })
+}
+
+// firstFew returns the entries of one stretch, which starts after a seq.
+func firstFew(entries []anchor.Entry, seq uint64, batches map[uint64]chain.BatchHeader) []anchor.Entry {
+	payments := 0
+	for i, entry := range entries {
+		for ; seq < entry.Proof.Tip.Seq; seq++ {
+			payments += int(batches[seq+1].Count)
+		}
+		if payments >= linkedPayments {
+			return entries[:i+1]
+		}
+	}
+	return entries
 }
 
 // blocksAt returns the blocks from a height up to one, or the newest of them that the peer still serves.
@@ -242,7 +264,12 @@ func (l *linked) batchesAt(ctx context.Context, p linkedPeer, from uint64, tip c
 
 // Body implements archive.Source.
 func (l *linked) Body(ctx context.Context, header *chain.BatchHeader) (body []byte, err error) {
-	within := answerWithin + time.Duration(header.Count)*chain.EntrySize*time.Second/slowestBytes
+	bytes := int64(header.Count) * chain.EntrySize
+	if err := l.inFlight.Acquire(ctx, min(bytes, bodyBytesAtOnce)); err != nil {
+		return nil, err
+	}
+	defer l.inFlight.Release(min(bytes, bodyBytesAtOnce))
+	within := answerWithin + time.Duration(max(bytes, bodyBytesAtOnce))*time.Second/slowestBytes
 	err = l.tryEach(ctx, func(p linkedPeer) error {
 		if p.oldest > header.Seq || p.held < header.Seq {
 			return errNoPeerKeeps
