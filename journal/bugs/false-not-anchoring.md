@@ -10,4 +10,6 @@
 
 **Cost.** The warning comes one interval later.
 
+**What is left.** The script still failed in 2 of 5 later runs on a busy machine, by another warning: "Only a stake of 300 out of 400 is voting", for the first 20 s. Our guess is that one validator started too late for the first block, and that nothing shows its vote until the second. `TestOpenScripts/false-not-anchoring` runs it.
+
 **Tests.** `TestWarnings`, "slow blocks". Its stalled proofs are now 14 s old, for 13.
