@@ -40,7 +40,10 @@ func TestARegistrationWaitsForValidatorsThatAreLinkedButCannotVote(t *testing.T)
 				w.expect(w.model.head().Cursor == 0, "the registration was included")
 				each(w.nodes, func(n *node) {
 					n.cutFromAnchor = false
-					crash(n)()
+					n.askAnchorAgain()
+					if n.running() {
+						n.process.replica.SetDisk(replica.Disk{Free: 1 << 30, Size: 1 << 30})
+					}
 				})
 			})
 		})

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"errors"
 	"fmt"
 
 	"harbor.example/kestrel/api"
@@ -16,11 +15,14 @@ func (h *History) ByNonce(sender chain.Key, nonce uint64) (api.AccountPayment, e
 		return api.AccountPayment{}, err
 	}
 	if nonce >= account.Committed.Nonce {
-		user, err := h.revertedAt(sender, nonce)
-		if errors.Is(err, ErrUnknown) {
-			err = fmt.Errorf("%w: the sender's next nonce at height %d is %d", err, account.Committed.Height, account.Committed.Nonce)
+		found, _, err := h.revertedAmong(sender, nonce, nonce)
+		if err != nil {
+			return api.AccountPayment{}, err
 		}
-		return user, err
+		if len(found) == 0 {
+			return api.AccountPayment{}, fmt.Errorf("%w: the sender's next nonce at height %d is %d", ErrUnknown, account.Committed.Height, account.Committed.Nonce)
+		}
+		return found[0], nil
 	}
 	h.mu.RLock()
 	defer h.mu.RUnlock()

@@ -2,6 +2,7 @@ package history
 
 import (
 	"math"
+	"slices"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -37,36 +38,44 @@ func (h *History) reverted(account chain.Key, limit int) (found []api.AccountPay
 	return found, more, nil
 }
 
-// revertedAt returns the newest reverted payment with a sender's nonce, or ErrUnknown.
-// A sender's nonces in one batch are consecutive, so one read for each batch tells where to look.
-func (h *History) revertedAt(sender chain.Key, nonce uint64) (api.AccountPayment, error) {
+// revertedAmong returns a sender's reverted payments with nonces from first to last, newest first, and the next
+// nonce that a discarded batch has. A sender's nonces in one batch are consecutive, so few others are read.
+func (h *History) revertedAmong(sender chain.Key, first, last uint64) (found []api.AccountPayment, next *uint64, err error) {
 	places, _, err := h.orphanPlaces(sender, math.MaxInt)
 	if err != nil {
-		return api.AccountPayment{}, err
+		return nil, nil, err
 	}
 	var in *batch
 	var skip uint64
-	for _, at := range places {
-		if !at.sender {
-			continue
-		} else if at.batch == in && skip > 0 {
+	listed := map[chain.Hash]bool{}
+	places = slices.DeleteFunc(places, func(at place) bool { return !at.sender })
+	for i, at := range places {
+		// A batch's lowest nonce is always read, since it may be the next.
+		if lowest := i+1 == len(places) || places[i+1].batch != at.batch; at.batch == in && skip > 0 && !lowest {
 			skip--
 			continue
 		}
 		row, _, err := h.readSighting(sender, sighting{place: at})
 		in, skip = at.batch, 0
-		if p := &row.Payment; err == nil && p.From == sender {
-			if skip = p.Nonce - nonce - 1; p.Nonce == nonce { // a lower nonce wraps, and so skips the rest of the batch
-				row.Receipt, err = h.Receipt(row.Receipt.ID)
+		switch nonce := row.Payment.Nonce; {
+		case err != nil || row.Payment.From != sender || listed[row.Receipt.ID]:
+		case nonce < first:
+			skip = math.MaxUint64
+		case nonce > last:
+			if next == nil || nonce < *next {
+				next = &nonce
+			}
+			skip = max(nonce-last, 2) - 2
+		default:
+			if row.Receipt, err = h.Receipt(row.Receipt.ID); err == nil && row.Receipt.Status == chain.StatusReverted {
+				found, listed[row.Receipt.ID] = append(found, row), true
 			}
 		}
 		if err != nil && !lacksHistory(err) {
-			return api.AccountPayment{}, err
-		} else if err == nil && row.Receipt.Status == chain.StatusReverted {
-			return row, nil
+			return nil, nil, err
 		}
 	}
-	return api.AccountPayment{}, ErrUnknown
+	return found, next, nil
 }
 
 // orphanPlaces finds an account in the discarded batches that may still hold an unsettled payment.

@@ -1,6 +1,8 @@
 package history
 
 import (
+	"math"
+
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 )
@@ -27,12 +29,11 @@ func (h *History) Unanchored(sender chain.Key, from uint64, nonces int) (list ap
 		}
 		list.Payments = append(list.Payments, user.Payment)
 	}
-	reverted, _, err := h.reverted(sender, maxOrphanReads)
+	reverted, next, err := h.revertedAmong(sender, from, from+min(uint64(nonces)-1, math.MaxUint64-from))
 	for i := range reverted {
-		if p := reverted[i].Payment; p.From == sender && p.Nonce >= from {
-			list.Payments = append(list.Payments, p)
-		}
+		list.Payments = append(list.Payments, reverted[i].Payment)
 	}
+	list.Next = next
 	list.Resetting = list.Resetting || h.resetting()
 	return list, err
 }

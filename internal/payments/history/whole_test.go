@@ -233,3 +233,23 @@ func TestAFullDiskLeavesTheIndexInMemory(t *testing.T) {
 	wantAll(t, c.History, ids, chain.StatusCommitted)
 	wantWhole(t, c)
 }
+
+func TestEveryRevertedPaymentIsListedAsUnanchored(t *testing.T) {
+	c := historytest.New(2, start)
+	var payments, listed []chain.Payment
+	for nonce := range uint64(2500) {
+		payments = append(payments, c.Pay(0, 1, 1, nonce))
+	}
+	c.Commit(payments[:300]...)
+	c.Commit(payments[300:]...)
+	c.Reset()
+	c.Commit(payments[:10]...)
+	for next := new(uint64(5)); next != nil; {
+		page := must.Get(c.History.Unanchored(payments[0].From, *next, 256))
+		listed, next = append(listed, page.Payments...), page.Next
+	}
+	slices.SortFunc(listed, func(a, b chain.Payment) int { return int(a.Nonce) - int(b.Nonce) })
+	if !slices.Equal(listed, payments[5:]) {
+		t.Errorf("it lists %d payments of %d", len(listed), len(payments[5:]))
+	}
+}
