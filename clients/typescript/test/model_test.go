@@ -1,15 +1,18 @@
 package test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 var (
@@ -17,20 +20,37 @@ var (
 	seeds     = flag.Int("seeds", 25, "how many of the model's seeds to play")
 )
 
-// The stories and the checks are in model/.
-func TestTheBookOfOrders(t *testing.T) {
-	t.Parallel()
+type played struct {
+	Endings map[string]string
+	Seen    map[string]int
+}
+
+// play runs the stories and some seeds. They and the checks are in model/.
+func play(t *testing.T, seeds int) *played {
 	dir := esbuild(t, "model/main.ts", "--alias:@noble/curves/ed25519.js=./model/curves.ts", "--out-extension:.js=.mjs")
-	node := exec.CommandContext(t.Context(), "node", filepath.Join(dir, "main.mjs"), fmt.Sprint(*firstSeed), fmt.Sprint(*seeds))
+	node := exec.CommandContext(t.Context(), "node", filepath.Join(dir, "main.mjs"), fmt.Sprint(*firstSeed), fmt.Sprint(seeds))
 	node.Stderr = t.Output()
 	out, err := node.Output()
 	must.Pass(t, err)
-	played := read[struct {
-		Endings map[string]string
-		Seen    map[string]int
-	}](string(out))
+	return read[played](string(out))
+}
+
+const openStory = "open: a false mark in an old book that has shelved orders"
+
+func TestOpenAnOldBookWithShelvedOrdersKeepsItsFalseMarks(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	if failure := play(t, 0).Endings[openStory]; strings.Contains(failure, "paid again") {
+		wrong = errors.New(failure)
+	}
+	openbug.Expect(t, wrong)
+}
+
+func TestTheBookOfOrders(t *testing.T) {
+	t.Parallel()
+	played := play(t, *seeds)
 	for _, name := range slices.Sorted(maps.Keys(played.Endings)) {
-		if failure := played.Endings[name]; failure != "" {
+		if failure := played.Endings[name]; failure != "" && name != openStory {
 			t.Errorf("%s: %s", name, failure)
 		}
 	}

@@ -67,7 +67,8 @@ func (h *History) revertedAmong(sender chain.Key, first, last uint64) (found []a
 			}
 			skip = max(nonce-last, 2) - 2
 		default:
-			if row.Receipt, err = h.Receipt(row.Receipt.ID); err == nil && row.Receipt.Status == chain.StatusReverted {
+			row.Receipt, err = h.Receipt(row.Receipt.ID)
+			if err == nil && row.Receipt.Status == chain.StatusReverted {
 				found, listed[row.Receipt.ID] = append(found, row), true
 			}
 		}

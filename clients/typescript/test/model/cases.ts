@@ -96,6 +96,15 @@ export const cases: Record<string, (s: Scene) => Promise<void>> = {
     await fails(s.wallet.pay(order(1), "final"), /^Held.*nonce 0/);
   },
 
+  async "open: a false mark in an old book that has shelved orders"(s) {
+    await s.open().pay(order(1), "final");
+    const lists = '"orders":[],"voids":[],"freed":[],"strangers":[],"own":[]';
+    const old = `{"version":"3","shelved":"50","floor":"1","compared":"1","unseen":"0",${lists}}`;
+    s.texts.set(`${s.cluster.ledger.genesis.chainID}/${payer}`, old);
+    await s.wallet.pay(order(1), "final").catch(() => {});
+    ensure(s.cluster.ledger.uses.length === 1, "another device's order was paid again");
+  },
+
   async "an order that was never signed leaves only when it is asked for"(s) {
     s.cluster.loss = 1;
     await fails(s.wallet.pay(order(1), "final", briefly()), /^GaveUp/);
