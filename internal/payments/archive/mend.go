@@ -57,7 +57,7 @@ func (a *Archive) clearIfSound(section chain.Height) bool {
 func (a *Archive) mendFrom(ctx context.Context, source Source, sections []chain.Height) (fault error) {
 	var after chain.Height
 	for _, section := range sections {
-		for after = max(after, section); after < min(section+sectionBlocks, a.Top()); {
+		for after = a.pastGap(max(after, section)); after < min(section+sectionBlocks, a.Top()); {
 			o, err := a.outlineFrom(ctx, source, after)
 			if err != nil {
 				return SourceError{err}
@@ -68,10 +68,20 @@ func (a *Archive) mendFrom(ctx context.Context, source Source, sections []chain.
 			} else if err != nil {
 				return err
 			}
-			after = o.Blocks[len(o.Blocks)-1].Height
+			after = a.pastGap(o.Blocks[len(o.Blocks)-1].Height)
 		}
 	}
 	return fault
+}
+
+// pastGap returns a height, or the end of the gap that follows it.
+func (a *Archive) pastGap(after chain.Height) chain.Height {
+	for _, span := range a.Spans() {
+		if span.Through.Height > after {
+			return max(after, span.After.Height)
+		}
+	}
+	return after
 }
 
 // mendStretch rewrites the damaged rows among an outline's blocks. Sound rows keep their bytes, so readers and power cuts lose nothing.

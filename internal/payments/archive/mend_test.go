@@ -165,3 +165,26 @@ func TestAFailedReadBringsTheScrubForward(t *testing.T) {
 		wantMended(t, a, m, payments)
 	})
 }
+
+// A gapShy source, like a node's peers, has nothing to say about a gap that it can't fill.
+type gapShy struct{ *madeChain }
+
+func (g *gapShy) Outline(ctx context.Context, after chain.Height) (*Outline, error) {
+	if after < g.blocks[0].Height {
+		return nil, errNothingLater
+	}
+	return g.madeChain.Outline(ctx, after)
+}
+
+func TestMendsDamageJustAfterAGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, dir := variedChain(8), disk.NewMemory()
+		a := m.open(dir)
+		must.Pass(t, takeAll(a, m.between(4, 8)))
+		disktest.Rewrite(t, dir, a.payments.FileOf(0), flipMiddle)
+		if keepFor(t, time.Minute, a, m, &gapShy{m.between(4, 8)}); a.Damaged() {
+			t.Fatal("it is still damaged")
+		}
+		wantTrue(t, a, m)
+	})
+}
