@@ -13,7 +13,7 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 )
 
-// Each testdata/GROUP/NAME/repro shows an open bug on real processes, in a network namespace of its own. It exits 1
+// Each testdata/GROUP/NAME/repro shows an open bug on real processes. It exits 1
 // if the bug shows, 0 if the system does right, and 2 if it could not set the case up. A file named racy beside it says that either may come.
 func TestOpenScripts(t *testing.T) {
 	root, binary := must.Get(filepath.Abs("../../..")), filepath.Join(t.TempDir(), "kestrel")
