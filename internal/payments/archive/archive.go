@@ -7,13 +7,11 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"log/slog"
 	"slices"
 	"strings"
@@ -21,16 +19,9 @@ import (
 	"sync/atomic"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/disk"
-	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/base/rowfile"
 	"harbor.example/kestrel/internal/payments/archive/places"
-)
-
-const (
-	contentsFile  = "contents"
-	formatVersion = 3
 )
 
 // Config is what an Archive is built from.
@@ -49,24 +40,6 @@ type Span struct {
 	After    chain.Header      `json:"after"`
 	AfterTip chain.BatchHeader `json:"after_tip"`
 	Through  chain.Header      `json:"through"`
-}
-
-// contents are never changed once they are shared.
-type contents struct {
-	Version int        `json:"version"`
-	ChainID chain.Hash `json:"chain_id"`
-	// Owner labels its files. It is random, since another archive of the chain has other rows under the same names.
-	Owner chain.Hash `json:"owner"`
-	// Converting says that some files may still be of version 1.
-	Converting bool `json:"converting,omitempty"`
-	// Spans are oldest first, with a gap between any two.
-	Spans []Span       `json:"spans"`
-	Runs  []places.Run `json:"runs"`
-	// Payments and Tops count the rows of their tables.
-	Payments uint64 `json:"payments"`
-	Tops     uint64 `json:"tops"`
-	// Stranded counts the payments' rows that a repair has stored again elsewhere.
-	Stranded uint64 `json:"stranded,omitempty"`
 }
 
 // An Archive may be read by any goroutine, while one calls Take and others Merge.
@@ -106,14 +79,11 @@ func Open(ctx context.Context, cfg Config) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !slices.Contains(names, contentsFile) {
-		if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, a.blocks.Name) }) {
-			return nil, fmt.Errorf("it is %w: %s is missing", reclog.ErrDamaged, contentsFile)
-		}
+	if !slices.ContainsFunc(names, func(name string) bool { return name == contentsFile || strings.HasPrefix(name, a.blocks.Name) }) {
 		a.contents.Store(&contents{ChainID: a.chainID})
 		return a, a.takeOwner(false)
 	}
-	if err := a.load(); err != nil {
+	if err := a.load(names); err != nil {
 		return nil, err
 	}
 	if err := a.convertTables(ctx, names); err != nil {
@@ -133,37 +103,13 @@ func Open(ctx context.Context, cfg Config) (*Archive, error) {
 		}
 	}
 	if whole {
+		if len(a.contents.Load().Unindexed) > 0 {
+			a.condemnIndex(errUnindexed) // the rows may have been mended since
+		}
 		return a, nil
 	}
 	cfg.Log.Warn("the archive's index lacks a file or is of an older format, so the node works it out again before it starts", "payments", a.Size())
-	old := a.contents.Load()
-	if err = a.reindex(ctx, old); errors.Is(err, reclog.ErrDamaged) && !old.Converting {
-		a.condemnIndex(err) // the node must run to mend the tables, and searches fail until it has
-		return a, nil
-	}
-	return a, err
-}
-
-func (a *Archive) load() error {
-	data, err := disk.ReadAll(a.cfg.Dir, contentsFile)
-	if err != nil {
-		return err
-	}
-	c, end := new(contents), len(data)-crc32.Size
-	if end < 0 || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
-		return fmt.Errorf("%s is %w", contentsFile, reclog.ErrDamaged)
-	}
-	switch err := codec.Decode(data[:end], c); {
-	case err != nil:
-		return err
-	case c.Version != formatVersion && c.Version != unlabelledVersion:
-		return fmt.Errorf("it has format version %d, and this program reads versions %d and %d", c.Version, unlabelledVersion, formatVersion)
-	case c.ChainID != a.chainID:
-		return fmt.Errorf("it is of the chain %.12s, not %.12s", c.ChainID, a.chainID)
-	}
-	a.contents.Store(c)
-	a.useOwner(c.Owner)
-	return nil
+	return a, a.reindex(ctx, a.contents.Load())
 }
 
 func (a *Archive) tables() []*rowfile.Table {
@@ -187,38 +133,6 @@ func (a *Archive) takeOwner(converting bool) error {
 	_, _ = rand.Read(owner[:]) // documented never to fail
 	a.useOwner(owner)
 	return a.save(func(c *contents) { c.Version, c.Owner, c.Converting = formatVersion, owner, converting })
-}
-
-// save changes a copy of the contents, makes that durable, and only then shows it to readers.
-func (a *Archive) save(change func(*contents)) error {
-	a.saving.Lock()
-	defer a.saving.Unlock()
-	c := *a.contents.Load()
-	c.Spans, c.Runs = slices.Clone(c.Spans), slices.Clone(c.Runs)
-	change(&c)
-	data := codec.Encode(&c)
-	if err := disk.Replace(a.cfg.Dir, contentsFile, disk.Bytes(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))); err != nil {
-		return err
-	}
-	a.contents.Store(&c)
-	return nil
-}
-
-// add joins a span to those that it touches. It overlaps none.
-func (c *contents) add(span Span) {
-	c.Spans = slices.DeleteFunc(c.Spans, func(held Span) bool {
-		switch {
-		case held.Through == span.After:
-			span.After, span.AfterTip = held.After, held.AfterTip
-		case held.After == span.Through:
-			span.Through = held.Through
-		default:
-			return false
-		}
-		return true
-	})
-	c.Spans = append(c.Spans, span)
-	slices.SortFunc(c.Spans, func(a, b Span) int { return cmp.Compare(a.After.Height, b.After.Height) })
 }
 
 // Spans returns what the archive holds, oldest first. The caller must not change them.

@@ -37,6 +37,10 @@ func variedChain(blocks int, sizes ...[]int) *madeChain {
 	return m
 }
 
+func filesOfRows(dir disk.Dir) []string {
+	return slices.DeleteFunc(must.Get(dir.List()), func(name string) bool { return name == contentsFile || name == spareFile })
+}
+
 // takeAll takes and merges until the source has nothing new.
 func takeAll(a *Archive, source Source) error {
 	for took := true; took; {
@@ -266,7 +270,7 @@ func TestNeverAnswersFromDamagedFiles(t *testing.T) {
 	m, whole := variedChain(2, []int{300}), disk.NewMemory()
 	must.Pass(t, takeAll(m.open(whole), m))
 	id := m.batches[m.blocks[1].Tip.ID].IDs(m.chainID)[0]
-	for _, name := range must.Get(whole.List()) {
+	for _, name := range filesOfRows(whole) {
 		for _, damage := range []func([]byte) []byte{func(b []byte) []byte { return b[:0] }, func(b []byte) []byte { slices.Reverse(b); return b }} {
 			dir := whole.Clone()
 			disktest.Rewrite(t, dir, name, damage)
@@ -283,7 +287,7 @@ func TestNeverAnswersFromDamagedFiles(t *testing.T) {
 			}
 		}
 	}
-	must.Pass(t, whole.Remove(contentsFile))
+	must.Pass(t, whole.Remove(contentsFile), whole.Remove(spareFile))
 	if _, err := Open(t.Context(), Config{Genesis: m.genesis, Dir: whole}); !errors.Is(err, reclog.ErrDamaged) {
 		t.Errorf("with no contents it gave %v", err)
 	}

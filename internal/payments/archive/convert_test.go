@@ -78,7 +78,7 @@ func TestAFileFromElsewhereIsNeverBelieved(t *testing.T) {
 		}
 	}
 	wantRefusal(ours, "places-0000000002", "places-0000000001")
-	for _, name := range must.Get(theirs.List()) {
+	for _, name := range append(filesOfRows(theirs), contentsFile) {
 		wantRefusal(theirs, name, name)
 	}
 }

@@ -18,6 +18,7 @@ func (k *Keeper) mend(ctx context.Context) (again bool, err error) {
 		return false, nil
 	}
 	sections := a.damagedSections()
+	damaged := len(sections)
 	for _, source := range append([]Source{k.Node}, k.Others...) {
 		err := a.mendFrom(ctx, source, sections)
 		if _, theirs := errors.AsType[SourceError](err); theirs && !errors.Is(err, history.ErrUnknown) && !errors.Is(err, history.ErrBusy) {
@@ -27,9 +28,10 @@ func (k *Keeper) mend(ctx context.Context) (again bool, err error) {
 		}
 		sections = slices.DeleteFunc(sections, a.clearIfSound)
 	}
-	if len(a.damagedSections()) == 0 {
-		err = a.replaceIndex(ctx)
+	if len(sections) < damaged && len(a.contents.Load().Unindexed) > 0 {
+		a.condemnIndex(errUnindexed)
 	}
+	err = a.replaceIndex(ctx)
 	if !a.Damaged() {
 		k.Log.Info("the archive is mended")
 	} else if len(sections) > 0 || err != nil {

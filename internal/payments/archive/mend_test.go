@@ -48,7 +48,7 @@ func mendable(t *testing.T) (*madeChain, *disk.Memory, uint64) {
 
 func TestFindsAndMendsDamageToAnyFileUnasked(t *testing.T) {
 	m, whole, payments := mendable(t)
-	for _, name := range slices.DeleteFunc(must.Get(whole.List()), func(name string) bool { return name == contentsFile }) {
+	for _, name := range filesOfRows(whole) {
 		for _, deleted := range []bool{false, true} {
 			synctest.Test(t, func(t *testing.T) {
 				dir := whole.Clone()
@@ -64,7 +64,7 @@ func TestFindsAndMendsDamageToAnyFileUnasked(t *testing.T) {
 				}
 				keepFor(t, time.Minute, a, m, m.between(0, 4), m.between(4, 8))
 				wantMended(t, m.open(dir), m, payments)
-				if files := len(must.Get(dir.List())); a.Damaged() || files != 5+len(a.contents.Load().Runs) {
+				if files := len(must.Get(dir.List())); a.Damaged() || files != 6+len(a.contents.Load().Runs) {
 					t.Errorf("after harm to %s, damaged is %v, with %d files", name, a.Damaged(), files)
 				}
 			})

@@ -28,20 +28,27 @@ func (a *Archive) Payments(span Span, q history.Query) (api.AccountHistory, erro
 		}
 		*start = given
 	}
+	r, from, until := reading{Archive: a}, placeOf(after.Seq, after.Index)+1, placeOf(before.Seq, before.Index)
 	var found []uint64
 	for _, k := range []kind{bySender, byPayee} {
-		some, err := a.find(places.Search{
-			Key: k.key(q.Account[:]), From: placeOf(after.Seq, after.Index) + 1, Until: placeOf(before.Seq, before.Index),
-			Limit: q.Limit + 1, Backward: q.NewestFirst,
-		})
+		some, err := r.search(places.Search{Key: k.key(q.Account[:]), From: from, Until: until, Limit: q.Limit + 1, Backward: q.NewestFirst})
 		if err != nil {
 			return api.AccountHistory{}, err
 		}
 		found = append(found, some...)
 	}
 	page := api.AccountHistory{Payments: []api.AccountPayment{}, More: len(found) > q.Limit, FromHeight: span.After.Height + 1}
-	r, last := reading{Archive: a}, *start
-	for _, place := range places.First(found, q.Limit, q.NewestFirst) {
+	found = places.First(found, q.Limit, q.NewestFirst)
+	if page.More && q.NewestFirst {
+		from = found[len(found)-1]
+	} else if page.More {
+		until = found[len(found)-1]
+	}
+	if r.unindexed.overlap(from, until) {
+		return api.AccountHistory{}, errUnindexed
+	}
+	last := *start
+	for _, place := range found {
 		row, err := r.payment(place)
 		if err != nil {
 			return api.AccountHistory{}, err

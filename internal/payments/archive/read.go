@@ -14,7 +14,7 @@ import (
 
 // lookUp returns what read finds at the first of a name's places that is really that name's.
 func lookUp[T any](a *Archive, k kind, name chain.Hash, read func(place uint64) (T, chain.Hash, error)) (none T, err error) {
-	found, err := a.find(places.Search{Key: k.key(name[:]), Until: everyPlace, Limit: math.MaxInt})
+	found, unindexed, err := a.find(places.Search{Key: k.key(name[:]), Until: everyPlace, Limit: math.MaxInt})
 	if err != nil {
 		return none, err
 	}
@@ -23,7 +23,7 @@ func lookUp[T any](a *Archive, k kind, name chain.Hash, read func(place uint64) 
 			return value, err
 		}
 	}
-	return none, history.ErrUnknown
+	return none, unindexed.notFound()
 }
 
 // A reading remembers the last batch, since the next payment is often in it too.
@@ -31,6 +31,14 @@ type reading struct {
 	*Archive
 	batch batchRow
 	id    chain.Hash
+	// unindexed are the holes that its searches have met.
+	unindexed holes
+}
+
+func (r *reading) search(s places.Search) ([]uint64, error) {
+	found, unindexed, err := r.find(s)
+	r.unindexed = append(r.unindexed, unindexed...)
+	return found, err
 }
 
 func (r *reading) payment(place uint64) (found api.AccountPayment, err error) {
@@ -143,13 +151,13 @@ func (a *Archive) ByNonce(sender chain.Key, nonce uint64) (api.AccountPayment, e
 			return found, nil
 		}
 	}
-	return api.AccountPayment{}, history.ErrUnknown
+	return api.AccountPayment{}, r.unindexed.notFound()
 }
 
 // firstSent returns a sender's first payment between two places. If there is none, its place is until.
 func (r *reading) firstSent(sender chain.Key, from, until uint64) (found api.AccountPayment, place uint64, err error) {
 	for {
-		at, err := r.find(places.Search{Key: bySender.key(sender[:]), From: from, Until: until, Limit: 1})
+		at, err := r.search(places.Search{Key: bySender.key(sender[:]), From: from, Until: until, Limit: 1})
 		if err != nil || len(at) == 0 {
 			return found, until, err
 		}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/reclog"
 	"harbor.example/kestrel/internal/payments/archive/places"
 )
 
@@ -34,9 +33,7 @@ func (a *Archive) replaceIndex(ctx context.Context) error {
 	}
 	a.promised.Add(bytes)
 	defer a.promised.Add(-bytes)
-	if err := a.reindex(ctx, old); errors.Is(err, reclog.ErrDamaged) {
-		return nil // it is tried again once the tables are mended
-	} else if err != nil {
+	if err := a.reindex(ctx, old); err != nil {
 		return err
 	}
 	a.damage.index.Store(nil)
@@ -48,38 +45,68 @@ func (a *Archive) replaceIndex(ctx context.Context) error {
 func (a *Archive) reindex(ctx context.Context, old *contents) error {
 	t := taking{Archive: a}
 	for _, span := range old.Spans {
-		for height := span.After.Height + 1; height <= span.Through.Height; height++ {
-			if err := t.reindexBlock(ctx, height); errors.Is(err, reclog.ErrDamaged) {
-				a.noteDamage(height, err)
-				return errors.Join(err, a.remove(t.next.Runs))
-			} else if err != nil {
-				return err
-			}
+		if err := t.reindexSpan(ctx, span); err != nil {
+			return err
 		}
 	}
 	if err := t.writeRun(); err != nil {
 		return err
 	}
-	return a.save(func(c *contents) { c.Runs, c.Converting = replaced(c.Runs, old.Runs, t.next.Runs...), false })
+	return a.save(func(c *contents) {
+		c.Runs, c.Unindexed, c.Converting = replaced(c.Runs, old.Runs, t.next.Runs...), t.next.Unindexed, false
+	})
 }
 
-func (t *taking) reindexBlock(ctx context.Context, height chain.Height) error {
-	block, batches, err := t.readBlock(height)
-	if err != nil {
-		return err
-	}
-	if err := t.index(blockSlot(&block.Header)); err != nil {
-		return err
-	}
-	for i := range batches {
-		batch, err := t.readBatch(&batches[i])
-		if err != nil {
+// reindexSpan leaves a hole for each row that it can't read, so that one which no source has costs no more than itself.
+func (t *taking) reindexSpan(ctx context.Context, span Span) error {
+	seq := span.AfterTip.Seq
+	for height := span.After.Height + 1; height <= span.Through.Height; height++ {
+		block, lost := readRow[blockRow](&t.blocks, uint64(height))
+		if lost != nil {
+			t.leaveHole(height, placeOf(seq+1, 0), placeOf(seq+1, 0), lost)
+			if height < span.Through.Height {
+				continue // its batches are indexed with the next block's
+			}
+			block.Header = span.Through
+		}
+		err := t.index(blockSlot(&block.Header))
+		for ; err == nil && seq < block.Header.Tip.Seq; seq++ {
+			err = t.reindexBatch(height, seq+1)
+		}
+		if err = errors.Join(err, t.mergeDue(ctx)); err != nil {
 			return err
 		}
-		if err := t.index(append(t.paymentSlots(batch), batchSlot(&batch.Header))...); err != nil {
-			return err
+	}
+	return nil
+}
+
+func (t *taking) reindexBatch(height chain.Height, seq uint64) error {
+	row, lost := readRow[batchRow](&t.batches, seq)
+	if lost != nil {
+		t.leaveHole(height, placeOf(seq, 0), placeOf(seq, lastIndex), lost)
+		return nil
+	}
+	slots := []places.Slot{batchSlot(&row.Header)}
+	if batch, err := t.readBatch(&row); err == nil {
+		return t.index(append(slots, t.paymentSlots(batch, placeOf(seq, 0))...)...)
+	}
+	for i := range row.Header.Count {
+		place := placeOf(seq, i)
+		if entry, lost := t.payments.Read(row.Payments+uint64(i), 1); lost != nil {
+			t.leaveHole(row.Height, place, place+1, lost)
+		} else {
+			slots = append(slots, t.paymentSlots(&chain.Batch{Body: entry}, place)...)
 		}
 	}
+	return t.index(slots...)
+}
+
+func (t *taking) leaveHole(height chain.Height, from, until uint64, cause error) {
+	t.noteDamage(height, cause)
+	t.next.Unindexed = t.next.Unindexed.with(from, until)
+}
+
+func (t *taking) mergeDue(ctx context.Context) error {
 	if due := places.Due(t.next.Runs); due != nil {
 		run, err := places.Merge(ctx, t.folder, t.lastRun.Add(1), due)
 		if err != nil {

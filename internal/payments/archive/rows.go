@@ -114,11 +114,12 @@ func batchSlot(header *chain.BatchHeader) places.Slot {
 	return places.Slot{Key: byBatch.key(id[:]), Place: header.Seq}
 }
 
-func (a *Archive) paymentSlots(batch *chain.Batch) []places.Slot {
+// paymentSlots takes the place of the first payment.
+func (a *Archive) paymentSlots(batch *chain.Batch, first uint64) []places.Slot {
 	ids := batch.IDs(a.chainID)
 	slots := make([]places.Slot, 0, 3*len(ids))
 	for i := range ids {
-		place, entry := placeOf(batch.Header.Seq, uint32(i)), batch.Body[i*chain.EntrySize:]
+		place, entry := first+uint64(i), batch.Body[i*chain.EntrySize:]
 		from, to := chain.Key(entry), chain.Key(entry[len(chain.Key{}):])
 		slots = append(slots, places.Slot{Key: byPayment.key(ids[i][:]), Place: place}, places.Slot{Key: bySender.key(from[:]), Place: place})
 		if to != from {
@@ -128,8 +129,11 @@ func (a *Archive) paymentSlots(batch *chain.Batch) []places.Slot {
 	return slots
 }
 
-func (a *Archive) find(s places.Search) ([]uint64, error) {
+// find also returns the holes of the index that it searched.
+func (a *Archive) find(s places.Search) ([]uint64, holes, error) {
 	a.searching.RLock()
 	defer a.searching.RUnlock()
-	return places.Find(a.folder, a.contents.Load().Runs, s)
+	c := a.contents.Load()
+	found, err := places.Find(a.folder, c.Runs, s)
+	return found, c.Unindexed, err
 }

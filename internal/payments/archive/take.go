@@ -238,7 +238,7 @@ func (a *Archive) digest(batch *chain.Batch) (body, error) {
 	if sha256.Sum256(batch.Body) != batch.Header.BodyHash {
 		return body{}, chain.ErrWrongBody
 	}
-	b := body{entries: batch.Body, slots: a.paymentSlots(batch)}
+	b := body{entries: batch.Body, slots: a.paymentSlots(batch, placeOf(batch.Header.Seq, 0))}
 	if topsOf(batch.Header.Count) > 0 {
 		for _, top := range batch.ReceiptTree(batch.Claims(a.chainID))[groupHeight] {
 			b.tops = append(b.tops, top[:]...)
