@@ -110,7 +110,7 @@ func (g *gathering) shortfall(ctx context.Context, node string, first chain.Heig
 	}
 	block := api.Block{Time: g.since} // a node with no block yet has nothing earlier
 	if first <= g.block.Height {
-		err = g.call(ctx, fmt.Sprintf("%s/v1/blocks/%d", node, first), 0, nil, &block)
+		err = g.call(ctx, fmt.Sprintf("%s/v1/blocks/%d?batches=1", node, first), 0, nil, &block)
 	}
 	if block.Time >= g.since {
 		short = fmt.Errorf("the nodes that answered keep no payments from before block %d, of %s; start after that, or name a node that keeps more",

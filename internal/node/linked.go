@@ -197,12 +197,18 @@ func (l *linked) outlineAt(ctx context.Context, p linkedPeer, after chain.Height
 	if len(blocks) < 2 || l.archive.GapEndsBy(after, blocks[0].Height) {
 		return nil, errNoPeerKeeps
 	}
-	batches, err := l.batchesAt(ctx, p, blocks[0].Tip.Seq, blocks[len(blocks)-1].Tip)
-	if err != nil {
-		return nil, err
-	}
 	for later[0].Proof.Height <= blocks[0].Height {
 		later = later[1:]
+	}
+	switch long := slices.IndexFunc(later, func(e anchor.Entry) bool { return e.Proof.Tip.Seq >= blocks[0].Tip.Seq+archive.OutlineBatches }); {
+	case long == 0: // a long carry, whose headers the archive asks for page by page
+		return &archive.Outline{Blocks: blocks[:later[0].Proof.Height-blocks[0].Height+1], Anchored: later[:1]}, nil
+	case long > 0:
+		later = later[:long]
+	}
+	batches, err := l.batchesAt(ctx, p, blocks[0].Tip.Seq, later[len(later)-1].Proof.Tip)
+	if err != nil {
+		return nil, err
 	}
 	later = firstFew(later, blocks[0].Tip.Seq, batches)
 	return archive.NewOutline(blocks, later, func(ref chain.BatchRef) (chain.BatchHeader, error) { return batches[ref.Seq], nil })
@@ -245,21 +251,43 @@ func (l *linked) blocksAt(ctx context.Context, p linkedPeer, from chain.Height, 
 func (l *linked) batchesAt(ctx context.Context, p linkedPeer, from uint64, tip chain.BatchRef) (map[uint64]chain.BatchHeader, error) {
 	headers := map[uint64]chain.BatchHeader{}
 	for {
-		first, want := tip, wire.Want{Kind: wire.WantBatchHeaders, ID: tip.ID, Count: tip.Seq - from + 1}
-		m, err := l.ask(ctx, p.key, want, answerWithin, func(m *wire.Message) bool { return len(m.BatchHeaders) > 0 && m.BatchHeaders[0].Ref() == first })
+		page, err := l.ancestorsAt(ctx, p, tip, tip.Seq-from+1)
 		if err != nil {
 			return nil, err
 		}
-		for _, header := range m.BatchHeaders {
-			if header.Ref() != tip {
-				return nil, errWrongAnswer
-			}
-			if headers[header.Seq] = header; header.Seq == from {
+		for _, header := range page {
+			if headers[header.Seq], tip = header, header.ParentRef(); header.Seq == from {
 				return headers, nil
 			}
-			tip = header.ParentRef()
 		}
 	}
+}
+
+// ancestorsAt returns one answer's worth of headers, newest first.
+func (l *linked) ancestorsAt(ctx context.Context, p linkedPeer, of chain.BatchRef, count uint64) ([]chain.BatchHeader, error) {
+	want := wire.Want{Kind: wire.WantBatchHeaders, ID: of.ID, Count: count}
+	m, err := l.ask(ctx, p.key, want, answerWithin, func(m *wire.Message) bool { return len(m.BatchHeaders) > 0 && m.BatchHeaders[0].Ref() == of })
+	if err != nil {
+		return nil, err
+	}
+	for i := 1; i < len(m.BatchHeaders); i++ {
+		if m.BatchHeaders[i].Ref() != m.BatchHeaders[i-1].ParentRef() {
+			return nil, errWrongAnswer
+		}
+	}
+	return m.BatchHeaders, nil
+}
+
+// Ancestors implements archive.Source.
+func (l *linked) Ancestors(ctx context.Context, of chain.BatchRef) (page []chain.BatchHeader, err error) {
+	err = l.tryEach(ctx, func(p linkedPeer) (err error) {
+		if p.oldest > of.Seq+1 || p.held < of.Seq {
+			return errNoPeerKeeps
+		}
+		page, err = l.ancestorsAt(ctx, p, of, linkedStretch)
+		return err
+	})
+	return page, err
 }
 
 // Body implements archive.Source.

@@ -16,3 +16,5 @@
 **Cost.** A scrub works a tenth of the time until it is through; its length on a large archive was not measured. A new index needs room for twice the old one. Moved payments leave their old rows unused, and `contents` then gains a field.
 
 **What is left.** A row that no source has stays damaged, and gives 500. Two more holes were closed later: [a bad row kept the index from being rebuilt](one-bad-row-blocks-index.md), and [damaged contents stopped the start](damaged-contents-stop-an-archive.md).
+
+**Tests.** `mend_test.go` harms or deletes each file in turn, cuts the power at each step of a repair, and offers a forger and a second history as sources. `TestAnArchiveListsWhatItHoldsFromBeforeAGap` covers the pages. On real processes, with bits flipped in every table and run, 1,000 proofs gave 500 with no source, and all came back with one: after a start, and again under a running node.

@@ -14,7 +14,6 @@ export type ChainEvent =
   /** A payment to or from the account has a new receipt. */
   | { type: "payment"; id: Hex };
 
-/** A block's event lists the batches that it carries. */
 const longestMessage = 16 << 20;
 /** A visit ends once the node has been silent for this long after an event. */
 const quietMs = 50;
@@ -64,7 +63,7 @@ class Feed {
     const watchdog = new Watchdog(signal, this.patienceMs);
     try {
       const resume = this.#lastID && `&last_event_id=${encodeURIComponent(this.#lastID)}`;
-      const { response, covers } = await this.node.open(`/v1/events?account=${this.address}${resume}`, watchdog.signal);
+      const { response, covers } = await this.node.open(`/v1/events?account=${this.address}&batches=1${resume}`, watchdog.signal);
       ensure(!covers.cutOff, cutOff);
       const reached = `${covers.fork} ${covers.height} ${covers.final}`;
       const moved = reached !== this.#reached;

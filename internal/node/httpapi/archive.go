@@ -20,10 +20,15 @@ func (s *server) getOutline(c *call) error {
 	}
 	return s.whenSteady(c, func() error {
 		return c.answer(func() (any, error) {
+			var source archive.Source = recent{s}
 			if past := s.past.Past; past != nil && chain.Height(after) < past.Top() {
-				return past.Outline(c.r.Context(), chain.Height(after))
+				source = past
 			}
-			return recent{s}.Outline(c.r.Context(), chain.Height(after))
+			o, err := source.Outline(c.r.Context(), chain.Height(after))
+			if err == nil {
+				o.Batches = newest(o.Batches, archive.OutlineBatches)
+			}
+			return o, err
 		})
 	})
 }
@@ -85,6 +90,10 @@ func (s recent) Outline(ctx context.Context, after chain.Height) (*archive.Outli
 		}
 		return header, nil
 	})
+}
+
+func (s recent) Ancestors(_ context.Context, of chain.BatchRef) ([]chain.BatchHeader, error) {
+	return s.headers(of.ID, maxPage)
 }
 
 func (s recent) Body(_ context.Context, header *chain.BatchHeader) ([]byte, error) {

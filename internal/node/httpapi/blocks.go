@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 
@@ -25,8 +26,13 @@ func (s *server) getBlock(c *call) error {
 	if err != nil {
 		return err
 	}
+	listed, err := c.batchesListed()
+	if err != nil {
+		return err
+	}
 	return c.answer(func() (any, error) {
 		block, err := s.past.Block(height)
+		block.Batches = newest(block.Batches, listed)
 		if err != nil {
 			now := s.summary()
 			err = fmt.Errorf("block %d: %w (it has heights %d to %d)", height, err, now.FirstHeight, now.Height)
@@ -34,6 +40,11 @@ func (s *server) getBlock(c *call) error {
 		return block, err
 	})
 }
+
+// batchesListed lets a caller bound a block, which may carry any number of batches.
+func (c *call) batchesListed() (int, error) { return c.count("batches", math.MaxInt, maxPage) }
+
+func newest[T any](list []T, most int) []T { return list[max(len(list)-most, 0):] }
 
 // heightNamed reads a height, a block's hash, or the word latest.
 func (s *server) heightNamed(c *call) (height chain.Height, err error) {

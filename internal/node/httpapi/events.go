@@ -25,6 +25,10 @@ func (s *server) getEvents(c *call) error {
 			return err
 		}
 	}
+	listed, err := c.batchesListed()
+	if err != nil {
+		return err
+	}
 	hold, err := s.streams.Take(c.client, 1)
 	if err != nil {
 		return err
@@ -46,14 +50,14 @@ func (s *server) getEvents(c *call) error {
 	}
 	c.openStream()
 	if c.r.Method != http.MethodHead {
-		s.stream(c, follower, opening)
+		s.stream(c, follower, opening, listed)
 	}
 	return nil
 }
 
 // stream sends events until the client leaves or is too slow. It just ends on
 // any failure: the client resumes, and is then told if that can't be done.
-func (s *server) stream(c *call, follower *history.Follower, opening []byte) {
+func (s *server) stream(c *call, follower *history.Follower, opening []byte, batchesListed int) {
 	var cutsTold uint64
 	beat := time.NewTicker(heartbeat)
 	for unsent := opening; c.flush(unsent) == nil && c.r.Context().Err() == nil; {
@@ -63,7 +67,7 @@ func (s *server) stream(c *call, follower *history.Follower, opening []byte) {
 		// One call may replay thousands of events, so each chunk takes a turn.
 		err := s.feeds.work(c.r.Context(), c.client, func() error {
 			events, caughtUp, err := follower.Next()
-			unsent, idle = appendEvents(nil, events), caughtUp
+			unsent, idle = appendEvents(nil, events, batchesListed), caughtUp
 			return err
 		})
 		if now := s.summary(); now.CutOff && now.Cuts > cutsTold {
@@ -92,8 +96,12 @@ func (s *server) stream(c *call, follower *history.Follower, opening []byte) {
 	}
 }
 
-func appendEvents(buf []byte, events []history.Event) []byte {
+func appendEvents(buf []byte, events []history.Event, batchesListed int) []byte {
 	for _, event := range events {
+		if block, ok := event.Data.(api.Block); ok {
+			block.Batches = newest(block.Batches, batchesListed)
+			event.Data = block
+		}
 		data, _ := json.Marshal(event.Data) // the views hold nothing that JSON can't
 		buf = fmt.Appendf(buf, "id: %s\nevent: %s\ndata: %s\n\n", event.ID, event.Name, data)
 	}

@@ -20,23 +20,27 @@ func (s *server) getHeaders(c *call) error {
 		return err
 	}
 	return c.answer(func() (any, error) {
-		var page api.Headers
-		for next := id; len(page.Headers) < limit; {
-			header, kept := s.Store.BatchHeader(next)
-			if !kept {
-				header, kept = s.History.CarriedHeader(next)
-			}
-			if !kept {
-				older, err := archive.OrArchived(s.past.Past, nil, store.ErrNotFound, func() ([]chain.BatchHeader, error) {
-					return s.past.Past.Headers(next, limit-len(page.Headers))
-				})
-				if page.Headers = append(page.Headers, older...); err != nil && (page.Headers == nil || !errors.Is(err, store.ErrNotFound)) {
-					return nil, about("batch", id, err)
-				}
-				break
-			}
-			page.Headers, next = append(page.Headers, header), header.Parent
-		}
-		return page, nil
+		headers, err := s.headers(id, limit)
+		return api.Headers{Headers: headers}, about("batch", id, err)
 	})
+}
+
+func (s *server) headers(next chain.Hash, limit int) (page []chain.BatchHeader, err error) {
+	for len(page) < limit {
+		header, kept := s.Store.BatchHeader(next)
+		if !kept {
+			header, kept = s.History.CarriedHeader(next)
+		}
+		if !kept {
+			older, err := archive.OrArchived(s.past.Past, nil, store.ErrNotFound, func() ([]chain.BatchHeader, error) {
+				return s.past.Past.Headers(next, limit-len(page))
+			})
+			if page = append(page, older...); err != nil && (page == nil || !errors.Is(err, store.ErrNotFound)) {
+				return nil, err
+			}
+			break
+		}
+		page, next = append(page, header), header.Parent
+	}
+	return page, nil
 }

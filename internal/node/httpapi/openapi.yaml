@@ -306,7 +306,9 @@ paths:
     get:
       operationId: getBlock
       summary: A block of the present chain
-      parameters: [{name: height, in: path, required: true, description: "A height from 1, a block's hash, or `latest`.", schema: {type: string}}]
+      parameters:
+        - {name: height, in: path, required: true, description: "A height from 1, a block's hash, or `latest`.", schema: {type: string}}
+        - $ref: "#/components/parameters/Batches"
       responses:
         "200":
           description: The block.
@@ -367,7 +369,7 @@ paths:
                 required: [blocks, batches, anchored]
                 properties:
                   blocks: {type: array, description: The block before comes first., items: {$ref: "#/components/schemas/Header"}}
-                  batches: {type: array, description: From the first block's tip to the last's., items: {$ref: "#/components/schemas/BatchHeader"}}
+                  batches: {type: array, description: "From the first block's tip to the last's, or the newest 2,306 of those.", items: {$ref: "#/components/schemas/BatchHeader"}}
                   anchored: {type: array, description: The anchor's entries for these blocks., items: {$ref: "#/components/schemas/AnchorEntry"}}
         default: {$ref: "#/components/responses/Failure"}
   /v1/batches/{id}/headers:
@@ -415,6 +417,7 @@ paths:
         a stream that holds one `unavailable` event and ends. Both events' data is a Failure.
       parameters:
         - {name: account, in: query, schema: {$ref: "#/components/schemas/Hex32"}}
+        - $ref: "#/components/parameters/Batches"
         - {name: Last-Event-ID, in: header, schema: {type: string}}
         - {name: last_event_id, in: query, description: For clients that can't set the header., schema: {type: string}}
       responses:
@@ -501,6 +504,7 @@ paths:
         default: {$ref: "#/components/responses/Failure"}
 components:
   parameters:
+    Batches: {name: batches, in: query, description: Lists only so many of the newest of a block's batches., schema: {type: integer, minimum: 1, maximum: 1000}}
     Wait:
       name: wait
       in: query

@@ -19,7 +19,8 @@ var parameters = map[string][]string{
 	"/v1/payments/{id}/proof":           {"headers"},
 	"/v1/batches/{id}/headers":          {"limit"},
 	"/v1/batches/{id}/listing":          {"from_reference", "to_reference"},
-	"/v1/events":                        {"account", "last_event_id"},
+	"/v1/events":                        {"account", "batches", "last_event_id"},
+	"/v1/blocks/{height}":               {"batches"},
 }
 
 // readQuery refuses a query that would be understood only in part, since the answer would be to

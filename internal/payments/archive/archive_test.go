@@ -188,11 +188,30 @@ func TestSurvivesAPowerCutAtAnyStep(t *testing.T) {
 	}
 }
 
+func TestFetchesTheHeadersThatAnOutlineLeavesOut(t *testing.T) {
+	m := variedChain(20)
+	first, second := m.open(disk.NewMemory()), m.open(disk.NewMemory())
+	must.Pass(t, takeAll(first, m.between(4, 20)))
+	o := must.Get(first.Outline(t.Context(), 0))
+	whole := o.Batches
+	for _, listed := range []int{0, 1, len(whole) - 1} {
+		o.Batches = whole[len(whole)-listed:]
+		if must.Pass(t, second.check(o), o.complete(t.Context(), first)); !slices.Equal(o.Batches, whole) {
+			t.Errorf("from %d headers it got %d of %d", listed, len(o.Batches), len(whole))
+		}
+	}
+}
+
 // A liar changes what an honest source says.
 type liar struct {
 	Source
 	outline func(*Outline)
+	headers func([]chain.BatchHeader) []chain.BatchHeader
 	body    func([]byte) []byte
+}
+
+func (l liar) Ancestors(ctx context.Context, of chain.BatchRef) ([]chain.BatchHeader, error) {
+	return l.headers(must.Get(l.Source.Ancestors(ctx, of))), nil
 }
 
 func (l liar) Outline(ctx context.Context, after chain.Height) (*Outline, error) {
@@ -215,11 +234,12 @@ func (l liar) Body(ctx context.Context, header *chain.BatchHeader) ([]byte, erro
 func TestTakesNothingFromALiar(t *testing.T) {
 	m, other := variedChain(200), variedChain(200, []int{1})
 	for cause, l := range map[string]liar{
-		"body does not match":       {body: func(b []byte) []byte { b[len(b)-1] ^= 1; return b }},
-		"does not match the batch":  {body: func(b []byte) []byte { return b[chain.EntrySize:] }},
-		"is not the anchored one":   {outline: func(o *Outline) { o.Batches[3].Time++ }},
-		"do not start at its first": {outline: func(o *Outline) { o.Batches = o.Batches[1:] }},
-		"does not follow":           {outline: func(o *Outline) { o.Blocks[1].Fork++ }},
+		"body does not match":      {body: func(b []byte) []byte { b[len(b)-1] ^= 1; return b }},
+		"does not match the batch": {body: func(b []byte) []byte { return b[chain.EntrySize:] }},
+		"is not the anchored one":  {outline: func(o *Outline) { o.Batches[3].Time++ }},
+		"the header of batch":      {outline: func(o *Outline) { o.Batches = o.Batches[1:] }, headers: func([]chain.BatchHeader) []chain.BatchHeader { return nil }},
+		"not the anchored one":     {outline: func(o *Outline) { o.Batches = nil }, headers: func(h []chain.BatchHeader) []chain.BatchHeader { h[1].Time++; return h }},
+		"does not follow":          {outline: func(o *Outline) { o.Blocks[1].Fork++ }},
 		"not signed by this chain": {outline: func(o *Outline) {
 			o.Anchored[1].Signature = keys.TestWallet("liar", 0).Sign(o.Anchored[1].Digest(m.chainID))
 		}},

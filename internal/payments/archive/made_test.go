@@ -95,6 +95,13 @@ func (m *madeChain) Outline(_ context.Context, after chain.Height) (*Outline, er
 	return NewOutline(blocks, anchored, func(ref chain.BatchRef) (chain.BatchHeader, error) { return m.batches[ref.ID].Header, nil })
 }
 
+func (m *madeChain) Ancestors(_ context.Context, of chain.BatchRef) (page []chain.BatchHeader, err error) {
+	for batch := m.batches[of.ID]; batch != nil && len(page) < 2; batch = m.batches[batch.Header.Parent] {
+		page = append(page, batch.Header)
+	}
+	return page, nil
+}
+
 func (m *madeChain) Body(_ context.Context, header *chain.BatchHeader) ([]byte, error) {
 	return m.batches[header.ID()].Body, nil
 }

@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
@@ -15,6 +17,7 @@ import (
 // signed for its last block, and each block and batch names the one before it.
 type Outline struct {
 	// Blocks starts with the block before the stretch, and Batches with that block's tip.
+	// A source may leave out the oldest of the Batches, since a carry can have any number.
 	Blocks  []chain.Header      `json:"blocks"`
 	Batches []chain.BatchHeader `json:"batches"`
 	// Anchored are the anchor's entries for those of the blocks that ended a proof.
@@ -25,6 +28,8 @@ type Outline struct {
 type Source interface {
 	// Outline returns the oldest stretch that it has after a height, or history.ErrUnknown.
 	Outline(ctx context.Context, after chain.Height) (*Outline, error)
+	// Ancestors returns the header of a batch, and then some of those before it.
+	Ancestors(ctx context.Context, of chain.BatchRef) ([]chain.BatchHeader, error)
 	Body(ctx context.Context, batch *chain.BatchHeader) ([]byte, error)
 }
 
@@ -34,6 +39,8 @@ const (
 	outlinePayments = 1 << 18
 	// MaxOutline is how many blocks it takes to be sure of such an end.
 	MaxOutline = 1 + outlineBlocks + anchor.MaxProof
+	// OutlineBatches is how many batches a source lists in one answer. Only a carry brings more.
+	OutlineBatches = 2 * MaxOutline
 )
 
 var errNothingLater = fmt.Errorf("anchored blocks after that height are %w", history.ErrUnknown)
@@ -70,9 +77,9 @@ func NewOutline(blocks []chain.Header, anchored []anchor.Entry, headerOf func(ch
 	return o, nil
 }
 
-// check returns nil only if all of the outline is what the anchor accepted.
+// check returns nil only if the outline's blocks are what the anchor accepted.
 func (a *Archive) check(o *Outline) error {
-	if len(o.Blocks) < 2 || len(o.Blocks) > MaxOutline || len(o.Batches) == 0 || len(o.Anchored) == 0 {
+	if len(o.Blocks) < 2 || len(o.Blocks) > MaxOutline || len(o.Anchored) == 0 {
 		return errors.New("its outline is empty or too long")
 	}
 	first, last := &o.Blocks[0], &o.Blocks[len(o.Blocks)-1]
@@ -97,17 +104,33 @@ func (a *Archive) check(o *Outline) error {
 	if reached != last.Height {
 		return fmt.Errorf("it shows no entry of the anchor's for block %d", last.Height)
 	}
-	tip := last.Tip
-	for _, header := range slices.Backward(o.Batches) {
-		if header.Ref() != tip {
-			return fmt.Errorf("its batch %d is not the anchored one", tip.Seq)
-		}
-		tip = header.ParentRef()
-	}
-	if o.Batches[0].Ref() != first.Tip {
-		return errors.New("its batches do not start at its first block")
-	}
 	return nil
+}
+
+// complete checks the batches of an outline whose blocks are checked, and fetches those that it left out.
+func (o *Outline) complete(ctx context.Context, source Source) (err error) {
+	base, tip, page := o.Blocks[0].Tip, o.Blocks[len(o.Blocks)-1].Tip, slices.Clone(o.Batches)
+	slices.Reverse(page)
+	ctx, cancel := context.WithTimeout(ctx, patience+time.Duration((tip.Seq-base.Seq)/slowestHeaders)*time.Second)
+	defer cancel()
+	for o.Batches = nil; ; {
+		for _, header := range page {
+			if header.Ref() != tip {
+				return fmt.Errorf("its batch %d is not the anchored one", tip.Seq)
+			}
+			if o.Batches = append(o.Batches, header); tip == base {
+				slices.Reverse(o.Batches)
+				return nil
+			} else if tip.Seq == base.Seq {
+				return errors.New("its batches do not lead to its first block")
+			}
+			tip = header.ParentRef()
+		}
+		if page, err = source.Ancestors(ctx, tip); len(page) == 0 {
+			// Not wrapped: a source that outlines a batch and then lacks it is at fault.
+			return fmt.Errorf("the header of batch %d: %s", tip.Seq, cmp.Or(err, history.ErrUnknown).Error())
+		}
+	}
 }
 
 // Outline makes the archive a Source.
@@ -136,6 +159,11 @@ func (a *Archive) Outline(_ context.Context, after chain.Height) (*Outline, erro
 		anchored, i = append(anchored, rows[i].Entry.of(&rows[signed].Header)), signed+1
 	}
 	return NewOutline(blocks, anchored, func(ref chain.BatchRef) (chain.BatchHeader, error) { return a.batchHeader(span, ref.Seq) })
+}
+
+// Ancestors makes the archive a Source.
+func (a *Archive) Ancestors(_ context.Context, of chain.BatchRef) ([]chain.BatchHeader, error) {
+	return a.Headers(of.ID, OutlineBatches)
 }
 
 // Body makes the archive a Source.

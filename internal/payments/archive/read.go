@@ -186,6 +186,11 @@ func (a *Archive) Batch(id chain.Hash) (*chain.Batch, error) {
 
 // Headers returns at most so many headers, of a batch and its ancestors, or history.ErrUnknown.
 func (a *Archive) Headers(id chain.Hash, most int) (headers []chain.BatchHeader, err error) {
+	for _, span := range a.Spans() {
+		if span.AfterTip.ID() == id {
+			return []chain.BatchHeader{span.AfterTip}, nil
+		}
+	}
 	newest, err := a.batchByID(id)
 	if err != nil {
 		return nil, err

@@ -14,10 +14,11 @@ import (
 	"harbor.example/kestrel/internal/base/wait"
 )
 
-// maxOutlineBytes allows for a carry of two days' batches.
-const maxOutlineBytes = 64 << 20
-
-const askAgainAfter = 250 * time.Millisecond
+const (
+	maxOutlineBytes = 8 << 20
+	headersPage     = 1000
+	askAgainAfter   = 250 * time.Millisecond
+)
 
 // A Remote is the Source at another node's HTTP API.
 type Remote struct {
@@ -44,6 +45,13 @@ func (r *Remote) Outline(ctx context.Context, after chain.Height) (*Outline, err
 		err = errNothingLater
 	}
 	return o, err
+}
+
+// Ancestors implements Source.
+func (r *Remote) Ancestors(ctx context.Context, of chain.BatchRef) ([]chain.BatchHeader, error) {
+	var page api.Headers
+	err := r.get(ctx, fmt.Sprintf("/v1/batches/%s/headers?limit=%d", of.ID, headersPage), ask.JSON(&page, maxOutlineBytes))
+	return page.Headers, err
 }
 
 // Body implements Source. The header is checked already, so it bounds the read.

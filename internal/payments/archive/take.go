@@ -25,9 +25,11 @@ const (
 	paymentsAtOnce  = 1 << 18
 	bytesPerPayment = 220
 	bytesPerHeader  = 512
-	// A source has patience for a stretch, and a second more for each slowestRate payments.
-	patience    = 30 * time.Second
-	slowestRate = 5000
+	// A source has patience for a stretch, and a second more for each slowestRate payments, slowestBodies bodies or slowestHeaders headers.
+	patience       = 30 * time.Second
+	slowestRate    = 5000
+	slowestBodies  = 50
+	slowestHeaders = 250
 )
 
 // A SourceError is the fault of a source. The archive is as it was, and another source can be tried.
@@ -68,9 +70,9 @@ func (a *Archive) Take(ctx context.Context, source Source, after chain.Height) e
 
 // outlineFrom returns an anchored outline that differs from no block that the archive can still read.
 func (a *Archive) outlineFrom(ctx context.Context, source Source, after chain.Height) (*Outline, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	o, err := source.Outline(ctx, after)
+	o, err := source.Outline(asking, after)
 	if err == nil {
 		err = a.check(o)
 	}
@@ -90,7 +92,7 @@ func (a *Archive) outlineFrom(ctx context.Context, source Source, after chain.He
 			return nil, fmt.Errorf("the anchor has signed for its block %d, and also for another that this archive holds", theirs.Height)
 		}
 	}
-	return o, nil
+	return o, o.complete(ctx, source)
 }
 
 // newPart returns the part of an outline that lies in the gap after a height.
@@ -197,7 +199,7 @@ func paymentsIn(batches []batchRow) (count int64) {
 }
 
 func patienceFor(batches []batchRow) time.Duration {
-	return patience + time.Duration(paymentsIn(batches)/slowestRate)*time.Second
+	return patience + time.Duration(paymentsIn(batches)/slowestRate+int64(len(batches)/slowestBodies))*time.Second
 }
 
 // A body is a batch's payments, which match its header, and what the archive works out from them.
