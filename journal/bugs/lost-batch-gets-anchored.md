@@ -12,7 +12,13 @@ Those 53 s are for a holder that is away. With them the tester's case took over 
 
 One seed still hung. The emptied nodes asked only for the lost header, from the head down, so they never fetched the anchored batches below it and never counted as stranded. They now turn to the checkpoint's tip after six tries.
 
-**Not done: custody for every proof.** The anchor could demand a quorum's signed custody whenever the tip moves. That would stop a hostile prover only where the block first commits after the loss. In the case that was found it had committed before, so its custody would have been signed and sent to all, and the same prover could post those words later. A signature can't say that a disk is still there. It would cost a signature a block and a heartbeat of finality, and would break every outside prover. So a hostile prover together with a quorum that loses its data can still anchor a lost batch.
+**What no rule can prevent.** A hostile prover can still post the lost block. We meant to have the anchor demand a quorum's signed custody with every proof, and found that it would add nothing:
+
+- Outside a carry, a block's first quorum of prevotes comes from nodes that have its batch on disk. So a certificate already says what custody would: a quorum once had it. A carry's does not, and needs custody already.
+- Dated words would only shorten the time in which they can be replayed. Take any run in which the anchor accepts a proof, and destroy the holders' disks just after their last message. The anchor sees the same, so it accepts again. `TestOpenABatchThatAllItsHoldersLoseIsAnchored` shows this with honest provers alone.
+- The same loss a moment after the proof has the same end.
+
+So the hostile prover only takes away the second or two of luck in which the lost batch was not yet anchored. Only an anchor that kept the batches could do better, and it checks hashes by design.
 
 **Cost.** A block is proved once it is published, where it was once committed. That is the same moment at a node that voted for it.
 

@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/peer/wire"
 )
@@ -53,37 +51,6 @@ func TestOpenADiskSnapshotCommitsASecondBlock(t *testing.T) {
 		ahead = []*node{first[0], witness}
 		restore(restored)()
 		w.runFor(time.Minute)
-		return nil
-	}))
-}
-
-// One of four stops, and the rest lose their data as they commit. A hostile prover then posts that block.
-func TestOpenAHostileProverAnchorsALostBatch(t *testing.T) {
-	t.Parallel()
-	shape := func(p *plan) { p.manyLostDisks, p.paymentGap = true, 2*time.Second }
-	openbug.Expect(t, firstMiss(t, 5, checkCustody, shape, func(w *world) error {
-		survivor, losers := w.nodes[0], w.nodes[1:]
-		w.commitBlocks(3)
-		release := w.holdProofs()
-		w.awaitLevel(survivor, commitLimit)
-		survivor.kill()
-		before := w.model.head().Tip.Seq
-		w.within(time.Minute, "a batch commits without it", func() bool { return losers[0].process.watch.head.Tip.Seq > before+1 })
-		lost := losers[0].process.watch.head
-		var run []chain.Certificate
-		for h := w.model.checkpoint().Height + 1; h <= lost.Height; h++ {
-			read, _ := losers[0].process.replica.Certificate(h)
-			cert, err := read()
-			w.must(err)
-			run = append(run, *cert)
-		}
-		each(losers, func(n *node) { n.replaceDisks(disk.NewMemory(), nil) })
-		release()
-		_ = w.prove(run) // to refuse it would be right
-		each(w.nodes, (*node).start)
-		if !w.runUntil(anchoringLimit, func() bool { return w.model.checkpoint().Tip.Seq > lost.Tip.Seq }) {
-			return fmt.Errorf("batch %d is final and nobody has it, so none followed in %s", lost.Tip.Seq, anchoringLimit)
-		}
 		return nil
 	}))
 }
