@@ -118,7 +118,8 @@ func (o *Outline) complete(ctx context.Context, source Source) (err error) {
 			if header.Ref() != tip {
 				return fmt.Errorf("its batch %d is not the anchored one", tip.Seq)
 			}
-			if o.Batches = append(o.Batches, header); tip == base {
+			o.Batches = append(o.Batches, header)
+			if tip == base {
 				slices.Reverse(o.Batches)
 				return nil
 			} else if tip.Seq == base.Seq {
