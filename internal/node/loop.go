@@ -12,9 +12,6 @@ import (
 	"harbor.example/kestrel/internal/replica"
 )
 
-// anchorLostAfter outlasts one of the reader's long polls.
-const anchorLostAfter = 7 * time.Second
-
 // A loop is the one goroutine that touches the replica.
 type loop struct {
 	replica *replica.Replica
@@ -54,7 +51,6 @@ func (l *loop) run(ctx context.Context) error {
 		began := time.Now()
 		l.mesh.Hold()
 		l.replica.SetTime(l.clock.now())
-		l.replica.SetAnchorLost(l.contact.AnchorSilence() > anchorLostAfter)
 		l.runPosted()
 		l.mesh.Drain(receive)
 		now := l.clock.now()

@@ -36,10 +36,9 @@ type Replica struct {
 
 	signing *signer.Queue
 
-	anchor     *anchor.Log
-	fork       chain.Fork
-	feed       *anchorcopy.Feed
-	anchorLost bool
+	anchor *anchor.Log
+	fork   chain.Fork
+	feed   *anchorcopy.Feed
 
 	chain *chainstate.State
 

@@ -37,9 +37,6 @@ func (r *Replica) ChallengeAnchor(challenge chain.Hash) { r.freshness.Challenge(
 // AnchorHead takes the anchor's answer to the challenge.
 func (r *Replica) AnchorHead(head anchor.Head) error { return r.freshness.Head(head) }
 
-// SetAnchorLost says whether the anchor has stopped answering this node.
-func (r *Replica) SetAnchorLost(lost bool) { r.anchorLost = lost }
-
 func (r *Replica) openStartUp() {
 	r.freshness = startup.NewFreshness(r.anchor, r.cfg.Verifier, r.cfg.Challenge)
 	r.start = startup.New(startup.Config{
@@ -64,7 +61,6 @@ func (r *Replica) startUpView() *startup.View {
 		Last: r.signing.Record().Last, Lock: r.signing.Record().Lock, Recovering: r.signing.Record().Recovering,
 	}
 	v.PublishedAt, v.CheckpointFork = r.PublishedAt(), r.anchor.Checkpoint().Fork
-	v.AnchorLost = r.anchorLost
 	block, lacked := r.lackedBlock()
 	v.LacksBatch, v.Unclaimed, v.Stored = lacked, lacked && r.unclaimed(block), r.chain.StoredSoFar()
 	return v

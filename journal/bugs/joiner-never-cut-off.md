@@ -6,12 +6,10 @@
 
 **Cause.** A node in touch with a quorum of the coming set is spared, since the present one may be dead, and payments held there then commit right after the reset. It could not tell that from a partition.
 
-**Fix.** It is spared only while the anchor answers, and shows no block that the node lacks. The first fix ended the exception at the registration's deadline, which with 10-minute epochs mended nothing that the tester saw.
+**Fix.** The exception is gone, since no node can tell the two cases apart. Two fixes tried to keep it. The first ended the exception at the registration's deadline, which with 10-minute epochs mended nothing that the tester saw. The second kept it while the anchor answered and showed no block that the node lacked. But an anchor that holds its proofs shows none, and a tester's load with random faults had such a node stand 14 blocks behind for 7 s, unmarked.
 
 A related lead is no bug. With the relay off and a view of the anchor that is 4 s late, a node answers from the old fork for those 4 s, and says `committed`, which a reset may undo. It can't know of a reset that it has not been shown.
 
-**Cost.** During such a handover a cut takes up to 7 s to notice, which is one long poll of the anchor, and not 3 s.
+**Cost.** The successors of a dead set refuse payments until the reset, when none could commit anyway. They take them within a second after it.
 
-**Still open.** With proofs held as well, the anchor shows no new block, so a partition still looks like a dead set. A run of a tester's load with random faults had such a node stand 14 blocks behind for 7 s, unmarked. No node can tell the two cases apart. Next: drop the exception, or keep taking posts and mark only the reads. The first makes a dead set's successors refuse payments until the reset, which `TestConnectedNodesAreNeverCutOff` forbids. Neither was tried.
-
-**Test.** `TestTheComingSetStandsInOnlyWhileTheAnchorShowsAHalt`.
+**Tests.** `TestANodeThatHearsOnlyTheComingSetIsCutOffUntilThatSetTakesOver`. `TestFollowersThatReplaceADeadSetAreCutOffOnlyUntilTheReset` replaces the case of `TestConnectedNodesAreNeverCutOff` that demanded the exception.

@@ -64,14 +64,6 @@ func TestConnectedNodesAreNeverCutOff(t *testing.T) {
 			each(w.nodes, (*node).kill)
 			each(w.nodes, func(n *node) { n.start(); w.runFor(3 * time.Second) })
 		}},
-		"followers that replace a dead set": {shape: withDisjointSpares, script: func(w *world) {
-			release := w.holdProofs()
-			w.commitBlocks(3)
-			w.runFor(300 * time.Millisecond) // the followers have the last block
-			killOldSet(w)
-			release()
-			w.awaitReset()
-		}},
 		"a skewed reset to a disjoint set": {
 			shape: func(p *plan) { p.spares, p.relay, p.maxLag = 4, false, 4*time.Second },
 			script: func(w *world) {
@@ -93,4 +85,21 @@ func TestConnectedNodesAreNeverCutOff(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFollowersThatReplaceADeadSetAreCutOffOnlyUntilTheReset(t *testing.T) {
+	t.Parallel()
+	play(t, 5, withDisjointSpares, func(w *world) {
+		release, followers := w.holdProofs(), w.nodes[w.plan.validators:]
+		w.commitBlocks(3)
+		w.runFor(300 * time.Millisecond) // the followers have the last block
+		killOldSet(w)
+		release()
+		w.runFor(2 * time.Second)
+		each(followers, func(n *node) { w.expect(isCutOff(n), "%s takes the old set for dead", n) })
+		w.awaitReset()
+		w.within(time.Second, "they take payments", func() bool { return !slices.ContainsFunc(followers, isCutOff) })
+		w.runFor(15 * time.Second)
+		each(followers, func(n *node) { w.expect(statusOf(n).Counters.CutOffs == 1, "%s was cut off again", n) })
+	})
 }

@@ -178,7 +178,6 @@ func (p *process) step() {
 		p.w.fail("busy loop", "%s stepped %d times in a second", p, p.steps)
 	}
 	p.replica.SetTime(p.localTime())
-	p.replica.SetAnchorLost(p.cutFromAnchor || p.w.anchor.authority == nil)
 	for i := 0; i < len(p.inbox); i++ {
 		p.inbox[i]()
 	}

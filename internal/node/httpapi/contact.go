@@ -38,11 +38,6 @@ func (c *Contact) SetOtherRelease(refused bool) { c.otherRelease.Store(refused) 
 // HeardAnchor notes that the anchor itself has just answered.
 func (c *Contact) HeardAnchor() { c.anchorHeard.Store(time.Now().UnixMilli()) }
 
-// AnchorSilence is the time since then.
-func (c *Contact) AnchorSilence() time.Duration {
-	return time.Since(time.UnixMilli(c.anchorHeard.Load()))
-}
-
 // inContact refuses a call as a whole while the node is cut off.
 func (s *server) inContact(handle func(*call) error) func(*call) error {
 	return func(c *call) error {

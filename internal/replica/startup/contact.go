@@ -63,14 +63,12 @@ func (m *Machine) stepContact(v *View) {
 	c.cert, c.set = v.HeadCert, v.Set.Hash()
 
 	// A certificate shows a path from a quorum, however few the links, unless honest validators say that none leads back.
-	set, coming := v.Set, m.cfg.SetAt(v.Registrations)
+	set := v.Set
 	apart, deaf := m.apart(v, set)
 	excused := c.unsettled > c.since() || (c.certified > c.since() && !set.MeetsEveryQuorum(deaf))
 	switch {
 	// If those apart are not a quorum, every block needs a validator in touch with this node, and no node is better placed.
-	// The coming set matters when the present one has died: payments held here then commit right after the reset.
-	// Only the anchor can tell that from a partition, by showing no block that this node lacks.
-	case !c.cutOff && !excused && set.IsQuorum(apart) && (!m.inTouch(v, coming) || v.AnchorLost || v.Checkpoint > v.Published):
+	case !c.cutOff && !excused && set.IsQuorum(apart):
 		c.cutOff = true
 		m.cfg.Log.Warn("cut off: sending clients to other nodes", "silent_stake", apart-deaf, "deaf_stake", deaf, "total_stake", set.Total())
 	case c.cutOff && (excused || m.inTouch(v, set)) && m.level(v):

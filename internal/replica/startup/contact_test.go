@@ -95,14 +95,13 @@ func TestACutBeforeReadinessIsKnownOnceReady(t *testing.T) {
 	r.expect(cutOff)
 }
 
-func TestTheComingSetStandsInOnlyWhileTheAnchorShowsAHalt(t *testing.T) {
-	for _, doubt := range []func(*View){func(v *View) { v.AnchorLost = true }, func(v *View) { v.Checkpoint = v.Published + 1 }} {
-		r := running(t)
-		r.Registrations, r.Checkpoint = 1, r.Published
-		r.pass(15*time.Second, heartbeat, 4, 5, 6)
-		r.expect(voting)
-		doubt(r.View)
-		r.pass(lookEvery, heartbeat, 4, 5, 6)
-		r.expect(cutOff)
-	}
+// The anchor may be holding its proofs, so nothing tells a dead set from one that goes on out of sight.
+func TestANodeThatHearsOnlyTheComingSetIsCutOffUntilThatSetTakesOver(t *testing.T) {
+	r := running(t)
+	r.Registrations, r.Checkpoint = 1, r.Published
+	r.pass(2*time.Second, heartbeat, 4, 5, 6)
+	r.expect(cutOff)
+	r.Set = r.sets[1]
+	r.pass(lookEvery, heartbeat, 4, 5, 6)
+	r.expect(ready)
 }

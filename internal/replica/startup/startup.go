@@ -54,8 +54,6 @@ type View struct {
 	// Set decides the next height, and Registrations is the cursor of the set that is coming.
 	Set           *chain.Set
 	Registrations uint64
-	// AnchorLost says that the anchor has not answered this node lately.
-	AnchorLost bool
 	// Published is the newest block announced to clients, and PublishedAt the time of its batch.
 	Published, Final, Checkpoint chain.Height
 	PublishedAt                  chain.Time
