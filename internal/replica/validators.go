@@ -16,6 +16,8 @@ type Voter struct {
 	OutOfSight bool `json:"out_of_sight,omitempty"`
 	// FreeToSign is its own word, in its latest status.
 	FreeToSign bool `json:"free_to_sign"`
+	// NewlyFree says that it is, and has had no whole height in which to show it.
+	NewlyFree bool `json:"-"`
 	// LastVote is the last height of this fork at which its vote was seen or certified, or 0.
 	LastVote chain.Height `json:"last_vote_height"`
 }
@@ -32,6 +34,7 @@ func (r *Replica) Validators() []Voter {
 		}
 		voters[i].OutOfSight = v.Address == "" && !voters[i].Linked && !r.net.Member()
 		voters[i].FreeToSign = (v.Key == r.self && r.voting()) || (p != nil && p.Status.Voting)
+		voters[i].NewlyFree = p != nil && p.Status.Fork == r.fork && r.start.NewlyFree(v.Key, r.chain.Head().Height)
 		switch {
 		case v.Key == r.self && len(r.height.mine) > 0:
 			voters[i].LastVote = r.height.number

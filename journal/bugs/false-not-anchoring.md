@@ -10,6 +10,6 @@
 
 **Cost.** The warning comes one interval later.
 
-**What is left.** The script still failed in 2 of 5 later runs on a busy machine, by another warning: "Only a stake of 300 out of 400 is voting", for the first 20 s. Our guess is that one validator started too late for the first block, and that nothing shows its vote until the second. `TestOpenScripts/false-not-anchoring` runs it.
+**A second cause.** The script still failed in 2 of 5 later runs on a busy machine, by another warning: "Only a stake of 300 out of 400 is voting", for the first 20 s. A validator counted only once its vote had been seen, and one that starts just after a block has none to cast until the next. A node that had itself restarted likewise knew only the signers of one certificate. A validator's word that it is free to sign now counts until it has had one whole height to show it. So one that says so and never votes is noticed up to two blocks later.
 
-**Tests.** `TestWarnings`, "slow blocks". Its stalled proofs are now 14 s old, for 13.
+**Tests.** `TestWarnings`, "slow blocks" and "one that has had no turn to vote". Its stalled proofs are now 14 s old, for 13. `TestAValidatorThatMissedABlockHasOneHeightToShowItsVote`.

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica"
 )
 
 func isCutOff(n *node) bool { return n.process.replica.State().CutOff }
@@ -101,5 +104,26 @@ func TestFollowersThatReplaceADeadSetAreCutOffOnlyUntilTheReset(t *testing.T) {
 		w.within(time.Second, "they take payments", func() bool { return !slices.ContainsFunc(followers, isCutOff) })
 		w.runFor(15 * time.Second)
 		each(followers, func(n *node) { w.expect(statusOf(n).Counters.CutOffs == 1, "%s was cut off again", n) })
+	})
+}
+
+func TestAValidatorThatMissedABlockHasOneHeightToShowItsVote(t *testing.T) {
+	t.Parallel()
+	play(t, 2, func(p *plan) { p.blockInterval = 5 * time.Second }, func(w *world) {
+		late := w.nodes[3]
+		seen := func() replica.Voter {
+			voters := w.nodes[0].process.replica.Validators()
+			return voters[slices.IndexFunc(voters, func(v replica.Voter) bool { return v.Key == late.id })]
+		}
+		w.commitBlocks(3)
+		w.expect(!seen().NewlyFree, "its word still stands in for its votes")
+		w.nodes[0].kill()
+		w.nodes[0].start()
+		w.runFor(time.Second)
+		w.expect(seen().NewlyFree, "a node that has only just linked takes it for silent")
+		w.untilHealed(w.drop(func(from, _ *node, m *wire.Message) bool { return from == late && len(m.Votes) > 0 }))
+		w.commitBlocks(2)
+		w.runFor(time.Second)
+		w.expect(!seen().NewlyFree, "its word outlasts a whole height with no vote")
 	})
 }

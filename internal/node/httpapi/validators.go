@@ -41,7 +41,7 @@ func (o *Overview) countVotes(voters []replica.Voter) Validators {
 	stopped := o.older(o.HeadTime, o.blockSilence())
 	set := Validators{Fork: o.Fork, Height: o.HeadHeight, TotalStake: o.TotalStake, Quorum: quorumOf(o.TotalStake), Validators: make([]Validator, len(voters))}
 	for i, v := range voters {
-		voting := v.LastVote != 0 && uint64(v.LastVote)+o.blocksIn(voteMemory) > uint64(o.HeadHeight)
+		voting := v.NewlyFree || (v.LastVote != 0 && uint64(v.LastVote)+o.blocksIn(voteMemory) > uint64(o.HeadHeight))
 		if stopped {
 			voting = v.LastVote > o.HeadHeight && v.FreeToSign
 		}

@@ -46,6 +46,7 @@ func TestWarnings(t *testing.T) {
 		"a full pool":                          {func(o *Overview, _ voters) { o.PoolFull = true }, "payments_slow"},
 		"payments that blocks pass over":       {func(o *Overview, _ voters) { o.PaymentWait = 15 * second }, "payments_slow"},
 		"rationed accounts":                    {func(o *Overview, _ voters) { o.NewAccountWait = 120 * second }, "new_accounts_wait"},
+		"one that has had no turn to vote":     {func(_ *Overview, v voters) { v[1].LastVote, v[1].NewlyFree = 0, true }, ""},
 		"a slow voter":                         {func(_ *Overview, v voters) { v[1].LastVote = head - 5 }, ""},
 		"linked stake that has stopped voting": {func(o *Overview, v voters) { o.HeadTime, v[0].LastVote = now-11*second, head+1 },
 			"no_blocks no_quorum"},

@@ -133,6 +133,8 @@ type Machine struct {
 type peer struct {
 	status   wire.Status
 	statusAt chain.Time
+	// freeFrom is the height that was open when it came to say that it may sign.
+	freeFrom chain.Height
 	// heard is when its last message came, and deaf when it last said that it hears nothing from this node.
 	heard, deaf chain.Time
 	// told is when it was last told the same.
@@ -182,13 +184,22 @@ func (m *Machine) unsaved() *signer.Marks {
 func (m *Machine) Hear(now chain.Time, from chain.Key, message *wire.Message) {
 	p := m.peer(from)
 	p.heard = now
-	if message.Status != nil {
-		p.status, p.statusAt = *message.Status, now
+	if s := message.Status; s != nil {
+		if !p.status.Voting || p.status.Fork != s.Fork {
+			p.freeFrom = s.Height + 1
+		}
+		p.status, p.statusAt = *s, now
 		m.readiness.highest = max(m.readiness.highest, p.status.Height)
 	}
 	if message.Unheard {
 		p.deaf = now
 	}
+}
+
+// NewlyFree reports that a peer says it may sign, and has had no whole height in which to show it.
+func (m *Machine) NewlyFree(key chain.Key, head chain.Height) bool {
+	p := m.peers[key]
+	return p != nil && p.status.Voting && head <= p.freeFrom && p.freeFrom <= head+1
 }
 
 // Step acts on the inputs so far.
