@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/peer/wire"
@@ -83,4 +84,31 @@ func TestNoRenewalWhileACarryIsOnlySlow(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The whole old set dies with three committed payments, so only their payers still have them.
+func TestAPaymentWithNoHolderIsSettledWhenItsPayerPostsItAgain(t *testing.T) {
+	t.Parallel()
+	play(t, 3, func(p *plan) { p.spares, p.lateSpares, p.snapshotEvery = 4, 4, 1024; noWallets(p) }, func(w *world) {
+		w.wallets.stopped = true
+		release := w.holdProofs()
+		w.commitBlocks(2)
+		valid, expired, replaced := w.newPaymentFor(3, 0, longLife), w.newPaymentFor(1, 0, 20*time.Second), w.newPaymentFor(2, 0, longLife)
+		for _, pay := range []*payment{valid, expired, replaced} {
+			w.nodes[0].process.submit(pay)
+			w.within(commitLimit, "the payment commits", func() bool { return statusAt(w.nodes[0], pay).Status.Paid() })
+		}
+		w.resetWithoutHolders(release)
+		w.runFor(30 * time.Second)
+		w.nodes[4].process.submit(w.newPaymentFor(2, 0, longLife))
+		w.runFor(commitLimit)
+
+		p := w.nodes[5].process
+		for pay, want := range map[*payment]chain.Reason{expired: chain.ReasonExpired, replaced: chain.ReasonReplaced} {
+			got, err := p.history.Admit(&pay.Payment, pay.id, func() error { return errRefused })
+			w.expect(err == nil && got.Status == chain.StatusDropped && got.Reason == want, "got %+v, %v; want it %s", got, err, want)
+		}
+		p.submit(valid)
+		w.within(commitLimit, "the one that can still pay is final", func() bool { return statusAt(p.node, valid).Status == chain.StatusFinal })
+	})
 }
