@@ -25,6 +25,10 @@ type book struct {
 	unproven map[uint64][]chain.Payment
 	// references has, by bare terms, the references that strangers have had.
 	references map[terms]map[uint64]bool
+	// adopters has, by bare terms, the keys of the orders that are an adopter.
+	adopters map[terms][]string
+	// unsureUntil is 0 unless every node must be heard before a keyed order is signed: see passUnheard.
+	unsureUntil chain.Time
 	// accounted has the nonces from compared on whose anchored payment is known.
 	accounted map[uint64]bool
 	// sources has the Source of each payroll.
@@ -80,6 +84,8 @@ type page struct {
 	Accounted []uint64          `json:"accounted,omitempty"`
 	Sources   map[string]string `json:"sources,omitempty"`
 	Asked     map[string]bool   `json:"asked,omitempty"`
+	// UnsureUntil is nil for no change.
+	UnsureUntil *chain.Time `json:"unsure_until,omitempty"`
 	marks
 }
 
@@ -87,7 +93,7 @@ func newBook() *book {
 	return &book{
 		orders: map[string]*Entry{}, live: map[uint64][]string{}, gaps: map[uint64]gapNote{}, unproven: map[uint64][]chain.Payment{},
 		strangers: map[terms][]stranger{}, references: map[terms]map[uint64]bool{}, accounted: map[uint64]bool{}, sources: map[string]string{},
-		asked: map[string]bool{},
+		asked: map[string]bool{}, adopters: map[terms][]string{},
 	}
 }
 
@@ -104,6 +110,7 @@ func (b *book) write(p page) {
 	if p.Asked != nil {
 		u.Asked = b.asked
 	}
+	u.UnsureUntil = cmp.Or(p.UnsureUntil, u.UnsureUntil)
 	b.changed = true
 }
 
@@ -123,6 +130,9 @@ func (b *book) apply(p *page) {
 		if e.State.live() && !e.Foreign {
 			b.dropStranger(e.Payment)
 		}
+		if e.adopter() {
+			b.adopters[e.terms().bare()] = append(b.adopters[e.terms().bare()], e.Key)
+		}
 	}
 	for _, key := range p.Withdrawn {
 		b.remove(key)
@@ -138,6 +148,7 @@ func (b *book) apply(p *page) {
 	}
 	maps.Copy(b.sources, p.Sources)
 	maps.Copy(b.asked, p.Asked)
+	b.unsureUntil = *cmp.Or(p.UnsureUntil, &b.unsureUntil)
 	b.marks = marks{max(b.Floor, p.Floor), max(b.Compared, p.Compared), max(b.Count, p.Count), max(b.Anchored, p.Anchored), max(b.Fork, p.Fork)}
 	for ; b.accounted[b.Compared]; b.Compared++ {
 		delete(b.accounted, b.Compared)
@@ -153,6 +164,9 @@ func (b *book) remove(key string) {
 	b.outdated++
 	if e.State.live() {
 		deleteFrom(b.live, e.Payment.Nonce, func(other string) bool { return other == key })
+	}
+	if e.adopter() {
+		deleteFrom(b.adopters, e.terms().bare(), func(other string) bool { return other == key })
 	}
 }
 
@@ -219,7 +233,7 @@ func deleteFrom[K comparable, V any](lists map[K][]V, key K, match func(V) bool)
 
 // summary returns one page with all that is still worth keeping. A book that serves payrolls keeps every paid order, which a row may repeat.
 func (b *book) summary(payrolls bool) page {
-	p := page{Sources: b.sources, Asked: b.asked, marks: b.marks}
+	p := page{Sources: b.sources, Asked: b.asked, UnsureUntil: new(b.unsureUntil), marks: b.marks}
 	p.Orders = b.entries(func(e *Entry) bool {
 		return !e.keyless() || !e.State.Closed() || e.Number+keylessKept > b.Count || (payrolls && e.State == Paid)
 	})

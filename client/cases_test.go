@@ -198,7 +198,7 @@ func TestSingleOrders(t *testing.T) {
 	tell(t, "equal orders with one expiry are seldom one payment", func(s story) {
 		order, drawn := Order{Expiry: time.Hour}, map[uint64]bool{}
 		for range 100 {
-			drawn[order.expires(time.Now())] = true
+			drawn[order.expiry(time.Now())] = true
 		}
 		if len(drawn) < 80 {
 			s.Errorf("only %d different expiries", len(drawn))

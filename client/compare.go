@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -53,7 +54,8 @@ func (w *Wallet) compare(ctx context.Context, v, last *view) error {
 	if err != nil {
 		return err
 	}
-	if err := w.meetUnanchored(ctx, v, from); err != nil {
+	unheard, err := w.meetUnanchored(ctx, v, from)
+	if err != nil {
 		return err
 	}
 	absent := make(chan []string, 1)
@@ -73,10 +75,12 @@ func (w *Wallet) compare(ctx context.Context, v, last *view) error {
 		})
 		return user, err
 	})
-	if err == nil && lost > 0 {
+	if err != nil {
+		return err
+	} else if lost > 0 {
 		v.unseen, v.silent = lost, <-absent
 	}
-	return err
+	return w.passUnheard(ctx, v, unheard)
 }
 
 // absence is how long a node that may be an archive is waited for, when the others have pruned something.
@@ -138,8 +142,9 @@ func (c *Client) findUser(ctx context.Context, sender chain.Key, nonce uint64, v
 
 // meetUnanchored takes in what any node has of the key's payments from a nonce on: in blocks, reverted or waiting.
 // Enough nodes must be on the view's fork and done with its reset, before which they may lack payments that it will bring back.
-func (w *Wallet) meetUnanchored(ctx context.Context, v *view, from uint64) error {
-	c, whole := w.client, 0
+// It names the nodes that gave no list, or only a part.
+func (w *Wallet) meetUnanchored(ctx context.Context, v *view, from uint64) (unheard []string, err error) {
+	c, whole, heard := w.client, 0, map[string]bool{}
 	type listing struct {
 		node     string
 		payments []chain.Payment
@@ -157,19 +162,19 @@ func (w *Wallet) meetUnanchored(ctx context.Context, v *view, from uint64) error
 		for _, p := range l.payments {
 			found[p] = true
 		}
-		if l.err != nil {
+		if heard[l.node] = l.err == nil || errors.As(l.err, new(behindError)); l.err != nil {
 			failed.add(l.node, l.err)
 		} else {
 			whole++
 		}
 	}
 	if whole < c.witnesses {
-		return fmt.Errorf("%w:\n%w", errStale, failed)
+		return nil, fmt.Errorf("%w:\n%w", errStale, failed)
 	} else if len(found) == 0 {
-		return nil
+		return c.allBut(heard), nil
 	}
 	now := chain.TimeOf(c.now())
-	return w.shelf.use(ctx, func(b *book) {
+	return c.allBut(heard), w.shelf.use(ctx, func(b *book) {
 		for p := range found {
 			dead := p.Nonce >= v.Committed.Nonce && p.ExpiredAt(b.Anchored)
 			if p.From == w.key.Public() && p.Nonce >= from && !dead && b.lacks(&p) && c.signed(&p) {
@@ -178,6 +183,9 @@ func (w *Wallet) meetUnanchored(ctx context.Context, v *view, from uint64) error
 		}
 	})
 }
+
+// A behindError comes with all that a node has, which may be less than the chain has.
+type behindError struct{ error }
 
 // unanchoredAt returns one node's list, even with the error that says why it may not be whole.
 func (c *Client) unanchoredAt(ctx context.Context, node string, sender chain.Key, from uint64, at position) (all []chain.Payment, doubt error) {
@@ -196,8 +204,10 @@ func (c *Client) unanchoredAt(ctx context.Context, node string, sender chain.Key
 		} else if doubt == nil {
 			doubt = floor{head: at}.check(covers)
 		}
-		if said.Next == nil {
-			return all, doubt
+		if said.Next == nil && doubt != nil {
+			return all, behindError{doubt}
+		} else if said.Next == nil {
+			return all, nil
 		} else if *said.Next <= from || len(all) > lookBack || time.Since(began) > 2*c.longestStay(ctx) {
 			return all, errors.New("its list does not end")
 		}
@@ -211,6 +221,8 @@ func (w *Wallet) WaiveUnseen(ctx context.Context) (waived uint64, err error) {
 	v, err := w.survey(ctx, true)
 	if err != nil {
 		return 0, err
+	} else if v.silent != nil {
+		return 0, fmt.Errorf("nothing was waived, since %s gave no answer, and may have those payments; ask again, or leave it out of the nodes", strings.Join(v.silent, " and "))
 	}
 	err = w.shelf.use(ctx, func(b *book) {
 		if v.unseen > b.Compared {

@@ -35,6 +35,11 @@ func (e *Entry) debt() terms {
 
 func (t terms) bare() terms { return terms{to: t.to, amount: t.amount} }
 
+// like reports whether the same payee and amount with a reference may be the same debt.
+func (t terms) like(reference uint64) bool {
+	return t.reference == 0 || reference == 0 || reference == t.reference
+}
+
 // exact returns a candidate on the same terms, or nil.
 func (d debts) exact(t terms) *Candidate { return d.last(d.byTerms, t) }
 

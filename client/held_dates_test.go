@@ -69,9 +69,14 @@ func TestARowIsNotCalledUnpaidBesideThePaymentThatPaidIt(t *testing.T) {
 		s.with(func() { s.head().account.Balance = 1000 })
 		s.runs(january, nil)
 		s.losesBook()
-		january.IfHeld = Skip
-		january.HeldSince = began
-		s.runs(january, nil)
+		s.runs(january, ErrHeld)
+		january.IfHeld, january.HeldSince = Skip, began
+		s.runs(january, ErrNotAccepted)
+		// The payment that overdrew is no candidate, so the first accepted run takes the one that paid.
+		rows := must.Get(s.wallet().PayMany(s.soon(), accepted(s.soon(), s.wallet(), january), Final))
+		if rows[0].State != Paid || rows[0].Receipt.Status != chain.StatusFinal || rows[0].Payment.Nonce != 1 || !rows[0].Earlier {
+			s.Errorf("the row is %+v", rows[0])
+		}
 		s.hasPaid(400)
 	})
 }

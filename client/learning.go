@@ -141,13 +141,17 @@ func (b *book) meet(s stranger) {
 	s.Number = b.Count + 1
 	if before := b.findStranger(&s.Payment); before != nil {
 		s.Number, s.Unrelated = before.Number, before.Unrelated
+	} else {
+		b.write(page{UnsureUntil: new(undated)})
 	}
 	b.write(page{Strangers: []stranger{s}, marks: marks{Count: s.Number}})
 }
 
 // adopt makes a stranger an order's payment. It returns the order as sent, since none may be called paid before the book is saved.
-func (b *book) adopt(e *Entry, s *stranger) *Entry {
-	e = b.move(e, moveAdopt, &s.Payment, nil)
+func (b *book) adopt(e *Entry, s *suspect) *Entry {
+	marked := *e
+	marked.Adopted, marked.Shared = true, s.takenBy != nil
+	e = b.move(&marked, moveAdopt, &s.Payment, nil)
 	if s.Receipt != nil {
 		b.move(e, movePay, nil, s.Receipt)
 	}

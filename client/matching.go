@@ -32,6 +32,11 @@ type Candidate struct {
 
 func (c *Candidate) terms() terms { return terms{c.To, c.Amount, c.Reference} }
 
+func (s *stranger) candidate(chainID chain.Hash) *Candidate {
+	p := &s.Payment
+	return &Candidate{Name: p.ID(chainID).String(), To: p.To, Amount: p.Amount, Reference: p.Reference, Time: s.Time, number: s.Number, stranger: s}
+}
+
 // A Pair proposes that a row has been paid by a candidate.
 type Pair struct {
 	Row int
@@ -41,7 +46,7 @@ type Pair struct {
 // candidates returns the orders, oldest first, and then the strangers, that are like some rows.
 func (b *book) candidates(payroll string, rows likeness, chainID chain.Hash) (found []*Candidate) {
 	for _, e := range b.entries(func(e *Entry) bool {
-		return !e.In(payroll) && !e.givenUp() && !e.Foreign && !e.Unrelated && rows.has(e.debt(), e.Number)
+		return !e.In(payroll) && !e.givenUp() && !e.Foreign && !e.Shared && !e.Unrelated && rows.has(e.debt(), e.Number)
 	}) {
 		c := &Candidate{Name: e.Key, Payroll: e.Payroll, State: e.State, To: e.To, Amount: e.Amount, Reference: e.debt().reference, number: e.Number, order: e}
 		if e.paid() {
@@ -53,9 +58,7 @@ func (b *book) candidates(payroll string, rows likeness, chainID chain.Hash) (fo
 	for t, equals := range b.strangers {
 		for _, s := range equals {
 			if !s.Unrelated && rows.has(t, s.Number) {
-				found = append(found, &Candidate{
-					Name: s.Payment.ID(chainID).String(), To: t.to, Amount: t.amount, Reference: t.reference, Time: s.Time, number: s.Number, stranger: &s,
-				})
+				found = append(found, s.candidate(chainID))
 			}
 		}
 	}

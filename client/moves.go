@@ -111,6 +111,9 @@ func (b *book) move(e *Entry, m move, payment *chain.Payment, receipt *chain.Rec
 		moved.Payment, moved.Receipt = payment, nil
 		moved.Foreign = e.Foreign && m == moveAdopt
 	}
+	if m == moveLapse {
+		moved.Adopted, moved.Shared = false, false
+	}
 	if receipt != nil {
 		moved.Receipt, moved.Certified = receipt, nil
 	}

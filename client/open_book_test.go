@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/openbug"
 )
 
@@ -24,7 +23,7 @@ func (s story) paidTwice(amount uint64) error {
 }
 
 func TestOpenALostBookPaysAgainWhatOnlyAnUnreachableNodeHolds(t *testing.T) {
-	tell(t, "the payment waits behind a gap", func(s story) {
+	tell(t, "the account's first payments wait behind a gap, and no node that answers has any", func(s story) {
 		s.losesOrder(invoice(1))
 		s.timesOut(invoice(2))
 		s.losesBook()
@@ -33,15 +32,5 @@ func TestOpenALostBookPaysAgainWhatOnlyAnUnreachableNodeHolds(t *testing.T) {
 		_, _ = s.wallet().Pay(s.soon(), invoice(2), Final) // to hold it would be right
 		s.with(func() { maps.Copy(s.pool, unreachable) })
 		openbug.Expect(s.T, s.paidTwice(2))
-	})
-}
-
-func TestOpenAPaymentSkippedForOneOrderHoldsNoOther(t *testing.T) {
-	tell(t, "a lost book", func(s story) {
-		s.pays(s.wallet(), "january", 1)
-		s.losesBook()
-		must.Get(s.wallet().Pay(s.soon(), Order{Key: "retyped", To: payee, Amount: 1, IfHeld: Skip}, Final))
-		_, _ = s.wallet().Pay(s.soon(), Order{Key: "january", To: payee, Amount: 1}, Final) // to hold it would be right
-		openbug.Expect(s.T, s.paidTwice(1))
 	})
 }

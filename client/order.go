@@ -3,6 +3,8 @@ package client
 import (
 	"cmp"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
@@ -39,6 +41,9 @@ type Order struct {
 	Expiry time.Duration
 	// IfHeld says what to do if the chain may have paid this Key's order without the book's knowledge: see ErrHeld.
 	IfHeld Choice
+	// Accept is the ID of the payment that Skip takes: see HeldError. Without it, Skip takes only one that no order has,
+	// and that was signed for this Key, or was named first when the order was last held with no IfHeld.
+	Accept string
 	// Nonce is nil for the next free one, and can't go with a Key. Of all payments with one nonce, at most
 	// one ever pays. If an earlier try on the same terms used the nonce, the outcome is that try's.
 	Nonce *uint64
@@ -68,6 +73,8 @@ func (o *Order) check() error {
 		return fmt.Errorf("the order's key is %.40q; want at most %d bytes of printable text", o.Key, maxKeyBytes)
 	case o.Key != "" && o.Nonce != nil:
 		return errors.New("an order has a key or a nonce, not both")
+	case o.Accept != "" && (o.IfHeld != Skip || o.Key == ""):
+		return errors.New("only an order with a key that is to be skipped can accept a payment")
 	case o.To.Forgeable():
 		return fmt.Errorf("anyone could spend what is paid to %s; is the payee's address missing?", o.To)
 	}
@@ -76,11 +83,19 @@ func (o *Order) check() error {
 
 func (o *Order) longestExpiry() time.Duration { return cmp.Or(o.Expiry, 2*DefaultExpiry) }
 
-// expires is drawn at random and salted, since nothing else can differ between the equal orders of two devices.
-func (o *Order) expires(now time.Time) uint64 {
+// expiry is drawn at random, and then salted, since nothing else can differ between the equal orders of two devices.
+func (o *Order) expiry(now time.Time) uint64 {
 	seconds := uint64(o.longestExpiry() / time.Second)
-	return chain.Salted(uint64(now.Unix())+seconds-mathrand.Uint64N(seconds/2+1), mathrand.Uint64())
+	return uint64(now.Unix()) + seconds - mathrand.Uint64N(seconds/2+1)
 }
+
+// saltedFor returns a payment's Expires with the salt of an order's key, by which a book that has lost the order knows it again.
+func saltedFor(p *chain.Payment, key string) uint64 {
+	sum := chain.Digest("kestrel/order/v1", []chain.Hash{chain.Hash(p.From), sha256.Sum256([]byte(key))}, p.Nonce)
+	return chain.Salted(p.Expiry(), uint64(binary.BigEndian.Uint32(sum[:])))
+}
+
+func signedFor(p *chain.Payment, key string) bool { return p.Expires == saltedFor(p, key) }
 
 func newKey() string { return madeKey + strings.ToLower(rand.Text()[:16]) }
 

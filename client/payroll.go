@@ -163,7 +163,7 @@ func (w *Wallet) begin(ctx context.Context, payroll *Payroll) (tasks []*task, er
 				t.entry = b.rule(t.entry, &v)
 			}
 			if paid := plan.heldFor[i]; paid != nil {
-				t.entry, adopted = b.adopt(t.entry, paid), max(adopted, paid.Payment.Nonce)
+				t.entry, adopted = b.adopt(t.entry, &suspect{stranger: *paid}), max(adopted, paid.Payment.Nonce)
 			}
 			tasks = append(tasks, t)
 		}

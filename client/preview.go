@@ -167,10 +167,11 @@ func (p *Preview) Places() (places []string) {
 }
 
 // Elsewhere lists the oldest and the newest few of Places.
-func (p *Preview) Elsewhere() string {
-	places := p.Places()
-	if left := len(places) - namesShown; left > 0 {
-		places = slices.Replace(places, 1, 1+left, fmt.Sprintf("%d more", left))
+func (p *Preview) Elsewhere() string { return strings.Join(abridged(p.Places()), ", then ") }
+
+func abridged(names []string) []string {
+	if left := len(names) - namesShown; left > 0 {
+		return slices.Replace(names, 1, 1+left, fmt.Sprintf("%d more", left))
 	}
-	return strings.Join(places, ", then ")
+	return names
 }

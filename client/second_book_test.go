@@ -87,7 +87,8 @@ func TestARowTakesItsOwnMonthsPaymentThoughALaterOneIsExact(t *testing.T) {
 func TestAHeldOrderIsToldOfOlderPaymentsToo(t *testing.T) {
 	for _, pruned := range []bool{false, true} {
 		tell(t, map[bool]string{false: "that a node shows", true: "that are pruned"}[pruned], func(s story) {
-			older := "1 older payment like it, from " + dated(s.pays(s.wallet(), "january", 1).Receipt.Time)
+			first := s.pays(s.wallet(), "january", 1).Receipt
+			older := first.ID.String() + " of " + dated(first.Time)
 			if pruned {
 				older = "older payments that no node shows"
 				s.prune()
@@ -95,11 +96,14 @@ func TestAHeldOrderIsToldOfOlderPaymentsToo(t *testing.T) {
 			s.with(func() { s.ahead += 30 * heldSpan })
 			s.pays(s.wallet(), "february", 1)
 			s.losesBook()
-			if _, err := s.wallet().Pay(s.soon(), Order{Key: "january", To: payee, Amount: 1}, Final); err == nil || !strings.Contains(err.Error(), older) {
+			if _, err := s.wallet().Pay(s.soon(), Order{Key: "retyped", To: payee, Amount: 1}, Final); err == nil || !strings.Contains(err.Error(), older) {
 				s.Errorf("got %v, want %q in it", err, older)
 			}
-			for _, key := range []string{"february", "january"} {
-				must.Get(s.open(s.dir, "a", "archive").Pay(s.soon(), Order{Key: key, To: payee, Amount: 1, IfHeld: Skip}, Final))
+			for _, key := range []string{"january", "february"} {
+				o := must.Get(s.open(s.dir, "a", "archive").Pay(s.soon(), Order{Key: key, To: payee, Amount: 1, IfHeld: Skip}, Final))
+				if (o.Receipt.ID == first.ID) != (key == "january") {
+					s.Errorf("%s took %+v", key, o.Payment)
+				}
 			}
 			s.hasPaid(1, 1)
 		})

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -14,10 +15,8 @@ import (
 // sign holds, adopts or signs each active order that has no payment, and makes a further move with those that it signs.
 func (e *errand) sign(ctx context.Context, then move) error {
 	unsigned := slices.DeleteFunc(slices.Clone(e.active), func(t *task) bool { return !t.entry.State.unsigned() })
-	if e.view == nil && unsigned[0].order.Nonce != nil {
-		e.view = new(view)
-	} else if e.view == nil {
-		if err := e.look(ctx, then == moveSend); err != nil {
+	if e.view == nil {
+		if err := e.prepare(ctx, unsigned[0].order.Nonce, then == moveSend); err != nil {
 			return err
 		}
 	}
@@ -32,23 +31,26 @@ func (e *errand) sign(ctx context.Context, then move) error {
 			if !t.reread(b) {
 				continue
 			}
-			decision, match := moveSign, (*stranger)(nil)
+			decision, match := moveSign, (*suspect)(nil)
 			if e.payroll != "" && (hasCandidate(t.entry) || e.view.unseen > max(b.Compared, t.entry.RuledUnseen)) {
 				t.entry, t.err = b.move(t.entry, moveHold, nil, nil), fmt.Errorf("%w: a like order or payment has come since the payroll began", ErrHeld)
 				continue
+			} else if e.payroll != "" && e.view.unheard != nil {
+				t.entry, t.err = b.move(t.entry, moveHold, nil, nil), e.view.errUnheard()
+				continue
 			} else if e.payroll == "" && e.compares {
-				decision, match = b.judge(t.entry.debt(), t.order.IfHeld, e.view)
+				decision, match = b.judge(t.entry, &t.order, e.view, e.client.ChainID())
 			}
 			switch decision {
 			case moveHold:
-				t.entry, t.err = b.move(t.entry, moveHold, nil, nil), e.held(b, t.entry.debt(), match)
+				t.entry = b.hold(t.entry, &t.order, match, e.client.ChainID())
+				t.err = b.held(t.entry, &t.order, match, e.view, e.client.ChainID())
 			case moveAdopt:
 				t.entry, t.signatures = b.adopt(t.entry, match), 0
 				b.claimGaps(e.view.Committed.Nonce, match.Payment.Nonce)
 			default:
 				nonce = b.freeNonce(nonce)
-				t.order.Reference = t.entry.Reference // a payroll's row may stand for an order with another
-				t.entry = b.move(b.move(t.entry, moveSign, e.payment(&t.order, nonce, now), nil), then, nil, nil)
+				t.entry = b.move(b.move(t.entry, moveSign, e.payment(t, nonce, now), nil), then, nil, nil)
 				t.signatures++
 			}
 		}
@@ -67,30 +69,22 @@ func (t *task) reread(b *book) bool {
 	return now.State.unsigned() && (now.Payment == nil || same(now.Payment, before.Payment))
 }
 
-// held also names what is older than the match, whose date alone would make an older order seem unpaid.
-func (e *errand) held(b *book, t terms, match *stranger) error {
-	if match == nil {
-		return fmt.Errorf("%w: the book lacks the payment with nonce %d, and %s", ErrHeld, e.view.unseen-1, e.view.unshown())
-	}
-	err := fmt.Errorf("%w: the book lacks payment %s of %s, which has the same payee and amount, and the reference %d",
-		ErrHeld, match.Payment.ID(e.client.ChainID()), dated(match.Time), match.Payment.Reference)
-	if older := b.alike(t); len(older) > 1 {
-		noun := map[bool]string{true: "payment", false: "payments"}[len(older) == 2]
-		err = fmt.Errorf("%w; it also lacks %d older %s like it, from %s on, and a skip takes the newest", err, len(older)-1, noun, dated(older[0].Time))
-	}
-	if e.view.unseen > b.Compared {
-		err = fmt.Errorf("%w; it also lacks older payments that no node shows, and an archive would", err)
-	}
-	return err
-}
-
-func (w *Wallet) payment(o *Order, nonce uint64, now time.Time) *chain.Payment {
-	if o.Nonce != nil {
-		nonce = *o.Nonce
-	}
-	p := &chain.Payment{To: o.To, Amount: o.Amount, Reference: o.Reference, Nonce: nonce, Expires: o.expires(now)}
+func (w *Wallet) payment(t *task, nonce uint64, now time.Time) *chain.Payment {
+	// A payroll's row may stand for an order with another reference.
+	p := &chain.Payment{From: w.key.Public(), To: t.order.To, Amount: t.order.Amount, Reference: t.entry.Reference, Nonce: *cmp.Or(t.order.Nonce, &nonce)}
+	p.Expires = t.order.expiry(now)
+	p.Expires = saltedFor(p, t.entry.Key)
 	p.Sign(w.client.ChainID(), w.key)
 	return p
+}
+
+// prepare sets the view. An order that names its nonce needs none, unless it is to be sent and the book has a stopped payroll.
+func (e *errand) prepare(ctx context.Context, nonce *uint64, sending bool) error {
+	if nonce == nil || (sending && e.stoppedPayroll(ctx, 0, math.MaxUint64) != nil) {
+		return e.look(ctx, sending)
+	}
+	e.view = new(view)
+	return nil
 }
 
 // look surveys the chain. Before sending, it gives what stands in the way a moment to pass.
@@ -103,11 +97,11 @@ func (e *errand) look(ctx context.Context, sending bool) error {
 		if sending {
 			err = e.obstacle(ctx, &v)
 		}
-		if err == nil {
+		late := time.Since(began) >= e.client.patience
+		if err == nil && (v.unheard == nil || late) {
 			e.view = &v
 			return nil
-		}
-		if time.Since(began) >= e.client.patience {
+		} else if late {
 			return err
 		}
 	}

@@ -67,6 +67,7 @@ func TestSkipLeavesNoChoice(t *testing.T) {
 		s.with(func() { s.ahead = 2 * heldSpan })
 		shown := s.pays(s.wallet(), "by hand", 1)
 		s.losesBook()
+		s.fails(s.wallet(), Order{Key: "a", To: payee, Amount: 1, Reference: 7}, ErrHeld)
 		if o := s.fails(s.wallet(), Order{Key: "a", To: payee, Amount: 1, Reference: 7, IfHeld: Skip}, nil); !same(o.Payment, shown.Payment) {
 			s.Errorf("it took %+v", o.Payment)
 		}

@@ -102,6 +102,11 @@ type Entry struct {
 	Chosen bool `json:"chosen,omitempty"`
 	// Foreign says that the book did not sign the payment, which may so belong to an order that it has lost.
 	Foreign bool `json:"foreign,omitempty"`
+	// Shown is the ID of the payment that its caller was last asked about.
+	Shown chain.Hash `json:"shown,omitzero"`
+	// Adopted says that the order was skipped for its payment, and Shared that another order had been before it.
+	Adopted bool `json:"adopted,omitempty"`
+	Shared  bool `json:"shared,omitempty"`
 	// NonceUsed is set by Pending if an anchored payment has used the nonce, and no node has shown which.
 	NonceUsed bool `json:"nonce_used,omitempty"`
 }
@@ -149,5 +154,8 @@ func (e *Entry) givenUp() bool { return e.State == Cancelled || e.State == Dropp
 
 // paid reports whether the order is proven to have paid, if only in a block that is not anchored.
 func (e *Entry) paid() bool { return e.Receipt != nil && e.Receipt.Status.Paid() }
+
+// adopter reports whether the order is the first to have been skipped for a payment that has paid, or may yet.
+func (e *Entry) adopter() bool { return e.Adopted && !e.Shared && (e.State.live() || e.State == Paid) }
 
 func (e *Entry) owed() bool { return !e.State.Closed() && !e.paid() }

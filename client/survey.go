@@ -24,6 +24,9 @@ type view struct {
 	unseen   uint64
 	// silent are the nodes that never said whether they have that one.
 	silent []string
+	// unheard are the nodes that gave no list of waiting payments, if the book is unsure until some time.
+	unheard     []string
+	unsureUntil chain.Time
 	// met is the copy of the book that did so.
 	met *book
 }

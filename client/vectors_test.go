@@ -12,12 +12,12 @@ import (
 )
 
 type vectorPayment struct {
-	To                       byte
-	Amount, Reference, Nonce uint64
+	To                                byte
+	Amount, Reference, Nonce, Expires uint64
 }
 
 func (v vectorPayment) payment() *chain.Payment {
-	return &chain.Payment{To: chain.Key{v.To}, Amount: v.Amount, Reference: v.Reference, Nonce: v.Nonce}
+	return &chain.Payment{To: chain.Key{v.To}, Amount: v.Amount, Reference: v.Reference, Nonce: v.Nonce, Expires: v.Expires}
 }
 
 // The TypeScript client runs the same file.
@@ -31,11 +31,16 @@ func TestSharedVectors(t *testing.T) {
 			Taken, Want      []uint64
 		}
 		Holds []struct {
-			Name              string
-			Strangers, Orders []vectorPayment
-			Unseen            int
-			IfHeld            Choice `json:"if_held"`
-			Want              []struct {
+			Name      string
+			Strangers []vectorPayment
+			Orders    []struct {
+				vectorPayment
+				Key    string
+				IfHeld Choice `json:"if_held"`
+				Accept *uint64
+			}
+			Unseen int
+			Want   []struct {
 				Move  move
 				Match *uint64
 			}
@@ -79,14 +84,23 @@ func TestSharedVectors(t *testing.T) {
 		}
 	}
 	for _, v := range vectors.Holds {
-		b := newBook()
+		b, ids := newBook(), map[uint64]string{}
 		for _, s := range v.Strangers {
 			b.meet(stranger{Payment: *s.payment()})
+			ids[s.Nonce] = s.payment().ID(chain.Hash{}).String()
 		}
 		for i, want := range v.Want {
-			got, match := b.judge(termsOf(v.Orders[i].payment()), v.IfHeld, &view{unseen: uint64(v.Unseen)})
+			o := v.Orders[i]
+			order := &Order{Key: o.Key, To: chain.Key{o.To}, Amount: o.Amount, Reference: o.Reference, IfHeld: o.IfHeld}
+			if o.Accept != nil {
+				order.Accept = ids[*o.Accept]
+			}
+			e := must.Get(b.enter(order))
+			got, match := b.judge(e, order, &view{unseen: uint64(v.Unseen)}, chain.Hash{})
 			if got == moveAdopt {
-				b.adopt(b.record(newKey(), new(Order), ""), match)
+				b.adopt(e, match)
+			} else if b.hold(e, order, match, chain.Hash{}); match != nil && match.takenBy != nil {
+				match = nil
 			}
 			if got != want.Move || (match == nil) != (want.Match == nil) || (match != nil && match.Payment.Nonce != *want.Match) {
 				t.Errorf("%s, order %d: got %s for %+v", v.Name, i, got, match)

@@ -22,6 +22,7 @@ type walletPayCommand struct {
 	Expiry    time.Duration    `help:"How long the payment may take to enter a block, at most 1h (default 20m). It gets from half of that to all of it."`
 	ID        *string          `help:"A name for the order, such as an invoice's. The same --id never pays twice."`
 	Held      *client.Choice   `enum:"pay,skip" placeholder:"pay|skip" help:"If the chain has an equal payment that the wallet's book lacks: pay anyway, or count that one as the order's."`
+	Accept    string           `placeholder:"TOKEN" help:"With --held skip, the ID of the payment that was this order's. For a payroll, the token of the preview's list of what has paid the rows and what has not."`
 	Nonce     *uint64          `placeholder:"N" help:"Use this nonce. Of all payments with one nonce, at most one pays."`
 	File      string           `type:"path" placeholder:"CSV" help:"Pay each row of a file with the columns to, amount and, if wanted, reference. Run again, it pays nobody twice."`
 	// shownToken is that of the last preview, which a yes at a terminal accepts.
@@ -71,7 +72,7 @@ func (c *walletPayCommand) payOne(ctx context.Context, nodes *client.Client, wal
 	}
 	outcome, err := wallet.Pay(ctx, client.Order{
 		Key: strings.TrimSpace(given(c.ID)), To: c.To.address, Amount: uint64(*c.Amount), Reference: uint64(given(c.Reference)),
-		Expiry: c.Expiry, IfHeld: given(c.Held), Nonce: c.Nonce,
+		Expiry: c.Expiry, IfHeld: given(c.Held), Accept: strings.TrimSpace(c.Accept), Nonce: c.Nonce,
 	}, c.firmness(client.Committed))
 	switch {
 	case err == nil:
@@ -79,9 +80,12 @@ func (c *walletPayCommand) payOne(ctx context.Context, nodes *client.Client, wal
 			fmt.Fprintln(os.Stderr, "An earlier run made this payment, and it was not made again.")
 		}
 		return c.reportOutcome(outcome)
+	case errors.As(err, new(*client.HeldError)):
+		return fmt.Errorf("%w\nNothing was sent. If one of those payments was this order's, add --held skip --accept ITS_ID.\n"+
+			"Only if none was this order's, add --held pay", err)
 	case errors.Is(err, client.ErrHeld):
-		return fmt.Errorf("%w\nNothing was sent. To count such a payment as this order's, add --held skip, and repeat newer orders first.\n"+
-			"Only if none was this order's, add --held pay. To stop asking about payments that no node shows, see 'kestrel wallet waive --help'", err)
+		return fmt.Errorf("%w\nNothing was sent. Only if this order was never sent from elsewhere, add --held pay.\n"+
+			"To stop asking about payments that no node shows, see 'kestrel wallet waive --help'", err)
 	case errors.Is(err, client.ErrNeedsArchive):
 		return fmt.Errorf("%w\nRun the same command with --id %q, and with an archive in --node", err, outcome.Key)
 	case errors.Is(err, client.ErrUnfinished) && outcome.State != client.Sent && outcome.State != client.Cancelling:

@@ -36,7 +36,6 @@ type payrollFlags struct {
 	HeldSince     *span          `group:"Payroll" placeholder:"DATE" help:"Like --repeated-since, for payments that the book lacks: a day in UTC, or a time."`
 	HeldUntil     *span          `group:"Payroll" placeholder:"DATE" help:"Take the payments that the book lacks from after this day or time for other debts."`
 	Unrelated     bool           `group:"Payroll" help:"The single orders and unknown payments that the preview calls other debts are no payroll's, so never ask again."`
-	Accept        string         `group:"Payroll" placeholder:"TOKEN" help:"Accept the preview's list of what has paid the rows and what has not, by its token."`
 	AsRead        bool           `group:"Payroll" help:"Accept a file that has two readings, or new payees with no checksum, as the preview reads it."`
 }
 

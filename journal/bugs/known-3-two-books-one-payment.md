@@ -6,7 +6,7 @@
 
 **Cause.** Only the expiry could differ between equal orders with one nonce, and it was drawn from 600 seconds.
 
-**Fix.** Bits 32 to 52 of `expires` are a salt, which both clients draw at random. No payment that ever committed had them set, so IDs, the 160 bytes and stored data are as they were. Whatever compares an expiry with a time reads it through `Payment.Expiry`, or `expiryOf` in TypeScript. One pair in 1.3 billion still collides at the default expiry.
+**Fix.** Bits 32 to 52 of `expires` are a salt, which both clients take from [a hash of the order's key](skipped-payment-holds-no-other.md). No payment that ever committed had them set, so IDs, the 160 bytes and stored data are as they were. Whatever compares an expiry with a time reads it through `Payment.Expiry`, or `expiryOf` in TypeScript. One pair in 1.3 billion still collides at the default expiry.
 
 **Cost.** A rule of validity is wider, so nodes must be upgraded before wallets. A salted payment takes about six bytes more in a run, by arithmetic. An expiry given in milliseconds now reads as a salted one, and so is dropped as expired, or refused as too far with a message that names the salt.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Before it signs an order with a key, the wallet asks every node for the key's payments that are not anchored, and any signed one may hold the order. Nodes list those at `/v1/accounts/{address}/unanchored`.
 
-**What remains.** A payment that only unlisted or unreachable nodes hold can't be seen by any wallet: to it, the chain is the same as one on which nothing was sent. Waiting would take an hour for each order, the longest expiry.
+**What remains.** See [the payment that waits at a silent node](payment-waits-at-a-silent-node.md).
 
 **Cost.** Anyone can read a sender's waiting payments from a node.
 

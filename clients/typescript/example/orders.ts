@@ -78,14 +78,14 @@ export class Orders {
     }
   }
 
-  #act({ key, to, amount, reference }: Entry, action: Action): Promise<unknown> {
+  #act({ key, to, amount, reference, match }: Entry, action: Action): Promise<unknown> {
     const order = { key, to, amount, reference };
     this.#problems.delete(key);
     this.#rest(true);
     setTimeout(() => this.#rest(false), restMs);
     if (action === "Cancel") return this.#work(key, (signal) => this.wallet.cancel(key, { signal }));
     if (action === "Pay anyway") return this.pay({ ...order, ifHeld: "pay" });
-    return this.pay(action === "That was this order" ? { ...order, ifHeld: "skip" } : order);
+    return this.pay(action === "That was this order" ? { ...order, ifHeld: "skip", accept: match } : order);
   }
 
   #rest(resting: boolean): void {

@@ -4,14 +4,17 @@ import * as v from "valibot";
 import { expiryOf } from "./expiry.js";
 import { paymentID } from "./hashes.js";
 import { signed } from "./key.js";
-import { alike, Entry, isLive, isVoid, move, samePayment, sameTerms } from "./orders.js";
+import { Entry, isLive, isVoid, move, samePayment } from "./orders.js";
 import { Proven } from "./proof.js";
 import { has, including, Ranges } from "./ranges.js";
 import { isSettled } from "./receipts.js";
-import { type Header, type Hex, max, Payment, Uint } from "./shapes.js";
+import { type Header, type Hex, max, maxUint64, Payment, Uint } from "./shapes.js";
 
-/** How many payments by others a book compares with. The rest count as unseen. Every change rewrites them all. */
+/** How many anchored payments by others a book compares with. The rest count as unseen. Every change rewrites them all. */
 export const maxStrangers = 1000;
+
+/** The value of unsureUntil between a meeting and the end of the next comparison. */
+export const undated = maxUint64;
 
 export const Book = v.object({
   version: v.literal("4"),
@@ -29,9 +32,15 @@ export const Book = v.object({
   freed: v.array(Uint),
   /** Payments by this key that no order owns: from another device, or lost with a newer copy of the book. */
   strangers: v.array(Payment),
+  /** The strangers that an order was skipped for, and that were not signed for its key. */
+  taken: v.optional(v.array(Payment), []),
+  /** A book that has met a stranger must hear every node once, or outwait this Unix second, before it signs a keyed order. */
+  unsureUntil: v.optional(Uint, "0"),
+  /** Whether known has yet to take in the nonces of the orders that version 3 shelved. */
+  unlisted: v.optional(v.boolean(), false),
   /** The nonces whose anchored payments the book knows, or was told to do without. */
   known: Ranges,
-  /** How many strangers it has had no room for. */
+  /** How many strangers that have paid it has had no room for. */
   forgotten: Uint,
   /** A Unix second that the anchored ledger has reached. */
   anchoredSecond: Uint,
@@ -47,6 +56,9 @@ export const emptyBook = (): Book => ({
   certifiedVoids: [],
   freed: [],
   strangers: [],
+  taken: [],
+  unsureUntil: 0n,
+  unlisted: false,
   known: [],
   forgotten: 0n,
   anchoredSecond: 0n,
@@ -62,31 +74,6 @@ export function freeNonce(book: Book, committed: bigint): bigint {
   return nonce;
 }
 
-/** What to do with an order that may have been paid from elsewhere: pay it anyway, or take that payment as its own. */
-export type IfHeld = "pay" | "skip";
-
-/** Holds an order that may have been paid from elsewhere, or adopts that payment. It reports whether to sign. */
-export function vet(book: Book, entry: Entry, unseen: bigint, ifHeld?: IfHeld): boolean {
-  if (ifHeld === "pay") return true;
-  const match = book.strangers.findLast((stranger) => alike(stranger, entry));
-  if (match && ifHeld === "skip") {
-    // The answer was about the match, so an exact one goes first only if it is of the same day.
-    const taken =
-      book.strangers.findLast((other) => sameTerms(other, entry) && expiryOf(match) - expiryOf(other) <= 86_400n) ?? match;
-    book.strangers = book.strangers.filter((stranger) => stranger !== taken);
-    give(entry, "adopt", taken);
-    // Another order that still showed it would be skipped for it, and so pay.
-    for (const other of book.orders.filter((held) => samePayment(held.match, taken)))
-      other.match = book.strangers.findLast((stranger) => alike(stranger, other));
-  } else if (match || unseen + book.forgotten > 0n) {
-    move(entry, "hold");
-    entry.match = match;
-  } else {
-    return true;
-  }
-  return false;
-}
-
 /** Lets the book void the unused nonces below an adopted payment that no node has anything for. */
 export function claimGaps(book: Book, from: bigint, below: bigint): void {
   const taken = new Set([...book.freed, ...[...openPayments(book), ...book.strangers].map(({ nonce }) => nonce)]);
@@ -96,7 +83,7 @@ export function claimGaps(book: Book, from: bigint, below: bigint): void {
 
 export function give(entry: Entry, how: "sign" | "adopt", payment: Payment): void {
   move(entry, how);
-  Object.assign(entry, { payment, outcome: undefined, match: undefined });
+  Object.assign(entry, { payment, outcome: undefined, match: undefined, shown: undefined });
 }
 
 const owns = (book: Book, payment: Payment): boolean =>
@@ -109,7 +96,14 @@ export const isStrange = (book: Book, payment: Payment): boolean =>
 export function notice(book: Book, payment: Payment): void {
   if (!isStrange(book, payment)) return;
   book.strangers = [...book.strangers, payment].sort((a, b) => Number(a.nonce - b.nonce));
-  book.forgotten += BigInt(book.strangers.splice(0, book.strangers.length - maxStrangers).length);
+  book.unsureUntil = undated;
+}
+
+/** Forgets the oldest anchored strangers. One that still waits may never pay, and one of a nonce that is not known is unseen already. */
+function makeRoom(book: Book): void {
+  const anchored = book.strangers.filter(({ nonce }) => nonce < book.floor).length;
+  const gone = book.strangers.splice(0, anchored - maxStrangers);
+  book.forgotten += BigInt(gone.filter(({ nonce }) => has(book.known, nonce)).length);
 }
 
 /** Returns what is proven of the book's payments that are in blocks, and not known to be anchored, by rising nonce. */
@@ -156,7 +150,11 @@ export function take(book: Book, chainID: Hex, proven: Proven): void {
     book.strangers = book.strangers.filter((other) => other.nonce !== nonce || (mayHavePaid && samePayment(other, user)));
     if (mayHavePaid) notice(book, user);
     book.known = including(book.known, nonce);
+    makeRoom(book);
   }
+  const isDead = (p: Payment) =>
+    samePayment(p, payment) ? status === "dropped" : p.nonce === user?.nonce && !samePayment(p, user);
+  book.taken = book.taken.filter((p) => !isDead(p));
   book.freed = [...new Set([...book.freed, nonce])].filter((n) => n >= book.floor);
   const isOpen = (p: Payment) => !has(book.known, p.nonce) && !samePayment(p, payment);
   book.voids = book.voids.filter(isOpen);

@@ -3,9 +3,9 @@
 
 import * as v from "valibot";
 import type { Sight } from "./accounts.js";
-import { isStrange, maxStrangers, notice, openNonces } from "./book.js";
+import { isStrange, maxStrangers, notice, openNonces, undated } from "./book.js";
 import { Floor } from "./chain.js";
-import type { Desk } from "./desk.js";
+import { type Desk, maxExpirySeconds } from "./desk.js";
 import { ensure, hasCode, messageOf } from "./errors.js";
 import { expiryOf } from "./expiry.js";
 import { retry } from "./failover.js";
@@ -15,10 +15,11 @@ import { signed } from "./key.js";
 import type { Node } from "./node.js";
 import { has, lacking, newestFirst, sizeOf } from "./ranges.js";
 import { Payment, Uint } from "./shapes.js";
-import { findUser, learnUsers, Pruned, survey } from "./survey.js";
+import { anchoredLedger, findUser, learnUsers, Pruned, survey } from "./survey.js";
 
 /** For how many patiences a node that may be an archive is waited for, when the others have pruned something. */
 const absence = 4;
+const clockSlackSeconds = 5;
 
 const Unanchored = v.object({ payments: v.nullish(v.array(Payment), []), next: v.optional(Uint), resetting: v.boolean() });
 
@@ -26,20 +27,24 @@ const Unanchored = v.object({ payments: v.nullish(v.array(Payment), []), next: v
 export interface Unseen {
   nonces: bigint;
   silent: string[];
+  /** The nodes that gave no list of waiting payments, if the book is unsure. */
+  unheard: string[];
 }
 
 /** Notes each payment by this key that the book doesn't know. It saves as it goes, so a call that gives up is not wasted. */
 export async function compare(desk: Desk, first: Sight, signal: AbortSignal): Promise<{ sight: Sight; unseen: Unseen }> {
-  let tries = 0;
+  await desk.record.recallShelved(signal);
+  let [tries, unheard] = [0, [] as string[]];
   const sight = await retry(signal, async () => {
     const sight = tries++ ? await survey(desk, signal) : first;
-    await meetUnanchored(desk, sight, signal);
+    unheard = await meetUnanchored(desk, sight, signal);
     return sight;
   });
   const before = await desk.record.read(signal);
   const [open, unknown] = [openNonces(before), [] as bigint[]];
+  const proven = before.strangers.filter(({ nonce }) => has(before.known, nonce));
   for (const nonce of newestFirst(lacking(before.known, sight.final.nonce))) {
-    if (unknown.length + before.strangers.filter((stranger) => stranger.nonce > nonce).length >= maxStrangers) break;
+    if (unknown.length + proven.filter((stranger) => stranger.nonce > nonce).length >= maxStrangers) break;
     if (open.get(nonce) !== sight.at.fork) unknown.push(nonce);
   }
   let silent: string[] = [];
@@ -53,17 +58,39 @@ export async function compare(desk: Desk, first: Sight, signal: AbortSignal): Pr
       }),
     );
   });
+  if (await isSure(desk, sight, unheard, signal)) unheard = [];
   const book = await desk.record.read(signal);
   const left = lacking(book.known, sight.final.nonce);
   const own = [...openNonces(book)].filter(([nonce, fork]) => fork === sight.at.fork && has(left, nonce));
-  return { sight, unseen: { nonces: sizeOf(left) - BigInt(own.length), silent } };
+  return { sight, unseen: { nonces: sizeOf(left) - BigInt(own.length), silent, unheard } };
+}
+
+/**
+ * A book that meets a payment which it lacks is not the key's only one, and the other may have left more at a single node.
+ * It is unsure from then on, until it has heard every node, or until whatever was signed by then has expired.
+ */
+async function isSure(desk: Desk, sight: Sight, unheard: string[], signal: AbortSignal): Promise<boolean> {
+  const { record, chain } = desk;
+  const { unsureUntil } = await record.read(signal);
+  if (!unsureUntil) return true;
+  const now = chain.nodes.now();
+  // A clock may be fast, so the ledger must say so too.
+  const ledger =
+    unheard.length && now > unsureUntil ? await anchoredLedger(desk, sight, signal).catch(() => undefined) : undefined;
+  const sure = !unheard.length || (!!ledger && ledger.time / 1000n > unsureUntil && ledger.nonce <= sight.committed.nonce);
+  await record.edit(signal, (book) => {
+    if (sure) book.unsureUntil = 0n;
+    else if (book.unsureUntil === undated) book.unsureUntil = now + BigInt(maxExpirySeconds + clockSlackSeconds);
+  });
+  return sure;
 }
 
 /**
  * Takes in what any node has of the key's payments that are not anchored: in blocks, reverted or waiting. Enough nodes
  * must be on the account's fork and done with its reset, before which they may lack payments that it will bring back.
+ * It names the nodes that gave no list, or only a part.
  */
-async function meetUnanchored(desk: Desk, sight: Sight, signal: AbortSignal): Promise<void> {
+async function meetUnanchored(desk: Desk, sight: Sight, signal: AbortSignal): Promise<string[]> {
   const { chain, address, record } = desk;
   const { nodes, patienceMs, genesis } = chain;
   const book = await record.read(signal);
@@ -73,6 +100,7 @@ async function meetUnanchored(desk: Desk, sight: Sight, signal: AbortSignal): Pr
 
   const found = new Map<string, Payment>();
   const watchdog = new Watchdog(signal, 2 * staysInPatiences * patienceMs);
+  const unheard = new Set(nodes.all);
   let whole = 0;
   const ask = async (node: Node, path: string) => {
     const own = AbortSignal.any([watchdog.signal]);
@@ -94,6 +122,7 @@ async function meetUnanchored(desk: Desk, sight: Sight, signal: AbortSignal): Pr
       ensure(said.next === undefined || said.next > next, "its list does not end");
       next = said.next;
     }
+    unheard.delete(node);
     for (const { covers, resetting } of doubts) {
       ensure(!resetting, "a reset is under way, and may bring payments back");
       new Floor(sight.at).check(covers);
@@ -114,4 +143,5 @@ async function meetUnanchored(desk: Desk, sight: Sight, signal: AbortSignal): Pr
     .filter((payment) => payment.from === address && payment.nonce >= from && !isDead(payment) && isStrange(now, payment))
     .filter((payment) => signed(address, paymentID(genesis.chainID, payment), payment.signature));
   if (strangers.length) await record.edit(signal, (book) => strangers.map((payment) => notice(book, payment)));
+  return [...unheard].map(({ url }) => url);
 }

@@ -1,6 +1,6 @@
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
-import { salted } from "./expiry.js";
+import { saltedFor } from "./expiry.js";
 import { paymentID } from "./hashes.js";
 import { orGiveUp } from "./http.js";
 import { type Signer, signed } from "./key.js";
@@ -20,9 +20,9 @@ export const defaultExpirySeconds = 1200;
 export const maxExpirySeconds = 3600;
 
 /** An order's expiry is drawn and salted, since nothing else can differ between equal orders on two devices. */
-export function drawExpires({ chain }: Desk, expirySeconds: number): bigint {
+export function drawExpires({ chain, address }: Desk, key: string, nonce: bigint, expirySeconds: number): bigint {
   const early = Math.floor(Math.random() * (Math.floor(expirySeconds / 2) + 1));
-  return salted(chain.nodes.now() + BigInt(expirySeconds - early));
+  return saltedFor({ from: address, nonce, expires: chain.nodes.now() + BigInt(expirySeconds - early) }, key);
 }
 
 export async function signPayment(desk: Desk, terms: Terms, nonce: bigint, expires: bigint, signal: AbortSignal) {

@@ -43,24 +43,38 @@ export class Held extends Error {
   override name = "Held";
   constructor(
     readonly key: string,
-    /** The newest payment that the book doesn't know with this payee and amount, and this reference or none on one side. */
+    /**
+     * A payment that the book doesn't know with this payee and amount, and this reference or none on one side.
+     * It is the one that was signed for this key, or else the newest.
+     */
     readonly match: Payment | undefined,
     /** How many of the account's payments the book doesn't know, and could not compare. */
     readonly unseen: bigint,
-    /** The other such payments, oldest first. A skip takes the newest, so ask for newer orders first. */
+    /** The other such payments, oldest first. */
     readonly older: Payment[] = [],
-    /** The nodes that never said whether they have the unseen payments. */
-    silent: string[] = [],
+    { silent = [], unheard = [] }: HeldDetails = {},
   ) {
     const others = older[0] ? `, and ${older.length} older, from nonce ${older[0].nonce} on` : "";
     const hidden = unseen ? `, and ${unseen} more can't be compared` : "";
     const remedy = silent.length ? `ask again once ${silent.join(" or ")} answers` : "name an archive";
-    super(
-      match
-        ? `the chain has a like payment (nonce ${match.nonce}) that this book doesn't know${others}${hidden}; give ifHeld "skip" if one was this order, or "pay" if none was`
-        : `${unseen} of this account's payments can't be compared, and one may have been this order; ${remedy}, or give ifHeld "pay" if none was`,
-    );
+    let why = "the accepted payment is not like this order, or is known to the book";
+    if (match)
+      why = `the chain has a like payment (nonce ${match.nonce}) that this book doesn't know${others}${hidden}; give ifHeld "skip" and accept the one that was this order, or "pay" if none was`;
+    else if (older[0])
+      why = `another order was skipped for a like payment (nonce ${older[0].nonce})${hidden}; give ifHeld "pay" if that was not this order, or else "skip" and accept it, which leaves the other unpaid if it is another debt`;
+    else if (unseen)
+      why = `${unseen} of this account's payments can't be compared, and one may have been this order; ${remedy}, or give ifHeld "pay" if none was`;
+    else if (unheard.length)
+      why = `another book has used the key, and its payment could wait at ${unheard.join(" or ")}, which gave no answer; ask again once it answers or in an hour, or give ifHeld "pay" if this order was never sent`;
+    super(why);
   }
+}
+
+interface HeldDetails {
+  /** The nodes that never said whether they have the unseen payments, and those that never listed the waiting ones. */
+  silent?: string[] | undefined;
+  unheard?: string[] | undefined;
+  /** The other such payments, oldest first. */
 }
 
 /** The order has been cancelled, and its key is spent. */

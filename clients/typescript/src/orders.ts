@@ -38,6 +38,8 @@ export const Entry = v.object({
   outcome: v.optional(Proven),
   /** The payment on the chain that a held order resembles. */
   match: v.optional(Payment),
+  /** The match that its caller was last asked about. */
+  shown: v.optional(Payment),
 });
 /** An Entry is an order as the book holds it. */
 export type Entry = v.InferOutput<typeof Entry>;

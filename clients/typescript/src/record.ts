@@ -5,8 +5,8 @@ import { Book, emptyBook, entryOf } from "./book.js";
 import { messageOf } from "./errors.js";
 import { digest } from "./hashes.js";
 import { orGiveUp } from "./http.js";
-import { automatic, Entry, isClosed, isLive, isVoid } from "./orders.js";
-import { including, lacking, type Ranges } from "./ranges.js";
+import { automatic, Entry, isClosed, isVoid, samePayment } from "./orders.js";
+import { including } from "./ranges.js";
 import { isSettled } from "./receipts.js";
 import { Payment, type Shape, shaped, toJSON, Uint } from "./shapes.js";
 import type { Store } from "./store.js";
@@ -30,26 +30,19 @@ const Book3 = v.object({
   ...v.pick(Book, ["orders", "shelved", "floor", "voids", "freed", "strangers"]).entries,
   compared: Uint,
   own: v.array(Uint),
-  unseen: Uint,
-  missed: v.optional(v.array(Uint), []),
 });
 
+/** Returns the nonce whose anchored payment an order shows, if any. */
+function shownBy({ outcome }: Entry): bigint[] {
+  const shows = outcome && isSettled(outcome.status) && (outcome.place || (outcome.rival && isVoid(outcome.rival)));
+  return shows ? [outcome.payment.nonce] : [];
+}
+
 /** Version 3 also counted as compared the nonces that it had only a node's word for, had waived, or found below a floor. */
-function mended({ compared, own, unseen, missed, ...kept }: v.InferOutput<typeof Book3>): Book {
-  const book = { ...emptyBook(), ...kept };
-  const settled = kept.orders.flatMap(({ outcome }) => (outcome && isSettled(outcome.status) ? [outcome] : []));
-  const shown = settled.filter(({ place, rival }) => place || (rival && isVoid(rival))).map(({ payment }) => payment.nonce);
+function mended({ compared, own, ...kept }: v.InferOutput<typeof Book3>): Book {
+  const book = { ...emptyBook(), ...kept, unlisted: kept.shelved > 0n };
   const met = kept.strangers.map(({ nonce }) => nonce).filter((nonce) => nonce < compared);
-  if (kept.shelved) {
-    // A store can't list the shelved orders, so the old marks must speak for their nonces.
-    const doubted = [...missed, ...kept.orders.filter(isLive).map(({ payment }) => payment.nonce)];
-    book.known = lacking(
-      doubted.reduce((ranges, nonce) => including(ranges, nonce), [] as Ranges),
-      compared,
-    );
-    book.forgotten = unseen - BigInt(missed.length);
-  }
-  for (const nonce of [...shown, ...met, ...own]) book.known = including(book.known, nonce);
+  for (const nonce of [...kept.orders.flatMap(shownBy), ...met, ...own]) book.known = including(book.known, nonce);
   return book;
 }
 
@@ -111,6 +104,21 @@ export class Record {
     });
   }
 
+  /** Lets a converted book know its shelved orders' payments. Until a store can list them, they are looked up like any that it lacks. */
+  async recallShelved(signal: AbortSignal): Promise<void> {
+    if (!(await this.read(signal)).unlisted || !this.store.names) return;
+    const entries: Entry[] = [];
+    for (const name of await orGiveUp(this.store.names(`${this.name}.`), signal, "the wallet's store")) {
+      const entry = await this.#entryAt(name, signal);
+      if (entry) entries.push(entry);
+    }
+    await this.edit(signal, (book) => {
+      for (const nonce of entries.flatMap(shownBy)) book.known = including(book.known, nonce);
+      book.strangers = book.strangers.filter((stranger) => !entries.some(({ payment }) => samePayment(payment, stranger)));
+      book.unlisted = false;
+    });
+  }
+
   #bookOf(text = ""): Book {
     if (text !== this.#parsed.text) this.#parsed = { text, book: text ? parse(StoredBook, this.name, text) : emptyBook() };
     return this.#parsed.book;
@@ -121,7 +129,10 @@ export class Record {
   }
 
   #shelved(key: string, signal: AbortSignal): Promise<Entry | undefined> {
-    const name = this.#shelf(key);
+    return this.#entryAt(this.#shelf(key), signal);
+  }
+
+  #entryAt(name: string, signal: AbortSignal): Promise<Entry | undefined> {
     return this.#update(name, signal, (text) => [text ?? "", text ? parse(Entry, name, text) : undefined]);
   }
 

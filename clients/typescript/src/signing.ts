@@ -1,21 +1,21 @@
 // Giving an order its payment.
 
 import type { Account, Sight } from "./accounts.js";
-import { claimGaps, entryOf, freeNonce, give, type IfHeld, vet } from "./book.js";
+import { claimGaps, entryOf, freeNonce, give } from "./book.js";
 import { compare, type Unseen } from "./compare.js";
 import { type Desk, drawExpires, signPayment } from "./desk.js";
 import { Refusal } from "./errors.js";
+import { type Answer, vet } from "./hold.js";
 import { orGiveUp, sleep } from "./http.js";
 import { isLive, move, needsPayment, type Terms } from "./orders.js";
 import type { Payment } from "./shapes.js";
 import { survey } from "./survey.js";
 
 /** A Request is one call's wish to have an order signed. */
-export interface Request extends Terms {
+export interface Request extends Terms, Answer {
   key: string;
   /** Whether the caller chose the key. Only then can a payment from elsewhere have been meant as this order. */
   keyed: boolean;
-  ifHeld: IfHeld | undefined;
   expirySeconds: number;
   /** Whether the payment is about to be posted, and not only handed to the caller. */
   send: boolean;
@@ -60,19 +60,26 @@ export class Signing {
     const shared = this.#survey;
     if (send && isEmpty(shared.sight))
       throw new Refusal("unknown_sender", "this wallet has never been paid, so nothing was signed");
-    if (keyed && !shared.unseen) Object.assign(shared, await compare(this.desk, shared.sight, signal));
+    if (keyed && !shared.unseen) {
+      let compared = await compare(this.desk, shared.sight, signal);
+      if (compared.unseen.unheard.length) {
+        await sleep(this.desk.chain.patienceMs, signal); // One lost answer is no reason to hold an order.
+        compared = await compare(this.desk, await survey(this.desk, signal), signal);
+      }
+      Object.assign(shared, compared);
+    }
     if (shared.unseen) request.unseen = shared.unseen;
     return shared.sight;
   }
 
   /** A signer may take its time, so the book can't be held meanwhile. If another tab takes the nonce, this signs again. */
   async #sign(request: Request, account: Account): Promise<void> {
-    const { key, keyed, ifHeld, expirySeconds, send, signal } = request;
+    const { key, keyed, expirySeconds, send, signal } = request;
     for (let payment: Payment | undefined; ; ) {
       const nonce = await this.desk.record.edit(signal, (book) => {
         const entry = entryOf(book, key);
         if (!entry || !needsPayment(entry)) return undefined;
-        if (keyed && !vet(book, entry, request.unseen?.nonces ?? 0n, ifHeld)) {
+        if (keyed && !vet(book, entry, request, isBlind(request.unseen))) {
           if (isLive(entry)) claimGaps(book, account.committed.nonce, entry.payment.nonce);
           return undefined;
         }
@@ -84,9 +91,10 @@ export class Signing {
         return undefined;
       });
       if (nonce === undefined) return;
-      payment = await signPayment(this.desk, request, nonce, drawExpires(this.desk, expirySeconds), signal);
+      payment = await signPayment(this.desk, request, nonce, drawExpires(this.desk, key, nonce, expirySeconds), signal);
     }
   }
 }
 
+const isBlind = (unseen?: Unseen) => !!unseen && (unseen.nonces > 0n || unseen.unheard.length > 0);
 const isEmpty = ({ committed }: Account) => committed.balance === 0n && committed.nonce === 0n;

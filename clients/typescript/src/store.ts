@@ -4,6 +4,8 @@
 export interface Store {
   /** Replaces a text in one step, with no other update in between, and resolves once the new one is saved. */
   update(name: string, change: (text: string | undefined) => string): Promise<void>;
+  /** Lists the names that start with a prefix. Only a book of the last release that has shelved orders needs it, once. */
+  names?(prefix: string): Promise<string[]>;
 }
 
 const database = "kestrel-client-book";
@@ -22,6 +24,12 @@ export function browserStore(): Store {
       const former = await formerText(name);
       await updateText(name, (text) => change(text ?? former));
     },
+    async names(prefix) {
+      const db = await opened();
+      const range = IDBKeyRange.bound(prefix, `${prefix}\uffff`);
+      const names = await resultOf(db.transaction(table).objectStore(table).getAllKeys(range)).finally(() => db.close());
+      return names.map(String);
+    },
   };
 }
 
@@ -31,11 +39,15 @@ export function memoryStore(): Store {
   return { update: async (name, change) => void texts.set(name, change(texts.get(name))) };
 }
 
-/** Reports whether the change gave a text to save. */
-async function updateText(name: string, change: (text: string | undefined) => string | undefined): Promise<boolean> {
+function opened(): Promise<IDBDatabase> {
   const opening = indexedDB.open(database);
   opening.onupgradeneeded = () => opening.result.createObjectStore(table);
-  const db = await resultOf(opening);
+  return resultOf(opening);
+}
+
+/** Reports whether the change gave a text to save. */
+async function updateText(name: string, change: (text: string | undefined) => string | undefined): Promise<boolean> {
+  const db = await opened();
   try {
     const transaction = db.transaction(table, "readwrite", { durability: "strict" });
     const texts = transaction.objectStore(table);

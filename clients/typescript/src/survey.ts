@@ -114,7 +114,7 @@ async function passFormerForks({ chain, record }: Desk, upTo: bigint, signal: Ab
 }
 
 /** Returns the account's next nonce and the ledger's time at an anchored block. No clock can stand in for that. */
-function anchoredLedger({ chain, address }: Desk, { final, finalHeight }: Sight, signal: AbortSignal) {
+export function anchoredLedger({ chain, address }: Desk, { final, finalHeight }: Sight, signal: AbortSignal) {
   return chain.nodes.sweep(signal, async (node) => {
     try {
       const { said } = await node.ask(`/v1/accounts/${address}/proof`, BalanceProof, signal);

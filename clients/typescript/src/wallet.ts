@@ -1,14 +1,14 @@
 import { parseAddress } from "./address.js";
-import { entryOf, type IfHeld, notice } from "./book.js";
+import { entryOf, notice } from "./book.js";
 import { type CallOptions, type Client, signalOf, type WaitOptions } from "./client.js";
 import { compare } from "./compare.js";
 import { type Desk, defaultExpirySeconds, maxExpirySeconds } from "./desk.js";
 import { Cancelled, ensure, Held, KeyReused, Unsettled } from "./errors.js";
 import { Following, type Watch } from "./following.js";
+import { type IfHeld, suspects } from "./hold.js";
 import { within } from "./http.js";
 import { newSeed, type Signer, signed } from "./key.js";
 import {
-  alike,
   automatic,
   checkKey,
   type Entry,
@@ -41,6 +41,8 @@ export interface Order {
   expirySeconds?: number;
   /** The answer to Held. */
   ifHeld?: IfHeld;
+  /** The payment that "skip" takes, from Held. Without it, "skip" takes only one that was signed for this key, or the last Held's match. */
+  accept?: Payment | undefined;
 }
 
 /** What is proven of an order's payment, with the order's key. */
@@ -166,6 +168,8 @@ export class Wallet {
   async waiveUnseen(options: CallOptions = {}): Promise<bigint> {
     const [desk, signal] = [this.#desk, signalOf(options)];
     const { sight, unseen } = await compare(desk, await survey(desk, signal), signal);
+    const silent = unseen.silent.join(" and ");
+    ensure(!silent, `nothing was waived, since ${silent} gave no answer, and may have those payments`);
     return this.#record.edit(signal, (book) => {
       const waived = unseen.nonces + book.forgotten;
       Object.assign(book, { known: including(book.known, 0n, sight.final.nonce), forgotten: 0n });
@@ -218,9 +222,10 @@ export class Wallet {
     }
     if (entry.state === "held") {
       const { match } = entry;
-      const { forgotten, strangers } = await this.#record.read(signal);
-      const older = strangers.filter((stranger) => alike(stranger, request) && !samePayment(match, stranger));
-      throw new Held(key, match, forgotten + (request.unseen?.nonces ?? 0n), structuredClone(older), request.unseen?.silent);
+      const book = await this.#record.read(signal);
+      const older = structuredClone(suspects(book, entry).filter((payment) => !samePayment(match, payment)));
+      const { nonces = 0n, silent, unheard } = request.unseen ?? {};
+      throw new Held(key, match, book.forgotten + nonces, older, { silent, unheard });
     }
     if (entry.state === "cancelled") throw new Cancelled(key);
     ensure(entry.payment, "the book has been put back to an older copy during the call");
@@ -257,5 +262,8 @@ function requestOf(order: Order, send: boolean, signal: AbortSignal): Request {
   }
   if (![undefined, "pay", "skip"].includes(ifHeld)) throw new TypeError(`ifHeld is ${ifHeld}; want pay or skip`);
   const keyed = order.key !== undefined;
-  return { key, keyed, to: parseAddress(order.to), amount, reference, expirySeconds, ifHeld, send, signal, signed: [] };
+  const accept = order.accept && parsePayment(toJSON(order.accept));
+  if (accept && (ifHeld !== "skip" || !keyed))
+    throw new TypeError("only an order with a key that is to be skipped can accept a payment");
+  return { key, keyed, to: parseAddress(order.to), amount, reference, expirySeconds, ifHeld, accept, send, signal, signed: [] };
 }

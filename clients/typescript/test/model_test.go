@@ -1,18 +1,15 @@
 package test
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"maps"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 var (
@@ -35,22 +32,11 @@ func play(t *testing.T, seeds int) *played {
 	return read[played](string(out))
 }
 
-const openStory = "open: a false mark in an old book that has shelved orders"
-
-func TestOpenAnOldBookWithShelvedOrdersKeepsItsFalseMarks(t *testing.T) {
-	t.Parallel()
-	var wrong error
-	if failure := play(t, 0).Endings[openStory]; strings.Contains(failure, "paid again") {
-		wrong = errors.New(failure)
-	}
-	openbug.Expect(t, wrong)
-}
-
 func TestTheBookOfOrders(t *testing.T) {
 	t.Parallel()
 	played := play(t, *seeds)
 	for _, name := range slices.Sorted(maps.Keys(played.Endings)) {
-		if failure := played.Endings[name]; failure != "" && name != openStory {
+		if failure := played.Endings[name]; failure != "" {
 			t.Errorf("%s: %s", name, failure)
 		}
 	}

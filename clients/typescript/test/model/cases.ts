@@ -34,12 +34,14 @@ export class Scene {
   }
 
   /** Opens a tab, or with texts of its own another device. Its store runs the hook after each step. */
-  open(texts = new Map<string, string>(), hook = async (_name: string) => {}): kestrel.Wallet {
+  open(texts = new Map<string, string>(), hook = async (_name: string) => {}, lists = true): kestrel.Wallet {
     const update: kestrel.Store["update"] = async (name, change) => {
       texts.set(name, change(texts.get(name)));
       await hook(name);
     };
-    return new kestrel.Wallet(new kestrel.Client(this.cluster.config(this.#clients++)), kestrel.signerOf(payer), { update });
+    const names = async (prefix: string) => [...texts.keys()].filter((name) => name.startsWith(prefix));
+    const client = new kestrel.Client(this.cluster.config(this.#clients++));
+    return new kestrel.Wallet(client, kestrel.signerOf(payer), lists ? { update, names } : { update });
   }
 
   /** Leaves an order that may have been sent, and that no node has. */
@@ -94,15 +96,6 @@ export const cases: Record<string, (s: Scene) => Promise<void>> = {
     await s.open().pay(order(1), "final");
     s.texts.set(`${s.cluster.ledger.genesis.chainID}/${payer}`, '{"floor":"1","claims":[]}');
     await fails(s.wallet.pay(order(1), "final"), /^Held.*nonce 0/);
-  },
-
-  async "open: a false mark in an old book that has shelved orders"(s) {
-    await s.open().pay(order(1), "final");
-    const lists = '"orders":[],"voids":[],"freed":[],"strangers":[],"own":[]';
-    const old = `{"version":"3","shelved":"50","floor":"1","compared":"1","unseen":"0",${lists}}`;
-    s.texts.set(`${s.cluster.ledger.genesis.chainID}/${payer}`, old);
-    await s.wallet.pay(order(1), "final").catch(() => {});
-    ensure(s.cluster.ledger.uses.length === 1, "another device's order was paid again");
   },
 
   async "an order that was never signed leaves only when it is asked for"(s) {
@@ -248,7 +241,7 @@ export const cases: Record<string, (s: Scene) => Promise<void>> = {
     const rent = (key: string) => order(1, { key });
     const lost = s.open();
     for (const key of ["january", "february"]) await lost.pay(rent(key), "final");
-    await fails(s.wallet.pay(rent("january"), "final"), /^Held.*nonce 1.*1 older.*nonce 0/);
+    await fails(s.wallet.pay(rent("retyped"), "final"), /^Held.*nonce 1.*1 older.*nonce 0/);
     await s.time.pass(3000);
     s.cluster.prune();
     await lost.pay(rent("march"), "final");

@@ -3,6 +3,7 @@
 import { cases, Scene } from "./cases.js";
 import { Model } from "./draws.js";
 import { faults } from "./faults.js";
+import { secondBook } from "./second_book.js";
 import { Time } from "./time.js";
 import { runVectors } from "./vectors.js";
 
@@ -25,6 +26,7 @@ function saw(what: string): void {
 
 const [first = 0, count = 0] = process.argv.slice(2).map(Number);
 await play("the shared vectors", 0, async () => runVectors());
-for (const [name, story] of Object.entries({ ...cases, ...faults })) await play(name, 0, (time) => story(new Scene(time)));
+for (const [name, story] of Object.entries({ ...cases, ...faults, ...secondBook }))
+  await play(name, 0, (time) => story(new Scene(time)));
 for (let seed = first; seed < first + count; seed++) await play(`seed ${seed}`, seed, (time) => new Model(time, saw).run());
 console.log(JSON.stringify({ endings, seen }));

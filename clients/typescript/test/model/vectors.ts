@@ -1,17 +1,19 @@
 // Runs the vectors that the Go client's book runs too.
 
 import vectors from "../../../../client/testdata/book.json" with { type: "json" };
-import { emptyBook, freeNonce, type IfHeld, notice, vet } from "../../src/book.js";
+import { emptyBook, entryOf, freeNonce, notice } from "../../src/book.js";
 import { ensure } from "../../src/errors.js";
+import { zero } from "../../src/hashes.js";
+import { type IfHeld, vet } from "../../src/hold.js";
 import { checkKey, type Entry, type Move, next, type State } from "../../src/orders.js";
 
-const paymentOf = ({ to = 0, amount = 0, reference = 0, nonce = 0 }) => ({
-  from: "",
+const paymentOf = ({ to = 0, amount = 0, reference = 0, nonce = 0, expires = 0 }) => ({
+  from: zero,
   to: String(to),
   amount: BigInt(amount),
   reference: BigInt(reference),
   nonce: BigInt(nonce),
-  expires: 0n,
+  expires: BigInt(expires),
   signature: "",
 });
 
@@ -31,12 +33,15 @@ export function runVectors(): void {
       book.orders.push(sentAt(nonce));
     }
   }
-  for (const { name, strangers, unseen, if_held, orders, want } of vectors.holds) {
+  for (const { name, strangers, unseen, orders, want } of vectors.holds) {
     const book = emptyBook();
     for (const stranger of strangers) notice(book, paymentOf(stranger));
-    const got = orders.map((terms) => {
-      const entry: Entry = { ...paymentOf(terms), key: "", state: "recorded" };
-      if (vet(book, entry, BigInt(unseen), (if_held || undefined) as IfHeld)) return { move: "sign" };
+    const got = orders.map(({ key, if_held, accept, ...terms }: { key: string; if_held?: string; accept?: number }) => {
+      const entry: Entry = entryOf(book, key) ?? { ...paymentOf(terms), key, state: "recorded" };
+      if (!entryOf(book, key)) book.orders.push(entry);
+      const accepted = strangers.find(({ nonce }) => nonce === accept);
+      if (vet(book, entry, { ifHeld: if_held as IfHeld, accept: accepted && paymentOf(accepted) }, unseen > 0))
+        return { move: "sign" };
       const match = entry.match ?? entry.payment;
       return { move: entry.state === "held" ? "hold" : "adopt", match: match && Number(match.nonce) };
     });

@@ -1,0 +1,149 @@
+package client
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+func rent(key string) Order { return Order{Key: key, To: payee, Amount: 1} }
+
+func (o Order) skipped(accept string) Order {
+	o.IfHeld, o.Accept = Skip, accept
+	return o
+}
+
+func TestAPaymentSkippedForOneOrderStillHoldsItsOwn(t *testing.T) {
+	for name, skip := range map[string]func(story, string){
+		"for a single order": func(s story, id string) { s.fails(s.wallet(), rent("retyped").skipped(id), nil) },
+		"for a row": func(s story, _ string) {
+			p := payrollOf("salaries", 1)
+			p.IfHeld = Skip
+			s.runs(p, nil)
+		},
+	} {
+		tell(t, name, func(s story) {
+			id := s.pays(s.wallet(), "january", 1).Receipt.ID.String()
+			s.losesBook()
+			skip(s, id)
+			s.fails(s.wallet(), rent("january"), ErrHeld)
+			s.fails(s.wallet(), rent("january").skipped(""), ErrHeld)
+			s.fails(s.wallet(), rent("january").skipped(id), nil)
+			s.hasPaid(1)
+			if p := must.Get(s.wallet().Preview(s.soon(), payrollOf("two", 1, 1).ifRepeated(Skip))); len(p.Pairs) != 1 {
+				s.Errorf("one payment is taken for %d rows", len(p.Pairs))
+			}
+			s.pays(s.wallet(), "february", 1)
+			s.hasPaid(1, 1)
+		})
+	}
+}
+
+func TestAScriptThatAlwaysSkipsTakesNoOtherDebtsPayment(t *testing.T) {
+	tell(t, "a lost book", func(s story) {
+		paid := s.pays(s.wallet(), "january", 1).Receipt.ID
+		s.losesBook()
+		for range 2 {
+			_, err := s.wallet().Pay(s.soon(), rent("february").skipped(""), Final)
+			if held, ok := errors.AsType[*HeldError](err); !ok || len(held.Like) != 1 || held.Like[0].Name != paid.String() {
+				s.Fatalf("got %v", err)
+			}
+		}
+		s.fails(s.wallet(), rent("january").skipped(""), nil)
+		s.fails(s.wallet(), rent("february").skipped(""), nil)
+		s.hasPaid(1, 1)
+	})
+}
+
+func TestABookThatHasMetAnotherHearsEveryNode(t *testing.T) {
+	// Invoice 2 waits behind a gap at the node c alone, which is away.
+	hide := func(s story) (back func()) {
+		s.pays(s.wallet(), "", 9)
+		s.losesOrder(invoice(1))
+		waiting := s.losesOrder(invoice(2))
+		s.losesBook()
+		s.with(func() { s.away = "c" })
+		return func() { s.with(func() { s.away, s.pool[waiting.Nonce] = "", *waiting }) }
+	}
+	tell(t, "once", func(s story) {
+		back := hide(s)
+		if _, err := s.wallet().Pay(s.soon(), invoice(2), Final); !errors.Is(err, ErrHeld) || !strings.Contains(err.Error(), "http://c") {
+			s.Errorf("got %v", err)
+		}
+		s.runs(payrollOf("salaries", 2), ErrPayrollRepeated)
+		s.runs(payrollOf("salaries", 4), ErrHeld)
+		back()
+		s.fails(s.wallet(), invoice(2), ErrHeld)
+		s.with(func() { s.away = "c" })
+		s.runs(payrollOf("salaries", 4), nil)
+		s.hasPaid(2, 4, 9)
+	})
+	tell(t, "or waits until the ledger's time has passed any expiry", func(s story) {
+		back := hide(s)
+		s.fails(s.wallet(), invoice(2), ErrHeld)
+		s.with(func() { s.unanchored = true })
+		time.Sleep(chain.MaxExpiry + time.Minute)
+		s.fails(s.wallet(), invoice(2), ErrHeld)
+		s.with(func() { s.unanchored = false })
+		s.pays(s.wallet(), invoice(2).Key, 2)
+		back()
+		s.hasPaid(2, 9)
+	})
+	tell(t, "but a key's only book need not", func(s story) {
+		s.with(func() { s.away = "c" })
+		for amount := range uint64(3) {
+			s.fails(s.wallet(), invoice(amount+1), nil)
+		}
+	})
+}
+
+func TestNothingIsWaivedThatASilentNodeMayHave(t *testing.T) {
+	tell(t, "an archive that is away", func(s story) {
+		s.pays(s.wallet(), "january", 1)
+		s.prune()
+		s.losesBook()
+		s.with(func() { s.away = "archive" })
+		w := s.open(s.dir, "a", "b", "archive")
+		if waived, err := w.WaiveUnseen(s.soon()); err == nil || !strings.Contains(err.Error(), "http://archive") {
+			s.Errorf("it waived %d, with %v", waived, err)
+		}
+		s.with(func() { s.away = "" })
+		s.fails(w, rent("january"), ErrHeld)
+	})
+}
+
+func TestAnOrderWithANonceIsNotSignedBesideAStoppedPayroll(t *testing.T) {
+	for name, nonce := range map[string]uint64{"in a row's place": 0, "in its last row's": 1, "behind it": 2} {
+		tell(t, name, func(s story) {
+			s.loses(payrollOf("wrong", 100, 200))
+			if o := s.fails(s.wallet(), Order{To: payee, Amount: 7, Nonce: &nonce}, ErrUnfinished); o.Payment != nil {
+				s.Errorf("it signed %+v", o.Payment)
+			}
+			s.cancels("wrong")
+			s.hasPaid()
+		})
+	}
+}
+
+// The two chains look alike to the book, so it can't tell its own payment from the other device's.
+func TestAnOrderThatWasPrunedUnseenHoldsOthersUntilAnArchiveIsNamed(t *testing.T) {
+	for name, own := range map[string]bool{"its own payment used the nonce": true, "another device's did": false} {
+		tell(t, name, func(s story) {
+			sent := s.losesOrder(Order{Key: "a", To: payee, Amount: 2, Reference: 1})
+			second := Order{Key: "b", To: payee, Amount: 2, Reference: 2}
+			if own {
+				s.with(func() { s.pool[0] = *sent })
+			} else {
+				s.fails(s.open(s.TempDir()), second, nil)
+			}
+			s.prune()
+			s.fails(s.wallet(), second, ErrHeld)
+			s.fails(s.open(s.dir, "a", "archive"), second, map[bool]error{false: ErrHeld}[own])
+			s.hasPaid(map[bool][]uint64{true: {2, 2}, false: {2}}[own]...)
+		})
+	}
+}

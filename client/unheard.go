@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"strings"
+
+	"harbor.example/kestrel/chain"
+)
+
+// A book that meets a payment which it lacks is not the key's only one, and the other may have left more at a single node.
+// It is unsure from then on, until it has heard every node, or until whatever was signed by then has expired.
+
+// undated is book.unsureUntil between a meeting and the end of the next comparison.
+const undated = chain.Time(math.MaxInt64)
+
+// passUnheard ends a comparison in which some nodes, or none, gave no list of waiting payments.
+func (w *Wallet) passUnheard(ctx context.Context, v *view, silent []string) error {
+	var until chain.Time
+	now := chain.TimeOf(w.client.now())
+	err := w.shelf.use(ctx, func(b *book) {
+		if silent == nil && b.unsureUntil != 0 {
+			b.write(page{UnsureUntil: new(chain.Time)})
+		} else if b.unsureUntil == undated {
+			b.write(page{UnsureUntil: new(now.Add(chain.MaxExpiry + clockSlack))})
+		}
+		until = b.unsureUntil
+	})
+	if err != nil || until == 0 {
+		return err
+	}
+	if now > until { // a clock may be fast, so the ledger must say so too
+		if at, err := w.client.anchoredAccount(ctx, w.key.Public()); err == nil && at.time > until && at.Nonce <= v.Committed.Nonce {
+			return w.shelf.use(ctx, func(b *book) {
+				if b.unsureUntil == until {
+					b.write(page{UnsureUntil: new(chain.Time)})
+				}
+			})
+		}
+	}
+	v.unheard, v.unsureUntil = silent, until
+	return nil
+}
+
+func (v *view) errUnheard() error {
+	return fmt.Errorf("%w: another book has used the key, and its payment could wait at %s, which gave no answer; "+
+		"ask again once it answers or after %s, or leave it out of the nodes if it is gone for good", ErrHeld, strings.Join(v.unheard, " or "), dated(v.unsureUntil))
+}

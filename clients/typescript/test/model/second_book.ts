@@ -1,0 +1,109 @@
+// Stories of a book that is lost, old or one of two, each played on the model's cluster.
+
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import * as kestrel from "../../src/index.js";
+import { fails, order, type Scene, same } from "./cases.js";
+import type { ModelNode } from "./cluster.js";
+import { idOf, payer } from "./ledger.js";
+
+const first = (s: Scene) => s.cluster.nodes[0] as ModelNode;
+
+/** Leaves a book of version 3 that has shelved 50 orders, and that marks another device's payment of 1 as compared. */
+async function shelveWithAFalseMark(s: Scene): Promise<void> {
+  const other = s.open();
+  await Promise.all(Array.from({ length: 100 }, (_, i) => s.wallet.pay(order(i + 2), "final")));
+  await s.wallet.pay(order(102), "final");
+  await s.time.pass(3000);
+  s.cluster.prune();
+  await other.pay(order(1, { ifHeld: "pay" }), "final");
+  const name = `${s.cluster.ledger.genesis.chainID}/${payer}`;
+  const { orders, shelved } = JSON.parse(s.texts.get(name) ?? "");
+  same(shelved, "50");
+  const marks = { floor: "102", compared: "102", own: [], unseen: "0" };
+  s.texts.set(name, JSON.stringify({ version: "3", orders, shelved, voids: [], freed: [], strangers: [], ...marks }));
+}
+
+/** Leaves k2 behind a gap at a node that is down, after a payment of 9 that any node shows. */
+async function waitAtADeadNode(s: Scene): Promise<void> {
+  await s.wallet.pay(order(9), "final");
+  for (const n of [1, 2]) await s.lose(order(n));
+  first(s).pool.set(2n, (await s.wallet.order("k2"))?.payment as kestrel.Payment);
+  first(s).down = true;
+}
+
+export const secondBook: Record<string, (s: Scene) => Promise<void>> = {
+  async "a payment that was skipped for one order holds the one that it was signed for"(s) {
+    const { payment } = await s.open().pay(order(1), "final");
+    await fails(s.wallet.pay(order(1, { key: "retyped", ifHeld: "skip" }), "final"), /^Held/);
+    await s.wallet.pay(order(1, { key: "retyped", ifHeld: "skip", accept: payment }), "final");
+    await fails(s.wallet.pay(order(1), "final"), /^Held: another order was skipped/);
+    await s.wallet.pay(order(1, { ifHeld: "skip", accept: payment }), "final");
+    await s.paid("1");
+    await s.wallet.pay(order(1, { key: "next month" }), "final");
+    await s.paid("1,1");
+  },
+
+  async "an old book with shelved orders drops its false marks, and knows its own payments"(s) {
+    await shelveWithAFalseMark(s);
+    await fails(
+      s.wallet.pay(order(1), "final"),
+      /^Held: the chain has a like payment \(nonce 101\) that this book doesn't know;/,
+    );
+    await s.wallet.pay(order(2, { key: "next month" }), "final");
+  },
+
+  async "it holds its orders while its store can't list them"(s) {
+    await shelveWithAFalseMark(s);
+    const unlisting = s.open(s.texts, undefined, false);
+    await fails(unlisting.pay(order(1), "final"), /^Held.*nonce 101.*50 more can't be compared/);
+    await s.wallet.pay(order(2, { key: "next month" }), "final");
+  },
+
+  async "a lost book signs nothing while a node that may have its payment is down"(s) {
+    await waitAtADeadNode(s);
+    const office = s.open();
+    await fails(office.pay(order(2), "final"), /^Held: another book has used the key.*n0/);
+    first(s).down = false;
+    await fails(office.pay(order(2), "final"), /^Held.*nonce 2/);
+    first(s).down = true;
+    await office.pay(order(3), "final");
+  },
+
+  async "until that payment has expired by the ledger's time"(s) {
+    await waitAtADeadNode(s);
+    const office = s.open();
+    await fails(office.pay(order(2), "final"), /^Held/);
+    s.cluster.anchorHeld = true;
+    await s.time.pass(3_700_000);
+    await fails(office.pay(order(2), "final"), /^Held/);
+    s.cluster.anchorHeld = false;
+    await s.time.pass(3000);
+    await office.pay(order(2), "final");
+    first(s).down = false;
+    await s.paid("9,2");
+  },
+
+  async "nothing is waived while a node that may be an archive is down"(s) {
+    await s.open().pay(order(1), "final");
+    await s.time.pass(3000);
+    s.cluster.prune();
+    first(s).down = true;
+    await fails(s.wallet.waiveUnseen(), /nothing was waived.*n0/);
+    [first(s).down, s.cluster.first] = [false, 1];
+    await fails(s.wallet.pay(order(1), "final"), /^Held.*nonce 0/);
+  },
+
+  async "over a thousand waiting payments hold only their like, and only until they expire"(s) {
+    const expires = BigInt(Math.floor(s.time.now / 1000) + 600);
+    for (let nonce = 5n; nonce < 1010n; nonce++) {
+      const unsigned = { from: payer, to: order(1).to, amount: nonce, nonce, expires, reference: 0n, signature: "" };
+      const signature = bytesToHex(await kestrel.signerOf(payer).sign(hexToBytes(idOf(unsigned))));
+      first(s).pool.set(nonce, { ...unsigned, signature });
+    }
+    await fails(s.wallet.pay(order(5), "final"), /^Held.*nonce 5\)/);
+    await s.wallet.pay(order(1), "final");
+    await s.time.pass(610_000);
+    await s.wallet.pay(order(5), "final");
+    await s.paid("1,5");
+  },
+};
