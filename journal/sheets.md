@@ -8,7 +8,7 @@ The reader took everything above the header for a title. A payroll that had been
 
 One rule replaces the cases: a line with 32 hex digits in a run is a row or an error. Half an address is enough, so that a damaged one is refused and not skipped. The table starts at the first such line, wherever the header is.
 
-Refusing every row above the header would have been simpler. It was not chosen, because a sorted file has one plain meaning. The price is that a title which quotes an address is now an error, and that one which is shaped just like a row is paid.
+Refusing every row above the header would have been simpler. It was not chosen, because a sorted file has one plain meaning. The price is that a title which quotes an address is now an error, and that one which is shaped just like a row was paid, until [that became a doubt](bugs/title-shaped-like-a-row.md).
 
 ## Amounts
 

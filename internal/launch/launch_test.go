@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -145,8 +146,13 @@ func TestHomeJoinsOnlyAChainWithItsLatestApplication(t *testing.T) {
 }
 
 func TestBalancesSortedWithTheirHeaderAreAllRead(t *testing.T) {
-	wallets, _, err := ReadBalances(write(t, address(1)+",5\naddress,balance\n"+address(2)+",6\n"))
-	if err != nil || len(wallets) != 2 {
+	lines := []string{"address,balance\n"}
+	for i := range 30 {
+		lines = append(lines, address(i)+",5\n")
+	}
+	slices.Sort(lines)
+	wallets, _, err := ReadBalances(write(t, strings.Join(lines, "")))
+	if err != nil || len(wallets) != 30 || strings.HasPrefix(lines[0], "address") || strings.HasPrefix(lines[30], "address") {
 		t.Fatalf("read %v, %v", wallets, err)
 	}
 }

@@ -81,9 +81,10 @@ func (r record) groupsAfter(place int) string {
 	return strings.Join(r.cells[place+1:end], ",")
 }
 
-// Doubts names each amount by which a person could mean something else than Number reads,
+// Doubts names a row that may be a title, and each amount by which a person could mean something else than Number reads,
 // unless the rest of the file settles it. Call it once Rows has ended.
 func (t *Table) Doubts() (doubts []Note) {
+	doubts = t.titleDoubts()
 	for _, s := range t.amounts.suspects {
 		if text := t.amounts.doubt(s, t.delimiter); text != "" {
 			doubts = append(doubts, Note{s.line, text})

@@ -89,6 +89,25 @@ func TestEveryLineWithAnAddressIsARow(t *testing.T) {
 	}
 }
 
+func TestATitleShapedLikeARowIsDoubted(t *testing.T) {
+	const doubt = "line 1: it is read as a row, but stands above the header"
+	expectRefusals(t, map[string]string{
+		"@,2027\nto,amount\n@,5\n":                           doubt,
+		"Acme,@,2027\nname,to,amount\nZoe,@,5\nBo,@,6\n":     doubt,
+		"@,2027\n@,3\n@,4\nto,amount\n@,5\n":                 doubt,
+		"f" + address[1:] + ",2027\n@,3\n@,4\nto,amount,ref": doubt,
+	})
+	for _, sorted := range []string{
+		"@,9\n@,10\n@,\"1,000\"\nto,amount\n",
+		"ann,@,5\nBo,@,3\nname,to,amount\nZoe,@,4\n",
+		"Zoe,@,5\nYan,@,3\nname,to,amount\nAnn,@,4\n,@,6\n",
+	} {
+		if _, err := read(sorted); err != nil {
+			t.Errorf("%q gave %v", sorted, err)
+		}
+	}
+}
+
 func TestALineWithAnAddressThatIsNoRowIsRefused(t *testing.T) {
 	expectRefusals(t, map[string]string{
 		"to,amount,note\n@,1,\"big\n@,2,\n@,3,pipe 3\"\n": "line 2: a quote",

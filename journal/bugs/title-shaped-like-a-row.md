@@ -1,0 +1,15 @@
+# A title that was shaped like a row was paid
+
+**Found by** a reviewer, a model, from reading. A test of the reader showed it.
+
+**How it showed.** A sheet began with the paying account and the year, above its header. The line was read as a payment of 2,027.
+
+**Cause.** Rows above the header are read, because a sheet may have been sorted with its header. Nothing checked that it had been.
+
+**Fix.** The first such row is a doubt, unless some column puts all the lines in order, the header too.
+
+**What lost.** Doubting every sheet with a row above its header, which would refuse each sorted file.
+
+**Cost.** A sheet that was shuffled with its header, or sorted by rules of a language that differ from plain lower case, needs an answer. A title is still read if it, the header and every row happen to be in order, and that file is a sorted sheet byte for byte.
+
+**Test.** `TestATitleShapedLikeARowIsDoubted`.
