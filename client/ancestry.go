@@ -86,13 +86,13 @@ func (c *Client) checkAncestor(ctx context.Context, node string, batch, tip chai
 	return errors.New("the headers up to its block's tip are still being fetched")
 }
 
-// headers returns so many checked headers, of a batch and its ancestors.
+// headers returns at least one and at most so many checked headers, of a batch and its ancestors.
 func (c *Client) headers(ctx context.Context, node string, newest chain.BatchRef, count int) ([]chain.BatchHeader, error) {
 	var page api.Headers
 	if err := c.call(ctx, fmt.Sprintf("%s/v1/batches/%s/headers?limit=%d", node, newest.ID, count), 0, nil, &page); err != nil {
 		return nil, fmt.Errorf("the headers from batch %d down: %w", newest.Seq, plain(err)) // a node that lacks them has not denied the payment
 	}
-	if len(page.Headers) != count {
+	if len(page.Headers) == 0 || len(page.Headers) > count {
 		return nil, fmt.Errorf("it gave %d headers for %d", len(page.Headers), count)
 	}
 	for i := range page.Headers {

@@ -33,7 +33,7 @@ type book struct {
 	accounted map[uint64]bool
 	// sources has the Source of each payroll.
 	sources map[string]string
-	// asked is true for a payroll whose last run was stopped only by another, and so not by its payer.
+	// asked is true for a payroll whose last run was stopped only by another. Its rows may go with that one's repeat, and with nothing else.
 	asked map[string]bool
 	marks
 

@@ -38,6 +38,7 @@ type Config struct {
 	Nodes  []string
 	// Witnesses is how many nodes must agree on what has no proof: a balance,
 	// a nonce or a refusal. The default is 2, or 1 if there is only one node.
+	// Set to 1, it also lets Statement believe one node's list.
 	Witnesses int
 	// Patience is how long a node may be silent before the next is asked. One answer may take ten times that. The default is 3 s.
 	Patience time.Duration
@@ -48,6 +49,8 @@ type Client struct {
 	*shared
 	nodes     []string
 	witnesses int
+	// trustsOne says that one witness was asked for, and is not just all that there is.
+	trustsOne bool
 	// first counts up past nodes that fail, so that later calls start at one that works.
 	first atomic.Uint64
 }
@@ -85,7 +88,7 @@ func New(cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the anchor: %w", err)
 	}
-	c := new(Client)
+	c := &Client{trustsOne: cfg.Witnesses == 1}
 	for _, text := range cfg.Nodes {
 		node, err := CleanURL(text)
 		if err != nil {
@@ -140,7 +143,7 @@ func (c *Client) CollectsFees(address chain.Key) bool {
 func (c *Client) Each() map[string]*Client {
 	each := map[string]*Client{}
 	for _, node := range c.nodes {
-		each[node] = &Client{shared: c.shared, nodes: []string{node}, witnesses: 1}
+		each[node] = &Client{shared: c.shared, nodes: []string{node}, witnesses: 1, trustsOne: true}
 	}
 	return each
 }

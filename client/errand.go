@@ -32,6 +32,8 @@ type errand struct {
 	signs, compares bool
 	// payroll is the name of the one whose rows the orders are, if any.
 	payroll string
+	// resumes says that the errand is the repeat of a stopped payroll.
+	resumes bool
 	// onlyVoids says that nothing is to be posted that could pay.
 	onlyVoids bool
 	// sending is told before payments first leave, and finished of each task as it ends. Either may be nil.

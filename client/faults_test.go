@@ -250,6 +250,42 @@ func TestWhatWasStoppedDoesNotPay(t *testing.T) {
 	})
 }
 
+func (s story) stopsTwoPayrolls() {
+	s.with(func() { s.deaf = true })
+	var runs sync.WaitGroup
+	for _, p := range []Payroll{payrollOf("staff", 1), payrollOf("vendors", 2)} {
+		runs.Go(func() { _, _ = s.wallet().PayMany(s.within(2*time.Second), p, Final) })
+		time.Sleep(time.Second / 2)
+	}
+	runs.Wait()
+	s.with(func() { s.deaf = false })
+}
+
+func TestAPayrollWhoseRepeatWasRefusedIsStillStopped(t *testing.T) {
+	cancel := func(s story, name string) {
+		_, _ = s.wallet().Cancel(s.soon(), must.Get(s.wallet().Rows(s.soon(), name))[0].Key)
+	}
+	tell(t, "both are cancelled", func(s story) {
+		s.stopsTwoPayrolls()
+		s.runs(payrollOf("vendors", 2), ErrUnfinished)
+		waiting := must.Get(s.wallet().Rows(s.soon(), "vendors"))[0].Payment
+		s.with(func() { s.pool[1] = *waiting })
+		cancel(s, "staff")
+		cancel(s, "vendors")
+		s.hasPaid()
+	})
+	tell(t, "the other is cancelled, and something else is paid", func(s story) {
+		s.stopsTwoPayrolls()
+		s.runs(payrollOf("staff", 1), ErrUnfinished)
+		cancel(s, "vendors")
+		s.fails(s.wallet(), invoice(7), ErrUnfinished)
+		s.runs(payrollOf("bonus", 8), ErrUnfinished)
+		s.hasPaid()
+		s.runs(payrollOf("staff", 1), nil)
+		s.hasPaid(1)
+	})
+}
+
 func TestARepeatFinishesWhatWasBegun(t *testing.T) {
 	tell(t, "a skip for a payment that waits behind a lost book's gap", func(s story) {
 		s.losesOrder(invoice(1))
@@ -260,15 +296,22 @@ func TestARepeatFinishesWhatWasBegun(t *testing.T) {
 		s.fails(s.wallet(), order, nil)
 		s.hasPaid(2)
 	})
+	for name, forgotten := range map[string]bool{"which waits too": false, "which the nodes have lost": true} {
+		tell(t, "a skip for a payment behind another of the lost book's, "+name, func(s story) {
+			s.losesOrder(invoice(1))
+			s.timesOut(invoice(2))
+			s.timesOut(invoice(3))
+			s.losesBook()
+			s.fails(s.wallet(), invoice(3), ErrHeld)
+			if forgotten {
+				s.with(func() { clear(s.pool) })
+			}
+			s.fails(s.wallet(), invoice(3).skipped(""), nil)
+			s.hasPaid(map[bool][]uint64{false: {2, 3}, true: {3}}[forgotten]...)
+		})
+	}
 	tell(t, "two payrolls that one outage has stopped", func(s story) {
-		s.with(func() { s.deaf = true })
-		var runs sync.WaitGroup
-		for _, p := range []Payroll{payrollOf("staff", 1), payrollOf("vendors", 2)} {
-			runs.Go(func() { _, _ = s.wallet().PayMany(s.within(2*time.Second), p, Final) })
-			time.Sleep(time.Second / 2)
-		}
-		runs.Wait()
-		s.with(func() { s.deaf = false })
+		s.stopsTwoPayrolls()
 		s.runs(payrollOf("staff", 1), ErrUnfinished)
 		s.runs(payrollOf("vendors", 2), nil)
 		s.runs(payrollOf("staff", 1), nil)

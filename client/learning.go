@@ -158,10 +158,10 @@ func (b *book) adopt(e *Entry, s *suspect) *Entry {
 	return e
 }
 
-// claimGaps lets the book void the unused nonces below an adopted payment that no node has anything for.
+// claimGaps lets the book void the unused nonces below an adopted payment.
 func (b *book) claimGaps(from, below uint64) {
 	for nonce := from; nonce < min(below, from+window); nonce++ {
-		if b.live[nonce] == nil && b.unproven[nonce] == nil {
+		if b.live[nonce] == nil {
 			b.write(page{Gaps: []gapNote{b.gapAt(nonce)}})
 		}
 	}

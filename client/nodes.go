@@ -127,6 +127,10 @@ func fullest(refusals []error) error {
 }
 
 func decode(response *http.Response, into any) error {
+	if raw, isRaw := into.(rawBody); isRaw {
+		_, err := io.ReadFull(response.Body, raw)
+		return err
+	}
 	text, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer+1))
 	if err != nil {
 		return err

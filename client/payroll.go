@@ -91,6 +91,7 @@ func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([
 		return all
 	}
 	e := &errand{Wallet: w, want: want, signs: true, compares: true, payroll: payroll.Name}
+	e.resumes = slices.ContainsFunc(tasks, func(t *task) bool { return t.entry.Payroll == payroll.Name && t.entry.adrift() })
 	if payroll.Sending != nil {
 		e.sending = func([]*task) error {
 			e.sending = nil
@@ -101,7 +102,8 @@ func (w *Wallet) PayMany(ctx context.Context, payroll Payroll, want Firmness) ([
 		e.finished = func(t *task) { payroll.Progress(t.row, t.rowOutcome(w.client.ChainID())) }
 	}
 	err = e.run(ctx, tasks)
-	if errors.Is(err, ErrUnfinished) { // or two that were stopped together would refuse each other
+	if errors.Is(err, ErrUnfinished) && e.resumes { // or two that were stopped together would refuse each other
+		err = fmt.Errorf("%w; if you repeat that one, this one's sent rows go with it", err)
 		err = errors.Join(err, w.lastUse(ctx, func(b *book) { b.write(page{Asked: map[string]bool{payroll.Name: true}}) }))
 	}
 	for _, t := range tasks {

@@ -61,8 +61,28 @@ func TestAStatementIsWholeOrRefused(t *testing.T) {
 		if err != nil || s.Opening != 0 || len(s.Lines) != 3 || s.Closing != 5107 {
 			t.Errorf("it opens at %d, with %d lines: %v", s.Opening, len(s.Lines), err)
 		}
+		disbelieves(t, "has left a payment out", func(ctx context.Context) (any, error) {
+			return net.Client(liar).Statement(ctx, bob, 0, math.MaxInt64)
+		})
 		disbelieves(t, "too few", func(ctx context.Context) (any, error) {
 			return net.Client(liar, downNode()).Statement(ctx, bob, 0, math.MaxInt64)
+		})
+	})
+
+	t.Run("only one node keeps the span", func(t *testing.T) {
+		whole := must.Get(c.Statement(ctx, bob, 0, math.MaxInt64))
+		from := whole.Lines[1].Receipt.Time
+		if s, err := net.Client(net.URLs[0]).Statement(ctx, bob, from, math.MaxInt64); err != nil || s.Opening != 100 || len(s.Lines) != 2 {
+			t.Errorf("it opens at %d, with %d lines: %v", s.Opening, len(s.Lines), err)
+		}
+		forger := through(t, net.URLs[0], func(path string, body []byte) []byte {
+			if strings.HasSuffix(path, "/body") {
+				clear(body)
+			}
+			return body
+		})
+		disbelieves(t, "does not match", func(ctx context.Context) (any, error) {
+			return net.Client(forger).Statement(ctx, bob, from, math.MaxInt64)
 		})
 	})
 

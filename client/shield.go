@@ -102,7 +102,7 @@ func (e *errand) stoppedPayroll(ctx context.Context, from, below uint64) error {
 	err := e.shelf.use(ctx, func(b *book) {
 		for nonce := range b.live {
 			for _, row := range b.holders(nonce) {
-				if row.State == Sent && row.Receipt == nil && row.Payroll != "" && !b.asked[row.Payroll] && !own[row.Key] && nonce >= max(from, b.Floor) && nonce < below {
+				if row.adrift() && row.Payroll != "" && (!e.resumes || !b.asked[row.Payroll]) && !own[row.Key] && nonce >= max(from, b.Floor) && nonce < below {
 					stopped[row.Payroll]++
 				}
 			}

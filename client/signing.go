@@ -89,7 +89,7 @@ func (e *errand) prepare(ctx context.Context, nonce *uint64, sending bool) error
 
 // look surveys the chain. Before sending, it gives what stands in the way a moment to pass.
 func (e *errand) look(ctx context.Context, sending bool) error {
-	for began := time.Now(); ; pause(ctx, e.client.grace()) {
+	for began, again := time.Now(), false; ; pause(ctx, e.client.grace()) {
 		v, err := e.survey(ctx, e.compares)
 		if err != nil {
 			return err
@@ -98,12 +98,13 @@ func (e *errand) look(ctx context.Context, sending bool) error {
 			err = e.obstacle(ctx, &v)
 		}
 		late := time.Since(began) >= e.client.patience
-		if err == nil && (v.unheard == nil || late) {
+		if err == nil && (v.unheard == nil || (late && again)) {
 			e.view = &v
 			return nil
-		} else if late {
+		} else if err != nil && late {
 			return err
 		}
+		again = true
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
+var errLeftOut = errors.New("the only node that keeps the span has left a payment out of its list")
+
 // A gathering joins several nodes' lists of an account's final payments, back to a time.
 // Each row is proven, so no node can add one, and one that any node lists can't be hidden by another.
 type gathering struct {
@@ -35,8 +37,10 @@ type list struct {
 
 // gather returns the rows, newest first. whole reports whether they leave no room for older ones.
 // They must come from Config.Witnesses nodes that keep them all, or else from every node.
+// A list that only one node can give is checked against the batches, unless the rows are whole.
 func (g *gathering) gather(ctx context.Context, whole func([]Outcome) bool) (rows []Outcome, err error) {
 	var short error
+	alone := false
 	err = retry(ctx, func() error {
 		err := g.sweep(ctx, func(node string) error {
 			if err := g.read(ctx, node); err != nil {
@@ -55,7 +59,7 @@ func (g *gathering) gather(ctx context.Context, whole func([]Outcome) bool) (row
 			if reaching < g.witnesses && ended < len(g.nodes) {
 				return errors.New("it has given its list")
 			}
-			if reaching == 0 {
+			if alone = reaching == 1 && !nothingOlder && !g.trustsOne; reaching == 0 {
 				short = g.lists[node].short
 			}
 			return nil
@@ -65,7 +69,14 @@ func (g *gathering) gather(ctx context.Context, whole func([]Outcome) bool) (row
 		}
 		return nil
 	})
-	return rows, errors.Join(err, short)
+	if err != nil || !alone {
+		return rows, errors.Join(err, short)
+	}
+	if err = g.checkBatches(ctx); err != nil && !errors.Is(err, errLeftOut) {
+		err = fmt.Errorf("only one node keeps the span, so its list is checked against every batch since; "+
+			"allow more time, name a second node that keeps it, or believe that one by setting the witnesses to 1: %w", plain(err))
+	}
+	return rows, err
 }
 
 // read goes on with a node's list, for one stay.

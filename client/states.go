@@ -158,4 +158,7 @@ func (e *Entry) paid() bool { return e.Receipt != nil && e.Receipt.Status.Paid()
 // adopter reports whether the order is the first to have been skipped for a payment that has paid, or may yet.
 func (e *Entry) adopter() bool { return e.Adopted && !e.Shared && (e.State.live() || e.State == Paid) }
 
+// adrift reports whether the order may have been sent, and has not been seen in a block.
+func (e *Entry) adrift() bool { return e.State == Sent && e.Receipt == nil }
+
 func (e *Entry) owed() bool { return !e.State.Closed() && !e.paid() }

@@ -68,7 +68,9 @@ func (e *errand) unblock(ctx context.Context, node string, own []posting) (busy 
 			}
 			gap, wanted := b.gaps[nonce]
 			holders := b.holders(nonce)
-			wanted = wanted && (holders == nil || gap.Void != nil)
+			// Another book's payment gets its turn, unless it has had that: the nodes may have lost it.
+			spared := b.unproven[nonce] != nil && b.unproven[from] == nil
+			wanted = wanted && ((holders == nil && !spared) || gap.Void != nil)
 			for _, entry := range holders {
 				switch {
 				case entry.State == Sent && e.onlyVoids:

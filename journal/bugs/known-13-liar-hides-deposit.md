@@ -12,4 +12,6 @@
 
 **Test.** `TestAStatementIsWholeOrRefused`.
 
-**What is left.** If only one listed node keeps the span and it lies, nothing short of every batch's body could show the gap, since no node can prove a balance at an old block. The manual says to name two archives.
+**The only node with the span.** That one could still hide a deposit. No node can prove a balance at an old block, and the chain commits to no account's list. But it commits to every body. So a lone list is now held against each batch from the anchored tip back to the span's start, and a missing payment is an error that names it. A list that leads back to an empty account needs no check, since a hidden deposit would leave a balance there. Such a list could still lack a payment that moved nothing.
+
+That downloads 161 bytes for each of the chain's payments since the start, and about 364 for each batch, so a long span on a busy chain runs out of time and is refused. Setting the witnesses to 1 believes the node. `TestAStatementIsWholeOrRefused` has the liar alone, an honest node alone, and a forged body.

@@ -74,9 +74,9 @@ export function freeNonce(book: Book, committed: bigint): bigint {
   return nonce;
 }
 
-/** Lets the book void the unused nonces below an adopted payment that no node has anything for. */
+/** Lets the book void the unused nonces below an adopted payment. */
 export function claimGaps(book: Book, from: bigint, below: bigint): void {
-  const taken = new Set([...book.freed, ...[...openPayments(book), ...book.strangers].map(({ nonce }) => nonce)]);
+  const taken = new Set([...book.freed, ...openPayments(book).map(({ nonce }) => nonce)]);
   for (let nonce = from; nonce < below && nonce < from + BigInt(maxStrangers); nonce++)
     if (!taken.has(nonce)) book.freed.push(nonce);
 }
@@ -188,8 +188,12 @@ export function blockers(book: Book, from: bigint, to: bigint, voidSigned: boole
   const voided = new Set(book.voids.map(({ nonce }) => nonce));
   const [payments, toVoid]: [Payment[], bigint[]] = [[], []];
   const nonces = [...new Set([...live.keys(), ...voided, ...book.freed])].filter((n) => n >= max(from, book.floor) && n < to);
+  // Another book's payment gets its turn, unless it has had that: the nodes may have lost it.
+  const others = new Set(book.strangers.map(({ nonce }) => nonce));
+  if (others.has(max(from, book.floor))) others.clear();
   for (const nonce of nonces.sort((a, b) => Number(a - b))) {
     const entry = live.get(nonce);
+    if (!entry && !voided.has(nonce) && others.has(nonce)) continue;
     if (entry?.state === "sent") payments.push(entry.payment);
     else if (entry?.state !== "signed" || voidSigned || voided.has(nonce)) toVoid.push(nonce);
   }

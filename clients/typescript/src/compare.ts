@@ -5,7 +5,7 @@ import * as v from "valibot";
 import type { Sight } from "./accounts.js";
 import { isStrange, maxStrangers, notice, openNonces, undated } from "./book.js";
 import { Floor } from "./chain.js";
-import { type Desk, maxExpirySeconds } from "./desk.js";
+import { clockSlackSeconds, type Desk, maxExpirySeconds } from "./desk.js";
 import { ensure, hasCode, messageOf } from "./errors.js";
 import { expiryOf } from "./expiry.js";
 import { retry } from "./failover.js";
@@ -19,7 +19,6 @@ import { anchoredLedger, findUser, learnUsers, Pruned, survey } from "./survey.j
 
 /** For how many patiences a node that may be an archive is waited for, when the others have pruned something. */
 const absence = 4;
-const clockSlackSeconds = 5;
 
 const Unanchored = v.object({ payments: v.nullish(v.array(Payment), []), next: v.optional(Uint), resetting: v.boolean() });
 
@@ -80,7 +79,7 @@ async function isSure(desk: Desk, sight: Sight, unheard: string[], signal: Abort
   const sure = !unheard.length || (!!ledger && ledger.time / 1000n > unsureUntil && ledger.nonce <= sight.committed.nonce);
   await record.edit(signal, (book) => {
     if (sure) book.unsureUntil = 0n;
-    else if (book.unsureUntil === undated) book.unsureUntil = now + BigInt(maxExpirySeconds + clockSlackSeconds);
+    else if (book.unsureUntil === undated) book.unsureUntil = now + BigInt(maxExpirySeconds) + clockSlackSeconds;
   });
   return sure;
 }

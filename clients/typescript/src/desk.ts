@@ -18,6 +18,8 @@ export interface Desk {
 
 export const defaultExpirySeconds = 1200;
 export const maxExpirySeconds = 3600;
+/** A payment may be dated this much too late by a clock that is too little wrong to be set right. */
+export const clockSlackSeconds = 5n;
 
 /** An order's expiry is drawn and salted, since nothing else can differ between equal orders on two devices. */
 export function drawExpires({ chain, address }: Desk, key: string, nonce: bigint, expirySeconds: number): bigint {

@@ -3,7 +3,7 @@
 import * as v from "valibot";
 import { sightAccount } from "./accounts.js";
 import { blockers } from "./book.js";
-import { type Desk, defaultExpirySeconds, maxExpirySeconds, signPayment } from "./desk.js";
+import { clockSlackSeconds, type Desk, defaultExpirySeconds, maxExpirySeconds, signPayment } from "./desk.js";
 import { ensure, messageOf } from "./errors.js";
 import { expiryOf } from "./expiry.js";
 import { orGiveUp, sleep } from "./http.js";
@@ -15,8 +15,6 @@ import { Failure, max, type Payment, Receipt } from "./shapes.js";
 export const maxPosted = 1000;
 export const Answers = v.array(v.union([Failure, Receipt]));
 
-/** A payment may be dated this much too late by a clock that is too little wrong to be set right. */
-const clockSlackSeconds = 5n;
 /** For how long nodes are taken to still hold a void. */
 const spreadLastsMs = 30_000;
 

@@ -2,7 +2,7 @@
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import * as kestrel from "../../src/index.js";
-import { fails, order, type Scene, same } from "./cases.js";
+import { briefly, fails, order, type Scene, same } from "./cases.js";
 import type { ModelNode } from "./cluster.js";
 import { idOf, payer } from "./ledger.js";
 
@@ -81,6 +81,16 @@ export const secondBook: Record<string, (s: Scene) => Promise<void>> = {
     await office.pay(order(2), "final");
     first(s).down = false;
     await s.paid("9,2");
+  },
+
+  async "a skip passes a lost book's payment that the nodes have lost too"(s) {
+    await s.lose(order(1));
+    for (const n of [2, 3]) await fails(s.wallet.pay(order(n), "final", briefly()), /^Unsettled/);
+    const office = s.open();
+    await fails(office.pay(order(3), "final"), /^Held.*nonce 2/);
+    for (const node of s.cluster.nodes) node.restart();
+    await office.pay(order(3, { ifHeld: "skip" }), "final");
+    await s.paid("0,0,3");
   },
 
   async "nothing is waived while a node that may be an archive is down"(s) {
