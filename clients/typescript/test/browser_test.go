@@ -130,6 +130,13 @@ func TestPaying(t *testing.T) {
 		p.want(`new Promise((resolve) => { navigator.storage.persist = async () => resolve("asked"); kestrel.browserStore(); resolve("not asked"); })`, "asked")
 	})
 
+	run("the store lists the names with a prefix", func(t *testing.T) {
+		site.connect(t, net, 0, net.URLs...).want(`(async (store) => {
+			for (const name of ["book", "book.1", "book.f", "book2.1"]) await store.update(name, () => "text");
+			return store.names("book.");
+		})(kestrel.browserStore())`, "book.1,book.f")
+	})
+
 	run("the record of version 0.1 opens whole", func(t *testing.T) {
 		p := site.connect(t, net, 0, net.URLs...)
 		p.get(`new kestrel.Wallet(client, signer, kestrel.memoryStore()).pay({to: bob, amount: 7n}, "committed")`)

@@ -109,7 +109,7 @@ func TestTheExample(t *testing.T) {
 	run("an order that is entered in an outage is shown, and paid once", func(d desk) {
 		d = d.load().unlock()
 		d.node.set(outage)
-		d.get(`(window.timeout = AbortSignal.timeout, AbortSignal.timeout = (ms) => timeout(ms / 10))`) // the page gives up sooner
+		undo := d.hasten()
 		d.submit("pay", "to", payee, "amount", "2,500", "reference", "7")
 		d.says("#orders", "2,500")
 		d.submit("pay", "to", payee, "amount", "2500", "reference", "7")
@@ -119,7 +119,7 @@ func TestTheExample(t *testing.T) {
 		d.says("#trouble", "The balance can't be read")
 		d.picture("outage")
 		d.node.set(noFault)
-		d.get(`AbortSignal.timeout = timeout`)
+		undo()
 		d.press("Send")
 		d.lists("2,500 PAID")
 		d.spent(2500, 1)

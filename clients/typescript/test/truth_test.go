@@ -10,9 +10,17 @@ import (
 	"harbor.example/kestrel/keys"
 )
 
-// hasten makes the page give up ten times sooner, until it is reloaded.
-func (d desk) hasten() {
-	d.get(`(window.timeout = AbortSignal.timeout, AbortSignal.timeout = (ms) => timeout(ms === 10_000 ? 1000 : ms))`)
+// hasten makes the page's calls for orders give up after a second, but not before an order is listed: a busy machine may take that long to save one.
+func (d desk) hasten() (undo func()) {
+	d.get(`(window.timeout = AbortSignal.timeout, AbortSignal.timeout = (ms) => {
+		if (ms !== 10_000) return timeout(ms);
+		const call = new AbortController();
+		const ticks = setInterval(() => {
+			if (orders.children.length > 0) call.abort(new DOMException("signal timed out", "TimeoutError")), clearInterval(ticks);
+		}, 1000);
+		return call.signal;
+	})`)
+	return func() { d.get(`AbortSignal.timeout = timeout`) }
 }
 
 func frozen(_ http.ResponseWriter, r *http.Request) bool {
@@ -52,9 +60,10 @@ func TestTheExampleSaysOnlyWhatIsTrue(t *testing.T) {
 	run("a second click lands on no other button", func(d desk) {
 		d = d.load().unlock()
 		d.node.set(outage)
-		d.hasten()
+		undo := d.hasten()
 		d.submit("pay", "to", payee, "amount", "5")
 		d.lists("5 Not sent")
+		undo()
 		d.await(`!orders.querySelector("button").disabled`)
 		// The page's timers are stopped, so that a slow machine does not let the buttons wake between the clicks.
 		d.want(`(async () => {
