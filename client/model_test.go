@@ -56,6 +56,10 @@ type device struct {
 	backup    []byte
 	// closed has the closed states that it has given, since its book was last put back.
 	closed map[uint64]State
+	// lists has the pairs of each token that it has been shown, token is the last, and accepted the payments of the lists that it has given back.
+	lists    map[string][]Pair
+	token    string
+	accepted map[string]bool
 }
 
 type call struct {
@@ -79,8 +83,8 @@ type signing struct {
 	signature chain.Signature
 	// waiting has the payments that nodes had held since before the call.
 	waiting map[chain.Hash]bool
-	// lost says that the device's book was put back to before the payment.
-	lost bool
+	// lost says that the device's book was last put back to before the payment, and everLost that it was at any time.
+	lost, everLost bool
 }
 
 type notingSigner struct {
@@ -275,16 +279,62 @@ func (m *model) call() {
 	case 5:
 		payroll.IfHeld = order.IfHeld
 		m.start(d, p, limit, amounts, true, func(ctx context.Context) []Outcome {
-			return rows(p.PayMany(ctx, accepted(ctx, p.Wallet, payroll), want))
+			return m.runPayroll(ctx, d, p, payroll, want, pick%4)
 		})
 	default:
 		m.start(d, p, limit, []uint64{order.Amount}, true, func(ctx context.Context) []Outcome { return one(p.Pay(ctx, order, want)) })
 	}
 }
 
+// runPayroll gives no token, the last that it saw, or one that it has just read. A row may take only a payment from an accepted list.
+func (m *model) runPayroll(ctx context.Context, d *device, p *process, payroll Payroll, want Firmness, care int) []Outcome {
+	if care > 1 {
+		m.readList(ctx, d, p, payroll)
+	}
+	m.with(func() {
+		if care > 0 {
+			payroll.Accept = d.token
+		}
+		for _, pair := range d.lists[payroll.Accept] {
+			d.accepted[pair.Name] = true
+		}
+	})
+	outcomes := rows(p.PayMany(ctx, payroll, want))
+	m.with(func() {
+		for _, o := range outcomes {
+			if s := m.signed[o.Receipt.ID]; s != nil && (s.device != d || s.lost) && !d.accepted[o.Receipt.ID.String()] {
+				m.t.Errorf("row %d took a payment that no accepted list had", o.Payment.Amount)
+			}
+		}
+	})
+	return outcomes
+}
+
+// readList keeps a preview's token only if all that it lists is true. Each amount is one debt, so no like payment is another's.
+func (m *model) readList(ctx context.Context, d *device, p *process, payroll Payroll) {
+	preview, err := p.Preview(ctx, payroll)
+	if err != nil {
+		return
+	}
+	m.with(func() {
+		if !m.mayLose && (preview.Pairs != nil || preview.Others != nil) {
+			m.t.Errorf("an intact book lists %+v and %+v", preview.Pairs, preview.Others)
+		}
+		paired := map[uint64]bool{}
+		for _, pair := range preview.Pairs {
+			if paired[pair.Amount] = true; pair.Amount != payroll.Orders[pair.Row].Amount {
+				m.t.Errorf("row %d is paired with %+v", payroll.Orders[pair.Row].Amount, pair)
+			}
+		}
+		if !slices.ContainsFunc(preview.Others, func(c Candidate) bool { return !paired[c.Amount] }) {
+			d.token, d.lists[preview.Token] = preview.Token, preview.Pairs
+		}
+	})
+}
+
 func (m *model) fault() {
 	d, often := m.devices[m.draw.IntN(len(m.devices))], m.draw.IntN(3) == 0
-	switch m.draw.IntN(17) {
+	switch m.draw.IntN(18) {
 	case 0:
 		m.with(func() { m.down = often })
 	case 1:
@@ -323,6 +373,8 @@ func (m *model) fault() {
 		m.with(func() { m.dateAhead = map[bool]time.Duration{true: 45 * time.Second}[often] })
 	case 14:
 		m.with(func() { m.anchorDelay = map[bool]time.Duration{true: 600 * time.Millisecond}[often] })
+	case 15:
+		m.with(func() { m.away = map[bool]string{true: "c"}[often] })
 	default:
 		if m.mayLose && often {
 			m.putBack(d)
@@ -348,7 +400,10 @@ func (m *model) putBack(d *device) {
 	m.with(func() {
 		clear(d.closed)
 		for _, s := range m.signed {
-			s.lost = s.lost || (s.device == d && !strings.Contains(string(text), fmt.Sprintf("%x", s.signature[:])))
+			if s.device == d {
+				s.lost = !strings.Contains(string(text), fmt.Sprintf("%x", s.signature[:]))
+				s.everLost = s.everLost || s.lost
+			}
 		}
 	})
 }
@@ -383,7 +438,9 @@ func (m *model) heal() {
 	payroll, amounts := m.payroll()
 	payroll.IfHeld, payroll.HeldSince = Skip, 1 // the chain has seen no other payroll
 	m.start(d, p, 2*soon, amounts, true, func(ctx context.Context) []Outcome {
-		outcomes, err := p.PayMany(ctx, accepted(ctx, p.Wallet, payroll), Final)
+		m.readList(ctx, d, p, payroll)
+		m.with(func() { payroll.Accept = d.token })
+		outcomes, err := p.PayMany(ctx, payroll, Final)
 		if err != nil || slices.ContainsFunc(outcomes, func(o PayrollOutcome) bool { return !o.State.Closed() }) {
 			m.t.Errorf("the payroll ends with %v: %+v", err, outcomes)
 		}
@@ -420,7 +477,7 @@ func (m *model) check() {
 		}
 		for i := range paid {
 			id := paid[i].ID(m.ID)
-			if s := m.signed[id]; s.device.closed[amount] == Cancelled && !s.lost && !m.mayLose {
+			if s := m.signed[id]; s.device.closed[amount] == Cancelled && !m.mayLose {
 				m.t.Errorf("order %d was cancelled, and paid", amount)
 			}
 			for _, other := range paid[:i] {
@@ -438,7 +495,7 @@ func (m *model) couldNotSee(id, other chain.Hash) bool {
 		id, other = other, id
 	}
 	s, o := m.signed[id], m.signed[other]
-	return (s.device != o.device || o.lost) && !m.entered[other].Before(s.since) && !s.waiting[other]
+	return (s.device != o.device || o.everLost) && !m.entered[other].Before(s.since) && !s.waiting[other]
 }
 
 func TestModel(t *testing.T) {
@@ -452,7 +509,9 @@ func TestModel(t *testing.T) {
 				}
 				m.with(func() { m.ahead = []time.Duration{0, 25 * time.Minute, -70 * time.Minute}[seed%3] })
 				for range 1 + seed%4/3 {
-					m.devices = append(m.devices, &device{dir: t.TempDir(), running: map[*call]bool{}, closed: map[uint64]State{}})
+					m.devices = append(m.devices, &device{
+						dir: t.TempDir(), running: map[*call]bool{}, closed: map[uint64]State{}, lists: map[string][]Pair{}, accepted: map[string]bool{},
+					})
 				}
 				for range modelSteps {
 					m.call()

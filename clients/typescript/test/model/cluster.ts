@@ -44,6 +44,8 @@ export class Cluster {
   /** How fast the clock of a proxy before the nodes is, and how long the anchor takes to answer. */
   dateAheadMs = 0;
   anchorDelayMs = 0;
+  /** When a request or an answer was last lost. */
+  lastLoss = 0;
   #carry: Ledger["blocks"] | undefined;
   readonly #restsUntil = new Map<string, number>();
 
@@ -75,6 +77,11 @@ export class Cluster {
     for (const node of this.nodes) node.restart();
   }
 
+  /** Returns the IDs of the payments that wait at any node. */
+  waiting(): Hex[] {
+    return this.nodes.flatMap(({ pool }) => [...pool.values()].map(idOf));
+  }
+
   prune(): void {
     this.first = Math.max(1, this.ledger.anchored);
     for (const node of this.nodes) node.restart();
@@ -101,7 +108,9 @@ export class Cluster {
     const leg = async (lost: boolean) => {
       await time.pass(1 + time.upTo(40));
       signal?.throwIfAborted();
-      if (lost || time.chance(this.loss)) throw new TypeError("Failed to fetch");
+      if (!lost && !time.chance(this.loss)) return;
+      this.lastLoss = time.now;
+      throw new TypeError("Failed to fetch");
     };
     signal?.throwIfAborted();
     const sent = body ? fromJSON(Anything, String(body)) : [];

@@ -20,12 +20,19 @@ class Copy {
   constructor(public texts = new Map<string, string>()) {}
 }
 
+interface Call {
+  reference: bigint;
+  began: number;
+  /** The payments that waited at a node when it began. */
+  waiting: string[];
+}
+
 interface Tab {
   wallet: kestrel.Wallet;
   copy: Copy;
   life: AbortController;
-  /** The calls that may sign, with the time at which each began. */
-  calls: Set<{ reference: bigint; began: number }>;
+  /** The calls that may sign. */
+  calls: Set<Call>;
 }
 
 class Device {
@@ -44,13 +51,14 @@ export class Model {
   readonly #devices: Device[];
   /** Whether there is one book, and it stays whole. */
   readonly #intact: boolean;
-  readonly #signed = new Map<string, { copy: Copy; calls: { reference: bigint; began: number }[] }>();
+  readonly #signed = new Map<string, { copy: Copy; calls: Call[]; lastTrouble: number }>();
   readonly #askedToSend = new Set<bigint>();
   readonly #handedOut: kestrel.Payment[] = [];
   readonly #running: Promise<void>[] = [];
   readonly #broken: unknown[] = [];
   #crashRate = 0.01;
   #clients = 0;
+  #lastFault = 0;
   #references = 100n;
 
   constructor(
@@ -101,7 +109,8 @@ export class Model {
     };
     const sign = (id: Uint8Array<ArrayBuffer>) => {
       const hex = bytesToHex(id);
-      if (!this.#signed.has(hex)) this.#signed.set(hex, { copy, calls: [...calls] });
+      if (!this.#signed.has(hex))
+        this.#signed.set(hex, { copy, calls: [...calls], lastTrouble: Math.max(this.#lastFault, this.#cluster.lastLoss) });
       return key.sign(id);
     };
     const client = new kestrel.Client(this.#cluster.config(this.#clients++));
@@ -128,7 +137,7 @@ export class Model {
       signal: AbortSignal.any([tab.life.signal, AbortSignal.timeout(time.pick([100, 300, 2000, 30_000, 30_000]))]),
     };
     const [order, want] = [this.#order(), time.pick(["committed", "final"] as const)];
-    const call = { reference: order.reference, began: time.now };
+    const call = { reference: order.reference, began: time.now, waiting: this.#cluster.waiting() };
     const kind = time.pick(["pay", "pay", "pay", "pay", "pay", "sign", "settle", "cancel", "cancel", "resume"] as const);
     try {
       if (kind === "pay" || kind === "sign") tab.calls.add(call);
@@ -185,6 +194,7 @@ export class Model {
       target[field] = value;
       time.after(time.pick([500, 4000, 15_000]), () => Object.assign(target as object, { [field]: normal }));
     };
+    this.#lastFault = time.now;
     const faults = [
       () => awhile(node, "down", true, false),
       () => cluster.nodes.map((node) => awhile(node, "down", true, false)),
@@ -276,8 +286,9 @@ export class Model {
     ensure(!origin.copy.denied.has(reference), `order ${reference} was paid, though the wallet said that it would not be`);
     const began = Math.min(...asks.map((call) => call.began));
     for (const earlier of paid.filter((use) => use.payment.reference === reference && use.payment.nonce < payment.nonce)) {
-      // The risk that remains: another copy's payment that was in no block when this one was asked for.
-      const hidden = earlier.block.batch.time >= began;
+      // The risk that remains: another copy's payment that was in no block when this one was asked for, and that no node could list.
+      const listed = origin.lastTrouble < began && asks.every(({ waiting }) => waiting.includes(earlier.id));
+      const hidden = earlier.block.batch.time >= began && !listed;
       ensure(this.#signed.get(idOf(earlier.payment))?.copy !== origin.copy && hidden, `order ${reference} was paid twice`);
       this.saw("paid twice by two copies, as is allowed");
     }
