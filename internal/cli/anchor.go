@@ -15,7 +15,7 @@ import (
 
 type anchorCommand struct {
 	Home  string `required:"" type:"path" placeholder:"DIR" help:"The anchor's folder, made by testnet or devnet."`
-	Alone bool   `help:"Sign without the validators' word that the log is whole. Only for a chain on which two-thirds of the stake is gone for good."`
+	Alone bool   `help:"Sign without the validators' word that the log is whole. Only for a chain on which a third of the stake or more is gone for good."`
 }
 
 func (c *anchorCommand) Run(ctx context.Context) error {

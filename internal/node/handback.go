@@ -45,7 +45,7 @@ func (r *reader) handBack(ctx context.Context, held remote.Holding, refusal erro
 	var page, withSummary remote.HandBack
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
 		log := rep.Anchor()
-		page = remote.HandBack{First: log.First(), Newest: log.Newest()}
+		page = remote.HandBack{First: log.First(), Newest: log.Newest(), Notice: r.notice.past(log)}
 		if status.Entries >= log.First() {
 			page.Entries = log.Entries(min(status.Entries, held.Len-1), max(r.body.bytes/entryBytes, leastEntries))
 		}

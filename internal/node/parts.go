@@ -97,6 +97,10 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	if err != nil {
 		return err
 	}
+	if anchor.notice, err = openNotice(data); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, anchor.notice.Close)
 	links, err := mesh.Start(mesh.Config{
 		Key: n.home.Key, ChainID: n.chainID, MaxBatch: n.home.Genesis.MaxBatch,
 		Listener: n.peers, DialFrom: n.dialFrom, Guests: config.Limits.Guests, Congestion: config.Peers.Congestion, Log: n.log,

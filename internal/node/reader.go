@@ -43,6 +43,7 @@ type reader struct {
 	log      *slog.Logger
 	doubting bool
 	body     bodySize
+	notice   *noticeFile
 	// ahead is a summary past the node's log, kept so that it is fetched only once.
 	ahead      *anchor.Summary
 	newSummary chan uint64
@@ -61,20 +62,24 @@ func (r *reader) follow(ctx context.Context) {
 }
 
 func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
-	var length, saved, summarized uint64
-	var hash chain.Hash
+	var summarized uint64
+	var held remote.Holding
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
-		length, saved, hash, summarized = rep.Anchor().Len(), rep.AnchorSaved(), rep.Anchor().Hash(), rep.Summarized()
+		log := rep.Anchor()
+		held, summarized = remote.Holding{Len: log.Len(), Hash: log.Hash(), Saved: rep.AnchorSaved(), Able: rep.Able(), Roll: *roll}, rep.Summarized()
+		if n := r.notice.past(log); n != nil {
+			held.Noted = n.Block.Height
+		}
 	}); err != nil {
 		return err
 	}
 	r.doubtClock()
-	held, unwanted := remote.Answer(r.chainID, r.key, length, saved, hash, *roll), uint64(math.MaxUint64)
-	if length == 0 {
+	held, unwanted := held.SignedBy(r.chainID, r.key), uint64(math.MaxUint64)
+	if held.Len == 0 {
 		unwanted = summarized
 	}
 	page, err := r.anchor.Follow(ctx, held, unwanted)
-	if refusal, ok := errors.AsType[*api.Error](err); ok && length > 0 && (refusal.Code == api.CodeAheadOfLog || refusal.Code == api.CodeOtherHistory) {
+	if refusal, ok := errors.AsType[*api.Error](err); ok && held.Len > 0 && (refusal.Code == api.CodeAheadOfLog || refusal.Code == api.CodeOtherHistory) {
 		return r.handBack(ctx, held, err)
 	}
 	if err != nil {
@@ -85,6 +90,13 @@ func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
 	}
 	r.body = bodySize{bytes: firstBody}
 	r.loop.contact.HeardAnchor()
+	if page.Notice != nil {
+		return errors.Join(r.take(ctx, page, held, summarized), r.keepNotice(ctx, page.Notice, held.Len))
+	}
+	return r.take(ctx, page, held, summarized)
+}
+
+func (r *reader) take(ctx context.Context, page remote.Page, held remote.Holding, summarized uint64) (err error) {
 	if page, err = r.withSummary(ctx, page, held, summarized); err != nil || (len(page.Entries) == 0 && page.Summary == nil) {
 		return err
 	}
@@ -103,19 +115,23 @@ func (r *reader) deliver(ctx context.Context, page remote.Page) (refusal error) 
 		return err
 	}
 	if refusal == nil && slices.ContainsFunc(page.Entries, func(e anchor.Entry) bool { return e.Registration != nil }) {
-		r.awaitSaved(ctx, page.Entries[len(page.Entries)-1].Index+1)
+		r.awaitSaved(ctx, page.Entries[len(page.Entries)-1].Index+1) // its sender waits for the next poll to say so
 	}
 	return refusal
 }
 
-// awaitSaved lets the next poll say that a registration is on this disk, since its sender waits to hear that.
-func (r *reader) awaitSaved(ctx context.Context, length uint64) {
+// awaitSaved reports whether so many entries are soon on this disk.
+func (r *reader) awaitSaved(ctx context.Context, length uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, savePatience)
 	defer cancel()
 	saved := make(chan uint64, 1)
-	for r.loop.call(ctx, func(rep *replica.Replica) { saved <- rep.AnchorSaved() }) == nil && <-saved < length {
+	for r.loop.call(ctx, func(rep *replica.Replica) { saved <- rep.AnchorSaved() }) == nil {
+		if <-saved >= length {
+			return true
+		}
 		_ = wait.For(ctx, savePatience/20)
 	}
+	return false
 }
 
 // doubtClock logs once each time that the two clocks part.

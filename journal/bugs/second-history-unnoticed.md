@@ -10,6 +10,6 @@
 
 **What lost.** Stopping on any contradicting entry: after one slip, whoever kept such an entry could stop the true anchor for ever. Preferring the entry that was signed first fails once the second history has grown the longer.
 
-**Cost.** `--alone` starts 3 s later. While over a third of the stake is down, the holder of a given-up history with a higher checkpoint can stop a sound anchor, and must be kept from it.
+**Cost.** `--alone` starts 3 s later. The holder of a given-up history with a higher checkpoint could stop a sound anchor that had started without a quorum. Since [a roll call waits for one](restore-rolls-back-final-blocks.md), that is so only under `--alone`, until a quorum is back.
 
-**Tests.** `TestAnyoneCanShowALoneAnchorThatItHasAnchoredMore`, `TestASecondHistoryThatWasGivenUpStopsNoSoundAnchor`, `TestANewestProofMustNameItsOwnSigners`.
+**Tests.** `TestAnyoneCanShowALoneAnchorThatItHasAnchoredMore`, `TestASecondHistoryThatWasGivenUpStopsNoSoundAnchor`, `TestASecondHistoryThatWasGivenUpStopsNoAnchorThatWaitsForAQuorum`, `TestANewestProofMustNameItsOwnSigners`.

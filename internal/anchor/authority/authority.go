@@ -31,6 +31,7 @@ type Authority struct {
 	summary    *anchor.Summary
 	admissions admissions
 	petition   petition
+	pending    *Pending
 	// due is when the epoch ends: the log's Ends, unless the clock has been set since.
 	due     chain.Time
 	failure error
@@ -157,6 +158,9 @@ func (a *Authority) Tick(now chain.Time) (next chain.Time, err error) {
 	}
 	// An end more than an epoch away was worked out on a clock that ran ahead.
 	a.due = min(a.due, now.Add(a.epoch))
+	if now >= a.due && !a.mayFork() {
+		return now.Add(a.epoch), nil
+	}
 	if a.log.Len() == 0 || now >= a.due {
 		a.due = now.Add(a.epoch)
 		err = a.publish(now, anchor.Entry{Epoch: &anchor.Epoch{Number: a.log.Epochs(), Ends: a.due}, New: a.log.Len() == 0})

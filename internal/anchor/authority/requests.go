@@ -39,7 +39,7 @@ func (a *Authority) Consider(now chain.Time, request Request) error {
 		return a.publish(now, anchor.Entry{Started: &r.Key})
 	case r.Need == anchor.NeedUpgrade && a.log.AwaitsUpgrade(r.Key):
 		return a.publish(now, anchor.Entry{Upgraded: &r.Key})
-	case r.Need == anchor.NeedFork && r.Progress == a.log.Progress():
+	case r.Need == anchor.NeedFork && r.Progress == a.log.Progress() && a.mayFork():
 		return a.petitionForFork(now, r.Key)
 	}
 	return nil

@@ -8,17 +8,14 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 )
 
-const (
-	// RollCallTime covers several of a node's retries, so every node that can reach the anchor has.
-	RollCallTime = 3 * time.Second
-	// MinorityTime is how long a quorum is waited for. A reset must be possible without one.
-	MinorityTime = 15 * time.Second
-)
+// RollCallTime covers several of a node's retries, so every node that can reach the anchor has.
+const RollCallTime = 3 * time.Second
 
 // A RollCall decides when an anchor that has just started may sign. Its own disk
 // can't show that it is not an old copy, but the validators hold what it signed.
 type RollCall struct {
-	log *anchor.Log
+	authority *Authority
+	log       *anchor.Log
 	// agree holds the readers whose logs are part of this one, and differ those that showed another.
 	agree, differ map[chain.Key]bool
 	// newest is the highest proof that anyone has shown, and signers is its block's set.
@@ -28,8 +25,8 @@ type RollCall struct {
 
 // NewRollCall begins one for a log that was just loaded. A new chain needs one
 // too, since its empty log may be a copy from before the first start.
-func NewRollCall(log *anchor.Log) *RollCall {
-	return &RollCall{log: log, agree: map[chain.Key]bool{}, differ: map[chain.Key]bool{}}
+func NewRollCall(a *Authority) *RollCall {
+	return &RollCall{authority: a, log: a.log, agree: map[chain.Key]bool{}, differ: map[chain.Key]bool{}}
 }
 
 // Show notes a checked proof. It is the anchor's own word, so it counts whoever shows it.
@@ -71,19 +68,22 @@ func (c *RollCall) Differs(validator chain.Key) bool {
 // HasDiffered reports whether Differs has noted a key.
 func (c *RollCall) HasDiffered(key chain.Key) bool { return c.differ[key] }
 
-// Complete reports whether the anchor may sign, given how long it has listened since it started or last got an
-// entry back. Only a quorum outweighs a higher proof, which may be of a second history that was given up.
+// Complete reports whether the anchor may sign, given how long it has listened since it started or last
+// got an entry back. A quorum of the required set saved the first notice that the log could lack, and one of the pending block's
+// set the next. So no less will do, and a higher proof that they know nothing of is of a second history.
 func (c *RollCall) Complete(listened time.Duration) bool {
-	set := c.log.SetAt(c.log.Checkpoint().Cursor)
-	switch {
-	case set.StakeOf(c.HasAgreed) == set.Total() && !c.Lacks():
-		return true
-	case listened < RollCallTime:
-		return false
-	case c.Quorum(c.HasAgreed):
-		return true
+	return !slices.ContainsFunc(c.needed(), func(set *chain.Set) bool {
+		agreed := set.StakeOf(c.HasAgreed)
+		return !set.IsQuorum(agreed) || (listened < RollCallTime && (agreed < set.Total() || c.Lacks()))
+	})
+}
+
+func (c *RollCall) needed() []*chain.Set {
+	sets := []*chain.Set{c.log.SetAt(c.log.Required())}
+	if pending := c.authority.Pending(); pending != nil {
+		sets = append(sets, c.log.SetAt(pending.Block.Cursor))
 	}
-	return listened >= MinorityTime && c.OverAThird(c.HasAgreed) && !c.Lacks()
+	return sets
 }
 
 // IsValidator reports that a key's answer counts.
@@ -103,7 +103,7 @@ func (c *RollCall) OverAThird(has func(chain.Key) bool) bool {
 
 // sets returns each that can be signing now, or after a reset. An old copy of the log may know none of the present validators.
 func (c *RollCall) sets() []*chain.Set {
-	sets := []*chain.Set{c.log.SetAt(c.log.Checkpoint().Cursor), c.log.SetAt(c.log.Overdue()), c.log.SetAt(c.log.Registrations())}
+	sets := append(c.needed(), c.log.SetAt(c.log.Checkpoint().Cursor), c.log.SetAt(c.log.Registrations()))
 	if c.Lacks() {
 		sets = append(sets, c.signers)
 	}

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// pollWait is short so that a reader soon notices a link that died in silence.
-	pollWait = 5 * time.Second
+	// PollWait is short so that a reader soon notices a link that died in silence.
+	PollWait = 5 * time.Second
 	// dialTimeout ends a dial before the kernel has backed off to one SYN a minute.
 	// It bounds the TLS handshake too, which net/http does not end with its request.
 	dialTimeout = 5 * time.Second
@@ -58,7 +58,7 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 // Entries returns up to MaxPage entries from an index on. If there are none it
 // waits a few seconds for one, and may still return none.
 func (c *Client) Entries(ctx context.Context, from uint64) ([]anchor.Entry, error) {
-	return c.entries(ctx, from, pollWait)
+	return c.entries(ctx, from, PollWait)
 }
 
 // AllEntries returns the log as far as this reader can see it, without waiting.
@@ -77,7 +77,7 @@ func (c *Client) entries(ctx context.Context, from uint64, wait time.Duration) (
 }
 
 func (c *Client) page(ctx context.Context, path string) (page Page, err error) {
-	err = c.do(ctx, call{path: path, timeout: 2 * pollWait, cbor: true}, &page)
+	err = c.do(ctx, call{path: path, timeout: 2 * PollWait, cbor: true}, &page)
 	return page, err
 }
 

@@ -17,6 +17,10 @@ type Holding struct {
 	Hash   chain.Hash
 	// Saved counts those that are on its disk.
 	Saved uint64
+	// Noted is the height of the notice on its disk, or 0 if that adds nothing to those entries.
+	Noted chain.Height
+	// Able says that it would vote, were it in the set.
+	Able bool
 	// Roll names the roll call that it answers, so that it can't be replayed at a later one.
 	Roll      chain.Hash
 	Signature chain.Signature
@@ -24,29 +28,38 @@ type Holding struct {
 
 // Hold signs for a copy of the log, in answer to no roll call.
 func Hold(chainID chain.Hash, reader chain.Signer, length uint64, hash chain.Hash) Holding {
-	return Answer(chainID, reader, length, 0, hash, chain.Hash{})
+	return Holding{Len: length, Hash: hash}.SignedBy(chainID, reader)
 }
 
-// Answer signs for a copy of the log as it was after the reader heard of a roll call.
-func Answer(chainID chain.Hash, reader chain.Signer, length, saved uint64, hash, roll chain.Hash) Holding {
-	h := Holding{Reader: reader.Public(), Len: length, Hash: hash, Saved: saved, Roll: roll}
+// SignedBy fills in the reader and its signature.
+func (h Holding) SignedBy(chainID chain.Hash, reader chain.Signer) Holding {
+	h.Reader = reader.Public()
 	h.Signature = reader.Sign(h.Claim(chainID).Digest)
 	return h
 }
 
 // Claim returns what the reader signed.
-func (h *Holding) Claim(chainID chain.Hash) chain.Claim {
-	return chain.Claim{Key: h.Reader, Signature: h.Signature, Digest: chain.Digest("kestrel/reader/v2", []chain.Hash{chainID, h.Hash, h.Roll}, h.Len, h.Saved)}
+func (h Holding) Claim(chainID chain.Hash) chain.Claim {
+	digest := chain.Digest("kestrel/reader/v2", []chain.Hash{chainID, h.Hash, h.Roll}, h.Len, h.Saved, uint64(h.Noted), h.able())
+	return chain.Claim{Key: h.Reader, Signature: h.Signature, Digest: digest}
+}
+
+func (h Holding) able() uint64 {
+	if h.Able {
+		return 1
+	}
+	return 0
 }
 
 // Path is where its reader reads the log, and hands it back.
-func (h *Holding) Path() string {
-	return fmt.Sprintf("/v1/log?from=%d&after=%s&saved=%d&reader=%s&roll=%s&signature=%x", h.Len, h.Hash, h.Saved, h.Reader, h.Roll, h.Signature)
+func (h Holding) Path() string {
+	return fmt.Sprintf("/v1/log?from=%d&after=%s&saved=%d&noted=%d&able=%d&reader=%s&roll=%s&signature=%x",
+		h.Len, h.Hash, h.Saved, h.Noted, h.able(), h.Reader, h.Roll, h.Signature)
 }
 
 // Follow is Entries for a node, whose newest summary stands for so many entries. It also answers the roll call of an anchor that has just started.
 func (c *Client) Follow(ctx context.Context, h Holding, summarized uint64) (Page, error) {
-	return c.page(ctx, fmt.Sprintf("%s&wait=%s&summary=%d", h.Path(), pollWait, summarized))
+	return c.page(ctx, fmt.Sprintf("%s&wait=%s&summary=%d", h.Path(), PollWait, summarized))
 }
 
 // Summary returns a page with the newest summary, if there is one, and no entries.
@@ -71,6 +84,7 @@ type HandBack struct {
 	First   uint64          `json:"first,omitempty"`
 	Summary *anchor.Summary `json:"summary,omitempty"`
 	Newest  *anchor.Newest  `json:"newest,omitempty"`
+	Notice  *anchor.Notice  `json:"notice,omitempty"`
 }
 
 // HandedBack answers the last part of one.

@@ -20,7 +20,7 @@ func TestARegistrationIsCopiedOnceAQuorumHasItOnDisk(t *testing.T) {
 		}
 		log := r.latest.Load().log
 		poll := func(i int, saved, claimed uint64) {
-			h := remote.Answer(r.ID, r.Key(i), log.Len(), saved, log.Hash(), chain.Hash{})
+			h := remote.Holding{Len: log.Len(), Saved: saved, Hash: log.Hash()}.SignedBy(r.ID, r.Key(i))
 			h.Saved = claimed
 			r.get(h.Path())
 		}
@@ -43,5 +43,7 @@ func TestARegistrationIsCopiedOnceAQuorumHasItOnDisk(t *testing.T) {
 		want(true, false)
 		poll(3, all, all)
 		want(true, true)
+		poll(3, 0, 0) // it has lost its disk
+		want(true, false)
 	})
 }

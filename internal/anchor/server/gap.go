@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// minorityTime is how long under a third of the stake is waited for, if it holds entries that the rest lack.
+	minorityTime = 15 * time.Second
 	// entryCredit is the patience that each entry earns from under a third of the stake, which may be dripping them.
 	entryCredit = 20 * time.Millisecond
 	// offerLife outlasts one slow request.
@@ -45,7 +47,7 @@ func (s *service) isArriving() bool {
 	if start.roll.OverAThird(s.isHandingBack) {
 		return true
 	}
-	if time.Since(start.answered) >= authority.MinorityTime+time.Duration(start.takenBack)*entryCredit {
+	if time.Since(start.answered) >= minorityTime+time.Duration(start.takenBack)*entryCredit {
 		return false
 	}
 	for key := range start.offers {
@@ -76,7 +78,7 @@ func (s *service) skipGap() error {
 		start.ahead = nil
 		return nil
 	}
-	patience := authority.MinorityTime
+	patience := minorityTime
 	if start.roll.Quorum(s.hasAnswered) {
 		patience = authority.RollCallTime
 	}

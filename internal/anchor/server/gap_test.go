@@ -106,7 +106,7 @@ func TestEachEntryEarnsALoneHolderTime(t *testing.T) {
 		r, summary := offered(t)
 		r.showSummary(summary, 2, 3, 4)
 		r.handOver(1, 50)
-		r.signsAfter(authority.MinorityTime+40*entryCredit, false)
+		r.signsAfter(minorityTime+40*entryCredit, false)
 		r.wantWhole()
 	})
 }
@@ -167,7 +167,7 @@ func TestANodeAtTheEdgeOfAGapIsBridgedAcross(t *testing.T) {
 		c, held, summary := aged()
 		r, node := startOn(t, c, backupOf(c, held, 20), held), anchor.NewLog(c.Genesis)
 		read := func() (page remote.Page) {
-			h := remote.Answer(c.ID, c.Key(outsider), node.Len(), 0, node.Hash(), r.start.rollID)
+			h := remote.Holding{Len: node.Len(), Hash: node.Hash(), Roll: r.start.rollID}.SignedBy(c.ID, c.Key(outsider))
 			must.Pass(t, json.Unmarshal(r.get(h.Path()+"&summary=1").Body.Bytes(), &page))
 			return page
 		}

@@ -104,7 +104,7 @@ func (s *server) takeBack(h *remote.Holding, page *remote.HandBack) error {
 	switch err := s.take(page, byValidator); {
 	case errors.Is(err, anchor.ErrDiverged):
 		s.metrics.otherHistories.Inc()
-		if (byValidator && start.roll.Differs(h.Reader)) || (start.over && start.roll.Lacks() && !s.isBacked()) {
+		if (byValidator && start.roll.Differs(h.Reader)) || (start.over && start.alone && start.roll.Lacks()) {
 			s.closed = true
 			return s.authority.Condemn()
 		}
@@ -114,11 +114,6 @@ func (s *server) takeBack(h *remote.Holding, page *remote.HandBack) error {
 	default:
 		return err
 	}
-}
-
-// isBacked reports that a quorum holds this log. Another history is then one that was given up, whatever it anchored.
-func (s *service) isBacked() bool {
-	return s.start.roll.Quorum(s.start.roll.HasAgreed) || s.copies.length(s.latest.Load().signers) > s.start.signsFrom
 }
 
 func (s *server) take(page *remote.HandBack, byValidator bool) error {
@@ -140,6 +135,9 @@ func (s *server) take(page *remote.HandBack, byValidator bool) error {
 		start.listening, start.takenBack = time.Now(), start.takenBack+added
 		s.metrics.takenBack.Add(float64(added))
 		s.log.Warn("the disk lacked entries that the anchor had signed, and a reader handed them back", "added", added, "entries", log.Len())
+	}
+	if err == nil && page.Notice != nil && !start.over {
+		return s.authority.Inherit(page.Notice)
 	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
@@ -16,21 +17,23 @@ import (
 	"harbor.example/kestrel/internal/lab/openbug"
 )
 
-// Only a validator that is down has read the newest proofs.
-func TestOpenARestoredAnchorForgetsProofsThatNoAnsweringValidatorHolds(t *testing.T) {
+// The founders are cut off, and a reset gives a joiner nearly all the stake. After the restore only the founders are in reach.
+func TestOpenARestoredAnchorGoesByASetThatAResetReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, held, _ := aged()
-		behind := anchor.NewLog(c.Genesis)
-		behind.Append(held.Entries(0, int(held.Len())-5))
-		r := startOn(t, c, backupOf(c, held, int(behind.Len())), behind)
-		for i := 2; i <= 4; i++ {
-			r.show(i)
-		}
-		time.Sleep(time.Minute)
-		synctest.Wait()
+		r, dir, all := running(t, 10_000)
+		founders, joiner, backup := all[:4], all[4], dir.Clone()
+		r.keepPolling(3*time.Minute, joiner)
+		block, _ := joiner.log.ForkBlock(1)
+		go r.prove(t.Context(), []chain.Certificate{r.Commit(joiner.log, block)}) //nolint:errcheck // the checkpoint shows the outcome
+		r.keepPolling(4*time.Second, joiner)
+		r.wantCheckpoint(block)
+		r.end()
+
+		r = startOn(t, r.Chain, backup, nil)
+		r.keepPolling(time.Minute, founders...)
 		var wrong error
-		if now, was := r.latest.Load().log.Checkpoint().Height, held.Checkpoint().Height; r.isSigning() && now < was {
-			wrong = fmt.Errorf("it signs on from height %d, and %d was final", now, was)
+		if r.isSigning() && r.latest.Load().log.Checkpoint() != block {
+			wrong = errors.New("it signs on without the fork block, which was final")
 		}
 		openbug.Expect(t, wrong)
 	})
@@ -73,7 +76,7 @@ func TestOpenANodeWhoseLogEndsInAGapIsStranded(t *testing.T) {
 			r.show(i)
 		}
 		r.signsAfter(0, true)
-		h := remote.Answer(c.ID, c.Key(outsider), node.Len(), 0, node.Hash(), r.start.rollID)
+		h := remote.Holding{Len: node.Len(), Hash: node.Hash(), Roll: r.start.rollID}.SignedBy(c.ID, c.Key(outsider))
 		reply := r.get(h.Path() + "&summary=1")
 		var page remote.Page
 		must.Pass(t, json.Unmarshal(reply.Body.Bytes(), &page))
@@ -100,19 +103,5 @@ func TestOpenASecondHistoryThatIsHeardFirstSpoilsARestore(t *testing.T) {
 			wrong = errors.New("the anchor took the second history for its own")
 		}
 		openbug.Expect(t, wrong)
-	})
-}
-
-// Half of the stake is down when the anchor restarts with its whole log.
-func TestOpenAGivenUpHistoryStopsASoundAnchorWithNoQuorum(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, held, _ := aged()
-		second := signOn(c, backupOf(c, held, 20), 3)
-		r := startOn(t, c, backupOf(c, held, remote.MaxPage), held)
-		r.show(3)
-		r.show(4)
-		r.signsAfter(time.Minute, true)
-		r.post(outsider, remote.HandBack{Entries: second.Entries(20, 10), Newest: second.Newest()})
-		openbug.Expect(t, r.stopped)
 	})
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"net/http"
@@ -131,10 +132,10 @@ func (s *server) checkAt(desk *proofDesk, client intake.Client, r *http.Request,
 	for _, block := range blocks {
 		run, custodians = append(run, block.Certificate), block.Custodians
 	}
-	return s.prove(run, custodians...)
+	return s.prove(r.Context(), run, custodians...)
 }
 
-func (s *server) prove(run []chain.Certificate, custodians ...anchor.Custodian) (checkpoint remote.Checkpoint, err error) {
+func (s *server) prove(ctx context.Context, run []chain.Certificate, custodians ...anchor.Custodian) (remote.Checkpoint, error) {
 	var checker *anchor.Checker
 	if err := s.with(func(a *authority.Authority, _ chain.Time) error {
 		checker = a.Checker()
@@ -146,20 +147,7 @@ func (s *server) prove(run []chain.Certificate, custodians ...anchor.Custodian) 
 	if err != nil {
 		return remote.Checkpoint{}, proofRefusal(err)
 	}
-	err = s.with(func(a *authority.Authority, now chain.Time) error {
-		if s.faults.HoldProofs {
-			return errHeld
-		}
-		before := a.Log().Checkpoint()
-		if err := a.Accept(now, proof); err != nil {
-			return proofRefusal(err)
-		}
-		if checkpoint = describe(a.Log(), now).Checkpoint; checkpoint.Fork != before.Fork {
-			s.log.Info("fork block anchored", "fork", checkpoint.Fork, "checkpoint", checkpoint.Height)
-		}
-		return nil
-	})
-	return checkpoint, err
+	return s.anchorProof(ctx, proof)
 }
 
 func proofRefusal(err error) error {

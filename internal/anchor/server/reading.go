@@ -34,11 +34,18 @@ func (s *server) getLog(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !s.answerRoll(&held) {
-		return remote.Page{Entries: []anchor.Entry{}, Roll: &s.start.rollID}, nil
+	giveUp, isNode := time.Now().Add(hold), s.isSigned(&held)
+	if isNode && !s.isSigning() {
+		if held.Roll != s.start.rollID {
+			return remote.Page{Entries: []anchor.Entry{}, Roll: &s.start.rollID}, nil
+		}
+		if err := s.answerRoll(&held); err != nil {
+			return nil, err
+		}
 	}
-	s.noteCopy(&held)
-	giveUp, isNode := time.Now().Add(hold), held.Signature != chain.Signature{}
+	if isNode {
+		s.readers.note(&held)
+	}
 	// A node takes nothing from a log that may yet prove to be a second history, or to end at a gap.
 	if isNode && !s.isSigning() {
 		if _ = wait.ForOr(r.Context(), hold, s.signing); !s.isSigning() {
@@ -47,6 +54,11 @@ func (s *server) getLog(r *http.Request) (any, error) {
 	}
 	for r.Context().Err() == nil {
 		latest, none := s.latest.Load(), remote.Page{Entries: []anchor.Entry{}}
+		var notice *anchor.Notice
+		if isNode {
+			s.countNote(latest, &held)
+			notice = latest.noticeFor(&held)
+		}
 		if held.Len == 0 && summarized == 0 && latest.summary != nil {
 			return s.withSummary(none, latest, prefix, 0), nil
 		}
@@ -59,8 +71,8 @@ func (s *server) getLog(r *http.Request) (any, error) {
 		}
 		visible, next := reveal(rest, latest.faults.Lag[held.Reader], s.clock.now())
 		left := time.Until(giveUp)
-		if next <= 0 || left <= 0 {
-			return s.withSummary(remote.Page{Entries: visible}, latest, prefix, summarized), nil
+		if next <= 0 || left <= 0 || notice != nil {
+			return s.withSummary(remote.Page{Entries: visible, Notice: notice}, latest, prefix, summarized), nil
 		}
 		_ = wait.ForOr(r.Context(), min(next, left), latest.stale)
 	}

@@ -29,6 +29,10 @@ func signOn(c *anchortest.Chain, dir disk.Dir, proofs int) *anchor.Log {
 	return a.Log()
 }
 
+func (r *restart) goAlone() {
+	must.Pass(r.T, r.evenWaiting(func(*authority.Authority, chain.Time) error { r.start.alone = true; return nil }))
+}
+
 func (r *restart) wantCondemned(dir disk.Dir) {
 	r.Helper()
 	_, again := newServer(Config{Genesis: r.Genesis, Key: r.Anchor, Token: "t", Dir: dir, Log: slog.New(slog.DiscardHandler), verifier: keys.Verifier{}, wall: time.Now}, nil)
@@ -43,7 +47,7 @@ func TestAnyoneCanShowALoneAnchorThatItHasAnchoredMore(t *testing.T) {
 			c, held, summary := aged()
 			dir := backupOf(c, held, 20)
 			r := startOn(t, c, dir, held)
-			must.Pass(t, r.evenWaiting(func(*authority.Authority, chain.Time) error { r.start.alone = true; return nil }))
+			r.goAlone()
 			if r.signsAfter(time.Second, true); pruned {
 				r.post(outsider, remote.HandBack{First: summary.Last.Index, Newest: held.Newest()})
 			} else {
@@ -86,6 +90,22 @@ func TestASecondHistoryThatWasGivenUpStopsNoSoundAnchor(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASecondHistoryThatWasGivenUpStopsNoAnchorThatWaitsForAQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, held, _ := aged()
+		second := signOn(c, backupOf(c, held, 20), 3)
+		r := startOn(t, c, backupOf(c, held, remote.MaxPage), held)
+		r.show(3)
+		r.show(4)
+		time.Sleep(time.Minute)
+		r.post(outsider, remote.HandBack{Entries: second.Entries(20, 10), Newest: second.Newest()})
+		r.show(2)
+		if r.signsAfter(time.Minute, true); r.stopped != nil {
+			t.Error(r.stopped)
+		}
+	})
 }
 
 func TestAHolderOfASecondHistoryCannotSpoilARestore(t *testing.T) {

@@ -62,7 +62,7 @@ type Config struct {
 	Proxies intake.Proxies
 	// Dir holds the log.
 	Dir disk.Dir
-	// Alone skips the roll call, for a chain whose validators are gone. It is off because an
+	// Alone skips the roll call and the wait for notices, until a quorum is in touch. It is off because an
 	// old copy of the log would then become a second history: see journal/ordinary-mistakes.md.
 	Alone bool
 	// AloneAfter is how long that anchor still listens for lost entries first.

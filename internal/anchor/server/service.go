@@ -31,13 +31,14 @@ type service struct {
 
 	clock    *steadyClock
 	operator authority.Token
-	copies   copies
+	readers  readers
 	uploads  *uploads
 	// signing is closed once the roll call has ended and the chain has begun.
 	signing chan struct{}
 
 	mu        sync.Mutex
 	start     start
+	noted     noted
 	due       chain.Time
 	authority *authority.Authority
 	faults    *remote.Faults
@@ -53,6 +54,7 @@ type snapshot struct {
 	summary *anchor.Summary
 	// signers is the set that signs the block after the checkpoint.
 	signers *chain.Set
+	pending *authority.Pending
 	faults  *remote.Faults
 	// stale is closed when there is a newer snapshot.
 	stale chan struct{}
@@ -73,7 +75,7 @@ func newService(cfg Config, failed func(error)) (*service, error) {
 	s := &service{
 		operator: operator,
 		log:      cfg.Log, failed: failed, clock: newSteadyClock(cfg.wall), signing: make(chan struct{}), authority: a, faults: &remote.Faults{},
-		start: newStart(cfg, a.Log()), copies: copies{saved: map[chain.Key]uint64{}}, uploads: newUploads(),
+		start: newStart(cfg, a), readers: readers{last: map[chain.Key]poll{}}, uploads: newUploads(),
 	}
 	s.latest.Store(s.snapshot())
 	return s, nil
@@ -124,6 +126,9 @@ func (s *service) tick(now chain.Time) (err error) {
 			return err
 		}
 	}
+	if err := s.confirm(now); err != nil {
+		return err
+	}
 	if s.due, err = s.authority.Tick(now); err != nil {
 		return err
 	}
@@ -132,16 +137,22 @@ func (s *service) tick(now chain.Time) (err error) {
 
 func (s *service) snapshot() *snapshot {
 	log := s.authority.Log()
-	return &snapshot{log: log.Frozen(), signers: log.SetAt(log.Checkpoint().Cursor), summary: s.authority.Summary(), faults: s.faults, stale: make(chan struct{})}
+	return &snapshot{
+		log: log.Frozen(), signers: log.SetAt(log.Required()), pending: s.authority.Pending(),
+		summary: s.authority.Summary(), faults: s.faults, stale: make(chan struct{}),
+	}
 }
 
 func (s *service) publish() {
 	log, old := s.authority.Log(), s.latest.Load()
-	if log.Len() == old.log.Len() && s.faults == old.faults {
+	if log.Len() == old.log.Len() && s.faults == old.faults && s.authority.Pending() == old.pending {
 		return
 	}
 	s.latest.Store(s.snapshot())
 	close(old.stale)
+	if checkpoint := log.Checkpoint(); checkpoint.Fork != old.log.Checkpoint().Fork && s.start.over {
+		s.log.Info("fork block anchored", "fork", checkpoint.Fork, "checkpoint", checkpoint.Height)
+	}
 	if log.Fork() != old.log.Fork() && s.start.over {
 		s.log.Warn("a new fork is required", "required_fork", log.Fork(),
 			"checkpoint", log.Checkpoint().Height, "overdue", log.Required()-log.Checkpoint().Cursor)
@@ -152,10 +163,12 @@ func (s *service) publish() {
 func (s *service) keepTime(ctx context.Context) {
 	for ctx.Err() == nil {
 		s.uploads.sweep()
+		s.readers.sweep(s.latest.Load().signers)
 		left := startPoll
 		if err := s.evenWaiting(func(_ *authority.Authority, now chain.Time) error {
 			if s.start.over {
 				left = s.due.Sub(now)
+				s.endAlone()
 			} else {
 				s.sayWhyWaiting(now)
 			}

@@ -24,17 +24,16 @@ const (
 type start struct {
 	roll *authority.RollCall
 	// rollID is new at each start, and never changes after it.
-	rollID     chain.Hash
+	rollID chain.Hash
+	// alone lasts until a quorum is in touch.
 	alone      bool
 	aloneAfter time.Duration
 	begins     chain.Time
 	// listening is when the anchor began, or last got an entry back.
 	began, listening, warned time.Time
-	// answered is when over a third of the stake had first been heard.
+	// answered is when a quorum had first been heard.
 	answered time.Time
 	over     bool
-	// signsFrom is the log's length when that came.
-	signsFrom uint64
 	// ahead is the oldest summary received that lies past the log.
 	ahead     *anchor.Summary
 	takenBack int
@@ -43,9 +42,9 @@ type start struct {
 	shown map[chain.Key]bool
 }
 
-func newStart(cfg Config, log *anchor.Log) start {
+func newStart(cfg Config, a *authority.Authority) start {
 	return start{
-		roll: authority.NewRollCall(log), rollID: newRollID(), alone: cfg.Alone, aloneAfter: cfg.AloneAfter, begins: cfg.Genesis.Time,
+		roll: authority.NewRollCall(a), rollID: newRollID(), alone: cfg.Alone, aloneAfter: cfg.AloneAfter, begins: cfg.Genesis.Time,
 		began: time.Now(), listening: time.Now(), offers: map[chain.Key]offer{}, shown: map[chain.Key]bool{},
 	}
 }
@@ -64,12 +63,12 @@ func (s *start) waiting(now chain.Time) string {
 	case s.ahead != nil || s.roll.Lacks():
 		return "the validators to hand back the entries that its disk lacks"
 	}
-	return "the validators to confirm that its log is not an old copy"
+	return "the validators to confirm that its log is not an old copy, which takes over two-thirds of the stake"
 }
 
 // goOnStarting skips a gap, and ends the wait, when their time has come.
 func (s *service) goOnStarting(now chain.Time) error {
-	if start := &s.start; start.answered.IsZero() && (start.alone || start.roll.OverAThird(s.hasAnswered)) {
+	if start := &s.start; start.answered.IsZero() && (start.alone || start.roll.Quorum(s.hasAnswered)) {
 		start.answered = time.Now()
 	}
 	if err := s.skipGap(); err != nil {
@@ -88,12 +87,21 @@ func (s *service) endWaiting(now chain.Time) {
 	if start.ahead != nil || now < start.begins || (start.roll.Lacks() && s.isArriving()) {
 		return
 	}
-	if !start.roll.Complete(listened) && (!start.alone || listened < start.aloneAfter) {
+	complete := start.roll.Complete(listened)
+	if !complete && (!start.alone || listened < start.aloneAfter) {
 		return
 	}
-	start.over, start.signsFrom = true, log.Len()
+	start.over, start.alone = true, !complete
 	close(s.signing)
 	s.log.Info("anchor is signing", "entries", log.Len(), "fork", log.Fork(), "checkpoint", log.Checkpoint().Height)
+}
+
+// endAlone brings the guards back once a quorum reads this log.
+func (s *service) endAlone() {
+	if set := s.latest.Load().signers; s.start.alone && set.IsQuorum(set.StakeOf(s.readers.isUp)) {
+		s.start.alone = false
+		s.log.Info("a quorum holds this log, so the anchor no longer signs alone")
+	}
 }
 
 func (s *service) sayWhyWaiting(now chain.Time) {
@@ -125,6 +133,8 @@ func (s *server) onceSigning(handle handler) handler {
 func readHolding(q *query) (h remote.Holding) {
 	h.Len = q.number("from", 0)
 	h.Saved = q.number("saved", 0)
+	h.Noted = chain.Height(q.number("noted", 0))
+	h.Able = q.number("able", 0) > 0
 	q.hex("after", &h.Hash)
 	q.hex("reader", &h.Reader)
 	q.hex("roll", &h.Roll)
@@ -160,19 +170,19 @@ func (s *server) isSigned(h *remote.Holding) bool {
 	return !h.Hash.IsZero() && h.Signature != (chain.Signature{}) && keys.Verifier{}.Verify(h.Claim(s.chainID))
 }
 
-// answerRoll counts a reader that check has passed. It reports false if that one must first hear of this roll call.
-func (s *server) answerRoll(h *remote.Holding) bool {
-	if s.isSigning() || !s.isSigned(h) {
-		return true
-	}
-	if h.Roll != s.start.rollID {
-		return false
-	}
-	_ = s.evenWaiting(func(_ *authority.Authority, now chain.Time) error { // a failure stops the server
+// answerRoll counts a signed holding that check has passed, unless its reader has a notice to hand back first.
+func (s *server) answerRoll(h *remote.Holding) error {
+	return s.evenWaiting(func(a *authority.Authority, now chain.Time) error {
+		log, known := a.Log(), a.Log().Checkpoint().Height
+		if p := a.Pending(); p != nil {
+			known = p.Block.Height
+		}
+		if !s.start.over && h.Noted > known && h.Len > log.Opening(log.Fork()).Index {
+			return api.Refuse(api.CodeAheadOfLog, "the anchor lacks its notice of block %d", h.Noted)
+		}
 		if s.start.roll.IsValidator(h.Reader) {
 			s.start.roll.Agrees(h.Reader)
 		}
 		return s.tick(now)
 	})
-	return true
 }

@@ -64,7 +64,7 @@ func startWith(t *testing.T, c *anchortest.Chain, token string, dir disk.Dir, he
 
 // pathOf is where validator i reads the log.
 func (r *restart) pathOf(i int) string {
-	h := remote.Answer(r.ID, r.Key(i), r.held.Len(), r.held.Len(), r.held.Hash(), r.start.rollID)
+	h := remote.Holding{Len: r.held.Len(), Saved: r.held.Len(), Hash: r.held.Hash(), Roll: r.start.rollID}.SignedBy(r.ID, r.Key(i))
 	return h.Path()
 }
 
@@ -129,8 +129,8 @@ func TestAnAnchorThatLostEntriesGetsThemBackBeforeItSigns(t *testing.T) {
 	}
 }
 
-func TestTheRollCallWaitsLongerForLessStake(t *testing.T) {
-	for present, wait := range map[int]time.Duration{3: 3 * time.Second, 2: 15 * time.Second, 1: time.Minute} {
+func TestTheRollCallWaitsForAQuorum(t *testing.T) {
+	for present, wait := range map[int]time.Duration{3: 3 * time.Second, 2: time.Hour, 1: time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
 			c := anchortest.New(4, 8, testEpoch)
 			held, _, whole := lived(c)
@@ -143,7 +143,7 @@ func TestTheRollCallWaitsLongerForLessStake(t *testing.T) {
 				r.get(fmt.Sprintf("/v1/log?from=%d&after=%s&reader=%s", held.Len(), held.Hash(), c.Key(i).Public()))
 			}
 			r.signsAfter(wait-startPoll, false)
-			r.signsAfter(startPoll, present > 1)
+			r.signsAfter(startPoll, present > 2)
 		})
 	}
 }

@@ -1,0 +1,56 @@
+package anchor
+
+import (
+	"errors"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
+
+// A Notice is the anchor's word that a block's proof is good. The block is not final yet: the anchor
+// logs it only once a quorum has saved the notice, so that every roll call after a restore learns of it.
+type Notice struct {
+	Block     chain.Header    `json:"block"`
+	Signature chain.Signature `json:"signature"`
+}
+
+// noticeDigest covers the entry that opened the fork, since two histories may each have a fork of one number.
+func (l *Log) noticeDigest(block chain.Header) chain.Hash {
+	return chain.Digest("kestrel/anchor-notice/v1", []chain.Hash{l.chainID, l.terms(l.Fork()).Seed, block.Hash()})
+}
+
+// SignNotice signs one for a block of the required fork.
+func (l *Log) SignNotice(key chain.Signer, block chain.Header) Notice {
+	return Notice{block, key.Sign(l.noticeDigest(block))}
+}
+
+// Awaits reports that a block is of the required fork, and past the checkpoint.
+func (l *Log) Awaits(block chain.Header) bool {
+	return block.Fork == l.Fork() && block.Height > l.Checkpoint().Height
+}
+
+// CheckNotice checks that the anchor signed a notice, and that its block could be this log's next checkpoint.
+func (l *Log) CheckNotice(v chain.Verifier, n *Notice) error {
+	switch b := n.Block; {
+	case !l.Awaits(b) || b.Cursor > l.Registrations() || b.CursorHash != l.CursorHash(b.Cursor):
+		return errors.New("the notice's block can't follow this log")
+	case !v.Verify(chain.Claim{Key: l.genesis.Anchor, Digest: l.noticeDigest(b), Signature: n.Signature}):
+		return errors.New("the notice is not signed by this chain's anchor")
+	}
+	return nil
+}
+
+// LenFor counts the entries that a copy of this log needs, to hold the required fork and so many registrations.
+func (l *Log) LenFor(cursor uint64) uint64 {
+	least, posted := max(l.First(), l.Opening(l.Fork()).Index), l.Registrations()
+	for _, e := range slices.Backward(l.Entries(least+1, len(l.entries))) {
+		if e.Registration == nil {
+			continue
+		}
+		if posted == cursor {
+			return e.Index + 1
+		}
+		posted--
+	}
+	return least + 1
+}

@@ -1,0 +1,75 @@
+package node
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/replica"
+	"harbor.example/kestrel/keys"
+)
+
+const noticeName = "notice"
+
+// A noticeFile keeps the anchor's newest notice. That fits one sector, so overwriting it is atomic, and its signature shows any damage.
+type noticeFile struct {
+	disk.File
+	saved anchor.Notice
+}
+
+func openNotice(dir disk.Dir) (*noticeFile, error) {
+	file, err := dir.Open(noticeName)
+	if err != nil {
+		return nil, err
+	}
+	f, data := &noticeFile{File: file}, make([]byte, binary.Size(anchor.Notice{}))
+	if _, err = file.ReadAt(data, 0); err == nil || errors.Is(err, io.EOF) {
+		var found anchor.Notice
+		must.Get(binary.Decode(data, binary.BigEndian, &found))
+		err = f.save(found) // the last process may not have synced it, and a full disk must find the room taken
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return f, nil
+}
+
+func (f *noticeFile) save(n anchor.Notice) error {
+	_, err := f.WriteAt(must.Get(binary.Append(nil, binary.BigEndian, &n)), 0)
+	if err = errors.Join(err, f.Sync()); err != nil {
+		return fmt.Errorf("save the anchor's notice: %w", err)
+	}
+	f.saved = n
+	return nil
+}
+
+// past returns the saved notice, or nil if it adds nothing to a log.
+func (f *noticeFile) past(log *anchor.Log) *anchor.Notice {
+	if log.CheckNotice(keys.Verifier{}, &f.saved) != nil {
+		return nil
+	}
+	return new(f.saved)
+}
+
+// keepNotice saves a notice after the entries that it rests on, so that both can be handed back. The anchor repeats one that was not saved.
+func (r *reader) keepNotice(ctx context.Context, n *anchor.Notice, length uint64) (refusal error) {
+	isNews := false
+	if err := r.loop.call(ctx, func(rep *replica.Replica) {
+		log := rep.Anchor()
+		if held := r.notice.past(log); log.Awaits(n.Block) && (held == nil || held.Block.Height < n.Block.Height) {
+			refusal = log.CheckNotice(keys.Verifier{}, n)
+			isNews = refusal == nil
+		}
+	}); err != nil {
+		return err
+	}
+	if !isNews || !r.awaitSaved(ctx, length) {
+		return refusal
+	}
+	return r.notice.save(*n)
+}
