@@ -34,7 +34,8 @@ func (c *admitCommand) Run(ctx context.Context) error {
 type removeCommand struct {
 	operatorFlags
 	Unstaked bool   `help:"Go on though the key has never had stake, to revoke its token."`
-	Node     string `placeholder:"URL" help:"A validator's HTTP API. Refuse if those that it sees voting would be no quorum afterwards."`
+	Node     string `placeholder:"URL" help:"A validator's HTTP API, to check the quorum by whom it sees voting too."`
+	Fragile  bool   `help:"Go on though those that vote would be no quorum afterwards."`
 }
 
 func (c *removeCommand) Run(ctx context.Context) error {
@@ -48,8 +49,8 @@ func (c *removeCommand) Run(ctx context.Context) error {
 	if !standing.Known && !c.Unstaked {
 		return fmt.Errorf("key %s has never had stake, as far as the anchor's log shows; check it, or pass --unstaked to revoke its token", c.Key)
 	}
-	if c.Node != "" {
-		if err := checkRemoval(ctx, c.Node, c.Key); err != nil {
+	if !c.Fragile {
+		if err := c.checkSetAfter(ctx, client); err != nil {
 			return err
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/remote"
@@ -49,7 +48,7 @@ func checkSetAfter(ctx context.Context, h *home.Node, client *remote.Client, sta
 		if err := c.checkPower(candidates); err != nil {
 			return fmt.Errorf("%w; %s", err, advice)
 		}
-		err := c.checkQuorum(candidates)
+		err := c.checkQuorum(candidates, candidates)
 		if err == nil {
 			return nil
 		}
@@ -111,38 +110,20 @@ func (c stakeChange) checkPower(candidates []replica.Candidate) error {
 	return nil
 }
 
-// checkQuorum refuses a change that takes the quorum away. A joiner's own readiness has a check of its own.
-func (c stakeChange) checkQuorum(candidates []replica.Candidate) error {
-	able := map[chain.Key]bool{c.key: true}
-	for _, candidate := range candidates {
-		able[candidate.Key] = candidate.Able
-	}
-	votes := func(key chain.Key) bool { return able[key] }
-	before, after := c.sets(candidates)
-	if voting := after.StakeOf(votes); before.IsQuorum(before.StakeOf(votes)) && !after.IsQuorum(voting) {
+// checkQuorum refuses a change that takes the quorum away, given who may be voting now and who surely can.
+// A joiner's own readiness has a check of its own.
+func (c stakeChange) checkQuorum(mayVote, canVote []replica.Candidate) error {
+	before, after := c.sets(canVote)
+	if voting := after.StakeOf(c.ableAmong(canVote)); before.IsQuorum(before.StakeOf(c.ableAmong(mayVote))) && !after.IsQuorum(voting) {
 		return fmt.Errorf("only %d of a stake of %d would be voting, so blocks would stop", voting, after.Total())
 	}
 	return nil
 }
 
-// checkRemoval asks a node whether those who stay are a quorum. A chain that has stopped already is no reason to refuse.
-func checkRemoval(ctx context.Context, node string, key chain.Key) error {
-	asked, err := (&statusCommand{Node: []string{node}}).node()
-	if err != nil {
-		return err
+func (c stakeChange) ableAmong(candidates []replica.Candidate) func(chain.Key) bool {
+	able := map[chain.Key]bool{c.key: true}
+	for _, candidate := range candidates {
+		able[candidate.Key] = candidate.Able
 	}
-	var seen httpapi.Validators
-	if err := asked.get(ctx, "/v1/validators", &seen); err != nil {
-		return printable(fmt.Errorf("the node at %s: %w", api.Redact(asked.url), err))
-	}
-	c := stakeChange{key: key}
-	for _, candidate := range seen.Candidates {
-		if candidate.Seated {
-			c.seats++
-		}
-	}
-	if err := c.checkQuorum(seen.Candidates); err != nil {
-		return fmt.Errorf("%w; bring the other validators back or remove them first, or leave out --node", err)
-	}
-	return nil
+	return func(key chain.Key) bool { return able[key] }
 }

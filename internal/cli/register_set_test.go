@@ -20,7 +20,7 @@ func TestALeaveCountsTheKeyThatWouldTakeTheSeat(t *testing.T) {
 		waiting := replica.Candidate{Key: chain.Key{9}, Stake: 99, Able: able}
 		candidates := asTheAnchorHasThem(append(seen[:5:5], waiting), chain.NewSet(seated, 5), 5)
 		for _, stake := range []chain.Stake{0, 98} {
-			err := stakeChange{chain.Key{0}, stake, 5}.checkQuorum(candidates)
+			err := stakeChange{chain.Key{0}, stake, 5}.checkQuorum(candidates, candidates)
 			if strings.Contains(fmt.Sprint(err), "only 300 of a stake of 499") == able {
 				t.Errorf("a stake of %d, with the waiting key able: %t: got %v", stake, able, err)
 			}

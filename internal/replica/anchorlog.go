@@ -66,8 +66,8 @@ func (r *Replica) AnchorGap(s *anchor.Summary, bridge *anchor.Bridge) error {
 // AnchorSaved counts the entries of the anchor's log that are on this node's disk.
 func (r *Replica) AnchorSaved() uint64 { return r.anchorLog.Saved() }
 
-// Able reports that the node would vote, were it in the set.
-func (r *Replica) Able() bool { return r.chainIsOpen() && r.freeToSign() }
+// Able reports that the node would vote and be heard, were it in the set.
+func (r *Replica) Able() bool { return r.chainIsOpen() && r.freeToSign() && !r.State().CutOff }
 
 // Summarized returns the length that a summary must pass to be of use to this node.
 func (r *Replica) Summarized() uint64 { return r.feed.Summarized() }

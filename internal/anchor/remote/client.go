@@ -148,6 +148,12 @@ func (c *Client) Remove(ctx context.Context, token string, key chain.Key) (poste
 	return posted, err
 }
 
+// Candidates returns the coming set and the first key outside it. It takes the operator's token.
+func (c *Client) Candidates(ctx context.Context, token string) (all []Candidate, err error) {
+	err = c.do(ctx, call{path: "/v1/candidates", token: token}, &all)
+	return all, err
+}
+
 // Request posts a node's signed request.
 func (c *Client) Request(ctx context.Context, r anchor.Request) error {
 	return c.do(ctx, call{method: http.MethodPost, path: "/v1/requests", body: r}, new(struct{}))

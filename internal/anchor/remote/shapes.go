@@ -19,6 +19,8 @@ const (
 	MaxPageBytes = 64 << 20
 	// MaxWait is the longest that a read of the log may wait for a new entry.
 	MaxWait = time.Minute
+	// PollLife is how long a poll shows that its node is up.
+	PollLife = PollWait + 2*time.Second
 	// TransferTimeout bounds the reading of a request and the writing of an answer.
 	TransferTimeout = 30 * time.Second
 
@@ -100,6 +102,16 @@ type Granted struct {
 // A Removal is the body of POST /v1/removals.
 type Removal struct {
 	Key chain.Key `json:"key"`
+}
+
+// A Candidate has a seat once every posted registration is in a block, or else is next in line for one.
+type Candidate struct {
+	Key    chain.Key   `json:"key"`
+	Stake  chain.Stake `json:"stake"`
+	Seated bool        `json:"seated"`
+	// Up says that its node is reading the log, and Able that this also says it would vote.
+	Up   bool `json:"up"`
+	Able bool `json:"able"`
 }
 
 // A Record answers GET /v1/registrations/{seq}.

@@ -25,6 +25,19 @@ func (s *server) postToken(r *http.Request) (any, error) {
 	return remote.Granted{Token: s.tokenFor(grant)}, nil
 }
 
+// getCandidates is for the operator alone, since it shows which validators are down.
+func (s *server) getCandidates(*http.Request) (any, error) {
+	if err := s.withToken(func(*authority.Authority, chain.Time) error { return nil }); err != nil {
+		return nil, err
+	}
+	var all []remote.Candidate
+	for i, v := range s.latest.Load().log.Candidates() {
+		up := s.readers.isUp(v.Key)
+		all = append(all, remote.Candidate{Key: v.Key, Stake: v.Stake, Seated: i < s.genesis.MaxValidators, Up: up, Able: up && s.readers.of(v.Key).able})
+	}
+	return all, nil
+}
+
 func (s *server) postRemoval(r *http.Request) (any, error) {
 	var removal remote.Removal
 	if err := readJSON(r, maxRequestBytes, "removal", &removal); err != nil {

@@ -13,9 +13,6 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 )
 
-// pollLife is how long a poll shows that its node is up.
-const pollLife = remote.PollWait + 2*time.Second
-
 // readers holds what each node said in its last poll.
 type readers struct {
 	mu   sync.Mutex
@@ -35,19 +32,26 @@ func (c *readers) note(h *remote.Holding) {
 	c.last[h.Reader] = poll{min(h.Saved, h.Len), h.Able, time.Now()}
 }
 
+// hangUp notes that a node has dropped its poll, as one that is killed does.
+func (c *readers) hangUp(key chain.Key) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.last[key] = poll{saved: c.last[key].saved}
+}
+
 func (c *readers) of(key chain.Key) poll {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.last[key]
 }
 
-func (c *readers) isUp(key chain.Key) bool { return time.Since(c.of(key).at) < pollLife }
+func (c *readers) isUp(key chain.Key) bool { return time.Since(c.of(key).at) < remote.PollLife }
 
 // sweep forgets those that have gone silent, unless they are in a set.
 func (c *readers) sweep(set *chain.Set) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.last, func(key chain.Key, p poll) bool { return !set.Has(key) && time.Since(p.at) >= pollLife })
+	maps.DeleteFunc(c.last, func(key chain.Key, p poll) bool { return !set.Has(key) && time.Since(p.at) >= remote.PollLife })
 }
 
 // saved counts the entries that a quorum of a set has on its disks. Those survive the loss

@@ -76,6 +76,9 @@ func (s *server) getLog(r *http.Request) (any, error) {
 		}
 		_ = wait.ForOr(r.Context(), min(next, left), latest.stale)
 	}
+	if isNode {
+		s.readers.hangUp(held.Reader)
+	}
 	return nil, errStopping
 }
 

@@ -148,6 +148,7 @@ func (s *server) routes() http.Handler {
 		{http.MethodGet, "/v1/registrations/{seq}", s.onceSigning(s.getRegistration)},
 		{http.MethodPost, "/v1/registrations", s.onceSigning(s.postRegistrations)},
 		{http.MethodPost, "/v1/tokens", s.forOperator(s.onceSigning(s.postToken))},
+		{http.MethodGet, "/v1/candidates", s.forOperator(s.onceSigning(s.getCandidates))},
 		{http.MethodPost, "/v1/removals", s.forOperator(s.onceSigning(s.postRemoval))},
 		{http.MethodPost, "/v1/requests", s.onceSigning(s.postRequest)},
 		{http.MethodPost, "/v1/proofs", s.onceSigning(s.postProof)},
