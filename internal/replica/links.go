@@ -70,7 +70,8 @@ func (r *Replica) keepLinks() {
 	r.ping()
 	period, told := quietHeartbeat, &r.links.told
 	switch {
-	case told.Voting != r.freeToSign() || told.Replaying != r.replaying() || told.Fork != r.fork || (r.carrying() && told.Held != r.held()):
+	case told.Voting != r.freeToSign() || told.Replaying != r.replaying() || told.Fork != r.fork || (r.carrying() && told.Held != r.held()),
+		!told.Cancelling && r.spread.Owner.Cancelling():
 		period = r.paced(newsHeartbeat, heartbeatGap/4)
 	case r.voting() && stalled:
 		period = r.paced(stalledHeartbeat, heartbeatGap)
@@ -103,6 +104,6 @@ func (r *Replica) wireStatus() *wire.Status {
 		Entries: r.anchor.Len(), Registrations: r.anchor.Registrations(),
 		Oldest: oldest.Seq + 1, Held: r.held(), Snapshots: r.cfg.Store.Snapshots(),
 		Voting: r.freeToSign(), SitsOut: r.awaitsFork(), Replaying: r.replaying(), Vouches: r.lender.Vouches(r.lendable()), Custody: r.custody(),
-		Spreads: r.spread.Owner.Spreads(),
+		Spreads: r.spread.Owner.Spreads(), Cancelling: r.spread.Owner.Cancelling(),
 	}
 }

@@ -28,6 +28,9 @@ func (r *Replica) hearNews(p *peer, m *wire.Message) {
 	}
 	if m.Status != nil {
 		r.height.evidence.OnStatus(p.Key, &p.Status)
+		if m.Status.Cancelling {
+			r.spread.Owner.OnCancelling(p.Key)
+		}
 	}
 	r.start.Hear(r.now, p.Key, m)
 	if r.chainIsOpen() {

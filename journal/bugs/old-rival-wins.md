@@ -17,6 +17,6 @@
 
 **Our first fix told only the owners,** since telling all lets a client multiply its bytes by the size of the set. On ten real validators we then posted a late copy at a node that had not heard, together with the payment that closed the gap. That node offered both to a proposer that was no owner, and 61 of 100 cancelled payments paid. Hence all validators, and the budget.
 
-**Cost.** One more field in a message. A void that waits is checked and held at every validator. A beat sends about 4,096 copies of new notices to all, and repeats as many. Among 150 validators that is about 110 voids a second, so for a large cancel the late copy above can still win for a while. The wallets narrow that by posting a void to every node that they know.
+**Cost.** One more field in a message. A void that waits is checked and held at every validator. The budget let the late copy win against [a large cancel](late-copy-beats-large-cancel.md), which was mended later.
 
 **Tests.** `TestTheWinningRivalIsSpreadInAnyOrderOfDelivery` draws 300 histories among seven pools, with delays, reordering and loss. `TestAVoidBeatsItsPaymentInAnyOrderOfArrival` and the others in `rivals_test.go` take one pool.

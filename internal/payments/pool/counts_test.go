@@ -89,7 +89,7 @@ func TestTheBooksBalanceThroughFailoverAndResets(t *testing.T) {
 			}
 			r.goneOwners[dice.IntN(4)], r.behind = dice.IntN(3) == 0, dice.IntN(2) == 0
 			r.HandOver(now, dice.IntN(4) > 0, roomy, &fourOwners{gone: r.goneOwners, isSelf: dice.IntN(3) == 0})
-			r.Tell(now, 10, &fourOwners{})
+			r.Tell(now, 10, 10, &fourOwners{})
 			r.checkBooks()
 			r.cut(now, dice.IntN(5))
 			r.Recall(now, r.runs-1)

@@ -53,7 +53,11 @@ type notice struct {
 }
 
 // notices has the entries with one. Those that repeat are in the order in which they were last repeated.
-type notices struct{ fresh, repeating []*entry }
+type notices struct {
+	fresh, repeating []*entry
+	// narrow says that voids were last sent to their owners only.
+	narrow bool
+}
 
 // outranks reports that the payment on top stays there, although a rival came at some time.
 func (e *entry) outranks(now chain.Time, rival *chain.Payment, came chain.Time) bool {
@@ -162,39 +166,43 @@ func (e *entry) noteHolder(peer *holders) {
 	}
 }
 
-// Tell sends the new notices, and repeats old ones, since a peer may have had no room or have restarted. A client's void
-// goes to all validators, since a copy of its payment may reach any owner or proposer through a node that has not heard.
-// That multiplies its bytes, so past most sends a new one goes only to its owners, and repeats wait.
-func (p *Pool) Tell(now chain.Time, most int, owners Owners) {
+// Tell sends the new notices, and repeats old ones up to most sends, since a peer may have had no room or have restarted.
+// A client's void goes to all validators, since a copy of its payment may be offered to any proposer. That multiplies
+// its bytes, so while over mostVoids wait they go only to their owners, and the caller must see that nothing is offered.
+func (p *Pool) Tell(now chain.Time, most, mostVoids int, owners Owners) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	n := &p.notices
-	send := func(e *entry, audience Audience) (sent int) {
+	n, wasNarrow := &p.notices, p.notices.narrow
+	n.narrow = p.counts.Voids > mostVoids
+	send := func(e *entry) (sent int) {
+		audience := AllValidators
 		if !e.accepted || !e.IsVoid() {
 			audience = NobodyElse
+		} else if n.narrow {
+			audience = ItsOwners
 		}
-		e.notice.sentAt = now
 		return owners.Tell(&e.Payment, e.notice.misled, audience)
 	}
 	n.repeating = slices.DeleteFunc(n.repeating, func(e *entry) bool { return e.gone })
-	for left := most; left > 0 && len(n.repeating) > 0 && now.Sub(n.repeating[0].notice.sentAt) >= Patience; {
+	for i := 0; wasNarrow && !n.narrow && i < len(n.repeating); i++ {
+		if e := n.repeating[i]; e.IsVoid() {
+			p.announce(e)
+		}
+	}
+	for most > 0 && len(n.repeating) > 0 && now.Sub(n.repeating[0].notice.sentAt) >= Patience {
 		e := n.repeating[0]
-		n.repeating = append(n.repeating[1:], e)
-		left -= send(e, AllValidators)
+		n.repeating, e.notice.sentAt = append(n.repeating[1:], e), now
+		if !e.notice.fresh {
+			most -= send(e)
+		}
 	}
 	for _, e := range n.fresh {
 		if e.gone {
 			continue
 		}
-		repeatedAt, audience := e.notice.sentAt, AllValidators
-		if most <= 0 {
-			audience = ItsOwners
-		}
-		most -= send(e, audience)
-		if e.notice.repeats {
-			e.notice.sentAt = repeatedAt
-		} else {
-			n.repeating = append(n.repeating, e)
+		send(e)
+		if !e.notice.repeats {
+			n.repeating, e.notice.sentAt = append(n.repeating, e), now
 		}
 		e.notice.fresh, e.notice.repeats = false, true
 	}

@@ -82,28 +82,33 @@ func TestNoLimitKeepsOutAVoidThatCancels(t *testing.T) {
 	expect(t, owner.cut(0, roomy)[1:][:len(payments)], voids(payments)...)
 }
 
-func TestAFloodOfVoidsReachesAllValidatorsOnlyAtAPace(t *testing.T) {
-	const count, most, others = 100, 90, 9
+func TestAFloodOfVoidsGoesOnlyToOwnersAndItsRestToAll(t *testing.T) {
+	const count, most, mostVoids, others, owners = 90, 90, 10, 9, 3
 	r, w := newRig(t, roomy), &web{nodes: make([]*rig, 1+others)}
-	r.submit(0, voids(run(1, 1, count))...)
-	r.Tell(0, most, post{w, 0})
-	if toAll := most / others; len(w.letters) != toAll*others+(count-toAll)*3 {
-		t.Errorf("it sent %d at first", len(w.letters))
-	}
-	atLast := map[uint64]bool{}
-	for beat := range chain.Time(count * others / most) {
+	tell := func(now chain.Time, want int) []letter {
+		t.Helper()
 		w.letters = nil
-		r.Tell(2000+beat, most, post{w, 0})
-		if len(w.letters) != most {
-			t.Fatalf("it repeated %d", len(w.letters))
+		r.Tell(now, most, mostVoids, post{w, 0})
+		if len(w.letters) != want {
+			t.Fatalf("at %d ms it sent %d, want %d", now, len(w.letters), want)
 		}
-		for _, l := range w.letters {
-			atLast[l.payment.Nonce] = atLast[l.payment.Nonce] || l.to == others
+		return w.letters
+	}
+	cancels := voids(run(1, 0, count))
+	r.submit(0, cancels...)
+	tell(0, count*owners)
+	repeated := map[uint64]bool{}
+	for beat := range chain.Time(count * owners / most) {
+		for _, l := range tell(2000+beat, most) {
+			repeated[l.payment.Nonce] = true
 		}
 	}
-	if len(atLast) != count || !atLast[count] {
-		t.Errorf("%d were repeated", len(atLast))
+	if len(repeated) != count {
+		t.Errorf("%d were repeated", len(repeated))
 	}
+	r.block(2100, cancels[:count-mostVoids]...)
+	tell(2100, mostVoids*others)
+	tell(2200, 0)
 }
 
 func TestANoticeIsNotSpread(t *testing.T) {
@@ -173,7 +178,7 @@ func (w *web) run(seconds int) {
 		w.now += 500
 		for i, n := range w.nodes {
 			n.HandOver(w.now, w.dice.IntN(2) == 0, roomy, post{w, i})
-			n.Tell(w.now, roomy, post{w, i})
+			n.Tell(w.now, roomy, roomy, post{w, i})
 			n.checkBooks()
 		}
 		w.carry()

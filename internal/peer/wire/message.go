@@ -87,6 +87,8 @@ type Status struct {
 	Custody *anchor.Custody `json:"custody,omitempty"`
 	// Spreads says that it can do an owner's work: it is level with the chain, and has links to a quorum.
 	Spreads bool `json:"spreads,omitempty"`
+	// Cancelling asks that all payments go through their owners, since only those have been told of some voids.
+	Cancelling bool `json:"cancelling,omitempty"`
 }
 
 // A Proposal puts a block forward for one round.

@@ -30,7 +30,7 @@ type Offerer struct {
 
 // Next returns a job that makes the offers that are due, or nil.
 func (o *Offerer) Next(round Round) SendJob {
-	busy, newest := o.traffic.busy, o.newest()
+	busy, newest := o.traffic.isBusy(), o.newest()
 	if o.sending || newest == 0 {
 		return nil
 	}
@@ -77,7 +77,7 @@ func (o *Offerer) newest() uint64 {
 	switch stats := o.Pool.Stats(); {
 	case stats.Offered == 0:
 		return 0
-	case o.traffic.busy:
+	case o.traffic.isBusy():
 		return stats.NewestStranded
 	default:
 		return stats.NewestOffer

@@ -136,10 +136,10 @@ func (o *Owner) NextBeat(planner func() Planner) SendJob {
 	if o.relayed {
 		early = relayLead
 	}
-	now, busy, spreads, ended := o.Clock.Now(), o.runs.traffic.busy, o.Spreads(), o.runs.ended
+	now, busy, spreads, ended := o.Clock.Now(), o.runs.traffic.isBusy(), o.Spreads(), o.runs.ended
 	o.beating, o.next, o.runs.ended = true, nextBeat(now, o.Genesis.BlockInterval, early), nil
 	o.beatAt = now
-	own, hands := o.ownHanded(), o.newHands(spreads)
+	own, hands, mostVoids := o.ownHanded(), o.newHands(spreads), o.mostVoids()
 	cut := func() func() Outgoing { return func() Outgoing { return Outgoing{} } }
 	var repeats []Send
 	if spreads {
@@ -152,7 +152,7 @@ func (o *Owner) NextBeat(planner func() Planner) SendJob {
 		}
 		owned := own()
 		o.Pool.HandOver(now, busy, o.mostOffered(), hands)
-		o.Pool.Tell(now, o.mostTold(), hands)
+		o.Pool.Tell(now, o.mostTold(), mostVoids, hands)
 		sent := cut()
 		return func() Outgoing {
 			o.beating = false

@@ -181,4 +181,4 @@ type RunStats struct {
 }
 
 // Stats returns the present counts.
-func (r *Runs) Stats() RunStats { return RunStats{r.credit.held, r.wasted, r.traffic.busy} }
+func (r *Runs) Stats() RunStats { return RunStats{r.credit.held, r.wasted, r.traffic.isBusy()} }

@@ -30,5 +30,8 @@ func (c *Config) mostSpelled(failedRounds int) int {
 // mostOffered is how many payments a node offers to one turn. It is enough to make the chain busy.
 func (c *Config) mostOffered() int { return c.busyFrom() }
 
-// mostTold is how many notices one beat repeats, and how many new ones it sends to all validators, counting each copy.
+// mostTold is how many notices one beat repeats, counting each copy.
 func (c *Config) mostTold() int { return c.unit() }
+
+// mostVoids is how many voids one beat can send to all validators.
+func (c *Config) mostVoids() int { return c.mostTold() / c.Turns.Set().Len() }

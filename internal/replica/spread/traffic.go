@@ -14,6 +14,29 @@ type traffic struct {
 	Config
 	busy   bool
 	busyAt chain.Time
+	// A peer's word that it is cancelling holds until heardUntil, and a guest's is passed on until echoUntil.
+	heardUntil, echoUntil chain.Time
+}
+
+// isBusy also holds during a large cancel, of which only the owners know, so that no copy of a payment gets past them.
+func (t *traffic) isBusy() bool { return t.busy || t.Clock.Now() < t.heardUntil || t.holdsManyVoids() }
+
+func (t *traffic) holdsManyVoids() bool { return t.Pool.Stats().Voids > t.mostVoids() }
+
+// Cancelling reports that this node, or a guest of it, has more voids than it can tell all validators of.
+func (o *Owner) Cancelling() bool {
+	t := o.runs.traffic
+	return t.holdsManyVoids() || (t.Clock.Now() < t.echoUntil && t.Turns.Set().Has(t.Self))
+}
+
+// OnCancelling takes a peer's word that it is. A validator speaks for its guests, since they don't hear each other.
+// Anyone may lie, which costs payments a hop, and a client could as well post the voids.
+func (o *Owner) OnCancelling(from chain.Key) {
+	t := o.runs.traffic
+	t.heardUntil = t.Clock.Now().Add(staysBusy)
+	if !t.Turns.Set().Has(from) {
+		t.echoUntil = t.heardUntil
+	}
 }
 
 // isFull reports that a batch had no room to spare.

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
+
+// Payments wait behind gaps, and are cancelled at one node: too many to tell every validator in the time. Six seconds
+// later another node is given them again, with those that close the gaps.
+func TestALateCopyLosesToALargeCancel(t *testing.T) {
+	t.Parallel()
+	const validators, payments = 32, 240
+	shape := func(p *plan) {
+		noWallets(p)
+		p.validators, p.maxValidators, p.spares = validators, validators, 2
+		p.maxBatch, p.extraWallets, p.rich, p.bulky, p.epoch, p.alwaysBusy = 2000, payments, true, true, time.Minute, false
+	}
+	for name, first := range map[string]int{"at validators": 0, "at followers": validators} {
+		t.Run(name, func(t *testing.T) {
+			once(t, 0, shape, func(w *world) {
+				w.commitBlocks(3)
+				door, late := w.nodes[first].process, w.nodes[first+1].process
+				sign := func(nonce, amount uint64) (signed []*payment) {
+					for sender := payingWallets; sender < payingWallets+payments; sender++ {
+						to := w.genesis.FeeAccount
+						if amount == 0 {
+							to = w.wallets.keys[sender].Public()
+						}
+						signed = append(signed, w.signPayment(sender, chain.Payment{To: to, Amount: amount, Nonce: nonce, Expires: w.now.Add(longLife).Seconds()}))
+					}
+					return signed
+				}
+				post := func(at *process, some []*payment, then time.Duration) {
+					for _, pay := range some {
+						w.expect(at.post(pay), "a payment was refused")
+					}
+					w.runFor(then)
+				}
+				const closing, cancelled = 1, 1000
+				waiting, before := sign(1, cancelled), w.headAccount(w.wallets.keys[payingWallets].Public()).Balance
+				post(door, waiting, 5*time.Second)
+				post(door, sign(1, 0), 6*time.Second)
+				post(late, waiting, 0)
+				post(late, sign(0, closing), 5*time.Second)
+				paid := 0
+				for _, pay := range waiting {
+					account := w.headAccount(pay.From)
+					w.expect(account.Nonce == 2, "a sender is at nonce %d", account.Nonce)
+					if before-account.Balance >= cancelled {
+						paid++
+					}
+				}
+				w.expect(paid == 0, "%d of %d cancelled payments paid", paid, payments)
+			})
+		})
+	}
+}
