@@ -12,6 +12,6 @@
 
 **Cost.** A single payment takes one more turn at the workers.
 
-**Left.** Go's server parses headers before any code of ours runs. A request whose headers never end can hold up to 20 KiB of them, and more once parsed, for the 5 s that it is allowed. Only the limit on connections bounds that.
+**Left.** [Headers that never end](endless-headers.md), which were mended later.
 
 **Tests.** `TestNoBodyIsParsedWithoutAWorker`, `TestAPostThatWaitsForItsSenderIsChargedForWhatItHolds` and `TestARequestWithVeryManyHeadersIsNotHeld`.

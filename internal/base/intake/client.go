@@ -4,7 +4,6 @@ import (
 	"container/list"
 	"context"
 	"errors"
-	"net"
 	"net/http"
 	"time"
 
@@ -26,7 +25,7 @@ type Client struct {
 // A link is one connection to a Server.
 type link struct {
 	server *Server
-	conn   net.Conn
+	conn   *headerConn
 	cancel context.CancelCauseFunc
 	source Source
 	// proxy says that the other end is trusted, and spare that the connection is past the limit.

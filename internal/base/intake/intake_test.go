@@ -220,7 +220,7 @@ func TestAQuotaIsSharedByWeight(t *testing.T) {
 
 func TestARequestWithVeryManyHeadersIsNotHeld(t *testing.T) {
 	for fields, want := range map[int]int{mostHeaders: http.StatusNotFound, mostHeaders + 1: http.StatusRequestEntityTooLarge} {
-		ctx := context.WithValue(t.Context(), linkKey{}, &link{hold: Hold{quota: NewQuota(1, "connections")}})
+		ctx := context.WithValue(t.Context(), linkKey{}, &link{conn: &headerConn{}, hold: Hold{quota: NewQuota(1, "connections")}})
 		request, got := httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil), httptest.NewRecorder()
 		for i := range fields {
 			request.Header.Set(fmt.Sprint("x", i), "")

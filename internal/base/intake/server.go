@@ -20,8 +20,6 @@ const (
 	// proxyWeight keeps a proxy's connections, which carry many clients, from being the first to go.
 	proxyWeight  = 64
 	shutdownWait = 2 * time.Second
-	// mostHeaders bounds what a call holds while it waits, since a field of five bytes takes about a hundred in memory.
-	mostHeaders = 100
 	// logRefusalsEvery keeps a flood from filling the log.
 	logRefusalsEvery = 10 * time.Second
 )
@@ -59,11 +57,13 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       func(ctx context.Context, conn net.Conn) context.Context { return s.admit(ctx, conn, open, spare) },
-		ConnState:         s.follow,
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return s.admit(ctx, conn.(*headerConn), open, spare)
+		},
+		ConnState: s.follow,
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(listener) }()
+	go func() { failed <- server.Serve(headerListener{listener}) }()
 	select {
 	case err := <-failed:
 		return errors.Join(err, server.Close())
@@ -77,7 +77,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.
 	return nil
 }
 
-func (s *Server) admit(ctx context.Context, conn net.Conn, open, spare *Quota) context.Context {
+func (s *Server) admit(ctx context.Context, conn *headerConn, open, spare *Quota) context.Context {
 	address := parseAddress(conn.RemoteAddr().String())
 	l := &link{server: s, conn: conn, source: sourceOf(address), proxy: s.Proxies.trust(address)}
 	ctx, l.cancel = context.WithCancelCause(ctx)
@@ -104,12 +104,15 @@ func (s *Server) follow(conn net.Conn, state http.ConnState) {
 	s.idle.remove(l)
 	switch state {
 	case http.StateIdle:
+		l.conn.awaitHeader()
 		s.idle.add(l)
+	case http.StateActive:
+		l.conn.inCall.Store(true)
 	case http.StateClosed, http.StateHijacked:
 		s.links.Delete(conn)
 		l.hold.Release()
 		l.cancel(nil)
-	case http.StateNew, http.StateActive:
+	case http.StateNew:
 	}
 }
 
@@ -120,13 +123,13 @@ func (s *Server) guard(handler http.Handler) http.HandlerFunc {
 		if l.spare {
 			w.Header().Set("Connection", "close")
 		}
-		if len(r.Header) > mostHeaders {
+		if l.conn.cut.Load() || countFields(r.Header) > mostHeaders {
 			w.Header().Set("Connection", "close")
 			api.Refuse(api.CodeTooLarge, "the request has over %d header fields", mostHeaders).Send(w, api.StatusOf[api.CodeTooLarge])
 			return
 		}
 		if !l.spare || slices.Contains(probes, r.URL.Path) {
-			handler.ServeHTTP(w, r)
+			handler.ServeHTTP(w, withoutTrailer(r))
 			return
 		}
 		w.Header().Set("Access-Control-Allow-Origin", "*") // a browser may read this, whatever the call

@@ -1,0 +1,95 @@
+package intake
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+)
+
+const (
+	// mostHeaders bounds what a call holds, since a field of five bytes takes about a hundred in memory.
+	mostHeaders = 100
+	// net/http fills a buffer of readBuffer bytes. What comes with the end of one request is parsed uncounted
+	// as the next one's header, so it is given only readAhead at a time. A large body bypasses that buffer.
+	readBuffer, readAhead = 4096, 1024
+)
+
+// A headerConn ends a header that has too many lines. net/http would parse and hold them all before any handler could refuse it.
+type headerConn struct {
+	net.Conn
+	// inCall says that the header has ended, and cut that it was made to.
+	inCall, cut atomic.Bool
+	lines       atomic.Int32
+}
+
+// Read counts on being called outside a call only while the header is unfinished, so all lines so far are the header's.
+func (c *headerConn) Read(buf []byte) (int, error) {
+	if len(buf) <= readBuffer {
+		buf = buf[:min(len(buf), readAhead)]
+	}
+	if c.inCall.Load() {
+		return c.Conn.Read(buf)
+	}
+	// The request's own line and Host are not among its fields.
+	if c.lines.Load() > mostHeaders+2 {
+		c.cut.Store(true)
+		return copy(buf, "x:\n\n"), nil // this completes a name, a value or an empty line
+	}
+	n, err := c.Conn.Read(buf)
+	c.lines.Add(int32(bytes.Count(buf[:n], []byte{'\n'})))
+	return n, err
+}
+
+func (c *headerConn) awaitHeader() {
+	c.lines.Store(0)
+	c.inCall.Store(false)
+}
+
+// CloseWrite lets net/http have a refusal read before the connection is reset.
+func (c *headerConn) CloseWrite() error {
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		return tcp.CloseWrite()
+	}
+	return nil
+}
+
+type headerListener struct{ net.Listener }
+
+func (l headerListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &headerConn{Conn: conn}, nil
+}
+
+func countFields(header http.Header) (count int) {
+	for _, values := range header {
+		count += len(values)
+	}
+	return count
+}
+
+// withoutTrailer lets go of the fields that are declared for, or come after, a chunked body. No call reads them.
+func withoutTrailer(r *http.Request) *http.Request {
+	if r.TransferEncoding == nil {
+		return r
+	}
+	r.Trailer = nil
+	stripped := *r // net/http goes on using the first
+	stripped.Body = trailerless{r.Body, r}
+	return &stripped
+}
+
+type trailerless struct {
+	io.ReadCloser
+	request *http.Request
+}
+
+func (b trailerless) Read(buf []byte) (int, error) {
+	n, err := b.ReadCloser.Read(buf)
+	b.request.Trailer = nil
+	return n, err
+}
