@@ -111,6 +111,13 @@ func TestAFloodOfVoidsGoesOnlyToOwnersAndItsRestToAll(t *testing.T) {
 	tell(2200, 0)
 }
 
+func TestOfOtherRivalsTheLastToComeWinsWhicheverIsCheckedFirst(t *testing.T) {
+	r, old := newRig(t, roomy), pay(1, 0)
+	r.deliver(5, Delivery{At: 2, Notice: true}, rival(old))
+	r.deliver(5, Delivery{At: 1}, old)
+	expect(t, r.cut(5, 10), rival(old))
+}
+
 func TestANoticeIsNotSpread(t *testing.T) {
 	r := newRig(t, roomy)
 	r.deliver(0, Delivery{Notice: true}, void(pay(1, 0)))
