@@ -98,7 +98,8 @@ func TestOnlyAHeadersOwnLinesCountAgainstIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		answers := bufio.NewReader(servePipes(t, 1)(post(1) + post(mostHeaders) + post(mostHeaders) + post(3*mostHeaders)))
 		for i, want := range []int{http.StatusOK, http.StatusOK, http.StatusOK, http.StatusRequestEntityTooLarge} {
-			answer := must.Get(http.ReadResponse(answers, nil))
+			answer, err := http.ReadResponse(answers, nil)
+			must.Do(err)
 			if answer.StatusCode != want {
 				t.Errorf("request %d got %s", i, answer.Status)
 			}
