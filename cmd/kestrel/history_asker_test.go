@@ -175,17 +175,19 @@ func (a *historyAnswer) judgeLookup(truth chain.Receipt) (owed bool, wrong error
 // judgePage takes all of the account's true receipts, and reports whether the answer covered any.
 func (a *historyAnswer) judgePage(truth []chain.Receipt) (owed bool, wrong error) {
 	var page api.AccountHistory
-	if a.status != http.StatusOK || json.Unmarshal(a.body, &page) != nil || page.FromHeight != a.covers.FirstHeight {
-		return false, errors.New("want a page from the first height covered")
+	if a.status != http.StatusOK || json.Unmarshal(a.body, &page) != nil || page.FromHeight > a.covers.FirstHeight {
+		return false, errors.New("want a page from the first height covered, or before")
 	}
-	want := slices.DeleteFunc(slices.Clone(truth), func(r chain.Receipt) bool { return r.Height < page.FromHeight || r.Height > a.covers.FinalHeight })
-	if a.kind == "newest" {
-		slices.Reverse(want)
-	}
+	// The header names only what held throughout the lookup, so a page may reach past it.
 	var got []chain.Receipt
+	last := a.covers.FinalHeight
 	for _, row := range page.Payments {
 		row.Receipt.Time = 0
-		got = append(got, row.Receipt)
+		got, last = append(got, row.Receipt), max(last, row.Receipt.Height)
+	}
+	want := slices.DeleteFunc(slices.Clone(truth), func(r chain.Receipt) bool { return r.Height < page.FromHeight || r.Height > last })
+	if a.kind == "newest" {
+		slices.Reverse(want)
 	}
 	if !slices.Equal(got, want[:min(len(want), len(got))]) || (len(got) < len(want) && !page.More) {
 		wrong = fmt.Errorf("its %d rows, with more %t, are not the first of the true %d", len(got), page.More, len(want))

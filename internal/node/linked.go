@@ -16,6 +16,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/payments/archive"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/peer/mesh"
@@ -41,10 +42,11 @@ var (
 )
 
 // linked is the archive's source in the node's peers. They keep blocks from before any snapshot that they
-// offer, which the node itself can't replay. It asks what a node that catches up asks, and the node's own log vouches for it.
+// offer, which the node itself can't replay. It asks what a node that catches up asks, and the anchor's log vouches for it.
 type linked struct {
 	archive  *archive.Archive
 	loop     *loop
+	anchor   *remote.Client
 	inFlight *semaphore.Weighted
 
 	mu        sync.Mutex
@@ -66,8 +68,8 @@ type question struct {
 	answered chan *wire.Message
 }
 
-func newLinked(past *archive.Archive, on *loop) *linked {
-	return &linked{archive: past, loop: on, inFlight: semaphore.NewWeighted(bodyBytesAtOnce), peers: map[chain.Key]*linkedPeer{}, questions: map[*question]bool{}}
+func newLinked(past *archive.Archive, on *loop, anchor *remote.Client) *linked {
+	return &linked{archive: past, loop: on, anchor: anchor, inFlight: semaphore.NewWeighted(bodyBytesAtOnce), peers: map[chain.Key]*linkedPeer{}, questions: map[*question]bool{}}
 }
 
 func (*linked) String() string { return "this node's peers" }
@@ -161,17 +163,39 @@ func (l *linked) Outline(ctx context.Context, after chain.Height) (o *archive.Ou
 	if err := l.loop.call(ctx, func(r *replica.Replica) { entries = r.Anchor().Entries(0, int(r.Anchor().Len())) }); err != nil {
 		return nil, err
 	}
-	var later []anchor.Entry
-	for _, entry := range entries {
-		if entry.Proof != nil && entry.Proof.Height > after {
-			later = append(later, entry)
-		}
-	}
+	// A log that starts at a summary does not vouch for the blocks before it.
+	own, unvouched := proofsAfter(0, entries), len(entries) > 0 && entries[0].Index > 0
+	unvouched = unvouched && len(own) > 0 && after < own[0].Proof.Height
+	later := proofsAfter(after, own)
 	err = l.tryEach(ctx, func(p linkedPeer) (err error) {
+		if unvouched && p.oldest > 0 && p.oldest <= own[0].Proof.Tip.Seq {
+			if o, err = l.outlineAt(ctx, p, after, l.oldProofs(ctx, p, after)); !errors.Is(err, errNoPeerKeeps) {
+				return err
+			}
+		}
 		o, err = l.outlineAt(ctx, p, after, later)
 		return err
 	})
 	return o, err
+}
+
+func proofsAfter(height chain.Height, entries []anchor.Entry) (proofs []anchor.Entry) {
+	for _, entry := range entries {
+		if entry.Proof != nil && entry.Proof.Height > height {
+			proofs = append(proofs, entry)
+		}
+	}
+	return proofs
+}
+
+// oldProofs asks the anchor for those of a peer's oldest stretch after a height. With none, the gap waits for the next try.
+func (l *linked) oldProofs(ctx context.Context, p linkedPeer, after chain.Height) []anchor.Entry {
+	first, err := l.anchor.FirstProof(ctx, after+1, p.oldest-1)
+	if err != nil || first.Proof == nil || l.archive.GapEndsBy(after, max(first.Proof.Height, anchor.MaxProof)-anchor.MaxProof) {
+		return nil
+	}
+	entries, _ := l.anchor.PastEntries(ctx, first.Index, linkedStretch) // as above
+	return proofsAfter(after, entries)
 }
 
 // outlineAt returns the oldest stretch that a peer has after a height, if the archive has a use for it.

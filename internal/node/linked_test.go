@@ -7,6 +7,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/base/tomlfile"
 	"harbor.example/kestrel/internal/node/httpapi"
 	"harbor.example/kestrel/internal/replica"
 )
@@ -36,6 +37,31 @@ func TestAnArchiveFillsFromPeersWhatItsNodeLacks(t *testing.T) {
 	c.start(follower)
 	await(c, follower, "/v1/overview", func(o httpapi.Overview) bool { return o.Archive.Payments == 1 && o.Archive.Missing == 0 })
 	await(c, follower, receipt, final)
+}
+
+func TestAnEmptyArchiveFillsFromPeersWhatLiesBeforeTheSummary(t *testing.T) {
+	const follower = 1
+	for _, retain := range []tomlfile.Size{0, 2 << 30} {
+		c := newCluster(t, 1, 1)
+		c.homes[0].Config.Storage.SnapshotEvery = 4
+		c.homes[follower].Config.Archive.Keep, c.homes[follower].Config.Storage.Retain = true, retain
+		c.startEmptyAnchor(anchor.Period{Batches: 4})
+		c.start(0)
+		await(c, 0, "/v1/status", voting)
+		receipt := c.pay(0, 0)
+		await(c, 0, receipt, final)
+		var paidBy api.Status
+		await(c, 0, "/v1/status", func(s api.Status) bool { paidBy = s; return true })
+		for nonce := uint64(1); nonce < 6; nonce++ {
+			await(c, 0, c.pay(0, nonce), final)
+		}
+		await(c, 0, "/v1/status", func(s api.Status) bool { return s.FinalHeight > paidBy.Height+3*anchor.MaxProof })
+		await(c, 0, c.pay(0, 6), final)
+
+		c.start(follower)
+		await(c, follower, "/v1/overview", func(o httpapi.Overview) bool { return o.Archive.Payments == 7 && o.Archive.Missing == 0 })
+		await(c, follower, receipt, final)
+	}
 }
 
 func TestAStretchFromPeersIsShortEnoughForASlowLink(t *testing.T) {

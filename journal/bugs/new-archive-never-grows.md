@@ -8,6 +8,8 @@
 
 **Fix.** A new archive reads the whole log while peers with its `retain` could still keep block 1. Past that it takes a snapshot at once, and the outline passes over any replayed block that no entry vouches for, which `sources` then fill in.
 
-**Cost.** A new archive on a young chain reads the whole log.
+That guess was itself a bug, and [is gone](empty-archive-never-starts.md).
+
+**Cost.** None is left.
 
 **Test.** `TestANodeSkipsNoEntryThatItsHistoryNeeds`, `TestAnOutlinePassesOverBlocksFromBeforeTheSummary`.

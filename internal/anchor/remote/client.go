@@ -61,6 +61,12 @@ func (c *Client) Entries(ctx context.Context, from uint64) ([]anchor.Entry, erro
 	return c.entries(ctx, from, PollWait)
 }
 
+// PastEntries returns up to limit entries from an index on, without waiting.
+func (c *Client) PastEntries(ctx context.Context, from uint64, limit int) ([]anchor.Entry, error) {
+	page, err := c.page(ctx, fmt.Sprintf("/v1/log?from=%d&limit=%d&reader=%s", from, limit, c.reader))
+	return page.Entries, err
+}
+
 // AllEntries returns the log as far as this reader can see it, without waiting.
 func (c *Client) AllEntries(ctx context.Context) (all []anchor.Entry, err error) {
 	for {

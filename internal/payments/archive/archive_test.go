@@ -264,6 +264,23 @@ func TestTakesNothingFromALiar(t *testing.T) {
 	}
 }
 
+func TestAStartWorksTheIndexOutWithNoRoomToMerge(t *testing.T) {
+	m, dir := newMadeChain(5), disk.NewMemory()
+	for range 20 {
+		m.block(3)
+	}
+	m.prove()
+	a := m.open(dir)
+	must.Pass(t, takeAll(a, m))
+	rebuild := taking{Archive: a}
+	a.cfg.Room = func() (int64, error) { return 0, nil }
+	for range 8 {
+		must.Pass(t, rebuild.index(blockSlot(&m.blocks[1])), rebuild.writeRun())
+	}
+	dir.SetHook(func(op disk.Op, name string) error { t.Errorf("it did %s to %s with no room", op, name); return nil })
+	must.Pass(t, rebuild.mergeDue(t.Context()))
+}
+
 func TestStopsWithoutRoomAndGoesOn(t *testing.T) {
 	m, dir, room := variedChain(20), disk.NewMemory(), int64(1<<30)
 	a := must.Get(Open(t.Context(), Config{Genesis: m.genesis, Verifier: keys.Verifier{}, Dir: dir, Room: func() (int64, error) { return room, nil }}))

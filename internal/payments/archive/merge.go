@@ -17,10 +17,7 @@ func (a *Archive) Merge(ctx context.Context) (merged bool, err error) {
 		return false, nil
 	}
 	defer a.releaseRuns(due)
-	var bytes int64
-	for _, run := range due {
-		bytes += run.Bytes()
-	}
+	bytes := bytesOf(due)
 	if err := a.needRoom(bytes); err != nil {
 		return false, err
 	}
@@ -44,6 +41,13 @@ func (a *Archive) Merge(ctx context.Context) (merged bool, err error) {
 		return false, err
 	}
 	return true, a.retire(spent)
+}
+
+func bytesOf(runs []places.Run) (bytes int64) {
+	for _, run := range runs {
+		bytes += run.Bytes()
+	}
+	return bytes
 }
 
 // mayMerge is false for runs that a new index will replace, or has replaced.

@@ -24,10 +24,7 @@ func (a *Archive) replaceIndex(ctx context.Context) error {
 	if old == nil {
 		return nil
 	}
-	var bytes int64
-	for _, run := range old.Runs {
-		bytes += 2 * run.Bytes() // its last merge may copy all of it
-	}
+	bytes := bytesOf(old.Runs)
 	if err := a.needRoom(bytes); err != nil {
 		return err
 	}
@@ -106,8 +103,9 @@ func (t *taking) leaveHole(height chain.Height, from, until uint64, cause error)
 	t.next.Unindexed = t.next.Unindexed.with(from, until)
 }
 
+// mergeDue leaves a merge that does not fit to the keeper, since a start must not wait for room.
 func (t *taking) mergeDue(ctx context.Context) error {
-	if due := places.Due(t.next.Runs); due != nil {
+	if due := places.Due(t.next.Runs); due != nil && t.needRoom(bytesOf(due)) == nil {
 		run, err := places.Merge(ctx, t.folder, t.lastRun.Add(1), due)
 		if err != nil {
 			return err

@@ -130,10 +130,7 @@ func (f *Feed) isAhead(s *anchor.Summary) bool { return s.Last.Proof != nil && s
 func (f *Feed) farBehind(s *anchor.Summary) bool {
 	have := f.cfg.Newest()
 	isNew, pastRetained := f.log.Len() == 0 || have == 0, s.Last.Proof.Tip.Seq > have+uint64(f.cfg.RetainBytes/leastRetainedBatch)
-	if f.cfg.Archive {
-		return isNew && pastRetained // its peers are unlikely to keep those blocks either
-	}
-	return isNew || (pastRetained && (f.cfg.RetainFor == 0 || f.cfg.Clock.Now().Sub(s.Last.Time) >= f.cfg.RetainFor))
+	return isNew || (pastRetained && !f.cfg.Archive && (f.cfg.RetainFor == 0 || f.cfg.Clock.Now().Sub(s.Last.Time) >= f.cfg.RetainFor))
 }
 
 // Hear takes what a peer relays, and returns an error if that is forged. The summary may be nil.

@@ -103,11 +103,10 @@ func TestANodeSkipsNoEntryThatItsHistoryNeeds(t *testing.T) {
 		read   int
 		skips  bool
 	}{
-		"far behind":                          {func(*FeedConfig) {}, 2, true},
-		"an archive":                          {func(c *FeedConfig) { c.Archive = true }, 2, false},
-		"within retain_for":                   {func(c *FeedConfig) { c.RetainFor = 100 * 365 * 24 * time.Hour }, 2, false},
-		"a new archive, on a short chain":     {func(c *FeedConfig) { c.Archive, c.RetainBytes = true, 1<<40 }, 0, false},
-		"a new archive, past what peers keep": {func(c *FeedConfig) { c.Archive = true }, 0, true},
+		"far behind":        {func(*FeedConfig) {}, 2, true},
+		"an archive":        {func(c *FeedConfig) { c.Archive = true }, 2, false},
+		"within retain_for": {func(c *FeedConfig) { c.RetainFor = 100 * 365 * 24 * time.Hour }, 2, false},
+		"a new archive":     {func(c *FeedConfig) { c.Archive, c.RetainBytes = true, 1<<40 }, 0, true},
 	} {
 		f, entries, summary := newFeed()
 		f.cfg.Clock.Set(summary.Last.Time.Add(time.Hour))
