@@ -91,7 +91,7 @@ func (r *Replica) expectJoiners() {
 func (r *Replica) lend(p *peer, want wire.Want) {
 	serve := func(view *store.View) {
 		r.server.FromDisk(p.Peer, func(m *wire.Message) (err error) {
-			m.Piece, err = view.Piece(want.Count)
+			m.Piece, err = r.cfg.Store.Lend(view, want.Count)
 			return err
 		})
 	}

@@ -27,7 +27,9 @@ func (r *Replica) openTransfers() {
 	r.catchUp = catchup.New(catchup.Config{
 		Clock: &r.clock, Peers: r.table, Chain: r.chain, Anchor: r.anchor,
 		Relay: r.cfg.Relay, SnapshotEvery: r.cfg.SnapshotEvery, Log: r.cfg.Log,
-		NewSnapshot: func(block chain.Header) catchup.Snapshot { return r.cfg.Store.NewDownload(block) },
+		NewSnapshot: func(block chain.Header) catchup.Snapshot {
+			return r.cfg.Store.NewDownload(block, r.anchor.Anchored()...)
+		},
 	})
 	r.lender = catchup.NewLender(&r.clock)
 	r.openSpreading()

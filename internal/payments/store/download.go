@@ -20,6 +20,8 @@ type SnapshotPiece struct {
 	Total    uint64            `json:"total"`
 	Accounts []byte            `json:"accounts"`
 	Path     []chain.Hash      `json:"path"`
+	// Anchored bounds the size of a loan, which no anchored block stands behind.
+	Anchored *FinalAccount `json:"anchored,omitempty"`
 }
 
 // verify returns the hash of the piece's subtree.
@@ -34,6 +36,8 @@ func (p *SnapshotPiece) verify(block chain.Header, pieceAccounts uint64) (chain.
 type Download struct {
 	block         chain.Header
 	pieceAccounts uint64
+	loanAllowance uint64
+	anchored      []chain.Header
 
 	mu     sync.Mutex
 	batch  chain.BatchHeader
@@ -43,9 +47,10 @@ type Download struct {
 	hashes map[uint64]chain.Hash
 }
 
-// NewDownload starts on the snapshot of an anchored block. For a loan, only the block's Tip is set.
-func (b *Store) NewDownload(block chain.Header) *Download {
-	return &Download{block: block, pieceAccounts: uint64(b.options.PieceAccounts)}
+// NewDownload starts on the snapshot of an anchored block. For a loan, only the block's Tip is set,
+// and a lender may prove its size by any of the blocks that are given as anchored.
+func (b *Store) NewDownload(block chain.Header, anchored ...chain.Header) *Download {
+	return &Download{block: block, pieceAccounts: uint64(b.options.PieceAccounts), loanAllowance: b.loanAllowance, anchored: anchored}
 }
 
 // Block returns the block whose snapshot this is.
@@ -60,6 +65,9 @@ func (d *Download) Accept(piece *SnapshotPiece) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if len(d.hashes) == 0 { // the ledger root covers Total, so every piece has the same
+		if err := d.checkSize(piece); err != nil && d.block.Height == 0 {
+			return err
+		}
 		d.batch, d.runs = piece.Batch, ledger.Runs{Total: piece.Total, Size: d.pieceAccounts}
 		d.loader, d.hashes = &ledger.Loader{}, map[uint64]chain.Hash{}
 	}

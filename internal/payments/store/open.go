@@ -33,6 +33,7 @@ func Open(dir disk.Dir, g *chain.Genesis, accounts func() (io.ReadCloser, error)
 	}
 	b.options.SegmentBytes = cmp.Or(b.options.SegmentBytes, defaultSegmentBytes)
 	b.spares = newSpares()
+	b.loanAllowance = loanAllowance
 	b.options.PieceAccounts = cmp.Or(b.options.PieceAccounts, defaultPieceAccounts)
 	if err := (ledger.Runs{Total: 1, Size: uint64(b.options.PieceAccounts)}).Check(); err != nil {
 		return nil, err

@@ -66,6 +66,8 @@ type Store struct {
 	newestDraft uint64
 	spares      spares
 
+	loanAllowance uint64
+
 	// finalLane is held for a whole call on the Final lane, so Restore can exclude it.
 	finalLane sync.Mutex
 	// finalMu is held briefly, to change the final state or to keep it still.

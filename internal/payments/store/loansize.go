@@ -1,0 +1,36 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
+
+// loanAllowance is how many accounts a lent state may have beyond twice those that are anchored. They are 400 MB to send.
+// A hostile third can lend a state of any size, and a joiner that refuses an honest one only has to replay the orphans.
+const loanAllowance = 1 << 23
+
+// Lend returns a piece of a view. The first of a large one comes with proof of how many accounts are anchored.
+func (b *Store) Lend(v *View, index uint64) (*SnapshotPiece, error) {
+	piece, err := v.Piece(index)
+	if err == nil && index == 0 && piece.Total > b.loanAllowance {
+		piece.Anchored, _ = b.ProveAccount(b.rules.FeeAccount) // while that is busy, the joiner asks another
+	}
+	return piece, err
+}
+
+// checkSize refuses a loan's first piece if the state is larger than anchored facts allow.
+func (d *Download) checkSize(piece *SnapshotPiece) error {
+	most := d.loanAllowance
+	if p := piece.Anchored; p != nil && len(p.Account.Addresses) > 0 {
+		_, err := p.Verify(p.Account.Addresses[0])
+		if err == nil && slices.ContainsFunc(d.anchored, func(block chain.Header) bool { return block.Tip == p.Block.Tip }) {
+			most += 2 * p.Account.Total
+		}
+	}
+	if piece.Total > most {
+		return fmt.Errorf("a lent state of %d accounts is %w: anchored data allows %d", piece.Total, ErrInvalid, most)
+	}
+	return nil
+}
