@@ -35,7 +35,9 @@ func (r *Replica) tellWish(ballots []chain.Ballot) {
 }
 
 func (r *Replica) ping() {
-	if r.voting() && r.links.pings.Wanted(r.now, r.height.due) && r.every(&r.links.pings.sent, r.paced(consensus.PingEvery, pingGap)) {
+	// After a reset there is no time to find out from failed rounds that the way through others is long.
+	wanted := r.links.pings.Wanted(r.now, r.height.due) || (r.carrying() && r.table.Remote(r.height.set))
+	if wanted && r.voting() && r.every(&r.links.pings.sent, r.paced(consensus.PingEvery, pingGap)) {
 		m := r.heartbeat()
 		m.Ping = r.now
 		r.links.pings.Pinged(r.now)

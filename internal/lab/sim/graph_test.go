@@ -23,6 +23,17 @@ func TestTwoValidatorsBehindNATCommitWithAThirdStopped(t *testing.T) {
 	})
 }
 
+// keepOnly severs every other link.
+func (w *world) keepOnly(linked func(low, high int) bool) {
+	for high := range w.nodes {
+		for low := range high {
+			if !linked(low, high) {
+				w.sever(w.nodes[low], w.nodes[high])
+			}
+		}
+	}
+}
+
 func TestEveryConnectedGraphCommits(t *testing.T) {
 	t.Parallel()
 	const size = 7
@@ -33,18 +44,46 @@ func TestEveryConnectedGraphCommits(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, 2, func(p *plan) { p.validators = size }, func(w *world) {
-				for high := range size {
-					for low := range high {
-						if !linked(low, high) {
-							w.sever(w.nodes[low], w.nodes[high])
-						}
-					}
-				}
+				w.keepOnly(linked)
 				w.commitBlocks(5)
 				w.resetNow()
 				w.demandProgress(payments)
 				w.expectNoneRevoked()
 			})
+		})
+	}
+}
+
+func TestAStarOf150CommitsPayments(t *testing.T) {
+	t.Parallel()
+	if !slowCases {
+		t.Skip("it takes half a minute; pass -tags faults")
+	}
+	shape := func(p *plan) { noWallets(p); p.validators, p.maxValidators, p.snapshotEvery = 150, 150, 1024 }
+	once(t, 0, shape, func(w *world) {
+		w.commitBlocks(1)
+		height := w.splitAfterABlock()
+		w.keepOnly(func(low, _ int) bool { return low == 0 })
+		w.within(commitLimit, "a block commits", func() bool { return w.model.head().Height > height })
+		w.resetNow()
+		forkHeight := w.model.current().base.Height + 1
+		w.within(commitLimit, "a block follows the fork block", func() bool { return w.model.head().Fork == 1 && w.model.head().Height > forkHeight })
+		pay := w.smallPayment(1, 0)
+		w.nodes[149].process.submit(pay)
+		w.within(commitLimit, "a payment commits", func() bool { return w.hasCommitted(pay) })
+		w.expectNoneRevoked()
+	})
+}
+
+// All are honest, and each hop takes 75 to 150 ms. The other links fail at the deadline, so the way has yet to be found.
+func TestALineOfSlowLinksCommitsInTimeAfterAReset(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		shape := func(p *plan) { noWallets(p); p.validators, p.latency, p.snapshotEvery = 16, 150*time.Millisecond, 1024 }
+		once(t, seed, shape, func(w *world) {
+			forkHeight := w.resetAStalledChain()
+			w.keepOnly(func(low, high int) bool { return high == low+1 })
+			w.within(commitLimit, "a block follows the fork block", func() bool { return w.model.head().Fork == 1 && w.model.head().Height > forkHeight })
 		})
 	}
 }

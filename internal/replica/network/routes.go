@@ -36,9 +36,14 @@ func (n *Network) SendAsks() {
 	}
 }
 
+// sendHops has each envelope encoded once, however many links take it.
 func (n *Network) sendHops(hops []overlay.Hop) {
-	for _, hop := range hops {
-		n.Send(hop.Link, &wire.Message{Envelope: hop.Envelope})
+	var links []chain.Key
+	for i, hop := range hops {
+		if links = append(links, hop.Link); i+1 == len(hops) || hops[i+1].Envelope != hop.Envelope {
+			n.cfg.Links.SendAll(links, &wire.Message{Envelope: hop.Envelope})
+			links = nil
+		}
 	}
 }
 

@@ -14,6 +14,11 @@ const (
 	burst    = 2 * time.Second
 	// spareCost lets a budget for spare hops cause 500 sends a second.
 	spareCost = 2 * time.Millisecond
+	// A validator's votes have an allowance besides, since a hub must pass all of them to all. It covers an envelope
+	// of voteBytes each voteEvery, as far as its part by stake of voteSends a second goes. That is enough for 150 seats.
+	voteBytes = 1 << 10
+	voteEvery = 125 * time.Millisecond
+	voteSends = 200_000
 )
 
 // A budget is how far ahead of the clock it has been spent.
@@ -36,8 +41,11 @@ func (b *budget) spend(now chain.Time, cost float64) bool {
 //
 // What goes to one validator may be an answer, which the asker can draw at will. So it has a
 // share apart from the votes', and each addressee a part of another that no asker can use up.
-func (o *Overlay) afford(now chain.Time, from, to *validator, links, size int) bool {
-	cost := float64(links) * float64(sendCost+time.Duration(size)*byteCost)
+func (o *Overlay) afford(now chain.Time, from, to *validator, sends, bytes int) bool {
+	if to == nil && o.affordVotes(now, from, sends, bytes) {
+		return true
+	}
+	cost := float64(time.Duration(sends)*sendCost + time.Duration(bytes)*byteCost)
 	if o.common.spend(now, cost) {
 		return true
 	}
@@ -46,6 +54,15 @@ func (o *Overlay) afford(now chain.Time, from, to *validator, links, size int) b
 		return from.share.spend(now, cost)
 	}
 	return from.addressedShare.spend(now, cost) || from.shareToward(to).spend(now, cost/o.shareOf(to))
+}
+
+// affordVotes gives neither cheap seats nor one large stake more than honest validators in a star would use.
+func (o *Overlay) affordVotes(now chain.Time, from *validator, sends, bytes int) bool {
+	if bytes > sends*voteBytes || from.stake == 0 {
+		return false
+	}
+	byStake := float64(sends) * float64(time.Second/voteSends) * float64(o.total) / float64(from.stake)
+	return byStake <= float64(burst) && from.votes.spend(now, max(byStake, float64(voteEvery)))
 }
 
 func (v *validator) shareToward(to *validator) *budget {

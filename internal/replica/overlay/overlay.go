@@ -89,6 +89,7 @@ type validator struct {
 	heard    chain.Time
 	vias     []via
 	seen     window
+	votes    budget
 	// These are its own once the common budgets are spent.
 	share, addressedShare, spareShare budget
 	toward                            map[chain.Key]*budget
@@ -197,9 +198,12 @@ func (o *Overlay) ways(now chain.Time, v *validator) []via {
 	return v.vias
 }
 
-// addWay makes sure that chosen has a link toward v, if one is known.
-func (o *Overlay) addWay(now chain.Time, chosen []chain.Key, v *validator) []chain.Key {
+// addWay makes sure that chosen has a link toward v, if one is known besides the one that the envelope came by.
+func (o *Overlay) addWay(now chain.Time, chosen []chain.Key, v *validator, cameBy chain.Key) []chain.Key {
 	ways := o.ways(now, v)
+	if i := slices.IndexFunc(ways, func(w via) bool { return w.link == cameBy }); i >= 0 {
+		ways = slices.Concat(ways[:i], ways[i+1:])
+	}
 	if len(ways) == 0 || slices.ContainsFunc(ways, func(w via) bool { return slices.Contains(chosen, w.link) }) {
 		return chosen
 	}

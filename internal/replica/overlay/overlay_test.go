@@ -213,6 +213,21 @@ func TestOneSenderCannotUseUpAnothersShare(t *testing.T) {
 	g.expectReach(3, 2)
 }
 
+func TestOnlyStakeBuysAnAllowanceForVotes(t *testing.T) {
+	const links, seconds = 150, 10
+	for stake, want := range map[chain.Stake]int{1: 0, 10_000: 8, 500_000: 8} {
+		o, from, passed := &Overlay{total: 150 * 10_000}, &validator{stake: stake}, 0
+		for now := range chain.Time(seconds * 1000) {
+			if o.affordVotes(now, from, links, links*voteBytes) {
+				passed++
+			}
+		}
+		if passed < want*seconds || passed > want*(seconds+3) {
+			t.Errorf("a stake of %d had %d envelopes passed on in %d s, want %d a second", stake, passed, seconds, want)
+		}
+	}
+}
+
 // A large set that is starting lacks many links, and is stalled for lack of them.
 func TestAStallWithManyLinksMissingDoesNotFloodALargeSet(t *testing.T) {
 	const size = 60

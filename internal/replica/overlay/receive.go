@@ -102,6 +102,8 @@ func (v *validator) open(now chain.Time, e *wire.Envelope) (m *wire.Message, arr
 type route struct {
 	links, spares []chain.Key
 	served        []wire.Tag
+	// ends says that no addressee is left after those.
+	ends bool
 }
 
 // onward returns an envelope's route from here.
@@ -109,15 +111,14 @@ type route struct {
 func (o *Overlay) onward(now chain.Time, link chain.Key, e *wire.Envelope, seen *sighting) route {
 	var links, spares []chain.Key
 	var served []wire.Tag
+	var ends bool
 	to := o.find(e.To)
 	switch {
 	case e.To == o.self:
 	case to != nil && o.linked[to.key]:
 		links = []chain.Key{to.key}
 	case to != nil && !e.Wide && len(o.ways(now, to)) > 0:
-		links = o.addWay(now, nil, to)
-	case slices.Contains(e.Served, wire.TagOf(o.self)) && o.cfg.Dice.IntN(len(e.Served)) >= takers:
-		// Many others have this same copy, and would all send it to the same few.
+		links = o.addWay(now, nil, to, link)
 	default:
 		done := make(map[wire.Tag]bool, len(e.Served))
 		for _, tag := range e.Served {
@@ -140,35 +141,55 @@ func (o *Overlay) onward(now chain.Time, link chain.Key, e *wire.Envelope, seen 
 		}
 		var ways []chain.Key
 		for _, v := range beyond {
-			ways = o.addWay(now, ways, v)
+			ways = o.addWay(now, ways, v, link)
 		}
 		// A link that is counted on to pass the envelope on must not take itself for one addressee of many.
 		for _, way := range ways {
 			links = including(links, way)
 			served = slices.DeleteFunc(served, func(tag wire.Tag) bool { return tag == wire.TagOf(way) })
 		}
+		ends = len(served) == len(e.For)
 		if e.Wide {
 			spares = o.allWays(now, beyond)
 		}
 	}
 	hasIt := func(next chain.Key) bool { return next == link || next == e.From || (seen != nil && seen.sentTo[next]) }
-	return route{slices.DeleteFunc(links, hasIt), slices.DeleteFunc(spares, hasIt), served}
+	return route{slices.DeleteFunc(links, hasIt), slices.DeleteFunc(spares, hasIt), served, ends}
 }
 
 func (o *Overlay) passOn(now chain.Time, from *validator, e *wire.Envelope, seen *sighting, onward route) (hops []Hop) {
 	pay := func() bool { return o.affordSpare(now, from, len(e.For)-len(onward.served)) }
 	links := o.addSpares(onward.links, onward.spares, len(onward.spares), pay)
-	if len(links) == 0 || !o.afford(now, from, o.find(e.To), len(links), len(e.Content)+len(e.For)*16) {
+	if len(links) == 0 {
 		return nil
 	}
-	passed := *e
-	passed.Served = onward.served
+	// Were all the addressees to pass it on, they would all send it to the same few.
+	var last, relays []chain.Key
+	for _, link := range links {
+		addressee := slices.Contains(onward.served, wire.TagOf(link)) && !slices.Contains(onward.spares, link)
+		if addressee && (onward.ends || o.cfg.Dice.IntN(len(onward.served)) >= takers) {
+			last = append(last, link)
+		} else {
+			relays = append(relays, link)
+		}
+	}
+	if !o.afford(now, from, o.find(e.To), len(links), len(links)*len(e.Content)+len(relays)*len(e.For)*16) {
+		return nil
+	}
 	if seen.sentTo == nil {
 		seen.sentTo = map[chain.Key]bool{}
 	}
-	for _, link := range links {
-		seen.sentTo[link] = true
-		hops = append(hops, Hop{link, &passed})
+	send := func(links []chain.Key, e *wire.Envelope) {
+		for _, link := range links {
+			seen.sentTo[link] = true
+			hops = append(hops, Hop{link, e})
+		}
+	}
+	passed := *e
+	passed.Served = onward.served
+	send(relays, &passed)
+	if len(last) > 0 {
+		send(last, e.Bare())
 	}
 	return hops
 }

@@ -91,7 +91,7 @@ func (o *Overlay) relays(now chain.Time, e *wire.Envelope, toward []*validator) 
 		return o.links
 	}
 	for _, v := range toward {
-		links = o.addWay(now, links, v)
+		links = o.addWay(now, links, v, o.self)
 	}
 	links = including(links, o.links[o.cfg.Dice.IntN(len(o.links))])
 	pay := func() bool { return o.ownSpare.spend(now, spareHopCost(len(e.For))) }
