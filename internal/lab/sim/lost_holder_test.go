@@ -52,6 +52,57 @@ func TestACarryThatNobodyCanSupplyBringsARenewal(t *testing.T) {
 	})
 }
 
+// dripOrphans lets the honest nodes have one more orphan in each gap.
+func (c *coldThird) dripOrphans(gap time.Duration) {
+	base, began := c.model.checkpoint().Tip.Seq, c.now
+	c.drop(func(_, to *node, m *wire.Message) bool {
+		due := base + uint64(c.now.Sub(began)/gap)
+		return to.honest() && m.Batch != nil && m.Batch.Header.Seq > due && m.Batch.Header.Seq <= c.tip.Seq
+	})
+}
+
+func (w *world) freshBatchIsAnchored() bool {
+	return w.model.checkpoint().Fork > 0 && !w.model.checkpoint().Carrying
+}
+
+// Joiners carry the orphans on a loan, and the honest holders lose their data. Two liars then give an orphan every 30 s.
+func TestDrippedOrphansDoNotPutOffFinality(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		once(t, seed, slowToReplay, func(w *world) {
+			c := w.coldThirdAfter(10, 2*usualStake)
+			w.takeOver(c.warm[:2], func() bool { return false })
+			c.dripOrphans(30 * time.Second)
+			each(c.joiners, (*node).start)
+			c.awaitFreshBatch(commitLimit)
+			each(c.warm[:2], func(n *node) { n.cutFromAnchor = true })
+			each(c.warm[2:], func(n *node) {
+				n.replaceDisks(disk.NewMemory(), nil)
+				n.start()
+			})
+			began := w.now
+			w.within(anchoringLimit, "a fresh batch anchors", w.freshBatchIsAnchored)
+			t.Logf("it took %s", w.now.Sub(began))
+		})
+	}
+}
+
+// Honest holders that are as slow look the same, and bring renewals too. Those must cost no receipt, nor what has been fetched.
+func TestRenewalsDoNotStopASlowHonestDownload(t *testing.T) {
+	t.Parallel()
+	const gap = 15 * time.Second
+	once(t, 0, slowToReplay, func(w *world) {
+		c := w.coldThirdAfter(10, 2*usualStake)
+		w.wallets.stopped = true
+		orphans := time.Duration(c.tip.Seq - w.model.checkpoint().Tip.Seq)
+		c.dripOrphans(gap)
+		each(c.joiners, (*node).start)
+		w.within(orphans*gap+time.Minute, "a fresh batch anchors", w.freshBatchIsAnchored)
+		w.expect(w.model.fork() > 1, "no renewal came")
+		w.expectNoneRevoked()
+	})
+}
+
 // Liars ask for a fork all the time, and no proof lands, so one honest request would bring a reset.
 func TestNoRenewalWhileACarryIsOnlySlow(t *testing.T) {
 	t.Parallel()

@@ -18,6 +18,7 @@ type loan struct {
 func (s *State) Borrow(header chain.BatchHeader) {
 	tip := header.Ref()
 	s.loan = loan{tip: tip, oldest: tip, covers: map[chain.BatchRef]bool{tip: true}}
+	s.stored++ // the pause that follows must not be added to the time that it took to come
 	s.Note(header)
 	s.coverAncestors()
 	for _, ref := range s.ahead {

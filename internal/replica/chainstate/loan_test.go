@@ -20,3 +20,11 @@ func TestLoanAnswersOnlyForBatchesBelowIt(t *testing.T) {
 		}
 	}
 }
+
+func TestALoanCountsAsSupply(t *testing.T) {
+	c, s := chainstatetest.New(6)
+	before := s.StoredSoFar()
+	if s.Borrow(c.Batches[4]); s.StoredSoFar() == before {
+		t.Error("the wait for a renewal would go on from before the loan came")
+	}
+}

@@ -13,6 +13,10 @@ const (
 	requestEvery = time.Second
 	// beyondLuck is longer than 20 hostile turns in a row, which a third of the stake draws once in 3 billion.
 	beyondLuck = 50 * time.Second
+	// mostBehind is what promise 5's two minutes leave, once a reset and its carry have had their time.
+	// Each step of View.Stored buys back perStored, so a download that keeps up with the chain is never given up.
+	mostBehind = 95 * time.Second
+	perStored  = time.Second
 )
 
 // requests decides when the node asks the anchor for something.
@@ -25,6 +29,9 @@ type requests struct {
 	unsupplied time.Duration
 	counted    chain.Time
 	stored     uint64
+	// behind is that time since published last moved, less what batches have bought back.
+	behind    time.Duration
+	published chain.Height
 	// hopedAt is when the batch last could have come from someone.
 	hopedAt chain.Time
 }
@@ -56,20 +63,23 @@ func (m *Machine) stepRequests(v *View) {
 // countUnsupplied leaves out the time without a quorum, since the holders may be among the absent.
 // It can't go by blocks alone: liars can keep those rare while some voters lack the ledger.
 func (m *Machine) countUnsupplied(v *View) {
-	r := &m.requests
-	if !v.Fresh || !v.LacksBatch || r.stored != v.Stored {
-		r.unsupplied, r.counted, r.stored = 0, v.Now, v.Stored
-	}
+	r, lacks := &m.requests, v.Fresh && v.LacksBatch
 	if !v.Unclaimed || r.unsupplied == 0 {
 		r.hopedAt = v.Now
 	}
-	passed := v.Now.Sub(r.counted)
-	if passed < requestEvery {
-		return
+	if passed := v.Now.Sub(r.counted); passed >= requestEvery || !lacks {
+		r.counted = v.Now
+		if lacks && (v.Now.Sub(r.headAt) <= m.lateBlock() || m.hearsAQuorum(v)) {
+			r.unsupplied += min(passed, m.lateBlock())
+			r.behind += min(passed, m.lateBlock())
+		}
 	}
-	r.counted = v.Now
-	if v.Now.Sub(r.headAt) <= m.lateBlock() || m.hearsAQuorum(v) {
-		r.unsupplied += min(passed, m.lateBlock())
+	r.behind = max(r.behind-time.Duration(v.Stored-r.stored)*perStored, 0)
+	if !lacks || r.published != v.Published {
+		r.behind, r.published = 0, v.Published
+	}
+	if !lacks || r.stored != v.Stored {
+		r.unsupplied, r.stored, r.hopedAt = 0, v.Stored, v.Now
 	}
 }
 
@@ -87,10 +97,11 @@ func (m *Machine) renewalWait() time.Duration {
 	return max(anchor.RenewalWait(m.cfg.Epoch), m.lateBlock())
 }
 
-// stranded reports that nobody supplies a batch that the chain has taken, so that no block can be anchored.
+// stranded reports that the batches which the chain has taken come in drips or not at all, so that no block can be anchored.
 func (m *Machine) stranded(v *View) bool {
 	r := &m.requests
-	return (r.unsupplied > m.lateBlock()+beyondLuck || v.Now.Sub(r.hopedAt) > m.renewalWait()) && v.Set.Has(m.cfg.Self)
+	late := r.unsupplied > m.lateBlock()+beyondLuck || r.behind > max(mostBehind, m.lateBlock()+beyondLuck)
+	return (late || v.Now.Sub(r.hopedAt) > m.renewalWait()) && v.Set.Has(m.cfg.Self)
 }
 
 // forkWouldHelp reports that this validator sits out, or that those who do would make up the quorum.

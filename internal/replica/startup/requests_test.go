@@ -72,7 +72,7 @@ func TestBlocksOnACarryThatNobodySuppliesAskForAFork(t *testing.T) {
 	}
 	blocks(100, "")
 	r.LacksBatch = true
-	blocks(40, "")
+	blocks(30, "")
 	r.Now = r.Now.Add(time.Hour)
 	blocks(5, "")
 	r.Stored++
@@ -80,6 +80,22 @@ func TestBlocksOnACarryThatNobodySuppliesAskForAFork(t *testing.T) {
 	blocks(5, anchor.NeedFork)
 	r.LacksBatch = false
 	blocks(1, "")
+}
+
+func TestOnlyADownloadThatKeepsUpPutsOffAFork(t *testing.T) {
+	for gap, want := range map[int]anchor.Need{1: "", 30: anchor.NeedFork} {
+		r := newRig(t, signer.Marks{})
+		r.LacksBatch = true
+		for second := range 105 {
+			r.moveTo(r.Head.Height + 1)
+			r.Published = 1
+			if r.Now = r.Now.Add(time.Second); second%gap == 0 {
+				r.Stored++
+			}
+			r.step()
+		}
+		r.expectNeed(want)
+	}
 }
 
 func TestAHaltOnACarryThatNobodySuppliesCountsOnlyWithAQuorum(t *testing.T) {
