@@ -49,7 +49,8 @@ func (r *Replica) judgeOrphans(block chain.Header, round chain.Round) consensus.
 		return consensus.Accept // the batch is still to be checked, and the question is then put again
 	}
 	compare := func() (reset.Comparison, bool) { return r.orphans.worker.Compare(block.Tip, r.ledgerAtTip()) }
-	return verdictOf(r.orphans.JudgeFresh(r.height.earlier+round, compare), consensus.Arriving)
+	at := chain.Position{Fork: r.fork, Height: block.Height, Round: round}
+	return verdictOf(r.orphans.JudgeFresh(at, compare), consensus.Arriving)
 }
 
 func verdictOf(v reset.Verdict, waiting consensus.Verdict) consensus.Verdict {

@@ -47,8 +47,6 @@ type setbacks struct {
 	slowRounds int
 	// plain says that the batch goes whole, since even confirmed runs have just failed.
 	plain bool
-	// earlier is how many heights before this one have lost a round to it.
-	earlier chain.Round
 }
 
 func (h *height) round() chain.Round {
@@ -104,7 +102,6 @@ func (r *Replica) enterHeight() {
 	}
 	if last := r.height; last != nil && last.tipRefused && start.SameTip && !start.Carrying {
 		h.setbacks = last.setbacks
-		h.earlier++
 	}
 	forking := r.chain.Head().Fork < r.fork
 	if forking {

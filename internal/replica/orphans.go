@@ -27,7 +27,7 @@ type orphans struct {
 	disputed bool
 	// untold says that the fork has parted from orphans which the observer may not know of.
 	untold bool
-	// fits is how many owed payments this node expects to get through a round, or 0 if none of its batches has failed.
+	// fits is how many owed payments this node expects to get through a round, or 0 for any number.
 	fits int
 }
 
@@ -48,7 +48,10 @@ type knownBatches struct{ *chainstate.State }
 
 func (k knownBatches) Find(id chain.Hash) (reset.Batch, bool) {
 	b := k.Batch(id)
-	return reset.Batch{Header: b.Header, Stored: b.OnDisk(), Borrowed: b.Stage != chainstate.Stored, Published: b.Published}, b.Known()
+	return reset.Batch{
+		Header: b.Header, Stored: b.OnDisk(), Published: b.Published, InHand: b.InHand() && !b.OnDisk(),
+		Borrowed: b.Stage != chainstate.Stored, Passed: b.Header.Seq <= k.Final().Tip.Seq,
+	}, b.Known()
 }
 
 func (k knownBatches) Between(ancestor, tip chain.BatchRef) ([]chain.BatchRef, chain.BatchRef) {
@@ -63,7 +66,7 @@ func (r *Replica) stepOrphans() {
 	out := r.orphans.Step(reset.Input{
 		Now: r.now, Head: r.chain.Head(), Final: r.chain.Final(), Partial: r.reportIsPartial(), Published: r.chain.Published() == r.chain.Head(),
 		Oldest: r.chain.Oldest().Tip.Seq, Level: r.ledgerAtTip(), Owed: r.cfg.Pool.Owed(), Peers: min(len(r.net.Connected()), r.height.set.Len()),
-		Borrowing: r.catchUp.Borrowing(),
+		Borrowing: r.catchUp.Borrowing(), Blocked: r.cfg.Pool.OwedBlocked(),
 	})
 	r.reached(out.Wake)
 	if out.Report != nil {
@@ -183,9 +186,12 @@ func (r *Replica) ledgerAtTip() bool {
 // leastFit is a batch of 160 kB, which is not worth making smaller.
 const leastFit = 1000
 
-// fallbackLimit remembers across heights that a batch was too large. A holder reads the orphans far faster than
-// its link can carry them, and would otherwise fill that link with a useless body at each of its turns.
+// fallbackLimit keeps to what this node's link has been seen to carry. A holder starts small: it reads the
+// orphans far faster than it can send them, and one useless body would keep them from the others for a minute.
 func (r *Replica) fallbackLimit() int {
+	if r.orphans.fits == 0 && r.orphans.ReadsFromDisk() {
+		r.orphans.fits = leastFit
+	}
 	if r.orphans.fits > 0 && r.orphans.Fallback().Active {
 		return min(r.orphans.fits, r.orphans.BatchLimit())
 	}

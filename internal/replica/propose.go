@@ -135,9 +135,10 @@ func (r *Replica) gathered() bool {
 }
 
 // idleAfterFailure reports that a block which all can vote for is due. In a carry that keeps the chain and the carry's
-// timeout going. After one, the quorum may need a validator that lacks the ledger, whatever the others claim to hold.
+// timeout going. After one, the quorum may need a validator that lacks the ledger, whatever the others claim to hold,
+// or one that refuses batches for the fallback's sake.
 func (r *Replica) idleAfterFailure() bool {
-	return r.height.tipRefused && (r.carrying() || r.table.AnyLacks(r.progress(), r.chain.Head().Tip.Seq))
+	return r.height.tipRefused && (r.carrying() || r.orphans.MayBeRefused() || r.table.AnyLacks(r.progress(), r.chain.Head().Tip.Seq))
 }
 
 // nextTip chooses between a fresh batch, orphans, and leaving the tip where it is.

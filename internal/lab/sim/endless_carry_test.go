@@ -153,8 +153,7 @@ func TestRivalBranchesCannotOutbidEachOtherForEver(t *testing.T) {
 	})
 }
 
-// After the carry, each voter of a bare quorum is promised orphans of its own in turn. Those holds add up,
-// as the promises say, but payments get through between them.
+// After the carry, each voter of a bare quorum is promised orphans of its own in turn. Those holds must not add up.
 func TestEachVoterHoldsPaymentsBackOnlyBriefly(t *testing.T) {
 	t.Parallel()
 	if !slowCases {

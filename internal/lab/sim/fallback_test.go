@@ -68,6 +68,36 @@ func TestFallbackKeepsItsOrderThroughANewAccount(t *testing.T) {
 	})
 }
 
+// A revoked payment waits behind one that has expired. The validators then restart, and so forget it, before its sender fills the gap.
+func TestARevokedPaymentBehindAGapOutlastsRestarts(t *testing.T) {
+	t.Parallel()
+	play(t, 2, func(p *plan) { p.spares, p.lateSpares = 4, 4; noWallets(p) }, func(w *world) {
+		w.wallets.stopped = true
+		release := w.holdProofs()
+		w.commitBlocks(2)
+		brief, blocked := w.newPaymentFor(1, 0, 15*time.Second), w.smallPayment(1, 1)
+		w.nodes[0].process.submit(brief)
+		w.nodes[0].process.submit(blocked)
+		w.within(commitLimit, "both commit", func() bool { return w.hasCommitted(blocked) })
+		w.commitBlocks(1)
+		holders, validators := w.resetWithoutHolders(release), w.nodes[4:]
+		w.runFor(30 * time.Second)
+		each(holders, (*node).start)
+		w.runFor(30 * time.Second)
+		for _, n := range validators {
+			n.kill()
+			n.start()
+			w.commitBlocks(5)
+		}
+		w.expect(!w.hasCommitted(blocked), "it did not wait")
+		needed := func(n *node) bool { return statusOf(n).StillNeeded }
+		w.expect(slices.ContainsFunc(holders, needed), "its holders are free to stop")
+		validators[0].process.submit(w.smallPayment(1, 0))
+		w.within(commitLimit, "it is re-included", func() bool { return w.hasCommitted(blocked) })
+		w.within(time.Minute, "its holders are let go", func() bool { return !slices.ContainsFunc(holders, needed) })
+	})
+}
+
 // resetWithoutHolders brings a reset to a new set while the old one, which it returns, is down.
 func (w *world) resetWithoutHolders(releaseProofs func()) (old []*node) {
 	old = w.nodes[:4]

@@ -25,7 +25,7 @@ type oldSet struct {
 	gap     time.Duration
 	// askedAt is when it was first asked for a body.
 	askedAt chain.Time
-	// eachWait, if set, limits each payment's wait in place of their sum.
+	// eachWait, if set, limits each payment's wait too.
 	eachWait time.Duration
 }
 
@@ -255,11 +255,8 @@ func (w *world) sufferOldSet(t *testing.T, attack func(*oldSet), late bool) {
 		}
 	}
 	t.Logf("new payments were held up for %s in all, and at most %s; the limit is %s", waited, longest, limit)
-	if o.eachWait > 0 {
-		w.expect(longest <= o.eachWait, "a new payment was held up for %s", longest)
-	} else {
-		w.expect(waited <= limit, "new payments were held up for %s in all", waited)
-	}
+	w.expect(o.eachWait == 0 || longest <= o.eachWait, "a new payment was held up for %s", longest)
+	w.expect(waited <= limit, "new payments were held up for %s in all", waited)
 	w.expect(slices.Contains(w.committedPayments(), honest.Payment), "an honest payment was lost")
 	w.expect(w.model.checkpoint().Fork == 1 && !w.model.checkpoint().Carrying, "the new fork is not anchored")
 }

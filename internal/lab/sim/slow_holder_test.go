@@ -55,6 +55,6 @@ func TestAHolderOnASlowLinkStopsProposingWhatItCannotSend(t *testing.T) {
 		began, payer := w.now, w.wallets.keys[payingWallets].Public()
 		w.within(3*time.Minute, "all are re-included", func() bool { return w.model.batch(w.model.head().Tip.ID).accounts[payer].Nonce == payments })
 		t.Logf("it took %s, and %d bodies were too large", w.now.Sub(began), len(tooLarge))
-		w.expect(len(tooLarge) <= 4, "it proposed %d batches that its link can't carry", len(tooLarge))
+		w.expect(len(tooLarge) == 0, "it proposed %d batches that its link can't carry", len(tooLarge))
 	})
 }

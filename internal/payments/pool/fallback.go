@@ -26,6 +26,9 @@ func (p *Pool) Reinclude(now chain.Time, payments []chain.Payment) (taken int) {
 // Owed returns how many of the fallback's payments could enter a batch, as of the last Reinclude or Prune.
 func (p *Pool) Owed() int { return int(p.owedReady.Load()) }
 
+// OwedBlocked returns how many others there are, which wait for an earlier nonce or for their sender's account.
+func (p *Pool) OwedBlocked() int { return int(p.owedBlocked.Load()) }
+
 func (p *Pool) isOwed(payment *chain.Payment) bool {
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
@@ -69,9 +72,9 @@ func (p *Pool) nonces(payments []chain.Payment) []uint64 {
 	return nonces
 }
 
-// CompareWithOwed reports whether a batch on the present head takes the
-// nonce of an owed payment, and whether it holds any payment that is not owed.
-func (p *Pool) CompareWithOwed(batch *chain.Batch) (respends, others bool) {
+// CompareWithOwed reports whether a batch on the present head wrongs an owed payment, by taking
+// its nonce or by failing it ahead of its money, and whether it holds any payment that is not owed.
+func (p *Pool) CompareWithOwed(batch *chain.Batch) (wrongs, others bool) {
 	// Rival orphans can owe two payments with one nonce, and then either will do.
 	owed, rivalled := make([]bool, batch.Len()), make([]bool, batch.Len())
 	p.matchOwed(batch, func(i int, payment *chain.Payment) {
@@ -80,10 +83,40 @@ func (p *Pool) CompareWithOwed(batch *chain.Batch) (respends, others bool) {
 		owed[i] = owed[i] || proposed == *payment
 		rivalled[i] = rivalled[i] || !payment.ExpiredAt(batch.Header.Time)
 	})
+	fails := false
 	for i := range owed {
-		respends, others = respends || (!owed[i] && rivalled[i]), others || !owed[i]
+		wrongs, others = wrongs || (!owed[i] && rivalled[i]), others || !owed[i]
+		fails = fails || (owed[i] && !batch.Paid(i))
 	}
-	return respends, others
+	return wrongs || (fails && p.failsAheadOfItsMoney(batch)), others
+}
+
+// failsAheadOfItsMoney reports that an owed payment fails in a batch, and that one which
+// Select would put before it, and which pays its sender, comes later or not at all.
+func (p *Pool) failsAheadOfItsMoney(batch *chain.Batch) bool {
+	indexes := indexesByNonce(batch)
+	p.owedMu.Lock()
+	defer p.owedMu.Unlock()
+	fundedAt := map[chain.Key]int{}
+	for _, payment := range p.owedFirst(batch.Header.Time, len(p.owed)).picked {
+		i, included := indexes[nonceOf{payment.From, payment.Nonce}]
+		if !included {
+			i = batch.Len()
+		} else if !batch.Paid(i) && fundedAt[payment.From] > i {
+			return true
+		}
+		fundedAt[payment.To] = max(fundedAt[payment.To], i)
+	}
+	return false
+}
+
+func indexesByNonce(batch *chain.Batch) map[nonceOf]int {
+	indexes := make(map[nonceOf]int, batch.Len())
+	for i := range batch.Len() {
+		payment := batch.Payment(i)
+		indexes[nonceOf{payment.From, payment.Nonce}] = i
+	}
+	return indexes
 }
 
 // Checked marks a batch's owed payments, whose signatures were checked when the orphans were read.
@@ -127,11 +160,7 @@ func (p *Pool) matchOwed(batch *chain.Batch, visit func(i int, payment *chain.Pa
 	if p.followOwed(batch, visit) {
 		return
 	}
-	indexes := make(map[nonceOf]int, batch.Len())
-	for i := range batch.Len() {
-		payment := batch.Payment(i)
-		indexes[nonceOf{payment.From, payment.Nonce}] = i
-	}
+	indexes := indexesByNonce(batch)
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
 	for at := range p.owed {
@@ -168,6 +197,7 @@ func (p *Pool) settleOwed(now chain.Time, from int) int {
 		ready = len(p.owedFirst(now, kept).picked)
 	}
 	p.owedReady.Store(int64(ready))
+	p.owedBlocked.Store(int64(kept - ready))
 	return kept - from
 }
 

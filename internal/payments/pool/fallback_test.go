@@ -57,6 +57,24 @@ func TestAnOwedPaymentMayComeFromAnAccountThatAnEarlierOneOpens(t *testing.T) {
 	expect(t, owed, opening, pay(2, 0))
 }
 
+func TestAnOwedPaymentMayFailOnlyAfterThoseThatPayItsSender(t *testing.T) {
+	r, funding, spend, unrelated := newRig(t, roomy), pay(1, 0), pay(2, 0), pay(3, 0)
+	funding.To, unrelated.To = key(2), key(4)
+	r.Reinclude(0, []chain.Payment{unrelated, funding, spend})
+	for name, c := range map[string]struct {
+		proposed []chain.Payment
+		want     bool
+	}{"after": {[]chain.Payment{funding, spend}, false}, "before": {[]chain.Payment{spend, funding}, true}, "without": {[]chain.Payment{spend}, true}} {
+		var batch chain.Batch
+		for _, p := range c.proposed {
+			batch.Body = chain.AppendEntry(batch.Body, &p, p != spend)
+		}
+		if wrongs, _ := r.CompareWithOwed(&batch); wrongs != c.want {
+			t.Errorf("%s its money: wrongs is %t", name, wrongs)
+		}
+	}
+}
+
 func TestABatchIsComparedWithWhatIsOwed(t *testing.T) {
 	r := newRig(t, roomy)
 	r.Reinclude(0, run(1, 0, 2))

@@ -50,6 +50,7 @@ type Pool struct {
 	stats           atomic.Pointer[Stats]
 	reached         atomic.Int64
 	owedReady       atomic.Int64
+	owedBlocked     atomic.Int64
 
 	// mu is held while accounts are read too, so that no sender goes back to an older one.
 	mu sync.Mutex

@@ -151,6 +151,8 @@ type Report struct {
 	Done bool `json:"done,omitempty"`
 	// Insists says that the first of Orphans is the sender's target, and that it holds batches on the way there.
 	Insists bool `json:"insists,omitempty"`
+	// Owes says that the sender has payments to re-include, or awaits more.
+	Owes bool `json:"owes,omitempty"`
 	// Serves are the orphans that the new fork has parted from, and that the sender gives out for the fallback.
 	Serves Span `json:"serves"`
 }

@@ -14,7 +14,7 @@ import (
 // Pool is the part of pool.Pool that holds owed payments.
 type Pool interface {
 	Reinclude(now chain.Time, payments []chain.Payment) (taken int)
-	CompareWithOwed(*chain.Batch) (respends, others bool)
+	CompareWithOwed(*chain.Batch) (wrongs, others bool)
 }
 
 // Config is all that a Worker may touch.
@@ -104,7 +104,7 @@ func (w *Worker) startComparing(ref chain.BatchRef) {
 	cfg.Jobs.Run(jobs.Ledger, "compare a batch with the fallback's payments", func() error {
 		whole, err := cfg.Read(ref.ID)
 		if err == nil {
-			result.Respends, result.Others = cfg.Pool.CompareWithOwed(whole)
+			result.Wrongs, result.Others = cfg.Pool.CompareWithOwed(whole)
 		} else if errors.Is(err, store.ErrNotFound) {
 			return nil
 		}

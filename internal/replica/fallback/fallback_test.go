@@ -64,7 +64,7 @@ func TestABatchIsComparedOnlyWithAPoolAtRest(t *testing.T) {
 		r.Compare(stored.Header.Ref(), level)
 		r.queue.Drain()
 		result, known := r.Compare(stored.Header.Ref(), false)
-		return known && result.Respends
+		return known && result.Wrongs
 	}
 	if settles(false) || !settles(true) {
 		t.Error("it does not wait for the ledger, or does not end")

@@ -28,7 +28,8 @@ type Request struct {
 	next  chain.Time
 	// lookAgain is when to look for a source, after finding none.
 	lookAgain chain.Time
-	tries     int
+	// swept is the last try in which all who claim the thing were asked.
+	tries, swept int
 	// last is who was asked last, and guessed says that it never claimed to have the thing.
 	last             *Peer
 	guessed, hurried bool

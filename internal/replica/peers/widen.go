@@ -3,7 +3,6 @@ package peers
 import (
 	"slices"
 
-	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -12,19 +11,23 @@ func Widened(tries int) int { return 1 << (2 * min(max(tries-1, 0), 8)) }
 
 // widen asks more of the validators that claim a batch or its header. Unless the claimants are a quorum,
 // nearly all may be liars, and one try for each would outlast the carry's wait. Those asked are passed over
-// until they answer, so all other requests turn to the true holder, and only one at a time need be widened.
+// until they answer, so all other requests turn to the true holder, and only one body at a time need be widened.
+// Headers take no part in those turns, or the pull of one that nobody has would keep them all.
 func (t *Table) widen(q *Request, from Sources) {
 	q.others = nil
 	more := t.width(q, from) - 1
 	if more <= 0 {
 		return
 	}
-	t.widenedUntil = q.next
+	if q.want.Kind == wire.WantBatch {
+		t.widenedUntil = q.next
+	}
 	for range more {
 		p := t.Pick(func(p *Peer) bool {
 			return p != q.last && !p.Guest() && from.Claims(p) && !slices.Contains(q.others, p)
 		})
 		if p == nil {
+			q.swept = q.tries
 			break
 		}
 		q.others = append(q.others, p)
@@ -42,7 +45,11 @@ func (t *Table) width(q *Request, from Sources) int {
 		return 1
 	case from.Retry > 0:
 		return from.Copies
-	case t.clock.Now() < t.widenedUntil || t.held((*chain.Set).IsQuorum, from.Claims):
+	case t.IncludeQuorum(from.Claims):
+		return 1
+	case q.want.Kind == wire.WantBatchHeaders:
+		return Widened(q.tries - max(q.swept-1, 1)) // liars can name many, so it starts small again once all have been asked
+	case t.clock.Now() < t.widenedUntil:
 		return 1
 	}
 	return Widened(q.tries - 1)

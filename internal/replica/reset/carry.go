@@ -45,6 +45,7 @@ type carry struct {
 	onLoan time.Duration
 	// credited is the highest batch that has bought back time.
 	credited uint64
+	checking checking
 	givenUp  map[chain.BatchRef]bool
 	timeouts int
 	// closed says that carryWait is over. The route is then made of the legs that were held at that time,
@@ -276,6 +277,7 @@ func (m *Machine) countTime(now chain.Time) {
 	if !m.cfg.Batches.Holds(m.in.Head.Tip) || m.in.Borrowing || (c.held > 0 && m.lent(m.in.Head.Tip) && m.lent(c.route.path[0])) {
 		return
 	}
+	passed = m.lessOwnChecks(passed)
 	c.spent += passed
 	if !m.missing().ID.IsZero() {
 		c.behind += passed

@@ -26,8 +26,6 @@ const (
 	// holeWait is how long the chain goes on, with nothing to feed, before batches pass a missing one. They wait at all
 	// since a payment may spend what an earlier one brought.
 	holeWait = carryWait
-	// insistRounds bounds the refusals of voters that know of orphans which the proposers can't get.
-	insistRounds = 6
 )
 
 // fallback re-includes the payments of the orphans that the new fork has parted from. Every node
@@ -44,6 +42,7 @@ type fallback struct {
 	// feeding is on its way into the pool, and recent is kept for peers that are behind.
 	feeding, recent []*parted
 	fetching
+	refusals refusals
 
 	// The chain's batches from before a node's history are unknown to it, so orphans among them may well have been
 	// carried. It reads those in silence until it is sure: one brings a payment that is owed, or a peer offers them.
@@ -84,12 +83,6 @@ type Fallback struct {
 	Hurry bool
 }
 
-// A Comparison says how a proposed batch differs from the fallback's payments in the pool.
-type Comparison struct {
-	// Respends says that it takes the nonce of one, and Others that it holds anything else at all.
-	Respends, Others bool
-}
-
 func newFallback() fallback {
 	return fallback{replan: true, headers: map[chain.Hash]chain.BatchHeader{}, known: map[chain.Hash]*parted{}}
 }
@@ -112,25 +105,8 @@ func (m *Machine) BatchLimit() int {
 	return math.MaxInt
 }
 
-// JudgeFresh is the rule for a first proposal of a fresh batch. compare
-// reports false while the batch has yet to be compared with the pool as it now is.
-func (m *Machine) JudgeFresh(round chain.Round, compare func() (Comparison, bool)) Verdict {
-	demands := m.Fallback()
-	if !demands.Active || round >= insistRounds {
-		return Accept
-	}
-	switch c, done := compare(); {
-	case !done:
-		return Wait
-	case c.Respends:
-		return Refuse
-	case !c.Others || !demands.Only:
-		return Accept
-	case m.in.Owed < m.cfg.MaxBatch:
-		return Wait // the proposer may have read further
-	}
-	return Refuse
-}
+// ReadsFromDisk reports that this node is a holder of orphans that the fork has parted from.
+func (m *Machine) ReadsFromDisk() bool { return m.fallback.onDisk != span{} }
 
 // KeepsOrphans reports that batches which are off the chain may still be needed from the disk.
 func (m *Machine) KeepsOrphans() bool {
@@ -138,8 +114,14 @@ func (m *Machine) KeepsOrphans() bool {
 	if !slices.ContainsFunc(m.orphans, func(o *orphan) bool { return !o.done }) {
 		return false
 	}
-	return !m.carryAnchored() || f.replan || m.in.Owed > 0 || f.feeding != nil ||
-		slices.ContainsFunc(f.queue, func(b *parted) bool { return b.stored })
+	return !m.carryAnchored() || f.replan || m.in.Owed > 0 || f.feeding != nil || m.owesFromDisk()
+}
+
+// owesFromDisk reports that this node holds orphans which it has yet to read, or whose payments may yet become ready.
+// Others keep those only in memory, so it must be there for any that restart.
+func (m *Machine) owesFromDisk() bool {
+	return m.ReadsFromDisk() && len(m.orphans) > 0 &&
+		(m.in.Blocked > 0 || slices.ContainsFunc(m.fallback.queue, func(b *parted) bool { return b.stored }))
 }
 
 func (m *Machine) carryAnchored() bool { return m.in.Final.Fork == m.fork && !m.in.Final.Carrying }
@@ -168,11 +150,12 @@ func (m *Machine) advanceFallback() {
 	if m.in.Level && f.feeding == nil {
 		m.feedPool()
 	}
+	m.forgetRefusals()
 	if m.in.Owed > 0 || f.feeding != nil {
 		f.busyAt = m.in.Now
 	} else if !f.coming && m.reached(f.busyAt.Add(serveOn)) {
 		f.forget(len(f.recent))
-		if len(f.queue) == 0 && !f.replan && m.carryAnchored() {
+		if len(f.queue) == 0 && !f.replan && m.in.Blocked == 0 && m.carryAnchored() {
 			f.sure, f.untold = false, 0
 			for _, o := range m.orphans {
 				o.done = o.done || o.planned

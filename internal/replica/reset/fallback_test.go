@@ -95,6 +95,40 @@ func TestPartedBatchesAreTakenOnlyByHashFromThoseAsked(t *testing.T) {
 	}
 }
 
+func TestAHolderThatIsStillSendingIsNotAskedAgain(t *testing.T) {
+	r := newRig(t)
+	headers, offer := r.part(2, false)
+	r.report(1, offer)
+	r.sendHeaders(1, headers)
+	r.sendBatch(key(1), headers[0], nil)
+	r.asks = nil
+	for waited := retryBatch / 2; waited <= 2*holdBack; waited += retryBatch / 2 {
+		r.wait(retryBatch / 2)
+		if r.report(1, offer); len(r.asks) > 0 && waited < holdBack {
+			t.Fatalf("it asked again after %s", waited)
+		}
+	}
+	if len(r.asked(wire.WantOrphan)) == 0 {
+		t.Error("it never asked again")
+	}
+}
+
+func TestTheWindowOfPartedBatchesOpensAsTheyCome(t *testing.T) {
+	r := newRig(t)
+	r.cfg.MaxBatch = 1000
+	headers, offer := r.part(40, false)
+	r.report(1, offer)
+	r.sendHeaders(1, headers)
+	for i := range 3 {
+		if asks := r.asked(wire.WantOrphan); len(asks) != firstWindow {
+			t.Fatalf("with %d batches here it asked for %d more", i, len(asks))
+		}
+		r.sendBatch(key(1), headers[i], nil)
+		r.Fed(maxBatch)
+		r.step()
+	}
+}
+
 func TestFalseHolderHoldsOtherPaymentsBackOnlyOnce(t *testing.T) {
 	r := newRig(t)
 	_, offer := r.part(3, false)
@@ -115,22 +149,53 @@ func TestFalseHolderHoldsOtherPaymentsBackOnlyOnce(t *testing.T) {
 func TestVotersHoldProposersToTheFallback(t *testing.T) {
 	r := newRig(t)
 	r.part(9, true)
+	r.report(12, wire.Report{Owes: true})
 	for i, c := range []struct {
 		owed  int
-		round chain.Round
 		found Comparison
 		want  Verdict
 	}{
-		{maxBatch, 0, Comparison{}, Accept},
-		{1, 0, Comparison{Respends: true, Others: true}, Refuse},
-		{maxBatch, 0, Comparison{Others: true}, Refuse},
-		{1, 0, Comparison{Others: true}, Wait},
-		{maxBatch, insistRounds, Comparison{Respends: true, Others: true}, Accept},
+		{maxBatch, Comparison{}, Accept},
+		{1, Comparison{Wrongs: true, Others: true}, Refuse},
+		{maxBatch, Comparison{Others: true}, Refuse},
+		{1, Comparison{Others: true}, Wait},
 	} {
 		r.in.Owed = c.owed
 		r.step()
-		if got := r.JudgeFresh(c.round, func() (Comparison, bool) { return c.found, true }); got != c.want {
+		if got := r.JudgeFresh(chain.Position{Height: 13}, func() (Comparison, bool) { return c.found, true }); got != c.want {
 			t.Errorf("case %d: verdict %d, want %d", i, got, c.want)
+		}
+	}
+}
+
+// refusalsOf counts the rivals in a row that the node refuses, up to a limit.
+func (r *rig) refusalsOf(most int) (count int) {
+	rival := func() (Comparison, bool) { return Comparison{Wrongs: true, Others: true}, true }
+	for ; count < most; count++ {
+		r.in.Head.Height++
+		r.step()
+		at := chain.Position{Height: r.in.Head.Height}
+		r.JudgeFresh(at, rival) // a proposal is judged many times
+		if r.JudgeFresh(at, rival) != Refuse {
+			break
+		}
+	}
+	return count
+}
+
+func TestAVoterGivesWayOnlyAfterItsOwnRefusals(t *testing.T) {
+	for peer, want := range map[byte]int{1: refusalsAlone, 12: refusalsInCompany} {
+		r := newRig(t)
+		r.in.Owed = 3
+		r.part(1, true)
+		r.report(peer, wire.Report{Owes: true})
+		r.refusalsOf(want - 1)
+		r.in.Owed--
+		if got := r.refusalsOf(100); got != want {
+			t.Errorf("beside node %d it refused %d after a payment was included, want %d", peer, got, want)
+		}
+		if r.in.Owed--; r.refusalsOf(1) > 0 {
+			t.Error("it began again once a rival had won")
 		}
 	}
 }

@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// fetchWindow is the most parted batches that are on their way at once.
+	// fetchWindow is the most parted batches that are on their way at once. It opens from firstWindow as they come: a holder
+	// answers a burst in any order, and on a slow link the first batch could come so late that it was taken for a hole.
 	fetchWindow = 32
+	firstWindow = 2
 	maxHeaders  = 1024
 	// A request is passed to another peer after retryBatch, and longer for the payments ahead of it.
 	retryBatch      = time.Second
@@ -37,6 +39,8 @@ type fetching struct {
 	// place is this node's turn in the fan-out, as a random number.
 	place  uint64
 	onDisk span
+	// arrived counts the batches that have come from peers.
+	arrived int
 }
 
 // A request is the pull of one parted batch.
@@ -67,8 +71,7 @@ func (s span) has(seq uint64) bool { return s.From <= seq && seq <= s.To }
 func (m *Machine) serves() wire.Span {
 	f := &m.fallback
 	s := f.onDisk
-	unread := s != (span{}) && slices.ContainsFunc(f.queue, func(b *parted) bool { return b.stored })
-	if !f.sure || (!unread && m.in.Now.Sub(f.busyAt) >= serveOn) {
+	if !f.sure || (!m.owesFromDisk() && m.in.Now.Sub(f.busyAt) >= serveOn) {
 		return wire.Span{}
 	}
 	for _, b := range f.recent {
@@ -95,7 +98,7 @@ func (m *Machine) fetchParted() {
 	// A batch is of use only if all before it can be had too.
 	ahead, payments := map[*parted]bool{}, 0
 	for _, b := range f.queue {
-		if len(ahead) == fetchWindow || payments >= batchesFed*m.cfg.MaxBatch {
+		if len(ahead) == min(firstWindow+f.arrived, fetchWindow) || payments >= batchesFed*m.cfg.MaxBatch {
 			break
 		}
 		if parent, held := f.waits(b); held && !ahead[parent] {
@@ -116,12 +119,14 @@ func (m *Machine) fetchParted() {
 // servers returns the peers that have lately offered parted batches.
 func (m *Machine) servers() (servers []*peer) {
 	for _, p := range m.peers.list {
-		if p.serves != (wire.Span{}) && m.in.Now.Sub(p.heard) < 4*m.reportPeriod() {
+		if p.serves != (wire.Span{}) && m.lately(p) {
 			servers = append(servers, p)
 		}
 	}
 	return servers
 }
+
+func (m *Machine) lately(p *peer) bool { return m.in.Now.Sub(p.heard) < 4*m.reportPeriod() }
 
 func serving(servers []*peer, seq uint64) []*peer {
 	return slices.DeleteFunc(slices.Clone(servers), func(p *peer) bool { return !span(p.serves).has(seq) })
@@ -199,6 +204,8 @@ func (m *Machine) fetchBatch(b *parted, from []*peer, paymentsAhead int) {
 	for _, p := range chosen {
 		if !slices.Contains(b.asked, p) {
 			b.asked = append(b.asked, p)
+		} else if p.sentSeq < b.header.Seq && now.Sub(p.sentAt) < holdBack {
+			continue // it is still sending those before, and a second copy would only slow its link
 		}
 		if len(chosen) > 1 && !slices.Contains(b.doubted, p) {
 			b.doubted, p.failures = append(b.doubted, p), p.failures+doubt
@@ -248,6 +255,7 @@ func (m *Machine) OnBatch(from chain.Key, id chain.Hash) bool {
 	if i < 0 {
 		return false
 	}
+	b.asked[i].sentSeq, b.asked[i].sentAt = b.header.Seq, m.in.Now
 	b.asked, b.checking = slices.Delete(b.asked, i, i+1), b.checking+1
 	return true
 }
@@ -273,6 +281,7 @@ func (m *Machine) BatchChecked(from chain.Key, batch *chain.Batch, err error) {
 	}
 	// A batch that is invalid in itself is fed with no body, so nothing in it is owed.
 	b.here, b.request = true, request{}
+	m.fallback.arrived++
 }
 
 // Headers returns the headers from a batch down, as far as they are known and off the chain.

@@ -46,6 +46,10 @@ type Batch struct {
 	Stored, Published bool
 	// Borrowed says that it is held, if at all, only by way of a state that peers vouch for.
 	Borrowed bool
+	// InHand says that its body has come, and is being checked or executed.
+	InHand bool
+	// Passed says that the anchored state is at its number, or beyond.
+	Passed bool
 }
 
 // Config is what a Machine is built from.
@@ -73,8 +77,8 @@ type Input struct {
 	Oldest uint64
 	// Borrowing says that the state at the target is arriving in place of the orphans.
 	Borrowing bool
-	// Owed is how many of the fallback's payments in the pool could enter a batch.
-	Owed int
+	// Owed is how many of the fallback's payments in the pool could enter a batch, and Blocked how many can't yet.
+	Owed, Blocked int
 	// Peers is the number of links.
 	Peers int
 }

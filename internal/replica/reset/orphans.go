@@ -82,12 +82,18 @@ func (m *Machine) firstCursor(fork chain.Fork) uint64 {
 // outranksOwn reports whether cert would become its fork's best commit whose batches are here.
 func (m *Machine) outranksOwn(cert *chain.Certificate) bool {
 	own := m.bestOwn(cert.Header.Fork)
-	return m.cfg.Batches.Holds(cert.Header.Tip) && (own == nil || rank(own.Certificate, cert) < 0)
+	return m.has(cert.Header.Tip) && (own == nil || rank(own.Certificate, cert) < 0)
 }
 
 // bestOwn returns a fork's best commit whose batches are here. This node's receipts depend on it.
 func (m *Machine) bestOwn(fork chain.Fork) *orphan {
-	return m.best(fork, func(o *orphan) bool { return o.Step == chain.Precommit && m.cfg.Batches.Holds(o.Header.Tip) })
+	return m.best(fork, func(o *orphan) bool { return o.Step == chain.Precommit && m.has(o.Header.Tip) })
+}
+
+// has is Holds for a batch that may be off the chain. The anchored state stands in only for the chain's own.
+func (m *Machine) has(ref chain.BatchRef) bool {
+	b, found := m.cfg.Batches.Find(ref.ID)
+	return found && m.cfg.Batches.Holds(ref) && b.Header.Seq == ref.Seq && (b.Stored || !b.Passed)
 }
 
 // best returns a fork's highest orphan that matches, or nil. With no test, any matches.

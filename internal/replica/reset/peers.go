@@ -29,6 +29,10 @@ type peer struct {
 	whole     []chain.Certificate
 	wholeFork chain.Fork
 	serves    wire.Span
+	owes      bool
+	// sentSeq is the last parted batch that it has sent, at sentAt.
+	sentSeq uint64
+	sentAt  chain.Time
 	// demand is the target that it claims to insist on, or nil.
 	demand *chain.Certificate
 	// offers are the lowest commit that it reports of each fork, which it may be alone in holding.

@@ -32,6 +32,7 @@ type reports struct {
 
 	sentAt      chain.Time
 	sentPartial bool
+	sentOwes    bool
 	sentServes  wire.Span
 }
 
@@ -45,7 +46,7 @@ type pull struct {
 // serve, and any that it is re-including. Unless it is whole, they go as claims, without their signatures.
 func (m *Machine) Report(partial, whole bool) *wire.Report {
 	p := m.Carry()
-	report := &wire.Report{Fork: m.fork, Partial: partial, Done: p.Done, Insists: p.Held > 0, Serves: m.serves()}
+	report := &wire.Report{Fork: m.fork, Partial: partial, Done: p.Done, Insists: p.Held > 0, Owes: m.Fallback().Active, Serves: m.serves()}
 	list := func(cert chain.Certificate) {
 		if !whole {
 			cert.Signers, cert.Signatures = nil, nil
@@ -77,16 +78,17 @@ func (m *Machine) Report(partial, whole bool) *wire.Report {
 }
 
 func (m *Machine) repeatReport() {
-	r, serves := &m.reports, m.serves()
-	if !m.carrying() && serves == (wire.Span{}) && r.sentServes == serves {
+	r, serves, owes := &m.reports, m.serves(), m.Fallback().Active
+	news := r.sentServes != serves || r.sentOwes != owes
+	if !m.carrying() && serves == (wire.Span{}) && !owes && !news {
 		return
 	}
 	period := m.reportPeriod()
-	if r.sentPartial != m.in.Partial || r.sentServes != serves {
+	if news || r.sentPartial != m.in.Partial {
 		period /= 2
 	}
 	if m.reached(r.sentAt.Add(period)) {
-		r.sentAt, r.sentPartial, r.sentServes = m.in.Now, m.in.Partial, serves
+		r.sentAt, r.sentPartial, r.sentServes, r.sentOwes = m.in.Now, m.in.Partial, serves, owes
 		m.out.Report = m.Report(m.in.Partial, false)
 		m.reached(r.sentAt.Add(m.reportPeriod()))
 	}
@@ -121,6 +123,7 @@ func (m *Machine) OnReport(from chain.Key, report *wire.Report, now chain.Time) 
 	if report.Fork == m.fork {
 		m.noteDemand(p, report)
 		p.noteOffers(report)
+		p.owes = report.Owes
 	}
 	if report.Fork == m.fork && p.serves != report.Serves {
 		p.serves, m.fallback.lookAt = report.Serves, 0

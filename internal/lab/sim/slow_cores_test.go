@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// Joiners take nearly all the stake, so too few hold the orphans to lend them a state. The orphans
+// come at once, and the joiners' cores need longer for them than the carry waits for any download.
+func TestAJoinersOwnSlowCoresRevokeNoReceipt(t *testing.T) {
+	t.Parallel()
+	once(t, 0, fullBatches, func(w *world) {
+		w.commitBlocks(2)
+		release := w.holdProofs()
+		for nonce := range uint64(60 * w.plan.maxBatch) {
+			if w.nodes[0].process.submit(w.smallPayment(payingWallets, nonce)); nonce%uint64(w.plan.maxBatch) == 0 {
+				w.commitBlocks(1)
+			}
+		}
+		w.commitBlocks(3)
+		joiners := w.nodes[4:]
+		each(joiners, func(n *node) { w.register(n.key, 10*usualStake) })
+		w.awaitReset()
+		release()
+		each(joiners, (*node).start)
+		w.within(2*time.Minute, "a fresh batch", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
+		w.expectNoneRevoked()
+	})
+}

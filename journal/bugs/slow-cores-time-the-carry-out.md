@@ -1,0 +1,13 @@
+# A joiner's own slow cores timed the carry out
+
+**Found by** a model, as a remark in the [twelfth review](../twelfth-review-of-the-protocol.md).
+
+**How it showed.** In the simulator, joiners with nearly all the stake had to replay 60 orphans, at 2 ms a signature. The bodies came at once, but the carry timed out while they were being checked, and their receipts were revoked. By arithmetic, real cores that check under 40,000 payments a second would do the same to a long run of large batches.
+
+**Cause.** The carry's waits could not tell a holder that sends nothing from a node that is still checking what it got.
+
+**Fix.** The clock stops once the awaited orphan has been in hand for 100 ms. If that orphan proves bad, the time counts after all. Brief checks always count, or a hostile old set could stop the clock with a stream of tiny batches.
+
+**Cost.** A hostile old set can hold payments up for as long as it supplies valid ones as fast as the voters check them, even if that is under 20,000 a second.
+
+**Test.** `TestAJoinersOwnSlowCoresRevokeNoReceipt`, `TestALongCheckStopsTheCarrysClockOnlyIfTheOrphanIsGood`.
