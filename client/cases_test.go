@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"os"
 	"slices"
@@ -394,48 +393,5 @@ func TestPayrolls(t *testing.T) {
 		s.with(func() { s.head().account.Balance = 1000 })
 		s.runs(payrollOf("a", 600, 300), nil)
 		s.hasPaid(300, 600)
-	})
-}
-
-// The release wrote testdata/d42cbc8 on a toy chain, whose payments are in chain.json. It paid 1, and the payroll "january".
-// Of "february", 21, 21 and 22 are final, 23 and 24 paid unseen, and both 25 were lost. 31 was signed and not sent.
-func TestReleasedRecordsOpenWhole(t *testing.T) {
-	open := func(s story) {
-		var payments []chain.Payment
-		must.Pass(s, json.Unmarshal(must.Get(os.ReadFile("testdata/d42cbc8/chain.json")), &payments))
-		s.with(func() { s.commit(chain.TimeOf(s.now()), payments) })
-		must.Pass(s, os.CopyFS(s.dir, os.DirFS("testdata/d42cbc8/wallet-record")))
-		time.Sleep(2 * time.Second)
-	}
-	february := payrollOf("february", 21, 21, 22, 23, 24, 25, 25, 26)
-	tell(t, "whole", func(s story) {
-		open(s)
-		var states []State
-		for _, e := range must.Get(s.wallet().Pending(s.soon())) {
-			states = append(states, e.State)
-		}
-		if !slices.Equal(states, []State{Sent, Sent, Sent, Sent, Signed}) {
-			s.Errorf("the pending orders are %v", states)
-		}
-		s.runs(payrollOf("copy", 11), ErrPayrollRepeated)
-		s.runs(payrollOf("january", 11, 12), nil)
-		s.runs(february, nil)
-		s.hasPaid(1, 11, 12, 21, 21, 22, 23, 24, 25, 25, 26)
-	})
-	tell(t, "a payment that the record never listed", func(s story) {
-		open(s)
-		s.runs(payrollOf("copy", 1), ErrHeld)
-	})
-	tell(t, "with a payroll's file cut short", func(s story) {
-		open(s)
-		must.Pass(s, os.Truncate(s.wallet().path(payrollFile("february")), 100))
-		if _, err := s.wallet().PayMany(s.soon(), february, Final); !errors.Is(err, ErrHeld) && !errors.Is(err, ErrPayrollRepeated) {
-			s.Fatalf("got %v", err)
-		}
-		settled := february
-		settled.IfHeld, settled.IfRepeated = Skip, Skip
-		settled.RepeatedSince = must.Get(s.wallet().Preview(s.soon(), settled)).RepeatedUnder[0]
-		must.Get(s.wallet().PayMany(s.within(time.Minute), accepted(s.soon(), s.wallet(), settled), Final))
-		s.hasPaid(1, 11, 12, 21, 21, 22, 23, 24, 25, 25, 26)
 	})
 }

@@ -126,7 +126,7 @@ func (e *errand) run(ctx context.Context, tasks []*task) error {
 			return err
 		}
 	}
-	e.proveAhead(ctx, tasks)
+	e.proveNeighbours(ctx, tasks)
 	return nil
 }
 

@@ -130,6 +130,12 @@ func TestAnIntactBookHoldsNoOrder(t *testing.T) {
 			s.with(func() { s.anchorDelay = 600 * time.Millisecond })
 			s.commits(s.wallet(), invoice(1))
 		},
+		"after a payment that let a void behind it in": func(s story) {
+			s.losesOrder(invoice(1))
+			s.losesOrder(invoice(8))
+			_, _ = s.wallet().Cancel(s.soon(), invoice(8).Key)
+			s.pays(s.wallet(), invoice(1).Key, 1)
+		},
 		"after a payment that sent an order and a void ahead": func(s story) {
 			must.Get(s.wallet().Sign(s.soon(), invoice(8)))
 			s.losesOrder(invoice(1))
@@ -144,6 +150,18 @@ func TestAnIntactBookHoldsNoOrder(t *testing.T) {
 			s.hasPaid(1, 2)
 		})
 	}
+}
+
+func TestAnIntactBookLearnsOfTheOrdersThatItsPaymentLetsIn(t *testing.T) {
+	tell(t, "before they are pruned", func(s story) {
+		s.losesOrder(invoice(1))
+		s.timesOut(invoice(2))
+		s.commits(s.wallet(), invoice(1))
+		s.prune()
+		s.pays(s.wallet(), "new", 3)
+		s.pays(s.wallet(), invoice(2).Key, 2)
+		s.hasPaid(1, 2, 3)
+	})
 }
 
 func TestANodeThatMayBeAnArchiveIsWaitedFor(t *testing.T) {

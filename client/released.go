@@ -1,6 +1,9 @@
 package client
 
 import (
+	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -38,7 +41,25 @@ type releasedMark struct {
 	Rows []uint64 `json:"fingerprints"`
 }
 
-// readReleased fills a new book from the files that wallets kept before. It leaves them as they are.
+// shutOutReleased rewrites the file of nonces in this version. Programs that kept it would pay again
+// what only the book has, and they refuse a later version's file, as they do a damaged one.
+func (w *Wallet) shutOutReleased(ctx context.Context) error {
+	nonces := sharedlog.New[json.RawMessage](w.path("nonces"))
+	unlock, err := nonces.Lock(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	lines, exists, err := nonces.Read()
+	if errors.Is(err, sharedlog.ErrDamaged) {
+		return nil
+	} else if err != nil || (exists && !nonces.Former()) {
+		return err
+	}
+	return nonces.Replace(lines)
+}
+
+// readReleased fills a new book from the files that wallets kept before.
 func (w *Wallet) readReleased(b *book) error {
 	changes, err := readReleasedFile[releasedChange](w.path("nonces"))
 	if err != nil {

@@ -143,26 +143,40 @@ func (w *Wallet) passExpiries(ctx context.Context, v *view) error {
 	return w.shelf.use(ctx, func(b *book) { b.learnTime(at.Nonce, at.time, w.client.ChainID()) })
 }
 
-// proveAhead learns the outcomes of the payments that no call is waiting for, and that went before an errand's own.
-// The nodes may have pruned them when the wallet next runs.
-func (e *errand) proveAhead(ctx context.Context, tasks []*task) {
-	var below uint64
+// proveNeighbours learns the outcomes of the payments that no call is waiting for: those that went before an
+// errand's own, and those that waited just behind them. The nodes may have pruned them when the wallet next runs.
+func (e *errand) proveNeighbours(ctx context.Context, tasks []*task) {
+	var after uint64
 	for _, t := range tasks {
 		if t.proof != nil && !t.proof.Receipt.Batch.IsZero() {
-			below = max(below, t.proof.payment.Nonce)
+			after = max(after, t.proof.payment.Nonce+1)
 		}
 	}
-	var ahead []uint64
+	if after == 0 {
+		return
+	}
+	var ahead, behind []uint64
 	attended := func(entry *Entry) bool { _, found := e.attended.Load(entry.Key); return found }
 	_ = e.shelf.use(ctx, func(b *book) { // what is not proven stays open
-		for nonce, block := range b.open() {
-			if block == nil && nonce < below && nonce >= e.finalNonce.Load() && !slices.ContainsFunc(b.holders(nonce), attended) {
+		open := b.open()
+		unknown := func(nonce uint64) bool {
+			block, isOpen := open[nonce]
+			return isOpen && block == nil && !slices.ContainsFunc(b.holders(nonce), attended)
+		}
+		for nonce := range open {
+			if nonce < after && nonce >= e.finalNonce.Load() && unknown(nonce) {
 				ahead = append(ahead, nonce)
 			}
 		}
+		posted := func(entry *Entry) bool { return entry.State != Signed }
+		for nonce := after; unknown(nonce) && (b.gaps[nonce].Void != nil || slices.ContainsFunc(b.holders(nonce), posted)); nonce++ {
+			behind = append(behind, nonce)
+		}
 	})
-	_, _ = e.learnUsers(ctx, ahead, func(ctx context.Context, nonce uint64) (*Outcome, error) {
-		user, _, err := e.client.findUser(ctx, e.key.Public(), nonce, new(view))
-		return user, err
-	})
+	for _, nonces := range [][]uint64{ahead, behind} {
+		_, _ = e.learnUsers(ctx, nonces, func(ctx context.Context, nonce uint64) (*Outcome, error) {
+			user, _, _ := e.client.findUser(ctx, e.key.Public(), nonce, new(view))
+			return user, nil
+		})
+	}
 }

@@ -26,8 +26,10 @@ type shelf struct {
 	open func() bookFile
 	// first fills a book that has no file yet.
 	first func(*book) error
-	file  bookFile
-	book  *book
+	// shutOut keeps programs from before the book away from one that has no file of this version yet.
+	shutOut func(context.Context) error
+	file    bookFile
+	book    *book
 }
 
 func newShelf() *shelf { return &shelf{turn: make(chan struct{}, 1), book: newBook()} }
@@ -57,7 +59,7 @@ func (s *shelf) use(ctx context.Context, f func(*book)) error {
 		return err
 	}
 	defer unlock()
-	err = s.read()
+	err = s.read(ctx)
 	if err == nil {
 		f(s.book)
 		err = s.save()
@@ -68,10 +70,15 @@ func (s *shelf) use(ctx context.Context, f func(*book)) error {
 	return err
 }
 
-func (s *shelf) read() error {
+func (s *shelf) read(ctx context.Context) error {
 	pages, anew, err := s.file.Read()
 	if err != nil {
 		return fmt.Errorf("read the wallet's book; put a backup in its place, or move it away, and orders that it may have paid will be held: %w", err)
+	}
+	if s.file.Len() == 0 || s.file.Former() {
+		if err := s.shutOut(ctx); err != nil {
+			return fmt.Errorf("close the wallet's record to older programs: %w", err)
+		}
 	}
 	if anew {
 		s.book = newBook()

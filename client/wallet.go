@@ -50,7 +50,7 @@ func (c *Client) OpenWallet(key chain.Signer, dir string) (*Wallet, error) {
 	w := c.Wallet(key)
 	w.dir = dir
 	w.shelf.open = func() bookFile { return sharedlog.New[page](w.path("book")) }
-	w.shelf.first = w.readReleased
+	w.shelf.first, w.shelf.shutOut = w.readReleased, w.shutOutReleased
 	return w, nil
 }
 

@@ -46,6 +46,17 @@ async function call(path, body) {
   }
 }
 
+// In a reset the committed nonce falls back, but the reverted payments still hold theirs.
+async function freeNonce(from) {
+  for (let nonce = BigInt((await call(`/v1/accounts/${from}`)).committed.nonce); ; ) {
+    const { payments, resetting } = await call(`/v1/accounts/${from}/unanchored?from=${nonce}`);
+    const held = new Set((payments ?? []).filter((p) => Number(BigInt(p.expires) % 2n ** 32n) >= Date.now() / 1000).map((p) => BigInt(p.nonce)));
+    if (resetting) await sleep(1000);
+    else if (!held.has(nonce)) return String(nonce);
+    while (held.has(nonce)) nonce++;
+  }
+}
+
 // Only a receipt ends a payment that may have been sent. Posting it again is safe, but signing another could pay twice.
 async function follow({ payment, id }, resumed, forget) {
   for (let receipt, shown, failures = 0; ; ) {
@@ -92,7 +103,7 @@ async function pay() {
   const from = createPublicKey(key).export({ format: "der", type: "spki" }).subarray(-32).toString("hex");
 
   const { chain_id } = await call("/v1/status");
-  const { nonce } = (await call(`/v1/accounts/${from}`)).committed;
+  const nonce = await freeNonce(from);
   // The bits above the time are a salt, so that equal orders from two folders are two payments.
   const expires = Math.floor(Date.now() / 1000) + 600 + randomInt(2 ** 21) * 2 ** 32;
   const id = sha256(Buffer.from("kestrel/payment/v1"), ...[chain_id, from, to].map(bytes), ...[amount, nonce, expires, reference].map(uint64));

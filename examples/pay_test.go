@@ -2,6 +2,7 @@ package examples
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -15,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/keys"
@@ -134,6 +136,30 @@ func (p payer) paysAfterAFullDisk() {
 	}
 }
 
+// takesNoRevertedPaymentsNonce pays 60. A proxy plays the moment of a reset, in which the account has fallen back by one payment.
+func (p payer) takesNoRevertedPaymentsNonce() {
+	p.expect(true)
+	from := devnettest.Wallet(0).Public()
+	account := must.Get(p.net.Client().Account(p.net.Context, from)).Committed
+	account.Nonce--
+	forward := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(p.net.URLs[0])))
+	var asked atomic.Bool
+	resetting := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path == "/v1/accounts/"+from.String():
+			_ = json.NewEncoder(w).Encode(api.Account{Committed: api.AccountState{Account: account, Exists: true}})
+		case strings.HasSuffix(r.URL.Path, "/unanchored") && !asked.Swap(true):
+			_ = json.NewEncoder(w).Encode(api.Unanchored{Resetting: true})
+		default:
+			forward.ServeHTTP(w, r)
+		}
+	}))
+	defer resetting.Close()
+	if out, err := p.command(p.net.Context, resetting.URL).CombinedOutput(); err != nil {
+		p.Errorf("%v\n%s", err, out)
+	}
+}
+
 func TestPayFromJavaScript(t *testing.T) {
 	if _, err := exec.LookPath("node"); err != nil {
 		t.Skip("node is not on PATH")
@@ -161,10 +187,13 @@ func TestPayFromJavaScript(t *testing.T) {
 	if err != nil {
 		t.Errorf("through a node that restarts: %v\n%s", err, out)
 	}
-	for _, pay := range []func(payer){payer.paysAnIDOnce, payer.takesNoOldPaymentForANewDebt, payer.keepsAnIDThatAnotherRunHasPaid, payer.paysAfterAFullDisk} {
+	for _, pay := range []func(payer){
+		payer.paysAnIDOnce, payer.takesNoOldPaymentForANewDebt, payer.keepsAnIDThatAnotherRunHasPaid, payer.paysAfterAFullDisk,
+		payer.takesNoRevertedPaymentsNonce,
+	} {
 		pay(payer{t, net, t.TempDir(), payee.String()})
 	}
-	if account, err := net.Client().Account(net.Context, payee); err != nil || account.Final.Balance != 2627 {
+	if account, err := net.Client().Account(net.Context, payee); err != nil || account.Final.Balance != 2687 {
 		t.Errorf("the payee has %+v: %v", account, err)
 	}
 }

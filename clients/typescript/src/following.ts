@@ -95,11 +95,20 @@ export class Following {
     if (terms) await record.edit(signal, (book) => promote(book, chain.genesis.chainID, (p) => isWithin(p, terms.checkpoint)));
   }
 
-  /** Learns the outcomes of the payments below a nonce that no call is waiting for. Nodes may have pruned them by the next call. */
-  async #proveAhead(below: bigint, signal: AbortSignal): Promise<void> {
-    const open = [...openNonces(await this.desk.record.read(signal))];
-    const ahead = open.filter(([n, fork]) => n < below && fork === undefined && !this.#attended.has(n)).map(([n]) => n);
-    await learnUsers(this.desk, ahead, signal, (nonce) => findUser(this.desk, nonce, false, signal));
+  /**
+   * Learns the outcomes of the payments that no call is waiting for: those below a nonce, and those that waited just behind it.
+   * Nodes may have pruned them by the next call.
+   */
+  async #proveNeighbours(own: bigint, signal: AbortSignal): Promise<void> {
+    const book = await this.desk.record.read(signal);
+    const open = [...openNonces(book)].filter(([n, fork]) => fork === undefined && !this.#attended.has(n));
+    const unknown = new Set(open.map(([n]) => n));
+    const unsent = new Set(book.orders.filter(({ state }) => state === "signed").map(({ payment }) => payment?.nonce));
+    for (const { nonce } of book.voids) unsent.delete(nonce);
+    const behind = [];
+    for (let n = own + 1n; unknown.has(n) && !unsent.has(n); n++) behind.push(n);
+    for (const nonces of [[...unknown].filter((n) => n < own), behind])
+      await learnUsers(this.desk, nonces, signal, (nonce) => findUser(this.desk, nonce, false, signal).catch(() => undefined));
   }
 
   /** Returns nothing if another call moves the order, since the payment may then be the wrong one to post. */
@@ -123,7 +132,7 @@ export class Following {
       return undefined;
     });
     if (proven) await this.#take({ ...proven, payment }, signal);
-    if (proven?.place) await this.#proveAhead(payment.nonce, signal).catch(() => {}); // What is not proven stays open.
+    if (proven?.place) await this.#proveNeighbours(payment.nonce, signal).catch(() => {}); // What is not proven stays open.
     return proven && { ...proven, payment };
   }
 

@@ -41,7 +41,7 @@ func esbuild(t *testing.T, args ...string) (dir string) {
 	}
 	// Go would reuse an old result unless the test itself has looked at the files that changed.
 	for _, source := range slices.Concat(must.Get(filepath.Glob("../*/*.ts")), must.Get(filepath.Glob("model/*.ts")),
-		[]string{"../package-lock.json", "../../../client/testdata/book.json"}) {
+		[]string{"../package-lock.json", "../../../client/testdata/book.json", "../../../client/testdata/bc27dc4/typescript.json"}) {
 		must.Get(os.Stat(source))
 	}
 	dir = t.TempDir()

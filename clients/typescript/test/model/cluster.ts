@@ -44,6 +44,7 @@ export class Cluster {
   /** How fast the clock of a proxy before the nodes is, and how long the anchor takes to answer. */
   dateAheadMs = 0;
   anchorDelayMs = 0;
+  requests = 0;
   /** When a request or an answer was last lost. */
   lastLoss = 0;
   #carry: Ledger["blocks"] | undefined;
@@ -113,6 +114,7 @@ export class Cluster {
       throw new TypeError("Failed to fetch");
     };
     signal?.throwIfAborted();
+    this.requests++;
     const sent = body ? fromJSON(Anything, String(body)) : [];
     const payments = [sent].flat().map((payment) => parsePayment(toJSON(payment)));
     this.posted.push(...payments);

@@ -112,6 +112,17 @@ export const faults: Record<string, (s: Scene) => Promise<void>> = {
     await s.states("lapsed,paid,paid,paid");
   },
 
+  async "nor a void or an order that an earlier payment let in"(s) {
+    await cancelBehindAGap(s, 1200);
+    s.cluster.stalled = true;
+    await fails(s.wallet.pay(order(3), "final", briefly(8000)), /^Unsettled/);
+    s.cluster.stalled = false;
+    await s.open(s.texts).pay(order(1), "final");
+    await prune(s);
+    await s.open(s.texts).pay(order(4), "final");
+    await s.states("paid,cancelled,paid,paid");
+  },
+
   async "nor its own payments, however many follow another device's"(s) {
     await s.open().pay(order(1), "final");
     const own = await s.wallet.pay({ to: order(2).to, amount: 2n }, "final");
@@ -123,6 +134,14 @@ export const faults: Record<string, (s: Scene) => Promise<void>> = {
     }
     same(lacking(book.known, 2000n), "0,1");
     await s.wallet.pay(order(3), "final");
+  },
+
+  async "a keyed order costs the same calls however many before it are not anchored"(s) {
+    s.cluster.anchorHeld = true;
+    await Promise.all(Array.from({ length: 60 }, (_, i) => s.wallet.pay(order(i + 1), "committed")));
+    s.cluster.requests = 0;
+    await s.open(s.texts).sign(order(61));
+    same(s.cluster.requests < 15, "true");
   },
 
   async "a node that may be an archive is waited for, and then named"(s) {

@@ -1,6 +1,7 @@
 // Stories of a book that is lost, old or one of two, each played on the model's cluster.
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import released from "../../../../client/testdata/bc27dc4/typescript.json" with { type: "json" };
 import * as kestrel from "../../src/index.js";
 import { briefly, fails, order, type Scene, same } from "./cases.js";
 import type { ModelNode } from "./cluster.js";
@@ -41,6 +42,20 @@ export const secondBook: Record<string, (s: Scene) => Promise<void>> = {
     await s.paid("1");
     await s.wallet.pay(order(1, { key: "next month" }), "final");
     await s.paid("1,1");
+  },
+
+  async "a book that the last release wrote opens whole"(s) {
+    for (const [name, text] of Object.entries(released.texts)) s.texts.set(name, text);
+    for (const payment of released.payments.map(kestrel.parsePayment)) first(s).pool.set(payment.nonce, payment);
+    await s.time.pass(60_000);
+    await s.states("paid,cancelled,dropped,held,sent,sent,signed");
+    await s.wallet.resume("final");
+    for (const n of [1, 2, 4, 5, 500_000]) await s.wallet.pay(order(n), "final");
+    await fails(s.wallet.pay(order(3), "final"), /^Cancelled/);
+    await fails(s.wallet.pay(order(9), "final"), /^Held.*nonce 0/);
+    await s.wallet.pay(order(9, { ifHeld: "skip" }), "final");
+    await s.wallet.pay(order(1, { key: "new" }), "final");
+    await s.paid("9,1,0,2,4,5,1");
   },
 
   async "an old book with shelved orders drops its false marks, and knows its own payments"(s) {
