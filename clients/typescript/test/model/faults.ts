@@ -33,8 +33,10 @@ export const faults: Record<string, (s: Scene) => Promise<void>> = {
     s.cluster.resetAndCarry();
     s.time.after(8000, () => Object.assign(s.cluster, { stalled: false, anchorHeld: false }));
     const office = s.open();
-    await Promise.all([office.pay(order(3), "final"), fails(office.pay(order(2), "final"), /^Held/)]);
-    await s.paid("1,2,3");
+    // Signed at once, the repeat would get the first nonce that the carry leaves free.
+    const others = [3, 4].map((n) => office.pay(order(n), "final"));
+    await Promise.all([...others, fails(office.pay(order(2), "final"), /^Held/)]);
+    await s.paid("1,2,3,4");
   },
 
   async "a node on the old fork hides no payment"(s) {
