@@ -61,8 +61,8 @@ func TestHistoryIsWholeThroughMixedFaults(t *testing.T) {
 
 			head := must.Get(net.Status(net.Context, keeper)).Height
 			must.Pass(t, net.Await(net.Context, []int{0, 1, 2, 3}, func(s api.Status) bool { return s.Ready && s.FinalHeight >= head }))
-			devnettest.Eventually(t, "a whole archive", func() bool { return asker.call(archivist, http.MethodGet, "/v1/status", nil).covers.FirstHeight == 1 })
 			asker.judge(t, head)
+			devnettest.Eventually(t, "a whole archive", func() bool { return asker.call(archivist, http.MethodGet, "/v1/status", nil).covers.FirstHeight == 1 })
 		})
 	}
 }

@@ -42,7 +42,7 @@ type Span struct {
 	Through  chain.Header      `json:"through"`
 }
 
-// An Archive may be read by any goroutine, while one calls Take and others Merge.
+// An Archive may be read by any goroutine, while others call Take and Merge.
 type Archive struct {
 	cfg                             Config
 	chainID                         chain.Hash

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -38,20 +36,15 @@ type Keeper struct {
 	Others []Source
 	Log    *slog.Logger
 
-	// slowness is the seconds a block that each source last took: 0 if it is untried, and infinite if it gave none.
-	slowness map[Source]float64
-	resting  map[question]time.Time
-	stopped  atomic.Pointer[error]
-}
-
-type question struct {
-	source Source
-	after  chain.Height
+	records map[Source]*sourceRecord
+	resting map[question]time.Time
+	// stopped is why new blocks find no room, and gapsStopped why old ones don't.
+	stopped, gapsStopped atomic.Pointer[error]
 }
 
 // Stopped returns why the archive is not growing, if that is for want of room.
 func (k *Keeper) Stopped() error {
-	if cause := k.stopped.Load(); cause != nil {
+	if cause := cmp.Or(k.stopped.Load(), k.gapsStopped.Load()); cause != nil {
 		return *cause
 	}
 	return nil
@@ -73,6 +66,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 		})
 	}
 	repeat(takeEvery, k.take)
+	repeat(takeEvery, k.fill)
 	repeat(takeEvery, k.Archive.scrubAndRest)
 	repeat(takeEvery, k.mend)
 	for range mergers {
@@ -81,77 +75,52 @@ func (k *Keeper) Run(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-// take adds a stretch to each gap and to the end. It reports whether more may be waiting.
+// take adds a stretch at the end. It reports whether more may be waiting.
 func (k *Keeper) take(ctx context.Context) (more bool, err error) {
+	after, size := k.Archive.Top(), k.Archive.Size()
+	if err = k.awaitMerges(ctx); err == nil {
+		err = k.takeFrom(ctx, k.Node, after, 1)
+	}
+	if _, theirs := errors.AsType[SourceError](err); theirs {
+		err = nil
+	}
+	// Only growth ends a stop, since a step with nothing to take never looks at the disk.
+	if grew := k.Archive.Top() > after; grew || err != nil {
+		k.noteRoom(&k.stopped, err)
+	}
+	return err == nil && (k.Archive.Size()-size >= outlinePayments || k.Archive.Top()-after >= outlineBlocks), err
+}
+
+func (k *Keeper) awaitMerges(ctx context.Context) (err error) {
 	for len(k.Archive.contents.Load().Runs) > maxRuns && err == nil {
 		if _, err = k.Archive.Merge(ctx); err == nil {
 			err = wait.For(ctx, mergeEvery)
 		}
 	}
-	var after chain.Height
-	for _, span := range k.Archive.Spans() {
-		if span.After.Height > after && err == nil {
-			var took bool
-			took, err = k.fill(ctx, after)
-			more = more || took
-		}
-		after = span.Through.Height
-	}
-	grew := more
-	if err == nil {
-		size := k.Archive.Size()
-		_, err = k.takeFrom(ctx, k.Node, after)
-		grew = grew || k.Archive.Top() > after
-		more = more || k.Archive.Size()-size >= outlinePayments || k.Archive.Top()-after >= outlineBlocks
-	}
-	k.noteRoom(grew, err)
-	return more && err == nil, err
+	return err
 }
 
-// fill takes a stretch of a gap from the fastest source that has one, so that one which drips can't hold it up.
-func (k *Keeper) fill(ctx context.Context, after chain.Height) (took bool, err error) {
-	if k.slowness == nil {
-		k.slowness, k.resting = map[Source]float64{}, map[question]time.Time{}
-	}
-	maps.DeleteFunc(k.resting, func(_ question, until time.Time) bool { return time.Now().After(until) })
-	sources := append([]Source{k.Node}, k.Others...)
-	slices.SortStableFunc(sources, func(a, b Source) int { return cmp.Compare(k.slowness[a], k.slowness[b]) })
-	for _, source := range sources {
-		if _, resting := k.resting[question{source, after}]; resting {
-			continue
-		}
-		began, missing := time.Now(), k.Archive.Missing()
-		if took, err = k.takeFrom(ctx, source, after); err != nil {
-			return false, err
-		}
-		k.slowness[source] = time.Since(began).Seconds() / float64(missing-k.Archive.Missing())
-		if took {
-			return true, nil
-		}
-		k.resting[question{source, after}] = time.Now().Add(restFor)
-	}
-	return false, nil
-}
-
-// takeFrom logs a source's fault, and returns only the archive's own.
-func (k *Keeper) takeFrom(ctx context.Context, source Source, after chain.Height) (took bool, err error) {
-	err = k.Archive.Take(ctx, source, after)
-	if _, theirs := errors.AsType[SourceError](err); !theirs || ctx.Err() != nil {
-		return err == nil, err
-	}
-	if !errors.Is(err, history.ErrUnknown) && !errors.Is(err, history.ErrBusy) {
+// takeFrom logs a source's fault.
+func (k *Keeper) takeFrom(ctx context.Context, source Source, after chain.Height, slack time.Duration) error {
+	err := k.Archive.takeWithSlack(ctx, source, after, slack)
+	if isAtFault(err) && ctx.Err() == nil {
 		k.Log.Warn("the archive took nothing from a source", "source", fmt.Sprint(source), "after_height", after, "cause", err)
 	}
-	return false, nil
+	return err
 }
 
-// noteRoom ends a stop only when the archive has grown, since a step with nothing to take never looks at the disk.
-func (k *Keeper) noteRoom(grew bool, err error) {
+// isAtFault reports that a source failed, and did not just lack the blocks.
+func isAtFault(err error) bool {
+	_, theirs := errors.AsType[SourceError](err)
+	return theirs && !errors.Is(err, history.ErrUnknown) && !errors.Is(err, history.ErrBusy)
+}
+
+func (k *Keeper) noteRoom(stopped *atomic.Pointer[error], err error) {
 	if !errors.Is(err, ErrNoRoom) {
-		if grew && k.stopped.Swap(nil) != nil {
+		if stopped.Swap(nil) != nil {
 			k.Log.Info("the archive has room again")
 		}
-	} else if k.stopped.Swap(&err) == nil {
+	} else if stopped.Swap(&err) == nil {
 		k.Log.Error("the archive has stopped, and deletes nothing; it will go on once space is freed", "cause", err)
 	}
 }

@@ -31,7 +31,8 @@ func TestASlowSourceGivesWayToAFastOne(t *testing.T) {
 		m := variedChain(40)
 		slow, fast := &miser{madeChain: m, delay: 20 * time.Second}, &miser{madeChain: m, delay: time.Second}
 		k := &Keeper{Archive: m.open(disk.NewMemory()), Node: m.between(38, 40), Others: []Source{slow, fast}, Log: quiet}
-		for must.Get(k.take(t.Context())) || k.Archive.Missing() > 0 {
+		for must.Get(k.take(t.Context())); k.Archive.Missing() > 0; {
+			must.Get(k.fill(t.Context()))
 		}
 		if wantWhole(t, k.Archive, m); slow.asked != 1 {
 			t.Errorf("the slow source was asked %d times, and the fast one %d", slow.asked, fast.asked)
@@ -42,8 +43,9 @@ func TestASlowSourceGivesWayToAFastOne(t *testing.T) {
 func TestASourceCannotSplitAGapWithoutEnd(t *testing.T) {
 	m := variedChain(400, []int{1})
 	k := &Keeper{Archive: m.open(disk.NewMemory()), Node: m.between(398, 400), Others: []Source{&miser{madeChain: m, skip: 2}}, Log: quiet}
+	must.Get(k.take(t.Context()))
 	for range 2 * maxSpans {
-		must.Get(k.take(t.Context()))
+		must.Get(k.fill(t.Context()))
 	}
 	if spans := len(k.Archive.Spans()); spans != maxSpans {
 		t.Fatalf("it holds %d spans", spans)

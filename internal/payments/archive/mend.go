@@ -21,7 +21,7 @@ func (k *Keeper) mend(ctx context.Context) (again bool, err error) {
 	damaged := len(sections)
 	for _, source := range append([]Source{k.Node}, k.Others...) {
 		err := a.mendFrom(ctx, source, sections)
-		if _, theirs := errors.AsType[SourceError](err); theirs && !errors.Is(err, history.ErrUnknown) && !errors.Is(err, history.ErrBusy) {
+		if _, theirs := errors.AsType[SourceError](err); isAtFault(err) {
 			k.Log.Warn("a source did not mend the archive", "source", fmt.Sprint(source), "cause", err)
 		} else if err != nil && !theirs && !errors.Is(err, ErrNoRoom) {
 			return false, err
@@ -61,7 +61,11 @@ func (a *Archive) mendFrom(ctx context.Context, source Source, sections []chain.
 	for _, section := range sections {
 		for after = a.pastGap(max(after, section)); after < min(section+sectionBlocks, a.Top()); {
 			o, err := a.outlineFrom(ctx, source, after)
-			if err != nil {
+			if errors.Is(err, history.ErrUnknown) {
+				span, _ := a.spanAt(after + 1)
+				after = a.pastGap(span.Through.Height) // peers say nothing of a later span until they are asked about that
+				continue
+			} else if err != nil {
 				return SourceError{err}
 			}
 			err = a.mendStretch(ctx, source, o)

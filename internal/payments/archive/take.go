@@ -40,6 +40,11 @@ func (e SourceError) Unwrap() error { return e.error }
 // Take adds the oldest stretch that a source has in the gap after a height, which is 0 or the end
 // of a span. It wraps history.ErrUnknown if the source has none. Any error but a SourceError or ErrNoRoom is fatal.
 func (a *Archive) Take(ctx context.Context, source Source, after chain.Height) error {
+	return a.takeWithSlack(ctx, source, after, 1)
+}
+
+// takeWithSlack gives the source so many times the usual time for the bodies. One call may fill a gap while another adds to the end.
+func (a *Archive) takeWithSlack(ctx context.Context, source Source, after chain.Height, slack time.Duration) error {
 	o, err := a.outlineFrom(ctx, source, after)
 	var span Span
 	if err == nil {
@@ -48,11 +53,25 @@ func (a *Archive) Take(ctx context.Context, source Source, after chain.Height) e
 	if err != nil {
 		return SourceError{err}
 	}
+	blocks, batches := o.rows(span.Through)
+	bytes := paymentsIn(batches)*bytesPerPayment + int64(len(blocks)+len(batches))*bytesPerHeader
+	if err := a.needRoom(bytes); err != nil {
+		return err
+	}
+	a.promised.Add(bytes)
+	defer a.promised.Add(-bytes)
+	ctx, cancel := context.WithTimeout(ctx, slack*patienceFor(batches))
+	defer cancel()
+	// These are all the bodies of most stretches, so a slow source holds up no other writer.
+	bodies, err := a.fetch(ctx, source, batches)
+	if err != nil {
+		return SourceError{err}
+	}
 	a.writing.Lock()
 	defer a.writing.Unlock()
 	t := taking{Archive: a, next: *a.contents.Load()}
 	t.next.Runs = nil
-	err = t.write(ctx, source, o, span)
+	err = t.write(ctx, source, blocks, batches, bodies)
 	if failure := a.sync(); failure != nil {
 		return failure
 	}
@@ -133,39 +152,32 @@ type taking struct {
 	slots []places.Slot
 }
 
-func (t *taking) write(ctx context.Context, source Source, o *Outline, span Span) error {
-	blocks, batches := o.rows(span.Through)
-	payments := paymentsIn(batches)
-	if err := t.needRoom(payments*bytesPerPayment + int64(len(o.Blocks)+len(batches))*bytesPerHeader); err != nil {
-		return err
-	}
-	t.slots = make([]places.Slot, 0, min(runSlots, 3*int(payments)+len(o.Blocks)+len(batches)))
+// write takes the bodies of the first few batches, and fetches the rest.
+func (t *taking) write(ctx context.Context, source Source, blocks []blockRow, batches []batchRow, bodies []body) (err error) {
+	t.slots = make([]places.Slot, 0, min(runSlots, 3*int(paymentsIn(batches))+len(blocks)+len(batches)))
 	var rows []byte
 	for i := range blocks {
 		rows, t.slots = appendRow(rows, &blocks[i]), append(t.slots, blockSlot(&blocks[i].Header))
 	}
-	if err := t.blocks.Write(uint64(span.After.Height+1), rows); err != nil {
+	if err := t.blocks.Write(uint64(blocks[0].Header.Height), rows); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, patienceFor(batches))
-	defer cancel()
 	for rest := batches; len(rest) > 0; {
-		bodies, err := t.fetch(ctx, source, rest)
-		if err != nil {
-			return SourceError{err}
-		}
 		for i := range bodies {
 			if err := t.writeBatch(&rest[i], &bodies[i]); err != nil {
 				return err
 			}
 		}
 		rest = rest[len(bodies):]
+		if bodies, err = t.fetch(ctx, source, rest); err != nil {
+			return SourceError{err}
+		}
 	}
 	rows = rows[:0]
 	for i := range batches {
 		rows = appendRow(rows, &batches[i])
 	}
-	if err := t.batches.Write(span.AfterTip.Seq+1, rows); err != nil {
+	if err := t.batches.Write(blocks[0].Header.Tip.Seq-blocks[0].Batches+1, rows); err != nil {
 		return err
 	}
 	return t.writeRun()
