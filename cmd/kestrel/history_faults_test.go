@@ -91,7 +91,7 @@ func resetTwice(t *testing.T, net *devnettest.Net, random *rand.Rand) {
 	}
 }
 
-// harm lets a node come back as far as it can in a few seconds, and then pauses or kills it. It may lose its index or its data.
+// harm lets a node come back as far as it can in a few seconds, and then pauses, stops or kills it. It may lose its index or its data.
 func harm(t *testing.T, net *devnettest.Net, node int, random *rand.Rand) {
 	data := filepath.Join(testnet.NodeHome(net.Dir, node), home.DataDir)
 	for range faultsDrawn {
@@ -104,6 +104,9 @@ func harm(t *testing.T, net *devnettest.Net, node int, random *rand.Rand) {
 			rest(random, 10*time.Second)
 			err = errors.Join(err, process.Resume())
 		default:
+			if fault >= 6 {
+				_ = process.Stop() // which ends a file of the index; a node that has only just started dies of the signal
+			}
 			process.Kill()
 			if lost := map[int]string{2: data, 3: filepath.Join(data, "index")}[fault]; lost != "" {
 				err = os.RemoveAll(lost)
