@@ -30,6 +30,8 @@ const (
 	faultsDrawn = 12
 )
 
+var retains = map[int]string{archivist: "'0B'", 2: "'64KiB'", 3: "'160KiB'"}
+
 func TestHistoryIsWholeThroughMixedFaults(t *testing.T) {
 	cluster(t)
 	for seed := range uint64(3) {
@@ -67,10 +69,10 @@ func TestHistoryIsWholeThroughMixedFaults(t *testing.T) {
 	}
 }
 
-// prune restarts a node to retain nothing, and the archivist with an archive.
+// prune restarts a node to retain little, and the archivist with an archive.
 func prune(t *testing.T, net *devnettest.Net, node int) {
 	path := filepath.Join(testnet.NodeHome(net.Dir, node), home.ConfigFile)
-	settings := strings.NewReplacer("retain = '2GiB'", "retain = '0B'", "keep = false", fmt.Sprintf("keep = %t", node == archivist))
+	settings := strings.NewReplacer("retain = '2GiB'", "retain = "+retains[node], "keep = false", fmt.Sprintf("keep = %t", node == archivist))
 	must.Pass(t, os.WriteFile(path, []byte(settings.Replace(string(must.Get(os.ReadFile(path))))), 0o600), net.Process(node).Stop(), net.Start(node))
 }
 
