@@ -95,7 +95,10 @@ groups:
           summary: The node does not answer.
           runbook: docs/runbook.md#a-node-is-down-or-waiting
       - alert: KestrelRestarting
-        expr: changes(process_start_time_seconds{job=~"kestrel|kestrel-anchor"}[15m]) >= 3
+        # A node may run for many minutes before it meets the damage that stops it.
+        expr: >
+          changes(process_start_time_seconds{job=~"kestrel|kestrel-anchor"}[15m]) >= 3
+          or changes(process_start_time_seconds{job=~"kestrel|kestrel-anchor"}[12h]) >= 5 and changes(process_start_time_seconds[1h]) > 0
         labels: {severity: critical}
         annotations:
           summary: The process keeps stopping and starting. The last line before each start has the cause.

@@ -62,6 +62,16 @@ tests:
       - expr: *firing
         eval_time: 3m
         exp_samples: [{labels: '{alertname="KestrelRestarting"}', value: 1}]
+  - name: a node that restarts every 10 minutes
+    interval: 10m
+    input_series:
+      - {series: 'process_start_time_seconds{job="kestrel"}', values: 0+600x6 3600x9}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 40m, exp_samples: []}
+      - expr: *firing
+        eval_time: 50m
+        exp_samples: [{labels: '{alertname="KestrelRestarting"}', value: 1}]
+      - {expr: *firing, eval_time: 140m, exp_samples: []}
   - name: an anchor that has lost an old file
     interval: 1m
     input_series:

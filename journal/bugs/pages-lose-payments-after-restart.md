@@ -13,3 +13,5 @@
 **Test.** `TestHistoryIsWholeWhereverAStartFindsItsOldestBlock`, which draws pruning, skips and restarts, and `TestAnOrphanThatWasIndexedBeforeItsParentIsIndexedAgain`.
 
 A saved floor was the first plan. It needs a write just when a full disk is being pruned, and the check of order would be needed anyway, for old indexes and for orphans. The check alone finds the same floor. The start may still fall across a restart, over blocks that are whole.
+
+**Mixed faults.** `TestHistoryIsWholeThroughMixedFaults` pauses, stops, kills and empties nodes that prune, across two resets and under load, and holds every page, nonce and receipt that they cover against the final chain. It draws no full disk. On `bc27dc4` two of its three seeds found a wrong answer. Two earlier forms found none there: one only killed nodes, and one had them retain nothing.

@@ -11,8 +11,13 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// mostSlack is how many times the usual time a source can get for a stretch's bodies.
-const mostSlack = 64
+const (
+	// mostSlack is how many times the usual time a source can get for a stretch's bodies.
+	mostSlack = 64
+	// Past maxSpans, a source may split a gap only once in splitEvery, so that none can do so without end.
+	maxSpans   = 32
+	splitEvery = time.Hour
+)
 
 // A sourceRecord is how a source has served the filling of gaps.
 type sourceRecord struct {
@@ -21,6 +26,7 @@ type sourceRecord struct {
 	failed   bool
 	// slack doubles at each failure, since a stretch is taken whole and a slow link must get through one.
 	slack time.Duration
+	split time.Time
 }
 
 type question struct {
@@ -70,7 +76,10 @@ func (k *Keeper) fillFrom(ctx context.Context, source Source, after chain.Height
 		return false, err
 	}
 	record, began, missing := k.records[source], time.Now(), k.Archive.Missing()
-	err = k.takeFrom(ctx, source, after, record.slack)
+	err = k.takeFrom(ctx, source, after, terms{record.slack, len(k.Archive.Spans()) < maxSpans || time.Since(record.split) >= splitEvery})
+	if _, joined := k.Archive.holds(after + 1); err == nil && !joined {
+		record.split = time.Now()
+	}
 	if _, theirs := errors.AsType[SourceError](err); theirs {
 		k.resting[question{source, after}] = time.Now().Add(restFor)
 		record.failed = isAtFault(err)

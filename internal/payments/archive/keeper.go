@@ -79,7 +79,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 func (k *Keeper) take(ctx context.Context) (more bool, err error) {
 	after, size := k.Archive.Top(), k.Archive.Size()
 	if err = k.awaitMerges(ctx); err == nil {
-		err = k.takeFrom(ctx, k.Node, after, 1)
+		err = k.takeFrom(ctx, k.Node, after, usualTerms)
 	}
 	if _, theirs := errors.AsType[SourceError](err); theirs {
 		err = nil
@@ -101,8 +101,8 @@ func (k *Keeper) awaitMerges(ctx context.Context) (err error) {
 }
 
 // takeFrom logs a source's fault.
-func (k *Keeper) takeFrom(ctx context.Context, source Source, after chain.Height, slack time.Duration) error {
-	err := k.Archive.takeWithSlack(ctx, source, after, slack)
+func (k *Keeper) takeFrom(ctx context.Context, source Source, after chain.Height, allowed terms) error {
+	err := k.Archive.takeOn(ctx, source, after, allowed)
 	if isAtFault(err) && ctx.Err() == nil {
 		k.Log.Warn("the archive took nothing from a source", "source", fmt.Sprint(source), "after_height", after, "cause", err)
 	}

@@ -50,6 +50,12 @@ func TestASourceCannotSplitAGapWithoutEnd(t *testing.T) {
 	if spans := len(k.Archive.Spans()); spans != maxSpans {
 		t.Fatalf("it holds %d spans", spans)
 	}
+	// Peers that have pruned a gap's start must still fill the rest.
+	k.Others, k.records = []Source{m.between(300, 400)}, nil
+	must.Get(k.fill(t.Context()))
+	if _, held := k.Archive.holds(301); !held {
+		t.Error("it takes nothing from another source")
+	}
 	must.Pass(t, takeAll(k.Archive, m))
 	wantWhole(t, k.Archive, m)
 }

@@ -18,8 +18,6 @@ import (
 const (
 	// runSlots bounds the memory for sorting, when a carry makes one stretch very long.
 	runSlots = 1 << 21
-	// maxSpans keeps a source from splitting gaps without end. Past it, a gap is filled only from its start.
-	maxSpans = 32
 	// Bodies are fetched and checked ahead of the writing, up to these bounds.
 	fetchesAtOnce   = 16
 	paymentsAtOnce  = 1 << 18
@@ -40,15 +38,28 @@ func (e SourceError) Unwrap() error { return e.error }
 // Take adds the oldest stretch that a source has in the gap after a height, which is 0 or the end
 // of a span. It wraps history.ErrUnknown if the source has none. Any error but a SourceError or ErrNoRoom is fatal.
 func (a *Archive) Take(ctx context.Context, source Source, after chain.Height) error {
-	return a.takeWithSlack(ctx, source, after, 1)
+	return a.takeOn(ctx, source, after, usualTerms)
 }
 
-// takeWithSlack gives the source so many times the usual time for the bodies. One call may fill a gap while another adds to the end.
-func (a *Archive) takeWithSlack(ctx context.Context, source Source, after chain.Height, slack time.Duration) error {
+// terms are what a source is allowed.
+type terms struct {
+	// slack is how many times the usual time it has for the bodies.
+	slack time.Duration
+	// maySplit lets it start inside a gap.
+	maySplit bool
+}
+
+var usualTerms = terms{slack: 1, maySplit: true}
+
+// takeOn is Take on other terms. One call may fill a gap while another adds to the end.
+func (a *Archive) takeOn(ctx context.Context, source Source, after chain.Height, allowed terms) error {
 	o, err := a.outlineFrom(ctx, source, after)
 	var span Span
 	if err == nil {
 		span, err = a.newPart(o, after)
+	}
+	if err == nil && span.After.Height > after && !allowed.maySplit {
+		err = errNothingLater
 	}
 	if err != nil {
 		return SourceError{err}
@@ -60,7 +71,7 @@ func (a *Archive) takeWithSlack(ctx context.Context, source Source, after chain.
 	}
 	a.promised.Add(bytes)
 	defer a.promised.Add(-bytes)
-	ctx, cancel := context.WithTimeout(ctx, slack*patienceFor(batches))
+	ctx, cancel := context.WithTimeout(ctx, allowed.slack*patienceFor(batches))
 	defer cancel()
 	// These are all the bodies of most stretches, so a slow source holds up no other writer.
 	bodies, err := a.fetch(ctx, source, batches)
@@ -117,9 +128,6 @@ func (a *Archive) outlineFrom(ctx context.Context, source Source, after chain.He
 // newPart returns the part of an outline that lies in the gap after a height.
 func (a *Archive) newPart(o *Outline, after chain.Height) (Span, error) {
 	span := Span{After: o.Blocks[0], AfterTip: o.Batches[0], Through: o.Blocks[len(o.Blocks)-1]}
-	if span.After.Height > after && span.After.Height < a.Top() && len(a.Spans()) >= maxSpans {
-		return span, errNothingLater
-	}
 	for _, held := range a.Spans() {
 		var ours, theirs chain.Header
 		switch {
