@@ -12,11 +12,13 @@ const (
 	toClient = record.Second / 2
 	// lostCarry is how long a carry may go unsupplied before validators ask for a fork.
 	lostCarry = 53 * record.Second
+	// askHolds is how long before a renewal its cause may have ended: a request counts for 5 s, and polls are not continuous.
+	askHolds = 6 * record.Second
 )
 
 func (a *audit) epoch() record.Time { return record.Time(a.Genesis.Epoch.Milliseconds()) }
 
-// renewalWait is the least time from a fork's opening to its renewal.
+// renewalWait is how long a chain must stand before a renewal, if nobody is seen to sit out.
 func (a *audit) renewalWait() record.Time { return min(a.epoch(), 15*record.Second) }
 
 // leastHalt is the time without a block after which a validator may ask for a renewal of either kind.
@@ -44,10 +46,10 @@ func (a *audit) checkRenewals() {
 		if !entry.Renewal && before.Checkpoint.Cursor != before.Posted {
 			a.violate(Renewals, "entry %d is a renewal, though a registration was waiting", i)
 		}
-		if entry.Renewal && before.Fork > 0 && entry.Seen < a.resets[before.Fork-1].Absent+a.renewalWait() {
+		if entry.Renewal && before.Fork > 0 && entry.Seen < a.resets[before.Fork-1].Absent+record.Second {
 			a.violate(Renewals, "entry %d renews a fork that had only just opened", i)
 		}
-		if !a.haltedSince(before.Checkpoint, entry.Seen, a.leastHalt(entry)) && !a.carryLost(before) {
+		if !a.haltedSince(before.Checkpoint, entry.Seen, a.leastHalt(entry)) && !a.carryLost(before) && !a.neededRecovering(before) {
 			a.violate(Renewals, "entry %d is a renewal, though blocks had come without a pause since the checkpoint", i)
 		}
 	}
@@ -67,6 +69,22 @@ func (a *audit) checkRenewals() {
 			return
 		}
 	}
+}
+
+// neededRecovering says whether a validator had just been recovering, and the others were no quorum or had stopped committing.
+func (a *audit) neededRecovering(now moment) bool {
+	set, from := a.log.Set(max(now.Checkpoint.Cursor, now.Cutoff)), now.Seen-askHolds
+	recovering, out := map[spec.Hash]bool{}, map[spec.Hash]bool{}
+	for node, spells := range a.spells {
+		key := a.Nodes[node]
+		recovering[key] = slices.ContainsFunc(slices.Concat(spells...), func(p record.Poll) bool {
+			return p.Recovering && p.Answered >= from && p.Asked <= now.Seen
+		}) || slices.ContainsFunc(a.Faults, func(f record.Fault) bool {
+			return f.Node == node && f.Kind == record.Wiped && f.To >= from && f.From < now.Seen
+		})
+		out[key] = recovering[key] || a.harmed(node, from, now.Seen)
+	}
+	return set.Held(recovering) > 0 && (3*set.Held(out) >= set.Total() || a.haltedSince(now.Checkpoint, now.Seen, 3*record.Second))
 }
 
 // carryLost says whether a fork had been open for long enough, with nothing anchored past its fork block's tip.

@@ -47,7 +47,6 @@ type Entry struct {
 	Proof        *Header       `json:"proof,omitempty"`
 	Epoch        *Epoch        `json:"epoch,omitempty"`
 	Started      *Hash         `json:"started,omitempty"`
-	Upgraded     *Hash         `json:"upgraded,omitempty"`
 	Token        *Hash         `json:"token,omitempty"`
 	Renewal      bool          `json:"renewal,omitempty"`
 	New          bool          `json:"new,omitempty"`
@@ -68,9 +67,6 @@ func (e Entry) Digest(chain Hash) Hash {
 	digest := H("kestrel/anchor-entry/v1", []Hash{chain, e.Prev, registration, block, epoch}, e.Index, e.Time)
 	if e.Started != nil {
 		digest = H("kestrel/started/v1", []Hash{digest, *e.Started})
-	}
-	if e.Upgraded != nil {
-		digest = H("kestrel/upgraded/v1", []Hash{digest, *e.Upgraded})
 	}
 	if e.Token != nil {
 		digest = H("kestrel/token-mark/v1", []Hash{digest, *e.Token})

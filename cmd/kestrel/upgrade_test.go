@@ -58,22 +58,22 @@ func goOnFrom(t *testing.T, homes string) {
 	anchor, urls := moveToFreePorts(t, dir)
 	lock := lockedBlock(t, in("net"), before.Locked)
 
-	// The fourth stays down at first, so no block can commit against the lock.
+	// Nothing vouches for an earlier release's records, so the upgrade is one renewal. The fourth comes too late for that.
 	background(t, "anchor", "--home", in("net/anchor"))
 	for i := range 3 {
 		background(t, "node", "--home", in("net/node", i))
 	}
-	devnettest.Eventually(t, "the locked height to be final", func() bool { return status(urls[0]).FinalHeight >= before.Locked })
+	devnettest.Eventually(t, "the locked height to be final", func() bool { return status(urls[0]).FinalHeight > before.Locked })
 	background(t, "node", "--home", in("net/node3"))
 	for _, url := range urls {
 		devnettest.Eventually(t, url+" to vote", func() bool {
 			s := status(url)
-			return s.Ready && s.Voting && s.FinalHeight >= before.Locked
+			return s.Ready && s.Voting && s.FinalHeight > before.Locked
 		})
-		if s := status(url); s.ChainID != before.Status.ChainID || s.Fork != before.Status.Fork {
+		if s := status(url); s.ChainID != before.Status.ChainID || s.Fork != before.Status.Fork+1 {
 			t.Errorf("%s is at %+v, and was at %+v", url, s, before.Status)
 		}
-		if block := call[api.Block](fmt.Sprint(url, "/v1/blocks/", before.Locked), nil); block.Hash != lock {
+		if block := call[api.Block](fmt.Sprint(url, "/v1/blocks/", before.Locked), nil); block.Fork == before.Status.Fork && block.Hash != lock {
 			t.Errorf("%s has block %s at the locked height, want %s", url, block.Hash, lock)
 		}
 		expectSameAnswers(t, url, &before)
@@ -108,11 +108,23 @@ func goOnFrom(t *testing.T, homes string) {
 }
 
 func expectSameAnswers(t *testing.T, url string, before *released) {
+	resets := call[api.Resets](url+"/v1/resets", nil).Resets
+	if len(resets) != int(before.Status.Fork)+1 {
+		t.Fatalf("%s lists the resets %+v, and was on fork %d", url, resets, before.Status.Fork)
+	}
+	// The blocks that were open are normally proved before the renewal comes.
+	kept := resets[before.Status.Fork].FirstDiscarded - 1
+	if kept < before.Status.FinalHeight {
+		t.Errorf("%s kept only %d blocks", url, kept)
+	}
 	for _, want := range before.Receipts {
 		got := call[chain.Receipt](url+"/v1/payments/"+want.ID.String(), nil)
 		want.Time = cmp.Or(want.Time, got.Time) // the first release gave none
 		if want.Status == chain.StatusCommitted {
 			want.Status = chain.StatusFinal
+		}
+		if want.Height > kept {
+			want.Fork, want.Height = before.Status.Fork+1, got.Height // carried, in the same batch and place
 		}
 		if got != want {
 			t.Errorf("%s gives the receipt %+v, want %+v", url, got, want)
@@ -126,12 +138,9 @@ func expectSameAnswers(t *testing.T, url string, before *released) {
 	}
 	for _, want := range before.Blocks {
 		got := call[api.Block](fmt.Sprint(url, "/v1/blocks/", want.Height), nil)
-		if got.Hash != want.Hash || !slices.Equal(got.Batches, want.Batches) {
+		if want.Height <= kept && (got.Hash != want.Hash || !slices.Equal(got.Batches, want.Batches)) {
 			t.Errorf("%s gives the block %+v, want %+v", url, got, want)
 		}
-	}
-	if resets := call[api.Resets](url+"/v1/resets", nil).Resets; len(resets) != int(before.Status.Fork) {
-		t.Errorf("%s lists the resets %+v, on fork %d", url, resets, before.Status.Fork)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // An Entry is one fact in the anchor's log. Exactly one of Registration, Proof,
-// Epoch, Started, Upgraded, Token and Renewal is set. It is never changed once signed.
+// Epoch, Started, Token and Renewal is set. It is never changed once signed.
 type Entry struct {
 	Index uint64 `json:"index"`
 	// Prev is the Hash of the entry before, or the chain ID at index 0.
@@ -23,8 +23,6 @@ type Entry struct {
 	Epoch *Epoch        `json:"epoch,omitempty"`
 	// Started is a key that may sign from here on.
 	Started *chain.Key `json:"started,omitempty"`
-	// Upgraded is a key that has taken over its signing record from an earlier release. Another such record is an old copy.
-	Upgraded *chain.Key `json:"upgraded,omitempty"`
 	// Token is the mark of the operator's token from here on. It revokes every earlier one.
 	Token *chain.Hash `json:"token,omitempty"`
 	// Renewal opens the next fork at once, since validators say that this one can't go on.
@@ -58,9 +56,6 @@ func (e *Entry) Digest(chainID chain.Hash) chain.Hash {
 	if e.Started != nil {
 		digest = chain.Digest("kestrel/started/v1", []chain.Hash{digest, chain.Hash(*e.Started)})
 	}
-	if e.Upgraded != nil {
-		digest = chain.Digest("kestrel/upgraded/v1", []chain.Hash{digest, chain.Hash(*e.Upgraded)})
-	}
 	if e.Token != nil {
 		digest = chain.Digest("kestrel/token-mark/v1", []chain.Hash{digest, *e.Token})
 	}
@@ -91,7 +86,7 @@ func (e *Entry) Verify(chainID chain.Hash, anchor chain.Key, v chain.Verifier) e
 }
 
 func (e *Entry) parts() (count int) {
-	for _, set := range [...]bool{e.Registration != nil, e.Proof != nil, e.Epoch != nil, e.Started != nil, e.Upgraded != nil, e.Token != nil, e.Renewal} {
+	for _, set := range [...]bool{e.Registration != nil, e.Proof != nil, e.Epoch != nil, e.Started != nil, e.Token != nil, e.Renewal} {
 		if set {
 			count++
 		}

@@ -20,14 +20,16 @@ func (w *world) tryRemove(validator int) error {
 func TestARenewalNeedsOverAThirdAndComesOnce(t *testing.T) {
 	w := newWorld(t, 6, 6)
 	before, seed := w.log.SetAt(0).Hash(), w.log.Seed(0, 0)
+	w.endEpochs(1)
 	w.ask(anchor.NeedFork, 0, 1, 1, 0, 6, 7, 8)
 	w.endEpochs(3)
+	w.ask(anchor.NeedFork, 2, 3) // the first two have stopped asking
 	w.wantFork(0)
 
 	w.ask(anchor.NeedFork, 2, 3, 4, 5, 0)
 	w.wantFork(1)
 	w.restart(w.disk)
-	w.now = w.now.Add(anchor.RenewalWait(w.Genesis.Epoch) - time.Millisecond)
+	w.now = w.now.Add(time.Second - time.Millisecond)
 	w.ask(anchor.NeedFork, 0, 1, 2, 3)
 	w.wantFork(1)
 	w.endEpochs(3)

@@ -108,7 +108,7 @@ func (l *Log) checkRun(entries []Entry) error {
 		e := &entries[i]
 		switch {
 		case e.parts() != 1:
-			return fmt.Errorf("entry %d must hold one registration, proof, epoch, start, upgrade, token or renewal, and holds %d", e.Index, e.parts())
+			return fmt.Errorf("entry %d must hold one registration, proof, epoch, start, token or renewal, and holds %d", e.Index, e.parts())
 		case e.Epoch == nil && nextEpoch == 0:
 			return errors.New("entry 0 must start epoch 0")
 		case e.Epoch != nil && e.Epoch.Number != nextEpoch:

@@ -62,7 +62,6 @@ func TestAnyChangeToAnyEntryIsRefused(t *testing.T) {
 		"prev":      func(e *anchor.Entry) { e.Prev[0]++ },
 		"signature": func(e *anchor.Entry) { e.Signature[40]++ },
 		"emptied":   func(e *anchor.Entry) { e.Registration, e.Proof, e.Epoch = nil, nil, nil },
-		"upgraded":  func(e *anchor.Entry) { e.Upgraded = &chain.Key{} },
 		"renewal":   func(e *anchor.Entry) { e.Renewal = true },
 		"started":   func(e *anchor.Entry) { e.Started = &chain.Key{} },
 		"token":     func(e *anchor.Entry) { e.Token = &chain.Hash{} },

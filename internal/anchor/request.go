@@ -1,10 +1,6 @@
 package anchor
 
-import (
-	"time"
-
-	"harbor.example/kestrel/chain"
-)
+import "harbor.example/kestrel/chain"
 
 // A Need is what a node can ask the anchor for.
 type Need string
@@ -12,14 +8,9 @@ type Need string
 const (
 	// NeedStart asks for the entry without which an unstarted key may not sign.
 	NeedStart Need = "start"
-	// NeedUpgrade asks for the entry without which an earlier release's signing record may not be used.
-	NeedUpgrade Need = "upgrade"
-	// NeedFork asks for a renewal, since the quorum needs validators that have lost their signing records, or nobody supplies a batch.
+	// NeedFork asks for a renewal, since the quorum needs validators that can't trust their signing records, or nobody supplies a batch.
 	NeedFork Need = "fork"
 )
-
-// RenewalWait is how long a chain must stand before a validator asks for a renewal, and the least time between a fork and its renewal.
-func RenewalWait(epoch time.Duration) time.Duration { return min(epoch, 15*time.Second) }
 
 // A Request is signed by the node's key, and so needs no token. It has no answer but what the log then shows.
 type Request struct {

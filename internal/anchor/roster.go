@@ -14,9 +14,7 @@ type roster struct {
 	unstarted map[chain.Key]bool
 	// removed holds the keys that may never register again.
 	removed map[chain.Key]bool
-	// upgraded holds the keys that have taken over an earlier release's signing record.
-	upgraded map[chain.Key]bool
-	tokens   []chain.Hash
+	tokens  []chain.Hash
 }
 
 // rosterLists is a roster as a summary holds it. Logs from before there were rosters give empty
@@ -24,13 +22,12 @@ type roster struct {
 type rosterLists struct {
 	Unstarted []chain.Key  `json:"unstarted,omitempty"`
 	Removed   []chain.Key  `json:"removed,omitempty"`
-	Upgraded  []chain.Key  `json:"upgraded,omitempty"`
 	Tokens    []chain.Hash `json:"tokens,omitempty"`
 }
 
 // rosterAfter returns what some entries make of the lists that held before them.
 func (l *Log) rosterAfter(lists rosterLists, entries []Entry) roster {
-	r := roster{unstarted: setOf(lists.Unstarted), removed: setOf(lists.Removed), upgraded: setOf(lists.Upgraded), tokens: slices.Clone(lists.Tokens)}
+	r := roster{unstarted: setOf(lists.Unstarted), removed: setOf(lists.Removed), tokens: slices.Clone(lists.Tokens)}
 	for i := range entries {
 		r.note(&entries[i], l.genesis)
 	}
@@ -41,8 +38,6 @@ func (r *roster) note(e *Entry, g *chain.Genesis) {
 	switch {
 	case e.Token != nil:
 		r.tokens = append(r.tokens, *e.Token)
-	case e.Upgraded != nil:
-		r.upgraded[*e.Upgraded] = true
 	case e.Started != nil:
 		delete(r.unstarted, *e.Started)
 	case e.Registration != nil && e.Registration.Stake == 0:
@@ -69,17 +64,11 @@ func (r *roster) forgetAllBut(named registry) {
 func (l *Log) NeedsMark(key chain.Key) bool { return !l.names(key) || l.Unstarted(key) }
 
 func (r *roster) lists() rosterLists {
-	return rosterLists{Unstarted: listOf(r.unstarted), Removed: listOf(r.removed), Upgraded: listOf(r.upgraded), Tokens: r.tokens}
+	return rosterLists{Unstarted: listOf(r.unstarted), Removed: listOf(r.removed), Tokens: r.tokens}
 }
 
 // Unstarted reports that a key has signed no ballot past the checkpoint, and must first have the anchor record its start.
 func (r *roster) Unstarted(key chain.Key) bool { return r.unstarted[key] }
-
-// Upgraded reports that a key has taken over a signing record from an earlier release.
-func (r roster) Upgraded(key chain.Key) bool { return r.upgraded[key] }
-
-// AwaitsUpgrade reports that a key may have signed with such a record, and that the log does not say it has taken one over.
-func (l *Log) AwaitsUpgrade(key chain.Key) bool { return !l.NeedsMark(key) && !l.Upgraded(key) }
 
 // Removed reports that the anchor's operator has removed a key.
 func (r *roster) Removed(key chain.Key) bool { return r.removed[key] }

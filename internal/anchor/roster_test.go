@@ -141,14 +141,3 @@ func TestAfterAGapOnlyKeysThatTheLogDoesNotNameAreMarked(t *testing.T) {
 	w.register(3, 10)
 	w.wantUnstarted(w.log, "...x")
 }
-
-func TestAnUpgradeIsNotedOnceAndOnlyForAKeyThatMayHaveSigned(t *testing.T) {
-	w := newWorld(t, 2, 3)
-	w.ask(anchor.NeedStart, 0)
-	before := w.log.Len()
-	w.ask(anchor.NeedUpgrade, 0, 0, 1, 2)
-	w.restart(w.disk)
-	if key := w.Key(0).Public(); w.log.Len() != before+1 || !w.log.Upgraded(key) || w.log.AwaitsUpgrade(key) {
-		t.Errorf("it posted %d entries", w.log.Len()-before)
-	}
-}

@@ -167,7 +167,7 @@ func (out samples) progress(s *replica.Status) {
 	out.flag("ready", readyHelp, s.Ready)
 	out.flag("voting", "1 if the node is in the set and free to sign.", s.Voting)
 	out.flag("cut_off", "1 if the node hears too few validators, and sends its clients elsewhere.", s.CutOff)
-	out.flag("recovering", "1 if the node sits out because its signing record was lost or old.", s.Recovering)
+	out.flag("recovering", "1 if the node sits out because its signing record was lost or may be old.", s.Recovering)
 	out.gauge("fork", "The fork that the node is on.", float64(s.Fork))
 	out.gauge("height", "The newest block announced to clients.", float64(s.Height))
 	out.gauge("head_height", "The newest block known to be committed.", float64(s.HeadHeight))

@@ -101,6 +101,10 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 		return err
 	}
 	n.closers = append(n.closers, anchor.notice.Close)
+	memory, err := disk.SharedMemory()
+	if err != nil {
+		return fmt.Errorf("find a place in memory for the signing record's witness: %w", err)
+	}
 	links, err := mesh.Start(mesh.Config{
 		Key: n.home.Key, ChainID: n.chainID, MaxBatch: n.home.Genesis.MaxBatch,
 		Listener: n.peers, DialFrom: n.dialFrom, Guests: config.Limits.Guests, Congestion: config.Peers.Congestion, Log: n.log,
@@ -121,7 +125,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 		Genesis: n.home.Genesis, Key: n.home.Key, Verifier: keys.Verifier{}, Challenge: challenge, Seed: mathrand.Uint64(), Boot: links.Boot(),
 		Relay: config.Anchor.Relay, SnapshotEvery: min(uint64(config.Storage.SnapshotEvery), anchorlog.DefaultPeriod.Batches),
 		RetainBytes: int64(config.Storage.Retain), RetainFor: config.Storage.RetainFor.Duration, MayPrune: n.mayPrune, SegmentBytes: blockSegmentBytes,
-		Data: data, SignerDir: signerDir, Store: n.store, Pool: n.pool, Env: n.env, Observer: n.history, Log: n.log,
+		Data: data, SignerDir: signerDir, Memory: memory, Store: n.store, Pool: n.pool, Env: n.env, Observer: n.history, Log: n.log,
 	}
 	n.host.Wrap(&wiring)
 	n.loop.replica, err = replica.Open(wiring, n.loop.clock.now())

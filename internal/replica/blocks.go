@@ -29,6 +29,9 @@ func (r *Replica) commit(certs ...chain.Certificate) {
 		r.countCommit(&cert)
 		if cert.Header.Height == r.height.number {
 			r.noteOwnBatch(r.height.round(), cert.Round == r.height.round())
+			if cert.Header.Tip != r.chain.Head().Tip {
+				r.start.TurnEnded(r.proposerOf(cert.Round), true)
+			}
 		}
 		r.countCarryBlock(cert.Header)
 		r.chain.Commit(&cert)

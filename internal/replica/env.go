@@ -99,6 +99,9 @@ type Config struct {
 	// GatherFrom is the number of peers from which votes go by way of collectors. 0 is the default.
 	GatherFrom int
 
+	// Memory must outlive the process, and must not go back when a disk is restored. It vouches for the signing record.
+	Memory disk.Dir
+
 	Data, SignerDir disk.Dir
 	Store           *store.Store
 	Pool            *pool.Pool

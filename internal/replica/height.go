@@ -191,6 +191,7 @@ func (r *Replica) leaveRound(round chain.Round) {
 	}
 	h.tipRefused = h.tipRefused || (prop != nil && prop.Signed.Header.Tip != r.chain.Head().Tip)
 	r.noteOwnBatch(round, false)
+	r.start.TurnEnded(r.proposerOf(round), false)
 	h.roundBegan = r.now
 	r.clock.WakeAt(r.now)
 	r.dropOldProposals()

@@ -70,7 +70,7 @@ func (r *Replica) keepLinks() {
 	r.ping()
 	period, told := quietHeartbeat, &r.links.told
 	switch {
-	case told.Voting != r.freeToSign() || told.Replaying != r.replaying() || told.Fork != r.fork || (r.carrying() && told.Held != r.held()),
+	case told.Voting != r.freeToSign() || told.SitsOut != r.awaitsFork() || told.Replaying != r.replaying() || told.Fork != r.fork || (r.carrying() && told.Held != r.held()),
 		!told.Cancelling && r.spread.Owner.Cancelling():
 		period = r.paced(newsHeartbeat, heartbeatGap/4)
 	case r.voting() && stalled:

@@ -29,7 +29,7 @@ func Open(cfg Config, now chain.Time) (*Replica, error) {
 	r.openLedger()
 	r.openUpkeep()
 	r.openProver()
-	r.signer, err = signer.Open(cfg.SignerDir, r.chainID, cfg.Key)
+	r.signer, err = signer.Open(cfg.SignerDir, cfg.Memory, r.chainID, cfg.Key)
 	if err != nil {
 		return nil, err
 	}

@@ -43,8 +43,6 @@ func (r *Replica) openStartUp() {
 		ChainID: r.chainID, Self: r.self, Verifier: r.cfg.Verifier, Challenge: r.cfg.Challenge,
 		BlockInterval: r.cfg.Genesis.BlockInterval, Epoch: r.cfg.Genesis.Epoch, Log: r.cfg.Log,
 		SetAt: r.anchor.SetAt, SettledAt: r.settledAt, Linked: r.net.Keys, Unstarted: r.unstarted,
-		Inherited: r.signer.Inherited(),
-		Upgraded:  func() bool { return r.anchor.Upgraded(r.self) }, AwaitsUpgrade: func() bool { return r.anchor.AwaitsUpgrade(r.self) },
 	}, r.signing.Record())
 	if foreign := r.signer.Foreign(); foreign != nil {
 		r.cfg.Log.Error("found a foreign signing record", "cause", foreign)
@@ -61,6 +59,9 @@ func (r *Replica) startUpView() *startup.View {
 		Last: r.signing.Record().Last, Lock: r.signing.Record().Lock, Recovering: r.signing.Record().Recovering,
 	}
 	v.PublishedAt, v.CheckpointFork = r.PublishedAt(), r.anchor.Checkpoint().Fork
+	if rounds := r.height.machine; rounds != nil {
+		v.RoundEnds = rounds.RoundEnds()
+	}
 	block, lacked := r.lackedBlock()
 	v.LacksBatch, v.Unclaimed, v.Stored = lacked, lacked && r.unclaimed(block), r.chain.StoredSoFar()
 	return v
@@ -116,9 +117,6 @@ func (r *Replica) startUp() bool {
 	out := r.start.Step(r.startUpView())
 	if marks := out.Save; marks != nil {
 		r.signing.Mark(*marks)
-	}
-	if out.Adopt {
-		r.signing.Adopt()
 	}
 	for _, key := range out.Ask {
 		r.table.Ask(r.net.Find(key).Peer, out.Question)
@@ -178,8 +176,9 @@ func (r *Replica) reportIsPartial() bool { return r.start.LostData() }
 
 func (r *Replica) sitsOut() bool { return r.start.SitsOut(r.fork, r.height.number) }
 
+// awaitsFork waits for a fresh log, since only a fork that opens after that frees the node.
 func (r *Replica) awaitsFork() bool {
-	return r.start.AwaitsFork(r.fork, r.height.number, r.signing.Record().Last.Position)
+	return r.anchorIsFresh() && r.start.AwaitsFork(r.fork, r.height.number, r.signing.Record().Last.Position)
 }
 
 // freeToSign reports whether the node would vote at this height, were it in the set.

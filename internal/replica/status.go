@@ -110,7 +110,7 @@ func (r *Replica) Status() Status {
 		Registrations: r.anchor.Registrations(), Included: r.chain.Head().Cursor, Anchored: checkpoint.Cursor,
 		Deadline: r.anchor.NextDeadline(), Counters: r.counters,
 	}
-	s.MayStop = r.chainIsOpen() && !set.Has(r.self) && !s.StillNeeded && r.anchor.LeftSince(r.self, 0)
+	s.MayStop = r.chainIsOpen() && !set.Has(r.self) && !s.StillNeeded && r.hasLeft()
 	r.describeStartUp(&s)
 	for _, p := range r.net.Connected() {
 		if !p.Indirect {
@@ -136,4 +136,10 @@ func (r *Replica) Status() Status {
 		}
 	}
 	return s
+}
+
+// hasLeft goes by the signing record once a summary has forgotten the key, which then looks like any follower's.
+func (r *Replica) hasLeft() bool {
+	forgotten := r.anchor.NeedsMark(r.self) && !r.unstarted()
+	return r.anchor.LeftSince(r.self, 0) || (forgotten && r.signing.Record().Last != chain.Ballot{})
 }

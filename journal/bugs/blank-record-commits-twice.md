@@ -6,7 +6,7 @@
 
 **Cause.** `CreateNode`, which every command that makes a home calls, wrote a record with no owner and no marks. That says "this key has never signed", which only the anchor's log can know.
 
-**Fix.** Nothing makes a record but the running node, and `signer.Create` is gone. A new key begins through the log's `started` entry, as a joiner with an empty disk always could. Three of four random seeds in the simulator now begin that way too. Blanks that earlier releases left, opened or not, are told by their version and by showing no signature, and count as lost.
+**Fix.** Nothing makes a record but the running node, and `signer.Create` is gone. A new key begins through the log's `started` entry, as a joiner with an empty disk always could. Three of four random seeds in the simulator now begin that way too. Blanks that earlier releases left, opened or not, count as lost.
 
 The audit then caught a new follower that called itself `recovering`. Only a member of the set now does.
 
@@ -14,4 +14,4 @@ The audit then caught a new follower that called itself `recovering`. Only a mem
 
 **Cost.** The record's version is 3. A founder or joiner waits for one entry of the anchor's log before its first vote. A new follower is ready only once a quorum has answered firmly.
 
-**Tests.** `TestANewHomeHasNoSigningRecord`, `TestAnEarlierReleasesRecordCountsOnlyIfItShowsASignature`, `TestAnEmptiedDataFolderLetsNoSecondProcessSign`.
+**Tests.** `TestANewHomeHasNoSigningRecord`, `TestAnEmptiedDataFolderLetsNoSecondProcessSign`.

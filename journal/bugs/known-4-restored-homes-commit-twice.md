@@ -4,16 +4,44 @@
 
 **How it showed.** Two of four homes came back from a backup, `signer/` included, and the only peer in reach was as far behind. They committed a rival at a height that was already committed.
 
-**Cause.** A node trusts its record when the chain can't do without it, and nothing in a record showed that it was a copy.
+**Cause.** A node trusted its record when the chain could not do without it, and nothing in a record shows that it is old.
 
-**Fix.** Each write puts the file's inode and the time into the record. At a start, another inode shows a copy, and a time of change over 2 s past the last write shows a copy written back in place. No tool can set that time. Either way the node is recovering, and keeps the lock that the copy shows. An inode with a birth time was the first idea, but `cp` over the old file keeps both.
+**Fix.** Something outside the disk must vouch for the record. Each write also puts its hash in `/dev/shm`, before the signature leaves. A record that this witness does not match is recovering, as a lost one is: the node sits out until a quorum of others has bounded what it can have signed, or a new fork opens. Its report to a carry counts as partial. So a killed process goes on as before, and a rebooted machine never signs on its disk's word.
 
-**Cost.** One `fstat` for each signature. A record that was moved to another disk, or touched by `chown` or `chmod`, counts as lost. So can one whose last, unsynced write a power cut tore from its inode. Such a node sits out a block or two, and if the quorum needs it there is a renewal.
+That makes a whole cluster recovering after a power cut, so a renewal had to come in seconds, not after 15 or 53. `startup/missed.go` asks for one as soon as those who sit out are needed, by signs that a few liars can't fake.
 
-**Still open.** A snapshot of the whole disk brings back the inode and its times, and so does not show. A record that an earlier release wrote has no imprint, and [a guard of its own](pre-upgrade-backup-commits-twice.md).
+**Cost.** If the quorum needs a rebooted machine, there is one reset, and so there is at the upgrade. In the simulator, with seven validators and three seeds each:
 
-**Tried: a new fork in place of all trust.** `alternatives/fork-in-place-of-trust.patch` has a node ask for a renewal wherever it would have signed on its record's word, unless its key first started in this process. That would close snapshots too, since no lost signature is for a fork that opens later. It needs a renewal to come within a second of the last fork.
+| | A block past the fork block | Fresh batches |
+|---|---|---|
+| All reboot, or three, or one while two are down | 1.3 to 1.9 s | 5.8 to 5.9 s |
+| All reboot, and read the anchor up to 4 s late | 3.7 to 4.5 s | 7.8 to 8.5 s |
 
-Random seeds 1 to 400 passed with it. But 186 of them had a renewal, against 50 of 1,500 without it, and the slowest anchoring went from 8.3 s to 20 s. Each reset also restarts the simulator's clocks, so those passes show less than they seem to. Twelve directed tests failed. Some only assume the old rule, or nodes that begin with a record. Others are promises: a power cut caused a reset, joiners that lost power during their first start had no block within 10 s of the fork block in one seed, and joiners that lost power while they borrowed the state did not get their fork's carry anchored. Those causes were not traced. So every upgrade, and every restart of a node that the quorum needs, would be a reset that takes all unanchored receipts back and may revoke some. That is a common harm in exchange for a rare one, and it was not kept.
+Before, all of them voted again 0.2 to 1.2 s after a power cut. Most of the difference is the carry's 4.5 s for reports, none of which counts as whole. No receipt was revoked. Of random seeds 501 to 2,000, 505 had a renewal, against 50 in 1,500 before. A signature costs two more writes to memory, and each key leaves one page there until the next reboot.
 
-**Test.** `TestARestoredRecordIsNotTrusted`.
+## What was tried first
+
+**The file's inode and time of change,** saved in the record. That exposed a restore by copying, but a snapshot of the disk brings both back. It is gone, and `chown` no longer costs a record.
+
+**A new fork in place of all trust** (`alternatives/fork-in-place-of-trust.patch`) failed twelve directed tests, and was dropped untraced. It made a reset of every restart that the quorum needed, where the witness spares all but reboots. We did not run that patch again. The same kinds of test failed on this design, for these reasons:
+
+| Test | Why | Now |
+|---|---|---|
+| `TestRestartIsQuick`, `TestVoteSignedBeforeACrashGoesOutAgain` | They cut the power, and wanted a vote on the record's word | They lose unsynced writes and keep the memory, with the same limits |
+| `TestNoRenewalWhereAForkWouldNotHelp`, "a power cut" | That is now a renewal | Split into "all restart" and "two of seven reboot" |
+| `TestClusterThatStopsBeforeADeadlineCommitsSoonAfterIt` | The wait for reports | The old limits for a restart, and 6 and 8 s for a reboot |
+| `TestJoinersWithOnlyAKeyLosePowerDuringTheirFirstStart` | It watched one fork, and the block came on the next. This is what had looked like a missed promise. | The same 10 s on any fork, and a count of forks |
+| `TestEmptyDiskIsBelievedOnlyAtTheFirstStart`, `TestUnclearedNodeVouchesForAWipedOne` | A renewal freed the nodes before the script looked | The anchor grants none meanwhile |
+| The three that start released homes | The upgrade is a renewal | Exactly one, and each receipt keeps its batch and place |
+
+Two random seeds, 618 and 1767, showed a real halt. A follower had saved a floor, rebooted and then got a seat. It would not ask for its first start until its record was sound, and an unstarted key can't sign the fork block that would have made it so. It now asks anyway.
+
+**Peers as the witness** can't do. A restored node that hears one liar and one laggard sees just what a sound one sees when the fourth is down. And if all disks go back together, no peer remembers anything. **The anchor as the witness** would have to hear of every precommit, since a lease on heights ahead would leave those heights unsigned for good. No block could then commit while it is down.
+
+**Not syncing the record** is now safe for promise 1, since nothing trusts it after a power cut. The mutation that took the sync out was therefore replaced by one that takes the witness out. The sync stays.
+
+## Still open
+
+A machine that is restored with its memory takes the witness back too, and may resume in the middle of a step. Only a witness on another machine, asked before every signature, could stop that. A key that ran on a second machine and returns to the first, unrebooted, also finds a record and a witness that agree. An entry at the anchor for each recovery would close that one, and was not built. `TestOpenASnapshotWithItsMemoryCommitsASecondBlock` shows the outcome of both.
+
+**Tests.** `TestADiskSnapshotCommitsNoSecondBlock`, `TestAClusterThatIsRolledBackAsAWholeCommitsNoSecondBlock`, `TestOnlyTheNewestRecordIsTrustedAndOnlyUntilAReboot`, `TestAKillAtAnyWriteLeavesTheRecordTrusted`, `TestARebootThatTheQuorumNeedsCostsOneRenewalAndNoReceipt`, `TestARebootedNodeThatCannotReachTheAnchorBringsNoRenewal`. The simulator no longer excuses a restored node anything.

@@ -4,12 +4,12 @@
 
 **How it showed.** Two of four homes were copied while the chain was stopped for the upgrade, and later restored from those copies. Both trusted their records, and fork 0 got two blocks at one height.
 
-**Cause.** An earlier release's record has no imprint, and was taken for whole if it showed a signature.
+**Cause.** An earlier release's record could not show that it was a copy, and was taken for whole if it showed a signature.
 
-**Fix.** A key takes such a record over once. Before it signs, it has the anchor post an `upgraded` entry, and only then rewrites the record with an imprint. A node that starts with an earlier release's record, and finds that entry in a fresh log, has a copy, and is recovering. So does one that died between the entry and the rewrite, which is the safe side. Counting every such record as lost was simpler, but would have made the upgrade a reset.
+**A first fix** had each key post an `upgraded` entry at the anchor, so that a second such record counted as a copy. That spared the upgrade a reset. Another tester broke it: a key that was upgraded with no record posted no entry, and its old backup was trusted later.
 
-**Cost.** One more kind of entry, one for each validator, and a wait for it at the upgrade.
+**Fix.** [No witness vouches](known-4-restored-homes-commit-twice.md) for an earlier release's record, so none is trusted. The entry is gone.
 
-**Not covered.** An old copy that is restored before the key has ever started on this release with a record of the earlier one.
+**Cost.** The upgrade is one reset, which carries the receipts.
 
-**Test.** `TestAnInheritedRecordSignsOnlyOnceTheAnchorHasNotedIt`, `TestASecondInheritedRecordIsACopy`, `TestARecordStaysInheritedUntilItIsAdopted`, `TestAnUpgradeIsNotedOnceAndOnlyForAKeyThatMayHaveSigned`, and the tests that start released homes.
+**Tests.** `TestOnlyTheNewestRecordIsTrustedAndOnlyUntilAReboot`, and those that start released homes.

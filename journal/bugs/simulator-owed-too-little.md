@@ -12,6 +12,6 @@ Writing that check showed a gap in `still_needed`: a key that joins and leaves b
 
 Of seeds 1 to 1,500, 107 needed lost disks, 50 had a renewal, and 40 released a leaver. None failed.
 
-**Not done.** No fault aims at stranding a loan, so that is left to chance and to `TestPaymentsOnAStrandedLoanPayOrHaveAReceipt`.
+The fault budget keeps those seeds from losing every honest holder of a loan's batches. `TestStrandedLoansUnderRandomFaults` starts from that state, adds random faults, and demands an anchored fresh batch within two minutes of their end. Its seeds 0 to 39 passed.
 
-**Test.** `TestSeeds`.
+**Tests.** That one, and `TestSeeds`.

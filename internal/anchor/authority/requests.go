@@ -3,9 +3,17 @@ package authority
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+)
+
+const (
+	// leastForkAge bounds how fast renewals can follow each other.
+	leastForkAge = time.Second
+	// askHolds is how long a request for a fork counts. Nodes repeat theirs every second while the need lasts.
+	askHolds = 5 * time.Second
 )
 
 // A Request is one whose signature CheckRequest has checked.
@@ -15,13 +23,13 @@ type Request struct{ checked anchor.Request }
 // It is not saved, since they keep asking.
 type petition struct {
 	anchor.Progress
-	signers map[chain.Key]bool
+	askedAt map[chain.Key]chain.Time
 }
 
 // CheckRequest needs no Authority, so that a forgery never holds one up.
 func CheckRequest(chainID chain.Hash, v chain.Verifier, r anchor.Request) (Request, error) {
-	if r.Need != anchor.NeedStart && r.Need != anchor.NeedUpgrade && r.Need != anchor.NeedFork {
-		return Request{}, fmt.Errorf("need is %.20q, and must be %q, %q or %q", r.Need, anchor.NeedStart, anchor.NeedUpgrade, anchor.NeedFork)
+	if r.Need != anchor.NeedStart && r.Need != anchor.NeedFork {
+		return Request{}, fmt.Errorf("need is %.20q, and must be %q or %q", r.Need, anchor.NeedStart, anchor.NeedFork)
 	}
 	if !v.Verify(r.Claim(chainID)) {
 		return Request{}, errors.New("request is not signed by its key for this chain")
@@ -37,8 +45,6 @@ func (a *Authority) Consider(now chain.Time, request Request) error {
 	switch r := request.checked; {
 	case r.Need == anchor.NeedStart && a.log.Unstarted(r.Key):
 		return a.publish(now, anchor.Entry{Started: &r.Key})
-	case r.Need == anchor.NeedUpgrade && a.log.AwaitsUpgrade(r.Key):
-		return a.publish(now, anchor.Entry{Upgraded: &r.Key})
 	case r.Need == anchor.NeedFork && r.Progress == a.log.Progress() && a.mayFork():
 		return a.petitionForFork(now, r.Key)
 	}
@@ -51,14 +57,18 @@ func (a *Authority) petitionForFork(now chain.Time, key chain.Key) error {
 	set, coming := a.log.SetAt(a.log.Required()), a.log.SetAt(a.log.Registrations())
 	// An opening that lies ahead was dated by a clock that has since been set back.
 	age := now.Sub(a.log.Opening(a.log.Fork()).Time)
-	if age.Abs() < anchor.RenewalWait(a.epoch) || (!set.Has(key) && !coming.Has(key)) {
+	if age.Abs() < leastForkAge || (!set.Has(key) && !coming.Has(key)) {
 		return nil
 	}
 	if a.petition.Progress != a.log.Progress() {
-		a.petition = petition{a.log.Progress(), map[chain.Key]bool{}}
+		a.petition = petition{a.log.Progress(), map[chain.Key]chain.Time{}}
 	}
-	a.petition.signers[key] = true
-	if !set.MeetsEveryQuorum(stakeOf(set, a.petition.signers)) || !coming.MeetsEveryQuorum(stakeOf(coming, a.petition.signers)) {
+	a.petition.askedAt[key] = now
+	asks := func(key chain.Key) bool {
+		at, asked := a.petition.askedAt[key]
+		return asked && now.Sub(at).Abs() <= askHolds
+	}
+	if !set.MeetsEveryQuorum(set.StakeOf(asks)) || !coming.MeetsEveryQuorum(coming.StakeOf(asks)) {
 		return nil
 	}
 	return a.publish(now, anchor.Entry{Renewal: true})

@@ -109,7 +109,3 @@ func (c *RollCall) sets() []*chain.Set {
 	}
 	return sets
 }
-
-func stakeOf(set *chain.Set, readers map[chain.Key]bool) chain.Stake {
-	return set.StakeOf(func(key chain.Key) bool { return readers[key] })
-}

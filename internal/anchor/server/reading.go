@@ -96,7 +96,7 @@ func reveal(entries []anchor.Entry, lag time.Duration, now time.Time) (visible [
 	// A proof or a deadline ends the lingering.
 	hold = until(0) + linger
 	for i := range entries {
-		if entries[i].Registration == nil && entries[i].Started == nil && entries[i].Upgraded == nil {
+		if entries[i].Registration == nil && entries[i].Started == nil {
 			return visible, min(hold, until(i))
 		}
 	}

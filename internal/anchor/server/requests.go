@@ -32,7 +32,7 @@ func (s *server) postRequest(r *http.Request) (any, error) {
 		read := a.Log().Len()
 		err := a.Consider(now, checked)
 		if slices.ContainsFunc(a.Log().Entries(read, math.MaxInt), func(e anchor.Entry) bool { return e.Renewal }) {
-			s.log.Warn("posted a renewal: over a third of the stake says that lost records or data have stopped the chain", "fork", a.Log().Fork())
+			s.log.Warn("posted a renewal: over a third of the stake says that records that it can't trust, or lost data, have stopped the chain", "fork", a.Log().Fork())
 		}
 		return err
 	})

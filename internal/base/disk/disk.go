@@ -25,16 +25,4 @@ type File interface {
 	Size() (int64, error)
 	Truncate(size int64) error
 	Sync() error
-	// Imprint describes the file as of a write that follows at once.
-	Imprint() (Imprint, error)
-	// Bears reports that this is the file that gave an imprint, and that nothing has changed it since that write.
-	Bears(Imprint) (bool, error)
-}
-
-// An Imprint, saved inside a file, tells it from a copy and from a copy written back over it.
-// It can't tell a snapshot of the whole disk.
-type Imprint struct {
-	Inode uint64
-	// Written is in Unix milliseconds.
-	Written int64
 }

@@ -260,11 +260,6 @@ func (f *memoryFile) Size() (int64, error) {
 	return int64(len(f.current)), nil
 }
 
-func (*memoryFile) Imprint() (Imprint, error) { return Imprint{}, nil }
-
-// Bears always holds, since a clone stands for a snapshot of the whole disk.
-func (*memoryFile) Bears(Imprint) (bool, error) { return true, nil }
-
 func (f *memoryFile) Close() error {
 	f.dir.mu.Lock()
 	defer f.dir.mu.Unlock()

@@ -156,10 +156,6 @@ func (a *adversary) ignoresDeadline(p *process) bool {
 
 // onReset has each Byzantine validator sign the fork block, whatever its node goes on to sign for the old fork.
 func (a *adversary) onReset(forkBlock chain.Header) {
-	if a.stage != nil {
-		// A restored node that met a reset unwarned would count as a faulty reporter, beyond the fault budget.
-		a.stage.endRestorations()
-	}
 	for _, n := range a.w.nodes {
 		if a.uses[extendOldFork] && n.byzantine && n.running() {
 			a.played(extendOldFork)

@@ -24,6 +24,8 @@ type anchorHost struct {
 	authority *authority.Authority
 	// holds counts the faults that lose every proof.
 	holds int
+	// renewsNothing loses every request for a fork.
+	renewsNothing bool
 	// uploadTime is how long each certificate of a proof takes to arrive.
 	uploadTime time.Duration
 }
@@ -108,7 +110,7 @@ func (p *process) Request(r anchor.Request) {
 	checked, err := authority.CheckRequest(w.chainID, w.verifier(), r)
 	w.must(err)
 	w.after(w.delay(), func() {
-		if !p.cutFromAnchor {
+		if !p.cutFromAnchor && (r.Need != anchor.NeedFork || !w.anchor.renewsNothing) {
 			_ = w.callAnchor(func(a *authority.Authority) error { return a.Consider(w.now, checked) }) // the node asks again
 		}
 	})

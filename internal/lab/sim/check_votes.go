@@ -98,7 +98,7 @@ func (m *model) signed(n *node, vote chain.Vote) {
 	if repeated && earlier.Value == vote.Value {
 		return
 	}
-	if repeated && !n.forgetful && !m.outcomesOnly {
+	if repeated && !m.outcomesOnly {
 		m.w.fail("no double signing", "%s signed %s and %s at %s", n, short(earlier.Value), short(vote.Value), vote.Position)
 	}
 	s.left[vote.Position] = vote
@@ -163,7 +163,7 @@ func (m *model) checkLock(n *node, ballot chain.Ballot) {
 	at := slot{ballot.Fork, ballot.Height}
 	lock, locked := n.signatures.locks[at]
 	switch {
-	case m.outcomesOnly || n.forgetful || (ballot.Fork > 0 && ballot.Height == m.forks[ballot.Fork].base.Height+1):
+	case m.outcomesOnly || (ballot.Fork > 0 && ballot.Height == m.forks[ballot.Fork].base.Height+1):
 	case ballot.Step == chain.Precommit:
 		if !m.prevoted(n, ballot, ballot.Round) {
 			m.w.fail("the lock rule", "%s precommitted %s at %s with no prevote quorum", n, short(ballot.Value), ballot.Position)

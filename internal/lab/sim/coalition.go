@@ -21,10 +21,8 @@ type stage struct {
 	*coalition.Coalition
 	w *world
 	// routed is set while a message that the coalition delayed goes on its way.
-	routed bool
-	// restored are the nodes that must hear from a witness of their lost votes.
-	restored []*restoration
-	redraws  int
+	routed  bool
+	redraws int
 }
 
 // withCoalition turns a plan's Byzantine validators into a coalition, as large as the set allows.
@@ -63,9 +61,6 @@ func (s *stage) intercept(from, to *node, m *wire.Message) (lost bool) {
 	if s.routed {
 		return false
 	}
-	if lost, ruled := s.guardRestored(from, to, m); ruled {
-		return lost
-	}
 	if from.byzantine || to.byzantine {
 		return false
 	}
@@ -87,7 +82,6 @@ func (s *stage) holdUp(from, to *node, m *wire.Message, delay time.Duration) {
 }
 
 func (s *stage) delivered(from chain.Key, to *process, m *wire.Message) {
-	s.noteAnswer(from, to, m)
 	if to.byzantine && !s.w.isByzantine(from) {
 		s.Overhear(to.id, from, m)
 	}

@@ -24,7 +24,7 @@ var faults = map[string]fault{
 	"wipe data":               onNode(mayLoseDisk, func(n *node) func() { n.replaceDisks(disk.NewMemory(), nil); return n.start }),
 	"wipe data and signer":    onNode(mayLoseDisk, wipe),
 	"restore data":            onNode(mayRestore, func(n *node) func() { n.replaceDisks(n.backup.data.Clone(), nil); return n.start }),
-	"restore data and signer": onNode(func(n *node) bool { return mayRestore(n) && mayHarm(n, &n.forgetful) }, restore),
+	"restore data and signer": onNode(mayRestore, restore),
 	"wipe signer":             onNode(mayLoseDisk, wipeSigner),
 	"wipe in mid-height":      onNode(mayLoseDisk, wipeInMidHeight),
 	"damaged file":            onNode(mayLoseDisk, damageFile),

@@ -109,9 +109,13 @@ func damageFile(n *node) func() {
 	return pick(w.dice, func() {}, func() { crash(n)() })
 }
 
+// restore rolls both disks back to a snapshot. Every other time, that comes with a reboot.
 func restore(n *node) func() {
+	if (n.index+n.losses)%2 == 0 {
+		n.cutPower()
+	}
+	n.w.note("restored from a snapshot", n)
 	n.replaceDisks(n.backup.data.Clone(), n.backup.signerDisk.Clone())
-	n.forgetful = true
 	return n.start
 }
 

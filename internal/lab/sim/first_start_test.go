@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/disk"
 )
@@ -27,8 +28,7 @@ func (w *world) joinAtTheDeadline() (joiners []*node) {
 }
 
 func (w *world) awaitBlockAfterForkBlock() {
-	fork := w.model.current()
-	w.within(commitLimit, "a block follows the fork block", func() bool { return fork.reached > fork.base.Height+1 })
+	w.within(commitLimit, "a block follows the fork block", func() bool { return w.model.current().reached > w.model.current().base.Height+1 })
 }
 
 func TestJoinersWithOnlyAKeyStartAfterTheDeadline(t *testing.T) {
@@ -49,19 +49,22 @@ func TestJoinersWithOnlyAKeyStartAfterTheDeadline(t *testing.T) {
 	}
 }
 
-// Whenever the power goes, either the record is sound or the anchor has yet to record the start.
+// Whenever they stop, either the record is sound or the anchor has yet to record the start. Only a reboot may cost a renewal.
 func TestJoinersWithOnlyAKeyLosePowerDuringTheirFirstStart(t *testing.T) {
 	t.Parallel()
-	play(t, 20, withTwoColdSpares, func(w *world) {
-		joiners := w.joinAtTheDeadline()
-		each(joiners, (*node).start)
-		each(joiners, func(n *node) { n.process.slowness = 100 * time.Millisecond })
-		w.runFor(time.Duration(w.plan.seed) * 15 * time.Millisecond)
-		each(joiners, (*node).cutPower)
-		w.runFor(200 * time.Millisecond)
-		each(joiners, (*node).start)
-		w.awaitBlockAfterForkBlock()
-	})
+	for forks, stop := range map[chain.Fork]func(*node){1: (*node).halt, 2: (*node).cutPower} {
+		play(t, 20, withTwoColdSpares, func(w *world) {
+			joiners := w.joinAtTheDeadline()
+			each(joiners, (*node).start)
+			each(joiners, func(n *node) { n.process.slowness = 100 * time.Millisecond })
+			w.runFor(time.Duration(w.plan.seed) * 15 * time.Millisecond)
+			each(joiners, stop)
+			w.runFor(200 * time.Millisecond)
+			each(joiners, (*node).start)
+			w.awaitBlockAfterForkBlock()
+			w.expect(w.model.fork() <= forks, "it took %d forks", w.model.fork())
+		})
+	}
 }
 
 func TestFoundersWithOnlyAKeyStartAChain(t *testing.T) {
@@ -83,11 +86,13 @@ func TestEmptyDiskIsBelievedOnlyAtTheFirstStart(t *testing.T) {
 		joiners := w.joinAtTheDeadline()
 		each(joiners, (*node).start)
 		w.commitBlocks(4)
+		w.anchor.renewsNothing = true
 		each(joiners, func(n *node) { wipe(n)() })
 		w.runFor(commitLimit)
 		for _, n := range joiners {
 			w.expect(statusOf(n).Recovering && !statusOf(n).Voting, "%s votes, though its record is lost", n)
 		}
+		w.anchor.renewsNothing = false
 	})
 }
 

@@ -20,12 +20,6 @@ func allVote(nodes []*node) bool {
 	return !slices.ContainsFunc(nodes, func(n *node) bool { return !statusOf(n).Voting })
 }
 
-// restoreUnmarked leaves the node under every check, so that a second signature fails the run.
-func restoreUnmarked(n *node) {
-	n.replaceDisks(n.backup.data.Clone(), n.backup.signerDisk.Clone())
-	n.start()
-}
-
 // No peer ever gets the lost votes, so only sitting out keeps the node from contradicting them.
 func TestRestoredNodeSitsOutWhileTheChainMovesWithoutIt(t *testing.T) {
 	t.Parallel()
@@ -48,7 +42,7 @@ func TestRestoredNodeSitsOutWhileTheChainMovesWithoutIt(t *testing.T) {
 		w.within(commitLimit, "it prevotes and precommits", func() bool { return n.signatures.count >= signed+2 })
 		w.runFor(100 * time.Millisecond)
 		blind = true
-		restoreUnmarked(n)
+		restore(n)()
 		w.runFor(400 * time.Millisecond)
 		open = false
 		w.runFor(8 * time.Second)
@@ -78,7 +72,7 @@ func TestRestartIsQuick(t *testing.T) {
 				w.commitBlocks(2)
 				w.runFor(w.dice.span(0, time.Second))
 				restarted, began := w.nodes[:test.restarted], w.now
-				each(restarted, (*node).cutPower)
+				each(restarted, (*node).halt)
 				each(restarted, (*node).start)
 				w.within(test.ready, "they answer", func() bool {
 					return !slices.ContainsFunc(restarted, func(n *node) bool { return !statusOf(n).Ready })
@@ -93,23 +87,32 @@ func TestRestartIsQuick(t *testing.T) {
 	}
 }
 
-func TestClusterThatLosesPowerBeforeADeadlineCommitsSoonAfterIt(t *testing.T) {
+func TestClusterThatStopsBeforeADeadlineCommitsSoonAfterIt(t *testing.T) {
 	t.Parallel()
-	for name, start := range map[string]time.Duration{"before": -1500 * time.Millisecond, "after": 100 * time.Millisecond} {
-		t.Run("started "+name, func(t *testing.T) {
+	for name, test := range map[string]struct {
+		stop         func(*node)
+		start, limit time.Duration
+	}{
+		"restarted before": {(*node).halt, -1500 * time.Millisecond, 1500 * time.Millisecond},
+		"restarted after":  {(*node).halt, 100 * time.Millisecond, 1500 * time.Millisecond},
+		// No report counts as whole after a reboot, so the carry waits its full time for them.
+		"rebooted before": {(*node).cutPower, -1500 * time.Millisecond, 6 * time.Second},
+		"rebooted after":  {(*node).cutPower, 100 * time.Millisecond, 8 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
 			play(t, 3, func(p *plan) { p.validators, p.epoch = 7, 10*time.Second }, func(w *world) {
 				w.commitBlocks(2)
 				release := w.holdProofs()
 				w.expect(w.nudgeStake(), "the anchor refused a registration")
 				deadline := w.anchor.authority.Log().NextDeadline()
 				w.runFor(deadline.Sub(w.now) - 5*time.Second)
-				each(w.nodes, (*node).cutPower)
+				each(w.nodes, test.stop)
 				release()
 				w.untilHealed(w.holdProofs())
-				w.runFor(5*time.Second + start)
+				w.runFor(5*time.Second + test.start)
 				each(w.nodes, (*node).start)
-				w.within(1500*time.Millisecond-min(start, 0), "fresh batches resume", func() bool {
-					return w.model.head().Fork == 1 && !w.model.head().Carrying
+				w.within(test.limit-min(test.start, 0), "fresh batches resume", func() bool {
+					return w.model.head().Fork > 0 && !w.model.head().Carrying
 				})
 				t.Logf("fresh batches %s after the deadline", w.now.Sub(deadline))
 				w.expectNoneRevoked()
@@ -168,7 +171,7 @@ func TestForeignSigningRecordIsReportedAndRecoveredFrom(t *testing.T) {
 		n := w.nodes[0]
 		w.commitBlocks(2)
 		foreign := disk.NewMemory()
-		other, err := signer.Open(foreign, chain.Hash{1}, n.key)
+		other, err := signer.Open(foreign, disk.NewMemory(), chain.Hash{1}, n.key)
 		w.must(err)
 		_, err = other.SignForkBlock(chain.Header{Fork: 9, Height: 90_000})
 		w.must(err)

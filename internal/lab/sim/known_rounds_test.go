@@ -26,7 +26,7 @@ func TestVoteSignedBeforeACrashGoesOutAgain(t *testing.T) {
 			return from == victim && lost != nil
 		})
 		w.within(commitLimit, "the victim prevotes", func() bool { return lost != nil })
-		victim.cutPower()
+		victim.halt()
 		heal()
 		victim.start()
 		w.awaitSent(func(from, _ *node, m *wire.Message) bool {

@@ -166,8 +166,8 @@ func TestRestoredDiskDoesNotSignAgainWhatPeersHaveSeen(t *testing.T) {
 		w.runFor(w.dice.span(0, 4*time.Second))
 		heal()
 		pause(n)
-		w.runFor(2 * w.plan.latency)                       // peers have all that it sent
-		n.replaceDisks(n.backup.data, n.backup.signerDisk) // it is not marked forgetful, so every check applies
+		w.runFor(2 * w.plan.latency) // peers have all that it sent
+		n.replaceDisks(n.backup.data, n.backup.signerDisk)
 		n.start()
 		w.commitBlocks(6)
 		w.expect(n.process.replica.Status().Voting, "it never votes again")

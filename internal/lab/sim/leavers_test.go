@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -123,5 +124,17 @@ func TestAValidatorWhoseSeatWasNeverAnchoredStaysForTheFallback(t *testing.T) {
 		heal()
 		w.within(time.Minute, "it may stop", func() bool { return statusOf(brief).MayStop })
 		w.expectPaidIn(w.model.forks[0].head.Tip)
+	})
+}
+
+func TestALeaverIsStillFreeToStopOnceASummaryHasForgottenIt(t *testing.T) {
+	t.Parallel()
+	play(t, 2, func(p *plan) { p.validators, p.spares, p.summaries = 5, 1, anchor.Period{Batches: p.snapshotEvery} }, func(w *world) {
+		leaver, follower := w.nodes[4], w.nodes[5]
+		w.commitBlocks(2)
+		w.expect(w.register(leaver.key, 0), "the anchor refused a leave")
+		w.within(anchoringLimit, "its log forgets the leave", func() bool { return leaver.process.replica.Anchor().FirstCursor() > 0 })
+		w.runFor(commitLimit)
+		w.expect(statusOf(leaver).MayStop && !statusOf(follower).MayStop, "the leaver, and only it, is free to stop")
 	})
 }

@@ -76,9 +76,9 @@ echo "without sitting out after a lost signing record"
 mutate internal/replica/startup/guard.go 'm.marks = m.marks.WithFloor(g.fork, g.bound)' 'g.bound = 0'
 directed TestWipedValidatorSitsOutTheHeightThatItVotedAt 'no double signing'
 
-echo "without the signer's sync"
-mutate internal/replica/signer/record.go 'file.Sync()' 'error(nil)'
-random 'no double signing|the lock rule'
+echo "without the signing record's witness"
+mutate internal/replica/signer/signer.go 'if !newest {' 'if !newest && false {'
+directed TestADiskSnapshotCommitsNoSecondBlock 'no double signing'
 
 echo "without a steady pace of blocks"
 mutate internal/replica/pace/due.go 'grid := chain.Time(' 'grid := 3 * chain.Time('

@@ -27,10 +27,12 @@ type node struct {
 	id    chain.Key
 
 	data, signerDisk *disk.Memory
-	receiptIndex     disk.Dir
-	backup           *backup
-	fuse             *fuse
-	process          *process
+	// memory outlives a process, but not a power cut.
+	memory       *disk.Memory
+	receiptIndex disk.Dir
+	backup       *backup
+	fuse         *fuse
+	process      *process
 
 	skew, lag time.Duration
 	// slowerBy is the share by which its cores take longer than the plan says.
@@ -48,8 +50,6 @@ type node struct {
 
 	// What follows counts against the fault budget.
 	byzantine bool
-	// forgetful means that its signing record was restored, so it may have lost votes that no peer shows it.
-	forgetful bool
 	wildClock bool
 	// lostData is set from a wipe or restore until the node has caught up with what was committed then.
 	lostData bool
@@ -89,7 +89,7 @@ func (f *fuse) burn() error {
 
 func (w *world) addNode(key chain.Signer) *node {
 	n := &node{
-		w: w, index: len(w.nodes), key: key, id: key.Public(), data: disk.NewMemory(), signerDisk: disk.NewMemory(),
+		w: w, index: len(w.nodes), key: key, id: key.Public(), data: disk.NewMemory(), signerDisk: disk.NewMemory(), memory: disk.NewMemory(),
 		lag: w.dice.span(0, w.plan.maxLag), skew: w.dice.span(-w.plan.maxSkew, w.plan.maxSkew),
 		signatures: newSignatures(), shown: map[*payment]shownReceipt{},
 	}
@@ -100,7 +100,7 @@ func (w *world) addNode(key chain.Signer) *node {
 
 // giveSoundRecord makes a node one that has run before, and signed nothing.
 func (n *node) giveSoundRecord() {
-	record, err := signer.Open(n.signerDisk, n.w.chainID, n.key)
+	record, err := signer.Open(n.signerDisk, n.memory, n.w.chainID, n.key)
 	n.w.must(err)
 	n.w.must(errors.Join(record.Mark(signer.Marks{}), record.Close()))
 }
@@ -109,7 +109,7 @@ func (n *node) String() string { return "n" + strconv.Itoa(n.index) }
 
 func (n *node) honest() bool    { return !n.byzantine }
 func (n *node) running() bool   { return n.process != nil }
-func (n *node) untrusted() bool { return n.byzantine || n.forgetful || n.wildClock }
+func (n *node) untrusted() bool { return n.byzantine || n.wildClock }
 func (n *node) faulty() bool    { return n.untrusted() || n.lostData || n.damaged }
 
 func (n *node) localTime() chain.Time { return n.w.now.Add(n.skew) }
@@ -136,8 +136,14 @@ func (n *node) start() {
 // kill ends the process. Its unsynced writes stay, and its links close at once.
 func (n *node) kill() { n.stop((*disk.Memory).Clone, n.w.plan.latency) }
 
-// cutPower loses unsynced writes, and leaves peers to find out by timeout.
+// cutPower is halt, and also empties the machine's memory.
 func (n *node) cutPower() {
+	n.halt()
+	n.memory = disk.NewMemory()
+}
+
+// halt loses unsynced writes, and leaves peers to find out by timeout.
+func (n *node) halt() {
 	n.stop(func(m *disk.Memory) *disk.Memory { return m.Crash(n.w.dice.Rand) }, linkTimeout)
 }
 
@@ -147,7 +153,7 @@ func (n *node) stop(survivor func(*disk.Memory) *disk.Memory, noticedWithin time
 	}
 	n.w.note("stop", n)
 	n.process, n.fuse = nil, nil
-	n.data, n.signerDisk = survivor(n.data), survivor(n.signerDisk)
+	n.data, n.signerDisk, n.memory = survivor(n.data), survivor(n.signerDisk), n.memory.Clone()
 	if n.w.dice.chance(0.5) {
 		n.receiptIndex = nil
 	}
@@ -160,9 +166,9 @@ func (n *node) takeBackup() {
 	}
 }
 
-// replaceDisks stops the node and swaps its disks. A nil signerDisk keeps the signing record.
+// replaceDisks stops the node and swaps its disks, with no reboot. A nil signerDisk keeps the signing record.
 func (n *node) replaceDisks(data, signerDisk *disk.Memory) {
-	n.cutPower()
+	n.halt()
 	n.data, n.receiptIndex, n.damaged = data, nil, false
 	if signerDisk != nil {
 		n.signerDisk = signerDisk

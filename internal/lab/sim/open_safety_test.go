@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/internal/lab/openbug"
-	"harbor.example/kestrel/internal/peer/wire"
 )
 
 // firstMiss plays seeds until the script returns what went wrong, or the named check does. Any other check fails the test.
@@ -30,26 +29,14 @@ func firstMiss(t *testing.T, seeds uint64, check string, shape func(*plan), scri
 	return nil
 }
 
-// One of four lies, and one comes back from a snapshot of its disk. The only honest witness of its later votes is out of reach.
-func TestOpenADiskSnapshotCommitsASecondBlock(t *testing.T) {
+func TestOpenASnapshotWithItsMemoryCommitsASecondBlock(t *testing.T) {
 	t.Parallel()
 	openbug.Expect(t, firstMiss(t, 10, checkAgreement, withTwins(4, 1), func(w *world) error {
-		honest, first, _, hearBoth := w.castTwins()
-		restored, witness := honest[0], honest[1]
-		w.commitBlocks(3)
-		w.holdProofs()
-		split := w.splitAfterABlock()
-		restored.takeBackup()
-
-		ahead := []*node{first[0], restored, witness}
-		hearBoth()
-		w.drop(func(from, to *node, _ *wire.Message) bool {
-			return slices.Contains(ahead, from) != slices.Contains(ahead, to)
-		})
-		w.within(commitLimit, "one side commits", func() bool { return witness.process.watch.head.Height > split })
-		restored.cutPower()
-		ahead = []*node{first[0], witness}
-		restore(restored)()
+		w.model.outcomesOnly = true
+		restored, memory := w.voteOutOfSight()
+		restored.replaceDisks(restored.backup.data, restored.backup.signerDisk)
+		restored.memory = memory
+		restored.start()
 		w.runFor(time.Minute)
 		return nil
 	}))

@@ -101,7 +101,7 @@ func (p *process) assemble() (err error) {
 	p.replica, err = replica.Open(replica.Config{
 		Genesis: w.genesis, Key: watchedKey{p.node}, Verifier: p.verifier(), Challenge: p.challenge, Seed: binary.BigEndian.Uint64(p.challenge[:]),
 		Relay: w.plan.relay, SnapshotEvery: w.plan.snapshotEvery, MayPrune: w.plan.mayPrune, SegmentBytes: 4096, DirectBytes: w.plan.directBytes, AlwaysBusy: w.plan.alwaysBusy, GatherFrom: w.plan.gatherFrom,
-		Data: p.data, SignerDir: p.signerDisk, Store: p.store, Pool: p.pool, Env: p, Observer: p.watch, Log: p.logger(),
+		Data: p.data, SignerDir: p.signerDisk, Memory: p.memory, Store: p.store, Pool: p.pool, Env: p, Observer: p.watch, Log: p.logger(),
 	}, p.localTime())
 	return err
 }

@@ -54,7 +54,7 @@ func TestAHaltFromLostRecordsIsShortHoweverLongAnEpochIs(t *testing.T) {
 		w.commitBlocks(2)
 		w.expect(w.post(w.newKey(), 2*usualStake), "the anchor refused an absent joiner")
 		each(w.nodes[:2], func(n *node) { wipeSigner(n)() })
-		w.within(25*time.Second, "fresh batches resume", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
+		w.within(commitLimit, "fresh batches resume", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
 		w.expect(w.model.head().Cursor == 0, "the renewal seated the absent joiner")
 		w.expectNoneRevoked()
 		w.remove(w.members.latest().At(0).Key)
@@ -89,7 +89,7 @@ func TestLiarsCannotKeepARecoveringNodeFromANewFork(t *testing.T) {
 			return lost
 		}))
 		wipe(w.nodes[2])()
-		w.within(3*w.plan.epoch, "a reset", func() bool { return w.model.fork() == 1 })
+		w.within(commitLimit, "a reset", func() bool { return w.model.fork() == 1 })
 		w.commitBlocks(4)
 	})
 }
@@ -103,8 +103,12 @@ func TestNoRenewalWhereAForkWouldNotHelp(t *testing.T) {
 			each(w.nodes[:3], func(n *node) { n.replaceDisks(disk.NewMemory(), nil) })
 			each(w.nodes[:3], (*node).start)
 		},
-		"a power cut": func(w *world) {
-			each(w.nodes, (*node).cutPower)
+		"two of seven reboot": func(w *world) {
+			each(w.nodes[:2], (*node).cutPower)
+			each(w.nodes[:2], (*node).start)
+		},
+		"all restart": func(w *world) {
+			each(w.nodes, (*node).halt)
 			w.runFor(2 * w.plan.epoch)
 			each(w.nodes, (*node).start)
 		},

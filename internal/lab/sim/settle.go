@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -37,9 +36,6 @@ func (w *world) demandSettlement() {
 		}
 		return ""
 	})
-	if w.plan.manyLostDisks && w.liarsCanWithholdVouching() {
-		w.forceReset() // the chain goes on without the recovering nodes, so nothing else frees them
-	}
 	goal := m.head()
 	w.await("every node catches up", func() string {
 		if fork != m.fork() {
@@ -53,16 +49,6 @@ func (w *world) demandSettlement() {
 		return ""
 	})
 	w.auditReceipts()
-}
-
-// liarsCanWithholdVouching reports that some nodes are recovering, and that the other honest ones are no quorum.
-func (w *world) liarsCanWithholdVouching() bool {
-	set := w.members.latest()
-	recovering := w.nodesWhere(func(n *node) bool { return n.honest() && (!n.running() || n.process.replica.Status().Recovering) })
-	out := set.StakeOf(func(key chain.Key) bool {
-		return len(w.byKey[key]) == 0 || w.isByzantine(key) || slices.Contains(recovering, w.byKey[key][0])
-	})
-	return len(recovering) > 0 && set.StakeOf(w.isByzantine) > 0 && !set.IsQuorum(set.Total()-out)
 }
 
 // await runs until nothing is lacking.

@@ -21,7 +21,7 @@ func TestMain(m *testing.M) {
 
 // regressions are the seeds that have ever failed. journal/simulator-findings.md and journal/coalition.md say why.
 var regressions = []Options{
-	{Seed: 654}, {Seed: 1144}, {Seed: 1156}, {Seed: 1263}, {Seed: 1928}, {Seed: 2140}, {Seed: 5200}, {Seed: 9304}, {Seed: 9447}, {Seed: 11248},
+	{Seed: 618}, {Seed: 654}, {Seed: 1144}, {Seed: 1156}, {Seed: 1263}, {Seed: 1363}, {Seed: 1928}, {Seed: 2140}, {Seed: 5200}, {Seed: 9304}, {Seed: 9447}, {Seed: 11248},
 	{Seed: 15128}, {Seed: 16879}, {Seed: 16939}, {Seed: 32004}, {Seed: 36187}, {Seed: 36601}, {Seed: 44065}, {Seed: 200243},
 	{Seed: 88100458}, {Seed: 88800647}, {Seed: 89000972}, {Seed: 89002520}, {Seed: 101000557}, {Seed: 114000013},
 	{Seed: 173, Coalition: true}, {Seed: 944, Coalition: true}, {Seed: 979, Coalition: true}, {Seed: 1001, Coalition: true}, {Seed: 2845, Coalition: true},
@@ -51,7 +51,7 @@ func TestSeeds(t *testing.T) {
 		sweep(t, Options{Seed: 1}, *seedCount, expected)
 	})
 	t.Run("coalition", func(t *testing.T) {
-		expected := []string{"skipped to a summary", "restored beside a witness", "recovered from a lost disk", "links thinned"}
+		expected := []string{"skipped to a summary", "restored from a snapshot", "recovered from a lost disk", "links thinned"}
 		for _, tactic := range coalition.Tactics {
 			expected = append(expected, "coalition: "+tactic)
 		}

@@ -18,10 +18,11 @@ func withTwins(validators, byzantine int) func(*plan) {
 }
 
 // castTwins returns the honest nodes and the two copies of each Byzantine key. Everyone then hears only the first copies.
+// No renewal comes, since that would end an attack before its time.
 func (w *world) castTwins() (honest, first, second []*node, hearBoth func()) {
 	honest, second = w.nodesWhere((*node).honest), w.nodes[w.plan.validators:]
 	first = w.nodesWhere(func(n *node) bool { return n.byzantine && n.index < w.plan.validators })
-	w.filters = nil
+	w.filters, w.anchor.renewsNothing = nil, true
 	return honest, first, second, w.drop(func(from, _ *node, m *wire.Message) bool {
 		return slices.Contains(second, from) && m.Want == nil
 	})
@@ -84,7 +85,7 @@ func TestRestartedWitnessLetsARestoredNodeForkTheChain(t *testing.T) {
 				}
 				w.runFor(4 * time.Second)
 				w.expect(headOf(behind) == split && headOf(second[0]) == split, "the other side moved")
-				restore(restored)() // marked forgetful, so that the model lets it sign twice and judges only the outcome
+				restore(restored)()
 				w.within(time.Second, "the witness answers", func() bool { return answered })
 				w.runFor(time.Minute)
 			})
@@ -122,12 +123,11 @@ func TestUnclearedNodeVouchesForAWipedOne(t *testing.T) {
 				ahead = append([]*node{witness}, first...)
 				wipe(wiped)()
 				if test.old {
-					restored.replaceDisks(restored.backup.data, restored.backup.signerDisk) // not forgetful: every check applies to it
+					restored.replaceDisks(restored.backup.data, restored.backup.signerDisk)
 					restored.start()
 				} else {
 					wipe(restored)()
 				}
-				wiped.forgetful = true // so that the model lets it sign twice and judges only the outcome
 				// The witness's answer takes 400 ms longer than the others, well within the restored node's patience.
 				crosses = func(from, to *node, m *wire.Message) bool {
 					if from == witness && to == restored && m.Survey != nil {
@@ -205,7 +205,6 @@ func TestLiarsAndLostDisksCommitOnlyOneSideOfASplit(t *testing.T) {
 			ahead, answers = append([]*node{witness}, first...), true
 			for _, n := range losers {
 				pick(w.dice, wipe, restore, restore)(n)()
-				n.forgetful = true // so that the model judges only the outcome
 				w.runFor(w.dice.span(0, 2*time.Second))
 			}
 			w.runFor(2 * time.Second)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -38,4 +39,34 @@ func TestPaymentsOnAStrandedLoanPayOrHaveAReceipt(t *testing.T) {
 		}
 		w.expect(asked > 0, "no payment was committed on the loan")
 	})
+}
+
+// The fault budget keeps ordinary seeds from losing every honest holder of a loan's batches, so these begin there.
+func TestStrandedLoansUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	for seed := *firstLoanSeed; seed < *firstLoanSeed+*loanSeeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			once(t, seed, func(p *plan) { slowToReplay(p); p.snapshotEvery = 1024 }, func(w *world) {
+				c, holder, heal := w.loneHolder()
+				w.runFor(w.dice.span(0, 5*time.Second))
+				holder.kill()
+				each(c.warm[2:], func(n *node) {
+					n.replaceDisks(disk.NewMemory(), nil)
+					n.start()
+				})
+				heal()
+				for end := w.now.Add(w.dice.span(0, time.Minute)); w.now < end; w.runFor(w.dice.span(0, 4*time.Second)) {
+					w.inject(pick(w.dice, loanFaults...))
+					each(c.joiners, w.askAboutHistory)
+				}
+				w.endFaults()
+				each(w.nodes, (*node).start)
+				from := w.model.checkpoint()
+				w.within(anchoringLimit, "a fresh batch anchors", func() bool {
+					return !w.model.checkpoint().Carrying && w.model.checkpoint().Tip.Seq > from.Tip.Seq
+				})
+			})
+		})
+	}
 }

@@ -106,7 +106,7 @@ func (o *watch) Pruned(through chain.Header) {
 }
 
 func (o *watch) Equivocated(e chain.Equivocation) {
-	if accused := o.p.w.byKey[e.Validator]; o.judged() && accused[0].honest() && !accused[0].forgetful && !o.p.w.model.outcomesOnly {
+	if accused := o.p.w.byKey[e.Validator]; o.judged() && accused[0].honest() && !o.p.w.model.outcomesOnly {
 		o.p.w.fail("no false accusation", "%s accused %s at %s", o.p, accused[0], e.First.Position)
 	}
 	o.p.w.counts["equivocation reported"]++

@@ -115,6 +115,9 @@ func (m *Machine) AwaitsProposal() bool { return m.at.Step == chain.Propose && !
 // LocksKnownAt is when a proposer can count on having been shown every honest lock from an earlier round.
 func (m *Machine) LocksKnownAt() chain.Time { return m.entered.Add(m.stretch(locksBy)) }
 
+// RoundEnds is when this round's last timeout runs out. It lasts longer only for want of a quorum's votes.
+func (m *Machine) RoundEnds() chain.Time { return m.after(precommitBy) }
+
 // NotePrevoteQuorum records a verified prevote quorum for a block (lines 42-43).
 func (m *Machine) NotePrevoteQuorum(b chain.Ballot) {
 	m.prevoted[b.Value] = max(m.prevoted[b.Value], b.Round)

@@ -41,9 +41,6 @@ func (q *Queue) Mark(marks Marks) {
 	q.update(func() error { return q.signer.Mark(marks) }, func() {})
 }
 
-// Adopt is as in Signer.
-func (q *Queue) Adopt() { q.update(q.signer.Adopt, func() {}) }
-
 // KeepQuorum saves a prevote quorum ahead of the precommit that it leads to.
 func (q *Queue) KeepQuorum(cert *chain.Certificate) {
 	q.jobs.Run(jobs.Durable, "signer", func() error { return q.signer.KeepQuorum(cert) }, nil)

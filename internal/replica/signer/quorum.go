@@ -20,10 +20,6 @@ const (
 // KeepQuorum puts a prevote quorum behind the record, where the sync of the lock that it leads to covers it.
 // A lock outlives the data folder, and a node that could not show its quorum would refuse every proposal.
 func (s *Signer) KeepQuorum(cert *chain.Certificate) error {
-	// Any write to the file needs a new imprint.
-	if err := writeRecord(s.file, s.version, s.record, s.owner); err != nil {
-		return fmt.Errorf("write the signing record: %w", err)
-	}
 	data := codec.Encode(cert)
 	if _, err := s.file.WriteAt(append(binary.BigEndian.AppendUint32(nil, uint32(len(data))), data...), quorumAt); err != nil {
 		return fmt.Errorf("keep a prevote quorum beside the signing record: %w", err)

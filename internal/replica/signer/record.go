@@ -18,8 +18,6 @@ const (
 	foreignName = "record.foreign"
 	// Each version adds fields at the end, where the one before has zeros.
 	recordVersion = 3
-	// imprintedFrom is the first version that only a running node writes, and that has an imprint.
-	imprintedFrom = 3
 	// The record fills one sector, so that overwriting it is atomic. It has no
 	// second copy: falling back to an older one would be forgetting a signature.
 	sectorSize = 512
@@ -39,7 +37,7 @@ type Record struct {
 
 // Marks say what a node is known to have lost. They are saved so that no restart forgets it.
 type Marks struct {
-	// Recovering means that signatures were made which this record doesn't show, and that no floor bounds them yet.
+	// Recovering means that signatures may have been made which this record doesn't show, and that no floor bounds them yet.
 	Recovering bool
 	// Floor is the last height of FloorFork that lost signatures could have reached.
 	FloorFork chain.Fork
@@ -76,36 +74,19 @@ type storedRecord struct {
 	Version uint32
 	Record  Record
 	Owner   owner
-	Imprint disk.Imprint
-}
-
-// isWhole reports that nothing suggests a signature which the record doesn't show. Earlier releases put a blank
-// in every home that they made, even for a key that had signed, so a record of theirs counts only once it shows one.
-func (stored *storedRecord) isWhole(file disk.File) (bool, error) {
-	if stored.Version < imprintedFrom {
-		return stored.Record.Last != chain.Ballot{}, nil
-	}
-	return file.Bears(stored.Imprint)
 }
 
 func lostRecord() Record { return Record{Marks: Marks{Recovering: true, LostData: true}} }
 
-func writeRecord(file disk.File, version uint32, r Record, o owner) error {
-	imprint, err := file.Imprint()
-	if err != nil {
-		return err
-	}
+func (stored storedRecord) sector() []byte {
 	sector := make([]byte, sectorSize)
-	if _, err := binary.Encode(sector, binary.BigEndian, storedRecord{version, r, o, imprint}); err != nil {
-		return err
-	}
+	_, _ = binary.Encode(sector, binary.BigEndian, stored) // its size is fixed, and fits
 	binary.BigEndian.PutUint32(sector[checkedLen:], crc32.ChecksumIEEE(sector[:checkedLen]))
-	_, err = file.WriteAt(sector, 0)
-	return err
+	return sector
 }
 
-func saveRecord(file disk.File, version uint32, r Record, o owner) error {
-	if err := writeRecord(file, version, r, o); err != nil {
+func saveSector(file disk.File, sector []byte) error {
+	if _, err := file.WriteAt(sector, 0); err != nil {
 		return err
 	}
 	return file.Sync()
@@ -126,13 +107,6 @@ func readRecord(file disk.File) (stored storedRecord, err error) {
 	if stored.Version < 1 || stored.Version > recordVersion {
 		return stored, fmt.Errorf("the signing record has version %d, and this release reads versions up to %d", stored.Version, recordVersion)
 	}
-	whole, err := stored.isWhole(file)
-	if err != nil {
-		return stored, fmt.Errorf("examine the signing record's file: %w", err)
-	}
-	if !whole {
-		stored.Record.Recovering, stored.Record.LostData = true, true
-	}
 	return stored, nil
 }
 
@@ -141,5 +115,5 @@ func setAside(dir disk.Dir, foreign storedRecord) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(saveRecord(file, foreign.Version, foreign.Record, foreign.Owner), file.Close())
+	return errors.Join(saveSector(file, foreign.sector()), file.Close())
 }

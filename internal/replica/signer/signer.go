@@ -1,6 +1,6 @@
 // Package signer owns a validator's signing record: the one thing that stops it
 // from contradicting itself, across crashes and forks. A ballot goes in, and its vote comes
-// out once the record is synced. It alone signs votes and proposals, and it writes only in signer/.
+// out once the record is synced. It alone signs votes and proposals, and of the disk it writes only in signer/.
 package signer
 
 import (
@@ -19,21 +19,24 @@ type Signer struct {
 	owner   owner
 	key     chain.Signer
 	file    disk.File
+	witness witness
 	record  Record
 	foreign error
-	// version stays an earlier release's until Adopt, so that a restart does not pass the record off as this one's.
-	version uint32
 }
 
-// Open loads the record. One that is missing, damaged, a copy, or another chain's or key's opens as recovering.
-func Open(dir disk.Dir, chainID chain.Hash, key chain.Signer) (*Signer, error) {
-	file, err := dir.Open(recordName)
+// Open loads the record. It opens as recovering unless memory, a folder that no restored disk takes back, vouches for it.
+func Open(dir, memory disk.Dir, chainID chain.Hash, key chain.Signer) (s *Signer, err error) {
+	s = &Signer{owner: owner{chainID, key.Public()}, key: key}
+	s.witness, err = openWitness(memory, s.owner)
 	if err != nil {
 		return nil, err
 	}
-	s := &Signer{owner: owner{chainID, key.Public()}, key: key, file: file}
+	s.file, err = dir.Open(recordName)
+	if err != nil {
+		return nil, errors.Join(err, s.witness.file.Close())
+	}
 	if err := s.load(dir); err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
 }
@@ -51,26 +54,24 @@ func (s *Signer) load(dir disk.Dir) error {
 			stored.Owner.Key, stored.Owner.ChainID, foreignName)
 		stored.Record = lostRecord()
 	}
-	s.version = max(stored.Version, imprintedFrom-1)
+	newest, err := s.witness.vouchesFor(stored.sector())
+	if err != nil {
+		return err
+	}
+	s.record = stored.Record
+	if !newest {
+		s.record.Recovering, s.record.LostData = true, true
+	}
 	// A vote that is on record is sent again with no new write, and the last process's sync may
 	// not have happened. If it failed, Linux keeps the page but won't sync it until it is written again.
-	return s.save(stored.Record)
+	return s.save(s.record)
 }
 
 // Foreign says whose record Open found in place of this key's, or returns nil.
 func (s *Signer) Foreign() error { return s.foreign }
 
-// Inherited reports that the record is an earlier release's, and so can't show whether it is a copy.
-func (s *Signer) Inherited() bool { return s.version < imprintedFrom }
-
-// Adopt makes an inherited record this release's.
-func (s *Signer) Adopt() error {
-	s.version = recordVersion
-	return s.save(s.record)
-}
-
-// Close releases the record's file.
-func (s *Signer) Close() error { return s.file.Close() }
+// Close releases the files.
+func (s *Signer) Close() error { return errors.Join(s.file.Close(), s.witness.file.Close()) }
 
 // Record returns what is saved.
 func (s *Signer) Record() Record { return s.record }
@@ -133,9 +134,20 @@ func (s *Signer) Mark(marks Marks) error {
 }
 
 func (s *Signer) save(next Record) error {
-	if err := saveRecord(s.file, s.version, next, s.owner); err != nil {
+	if err := s.write(storedRecord{recordVersion, next, s.owner}.sector()); err != nil {
 		return fmt.Errorf("save the signing record: %w", err)
 	}
 	s.record = next
 	return nil
+}
+
+// write leaves the witness in step with the disk wherever the process dies. Once it returns, no earlier record passes.
+func (s *Signer) write(sector []byte) error {
+	if err := s.witness.expect(storedRecord{recordVersion, s.record, s.owner}.sector(), sector); err != nil {
+		return err
+	}
+	if err := saveSector(s.file, sector); err != nil {
+		return err
+	}
+	return s.witness.expect(sector, sector)
 }

@@ -17,8 +17,16 @@ import (
 
 var key = keys.TestWallet("signer", 0)
 
+// open has the witness vouch for whatever the disk holds, so that a test shows what the disk alone keeps.
 func open(t must.Test, dir disk.Dir) *Signer {
-	s, err := Open(dir, chain.Hash{1}, key)
+	memory := disk.NewMemory()
+	sector := must.Get(readRecord(must.Get(dir.Open(recordName)))).sector()
+	must.Pass(t, must.Get(openWitness(memory, owner{chain.Hash{1}, key.Public()})).expect(sector, sector))
+	return openBeside(t, dir, memory)
+}
+
+func openBeside(t must.Test, dir, memory disk.Dir) *Signer {
+	s, err := Open(dir, memory, chain.Hash{1}, key)
 	must.Pass(t, err)
 	return s
 }
@@ -135,7 +143,7 @@ func TestAnotherChainsOrKeysRecordIsSetAsideAndReported(t *testing.T) {
 	}{"chain": {chain.Hash{2}, key}, "key": {chain.Hash{1}, keys.TestWallet("signer", 1)}} {
 		dir, vote := created(t), ballot(4, 900, 0, chain.Prevote, 1)
 		must.Get(open(t, dir).Sign(vote))
-		s := must.Get(Open(dir, other.chainID, other.key))
+		s := must.Get(Open(dir, disk.NewMemory(), other.chainID, other.key))
 		if s.Foreign() == nil || s.Record() != lostRecord() {
 			t.Errorf("another %s: got %+v, %v", name, s.Record(), s.Foreign())
 		}
@@ -168,7 +176,7 @@ func FuzzRecord(f *testing.F) {
 	must.Pass(f, err)
 	f.Add(golden)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if s, err := Open(withRecord(t, data), chain.Hash{1}, key); err == nil && len(data) < sectorSize && !s.Record().Recovering {
+		if s, err := Open(withRecord(t, data), disk.NewMemory(), chain.Hash{1}, key); err == nil && len(data) < sectorSize && !s.Record().Recovering {
 			t.Fatal("a short record was trusted")
 		}
 	})

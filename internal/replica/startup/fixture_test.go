@@ -24,6 +24,8 @@ type rig struct {
 	// onDisk is what the machine last asked to have saved.
 	onDisk    signer.Marks
 	unstarted bool
+	// stuck keeps the round from ending.
+	stuck bool
 }
 
 func newRig(t *testing.T, marks signer.Marks) *rig {
@@ -64,6 +66,9 @@ func (r *rig) answer(a wire.Survey, peers ...int) {
 }
 
 func (r *rig) step() Output {
+	if !r.stuck {
+		r.RoundEnds = r.Now.Add(time.Second)
+	}
 	out := r.Step(r.View)
 	if out.Save != nil {
 		r.onDisk = *out.Save

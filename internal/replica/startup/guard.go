@@ -45,7 +45,7 @@ func (m *Machine) AwaitsFork(fork chain.Fork, height chain.Height, last chain.Po
 
 // confirmed reports that the node stands by its record from this height on, and so may sign and vouch.
 func (m *Machine) confirmed(fork chain.Fork, height chain.Height) bool {
-	return (m.guard.trusts || m.guard.pastBound(fork, height)) && !m.marks.SitsOut(fork, height) && !m.cfg.Unstarted() && !m.inheritance.open
+	return (m.guard.trusts || m.guard.pastBound(fork, height)) && !m.marks.SitsOut(fork, height) && !m.cfg.Unstarted()
 }
 
 func (g *guard) pastBound(fork chain.Fork, height chain.Height) bool {
@@ -80,7 +80,7 @@ func (m *Machine) stepGuard(v *View) {
 		m.marks = m.marks.WithFloor(g.fork, g.bound)
 		m.marks.Recovering = false
 		if v.Set.Has(m.cfg.Self) { // every follower begins with no record
-			m.cfg.Log.Warn("recovered from a lost signing record", "fork", m.marks.FloorFork, "signs_above", m.marks.Floor)
+			m.cfg.Log.Info("recovered from a signing record that was lost or may be old", "fork", m.marks.FloorFork, "signs_above", m.marks.Floor)
 		}
 	}
 	next := v.Head.Height + 1

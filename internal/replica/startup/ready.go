@@ -71,17 +71,17 @@ func (m *Machine) honestPeerAbove(v *View, limit chain.Height) bool {
 func (m *Machine) Waiting(v *View) string {
 	switch {
 	case m.marks.Recovering && v.Set.Has(m.cfg.Self):
-		return "a quorum of the other validators, or a new fork, since the signing record was lost"
+		return "a quorum of the other validators, or a new fork, since the signing record may be old"
 	case !m.survey.done:
 		return "a quorum of validators to show their newest block"
 	case !m.state.Ready:
 		return "the ledger to catch up"
 	case m.state.Voting || !v.Set.Has(m.cfg.Self):
 		return ""
-	case m.cfg.Unstarted() || m.inheritance.open:
+	case m.cfg.Unstarted():
 		return "the anchor to record this key's first start"
 	case m.marks.SitsOut(v.Fork, v.Head.Height+1):
-		return fmt.Sprintf("height %d, since the signing record was lost", m.marks.Floor+1)
+		return fmt.Sprintf("height %d, since the signing record may be old", m.marks.Floor+1)
 	case m.confirmed(v.Fork, v.Head.Height+1):
 		return fmt.Sprintf("height %d of fork %d, which its signing record has reached", v.Last.Height, v.Last.Fork)
 	}

@@ -11,6 +11,8 @@ import (
 const (
 	// requestEvery is the time between tries, since a request or the anchor's memory of it may be lost.
 	requestEvery = time.Second
+	// longHalt is how long a chain must stand before less than proof will do.
+	longHalt = 15 * time.Second
 	// beyondLuck is longer than 20 hostile turns in a row, which a third of the stake draws once in 3 billion.
 	beyondLuck = 50 * time.Second
 	// mostBehind is what promise 5's two minutes leave, once a reset and its carry have had their time.
@@ -42,10 +44,11 @@ func (m *Machine) stepRequests(v *View) {
 		r.head, r.headAt = v.Head, v.Now
 	}
 	m.countUnsupplied(v)
-	// The record must be sound on disk first: a crash after the anchor's entry would leave it lost for good.
-	starting := m.cfg.Unstarted() && !v.Recovering
-	upgrading := m.inheritance.open && m.inheritance.checked
-	if (!starting && !upgrading && !m.halted(v) && !m.stranded(v)) || !m.reached(v, r.considered.Add(requestEvery)) {
+	// A record that is about to be sound must reach the disk first, or a crash after the anchor's entry would leave it lost.
+	// One that stays in doubt must not wait, since an unstarted key can't even sign the fork block that would free it.
+	starting := m.cfg.Unstarted() && (!v.Recovering || (v.Fresh && m.marks.Recovering))
+	missed := m.missesSitters(v) && (v.Set.Has(m.cfg.Self) || m.cfg.SetAt(v.Registrations).Has(m.cfg.Self))
+	if (!starting && !missed && !m.halted(v) && !m.stranded(v)) || !m.reached(v, r.considered.Add(requestEvery)) {
 		return
 	}
 	r.considered = v.Now
@@ -53,9 +56,7 @@ func (m *Machine) stepRequests(v *View) {
 	switch {
 	case starting:
 		m.out.Need = anchor.NeedStart
-	case upgrading:
-		m.out.Need = anchor.NeedUpgrade
-	case m.stranded(v) || m.forkWouldHelp(v):
+	case missed || m.stranded(v) || m.forkWouldHelp(v):
 		m.out.Need = anchor.NeedFork
 	}
 }
@@ -94,7 +95,7 @@ func (m *Machine) halted(v *View) bool {
 }
 
 func (m *Machine) renewalWait() time.Duration {
-	return max(anchor.RenewalWait(m.cfg.Epoch), m.lateBlock())
+	return max(min(m.cfg.Epoch, longHalt), m.lateBlock())
 }
 
 // stranded reports that the batches which the chain has taken come in drips or not at all, so that no block can be anchored.
@@ -106,13 +107,10 @@ func (m *Machine) stranded(v *View) bool {
 
 // forkWouldHelp reports that this validator sits out, or that those who do would make up the quorum.
 func (m *Machine) forkWouldHelp(v *View) bool {
-	own, member := v.Set.Index(m.cfg.Self)
-	if !member || m.AwaitsFork(v.Fork, v.Head.Height+1, v.Last.Position) {
+	if member := v.Set.Has(m.cfg.Self); !member || m.AwaitsFork(v.Fork, v.Head.Height+1, v.Last.Position) {
 		return member
 	}
-	// A sound node counts though it may not vote yet, since after a restart it waits for a quorum of sound ones.
-	sound := v.Set.At(own).Stake + m.stakeSaying(v, func(s *wire.Status) bool { return !s.SitsOut })
-	sittingOut := m.stakeSaying(v, func(s *wire.Status) bool { return s.SitsOut })
+	sound, sittingOut := m.stakePresent(v, func(s *wire.Status) bool { return s.SitsOut })
 	// Liars can seem sound and never vote, but only so long a halt shows that.
 	tooFew := !v.Set.IsQuorum(sound) || v.Now.Sub(m.requests.headAt) > m.lateBlock()+beyondLuck
 	return tooFew && sittingOut > 0 && v.Set.IsQuorum(sound+sittingOut)

@@ -120,3 +120,9 @@ func TestARecordAboveAHaltedHeightAsksForAFork(t *testing.T) {
 		r.expectNeed(want)
 	}
 }
+
+func TestAnUnstartedKeyWhoseRecordStaysInDoubtStillAsksForItsStart(t *testing.T) {
+	r := newRig(t, lost.WithFloor(0, 8))
+	r.unstarted, r.Recovering, r.Checkpoint = true, true, 7
+	r.expectNeed(anchor.NeedStart)
+}

@@ -35,9 +35,6 @@ type Config struct {
 	Linked iter.Seq[chain.Key]
 	// Unstarted reports that the anchor's log awaits this key's first start.
 	Unstarted func() bool
-	// Inherited says that the signing record is an earlier release's. The two calls are then as in anchor.Log, for this key.
-	Inherited               bool
-	Upgraded, AwaitsUpgrade func() bool
 }
 
 // A View is the node's own chain at one moment.
@@ -51,6 +48,8 @@ type View struct {
 	HeadCert *chain.Certificate
 	// Valid is the best prevote quorum at the next height, if any.
 	Valid *chain.Certificate
+	// RoundEnds is when the last timeout of the present round runs out.
+	RoundEnds chain.Time
 	// Set decides the next height, and Registrations is the cursor of the set that is coming.
 	Set           *chain.Set
 	Registrations uint64
@@ -96,8 +95,6 @@ type State struct {
 type Output struct {
 	// Save, if set, must reach the signing record ahead of any later signature.
 	Save *signer.Marks
-	// Adopt says to make an inherited record this release's, after Save and ahead of any later signature.
-	Adopt bool
 	// Ask lists the peers to send Question to.
 	Ask      []chain.Key
 	Question wire.Want
@@ -118,13 +115,13 @@ type Machine struct {
 	// lastAtStart is the highest thing that the record showed at this start.
 	lastAtStart chain.Position
 
-	inheritance inheritance
-	survey      survey
-	guard       guard
-	readiness   readiness
-	contact     contact
-	requests    requests
-	held        map[chain.Key]chain.Vote
+	survey    survey
+	guard     guard
+	readiness readiness
+	contact   contact
+	requests  requests
+	missed    missed
+	held      map[chain.Key]chain.Vote
 
 	state State
 	out   Output
@@ -148,7 +145,7 @@ func New(cfg Config, record signer.Record) *Machine {
 	m := &Machine{
 		cfg: cfg, peers: map[chain.Key]*peer{}, held: map[chain.Key]chain.Vote{},
 		marks: record.Marks, saved: record.Marks, lastAtStart: record.Last.Position,
-		survey: survey{challenge: cfg.Challenge}, inheritance: inheritance{open: cfg.Inherited},
+		survey: survey{challenge: cfg.Challenge}, missed: missed{failed: map[chain.Key]bool{}},
 	}
 	m.marks.LostData = m.marks.LostData || m.marks.Recovering
 	return m
@@ -205,7 +202,6 @@ func (m *Machine) NewlyFree(key chain.Key, head chain.Height) bool {
 // Step acts on the inputs so far.
 func (m *Machine) Step(v *View) Output {
 	m.out = Output{Wake: math.MaxInt64}
-	m.stepInheritance(v)
 	m.stepSurvey(v)
 	m.stepGuard(v)
 	m.stepReadiness(v)

@@ -90,7 +90,7 @@ func (m *Machine) stepSurvey(v *View) {
 	if m.listening() && m.reached(v, s.askAt) {
 		m.out.Question = m.question()
 		for key := range m.cfg.Linked {
-			if a := m.peer(key).answer; a == nil || a.Fork != v.Fork || a.Recovering || a.Unconfirmed {
+			if a := m.peer(key).answer; a == nil || a.Fork != v.Fork || !isFirm(a) {
 				m.out.Ask = append(m.out.Ask, key)
 			}
 		}
@@ -103,12 +103,22 @@ func (m *Machine) stepSurvey(v *View) {
 	if s.done || !v.Fresh {
 		return
 	}
-	// Reads need less than signatures do: a peer that lost its record can still say how far the chain is.
 	_, bounded := m.bound(v)
-	if bounded || (!m.marks.Recovering && m.heardOut(v, func(*wire.Survey) bool { return true })) {
+	if bounded || m.heardEnoughToRead(v) {
 		s.done, s.height = true, v.Head.Height
 	}
 }
+
+// heardEnoughToRead asks less than signatures need: a peer that lost its record can still say how far the chain is.
+// A liar can keep a recovering node from a firm quorum for good, so that one goes by the anchor's moving on.
+func (m *Machine) heardEnoughToRead(v *View) bool {
+	if !m.marks.Recovering {
+		return m.heardOut(v, func(*wire.Survey) bool { return true })
+	}
+	return m.readiness.knowsFinal && v.Checkpoint > m.readiness.final+2 && m.heardOut(v, isFirm)
+}
+
+func isFirm(a *wire.Survey) bool { return !a.Recovering && !a.Unconfirmed }
 
 // heardOut reports that a quorum, this node included, has shown no commit above its
 // head, and that the rest have had their time. Only the answers that counts accepts take part.
@@ -141,7 +151,7 @@ func (m *Machine) bound(v *View) (chain.Height, bool) {
 	vouched := func(set *chain.Set, validRank uint64) bool {
 		return set.IsQuorum(set.StakeOf(func(key chain.Key) bool {
 			a := m.answerOf(v, key)
-			return a != nil && !a.Recovering && !a.Unconfirmed && (a.Height < head || (a.Height == head && a.Valid <= validRank))
+			return a != nil && isFirm(a) && (a.Height < head || (a.Height == head && a.Valid <= validRank))
 		}))
 	}
 	switch {

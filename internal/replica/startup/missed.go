@@ -1,0 +1,76 @@
+package startup
+
+import (
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// roundSlack is how long a round may outlast its last timeout, for the votes to arrive.
+const roundSlack = time.Second
+
+// missed tells whether the chain needs validators that sit out. After a power cut that is all of them, so it must be quick.
+// Anyone can claim to sit out, so it goes only by what under a third of the stake can't bring about.
+type missed struct {
+	// since is when they were first found to be needed, or 0.
+	since chain.Time
+	// failed holds the proposers whose last turn has failed while somebody sat out.
+	failed map[chain.Key]bool
+}
+
+// TurnEnded takes the outcome of a proposer's round.
+func (m *Machine) TurnEnded(proposer chain.Key, committed bool) {
+	if committed {
+		delete(m.missed.failed, proposer)
+	} else {
+		m.missed.failed[proposer] = true
+	}
+}
+
+// missesSitters reports that the need has lasted for long enough to hear of those who start a little later.
+func (m *Machine) missesSitters(v *View) bool {
+	if !m.needsSitters(v) {
+		m.missed.since = 0
+		return false
+	}
+	if m.missed.since == 0 {
+		m.missed.since = v.Now
+	}
+	return m.reached(v, m.missed.since.Add(patience))
+}
+
+func (m *Machine) needsSitters(v *View) bool {
+	// One that is behind may be freed by catching up.
+	sound, sittingOut := m.stakePresent(v, func(s *wire.Status) bool { return s.SitsOut && s.Height >= v.Head.Height })
+	if sittingOut == 0 || !v.Fresh || v.Head.Fork < v.Fork {
+		clear(m.missed.failed)
+		return false
+	}
+	if !v.Set.IsQuorum(sound+sittingOut) || m.honestPeerAbove(v, v.Head.Height) {
+		return false
+	}
+	// Liars can seem sound. If they don't vote the round never ends, and if they vote nil honest turns fail too.
+	failed := v.Set.StakeOf(func(key chain.Key) bool { return m.missed.failed[key] && !m.saysItSitsOut(key) })
+	return !v.Set.IsQuorum(sound) || m.reached(v, v.RoundEnds.Add(roundSlack)) || v.Set.MeetsEveryQuorum(failed)
+}
+
+func (m *Machine) saysItSitsOut(key chain.Key) bool {
+	p := m.peers[key]
+	return p != nil && p.status.SitsOut
+}
+
+// stakePresent divides the validators that were heard lately, and this one, by whether they sit out.
+// A sound node counts though it may not vote yet, since after a restart it waits for a quorum of sound ones.
+func (m *Machine) stakePresent(v *View, sitsOut func(*wire.Status) bool) (sound, sittingOut chain.Stake) {
+	sound, sittingOut = m.stakeSaying(v, func(s *wire.Status) bool { return !sitsOut(s) }), m.stakeSaying(v, sitsOut)
+	own, member := v.Set.Index(m.cfg.Self)
+	switch {
+	case !member:
+	case m.AwaitsFork(v.Fork, v.Head.Height+1, v.Last.Position):
+		sittingOut += v.Set.At(own).Stake
+	default:
+		sound += v.Set.At(own).Stake
+	}
+	return sound, sittingOut
+}

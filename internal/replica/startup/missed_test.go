@@ -1,0 +1,47 @@
+package startup
+
+import (
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/signer"
+)
+
+func TestAForkIsAskedForAtOnceOnlyIfThoseWhoSitOutAreNeeded(t *testing.T) {
+	sound, out, behind := wire.Status{Height: 10, Voting: true}, wire.Status{Height: 10, SitsOut: true}, wire.Status{Height: 9, SitsOut: true}
+	for name, test := range map[string]struct {
+		peers  []wire.Status
+		failed []int
+		stuck  bool
+		want   anchor.Need
+	}{
+		"the rest are a quorum":         {peers: []wire.Status{out, sound, sound}},
+		"the rest are too few":          {peers: []wire.Status{out, sound}, want: anchor.NeedFork},
+		"all together are too few":      {peers: []wire.Status{out}},
+		"it has yet to catch up":        {peers: []wire.Status{behind, sound}},
+		"one of the rest does not vote": {peers: []wire.Status{out, sound, sound}, stuck: true, want: anchor.NeedFork},
+		"a halt with nobody out":        {peers: []wire.Status{sound, sound, sound}, stuck: true, failed: []int{1, 2}},
+		"a liar wastes its turns":       {peers: []wire.Status{out, sound, sound}, failed: []int{1, 2, 2}},
+		"an honest turn has failed too": {peers: []wire.Status{out, sound, sound}, failed: []int{2, 3}, want: anchor.NeedFork},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, signer.Marks{})
+			r.stuck = test.stuck
+			var asked anchor.Need
+			for end := r.Now.Add(2 * time.Second); r.Now < end; r.Now += 50 {
+				for i := range test.peers {
+					r.Hear(r.Now, r.key(i+1), &wire.Message{Status: &test.peers[i]})
+				}
+				for _, i := range test.failed {
+					r.TurnEnded(r.key(i), false)
+				}
+				asked = max(asked, r.step().Need)
+			}
+			if asked != test.want {
+				t.Errorf("it asks the anchor for %q, want %q", asked, test.want)
+			}
+		})
+	}
+}
