@@ -6,8 +6,6 @@
 
 **Fix.** The simulator now charges half a check, and no longer refuses early. The test is otherwise unchanged, and passes with [the changes to giving up](overload-any-order.md).
 
-**The margin is thin.** The backlog was gone after 116 s on the test's seed, and after 125, 129 and 133 s on the next three. The simulated machines are full throughout: each payment is posted to all four nodes, and each checks it and hands it over. The model is harsher than a real node in letting posts take all the cores, and kinder in that refusals are free.
-
-Slowing failover while an owner has a backlog of its own gained nothing.
+**The margin was thin:** 116 s on the test's seed, and 125 to 133 s on the next three. We blamed the model's full machines, wrongly. [The nodes made work for themselves](storm-feeds-itself.md).
 
 **Load seed 127000025** failed at `2b20f4c`, with a coalition. Later changes had reshuffled it, so it passed at `bc27dc4` too, and proves nothing about these fixes. It and 91000098 are kept as regressions. Their cause, giving up what a slow client is about to need, has its own test now.

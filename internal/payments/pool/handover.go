@@ -82,15 +82,15 @@ func (h *handovers) noteWait(now chain.Time, e *entry) {
 }
 
 // endBlock takes the geometric mean while batches have room, which slow owners with under a third can't stretch. In
-// overload it weighs each wait by its length, since a copy that a client posts late seems quick. If payments then
-// fall overdue and none commits, the trouble may be this node's own link, so it backs off a little.
+// overload it weighs each wait by its length, and never falls, since a block may hold only copies that clients posted late.
+// If payments then fall overdue and none commits, the trouble may be this node's own link, so it backs off a little.
 func (h *handovers) endBlock(hadRoom bool) {
 	seconds := func(s float64) time.Duration { return time.Duration(s * float64(time.Second)).Round(time.Millisecond) }
 	switch {
 	case h.count > 0 && hadRoom:
 		h.wait = max(h.wait/2, seconds(math.Exp(h.logs/h.count)))
 	case h.count > 0:
-		h.wait = max(h.wait/2, seconds(h.squares/h.waits))
+		h.wait = max(h.wait, seconds(h.squares/h.waits))
 	case hadRoom:
 		h.wait /= 2
 	case h.timedOut:

@@ -81,3 +81,15 @@ func TestAnOwnerThatIsCrowdedByItsClientsKeepsWhatItOwns(t *testing.T) {
 	r.hand(10_000, pay(1, 0))
 	expect(t, r.cut(10_000, roomy), run(1, 0, limit/2+1)...)
 }
+
+// Some blocks of an overload hold only what was posted a moment ago: copies of payments that other nodes have long had.
+func TestQuickCopiesInOverloadSendNoBacklogToFurtherOwners(t *testing.T) {
+	r, now := overloaded(t)
+	r.submit(now, pay(1, 0))
+	for nonce := range uint64(20) {
+		r.submit(now, pay(2, nonce))
+		expect(t, r.handOver(now, true)[1])
+		now += 1000
+		r.block(now, pay(2, nonce))
+	}
+}

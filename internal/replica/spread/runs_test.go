@@ -202,3 +202,18 @@ func TestARunThatIsCutAgainDoesNotWaitForItsOwnFollower(t *testing.T) {
 		t.Errorf("the batch has %d of the 20 payments", got)
 	}
 }
+
+func TestRunsAreNotLostWhileTheCoresAreBehind(t *testing.T) {
+	r := newEqualRig()
+	for owner := 2; owner < 12; owner++ {
+		r.show(owner, runOf(owner, 1, 0))
+	}
+	check := r.Runs.NextCheck(false, true)
+	for range 3 * mostStill {
+		r.commitEmpty()
+	}
+	check()()
+	if got := r.commit(); got != 10 {
+		t.Errorf("the next batch took %d of 10", got)
+	}
+}

@@ -162,7 +162,9 @@ func (r *Runs) leftOut(batch chain.BatchHeader) bool {
 // out the runs of over a third of the stake. Those then wait their turn, and nothing that came after them has been passed.
 func (r *Runs) reachedBy(batch chain.BatchHeader) chain.Time {
 	reached, front, full := min(batch.Time, r.Clock.Now()), r.frontRun(), r.isFull(int(batch.Count))
-	if front != r.front {
+	// While this node's cores are far behind, others' may be too, so runs that stand still need not be lost.
+	behind := slices.ContainsFunc(r.checking, func(held *run) bool { return held.live && reached.Sub(held.arrived) >= pool.Patience })
+	if front != r.front || behind {
 		r.front, r.frontSeq, r.frontAt = front, batch.Seq, reached
 	}
 	switch {
