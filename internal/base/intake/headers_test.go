@@ -65,7 +65,7 @@ func numbered(format string, count int) string {
 }
 
 func TestNoFormOfHeaderHoldsMuchMemory(t *testing.T) {
-	const connections, tolerable = 100, 64 << 10
+	const connections = 100
 	const get, chunked = "GET / HTTP/1.1\r\nHost: node\r\n", "POST /wait HTTP/1.1\r\nHost: node\r\nTransfer-Encoding: chunked\r\n"
 	for name, request := range map[string]string{
 		"fields that never end":    get + numbered("x%x:\r\n", 2000),
@@ -81,7 +81,7 @@ func TestNoFormOfHeaderHoldsMuchMemory(t *testing.T) {
 					go func() { _, _ = io.Copy(io.Discard, conn) }()
 				}
 				synctest.Wait()
-				if each := (liveHeap() - before) / connections; each > tolerable {
+				if each := (liveHeap() - before) / connections; each > connectionBytes {
 					t.Errorf("each connection holds %d bytes for the %d that it sent", each, len(request))
 				}
 			})

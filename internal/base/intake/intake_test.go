@@ -199,8 +199,16 @@ func TestIdleConnectionsGiveWayStalestFirstAndBusyOnesStay(t *testing.T) {
 
 func TestConnectionsLeaveFilesForTheNode(t *testing.T) {
 	for files, want := range map[uint64]int{1024: 512, 20_000: 15_904, 65_536: 60_000, math.MaxUint64: 60_000} {
-		if got := affordable(60_000, files); got != want {
+		if got := affordable(60_000, files, 8<<30); got != want {
 			t.Errorf("with %d files: %d connections, want %d", files, got, want)
+		}
+	}
+}
+
+func TestConnectionsLeaveMemoryForTheNode(t *testing.T) {
+	for memory, want := range map[uint64]int{1 << 30: 8192, 2 << 30: 16_384, 8 << 30: 60_000} {
+		if got := affordable(60_000, math.MaxUint64, memory); got != want {
+			t.Errorf("with %d bytes: %d connections, want %d", memory, got, want)
 		}
 	}
 }

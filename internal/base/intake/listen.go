@@ -2,17 +2,31 @@ package intake
 
 import (
 	"context"
+	"math"
 	"net"
+
+	"github.com/shirou/gopsutil/v4/mem"
 )
 
-// ownFiles are kept from clients, for the peers' links and the store.
-const ownFiles = 4096
+const (
+	// ownFiles are kept from clients, for the peers' links and the store.
+	ownFiles = 4096
+	// connectionBytes is the most that one holds outside any other quota. One that waits for a receipt holds about half.
+	connectionBytes = 64 << 10
+)
 
-// Affordable lowers a limit of connections to what the process may have open, so that clients can't make its own files fail.
-func Affordable(connections int) int { return affordable(connections, openFileLimit()) }
+// Affordable lowers a limit of connections to what the process may have open, and to half of the machine's memory,
+// so that clients can't make it fail.
+func Affordable(connections int) int {
+	memory := uint64(math.MaxUint64)
+	if machine, err := mem.VirtualMemory(); err == nil {
+		memory = machine.Total
+	}
+	return affordable(connections, openFileLimit(), memory)
+}
 
-func affordable(connections int, files uint64) int {
-	return int(min(uint64(connections), files-min(ownFiles, files/2)))
+func affordable(connections int, files, memory uint64) int {
+	return int(min(uint64(connections), files-min(ownFiles, files/2), memory/2/connectionBytes))
 }
 
 // Listen suits many short connections. Every state of theirs has a time limit, so they do

@@ -18,7 +18,7 @@ const (
 func NewLoop(connections int, proxies intake.Proxies, log *slog.Logger) *intake.Server {
 	affordable := intake.Affordable(connections)
 	if affordable < connections {
-		log.Warn("the limit on open files allows fewer clients than limits.api_connections", "connections", affordable)
+		log.Warn("the limit on open files, or the memory, allows fewer clients than limits.api_connections", "connections", affordable)
 	}
 	return &intake.Server{
 		Connections: affordable, Proxies: proxies, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, Log: log,
