@@ -8,6 +8,8 @@
 
 **Fix.** A node that holds more voids than one beat can send to all sends them to their owners only, and sets `cancelling` in its status. Whoever hears that takes the busy route, on which each payment passes its owner. Validators repeat it for their guests. When few voids are left, those go to all.
 
+**The same mistake.** A follower needs links only to a quorum, so it may be unable to tell a sender's first owner. With a quarter of its links cut, 49 of 240 still paid. An owner that is handed a void now tells the others too.
+
 **What lost.** Sending all voids to each coming proposer would let one client aim every node's backlog at one link, block after block. Letting a proposer refuse senders on a peer's word would let a liar hold anyone up.
 
 **Cost.** While many voids wait, and for 5 s after, all payments take the hop through their owners, and a hostile owner can delay them as on a busy chain. Any client or peer can bring that about for no fee. A hostile proposer already could, with a large batch. A void is no guard against a hostile owner or proposer that has the payment, on either route.

@@ -17,11 +17,14 @@ func TestALateCopyLosesToALargeCancel(t *testing.T) {
 		p.validators, p.maxValidators, p.spares = validators, validators, 2
 		p.maxBatch, p.extraWallets, p.rich, p.bulky, p.epoch, p.alwaysBusy = 2000, payments, true, true, time.Minute, false
 	}
-	for name, first := range map[string]int{"at validators": 0, "at followers": validators} {
+	for name, c := range map[string]struct{ door, unlinked int }{
+		"at validators": {}, "at followers": {door: validators}, "at a follower that lacks some owners": {validators, validators / 4},
+	} {
 		t.Run(name, func(t *testing.T) {
 			once(t, 0, shape, func(w *world) {
 				w.commitBlocks(3)
-				door, late := w.nodes[first].process, w.nodes[first+1].process
+				door, late := w.nodes[c.door].process, w.nodes[c.door+1].process
+				each(w.nodes[:c.unlinked], func(n *node) { w.sever(door.node, n) })
 				sign := func(nonce, amount uint64) (signed []*payment) {
 					for sender := payingWallets; sender < payingWallets+payments; sender++ {
 						to := w.genesis.FeeAccount
@@ -44,6 +47,8 @@ func TestALateCopyLosesToALargeCancel(t *testing.T) {
 				post(door, sign(1, 0), 6*time.Second)
 				post(late, waiting, 0)
 				post(late, sign(0, closing), 5*time.Second)
+				w.severed = nil
+				w.relink(door.node)
 				paid := 0
 				for _, pay := range waiting {
 					account := w.headAccount(pay.From)

@@ -67,7 +67,7 @@ func (w *world) payAt(n *node, sender, count int) (last *payment) {
 // senderOwnedBy returns an extra wallet whose first owner is a node, after some others that are.
 func (w *world) senderOwnedBy(n *node, skip int) int {
 	for sender := payingWallets; sender < len(w.wallets.keys); sender++ {
-		if spread.OwnersOf(w.members.latest(), w.wallets.keys[sender].Public())[0] != n.id {
+		if w.firstOwnerOf(sender) != n.id {
 			continue
 		}
 		if skip == 0 {
@@ -77,6 +77,10 @@ func (w *world) senderOwnedBy(n *node, skip int) int {
 	}
 	w.fail("the script", "%s owns too few of the plan's extra wallets", n)
 	return 0
+}
+
+func (w *world) firstOwnerOf(sender int) chain.Key {
+	return spread.OwnersOf(w.members.latest(), w.wallets.keys[sender].Public())[0]
 }
 
 func (w *world) expectNextBatchOf(count int) {

@@ -113,9 +113,7 @@ func (p *Pool) Submit(now chain.Time, payment *chain.Payment, id chain.Hash) err
 	if !e.posted {
 		p.notePosted(e)
 	}
-	if e.IsVoid() && (e.notice == nil || !e.notice.repeats) {
-		p.announce(e)
-	}
+	p.publishVoid(e)
 	p.answerFor(now, e)
 	return nil
 }

@@ -65,6 +65,7 @@ func (p *Pool) adopt(now chain.Time, lot ledger.Lot, d Delivery, checked bool) (
 		p.follow(now, e.sender, account)
 		if !d.Notice {
 			p.own(e)
+			p.publishVoid(e) // its own node may lack links to the other owners
 		} else if !e.posted && !e.owned {
 			p.own(e)
 			e.guards = true

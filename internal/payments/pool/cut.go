@@ -9,16 +9,16 @@ import (
 type cuts struct {
 	byNumber map[uint32][]*entry
 	saved    savings
+	risks    risks
 }
 
-// isReady reports that a payment is the next for this node to spread. It can't be while the one before may
-// expire on its way, or a client could have whole chains spread for nothing, at the cost of this node's credit.
+// isReady reports that a payment is the next for this node to spread.
 func (e *entry) isReady() bool {
 	if !e.owned || e.guards || e.Nonce != e.sender.unsent {
 		return false
 	}
 	before := e.sender.at(e.Nonce - 1)
-	return before == nil || !before.fleeting
+	return before == nil || !before.awaited
 }
 
 // A cut is a run in the making.
@@ -27,15 +27,16 @@ type cut struct {
 	now     chain.Time
 	number  uint32
 	most    int
+	spare   int
 	entries []*entry
 }
 
 // Cut returns up to most payments for the run with a number, oldest first. Each follows the ledger's nonce or this
-// node's earlier runs with no gap.
-func (p *Pool) Cut(now chain.Time, number uint32, most int, shares Shares) (run ledger.Lot) {
+// node's earlier runs with no gap. spare is the credit that the node can afford to waste.
+func (p *Pool) Cut(now chain.Time, number uint32, most, spare int, shares Shares) (run ledger.Lot) {
 	p.mu.Lock()
 	defer p.unlock()
-	c, saved := &cut{Pool: p, now: now, number: number, most: most}, &p.cuts.saved
+	c, saved := &cut{Pool: p, now: now, number: number, most: most, spare: spare}, &p.cuts.saved
 	saved.refill(now, shares.Overdrafts*overdraftsPerSecond, p.openingRate(shares))
 	c.serve(&p.overdrawn, 1, func() bool { return saved.overdrafts >= 1 })
 	c.serve(&p.opening, 1, func() bool { return saved.openings >= 1 })
@@ -76,8 +77,8 @@ func (c *cut) takeFrom(s *sender, by chain.Time) {
 		if !c.afford(e) {
 			return
 		}
-		// Its wait here is over, and credit keeps a run's to a few blocks, however long the backlog.
-		e.run, e.ticket, e.fleeting = c.number, s.tickets.spend(), e.ExpiredAt(c.now.Add(2*max(Patience, 2*c.interval)))
+		e.run, e.ticket = c.number, s.tickets.spend()
+		e.awaited = c.risk(e)
 		s.unsent, s.spent = s.unsent+1, s.spent+e.cost
 		c.entries = append(c.entries, e)
 	}
@@ -127,6 +128,7 @@ func (p *Pool) Recall(now chain.Time, number uint32) {
 		}
 	}
 	delete(p.cuts.byNumber, number)
+	p.cuts.risks.end(number)
 	p.refresh(now, senders)
 	for _, e := range left {
 		if !e.gone {

@@ -150,3 +150,35 @@ func TestALongBacklogMakesNoPaymentFleeting(t *testing.T) {
 	r.hand(now, payments...)
 	expect(t, r.cut(now, roomy), payments...)
 }
+
+func TestOnlySpareCreditIsRiskedBehindPaymentsThatMayExpire(t *testing.T) {
+	r, chains := newRig(t, roomy), [][]chain.Payment{run(1, 0, 100), run(2, 0, 100), run(3, 0, 5)}
+	r.spare = 10
+	for _, payments := range chains {
+		payments[0].Expires = 2
+	}
+	r.hand(0, chains[0]...)
+	expect(t, r.cut(0, roomy), chains[0][:10]...)
+	r.hand(0, chains[1]...)
+	expect(t, r.cut(0, roomy), chains[1][0])
+	r.block(500, chains[0][:10]...)
+	r.Recall(500, 1)
+	expect(t, r.cut(500, roomy), chains[0][10:]...)
+	r.hand(500, chains[2]...)
+	expect(t, r.cut(500, roomy), chains[2]...)
+}
+
+func TestAWaryOwnerSpreadsASenderFasterAsItPays(t *testing.T) {
+	r, payments := newRig(t, roomy), run(2, 0, 1000)
+	r.hand(0, run(1, 0, 100)...)
+	r.cut(0, roomy)
+	r.balances[key(1)] = 0
+	r.block(1000, rival(pay(1, 0)))
+	r.hand(1000, payments...)
+	for _, count := range []int{leastAhead, 3 * leastAhead, 7 * leastAhead} {
+		expect(t, r.cut(1000, roomy), payments[:count]...)
+		r.block(1000, payments[:count]...)
+		payments = payments[count:]
+	}
+	expect(t, r.cut(chain.Time(1000).Add(staysWary), roomy), payments...)
+}

@@ -31,6 +31,7 @@ type rig struct {
 	goneOwners [4]bool
 	opened     int
 	runs       uint32
+	spare      int
 }
 
 func newRig(t testing.TB, limit int) *rig {
@@ -107,7 +108,7 @@ func (r *rig) deliver(now chain.Time, d Delivery, payments ...chain.Payment) {
 // cut is the next run of an owner that has all the rations.
 func (r *rig) cut(now chain.Time, most int) []chain.Payment {
 	r.runs++
-	return r.Cut(now, r.runs, most, Shares{1, 1}).Payments
+	return r.Cut(now, r.runs, most, r.spare, Shares{1, 1}).Payments
 }
 
 // block commits payments, and has the chain reach a time.

@@ -157,7 +157,7 @@ func TestOneLongChainCannotTakeEveryScarceOpening(t *testing.T) {
 			r.hand(1001, payments[length])
 			for second := range chain.Time(600) {
 				now := 1000 * (second + 2)
-				cut := r.Cut(now, uint32(second+1), roomy, Shares{0.01, 0.01}).Payments
+				cut := r.Cut(now, uint32(second+1), roomy, 0, Shares{0.01, 0.01}).Payments
 				if slices.Contains(cut, payments[length]) {
 					return
 				}
@@ -186,4 +186,21 @@ func TestAHandedRivalOfAClientsPaymentIsHandedOn(t *testing.T) {
 	r.submit(0, pay(1, 0))
 	r.hand(0, rival)
 	expect(t, r.handOver(0, true)[0], rival)
+}
+
+// A thousand funded accounts post chains behind gaps until the node refuses more. A wallet then posts 10,000 in reverse.
+func TestChainsBehindGapsSoonKeepOutNoOtherThatIsOutOfOrder(t *testing.T) {
+	const accounts = 1000
+	r, honest := newRig(t, DefaultLimit(1<<16)), run(-2, 0, 10_000)
+	for i := 0; r.post(0, pay(i%accounts, uint64(1+i/accounts))) == nil; i++ {
+	}
+	if r.post(0, honest[len(honest)-1]) == nil {
+		t.Fatal("the node is not crowded")
+	}
+	for second := range chain.Time(6) {
+		r.handOver(1000*second, true)
+		r.block(1000 * (second + 1))
+	}
+	slices.Reverse(honest)
+	r.submit(6000, honest...)
 }

@@ -67,6 +67,7 @@ type Pool struct {
 // New returns an empty pool that refuses clients once limit payments wait.
 func New(chainID chain.Hash, head Head, limit int, interval time.Duration) *Pool {
 	p := &Pool{chainID: chainID, head: head, limit: limit, interval: interval, fee: head.Fee(), queue: newQueue(), cuts: cuts{byNumber: map[uint32][]*entry{}}}
+	p.cuts.risks.byRun = map[uint32]int{}
 	p.handovers.routes.byName = map[routeName]*route{}
 	p.stats.Store(&Stats{})
 	return p

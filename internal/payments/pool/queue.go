@@ -38,9 +38,12 @@ func newQueue() queue {
 type sender struct {
 	key     chain.Key
 	account chain.Account
-	// movedAt is when its nonce was last seen to change.
+	// movedAt is when its nonce was last seen to change, and moved by how much it rose.
 	movedAt chain.Time
-	waiting byNonce
+	moved   uint64
+	// pastFleeting is the nonce after the last that was spread although it may expire on its way.
+	pastFleeting uint64
+	waiting      byNonce
 	// gap is the first nonce that is neither used nor here.
 	gap     uint64
 	tickets tickets
@@ -69,15 +72,17 @@ type entry struct {
 	// accepted says that a client posted it here, even if it takes the clients' room no more.
 	accepted bool
 	// guards says that it takes an owner's room only to keep rivals out, and is another's to spread.
-	guards  bool
-	holders *holders
-	notice  *notice
+	guards bool
+	// published says that it is a void which this node tells others of, whether or not they are known to have a rival.
+	published bool
+	holders   *holders
+	notice    *notice
 	handing
 	// run is the number of the run that it is in, and cost its part of the sender's spent.
 	run  uint32
 	cost uint64
-	// fleeting says that it may expire before that run enters a batch.
-	fleeting bool
+	// awaited says that its sender's later ones are not spread until it has committed.
+	awaited bool
 	// beneath is a client's older rival, which comes back if this one leaves with the nonce unused.
 	beneath *entry
 }
@@ -139,6 +144,10 @@ func (p *Pool) follow(now chain.Time, s *sender, account chain.Account) {
 	}
 	for ; s.unsent < account.Nonce && len(s.tickets) > 0; s.unsent++ {
 		s.tickets.spend()
+	}
+	s.moved = account.Nonce - min(before, account.Nonce)
+	if s.spent > account.Balance {
+		p.cuts.risks.waryUntil = now.Add(staysWary)
 	}
 	s.movedAt, s.unsent, s.gap = now, max(s.unsent, account.Nonce), max(s.gap, account.Nonce)
 	s.closeGaps()

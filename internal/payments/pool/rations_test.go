@@ -41,7 +41,7 @@ func TestALoneSenderGetsTheWholeRateOfNewAccounts(t *testing.T) {
 	seconds := 0
 	for ; r.nonces[key(1)] < accounts && seconds < 100; seconds++ {
 		now := chain.Time(1000 * seconds)
-		cut := r.Cut(now, uint32(seconds+1), roomy, Shares{0.01, 0.01}).Payments
+		cut := r.Cut(now, uint32(seconds+1), roomy, 0, Shares{0.01, 0.01}).Payments
 		r.opened += len(cut)
 		r.block(now+1000, cut...)
 	}

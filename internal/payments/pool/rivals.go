@@ -90,7 +90,7 @@ func (p *Pool) takesRival(now chain.Time, top *entry, rival *chain.Payment) bool
 
 // oust gives a new entry the place, the turn, the run and the duties of its rival.
 func (p *Pool) oust(now chain.Time, rival, e *entry) {
-	e.run, e.cost, e.fleeting, e.ticket, e.beneath = rival.run, rival.cost, rival.fleeting, rival.ticket, rival.beneath
+	e.run, e.cost, e.awaited, e.ticket, e.beneath = rival.run, rival.cost, rival.awaited, rival.ticket, rival.beneath
 	rival.cost = 0
 	if !rival.isCancelledBy(&e.Payment) {
 		p.replaced++
@@ -158,6 +158,14 @@ func (p *Pool) announce(e *entry) {
 	}
 }
 
+// publishVoid has a void sent to its audience, unless it has been.
+func (p *Pool) publishVoid(e *entry) {
+	if e.IsVoid() && !e.published {
+		e.published = true
+		p.announce(e)
+	}
+}
+
 // noteHolder also ends the notices to that peer.
 func (e *entry) noteHolder(peer *holders) {
 	e.holders = e.holders.with(peer)
@@ -167,8 +175,8 @@ func (e *entry) noteHolder(peer *holders) {
 }
 
 // Tell sends the new notices, and repeats old ones up to most sends, since a peer may have had no room or have restarted.
-// A client's void goes to all validators, since a copy of its payment may be offered to any proposer. That multiplies
-// its bytes, so while over mostVoids wait they go only to their owners, and the caller must see that nothing is offered.
+// A void that was posted or handed here goes to all validators, since a copy of its payment may be offered to any proposer.
+// That multiplies its bytes, so while over mostVoids wait they go only to their owners, and the caller must offer nothing.
 func (p *Pool) Tell(now chain.Time, most, mostVoids int, owners Owners) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -176,7 +184,7 @@ func (p *Pool) Tell(now chain.Time, most, mostVoids int, owners Owners) {
 	n.narrow = p.counts.Voids > mostVoids
 	send := func(e *entry) (sent int) {
 		audience := AllValidators
-		if !e.accepted || !e.IsVoid() {
+		if !e.published {
 			audience = NobodyElse
 		} else if n.narrow {
 			audience = ItsOwners

@@ -103,6 +103,9 @@ func (c *credit) room(owner chain.Key) int {
 	return max(0, int(most+1-a.debt)-a.held)
 }
 
+// spare is what an owner can waste and hardly feel.
+func (c *credit) spare(owner chain.Key) int { return int(c.base(owner)/4 - c.of(owner).debt) }
+
 // allows reports that a peer has the credit for a run.
 func (c *credit) allows(owner chain.Key, cost int) bool {
 	base := c.base(owner)

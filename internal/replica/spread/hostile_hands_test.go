@@ -66,7 +66,11 @@ func TestAGuestsJunkBringsFewBeats(t *testing.T) {
 				}
 				r.Wait(5 * time.Millisecond)
 			}
-			if runs == 0 || runs > len(beatLeads)+int(time.Second/freeBeatGap) {
+			most := len(beatLeads) + 1
+			if isFlooded {
+				most = len(beatLeads) + int(time.Second/freeBeatGap)
+			}
+			if runs == 0 || runs > most {
 				t.Errorf("it sent %d runs to every node in a second, which took %d of its credit", runs, r.Runs.credit.of(self).held)
 			}
 		})

@@ -37,6 +37,9 @@ type Owner struct {
 	last   *run
 	// beatAt is when its last beat was, and next when another is due.
 	beatAt, next chain.Time
+	// hurried says that a pile has brought the next forward. None does so before hurryFrom.
+	hurried   bool
+	hurryFrom chain.Time
 	// relayed says that its newest run went through relays.
 	beating, checking, relayed bool
 	// reaches says that it was linked to a quorum when it last counted.
@@ -91,8 +94,8 @@ func (o *Owner) NextCheck() Job {
 		done := own()
 		return func() {
 			o.checking, o.next = false, min(o.next, o.beatAt.Add(freeBeatGap))
-			if done() >= o.checkAtMost()/4 {
-				o.next = o.Clock.Now()
+			if done() >= o.worthABeat() && o.Clock.Now() >= o.hurryFrom {
+				o.next, o.hurried = o.Clock.Now(), true
 			}
 		}
 	}
@@ -138,7 +141,8 @@ func (o *Owner) NextBeat(planner func() Planner) SendJob {
 	}
 	now, busy, spreads, ended := o.Clock.Now(), o.runs.traffic.isBusy(), o.Spreads(), o.runs.ended
 	o.beating, o.next, o.runs.ended = true, nextBeat(now, o.Genesis.BlockInterval, early), nil
-	o.beatAt = now
+	hurried, last := o.hurried, o.last
+	o.beatAt, o.hurried = now, false
 	own, hands, mostVoids := o.ownHanded(), o.newHands(spreads), o.mostVoids()
 	cut := func() func() Outgoing { return func() Outgoing { return Outgoing{} } }
 	var repeats []Send
@@ -158,6 +162,10 @@ func (o *Owner) NextBeat(planner func() Planner) SendJob {
 			o.beating = false
 			owned()
 			out := sent()
+			// The pile may have been one that can't be spread, such as of overdrafts.
+			if hurried && o.last != last && o.last.count() < o.worthABeat() {
+				o.hurryFrom = now.Add(freeBeatGap)
+			}
 			out.ToEach = slices.Concat(repeats, out.ToEach, hands.messages())
 			return out
 		}
@@ -171,10 +179,10 @@ func (o *Owner) cutRun(planner func() Planner, present audience) SendJob {
 	if o.last != nil && o.last.live {
 		own.after = o.last.name
 	}
-	room, known, plan := min(o.runs.credit.room(o.Self), MaxRun), o.known.count(), planner()
+	room, spare, known, plan := min(o.runs.credit.room(o.Self), MaxRun), o.runs.credit.spare(o.Self), o.known.count(), planner()
 	held, usual := o.runs.credit.of(o.Self).held, o.runs.credit.usual()
 	return func() func() Outgoing {
-		lot := o.Pool.Cut(now, own.number, room, rations)
+		lot := o.Pool.Cut(now, own.number, room, spare, rations)
 		if lot.Len() == 0 {
 			return func() Outgoing { return Outgoing{} }
 		}

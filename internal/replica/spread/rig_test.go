@@ -18,7 +18,7 @@ import (
 	"harbor.example/kestrel/internal/replica/peers/peerstest"
 )
 
-const maxBatch = 64
+const maxBatch, balance = 64, 1 << 40
 
 var self, proposer = peerstest.Key(0), peerstest.Key(1)
 
@@ -78,7 +78,7 @@ func (r *rig) Forged(claims []chain.Claim) (forged []int) {
 }
 
 func (r *rig) Head(key chain.Key) (chain.Account, bool, chain.BatchRef) {
-	return chain.Account{Nonce: r.nonces[key], Balance: 1 << 40}, true, chain.BatchRef{}
+	return chain.Account{Nonce: r.nonces[key], Balance: balance}, true, chain.BatchRef{}
 }
 
 func (r *rig) HeadSenders(n int, sender func(int) (*chain.Key, ledger.Places)) []chain.Account {

@@ -14,6 +14,9 @@ func (c *Config) unit() int { return min(largestUnit, max(c.Genesis.MaxBatch, le
 // checkAtMost is how many offers or hand-overs one job checks, and how many payments of runs are worth waiting for.
 func (c *Config) checkAtMost() int { return c.unit() }
 
+// worthABeat is how many payments bring a beat forward.
+func (c *Config) worthABeat() int { return c.unit() / 4 }
+
 // runsAtOnce is how many payments of runs one job checks, so that a run that a vote waits for is never far from its turn.
 func (c *Config) runsAtOnce() int { return 4 * c.unit() }
 
