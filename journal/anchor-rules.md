@@ -10,7 +10,7 @@ Every node reads every entry, and a flood is 5,000 of them: at 30 to 36 µs a ch
 
 Epochs on a fixed grid would let everyone compute deadlines from genesis. But an anchor that came back after two epochs would find every pending registration overdue, though nobody could have proved it. So an epoch ends one full length after it really began. The price is that boundaries drift, and that a published deadline is only a lower bound.
 
-A registration that was due in the interrupted epoch still causes a reset. A period of grace after a restart would avoid that. It was left out: such a registration had usually been waiting for a while before the outage, and a reset is safe.
+A registration that was due in the interrupted epoch still causes a reset. A period of grace after a restart would avoid that. It was left out: such a registration had usually been waiting for a while before the outage, and a reset is safe. [It came later](bugs/outage-forces-a-reset.md).
 
 ## A set is rebuilt, not updated
 

@@ -59,7 +59,7 @@ func (l *madeLog) prove(seq, setCursor, cursor uint64, carrying bool) {
 	}})
 }
 
-// anchorWith hands a log to an empty anchor, as validators would. That anchor signs alone from its next start.
+// anchorWith hands a log to an empty anchor, as the founders would. That anchor signs alone from its next start.
 func (c *Cluster) anchorWith(ctx context.Context, name string, entries []spec.Entry) (*process, error) {
 	body, err := guest.Marshal(map[string]any{"entries": entries})
 	if err != nil {
@@ -70,7 +70,20 @@ func (c *Cluster) anchorWith(ctx context.Context, name string, entries []spec.En
 		return nil, err
 	}
 	r := &recorder.Recorder{Net: c.Net}
-	if err := anchor.insist(ctx, func() error { return r.CallAnchor(ctx, "POST", "/v1/log", recorder.CBOR(body), nil) }); err != nil {
+	id, length := c.Net.Genesis.ChainID(), uint64(len(entries))
+	after := entries[length-1].Link(id)
+	// It takes no entry until a quorum has been heard.
+	handBack := func() (err error) {
+		for _, founder := range c.Net.Nodes[:validators] {
+			signature := founder.Secret.Sign(spec.H("kestrel/reader/v2", []spec.Hash{id, after, {}}, length, 0, 0, 0))
+			path := fmt.Sprintf("/v1/log?from=%d&after=%v&reader=%v&signature=%x", length, after, founder.Key, signature[:])
+			if err = r.CallAnchor(ctx, "POST", path, recorder.CBOR(body), nil); err == nil {
+				break
+			}
+		}
+		return err
+	}
+	if err := anchor.insist(ctx, handBack); err != nil {
 		return nil, fmt.Errorf("handing a log to an empty anchor: %w", err)
 	}
 	anchor.flags = []string{"--alone"}

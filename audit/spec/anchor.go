@@ -3,6 +3,7 @@ package spec
 import (
 	"crypto/sha256"
 	"maps"
+	"slices"
 )
 
 // Registration sets one key's stake.
@@ -129,7 +130,9 @@ func (l *Log) Add(e Entry) {
 			l.Removed[e.Registration.Key] = true
 		}
 	case e.Token != nil:
-		l.Tokens = append(l.Tokens, *e.Token)
+		if !slices.Contains(l.Tokens, *e.Token) {
+			l.Tokens = append(l.Tokens, *e.Token)
+		}
 	case e.Started != nil:
 		delete(l.Unstarted, *e.Started)
 	case e.Proof != nil:

@@ -23,7 +23,7 @@ type Entry struct {
 	Epoch *Epoch        `json:"epoch,omitempty"`
 	// Started is a key that may sign from here on.
 	Started *chain.Key `json:"started,omitempty"`
-	// Token is the mark of the operator's token from here on. It revokes every earlier one.
+	// Token is the mark of the operator's token from here on. It revokes every earlier one. Each start of the anchor writes one.
 	Token *chain.Hash `json:"token,omitempty"`
 	// Renewal opens the next fork at once, since validators say that this one can't go on.
 	Renewal bool `json:"renewal,omitempty"`

@@ -28,6 +28,8 @@ type Log struct {
 	anchored []chain.Header
 	// forks holds the frozen terms of each fork, from that of the first anchored block.
 	forks []forkTerms
+	// cuts are the bases of the forks up to that one, as far back as they are known.
+	cuts []chain.Header
 	registry
 	roster
 	// firstRoster is the roster before the first entry that is held.

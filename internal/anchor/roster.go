@@ -15,6 +15,7 @@ type roster struct {
 	// removed holds the keys that may never register again.
 	removed map[chain.Key]bool
 	tokens  []chain.Hash
+	lineage Lineage
 }
 
 // rosterLists is a roster as a summary holds it. Logs from before there were rosters give empty
@@ -23,11 +24,15 @@ type rosterLists struct {
 	Unstarted []chain.Key  `json:"unstarted,omitempty"`
 	Removed   []chain.Key  `json:"removed,omitempty"`
 	Tokens    []chain.Hash `json:"tokens,omitempty"`
+	Lineage   Lineage      `json:"lineage,omitempty"`
 }
 
 // rosterAfter returns what some entries make of the lists that held before them.
 func (l *Log) rosterAfter(lists rosterLists, entries []Entry) roster {
-	r := roster{unstarted: setOf(lists.Unstarted), removed: setOf(lists.Removed), tokens: slices.Clone(lists.Tokens)}
+	r := roster{
+		unstarted: setOf(lists.Unstarted), removed: setOf(lists.Removed),
+		tokens: slices.Clone(lists.Tokens), lineage: slices.Clone(lists.Lineage),
+	}
 	for i := range entries {
 		r.note(&entries[i], l.genesis)
 	}
@@ -37,7 +42,10 @@ func (l *Log) rosterAfter(lists rosterLists, entries []Entry) roster {
 func (r *roster) note(e *Entry, g *chain.Genesis) {
 	switch {
 	case e.Token != nil:
-		r.tokens = append(r.tokens, *e.Token)
+		r.lineage = append(r.lineage, Prefix{e.Index + 1, e.Hash(g.ChainID())})
+		if !slices.Contains(r.tokens, *e.Token) {
+			r.tokens = append(r.tokens, *e.Token)
+		}
 	case e.Started != nil:
 		delete(r.unstarted, *e.Started)
 	case e.Registration != nil && e.Registration.Stake == 0:
@@ -64,7 +72,7 @@ func (r *roster) forgetAllBut(named registry) {
 func (l *Log) NeedsMark(key chain.Key) bool { return !l.names(key) || l.Unstarted(key) }
 
 func (r *roster) lists() rosterLists {
-	return rosterLists{Unstarted: listOf(r.unstarted), Removed: listOf(r.removed), Tokens: r.tokens}
+	return rosterLists{Unstarted: listOf(r.unstarted), Removed: listOf(r.removed), Tokens: r.tokens, Lineage: r.lineage}
 }
 
 // Unstarted reports that a key has signed no ballot past the checkpoint, and must first have the anchor record its start.
@@ -75,6 +83,9 @@ func (r *roster) Removed(key chain.Key) bool { return r.removed[key] }
 
 // Tokens returns the marks of the operator's tokens, oldest first. Only the last is good.
 func (r *roster) Tokens() []chain.Hash { return slices.Clip(r.tokens) }
+
+// Lineage returns the whole log's, also the part that a summary stands for.
+func (r *roster) Lineage() Lineage { return slices.Clip(r.lineage) }
 
 func setOf(keys []chain.Key) map[chain.Key]bool {
 	set := make(map[chain.Key]bool, len(keys))

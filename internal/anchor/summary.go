@@ -41,6 +41,8 @@ type Summary struct {
 // A fold is what the entries up to a summary's last leave for later ones to build on.
 type fold struct {
 	Fork forkTerms `json:"fork"`
+	// Cuts are the bases of the forks up to that one. Those from before the log had a lineage are left out, so that old summaries keep their bytes.
+	Cuts []chain.Header `json:"cuts,omitempty"`
 	// Epochs run from the first that is due for one of Posted, and include the last two.
 	Epochs []epochStart `json:"epochs"`
 	// Base is at the cursor of the set that signed the checkpoint, and Posted are the registrations since.
@@ -65,6 +67,23 @@ func (s *Summary) Verify(chainID chain.Hash, anchor chain.Key, v chain.Verifier)
 		return errors.New("the summary is not signed by this chain's anchor")
 	}
 	return nil
+}
+
+func (s *Summary) unfold() (f fold, err error) {
+	if err := foldDecoder.Unmarshal(s.Fold, &f); err != nil || len(f.Epochs) == 0 {
+		return f, errors.Join(errors.New("the summary is of a form that this program can't read"), err)
+	}
+	return f, nil
+}
+
+// Cut returns the checkpoint at which a reset left an earlier fork, if a checked summary knows it.
+func (s *Summary) Cut(fork chain.Fork) (chain.Header, bool) {
+	f, err := s.unfold()
+	since := s.Last.Proof.Fork - min(fork, s.Last.Proof.Fork)
+	if err != nil || since == 0 || uint64(since) > uint64(len(f.Cuts)) {
+		return chain.Header{}, false
+	}
+	return f.Cuts[len(f.Cuts)-int(since)], true
 }
 
 // A Bridge is the anchor's word that the log which a summary stands for begins with a prefix.
@@ -109,6 +128,12 @@ func (l *Log) foldAt(i int) *fold {
 		}
 	}
 	f := &fold{Fork: l.forks[block.Fork-l.FirstFork()], Base: l.stakesAt(block.SetCursor), Posted: posted[block.SetCursor-l.base.Cursor:]}
+	f.Cuts = slices.Clone(l.cuts)
+	for _, fork := range l.forks[1 : 1+block.Fork-l.FirstFork()] {
+		if len(l.Lineage().Within(fork.opening.Index)) > 0 {
+			f.Cuts = append(f.Cuts, fork.Base)
+		}
+	}
 	first := max(epochs[len(epochs)-1].Number, 1) - 1
 	if len(f.Posted) > 0 {
 		first = min(first, f.Posted[0].DueEpoch)
@@ -144,12 +169,12 @@ func (l *Log) CheckBridge(v chain.Verifier, s *Summary, b *Bridge) error {
 
 // StartFrom forgets all before a checked summary, and keeps any entries after it.
 func (l *Log) StartFrom(s *Summary) error {
-	var f fold
-	if err := foldDecoder.Unmarshal(s.Fold, &f); err != nil || len(f.Epochs) == 0 {
-		return errors.Join(errors.New("the summary is of a form that this program can't read"), err)
+	f, err := s.unfold()
+	if err != nil {
+		return err
 	}
 	block := *s.Last.Proof
-	l.firstRoster = f.rosterLists
+	l.firstRoster, l.cuts = f.rosterLists, f.Cuts
 	if s.Len() > l.Len() {
 		l.entries, l.head, l.epochs = []Entry{s.Last}, s.Last.Hash(l.chainID), f.Epochs
 		l.anchored, l.forks = []chain.Header{block}, []forkTerms{f.Fork}
@@ -167,8 +192,34 @@ func (l *Log) StartFrom(s *Summary) error {
 	return nil
 }
 
-// summaryRecord starts a stored summary. In CBOR it opens an array of one, and an entry is a map.
-const summaryRecord = 0x81
+// These start stored summaries. In CBOR they open arrays, and an entry is a map.
+const (
+	summaryRecord = 0x81
+	gapRecord     = 0x82
+)
+
+// A storedGap is a summary that follows lost entries, and the first of those.
+type storedGap struct {
+	_       struct{} `cbor:",toarray"`
+	From    uint64
+	Summary Summary
+}
+
+// GapRecord is Record for a summary that stands for the entries from an index on.
+func (s *Summary) GapRecord(from uint64) []byte {
+	return codec.Encode(storedGap{From: from, Summary: *s})
+}
+
+// RecordFollows returns how many entries come before a record, or 0 if that does not say.
+func RecordFollows(record []byte) uint64 {
+	var gap storedGap
+	if codec.Decode(record, &gap) == nil {
+		return gap.From
+	}
+	var e Entry
+	_ = codec.Decode(record, &e) // a summary of an earlier release leaves it at 0
+	return e.Index
+}
 
 // Record returns the summary as it is stored among entries.
 func (s *Summary) Record() []byte { return append([]byte{summaryRecord}, codec.Encode(s)...) }
@@ -179,6 +230,11 @@ func DecodeRecord(record []byte) (e Entry, s *Summary, err error) {
 		s = new(Summary)
 		err = codec.Decode(record[1:], s)
 		return s.Last, s, err
+	}
+	if len(record) > 0 && record[0] == gapRecord {
+		var gap storedGap
+		err = codec.Decode(record, &gap)
+		return gap.Summary.Last, &gap.Summary, err
 	}
 	err = codec.Decode(record, &e)
 	return e, nil, err

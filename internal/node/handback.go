@@ -25,6 +25,8 @@ type bodySize struct {
 	capped bool
 }
 
+func (b *bodySize) entries() int { return max(b.bytes/entryBytes, leastEntries) }
+
 func (b *bodySize) learn(took time.Duration, err error) {
 	_, refused := errors.AsType[*api.Error](err)
 	switch {
@@ -45,21 +47,27 @@ func (r *reader) handBack(ctx context.Context, held remote.Holding, refusal erro
 	var page, withSummary remote.HandBack
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
 		log := rep.Anchor()
-		page = remote.HandBack{First: log.First(), Newest: log.Newest(), Notice: r.notice.past(log)}
+		page = remote.HandBack{First: log.First(), Newest: log.Newest(), Notice: r.notice.past(log), Lineage: log.Lineage()}
 		if status.Entries >= log.First() {
-			page.Entries = log.Entries(min(status.Entries, held.Len-1), max(r.body.bytes/entryBytes, leastEntries))
+			page.Entries = log.Entries(min(status.Entries, held.Len-1), r.body.entries())
 		}
-		withSummary = remote.HandBack{Summary: rep.AnchorBase()}
+		withSummary = remote.HandBack{Summary: rep.AnchorBase(), Lineage: log.Lineage()}
 	}); err != nil {
 		return err
 	}
-	began := time.Now()
-	back, err := r.anchor.HandBack(ctx, held, page, r.body.bytes)
+	back, err := r.send(ctx, held, page, &r.body)
 	if err == nil && back.WantsSummary {
-		back, err = r.anchor.HandBack(ctx, held, withSummary, r.body.bytes)
+		back, err = r.send(ctx, held, withSummary, &r.body)
 	}
-	if r.body.learn(time.Since(began), err); err == nil && back.Entries <= status.Entries {
+	if err == nil && back.Entries <= status.Entries {
 		return refusal
 	}
 	return err
+}
+
+func (r *reader) send(ctx context.Context, held remote.Holding, page remote.HandBack, body *bodySize) (remote.HandedBack, error) {
+	began := time.Now()
+	back, err := r.anchor.HandBack(ctx, held, page, body.bytes)
+	body.learn(time.Since(began), err)
+	return back, err
 }

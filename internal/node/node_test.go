@@ -37,10 +37,14 @@ type cluster struct {
 }
 
 func newCluster(t *testing.T, validators, followers int) *cluster {
+	return newClusterOf(t, validators, followers, time.Minute)
+}
+
+func newClusterOf(t *testing.T, validators, followers int, epoch time.Duration) *cluster {
 	anchor, places, err := testnet.OnFreePorts(validators + followers)
 	must.Do(err)
 	c := &cluster{T: t, plan: must.Get(testnet.NewPlan(testnet.Rules{
-		Wallets: 10, Family: keys.DevnetFamily, Epoch: time.Minute, BlockInterval: 50 * time.Millisecond,
+		Wallets: 10, Family: keys.DevnetFamily, Epoch: epoch, BlockInterval: 50 * time.Millisecond,
 		MaxBatch: 100, MaxValidators: 4, Stakes: testnet.Stakes(validators, false),
 	}, anchor, places))}
 	dir, config := t.TempDir(), home.DefaultConfig()

@@ -47,14 +47,16 @@ type reader struct {
 	// ahead is a summary past the node's log, kept so that it is fetched only once.
 	ahead      *anchor.Summary
 	newSummary chan uint64
+	lostBefore chan uint64
 }
 
 // follow hands over new entries until ctx ends.
 func (r *reader) follow(ctx context.Context) {
-	r.body, r.newSummary = bodySize{bytes: firstBody}, make(chan uint64, 1)
-	var summaries sync.WaitGroup
-	defer summaries.Wait()
-	summaries.Go(func() { r.keepSummaries(ctx) })
+	r.body, r.newSummary, r.lostBefore = bodySize{bytes: firstBody}, make(chan uint64, 1), make(chan uint64)
+	var aside sync.WaitGroup
+	defer aside.Wait()
+	aside.Go(func() { r.keepSummaries(ctx) })
+	aside.Go(func() { r.refill(ctx) })
 	var roll chain.Hash
 	for ctx.Err() == nil {
 		r.persist(ctx, "read the anchor's log", func() error { return r.read(ctx, &roll) })
@@ -90,6 +92,10 @@ func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
 	}
 	r.body = bodySize{bytes: firstBody}
 	r.loop.contact.HeardAnchor()
+	select {
+	case r.lostBefore <- page.LostBefore:
+	default: // a refill is under way
+	}
 	if page.Notice != nil {
 		return errors.Join(r.take(ctx, page, held, summarized), r.keepNotice(ctx, page.Notice, held.Len))
 	}

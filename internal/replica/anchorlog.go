@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/replica/anchorcopy"
 )
@@ -29,7 +30,7 @@ func (r *Replica) followAnchor() {
 	}
 }
 
-// skipToAnchor follows a summary. The node had no block to roll back.
+// skipToAnchor follows a summary. The node has blocks to roll back only if it crossed a gap, and their payments have expired.
 func (r *Replica) skipToAnchor() {
 	if !r.chainIsOpen() {
 		return
@@ -38,7 +39,16 @@ func (r *Replica) skipToAnchor() {
 		r.followAnchor()
 		return
 	}
+	old := r.fork
 	r.enterFork()
+	if cut, known := r.AnchorBase().Cut(old); known && r.chain.Head().Height > cut.Height {
+		r.requireOnChain(cut)
+		if r.chain.Published().Height > cut.Height {
+			r.chain.Unpublish(cut)
+		}
+		r.chain.Discard(func(block chain.Header) bool { return block.Height > cut.Height })
+		r.cfg.Observer.Reset(old, r.fork, cut)
+	}
 	r.jumpTo(r.anchor.Checkpoint())
 }
 

@@ -12,6 +12,6 @@ An old copy may know none of today's validators. So each hand-back carries the r
 
 **What lost.** Restarting the wait at each full page fails behind a proxy that allows only small ones.
 
-**Cost.** A hostile holder of the gap's entries can delay a restore by 20 ms for each, or 15 minutes for a day's. A lone holder that sends under 50 entries a second is still given up on. A hand-back carries the set, at about 60 bytes a validator.
+**Cost.** A hostile holder of the gap's entries can delay a restore by 20 ms for each, or 15 minutes for a day's. A lone holder that sends under 50 entries a second is not waited for, and [refills the gap later](restore-gives-up-on-slow-holder.md). A hand-back carries the set, at about 60 bytes a validator.
 
 **Tests.** `TestOverAThirdMayHandTheLogBackAsSlowlyAsItLikes`, `TestEachEntryEarnsALoneHolderTime`, `TestAnOutsidersSummaryLeavesNoGapThatValidatorsCanFill`, `TestAQuorumThatIsBehindWaitsForAHolderOfLaterProofs`. `TestDrippedEntriesPutASummaryOffOnlySoLong` keeps its 17 s, and now has the other validators answer.

@@ -10,4 +10,6 @@
 
 **Cost.** Two cases still need `data/` emptied, and now say so in the node's log. The anchor can't vouch for a log that ends inside the gap, and a bridge with no such word could move a node off another history. A node with unanchored blocks can't learn which of them a reset in the gap discarded.
 
-**Tests.** `TestANodeAtTheEdgeOfAGapIsBridgedAcross`, `TestANodeSkipsAGapWhateverItRetainsUnlessAResetMayHaveCutItsBlocks`.
+**Later.** Both were mended. A node inside the gap [checks the summary's lineage](second-history-passes-for-the-first.md). And a summary lists the checkpoint of each reset, so a node that crosses a gap discards its blocks above that. It costs a header for each reset. Resets under earlier releases are not listed, since their summaries must keep their bytes.
+
+**Tests.** `TestANodeAtTheEdgeOfAGapIsBridgedAcross`, `TestANodeSkipsAGapWhateverItRetainsUnlessAResetMayHaveCutItsBlocks`, `TestASummarySaysWhereEachResetCutTheChain`, `TestANodeWithDiscardedBlocksCrossesAGapThatHoldsTheReset`.

@@ -8,6 +8,6 @@
 
 **Fix.** The check compares each finished file's end with the first entry of the next, and names the short one. So does a start that fails. The runbook says which backup to use, and keeps the damaged file.
 
-**Cost.** One more record is read for each file. A short file that a restore's gap follows directly still passes for part of that gap.
+**Cost.** One more record is read for each file. A short file that a restore's gap followed directly passed for part of that gap, so a gap's record now says where it begins. One that `bc27dc4` wrote does not, and nothing else can tell.
 
-**Tests.** `TestAFileFromABackupThatWasTooEarlyIsNamed`.
+**Tests.** `TestAFileFromABackupThatWasTooEarlyIsNamed`, `TestAShortFileIsNamedThoughTheNextStartsWithAGap`.

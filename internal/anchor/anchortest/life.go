@@ -22,7 +22,9 @@ type Life struct {
 	log *anchor.Log
 	Now chain.Time
 	// Left counts the validators that have left, who are those with the lowest numbers.
-	Left    int
+	Left int
+	// Token, if it is set before the first Run, is the mark that the anchor starts with. Earlier releases wrote none.
+	Token   *chain.Hash
 	written []anchor.Entry
 }
 
@@ -57,6 +59,9 @@ func (l *Life) write(e anchor.Entry) {
 func (l *Life) startEpoch() {
 	number := l.log.Epochs()
 	l.write(anchor.Entry{Epoch: &anchor.Epoch{Number: number, Ends: l.Now.Add(l.Genesis.Epoch)}})
+	if number == 0 && l.Token != nil {
+		l.write(anchor.Entry{Token: l.Token})
+	}
 	if number%turnoverEvery != 1 {
 		return
 	}

@@ -13,6 +13,9 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 )
 
+// outageGrace is the least time that a start leaves for a proof which is due.
+const outageGrace = 15 * time.Second
+
 // ErrStorage means that the log could not be saved. Every later write fails too.
 var ErrStorage = errors.New("the anchor can't save its log")
 
@@ -85,30 +88,22 @@ func (a *Authority) TakeBack(entries []anchor.Entry) (int, error) {
 }
 
 // SkipTo goes on from a summary that this anchor once signed, when nobody holds the entries between its log and
-// that. Those stay lost.
+// that, or hands them back in time. Refill may yet get them.
 func (a *Authority) SkipTo(s *anchor.Summary) error {
 	if a.failure != nil || s.Len() <= a.log.Len() {
 		return a.failure
 	}
-	if err := cmp.Or(a.log.CheckSummary(a.verifier, s), a.CheckSkip(s)); err != nil {
+	if err := cmp.Or(a.log.CheckSummary(a.verifier, s), a.log.CheckSkip(s)); err != nil {
 		return err
 	}
+	from := a.log.Len()
 	if err := a.skipGap(s); err != nil {
 		return err
 	}
-	if err := a.shelf.saveGap(s); err != nil {
+	if err := a.shelf.saveGap(from, s); err != nil {
 		return a.fail(err)
 	}
 	return a.saveStart()
-}
-
-// CheckSkip checks that a summary past the log can follow it. No hash spans a gap, but a
-// second history is signed after the first has ended, and so after all of the first's summaries.
-func (a *Authority) CheckSkip(s *anchor.Summary) error {
-	if a.log.Len() > 0 && a.log.Entries(a.log.Len()-1, 1)[0].Time > s.Last.Time {
-		return fmt.Errorf("%w (its entry %d is newer than a summary's entry %d)", anchor.ErrDiverged, a.log.Len()-1, s.Last.Index)
-	}
-	return nil
 }
 
 // Close releases the log's files.
@@ -166,6 +161,13 @@ func (a *Authority) Tick(now chain.Time) (next chain.Time, err error) {
 		err = a.publish(now, anchor.Entry{Epoch: &anchor.Epoch{Number: a.log.Epochs(), Ends: a.due}, New: a.log.Len() == 0})
 	}
 	return a.due, err
+}
+
+// giveGrace leaves time to prove a registration that is due in this epoch, since no proof could come during an outage.
+func (a *Authority) giveGrace(now chain.Time) {
+	if next := a.log.Required(); next < a.log.Registrations() && a.log.DueEpoch(next) == a.log.Epoch().Number {
+		a.due = max(a.due, now.Add(min(a.epoch, outageGrace)))
+	}
 }
 
 // ClockSet says that the clock was moved by step, so that the epoch keeps its real length.

@@ -47,15 +47,13 @@ func (s *Shelf) Check(pause func() error) error {
 			return err
 		}
 	}
-	return nil
+	return s.refill.check()
 }
 
-// firstOf returns the index of the entry that starts a file, or 0 if a gap does, or nothing that can be read.
+// firstOf counts the entries that come before a file, or returns 0 if its first record does not say.
 func (s *Shelf) firstOf(segment uint32) (index uint64) {
 	_ = reclog.Scan(s.dir, s.name, reclog.Start(segment), func(record []byte) (bool, error) {
-		if e, gap, err := anchor.DecodeRecord(record); err == nil && gap == nil {
-			index = e.Index
-		}
+		index = anchor.RecordFollows(record)
 		return false, nil
 	})
 	return index

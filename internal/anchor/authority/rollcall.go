@@ -41,17 +41,6 @@ func (c *RollCall) Lacks() bool {
 	return c.newest != nil && c.newest.Proof.Height > c.log.Checkpoint().Height
 }
 
-// Leads reports that nobody has shown a higher proof.
-func (c *RollCall) Leads(proof *anchor.Entry) bool {
-	return proof.Proof.Height >= c.newest.Proof.Height
-}
-
-// Precludes reports that some entry can't be of the history that has anchored the most: it
-// stands before that history's newest proof, and yet was signed after it.
-func (c *RollCall) Precludes(entries []anchor.Entry) bool {
-	return c.Lacks() && slices.ContainsFunc(entries, func(e anchor.Entry) bool { return e.Index < c.newest.Index && e.Time > c.newest.Time })
-}
-
 // Agrees notes a validator that holds nothing that the anchor lacks.
 func (c *RollCall) Agrees(validator chain.Key) { c.agree[validator] = true }
 

@@ -27,10 +27,11 @@ var ErrLost = errors.New("the anchor lost that part of its log")
 // A Shelf is the whole log on disk. Its exported methods may run beside the writer, and
 // take the log's length as the caller has seen it, since later records may be unfinished.
 type Shelf struct {
-	dir   disk.Dir
-	name  reclog.Name
-	store *reclog.Log
-	index table[place]
+	dir    disk.Dir
+	name   reclog.Name
+	store  *reclog.Log
+	index  table[place]
+	refill *refill
 	// rows counts the index's, and next is the place of the entry to come, but for its Ref.
 	rows uint64
 	next place
@@ -43,14 +44,14 @@ type place struct {
 }
 
 func newShelf(dir disk.Dir, chainID chain.Hash) *Shelf {
-	return &Shelf{dir: dir, name: reclog.Name{Chain: chainID, Log: logName}}
+	return &Shelf{dir: dir, name: reclog.Name{Chain: chainID, Log: logName}, refill: newRefill(dir, chainID)}
 }
 
 func (s *Shelf) close() error {
 	if s.store == nil {
 		return s.index.file.Close()
 	}
-	return errors.Join(s.store.Close(), s.index.file.Close())
+	return errors.Join(s.store.Close(), s.index.file.Close(), s.refill.close())
 }
 
 // note indexes an entry. All the rows of a gap point past it.
@@ -84,11 +85,14 @@ func (s *Shelf) save(entries []anchor.Entry) error {
 	return s.store.Sync()
 }
 
-func (s *Shelf) saveGap(summary *anchor.Summary) error {
-	if err := s.append(summary.Record(), &summary.Last); err != nil {
+func (s *Shelf) saveGap(from uint64, summary *anchor.Summary) error {
+	if err := s.append(summary.GapRecord(from), &summary.Last); err != nil {
 		return err
 	}
-	return s.store.Sync()
+	if err := s.store.Sync(); err != nil {
+		return err
+	}
+	return s.refill.save(&refillRecord{Gap: gap{from, anchor.Prefix{Len: summary.Last.Index, Hash: summary.Last.Prev}}})
 }
 
 // scan shows visit the entries from a place on, and stops at a gap.
@@ -106,6 +110,23 @@ func (s *Shelf) scan(from place, length uint64, visit func(*anchor.Entry) (more 
 
 // Entries returns from 1 to limit entries, from an index below length on.
 func (s *Shelf) Entries(from uint64, limit int, length uint64) (entries []anchor.Entry, err error) {
+	for next := from; len(entries) < limit && next < length; next = from + uint64(len(entries)) {
+		run, err := s.run(next, limit-len(entries), length)
+		if errors.Is(err, ErrLost) {
+			run, err = s.refill.entries(next)
+		}
+		if errors.Is(err, ErrLost) && len(entries) > 0 {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		entries = append(entries, run[:min(len(run), limit-len(entries))]...)
+	}
+	return entries, nil
+}
+
+// run is Entries within the log's own files. It stops at a gap.
+func (s *Shelf) run(from uint64, limit int, length uint64) (entries []anchor.Entry, err error) {
 	at, err := s.index.read(from / indexEvery)
 	if err != nil {
 		return nil, err

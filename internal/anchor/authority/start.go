@@ -98,6 +98,9 @@ func load(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir, sk
 	if err == nil {
 		err = a.replay(from)
 	}
+	if err == nil {
+		err = shelf.refill.load()
+	}
 	if err != nil {
 		return nil, errors.Join(err, a.Close())
 	}

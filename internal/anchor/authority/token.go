@@ -24,8 +24,8 @@ type Token struct {
 	inherited bool
 }
 
-// Token takes the hash of the operator's token.
-func (a *Authority) Token(hash chain.Hash) (Token, error) {
+// Token takes the hash of the operator's token, and whether it is known to be younger than the log's marks.
+func (a *Authority) Token(hash chain.Hash, young bool) (Token, error) {
 	seal := a.key.Sign(chain.Digest("kestrel/operator/v1", []chain.Hash{a.log.ChainID(), hash}))
 	mark := sha256.Sum256(seal[:])
 	names, err := a.dir.List()
@@ -33,10 +33,10 @@ func (a *Authority) Token(hash chain.Hash) (Token, error) {
 		return Token{}, err
 	}
 	if !slices.Contains(names, firstTokenName) {
-		return Token{mark, true}, disk.Replace(a.dir, firstTokenName, disk.Bytes(mark[:]))
+		return Token{mark, !young}, disk.Replace(a.dir, firstTokenName, disk.Bytes(mark[:]))
 	}
 	first, err := disk.ReadAll(a.dir, firstTokenName)
-	return Token{mark, len(first) != len(mark) || bytes.Equal(first, mark[:])}, err
+	return Token{mark, !young && (len(first) != len(mark) || bytes.Equal(first, mark[:]))}, err
 }
 
 // RevokedBy reports that the log has a later token. A log that lacks its first tokens takes an inherited one for one of those.
@@ -48,12 +48,17 @@ func (t Token) RevokedBy(log *anchor.Log) bool {
 	return slices.Contains(used, t.mark) || (t.inherited && used[0] == unrecorded && len(used) > 1)
 }
 
-// Adopt puts a new token in the log, which revokes all before it.
-func (a *Authority) Adopt(now chain.Time, t Token) error {
+// Resume writes the first entry of a start. It marks the token, which revokes all before it, or the newest if that one is revoked.
+func (a *Authority) Resume(now chain.Time, t Token) error {
+	a.giveGrace(now)
 	used := a.log.Tokens()
 	switch {
-	case slices.Contains(used, t.mark) || t.RevokedBy(a.log):
-		return nil
+	case a.log.Len() == 0:
+		if _, err := a.Tick(now); err != nil {
+			return err
+		}
+	case t.RevokedBy(a.log):
+		t.mark = used[len(used)-1]
 	case len(used) == 0 && a.log.Len() > 1:
 		return a.publish(now, anchor.Entry{Token: new(unrecorded)}, anchor.Entry{Token: &t.mark})
 	}

@@ -80,11 +80,15 @@ func (c *Client) HandBack(ctx context.Context, h Holding, page HandBack, partByt
 // A HandBack is the body of POST /v1/log.
 type HandBack struct {
 	Entries []anchor.Entry `json:"entries"`
+	// Refill says that the entries are for a gap.
+	Refill bool `json:"refill,omitempty"`
 	// First is the first entry that the reader holds, and Summary, if the anchor wants it, is the one that ends there.
 	First   uint64          `json:"first,omitempty"`
 	Summary *anchor.Summary `json:"summary,omitempty"`
 	Newest  *anchor.Newest  `json:"newest,omitempty"`
 	Notice  *anchor.Notice  `json:"notice,omitempty"`
+	// Lineage is the reader's.
+	Lineage anchor.Lineage `json:"lineage,omitempty"`
 }
 
 // HandedBack answers the last part of one.
@@ -92,4 +96,6 @@ type HandedBack struct {
 	// Entries is the length of the anchor's log now.
 	Entries      uint64 `json:"entries"`
 	WantsSummary bool   `json:"wants_summary,omitempty"`
+	// LostBefore is as in Page.
+	LostBefore uint64 `json:"lost_before,omitempty"`
 }

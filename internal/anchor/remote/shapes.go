@@ -139,6 +139,8 @@ type Page struct {
 	Summary *anchor.Summary `json:"summary,omitempty"`
 	// Gap says that the anchor can't serve the next entry, so that the bridge is the only way on.
 	Gap bool `json:"gap,omitempty"`
+	// LostBefore is the entry after a gap. A node that holds those before it should hand them back.
+	LostBefore uint64 `json:"lost_before,omitempty"`
 	// Notice is for a node to save, and to name in its next poll.
 	Notice *anchor.Notice `json:"notice,omitempty"`
 	// Roll comes alone, for a node that has yet to answer the roll call of an anchor that has just started.

@@ -1,9 +1,9 @@
 package server
 
 import (
-	"errors"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
@@ -60,7 +60,7 @@ func (s *service) isArriving() bool {
 
 // consider takes a checked summary that lies past the log.
 func (s *service) consider(summary *anchor.Summary) error {
-	if err := s.authority.CheckSkip(summary); err != nil {
+	if err := s.checkAhead(summary); err != nil {
 		return err
 	}
 	if s.wantsSummary(summary.Last.Index) {
@@ -69,12 +69,12 @@ func (s *service) consider(summary *anchor.Summary) error {
 	return nil
 }
 
-// skipGap goes on from the summary ahead, which loses the entries before it for good. Anyone can
+// skipGap goes on from the summary ahead, and leaves the entries before it to refill. Anyone can
 // show a summary, so the validators must first have had their chance, as for signing.
 func (s *service) skipGap() error {
 	start, held := &s.start, s.authority.Log().Len()
 	summary := start.ahead
-	if summary == nil || summary.Len() <= held || errors.Is(s.authority.CheckSkip(summary), anchor.ErrDiverged) {
+	if summary == nil || summary.Len() <= held {
 		start.ahead = nil
 		return nil
 	}
@@ -86,6 +86,20 @@ func (s *service) skipGap() error {
 		return nil
 	}
 	start.ahead, start.listening = nil, time.Now()
+	if s.checkAhead(summary) != nil { // more has been heard since it came
+		return nil //nolint:nilerr // the validators will send theirs
+	}
 	s.log.Warn("the disk lacks entries that are older than the validators keep, so the log goes on from a summary", "lost_from", held, "lost_until", summary.Last.Index)
 	return s.authority.SkipTo(summary)
+}
+
+func (s *server) refill(entries []anchor.Entry) error {
+	added, err := s.authority.Refill(entries)
+	if err != nil {
+		return api.Refuse(api.CodeBadRequest, "%v", err)
+	}
+	if s.metrics.takenBack.Add(float64(added)); added > 0 && s.authority.LostBefore() == 0 {
+		s.log.Info("readers have handed back all the entries that a restore skipped")
+	}
+	return nil
 }

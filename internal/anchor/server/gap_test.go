@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"reflect"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -26,7 +27,9 @@ const outsider = 99
 func aged() (*anchortest.Chain, *anchor.Log, *anchor.Summary) {
 	c := anchortest.New(4, 4, time.Minute)
 	held := anchor.NewLog(c.Genesis)
-	held.Append(anchortest.NewLife(c, 1).Run(5 * time.Minute))
+	life := anchortest.NewLife(c, 1)
+	life.Token = &chain.Hash{1}
+	held.Append(life.Run(5 * time.Minute))
 	return c, held, held.Summarize(c.Anchor, anchor.Period{Batches: 100})
 }
 
@@ -45,14 +48,14 @@ func (r *restart) post(i int, page remote.HandBack) int {
 
 // handOver has a reader with the whole log hand back the next entries.
 func (r *restart) handOver(i, count int) {
-	r.post(i, remote.HandBack{Entries: r.held.Entries(r.length(), count), Newest: r.held.Newest()})
+	r.post(i, remote.HandBack{Entries: r.held.Entries(r.length(), count), Newest: r.held.Newest(), Lineage: r.held.Lineage()})
 }
 
 // showSummary has readers say that they hold nothing before a summary.
 func (r *restart) showSummary(summary *anchor.Summary, readers ...int) {
 	for _, i := range readers {
-		r.post(i, remote.HandBack{First: summary.Last.Index, Newest: r.held.Newest()})
-		r.post(i, remote.HandBack{Summary: summary})
+		r.post(i, remote.HandBack{First: summary.Last.Index, Newest: r.held.Newest(), Lineage: r.held.Lineage()})
+		r.post(i, remote.HandBack{Summary: summary, Lineage: r.held.Lineage()})
 	}
 }
 
@@ -66,7 +69,9 @@ func offered(t *testing.T) (*restart, *anchor.Summary) {
 
 func (r *restart) wantWhole() {
 	r.Helper()
-	r.handOver(1, remote.MaxPage)
+	for i := 4; i >= 1; i-- {
+		r.handOver(i, remote.MaxPage)
+	}
 	for i := 1; i <= 4; i++ {
 		r.show(i)
 	}
@@ -125,6 +130,43 @@ func TestDrippedEntriesPutASummaryOffOnlySoLong(t *testing.T) {
 	})
 }
 
+// One honest validator of four has the whole log, and hands back two entries a second. The anchor restarts meanwhile.
+func TestASlowLoneHolderRefillsTheGapWhileTheAnchorSigns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, held, summary := aged()
+		second, dir := signOn(c, backupOf(c, held, 20), 0), backupOf(c, held, 10)
+		r := startOn(t, c, dir, held)
+		r.showSummary(summary, 2, 3, 4)
+		r.signsAfter(time.Minute, false)
+		r.handOver(2, remote.MaxPage)
+		for i := 2; i <= 4; i++ {
+			r.show(i)
+		}
+		r.signsAfter(authority.RollCallTime, true)
+		read := func() (page remote.Page) {
+			must.Pass(t, json.Unmarshal(r.get("/v1/log?from=0").Body.Bytes(), &page))
+			return page
+		}
+		for before := read().LostBefore; before > 0; before = read().LostBefore {
+			if before == 22 {
+				r.end()
+				r = startOn(t, c, dir, held)
+				if code := r.post(outsider, remote.HandBack{Refill: true, Entries: second.Entries(20, 2)}); code != http.StatusBadRequest {
+					t.Fatalf("a second history's entries got %d", code)
+				}
+			}
+			if code := r.post(1, remote.HandBack{Refill: true, Entries: held.Entries(before-1, 1)}); code != http.StatusOK {
+				t.Fatalf("entry %d got %d", before-1, code)
+			}
+			time.Sleep(time.Second / 2)
+		}
+		if served := read().Entries; len(served) < int(summary.Len()) || !reflect.DeepEqual(served[:summary.Len()], held.Entries(0, int(summary.Len()))) {
+			t.Errorf("it serves %d entries, which are not the holder's", len(served))
+		}
+		must.Pass(t, r.authority.Shelf().Check(func() error { return nil }))
+	})
+}
+
 func TestAQuorumThatIsBehindWaitsForAHolderOfLaterProofs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, held, _ := aged()
@@ -144,7 +186,7 @@ func TestAQuorumThatIsBehindWaitsForAHolderOfLaterProofs(t *testing.T) {
 func TestASummaryComesInParts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, held, summary := aged()
-		r, body, at := startOn(t, c, disk.NewMemory(), held), codec.Encode(remote.HandBack{Summary: summary}), 0
+		r, body, at := startOn(t, c, disk.NewMemory(), held), codec.Encode(remote.HandBack{Summary: summary, Lineage: held.Lineage()}), 0
 		send := func(i int, part []byte) int {
 			return r.send(t.Context(), http.MethodPost, fmt.Sprintf("%s&at=%d&size=%d", r.pathOf(i), at, len(body)), remote.CBORType, part).Code
 		}
@@ -159,6 +201,27 @@ func TestASummaryComesInParts(t *testing.T) {
 		if r.signsAfter(time.Minute, false); r.length() != summary.Len() || r.uploads.quota.Used() != 0 {
 			t.Errorf("the log has %d entries, and %d bytes are still held", r.length(), r.uploads.quota.Used())
 		}
+	})
+}
+
+func TestANodeWhoseLogEndsInAGapIsSentTheSummary(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, held, summary := aged()
+		r, node := startOn(t, c, backupOf(c, held, 20), held), anchor.NewLog(c.Genesis)
+		node.Append(held.Entries(0, 30))
+		r.showSummary(summary, 1, 2, 3, 4)
+		r.signsAfter(2*authority.RollCallTime, false)
+		r.handOver(1, remote.MaxPage)
+		r.show(1)
+		r.show(2)
+		path := remote.Holding{Len: node.Len(), Hash: node.Hash(), Roll: r.start.rollID}.SignedBy(c.ID, c.Key(3)).Path()
+		r.get(path) // the quorum needs its answer
+		r.signsAfter(authority.RollCallTime, true)
+		var page remote.Page
+		if must.Pass(t, json.Unmarshal(r.get(path+"&summary=1").Body.Bytes(), &page)); !page.Gap || page.Summary == nil || page.Bridge != nil {
+			t.Fatalf("got %+v", page)
+		}
+		must.Pass(t, node.CheckSkip(page.Summary))
 	})
 }
 

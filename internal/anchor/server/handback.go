@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sort"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -21,7 +22,7 @@ import (
 // pageDecoder's limit stops a small body from swelling in memory.
 var pageDecoder = must.Get(cbor.DecOptions{MaxArrayElements: max(remote.MaxPage, chain.MaxSetSize)}.DecMode())
 
-// errListening meets the first reader to come. It may hold a second history, which the validators' newest proof will expose.
+// errListening meets the first reader to come. It may hold a second history, which the validators will expose.
 var errListening = api.Refuse(api.CodeNotReady, "the anchor takes no entry until it has heard more validators; send them again")
 
 // postLog needs no token, since only the anchor's own signature makes an entry count.
@@ -58,6 +59,11 @@ func (s *server) postLog(r *http.Request) (any, error) {
 	}
 	var back remote.HandedBack
 	err = s.evenWaiting(func(a *authority.Authority, _ chain.Time) error {
+		if page.Refill {
+			err := s.refill(page.Entries)
+			back = remote.HandedBack{Entries: a.Log().Len(), LostBefore: a.LostBefore()}
+			return err
+		}
 		if page.Newest != nil {
 			s.start.roll.Show(&page.Newest.Proof, signers)
 		}
@@ -99,9 +105,9 @@ func (s *server) takeBack(h *remote.Holding, page *remote.HandBack) error {
 	start := &s.start
 	byValidator := start.roll.IsValidator(h.Reader)
 	if byValidator {
-		start.offers[h.Reader], start.shown[h.Reader] = offer{page.First, h.Len, time.Now()}, true
+		start.offers[h.Reader], start.shown[h.Reader] = offer{page.First, h.Len, time.Now()}, history{page.Lineage, h.Len}
 	}
-	switch err := s.take(page, byValidator); {
+	switch err := s.take(page); {
 	case errors.Is(err, anchor.ErrDiverged):
 		s.metrics.otherHistories.Inc()
 		if (byValidator && start.roll.Differs(h.Reader)) || (start.over && start.alone && start.roll.Lacks()) {
@@ -116,7 +122,7 @@ func (s *server) takeBack(h *remote.Holding, page *remote.HandBack) error {
 	}
 }
 
-func (s *server) take(page *remote.HandBack, byValidator bool) error {
+func (s *server) take(page *remote.HandBack) error {
 	start, log := &s.start, s.authority.Log()
 	isAhead := page.Summary != nil && page.Summary.Len() > log.Len()
 	switch newest := page.Newest; {
@@ -125,10 +131,16 @@ func (s *server) take(page *remote.HandBack, byValidator bool) error {
 	case isAhead:
 		return s.consider(page.Summary)
 	case start.over || len(page.Entries) == 0:
-	case time.Since(start.began) < authority.RollCallTime && !start.roll.OverAThird(s.hasShown):
+	case log.Contradicts(keys.Verifier{}, &page.Entries[0]) || (page.Entries[0].Index == log.Len() && page.Entries[0].Prev != log.Hash()):
+		return fmt.Errorf("entry %d: %w", page.Entries[0].Index, anchor.ErrDiverged)
+	case !start.alone && !start.roll.Quorum(s.hasShown):
 		return errListening
-	case start.roll.Precludes(page.Entries) && (!byValidator || newest == nil || !start.roll.Leads(&newest.Proof)):
-		return errors.New("these entries are of a second history, which was given up")
+	default:
+		lineage := log.LineageWith(page.Entries)
+		page.Entries = page.Entries[:sort.Search(len(page.Entries), func(i int) bool { return s.isGivenUp(lineage, page.Entries[i].Index+1) })]
+		if len(page.Entries) == 0 {
+			return errGivenUp
+		}
 	}
 	added, err := s.authority.TakeBack(page.Entries)
 	if added > 0 {
@@ -140,8 +152,4 @@ func (s *server) take(page *remote.HandBack, byValidator bool) error {
 		return s.authority.Inherit(page.Notice)
 	}
 	return err
-}
-
-func (s *service) hasShown(key chain.Key) bool {
-	return s.start.shown[key] || s.start.roll.HasAgreed(key)
 }

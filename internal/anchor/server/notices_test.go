@@ -135,9 +135,26 @@ func TestARestoredAnchorKeepsAFinalBlockThatNoAnsweringValidatorHasRead(t *testi
 		r = startOn(t, r.Chain, backup, nil)
 		r.keepPolling(time.Minute, all[1], all[3], all[4])
 		r.signsAfter(0, false)
-		r.keepPolling(10*time.Second, all[1:]...)
+		r.keepPolling(30*time.Second, all[1:]...)
 		if r.wantCheckpoint(block); all[1].log.Fork() != 1 || all[1].log.Base(1) != block {
 			t.Error("the reset does not build on the final block")
+		}
+	})
+}
+
+func TestAnOutageOverADeadlineLeavesTimeForAProof(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir, all := running(t, 100)
+		r.keepPolling(time.Minute+time.Second, all...)
+		r.end()
+		time.Sleep(time.Hour)
+
+		r = startOn(t, r.Chain, dir, nil)
+		r.keepPolling(10*time.Second, all...)
+		block, _ := r.offer(all[0].log, 1)
+		r.keepPolling(time.Minute, all...)
+		if r.wantCheckpoint(block); all[0].log.Fork() != 0 {
+			t.Error("the outage brought a reset")
 		}
 	})
 }

@@ -72,7 +72,7 @@ func (s *server) getLog(r *http.Request) (any, error) {
 		visible, next := reveal(rest, latest.faults.Lag[held.Reader], s.clock.now())
 		left := time.Until(giveUp)
 		if next <= 0 || left <= 0 || notice != nil {
-			return s.withSummary(remote.Page{Entries: visible, Notice: notice}, latest, prefix, summarized), nil
+			return s.withSummary(remote.Page{Entries: visible, Notice: notice, LostBefore: latest.lostBefore}, latest, prefix, summarized), nil
 		}
 		_ = wait.ForOr(r.Context(), min(next, left), latest.stale)
 	}

@@ -12,7 +12,6 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
-	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
@@ -28,8 +27,9 @@ func runWith(t *testing.T, c *anchortest.Chain, token string, dir disk.Dir, held
 func (r *restart) handAllBack() {
 	r.Helper()
 	if length := r.latest.Load().log.Len(); length < r.held.Len() {
-		time.Sleep(authority.RollCallTime)
-		r.show(0, r.held.Entries(length, remote.MaxPage)...)
+		for i := range 3 {
+			r.show(i, r.held.Entries(length, remote.MaxPage)...)
+		}
 	}
 	for i := range 4 {
 		r.show(i)
@@ -111,6 +111,21 @@ func TestATokenThatWasReplacedBeforeTheLogKeptTokensStaysRevoked(t *testing.T) {
 			r.wantToken("leaked", http.StatusUnauthorized)
 		}
 		runWith(t, c, "third", backup, r.end()).wantToken("third", http.StatusOK)
+	})
+}
+
+func TestAYoungTokenIsTakenWithABackupFromBeforeTheMarksUntilItIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := anchortest.New(4, 8, time.Hour)
+		held, backup, upgraded := lived(c)
+		r := runWith(t, c, "second", upgraded, held)
+		for _, step := range []struct {
+			token string
+			want  int
+		}{{youngToken + "a", http.StatusOK}, {youngToken + "b", http.StatusOK}, {youngToken + "a", http.StatusUnauthorized}} {
+			r = runWith(t, c, step.token, backup.Clone(), r.end())
+			r.wantToken(step.token, step.want)
+		}
 	})
 }
 

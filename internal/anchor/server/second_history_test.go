@@ -20,8 +20,12 @@ import (
 
 // signOn has an anchor sign a second history from a disk, and returns its log.
 func signOn(c *anchortest.Chain, dir disk.Dir, proofs int) *anchor.Log {
-	now := chain.TimeOf(time.Now())
-	a := must.Get(authority.Open(c.Genesis, c.Anchor, keys.Verifier{}, dir, now))
+	return signOnAt(c, dir, proofs, chain.TimeOf(time.Now()))
+}
+
+func signOnAt(c *anchortest.Chain, dir disk.Dir, proofs int, now chain.Time) *anchor.Log {
+	a := must.Get(authority.Load(c.Genesis, c.Anchor, keys.Verifier{}, dir))
+	must.Do(a.Resume(now, must.Get(a.Token(hashToken("t"), false))))
 	must.Get(a.Register(now, c.Registration(50, 1, 0)))
 	for range proofs {
 		must.Do(a.Prove(now, c.Run(a.Log(), a.Log().Checkpoint(), a.Log().Checkpoint().Cursor, anchor.MaxProof)))
@@ -59,14 +63,19 @@ func TestAnyoneCanShowALoneAnchorThatItHasAnchoredMore(t *testing.T) {
 }
 
 func TestASecondHistoryIsNotJoinedToTheFirstByASummary(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, held, summary := aged()
-		dir := backupOf(c, held, 20)
-		signOn(c, dir, 0) // and is stopped before anyone has told it
-		r := startOn(t, c, dir, held)
-		r.showSummary(summary, 3, 4)
-		r.wantCondemned(dir)
-	})
+	for _, clockBehind := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c, held, summary := aged()
+			dir, now := backupOf(c, held, 20), chain.TimeOf(time.Now())
+			if clockBehind {
+				now = held.Entries(19, 1)[0].Time
+			}
+			signOnAt(c, dir, 0, now) // and is stopped before anyone has told it
+			r := startOn(t, c, dir, held)
+			r.showSummary(summary, 3, 4)
+			r.wantCondemned(dir)
+		})
+	}
 }
 
 func TestASecondHistoryThatWasGivenUpStopsNoSoundAnchor(t *testing.T) {
@@ -109,17 +118,43 @@ func TestASecondHistoryThatWasGivenUpStopsNoAnchorThatWaitsForAQuorum(t *testing
 }
 
 func TestAHolderOfASecondHistoryCannotSpoilARestore(t *testing.T) {
+	for _, holder := range []int{outsider, 0} {
+		synctest.Test(t, func(t *testing.T) {
+			c, held, _ := aged()
+			second := signOnAt(c, backupOf(c, held, 20), 1, held.Entries(19, 1)[0].Time)
+			r := startOn(t, c, backupOf(c, held, 10), held)
+			showSecond := func(want int, length uint64) {
+				t.Helper()
+				page := remote.HandBack{Entries: second.Entries(r.length(), remote.MaxPage), Newest: second.Newest(), Lineage: second.Lineage()}
+				if code := r.post(holder, page); code != want || r.length() != length {
+					t.Fatalf("got %d, and the log has %d entries", code, r.length())
+				}
+			}
+			time.Sleep(time.Hour)
+			showSecond(http.StatusServiceUnavailable, 10)
+			for i := 1; i <= 3; i++ {
+				r.post(i, remote.HandBack{Newest: held.Newest(), Lineage: held.Lineage()})
+			}
+			showSecond(http.StatusOK, 20) // so far the two are one
+			showSecond(http.StatusBadRequest, 20)
+			r.wantWhole()
+		})
+	}
+}
+
+// An earlier restore lost the entries after the twentieth, and the validators went on without them.
+func TestEntriesThatTheChainWentOnWithoutCannotSpoilARestore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, held, _ := aged()
-		second := signOn(c, backupOf(c, held, 20), 0)
-		r := startOn(t, c, backupOf(c, held, 20), held)
-		if code := r.post(outsider, remote.HandBack{Entries: second.Entries(20, 10), Newest: second.Newest()}); code != http.StatusServiceUnavailable {
-			t.Fatalf("entries that were not taken got %d", code)
+		c, lost, summary := aged()
+		held := signOn(c, backupOf(c, lost, 20), 1)
+		r := startOn(t, c, backupOf(c, lost, 20), held)
+		r.post(outsider, remote.HandBack{Summary: summary})
+		for i := 1; i <= 3; i++ {
+			r.post(i, remote.HandBack{First: 21, Lineage: held.Lineage()})
 		}
-		r.post(2, remote.HandBack{Newest: held.Newest()})
-		time.Sleep(authority.RollCallTime)
-		if code := r.post(outsider, remote.HandBack{Entries: second.Entries(20, 10), Newest: held.Newest()}); code != http.StatusBadRequest || r.length() != 20 {
-			t.Fatalf("got %d, and the log has %d entries", code, r.length())
+		r.post(outsider, remote.HandBack{Entries: lost.Entries(20, 10)})
+		if r.signsAfter(time.Minute, false); r.length() != 20 {
+			t.Fatalf("the log has %d entries", r.length())
 		}
 		r.wantWhole()
 	})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,8 +44,6 @@ type service struct {
 	authority *authority.Authority
 	faults    *remote.Faults
 	closed    bool
-	// revoked is set once the log has shown that the operator's token was replaced.
-	revoked bool
 }
 
 // A snapshot is what readers may see. It never changes.
@@ -53,9 +52,10 @@ type snapshot struct {
 	log     *anchor.Log
 	summary *anchor.Summary
 	// signers is the set that signs the block after the checkpoint.
-	signers *chain.Set
-	pending *authority.Pending
-	faults  *remote.Faults
+	signers    *chain.Set
+	pending    *authority.Pending
+	lostBefore uint64
+	faults     *remote.Faults
 	// stale is closed when there is a newer snapshot.
 	stale chan struct{}
 }
@@ -68,7 +68,7 @@ func newService(cfg Config, failed func(error)) (*service, error) {
 		return nil, fmt.Errorf("%w; if the genesis file was edited, put the original back; if the log can't be mended, move the data folder away, put back the newest backup if there is one, and start again: the validators will hand back the rest", err)
 	}
 	a.SetPeriod(cmp.Or(cfg.Period, anchor.DefaultPeriod))
-	operator, err := a.Token(hashToken(cfg.Token))
+	operator, err := a.Token(hashToken(cfg.Token), strings.HasPrefix(strings.TrimSpace(cfg.Token), youngToken))
 	if err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
@@ -125,27 +125,28 @@ func (s *service) tick(now chain.Time) (err error) {
 		if err := s.goOnStarting(now); err != nil || !s.start.over {
 			return err
 		}
+		if err := s.resume(now); err != nil {
+			return err
+		}
 	}
 	if err := s.confirm(now); err != nil {
 		return err
 	}
-	if s.due, err = s.authority.Tick(now); err != nil {
-		return err
-	}
-	return s.settleToken(now)
+	s.due, err = s.authority.Tick(now)
+	return err
 }
 
 func (s *service) snapshot() *snapshot {
 	log := s.authority.Log()
 	return &snapshot{
 		log: log.Frozen(), signers: log.SetAt(log.Required()), pending: s.authority.Pending(),
-		summary: s.authority.Summary(), faults: s.faults, stale: make(chan struct{}),
+		summary: s.authority.Summary(), lostBefore: s.authority.LostBefore(), faults: s.faults, stale: make(chan struct{}),
 	}
 }
 
 func (s *service) publish() {
 	log, old := s.authority.Log(), s.latest.Load()
-	if log.Len() == old.log.Len() && s.faults == old.faults && s.authority.Pending() == old.pending {
+	if log.Len() == old.log.Len() && s.faults == old.faults && s.authority.Pending() == old.pending && s.authority.LostBefore() == old.lostBefore {
 		return
 	}
 	s.latest.Store(s.snapshot())

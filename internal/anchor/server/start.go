@@ -38,14 +38,14 @@ type start struct {
 	ahead     *anchor.Summary
 	takenBack int
 	offers    map[chain.Key]offer
-	// shown holds the validators that have handed something back, with their newest proof.
-	shown map[chain.Key]bool
+	// shown holds the validators that have handed something back, with the history that each holds.
+	shown map[chain.Key]history
 }
 
 func newStart(cfg Config, a *authority.Authority) start {
 	return start{
 		roll: authority.NewRollCall(a), rollID: newRollID(), alone: cfg.Alone, aloneAfter: cfg.AloneAfter, begins: cfg.Genesis.Time,
-		began: time.Now(), listening: time.Now(), offers: map[chain.Key]offer{}, shown: map[chain.Key]bool{},
+		began: time.Now(), listening: time.Now(), offers: map[chain.Key]offer{}, shown: map[chain.Key]history{},
 	}
 }
 
@@ -155,9 +155,8 @@ func (s *server) check(r *http.Request, h *remote.Holding) (held anchor.Prefix, 
 		return held, nil
 	}
 	hash, err := s.hashAt(r, log, h.Len)
-	if err != nil && refusalOf(err).Code == api.CodeGone {
-		err = api.Refuse(api.CodeGone, "%v, so it can't vouch for the reader's first %d entries. Unless its status names damage, "+
-			"stop the node, empty its data folder and start it again", authority.ErrLost, h.Len)
+	if err != nil && refusalOf(err).Code == api.CodeGone && s.isSigned(h) {
+		return held, nil // it gets no bridge, and checks the summary's lineage instead
 	}
 	if err == nil && h.Hash != hash {
 		err = api.Refuse(api.CodeOtherHistory, "the anchor's first %d entries are not the reader's: it is another chain's, or has signed a second history", h.Len)

@@ -74,7 +74,7 @@ func (r *restart) show(i int, entries ...anchor.Entry) int {
 	if entries == nil {
 		return r.get(path).Code
 	}
-	return r.send(r.Context(), http.MethodPost, path, remote.CBORType, codec.Encode(remote.HandBack{Entries: entries})).Code
+	return r.send(r.Context(), http.MethodPost, path, remote.CBORType, codec.Encode(remote.HandBack{Entries: entries, Lineage: r.held.Lineage()})).Code
 }
 
 func (r *restart) get(path string) *httptest.ResponseRecorder {
@@ -110,6 +110,8 @@ func TestAnAnchorThatLostEntriesGetsThemBackBeforeItSigns(t *testing.T) {
 				if head := r.get("/v1/head?challenge=" + c.ID.String()); head.Code != http.StatusServiceUnavailable || r.latest.Load().log.Len() != length {
 					t.Fatalf("it signed: %s", head.Body)
 				}
+				r.post(1, remote.HandBack{})
+				r.post(2, remote.HandBack{})
 				if ahead, back := r.show(0), r.show(0, held.Entries(length, remote.MaxPage)...); ahead != http.StatusConflict || back != http.StatusOK {
 					t.Fatalf("got %d and %d", ahead, back)
 				}

@@ -35,16 +35,19 @@ func tokenOf(r *http.Request) string {
 	return strings.TrimSpace(token)
 }
 
-const revokedAdvice = "the token in the anchor's home was replaced, or came with a restore and may have been; " +
-	"write the newest token or another new one to that file, and restart the anchor"
+// youngToken begins no token of a release that kept no marks. So the log has the mark of any such token that was ever used.
+const youngToken = "kestrel-operator-"
 
-// settleToken runs once the log is whole. The anchor signs on with a revoked token, since finality needs none.
-func (s *service) settleToken(now chain.Time) error {
-	if !s.revoked && s.operator.RevokedBy(s.authority.Log()) {
-		s.revoked, s.faults = true, &remote.Faults{} // those were set before the log was back
+const revokedAdvice = "the token in the anchor's home was replaced, or came with a restore and may have been; " +
+	"write the newest token to that file, or a new one that begins with " + youngToken + ", and restart the anchor"
+
+// resume runs once the log is whole. The anchor signs on with a revoked token, since finality needs none.
+func (s *service) resume(now chain.Time) error {
+	if s.operator.RevokedBy(s.authority.Log()) {
+		s.faults = &remote.Faults{} // those were set before the log was back
 		s.log.Error("no token is accepted: " + revokedAdvice)
 	}
-	return s.authority.Adopt(now, s.operator)
+	return s.authority.Resume(now, s.operator)
 }
 
 // withToken is with for a job that a token allows. Only a whole log can say that the token is still good.

@@ -4,6 +4,7 @@
 package anchorcopy
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -168,12 +169,24 @@ func (c *Copy) Keep(s *anchor.Summary) (Job, error) {
 
 // SkipTo starts the log afresh from a summary that lies past its end, if the bridge shows that it extends the log.
 func (c *Copy) SkipTo(s *anchor.Summary, bridge *anchor.Bridge) (Job, error) {
+	if err := cmp.Or(c.log.CheckSummary(c.verifier, s), c.log.CheckBridge(c.verifier, s, bridge)); err != nil {
+		return nil, err
+	}
+	return c.startFrom(s)
+}
+
+// SkipGap is SkipTo when the anchor has lost the log's last entry, and so can sign no bridge.
+func (c *Copy) SkipGap(s *anchor.Summary) (Job, error) {
 	if err := c.log.CheckSummary(c.verifier, s); err != nil {
 		return nil, err
 	}
-	if err := c.log.CheckBridge(c.verifier, s, bridge); err != nil {
+	if err := c.log.CheckSkip(s); err != nil {
 		return nil, err
 	}
+	return c.startFrom(s)
+}
+
+func (c *Copy) startFrom(s *anchor.Summary) (Job, error) {
 	if err := c.log.StartFrom(s); err != nil {
 		return nil, err
 	}

@@ -34,8 +34,8 @@ type FeedConfig struct {
 	RetainFor   time.Duration
 	// Archive says that the node keeps one, which takes a block only with the anchor's entry for it.
 	Archive bool
-	// AllAnchored reports that the node has no block past the checkpoint. That must hold for a skip, since a summary does
-	// not say where old forks were cut. A node that reads on gets there at the next proof past its head, or at the next reset.
+	// AllAnchored reports that the node has no block past the checkpoint. A node that can read on skips only then, so that
+	// it keeps its orphans. It gets there at the next proof past its head, or at the next reset.
 	AllAnchored func() bool
 	// Newest returns the number of the newest batch that the node has executed.
 	Newest func() uint64
@@ -94,7 +94,7 @@ func (f *Feed) takeSummary(s *anchor.Summary, bridge *anchor.Bridge) error {
 	if !f.cfg.AllAnchored() || !f.farBehind(s) {
 		return nil
 	}
-	return f.skipTo(s, bridge)
+	return f.skipped(f.cfg.Copy.SkipTo(s, bridge))
 }
 
 // ErrStranded means that a node can neither read on nor skip.
@@ -102,24 +102,29 @@ var ErrStranded = errors.New("the anchor lost the entries that say which of this
 	"unless a peer still relays them, stop the node, empty its data folder and start it again")
 
 // Gap is Summary when the entries before it are lost, so the node skips whatever it retains.
-// With no reset in between, it has no block to roll back either.
+// If a reset lies between, the summary must say where that cut the node's fork.
 func (f *Feed) Gap(s *anchor.Summary, bridge *anchor.Bridge) error {
-	switch {
-	case !f.isAhead(s):
+	if !f.isAhead(s) {
 		return nil
-	case !f.cfg.AllAnchored() && s.Last.Proof.Fork != f.log.Fork():
-		return ErrStranded
 	}
-	return f.skipTo(s, bridge)
+	if err := f.log.CheckSummary(f.cfg.Copy.verifier, s); err != nil {
+		return err
+	}
+	switch _, cutKnown := s.Cut(f.log.Fork()); {
+	case !f.cfg.AllAnchored() && s.Last.Proof.Fork != f.log.Fork() && !cutKnown:
+		return ErrStranded
+	case bridge == nil:
+		return f.skipped(f.cfg.Copy.SkipGap(s))
+	}
+	return f.skipped(f.cfg.Copy.SkipTo(s, bridge))
 }
 
-func (f *Feed) skipTo(s *anchor.Summary, bridge *anchor.Bridge) error {
-	save, err := f.cfg.Copy.SkipTo(s, bridge)
+func (f *Feed) skipped(save Job, err error) error {
 	if err != nil {
 		return unlessGap(err) // only the anchor can bridge, and it may have answered for a shorter log
 	}
 	f.save(save)
-	f.cfg.Log.Info("starting from the anchor's summary", "entries", s.Len(), "height", s.Last.Proof.Height)
+	f.cfg.Log.Info("starting from the anchor's summary", "entries", f.log.Len(), "height", f.log.Checkpoint().Height)
 	f.cfg.Skipped()
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/base/disk"
@@ -83,6 +84,26 @@ func TestANodeSkipsAGapWhateverItRetainsUnlessAResetMayHaveCutItsBlocks(t *testi
 		if err := f.Gap(summary, bridge); !errors.Is(err, c.want) || (f.log.Len() == summary.Len()) != (err == nil) {
 			t.Errorf("%+v: got %v, and %d entries", c, err, f.log.Len())
 		}
+	}
+}
+
+func TestANodeInsideAGapSkipsOnlyToASummaryOfItsOwnHistory(t *testing.T) {
+	world := anchortest.New(3, 3, 4*time.Second)
+	live := func(token byte) ([]anchor.Entry, *anchor.Summary) {
+		life, log := anchortest.NewLife(world, 1), anchor.NewLog(world.Genesis)
+		life.Token = &chain.Hash{token}
+		log.Append(life.Run(time.Minute))
+		return log.Entries(0, 5), log.Summarize(world.Anchor, anchor.Period{Batches: 30})
+	}
+	entries, own := live(1)
+	_, other := live(2)
+	f, _, _ := newFeed()
+	must.Do(f.Entries(entries))
+	if err := f.Gap(other, nil); !errors.Is(err, anchor.ErrDiverged) || f.log.Len() != 5 {
+		t.Fatalf("another history's summary gave %v, and %d entries", err, f.log.Len())
+	}
+	if must.Do(f.Gap(own, nil)); f.log.Len() != own.Len() {
+		t.Errorf("it has %d entries, and the summary %d", f.log.Len(), own.Len())
 	}
 }
 

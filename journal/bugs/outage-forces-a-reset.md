@@ -1,0 +1,13 @@
+# The anchor's own outage could force a reset
+
+**Found by** a model that read the journal, where it was noted as left out.
+
+**How it showed.** A registration was in a block, and its deadline passed while the anchor was down. The anchor ended the epoch as it started, before it took any proof.
+
+**Cause.** No proof can come during an outage, and none was waited for after it.
+
+**Fix.** If a registration is due in the interrupted epoch, that epoch lasts at least 15 s from when the anchor signs again, or an epoch if that is less.
+
+**Cost.** A reset that is needed comes that much later. A backlog that takes longer to prove still brings one, which is safe.
+
+**Test.** `TestAnOutageOverADeadlineLeavesTimeForAProof`.
