@@ -2,11 +2,14 @@ package server
 
 import (
 	"errors"
+	"fmt"
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/openbug"
 )
 
@@ -27,6 +30,26 @@ func TestOpenARestoredAnchorGoesByASetThatAResetReplaced(t *testing.T) {
 		var wrong error
 		if r.isSigning() && r.latest.Load().log.Checkpoint() != block {
 			wrong = errors.New("it signs on without the fork block, which was final")
+		}
+		openbug.Expect(t, wrong)
+	})
+}
+
+// Only validator 0 has read a registration, and it is down during the restore.
+func TestOpenARestoreLosesEntriesThatOnlyAnAbsentNodeHolds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir, all := running(t, 100)
+		backup, holder := dir.Clone(), all[0]
+		must.Get(r.register([]chain.Registration{r.Registration(5, 1, 0)}))
+		r.poll(holder)
+		r.end()
+
+		r = startOn(t, r.Chain, backup, holder.log)
+		r.keepPolling(time.Minute, all[1:]...)
+		r.signsAfter(0, true)
+		var wrong error
+		if code := r.show(0); code != http.StatusOK {
+			wrong = fmt.Errorf("the registration is gone, and its holder's polls get %d", code)
 		}
 		openbug.Expect(t, wrong)
 	})
