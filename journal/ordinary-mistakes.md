@@ -44,7 +44,7 @@ The first idea was to let a batch's time fall again. That is unsafe: a payment i
 
 The lead of 5 s lies between two limits of the replica: it notices a pause of 3 s, and refuses a batch that is 10 s ahead. The anchor's time comes from the `Date` of its answers, and a node signs nothing before it has had one. A node that must go back by over 10 s starts afresh in its process, since every timeout is an absolute time.
 
-The anchor has no second clock to ask, but it can wait: it counts real time, and follows a setting only once that has lasted a minute. So a brief jump of all machines at once reaches neither an entry nor a batch. A jump of the anchor and a quorum together that lasts over a minute, or spans a start of the anchor, is still believed.
+The anchor has no second clock to ask, but it can wait: it counts real time, and follows a setting only once that has lasted a minute. So a brief jump of all machines at once reaches neither an entry nor a batch. A jump of the anchor and a quorum together that lasts over a minute, or spans a start of the anchor, is still believed, and [payments then go by the batches' time](bugs/joint-clock-jump.md).
 
 A genesis time in the future needed no rule in the nodes. The anchor signs nothing before it, so they get no head.
 

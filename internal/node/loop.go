@@ -8,6 +8,7 @@ import (
 
 	"harbor.example/kestrel/internal/node/httpapi"
 	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/peer/mesh"
 	"harbor.example/kestrel/internal/replica"
 )
@@ -17,6 +18,7 @@ type loop struct {
 	replica *replica.Replica
 	mesh    *mesh.Mesh
 	history *history.History
+	pool    *pool.Pool
 	contact *httpapi.Contact
 	clock   *clock
 	host    Host
@@ -64,7 +66,9 @@ func (l *loop) run(ctx context.Context) error {
 		}
 		timer.Reset(min(wake, now.Add(lease*3/4)).Sub(now))
 
-		l.clock.committed(l.replica.PublishedAt())
+		tipTime := l.replica.PublishedAt()
+		l.clock.committed(tipTime)
+		l.pool.SetTipTime(tipTime)
 		l.history.SetState(history.State(l.replica.State()))
 		l.contact.SetKeyInUse(l.mesh.KeyInUse())
 		l.contact.SetOtherRelease(l.mesh.OtherRelease())

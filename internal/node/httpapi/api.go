@@ -208,6 +208,16 @@ func (s *server) handler() *http.ServeMux {
 	return mux
 }
 
+// date keeps an answer's Date from trailing the next batch, since wallets date their payments by it. A node that is loading has no pool.
+func (s *server) date(w http.ResponseWriter, now chain.Time) {
+	if s.Pool == nil {
+		return
+	}
+	if at := s.Pool.BatchTime(now); at > now {
+		w.Header().Set("Date", time.UnixMilli(int64(at)).UTC().Format(http.TimeFormat))
+	}
+}
+
 func (s *server) serve(route route, w http.ResponseWriter, r *http.Request) {
 	started := time.Now()
 	c := &call{w: w, r: r, client: intake.ClientOf(r), lane: route.lane, downloads: s.downloads, status: http.StatusOK}
@@ -215,6 +225,7 @@ func (s *server) serve(route route, w http.ResponseWriter, r *http.Request) {
 	if c.allowBrowsers(route) {
 		return
 	}
+	s.date(w, chain.TimeOf(started))
 	err := cmp.Or(route.lane.pace(r.Context(), c.client), s.cover(c), c.readQuery(route.path))
 	switch {
 	case err != nil:

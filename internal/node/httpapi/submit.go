@@ -130,7 +130,7 @@ func (s *server) submit(payments []chain.Payment, outcomes []api.Outcome) {
 		}
 		p := &payments[i]
 		receipt, err := s.admit(p, lot.IDs[i], func() error {
-			if err := s.checkPayment(p, now); err != nil {
+			if err := s.checkPayment(p, s.Pool.BatchTime(now)); err != nil {
 				return err
 			}
 			submitted = true

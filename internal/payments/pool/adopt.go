@@ -33,7 +33,7 @@ func (p *Pool) adopt(now chain.Time, lot ledger.Lot, d Delivery, checked bool) (
 	peer := &holders{key: d.From}
 	for i, account := range p.head.HeadSenders(lot.Len(), lot.Sender) {
 		payment := &lot.Payments[i]
-		if account.Nonce == ledger.NoAccount || payment.Nonce < account.Nonce || !ledger.Timely(payment, now) {
+		if account.Nonce == ledger.NoAccount || payment.Nonce < account.Nonce || !p.timely(payment, now) {
 			continue
 		}
 		e := p.senders[payment.From].at(payment.Nonce)

@@ -70,8 +70,8 @@ func (c *cut) takeFrom(s *sender, by chain.Time) {
 		if !e.isReady() || (e.Nonce > first && s.tickets[0] > by) || len(c.entries) == c.most {
 			return
 		}
-		if !ledger.Timely(&e.Payment, c.now) {
-			c.dropWhere(c.now, s, func(e *entry) bool { return !ledger.Timely(&e.Payment, c.now) })
+		if !c.timely(&e.Payment, c.now) {
+			c.dropWhere(c.now, s, func(e *entry) bool { return !c.timely(&e.Payment, c.now) })
 			return
 		}
 		if !c.afford(e) {

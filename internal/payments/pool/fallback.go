@@ -47,7 +47,7 @@ func (p *Pool) Select(now chain.Time, limit, most int, ration ledger.Ration, lot
 	for len(rest) > 0 && settled(now, &rest[0], nonces[0]) {
 		rest, nonces = rest[1:], nonces[1:]
 	}
-	if first := rest[:min(limit, len(rest))]; (most == 0 || len(first) == limit) && inOrder(now, first, nonces) {
+	if first := rest[:min(limit, len(rest))]; (most == 0 || len(first) == limit) && inOrder(p.BatchTime(now), first, nonces) {
 		return slices.Clone(first), nil
 	}
 	order := p.owedFirst(now, limit)
@@ -193,7 +193,7 @@ func (p *Pool) settleOwed(now chain.Time, from int) int {
 		p.owed = nil
 	}
 	ready := kept
-	if !inOrder(now, p.owed, nonces) {
+	if !inOrder(p.BatchTime(now), p.owed, nonces) {
 		ready = len(p.owedFirst(now, kept).picked)
 	}
 	p.owedReady.Store(int64(ready))

@@ -61,7 +61,7 @@ func (o *Order) add(payment *chain.Payment, inLedger chain.Account) {
 	if !seen {
 		account = inLedger
 	}
-	if account.Nonce == ledger.NoAccount || payment.Nonce < account.Nonce || !ledger.Timely(payment, o.at) {
+	if account.Nonce == ledger.NoAccount || payment.Nonce < account.Nonce || !o.pool.timely(payment, o.at) {
 		return
 	}
 	if payment.Nonce > account.Nonce {

@@ -49,6 +49,7 @@ type Pool struct {
 	rationsOpenings atomic.Bool
 	stats           atomic.Pointer[Stats]
 	reached         atomic.Int64
+	tipTime         atomic.Int64
 	owedReady       atomic.Int64
 	owedBlocked     atomic.Int64
 
@@ -106,6 +107,16 @@ func (p *Pool) Pause(paused bool) { p.paused.Store(paused) }
 
 // Paused reports what Pause was last told.
 func (p *Pool) Paused() bool { return p.paused.Load() }
+
+// SetTipTime takes the time of the newest batch.
+func (p *Pool) SetTipTime(at chain.Time) { p.tipTime.Store(int64(at)) }
+
+// BatchTime returns the time that a batch would get now. It is later if the clocks were once ahead, since batches' times never fall.
+func (p *Pool) BatchTime(now chain.Time) chain.Time { return max(now, chain.Time(p.tipTime.Load())) }
+
+func (p *Pool) timely(payment *chain.Payment, now chain.Time) bool {
+	return ledger.Timely(payment, p.BatchTime(now))
+}
 
 // Unused returns the payments of a lot whose nonces the ledger has not used.
 func (p *Pool) Unused(lot ledger.Lot) ledger.Lot {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 // Of the payments for one nonce, one is on top, and only that is handed on, offered or cut:
@@ -229,7 +228,7 @@ func (p *Pool) withVoids(at chain.Time, payments []chain.Payment) []*chain.Payme
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i, payment := range chosen {
-		if top := p.senders[payment.From].at(payment.Nonce); top != nil && top.IsVoid() && ledger.Timely(&top.Payment, at) {
+		if top := p.senders[payment.From].at(payment.Nonce); top != nil && top.IsVoid() && p.timely(&top.Payment, at) {
 			chosen[i] = &top.Payment
 		}
 	}
