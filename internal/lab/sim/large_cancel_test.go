@@ -62,3 +62,28 @@ func TestALateCopyLosesToALargeCancel(t *testing.T) {
 		})
 	}
 }
+
+// A void can't stop a payment that is in a run, so runs must not hold much more than is about to commit.
+func TestACancelSoonStopsAPayrollWhenBatchesAreSmall(t *testing.T) {
+	t.Parallel()
+	const batch, rows, mostBatches = 100, 3000, 5
+	shape := func(p *plan) {
+		noWallets(p)
+		p.maxBatch, p.extraWallets, p.rich, p.bulky, p.epoch, p.alwaysBusy = batch, 1, true, true, time.Minute, true
+	}
+	once(t, 0, shape, func(w *world) {
+		w.commitBlocks(2)
+		door, payer := w.nodes[0].process, w.wallets.keys[payingWallets].Public()
+		for nonce := range uint64(rows) {
+			door.post(w.signFeePayment(payingWallets, nonce, 1000, longLife))
+		}
+		w.runFor(3 * time.Second)
+		before := w.headAccount(payer)
+		for nonce := before.Nonce; nonce < rows; nonce++ {
+			door.post(w.signPayment(payingWallets, chain.Payment{To: payer, Nonce: nonce, Expires: w.now.Add(longLife).Seconds()}))
+		}
+		w.within(rows/batch*time.Second+commitLimit, "the last nonce", func() bool { return w.headAccount(payer).Nonce == rows })
+		paid := (before.Balance - w.headAccount(payer).Balance) / 1000
+		w.expect(paid <= mostBatches*batch, "%d rows paid after their cancel", paid)
+	})
+}

@@ -100,7 +100,13 @@ func (c *credit) room(owner chain.Key) int {
 	if c.claims(owner) {
 		most += c.extra(owner)
 	}
-	return max(0, int(most+1-a.debt)-a.held)
+	return max(0, min(int(most+1-a.debt), c.mostAhead())-a.held)
+}
+
+// mostAhead is what blocks take in a run's life, and at least two batches. It binds only where max_batch is small,
+// and so is not the unit of credit. More would be of no use, and no void can stop a payment that is in a run.
+func (c *credit) mostAhead() int {
+	return c.Genesis.MaxBatch * max(2, int(runLife/max(c.Genesis.BlockInterval, time.Millisecond)))
 }
 
 // spare is what an owner can waste and hardly feel.
