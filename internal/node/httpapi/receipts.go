@@ -44,13 +44,15 @@ func (s *server) sendReceipt(c *call, id chain.Hash, wish wish) error {
 	return c.send(jsonType, append(body, '\n'))
 }
 
-// watchWithReason also finds that the pool has given the payment up, which ends a wait. It asks only when the pool has given up more.
+// watchWithReason also finds that the pool has given the payment up, which ends a wait.
+// It asks only when the pool has given up more, or a reset has ended.
 func (s *server) watchWithReason(id chain.Hash) func() (history.Record, error) {
-	watch, givenUp := s.past.Watch(id), uint64(0)
+	watch, givenUp, wasResetting := s.past.Watch(id), uint64(0), false
 	return func() (history.Record, error) {
 		record, err := watch()
-		if now := s.Pool.Stats().GivenUp; err == nil && now != givenUp {
-			givenUp = now
+		now, resetting := s.Pool.Stats().GivenUp, s.History.Resetting()
+		if err == nil && (now != givenUp || wasResetting != resetting) {
+			givenUp, wasResetting = now, resetting
 			s.addReason(&record)
 		}
 		return record, err
@@ -58,8 +60,9 @@ func (s *server) watchWithReason(id chain.Hash) func() (history.Record, error) {
 }
 
 // addReason leaves out a payment that is pending only because its batch is not yet announced, which the pool may never have had.
+// During a reset it leaves out all, since the pool may have let one go for a batch that is about to be carried.
 func (s *server) addReason(record *history.Record) {
-	if record.Receipt.Status != chain.StatusPending {
+	if record.Receipt.Status != chain.StatusPending || s.History.Resetting() {
 		return
 	}
 	if _, postedHere := s.History.Remembered(record.Receipt.ID); postedHere {

@@ -13,6 +13,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/keys"
@@ -203,6 +204,25 @@ func TestAPaymentThatWasPostedElsewhereIsNeverGivenUp(t *testing.T) {
 	n.server.addReason(&record)
 	if record.Receipt.Reason != "" {
 		t.Errorf("it has the reason %q", record.Receipt.Reason)
+	}
+}
+
+// The ledger used the nonce, so the pool let the payment go, and the reset came before its block was announced.
+func TestAPaymentThatACarryMayBringBackIsNotYetGivenUp(t *testing.T) {
+	n := newTestNode(t)
+	p := n.Pay(0, 1, 1, 0)
+	id := p.ID(n.Genesis.ChainID())
+	if _, err := n.server.admit(&p, id, func() error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	n.Reset()
+	watch := n.server.watchWithReason(id)
+	if got := decode[chain.Receipt](t, n.do(http.MethodGet, n.path(p), nil)); got.Reason != "" || must.Get(watch()).Receipt.Reason != "" {
+		t.Errorf("during the carry it has the reason %q", got.Reason)
+	}
+	n.Commit()
+	if got := must.Get(watch()).Receipt.Reason; got != chain.ReasonGivenUp {
+		t.Errorf("after a carry without it, a wait finds the reason %q", got)
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 
 // Unanchored returns a sender's payments for up to so many nonces from one on, of those in blocks, and after those the reverted ones.
 func (h *History) Unanchored(sender chain.Key, from uint64, nonces int) (list api.Unanchored, err error) {
-	list.Resetting = h.resetting()
+	list.Resetting = h.Resetting()
 	head, _, _ := h.store.Head(sender)
 	account, err := h.Account(sender)
 	if err != nil {
@@ -34,12 +34,12 @@ func (h *History) Unanchored(sender chain.Key, from uint64, nonces int) (list ap
 		list.Payments = append(list.Payments, reverted[i].Payment)
 	}
 	list.Next = next
-	list.Resetting = list.Resetting || h.resetting()
+	list.Resetting = list.Resetting || h.Resetting()
 	return list, err
 }
 
-// resetting holds from a reset until the new fork's first fresh batch.
-func (h *History) resetting() bool {
+// Resetting holds from a reset until the new fork's first fresh batch.
+func (h *History) Resetting() bool {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	head := h.line.head()
