@@ -165,6 +165,14 @@ func (l *Log) HashAt(count uint64) chain.Hash {
 	return l.entries[count-l.First()].Prev
 }
 
+// Time returns that of the newest entry, or 0 while the log is empty.
+func (l *Log) Time() chain.Time {
+	if len(l.entries) == 0 {
+		return 0
+	}
+	return l.entries[len(l.entries)-1].Time
+}
+
 // Epochs counts the epochs that have started.
 func (l *Log) Epochs() uint64 {
 	if len(l.epochs) == 0 {

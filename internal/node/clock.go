@@ -93,6 +93,16 @@ func (c *clock) now() chain.Time {
 	return chain.TimeOf(c.time)
 }
 
+// borneOut is now, or 0 until the anchor has told the time.
+func (c *clock) borneOut() chain.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.confirmed.IsZero() {
+		return 0
+	}
+	return chain.TimeOf(c.believed(c.read()))
+}
+
 // check fails if the clock is too far ahead to go on with.
 func (c *clock) check() error {
 	c.mu.Lock()

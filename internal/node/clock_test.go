@@ -16,6 +16,14 @@ import (
 	"harbor.example/kestrel/internal/node/httpapi"
 )
 
+func TestNoTimeIsBorneOutUntilTheAnchorTellsIt(t *testing.T) {
+	c := &clock{read: func() (time.Time, time.Duration) { return time.Unix(7300, 0), 0 }}
+	before := c.borneOut()
+	if c.confirm(time.Unix(100, 0)); before != 0 || c.borneOut() != 105_000 {
+		t.Errorf("two hours ahead, it went by %d ms and then by %d", before, c.borneOut())
+	}
+}
+
 func TestTheClockGoesOnlyAsFarAsTheAnchorBearsOut(t *testing.T) {
 	var wall, elapsed int64
 	c := &clock{read: func() (time.Time, time.Duration) { return time.Unix(wall, 0), time.Duration(elapsed) * time.Second }}

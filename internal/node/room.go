@@ -67,7 +67,7 @@ func (n *node) oldestOwed() (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return history.OldestOwed(dir, n.chainID, n.store, n.clock.now())
+	return history.OldestOwed(dir, n.chainID, n.store, n.clock.borneOut())
 }
 
 func (n *node) watchDisk(ctx context.Context) error {

@@ -65,7 +65,7 @@ func (k knownBatches) Between(ancestor, tip chain.BatchRef) ([]chain.BatchRef, c
 func (r *Replica) stepOrphans() {
 	out := r.orphans.Step(reset.Input{
 		Now: r.now, Head: r.chain.Head(), Final: r.chain.Final(), Partial: r.reportIsPartial(), Published: r.chain.Published() == r.chain.Head(),
-		Oldest: r.chain.Oldest().Tip.Seq, Level: r.ledgerAtTip(), Owed: r.cfg.Pool.Owed(), Peers: min(len(r.net.Connected()), r.height.set.Len()),
+		Oldest: r.chain.Oldest().Tip.Seq, Level: r.ledgerAtTip() && r.anchorIsFresh(), Owed: r.cfg.Pool.Owed(), Peers: min(len(r.net.Connected()), r.height.set.Len()),
 		Borrowing: r.catchUp.Borrowing(), Blocked: r.cfg.Pool.OwedBlocked(),
 	})
 	r.reached(out.Wake)

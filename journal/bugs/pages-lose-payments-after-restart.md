@@ -15,3 +15,5 @@
 A saved floor was the first plan. It needs a write just when a full disk is being pruned, and the check of order would be needed anyway, for old indexes and for orphans. The check alone finds the same floor. The start may still fall across a restart, over blocks that are whole.
 
 **Mixed faults.** `TestHistoryIsWholeThroughMixedFaults` pauses, stops, kills and empties nodes that prune, across two resets and under load, and holds every page, nonce and receipt that they cover against the final chain. It draws no full disk. On `bc27dc4` two of its three seeds found a wrong answer. Two earlier forms found none there: one only killed nodes, and one had them retain nothing.
+
+**At the default retention.** One validator with 2 GiB of history took over 17 million payments, pruned, and was then stopped, killed and stopped again under load. Each time its pages, in both orders, had every one of the 522 to 566 deposits that they covered. That was one run.

@@ -27,6 +27,7 @@ type Anchor interface {
 	Registrations() uint64
 	Opening(chain.Fork) anchor.Opening
 	SetAt(cursor uint64) *chain.Set
+	Time() chain.Time
 }
 
 // Batches is what a Machine reads of the node's batches.
@@ -71,7 +72,8 @@ type Input struct {
 	Head, Final chain.Header
 	// Partial says that this node may once have known of better orphans than it does.
 	Partial bool
-	// Published says that every batch up to the head is on disk, and Level that the ledger is there too.
+	// Published says that every batch up to the head is on disk, and Level that the ledger is there too,
+	// and that the anchor has borne out the clock by which the pool drops payments.
 	Published, Level bool
 	// Oldest is the number of the batch that the node's history starts at.
 	Oldest uint64

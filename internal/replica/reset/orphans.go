@@ -147,11 +147,16 @@ func (m *Machine) raises(cert *chain.Certificate) bool {
 }
 
 // expired reports that neither the carry nor the fallback can gain anything from a fork's orphans.
+// That gives them up, so a clock that the anchor's log does not bear out is not enough.
 func (m *Machine) expired(fork chain.Fork) bool {
+	return m.expiredAt(fork, min(m.in.Now, m.cfg.Anchor.Time()))
+}
+
+func (m *Machine) expiredAt(fork chain.Fork, now chain.Time) bool {
 	if fork >= m.fork || (m.carrying() && fork >= m.Origin().Fork) {
 		return false
 	}
-	return m.in.Now.Sub(m.openedAt(fork+1)) > orphanLife
+	return now.Sub(m.openedAt(fork+1)) > orphanLife
 }
 
 func (m *Machine) openedAt(fork chain.Fork) chain.Time { return m.cfg.Anchor.Opening(fork).Time }

@@ -172,7 +172,7 @@ func (m *Machine) readReports() {
 
 // Wants reports whether to check a peer's certificate. An expired fork's set may since have turned hostile.
 func (m *Machine) Wants(cert *chain.Certificate) bool {
-	return m.IsNew(cert) && !m.expired(cert.Header.Fork)
+	return m.IsNew(cert) && !m.expiredAt(cert.Header.Fork, m.in.Now)
 }
 
 // pullClaims asks claimants of each certificate for their whole reports. Each certificate has draws

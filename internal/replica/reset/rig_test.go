@@ -57,6 +57,8 @@ func newRig(t *testing.T) *rig {
 func (r *rig) Base(chain.Fork) chain.Header { return r.base }
 func (r *rig) Registrations() uint64        { return newCursor }
 
+func (r *rig) Time() chain.Time { return r.in.Now }
+
 func (r *rig) Opening(chain.Fork) anchor.Opening { return anchor.Opening{Time: dawn} }
 
 func (r *rig) ForkBlock(f chain.Fork) (chain.Header, bool) {
