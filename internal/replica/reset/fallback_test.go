@@ -200,6 +200,16 @@ func TestAVoterGivesWayOnlyAfterItsOwnRefusals(t *testing.T) {
 	}
 }
 
+func TestAVoterThatGaveWayAloneInsistsAgainInCompany(t *testing.T) {
+	r := newRig(t)
+	r.in.Owed = 3
+	r.part(1, true)
+	r.refusalsOf(100)
+	if r.report(12, wire.Report{Owes: true}); r.refusalsOf(1) == 0 {
+		t.Error("it lets rivals past for the rest of the fallback")
+	}
+}
+
 func TestPeersAreDrawnByStakeAndNotBySeats(t *testing.T) {
 	r := newRig(t)
 	for from := range byte(100) {

@@ -13,10 +13,9 @@ const refusalsAlone, refusalsInCompany = 6, 20
 // refusals are the fresh batches that this voter has refused since it last saw an owed payment included.
 // Rounds that fail for any other cause don't count, since liars and slow links can bring any number.
 type refusals struct {
-	count   int
-	last    chain.Position
-	owed    int
-	gaveWay bool
+	count int
+	last  chain.Position
+	owed  int
 }
 
 // A Comparison says how a proposed batch differs from the fallback's payments in the pool.
@@ -29,7 +28,7 @@ type Comparison struct {
 // reports false while the batch has yet to be compared with the pool as it now is.
 func (m *Machine) JudgeFresh(at chain.Position, compare func() (Comparison, bool)) Verdict {
 	demands := m.Fallback()
-	if !demands.Active || m.fallback.refusals.gaveWay {
+	if !demands.Active || m.givesWay() {
 		return Accept
 	}
 	switch c, done := compare(); {
@@ -50,17 +49,21 @@ func (m *Machine) refuse(at chain.Position) Verdict {
 	if at != r.last {
 		r.count, r.last = r.count+1, at
 	}
-	r.gaveWay = r.count > refusalsInCompany || (r.count > refusalsAlone && !m.inCompany())
-	if r.gaveWay {
+	if m.givesWay() {
 		return Accept
 	}
 	return Refuse
 }
 
+func (m *Machine) givesWay() bool {
+	count := m.fallback.refusals.count
+	return count > refusalsInCompany || (count > refusalsAlone && !m.inCompany())
+}
+
 // forgetRefusals leaves a voter that has given way so until nothing is owed, or each of its payments would cost as many rounds.
 func (m *Machine) forgetRefusals() {
 	r := &m.fallback.refusals
-	if !m.Fallback().Active || (m.in.Owed < r.owed && !r.gaveWay) {
+	if !m.Fallback().Active || (m.in.Owed < r.owed && !m.givesWay()) {
 		*r = refusals{}
 	}
 	r.owed = m.in.Owed
