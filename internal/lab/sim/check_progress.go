@@ -104,9 +104,6 @@ func (w *world) awaitPace(p *pace, moved func() bool) {
 		}
 		if p.started || (w.slowerThanPromised() && p.fork.reached >= p.last) {
 			turns = w.hostileTurns(p.last)
-			if !p.started {
-				turns += w.turnsLostToDistance(p.last)
-			}
 		}
 		left := p.since.Add(commitLimit + time.Duration(turns)*hostileTurnLimit).Sub(w.now)
 		if left <= 0 {
@@ -123,26 +120,6 @@ func (w *world) awaitPace(p *pace, moved func() bool) {
 // than promise 5 assumes. The first block then gets the time for hostile turns that later ones do.
 func (w *world) slowerThanPromised() bool {
 	return len(w.severed) > 0 && 4*w.plan.latency > promisedRoundTrip
-}
-
-// turnsLostToDistance counts the honest turns that have failed after a block, if two sound validators have no link.
-// It is only for a network that is slower than promised, where a batch can take longer than a round to cross. It stops at the rota's end.
-func (w *world) turnsLostToDistance(after chain.Height) (count int) {
-	sound := w.nodesWhere(w.servesClients)
-	lacksLink := func(a *node) bool {
-		return slices.ContainsFunc(sound, func(b *node) bool { return w.severed[pairOf(a, b)] })
-	}
-	if !slices.ContainsFunc(sound, lacksLink) {
-		return 0
-	}
-	parent := w.model.decided[slot{w.model.fork(), after}]
-	rota := w.rotaAfter(parent, w.members.sets[parent.Cursor])
-	for _, leader := range rota[:min(len(rota), int(w.roundReached(after+1)))] {
-		if !w.isByzantine(leader) {
-			count++
-		}
-	}
-	return count
 }
 
 // keepsPace reports whether a block that counts has come. The first may be any block.
