@@ -58,6 +58,9 @@ type fallback struct {
 	starved time.Duration
 	// busyAt is when this node last had payments of the fallback on hand.
 	busyAt chain.Time
+	// open says that some were unsettled at the last step, and settledBy is the head that then settled them.
+	open      bool
+	settledBy chain.Height
 }
 
 // A parted batch is an orphan that can no longer be carried.
@@ -114,7 +117,7 @@ func (m *Machine) KeepsOrphans() bool {
 	if !slices.ContainsFunc(m.orphans, func(o *orphan) bool { return !o.done }) {
 		return false
 	}
-	return !m.carryAnchored() || f.replan || m.in.Owed > 0 || f.feeding != nil || m.owesFromDisk()
+	return !m.outcomesAnchored() || f.replan || m.in.Owed > 0 || f.feeding != nil || m.owesFromDisk()
 }
 
 // owesFromDisk reports that this node holds orphans which it has yet to read, or whose payments may yet become ready.
@@ -124,7 +127,11 @@ func (m *Machine) owesFromDisk() bool {
 		(m.in.Blocked > 0 || slices.ContainsFunc(m.fallback.queue, func(b *parted) bool { return b.stored }))
 }
 
-func (m *Machine) carryAnchored() bool { return m.in.Final.Fork == m.fork && !m.in.Final.Carrying }
+// outcomesAnchored reports that no reset can undo the carry, nor a block that has settled an owed payment.
+func (m *Machine) outcomesAnchored() bool {
+	final := m.in.Final
+	return final.Fork == m.fork && !final.Carrying && final.Height >= m.fallback.settledBy
+}
 
 func (m *Machine) advanceFallback() {
 	f := &m.fallback
@@ -151,11 +158,15 @@ func (m *Machine) advanceFallback() {
 		m.feedPool()
 	}
 	m.forgetRefusals()
+	if f.open {
+		f.settledBy = m.in.Head.Height
+	}
+	f.open = m.in.Owed+m.in.Blocked > 0 || f.feeding != nil
 	if m.in.Owed > 0 || f.feeding != nil {
 		f.busyAt = m.in.Now
 	} else if !f.coming && m.reached(f.busyAt.Add(serveOn)) {
 		f.forget(len(f.recent))
-		if len(f.queue) == 0 && !f.replan && m.in.Blocked == 0 && m.carryAnchored() {
+		if len(f.queue) == 0 && !f.replan && m.in.Blocked == 0 && m.outcomesAnchored() {
 			f.sure, f.untold = false, 0
 			for _, o := range m.orphans {
 				o.done = o.done || o.planned

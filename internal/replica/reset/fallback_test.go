@@ -63,6 +63,22 @@ func TestHolderFeedsItsOrphansInOrderAndThenLetsThemGo(t *testing.T) {
 	}
 }
 
+// A second reset could revoke the block that re-included a payment, or that gave its nonce to a rival.
+func TestOrphansAreKeptUntilWhatSettledThemIsAnchored(t *testing.T) {
+	r := newRig(t)
+	r.part(1, true)
+	r.in.Final = r.in.Head
+	r.idle(2)
+	r.Fed(0)
+	if r.idle(int(2 * serveOn / time.Second)); !r.KeepsOrphans() || len(r.Report(false, false).Orphans) == 0 {
+		t.Error("it has let them go")
+	}
+	r.in.Final = r.in.Head
+	if r.idle(1); r.KeepsOrphans() || len(r.Report(false, false).Orphans) > 0 {
+		t.Error("it never lets them go")
+	}
+}
+
 func TestPartedBatchesAreTakenOnlyByHashFromThoseAsked(t *testing.T) {
 	r := newRig(t)
 	headers, offer := r.part(3, false)

@@ -59,6 +59,8 @@ func TestStoredBatchesPassAHoleThatNobodyFills(t *testing.T) {
 				t.Fatal("what it is reading may be pruned")
 			}
 			r.Fed(0)
+			pass(1)
+			r.in.Final = r.in.Head
 			if pass(40); r.KeepsOrphans() {
 				t.Fatal("it keeps pruning from going on")
 			}
