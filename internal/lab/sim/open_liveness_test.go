@@ -4,6 +4,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,6 +57,33 @@ func TestOpenALiarKeepsTheTurnsWhenEpochsAreShort(t *testing.T) {
 		gap := longestGap(w, time.Minute, func() uint64 { return w.model.head().Tip.Seq })
 		if blocks := int(w.model.head().Height - from); opened > blocks/2 {
 			return fmt.Errorf("the liar opened %d of %d heights, and payments waited up to %s", opened, blocks, gap)
+		}
+		return nil
+	}))
+}
+
+// A joiner that becomes the whole set has every batch, but its only source withholds the old blocks' headers. That liar
+// then proves a fresh batch, which the joiner itself would not yet do. The old set is told that it may stop, and does.
+func TestOpenASetWithoutOldHeadersNeverAnswersClients(t *testing.T) {
+	t.Parallel()
+	shape := func(p *plan) { noWallets(p); p.spares, p.lateSpares, p.snapshotEvery = 1, 1, 1024 }
+	openbug.Racy(t, firstMiss(t, 3, "", shape, func(w *world) error {
+		old, joiner := w.nodes[:4], w.nodes[4]
+		w.commitBlocks(8)
+		w.drop(func(_, to *node, m *wire.Message) bool { return to == joiner && (len(m.Headers) > 0 || m.Piece != nil) })
+		joiner.start()
+		w.replaceSet()
+		w.within(time.Minute, "the joiner signs", func() bool { return statusOf(joiner).Stake > 0 })
+		w.commitBlocks(4)
+		if last := w.model.head().Height - 1; last > w.model.checkpoint().Height {
+			w.must(w.proveThrough(joiner, last))
+		}
+		if !w.runUntil(anchoringLimit, func() bool { return !slices.ContainsFunc(old, func(n *node) bool { return !statusOf(n).MayStop }) }) {
+			return nil
+		}
+		each(old, (*node).kill)
+		if !w.runUntil(anchoringLimit, func() bool { return statusOf(joiner).Ready }) {
+			return fmt.Errorf("the only validator has answered no client for %s, and waits for %s", anchoringLimit, statusOf(joiner).Waiting)
 		}
 		return nil
 	}))
