@@ -10,6 +10,6 @@
 
 **Cost.** A needed holder no longer guards the nonces that it has yet to read, for the one hop until a third has heard of it. That was never promised.
 
-**Left.** Liars in the new set can give a voter false company. It takes them and a wholly hostile old set together. That was not run.
+**Still open** with liars in the new set too. They give each voter false company, and the holds then add up to 51 s. Asking for two-thirds would end that, but silent liars could then let a rival past a third that is reading. A delay is the lesser harm.
 
-**Test.** `TestEachVoterHoldsPaymentsBackOnlyBriefly`, which has its limit on the sum back.
+**Test.** `TestEachVoterHoldsPaymentsBackOnlyBriefly`, which has its limit on the sum back. `TestOpenLiarsInBothSetsMakeHoldsAddUp` is expected to fail.

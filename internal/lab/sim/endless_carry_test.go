@@ -161,20 +161,25 @@ func TestEachVoterHoldsPaymentsBackOnlyBriefly(t *testing.T) {
 	}
 	once(t, 0, newSetOf(22), func(w *world) {
 		w.sufferOldSet(t, func(o *oldSet) {
-			up, lists := w.nodes[4:19], map[*node][]chain.Certificate{}
 			each(w.nodes[19:], (*node).kill)
 			o.eachWait = 6 * time.Second // a hold, and two blocks
-			o.script(func() {
-				for i, n := range up {
-					from := 1000 * chain.Height(i+1)
-					lists[n] = append(o.deadEnds(8, from), o.unmade(from+6))
-				}
-			}, func(to *node, since time.Duration) []chain.Certificate {
-				if i := slices.Index(up, to); i >= 0 && since < time.Duration(i+1)*6*time.Second {
-					return lists[to][:8]
-				}
-				return lists[to]
-			})
+			o.promiseEachInTurn(w.nodes[4:19])
 		}, true)
+	})
+}
+
+// promiseEachInTurn shows each voter, for 6 s after the last, an orphan that only it has room for.
+func (o *oldSet) promiseEachInTurn(voters []*node) {
+	lists := map[*node][]chain.Certificate{}
+	o.script(func() {
+		for i, n := range voters {
+			from := 1000 * chain.Height(i+1)
+			lists[n] = append(o.deadEnds(8, from), o.unmade(from+6))
+		}
+	}, func(to *node, since time.Duration) []chain.Certificate {
+		if i := slices.Index(voters, to); i >= 0 && since < time.Duration(i+1)*6*time.Second {
+			return lists[to][:8]
+		}
+		return lists[to]
 	})
 }

@@ -3,8 +3,10 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,6 +29,37 @@ func TestOpenHostileTurnsMissTheTenSeconds(t *testing.T) {
 	openbug.Expect(t, firstMiss(t, 3, "", shape, func(w *world) error {
 		return lateFirstBlock(w.firstBlockAfterAReset(5, 5, (*puppets).splitTheVotes))
 	}))
+}
+
+// As in TestEachVoterHoldsPaymentsBackOnlyBriefly, but the absent third of the new set lies, and tells each voter that it has company.
+func TestOpenLiarsInBothSetsMakeHoldsAddUp(t *testing.T) {
+	t.Parallel()
+	p := quietPlan(0)
+	newSetOf(22)(&p)
+	v := simulate(p, nil, func(w *world) {
+		w.runFor(time.Second)
+		w.sufferOldSet(t, func(o *oldSet) {
+			voters, z := w.nodes[4:19], w.takeOver(w.nodes[19:], func() bool { return false })
+			var lie func()
+			lie = func() {
+				w.after(time.Second, lie)
+				m := &wire.Message{Report: &wire.Report{Fork: 1, Owes: true}}
+				o.allowed[m] = true
+				each(z.nodes, func(from *node) { each(voters, func(to *node) { z.send(from, to, m) }) })
+			}
+			lie()
+			o.promiseEachInTurn(voters)
+		}, true)
+	}).Violation
+	var wrong error
+	if v != nil {
+		miss, _, _ := strings.Cut(v.Detail, "\n")
+		if !strings.HasPrefix(miss, "new payments were held up") {
+			t.Fatal(v)
+		}
+		wrong = errors.New(miss)
+	}
+	openbug.Racy(t, wrong)
 }
 
 // A liar with a quarter of the stake keeps registering. In each of its turns it commits an empty block, with the registrations that give it the next turn too.
