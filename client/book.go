@@ -58,7 +58,8 @@ type marks struct {
 
 type stranger struct {
 	Payment chain.Payment `json:"payment"`
-	// Time is the Receipt's, or else when the book met it. Receipt is nil until it is proven final.
+	// Time is the Receipt's, or else when the book met it or it expired, whichever came first.
+	// Receipt is nil until it is proven final.
 	Time    chain.Time     `json:"time"`
 	Receipt *chain.Receipt `json:"receipt,omitempty"`
 	// Number and Unrelated are as an Entry's.

@@ -61,7 +61,8 @@ func (c *clerk) rule(cmd *command, p *Preview) bool {
 	answer := func(choice *Choice, name string, month int) {
 		switch {
 		case month == cmd.month:
-			*choice = Skip
+			// A name that was last month's in a lost book may be this month's in the next.
+			*choice, cmd.OtherDebts = Skip, slices.DeleteFunc(slices.Clone(cmd.OtherDebts), func(other string) bool { return other == name })
 		case !slices.Contains(cmd.OtherDebts, name):
 			*choice, cmd.OtherDebts = cmp.Or(*choice, PayAnyway), append(slices.Clone(cmd.OtherDebts), name)
 		}

@@ -147,3 +147,17 @@ func TestAnOrderThatWasPrunedUnseenHoldsOthersUntilAnArchiveIsNamed(t *testing.T
 		})
 	}
 }
+
+func TestAPaymentThatIsNotAnchoredIsNotDatedAfterItsExpiry(t *testing.T) {
+	tell(t, "a lost book, two days later", func(s story) {
+		s.with(func() { s.unanchored = true })
+		s.commits(s.wallet(), rent("january"))
+		latest := chain.TimeOf(s.now().Add(chain.MaxExpiry))
+		s.with(func() { s.ahead += 2 * heldSpan })
+		s.losesBook()
+		_, err := s.wallet().Pay(s.soon(), rent("february"), Final)
+		if held, ok := errors.AsType[*HeldError](err); !ok || held.Like[0].Time > latest {
+			s.Errorf("got %v", err)
+		}
+	})
+}

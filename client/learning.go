@@ -139,6 +139,9 @@ func (b *book) lacks(p *chain.Payment) bool {
 // meet notes a stranger. One that is met again keeps its Number, and so the rulings on it.
 func (b *book) meet(s stranger) {
 	s.Number = b.Count + 1
+	if s.Payment.ExpiredAt(s.Time) { // it may have been in a block for days, and must not pass for a newer debt's
+		s.Time = chain.Time(1000 * s.Payment.Expiry())
+	}
 	if before := b.findStranger(&s.Payment); before != nil {
 		s.Number, s.Unrelated = before.Number, before.Unrelated
 	} else {

@@ -22,7 +22,8 @@ type Candidate struct {
 	To        chain.Key `json:"to"`
 	Amount    uint64    `json:"amount,string"`
 	Reference uint64    `json:"reference,string"`
-	// Time is when it paid, or when the wallet first saw it unanchored. It is 0 for an order that has not paid.
+	// Time is when it paid, or else when the wallet first saw it unanchored, or its expiry if that is earlier.
+	// It is 0 for an order that has not paid.
 	Time chain.Time `json:"time,omitempty"`
 
 	number   uint64
