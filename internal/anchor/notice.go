@@ -32,7 +32,7 @@ func (l *Log) Awaits(block chain.Header) bool {
 // CheckNotice checks that the anchor signed a notice, and that its block could be this log's next checkpoint.
 func (l *Log) CheckNotice(v chain.Verifier, n *Notice) error {
 	switch b := n.Block; {
-	case !l.Awaits(b) || b.Cursor > l.Registrations() || b.CursorHash != l.CursorHash(b.Cursor):
+	case !l.Awaits(b) || b.Height > l.Checkpoint().Height+MaxProof || b.Cursor > l.Registrations() || b.CursorHash != l.CursorHash(b.Cursor):
 		return errors.New("the notice's block can't follow this log")
 	case !v.Verify(chain.Claim{Key: l.genesis.Anchor, Digest: l.noticeDigest(b), Signature: n.Signature}):
 		return errors.New("the notice is not signed by this chain's anchor")
@@ -40,17 +40,27 @@ func (l *Log) CheckNotice(v chain.Verifier, n *Notice) error {
 	return nil
 }
 
-// LenFor counts the entries that a copy of this log needs, to hold the required fork and so many registrations.
-func (l *Log) LenFor(cursor uint64) uint64 {
+// LenFor counts the entries that a copy of this log needs, to check the notice of a block.
+func (l *Log) LenFor(block chain.Header) uint64 {
 	least, posted := max(l.First(), l.Opening(l.Fork()).Index), l.Registrations()
+	if i, _ := l.AnchoredAt(max(block.Height, MaxProof) - MaxProof); i > 0 {
+		least = max(least, l.ProofOf(l.anchored[i].Height).Index)
+	}
 	for _, e := range slices.Backward(l.Entries(least+1, len(l.entries))) {
 		if e.Registration == nil {
 			continue
 		}
-		if posted == cursor {
+		if posted == block.Cursor {
 			return e.Index + 1
 		}
 		posted--
 	}
 	return least + 1
+}
+
+// Assuming returns a frozen copy in which some later blocks count as anchored, to check the proofs that follow them.
+func (l *Log) Assuming(blocks []chain.Header) *Log {
+	assumed := l.Frozen()
+	assumed.anchored = append(slices.Clip(l.anchored), blocks...)
+	return assumed
 }

@@ -14,7 +14,10 @@ import (
 	"harbor.example/kestrel/internal/replica"
 )
 
-// checkSetAfter refuses a removal after which those who stay are no quorum. A chain that has stopped already is no reason to refuse.
+// removalPatience lets every node poll again, and the last proof of one that has died grow old.
+const removalPatience = remote.PollLife + 2*time.Second
+
+// checkSetAfter refuses a removal after which those who stay are no quorum. Dead keys may still go one by one from a set that has none.
 func (c *removeCommand) checkSetAfter(ctx context.Context, client *remote.Client) error {
 	const advice = "bring the other validators back or remove them first, or pass --fragile"
 	if c.Node != "" {
@@ -26,24 +29,29 @@ func (c *removeCommand) checkSetAfter(ctx context.Context, client *remote.Client
 			return fmt.Errorf("%w; %s", err, advice)
 		}
 	}
-	for giveUp := time.Now().Add(remote.PollLife); ; {
+	for giveUp := time.Now().Add(removalPatience); ; {
 		heard, err := client.Candidates(ctx, c.Token)
 		if err != nil {
 			return err
 		}
-		// A node that is up may have begun to vote since its last poll, so the chain is not taken to have stopped.
-		var up, able []replica.Candidate
-		for _, v := range heard {
-			up = append(up, replica.Candidate{Key: v.Key, Stake: v.Stake, Seated: v.Seated, Able: v.Up})
-			able = append(able, replica.Candidate{Key: v.Key, Stake: v.Stake, Seated: v.Seated, Able: v.Able})
-		}
-		if err = removalOf(c.Key, able).checkQuorum(up, able); err == nil {
+		if err = checkHeard(c.Key, heard); err == nil {
 			return nil
 		}
 		if time.Now().After(giveUp) || wait.For(ctx, 200*time.Millisecond) != nil {
 			return fmt.Errorf("%w; %s", err, advice)
 		}
 	}
+}
+
+func checkHeard(key chain.Key, heard []remote.Candidate) error {
+	// Only taking out a dead key can bring a quorum nearer. One that is up is judged as if all the rest were.
+	isUp := slices.ContainsFunc(heard, func(v remote.Candidate) bool { return v.Key == key && v.Seated && v.Up })
+	var mayVote, canVote []replica.Candidate
+	for _, v := range heard {
+		mayVote = append(mayVote, replica.Candidate{Key: v.Key, Able: v.Up || isUp})
+		canVote = append(canVote, replica.Candidate{Key: v.Key, Stake: v.Stake, Seated: v.Seated, Able: v.Able})
+	}
+	return removalOf(key, canVote).checkQuorum(mayVote, canVote)
 }
 
 func removalOf(key chain.Key, candidates []replica.Candidate) stakeChange {

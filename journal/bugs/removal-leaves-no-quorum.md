@@ -6,8 +6,10 @@
 
 **Cause.** Only a node knew who votes, and the command need not name one.
 
-**Fix.** Each poll tells the anchor whether its node would vote, and `GET /v1/candidates` gives that to the operator. `remove` always checks it, unless `--fragile` is given. A chain that has stopped is still no reason to refuse, but it counts as stopped only if too few nodes poll at all, since a node's last word may be seconds old.
+**Fix.** Each poll tells the anchor whether its node would vote, and `GET /v1/candidates` gives that to the operator. `remove` always checks it, unless `--fragile` is given. Dead keys may still be removed one by one from a set that has no quorum.
 
-**Cost.** A refusal takes 7 s, in which every node polls again. A validator that is paused or cut off counts as up for those 7 s, and one that claims to vote and does not is seen only with `--node`.
+The first version let any key go from such a set. A tester, a model, showed on real processes that the set may only seem so: an absent joiner's registration was waiting, or one voter could not reach the anchor. Now a key whose node polls, or has voted in a new proof, goes only if a quorum stays.
 
-**Test.** `TestARemovalIsCheckedAgainstThoseWhoCanVote`.
+**Cost.** A refusal takes 9 s, in which every node polls again. A validator that is paused or cut off counts as up for 7 s, and one that claims to vote and does not is seen only with `--node`.
+
+**Tests.** `TestARemovalIsCheckedAgainstThoseWhoCanVote`, `TestOnlyADeadKeyIsRemovedFromASetThatKeepsNoQuorum`.

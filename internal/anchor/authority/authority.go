@@ -35,6 +35,8 @@ type Authority struct {
 	admissions admissions
 	petition   petition
 	pending    *Pending
+	// taken holds the last block of each good proof that is not logged yet.
+	taken []chain.Header
 	// due is when the epoch ends: the log's Ends, unless the clock has been set since.
 	due     chain.Time
 	failure error
@@ -236,7 +238,7 @@ func (a *Authority) Prove(now chain.Time, run []chain.Certificate, custodians ..
 
 // Checker and Accept are Prove in two steps, for a caller that checks
 // signatures on another goroutine.
-func (a *Authority) Checker() *anchor.Checker { return a.log.Checker(a.verifier) }
+func (a *Authority) Checker() *anchor.Checker { return a.assumed().Checker(a.verifier) }
 
 // Accept anchors a checked proof, unless a deadline has passed in the meantime.
 func (a *Authority) Accept(now chain.Time, proof anchor.Proof) error {

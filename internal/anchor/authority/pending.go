@@ -1,6 +1,9 @@
 package authority
 
 import (
+	"slices"
+	"sort"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 )
@@ -15,25 +18,44 @@ type Pending struct {
 	Inherited bool
 }
 
-// Pending returns the proof that waits, or nil. A new fork discards it.
+// Pending returns the proof that waits, or nil. A new fork discards it, and those behind it.
 func (a *Authority) Pending() *Pending {
 	if a.pending != nil && !a.log.Awaits(a.pending.Block) {
-		a.pending = nil
+		a.pending, a.taken = nil, nil
 	}
 	return a.pending
 }
 
-// Announce is Accept for an anchor that may be restored. It makes the proof pending, unless
-// another is, and reports whether all its blocks are anchored by now.
-func (a *Authority) Announce(now chain.Time, proof anchor.Proof) (anchored bool, err error) {
+// assumed is the log as it will be once every proof that was taken is in it.
+func (a *Authority) assumed() *anchor.Log {
+	if a.Pending() == nil {
+		return a.log
+	}
+	return a.log.Assuming(a.taken)
+}
+
+// Take is Accept for an anchor that may be restored, so the proof waits for Confirm. It reports whether the proof was news.
+func (a *Authority) Take(now chain.Time, proof anchor.Proof) (bool, error) {
 	if _, err := a.Tick(now); err != nil {
 		return false, err
 	}
-	last, err := a.log.Advance(proof)
-	if last != nil && a.Pending() == nil {
-		a.pending = &Pending{Notice: a.log.SignNotice(a.key, *last), Needs: a.log.LenFor(last.Cursor)}
+	last, err := a.assumed().Advance(proof)
+	if last == nil {
+		return false, err
 	}
-	return last == nil && err == nil, err
+	a.taken = append(a.taken, *last)
+	a.announce()
+	return true, nil
+}
+
+// announce gives one notice for as many of the proofs as a single one could hold, so that slow validators don't set the pace.
+func (a *Authority) announce() {
+	if a.pending != nil || len(a.taken) == 0 {
+		return
+	}
+	reach := a.log.Checkpoint().Height + anchor.MaxProof
+	block := a.taken[sort.Search(len(a.taken), func(i int) bool { return a.taken[i].Height > reach })-1]
+	a.pending = &Pending{Notice: a.log.SignNotice(a.key, block), Needs: a.log.LenFor(block)}
 }
 
 // Inherit takes back a notice from before this start, if it is the highest yet.
@@ -44,16 +66,21 @@ func (a *Authority) Inherit(n *anchor.Notice) error {
 	if err := a.log.CheckNotice(a.verifier, n); err != nil {
 		return err
 	}
-	a.pending = &Pending{Notice: *n, Needs: a.log.LenFor(n.Block.Cursor), Inherited: true}
+	a.pending, a.taken = &Pending{Notice: *n, Needs: a.log.LenFor(n.Block), Inherited: true}, []chain.Header{n.Block}
 	return nil
 }
 
-// Confirm anchors the pending proof, unless a deadline has passed in the meantime.
+// Confirm anchors the pending proof, unless a deadline has passed in the meantime. The next becomes pending.
 func (a *Authority) Confirm(now chain.Time) error {
 	if _, err := a.Tick(now); err != nil || a.Pending() == nil {
 		return err
 	}
-	return a.publish(now, anchor.Entry{Proof: &a.pending.Block})
+	if err := a.publish(now, anchor.Entry{Proof: new(a.pending.Block)}); err != nil {
+		return err
+	}
+	a.pending, a.taken = nil, slices.DeleteFunc(a.taken, func(block chain.Header) bool { return !a.log.Awaits(block) })
+	a.announce()
+	return nil
 }
 
 // mayFork is false while a fork would roll back a block that may be final.

@@ -111,7 +111,7 @@ func (c *Client) Terms(ctx context.Context, q anchor.Question) (*anchor.Terms, e
 	return terms, c.do(ctx, call{path: path}, terms)
 }
 
-// Prove sends a run of commit certificates. Nil means that they are anchored.
+// Prove sends a run of commit certificates. Nil means that they are good, and anchored once a quorum has their notice.
 func (c *Client) Prove(ctx context.Context, run []chain.Certificate, custodians ...anchor.Custodian) error {
 	return c.do(ctx, call{method: http.MethodPost, path: "/v1/proofs", body: proofBody(run, custodians), cbor: true}, new(Checkpoint))
 }

@@ -50,6 +50,8 @@ type Status struct {
 	HoldProofs   bool       `json:"hold_proofs"`
 	// Waiting says why the anchor signs nothing yet. The rest may be out of date until it is empty.
 	Waiting string `json:"waiting,omitempty"`
+	// Stalled says why good proofs are not logged.
+	Stalled string `json:"stalled,omitempty"`
 	// Release is the anchor's build.
 	Release string `json:"release,omitempty"`
 	// Damage names an old file of the log that is missing or damaged.
@@ -109,7 +111,7 @@ type Candidate struct {
 	Key    chain.Key   `json:"key"`
 	Stake  chain.Stake `json:"stake"`
 	Seated bool        `json:"seated"`
-	// Up says that its node is reading the log, and Able that this also says it would vote.
+	// Up says that its node is reading the log or voting, and Able that it tells the anchor that it would vote.
 	Up   bool `json:"up"`
 	Able bool `json:"able"`
 }

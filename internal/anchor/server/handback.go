@@ -107,7 +107,11 @@ func (s *server) takeBack(h *remote.Holding, page *remote.HandBack) error {
 	if byValidator {
 		start.offers[h.Reader], start.shown[h.Reader] = offer{page.First, h.Len, time.Now()}, history{page.Lineage, h.Len}
 	}
-	switch err := s.take(page); {
+	err := s.take(page)
+	if err == nil && page.Notice != nil && !start.over && h.Len <= s.authority.Log().Len() {
+		err = s.authority.Inherit(page.Notice)
+	}
+	switch {
 	case errors.Is(err, anchor.ErrDiverged):
 		s.metrics.otherHistories.Inc()
 		if (byValidator && start.roll.Differs(h.Reader)) || (start.over && start.alone && start.roll.Lacks()) {
@@ -147,9 +151,6 @@ func (s *server) take(page *remote.HandBack) error {
 		start.listening, start.takenBack = time.Now(), start.takenBack+added
 		s.metrics.takenBack.Add(float64(added))
 		s.log.Warn("the disk lacked entries that the anchor had signed, and a reader handed them back", "added", added, "entries", log.Len())
-	}
-	if err == nil && page.Notice != nil && !start.over {
-		return s.authority.Inherit(page.Notice)
 	}
 	return err
 }

@@ -77,7 +77,12 @@ func (s *server) routeHealth(mux *http.ServeMux) {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { write(w, false, map[string]bool{"ok": true}) })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if err := s.with(func(*authority.Authority, chain.Time) error { return nil }); err != nil {
+		if err := s.with(func(a *authority.Authority, _ chain.Time) error {
+			if why := s.stalled(); why != "" && a.Pending().Inherited {
+				return api.Refuse(api.CodeNotReady, "%s", why)
+			}
+			return nil
+		}); err != nil {
 			writeError(w, err)
 			return
 		}

@@ -104,7 +104,7 @@ func TestAProofBeingCheckedIsLostToAHold(t *testing.T) {
 		c := anchortest.New(4, 8, time.Hour)
 		s, log := openServer(t, c, slowVerifier{}), anchor.NewLog(c.Genesis)
 		time.AfterFunc(time.Second, func() { _ = s.setFaults(&remote.Faults{HoldProofs: true}) })
-		if _, err := s.prove(t.Context(), c.Run(log, log.Checkpoint(), 0, 1)); !errors.Is(err, errHeld) {
+		if _, err := s.prove(c.Run(log, log.Checkpoint(), 0, 1)); !errors.Is(err, errHeld) {
 			t.Errorf("got %v, want the proof held", err)
 		}
 	})

@@ -1,47 +1,76 @@
 package server
 
 import (
-	"context"
+	"fmt"
+	"time"
 
-	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
-	"harbor.example/kestrel/internal/base/wait"
 )
 
-var errUnnoted = api.Refuse(api.CodeNotReady, "a proof waits until over two-thirds of the stake has saved its notice; do the validators reach the anchor?")
+// notePatience is how long a notice may wait before the anchor says so.
+const notePatience = 15 * time.Second
 
 // noted holds the validators that have saved one pending proof's notice.
 type noted struct {
-	of *authority.Pending
-	by map[chain.Key]bool
+	of            *authority.Pending
+	by            map[chain.Key]bool
+	since, warned time.Time
 }
 
-// anchorProof returns once all of a checked proof's blocks are final.
-func (s *service) anchorProof(ctx context.Context, proof anchor.Proof) (checkpoint remote.Checkpoint, err error) {
-	ctx, cancel := context.WithTimeout(ctx, remote.PollWait)
-	defer cancel()
-	for anchored := false; ; {
-		var seen *snapshot
-		if err := s.with(func(a *authority.Authority, now chain.Time) (err error) {
-			if s.faults.HoldProofs {
-				return errHeld
-			}
-			if anchored, err = a.Announce(now, proof); err != nil {
-				return proofRefusal(err)
-			}
-			checkpoint, seen = describe(a.Log(), now).Checkpoint, s.latest.Load()
-			return s.confirm(now)
-		}); err != nil || anchored {
-			return checkpoint, err
+// notes returns those of the proof that is pending now.
+func (s *service) notes() *noted {
+	if p := s.authority.Pending(); s.noted.of != p {
+		s.noted = noted{of: p, by: map[chain.Key]bool{}, since: time.Now()}
+	}
+	return &s.noted
+}
+
+// takeProof does not wait for the notice, since a prover would take the delay for a proof that is too long.
+func (s *service) takeProof(proof anchor.Proof, last *chain.Certificate) (checkpoint remote.Checkpoint, err error) {
+	err = s.with(func(a *authority.Authority, now chain.Time) error {
+		if s.faults.HoldProofs {
+			return errHeld
 		}
-		if wait.ForOr(ctx, remote.PollWait, seen.stale) != nil {
-			return checkpoint, errUnnoted
+		isNews, err := a.Take(now, proof)
+		if err != nil {
+			return proofRefusal(err)
 		}
+		if isNews {
+			s.readers.noteVotes(a.Log().SetAt(last.Header.SetCursor), last.Signers)
+		}
+		err = s.confirm(now)
+		checkpoint = describe(a.Log(), now).Checkpoint
+		return err
+	})
+	return checkpoint, err
+}
+
+// stalled says why no proof is logged, or returns "".
+func (s *service) stalled() string {
+	notes, log := s.notes(), s.authority.Log()
+	if notes.of == nil || !s.start.over || time.Since(notes.since) < notePatience || (s.faults.HoldProofs && !notes.of.Inherited) {
+		return ""
+	}
+	set := log.SetAt(log.Required())
+	why := fmt.Sprintf("block %d is not final until over two-thirds of the stake has saved its notice, and %d of %d has; the rest may not reach the anchor",
+		notes.of.Block.Height, set.StakeOf(notes.has), set.Total())
+	if notes.of.Inherited {
+		why += ". The notice is from before this start, so no epoch ends meanwhile. If the rest is gone for good, start the anchor once with --alone"
+	}
+	return why
+}
+
+func (s *service) sayWhyStalled() {
+	if why := s.stalled(); why != "" && time.Since(s.noted.warned) > time.Minute {
+		s.noted.warned = time.Now()
+		s.log.Warn("nothing becomes final", "cause", why)
 	}
 }
+
+func (n *noted) has(key chain.Key) bool { return n.by[key] }
 
 // noticeFor returns the notice that a node has yet to save, or nil.
 func (latest *snapshot) noticeFor(h *remote.Holding) *anchor.Notice {
@@ -61,10 +90,7 @@ func (s *service) countNote(latest *snapshot, h *remote.Holding) {
 		if a.Pending() != p {
 			return nil
 		}
-		if s.noted.of != p {
-			s.noted = noted{p, map[chain.Key]bool{}}
-		}
-		s.noted.by[h.Reader] = true
+		s.notes().by[h.Reader] = true
 		return s.confirm(now)
 	})
 }
@@ -76,7 +102,7 @@ func (s *service) confirm(now chain.Time) error {
 		return nil
 	}
 	set := log.SetAt(log.Required())
-	if !s.start.alone && (s.noted.of != p || !set.IsQuorum(set.StakeOf(func(key chain.Key) bool { return s.noted.by[key] }))) {
+	if !s.start.alone && !set.IsQuorum(set.StakeOf(s.notes().has)) {
 		return nil
 	}
 	return s.authority.Confirm(now)

@@ -3,6 +3,7 @@ package server
 import (
 	"encoding/json"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -62,16 +63,15 @@ func (r *restart) keepPolling(span time.Duration, validators ...*validator) {
 	}
 }
 
-// offer sends a proof of two more blocks, and returns the last. The answer comes later.
-func (r *restart) offer(log *anchor.Log, cursor uint64) (chain.Header, <-chan error) {
-	run, answer := r.Chain.Run(log, log.Checkpoint(), cursor, 2), make(chan error, 1)
-	custodians := r.Custodians(log, run[1].Header)
-	go func() {
-		_, err := r.prove(r.Context(), run, custodians...)
-		answer <- err
-	}()
-	synctest.Wait()
-	return run[1].Header, answer
+// offer sends a proof of two more blocks, and returns the last.
+func (r *restart) offer(log *anchor.Log, cursor uint64) chain.Header {
+	return r.offerAfter(log, log.Checkpoint(), cursor, 2)
+}
+
+func (r *restart) offerAfter(log *anchor.Log, parent chain.Header, cursor uint64, blocks int) chain.Header {
+	run := r.Chain.Run(log, parent, cursor, blocks)
+	must.Get(r.prove(run))
+	return run[blocks-1].Header
 }
 
 func (r *restart) wantCheckpoint(want chain.Header) {
@@ -94,26 +94,81 @@ func running(t *testing.T, joinerStake chain.Stake) (*restart, *disk.Memory, []*
 func TestNoBlockIsFinalUntilAQuorumHasItsNotice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, _, all := running(t, 100)
-		block, answer := r.offer(all[0].log, 0)
+		block := r.offer(all[0].log, 0)
 		r.keepPolling(2*time.Second, all[0], all[1], all[4])
 		r.poll(all[2])
-		if r.wantCheckpoint(r.Genesis.Header()); len(answer) > 0 {
-			t.Fatalf("the prover was told %v", <-answer)
-		}
+		r.wantCheckpoint(r.Genesis.Header())
 		r.poll(all[2])
 		r.wantCheckpoint(block)
-		must.Pass(t, <-answer)
+	})
+}
+
+// Each notice takes 8 s, and a proof of four blocks comes each second.
+func TestSlowValidatorsDelayFinalityWithoutSlowingIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _, all := running(t, 100)
+		head := r.offerAfter(all[0].log, r.Genesis.Header(), 1, anchor.MaxProof)
+		for second := range 100 {
+			head = r.offerAfter(all[0].log, head, 1, 4)
+			if r.keepPolling(time.Second, all[:2]...); second%4 == 0 {
+				r.poll(all[2:]...)
+			}
+		}
+		anchored := all[0].log.Anchored()
+		for i, block := range anchored[1:] {
+			if block.Height > anchored[i].Height+anchor.MaxProof {
+				t.Errorf("block %d follows block %d, and an archive takes no such step", block.Height, anchored[i].Height)
+			}
+		}
+		if final := all[0].log.Checkpoint().Height; final+4*16 < head.Height {
+			t.Errorf("block %d of %d is final", final, head.Height)
+		}
+	})
+}
+
+func TestANoticeNeedsACheckpointWithinOneProof(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _, all := running(t, 100)
+		first := r.offerAfter(all[0].log, r.Genesis.Header(), 1, anchor.MaxProof)
+		r.offerAfter(all[0].log, first, 1, anchor.MaxProof)
+		r.poll(all[:3]...)
+		r.poll(all[:3]...)
+		if r.poll(all[3]); all[3].notice != nil || all[3].log.Checkpoint() != first {
+			t.Errorf("a validator that had read no proof got the notice %+v", all[3].notice)
+		}
+	})
+}
+
+func TestAnAnchorSaysThatAnOldNoticeHoldsItsEpoch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir, all := running(t, 100)
+		r.offer(all[0].log, 0)
+		r.poll(all[0])
+		r.end()
+
+		r = startOn(t, r.Chain, dir, nil)
+		r.keepPolling(2*time.Second, all[:3]...)
+		r.keepPolling(time.Minute, all[:2]...)
+		if answer := r.get("/readyz"); answer.Code != http.StatusServiceUnavailable || !strings.Contains(answer.Body.String(), "--alone") {
+			t.Errorf("got %s", answer.Body)
+		}
+		r.keepPolling(3*time.Second, all...)
+		r.signsAfter(0, true)
 	})
 }
 
 func TestAProofThatNoQuorumNotesMissesItsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, _, all := running(t, 100)
-		_, answer := r.offer(all[0].log, 1)
-		r.keepPolling(3*time.Minute, all[:2]...)
+		r.offer(all[0].log, 1)
+		r.keepPolling(time.Minute, all[:2]...)
+		if why := must.Get(r.status()).Stalled; !strings.Contains(why, "200 of 400") {
+			t.Errorf("the status says %q", why)
+		}
+		r.keepPolling(2*time.Minute, all[:2]...)
 		r.keepPolling(3*time.Second, all...)
-		if r.wantCheckpoint(r.Genesis.Header()); <-answer == nil || all[0].log.Fork() != 1 {
-			t.Errorf("the prover was told of success, or the fork is %d", all[0].log.Fork())
+		if r.wantCheckpoint(r.Genesis.Header()); all[0].log.Fork() != 1 {
+			t.Errorf("the fork is %d", all[0].log.Fork())
 		}
 	})
 }
@@ -124,7 +179,7 @@ func TestARestoredAnchorKeepsAFinalBlockThatNoAnsweringValidatorHasRead(t *testi
 		r, dir, all := running(t, 100)
 		r.keepPolling(time.Minute+time.Second, all...)
 		backup := dir.Clone()
-		block, _ := r.offer(all[0].log, 0)
+		block := r.offer(all[0].log, 0)
 		r.poll(all[2], all[1], all[2], all[1], all[0], all[0], all[0])
 		if r.end(); all[0].log.Checkpoint() != block || all[2].log.Checkpoint() == block {
 			t.Fatal("the block is not final at validator 0 alone")
@@ -151,7 +206,7 @@ func TestAnOutageOverADeadlineLeavesTimeForAProof(t *testing.T) {
 
 		r = startOn(t, r.Chain, dir, nil)
 		r.keepPolling(10*time.Second, all...)
-		block, _ := r.offer(all[0].log, 1)
+		block := r.offer(all[0].log, 1)
 		r.keepPolling(time.Minute, all...)
 		if r.wantCheckpoint(block); all[0].log.Fork() != 0 {
 			t.Error("the outage brought a reset")
@@ -163,7 +218,7 @@ func TestARollCallAlsoWaitsForTheSetThatANoticeBrings(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, dir, all := running(t, 1000)
 		backup := dir.Clone()
-		block, _ := r.offer(all[0].log, 1)
+		block := r.offer(all[0].log, 1)
 		r.poll(all...)
 		r.end()
 
@@ -181,7 +236,7 @@ func TestAnAnchorSignsAloneOnlyUntilAQuorumIsBack(t *testing.T) {
 		r, all := startOn(t, c, disk.NewMemory(), nil), validatorsOf(c, 4)
 		r.goAlone()
 		r.keepPolling(3*time.Second, all[:2]...)
-		first, _ := r.offer(all[0].log, 0)
+		first := r.offer(all[0].log, 0)
 		r.wantCheckpoint(first)
 		r.keepPolling(3*time.Second, all...)
 		r.offer(all[0].log, 0)

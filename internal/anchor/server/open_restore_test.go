@@ -20,7 +20,7 @@ func TestOpenARestoredAnchorGoesByASetThatAResetReplaced(t *testing.T) {
 		founders, joiner, backup := all[:4], all[4], dir.Clone()
 		r.keepPolling(3*time.Minute, joiner)
 		block, _ := joiner.log.ForkBlock(1)
-		go r.prove(t.Context(), []chain.Certificate{r.Commit(joiner.log, block)}) //nolint:errcheck // the checkpoint shows the outcome
+		must.Get(r.prove([]chain.Certificate{r.Commit(joiner.log, block)}))
 		r.keepPolling(4*time.Second, joiner)
 		r.wantCheckpoint(block)
 		r.end()

@@ -33,7 +33,7 @@ func (s *server) getCandidates(*http.Request) (any, error) {
 	var all []remote.Candidate
 	for i, v := range s.latest.Load().log.Candidates() {
 		up := s.readers.isUp(v.Key)
-		all = append(all, remote.Candidate{Key: v.Key, Stake: v.Stake, Seated: i < s.genesis.MaxValidators, Up: up, Able: up && s.readers.of(v.Key).able})
+		all = append(all, remote.Candidate{Key: v.Key, Stake: v.Stake, Seated: i < s.genesis.MaxValidators, Up: up || s.readers.isVoting(v.Key), Able: up && s.readers.of(v.Key).able})
 	}
 	return all, nil
 }

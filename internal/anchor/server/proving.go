@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"crypto/sha256"
 	"errors"
 	"net/http"
@@ -132,10 +131,10 @@ func (s *server) checkAt(desk *proofDesk, client intake.Client, r *http.Request,
 	for _, block := range blocks {
 		run, custodians = append(run, block.Certificate), block.Custodians
 	}
-	return s.prove(r.Context(), run, custodians...)
+	return s.prove(run, custodians...)
 }
 
-func (s *server) prove(ctx context.Context, run []chain.Certificate, custodians ...anchor.Custodian) (remote.Checkpoint, error) {
+func (s *server) prove(run []chain.Certificate, custodians ...anchor.Custodian) (remote.Checkpoint, error) {
 	var checker *anchor.Checker
 	if err := s.with(func(a *authority.Authority, _ chain.Time) error {
 		checker = a.Checker()
@@ -147,7 +146,7 @@ func (s *server) prove(ctx context.Context, run []chain.Certificate, custodians 
 	if err != nil {
 		return remote.Checkpoint{}, proofRefusal(err)
 	}
-	return s.anchorProof(ctx, proof)
+	return s.takeProof(proof, &run[len(run)-1])
 }
 
 func proofRefusal(err error) error {

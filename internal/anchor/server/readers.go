@@ -17,6 +17,8 @@ import (
 type readers struct {
 	mu   sync.Mutex
 	last map[chain.Key]poll
+	// voted is when a new proof last showed each key's vote. Its node may not reach the anchor.
+	voted map[chain.Key]time.Time
 }
 
 type poll struct {
@@ -39,6 +41,20 @@ func (c *readers) hangUp(key chain.Key) {
 	c.last[key] = poll{saved: c.last[key].saved}
 }
 
+func (c *readers) noteVotes(set *chain.Set, signers []uint16) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, i := range signers {
+		c.voted[set.At(int(i)).Key] = time.Now()
+	}
+}
+
+func (c *readers) isVoting(key chain.Key) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.voted[key]) < remote.PollLife
+}
+
 func (c *readers) of(key chain.Key) poll {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -52,6 +68,7 @@ func (c *readers) sweep(set *chain.Set) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.last, func(key chain.Key, p poll) bool { return !set.Has(key) && time.Since(p.at) >= remote.PollLife })
+	maps.DeleteFunc(c.voted, func(_ chain.Key, at time.Time) bool { return time.Since(at) >= remote.PollLife })
 }
 
 // saved counts the entries that a quorum of a set has on its disks. Those survive the loss

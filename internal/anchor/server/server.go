@@ -203,6 +203,7 @@ func (s *server) status() (status remote.Status, err error) {
 		status = describe(a.Log(), now)
 		status.Key, status.HoldProofs, status.Waiting = s.genesis.Anchor, s.faults.HoldProofs, s.start.waiting(now)
 		status.Release, status.TokenRevoked = release.Version(), s.operator.RevokedBy(a.Log())
+		status.Stalled = s.stalled()
 		status.Damage, _ = s.damage.Load().(string)
 		return nil
 	})

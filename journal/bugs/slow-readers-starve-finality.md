@@ -1,0 +1,15 @@
+# With slow validators, notices starved finality, and nothing named them
+
+**Found by** a tester, a model, on real processes, within half an hour of [the fix that brought notices](restore-rolls-back-final-blocks.md).
+
+**How it showed.** A proxy gave two of four validators the anchor's answers 4 s late. Finality fell to a block in 5 s, and a registration missed its deadline. With those two cut off, no log named the cause. If a notice from before a start lost its quorum, no epoch ended, and the anchor said that it was ready.
+
+**Cause.** A proof was answered only once its notice was saved. Provers took the delay for a proof that was too long, and shrank theirs to one block. They hung up just before the answer that explained it. The simulated lag does not delay notices, so no scenario saw it.
+
+**Fix.** The anchor answers once a proof is checked, and checks the next against it. One notice covers all that wait, up to 128 blocks. A notice that has waited 15 s shows in the log and as `stalled` in the status, and in `/readyz` if it holds the epoch.
+
+Reading for this found one more fault. Archives need checkpoints at most 128 blocks apart, and a restored anchor could log a notice further on. A validator now gets a notice only if it holds a checkpoint that near.
+
+**Cost.** A 200 for a proof no longer means that it is final. A backlog is anchored at 128 blocks for each round trip of the slowest needed validator.
+
+**Tests.** `TestSlowValidatorsDelayFinalityWithoutSlowingIt`, `TestANoticeNeedsACheckpointWithinOneProof`, `TestAnAnchorSaysThatAnOldNoticeHoldsItsEpoch`, `TestAProofThatNoQuorumNotesMissesItsDeadline`.
