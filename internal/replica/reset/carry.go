@@ -9,10 +9,6 @@ import (
 )
 
 const (
-	// MaxClockLead is how far ahead of a voter's clock a batch may be dated.
-	MaxClockLead = 10 * time.Second
-	// orphanLead is the same for an orphan, which voters with faster clocks may have taken.
-	orphanLead = 2 * MaxClockLead
 	// reportWait outlasts the 4 s by which validators' views of the anchor may differ.
 	reportWait = 4500 * time.Millisecond
 	// fetchWait is how far a download of claimed batches may fall behind before it is given up.
@@ -416,13 +412,6 @@ func (m *Machine) lookBelow(from chain.BatchRef, legs []leg) (path []chain.Batch
 		}
 	}
 	return path, gaps
-}
-
-// DatedAhead reports that no voter would carry a batch yet. Only a hostile old set certifies such a one.
-// The fork has opened, however slow this node's clock is.
-func (m *Machine) DatedAhead(ref chain.BatchRef) bool {
-	b, _ := m.cfg.Batches.Find(ref.ID)
-	return b.Header.Time > max(m.in.Now, m.openedAt(m.fork)).Add(orphanLead)
 }
 
 func (m *Machine) heldOf(path []chain.BatchRef) (held int) {

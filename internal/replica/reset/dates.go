@@ -1,0 +1,41 @@
+package reset
+
+import (
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+)
+
+const (
+	// MaxClockLead is how far ahead of a voter's clock a batch may be dated.
+	MaxClockLead = 10 * time.Second
+	// orphanLead is the same for an orphan, which voters with faster clocks may have taken.
+	orphanLead = 2 * MaxClockLead
+)
+
+// DatedAhead reports that no voter would carry a batch yet, since a hostile old set may have dated it. The fork has
+// opened, however slow this node's clock is. And a date that honest voters have taken stands, though all clocks fall back.
+func (m *Machine) DatedAhead(ref chain.BatchRef) bool {
+	b, _ := m.cfg.Batches.Find(ref.ID)
+	if b.Header.Time <= max(m.in.Now, m.openedAt(m.fork)).Add(orphanLead) {
+		return false
+	}
+	return !slices.ContainsFunc(slices.Concat(m.orphans, m.carry.offers), func(o *orphan) bool {
+		tip, _ := m.cfg.Batches.Find(o.Header.Tip.ID)
+		return tip.Header.Time >= b.Header.Time && m.hadHonestVoters(o.Header.SetCursor)
+	})
+}
+
+// hadHonestVoters reports that a set shares two-thirds of its stake with the new one, of which under a third is faulty.
+// A third of it was then honest, and it can have certified no date that their clocks refused.
+func (m *Machine) hadHonestVoters(cursor uint64) bool {
+	old, next := m.cfg.Anchor.SetAt(cursor), m.cfg.Anchor.SetAt(m.firstNewCursor())
+	var shared float64
+	for _, v := range old.Members() {
+		if i, stays := next.Index(v.Key); stays {
+			shared += min(float64(v.Stake)/float64(old.Total()), float64(next.At(i).Stake)/float64(next.Total()))
+		}
+	}
+	return shared >= 2.0/3
+}
