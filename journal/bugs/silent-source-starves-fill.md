@@ -8,6 +8,6 @@
 
 **Fix.** A source that has failed is asked only when no other gives anything. Gaps are filled apart from new blocks, and bodies are fetched before the tables are locked. So a fill that is slow, or finds no room, no longer holds up new blocks.
 
-**Cost.** Two stretches may be in memory at once, 42 MB each at most. One of over 262,144 payments still holds up new blocks while the rest is fetched.
+**Cost.** Two stretches may be in memory at once, 42 MB each at most. A longer one [goes through a file](stalled-source-stops-new-blocks.md).
 
 **Test.** `TestASilentSourceHoldsUpNoOther`.

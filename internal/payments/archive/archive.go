@@ -79,7 +79,7 @@ func Open(ctx context.Context, cfg Config) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(names, func(name string) bool { return name == contentsFile || strings.HasPrefix(name, a.blocks.Name) }) {
+	if !slices.ContainsFunc(names, a.isOwn) {
 		a.contents.Store(&contents{ChainID: a.chainID})
 		return a, a.takeOwner(false)
 	}
@@ -114,6 +114,11 @@ func Open(ctx context.Context, cfg Config) (*Archive, error) {
 
 func (a *Archive) tables() []*rowfile.Table {
 	return []*rowfile.Table{&a.blocks, &a.batches, &a.payments, &a.tops}
+}
+
+// isOwn reports that a file shows that an archive was begun here.
+func (a *Archive) isOwn(name string) bool {
+	return name == contentsFile || name == spareFile || slices.ContainsFunc(a.tables(), func(t *rowfile.Table) bool { return strings.HasPrefix(name, t.Name) })
 }
 
 func (a *Archive) sync() error {

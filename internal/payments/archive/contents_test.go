@@ -12,6 +12,18 @@ import (
 	"harbor.example/kestrel/keys"
 )
 
+func TestAnArchiveNeverBeginsAnewOverItsFiles(t *testing.T) {
+	m, whole, payments := mendable(t)
+	must.Pass(t, whole.Remove(contentsFile), whole.Remove("blocks-000000"))
+	if a := m.open(whole.Clone()); a.Size() != payments {
+		t.Errorf("by its spare contents it counts %d of %d payments", a.Size(), payments)
+	}
+	must.Pass(t, whole.Remove(spareFile))
+	if _, err := Open(t.Context(), Config{Log: quiet, Genesis: m.genesis, Dir: whole}); !errors.Is(err, reclog.ErrDamaged) {
+		t.Errorf("with only its payments left it gave %v", err)
+	}
+}
+
 func TestEitherCopyOfTheContentsMendsTheOther(t *testing.T) {
 	m, dir := variedChain(14), disk.NewMemory()
 	must.Pass(t, takeAll(m.open(dir), m.between(0, 2)))

@@ -82,6 +82,42 @@ func TestASlowSourceCostsOnlyTimeAndHoldsUpNoNewBlock(t *testing.T) {
 	})
 }
 
+// A stalling source holds back the last body until it is told to go on.
+type stalling struct {
+	*madeChain
+	last             uint64
+	stalled, resumed chan struct{}
+}
+
+func (s *stalling) Body(ctx context.Context, header *chain.BatchHeader) ([]byte, error) {
+	if header.Seq == s.last {
+		close(s.stalled)
+		<-s.resumed
+	}
+	return s.madeChain.Body(ctx, header)
+}
+
+func TestASourceThatStallsInALongStretchHoldsUpNoNewBlock(t *testing.T) {
+	m, dir := variedChain(6, []int{paymentsAtOnce}, []int{2}, []int{1}, []int{1}, []int{1}, []int{1}), disk.NewMemory()
+	a, source := m.open(dir), &stalling{m, 2, make(chan struct{}), make(chan struct{})}
+	must.Pass(t, takeAll(a, m.between(2, 4)))
+	filled, added := make(chan error), make(chan error)
+	go func() { filled <- a.Take(t.Context(), source, 0) }()
+	<-source.stalled
+	go func() { added <- a.Take(t.Context(), m, 4) }()
+	select {
+	case err := <-added:
+		must.Pass(t, err)
+	case <-time.After(patience):
+		t.Fatal("its node's new blocks wait for the gap")
+	}
+	close(source.resumed)
+	must.Pass(t, <-filled, a.scrub(func() error { return nil }))
+	if files := len(must.Get(dir.List())); a.Damaged() || a.Size() != paymentsAtOnce+6 || files != 6+len(a.contents.Load().Runs) {
+		t.Errorf("damaged is %v, with %d payments in %d files", a.Damaged(), a.Size(), files)
+	}
+}
+
 func TestARowThatNobodyKeepsHoldsUpNoLaterMending(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, dir := variedChain(3*sectionBlocks, []int{1}), disk.NewMemory()

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -52,7 +53,7 @@ type terms struct {
 var usualTerms = terms{slack: 1, maySplit: true}
 
 // takeOn is Take on other terms. One call may fill a gap while another adds to the end.
-func (a *Archive) takeOn(ctx context.Context, source Source, after chain.Height, allowed terms) error {
+func (a *Archive) takeOn(ctx context.Context, source Source, after chain.Height, allowed terms) (err error) {
 	o, err := a.outlineFrom(ctx, source, after)
 	var span Span
 	if err == nil {
@@ -66,6 +67,11 @@ func (a *Archive) takeOn(ctx context.Context, source Source, after chain.Height,
 	}
 	blocks, batches := o.rows(span.Through)
 	bytes := paymentsIn(batches)*bytesPerPayment + int64(len(blocks)+len(batches))*bytesPerHeader
+	// The node itself is never slow, and gives the blocks past the top.
+	spooled := paymentsIn(batches) >= paymentsAtOnce && span.Through.Height < a.Top()
+	if spooled {
+		bytes += paymentsIn(batches) * chain.EntrySize
+	}
 	if err := a.needRoom(bytes); err != nil {
 		return err
 	}
@@ -73,8 +79,20 @@ func (a *Archive) takeOn(ctx context.Context, source Source, after chain.Height,
 	defer a.promised.Add(-bytes)
 	ctx, cancel := context.WithTimeout(ctx, allowed.slack*patienceFor(batches))
 	defer cancel()
-	// These are all the bodies of most stretches, so a slow source holds up no other writer.
-	bodies, err := a.fetch(ctx, source, batches)
+	var from bodySource = source
+	if spooled {
+		s, failure := a.newSpool()
+		if failure != nil {
+			return failure
+		}
+		defer func() { err = cmp.Or(s.close(), err) }()
+		if err := a.fillSpool(ctx, s, source, batches); err != nil {
+			return err
+		}
+		from = s
+	}
+	// These are all the bodies of a shorter stretch, so a slow source holds up no other writer.
+	bodies, err := a.fetch(ctx, from, batches)
 	if err != nil {
 		return SourceError{err}
 	}
@@ -82,7 +100,7 @@ func (a *Archive) takeOn(ctx context.Context, source Source, after chain.Height,
 	defer a.writing.Unlock()
 	t := taking{Archive: a, next: *a.contents.Load()}
 	t.next.Runs = nil
-	err = t.write(ctx, source, blocks, batches, bodies)
+	err = t.write(ctx, from, blocks, batches, bodies)
 	if failure := a.sync(); failure != nil {
 		return failure
 	}
@@ -161,7 +179,7 @@ type taking struct {
 }
 
 // write takes the bodies of the first few batches, and fetches the rest.
-func (t *taking) write(ctx context.Context, source Source, blocks []blockRow, batches []batchRow, bodies []body) (err error) {
+func (t *taking) write(ctx context.Context, source bodySource, blocks []blockRow, batches []batchRow, bodies []body) (err error) {
 	t.slots = make([]places.Slot, 0, min(runSlots, 3*int(paymentsIn(batches))+len(blocks)+len(batches)))
 	var rows []byte
 	for i := range blocks {
@@ -229,7 +247,7 @@ type body struct {
 }
 
 // fetch returns the bodies of the first few batches.
-func (a *Archive) fetch(ctx context.Context, source Source, batches []batchRow) ([]body, error) {
+func (a *Archive) fetch(ctx context.Context, source bodySource, batches []batchRow) ([]body, error) {
 	count := 0
 	for payments := 0; count < len(batches) && payments < paymentsAtOnce; count++ {
 		payments += int(batches[count].Header.Count)

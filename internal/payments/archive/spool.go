@@ -1,0 +1,55 @@
+package archive
+
+import (
+	"context"
+	"errors"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/payments/archive/places"
+)
+
+type bodySource interface {
+	Body(ctx context.Context, batch *chain.BatchHeader) ([]byte, error)
+}
+
+// A spool holds the bodies of a stretch that is too long for memory, so that the tables are never locked while a source is awaited.
+type spool struct {
+	dir  disk.Dir
+	name string
+	file disk.File
+	// starts are by seq.
+	starts map[uint64]int64
+}
+
+// newSpool names its file as a run that the contents lack, which the next Open deletes.
+func (a *Archive) newSpool() (s *spool, err error) {
+	s = &spool{dir: a.cfg.Dir, name: places.Run{Number: a.lastRun.Add(1)}.Name(), starts: map[uint64]int64{}}
+	s.file, err = s.dir.Open(s.name)
+	return s, err
+}
+
+func (s *spool) close() error { return errors.Join(s.file.Close(), s.dir.Remove(s.name)) }
+
+func (a *Archive) fillSpool(ctx context.Context, s *spool, source Source, batches []batchRow) error {
+	for end := int64(0); len(batches) > 0; {
+		bodies, err := a.fetch(ctx, source, batches)
+		if err != nil {
+			return SourceError{err}
+		}
+		for i := range bodies {
+			if _, err := s.file.WriteAt(bodies[i].entries, end); err != nil {
+				return err
+			}
+			s.starts[batches[i].Header.Seq], end = end, end+int64(len(bodies[i].entries))
+		}
+		batches = batches[len(bodies):]
+	}
+	return nil
+}
+
+func (s *spool) Body(_ context.Context, batch *chain.BatchHeader) ([]byte, error) {
+	body := make([]byte, int(batch.Count)*chain.EntrySize)
+	_, err := s.file.ReadAt(body, s.starts[batch.Seq])
+	return body, err
+}
