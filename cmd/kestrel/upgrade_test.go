@@ -117,7 +117,12 @@ func expectSameAnswers(t *testing.T, url string, before *released) {
 	if kept < before.Status.FinalHeight {
 		t.Errorf("%s kept only %d blocks", url, kept)
 	}
-	for _, want := range before.Receipts {
+	// The third release's last node had pruned, but had deleted none of its batches' files yet.
+	page := call[api.AccountHistory](url+"/v1/accounts/"+before.Payee.String()+"/payments", nil)
+	for i, want := range before.Receipts {
+		if i >= len(page.Payments) || page.Payments[i].Receipt.ID != want.ID {
+			t.Errorf("%s does not list %+v in its place, in a page from block %d", url, want, page.FromHeight)
+		}
 		got := call[chain.Receipt](url+"/v1/payments/"+want.ID.String(), nil)
 		want.Time = cmp.Or(want.Time, got.Time) // the first release gave none
 		if want.Status == chain.StatusCommitted {
