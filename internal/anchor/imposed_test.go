@@ -86,15 +86,20 @@ func TestARenewalHurriesNoRegistrationAndUndoesNone(t *testing.T) {
 	w.wantFork(2)
 }
 
-func TestNeitherALeavingNorAComingSetGetsARenewalAlone(t *testing.T) {
-	for _, askers := range [][]int{{0, 1}, {2, 3}} {
-		w := newWorld(t, 2, 4)
-		for i, stake := range []chain.Stake{100, 100, 0, 0} {
-			w.register((i+2)%4, stake)
-		}
-		w.ask(anchor.NeedFork, askers...)
-		w.wantFork(0)
+func TestAComingSetGetsNoRenewalAloneAndALeavingOneFew(t *testing.T) {
+	w := newWorld(t, 2, 4)
+	for i, stake := range []chain.Stake{100, 100, 0, 0} {
+		w.register((i+2)%4, stake)
 	}
+	w.ask(anchor.NeedFork, 2, 3)
+	w.wantFork(0)
+	w.ask(anchor.NeedFork, 0, 1)
+	w.wantFork(1)
+	w.now = w.now.Add(15*time.Second - time.Millisecond)
+	w.ask(anchor.NeedFork, 0, 1)
+	w.wantFork(1)
+	w.ask(anchor.NeedFork, 2, 3)
+	w.wantFork(2)
 }
 
 func TestAForkDatesFromItsOpeningAndNotFromTheDeadline(t *testing.T) {

@@ -10,6 +10,9 @@ Models wrote these leads down from reading, or after seeing something once.
 | `signer/` had no lock | A bug: [fixed](blank-record-commits-twice.md) |
 | A second process with a key may win a restarted peer's link | True, and no peer can prevent it: one that has just started has heard neither. The promises count a key that runs twice as faulty. Not run. |
 | A hidden joiner is never ready before it registers | True, since it hears only its sentries. The [manual](../../docs/launching.md) now says to register with `--unready`. |
+| A `signer/` that is renamed away and back passed for sound | [Its witness](known-4-restored-homes-commit-twice.md) now decides |
+| `may_stop` is true for a leaver that has registered again | Only until it has read that registration, since it goes by the key's newest. By reading. |
+| A validator whose inbound packets were dropped said `cut_off=false` 6 s later, just after a reset | Seen once, before [the exception for the coming set](joiner-never-cut-off.md) went, which may be its cause. Not reproduced. |
 
 Three limits that reviews had listed were weighed again, by reading.
 

@@ -16,4 +16,4 @@ A fork's age now counts from the entry that opened it. It used to count from the
 
 A liar that votes and never answers firmly still keeps a node recovering while the chain runs (seed 1363). No answer of the rest can free it, since that liar looks just like an honest witness of its lost votes. But it breaks no promise now. The node answers clients once the anchor has moved on, and if the liar stops voting, or votes nil, a renewal follows. The simulator no longer forces a reset for it. `TestALiarThatNeverAnswersHoldsUpNeitherBlocksNorClients` has all three. In a large set a third of the turns take long to fail, so a liar that votes nil gets the old 53 s.
 
-**Tests.** `TestAHaltFromLostRecordsIsShortHoweverLongAnEpochIs`, `TestARenewalHurriesNoRegistrationAndUndoesNone`, `TestNeitherALeavingNorAComingSetGetsARenewalAlone`, `TestAForkDatesFromItsOpeningAndNotFromTheDeadline`. The tests that looked for a needless renewal among the registrations now look at the fork.
+**Tests.** `TestAHaltFromLostRecordsIsShortHoweverLongAnEpochIs`, `TestARenewalHurriesNoRegistrationAndUndoesNone`, `TestAComingSetGetsNoRenewalAloneAndALeavingOneFew`, `TestAForkDatesFromItsOpeningAndNotFromTheDeadline`. The tests that looked for a needless renewal among the registrations now look at the fork.

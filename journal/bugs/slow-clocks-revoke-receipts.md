@@ -10,6 +10,6 @@
 
 **Cost.** After such a carry, batches bear one time until the clocks catch up, as after [a joint jump](joint-clock-jump.md).
 
-**Still open** if the same reset replaces over a third of the stake. A joiner that was not there sees just what it would see from a hostile old set, so no rule can serve it in both cases. Holders could record what their clocks said, but would then insist on a carry that such joiners refuse, and no payment would commit until the clocks caught up. That was not built.
+**Still open** if the same reset replaces over a third of the stake. A joiner that was not there sees just what it would see from a hostile old set, so no rule can serve it in both cases. Holders could [record what their clocks said](../alternatives/clock-in-the-record.patch), but would then insist on a carry that such joiners refuse, and no payment would commit until the clocks caught up. That was not built.
 
 **Test.** `TestClocksThatFallBackRevokeNoReceipt`. The tester's script passes. `TestOpenClocksThatFallBackRevokeReceiptsOfAReplacedSet` is expected to fail.

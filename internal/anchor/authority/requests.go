@@ -12,6 +12,8 @@ import (
 const (
 	// leastForkAge bounds how fast renewals can follow each other.
 	leastForkAge = time.Second
+	// leastForkAgeAlone is the same for a set that is being replaced, which may be wholly hostile.
+	leastForkAgeAlone = 15 * time.Second
 	// askHolds is how long a request for a fork counts. Nodes repeat theirs every second while the need lasts.
 	askHolds = 5 * time.Second
 )
@@ -51,8 +53,8 @@ func (a *Authority) Consider(now chain.Time, request Request) error {
 	return nil
 }
 
-// petitionForFork posts a renewal once over a third has asked, both of the set that would sign the fork block and
-// of the one that is coming. So a set that is being replaced can't keep resetting the chain meanwhile.
+// petitionForFork posts a renewal once over a third of the set that would sign the fork block has asked. Unless a third
+// of the coming set has too, the fork must be older, but absent joiners can't hold it up.
 func (a *Authority) petitionForFork(now chain.Time, key chain.Key) error {
 	set, coming := a.log.SetAt(a.log.Required()), a.log.SetAt(a.log.Registrations())
 	// An opening that lies ahead was dated by a clock that has since been set back.
@@ -68,7 +70,7 @@ func (a *Authority) petitionForFork(now chain.Time, key chain.Key) error {
 		at, asked := a.petition.askedAt[key]
 		return asked && now.Sub(at).Abs() <= askHolds
 	}
-	if !set.MeetsEveryQuorum(set.StakeOf(asks)) || !coming.MeetsEveryQuorum(coming.StakeOf(asks)) {
+	if !set.MeetsEveryQuorum(set.StakeOf(asks)) || (age.Abs() < leastForkAgeAlone && !coming.MeetsEveryQuorum(coming.StakeOf(asks))) {
 		return nil
 	}
 	return a.publish(now, anchor.Entry{Renewal: true})

@@ -147,3 +147,18 @@ func TestALiarThatNeverAnswersHoldsUpNeitherBlocksNorClients(t *testing.T) {
 		})
 	}
 }
+
+func TestAbsentJoinersDoNotHoldUpTheRenewalAfterAReboot(t *testing.T) {
+	t.Parallel()
+	play(t, 2, func(p *plan) { p.epoch = 10 * time.Minute }, func(w *world) {
+		w.commitBlocks(2)
+		whale := w.newKey()
+		w.expect(w.post(whale, 20*usualStake), "the anchor refused an absent joiner")
+		w.commitBlocks(2)
+		each(w.nodes[:2], (*node).cutPower)
+		each(w.nodes[:2], (*node).start)
+		w.commitBlocks(4)
+		w.expect(w.model.fork() == 1, "%d forks", w.model.fork())
+		w.remove(whale.Public())
+	})
+}

@@ -15,6 +15,8 @@ const roundSlack = time.Second
 type missed struct {
 	// since is when they were first found to be needed, or 0.
 	since chain.Time
+	// looked is when that was last weighed, which takes time in proportion to the set.
+	looked chain.Time
 	// failed holds the proposers whose last turn has failed while somebody sat out.
 	failed map[chain.Key]bool
 }
@@ -30,14 +32,16 @@ func (m *Machine) TurnEnded(proposer chain.Key, committed bool) {
 
 // missesSitters reports that the need has lasted for long enough to hear of those who start a little later.
 func (m *Machine) missesSitters(v *View) bool {
-	if !m.needsSitters(v) {
-		m.missed.since = 0
-		return false
+	s := &m.missed
+	if look := m.contact.looks[silentLooks]; look != s.looked {
+		s.looked = look
+		if !m.needsSitters(v) {
+			s.since = 0
+		} else if s.since == 0 {
+			s.since = look
+		}
 	}
-	if m.missed.since == 0 {
-		m.missed.since = v.Now
-	}
-	return m.reached(v, m.missed.since.Add(patience))
+	return s.since != 0 && s.looked.Sub(s.since) >= patience
 }
 
 func (m *Machine) needsSitters(v *View) bool {
@@ -52,7 +56,7 @@ func (m *Machine) needsSitters(v *View) bool {
 	}
 	// Liars can seem sound. If they don't vote the round never ends, and if they vote nil honest turns fail too.
 	failed := v.Set.StakeOf(func(key chain.Key) bool { return m.missed.failed[key] && !m.saysItSitsOut(key) })
-	return !v.Set.IsQuorum(sound) || m.reached(v, v.RoundEnds.Add(roundSlack)) || v.Set.MeetsEveryQuorum(failed)
+	return !v.Set.IsQuorum(sound) || v.Now.Sub(v.RoundEnds) >= roundSlack || v.Set.MeetsEveryQuorum(failed)
 }
 
 func (m *Machine) saysItSitsOut(key chain.Key) bool {
