@@ -92,10 +92,13 @@ func TestEveryLineWithAnAddressIsARow(t *testing.T) {
 func TestATitleShapedLikeARowIsDoubted(t *testing.T) {
 	const doubt = "line 1: it is read as a row, but stands above the header"
 	expectRefusals(t, map[string]string{
-		"@,2027\nto,amount\n@,5\n":                           doubt,
-		"Acme,@,2027\nname,to,amount\nZoe,@,5\nBo,@,6\n":     doubt,
-		"@,2027\n@,3\n@,4\nto,amount\n@,5\n":                 doubt,
-		"f" + address[1:] + ",2027\n@,3\n@,4\nto,amount,ref": doubt,
+		"@,2027,Acme\nto,amount,currency\n@,5,HBR\n@,9,HBR\n": doubt,
+		"@,2027,Acme\nto,amount,name\n@,5,Pam\n@,9,Zoe\n":     doubt,
+		"@,2027,Acme\n@,5,CHF\n@,9,CHF\nto,amount,currency\n": doubt,
+		"@,2027\nto,amount\n@,5\n":                            doubt,
+		"Acme,@,2027\nname,to,amount\nZoe,@,5\nBo,@,6\n":      doubt,
+		"@,2027\n@,3\n@,4\nto,amount\n@,5\n":                  doubt,
+		"f" + address[1:] + ",2027\n@,3\n@,4\nto,amount,ref":  doubt,
 	})
 	for _, sorted := range []string{
 		"@,9\n@,10\n@,\"1,000\"\nto,amount\n",
