@@ -140,10 +140,28 @@ func (c *Client) findUser(ctx context.Context, sender chain.Key, nonce uint64, v
 	return user, nil, err
 }
 
-// meetUnanchored takes in what any node has of the key's payments from a nonce on: in blocks, reverted or waiting.
+// meetUnanchored takes in what any node has of the key's payments from a nonce on, and names the nodes that were not heard.
+func (w *Wallet) meetUnanchored(ctx context.Context, v *view, from uint64) (unheard []string, err error) {
+	c := w.client
+	found, unheard, err := w.listUnanchored(ctx, v, from)
+	if err != nil || len(found) == 0 {
+		return unheard, err
+	}
+	now := chain.TimeOf(c.now())
+	return unheard, w.shelf.use(ctx, func(b *book) {
+		for p := range found {
+			dead := p.Nonce >= v.Committed.Nonce && p.ExpiredAt(b.Anchored)
+			if p.From == w.key.Public() && p.Nonce >= from && !dead && b.lacks(&p) && c.signed(&p) {
+				b.meet(stranger{Payment: p, Time: now})
+			}
+		}
+	})
+}
+
+// listUnanchored returns what the nodes say are the key's payments from a nonce on: in blocks, reverted or waiting.
 // Enough nodes must be on the view's fork and done with its reset, before which they may lack payments that it will bring back.
 // It names the nodes that gave no list, or only a part.
-func (w *Wallet) meetUnanchored(ctx context.Context, v *view, from uint64) (unheard []string, err error) {
+func (w *Wallet) listUnanchored(ctx context.Context, v *view, from uint64) (found map[chain.Payment]bool, unheard []string, err error) {
 	c, whole, heard := w.client, 0, map[string]bool{}
 	type listing struct {
 		node     string
@@ -153,7 +171,7 @@ func (w *Wallet) meetUnanchored(ctx context.Context, v *view, from uint64) (unhe
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var failed failures
-	found := map[chain.Payment]bool{}
+	found = map[chain.Payment]bool{}
 	// A payment may wait at one node alone, so each gets its full patience.
 	for l := range askAll(c, c.patience, func() bool { return whole >= c.witnesses }, func(node string) listing {
 		payments, err := c.unanchoredAt(asking, node, w.key.Public(), from, v.at)
@@ -169,19 +187,9 @@ func (w *Wallet) meetUnanchored(ctx context.Context, v *view, from uint64) (unhe
 		}
 	}
 	if whole < c.witnesses {
-		return nil, fmt.Errorf("%w:\n%w", errStale, failed)
-	} else if len(found) == 0 {
-		return c.allBut(heard), nil
+		return nil, nil, fmt.Errorf("%w:\n%w", errStale, failed)
 	}
-	now := chain.TimeOf(c.now())
-	return c.allBut(heard), w.shelf.use(ctx, func(b *book) {
-		for p := range found {
-			dead := p.Nonce >= v.Committed.Nonce && p.ExpiredAt(b.Anchored)
-			if p.From == w.key.Public() && p.Nonce >= from && !dead && b.lacks(&p) && c.signed(&p) {
-				b.meet(stranger{Payment: p, Time: now})
-			}
-		}
-	})
+	return found, c.allBut(heard), nil
 }
 
 // A behindError comes with all that a node has, which may be less than the chain has.

@@ -328,6 +328,15 @@ func TestARepeatFinishesWhatWasBegun(t *testing.T) {
 			s.hasPaid(map[bool][]uint64{false: {2, 3}, true: {3}}[forgotten]...)
 		})
 	}
+	tell(t, "a skip voids none of another device's payments that only wait for a block", func(s story) {
+		s.with(func() { s.stalled = true })
+		_, _ = s.wallet().PayMany(s.within(time.Second), payrollOf("staff", 1, 2, 3), Final)
+		other := s.open(s.TempDir())
+		s.fails(other, invoice(3), ErrHeld)
+		s.after(12*time.Second, func() { s.stalled = false })
+		s.fails(other, invoice(3).skipped(""), nil)
+		s.hasPaid(1, 2, 3)
+	})
 	tell(t, "two payrolls that one outage has stopped", func(s story) {
 		s.stopsTwoPayrolls()
 		s.runs(payrollOf("staff", 1), ErrUnfinished)

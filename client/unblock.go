@@ -31,6 +31,29 @@ func (w *Wallet) void(b *book, nonce uint64, now time.Time) *chain.Payment {
 	return b.gaps[nonce].Void
 }
 
+// stillWaiting returns the nonces for which some node has a payment that can pay, if another book's is in a gap below a nonce.
+// The nodes may have lost that one since the book met it. It returns nil if they were not asked, or did not say.
+func (w *Wallet) stillWaiting(ctx context.Context, v *view, below uint64) map[uint64]bool {
+	inGap := false
+	_ = w.shelf.use(ctx, func(b *book) { // an error comes again with the next use
+		for nonce, gap := range b.gaps {
+			inGap = inGap || (nonce >= v.Committed.Nonce && nonce < below && gap.Void == nil && b.unproven[nonce] != nil)
+		}
+	})
+	if !inGap {
+		return nil
+	}
+	found, _, err := w.listUnanchored(ctx, v, v.Committed.Nonce)
+	if err != nil {
+		return nil
+	}
+	listed, now := map[uint64]bool{}, chain.TimeOf(w.client.now())
+	for p := range found {
+		listed[p.Nonce] = listed[p.Nonce] || !p.ExpiredAt(now)
+	}
+	return listed
+}
+
 // unblock sends what the book has for the unused nonces below some payments, and reports whether there is anything.
 // It leaves alone a nonce that the book never had, whose payment a reset may be carrying.
 // If a stopped payroll's rows are among them, it sends nothing and halts the errand.
@@ -57,6 +80,7 @@ func (e *errand) unblock(ctx context.Context, node string, own []posting) (busy 
 	for _, p := range own {
 		posted[p.payment.Nonce] = true
 	}
+	listed := w.stillWaiting(reading, &v, last)
 	var ahead []posting
 	var inWay error
 	now, awaited := w.client.now(), map[string]time.Time{}
@@ -68,8 +92,7 @@ func (e *errand) unblock(ctx context.Context, node string, own []posting) (busy 
 			}
 			gap, wanted := b.gaps[nonce]
 			holders := b.holders(nonce)
-			// Another book's payment gets its turn, unless it has had that: the nodes may have lost it.
-			spared := b.unproven[nonce] != nil && b.unproven[from] == nil
+			spared := b.unproven[nonce] != nil && (listed == nil || listed[nonce])
 			wanted = wanted && ((holders == nil && !spared) || gap.Void != nil)
 			for _, entry := range holders {
 				switch {

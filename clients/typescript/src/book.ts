@@ -188,12 +188,8 @@ export function blockers(book: Book, from: bigint, to: bigint, voidSigned: boole
   const voided = new Set(book.voids.map(({ nonce }) => nonce));
   const [payments, toVoid]: [Payment[], bigint[]] = [[], []];
   const nonces = [...new Set([...live.keys(), ...voided, ...book.freed])].filter((n) => n >= max(from, book.floor) && n < to);
-  // Another book's payment gets its turn, unless it has had that: the nodes may have lost it.
-  const others = new Set(book.strangers.map(({ nonce }) => nonce));
-  if (others.has(max(from, book.floor))) others.clear();
   for (const nonce of nonces.sort((a, b) => Number(a - b))) {
     const entry = live.get(nonce);
-    if (!entry && !voided.has(nonce) && others.has(nonce)) continue;
     if (entry?.state === "sent") payments.push(entry.payment);
     else if (entry?.state !== "signed" || voidSigned || voided.has(nonce)) toVoid.push(nonce);
   }

@@ -2,7 +2,7 @@
 // Only an anchored proof tells a book who used a nonce. Any signed payment, from any node, may hold an order.
 
 import * as v from "valibot";
-import type { Sight } from "./accounts.js";
+import { type Sight, sightAccount } from "./accounts.js";
 import { isStrange, maxStrangers, notice, openNonces, undated } from "./book.js";
 import { Floor } from "./chain.js";
 import { clockSlackSeconds, type Desk, maxExpirySeconds } from "./desk.js";
@@ -84,19 +84,43 @@ async function isSure(desk: Desk, sight: Sight, unheard: string[], signal: Abort
   return sure;
 }
 
-/**
- * Takes in what any node has of the key's payments that are not anchored: in blocks, reverted or waiting. Enough nodes
- * must be on the account's fork and done with its reset, before which they may lack payments that it will bring back.
- * It names the nodes that gave no list, or only a part.
- */
+/** Takes in what any node has of the key's payments that are not anchored, and names the nodes that were not heard. */
 async function meetUnanchored(desk: Desk, sight: Sight, signal: AbortSignal): Promise<string[]> {
   const { chain, address, record } = desk;
-  const { nodes, patienceMs, genesis } = chain;
   const book = await record.read(signal);
   const open = openNonces(book);
   let from = sight.final.nonce;
   while (from < sight.committed.nonce && (open.get(from) === sight.at.fork || has(book.known, from))) from++;
 
+  const { found, unheard } = await listUnanchored(desk, sight, from, signal);
+  const now = await record.read(signal);
+  const isDead = (payment: Payment) => payment.nonce >= sight.committed.nonce && expiryOf(payment) < now.anchoredSecond;
+  const strangers = found
+    .filter((payment) => payment.from === address && payment.nonce >= from && !isDead(payment) && isStrange(now, payment))
+    .filter((payment) => signed(address, paymentID(chain.genesis.chainID, payment), payment.signature));
+  if (strangers.length) await record.edit(signal, (book) => strangers.map((payment) => notice(book, payment)));
+  return unheard;
+}
+
+/** Returns those of some nonces that have no stranger, or one that the nodes have lost since the book met it. */
+export async function deserted(desk: Desk, nonces: bigint[], signal: AbortSignal): Promise<bigint[]> {
+  const book = await desk.record.read(signal);
+  const others = new Set(book.strangers.map(({ nonce }) => nonce));
+  for (const nonce of openNonces(book).keys()) others.delete(nonce);
+  if (!nonces.some((nonce) => others.has(nonce))) return nonces;
+  const sight = await sightAccount(desk.chain, desk.address, signal);
+  const { found } = await listUnanchored(desk, sight, sight.committed.nonce, signal);
+  const listed = new Set(found.filter((payment) => expiryOf(payment) >= desk.chain.nodes.now()).map(({ nonce }) => nonce));
+  return nonces.filter((nonce) => !others.has(nonce) || (nonce >= sight.committed.nonce && !listed.has(nonce)));
+}
+
+/**
+ * Returns what the nodes say are the key's payments from a nonce on: in blocks, reverted or waiting. Enough nodes
+ * must be on the account's fork and done with its reset, before which they may lack payments that it will bring back.
+ * It names the nodes that gave no list, or only a part.
+ */
+async function listUnanchored({ chain, address }: Desk, sight: Sight, from: bigint, signal: AbortSignal) {
+  const { nodes, patienceMs, genesis } = chain;
   const found = new Map<string, Payment>();
   const watchdog = new Watchdog(signal, 2 * staysInPatiences * patienceMs);
   const unheard = new Set(nodes.all);
@@ -135,12 +159,5 @@ async function meetUnanchored(desk: Desk, sight: Sight, signal: AbortSignal): Pr
   );
   watchdog.end();
   ensure(whole >= nodes.witnesses, `the payments that are not yet anchored can't be listed:\n${failures.flat().join("\n")}`);
-
-  const now = await record.read(signal);
-  const isDead = (payment: Payment) => payment.nonce >= sight.committed.nonce && expiryOf(payment) < now.anchoredSecond;
-  const strangers = [...found.values()]
-    .filter((payment) => payment.from === address && payment.nonce >= from && !isDead(payment) && isStrange(now, payment))
-    .filter((payment) => signed(address, paymentID(genesis.chainID, payment), payment.signature));
-  if (strangers.length) await record.edit(signal, (book) => strangers.map((payment) => notice(book, payment)));
-  return [...unheard].map(({ url }) => url);
+  return { found: [...found.values()], unheard: [...unheard].map(({ url }) => url) };
 }

@@ -2,6 +2,7 @@
 
 import * as v from "valibot";
 import { blockers, entryOf, isWithin, openNonces, promote, take } from "./book.js";
+import { deserted } from "./compare.js";
 import type { Desk } from "./desk.js";
 import { Refusal, Unknown } from "./errors.js";
 import { paymentID } from "./hashes.js";
@@ -161,7 +162,8 @@ export class Following {
     const { chain, record } = this.desk;
     const { toVoid } = blockers(await record.read(signal), from, to, voidSigned);
     const voids = [];
-    for (const nonce of toVoid.slice(0, maxPosted)) voids.push(await voidOf(this.desk, nonce, signal));
+    for (const nonce of (await deserted(this.desk, toVoid, signal)).slice(0, maxPosted))
+      voids.push(await voidOf(this.desk, nonce, signal));
     await this.#shield.cover(from, signal);
     // That may have been slow, so the book is read again, for an order that has been cancelled meanwhile.
     const { payments } = blockers(await record.read(signal), from, to, voidSigned);

@@ -108,6 +108,16 @@ export const secondBook: Record<string, (s: Scene) => Promise<void>> = {
     await s.paid("0,0,3");
   },
 
+  async "a skip voids none of another device's payments that only wait for a block"(s) {
+    s.cluster.stalled = true;
+    for (const n of [1, 2, 3]) await fails(s.wallet.pay(order(n), "final", briefly()), /^Unsettled/);
+    const office = s.open();
+    await fails(office.pay(order(3), "final"), /^Held.*nonce 2/);
+    s.time.after(20_000, () => Object.assign(s.cluster, { stalled: false }));
+    await office.pay(order(3, { ifHeld: "skip" }), "final");
+    await s.paid("1,2,3");
+  },
+
   async "nothing is waived while a node that may be an archive is down"(s) {
     await s.open().pay(order(1), "final");
     await s.time.pass(3000);
