@@ -11,17 +11,18 @@ import (
 // logs it only once a quorum has saved the notice, so that every roll call after a restore learns of it.
 type Notice struct {
 	Block     chain.Header    `json:"block"`
+	Time      chain.Time      `json:"time"`
 	Signature chain.Signature `json:"signature"`
 }
 
 // noticeDigest covers the entry that opened the fork, since two histories may each have a fork of one number.
-func (l *Log) noticeDigest(block chain.Header) chain.Hash {
-	return chain.Digest("kestrel/anchor-notice/v1", []chain.Hash{l.chainID, l.terms(l.Fork()).Seed, block.Hash()})
+func (l *Log) noticeDigest(block chain.Header, at chain.Time) chain.Hash {
+	return chain.Digest("kestrel/anchor-notice/v1", []chain.Hash{l.chainID, l.terms(l.Fork()).Seed, block.Hash()}, uint64(at))
 }
 
 // SignNotice signs one for a block of the required fork.
-func (l *Log) SignNotice(key chain.Signer, block chain.Header) Notice {
-	return Notice{block, key.Sign(l.noticeDigest(block))}
+func (l *Log) SignNotice(key chain.Signer, block chain.Header, now chain.Time) Notice {
+	return Notice{block, now, key.Sign(l.noticeDigest(block, now))}
 }
 
 // Awaits reports that a block is of the required fork, and past the checkpoint.
@@ -34,17 +35,17 @@ func (l *Log) CheckNotice(v chain.Verifier, n *Notice) error {
 	switch b := n.Block; {
 	case !l.Awaits(b) || b.Height > l.Checkpoint().Height+MaxProof || b.Cursor > l.Registrations() || b.CursorHash != l.CursorHash(b.Cursor):
 		return errors.New("the notice's block can't follow this log")
-	case !v.Verify(chain.Claim{Key: l.genesis.Anchor, Digest: l.noticeDigest(b), Signature: n.Signature}):
+	case !v.Verify(chain.Claim{Key: l.genesis.Anchor, Digest: l.noticeDigest(b, n.Time), Signature: n.Signature}):
 		return errors.New("the notice is not signed by this chain's anchor")
 	}
 	return nil
 }
 
-// LenFor counts the entries that a copy of this log needs, to check the notice of a block.
+// LenFor counts the entries that a copy of this log needs for the notice of a block: the checkpoint, the fork and its registrations.
 func (l *Log) LenFor(block chain.Header) uint64 {
 	least, posted := max(l.First(), l.Opening(l.Fork()).Index), l.Registrations()
-	if i, _ := l.AnchoredAt(max(block.Height, MaxProof) - MaxProof); i > 0 {
-		least = max(least, l.ProofOf(l.anchored[i].Height).Index)
+	if proof := l.ProofOf(l.Checkpoint().Height); proof != nil {
+		least = max(least, proof.Index)
 	}
 	for _, e := range slices.Backward(l.Entries(least+1, len(l.entries))) {
 		if e.Registration == nil {

@@ -57,18 +57,19 @@ func (f *noticeFile) past(log *anchor.Log) *anchor.Notice {
 }
 
 // keepNotice saves a notice after the entries that it rests on, so that both can be handed back. The anchor repeats one that was not saved.
-func (r *reader) keepNotice(ctx context.Context, n *anchor.Notice, length uint64) (refusal error) {
-	isNews := false
+func (r *reader) keepNotice(ctx context.Context, n *anchor.Notice) (refusal error) {
+	var needs uint64
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
 		log := rep.Anchor()
 		if held := r.notice.past(log); log.Awaits(n.Block) && (held == nil || held.Block.Height < n.Block.Height) {
-			refusal = log.CheckNotice(keys.Verifier{}, n)
-			isNews = refusal == nil
+			if refusal = log.CheckNotice(keys.Verifier{}, n); refusal == nil {
+				needs = log.LenFor(n.Block) // in a flood, the whole log may never be synced
+			}
 		}
 	}); err != nil {
 		return err
 	}
-	if !isNews || !r.awaitSaved(ctx, length) {
+	if needs == 0 || !r.awaitSaved(ctx, needs) {
 		return refusal
 	}
 	return r.notice.save(*n)

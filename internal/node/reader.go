@@ -97,7 +97,7 @@ func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
 	default: // a refill is under way
 	}
 	if page.Notice != nil {
-		return errors.Join(r.take(ctx, page, held, summarized), r.keepNotice(ctx, page.Notice, held.Len))
+		return errors.Join(r.take(ctx, page, held, summarized), r.keepNotice(ctx, page.Notice))
 	}
 	return r.take(ctx, page, held, summarized)
 }

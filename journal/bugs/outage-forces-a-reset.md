@@ -6,8 +6,8 @@
 
 **Cause.** No proof can come during an outage, and none was waited for after it.
 
-**Fix.** If a registration is due in the interrupted epoch, that epoch lasts at least 15 s from when the anchor signs again, or an epoch if that is less.
+**Fix.** If a registration is due in the interrupted epoch, that epoch waits for its proof for 15 s from when the anchor signs again, or an epoch if that is less. No block that lacks it becomes final meanwhile.
 
-**Cost.** A reset that is needed comes that much later. A backlog that takes longer to prove still brings one, which is safe.
+**Cost.** A reset that is needed comes that much later. A registration that is over 128 blocks past the checkpoint still brings one, which is safe.
 
 **Test.** `TestAnOutageOverADeadlineLeavesTimeForAProof`.

@@ -17,7 +17,6 @@ The same rule ends two smaller faults. An anchor that has started always has a q
 
 - *Letting nodes hold `final` back until a quorum has the entry.* A wallet believes the entry, from any node, so one liar would defeat it.
 - *No notice, and no reset after a start until all that validators have precommitted is anchored.* It costs nothing while the anchor runs. But a block that may have been anchored can't be told from one that never will be, so a restart while proofs are held would stop resets for good.
-- *A notice that needs the whole log before it.* No entry before a final block could then be lost, but finality would wait out the readers' lag twice.
 - *A lenient roll call when the files are not copies.* A snapshot of the disk passes that test.
 
 **Cost.** Finality takes one more poll and one more sync at a quorum. It stops while a third of the stake can't reach the anchor, even if peers relay the log; a set that vanishes right after a hand-over now costs a reset. An anchor that restarts while a third of the stake is gone for good needs `--alone`, which before took two-thirds. The simulator's anchor never loses its disk, and logs proofs at once.

@@ -13,8 +13,8 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 )
 
-// outageGrace is the least time that a start leaves for a proof which is due.
-const outageGrace = 15 * time.Second
+// grace is the time that a proof which is due gets after a start, and for its notice.
+const grace = 15 * time.Second
 
 // ErrStorage means that the log could not be saved. Every later write fails too.
 var ErrStorage = errors.New("the anchor can't save its log")
@@ -38,8 +38,10 @@ type Authority struct {
 	// taken holds the last block of each good proof that is not logged yet.
 	taken []chain.Header
 	// due is when the epoch ends: the log's Ends, unless the clock has been set since.
-	due     chain.Time
-	failure error
+	due chain.Time
+	// graceEnds is the earliest that a deadline can be missed after a start, since no proof could come during the outage.
+	graceEnds chain.Time
+	failure   error
 }
 
 // Open is Load and a first Tick, for a caller that knows dir to hold all that was ever signed.
@@ -155,25 +157,22 @@ func (a *Authority) Tick(now chain.Time) (next chain.Time, err error) {
 	}
 	// An end more than an epoch away was worked out on a clock that ran ahead.
 	a.due = min(a.due, now.Add(a.epoch))
-	if now >= a.due && !a.mayFork() {
-		return now.Add(a.epoch), nil
+	if now >= a.due {
+		if until := a.overtime(now); now < until {
+			return until, nil
+		}
 	}
 	if a.log.Len() == 0 || now >= a.due {
-		a.due = now.Add(a.epoch)
+		a.due, a.graceEnds = now.Add(a.epoch), 0
 		err = a.publish(now, anchor.Entry{Epoch: &anchor.Epoch{Number: a.log.Epochs(), Ends: a.due}, New: a.log.Len() == 0})
 	}
 	return a.due, err
 }
 
-// giveGrace leaves time to prove a registration that is due in this epoch, since no proof could come during an outage.
-func (a *Authority) giveGrace(now chain.Time) {
-	if next := a.log.Required(); next < a.log.Registrations() && a.log.DueEpoch(next) == a.log.Epoch().Number {
-		a.due = max(a.due, now.Add(min(a.epoch, outageGrace)))
-	}
-}
-
 // ClockSet says that the clock was moved by step, so that the epoch keeps its real length.
-func (a *Authority) ClockSet(step time.Duration) { a.due = a.due.Add(step) }
+func (a *Authority) ClockSet(step time.Duration) {
+	a.due, a.graceEnds = a.due.Add(step), a.graceEnds.Add(step)
+}
 
 // A Ruling is a registration's sequence number, or why it was refused.
 type Ruling struct {

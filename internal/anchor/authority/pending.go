@@ -1,15 +1,13 @@
 package authority
 
 import (
-	"slices"
 	"sort"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 )
 
-// A Pending proof waits until a quorum has saved its notice. It never changes, and no other
-// takes its place, so the set that must save the next notice is known from the newest.
+// A Pending proof waits until a quorum has saved its notice. It never changes.
 type Pending struct {
 	anchor.Notice
 	// Needs counts the entries that a validator must hold to check the notice.
@@ -18,17 +16,25 @@ type Pending struct {
 	Inherited bool
 }
 
-// Pending returns the proof that waits, or nil. A new fork discards it, and those behind it.
+// Pending returns the proof that waits, or nil.
 func (a *Authority) Pending() *Pending {
-	if a.pending != nil && !a.log.Awaits(a.pending.Block) {
-		a.pending, a.taken = nil, nil
-	}
+	a.dropStale()
 	return a.pending
+}
+
+// dropStale forgets the proofs that the log has passed, or that a new fork has discarded.
+func (a *Authority) dropStale() {
+	for len(a.taken) > 0 && !a.log.Awaits(a.taken[0]) {
+		a.taken = a.taken[1:]
+	}
+	if a.pending != nil && !a.log.Awaits(a.pending.Block) {
+		a.pending = nil
+	}
 }
 
 // assumed is the log as it will be once every proof that was taken is in it.
 func (a *Authority) assumed() *anchor.Log {
-	if a.Pending() == nil {
+	if a.dropStale(); len(a.taken) == 0 {
 		return a.log
 	}
 	return a.log.Assuming(a.taken)
@@ -44,18 +50,30 @@ func (a *Authority) Take(now chain.Time, proof anchor.Proof) (bool, error) {
 		return false, err
 	}
 	a.taken = append(a.taken, *last)
-	a.announce()
+	a.announce(now)
 	return true, nil
 }
 
-// announce gives one notice for as many of the proofs as a single one could hold, so that slow validators don't set the pace.
-func (a *Authority) announce() {
-	if a.pending != nil || len(a.taken) == 0 {
+// next returns the last block of as many proofs as a single one could hold, so that slow validators don't set the pace.
+func (a *Authority) next() *chain.Header {
+	a.dropStale()
+	reach := a.log.Checkpoint().Height + anchor.MaxProof
+	if count := sort.Search(len(a.taken), func(i int) bool { return a.taken[i].Height > reach }); count > 0 {
+		return &a.taken[count-1]
+	}
+	return nil
+}
+
+// announce signs the next notice. Past the deadline, no block that lacks a due registration is made final.
+func (a *Authority) announce(now chain.Time) {
+	isLate := func(block *chain.Header) bool { return now >= a.due && a.isDue(block.Cursor) }
+	if p := a.Pending(); p != nil && (p.Inherited || !isLate(&p.Block)) {
 		return
 	}
-	reach := a.log.Checkpoint().Height + anchor.MaxProof
-	block := a.taken[sort.Search(len(a.taken), func(i int) bool { return a.taken[i].Height > reach })-1]
-	a.pending = &Pending{Notice: a.log.SignNotice(a.key, block), Needs: a.log.LenFor(block)}
+	a.pending = nil
+	if block := a.next(); block != nil && !isLate(block) {
+		a.pending = &Pending{Notice: a.log.SignNotice(a.key, *block, now), Needs: a.log.LenFor(*block)}
+	}
 }
 
 // Inherit takes back a notice from before this start, if it is the highest yet.
@@ -70,17 +88,38 @@ func (a *Authority) Inherit(n *anchor.Notice) error {
 	return nil
 }
 
-// Confirm anchors the pending proof, unless a deadline has passed in the meantime. The next becomes pending.
-func (a *Authority) Confirm(now chain.Time) error {
-	if _, err := a.Tick(now); err != nil || a.Pending() == nil {
+// Confirm anchors a pending proof, unless a deadline has passed in the meantime. The next becomes pending.
+func (a *Authority) Confirm(now chain.Time, p *Pending) error {
+	if _, err := a.Tick(now); err != nil || a.Pending() != p {
 		return err
 	}
-	if err := a.publish(now, anchor.Entry{Proof: new(a.pending.Block)}); err != nil {
+	accepted := now
+	if p.Inherited { // a deadline may have passed in the outage, and the proof came before it
+		accepted = p.Time
+	}
+	if err := a.publish(accepted, anchor.Entry{Proof: &p.Block}); err != nil {
 		return err
 	}
-	a.pending, a.taken = nil, slices.DeleteFunc(a.taken, func(block chain.Header) bool { return !a.log.Awaits(block) })
-	a.announce()
-	return nil
+	a.announce(now)
+	_, err := a.Tick(now) // the epoch may have waited for this
+	return err
+}
+
+// overtime returns how long an epoch that is due must still wait: for a proof after an outage, or for the notice of one that came in time.
+func (a *Authority) overtime(now chain.Time) (until chain.Time) {
+	switch a.announce(now); {
+	case !a.mayFork():
+		return now.Add(a.epoch)
+	case !a.isDue(a.log.Required()):
+		return 0
+	case a.pending != nil:
+		return max(a.due, a.graceEnds).Add(grace)
+	}
+	return a.graceEnds
+}
+
+func (a *Authority) isDue(seq uint64) bool {
+	return seq < a.log.Registrations() && a.log.DueEpoch(seq) == a.log.Epoch().Number
 }
 
 // mayFork is false while a fork would roll back a block that may be final.

@@ -72,12 +72,16 @@ func (s *service) sayWhyStalled() {
 
 func (n *noted) has(key chain.Key) bool { return n.by[key] }
 
-// noticeFor returns the notice that a node has yet to save, or nil.
-func (latest *snapshot) noticeFor(h *remote.Holding) *anchor.Notice {
-	if p := latest.pending; p != nil && h.Len >= p.Needs && h.Noted < p.Block.Height {
-		return &p.Notice
+// noticeFor returns the notice that a node has yet to save once it has so many entries, or nil, and how much longer its simulated lag hides one.
+func (latest *snapshot) noticeFor(h *remote.Holding, entries uint64, now chain.Time) (_ *anchor.Notice, hidden time.Duration) {
+	p, lag := latest.pending, latest.faults.Lag[h.Reader]
+	if p == nil || entries < p.Needs || (h.Len >= p.Needs && h.Noted >= p.Block.Height) {
+		return nil, remote.MaxWait
 	}
-	return nil
+	if hidden = min(p.Time.Add(lag).Sub(now), lag); hidden > 0 {
+		return nil, hidden
+	}
+	return &p.Notice, 0
 }
 
 // countNote takes a signed holding. One with enough entries is of the pending block's fork, so a higher notice will do too.
@@ -105,5 +109,5 @@ func (s *service) confirm(now chain.Time) error {
 	if !s.start.alone && !set.IsQuorum(set.StakeOf(s.notes().has)) {
 		return nil
 	}
-	return s.authority.Confirm(now)
+	return s.authority.Confirm(now, p)
 }

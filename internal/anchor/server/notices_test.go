@@ -48,11 +48,11 @@ func (r *restart) poll(validators ...*validator) {
 		}
 		var page remote.Page
 		must.Pass(r.T, json.Unmarshal(reply.Body.Bytes(), &page))
+		must.Get(v.log.Extend(keys.Verifier{}, page.Entries))
 		if page.Notice != nil {
 			must.Pass(r.T, v.log.CheckNotice(keys.Verifier{}, page.Notice))
 			v.notice = page.Notice
 		}
-		must.Get(v.log.Extend(keys.Verifier{}, page.Entries))
 	}
 }
 
@@ -126,15 +126,15 @@ func TestSlowValidatorsDelayFinalityWithoutSlowingIt(t *testing.T) {
 	})
 }
 
-func TestANoticeNeedsACheckpointWithinOneProof(t *testing.T) {
+func TestANoticeComesWithTheCheckpointThatItFollows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, _, all := running(t, 100)
 		first := r.offerAfter(all[0].log, r.Genesis.Header(), 1, anchor.MaxProof)
 		r.offerAfter(all[0].log, first, 1, anchor.MaxProof)
 		r.poll(all[:3]...)
 		r.poll(all[:3]...)
-		if r.poll(all[3]); all[3].notice != nil || all[3].log.Checkpoint() != first {
-			t.Errorf("a validator that had read no proof got the notice %+v", all[3].notice)
+		if r.poll(all[3]); all[3].notice == nil || all[3].log.Checkpoint() != first {
+			t.Errorf("the validator has the notice %+v, at height %d", all[3].notice, all[3].log.Checkpoint().Height)
 		}
 	})
 }
@@ -154,6 +154,22 @@ func TestAnAnchorSaysThatAnOldNoticeHoldsItsEpoch(t *testing.T) {
 		}
 		r.keepPolling(3*time.Second, all...)
 		r.signsAfter(0, true)
+	})
+}
+
+func TestAProofThatComesInTimeAvertsTheResetThoughItsNoticeLags(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _, all := running(t, 100)
+		r.keepPolling(2*time.Minute-time.Second, all...)
+		must.Pass(t, r.setFaults(&remote.Faults{Lag: map[chain.Key]time.Duration{r.Key(2).Public(): 4 * time.Second, r.Key(3).Public(): 4 * time.Second}}))
+		lacking := r.offer(all[0].log, 0)
+		block := r.offerAfter(all[0].log, lacking, 1, 2)
+		r.keepPolling(5*time.Second, all...)
+		r.wantCheckpoint(r.Genesis.Header())
+		r.keepPolling(3*time.Second, all...)
+		if r.wantCheckpoint(block); all[0].log.Fork() != 0 || all[0].log.Epoch().Number != 2 || all[0].log.ProofOf(lacking.Height) != nil {
+			t.Errorf("it is at fork %d, in epoch %d, or has logged a late proof that lacks the registration", all[0].log.Fork(), all[0].log.Epoch().Number)
+		}
 	})
 }
 
@@ -193,6 +209,9 @@ func TestARestoredAnchorKeepsAFinalBlockThatNoAnsweringValidatorHasRead(t *testi
 		r.keepPolling(30*time.Second, all[1:]...)
 		if r.wantCheckpoint(block); all[1].log.Fork() != 1 || all[1].log.Base(1) != block {
 			t.Error("the reset does not build on the final block")
+		}
+		if now, was := all[1].log.ProofOf(block.Height).Time, all[0].log.ProofOf(block.Height).Time; now != was {
+			t.Errorf("the proof is dated %d, and was accepted at %d", now, was)
 		}
 	})
 }

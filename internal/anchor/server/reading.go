@@ -54,10 +54,8 @@ func (s *server) getLog(r *http.Request) (any, error) {
 	}
 	for r.Context().Err() == nil {
 		latest, none := s.latest.Load(), remote.Page{Entries: []anchor.Entry{}}
-		var notice *anchor.Notice
 		if isNode {
 			s.countNote(latest, &held)
-			notice = latest.noticeFor(&held)
 		}
 		if held.Len == 0 && summarized == 0 && latest.summary != nil {
 			return s.withSummary(none, latest, prefix, 0), nil
@@ -70,11 +68,15 @@ func (s *server) getLog(r *http.Request) (any, error) {
 			return nil, err
 		}
 		visible, next := reveal(rest, latest.faults.Lag[held.Reader], s.clock.now())
+		notice, hidden := latest.noticeFor(&held, held.Len+uint64(len(visible)), chain.TimeOf(s.clock.now()))
+		if !isNode {
+			notice, hidden = nil, remote.MaxWait
+		}
 		left := time.Until(giveUp)
 		if next <= 0 || left <= 0 || notice != nil {
 			return s.withSummary(remote.Page{Entries: visible, Notice: notice, LostBefore: latest.lostBefore}, latest, prefix, summarized), nil
 		}
-		_ = wait.ForOr(r.Context(), min(next, left), latest.stale)
+		_ = wait.ForOr(r.Context(), min(next, left, hidden), latest.stale)
 	}
 	if isNode {
 		s.readers.hangUp(held.Reader)
