@@ -26,7 +26,7 @@ type book struct {
 	// references has, by bare terms, the references that strangers have had.
 	references map[terms]map[uint64]bool
 	// adopters has, by bare terms, the keys of the orders that are an adopter.
-	adopters map[terms][]string
+	adopters map[terms]map[string]bool
 	// unsureUntil is 0 unless every node must be heard before a keyed order is signed: see passUnheard.
 	unsureUntil chain.Time
 	// accounted has the nonces from compared on whose anchored payment is known.
@@ -94,7 +94,7 @@ func newBook() *book {
 	return &book{
 		orders: map[string]*Entry{}, live: map[uint64][]string{}, gaps: map[uint64]gapNote{}, unproven: map[uint64][]chain.Payment{},
 		strangers: map[terms][]stranger{}, references: map[terms]map[uint64]bool{}, accounted: map[uint64]bool{}, sources: map[string]string{},
-		asked: map[string]bool{}, adopters: map[terms][]string{},
+		asked: map[string]bool{}, adopters: map[terms]map[string]bool{},
 	}
 }
 
@@ -131,8 +131,11 @@ func (b *book) apply(p *page) {
 		if e.State.live() && !e.Foreign {
 			b.dropStranger(e.Payment)
 		}
-		if e.adopter() {
-			b.adopters[e.terms().bare()] = append(b.adopters[e.terms().bare()], e.Key)
+		if bare := e.terms().bare(); e.adopter() {
+			if b.adopters[bare] == nil {
+				b.adopters[bare] = map[string]bool{}
+			}
+			b.adopters[bare][e.Key] = true
 		}
 	}
 	for _, key := range p.Withdrawn {
@@ -166,9 +169,7 @@ func (b *book) remove(key string) {
 	if e.State.live() {
 		deleteFrom(b.live, e.Payment.Nonce, func(other string) bool { return other == key })
 	}
-	if e.adopter() {
-		deleteFrom(b.adopters, e.terms().bare(), func(other string) bool { return other == key })
-	}
+	delete(b.adopters[e.terms().bare()], key)
 }
 
 func (b *book) addStranger(s stranger) {

@@ -42,12 +42,15 @@ func (b *book) suspects(e *Entry) (all []suspect) {
 			}
 		}
 	}
-	for _, key := range b.adopters[t.bare()] {
+	for key := range b.adopters[t.bare()] {
 		taker := b.orders[key]
 		if p := taker.Payment; t.like(p.Reference) && (p.Expires == p.Expiry() || signedFor(p, e.Key)) {
 			s := stranger{Payment: *p, Time: chain.Time(1000 * p.Expiry())}
+			if taker.paid() {
+				s.Time = taker.Receipt.Time
+			}
 			if taker.State == Paid {
-				s.Time, s.Receipt = taker.Receipt.Time, taker.Receipt
+				s.Receipt = taker.Receipt
 			}
 			all = append(all, suspect{s, taker})
 		}
@@ -78,7 +81,9 @@ func (b *book) judge(e *Entry, o *Order, v *view, chainID chain.Hash) (move, *su
 	}
 	slices.Reverse(suspects)
 	best := slices.MaxFunc(suspects, func(a, b suspect) int { return rank(a) - rank(b) })
-	if i := slices.IndexFunc(suspects, func(s suspect) bool { return strings.EqualFold(o.Accept, s.Payment.ID(chainID).String()) }); i >= 0 {
+	if i := slices.IndexFunc(suspects, func(s suspect) bool {
+		return strings.TrimPrefix(strings.ToLower(o.Accept), "0x") == s.Payment.ID(chainID).String()
+	}); i >= 0 {
 		return moveAdopt, &suspects[i]
 	} else if o.IfHeld == Skip && o.Accept == "" && best.takenBy == nil && rank(best) >= shownRank {
 		return moveAdopt, &best

@@ -32,7 +32,7 @@ func TestAPaymentSkippedForOneOrderStillHoldsItsOwn(t *testing.T) {
 			skip(s, id)
 			s.fails(s.wallet(), rent("january"), ErrHeld)
 			s.fails(s.wallet(), rent("january").skipped(""), ErrHeld)
-			s.fails(s.wallet(), rent("january").skipped(id), nil)
+			s.fails(s.wallet(), rent("january").skipped("0x"+strings.ToUpper(id)), nil)
 			s.hasPaid(1)
 			if p := must.Get(s.wallet().Preview(s.soon(), payrollOf("two", 1, 1).ifRepeated(Skip))); len(p.Pairs) != 1 {
 				s.Errorf("one payment is taken for %d rows", len(p.Pairs))
@@ -75,7 +75,10 @@ func TestABookThatHasMetAnotherHearsEveryNode(t *testing.T) {
 			s.Errorf("got %v", err)
 		}
 		s.runs(payrollOf("salaries", 2), ErrPayrollRepeated)
-		s.runs(payrollOf("salaries", 4), ErrHeld)
+		if err := must.Get(s.wallet().Preview(s.soon(), payrollOf("salaries", 4))).Err(); !errors.Is(err, ErrHeldUnheard) {
+			s.Errorf("the preview gave %v", err)
+		}
+		s.runs(payrollOf("salaries", 4), ErrHeldUnheard)
 		back()
 		s.fails(s.wallet(), invoice(2), ErrHeld)
 		s.with(func() { s.away = "c" })

@@ -128,7 +128,7 @@ func (o PayrollOutcome) owed() bool { return !o.Receipt.Status.Paid() && o.State
 
 // begin plans a payroll and records its new orders in one step, so that no other payroll can come between.
 func (w *Wallet) begin(ctx context.Context, payroll *Payroll) (tasks []*task, err error) {
-	v, err := w.survey(ctx, true)
+	v, err := w.surveyAll(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,9 @@ func (w *Wallet) plan(b *book, payroll *Payroll, v *view) *Preview {
 		heldFor: map[int]*stranger{}, unshown: v.unshown(),
 		payroll: payroll, entries: make([]*Entry, len(payroll.Orders)), earlier: make([]*Entry, len(payroll.Orders)),
 	}
+	if v.unheard != nil {
+		p.unheard = v.errUnheard()
+	}
 	own := b.entries(func(e *Entry) bool { return e.In(payroll.Name) })
 	fresh, now := p.matchOwn(own), chain.TimeOf(w.client.now())
 	p.findDuplicates()

@@ -87,6 +87,8 @@ type Preview struct {
 	unfinished string
 	// unshown says why some payments are unseen.
 	unshown string
+	// unheard is nil unless a silent node may have a payment that the book lacks.
+	unheard error
 	// unknown is a name in RepeatedSince or OtherDebts that the book lacks.
 	unknown string
 }
@@ -96,7 +98,7 @@ func (w *Wallet) Preview(ctx context.Context, payroll Payroll) (preview *Preview
 	if err := w.checkPayroll(&payroll); err != nil {
 		return nil, err
 	}
-	v, err := w.survey(ctx, true)
+	v, err := w.surveyAll(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -135,6 +137,8 @@ func (p *Preview) Err() error {
 		return p.errHeld(ErrHeld)
 	case p.Unseen && p.Due > 0 && payroll.IfHeld != PayAnyway:
 		return fmt.Errorf("for %d of its %d orders, %w: the book lacks some of the account's payments, and %s", p.Due, rows, ErrHeld, p.unshown)
+	case p.Due > 0 && p.unheard != nil:
+		return p.unheard
 	case p.Due > 0 && needed.Cmp(new(big.Int).SetUint64(p.Balance)) > 0:
 		return fmt.Errorf("the %d payments to be made need %d with their fees%s, but the wallet has %d, so none of them was sent", p.Due, needed, p.owedText(), p.Balance)
 	case p.Token != "" && payroll.Accept != p.Token:

@@ -89,22 +89,27 @@ func (e *errand) prepare(ctx context.Context, nonce *uint64, sending bool) error
 
 // look surveys the chain. Before sending, it gives what stands in the way a moment to pass.
 func (e *errand) look(ctx context.Context, sending bool) error {
-	for began, again := time.Now(), false; ; pause(ctx, e.client.grace()) {
-		v, err := e.survey(ctx, e.compares)
+	for began := time.Now(); ; pause(ctx, e.client.grace()) {
+		var v view
+		var err error
+		if e.compares {
+			v, err = e.surveyAll(ctx)
+		} else {
+			v, err = e.survey(ctx, false)
+		}
 		if err != nil {
 			return err
 		}
 		if sending {
 			err = e.obstacle(ctx, &v)
 		}
-		late := time.Since(began) >= e.client.patience
-		if err == nil && (v.unheard == nil || (late && again)) {
+		if err == nil {
 			e.view = &v
 			return nil
-		} else if err != nil && late {
+		}
+		if time.Since(began) >= e.client.patience {
 			return err
 		}
-		again = true
 	}
 }
 

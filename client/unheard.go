@@ -12,8 +12,21 @@ import (
 // A book that meets a payment which it lacks is not the key's only one, and the other may have left more at a single node.
 // It is unsure from then on, until it has heard every node, or until whatever was signed by then has expired.
 
+// ErrHeldUnheard is settled by a node's answer, by leaving that node out, or by time.
+var ErrHeldUnheard = fmt.Errorf("%w: another book has used the key", ErrHeld)
+
 // undated is book.unsureUntil between a meeting and the end of the next comparison.
 const undated = chain.Time(math.MaxInt64)
+
+// surveyAll compares, and gives a node that was not heard a second chance: one lost answer is no reason to hold an order.
+func (w *Wallet) surveyAll(ctx context.Context) (view, error) {
+	v, err := w.survey(ctx, true)
+	if err != nil || v.unheard == nil {
+		return v, err
+	}
+	pause(ctx, w.client.patience)
+	return w.survey(ctx, true)
+}
 
 // passUnheard ends a comparison in which some nodes, or none, gave no list of waiting payments.
 func (w *Wallet) passUnheard(ctx context.Context, v *view, silent []string) error {
@@ -44,6 +57,6 @@ func (w *Wallet) passUnheard(ctx context.Context, v *view, silent []string) erro
 }
 
 func (v *view) errUnheard() error {
-	return fmt.Errorf("%w: another book has used the key, and its payment could wait at %s, which gave no answer; "+
-		"ask again once it answers or after %s, or leave it out of the nodes if it is gone for good", ErrHeld, strings.Join(v.unheard, " or "), dated(v.unsureUntil))
+	return fmt.Errorf("%w, and its payment could wait at %s, which gave no answer; "+
+		"ask again once it answers or after %s, or leave it out of the nodes if it is gone for good", ErrHeldUnheard, strings.Join(v.unheard, " or "), dated(v.unsureUntil))
 }

@@ -83,6 +83,8 @@ func (c *walletPayCommand) payOne(ctx context.Context, nodes *client.Client, wal
 	case errors.As(err, new(*client.HeldError)):
 		return fmt.Errorf("%w\nNothing was sent. If one of those payments was this order's, add --held skip --accept ITS_ID.\n"+
 			"Only if none was this order's, add --held pay", err)
+	case errors.Is(err, client.ErrHeldUnheard):
+		return fmt.Errorf("%w\nNothing was sent. Only if this order was never sent from elsewhere, add --held pay", err)
 	case errors.Is(err, client.ErrHeld):
 		return fmt.Errorf("%w\nNothing was sent. Only if this order was never sent from elsewhere, add --held pay.\n"+
 			"To stop asking about payments that no node shows, see 'kestrel wallet waive --help'", err)

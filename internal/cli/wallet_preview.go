@@ -68,6 +68,7 @@ var (
 				"Only if you know that none was, give --held-since the time of this payroll's own first payment, and add --held skip.\n" +
 				"'kestrel wallet history' has the times; the first of those above may be last month's. Only if none of its rows has been paid at all, add --held pay",
 		},
+		{err: client.ErrHeldUnheard, advice: "Run the same command again then"},
 		{err: client.ErrUnfinished, advice: "Give that one's --name to go on with it, or first stop it with 'kestrel wallet cancel --name NAME'"},
 		{
 			client.ErrCancelled, "Add --cancelled pay or --cancelled skip",

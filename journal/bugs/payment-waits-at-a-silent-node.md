@@ -8,6 +8,8 @@
 
 **Fix, in part.** A book that meets any payment which it lacks knows that it is not the key's only one. It then signs no keyed order or row until one comparison has heard every listed node, or the anchored ledger's time has passed the latest expiry that anything signed by then can have. That covers a lost book of any account that has ever paid, and an old copy after which anything paid.
 
+A tester, a model, then found that `--dry-run` passed a payroll which this rule would hold, so the preview now says so too.
+
 **Cost.** A new or second book on a used key is held for up to an hour while a listed node is down, unless that node is left out, or a single order is told to pay. A key's only book never waits.
 
 **What remains, and why.** The payment waits only at unlisted nodes, or the chain shows nothing that the book lacks. The book then sees exactly what an intact one sees, so any rule must bind every wallet. These were weighed:
