@@ -18,6 +18,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
@@ -45,7 +46,9 @@ type historyAnswer struct {
 	payment chain.Payment
 	status  int
 	covers  api.Coverage
-	body    []byte
+	// anchored is the anchor's own checkpoint just after the answer.
+	anchored chain.Height
+	body     []byte
 }
 
 // call's answer has no status if the node gave none.
@@ -77,6 +80,8 @@ func (h *historyAsker) pay(ctx context.Context) {
 }
 
 func (h *historyAsker) ask(ctx context.Context, node int, random *rand.Rand) {
+	anchor := remote.NewClient(h.net.Manifest.Anchor.API, chain.Key{})
+	defer anchor.Close()
 	for wait.For(ctx, 10*time.Millisecond) == nil {
 		h.mu.Lock()
 		sent := h.sent
@@ -95,7 +100,7 @@ func (h *historyAsker) ask(ctx context.Context, node int, random *rand.Rand) {
 			path = fmt.Sprintf("/v1/accounts/%s/payments?status=final&limit=%d&order=%s", p.From, pageRows, kind)
 		}
 		if a := h.call(node, http.MethodGet, path, nil); a.status != 0 && a.status != http.StatusServiceUnavailable {
-			a.kind, a.payment = kind, p
+			a.kind, a.payment, a.anchored = kind, p, must.Get(anchor.Status(h.net.Context)).Checkpoint.Height
 			h.mu.Lock()
 			h.answers = append(h.answers, a)
 			h.mu.Unlock()
@@ -166,8 +171,8 @@ func (a *historyAnswer) judgeLookup(truth chain.Receipt) (owed bool, wrong error
 	}
 	got.Receipt.Time = 0
 	owed = a.covers.FirstHeight <= truth.Height && truth.Height <= a.covers.FinalHeight
-	if (owed || got.Receipt.Status.Settled()) && got.Receipt != truth {
-		wrong = fmt.Errorf("want %+v", truth)
+	if (owed || got.Receipt.Status.Settled()) && (got.Receipt != truth || truth.Height > a.anchored) {
+		wrong = fmt.Errorf("want %+v, with block %d anchored", truth, a.anchored)
 	}
 	return owed, wrong
 }
@@ -184,6 +189,9 @@ func (a *historyAnswer) judgePage(truth []chain.Receipt) (owed bool, wrong error
 	for _, row := range page.Payments {
 		row.Receipt.Time = 0
 		got, last = append(got, row.Receipt), max(last, row.Receipt.Height)
+	}
+	if last > a.anchored {
+		return false, fmt.Errorf("it calls block %d final, with only %d anchored", last, a.anchored)
 	}
 	want := slices.DeleteFunc(slices.Clone(truth), func(r chain.Receipt) bool { return r.Height < page.FromHeight || r.Height > last })
 	if a.kind == "newest" {

@@ -6,8 +6,8 @@
 
 **Cause.** A stretch is taken whole, and had a fixed time for its size.
 
-**Fix.** That time doubles at each failure of the source, up to 64 times. Keeping the rows of a failed try would waste less, but a source that always failed at the end could then fill the disk.
+**Fix.** That time doubles at each failure of the source, up to 64 times. So does that for a long carry's headers, which a second tester saw was left out. Keeping the rows of a failed try would waste less, but a source that always failed at the end could then fill the disk.
 
 **Cost.** The failed tries take about as long again as the one that succeeds.
 
-**Test.** `TestASlowSourceCostsOnlyTimeAndHoldsUpNoNewBlock`.
+**Test.** `TestASlowSourceCostsOnlyTimeAndHoldsUpNoNewBlock`, `TestALongCarrysHeadersGetThroughASlowLink`.

@@ -82,6 +82,35 @@ func TestASlowSourceCostsOnlyTimeAndHoldsUpNoNewBlock(t *testing.T) {
 	})
 }
 
+// A terse source lists no batches in an outline, and gives their headers at a tenth of the usual least rate.
+type terse struct{ *madeChain }
+
+func (s *terse) Outline(ctx context.Context, after chain.Height) (*Outline, error) {
+	o, err := s.madeChain.Outline(ctx, after)
+	if err == nil {
+		o.Batches = nil
+	}
+	return o, err
+}
+
+func (s *terse) Ancestors(ctx context.Context, of chain.BatchRef) ([]chain.BatchHeader, error) {
+	if err := wait.For(ctx, 2*10*time.Second/slowestHeaders); err != nil {
+		return nil, err
+	}
+	return s.madeChain.Ancestors(ctx, of)
+}
+
+func TestALongCarrysHeadersGetThroughASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := variedChain(4, make([]int, 1000), nil, nil, nil)
+		a := m.open(disk.NewMemory())
+		must.Pass(t, takeAll(a, m.between(2, 4)))
+		if keepFor(t, 5*time.Minute, a, m, &terse{m}); a.Missing() > 0 {
+			t.Error("it never got through")
+		}
+	})
+}
+
 // A stalling source holds back the last body until it is told to go on.
 type stalling struct {
 	*madeChain

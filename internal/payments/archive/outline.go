@@ -108,10 +108,10 @@ func (a *Archive) check(o *Outline) error {
 }
 
 // complete checks the batches of an outline whose blocks are checked, and fetches those that it left out.
-func (o *Outline) complete(ctx context.Context, source Source) (err error) {
+func (o *Outline) complete(ctx context.Context, source Source, slack time.Duration) (err error) {
 	base, tip, page := o.Blocks[0].Tip, o.Blocks[len(o.Blocks)-1].Tip, slices.Clone(o.Batches)
 	slices.Reverse(page)
-	ctx, cancel := context.WithTimeout(ctx, patience+time.Duration((tip.Seq-base.Seq)/slowestHeaders)*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, patience+slack*time.Duration((tip.Seq-base.Seq)/slowestHeaders)*time.Second)
 	defer cancel()
 	for o.Batches = nil; ; {
 		for _, header := range page {

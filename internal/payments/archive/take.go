@@ -44,7 +44,7 @@ func (a *Archive) Take(ctx context.Context, source Source, after chain.Height) e
 
 // terms are what a source is allowed.
 type terms struct {
-	// slack is how many times the usual time it has for the bodies.
+	// slack is how many times the usual time it has for the headers and bodies.
 	slack time.Duration
 	// maySplit lets it start inside a gap.
 	maySplit bool
@@ -54,7 +54,7 @@ var usualTerms = terms{slack: 1, maySplit: true}
 
 // takeOn is Take on other terms. One call may fill a gap while another adds to the end.
 func (a *Archive) takeOn(ctx context.Context, source Source, after chain.Height, allowed terms) (err error) {
-	o, err := a.outlineFrom(ctx, source, after)
+	o, err := a.outlineFrom(ctx, source, after, allowed.slack)
 	var span Span
 	if err == nil {
 		span, err = a.newPart(o, after)
@@ -117,7 +117,7 @@ func (a *Archive) takeOn(ctx context.Context, source Source, after chain.Height,
 }
 
 // outlineFrom returns an anchored outline that differs from no block that the archive can still read.
-func (a *Archive) outlineFrom(ctx context.Context, source Source, after chain.Height) (*Outline, error) {
+func (a *Archive) outlineFrom(ctx context.Context, source Source, after chain.Height, slack time.Duration) (*Outline, error) {
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	o, err := source.Outline(asking, after)
@@ -140,7 +140,7 @@ func (a *Archive) outlineFrom(ctx context.Context, source Source, after chain.He
 			return nil, fmt.Errorf("the anchor has signed for its block %d, and also for another that this archive holds", theirs.Height)
 		}
 	}
-	return o, o.complete(ctx, source)
+	return o, o.complete(ctx, source, slack)
 }
 
 // newPart returns the part of an outline that lies in the gap after a height.
