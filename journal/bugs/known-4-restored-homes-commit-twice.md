@@ -14,8 +14,8 @@ That makes a whole cluster recovering after a power cut, so a renewal had to com
 
 | | A block past the fork block | Fresh batches |
 |---|---|---|
-| All reboot, or three, or one while two are down | 1.3 to 1.9 s | 5.8 to 5.9 s |
-| All reboot, and read the anchor up to 4 s late | 3.7 to 4.5 s | 7.8 to 8.5 s |
+| All reboot, or three, or one while two are down | 1.4 to 2.0 s | 5.9 to 6.0 s |
+| All reboot, and read the anchor up to 4 s late | 3.9 to 4.6 s | 7.9 to 8.6 s |
 
 Before, all of them voted again 0.2 to 1.2 s after a power cut. Most of the difference is the carry's 4.5 s for reports, none of which counts as whole. No receipt was revoked. Of random seeds 501 to 2,000, 505 had a renewal, against 50 in 1,500 before. A signature costs two more writes to memory, and each key leaves one page there until the next reboot.
 
@@ -35,6 +35,8 @@ Before, all of them voted again 0.2 to 1.2 s after a power cut. Most of the diff
 | The three that start released homes | The upgrade is a renewal | Exactly one, and each receipt keeps its batch and place |
 
 Two random seeds, 618 and 1767, showed a real halt. A follower had saved a floor, rebooted and then got a seat. It would not ask for its first start until its record was sound, and an unstarted key can't sign the fork block that would have made it so. It now asks anyway.
+
+The need for a renewal was at first weighed at every step, over all peers. It is now weighed every 150 ms. A tester then found two things that a reset after a power cut meets: [absent joiners](absent-joiner-blocks-renewal.md) and [slow clocks](slow-clocks-revoke-receipts.md).
 
 **Peers as the witness** can't do. A restored node that hears one liar and one laggard sees just what a sound one sees when the fourth is down. And if all disks go back together, no peer remembers anything. **The anchor as the witness** would have to hear of every precommit, since a lease on heights ahead would leave those heights unsigned for good. No block could then commit while it is down.
 
