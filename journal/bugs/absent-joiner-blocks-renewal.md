@@ -8,6 +8,8 @@
 
 **Fix.** The present set alone gets a renewal once its fork is 15 s old.
 
+The tester also read that leavers never asked, so that a reboot after a whole rotation which was committed and not anchored would halt the same way. The simulator showed it. Every node now asks, and the anchor counts those of the set that it requires.
+
 **Cost.** A hostile third of a set that is being replaced can bring a reset every 15 s until its deadline. It could already stop the chain for that time.
 
-**Tests.** `TestAbsentJoinersDoNotHoldUpTheRenewalAfterAReboot`. `TestAComingSetGetsNoRenewalAloneAndALeavingOneFew` replaces the test that a leaving set gets none.
+**Tests.** `TestAbsentJoinersDoNotHoldUpTheRenewalAfterAReboot`, `TestARebootAfterARotationThatIsNotAnchoredBringsARenewal`. `TestAComingSetGetsNoRenewalAloneAndALeavingOneFew` replaces the test that a leaving set gets none.

@@ -162,3 +162,20 @@ func TestAbsentJoinersDoNotHoldUpTheRenewalAfterAReboot(t *testing.T) {
 		w.remove(whale.Public())
 	})
 }
+
+// The fork block would be the leavers', so the anchor listens to them, though they have no seat on the chain any more.
+func TestARebootAfterARotationThatIsNotAnchoredBringsARenewal(t *testing.T) {
+	t.Parallel()
+	play(t, 2, func(p *plan) { withDisjointSpares(p); p.epoch = 10 * time.Minute }, func(w *world) {
+		w.commitBlocks(2)
+		release, joiners := w.holdProofs(), w.nodes[w.plan.validators:]
+		w.replaceSet()
+		w.within(anchoringLimit, "the rotation commits", func() bool { return w.model.head().SetCursor == uint64(len(w.model.postedIn)) })
+		each(joiners, (*node).cutPower)
+		each(joiners, (*node).start)
+		w.within(commitLimit, "a renewal", func() bool { return w.model.fork() == 1 })
+		release()
+		w.commitBlocks(3)
+		w.expectNoneRevoked()
+	})
+}

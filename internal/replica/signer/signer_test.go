@@ -176,7 +176,8 @@ func FuzzRecord(f *testing.F) {
 	must.Pass(f, err)
 	f.Add(golden)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if s, err := Open(withRecord(t, data), disk.NewMemory(), chain.Hash{1}, key); err == nil && len(data) < sectorSize && !s.Record().Recovering {
+		stored, err := readRecord(must.Get(withRecord(t, data).Open(recordName)))
+		if err == nil && len(data) < sectorSize && !stored.Record.Recovering {
 			t.Fatal("a short record was trusted")
 		}
 	})

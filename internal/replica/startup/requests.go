@@ -47,7 +47,8 @@ func (m *Machine) stepRequests(v *View) {
 	// A record that is about to be sound must reach the disk first, or a crash after the anchor's entry would leave it lost.
 	// One that stays in doubt must not wait, since an unstarted key can't even sign the fork block that would free it.
 	starting := m.cfg.Unstarted() && (!v.Recovering || (v.Fresh && m.marks.Recovering))
-	missed := m.missesSitters(v) && (v.Set.Has(m.cfg.Self) || m.cfg.SetAt(v.Registrations).Has(m.cfg.Self))
+	// Nodes with no seat ask too, since the anchor goes by the set that it requires, which may have left or be yet to come.
+	missed := m.missesSitters(v)
 	if (!starting && !missed && !m.halted(v) && !m.stranded(v)) || !m.reached(v, r.considered.Add(requestEvery)) {
 		return
 	}
