@@ -33,3 +33,13 @@ func (n *Newest) Check(chainID chain.Hash, anchor chain.Key, v chain.Verifier) (
 	}
 	return nil, errors.New("the signers are not those of an anchored block")
 }
+
+// RegistrationOf returns the entry of a key's newest registration, or nil if none is held.
+func (l *Log) RegistrationOf(key chain.Key) *Entry {
+	for i := len(l.entries) - 1; i >= 0; i-- {
+		if r := l.entries[i].Registration; r != nil && r.Key == key {
+			return &l.entries[i]
+		}
+	}
+	return nil
+}

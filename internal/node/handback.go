@@ -48,6 +48,7 @@ func (r *reader) handBack(ctx context.Context, held remote.Holding, refusal erro
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
 		log := rep.Anchor()
 		page = remote.HandBack{First: log.First(), Newest: log.Newest(), Notice: r.notice.past(log), Lineage: log.Lineage()}
+		page.Joined = log.RegistrationOf(held.Reader)
 		if status.Entries >= log.First() {
 			page.Entries = log.Entries(min(status.Entries, held.Len-1), r.body.entries())
 		}

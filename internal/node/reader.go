@@ -25,8 +25,9 @@ const (
 	lastRetry  = time.Second
 	// headPatience is how long the first request for a head may take.
 	headPatience = 10 * time.Second
-	// savePatience is how long a slow disk may hold up the next poll.
-	savePatience = 200 * time.Millisecond
+	// savePatience is how long a slow disk may hold up the next poll. Without that wait, a flood's syncs would queue ahead of every vote.
+	savePatience = 2 * time.Second
+	savePoll     = 10 * time.Millisecond
 	// challengeEvery is the time between checks that the anchor still has its history.
 	challengeEvery = 10 * time.Second
 )
@@ -82,6 +83,9 @@ func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
 	}
 	page, err := r.anchor.Follow(ctx, held, unwanted)
 	if refusal, ok := errors.AsType[*api.Error](err); ok && held.Len > 0 && (refusal.Code == api.CodeAheadOfLog || refusal.Code == api.CodeOtherHistory) {
+		if refusal.Code == api.CodeOtherHistory {
+			_ = r.loop.call(ctx, (*replica.Replica).AnchorRefusedLog) // only a stop fails it
+		}
 		return r.handBack(ctx, held, err)
 	}
 	if err != nil {
@@ -135,7 +139,7 @@ func (r *reader) awaitSaved(ctx context.Context, length uint64) bool {
 		if <-saved >= length {
 			return true
 		}
-		_ = wait.For(ctx, savePatience/20)
+		_ = wait.For(ctx, savePoll)
 	}
 	return false
 }

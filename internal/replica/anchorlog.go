@@ -73,6 +73,9 @@ func (r *Replica) AnchorGap(s *anchor.Summary, bridge *anchor.Bridge) error {
 	return err
 }
 
+// AnchorRefusedLog takes the anchor's word that this node's log is of another history.
+func (r *Replica) AnchorRefusedLog() { r.freshness.Refused(anchor.ErrDiverged) }
+
 // AnchorSaved counts the entries of the anchor's log that are on this node's disk.
 func (r *Replica) AnchorSaved() uint64 { return r.anchorLog.Saved() }
 

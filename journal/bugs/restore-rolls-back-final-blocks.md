@@ -24,6 +24,6 @@ The same rule ends two smaller faults. An anchor that has started always has a q
 **What no rule can mend.**
 
 - A reset must work without the old set. So an anchor that is restored from before one, and hears only old validators that never read it, sees just what it would see if there had been none. One honest node of the new fork in reach is enough to tell it. `TestOpenARestoredAnchorGoesByASetThatAResetReplaced` shows the rest.
-- For the same reason, epochs and registrations can't wait for a quorum. Those that only absent nodes hold are lost, though no final block is. `register` and `remove` warn until theirs is `copied`. Such a node holds another history from then on, and must empty `data/` (`TestOpenARestoreLosesEntriesThatOnlyAnAbsentNodeHolds`). Having it drop those entries by itself was not tried: it may have signed for a fork among them.
+- For the same reason, epochs and registrations can't wait for a quorum. Those that only absent nodes hold are lost, though no final block is. `register` and `remove` warn until theirs is `copied`. Such a node holds another history from then on, and must empty `data/` (`TestOpenARestoreLosesEntriesThatOnlyAnAbsentNodeHolds`). Having it drop those entries by itself was not tried: it may have signed for a fork among them. A tester, a model, showed that case: the node must then sit out until the next reset, and if its `signer/` is emptied too it signs for the lower fork. It also warned only that the anchor was unreachable; it now warns `anchor_fault`.
 
 **Tests.** `TestARestoredAnchorKeepsAFinalBlockThatNoAnsweringValidatorHasRead`, `TestNoBlockIsFinalUntilAQuorumHasItsNotice`, `TestAProofThatNoQuorumNotesMissesItsDeadline`, `TestARollCallAlsoWaitsForTheSetThatANoticeBrings`, `TestAnAnchorSignsAloneOnlyUntilAQuorumIsBack`, `TestANodeHandsBackTheNoticeOfAFinalBlockThatItNeverRead`, `TestARegistrationIsCopiedOnceAQuorumHasItOnDisk`. `TestTheRollCallWaitsForAQuorum` replaces the test in which half the stake was enough.

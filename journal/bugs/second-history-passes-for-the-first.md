@@ -19,6 +19,8 @@ This deletes the rule that refused entries by their dates, and its exception.
 
 **What lost.** A flag on a start's first entry would have saved an entry. But that entry may be a proof, which released wallets hash.
 
-**Cost.** One entry for each start, and 40 bytes in each summary and hand-back. Earlier releases marked no start, so a log that ends before the upgrade is still held to a summary by its last date, and a second history from then is noticed only once validators contradict it. A validator that holds a second history counts as faulty. An anchor that knows no set whose quorum is up takes entries only with `--alone`.
+**Cost.** One entry for each start, and 40 bytes in each summary and hand-back. Earlier releases marked no start, so a log that ends before the upgrade is still held to a summary by its last date, and a second history from then is noticed only once validators contradict it. A validator that holds a second history counts as faulty.
+
+**A fault in the fix.** A tester, a model, restored the anchor from before a reset whose old set was dead, and it never took the new set's entries, since only those could show it that set. Now a key that shows its own registration, which the log lacks, opens the way after 15 s. One that holds a second history, and is heard that long before a quorum, looks just the same, and can still spoil a restore until the validators contradict it. `TestARestoredAnchorLearnsOfAResetFromTheNewSetAlone`.
 
 **Tests.** `TestAHolderOfASecondHistoryCannotSpoilARestore`, `TestEntriesThatTheChainWentOnWithoutCannotSpoilARestore`, `TestASecondHistoryIsNotJoinedToTheFirstByASummary`, `TestANodeWhoseLogEndsInAGapIsSentTheSummary`, `TestANodeInsideAGapSkipsOnlyToASummaryOfItsOwnHistory`, `TestANodeCrossesTheGapOfARestoreAndAnotherRefillsIt`.

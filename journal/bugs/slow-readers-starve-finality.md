@@ -10,7 +10,7 @@
 
 The simulated lag now delays notices too. So that slow validators don't shorten a deadline, a proof that was checked in time holds the epoch open for up to 15 s. The first version then logged an earlier proof too, which lacked the registration, and the scenario `last-instant-proof` caught it. Past a deadline, no such block now gets a notice or is logged.
 
-The same tester slowed two disks to 150 ms a sync, under 15 registrations a second. A node saved a notice only once its whole log was synced, which was hardly ever. It now waits only for the entries that the notice rests on.
+The same tester slowed two disks to 150 ms a sync, under 15 registrations a second. A node saved a notice only once its whole log was synced, which was hardly ever. It now waits only for the entries that the notice rests on. Those runs also showed an older fault: the flood's syncs queued ahead of every vote, so a block took 10 s or more. A node now holds its next poll for up to 2 s, not 200 ms, while it syncs a page, and in one run a block took 2 s.
 
 Reading for this found one more fault. Archives need checkpoints at most 128 blocks apart, and a restored anchor could log a notice further on. A validator now gets a notice only together with the checkpoint that it follows.
 

@@ -87,6 +87,8 @@ type HandBack struct {
 	Summary *anchor.Summary `json:"summary,omitempty"`
 	Newest  *anchor.Newest  `json:"newest,omitempty"`
 	Notice  *anchor.Notice  `json:"notice,omitempty"`
+	// Joined is the entry of the reader's own registration, for an anchor that knows no set with that key.
+	Joined *anchor.Entry `json:"joined,omitempty"`
 	// Lineage is the reader's.
 	Lineage anchor.Lineage `json:"lineage,omitempty"`
 }

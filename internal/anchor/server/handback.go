@@ -81,6 +81,9 @@ func (s *server) verify(page *remote.HandBack) (signers *chain.Set, err error) {
 	if n := len(page.Entries); n > 0 && err == nil {
 		err = page.Entries[n-1].Verify(s.chainID, s.genesis.Anchor, keys.Verifier{})
 	}
+	if page.Joined != nil && err == nil {
+		err = page.Joined.Verify(s.chainID, s.genesis.Anchor, keys.Verifier{})
+	}
 	if page.Summary != nil && err == nil {
 		err = page.Summary.Verify(s.chainID, s.genesis.Anchor, keys.Verifier{})
 		page.First = page.Summary.Last.Index
@@ -107,6 +110,7 @@ func (s *server) takeBack(h *remote.Holding, page *remote.HandBack) error {
 	if byValidator {
 		start.offers[h.Reader], start.shown[h.Reader] = offer{page.First, h.Len, time.Now()}, history{page.Lineage, h.Len}
 	}
+	s.noteJoiner(h.Reader, page.Joined)
 	err := s.take(page)
 	if err == nil && page.Notice != nil && !start.over && h.Len <= s.authority.Log().Len() {
 		err = s.authority.Inherit(page.Notice)
@@ -137,7 +141,7 @@ func (s *server) take(page *remote.HandBack) error {
 	case start.over || len(page.Entries) == 0:
 	case log.Contradicts(keys.Verifier{}, &page.Entries[0]) || (page.Entries[0].Index == log.Len() && page.Entries[0].Prev != log.Hash()):
 		return fmt.Errorf("entry %d: %w", page.Entries[0].Index, anchor.ErrDiverged)
-	case !start.alone && !start.roll.Quorum(s.hasShown):
+	case !s.hasHeardEnough(s.hasShown):
 		return errListening
 	default:
 		lineage := log.LineageWith(page.Entries)

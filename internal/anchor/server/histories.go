@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
@@ -18,6 +19,21 @@ type history struct {
 func (s *service) hasShown(key chain.Key) bool {
 	_, shown := s.start.shown[key]
 	return shown || s.start.roll.HasAgreed(key)
+}
+
+// noteJoiner takes the checked entry that a reader shows as its own registration, or nil.
+func (s *service) noteJoiner(reader chain.Key, joined *anchor.Entry) {
+	if start := &s.start; start.joinerHeard.IsZero() && joined != nil && joined.Index >= s.authority.Log().Len() && !start.roll.IsValidator(reader) &&
+		joined.Registration != nil && joined.Registration.Key == reader && joined.Registration.Stake > 0 {
+		start.joinerHeard = time.Now()
+	}
+}
+
+// hasHeardEnough reports that the anchor may take back what it lacks. That needs a quorum, unless
+// a reset may have replaced every set that it knows, which only those entries can show.
+func (s *service) hasHeardEnough(heard func(chain.Key) bool) bool {
+	start := &s.start
+	return start.alone || start.roll.Quorum(heard) || (!start.joinerHeard.IsZero() && time.Since(start.joinerHeard) >= minorityTime)
 }
 
 // isGivenUp reports that over a third of the stake goes on from this log in another way than a longer one does.

@@ -43,6 +43,7 @@ func (r *restart) poll(validators ...*validator) {
 		reply := r.get(path)
 		if reply.Code == http.StatusConflict {
 			back := remote.HandBack{Entries: v.log.Entries(min(r.length(), h.Len-1), remote.MaxPage), Newest: v.log.Newest(), Notice: v.notice}
+			back.Lineage, back.Joined = v.log.Lineage(), v.log.RegistrationOf(r.Key(v.number).Public())
 			r.send(r.Context(), http.MethodPost, path, remote.CBORType, codec.Encode(back))
 			continue
 		}
@@ -229,6 +230,21 @@ func TestAnOutageOverADeadlineLeavesTimeForAProof(t *testing.T) {
 		r.keepPolling(time.Minute, all...)
 		if r.wantCheckpoint(block); all[0].log.Fork() != 0 {
 			t.Error("the outage brought a reset")
+		}
+	})
+}
+
+func TestARestoredAnchorLearnsOfAResetFromTheNewSetAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _, all := running(t, 10_000)
+		joiner := all[4]
+		r.keepPolling(3*time.Minute, joiner)
+		r.end()
+
+		r = startOn(t, r.Chain, disk.NewMemory(), nil)
+		r.keepPolling(30*time.Second, joiner)
+		if r.signsAfter(0, true); r.latest.Load().log.Fork() != 1 {
+			t.Error("it does not know of the reset")
 		}
 	})
 }

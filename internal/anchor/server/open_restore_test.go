@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/openbug"
 )
@@ -50,6 +51,25 @@ func TestOpenARestoreLosesEntriesThatOnlyAnAbsentNodeHolds(t *testing.T) {
 		var wrong error
 		if code := r.show(0); code != http.StatusOK {
 			wrong = fmt.Errorf("the registration is gone, and its holder's polls get %d", code)
+		}
+		openbug.Expect(t, wrong)
+	})
+}
+
+// A key that joined on a second history is heard 15 s before any validator, and so looks like the set that a reset brought.
+func TestOpenASecondHistorysJoinerThatIsHeardFirstSpoilsARestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const joiner = 50
+		c, held, _ := aged()
+		second := signOn(c, backupOf(c, held, 20), 0)
+		r := startOn(t, c, backupOf(c, held, 20), held)
+		for range 2 {
+			r.post(joiner, remote.HandBack{Entries: second.Entries(20, 10), Joined: second.RegistrationOf(c.Key(joiner).Public())})
+			time.Sleep(minorityTime)
+		}
+		var wrong error
+		if r.latest.Load().log.Hash() == second.Hash() {
+			wrong = errors.New("the anchor took the second history for its own")
 		}
 		openbug.Expect(t, wrong)
 	})

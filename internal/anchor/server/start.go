@@ -38,6 +38,8 @@ type start struct {
 	ahead     *anchor.Summary
 	takenBack int
 	offers    map[chain.Key]offer
+	// joinerHeard is when a key first showed stake that the log does not know of.
+	joinerHeard time.Time
 	// shown holds the validators that have handed something back, with the history that each holds.
 	shown map[chain.Key]history
 }
@@ -68,7 +70,7 @@ func (s *start) waiting(now chain.Time) string {
 
 // goOnStarting skips a gap, and ends the wait, when their time has come.
 func (s *service) goOnStarting(now chain.Time) error {
-	if start := &s.start; start.answered.IsZero() && (start.alone || start.roll.Quorum(s.hasAnswered)) {
+	if start := &s.start; start.answered.IsZero() && s.hasHeardEnough(s.hasAnswered) {
 		start.answered = time.Now()
 	}
 	if err := s.skipGap(); err != nil {
