@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
@@ -56,7 +58,7 @@ func goOnFrom(t *testing.T, homes string) {
 		t.Fatalf("the homes must have one reset anchored and one not, but stopped at %+v", before.Status)
 	}
 	anchor, urls := moveToFreePorts(t, dir)
-	lock := lockedBlock(t, in("net"), before.Locked)
+	lock := savedHeader(t, in("net"), lockedBlock(t, in("net"), before.Locked))
 
 	// Nothing vouches for an earlier release's records, so the upgrade is one renewal. The fourth comes too late for that.
 	background(t, "anchor", "--home", in("net/anchor"))
@@ -73,9 +75,7 @@ func goOnFrom(t *testing.T, homes string) {
 		if s := status(url); s.ChainID != before.Status.ChainID || s.Fork != before.Status.Fork+1 {
 			t.Errorf("%s is at %+v, and was at %+v", url, s, before.Status)
 		}
-		if block := call[api.Block](fmt.Sprint(url, "/v1/blocks/", before.Locked), nil); block.Fork == before.Status.Fork && block.Hash != lock {
-			t.Errorf("%s has block %s at the locked height, want %s", url, block.Hash, lock)
-		}
+		expectOnChain(t, url, lock.Tip.ID)
 		expectSameAnswers(t, url, &before)
 	}
 	for i := range urls {
@@ -104,6 +104,18 @@ func goOnFrom(t *testing.T, homes string) {
 		var book struct{ Balances map[uint64]uint64 }
 		text, _ := os.ReadFile(in("book.json"))
 		return json.Unmarshal(text, &book) == nil && book.Balances[7] == before.Accounts[before.Payee].Committed.Balance+50+25
+	})
+}
+
+// expectOnChain waits, since a carry may take several blocks.
+func expectOnChain(t *testing.T, url string, batch chain.Hash) {
+	devnettest.Eventually(t, "the locked block's batch to be final at "+url, func() bool {
+		for height := status(url).FinalHeight; height > 0; height-- {
+			if slices.Contains(call[api.Block](fmt.Sprint(url, "/v1/blocks/", height), nil).Batches, batch) {
+				return true
+			}
+		}
+		return false
 	})
 }
 
@@ -143,7 +155,11 @@ func expectSameAnswers(t *testing.T, url string, before *released) {
 	}
 	for _, want := range before.Blocks {
 		got := call[api.Block](fmt.Sprint(url, "/v1/blocks/", want.Height), nil)
-		if want.Height <= kept && (got.Hash != want.Hash || !slices.Equal(got.Batches, want.Batches)) {
+		if want.Height > kept {
+			for _, batch := range want.Batches {
+				expectOnChain(t, url, batch)
+			}
+		} else if got.Hash != want.Hash || !slices.Equal(got.Batches, want.Batches) {
 			t.Errorf("%s gives the block %+v, want %+v", url, got, want)
 		}
 	}
@@ -201,4 +217,18 @@ func lockedBlock(t *testing.T, net string, height chain.Height) chain.Hash {
 	}
 	t.Fatalf("no validator is locked at height %d", height)
 	return chain.Hash{}
+}
+
+// savedHeader searches the block logs at every offset, since each release frames their records in its own way.
+func savedHeader(t *testing.T, net string, hash chain.Hash) (header chain.Header) {
+	for _, path := range must.Get(filepath.Glob(filepath.Join(net, "node*/data/chain/blocks-*.log"))) {
+		for data := must.Get(os.ReadFile(path)); len(data) > 0; data = data[1:] {
+			header = chain.Header{}
+			if _, err := cbor.UnmarshalFirst(data, &header); err == nil && header.Hash() == hash {
+				return header
+			}
+		}
+	}
+	t.Fatalf("no validator has saved block %s", hash)
+	return header
 }

@@ -17,7 +17,7 @@ That makes a whole cluster recovering after a power cut, so a renewal had to com
 | All reboot, or three, or one while two are down | 1.4 to 2.0 s | 5.9 to 6.0 s |
 | All reboot, and read the anchor up to 4 s late | 3.9 to 4.6 s | 7.9 to 8.6 s |
 
-Before, all of them voted again 0.2 to 1.2 s after a power cut. Most of the difference is the carry's 4.5 s for reports, none of which counts as whole. No receipt was revoked. Of random seeds 501 to 2,000, 505 had a renewal, against 50 in 1,500 before. A signature costs two more writes to memory, and each key leaves one page there until the next reboot.
+Before, all of them voted again 0.2 to 1.2 s after a power cut. Most of the difference is the carry's 4.5 s for reports, none of which counts as whole. No receipt was revoked. Of random seeds 501 to 2,000, 505 had a renewal, against 50 in 1,500 before. While so much honest stake is down that the quorum needs a liar, it can get renewals by saying that it sits out, where it could already stop the chain. A signature costs two more writes to memory, and each key leaves one page there until the next reboot.
 
 ## What was tried first
 
@@ -40,7 +40,7 @@ The need for a renewal was at first weighed at every step, over all peers. It is
 
 **Peers as the witness** can't do. A restored node that hears one liar and one laggard sees just what a sound one sees when the fourth is down. And if all disks go back together, no peer remembers anything. **The anchor as the witness** would have to hear of every precommit, since a lease on heights ahead would leave those heights unsigned for good. No block could then commit while it is down.
 
-**Not syncing the record** is now safe for promise 1, since nothing trusts it after a power cut. The mutation that took the sync out was therefore replaced by one that takes the witness out. The sync stays.
+**Not syncing the record** is now safe for promise 1, since nothing trusts it after a power cut. No random seed misses the sync any more, so its mutation now has a directed test.
 
 ## Still open
 

@@ -12,10 +12,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/internal/replica/signer"
 )
 
 // onNodes makes an action that acts on all of a step's nodes at once.
@@ -91,6 +93,18 @@ func (r *run) wipe(_ context.Context, step *Step, node int) error {
 		}
 	}
 	return nil
+}
+
+// reboot takes from a stopped node what a reboot would: its signing record's witness.
+func (r *run) reboot(_ context.Context, _ *Step, node int) error {
+	if r.cluster.Process(node).Running() {
+		return errors.New("it is running; kill it first")
+	}
+	memory, err := disk.SharedMemory()
+	if err != nil {
+		return err
+	}
+	return memory.Remove(signer.WitnessName(r.chainID, r.plan.Nodes[node].Key.Public()))
 }
 
 // backUp freezes a running node while it is copied, as a disk snapshot would.

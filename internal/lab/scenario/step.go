@@ -50,6 +50,7 @@ var actions = map[string]action{
 	"resume":              {run: onNodes((*run).resume), needs: "nodes"},
 	"crash-loop":          {run: onNodes((*run).crashLoop), needs: "nodes every for"},
 	"wipe":                {run: onNodes((*run).wipe), needs: "nodes", allows: "what"},
+	"reboot":              {run: onNodes((*run).reboot), needs: "nodes"},
 	"back-up":             {run: onNodes((*run).backUp), needs: "nodes"},
 	"restore":             {run: onNodes((*run).restore), needs: "nodes", allows: "what"},
 	"hang-first-proposer": {run: (*run).hangFirstProposer, needs: "for"},

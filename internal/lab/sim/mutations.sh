@@ -80,6 +80,10 @@ echo "without the signing record's witness"
 mutate internal/replica/signer/signer.go 'if !newest {' 'if !newest && false {'
 directed TestADiskSnapshotCommitsNoSecondBlock 'no double signing'
 
+echo "without the signer's sync"
+mutate internal/replica/signer/record.go 'file.Sync()' 'error(nil)'
+directed TestAPowerCutTakesNoSignatureFromTheRecord 'the script'
+
 echo "without a steady pace of blocks"
 mutate internal/replica/pace/due.go 'grid := chain.Time(' 'grid := 3 * chain.Time('
 random 'fresh payments wait as long as ever'

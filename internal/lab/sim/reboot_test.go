@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/signer"
 )
 
 // voteOutOfSight has one of four vote for a block after its backup, beside a liar and a witness that is then out of reach.
@@ -177,5 +178,20 @@ func TestARebootAfterARotationThatIsNotAnchoredBringsARenewal(t *testing.T) {
 		release()
 		w.commitBlocks(3)
 		w.expectNoneRevoked()
+	})
+}
+
+func TestAPowerCutTakesNoSignatureFromTheRecord(t *testing.T) {
+	t.Parallel()
+	play(t, 3, nil, func(w *world) {
+		w.commitBlocks(3)
+		each(w.nodes, (*node).cutPower)
+		for _, n := range w.nodes {
+			saved, err := signer.Open(n.signerDisk.Clone(), disk.NewMemory(), w.chainID, n.key)
+			w.must(err)
+			for at := range n.signatures.left {
+				w.expect(at.Compare(saved.Record().Last.Position) <= 0, "%s signed at %s, above its record", n, at)
+			}
+		}
 	})
 }

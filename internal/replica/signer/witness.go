@@ -15,8 +15,13 @@ import (
 // disk takes back. It is all that tells the newest record from an old one, since a snapshot of a disk leaves no trace there.
 type witness struct{ file disk.File }
 
+// WitnessName names a key's file in the machine's memory.
+func WitnessName(chainID chain.Hash, key chain.Key) string {
+	return chain.Digest("kestrel/witness/v1", []chain.Hash{chainID, chain.Hash(key)}).String()
+}
+
 func openWitness(memory disk.Dir, o owner) (witness, error) {
-	file, err := memory.Open(chain.Digest("kestrel/witness/v1", []chain.Hash{o.ChainID, chain.Hash(o.Key)}).String())
+	file, err := memory.Open(WitnessName(o.ChainID, o.Key))
 	if err != nil {
 		return witness{}, fmt.Errorf("open the signing record's witness: %w", err)
 	}
