@@ -7,20 +7,32 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// Payments wait behind gaps, and are cancelled at one node: too many to tell every validator in the time. Six seconds
-// later another node is given them again, with those that close the gaps.
+// Payments wait behind gaps, and are cancelled at one node: too many to tell every validator in the time. Soon after,
+// another node is given them again, with those that close the gaps. Wallets wait 3 s before they close one.
 func TestALateCopyLosesToALargeCancel(t *testing.T) {
 	t.Parallel()
-	const validators, payments = 32, 240
-	shape := func(p *plan) {
-		noWallets(p)
-		p.validators, p.maxValidators, p.spares = validators, validators, 2
-		p.maxBatch, p.extraWallets, p.rich, p.bulky, p.epoch, p.alwaysBusy = 2000, payments, true, true, time.Minute, false
-	}
-	for name, c := range map[string]struct{ door, unlinked int }{
-		"at validators": {}, "at followers": {door: validators}, "at a follower that lacks some owners": {validators, validators / 4},
+	for name, c := range map[string]struct {
+		validators, payments, door, unlinked int
+		wait                                 time.Duration
+	}{
+		"at validators":                        {32, 240, 0, 0, 3 * time.Second},
+		"once the voids are no longer offered": {32, 240, 0, 0, 6 * time.Second},
+		"at followers":                         {32, 240, 32, 0, 3 * time.Second},
+		"at a follower that lacks some owners": {32, 240, 32, 8, 3 * time.Second},
+		"among 150":                            {150, 500, 0, 0, 3 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if c.validators > 32 && !slowCases {
+				t.Skip("it takes a minute; pass -tags faults")
+			}
+			t.Parallel()
+			payments := c.payments
+			shape := func(p *plan) {
+				noWallets(p)
+				p.validators, p.maxValidators, p.spares, p.epoch, p.alwaysBusy = c.validators, c.validators, 2, time.Minute, false
+				// The late node's payments are just few enough to be offered.
+				p.maxBatch, p.extraWallets, p.rich, p.bulky = payments*25/3, payments, true, true
+			}
 			once(t, 0, shape, func(w *world) {
 				w.commitBlocks(3)
 				door, late := w.nodes[c.door].process, w.nodes[c.door+1].process
@@ -44,7 +56,7 @@ func TestALateCopyLosesToALargeCancel(t *testing.T) {
 				const closing, cancelled = 1, 1000
 				waiting, before := sign(1, cancelled), w.headAccount(w.wallets.keys[payingWallets].Public()).Balance
 				post(door, waiting, 5*time.Second)
-				post(door, sign(1, 0), 6*time.Second)
+				post(door, sign(1, 0), c.wait)
 				post(late, waiting, 0)
 				post(late, sign(0, closing), 5*time.Second)
 				w.severed = nil
