@@ -119,11 +119,36 @@ func (t *Tray) read(turn chain.Position, more int) func() (lots []ledger.Lot, do
 	parcels := t.take(more)
 	return func() ([]ledger.Lot, func()) {
 		lots, done := t.check(parcels, t.unused)
-		return append(earlier, lots...), func() {
+		return withoutReplaced(append(earlier, lots...)), func() {
 			t.keep(lots, parcels).readIn = turn
 			done()
 		}
 	}
+}
+
+// withoutReplaced leaves one payment for each nonce: a void, or else the last. An offer that missed this node's
+// turn before is still here, and would otherwise beat the rival that has replaced it at its node.
+func withoutReplaced(lots []ledger.Lot) []ledger.Lot {
+	type slot struct {
+		from  chain.Key
+		nonce uint64
+	}
+	winners, contested := map[slot]*chain.Payment{}, false
+	for _, lot := range lots {
+		for i := range lot.Payments {
+			p := &lot.Payments[i]
+			former := winners[slot{p.From, p.Nonce}]
+			contested = contested || (former != nil && *former != *p)
+			if former == nil || !former.IsVoid() || p.IsVoid() {
+				winners[slot{p.From, p.Nonce}] = p
+			}
+		}
+	}
+	for at := 0; contested && at < len(lots); at++ {
+		payments := lots[at].Payments
+		lots[at] = lots[at].Only(func(i int) bool { return payments[i] == *winners[slot{payments[i].From, payments[i].Nonce}] })
+	}
+	return lots
 }
 
 // Len returns how many payments it holds.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/replica/peers/peerstest"
 )
 
@@ -63,4 +64,19 @@ func FuzzOffer(f *testing.F) {
 			t.Fatal("it spelled out a forgery")
 		}
 	})
+}
+
+// The first offer came just too late for this node's last turn, so it is still there when its rival comes for the next.
+func TestOfRivalOffersAVoidWinsAndThenTheLast(t *testing.T) {
+	r := newEqualRig()
+	newer, void := pay(1, 0), pay(2, 0)
+	newer.Reference++
+	void.To, void.Amount, void.Reference = void.From, 0, 0
+	r.offerFrom(t, 2, pay(1, 0), void)
+	r.offerFrom(t, 2, newer, pay(2, 0))
+	lots, _ := r.Tray.read(r.Present(), maxBatch)()
+	_, spelled := r.cfg.Pool.Select(r.Clock.Now(), maxBatch, maxBatch, ledger.Ration{}, lots)
+	if !slices.Equal(spelled, []chain.Payment{void, newer}) {
+		t.Errorf("the turn took %+v", spelled)
+	}
 }
