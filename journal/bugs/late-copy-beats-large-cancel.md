@@ -14,4 +14,4 @@
 
 **Cost.** While many voids wait, and for 5 s after, all payments take the hop through their owners, and a hostile owner can delay them as on a busy chain. Any client or peer can bring that about for no fee. A hostile proposer already could, with a large batch. A void is no guard against a hostile owner or proposer that has the payment, on either route.
 
-**Tests.** `TestALateCopyLosesToALargeCancel`, in the simulator, replaces a test of bare pools, which have no status. Like that one, it has a case of 500 voids among 150 validators, after 3 s. Its first form passed without the fix: the late node had too many payments to offer, and handed them over. `TestAFloodOfVoidsGoesOnlyToOwnersAndItsRestToAll` bounds the sends.
+**Tests.** `TestALateCopyLosesToALargeCancel`, in the simulator, replaces a test of bare pools, which have no status. Like that one, it has a case of 500 voids among 150 validators, after 3 s. Whole nodes passed that case before the fix, probably because the voids were still being offered to each proposer. After 6 s, 409 of the 500 paid, so it has that case too. Its first form passed without the fix: the late node had too many payments to offer, and handed them over. `TestAFloodOfVoidsGoesOnlyToOwnersAndItsRestToAll` bounds the sends.

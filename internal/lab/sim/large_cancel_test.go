@@ -20,6 +20,7 @@ func TestALateCopyLosesToALargeCancel(t *testing.T) {
 		"at followers":                         {32, 240, 32, 0, 3 * time.Second},
 		"at a follower that lacks some owners": {32, 240, 32, 8, 3 * time.Second},
 		"among 150":                            {150, 500, 0, 0, 3 * time.Second},
+		"among 150, later":                     {150, 500, 0, 0, 6 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if c.validators > 32 && !slowCases {
