@@ -13,3 +13,5 @@ The first version let any key go from such a set. A tester, a model, showed on r
 **Cost.** A refusal takes 9 s, in which every node polls again. A validator that is paused or cut off counts as up for 7 s, and one that claims to vote and does not is seen only with `--node`.
 
 **Tests.** `TestARemovalIsCheckedAgainstThoseWhoCanVote`, `TestOnlyADeadKeyIsRemovedFromASetThatKeepsNoQuorum`.
+
+Another tester showed that with 10 s blocks a vote was forgotten between two proofs. It now counts for three block intervals, if that is over 7 s. That has no test of its own.

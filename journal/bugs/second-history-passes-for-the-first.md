@@ -21,6 +21,6 @@ This deletes the rule that refused entries by their dates, and its exception.
 
 **Cost.** One entry for each start, and 40 bytes in each summary and hand-back. Earlier releases marked no start, so a log that ends before the upgrade is still held to a summary by its last date, and a second history from then is noticed only once validators contradict it. A validator that holds a second history counts as faulty.
 
-**A fault in the fix.** A tester, a model, restored the anchor from before a reset whose old set was dead, and it never took the new set's entries, since only those could show it that set. Now a key that shows its own registration, which the log lacks, opens the way after 15 s. One that holds a second history, and is heard that long before a quorum, looks just the same, and can still spoil a restore until the validators contradict it. `TestARestoredAnchorLearnsOfAResetFromTheNewSetAlone`.
+**A fault in the fix.** A tester, a model, restored the anchor from before a reset whose old set was dead, and it never took the new set's entries, since only those could show it that set. Now a key that shows its own registration, which the log lacks, opens the way after 15 s. One that holds a second history, and is heard that long before a quorum, looks just the same, and can still spoil a restore until the validators contradict it. `TestARestoredAnchorLearnsOfAResetFromTheNewSetAlone`. Another showed the same for a set that only shrinks, so over a third of a known set opens it too (`TestARestoredAnchorLearnsOfAResetFromItsSurvivors`).
 
 **Tests.** `TestAHolderOfASecondHistoryCannotSpoilARestore`, `TestEntriesThatTheChainWentOnWithoutCannotSpoilARestore`, `TestASecondHistoryIsNotJoinedToTheFirstByASummary`, `TestANodeWhoseLogEndsInAGapIsSentTheSummary`, `TestANodeInsideAGapSkipsOnlyToASummaryOfItsOwnHistory`, `TestANodeCrossesTheGapOfARestoreAndAnotherRefillsIt`.

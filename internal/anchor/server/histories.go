@@ -30,10 +30,13 @@ func (s *service) noteJoiner(reader chain.Key, joined *anchor.Entry) {
 }
 
 // hasHeardEnough reports that the anchor may take back what it lacks. That needs a quorum, unless
-// a reset may have replaced every set that it knows, which only those entries can show.
+// a reset may have shrunk or replaced every set that it knows, which only those entries can show.
 func (s *service) hasHeardEnough(heard func(chain.Key) bool) bool {
 	start := &s.start
-	return start.alone || start.roll.Quorum(heard) || (!start.joinerHeard.IsZero() && time.Since(start.joinerHeard) >= minorityTime)
+	if start.alone || start.roll.Quorum(heard) {
+		return true
+	}
+	return (time.Since(start.began) >= minorityTime && start.roll.OverAThird(heard)) || (!start.joinerHeard.IsZero() && time.Since(start.joinerHeard) >= minorityTime)
 }
 
 // isGivenUp reports that over a third of the stake goes on from this log in another way than a longer one does.

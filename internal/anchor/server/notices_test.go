@@ -249,6 +249,19 @@ func TestARestoredAnchorLearnsOfAResetFromTheNewSetAlone(t *testing.T) {
 	})
 }
 
+func TestARestoredAnchorLearnsOfAResetFromItsSurvivors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _, all := running(t, 1)
+		must.Get(r.register([]chain.Registration{r.Registration(2, 0, 0), r.Registration(3, 0, 0)}))
+		r.keepPolling(3*time.Minute, all[:2]...)
+		r.end()
+
+		r = startOn(t, r.Chain, disk.NewMemory(), nil)
+		r.keepPolling(30*time.Second, all[:2]...)
+		r.signsAfter(0, true)
+	})
+}
+
 func TestARollCallAlsoWaitsForTheSetThatANoticeBrings(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, dir, all := running(t, 1000)

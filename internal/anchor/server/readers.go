@@ -19,6 +19,8 @@ type readers struct {
 	last map[chain.Key]poll
 	// voted is when a new proof last showed each key's vote. Its node may not reach the anchor.
 	voted map[chain.Key]time.Time
+	// voteLife outlasts the time between two proofs.
+	voteLife time.Duration
 }
 
 type poll struct {
@@ -52,7 +54,7 @@ func (c *readers) noteVotes(set *chain.Set, signers []uint16) {
 func (c *readers) isVoting(key chain.Key) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return time.Since(c.voted[key]) < remote.PollLife
+	return time.Since(c.voted[key]) < c.voteLife
 }
 
 func (c *readers) of(key chain.Key) poll {
@@ -68,7 +70,7 @@ func (c *readers) sweep(set *chain.Set) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.last, func(key chain.Key, p poll) bool { return !set.Has(key) && time.Since(p.at) >= remote.PollLife })
-	maps.DeleteFunc(c.voted, func(_ chain.Key, at time.Time) bool { return time.Since(at) >= remote.PollLife })
+	maps.DeleteFunc(c.voted, func(_ chain.Key, at time.Time) bool { return time.Since(at) >= c.voteLife })
 }
 
 // saved counts the entries that a quorum of a set has on its disks. Those survive the loss

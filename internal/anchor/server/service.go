@@ -75,7 +75,7 @@ func newService(cfg Config, failed func(error)) (*service, error) {
 	s := &service{
 		operator: operator,
 		log:      cfg.Log, failed: failed, clock: newSteadyClock(cfg.wall), signing: make(chan struct{}), authority: a, faults: &remote.Faults{},
-		start: newStart(cfg, a), readers: readers{last: map[chain.Key]poll{}, voted: map[chain.Key]time.Time{}}, uploads: newUploads(),
+		start: newStart(cfg, a), readers: readers{last: map[chain.Key]poll{}, voted: map[chain.Key]time.Time{}, voteLife: max(remote.PollLife, 3*cfg.Genesis.BlockInterval)}, uploads: newUploads(),
 	}
 	s.latest.Store(s.snapshot())
 	return s, nil
