@@ -47,3 +47,5 @@ The need for a renewal was at first weighed at every step, over all peers. It is
 A machine that is restored with its memory takes the witness back too, and may resume in the middle of a step. Only a witness on another machine, asked before every signature, could stop that. A key that ran on a second machine and returns to the first, unrebooted, also finds a record and a witness that agree. An entry at the anchor for each recovery would close that one, and was not built. `TestOpenASnapshotWithItsMemoryCommitsASecondBlock` shows the outcome of both.
 
 **Tests.** `TestADiskSnapshotCommitsNoSecondBlock`, `TestAClusterThatIsRolledBackAsAWholeCommitsNoSecondBlock`, `TestOnlyTheNewestRecordIsTrustedAndOnlyUntilAReboot`, `TestAKillAtAnyWriteLeavesTheRecordTrusted`, `TestARebootThatTheQuorumNeedsCostsOneRenewalAndNoReceipt`, `TestARebootedNodeThatCannotReachTheAnchorBringsNoRenewal`. The simulator no longer excuses a restored node anything.
+
+`TestJoinersLosePowerAtEachStep` was replaced later, when its slow form first ran: 26 of its cases waited for fork 1 while a renewal had brought fork 2. It now allows one renewal, and only if power was lost. It still demands that no receipt is revoked.

@@ -282,8 +282,12 @@ func TestJoinersLosePowerAtEachStep(t *testing.T) {
 				}
 				c.awaitFreshBatch(2 * commitLimit)
 				w.commitBlocks(1)
-				w.within(anchoringLimit, "the carry anchors", func() bool { return w.model.checkpoint().Fork == 1 && !w.model.checkpoint().Carrying })
+				w.within(anchoringLimit, "the carry anchors", func() bool {
+					return w.model.checkpoint().Fork == w.model.head().Fork && !w.model.checkpoint().Carrying
+				})
 				blown = slices.ContainsFunc(fuses, func(f *fuse) bool { return f.blown })
+				fork := w.model.checkpoint().Fork
+				w.expect(fork == 1 || (fork == 2 && blown), "it is on fork %d, and only a power cut may cost one renewal", fork)
 				each(c.joiners, func(n *node) { n.fuse = nil })
 				w.expectNoneRevoked()
 			})
