@@ -145,13 +145,15 @@ func TestHomeJoinsOnlyAChainWithItsLatestApplication(t *testing.T) {
 	expectError(t, err, "has already run")
 }
 
-func TestBalancesSortedWithTheirHeaderAreAllRead(t *testing.T) {
+func TestBalancesSortedWithTheirHeaderAreAllReadOnceATotalRulesOutATitle(t *testing.T) {
 	lines := []string{"address,balance\n"}
 	for i := range 30 {
 		lines = append(lines, address(i)+",5\n")
 	}
 	slices.Sort(lines)
-	wallets, _, err := ReadBalances(write(t, strings.Join(lines, "")))
+	_, _, err := ReadBalances(write(t, strings.Join(lines, "")))
+	expectError(t, err, "line 1: it is read as a row, but stands above the header")
+	wallets, _, err := ReadBalances(write(t, strings.Join(lines, "")+"Total,150\n"))
 	if err != nil || len(wallets) != 30 || strings.HasPrefix(lines[0], "address") || strings.HasPrefix(lines[30], "address") {
 		t.Fatalf("read %v, %v", wallets, err)
 	}

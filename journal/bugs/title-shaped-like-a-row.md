@@ -4,14 +4,12 @@
 
 **How it showed.** A sheet began with the paying account and the year, above its header. The line was read as a payment of 2,027.
 
-**Cause.** Rows above the header are read, because a sheet may have been sorted with its header. Nothing checked that it had been.
+**Cause.** Rows above the header are read, because a sheet may have been sorted with its header.
 
-**Fix.** The first such row is a doubt, unless some column puts all the lines in order, the header too. A lone line above a header that has rows below is always one.
+**Fix.** A row above the header is always a doubt, which names its line and the header's.
 
-**The first fix was too weak.** A tester, a model, added a column that was the same in every row, and so in order, and the title was paid. Such a column no longer counts.
+**Two fixes were too weak.** The first let a sheet pass if some column put all its lines in order, the header too. A tester, a model, added a column that was the same in every row, and the title was paid. The second ignored such a column, and still paid a title that sorts first: 2,027 above wages of 2,500 and 3,100. That file is a sorted sheet byte for byte, so no test of order can help, and its 92 lines are gone.
 
-**What lost.** Doubting every sheet with a row above its header, which would refuse each sorted file.
+**Cost.** A sheet that was sorted with its header needs a yes at the terminal, `--as-read`, or its header back at the top. A genesis needs a `Total` or the header moved. All its rows are then read, as before.
 
-**Cost.** A sheet that was shuffled with its header, or sorted by rules of a language that differ from plain lower case, needs an answer. A title is still read if the sheet below it was sorted with its header and the title happens to sort first, and that file is a sorted sheet byte for byte.
-
-**Test.** `TestATitleShapedLikeARowIsDoubted`.
+**Test.** `TestATitleShapedLikeARowIsDoubted`, whose last three sheets were paid before this fix, and `TestBalancesSortedWithTheirHeaderAreAllReadOnceATotalRulesOutATitle`.

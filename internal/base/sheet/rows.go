@@ -106,7 +106,6 @@ func (t *Table) row(r record) (Row, error) {
 	}
 	t.amounts.see(r, t.delimiter)
 	t.noteOtherAddresses(r)
-	t.noteOrder(r)
 	return row, nil
 }
 

@@ -65,7 +65,6 @@ type Table struct {
 	// above are the rows that sorting has put before the header.
 	above, below part
 	amounts      amounts
-	sorting      sorting
 }
 
 // A part is some of a file's lines.

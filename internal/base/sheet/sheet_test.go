@@ -99,16 +99,11 @@ func TestATitleShapedLikeARowIsDoubted(t *testing.T) {
 		"Acme,@,2027\nname,to,amount\nZoe,@,5\nBo,@,6\n":      doubt,
 		"@,2027\n@,3\n@,4\nto,amount\n@,5\n":                  doubt,
 		"f" + address[1:] + ",2027\n@,3\n@,4\nto,amount,ref":  doubt,
+		// Each of these may have been sorted with its header, and may as well have a title that sorts first.
+		"@,2027\n@,2500\n@,3100\nto,amount\n":                 doubt,
+		"Acme,@,2027\nBo,@,3\nname,to,amount\nZoe,@,4\n":      doubt,
+		"Zeta,@,2027\nYan,@,3\nname,to,amount\nAnn,@,4\n,@,6": doubt,
 	})
-	for _, sorted := range []string{
-		"@,9\n@,10\n@,\"1,000\"\nto,amount\n",
-		"ann,@,5\nBo,@,3\nname,to,amount\nZoe,@,4\n",
-		"Zoe,@,5\nYan,@,3\nname,to,amount\nAnn,@,4\n,@,6\n",
-	} {
-		if _, err := read(sorted); err != nil {
-			t.Errorf("%q gave %v", sorted, err)
-		}
-	}
 }
 
 func TestALineWithAnAddressThatIsNoRowIsRefused(t *testing.T) {
