@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -98,4 +99,24 @@ func TestCreditsEachFinalDepositOnce(t *testing.T) {
 	if _, err := openBook(path, c.ChainID(), devnettest.Wallet(0).Public()); err == nil {
 		t.Error("the book opened for another account")
 	}
+}
+
+func TestOneExchangeAtATimeKeepsABook(t *testing.T) {
+	net := devnettest.Start(t, time.Hour)
+	c, account, path := net.Client(), devnettest.Wallet(9).Public(), filepath.Join(t.TempDir(), "book.json")
+	running, stop := context.WithCancel(net.Context)
+	defer stop()
+	first := make(chan error, 1)
+	go func() { first <- keepBook(running, c, path, account) }()
+	must.Get(c.Wallet(devnettest.Wallet(0)).Pay(net.Context, client.Order{To: account, Amount: 5}, client.Final))
+	devnettest.Eventually(t, "the first exchange's book", func() bool { _, err := os.Stat(path); return err == nil })
+
+	ended, end := context.WithCancel(net.Context)
+	end()
+	if err := keepBook(ended, c, path, account); err == nil || !strings.Contains(err.Error(), "another exchange") {
+		t.Errorf("a second exchange got %v", err)
+	}
+	stop()
+	must.Pass(t, <-first)
+	must.Pass(t, keepBook(ended, c, path, account))
 }

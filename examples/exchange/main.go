@@ -50,17 +50,22 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	lock := flock.New(*path + ".lock")
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	return keepBook(ctx, c, *path, account)
+}
+
+// keepBook holds a lock, since two exchanges on one book would each credit every deposit.
+func keepBook(ctx context.Context, c *client.Client, path string, account chain.Key) error {
+	lock := flock.New(path + ".lock")
 	if locked, err := lock.TryLock(); !locked {
-		return cmp.Or(err, fmt.Errorf("another exchange is using %s", *path))
+		return cmp.Or(err, fmt.Errorf("another exchange is using %s", path))
 	}
 	defer lock.Close()
-	book, err := openBook(*path, c.ChainID(), account)
+	book, err := openBook(path, c.ChainID(), account)
 	if err != nil {
 		return err
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
 	return collect(ctx, c, book, 5*time.Second)
 }
 

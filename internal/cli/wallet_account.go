@@ -97,16 +97,7 @@ func printHistory(address chain.Key, page client.Page) error {
 	outcomes := slices.Concat(page.Reverted, page.Outcomes)
 	for _, outcome := range outcomes {
 		p := outcome.Payment
-		amount, other := "-"+number(p.Amount).String(), fmt.Sprintf("to %.12s", p.To)
-		switch {
-		case p.From == p.To:
-			amount, other = number(p.Amount).String(), "itself"
-		case p.To == address:
-			amount, other = "+"+number(p.Amount).String(), fmt.Sprintf("from %.12s", p.From)
-		}
-		if !outcome.Receipt.Status.Paid() {
-			amount = number(p.Amount).String() + " unpaid"
-		}
+		amount, other := historyCells(address, outcome)
 		rows.add(statusWords[outcome.Receipt.Status].label, amount, other, p.Reference, clockTime(outcome.Receipt.Time), outcome.Receipt.ID)
 	}
 	if len(outcomes) == 0 {
@@ -124,4 +115,24 @@ func printHistory(address chain.Key, page client.Page) error {
 		fmt.Printf("The list may be incomplete: the node keeps no payments from before block %d.\n", page.FromHeight)
 	}
 	return nil
+}
+
+// historyCells says what a payment has done to an account, and with whom.
+func historyCells(address chain.Key, outcome client.Outcome) (amount, other string) {
+	p := outcome.Payment
+	sign, other := "-", fmt.Sprintf("to %.12s", p.To)
+	switch {
+	case p.From == p.To:
+		sign, other = "", "itself"
+	case p.To == address:
+		sign, other = "+", fmt.Sprintf("from %.12s", p.From)
+	}
+	switch amount, status := number(p.Amount).String(), outcome.Receipt.Status; {
+	case status.Paid():
+		return sign + amount, other
+	case status.Decided():
+		return amount + " unpaid", other
+	default: // whoever reads "unpaid" pays again
+		return amount + " may still pay", other
+	}
 }

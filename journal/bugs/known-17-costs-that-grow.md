@@ -7,6 +7,6 @@
 | Each process reads the whole book, TypeScript rewrites its open orders, a proof blocks the page, and waits take memory | Speed only, and no answer is wrong. The manual states the first three. |
 | `memoryStore()` forgets keys | A rerun is a lost book. Its orders are held, and a skip finds each one's own payment by its salt. |
 | A keyed TypeScript order looked up every nonce that was not anchored | Ended when one list took the place of the lookups. A story holds it to under 15 calls with 60 such nonces. |
-| The exchange example takes no lock | [It does now](exchange-stops-after-node-outages.md). Two were started on one book, and the second exited 1 with "another exchange is using". No test repeats that. It still saves its book whole, as its stand-in for a transaction. |
+| The exchange example takes no lock | [It does now](exchange-stops-after-node-outages.md). `TestOneExchangeAtATimeKeepsABook` starts two on one book. It still saves its book whole, as its stand-in for a transaction. |
 | A file that `pay.mjs` left, a mistyped address, an unquoted `1,200`, a title | See [the file](known-8b-pay-mjs-reports-old-payment.md), [the address](mistyped-address-is-paid.md), [the amount](known-8a-unquoted-1200-pays-1.md) and [the title](title-shaped-like-a-row.md). |
 | No node had receipts for 18 sampled payments of one large run | Not run again. [Pruning](../owners.md) is still only the presumed cause. |

@@ -143,7 +143,7 @@ func TestThePageThroughAReset(t *testing.T) {
 	page.see("#found .reverted", "reverted")
 	page.see("#found dl", "Amount700")
 	page.lookUp(payee.String())
-	page.see("#found tr", "reverted700 unpaid")
+	page.see("#found tr", "reverted700 may still pay")
 	page.shoot("reset")
 
 	net.Hold()

@@ -64,9 +64,10 @@ export async function showAccount(address, cursor) {
   const [account, page, written] = await Promise.all([get(`v1/accounts/${address}`), accountPage(address, cursor), checksummed(address)]);
   if (!account.committed.exists && !account.final.exists && !page.rows.length) return null;
   const sign = ({ from, to }) => (from === to ? "" : to === address ? "+" : "−");
+  const fate = ({ status }) => (["failed", "dropped"].includes(status) ? "unpaid" : "may still pay");
   const rows = page.rows.map(({ payment, receipt }) => [
     badge(receipt.status),
-    ["final", "committed"].includes(receipt.status) ? sign(payment) + number(payment.amount) : `${number(payment.amount)} unpaid`,
+    ["final", "committed"].includes(receipt.status) ? sign(payment) + number(payment.amount) : `${number(payment.amount)} ${fate(receipt)}`,
     short(payment.to === address ? payment.from : payment.to, payment.to === address ? "from " : "to "),
     `ref ${payment.reference}`,
     receipt.time ? clock(receipt.time) : "",
