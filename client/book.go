@@ -94,7 +94,7 @@ func newBook() *book {
 	return &book{
 		orders: map[string]*Entry{}, live: map[uint64][]string{}, gaps: map[uint64]gapNote{}, unproven: map[uint64][]chain.Payment{},
 		strangers: map[terms][]stranger{}, references: map[terms]map[uint64]bool{}, accounted: map[uint64]bool{}, sources: map[string]string{},
-		asked: map[string]bool{}, adopters: map[terms]map[string]bool{},
+		asked: map[string]bool{}, adopters: map[terms]map[string]bool{}, unsureUntil: undated,
 	}
 }
 

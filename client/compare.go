@@ -151,8 +151,12 @@ func (w *Wallet) meetUnanchored(ctx context.Context, v *view, from uint64) (unhe
 	return unheard, w.shelf.use(ctx, func(b *book) {
 		for p := range found {
 			dead := p.Nonce >= v.Committed.Nonce && p.ExpiredAt(b.Anchored)
-			if p.From == w.key.Public() && p.Nonce >= from && !dead && b.lacks(&p) && c.signed(&p) {
+			switch {
+			case p.From != w.key.Public() || p.Nonce < from || dead:
+			case b.lacks(&p) && c.signed(&p):
 				b.meet(stranger{Payment: p, Time: now})
+			case b.unsureUntil != undated && b.lacksVoid(&p) && c.signed(&p):
+				b.becomeUnsure()
 			}
 		}
 	})

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -59,15 +60,25 @@ func TestAScriptThatAlwaysSkipsTakesNoOtherDebtsPayment(t *testing.T) {
 	})
 }
 
+// hidesInvoice leaves invoice 2 behind a gap at the node c alone, which is away.
+func (s story) hidesInvoice() (back func()) {
+	s.losesOrder(invoice(1))
+	waiting := s.losesOrder(invoice(2))
+	s.with(func() { s.away = "c" })
+	return func() { s.with(func() { s.away, s.pool[waiting.Nonce] = "", *waiting }) }
+}
+
+func (s story) backsUp() (putBack func()) {
+	path := s.wallet().path("book")
+	backup := must.Get(os.ReadFile(path))
+	return func() { must.Pass(s, os.WriteFile(path, backup, 0o600)) }
+}
+
 func TestABookThatHasMetAnotherHearsEveryNode(t *testing.T) {
-	// Invoice 2 waits behind a gap at the node c alone, which is away.
 	hide := func(s story) (back func()) {
 		s.pays(s.wallet(), "", 9)
-		s.losesOrder(invoice(1))
-		waiting := s.losesOrder(invoice(2))
-		s.losesBook()
-		s.with(func() { s.away = "c" })
-		return func() { s.with(func() { s.away, s.pool[waiting.Nonce] = "", *waiting }) }
+		defer s.losesBook()
+		return s.hidesInvoice()
 	}
 	tell(t, "once", func(s story) {
 		back := hide(s)
@@ -96,11 +107,54 @@ func TestABookThatHasMetAnotherHearsEveryNode(t *testing.T) {
 		back()
 		s.hasPaid(2, 9)
 	})
-	tell(t, "but a key's only book need not", func(s story) {
-		s.with(func() { s.away = "c" })
-		for amount := range uint64(3) {
-			s.fails(s.wallet(), invoice(amount+1), nil)
+	for name, use := range map[string]func(story){
+		"a void":       func(s story) { s.losesOrder(invoice(9)); must.Get(s.wallet().Cancel(s.soon(), invoice(9).Key)) },
+		"an overdraft": func(s story) { s.fails(s.wallet(), invoice(9000), nil) },
+		"a void that is not anchored": func(s story) {
+			s.with(func() { s.unanchored = true })
+			s.commits(s.wallet(), Order{To: s.payer.Public()})
+		},
+	} {
+		tell(t, "even if it met only "+name, func(s story) {
+			s.fails(s.wallet(), invoice(5), nil)
+			putBack := s.backsUp()
+			use(s)
+			back := s.hidesInvoice()
+			putBack()
+			s.fails(s.wallet(), invoice(2), ErrHeldUnheard)
+			back()
+			s.hasPaid(5)
+		})
+	}
+}
+
+func TestANewBookHearsEveryNode(t *testing.T) {
+	tell(t, "since a lost one may have sent the account's first payments", func(s story) {
+		back := s.hidesInvoice()
+		s.losesBook()
+		for _, w := range []*Wallet{s.wallet(), s.client().Wallet(s.payer)} {
+			s.fails(w, invoice(2), ErrHeldUnheard)
 		}
+		s.runs(payrollOf("salaries", 4), ErrHeldUnheard)
+		back()
+		s.fails(s.wallet(), invoice(2).skipped(""), nil)
+		s.hasPaid(2)
+	})
+	tell(t, "but only once", func(s story) {
+		s.fails(s.wallet(), invoice(9), nil)
+		s.with(func() { s.away = "c" })
+		s.losesOrder(invoice(8))
+		must.Get(s.wallet().Cancel(s.soon(), invoice(8).Key))
+		for _, amount := range []uint64{9000, 1, 2, 3} {
+			s.fails(s.wallet(), invoice(amount), nil)
+		}
+		s.hasPaid(1, 2, 3, 9)
+	})
+	tell(t, "and only in its first hour, for an order with a key", func(s story) {
+		s.with(func() { s.away = "c" })
+		s.pays(s.wallet(), "", 9)
+		time.Sleep(chain.MaxExpiry + time.Minute)
+		s.fails(s.wallet(), invoice(1), nil)
 	})
 }
 

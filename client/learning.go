@@ -63,6 +63,8 @@ func (b *book) learnUser(user *chain.Payment, receipt *chain.Receipt, chainID ch
 	paid := !owned && receipt.Status.Paid()
 	if paid {
 		b.meet(stranger{Payment: *user, Time: receipt.Time, Receipt: receipt})
+	} else if b.lacksVoid(user) || (!owned && b.findStranger(user) == nil) {
+		b.becomeUnsure()
 	}
 	b.write(page{Dismissed: slices.Clone(b.unproven[nonce]), Accounted: []uint64{nonce}})
 }
@@ -136,6 +138,11 @@ func (b *book) lacks(p *chain.Payment) bool {
 		!slices.ContainsFunc(b.unproven[p.Nonce], func(other chain.Payment) bool { return same(&other, p) })
 }
 
+// lacksVoid reports whether a payment is another book's void. That is like no order, but shows that there is another book.
+func (b *book) lacksVoid(p *chain.Payment) bool {
+	return p.IsVoid() && !b.knows(p.Nonce) && b.gaps[p.Nonce].Void == nil
+}
+
 // meet notes a stranger. One that is met again keeps its Number, and so the rulings on it.
 func (b *book) meet(s stranger) {
 	s.Number = b.Count + 1
@@ -145,7 +152,7 @@ func (b *book) meet(s stranger) {
 	if before := b.findStranger(&s.Payment); before != nil {
 		s.Number, s.Unrelated = before.Number, before.Unrelated
 	} else {
-		b.write(page{UnsureUntil: new(undated)})
+		b.becomeUnsure()
 	}
 	b.write(page{Strangers: []stranger{s}, marks: marks{Count: s.Number}})
 }

@@ -23,7 +23,7 @@ func (s story) paidTwice(amount uint64) error {
 }
 
 func TestOpenALostBookPaysAgainWhatOnlyAnUnreachableNodeHolds(t *testing.T) {
-	tell(t, "the account's first payments wait behind a gap, and no node that answers has any", func(s story) {
+	tell(t, "its payment waits behind a gap, at a node that the wallet doesn't list", func(s story) {
 		s.losesOrder(invoice(1))
 		s.timesOut(invoice(2))
 		s.losesBook()
@@ -31,6 +31,15 @@ func TestOpenALostBookPaysAgainWhatOnlyAnUnreachableNodeHolds(t *testing.T) {
 		s.with(func() { unreachable = maps.Clone(s.pool); clear(s.pool) })
 		_, _ = s.wallet().Pay(s.soon(), invoice(2), Final) // to hold it would be right
 		s.with(func() { maps.Copy(s.pool, unreachable) })
+		openbug.Expect(s.T, s.paidTwice(2))
+	})
+	tell(t, "a backup is put back that lacks nothing on the chain, and that node is silent", func(s story) {
+		s.fails(s.wallet(), invoice(5), nil)
+		putBack := s.backsUp()
+		back := s.hidesInvoice()
+		putBack()
+		_, _ = s.wallet().Pay(s.soon(), invoice(2), Final)
+		back()
 		openbug.Expect(s.T, s.paidTwice(2))
 	})
 }

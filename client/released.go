@@ -88,6 +88,9 @@ func (w *Wallet) readReleased(b *book) error {
 	if floor > 0 { // It says that those nonces are used, but not by which payments.
 		b.write(page{marks: marks{Floor: floor}})
 	}
+	if b.changed { // so the book is not new
+		b.write(page{UnsureUntil: new(chain.Time)})
+	}
 	return nil
 }
 
@@ -186,5 +189,5 @@ func (b *book) mend() {
 		}
 	}
 	b.Compared, b.accounted = 0, map[uint64]bool{}
-	b.write(page{Accounted: known})
+	b.write(page{Accounted: known, UnsureUntil: new(chain.Time)})
 }

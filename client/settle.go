@@ -17,8 +17,9 @@ func (w *Wallet) settle(ctx context.Context, v *view) error {
 		return err
 	}
 	var used []uint64
-	mayExpire := false
+	mayExpire, now := false, chain.TimeOf(w.client.now())
 	err := w.shelf.use(ctx, func(b *book) {
+		b.dateUnsure(now)
 		for nonce, block := range b.open() {
 			switch current := block != nil && block.Fork >= v.at.fork; {
 			case nonce < max(b.Floor, v.Final.Nonce), !current && block != nil && nonce < v.Committed.Nonce:

@@ -9,19 +9,27 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// A book that meets a payment which it lacks is not the key's only one, and the other may have left more at a single node.
-// It is unsure from then on, until it has heard every node, or until whatever was signed by then has expired.
+// A book that is new, or that meets a payment which it lacks, may not be the key's only one, and the other may have left
+// more at a single node. It is unsure from then on, until it has heard every node, or until whatever was signed by then has expired.
 
 // ErrHeldUnheard is settled by a node's answer, by leaving that node out, or by time.
-var ErrHeldUnheard = fmt.Errorf("%w: another book has used the key", ErrHeld)
+var ErrHeldUnheard = fmt.Errorf("%w: another book may have used the key", ErrHeld)
 
-// undated is book.unsureUntil between a meeting and the end of the next comparison.
+// undated is book.unsureUntil until a survey has learned the time.
 const undated = chain.Time(math.MaxInt64)
+
+func (b *book) becomeUnsure() { b.write(page{UnsureUntil: new(undated)}) }
+
+func (b *book) dateUnsure(now chain.Time) {
+	if b.unsureUntil == undated {
+		b.write(page{UnsureUntil: new(now.Add(chain.MaxExpiry + clockSlack))})
+	}
+}
 
 // surveyAll compares, and gives a node that was not heard a second chance: one lost answer is no reason to hold an order.
 func (w *Wallet) surveyAll(ctx context.Context) (view, error) {
 	v, err := w.survey(ctx, true)
-	if err != nil || v.unheard == nil {
+	if err != nil || v.unheard == nil || v.silent != nil { // a silent one has been waited for already
 		return v, err
 	}
 	pause(ctx, w.client.patience)
@@ -35,9 +43,8 @@ func (w *Wallet) passUnheard(ctx context.Context, v *view, silent []string) erro
 	err := w.shelf.use(ctx, func(b *book) {
 		if silent == nil && b.unsureUntil != 0 {
 			b.write(page{UnsureUntil: new(chain.Time)})
-		} else if b.unsureUntil == undated {
-			b.write(page{UnsureUntil: new(now.Add(chain.MaxExpiry + clockSlack))})
 		}
+		b.dateUnsure(now)
 		until = b.unsureUntil
 	})
 	if err != nil || until == 0 {

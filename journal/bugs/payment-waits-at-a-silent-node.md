@@ -6,20 +6,27 @@
 
 **Cause.** Two nodes' lists were enough, but a waiting payment may be at one node alone.
 
-**Fix, in part.** A book that meets any payment which it lacks knows that it is not the key's only one. It then signs no keyed order or row until one comparison has heard every listed node, or the anchored ledger's time has passed the latest expiry that anything signed by then can have. That covers a lost book of any account that has ever paid, and an old copy after which anything paid.
+**Fix, in part.** A book that is new, or that meets any payment which it lacks, may not be the key's only one. It signs no keyed order or row until one comparison has heard every listed node, or the anchored ledger's time has passed the latest expiry that anything signed by then can have. So no listed node can hide a lost book's payment by its silence. The preview says so too, and the page offers to check again.
 
-A tester, a model, then found that `--dry-run` passed a payroll which this rule would hold, so the preview now says so too.
+**The first fix had two holes,** both found from reading and then shown by stories. It trusted a new book if the account had no payment in a block, though a lost one may have sent the first ones. And it did not count another book's void or overdraft as a meeting.
 
-**Cost.** A new or second book on a used key is held for up to an hour while a listed node is down, unless that node is left out, or a single order is told to pay. A key's only book never waits.
+**Cost.** While a listed node is down, a new book is held for up to an hour from its first use, even on a new key. Leaving that node out ends it, and so does telling a single order to pay. Orders with no key, converted books and a book that has once heard every node don't wait.
 
-**What remains, and why.** The payment waits only at unlisted nodes, or the chain shows nothing that the book lacks. The book then sees exactly what an intact one sees, so any rule must bind every wallet. These were weighed:
+**What remains, and why.** The payment waits only at unlisted nodes, or an older copy of the book lacks nothing that it can be shown. That copy sees exactly what an intact book sees, so any rule must bind every wallet. Two were built in Go, and run against the client's tests:
+
+| Rule | Result |
+|---|---|
+| Every keyed order hears every listed node | An intact book is held whenever one node of three is down, so there is no failover. Unlisted nodes remain. |
+| [Nothing is signed behind the account's first nonce](../alternatives/wallet-first-payment-alone.patch) until that is in a block | It closes the case of a new account, unlisted nodes too, and holds nothing. It does nothing for a used account. Nine other tests of 55 fail, since a first payroll can't wait behind a gap or in a halt. To cover every copy it must bind every nonce, which lets a book send one order or one stretch of rows in each block. |
+
+These were only weighed:
 
 | Rule | Why it lost |
 |---|---|
-| Every new book hears every listed node | A first payment fails whenever one node is down, and old copies and unlisted nodes remain. |
 | Every book waits out the longest expiry | An hour for each order, since any book may be an old copy. |
-| Share the unseen payment's nonce | It is known only if no wallet sends a payment before the one below is anchored. A payroll would pay one row in each few seconds. |
 | Void the nonces above one's own | The payment may wait at any nonce, and each void costs the fee and releases the next. |
-| The chain refuses a second payment with one key's salt | It would close the case, but every node must then keep an hour of salts in the ledger, and 21 bits collide within a payroll. That is a new ledger and payment format, and was not built. |
+| The ledger keeps a tag for each account, and takes only payments with that tag | A copy shares its book's tag, so it fails in the very case that is left. |
+| Each payment names the one before it, and the ledger keeps the last | It closes the case. But a payment has no spare bits, each account's leaf and proof change, and one cancel or expiry would end every later row of a payroll. |
+| The ledger refuses a second payment with one order's salt | It closes the case. But every node, snapshot and loan must then hold an hour of salts, 11 million at the brief's load. |
 
-**Test.** `TestABookThatHasMetAnotherHearsEveryNode` and two TypeScript stories. `TestOpenALostBookPaysAgainWhatOnlyAnUnreachableNodeHolds` shows what remains.
+**Test.** `TestANewBookHearsEveryNode`, `TestABookThatHasMetAnotherHearsEveryNode` and eight TypeScript stories. `TestOpenALostBookPaysAgainWhatOnlyAnUnreachableNodeHolds` shows both cases that remain.

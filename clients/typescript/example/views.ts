@@ -3,7 +3,7 @@
 import { type Entry, expiryOf, GaveUp, type Payment, type State } from "../src/index.js";
 import { amountText, messageOf } from "./forms.js";
 
-export type Action = "Send" | "Pay again" | "Pay anyway" | "That was this order" | "Cancel";
+export type Action = "Send" | "Check again" | "Pay again" | "Pay anyway" | "That was this order" | "Cancel";
 export type View = [label: string, detail: string, ...actions: Action[]];
 
 /** What the page knows beside the book. */
@@ -20,7 +20,8 @@ const views: Record<State, View> = {
   signed: ["Not sent", "It is signed, and this wallet has not sent it.", "Send", "Cancel"],
   held: [
     "Held",
-    "It may have been paid from elsewhere, by a payment that can't be checked from here or that another order has taken.",
+    "It may have been paid from elsewhere, by a payment that another order has taken, or that can't be checked since it is too old or a node is down.",
+    "Check again",
     "Pay anyway",
     "Cancel",
   ],

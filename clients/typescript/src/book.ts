@@ -13,7 +13,7 @@ import { type Header, type Hex, max, maxUint64, Payment, Uint } from "./shapes.j
 /** How many anchored payments by others a book compares with. The rest count as unseen. Every change rewrites them all. */
 export const maxStrangers = 1000;
 
-/** The value of unsureUntil between a meeting and the end of the next comparison. */
+/** The value of unsureUntil until a survey has learned the time. */
 export const undated = maxUint64;
 
 export const Book = v.object({
@@ -34,7 +34,7 @@ export const Book = v.object({
   strangers: v.array(Payment),
   /** The strangers that an order was skipped for, and that were not signed for its key. */
   taken: v.optional(v.array(Payment), []),
-  /** A book that has met a stranger must hear every node once, or outwait this Unix second, before it signs a keyed order. */
+  /** A book that is new or has met a stranger must hear every node once, or outwait this Unix second, before it signs a keyed order. */
   unsureUntil: v.optional(Uint, "0"),
   /** Whether known has yet to take in the nonces of the orders that version 3 shelved. */
   unlisted: v.optional(v.boolean(), false),
@@ -57,7 +57,7 @@ export const emptyBook = (): Book => ({
   freed: [],
   strangers: [],
   taken: [],
-  unsureUntil: 0n,
+  unsureUntil: undated,
   unlisted: false,
   known: [],
   forgotten: 0n,
@@ -92,8 +92,13 @@ const owns = (book: Book, payment: Payment): boolean =>
 export const isStrange = (book: Book, payment: Payment): boolean =>
   !has(book.known, payment.nonce) && !owns(book, payment) && !book.strangers.some((stranger) => samePayment(stranger, payment));
 
+/** Reports whether a payment is another book's void. That is like no order, but shows that there is another book. */
+export const lacksVoid = (book: Book, payment: Payment): boolean =>
+  isVoid(payment) && !has(book.known, payment.nonce) && !book.voids.some(({ nonce }) => nonce === payment.nonce);
+
 /** Notes a payment by this key, if the book doesn't know it. Its signature must be good. */
 export function notice(book: Book, payment: Payment): void {
+  if (lacksVoid(book, payment)) book.unsureUntil = undated;
   if (!isStrange(book, payment)) return;
   book.strangers = [...book.strangers, payment].sort((a, b) => Number(a.nonce - b.nonce));
   book.unsureUntil = undated;
@@ -146,6 +151,7 @@ export function take(book: Book, chainID: Hex, proven: Proven): void {
   if (user) book.floor = max(book.floor, nonce + 1n);
   // A proof does not cover its rival's signature, without which no order could adopt that.
   if (user && !has(book.known, nonce) && (place || signed(user.from, paymentID(chainID, user), user.signature))) {
+    if (isStrange(book, user) || lacksVoid(book, user)) book.unsureUntil = undated;
     const mayHavePaid = status === "final" || !place;
     book.strangers = book.strangers.filter((other) => other.nonce !== nonce || (mayHavePaid && samePayment(other, user)));
     if (mayHavePaid) notice(book, user);

@@ -3,9 +3,9 @@
 
 import * as v from "valibot";
 import { type Sight, sightAccount } from "./accounts.js";
-import { isStrange, maxStrangers, notice, openNonces, undated } from "./book.js";
+import { isStrange, lacksVoid, maxStrangers, notice, openNonces } from "./book.js";
 import { Floor } from "./chain.js";
-import { clockSlackSeconds, type Desk, maxExpirySeconds } from "./desk.js";
+import type { Desk } from "./desk.js";
 import { ensure, hasCode, messageOf } from "./errors.js";
 import { expiryOf } from "./expiry.js";
 import { retry } from "./failover.js";
@@ -15,7 +15,7 @@ import { signed } from "./key.js";
 import type { Node } from "./node.js";
 import { has, lacking, newestFirst, sizeOf } from "./ranges.js";
 import { Payment, Uint } from "./shapes.js";
-import { anchoredLedger, findUser, learnUsers, Pruned, survey } from "./survey.js";
+import { anchoredLedger, dateUnsure, findUser, learnUsers, Pruned, survey } from "./survey.js";
 
 /** For how many patiences a node that may be an archive is waited for, when the others have pruned something. */
 const absence = 4;
@@ -65,8 +65,8 @@ export async function compare(desk: Desk, first: Sight, signal: AbortSignal): Pr
 }
 
 /**
- * A book that meets a payment which it lacks is not the key's only one, and the other may have left more at a single node.
- * It is unsure from then on, until it has heard every node, or until whatever was signed by then has expired.
+ * A book that is new, or that meets a payment which it lacks, may not be the key's only one, and the other may have left more
+ * at a single node. It is unsure from then on, until it has heard every node, or until whatever was signed by then has expired.
  */
 async function isSure(desk: Desk, sight: Sight, unheard: string[], signal: AbortSignal): Promise<boolean> {
   const { record, chain } = desk;
@@ -77,10 +77,8 @@ async function isSure(desk: Desk, sight: Sight, unheard: string[], signal: Abort
   const ledger =
     unheard.length && now > unsureUntil ? await anchoredLedger(desk, sight, signal).catch(() => undefined) : undefined;
   const sure = !unheard.length || (!!ledger && ledger.time / 1000n > unsureUntil && ledger.nonce <= sight.committed.nonce);
-  await record.edit(signal, (book) => {
-    if (sure) book.unsureUntil = 0n;
-    else if (book.unsureUntil === undated) book.unsureUntil = now + BigInt(maxExpirySeconds) + clockSlackSeconds;
-  });
+  if (sure) await record.edit(signal, (book) => Object.assign(book, { unsureUntil: 0n }));
+  else await dateUnsure(desk, signal);
   return sure;
 }
 
@@ -96,7 +94,8 @@ async function meetUnanchored(desk: Desk, sight: Sight, signal: AbortSignal): Pr
   const now = await record.read(signal);
   const isDead = (payment: Payment) => payment.nonce >= sight.committed.nonce && expiryOf(payment) < now.anchoredSecond;
   const strangers = found
-    .filter((payment) => payment.from === address && payment.nonce >= from && !isDead(payment) && isStrange(now, payment))
+    .filter((payment) => payment.from === address && payment.nonce >= from && !isDead(payment))
+    .filter((payment) => isStrange(now, payment) || lacksVoid(now, payment))
     .filter((payment) => signed(address, paymentID(chain.genesis.chainID, payment), payment.signature));
   if (strangers.length) await record.edit(signal, (book) => strangers.map((payment) => notice(book, payment)));
   return unheard;

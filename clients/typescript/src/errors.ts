@@ -65,7 +65,7 @@ export class Held extends Error {
     else if (unseen)
       why = `${unseen} of this account's payments can't be compared, and one may have been this order; ${remedy}, or give ifHeld "pay" if none was`;
     else if (unheard.length)
-      why = `another book has used the key, and its payment could wait at ${unheard.join(" or ")}, which gave no answer; ask again once it answers or in an hour, or give ifHeld "pay" if this order was never sent`;
+      why = `another book may have used the key, and its payment could wait at ${unheard.join(" or ")}, which gave no answer; ask again once it answers or in an hour, or give ifHeld "pay" if this order was never sent`;
     super(why);
   }
 }

@@ -23,7 +23,7 @@ function migrated({ floor, claims }: v.InferOutput<typeof Claims>): Book {
     return { key: automatic + signature.slice(0, 32), to, amount, reference, state: sent ? "sent" : "signed", payment };
   });
   // The floor says that those nonces are used, but not by which payments.
-  return { ...emptyBook(), orders, floor };
+  return { ...emptyBook(), orders, floor, unsureUntil: 0n };
 }
 
 const Book3 = v.object({
@@ -40,7 +40,7 @@ function shownBy({ outcome }: Entry): bigint[] {
 
 /** Version 3 also counted as compared the nonces that it had only a node's word for, had waived, or found below a floor. */
 function mended({ compared, own, ...kept }: v.InferOutput<typeof Book3>): Book {
-  const book = { ...emptyBook(), ...kept, unlisted: kept.shelved > 0n };
+  const book = { ...emptyBook(), ...kept, unlisted: kept.shelved > 0n, unsureUntil: 0n };
   const met = kept.strangers.map(({ nonce }) => nonce).filter((nonce) => nonce < compared);
   for (const nonce of [...kept.orders.flatMap(shownBy), ...met, ...own]) book.known = including(book.known, nonce);
   return book;

@@ -62,7 +62,8 @@ export class Signing {
       throw new Refusal("unknown_sender", "this wallet has never been paid, so nothing was signed");
     if (keyed && !shared.unseen) {
       let compared = await compare(this.desk, shared.sight, signal);
-      if (compared.unseen.unheard.length) {
+      // A silent node has been waited for already.
+      if (compared.unseen.unheard.length && !compared.unseen.silent.length) {
         await sleep(this.desk.chain.patienceMs, signal); // One lost answer is no reason to hold an order.
         compared = await compare(this.desk, await survey(this.desk, signal), signal);
       }

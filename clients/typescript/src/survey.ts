@@ -3,8 +3,8 @@
 import * as v from "valibot";
 import { type Sight, sightAccount } from "./accounts.js";
 import { headersFrom } from "./ancestry.js";
-import { certifiedIn, isWithin, openNonces, passTime, promote, take } from "./book.js";
-import type { Desk } from "./desk.js";
+import { certifiedIn, isWithin, openNonces, passTime, promote, take, undated } from "./book.js";
+import { clockSlackSeconds, type Desk, maxExpirySeconds } from "./desk.js";
 import { ensure, hasCode, messageOf } from "./errors.js";
 import { paymentID } from "./hashes.js";
 import { signed } from "./key.js";
@@ -36,7 +36,15 @@ export async function survey(desk: Desk, signal: AbortSignal): Promise<Sight> {
     const ledger = await anchoredLedger(desk, sight, signal).catch(() => undefined);
     if (ledger) await record.edit(signal, (book) => passTime(book, chain.genesis.chainID, ledger));
   }
+  if (book.unsureUntil === undated) await dateUnsure(desk, signal);
   return sight;
+}
+
+/** Starts the hour after which a book that is unsure need no longer hear every node. */
+export function dateUnsure({ chain, record }: Desk, signal: AbortSignal): Promise<void> {
+  return record.edit(signal, (book) => {
+    if (book.unsureUntil === undated) book.unsureUntil = chain.nodes.now() + BigInt(maxExpirySeconds) + clockSlackSeconds;
+  });
 }
 
 /** Saves the proven users of some nonces, which are newest first. It stops at one that has none, and returns that. */

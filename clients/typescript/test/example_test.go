@@ -183,7 +183,7 @@ func TestTheExample(t *testing.T) {
 		d.lists("40 Held, 40 Held")
 		d.press("That was this order")
 		d.lists("40 PAID, 40 Held")
-		d.want(`[...orders.querySelectorAll("button")].map((button) => button.textContent)`, "Pay anyway,Cancel") // a skip would now pay
+		d.want(`[...orders.querySelectorAll("button")].map((button) => button.textContent)`, "Check again,Pay anyway,Cancel") // a skip would now pay
 		d.spent(40, 1)
 	})
 

@@ -28,8 +28,23 @@ async function shelveWithAFalseMark(s: Scene): Promise<void> {
 async function waitAtADeadNode(s: Scene): Promise<void> {
   await s.wallet.pay(order(9), "final");
   for (const n of [1, 2]) await s.lose(order(n));
-  first(s).pool.set(2n, (await s.wallet.order("k2"))?.payment as kestrel.Payment);
+  await hideAtADeadNode(s);
+}
+
+async function hideAtADeadNode(s: Scene): Promise<void> {
+  const payment = (await s.wallet.order("k2"))?.payment as kestrel.Payment;
+  first(s).pool.set(payment.nonce, payment);
   first(s).down = true;
+}
+
+/** A copy of the book from before a nonce's use must hold k2, which the book then left at a node that is down. */
+async function putBackAfter(s: Scene, useNonce: () => Promise<unknown>): Promise<void> {
+  await s.wallet.pay(order(5), "final");
+  const backup = new Map(s.texts);
+  await useNonce();
+  for (const n of [1, 2]) await s.lose(order(n));
+  await hideAtADeadNode(s);
+  await fails(s.open(backup).pay(order(2), "final"), /^Held: another book may have used the key.*n0/);
 }
 
 export const secondBook: Record<string, (s: Scene) => Promise<void>> = {
@@ -77,14 +92,55 @@ export const secondBook: Record<string, (s: Scene) => Promise<void>> = {
   async "a lost book signs nothing while a node that may have its payment is down"(s) {
     await waitAtADeadNode(s);
     const office = s.open();
-    await fails(office.pay(order(2), "final"), /^Held: another book has used the key.*n0/);
+    await fails(office.pay(order(2), "final"), /^Held: another book may have used the key.*n0/);
     first(s).down = false;
     await fails(office.pay(order(2), "final"), /^Held.*nonce 2/);
     first(s).down = true;
     await office.pay(order(3), "final");
   },
 
-  async "until that payment has expired by the ledger's time"(s) {
+  async "so does a new one, since a lost one may have sent the account's first payments"(s) {
+    for (const n of [1, 2]) await s.lose(order(n));
+    await hideAtADeadNode(s);
+    const office = s.open();
+    await fails(office.pay(order(2), "final"), /^Held: another book may have used the key.*n0/);
+    first(s).down = false;
+    await office.pay(order(2, { ifHeld: "skip" }), "final");
+    await s.paid("0,2");
+  },
+
+  async "but only in its first hour, for an order with a key"(s) {
+    first(s).down = true;
+    await s.wallet.pay({ to: order(9).to, amount: 9n }, "final");
+    await s.time.pass(3_700_000);
+    await s.wallet.pay(order(1), "final");
+    await s.paid("9,1");
+  },
+
+  async "so does an old copy that lacks only a void"(s) {
+    await putBackAfter(s, () => s.lose(order(9)).then(() => s.wallet.cancel("k9")));
+  },
+
+  async "or only an overdraft"(s) {
+    await putBackAfter(s, () => s.wallet.pay(order(500_000), "final"));
+  },
+
+  async "or only a void that is not anchored"(s) {
+    await putBackAfter(s, () => {
+      s.cluster.anchorHeld = true;
+      return s.wallet.pay({ to: payer, amount: 0n }, "committed");
+    });
+  },
+
+  async "a book's own void and overdraft make it wait for no node"(s) {
+    await s.lose(order(9));
+    first(s).down = true;
+    await s.wallet.cancel("k9");
+    for (const n of [500_000, 1]) await s.wallet.pay(order(n), "final");
+    await s.paid("0,1");
+  },
+
+  async "a lost book goes on once a hidden payment has expired by the ledger's time"(s) {
     await waitAtADeadNode(s);
     const office = s.open();
     await fails(office.pay(order(2), "final"), /^Held/);
