@@ -42,7 +42,7 @@ func TestOlderRecordOpensAndLacksOnlyCoverage(t *testing.T) {
 func TestRecordWithLessThanWasIntendedIsNoPass(t *testing.T) {
 	want := []string{
 		"2 resets, and 3 are wanted", "no payments that the fallback had to keep in order", "no blocks committed beside a liar", "no summaries",
-		"no receipts from an archive", "no faults: paused", "no faults: restored", "no faults: anchor wiped",
+		"no receipts from an archive", "no faults: rebooted", "no faults: paused", "no faults: restored", "no faults: anchor wiped",
 	}
 	if found := Run(honest(t), Options{MinResets: 3, EveryFault: true}).Violations[Coverage]; !slices.Equal(found, want) {
 		t.Errorf("got %q, want %q", found, want)

@@ -22,7 +22,7 @@ func (a *audit) checkCoverage(options Options) {
 	}
 	if options.EveryFault {
 		wanted = append(wanted, "polls of a node that had to know of its cut", "payments that the fallback had to keep in order", "blocks committed beside a liar", "summaries", "receipts from an archive")
-		for _, kind := range []string{record.Killed, record.Paused, record.CutOff, record.Wiped, record.Restored, record.AnchorWiped} {
+		for _, kind := range []string{record.Killed, record.Rebooted, record.Paused, record.CutOff, record.Wiped, record.Restored, record.AnchorWiped} {
 			wanted = append(wanted, "faults: "+kind)
 		}
 	}
@@ -34,7 +34,7 @@ func (a *audit) checkCoverage(options Options) {
 	}
 	if a.Version > 2 && options.EveryFault {
 		wanted = append(wanted, "first starts with a third of a new fork's stake", "resets that removed a third of the stake",
-			"renewals", "moments with a third of the stake recovering", "carries offered without custody", "carries offered with custody",
+			"renewals", "reboots after which a node was recovering", "moments with a third of the stake recovering", "carries offered without custody", "carries offered with custody",
 			"cancels that had to win", "pending receipts with the reason overdraft")
 	}
 	if a.Version > 3 {

@@ -51,6 +51,10 @@ func TestDoctoredKeysAndHaltsFail(t *testing.T) {
 			renewal := find(r.Log, isRenewal)
 			renewal.Seen = find(r.Faults, func(f record.Fault) bool { return f.Kind == record.Wiped }).From
 		}},
+		{"a renewal long after a pause", Renewals, "without a pause", func(r *record.Record) {
+			renewal := find(r.Log, isRenewal)
+			renewal.Seen = find(r.Faults, func(f record.Fault) bool { return f.Kind == record.Surge }).To
+		}},
 		{"a second renewal of one fork", Renewals, "was waiting", func(r *record.Record) {
 			i := slices.IndexFunc(r.Log, isRenewal)
 			r.Log = slices.Insert(r.Log, i, r.Log[i])

@@ -66,8 +66,8 @@ func (a *audit) checkWholeNodes(h health) {
 	for _, s := range slices.Concat(a.spells...) {
 		for _, poll := range s {
 			since := poll.Asked - commitBound
-			if poll.Recovering && !a.mayHaveLostDisk(poll.Node, a.Start, poll.Answered) && !a.awaitsFirstRecord(poll) {
-				a.violate(Liveness, "%s was recovering, though it had never lost its disk", a.who(poll.Call))
+			if poll.Recovering && !a.lostItsRecord(poll.Node, a.Start, poll.Answered) && !a.awaitsFirstRecord(poll) {
+				a.violate(Liveness, "%s was recovering, though it had never lost its disk or rebooted", a.who(poll.Call))
 				break
 			}
 			if fork := a.termsAt(since).Fork; poll.Up && poll.Fork < fork && h.whole(poll.Node, since, poll.Answered) {

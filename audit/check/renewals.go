@@ -14,6 +14,8 @@ const (
 	lostCarry = 53 * record.Second
 	// askHolds is how long before a renewal its cause may have ended: a request counts for 5 s, and polls are not continuous.
 	askHolds = 6 * record.Second
+	// toLink is how long after a fault a node may still be missing at its peers.
+	toLink = 2 * record.Second
 )
 
 func (a *audit) epoch() record.Time { return record.Time(a.Genesis.Epoch.Milliseconds()) }
@@ -36,6 +38,7 @@ func isRenewal(e record.Entry) bool {
 
 // checkRenewals wants a new fork when lost records halt the chain, and no renewal on a chain that commits, unless its carry is lost.
 func (a *audit) checkRenewals() {
+	commits := a.commitTimes()
 	for i, entry := range a.Log {
 		if !isRenewal(entry) {
 			continue
@@ -49,13 +52,15 @@ func (a *audit) checkRenewals() {
 		if entry.Renewal && before.Fork > 0 && entry.Seen < a.resets[before.Fork-1].Absent+record.Second {
 			a.violate(Renewals, "entry %d renews a fork that had only just opened", i)
 		}
-		if !a.haltedSince(before.Checkpoint, entry.Seen, a.leastHalt(entry)) && !a.carryLost(before) && !a.neededRecovering(before) {
-			a.violate(Renewals, "entry %d is a renewal, though blocks had come without a pause since the checkpoint", i)
+		if !a.justHalted(commits, entry.Seen, a.leastHalt(entry)) && !a.carryLost(before) &&
+			!a.neededRecovering(before, a.justHalted(commits, entry.Seen, 3*record.Second)) {
+			a.violate(Renewals, "entry %d is a renewal, though blocks had come without a pause just before", i)
 		}
 	}
 	if !a.FaultsKnown || a.Version < 3 {
 		return
 	}
+	a.countReboots()
 	bound := min(3*a.epoch(), 60*record.Second)
 	for t := a.Start; t+bound <= a.End; t += step {
 		terms := a.termsAt(t)
@@ -71,20 +76,55 @@ func (a *audit) checkRenewals() {
 	}
 }
 
-// neededRecovering says whether a validator had just been recovering, and the others were no quorum or had stopped committing.
-func (a *audit) neededRecovering(now moment) bool {
-	set, from := a.log.Set(max(now.Checkpoint.Cursor, now.Cutoff)), now.Seen-askHolds
-	recovering, out := map[spec.Hash]bool{}, map[spec.Hash]bool{}
-	for node, spells := range a.spells {
-		key := a.Nodes[node]
-		recovering[key] = slices.ContainsFunc(slices.Concat(spells...), func(p record.Poll) bool {
-			return p.Recovering && p.Answered >= from && p.Asked <= now.Seen
-		}) || slices.ContainsFunc(a.Faults, func(f record.Fault) bool {
-			return f.Node == node && f.Kind == record.Wiped && f.To >= from && f.From < now.Seen
-		})
-		out[key] = recovering[key] || a.harmed(node, from, now.Seen)
+// neededRecovering says whether, at one moment while requests held, a validator was recovering and the others were no quorum or had stopped committing.
+func (a *audit) neededRecovering(now moment, halted bool) bool {
+	for t := now.Seen - askHolds; t <= now.Seen; t += step {
+		recovering, out := map[spec.Hash]bool{}, map[spec.Hash]bool{}
+		for node, key := range a.Nodes {
+			recovering[key] = a.mayBeRecovering(node, t, now.Seen)
+			out[key] = recovering[key] || a.harmed(node, t-toLink, t) || !a.nextPoll(node, t-toLink).Up
+		}
+		for cursor := range a.cursorsFrom(now) {
+			if set := a.log.Set(cursor); set.Held(recovering) > 0 && (halted || 3*set.Held(out) >= set.Total()) {
+				return true
+			}
+		}
 	}
-	return set.Held(recovering) > 0 && (3*set.Held(out) >= set.Total() || a.haltedSince(now.Checkpoint, now.Seen, 3*record.Second))
+	return false
+}
+
+// cursorsFrom names the sets that may have had to sign on a fork after its checkpoint.
+func (a *audit) cursorsFrom(now moment) map[uint64]bool {
+	cursors := map[uint64]bool{max(now.Checkpoint.Cursor, now.Cutoff): true}
+	for _, header := range a.headers {
+		if header.Fork == now.Fork && header.Height > now.Checkpoint.Height {
+			cursors[header.Cursor] = true
+		}
+	}
+	return cursors
+}
+
+// mayBeRecovering goes by the node's next answer. One that has just lost its record may be freed before it gives any.
+func (a *audit) mayBeRecovering(node int, t, renewal record.Time) bool {
+	poll := a.nextPoll(node, t)
+	return poll.Recovering && poll.Asked <= renewal || a.lostItsRecord(node, t-toLink, t) && !a.harmed(node, t, t)
+}
+
+func (a *audit) lostItsRecord(node int, from, to record.Time) bool {
+	return slices.ContainsFunc(a.Faults, func(f record.Fault) bool {
+		return f.Node == node && slices.Contains([]string{record.Wiped, record.Restored, record.Rebooted}, f.Kind) && f.To >= from && f.From <= to
+	})
+}
+
+// countReboots shows that the drill's reboots really took a witness away.
+func (a *audit) countReboots() {
+	for _, fault := range a.Faults {
+		if fault.Kind == record.Rebooted && !a.nextPoll(fault.Node, fault.From-2*step).Recovering && slices.ContainsFunc(a.Polls, func(p record.Poll) bool {
+			return p.Node == fault.Node && p.Recovering && p.Asked >= fault.To && p.Asked <= fault.To+toLink
+		}) {
+			a.count("reboots after which a node was recovering")
+		}
+	}
 }
 
 // carryLost says whether a fork had been open for long enough, with nothing anchored past its fork block's tip.
@@ -96,19 +136,16 @@ func (a *audit) carryLost(now moment) bool {
 	return now.Checkpoint.Tip == reset.Checkpoint.Tip && now.Seen >= reset.Absent+lostCarry
 }
 
-// haltedSince says whether clients saw a pause in the blocks, from a checkpoint's own until some time.
-func (a *audit) haltedSince(checkpoint spec.Header, until, least record.Time) bool {
+// justHalted says whether clients saw a pause in the blocks, which had not ended before a renewal's requests were made.
+func (a *audit) justHalted(commits []event, renewal, least record.Time) bool {
 	last, pause := a.Start, least-toClient
-	if i := slices.IndexFunc(a.Blocks, func(b record.Block) bool { return b.Hash == checkpoint.Hash() }); i >= 0 {
-		last = a.Blocks[i].Answered
-	}
-	for _, commit := range a.commitTimes() {
-		if commit.at >= until || commit.at >= last+pause {
+	for _, commit := range commits {
+		if commit.at >= renewal || commit.at >= max(last+pause, renewal-askHolds) {
 			break
 		}
-		last = max(last, commit.at)
+		last = commit.at
 	}
-	return until >= last+pause
+	return renewal >= last+pause
 }
 
 // recoveringThroughout lists the nodes that were under no fault, and said in every poll that they were recovering.

@@ -48,3 +48,13 @@ func (a *audit) pollBefore(c record.Call) (record.Poll, bool) {
 	}
 	return s[sort.Search(len(s), func(i int) bool { return s[i].Answered >= c.Asked })-1], true
 }
+
+// nextPoll is a node's first answer at or after a moment, or else its last.
+func (a *audit) nextPoll(node int, t record.Time) record.Poll {
+	spells := a.spells[node]
+	if len(spells) == 0 {
+		return record.Poll{}
+	}
+	s := spells[sort.Search(len(spells)-1, func(i int) bool { return spells[i].last().Answered >= t })]
+	return s[sort.Search(len(s)-1, func(i int) bool { return s[i].Answered >= t })]
+}

@@ -30,7 +30,8 @@ type saboteur struct {
 func (c *Cluster) Sabotage(ctx context.Context, r *recorder.Recorder, nearDeadline <-chan time.Duration) error {
 	s := &saboteur{Cluster: c, r: r, random: r.Random(4)}
 	kinds := []func(context.Context) error{
-		s.killSome, s.killAll, s.crashLoop, s.pause, s.cutOffSome, s.cutOffOne, s.wipe, s.wipe, s.restore, s.restore, s.killAnchor, s.wipeAnchor, s.wipeArchive,
+		s.killSome, s.killAll, s.rebootSome, s.rebootAll, s.crashLoop, s.pause, s.cutOffSome, s.cutOffOne,
+		s.wipe, s.wipe, s.restore, s.restore, s.killAnchor, s.wipeAnchor, s.wipeArchive,
 	}
 	err := s.backUp()
 	for err == nil && ctx.Err() == nil {

@@ -92,6 +92,7 @@ type Record struct {
 // The kinds of Fault. A liar never turns honest again. The last four name no node.
 const (
 	Killed      = "killed"
+	Rebooted    = "rebooted"
 	Paused      = "paused"
 	CutOff      = "cut off"
 	Wiped       = "wiped"
