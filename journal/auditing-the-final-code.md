@@ -73,3 +73,11 @@ No log has a panic or an error, and no other process stopped by itself. This run
 This one had the same kinds of fault in 55 steps, twice the load, and one core a node. It saw 10 resets, 146,247 payments rolled back, 393,287 anchored and no receipt revoked. With a quorum up, the longest wait for a commit was 3.3 s. One node and the anchor each stopped at a failed write on a full disk, and came back.
 
 **It does not pass as recorded.** The check wants one surge that was worked off with a quorum up. The surge ended at 44 s, the first faults came at 65 s, and the check found no quorum for some of the time that the backlog needed. At half the load on two cores that backlog had taken 20 s, so the timetable probably left too little room. We did not rule out that the nodes were too slow to count as up. A repeat should start its faults after the drill's first `proofs are held`. The recorder also reached its time limit as it saved, but the survey was whole.
+
+## That run again, on one machine
+
+`audit/run-32` repeats it with 32 nodes in network namespaces, at `-rate 1000` with the same surge, and starts its faults after the first `proofs are held`. The earlier timetable was not kept, so this one has 23 steps of the same kinds. It adds a restored anchor, and lacks clock jumps and delay on links, since the kernel had no `netem`.
+
+| Nodes of commit | Seed | Verdict |
+|---|---|---|
+| `ce8cdbd` | 505442954 | Passed at the first try, on a busy machine: 14 resets, two of them renewals, 248,772 payments rolled back and no receipt revoked. The surge was worked off in 15.6 s. |
