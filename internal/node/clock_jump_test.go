@@ -4,26 +4,35 @@ package node
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/keys"
 )
 
-// The only validator's clock and the anchor's are an hour ahead for one batch, and are then put right.
-func TestWalletsPayAfterAJointClockJump(t *testing.T) {
+// postExpiring posts a payment that has ten minutes to live by a clock with some lead.
+func postExpiring(c *cluster, wallet int, nonce uint64, lead time.Duration) (id chain.Hash, status int) {
+	p := chain.Payment{To: c.plan.Genesis.FeeAccount, Amount: 5, Nonce: nonce, Expires: uint64(time.Now().Add(lead).Unix() + 600)}
+	id = p.Sign(c.plan.Genesis.ChainID(), keys.TestWallet(keys.DevnetFamily, wallet))
+	status, _ = c.call(0, http.MethodPost, "/v1/payments", p.AppendJSON(nil))
+	return id, status
+}
+
+// jumpTogether has the only validator's clock and the anchor's go an hour ahead until a batch is final, and then puts them right.
+func jumpTogether(t *testing.T, before, during func(*cluster)) *cluster {
 	c := newCluster(t, 1, 0)
 	var lead atomic.Int64
-	lead.Store(int64(time.Hour))
 	c.startAnchor()
 	ahead := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(c.plan.AnchorURL())))
 	ahead.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
@@ -35,27 +44,27 @@ func TestWalletsPayAfterAJointClockJump(t *testing.T) {
 	t.Cleanup(proxy.Close)
 	c.homes[0].Config.Anchor.URL = proxy.URL
 	sound := newClock()
-	stop := c.background(func(ctx context.Context) error {
-		return runOn(ctx, c.homes[0], &clock{read: func() (time.Time, time.Duration) {
-			wall, elapsed := sound.read()
-			return wall.Add(time.Hour), elapsed
-		}}, alone{})
-	})
-	post := func(nonce uint64) (id chain.Hash, status int, body []byte) {
-		await(c, 0, "/v1/status", voting)
-		p := chain.Payment{To: c.plan.Genesis.FeeAccount, Amount: 5, Nonce: nonce, Expires: uint64(time.Now().Add(time.Duration(lead.Load())).Unix() + 600)}
-		id = p.Sign(c.plan.Genesis.ChainID(), keys.TestWallet(keys.DevnetFamily, 0))
-		status, body = c.call(0, http.MethodPost, "/v1/payments", p.AppendJSON(nil))
-		return id, status, body
-	}
-	id, _, _ := post(0)
+	jumping := &clock{read: func() (time.Time, time.Duration) {
+		wall, elapsed := sound.read()
+		return wall.Add(time.Duration(lead.Load())), elapsed
+	}}
+	stop := c.background(func(ctx context.Context) error { return runOn(ctx, c.homes[0], jumping, alone{}) })
+	await(c, 0, "/v1/status", voting)
+	before(c)
+	lead.Store(int64(time.Hour))
+	await(c, 0, "/v1/status", func(s api.Status) bool { return voting(s) && jumping.doubted() == 0 })
+	id, _ := postExpiring(c, 0, 0, time.Hour)
 	await(c, 0, "/v1/payments/"+id.String(), final)
+	during(c)
 	stop()
 	lead.Store(0)
 	c.start(0)
-	if _, status, body := post(1); !strings.Contains(string(body), "expired") {
-		t.Errorf("a payment that no batch can hold got %d %s", status, body)
-	}
+	await(c, 0, "/v1/status", voting)
+	return c
+}
+
+func TestWalletsPayAfterAJointClockJump(t *testing.T) {
+	c := jumpTogether(t, func(*cluster) {}, func(*cluster) {})
 	wallets := must.Get(client.New(client.Config{Genesis: c.plan.Genesis, Anchor: c.plan.AnchorURL(), Nodes: []string{"http://" + c.homes[0].Config.API.Listen}}))
 	defer wallets.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -64,4 +73,25 @@ func TestWalletsPayAfterAJointClockJump(t *testing.T) {
 	if err != nil || !final(outcome.Receipt) {
 		t.Errorf("with all clocks right, a wallet gets %+v, %v", outcome.Receipt, err)
 	}
+}
+
+// One payment waits for an earlier nonce when the clocks jump. Another is made once they are right again.
+func TestOpenAJointClockJumpExpiresPaymentsEarly(t *testing.T) {
+	var waiting chain.Hash
+	var wrong error
+	judge := func(c *cluster, id chain.Hash) {
+		await(c, 0, "/v1/payments/"+id.String(), func(r chain.Receipt) bool {
+			if r.Reason == chain.ReasonExpired {
+				wrong = errors.Join(wrong, errors.New("a payment with minutes to live is dropped as expired"))
+			}
+			return final(r) || r.Reason == chain.ReasonExpired
+		})
+	}
+	c := jumpTogether(t, func(c *cluster) { waiting, _ = postExpiring(c, 0, 1, 0) }, func(c *cluster) { judge(c, waiting) })
+	if id, status := postExpiring(c, 1, 0, 0); status == http.StatusUnprocessableEntity {
+		wrong = errors.Join(wrong, errors.New("a payment that is dated by a sound clock is refused"))
+	} else {
+		judge(c, id)
+	}
+	openbug.Expect(t, wrong)
 }

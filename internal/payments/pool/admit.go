@@ -89,7 +89,7 @@ func (p *Pool) Submit(now chain.Time, payment *chain.Payment, id chain.Hash) err
 	p.mu.Lock()
 	defer p.unlock()
 	account, _, _ := p.head.Head(payment.From)
-	if payment.Nonce < account.Nonce || payment.ExpiredAt(now) {
+	if payment.Nonce < account.Nonce || p.expired(payment, now) {
 		return nil
 	}
 	e := p.holding(payment, id)
@@ -98,7 +98,7 @@ func (p *Pool) Submit(now chain.Time, payment *chain.Payment, id chain.Hash) err
 			return err
 		}
 		top := p.senders[payment.From].at(payment.Nonce)
-		if top.outranks(now, payment, math.MaxInt64) {
+		if p.outranks(now, top, payment, math.MaxInt64) {
 			p.replaced++
 			return nil
 		}
@@ -143,7 +143,7 @@ func (p *Pool) Why(now chain.Time, payment *chain.Payment, id chain.Hash) chain.
 	cancelled := !held && top != nil && top.IsVoid()
 	p.mu.Unlock()
 	switch {
-	case payment.Nonce < account.Nonce || payment.ExpiredAt(now) || cancelled:
+	case payment.Nonce < account.Nonce || p.expired(payment, now) || cancelled:
 		return ""
 	case !held && !p.isOwed(payment):
 		return chain.ReasonGivenUp

@@ -40,7 +40,7 @@ func (p *Pool) adopt(now chain.Time, lot ledger.Lot, d Delivery, checked bool) (
 		switch top := e; {
 		case top != nil && top.id == lot.IDs[i]:
 			e.noteHolder(peer)
-		case top.find(lot.IDs[i]) != nil || top.outranks(now, payment, d.At):
+		case top.find(lot.IDs[i]) != nil || p.outranks(now, top, payment, d.At):
 			if !top.IsVoid() || !payment.IsVoid() {
 				p.noteMisled(top, d.From)
 			}

@@ -38,12 +38,12 @@ func (p *Pool) isStuck(e *entry) bool {
 
 // shed drops a sender's expired payments, and sets aside its stuck ones if there is a crowd. It returns how many it looked at.
 func (p *Pool) shed(now chain.Time, s *sender, crowd crowding) (work int) {
-	if len(s.waiting) == 0 || (crowd == crowding{} && !s.waiting.first().ExpiredAt(now)) {
+	if len(s.waiting) == 0 || (crowd == crowding{} && !p.expired(&s.waiting.first().Payment, now)) {
 		return 0
 	}
 	unpayable, far, expired := p.firstUnpayable(s), horizon(p.counts.Posted, p.limit), false
 	for e := range s.waiting.between(0, noNonce) {
-		work, expired = work+1, expired || e.ExpiredAt(now)
+		work, expired = work+1, expired || p.expired(&e.Payment, now)
 		if e.Nonce < unpayable {
 			continue
 		}
@@ -65,7 +65,7 @@ func (p *Pool) shed(now chain.Time, s *sender, crowd crowding) (work int) {
 		}
 	}
 	if expired {
-		p.dropWhere(now, s, func(e *entry) bool { return e.ExpiredAt(now) })
+		p.dropWhere(now, s, func(e *entry) bool { return p.expired(&e.Payment, now) })
 	}
 	return work
 }

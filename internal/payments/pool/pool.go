@@ -114,6 +114,10 @@ func (p *Pool) SetTipTime(at chain.Time) { p.tipTime.Store(int64(at)) }
 // BatchTime returns the time that a batch would get now. It is later if the clocks were once ahead, since batches' times never fall.
 func (p *Pool) BatchTime(now chain.Time) chain.Time { return max(now, chain.Time(p.tipTime.Load())) }
 
+func (p *Pool) expired(payment *chain.Payment, now chain.Time) bool {
+	return payment.ExpiredAt(p.BatchTime(now))
+}
+
 func (p *Pool) timely(payment *chain.Payment, now chain.Time) bool {
 	return ledger.Timely(payment, p.BatchTime(now))
 }

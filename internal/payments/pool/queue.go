@@ -199,7 +199,7 @@ func (p *Pool) dropWhere(now chain.Time, s *sender, unwanted func(*entry) bool) 
 	s.waiting.replaceEach(func(e *entry) *entry {
 		for ; e != nil && unwanted(e); e = e.beneath {
 			s.rewind(e.Nonce)
-			if e.accepted && !e.ExpiredAt(now) {
+			if e.accepted && !p.expired(&e.Payment, now) {
 				p.counts.GivenUp++
 			}
 			p.forget(e)

@@ -59,14 +59,14 @@ type notices struct {
 }
 
 // outranks reports that the payment on top stays there, although a rival came at some time.
-func (e *entry) outranks(now chain.Time, rival *chain.Payment, came chain.Time) bool {
+func (p *Pool) outranks(now chain.Time, top *entry, rival *chain.Payment, came chain.Time) bool {
 	switch {
-	case e == nil || e.ExpiredAt(now):
+	case top == nil || p.expired(&top.Payment, now):
 		return false
-	case e.IsVoid():
-		return !rival.IsVoid() || e.Expiry() >= rival.Expiry()
+	case top.IsVoid():
+		return !rival.IsVoid() || top.Expiry() >= rival.Expiry()
 	}
-	return !rival.IsVoid() && e.arrived > came
+	return !rival.IsVoid() && top.arrived > came
 }
 
 func (e *entry) isCancelledBy(rival *chain.Payment) bool {
@@ -80,7 +80,7 @@ func (p *Pool) takesRival(now chain.Time, top *entry, rival *chain.Payment) bool
 	}
 	held := 0
 	for e := top; e != nil; e = e.beneath {
-		if !e.ExpiredAt(now) {
+		if !p.expired(&e.Payment, now) {
 			held++
 		}
 	}
@@ -105,7 +105,7 @@ func (p *Pool) oust(now chain.Time, rival, e *entry) {
 		for ; e.beneath != nil; e.beneath = e.beneath.beneath {
 			p.forget(e.beneath)
 		}
-	case rival.ExpiredAt(now):
+	case p.expired(&rival.Payment, now):
 	case rival.posted:
 		e.beneath = &entry{Payment: rival.Payment, id: rival.id, sender: e.sender, arrived: rival.arrived, beneath: rival.beneath}
 		p.count(e.beneath, 1)
@@ -116,7 +116,7 @@ func (p *Pool) oust(now chain.Time, rival, e *entry) {
 	}
 	p.forget(rival)
 	for link := &e.beneath; *link != nil; {
-		if older := *link; older.ExpiredAt(now) {
+		if older := *link; p.expired(&older.Payment, now) {
 			p.forget(older)
 			*link = older.beneath
 		} else {
