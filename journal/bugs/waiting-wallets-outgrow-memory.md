@@ -6,6 +6,6 @@
 
 **Fix.** A node takes no more connections than fit in half of the machine's memory at 64 KB each, and logs it if that is under its setting. 8 GiB keep the default, and 2 GiB get 16,384.
 
-**Left.** A container's own limit is not read, so there the setting still has to be lowered.
+**Containers.** The first fix read only the machine's memory. A node now takes the lower of that and its control group's limit, of either version, as read at its start.
 
-**Test.** `TestConnectionsLeaveMemoryForTheNode`. `TestNoFormOfHeaderHoldsMuchMemory` holds a connection to the 64 KB.
+**Test.** `TestConnectionsLeaveMemoryForTheNode` and `TestAContainerLowersTheMemoryOnlyIfItHasALimit`. `TestNoFormOfHeaderHoldsMuchMemory` holds a connection to the 64 KB.

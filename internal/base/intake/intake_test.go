@@ -213,6 +213,17 @@ func TestConnectionsLeaveMemoryForTheNode(t *testing.T) {
 	}
 }
 
+func TestAContainerLowersTheMemoryOnlyIfItHasALimit(t *testing.T) {
+	limit := func(bytes uint64, err error) func() (uint64, error) {
+		return func() (uint64, error) { return bytes, err }
+	}
+	machine := limit(8<<30, nil)
+	small, large, unset := leastMemory(machine, limit(1<<30, nil)), leastMemory(machine, limit(16<<30, nil)), leastMemory(machine, limit(0, io.EOF))
+	if small != 1<<30 || large != 8<<30 || unset != 8<<30 {
+		t.Errorf("of 8 GiB, a container of 1 GiB has %d bytes, one of 16 GiB %d, and one with no limit %d", small, large, unset)
+	}
+}
+
 func TestAQuotaIsSharedByWeight(t *testing.T) {
 	q := NewQuota(70, "things")
 	for i := range 70 {

@@ -5,7 +5,7 @@ import (
 	"math"
 	"net"
 
-	"github.com/shirou/gopsutil/v4/mem"
+	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
 const (
@@ -15,14 +15,21 @@ const (
 	connectionBytes = 64 << 10
 )
 
-// Affordable lowers a limit of connections to what the process may have open, and to half of the machine's memory,
-// so that clients can't make it fail.
+// Affordable lowers a limit of connections to what the process may have open, and to half of its machine's or
+// container's memory, so that clients can't make it fail.
 func Affordable(connections int) int {
-	memory := uint64(math.MaxUint64)
-	if machine, err := mem.VirtualMemory(); err == nil {
-		memory = machine.Total
+	return affordable(connections, openFileLimit(), leastMemory(memlimit.FromSystem, memlimit.FromCgroup))
+}
+
+// leastMemory passes over a limit that is not set, or can't be read.
+func leastMemory(limits ...memlimit.Provider) uint64 {
+	least := uint64(math.MaxUint64)
+	for _, limit := range limits {
+		if bytes, err := limit(); err == nil {
+			least = min(least, bytes)
+		}
 	}
-	return affordable(connections, openFileLimit(), memory)
+	return least
 }
 
 func affordable(connections int, files, memory uint64) int {
