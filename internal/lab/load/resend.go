@@ -5,7 +5,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"harbor.example/kestrel/api"
@@ -22,6 +22,8 @@ const (
 	// a payment that a live node holds, and that was not passed over, is spared for a while.
 	spareFor  = 500 * time.Millisecond
 	maxSpared = 30
+	// strandedPerNode bounds the stranded payments in unanswered posts. With more, slow nodes or a slow client would time them all out.
+	strandedPerNode = 4 * api.MaxPayments
 	// inBacklog is the retry tick of a payment that is overdue already.
 	inBacklog = math.MaxUint32
 )
@@ -35,7 +37,7 @@ type agenda struct {
 	// spares says that a held payment is spared while the whole cluster is slow.
 	spares bool
 	// stranded are overdue because their node is gone. Separate wallets would each go elsewhere at once, so no share holds them back.
-	stranded []uint32
+	stranded oldestFirst
 }
 
 func newAgenda(habits Habits) agenda {
@@ -83,7 +85,7 @@ func (a *agenda) advance(now time.Duration, slotOf func(uint32) *slot) (duplicat
 			case s.seen || s.gaveUp || s.retryTick != a.next:
 			case s.stranded:
 				s.retryTick = inBacklog
-				a.stranded = append(a.stranded, number)
+				a.stranded.push(number)
 			case a.spares && s.held && s.spared < maxSpared && !passedOver(number, slotOf):
 				s.spared++
 				a.watch(number, s, now+spareFor)
@@ -112,9 +114,18 @@ func passedOver(number uint32, slotOf func(uint32) *slot) bool {
 }
 
 // take returns up to limit overdue payments.
-func (a *agenda) take(limit int, slotOf func(uint32) *slot) (numbers []uint32) {
+func (a *agenda) take(limit int, slotOf func(uint32) *slot) []uint32 {
+	return a.takeFrom(a.backlog, limit, slotOf)
+}
+
+// takeStranded is take for the stranded ones.
+func (a *agenda) takeStranded(limit int, slotOf func(uint32) *slot) []uint32 {
+	return a.takeFrom(&a.stranded, limit, slotOf)
+}
+
+func (a *agenda) takeFrom(b backlog, limit int, slotOf func(uint32) *slot) (numbers []uint32) {
 	for len(numbers) < limit {
-		number, ok := a.backlog.pop()
+		number, ok := b.pop()
 		if !ok {
 			break
 		}
@@ -122,13 +133,6 @@ func (a *agenda) take(limit int, slotOf func(uint32) *slot) (numbers []uint32) {
 			numbers = append(numbers, number)
 		}
 	}
-	return numbers
-}
-
-// takeStranded returns all the stranded payments that are overdue, oldest first.
-func (a *agenda) takeStranded(slotOf func(uint32) *slot) (numbers []uint32) {
-	numbers, a.stranded = slices.DeleteFunc(a.stranded, func(number uint32) bool { return !a.claim(slotOf(number)) }), nil
-	slices.Sort(numbers)
 	return numbers
 }
 
@@ -144,8 +148,9 @@ func (a *agenda) claim(s *slot) bool {
 // resendAll sends overdue payments and duplicates until ctx ends.
 func (r *run) resendAll(ctx context.Context) {
 	var allowed float64
+	var unanswered atomic.Int64
 	for last := r.now() - time.Hour; pause(ctx, retryGap); {
-		var overdue, duplicates []uint32
+		var stranded, overdue, duplicates []uint32
 		r.with(func() {
 			now := r.now()
 			_, phase := r.Plan.Due(r.record.Sent)
@@ -156,10 +161,17 @@ func (r *run) resendAll(ctx context.Context) {
 			duplicates = r.agenda.advance(now, r.slot)
 			overdue = r.agenda.take(int(allowed), r.slot)
 			allowed -= float64(len(overdue))
-			overdue = append(r.agenda.takeStranded(r.slot), overdue...)
-			r.record.Traffic.Resends += len(overdue)
+			stranded = r.agenda.takeStranded(strandedPerNode*len(r.Nodes)-int(unanswered.Load()), r.slot)
+			r.record.Traffic.Resends += len(stranded) + len(overdue)
 			r.record.Traffic.Duplicates += len(duplicates)
 		})
+		unanswered.Add(int64(len(stranded)))
+		for node, some := range r.assign(r.signAgain(stranded)).posts {
+			r.tasks.Go(func() {
+				r.post(ctx, node, some, true)
+				unanswered.Add(-int64(len(some)))
+			})
+		}
 		r.deliver(ctx, r.signAgain(overdue))
 		r.scatter(ctx, r.signAgain(duplicates))
 	}

@@ -98,8 +98,12 @@ func (r *run) sendAll(ctx, sending context.Context) {
 	}
 }
 
-// deliver gives each payment to a node other than its last and its last holder, unless one has asked for it.
 func (r *run) deliver(ctx context.Context, payments []signed) {
+	r.postAll(ctx, r.assign(payments), true)
+}
+
+// assign gives each payment to a node other than its last and its last holder, unless one has asked for it.
+func (r *run) assign(payments []signed) *parcels {
 	parcels := r.newParcels(len(payments))
 	r.with(func() {
 		now := r.now()
@@ -120,7 +124,7 @@ func (r *run) deliver(ctx context.Context, payments []signed) {
 			r.handOver(p.number, s, node, now)
 		}
 	})
-	r.postAll(ctx, parcels, true)
+	return parcels
 }
 
 // handOver notes who is given a payment, and when it will be overdue. It needs the lock.
@@ -169,11 +173,19 @@ func (p *parcels) add(payment *signed, node int) {
 	p.byNode[node] = append(p.byNode[node], *payment)
 }
 
-func (r *run) postAll(ctx context.Context, parcels *parcels, insist bool) {
-	for node, payments := range parcels.byNode {
+func (p *parcels) posts(yield func(node int, payments []signed) bool) {
+	for node, payments := range p.byNode {
 		for some := range slices.Chunk(payments, api.MaxPayments) {
-			r.tasks.Go(func() { r.post(ctx, node, some, insist) })
+			if !yield(node, some) {
+				return
+			}
 		}
+	}
+}
+
+func (r *run) postAll(ctx context.Context, parcels *parcels, insist bool) {
+	for node, some := range parcels.posts {
+		r.tasks.Go(func() { r.post(ctx, node, some, insist) })
 	}
 }
 
