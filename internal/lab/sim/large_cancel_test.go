@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/spread"
 )
 
 // Payments wait behind gaps, and are cancelled at one node: too many to tell every validator in the time. Soon after,
@@ -99,4 +100,51 @@ func TestACancelSoonStopsAPayrollWhenBatchesAreSmall(t *testing.T) {
 		paid := (before.Balance - w.headAccount(payer).Balance) / 1000
 		w.expect(paid <= mostBatches*batch, "%d rows paid after their cancel", paid)
 	})
+}
+
+// A follower holds more voids than it repeats in half a minute. Their owner then lacks them, and is handed the payments.
+func TestALargeCancelReachesAnOwnerThatMissedIt(t *testing.T) {
+	t.Parallel()
+	const batch, rows, stake = 500, 4000, 1000
+	for name, upset := range map[string]func(w *world, owner, joiner *node){
+		"it restarts": func(w *world, owner, _ *node) {
+			owner.kill()
+			owner.start()
+			w.awaitLevel(owner, commitLimit)
+		},
+		"it joins": func(w *world, _, joiner *node) {
+			w.expect(w.register(joiner.key, stake), "the registration was not posted")
+			w.within(commitLimit, "the join", func() bool { return w.model.head().Cursor == 1 })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			shape := func(p *plan) {
+				noWallets(p)
+				p.spares, p.maxBatch, p.extraWallets, p.rich, p.bulky, p.epoch = 3, batch, 100, true, true, time.Minute
+			}
+			once(t, 0, shape, func(w *world) {
+				w.commitBlocks(3)
+				door, late, joiner, sender := w.nodes[4].process, w.nodes[5].process, w.nodes[6], payingWallets
+				joined := chain.NewSet(w.members.stakesAfter(&chain.Registration{Key: joiner.id, Stake: stake}), w.plan.maxValidators)
+				for spread.OwnersOf(joined, w.wallets.keys[sender].Public())[0] != joiner.id {
+					sender++
+				}
+				payer := w.wallets.keys[sender].Public()
+				before := w.headAccount(payer).Balance
+				for nonce := uint64(1); nonce < rows; nonce++ {
+					door.post(w.signPayment(sender, chain.Payment{To: payer, Nonce: nonce, Expires: w.now.Add(longLife).Seconds()}))
+				}
+				w.runFor(3 * time.Second)
+				upset(w, w.byKey[w.firstOwnerOf(sender)][0], joiner)
+				w.runFor(time.Second)
+				for nonce := range uint64(rows) {
+					late.post(w.signFeePayment(sender, nonce, min(nonce, 1), longLife))
+				}
+				w.within(time.Minute, "the last nonce", func() bool { return w.headAccount(payer).Nonce == rows })
+				paid := before - w.headAccount(payer).Balance - rows*w.genesis.Fee
+				w.expect(paid == 0, "%d cancelled rows paid", paid)
+			})
+		})
+	}
 }

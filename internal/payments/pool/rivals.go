@@ -181,15 +181,6 @@ func (p *Pool) Tell(now chain.Time, most, mostVoids int, owners Owners) {
 	defer p.mu.Unlock()
 	n, wasNarrow := &p.notices, p.notices.narrow
 	n.narrow = p.counts.Voids > mostVoids
-	send := func(e *entry) (sent int) {
-		audience := AllValidators
-		if !e.published {
-			audience = NobodyElse
-		} else if n.narrow {
-			audience = ItsOwners
-		}
-		return owners.Tell(&e.Payment, e.notice.misled, audience)
-	}
 	n.repeating = slices.DeleteFunc(n.repeating, func(e *entry) bool { return e.gone })
 	for i := 0; wasNarrow && !n.narrow && i < len(n.repeating); i++ {
 		if e := n.repeating[i]; e.IsVoid() {
@@ -200,20 +191,41 @@ func (p *Pool) Tell(now chain.Time, most, mostVoids int, owners Owners) {
 		e := n.repeating[0]
 		n.repeating, e.notice.sentAt = append(n.repeating[1:], e), now
 		if !e.notice.fresh {
-			most -= send(e)
+			most -= n.send(e, owners)
 		}
 	}
 	for _, e := range n.fresh {
 		if e.gone {
 			continue
 		}
-		send(e)
+		n.send(e, owners)
 		if !e.notice.repeats {
 			n.repeating, e.notice.sentAt = append(n.repeating, e), now
 		}
 		e.notice.fresh, e.notice.repeats = false, true
 	}
 	n.fresh = nil
+}
+
+// Retell repeats every notice at once, for peers that can't wait for their turn.
+func (p *Pool) Retell(owners Owners) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, e := range p.notices.repeating {
+		if !e.gone {
+			p.notices.send(e, owners)
+		}
+	}
+}
+
+func (n *notices) send(e *entry, owners Owners) (sent int) {
+	audience := AllValidators
+	if !e.published {
+		audience = NobodyElse
+	} else if n.narrow {
+		audience = ItsOwners
+	}
+	return owners.Tell(&e.Payment, e.notice.misled, audience)
 }
 
 // withVoids returns some payments, with each that a void here has cancelled replaced by that.

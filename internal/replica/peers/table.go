@@ -33,6 +33,8 @@ type Peer struct {
 	Status   wire.Status
 	// Voted is when it was linked, or last said that it votes.
 	Voted chain.Time
+	// Link changes whenever it may have missed messages, or restarted.
+	Link uint64
 
 	weight          uint64
 	passedOverUntil chain.Time
@@ -74,6 +76,7 @@ func (t *Table) Up(key chain.Key, indirect bool) *Peer {
 		p.Voted = t.clock.Now()
 	}
 	p.Up, p.Indirect, p.Heard = true, indirect, t.clock.Now()
+	p.Link++
 	return p
 }
 

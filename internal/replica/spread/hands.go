@@ -57,7 +57,14 @@ func (h *hands) Share(owner chain.Key) (payments int, able bool) {
 }
 
 func (h *hands) Tell(payment *chain.Payment, peers []chain.Key, also pool.Audience) (sent int) {
+	return h.tellWhere(payment, peers, also, func(chain.Key) bool { return true })
+}
+
+func (h *hands) tellWhere(payment *chain.Payment, peers []chain.Key, also pool.Audience, wanted func(chain.Key) bool) (sent int) {
 	tell := func(peer chain.Key) {
+		if !wanted(peer) {
+			return
+		}
 		if h.notices[peer] == nil {
 			h.told = append(h.told, peer)
 		}

@@ -32,6 +32,7 @@ type Owner struct {
 	known *knownAccounts
 	// handed has what peers have handed to this node. Notices have their own room, so that an overload keeps out no cancel.
 	handed, notices inbox
+	briefed         briefed
 	// number and last are those of its newest run.
 	number uint32
 	last   *run
@@ -144,6 +145,7 @@ func (o *Owner) NextBeat(planner func() Planner) SendJob {
 	hurried, last := o.hurried, o.last
 	o.beatAt, o.hurried = now, false
 	own, hands, mostVoids := o.ownHanded(), o.newHands(spreads), o.mostVoids()
+	briefing := o.nextBriefing(hands)
 	cut := func() func() Outgoing { return func() Outgoing { return Outgoing{} } }
 	var repeats []Send
 	if spreads {
@@ -156,6 +158,9 @@ func (o *Owner) NextBeat(planner func() Planner) SendJob {
 		}
 		owned := own()
 		o.Pool.HandOver(now, busy, o.mostOffered(), hands)
+		if briefing != nil {
+			o.Pool.Retell(briefing)
+		}
 		o.Pool.Tell(now, o.mostTold(), mostVoids, hands)
 		sent := cut()
 		return func() Outgoing {
