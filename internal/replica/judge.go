@@ -43,9 +43,12 @@ func (j judge) Valid(hash chain.Hash) consensus.Verdict {
 	if b.Known() && (b.Stage == chainstate.Invalid || b.Header.Seq != block.Tip.Seq || (!block.Carrying && b.Header.Parent != r.chain.Head().Tip.ID)) {
 		return consensus.Refuse
 	}
-	needsReplay := block.Carrying || !r.chain.Holds(r.chain.Head().Tip)
+	needsReplay := block.Carrying || !r.chain.Holds(r.chain.Head().Tip) || r.awaitsOldHeaders()
 	if valid := j.h.evidence.Valid(); needsReplay && valid != nil && valid.Header == block {
 		return consensus.Accept // a quorum has answered for it, and a lock on it must not wait for a replay
+	}
+	if !block.Carrying && r.awaitsOldHeaders() {
+		return consensus.Undecided
 	}
 	held := b.OnDisk()
 	if block.Carrying {

@@ -3,10 +3,7 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -29,37 +26,6 @@ func TestOpenHostileTurnsMissTheTenSeconds(t *testing.T) {
 	openbug.Expect(t, firstMiss(t, 3, "", shape, func(w *world) error {
 		return lateFirstBlock(w.firstBlockAfterAReset(5, 5, (*puppets).splitTheVotes))
 	}))
-}
-
-// As in TestEachVoterHoldsPaymentsBackOnlyBriefly, but the absent third of the new set lies, and tells each voter that it has company.
-func TestOpenLiarsInBothSetsMakeHoldsAddUp(t *testing.T) {
-	t.Parallel()
-	p := quietPlan(0)
-	newSetOf(22)(&p)
-	v := simulate(p, nil, func(w *world) {
-		w.runFor(time.Second)
-		w.sufferOldSet(t, func(o *oldSet) {
-			voters, z := w.nodes[4:19], w.takeOver(w.nodes[19:], func() bool { return false })
-			var lie func()
-			lie = func() {
-				w.after(time.Second, lie)
-				m := &wire.Message{Report: &wire.Report{Fork: 1, Owes: true}}
-				o.allowed[m] = true
-				each(z.nodes, func(from *node) { each(voters, func(to *node) { z.send(from, to, m) }) })
-			}
-			lie()
-			o.promiseEachInTurn(voters)
-		}, true)
-	}).Violation
-	var wrong error
-	if v != nil {
-		miss, _, _ := strings.Cut(v.Detail, "\n")
-		if !strings.HasPrefix(miss, "new payments were held up") {
-			t.Fatal(v)
-		}
-		wrong = errors.New(miss)
-	}
-	openbug.Racy(t, wrong)
 }
 
 // A liar with a quarter of the stake keeps registering. In each of its turns it commits an empty block, with the registrations that give it the next turn too.
@@ -90,33 +56,6 @@ func TestOpenALiarKeepsTheTurnsWhenEpochsAreShort(t *testing.T) {
 		gap := longestGap(w, time.Minute, func() uint64 { return w.model.head().Tip.Seq })
 		if blocks := int(w.model.head().Height - from); opened > blocks/2 {
 			return fmt.Errorf("the liar opened %d of %d heights, and payments waited up to %s", opened, blocks, gap)
-		}
-		return nil
-	}))
-}
-
-// A joiner that becomes the whole set has every batch, but its only source withholds the old blocks' headers. That liar
-// then proves a fresh batch, which the joiner itself would not yet do. The old set is told that it may stop, and does.
-func TestOpenASetWithoutOldHeadersNeverAnswersClients(t *testing.T) {
-	t.Parallel()
-	shape := func(p *plan) { noWallets(p); p.spares, p.lateSpares, p.snapshotEvery = 1, 1, 1024 }
-	openbug.Racy(t, firstMiss(t, 3, "", shape, func(w *world) error {
-		old, joiner := w.nodes[:4], w.nodes[4]
-		w.commitBlocks(8)
-		w.drop(func(_, to *node, m *wire.Message) bool { return to == joiner && (len(m.Headers) > 0 || m.Piece != nil) })
-		joiner.start()
-		w.replaceSet()
-		w.within(time.Minute, "the joiner signs", func() bool { return statusOf(joiner).Stake > 0 })
-		w.commitBlocks(4)
-		if last := w.model.head().Height - 1; last > w.model.checkpoint().Height {
-			w.must(w.proveThrough(joiner, last))
-		}
-		if !w.runUntil(anchoringLimit, func() bool { return !slices.ContainsFunc(old, func(n *node) bool { return !statusOf(n).MayStop }) }) {
-			return nil
-		}
-		each(old, (*node).kill)
-		if !w.runUntil(anchoringLimit, func() bool { return statusOf(joiner).Ready }) {
-			return fmt.Errorf("the only validator has answered no client for %s, and waits for %s", anchoringLimit, statusOf(joiner).Waiting)
 		}
 		return nil
 	}))

@@ -81,6 +81,12 @@ func (s *State) Block(height chain.Height) (Block, bool) {
 	return b, ok
 }
 
+// LacksHeaders reports that the next block to publish was skipped, by a jump to the checkpoint.
+func (s *State) LacksHeaders() bool {
+	_, known := s.blocks[s.published.Height+1]
+	return !known && s.published.Height < s.head.Height
+}
+
 // Blocks returns all that are kept, oldest first. There may be gaps.
 func (s *State) Blocks() []Block {
 	return slices.SortedFunc(maps.Values(s.blocks), func(a, b Block) int { return cmp.Compare(a.Header.Height, b.Header.Height) })
