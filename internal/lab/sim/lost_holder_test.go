@@ -39,10 +39,7 @@ func TestACarryThatNobodyCanSupplyBringsARenewal(t *testing.T) {
 		c, holder, heal := w.loneHolder()
 		began := w.now
 		holder.kill()
-		each(c.warm[2:], func(n *node) {
-			n.replaceDisks(disk.NewMemory(), n.signerDisk)
-			n.start()
-		})
+		each(c.warm[2:], loseData)
 		heal()
 		head := statusOf(c.joiners[0]).HeadHeight
 		w.within(30*time.Second, "blocks go on", func() bool { return statusOf(c.joiners[0]).HeadHeight > head+10 })
@@ -65,42 +62,37 @@ func (w *world) freshBatchIsAnchored() bool {
 	return w.model.checkpoint().Fork > 0 && !w.model.checkpoint().Carrying
 }
 
-// Joiners carry the orphans on a loan, and the honest holders lose their data. Two liars then give an orphan every 30 s.
-func TestDrippedOrphansDoNotPutOffFinality(t *testing.T) {
+// Honest holders supply a loan's orphans over minutes. That must cost no receipt, whether a reset comes meanwhile,
+// or so many holders lose their data that a renewal would revoke them all.
+func TestASlowHonestDownloadRevokesNoReceipt(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(3) {
-		once(t, seed, slowToReplay, func(w *world) {
-			c := w.coldThirdAfter(10, 2*usualStake)
-			w.takeOver(c.warm[:2], func() bool { return false })
-			c.dripOrphans(30 * time.Second)
-			each(c.joiners, (*node).start)
-			c.awaitFreshBatch(commitLimit)
-			each(c.warm[:2], func(n *node) { n.cutFromAnchor = true })
-			each(c.warm[2:], func(n *node) {
-				n.replaceDisks(disk.NewMemory(), nil)
-				n.start()
+	if !slowCases {
+		t.Skip("it takes 8 s; pass -tags faults")
+	}
+	const gap = 15 * time.Second
+	for name, trouble := range map[string]func(*coldThird){
+		"a reset comes":           func(c *coldThird) { c.runFor(100 * time.Second); c.resetNow() },
+		"under a third hold them": func(c *coldThird) { each(c.warm[2:], loseData) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			once(t, 0, slowToReplay, func(w *world) {
+				c := w.coldThirdAfter(10, 2*usualStake)
+				w.wallets.stopped = true
+				end := w.now.Add(time.Duration(c.tip.Seq-w.model.checkpoint().Tip.Seq)*gap + time.Minute)
+				c.dripOrphans(gap)
+				each(c.joiners, (*node).start)
+				c.awaitFreshBatch(commitLimit)
+				trouble(c)
+				w.within(end.Sub(w.now), "a fresh batch anchors", w.freshBatchIsAnchored)
+				w.expectNoneRevoked()
 			})
-			began := w.now
-			w.within(anchoringLimit, "a fresh batch anchors", w.freshBatchIsAnchored)
-			t.Logf("it took %s", w.now.Sub(began))
 		})
 	}
 }
 
-// Honest holders that are as slow look the same, and bring renewals too. Those must cost no receipt, nor what has been fetched.
-func TestRenewalsDoNotStopASlowHonestDownload(t *testing.T) {
-	t.Parallel()
-	const gap = 15 * time.Second
-	once(t, 0, slowToReplay, func(w *world) {
-		c := w.coldThirdAfter(10, 2*usualStake)
-		w.wallets.stopped = true
-		orphans := time.Duration(c.tip.Seq - w.model.checkpoint().Tip.Seq)
-		c.dripOrphans(gap)
-		each(c.joiners, (*node).start)
-		w.within(orphans*gap+time.Minute, "a fresh batch anchors", w.freshBatchIsAnchored)
-		w.expect(w.model.fork() > 1, "no renewal came")
-		w.expectNoneRevoked()
-	})
+func loseData(n *node) {
+	n.replaceDisks(disk.NewMemory(), n.signerDisk)
+	n.start()
 }
 
 // Liars ask for a fork all the time, and no proof lands, so one honest request would bring a reset.

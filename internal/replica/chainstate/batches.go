@@ -133,17 +133,14 @@ func (s *State) Store(header chain.BatchHeader) bool {
 	id := header.ID()
 	was := s.batches[id]
 	if !was.OnDisk() {
-		s.stored += 1 + uint64(header.Count)/paymentsAStep
+		s.stored++
 	}
 	s.move(id, was.Stage, Stored)
 	s.settleAhead()
 	return !was.OnDisk()
 }
 
-// paymentsAStep take a link of 13 Mbit/s a second.
-const paymentsAStep = 10_000
-
-// StoredSoFar grows with each batch that is new to Store, by more for a large one. It grows with a loan too, but not with the batches that rest on it.
+// StoredSoFar grows with each batch that is new to Store. It grows with a loan too, but not with the batches that rest on it.
 func (s *State) StoredSoFar() uint64 { return s.stored }
 
 // Add is Store for a batch whose ancestors may be missing.

@@ -15,10 +15,6 @@ const (
 	longHalt = 15 * time.Second
 	// beyondLuck is longer than 20 hostile turns in a row, which a third of the stake draws once in 3 billion.
 	beyondLuck = 50 * time.Second
-	// mostBehind is what promise 5's two minutes leave, once a reset and its carry have had their time.
-	// Each step of View.Stored buys back perStored, so a download that keeps up with the chain is never given up.
-	mostBehind = 95 * time.Second
-	perStored  = time.Second
 )
 
 // requests decides when the node asks the anchor for something.
@@ -31,9 +27,6 @@ type requests struct {
 	unsupplied time.Duration
 	counted    chain.Time
 	stored     uint64
-	// behind is that time since published last moved, less what batches have bought back.
-	behind    time.Duration
-	published chain.Height
 	// hopedAt is when the batch last could have come from someone.
 	hopedAt chain.Time
 }
@@ -73,12 +66,7 @@ func (m *Machine) countUnsupplied(v *View) {
 		r.counted = v.Now
 		if lacks && (v.Now.Sub(r.headAt) <= m.lateBlock() || m.hearsAQuorum(v)) {
 			r.unsupplied += min(passed, m.lateBlock())
-			r.behind += min(passed, m.lateBlock())
 		}
-	}
-	r.behind = max(r.behind-time.Duration(v.Stored-r.stored)*perStored, 0)
-	if !lacks || r.published != v.Published {
-		r.behind, r.published = 0, v.Published
 	}
 	if !lacks || r.stored != v.Stored {
 		r.unsupplied, r.stored, r.hopedAt = 0, v.Stored, v.Now
@@ -99,10 +87,11 @@ func (m *Machine) renewalWait() time.Duration {
 	return max(min(m.cfg.Epoch, longHalt), m.lateBlock())
 }
 
-// stranded reports that the batches which the chain has taken come in drips or not at all, so that no block can be anchored.
+// stranded reports that the batches which the chain has taken do not come, so that no block can be anchored.
+// It sets no pace: a renewal would revoke the receipts of an honest holder on a slow link, which looks just like liars that drip.
 func (m *Machine) stranded(v *View) bool {
 	r := &m.requests
-	late := r.unsupplied > m.lateBlock()+beyondLuck || r.behind > max(mostBehind, m.lateBlock()+beyondLuck)
+	late := r.unsupplied > m.lateBlock()+beyondLuck
 	return (late || v.Now.Sub(r.hopedAt) > m.renewalWait()) && v.Set.Has(m.cfg.Self)
 }
 

@@ -82,8 +82,8 @@ func TestBlocksOnACarryThatNobodySuppliesAskForAFork(t *testing.T) {
 	blocks(1, "")
 }
 
-func TestOnlyADownloadThatKeepsUpPutsOffAFork(t *testing.T) {
-	for gap, want := range map[int]anchor.Need{1: "", 30: anchor.NeedFork} {
+func TestOnlyADownloadThatStopsBringsAFork(t *testing.T) {
+	for gap, want := range map[int]anchor.Need{1: "", 50: "", 1000: anchor.NeedFork} {
 		r := newRig(t, signer.Marks{})
 		r.LacksBatch = true
 		for second := range 105 {
