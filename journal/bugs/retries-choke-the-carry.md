@@ -10,6 +10,6 @@
 
 **Cost.** A scan of the link's queue for each batch or piece that is sent.
 
-**Not covered.** A joiner whose own link is that slow, and that has many sources, asks another each time, and so still gets copies. That was not run.
+**Not covered.** A joiner whose own link is slow, and that has many sources, [still got copies](copies-choke-a-joiners-link.md).
 
 **Test.** `TestAnAnswerThatIsStillQueuedIsNotSentTwice`.

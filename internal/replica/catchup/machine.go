@@ -106,7 +106,7 @@ type Machine struct {
 
 // New returns a Machine that lacks nothing yet.
 func New(cfg Config) *Machine {
-	return &Machine{Config: cfg, batches: newBatchFetch(runPayments, fetchPayments), backfill: newBatchFetch(backfillPayments, backfillWindow), flight: flight{owed: map[*peers.Peer]int{}}}
+	return &Machine{Config: cfg, batches: newBatchFetch(runPayments, fetchPayments), backfill: newBatchFetch(backfillPayments, backfillWindow), flight: flight{room: leastRoom, owed: map[*peers.Peer]int{}}}
 }
 
 // Step asks for what the goal still lacks.

@@ -24,8 +24,8 @@ type Question struct {
 	Piece uint64
 }
 
-// Ask queues a request, and lets the peer answer it once.
-func (t *Table) Ask(p *Peer, want wire.Want) {
+// QuestionOf names the answer to a request.
+func QuestionOf(want wire.Want) Question {
 	question := Question{Kind: want.Kind}
 	switch want.Kind {
 	case wire.WantBatch:
@@ -33,11 +33,16 @@ func (t *Table) Ask(p *Peer, want wire.Want) {
 	case wire.WantPiece:
 		question.Piece = want.Count
 	}
+	return question
+}
+
+// Ask queues a request, and lets the peer answer it once.
+func (t *Table) Ask(p *Peer, want wire.Want) {
 	t.questions++
 	if len(p.asked) >= openQuestions {
 		maps.DeleteFunc(p.asked, func(_ Question, number uint64) bool { return number+openQuestions/2 < t.questions })
 	}
-	p.asked[question] = t.questions
+	p.asked[QuestionOf(want)] = t.questions
 	t.asks = append(t.asks, Ask{p.Key, want})
 }
 
