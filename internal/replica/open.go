@@ -109,7 +109,7 @@ func (r *Replica) loadAnchorLog() (err error) {
 func (r *Replica) loadBlocks() (valid *chain.Certificate, best map[chain.Fork]chain.Position, err error) {
 	best = map[chain.Fork]chain.Position{}
 	var newest *chain.Certificate
-	cfg := blocklog.Config{ChainID: r.chainID, Dir: r.cfg.Data, SegmentBytes: r.cfg.SegmentBytes, Jobs: r.jobs, Chain: r.chain}
+	cfg := blocklog.Config{ChainID: r.chainID, Dir: r.cfg.Data, SegmentBytes: r.cfg.SegmentBytes, Jobs: r.jobs, Chain: r.chain, Now: r.borneOutTime}
 	r.blockLog, err = blocklog.Open(cfg, func(ref reclog.Ref, record *blocklog.Record) {
 		header := record.Header
 		if header.Fork > r.fork || header.Cursor > r.anchor.Registrations() {

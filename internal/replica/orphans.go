@@ -35,12 +35,26 @@ type orphans struct {
 func (r *Replica) openReset() {
 	r.orphans.Machine = reset.New(reset.Config{
 		Self: r.self, MaxBatch: r.cfg.Genesis.MaxBatch, IdlePace: pace.Idle(r.cfg.Genesis.BlockInterval),
-		Anchor: r.anchor, Batches: knownBatches{r.chain}, Draw: r.table.Draw,
+		Anchor: r.anchor, Batches: knownBatches{r.chain}, Draw: r.table.Draw, Latest: r.latestTime,
 	}, r.fork, r.now)
 	r.orphans.worker = fallback.New(fallback.Config{
 		MaxBatch: r.cfg.Genesis.MaxBatch, Jobs: r.jobs, Pool: r.cfg.Pool, Read: r.cfg.Store.Batch, Fed: r.orphans.Fed,
 	}, r.fork)
 	r.openGate()
+}
+
+func (r *Replica) borneOutTime() chain.Time {
+	if !r.anchorIsFresh() {
+		return 0
+	}
+	return r.now
+}
+
+func (r *Replica) latestTime() chain.Time {
+	if !r.chainIsOpen() {
+		return 0
+	}
+	return r.blockLog.Latest()
 }
 
 // knownBatches is all that the reset machine sees of the chain.
@@ -139,7 +153,7 @@ func (r *Replica) onReport(p *peer, report wire.Report) {
 		report.Serves = wire.Span{} // batches can't come that way
 	}
 	if !r.height.set.Has(p.Key) {
-		report.Done, report.Insists = false, false // it has no vote to withhold
+		report.Done, report.Insists, report.Holds = false, false, false // it has no vote to withhold
 	}
 	if r.orphans.Disputes(&report) {
 		r.orphans.disputed = true

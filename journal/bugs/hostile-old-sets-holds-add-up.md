@@ -10,6 +10,8 @@
 
 **Cost.** A needed holder no longer guards the nonces that it has yet to read, for the one hop until a third has heard of it. That was never promised.
 
-**Still open** with liars in the new set too. They give each voter false company, and the holds then add up to 51 s. Asking for two-thirds would end that, but silent liars could then let a rival past a third that is reading. A delay is the lesser harm.
+**With liars in the new set too,** each voter had false company, and the holds still added up to 51 s. Asking for two-thirds would have let silent liars get a rival past a third that is reading. So reports now say who holds payments back, and every node counts all validators' holds against 12 s, which owed payments buy back. The attack now costs 12.9 s. By reading, the same count stops promises that are aimed at each proposer in its turn, which needed no company.
 
-**Test.** `TestEachVoterHoldsPaymentsBackOnlyBriefly`, which has its limit on the sum back. `TestOpenLiarsInBothSetsMakeHoldsAddUp` is expected to fail.
+**Its cost.** A lying validator can use up those 12 s by its word alone, where it needed an orphan's certificate to use up each node's 4 s. Unread nonces are then guarded only while a holder keeps up. Known rivals are refused as before.
+
+**Test.** `TestEachVoterHoldsPaymentsBackOnlyBriefly`, which has its limit on the sum back. `TestLiarsInBothSetsCannotMakeHoldsAddUp`, `TestOthersHoldsCountUntilOwedPaymentsBuyThemBack`.

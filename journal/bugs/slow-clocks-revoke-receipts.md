@@ -10,6 +10,10 @@
 
 **Cost.** After such a carry, batches bear one time until the clocks catch up, as after [a joint jump](joint-clock-jump.md).
 
-**Still open** if the same reset replaces over a third of the stake. A joiner that was not there sees just what it would see from a hostile old set, so no rule can serve it in both cases. Holders could [record what their clocks said](../alternatives/clock-in-the-record.patch), but would then insist on a carry that such joiners refuse, and no payment would commit until the clocks caught up. That was not built.
+**A second fix** covers a reset that replaces over a third of the stake. A node saves its clock's reading ahead of each block, once the anchor has borne that clock out, and reports the latest. It takes a date that its own reading allows, or that a third of the new set's readings do. A hostile old set can move neither. Having announced the block is not enough, since a follower takes a commit of any date. The [signing record](../alternatives/clock-in-the-record.patch) was the wrong place, since followers sign nothing.
 
-**Test.** `TestClocksThatFallBackRevokeNoReceipt`. The tester's script passes. `TestOpenClocksThatFallBackRevokeReceiptsOfAReplacedSet` is expected to fail.
+**Its cost.** One 8-byte record with each write to the block log, in the same sync. If the quorum needs such a holder, and under a third of the new set was running then, only idle blocks commit until the clocks catch up. No receipt is lost.
+
+**Still open** if over two-thirds of the new set was not running. Those nodes get the very messages that a hostile old set would send with true clocks, and taking that date would put the chain's time ahead for good. The anchor's time of the reset covers a deadline that it lived through, but it can vouch for nothing that was committed while it was down.
+
+**Test.** `TestClocksThatFallBackRevokeNoReceipt`. The tester's script passes. `TestClocksThatFallBackRevokeNoReceiptOfAReplacedSet` and `TestALateDateIsCarriedOnlyOnAnHonestClocksWord` hold the second fix. `TestOpenClocksThatFallBackRevokeReceiptsBeforeAColdSet` is expected to fail.

@@ -168,6 +168,28 @@ func TestEachVoterHoldsPaymentsBackOnlyBriefly(t *testing.T) {
 	})
 }
 
+// The same, but the absent third of the new set lies, and tells each voter that it has company.
+func TestLiarsInBothSetsCannotMakeHoldsAddUp(t *testing.T) {
+	t.Parallel()
+	if !slowCases {
+		t.Skip("it takes 5 s; pass -tags faults")
+	}
+	once(t, 0, newSetOf(22), func(w *world) {
+		w.sufferOldSet(t, func(o *oldSet) {
+			voters, z := w.nodes[4:19], w.takeOver(w.nodes[19:], func() bool { return false })
+			var lie func()
+			lie = func() {
+				w.after(time.Second, lie)
+				m := &wire.Message{Report: &wire.Report{Fork: 1, Owes: true}}
+				o.allowed[m] = true
+				each(z.nodes, func(from *node) { each(voters, func(to *node) { z.send(from, to, m) }) })
+			}
+			lie()
+			o.promiseEachInTurn(voters)
+		}, true)
+	})
+}
+
 // promiseEachInTurn shows each voter, for 6 s after the last, an orphan that only it has room for.
 func (o *oldSet) promiseEachInTurn(voters []*node) {
 	lists := map[*node][]chain.Certificate{}

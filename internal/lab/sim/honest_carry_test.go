@@ -42,37 +42,6 @@ func TestSlowClocksRevokeNoReceiptThatIsDatedAhead(t *testing.T) {
 	}
 }
 
-// setClocksBack leaves committed payments dated 45 s ahead of every clock, with proofs held. The simulated anchor's clock
-// can't move, so the nodes' run fast first.
-func (w *world) setClocksBack() (releaseProofs func()) {
-	restartWith := func(skew time.Duration) {
-		each(w.nodes, func(n *node) { n.kill(); n.skew = skew; n.start() })
-	}
-	w.commitBlocks(2)
-	releaseProofs = w.holdProofs()
-	restartWith(45 * time.Second)
-	w.commitBlocks(2)
-	pay := w.smallPayment(1, 0)
-	w.within(commitLimit, "a payment commits", func() bool {
-		each(w.nodes[:4], func(n *node) { n.process.submit(pay) })
-		return w.hasCommitted(pay)
-	})
-	w.commitBlocks(2)
-	restartWith(0)
-	return releaseProofs
-}
-
-func TestClocksThatFallBackRevokeNoReceipt(t *testing.T) {
-	t.Parallel()
-	once(t, 0, noWallets, func(w *world) {
-		release := w.setClocksBack()
-		w.resetNow()
-		release()
-		w.within(anchoringLimit, "a fresh batch anchors", w.freshBatchIsAnchored)
-		w.expectNoneRevoked()
-	})
-}
-
 // Half of the old set dies, an honest validator has missed its last blocks, and a liar reports so many of those and serves
 // nothing, or only their headers down to a gap. The new set is cold. The honest one reports the earlier blocks, and would serve them.
 func TestHiddenLastBlocksRevokeNoEarlierReceipt(t *testing.T) {

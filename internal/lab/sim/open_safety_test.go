@@ -62,17 +62,3 @@ func TestOpenAPaymentWithNoHolderIsNeverReportedDropped(t *testing.T) {
 		return nil
 	}))
 }
-
-// The new set has followed the old one, and holds its orphans. It can't tell them from those of a hostile set that dates them ahead.
-func TestOpenClocksThatFallBackRevokeReceiptsOfAReplacedSet(t *testing.T) {
-	t.Parallel()
-	openbug.Expect(t, firstMiss(t, 1, checkHonoured, func(p *plan) { noWallets(p); p.spares = 4 }, func(w *world) error {
-		release := w.setClocksBack()
-		each(w.nodes[:4], (*node).kill)
-		w.replaceSet()
-		w.awaitReset()
-		release()
-		w.within(anchoringLimit, "a fresh batch anchors", w.freshBatchIsAnchored)
-		return nil
-	}))
-}

@@ -9,6 +9,13 @@ import (
 // come at once, and the joiners' cores need longer for them than the carry waits for any download.
 func TestAJoinersOwnSlowCoresRevokeNoReceipt(t *testing.T) {
 	t.Parallel()
+	t.Run("faster than the load", func(t *testing.T) { replayOnSlowCores(t, 1) })
+	if slowCases {
+		t.Run("slower than the load", func(t *testing.T) { replayOnSlowCores(t, 6) })
+	}
+}
+
+func replayOnSlowCores(t *testing.T, slowdown time.Duration) {
 	once(t, 0, fullBatches, func(w *world) {
 		w.commitBlocks(2)
 		release := w.holdProofs()
@@ -22,8 +29,9 @@ func TestAJoinersOwnSlowCoresRevokeNoReceipt(t *testing.T) {
 		each(joiners, func(n *node) { w.register(n.key, 10*usualStake) })
 		w.awaitReset()
 		release()
+		w.plan.signatureTime *= slowdown
 		each(joiners, (*node).start)
-		w.within(2*time.Minute, "a fresh batch", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
+		w.within(slowdown*2*time.Minute, "a fresh batch", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
 		w.expectNoneRevoked()
 	})
 }

@@ -151,8 +151,12 @@ type Report struct {
 	Done bool `json:"done,omitempty"`
 	// Insists says that the first of Orphans is the sender's target, and that it holds batches on the way there.
 	Insists bool `json:"insists,omitempty"`
+	// Latest is the latest time at which the sender has saved a block.
+	Latest chain.Time `json:"latest,omitempty"`
 	// Owes says that the sender has payments to re-include, or awaits more.
 	Owes bool `json:"owes,omitempty"`
+	// Holds says that it has just kept other payments back, for those that it awaits.
+	Holds bool `json:"holds,omitempty"`
 	// Serves are the orphans that the new fork has parted from, and that the sender gives out for the fallback.
 	Serves Span `json:"serves"`
 }

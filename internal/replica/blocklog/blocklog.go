@@ -2,6 +2,8 @@
 package blocklog
 
 import (
+	"encoding/binary"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/disk"
@@ -13,6 +15,9 @@ import (
 // A Record is a commit, a prevote quorum, an orphan's certificate, or with no step just the header of an anchored block.
 type Record = chain.Certificate
 
+// readingSize tells a reading of the clock, which is saved ahead of some records, from the records themselves.
+const readingSize = 8
+
 // Config is all that the log may touch.
 type Config struct {
 	ChainID      chain.Hash
@@ -20,17 +25,25 @@ type Config struct {
 	SegmentBytes int64
 	Jobs         *jobs.Runner
 	Chain        *chainstate.State
+	// Now returns the time, or 0 until the anchor has borne it out.
+	Now func() chain.Time
 }
 
 // A Log writes only on the Durable lane, which syncs each record before any later signature.
 type Log struct {
-	cfg   Config
-	files *reclog.Log
+	cfg    Config
+	files  *reclog.Log
+	latest chain.Time
 }
 
 // Open passes each saved record to visit, oldest first.
 func Open(cfg Config, visit func(reclog.Ref, *Record)) (*Log, error) {
+	var latest chain.Time
 	files, err := reclog.Open(cfg.Dir, reclog.Name{Chain: cfg.ChainID, Log: "blocks"}, cfg.SegmentBytes, func(ref reclog.Ref, data []byte) error {
+		if len(data) == readingSize {
+			latest = max(latest, chain.Time(binary.BigEndian.Uint64(data)))
+			return nil
+		}
 		var record Record
 		if err := codec.Decode(data, &record); err != nil {
 			return err
@@ -41,8 +54,11 @@ func Open(cfg Config, visit func(reclog.Ref, *Record)) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Log{cfg, files}, nil
+	return &Log{cfg, files, latest}, nil
 }
+
+// Latest returns the latest time at which a record was saved. The clock may have fallen back since.
+func (l *Log) Latest() chain.Time { return l.latest }
 
 // Keep adds blocks to the chain, and saves them.
 func (l *Log) Keep(records ...Record) {
@@ -61,7 +77,13 @@ func (l *Log) SaveAside(cert *chain.Certificate) { l.save([]Record{*cert}, func(
 
 func (l *Log) save(records []Record, done func([]reclog.Ref)) {
 	refs := make([]reclog.Ref, len(records))
-	l.cfg.Jobs.Run(jobs.Durable, "save blocks", func() (err error) {
+	now := l.cfg.Now()
+	l.latest = max(l.latest, now)
+	l.cfg.Jobs.Run(jobs.Durable, "save blocks", func() error {
+		_, err := l.files.Append(binary.BigEndian.AppendUint64(nil, uint64(now)))
+		if err != nil {
+			return err
+		}
 		for i := range records {
 			refs[i], err = l.files.Append(codec.Encode(&records[i]))
 			if err != nil {

@@ -16,10 +16,12 @@ import (
 func TestOnlySavedCommitsAreServedAndAllRecordsOutliveAPowerCut(t *testing.T) {
 	made, known := chainstatetest.New(4)
 	dir, queue := disk.NewMemory(), jobstest.New()
-	cfg := Config{Dir: dir, SegmentBytes: 1 << 20, Jobs: queue.Runner, Chain: known}
+	now := chain.Time(50_000)
+	cfg := Config{Dir: dir, SegmentBytes: 1 << 20, Jobs: queue.Runner, Chain: known, Now: func() chain.Time { return now }}
 	log := must.Get(Open(cfg, nil))
 	commit := func(height int) Record { return Record{Header: made.Blocks[height], Step: chain.Precommit} }
 	log.Keep(commit(1), commit(2), Record{Header: made.Blocks[3]})
+	now = 5_000
 	log.SaveAside(&Record{Header: made.Blocks[4], Step: chain.Prevote})
 	if _, count := log.Commits(1, 9); count > 0 {
 		t.Error("it serves a commit before that is saved")
@@ -34,8 +36,8 @@ func TestOnlySavedCommitsAreServedAndAllRecordsOutliveAPowerCut(t *testing.T) {
 	}
 	var found []chain.Header
 	cfg.Dir = dir.Crash(rand.New(rand.NewPCG(1, 1)))
-	must.Get(Open(cfg, func(_ reclog.Ref, record *Record) { found = append(found, record.Header) }))
-	if !slices.Equal(found, made.Blocks[1:]) {
-		t.Errorf("a restart finds %d records", len(found))
+	log = must.Get(Open(cfg, func(_ reclog.Ref, record *Record) { found = append(found, record.Header) }))
+	if !slices.Equal(found, made.Blocks[1:]) || log.Latest() != 50_000 {
+		t.Errorf("a restart finds %d records, saved by %d", len(found), log.Latest())
 	}
 }

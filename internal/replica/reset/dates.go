@@ -14,17 +14,29 @@ const (
 	orphanLead = 2 * MaxClockLead
 )
 
-// DatedAhead reports that no voter would carry a batch yet, since a hostile old set may have dated it. The fork has
-// opened, however slow this node's clock is. And a date that honest voters have taken stands, though all clocks fall back.
+// DatedAhead reports that no voter would carry a batch yet, since a hostile old set may have dated it.
+// A date that an honest node's clock has allowed stands, though all clocks fall back.
 func (m *Machine) DatedAhead(ref chain.BatchRef) bool {
 	b, _ := m.cfg.Batches.Find(ref.ID)
-	if b.Header.Time <= max(m.in.Now, m.openedAt(m.fork)).Add(orphanLead) {
+	if m.honestClockReached(b.Header.Time.Add(-orphanLead)) {
 		return false
 	}
 	return !slices.ContainsFunc(slices.Concat(m.orphans, m.carry.offers), func(o *orphan) bool {
 		tip, _ := m.cfg.Batches.Find(o.Header.Tip.ID)
 		return tip.Header.Time >= b.Header.Time && m.hadHonestVoters(o.Header.SetCursor)
 	})
+}
+
+// honestClockReached goes by this node's clock, the anchor's, and those of too much of the new set for all to lie.
+func (m *Machine) honestClockReached(t chain.Time) bool {
+	if t <= max(m.in.Now, m.cfg.Latest(), m.openedAt(m.fork)) {
+		return true
+	}
+	set := m.cfg.Anchor.SetAt(m.firstNewCursor())
+	return set.MeetsEveryQuorum(set.StakeOf(func(key chain.Key) bool {
+		p := m.peers.byKey[key]
+		return p != nil && p.latest >= t
+	}))
 }
 
 // hadHonestVoters reports that a set shares two-thirds of its stake with the new one, of which under a third is faulty.

@@ -15,11 +15,6 @@ const (
 	// batchesFed is how many full batches of payments the pool is kept supplied with.
 	// With two, the next block is ready the moment that the last one commits.
 	batchesFed = 2
-	// holdBack is how far the fallback may fall behind before other payments are let past it. Each
-	// orphan that brings owed payments buys back time, so a holder must keep up 20,000 a second.
-	holdBack           = 4 * time.Second
-	holdBackPerBatch   = 100 * time.Millisecond
-	holdBackPerPayment = 50 * time.Microsecond
 	// mostHeaders are fetched, newest first, since a hostile old set can make any number. At 30 batches
 	// a second they reach back over an hour, and all payments before that have expired.
 	mostHeaders = 1 << 17
@@ -42,6 +37,7 @@ type fallback struct {
 	// feeding is on its way into the pool, and recent is kept for peers that are behind.
 	feeding, recent []*parted
 	fetching
+	hold     hold
 	refusals refusals
 
 	// The chain's batches from before a node's history are unknown to it, so orphans among them may well have been
@@ -52,7 +48,6 @@ type fallback struct {
 
 	// coming says that more of the queue is here, or on offer.
 	coming  bool
-	behind  time.Duration
 	counted chain.Time
 	// starved is how long the chain has gone on since the queue last had a batch to feed.
 	starved time.Duration
@@ -92,11 +87,11 @@ func newFallback() fallback {
 
 // Fallback returns the fallback's demands as of the last Step.
 func (m *Machine) Fallback() Fallback {
-	f, owed := &m.fallback, m.in.Owed
+	owed := m.in.Owed
 	if m.carrying() {
 		return Fallback{}
 	}
-	only := f.sure && f.coming && f.behind < holdBack
+	only := m.holdsBack()
 	return Fallback{Active: only || owed > 0, Only: only, Hurry: owed >= m.cfg.MaxBatch}
 }
 
@@ -138,9 +133,7 @@ func (m *Machine) advanceFallback() {
 	if f.replan && m.in.Published {
 		m.planFallback()
 	}
-	if f.sure && f.coming && m.in.Owed < m.cfg.MaxBatch {
-		f.behind = min(f.behind+m.in.Now.Sub(f.counted), holdBack)
-	}
+	m.countHold(m.in.Now.Sub(cmp.Or(f.counted, m.in.Now)))
 	if len(f.queue) == 0 || f.feeding != nil || m.in.Owed >= m.cfg.MaxBatch {
 		f.starved = 0
 	} else if m.in.Level {
@@ -297,7 +290,7 @@ func (m *Machine) feedPool() {
 func (m *Machine) Fed(owed int) {
 	f := &m.fallback
 	f.sure = f.sure || owed > 0
-	f.behind = m.buyBack(f.behind, time.Duration(owed)*holdBackPerPayment, time.Duration(min(owed, len(f.feeding)))*holdBackPerBatch)
+	m.earnHold(owed, len(f.feeding))
 	f.recent, f.feeding, f.lookAt = append(f.recent, f.feeding...), nil, 0
 	kept := 0
 	for i, b := range slices.Backward(f.recent) {

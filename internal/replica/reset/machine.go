@@ -64,6 +64,8 @@ type Config struct {
 	Batches  Batches
 	// Draw returns a random number.
 	Draw func() uint64
+	// Latest returns the latest time at which the node has saved a block, though its clock may have fallen back since.
+	Latest func() chain.Time
 }
 
 // Input is the node's state at a Step.

@@ -26,10 +26,12 @@ type peer struct {
 	// report is its newest, until all that it claims is known here.
 	report *wire.Report
 	// whole are the certificates that it has sent, until they are checked.
-	whole     []chain.Certificate
-	wholeFork chain.Fork
-	serves    wire.Span
-	owes      bool
+	whole       []chain.Certificate
+	wholeFork   chain.Fork
+	serves      wire.Span
+	owes, holds bool
+	// latest is how far it says that its clock has been.
+	latest chain.Time
 	// sentSeq is the last parted batch that it has sent, at sentAt.
 	sentSeq uint64
 	sentAt  chain.Time

@@ -2,6 +2,7 @@ package reset
 
 import (
 	"slices"
+	"time"
 
 	"harbor.example/kestrel/chain"
 )
@@ -10,7 +11,10 @@ import (
 // it, the honest proposers will soon agree, and it outlasts any run of hostile turns: a third draws 20 once in 3 billion.
 const refusalsAlone, refusalsInCompany = 6, 20
 
-// refusals are the fresh batches that this voter has refused since it last saw an owed payment included.
+// refusalCost is about how long a refused batch holds payments up.
+const refusalCost = time.Second
+
+// refusals are the fresh batches that this voter has refused, and that owed payments have not made up for.
 // Rounds that fail for any other cause don't count, since liars and slow links can bring any number.
 type refusals struct {
 	count int
@@ -61,10 +65,15 @@ func (m *Machine) givesWay() bool {
 }
 
 // forgetRefusals leaves a voter that has given way so until nothing is owed, or each of its payments would cost as many rounds.
+// Unless the fallback keeps up, forgetting takes credit, or a hostile old set could show one orphan a round for ever.
 func (m *Machine) forgetRefusals() {
 	r := &m.fallback.refusals
 	if !m.Fallback().Active || (m.in.Owed < r.owed && !m.givesWay()) {
-		*r = refusals{}
+		if r.owed >= m.cfg.MaxBatch || time.Duration(r.owed-m.in.Owed)*holdBackPerPayment >= refusalCost {
+			r.count = 0
+		}
+		cost := time.Duration(r.count) * refusalCost
+		r.count -= int((cost - m.buyBack(cost, 0, cost)) / refusalCost)
 	}
 	r.owed = m.in.Owed
 }

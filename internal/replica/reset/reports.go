@@ -33,6 +33,7 @@ type reports struct {
 	sentAt      chain.Time
 	sentPartial bool
 	sentOwes    bool
+	sentHolds   bool
 	sentServes  wire.Span
 }
 
@@ -46,7 +47,10 @@ type pull struct {
 // serve, and any that it is re-including. Unless it is whole, they go as claims, without their signatures.
 func (m *Machine) Report(partial, whole bool) *wire.Report {
 	p := m.Carry()
-	report := &wire.Report{Fork: m.fork, Partial: partial, Done: p.Done, Insists: p.Held > 0, Owes: m.Fallback().Active, Serves: m.serves()}
+	report := &wire.Report{
+		Fork: m.fork, Partial: partial, Done: p.Done, Insists: p.Held > 0, Latest: m.cfg.Latest(),
+		Owes: m.Fallback().Active, Holds: m.heldLately(), Serves: m.serves(),
+	}
 	list := func(cert chain.Certificate) {
 		if !whole {
 			cert.Signers, cert.Signatures = nil, nil
@@ -78,9 +82,9 @@ func (m *Machine) Report(partial, whole bool) *wire.Report {
 }
 
 func (m *Machine) repeatReport() {
-	r, serves, owes := &m.reports, m.serves(), m.Fallback().Active
-	news := r.sentServes != serves || r.sentOwes != owes
-	if !m.carrying() && serves == (wire.Span{}) && !owes && !news {
+	r, serves, owes, holds := &m.reports, m.serves(), m.Fallback().Active, m.heldLately()
+	news := r.sentServes != serves || r.sentOwes != owes || r.sentHolds != holds
+	if !m.carrying() && serves == (wire.Span{}) && !owes && !holds && !news {
 		return
 	}
 	period := m.reportPeriod()
@@ -88,7 +92,7 @@ func (m *Machine) repeatReport() {
 		period /= 2
 	}
 	if m.reached(r.sentAt.Add(period)) {
-		r.sentAt, r.sentPartial, r.sentServes, r.sentOwes = m.in.Now, m.in.Partial, serves, owes
+		r.sentAt, r.sentPartial, r.sentServes, r.sentOwes, r.sentHolds = m.in.Now, m.in.Partial, serves, owes, holds
 		m.out.Report = m.Report(m.in.Partial, false)
 		m.reached(r.sentAt.Add(m.reportPeriod()))
 	}
@@ -123,7 +127,7 @@ func (m *Machine) OnReport(from chain.Key, report *wire.Report, now chain.Time) 
 	if report.Fork == m.fork {
 		m.noteDemand(p, report)
 		p.noteOffers(report)
-		p.owes = report.Owes
+		p.owes, p.holds, p.latest = report.Owes, report.Holds, report.Latest
 	}
 	if report.Fork == m.fork && p.serves != report.Serves {
 		p.serves, m.fallback.lookAt = report.Serves, 0

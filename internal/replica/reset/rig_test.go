@@ -33,6 +33,7 @@ type rig struct {
 	t       *testing.T
 	in      Input
 	base    chain.Header
+	latest  chain.Time
 	batches map[chain.Hash]Batch
 	// asks and feed gather the outputs.
 	asks []Ask
@@ -46,7 +47,7 @@ func newRig(t *testing.T) *rig {
 	r.base = chain.Header{Height: 10, Cursor: oldCursor, SetCursor: oldCursor, Tip: first.Ref()}
 	draws := uint64(0)
 	draw := func() uint64 { draws += 0x9e3779b97f4a7c15; return draws }
-	r.Machine = New(Config{Self: key(11), MaxBatch: maxBatch, IdlePace: time.Second, Anchor: r, Batches: r, Draw: draw}, 1, dawn)
+	r.Machine = New(Config{Self: key(11), MaxBatch: maxBatch, IdlePace: time.Second, Anchor: r, Batches: r, Draw: draw, Latest: func() chain.Time { return r.latest }}, 1, dawn)
 	r.in = Input{Now: dawn, Published: true, Level: true, Peers: 4}
 	r.in.Head, _ = r.ForkBlock(1)
 	r.Committed(r.in.Head, dawn)

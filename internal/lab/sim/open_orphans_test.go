@@ -1,0 +1,85 @@
+//go:build faults
+
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/lab/openbug"
+)
+
+// Joiners carry the orphans on a loan, and the honest holders lose their data. Two liars then give an orphan every 30 s.
+// They look just like the holders of TestASlowHonestDownloadRevokesNoReceipt.
+func TestOpenDrippedOrphansPutOffFinality(t *testing.T) {
+	t.Parallel()
+	openbug.Expect(t, firstMiss(t, 3, "", slowToReplay, func(w *world) error {
+		c := w.coldThirdAfter(10, 2*usualStake)
+		w.takeOver(c.warm[:2], func() bool { return false })
+		c.dripOrphans(30 * time.Second)
+		each(c.joiners, (*node).start)
+		c.awaitFreshBatch(commitLimit)
+		each(c.warm[:2], func(n *node) { n.cutFromAnchor = true })
+		each(c.warm[2:], func(n *node) {
+			n.replaceDisks(disk.NewMemory(), nil)
+			n.start()
+		})
+		if !w.runUntil(anchoringLimit, w.freshBatchIsAnchored) {
+			return fmt.Errorf("no fresh batch was anchored in %s", anchoringLimit)
+		}
+		return nil
+	}))
+}
+
+// heldTooLong plays an old set's attack, and returns how it broke the stated bound. Anything else that goes wrong fails the test.
+func heldTooLong(t *testing.T, shape func(*plan), attack func(*oldSet), late bool) error {
+	t.Helper()
+	p := quietPlan(0)
+	newSetOf(4)(&p)
+	shape(&p)
+	v := simulate(p, nil, func(w *world) {
+		w.runFor(time.Second)
+		w.sufferOldSet(t, attack, late)
+	}).Violation
+	if v == nil {
+		return nil
+	}
+	miss, _, _ := strings.Cut(v.Detail, "\n")
+	if !strings.Contains(miss, "new payment") {
+		t.Fatal(v)
+	}
+	return errors.New(miss)
+}
+
+// The voters check 100 payments a second, and the old set supplies valid ones as fast.
+func TestOpenAnOldSetKeepsSlowVotersChecking(t *testing.T) {
+	t.Parallel()
+	openbug.Expect(t, heldTooLong(t, func(p *plan) { p.maxBatch, p.signatureTime = 200, 10*time.Millisecond }, func(o *oldSet) {
+		var shown []chain.Certificate
+		o.script(func() {
+			for range 100 {
+				payments := make([]chain.Payment, o.w.plan.maxBatch)
+				for i := range payments {
+					payments[i] = o.spend()
+				}
+				o.tip = o.build(o.tip, o.w.now, payments...).Header.Ref()
+			}
+			shown = []chain.Certificate{o.certify(o.tip, 100)}
+		}, func(*node, time.Duration) []chain.Certificate { return shown })
+	}, false))
+}
+
+// Two of seven are down. The old set has each of the others in turn refuse batches for a rival, until that one gives way.
+func TestOpenNeededVotersRefusalsAddUp(t *testing.T) {
+	t.Parallel()
+	openbug.Expect(t, heldTooLong(t, func(p *plan) { p.spares, p.maxBatch = 7, 200 }, func(o *oldSet) {
+		voters, began := o.w.nodes[4:9], o.w.now
+		each(o.w.nodes[9:], (*node).kill)
+		o.undercutEachProposal(func(n *node) bool { return n == voters[int(o.w.now.Sub(began)/(20*time.Second))%len(voters)] })
+	}, true))
+}

@@ -1,0 +1,17 @@
+# One late orphan a round held payments up for ever
+
+**Found by** a model in the simulator, while it tried to take back the 20 rounds that [a rival may cost](liars-rival-beats-the-fallback.md).
+
+**How it showed.** A hostile old set's sender signed two payments for each nonce, and posted one of each. At every proposal the set showed an orphan with one more of the others. An honest new set then held payments up for all of 90 s, 17 s at a time. Every node could get every orphan, so handing them to the proposers would not have helped.
+
+**Cause.** A voter forgot its refusals whenever an owed payment was settled, which costs the old set nothing.
+
+**Fix.** Forgetting a refusal takes a second of the time that the old fork had to make orphans in, unless owed payments fill batches or come 20,000 at once. The same attack now costs 31 s, within the bound of 46 s.
+
+**Cost.** Once that time is used up, and while no holder keeps up, a voter refuses 20 batches in all where it refused 20 in a row.
+
+**Still open.** Each voter has its own 20, so the set can aim at one needed voter after another: 103 s with five.
+
+**What lost.** [Counting refusals among all validators' holds](../alternatives/refusals-count-as-holds.patch) brought the first attack down to 14 s. But a liar can use those up by its word, and its first rival would then win. Any count that voters share has that fault, since none can check why another refused. Guarding a payment only once the proposers have had time to read it was not built: the old set has too many ways to keep an orphan from them.
+
+**Test.** `TestOneOrphanARoundCannotHoldPaymentsUpForEver`. `TestOpenNeededVotersRefusalsAddUp` is expected to fail.
