@@ -20,13 +20,20 @@ func (r *Replica) openUpkeep() {
 	r.upkeep = upkeep.New(upkeep.Config{
 		SnapshotEvery: r.cfg.SnapshotEvery, RetainBytes: r.cfg.RetainBytes, RetainFor: r.cfg.RetainFor, MayPrune: r.cfg.MayPrune,
 		Clock: &r.clock, Jobs: r.jobs, Chain: r.chain, Anchor: r.anchor, Store: r.cfg.Store, Log: r.cfg.Log,
-		KeepsOrphans: r.keepsOrphans, Freeze: r.ledger.Freeze, Pause: r.cfg.Pool.Pause, Finalized: r.cfg.Observer.Finalized,
+		KeepsOrphans: r.keepsOrphans, OldestOrphan: r.oldestOrphan,
+		Freeze: r.ledger.Freeze, Pause: r.cfg.Pool.Pause, Finalized: r.cfg.Observer.Finalized,
 		Pruned: func(through chain.Header) {
 			r.cfg.Observer.Pruned(through)
 			r.catchUp.Retrace()
-			r.feed.Forget(through.Height)
+			if !r.keepsOrphans() {
+				r.feed.Forget(through.Height)
+			}
 		},
-		DropBlocks: func(firstKept uint32) { r.blockLog.DropBefore(firstKept) },
+		DropBlocks: func(firstKept uint32) {
+			if !r.keepsOrphans() { // their certificates are among the blocks
+				r.blockLog.DropBefore(firstKept)
+			}
+		},
 	})
 }
 

@@ -53,8 +53,9 @@ type fallback struct {
 	starved time.Duration
 	// busyAt is when this node last had payments of the fallback on hand.
 	busyAt chain.Time
-	// open says that some were unsettled at the last step, and settledBy is the head that then settled them.
-	open      bool
+	// open is how many were unsettled at the last step, and fed that more were being read. settledBy is the last block that may have settled any.
+	open      int
+	fed       bool
 	settledBy chain.Height
 }
 
@@ -115,6 +116,23 @@ func (m *Machine) KeepsOrphans() bool {
 	return !m.outcomesAnchored() || f.replan || m.in.Owed > 0 || f.feeding != nil || m.owesFromDisk()
 }
 
+// OldestOrphan returns the number of the lowest such batch that is here, or the largest number.
+func (m *Machine) OldestOrphan() uint64 {
+	oldest := uint64(math.MaxUint64)
+	if m.ReadsFromDisk() {
+		oldest = m.fallback.onDisk.From
+	}
+	for _, o := range m.orphans {
+		anchored := m.cfg.Anchor.Base(o.Header.Fork + 1).Tip.Seq
+		for b, found := m.find(o.Header.Tip.ID); found && !o.done && !b.Published && b.Header.Seq > anchored; b, found = m.find(b.Header.Parent) {
+			if b.Stored {
+				oldest = min(oldest, b.Header.Seq)
+			}
+		}
+	}
+	return oldest
+}
+
 // owesFromDisk reports that this node holds orphans which it has yet to read, or whose payments may yet become ready.
 // Others keep those only in memory, so it must be there for any that restart.
 func (m *Machine) owesFromDisk() bool {
@@ -151,10 +169,10 @@ func (m *Machine) advanceFallback() {
 		m.feedPool()
 	}
 	m.forgetRefusals()
-	if f.open {
-		f.settledBy = m.in.Head.Height
+	if f.fed || m.in.Owed+m.in.Blocked < f.open {
+		f.settledBy = max(f.settledBy, m.in.Head.Height-m.in.OutOfReach)
 	}
-	f.open = m.in.Owed+m.in.Blocked > 0 || f.feeding != nil
+	f.open, f.fed = m.in.Owed+m.in.Blocked, f.feeding != nil
 	if m.in.Owed > 0 || f.feeding != nil {
 		f.busyAt = m.in.Now
 	} else if !f.coming && m.reached(f.busyAt.Add(serveOn)) {

@@ -77,6 +77,8 @@ type Input struct {
 	// Published says that every batch up to the head is on disk, and Level that the ledger is there too,
 	// and that the anchor has borne out the clock by which the pool drops payments.
 	Published, Level bool
+	// OutOfReach is how many of the newest blocks those two leave out, because the disk has no room for their batches.
+	OutOfReach chain.Height
 	// Oldest is the number of the batch that the node's history starts at.
 	Oldest uint64
 	// Borrowing says that the state at the target is arriving in place of the orphans.

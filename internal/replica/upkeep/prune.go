@@ -49,12 +49,31 @@ func (m *Machine) mayPrune() uint64 {
 	return m.cfg.MayPrune()
 }
 
+// keptForOrphans returns the batch from which a carry or fallback keeps history. With room, that is all of
+// it, since a node that has pruned the batches of a carry can't tell them from orphans without reading them.
+func (m *Machine) keptForOrphans() uint64 {
+	switch {
+	case !m.cfg.KeepsOrphans():
+		return math.MaxUint64
+	case m.status.Shedding:
+		return m.cfg.OldestOrphan()
+	}
+	return 0
+}
+
+// within reports that a block ends before a batch. A full node also lets the oldest snapshot's own go:
+// that may be a carry which fills its disk, and the chain may need its vote to make any later batch.
+func (m *Machine) within(block chain.Header, limit uint64) bool {
+	if block.Tip.Seq != limit || !m.status.Full {
+		return block.Tip.Seq < limit
+	}
+	snapshots := m.cfg.Store.Snapshots()
+	return len(snapshots) > 0 && block.Height <= snapshots[0]
+}
+
 // shed frees bytes at the cost of history, since a node that stops serves none.
 func (m *Machine) shed(bytes int64) {
-	maySnapshot, forgotten := m.hasRoomForSnapshot(), min(m.cfg.Chain.Oldest().Tip.Seq, m.mayPrune())
-	if m.cfg.KeepsOrphans() {
-		forgotten = 0
-	}
+	maySnapshot, forgotten := m.hasRoomForSnapshot(), min(m.cfg.Chain.Oldest().Tip.Seq, m.mayPrune(), m.keptForOrphans())
 	m.tidy("make room on the disk", func() (uint64, error) {
 		// Batches from before a fetched snapshot are still on disk, though no block leads to them.
 		if err := m.cfg.Store.Prune(forgotten); err != nil {
@@ -77,17 +96,17 @@ func (m *Machine) tidy(what string, job func() (limit uint64, err error)) {
 	})
 }
 
-// prune forgets history up to a batch, unless a carry or fallback may still need orphans among it.
+// prune forgets history up to a batch.
 func (m *Machine) prune(limit uint64) {
-	through := m.cfg.Chain.Oldest()
+	through, orphans := m.cfg.Chain.Oldest(), m.keptForOrphans()
 	for {
 		b, kept := m.cfg.Chain.Block(through.Height + 1)
-		if !kept || b.Header.Tip.Seq >= limit || m.retains(b.Header) {
+		if !kept || !m.within(b.Header, limit) || b.Header.Tip.Seq >= orphans || m.retains(b.Header) {
 			break
 		}
 		through = b.Header
 	}
-	if through == m.cfg.Chain.Oldest() || m.cfg.KeepsOrphans() {
+	if through == m.cfg.Chain.Oldest() {
 		return
 	}
 	if m.status.Shedding {

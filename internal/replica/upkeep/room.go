@@ -84,7 +84,7 @@ func (m *Machine) announcePause() {
 // block at a time, and a carry's block may hold far more than was asked for.
 func (m *Machine) shedHarder(short int64) {
 	m.fruitless++
-	if oldest := m.cfg.Chain.Oldest().Height; oldest != m.oldest || m.cfg.KeepsOrphans() {
+	if oldest := m.cfg.Chain.Oldest().Height; oldest != m.oldest {
 		m.fruitless, m.oldest = 0, oldest
 	}
 	m.shed(short << min(m.fruitless/2, 16))

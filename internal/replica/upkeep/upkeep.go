@@ -49,6 +49,8 @@ type Config struct {
 	Log    *slog.Logger
 	// KeepsOrphans reports that a carry or fallback may still need old batches.
 	KeepsOrphans func() bool
+	// OldestOrphan returns the number of the lowest that is on disk and off the chain, or the largest number.
+	OldestOrphan func() uint64
 	// Freeze passes done a view of the head state, or nil.
 	Freeze func(tip chain.BatchRef, done func(*store.View))
 	// Pause stops or resumes the taking of payments.

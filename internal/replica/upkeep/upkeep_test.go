@@ -23,16 +23,16 @@ const (
 // A rig is a machine on a published chain. It is also the anchor, and a store that lets anything be pruned.
 type rig struct {
 	Store
-	m         *Machine
-	queue     *jobstest.Queue
-	clock     alarm.Alarm
-	made      chainstatetest.Chain
-	known     *chainstate.State
-	anchored  int
-	orphans   bool
-	archived  uint64
-	snapshots []chain.Height
-	pauses    []bool
+	m                      *Machine
+	queue                  *jobstest.Queue
+	clock                  alarm.Alarm
+	made                   chainstatetest.Chain
+	known                  *chainstate.State
+	anchored               int
+	orphans                bool
+	archived, oldestOrphan uint64
+	snapshots              []chain.Height
+	pauses                 []bool
 }
 
 func (r *rig) Checkpoint() chain.Header              { return r.made.Blocks[r.anchored] }
@@ -71,7 +71,8 @@ func newRig(t *testing.T) *rig {
 	r.m = New(Config{
 		SnapshotEvery: 4, MayPrune: func() uint64 { return r.archived },
 		Clock: &r.clock, Jobs: r.queue.Runner, Chain: r.known, Anchor: r, Store: r, Log: slog.New(slog.DiscardHandler),
-		KeepsOrphans: func() bool { return r.orphans }, Pause: func(paused bool) { r.pauses = append(r.pauses, paused) },
+		KeepsOrphans: func() bool { return r.orphans }, OldestOrphan: func() uint64 { return r.oldestOrphan },
+		Pause:     func(paused bool) { r.pauses = append(r.pauses, paused) },
 		Finalized: func(chain.Header) {}, Pruned: func(chain.Header) {}, DropBlocks: func(uint32) {},
 	})
 	return r
@@ -100,12 +101,13 @@ func TestWhatKeepsHistory(t *testing.T) {
 		prepare func(*rig)
 		oldest  chain.Height
 	}{
-		"clients collect new proofs": {func(*rig) {}, 5},
-		"but not on a short disk":    {func(r *rig) { r.m.SetDisk(short) }, 7},
-		"an archive lags":            {func(r *rig) { r.archived = 3 }, 2},
-		"even on a short disk":       {func(r *rig) { r.m.SetDisk(short); r.archived = 3 }, 2},
-		"orphans may be needed":      {func(r *rig) { r.m.SetDisk(short); r.orphans = true }, 0},
-		"it is recent":               {func(r *rig) { r.m.cfg.RetainFor = time.Hour }, 0},
+		"clients collect new proofs":  {func(*rig) {}, 5},
+		"but not on a short disk":     {func(r *rig) { r.m.SetDisk(short) }, 7},
+		"an archive lags":             {func(r *rig) { r.archived = 3 }, 2},
+		"even on a short disk":        {func(r *rig) { r.m.SetDisk(short); r.archived = 3 }, 2},
+		"orphans may be needed":       {func(r *rig) { r.m.SetDisk(short); r.orphans = true }, 0},
+		"but not what is before them": {func(r *rig) { r.m.SetDisk(short); r.orphans, r.oldestOrphan = true, 4 }, 3},
+		"it is recent":                {func(r *rig) { r.m.cfg.RetainFor = time.Hour }, 0},
 	} {
 		r := newRig(t)
 		r.anchor(5, 0)
