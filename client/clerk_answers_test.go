@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 
 	"harbor.example/kestrel/chain"
@@ -13,11 +12,11 @@ import (
 // mostAnswers is more than any chain of doubts should need.
 const mostAnswers = 16
 
-// enter types a command, and follows the wallet's advice until it runs. It reports whether no answer was true.
-func (c *clerk) enter(cmd command) (excused bool) {
+// enter types a command, and follows the wallet's advice until it runs.
+func (c *clerk) enter(cmd command) {
 	if cmd.single {
 		c.payOne(cmd)
-		return false
+		return
 	}
 	for range mostAnswers {
 		payroll := cmd.Payroll
@@ -37,12 +36,11 @@ func (c *clerk) enter(cmd command) (excused bool) {
 			cmd.duplicates = map[bool]Choice{true: PayAnyway, false: Skip}[rowsOf(cmd.Orders, twins) > 0]
 		case p.Err() == nil:
 			c.run(cmd, payroll)
-			return false
+			return
 		case !c.answer(&cmd, p):
-			return true
+			return
 		}
 	}
-	return false
 }
 
 func without(orders []Order, rows []int) (left []Order) {
@@ -75,14 +73,14 @@ func (c *clerk) rule(cmd *command, p *Preview) bool {
 		answer(&cmd.IfRepeated, name, c.monthOf[name])
 	}
 	for _, candidate := range shown {
-		if id := new(chain.Hash); candidate.State == "" && id.UnmarshalText([]byte(candidate.Name)) == nil {
-			c.with(func() { answer(&cmd.IfHeld, candidate.Name, c.signedBy[*id].month) })
+		if candidate.State == "" {
+			answer(&cmd.IfHeld, candidate.Name, c.monthPaidBy(candidate))
 		}
 	}
 	return before == fmt.Sprint(cmd.IfRepeated, cmd.IfHeld, cmd.OtherDebts)
 }
 
-// answer changes a command as its refusal advises, going only by what that shows. It returns false if no answer is true.
+// answer changes a command as its refusal advises, going only by what that shows. It returns false for a past month's sheet that would need a new name.
 func (c *clerk) answer(cmd *command, p *Preview) bool {
 	late := cmd.month < c.month()
 	switch err := p.Err(); {
@@ -118,7 +116,7 @@ func (c *clerk) answer(cmd *command, p *Preview) bool {
 			cmd.IfCancelled = PayAnyway
 		}
 	default:
-		return false
+		c.Fatalf("STUCK: there is no advice for: %v", err)
 	}
 	return true
 }
@@ -217,6 +215,7 @@ func (c *clerk) payOne(cmd command) {
 	for range 3 {
 		c.Logf("pays %q: %s held %q", cmd.Name, listed(cmd.Orders), order.IfHeld)
 		w, ctx := c.start(&cmd)
+		sawAll := c.archive
 		outcome, err := w.Pay(ctx, order, Final)
 		c.recovers()
 		c.Log("  ran:", outcome.State, err)
@@ -224,14 +223,28 @@ func (c *clerk) payOne(cmd command) {
 		if outcome.Receipt.Status.Paid() {
 			c.judge(&cmd, cmd.Orders, cmd.Orders)
 		}
-		if !errors.Is(err, ErrHeld) || cmd.month < c.month() || c.signedLate {
+		if !errors.Is(err, ErrHeld) {
 			return
 		}
 		c.archive = true
-		if dates := dateInText.FindString(err.Error()); dates != "" {
-			order.IfHeld = map[bool]Choice{true: Skip, false: PayAnyway}[dates >= dateInText.FindString(dated(c.began[cmd.month]))]
+		if held, listsSome := errors.AsType[*HeldError](err); listsSome && sawAll {
+			c.answerHeld(&order, cmd.month, held.Like)
 		}
 	}
 }
 
-var dateInText = regexp.MustCompile(`\d{4}-\d\d-\d\d`)
+// answerHeld skips an order for a listed payment of its month, and pays it if there is none.
+func (c *clerk) answerHeld(order *Order, month int, like []Candidate) {
+	order.IfHeld, order.Accept = PayAnyway, ""
+	for _, candidate := range like {
+		if c.monthPaidBy(candidate) == month {
+			order.IfHeld, order.Accept = Skip, candidate.Name
+		}
+	}
+}
+
+// monthPaidBy is for a payment that the book lacks.
+func (c *clerk) monthPaidBy(unknown Candidate) (month int) {
+	c.with(func() { month = c.signedBy[unknown.stranger.Payment.ID(c.ID)].month })
+	return month
+}

@@ -29,7 +29,7 @@ var monthlyDebts = []terms{{payee, 1, 10}, {payee, 2, 20}, {payee, 3, 30}, {paye
 //   - no month's debt is paid twice;
 //   - a command that ends well has paid each of its debts, or reports it as dropped or cancelled;
 //   - what was cancelled under a name is not paid under it without a new yes;
-//   - once the faults end, the wallet's advice leads to a month that is paid in full, unless no answer is sure to be true.
+//   - once the faults end, the wallet's advice leads to a month that is paid in full.
 func TestAClerk(t *testing.T) {
 	for seed := range *clerkSeeds {
 		tell(t, fmt.Sprint(seed), func(s story) {
@@ -59,8 +59,6 @@ type clerk struct {
 	// typed has the last command of each name or ID, and signedBy the one that signed each payment.
 	typed    []*command
 	signedBy map[chain.Hash]*command
-	// signedLate says that this month has seen a payment for an earlier one, so that dates don't tell them apart.
-	signedLate bool
 	// calledOff has the orders that were cancelled under each name or ID.
 	calledOff     map[string]map[string]terms
 	archive, calm bool
@@ -216,7 +214,6 @@ func (c *clerk) waits(span time.Duration) {
 func (c *clerk) nextMonth() {
 	c.waits(2 * heldSpan)
 	c.began = append(c.began, chain.TimeOf(c.now()))
-	c.signedLate = false
 	c.Log("begins month", c.month())
 }
 
@@ -283,7 +280,7 @@ func (c *clerk) process(cmd *command) *Wallet {
 		w = c.open(c.dir, "a", "archive")
 	}
 	w.key = clerksKey{c.payer, func(id chain.Hash) {
-		c.with(func() { c.signedBy[id], c.signedLate = cmd, c.signedLate || (cmd != nil && cmd.month < c.month()) })
+		c.with(func() { c.signedBy[id] = cmd })
 	}}
 	return w
 }
@@ -425,15 +422,11 @@ func (c *clerk) closeMonth() {
 	for _, debt := range monthlyDebts {
 		all.Orders = append(all.Orders, c.row(debt))
 	}
-	excused := c.enter(all)
-	for try := 0; try < 5 && !excused; try++ { // a row that is skipped for a dropped payment is reported, and paid by the next run
-		excused = c.enter(*c.typed[len(c.typed)-1])
+	c.enter(all)
+	for range 5 { // a row that is skipped for a dropped payment is reported, and paid by the next run
+		c.enter(*c.typed[len(c.typed)-1])
 	}
 	c.audit()
-	if excused {
-		c.Log("no answer is sure to be true, so the month is left open")
-		return
-	}
 	for _, debt := range monthlyDebts {
 		if len(c.paid(c.month(), debt.amount)) < timesOwed(debt.amount) {
 			c.Fatalf("STUCK: %d is still owed", debt.amount)
