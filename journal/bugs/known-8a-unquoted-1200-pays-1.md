@@ -12,4 +12,17 @@
 
 **Test.** `TestASmallAmountAloneAmongLargerOnesIsDoubtedInAnyRow`.
 
-**What no reader can tell.** If 200 is the one number missing from the references, and another row pays 2 or less, the file is byte for byte an ordinary sheet that pays 1 to row 200. Two stricter rules lost. Doubting every row that could run on flags 900 rows of any sheet of small numbered amounts. Doubting a row whose joined reading is nearer the median flags about one row in 60 of a sheet with even amounts up to 999. Either teaches scripts to pass `--as-read` always, which turns off every other doubt too.
+**What no reader can tell.** If 200 is the one number missing from the references, and another row pays 2 or less, the file is byte for byte an ordinary sheet that pays 1 to row 200. Every numbered sheet has that second reading in each of its rows 100 to 999 that pays under 1,000, so a rule that closes the case refuses them all.
+
+Two stricter rules were built, and given 100 sound sheets of each kind, with 300 rows numbered from 1. These many were refused:
+
+| Amounts | Today | [Doubt every row that could run on](../alternatives/sheet-doubt-every-run-on.patch) | Let only rows with one reading vouch for a small amount |
+|---|---|---|---|
+| All 500 | 0 | 100 | 0 |
+| Even, from 200 to 999 | 0 | 100 | 0 |
+| Even, from 1 to 999 | 29 | 100 | 55 |
+| Log-normal about 2,500, with σ = 0.5 | 3 | 100 | 4 |
+
+The first closes the case, but a spreadsheet can't easily be told to quote a number, so scripts would always pass `--as-read`, which turns off every other doubt too. The second only moves the case: the row that pays 2 must then be among the first 99. Doubting a row whose joined reading is nearer the median was tried earlier, and flags about one row in 60 of the third kind.
+
+`TestOpenAnUnquoted1200PaysOne` shows what remains.
