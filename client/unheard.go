@@ -65,5 +65,5 @@ func (w *Wallet) passUnheard(ctx context.Context, v *view, silent []string) erro
 
 func (v *view) errUnheard() error {
 	return fmt.Errorf("%w, and its payment could wait at %s, which gave no answer; "+
-		"ask again once it answers or after %s, or leave it out of the nodes if it is gone for good", ErrHeldUnheard, strings.Join(v.unheard, " or "), dated(v.unsureUntil))
+		"ask again once it answers or after %s, or leave it out of the nodes if the key is new or that node is gone", ErrHeldUnheard, strings.Join(v.unheard, " or "), dated(v.unsureUntil))
 }
