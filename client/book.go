@@ -72,6 +72,13 @@ type gapNote struct {
 	Void  *chain.Payment `json:"void,omitempty"`
 	// Certified is the block that has the void, if one is proven.
 	Certified *Certified `json:"certified,omitempty"`
+	// Expired is the latest expiry that is proven to have passed with the nonce unused.
+	Expired uint64 `json:"expired,omitempty"`
+}
+
+func (g gapNote) with(void *chain.Payment, block *Certified) gapNote {
+	g.Void, g.Certified = void, block
+	return g
 }
 
 // A page is a change to a book. It is saved as one line, and so wholly or not at all.

@@ -150,9 +150,8 @@ func (w *Wallet) meetUnanchored(ctx context.Context, v *view, from uint64) (unhe
 	now := chain.TimeOf(c.now())
 	return unheard, w.shelf.use(ctx, func(b *book) {
 		for p := range found {
-			dead := p.Nonce >= v.Committed.Nonce && p.ExpiredAt(b.Anchored)
 			switch {
-			case p.From != w.key.Public() || p.Nonce < from || dead:
+			case p.From != w.key.Public() || p.Nonce < from || b.expired(&p, v.Committed.Nonce):
 			case b.lacks(&p) && c.signed(&p):
 				b.meet(stranger{Payment: p, Time: now})
 			case b.unsureUntil != undated && b.lacksVoid(&p) && c.signed(&p):

@@ -218,3 +218,31 @@ func TestAPaymentThatIsNotAnchoredIsNotDatedAfterItsExpiry(t *testing.T) {
 		}
 	})
 }
+
+func TestABookIsNotHeldByItsOwnExpiredPayment(t *testing.T) {
+	for name, cancels := range map[string]bool{"an order's": false, "a void": true} {
+		tell(t, name+", which a node that is cut off still lists", func(s story) {
+			order := invoice(1)
+			dead := s.losesOrder(order)
+			if cancels {
+				s.with(func() { s.deaf = true })
+				_, _ = s.wallet().Cancel(s.soon(), order.Key)
+				must.Pass(s, s.wallet().shelf.use(s.soon(), func(b *book) { dead = b.gaps[0].Void }))
+				s.with(func() { s.deaf = false })
+				order.Key = "again"
+			}
+			s.with(func() { s.strand("c"); s.stranded["c"].pool[0] = *dead })
+			s.expires()
+			must.Pass(s, s.wallet().Refresh(s.soon()))
+			s.with(func() { s.unanchored, s.away = true, "d" })
+			coffee := s.losesOrder(Order{To: payee, Amount: 7})
+			s.with(func() { s.pool[0] = *coffee })
+			time.Sleep(2 * time.Second)
+			for _, order.Key = range []string{order.Key, "next month"} {
+				if _, err := s.open(s.dir, "a", "b", "c", "d").Sign(s.soon(), order); err != nil {
+					s.Errorf("%s: %v", order.Key, err)
+				}
+			}
+		})
+	}
+}

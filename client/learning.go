@@ -24,17 +24,19 @@ func (b *book) learn(p *chain.Payment, o *Outcome, chainID chain.Hash) {
 
 // lapse takes in that a payment can never enter a block.
 func (b *book) lapse(p *chain.Payment, receipt *chain.Receipt) {
+	gap := b.gapAt(p.Nonce)
+	if receipt.Reason == chain.ReasonExpired {
+		gap.Expired = max(gap.Expired, p.Expiry())
+		b.write(page{marks: marks{Anchored: chain.Time(1000 * (p.Expiry() + 1))}})
+	}
 	for _, e := range b.holders(p.Nonce) {
 		if same(e.Payment, p) {
 			b.move(e, moveLapse, nil, receipt)
-			b.write(page{Gaps: []gapNote{b.gapAt(p.Nonce)}})
+			b.write(page{Gaps: []gapNote{gap}})
 		}
 	}
-	if same(p, b.gaps[p.Nonce].Void) {
-		b.write(page{Gaps: []gapNote{{Nonce: p.Nonce}}})
-	}
-	if receipt.Reason == chain.ReasonExpired {
-		b.write(page{marks: marks{Anchored: chain.Time(1000 * (p.Expiry() + 1))}})
+	if same(p, gap.Void) {
+		b.write(page{Gaps: []gapNote{gap.with(nil, nil)}})
 	}
 }
 
@@ -104,7 +106,7 @@ func (b *book) noteCertificate(p *chain.Payment, receipt *chain.Receipt, block C
 		}
 	}
 	if p.IsVoid() {
-		b.write(page{Gaps: []gapNote{{p.Nonce, p, &block}}})
+		b.write(page{Gaps: []gapNote{b.gapAt(p.Nonce).with(p, &block)}})
 	}
 }
 
@@ -136,6 +138,11 @@ func (b *book) knows(nonce uint64) bool { return nonce < b.Compared || b.account
 func (b *book) lacks(p *chain.Payment) bool {
 	return !b.knows(p.Nonce) && !p.IsVoid() && !slices.ContainsFunc(b.holders(p.Nonce), func(e *Entry) bool { return same(e.Payment, p) }) &&
 		!slices.ContainsFunc(b.unproven[p.Nonce], func(other chain.Payment) bool { return same(&other, p) })
+}
+
+// expired reports whether a listed payment can never pay. One below the committed nonce may have entered a block in time.
+func (b *book) expired(p *chain.Payment, committed uint64) bool {
+	return p.Expiry() <= b.gaps[p.Nonce].Expired || (p.Nonce >= committed && p.ExpiredAt(b.Anchored))
 }
 
 // lacksVoid reports whether a payment is another book's void. That is like no order, but shows that there is another book.

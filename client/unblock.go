@@ -21,12 +21,12 @@ func (w *Wallet) void(b *book, nonce uint64, now time.Time) *chain.Payment {
 			least = max(least, e.Payment.Expiry())
 		}
 	}
-	gap := b.gaps[nonce]
+	gap := b.gapAt(nonce)
 	inBlock := gap.Certified != nil && gap.Certified.Fork >= b.Fork
 	if gap.Void == nil || (!inBlock && (gap.Void.Expiry() < least || gap.Void.Expiry() > latest)) {
 		void := &chain.Payment{To: w.key.Public(), Nonce: nonce, Expires: max(least, uint64(now.Add(2*DefaultExpiry).Unix()))}
 		void.Sign(w.client.ChainID(), w.key)
-		b.write(page{Gaps: []gapNote{{Nonce: nonce, Void: void}}})
+		b.write(page{Gaps: []gapNote{gap.with(void, nil)}})
 	}
 	return b.gaps[nonce].Void
 }

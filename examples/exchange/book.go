@@ -79,6 +79,9 @@ func (b *book) start(node string, first chain.Height) chain.Height {
 // credit takes the page that follows a node's cursor.
 func (b *book) credit(node string, page client.Page) error {
 	return b.take(page, func() {
+		if _, met := b.Cursors[node]; !met && page.FromHeight > 1 {
+			b.noteNewcomer(node)
+		}
 		if _, known := b.Unbroken[node]; b.Cursors[node] == "" && page.FromHeight <= 1 {
 			b.Unbroken[node] = ""
 		} else if b.Cursors[node] == "" || !known {

@@ -38,6 +38,30 @@ func (b *book) skip(node string) error {
 	return b.save()
 }
 
+// noteNewcomer is for a node that has pruned, since it may have replaced one that was read only up to some earlier block.
+func (b *book) noteNewcomer(node string) {
+	farthest := ""
+	for _, cursor := range b.Cursors {
+		if before(farthest, cursor) {
+			farthest = cursor
+		}
+	}
+	if farthest != "" {
+		b.Gaps = append(b.Gaps, gap{Node: node, From: farthest})
+	}
+}
+
+// inherit gives a node the gaps of those that are no longer listed.
+func (b *book) inherit(node string, listed map[string]*client.Client) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for i := range b.Gaps {
+		if listed[b.Gaps[i].Node] == nil {
+			b.Gaps[i].Node = node
+		}
+	}
+}
+
 // narrowGaps takes out of each gap what some node has been read through.
 func (b *book) narrowGaps() {
 	for i := range b.Gaps {

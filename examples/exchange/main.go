@@ -128,6 +128,7 @@ func catchUp(ctx context.Context, url string, node, all *client.Client, book *bo
 		if page.FromHeight < book.start(url, page.FromHeight) {
 			page.Next, page.More = "", true // an archive has filled in blocks behind the cursor, so read it again from the top
 		}
+		book.inherit(url, all.Each())
 		if err := book.credit(url, page); err != nil {
 			return err
 		} else if !page.More {

@@ -11,10 +11,14 @@ import (
 	"harbor.example/kestrel/internal/node/home"
 )
 
-func TestGoesOnAfterEachNodeWasOutOfReachInTurn(t *testing.T) {
-	net := devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Configure: func(c *home.Config) {
+func startForgetful(t *testing.T) *devnettest.Net {
+	return devnettest.StartWith(t, devnettest.Setup{Epoch: time.Minute, Configure: func(c *home.Config) {
 		c.Storage.SnapshotEvery, c.Storage.Retain, c.Storage.RetainFor.Duration = 2, 0, 6*time.Second
 	}})
+}
+
+func TestGoesOnAfterEachNodeWasOutOfReachInTurn(t *testing.T) {
+	net := startForgetful(t)
 	ctx, exchange, urls := net.Context, devnettest.Wallet(9).Public(), net.URLs[:2]
 	book := must.Get(openBook(filepath.Join(t.TempDir(), "book.json"), net.Genesis.ChainID(), exchange))
 	all, payer := net.Client(urls...), net.Client().Wallet(devnettest.Wallet(0))
@@ -39,4 +43,28 @@ func TestGoesOnAfterEachNodeWasOutOfReachInTurn(t *testing.T) {
 		deposit(uint64(away + 1))
 	}
 	readUntil("no gap left", urls, func() bool { return len(book.Gaps) == 0 })
+}
+
+func TestAGapOutlastsAChangeOfNodes(t *testing.T) {
+	net := startForgetful(t)
+	ctx, exchange := net.Context, devnettest.Wallet(9).Public()
+	book := must.Get(openBook(filepath.Join(t.TempDir(), "book.json"), net.Genesis.ChainID(), exchange))
+	readOnly := func(url string) {
+		devnettest.Eventually(t, "a node read", func() bool {
+			must.Pass(t, catchUp(ctx, url, net.Client(url), net.Client(url), book))
+			return book.cursor(url) != ""
+		})
+	}
+	readOnly(net.URLs[0])
+	stoppedAt := book.cursor(net.URLs[0])
+	for _, url := range net.URLs[1:3] {
+		devnettest.Eventually(t, "the next node pruned", func() bool {
+			_, err := read(ctx, net.Client(url), exchange, stoppedAt)
+			return err != nil
+		})
+		readOnly(url)
+		if gaps := book.gapsOf(url); len(gaps) == 0 || gaps[0].From != stoppedAt {
+			t.Fatalf("with only %s, the gaps are %+v; want one of its own from %s", url, book.Gaps, stoppedAt)
+		}
+	}
 }

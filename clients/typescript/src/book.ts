@@ -30,6 +30,8 @@ export const Book = v.object({
   certifiedVoids: v.array(Proven),
   /** Nonces whose payments expired, so that later payments wait for them. */
   freed: v.array(Uint),
+  /** Those payments, which a node that is cut off may still list. */
+  expired: v.optional(v.array(v.pick(Payment, ["nonce", "expires"])), []),
   /** Payments by this key that no order owns: from another device, or lost with a newer copy of the book. */
   strangers: v.array(Payment),
   /** The strangers that an order was skipped for, and that were not signed for its key. */
@@ -55,6 +57,7 @@ export const emptyBook = (): Book => ({
   voids: [],
   certifiedVoids: [],
   freed: [],
+  expired: [],
   strangers: [],
   taken: [],
   unsureUntil: undated,
@@ -91,6 +94,9 @@ const owns = (book: Book, payment: Payment): boolean =>
 
 export const isStrange = (book: Book, payment: Payment): boolean =>
   !has(book.known, payment.nonce) && !owns(book, payment) && !book.strangers.some((stranger) => samePayment(stranger, payment));
+
+export const isProvenExpired = (book: Book, payment: Payment): boolean =>
+  book.expired.some(({ nonce, expires }) => nonce === payment.nonce && expiryOf(payment) <= expires);
 
 /** Reports whether a payment is another book's void. That is like no order, but shows that there is another book. */
 export const lacksVoid = (book: Book, payment: Payment): boolean =>
@@ -147,7 +153,10 @@ export function take(book: Book, chainID: Hex, proven: Proven): void {
     if (isVoid(payment)) book.certifiedVoids = [...book.certifiedVoids.filter((p) => p.payment.nonce !== nonce), proven];
     return;
   }
-  if (proven.reason === "expired") book.anchoredSecond = max(book.anchoredSecond, expiryOf(payment) + 1n);
+  if (proven.reason === "expired") {
+    book.anchoredSecond = max(book.anchoredSecond, expiryOf(payment) + 1n);
+    if (!isProvenExpired(book, payment)) book.expired.push({ nonce, expires: expiryOf(payment) });
+  }
   if (user) book.floor = max(book.floor, nonce + 1n);
   // A proof does not cover its rival's signature, without which no order could adopt that.
   if (user && !has(book.known, nonce) && (place || signed(user.from, paymentID(chainID, user), user.signature))) {
@@ -162,6 +171,7 @@ export function take(book: Book, chainID: Hex, proven: Proven): void {
     samePayment(p, payment) ? status === "dropped" : p.nonce === user?.nonce && !samePayment(p, user);
   book.taken = book.taken.filter((p) => !isDead(p));
   book.freed = [...new Set([...book.freed, nonce])].filter((n) => n >= book.floor);
+  book.expired = book.expired.filter((p) => p.nonce >= book.floor);
   const isOpen = (p: Payment) => !has(book.known, p.nonce) && !samePayment(p, payment);
   book.voids = book.voids.filter(isOpen);
   book.certifiedVoids = book.certifiedVoids.filter((p) => isOpen(p.payment));

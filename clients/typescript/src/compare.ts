@@ -3,7 +3,7 @@
 
 import * as v from "valibot";
 import { type Sight, sightAccount } from "./accounts.js";
-import { isStrange, lacksVoid, maxStrangers, notice, openNonces } from "./book.js";
+import { isProvenExpired, isStrange, lacksVoid, maxStrangers, notice, openNonces } from "./book.js";
 import { Floor } from "./chain.js";
 import type { Desk } from "./desk.js";
 import { ensure, hasCode, messageOf } from "./errors.js";
@@ -92,7 +92,8 @@ async function meetUnanchored(desk: Desk, sight: Sight, signal: AbortSignal): Pr
 
   const { found, unheard } = await listUnanchored(desk, sight, from, signal);
   const now = await record.read(signal);
-  const isDead = (payment: Payment) => payment.nonce >= sight.committed.nonce && expiryOf(payment) < now.anchoredSecond;
+  const isDead = (payment: Payment) =>
+    isProvenExpired(now, payment) || (payment.nonce >= sight.committed.nonce && expiryOf(payment) < now.anchoredSecond);
   const strangers = found
     .filter((payment) => payment.from === address && payment.nonce >= from && !isDead(payment))
     .filter((payment) => isStrange(now, payment) || lacksVoid(now, payment))

@@ -140,6 +140,20 @@ export const secondBook: Record<string, (s: Scene) => Promise<void>> = {
     await s.paid("0,1");
   },
 
+  async "a book is not held by its own expired payment, which a node still lists"(s) {
+    await s.lose(order(1, { expirySeconds: 6 }));
+    const dead = (await s.wallet.order("k1"))?.payment as kestrel.Payment;
+    await s.time.pass(15_000);
+    const coffee = await s.wallet.sign(order(7));
+    s.cluster.anchorHeld = true;
+    first(s).pool.set(coffee.nonce, coffee);
+    await s.paid("7");
+    s.cluster.stalled = true;
+    first(s).pool.set(dead.nonce, dead);
+    for (const key of ["k1", "next month"]) await s.wallet.sign(order(1, { key }));
+    await s.states("signed,signed,signed");
+  },
+
   async "a lost book goes on once a hidden payment has expired by the ledger's time"(s) {
     await waitAtADeadNode(s);
     const office = s.open();
