@@ -145,6 +145,7 @@ func TestANewBookHearsEveryNode(t *testing.T) {
 		s.with(func() { s.away = "c" })
 		s.losesOrder(invoice(8))
 		must.Get(s.wallet().Cancel(s.soon(), invoice(8).Key))
+		s.commits(s.wallet(), Order{To: s.payer.Public()})
 		for _, amount := range []uint64{9000, 1, 2, 3} {
 			s.fails(s.wallet(), invoice(amount), nil)
 		}
@@ -243,6 +244,34 @@ func TestABookIsNotHeldByItsOwnExpiredPayment(t *testing.T) {
 					s.Errorf("%s: %v", order.Key, err)
 				}
 			}
+		})
+	}
+}
+
+func TestABookTakesNothingOfItsOwnForAnothers(t *testing.T) {
+	for name, before := range map[string]func(story){
+		"a void that beat the one which renewed it": func(s story) {
+			s.losesOrder(invoice(1))
+			s.with(func() { s.deaf = true })
+			_, _ = s.wallet().Cancel(s.soon(), invoice(1).Key)
+			earlier := chain.Payment{To: s.payer.Public(), Expires: uint64(s.now().Add(time.Minute).Unix())}
+			earlier.Sign(s.ID, s.payer)
+			s.after(5*time.Second, func() { s.pool[0] = earlier })
+			must.Get(s.wallet().Cancel(s.soon(), invoice(1).Key))
+			s.with(func() { s.deaf = false })
+		},
+		"a payment that is settled after it has lapsed": func(s story) {
+			stored := must.Get(s.wallet().Sign(s.soon(), invoice(1)))
+			s.expires()
+			must.Pass(s, s.wallet().Refresh(s.soon()))
+			must.Get(s.wallet().Settle(s.soon(), stored, Final))
+		},
+	} {
+		tell(t, name, func(s story) {
+			before(s)
+			s.with(func() { s.away = "c" })
+			s.fails(s.wallet(), invoice(2), nil)
+			s.hasPaid(2)
 		})
 	}
 }

@@ -14,6 +14,8 @@ func (b *book) learn(p *chain.Payment, o *Outcome, chainID chain.Hash) {
 		b.noteCertificate(p, &receipt, Certified{o.Block.Fork, o.Block.Height, chain.BatchRef{ID: receipt.Batch, Seq: o.place.Seq}})
 	case !receipt.Batch.IsZero():
 		b.learnUser(p, &receipt, chainID)
+	case p.IsVoid() && o.Rival != nil && o.Rival.IsVoid(): // one that the book has since renewed
+		b.learnUser(o.Rival, nil, chainID)
 	default:
 		b.lapse(p, &receipt)
 		if o.Rival != nil {
@@ -43,7 +45,7 @@ func (b *book) lapse(p *chain.Payment, receipt *chain.Receipt) {
 // learnUser takes in the payment that has used a nonce for good. With no receipt, it is a rival
 // whose signature and result are not proven, so it is left for a comparison unless it is a void.
 func (b *book) learnUser(user *chain.Payment, receipt *chain.Receipt, chainID chain.Hash) {
-	nonce, owned := user.Nonce, user.IsVoid()
+	nonce, owned, unmet := user.Nonce, user.IsVoid(), b.lacks(user) || b.lacksVoid(user)
 	for _, e := range b.holders(nonce) {
 		if !same(e.Payment, user) {
 			lost := chain.Receipt{ID: e.Payment.ID(chainID), Status: chain.StatusDropped, Reason: chain.ReasonReplaced}
@@ -65,7 +67,7 @@ func (b *book) learnUser(user *chain.Payment, receipt *chain.Receipt, chainID ch
 	paid := !owned && receipt.Status.Paid()
 	if paid {
 		b.meet(stranger{Payment: *user, Time: receipt.Time, Receipt: receipt})
-	} else if b.lacksVoid(user) || (!owned && b.findStranger(user) == nil) {
+	} else if unmet {
 		b.becomeUnsure()
 	}
 	b.write(page{Dismissed: slices.Clone(b.unproven[nonce]), Accounted: []uint64{nonce}})
@@ -136,7 +138,7 @@ func (b *book) knows(nonce uint64) bool { return nonce < b.Compared || b.account
 
 // lacks reports whether a payment of this key would be a new stranger.
 func (b *book) lacks(p *chain.Payment) bool {
-	return !b.knows(p.Nonce) && !p.IsVoid() && !slices.ContainsFunc(b.holders(p.Nonce), func(e *Entry) bool { return same(e.Payment, p) }) &&
+	return !b.knows(p.Nonce) && !p.IsVoid() && !b.holds(p) &&
 		!slices.ContainsFunc(b.unproven[p.Nonce], func(other chain.Payment) bool { return same(&other, p) })
 }
 
@@ -147,7 +149,11 @@ func (b *book) expired(p *chain.Payment, committed uint64) bool {
 
 // lacksVoid reports whether a payment is another book's void. That is like no order, but shows that there is another book.
 func (b *book) lacksVoid(p *chain.Payment) bool {
-	return p.IsVoid() && !b.knows(p.Nonce) && b.gaps[p.Nonce].Void == nil
+	return p.IsVoid() && !b.knows(p.Nonce) && b.gaps[p.Nonce].Void == nil && !b.holds(p)
+}
+
+func (b *book) holds(p *chain.Payment) bool {
+	return slices.ContainsFunc(b.holders(p.Nonce), func(e *Entry) bool { return same(e.Payment, p) })
 }
 
 // meet notes a stranger. One that is met again keeps its Number, and so the rulings on it.

@@ -123,6 +123,11 @@ type crashingFile struct {
 var errCrashed = errors.New("crashed")
 
 func (f crashingFile) Append(pages ...page) error {
+	for _, p := range pages {
+		if !f.mayLose && p.UnsureUntil != nil && *p.UnsureUntil == undated {
+			f.t.Errorf("an intact book has met another, in %+v", p)
+		}
+	}
 	return f.write(func() error { return f.bookFile.Append(pages...) })
 }
 

@@ -184,7 +184,7 @@ func (w *Wallet) Settle(ctx context.Context, p *chain.Payment, want Firmness) (O
 		holders := b.holders(p.Nonce)
 		if i := slices.IndexFunc(holders, func(e *Entry) bool { return same(e.Payment, p) }); i >= 0 {
 			t.entry = holders[i]
-		} else if p.Nonce >= b.Floor {
+		} else if p.Nonce >= b.Floor && p.Expiry() > b.gaps[p.Nonce].Expired {
 			t.entry = b.recordForeign(stranger{Payment: *p, Time: now})
 		}
 	})

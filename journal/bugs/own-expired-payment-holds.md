@@ -10,6 +10,8 @@
 
 Comparing with the final nonce would need no record. But that is two nodes' word, which may be older than the book's anchored time, and a payment that has paid would then hold nothing.
 
+**The same mistake elsewhere.** Both models now fail if an intact book ever believes that it has met another. That found two more ways: settling a stored payment after it had lapsed, in 1 TypeScript seed of 500, and a void that beat its own renewal, in 7 Go seeds of 1,000. Either made a silent node hold the next order. Both are mended.
+
 **Cost.** One number for each such nonce.
 
-**Test.** `TestABookIsNotHeldByItsOwnExpiredPayment`, and its twin in `TestTheBookOfOrders`.
+**Test.** `TestABookIsNotHeldByItsOwnExpiredPayment`, and its twin in `TestTheBookOfOrders`. `TestABookTakesNothingOfItsOwnForAnothers`, `TestModel`.

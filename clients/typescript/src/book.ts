@@ -100,10 +100,11 @@ export const isProvenExpired = (book: Book, payment: Payment): boolean =>
 
 /** Reports whether a payment is another book's void. That is like no order, but shows that there is another book. */
 export const lacksVoid = (book: Book, payment: Payment): boolean =>
-  isVoid(payment) && !has(book.known, payment.nonce) && !book.voids.some(({ nonce }) => nonce === payment.nonce);
+  isVoid(payment) && !has(book.known, payment.nonce) && !openPayments(book).some((p) => isVoid(p) && p.nonce === payment.nonce);
 
 /** Notes a payment by this key, if the book doesn't know it. Its signature must be good. */
 export function notice(book: Book, payment: Payment): void {
+  if (isProvenExpired(book, payment)) return;
   if (lacksVoid(book, payment)) book.unsureUntil = undated;
   if (!isStrange(book, payment)) return;
   book.strangers = [...book.strangers, payment].sort((a, b) => Number(a.nonce - b.nonce));
@@ -138,6 +139,7 @@ export function take(book: Book, chainID: Hex, proven: Proven): void {
   const { payment, status, place, rival, block } = proven;
   const { nonce } = payment;
   const user = place ? payment : rival;
+  const unmet = user && (isStrange(book, user) || lacksVoid(book, user));
   for (const entry of book.orders.filter(isLive)) {
     if (samePayment(entry.payment, payment)) {
       entry.outcome = { ...proven, payment: entry.payment };
@@ -160,10 +162,10 @@ export function take(book: Book, chainID: Hex, proven: Proven): void {
   if (user) book.floor = max(book.floor, nonce + 1n);
   // A proof does not cover its rival's signature, without which no order could adopt that.
   if (user && !has(book.known, nonce) && (place || signed(user.from, paymentID(chainID, user), user.signature))) {
-    if (isStrange(book, user) || lacksVoid(book, user)) book.unsureUntil = undated;
+    if (unmet) book.unsureUntil = undated;
     const mayHavePaid = status === "final" || !place;
     book.strangers = book.strangers.filter((other) => other.nonce !== nonce || (mayHavePaid && samePayment(other, user)));
-    if (mayHavePaid) notice(book, user);
+    if (mayHavePaid && unmet) notice(book, user);
     book.known = including(book.known, nonce);
     makeRoom(book);
   }

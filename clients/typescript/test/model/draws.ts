@@ -46,6 +46,11 @@ class Device {
   }
 }
 
+function checkAlone(before: string | undefined, after: string): void {
+  const [was, is] = [JSON.parse(before || after), JSON.parse(after)];
+  ensure(!is.strangers.length && (was.unsureUntil !== "0" || is.unsureUntil === "0"), `an intact book has met another: ${after}`);
+}
+
 export class Model {
   readonly #cluster: Cluster;
   readonly #devices: Device[];
@@ -102,6 +107,7 @@ export class Model {
       await this.time.pass(this.time.upTo(5));
       const text = change(copy.texts.get(name));
       const rate = text === (copy.texts.get(name) ?? "") ? 0 : this.#crashRate;
+      if (rate && this.#intact) this.#check(() => checkAlone(copy.texts.get(name), text));
       crash(rate);
       copy.texts.set(name, text);
       if (rate) this.#check(() => this.#checkBook(copy, JSON.parse(text).orders));

@@ -136,8 +136,9 @@ export const secondBook: Record<string, (s: Scene) => Promise<void>> = {
     await s.lose(order(9));
     first(s).down = true;
     await s.wallet.cancel("k9");
+    await s.wallet.pay({ to: payer, amount: 0n }, "committed");
     for (const n of [500_000, 1]) await s.wallet.pay(order(n), "final");
-    await s.paid("0,1");
+    await s.paid("0,0,1");
   },
 
   async "a book is not held by its own expired payment, which a node still lists"(s) {
@@ -152,6 +153,9 @@ export const secondBook: Record<string, (s: Scene) => Promise<void>> = {
     first(s).pool.set(dead.nonce, dead);
     for (const key of ["k1", "next month"]) await s.wallet.sign(order(1, { key }));
     await s.states("signed,signed,signed");
+    await s.wallet.settle(dead, "final");
+    first(s).down = true;
+    await s.wallet.sign(order(1, { key: "the month after" }));
   },
 
   async "a lost book goes on once a hidden payment has expired by the ledger's time"(s) {
