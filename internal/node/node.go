@@ -117,7 +117,7 @@ func (n *node) start(ctx context.Context) error {
 	if err := n.openArchive(ctx); err != nil {
 		return fmt.Errorf("open the archive in %s: %w", n.home.Path(home.ArchiveDir), err)
 	}
-	if err := n.makeRoom(ctx, n.measureDisk, n.oldestOwed); err != nil {
+	if err := n.makeRoom(ctx, n.measureDisk, n.mayBeOwed); err != nil {
 		return fmt.Errorf("make room in %s: %w", n.dataPath(storeDir), err)
 	}
 	if err := n.openHistory(); err != nil {

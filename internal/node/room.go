@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"math"
 	"os"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/node/home"
@@ -27,7 +27,7 @@ func (n *node) measureDisk() (replica.Disk, error) { return roomAt(n.home.Path(h
 
 // makeRoom runs before the node writes anything, since deleting is all that a full disk allows.
 // If nothing can go, the node waits: stopping would only bring it back to the same disk.
-func (n *node) makeRoom(ctx context.Context, measure func() (replica.Disk, error), oldestOwed func() (uint64, error)) error {
+func (n *node) makeRoom(ctx context.Context, measure func() (replica.Disk, error), mayBeOwed func() (map[chain.Hash]bool, error)) error {
 	for tries := 0; ; tries++ {
 		disk, err := measure()
 		switch {
@@ -39,9 +39,9 @@ func (n *node) makeRoom(ctx context.Context, measure func() (replica.Disk, error
 			if err != nil {
 				return err
 			}
-			owed, err := oldestOwed()
+			owed, err := mayBeOwed()
 			if err == nil {
-				err = n.store.Prune(min(limit, owed, n.mayPrune()))
+				err = n.store.Prune(min(limit, n.mayPrune()), owed)
 			}
 			if err != nil {
 				return err
@@ -58,16 +58,16 @@ func (n *node) makeRoom(ctx context.Context, measure func() (replica.Disk, error
 	}
 }
 
-// oldestOwed stands in for the replica, which once it runs keeps the batches that a fallback may need.
-func (n *node) oldestOwed() (uint64, error) {
+// mayBeOwed stands in for the replica, which once it runs keeps the batches that a fallback may need.
+func (n *node) mayBeOwed() (map[chain.Hash]bool, error) {
 	if _, err := os.Stat(n.dataPath(historyDir)); errors.Is(err, fs.ErrNotExist) {
-		return math.MaxUint64, nil // making the folder would take room
+		return map[chain.Hash]bool{}, nil // making the folder would take room
 	}
 	dir, err := disk.OS(n.dataPath(historyDir))
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	return history.OldestOwed(dir, n.chainID, n.store, n.clock.borneOut())
+	return history.MayBeOwed(dir, n.chainID, n.store, n.clock.borneOut())
 }
 
 func (n *node) watchDisk(ctx context.Context) error {

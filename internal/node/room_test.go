@@ -2,7 +2,6 @@ package node
 
 import (
 	"log/slog"
-	"math"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,7 +28,7 @@ func TestANodeThatStartsOnAFullDiskShedsAndThenWaitsForRoom(t *testing.T) {
 				return replica.Disk{Size: 8 << 30}, nil
 			}
 			return replica.Disk{Free: 1 << 30, Size: 8 << 30}, nil
-		}, func() (uint64, error) { return math.MaxUint64, nil }))
+		}, func() (map[chain.Hash]bool, error) { return map[chain.Hash]bool{}, nil }))
 		if kept := c.Store.Snapshots(); len(kept) != 1 || kept[0] != 2 || time.Since(began) != time.Minute {
 			t.Errorf("after %s it has the snapshots %v", time.Since(began), kept)
 		}
@@ -44,14 +43,14 @@ func TestAStartOnAFullDiskKeepsDiscardedBatchesUntilTheirPaymentsExpire(t *testi
 		owed := c.Commit(c.Pay(0, 1, 1, 0)).Header
 		c.Reset()
 		c.Commit()
-		limit := func() uint64 {
-			return must.Get(history.OldestOwed(c.Dir, c.ChainID, c.Store, chain.TimeOf(time.Now())))
+		spared := func() map[chain.Hash]bool {
+			return must.Get(history.MayBeOwed(c.Dir, c.ChainID, c.Store, chain.TimeOf(time.Now())))
 		}
-		if limit() != owed.Seq {
-			t.Errorf("it may prune below batch %d, and batch %d is owed", limit(), owed.Seq)
+		if !spared()[owed.ID()] {
+			t.Errorf("it spares %v, and batch %s is owed", spared(), owed.ID())
 		}
-		if time.Sleep(chain.MaxExpiry + time.Second); limit() != math.MaxUint64 {
-			t.Errorf("after all has expired it may prune only below batch %d", limit())
+		if time.Sleep(chain.MaxExpiry + time.Second); len(spared()) > 0 {
+			t.Errorf("after all has expired it spares %v", spared())
 		}
 	})
 }

@@ -29,6 +29,7 @@ func (r *Replica) held() uint64 {
 func (r *Replica) markStored(whole *chain.Batch) {
 	if r.chain.Add(whole.Header) {
 		r.cfg.Log.Debug("batch stored", "seq", whole.Header.Seq)
+		r.upkeep.Wrote(len(whole.Body))
 		r.cfg.Observer.Stored(whole)
 		r.server.Stored(whole)
 	}

@@ -80,7 +80,7 @@ func (r *Replica) stepOrphans() {
 	reach := r.reach()
 	published := r.chain.Published() == reach
 	out := r.orphans.Step(reset.Input{
-		Now: r.now, Head: r.chain.Head(), Final: r.chain.Final(), Partial: r.reportIsPartial(), Published: published,
+		Now: r.now, Head: r.chain.Head(), Final: r.chain.Final(), Partial: r.reportIsPartial(), Published: published, Full: r.upkeep.Disk().Full,
 		Oldest: r.chain.Oldest().Tip.Seq, Level: published && r.ledger.RestsAt(reach.Tip) && r.anchorIsFresh(), OutOfReach: r.chain.Head().Height - reach.Height,
 		Owed: r.cfg.Pool.Owed(), Peers: min(len(r.net.Connected()), r.height.set.Len()), Borrowing: r.catchUp.Borrowing(), Blocked: r.cfg.Pool.OwedBlocked(),
 	})
@@ -177,7 +177,6 @@ func (r *Replica) checkOrphans(check reset.Check) {
 
 func (r *Replica) keepOrphan(cert *chain.Certificate) { r.orphans.Keep(cert) }
 func (r *Replica) keepsOrphans() bool                 { return r.orphans.KeepsOrphans() }
-func (r *Replica) oldestOrphan() uint64               { return r.orphans.OldestOrphan() }
 func (r *Replica) abandoned(block chain.Header) bool  { return r.orphans.Abandoned(block) }
 
 func (r *Replica) learnOrphan(cert *chain.Certificate) {

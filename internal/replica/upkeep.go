@@ -20,7 +20,7 @@ func (r *Replica) openUpkeep() {
 	r.upkeep = upkeep.New(upkeep.Config{
 		SnapshotEvery: r.cfg.SnapshotEvery, RetainBytes: r.cfg.RetainBytes, RetainFor: r.cfg.RetainFor, MayPrune: r.cfg.MayPrune,
 		Clock: &r.clock, Jobs: r.jobs, Chain: r.chain, Anchor: r.anchor, Store: r.cfg.Store, Log: r.cfg.Log,
-		KeepsOrphans: r.keepsOrphans, OldestOrphan: r.oldestOrphan,
+		Spared: func() map[chain.Hash]bool { return r.orphans.Spared() },
 		Freeze: r.ledger.Freeze, Pause: r.cfg.Pool.Pause, Finalized: r.cfg.Observer.Finalized,
 		Pruned: func(through chain.Header) {
 			r.cfg.Observer.Pruned(through)
@@ -29,11 +29,7 @@ func (r *Replica) openUpkeep() {
 				r.feed.Forget(through.Height)
 			}
 		},
-		DropBlocks: func(firstKept uint32) {
-			if !r.keepsOrphans() { // their certificates are among the blocks
-				r.blockLog.DropBefore(firstKept)
-			}
-		},
+		DropBlocks: func(firstKept uint32) { r.blockLog.DropBefore(firstKept, r.orphans.Unsettled()) },
 	})
 }
 

@@ -8,6 +8,6 @@
 
 **Fix.** The pool counts the blocked ones too. While there are any, the orphans are not done, and a node that has them on disk keeps, reports and serves them. A validator that restarts reads them again.
 
-**Cost.** Such a holder prunes nothing, and is `still_needed`, until those payments are included or expire, which can take an hour.
+**Cost.** Such a holder keeps those files, and is `still_needed`, until those payments are included or expire, which can take an hour.
 
 **Test.** `TestARevokedPaymentBehindAGapOutlastsRestarts`. The tester's script passes, with the holder told to stop and with it staying.

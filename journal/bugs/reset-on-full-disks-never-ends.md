@@ -6,8 +6,8 @@
 
 **Cause.** A node pruned nothing until a fresh batch was anchored, and a full node stores none. Behind that was a second cycle: history was pruned only up to the block before a snapshot's, and the carry's one block held everything.
 
-**Fix.** A node that is short of room keeps only the history from its lowest orphan that is off the chain. A full one also prunes the snapshot's own block. The block log and the anchor's log stay whole meanwhile, since a restart needs the orphans' certificates.
+**Fix.** Pruning [goes on around orphans](orphans-keep-all-later-history.md). A full node also prunes the snapshot's own block.
 
-**Cost.** Such a node has no receipts for the carried payments, as with any history that it sheds. A node with room prunes nothing, as before.
+**Cost.** Such a node has no receipts for the carried payments, as with any history that it sheds.
 
 **Test.** `TestNodesThatAResetFindsFullMakeRoom`, with two of four.

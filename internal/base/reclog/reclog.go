@@ -1,8 +1,9 @@
 // Package reclog owns append-only logs of checksummed records, kept as numbered
-// segment files so that the oldest can be dropped.
+// segment files so that old ones can be dropped.
 package reclog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -84,11 +85,13 @@ func skipNone(uint32) bool { return false }
 func FileName(log string, segment uint32) string { return fmt.Sprintf("%s-%06d.log", log, segment) }
 
 // Numbers returns those of a log's segments that a folder holds, in order.
-func Numbers(dir disk.Dir, log string) (numbers []uint32, err error) {
+func Numbers(dir disk.Dir, log string) ([]uint32, error) { return numbersWith(dir, log, "") }
+
+func numbersWith(dir disk.Dir, log, suffix string) (numbers []uint32, err error) {
 	names, err := dir.List()
 	for _, name := range names {
-		number, err := strconv.ParseUint(strings.TrimSuffix(strings.TrimPrefix(name, log+"-"), ".log"), 10, 32)
-		if err == nil && number > 0 && name == FileName(log, uint32(number)) {
+		number, err := strconv.ParseUint(strings.TrimSuffix(strings.TrimPrefix(name, log+"-"), ".log"+suffix), 10, 32)
+		if err == nil && number > 0 && name == FileName(log, uint32(number))+suffix {
 			numbers = append(numbers, uint32(number))
 		}
 	}
@@ -97,6 +100,9 @@ func Numbers(dir disk.Dir, log string) (numbers []uint32, err error) {
 }
 
 func (l *Log) load(skip func(uint32) bool, visit Visitor) error {
+	if err := l.loadAside(skip, visit); err != nil {
+		return err
+	}
 	numbers, err := Numbers(l.dir, l.name.Log)
 	if err != nil {
 		return err
@@ -104,11 +110,14 @@ func (l *Log) load(skip func(uint32) bool, visit Visitor) error {
 	if len(numbers) == 0 {
 		numbers = []uint32{1}
 	}
+	if l.last != nil && l.last.number >= numbers[0] {
+		return l.last.damaged("the files that followed it are missing, or are older copies")
+	}
 	for i, number := range numbers {
 		if want := numbers[0] + uint32(i); number != want {
 			return fmt.Errorf("log is %w: %s is missing", ErrDamaged, FileName(l.name.Log, want))
 		}
-		if err := l.openSegment(number); err != nil {
+		if err := l.openSegment(number, ""); err != nil {
 			return err
 		}
 		if i < len(numbers)-1 {
@@ -130,8 +139,8 @@ func (l *Log) load(skip func(uint32) bool, visit Visitor) error {
 	return nil
 }
 
-func (l *Log) openSegment(number uint32) error {
-	s, err := openSegment(l.dir, l.name, number)
+func (l *Log) openSegment(number uint32, suffix string) error {
+	s, err := openSegment(l.dir, l.name, number, suffix)
 	if err != nil {
 		return err
 	}
@@ -213,7 +222,7 @@ func (l *Log) roll() error {
 	if err := l.last.seal(); err != nil {
 		return err
 	}
-	if err := l.openSegment(l.last.number + 1); err != nil {
+	if err := l.openSegment(l.last.number+1, ""); err != nil {
 		return err
 	}
 	return l.last.begin()
@@ -256,11 +265,15 @@ func (l *Log) ReadUnchecked(ref Ref, offset int, buf []byte) error {
 func (l *Log) withSegment(ref Ref, use func(*segment) error) error {
 	l.listing.RLock()
 	defer l.listing.RUnlock()
-	i := ref.Segment - l.segments[0].number
-	if uint64(i) >= uint64(len(l.segments)) {
+	i, found := find(l.segments, ref.Segment)
+	if !found {
 		return fmt.Errorf("%s: %w", FileName(l.name.Log, ref.Segment), ErrDropped)
 	}
 	return use(l.segments[i])
+}
+
+func find(segments []*segment, number uint32) (int, bool) {
+	return slices.BinarySearchFunc(segments, number, func(s *segment, number uint32) int { return cmp.Compare(s.number, number) })
 }
 
 // Segments returns the numbers of the oldest segment and of the one being written.
@@ -268,25 +281,6 @@ func (l *Log) Segments() (first, last uint32) {
 	l.listing.RLock()
 	defer l.listing.RUnlock()
 	return l.segments[0].number, l.last.number
-}
-
-// DropBefore deletes the segments numbered below segment, but never the last.
-// Only one call may run at a time. Appends don't wait for it.
-func (l *Log) DropBefore(segment uint32) error {
-	for {
-		// Oldest first, so that a crash leaves no gap.
-		l.listing.Lock()
-		oldest := l.segments[0]
-		if oldest.number >= segment || oldest == l.last {
-			l.listing.Unlock()
-			return nil
-		}
-		l.segments = l.segments[1:]
-		l.listing.Unlock()
-		if err := errors.Join(oldest.file.Close(), l.dir.Remove(oldest.name)); err != nil {
-			return err
-		}
-	}
 }
 
 // Close releases the files without syncing them.

@@ -41,10 +41,10 @@ type segment struct {
 }
 
 // openSegment creates the file if it is missing, and reads nothing.
-func openSegment(dir disk.Dir, log Name, number uint32) (s *segment, err error) {
+func openSegment(dir disk.Dir, log Name, number uint32, suffix string) (s *segment, err error) {
 	name := FileName(log.Log, number)
-	s = &segment{name: name, number: number, version: version, label: disk.Label(log.Chain, name)}
-	s.file, err = dir.Open(name)
+	s = &segment{name: name + suffix, number: number, version: version, label: disk.Label(log.Chain, name)}
+	s.file, err = dir.Open(s.name)
 	if err != nil {
 		return nil, err
 	}

@@ -48,7 +48,7 @@ func Start(segment uint32) Ref { return Ref{Segment: segment, Offset: headerByte
 // the log's writer, so visit must stop it at the last record that it knows to be there.
 func Scan(dir disk.Dir, name Name, from Ref, visit func(record []byte) (more bool, err error)) error {
 	for ; ; from = Start(from.Segment + 1) {
-		s, err := openSegment(dir, name, from.Segment)
+		s, err := openSegment(dir, name, from.Segment, "")
 		if err != nil {
 			return err
 		}
@@ -61,7 +61,7 @@ func Scan(dir disk.Dir, name Name, from Ref, visit func(record []byte) (more boo
 
 // CheckShelved reads one whole segment that is there, and has a successor.
 func CheckShelved(dir disk.Dir, name Name, number uint32, visit Visitor) error {
-	s, err := openSegment(dir, name, number)
+	s, err := openSegment(dir, name, number, "")
 	if err != nil {
 		return err
 	}

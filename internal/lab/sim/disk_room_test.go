@@ -19,6 +19,13 @@ func bytesIn(dir disk.Dir) (bytes int64) {
 	return bytes
 }
 
+func (n *node) measureDisk(size int64) {
+	free := size - bytesIn(n.data)
+	n.w.expect(free > 0, "the disk of n%d is full", n.index)
+	n.process.replica.SetDisk(replica.Disk{Free: free, Size: size})
+	n.process.wakeAt(n.w.now + 1)
+}
+
 // loadDisks pays without rest, and tells each node how much of its disk is free. No disk may fill.
 func (w *world) loadDisks(size func(*node) int64) {
 	var tick func()
@@ -27,10 +34,7 @@ func (w *world) loadDisks(size func(*node) int64) {
 			return
 		}
 		for _, n := range w.nodesWhere((*node).running) {
-			free := size(n) - bytesIn(n.data)
-			w.expect(free > 0, "the disk of n%d is full", n.index)
-			n.process.replica.SetDisk(replica.Disk{Free: free, Size: size(n)})
-			n.process.wakeAt(w.now + 1)
+			n.measureDisk(size(n))
 		}
 		w.payInBulk(60)
 		w.after(250*time.Millisecond, tick)

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica"
 )
 
 const smallDisk = 3 << 20
@@ -54,7 +57,7 @@ func TestNodesThatAResetFindsFullMakeRoom(t *testing.T) {
 	}
 }
 
-func TestAPaymentBehindAGapStopsNoPruningButItsHolders(t *testing.T) {
+func TestAPaymentBehindAGapStopsNoPruning(t *testing.T) {
 	t.Parallel()
 	shape := func(p *plan) {
 		noWallets(p)
@@ -75,15 +78,65 @@ func TestAPaymentBehindAGapStopsNoPruningButItsHolders(t *testing.T) {
 		w.within(time.Minute, "it is owed", func() bool { return validators[0].process.pool.OwedBlocked() == 1 })
 		w.wallets.stopped, w.anchor.uploadTime = false, 700*time.Millisecond
 		w.shrinkDisks(w.nodes)
-		w.within(5*time.Minute, "the holder is full", func() bool { return statusOf(holders[0]).Disk.Full })
-		w.awaitRoom(validators)
+		w.within(10*time.Minute, "the holder has stored twice what its disk holds", func() bool {
+			return statusOf(holders[0]).Counters.Payments*chain.EntrySize > 2*smallDisk
+		})
+		w.awaitRoom(w.nodesWhere((*node).running))
 
-		// Only the holder can then say what is owed.
-		each(validators, (*node).kill)
+		// Only the holder's disk can then say what is owed.
+		each(w.nodesWhere((*node).running), (*node).kill)
+		holders[0].start()
 		each(validators, (*node).start)
 		w.commitBlocks(5)
 		w.expect(validators[0].process.submit(w.smallPayment(payingWallets, 0)), "the gap can't be filled")
 		w.within(time.Minute, "it is re-included", func() bool { return w.hasCommitted(blocked) })
 		w.awaitRoom(holders[:1])
+	})
+}
+
+func TestAHolderWithNoRoomToCatchUpOffersItsOrphans(t *testing.T) {
+	t.Parallel()
+	play(t, 2, func(p *plan) { p.spares, p.lateSpares = 4, 4; noWallets(p) }, func(w *world) {
+		w.wallets.stopped = true
+		release, revoked := w.holdProofs(), w.smallPayment(1, 0)
+		w.commitBlocks(2)
+		w.nodes[0].process.submit(revoked)
+		w.within(commitLimit, "it commits", func() bool { return w.hasCommitted(revoked) })
+		w.commitBlocks(1)
+		holder := w.resetWithoutHolders(release)[0]
+		w.runFor(30 * time.Second)
+		w.expect(!w.hasCommitted(revoked), "it was carried")
+		holder.start()
+		holder.process.replica.SetDisk(replica.Disk{Size: smallDisk})
+		w.within(commitLimit, "it is re-included", func() bool { return w.hasCommitted(revoked) })
+		holder.process.replica.SetDisk(replica.Disk{})
+	})
+}
+
+func TestAFallbackMayBeLargerThanTheNewSetsDisks(t *testing.T) {
+	t.Parallel()
+	once(t, 0, func(p *plan) {
+		noWallets(p)
+		p.spares, p.lateSpares, p.maxBatch, p.rich, p.extraWallets = 4, 4, 200, true, 1
+	}, func(w *world) {
+		release := w.holdProofs()
+		w.shrinkDisks(w.nodes[4:])
+		w.within(10*time.Minute, "more is unanchored than a small disk holds", func() bool {
+			return statusOf(w.nodes[0]).UnanchoredPayments*chain.EntrySize > smallDisk*3/2
+		})
+		last := w.smallPayment(payingWallets, 0)
+		w.nodes[0].process.submit(last)
+		w.within(commitLimit, "the last commits", func() bool { return w.hasCommitted(last) })
+		w.wallets.stopped = true
+		w.commitBlocks(2)
+		holders := w.resetWithoutHolders(release)
+		w.runFor(30 * time.Second)
+		w.expect(!w.hasCommitted(last), "it was carried")
+		holders[0].start()
+		for end := w.now.Add(3 * time.Minute); !w.hasCommitted(last); w.runFor(250 * time.Millisecond) {
+			w.expect(w.now < end, "the fallback has stopped")
+			each(w.nodes[4:], func(n *node) { n.measureDisk(smallDisk) })
+		}
+		each(w.nodes[4:], func(n *node) { n.process.replica.SetDisk(replica.Disk{}) })
 	})
 }

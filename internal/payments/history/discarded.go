@@ -3,7 +3,6 @@ package history
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 
 	"harbor.example/kestrel/chain"
@@ -33,17 +32,17 @@ func readDiscarded(dir disk.Dir, chainID chain.Hash, store Store) (kept []chain.
 	return kept, nil
 }
 
-// OldestOwed returns the lowest seq of a discarded batch whose payments may not all have expired, or the largest number.
+// MayBeOwed returns the discarded batches whose payments may not all have expired.
 // It writes nothing, so it can tell a node that starts on a full disk what not to delete.
-func OldestOwed(dir disk.Dir, chainID chain.Hash, store Store, now chain.Time) (uint64, error) {
+func MayBeOwed(dir disk.Dir, chainID chain.Hash, store Store, now chain.Time) (map[chain.Hash]bool, error) {
 	kept, err := readDiscarded(dir, chainID, store)
-	oldest := uint64(math.MaxUint64)
+	owed := map[chain.Hash]bool{}
 	for _, header := range kept {
 		if now.Sub(header.Time) <= chain.MaxExpiry {
-			oldest = min(oldest, header.Seq)
+			owed[header.ID()] = true
 		}
 	}
-	return oldest, err
+	return owed, err
 }
 
 // loadDiscarded follows the opening of the index.

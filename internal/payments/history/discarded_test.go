@@ -53,3 +53,29 @@ func TestACarriedBatchIsNoOrphanAfterARestart(t *testing.T) {
 		t.Errorf("%d payments count as orphaned", c.History.Chain().Orphaned)
 	}
 }
+
+func TestTheIndexIsPrunedAroundARevertedPayment(t *testing.T) {
+	c := historytest.New(3, start)
+	reverted := c.Pay(2, 1, 1, 0)
+	c.Commit(reverted)
+	c.Reset()
+	must.Pass(t, c.Store.MoveTo(c.Head().Tip))
+	payMany(c, 30)
+	c.Finalize(c.Head().Height)
+	size := func() (bytes int) {
+		for _, name := range must.Get(c.IndexDir.List()) {
+			bytes += len(must.Get(disk.ReadAll(c.IndexDir, name)))
+		}
+		return bytes
+	}
+	before := size()
+	if c.Prune(27); before-size() < 20*3*24 {
+		t.Errorf("pruning 27 blocks took the index from %d bytes to %d", before, size())
+	}
+	for _, c.Base = range []chain.Height{27, 12, 0} {
+		c.Restart()
+		wantWhole(t, c)
+		wantAll(t, c.History, []chain.Hash{reverted.ID(c.ChainID)}, chain.StatusReverted)
+		must.Pass(t, c.History.Scrub(func() error { return nil }))
+	}
+}

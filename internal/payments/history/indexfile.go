@@ -14,7 +14,7 @@ import (
 	"harbor.example/kestrel/internal/base/disk"
 )
 
-// A finished run is one file, which never changes. Numbers are big-endian.
+// A finished run is one file, which never changes until it is pruned. Numbers are big-endian.
 //
 //	the head's length (4)
 //	head: version (4), bucket bits (4), chain ID, run (4), the label of the run before (4); where each page ends (4);
@@ -131,7 +131,7 @@ func (x *index) loadRun(run uint32, headerOf func(chain.Hash) (chain.BatchHeader
 		header, kept := headerOf(chain.Hash(listed[:32]))
 		b := newBatch(&header)
 		b.count, b.maxExpires = binary.BigEndian.Uint32(listed[32:]), binary.BigEndian.Uint64(listed[36:])
-		b.run, b.first, b.gone = run, runLength(batches), !kept
+		b.run, b.first, b.gone = run, runLength(batches), !kept || file.emptied()
 		if (kept && b.count != header.Count) || b.first+b.count < b.first {
 			return ErrDamaged
 		}
@@ -188,6 +188,9 @@ func (x *index) readHead(f *runFile, run uint32) (list []byte, err error) {
 	for end := range slices.Chunk(head[:4*pages], 4) {
 		f.bounds = append(f.bounds, f.bounds[0]+binary.BigEndian.Uint32(end))
 	}
+	if size == headEnd {
+		f.empty()
+	}
 	if !slices.IsSorted(f.bounds) || int64(f.bounds[pages]) != size {
 		return nil, ErrDamaged
 	}
@@ -228,13 +231,36 @@ func (x *index) write() (*runFile, error) {
 
 // dropGone forgets the oldest runs, whose batches are all gone, and returns their files.
 func (x *index) dropGone() (dropped []*runFile) {
-	for len(x.runs) > 1 && !slices.ContainsFunc(x.runs[0], func(b *batch) bool { return !b.gone }) {
+	for len(x.runs) > 1 && allGone(x.runs[0]) {
 		dropped = append(dropped, x.files[0])
 		x.runs[0], x.files[0] = nil, nil
 		x.runs, x.files, x.firstRun = x.runs[1:], x.files[1:], x.firstRun+1
 	}
 	return dropped
 }
+
+// emptyGone returns the files of such runs that follow an orphan's. They keep their heads, which link the runs.
+func (x *index) emptyGone() (emptied []*runFile) {
+	for i, file := range x.files {
+		if !file.emptied() && allGone(x.runs[i]) {
+			file.empty()
+			emptied = append(emptied, file)
+		}
+	}
+	return emptied
+}
+
+func allGone(run []*batch) bool {
+	return !slices.ContainsFunc(run, func(b *batch) bool { return !b.gone })
+}
+
+func (f *runFile) empty() {
+	for i := range f.bounds {
+		f.bounds[i] = f.bounds[0]
+	}
+}
+
+func (f *runFile) emptied() bool { return f.bounds[0] == f.bounds[len(f.bounds)-1] }
 
 func (x *index) remove(names []string) error {
 	for _, name := range names {

@@ -126,7 +126,13 @@ func (h *History) Pruned(through chain.Header) {
 func (h *History) dropRuns() error {
 	h.mu.Lock()
 	dropped := h.index.dropGone()
+	emptied := h.index.emptyGone()
 	h.mu.Unlock()
+	for _, file := range emptied {
+		if err := file.Truncate(int64(file.bounds[0])); err != nil {
+			return err
+		}
+	}
 	for _, file := range dropped {
 		if err := errors.Join(file.Close(), h.index.dir.Remove(file.name)); err != nil {
 			return err

@@ -52,7 +52,11 @@ func wantWhole(t failer, c *historytest.Chain) {
 // A start announces whatever is still on disk, which may reach further back than the node had said.
 func TestHistoryIsWholeWhereverAStartFindsItsOldestBlock(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		c := historytest.New(2, start)
+		c := historytest.New(3, start)
+		if rapid.Bool().Draw(t, "a reverted payment keeps the oldest run") {
+			c.Commit(c.Pay(2, 1, 1, 0))
+			c.Reset()
+		}
 		below := func(top chain.Height) chain.Height {
 			return chain.Height(rapid.Uint64Range(0, uint64(top)).Draw(t, "height"))
 		}

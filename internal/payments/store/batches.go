@@ -227,25 +227,25 @@ func (s *batchStore) beyond(tip chain.BatchRef, retainBytes int64) uint64 {
 	return tip.Seq
 }
 
-// dropBelow deletes the oldest sealed segments whose batches are all listed, and below seq.
-func (s *batchStore) dropBelow(seq uint64) error {
-	for {
-		oldest, last := s.log.Segments()
-		if unlisted := s.unlistedFrom.Load(); oldest == last || (unlisted != 0 && oldest >= unlisted) || !s.forget(oldest, seq) {
-			return nil
+// dropBelow deletes the sealed segments whose batches are all listed, below seq and not spared.
+func (s *batchStore) dropBelow(seq uint64, spared map[chain.Hash]bool) error {
+	for _, segment := range s.log.Sealed() {
+		if unlisted := s.unlistedFrom.Load(); (unlisted != 0 && segment >= unlisted) || !s.forget(segment, seq, spared) {
+			continue
 		}
-		if err := s.dropSegment(oldest); err != nil {
+		if err := s.dropSegment(segment); err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
-// forget drops a segment from memory if its batches are all below seq, and with
-// it the bare headers that are.
-func (s *batchStore) forget(segment uint32, seq uint64) bool {
+// forget drops a segment from memory if none of its batches is needed, and with
+// it the bare headers that are not.
+func (s *batchStore) forget(segment uint32, seq uint64, spared map[chain.Hash]bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	needed := func(id chain.Hash) bool { return s.byID[id].header.Seq >= seq }
+	needed := func(id chain.Hash) bool { return s.byID[id].header.Seq >= seq || spared[id] }
 	if slices.ContainsFunc(s.bySegment[segment], needed) {
 		return false
 	}

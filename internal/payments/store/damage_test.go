@@ -119,7 +119,7 @@ func TestDamagedSnapshotsFallBackOnlyWhereBatchesReach(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			dir := whole.Clone()
 			if c.prune {
-				must.Pass(t, w.open(t, dir).Prune(4))
+				must.Pass(t, w.open(t, dir).Prune(4, nil))
 			}
 			for _, m := range c.damaged {
 				disktest.Rewrite(t, dir, nameOf(m), flip(40))
@@ -161,7 +161,7 @@ func TestOpenRefusesWhatItCannotTrust(t *testing.T) {
 	disktest.Rewrite(t, fetched, nameOf(line[6]), func(data []byte) []byte { return data[:5] })
 	wantMessage(t, open(fetched, w), "is damaged", "sync from peers")
 
-	must.Pass(t, w.open(t, whole).Prune(4), whole.Remove(nameOf(line[4])), whole.Remove(nameOf(line[6])))
+	must.Pass(t, w.open(t, whole).Prune(4, nil), whole.Remove(nameOf(line[4])), whole.Remove(nameOf(line[6])))
 	wantMessage(t, open(whole, w), "a snapshot is missing")
 
 	other.accounts = w.accounts

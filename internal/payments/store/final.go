@@ -144,12 +144,12 @@ func (b *Store) PruneLimit(retainBytes int64) uint64 {
 	return b.batches.beyond(kept[0].Block.Tip, retainBytes)
 }
 
-// Prune deletes the oldest files whose batches are all below throughSeq. It never
+// Prune deletes the files whose batches are all below throughSeq, and not spared. It never
 // goes past the oldest snapshot, whatever it is asked.
-func (b *Store) Prune(throughSeq uint64) error {
+func (b *Store) Prune(throughSeq uint64, spared map[chain.Hash]bool) error {
 	b.finalLane.Lock()
 	defer b.finalLane.Unlock()
-	return b.batches.dropBelow(min(throughSeq, b.PruneLimit(0)))
+	return b.batches.dropBelow(min(throughSeq, b.PruneLimit(0)), spared)
 }
 
 // A FinalAccount shows an account as of an anchored block. Whoever checks it

@@ -71,5 +71,5 @@ func (s *batchStore) dropSegment(segment uint32) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return s.log.DropBefore(segment + 1)
+	return s.log.Drop(segment)
 }

@@ -132,7 +132,7 @@ func (m *machine) takeSnapshot(must.Test) error {
 func (m *machine) prune(must.Test) error {
 	limit := m.store.PruneLimit(int64(m.rng.IntN(3)) * minBatchBytes)
 	m.stored = slices.DeleteFunc(m.stored, func(batch *made) bool { return batch.Header.Seq < limit })
-	return m.store.Prune(limit)
+	return m.store.Prune(limit, nil)
 }
 
 func (m *machine) restore(t must.Test) error {

@@ -44,10 +44,10 @@ func TestPruningSparesAFileThatARunHasJustFilled(t *testing.T) {
 	for _, m := range line[21:] {
 		run = append(run, m.Batch)
 	}
-	dir.synced = func() { must.Do(b.Prune(20)) }
+	dir.synced = func() { must.Do(b.Prune(20, nil)) }
 	must.Get(b.AddRun(run))
 	dir.synced = func() {}
-	must.Pass(t, b.Prune(20), b.Close())
+	must.Pass(t, b.Prune(20, nil), b.Close())
 	b = w.open(t, dir)
 	for _, m := range line[21:] {
 		wantBatch(t, b, m)

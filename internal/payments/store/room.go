@@ -1,6 +1,10 @@
 package store
 
-import "harbor.example/kestrel/chain"
+import (
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
 
 const (
 	// accountBytes is what an account takes in a snapshot.
@@ -72,19 +76,16 @@ func (s *batchStore) bytesThrough(tip chain.BatchRef) (bytes int64) {
 
 // bytesInFilesBelow counts what a snapshot at seq lets go. History is pruned to the block before a snapshot's.
 func (s *batchStore) bytesInFilesBelow(seq uint64) (bytes int64) {
-	segment, last := s.log.Segments()
+	sealed := s.log.Sealed()
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for ; segment < last; segment++ {
-		var size int64
-		for _, id := range s.bySegment[segment] {
-			batch := s.byID[id]
-			if batch.header.Seq+1 >= seq {
-				return bytes
-			}
-			size += int64(batch.record.Length)
+	for _, segment := range sealed {
+		if slices.ContainsFunc(s.bySegment[segment], func(id chain.Hash) bool { return s.byID[id].header.Seq+1 >= seq }) {
+			continue
 		}
-		bytes += size
+		for _, id := range s.bySegment[segment] {
+			bytes += int64(s.byID[id].record.Length)
+		}
 	}
 	return bytes
 }

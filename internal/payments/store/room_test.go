@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"testing"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 )
@@ -21,7 +22,7 @@ func TestSheddingFreesBatchesWithNoNewSnapshotAndTheStoreReopens(t *testing.T) {
 	if limit := must.Get(b.Shed(4*minBatchBytes, false)); limit == 0 || limit >= 20 || len(b.Snapshots()) != 2 {
 		t.Fatalf("a little room cost the batches up to %d, and left the snapshots %v", limit, b.Snapshots())
 	}
-	must.Do(b.Prune(must.Get(b.Shed(1<<30, false))))
+	must.Do(b.Prune(must.Get(b.Shed(1<<30, false)), nil))
 	must.Do(b.Close())
 	b = w.open(t, dir)
 	if b.HasBody(line[22].ref().ID) {
@@ -38,7 +39,7 @@ func TestSheddingFreesAHistoryThatFillsLessThanOneFile(t *testing.T) {
 	b.options.SegmentBytes = 1 << 20
 	must.Do(b.batches.log.Close())
 	b.batches = must.Get(openBatches(dir, b.chainID, nil, b.options.SegmentBytes))
-	shed := func() { must.Do(b.Prune(must.Get(b.Shed(1<<30, true)))) }
+	shed := func() { must.Do(b.Prune(must.Get(b.Shed(1<<30, true)), nil)) }
 	addAll(t, b, line[:36])
 	shed() // Nothing is anchored, so nothing may go.
 	if !b.HasBody(line[1].ref().ID) {
@@ -73,5 +74,21 @@ func TestAStoreOpensThoughItsIndexFilesDoNotFit(t *testing.T) {
 	})
 	if _, err := w.openDeferred(t, dir).Batch(line[8].ref().ID); err != nil || removed == 0 {
 		t.Errorf("with %d index files gone: %v", removed, err)
+	}
+}
+
+func TestPruningLeavesOnlyTheFilesOfSparedBatches(t *testing.T) {
+	w, dir := newWorld(t, 40, 1), disk.NewMemory()
+	orphan, line := w.line(w.root, 1)[1], w.line(w.root, 40)
+	b := w.open(t, dir)
+	must.Do(b.Add(orphan.Batch))
+	addAll(t, b, line)
+	must.Pass(t, b.Finalize(line[30].block()), b.Snapshot(), b.Prune(30, map[chain.Hash]bool{orphan.ref().ID: true}), b.Close())
+	b = w.open(t, dir)
+	if wantBatch(t, b, orphan); b.HasBody(line[15].ref().ID) {
+		t.Error("the orphan keeps the batches that were stored after it")
+	}
+	if must.Do(b.Prune(30, nil)); b.HasBody(orphan.ref().ID) {
+		t.Error("the orphan stays for good")
 	}
 }

@@ -130,7 +130,7 @@ func TestReadsPinASnapshotForAWhile(t *testing.T) {
 		if pinned := seq <= 3+maxReprieve; pinned != (err == nil) || pinned != (b.PruneLimit(0) == 1) {
 			t.Fatalf("before snapshot %d: limit %d, %v", seq, b.PruneLimit(0), err)
 		}
-		must.Pass(t, b.Finalize(line[seq].block()), b.Snapshot(), b.Prune(99))
+		must.Pass(t, b.Finalize(line[seq].block()), b.Snapshot(), b.Prune(99, nil))
 	}
 	if !slices.Equal(b.Snapshots(), []chain.Height{30, 32}) || b.PruneLimit(minBatchBytes) != 14 || b.PruneLimit(1<<30) != 0 {
 		t.Fatalf("kept %v, limit %d", b.Snapshots(), b.PruneLimit(minBatchBytes))
@@ -204,7 +204,7 @@ func TestAllThreeCallersAtOnce(t *testing.T) {
 	wg.Go(func() {
 		defer done.Store(true)
 		for tip := range anchored {
-			must.Pass(lane{t}, b.Finalize(tip.block()), b.Snapshot(), b.Prune(b.PruneLimit(0)))
+			must.Pass(lane{t}, b.Finalize(tip.block()), b.Snapshot(), b.Prune(b.PruneLimit(0), nil))
 		}
 	})
 	unlessSettled := func(err error) {

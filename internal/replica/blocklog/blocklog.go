@@ -115,8 +115,13 @@ func (l *Log) Commits(from chain.Height, limit int) (read func() ([]chain.Certif
 	}, len(refs)
 }
 
-// DropBefore deletes the segments before one.
-func (l *Log) DropBefore(segment uint32) {
+// DropBefore deletes the segments before one. It first saves again some certificates that must outlive them.
+func (l *Log) DropBefore(segment uint32, spared []*chain.Certificate) {
+	if oldest, _ := l.files.Segments(); oldest < segment {
+		for _, cert := range spared {
+			l.SaveAside(cert)
+		}
+	}
 	l.cfg.Jobs.Run(jobs.Durable, "prune blocks", func() error { return l.files.DropBefore(segment) }, nil)
 }
 

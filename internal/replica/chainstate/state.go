@@ -174,13 +174,13 @@ func (s *State) Rebase(base chain.Header) {
 	s.Finalize(base)
 }
 
-// Prune forgets what is older than an anchored block. It returns the first segment
-// of the block log that is still needed, or 0 if no kept block has a record.
-func (s *State) Prune(through chain.Header) (firstSegment uint32) {
+// Prune forgets what is older than an anchored block, but for the spared batches. It returns the first
+// segment of the block log that is still needed, or 0 if no kept block has a record.
+func (s *State) Prune(through chain.Header, spared map[chain.Hash]bool) (firstSegment uint32) {
 	s.oldest = through
 	s.Discard(func(h chain.Header) bool { return h.Height < through.Height })
 	for id, b := range s.batches {
-		if b.Header.Seq < through.Tip.Seq {
+		if b.Header.Seq < through.Tip.Seq && !spared[id] {
 			delete(s.batches, id)
 			delete(s.bodies, id)
 		}

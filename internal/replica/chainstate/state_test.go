@@ -110,7 +110,7 @@ func TestPruneKeepsTheBlockThatHistoryStartsAfter(t *testing.T) {
 	for i := 1; i <= 3; i++ {
 		s.Saved(c.Blocks[i], reclog.Ref{Segment: uint32(i + 4)})
 	}
-	segment := s.Prune(c.Blocks[2])
+	segment := s.Prune(c.Blocks[2], nil)
 	_, older := s.Block(1)
 	if segment != 6 || older || s.Batch(c.Batches[1].ID()).Known() || !s.Batch(c.Batches[2].ID()).Known() {
 		t.Errorf("first segment %d, older block kept %t", segment, older)

@@ -116,23 +116,6 @@ func (m *Machine) KeepsOrphans() bool {
 	return !m.outcomesAnchored() || f.replan || m.in.Owed > 0 || f.feeding != nil || m.owesFromDisk()
 }
 
-// OldestOrphan returns the number of the lowest such batch that is here, or the largest number.
-func (m *Machine) OldestOrphan() uint64 {
-	oldest := uint64(math.MaxUint64)
-	if m.ReadsFromDisk() {
-		oldest = m.fallback.onDisk.From
-	}
-	for _, o := range m.orphans {
-		anchored := m.cfg.Anchor.Base(o.Header.Fork + 1).Tip.Seq
-		for b, found := m.find(o.Header.Tip.ID); found && !o.done && !b.Published && b.Header.Seq > anchored; b, found = m.find(b.Header.Parent) {
-			if b.Stored {
-				oldest = min(oldest, b.Header.Seq)
-			}
-		}
-	}
-	return oldest
-}
-
 // owesFromDisk reports that this node holds orphans which it has yet to read, or whose payments may yet become ready.
 // Others keep those only in memory, so it must be there for any that restart.
 func (m *Machine) owesFromDisk() bool {
@@ -151,6 +134,7 @@ func (m *Machine) advanceFallback() {
 	if f.replan && m.in.Published {
 		m.planFallback()
 	}
+	m.offerUnread()
 	m.countHold(m.in.Now.Sub(cmp.Or(f.counted, m.in.Now)))
 	if len(f.queue) == 0 || f.feeding != nil || m.in.Owed >= m.cfg.MaxBatch {
 		f.starved = 0

@@ -39,6 +39,9 @@ type fetching struct {
 	// place is this node's turn in the fan-out, as a random number.
 	place  uint64
 	onDisk span
+	// unread is offered in its place while the node can't plan, and was worked out at unreadAt.
+	unread   span
+	unreadAt chain.Time
 	// arrived counts the batches that have come from peers.
 	arrived int
 }
@@ -70,6 +73,9 @@ func (s span) has(seq uint64) bool { return s.From <= seq && seq <= s.To }
 // serves returns the parted batches that this node gives out, for as long as it is re-including any itself.
 func (m *Machine) serves() wire.Span {
 	f := &m.fallback
+	if f.unread != (span{}) {
+		return wire.Span(f.unread)
+	}
 	s := f.onDisk
 	if !f.sure || (!m.owesFromDisk() && m.in.Now.Sub(f.busyAt) >= serveOn) {
 		return wire.Span{}

@@ -49,18 +49,6 @@ func (m *Machine) mayPrune() uint64 {
 	return m.cfg.MayPrune()
 }
 
-// keptForOrphans returns the batch from which a carry or fallback keeps history. With room, that is all of
-// it, since a node that has pruned the batches of a carry can't tell them from orphans without reading them.
-func (m *Machine) keptForOrphans() uint64 {
-	switch {
-	case !m.cfg.KeepsOrphans():
-		return math.MaxUint64
-	case m.status.Shedding:
-		return m.cfg.OldestOrphan()
-	}
-	return 0
-}
-
 // within reports that a block ends before a batch. A full node also lets the oldest snapshot's own go:
 // that may be a carry which fills its disk, and the chain may need its vote to make any later batch.
 func (m *Machine) within(block chain.Header, limit uint64) bool {
@@ -73,10 +61,10 @@ func (m *Machine) within(block chain.Header, limit uint64) bool {
 
 // shed frees bytes at the cost of history, since a node that stops serves none.
 func (m *Machine) shed(bytes int64) {
-	maySnapshot, forgotten := m.hasRoomForSnapshot(), min(m.cfg.Chain.Oldest().Tip.Seq, m.mayPrune(), m.keptForOrphans())
+	maySnapshot, forgotten, spared := m.hasRoomForSnapshot(), min(m.cfg.Chain.Oldest().Tip.Seq, m.mayPrune()), m.cfg.Spared()
 	m.tidy("make room on the disk", func() (uint64, error) {
 		// Batches from before a fetched snapshot are still on disk, though no block leads to them.
-		if err := m.cfg.Store.Prune(forgotten); err != nil {
+		if err := m.cfg.Store.Prune(forgotten, spared); err != nil {
 			return 0, err
 		}
 		return m.cfg.Store.Shed(bytes, maySnapshot)
@@ -98,10 +86,10 @@ func (m *Machine) tidy(what string, job func() (limit uint64, err error)) {
 
 // prune forgets history up to a batch.
 func (m *Machine) prune(limit uint64) {
-	through, orphans := m.cfg.Chain.Oldest(), m.keptForOrphans()
+	through := m.cfg.Chain.Oldest()
 	for {
 		b, kept := m.cfg.Chain.Block(through.Height + 1)
-		if !kept || !m.within(b.Header, limit) || b.Header.Tip.Seq >= orphans || m.retains(b.Header) {
+		if !kept || !m.within(b.Header, limit) || m.retains(b.Header) {
 			break
 		}
 		through = b.Header
@@ -112,9 +100,10 @@ func (m *Machine) prune(limit uint64) {
 	if m.status.Shedding {
 		m.cfg.Log.Warn("the disk is short of room, so this node deletes its oldest history", "through_height", through.Height)
 	}
-	firstSegment := m.cfg.Chain.Prune(through)
+	spared := m.cfg.Spared()
+	firstSegment := m.cfg.Chain.Prune(through, spared)
 	m.cfg.Pruned(through)
-	m.cfg.Jobs.Run(jobs.Final, "prune batches", func() error { return m.cfg.Store.Prune(through.Tip.Seq) }, nil)
+	m.cfg.Jobs.Run(jobs.Final, "prune batches", func() error { return m.cfg.Store.Prune(through.Tip.Seq, spared) }, nil)
 	if firstSegment > 0 {
 		m.cfg.DropBlocks(firstSegment)
 	}

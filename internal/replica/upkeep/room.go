@@ -44,6 +44,9 @@ type room struct {
 // SetDisk gives the latest measure of the disk.
 func (m *Machine) SetDisk(disk Disk) { m.disk = disk }
 
+// Wrote counts bytes against that measure, since a fallback can write more than a margin before the next.
+func (m *Machine) Wrote(bytes int) { m.disk.Free = max(m.disk.Free-int64(bytes), 0) }
+
 // Disk returns the verdict of the last Step.
 func (m *Machine) Disk() DiskStatus { return m.status }
 

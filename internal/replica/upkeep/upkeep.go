@@ -23,7 +23,7 @@ type Store interface {
 	SavedHead() uint64
 	SaveHead(*store.View) error
 	PruneLimit(retainBytes int64) uint64
-	Prune(throughSeq uint64) error
+	Prune(throughSeq uint64, spared map[chain.Hash]bool) error
 	Shed(want int64, maySnapshot bool) (limit uint64, err error)
 }
 
@@ -47,10 +47,8 @@ type Config struct {
 	Anchor Anchor
 	Store  Store
 	Log    *slog.Logger
-	// KeepsOrphans reports that a carry or fallback may still need old batches.
-	KeepsOrphans func() bool
-	// OldestOrphan returns the number of the lowest that is on disk and off the chain, or the largest number.
-	OldestOrphan func() uint64
+	// Spared returns the batches that a carry or fallback may still need.
+	Spared func() map[chain.Hash]bool
 	// Freeze passes done a view of the head state, or nil.
 	Freeze func(tip chain.BatchRef, done func(*store.View))
 	// Pause stops or resumes the taking of payments.

@@ -23,16 +23,17 @@ const (
 // A rig is a machine on a published chain. It is also the anchor, and a store that lets anything be pruned.
 type rig struct {
 	Store
-	m                      *Machine
-	queue                  *jobstest.Queue
-	clock                  alarm.Alarm
-	made                   chainstatetest.Chain
-	known                  *chainstate.State
-	anchored               int
-	orphans                bool
-	archived, oldestOrphan uint64
-	snapshots              []chain.Height
-	pauses                 []bool
+	m            *Machine
+	queue        *jobstest.Queue
+	clock        alarm.Alarm
+	made         chainstatetest.Chain
+	known        *chainstate.State
+	anchored     int
+	spared       map[chain.Hash]bool
+	sparedOnDisk []int
+	archived     uint64
+	snapshots    []chain.Height
+	pauses       []bool
 }
 
 func (r *rig) Checkpoint() chain.Header              { return r.made.Blocks[r.anchored] }
@@ -44,7 +45,10 @@ func (r *rig) Snapshots() []chain.Height        { return r.snapshots }
 func (r *rig) SnapshotBytes() int64             { return snapshotBytes }
 func (r *rig) PruneLimit(int64) uint64          { return r.known.Final().Tip.Seq }
 func (r *rig) Shed(int64, bool) (uint64, error) { return r.known.Final().Tip.Seq, nil }
-func (r *rig) Prune(uint64) error               { return nil }
+func (r *rig) Prune(_ uint64, spared map[chain.Hash]bool) error {
+	r.sparedOnDisk = append(r.sparedOnDisk, len(spared))
+	return nil
+}
 
 func (r *rig) BatchHeader(id chain.Hash) (chain.BatchHeader, bool) {
 	b := r.known.Batch(id)
@@ -71,7 +75,7 @@ func newRig(t *testing.T) *rig {
 	r.m = New(Config{
 		SnapshotEvery: 4, MayPrune: func() uint64 { return r.archived },
 		Clock: &r.clock, Jobs: r.queue.Runner, Chain: r.known, Anchor: r, Store: r, Log: slog.New(slog.DiscardHandler),
-		KeepsOrphans: func() bool { return r.orphans }, OldestOrphan: func() uint64 { return r.oldestOrphan },
+		Spared:    func() map[chain.Hash]bool { return r.spared },
 		Pause:     func(paused bool) { r.pauses = append(r.pauses, paused) },
 		Finalized: func(chain.Header) {}, Pruned: func(chain.Header) {}, DropBlocks: func(uint32) {},
 	})
@@ -101,13 +105,11 @@ func TestWhatKeepsHistory(t *testing.T) {
 		prepare func(*rig)
 		oldest  chain.Height
 	}{
-		"clients collect new proofs":  {func(*rig) {}, 5},
-		"but not on a short disk":     {func(r *rig) { r.m.SetDisk(short) }, 7},
-		"an archive lags":             {func(r *rig) { r.archived = 3 }, 2},
-		"even on a short disk":        {func(r *rig) { r.m.SetDisk(short); r.archived = 3 }, 2},
-		"orphans may be needed":       {func(r *rig) { r.m.SetDisk(short); r.orphans = true }, 0},
-		"but not what is before them": {func(r *rig) { r.m.SetDisk(short); r.orphans, r.oldestOrphan = true, 4 }, 3},
-		"it is recent":                {func(r *rig) { r.m.cfg.RetainFor = time.Hour }, 0},
+		"clients collect new proofs": {func(*rig) {}, 5},
+		"but not on a short disk":    {func(r *rig) { r.m.SetDisk(short) }, 7},
+		"an archive lags":            {func(r *rig) { r.archived = 3 }, 2},
+		"even on a short disk":       {func(r *rig) { r.m.SetDisk(short); r.archived = 3 }, 2},
+		"it is recent":               {func(r *rig) { r.m.cfg.RetainFor = time.Hour }, 0},
 	} {
 		r := newRig(t)
 		r.anchor(5, 0)
@@ -116,6 +118,30 @@ func TestWhatKeepsHistory(t *testing.T) {
 		if got := r.known.Oldest().Height; got != c.oldest {
 			t.Errorf("%s: history starts after block %d, want %d", name, got, c.oldest)
 		}
+	}
+}
+
+func TestPruningGoesOnAroundOrphans(t *testing.T) {
+	r := newRig(t)
+	orphan := r.made.Batches[2]
+	orphan.Time++
+	r.known.Store(orphan)
+	r.spared = map[chain.Hash]bool{orphan.ID(): true}
+	r.m.SetDisk(Disk{Free: snapshotBytes + margin, Size: diskSize})
+	if r.anchor(8, 0); r.known.Oldest().Height != 7 {
+		t.Errorf("history starts after block %d", r.known.Oldest().Height)
+	}
+	if !r.known.Batch(orphan.ID()).OnDisk() || len(r.sparedOnDisk) < 2 || slices.Contains(r.sparedOnDisk, 0) {
+		t.Errorf("the orphan is %+v, and the store was told to spare %v batches", r.known.Batch(orphan.ID()), r.sparedOnDisk)
+	}
+}
+
+func TestBatchesCountAgainstTheLastMeasure(t *testing.T) {
+	r := newRig(t)
+	r.m.SetDisk(Disk{Free: diskSize / 2, Size: diskSize})
+	r.m.Wrote(diskSize/2 - snapshotBytes)
+	if r.anchor(0, 0); !r.m.Disk().Full {
+		t.Errorf("it has %+v", r.m.Disk())
 	}
 }
 
