@@ -42,7 +42,7 @@ var (
 )
 
 // linked is the archive's source in the node's peers. They keep blocks from before any snapshot that they
-// offer, which the node itself can't replay. It asks what a node that catches up asks, and the anchor's log vouches for it.
+// offer, which the node itself can't replay. Some keep archives of their own. The anchor's entries vouch for it all.
 type linked struct {
 	archive  *archive.Archive
 	loop     *loop
@@ -56,8 +56,8 @@ type linked struct {
 
 type linkedPeer struct {
 	key chain.Key
-	// oldest and held bound the batches that it says it serves.
-	oldest, held uint64
+	// oldest and held bound the batches that it says it serves, and archived is the newest in its archive.
+	oldest, held, archived uint64
 	// doubt orders the peers: validators first, and each failure puts one further back.
 	doubt int
 }
@@ -86,7 +86,8 @@ func (l *linked) hear(e mesh.Event) {
 		if l.peers[e.Peer] == nil {
 			l.peers[e.Peer] = &linkedPeer{key: e.Peer}
 		}
-		l.peers[e.Peer].oldest, l.peers[e.Peer].held = status.Oldest, status.Held
+		p := l.peers[e.Peer]
+		p.oldest, p.held, p.archived = status.Oldest, status.Held, status.Archived
 	}
 	for q := range l.questions {
 		if q.to == e.Peer && q.answers(e.Message) {
@@ -168,6 +169,9 @@ func (l *linked) Outline(ctx context.Context, after chain.Height) (o *archive.Ou
 	unvouched = unvouched && len(own) > 0 && after < own[0].Proof.Height
 	later := proofsAfter(after, own)
 	err = l.tryEach(ctx, func(p linkedPeer) (err error) {
+		if o, err = l.archivedAt(ctx, p, after); !errors.Is(err, errNoPeerKeeps) {
+			return err
+		}
 		if unvouched && p.oldest > 0 && p.oldest <= own[0].Proof.Tip.Seq {
 			if o, err = l.outlineAt(ctx, p, after, l.oldProofs(ctx, p, after)); !errors.Is(err, errNoPeerKeeps) {
 				return err
@@ -224,6 +228,11 @@ func (l *linked) outlineAt(ctx context.Context, p linkedPeer, after chain.Height
 	for later[0].Proof.Height <= blocks[0].Height {
 		later = later[1:]
 	}
+	return l.stretchAt(ctx, p, blocks, later)
+}
+
+// stretchAt outlines the first few of some blocks, given the anchor's entries for them.
+func (l *linked) stretchAt(ctx context.Context, p linkedPeer, blocks []chain.Header, later []anchor.Entry) (*archive.Outline, error) {
 	switch long := slices.IndexFunc(later, func(e anchor.Entry) bool { return e.Proof.Tip.Seq >= blocks[0].Tip.Seq+archive.OutlineBatches }); {
 	case long == 0: // a long carry, whose headers the archive asks for page by page
 		return &archive.Outline{Blocks: blocks[:later[0].Proof.Height-blocks[0].Height+1], Anchored: later[:1]}, nil
@@ -290,6 +299,9 @@ func (l *linked) batchesAt(ctx context.Context, p linkedPeer, from uint64, tip c
 // ancestorsAt returns one answer's worth of headers, newest first.
 func (l *linked) ancestorsAt(ctx context.Context, p linkedPeer, of chain.BatchRef, count uint64) ([]chain.BatchHeader, error) {
 	want := wire.Want{Kind: wire.WantBatchHeaders, ID: of.ID, Count: count}
+	if p.archives(of.Seq) {
+		want.Kind = wire.WantArchivedHeaders
+	}
 	m, err := l.ask(ctx, p.key, want, answerWithin, func(m *wire.Message) bool { return len(m.BatchHeaders) > 0 && m.BatchHeaders[0].Ref() == of })
 	if err != nil {
 		return nil, err
@@ -305,7 +317,7 @@ func (l *linked) ancestorsAt(ctx context.Context, p linkedPeer, of chain.BatchRe
 // Ancestors implements archive.Source.
 func (l *linked) Ancestors(ctx context.Context, of chain.BatchRef) (page []chain.BatchHeader, err error) {
 	err = l.tryEach(ctx, func(p linkedPeer) (err error) {
-		if p.oldest > of.Seq+1 || p.held < of.Seq {
+		if !p.archives(of.Seq) && (p.oldest > of.Seq+1 || p.held < of.Seq) {
 			return errNoPeerKeeps
 		}
 		page, err = l.ancestorsAt(ctx, p, of, linkedStretch)
@@ -323,10 +335,12 @@ func (l *linked) Body(ctx context.Context, header *chain.BatchHeader) (body []by
 	defer l.inFlight.Release(min(bytes, bodyBytesAtOnce))
 	within := answerWithin + time.Duration(max(bytes, bodyBytesAtOnce))*time.Second/slowestBytes
 	err = l.tryEach(ctx, func(p linkedPeer) error {
-		if p.oldest > header.Seq || p.held < header.Seq {
+		want := wire.Want{Kind: wire.WantBatch, ID: header.ID()}
+		if p.archives(header.Seq) {
+			want.Kind = wire.WantArchivedBatch
+		} else if p.oldest > header.Seq || p.held < header.Seq {
 			return errNoPeerKeeps
 		}
-		want := wire.Want{Kind: wire.WantBatch, ID: header.ID()}
 		m, err := l.ask(ctx, p.key, want, within, func(m *wire.Message) bool { return m.Batch != nil && m.Batch.Header == *header })
 		if err != nil {
 			return err

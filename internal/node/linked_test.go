@@ -64,6 +64,35 @@ func TestAnEmptyArchiveFillsFromPeersWhatLiesBeforeTheSummary(t *testing.T) {
 	}
 }
 
+func TestAnArchiveFillsFromALinkedArchiveWhatEveryNodeHasPruned(t *testing.T) {
+	for name, first := range map[string]int{"on a validator": 0, "on a follower": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, second := newCluster(t, 1, 1), 1-first
+			c.homes[first].Config.Archive.Keep = true
+			c.startAnchor()
+			var stops []func()
+			for _, h := range c.homes {
+				h.Config.Storage.Retain, h.Config.Storage.SnapshotEvery = 0, 4
+				stops = append(stops, c.background(func(ctx context.Context) error { return RunIn(ctx, h, smallBlockFiles{}) }))
+			}
+			await(c, 1, "/v1/status", ready)
+			await(c, 0, "/v1/status", ready)
+			receipt := c.pay(0, 0)
+			await(c, 0, receipt, final)
+			var paidBy api.Status
+			await(c, 0, "/v1/status", func(s api.Status) bool { paidBy = s; return true })
+			await(c, second, "/v1/overview", func(o httpapi.Overview) bool { return o.FirstHeight > paidBy.Height+50 })
+			stops[second]()
+
+			c.homes[second].Config.Archive.Keep = true
+			c.start(second)
+			await(c, second, "/v1/overview", func(o httpapi.Overview) bool { return o.Archive.Payments == 1 && o.Archive.Missing == 0 })
+			await(c, second, receipt, final)
+		})
+	}
+}
+
 func TestAStretchFromPeersIsShortEnoughForASlowLink(t *testing.T) {
 	for count, want := range map[uint32]int{0: 10, linkedPayments / 4: 2, 10 * linkedPayments: 1} {
 		batches := map[uint64]chain.BatchHeader{}

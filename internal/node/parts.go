@@ -127,6 +127,9 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 		RetainBytes: int64(config.Storage.Retain), RetainFor: config.Storage.RetainFor.Duration, MayPrune: n.mayPrune, SegmentBytes: blockSegmentBytes,
 		Data: data, SignerDir: signerDir, Memory: memory, Store: n.store, Pool: n.pool, Env: n.env, Observer: n.history, Log: n.log,
 	}
+	if n.keeper != nil {
+		wiring.ReadArchive = n.readArchive
+	}
 	n.host.Wrap(&wiring)
 	n.loop.replica, err = replica.Open(wiring, n.loop.clock.now())
 	if err != nil {

@@ -90,6 +90,8 @@ type Config struct {
 	RetainFor time.Duration
 	// MayPrune, unless it is nil, returns the newest batch that an archive has taken. Nothing from there on is deleted.
 	MayPrune func() uint64
+	// ReadArchive, unless it is nil, fills in the answer to a peer's archive. It runs off the loop.
+	ReadArchive func(wire.Want, *wire.Message) error
 	// SegmentBytes is the size at which the block log starts a new file.
 	SegmentBytes int64
 	// DirectBytes is the most that a proposer sends to all peers itself, rather than as shards. 0 is the default.

@@ -110,7 +110,7 @@ func (r *Replica) wireStatus() *wire.Status {
 	return &wire.Status{
 		Fork: r.fork, Height: r.chain.Head().Height, Wish: r.height.wish(), Valid: r.height.evidence.ValidRank(),
 		Entries: r.anchor.Len(), Registrations: r.anchor.Registrations(),
-		Oldest: oldest.Seq + 1, Held: r.held(), Snapshots: r.cfg.Store.Snapshots(),
+		Oldest: oldest.Seq + 1, Held: r.held(), Snapshots: r.cfg.Store.Snapshots(), Archived: r.archived(),
 		Voting: r.freeToSign(), SitsOut: r.awaitsFork(), Replaying: r.replaying(), Vouches: r.lender.Vouches(r.lendable()), Custody: r.custody(),
 		Spreads: r.spread.Owner.Spreads(), Cancelling: r.spread.Owner.Cancelling(),
 	}

@@ -99,6 +99,7 @@ func (r *Replica) onSubject(p *peer, subject wire.Subject, m *wire.Message) {
 		r.onPiece(p, m.Piece)
 	case wire.AboutSurvey:
 		r.onSurvey(p, m.Survey)
+	case wire.AboutOutline: // the node's archive has asked for it
 	case wire.AboutWant:
 		r.serve(p, *m.Want)
 	}

@@ -58,6 +58,10 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 		} else {
 			r.server.Piece(p.Peer, want)
 		}
+	case wire.WantOutline, wire.WantArchivedHeaders, wire.WantArchivedBatch:
+		if r.archived() > 0 {
+			r.server.FromDisk(p.Peer, func(m *wire.Message) error { return r.cfg.ReadArchive(want, m) })
+		}
 	default:
 		r.net.Complain(p, fmt.Errorf("unknown kind of request %d", want.Kind))
 	}

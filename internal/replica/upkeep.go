@@ -37,6 +37,14 @@ func (r *Replica) keepsArchive() bool {
 	return r.cfg.MayPrune != nil && r.cfg.MayPrune() != math.MaxUint64
 }
 
+// archived returns the newest batch that peers can have from the archive, or 0.
+func (r *Replica) archived() uint64 {
+	if r.cfg.ReadArchive == nil {
+		return 0
+	}
+	return r.cfg.MayPrune()
+}
+
 // unarchived reports that the archive could still take final blocks that a jump would leave behind.
 func (r *Replica) unarchived() bool {
 	final := r.chain.Final()

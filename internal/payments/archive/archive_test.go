@@ -196,7 +196,7 @@ func TestFetchesTheHeadersThatAnOutlineLeavesOut(t *testing.T) {
 	whole := o.Batches
 	for _, listed := range []int{0, 1, len(whole) - 1} {
 		o.Batches = whole[len(whole)-listed:]
-		if must.Pass(t, second.check(o), o.complete(t.Context(), first, 1)); !slices.Equal(o.Batches, whole) {
+		if must.Pass(t, second.Check(o), o.complete(t.Context(), first, 1)); !slices.Equal(o.Batches, whole) {
 			t.Errorf("from %d headers it got %d of %d", listed, len(o.Batches), len(whole))
 		}
 	}

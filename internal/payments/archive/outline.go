@@ -77,8 +77,8 @@ func NewOutline(blocks []chain.Header, anchored []anchor.Entry, headerOf func(ch
 	return o, nil
 }
 
-// check returns nil only if the outline's blocks are what the anchor accepted.
-func (a *Archive) check(o *Outline) error {
+// Check returns nil only if the outline's blocks are what the anchor accepted.
+func (a *Archive) Check(o *Outline) error {
 	if len(o.Blocks) < 2 || len(o.Blocks) > MaxOutline || len(o.Anchored) == 0 {
 		return errors.New("its outline is empty or too long")
 	}
@@ -136,21 +136,29 @@ func (o *Outline) complete(ctx context.Context, source Source, slack time.Durati
 
 // Outline makes the archive a Source.
 func (a *Archive) Outline(_ context.Context, after chain.Height) (*Outline, error) {
+	blocks, anchored, err := a.BlocksAfter(after, MaxOutline-1)
+	if len(anchored) == 0 {
+		return nil, cmp.Or(err, errNothingLater)
+	}
+	span, _ := a.spanAt(blocks[1].Height)
+	return NewOutline(blocks, anchored, func(ref chain.BatchRef) (chain.BatchHeader, error) { return a.batchHeader(span, ref.Seq) })
+}
+
+// BlocksAfter returns the Blocks and Anchored of the oldest stretch after a height, if there is one. most must exceed a proof's length.
+func (a *Archive) BlocksAfter(after, most chain.Height) (blocks []chain.Header, anchored []anchor.Entry, err error) {
 	spans := a.Spans()
 	i := slices.IndexFunc(spans, func(s Span) bool { return s.Through.Height > after })
 	if i < 0 {
-		return nil, errNothingLater
+		return nil, nil, nil
 	}
 	span := spans[i]
-	var blocks []chain.Header
-	var anchored []anchor.Entry
 	from := max(after, span.After.Height+1)
 	if from > after {
 		blocks = append(blocks, span.After)
 	}
-	rows, err := readRows[blockRow](&a.blocks, uint64(from), int(min(span.Through.Height-from+1, MaxOutline-1)))
+	rows, err := readRows[blockRow](&a.blocks, uint64(from), int(min(span.Through.Height-from+1, most)))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for i := range rows {
 		blocks = append(blocks, rows[i].Header)
@@ -159,7 +167,10 @@ func (a *Archive) Outline(_ context.Context, after chain.Height) (*Outline, erro
 		signed := int(rows[i].AnchoredAt - from)
 		anchored, i = append(anchored, rows[i].Entry.of(&rows[signed].Header)), signed+1
 	}
-	return NewOutline(blocks, anchored, func(ref chain.BatchRef) (chain.BatchHeader, error) { return a.batchHeader(span, ref.Seq) })
+	if len(anchored) == 0 {
+		return nil, nil, nil
+	}
+	return blocks[:anchored[len(anchored)-1].Proof.Height-blocks[0].Height+1], anchored, nil
 }
 
 // Ancestors makes the archive a Source.

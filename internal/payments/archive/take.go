@@ -122,7 +122,7 @@ func (a *Archive) outlineFrom(ctx context.Context, source Source, after chain.He
 	defer cancel()
 	o, err := source.Outline(asking, after)
 	if err == nil {
-		err = a.check(o)
+		err = a.Check(o)
 	}
 	if err != nil {
 		return nil, err

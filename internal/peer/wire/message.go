@@ -60,6 +60,14 @@ type Message struct {
 	Batch        *chain.Batch         `json:"batch,omitempty"`
 	Piece        *store.SnapshotPiece `json:"piece,omitempty"`
 	Survey       *Survey              `json:"survey,omitempty"`
+	Outline      *Outline             `json:"outline,omitempty"`
+}
+
+// An Outline is the oldest stretch that an archive has after a height, as in archive.Outline. It is empty if there is none.
+type Outline struct {
+	After    chain.Height   `json:"after"`
+	Blocks   []chain.Header `json:"blocks,omitempty"`
+	Anchored []anchor.Entry `json:"anchored,omitempty"`
 }
 
 // Status is how far a node has got. Peers pull what it has and they lack.
@@ -77,6 +85,8 @@ type Status struct {
 	Held      uint64         `json:"held"`
 	Snapshots []chain.Height `json:"snaps,omitempty"`
 	Voting    bool           `json:"voting,omitempty"`
+	// Archived is the newest batch in its archive, if it keeps one.
+	Archived uint64 `json:"archived,omitempty"`
 	// SitsOut says that lost signatures, or its record, bar it from the next height, which a new fork would end.
 	SitsOut bool `json:"out,omitempty"`
 	// Replaying says that its ledger is still crossing stored batches, so it can't yet build on them.
@@ -185,17 +195,20 @@ type Kind uint8
 
 // The kinds, with the fields of Want that each uses.
 const (
-	WantEntries       Kind = iota + 1 // the anchor's log from index From
-	WantCommits                       // commit certificates from height From up
-	WantRound                         // the proposal and best prevote quorum at height From
-	WantHeaders                       // Count blocks from height From down
-	WantBatchHeaders                  // Count batch headers from ID down
-	WantBatch                         // the batch ID; with Count, its body may come shorter, packed for so many anchored accounts
-	WantPiece                         // piece Count of the snapshot at height From, or with no From of the state after batch ID
-	WantReport                        // the sender's Report, with its certificates whole
-	WantSurvey                        // a Survey for the challenge ID
-	WantOrphan                        // the batch ID, for the fallback
-	WantOrphanHeaders                 // batch headers from ID down, for the fallback
+	WantEntries         Kind = iota + 1 // the anchor's log from index From
+	WantCommits                         // commit certificates from height From up
+	WantRound                           // the proposal and best prevote quorum at height From
+	WantHeaders                         // Count blocks from height From down
+	WantBatchHeaders                    // Count batch headers from ID down
+	WantBatch                           // the batch ID; with Count, its body may come shorter, packed for so many anchored accounts
+	WantPiece                           // piece Count of the snapshot at height From, or with no From of the state after batch ID
+	WantReport                          // the sender's Report, with its certificates whole
+	WantSurvey                          // a Survey for the challenge ID
+	WantOrphan                          // the batch ID, for the fallback
+	WantOrphanHeaders                   // batch headers from ID down, for the fallback
+	WantOutline                         // the archive's Outline after height From
+	WantArchivedHeaders                 // WantBatchHeaders, from the archive
+	WantArchivedBatch                   // the batch ID, from the archive
 )
 
 // A Want asks a peer for something. A peer that lacks it stays silent.

@@ -28,6 +28,7 @@ const (
 	AboutBatchHeaders
 	AboutPiece
 	AboutSurvey
+	AboutOutline
 	AboutWant
 	subjects
 )
@@ -57,6 +58,7 @@ func (m *Message) Subjects() iter.Seq[Subject] {
 			AboutBatchHeaders: len(m.BatchHeaders) > 0,
 			AboutPiece:        m.Piece != nil,
 			AboutSurvey:       m.Survey != nil,
+			AboutOutline:      m.Outline != nil,
 			AboutWant:         m.Want != nil,
 		} {
 			if has && !yield(Subject(subject)) {

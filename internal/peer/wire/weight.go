@@ -25,7 +25,7 @@ const smallData = 16 << 10
 // Priority returns the message's.
 func (m *Message) Priority() Priority {
 	switch {
-	case m.Piece != nil || m.Summary != nil || (m.Batch != nil && m.Proposal == nil) || len(m.Commits) > 1:
+	case m.Piece != nil || m.Summary != nil || m.Outline != nil || (m.Batch != nil && m.Proposal == nil) || len(m.Commits) > 1:
 		return Bulk
 	case len(m.Run) > 0 || m.Bundle != nil || len(m.Handed) > 0 || len(m.Payments) > smallData ||
 		(m.Envelope != nil && m.Envelope.To != chain.Key{} && len(m.Envelope.Content) > smallData):
@@ -64,6 +64,9 @@ func (m *Message) Weight() int {
 	}
 	if m.Summary != nil {
 		size += item + len(m.Summary.Fold)
+	}
+	if o := m.Outline; o != nil {
+		size += item * (len(o.Blocks) + len(o.Anchored))
 	}
 	if m.Shard != nil {
 		size += item + len(m.Shard.Data)
