@@ -51,7 +51,20 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: The epoch should have ended. The anchor is down, or this node can't reach it.
+          summary: The anchor is down, or this node can't reach it.
+          runbook: docs/runbook.md#the-anchor-is-down
+      - alert: KestrelAnchorDown
+        expr: up{job="kestrel-anchor"} == 0 or kestrel_anchor_ready == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The anchor does not answer, or has yet to hear enough validators to sign.
+          runbook: docs/runbook.md#the-anchor-is-down
+      - alert: KestrelAnchorTokenRevoked
+        expr: kestrel_anchor_token_revoked == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The anchor's home has a revoked token, so nobody can register or remove a key.
           runbook: docs/runbook.md#the-anchor-is-down
       - alert: KestrelAnchorFault
         expr: kestrel_warning{code="anchor_fault"} == 1
@@ -194,7 +207,8 @@ groups:
           summary: Payments to new accounts are being rationed.
           runbook: docs/runbook.md#a-node-is-overloaded
       - alert: KestrelSigningRecordLost
-        expr: kestrel_recovering == 1
+        # Every new key is recovering until the chain starts.
+        expr: kestrel_recovering == 1 unless kestrel_checkpoint_height == 0
         labels: {severity: warning}
         annotations:
           summary: The node's signing record was missing or old, so it sits out for now.

@@ -80,6 +80,30 @@ tests:
       - expr: *firing
         eval_time: 1m
         exp_samples: [{labels: '{alertname="KestrelAnchorLogDamaged"}', value: 1}]
+  - name: an anchor that is down, and then waits with a revoked token
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kestrel-anchor"}', values: 1 0 0 1 1 1}
+      - {series: 'kestrel_anchor_ready{job="kestrel-anchor"}', values: 1 stale _ 0 0 1}
+      - {series: 'kestrel_anchor_token_revoked{job="kestrel-anchor"}', values: 0 stale _ 0 0 1}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 100s
+        exp_samples: &down [{labels: '{alertname="KestrelAnchorDown"}', value: 1}]
+      - {expr: *firing, eval_time: 3m, exp_samples: *down}
+      - expr: *firing
+        eval_time: 5m
+        exp_samples: [{labels: '{alertname="KestrelAnchorTokenRevoked"}', value: 1}]
+  - name: a new key that waits for the launch has lost no record
+    interval: 1m
+    input_series:
+      - {series: kestrel_recovering, values: 1 1 0 1}
+      - {series: kestrel_checkpoint_height, values: 0 0 30 90}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m, exp_samples: []}
+      - expr: *firing
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="KestrelSigningRecordLost"}', value: 1}]
   - name: calls that are refused before any route raise one alert
     interval: 1m
     input_series:

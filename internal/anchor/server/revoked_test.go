@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -89,6 +90,9 @@ func TestARevokedTokenStaysRevokedThroughARestore(t *testing.T) {
 			}
 			if status := must.Get(r.status()); status.HoldProofs || !status.TokenRevoked {
 				t.Errorf("it says %+v", status)
+			}
+			if !strings.Contains(r.get("/metrics").Body.String(), "\nkestrel_anchor_token_revoked 1\n") {
+				t.Error("no metric says that the token is revoked")
 			}
 
 			r = runWith(t, c, "second", backup, r.end())

@@ -98,6 +98,8 @@ func (o *Overview) proofsStalled() bool {
 	return o.older(o.CheckpointTime, proofSilence+o.blockInterval())
 }
 
+func (o *Overview) anchorUnreachable() bool { return o.older(o.AnchorHeard, linkSilence) }
+
 func (o *Overview) judgeAnchoring(v verdict) {
 	// A healthy cluster anchors a registration in seconds, so one that has outlived its own epoch is late.
 	late := o.Deadline != 0 && (o.proofsStalled() || o.Deadline <= o.EpochEnds)
@@ -110,8 +112,11 @@ func (o *Overview) judgeAnchoring(v verdict) {
 		"A reset is coming %s, unless a proof anchors the waiting registrations first. It would roll back every block after %d.",
 		when, o.Checkpoint.Height)
 	v.warn(o.AnchorFault != "", "anchor_fault", "The node does not believe the anchor: %s.", o.AnchorFault)
-	v.warn(o.AnchorFault == "" && o.older(o.EpochEnds, anchorSilence), "anchor_silent",
-		"The anchor is down, or its news doesn't reach this node: epoch %d was due to end %s ago.", o.Epoch, o.since(o.EpochEnds))
+	silent, sign := o.anchorUnreachable() && o.proofsStalled(), "no peer has brought any either"
+	if o.older(o.EpochEnds, anchorSilence) {
+		silent, sign = true, fmt.Sprintf("epoch %d was due to end %s ago", o.Epoch, o.since(o.EpochEnds))
+	}
+	v.warn(o.AnchorFault == "" && silent, "anchor_silent", "The anchor is down, or its news doesn't reach this node: %s.", sign)
 	v.warn(o.proofsStalled(), "not_anchoring",
 		"Nothing is becoming final: the last proof that this node knows of was accepted %s ago.", o.since(o.CheckpointTime))
 	v.warn(!o.proofsStalled() && o.UnanchoredBlocks() > o.blocksIn(anchoringDelay), "anchoring_behind",
@@ -127,7 +132,7 @@ func (o *Overview) judgeNode(v verdict) {
 		"Some peers run a release that can't link to this node's, which is %s. All must be upgraded together.", o.Release)
 	v.warn(len(o.SentriesDown) > 0, "sentry_down", "The node has no link to its sentry %s. It can't vote once it has lost them all.", shortKeys(o.SentriesDown))
 	v.warnUnfit(o.CutOff, true, "cut_off", "The node is cut off from over two-thirds of the stake, and is sending its clients elsewhere.")
-	v.warn(o.older(o.AnchorHeard, linkSilence), "anchor_unreachable",
+	v.warn(o.anchorUnreachable(), "anchor_unreachable",
 		"The node has not reached the anchor for %s, so it can't send proofs, and could not restart. Its log has the cause.", o.since(o.AnchorHeard))
 	v.warnUnfit(o.older(o.FinalDue, finalDelay) || (o.proofsStalled() && o.EntriesBehind > entriesInFlight), true, "final_behind",
 		"Blocks after %d were anchored long ago, and are not final at this node.", o.FinalHeight)

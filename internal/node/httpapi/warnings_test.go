@@ -54,13 +54,15 @@ func TestWarnings(t *testing.T) {
 			o.HeadTime, v[0].LastVote, v[1].LastVote, v[1].FreeToSign = now-11*second, head+1, head+1, false
 		}, "no_blocks no_quorum"},
 		"free to sign, and never signing": {func(_ *Overview, v voters) { v[0].LastVote, v[1].Stake = 0, 90 }, "not_voting"},
-		"a dead link, hidden by relays":   {func(o *Overview, _ voters) { o.AnchorHeard = now - 13*second }, "anchor_unreachable"},
-		"a dead link, and no relay":       {func(o *Overview, _ voters) { o.EntriesBehind = 6; stalledProofs(o) }, "not_anchoring final_behind!"},
-		"a ledger that lags":              {func(o *Overview, _ voters) { o.FinalDue = now - 560*second }, "final_behind!"},
-		"proofs that don't keep up":       {func(o *Overview, _ voters) { o.Checkpoint.Height = head - 560 }, "anchoring_behind"},
-		"cut off":                         {func(o *Overview, _ voters) { o.CutOff = true }, "cut_off!"},
-		"sitting out, with evidence":      {func(o *Overview, _ voters) { o.Waiting, o.NewEvidence = "x", true }, "waiting double_signing"},
-		"an index that is behind":         {func(o *Overview, _ voters) { o.Ready = false }, "waiting!"},
+		"no anchor, early in an epoch": {func(o *Overview, _ voters) { o.AnchorHeard = now - 13*second; stalledProofs(o) },
+			"anchor_silent not_anchoring anchor_unreachable"},
+		"a dead link, hidden by relays": {func(o *Overview, _ voters) { o.AnchorHeard = now - 13*second }, "anchor_unreachable"},
+		"a dead link, and no relay":     {func(o *Overview, _ voters) { o.EntriesBehind = 6; stalledProofs(o) }, "not_anchoring final_behind!"},
+		"a ledger that lags":            {func(o *Overview, _ voters) { o.FinalDue = now - 560*second }, "final_behind!"},
+		"proofs that don't keep up":     {func(o *Overview, _ voters) { o.Checkpoint.Height = head - 560 }, "anchoring_behind"},
+		"cut off":                       {func(o *Overview, _ voters) { o.CutOff = true }, "cut_off!"},
+		"sitting out, with evidence":    {func(o *Overview, _ voters) { o.Waiting, o.NewEvidence = "x", true }, "waiting double_signing"},
+		"an index that is behind":       {func(o *Overview, _ voters) { o.Ready = false }, "waiting!"},
 		"an anchor whose clock is slow": {func(o *Overview, _ voters) {
 			o.AnchorLead, o.EpochEnds, o.CheckpointTime, o.FinalDue = -60*second, now-30*second, now-62*second, now-61*second
 		}, "clocks_differ"},
