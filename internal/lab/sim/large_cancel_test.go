@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -144,6 +145,49 @@ func TestALargeCancelReachesAnOwnerThatMissedIt(t *testing.T) {
 				w.within(time.Minute, "the last nonce", func() bool { return w.headAccount(payer).Nonce == rows })
 				paid := before - w.headAccount(payer).Balance - rows*w.genesis.Fee
 				w.expect(paid == 0, "%d cancelled rows paid", paid)
+			})
+		})
+	}
+}
+
+// A validator takes a payroll of each of several senders as it is cut off, and owns some of them. The others get the voids.
+func TestAValidatorThatComesBackSpreadsNothingCancelled(t *testing.T) {
+	t.Parallel()
+	const senders = 8
+	seeds := 4
+	if slowCases {
+		seeds = 60
+	}
+	for _, rows := range []uint64{4, 300} {
+		t.Run(fmt.Sprint(rows, " rows"), func(t *testing.T) {
+			shape := func(p *plan) {
+				noWallets(p)
+				p.maxBatch, p.extraWallets, p.rich, p.bulky, p.epoch, p.latency = 2000, senders, true, true, time.Minute, 4*time.Millisecond
+			}
+			play(t, seeds, shape, func(w *world) {
+				w.commitBlocks(3)
+				away, door := w.byKey[w.firstOwnerOf(payingWallets)][0], w.nodes[0]
+				if door == away {
+					door = w.nodes[1]
+				}
+				payer := func(i int) chain.Key { return w.wallets.keys[payingWallets+i].Public() }
+				before := w.headAccount(payer(0)).Balance
+				heal := w.cut([]*node{away}, false, true)
+				for i := range senders {
+					for nonce := range rows {
+						away.process.post(w.signFeePayment(payingWallets+i, nonce, min(nonce, 1), longLife))
+						if nonce > 0 {
+							door.process.post(w.signPayment(payingWallets+i, chain.Payment{To: payer(i), Nonce: nonce, Expires: w.now.Add(longLife).Seconds()}))
+						}
+					}
+				}
+				w.runFor(w.dice.span(8*time.Second, 12*time.Second))
+				heal()
+				for i := range senders {
+					w.within(time.Minute, "the last nonce", func() bool { return w.headAccount(payer(i)).Nonce == rows })
+					paid := before - w.headAccount(payer(i)).Balance - rows*w.genesis.Fee
+					w.expect(paid == 0, "%d of %d cancelled rows paid", paid, rows-1)
+				}
 			})
 		})
 	}

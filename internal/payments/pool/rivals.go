@@ -207,23 +207,40 @@ func (p *Pool) Tell(now chain.Time, most, mostVoids int, owners Owners) {
 	n.fresh = nil
 }
 
-// Retell repeats every notice at once, for peers that can't wait for their turn.
+// Retell repeats every notice at once, for peers that can't wait for their turn. It adds the voids that
+// this node was only told of, since their own node may be the last to get its link back.
 func (p *Pool) Retell(owners Owners) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, e := range p.notices.repeating {
-		if !e.gone {
+		if !e.gone && !e.IsVoid() {
 			p.notices.send(e, owners)
+		}
+	}
+	if p.counts.Voids == 0 {
+		return
+	}
+	for _, s := range p.all {
+		for e := range s.waiting.between(0, noNonce) {
+			if e.IsVoid() {
+				owners.Tell(&e.Payment, nil, p.notices.audience())
+			}
 		}
 	}
 }
 
+// audience is that of a void.
+func (n *notices) audience() Audience {
+	if n.narrow {
+		return ItsOwners
+	}
+	return AllValidators
+}
+
 func (n *notices) send(e *entry, owners Owners) (sent int) {
-	audience := AllValidators
-	if !e.published {
-		audience = NobodyElse
-	} else if n.narrow {
-		audience = ItsOwners
+	audience := NobodyElse
+	if e.published {
+		audience = n.audience()
 	}
 	return owners.Tell(&e.Payment, e.notice.misled, audience)
 }

@@ -36,7 +36,7 @@ func (t *Table) Presence(key chain.Key, own Progress) Presence {
 		return InStep
 	}
 	p := t.byKey[key]
-	if !t.live(p) {
+	if !t.Live(p) {
 		return Gone
 	}
 	s := &p.Status
@@ -70,6 +70,6 @@ func (t *Table) QuorumHeld(own Progress) uint64 {
 func (t *Table) AnyLacks(own Progress, seq uint64) bool {
 	return slices.ContainsFunc(t.connected, func(p *Peer) bool {
 		s := &p.Status
-		return t.live(p) && s.Voting && s.Fork == own.Fork && s.Held+Slack < seq && own.Set.Has(p.Key)
+		return t.Live(p) && s.Voting && s.Fork == own.Fork && s.Held+Slack < seq && own.Set.Has(p.Key)
 	})
 }

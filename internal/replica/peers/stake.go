@@ -57,7 +57,7 @@ func (t *Table) held(enough func(*chain.Set, chain.Stake) bool, match func(*Peer
 func (t *Table) Remote(set *chain.Set) bool {
 	return set.MeetsEveryQuorum(set.StakeOf(func(key chain.Key) bool {
 		p := t.byKey[key]
-		return t.live(p) && p.Indirect
+		return t.Live(p) && p.Indirect
 	}))
 }
 

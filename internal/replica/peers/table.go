@@ -130,12 +130,13 @@ func (t *Table) Get(key chain.Key) *Peer { return t.byKey[key] }
 // Connected returns the peers that are up, oldest link first. The caller must not change the slice.
 func (t *Table) Connected() []*Peer { return t.connected }
 
-func (t *Table) live(p *Peer) bool {
+// Live reports that a peer is heard, even if only through others.
+func (t *Table) Live(p *Peer) bool {
 	return p != nil && p.Up && t.clock.Now().Sub(p.Heard) <= goneAfter
 }
 
 // Serves reports that bulk could be asked of a peer now.
-func (t *Table) Serves(p *Peer) bool { return t.live(p) && !p.Indirect }
+func (t *Table) Serves(p *Peer) bool { return t.Live(p) && !p.Indirect }
 
 // Draw returns a number that others can't foresee.
 func (t *Table) Draw() uint64 { return t.dice.Uint64() }

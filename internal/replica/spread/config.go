@@ -76,11 +76,12 @@ type Machines struct {
 func New(cfg Config, needs func(chain.BatchRef) bool) Machines {
 	owners, forgers, known := &draw{turns: cfg.Turns}, newForgers(cfg), &knownAccounts{clock: cfg.Clock, packer: cfg.Packer}
 	runs, tray, traffic := newRuns(cfg, owners, forgers), newTray(cfg, forgers), &traffic{Config: cfg}
-	runs.traffic = traffic
+	owner := newOwner(cfg, runs, known)
+	runs.traffic, tray.reach = traffic, &owner.reach
 	receiver := &Receiver{Config: cfg, needs: needs, runs: runs}
 	return Machines{
 		Runs: runs, Tray: tray, Receiver: receiver,
-		Owner:    newOwner(cfg, runs, known),
+		Owner:    owner,
 		Offerer:  &Offerer{coming: coming{Config: cfg}, traffic: traffic, tray: tray},
 		Witness:  &Witness{coming: coming{Config: cfg}, runs: runs},
 		Streamer: &Streamer{Config: cfg, runs: runs, tray: tray, receiver: receiver, known: known},

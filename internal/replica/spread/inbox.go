@@ -78,6 +78,11 @@ func (b *inbox) shareOf(s *source) float64 {
 	return guestShare / float64(guests)
 }
 
+// holdsAnyBefore reports that a payment which came before some time is still waiting.
+func (b *inbox) holdsAnyBefore(t chain.Time) bool {
+	return slices.ContainsFunc(b.sources, func(s *source) bool { return len(s.parcels) > 0 && s.parcels[0].arrived < t })
+}
+
 // take returns about most payments, from each source in turn. They keep their room until they are released.
 func (b *inbox) take(most int) (taken []parcel) {
 	for left := most; left > 0 && b.waiting > 0; {

@@ -21,8 +21,6 @@ const (
 	busiest = 3
 	// relayLead is how much earlier its beats then come, for the second hop.
 	relayLead = 70 * time.Millisecond
-	// Every status asks for a count of the whole set, so one stands for recountEach a validator.
-	recountEach = 100 * time.Microsecond
 )
 
 // An Owner hands this node's clients' payments to their senders' owners, and spreads those that it owns itself in runs.
@@ -43,34 +41,20 @@ type Owner struct {
 	hurryFrom chain.Time
 	// relayed says that its newest run went through relays.
 	beating, checking, relayed bool
-	// reaches says that it was linked to a quorum when it last counted.
-	reaches   bool
-	recountAt chain.Time
+	reach                      reach
 }
 
 func newOwner(cfg Config, runs *Runs, known *knownAccounts) *Owner {
 	handed := inbox{Config: cfg, forgers: runs.forgers, limit: pool.DefaultLimit(cfg.Genesis.MaxBatch)}
-	return &Owner{Config: cfg, runs: runs, known: known, handed: handed, notices: handed}
+	o := &Owner{Config: cfg, runs: runs, known: known, handed: handed, notices: handed}
+	o.reach = reach{Config: cfg, notices: &o.notices}
+	return o
 }
 
 // Spreads reports that this node can do an owner's work.
 func (o *Owner) Spreads() bool {
-	set := o.Turns.Set()
-	return set.Has(o.Self) && o.Turns.Level() && o.reachesQuorum(set)
-}
-
-func (o *Owner) reachesQuorum(set *chain.Set) bool {
-	now := o.Clock.Now()
-	if now < o.recountAt {
-		return o.reaches
-	}
-	// A peer whose ledger is replaying does not count, since it would drop the runs.
-	reached := func(key chain.Key) bool {
-		p := o.Peers.Get(key)
-		return key == o.Self || (o.Peers.Serves(p) && !p.Status.Replaying)
-	}
-	o.reaches, o.recountAt = set.IsQuorum(set.StakeOf(reached)), now.Add(time.Duration(set.Len())*recountEach)
-	return o.reaches
+	// The count comes first, since it must see every loss of the quorum.
+	return o.reach.maySpread() && o.Turns.Set().Has(o.Self) && o.Turns.Level()
 }
 
 // OnHanded takes payments that a peer has handed to this node, unchecked.
@@ -158,10 +142,10 @@ func (o *Owner) NextBeat(planner func() Planner) SendJob {
 		}
 		owned := own()
 		o.Pool.HandOver(now, busy, o.mostOffered(), hands)
+		o.Pool.Tell(now, o.mostTold(), mostVoids, hands)
 		if briefing != nil {
 			o.Pool.Retell(briefing)
 		}
-		o.Pool.Tell(now, o.mostTold(), mostVoids, hands)
 		sent := cut()
 		return func() Outgoing {
 			o.beating = false

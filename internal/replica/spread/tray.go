@@ -1,6 +1,7 @@
 package spread
 
 import (
+	"math"
 	"slices"
 
 	"harbor.example/kestrel/chain"
@@ -14,6 +15,7 @@ const checkAtOnce = 256
 // A Tray holds the payments that were offered to this node for its turn as a proposer.
 type Tray struct {
 	inbox
+	reach    *reach
 	checked  []*offers
 	checking bool
 }
@@ -40,8 +42,9 @@ func (t *Tray) OnOffer(from chain.Key, payments []byte) error {
 }
 
 // dropOld lets go of what came for a turn that never was. Its nodes have offered it to others since.
-func (t *Tray) dropOld() {
-	old := t.Clock.Now().Add(-2 * pool.Patience)
+func (t *Tray) dropOld() { t.dropBefore(t.Clock.Now().Add(-2 * pool.Patience)) }
+
+func (t *Tray) dropBefore(old chain.Time) {
 	t.dropWhere(func(p parcel) bool { return p.arrived < old })
 	t.forget(func(o *offers) bool { return o.at < old })
 }
@@ -110,6 +113,9 @@ func (t *Tray) unread(turn chain.Position) (count int) {
 
 // read returns a job that gives a turn the offers that are new to it, after it has checked up to more of the others.
 func (t *Tray) read(turn chain.Position, more int) func() (lots []ledger.Lot, done func()) {
+	if !t.reach.mayTakeOffers() {
+		t.dropBefore(math.MaxInt64) // the next turn is offered them again
+	}
 	var earlier []ledger.Lot
 	for _, o := range t.checked {
 		if o.readIn != turn {
