@@ -29,6 +29,8 @@ type cut struct {
 	most    int
 	spare   int
 	entries []*entry
+	// called is the sender whose turn it is to open an account.
+	called *sender
 }
 
 // Cut returns up to most payments for the run with a number, oldest first. Each follows the ledger's nonce or this
@@ -39,7 +41,7 @@ func (p *Pool) Cut(now chain.Time, number uint32, most, spare int, shares Shares
 	c, saved := &cut{Pool: p, now: now, number: number, most: most, spare: spare}, &p.cuts.saved
 	saved.refill(now, shares.Overdrafts*overdraftsPerSecond, p.openingRate(shares))
 	c.serve(&p.overdrawn, 1, func() bool { return saved.overdrafts >= 1 })
-	c.serve(&p.opening, 1, func() bool { return saved.openings >= 1 })
+	c.serveOpeners()
 	c.serve(&p.ready, sendersAtOnce, func() bool { return true })
 	if len(c.entries) == 0 {
 		return run
@@ -54,12 +56,27 @@ func (p *Pool) Cut(now chain.Time, number uint32, most, spare int, shares Shares
 
 func (c *cut) serve(l *line, atOnce int, affordable func() bool) {
 	for l.Len() > 0 && len(c.entries) < c.most && affordable() {
-		senders, next := l.take(min(atOnce, c.most-len(c.entries)))
-		c.refresh(c.now, senders) // another owner may have had them too
-		for _, s := range senders {
-			c.takeFrom(s, next)
-			c.settle(s)
+		c.takeFromEach(l.take(min(atOnce, c.most-len(c.entries))))
+	}
+}
+
+func (c *cut) serveOpeners() {
+	for c.opening.len() > 0 && len(c.entries) < c.most && c.cuts.saved.openings >= 1 {
+		senders, next := c.opening.next(c.now).take(1)
+		if oldest := *c.opening.oldest(); len(oldest) > 0 {
+			next = oldest[0].since
 		}
+		c.called = senders[0]
+		c.takeFromEach(senders, next)
+	}
+	c.called = nil
+}
+
+func (c *cut) takeFromEach(senders []*sender, by chain.Time) {
+	c.refresh(c.now, senders) // another owner may have had them too
+	for _, s := range senders {
+		c.takeFrom(s, by)
+		c.settle(s)
 	}
 }
 
@@ -87,12 +104,17 @@ func (c *cut) takeFrom(s *sender, by chain.Time) {
 // afford spends what a payment needs of the rations, or has its sender wait in line for that.
 func (c *cut) afford(e *entry) bool {
 	s, saved := e.sender, &c.cuts.saved
-	needs := c.rationFor(&e.Payment, s.account.Balance-min(s.spent, s.account.Balance))
+	needs := c.rationFor(&e.Payment, s.unspent())
 	if needs == chain.ReasonOverdraft {
-		return c.ration(e, &c.overdrawn, &saved.overdrafts, s.paid >= ledger.PaidPerOverdraft)
+		earned := s.paid >= ledger.PaidPerOverdraft
+		return c.ration(e, &c.overdrawn, &saved.overdrafts, earned || (saved.overdrafts >= 1 && e.precedes(c.overdrawn)))
 	}
-	if needs == chain.ReasonNewAccount && !c.ration(e, &c.opening, &saved.openings, false) {
-		return false
+	if needs == chain.ReasonNewAccount {
+		hasTurn := saved.openings >= 1 && (s == c.called || e.precedes(*c.opening.oldest()))
+		if !c.ration(e, c.opening.lineFor(s), &saved.openings, hasTurn) {
+			return false
+		}
+		c.called, c.opening.forMoney = nil, !c.opening.forMoney
 	}
 	saved.overdrafts += 1.0 / ledger.PaidPerOverdraft
 	e.cost = e.Amount + c.fee
@@ -100,16 +122,20 @@ func (c *cut) afford(e *entry) bool {
 	return true
 }
 
-// ration goes by age, but a sender that has just had one goes to the back, or one long chain would take them all.
-func (c *cut) ration(e *entry, l *line, saved *float64, earned bool) bool {
+// needySince puts a sender that has just had a ration at the back, or one long chain would take them all.
+func (e *entry) needySince() chain.Time { return max(e.arrived, e.sender.rationedAt) }
+
+func (e *entry) precedes(l line) bool { return len(l) == 0 || e.needySince() <= l[0].since }
+
+// ration spends one on a payment that has its turn, and puts any other's sender in line.
+func (c *cut) ration(e *entry, l *line, saved *float64, hasTurn bool) bool {
 	s := e.sender
-	since := max(e.arrived, s.rationedAt)
-	if !earned && (*saved < 1 || (l.Len() > 0 && (*l)[0].since < since)) {
-		l.join(s, since)
+	if !hasTurn {
+		l.join(s, e.needySince())
 		return false
 	}
 	*saved--
-	s.rationedAt, s.paid = c.now, 0
+	s.rationedAt, s.paid, s.leastBalance = c.now, 0, s.account.Balance
 	return true
 }
 

@@ -1,38 +1,20 @@
 package pool
 
 import (
+	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
-	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/lab/openbug"
 )
 
-// One client has used up the burst of new accounts, and pays a new one from each of those that it opened.
+// Each of the client's accounts has as much as the honest payer, so they look just like 20,000 others who came first.
 func TestOpenManyAccountsHoldUpOthersNewAccounts(t *testing.T) {
-	const accounts, tolerable = 20_000, time.Minute
-	r, honest := newRig(t, roomy), pay(-2, 0)
-	r.closed[key(-1)] = true
-	r.Prune(0, 0)
-	r.opened += openingBurst + 1000
-	r.Prune(1000, 1000)
-	for sender := range accounts {
-		r.hand(1000, pay(sender, 0))
-	}
-	r.hand(1001, honest)
-	wrong := fmt.Errorf("a payment to a new account has waited %s behind one client's", tolerable)
-	for now := chain.Time(2000); now.Sub(2000) < tolerable; now += 1000 {
-		cut := r.cut(now, roomy)
-		if len(cut) == 0 {
-			t.Fatal("the line does not move")
-		}
-		if slices.Contains(cut, honest) {
-			wrong = nil
-		}
-		r.opened += len(cut)
-		r.block(now, cut...)
+	r := scarceWithALine(t, 20_000, plenty)
+	var wrong error
+	if !r.opensWithin(time.Minute, pay(-2, 0)) {
+		wrong = errors.New("a payment to a new account has waited a minute behind one client's")
 	}
 	openbug.Expect(t, wrong)
 }

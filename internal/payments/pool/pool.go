@@ -96,7 +96,7 @@ func (p *Pool) Stats() Stats { return *p.stats.Load() }
 
 func (p *Pool) unlock() {
 	s := p.counts
-	s.Ready, s.Rationed = p.ready.Len(), p.overdrawn.Len()+p.opening.Len()
+	s.Ready, s.Rationed = p.ready.Len(), p.overdrawn.Len()+p.opening.len()
 	s.Offered = len(p.handovers.offered)
 	p.stats.Store(&s)
 	p.mu.Unlock()

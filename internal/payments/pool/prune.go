@@ -21,7 +21,7 @@ func (p *Pool) Prune(now, dated chain.Time) {
 	p.scarce.Store(p.openings.observe(dated, p.head.HeadSize()))
 	// A line that left all at once would end the plenty with one batch, and the rest of it would be spread for nothing.
 	// So it stays a line, which moves as fast as the plenty allows.
-	p.rationsOpenings.Store(p.Scarce() || p.opening.Len() > 0)
+	p.rationsOpenings.Store(p.Scarce() || p.opening.len() > 0)
 	p.replaced = 0
 	left, crowd := len(p.all), p.crowding()
 	p.mu.Unlock()

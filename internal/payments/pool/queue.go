@@ -22,7 +22,8 @@ type queue struct {
 	swept  int
 	posted map[chain.Hash]struct{}
 	// A sender is in one of these lines while the next payment to spread is here.
-	ready, overdrawn, opening line
+	ready, overdrawn line
+	opening          openers
 	// replaced counts the rivals that were let in since the last Prune.
 	replaced int
 	// aside has the entries that are set aside, and some that have gone. ownedAside counts those in the owner's room.
@@ -52,6 +53,8 @@ type sender struct {
 	// rationedAt is when it last had a ration, and paid counts its payments in runs since.
 	rationedAt chain.Time
 	paid       int
+	// leastBalance is its lowest since then, or since it came.
+	leastBalance uint64
 	// parked says that some of its payments are handed on only when its nonce moves.
 	parked bool
 	index  int
@@ -100,6 +103,7 @@ func (p *Pool) insert(now chain.Time, payment *chain.Payment, id chain.Hash, acc
 	s := p.senders[payment.From]
 	if s == nil {
 		s = &sender{key: payment.From, account: account, unsent: account.Nonce, gap: account.Nonce, movedAt: never, index: len(p.all)}
+		s.leastBalance = account.Balance
 		p.senders[s.key], p.all = s, append(p.all, s)
 	}
 	p.follow(now, s, account)
@@ -125,7 +129,7 @@ func (p *Pool) follow(now chain.Time, s *sender, account chain.Account) {
 		return
 	}
 	before := s.account.Nonce
-	s.account = account
+	s.account, s.leastBalance = account, min(s.leastBalance, account.Balance)
 	s.leaveLine()
 	if account.Nonce == before {
 		return
