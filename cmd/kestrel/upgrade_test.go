@@ -59,6 +59,9 @@ func goOnFrom(t *testing.T, homes string) {
 	}
 	anchor, urls := moveToFreePorts(t, dir)
 	lock := savedHeader(t, in("net"), lockedBlock(t, in("net"), before.Locked))
+	if savedHeader(t, in("net"), lock.Parent).Tip == lock.Tip {
+		t.Fatal("the locked block must bring a batch, or nothing would show that the renewal keeps the lock")
+	}
 
 	// Nothing vouches for an earlier release's records, so the upgrade is one renewal. The fourth comes too late for that.
 	background(t, "anchor", "--home", in("net/anchor"))
@@ -128,6 +131,8 @@ func expectSameAnswers(t *testing.T, url string, before *released) {
 	kept := resets[before.Status.Fork].FirstDiscarded - 1
 	if kept < before.Status.FinalHeight {
 		t.Errorf("%s kept only %d blocks", url, kept)
+	} else if kept >= before.Locked {
+		t.Errorf("%s committed the locked height before the renewal, on the word of records that nothing vouches for", url)
 	}
 	// The third release's last node had pruned, but had deleted none of its batches' files yet.
 	page := call[api.AccountHistory](url+"/v1/accounts/"+before.Payee.String()+"/payments", nil)

@@ -48,4 +48,11 @@ A machine that is restored with its memory takes the witness back too, and may r
 
 **Tests.** `TestADiskSnapshotCommitsNoSecondBlock`, `TestAClusterThatIsRolledBackAsAWholeCommitsNoSecondBlock`, `TestOnlyTheNewestRecordIsTrustedAndOnlyUntilAReboot`, `TestAKillAtAnyWriteLeavesTheRecordTrusted`, `TestARebootThatTheQuorumNeedsCostsOneRenewalAndNoReceipt`, `TestARebootedNodeThatCannotReachTheAnchorBringsNoRenewal`. The simulator no longer excuses a restored node anything.
 
-`TestJoinersLosePowerAtEachStep` was replaced later, when its slow form first ran: 26 of its cases waited for fork 1 while a renewal had brought fork 2. It now allows one renewal, and only if power was lost. It still demands that no receipt is revoked.
+**Four of those tests had been loosened too far,** as a model found by reading the changes. The system passed each once it was strict again.
+
+| Test | What it let pass | Now |
+|---|---|---|
+| The joiners' first starts | A needless renewal | Fork 1, unless power was cut |
+| `TestClusterThatStopsBeforeADeadlineCommitsSoonAfterIt` | Any number of forks | One for a restart, and at most two for a reboot |
+| `TestJoinersLosePowerAtEachStep` | A renewal after a mere kill, which half of its stops are | One only if a joiner's memory was emptied. Of 325 cases, 33 had a renewal, all of them among the 297 with a reboot. |
+| The released homes | Any block at the locked height | None there on the old fork. The locked block must bring a batch, and the new fork must make that final. |

@@ -286,8 +286,9 @@ func TestJoinersLosePowerAtEachStep(t *testing.T) {
 					return w.model.checkpoint().Fork == w.model.head().Fork && !w.model.checkpoint().Carrying
 				})
 				blown = slices.ContainsFunc(fuses, func(f *fuse) bool { return f.blown })
-				fork := w.model.checkpoint().Fork
-				w.expect(fork == 1 || (fork == 2 && blown), "it is on fork %d, and only a power cut may cost one renewal", fork)
+				fork, rebooted := w.model.fork(), slices.ContainsFunc(c.joiners, func(n *node) bool { return n.powerCuts > 0 })
+				t.Logf("fork %d, with a reboot: %t", fork, rebooted)
+				w.expect(fork == 1 || (fork == 2 && rebooted), "it is on fork %d, and only a power cut may cost one renewal", fork)
 				each(c.joiners, func(n *node) { n.fuse = nil })
 				w.expectNoneRevoked()
 			})

@@ -27,8 +27,10 @@ func (w *world) joinAtTheDeadline() (joiners []*node) {
 	return joiners
 }
 
-func (w *world) awaitBlockAfterForkBlock() {
+// awaitBlockAfterForkBlock fails if that takes a fork above the given one.
+func (w *world) awaitBlockAfterForkBlock(atMost chain.Fork) {
 	w.within(commitLimit, "a block follows the fork block", func() bool { return w.model.current().reached > w.model.current().base.Height+1 })
+	w.expect(w.model.fork() <= atMost, "it took %d forks", w.model.fork())
 }
 
 func TestJoinersWithOnlyAKeyStartAfterTheDeadline(t *testing.T) {
@@ -40,7 +42,7 @@ func TestJoinersWithOnlyAKeyStartAfterTheDeadline(t *testing.T) {
 				began := w.now
 				each(joiners, func(n *node) { n.lag = lag })
 				each(joiners, (*node).start)
-				w.awaitBlockAfterForkBlock()
+				w.awaitBlockAfterForkBlock(1)
 				t.Logf("a block after %s", w.now.Sub(began))
 				w.demandProgress(payments)
 				w.expectNoneRevoked()
@@ -61,8 +63,7 @@ func TestJoinersWithOnlyAKeyLosePowerDuringTheirFirstStart(t *testing.T) {
 			each(joiners, stop)
 			w.runFor(200 * time.Millisecond)
 			each(joiners, (*node).start)
-			w.awaitBlockAfterForkBlock()
-			w.expect(w.model.fork() <= forks, "it took %d forks", w.model.fork())
+			w.awaitBlockAfterForkBlock(forks)
 		})
 	}
 }
@@ -125,7 +126,7 @@ func TestAKeyThatLeftComesBackWithAnEmptyDisk(t *testing.T) {
 				}
 				each(spares, func(n *node) { n.data = disk.NewMemory() })
 				each(w.joinAtTheDeadline(), (*node).start)
-				w.awaitBlockAfterForkBlock()
+				w.awaitBlockAfterForkBlock(1)
 			})
 		})
 	}

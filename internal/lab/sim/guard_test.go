@@ -92,12 +92,14 @@ func TestClusterThatStopsBeforeADeadlineCommitsSoonAfterIt(t *testing.T) {
 	for name, test := range map[string]struct {
 		stop         func(*node)
 		start, limit time.Duration
+		forks        chain.Fork
 	}{
-		"restarted before": {(*node).halt, -1500 * time.Millisecond, 1500 * time.Millisecond},
-		"restarted after":  {(*node).halt, 100 * time.Millisecond, 1500 * time.Millisecond},
+		"restarted before": {(*node).halt, -1500 * time.Millisecond, 1500 * time.Millisecond, 1},
+		"restarted after":  {(*node).halt, 100 * time.Millisecond, 1500 * time.Millisecond, 1},
 		// No report counts as whole after a reboot, so the carry waits its full time for them.
-		"rebooted before": {(*node).cutPower, -1500 * time.Millisecond, 6 * time.Second},
-		"rebooted after":  {(*node).cutPower, 100 * time.Millisecond, 8 * time.Second},
+		// The renewal comes just before the deadline, or frees those who start after it.
+		"rebooted before": {(*node).cutPower, -1500 * time.Millisecond, 6 * time.Second, 2},
+		"rebooted after":  {(*node).cutPower, 100 * time.Millisecond, 8 * time.Second, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, 3, func(p *plan) { p.validators, p.epoch = 7, 10*time.Second }, func(w *world) {
@@ -114,6 +116,7 @@ func TestClusterThatStopsBeforeADeadlineCommitsSoonAfterIt(t *testing.T) {
 				w.within(test.limit-min(test.start, 0), "fresh batches resume", func() bool {
 					return w.model.head().Fork > 0 && !w.model.head().Carrying
 				})
+				w.expect(w.model.fork() <= test.forks, "it took %d forks", w.model.fork())
 				t.Logf("fresh batches %s after the deadline", w.now.Sub(deadline))
 				w.expectNoneRevoked()
 			})

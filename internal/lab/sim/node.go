@@ -57,7 +57,8 @@ type node struct {
 	// damaged means that a bit has flipped on its data disk.
 	damaged bool
 	// losses counts its wipes and restores.
-	losses int
+	losses    int
+	powerCuts int
 	// skippedTo is the fork of the last summary that it skipped to.
 	skippedTo chain.Fork
 
@@ -140,6 +141,7 @@ func (n *node) kill() { n.stop((*disk.Memory).Clone, n.w.plan.latency) }
 func (n *node) cutPower() {
 	n.halt()
 	n.memory = disk.NewMemory()
+	n.powerCuts++
 }
 
 // halt loses unsynced writes, and leaves peers to find out by timeout.
