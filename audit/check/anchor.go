@@ -32,7 +32,7 @@ func (a *audit) checkAnchor() {
 		}
 		link = entry.Link(a.chain)
 		before := a.log.Terms
-		if entry.Started != nil && !a.log.Unstarted[*entry.Started] {
+		if entry.Started != nil && !a.log.Unstarted[*entry.Started] && !a.replacesRecord(entry) {
 			a.violate(Interface, "entry %d records the first start of a key that was not waiting for one", i)
 		}
 		if entry.Registration != nil && a.log.Removed[entry.Registration.Key] {

@@ -20,8 +20,8 @@ func (a *audit) checkFirstStarts() {
 		switch r := entry.Registration; {
 		case i == 0 && !entry.New:
 			a.violate(Keys, "entry 0 does not mark the founders as new")
-		case entry.Started != nil:
-			freed[*entry.Started] = min(freed[*entry.Started], entry.Absent)
+		case entry.Started != nil && freed[*entry.Started] == never:
+			freed[*entry.Started] = entry.Absent
 			a.countFirstStart(*entry.Started, a.moments[i].Terms)
 		case r == nil:
 		case r.Stake == 0:
@@ -43,9 +43,14 @@ func (a *audit) checkFirstStarts() {
 
 // awaitsFirstRecord says whether a new key's node may not yet have read that it is new, and so takes its missing record for a lost one.
 func (a *audit) awaitsFirstRecord(poll record.Poll) bool {
-	return !poll.Ready && slices.ContainsFunc(a.Log, func(e record.Entry) bool {
-		return e.Started != nil && *e.Started == a.Nodes[poll.Node] && e.Seen > poll.Asked
-	})
+	first := slices.IndexFunc(a.Log, func(e record.Entry) bool { return e.Started != nil && *e.Started == a.Nodes[poll.Node] })
+	return !poll.Ready && first >= 0 && a.Log[first].Seen > poll.Asked
+}
+
+// replacesRecord says whether a start is of a key that has had one, and names another signing record.
+func (a *audit) replacesRecord(entry record.Entry) bool {
+	listed, started := a.log.Records[*entry.Started]
+	return started && entry.Record != nil && *entry.Record != listed
 }
 
 func (a *audit) countFirstStart(key spec.Hash, terms spec.Terms) {

@@ -82,6 +82,13 @@ func (a *audit) foldIsTrue(fold spec.Fold, entries []spec.Entry) bool {
 	if !listsAll(fold.Unstarted, log.Unstarted) || !listsAll(fold.Removed, log.Removed) || !slices.Equal(fold.Tokens, log.Tokens) {
 		return false
 	}
+	records := map[spec.Hash]spec.Hash{}
+	for _, listed := range fold.Records {
+		records[listed.Key] = listed.Record
+	}
+	if !maps.Equal(records, log.Records) {
+		return false
+	}
 	for _, v := range fold.Base.Staked {
 		if stakes[v.Key] != v.Stake || nonces[v.Key] != v.NextNonce {
 			return false

@@ -48,6 +48,7 @@ type Entry struct {
 	Proof        *Header       `json:"proof,omitempty"`
 	Epoch        *Epoch        `json:"epoch,omitempty"`
 	Started      *Hash         `json:"started,omitempty"`
+	Record       *Hash         `json:"record,omitempty"`
 	Token        *Hash         `json:"token,omitempty"`
 	Renewal      bool          `json:"renewal,omitempty"`
 	New          bool          `json:"new,omitempty"`
@@ -68,6 +69,9 @@ func (e Entry) Digest(chain Hash) Hash {
 	digest := H("kestrel/anchor-entry/v1", []Hash{chain, e.Prev, registration, block, epoch}, e.Index, e.Time)
 	if e.Started != nil {
 		digest = H("kestrel/started/v1", []Hash{digest, *e.Started})
+	}
+	if e.Record != nil {
+		digest = H("kestrel/record/v1", []Hash{digest, *e.Record})
 	}
 	if e.Token != nil {
 		digest = H("kestrel/token-mark/v1", []Hash{digest, *e.Token})
@@ -101,6 +105,8 @@ type Log struct {
 	Unstarted map[Hash]bool
 	// Removed holds those that may never register again.
 	Removed map[Hash]bool
+	// Records names the signing record in each key's newest start.
+	Records map[Hash]Hash
 	// Tokens holds the marks of the operator's tokens, oldest first.
 	Tokens        []Hash
 	genesis       *Genesis
@@ -112,7 +118,7 @@ type Log struct {
 }
 
 func NewLog(g *Genesis) *Log {
-	return &Log{Terms: Terms{Checkpoint: g.Header()}, Unstarted: map[Hash]bool{}, Removed: map[Hash]bool{}, genesis: g, chain: g.ChainID(), cursorHashes: []Hash{{}}, sets: map[uint64]Set{}}
+	return &Log{Terms: Terms{Checkpoint: g.Header()}, Unstarted: map[Hash]bool{}, Removed: map[Hash]bool{}, Records: map[Hash]Hash{}, genesis: g, chain: g.ChainID(), cursorHashes: []Hash{{}}, sets: map[uint64]Set{}}
 }
 
 // Add folds in the next entry.
@@ -135,6 +141,9 @@ func (l *Log) Add(e Entry) {
 		}
 	case e.Started != nil:
 		delete(l.Unstarted, *e.Started)
+		if e.Record != nil {
+			l.Records[*e.Started] = *e.Record
+		}
 	case e.Proof != nil:
 		l.Checkpoint = *e.Proof
 	case e.Renewal:

@@ -35,6 +35,7 @@ type Fold struct {
 		}
 	}
 	Unstarted, Removed, Tokens []Hash
+	Records                    []struct{ Key, Record Hash }
 	Posted                     []struct {
 		Registration Registration
 		DueEpoch     uint64 `json:"due_epoch"`

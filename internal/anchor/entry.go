@@ -21,8 +21,9 @@ type Entry struct {
 	// Proof is the last header of an accepted proof: the new checkpoint.
 	Proof *chain.Header `json:"proof,omitempty"`
 	Epoch *Epoch        `json:"epoch,omitempty"`
-	// Started is a key that may sign from here on.
-	Started *chain.Key `json:"started,omitempty"`
+	// Started is a key that may sign from here on, by the signing record named Record. Earlier releases named none.
+	Started *chain.Key  `json:"started,omitempty"`
+	Record  *chain.Hash `json:"record,omitempty"`
 	// Token is the mark of the operator's token from here on. It revokes every earlier one. Each start of the anchor writes one.
 	Token *chain.Hash `json:"token,omitempty"`
 	// Renewal opens the next fork at once, since validators say that this one can't go on.
@@ -55,6 +56,9 @@ func (e *Entry) Digest(chainID chain.Hash) chain.Hash {
 		e.Index, uint64(e.Time))
 	if e.Started != nil {
 		digest = chain.Digest("kestrel/started/v1", []chain.Hash{digest, chain.Hash(*e.Started)})
+	}
+	if e.Record != nil {
+		digest = chain.Digest("kestrel/record/v1", []chain.Hash{digest, *e.Record})
 	}
 	if e.Token != nil {
 		digest = chain.Digest("kestrel/token-mark/v1", []chain.Hash{digest, *e.Token})

@@ -49,7 +49,7 @@ func TestRequestsForAForkLapseWhenTheLogMoves(t *testing.T) {
 			w := newWorld(t, 6, 6)
 			var saved []anchor.Request
 			for i := range 6 {
-				saved = append(saved, w.log.Request(anchor.NeedFork, w.Key(i)))
+				saved = append(saved, w.log.Request(anchor.NeedFork, w.Key(i), chain.Hash{}))
 			}
 			w.ask(anchor.NeedFork, 0, 1)
 			move(w)

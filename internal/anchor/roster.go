@@ -14,6 +14,8 @@ type roster struct {
 	unstarted map[chain.Key]bool
 	// removed holds the keys that may never register again.
 	removed map[chain.Key]bool
+	// records names the one signing record that each key may sign by. None is forgotten, or an older one would pass again.
+	records map[chain.Key]chain.Hash
 	tokens  []chain.Hash
 	lineage Lineage
 }
@@ -25,13 +27,22 @@ type rosterLists struct {
 	Removed   []chain.Key  `json:"removed,omitempty"`
 	Tokens    []chain.Hash `json:"tokens,omitempty"`
 	Lineage   Lineage      `json:"lineage,omitempty"`
+	Records   []listing    `json:"records,omitempty"`
+}
+
+type listing struct {
+	Key    chain.Key  `json:"key"`
+	Record chain.Hash `json:"record"`
 }
 
 // rosterAfter returns what some entries make of the lists that held before them.
 func (l *Log) rosterAfter(lists rosterLists, entries []Entry) roster {
 	r := roster{
-		unstarted: setOf(lists.Unstarted), removed: setOf(lists.Removed),
+		unstarted: setOf(lists.Unstarted), removed: setOf(lists.Removed), records: map[chain.Key]chain.Hash{},
 		tokens: slices.Clone(lists.Tokens), lineage: slices.Clone(lists.Lineage),
+	}
+	for _, listed := range lists.Records {
+		r.records[listed.Key] = listed.Record
 	}
 	for i := range entries {
 		r.note(&entries[i], l.genesis)
@@ -48,6 +59,9 @@ func (r *roster) note(e *Entry, g *chain.Genesis) {
 		}
 	case e.Started != nil:
 		delete(r.unstarted, *e.Started)
+		if e.Record != nil {
+			r.records[*e.Started] = *e.Record
+		}
 	case e.Registration != nil && e.Registration.Stake == 0:
 		if key := e.Registration.Key; e.Registration.Imposed() && key != (chain.Key{}) {
 			r.removed[key] = true
@@ -72,7 +86,23 @@ func (r *roster) forgetAllBut(named registry) {
 func (l *Log) NeedsMark(key chain.Key) bool { return !l.names(key) || l.Unstarted(key) }
 
 func (r *roster) lists() rosterLists {
-	return rosterLists{Unstarted: listOf(r.unstarted), Removed: listOf(r.removed), Tokens: r.tokens, Lineage: r.lineage}
+	lists := rosterLists{Unstarted: listOf(r.unstarted), Removed: listOf(r.removed), Tokens: r.tokens, Lineage: r.lineage}
+	for _, key := range listOf(r.records) {
+		lists.Records = append(lists.Records, listing{key, r.records[key]})
+	}
+	return lists
+}
+
+// ListedRecord returns the name of the signing record in a key's newest start, or zero if there is none.
+func (r *roster) ListedRecord(key chain.Key) chain.Hash { return r.records[key] }
+
+// AwaitsStart reports that a key must have its start logged before it signs by a record.
+// One that can have no seat above the checkpoint needs no entry, and gets none.
+func (l *Log) AwaitsStart(key chain.Key, record chain.Hash) bool {
+	if listed, ok := l.records[key]; (ok && listed == record) || l.Unstarted(key) {
+		return l.Unstarted(key)
+	}
+	return l.names(key) && (!l.LeftSince(key, 0) || l.LeftSince(key, l.Checkpoint().Cursor))
 }
 
 // Unstarted reports that a key has signed no ballot past the checkpoint, and must first have the anchor record its start.
@@ -95,6 +125,6 @@ func setOf(keys []chain.Key) map[chain.Key]bool {
 	return set
 }
 
-func listOf(set map[chain.Key]bool) []chain.Key {
+func listOf[V any](set map[chain.Key]V) []chain.Key {
 	return slices.SortedFunc(maps.Keys(set), chain.Key.Compare)
 }

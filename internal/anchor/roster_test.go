@@ -13,7 +13,7 @@ import (
 func (w *world) ask(need anchor.Need, validators ...int) {
 	w.Helper()
 	for _, i := range validators {
-		request, err := authority.CheckRequest(w.ID, verifier, w.log.Request(need, w.Key(i)))
+		request, err := authority.CheckRequest(w.ID, verifier, w.log.Request(need, w.Key(i), chain.Hash{1}))
 		w.must(err)
 		w.must(w.authority.Consider(w.now, request))
 	}
@@ -52,13 +52,13 @@ func TestAKeyIsUnstartedOnlyOnce(t *testing.T) {
 
 func TestOnlyItsKeyCanSignARequest(t *testing.T) {
 	w := newWorld(t, 2, 8)
-	request := w.log.Request(anchor.NeedStart, w.Key(0))
+	request := w.log.Request(anchor.NeedStart, w.Key(0), chain.Hash{1})
 	_, err := authority.CheckRequest(chain.Hash{1}, verifier, request)
 	wantError(t, err, "not signed")
 	request.Key = w.Key(1).Public()
 	_, err = authority.CheckRequest(w.ID, verifier, request)
 	wantError(t, err, "not signed")
-	_, err = authority.CheckRequest(w.ID, verifier, w.log.Request("more", w.Key(0)))
+	_, err = authority.CheckRequest(w.ID, verifier, w.log.Request("more", w.Key(0), chain.Hash{1}))
 	wantError(t, err, `need is "more"`)
 }
 
@@ -140,4 +140,39 @@ func TestAfterAGapOnlyKeysThatTheLogDoesNotNameAreMarked(t *testing.T) {
 	w.register(2, 10)
 	w.register(3, 10)
 	w.wantUnstarted(w.log, "...x")
+}
+
+func (w *world) startWith(validator int, record byte) authority.Request {
+	request := must.Get(authority.CheckRequest(w.ID, verifier, w.log.Request(anchor.NeedStart, w.Key(validator), chain.Hash{record})))
+	w.must(w.authority.Consider(w.now, request))
+	return request
+}
+
+func (w *world) wantListed(log *anchor.Log, validator int, record byte) {
+	w.Helper()
+	if got := log.ListedRecord(w.Key(validator).Public()); got != (chain.Hash{record}) {
+		w.Fatalf("validator %d has the record %s, want number %d", validator, got, record)
+	}
+}
+
+func TestAKeyHasOneListedRecordAndNoReplayBringsBackAnother(t *testing.T) {
+	w := newWorld(t, 3, 8)
+	w.authority.SetPeriod(tiny)
+	first := w.startWith(0, 1)
+	w.startWith(0, 2)
+	w.wantListed(w.log, 0, 1) // one start a second
+	w.now += 1000
+	w.startWith(0, 2)
+	w.now += 1000
+	w.must(w.authority.Consider(w.now, first))
+	w.wantListed(w.log, 0, 2)
+
+	w.register(0, 0)
+	w.startWith(0, 3) // a leaver signs until its leave is anchored
+	w.summarizeAll()
+	w.now += 1000
+	w.startWith(0, 4)
+	w.wantListed(w.fromSummary(), 0, 3)
+	w.restart(w.disk)
+	w.wantListed(w.log, 0, 3)
 }

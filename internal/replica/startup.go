@@ -43,6 +43,8 @@ func (r *Replica) openStartUp() {
 		ChainID: r.chainID, Self: r.self, Verifier: r.cfg.Verifier, Challenge: r.cfg.Challenge,
 		BlockInterval: r.cfg.Genesis.BlockInterval, Epoch: r.cfg.Genesis.Epoch, Log: r.cfg.Log,
 		SetAt: r.anchor.SetAt, SettledAt: r.settledAt, Linked: r.net.Keys, Unstarted: r.unstarted,
+		Listed:      func() chain.Hash { return r.anchor.ListedRecord(r.self) },
+		AwaitsStart: func(record chain.Hash) bool { return r.anchor.AwaitsStart(r.self, record) },
 	}, r.signing.Record())
 	if foreign := r.signer.Foreign(); foreign != nil {
 		r.cfg.Log.Error("found a foreign signing record", "cause", foreign)
@@ -56,7 +58,7 @@ func (r *Replica) startUpView() *startup.View {
 		Head: r.chain.Head(), HeadCert: r.chain.HeadCert(), Valid: r.height.evidence.Valid(), Set: r.height.set, Registrations: r.anchor.Registrations(),
 		Published: r.chain.Published().Height, Final: r.chain.Final().Height, Checkpoint: r.anchor.Checkpoint().Height,
 		LedgerLevel: !r.ledger.Moving() && (r.carrying() || r.ledger.At().Seq >= r.chain.Published().Tip.Seq), Carrying: r.carrying(),
-		Last: r.signing.Record().Last, Lock: r.signing.Record().Lock, Recovering: r.signing.Record().Recovering,
+		Last: r.signing.Record().Last, Lock: r.signing.Record().Lock, Marks: r.signing.Record().Marks,
 	}
 	v.PublishedAt, v.CheckpointFork = r.PublishedAt(), r.anchor.Checkpoint().Fork
 	if rounds := r.height.machine; rounds != nil {
@@ -124,8 +126,8 @@ func (r *Replica) startUp() bool {
 	for _, key := range out.Unheard {
 		r.net.Send(key, &wire.Message{Unheard: true})
 	}
-	if out.Need != "" {
-		r.cfg.Env.Request(r.anchor.Request(out.Need, r.cfg.Key))
+	for _, need := range out.Needs {
+		r.cfg.Env.Request(r.anchor.Request(need, r.cfg.Key, r.signing.Record().Name))
 	}
 	r.reached(out.Wake)
 	return true

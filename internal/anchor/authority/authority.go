@@ -34,6 +34,7 @@ type Authority struct {
 	summary    *anchor.Summary
 	admissions admissions
 	petition   petition
+	starts     recentStarts
 	pending    *Pending
 	// taken holds the last block of each good proof that is not logged yet.
 	taken []chain.Header

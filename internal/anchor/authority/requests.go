@@ -16,6 +16,8 @@ const (
 	leastForkAgeAlone = 15 * time.Second
 	// askHolds is how long a request for a fork counts. Nodes repeat theirs every second while the need lasts.
 	askHolds = 5 * time.Second
+	// startsApart bounds how fast a key can fill the log with starts, which need no token.
+	startsApart = time.Second
 )
 
 // A Request is one whose signature CheckRequest has checked.
@@ -28,10 +30,19 @@ type petition struct {
 	askedAt map[chain.Key]chain.Time
 }
 
+// recentStarts are the keys whose start was logged since a moment.
+type recentStarts struct {
+	since chain.Time
+	keys  map[chain.Key]bool
+}
+
 // CheckRequest needs no Authority, so that a forgery never holds one up.
 func CheckRequest(chainID chain.Hash, v chain.Verifier, r anchor.Request) (Request, error) {
 	if r.Need != anchor.NeedStart && r.Need != anchor.NeedFork {
 		return Request{}, fmt.Errorf("need is %.20q, and must be %q or %q", r.Need, anchor.NeedStart, anchor.NeedFork)
+	}
+	if r.Need == anchor.NeedStart && r.Record.IsZero() {
+		return Request{}, errors.New("a request for a start must name a signing record")
 	}
 	if !v.Verify(r.Claim(chainID)) {
 		return Request{}, errors.New("request is not signed by its key for this chain")
@@ -45,12 +56,23 @@ func (a *Authority) Consider(now chain.Time, request Request) error {
 		return err
 	}
 	switch r := request.checked; {
-	case r.Need == anchor.NeedStart && a.log.Unstarted(r.Key):
-		return a.publish(now, anchor.Entry{Started: &r.Key})
+	case r.Need == anchor.NeedStart && r.Listed == a.log.ListedRecord(r.Key) && a.log.AwaitsStart(r.Key, r.Record):
+		return a.logStart(now, r.Key, r.Record)
 	case r.Need == anchor.NeedFork && r.Progress == a.log.Progress() && a.mayFork():
 		return a.petitionForFork(now, r.Key)
 	}
 	return nil
+}
+
+func (a *Authority) logStart(now chain.Time, key chain.Key, record chain.Hash) error {
+	if a.starts.keys == nil || now.Sub(a.starts.since).Abs() >= startsApart {
+		a.starts = recentStarts{now, map[chain.Key]bool{}}
+	}
+	if a.starts.keys[key] {
+		return nil
+	}
+	a.starts.keys[key] = true
+	return a.publish(now, anchor.Entry{Started: &key, Record: &record})
 }
 
 // petitionForFork posts a renewal once over a third of the set that would sign the fork block has asked. Unless a third

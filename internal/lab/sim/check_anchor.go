@@ -26,7 +26,7 @@ func (m *model) readLog(log *anchor.Log) bool {
 		case e.Proof != nil:
 			m.acceptProof(*e.Proof)
 		case e.Started != nil:
-			m.w.note("first start", m.w.byKey[*e.Started])
+			m.w.note("a start is logged", m.w.byKey[*e.Started])
 		case e.Renewal:
 			m.w.note("renewal")
 			m.openFork(log)

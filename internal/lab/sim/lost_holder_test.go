@@ -120,7 +120,9 @@ func TestNoRenewalWhileACarryIsOnlySlow(t *testing.T) {
 				trouble(c, holder, heal)
 				fork := w.model.fork()
 				for range 90 {
-					each(c.warm[:2], func(n *node) { n.process.Request(w.anchor.authority.Log().Request(anchor.NeedFork, n.key)) })
+					each(c.warm[:2], func(n *node) {
+						n.process.Request(w.anchor.authority.Log().Request(anchor.NeedFork, n.key, chain.Hash{}))
+					})
 					w.runFor(time.Second)
 				}
 				w.expect(w.model.fork() == fork, "a renewal was posted")

@@ -106,6 +106,15 @@ func (n *node) giveSoundRecord() {
 	n.w.must(errors.Join(record.Mark(signer.Marks{}), record.Close()))
 }
 
+// shareRecordName lets both copies of a liar's key sign, where honest ones would displace each other at the anchor.
+func (n *node) shareRecordName() {
+	record, err := signer.Open(n.signerDisk, n.memory, n.w.chainID, n.key)
+	n.w.must(err)
+	marks := record.Record().Marks
+	marks.Name = chain.Hash(n.id)
+	n.w.must(errors.Join(record.Mark(marks), record.Close()))
+}
+
 func (n *node) String() string { return "n" + strconv.Itoa(n.index) }
 
 func (n *node) honest() bool    { return !n.byzantine }
@@ -121,6 +130,9 @@ func (n *node) start() {
 	}
 	n.unborn = false
 	n.w.note("start", n)
+	if n.byzantine && len(n.w.byKey[n.id]) > 1 {
+		n.shareRecordName()
+	}
 	if n.crashLooping {
 		n.fuse = &fuse{changes: n.w.dice.IntN(30), err: errPowerCut}
 	}

@@ -33,7 +33,7 @@ func TestOpenASnapshotWithItsMemoryCommitsASecondBlock(t *testing.T) {
 	t.Parallel()
 	openbug.Expect(t, firstMiss(t, 10, checkAgreement, withTwins(4, 1), func(w *world) error {
 		w.model.outcomesOnly = true
-		restored, memory := w.voteOutOfSight()
+		restored, memory := w.voteOutOfSight(nil)
 		restored.replaceDisks(restored.backup.data, restored.backup.signerDisk)
 		restored.memory = memory
 		restored.start()

@@ -13,11 +13,14 @@ import (
 )
 
 // voteOutOfSight has one of four vote for a block after its backup, beside a liar and a witness that is then out of reach.
-// It returns that node, stopped, and its memory as of the backup.
-func (w *world) voteOutOfSight() (restored *node, memory *disk.Memory) {
+// It returns that node, stopped, and its memory as of the backup. earlier, if set, is what happens to the node first.
+func (w *world) voteOutOfSight(earlier func(*node)) (restored *node, memory *disk.Memory) {
 	honest, first, _, hearBoth := w.castTwins()
 	restored, witness := honest[0], honest[1]
 	w.commitBlocks(3)
+	if earlier != nil {
+		earlier(restored)
+	}
 	w.holdProofs()
 	split := w.splitAfterABlock()
 	restored.takeBackup()
@@ -38,7 +41,7 @@ func TestADiskSnapshotCommitsNoSecondBlock(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(12) {
 		once(t, seed, withTwins(4, 1), func(w *world) {
-			restored, _ := w.voteOutOfSight()
+			restored, _ := w.voteOutOfSight(nil)
 			if seed%2 == 0 {
 				restored.cutPower()
 			}

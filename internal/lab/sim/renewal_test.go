@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/peer/wire"
@@ -149,7 +150,9 @@ func TestAFewCannotForceAResetOrADraw(t *testing.T) {
 			return true
 		}))
 		for range 8 * w.plan.epoch / time.Second {
-			each(liars, func(n *node) { n.process.Request(w.anchor.authority.Log().Request(anchor.NeedFork, n.key)) })
+			each(liars, func(n *node) {
+				n.process.Request(w.anchor.authority.Log().Request(anchor.NeedFork, n.key, chain.Hash{}))
+			})
 			w.runFor(time.Second)
 		}
 		w.expect(w.model.fork() == 0, "a renewal was posted")

@@ -44,6 +44,8 @@ type Marks struct {
 	Floor     chain.Height
 	// LostData means that the node may once have held certificates that it now lacks.
 	LostData bool
+	// Name is what the anchor's log lists the record by. One that may be a copy has none, until start-up gives it a new one.
+	Name chain.Hash
 }
 
 // SitsOut reports whether lost signatures bar the validator from a height.
@@ -78,9 +80,18 @@ type storedRecord struct {
 
 func lostRecord() Record { return Record{Marks: Marks{Recovering: true, LostData: true}} }
 
+// fields gives their order on disk.
+func (stored *storedRecord) fields() []any {
+	r := &stored.Record
+	return []any{&stored.Version, &r.Last, &r.Lock, &r.Recovering, &r.FloorFork, &r.Floor, &r.LostData, &r.PriorLock, &stored.Owner, &r.Name}
+}
+
 func (stored storedRecord) sector() []byte {
-	sector := make([]byte, sectorSize)
-	_, _ = binary.Encode(sector, binary.BigEndian, stored) // its size is fixed, and fits
+	sector, at := make([]byte, sectorSize), 0
+	for _, field := range stored.fields() {
+		size, _ := binary.Encode(sector[at:], binary.BigEndian, field) // all sizes are fixed, and fit
+		at += size
+	}
 	binary.BigEndian.PutUint32(sector[checkedLen:], crc32.ChecksumIEEE(sector[:checkedLen]))
 	return sector
 }
@@ -101,8 +112,11 @@ func readRecord(file disk.File) (stored storedRecord, err error) {
 	if n < sectorSize || binary.BigEndian.Uint32(sector[checkedLen:]) != crc32.ChecksumIEEE(sector[:checkedLen]) {
 		return storedRecord{Version: recordVersion, Record: lostRecord()}, nil
 	}
-	if err := binary.Read(bytes.NewReader(sector), binary.BigEndian, &stored); err != nil {
-		return stored, err
+	from := bytes.NewReader(sector)
+	for _, field := range stored.fields() {
+		if err := binary.Read(from, binary.BigEndian, field); err != nil {
+			return stored, err
+		}
 	}
 	if stored.Version < 1 || stored.Version > recordVersion {
 		return stored, fmt.Errorf("the signing record has version %d, and this release reads versions up to %d", stored.Version, recordVersion)

@@ -60,7 +60,7 @@ func (s *Signer) load(dir disk.Dir) error {
 	}
 	s.record = stored.Record
 	if !newest {
-		s.record.Recovering, s.record.LostData = true, true
+		s.record.Recovering, s.record.LostData, s.record.Name = true, true, chain.Hash{}
 	}
 	// A vote that is on record is sent again with no new write, and the last process's sync may
 	// not have happened. If it failed, Linux keeps the page but won't sync it until it is written again.

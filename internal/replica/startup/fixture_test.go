@@ -24,6 +24,8 @@ type rig struct {
 	// onDisk is what the machine last asked to have saved.
 	onDisk    signer.Marks
 	unstarted bool
+	// listed, once set, is the only record that the anchor lets the key sign by.
+	listed chain.Hash
 	// stuck keeps the round from ending.
 	stuck bool
 }
@@ -40,10 +42,12 @@ func newRig(t *testing.T, marks signer.Marks) *rig {
 	r.Machine = New(Config{
 		ChainID: r.chain.ID, Self: r.key(0), Verifier: keys.Verifier{}, Challenge: chain.Hash{1},
 		BlockInterval: time.Second, Log: slog.New(slog.DiscardHandler),
-		SetAt:     func(cursor uint64) *chain.Set { return r.sets[cursor] },
-		SettledAt: func(chain.Fork) chain.Height { return 5 },
-		Unstarted: func() bool { return r.unstarted },
-		Linked:    func(yield func(chain.Key) bool) { slices.Values(r.linked)(yield) },
+		SetAt:       func(cursor uint64) *chain.Set { return r.sets[cursor] },
+		SettledAt:   func(chain.Fork) chain.Height { return 5 },
+		Unstarted:   func() bool { return r.unstarted },
+		Listed:      func() chain.Hash { return r.listed },
+		AwaitsStart: func(record chain.Hash) bool { return r.unstarted || (!r.listed.IsZero() && r.listed != record) },
+		Linked:      func(yield func(chain.Key) bool) { slices.Values(r.linked)(yield) },
 	}, signer.Record{Marks: marks})
 	return r
 }

@@ -17,6 +17,8 @@ type guard struct {
 	bounded bool
 	fork    chain.Fork
 	bound   chain.Height
+	// unsignedFork is the first that no other machine can have signed for, if one has taken the key since this start.
+	unsignedFork chain.Fork
 	// trusts says that the node signs at doubtful heights on its record's word.
 	trusts bool
 	// settled says that further answers can no longer matter.
@@ -45,7 +47,7 @@ func (m *Machine) AwaitsFork(fork chain.Fork, height chain.Height, last chain.Po
 
 // confirmed reports that the node stands by its record from this height on, and so may sign and vouch.
 func (m *Machine) confirmed(fork chain.Fork, height chain.Height) bool {
-	return (m.guard.trusts || m.guard.pastBound(fork, height)) && !m.marks.SitsOut(fork, height) && !m.cfg.Unstarted()
+	return (m.guard.trusts || m.guard.pastBound(fork, height)) && !m.marks.SitsOut(fork, height) && !m.awaitsStart()
 }
 
 func (g *guard) pastBound(fork chain.Fork, height chain.Height) bool {
@@ -69,7 +71,7 @@ func (m *Machine) stepGuard(v *View) {
 	if m.cfg.Unstarted() {
 		m.startAboveCheckpoint(v)
 	}
-	if v.NewFork && (!g.bounded || g.fork < v.Fork) {
+	if v.NewFork && v.Fork >= g.unsignedFork && (!g.bounded || g.fork < v.Fork) {
 		g.bounded, g.fork, g.bound = true, v.Fork, 0 // the fork is younger than anything that the key has lost
 	}
 	if !g.bounded {
@@ -110,7 +112,7 @@ func (m *Machine) standsStill(v *View) bool {
 // startAboveCheckpoint ends the doubt about an unstarted key. It may have had stake that the anchor has forgotten,
 // so it sits out every anchored height. A signature above those shows the mark to be wrong.
 func (m *Machine) startAboveCheckpoint(v *View) {
-	anchored := signer.Marks{}.WithFloor(v.CheckpointFork, v.Checkpoint)
+	anchored := signer.Marks{Name: m.marks.Name}.WithFloor(v.CheckpointFork, v.Checkpoint)
 	if m.marks.Recovering && anchored.UnderFloor(m.marks.FloorFork, m.marks.Floor) {
 		m.marks = anchored
 	}

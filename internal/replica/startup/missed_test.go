@@ -1,6 +1,7 @@
 package startup
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -37,7 +38,7 @@ func TestAForkIsAskedForAtOnceOnlyIfThoseWhoSitOutAreNeeded(t *testing.T) {
 				for _, i := range test.failed {
 					r.TurnEnded(r.key(i), false)
 				}
-				asked = max(asked, r.step().Need)
+				asked = max(asked, cmp.Or(r.step().Needs...))
 			}
 			if asked != test.want {
 				t.Errorf("it asks the anchor for %q, want %q", asked, test.want)

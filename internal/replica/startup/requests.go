@@ -17,7 +17,7 @@ const (
 	beyondLuck = 50 * time.Second
 )
 
-// requests decides when the node asks the anchor for something.
+// requests decides when the node asks the anchor for a fork.
 type requests struct {
 	considered chain.Time
 	// head has been the newest block since headAt.
@@ -37,21 +37,15 @@ func (m *Machine) stepRequests(v *View) {
 		r.head, r.headAt = v.Head, v.Now
 	}
 	m.countUnsupplied(v)
-	// A record that is about to be sound must reach the disk first, or a crash after the anchor's entry would leave it lost.
-	// One that stays in doubt must not wait, since an unstarted key can't even sign the fork block that would free it.
-	starting := m.cfg.Unstarted() && (!v.Recovering || (v.Fresh && m.marks.Recovering))
 	// Nodes with no seat ask too, since the anchor goes by the set that it requires, which may have left or be yet to come.
 	missed := m.missesSitters(v)
-	if (!starting && !missed && !m.halted(v) && !m.stranded(v)) || !m.reached(v, r.considered.Add(requestEvery)) {
+	if (!missed && !m.halted(v) && !m.stranded(v)) || !m.reached(v, r.considered.Add(requestEvery)) {
 		return
 	}
 	r.considered = v.Now
 	m.reached(v, v.Now.Add(requestEvery))
-	switch {
-	case starting:
-		m.out.Need = anchor.NeedStart
-	case missed || m.stranded(v) || m.forkWouldHelp(v):
-		m.out.Need = anchor.NeedFork
+	if missed || m.stranded(v) || m.forkWouldHelp(v) {
+		m.out.Needs = append(m.out.Needs, anchor.NeedFork)
 	}
 }
 

@@ -1,6 +1,7 @@
 package startup
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -13,24 +14,24 @@ import (
 func (r *rig) expectNeed(want anchor.Need) {
 	r.t.Helper()
 	r.Now = r.Now.Add(requestEvery)
-	if got := r.step().Need; got != want {
+	if got := r.step().Needs; len(got) > 1 || cmp.Or(got...) != want {
 		r.t.Fatalf("it asks the anchor for %q, want %q", got, want)
 	}
 }
 
 func TestFirstStartSavesABlankRecordThenAsksThenSigns(t *testing.T) {
 	r := newRig(t, lost)
-	r.unstarted, r.Recovering, r.Fresh = true, true, false
+	r.unstarted, r.Marks, r.Fresh = true, lost, false
 	r.expectNeed("")
 	if !r.onDisk.Recovering {
 		t.Fatal("it believed a log that may be old")
 	}
 	r.Fresh = true
 	r.expectNeed("")
-	if r.onDisk != (signer.Marks{}) {
+	if r.onDisk.Name.IsZero() || r.onDisk != (signer.Marks{Name: r.onDisk.Name}) {
 		t.Fatalf("it saved %+v", r.onDisk)
 	}
-	r.Recovering = false
+	r.Marks = r.onDisk
 	r.expectNeed(anchor.NeedStart)
 	r.answer(wire.Survey{Height: 10, Unconfirmed: true}, 1, 2, 3)
 	r.expect(ready)
@@ -123,6 +124,8 @@ func TestARecordAboveAHaltedHeightAsksForAFork(t *testing.T) {
 
 func TestAnUnstartedKeyWhoseRecordStaysInDoubtStillAsksForItsStart(t *testing.T) {
 	r := newRig(t, lost.WithFloor(0, 8))
-	r.unstarted, r.Recovering, r.Checkpoint = true, true, 7
+	r.unstarted, r.Checkpoint = true, 7
+	r.step()
+	r.Marks = r.onDisk
 	r.expectNeed(anchor.NeedStart)
 }

@@ -35,6 +35,10 @@ type Config struct {
 	Linked iter.Seq[chain.Key]
 	// Unstarted reports that the anchor's log awaits this key's first start.
 	Unstarted func() bool
+	// Listed returns the name of the signing record that the log has for this key, or zero.
+	Listed func() chain.Hash
+	// AwaitsStart reports that the log lacks the entry which lets the key sign by a record.
+	AwaitsStart func(record chain.Hash) bool
 }
 
 // A View is the node's own chain at one moment.
@@ -66,9 +70,9 @@ type View struct {
 	Stored     uint64
 	// Unclaimed says that no holder of those batches can be among the absent, and that no peer says it is one.
 	Unclaimed bool
-	// Last, Lock and Recovering are from the signing record, as it is on disk.
+	// Last, Lock and Marks are from the signing record, as it is on disk.
 	Last, Lock chain.Ballot
-	Recovering bool
+	Marks      signer.Marks
 	// ForkBlock is the height of the fork's first block, or 0 on fork 0.
 	ForkBlock chain.Height
 }
@@ -100,8 +104,8 @@ type Output struct {
 	Question wire.Want
 	// Unheard lists the peers to tell that nothing is arriving from them.
 	Unheard []chain.Key
-	// Need, if set, is what to ask the anchor for.
-	Need anchor.Need
+	// Needs are what to ask the anchor for.
+	Needs []anchor.Need
 	// Wake is when to step again at the latest.
 	Wake chain.Time
 }
@@ -117,6 +121,7 @@ type Machine struct {
 
 	survey    survey
 	guard     guard
+	listing   listing
 	readiness readiness
 	contact   contact
 	requests  requests
@@ -202,10 +207,12 @@ func (m *Machine) NewlyFree(key chain.Key, head chain.Height) bool {
 // Step acts on the inputs so far.
 func (m *Machine) Step(v *View) Output {
 	m.out = Output{Wake: math.MaxInt64}
+	m.followListing(v)
 	m.stepSurvey(v)
 	m.stepGuard(v)
 	m.stepReadiness(v)
 	m.stepContact(v)
+	m.askForStart(v)
 	m.stepRequests(v)
 	m.out.Save = m.unsaved()
 	return m.out

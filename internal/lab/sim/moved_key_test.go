@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/internal/base/disk"
+)
+
+// moveToNewMachine stops the node and starts it elsewhere, with a copy of its home or with only its key.
+// The machine that it left stays on.
+func (n *node) moveToNewMachine(withHome bool) (moveBack func()) {
+	n.kill()
+	data, signerDisk, memory := n.data.Clone(), n.signerDisk.Clone(), n.memory
+	if n.memory = disk.NewMemory(); !withHome {
+		n.replaceDisks(disk.NewMemory(), disk.NewMemory())
+	}
+	n.start()
+	return func() {
+		n.replaceDisks(data, signerDisk)
+		n.memory = memory
+		n.start()
+	}
+}
+
+func TestAKeyThatReturnsToItsOldMachineCommitsNoSecondBlock(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		once(t, seed, withTwins(4, 1), func(w *world) {
+			var moveBack func()
+			w.voteOutOfSight(func(n *node) {
+				moveBack = n.moveToNewMachine(seed%2 == 0)
+				w.within(commitLimit, "it votes on the new machine", func() bool { return statusOf(n).Voting })
+			})
+			moveBack()
+			w.runFor(30 * time.Second)
+			w.anchor.renewsNothing = false
+			w.within(commitLimit, "the other side goes on, on a new fork", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
+		})
+	}
+}
+
+// No liar is needed, and no peer remembers anything.
+func TestAClusterThatMovesBackAsAWholeCommitsNoSecondBlock(t *testing.T) {
+	t.Parallel()
+	play(t, 4, func(p *plan) { p.manyLostDisks = true }, func(w *world) {
+		w.commitBlocks(3)
+		var back []func()
+		each(w.nodes, func(n *node) {
+			back = append(back, n.moveToNewMachine(true))
+			w.within(commitLimit, "it votes on the new machine", func() bool { return allVote(w.nodes) })
+		})
+		release := w.holdProofs()
+		w.commitBlocks(3)
+		for _, moveBack := range back {
+			moveBack()
+		}
+		w.commitBlocks(3)
+		release()
+	})
+}

@@ -1,0 +1,56 @@
+package startup
+
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+// listing keeps the key to the one signing record that the anchor's log names. A witness can't tell
+// that the key has since signed on another machine, but that machine had to have its own record listed first.
+type listing struct {
+	// compared says that the record has been compared with a fresh log.
+	compared bool
+	askedAt  chain.Time
+}
+
+func (m *Machine) awaitsStart() bool { return m.cfg.AwaitsStart(m.marks.Name) }
+
+// followListing names a record that has no name, and doubts one that the log has replaced.
+// That gets a new name too, so no request from before the doubt can have it listed again.
+func (m *Machine) followListing(v *View) {
+	if !v.Fresh {
+		return
+	}
+	listed, running := m.cfg.Listed(), m.listing.compared
+	m.listing.compared = true
+	if !m.marks.Name.IsZero() && (listed.IsZero() || listed == m.marks.Name) {
+		return
+	}
+	successor := chain.Digest("kestrel/record-name/v1", []chain.Hash{m.cfg.Challenge, listed})
+	if m.marks.Name == successor {
+		return
+	}
+	if !m.marks.Name.IsZero() {
+		m.cfg.Log.Warn("the anchor lists another signing record for this key, so it may have signed on another machine")
+		m.marks.Recovering, m.marks.LostData = true, true
+	}
+	m.marks.Name = successor
+	if running {
+		m.guard, m.survey.done = guard{unsignedFork: v.Fork + 1}, false
+		m.forgetAnswers()
+	}
+}
+
+// askForStart waits for the marks to reach the disk, or a crash after the anchor's entry would leave the record in doubt.
+func (m *Machine) askForStart(v *View) {
+	l := &m.listing
+	if !v.Fresh || !m.awaitsStart() || v.Marks != m.marks || !m.reached(v, l.askedAt.Add(requestEvery)) {
+		return
+	}
+	// A second process with the key gets no links, and so can't displace the first.
+	own := v.Set.StakeOf(func(key chain.Key) bool { return key == m.cfg.Self })
+	if m.cfg.Unstarted() || v.Set.IsQuorum(own+m.stakeSaying(v, func(*wire.Status) bool { return true })) {
+		l.askedAt, m.out.Needs = v.Now, append(m.out.Needs, anchor.NeedStart)
+	}
+}
