@@ -44,7 +44,7 @@ The need for a renewal was at first weighed at every step, over all peers. It is
 
 ## Still open
 
-A machine that is restored with its memory takes the witness back too, and may resume in the middle of a step. Only a witness on another machine, asked before every signature, could stop that. A key that ran on a second machine and returns to the first, unrebooted, also finds a record and a witness that agree. An entry at the anchor for each recovery would close that one, and was not built. `TestOpenASnapshotWithItsMemoryCommitsASecondBlock` shows the outcome of both.
+A machine that is restored with its memory takes the witness back too. [The key that moves back](moved-key-signs-twice.md) is fixed, and that entry says why this can't be. `TestOpenASnapshotWithItsMemoryCommitsASecondBlock` shows it.
 
 **Tests.** `TestADiskSnapshotCommitsNoSecondBlock`, `TestAClusterThatIsRolledBackAsAWholeCommitsNoSecondBlock`, `TestOnlyTheNewestRecordIsTrustedAndOnlyUntilAReboot`, `TestAKillAtAnyWriteLeavesTheRecordTrusted`, `TestARebootThatTheQuorumNeedsCostsOneRenewalAndNoReceipt`, `TestARebootedNodeThatCannotReachTheAnchorBringsNoRenewal`. The simulator no longer excuses a restored node anything.
 

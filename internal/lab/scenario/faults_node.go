@@ -104,7 +104,10 @@ func (r *run) reboot(_ context.Context, _ *Step, node int) error {
 	if err != nil {
 		return err
 	}
-	return memory.Remove(signer.WitnessName(r.chainID, r.plan.Nodes[node].Key.Public()))
+	if err := memory.Remove(signer.WitnessName(r.chainID, r.plan.Nodes[node].Key.Public())); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil // it was killed before it had opened its record
 }
 
 // backUp freezes a running node while it is copied, as a disk snapshot would.

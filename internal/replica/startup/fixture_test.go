@@ -100,6 +100,12 @@ func (r *rig) expect(want State) {
 	}
 }
 
+func (r *rig) lossesOnDisk() signer.Marks {
+	marks := r.onDisk
+	marks.Name = chain.Hash{}
+	return marks
+}
+
 func (r *rig) vouches() bool {
 	a := r.Answer(r.View, r.key(1), chain.Hash{}, nil)
 	return !a.Recovering && !a.Unconfirmed

@@ -30,7 +30,7 @@ func TestNodeSitsOutOneHeightOrTwoIfTheNextMayBeCommitted(t *testing.T) {
 			t.Error("it vouches from a doubtful height")
 		}
 		r.moveTo(last)
-		if r.expect(voting); !r.vouches() || r.onDisk != (signer.Marks{}) {
+		if r.expect(voting); !r.vouches() || r.lossesOnDisk() != (signer.Marks{}) {
 			t.Errorf("vouches: %t, marks: %+v", r.vouches(), r.onDisk)
 		}
 	}
@@ -87,7 +87,7 @@ func TestLostRecordNeedsAQuorumThatVouches(t *testing.T) {
 			r.expect(waiting)
 			r.answer(wire.Survey{Height: 10}, 3)
 			r.pass(time.Minute, wire.Message{}, 1, 2, 3)
-			if r.expect(ready); r.onDisk != (signer.Marks{Floor: 11, LostData: true}) {
+			if r.expect(ready); r.lossesOnDisk() != (signer.Marks{Floor: 11, LostData: true}) {
 				t.Fatalf("saved %+v", r.onDisk)
 			}
 			r.moveTo(11)
@@ -128,7 +128,7 @@ func TestASignatureShownLateEndsTheTrust(t *testing.T) {
 	r.answer(wire.Survey{Height: 11, Yours: &forged}, 3)
 	r.expect(voting)
 	r.answer(wire.Survey{Height: 11, Yours: &shown}, 3)
-	if r.expect(ready); r.vouches() || r.onDisk != (signer.Marks{Recovering: true, Floor: 11, LostData: true}) {
+	if r.expect(ready); r.vouches() || r.lossesOnDisk() != (signer.Marks{Recovering: true, Floor: 11, LostData: true}) {
 		t.Fatalf("vouches: %t, saved %+v", r.vouches(), r.onDisk)
 	}
 }
