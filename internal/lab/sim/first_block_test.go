@@ -81,13 +81,17 @@ func TestHostileTurnsDelayTheFirstBlockAfterAReset(t *testing.T) {
 	for turns := range 6 {
 		t.Run(strconv.Itoa(turns), func(t *testing.T) {
 			shape := func(p *plan) { noWallets(p); p.validators, p.latency, p.snapshotEvery = 16, 150*time.Millisecond, 1024 }
-			once(t, 0, shape, func(w *world) {
+			onceSuited(t, shape, func(w *world) bool {
 				took, limit := w.firstBlockAfterAReset(5, turns, (*puppets).splitTheVotes), others+time.Duration(turns)*statedTurn
+				if w.isByzantine(w.rota(1, w.model.current().base.Height+2)[turns]) {
+					return false // a liar was drawn twice, so they had more turns than this case is about
+				}
 				if turns <= turnsWithinThePromise {
 					limit = min(limit, commitLimit)
 				}
 				t.Logf("the first block took %s", took)
 				w.expect(took <= limit, "the first block took %s, and the limit is %s", took, limit)
+				return true
 			})
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -68,6 +69,10 @@ func TestTheBatchThatEndsACarryTakesMoreThanAPart(t *testing.T) {
 			w.payAt(w.nodes[i], payingWallets+i, each)
 		}
 		began := w.now
+		// A batch may take only runs that a quorum has confirmed, and a quick carry can be over before that.
+		heal := w.drop(func(_, _ *node, m *wire.Message) bool { return carries(m, chain.Precommit) })
+		w.runFor(300 * time.Millisecond)
+		heal()
 		w.within(commitLimit, "the end of the carry", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
 		tip := w.model.batch(w.model.head().Tip.ID).header
 		t.Logf("it committed %s after the deadline", w.now.Sub(began))
