@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/peer/wire"
 )
@@ -137,24 +135,8 @@ func TestAFewCannotForceAResetOrADraw(t *testing.T) {
 	play(t, 3, func(p *plan) { p.validators = 7 }, func(w *world) {
 		w.commitBlocks(2)
 		w.untilHealed(w.holdProofs())
-		liars := w.nodes[:2]
-		w.untilHealed(w.drop(func(from, to *node, m *wire.Message) bool {
-			if from.index >= len(liars) || (m.Status != nil && m.Status.SitsOut) {
-				return false
-			}
-			if m.Status != nil {
-				status := *m.Status
-				status.Voting, status.SitsOut = false, true
-				w.transmit(from.process, to, &wire.Message{Status: &status})
-			}
-			return true
-		}))
-		for range 8 * w.plan.epoch / time.Second {
-			each(liars, func(n *node) {
-				n.process.Request(w.anchor.authority.Log().Request(anchor.NeedFork, n.key, chain.Hash{}))
-			})
-			w.runFor(time.Second)
-		}
+		w.claimToSitOut(w.nodes[:2])
+		w.askForForks(w.nodes[:2], 8*w.plan.epoch)
 		w.expect(w.model.fork() == 0, "a renewal was posted")
 	})
 }

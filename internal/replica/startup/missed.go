@@ -7,8 +7,12 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-// roundSlack is how long a round may outlast its last timeout, for the votes to arrive.
-const roundSlack = time.Second
+const (
+	// roundSlack is how long a round may outlast its last timeout, for the votes to arrive.
+	roundSlack = time.Second
+	// slowestReader outlasts the 4 s by which views of the anchor may differ.
+	slowestReader = 4500 * time.Millisecond
+)
 
 // missed tells whether the chain needs validators that sit out. After a power cut that is all of them, so it must be quick.
 // Anyone can claim to sit out, so it goes only by what under a third of the stake can't bring about.
@@ -17,17 +21,16 @@ type missed struct {
 	since chain.Time
 	// looked is when that was last weighed, which takes time in proportion to the set.
 	looked chain.Time
-	// failed holds the proposers whose last turn has failed while somebody sat out.
+	// failed says whether each proposer's last turn has failed, since somebody sat out and an honest turn was last known to work.
 	failed map[chain.Key]bool
+	// The node has known of fork since forkAt.
+	fork   chain.Fork
+	forkAt chain.Time
 }
 
 // TurnEnded takes the outcome of a proposer's round.
 func (m *Machine) TurnEnded(proposer chain.Key, committed bool) {
-	if committed {
-		delete(m.missed.failed, proposer)
-	} else {
-		m.missed.failed[proposer] = true
-	}
+	m.missed.failed[proposer] = !committed
 }
 
 // missesSitters reports that the need has lasted for long enough to hear of those who start a little later.
@@ -35,6 +38,9 @@ func (m *Machine) missesSitters(v *View) bool {
 	s := &m.missed
 	if look := m.contact.looks[silentLooks]; look != s.looked {
 		s.looked = look
+		if s.fork != v.Fork {
+			s.fork, s.forkAt = v.Fork, look
+		}
 		if !m.needsSitters(v) {
 			s.since = 0
 		} else if s.since == 0 {
@@ -51,12 +57,31 @@ func (m *Machine) needsSitters(v *View) bool {
 		clear(m.missed.failed)
 		return false
 	}
-	if !v.Set.IsQuorum(sound+sittingOut) || m.honestPeerAbove(v, v.Head.Height) {
+	if !v.Set.IsQuorum(sound+sittingOut) || m.honestPeerAbove(v, v.Head.Height) || m.awaitsSlowReaders(v, sound) {
 		return false
+	}
+	if m.honestTurnWorked(v) {
+		clear(m.missed.failed) // or liars' wasted turns and the odd honest one would add up to a third
 	}
 	// Liars can seem sound. If they don't vote the round never ends, and if they vote nil honest turns fail too.
 	failed := v.Set.StakeOf(func(key chain.Key) bool { return m.missed.failed[key] && !m.saysItSitsOut(key) })
 	return !v.Set.IsQuorum(sound) || v.Now.Sub(v.RoundEnds) >= roundSlack || v.Set.MeetsEveryQuorum(failed)
+}
+
+// awaitsSlowReaders reports that those who have yet to hear of a young fork may make up its quorum. Another would leave them behind again.
+func (m *Machine) awaitsSlowReaders(v *View, sound chain.Stake) bool {
+	behind := v.Set.StakeOf(func(key chain.Key) bool {
+		p := m.peers[key]
+		return p != nil && p.status.Fork < v.Fork && p.heard > m.contact.since()
+	})
+	return behind > 0 && v.Set.IsQuorum(sound+behind) && v.Now.Sub(m.missed.forkAt) < slowestReader
+}
+
+func (m *Machine) honestTurnWorked(v *View) bool {
+	return v.Set.MeetsEveryQuorum(v.Set.StakeOf(func(key chain.Key) bool {
+		failed, ended := m.missed.failed[key]
+		return ended && !failed
+	}))
 }
 
 func (m *Machine) saysItSitsOut(key chain.Key) bool {
