@@ -62,6 +62,7 @@ func TestTheBatchThatEndsACarryTakesMoreThanAPart(t *testing.T) {
 		p.validators, p.maxBatch, p.extraWallets, p.jobTime = validators, 1<<17, validators, time.Millisecond
 	}
 	once(t, 0, shape, func(w *world) {
+		w.wallets.stopped = true
 		w.commitBlocks(2)
 		w.resetNow()
 		w.runFor(20 * time.Millisecond) // a block of the old fork is due at the deadline, and must take none of them
