@@ -7,12 +7,12 @@ import (
 )
 
 const (
-	// lap is how many turns in a row go to different validators, so that a large one
+	// Lap is how many turns in a row go to different validators, so that a large one
 	// which is down costs one round. After it all are drawn from again: were turns dealt
 	// out until everyone had had one, many small seats would have them all at the end.
-	lap = 4
+	Lap = 4
 	// rotaTurns is so long that a rota with no honest turn has a chance below 3^-64.
-	rotaTurns = 16 * lap
+	rotaTurns = 16 * Lap
 )
 
 // A Rota is the order of turns at one height. A validator may have several, or none.
@@ -28,7 +28,7 @@ func (s *Set) Draw(seed Hash, height Height) Rota {
 	rota := make(Rota, 0, rotaTurns)
 	var drawn []int
 	for len(rota) < rotaTurns {
-		if len(drawn) == min(lap, s.Len()) {
+		if len(drawn) == min(Lap, s.Len()) {
 			drawn = drawn[:0]
 		}
 		i := s.drawWithout(drawn, dice.Uint64())

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/consensus"
 	"harbor.example/kestrel/internal/replica/evidence"
@@ -10,12 +12,11 @@ import (
 // A height is the block being agreed on: the one after the head.
 type height struct {
 	number    chain.Height
+	parent    chain.Header
 	setCursor uint64
 	set       *chain.Set
 	// rotas are for this height and the next ones, as far as this set can tell.
 	rotas [heightsStreamed]chain.Rota
-	// unseeded means that the height began before the anchor's first entry was read, so no rota is kept.
-	unseeded bool
 	// began is when this node entered the height, and roundBegan the present round.
 	began, roundBegan chain.Time
 	due               chain.Time
@@ -64,11 +65,22 @@ func (h *height) wish() chain.Round {
 }
 
 func (r *Replica) rotaAt(number chain.Height) chain.Rota {
-	rota := &r.height.rotas[number-r.height.number]
-	if *rota == nil || r.height.unseeded {
-		*rota = r.anchor.Rota(r.fork, r.height.setCursor, number)
+	rota, _ := r.turnsAt(number)
+	return rota
+}
+
+// turnsAt keeps no guess, since what it lacks may come at any time.
+func (r *Replica) turnsAt(number chain.Height) (rota chain.Rota, sure bool) {
+	h := r.height
+	kept := &h.rotas[number-h.number]
+	if *kept != nil {
+		return *kept, true
 	}
-	return *rota
+	rota, sure = r.anchor.Turns(cmp.Or(h.forkBlock, h.parent), number, r.headerAt)
+	if sure && r.anchor.Len() > 0 {
+		*kept = rota
+	}
+	return rota, sure
 }
 
 func (r *Replica) proposerOf(round chain.Round) chain.Key {
@@ -97,7 +109,7 @@ func (r *Replica) enterHeight() {
 	start := r.nextStart()
 	due, firstRound := start.Times()
 	h := &height{
-		number: r.chain.Head().Height + 1, setCursor: r.chain.Head().Cursor, unseeded: r.anchor.Len() == 0,
+		number: r.chain.Head().Height + 1, parent: r.chain.Head(), setCursor: r.chain.Head().Cursor,
 		due: due, began: r.now, roundBegan: r.now,
 	}
 	if last := r.height; last != nil && last.tipRefused && start.SameTip && !start.Carrying {

@@ -13,15 +13,7 @@ func (r *Replica) openProposals() {
 		View: func() proposals.View {
 			return proposals.View{Fork: r.fork, Head: r.chain.Head(), Round: r.height.round(), Evidence: r.height.evidence}
 		},
-		Proposer: func(parent chain.Header, round chain.Round) (chain.Key, bool) {
-			switch {
-			case r.anchor.Len() == 0:
-				return chain.Key{}, false // the turns are drawn from the anchor's log
-			case parent.Height < r.height.number:
-				return r.proposerOf(round), true
-			}
-			return r.anchor.Rota(r.fork, parent.Cursor, parent.Height+1).Proposer(round), true
-		},
+		Proposer: r.proposerAfter,
 		Expect: func(p *proposals.Proposal, parent chain.BatchRef) bool {
 			if p.Proposer != r.self {
 				r.net.Peer(p.Proposer).NoteSigned(p.Vote)
@@ -33,6 +25,17 @@ func (r *Replica) openProposals() {
 			return fresh
 		},
 	})
+}
+
+func (r *Replica) proposerAfter(parent chain.Header, round chain.Round) (proposer proposals.Proposer, known bool) {
+	if r.anchor.Len() == 0 {
+		return proposer, false // the turns are drawn from the anchor's log
+	}
+	rota, sure := r.turnsAt(r.height.number)
+	if parent.Height >= r.height.number {
+		rota, sure = r.anchor.Turns(parent, parent.Height+1, r.headerAt)
+	}
+	return proposals.Proposer{Key: rota.Proposer(round), Guessed: !sure}, true
 }
 
 func (r *Replica) proposalAt(round chain.Round) *proposals.Proposal {

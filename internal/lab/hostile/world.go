@@ -26,7 +26,9 @@ type world struct {
 	// log has no lag, whatever the members' nodes see.
 	log *anchor.Log
 	// head is the newest block that a member's node has committed.
-	head     chain.Header
+	head chain.Header
+	// span holds the newest blocks, which the turns depend on.
+	span     [anchor.DrawSpan]chain.Header
 	statuses map[chain.Key]*wire.Status
 	played   map[string]bool
 }
@@ -93,7 +95,7 @@ func (w *world) decide(block chain.Header) {
 	if block.Fork < w.head.Fork || (block.Fork == w.head.Fork && block.Height <= w.head.Height) {
 		return
 	}
-	w.head = block
+	w.head, w.span[block.Height%anchor.DrawSpan] = block, block
 	for key, status := range w.statuses {
 		if status.Fork == block.Fork && status.Height == block.Height {
 			w.coalition.Observe(key, &wire.Message{Status: status})
@@ -122,7 +124,11 @@ func (w *world) Contest(fork chain.Fork, height chain.Height) (coalition.Contest
 	if parent.Fork != fork || parent.Height+1 != height || fork > w.log.Fork() || parent.Cursor > w.log.Registrations() {
 		return coalition.Contest{}, false
 	}
-	return coalition.Contest{Set: w.log.SetAt(parent.Cursor), Rota: w.log.Rota(fork, parent.Cursor, height), Idle: w.log.Child(parent, parent.Cursor)}, true
+	rota, _ := w.log.Turns(parent, height, func(at chain.Height) (chain.Header, bool) {
+		block := w.span[at%anchor.DrawSpan]
+		return block, block.Fork == fork && block.Height == at
+	})
+	return coalition.Contest{Set: w.log.SetAt(parent.Cursor), Rota: rota, Idle: w.log.Child(parent, parent.Cursor)}, true
 }
 
 // Redraw never registers, since that would move the deadlines that a scenario is timed by.

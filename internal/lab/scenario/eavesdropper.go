@@ -106,7 +106,7 @@ func signedVotes(sightings []sighting, log *anchor.Log) (votes []check.SeenVote)
 		if s.vote.Step == chain.Propose && s.setCursor <= log.Registrations() && s.vote.Fork <= log.Fork() {
 			proposer, known := proposers[s.vote.Signature]
 			if !known {
-				proposer = log.Rota(s.vote.Fork, s.setCursor, s.vote.Height).Proposer(s.vote.Round)
+				proposer = proposerOf(s, log)
 				proposers[s.vote.Signature] = proposer
 			}
 			if proposer != s.sender && known {
@@ -119,6 +119,21 @@ func signedVotes(sightings []sighting, log *anchor.Log) (votes []check.SeenVote)
 		votes = append(votes, seen)
 	}
 	return votes
+}
+
+// proposerOf tries the whole set if the usual draw does not fit, since the turns can depend on blocks that it has not seen.
+func proposerOf(s sighting, log *anchor.Log) chain.Key {
+	signed := func(key chain.Key) bool { return keys.Verifier{}.Verify(s.vote.Claim(log.ChainID(), key)) }
+	drawn := log.Rota(s.vote.Fork, s.setCursor, s.vote.Height).Proposer(s.vote.Round)
+	if signed(drawn) {
+		return drawn
+	}
+	for _, v := range log.SetAt(s.setCursor).Members() {
+		if signed(v.Key) {
+			return v.Key
+		}
+	}
+	return drawn
 }
 
 // split returns how long neither a fork nor the one before had a quorum: from

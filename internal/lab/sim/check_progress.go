@@ -7,6 +7,9 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
+// restfulEpoch is the shortest in which the cursor rests for its full 16 blocks.
+const restfulEpoch = 128 * time.Second
+
 const (
 	commitLimit      = 10 * time.Second
 	hostileTurnLimit = 2500 * time.Millisecond
@@ -142,7 +145,7 @@ func (w *world) hostileTurns(after chain.Height) (count int) {
 	m := w.model
 	for height := after; height <= m.current().reached; height++ {
 		parent := m.decided[slot{m.fork(), height}]
-		rota := w.rotaAfter(parent, w.members.sets[parent.Cursor])
+		rota := w.rotaAfter(parent)
 		for _, leader := range rota[:min(len(rota), int(w.roundReached(height+1))+1)] {
 			if w.isByzantine(leader) {
 				count++
@@ -157,7 +160,7 @@ func (w *world) checkLuck() {
 	m := w.model
 	for back := range chain.Height(longestLuck) {
 		parent, decided := m.decided[slot{m.fork(), m.current().reached - back}]
-		if !decided || !w.isByzantine(w.rotaAfter(parent, w.members.sets[parent.Cursor]).Proposer(0)) {
+		if !decided || !w.isByzantine(w.rotaAfter(parent).Proposer(0)) {
 			return
 		}
 	}

@@ -16,7 +16,7 @@ func (z *puppets) replaceProposals(liar *node, forge func(*wire.Proposal) *wire.
 			return false
 		}
 		at := m.Proposal.Vote().Position
-		if z.w.anchor.authority.Log().Rota(at.Fork, z.w.model.head().Cursor, at.Height).Proposer(at.Round) != liar.id {
+		if z.w.rotaAfter(z.w.model.head()).Proposer(at.Round) != liar.id {
 			return false
 		}
 		if forged[at] == nil {

@@ -9,20 +9,12 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
-const (
-	// restfulEpoch is the shortest in which the cursor rests for its full 16 blocks. In the few seconds of a
-	// drawn plan's epoch it hardly rests, and proposers who could register without limit would pick their successors.
-	restfulEpoch         = 128 * time.Second
-	redrawsInShortEpochs = 12
-)
-
 // A stage carries out a coalition's moves in the simulator. It implements coalition.World and coalition.Fate.
 type stage struct {
 	*coalition.Coalition
 	w *world
 	// routed is set while a message that the coalition delayed goes on its way.
-	routed  bool
-	redraws int
+	routed bool
 }
 
 // withCoalition turns a plan's Byzantine validators into a coalition, as large as the set allows.
@@ -109,21 +101,18 @@ func (s *stage) Contest(fork chain.Fork, height chain.Height) (coalition.Contest
 		return coalition.Contest{}, false
 	}
 	set := w.members.sets[parent.Cursor]
-	return coalition.Contest{Set: set, Rota: w.rotaAfter(parent, set), Idle: w.anchor.authority.Log().Child(parent, parent.Cursor)}, true
+	return coalition.Contest{Set: set, Rota: w.rotaAfter(parent), Idle: w.anchor.authority.Log().Child(parent, parent.Cursor)}, true
 }
 
 func (s *stage) Redraw(member chain.Key, idle chain.Header) (block chain.Header, next chain.Rota, ok bool) {
 	w := s.w
 	stake := w.members.stakeOf(member)
-	if s.redraws++; w.plan.epoch < restfulEpoch && s.redraws > redrawsInShortEpochs {
-		return block, nil, false
-	}
 	if w.wallets.stopped || stake == 0 || !w.register(w.byKey[member][0].key, stake) || w.anchor.authority == nil {
 		return block, nil, false
 	}
 	log := w.anchor.authority.Log()
 	block = log.Child(w.model.decided[slot{idle.Fork, idle.Height - 1}], log.Registrations())
-	return block, w.rotaAfter(block, w.members.latest()), true
+	return block, w.rotaAfter(block), true
 }
 
 // Batch mostly holds a payment, since only then is there data to withhold. It may be a respend.
@@ -149,14 +138,15 @@ func (s *stage) recruit() {
 	if w.anchor.authority == nil {
 		return
 	}
-	parent.Fork, parent.Height = w.model.fork()+1, parent.Height+1
+	seed := w.anchor.authority.Log().Seed(w.model.fork(), parent.Cursor) // the coming fork's is unknown
+	parent.Height++
 	for _, n := range w.nodes[len(w.nodes)-w.plan.recruits:] {
 		if !n.unborn || n.byzantine || isMember(n) {
 			continue
 		}
 		set := w.members.latest()
 		stake := set.Total() / 150
-		key := s.GrindKey(w.newKey, set, stake, func(joined *chain.Set) chain.Rota { return w.rotaAfter(parent, joined) })
+		key := s.GrindKey(w.newKey, set, stake, func(joined *chain.Set) chain.Rota { return joined.Draw(seed, parent.Height+1) })
 		delete(w.byKey, n.id)
 		n.key, n.id, n.byzantine = key, key.Public(), true
 		w.byKey[n.id] = []*node{n}
@@ -169,8 +159,11 @@ func (s *stage) recruit() {
 	}
 }
 
-// rotaAfter is the draw for the block after parent, as far as anyone can know it now.
-func (w *world) rotaAfter(parent chain.Header, set *chain.Set) chain.Rota {
-	log := w.anchor.authority.Log()
-	return set.Draw(log.Seed(min(parent.Fork, log.Fork()), parent.Cursor), parent.Height+1)
+// rotaAfter is the draw for the block after parent.
+func (w *world) rotaAfter(parent chain.Header) chain.Rota {
+	rota, _ := w.anchor.authority.Log().Turns(parent, parent.Height+1, func(height chain.Height) (chain.Header, bool) {
+		block, decided := w.model.decided[slot{parent.Fork, height}]
+		return block, decided
+	})
+	return rota
 }

@@ -56,7 +56,7 @@ type Config struct {
 	Log      *slog.Logger
 	View     func() View
 	// Proposer returns who proposes a child of a block in a round, or false if that can't be told yet.
-	Proposer func(parent chain.Header, round chain.Round) (chain.Key, bool)
+	Proposer func(parent chain.Header, round chain.Round) (Proposer, bool)
 	// CheckNext says why a header can't follow the head, if it can't.
 	CheckNext func(chain.Header) error
 	// Expect announces a kept proposal, and reports whether it brings a new batch.
@@ -75,6 +75,13 @@ type Table struct {
 	kept map[chain.Position]*Proposal
 }
 
+// A Proposer is whose turn it is.
+type Proposer struct {
+	Key chain.Key
+	// Guessed says that this node lacks a block which the turns depend on, so another's signature shows no forgery.
+	Guessed bool
+}
+
 // New returns an empty table.
 func New(cfg Config) *Table { return &Table{cfg: cfg, kept: map[chain.Position]*Proposal{}} }
 
@@ -90,10 +97,13 @@ func (t *Table) Hear(from chain.Key, signed *wire.Proposal) (*Proposal, error) {
 		if !expected {
 			return nil, nil
 		}
-		if !t.cfg.Verifier.Verify(vote.Claim(t.cfg.ChainID, proposer)) {
+		if !t.cfg.Verifier.Verify(vote.Claim(t.cfg.ChainID, proposer.Key)) {
+			if proposer.Guessed {
+				return nil, nil
+			}
 			return nil, fmt.Errorf("proposal at %s is not signed by its proposer", vote.Position)
 		}
-		p = t.Keep(signed, proposer)
+		p = t.Keep(signed, proposer.Key)
 	}
 	if p.Vote.Value != vote.Value {
 		v.Evidence.Accuse(from, p.Proposer, p.Vote, vote)
@@ -103,20 +113,20 @@ func (t *Table) Hear(from chain.Key, signed *wire.Proposal) (*Proposal, error) {
 }
 
 // expectedProposer returns who may make a proposal, if it is near enough to keep.
-func (t *Table) expectedProposer(v View, from chain.Key, signed *wire.Proposal) (chain.Key, bool) {
+func (t *Table) expectedProposer(v View, from chain.Key, signed *wire.Proposal) (Proposer, bool) {
 	block := &signed.Header
 	switch {
 	case block.Fork != v.Fork:
 	case block.Height == v.Head.Height+1 && v.Head.Fork == v.Fork && signed.Round <= v.Round+RoundsAhead:
 		proposer, known := t.cfg.Proposer(v.Head, signed.Round)
 		// An honest relay may pass on one that follows a block which has since lost, and whose proposer was another.
-		return proposer, known && (block.Parent == v.Head.Hash() || from == proposer)
+		return proposer, known && (block.Parent == v.Head.Hash() || from == proposer.Key)
 	case block.Height == v.Head.Height+2 && signed.Round <= RoundsAhead:
 		if parent, known := v.Evidence.Candidate(block.Parent); known {
 			return t.cfg.Proposer(parent, signed.Round)
 		}
 	}
-	return chain.Key{}, false
+	return Proposer{}, false
 }
 
 // Keep takes a proposal whose signature is known to be its proposer's.

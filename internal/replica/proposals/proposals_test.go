@@ -40,7 +40,7 @@ func newRig() *rig {
 	r.Table = New(Config{
 		Verifier: keys.Verifier{}, Log: slog.New(slog.DiscardHandler),
 		View:        func() View { return r.view },
-		Proposer:    func(chain.Header, chain.Round) (chain.Key, bool) { return proposer.Public(), true },
+		Proposer:    func(chain.Header, chain.Round) (Proposer, bool) { return Proposer{Key: proposer.Public()}, true },
 		CheckNext:   func(chain.Header) error { return r.malformed },
 		Expect:      func(*Proposal, chain.BatchRef) bool { return false },
 		Verify:      func(_ chain.Key, _ *chain.Certificate, done func(bool)) { done(r.sound) },
