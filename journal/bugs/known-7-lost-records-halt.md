@@ -14,6 +14,6 @@ A fork's age now counts from the entry that opened it. It used to count from the
 
 **Later.** Once [a reboot put a record in doubt](known-4-restored-homes-commit-twice.md), 15 s were too long. Nodes now ask after a second when those who sit out are needed, a fork may be renewed after a second, and a request lapses after five.
 
-A liar that votes and never answers firmly still keeps a node recovering while the chain runs (seed 1363). No answer of the rest can free it, since that liar looks just like an honest witness of its lost votes. But it breaks no promise now. The node answers clients once the anchor has moved on, and if the liar stops voting, or votes nil, a renewal follows. The simulator no longer forces a reset for it. `TestALiarThatNeverAnswersHoldsUpNeitherBlocksNorClients` has all three. In a large set a third of the turns take long to fail, so a liar that votes nil gets the old 53 s.
+A liar that votes and never answers firmly still keeps a node recovering while the chain runs (seed 1363). No answer of the rest can free it, since that liar looks just like an honest witness of its lost votes. But it breaks no promise now. The node answers clients once the anchor has moved on, and if the liar stops voting, or votes nil, a renewal follows. The simulator no longer forces a reset for it. `TestALiarThatNeverAnswersHoldsUpNeitherBlocksNorClients` has all three. In a large set a third of the turns take long to fail, so a liar that votes nil gets [up to the old 53 s](nil-voters-put-off-a-renewal.md).
 
 **Tests.** `TestAHaltFromLostRecordsIsShortHoweverLongAnEpochIs`, `TestARenewalHurriesNoRegistrationAndUndoesNone`, `TestAComingSetGetsNoRenewalAloneAndALeavingOneFew`, `TestAForkDatesFromItsOpeningAndNotFromTheDeadline`. The tests that looked for a needless renewal among the registrations now look at the fork.

@@ -1,20 +1,25 @@
-# A liar keeps the turns when epochs are short
+# A liar kept the turns when epochs were short
 
-**Found by** a model, in the [coalition's](../coalition.md) sweeps. **Open.**
+**Found by** a model, in the [coalition's](../coalition.md) sweeps.
 
-**How it shows.** With an epoch of 4 s, a liar with a quarter of the stake registers 20 times a second, and opens most heights. It needs a token that lets it register. A launch has epochs of 10 minutes, where the cursor rests and this does not work. Test chains have 10 s.
+**How it showed.** With an epoch of 4 s, a liar with a quarter of the stake registered 20 times a second. It opened 88 of 123 heights, and payments waited up to 13 s. It needs a token that lets it register. A launch has epochs of 10 minutes, where the cursor rests and this does not work. Test chains have 10 s.
 
 **Cause.** The last included registration seeds the draw, and a proposer chooses how many to include. The cursor can't rest for longer than a deadline allows.
 
-**Fix.** None. These were worked through, and not built:
+**Fix.** In each span of 16 blocks, only the cursor's first move draws a height's first four turns again. In five seeds the liar then opened 22 to 33% of the heights, and payments waited 2.3 s at most. Where the cursor rests for 16 blocks, the turns are as before.
+
+No header changed. A node works the span out from its blocks and the anchored ones. One that has just jumped ahead may lack a block that matters. It then guesses, and bars nobody for a proposal that doesn't fit. From the fifth turn on, the draw is the old one, so a wrong guess can't stop a height.
+
+The simulator's coalition may now register without limit, where it was held to 12 times.
+
+**Cost.** With short epochs, a joiner may wait 16 blocks for its first turn. A node that guesses wrong loses up to four rounds a height, and if it proposes out of turn, peers bar its batches for a while.
+
+A header field for the draw's cursor would spare the guess. It would change block hashes for every client, and was not built. Nor were these:
 
 | Design | Why not |
 |---|---|
 | Draw by the cursor of some blocks ago | In each turn the liar wins a later one, and never loses it. It ends up with all. |
 | A seed that no registration changes | Keys and stakes can then be chosen to fit it. |
 | A forced move must go exactly to its epoch's end | The liar stops registering when it likes the seed. That wins about three turns, of the four in such an epoch. |
-| Draw 16 heights at once, by the cursor at their start | This would work, but a node that has just jumped to a snapshot may lack that header, and would disagree on the leader. |
 
-Next: put the draw's cursor in the block header, and let it move once in 16 blocks. A drawn validator that has since left gives its turn to the present draw. That changes the header's format for the anchor, both clients and the audit, and every simulated seed.
-
-**Test.** `TestOpenALiarKeepsTheTurnsWhenEpochsAreShort`, which is expected to fail.
+**Tests.** `TestALiarDoesNotKeepTheTurnsWhenEpochsAreShort`, `TestOnlyTheFirstMoveInASpanDrawsTheFirstTurnsAgain`.

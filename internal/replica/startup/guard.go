@@ -103,7 +103,7 @@ func (m *Machine) stepGuard(v *View) {
 // standsStill reports that a quorum is there, and has done nothing without this node since the last step. The fork block
 // doesn't count: a node that sits out signs it too, and liars that anchor it unseen can make a node learn of it late.
 func (m *Machine) standsStill(v *View) bool {
-	if v.Fork > 0 && v.Head.Height <= v.ForkBlock && !m.guard.settled {
+	if v.atForkBlock() && !m.guard.settled {
 		return v.Set.IsQuorum(v.Set.StakeOf(func(key chain.Key) bool { return key == m.cfg.Self || m.answerOf(v, key) != nil }))
 	}
 	return m.survey.done && m.guard.head == v.Head.Height
@@ -127,7 +127,11 @@ func (m *Machine) mustTrust(v *View) bool {
 		return false // the chain has moved, and it is this node that is slow
 	}
 	// Peers can lie about voting and withhold their answers, so neither may hold the node back for long.
-	stalled := m.reached(v, m.guard.movedAt.Add(m.lateBlock()))
+	late := m.lateBlock()
+	if v.atForkBlock() {
+		late = time.Second + stallAfter // the next block is due at once, whatever the interval
+	}
+	stalled := m.reached(v, m.guard.movedAt.Add(late))
 	return stalled || !m.othersVote(v) || (!m.guard.bounded && m.outwaited(v))
 }
 

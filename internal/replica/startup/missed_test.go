@@ -51,7 +51,7 @@ func TestFailedTurnsDoNotAddUpAcrossAnHonestOneThatWorked(t *testing.T) {
 	r := newRig(t, signer.Marks{})
 	turn := func(proposer int, committed bool) {
 		r.TurnEnded(r.key(proposer), committed)
-		for end := r.Now.Add(2 * time.Second); r.Now < end; r.Now += 50 {
+		for end := r.Now.Add(3 * time.Second); r.Now < end; r.Now += 50 {
 			for i := 1; i < 4; i++ {
 				r.Hear(r.Now, r.key(i), &wire.Message{Status: &wire.Status{Height: 10, Voting: i > 1, SitsOut: i == 1}})
 			}

@@ -85,6 +85,9 @@ func (v *View) validRank() uint64 {
 	return uint64(v.Valid.Round) + 1
 }
 
+// atForkBlock reports that no block has yet followed a reset's fork block.
+func (v *View) atForkBlock() bool { return v.Fork > 0 && v.Head.Height <= v.ForkBlock }
+
 // State is what clients are told. It changes as a whole.
 type State struct {
 	// Ready says that the ledger has caught up, so clients may be answered.

@@ -1,0 +1,19 @@
+# Liars that vote nil put off a renewal in a large set
+
+**Found by** a model, by reading. The simulator then showed it. **Open.**
+
+**How it shows.** One of 31 validators reboots. Ten liars answer no survey and vote nil, so nothing commits without it, and only a new fork can free it. That took 20.7 s, and in a larger set it takes up to 53 s. Nothing is lost.
+
+**Cause.** The others see one validator that says it sits out, and turns that fail. They see the same if that validator lies, and hostile proposers show their blocks to too few. Only a failed honest turn tells the two apart, so they wait until the turns of a third have failed, or more in a row than luck gives.
+
+**An attempt that failed.** `alternatives/renewal-after-three-turns.patch` asks after three failed turns in a row. The renewal then came within 10 s in all three seeds. But ten liars of 31 forced two resets in four minutes on a chain that was committing, where they now force none. Any rule that acts on *k* failed turns gives a third of the stake a reset about once in 3^*k* heights, and 10 s hold four.
+
+These were weighed, and not built:
+
+| Design | Why not |
+|---|---|
+| Believe each key quickly, but only once a day | Each of 49 liars then has a reset a day. |
+| Count the sitters' stake toward the third | It does not help when one validator sits out, and liars that all claim to would need one honest failure. |
+| All echo each proposal and lock, so that a nil vote has no excuse | This could work, but is another consensus protocol: voters could no longer refuse a block by their own view of registrations, the carry or the fallback. |
+
+**Tests.** `TestOpenLiarsThatVoteNilPutOffARenewal` is expected to fail. `TestLiarsThatWasteTheirTurnsForceNoRenewal` holds what a fix must keep.
