@@ -163,7 +163,7 @@ func (w *Wallet) meetUnanchored(ctx context.Context, v *view, from uint64) (unhe
 
 // listUnanchored returns what the nodes say are the key's payments from a nonce on: in blocks, reverted or waiting.
 // Enough nodes must be on the view's fork and done with its reset, before which they may lack payments that it will bring back.
-// It names the nodes that gave no list, or only a part.
+// A payment is true if one of those lists it. It names the nodes that gave no list, or only a part.
 func (w *Wallet) listUnanchored(ctx context.Context, v *view, from uint64) (found map[chain.Payment]bool, unheard []string, err error) {
 	c, whole, heard := w.client, 0, map[string]bool{}
 	type listing struct {
@@ -181,7 +181,7 @@ func (w *Wallet) listUnanchored(ctx context.Context, v *view, from uint64) (foun
 		return listing{node, payments, err}
 	}) {
 		for _, p := range l.payments {
-			found[p] = true
+			found[p] = found[p] || l.err == nil
 		}
 		if heard[l.node] = l.err == nil || errors.As(l.err, new(behindError)); l.err != nil {
 			failed.add(l.node, l.err)

@@ -104,6 +104,9 @@ func (e *errand) run(ctx context.Context, tasks []*task) error {
 			return err
 		}
 	}
+	if err := e.recallOwn(ctx, tasks); err != nil {
+		return err
+	}
 	// No void is needed for what is decided.
 	if slices.ContainsFunc(tasks, func(t *task) bool { return t.entry.State == Cancelling }) {
 		if _, err := e.survey(ctx, false); err != nil {

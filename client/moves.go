@@ -104,7 +104,9 @@ func (b *book) cancel(e *Entry) *Entry {
 func (b *book) move(e *Entry, m move, payment *chain.Payment, receipt *chain.Receipt) *Entry {
 	moved := *e
 	moved.State = moves[e.State][m]
-	if moved.State == "" || moved.State == e.State {
+	if e.Recalled && moved.State != "" {
+		moved.State, moved.Recalled = moves[Sent][m], false
+	} else if moved.State == "" || moved.State == e.State {
 		return e
 	}
 	if payment != nil {

@@ -167,6 +167,11 @@ func (p *Preview) count(b *book, v *view, fee uint64) {
 	for _, e := range b.liveEntries() {
 		first[e.Payment.Nonce] = max(first[e.Payment.Nonce], map[bool]uint64{true: e.Amount}[e.State != Cancelling])
 	}
+	for nonce, strangers := range b.unproven {
+		for _, stranger := range strangers {
+			first[nonce] = max(first[nonce], stranger.Amount)
+		}
+	}
 	for nonce, amount := range first {
 		// One that overdraws by itself takes nothing.
 		if nonce >= v.Committed.Nonce && amount < v.Committed.Balance {

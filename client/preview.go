@@ -37,7 +37,7 @@ type Preview struct {
 	Due         int
 	Total, Fees *big.Int
 	Balance     uint64
-	// Owed is what the book's open orders will take from the balance first, be they this payroll's or not.
+	// Owed is what open orders will take from the balance first, be they this payroll's, this book's or another's.
 	Owed *big.Int
 	// PaidEarlier counts those that are proven paid or would be skipped as paid, and Open those that may have been sent.
 	PaidEarlier, Open int

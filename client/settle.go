@@ -157,12 +157,11 @@ func (e *errand) proveNeighbours(ctx context.Context, tasks []*task) {
 		return
 	}
 	var ahead, behind []uint64
-	attended := func(entry *Entry) bool { _, found := e.attended.Load(entry.Key); return found }
 	_ = e.shelf.use(ctx, func(b *book) { // what is not proven stays open
 		open := b.open()
 		unknown := func(nonce uint64) bool {
 			block, isOpen := open[nonce]
-			return isOpen && block == nil && !slices.ContainsFunc(b.holders(nonce), attended)
+			return isOpen && block == nil && !slices.ContainsFunc(b.holders(nonce), e.attends)
 		}
 		for nonce := range open {
 			if nonce < after && nonce >= e.finalNonce.Load() && unknown(nonce) {

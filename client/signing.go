@@ -40,6 +40,9 @@ func (e *errand) sign(ctx context.Context, then move) error {
 				continue
 			} else if e.payroll == "" && e.compares {
 				decision, match = b.judge(t.entry, &t.order, e.view, e.client.ChainID())
+				if decision != moveHold {
+					t.entry = b.rule(t.entry, e.view)
+				}
 			}
 			switch decision {
 			case moveHold:

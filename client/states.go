@@ -87,7 +87,7 @@ type Entry struct {
 	ReplacedIn []string `json:"replaced_in,omitempty"`
 	// Number counts the book's orders as they were recorded.
 	Number uint64 `json:"number"`
-	// Ruled says that no order or unknown payment with a Number up to it has paid this row, and RuledUnseen
+	// Ruled says that no order or unknown payment with a Number up to it has paid this one, and RuledUnseen
 	// that none has of the unknown payments below that nonce which no node shows. The payer has accepted both.
 	Ruled       uint64 `json:"ruled,omitempty"`
 	RuledUnseen uint64 `json:"ruled_unseen,omitempty"`
@@ -107,6 +107,8 @@ type Entry struct {
 	// Adopted says that the order was skipped for its payment, and Shared that another order had been before it.
 	Adopted bool `json:"adopted,omitempty"`
 	Shared  bool `json:"shared,omitempty"`
+	// Recalled says that the wallet began the cancel, which is to end the payment and not the order.
+	Recalled bool `json:"recalled,omitempty"`
 	// NonceUsed is set by Pending if an anchored payment has used the nonce, and no node has shown which.
 	NonceUsed bool `json:"nonce_used,omitempty"`
 }

@@ -31,7 +31,7 @@ func (w *Wallet) void(b *book, nonce uint64, now time.Time) *chain.Payment {
 	return b.gaps[nonce].Void
 }
 
-// stillWaiting returns the nonces for which some node has a payment that can pay, if another book's is in a gap below a nonce.
+// stillWaiting returns the nonces for which an up-to-date node has a payment that can pay, if another book's is in a gap below a nonce.
 // The nodes may have lost that one since the book met it. It returns nil if they were not asked, or did not say.
 func (w *Wallet) stillWaiting(ctx context.Context, v *view, below uint64) map[uint64]bool {
 	inGap := false
@@ -48,8 +48,8 @@ func (w *Wallet) stillWaiting(ctx context.Context, v *view, below uint64) map[ui
 		return nil
 	}
 	listed, now := map[uint64]bool{}, chain.TimeOf(w.client.now())
-	for p := range found {
-		listed[p.Nonce] = listed[p.Nonce] || !p.ExpiredAt(now)
+	for p, current := range found {
+		listed[p.Nonce] = listed[p.Nonce] || (current && !p.ExpiredAt(now))
 	}
 	return listed
 }
@@ -63,6 +63,13 @@ func (e *errand) unblock(ctx context.Context, node string, own []posting) (busy 
 		return true, nil
 	}
 	defer w.unblocking.Unlock()
+	last := own[len(own)-1].payment.Nonce
+	err = w.recall(ctx, func(entry *Entry) bool {
+		return entry.State == Sent && entry.Payroll == "" && entry.Payment.Nonce < last && !e.onlyVoids && !w.attends(entry)
+	})
+	if err != nil {
+		return false, nil //nolint:nilerr // the payment's own error says more
+	}
 	reading, cancel := context.WithTimeout(ctx, 4*w.client.patience)
 	defer cancel()
 	v, err := w.survey(reading, false)
@@ -72,7 +79,6 @@ func (e *errand) unblock(ctx context.Context, node string, own []posting) (busy 
 	if e.outdated(ctx, own) {
 		return true, nil
 	}
-	last := own[len(own)-1].payment.Nonce
 	if e.halt = e.stoppedPayroll(ctx, v.Committed.Nonce, last); e.halt != nil {
 		return false, nil
 	}

@@ -54,6 +54,11 @@ func (c *Client) OpenWallet(key chain.Signer, dir string) (*Wallet, error) {
 	return w, nil
 }
 
+func (w *Wallet) attends(e *Entry) bool {
+	_, found := w.attended.Load(e.Key)
+	return found
+}
+
 // path names a file that belongs to this key on this chain.
 func (w *Wallet) path(name string) string {
 	return filepath.Join(w.dir, fmt.Sprintf("%.16s-%.16s.%s", w.key.Public().String(), w.client.ChainID().String(), name))

@@ -6,4 +6,6 @@
 
 **The models.** The Go model's payer gives no token, an old one, or one whose list it has read and found true, and a row may take only a payment from an accepted list. It fails once tokens are ignored. It also takes one node away now. TypeScript's model no longer excuses a second payment if the first waited at a node throughout a call with no fault. Both draw resets that carry and that revoke, a node on an old fork, pruning and wrong clocks. The one excuse that is left is [a payment that no node could show](payment-waits-at-a-silent-node.md).
 
+**The clerk.** `TestAClerk` could leave a month open if "no answer is sure to be true", passed any refusal that it did not know, and never answered a held order of a past month. All three excuses are gone. It still lets payments expire before it changes its book, since one that reached no node is the case that remains, and it gives a past month's changed sheet no new name.
+
 **The lost check.** `TestARowIsNotCalledUnpaidBesideThePaymentThatPaidIt` once expected a first run to be held, because it took the payment that had overdrawn. That payment is no longer a candidate. The test now demands the hold, the refusal with no token, and the right payment.

@@ -4,7 +4,7 @@ import * as v from "valibot";
 import { expiryOf } from "./expiry.js";
 import { paymentID } from "./hashes.js";
 import { signed } from "./key.js";
-import { Entry, isLive, isVoid, move, samePayment } from "./orders.js";
+import { alike, Entry, isLive, isRecallable, isVoid, move, samePayment } from "./orders.js";
 import { Proven } from "./proof.js";
 import { has, including, Ranges } from "./ranges.js";
 import { isSettled } from "./receipts.js";
@@ -109,6 +109,9 @@ export function notice(book: Book, payment: Payment): void {
   if (!isStrange(book, payment)) return;
   book.strangers = [...book.strangers, payment].sort((a, b) => Number(a.nonce - b.nonce));
   book.unsureUntil = undated;
+  // Of two payments with one nonce only one pays.
+  for (const entry of book.orders.filter(isRecallable))
+    if (alike(entry, payment) && entry.payment?.nonce !== payment.nonce) entry.match = payment;
 }
 
 /** Forgets the oldest anchored strangers. One that still waits may never pay, and one of a nonce that is not known is unseen already. */

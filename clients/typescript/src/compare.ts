@@ -102,29 +102,29 @@ async function meetUnanchored(desk: Desk, sight: Sight, signal: AbortSignal): Pr
   return unheard;
 }
 
-/** Returns those of some nonces that have no stranger, or one that the nodes have lost since the book met it. */
+/** Returns those of some nonces that have no stranger, or one that no node which is up to date has. */
 export async function deserted(desk: Desk, nonces: bigint[], signal: AbortSignal): Promise<bigint[]> {
   const book = await desk.record.read(signal);
   const others = new Set(book.strangers.map(({ nonce }) => nonce));
   for (const nonce of openNonces(book).keys()) others.delete(nonce);
   if (!nonces.some((nonce) => others.has(nonce))) return nonces;
   const sight = await sightAccount(desk.chain, desk.address, signal);
-  const { found } = await listUnanchored(desk, sight, sight.committed.nonce, signal);
-  const listed = new Set(found.filter((payment) => expiryOf(payment) >= desk.chain.nodes.now()).map(({ nonce }) => nonce));
+  const { current } = await listUnanchored(desk, sight, sight.committed.nonce, signal);
+  const listed = new Set(current.filter((payment) => expiryOf(payment) >= desk.chain.nodes.now()).map(({ nonce }) => nonce));
   return nonces.filter((nonce) => !others.has(nonce) || (nonce >= sight.committed.nonce && !listed.has(nonce)));
 }
 
 /**
  * Returns what the nodes say are the key's payments from a nonce on: in blocks, reverted or waiting. Enough nodes
  * must be on the account's fork and done with its reset, before which they may lack payments that it will bring back.
- * It names the nodes that gave no list, or only a part.
+ * What those list is current. It names the nodes that gave no list, or only a part.
  */
 async function listUnanchored({ chain, address }: Desk, sight: Sight, from: bigint, signal: AbortSignal) {
   const { nodes, patienceMs, genesis } = chain;
   const found = new Map<string, Payment>();
   const watchdog = new Watchdog(signal, 2 * staysInPatiences * patienceMs);
   const unheard = new Set(nodes.all);
-  let whole = 0;
+  let [whole, current] = [0, [] as Payment[]];
   const ask = async (node: Node, path: string) => {
     const own = AbortSignal.any([watchdog.signal]);
     for (const began = performance.now(); ; await sleep(patienceMs / 6, own)) {
@@ -136,20 +136,21 @@ async function listUnanchored({ chain, address }: Desk, sight: Sight, from: bigi
     }
   };
   const list = async (node: Node) => {
-    const doubts = [];
+    const pages = [];
     for (let next: bigint | undefined = from; next !== undefined; ) {
       const path: string = `/v1/accounts/${address}/unanchored?from=${next}`;
       const { said, covers } = await ask(node, path);
       for (const payment of said.payments) found.set(paymentID(genesis.chainID, payment) + payment.signature, payment);
-      doubts.push({ covers, resetting: said.resetting || covers.fork > sight.at.fork });
+      pages.push({ payments: said.payments, covers, resetting: said.resetting || covers.fork > sight.at.fork });
       ensure(said.next === undefined || said.next > next, "its list does not end");
       next = said.next;
     }
     unheard.delete(node);
-    for (const { covers, resetting } of doubts) {
+    for (const { covers, resetting } of pages) {
       ensure(!resetting, "a reset is under way, and may bring payments back");
       new Floor(sight.at).check(covers);
     }
+    current = current.concat(pages.flatMap(({ payments }) => payments));
     // A payment may wait at one node alone, so each gets its full patience.
     if (++whole === nodes.witnesses) watchdog.allow(patienceMs);
     return [];
@@ -159,5 +160,5 @@ async function listUnanchored({ chain, address }: Desk, sight: Sight, from: bigi
   );
   watchdog.end();
   ensure(whole >= nodes.witnesses, `the payments that are not yet anchored can't be listed:\n${failures.flat().join("\n")}`);
-  return { found: [...found.values()], unheard: [...unheard].map(({ url }) => url) };
+  return { found: [...found.values()], current, unheard: [...unheard].map(({ url }) => url) };
 }

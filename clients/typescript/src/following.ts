@@ -9,6 +9,7 @@ import { paymentID } from "./hashes.js";
 import type { Node } from "./node.js";
 import { type Entry, move, samePayment } from "./orders.js";
 import type { Outcome, Proven } from "./proof.js";
+import { recall } from "./recall.js";
 import { type Firmness, isSettled, post, prove, Wait } from "./receipts.js";
 import type { Hex, Payment } from "./shapes.js";
 import { findUser, learnUsers, survey } from "./survey.js";
@@ -148,6 +149,8 @@ export class Following {
     this.#clearing.add(node);
     try {
       await survey(this.desk, watch.signal);
+      const isInWay = ({ nonce }: Payment) => nonce < to && !this.#attended.has(nonce) && !watch.onlyVoids;
+      await recall(this.desk, ({ state, payment }) => state === "sent" && isInWay(payment), watch.signal);
       // Each payment that turns out to be dropped leaves a nonce to void.
       while (await this.#postBlockers(node, from, to, voidSigned, watch));
     } catch {

@@ -36,10 +36,12 @@ export const Entry = v.object({
   payment: v.optional(Payment),
   /** The latest that was proven of that payment. A reset may have undone one that is committed or failed. */
   outcome: v.optional(Proven),
-  /** The payment on the chain that a held order resembles. */
+  /** The payment on the chain that a held order resembles, or that has come since a sent one was signed. */
   match: v.optional(Payment),
   /** The match that its caller was last asked about. */
   shown: v.optional(Payment),
+  /** Whether the wallet began the cancel, which is to end the payment and not the order. */
+  recalled: v.optional(v.boolean()),
 });
 /** An Entry is an order as the book holds it. */
 export type Entry = v.InferOutput<typeof Entry>;
@@ -47,13 +49,18 @@ export type Terms = Pick<Entry, "to" | "amount" | "reference">;
 
 /** Makes a move if it is allowed. Nothing else changes a state. */
 export function move(entry: Entry, move: Move): void {
-  entry.state = next(entry.state, move) ?? entry.state;
+  if (!next(entry.state, move)) return;
+  entry.state = next(entry.recalled ? "sent" : entry.state, move) ?? entry.state;
+  delete entry.recalled;
 }
 
 export const isClosed = (entry: Entry): boolean => !next(entry.state, "cancel");
 export const needsPayment = (entry: Entry): boolean => !!next(entry.state, "sign");
 /** A live order has a payment that may have paid, or may yet. */
 export const isLive = (entry: Entry): entry is Entry & { payment: Payment } => !!next(entry.state, "pay");
+
+export const isRecallable = ({ state, outcome, key }: Entry): boolean =>
+  (state === "sent" || state === "signed") && !outcome && !isAutomatic(key);
 
 export const sameTerms = (a: Terms, b: Terms): boolean => a.to === b.to && a.amount === b.amount && a.reference === b.reference;
 /** Two may be one debt if they differ only in that one has no reference. */

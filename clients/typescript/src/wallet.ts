@@ -22,6 +22,7 @@ import {
 } from "./orders.js";
 import type { Proven } from "./proof.js";
 import { including } from "./ranges.js";
+import { recall } from "./recall.js";
 import { checkFirmness, type Firmness } from "./receipts.js";
 import { Record } from "./record.js";
 import { Hash, type Hex, maxUint64, type Payment, parsePayment, shaped, toJSON } from "./shapes.js";
@@ -83,6 +84,8 @@ export class Wallet {
     try {
       for (;;) {
         const payment = await this.#paymentFor(request);
+        const hasCompared = !!request.unseen;
+        if (request.keyed && request.ifHeld !== "pay" && !hasCompared) await this.#recall(key, payment, signal);
         const result = await this.#follow(key, payment, { ...options, want, signal });
         if (result.status === "dropped" && (await this.order(key, { signal }))?.state === "cancelled") throw new Cancelled(key);
         // An expiry that this call chose is the caller's limit. An earlier call's is not.
@@ -122,6 +125,7 @@ export class Wallet {
       return unknown.key;
     });
     const key = await entering.catch(unsettled(unknown.key, payment));
+    await this.#recall(key, payment, signal);
     const result = await this.#follow(key, payment, { ...options, want, signal });
     if (isAutomatic(key)) await this.#tidy(key);
     return result;
@@ -132,6 +136,8 @@ export class Wallet {
     checkFirmness(want);
     const signal = signalOf(options);
     const open = (await this.pending({ signal })).filter(isLive).filter(({ state }) => state !== "signed");
+    const [oldest] = open;
+    if (oldest) await recall(this.#desk, ({ state }) => state === "sent", signal).catch(unsettled(oldest.key, oldest.payment));
     const following = open.map(async ({ key, payment }) => {
       const own = AbortSignal.any([signal]); // Node warns of a leak if many listen to one signal.
       await this.#follow(key, payment, { ...options, want, signal: own });
@@ -231,6 +237,10 @@ export class Wallet {
     ensure(entry.payment, "the book has been put back to an older copy during the call");
     if (entry.state === "cancelling" && !send) throw new Unsettled(entry.payment, "its cancel has not ended", key);
     return entry.payment;
+  }
+
+  #recall(key: string, payment: Payment, signal: AbortSignal): Promise<void> {
+    return recall(this.#desk, (entry) => entry.key === key, signal).catch(unsettled(key, payment));
   }
 
   async #follow(key: string, payment: Payment, watch: Watch): Promise<Result> {

@@ -47,6 +47,15 @@ async function putBackAfter(s: Scene, useNonce: () => Promise<unknown>): Promise
   await fails(s.open(backup).pay(order(2), "final"), /^Held: another book may have used the key.*n0/);
 }
 
+/** Leaves k2 sent and at no node, has another device pay it, and demands that a call does not pay it again. */
+async function paidMeanwhile(s: Scene, call: () => Promise<unknown>, paid: string): Promise<void> {
+  for (const n of [1, 2]) await s.lose(order(n));
+  await s.open().pay(order(2), "committed");
+  await call();
+  await s.wallet.pay(order(2, { ifHeld: "skip" }), "final");
+  await s.paid(paid);
+}
+
 export const secondBook: Record<string, (s: Scene) => Promise<void>> = {
   async "a payment that was skipped for one order holds the one that it was signed for"(s) {
     const { payment } = await s.open().pay(order(1), "final");
@@ -156,6 +165,37 @@ export const secondBook: Record<string, (s: Scene) => Promise<void>> = {
     await s.wallet.settle(dead, "final");
     first(s).down = true;
     await s.wallet.sign(order(1, { key: "the month after" }));
+  },
+
+  async "an order that another book has paid meanwhile is not sent again by its repeat"(s) {
+    await paidMeanwhile(s, () => fails(s.wallet.pay(order(2), "final"), /^Held/), "2,0");
+  },
+
+  async "nor by a later order"(s) {
+    await paidMeanwhile(s, () => s.wallet.pay({ to: order(7).to, amount: 7n }, "final"), "2,0,7");
+  },
+
+  async "nor by a resume"(s) {
+    await paidMeanwhile(s, () => s.wallet.resume("final"), "2,0");
+  },
+
+  async "an order that was signed in spite of another book's payment is sent again"(s) {
+    await s.open().pay(order(2), "committed");
+    await s.lose(order(2, { ifHeld: "pay" }));
+    await s.wallet.pay(order(2), "final");
+    await s.paid("2,2");
+  },
+
+  async "a node that is left behind keeps no gap open"(s) {
+    for (const n of [1, 2]) await s.lose(order(n));
+    const [lost, waiting] = await s.wallet.unsettled();
+    const [, other, behind] = s.cluster.nodes as [ModelNode, ModelNode, ModelNode];
+    behind.stranded = s.cluster.ledger.copy();
+    behind.pool.set(0n, lost as kestrel.Payment);
+    other.pool.set(1n, waiting as kestrel.Payment);
+    await s.time.pass(3000);
+    await s.open().pay(order(2, { ifHeld: "skip" }), "final");
+    await s.paid("0,2");
   },
 
   async "a lost book goes on once a hidden payment has expired by the ledger's time"(s) {

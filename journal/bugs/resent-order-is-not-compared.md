@@ -1,0 +1,13 @@
+# A wallet sent an order again after another book had paid it
+
+**Found by** a tester, a model, from reading. Stories showed it in both clients.
+
+**How it showed.** Two invoices were signed, and reached no node. Another device paid the second, with the first one's nonce. A repeat, a later order or a resume then sent the second's old payment, and it paid twice.
+
+**Cause.** A book compared only before it signed. Only a payroll's rerun did so before it sent.
+
+**Fix.** A wallet compares before it sends again an order or row that it has not seen in a block. If a like payment has come since the signature, and the nonce is unused, it recalls its own. That is a cancel which ends in `lapsed`, so the order is then held like any other, with the usual answers. Refusing to send would have needed new advice, and would have left a copy at some node free to pay.
+
+**Cost.** One comparison for each repeat, and for settling what `Sign` gave. A recall costs the fee, even if the like payment was for another debt. The comparison gets 9 s, or in Go half of a shorter call, since one node must be enough to see an order through. If it fails, the wallet goes by what its book has.
+
+**Test.** `TestAnOrderThatAnotherBookHasPaidMeanwhileIsNotSentAgain`, and four stories in `TestTheBookOfOrders`.
