@@ -140,6 +140,12 @@ func TestANewBookHearsEveryNode(t *testing.T) {
 		s.fails(s.wallet(), invoice(2).skipped(""), nil)
 		s.hasPaid(2)
 	})
+	tell(t, "and soon says which one hangs", func(s story) {
+		s.with(func() { s.slow = map[string]time.Duration{"a": time.Hour} })
+		if _, err := s.wallet().Pay(s.within(5*time.Second), invoice(1), Final); !errors.Is(err, ErrHeldUnheard) {
+			s.Errorf("got %v", err)
+		}
+	})
 	tell(t, "but only once", func(s story) {
 		s.fails(s.wallet(), invoice(9), nil)
 		s.with(func() { s.away = "c" })

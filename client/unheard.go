@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"time"
 
 	"harbor.example/kestrel/chain"
 )
@@ -26,13 +27,14 @@ func (b *book) dateUnsure(now chain.Time) {
 	}
 }
 
-// surveyAll compares, and gives a node that was not heard a second chance: one lost answer is no reason to hold an order.
+// surveyAll compares, and gives a node that failed at once a second chance: one lost answer is no reason to hold an order.
 func (w *Wallet) surveyAll(ctx context.Context) (view, error) {
+	again := time.Now().Add(w.client.patience)
 	v, err := w.survey(ctx, true)
-	if err != nil || v.unheard == nil || v.silent != nil { // a silent one has been waited for already
+	if err != nil || v.unheard == nil || time.Until(again) <= 0 {
 		return v, err
 	}
-	pause(ctx, w.client.patience)
+	pause(ctx, time.Until(again))
 	return w.survey(ctx, true)
 }
 

@@ -6,6 +6,8 @@ import { type Action, certifiedFork, remarksOn, type View, viewOf } from "./view
 
 /** How long a call goes on before the page says what is in its way. */
 const patienceMs = 10_000;
+/** An order may wait longer for silent nodes before it is signed or held, and starts afresh if it is cut short. */
+const signingMs = 30_000;
 /** The buttons rest for this long after a click, since another may take that one's place before a second click. */
 const restMs = 1000;
 const forkEveryMs = 2000;
@@ -30,7 +32,7 @@ export class Orders {
 
   /** Waits only for a certificate, which the book then shows in every tab. The rest is left to refresh. */
   pay(order: Order & { key: string }): Promise<unknown> {
-    return this.#work(order.key, (signal) => this.wallet.pay(order, "committed", { signal }));
+    return this.#work(order.key, (signal) => this.wallet.pay(order, "committed", { signal }), signingMs);
   }
 
   /** Shows the book, and sees through whatever may have been sent, since the tab that sent it may have closed. */
@@ -63,10 +65,10 @@ export class Orders {
   #lockOf = (key: string) => `kestrel-order/${this.wallet.address}/${key}`;
 
   /** Returns the call's error, if it has one. */
-  async #work(key: string, call: (signal: AbortSignal) => Promise<unknown>): Promise<unknown> {
+  async #work(key: string, call: (signal: AbortSignal) => Promise<unknown>, limitMs = patienceMs): Promise<unknown> {
     this.#working.set(key, (this.#working.get(key) ?? 0) + 1);
     try {
-      await navigator.locks.request(this.#lockOf(key), { mode: "shared" }, () => call(AbortSignal.timeout(patienceMs)));
+      await navigator.locks.request(this.#lockOf(key), { mode: "shared" }, () => call(AbortSignal.timeout(limitMs)));
       this.#problems.delete(key);
       return undefined;
     } catch (error) {

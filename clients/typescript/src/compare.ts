@@ -159,6 +159,7 @@ async function listUnanchored({ chain, address }: Desk, sight: Sight, from: bigi
     nodes.all.map((node) => list(node).catch((error) => [`  ${node.url}: ${messageOf(error)}`])),
   );
   watchdog.end();
-  ensure(whole >= nodes.witnesses, `the payments that are not yet anchored can't be listed:\n${failures.flat().join("\n")}`);
+  const listed = whole >= nodes.witnesses && !signal.aborted;
+  ensure(listed, `the payments that are not yet anchored can't be listed:\n${failures.flat().join("\n")}`);
   return { found: [...found.values()], current, unheard: [...unheard].map(({ url }) => url) };
 }

@@ -13,7 +13,7 @@ import (
 // hasten makes the page's calls for orders give up after a second, but not before an order is listed: a busy machine may take that long to save one.
 func (d desk) hasten() (undo func()) {
 	d.get(`(window.timeout = AbortSignal.timeout, AbortSignal.timeout = (ms) => {
-		if (ms !== 10_000) return timeout(ms);
+		if (ms !== 10_000 && ms !== 30_000) return timeout(ms);
 		const call = new AbortController();
 		const ticks = setInterval(() => {
 			if (orders.children.length > 0) call.abort(new DOMException("signal timed out", "TimeoutError")), clearInterval(ticks);
@@ -101,6 +101,18 @@ func TestTheExampleSaysOnlyWhatIsTrue(t *testing.T) {
 		other.set(frozen)
 		d.MustReload().MustWaitLoad()
 		d.spent(0, 0)
+	})
+
+	run("a first order is held while a node is frozen, and can be checked again", func(d desk) {
+		d = d.load()
+		d.submit("setup", "anchor", d.net.Manifest.Anchor.API, "nodes", d.node.url+","+strings.Join(d.net.URLs[:2], ","), "seed", seedOf(d.wallet))
+		d.spent(0, 0)
+		d.node.set(frozen)
+		d.submit("pay", "to", payee, "amount", "5")
+		d.lists("5 Held")
+		d.node.set(noFault)
+		d.press("Check again")
+		d.lists("5 PAID")
 	})
 
 	run("a new tab lists the orders in an outage", func(d desk) {

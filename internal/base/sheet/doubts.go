@@ -84,11 +84,7 @@ func (r record) groupsAfter(place int) string {
 // Doubts names a row that may be a title, and each amount by which a person could mean something else than Number reads,
 // unless the rest of the file settles it. Call it once Rows has ended.
 func (t *Table) Doubts() (doubts []Note) {
-	// A title, such as an account and a year, looks just like a row that sorting has put first.
-	if t.above.text != nil {
-		text := "it is read as a row, but stands above the header and may be a title; remove any title, and move the header from line %d to the top"
-		doubts = append(doubts, Note{t.above.firstLine, fmt.Sprintf(text, t.HeaderLine)})
-	}
+	doubts = t.titleDoubts()
 	for _, s := range t.amounts.suspects {
 		if text := t.amounts.doubt(s, t.delimiter); text != "" {
 			doubts = append(doubts, Note{s.line, text})

@@ -36,6 +36,7 @@ type record struct {
 func (t *Table) Rows() iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		for _, part := range []part{t.above, t.below} {
+			t.loner = loner{due: part.firstLine}
 			for r := range t.records(part) {
 				if r.err == nil && t.isFiller(r) {
 					t.noteSkipped(r)
@@ -93,6 +94,8 @@ func isFilled(cell string) bool { return trim(cell) != "" }
 func (t *Table) noteSkipped(r record) {
 	if strings.HasPrefix(r.cells[0], "#") {
 		t.Skipped = append(t.Skipped, Note{r.line, r.cells[0]})
+	} else if slices.Equal(r.cells, t.header) {
+		t.noteRepeatedHeader(r)
 	}
 }
 
@@ -106,6 +109,7 @@ func (t *Table) row(r record) (Row, error) {
 	}
 	t.amounts.see(r, t.delimiter)
 	t.noteOtherAddresses(r)
+	t.loner.see(r)
 	return row, nil
 }
 

@@ -65,6 +65,8 @@ type Table struct {
 	// above are the rows that sorting has put before the header.
 	above, below part
 	amounts      amounts
+	loner        loner
+	laterTitles  []Note
 }
 
 // A part is some of a file's lines.

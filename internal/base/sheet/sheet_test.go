@@ -48,6 +48,7 @@ func TestATableIsTheSameHoweverItWasSaved(t *testing.T) {
 	clean := "to,amount,ref\na,1000000,7\nb,5,\n"
 	for _, text := range []string{
 		clean,
+		"to,amount,ref\na,1000000,7\n\nto,amount,ref\nb,5,\nto,amount,ref\n",
 		"\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n"),
 		strings.ReplaceAll(clean, "\n", "\r"),
 		"\xff\xfe" + strings.Join(strings.Split(strings.ReplaceAll(clean, ",", "\t"), ""), "\x00") + "\x00",
@@ -99,6 +100,8 @@ func TestATitleShapedLikeARowIsDoubted(t *testing.T) {
 		"Acme,@,2027\nname,to,amount\nZoe,@,5\nBo,@,6\n":      doubt,
 		"@,2027\n@,3\n@,4\nto,amount\n@,5\n":                  doubt,
 		"f" + address[1:] + ",2027\n@,3\n@,4\nto,amount,ref":  doubt,
+		"to,amount\n@,5\n\n@,2027\nto,amount\n@,6\n":          "line 4: it is read as a row, but stands alone above a repeated header",
+		"to,amount\n@,5\n,\n@,2027\n\nto,amount\n@,6\n":       "line 4: it is read as a row, but stands alone above a repeated header",
 		// Each of these may have been sorted with its header, and may as well have a title that sorts first.
 		"@,2027\n@,2500\n@,3100\nto,amount\n":                 doubt,
 		"Acme,@,2027\nBo,@,3\nname,to,amount\nZoe,@,4\n":      doubt,
