@@ -54,10 +54,12 @@ func (w *Wallet) compare(ctx context.Context, v, last *view) error {
 	if err != nil {
 		return err
 	}
+	asked := time.Now()
 	unheard, err := w.meetUnanchored(ctx, v, from)
 	if err != nil {
 		return err
 	}
+	hung := time.Since(asked) >= w.client.patience
 	absent := make(chan []string, 1)
 	lost, err := w.learnUsers(ctx, unknown, func(ctx context.Context, nonce uint64) (user *Outcome, err error) {
 		began := time.Now()
@@ -80,6 +82,7 @@ func (w *Wallet) compare(ctx context.Context, v, last *view) error {
 	} else if lost > 0 {
 		v.unseen, v.silent = lost, <-absent
 	}
+	v.waitedOut = hung || v.silent != nil
 	return w.passUnheard(ctx, v, unheard)
 }
 

@@ -27,6 +27,8 @@ type view struct {
 	// unheard are the nodes that gave no list of waiting payments, if the book is unsure until some time.
 	unheard     []string
 	unsureUntil chain.Time
+	// waitedOut says that some node was silent for all the time that it was given.
+	waitedOut bool
 	// met is the copy of the book that did so.
 	met *book
 }

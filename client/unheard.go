@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"strings"
-	"time"
 
 	"harbor.example/kestrel/chain"
 )
@@ -29,12 +28,11 @@ func (b *book) dateUnsure(now chain.Time) {
 
 // surveyAll compares, and gives a node that failed at once a second chance: one lost answer is no reason to hold an order.
 func (w *Wallet) surveyAll(ctx context.Context) (view, error) {
-	again := time.Now().Add(w.client.patience)
 	v, err := w.survey(ctx, true)
-	if err != nil || v.unheard == nil || time.Until(again) <= 0 {
+	if err != nil || v.unheard == nil || v.waitedOut {
 		return v, err
 	}
-	pause(ctx, time.Until(again))
+	pause(ctx, w.client.patience)
 	return w.survey(ctx, true)
 }
 

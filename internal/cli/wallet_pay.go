@@ -8,6 +8,7 @@ import (
 	"os"
 	"reflect"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -61,8 +62,20 @@ func (c *walletPayCommand) payOne(ctx context.Context, nodes *client.Client, wal
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	patience := cmp.Or(c.Timeout, signingTimeout)
-	unsigned := time.AfterFunc(patience, func() { cancel(fmt.Errorf("nothing was sent: gave up at %s", patience)) })
+	var repeats atomic.Bool // an earlier run may then have sent it
+	unsigned := time.AfterFunc(patience, func() {
+		if repeats.Load() {
+			cancel(fmt.Errorf("gave up at %s", patience))
+		} else {
+			cancel(fmt.Errorf("nothing was sent: gave up at %s", patience))
+		}
+	})
 	defer unsigned.Stop()
+	known, err := wallet.Has(ctx, strings.TrimSpace(given(c.ID)))
+	if err != nil {
+		return err
+	}
+	repeats.Store(known)
 	if err := c.To.check(ctx, nodes, wallet, strings.TrimSpace(given(c.ID))); err != nil {
 		return err
 	}

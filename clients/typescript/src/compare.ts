@@ -28,15 +28,19 @@ export interface Unseen {
   silent: string[];
   /** The nodes that gave no list of waiting payments, if the book is unsure. */
   unheard: string[];
+  /** Whether some node was silent for all the time that it was given. */
+  waitedOut: boolean;
 }
 
 /** Notes each payment by this key that the book doesn't know. It saves as it goes, so a call that gives up is not wasted. */
 export async function compare(desk: Desk, first: Sight, signal: AbortSignal): Promise<{ sight: Sight; unseen: Unseen }> {
   await desk.record.recallShelved(signal);
-  let [tries, unheard] = [0, [] as string[]];
+  let [tries, unheard, hung] = [0, [] as string[], false];
   const sight = await retry(signal, async () => {
     const sight = tries++ ? await survey(desk, signal) : first;
+    const asked = performance.now();
     unheard = await meetUnanchored(desk, sight, signal);
+    hung = Math.ceil(performance.now() - asked) >= desk.chain.patienceMs;
     return sight;
   });
   const before = await desk.record.read(signal);
@@ -61,7 +65,8 @@ export async function compare(desk: Desk, first: Sight, signal: AbortSignal): Pr
   const book = await desk.record.read(signal);
   const left = lacking(book.known, sight.final.nonce);
   const own = [...openNonces(book)].filter(([nonce, fork]) => fork === sight.at.fork && has(left, nonce));
-  return { sight, unseen: { nonces: sizeOf(left) - BigInt(own.length), silent, unheard } };
+  const nonces = sizeOf(left) - BigInt(own.length);
+  return { sight, unseen: { nonces, silent, unheard, waitedOut: hung || silent.length > 0 } };
 }
 
 /**

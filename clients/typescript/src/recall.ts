@@ -1,6 +1,7 @@
 // Another book may pay an order while this one's payment for it is in no block. That payment is then recalled:
 // it is raced by a void, as in a cancel, but its order only lapses, and so is held when it is next asked for.
 
+import { sightAccount } from "./accounts.js";
 import type { Book } from "./book.js";
 import { compare } from "./compare.js";
 import type { Desk } from "./desk.js";
@@ -18,10 +19,12 @@ export async function recall(desk: Desk, which: (entry: Entry & { payment: Payme
   const exposed = ({ orders, floor }: Book) =>
     orders.filter(isLive).filter((entry) => isRecallable(entry) && entry.payment.nonce >= max(committed, floor) && which(entry));
   if (!exposed(await desk.record.read(signal)).length) return;
-  await within(signal, 3 * desk.chain.patienceMs, async (looking) => {
-    const sight = await survey(desk, looking);
-    committed = sight.committed.nonce;
-    if (exposed(await desk.record.read(looking)).length) await compare(desk, sight, looking);
+  // A signal does not tell its deadline, so too few nodes must show soon, or a short call would never send.
+  const { patienceMs } = desk.chain;
+  await within(signal, 1.5 * patienceMs, async (looking, watchdog) => {
+    committed = (await sightAccount(desk.chain, desk.address, looking)).committed.nonce;
+    watchdog.allow(2.5 * patienceMs);
+    if (exposed(await desk.record.read(looking)).length) await compare(desk, await survey(desk, looking), looking);
   }).catch(() => {});
   await desk.record.edit(signal, (book) => {
     for (const entry of exposed(book).filter(({ match }) => book.strangers.some((p) => samePayment(match, p)))) {

@@ -61,11 +61,10 @@ export class Signing {
     if (send && isEmpty(shared.sight))
       throw new Refusal("unknown_sender", "this wallet has never been paid, so nothing was signed");
     if (keyed && !shared.unseen) {
-      const again = performance.now() + this.desk.chain.patienceMs;
       let compared = await compare(this.desk, shared.sight, signal);
       // One lost answer is no reason to hold an order, so a node that failed at once gets a second chance.
-      if (compared.unseen.unheard.length && performance.now() < again) {
-        await sleep(again - performance.now(), signal);
+      if (compared.unseen.unheard.length && !compared.unseen.waitedOut) {
+        await sleep(this.desk.chain.patienceMs, signal);
         compared = await compare(this.desk, await survey(this.desk, signal), signal);
       }
       Object.assign(shared, compared);

@@ -186,6 +186,12 @@ export const secondBook: Record<string, (s: Scene) => Promise<void>> = {
     await s.paid("2,2");
   },
 
+  async "one node is enough to send an order again in a short call"(s) {
+    await s.lose(order(1));
+    for (const node of s.cluster.nodes.slice(1)) node.down = true;
+    await s.wallet.pay(order(1), "committed", briefly(8000));
+  },
+
   async "a node that is left behind keeps no gap open"(s) {
     for (const n of [1, 2]) await s.lose(order(n));
     const [lost, waiting] = await s.wallet.unsettled();
