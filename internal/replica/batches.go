@@ -14,7 +14,7 @@ func (r *Replica) held() uint64 {
 	if carried := max(r.carryHeld(), r.orphans.HeldBelow()); carried > 0 {
 		return max(tip.Seq, carried)
 	}
-	if r.awaitsOldHeaders() {
+	if r.awaitsHistory() {
 		return r.chain.Published().Tip.Seq // so that proposers leave the tip alone if they need this vote
 	}
 	if prop := r.proposalAt(r.height.round()); prop != nil && prop.Fresh && r.chain.Holds(prop.Signed.Header.Tip) {

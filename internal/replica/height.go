@@ -15,6 +15,8 @@ type height struct {
 	parent    chain.Header
 	setCursor uint64
 	set       *chain.Set
+	// stays has the last answer of mostlyStays.
+	stays map[uint64]bool
 	// rotas are for this height and the next ones, as far as this set can tell.
 	rotas [heightsStreamed]chain.Rota
 	// began is when this node entered the height, and roundBegan the present round.

@@ -43,11 +43,11 @@ func (j judge) Valid(hash chain.Hash) consensus.Verdict {
 	if b.Known() && (b.Stage == chainstate.Invalid || b.Header.Seq != block.Tip.Seq || (!block.Carrying && b.Header.Parent != r.chain.Head().Tip.ID)) {
 		return consensus.Refuse
 	}
-	needsReplay := block.Carrying || !r.chain.Holds(r.chain.Head().Tip) || r.awaitsOldHeaders()
+	needsReplay := block.Carrying || !r.chain.Holds(r.chain.Head().Tip) || r.awaitsHistory()
 	if valid := j.h.evidence.Valid(); needsReplay && valid != nil && valid.Header == block {
 		return consensus.Accept // a quorum has answered for it, and a lock on it must not wait for a replay
 	}
-	if !block.Carrying && r.awaitsOldHeaders() {
+	if !block.Carrying && r.awaitsHistory() {
 		return consensus.Undecided
 	}
 	held := b.OnDisk()

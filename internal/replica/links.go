@@ -63,14 +63,6 @@ func (r *Replica) stillNeeded() bool {
 	return slices.ContainsFunc(linked[1:], wasIn) || (r.keepsOrphans() && slices.ContainsFunc(r.orphans.Holders(), wasIn))
 }
 
-// awaitsOldHeaders reports that a new set has yet to show that it has the ledger, and that this node can answer no client for want of
-// some blocks' headers. It must then back no fresh batch, since one that is anchored frees the old set to stop, and take them along.
-// A loan is left out: no fresh batch on one is anchored until a quorum has announced the carry.
-func (r *Replica) awaitsOldHeaders() bool {
-	_, lent := r.chain.Loan()
-	return r.chain.LacksHeaders() && !lent && r.anchor.LedgerHolders()[0] != r.height.setCursor
-}
-
 func (r *Replica) keepLinks() {
 	r.net.Want(r.linkedSets(), r.orphans.Holders())
 	stalled := r.reached(r.height.due.Add(stalledHeartbeat))

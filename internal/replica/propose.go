@@ -153,7 +153,7 @@ func (r *Replica) nextTip() (tip chain.BatchRef, evidence *chain.Certificate, fr
 	}
 	carry := r.orphans.Carry()
 	if !r.carrying() || carry.Done {
-		return tip, nil, r.chain.Holds(tip) && !r.awaitsOldHeaders() && !r.upkeep.Disk().Full
+		return tip, nil, r.chain.Holds(tip) && !r.awaitsHistory() && !r.upkeep.Disk().Full
 	}
 	// A carry is only a header, so a proposer need not hold what a quorum does.
 	reach := r.carryHeld()

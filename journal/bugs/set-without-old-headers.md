@@ -6,7 +6,7 @@
 
 **Cause.** A vote needs only the batches, and an answer to clients needs the blocks too. Honest nodes prove only what they have announced, so it takes a liar, and a quorum that hears no honest holder.
 
-**Fix.** Until a new set has a fresh batch anchored, a validator that lacks headers neither proposes one nor is among the first to prevote it. It reports the batches that it has announced, so idle blocks go on. An anchored fresh batch then shows that honest members can answer clients, and the old set stays until one does. Borrowers vote as before, since their custody already needs the headers.
+**Fix.** Until a new set has a fresh batch anchored, a validator that lacks headers neither proposes one nor is among the first to prevote it. It reports the batches that it has announced, so idle blocks go on. An anchored fresh batch then shows that honest members can answer clients, and the old set stays until one does. Borrowers were at first left out, [wrongly](borrowers-free-the-leavers.md).
 
 **Not built.** The first plan had the joiner take its own state for a snapshot after a minute. That gives up the receipts of final payments, and an archive's blocks, while honest nodes still hold them. Applying the rule outside a hand-over would let lost headers stop payments that go on today.
 

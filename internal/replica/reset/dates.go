@@ -42,7 +42,11 @@ func (m *Machine) honestClockReached(t chain.Time) bool {
 // hadHonestVoters reports that a set shares two-thirds of its stake with the new one, of which under a third is faulty.
 // A third of it was then honest, and it can have certified no date that their clocks refused.
 func (m *Machine) hadHonestVoters(cursor uint64) bool {
-	old, next := m.cfg.Anchor.SetAt(cursor), m.cfg.Anchor.SetAt(m.firstNewCursor())
+	return ShareTwoThirds(m.cfg.Anchor.SetAt(cursor), m.cfg.Anchor.SetAt(m.firstNewCursor()))
+}
+
+// ShareTwoThirds reports that so much of the stake is in the same hands in both sets.
+func ShareTwoThirds(old, next *chain.Set) bool {
 	var shared float64
 	for _, v := range old.Members() {
 		if i, stays := next.Index(v.Key); stays {
