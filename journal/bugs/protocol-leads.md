@@ -23,4 +23,4 @@ Models wrote these down while reviewing the protocol. Each is settled by reading
 | 2.5 s for each hostile turn | Stays, since [no fix is possible](hostile-turns-miss-the-ten-seconds.md). |
 | The last 30 s of registrations, with long epochs | Stays. The cursor rests by design, and promise 3 is checked apart. |
 | An idle block counts as the first | Stays. Promise 5 owes blocks, and payments are owed after it. |
-| A revocation, if a wait began before a quorum was healed | Stays. Asking that some node really timed out would catch no more: the known faults made honest nodes do just that. So the seeds are still weak here, and directed tests check the receipts themselves. |
+| A revocation, if a wait began before a quorum was healed | Stays. It is used in 20 seeds of 3,000, and never covers a holder that gives its block up. We built a stricter check, in which the wait for reports excuses nothing that a voter had itself reported. It passed the same 3,000 seeds, and passed them too with voters that gave up any download after 4.5 s, so it was dropped. Few seeds leave a block with only slow holders, and directed tests check those receipts themselves. |
