@@ -245,7 +245,7 @@ func (m *Machine) passHoles() {
 		return b.here || (b.tries == 0 && len(serving(servers, b.header.Seq)) > 0)
 	}
 	for _, b := range f.queue {
-		if parent, held := f.waits(b); held && hopeful(b) && (parent == nil || !hopeful(parent) || (b.stored && !parent.here)) {
+		if parent, held := f.waits(b); held && hopeful(b) && (parent == nil || !hopeful(parent) || (b.stored && !parent.stored)) {
 			b.skips = true
 		}
 	}

@@ -69,6 +69,25 @@ func TestStoredBatchesPassAHoleThatNobodyFills(t *testing.T) {
 	}
 }
 
+// Nobody need fetch an empty batch, but it waits for the rest of the hole like any other.
+func TestStoredBatchesPassAHoleThatEndsInAnEmptyBatch(t *testing.T) {
+	r := newRig(t)
+	r.in.Head.Carrying = false
+	r.commit(chain.BatchRef{ID: chain.Hash{9}, Seq: r.base.Tip.Seq + 1})
+	headers, cert := r.run(12, 1)
+	headers[10].Count = 0
+	headers[11].Parent = headers[10].ID()
+	cert.Header.Tip = headers[11].Ref()
+	r.learn(headers, false)
+	r.learn(headers[11:], true)
+	r.Keep(cert)
+	for range holeWait/time.Second + 2 {
+		r.report(12, wire.Report{Serves: wire.Span{From: headers[0].Seq, To: headers[10].Seq}})
+		r.idle(1)
+	}
+	r.expectFed(headers[11:], "after the wait")
+}
+
 func TestAHoleIsFilledInOrderWhenItsHolderReturns(t *testing.T) {
 	r := newRig(t)
 	headers := r.partOnALoan(true)
