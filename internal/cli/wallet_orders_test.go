@@ -56,6 +56,12 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 		s.fails("wallet pay "+payee+" 5 --id lost --timeout 2s --node "+swallowing(t, net.URLs[0]), "may still pay")
 		s.says("wallet pending", "sent: it may pay")
 		s.fails("wallet cancel lost typo", "nothing was cancelled")
+		deaf := swallowing(t, net.URLs[0])
+		s.fails("wallet cancel lost --timeout 2s --node " + deaf)
+		_, notes, _ := s.run("wallet", "pay", payee, "5", "--id", "lost", "--timeout", "2s", "--node", deaf)
+		if !strings.Contains(notes, "gave up") || strings.Contains(notes, "nothing was sent") {
+			t.Errorf("a repeat that ran out of time said %q", notes)
+		}
 		s.says("wallet cancel lost", "lost CANCELLED")
 		s.fails("wallet pay "+payee+" 5 --id lost", "was cancelled")
 		s.says("wallet pay "+payee+" 7 --wait final", "FINAL")

@@ -8,7 +8,6 @@ import (
 	"os"
 	"reflect"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -62,20 +61,12 @@ func (c *walletPayCommand) payOne(ctx context.Context, nodes *client.Client, wal
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	patience := cmp.Or(c.Timeout, signingTimeout)
-	var repeats atomic.Bool // an earlier run may then have sent it
-	unsigned := time.AfterFunc(patience, func() {
-		if repeats.Load() {
-			cancel(fmt.Errorf("gave up at %s", patience))
-		} else {
-			cancel(fmt.Errorf("nothing was sent: gave up at %s", patience))
-		}
-	})
-	defer unsigned.Stop()
-	known, err := wallet.Has(ctx, strings.TrimSpace(given(c.ID)))
-	if err != nil {
-		return err
+	gaveUp := fmt.Errorf("gave up at %s", patience)
+	if c.ID == nil { // or else an earlier run may have sent it
+		gaveUp = fmt.Errorf("nothing was sent: %w", gaveUp)
 	}
-	repeats.Store(known)
+	unsigned := time.AfterFunc(patience, func() { cancel(gaveUp) })
+	defer unsigned.Stop()
 	if err := c.To.check(ctx, nodes, wallet, strings.TrimSpace(given(c.ID))); err != nil {
 		return err
 	}

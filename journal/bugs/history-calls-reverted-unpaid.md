@@ -8,6 +8,8 @@
 
 **Fix.** Only `failed` and `dropped` are "unpaid". A reverted row says "may still pay".
 
+The page also said "This node holds it" and "no room" of a payment that a void had just replaced, as a tester saw. It now says that the node took it, and has let it go. No test reads those two sentences.
+
 **Cost.** None.
 
 **Test.** `TestAHistoryDoesNotCallARevertedPaymentUnpaid`, and the live page's test in a browser, which had demanded the old word.

@@ -10,4 +10,6 @@
 
 **Cost.** One comparison for each repeat, and for settling what `Sign` gave. A recall costs the fee, even if the like payment was for another debt. The comparison gets about 9 s, since one node must be enough to see an order through. Go gives it half of a shorter call. TypeScript can't tell a call's length, and a tester found that it never sent in one of 8 s, so it now stops after 4.5 s if two nodes have not answered. If it fails, the wallet goes by what its book has.
 
+A repeat that timed out before its first post said "nothing was sent", which a recall made common. Only an order with no ID says so now.
+
 **Test.** `TestAnOrderThatAnotherBookHasPaidMeanwhileIsNotSentAgain`, and five stories in `TestTheBookOfOrders`.

@@ -4,7 +4,7 @@ import { byID, clock, count, element, facts, get, link, note, number, short, tab
 const pageRows = 20;
 
 const meanings = {
-  pending: "This node holds it. Nothing is promised yet.",
+  pending: "This node took it. Nothing is promised yet.",
   committed: "Paid, but not anchored: a reset can still undo it.",
   failed: "Did not pay, in a block that is not anchored.",
   reverted: "A reset discarded its block. It is being re-included.",
@@ -18,7 +18,7 @@ const reasons = {
   expired: "It expired before any block took it.",
   overdraft: "The payer's balance does not cover it, and such payments wait their turn.",
   new_account: "It opens an account while many are being opened, and such payments go in order of age.",
-  given_up: "This node had no room to keep it. It may still pay; send it again.",
+  given_up: "This node has let it go, as for lack of room or for a rival or cancel. A copy may still pay. Send it again only if you still want that.",
 };
 
 const settled = (status) => status === "final" || status === "dropped";
