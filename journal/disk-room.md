@@ -44,4 +44,4 @@ The file is ended by the next write, so that a batch which is written but not ye
 ## What remains
 
 - A node whose disk is full and holds only one snapshot and the batches after it has nothing that it may delete. It waits for space.
-- Empty blocks go on while payments are paused, and their certificates use up the margin in the end. The node then falls behind.
+- Empty blocks go on while payments are paused. Their certificates [no longer use up the last of the margin](bugs/certificates-use-up-the-margin.md).

@@ -21,7 +21,7 @@ func (r *Replica) runCatchUp() {
 		Fork: r.fork, Set: set, Tips: []chain.BatchRef{r.height.wanted, r.carryGoal()}, Through: r.carryThrough(),
 		Awaited: r.awaited, Backers: r.backersOf, Locked: r.height.evidence.ValidTip(), Accounts: r.cfg.Store.AnchoredAccounts(),
 		End: r.carryEnd(), Pace: pace.Idle(r.cfg.Genesis.BlockInterval), Wallets: r.cfg.Store.HeadSize(), Votes: set.Has(r.self),
-		Follower: !set.Has(r.self) && !r.net.Joining(), DiskFull: r.upkeep.Disk().Full,
+		Follower: !set.Has(r.self) && !r.net.Joining(), DiskFull: r.upkeep.Disk().Full, NoRoomForBlocks: !r.upkeep.HasRoomForBlocks(),
 		NoRoomForSnapshot: !r.upkeep.HasRoomToJump(), Archive: r.keepsArchive(), Unarchived: r.unarchived(),
 	})
 	if work.Commits != nil {

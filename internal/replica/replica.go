@@ -79,7 +79,9 @@ func (r *Replica) Step(now chain.Time) (wake chain.Time, err error) {
 		r.ledger.CountLoan(r.catchUp.LoanCounts(r.height.set, r.orphans.Carry().Path))
 		r.stepOrphans()
 		r.checkRebuiltBodies()
-		r.runHeight()
+		if r.upkeep.HasRoomForBlocks() {
+			r.runHeight()
+		}
 		r.runCatchUp()
 		r.expectJoiners()
 		r.checker.Step()

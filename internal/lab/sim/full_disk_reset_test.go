@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/replica"
 )
 
@@ -109,7 +110,7 @@ func TestAHolderWithNoRoomToCatchUpOffersItsOrphans(t *testing.T) {
 		holder.start()
 		holder.process.replica.SetDisk(replica.Disk{Size: smallDisk})
 		w.within(commitLimit, "it is re-included", func() bool { return w.hasCommitted(revoked) })
-		holder.process.replica.SetDisk(replica.Disk{})
+		holder.measureDisk(32 * smallDisk)
 	})
 }
 
@@ -137,6 +138,63 @@ func TestAFallbackMayBeLargerThanTheNewSetsDisks(t *testing.T) {
 			w.expect(w.now < end, "the fallback has stopped")
 			each(w.nodes[4:], func(n *node) { n.measureDisk(smallDisk) })
 		}
-		each(w.nodes[4:], func(n *node) { n.process.replica.SetDisk(replica.Disk{}) })
+		each(w.nodes[4:], func(n *node) { n.measureDisk(32 * smallDisk) })
 	})
+}
+
+func longOutage(p *plan) {
+	p.maxBatch, p.paymentGap, p.rich, p.snapshotEvery, p.epoch = 200, 24*time.Hour, true, 8, 30*time.Second
+}
+
+// measureDisksFor adds no load.
+func (w *world) measureDisksFor(span time.Duration, small []*node) {
+	for end := w.now.Add(span); w.now < end; w.runFor(250 * time.Millisecond) {
+		each(small, func(n *node) { n.measureDisk(smallDisk) })
+	}
+}
+
+// Blocks go on long after the last batch that fits, and their certificates take room too.
+func TestALongOutageLeavesRoomToPrune(t *testing.T) {
+	t.Parallel()
+	for _, count := range []int{1, 2} {
+		for _, reset := range []bool{false, true} {
+			t.Run(fmt.Sprint(count, " of 4, reset ", reset), func(t *testing.T) {
+				play(t, 1, longOutage, func(w *world) {
+					small, release := w.nodes[:count], w.holdProofs()
+					w.shrinkDisks(small)
+					w.within(5*time.Minute, "a small disk takes no more", func() bool { return statusOf(small[0]).Disk.Full })
+					w.wallets.stopped = true
+					w.measureDisksFor(4*time.Minute, small)
+					if reset {
+						w.resetNow()
+						w.measureDisksFor(2*time.Minute, small)
+					}
+					release()
+					w.wallets.stopped = false
+					w.shrinkDisks(small)
+					w.awaitRoom(w.nodes)
+					w.expectNoneRevoked()
+				})
+			})
+		}
+	}
+}
+
+func TestOpenOrphansLeaveNoRoomForAGrownLedger(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	play(t, 1, longOutage, func(w *world) {
+		small, release := w.nodes[0], w.holdProofs()
+		w.shrinkDisks(w.nodes[:1])
+		w.runFor(8 * time.Minute) // some of the payments open accounts
+		w.resetNow()
+		release()
+		if !w.runUntil(40*time.Second, func() bool { return !statusOf(small).Disk.Full }) {
+			wrong = fmt.Errorf("40 s after proofs returned, it has %+v", statusOf(small).Disk)
+		}
+		w.wallets.stopped = true
+		small.measureDisk(32 * smallDisk)
+		w.awaitLevel(small, time.Minute)
+	})
+	openbug.Expect(t, wrong)
 }

@@ -31,7 +31,7 @@ func (m *Machine) pullLog() {
 
 func (m *Machine) pullCommits(goal Goal) *Commits {
 	f, head := &m.blocks, m.Chain.Head().Height
-	if f.verifying {
+	if f.verifying || goal.NoRoomForBlocks {
 		return nil
 	}
 	for len(f.answers) > 0 {
@@ -77,9 +77,9 @@ func (m *Machine) hasBlock(height chain.Height) bool {
 }
 
 // fillGap fetches the headers that a jump to the checkpoint skipped, downward by their hashes.
-func (m *Machine) fillGap() {
+func (m *Machine) fillGap(goal Goal) {
 	next, top := m.Chain.Published().Height+1, &m.blocks.gapTop
-	if next > m.Chain.Head().Height || m.hasBlock(next) || m.Paused() {
+	if next > m.Chain.Head().Height || m.hasBlock(next) || m.Paused() || goal.NoRoomForBlocks {
 		*top = 0
 		return
 	}

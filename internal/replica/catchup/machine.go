@@ -68,6 +68,7 @@ type Goal struct {
 	// DiskFull says to fetch no batches, so that the node falls behind until it can prune.
 	DiskFull          bool
 	NoRoomForSnapshot bool
+	NoRoomForBlocks   bool
 	// Archive says that the node keeps one, and Unarchived that it has yet to take some of the node's final blocks.
 	Archive, Unarchived bool
 }
@@ -113,7 +114,7 @@ func New(cfg Config) *Machine {
 func (m *Machine) Step(goal Goal) (work Work) {
 	m.pullLog()
 	work.Commits = m.pullCommits(goal)
-	m.fillGap()
+	m.fillGap(goal)
 	m.countFlight()
 	m.considerLoan(goal)
 	work.Install = m.fetchSnapshot(goal)

@@ -10,6 +10,8 @@ const (
 	// mostMargin covers what is in flight when a node starts to push back: 16 s at 200,000 payments a second.
 	mostMargin = 512 << 20
 	shedEvery  = time.Second
+	// leastBlocks past the final one are taken on any disk, so that a reset can be carried and anchored.
+	leastBlocks = 8
 )
 
 // Disk is the room on the disk that holds a node's data, in bytes.
@@ -91,6 +93,12 @@ func (m *Machine) shedHarder(short int64) {
 		m.fruitless, m.oldest = 0, oldest
 	}
 	m.shed(short << min(m.fruitless/2, 16))
+}
+
+// HasRoomForBlocks keeps certificates that no proof follows from taking the room for the snapshot that pruning will need.
+func (m *Machine) HasRoomForBlocks() bool {
+	return m.disk.Size == 0 || m.disk.Free > m.nextSnapshotBytes()+m.disk.Margin()/8 ||
+		m.cfg.Chain.Head().Height < m.cfg.Chain.Final().Height+leastBlocks
 }
 
 // HasRoomToJump keeps no margin, since a fetched snapshot lets all that the node has stored go.
