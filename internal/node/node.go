@@ -41,6 +41,8 @@ type node struct {
 	// A hidden node has no listener for peers, and only an address to dial from.
 	peers    net.Listener
 	dialFrom net.Addr
+	// fileBytes suits the size of the disk.
+	fileBytes int64
 
 	store    *store.Store
 	pool     *pool.Pool

@@ -48,6 +48,11 @@ func (n *node) openStore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	room, err := n.measureDisk()
+	if err != nil {
+		return err
+	}
+	n.fileBytes = room.FileBytes()
 	n.store, err = store.Open(dir, n.home.Genesis, func() (io.ReadCloser, error) {
 		accounts, err := n.home.OpenAccounts()
 		if err == nil {
@@ -55,7 +60,7 @@ func (n *node) openStore(ctx context.Context) error {
 			context.AfterFunc(ctx, func() { accounts.Close() })
 		}
 		return accounts, err
-	}, store.Options{DeferOpening: true})
+	}, store.Options{DeferOpening: true, SegmentBytes: n.fileBytes})
 	if err != nil {
 		return err
 	}
@@ -124,7 +129,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	wiring := replica.Config{
 		Genesis: n.home.Genesis, Key: n.home.Key, Verifier: keys.Verifier{}, Challenge: challenge, Seed: mathrand.Uint64(), Boot: links.Boot(),
 		Relay: config.Anchor.Relay, SnapshotEvery: min(uint64(config.Storage.SnapshotEvery), anchorlog.DefaultPeriod.Batches),
-		RetainBytes: int64(config.Storage.Retain), RetainFor: config.Storage.RetainFor.Duration, MayPrune: n.mayPrune, SegmentBytes: blockSegmentBytes,
+		RetainBytes: int64(config.Storage.Retain), RetainFor: config.Storage.RetainFor.Duration, MayPrune: n.mayPrune, SegmentBytes: min(blockSegmentBytes, n.fileBytes),
 		Data: data, SignerDir: signerDir, Memory: memory, Store: n.store, Pool: n.pool, Env: n.env, Observer: n.history, Log: n.log,
 	}
 	if n.keeper != nil {

@@ -1,15 +1,18 @@
 package node
 
 import (
+	"io"
 	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/history/historytest"
+	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica"
 )
 
@@ -53,4 +56,20 @@ func TestAStartOnAFullDiskKeepsDiscardedBatchesUntilTheirPaymentsExpire(t *testi
 			t.Errorf("after all has expired it spares %v", spared())
 		}
 	})
+}
+
+func TestASmallDiskThatIsFullOfFinalBatchesIsPrunedWithNoFurtherBatch(t *testing.T) {
+	h, small := newCluster(t, 1, 0).homes[0], replica.Disk{Size: 256 << 10}
+	opening := func() (io.ReadCloser, error) { return h.OpenAccounts() }
+	books := must.Get(store.Open(disk.NewMemory(), h.Genesis, opening, store.Options{SegmentBytes: small.FileBytes()}))
+	const batches = 1000
+	tip := books.Base().Tip
+	for range batches {
+		tip = must.Get(books.Build(tip, 0, nil, 0)).Header.Ref()
+	}
+	must.Pass(t, books.Finalize(chain.Header{Height: 1, Tip: tip}))
+	must.Pass(t, books.Prune(must.Get(books.Shed(1<<30, true)), nil))
+	if left := len(books.Stored()); left > batches/8 {
+		t.Errorf("%d of %d batches are left", left, batches)
+	}
 }

@@ -8,6 +8,8 @@
 
 **Fix.** Pruning [goes on](orphans-keep-all-later-history.md). A full proposer leaves the tip alone, and each stored batch counts against the last measure.
 
+With those, the tester's script passed once and then failed three times. All the batches were in one file, which only a further batch could end. A log's files now hold at most a sixty-fourth of the disk.
+
 **Cost.** Such a fallback goes at the pace of proofs and pruning.
 
-**Test.** `TestAFallbackMayBeLargerThanTheNewSetsDisks`, `TestBatchesCountAgainstTheLastMeasure`.
+**Test.** `TestAFallbackMayBeLargerThanTheNewSetsDisks`, `TestBatchesCountAgainstTheLastMeasure`, `TestASmallDiskThatIsFullOfFinalBatchesIsPrunedWithNoFurtherBatch`.

@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"cmp"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -19,6 +20,9 @@ type Disk struct{ Free, Size int64 }
 
 // Margin is the room that a node keeps beyond what it knows that it will need.
 func (d Disk) Margin() int64 { return min(mostMargin, d.Size/8) }
+
+// FileBytes is the size of a log's files. The one being written can't be pruned, and a full node writes no batch that would end it.
+func (d Disk) FileBytes() int64 { return cmp.Or(d.Margin(), mostMargin) / 8 }
 
 // DiskStatus says whether a node's disk has room. journal/disk-room.md explains the thresholds.
 type DiskStatus struct {
