@@ -47,7 +47,13 @@ func (w *world) workOffBacklog() {
 
 // demandNormalWaits fails if anything that the run left behind still slows a new payment.
 func (w *world) demandNormalWaits() {
+	fork, sitsOut := w.model.fork(), w.someoneRecovers()
 	w.runFor(linkTimeout + w.plan.normalWait()) // for the liars to be missed
+	// A liar can keep a node recovering. Without the liar the quorum may need that node, which costs one renewal.
+	renewed := func() bool { return w.model.head().Fork == fork+1 && !w.model.head().Carrying }
+	if sitsOut && w.model.fork() > fork && !w.runUntil(commitLimit, renewed) {
+		w.fail(checkNormalWait, "the renewal that followed the liars' stop is not over\n%s", w.describeNodes())
+	}
 	w.workOffBacklog()
 	sender := w.plan.bystander()
 	address := w.wallets.keys[sender].Public()
@@ -63,6 +69,10 @@ func (w *world) demandNormalWaits() {
 		w.result.SlowestFresh = max(w.result.SlowestFresh, w.now.Sub(began))
 		w.runFor(w.dice.span(0, w.plan.blockInterval))
 	}
+}
+
+func (w *world) someoneRecovers() bool {
+	return len(w.nodesWhere(func(n *node) bool { return n.running() && n.process.replica.Status().Recovering })) > 0
 }
 
 // commitsInTurn allows a payment its normal wait, and a backlog's pace for each full batch that goes ahead of it.

@@ -131,3 +131,17 @@ func TestAKeyThatLeftComesBackWithAnEmptyDisk(t *testing.T) {
 		})
 	}
 }
+
+// The fork block waits for the joiners' first start, and the renewal must not wait for that in turn.
+func TestAFirstStartDoesNotPutOffARenewal(t *testing.T) {
+	t.Parallel()
+	play(t, 2, func(p *plan) { withTwoColdSpares(p); p.relay = false }, func(w *world) {
+		w.joinAtTheDeadline()
+		each(w.nodes[:3], (*node).cutPower)
+		each(w.nodes, func(n *node) { n.lag = 3500 * time.Millisecond })
+		each(w.nodes, (*node).start)
+		began := w.now
+		w.awaitBlockAfterForkBlock(2)
+		t.Logf("a block after %s", w.now.Sub(began))
+	})
+}

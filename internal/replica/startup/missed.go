@@ -40,6 +40,7 @@ func (m *Machine) missesSitters(v *View) bool {
 		s.looked = look
 		if s.fork != v.Fork {
 			s.fork, s.forkAt = v.Fork, look
+			clear(s.failed)
 		}
 		if !m.needsSitters(v) {
 			s.since = 0
@@ -53,12 +54,15 @@ func (m *Machine) missesSitters(v *View) bool {
 func (m *Machine) needsSitters(v *View) bool {
 	// One that is behind may be freed by catching up.
 	sound, sittingOut := m.stakePresent(v, func(s *wire.Status) bool { return s.SitsOut && s.Height >= v.Head.Height })
-	if sittingOut == 0 || !v.Fresh || v.Head.Fork < v.Fork {
+	if sittingOut == 0 || !v.Fresh {
 		clear(m.missed.failed)
 		return false
 	}
 	if !v.Set.IsQuorum(sound+sittingOut) || m.honestPeerAbove(v, v.Head.Height) || m.awaitsSlowReaders(v, sound) {
 		return false
+	}
+	if v.Head.Fork < v.Fork {
+		return !v.Set.IsQuorum(sound) // the fork block may be waiting for first starts, and could have no block after it
 	}
 	if m.honestTurnWorked(v) {
 		clear(m.missed.failed) // or liars' wasted turns and the odd honest one would add up to a third
