@@ -18,6 +18,10 @@ These were worked through, and not built:
 | Skip a leader that has failed | Each of 49 liars has a first time. |
 | Shorter first rounds | More turns fit in 10 s, and honest leaders fail while cold nodes start. |
 
+A second model checked this argument, and built nothing. It holds for a certain bound, since any order of leaders can begin with liars. It does not show that today's turn of 2 s is the shortest possible, so the chance of a miss could be lower. In the simulator, five different liars in a row now take 10.8 s, and a draw that gave them eight turns took 18.6 s.
+
+Pulling a locked, hidden batch in slices would shorten the worst turn. It was not built, and would not end this miss.
+
 So [the manual](../../docs/promises.md#hostile-turns) gives the time of a turn, and the chance of each run.
 
 **Test.** `TestOpenHostileTurnsMissTheTenSeconds` is expected to fail. `TestHostileTurnsDelayTheFirstBlockAfterAReset` and `TestALockedBatchDelaysTheFirstBlockAfterAReset` hold a turn to its stated time.

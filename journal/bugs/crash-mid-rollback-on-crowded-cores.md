@@ -1,0 +1,11 @@
+# `crash-mid-rollback` failed on crowded cores
+
+**Found by** a model, once, with seed 691072200869197. That run left no logs.
+
+**How it showed.** We ran that seed eight times, with all 11 nodes, the anchor and the load on two shared cores. Seven passed. In the other, two blocks did not come within 10 s of the last restart, and the report called 95,626 payments lost.
+
+**Cause, from the logs.** The nodes had opened their files within 2 s, and called themselves caught up 5 to 6 s later. Each had 95,626 orphaned payments to go through again, on a sixth of a core at most, and the load fell 9 s behind its own schedule. Then three rounds failed, two of them with their proposal seen. There was no renewal. We infer a want of CPU, which promise 5 excludes.
+
+No receipt was revoked, and the model found all 178,812 payments on the chain. The number called lost is that of the rolled-back payments, so it is the load's count that was wrong. We did not trace why.
+
+**Not changed.** We can't tell whether the first failure had the same cause.
