@@ -6,6 +6,6 @@
 
 **Cause, from the logs.** The nodes had opened their files within 2 s, and called themselves caught up 5 to 6 s later. Each had 95,626 orphaned payments to go through again, on a sixth of a core at most, and the load fell 9 s behind its own schedule. Then three rounds failed, two of them with their proposal seen. There was no renewal. We infer a want of CPU, which promise 5 excludes.
 
-No receipt was revoked, and the model found all 178,812 payments on the chain. The number called lost is that of the rolled-back payments, so it is the load's count that was wrong. We did not trace why.
+No receipt was revoked, and the model found all 178,812 payments on the chain. The carry had committed a second after the deadline. The load then gives 1,000 of its receipts 30 s to agree, and counts the whole carry as lost if one does not. The crash loops and the slow start used up those 30 s.
 
 **Not changed.** We can't tell whether the first failure had the same cause.
