@@ -26,6 +26,8 @@ type crowd struct {
 	overdrafts, newAccounts, swapped, copied float64
 	// eager has every payment sent again as soon as it is overdue, in any order and without limit.
 	eager bool
+	// failsOver lifts the limit for a payment whose node is gone.
+	failsOver bool
 
 	nonces map[int]uint64
 	orders []*order
@@ -52,6 +54,8 @@ type order struct {
 	// at is the node that was tried last, and held says that it took the payment.
 	at   *process
 	held bool
+	// stranded says that the node gave no answer, which is not a refusal.
+	stranded bool
 	// watches counts the timers set for it, of which only the last is heeded.
 	watches, holds, refusals, spared int
 }

@@ -20,6 +20,7 @@ const (
 func (c *crowd) post(o *order) {
 	o.at, o.spared = c.drawNode(o), 0
 	o.held = o.at.post(o.payment)
+	o.stranded = !o.held && (o.at == nil || !o.at.answers())
 	if o.held {
 		c.watch(o, resendPatience<<min(o.holds/2, mostDoublings))
 		o.holds++
@@ -46,7 +47,7 @@ func (c *crowd) watch(o *order, d time.Duration) {
 	c.w.after(d, func() {
 		switch {
 		case o.paid || o.watches != watch || c.stopped:
-		case c.eager:
+		case c.eager, c.failsOver && (o.stranded || (o.held && !o.at.alive())):
 			c.resends++
 			c.post(o)
 		case o.held && o.at.alive() && o.spared < mostSpared && !c.passedOver(o):

@@ -31,7 +31,7 @@ func withLoad(p plan) plan {
 // gatherLoad starts the plan's crowd, with a burst at some time in the chaos.
 func (w *world) gatherLoad() *crowd {
 	c, p, d := w.gatherCrowd(), &w.plan, w.dice
-	c.senders, c.rate, c.eager = p.crowdWallets, p.crowdRate, d.chance(0.3)
+	c.senders, c.rate, c.eager, c.failsOver = p.crowdWallets, p.crowdRate, d.chance(0.3), true
 	if p.burstRate > 0 {
 		w.after(d.span(0, p.chaos/4), func() {
 			w.note("burst", p.burstRate)

@@ -149,9 +149,11 @@ func (p *process) post(pay *payment) (taken bool) {
 	return p.submit(pay)
 }
 
+func (p *process) answers() bool { return !p.paused && p.history.Chain().Ready }
+
 // submit is post without the refusals that spare an overloaded node.
 func (p *process) submit(pay *payment) (taken bool) {
-	if p.paused || !p.history.Chain().Ready {
+	if !p.answers() {
 		return false
 	}
 	keep := func() error {
