@@ -88,3 +88,24 @@ func TestPaymentsThatExpireSoonAllPayOnABusyChain(t *testing.T) {
 		w.expect(paid == count, "%d of %d paid, in batches with room", paid, count)
 	})
 }
+
+// The quorum needs the owner of a sender. Every node has been posted the same long chain of that sender's, behind a gap.
+func TestABacklogAtEveryNodeDoesNotSwampItsOwner(t *testing.T) {
+	t.Parallel()
+	const limit, length = 2000, 12_000
+	shape := func(p *plan) { loaded(7, limit)(p); p.unevenStake, p.spares = false, 4 }
+	once(t, 0, shape, func(w *world) {
+		w.commitBlocks(2)
+		each(w.nodes[5:7], (*node).kill)
+		owner, crowd := w.nodes[0], w.gatherCrowd()
+		crowd.senders, crowd.rate = limit, limit/10
+		sender, began := w.idleSendersOf(owner, 1)[0], w.now
+		for nonce := range uint64(length) {
+			pay := w.signFeePayment(sender, nonce+1, 1, longLife)
+			each(w.nodesWhere((*node).running), func(n *node) { n.process.submit(pay) })
+		}
+		w.runFor(20 * time.Second)
+		p99 := crowd.wait(0.99, began, began.Add(10*time.Second))
+		w.expect(p99 <= commitLimit/2, "the others' p99 is %s", describeWait(p99))
+	})
+}

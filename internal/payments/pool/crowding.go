@@ -125,13 +125,17 @@ func (p *Pool) trim(now chain.Time, owned bool, keep int) {
 
 // byDistance returns entries with those nearest to their senders' next nonces first, and otherwise in their order.
 func byDistance(entries []*entry) []*entry {
+	return sortedBy(entries, func(e *entry) uint64 { return e.Nonce - e.sender.account.Nonce })
+}
+
+func sortedBy(entries []*entry, distance func(*entry) uint64) []*entry {
 	type rank struct {
 		distance uint64
 		index    int
 	}
 	ranks := make([]rank, len(entries))
 	for i, e := range entries {
-		ranks[i] = rank{e.Nonce - e.sender.account.Nonce, i}
+		ranks[i] = rank{distance(e), i}
 	}
 	slices.SortFunc(ranks, func(a, b rank) int { return cmp.Or(cmp.Compare(a.distance, b.distance), a.index-b.index) })
 	sorted := make([]*entry, len(entries))

@@ -31,6 +31,9 @@ type handing struct {
 	stop, laps int8
 	// parked says that it waits for an earlier nonce, so that handing it on again would be of no use.
 	parked bool
+	// queued says that it is in the outbox, for the first able owner from nextStop on.
+	queued   bool
+	nextStop int8
 	// since is when it came to its stop, and nonceThen where its sender was.
 	since     chain.Time
 	nonceThen uint64
@@ -53,6 +56,7 @@ type handovers struct {
 	offered  []offer
 	routes   routes
 	unparked []*entry
+	outbox   outbox
 	// wait is about how long this node's clients' payments lately took from their last stop to a block.
 	wait time.Duration
 	// These sum up the present block's, in seconds.
@@ -96,6 +100,7 @@ func (h *handovers) endBlock(hadRoom bool) {
 	case h.timedOut:
 		h.wait = max(h.wait, Patience)
 	}
+	h.outbox.sent, h.outbox.paid = 0, int(h.count)
 	h.count, h.logs, h.waits, h.squares, h.timedOut = 0, 0, 0, 0, false
 }
 
@@ -142,7 +147,7 @@ func (p *Pool) HandOver(now chain.Time, busy bool, mostOffered int, owners Owner
 	h.routes.dropEmpty()
 	unhandedHere := 0
 	for _, o := range h.offered {
-		if !o.gone && o.stop == unhanded {
+		if !o.gone && !o.queued && o.stop == unhanded {
 			unhandedHere++
 		}
 	}
@@ -150,11 +155,12 @@ func (p *Pool) HandOver(now chain.Time, busy bool, mostOffered int, owners Owner
 		if o.isStale() {
 			return true
 		}
-		moves := o.stop < 0 && (p.isOverdue(o.at, 0) || (o.stop == unhanded && (busy || unhandedHere > mostOffered)))
+		moved := o.stop >= 0 || o.queued
+		moves := !moved && (p.isOverdue(o.at, 0) || (o.stop == unhanded && (busy || unhandedHere > mostOffered)))
 		if moves {
 			due = append(due, o.entry)
 		}
-		return (moves || o.stop >= 0) && (busy || p.isOverdue(o.at, 1))
+		return (moves || moved) && (busy || p.isOverdue(o.at, 1))
 	})
 	for _, e := range due {
 		switch {
@@ -162,9 +168,10 @@ func (p *Pool) HandOver(now chain.Time, busy bool, mostOffered int, owners Owner
 		case e.stop >= 0 && p.isBehindRation(e):
 			e.parked, e.sender.parked = true, true
 		default:
-			p.handOn(now, e, owners, max(int(e.stop)+1, 0))
+			h.outbox.add(e, max(e.stop+1, 0))
 		}
 	}
+	p.sendOutbox(now, owners)
 }
 
 // isBehindRation reports that a payment's owner is not to blame for its wait. If all four had it, each would spread it.
@@ -197,12 +204,12 @@ func (h *handovers) unpark(s *sender, from uint64) {
 	}
 }
 
-func (p *Pool) handOn(now chain.Time, e *entry, owners Owners, from int) {
+func (p *Pool) handOn(now chain.Time, e *entry, owners Owners) {
 	if e.stop >= 0 {
 		p.counts.HandedAgain++
 		p.handovers.timedOut = true
 	}
-	to, ok := owners.Hand(&e.Payment, from)
+	to, ok := owners.Hand(&e.Payment, int(e.nextStop))
 	if !ok {
 		if e.stop >= 0 {
 			e.laps = min(e.laps+1, mostLaps)
@@ -218,5 +225,6 @@ func (p *Pool) handOn(now chain.Time, e *entry, owners Owners, from int) {
 		p.settle(e.sender)
 	} else {
 		e.holders = e.holders.with(r.holder)
+		p.handovers.outbox.sent++
 	}
 }

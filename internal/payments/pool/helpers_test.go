@@ -146,6 +146,8 @@ func (o *fourOwners) Hand(p *chain.Payment, from int) (Owner, bool) {
 
 func (o *fourOwners) Share(owner chain.Key) (int, bool) { return ownersShare, !o.gone[owner[0]] }
 
+func (o *fourOwners) Batch() int { return roomy }
+
 func (o *fourOwners) Tell(*chain.Payment, []chain.Key, Audience) int { return 0 }
 
 func key(i int) (k chain.Key) {

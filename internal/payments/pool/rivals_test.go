@@ -170,6 +170,8 @@ func (p post) Hand(payment *chain.Payment, rank int) (Owner, bool) {
 
 func (post) Share(chain.Key) (int, bool) { return ownersShare, true }
 
+func (post) Batch() int { return roomy }
+
 func (p post) Tell(payment *chain.Payment, peers []chain.Key, also Audience) (sent int) {
 	for to := range p.nodes {
 		if to != p.self && (slices.Contains(peers, chain.Key{byte(to)}) || also == AllValidators || (also == ItsOwners && to < 4)) {

@@ -12,6 +12,8 @@ type Owners interface {
 	Hand(payment *chain.Payment, from int) (to Owner, ok bool)
 	// Share returns an owner's part of a batch, and whether it is able to take payments.
 	Share(owner chain.Key) (payments int, able bool)
+	// Batch returns how many payments a block can take.
+	Batch() int
 	// Tell sends a payment as a notice to some peers and an audience, and returns to how many.
 	Tell(payment *chain.Payment, peers []chain.Key, also Audience) (sent int)
 }
@@ -96,7 +98,7 @@ func (p *Pool) takeOverdue(now chain.Time, r *route, owners Owners) (due []*entr
 		switch s := e.sender; {
 		case e.gone:
 		case lost:
-			p.handOn(now, e, owners, int(e.stop))
+			p.handovers.outbox.add(e, e.stop)
 		case s.account.Nonce > e.nonceThen+uint64(share):
 			r.add(now, e)
 		case e.Nonce > s.account.Nonce && s.movedAt <= e.since:

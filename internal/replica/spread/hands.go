@@ -12,7 +12,9 @@ import (
 type hands struct {
 	owners *owners
 	self   chain.Key
-	batch  float64
+	// batch is the unit of credit, which is more than a small maxBatch.
+	batch    float64
+	maxBatch int
 	// able says which owners can take payments, and handed has those of each.
 	able   []bool
 	handed [][]byte
@@ -24,7 +26,7 @@ type hands struct {
 func (o *Owner) newHands(spreads bool) *hands {
 	owners := o.runs.owners.present()
 	h := &hands{owners: owners, self: o.Self, batch: o.runs.credit.batch(), able: make([]bool, len(owners.members)), handed: make([][]byte, len(owners.members))}
-	h.notices = map[chain.Key][]byte{}
+	h.notices, h.maxBatch = map[chain.Key][]byte{}, o.Genesis.MaxBatch
 	for i, v := range owners.members {
 		p := o.Peers.Get(v.Key)
 		h.able[i] = (v.Key == o.Self && spreads) || (o.Peers.Serves(p) && p.Status.Spreads)
@@ -55,6 +57,8 @@ func (h *hands) Share(owner chain.Key) (payments int, able bool) {
 	share := max(h.owners.shares[owner], 1/float64(len(h.owners.members)))
 	return int(share * h.batch), member && h.able[i]
 }
+
+func (h *hands) Batch() int { return h.maxBatch }
 
 func (h *hands) Tell(payment *chain.Payment, peers []chain.Key, also pool.Audience) (sent int) {
 	return h.tellWhere(payment, peers, also, func(chain.Key) bool { return true })

@@ -18,6 +18,7 @@ type silentOwners struct{}
 func (silentOwners) Hand(_ *chain.Payment, from int) (pool.Owner, bool) {
 	return pool.Owner{Rank: from}, true
 }
+func (silentOwners) Batch() int                                          { return 1 << 20 }
 func (silentOwners) Share(chain.Key) (int, bool)                         { return 1, true }
 func (silentOwners) Tell(*chain.Payment, []chain.Key, pool.Audience) int { return 0 }
 

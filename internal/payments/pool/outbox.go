@@ -1,0 +1,52 @@
+package pool
+
+import (
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+// leastHanded payments swamp no owner, so small batches fill without a slow start.
+const leastHanded = 500
+
+// An outbox has the payments that are due at an owner. Every node may hold the same backlog, and if all
+// handed it over at once, its owner would have no time to vote. So blocks set the pace.
+type outbox struct {
+	entries []*entry
+	// sent counts those that have gone to peers since the last block, and paid the clients' payments that it took.
+	sent, paid int
+}
+
+func (o *outbox) add(e *entry, nextStop int8) {
+	e.queued, e.nextStop, o.entries = true, nextStop, append(o.entries, e)
+}
+
+// sendOutbox may send a quarter of a batch more than the last block paid. Each beat leaves half of that for what comes later.
+func (p *Pool) sendOutbox(now chain.Time, owners Owners) {
+	o := &p.handovers.outbox
+	until := (o.sent + max(owners.Batch()/4, leastHanded) + o.paid + 1) / 2
+	due := slices.DeleteFunc(o.entries, func(e *entry) bool { return e.gone })
+	if o.sent < until && o.sent+len(due) > until {
+		due = sortedBy(due, func(e *entry) uint64 { return p.blocksAway(now, e) })
+	}
+	taken := 0
+	for ; taken < len(due) && o.sent < until; taken++ {
+		due[taken].queued = false
+		p.handOn(now, due[taken], owners)
+	}
+	o.entries = slices.Delete(due, 0, taken)
+}
+
+// blocksAway guesses how soon a payment can pay. Only fees bring one to 0, so junk holds up no sender that is paying.
+func (p *Pool) blocksAway(now chain.Time, e *entry) uint64 {
+	s := e.sender
+	distance := e.Nonce - s.account.Nonce
+	if now < s.movedAt.Add(2*max(Patience, p.interval)) {
+		distance /= 1 + reachPerMove*s.moved
+	}
+	if distance == 0 && p.rationFor(&e.Payment, s.account.Balance) != "" && s.moved < ledger.PaidPerOverdraft {
+		return 1
+	}
+	return distance
+}

@@ -1,0 +1,56 @@
+package pool
+
+import (
+	"slices"
+	"testing"
+
+	"harbor.example/kestrel/chain"
+)
+
+const smallBatch = 2000
+
+type smallBatchOwners struct{ fourOwners }
+
+func (*smallBatchOwners) Batch() int { return smallBatch }
+
+// handOverBeats returns what some beats hand to any owner, on a chain with small batches.
+func (r *rig) handOverBeats(now chain.Time, beats int) []chain.Payment {
+	var owners smallBatchOwners
+	for range beats {
+		r.HandOver(now, true, roomy, &owners)
+	}
+	return slices.Concat(owners.handed[:]...)
+}
+
+func TestABacklogIsHandedOverAsFastAsItPays(t *testing.T) {
+	r, backlog := newRig(t, roomy), run(1, 0, 10*smallBatch)
+	r.submit(0, backlog...)
+	for block := 1; block <= 4; block++ {
+		now, count := chain.Time(1000*block), block*smallBatch/4
+		expect(t, r.handOverBeats(now, 50), backlog[:count]...)
+		r.block(now, backlog[:count]...)
+		backlog = backlog[count:]
+	}
+}
+
+// Each second brings more junk than may be handed over, from as many senders.
+func TestJunkKeepsNoPayrollFromItsOwner(t *testing.T) {
+	const rows, junkEach, blocks = 3000, 3000, 12
+	for name, junk := range map[string]func(sender int) chain.Payment{
+		"behind gaps": func(sender int) chain.Payment { return pay(sender, 1) },
+		"overdrafts":  func(sender int) chain.Payment { p := pay(sender, 0); p.Amount = plenty; return p },
+	} {
+		r, payroll := newRig(t, roomy), run(0, 0, rows)
+		for block := range blocks {
+			now := chain.Time(1000 * block)
+			for i := range junkEach {
+				r.submit(now, junk(1+block*junkEach+i))
+			}
+			r.submit(now, payroll...)
+			r.block(now+1000, slices.DeleteFunc(r.handOverBeats(now, 4), func(p chain.Payment) bool { return p.From != key(0) })...)
+		}
+		if paid := r.nonces[key(0)]; paid < rows {
+			t.Errorf("%s: %d rows paid in %d blocks", name, paid, blocks)
+		}
+	}
+}
