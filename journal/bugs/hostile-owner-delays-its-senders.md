@@ -8,6 +8,17 @@
 
 **What we tried.** With a fixed patience of 2 s, a hostile owner costs no more in overload than otherwise. But honest owners are then all overdue too, and every payment is handed to all four. On three seeds of [the storm](storm-feeds-itself.md) the chain never recovered: about 140,000 were unpaid after 200 s.
 
+We then shortened only the first owner's patience, and also put what it had failed at the front of the next one's line (`alternatives/leave-first-owner-sooner.patch`). These are the median waits at the end of a burst, on two seeds, where other senders waited 10 to 11 s:
+
+| Patience, in usual waits | The hostile owner's senders | The storm, with no liar, ends at |
+|---|---|---|
+| 2, as today | 22 s | 102 s |
+| 1.25, and the front of the line | 20 s | after 102 s |
+| 1 | 18 s | 122 s |
+| 0.5 | 17 s | not by 155 s, and its test fails |
+
+None ends the delay, and each slows an honest overload. Any guest could also jump the line, by handing its payments to a second owner.
+
 **Why nothing finer works.** A node sees only its own clients' payments, and can't tell how long an owner's line is. An owner that spreads nothing could be left sooner, but a liar can fill its credit with other payments, and then looks just like an honest one with a backlog. For the same reason it can keep a sender by dripping at the average owner's share. To copy every payment to a second owner would double what all must check.
 
 **Test.** `TestOpenAHostileOwnerTriplesTheWaitInOverload`.
