@@ -2,7 +2,7 @@
 
 **Found by** a model, by reading. The simulator then showed it. **Open.**
 
-**How it shows.** One of 31 validators reboots. Ten liars answer no survey and vote nil, so nothing commits without it, and only a new fork can free it. That took 20.7 s, and in a larger set it takes up to 53 s. Nothing is lost.
+**How it shows.** One of 31 validators reboots. Ten liars answer no survey and vote nil, so nothing commits without it, and only a new fork can free it. That took 20.7 s, and in a larger set it takes up to 53 s. Nothing is lost. One of 400 coalition seeds, 600126, missed the 10 s with the same signs: ten validators, two that sat out, and turn after turn failing.
 
 **Cause.** The others see one validator that says it sits out, and turns that fail. They see the same if that validator lies, and hostile proposers show their blocks to too few. Only a failed honest turn tells the two apart, so they wait until the turns of a third have failed, or more in a row than luck gives.
 
