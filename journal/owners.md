@@ -86,7 +86,7 @@ One run on 150 machines offered 340,000 a second for 60 s, and then 20,000 for 6
 
 It was stopped with 812,000 of 22.6 million unpaid, while blocks and payments still came. Four nodes show the same tail, and there all were paid in the end. [The slow tail](the-slow-tail.md) has the cause.
 
-The run's check also reported that no node had a receipt for 6 and 12 sampled payments. Six is one batch's sample. The run had made 3.5 GB of history, of which nodes keep 2 GiB, and it was still committing. So we think that the oldest batches were pruned between choosing and asking, which the check did not allow for. It now does, but only for a block that no node serves just after the questions. The run was not repeated, so that cause is not confirmed. A throwaway test found no other cause in the receipt index: it indexed eight batches, five of them of 524,288 payments, over a made-up store, pruned the oldest five in turn and reopened the index, and all 12,000 lookups in kept batches were right.
+The run's check also reported that no node had a receipt for 6 and 12 sampled payments. Six is one batch's sample. The run had made 3.5 GB of history, of which nodes keep 2 GiB, and it was still committing. So we think that the oldest batches were pruned between choosing and asking, which the check did not allow for. It now does, but only for a block that no node serves just after the questions. The run was not repeated, but two real nodes that kept 4 MiB showed the same: of 30,666 lookups in the oldest blocks, 471 found no receipt, and each time the block was gone too. A throwaway test found no other cause in the receipt index: it indexed eight batches, five of them of 524,288 payments, over a made-up store, pruned the oldest five in turn and reopened the index, and all 12,000 lookups in kept batches were right.
 
 ## Fewer rules: not achieved
 

@@ -6,9 +6,10 @@
 
 | Doubt | Outcome |
 |---|---|
-| Two runs on 150 machines at twice the limit failed their checks | Not repeated, so pruning as the cause of the first one's missing receipts stays a guess. The second was stopped while it was still paying. |
+| Two runs on 150 machines at twice the limit failed their checks | Not repeated. Small nodes [miss receipts in the same way](../owners.md#twice-the-limit) as they prune, and never one of a block that they still serve. The second was stopped while it was still paying. |
 | Posts starve execution when cores are short | With eight validators and their clients on four cores, `burst.toml` lost nothing and recovered in 28 s. On one core, blocks [went on](starved-load-commits-nothing.md) under 70,000 posts a second. |
 | Witnesses' faster pace adds packets in overload | In [the storm](storm-feeds-itself.md), all messages but runs, offers and hand-overs mostly took under 3% of the cores, and at most 8% in the runs that we read. |
+| With the burst spent, one sender opened 3,900 accounts within 5 s, in most runs | It does so with or without the turns by money. By reading, the scarcity had just ended, and this is the one batch's overshoot that the manual allows. Accounts then stay scarce until the rate has made it good. |
 | Slow machines own senders that they can't serve | True, and it costs time only: the storm's slowest seed has one, and recovers. |
 | Earlier beats tripled the p99; catching up competes with runs; a hostile owner adds 0.2 s to a block | Matters of speed, and not measured again. |
 
