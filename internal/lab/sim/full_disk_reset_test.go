@@ -198,3 +198,31 @@ func TestOpenOrphansLeaveNoRoomForAGrownLedger(t *testing.T) {
 	})
 	openbug.Expect(t, wrong)
 }
+
+func TestOpenABlockedPaymentKeepsSettledOrphans(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	once(t, 0, func(p *plan) { noWallets(p); p.spares, p.lateSpares, p.snapshotEvery = 4, 4, 8 }, func(w *world) {
+		w.wallets.stopped = true
+		release, holder := w.holdProofs(), w.nodes[0]
+		commit := func(p *payment) {
+			w.commitBlocks(20)
+			holder.process.submit(p)
+			w.within(commitLimit, "it commits", func() bool { return w.hasCommitted(p) })
+		}
+		settled := w.smallPayment(2, 0)
+		commit(settled)
+		orphan := w.model.head().Tip
+		commit(w.newPaymentFor(1, 0, 50*time.Second))
+		commit(w.smallPayment(1, 1))
+		w.commitBlocks(1)
+		w.resetWithoutHolders(release)
+		w.runFor(time.Minute)
+		holder.start()
+		w.within(time.Minute, "only one is left", func() bool { return w.hasCommitted(settled) && holder.process.pool.OwedBlocked() == 1 })
+		if w.runFor(2 * time.Minute); holder.process.store.HasBody(orphan.ID) {
+			wrong = fmt.Errorf("orphan %d is still stored, two minutes after its payment was re-included", orphan.Seq)
+		}
+	})
+	openbug.Expect(t, wrong)
+}
