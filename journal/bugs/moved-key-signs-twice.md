@@ -16,6 +16,12 @@ Two designs with no entry were weighed, and not built. A witness could expire wi
 
 **A mistake.** The simulator's twins, two honest processes with one hostile key, began to displace each other at the anchor, which made them harmless. They now share a name, as a real liar's would.
 
+**Tests that had passed by luck.** The new field moved every draw in the simulator.
+
+- `TestTheBatchThatEndsACarryTakesMoreThanAPart` raced the runs' confirmations against the carry, and failed 9 of 30 other seeds before this change. It now holds the carry for 300 ms. `TestRunsAreMostlyConfirmedBeforeAQuickCarryEnds` keeps the race, over 20 seeds.
+- `TestHostileTurnsDelayTheFirstBlockAfterAReset` got eight hostile turns in its case of five. It now takes the first seed with the number that it means.
+- `TestADiskSnapshotCommitsNoSecondBlock` stopped at its first failing seed, which hid the double signature from its mutation. Each seed is now a subtest.
+
 ## A snapshot with memory
 
 This narrows it: a snapshot from before the key's last reboot or move is caught as soon as it reads the log. A newer one is not, and no rule can catch it while blocks commit during an outage of the anchor.

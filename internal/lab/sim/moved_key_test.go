@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -26,16 +27,18 @@ func (n *node) moveToNewMachine(withHome bool) (moveBack func()) {
 func TestAKeyThatReturnsToItsOldMachineCommitsNoSecondBlock(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {
-		once(t, seed, withTwins(4, 1), func(w *world) {
-			var moveBack func()
-			w.voteOutOfSight(func(n *node) {
-				moveBack = n.moveToNewMachine(seed%2 == 0)
-				w.within(commitLimit, "it votes on the new machine", func() bool { return statusOf(n).Voting })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			once(t, seed, withTwins(4, 1), func(w *world) {
+				var moveBack func()
+				w.voteOutOfSight(func(n *node) {
+					moveBack = n.moveToNewMachine(seed%2 == 0)
+					w.within(commitLimit, "it votes on the new machine", func() bool { return statusOf(n).Voting })
+				})
+				moveBack()
+				w.runFor(30 * time.Second)
+				w.anchor.renewsNothing = false
+				w.within(commitLimit, "the other side goes on, on a new fork", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
 			})
-			moveBack()
-			w.runFor(30 * time.Second)
-			w.anchor.renewsNothing = false
-			w.within(commitLimit, "the other side goes on, on a new fork", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
 		})
 	}
 }

@@ -40,16 +40,18 @@ func (w *world) voteOutOfSight(earlier func(*node)) (restored *node, memory *dis
 func TestADiskSnapshotCommitsNoSecondBlock(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(12) {
-		once(t, seed, withTwins(4, 1), func(w *world) {
-			restored, _ := w.voteOutOfSight(nil)
-			if seed%2 == 0 {
-				restored.cutPower()
-			}
-			restored.replaceDisks(restored.backup.data, restored.backup.signerDisk)
-			restored.start()
-			w.runFor(30 * time.Second)
-			w.anchor.renewsNothing = false
-			w.within(commitLimit, "the other side goes on, on a new fork", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			once(t, seed, withTwins(4, 1), func(w *world) {
+				restored, _ := w.voteOutOfSight(nil)
+				if seed%2 == 0 {
+					restored.cutPower()
+				}
+				restored.replaceDisks(restored.backup.data, restored.backup.signerDisk)
+				restored.start()
+				w.runFor(30 * time.Second)
+				w.anchor.renewsNothing = false
+				w.within(commitLimit, "the other side goes on, on a new fork", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
+			})
 		})
 	}
 }

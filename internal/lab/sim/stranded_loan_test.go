@@ -26,18 +26,14 @@ func TestPaymentsOnAStrandedLoanPayOrHaveAReceipt(t *testing.T) {
 		w.within(anchoringLimit, "a fresh batch anchors", func() bool { return w.model.checkpoint().Fork == 2 && !w.model.checkpoint().Carrying })
 		w.runFor(30 * time.Second)
 
-		// Wallets go on filling gaps, so a payment's turn may have come with the last block.
 		asked, accounts := 0, w.model.batch(w.model.head().Tip.ID).accounts
-		w.commitBlocks(1)
-		next := w.model.batch(w.model.head().Tip.ID)
 		for _, pay := range w.wallets.payments {
 			_, committed := pay.placeIn(onLoan)
 			if _, inHole := pay.placeIn(w.model.batch(c.tip.ID)); !committed || inHole {
 				continue
 			}
 			asked++
-			_, paidNext := pay.placeIn(next)
-			w.expect(accounts[pay.From].Nonce != pay.Nonce || paidNext || pay.ExpiredAt(w.now), "payment %s was left out", short(pay.id))
+			w.expect(accounts[pay.From].Nonce != pay.Nonce || pay.ExpiredAt(w.now), "payment %s was left out", short(pay.id))
 			_, known := c.joiners[0].process.askReceipt(pay)
 			w.expect(known, "a holder of payment %s has no receipt", short(pay.id))
 		}

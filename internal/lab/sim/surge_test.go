@@ -54,14 +54,41 @@ func TestABusySenderLosesNoBlockAfterAHiccup(t *testing.T) {
 }
 
 // Runs pile up during a reset, and what the first fresh batch leaves out waits a whole interval more.
+// A batch takes only runs that a quorum has confirmed, so the carry is held for that long.
 func TestTheBatchThatEndsACarryTakesMoreThanAPart(t *testing.T) {
 	t.Parallel()
+	if left := leftOutAfterACarry(t, 0, 300*time.Millisecond); left != 0 {
+		t.Errorf("the first fresh batch left %d payments out", left)
+	}
+}
+
+// Confirmations race a carry that nothing holds, and win about three times in four.
+func TestRunsAreMostlyConfirmedBeforeAQuickCarryEnds(t *testing.T) {
+	t.Parallel()
+	if !slowCases {
+		t.Skip("it takes half a minute; pass -tags faults")
+	}
+	const seeds, atLeast = 20, 12
+	won := 0
+	for seed := range uint64(seeds) {
+		if leftOutAfterACarry(t, seed, 0) == 0 {
+			won++
+		}
+	}
+	if t.Logf("the first fresh batch took all in %d of %d seeds", won, seeds); won < atLeast {
+		t.Errorf("want at least %d", atLeast)
+	}
+}
+
+// leftOutAfterACarry posts 66,000 payments just after a deadline, and returns how many the first fresh batch lacks.
+func leftOutAfterACarry(t *testing.T, seed uint64, hold time.Duration) (left int) {
+	t.Helper()
 	const validators, each = 6, 11_000
 	shape := func(p *plan) {
 		spreadingSet(p)
 		p.validators, p.maxBatch, p.extraWallets, p.jobTime = validators, 1<<17, validators, time.Millisecond
 	}
-	once(t, 0, shape, func(w *world) {
+	once(t, seed, shape, func(w *world) {
 		w.wallets.stopped = true
 		w.commitBlocks(2)
 		w.resetNow()
@@ -69,16 +96,12 @@ func TestTheBatchThatEndsACarryTakesMoreThanAPart(t *testing.T) {
 		for i := range validators {
 			w.payAt(w.nodes[i], payingWallets+i, each)
 		}
-		began := w.now
-		// A batch may take only runs that a quorum has confirmed, and a quick carry can be over before that.
-		heal := w.drop(func(_, _ *node, m *wire.Message) bool { return carries(m, chain.Precommit) })
-		w.runFor(300 * time.Millisecond)
-		heal()
+		until := w.now.Add(hold)
+		w.drop(func(_, _ *node, m *wire.Message) bool { return w.now < until && carries(m, chain.Precommit) })
 		w.within(commitLimit, "the end of the carry", func() bool { return w.model.head().Fork == 1 && !w.model.head().Carrying })
-		tip := w.model.batch(w.model.head().Tip.ID).header
-		t.Logf("it committed %s after the deadline", w.now.Sub(began))
-		w.expect(tip.Count == validators*each, "the first fresh batch holds %d payments", tip.Count)
+		left = validators*each - int(w.model.batch(w.model.head().Tip.ID).header.Count)
 	})
+	return left
 }
 
 func TestTheBatchThatEndsACarryTakesWhatTheOldForkLeft(t *testing.T) {
