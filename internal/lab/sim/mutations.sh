@@ -78,11 +78,11 @@ directed TestWipedValidatorSitsOutTheHeightThatItVotedAt 'no double signing'
 
 echo "without the signing record's witness"
 mutate internal/replica/signer/signer.go 'if !newest {' 'if !newest && false {'
-directed TestADiskSnapshotCommitsNoSecondBlock 'no double signing'
+directed TestADiskSnapshotCommitsNoSecondBlock 'no double signing|one block a height'
 
 echo "without the anchor's listing of signing records"
 mutate internal/replica/startup/listing.go 'if !m.marks.Name.IsZero() {' 'if false {'
-directed TestAKeyThatReturnsToItsOldMachineCommitsNoSecondBlock 'no double signing'
+directed TestAKeyThatReturnsToItsOldMachineCommitsNoSecondBlock 'no double signing|one block a height'
 
 echo "without the signer's sync"
 mutate internal/replica/signer/record.go 'file.Sync()' 'error(nil)'
