@@ -62,7 +62,7 @@ type Prover struct {
 	more bool
 	// limit is the most blocks that the way to the anchor is trusted to carry, or 0 at first.
 	limit int
-	// outage says that even one block was refused at once, so length was not the cause.
+	// outage says that even one block was refused before it timed out, so length was not the cause.
 	outage bool
 	// checkpoint was first seen in the turn checkpointTurn.
 	checkpoint     chain.Height
@@ -129,6 +129,8 @@ func (p *Prover) Accepted(count int, took time.Duration) {
 		p.limit, p.outage = anchor.MaxProof, false
 	case took < slowProof:
 		p.limit = min(max(p.sending.Limit, 2*count), anchor.MaxProof)
+	default: // only a longer proof can tell a distant anchor from a thin link, and small steps seldom overrun the latter
+		p.limit = min(max(p.sending.Limit, count+count/4+1), anchor.MaxProof)
 	}
 	p.proved, p.more = p.sending.From+chain.Height(count)-1, count == p.sending.Limit
 	p.sending = Range{}
@@ -141,7 +143,7 @@ func (p *Prover) Failed(now chain.Time, count int, took time.Duration) {
 	p.limit, p.more = max(count/2, 1), count > 1
 	if count == 1 {
 		// The anchor may have lost what it accepted.
-		p.proved, p.outage = 0, took < slowProof
+		p.proved, p.outage = 0, took < Timeout
 	}
 }
 

@@ -125,3 +125,30 @@ func TestAnUrgentProofIsRetriedWithinTheTurn(t *testing.T) {
 	v.Now = wake
 	expect(t, p, v, Range{11, 1})
 }
+
+// A block commits each second, and every answer takes 4 s, whatever the proof's size.
+func TestALateProverCatchesUpAfterAnOutage(t *testing.T) {
+	const lag = 4 * time.Second
+	for _, failureTakes := range []time.Duration{lag, Timeout} {
+		for failures := 1; failures <= 6; failures++ {
+			p, v := &Prover{}, viewOf(1)
+			v.Head = v.Checkpoint + 4
+			send := func(took time.Duration) int {
+				blocks, _ := p.Step(v)
+				count := min(blocks.Limit, int(v.Head-blocks.From)+1)
+				v.Now, v.Head = v.Now.Add(took), v.Head+chain.Height(took/time.Second)
+				return count
+			}
+			for range failures {
+				count := send(failureTakes)
+				p.Failed(v.Now, count, failureTakes)
+			}
+			for range time.Minute / lag {
+				p.Accepted(send(lag), lag)
+			}
+			if behind := v.Head - p.proved; behind > 4 {
+				t.Errorf("a minute after %d failures of %s, it is %d blocks behind", failures, failureTakes, behind)
+			}
+		}
+	}
+}
