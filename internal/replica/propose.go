@@ -127,6 +127,10 @@ func (r *Replica) gathered() bool {
 		return false
 	}
 	began := r.freshDue()
+	// Witnesses can't know a new fork's turns ahead, so their word may trail the reports.
+	if r.carrying() && r.spread.Runs.Unwitnessed() && !r.reached(began.Add(forwardPatience)) {
+		return false
+	}
 	if r.streams() && r.spread.Streamer.Backlogged() {
 		return r.reached(began.Add(streamPatience))
 	}

@@ -46,8 +46,8 @@ func (m *Machine) pullCommits(goal Goal) *Commits {
 		}
 	}
 	ahead := peers.Sources{Claims: func(p *peers.Peer) bool { return p.Status.Fork == goal.Fork && p.Status.Height > head }}
-	// Far behind, there is no point in waiting for votes that are on their way.
-	if f.commits.Tries() == 0 {
+	// Far behind, or just after a start, there is no point in waiting for votes that are on their way.
+	if f.commits.Tries() == 0 && !goal.Starting {
 		ahead.Patience = peers.InFlight
 	}
 	want := wire.Want{Kind: wire.WantCommits, From: uint64(head + 1)}

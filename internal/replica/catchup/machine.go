@@ -63,6 +63,8 @@ type Goal struct {
 	Wallets int
 	// Votes says that the node is in Set.
 	Votes bool
+	// Starting says that the node neither answers clients nor votes yet.
+	Starting bool
 	// Follower says that no quorum waits for this node.
 	Follower bool
 	// DiskFull says to fetch no batches, so that the node falls behind until it can prune.

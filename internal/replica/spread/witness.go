@@ -96,3 +96,10 @@ func (c *Config) ownStake() chain.Stake {
 	}
 	return 0
 }
+
+// Unwitnessed reports that a run is old enough for a quorum to have checked it, and that none has said so.
+func (r *Runs) Unwitnessed() bool {
+	return slices.ContainsFunc(r.live, func(held *run) bool {
+		return !r.isConfirmed(held) && r.Clock.Now().Sub(held.arrived) >= confirmTime
+	})
+}
