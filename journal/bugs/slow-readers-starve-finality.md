@@ -14,6 +14,6 @@ The same tester slowed two disks to 150 ms a sync, under 15 registrations a seco
 
 Reading for this found one more fault. Archives need checkpoints at most 128 blocks apart, and a restored anchor could log a notice further on. A validator now gets a notice only together with the checkpoint that it follows.
 
-**Cost.** A 200 for a proof no longer means that it is final. A backlog is anchored at 128 blocks for each round trip of the slowest needed validator. With validators 4 s late, a block is final 4 to 8 s later than before notices. The simulator still logs proofs at once.
+**Cost.** A 200 for a proof no longer means that it is final. A backlog is anchored at 128 blocks for each round trip of the slowest needed validator. With validators 4 s late, a block is final 4 to 8 s later than before notices.
 
 **Tests.** `TestAProofThatComesInTimeAvertsTheResetThoughItsNoticeLags`, `TestSlowValidatorsDelayFinalityWithoutSlowingIt`, `TestANoticeComesWithTheCheckpointThatItFollows`, `TestAnAnchorSaysThatAnOldNoticeHoldsItsEpoch`, `TestAProofThatNoQuorumNotesMissesItsDeadline`.

@@ -36,6 +36,7 @@ type Authority struct {
 	petition   petition
 	starts     recentStarts
 	pending    *Pending
+	savers     savers
 	// taken holds the last block of each good proof that is not logged yet.
 	taken []chain.Header
 	// due is when the epoch ends: the log's Ends, unless the clock has been set since.

@@ -16,6 +16,39 @@ type Pending struct {
 	Inherited bool
 }
 
+// IsSavedBy reports that a reader with so many entries, and the notice of a height, has this one.
+// With enough entries it is on the block's fork, so a higher notice will do too.
+func (p *Pending) IsSavedBy(entries uint64, noted chain.Height) bool {
+	return entries >= p.Needs && noted >= p.Block.Height
+}
+
+// savers holds the validators that have saved one pending proof's notice.
+type savers struct {
+	of   *Pending
+	keys map[chain.Key]bool
+}
+
+// CountSaver takes a reader's word on what it holds.
+func (a *Authority) CountSaver(reader chain.Key, entries uint64, noted chain.Height) {
+	p := a.Pending()
+	if p == nil || !p.IsSavedBy(entries, noted) {
+		return
+	}
+	if a.savers.of != p {
+		a.savers = savers{p, map[chain.Key]bool{}}
+	}
+	a.savers.keys[reader] = true
+}
+
+// NoticeSaved returns the stake that has saved the pending notice, of the set which a roll call would go by.
+func (a *Authority) NoticeSaved() (chain.Stake, *chain.Set) {
+	set := a.log.SetAt(a.log.Required())
+	if a.savers.of != a.Pending() {
+		return 0, set
+	}
+	return set.StakeOf(func(key chain.Key) bool { return a.savers.keys[key] }), set
+}
+
 // Pending returns the proof that waits, or nil.
 func (a *Authority) Pending() *Pending {
 	a.dropStale()
@@ -88,8 +121,13 @@ func (a *Authority) Inherit(n *anchor.Notice) error {
 	return nil
 }
 
-// Confirm anchors a pending proof, unless a deadline has passed in the meantime. The next becomes pending.
-func (a *Authority) Confirm(now chain.Time, p *Pending) error {
+// Confirm anchors the pending proof once a quorum has its notice, or at once if the anchor is alone, unless
+// a deadline has passed in the meantime. The next becomes pending.
+func (a *Authority) Confirm(now chain.Time, alone bool) error {
+	p := a.Pending()
+	if saved, set := a.NoticeSaved(); p == nil || (!alone && !set.IsQuorum(saved)) {
+		return nil
+	}
 	if _, err := a.Tick(now); err != nil || a.Pending() != p {
 		return err
 	}

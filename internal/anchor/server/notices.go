@@ -13,17 +13,16 @@ import (
 // notePatience is how long a notice may wait before the anchor says so.
 const notePatience = 15 * time.Second
 
-// noted holds the validators that have saved one pending proof's notice.
+// noted says how long one pending proof has waited for its notice to be saved.
 type noted struct {
 	of            *authority.Pending
-	by            map[chain.Key]bool
 	since, warned time.Time
 }
 
-// notes returns those of the proof that is pending now.
+// notes returns that of the proof that is pending now.
 func (s *service) notes() *noted {
 	if p := s.authority.Pending(); s.noted.of != p {
-		s.noted = noted{of: p, by: map[chain.Key]bool{}, since: time.Now()}
+		s.noted = noted{of: p, since: time.Now()}
 	}
 	return &s.noted
 }
@@ -50,13 +49,13 @@ func (s *service) takeProof(proof anchor.Proof, last *chain.Certificate) (checkp
 
 // stalled says why no proof is logged, or returns "".
 func (s *service) stalled() string {
-	notes, log := s.notes(), s.authority.Log()
+	notes := s.notes()
 	if notes.of == nil || !s.start.over || time.Since(notes.since) < notePatience || (s.faults.HoldProofs && !notes.of.Inherited) {
 		return ""
 	}
-	set := log.SetAt(log.Required())
+	saved, set := s.authority.NoticeSaved()
 	why := fmt.Sprintf("block %d is not final until over two-thirds of the stake has saved its notice, and %d of %d has; the rest may not reach the anchor",
-		notes.of.Block.Height, set.StakeOf(notes.has), set.Total())
+		notes.of.Block.Height, saved, set.Total())
 	if notes.of.Inherited {
 		why += ". The notice is from before this start, so no epoch ends meanwhile. If the rest is gone for good, start the anchor once with --alone"
 	}
@@ -70,12 +69,10 @@ func (s *service) sayWhyStalled() {
 	}
 }
 
-func (n *noted) has(key chain.Key) bool { return n.by[key] }
-
 // noticeFor returns the notice that a node has yet to save once it has so many entries, or nil, and how much longer its simulated lag hides one.
 func (latest *snapshot) noticeFor(h *remote.Holding, entries uint64, now chain.Time) (_ *anchor.Notice, hidden time.Duration) {
 	p, lag := latest.pending, latest.faults.Lag[h.Reader]
-	if p == nil || entries < p.Needs || (h.Len >= p.Needs && h.Noted >= p.Block.Height) {
+	if p == nil || entries < p.Needs || p.IsSavedBy(h.Len, h.Noted) {
 		return nil, remote.MaxWait
 	}
 	if hidden = min(p.Time.Add(lag).Sub(now), lag); hidden > 0 {
@@ -84,30 +81,20 @@ func (latest *snapshot) noticeFor(h *remote.Holding, entries uint64, now chain.T
 	return &p.Notice, 0
 }
 
-// countNote takes a signed holding. One with enough entries is of the pending block's fork, so a higher notice will do too.
+// countNote takes a signed holding.
 func (s *service) countNote(latest *snapshot, h *remote.Holding) {
-	p := latest.pending
-	if p == nil || h.Len < p.Needs || h.Noted < p.Block.Height || !latest.signers.Has(h.Reader) {
+	if p := latest.pending; p == nil || !p.IsSavedBy(h.Len, h.Noted) || !latest.signers.Has(h.Reader) {
 		return
 	}
 	_ = s.with(func(a *authority.Authority, now chain.Time) error { // a failure stops the server
-		if a.Pending() != p {
-			return nil
-		}
-		s.notes().by[h.Reader] = true
+		a.CountSaver(h.Reader, h.Len, h.Noted)
 		return s.confirm(now)
 	})
 }
 
-// confirm anchors the pending proof once a quorum has its notice. That is a quorum of the set which a roll call would go by.
 func (s *service) confirm(now chain.Time) error {
-	p, log := s.authority.Pending(), s.authority.Log()
-	if p == nil || (s.faults.HoldProofs && !p.Inherited) {
+	if p := s.notes().of; p == nil || (s.faults.HoldProofs && !p.Inherited) {
 		return nil
 	}
-	set := log.SetAt(log.Required())
-	if !s.start.alone && !set.IsQuorum(set.StakeOf(s.notes().has)) {
-		return nil
-	}
-	return s.authority.Confirm(now, p)
+	return s.authority.Confirm(now, s.start.alone)
 }

@@ -22,6 +22,8 @@ type anchorHost struct {
 	disk      *disk.Memory
 	fuse      *fuse
 	authority *authority.Authority
+	// announced is the last pending proof that the nodes were sent.
+	announced *authority.Pending
 	// holds counts the faults that lose every proof.
 	holds int
 	// renewsNothing loses every request for a fork.
@@ -63,7 +65,8 @@ func (w *world) tickAnchor(current *authority.Authority) {
 	})
 	if !errors.Is(err, errAnchorUnreachable) {
 		w.must(err)
-		w.at(next, func() { w.tickAnchor(current) })
+		// An epoch that waits for a notice ends with that, and the next may then be due sooner.
+		w.at(min(next, w.now.Add(w.plan.epoch)), func() { w.tickAnchor(current) })
 	}
 }
 
@@ -74,6 +77,9 @@ func (w *world) callAnchor(call func(*authority.Authority) error) error {
 		return errAnchorUnreachable
 	}
 	err := call(a.authority)
+	if err == nil {
+		err = a.authority.Confirm(w.now, false)
+	}
 	if a.fuse != nil && a.fuse.blown {
 		// It restarts at once, so that no registration turns up after the fault budget was judged without it.
 		w.note("anchor crashed between two writes")
@@ -81,7 +87,8 @@ func (w *world) callAnchor(call func(*authority.Authority) error) error {
 		w.startAnchor()
 		return errAnchorUnreachable
 	}
-	if w.model.readLog(a.authority.Log()) {
+	if pending := a.authority.Pending(); w.model.readLog(a.authority.Log()) || pending != a.announced {
+		a.announced = pending
 		w.readAnchorEverywhere()
 	}
 	return err
@@ -94,7 +101,13 @@ func (w *world) prove(run []chain.Certificate, custodians ...anchor.Custodian) e
 	for i := range run {
 		w.model.sawHeader(run[i].Header)
 	}
-	err := w.callAnchor(func(a *authority.Authority) error { return a.Prove(w.now, run, custodians...) })
+	err := w.callAnchor(func(a *authority.Authority) error {
+		proof, err := a.Checker().Check(run, custodians...)
+		if err == nil {
+			_, err = a.Take(w.now, proof)
+		}
+		return err
+	})
 	if err != nil {
 		w.note("proof refused", err)
 	}
@@ -136,7 +149,7 @@ func (w *world) readAnchor(p *process) {
 	if authority == nil || p.cutFromAnchor || w.adversary.ignoresDeadline(p) {
 		return
 	}
-	length, summary := authority.Log().Len(), authority.Summary()
+	length, summary, pending := authority.Log().Len(), authority.Summary(), authority.Pending()
 	var head *anchor.Head
 	if !p.hasHead {
 		fresh := authority.Head(p.challenge)
@@ -145,6 +158,9 @@ func (w *world) readAnchor(p *process) {
 	p.later(p.lag+w.delay(), func() {
 		p.input(func() {
 			w.showLog(p, authority, length, summary)
+			if pending != nil {
+				w.saveNotice(p, pending)
+			}
 			if head != nil {
 				w.must(p.replica.AnchorHead(*head))
 				// A node asks again every few seconds, which matters if this head is older than its summary.

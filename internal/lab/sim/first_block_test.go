@@ -32,6 +32,8 @@ func (w *world) firstBlockAfterAReset(liarCount, firstTurns int, play func(*pupp
 		liars = append(liars, w.nodeOf(key))
 	}
 	z := w.takeOver(liars, func() bool { return w.model.head().Fork == 1 })
+	// A liar that is the first to commit the fork block would otherwise propose as an honest node does.
+	w.drop(func(from, _ *node, m *wire.Message) bool { return from.byzantine && m.Proposal != nil && !z.mute() })
 	w.within(commitLimit, "the fork block", func() bool { return w.model.head().Fork == 1 })
 	each(liars, func(n *node) { n.cutFromAnchor = true }) // or their nodes would prove what only they have seen commit
 	play(z)
