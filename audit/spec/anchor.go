@@ -51,6 +51,7 @@ type Entry struct {
 	Record       *Hash         `json:"record,omitempty"`
 	Token        *Hash         `json:"token,omitempty"`
 	Renewal      bool          `json:"renewal,omitempty"`
+	ForkBlock    *Hash         `json:"fork_block,omitempty"`
 	New          bool          `json:"new,omitempty"`
 	Signature    Signature     `json:"signature"`
 }
@@ -78,6 +79,9 @@ func (e Entry) Digest(chain Hash) Hash {
 	}
 	if e.Renewal {
 		digest = H("kestrel/renewal/v1", []Hash{digest})
+	}
+	if e.ForkBlock != nil {
+		digest = H("kestrel/opens/v1", []Hash{digest, *e.ForkBlock})
 	}
 	if e.New {
 		digest = H("kestrel/new/v1", []Hash{digest})

@@ -28,6 +28,9 @@ type Entry struct {
 	Token *chain.Hash `json:"token,omitempty"`
 	// Renewal opens the next fork at once, since validators say that this one can't go on.
 	Renewal bool `json:"renewal,omitempty"`
+	// ForkBlock is the hash of the block that this entry calls for, if it opens a fork. Readers work that out from the log. It serves
+	// only a restored anchor, which can thus check a reset without the entries before it.
+	ForkBlock *chain.Hash `json:"fork_block,omitempty"`
 	// New says that the keys which this entry brings have signed nothing past the checkpoint: a registration's, or at index 0 the founders'.
 	New       bool            `json:"new,omitempty"`
 	Signature chain.Signature `json:"signature"`
@@ -65,6 +68,9 @@ func (e *Entry) Digest(chainID chain.Hash) chain.Hash {
 	}
 	if e.Renewal {
 		digest = chain.Digest("kestrel/renewal/v1", []chain.Hash{digest})
+	}
+	if e.ForkBlock != nil {
+		digest = chain.Digest("kestrel/opens/v1", []chain.Hash{digest, *e.ForkBlock})
 	}
 	if e.New {
 		digest = chain.Digest("kestrel/new/v1", []chain.Hash{digest})

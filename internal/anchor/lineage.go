@@ -33,6 +33,16 @@ func (l Lineage) Parts(other Lineage, length uint64) bool {
 	return !slices.Equal(l.Within(length), other.Within(length))
 }
 
+// Parting returns the first start of this lineage that another lacks, by the index of its entry.
+func (l Lineage) Parting(other Lineage) (index uint64, found bool) {
+	for i, start := range l {
+		if i == len(other) || other[i] != start {
+			return start.Len - 1, true
+		}
+	}
+	return 0, false
+}
+
 // LineageWith returns what Lineage would be after a run of entries.
 func (l *Log) LineageWith(entries []Entry) Lineage {
 	lineage := l.Lineage()

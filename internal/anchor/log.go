@@ -124,6 +124,9 @@ func (l *Log) checkRun(entries []Entry) error {
 
 func (l *Log) fold(entries []Entry) {
 	for _, e := range entries {
+		if l.opensFork(&e) {
+			l.openFork(&e)
+		}
 		switch {
 		case e.Registration != nil:
 			l.post(e.Registration, e.Registration.Digest(l.chainID), e.Hash(l.chainID), l.Epoch().Number+1)
@@ -131,8 +134,6 @@ func (l *Log) fold(entries []Entry) {
 			l.anchored = append(l.anchored, *e.Proof)
 		case e.Epoch != nil:
 			l.startEpoch(&e)
-		case e.Renewal:
-			l.openFork(&e)
 		}
 		l.note(&e, l.genesis)
 	}

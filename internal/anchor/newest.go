@@ -34,12 +34,39 @@ func (n *Newest) Check(chainID chain.Hash, anchor chain.Key, v chain.Verifier) (
 	return nil, errors.New("the signers are not those of an anchored block")
 }
 
-// RegistrationOf returns the entry of a key's newest registration, or nil if none is held.
-func (l *Log) RegistrationOf(key chain.Key) *Entry {
-	for i := len(l.entries) - 1; i >= 0; i-- {
-		if r := l.entries[i].Registration; r != nil && r.Key == key {
-			return &l.entries[i]
-		}
+// A Reset shows a restored anchor a fork that it once required, and the set that was to begin it.
+type Reset struct {
+	// Opening is the entry that called for Block, and Signers is that block's set.
+	Opening Entry        `json:"opening"`
+	Block   chain.Header `json:"block"`
+	Signers []Member     `json:"signers"`
+}
+
+// LastReset returns nil if the log holds no entry that names the required fork's block.
+func (l *Log) LastReset() *Reset {
+	if l.Fork() == l.FirstFork() {
+		return nil
 	}
-	return nil
+	terms := l.terms(l.Fork())
+	opening := l.Entries(terms.opening.Index, 1)[0]
+	if opening.ForkBlock == nil {
+		return nil
+	}
+	return &Reset{opening, terms.Block, membersOf(l.SetAt(terms.Block.SetCursor))}
+}
+
+// Check returns the set, if the anchor's signature covers it.
+func (r *Reset) Check(chainID chain.Hash, anchor chain.Key, v chain.Verifier) (*chain.Set, error) {
+	if err := r.Opening.Verify(chainID, anchor, v); err != nil {
+		return nil, err
+	}
+	if set, named := setOfMembers(r.Signers), r.Opening.ForkBlock; named != nil && *named == r.Block.Hash() && r.Block.SetHash == set.Hash() {
+		return set, nil
+	}
+	return nil, errors.New("the signers are not those of a fork block that the anchor called for")
+}
+
+// Lacks reports that a checked reset is not this log's, and that the log has not passed its fork.
+func (l *Log) Lacks(r *Reset) bool {
+	return r.Block.Fork > l.Fork() || (r.Block.Fork == l.Fork() && r.Opening.Hash(l.chainID) != l.terms(l.Fork()).Seed)
 }

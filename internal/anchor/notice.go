@@ -43,15 +43,21 @@ func (l *Log) CheckNotice(v chain.Verifier, n *Notice) error {
 
 // LenFor counts the entries that a copy of this log needs for the notice of a block: the checkpoint, the fork and its registrations.
 func (l *Log) LenFor(block chain.Header) uint64 {
-	least, posted := max(l.First(), l.Opening(l.Fork()).Index), l.Registrations()
+	least := l.Opening(l.Fork()).Index
 	if proof := l.ProofOf(l.Checkpoint().Height); proof != nil {
 		least = max(least, proof.Index)
 	}
+	return l.LenWith(least, block.Cursor)
+}
+
+// LenWith counts the entries that it takes to hold the one at an index, and so many registrations.
+func (l *Log) LenWith(index, cursor uint64) uint64 {
+	least, posted := max(l.First(), index), l.Registrations()
 	for _, e := range slices.Backward(l.Entries(least+1, len(l.entries))) {
 		if e.Registration == nil {
 			continue
 		}
-		if posted == block.Cursor {
+		if posted <= cursor {
 			return e.Index + 1
 		}
 		posted--

@@ -1,22 +1,49 @@
 package anchor
 
-// startEpoch raises the fork only when a registration newly becomes overdue, so a fork block that is slow to be signed keeps its terms.
+import "harbor.example/kestrel/chain"
+
 func (l *Log) startEpoch(e *Entry) {
 	if e.Epoch.Number == 0 {
 		l.forks[0].Seed = e.Hash(l.chainID)
 	}
 	l.epochs = append(l.epochs, epochStart{Epoch: *e.Epoch, PostedBefore: l.Registrations()})
-	base, cutoff := l.Checkpoint(), l.Overdue()
-	if cutoff <= max(base.Cursor, l.terms(l.Fork()).Block.Cursor) {
-		return
-	}
-	l.openFork(e)
 }
 
-// openFork is where every reset starts. The fork block applies the overdue registrations, and no others.
-func (l *Log) openFork(e *Entry) {
-	base := l.Checkpoint()
-	block := l.child(base, l.Required(), l.Required())
+// RequiredNext is what Required will be once the present epoch ends, unless a proof comes first.
+func (l *Log) RequiredNext() uint64 {
+	if len(l.epochs) == 0 {
+		return 0
+	}
+	return max(l.Required(), l.epochs[len(l.epochs)-1].PostedBefore)
+}
+
+// opensFork judges the next entry. An epoch raises the fork only when a registration newly becomes
+// overdue, so a fork block that is slow to be signed keeps its terms.
+func (l *Log) opensFork(e *Entry) bool {
+	return e.Renewal || (e.Epoch != nil && l.RequiredNext() > l.Required())
+}
+
+// nextForkBlock applies the registrations that are overdue after the next entry, and no others.
+func (l *Log) nextForkBlock(e *Entry) chain.Header {
+	cursor := l.Required()
+	if e.Epoch != nil {
+		cursor = l.RequiredNext()
+	}
+	block := l.child(l.Checkpoint(), cursor, cursor)
 	block.Fork, block.Carrying = l.Fork()+1, true
-	l.forks = append(l.forks, forkTerms{Base: base, Block: block, Seed: e.Hash(l.chainID), opening: Opening{e.Index, e.Time}})
+	return block
+}
+
+// WithForkBlock completes the next entry, if that opens a fork.
+func (l *Log) WithForkBlock(e Entry) Entry {
+	if l.opensFork(&e) {
+		block := l.nextForkBlock(&e)
+		e.ForkBlock = new(block.Hash())
+	}
+	return e
+}
+
+// openFork is where every reset starts.
+func (l *Log) openFork(e *Entry) {
+	l.forks = append(l.forks, forkTerms{Base: l.Checkpoint(), Block: l.nextForkBlock(e), Seed: e.Hash(l.chainID), opening: Opening{e.Index, e.Time}})
 }

@@ -174,6 +174,7 @@ func TestOpensVersion1(t *testing.T) {
 	entries, unmarked := slices.Clone(want.entries()), anchor.NewLog(want.Genesis)
 	for i := range entries {
 		entries[i].New = false
+		entries[i].ForkBlock = nil
 		unmarked.Seal(want.Anchor, entries[i].Time, entries[i:i+1])
 		unmarked.Append(entries[i : i+1])
 	}

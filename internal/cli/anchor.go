@@ -45,7 +45,7 @@ func (c *anchorCommand) Run(ctx context.Context) error {
 	defer flush()
 	return h.BlameGenesis(server.Serve(ctx, listener, server.Config{
 		Genesis: h.Genesis, Key: h.Key, Token: h.Token,
-		Proxies: proxies, Dir: data, Alone: c.Alone, AloneAfter: authority.RollCallTime,
+		Proxies: proxies, Dir: data, Alone: c.Alone, ListenFor: authority.RollCallTime,
 		Log: log, Loaded: h.RememberGenesis,
 	}))
 }

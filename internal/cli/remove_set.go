@@ -15,7 +15,7 @@ import (
 )
 
 // removalPatience lets every node poll again, and the last proof of one that has died grow old.
-const removalPatience = remote.PollLife + 2*time.Second
+var removalPatience = remote.PollLife + 2*time.Second
 
 // checkSetAfter refuses a removal after which those who stay are no quorum. Dead keys may still go one by one from a set that has none.
 func (c *removeCommand) checkSetAfter(ctx context.Context, client *remote.Client) error {
@@ -29,7 +29,7 @@ func (c *removeCommand) checkSetAfter(ctx context.Context, client *remote.Client
 			return fmt.Errorf("%w; %s", err, advice)
 		}
 	}
-	for giveUp := time.Now().Add(removalPatience); ; {
+	for giveUp, prolonged := time.Now().Add(removalPatience), false; ; {
 		heard, err := client.Candidates(ctx, c.Token)
 		if err != nil {
 			return err
@@ -37,10 +37,22 @@ func (c *removeCommand) checkSetAfter(ctx context.Context, client *remote.Client
 		if err = checkHeard(c.Key, heard); err == nil {
 			return nil
 		}
+		if doubt := longestDoubt(heard); doubt > 0 && time.Now().After(giveUp) && !prolonged {
+			giveUp, prolonged = time.Now().Add(doubt+time.Second), true
+			fmt.Printf("Waiting up to %s to see whether the validators that don't reach the anchor still vote.\n", time.Until(giveUp).Round(time.Second))
+		}
 		if time.Now().After(giveUp) || wait.For(ctx, 200*time.Millisecond) != nil {
 			return fmt.Errorf("%w; %s", err, advice)
 		}
 	}
+}
+
+// longestDoubt is how long it takes to tell a dead key from one that votes between slow blocks.
+func longestDoubt(heard []remote.Candidate) (doubt time.Duration) {
+	for _, v := range heard {
+		doubt = max(doubt, time.Duration(v.VoteLapses)*time.Millisecond)
+	}
+	return doubt
 }
 
 func checkHeard(key chain.Key, heard []remote.Candidate) error {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -38,7 +39,7 @@ func (b *bodySize) learn(took time.Duration, err error) {
 }
 
 // handBack gives an anchor that has lost entries the next page of them. To one
-// that has signed others it shows the proof of that, so that it can stop.
+// that has signed others it shows the proof of that, so that it can stop, or waive them.
 func (r *reader) handBack(ctx context.Context, held remote.Holding, refusal error) error {
 	status, err := r.status(ctx)
 	if err != nil {
@@ -48,7 +49,7 @@ func (r *reader) handBack(ctx context.Context, held remote.Holding, refusal erro
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
 		log := rep.Anchor()
 		page = remote.HandBack{First: log.First(), Newest: log.Newest(), Notice: r.notice.past(log), Lineage: log.Lineage()}
-		page.Joined = log.RegistrationOf(held.Reader)
+		page.Reset, page.Needs = log.LastReset(), rep.AnchorNeeded()
 		if status.Entries >= log.First() {
 			page.Entries = log.Entries(min(status.Entries, held.Len-1), r.body.entries())
 		}
@@ -57,6 +58,11 @@ func (r *reader) handBack(ctx context.Context, held remote.Holding, refusal erro
 		return err
 	}
 	back, err := r.send(ctx, held, page, &r.body)
+	if err == nil && back.Waiver != nil {
+		var fault error
+		err = r.loop.call(ctx, func(rep *replica.Replica) { fault = rep.AnchorWaiver(back.Waiver) })
+		return cmp.Or(err, fault, refusal)
+	}
 	if err == nil && back.WantsSummary {
 		back, err = r.send(ctx, held, withSummary, &r.body)
 	}

@@ -23,6 +23,7 @@ import (
 	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica"
+	"harbor.example/kestrel/internal/replica/anchorcopy"
 	"harbor.example/kestrel/keys"
 )
 
@@ -63,12 +64,15 @@ func runOn(ctx context.Context, h *home.Node, clock *clock, host Host) error {
 	log, flush := logqueue.Open(os.Stderr, h.Config.Log.Logger)
 	defer flush()
 	for {
-		err := runOnce(ctx, h, clock, host, log)
-		if !errors.Is(err, errClockAhead) {
+		switch err := runOnce(ctx, h, clock, host, log); {
+		case errors.Is(err, errClockAhead):
+			log.Warn("starting afresh on an earlier time; check this machine's clock and the anchor's", "cause", err)
+			clock.rewind()
+		case errors.Is(err, anchorcopy.ErrWaived):
+			log.Warn("starting afresh", "cause", anchorcopy.ErrWaived)
+		default:
 			return err
 		}
-		log.Warn("starting afresh on an earlier time; check this machine's clock and the anchor's", "cause", err)
-		clock.rewind()
 	}
 }
 

@@ -76,6 +76,18 @@ func (r *Replica) AnchorGap(s *anchor.Summary, bridge *anchor.Bridge) error {
 // AnchorRefusedLog takes the anchor's word that this node's log is of another history.
 func (r *Replica) AnchorRefusedLog() { r.freshness.Refused(anchor.ErrDiverged) }
 
+// AnchorWaiver drops the entries that the anchor has gone on without. The replica then stops with anchorcopy.ErrWaived, and must be opened again.
+func (r *Replica) AnchorWaiver(w *anchor.Waiver) error { return r.feed.Waive(w, r.AnchorNeeded()) }
+
+// AnchorNeeded counts the entries of the anchor's log that this node's certificates rest on.
+func (r *Replica) AnchorNeeded() uint64 {
+	if !r.chainIsOpen() {
+		return r.anchor.Len()
+	}
+	fork, cursor := r.blockLog.Reach()
+	return r.anchor.LenWith(r.anchor.Opening(min(fork, r.fork)).Index, cursor)
+}
+
 // AnchorSaved counts the entries of the anchor's log that are on this node's disk.
 func (r *Replica) AnchorSaved() uint64 { return r.anchorLog.Saved() }
 

@@ -1,4 +1,4 @@
-# Five leads on the anchor
+# Leads on the anchor
 
 **Found by** a model that listed what the journal and the manual admitted. These were settled by reading, but for the tests named.
 
@@ -11,3 +11,11 @@
 **A joiner's token can't be revoked alone.** No bug. A registration must be signed by its key, so a token that leaks is of no use to anyone else (`TestAJoinersTokenOnlyRegisters`). If the key's holder is no longer trusted, `kestrel remove` bars it. To lower a limit, a new operator's token revokes all joiners' tokens, and takes no stake away.
 
 **The anchor's key can never change.** The genesis file names it, and wallets trust nothing else. That is a limit of the design.
+
+**`api.admin` has no login.** No bug. It is off by default, serves only Go's profiler, and the node warns if other machines can reach it.
+
+**A failed write stops the anchor or a node.** No bug. After a failed sync nobody knows what the disk holds, and going on could confirm what is not saved.
+
+**`--alone` on an old copy signs a second history.** Only if no holder of the first is in reach. It is the operator's word that there is none, for when a quorum is gone for good, and [nothing can check that](restore-goes-by-a-replaced-set.md).
+
+**An old backup leaves a gap for good.** Any holder [refills it](restore-gives-up-on-slow-holder.md), and nodes inside it skip. Entries that nobody holds can't come back.

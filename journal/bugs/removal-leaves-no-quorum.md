@@ -14,4 +14,6 @@ The first version let any key go from such a set. A tester, a model, showed on r
 
 **Tests.** `TestARemovalIsCheckedAgainstThoseWhoCanVote`, `TestOnlyADeadKeyIsRemovedFromASetThatKeepsNoQuorum`.
 
-Another tester showed that with 10 s blocks a vote was forgotten between two proofs. It now counts for three block intervals, if that is over 7 s. That has no test of its own.
+Another tester showed that with 10 s blocks a vote was forgotten between two proofs. It now counts for three block intervals, if that is over 7 s. `TestAVoterThatOnlyProofsShowIsUpBetweenSlowBlocks` holds that.
+
+A third then found that dead keys of such a chain were refused, since their votes outlasted the command's 9 s. The anchor now says how long those still count, and the command waits that out once before it refuses (`TestARemovalWaitsOutTheLastVotesOfDeadKeys`).

@@ -19,11 +19,8 @@ The same rule ends two smaller faults. An anchor that has started always has a q
 - *No notice, and no reset after a start until all that validators have precommitted is anchored.* It costs nothing while the anchor runs. But a block that may have been anchored can't be told from one that never will be, so a restart while proofs are held would stop resets for good.
 - *A lenient roll call when the files are not copies.* A snapshot of the disk passes that test.
 
-**Cost.** Finality takes one more poll and one more sync at a quorum. It stops while a third of the stake can't reach the anchor, even if peers relay the log; a set that vanishes right after a hand-over now costs a reset. An anchor that restarts while a third of the stake is gone for good needs `--alone`, which before took two-thirds. The simulator's anchor never loses its disk, and logs proofs at once.
+**Cost.** Finality takes one more poll and one more sync at a quorum. It stops while a third of the stake can't reach the anchor, even if peers relay the log; a set that vanishes right after a hand-over now costs a reset. An anchor that restarts while a third of the stake is gone for good needs `--alone`, which before took two-thirds. The simulator's anchor never loses its disk.
 
-**What no rule can mend.**
-
-- A reset must work without the old set. So an anchor that is restored from before one, and hears only old validators that never read it, sees just what it would see if there had been none. One honest node of the new fork in reach is enough to tell it. `TestOpenARestoredAnchorGoesByASetThatAResetReplaced` shows the rest.
-- For the same reason, epochs and registrations can't wait for a quorum. Those that only absent nodes hold are lost, though no final block is. `register` and `remove` warn until theirs is `copied`. Such a node holds another history from then on, and must empty `data/` (`TestOpenARestoreLosesEntriesThatOnlyAnAbsentNodeHolds`). Having it drop those entries by itself was not tried: it may have signed for a fork among them. A tester, a model, showed that case: the node must then sit out until the next reset, and if its `signer/` is emptied too it signs for the lower fork. It also warned only that the anchor was unreachable; it now warns `anchor_fault`.
+That left [a set that a reset replaced](restore-goes-by-a-replaced-set.md), and [entries that only absent nodes hold](lost-entries-strand-their-holder.md).
 
 **Tests.** `TestARestoredAnchorKeepsAFinalBlockThatNoAnsweringValidatorHasRead`, `TestNoBlockIsFinalUntilAQuorumHasItsNotice`, `TestAProofThatNoQuorumNotesMissesItsDeadline`, `TestARollCallAlsoWaitsForTheSetThatANoticeBrings`, `TestAnAnchorSignsAloneOnlyUntilAQuorumIsBack`, `TestANodeHandsBackTheNoticeOfAFinalBlockThatItNeverRead`, `TestARegistrationIsCopiedOnceAQuorumHasItOnDisk`. `TestTheRollCallWaitsForAQuorum` replaces the test in which half the stake was enough.

@@ -21,6 +21,8 @@ This deletes the rule that refused entries by their dates, and its exception.
 
 **Cost.** One entry for each start, and 40 bytes in each summary and hand-back. Earlier releases marked no start, so a log that ends before the upgrade is still held to a summary by its last date, and a second history from then is noticed only once validators contradict it. A validator that holds a second history counts as faulty.
 
-**A fault in the fix.** A tester, a model, restored the anchor from before a reset whose old set was dead, and it never took the new set's entries, since only those could show it that set. Now a key that shows its own registration, which the log lacks, opens the way after 15 s. One that holds a second history, and is heard that long before a quorum, looks just the same, and can still spoil a restore until the validators contradict it. `TestARestoredAnchorLearnsOfAResetFromTheNewSetAlone`. Another showed the same for a set that only shrinks, so over a third of a known set opens it too (`TestARestoredAnchorLearnsOfAResetFromItsSurvivors`).
+**A fault in the fix.** A tester, a model, restored the anchor from before a reset whose old set was dead, and it never took the new set's entries, since only those could show it that set. So a key that showed its own registration opened the way after 15 s, and for a set that only shrinks so did over a third of a known set. [That let a second history in](second-historys-joiner-spoils-a-restore.md), and was replaced.
+
+The first test below also lost a case when this fix rewrote it: false entries under a true newest proof. A model's review noticed. The case is back, with a true lineage as well, and so is the stage in which one honest validator has been heard. That stage failed: with a validator as the holder, the two made over a third, and the anchor took the second history. The replacement above mends it.
 
 **Tests.** `TestAHolderOfASecondHistoryCannotSpoilARestore`, `TestEntriesThatTheChainWentOnWithoutCannotSpoilARestore`, `TestASecondHistoryIsNotJoinedToTheFirstByASummary`, `TestANodeWhoseLogEndsInAGapIsSentTheSummary`, `TestANodeInsideAGapSkipsOnlyToASummaryOfItsOwnHistory`, `TestANodeCrossesTheGapOfARestoreAndAnotherRefillsIt`.

@@ -258,6 +258,7 @@ func (a *Authority) publish(now chain.Time, entries ...anchor.Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
+	entries[0] = a.log.WithForkBlock(entries[0]) // an epoch or a renewal comes alone
 	a.log.Seal(a.key, now, entries)
 	if err := a.save(entries); err != nil {
 		return err

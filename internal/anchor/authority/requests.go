@@ -97,3 +97,13 @@ func (a *Authority) petitionForFork(now chain.Time, key chain.Key) error {
 	}
 	return a.publish(now, anchor.Entry{Renewal: true})
 }
+
+// Pass raises the fork above that of a reset which a restore lost, since a validator that signed for it may sign for no lower one.
+func (a *Authority) Pass(now chain.Time, lost *anchor.Reset) error {
+	for a.log.Lacks(lost) && a.mayFork() {
+		if err := a.publish(now, anchor.Entry{Renewal: true}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

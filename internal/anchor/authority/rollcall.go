@@ -21,20 +21,77 @@ type RollCall struct {
 	// newest is the highest proof that anyone has shown, and signers is its block's set.
 	newest  *anchor.Entry
 	signers *chain.Set
+	// owed is the highest that was shown as going on from this log, by a reader with that lineage.
+	owed        *anchor.Entry
+	owedLineage anchor.Lineage
+	// reset is the highest that the log lacked when it was shown.
+	reset *anchor.Reset
+	// named holds the sets that readers have shown to be their own, by the anchor's signature.
+	named Sets
+	began chain.Time
+}
+
+// Sets are several, of which any one may be the chain's.
+type Sets []*chain.Set
+
+// Quorum reports that some keys have over two-thirds of a set.
+func (s Sets) Quorum(has func(chain.Key) bool) bool {
+	return slices.ContainsFunc(s, func(set *chain.Set) bool { return set.IsQuorum(set.StakeOf(has)) })
 }
 
 // NewRollCall begins one for a log that was just loaded. A new chain needs one
 // too, since its empty log may be a copy from before the first start.
-func NewRollCall(a *Authority) *RollCall {
-	return &RollCall{authority: a, log: a.log, agree: map[chain.Key]bool{}, differ: map[chain.Key]bool{}}
+func NewRollCall(a *Authority, now chain.Time) *RollCall {
+	return &RollCall{authority: a, log: a.log, began: now, agree: map[chain.Key]bool{}, differ: map[chain.Key]bool{}}
 }
 
 // Show notes a checked proof. It is the anchor's own word, so it counts whoever shows it.
-func (c *RollCall) Show(proof *anchor.Entry, signers *chain.Set) {
+func (c *RollCall) Show(proof *anchor.Entry, signers *chain.Set, lineage anchor.Lineage) {
+	if c.isPast(proof, lineage) && (!c.isPast(c.owed, c.owedLineage) || proof.Index > c.owed.Index) {
+		c.owed, c.owedLineage = proof, lineage
+	}
 	if c.newest == nil || proof.Proof.Height > c.newest.Proof.Height {
 		c.newest, c.signers = proof, signers
 	}
 }
+
+// isPast reports that a proof is of this log's history, and of a final block that neither the log nor a notice holds.
+func (c *RollCall) isPast(proof *anchor.Entry, lineage anchor.Lineage) bool {
+	return proof != nil && proof.Index >= c.log.Len() && proof.Proof.Height > c.Noted() && !lineage.Parts(c.log.Lineage(), c.log.Len())
+}
+
+// Noted returns the height of the pending block, or else of the checkpoint.
+func (c *RollCall) Noted() chain.Height {
+	if pending := c.authority.Pending(); pending != nil {
+		return pending.Block.Height
+	}
+	return c.log.Checkpoint().Height
+}
+
+// ShowReset notes a checked reset.
+func (c *RollCall) ShowReset(r *anchor.Reset) {
+	if lost := c.LostReset(); c.log.Lacks(r) && (lost == nil || r.Block.Fork > lost.Block.Fork) {
+		c.reset = r
+	}
+}
+
+// LostReset returns the highest that was shown and that the log still lacks, or nil.
+func (c *RollCall) LostReset() *anchor.Reset {
+	if c.reset != nil && !c.log.Lacks(c.reset) {
+		c.reset = nil
+	}
+	return c.reset
+}
+
+// Name notes a checked set that a reader has shown, if the reader is in it.
+func (c *RollCall) Name(reader chain.Key, set *chain.Set) {
+	if set.Has(reader) && !slices.ContainsFunc(c.named, func(s *chain.Set) bool { return s.Hash() == set.Hash() }) {
+		c.named = append(c.named, set)
+	}
+}
+
+// Named returns the sets that Name has noted.
+func (c *RollCall) Named() Sets { return c.named }
 
 // Lacks reports that the anchor has anchored a block past this log's checkpoint.
 func (c *RollCall) Lacks() bool {
@@ -43,6 +100,9 @@ func (c *RollCall) Lacks() bool {
 
 // Agrees notes a validator that holds nothing that the anchor lacks.
 func (c *RollCall) Agrees(validator chain.Key) { c.agree[validator] = true }
+
+// HoldsMore takes back any answer of a validator, since its log is now the longer.
+func (c *RollCall) HoldsMore(validator chain.Key) { delete(c.agree, validator) }
 
 // HasAgreed reports whether Agrees has noted a key.
 func (c *RollCall) HasAgreed(key chain.Key) bool { return c.agree[key] }
@@ -59,30 +119,31 @@ func (c *RollCall) HasDiffered(key chain.Key) bool { return c.differ[key] }
 
 // Complete reports whether the anchor may sign, given how long it has listened since it started or last
 // got an entry back. A quorum of the required set saved the first notice that the log could lack, and one of the pending block's
-// set the next. So no less will do, and a higher proof that they know nothing of is of a second history.
+// set the next, unless a reset came first. So no less will do, and no quorum outweighs a final block that was shown.
 func (c *RollCall) Complete(listened time.Duration) bool {
-	return !slices.ContainsFunc(c.needed(), func(set *chain.Set) bool {
+	return !c.isPast(c.owed, c.owedLineage) && !slices.ContainsFunc(c.needed(), func(set *chain.Set) bool {
 		agreed := set.StakeOf(c.HasAgreed)
 		return !set.IsQuorum(agreed) || (listened < RollCallTime && (agreed < set.Total() || c.Lacks()))
 	})
 }
 
-func (c *RollCall) needed() []*chain.Set {
-	sets := []*chain.Set{c.log.SetAt(c.log.Required())}
+func (c *RollCall) needed() Sets {
+	sets := Sets{c.log.SetAt(c.log.Required())}
 	if pending := c.authority.Pending(); pending != nil {
 		sets = append(sets, c.log.SetAt(pending.Block.Cursor))
+	}
+	// A deadline that has passed may have brought a reset, of which only the new set need know.
+	for _, cursor := range []uint64{c.log.RequiredNext(), c.log.Registrations()} {
+		if cursor > c.log.Required() && c.log.Deadline(cursor-1) <= c.began {
+			sets = append(sets, c.log.SetAt(cursor))
+		}
 	}
 	return sets
 }
 
 // IsValidator reports that a key's answer counts.
 func (c *RollCall) IsValidator(key chain.Key) bool {
-	return slices.ContainsFunc(c.sets(), func(set *chain.Set) bool { return set.Has(key) })
-}
-
-// Quorum reports that some keys have over two-thirds of a set.
-func (c *RollCall) Quorum(has func(chain.Key) bool) bool {
-	return slices.ContainsFunc(c.sets(), func(set *chain.Set) bool { return set.IsQuorum(set.StakeOf(has)) })
+	return slices.ContainsFunc(append(c.sets(), c.named...), func(set *chain.Set) bool { return set.Has(key) })
 }
 
 // OverAThird reports that some keys have over a third of a set.
@@ -90,9 +151,14 @@ func (c *RollCall) OverAThird(has func(chain.Key) bool) bool {
 	return slices.ContainsFunc(c.sets(), func(set *chain.Set) bool { return set.StakeOf(has) > set.Total()/3 })
 }
 
-// sets returns each that can be signing now, or after a reset. An old copy of the log may know none of the present validators.
-func (c *RollCall) sets() []*chain.Set {
-	sets := append(c.needed(), c.log.SetAt(c.log.Checkpoint().Cursor), c.log.SetAt(c.log.Registrations()))
+// Known returns each set of the log that can be signing now, or after a reset.
+func (c *RollCall) Known() Sets {
+	return append(c.needed(), c.log.SetAt(c.log.Checkpoint().Cursor), c.log.SetAt(c.log.Registrations()))
+}
+
+// sets adds the newest proof's, since an old copy of the log may know none of the present validators.
+func (c *RollCall) sets() Sets {
+	sets := c.Known()
 	if c.Lacks() {
 		sets = append(sets, c.signers)
 	}

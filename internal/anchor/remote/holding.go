@@ -87,8 +87,9 @@ type HandBack struct {
 	Summary *anchor.Summary `json:"summary,omitempty"`
 	Newest  *anchor.Newest  `json:"newest,omitempty"`
 	Notice  *anchor.Notice  `json:"notice,omitempty"`
-	// Joined is the entry of the reader's own registration, for an anchor that knows no set with that key.
-	Joined *anchor.Entry `json:"joined,omitempty"`
+	Reset   *anchor.Reset   `json:"reset,omitempty"`
+	// Needs counts the entries that the reader's blocks rest on.
+	Needs uint64 `json:"needs,omitempty"`
 	// Lineage is the reader's.
 	Lineage anchor.Lineage `json:"lineage,omitempty"`
 }
@@ -100,4 +101,6 @@ type HandedBack struct {
 	WantsSummary bool   `json:"wants_summary,omitempty"`
 	// LostBefore is as in Page.
 	LostBefore uint64 `json:"lost_before,omitempty"`
+	// Waiver says that the page came too late, and lets the reader drop the end of its log.
+	Waiver *anchor.Waiver `json:"waiver,omitempty"`
 }

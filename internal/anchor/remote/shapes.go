@@ -114,6 +114,8 @@ type Candidate struct {
 	// Up says that its node is reading the log or voting, and Able that it tells the anchor that it would vote.
 	Up   bool `json:"up"`
 	Able bool `json:"able"`
+	// VoteLapses is how many more milliseconds a key stays up, if only its last vote says that it is.
+	VoteLapses int64 `json:"vote_lapses_ms,omitempty"`
 }
 
 // A Record answers GET /v1/registrations/{seq}.

@@ -25,6 +25,9 @@ type offer struct {
 	heard      time.Time
 }
 
+// anyReader stands for all who were told to wait with entries that go on from the log. The anchor's signature speaks for them, whatever their stake.
+var anyReader chain.Key
+
 // wantsSummary reports that a reader whose log starts at an entry has a better summary than any received.
 func (s *service) wantsSummary(first uint64) bool {
 	return !s.start.over && first > s.authority.Log().Len() && (s.start.ahead == nil || first+1 < s.start.ahead.Len())
@@ -78,11 +81,7 @@ func (s *service) skipGap() error {
 		start.ahead = nil
 		return nil
 	}
-	patience := minorityTime
-	if start.roll.Quorum(s.hasAnswered) {
-		patience = authority.RollCallTime
-	}
-	if start.answered.IsZero() || time.Since(start.answered) < patience || s.isArriving() {
+	if start.answered.IsZero() || time.Since(start.answered) < authority.RollCallTime || s.isArriving() {
 		return nil
 	}
 	start.ahead, start.listening = nil, time.Now()

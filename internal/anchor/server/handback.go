@@ -53,19 +53,23 @@ func (s *server) postLog(r *http.Request) (any, error) {
 		return nil, api.Refuse(api.CodeBadRequest, "want a page of entries in CBOR: %v", err)
 	}
 	// A forged page is refused before it can take the lock.
-	signers, err := s.verify(&page)
+	sets, err := s.verify(&page)
 	if err != nil {
 		return nil, api.Refuse(api.CodeBadRequest, "%v", err)
 	}
 	var back remote.HandedBack
-	err = s.evenWaiting(func(a *authority.Authority, _ chain.Time) error {
+	next := s.replacement(r, &holding, &page)
+	err = s.evenWaiting(func(a *authority.Authority, now chain.Time) error {
 		if page.Refill {
 			err := s.refill(page.Entries)
 			back = remote.HandedBack{Entries: a.Log().Len(), LostBefore: a.LostBefore()}
 			return err
 		}
-		if page.Newest != nil {
-			s.start.roll.Show(&page.Newest.Proof, signers)
+		s.noteSets(holding.Reader, &page, sets)
+		if next != nil && !s.start.alone {
+			err := s.passLostReset(now)
+			back = remote.HandedBack{Entries: a.Log().Len(), Waiver: a.Log().SignWaiver(s.key, holding.Hash, s.checkpointOf(&page), *next)}
+			return err
 		}
 		err := s.takeBack(&holding, &page)
 		back = remote.HandedBack{Entries: a.Log().Len(), WantsSummary: s.wantsSummary(page.First)}
@@ -74,21 +78,39 @@ func (s *server) postLog(r *http.Request) (any, error) {
 	return back, err
 }
 
-func (s *server) verify(page *remote.HandBack) (signers *chain.Set, err error) {
+// pageSets are those of a page's newest proof and of its reset, each nil if it has none.
+type pageSets struct{ newest, reset *chain.Set }
+
+func (s *server) verify(page *remote.HandBack) (sets pageSets, err error) {
 	if page.Newest != nil {
-		signers, err = page.Newest.Check(s.chainID, s.genesis.Anchor, keys.Verifier{})
+		sets.newest, err = page.Newest.Check(s.chainID, s.genesis.Anchor, keys.Verifier{})
 	}
 	if n := len(page.Entries); n > 0 && err == nil {
 		err = page.Entries[n-1].Verify(s.chainID, s.genesis.Anchor, keys.Verifier{})
 	}
-	if page.Joined != nil && err == nil {
-		err = page.Joined.Verify(s.chainID, s.genesis.Anchor, keys.Verifier{})
+	if page.Reset != nil && err == nil {
+		sets.reset, err = page.Reset.Check(s.chainID, s.genesis.Anchor, keys.Verifier{})
 	}
 	if page.Summary != nil && err == nil {
 		err = page.Summary.Verify(s.chainID, s.genesis.Anchor, keys.Verifier{})
 		page.First = page.Summary.Last.Index
 	}
-	return signers, err
+	return sets, err
+}
+
+func (s *server) noteSets(reader chain.Key, page *remote.HandBack, sets pageSets) {
+	roll := s.start.roll
+	if page.Newest != nil {
+		roll.Show(&page.Newest.Proof, sets.newest, page.Lineage)
+	}
+	if page.Reset != nil {
+		roll.ShowReset(page.Reset)
+	}
+	for _, set := range []*chain.Set{sets.newest, sets.reset} {
+		if set != nil && !s.start.over {
+			roll.Name(reader, set)
+		}
+	}
 }
 
 // noteOffer takes a signed holding that may be longer than the log.
@@ -96,9 +118,12 @@ func (s *server) noteOffer(h *remote.Holding) {
 	if s.isSigning() {
 		return
 	}
-	_ = s.evenWaiting(func(*authority.Authority, chain.Time) error { // a failure stops the server
+	_ = s.evenWaiting(func(a *authority.Authority, _ chain.Time) error { // a failure stops the server
 		if s.start.roll.IsValidator(h.Reader) {
 			s.start.offers[h.Reader] = offer{s.start.offers[h.Reader].first, h.Len, time.Now()}
+		}
+		if h.Len > a.Log().Len() {
+			s.start.roll.HoldsMore(h.Reader)
 		}
 		return nil
 	})
@@ -110,7 +135,6 @@ func (s *server) takeBack(h *remote.Holding, page *remote.HandBack) error {
 	if byValidator {
 		start.offers[h.Reader], start.shown[h.Reader] = offer{page.First, h.Len, time.Now()}, history{page.Lineage, h.Len}
 	}
-	s.noteJoiner(h.Reader, page.Joined)
 	err := s.take(page)
 	if err == nil && page.Notice != nil && !start.over && h.Len <= s.authority.Log().Len() {
 		err = s.authority.Inherit(page.Notice)
@@ -123,7 +147,10 @@ func (s *server) takeBack(h *remote.Holding, page *remote.HandBack) error {
 			return s.authority.Condemn()
 		}
 		return api.Refuse(api.CodeOtherHistory, "%v", err)
-	case err != nil && !errors.Is(err, authority.ErrStorage) && !errors.Is(err, errListening):
+	case errors.Is(err, errListening):
+		start.offers[anyReader] = offer{0, max(start.offers[anyReader].end, h.Len), time.Now()}
+		return err
+	case err != nil && !errors.Is(err, authority.ErrStorage):
 		return api.Refuse(api.CodeBadRequest, "%v", err)
 	default:
 		return err
@@ -141,6 +168,7 @@ func (s *server) take(page *remote.HandBack) error {
 	case start.over || len(page.Entries) == 0:
 	case log.Contradicts(keys.Verifier{}, &page.Entries[0]) || (page.Entries[0].Index == log.Len() && page.Entries[0].Prev != log.Hash()):
 		return fmt.Errorf("entry %d: %w", page.Entries[0].Index, anchor.ErrDiverged)
+	case page.Entries[len(page.Entries)-1].Index < log.Len():
 	case !s.hasHeardEnough(s.hasShown):
 		return errListening
 	default:

@@ -21,31 +21,28 @@ func (s *service) hasShown(key chain.Key) bool {
 	return shown || s.start.roll.HasAgreed(key)
 }
 
-// noteJoiner takes the checked entry that a reader shows as its own registration, or nil.
-func (s *service) noteJoiner(reader chain.Key, joined *anchor.Entry) {
-	if start := &s.start; start.joinerHeard.IsZero() && joined != nil && joined.Index >= s.authority.Log().Len() && !start.roll.IsValidator(reader) &&
-		joined.Registration != nil && joined.Registration.Key == reader && joined.Registration.Stake > 0 {
-		start.joinerHeard = time.Now()
-	}
-}
-
-// hasHeardEnough reports that the anchor may take back what it lacks. That needs a quorum, unless
-// a reset may have shrunk or replaced every set that it knows, which only those entries can show.
+// hasHeardEnough reports that the anchor may take back what it lacks. That needs a quorum. One of a set
+// that the log does not know may be a second history's, so the known sets get time to speak first.
 func (s *service) hasHeardEnough(heard func(chain.Key) bool) bool {
 	start := &s.start
-	if start.alone || start.roll.Quorum(heard) {
-		return true
-	}
-	return (time.Since(start.began) >= minorityTime && start.roll.OverAThird(heard)) || (!start.joinerHeard.IsZero() && time.Since(start.joinerHeard) >= minorityTime)
+	return start.alone || start.roll.Known().Quorum(heard) || (!start.namedHeard.IsZero() && time.Since(start.namedHeard) >= minorityTime)
 }
 
-// isGivenUp reports that over a third of the stake goes on from this log in another way than a longer one does.
+// isGivenUp reports that over a third of the stake goes on from this log in another way than a longer one does,
+// or that the only quorum to be heard does.
 func (s *service) isGivenUp(lineage anchor.Lineage, length uint64) bool {
-	log := s.authority.Log()
-	return s.start.roll.OverAThird(func(key chain.Key) bool {
-		held := s.start.shown[key]
+	start, log := &s.start, s.authority.Log()
+	parts := func(key chain.Key) bool {
+		held := start.shown[key]
 		return held.lineage.Parts(lineage, min(held.length, length)) && !held.lineage.Parts(log.Lineage(), min(held.length, log.Len()))
-	})
+	}
+	if start.roll.OverAThird(parts) {
+		return true
+	}
+	if start.alone || start.namedHeard.IsZero() || start.roll.Known().Quorum(s.hasShown) {
+		return false
+	}
+	return !start.roll.Named().Quorum(func(key chain.Key) bool { return s.hasShown(key) && !parts(key) })
 }
 
 // checkAhead checks a summary past the log against that, and against the validators' logs.

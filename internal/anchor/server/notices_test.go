@@ -43,8 +43,14 @@ func (r *restart) poll(validators ...*validator) {
 		reply := r.get(path)
 		if reply.Code == http.StatusConflict {
 			back := remote.HandBack{Entries: v.log.Entries(min(r.length(), h.Len-1), remote.MaxPage), Newest: v.log.Newest(), Notice: v.notice}
-			back.Lineage, back.Joined = v.log.Lineage(), v.log.RegistrationOf(r.Key(v.number).Public())
-			r.send(r.Context(), http.MethodPost, path, remote.CBORType, codec.Encode(back))
+			back.Lineage, back.Reset = v.log.Lineage(), v.log.LastReset()
+			var answer remote.HandedBack
+			must.Pass(r.T, json.Unmarshal(r.send(r.Context(), http.MethodPost, path, remote.CBORType, codec.Encode(back)).Body.Bytes(), &answer))
+			if w := answer.Waiver; w != nil && v.log.CheckWaiver(keys.Verifier{}, w, 0) == nil {
+				kept := append(v.log.Entries(0, int(w.Next.Index)), w.Next)
+				v.log = anchor.NewLog(r.Genesis)
+				must.Get(v.log.Extend(keys.Verifier{}, kept))
+			}
 			continue
 		}
 		var page remote.Page

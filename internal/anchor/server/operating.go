@@ -32,8 +32,13 @@ func (s *server) getCandidates(*http.Request) (any, error) {
 	}
 	var all []remote.Candidate
 	for i, v := range s.latest.Load().log.Candidates() {
-		up := s.readers.isUp(v.Key)
-		all = append(all, remote.Candidate{Key: v.Key, Stake: v.Stake, Seated: i < s.genesis.MaxValidators, Up: up || s.readers.isVoting(v.Key), Able: up && s.readers.of(v.Key).able})
+		c := remote.Candidate{Key: v.Key, Stake: v.Stake, Seated: i < s.genesis.MaxValidators}
+		if s.readers.isUp(v.Key) {
+			c.Up, c.Able = true, s.readers.of(v.Key).able
+		} else if left := s.readers.voteLeft(v.Key); left > 0 {
+			c.Up, c.VoteLapses = true, left.Milliseconds()
+		}
+		all = append(all, c)
 	}
 	return all, nil
 }

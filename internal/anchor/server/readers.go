@@ -51,10 +51,11 @@ func (c *readers) noteVotes(set *chain.Set, signers []uint16) {
 	}
 }
 
-func (c *readers) isVoting(key chain.Key) bool {
+// voteLeft returns how much longer a key counts as voting.
+func (c *readers) voteLeft(key chain.Key) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return time.Since(c.voted[key]) < c.voteLife
+	return max(time.Until(c.voted[key].Add(c.voteLife)), 0)
 }
 
 func (c *readers) of(key chain.Key) poll {

@@ -48,7 +48,7 @@ func (s *server) getLog(r *http.Request) (any, error) {
 	}
 	// A node takes nothing from a log that may yet prove to be a second history, or to end at a gap.
 	if isNode && !s.isSigning() {
-		if _ = wait.ForOr(r.Context(), hold, s.signing); !s.isSigning() {
+		if _ = wait.ForOr(r.Context(), min(hold, answerEvery), s.signing); !s.isSigning() {
 			return remote.Page{Entries: []anchor.Entry{}}, nil
 		}
 	}

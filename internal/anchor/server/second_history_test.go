@@ -118,7 +118,10 @@ func TestASecondHistoryThatWasGivenUpStopsNoAnchorThatWaitsForAQuorum(t *testing
 }
 
 func TestAHolderOfASecondHistoryCannotSpoilARestore(t *testing.T) {
-	for _, holder := range []int{outsider, 0} {
+	for _, test := range []struct {
+		holder                  int
+		trueNewest, trueLineage bool
+	}{{outsider, false, false}, {outsider, true, false}, {outsider, true, true}, {0, false, false}, {0, true, false}, {0, true, true}} {
 		synctest.Test(t, func(t *testing.T) {
 			c, held, _ := aged()
 			second := signOnAt(c, backupOf(c, held, 20), 1, held.Entries(19, 1)[0].Time)
@@ -126,11 +129,20 @@ func TestAHolderOfASecondHistoryCannotSpoilARestore(t *testing.T) {
 			showSecond := func(want int, length uint64) {
 				t.Helper()
 				page := remote.HandBack{Entries: second.Entries(r.length(), remote.MaxPage), Newest: second.Newest(), Lineage: second.Lineage()}
-				if code := r.post(holder, page); code != want || r.length() != length {
+				if test.trueNewest {
+					page.Newest = held.Newest()
+				}
+				if test.trueLineage {
+					page.Lineage = held.Lineage()
+				}
+				if code := r.post(test.holder, page); code != want || r.length() != length {
 					t.Fatalf("got %d, and the log has %d entries", code, r.length())
 				}
 			}
 			time.Sleep(time.Hour)
+			showSecond(http.StatusServiceUnavailable, 10)
+			r.post(2, remote.HandBack{Newest: held.Newest(), Lineage: held.Lineage()})
+			time.Sleep(time.Minute)
 			showSecond(http.StatusServiceUnavailable, 10)
 			for i := 1; i <= 3; i++ {
 				r.post(i, remote.HandBack{Newest: held.Newest(), Lineage: held.Lineage()})
@@ -140,6 +152,46 @@ func TestAHolderOfASecondHistoryCannotSpoilARestore(t *testing.T) {
 			r.wantWhole()
 		})
 	}
+}
+
+// resetOn has an anchor sign on from a disk until a reset gives a joiner some stake, and returns its log.
+func resetOn(c *anchortest.Chain, dir disk.Dir, joiner int, stake chain.Stake) *validator {
+	a, now := must.Get(authority.Load(c.Genesis, c.Anchor, keys.Verifier{}, dir)), chain.TimeOf(time.Now())
+	must.Do(a.Resume(now, must.Get(a.Token(hashToken("t"), false))))
+	must.Get(a.Register(now, c.Registration(joiner, stake, 0)))
+	for a.Log().Required() < a.Log().Registrations() {
+		now = must.Get(a.Tick(now))
+	}
+	return &validator{number: joiner, log: a.Log()}
+}
+
+// The joiner is heard long before any validator if it is no quorum, and just under 15 s before if it is.
+func TestASecondHistorysJoinerThatIsHeardFirstCannotSpoilARestore(t *testing.T) {
+	for stake, lead := range map[chain.Stake]time.Duration{1: time.Minute, 500: time.Minute, 10_000: minorityTime - time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			c, held, _ := aged()
+			r := startOn(t, c, backupOf(c, held, 20), held)
+			if r.keepPolling(lead, resetOn(c, backupOf(c, held, 20), 50, stake)); r.length() != 20 {
+				t.Fatalf("a stake of %d brought the log to %d entries", stake, r.length())
+			}
+			r.wantWhole()
+		})
+	}
+}
+
+// The anchor knows of neither joiner. Only the first is a quorum, and only its entries may be taken.
+func TestAQuorumOfANewSetLetsInOnlyItsOwnHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, held, _ := aged()
+		first := resetOn(c, backupOf(c, held, 20), 50, 10_000)
+		time.Sleep(time.Second)
+		second := resetOn(c, backupOf(c, held, 20), 51, 500)
+		r, want := startOn(t, c, backupOf(c, held, 20), nil), first.log.Frozen()
+		r.keepPolling(time.Minute, second, first)
+		if r.signsAfter(0, true); r.latest.Load().log.HashAt(want.Len()) != want.Hash() {
+			t.Error("the anchor took the second history")
+		}
+	})
 }
 
 // An earlier restore lost the entries after the twentieth, and the validators went on without them.

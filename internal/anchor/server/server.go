@@ -65,8 +65,9 @@ type Config struct {
 	// Alone skips the roll call and the wait for notices, until a quorum is in touch. It is off because an
 	// old copy of the log would then become a second history: see journal/ordinary-mistakes.md.
 	Alone bool
-	// AloneAfter is how long that anchor still listens for lost entries first.
-	AloneAfter time.Duration
+	// ListenFor is how long the anchor listens for lost entries, though it is alone or all the stake has
+	// answered. The only set that an old copy knows may have gone back with it.
+	ListenFor time.Duration
 	// Period is for tests. The zero value is anchor.DefaultPeriod.
 	Period anchor.Period
 	Log    *slog.Logger

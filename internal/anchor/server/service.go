@@ -132,8 +132,10 @@ func (s *service) tick(now chain.Time) (err error) {
 	if err := s.confirm(now); err != nil {
 		return err
 	}
-	s.due, err = s.authority.Tick(now)
-	return err
+	if s.due, err = s.authority.Tick(now); err != nil {
+		return err
+	}
+	return s.passLostReset(now)
 }
 
 func (s *service) snapshot() *snapshot {

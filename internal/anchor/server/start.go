@@ -16,6 +16,8 @@ import (
 
 const (
 	startPoll = 50 * time.Millisecond
+	// answerEvery keeps the answers to a roll call fresh, since peers may relay lost entries meanwhile.
+	answerEvery = 500 * time.Millisecond
 	// startPatience is how long a request waits for the anchor to begin signing. It outlasts an ordinary roll call.
 	startPatience = 5 * time.Second
 )
@@ -26,9 +28,9 @@ type start struct {
 	// rollID is new at each start, and never changes after it.
 	rollID chain.Hash
 	// alone lasts until a quorum is in touch.
-	alone      bool
-	aloneAfter time.Duration
-	begins     chain.Time
+	alone     bool
+	listenFor time.Duration
+	begins    chain.Time
 	// listening is when the anchor began, or last got an entry back.
 	began, listening, warned time.Time
 	// answered is when a quorum had first been heard.
@@ -38,15 +40,15 @@ type start struct {
 	ahead     *anchor.Summary
 	takenBack int
 	offers    map[chain.Key]offer
-	// joinerHeard is when a key first showed stake that the log does not know of.
-	joinerHeard time.Time
+	// namedHeard is when a quorum had first been heard of a set that its members have named.
+	namedHeard time.Time
 	// shown holds the validators that have handed something back, with the history that each holds.
 	shown map[chain.Key]history
 }
 
 func newStart(cfg Config, a *authority.Authority) start {
 	return start{
-		roll: authority.NewRollCall(a), rollID: newRollID(), alone: cfg.Alone, aloneAfter: cfg.AloneAfter, begins: cfg.Genesis.Time,
+		roll: authority.NewRollCall(a, chain.TimeOf(cfg.wall())), rollID: newRollID(), alone: cfg.Alone, listenFor: cfg.ListenFor, begins: cfg.Genesis.Time,
 		began: time.Now(), listening: time.Now(), offers: map[chain.Key]offer{}, shown: map[chain.Key]history{},
 	}
 }
@@ -65,11 +67,14 @@ func (s *start) waiting(now chain.Time) string {
 	case s.ahead != nil || s.roll.Lacks():
 		return "the validators to hand back the entries that its disk lacks"
 	}
-	return "the validators to confirm that its log is not an old copy, which takes over two-thirds of the stake"
+	return "the validators to confirm that its log is not an old copy, which takes over two-thirds of the stake, also of any set whose deadline has passed"
 }
 
 // goOnStarting skips a gap, and ends the wait, when their time has come.
 func (s *service) goOnStarting(now chain.Time) error {
+	if start := &s.start; start.namedHeard.IsZero() && start.roll.Named().Quorum(s.hasShown) {
+		start.namedHeard = time.Now()
+	}
 	if start := &s.start; start.answered.IsZero() && s.hasHeardEnough(s.hasAnswered) {
 		start.answered = time.Now()
 	}
@@ -86,11 +91,12 @@ func (s *service) endWaiting(now chain.Time) {
 		start.begins = 0 // a chain that has begun goes on
 	}
 	listened := time.Since(start.listening)
-	if start.ahead != nil || now < start.begins || (start.roll.Lacks() && s.isArriving()) {
+	lacks := start.roll.Lacks() || start.roll.LostReset() != nil || s.isHandingBack(anyReader)
+	if start.ahead != nil || now < start.begins || time.Since(start.began) < start.listenFor || (lacks && s.isArriving()) {
 		return
 	}
 	complete := start.roll.Complete(listened)
-	if !complete && (!start.alone || listened < start.aloneAfter) {
+	if !complete && (!start.alone || listened < start.listenFor) {
 		return
 	}
 	start.over, start.alone = true, !complete
@@ -174,11 +180,7 @@ func (s *server) isSigned(h *remote.Holding) bool {
 // answerRoll counts a signed holding that check has passed, unless its reader has a notice to hand back first.
 func (s *server) answerRoll(h *remote.Holding) error {
 	return s.evenWaiting(func(a *authority.Authority, now chain.Time) error {
-		log, known := a.Log(), a.Log().Checkpoint().Height
-		if p := a.Pending(); p != nil {
-			known = p.Block.Height
-		}
-		if !s.start.over && h.Noted > known && h.Len > log.Opening(log.Fork()).Index {
+		if log := a.Log(); !s.start.over && h.Noted > s.start.roll.Noted() && h.Len > log.Opening(log.Fork()).Index {
 			return api.Refuse(api.CodeAheadOfLog, "the anchor lacks its notice of block %d", h.Noted)
 		}
 		if s.start.roll.IsValidator(h.Reader) {

@@ -65,7 +65,7 @@ mutate internal/payments/ledger/execute.go 'if account.Nonce != p.Nonce {' 'if f
 random 'a payment applies once'
 
 echo "without the anchor's overdue check"
-mutate internal/anchor/reset.go 'if cutoff <= max(' 'if true || cutoff <= max('
+mutate internal/anchor/reset.go '(e.Epoch != nil && l.RequiredNext' '(false && l.RequiredNext'
 random 'proofs include overdue registrations'
 
 echo "without the voters' defence of the carry"

@@ -56,6 +56,8 @@ func Open(g *chain.Genesis, v chain.Verifier, dir disk.Dir, segmentBytes int64) 
 			return nil
 		case summary != nil:
 			run, c.starts, c.summaries = nil, nil, []*anchor.Summary{summary}
+		case len(run) > 0 && run[0].Index < e.Index && e.Index < next: // see Waive
+			run = run[:e.Index-run[0].Index]
 		case e.Index != next:
 			run, c.starts, c.summaries = nil, nil, nil
 		}
@@ -198,6 +200,17 @@ func (c *Copy) startFrom(s *anchor.Summary) (Job, error) {
 		}
 		c.starts = []fileStart{{ref.Segment, s.Last.Index}}
 		return c.store.DropBefore(ref.Segment)
+	}, nil
+}
+
+// Waive returns the job that saves a waiver's entry, which at the next Open replaces those from its index on. No job may follow it.
+func (c *Copy) Waive(w *anchor.Waiver, needs uint64) (Job, error) {
+	if err := c.log.CheckWaiver(c.verifier, w, max(needs, c.Summarized())); err != nil {
+		return nil, err
+	}
+	return func() error {
+		_, err := c.store.Append(codec.Encode(&w.Next))
+		return errors.Join(err, c.store.Sync())
 	}, nil
 }
 

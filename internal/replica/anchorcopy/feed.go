@@ -52,6 +52,8 @@ type Feed struct {
 	bridgeTo     uint64
 	// Until awaitsAnchor, they add nothing to an empty one. It is set when one first tries.
 	awaitsAnchor chain.Time
+	// waived means that the log in memory is no longer the one on disk, and so must not change.
+	waived bool
 }
 
 // NewFeed returns a Feed that waits for nothing yet.
@@ -59,11 +61,27 @@ func NewFeed(cfg FeedConfig) *Feed { return &Feed{cfg: cfg, log: cfg.Copy.Log()}
 
 // Entries takes a run of the log.
 func (f *Feed) Entries(entries []anchor.Entry) error {
+	if f.waived {
+		return nil
+	}
 	save, err := f.cfg.Copy.Extend(entries)
 	if save != nil {
 		// This write is the switch. The lane puts it ahead of any signature for the new fork.
 		f.save(save)
 		f.cfg.Extended()
+	}
+	return err
+}
+
+// ErrWaived stops a node so that it can start again, since all that it knows was built on the entries that it has dropped.
+var ErrWaived = errors.New("the node has dropped the end of its copy of the anchor's log, which a restore of the anchor had lost")
+
+// Waive takes the anchor's leave to drop the end of the log, of which so many entries must stay.
+func (f *Feed) Waive(w *anchor.Waiver, needs uint64) error {
+	save, err := f.cfg.Copy.Waive(w, needs)
+	if err == nil && !f.waived {
+		f.waived = true
+		f.cfg.Jobs.Run(jobs.Durable, "save the anchor's log", save, func() { f.cfg.Jobs.Fail(ErrWaived) })
 	}
 	return err
 }
@@ -129,7 +147,9 @@ func (f *Feed) skipped(save Job, err error) error {
 	return nil
 }
 
-func (f *Feed) isAhead(s *anchor.Summary) bool { return s.Last.Proof != nil && s.Len() > f.log.Len() }
+func (f *Feed) isAhead(s *anchor.Summary) bool {
+	return !f.waived && s.Last.Proof != nil && s.Len() > f.log.Len()
+}
 
 // farBehind reports that this node would keep no receipt from before a summary, and so needs no proof from there.
 func (f *Feed) farBehind(s *anchor.Summary) bool {
@@ -178,7 +198,7 @@ func (f *Feed) Forget(oldest chain.Height) {
 }
 
 func (f *Feed) save(job Job) {
-	if job != nil {
+	if job != nil && !f.waived {
 		f.cfg.Jobs.Run(jobs.Durable, "save the anchor's log", job, nil)
 	}
 }

@@ -34,28 +34,39 @@ type Log struct {
 	cfg    Config
 	files  *reclog.Log
 	latest chain.Time
+	// fork and cursor are the highest of any record.
+	fork   chain.Fork
+	cursor uint64
 }
 
 // Open passes each saved record to visit, oldest first.
-func Open(cfg Config, visit func(reclog.Ref, *Record)) (*Log, error) {
-	var latest chain.Time
-	files, err := reclog.Open(cfg.Dir, reclog.Name{Chain: cfg.ChainID, Log: "blocks"}, cfg.SegmentBytes, func(ref reclog.Ref, data []byte) error {
+func Open(cfg Config, visit func(reclog.Ref, *Record)) (l *Log, err error) {
+	l = &Log{cfg: cfg}
+	l.files, err = reclog.Open(cfg.Dir, reclog.Name{Chain: cfg.ChainID, Log: "blocks"}, cfg.SegmentBytes, func(ref reclog.Ref, data []byte) error {
 		if len(data) == readingSize {
-			latest = max(latest, chain.Time(binary.BigEndian.Uint64(data)))
+			l.latest = max(l.latest, chain.Time(binary.BigEndian.Uint64(data)))
 			return nil
 		}
 		var record Record
 		if err := codec.Decode(data, &record); err != nil {
 			return err
 		}
+		l.note(&record)
 		visit(ref, &record)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &Log{cfg, files, latest}, nil
+	return l, nil
 }
+
+func (l *Log) note(record *Record) {
+	l.fork, l.cursor = max(l.fork, record.Header.Fork), max(l.cursor, record.Header.Cursor)
+}
+
+// Reach returns the highest fork and the highest cursor of any record.
+func (l *Log) Reach() (chain.Fork, uint64) { return l.fork, l.cursor }
 
 // Latest returns the latest time at which a record was saved. The clock may have fallen back since.
 func (l *Log) Latest() chain.Time { return l.latest }
@@ -76,6 +87,9 @@ func (l *Log) Keep(records ...Record) {
 func (l *Log) SaveAside(cert *chain.Certificate) { l.save([]Record{*cert}, func([]reclog.Ref) {}) }
 
 func (l *Log) save(records []Record, done func([]reclog.Ref)) {
+	for i := range records {
+		l.note(&records[i])
+	}
 	refs := make([]reclog.Ref, len(records))
 	now := l.cfg.Now()
 	l.latest = max(l.latest, now)

@@ -1,0 +1,147 @@
+package server
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+// anchorAResetWith returns a fork block that is final, and that only one validator has read.
+func (r *restart) anchorAResetWith(v *validator) chain.Header {
+	r.keepPolling(3*time.Minute, v)
+	block, _ := v.log.ForkBlock(1)
+	must.Get(r.prove([]chain.Certificate{r.Commit(v.log, block)}))
+	r.keepPolling(4*time.Second, v)
+	r.wantCheckpoint(block)
+	return block
+}
+
+func (r *restart) wantLevel(v *validator, fork chain.Fork) {
+	r.Helper()
+	r.keepPolling(3*time.Second, v)
+	if r.poll(v); r.stopped != nil || v.log.Hash() != r.latest.Load().log.Hash() || v.log.Fork() != fork {
+		r.Fatalf("validator %d has %d entries of %d, at fork %d, want %d; the anchor's error is %v", v.number, v.log.Len(), r.length(), v.log.Fork(), fork, r.stopped)
+	}
+}
+
+// The founders have read the joiner's registration, and not the reset that gave it nearly all the stake.
+func TestARollCallWaitsForASetWhoseDeadlineHasPassed(t *testing.T) {
+	for _, readFor := range []time.Duration{0, 90 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			r, dir, all := running(t, 10_000)
+			founders, backup := all[:4], dir.Clone()
+			r.keepPolling(readFor, founders...)
+			block := r.anchorAResetWith(all[4])
+			r.end()
+
+			r = startOn(t, r.Chain, backup, nil)
+			r.keepPolling(time.Minute, founders...)
+			r.signsAfter(0, false)
+			r.keepPolling(5*time.Second, all...)
+			r.signsAfter(0, true)
+			r.wantCheckpoint(block)
+		})
+	}
+}
+
+func TestARollCallWaitsForNoJoinerBeforeItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir, all := running(t, 10_000)
+		r.keepPolling(2*time.Minute-time.Second, all[:4]...)
+		r.end()
+
+		r = startOn(t, r.Chain, dir, nil)
+		r.keepPolling(5*time.Second, all[:3]...)
+		r.signsAfter(0, true)
+	})
+}
+
+// Only one node has read a registration, and it is down during the restore. As a joiner it has most of the coming set.
+func TestAHolderOfLostEntriesReadsOnWithNoReset(t *testing.T) {
+	for _, holder := range []int{0, 4} {
+		synctest.Test(t, func(t *testing.T) {
+			r, dir, all := running(t, 1000)
+			backup := dir.Clone()
+			must.Get(r.register([]chain.Registration{r.Registration(5, 1, 0)}))
+			r.poll(all[holder])
+			r.end()
+
+			r = startOn(t, r.Chain, backup, nil)
+			r.keepPolling(time.Minute, all[1:4]...)
+			r.wantLevel(all[holder], 0)
+		})
+	}
+}
+
+func TestAHolderOfALostProofReadsOnOnceThatIsLoggedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir, all := running(t, 100)
+		backup, block := dir.Clone(), r.offer(all[0].log, 0)
+		r.poll(all[2], all[1], all[2], all[1], all[0], all[0], all[0])
+		if r.end(); all[0].log.Checkpoint() != block {
+			t.Fatal("the block is not final at validator 0")
+		}
+
+		r = startOn(t, r.Chain, backup, nil)
+		r.keepPolling(10*time.Second, all[1:]...)
+		r.wantLevel(all[0], 0)
+	})
+}
+
+// The restored anchor stays on fork 0 if it gets a proof in time, and otherwise opens a fork 1 of its own.
+func TestTheAnchorPassesALostResetOnce(t *testing.T) {
+	for _, proved := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r, dir, all := running(t, 100)
+			backup, holder := dir.Clone(), all[0]
+			r.keepPolling(3*time.Minute, holder)
+			lost := holder.log.LastReset()
+			r.end()
+
+			r = startOn(t, r.Chain, backup, holder.log)
+			if r.keepPolling(5*time.Second, all[1:]...); proved {
+				r.offer(all[1].log, 1)
+			}
+			r.keepPolling(3*time.Minute, all[1:]...)
+			r.wantLevel(holder, 2)
+			forged := *lost
+			forged.Block.Fork = 9
+			for reset, want := range map[*anchor.Reset]int{lost: http.StatusOK, holder.log.LastReset(): http.StatusOK, &forged: http.StatusBadRequest} {
+				if code := r.post(outsider, remote.HandBack{Reset: reset}); code != want {
+					t.Errorf("the reset to fork %d got %d", reset.Block.Fork, code)
+				}
+			}
+			r.wantLevel(holder, 2)
+		})
+	}
+}
+
+func TestNoWaiverComesFromALoneAnchorOrTakesAFinalBlock(t *testing.T) {
+	for proofs, alone := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			r, dir, all := running(t, 100)
+			r.end()
+			held := signOn(r.Chain, dir.Clone(), proofs)
+			holder := &validator{number: 0, log: held}
+			time.Sleep(time.Second)
+
+			if r = startOn(t, r.Chain, dir, nil); alone {
+				r.goAlone()
+			} else {
+				r.keepPolling(5*time.Second, all[1:]...)
+				r.offer(all[1].log, 0)
+				r.keepPolling(5*time.Second, all[1:]...)
+			}
+			r.signsAfter(time.Second, true)
+			if r.keepPolling(5*time.Second, holder); holder.log != held {
+				t.Errorf("alone is %v, and the holder dropped its entries", alone)
+			}
+		})
+	}
+}

@@ -1,0 +1,43 @@
+package anchor
+
+import (
+	"errors"
+
+	"harbor.example/kestrel/chain"
+)
+
+// A Waiver is the anchor's word to one reader that a restore lost the end of its log, that
+// a quorum has gone on without those entries, and that the reader's checkpoint is still anchored.
+type Waiver struct {
+	// Next is the anchor's entry in place of the first that was lost.
+	Next Entry `json:"next"`
+	// Fork is the one that the anchor requires.
+	Fork      chain.Fork      `json:"fork"`
+	Signature chain.Signature `json:"signature"`
+}
+
+func (w *Waiver) digest(chainID, held chain.Hash, checkpoint chain.Header) chain.Hash {
+	return chain.Digest("kestrel/anchor-waiver/v1", []chain.Hash{chainID, held, checkpoint.Hash(), w.Next.Hash(chainID)}, uint64(w.Fork))
+}
+
+// SignWaiver signs one for the log with a hash and a checkpoint.
+func (l *Log) SignWaiver(key chain.Signer, held chain.Hash, checkpoint chain.Header, next Entry) *Waiver {
+	w := &Waiver{Next: next, Fork: l.Fork()}
+	w.Signature = key.Sign(w.digest(l.chainID, held, checkpoint))
+	return w
+}
+
+// CheckWaiver checks that one is for this very log, leaves it the entries that it needs, and leads past any fork that it takes away.
+func (l *Log) CheckWaiver(v chain.Verifier, w *Waiver, needs uint64) error {
+	switch kept := w.Next.Index; {
+	case !v.Verify(chain.Claim{Key: l.genesis.Anchor, Digest: w.digest(l.chainID, l.head, l.Checkpoint()), Signature: w.Signature}):
+		return errors.New("the waiver is not signed by this chain's anchor for this log")
+	case kept <= l.First() || kept >= l.Len() || w.Next.Prev != l.HashAt(kept):
+		return errors.New("the waiver's entry does not follow one that is held here")
+	case kept < needs:
+		return errors.New("blocks that are held here rest on the entries that the anchor has lost")
+	case l.Opening(l.Fork()).Index >= kept && w.Fork <= l.Fork():
+		return errors.New("the anchor has yet to pass a fork that it lost")
+	}
+	return nil
+}
