@@ -12,4 +12,6 @@
 | `TestTheBatchThatEndsACarryTakesWhatTheOldForkLeft` | The proposer had the reports a few milliseconds before its witnesses' word, and so sent an empty batch. | It waits up to 120 ms for word of old runs. |
 | `TestHostileTurnsDelayTheFirstBlockAfterAReset` | A liar was the first to commit the fork block, and proposed honestly before the script had muted it. | The script drops that proposal too. |
 
+The sweep also demands that some node start from a relayed summary, which only 3 seeds of 1,000 had by chance, and then none of 500. A new fault, `wipe and relay`, now brings it about.
+
 **Left.** The simulator's anchor holds no roll call. The server's own tests, on a fake clock, cover that.

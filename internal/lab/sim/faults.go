@@ -27,6 +27,7 @@ var faults = map[string]fault{
 	"restore data and signer": onNode(mayRestore, restore),
 	"wipe signer":             onNode(mayLoseDisk, wipeSigner),
 	"wipe in mid-height":      onNode(mayLoseDisk, wipeInMidHeight),
+	"wipe and relay":          onNode(mayLoseDisk, wipeAndRelay),
 	"damaged file":            onNode(mayLoseDisk, damageFile),
 	"wild clock":              onNode(func(n *node) bool { return mayHarm(n, &n.wildClock) }, wildClock),
 

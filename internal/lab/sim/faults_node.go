@@ -57,6 +57,13 @@ func wipe(n *node) func() {
 	return n.start
 }
 
+// wipeAndRelay starts an empty node that only its peers can give the anchor's log.
+func wipeAndRelay(n *node) func() {
+	n.replaceDisks(disk.NewMemory(), nil)
+	n.w.untilHealed(cutFromAnchor(n)) // it heeds its peers only after a wait, which outlasts most faults
+	return n.start
+}
+
 func wipeSigner(n *node) func() {
 	n.cutPower()
 	n.signerDisk = disk.NewMemory()
