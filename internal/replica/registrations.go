@@ -60,7 +60,10 @@ func (r *Replica) headerAt(height chain.Height) (chain.Header, bool) {
 
 // child returns the block that this node would propose, with the tip where it is.
 func (r *Replica) child(carrying bool) chain.Header {
-	return r.anchor.Child(r.chain.Head(), r.gate.Cursor(r.gateView(), carrying))
+	v := r.gateView()
+	// Those that are due don't grow with each round, and may not have another height.
+	v.Read = func() uint64 { return max(r.countedAsRead(), min(r.quorumRead(), r.gate.Due(v))) }
+	return r.anchor.Child(r.chain.Head(), r.gate.Cursor(v, carrying))
 }
 
 func (r *Replica) markSeenRegistrations() {

@@ -96,7 +96,7 @@ func (g *Gate) ripe(v View) uint64 {
 		return read
 	}
 	// Trying every prefix of a flood would cost too much. The search ends at one that is safe, if not the longest.
-	least := min(g.due(v), read)
+	least := min(g.Due(v), read)
 	return least + uint64(sort.Search(int(read-least), func(i int) bool { return !g.isRipe(v, least+uint64(i)+1) }))
 }
 
@@ -112,16 +112,16 @@ func (g *Gate) Allows(v View, block chain.Header, round chain.Round) bool {
 	if g.closed(v, block.Carrying) {
 		return block.Cursor == v.Head.Cursor
 	}
-	if block.Cursor > g.due(v) && !g.keepsQuorum(v, block.Cursor, v.Live) {
+	if block.Cursor > g.Due(v) && !g.keepsQuorum(v, block.Cursor, v.Live) {
 		return false
 	}
 	// Taking the due ones a few at a time would buy a new draw at every height.
-	if block.Cursor > v.Head.Cursor && round < insistRounds && block.Cursor < min(g.due(v), v.Read()) {
+	if block.Cursor > v.Head.Cursor && round < insistRounds && block.Cursor < min(g.Due(v), v.Read()) {
 		return false
 	}
 	omits := !block.Carrying && round < insistRounds && block.Cursor < g.owed && v.Now.Sub(g.owedSince) > longSeen
 	// The newcomer may have gone since the height began.
-	return !omits || (block.Cursor >= g.due(v) && !g.isRipe(v, g.owed))
+	return !omits || (block.Cursor >= g.Due(v) && !g.isRipe(v, g.owed))
 }
 
 // DeadlineNear reports whether the registration at cursor is due within half an epoch.
@@ -134,8 +134,8 @@ func (g *Gate) isDue(cursor uint64, now chain.Time) bool {
 	return g.DeadlineNear(cursor, now) && g.anchor.DueEpoch(cursor) < g.anchor.Epochs()
 }
 
-// due returns the cursor after the registrations that can wait no longer.
-func (g *Gate) due(v View) uint64 {
+// Due returns the cursor after the registrations that can wait no longer.
+func (g *Gate) Due(v View) uint64 {
 	head := v.Head.Cursor
 	return head + uint64(sort.Search(int(g.anchor.Registrations()-head), func(i int) bool { return !g.isDue(head+uint64(i), v.Now) }))
 }
