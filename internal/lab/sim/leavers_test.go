@@ -48,6 +48,7 @@ func TestLeaversStayUntilTheNewSetHasTheirPayments(t *testing.T) {
 			play(t, 3, func(p *plan) { p.spares, p.lateSpares = 4, 4 }, func(w *world) {
 				leavers, joiners := w.nodes[:4], w.nodes[4:]
 				w.commitBlocks(5)
+				w.within(commitLimit, "a payment commits", func() bool { return w.model.batch(w.model.head().Tip.ID).header.Count > 0 })
 				heal := w.drop(func(_, to *node, m *wire.Message) bool {
 					return slices.Contains(joiners, to) && (m.Batch != nil || m.Piece != nil)
 				})
