@@ -1,6 +1,6 @@
 # A second history's joiner could spoil a restore
 
-**Found by** a model, while mending [an earlier fix](second-history-passes-for-the-first.md). A test of the anchor's server showed it.
+**Found by** a model, while mending [an earlier fix](second-history-passes-for-the-first.md). A test of the anchor's server showed it. **Partly open.**
 
 **How it showed.** A key with a stake of 1 had joined on a history that was given up. It was heard 15 s before any validator, and the restored anchor took its entries.
 
@@ -12,6 +12,6 @@
 
 **Cost.** One more field to hash, in the audit too. A restore from a copy that knows no quorum of today's set takes 15 s longer. It needs `--alone` if the last proof's signers have lost their quorum and no reset has followed, or only one under an earlier release.
 
-**What no rule can mend.** A second history may have seated a whole quorum of its own. If only that is heard, the anchor sees exactly what it would see had that history been the first.
+**What no rule can mend.** A second history may have seated a whole quorum of its own. If only that is heard, the anchor sees exactly what it would see had that history been the first. `TestOpenASecondHistorysQuorumThatIsHeardFirstSpoilsARestore` runs that.
 
 **Tests.** `TestASecondHistorysJoinerThatIsHeardFirstCannotSpoilARestore`, `TestAQuorumOfANewSetLetsInOnlyItsOwnHistory`, `TestARestoredAnchorLearnsOfAResetFromTheNewSetAlone`, `TestARestoredAnchorLearnsOfAResetFromItsSurvivors`.

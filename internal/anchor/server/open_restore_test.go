@@ -29,3 +29,17 @@ func TestOpenARestoredAnchorGoesByASetThatAResetReplaced(t *testing.T) {
 		openbug.Expect(t, wrong)
 	})
 }
+
+// A reset on a second history gave one key nearly all the stake, and that key is heard a minute before any validator.
+func TestOpenASecondHistorysQuorumThatIsHeardFirstSpoilsARestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, held, _ := aged()
+		r := startOn(t, c, backupOf(c, held, 20), held)
+		r.keepPolling(time.Minute, resetOn(c, backupOf(c, held, 20), 50, 10_000))
+		var wrong error
+		if r.length() > 20 {
+			wrong = errors.New("the anchor took the second history for its own")
+		}
+		openbug.Expect(t, wrong)
+	})
+}
