@@ -6,7 +6,7 @@
 
 **Cause.** The last included registration seeds the draw, and a proposer chooses how many to include. The cursor can't rest for longer than a deadline allows.
 
-**Fix.** In each span of 16 blocks, only the cursor's first move draws a height's first four turns again. In five seeds the liar then opened 22 to 33% of the heights, and payments waited 2.3 s at most. Where the cursor rests for 16 blocks, the turns are as before.
+**Fix.** In each span of 16 blocks, only the cursor's first move draws a height's first four turns again. In ten runs the liar then opened 22 to 38% of the heights. Payments waited 7.1 s in one, and under 3 s in the rest. Where the cursor rests for 16 blocks, the turns are as before.
 
 No header changed. A node works the span out from its blocks and the anchored ones. One that has just jumped ahead may lack a block that matters. It then guesses, and bars nobody for a proposal that doesn't fit. From the fifth turn on, the draw is the old one, so a wrong guess can't stop a height.
 
