@@ -129,4 +129,5 @@ These tell of designs that are gone, in whole or in part. Their measurements and
 - [scattered-backlogs](scattered-backlogs.md): why a scattered backlog crawled through empty blocks, which led to owners.
 - [fate](fate.md): finding a payment by its nonce, which stands, and the wallet's record, which the book of orders replaced.
 - [earlier-figures](earlier-figures.md): the manual's figures from before owners.
+- [cost-of-the-fixes](cost-of-the-fixes.md): the last release against the code since, in turn.
 - [baseline](baseline.md): the first build that was measured.
