@@ -48,6 +48,8 @@ type errand struct {
 	resting rests
 	// spreadVoids are those that the nodes have taken, and have had the time to pass on.
 	spreadVoids map[chain.Payment]bool
+	// uncompared has the keys of the orders that another book may have paid since they were signed.
+	uncompared map[string]bool
 	// halt is why the errand must not go on.
 	halt error
 }
@@ -104,9 +106,7 @@ func (e *errand) run(ctx context.Context, tasks []*task) error {
 			return err
 		}
 	}
-	if err := e.recallOwn(ctx, tasks); err != nil {
-		return err
-	}
+	e.uncompared = e.toRecall(tasks)
 	// No void is needed for what is decided.
 	if slices.ContainsFunc(tasks, func(t *task) bool { return t.entry.State == Cancelling }) {
 		if _, err := e.survey(ctx, false); err != nil {
@@ -188,8 +188,10 @@ func (e *errand) done(t *task) bool {
 
 // pursue posts payments to node after node, until one of them is proven or the book has changed.
 func (e *errand) pursue(ctx context.Context, postings []posting) error {
-	if err := e.announce(); err != nil {
-		return err
+	if len(e.uncompared) == 0 {
+		if err := e.announce(); err != nil {
+			return err
+		}
 	}
 	var proofs []proof
 	tried, taken, began, pruned := false, false, time.Now(), map[string]bool{}
@@ -201,6 +203,14 @@ func (e *errand) pursue(ctx context.Context, postings []posting) error {
 			tried = true
 			if err := e.resting.check(node); err != nil {
 				return err
+			}
+			if len(e.uncompared) > 0 {
+				if err := e.recallOwn(ctx, node); err != nil || e.outdated(ctx, postings) {
+					return err
+				}
+				if e.halt = e.announce(); e.halt != nil {
+					return nil //nolint:nilerr // a halt ends the sweep, and is returned below
+				}
 			}
 			if waited, err := e.shield(ctx, postings); err != nil || e.halt != nil || (waited && e.outdated(ctx, postings)) {
 				return err

@@ -11,8 +11,8 @@ import (
 // it is raced by a void, as in a cancel, but its order only lapses, and so is held when it is next asked for.
 
 // recall comes before the payments of some orders are sent again. It goes by what it can learn in a moment, since
-// one node must be enough to see an order through.
-func (w *Wallet) recall(ctx context.Context, which func(*Entry) bool) error {
+// one node must be enough to see an order through. It reports whether it has learned all that it needs.
+func (w *Wallet) recall(ctx context.Context, which func(*Entry) bool) (done bool, err error) {
 	var v view
 	exposed := func(b *book) []*Entry {
 		return slices.DeleteFunc(b.liveEntries(), func(e *Entry) bool {
@@ -24,14 +24,14 @@ func (w *Wallet) recall(ctx context.Context, which func(*Entry) bool) error {
 	for _, compares := range []bool{false, true} { // most turn out to be in a block, and need no comparison
 		var entries []*Entry
 		if err := w.shelf.use(ctx, func(b *book) { entries = exposed(b) }); err != nil || len(entries) == 0 {
-			return err
+			return err == nil, err
 		}
 		if seen, err := w.survey(looking, compares); err == nil {
 			v = seen
 		}
 	}
 	now := chain.TimeOf(w.client.now())
-	return w.shelf.use(ctx, func(b *book) {
+	return v.compared, w.shelf.use(ctx, func(b *book) {
 		met := b.recentStrangers(now)
 		for _, e := range exposed(b) {
 			// Of two payments with one nonce only one pays.
@@ -62,16 +62,26 @@ func (b *book) recentStrangers(now chain.Time) latest {
 	return found
 }
 
-// recallOwn is for the errand's own orders. A payroll's preview has compared its rows already.
-func (e *errand) recallOwn(ctx context.Context, tasks []*task) error {
+// toRecall returns the keys of the errand's own orders that need a recall. A payroll's preview has compared its rows already.
+func (e *errand) toRecall(tasks []*task) map[string]bool {
 	keys := map[string]bool{}
 	for _, t := range tasks {
 		if e.payroll == "" && t.entry.recallable() && t.order.IfHeld != PayAnyway {
 			keys[t.entry.Key] = true
 		}
 	}
-	if len(keys) == 0 {
-		return nil
+	return keys
+}
+
+// recallOwn comes before each post, until one recall is done. The node must answer first,
+// or a recall that failed for want of a network would let the post through when that is back.
+func (e *errand) recallOwn(ctx context.Context, node string) error {
+	if err := e.client.call(ctx, node+"/v1/accounts/"+e.key.Public().String(), 0, nil, new(struct{})); err != nil {
+		return err
 	}
-	return e.recall(ctx, func(entry *Entry) bool { return keys[entry.Key] })
+	done, err := e.recall(ctx, func(entry *Entry) bool { return e.uncompared[entry.Key] })
+	if done && err == nil {
+		e.uncompared = nil
+	}
+	return err
 }

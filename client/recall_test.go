@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -46,6 +47,22 @@ func TestAnOrderThatAnotherBookHasPaidMeanwhileIsNotSentAgain(t *testing.T) {
 			s.Errorf("it paid with %+v", paid)
 		}
 	})
+}
+
+func TestARepeatThatBeginsOfflineComparesOnceItIsBack(t *testing.T) {
+	for away := 8 * time.Second; away <= 12*time.Second; away += time.Second / 2 {
+		tell(t, away.String(), func(s story) {
+			s.losesOrder(invoice(1))
+			s.losesOrder(invoice(2))
+			s.commits(s.open(s.TempDir()), invoice(2))
+			s.with(func() { s.down = true })
+			s.after(away, func() { s.down = false })
+			if _, err := s.wallet().Pay(s.within(time.Minute), invoice(2), Final); !errors.Is(err, ErrHeld) {
+				s.Errorf("got %v", err)
+			}
+			must.Pass(s, s.paidTwice(2))
+		})
+	}
 }
 
 func TestANodeThatIsLeftBehindKeepsNoGapOpen(t *testing.T) {

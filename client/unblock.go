@@ -63,16 +63,16 @@ func (e *errand) unblock(ctx context.Context, node string, own []posting) (busy 
 		return true, nil
 	}
 	defer w.unblocking.Unlock()
-	last := own[len(own)-1].payment.Nonce
-	err = w.recall(ctx, func(entry *Entry) bool {
-		return entry.State == Sent && entry.Payroll == "" && entry.Payment.Nonce < last && !e.onlyVoids && !w.attends(entry)
-	})
-	if err != nil {
-		return false, nil //nolint:nilerr // the payment's own error says more
-	}
 	reading, cancel := context.WithTimeout(ctx, 4*w.client.patience)
 	defer cancel()
 	v, err := w.survey(reading, false)
+	if err != nil {
+		return false, nil //nolint:nilerr // the payment's own error says more
+	}
+	last := own[len(own)-1].payment.Nonce
+	_, err = w.recall(ctx, func(entry *Entry) bool {
+		return entry.State == Sent && entry.Payroll == "" && entry.Payment.Nonce < last && !e.onlyVoids && !w.attends(entry)
+	})
 	if err != nil {
 		return false, nil //nolint:nilerr // the payment's own error says more
 	}

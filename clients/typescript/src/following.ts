@@ -24,6 +24,8 @@ export interface Watch {
   onChange?: ((outcome: Outcome) => void) | undefined;
   /** Whether to post no earlier order that could pay. */
   onlyVoids?: boolean | undefined;
+  /** Comes before each post, if another book may have paid the order since it was signed. */
+  recall?: ((node: Node) => Promise<void>) | undefined;
 }
 
 export class Following {
@@ -33,7 +35,7 @@ export class Following {
   /** When each payment was first found waiting for a lower nonce. It outlasts a call, which may be shorter than the grace. */
   readonly #blockedSince = new Map<Hex, number>();
 
-  /** The nonces of the payments that some call is following. */
+  /** The nonces of the payments that some call is following, and has tried to recall if it must. */
   readonly #attended = new Set<bigint>();
 
   readonly #shield: Shield;
@@ -44,7 +46,7 @@ export class Following {
 
   /** Returns what is proven of an order's payment. It posts the payment, or a void if the order is being cancelled. */
   async follow(key: string, payment: Payment, watch: Watch): Promise<Proven> {
-    this.#attended.add(payment.nonce);
+    if (!watch.recall) this.#attended.add(payment.nonce);
     try {
       await this.#prepare(key, payment, watch.signal);
       return await this.#follow(key, payment, watch);
@@ -71,7 +73,7 @@ export class Following {
           surveyed = true;
         } else if (cancelling && payment.nonce >= (await record.read(signal)).floor) {
           const rival = await voidOf(this.desk, payment.nonce, signal);
-          if (rival) await this.#wait(rival, own, { want: "final", signal, onlyVoids });
+          if (rival) await this.#wait(rival, own, { want: "final", signal, onlyVoids, recall: watch.recall });
         } else {
           // A cancelled payment is posted only to fetch its proof, once an anchored one has used its nonce.
           const proven = await this.#wait(payment, entry, cancelling ? { ...watch, want: "final" } : watch);
@@ -120,6 +122,8 @@ export class Following {
     const moved = new AbortController();
     const id = paymentID(chain.genesis.chainID, payment);
     const beforePost = async (node: Node, waitsFor?: bigint) => {
+      await watch.recall?.(node);
+      this.#attended.add(payment.nonce);
       if (waitsFor !== undefined && waitsFor < payment.nonce) {
         const blockedSince = this.#blockedSince.get(id) ?? performance.now();
         this.#blockedSince.set(id, blockedSince);

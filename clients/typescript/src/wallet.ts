@@ -22,7 +22,7 @@ import {
 } from "./orders.js";
 import type { Proven } from "./proof.js";
 import { including } from "./ranges.js";
-import { recall } from "./recall.js";
+import { recaller } from "./recall.js";
 import { checkFirmness, type Firmness } from "./receipts.js";
 import { Record } from "./record.js";
 import { Hash, type Hex, maxUint64, type Payment, parsePayment, shaped, toJSON } from "./shapes.js";
@@ -85,8 +85,8 @@ export class Wallet {
       for (;;) {
         const payment = await this.#paymentFor(request);
         const hasCompared = !!request.unseen;
-        if (request.keyed && request.ifHeld !== "pay" && !hasCompared) await this.#recall(key, payment, signal);
-        const result = await this.#follow(key, payment, { ...options, want, signal });
+        const recall = request.keyed && request.ifHeld !== "pay" && !hasCompared ? this.#recaller(key, signal) : undefined;
+        const result = await this.#follow(key, payment, { ...options, want, signal, recall });
         if (result.status === "dropped" && (await this.order(key, { signal }))?.state === "cancelled") throw new Cancelled(key);
         // An expiry that this call chose is the caller's limit. An earlier call's is not.
         const expiredHere = result.reason === "expired" && request.signed.some((p) => samePayment(p, payment));
@@ -125,8 +125,7 @@ export class Wallet {
       return unknown.key;
     });
     const key = await entering.catch(unsettled(unknown.key, payment));
-    await this.#recall(key, payment, signal);
-    const result = await this.#follow(key, payment, { ...options, want, signal });
+    const result = await this.#follow(key, payment, { ...options, want, signal, recall: this.#recaller(key, signal) });
     if (isAutomatic(key)) await this.#tidy(key);
     return result;
   }
@@ -136,11 +135,10 @@ export class Wallet {
     checkFirmness(want);
     const signal = signalOf(options);
     const open = (await this.pending({ signal })).filter(isLive).filter(({ state }) => state !== "signed");
-    const [oldest] = open;
-    if (oldest) await recall(this.#desk, ({ state }) => state === "sent", signal).catch(unsettled(oldest.key, oldest.payment));
+    const recall = recaller(this.#desk, ({ state }) => state === "sent", signal);
     const following = open.map(async ({ key, payment }) => {
       const own = AbortSignal.any([signal]); // Node warns of a leak if many listen to one signal.
-      await this.#follow(key, payment, { ...options, want, signal: own });
+      await this.#follow(key, payment, { ...options, want, signal: own, recall });
       return this.#existing(key, own).catch(unsettled(key, payment));
     });
     await Promise.allSettled(following); // One that fails must not leave the others running after the call.
@@ -239,8 +237,8 @@ export class Wallet {
     return entry.payment;
   }
 
-  #recall(key: string, payment: Payment, signal: AbortSignal): Promise<void> {
-    return recall(this.#desk, (entry) => entry.key === key, signal).catch(unsettled(key, payment));
+  #recaller(key: string, signal: AbortSignal): Watch["recall"] {
+    return recaller(this.#desk, (entry) => entry.key === key, signal);
   }
 
   async #follow(key: string, payment: Payment, watch: Watch): Promise<Result> {

@@ -56,6 +56,13 @@ async function paidMeanwhile(s: Scene, call: () => Promise<unknown>, paid: strin
   await s.paid(paid);
 }
 
+function goOffline(s: Scene, ms: number): void {
+  for (const node of s.cluster.nodes) {
+    node.down = true;
+    s.time.after(ms, () => Object.assign(node, { down: false }));
+  }
+}
+
 export const secondBook: Record<string, (s: Scene) => Promise<void>> = {
   async "a payment that was skipped for one order holds the one that it was signed for"(s) {
     const { payment } = await s.open().pay(order(1), "final");
@@ -177,6 +184,22 @@ export const secondBook: Record<string, (s: Scene) => Promise<void>> = {
 
   async "nor by a resume"(s) {
     await paidMeanwhile(s, () => s.wallet.resume("final"), "2,0");
+  },
+
+  async "nor by a repeat that begins offline"(s) {
+    const repeat = () => {
+      goOffline(s, 11_000);
+      return fails(s.wallet.pay(order(2), "final"), /^Held/);
+    };
+    await paidMeanwhile(s, repeat, "2,0");
+  },
+
+  async "nor by a resume that begins offline"(s) {
+    const resume = () => {
+      goOffline(s, 6000);
+      return s.wallet.resume("final");
+    };
+    await paidMeanwhile(s, resume, "2,0");
   },
 
   async "an order that was signed in spite of another book's payment is sent again"(s) {

@@ -1,0 +1,15 @@
+# A repeat that began offline paid what another book had paid
+
+**Found by** a tester, a model, on a real cluster, in both clients.
+
+**How it showed.** One device's posts were lost, and another paid the order. The first repeated it, and its network came back 11 s into the call, or 6 s in TypeScript. The order was final twice.
+
+**Cause.** The [recall](resent-order-is-not-compared.md) ran once, as the call began, and its failure was dropped. The posts were retried for the rest of the call.
+
+**Fix.** The recall comes before each post, until one has succeeded, and only once the node that is to get the post has answered a read. A retry without that read would leave a hole, since the network can come back as a recall runs out. For the orders in a payment's way, Go now reads the account before it recalls, as TypeScript did.
+
+**Cost.** One more read for each repeat. While comparisons fail, each post waits for one, and not only the first.
+
+**Still open.** If a node answers and the comparison still fails, the payment is sent, since one node must be enough to see an order through. A comparison that goes by a lone node's word would narrow this. It has not been tried.
+
+**Test.** `TestARepeatThatBeginsOfflineComparesOnceItIsBack` and two stories in `TestTheBookOfOrders`, all seen to fail first. `TestOpenARepeatAtALoneNodePaysWhatAnotherBookHasPaid` runs what is open.
