@@ -23,6 +23,7 @@ func TestMain(m *testing.M) {
 var regressions = []Options{
 	{Seed: 618}, {Seed: 654}, {Seed: 1144}, {Seed: 1156}, {Seed: 1263}, {Seed: 1363}, {Seed: 1928}, {Seed: 2140}, {Seed: 5200}, {Seed: 9304}, {Seed: 9447}, {Seed: 11248},
 	{Seed: 15128}, {Seed: 16879}, {Seed: 16939}, {Seed: 32004}, {Seed: 36187}, {Seed: 36601}, {Seed: 44065}, {Seed: 200243},
+	{Seed: 302858}, {Seed: 771517},
 	{Seed: 88100458}, {Seed: 88800647}, {Seed: 89000972}, {Seed: 89002520}, {Seed: 101000557}, {Seed: 114000013},
 	{Seed: 173, Coalition: true}, {Seed: 944, Coalition: true}, {Seed: 979, Coalition: true}, {Seed: 1001, Coalition: true}, {Seed: 2845, Coalition: true},
 	{Seed: 125000720, Coalition: true}, {Seed: 125000801, Coalition: true},
