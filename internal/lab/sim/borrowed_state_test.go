@@ -265,6 +265,7 @@ func TestCarryThatFewHoldIsNotAnchored(t *testing.T) {
 
 // Every joiner stops at once, after each number of changes to its disks, so the chain can't go on without what they saved.
 func TestJoinersLosePowerAtEachStep(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	stride := 7
 	if slowCases {

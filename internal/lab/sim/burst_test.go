@@ -12,6 +12,7 @@ import (
 // The load is that of scenarios/burst.toml: three fifths of the limit, and twice the limit for 10 s. That leaves a
 // backlog which the spare rate clears in 25 s, or in 33 s with resends held to half the rate.
 func TestABurstIsWorkedOff(t *testing.T) {
+	needsFaultsTag(t)
 	const recovery, judged, usual = 45 * time.Second, 10 * time.Second, 2 * time.Second
 	for _, c := range []struct{ validators, limit int }{{4, 2000}, {20, 20_000}} {
 		t.Run(fmt.Sprintf("%d validators, limit %d", c.validators, c.limit), func(t *testing.T) {
@@ -44,9 +45,7 @@ func TestABurstIsWorkedOff(t *testing.T) {
 // The clients send all that is overdue again at once, which comes to ten times the limit. The machines are full, so
 // each resend that a node takes or checks needlessly is at the cost of a block.
 func TestABurstIsWorkedOffUnderAStormOfResends(t *testing.T) {
-	if !slowCases {
-		t.Skip("it takes half a minute; pass -tags faults")
-	}
+	needsFaultsTag(t)
 	t.Parallel()
 	const limit, steady, recovery, judged = 2000, 800, 120 * time.Second, 10 * time.Second
 	once(t, 0, loaded(4, limit), func(w *world) {
@@ -67,9 +66,7 @@ func TestABurstIsWorkedOffUnderAStormOfResends(t *testing.T) {
 // A burst overfills every queue. The client then goes round its unpaid payments in any order, at twice what blocks take.
 // Its first round takes 50 s, and full blocks 100 s more.
 func TestAClientThatResendsInAnyOrderCatchesUp(t *testing.T) {
-	if !slowCases {
-		t.Skip("it takes half a minute; pass -tags faults")
-	}
+	needsFaultsTag(t)
 	t.Parallel()
 	const batch, senders, each, seconds = 2000, 100, 2000, 170
 	shape := func(p *plan) {

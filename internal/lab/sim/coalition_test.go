@@ -6,6 +6,7 @@ import (
 )
 
 func TestRegisteringAgainBuysNoLongRunOfTurns(t *testing.T) {
+	needsFaultsTag(t)
 	bought := 0
 	for seed := range uint64(24) {
 		p := quietPlan(seed)

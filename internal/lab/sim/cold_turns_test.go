@@ -11,6 +11,7 @@ import (
 // Seven joiners hold 37% of the stake. One gets the state after 2 s, which makes a quorum, and the rest get nothing.
 // They still have their turns, before and after that moment.
 func TestColdProposersLoseNoRound(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	shape := func(p *plan) {
 		slowToReplay(p)

@@ -11,6 +11,7 @@ import (
 // With a third of the stake silent, a quorum needs every honest vote. First the liars lose what they
 // should collect, and then no bundle arrives at all.
 func TestHostileCollectorsCostNoRound(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	shape := func(p *plan) { p.validators, p.maxValidators, p.gatherFrom, p.paymentGap = 31, 31, 1, 5*time.Second }
 	once(t, 0, shape, func(w *world) {

@@ -43,6 +43,7 @@ func (w *world) loadDisks(size func(*node) int64) {
 }
 
 func TestAProverOutageFillsNoDiskAndNeedsNoOperator(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	const size = 1 << 20
 	shape := func(p *plan) { p.maxBatch, p.paymentGap, p.rich, p.snapshotEvery = 200, 24*time.Hour, true, 1<<20 }

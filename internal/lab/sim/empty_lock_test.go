@@ -56,9 +56,7 @@ func TestLocksOnEmptyBlocksKeepToTheStatedTimeAtTheLongestRoundTrips(t *testing.
 }
 
 func TestPaymentsCommitInTimeAfterALongRunOfLocksOnEmptyBlocks(t *testing.T) {
-	if !slowCases {
-		t.Skip("it needs the faults tag")
-	}
+	needsFaultsTag(t)
 	const run = 10
 	withRunOfTurns(t, run, func(z *puppets) {
 		w, began := z.w, z.w.now

@@ -156,9 +156,7 @@ func TestRivalBranchesCannotOutbidEachOtherForEver(t *testing.T) {
 // After the carry, each voter of a bare quorum is promised orphans of its own in turn. Those holds must not add up.
 func TestEachVoterHoldsPaymentsBackOnlyBriefly(t *testing.T) {
 	t.Parallel()
-	if !slowCases {
-		t.Skip("it takes 5 s; pass -tags faults")
-	}
+	needsFaultsTag(t)
 	once(t, 0, newSetOf(22), func(w *world) {
 		w.sufferOldSet(t, func(o *oldSet) {
 			each(w.nodes[19:], (*node).kill)
@@ -171,9 +169,7 @@ func TestEachVoterHoldsPaymentsBackOnlyBriefly(t *testing.T) {
 // The same, but the absent third of the new set lies, and tells each voter that it has company.
 func TestLiarsInBothSetsCannotMakeHoldsAddUp(t *testing.T) {
 	t.Parallel()
-	if !slowCases {
-		t.Skip("it takes 5 s; pass -tags faults")
-	}
+	needsFaultsTag(t)
 	once(t, 0, newSetOf(22), func(w *world) {
 		w.sufferOldSet(t, func(o *oldSet) {
 			voters, z := w.nodes[4:19], w.takeOver(w.nodes[19:], func() bool { return false })

@@ -99,6 +99,7 @@ func hideOrphans(t *testing.T, liarCount int, stake chain.Stake, claimBatches bo
 // One small old validator is left to tell of the orphans. Many liars, with nearly a third of the new set, claim
 // its certificates and batches too and never send them, so asking one claimant after another would take too long.
 func TestManyFalseClaimantsDoNotHideTheOnlyTrueOne(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	t.Run("certificates", func(t *testing.T) { hideOrphans(t, 24, 400, false, nil) })
 	t.Run("and batches", func(t *testing.T) { hideOrphans(t, 24, 400, true, nil) })

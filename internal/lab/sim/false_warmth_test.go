@@ -11,6 +11,7 @@ import (
 // Two liars of seven vouch to two joiners and not to the third, which must then replay the orphans. They help the
 // carry to end, and then stop voting, but go on saying that they hold the ledger. Every block needs the third joiner.
 func TestFalseClaimsToTheLedgerStopNoIdleBlock(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		once(t, seed, fullBatches, func(w *world) {

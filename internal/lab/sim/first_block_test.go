@@ -49,9 +49,7 @@ func (w *world) firstBlockAfterAReset(liarCount, firstTurns int, play func(*pupp
 // Seeds 0 to 11 gave 6.5 to 10.8 s, so the test also holds the turn to the 3.1 s that docs/promises.md states.
 // In the control the liars are silent.
 func TestALockedBatchDelaysTheFirstBlockAfterAReset(t *testing.T) {
-	if !slowCases {
-		t.Skip("it takes a minute; pass -tags faults")
-	}
+	needsFaultsTag(t)
 	for name, play := range map[string]func(*puppets){"control": func(*puppets) {}, "attack": (*puppets).lockOnAHiddenBatch} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -79,6 +77,7 @@ func TestALockedBatchDelaysTheFirstBlockAfterAReset(t *testing.T) {
 // Round trips take 150 to 300 ms. No rule with a drawn proposer meets 10 s for every such draw, as journal/halts.md
 // argues, so this holds the chain to what docs/promises.md states: 2 s, and 3.1 s for each hostile turn.
 func TestHostileTurnsDelayTheFirstBlockAfterAReset(t *testing.T) {
+	needsFaultsTag(t)
 	const statedTurn, others, turnsWithinThePromise = 3100 * time.Millisecond, 2 * time.Second, 3
 	for turns := range 6 {
 		t.Run(strconv.Itoa(turns), func(t *testing.T) {

@@ -53,6 +53,7 @@ func TestJoinersWithOnlyAKeyStartAfterTheDeadline(t *testing.T) {
 
 // Whenever they stop, either the record is sound or the anchor has yet to record the start. Only a reboot may cost a renewal.
 func TestJoinersWithOnlyAKeyLosePowerDuringTheirFirstStart(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for forks, stop := range map[chain.Fork]func(*node){1: (*node).halt, 2: (*node).cutPower} {
 		play(t, 20, withTwoColdSpares, func(w *world) {

@@ -56,9 +56,7 @@ func TestEveryConnectedGraphCommits(t *testing.T) {
 
 func TestAStarOf150CommitsPayments(t *testing.T) {
 	t.Parallel()
-	if !slowCases {
-		t.Skip("it takes half a minute; pass -tags faults")
-	}
+	needsFaultsTag(t)
 	shape := func(p *plan) { noWallets(p); p.validators, p.maxValidators, p.snapshotEvery = 150, 150, 1024 }
 	once(t, 0, shape, func(w *world) {
 		w.commitBlocks(1)

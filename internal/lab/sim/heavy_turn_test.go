@@ -85,9 +85,7 @@ func (h *heavyTurn) sendPart(step *pack.Step) {
 
 // The batch's fault shows only once all of it is checked. Honest payments wait meanwhile, enough of them that the next proposer's batch needs the voters' cores too.
 func TestABatchOfUnseenPaymentsCostsOneHostileTurn(t *testing.T) {
-	if !slowCases {
-		t.Skip("it needs the faults tag")
-	}
+	needsFaultsTag(t)
 	for name, send := range map[string]func(*heavyTurn){
 		"whole":      (*heavyTurn).sendWhole,
 		"spelled":    (*heavyTurn).sendSpelled,

@@ -24,9 +24,7 @@ func TestFalseHoldersOfALockedBatchCostNoSecondRound(t *testing.T) {
 }
 
 func TestPaymentsCommitInTimeAfterARunOfHiddenHeaders(t *testing.T) {
-	if !slowCases {
-		t.Skip("it needs the faults tag")
-	}
+	needsFaultsTag(t)
 	const run = 5
 	withRunOfSmallLiars(t, 20, run, func(z *puppets) {
 		w, began := z.w, z.w.now

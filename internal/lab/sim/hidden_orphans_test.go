@@ -39,6 +39,7 @@ func (w *world) hidePrevoteQuorum(from *node) chain.Certificate {
 // As in TestHiddenLastBlocksRevokeNoEarlierReceipt, a liar reports last blocks that nobody serves, and an honest holder of the earlier
 // ones is heard 2 s later. Either a second reset has come, or the liar adds an early batch that was only prevoted, and serves at most its header.
 func TestHiddenBlocksRevokeNoReceiptWithARivalOrASecondReset(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for _, c := range []struct {
 		hidden                  chain.Height

@@ -125,6 +125,7 @@ func TestOneLyingReporterEndsTheCarry(t *testing.T) {
 
 // No node is faulty. The fallback is under way when a wallet respends the nonce of its last payment, which no proposer holds.
 func TestRespendBeatsABorrowedPayment(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	t.Run("orphans come at once", func(t *testing.T) { respendInMidFallback(t, 0) })
 	t.Run("the last orphan comes late", func(t *testing.T) { respendInMidFallback(t, 2500*time.Millisecond) })

@@ -201,6 +201,7 @@ func (o *oldSet) reportEverMore() {
 // Every validator of the old set turns hostile, and is replaced by a reset. It reports from the deadline on, or only
 // once the carry has ended. The model checks agreement on the new fork, and that each batch is valid and pays nothing twice.
 func TestAHostileOldSetNeitherSplitsNorStopsTheNewFork(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for name, attack := range oldSetAttacks {
 		for when, late := range map[string]bool{"in the carry": false, "after the carry": true} {

@@ -42,6 +42,7 @@ func junkAhead(z *puppets) {
 }
 
 func TestWrongBodiesDoNotCrowdOutTheOnlyHolder(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	t.Run("in the carry", func(t *testing.T) { hideOrphans(t, 24, 400, true, nil, junkAhead) })
 	t.Run("in the fallback", func(t *testing.T) { raceARespend(t, junkAhead) })

@@ -157,6 +157,7 @@ func TestLockHoldsAgainstARivalProposalAfterAHiddenCommit(t *testing.T) {
 }
 
 func TestLongOutageAndThenDeadProposersInARow(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	outages := map[string]func(*world) func(){
 		"partition": func(w *world) func() { return w.cut(w.nodes[:5], false, true) },

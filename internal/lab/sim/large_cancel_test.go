@@ -12,6 +12,7 @@ import (
 // Payments wait behind gaps, and are cancelled at one node: too many to tell every validator in the time. Soon after,
 // another node is given them again, with those that close the gaps. Wallets wait 3 s before they close one.
 func TestALateCopyLosesToALargeCancel(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		validators, payments, door, unlinked int

@@ -52,6 +52,7 @@ func TestProposerOfALargeSetGetsFewPaymentMessages(t *testing.T) {
 
 // Hung validators keep their links, so a source counts fewer relays than each relay has peers.
 func TestLargeSetRelaysEveryShardAndPullsNoBatch(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	// One node has so many that its run goes through relays. The others forward theirs, which the proposer spells out in a part.
 	const runPayments, forwardedEach = 12_000, 40
@@ -68,6 +69,7 @@ func TestLargeSetRelaysEveryShardAndPullsNoBatch(t *testing.T) {
 
 // A batch that is too small to stream, and too large to send to all, still goes as the shards of its proposal.
 func TestLargeSetRelaysEveryShardOfABatchThatIsNotStreamed(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	playRelayed(t, 1<<17, func(w *world, _ turn, live []*node) int {
 		for nonce := range 1000 {
@@ -79,6 +81,7 @@ func TestLargeSetRelaysEveryShardOfABatchThatIsNotStreamed(t *testing.T) {
 
 // So many payments at one node go out as a run, which the batch then names in a part.
 func TestLargeSetCommitsAPileAtTheProposerAndPullsNoBatch(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	playRelayed(t, 1<<17, func(w *world, turn turn, _ []*node) int {
 		w.payAt(turn.proposer, 1, 9000)
@@ -88,6 +91,7 @@ func TestLargeSetCommitsAPileAtTheProposerAndPullsNoBatch(t *testing.T) {
 
 // The last run has left by then, so the proposer spells these out.
 func TestLargeSetCommitsABusyProposersLatePayments(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	const early, late = 12_000, 1000
 	playRelayed(t, 32*early, func(w *world, turn turn, _ []*node) int {

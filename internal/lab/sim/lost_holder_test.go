@@ -66,9 +66,7 @@ func (w *world) freshBatchIsAnchored() bool {
 // or so many holders lose their data that a renewal would revoke them all.
 func TestASlowHonestDownloadRevokesNoReceipt(t *testing.T) {
 	t.Parallel()
-	if !slowCases {
-		t.Skip("it takes 8 s; pass -tags faults")
-	}
+	needsFaultsTag(t)
 	const gap = 15 * time.Second
 	for name, trouble := range map[string]func(*coldThird){
 		"a reset comes":           func(c *coldThird) { c.runFor(100 * time.Second); c.resetNow() },

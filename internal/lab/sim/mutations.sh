@@ -47,7 +47,7 @@ random() {
 # directed TEST CHECK demands that TEST fails on CHECK.
 directed() {
 	! $patterns_only || return 0
-	go test -vet=off -overlay "$scratch/overlay.json" -run "^$1\$" ./internal/lab/sim >"$scratch/output" 2>&1 || true
+	go test -tags faults -vet=off -overlay "$scratch/overlay.json" -run "^$1\$" ./internal/lab/sim >"$scratch/output" 2>&1 || true
 	report "$1" "$(grep -m 1 -oE "seed [0-9]+: ($2) at .*" "$scratch/output")"
 }
 

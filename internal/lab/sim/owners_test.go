@@ -34,6 +34,7 @@ func (w *world) signFeePayment(sender int, nonce, amount uint64, life time.Durat
 // Every two seconds, a guest has each owner spread a long chain, and offers the proposers a rival of its first payment
 // that empties the account. That costs one fee, and the rest are overdrafts.
 func TestADrainingRivalBurnsLittleHonestCredit(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	const limit, length, rounds = 2000, 1000, 20
 	shape := func(p *plan) { loaded(4, limit)(p); p.spares = 1 }

@@ -4,4 +4,4 @@ package sim
 
 const slowCases = false
 
-const defaultSeeds = 500
+const defaultSeeds = 30

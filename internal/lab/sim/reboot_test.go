@@ -72,6 +72,7 @@ func TestAClusterThatIsRolledBackAsAWholeCommitsNoSecondBlock(t *testing.T) {
 }
 
 func TestARebootThatTheQuorumNeedsCostsOneRenewalAndNoReceipt(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		down, rebooted int

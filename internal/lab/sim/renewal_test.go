@@ -9,6 +9,7 @@ import (
 )
 
 func TestLostRecordsBringAForkByThemselves(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		validators, lost, down int
@@ -94,6 +95,7 @@ func TestLiarsCannotKeepARecoveringNodeFromANewFork(t *testing.T) {
 }
 
 func TestNoRenewalWhereAForkWouldNotHelp(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for name, trouble := range map[string]func(*world){
 		"one lost record": func(w *world) { wipe(w.nodes[0])() },

@@ -21,6 +21,7 @@ type scattering struct {
 }
 
 func TestAScatteredBacklogClears(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for name, s := range map[string]scattering{
 		"of overdrafts":                {validators: 8, senders: 1, each: 8000, copies: 1, amount: 1 << 40, least: 2500},

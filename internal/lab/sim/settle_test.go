@@ -10,6 +10,7 @@ import (
 )
 
 func TestPaymentsThatWereGivenUpExcuseNoOtherLoss(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	once(t, 0, nil, func(w *world) {
 		w.commitBlocks(2)

@@ -19,6 +19,14 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// needsFaultsTag marks a test of over about two CPU-seconds, so that the rest stay well within go test's limit on two cores.
+func needsFaultsTag(t *testing.T) {
+	t.Helper()
+	if !slowCases {
+		t.Skip("it is slow; pass -tags faults")
+	}
+}
+
 // regressions are the seeds that have ever failed. journal/simulator-findings.md and journal/coalition.md say why.
 var regressions = []Options{
 	{Seed: 618}, {Seed: 654}, {Seed: 1144}, {Seed: 1156}, {Seed: 1263}, {Seed: 1363}, {Seed: 1928}, {Seed: 2140}, {Seed: 5200}, {Seed: 9304}, {Seed: 9447}, {Seed: 11248},
@@ -61,9 +69,7 @@ func TestSeeds(t *testing.T) {
 		sweep(t, Options{Seed: 1, Coalition: true}, *seedCount/6, expected)
 	})
 	t.Run("load", func(t *testing.T) {
-		if !slowCases {
-			t.Skip("a seed takes 15 s; pass -tags faults")
-		}
+		needsFaultsTag(t)
 		expected := []string{"burst"}
 		for _, name := range pestNames {
 			expected = append(expected, "hostile client: "+name)
@@ -119,6 +125,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 }
 
 func TestSameSeedGivesSameTrace(t *testing.T) {
+	needsFaultsTag(t)
 	for seed := range uint64(12) {
 		var first, second bytes.Buffer
 		hostile := seed%3 == 0

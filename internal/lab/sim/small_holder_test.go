@@ -15,6 +15,7 @@ import (
 // It may also report later blocks, and a prevoted rival, that nobody serves. Warm joiners have the checkpoint, so their waits end with the holder's.
 // It may split its stake among many seats, each of which reports another of those blocks.
 func TestALiarCannotKeepASmallHolderFromBeingAsked(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for _, c := range []struct {
 		hidden                     chain.Height

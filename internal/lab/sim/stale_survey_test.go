@@ -98,6 +98,7 @@ func TestRestartedWitnessLetsARestoredNodeForkTheChain(t *testing.T) {
 // A peer shows the restored node its lost vote, but only after the wiped node has asked it for its height.
 // If the restored node vouched for its old height meanwhile, the wiped one would set its floor too low.
 func TestUnclearedNodeVouchesForAWipedOne(t *testing.T) {
+	needsFaultsTag(t)
 	for name, test := range map[string]struct {
 		old bool
 		// handed is how many blocks the wiped node is given. A floor that is too low may be one or two above the split.
@@ -175,6 +176,7 @@ func TestUnclearedNodeVouchesForAWipedOne(t *testing.T) {
 // turn up on the other side, where the liars help every vote along. One witness, which has restarted,
 // is heard only by its answers to surveys and only for a while. The nodes that it warned keep restarting.
 func TestLiarsAndLostDisksCommitOnlyOneSideOfASplit(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	for seed := range uint64(30) {
 		once(t, seed, withTwins(7, 2), func(w *world) {

@@ -65,9 +65,7 @@ func TestTheBatchThatEndsACarryTakesMoreThanAPart(t *testing.T) {
 // Confirmations race a carry that nothing holds, and win about three times in four.
 func TestRunsAreMostlyConfirmedBeforeAQuickCarryEnds(t *testing.T) {
 	t.Parallel()
-	if !slowCases {
-		t.Skip("it takes half a minute; pass -tags faults")
-	}
+	needsFaultsTag(t)
 	const seeds, atLeast = 20, 12
 	won := 0
 	for seed := range uint64(seeds) {
@@ -105,6 +103,7 @@ func leftOutAfterACarry(t *testing.T, seed uint64, hold time.Duration) (left int
 }
 
 func TestTheBatchThatEndsACarryTakesWhatTheOldForkLeft(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	const validators, each = 6, 11_000
 	shape := func(p *plan) {

@@ -81,6 +81,7 @@ func (w *world) expectFullRecovery(n *node) {
 }
 
 func TestNodeGoesOnWithOneKindOfFileSetBack(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	// The ledger's files may be refused with an error, and the operator then empties the folder.
 	for prefix, mayRefuse := range map[string]bool{"anchor-": false, "blocks-": false, "batches-": true, "snapshot-": true} {
@@ -133,6 +134,7 @@ func TestReportIsPartialWhenOnlyTheBlockLogIsOlder(t *testing.T) {
 }
 
 func TestNodeGoesOnWithOneFolderSetBack(t *testing.T) {
+	needsFaultsTag(t)
 	t.Parallel()
 	folders := map[string][]string{"chain": {"anchor-", "blocks-"}, "books": {"batches-", "snapshot-"}, "history": {"incidents"}, "signer": nil}
 	for folder, prefixes := range folders {
