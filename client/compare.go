@@ -30,10 +30,11 @@ var (
 )
 
 // compare shows the book each payment of its key that it may not know. Of the anchored ones it goes back to one that no node has.
-func (w *Wallet) compare(ctx context.Context, v, last *view) error {
+// It names the nodes that gave no list of waiting payments.
+func (w *Wallet) compare(ctx context.Context, v, last *view) (unheard []string, err error) {
 	var unknown []uint64
 	from := v.Committed.Nonce
-	err := w.shelf.use(ctx, func(b *book) {
+	err = w.shelf.use(ctx, func(b *book) {
 		v.met = b
 		open := b.open()
 		for next := v.Committed.Nonce; next > b.Compared && v.unseen == 0; next-- {
@@ -52,12 +53,12 @@ func (w *Wallet) compare(ctx context.Context, v, last *view) error {
 		}
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	asked := time.Now()
-	unheard, err := w.meetUnanchored(ctx, v, from)
+	unheard, err = w.meetUnanchored(ctx, v, from)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	hung := time.Since(asked) >= w.client.patience
 	absent := make(chan []string, 1)
@@ -78,12 +79,12 @@ func (w *Wallet) compare(ctx context.Context, v, last *view) error {
 		return user, err
 	})
 	if err != nil {
-		return err
+		return nil, err
 	} else if lost > 0 {
 		v.unseen, v.silent = lost, <-absent
 	}
 	v.waitedOut = hung || v.silent != nil
-	return w.passUnheard(ctx, v, unheard)
+	return unheard, nil
 }
 
 // absence is how long a node that may be an archive is waited for, when the others have pruned something.

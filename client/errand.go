@@ -93,8 +93,11 @@ func (e *errand) run(ctx context.Context, tasks []*task) error {
 	}
 	e.queue = slices.SortedStableFunc(slices.Values(tasks), func(a, b *task) int { return cmp.Compare(rank(a), rank(b)) })
 	e.hold, e.resting, e.spreadVoids = e.client.patience, rests{}, map[chain.Payment]bool{}
+	e.uncompared = e.toRecall(tasks)
 	for _, t := range tasks {
-		e.attended.Store(t.entry.Key, nil)
+		if !e.uncompared[t.entry.Key] {
+			e.attended.Store(t.entry.Key, nil)
+		}
 	}
 	defer func() {
 		for _, t := range tasks {
@@ -106,7 +109,6 @@ func (e *errand) run(ctx context.Context, tasks []*task) error {
 			return err
 		}
 	}
-	e.uncompared = e.toRecall(tasks)
 	// No void is needed for what is decided.
 	if slices.ContainsFunc(tasks, func(t *task) bool { return t.entry.State == Cancelling }) {
 		if _, err := e.survey(ctx, false); err != nil {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"testing"
-	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/lab/openbug"
@@ -41,17 +40,6 @@ func TestOpenALostBookPaysAgainWhatOnlyAnUnreachableNodeHolds(t *testing.T) {
 		putBack()
 		_, _ = s.wallet().Pay(s.soon(), invoice(2), Final)
 		back()
-		openbug.Expect(s.T, s.paidTwice(2))
-	})
-}
-
-func TestOpenARepeatAtALoneNodePaysWhatAnotherBookHasPaid(t *testing.T) {
-	tell(t, "the other nodes are silent", func(s story) {
-		s.losesOrder(invoice(1))
-		s.losesOrder(invoice(2))
-		s.commits(s.open(s.TempDir()), invoice(2))
-		s.with(func() { s.slow = map[string]time.Duration{"b": time.Hour, "c": time.Hour} })
-		_, _ = s.wallet().Pay(s.soon(), invoice(2), Final) // not to send it would be right
 		openbug.Expect(s.T, s.paidTwice(2))
 	})
 }

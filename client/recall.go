@@ -2,32 +2,45 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 )
 
 // Another book may pay an order while this one's payment for it is in no block. That payment is then recalled:
 // it is raced by a void, as in a cancel, but its order only lapses, and so is held when it is next asked for.
 
-// recall comes before the payments of some orders are sent again. It goes by what it can learn in a moment, since
-// one node must be enough to see an order through. It reports whether it has learned all that it needs.
-func (w *Wallet) recall(ctx context.Context, which func(*Entry) bool) (done bool, err error) {
+// recall comes before the payments of some orders are sent to a node again, and they must not be if it fails. One node must be enough
+// to see an order through, so if the witnesses can't be compared with in a moment, that one is. It reports whether it holds for any node.
+func (w *Wallet) recall(ctx context.Context, node string, which func(*Entry) bool) (done bool, err error) {
 	var v view
 	exposed := func(b *book) []*Entry {
 		return slices.DeleteFunc(b.liveEntries(), func(e *Entry) bool {
 			return !e.recallable() || e.Payment.Nonce < max(v.Committed.Nonce, b.Floor) || !which(e)
 		})
 	}
+	noneExposed := func() (none bool, err error) {
+		err = w.shelf.use(ctx, func(b *book) { none = len(exposed(b)) == 0 })
+		return none, err
+	}
 	looking, cancel := context.WithTimeout(ctx, min(3*w.client.patience, w.client.longestStay(ctx)))
 	defer cancel()
 	for _, compares := range []bool{false, true} { // most turn out to be in a block, and need no comparison
-		var entries []*Entry
-		if err := w.shelf.use(ctx, func(b *book) { entries = exposed(b) }); err != nil || len(entries) == 0 {
-			return err == nil, err
+		if safe, err := noneExposed(); safe || err != nil {
+			return safe, err
 		}
 		if seen, err := w.survey(looking, compares); err == nil {
 			v = seen
+		}
+	}
+	if !v.compared {
+		if v, err = w.compareAt(ctx, node); err != nil {
+			v.Committed = v.Final // a post for a nonce that is anchored only fetches its proof
+			if safe, _ := noneExposed(); !safe {
+				return false, fmt.Errorf("it can't show whether another book has paid the order: %w", plain(err))
+			}
 		}
 	}
 	now := chain.TimeOf(w.client.now())
@@ -43,6 +56,26 @@ func (w *Wallet) recall(ctx context.Context, which func(*Entry) bool) (done bool
 			}
 		}
 	})
+}
+
+// compareAt shows the book what one node has, which must be up to date. The book keeps only what is signed or proven.
+// It returns that node's view, even with an error.
+func (w *Wallet) compareAt(ctx context.Context, node string) (v view, err error) {
+	alone := &Wallet{client: w.client.Each()[node], key: w.key, shelf: w.shelf}
+	ctx, cancel := context.WithTimeout(ctx, w.client.longestStay(ctx))
+	defer cancel()
+	known := w.client.floorNow(ctx)
+	var said api.Account
+	covers, err := w.client.ask(ctx, node+"/v1/accounts/"+w.key.Public().String(), 0, nil, &said)
+	if err != nil {
+		return v, err
+	}
+	v = view{Account: Account{said.Committed.Account, said.Final.Account}, at: position{covers.Fork, said.Committed.Height}, finalHeight: said.Final.Height}
+	if err := known.check(covers); err != nil {
+		return v, err
+	}
+	_, err = alone.compare(ctx, &v, new(view))
+	return v, err
 }
 
 func (e *Entry) recallable() bool {
@@ -73,14 +106,16 @@ func (e *errand) toRecall(tasks []*task) map[string]bool {
 	return keys
 }
 
-// recallOwn comes before each post, until one recall is done. The node must answer first,
-// or a recall that failed for want of a network would let the post through when that is back.
+// recallOwn comes before each post, until one recall holds for any node. The node must answer first, so that one that is down costs no recall.
 func (e *errand) recallOwn(ctx context.Context, node string) error {
 	if err := e.client.call(ctx, node+"/v1/accounts/"+e.key.Public().String(), 0, nil, new(struct{})); err != nil {
 		return err
 	}
-	done, err := e.recall(ctx, func(entry *Entry) bool { return e.uncompared[entry.Key] })
+	done, err := e.recall(ctx, node, func(entry *Entry) bool { return e.uncompared[entry.Key] })
 	if done && err == nil {
+		for key := range e.uncompared {
+			e.attended.Store(key, nil)
+		}
 		e.uncompared = nil
 	}
 	return err

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -63,6 +65,56 @@ func TestARepeatThatBeginsOfflineComparesOnceItIsBack(t *testing.T) {
 			must.Pass(s, s.paidTwice(2))
 		})
 	}
+}
+
+func TestARepeatAtALoneNodeComparesWithIt(t *testing.T) {
+	for name, meanwhile := range map[string]func(story){
+		"the other book's payment is committed": func(s story) {
+			s.with(func() { s.unanchored = true })
+			s.commits(s.open(s.TempDir()), invoice(2))
+		},
+		"it is final": func(s story) { s.fails(s.open(s.TempDir()), invoice(2), nil) },
+		"a reset is about to carry it": func(s story) {
+			s.with(func() { s.unanchored = true })
+			s.commits(s.open(s.TempDir()), invoice(2))
+			s.with(func() { s.reset(true); s.stalled = true })
+			s.after(15*time.Second, func() { s.stalled = false })
+		},
+	} {
+		tell(t, name, func(s story) {
+			s.losesOrder(invoice(1))
+			s.losesOrder(invoice(2))
+			meanwhile(s)
+			s.with(func() { s.slow = map[string]time.Duration{"b": time.Hour, "c": time.Hour} })
+			s.fails(s.wallet(), invoice(2), context.DeadlineExceeded)
+			s.with(func() { s.slow, s.unanchored = nil, false })
+			s.fails(s.wallet(), invoice(2).skipped(""), nil)
+			s.hasPaid(2)
+		})
+	}
+	tell(t, "and sends what nobody has paid", func(s story) {
+		s.losesOrder(invoice(1))
+		s.with(func() { s.slow = map[string]time.Duration{"b": time.Hour, "c": time.Hour} })
+		s.fails(s.wallet(), invoice(1), nil)
+	})
+}
+
+func TestALaterOrderSendsNothingThatARepeatHasYetToCompare(t *testing.T) {
+	tell(t, "during a reset", func(s story) {
+		s.losesOrder(invoice(1))
+		s.losesOrder(invoice(2))
+		s.with(func() { s.unanchored = true })
+		s.commits(s.open(s.TempDir()), invoice(2))
+		s.with(func() { s.reset(true); s.stalled = true })
+		w := s.wallet()
+		var calls sync.WaitGroup
+		for _, order := range []Order{invoice(1), invoice(2), {To: payee, Amount: 7}} {
+			calls.Go(func() { _, _ = w.Pay(s.soon(), order, Final) }) // none can end
+		}
+		calls.Wait()
+		s.with(func() { s.stalled, s.unanchored = false, false })
+		must.Pass(s, s.paidTwice(2))
+	})
 }
 
 func TestANodeThatIsLeftBehindKeepsNoGapOpen(t *testing.T) {

@@ -87,7 +87,11 @@ func (w *Wallet) surveyOnce(ctx context.Context, compare bool) (view, error) {
 	if err := w.settle(ctx, &v); err != nil || !compare {
 		return v, err
 	}
-	if err := w.compare(ctx, &v, &w.surveys.lastCompared); err != nil {
+	unheard, err := w.compare(ctx, &v, &w.surveys.lastCompared)
+	if err == nil {
+		err = w.passUnheard(ctx, &v, unheard)
+	}
+	if err != nil {
 		return v, fmt.Errorf("compare the book with the account's payments: %w", err)
 	}
 	return v, nil

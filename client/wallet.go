@@ -30,7 +30,7 @@ type Wallet struct {
 	// unblocking covers blockedSince, which says when each Signed order was first found in the way.
 	unblocking   sync.Mutex
 	blockedSince map[string]time.Time
-	// attended has the keys of the orders that a call is seeing through.
+	// attended has the keys of the orders that a call is seeing through, and has recalled if it must.
 	attended sync.Map
 	// finalNonce is the account's, as last read.
 	finalNonce atomic.Uint64

@@ -10,6 +10,6 @@
 
 **Cost.** One more read for each repeat. While comparisons fail, each post waits for one, and not only the first.
 
-**Still open.** If a node answers and the comparison still fails, the payment is sent, since one node must be enough to see an order through. A comparison that goes by a lone node's word would narrow this. It has not been tried.
+**What it left.** If a node answered and the comparison still failed, the payment was sent: see [the lone node](repeat-at-a-lone-node.md).
 
-**Test.** `TestARepeatThatBeginsOfflineComparesOnceItIsBack` and two stories in `TestTheBookOfOrders`, all seen to fail first. `TestOpenARepeatAtALoneNodePaysWhatAnotherBookHasPaid` runs what is open.
+**Test.** `TestARepeatThatBeginsOfflineComparesOnceItIsBack` and two stories in `TestTheBookOfOrders`, all seen to fail first.

@@ -8,7 +8,7 @@ import { Floor } from "./chain.js";
 import type { Desk } from "./desk.js";
 import { ensure, hasCode, messageOf } from "./errors.js";
 import { expiryOf } from "./expiry.js";
-import { retry } from "./failover.js";
+import { Nodes, retry } from "./failover.js";
 import { paymentID } from "./hashes.js";
 import { sleep, staysInPatiences, Watchdog } from "./http.js";
 import { signed } from "./key.js";
@@ -43,6 +43,25 @@ export async function compare(desk: Desk, first: Sight, signal: AbortSignal): Pr
     hung = Math.ceil(performance.now() - asked) >= desk.chain.patienceMs;
     return sight;
   });
+  const silent = await meetAnchored(desk, sight, signal);
+  if (await isSure(desk, sight, unheard, signal)) unheard = [];
+  const book = await desk.record.read(signal);
+  const left = lacking(book.known, sight.final.nonce);
+  const own = [...openNonces(book)].filter(([nonce, fork]) => fork === sight.at.fork && has(left, nonce));
+  const nonces = sizeOf(left) - BigInt(own.length);
+  return { sight, unseen: { nonces, silent, unheard, waitedOut: hung || silent.length > 0 } };
+}
+
+/** Shows the book what one node has. The book keeps only what is signed or proven. */
+export async function compareAt(desk: Desk, node: Node, sight: Sight, signal: AbortSignal): Promise<void> {
+  const alone = { ...desk, chain: { ...desk.chain, nodes: new Nodes([node], 1) } };
+  await desk.record.recallShelved(signal);
+  await meetUnanchored(alone, sight, signal);
+  await meetAnchored(alone, sight, signal);
+}
+
+/** Takes in the anchored payments that the book lacks, back to one that is pruned. It names the nodes that never said if they have that. */
+async function meetAnchored(desk: Desk, sight: Sight, signal: AbortSignal): Promise<string[]> {
   const before = await desk.record.read(signal);
   const [open, unknown] = [openNonces(before), [] as bigint[]];
   const proven = before.strangers.filter(({ nonce }) => has(before.known, nonce));
@@ -61,12 +80,7 @@ export async function compare(desk: Desk, first: Sight, signal: AbortSignal): Pr
       }),
     );
   });
-  if (await isSure(desk, sight, unheard, signal)) unheard = [];
-  const book = await desk.record.read(signal);
-  const left = lacking(book.known, sight.final.nonce);
-  const own = [...openNonces(book)].filter(([nonce, fork]) => fork === sight.at.fork && has(left, nonce));
-  const nonces = sizeOf(left) - BigInt(own.length);
-  return { sight, unseen: { nonces, silent, unheard, waitedOut: hung || silent.length > 0 } };
+  return silent;
 }
 
 /**

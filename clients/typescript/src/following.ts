@@ -35,7 +35,7 @@ export class Following {
   /** When each payment was first found waiting for a lower nonce. It outlasts a call, which may be shorter than the grace. */
   readonly #blockedSince = new Map<Hex, number>();
 
-  /** The nonces of the payments that some call is following, and has tried to recall if it must. */
+  /** The nonces of the payments that some call is following, and has recalled if it must. */
   readonly #attended = new Set<bigint>();
 
   readonly #shield: Shield;
@@ -154,7 +154,7 @@ export class Following {
     try {
       await survey(this.desk, watch.signal);
       const isInWay = ({ nonce }: Payment) => nonce < to && !this.#attended.has(nonce) && !watch.onlyVoids;
-      await recall(this.desk, ({ state, payment }) => state === "sent" && isInWay(payment), watch.signal);
+      await recall(this.desk, node, ({ state, payment }) => state === "sent" && isInWay(payment), watch.signal);
       // Each payment that turns out to be dropped leaves a nonce to void.
       while (await this.#postBlockers(node, from, to, voidSigned, watch));
     } catch {

@@ -3,19 +3,25 @@
 
 import { sightAccount } from "./accounts.js";
 import type { Book } from "./book.js";
-import { compare } from "./compare.js";
+import { compare, compareAt } from "./compare.js";
 import type { Desk } from "./desk.js";
-import { within } from "./http.js";
+import { messageOf } from "./errors.js";
+import { staysInPatiences, within } from "./http.js";
 import type { Node } from "./node.js";
 import { type Entry, isLive, isRecallable, move, samePayment } from "./orders.js";
-import { Anything, max, type Payment } from "./shapes.js";
+import { Anything, max, type Payment, States } from "./shapes.js";
 import { survey } from "./survey.js";
 
 /**
- * Comes before the payments of some orders are sent again. It goes by what it can learn in a moment, since
- * one node must be enough to see an order through. It reports whether it has learned all that it needs.
+ * Comes before the payments of some orders are sent to a node again, and they must not be if it throws. One node must be enough to
+ * see an order through, so if the witnesses can't be compared with in a moment, that one is. It reports whether it holds for any node.
  */
-export async function recall(desk: Desk, which: (entry: Entry & { payment: Payment }) => boolean, signal: AbortSignal) {
+export async function recall(
+  desk: Desk,
+  node: Node,
+  which: (entry: Entry & { payment: Payment }) => boolean,
+  signal: AbortSignal,
+) {
   let committed = 0n;
   const exposed = ({ orders, floor }: Book) =>
     orders.filter(isLive).filter((entry) => isRecallable(entry) && entry.payment.nonce >= max(committed, floor) && which(entry));
@@ -28,6 +34,20 @@ export async function recall(desk: Desk, which: (entry: Entry & { payment: Payme
     if (exposed(await desk.record.read(looking)).length) await compare(desk, await survey(desk, looking), looking);
     return true;
   }).catch(() => false);
+  const compareWithNode = async (looking: AbortSignal) => {
+    const floor = desk.chain.floor.copy();
+    const { said, covers } = await node.ask(`/v1/accounts/${desk.address}`, States, looking);
+    committed = said.final.nonce; // A post for a nonce that is anchored only fetches its proof.
+    if (!exposed(await desk.record.read(looking)).length) return;
+    floor.check(covers);
+    committed = said.committed.nonce;
+    const at = { fork: covers.fork, height: said.committed.height };
+    await compareAt(desk, node, { ...said, at, finalHeight: said.final.height }, looking);
+  };
+  if (!done)
+    await within(signal, staysInPatiences * patienceMs, compareWithNode).catch((error: unknown) => {
+      throw new Error(`it can't show whether another book has paid the order: ${messageOf(error)}`);
+    });
   await desk.record.edit(signal, (book) => {
     for (const entry of exposed(book).filter(({ match }) => book.strangers.some((p) => samePayment(match, p)))) {
       move(entry, "cancel");
@@ -38,19 +58,18 @@ export async function recall(desk: Desk, which: (entry: Entry & { payment: Payme
 }
 
 /**
- * Returns what comes before each of a call's posts, until one recall is done. The node must answer first,
- * or a recall that failed for want of a network would let the post through when that is back.
+ * Returns what comes before each of a call's posts, until one recall holds for any node.
+ * The node must answer first, so that one that is down costs no recall.
  */
 export function recaller(desk: Desk, which: (entry: Entry) => boolean, signal: AbortSignal) {
   let done = false;
-  let running: Promise<boolean> | undefined;
+  const running = new Map<Node, Promise<boolean>>();
   return async (node: Node): Promise<void> => {
     if (done) return;
     await node.ask("/v1/status", Anything, signal);
     if (done) return;
-    running ??= recall(desk, which, signal).finally(() => {
-      running = undefined;
-    });
-    done = await running;
+    const recalling = running.get(node) ?? recall(desk, node, which, signal).finally(() => running.delete(node));
+    running.set(node, recalling);
+    if (await recalling) done = true;
   };
 }

@@ -56,6 +56,14 @@ async function paidMeanwhile(s: Scene, call: () => Promise<unknown>, paid: strin
   await s.paid(paid);
 }
 
+/** Repeats k2 while only one node is up. */
+async function repeatAtOneNode(s: Scene): Promise<void> {
+  for (const node of s.cluster.nodes.slice(1)) node.down = true;
+  await fails(s.wallet.pay(order(2), "final", briefly(20_000)), /^Unsettled/);
+  for (const node of s.cluster.nodes) node.down = false;
+  Object.assign(s.cluster, { anchorHeld: false, stalled: false });
+}
+
 function goOffline(s: Scene, ms: number): void {
   for (const node of s.cluster.nodes) {
     node.down = true;
@@ -200,6 +208,25 @@ export const secondBook: Record<string, (s: Scene) => Promise<void>> = {
       return s.wallet.resume("final");
     };
     await paidMeanwhile(s, resume, "2,0");
+  },
+
+  async "nor by a repeat that only one node answers"(s) {
+    s.cluster.anchorHeld = true;
+    await paidMeanwhile(s, () => repeatAtOneNode(s), "2,0");
+  },
+
+  async "nor once the other payment is final there"(s) {
+    await paidMeanwhile(s, () => s.time.pass(3000).then(() => repeatAtOneNode(s)), "2,0");
+  },
+
+  async "nor while a reset is about to carry it"(s) {
+    s.cluster.anchorHeld = true;
+    const repeat = () => {
+      s.cluster.resetAndCarry();
+      s.cluster.stalled = true;
+      return repeatAtOneNode(s).then(() => s.time.pass(3000));
+    };
+    await paidMeanwhile(s, repeat, "2,0");
   },
 
   async "an order that was signed in spite of another book's payment is sent again"(s) {
