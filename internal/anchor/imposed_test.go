@@ -49,14 +49,14 @@ func TestRequestsForAForkLapseWhenTheLogMoves(t *testing.T) {
 			w := newWorld(t, 6, 6)
 			var saved []anchor.Request
 			for i := range 6 {
-				saved = append(saved, w.log.Request(anchor.NeedFork, w.Key(i), chain.Hash{}))
+				saved = append(saved, w.log.Request(anchor.NeedFork, w.Key(i), chain.Hash{}, 0))
 			}
 			w.ask(anchor.NeedFork, 0, 1)
 			move(w)
 			fork := w.log.Fork()
 			for _, old := range saved {
 				w.must(w.authority.Consider(w.now, must.Get(authority.CheckRequest(w.ID, verifier, old))))
-				old.Progress = w.log.Progress()
+				old.Progress = anchor.Progress{Fork: fork, Height: w.log.Checkpoint().Height}
 				_, err := authority.CheckRequest(w.ID, verifier, old)
 				wantError(t, err, "not signed")
 			}
@@ -65,6 +65,22 @@ func TestRequestsForAForkLapseWhenTheLogMoves(t *testing.T) {
 			w.ask(anchor.NeedFork, 4)
 			w.wantFork(fork + 1)
 		})
+	}
+}
+
+func TestRequestsForAForkOutlastOnlyTheBlocksThatTheirAskersHadSeen(t *testing.T) {
+	for anchored, fork := range map[int]chain.Fork{2: 1, 3: 0} {
+		w := newWorld(t, 6, 6)
+		var late []authority.Request
+		for i := range 3 {
+			late = append(late, must.Get(authority.CheckRequest(w.ID, verifier, w.log.Request(anchor.NeedFork, w.Key(i), chain.Hash{}, 2))))
+		}
+		w.must(w.authority.Consider(w.now, late[0]))
+		w.accepts(w.next(anchored)...)
+		for _, request := range late[1:] {
+			w.must(w.authority.Consider(w.now, request))
+		}
+		w.wantFork(fork)
 	}
 }
 

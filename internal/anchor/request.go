@@ -24,27 +24,29 @@ type Request struct {
 	Signature chain.Signature `json:"signature"`
 }
 
-// Progress is how far a log has got. A request for a fork lapses when that changes, so it can't be saved up or replayed.
+// Progress is how far the asker has seen the chain get. A request for a fork lapses once the log passes
+// that, so it can't be saved up. Blocks that the asker knew of don't end it, since it may read of their proofs late.
 type Progress struct {
-	Fork       chain.Fork `json:"fork"`
-	Checkpoint chain.Hash `json:"checkpoint"`
+	Fork   chain.Fork   `json:"fork"`
+	Height chain.Height `json:"height"`
 }
 
-// Progress returns the required fork and the checkpoint's hash.
-func (l *Log) Progress() Progress {
-	checkpoint := l.Checkpoint()
-	return Progress{l.Fork(), checkpoint.Hash()}
+// Outdates reports that another fork is required, or that a later block is anchored.
+func (l *Log) Outdates(p Progress) bool {
+	return l.Fork() != p.Fork || l.Checkpoint().Height > p.Height
 }
 
 // Claim returns what the key signs.
 func (r *Request) Claim(chainID chain.Hash) chain.Claim {
-	digest := chain.Digest("kestrel/need-"+string(r.Need)+"/v2", []chain.Hash{chainID, chain.Hash(r.Key), r.Checkpoint, r.Record, r.Listed}, uint64(r.Fork))
+	digest := chain.Digest("kestrel/need-"+string(r.Need)+"/v2", []chain.Hash{chainID, chain.Hash(r.Key), r.Record, r.Listed}, uint64(r.Fork), uint64(r.Height))
 	return chain.Claim{Key: r.Key, Digest: digest, Signature: r.Signature}
 }
 
-// Request returns a key's signed request.
-func (l *Log) Request(need Need, key chain.Signer, record chain.Hash) Request {
-	r := Request{Need: need, Key: key.Public(), Record: record, Listed: l.ListedRecord(key.Public()), Progress: l.Progress()}
+// Request returns the signed request of a node with a head. It counts the fork block as seen, since nodes that sit out sign that too.
+func (l *Log) Request(need Need, key chain.Signer, record chain.Hash, head chain.Height) Request {
+	forkBlock, _ := l.ForkBlock(l.Fork())
+	seen := Progress{l.Fork(), max(head, l.Checkpoint().Height, forkBlock.Height)}
+	r := Request{Need: need, Key: key.Public(), Record: record, Listed: l.ListedRecord(key.Public()), Progress: seen}
 	r.Signature = key.Sign(r.Claim(l.chainID).Digest)
 	return r
 }

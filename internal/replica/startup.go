@@ -127,7 +127,7 @@ func (r *Replica) startUp() bool {
 		r.net.Send(key, &wire.Message{Unheard: true})
 	}
 	for _, need := range out.Needs {
-		r.cfg.Env.Request(r.anchor.Request(need, r.cfg.Key, r.signing.Record().Name))
+		r.cfg.Env.Request(r.anchor.Request(need, r.cfg.Key, r.signing.Record().Name, r.chain.Head().Height))
 	}
 	r.reached(out.Wake)
 	return true

@@ -3,6 +3,7 @@ package authority
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -23,11 +24,12 @@ const (
 // A Request is one whose signature CheckRequest has checked.
 type Request struct{ checked anchor.Request }
 
-// A petition is the validators that have asked for a fork since the log last made progress.
-// It is not saved, since they keep asking.
-type petition struct {
-	anchor.Progress
-	askedAt map[chain.Key]chain.Time
+// A petition has each validator's last request for a fork. It is not saved, since they keep asking.
+type petition map[chain.Key]ask
+
+type ask struct {
+	seen anchor.Progress
+	at   chain.Time
 }
 
 // recentStarts are the keys whose start was logged since a moment.
@@ -58,8 +60,8 @@ func (a *Authority) Consider(now chain.Time, request Request) error {
 	switch r := request.checked; {
 	case r.Need == anchor.NeedStart && r.Listed == a.log.ListedRecord(r.Key) && a.log.AwaitsStart(r.Key, r.Record):
 		return a.logStart(now, r.Key, r.Record)
-	case r.Need == anchor.NeedFork && r.Progress == a.log.Progress() && a.mayFork():
-		return a.petitionForFork(now, r.Key)
+	case r.Need == anchor.NeedFork && !a.log.Outdates(r.Progress) && a.mayFork():
+		return a.petitionForFork(now, r.Key, r.Progress)
 	}
 	return nil
 }
@@ -77,20 +79,20 @@ func (a *Authority) logStart(now chain.Time, key chain.Key, record chain.Hash) e
 
 // petitionForFork posts a renewal once over a third of the set that would sign the fork block has asked. Unless a third
 // of the coming set has too, the fork must be older, but absent joiners can't hold it up.
-func (a *Authority) petitionForFork(now chain.Time, key chain.Key) error {
+func (a *Authority) petitionForFork(now chain.Time, key chain.Key, seen anchor.Progress) error {
 	set, coming := a.log.SetAt(a.log.Required()), a.log.SetAt(a.log.Registrations())
 	// An opening that lies ahead was dated by a clock that has since been set back.
 	age := now.Sub(a.log.Opening(a.log.Fork()).Time)
 	if age.Abs() < leastForkAge || (!set.Has(key) && !coming.Has(key)) {
 		return nil
 	}
-	if a.petition.Progress != a.log.Progress() {
-		a.petition = petition{a.log.Progress(), map[chain.Key]chain.Time{}}
-	}
-	a.petition.askedAt[key] = now
+	a.petition[key] = ask{seen, now}
+	maps.DeleteFunc(a.petition, func(_ chain.Key, last ask) bool {
+		return a.log.Outdates(last.seen) || now.Sub(last.at).Abs() > askHolds
+	})
 	asks := func(key chain.Key) bool {
-		at, asked := a.petition.askedAt[key]
-		return asked && now.Sub(at).Abs() <= askHolds
+		_, asked := a.petition[key]
+		return asked
 	}
 	if !set.MeetsEveryQuorum(set.StakeOf(asks)) || (age.Abs() < leastForkAgeAlone && !coming.MeetsEveryQuorum(coming.StakeOf(asks))) {
 		return nil

@@ -87,7 +87,7 @@ func load(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir, sk
 	}
 	a = &Authority{
 		log: anchor.NewLog(g), epoch: g.Epoch, key: key, verifier: v, period: anchor.DefaultPeriod, dir: dir, shelf: shelf,
-		admissions: admissions{keys: map[chain.Key]anchor.Standing{}, departed: left},
+		admissions: admissions{keys: map[chain.Key]anchor.Standing{}, departed: left}, petition: petition{},
 	}
 	var from reclog.Ref
 	if skipping {

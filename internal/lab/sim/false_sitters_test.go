@@ -30,7 +30,7 @@ func (w *world) claimToSitOut(liars []*node) {
 func (w *world) askForForks(liars []*node, d time.Duration) {
 	for range d / time.Second {
 		each(liars, func(n *node) {
-			n.process.Request(w.anchor.authority.Log().Request(anchor.NeedFork, n.key, chain.Hash{}))
+			n.process.Request(w.anchor.authority.Log().Request(anchor.NeedFork, n.key, chain.Hash{}, 0))
 		})
 		w.runFor(time.Second)
 	}

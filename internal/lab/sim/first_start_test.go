@@ -27,9 +27,13 @@ func (w *world) joinAtTheDeadline() (joiners []*node) {
 	return joiners
 }
 
+func (w *world) isPastForkBlock() bool {
+	return w.model.current().reached > w.model.current().base.Height+1
+}
+
 // awaitBlockAfterForkBlock fails if that takes a fork above the given one.
 func (w *world) awaitBlockAfterForkBlock(atMost chain.Fork) {
-	w.within(commitLimit, "a block follows the fork block", func() bool { return w.model.current().reached > w.model.current().base.Height+1 })
+	w.within(commitLimit, "a block follows the fork block", w.isPastForkBlock)
 	w.expect(w.model.fork() <= atMost, "it took %d forks", w.model.fork())
 }
 

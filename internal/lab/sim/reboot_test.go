@@ -201,3 +201,25 @@ func TestAPowerCutTakesNoSignatureFromTheRecord(t *testing.T) {
 		}
 	})
 }
+
+// The last block is anchored just before the rebooted validators can ask for a renewal, and nobody reads of that for 4 s.
+func TestAnchoringAHaltedChainPutsOffNoRenewal(t *testing.T) {
+	t.Parallel()
+	for fork, name := range []string{"an ordinary block", "a fork block"} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 2, func(p *plan) { p.manyLostDisks, p.latency = true, 10*time.Millisecond }, func(w *world) {
+				w.commitBlocks(2)
+				each(w.nodes, func(n *node) { n.lag = 4 * time.Second })
+				if w.commitBlocks(1); fork > 0 {
+					w.resetNow()
+				}
+				w.within(commitLimit, "a block is proved", func() bool { return w.anchor.authority.Pending() != nil })
+				each(w.nodes, (*node).cutPower)
+				each(w.nodes, (*node).start)
+				began := w.now
+				w.within(commitLimit, "a block follows a renewal", func() bool { return w.model.fork() == chain.Fork(fork+1) && w.isPastForkBlock() })
+				t.Logf("a block after %s", w.now.Sub(began))
+			})
+		})
+	}
+}
