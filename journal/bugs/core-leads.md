@@ -18,6 +18,6 @@ Three limits that reviews had listed were weighed again, by reading.
 
 **An absent joiner can halt the chain.** This follows from promise 3. The anchor takes no proof that leaves an overdue registration out, and then only a fork block that a quorum of the new set has signed. If that set's absent stake is a third, no such block can exist, whatever validators do. Until the last half epoch they hold the registration back, and `register` refuses it unless told otherwise. `kestrel remove` ends the halt, which `TestRemovalFreesAChainThatAnAbsentStakeHalted` shows.
 
-**Lag behind the anchor is paid twice,** with `anchor.relay` off, at a key's first start: once for the anchor's fresh word, and once for the `started` entry. `TestJoinersWithOnlyAKeyStartAfterTheDeadline` has both joiners 4 s late, and a block still follows the fork block within promise 5's 10 s. The second wait does not overlap the first, since a key asks for its start only once it knows that the log lacks it. [A third wait](first-start-puts-off-a-renewal.md) is gone. A hostile turn on top would miss the 10 s, which is the known issue of hostile turns. With the relay on, which is the default, peers pass the entry on at once.
+**Lag behind the anchor is paid twice,** with `anchor.relay` off, at a key's first start: once for the anchor's fresh word, and once for the `started` entry. `TestJoinersWithOnlyAKeyStartAfterTheDeadline` has both joiners 4 s late, and a block still follows the fork block within promise 5's 10 s. The second wait does not overlap the first, since a key asks for its start only once it knows that the log lacks it. [A third wait](first-start-puts-off-a-renewal.md) is gone. A hostile turn on top would miss the 10 s, which is [a known issue](lag-is-paid-twice.md). With the relay on, which is the default, peers pass the entry on at once.
 
 **While the anchor is down, a restarted node neither votes nor answers.** A node that has read of a new fork and signed for it can lose both facts with its disk. Only the anchor knows every fork, so without its word the node could sign for a lower one, against promise 1. Peers can't stand in: those of a replaced set may all lie. Promise 5 needs the anchor anyway, since it promises anchoring. Nodes that keep running go on committing.

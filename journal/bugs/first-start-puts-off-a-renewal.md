@@ -8,7 +8,7 @@
 
 **Fix.** If the sound validators are no quorum, nodes ask without waiting for the fork block. With a lag of 3.5 s, a block now follows one after 8.9 s.
 
-**Left.** A rebooted node still pays its lag twice, since only a fork that opens after the anchor's answer frees it. A tester, a model, once saw a first block 20.8 s after a deadline, with every node 4 s behind, one liar, and two waves of reboots in the first 10 s. That fits two lags and a turn after the last start. We did not trace it.
+**Left.** A rebooted node still [pays its lag twice](lag-is-paid-twice.md), since only a fork that opens after the anchor's answer frees it. A tester, a model, once saw a first block 20.8 s after a deadline, with every node 4 s behind, one liar, and two waves of reboots in the first 10 s. That was [another bug](lagged-requests-for-a-fork-lapse.md).
 
 **The simulator.** In about one seed of 3,000 a liar kept a node recovering to the end. Switching the liars off then brought a rightful renewal, in the middle of the check of normal waits. That check now first gives one such renewal 10 s to end, and only if a node was recovering.
 

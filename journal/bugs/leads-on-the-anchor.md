@@ -2,6 +2,8 @@
 
 **Found by** a model that listed what the journal and the manual admitted. These were settled by reading, but for the tests named.
 
+The testers' leads have their own files: [`/v1/terms` on a damaged file](terms-fail-on-a-damaged-file.md), [damaged tables](damaged-departed-stops-anchor.md) and [a short file](short-backup-clears-damage.md) are fixed, and [an aged chain's upgrade](aged-chain-never-upgraded.md) was no bug.
+
 **A guest strands an empty node inside a gap.** It could start the node's log from an old summary while the anchor was out of reach. [A node inside a gap now skips](second-history-passes-for-the-first.md), and an empty one has no blocks that a reset could have cut. `TestANodeInsideAGapSkipsOnlyToASummaryOfItsOwnHistory`.
 
 **A node that restarts while the anchor is down neither votes nor answers.** No bug. Only the anchor can say that no reset has come, and a node that guessed could answer from a discarded fork. The halt ends when the anchor is back, as the scenario `anchor-outage` shows.

@@ -2,7 +2,9 @@
 
 **Found by** a model, by reading. The simulator then showed it. **Open.**
 
-**How it shows.** One of 31 validators reboots. Ten liars answer no survey and vote nil, so nothing commits without it, and only a new fork can free it. That took 20.7 s, and in a larger set it takes up to 53 s. Nothing is lost. One of 400 coalition seeds, 600126, missed the 10 s with the same signs: ten validators, two that sat out, and turn after turn failing.
+**How it shows.** One of 31 validators reboots. Ten liars answer no survey and vote nil, so nothing commits without it, and only a new fork can free it. That took 20.7 s, and in a larger set it takes up to 53 s. Nothing is lost.
+
+One of 400 coalition seeds, 600126, missed the 10 s so, as its trace at `19116d1` shows. Two of ten validators sat out, so the quorum needed a liar with 30% of the stake. That one precommitted nil, so every round ended on time. Five sound validators' turns failed in the 10 s, but they held 3,972 of 12,112, just under a third. The seed has passed since `8c3876e` only because that reshuffled it.
 
 **Cause.** The others see one validator that says it sits out, and turns that fail. They see the same if that validator lies, and hostile proposers show their blocks to too few. Only a failed honest turn tells the two apart, so they wait until the turns of a third have failed, or more in a row than luck gives.
 
