@@ -10,6 +10,9 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
+// neverAnchored is the head that a liar claims, so that no proof ends its request.
+const neverAnchored chain.Height = 1 << 60
+
 // claimToSitOut has liars say that they sit out, and sign only fork blocks.
 func (w *world) claimToSitOut(liars []*node) {
 	w.untilHealed(w.drop(func(from, to *node, m *wire.Message) bool {
@@ -30,7 +33,7 @@ func (w *world) claimToSitOut(liars []*node) {
 func (w *world) askForForks(liars []*node, d time.Duration) {
 	for range d / time.Second {
 		each(liars, func(n *node) {
-			n.process.Request(w.anchor.authority.Log().Request(anchor.NeedFork, n.key, chain.Hash{}, 0))
+			n.process.Request(w.anchor.authority.Log().Request(anchor.NeedFork, n.key, chain.Hash{}, neverAnchored))
 		})
 		w.runFor(time.Second)
 	}

@@ -119,7 +119,7 @@ func TestNoRenewalWhileACarryIsOnlySlow(t *testing.T) {
 				fork := w.model.fork()
 				for range 90 {
 					each(c.warm[:2], func(n *node) {
-						n.process.Request(w.anchor.authority.Log().Request(anchor.NeedFork, n.key, chain.Hash{}, 0))
+						n.process.Request(w.anchor.authority.Log().Request(anchor.NeedFork, n.key, chain.Hash{}, neverAnchored))
 					})
 					w.runFor(time.Second)
 				}
