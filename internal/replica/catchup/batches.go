@@ -117,7 +117,7 @@ func (m *Machine) lowest() *batchFetch {
 
 // leavesLinkFree reports that a loan has given this node all that the carry needs, so that history can wait for its end.
 func (m *Machine) leavesLinkFree(goal Goal) bool {
-	if _, counts := m.Chain.Loan(); !counts || (!m.Chain.Head().Carrying && m.Chain.Head().Fork >= goal.Fork) {
+	if _, counts := m.Chain.Loan(); !counts || !m.carries(goal) {
 		return false
 	}
 	if m.borrowing.backfillAt == 0 {
@@ -226,13 +226,28 @@ func (m *Machine) fetchToward(f *batchFetch, tip chain.BatchRef, goal Goal, work
 			if t.Tries() == 0 && !t.unreadable {
 				t.packedFor = m.accountsFor(f, goal)
 			}
-			want := wire.Want{Kind: wire.WantBatch, ID: ref.ID, Count: t.packedFor}
-			room = m.pull(t, want, m.sourcesOf(b.Header, t.Tries(), goal), i < urgentBatches) && room
+			room = m.pullBatch(t, ref, i, goal) && room
 		case b.Stage == chainstate.Checked && i == len(next) && run < f.runPayments && f.skipped == 0 && !f.resting:
 			next, run = append(next, ref), run+int(b.Header.Count)
 		}
 	}
 	return next
+}
+
+// pullBatch is pull for the batch at some place in the path.
+func (m *Machine) pullBatch(t *transfer, ref chain.BatchRef, place int, goal Goal) bool {
+	if place == 0 && t.nextSince == 0 {
+		t.nextSince = m.Clock.Now()
+	}
+	from := m.sourcesOf(m.Chain.Batch(ref.ID).Header, t.Tries(), goal)
+	urgent := place < urgentBatches && (!m.carries(goal) || from.Retry > 0 || !m.mayBeQueued(t, from))
+	return m.pull(t, wire.Want{Kind: wire.WantBatch, ID: ref.ID, Count: t.packedFor}, from, urgent)
+}
+
+// carries reports that a carry is under way, or will be once the fork block commits.
+func (m *Machine) carries(goal Goal) bool {
+	head := m.Chain.Head()
+	return head.Carrying || head.Fork < goal.Fork
 }
 
 // accountsFor says how many accounts a source may name by index. A loan has nearly all that the batches before it name.
@@ -294,7 +309,7 @@ func (m *Machine) sourcesOf(batch chain.BatchHeader, tries int, goal Goal) peers
 	sources := holdersOf(batch.Seq)
 	// After a timeout it may be this node's own link that is slow, and another copy would only slow it more.
 	// A carry can't allow for that, since two silent liars would then use up its wait for the orphans.
-	if head := m.Chain.Head(); !head.Carrying && head.Fork >= goal.Fork {
+	if !m.carries(goal) {
 		sources.Grace = min(time.Duration(tries)*time.Duration(batch.Count)*timeAPayment/2, longestRetry-peers.RetryBulk)
 	}
 	if goal.Backers == nil {

@@ -71,8 +71,7 @@ func (m *Machine) LoanCounts(set *chain.Set, path []chain.BatchRef) bool {
 // balances, which takes both cores for a second, when a few round trips may show that it can do without them.
 func (m *Machine) expectsLoan(goal Goal) bool {
 	vouches := func(p *peers.Peer) bool { return len(p.Status.Vouches) > 0 && goal.Set.Has(p.Key) }
-	carrying := m.Chain.Head().Carrying || m.Chain.Head().Fork < goal.Fork
-	if !goal.empty() || (!carrying && !slices.ContainsFunc(m.Peers.Connected(), vouches)) {
+	if !goal.empty() || (!m.carries(goal) && !slices.ContainsFunc(m.Peers.Connected(), vouches)) {
 		return false
 	}
 	b := &m.borrowing

@@ -17,6 +17,8 @@ const (
 	leastRoom = 1 << 20
 	// queuedAfter is longer than an answer takes over any path, unless it has waited behind others.
 	queuedAfter = 2 * time.Second
+	// longestQueue leaves a carry time to try five more sources.
+	longestQueue = 2 * peers.RetryBulk
 	// sourceDraws is how many sources are drawn by stake, of which the one that owes least is asked.
 	// So a stalling or crowded peer gets few requests, and cheap seats at most this many times their share.
 	sourceDraws = 6
@@ -33,7 +35,9 @@ type transfer struct {
 	// owedBy is the peer that was asked last, at askedAt, until an answer comes.
 	owedBy         *peers.Peer
 	began, askedAt chain.Time
-	// overtaken says that the link has been seen to have room since then.
+	// nextSince is when it became the next batch to execute.
+	nextSince chain.Time
+	// overtaken says that the link has been seen to have room since askedAt.
 	overtaken bool
 	// checking says that a piece has come, so that busy cores don't count against its source.
 	checking bool
@@ -46,6 +50,8 @@ type flight struct {
 	owed  map[*peers.Peer]int
 	// room is how many bytes may be on their way. It grows until answers queue.
 	room int
+	// took is how long the last answer did.
+	took time.Duration
 	// arrivals are those of the last flightTime, and arrived is their sum.
 	arrivals []arrival
 	arrived  int
@@ -102,19 +108,27 @@ func (m *Machine) gaugeLink(come *transfer) {
 	if come.owedBy.Owes(peers.QuestionOf(come.Want())) {
 		asked = come.began // an earlier source has answered
 	}
-	took := m.Clock.Now().Sub(asked)
+	f.took = m.Clock.Now().Sub(asked)
 	switch {
-	case took < peers.RetryBulk/2:
+	case f.took < peers.RetryBulk/2:
 		f.room += come.bytes
-	case took < queuedAfter:
+	case f.took < queuedAfter:
 		f.room += come.bytes / 4
 	default:
 		f.room = max(f.room/2, leastRoom)
 	}
 	m.eachTransfer(func(t *transfer) {
-		inTime := int64(t.bytes)*took.Milliseconds() < int64(come.bytes)*peers.RetryBulk.Milliseconds()
+		inTime := int64(t.bytes)*f.took.Milliseconds() < int64(come.bytes)*peers.RetryBulk.Milliseconds()
 		t.overtaken = t.overtaken || (t.askedAt <= asked && inTime)
 	})
+}
+
+// mayBeQueued reports that the first answer to an urgent request may only be as late as the last answer was. Unless
+// the claimants are a quorum, nearly all may be liars, and the search for a holder has no time to spare.
+func (m *Machine) mayBeQueued(t *transfer, from peers.Sources) bool {
+	took := min(m.flight.took, longestQueue)
+	return t.Tries() == 1 && took >= peers.RetryBulk && (t.nextSince == 0 || !m.Clock.Reached(t.nextSince.Add(took))) &&
+		m.Peers.IncludeQuorum(from.Claims)
 }
 
 // pull keeps a transfer going. It reports false if it could not begin one, for want of room or of a

@@ -1,7 +1,7 @@
 package catchup
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -41,31 +41,45 @@ func (l *sharedLink) carry(bytes int) (arrived []peers.Ask) {
 	return arrived
 }
 
-// fetchOrphans fails as the carry does, once it is 8 s behind one batch a second. That pace takes 4 Mbit/s.
-func fetchOrphans(sources, megabits int) error {
-	const length, count, tick = 200, 3000, 10 * time.Millisecond
-	r := newRig(0, sources+1)
-	r.Chain, r.state = chainstatetest.NewOf(length, count)
+// A joiner fetches 200 orphans of count payments over its own link. Some validators claim them, and the others do not.
+type joiner struct {
+	megabits, count, sources, others int
+	// The first sources are liars, which answer only for so long.
+	liars    int
+	honestly time.Duration
+}
+
+// fetchOrphans fails as the carry does, once it is 8 s behind its pace. For batches of 3,000 that takes 4 Mbit/s.
+func fetchOrphans(j joiner) error {
+	const length, tick = 200, 10 * time.Millisecond
+	count := cmp.Or(j.count, 3000)
+	r := newRig(0, 1+j.sources+j.others)
+	r.Chain, r.state = chainstatetest.NewOf(length, uint32(count))
 	r.Machine.Chain, r.goal.Fork = r.state, 1
 	r.Commit(r.state, length)
-	for i := range sources {
-		r.net.Say(i+1, wire.Status{Oldest: 1, Held: length})
+	answersFor := map[chain.Key]time.Duration{}
+	for i := range j.sources {
+		key := r.net.Say(i+1, wire.Status{Oldest: 1, Held: length}).Key
+		if answersFor[key] = time.Hour; i < j.liars {
+			answersFor[key] = j.honestly
+		}
 	}
 	var link sharedLink
-	var behind time.Duration
-	for !r.state.Holds(r.Blocks[length].Tip) && behind < 8*time.Second {
+	for passed, behind := tick, tick; !r.state.Holds(r.Blocks[length].Tip); passed, behind = passed+tick, behind+tick {
+		if behind > 8*time.Second {
+			return fmt.Errorf("with %d sources, batches of %d and %d Mbit/s, the carry would time out", j.sources, count, j.megabits)
+		}
 		r.net.Wait(tick)
-		behind += tick
 		for _, ref := range r.Step(r.goal).Add {
 			r.state.Store(r.Batches[ref.Seq])
-			behind = max(behind-time.Second, 0)
+			behind = max(behind-max(time.Second, time.Duration(count)*25*time.Microsecond), 0)
 		}
 		for _, ask := range r.net.TakeAsks() {
-			if !slices.ContainsFunc(link, func(a *answer) bool { return a.Ask == ask }) {
+			if passed < answersFor[ask.To] && !slices.ContainsFunc(link, func(a *answer) bool { return a.Ask == ask }) {
 				link = append(link, &answer{ask, count * chain.EntrySize})
 			}
 		}
-		for _, ask := range link.carry(megabits * 125 * int(tick.Milliseconds())) {
+		for _, ask := range link.carry(j.megabits * 125 * int(tick.Milliseconds())) {
 			if b := r.state.Batch(ask.Want.ID); b.Stage == chainstate.Missing {
 				r.Peers.Get(ask.To).Answered(peers.QuestionOf(ask.Want))
 				r.state.BeginCheck(ask.Want.ID)
@@ -73,19 +87,39 @@ func fetchOrphans(sources, megabits int) error {
 			}
 		}
 	}
-	if !r.state.Holds(r.Blocks[length].Tip) {
-		return fmt.Errorf("with %d sources and %d Mbit/s, the carry would time out", sources, megabits)
-	}
 	return nil
 }
 
 func TestCopiesFromManySourcesDoNotChokeASlowLink(t *testing.T) {
-	if err := errors.Join(fetchOrphans(3, 12), fetchOrphans(10, 12), fetchOrphans(99, 12), fetchOrphans(99, 20), fetchOrphans(99, 40)); err != nil {
-		t.Error(err)
+	for _, megabits := range []int{6, 12, 20, 40} {
+		for _, sources := range []int{3, 10, 99} {
+			if err := fetchOrphans(joiner{megabits: megabits, sources: sources}); err != nil {
+				t.Error(err)
+			}
+		}
 	}
 }
 
-// The next two batches must be asked for again at each timeout, or silent liars could run the carry's wait out.
+// The liars fall silent once late answers have made the joiner patient. In the last case they hide the only holder.
+func TestLiarsCannotUseUpTheWaitOfAJoinerOnASlowLink(t *testing.T) {
+	for _, j := range []joiner{{sources: 3, liars: 1}, {sources: 21, liars: 7}, {sources: 11, liars: 10, others: 21}} {
+		for _, j.megabits = range []int{8, 15} {
+			for _, j.honestly = range []time.Duration{0, 3 * time.Second} {
+				if err := fetchOrphans(j); err != nil {
+					t.Errorf("%d liars stop after %s: %v", j.liars, j.honestly, err)
+				}
+			}
+		}
+	}
+}
+
+// Among claimants that are no quorum the search must widen, and no source may have over 2.4 s, or liars could run the carry's wait out.
+// The large batches' pace takes 52 Mbit/s.
 func TestOpenCopiesOfTheNextOrphansChokeAVerySlowLink(t *testing.T) {
-	openbug.Expect(t, fetchOrphans(99, 6))
+	for name, j := range map[string]joiner{
+		"holders that are no quorum": {megabits: 6, sources: 10, others: 21},
+		"large batches":              {megabits: 80, sources: 10, count: 130_000},
+	} {
+		t.Run(name, func(t *testing.T) { openbug.Expect(t, fetchOrphans(j)) })
+	}
 }
