@@ -83,29 +83,40 @@ func (p *Pool) CompareWithOwed(batch *chain.Batch) (wrongs, others bool) {
 		owed[i] = owed[i] || proposed == *payment
 		rivalled[i] = rivalled[i] || !payment.ExpiredAt(batch.Header.Time)
 	})
-	fails := false
+	failed := 0
 	for i := range owed {
 		wrongs, others = wrongs || (!owed[i] && rivalled[i]), others || !owed[i]
-		fails = fails || (owed[i] && !batch.Paid(i))
+		if owed[i] && !batch.Paid(i) {
+			failed++
+		}
 	}
-	return wrongs || (fails && p.failsAheadOfItsMoney(batch)), others
+	return wrongs || (failed > 0 && p.failsAheadOfItsMoney(batch, failed)), others
 }
 
-// failsAheadOfItsMoney reports that an owed payment fails in a batch, and that one which
+// failsAheadOfItsMoney reports that one of so many owed payments fails in a batch, and that one which
 // Select would put before it, and which pays its sender, comes later or not at all.
-func (p *Pool) failsAheadOfItsMoney(batch *chain.Batch) bool {
+func (p *Pool) failsAheadOfItsMoney(batch *chain.Batch, failed int) bool {
 	indexes := indexesByNonce(batch)
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
-	fundedAt := map[chain.Key]int{}
-	for _, payment := range p.owedFirst(batch.Header.Time, len(p.owed)).picked {
-		i, included := indexes[nonceOf{payment.From, payment.Nonce}]
-		if !included {
-			i = batch.Len()
-		} else if !batch.Paid(i) && fundedAt[payment.From] > i {
-			return true
+	// The start of the order settles an honest batch. Were all of it needed, no batch would be small enough for a slow voter.
+	for _, limit := range []int{batch.Len(), len(p.owed)} {
+		fundedAt, unseen := map[chain.Key]int{}, failed
+		for _, payment := range p.owedFirst(batch.Header.Time, limit).picked {
+			i, included := indexes[nonceOf{payment.From, payment.Nonce}]
+			if !included {
+				i = batch.Len()
+			} else if !batch.Paid(i) {
+				if fundedAt[payment.From] > i {
+					return true
+				}
+				unseen--
+			}
+			fundedAt[payment.To] = max(fundedAt[payment.To], i)
 		}
-		fundedAt[payment.To] = max(fundedAt[payment.To], i)
+		if unseen == 0 {
+			break
+		}
 	}
 	return false
 }

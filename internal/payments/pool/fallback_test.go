@@ -88,3 +88,25 @@ func TestABatchIsComparedWithWhatIsOwed(t *testing.T) {
 		}
 	}
 }
+
+// A proposer answers a slow voter with a smaller batch, which must then cost that voter less.
+func TestASmallBatchWithAFailureIsJudgedWithoutOrderingAllThatIsOwed(t *testing.T) {
+	allocations := func(senders int) float64 {
+		r, owed := newRig(t, roomy), make([]chain.Payment, senders)
+		var batch chain.Batch
+		for i := range owed {
+			if owed[i] = pay(1+i, 0); i < 100 {
+				batch.Body = chain.AppendEntry(batch.Body, &owed[i], i%50 != 49)
+			}
+		}
+		r.Reinclude(0, owed)
+		return testing.AllocsPerRun(1, func() {
+			if wrongs, others := r.CompareWithOwed(&batch); wrongs || others {
+				t.Error("an honest batch is refused")
+			}
+		})
+	}
+	if few, many := allocations(100), allocations(100_000); many > 2*few {
+		t.Errorf("it allocates %.0f times with 100,000 owed, and %.0f with 100", many, few)
+	}
+}
