@@ -102,21 +102,27 @@ func TestVotersWaitsDoNotAddUp(t *testing.T) {
 func TestAVoterNeedsNoTurnToGetItsOrphansCarried(t *testing.T) {
 	withControl(t, 5, func(o *oldSet, hostile bool) {
 		o.needTheSmallest()
-		var opening, branch, full []chain.Certificate
-		o.script(func() {
-			opening, branch = []chain.Certificate{o.unmade(40)}, []chain.Certificate{o.certify(o.extend(5), 50)}
-			if hostile {
-				full = o.deadEnds(8, 60)
-			}
-		}, func(to *node, since time.Duration) []chain.Certificate {
-			switch {
-			case since < 2*time.Second:
-				return opening
-			case to == o.w.nodes[4]:
-				return branch
-			}
-			return full
-		})
+		var full []chain.Certificate
+		if hostile {
+			full = o.deadEnds(8, 60)
+		}
+		o.showABranchToOne(full)
+	})
+}
+
+// showABranchToOne holds the carry open, and then gives the new set's first validator a branch, and the rest other certificates.
+func (o *oldSet) showABranchToOne(others []chain.Certificate) {
+	var opening, branch []chain.Certificate
+	o.script(func() {
+		opening, branch = []chain.Certificate{o.unmade(40)}, []chain.Certificate{o.certify(o.extend(5), 50)}
+	}, func(to *node, since time.Duration) []chain.Certificate {
+		switch {
+		case since < 2*time.Second:
+			return opening
+		case to == o.w.nodes[4]:
+			return branch
+		}
+		return others
 	})
 }
 

@@ -5,6 +5,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/lab/openbug"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 // Joiners carry the orphans on a loan, and the honest holders lose their data. Two liars then give an orphan every 30 s.
@@ -82,4 +84,45 @@ func TestOpenNeededVotersRefusalsAddUp(t *testing.T) {
 		each(o.w.nodes[9:], (*node).kill)
 		o.undercutEachProposal(func(n *node) bool { return n == voters[int(o.w.now.Sub(began)/(20*time.Second))%len(voters)] })
 	}, true))
+}
+
+// A third of the new set lies, from 20 seats, so the quorum needs a tiny validator with orphans of its own. Each seat
+// insists on a higher one that nobody serves, and gets its turn in the others' downloads first. In the control they are silent.
+func TestOpenLiarsThatNameOtherOrphansDelayACarry(t *testing.T) {
+	t.Parallel()
+	const seats = 20
+	play := func(naming int) error {
+		return heldTooLong(t, func(p *plan) { p.spares, p.maxValidators = 4+seats, 8+seats }, func(o *oldSet) {
+			stakes := slices.Concat([]chain.Stake{30, 7333, 7333, 7333}, slices.Repeat([]chain.Stake{11_000 / seats}, seats))
+			for i, stake := range stakes {
+				o.w.expect(o.w.post(o.w.nodes[4+i].key, stake), "the anchor refused a stake")
+			}
+			full := o.deadEnds(8, 1000)
+			o.showABranchToOne(full)
+			z := o.w.takeOver(o.w.nodes[8:], func() bool { return false })
+			told := map[*node]bool{}
+			// They speak once the lists are full, so that no voter takes their orphans for its own target.
+			o.w.drop(func(from, to *node, m *wire.Message) bool {
+				if m.Report != nil && len(m.Report.Orphans) == len(full) && from == o.nodes[0] && !told[to] {
+					told[to] = true
+					o.w.after(100*time.Millisecond, func() { o.keepInsisting(z.nodes[:naming], to) })
+				}
+				return false
+			})
+		}, false)
+	}
+	if err := play(0); err != nil {
+		t.Fatal("in the control, ", err)
+	}
+	openbug.Expect(t, play(seats))
+}
+
+// keepInsisting has each liar name an orphan of its own that was never made.
+func (o *oldSet) keepInsisting(liars []*node, to *node) {
+	o.w.after(time.Second, func() { o.keepInsisting(liars, to) })
+	for i, liar := range liars {
+		height := 100 + chain.Height(i)
+		cert := o.certifyAs(chain.Prevote, o.unmade(height).Header.Tip, height)
+		o.send(liar, to, &wire.Message{Report: &wire.Report{Fork: 1, Insists: true, Orphans: []chain.Certificate{cert}}})
+	}
 }
