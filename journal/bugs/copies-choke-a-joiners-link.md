@@ -19,6 +19,27 @@
 
 **Cost.** 800 batches over a modelled 1 Gbit/s take 3.47 s, where they took 3.25. With a fifth of the sources silent it is 4.12 s against 3.86.
 
-**Still open** under 12 Mbit/s, and on faster links in proportion for larger batches. A node can't tell a silent source from an answer that is still arriving, and two silent liars must not use up the carry's 8 s.
+## The next two batches
 
-**Test.** `TestCopiesFromManySourcesDoNotChokeASlowLink`. `TestOpenCopiesOfTheNextOrphansChokeAVerySlowLink` is expected to fail.
+Their copies still choked links under 12 Mbit/s. Now, while a carry's last answer took over 1.2 s, a batch's first source gets as long as that answer took, up to 2.4 s, from when the batch is next. Later tries keep their 1.2 s. This holds only if the claimants are a quorum of some set.
+
+| Slowest link tried that keeps up, Mbit/s | The pace needs | Before | Now |
+|---|---|---|---|
+| Batches of 3,000 from 3, 10 and 99 sources | 4 | 8, 12, 10 | 5, 5, 6 |
+| The same from 10 that are no quorum | 4 | 20 | 20 |
+| Batches of 40,000 from 10 | 52 | 120 | 60 |
+| Batches of 130,000 from 10 | 52 | 300 | 160 |
+
+We attacked the variants in the same model, with liars that are silent, answer late, serve only later batches, or turn silent.
+
+| Lost | Why |
+|---|---|
+| Patience whoever claims | With one holder among ten silent liars at 15 Mbit/s, 5 to 24 of 60 carries ended, where all had. |
+| Two batches on their way in place of three | Honest sources that take 2.5 s to answer then timed every carry out. |
+| A fixed 2.4 s, with no late answer first | On a fast link with large batches and half the sources lying, 36 to 38 of 40 ended, where all had. |
+
+**Cost.** At 8 Mbit/s with 10 of 21 sources silent, 343 of 400 carries end, where 378 did. Those liars could stop every carry before, by answering late. From 12 Mbit/s up, the counts differ by 2 in 400 at most.
+
+**Still open** for holders that are no quorum, and for a batch that takes over 2.4 s. A node can't tell a silent source from an answer that is still arriving, and silent liars must not use up the carry's 8 s.
+
+**Test.** `TestCopiesFromManySourcesDoNotChokeASlowLink`. `TestLiarsCannotUseUpTheWaitOfAJoinerOnASlowLink` fails without the need for a quorum. `TestOpenCopiesOfTheNextOrphansChokeAVerySlowLink` is expected to fail.
