@@ -41,6 +41,7 @@ func (r *Replica) executePart(work spread.Work) {
 			draft, err = r.cfg.Store.Begin(work.Parent, work.Time)
 		}
 		if err == nil {
+			work.PlaceVoids()
 			err = draft.Append(work.Servings...)
 		}
 		if err == nil && work.Last {

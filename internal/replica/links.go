@@ -104,6 +104,6 @@ func (r *Replica) wireStatus() *wire.Status {
 		Entries: r.anchor.Len(), Registrations: r.anchor.Registrations(),
 		Oldest: oldest.Seq + 1, Held: r.held(), Snapshots: r.cfg.Store.Snapshots(), Archived: r.archived(),
 		Voting: r.freeToSign(), SitsOut: r.awaitsFork(), Replaying: r.replaying(), Vouches: r.lender.Vouches(r.lendable()), Custody: r.custody(),
-		Spreads: r.spread.Owner.Spreads(), Cancelling: r.spread.Owner.Cancelling(), HoldsVoids: r.cfg.Pool.Stats().Voids > 0,
+		Spreads: r.spread.Owner.Spreads(), Cancelling: r.spread.Owner.Cancelling(), VoidsMayWait: r.spread.Owner.VoidsMayWait(),
 	}
 }

@@ -46,6 +46,9 @@ func Open(cfg Config, now chain.Time) (*Replica, error) {
 		r.openReset()
 		r.enterHeight()
 	}
+	if !r.chainIsOpen() || r.chain.Head().Height > 0 {
+		r.spread.Owner.NoteRestart()
+	}
 	return r, r.jobs.Err()
 }
 

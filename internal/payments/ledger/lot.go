@@ -1,6 +1,10 @@
 package ledger
 
-import "harbor.example/kestrel/chain"
+import (
+	"slices"
+
+	"harbor.example/kestrel/chain"
+)
 
 // A Lot is payments in the order in which they are to be executed, with their IDs. It is not changed once it is shared.
 type Lot struct {
@@ -40,4 +44,17 @@ func (l Lot) Only(pass func(i int) bool) (kept Lot) {
 		}
 	}
 	return kept
+}
+
+// Clone returns a copy that may be changed.
+func (l Lot) Clone() Lot {
+	return Lot{slices.Clone(l.Payments), slices.Clone(l.IDs), slices.Clone(l.Places)}
+}
+
+// Replace puts another lot's payment at an index.
+func (l Lot) Replace(i int, other Lot, from int) {
+	l.Payments[i], l.IDs[i] = other.Payments[from], other.IDs[from]
+	if l.Places != nil {
+		l.Places[i] = Places{}
+	}
 }

@@ -132,6 +132,17 @@ func (p *Pool) Offers(after uint64, busy bool, most int) (payments []chain.Payme
 	return payments, p.counts.NewestOffer
 }
 
+// Unstrand has the payments that no owner took start again. Their owners may be back, and the only ones to know of a cancel.
+func (p *Pool) Unstrand() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, o := range p.handovers.offered {
+		if o.stop == stranded {
+			o.stop = unhanded
+		}
+	}
+}
+
 // HandOver moves clients' payments to their next stop: the overdue ones, and new ones too if the chain is busy or they
 // are more than a turn is offered. On a quiet chain they are also offered for a while longer. Other nodes' payments of
 // the same senders are with the proposer, and the owner may be hostile.

@@ -79,6 +79,19 @@ func (o *Order) add(payment *chain.Payment, inLedger chain.Account) {
 	o.accounts[from] = account
 }
 
+// AddVoidsFor picks the voids that cancel payments of a run, whether or not they are next. It returns how many found room.
+func (o *Order) AddVoidsFor(run ledger.Lot) (added int) {
+	if o.Full() || o.pool.Stats().Voids == 0 {
+		return 0
+	}
+	for i, chosen := range o.pool.withVoids(o.at, run.Payments) {
+		if chosen.IsVoid() && !run.Payments[i].IsVoid() && !o.Full() {
+			o.picked, added = append(o.picked, chosen), added+1
+		}
+	}
+	return added
+}
+
 // Take returns the payments that have been lined up since the last call.
 func (o *Order) Take() []chain.Payment {
 	payments := make([]chain.Payment, len(o.picked)-o.taken)

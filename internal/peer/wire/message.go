@@ -99,8 +99,8 @@ type Status struct {
 	Spreads bool `json:"spreads,omitempty"`
 	// Cancelling asks that all payments go through their owners, since only those have been told of some voids.
 	Cancelling bool `json:"cancelling,omitempty"`
-	// HoldsVoids has a validator that comes back wait for its notices.
-	HoldsVoids bool `json:"holds_voids,omitempty"`
+	// VoidsMayWait has a validator that comes back wait for notices.
+	VoidsMayWait bool `json:"voids,omitempty"`
 }
 
 // A Proposal puts a block forward for one round.

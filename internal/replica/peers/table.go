@@ -31,6 +31,8 @@ type Peer struct {
 	Indirect bool
 	Heard    chain.Time
 	Status   wire.Status
+	// HasStatus says that one has come since it was linked.
+	HasStatus bool
 	// Voted is when it was linked, or last said that it votes.
 	Voted chain.Time
 	// Link changes whenever it may have missed messages, or restarted.
@@ -86,7 +88,7 @@ func (t *Table) Down(key chain.Key) {
 	if p == nil {
 		return
 	}
-	p.Up, p.Status = false, wire.Status{}
+	p.Up, p.Status, p.HasStatus = false, wire.Status{}, false
 	t.connected = slices.DeleteFunc(t.connected, func(other *Peer) bool { return other == p })
 	if p.Guest() {
 		delete(t.byKey, key)
@@ -101,7 +103,7 @@ func (t *Table) Hear(from chain.Key, status *wire.Status) *Peer {
 	}
 	p.Heard = t.clock.Now()
 	if status != nil {
-		p.Status = *status
+		p.Status, p.HasStatus = *status, true
 		if status.Voting {
 			p.Voted = p.Heard
 		}

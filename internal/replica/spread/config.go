@@ -82,8 +82,8 @@ func New(cfg Config, needs func(chain.BatchRef) bool) Machines {
 	return Machines{
 		Runs: runs, Tray: tray, Receiver: receiver,
 		Owner:    owner,
-		Offerer:  &Offerer{coming: coming{Config: cfg}, traffic: traffic, tray: tray},
+		Offerer:  &Offerer{coming: coming{Config: cfg}, traffic: traffic, tray: tray, reach: tray.reach},
 		Witness:  &Witness{coming: coming{Config: cfg}, runs: runs},
-		Streamer: &Streamer{Config: cfg, runs: runs, tray: tray, receiver: receiver, known: known},
+		Streamer: &Streamer{Config: cfg, runs: runs, tray: tray, reach: tray.reach, receiver: receiver, known: known},
 	}
 }

@@ -24,6 +24,7 @@ type Offerer struct {
 	coming
 	traffic *traffic
 	tray    *Tray
+	reach   *reach
 	sentAt  chain.Time
 	sending bool
 }
@@ -75,7 +76,7 @@ func (o *Offerer) Next(round Round) SendJob {
 // newest returns the pool's mark of the last payment that may need offering, or 0.
 func (o *Offerer) newest() uint64 {
 	switch stats := o.Pool.Stats(); {
-	case stats.Offered == 0:
+	case stats.Offered == 0 || !o.reach.isBriefed():
 		return 0
 	case o.traffic.isBusy():
 		return stats.NewestStranded

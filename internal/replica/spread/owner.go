@@ -129,7 +129,7 @@ func (o *Owner) NextBeat(planner func() Planner) SendJob {
 	hurried, last := o.hurried, o.last
 	o.beatAt, o.hurried = now, false
 	own, hands, mostVoids := o.ownHanded(), o.newHands(spreads), o.mostVoids()
-	briefing := o.nextBriefing(hands)
+	briefing, returning := o.nextBriefing(hands), o.reach.heard.there && !o.reach.isBriefed()
 	cut := func() func() Outgoing { return func() Outgoing { return Outgoing{} } }
 	var repeats []Send
 	if spreads {
@@ -141,6 +141,9 @@ func (o *Owner) NextBeat(planner func() Planner) SendJob {
 			o.Pool.Recall(now, number)
 		}
 		owned := own()
+		if returning {
+			o.Pool.Unstrand()
+		}
 		o.Pool.HandOver(now, busy, o.mostOffered(), hands)
 		o.Pool.Tell(now, o.mostTold(), mostVoids, hands)
 		if briefing != nil {

@@ -9,8 +9,12 @@ import (
 	"harbor.example/kestrel/internal/replica/peers"
 )
 
-// Every status asks for a count of the whole set, so one stands for recountEach a validator.
-const recountEach = 100 * time.Microsecond
+const (
+	// Every status asks for a count of the whole set, so one stands for recountEach a validator.
+	recountEach = 100 * time.Microsecond
+	// relinkTime is how long after the first links the last may come: a dial times out, and the next waits its turn.
+	relinkTime = 3 * time.Second
+)
 
 // reach is whether this node has a quorum about it, and has had for long enough to have heard of all cancels.
 type reach struct {
@@ -18,7 +22,10 @@ type reach struct {
 	notices *inbox
 	// linked counts those that could take runs, and heard also those whose messages come through others.
 	linked, heard quorum
-	recountAt     chain.Time
+	// lackedAt is when it last had no link to some validator.
+	lackedAt, recountAt chain.Time
+	// forgot says that a restart has emptied its pool, and that it has yet to be briefed.
+	forgot bool
 }
 
 // A quorum has been there since a start, a pause or a cut.
@@ -33,14 +40,20 @@ func (r *reach) recount() {
 		return
 	}
 	count := func(q *quorum, counts func(*peers.Peer) bool) {
-		if !q.there || now.Sub(r.recountAt) > pool.Patience {
+		there := set.IsQuorum(set.StakeOf(func(key chain.Key) bool { return key == r.Self || counts(r.Peers.Get(key)) }))
+		if !there || !q.there || now.Sub(r.recountAt) > pool.Patience {
 			q.since = now
 		}
-		q.there = set.IsQuorum(set.StakeOf(func(key chain.Key) bool { return key == r.Self || counts(r.Peers.Get(key)) }))
+		q.there = there
 	}
 	// A peer whose ledger is replaying would drop the runs.
 	count(&r.linked, func(p *peers.Peer) bool { return r.Peers.Serves(p) && !p.Status.Replaying })
 	count(&r.heard, r.Peers.Live)
+	if slices.ContainsFunc(set.Members(), func(v chain.Validator) bool { return v.Key != r.Self && !r.Peers.Serves(r.Peers.Get(v.Key)) }) {
+		r.lackedAt = now
+	}
+	knowsOfNone := func(key chain.Key) bool { return !warnsOfVoids(r.Peers.Get(key)) }
+	r.forgot = r.forgot && r.awaitsBriefing(r.heard) && !set.MeetsEveryQuorum(set.StakeOf(knowsOfNone))
 	r.recountAt = now.Add(time.Duration(set.Len()) * recountEach)
 }
 
@@ -49,15 +62,26 @@ func (r *reach) maySpread() bool {
 	return r.linked.there && !r.awaitsBriefing(r.linked)
 }
 
-// mayTakeOffers does not go by links, or where those are few, liars could shut every tray by dropping theirs.
-func (r *reach) mayTakeOffers() bool {
+// isBriefed reports that this node may offer and propose payments. It does not go by links,
+// or where those are few, liars could stop every proposer by dropping theirs.
+func (r *reach) isBriefed() bool {
 	r.recount()
-	return !r.heard.there || !r.awaitsBriefing(r.heard)
+	return !r.awaitsBriefing(r.heard)
 }
 
-// awaitsBriefing reports that a quorum is so new that this node may have yet to learn of voids that its peers hold.
+// awaitsBriefing reports that a quorum is so new that this node may have yet to learn of voids. Their holders need not be in it.
 func (r *reach) awaitsBriefing(q quorum) bool {
-	due := q.since.Add(pool.Patience)
-	holdsVoids := func(p *peers.Peer) bool { return p.Status.HoldsVoids }
-	return r.notices.holdsAnyBefore(due) || (r.Clock.Now() < due && slices.ContainsFunc(r.Peers.Connected(), holdsVoids))
+	allLinked := min(max(q.since, r.lackedAt), q.since.Add(relinkTime))
+	due := allLinked.Add(pool.Patience)
+	return r.notices.holdsAnyBefore(due) || (r.Clock.Now() < due && (r.forgot || slices.ContainsFunc(r.Peers.Connected(), warnsOfVoids)))
+}
+
+func warnsOfVoids(p *peers.Peer) bool { return p == nil || !p.HasStatus || p.Status.VoidsMayWait }
+
+// NoteRestart says that this node has run before, and so may have held voids.
+func (o *Owner) NoteRestart() { o.reach.forgot = true }
+
+// VoidsMayWait reports that this node holds voids, has heard that others do, or can't know.
+func (o *Owner) VoidsMayWait() bool {
+	return o.Pool.Stats().Voids > 0 || o.Clock.Now() < o.runs.traffic.heardUntil || o.reach.forgot
 }

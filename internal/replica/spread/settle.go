@@ -145,8 +145,10 @@ func (r *Runs) passTo(tip chain.BatchRef) {
 }
 
 // waitingSince allows for an owner's runs entering in order: while earlier ones do, a later one only waits for its link.
+// One that no quorum has gains no time so, since this node's turns may be the only ones that take from it.
 func (r *Runs) waitingSince(held *run) chain.Time {
-	if a := r.credit.of(held.origin); a.movedTo <= held.arrived {
+	lost := !held.confirmed && r.Turns.Set().MeetsEveryQuorum(held.lacking)
+	if a := r.credit.of(held.origin); a.movedTo <= held.arrived && !lost {
 		return max(held.arrived, a.movedAt)
 	}
 	return held.arrived

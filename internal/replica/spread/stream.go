@@ -27,6 +27,7 @@ type Streamer struct {
 	Config
 	runs     *Runs
 	tray     *Tray
+	reach    *reach
 	receiver *Receiver
 	known    *knownAccounts
 	busy     bool
@@ -124,7 +125,10 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 		t.offers = s.Pool.NewOrder(batch.Time, min(batch.Limit, s.mostSpelled(batch.FailedRounds)), ration)
 		t.grant(ration)
 	}
-	named := t.name(s.runs, step, batch)
+	var named []namedRun
+	if s.reach.isBriefed() {
+		named = t.name(s.runs, step, batch)
+	}
 	if len(named) == 0 {
 		t.dryAt = s.runs.news
 	}
@@ -140,6 +144,10 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 		for _, lot := range lots {
 			order.Add(lot)
 		}
+		voids := 0
+		for _, held := range named {
+			voids += order.AddVoidsFor(held.lot)
+		}
 		spelled := ledger.NewLot(s.ChainID, order.Take(), nil)
 		if spelled.Len() > 0 {
 			step.Spelled, spelled.Places = s.Packer.Pack(nil, spelled.Payments, known)
@@ -153,7 +161,7 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 			if s.present().at != announced.Position() || (spelled.Len() == 0 && len(named) == 0 && !last) {
 				return Outgoing{}
 			}
-			t.spelled, t.granted, t.layouts = t.spelled+spelled.Len(), len(t.grants), append(t.layouts, plan.layout)
+			t.spelled, t.granted, t.layouts = t.spelled+spelled.Len()-voids, len(t.grants), append(t.layouts, plan.layout)
 			s.Log.Debug("part sent", "at", t.at, "payments", t.spelled+t.fromRuns, "runs", len(named), "bytes", plan.layout.Size, "last", last)
 			s.receiver.addOwnPart(announced, step, spelled, named)
 			return plan.shardsUnder(wire.Message{Part: announced})
@@ -174,7 +182,7 @@ func (s *Streamer) Whole(batch Batch) (most int, read func() (lots []ledger.Lot,
 	}
 	offers := s.tray.read(s.present().at, s.lastCheck())
 	var fromRuns []ledger.Lot
-	for i, count := 0, 0; i < len(s.runs.live) && count < 2*s.mostSpelled(0); i++ {
+	for i, count := 0, 0; i < len(s.runs.live) && count < 2*s.mostSpelled(0) && s.reach.isBriefed(); i++ {
 		if lot := s.runs.live[i].lot; lot != nil {
 			fromRuns, count = append(fromRuns, *lot), count+lot.Len()
 		}

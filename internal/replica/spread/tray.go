@@ -113,7 +113,7 @@ func (t *Tray) unread(turn chain.Position) (count int) {
 
 // read returns a job that gives a turn the offers that are new to it, after it has checked up to more of the others.
 func (t *Tray) read(turn chain.Position, more int) func() (lots []ledger.Lot, done func()) {
-	if !t.reach.mayTakeOffers() {
+	if !t.reach.isBriefed() {
 		t.dropBefore(math.MaxInt64) // the next turn is offered them again
 	}
 	var earlier []ledger.Lot
@@ -135,10 +135,6 @@ func (t *Tray) read(turn chain.Position, more int) func() (lots []ledger.Lot, do
 // withoutReplaced leaves one payment for each nonce: a void, or else the last. An offer that missed this node's
 // turn before is still here, and would otherwise beat the rival that has replaced it at its node.
 func withoutReplaced(lots []ledger.Lot) []ledger.Lot {
-	type slot struct {
-		from  chain.Key
-		nonce uint64
-	}
 	winners, contested := map[slot]*chain.Payment{}, false
 	for _, lot := range lots {
 		for i := range lot.Payments {

@@ -3,23 +3,21 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
 // An owner's run holds eight batches, and reaches nobody. It should end after 4 s, and its payments take 4 s more.
-func TestOpenALostRunDripsThroughItsOwnersTurns(t *testing.T) {
+func TestItsOwnersTurnsKeepNoLostRunAlive(t *testing.T) {
 	t.Parallel()
 	const payments, limit = 16, 12 * time.Second
 	shape := func(p *plan) {
 		noWallets(p)
 		p.maxBatch, p.blockInterval, p.extraWallets, p.rich, p.epoch = 2, 500*time.Millisecond, 1, true, time.Minute
 	}
-	openbug.Expect(t, firstMiss(t, 40, "", shape, func(w *world) error {
+	play(t, 40, shape, func(w *world) {
 		w.commitBlocks(3)
 		owner := w.byKey[w.firstOwnerOf(payingWallets)][0]
 		var handed []byte
@@ -31,9 +29,7 @@ func TestOpenALostRunDripsThroughItsOwnersTurns(t *testing.T) {
 		w.runFor(time.Second)
 		heal()
 		w.runFor(limit - time.Second)
-		if paid := w.headAccount(w.wallets.keys[payingWallets].Public()).Nonce; paid < payments {
-			return fmt.Errorf("%d of %d paid in %s", paid, payments, limit)
-		}
-		return nil
-	}))
+		paid := w.headAccount(w.wallets.keys[payingWallets].Public()).Nonce
+		w.expect(paid == payments, "%d of %d paid in %s", paid, payments, limit)
+	})
 }
