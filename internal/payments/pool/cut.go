@@ -39,7 +39,7 @@ func (p *Pool) Cut(now chain.Time, number uint32, most, spare int, shares Shares
 	p.mu.Lock()
 	defer p.unlock()
 	c, saved := &cut{Pool: p, now: now, number: number, most: most, spare: spare}, &p.cuts.saved
-	saved.refill(now, shares.Overdrafts*overdraftsPerSecond, p.openingRate(shares))
+	saved.refill(now, shares.Overdrafts*OverdraftsPerSecond, p.openingRate(shares))
 	c.serve(&p.overdrawn, 1, func() bool { return saved.overdrafts >= 1 })
 	c.serveOpeners()
 	c.serve(&p.ready, sendersAtOnce, func() bool { return true })

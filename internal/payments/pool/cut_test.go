@@ -82,9 +82,9 @@ func TestOverdraftsAloneGetTheirRationInOrderOfAge(t *testing.T) {
 		overdrafts = append(overdrafts, p)
 		r.hand(chain.Time(i), p)
 	}
-	const saved = 2 * overdraftsPerSecond
+	const saved = 2 * OverdraftsPerSecond
 	expect(t, r.cut(10_000, roomy), overdrafts[:saved]...)
-	expect(t, r.cut(11_000, roomy), overdrafts[saved:saved+overdraftsPerSecond]...)
+	expect(t, r.cut(11_000, roomy), overdrafts[saved:saved+OverdraftsPerSecond]...)
 	r.balances[key(1999)] = plenty
 	r.block(11_000)
 	expect(t, r.cut(11_000, roomy), overdrafts[1999])

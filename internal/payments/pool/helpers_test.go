@@ -15,7 +15,7 @@ const (
 	plenty = 1 << 50
 )
 
-var usualRation = ledger.Ration{Overdrafts: overdraftsPerSecond, Openings: roomy}
+var usualRation = ledger.Ration{Overdrafts: OverdraftsPerSecond, Openings: roomy}
 
 // rig is a pool on a ledger of nonces, in which every sender exists unless it is closed,
 // and has plenty unless its balance is set.

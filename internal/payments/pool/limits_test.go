@@ -65,7 +65,7 @@ func TestDrainingAnAccountBuysNoRoomForThePaymentsBehind(t *testing.T) {
 			r.balances[key(1)] = 0
 			r.block(10_000, first...)
 		}
-		if got := len(r.cut(10_000, roomy)); got != 2*overdraftsPerSecond {
+		if got := len(r.cut(10_000, roomy)); got != 2*OverdraftsPerSecond {
 			t.Errorf("with a block between (%t), %d overdrafts were spread", blockBetween, got)
 		}
 	}

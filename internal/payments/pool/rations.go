@@ -12,8 +12,8 @@ import (
 // A payment that fails pays no fee, and one that opens an account takes room at every node for good.
 // Both are valid, so honest nodes ration them instead: see journal/who-gets-room.md.
 const (
-	// overdraftsPerSecond is for all owners together, beside what paying payments earn.
-	overdraftsPerSecond = 256
+	// OverdraftsPerSecond is for all owners together, beside what paying payments earn.
+	OverdraftsPerSecond = 256
 	// openingBurst accounts may open at once, and openingsPerSecond over a long time.
 	openingBurst      = 1 << 16
 	openingsPerSecond = 100
@@ -31,7 +31,7 @@ type Shares struct{ Overdrafts, Openings float64 }
 // RationOf returns what one batch takes from an owner. It is twice what the owner can save up, or spread between two batches.
 func (p *Pool) RationOf(shares Shares) ledger.Ration {
 	seconds := 2 * max(savedFor, p.interval).Seconds()
-	ration := ledger.Ration{Overdrafts: int(math.Round(seconds * shares.Overdrafts * overdraftsPerSecond)), Openings: math.MaxInt32}
+	ration := ledger.Ration{Overdrafts: int(math.Round(seconds * shares.Overdrafts * OverdraftsPerSecond)), Openings: math.MaxInt32}
 	if p.Scarce() {
 		ration.Openings = int(math.Round(seconds * shares.Openings * openingsPerSecond))
 	}
@@ -44,9 +44,9 @@ func (p *Pool) OfferedRation(parent, at chain.Time, ownersOverdraw bool) ledger.
 	since := max(parent, at.Add(-max(time.Second, p.interval)))
 	// Rounding the two times, and not their difference, loses nothing however short the batches.
 	between := func(perSecond chain.Time) int { return int(max(0, at*perSecond/1000-since*perSecond/1000)) }
-	ration := ledger.Ration{Overdrafts: between(overdraftsPerSecond), Openings: math.MaxInt32}
+	ration := ledger.Ration{Overdrafts: between(OverdraftsPerSecond), Openings: math.MaxInt32}
 	if ownersOverdraw {
-		ration.Overdrafts = between(overdraftsPerSecond / offeredPart)
+		ration.Overdrafts = between(OverdraftsPerSecond / offeredPart)
 	}
 	if p.Scarce() {
 		ration.Openings = between(openingsPerSecond / offeredPart)

@@ -20,10 +20,10 @@ func TestOffersAreRationedByTimeAtAnyBlockInterval(t *testing.T) {
 			ration := r.OfferedRation(at, at.Add(interval), false)
 			sum.Overdrafts, sum.Openings = sum.Overdrafts+ration.Overdrafts, sum.Openings+ration.Openings
 		}
-		if sum.Overdrafts != seconds*overdraftsPerSecond || sum.Openings != seconds*openingsPerSecond/offeredPart {
+		if sum.Overdrafts != seconds*OverdraftsPerSecond || sum.Openings != seconds*openingsPerSecond/offeredPart {
 			t.Errorf("blocks of %s take %+v in a minute", interval, sum)
 		}
-		if got := r.RationOf(Shares{1, 1}).Overdrafts; float64(got) < interval.Seconds()*overdraftsPerSecond {
+		if got := r.RationOf(Shares{1, 1}).Overdrafts; float64(got) < interval.Seconds()*OverdraftsPerSecond {
 			t.Errorf("a block of %s takes only %d of the owners' overdrafts", interval, got)
 		}
 	}

@@ -13,6 +13,8 @@ const (
 	leastClaims = 1.0 / 16
 	// A claim stands for claimLife, which outlasts the moment when a block frees everyone's credit.
 	claimLife = 3 * time.Second
+	// mostOverdrawn is about what an owner can take at once: 1/leastClaims times its part of the ration, for a few seconds.
+	mostOverdrawn = time.Minute
 	// Others allow an owner leeway times its credit, since they see blocks at other times.
 	leeway = 2
 	// Credit for payments that never entered a batch comes back slowly: the stake's part of a batch in debtLife.
@@ -35,8 +37,8 @@ type account struct {
 	held, pulled int
 	debt         float64
 	debtAt       chain.Time
-	// claimedAt is when it last used all of its stake's part, and overdrewAt when a run of its held a payment that failed.
-	claimedAt, overdrewAt chain.Time
+	// claimedAt is when it last used all of its stake's part. By overdrawnTo, that part of the ration covers its runs' overdrafts.
+	claimedAt, overdrawnTo chain.Time
 	// movedAt is when a batch last took from a run of its, and movedTo when the newest such run came.
 	movedAt, movedTo chain.Time
 }
@@ -90,7 +92,15 @@ func (c *credit) rations(owner chain.Key) pool.Shares {
 }
 
 func (c *credit) overdraws(owner chain.Key) bool {
-	return c.accounts[owner] != nil && c.isRecent(c.accounts[owner].overdrewAt)
+	return c.accounts[owner] != nil && c.isRecent(c.accounts[owner].overdrawnTo)
+}
+
+// noteOverdrafts has an owner count among those that use the ration for as long as it is ahead of its stake's part.
+// Otherwise each short pause would let every owner take the ration for its own.
+func (c *credit) noteOverdrafts(owner chain.Key, count int) {
+	a, now := c.of(owner), c.Clock.Now()
+	seconds := min(float64(count)/(c.owners.present().shares[owner]*pool.OverdraftsPerSecond), mostOverdrawn.Seconds())
+	a.overdrawnTo = min(max(a.overdrawnTo, now).Add(time.Duration(seconds*float64(time.Second))), now.Add(mostOverdrawn))
 }
 
 // room is how many more payments an owner may spread. Its claim counts only from the run after the one
@@ -142,6 +152,6 @@ func (c *credit) usual() int { return c.held / len(c.owners.present().members) }
 
 func (c *credit) forgetIdle() {
 	maps.DeleteFunc(c.accounts, func(owner chain.Key, a *account) bool {
-		return a.held == 0 && a.pulled == 0 && !c.isRecent(max(a.claimedAt, a.movedAt)) && (c.of(owner).debt == 0 || c.base(owner) == 0)
+		return a.held == 0 && a.pulled == 0 && !c.isRecent(max(a.claimedAt, a.movedAt, a.overdrawnTo)) && (c.of(owner).debt == 0 || c.base(owner) == 0)
 	})
 }

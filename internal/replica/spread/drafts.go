@@ -92,7 +92,7 @@ func (r *Receiver) work(s *stream, p *part) Work {
 		for i, served := range w.Servings[1:] {
 			s.readings = append(s.readings, reading{
 				run: p.runs[i].run, seq: w.Parent.Seq + 1, entered: served.Entered,
-				toEnd: served.Read == served.Len(), whole: served.Entered == served.Len(), overdrew: served.Failed > 0,
+				toEnd: served.Read == served.Len(), whole: served.Entered == served.Len(), failed: served.Failed,
 			})
 		}
 		s.busy, p.runs, p.spelled = false, nil, ledger.Lot{}

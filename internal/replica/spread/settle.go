@@ -49,10 +49,10 @@ type drafted struct {
 type reading struct {
 	run *run
 	// seq is the batch's.
-	seq     uint64
-	entered int
-	// toEnd says that the batch had room for all of it, whole that all of it entered, and overdrew that some failed.
-	toEnd, whole, overdrew bool
+	seq             uint64
+	entered, failed int
+	// toEnd says that the batch had room for all of it, and whole that all of it entered.
+	toEnd, whole bool
 }
 
 // Settle returns a job that ends the runs which the batches up to a tip have spent or left behind.
@@ -94,8 +94,8 @@ func (r *Runs) noteReadings(readings []reading) {
 	for _, read := range readings {
 		held := read.run
 		r.noteEntered(held, read.entered)
-		if read.overdrew {
-			r.credit.of(held.origin).overdrewAt = r.Clock.Now()
+		if read.failed > 0 {
+			r.credit.noteOverdrafts(held.origin, read.failed)
 		}
 		if read.toEnd && held.readIn != read.seq {
 			held.readings, held.readIn = held.readings+1, read.seq
