@@ -18,7 +18,7 @@ type Step struct {
 	Last bool       `json:"last,omitempty"`
 	// Grants open a ration for each source that is new in this step. The batch's first is for the spelled payments.
 	Grants []Grant `json:"grants,omitempty"`
-	// Spelled are payments in the compact form.
+	// Spelled are payments in the compact form. They come first, but a void goes where a picked run has the payment that it cancels.
 	Spelled []byte `json:"spelled,omitempty"`
 	Picks   []Pick `json:"picks,omitempty"`
 }

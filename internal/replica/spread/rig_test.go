@@ -192,6 +192,7 @@ func (r *rig) follow(answer func(Send)) Work {
 	for range 100 {
 		todo := r.Receiver.Draft(r.state.Head().Tip)
 		if len(todo.Works) > 0 {
+			todo.Works[0].PlaceVoids()
 			return todo.Works[0]
 		}
 		for _, job := range todo.Checks {
