@@ -24,7 +24,7 @@ Seed 2 was once seen to fail, at a commit that nobody noted. It passed when we r
 
 ## Two random seeds with batches of two, not fixed
 
-Other sweeps found these, each once in thousands. Both cost seconds and lose nothing. They are regressions, but pass only because later changes reshuffled them. `TestOpenALostRunDripsThroughItsOwnersTurns` shows the first.
+Other sweeps found these, each once in thousands. Both cost seconds and lose nothing. They are regressions, but pass only because later changes reshuffled them. The first has [since been fixed](lost-run-drips.md).
 
 - **771517, at `0edcfc9`.** No peer had an owner's run of 16. The owner's own turns took two at a time, which kept the run alive and its credit used. A fresh payment thus missed its normal wait, and would have gone to the next owner at 2 s.
 - **302858.** In a thin graph with a bare quorum, a carry took half of the 10 s. The only able owner's run then did not get through the relays, and the payment waited for that owner's turn. The seed forces even one payment through relays, as no real node does.
