@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/replica/blocklog"
 	"harbor.example/kestrel/internal/replica/catchup"
@@ -166,16 +165,18 @@ func (r *Replica) install(snapshot *store.Download) {
 	// A restart must find the entry that anchored the snapshot, so the Durable lane goes first.
 	r.jobs.Run(Durable, "save the anchor's log", r.anchorLog.Sync, func() {
 		var unwritten error
+		short := r.upkeep.Shortfall()
 		r.jobs.Run(Ledger, "install a snapshot", func() error {
-			err := r.cfg.Store.Restore(snapshot)
-			if disk.UnlessFull(err) == nil && !slices.Contains(r.cfg.Store.Snapshots(), snapshot.Block().Height) {
-				unwritten, err = err, nil // the disk filled since it was measured, and nothing has changed
+			err := r.cfg.Store.Restore(snapshot, short)
+			if errors.Is(err, store.ErrNoRoom) {
+				unwritten, err = err, nil
 			}
 			return err
 		}, func() {
 			r.catchUp.Installed()
 			if unwritten != nil {
 				r.cfg.Log.Warn("a fetched snapshot did not fit, so this node stays behind until there is room", "cause", unwritten)
+				r.upkeep.DidNotFit()
 				return
 			}
 			r.cfg.Log.Info("installed a snapshot", "height", snapshot.Block().Height)

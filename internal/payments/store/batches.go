@@ -227,40 +227,74 @@ func (s *batchStore) beyond(tip chain.BatchRef, retainBytes int64) uint64 {
 	return tip.Seq
 }
 
-// dropBelow deletes the sealed segments whose batches are all listed, below seq and not spared.
-func (s *batchStore) dropBelow(seq uint64, spared map[chain.Hash]bool) error {
+// A batchFile is a sealed segment.
+type batchFile struct {
+	segment uint32
+	batches []chain.Hash
+	bytes   int64
+}
+
+// filesBelow returns those whose batches are all listed and below seq, oldest first.
+func (s *batchStore) filesBelow(seq uint64) (files []batchFile) {
 	for _, segment := range s.log.Sealed() {
-		if unlisted := s.unlistedFrom.Load(); (unlisted != 0 && segment >= unlisted) || !s.forget(segment, seq, spared) {
+		if unlisted := s.unlistedFrom.Load(); unlisted != 0 && segment >= unlisted {
 			continue
 		}
-		if err := s.dropSegment(segment); err != nil {
+		if file, below := s.fileBelow(segment, seq); below {
+			files = append(files, file)
+		}
+	}
+	return files
+}
+
+func (s *batchStore) fileBelow(segment uint32, seq uint64) (file batchFile, below bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	file = batchFile{segment: segment, batches: s.bySegment[segment]}
+	for _, id := range file.batches {
+		if s.byID[id].header.Seq >= seq {
+			return file, false
+		}
+		file.bytes += int64(s.byID[id].record.Length)
+	}
+	return file, true
+}
+
+// dropBelow deletes the files whose batches are all below seq and not spared, and with them such bare headers.
+func (s *batchStore) dropBelow(seq uint64, spared map[chain.Hash]bool) error {
+	files := slices.DeleteFunc(s.filesBelow(seq), func(file batchFile) bool {
+		return slices.ContainsFunc(file.batches, func(id chain.Hash) bool { return spared[id] })
+	})
+	if len(files) == 0 {
+		return nil
+	}
+	s.forget(0, func(id chain.Hash) bool { return s.byID[id].header.Seq < seq && !spared[id] })
+	return s.dropAll(files)
+}
+
+func (s *batchStore) dropAll(files []batchFile) error {
+	for _, file := range files {
+		s.forget(file.segment, func(chain.Hash) bool { return true })
+		if err := s.dropSegment(file.segment); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// forget drops a segment from memory if none of its batches is needed, and with
-// it the bare headers that are not.
-func (s *batchStore) forget(segment uint32, seq uint64, spared map[chain.Hash]bool) bool {
+// forget drops some of a segment's batches from memory.
+func (s *batchStore) forget(segment uint32, drop func(chain.Hash) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	needed := func(id chain.Hash) bool { return s.byID[id].header.Seq >= seq || spared[id] }
-	if slices.ContainsFunc(s.bySegment[segment], needed) {
-		return false
-	}
-	for _, id := range s.bySegment[segment] {
-		delete(s.byID, id)
-	}
+	listed := s.bySegment[segment]
 	delete(s.bySegment, segment)
-	s.bySegment[0] = slices.DeleteFunc(s.bySegment[0], func(id chain.Hash) bool {
-		drop := !needed(id)
-		if drop {
+	for _, id := range listed {
+		if drop(id) {
 			delete(s.byID, id)
+		} else {
+			s.bySegment[segment] = append(s.bySegment[segment], id)
 		}
-		return drop
-	})
-	return true
+	}
 }
 
 // leadsOn reports whether the records lead from one batch to any with the given Seq.

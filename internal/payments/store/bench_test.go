@@ -221,7 +221,7 @@ func BenchmarkJoin(b *testing.B) {
 		must.Pass(b, source.Finalize(source.block()), source.Snapshot())
 		var d *Download
 		t.time("fetch", func() { d = fetch(b, joiner.Store, source.Store, source.block()) })
-		t.time("restore", func() { must.Pass(b, joiner.Restore(d)) })
+		t.time("restore", func() { must.Pass(b, joiner.Restore(d, Shortfall{})) })
 	}
 	t.report(b)
 }

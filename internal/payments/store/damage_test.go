@@ -157,7 +157,7 @@ func TestOpenRefusesWhatItCannotTrust(t *testing.T) {
 
 	fetched := disk.NewMemory()
 	joiner := w.open(t, fetched)
-	must.Pass(t, joiner.Restore(fetch(t, joiner, w.open(t, whole), line[6].block())))
+	must.Pass(t, joiner.Restore(fetch(t, joiner, w.open(t, whole), line[6].block()), Shortfall{}))
 	disktest.Rewrite(t, fetched, nameOf(line[6]), func(data []byte) []byte { return data[:5] })
 	wantMessage(t, open(fetched, w), "is damaged", "sync from peers")
 

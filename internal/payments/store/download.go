@@ -45,7 +45,11 @@ type Download struct {
 	loader *ledger.Loader
 	// hashes has the subtree root of each piece that has come.
 	hashes map[uint64]chain.Hash
+	// state is set if it was needed before the snapshot could be written.
+	state *ledger.State
 }
+
+var errUsedUp = errors.New("the snapshot's download was already used")
 
 // NewDownload starts on the snapshot of an anchored block. For a loan, only the block's Tip is set,
 // and a lender may prove its size by any of the blocks that are given as anchored.
@@ -109,13 +113,16 @@ func (d *Download) pieces() uint64 {
 func (d *Download) useUp() (*ledger.Loader, error) {
 	loader := d.loader
 	if loader == nil {
-		return nil, errors.New("the snapshot's download was already used")
+		return nil, errUsedUp
 	}
 	d.loader = nil
 	return loader, nil
 }
 
 func (d *Download) build(loader *ledger.Loader, rules ledger.Rules) (*ledger.State, error) {
+	if d.state != nil {
+		return d.state, nil
+	}
 	state, err := loader.Load(rules, d.block.Tip)
 	if err == nil && state.Root() != d.batch.LedgerRoot {
 		err = fmt.Errorf("the state after batch %d does not match its ledger root", d.batch.Seq)
@@ -139,8 +146,8 @@ func (d *Download) load(w io.Writer, m manifest, rules ledger.Rules) (state *led
 }
 
 // Restore makes a finished download both states and the only snapshot, and uses
-// it up. It returns ErrSettled if the final state has got as far by itself.
-func (b *Store) Restore(d *Download) error {
+// it up. It returns ErrSettled if the final state has got as far by itself, or ErrNoRoom.
+func (b *Store) Restore(d *Download, short Shortfall) error {
 	b.finalLane.Lock()
 	defer b.finalLane.Unlock()
 	if !d.Done() {
@@ -149,12 +156,21 @@ func (b *Store) Restore(d *Download) error {
 	if d.block.Height <= b.finalBlock.Height {
 		return fmt.Errorf("snapshot at height %d: %w", d.block.Height, ErrSettled)
 	}
+	if short.Bytes > 0 {
+		if err := b.makeRoom(d, short); err != nil {
+			return err
+		}
+	}
 	var state *ledger.State
-	if err := b.snapshots.write(d.block, d.batch, d.runs, func(w io.Writer, m manifest) (err error) {
+	err := b.snapshots.write(d.block, d.batch, d.runs, func(w io.Writer, m manifest) (err error) {
 		state, err = d.load(w, m, b.rules)
 		return err
-	}); err != nil {
-		return err
+	})
+	switch {
+	case err != nil && short.Bytes > 0:
+		return err // batches are gone, and only a start can go on without them
+	case err != nil:
+		return noRoomIfFull(err)
 	}
 	b.install(d.block, d.batch, state)
 	if err := b.dropSavedHead(); err != nil {

@@ -157,7 +157,7 @@ func TestNodesAtDifferentBlocksAgreeOnPackedPayments(t *testing.T) {
 	_, _, err := behind.Unpack(packed, len(payments))
 	wantError(t, err, ledger.ErrUnknownAccount)
 
-	must.Pass(t, behind.Restore(fetch(t, behind, ahead, line[10].block())))
+	must.Pass(t, behind.Restore(fetch(t, behind, ahead, line[10].block()), Shortfall{}))
 	if got, _, err := behind.Unpack(packed, len(payments)); err != nil || !slices.Equal(got, payments) {
 		t.Fatalf("the payments differ after a snapshot: %v", err)
 	}

@@ -149,7 +149,11 @@ func (b *Store) PruneLimit(retainBytes int64) uint64 {
 func (b *Store) Prune(throughSeq uint64, spared map[chain.Hash]bool) error {
 	b.finalLane.Lock()
 	defer b.finalLane.Unlock()
-	return b.batches.dropBelow(min(throughSeq, b.PruneLimit(0)), spared)
+	below := min(throughSeq, b.PruneLimit(0))
+	if err := b.batches.dropBelow(below, spared); err != nil || len(spared) > 0 {
+		return err
+	}
+	return b.forgetSettled(below)
 }
 
 // A FinalAccount shows an account as of an anchored block. Whoever checks it

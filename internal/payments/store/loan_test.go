@@ -94,7 +94,7 @@ func TestSnapshotLeavesAFurtherLoanInPlace(t *testing.T) {
 		b := w.openDeferred(t, disk.NewMemory())
 		w.lend(t, b, line, 8)
 		addAll(t, b, line[8:])
-		must.Pass(t, b.Restore(fetch(t, b, w.snapshotted(t, disk.NewMemory(), line[at]), line[at].block())), b.MoveTo(line[10].ref()))
+		must.Pass(t, b.Restore(fetch(t, b, w.snapshotted(t, disk.NewMemory(), line[at]), line[at].block()), Shortfall{}), b.MoveTo(line[10].ref()))
 		w.wantState(t, b.Head, line[10])
 		w.wantState(t, b.Final, line[at])
 		if _, borrowed := b.Loan(); borrowed != (at < 8) {

@@ -139,13 +139,13 @@ func (m *machine) restore(t must.Test) error {
 	tip := m.line(m.final, 3)[1+m.rng.IntN(3)]
 	download := fetch(t, m.store, m.snapshotted(t, disk.NewMemory(), tip), tip.block())
 	m.attempted = tip
-	err := m.store.Restore(download)
+	err := m.store.Restore(download, Shortfall{})
 	if err == nil {
 		m.head, m.final, m.snapshot = tip, tip, tip
 		if _, err := m.store.Batch(tip.ref().ID); m.store.HasBody(tip.ref().ID) != (err == nil) {
 			t.Fatalf("HasBody disagrees with Batch: %v", err)
 		}
-		wantError(t, m.store.Restore(download), ErrSettled)
+		wantError(t, m.store.Restore(download, Shortfall{}), ErrSettled)
 	}
 	return err
 }

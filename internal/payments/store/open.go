@@ -94,7 +94,7 @@ func (b *Store) load(names []string, g *chain.Genesis) error {
 			return err
 		}
 	}
-	return nil
+	return b.loadSettled(names)
 }
 
 // loadFinal starts from one of the snapshots found, or from genesis, and returns the files that are of no use.

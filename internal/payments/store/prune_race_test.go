@@ -39,7 +39,7 @@ func TestPruningSparesAFileThatARunHasJustFilled(t *testing.T) {
 	line := w.line(w.root, 30)
 	b := w.open(t, dir)
 	addAll(t, b, line[:2])
-	must.Pass(t, b.Restore(fetch(t, b, w.snapshotted(t, disk.NewMemory(), line[20]), line[20].block())))
+	must.Pass(t, b.Restore(fetch(t, b, w.snapshotted(t, disk.NewMemory(), line[20]), line[20].block()), Shortfall{}))
 	var run []*chain.Batch
 	for _, m := range line[21:] {
 		run = append(run, m.Batch)

@@ -1,9 +1,10 @@
 package store
 
 import (
-	"slices"
+	"fmt"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
 )
 
 const (
@@ -49,7 +50,7 @@ func (b *Store) Shed(want int64, maySnapshot bool) (limit uint64, err error) {
 func (b *Store) snapshotPays(spare int64) bool {
 	final, cost := b.finalAt(), b.SnapshotBytes()
 	return b.batches.bytesThrough(final)-spare > max(cost, b.options.SegmentBytes) ||
-		b.batches.bytesInFilesBelow(final.Seq)-b.batches.bytesInFilesBelow(b.PruneLimit(0)) > cost
+		b.freedBySnapshot(final.Seq)-b.freedBySnapshot(b.PruneLimit(0)) > cost
 }
 
 // spareBytes is the history that no snapshot needs.
@@ -74,18 +75,53 @@ func (s *batchStore) bytesThrough(tip chain.BatchRef) (bytes int64) {
 	return bytes
 }
 
-// bytesInFilesBelow counts what a snapshot at seq lets go. History is pruned to the block before a snapshot's.
-func (s *batchStore) bytesInFilesBelow(seq uint64) (bytes int64) {
-	sealed := s.log.Sealed()
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for _, segment := range sealed {
-		if slices.ContainsFunc(s.bySegment[segment], func(id chain.Hash) bool { return s.byID[id].header.Seq+1 >= seq }) {
-			continue
-		}
-		for _, id := range s.bySegment[segment] {
-			bytes += int64(s.byID[id].record.Length)
-		}
+// BytesBelow counts the files whose batches are all below seq.
+func (b *Store) BytesBelow(seq uint64) (bytes int64) {
+	for _, file := range b.batches.filesBelow(seq) {
+		bytes += file.bytes
 	}
 	return bytes
+}
+
+// freedBySnapshot counts what one at seq lets go. History is pruned to the block before a snapshot's.
+func (b *Store) freedBySnapshot(seq uint64) int64 { return b.BytesBelow(max(seq, 1) - 1) }
+
+// A Shortfall is the room that a fetched snapshot lacks, if Bytes is above 0. Below and Spared bound what may go, as they do for Prune.
+type Shortfall struct {
+	Bytes  int64
+	Below  uint64
+	Spared map[chain.Hash]bool
+}
+
+// makeRoom deletes batches that a fetched snapshot has settled, ahead of saving it. It deletes none unless that is enough.
+func (b *Store) makeRoom(d *Download, short Shortfall) (err error) {
+	if d.loader == nil {
+		return errUsedUp
+	}
+	d.state, err = d.build(d.loader, b.rules)
+	if err != nil {
+		return err
+	}
+	files, err := b.settledFiles(min(short.Below, d.batch.Seq), short.Spared, anchoredState{d.state, d.batch.Time})
+	if err != nil {
+		return err
+	}
+	count := 0
+	for ; short.Bytes > 0 && count < len(files); count++ {
+		short.Bytes -= files[count].bytes
+	}
+	if short.Bytes > 0 {
+		return fmt.Errorf("%w, by %d bytes", ErrNoRoom, short.Bytes)
+	}
+	if err := b.saveSettled(files[:count], short.Spared); err != nil {
+		return noRoomIfFull(err)
+	}
+	return b.batches.dropAll(files[:count])
+}
+
+func noRoomIfFull(err error) error {
+	if disk.UnlessFull(err) == nil {
+		return fmt.Errorf("%w: %w", ErrNoRoom, err)
+	}
+	return err
 }

@@ -2,7 +2,7 @@
 // state, the final state, and snapshots of the final state.
 //
 // Three callers run at once. The Ledger lane calls Add, Build, MoveTo, Restore, Borrow, Backfill and
-// Freeze, and works on drafts. The Final lane calls Finalize, Snapshot, SaveHead and Prune. Anyone may read.
+// Freeze, and works on drafts. The Final lane calls Finalize, Snapshot, SaveHead, Prune and PruneSettled. Anyone may read.
 package store
 
 import (
@@ -22,6 +22,8 @@ var (
 	ErrSettled = errors.New("the final state has already settled this")
 	// ErrNotFound means that the store doesn't hold what was asked for.
 	ErrNotFound = errors.New("not found")
+	// ErrNoRoom means that a fetched snapshot does not fit. Nothing has changed.
+	ErrNoRoom = errors.New("the disk is short of room")
 	// ErrBusy means that the final state is between two blocks. Ask again shortly.
 	ErrBusy = errors.New("the final state is catching up")
 )
@@ -52,6 +54,7 @@ type Store struct {
 	batches   *batchStore
 	snapshots *snapshotStore
 	changes   changeCache
+	settled   settledBatches
 	// Only Restore replaces the final state. The head is own, or else the loan's.
 	head, final atomic.Pointer[ledger.State]
 	loan        atomic.Pointer[loan]

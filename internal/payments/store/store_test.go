@@ -168,7 +168,7 @@ func TestBadPiecesAreRefused(t *testing.T) {
 			t.Errorf("wrong %s: %v", name, err)
 		}
 	}
-	if b.Restore(d) == nil {
+	if b.Restore(d, Shortfall{}) == nil {
 		t.Fatal("restored an unfinished download")
 	}
 	_, err = source.Piece(2, 99)
@@ -214,7 +214,7 @@ func TestAllThreeCallersAtOnce(t *testing.T) {
 	}
 	for i := range length {
 		if i+1 == length/2 {
-			must.Pass(t, b.Restore(download))
+			must.Pass(t, b.Restore(download, Shortfall{}))
 		}
 		must.Pass(t, b.Add(line[i+1].Batch))
 		if i%50 < 8 || i%50 == 49 { // short steps, then a long one

@@ -171,6 +171,8 @@ type Report struct {
 	Holds bool `json:"holds,omitempty"`
 	// Serves are the orphans that the new fork has parted from, and that the sender gives out for the fallback.
 	Serves Span `json:"serves"`
+	// Gaps are the runs of those that it has deleted because their payments are settled, in rising order.
+	Gaps []Span `json:"gaps,omitempty"`
 }
 
 // A Span is a run of batches by their sequence numbers, with both ends included. The zero Span is empty.

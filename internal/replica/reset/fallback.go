@@ -119,8 +119,11 @@ func (m *Machine) KeepsOrphans() bool {
 // owesFromDisk reports that this node holds orphans which it has yet to read, or whose payments may yet become ready.
 // Others keep those only in memory, so it must be there for any that restart.
 func (m *Machine) owesFromDisk() bool {
-	return m.ReadsFromDisk() && len(m.orphans) > 0 &&
-		(m.in.Blocked > 0 || slices.ContainsFunc(m.fallback.queue, func(b *parted) bool { return b.stored }))
+	return m.ReadsFromDisk() && len(m.orphans) > 0 && (m.in.Blocked > 0 || m.fallback.queuesStored())
+}
+
+func (f *fallback) queuesStored() bool {
+	return slices.ContainsFunc(f.queue, func(b *parted) bool { return b.stored })
 }
 
 // outcomesAnchored reports that no reset can undo the carry, nor a block that has settled an owed payment.
@@ -135,6 +138,7 @@ func (m *Machine) advanceFallback() {
 		m.planFallback()
 	}
 	m.offerUnread()
+	m.findGaps()
 	m.countHold(m.in.Now.Sub(cmp.Or(f.counted, m.in.Now)))
 	if len(f.queue) == 0 || f.feeding != nil || m.in.Owed >= m.cfg.MaxBatch {
 		f.starved = 0
@@ -244,9 +248,14 @@ func (m *Machine) passHoles() {
 	hopeful := func(b *parted) bool {
 		return b.here || (b.tries == 0 && len(serving(servers, b.header.Seq)) > 0)
 	}
+	stalled := map[*peer]bool{}
 	for _, b := range f.queue {
-		if parent, held := f.waits(b); held && hopeful(b) && (parent == nil || !hopeful(parent) || (b.stored && !parent.stored)) {
-			b.skips = true
+		stalled[b.waitingOn] = stalled[b.waitingOn] || b.tries > 1
+	}
+	for _, b := range f.queue {
+		if parent, held := f.waits(b); held && hopeful(b) {
+			b.skips = parent == nil || !hopeful(parent) || (b.stored && !parent.stored) ||
+				(!parent.here && deletedByAll(servers, stalled, parent.header.Seq))
 		}
 	}
 	// Those that were asked for in vain must not fill the window.
@@ -263,8 +272,13 @@ func (f *fallback) expire(firstLive chain.Fork) {
 	f.replan = true
 }
 
+// find takes a settled orphan for a stored one, in which a read finds nothing.
 func (m *Machine) find(id chain.Hash) (Batch, bool) {
-	if b, found := m.cfg.Batches.Find(id); found {
+	b, found := m.cfg.Batches.Find(id)
+	if header, settled := m.in.Settled[id]; settled {
+		b.Header, b.Stored, found = header, true, true
+	}
+	if found {
 		return b, true
 	}
 	header, found := m.fallback.headers[id]

@@ -42,6 +42,9 @@ type fetching struct {
 	// unread is offered in its place while the node can't plan, and was worked out at unreadAt.
 	unread   span
 	unreadAt chain.Time
+	// gaps are left out of either offer, and were worked out at gapsAt.
+	gaps   []wire.Span
+	gapsAt chain.Time
 	// arrived counts the batches that have come from peers.
 	arrived int
 }
@@ -135,8 +138,10 @@ func (m *Machine) servers() (servers []*peer) {
 func (m *Machine) lately(p *peer) bool { return m.in.Now.Sub(p.heard) < 4*m.reportPeriod() }
 
 func serving(servers []*peer, seq uint64) []*peer {
-	return slices.DeleteFunc(slices.Clone(servers), func(p *peer) bool { return !span(p.serves).has(seq) })
+	return slices.DeleteFunc(slices.Clone(servers), func(p *peer) bool { return !p.gives(seq) })
 }
+
+func (p *peer) gives(seq uint64) bool { return span(p.serves).has(seq) && !p.deleted(seq) }
 
 func (m *Machine) wakeIfComing() {
 	if m.fallback.coming {
@@ -148,7 +153,7 @@ func (m *Machine) fetchHeaders(servers []*peer) {
 	f := &m.fallback
 	due := len(servers) > 0 && m.in.Now >= f.headersAt
 	for _, ref := range f.lacks {
-		from := serving(servers, ref.Seq)
+		from := slices.DeleteFunc(slices.Clone(servers), func(p *peer) bool { return !span(p.serves).has(ref.Seq) })
 		f.coming = f.coming || len(from) > 0
 		if len(from) == 0 {
 			from = servers // one that is reading the batches in order knows the headers of all

@@ -87,6 +87,8 @@ type Input struct {
 	Borrowing bool
 	// Owed is how many of the fallback's payments in the pool could enter a batch, and Blocked how many can't yet.
 	Owed, Blocked int
+	// Settled are the orphans that the node has deleted, since an anchored state leaves none of their payments open.
+	Settled map[chain.Hash]chain.BatchHeader
 	// Peers is the number of links.
 	Peers int
 }

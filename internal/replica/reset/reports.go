@@ -49,7 +49,7 @@ func (m *Machine) Report(partial, whole bool) *wire.Report {
 	p := m.Carry()
 	report := &wire.Report{
 		Fork: m.fork, Partial: partial, Done: p.Done, Insists: p.Held > 0, Latest: m.cfg.Latest(),
-		Owes: m.Fallback().Active, Holds: m.heldLately(), Serves: m.serves(),
+		Owes: m.Fallback().Active, Holds: m.heldLately(), Serves: m.serves(), Gaps: m.fallback.gaps,
 	}
 	list := func(cert chain.Certificate) {
 		if !whole {
@@ -116,6 +116,9 @@ func (m *Machine) OnReport(from chain.Key, report *wire.Report, now chain.Time) 
 	if slices.ContainsFunc(report.Orphans, func(c chain.Certificate) bool { return max(len(c.Signers), len(c.Signatures)) > chain.MaxSetSize }) {
 		return errors.New("its report has a certificate with too many signatures")
 	}
+	if len(report.Gaps) > gapsReported {
+		return errors.New("its report lists too many gaps")
+	}
 	if report.Fork < m.fork {
 		return nil
 	}
@@ -127,7 +130,7 @@ func (m *Machine) OnReport(from chain.Key, report *wire.Report, now chain.Time) 
 	if report.Fork == m.fork {
 		m.noteDemand(p, report)
 		p.noteOffers(report)
-		p.owes, p.holds, p.latest = report.Owes, report.Holds, report.Latest
+		p.owes, p.holds, p.latest, p.gaps = report.Owes, report.Holds, report.Latest, report.Gaps
 	}
 	if report.Fork == m.fork && p.serves != report.Serves {
 		p.serves, m.fallback.lookAt = report.Serves, 0

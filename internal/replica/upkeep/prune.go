@@ -61,10 +61,10 @@ func (m *Machine) within(block chain.Header, limit uint64) bool {
 
 // shed frees bytes at the cost of history, since a node that stops serves none.
 func (m *Machine) shed(bytes int64) {
-	maySnapshot, forgotten, spared := m.hasRoomForSnapshot(), min(m.cfg.Chain.Oldest().Tip.Seq, m.mayPrune()), m.cfg.Spared()
+	maySnapshot, dropForgotten := m.hasRoomForSnapshot(), m.dropBatches(min(m.cfg.Chain.Oldest().Tip.Seq, m.mayPrune()), m.cfg.Spared())
 	m.tidy("make room on the disk", func() (uint64, error) {
 		// Batches from before a fetched snapshot are still on disk, though no block leads to them.
-		if err := m.cfg.Store.Prune(forgotten, spared); err != nil {
+		if err := dropForgotten(); err != nil {
 			return 0, err
 		}
 		return m.cfg.Store.Shed(bytes, maySnapshot)
@@ -103,8 +103,19 @@ func (m *Machine) prune(limit uint64) {
 	spared := m.cfg.Spared()
 	firstSegment := m.cfg.Chain.Prune(through, spared)
 	m.cfg.Pruned(through)
-	m.cfg.Jobs.Run(jobs.Final, "prune batches", func() error { return m.cfg.Store.Prune(through.Tip.Seq, spared) }, nil)
+	m.cfg.Jobs.Run(jobs.Final, "prune batches", m.dropBatches(through.Tip.Seq, spared), nil)
 	if firstSegment > 0 {
 		m.cfg.DropBlocks(firstSegment)
+	}
+}
+
+// dropBatches returns the job that deletes the files below a batch.
+func (m *Machine) dropBatches(below uint64, spared map[chain.Hash]bool) func() error {
+	onlyBlocked := m.cfg.OnlyBlocked()
+	return func() error {
+		if err := m.cfg.Store.Prune(below, spared); err != nil || !onlyBlocked {
+			return err
+		}
+		return m.cfg.Store.PruneSettled(below, spared)
 	}
 }

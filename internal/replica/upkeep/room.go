@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/store"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 	shedEvery  = time.Second
 	// leastBlocks past the final one are taken on any disk, so that a reset can be carried and anchored.
 	leastBlocks = 8
+	// refetchAfter keeps a node from fetching snapshot after snapshot while its batches are still owed.
+	refetchAfter = time.Minute
 )
 
 // Disk is the room on the disk that holds a node's data, in bytes.
@@ -45,6 +48,9 @@ type room struct {
 	fruitless int
 	oldest    chain.Height
 	offered   int64
+	// replaceable is the bytes of batches that a fetched snapshot may settle, and unfitAt when one last settled too few.
+	replaceable int64
+	unfitAt     chain.Time
 }
 
 // SetDisk gives the latest measure of the disk.
@@ -73,8 +79,9 @@ func (m *Machine) keepRoom(in Input) {
 	}
 	switch {
 	case short <= 0:
-		m.fruitless = 0
+		m.fruitless, m.replaceable = 0, 0
 	case !m.busy && !in.Installing && m.cfg.Clock.Every(&m.shedAt, shedEvery):
+		m.replaceable = m.cfg.Store.BytesBelow(m.mayPrune())
 		m.shedHarder(short)
 	}
 }
@@ -105,10 +112,26 @@ func (m *Machine) HasRoomForBlocks() bool {
 		m.cfg.Chain.Head().Height < m.cfg.Chain.Final().Height+leastBlocks
 }
 
-// HasRoomToJump keeps no margin, since a fetched snapshot lets all that the node has stored go.
+// HasRoomToJump counts the room that the stored batches take, since a fetched snapshot usually lets them all go.
 func (m *Machine) HasRoomToJump() bool {
-	return m.disk.Size == 0 || m.disk.Free > m.nextSnapshotBytes()*17/16
+	lacking := m.lacksToJump()
+	return lacking == 0 || (lacking <= m.replaceable && m.now().Sub(m.unfitAt) >= refetchAfter)
 }
+
+func (m *Machine) lacksToJump() int64 {
+	if m.disk.Size == 0 {
+		return 0
+	}
+	return max(m.nextSnapshotBytes()*17/16-m.disk.Free, 0)
+}
+
+// Shortfall says what must go before a fetched snapshot can be saved.
+func (m *Machine) Shortfall() store.Shortfall {
+	return store.Shortfall{Bytes: m.lacksToJump(), Below: m.mayPrune(), Spared: m.cfg.Spared()}
+}
+
+// DidNotFit notes that a snapshot was fetched in vain.
+func (m *Machine) DidNotFit() { m.unfitAt = m.now() }
 
 func (m *Machine) nextSnapshotBytes() int64 { return max(m.cfg.Store.SnapshotBytes(), m.offered) }
 

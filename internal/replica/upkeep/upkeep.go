@@ -24,6 +24,8 @@ type Store interface {
 	SaveHead(*store.View) error
 	PruneLimit(retainBytes int64) uint64
 	Prune(throughSeq uint64, spared map[chain.Hash]bool) error
+	PruneSettled(throughSeq uint64, spared map[chain.Hash]bool) error
+	BytesBelow(seq uint64) int64
 	Shed(want int64, maySnapshot bool) (limit uint64, err error)
 }
 
@@ -49,6 +51,8 @@ type Config struct {
 	Log    *slog.Logger
 	// Spared returns the batches that a carry or fallback may still need.
 	Spared func() map[chain.Hash]bool
+	// OnlyBlocked says that it needs just those with a payment that is not settled.
+	OnlyBlocked func() bool
 	// Freeze passes done a view of the head state, or nil.
 	Freeze func(tip chain.BatchRef, done func(*store.View))
 	// Pause stops or resumes the taking of payments.

@@ -32,6 +32,7 @@ type rig struct {
 	spared       map[chain.Hash]bool
 	sparedOnDisk []int
 	archived     uint64
+	stored       int64
 	snapshots    []chain.Height
 	pauses       []bool
 }
@@ -43,6 +44,7 @@ func (r *rig) AnchoredAt(h chain.Height) (int, bool) { return int(h), int(h) <= 
 func (r *rig) Finalize(chain.Header) error      { return nil }
 func (r *rig) Snapshots() []chain.Height        { return r.snapshots }
 func (r *rig) SnapshotBytes() int64             { return snapshotBytes }
+func (r *rig) BytesBelow(uint64) int64          { return r.stored }
 func (r *rig) PruneLimit(int64) uint64          { return r.known.Final().Tip.Seq }
 func (r *rig) Shed(int64, bool) (uint64, error) { return r.known.Final().Tip.Seq, nil }
 func (r *rig) Prune(_ uint64, spared map[chain.Hash]bool) error {
@@ -75,9 +77,10 @@ func newRig(t *testing.T) *rig {
 	r.m = New(Config{
 		SnapshotEvery: 4, MayPrune: func() uint64 { return r.archived },
 		Clock: &r.clock, Jobs: r.queue.Runner, Chain: r.known, Anchor: r, Store: r, Log: slog.New(slog.DiscardHandler),
-		Spared:    func() map[chain.Hash]bool { return r.spared },
-		Pause:     func(paused bool) { r.pauses = append(r.pauses, paused) },
-		Finalized: func(chain.Header) {}, Pruned: func(chain.Header) {}, DropBlocks: func(uint32) {},
+		Spared:      func() map[chain.Hash]bool { return r.spared },
+		OnlyBlocked: func() bool { return false },
+		Pause:       func(paused bool) { r.pauses = append(r.pauses, paused) },
+		Finalized:   func(chain.Header) {}, Pruned: func(chain.Header) {}, DropBlocks: func(uint32) {},
 	})
 	return r
 }
