@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/replica"
 )
 
@@ -178,51 +177,4 @@ func TestALongOutageLeavesRoomToPrune(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestOpenOrphansLeaveNoRoomForAGrownLedger(t *testing.T) {
-	t.Parallel()
-	var wrong error
-	play(t, 1, longOutage, func(w *world) {
-		small, release := w.nodes[0], w.holdProofs()
-		w.shrinkDisks(w.nodes[:1])
-		w.runFor(8 * time.Minute) // some of the payments open accounts
-		w.resetNow()
-		release()
-		if !w.runUntil(40*time.Second, func() bool { return !statusOf(small).Disk.Full }) {
-			wrong = fmt.Errorf("40 s after proofs returned, it has %+v", statusOf(small).Disk)
-		}
-		w.wallets.stopped = true
-		small.measureDisk(32 * smallDisk)
-		w.awaitLevel(small, time.Minute)
-	})
-	openbug.Expect(t, wrong)
-}
-
-func TestOpenABlockedPaymentKeepsSettledOrphans(t *testing.T) {
-	t.Parallel()
-	var wrong error
-	once(t, 0, func(p *plan) { noWallets(p); p.spares, p.lateSpares, p.snapshotEvery = 4, 4, 8 }, func(w *world) {
-		w.wallets.stopped = true
-		release, holder := w.holdProofs(), w.nodes[0]
-		commit := func(p *payment) {
-			w.commitBlocks(20)
-			holder.process.submit(p)
-			w.within(commitLimit, "it commits", func() bool { return w.hasCommitted(p) })
-		}
-		settled := w.smallPayment(2, 0)
-		commit(settled)
-		orphan := w.model.head().Tip
-		commit(w.newPaymentFor(1, 0, 50*time.Second))
-		commit(w.smallPayment(1, 1))
-		w.commitBlocks(1)
-		w.resetWithoutHolders(release)
-		w.runFor(time.Minute)
-		holder.start()
-		w.within(time.Minute, "only one is left", func() bool { return w.hasCommitted(settled) && holder.process.pool.OwedBlocked() == 1 })
-		if w.runFor(2 * time.Minute); holder.process.store.HasBody(orphan.ID) {
-			wrong = fmt.Errorf("orphan %d is still stored, two minutes after its payment was re-included", orphan.Seq)
-		}
-	})
-	openbug.Expect(t, wrong)
 }

@@ -9,7 +9,7 @@ import (
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
-// borrowedMark is an empty file. It says that the log may hold batches whose ancestors never came.
+// borrowedMark is an empty file. It says that the log may hold batches whose ancestors it lacks, though there is no snapshot.
 const borrowedMark = "borrowed"
 
 // A loan is the state after a batch that the stored ones don't lead to yet. Later batches are executed on it.

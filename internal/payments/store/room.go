@@ -113,6 +113,9 @@ func (b *Store) makeRoom(d *Download, short Shortfall) (err error) {
 	if short.Bytes > 0 {
 		return fmt.Errorf("%w, by %d bytes", ErrNoRoom, short.Bytes)
 	}
+	if err := disk.Replace(b.snapshots.dir, borrowedMark, disk.Bytes(nil)); err != nil {
+		return noRoomIfFull(err)
+	}
 	if err := b.saveSettled(files[:count], short.Spared); err != nil {
 		return noRoomIfFull(err)
 	}

@@ -245,21 +245,17 @@ func (f *fallback) waits(b *parted) (parent *parted, held bool) {
 // passHoles lets each batch that can be had pass a parent that does not come. The parent stays in the queue, in case its holder returns.
 func (m *Machine) passHoles() {
 	f, servers := &m.fallback, m.servers()
+	vain := m.askedInVain(servers)
 	hopeful := func(b *parted) bool {
-		return b.here || (b.tries == 0 && len(serving(servers, b.header.Seq)) > 0)
-	}
-	stalled := map[*peer]bool{}
-	for _, b := range f.queue {
-		stalled[b.waitingOn] = stalled[b.waitingOn] || b.tries > 1
+		return b.here || (vain[b] == 0 && len(serving(servers, b.header.Seq)) > 0)
 	}
 	for _, b := range f.queue {
-		if parent, held := f.waits(b); held && hopeful(b) {
-			b.skips = parent == nil || !hopeful(parent) || (b.stored && !parent.stored) ||
-				(!parent.here && deletedByAll(servers, stalled, parent.header.Seq))
+		if parent, held := f.waits(b); held && hopeful(b) && (parent == nil || !hopeful(parent) || (b.stored && !parent.stored)) {
+			b.skips = true
 		}
 	}
 	// Those that were asked for in vain must not fill the window.
-	slices.SortStableFunc(f.queue, func(a, b *parted) int { return cmp.Compare(min(a.tries, 1), min(b.tries, 1)) })
+	slices.SortStableFunc(f.queue, func(a, b *parted) int { return cmp.Compare(vain[a], vain[b]) })
 	f.starved, f.lookAt = 0, 0
 }
 

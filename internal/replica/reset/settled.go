@@ -53,9 +53,19 @@ func (p *peer) deleted(seq uint64) bool {
 	return i < len(p.gaps) && span(p.gaps[i]).has(seq)
 }
 
-// deletedByAll reports that a server calls a batch settled, and that any which offer it have let a request run out.
-// A liar could otherwise offer the whole gap, and cost a holeWait for every few batches in it.
-func deletedByAll(servers []*peer, stalled map[*peer]bool, seq uint64) bool {
-	return slices.ContainsFunc(servers, func(p *peer) bool { return p.deleted(seq) && p.gives(seq+1) }) &&
-		!slices.ContainsFunc(servers, func(p *peer) bool { return p.gives(seq) && !stalled[p] })
+// askedInVain gives 1 to each batch that has not come, and to each deleted one that only those who failed to send them offer.
+// A liar could otherwise offer a whole gap, and cost a holeWait for every few batches in it.
+func (m *Machine) askedInVain(servers []*peer) map[*parted]int {
+	vain, stalled := map[*parted]int{}, map[*peer]bool{}
+	for _, b := range m.fallback.queue {
+		stalled[b.waitingOn] = stalled[b.waitingOn] || b.tries > 1
+	}
+	for _, b := range m.fallback.queue {
+		deleted := func(p *peer) bool { return p.deleted(b.header.Seq) }
+		offers := func(p *peer) bool { return p.gives(b.header.Seq) && !stalled[p] }
+		if b.tries > 0 || (!b.here && slices.ContainsFunc(servers, deleted) && !slices.ContainsFunc(servers, offers)) {
+			vain[b] = 1
+		}
+	}
+	return vain
 }

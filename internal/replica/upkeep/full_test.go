@@ -63,3 +63,24 @@ func TestANodeShedsForTheSnapshotOnOffer(t *testing.T) {
 		t.Error("it waits for room that it could make")
 	}
 }
+
+func TestASnapshotThatNeedsTheBatchesRoomIsFetchedOnceAMinute(t *testing.T) {
+	r := newRig(t)
+	r.m.SetDisk(Disk{Free: snapshotBytes, Size: diskSize})
+	r.m.Offered(3 * snapshotBytes)
+	r.stored = 2 * snapshotBytes
+	if r.anchor(0, shedEvery); r.m.HasRoomToJump() {
+		t.Fatal("it fetches one that can't fit")
+	}
+	r.stored = 3 * snapshotBytes
+	if r.anchor(0, shedEvery); !r.m.HasRoomToJump() {
+		t.Fatal("it fetches none")
+	}
+	r.m.DidNotFit()
+	if r.anchor(0, refetchAfter-shedEvery); r.m.HasRoomToJump() {
+		t.Error("it fetches one after another")
+	}
+	if r.anchor(0, shedEvery); !r.m.HasRoomToJump() {
+		t.Error("it never tries again")
+	}
+}
