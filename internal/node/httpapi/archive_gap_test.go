@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -8,6 +9,11 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/payments/archive"
+	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/keys"
 )
 
 func TestAnArchiveListsWhatItHoldsFromBeforeAGap(t *testing.T) {
@@ -45,5 +51,21 @@ func TestAnArchiveListsWhatItHoldsFromBeforeAGap(t *testing.T) {
 		if page := get[api.AccountHistory](n, path+query); page.FromHeight != 7 {
 			t.Errorf("%q reaches past the gap, yet is from height %d", query, page.FromHeight)
 		}
+	}
+}
+
+func TestAWaitFindsWhatAnArchiveFillsInMeanwhile(t *testing.T) {
+	n := newTestNode(t)
+	paid := n.varyHistory()
+	n.keepArchive()
+	n.Prune(n.Final)
+	filling := must.Get(archive.Open(t.Context(), archive.Config{Genesis: n.Genesis, Verifier: keys.Verifier{}, Dir: disk.NewMemory()}))
+	watch := archive.Joined{Recent: n.History, Past: filling}.Watch(paid[0].ID(n.ChainID))
+	if _, err := watch(); !errors.Is(err, history.ErrUnknown) {
+		t.Fatalf("before the fill: %v", err)
+	}
+	must.Pass(t, filling.Take(t.Context(), n.server.Keeper.Archive, 0))
+	if record, err := watch(); err != nil || record.Receipt.Status != chain.StatusFinal {
+		t.Errorf("after the fill it is %q: %v", record.Receipt.Status, err)
 	}
 }

@@ -186,6 +186,13 @@ func (a *Archive) Missing() (count chain.Height) {
 	return count
 }
 
+func (a *Archive) blocksBelow(height chain.Height) (count chain.Height) {
+	for _, span := range a.Spans() {
+		count += min(span.Through.Height+1, height) - min(span.After.Height+1, height)
+	}
+	return count
+}
+
 // ErrNoRoom means that a step was not begun, because the disk is too full for it.
 var ErrNoRoom = errors.New("the disk has no room for the archive to grow")
 

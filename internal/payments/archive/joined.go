@@ -2,7 +2,6 @@ package archive
 
 import (
 	"errors"
-	"sync"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -31,11 +30,20 @@ func OrArchived[T any](past *Archive, recent T, failure error, ask func() (T, er
 // Watch returns a function that gives a payment's present receipt each time that it is called.
 func (j Joined) Watch(id chain.Hash) func() (history.Record, error) {
 	watch := j.Recent.Watch(id)
-	// What the archive takes later is in recent history first, so one search of it is enough.
-	archived := sync.OnceValues(func() (history.Record, error) { return j.archived(id) })
+	// The archive is searched again only once it has more blocks that recent history lacks.
+	var searched chain.Height
+	absent := false
 	return func() (history.Record, error) {
 		record, err := watch.Record()
-		return OrArchived(j.Past, record, err, archived)
+		return OrArchived(j.Past, record, err, func() (history.Record, error) {
+			older := j.Past.blocksBelow(j.Recent.Chain().FirstHeight)
+			if absent && older == searched && errors.Is(err, history.ErrUnknown) {
+				return record, err
+			}
+			found, failure := j.archived(id)
+			absent, searched = errors.Is(failure, history.ErrUnknown), older
+			return found, failure
+		})
 	}
 }
 
