@@ -123,6 +123,9 @@ func Open(cfg Config) (*History, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the receipt index, which can be deleted to have it rebuilt: %w", err)
 	}
+	if err := h.index.relabel(h.store); err != nil {
+		return nil, errors.Join(err, h.index.close())
+	}
 	// Every indexed batch is an orphan until a block is announced that holds it.
 	h.line.orphans = map[chain.Hash]*batch{}
 	for _, run := range h.index.runs {

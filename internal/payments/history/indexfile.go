@@ -22,7 +22,7 @@ import (
 //	each page that is not empty: slots, checksum (4)
 //
 // A run's label is its head's checksum, and a page's checksum starts from that and the page's number. Version 1 has
-// no labels. It is read as it is until it is pruned, since only it remembers the orphans that its release settled.
+// no labels. A run that was written after one of those names the label 0.
 const (
 	indexVersion    = 3
 	unlabelledIndex = 1
@@ -121,7 +121,7 @@ func (x *index) loadRun(run uint32, headerOf func(chain.Hash) (chain.BatchHeader
 	if err != nil {
 		return err
 	}
-	follows := len(x.files) == 0 || file.before == x.lastLabel
+	follows := len(x.files) == 0 || file.before == x.lastLabel || file.before == 0
 	x.files, x.lastLabel = append(x.files, file), file.label
 	if !follows {
 		return ErrDamaged

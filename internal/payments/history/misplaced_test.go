@@ -4,7 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"math/rand/v2"
+	"os"
 	"slices"
+	"syscall"
 	"testing"
 
 	"harbor.example/kestrel/chain"
@@ -52,5 +55,35 @@ func TestAnotherChainsIncidentsAreRefused(t *testing.T) {
 	c, _ := goldenChain(t)
 	if _, err := history.Open(history.Config{Genesis: &chain.Genesis{Name: "other"}, Store: c.Store, IndexDir: disk.NewMemory(), Dir: c.Dir}); !errors.Is(err, history.ErrDamaged) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestMisplacedPagesOfVersion1HideNoPayment(t *testing.T) {
+	c, ids := goldenChain(t)
+	old := load(string(must.Get(os.ReadFile("testdata/index-v1.txt"))))
+	// Each page gets other slots with a good checksum, as another run's page of that length has.
+	disktest.Rewrite(t, old, "run-0000000000", func(file []byte) []byte {
+		pages, start := file[4+binary.BigEndian.Uint32(file):], uint32(0)
+		for bound := range slices.Chunk(file[4+44:][:16], 4) {
+			if end := binary.BigEndian.Uint32(bound); end > start {
+				pages[start]++
+				binary.BigEndian.PutUint32(pages[end-4:], crc32.Checksum(pages[start:end-4], crc32.MakeTable(crc32.Castagnoli)))
+				start = end
+			}
+		}
+		return file
+	})
+	for _, failure := range []error{errors.New("power cut"), syscall.ENOSPC} {
+		for changes := range 8 {
+			dir := old.(*disk.Memory).Clone()
+			dir.FailAfter(changes, failure)
+			_, err := history.Open(history.Config{Genesis: c.Genesis, Layout: history.TinyLayout, Store: c.Store, IndexDir: dir, Dir: c.Dir})
+			if errors.Is(err, syscall.ENOSPC) {
+				t.Fatal(err)
+			}
+			c.IndexDir = dir.Crash(rand.New(rand.NewPCG(uint64(changes), 0)))
+			c.Restart()
+			wantAll(t, c.History, ids, chain.StatusCommitted)
+		}
 	}
 }
