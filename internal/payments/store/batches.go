@@ -31,9 +31,10 @@ type storedBatch struct {
 
 // A batchStore is every checked batch, of any fork, in the order of arrival.
 type batchStore struct {
-	dir     disk.Dir
-	chainID chain.Hash
-	log     *reclog.Log
+	dir       disk.Dir
+	chainID   chain.Hash
+	log       *reclog.Log
+	fileBytes int64
 	// indexing keeps an index from being written for a segment that is being dropped.
 	indexing sync.Mutex
 	// filling is the segment of the last batch saved, or else the newest. It is the Ledger lane's.
@@ -48,7 +49,7 @@ type batchStore struct {
 }
 
 func openBatches(dir disk.Dir, chainID chain.Hash, names []string, segmentBytes int64) (*batchStore, error) {
-	s := &batchStore{dir: dir, chainID: chainID, byID: map[chain.Hash]storedBatch{}, bySegment: map[uint32][]chain.Hash{}}
+	s := &batchStore{dir: dir, chainID: chainID, fileBytes: segmentBytes, byID: map[chain.Hash]storedBatch{}, bySegment: map[uint32][]chain.Hash{}}
 	var unindexed []uint32
 	skip := func(segment uint32) bool {
 		indexed := slices.Contains(names, indexName(segment)) && s.readIndex(segment)
@@ -115,9 +116,17 @@ func (s *batchStore) headers() []chain.BatchHeader {
 // newRecord begins a batch's record, whose body may then be written ahead.
 func (s *batchStore) newRecord() *reclog.Ahead { return s.log.Ahead(bodyOffset) }
 
+// isolateIfLarge gives a batch a file of its own. An orphan keeps its whole file, and the fallback's batches are the largest.
+func (s *batchStore) isolateIfLarge(body []byte) {
+	if int64(len(body)) >= s.fileBytes {
+		s.log.EndSegment(0)
+	}
+}
+
 // write adds a batch to the log. Nobody sees it until it is published.
 func (s *batchStore) write(batch *chain.Batch, record *reclog.Ahead) (storedBatch, error) {
 	s.unlistedFrom.Store(s.filling)
+	s.isolateIfLarge(batch.Body)
 	ref, err := record.Append(encodeRecord(batch))
 	return storedBatch{batch.Header, ref}, err
 }

@@ -93,6 +93,7 @@ func (d *Draft) Append(servings ...*Serving) error {
 	}
 	cores.Beside(total >= 4*leastBeside, func() {
 		if d.number == d.store.newestDraft {
+			d.store.batches.isolateIfLarge(d.body)
 			d.record.Grow(d.body)
 		}
 	}, func() { d.sealer.Absorb(d.body, d.ids) })

@@ -92,3 +92,23 @@ func TestPruningLeavesOnlyTheFilesOfSparedBatches(t *testing.T) {
 		t.Error("the orphan stays for good")
 	}
 }
+
+func TestABatchAsLargeAsAFileSharesNoneWithAnOrphan(t *testing.T) {
+	w := newWorld(t, 40, 1)
+	b := must.Get(Open(disk.NewMemory(), w.genesis, w.opening, Options{SegmentBytes: 1500}))
+	line, large := w.line(w.root, 40), 0
+	addAll(t, b, line)
+	for _, file := range b.batches.filesBelow(41) {
+		for _, id := range file.batches {
+			if len(must.Get(b.Batch(id)).Body) < 1500 {
+				continue
+			}
+			if large++; len(file.batches) > 1 {
+				t.Errorf("file %d has %d batches in %d bytes", file.segment, len(file.batches), file.bytes)
+			}
+		}
+	}
+	if large == 0 {
+		t.Error("no batch was large")
+	}
+}
