@@ -8,10 +8,10 @@ import (
 	"harbor.example/kestrel/internal/replica/peers"
 )
 
-// An archive waits for its next batch: briefly once a quorum has said that it lacks it, and otherwise long enough to outlast a restart.
+// An archive or a follower waits for its next batch: briefly once a quorum has said that it lacks it, and otherwise long enough to outlast a restart.
 const (
-	archiveGrace    = 5 * time.Second
-	archivePatience = 2 * time.Minute
+	historyGrace    = 5 * time.Second
+	historyPatience = 2 * time.Minute
 )
 
 // A stall is how long the node has stood at one batch while it was behind, and had someone to ask.
@@ -41,10 +41,10 @@ func (m *Machine) worthJumpingBeyond(goal Goal) (seq uint64, ok bool) {
 		return 0, false
 	case goal.Archive && published.Height < m.Anchor.Anchored()[0].Height:
 		return have, true // without the anchor's entries, the archive could not take what the node replays
-	case goal.Archive:
-		patience := archivePatience
+	case goal.Archive || (goal.Follower && !goal.Needed && !goal.DiskFull && published.Height > 0):
+		patience := historyPatience
 		if unclaimed && m.Peers.IncludeQuorum(tells) {
-			patience = archiveGrace
+			patience = historyGrace
 		}
 		return have, unserved && !goal.Unarchived && m.Clock.Reached(m.stall.since.Add(patience))
 	case goal.DiskFull || unserved:

@@ -64,3 +64,15 @@ func TestAnArchiveSpendsNoPatienceWhileItHearsNobody(t *testing.T) {
 		t.Error("it jumped at the word of the first peer to link")
 	}
 }
+
+func TestAFollowerKeepsItsHistoryThoughTheFirstPeerHasPruned(t *testing.T) {
+	r, lacks := newRig(100, 4), listsOnly(95)
+	r.goal.Follower = true
+	r.state.Rebase(r.Blocks[1])
+	if r.jumpsWithin(time.Minute, lacks) {
+		t.Fatal("it jumped at the word of the first peer to link")
+	}
+	if !r.jumpsWithin(time.Second, lacks, lacks, lacks) {
+		t.Error("it waits, though a quorum lacks its next batch")
+	}
+}

@@ -65,8 +65,8 @@ type Goal struct {
 	Votes bool
 	// Starting says that the node neither answers clients nor votes yet.
 	Starting bool
-	// Follower says that no quorum waits for this node.
-	Follower bool
+	// Follower says that no quorum waits for this node, and Needed that the validators may wait for its orphans.
+	Follower, Needed bool
 	// DiskFull says to fetch no batches, so that the node falls behind until it can prune.
 	DiskFull          bool
 	NoRoomForSnapshot bool

@@ -215,10 +215,7 @@ func TestFollowerWithHistoryJumpsOnlyIfItMust(t *testing.T) {
 	if r.step(0, wire.WantPiece); r.Downloading() {
 		t.Fatal("it jumps although a peer keeps its batches")
 	}
-	for range 7 {
-		r.step(peers.RetryBulk, wire.WantPiece)
-	}
-	if !r.Downloading() {
+	if !r.jumpsWithin(historyPatience+time.Second, wire.Status{Oldest: 1, Held: 100, Snapshots: []chain.Height{95}}) {
 		t.Error("it never jumps although nobody serves its batches")
 	}
 }
