@@ -12,6 +12,4 @@
 
 **Test.** `TestALongOutageLeavesRoomToPrune`.
 
-## Still open
-
-A full node that lacks the end of a carry needs its peers' snapshot to learn that its orphans are settled. If the ledger has outgrown its room meanwhile, it can neither save that snapshot nor safely delete them. It warns `disk_low`, and goes on once space is freed: `TestOpenOrphansLeaveNoRoomForAGrownLedger`. A fix would have to run on a snapshot that is only in memory. It was not built.
+It left [one case](orphans-leave-no-room-for-a-snapshot.md), in which the ledger outgrows the room.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestNodesThatAResetFindsFullMakeRoom`, with one of four, and the second half of `TestAPaymentBehindAGapStopsNoPruningButItsHolders`.
+**Test.** `TestNodesThatAResetFindsFullMakeRoom`, with one of four, and the second half of `TestAPaymentBehindAGapStopsNoPruning`.

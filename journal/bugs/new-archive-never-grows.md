@@ -13,3 +13,5 @@ That guess was itself a bug, and [is gone](empty-archive-never-starts.md).
 **Cost.** None is left.
 
 **Test.** `TestANodeSkipsNoEntryThatItsHistoryNeeds`, `TestAnOutlinePassesOverBlocksFromBeforeTheSummary`.
+
+The tester's script no longer reaches the case, since such a node now takes any snapshot on offer. `TestANewArchiveGrowsThoughItsNodeReplaysFromBeforeTheSummary` offers none, and fails if the outline does not pass over the replayed blocks.
