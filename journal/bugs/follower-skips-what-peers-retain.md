@@ -6,8 +6,10 @@
 
 **Cause.** [The same fault in archives](archive-skips-what-peers-retain.md) had been fixed for them alone.
 
-**Fix.** A follower with history waits as an archive does, also when its own slow link makes requests run out. It does not wait on a full disk, or while it is a leaver whose orphans the validators may need.
+**Fix.** A follower with history waits as an archive does, also when its own slow link makes requests run out. It does not wait once every validator has said that it lacks the batches, on a full disk, or while it is a leaver whose orphans the validators may need.
 
-**Cost.** It starts up to 5 s later, or 2 minutes if a peer claims the batches and serves none. `TestFollowerWithHistoryJumpsOnlyIfItMust` now allows that.
+**What failed.** Waiting 5 s even when all had answered made a follower late after a cut, in `TestASilentCutIsNoticedOnlyByThoseLeftOut`.
+
+**Cost.** It starts up to 5 s later if a validator is silent, or 2 minutes if a peer claims the batches and serves none. `TestFollowerWithHistoryJumpsOnlyIfItMust` now allows that.
 
 **Test.** `TestAFollowerKeepsItsHistoryThoughTheFirstPeerHasPruned`.

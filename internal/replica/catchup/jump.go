@@ -36,12 +36,17 @@ func (m *Machine) worthJumpingBeyond(goal Goal) (seq uint64, ok bool) {
 	unclaimed := m.Peers.Pick(keeps) == nil
 	// Liars can claim to keep old batches, so a refusal to serve counts too.
 	unserved := unclaimed || m.stuck()
+	runForHistory := goal.Follower && !goal.Needed && !goal.DiskFull && published.Height > 0
+	goneEverywhere := unclaimed && goal.Set.StakeOf(func(key chain.Key) bool {
+		p := m.Peers.Get(key)
+		return m.Peers.Serves(p) && tells(p)
+	}) == goal.Set.Total()
 	switch {
 	case goal.NoRoomForSnapshot:
 		return 0, false
 	case goal.Archive && published.Height < m.Anchor.Anchored()[0].Height:
 		return have, true // without the anchor's entries, the archive could not take what the node replays
-	case goal.Archive || (goal.Follower && !goal.Needed && !goal.DiskFull && published.Height > 0):
+	case goal.Archive || (runForHistory && !goneEverywhere):
 		patience := historyPatience
 		if unclaimed && m.Peers.IncludeQuorum(tells) {
 			patience = historyGrace
