@@ -2,16 +2,12 @@ package client
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
 	"harbor.example/kestrel/chain"
 )
-
-// A rawBody is an answer that is no JSON, and whose length is known.
-type rawBody []byte
 
 // checkBatches holds the rows against every batch from the anchored tip back to their time. Nothing
 // less proves a lone node's list whole, since the chain commits to no account's list, and no node has a past balance.
@@ -42,19 +38,14 @@ func (g *gathering) checkBatches(ctx context.Context) error {
 }
 
 func (g *gathering) checkBatch(ctx context.Context, header *chain.BatchHeader) error {
-	batch := chain.Batch{Body: make([]byte, int(header.Count)*chain.EntrySize)}
-	err := g.fromAny(ctx, func(node string) error {
-		err := g.call(ctx, fmt.Sprintf("%s/v1/batches/%s/body", node, header.ID()), 0, nil, rawBody(batch.Body))
-		if err == nil && sha256.Sum256(batch.Body) != header.BodyHash {
-			return chain.ErrWrongBody
-		}
+	var ids []chain.Hash
+	err := g.fromAny(ctx, func(node string) (err error) {
+		ids, err = g.paymentsIn(ctx, node, header, g.address)
 		return err
 	})
-	for i := 0; i < batch.Len() && err == nil; i++ {
-		if p := batch.Payment(i); p.From == g.address || p.To == g.address {
-			if _, listed := g.rows[p.ID(g.ChainID())]; !listed {
-				return fmt.Errorf("%w: payment %s is in batch %d", errLeftOut, p.ID(g.ChainID()), header.Seq)
-			}
+	for _, id := range ids {
+		if _, listed := g.rows[id]; !listed {
+			return fmt.Errorf("%w: payment %s is in batch %d", errLeftOut, id, header.Seq)
 		}
 	}
 	return err

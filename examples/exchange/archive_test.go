@@ -129,6 +129,9 @@ func TestArchivesServeWhatNodesHavePruned(t *testing.T) {
 	if must.Pass(t, catchUp(ctx, net.URLs[2], ordinary, all, book)); !maps.Equal(book.Balances, map[uint64]uint64{1: 10, 2: 10, 3: 10}) || len(book.Gaps) > 0 {
 		t.Errorf("the exchange credited %v, and has the gaps %v", book.Balances, book.Gaps)
 	}
+	if checkDoubts(ctx, all, book); len(book.Doubts) > 0 || len(book.Balances) != 3 {
+		t.Errorf("one archive's batches left the doubts %v, and the credits %v", book.Doubts, book.Balances)
+	}
 	// A payer that was down as long learns the fate of what it had stored, and of a rival.
 	rival := *first.Payment
 	rival.Amount++

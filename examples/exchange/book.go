@@ -37,6 +37,8 @@ type book struct {
 	// Unbroken gives a cursor from which each node was read with nothing left out.
 	Unbroken map[string]string `json:"unbroken"`
 	Gaps     []gap             `json:"gaps"`
+	// Doubts are the gaps again, kept until no one node can have hidden a deposit in them.
+	Doubts []gap `json:"doubts"`
 }
 
 func openBook(path string, chainID chain.Hash, account chain.Key) (*book, error) {
@@ -115,10 +117,10 @@ func (b *book) take(page client.Page, moveOn func()) error {
 			fresh = append(fresh, outcome)
 		}
 	}
-	cursors, gaps := maps.Clone(b.Cursors), slices.Clone(b.Gaps)
+	cursors, gaps, doubts := maps.Clone(b.Cursors), slices.Clone(b.Gaps), len(b.Doubts)
 	moveOn()
-	b.narrowGaps()
-	if fresh == nil && maps.Equal(cursors, b.Cursors) && slices.Equal(gaps, b.Gaps) {
+	b.Gaps, b.Doubts = b.narrow(b.Gaps, 1), b.narrow(b.Doubts, witnesses)
+	if fresh == nil && maps.Equal(cursors, b.Cursors) && slices.Equal(gaps, b.Gaps) && doubts == len(b.Doubts) {
 		return nil
 	}
 	if err := b.save(); err != nil {

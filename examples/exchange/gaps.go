@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"log"
+	"maps"
 	"slices"
 
 	"harbor.example/kestrel/api"
@@ -17,37 +18,40 @@ type gap struct {
 	To   string `json:"to"`
 }
 
-// before orders cursors. The empty one is the chain's start.
-func before(a, b string) bool {
+// compare orders cursors. The empty one is the chain's start.
+func compare(a, b string) int {
 	first, _ := api.ParseCursor(a)
 	second, _ := api.ParseCursor(b)
-	return first.Compare(second) < 0
+	return first.Compare(second)
 }
+
+func before(a, b string) bool { return compare(a, b) < 0 }
 
 // skip starts a node again at the oldest block that it has, and remembers what that leaves out.
 // The node keeps a cursor of its own, so no other can hide what it still has.
 func (b *book) skip(node string) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if i := slices.IndexFunc(b.Gaps, func(g gap) bool { return g.Node == node }); i >= 0 {
-		b.Gaps[i].To = "" // one for each node, or a liar could fill the book with them
-	} else {
-		b.Gaps = append(b.Gaps, gap{Node: node, From: b.Cursors[node]})
-	}
+	b.Gaps, b.Doubts = widen(b.Gaps, node, b.Cursors[node]), widen(b.Doubts, node, b.Cursors[node])
 	b.Cursors[node] = ""
 	return b.save()
 }
 
+// widen keeps one gap for each node, or a liar could fill the book with them.
+func widen(gaps []gap, node, from string) []gap {
+	if i := slices.IndexFunc(gaps, func(g gap) bool { return g.Node == node }); i >= 0 {
+		gaps[i].To = ""
+		return gaps
+	}
+	return append(gaps, gap{Node: node, From: from})
+}
+
 // noteNewcomer is for a node that has pruned, since it may have replaced one that was read only up to some earlier block.
 func (b *book) noteNewcomer(node string) {
-	farthest := ""
-	for _, cursor := range b.Cursors {
-		if before(farthest, cursor) {
-			farthest = cursor
-		}
-	}
-	if farthest != "" {
-		b.Gaps = append(b.Gaps, gap{Node: node, From: farthest})
+	cursors := slices.DeleteFunc(slices.SortedFunc(maps.Values(b.Cursors), compare), func(cursor string) bool { return cursor == "" })
+	if n := len(cursors); n > 0 {
+		b.Gaps = append(b.Gaps, gap{Node: node, From: cursors[n-1]})
+		b.Doubts = append(b.Doubts, gap{Node: node, From: cursors[max(0, n-witnesses)]})
 	}
 }
 
@@ -60,22 +64,28 @@ func (b *book) inherit(node string, listed map[string]*client.Client) {
 			b.Gaps[i].Node = node
 		}
 	}
+	// Such a doubt would never get its end. Each listed node has its own for what it has not given.
+	b.Doubts = slices.DeleteFunc(b.Doubts, func(g gap) bool { return listed[g.Node] == nil && g.To == "" })
 }
 
-// narrowGaps takes out of each gap what some node has been read through.
-func (b *book) narrowGaps() {
-	for i := range b.Gaps {
-		g := &b.Gaps[i]
+// narrow takes out of each gap what so many nodes have been read through.
+func (b *book) narrow(gaps []gap, nodes int) []gap {
+	for i := range gaps {
+		g := &gaps[i]
 		if g.To == "" {
 			g.To = b.Cursors[g.Node]
 		}
+		var past []string
 		for node, cursor := range b.Cursors {
 			if since, known := b.Unbroken[node]; known && !before(g.From, since) && before(g.From, cursor) {
-				g.From = cursor
+				past = append(past, cursor)
 			}
 		}
+		if slices.SortFunc(past, compare); len(past) >= nodes {
+			g.From = past[len(past)-nodes]
+		}
 	}
-	b.Gaps = slices.DeleteFunc(b.Gaps, func(g gap) bool { return g.To != "" && !before(g.From, g.To) })
+	return slices.DeleteFunc(gaps, func(g gap) bool { return g.To != "" && !before(g.From, g.To) })
 }
 
 func (b *book) gapsOf(node string) []gap {

@@ -100,6 +100,16 @@ func collect(ctx context.Context, c *client.Client, book *book, pollEvery time.D
 			}
 		})
 	}
+	readers.Go(func() {
+		for {
+			select {
+			case <-time.After(doubtEvery):
+				checkDoubts(ctx, c, book)
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
 	readers.Wait()
 	close(failures)
 	return <-failures

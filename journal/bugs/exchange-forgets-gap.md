@@ -11,5 +11,3 @@
 **Cost.** One more read when a node is added.
 
 **Test.** `TestAGapOutlastsAChangeOfNodes`.
-
-**A liar can close a gap,** as a tester saw from reading. It need only say that it keeps those blocks and that they hold no deposit. That costs no deposit which an honest listed node still has, since each is read from its own cursor. To demand two nodes would leave a gap open for good beside one honest archive, so the manual says whose word it is. `TestOpenALiarClosesTheExchangesGap` gives the book such a page.

@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+// Scan finds an account's anchored payments between two cursors, so that no node can leave one out. It downloads all the chain's
+// batches of that span, newest first, and gives take a page for each. To go on after an error, pass the last Next as through.
+// It includes the whole of each cursor's own batch, unless after is that batch's end. An empty after is the chain's start.
+func (c *Client) Scan(ctx context.Context, account chain.Key, after, through string, take func(Page) error) error {
+	first, isFirst := api.ParseCursor(after)
+	last, isLast := api.ParseCursor(through)
+	if (!isFirst && after != "") || !isLast {
+		return api.Refuse(api.CodeBadRequest, "%.60q and %.60q are not both cursors that a node gave out", after, through)
+	}
+	anchored, err := c.anchoredAccount(ctx, account)
+	if err != nil {
+		return err
+	} else if anchored.block.Tip.Seq < last.Seq {
+		return fmt.Errorf("batch %d is not anchored", last.Seq)
+	}
+	var headers []chain.BatchHeader
+	for next := anchored.block.Tip; next.Seq > 0 && endOf(next).Compare(first) > 0; headers = headers[1:] {
+		var page Page
+		err := c.sweep(ctx, func(node string) (err error) {
+			if len(headers) == 0 {
+				headers, err = c.headers(ctx, node, next, int(min(max(next.Seq-first.Seq, 1), headersAtOnce)))
+			}
+			if err == nil && next.Seq <= last.Seq {
+				page.Outcomes, err = c.outcomesIn(ctx, node, &headers[0], account)
+			}
+			return err
+		})
+		if err == nil && next.Seq <= last.Seq {
+			page.Next = endOf(headers[0].ParentRef()).String()
+			err = take(page)
+		}
+		if err != nil {
+			return fmt.Errorf("batch %d: %w", next.Seq, err)
+		}
+		next = headers[0].ParentRef()
+	}
+	return nil
+}
+
+func endOf(batch chain.BatchRef) api.Cursor { return api.CursorAt(batch, math.MaxUint32) }
+
+func (c *Client) outcomesIn(ctx context.Context, node string, header *chain.BatchHeader, account chain.Key) ([]Outcome, error) {
+	ids, err := c.paymentsIn(ctx, node, header, account)
+	outcomes := make([]Outcome, len(ids))
+	for i := 0; i < len(ids) && err == nil; i++ {
+		outcomes[i], err = c.proveFirm(ctx, node, ids[i], Final)
+	}
+	return outcomes, err
+}
+
+// A rawBody is an answer that is no JSON, and whose length is known.
+type rawBody []byte
+
+// paymentsIn downloads a batch, and returns the IDs of an account's payments in it.
+func (c *Client) paymentsIn(ctx context.Context, node string, header *chain.BatchHeader, account chain.Key) (ids []chain.Hash, err error) {
+	if header.Count == 0 {
+		return nil, nil
+	}
+	batch := chain.Batch{Body: make([]byte, int(header.Count)*chain.EntrySize)}
+	if err := c.call(ctx, fmt.Sprintf("%s/v1/batches/%s/body", node, header.ID()), 0, nil, rawBody(batch.Body)); err != nil {
+		return nil, err
+	} else if sha256.Sum256(batch.Body) != header.BodyHash {
+		return nil, chain.ErrWrongBody
+	}
+	for i := range batch.Len() {
+		if p := batch.Payment(i); p.From == account || p.To == account {
+			ids = append(ids, p.ID(c.ChainID()))
+		}
+	}
+	return ids, nil
+}
