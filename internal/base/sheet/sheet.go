@@ -65,7 +65,7 @@ type Table struct {
 	// above are the rows that sorting has put before the header.
 	above, below part
 	amounts      amounts
-	loner        loner
+	lastRow      lastRow
 	laterTitles  []Note
 }
 
