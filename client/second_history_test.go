@@ -20,18 +20,31 @@ import (
 	"harbor.example/kestrel/keys"
 )
 
-func TestTheHeadOfAnotherHistoryIsRefused(t *testing.T) {
+func TestAnotherHistoryIsBelievedOnlyIfItLosesNoFinalBlock(t *testing.T) {
 	world := anchortest.New(1, 1, time.Hour)
-	history := func(began chain.Time, proofs int) *authority.Authority {
+	seconds := map[*authority.Authority]*chain.Header{}
+	// history anchors a block for each letter, which names its batch.
+	history := func(began chain.Time, batches string) *authority.Authority {
 		a := must.Get(authority.Open(world.Genesis, world.Anchor, keys.Verifier{}, disk.NewMemory(), began))
-		for range proofs {
-			must.Pass(t, a.Prove(began, world.Run(a.Log(), a.Log().Checkpoint(), 0, 1)))
+		for i, name := range []byte(batches) {
+			block := a.Log().Child(a.Log().Checkpoint(), 0)
+			block.Tip = chain.BatchRef{ID: chain.Hash{name}, Seq: uint64(i + 1)}
+			must.Pass(t, a.Prove(began, []chain.Certificate{world.Commit(a.Log(), block)}))
+			if i <= 1 {
+				seconds[a] = &block
+			}
 		}
 		return a
 	}
 	var serving atomic.Pointer[authority.Authority]
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		a := serving.Load()
+		if r.URL.Path == "/v1/first-proof" {
+			entry := anchor.Entry{Proof: seconds[a]}
+			entry.Signature = world.Anchor.Sign(entry.Digest(world.ID))
+			_ = json.NewEncoder(w).Encode(entry)
+			return
+		}
 		terms, since := a.Log().Terms(0), min(must.Get(strconv.ParseUint(r.FormValue("since"), 10, 64)), a.Log().Len())
 		must.Do(terms.Challenge.UnmarshalText([]byte(r.FormValue("challenge"))))
 		terms.Since = anchor.Prefix{Len: since, Hash: a.Log().HashAt(since)}
@@ -42,15 +55,24 @@ func TestTheHeadOfAnotherHistoryIsRefused(t *testing.T) {
 	defer site.Close()
 	c := must.Get(New(Config{Genesis: world.Genesis, Anchor: site.URL, Nodes: []string{site.URL}}))
 	defer c.Close()
-	serving.Store(history(1, 2))
-	must.Get(c.freshTerms(t.Context(), 0))
-	for name, other := range map[string]*authority.Authority{
-		"an old backup": history(1, 1), "as long": history(2, 2), "longer": history(2, 3),
-	} {
+	others := map[string]*authority.Authority{"an old backup": history(1, "a"), "as long": history(2, "ax"), "longer": history(2, "axy")}
+	first, restored := history(1, "ab"), history(2, "abc")
+	serving.Store(first)
+	seen := must.Get(c.freshTerms(t.Context(), 0))
+	refuses := func(name string, other *authority.Authority) {
 		serving.Store(other)
 		if _, err := c.freshTerms(t.Context(), 0); !errors.Is(err, anchor.ErrDiverged) {
 			t.Fatalf("%s: got %v", name, err)
 		}
+	}
+	for name, other := range others {
+		refuses(name, other)
+	}
+	seen.Fork++
+	refuses("one that has lost a reset", restored)
+	seen.Fork--
+	if terms := must.Get(c.freshTerms(t.Context(), 0)); c.terms.Load() != terms {
+		t.Error("the client does not hold the restored anchor to its new log")
 	}
 }
 

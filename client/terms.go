@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/anchor"
@@ -26,9 +27,26 @@ func (c *Client) freshTerms(ctx context.Context, cursor uint64) (*anchor.Terms, 
 	if err == nil {
 		err = terms.Check(c.checker.ChainID, c.checker.Anchor, c.checker.Verifier, q)
 	}
+	if errors.Is(err, anchor.ErrDiverged) && c.losesNothing(ctx, last, terms) {
+		q.Since = anchor.Prefix{}
+		err = terms.Check(c.checker.ChainID, c.checker.Anchor, c.checker.Verifier, q)
+	}
 	if err != nil {
 		return nil, err
 	}
 	c.terms.CompareAndSwap(last, terms) // only terms that extend the ones held may replace them
 	return terms, nil
+}
+
+// losesNothing reports whether a log that has changed still has every reset and final batch of the last terms.
+// A restore keeps those, but may lose entries that no validator had yet, or log them anew.
+func (c *Client) losesNothing(ctx context.Context, last, next *anchor.Terms) bool {
+	final := last.Checkpoint
+	if next.Fork < last.Fork || next.Checkpoint.Height < final.Height {
+		return false
+	} else if next.Checkpoint.Tip == final.Tip || final.Tip.Seq == 0 {
+		return true
+	}
+	proved, err := c.firstAnchored(ctx, final.Height, final.Tip.Seq)
+	return err == nil && c.leadsTo(ctx, final.Tip, proved.Tip)
 }

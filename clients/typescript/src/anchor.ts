@@ -2,7 +2,7 @@ import { ensure, messageOf } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import { request, textOf, within } from "./http.js";
 import { newSeed } from "./key.js";
-import { verifyEntry, verifyTerms } from "./proof.js";
+import { continues, verifyEntry, verifyTerms } from "./proof.js";
 import { Entry, fromJSON, type Header, Terms } from "./shapes.js";
 
 const gone = 410;
@@ -15,6 +15,8 @@ export class Anchor {
     private readonly url: string,
     private readonly genesis: Genesis,
     private readonly patienceMs: number,
+    /** Throws unless a batch is a tip or one of its ancestors. */
+    private readonly checkAncestor: (batch: Header["tip"], tip: Header["tip"], signal: AbortSignal) => Promise<void>,
   ) {}
 
   /** The latest terms that any call has had. */
@@ -49,8 +51,21 @@ export class Anchor {
     // A restored anchor may have lost that part of its log, and then this client starts as a new one does.
     if (response.status === gone && last) return this.#ask(signal, cursor);
     ensure(response.status === 200, `HTTP status ${response.status}`);
-    const terms = verifyTerms(this.genesis, fromJSON(Terms, await textOf(response)), challenge, last);
-    if (!last || terms.log.len >= (this.#last?.log.len ?? 0n)) this.#last = terms;
+    const said = fromJSON(Terms, await textOf(response));
+    const restored = last && !continues(said, last) && (await this.#losesNothing(last, said, signal).catch(() => false));
+    const terms = verifyTerms(this.genesis, said, challenge, restored ? { ...last, log: said.since } : last);
+    if (!last || restored || terms.log.len >= (this.#last?.log.len ?? 0n)) this.#last = terms;
     return terms;
+  }
+
+  /**
+   * Reports whether a log that has changed still has every reset and final batch of the last terms.
+   * A restore keeps those, but may lose entries that no validator had yet, or log them anew.
+   */
+  async #losesNothing({ fork, checkpoint: final }: Terms, next: Terms, signal: AbortSignal): Promise<boolean> {
+    if (next.fork < fork || next.checkpoint.height < final.height) return false;
+    if (next.checkpoint.tip.id === final.tip.id || !final.tip.seq) return true;
+    await this.checkAncestor(final.tip, (await this.firstProof(final.height, final.tip.seq, signal)).tip, signal);
+    return true;
   }
 }

@@ -54,17 +54,13 @@ export class Client {
         `${witnesses} witnesses among ${urls.length} nodes; want at least 1, and no more than there are nodes`,
       );
     }
-    const nodes = urls.map((url) => new Node(url, genesis.chainID, patienceMs));
-    const anchor = new Anchor(cleanURL(config.anchor), genesis, patienceMs);
+    const all = urls.map((url) => new Node(url, genesis.chainID, patienceMs));
+    const [nodes, ancestry] = [new Nodes(all, witnesses), new Ancestry()];
+    const anchor = new Anchor(cleanURL(config.anchor), genesis, patienceMs, (batch, tip, signal) =>
+      nodes.sweep(signal, (node) => ancestry.check(node, batch, tip, signal)),
+    );
     this.genesis = genesis;
-    this.chain = {
-      genesis,
-      nodes: new Nodes(nodes, witnesses),
-      anchor,
-      floor: new Floor(),
-      ancestry: new Ancestry(),
-      patienceMs,
-    };
+    this.chain = { genesis, nodes, anchor, floor: new Floor(), ancestry, patienceMs };
   }
 
   /** Asks the anchor and each node once, and names each that is down or not of this chain. A settings page calls it. */

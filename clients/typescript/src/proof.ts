@@ -148,15 +148,16 @@ function verifyCertificate({ chainID }: Genesis, certificate: Certificate, terms
 export function verifyTerms({ chainID, anchor }: Genesis, terms: Terms, challenge: Hex, last?: Terms): Terms {
   ensure(terms.challenge === challenge, "the terms answer another challenge");
   ensure(signed(anchor, termsHash(chainID, terms), terms.signature), "the terms are not signed by this chain's anchor");
-  ensure(
-    !last?.log.len || (terms.since.len === last.log.len && terms.since.hash === last.log.hash),
-    "the anchor has signed a second history: its log no longer starts as it did",
-  );
+  ensure(!last || continues(terms, last), "the anchor has signed a second history: its log no longer starts as it did");
   if (last?.set_hash === terms.set_hash) return { ...terms, validators: last.validators };
   const validators = ranked(terms.validators);
   ensure(setHash(validators) === terms.set_hash, "the validators are not the set that the anchor signed for");
   return { ...terms, validators };
 }
+
+/** Reports whether the log of some terms starts with that of earlier ones. */
+export const continues = ({ since }: Terms, { log }: Terms): boolean =>
+  !log.len || (since.len === log.len && since.hash === log.hash);
 
 /** Returns an account, and the anchored block at which it held that. The caller must see that the block is recent. */
 export function verifyBalance(genesis: Genesis, proof: BalanceProof, address: Hex): Holding & { block: Header } {

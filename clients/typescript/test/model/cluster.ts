@@ -1,6 +1,7 @@
 // Three nodes and an anchor, which answer in place of fetch.
 
 import { expiryOf } from "../../src/expiry.js";
+import { digest } from "../../src/hashes.js";
 import { isVoid } from "../../src/orders.js";
 import { Anything, fromJSON, type Hex, type Payment, parsePayment, toJSON } from "../../src/shapes.js";
 import { idOf, Ledger } from "./ledger.js";
@@ -33,6 +34,8 @@ export class Cluster {
   stalled = false;
   anchorHeld = false;
   anchorDown = false;
+  /** Names the anchor's log. */
+  history = "the first";
   /** The share of requests that are lost, and of answers. */
   loss = 0;
   /** The first block that the nodes keep. */
@@ -140,7 +143,7 @@ export class Cluster {
   }
 
   #ofAnchor(query: URLSearchParams): Answer {
-    if (query.has("challenge")) return [200, this.ledger.terms(query.get("challenge") ?? "")];
+    if (query.has("challenge")) return [200, this.ledger.terms(query.get("challenge") ?? "", digest(this.history))];
     const block = this.ledger.blocks[Number(query.get("height"))];
     return block && block.header.height <= this.ledger.anchored ? [200, this.ledger.entryOf(block)] : refusal(404, "not_found");
   }

@@ -149,8 +149,8 @@ export class Ledger {
     return { status: "dropped", proof: { payment, account, ...this.#seal(this.final) } };
   }
 
-  terms(challenge: Hex): object {
-    const log = { len: 0n, hash: zero };
+  terms(challenge: Hex, history: Hex): object {
+    const log = { len: 1n, hash: history };
     const terms = {
       challenge,
       log,
