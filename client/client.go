@@ -69,6 +69,8 @@ type shared struct {
 	proven proven
 	walks  walks
 	rows   provedRows
+	// postSize is the most payments that one post carries.
+	postSize atomic.Int64
 }
 
 // anchorCalls are those of a remote.Client.
@@ -121,6 +123,7 @@ func New(cfg Config) (*Client, error) {
 		walks:  walks{byTip: map[chain.BatchRef]*walk{}},
 		rows:   provedRows{most: rowsKept},
 	}
+	c.postSize.Store(api.MaxBulkPayments)
 	return c, nil
 }
 

@@ -50,6 +50,8 @@ type errand struct {
 	spreadVoids map[chain.Payment]bool
 	// uncompared has the keys of the orders that another book may have paid since they were signed.
 	uncompared map[string]bool
+	// toldWaiting says that Wallet.Waiting has been called.
+	toldWaiting bool
 	// halt is why the errand must not go on.
 	halt error
 }
@@ -302,7 +304,7 @@ func (e *errand) await(ctx context.Context, node string, a *attempt, postings []
 		return a.refusal
 	}
 	started := time.Now()
-	if a.next != nil {
+	if a.next != nil && (!a.stuck || !e.takeOverWait()) {
 		var outcome Outcome
 		outcome, err = e.client.awaitAt(ctx, node, a.next.payment.ID(e.client.ChainID()), a.next.want, e.hold)
 		if err == nil {
@@ -321,6 +323,9 @@ func (e *errand) await(ctx context.Context, node string, a *attempt, postings []
 		var inWay error
 		busy, inWay = e.unblock(ctx, node, postings)
 		err = cmp.Or(inWay, err)
+		if ctx.Err() != nil {
+			e.leftStuck.CompareAndSwap(nil, &started)
+		}
 	}
 	if busy {
 		e.hold = e.client.patience

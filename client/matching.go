@@ -25,6 +25,8 @@ type Candidate struct {
 	// Time is when it paid, or else when the wallet first saw it unanchored, or its expiry if that is earlier.
 	// It is 0 for an order that has not paid.
 	Time chain.Time `json:"time,omitempty"`
+	// Undecided marks one of a Preview's Others that the payroll has no answer for yet.
+	Undecided bool `json:"undecided,omitempty"`
 
 	number   uint64
 	order    *Entry
@@ -134,10 +136,12 @@ func (p *Preview) match(b *book, v *view, chainID chain.Hash) {
 			strangers.add(c)
 			p.HeldFrom, p.HeldUntil = min(cmp.Or(p.HeldFrom, c.Time), c.Time), max(p.HeldUntil, c.Time)
 			p.asksHeld = p.asksHeld || possible(c)
+			c.Undecided = possible(c) && p.payroll.IfHeld == ""
 		} else {
 			orders.add(c)
 			p.name(c.order)
 			p.asksRepeated = p.asksRepeated || possible(c)
+			c.Undecided = possible(c) && p.payroll.IfRepeated == ""
 			if unfinished[c.Payroll] && possible(c) {
 				p.unfinished = c.Payroll
 			}

@@ -54,6 +54,12 @@ func (w *Wallet) stillWaiting(ctx context.Context, v *view, below uint64) map[ui
 	return listed
 }
 
+// takeOverWait reports, once, that an earlier call's wait would be over by now. Otherwise short calls would never get to unblock.
+func (w *Wallet) takeOverWait() bool {
+	since := w.leftStuck.Load()
+	return since != nil && time.Since(*since) >= w.client.patience && w.leftStuck.CompareAndSwap(since, nil)
+}
+
 // unblock sends what the book has for the unused nonces below some payments, and reports whether there is anything.
 // It leaves alone a nonce that the book never had, whose payment a reset may be carrying.
 // If a stopped payroll's rows are among them, it sends nothing and halts the errand.
@@ -119,6 +125,10 @@ func (e *errand) unblock(ctx context.Context, node string, own []posting) (busy 
 		}
 	})
 	w.blockedSince = awaited
+	if inWay != nil && w.Waiting != nil && !e.toldWaiting {
+		e.toldWaiting = true
+		w.Waiting(inWay)
+	}
 	if err != nil || len(ahead) == 0 {
 		return len(awaited) > 0, inWay
 	}

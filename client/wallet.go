@@ -20,6 +20,8 @@ import (
 type Wallet struct {
 	// Sending, if set, is told of each payment that Pay is about to send, before any node is.
 	Sending func(*chain.Payment)
+	// Waiting, if set, is told once of an order that holds a Cancel up. The call goes on.
+	Waiting func(why error)
 
 	client *Client
 	key    chain.Signer
@@ -30,6 +32,8 @@ type Wallet struct {
 	// unblocking covers blockedSince, which says when each Signed order was first found in the way.
 	unblocking   sync.Mutex
 	blockedSince map[string]time.Time
+	// leftStuck is when a call began a wait that its deadline cut short, before it could look for what was in the way.
+	leftStuck atomic.Pointer[time.Time]
 	// attended has the keys of the orders that a call is seeing through, and has recalled if it must.
 	attended sync.Map
 	// finalNonce is the account's, as last read.

@@ -154,6 +154,7 @@ func (c *walletCancelCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		wallet.Waiting = func(why error) { fmt.Fprintf(os.Stderr, "Still waiting: %v.\n", printable(why)) }
 		outcomes, err := wallet.Cancel(ctx, keys...)
 		if outcomes == nil {
 			return err

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"fmt"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -121,9 +122,9 @@ func TestAWalletDoesOnlyWhatItIsAsked(t *testing.T) {
 		s.says("wallet pay --file payroll.csv --name feb --repeated pay", "paid now 2")
 		s.write("payroll.csv", payrollOf(columns, payee, 1, 4, 2))
 		s.fails("wallet pay --file payroll.csv --name feb --repeated skip", "--repeated-since")
-		s.fails("wallet pay --file payroll.csv --name feb --record laptop", "--held skip")
+		s.fails("wallet pay --file payroll.csv --name feb --record laptop", "--held skip", "like a row, and may have paid it")
 		s.fails("wallet pay --file payroll.csv --name feb --record laptop --held skip", "--held-since")
-		s.accepts("wallet pay --file payroll.csv --name feb --record laptop --held-since 2999-01-01 --dry-run", "to pay now 3")
+		s.accepts("wallet pay --file payroll.csv --name feb --record laptop --held-since 2999-01-01 --dry-run", "to pay now 3", "like a row, but another debt")
 		s.accepts("wallet pay --file payroll.csv --name feb --repeated-since feb", "paid now 1 paid earlier 2")
 		s.hasFinal(payee, 10)
 	})
@@ -201,6 +202,20 @@ func TestADryRunNamesEveryOrderThatASkipCouldStartAt(t *testing.T) {
 	s.fails(march, `those match the order "first"`, `those match "feb"`, "--other-debts")
 	s.accepts(march+" --repeated-since first --other-debts feb", "paid now 1 paid earlier 1")
 	s.hasFinal(payee, 195)
+}
+
+func TestTheLimitOnSigningEndsNoRepeat(t *testing.T) {
+	t.Parallel()
+	net := devnettest.Start(t, time.Minute)
+	s, payee := newPayer(t, net, 0)
+	pay := "wallet pay " + payee + " 5 --id lost --wait final"
+	s.fails(pay+" --timeout 4s --node "+swallowing(t, net.URLs[0]), "may still pay")
+	for range 2 {
+		frozen := httptest.NewUnstartedServer(nil)
+		t.Cleanup(frozen.Close)
+		pay += " --node " + frozen.Listener.Addr().String()
+	}
+	s.says(pay+" --node "+net.URLs[0], "FINAL")
 }
 
 // accepts repeats a payroll's command with the token that its refusal gives.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -69,6 +70,14 @@ func (c *walletPayCommand) payOne(ctx context.Context, nodes *client.Client, wal
 	defer unsigned.Stop()
 	if err := c.To.check(ctx, nodes, wallet, strings.TrimSpace(given(c.ID))); err != nil {
 		return err
+	}
+	pending, err := wallet.Pending(ctx)
+	if err != nil {
+		return err
+	} else if slices.ContainsFunc(pending, func(e client.Entry) bool {
+		return e.Key == strings.TrimSpace(given(c.ID)) && (e.State == client.Sent || e.State == client.Cancelling)
+	}) {
+		unsigned.Stop() // an earlier run signed it
 	}
 	wallet.Sending = func(p *chain.Payment) {
 		unsigned.Stop()

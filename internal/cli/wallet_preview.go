@@ -269,7 +269,11 @@ func addCandidates(rows table, file *payrollFile, p *client.Preview) {
 		rows.add(fmt.Sprintf("line %d is paid by", file.lines[pair.Row]), describeCandidate(&pair.Candidate))
 	}
 	for i := range p.Others {
-		rows.add("like a row, but another debt", describeCandidate(&p.Others[i]))
+		label := "like a row, but another debt"
+		if p.Others[i].Undecided {
+			label = "like a row, and may have paid it"
+		}
+		rows.add(label, describeCandidate(&p.Others[i]))
 	}
 	if p.Unseen {
 		rows.add("taken for other debts", "all past payments that no node shows")

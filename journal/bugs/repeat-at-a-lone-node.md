@@ -2,7 +2,7 @@
 
 **Found by** a tester, a model, and left open by [an earlier fix](failed-recall-is-never-retried.md).
 
-**How it showed.** One device's posts were lost, and another paid the order. The first repeated it while only one node answered, and it was final twice. The new stories showed the same with every node up, during a reset of over 9 s.
+**How it showed.** One device's posts were lost, and another paid the order. The first repeated it while only one node answered, and it was final twice. The new stories showed the same with every node up, during a reset of over 9 s. Another tester showed it on real processes with one node of three frozen, which used up a short call's time for comparing.
 
 **Cause.** A comparison needs two nodes that are done with any reset. When it failed, the payment was sent all the same, since one node must be enough to see an order through.
 

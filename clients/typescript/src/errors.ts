@@ -74,7 +74,6 @@ interface HeldDetails {
   /** The nodes that never said whether they have the unseen payments, and those that never listed the waiting ones. */
   silent?: string[] | undefined;
   unheard?: string[] | undefined;
-  /** The other such payments, oldest first. */
 }
 
 /** The order has been cancelled, and its key is spent. */

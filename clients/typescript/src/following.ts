@@ -35,6 +35,9 @@ export class Following {
   /** When each payment was first found waiting for a lower nonce. It outlasts a call, which may be shorter than the grace. */
   readonly #blockedSince = new Map<Hex, number>();
 
+  /** The nonce that calls have last been waiting for. A short call ends before a node's turn does, so their waits add up. */
+  #gap?: { nonce: bigint; since: number };
+
   /** The nonces of the payments that some call is following, and has recalled if it must. */
   readonly #attended = new Set<bigint>();
 
@@ -121,18 +124,24 @@ export class Following {
     const { chain, record } = this.desk;
     const moved = new AbortController();
     const id = paymentID(chain.genesis.chainID, payment);
+    const clearWay = async (node: Node, waitsFor: bigint, hurried = false) => {
+      if (waitsFor >= payment.nonce) return;
+      const blockedSince = this.#blockedSince.get(id) ?? performance.now();
+      this.#blockedSince.set(id, blockedSince);
+      await this.#clearWay(node, waitsFor, payment.nonce, performance.now() - blockedSince >= signedGraceMs, hurried, watch);
+    };
+    const onGap = async (node: Node, nonce: bigint) => {
+      if (this.#gap?.nonce !== nonce) this.#gap = { nonce, since: performance.now() };
+      else if (performance.now() - this.#gap.since >= chain.patienceMs) await clearWay(node, nonce);
+    };
     const beforePost = async (node: Node, waitsFor?: bigint) => {
       await watch.recall?.(node);
       this.#attended.add(payment.nonce);
-      if (waitsFor !== undefined && waitsFor < payment.nonce) {
-        const blockedSince = this.#blockedSince.get(id) ?? performance.now();
-        this.#blockedSince.set(id, blockedSince);
-        await this.#clearWay(node, waitsFor, payment.nonce, performance.now() - blockedSince >= signedGraceMs, watch);
-      }
+      if (waitsFor !== undefined) await clearWay(node, waitsFor);
       await this.#shield.cover(payment.nonce, signal);
       if (entry && (await record.find(entry.key, signal))?.state !== entry.state) moved.abort();
     };
-    const wish = { id, payment, want, onChange, beforePost };
+    const wish = { id, payment, want, onChange, beforePost, onGap };
     const proven = await new Wait(chain, wish, AbortSignal.any([signal, moved.signal])).untilProven().catch((error: unknown) => {
       if (!moved.signal.aborted) throw error;
       return undefined;
@@ -148,11 +157,11 @@ export class Following {
   }
 
   /** Posts what the book has for the nonces from one up to another. Their tab may have closed, or a node given them up. */
-  async #clearWay(node: Node, from: bigint, to: bigint, voidSigned: boolean, watch: Watch): Promise<void> {
+  async #clearWay(node: Node, from: bigint, to: bigint, voidSigned: boolean, hurried: boolean, watch: Watch): Promise<void> {
     if (this.#clearing.has(node)) return;
     this.#clearing.add(node);
     try {
-      await survey(this.desk, watch.signal);
+      if (!hurried) await survey(this.desk, watch.signal); // A short call has no time for it.
       const isInWay = ({ nonce }: Payment) => nonce < to && !this.#attended.has(nonce) && !watch.onlyVoids;
       await recall(this.desk, node, ({ state, payment }) => state === "sent" && isInWay(payment), watch.signal);
       // Each payment that turns out to be dropped leaves a nonce to void.

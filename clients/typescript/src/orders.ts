@@ -5,7 +5,7 @@ import { Proven } from "./proof.js";
 import { Hash, Payment, Uint } from "./shapes.js";
 
 const State = v.picklist(["recorded", "held", "lapsed", "signed", "sent", "cancelling", "paid", "dropped", "cancelled"]);
-/** Only paid, dropped and cancelled are closed. docs/typescript.md says what each means. */
+/** Only paid, dropped and cancelled are closed. docs/wallets.md says what each means. */
 export type State = v.InferOutput<typeof State>;
 export type Move = "sign" | "send" | "hold" | "adopt" | "cancel" | "pay" | "overdraw" | "lapse";
 

@@ -80,6 +80,8 @@ export interface Wish {
   onChange?: ((outcome: Outcome) => void) | undefined;
   /** Is told of the lowest nonce that the payment was last said to wait for. It may end the wait's signal. */
   beforePost?: (node: Node, waitsFor?: bigint) => Promise<void>;
+  /** Is told the first time that a node says which nonce the payment waits for. */
+  onGap?: (node: Node, waitsFor: bigint) => Promise<void>;
 }
 
 /** A Wait follows one payment from node to node. */
@@ -90,6 +92,7 @@ export class Wait {
   /** How long a node gets. Each node forwards what it is sent, so this grows when the cluster is slow. */
   #stayMs: number;
   #waitsFor: bigint | undefined;
+  #toldOfGap = false;
   /** The nodes whose history begins after the payment's nonce was used. */
   readonly #tooYoung = new Set<Node>();
 
@@ -151,6 +154,10 @@ export class Wait {
       }
       ensure(!covers.cutOff, cutOff);
       if (onChange) await this.#showProgress(node, said);
+      if (this.#waitsFor !== undefined && !this.#toldOfGap) {
+        this.#toldOfGap = true;
+        await this.wish.onGap?.(node, this.#waitsFor);
+      }
       ensure(said.reason !== "given_up", "it is overloaded, and has given the payment up");
       if (performance.now() - began > this.#stayMs) {
         this.#stayMs = Math.max(chain.patienceMs, Math.min(1.5 * this.#stayMs, longestStayMs));

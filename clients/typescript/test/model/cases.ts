@@ -70,6 +70,36 @@ export class Scene {
 }
 
 export const cases: Record<string, (s: Scene) => Promise<void>> = {
+  async "a restored anchor is believed again, unless it has lost a final block or a reset"(s) {
+    const { cluster } = s;
+    const [{ ledger }, client] = [cluster, new kestrel.Client(cluster.config(9))];
+    const refused = () => fails(client.fork(briefly()), /second history/);
+    cluster.reset(1);
+    await s.time.pass(5000);
+    cluster.anchorHeld = true;
+    await client.fork();
+    cluster.history = "restored";
+    ledger.anchored--;
+    await refused();
+    ledger.anchored++;
+    ledger.fork--;
+    await refused();
+    ledger.fork++;
+    const { header } = ledger.final;
+    const { tip } = header;
+    header.tip = { ...tip, id: digest("another batch") };
+    await refused();
+    [header.tip, cluster.anchorHeld] = [tip, false];
+    await s.time.pass(5000);
+    same(await client.fork(briefly()), "1");
+  },
+
+  async "short calls fill a gap that one of them left"(s) {
+    await s.lose(order(1));
+    for (let i = 0; i < 6; i++) await fails(s.wallet.pay({ to, amount: 2n }, "final", briefly()), /^Unsettled/);
+    await s.paid("1,2,2,2,2,2,2");
+  },
+
   async "a key pays once, and only on its first terms"(s) {
     const results = await Promise.all([s.wallet, s.wallet, s.open(s.texts)].map((w) => w.pay(order(1), "final")));
     for (const node of s.cluster.nodes) node.down = true;
