@@ -41,7 +41,7 @@ func (n *node) makeRoom(ctx context.Context, measure func() (replica.Disk, error
 			}
 			owed, err := mayBeOwed()
 			if err == nil {
-				err = n.store.Prune(min(limit, n.mayPrune()), owed)
+				err = n.store.Prune(min(limit, n.mayPrune()), n.store.WithDescendants(owed))
 			}
 			if err != nil {
 				return err

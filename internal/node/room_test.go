@@ -73,3 +73,31 @@ func TestASmallDiskThatIsFullOfFinalBatchesIsPrunedWithNoFurtherBatch(t *testing
 		t.Errorf("%d of %d batches are left", left, batches)
 	}
 }
+
+func TestAStartOnAFullDiskKeepsTheEmptyOrphansAfterAnOwedOne(t *testing.T) {
+	h, room := newCluster(t, 1, 0).homes[0], replica.Disk{Size: 8 << 30}
+	opening := func() (io.ReadCloser, error) { return h.OpenAccounts() }
+	books := must.Get(store.Open(disk.NewMemory(), h.Genesis, opening, store.Options{SegmentBytes: 4096}))
+	run := func(length int, at chain.Time) []chain.BatchRef {
+		refs := []chain.BatchRef{books.Base().Tip}
+		for i := range length {
+			refs = append(refs, must.Get(books.Build(refs[i], h.Genesis.Time+at, nil, 0)).Header.Ref())
+		}
+		return refs[1:]
+	}
+	orphans, anchored := run(100, 1), run(200, 2)
+	must.Pass(t, books.Finalize(chain.Header{Height: 1, Tip: anchored[199]}), books.Snapshot())
+	n, next := &node{store: books, log: slog.New(slog.DiscardHandler)}, room
+	must.Do(n.makeRoom(t.Context(), func() (replica.Disk, error) {
+		room, next.Free = next, room.Size
+		return room, nil
+	}, func() (map[chain.Hash]bool, error) { return map[chain.Hash]bool{orphans[0].ID: true}, nil }))
+	for _, orphan := range orphans {
+		if !books.HasBody(orphan.ID) {
+			t.Fatalf("orphan %d is gone", orphan.Seq)
+		}
+	}
+	if books.HasBody(anchored[100].ID) {
+		t.Error("it made no room")
+	}
+}

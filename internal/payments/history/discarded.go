@@ -97,3 +97,19 @@ func (h *History) saveDiscarded() error {
 	h.line.discardsUnsaved = err != nil
 	return disk.UnlessFull(err)
 }
+
+// noteDeletedOrphans needs the lock. The store deletes an orphan only once its payments are settled, so no later block drops any.
+func (h *History) noteDeletedOrphans() {
+	for id, b := range h.line.orphans {
+		if _, kept := h.store.BatchHeader(id); !kept && b.deletedBy == 0 {
+			_, _, final := h.store.Final(chain.Key{})
+			b.deletedBy = final.Seq
+		}
+	}
+}
+
+// deletedSince reports that an orphan can't be read, though a batch from seq on may have dropped its payments. It needs the lock.
+func (h *History) deletedSince(orphan *batch, seq uint64) bool {
+	_, kept := h.store.BatchHeader(orphan.ID)
+	return !kept && (orphan.deletedBy == 0 || orphan.deletedBy >= seq)
+}

@@ -1,12 +1,14 @@
 package history_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/history/historytest"
 )
 
@@ -77,5 +79,78 @@ func TestTheIndexIsPrunedAroundARevertedPayment(t *testing.T) {
 		wantWhole(t, c)
 		wantAll(t, c.History, []chain.Hash{reverted.ID(c.ChainID)}, chain.StatusReverted)
 		must.Pass(t, c.History.Scrub(func() error { return nil }))
+	}
+}
+
+// A thinnedStore has deleted one batch.
+type thinnedStore struct {
+	history.Store
+	deleted chain.Hash
+}
+
+func (s *thinnedStore) BatchHeader(id chain.Hash) (chain.BatchHeader, bool) {
+	header, kept := s.Store.BatchHeader(id)
+	return header, kept && id != s.deleted
+}
+
+func (s *thinnedStore) Entry(id chain.Hash, index int) (chain.Payment, bool, error) {
+	if id == s.deleted {
+		return chain.Payment{}, false, errors.New("not found")
+	}
+	return s.Store.Entry(id, index)
+}
+
+// readOn returns a stream's last event ID, and whether it told of a drop.
+func readOn(f *history.Follower) (last string, told bool, err error) {
+	for idle := false; !idle && err == nil; {
+		var events []history.Event
+		events, idle, err = f.Next()
+		for _, e := range events {
+			receipt, _ := e.Data.(chain.Receipt)
+			last, told = e.ID, told || receipt.Status == chain.StatusDropped
+		}
+	}
+	return last, told, err
+}
+
+func TestAStreamMissesNoDropOfAPrunedOrphanOrIsToldSo(t *testing.T) {
+	for _, deletes := range []bool{false, true} {
+		c := historytest.New(2, start)
+		store := &thinnedStore{Store: c.Store}
+		c.WrappedStore = store
+		c.Restart()
+		anchorAfter := func(d time.Duration) {
+			c.Now = c.Now.Add(d)
+			c.Commit()
+			c.Finalize(c.Head().Height)
+		}
+		sender, orphan := c.Wallets[0].Public(), c.Commit(c.Pay(0, 1, 1, 0))
+		c.Reset()
+		live := must.Get(c.History.Follow("", &sender))
+		for range 3 {
+			anchorAfter(time.Second)
+		}
+		before, _, _ := readOn(live)
+		stalled := must.Get(c.History.Follow(before, &sender))
+		anchorAfter(time.Hour)
+		if _, told, err := readOn(live); !told {
+			t.Fatal("an open stream is not told: ", err)
+		}
+		if c.Prune(c.Final - 2); deletes {
+			store.deleted = orphan.Header.ID()
+		}
+		anchorAfter(time.Second)
+		anchorAfter(time.Second)
+		if _, told, err := readOn(stalled); !told && !errors.Is(err, history.ErrGone) {
+			t.Errorf("with the batch deleted %t, a stream missed the drop: %v", deletes, err)
+		}
+		if _, err := c.History.Follow(before, &sender); errors.Is(err, history.ErrGone) != deletes {
+			t.Errorf("with the batch deleted %t, a resume got %v", deletes, err)
+		}
+		after, _, err := readOn(live)
+		must.Pass(t, err)
+		if _, _, err := readOn(must.Get(c.History.Follow(after, &sender))); err != nil {
+			t.Errorf("a stream that has missed nothing got %v", err)
+		}
 	}
 }

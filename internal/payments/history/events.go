@@ -91,6 +91,9 @@ func (h *History) Follow(lastID string, account *chain.Key) (*Follower, error) {
 	if slices.ContainsFunc(missed, func(e event) bool { return h.pending.lacks(e.closed) }) {
 		return nil, errDropsForgotten
 	}
+	if err := f.account.checkOrphansKept(missed); err != nil {
+		return nil, err
+	}
 	f.account.begin(missed[0], offset)
 	return f, nil
 }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"slices"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -145,20 +146,42 @@ func lacksHistory(err error) bool { return errors.Is(err, ErrGone) || errors.Is(
 func (a *accountFeed) listOrphans() (err error) {
 	a.h.mu.RLock()
 	defer a.h.mu.RUnlock()
+	if a.event.batches[0].Seq <= a.h.line.dropsLostThrough {
+		return errDropsForgotten
+	}
 	if a.orphansStale {
-		a.reverted = nil
-		s := search{table: byAccount, key: a.address, first: lastRun}
-		for _, b := range a.h.line.orphans {
-			s.first, s.last = min(s.first, b.run), max(s.last, b.run)
-		}
-		err = a.h.index.find(s, func(at place) bool {
-			if at.batch.height == 0 && !at.batch.gone {
-				a.reverted = append(a.reverted, at)
-			}
-			return true
-		})
+		a.reverted, err = a.inOrphans()
 	}
 	a.unchecked, a.reverted, a.orphansStale, a.wantsOrphans = a.reverted, nil, false, false
+	return err
+}
+
+// inOrphans needs the lock.
+func (a *accountFeed) inOrphans() (places []place, err error) {
+	s := search{table: byAccount, key: a.address, first: lastRun}
+	for _, b := range a.h.line.orphans {
+		s.first, s.last = min(s.first, b.run), max(s.last, b.run)
+	}
+	err = a.h.index.find(s, func(at place) bool {
+		if at.batch.height == 0 && !at.batch.gone {
+			places = append(places, at)
+		}
+		return true
+	})
+	return places, err
+}
+
+// checkOrphansKept fails if some missed events may have dropped a payment of an orphan that is gone. It needs the lock.
+func (a *accountFeed) checkOrphansKept(missed []event) error {
+	i := slices.IndexFunc(missed, func(e event) bool { return e.name == api.EventFinal && len(e.batches) > 0 })
+	if i < 0 {
+		return nil
+	}
+	first := missed[i].batches[0].Seq
+	places, err := a.inOrphans()
+	if first <= a.h.line.dropsLostThrough || slices.ContainsFunc(places, func(at place) bool { return a.h.deletedSince(at.batch, first) }) {
+		return errDropsForgotten
+	}
 	return err
 }
 
@@ -168,6 +191,8 @@ func (a *accountFeed) tellReverted(emit func(uint64, chain.Receipt)) error {
 		at := a.unchecked[0]
 		record, err := a.recordAt(at)
 		switch {
+		case lacksHistory(err) && a.deletedSince(at.batch, first):
+			return errDropsForgotten
 		case lacksHistory(err):
 		case err != nil:
 			return err
@@ -180,6 +205,12 @@ func (a *accountFeed) tellReverted(emit func(uint64, chain.Receipt)) error {
 		a.unchecked = a.unchecked[1:]
 	}
 	return nil
+}
+
+func (a *accountFeed) deletedSince(orphan *batch, seq uint64) bool {
+	a.h.mu.RLock()
+	defer a.h.mu.RUnlock()
+	return a.h.deletedSince(orphan, seq)
 }
 
 func (a *accountFeed) recordAt(at place) (Record, error) {

@@ -263,6 +263,7 @@ func (h *History) Finalized(header chain.Header) {
 				batches: slices.Clone(h.line.added(h.line.final, header.Height)), closed: closed,
 			})
 			h.line.finalize(header.Height)
+			h.noteDeletedOrphans()
 		})
 		// Once orphans are settled the replica stops listing them, so only the index can remember them.
 		if slices.ContainsFunc(h.index.open(), func(b *batch) bool { return b.height == 0 && !b.gone && b.Seq <= header.Tip.Seq }) {

@@ -25,6 +25,8 @@ type batch struct {
 	hidden bool
 	// discarded says that a reset is known to have taken it off the chain. At a start, every batch is an orphan at first.
 	discarded bool
+	// deletedBy is the final batch as of when the store was first seen to have deleted this orphan, or 0.
+	deletedBy uint64
 }
 
 func newBatch(header *chain.BatchHeader) *batch {
@@ -57,6 +59,8 @@ type timeline struct {
 	orphanPayments uint64
 	// discardsUnsaved says that the orphans that are discarded have changed.
 	discardsUnsaved bool
+	// dropsLostThrough is the last batch that can have dropped a payment of an orphan that is gone.
+	dropsLostThrough uint64
 }
 
 func (t *timeline) height() chain.Height { return t.base + chain.Height(max(len(t.blocks), 1)-1) }
@@ -164,7 +168,11 @@ func (t *timeline) startAt(base *chain.Header, tipTime chain.Time) {
 	t.base, t.final, t.fork = base.Height, max(t.final, base.Height), max(t.fork, base.Fork)
 	for _, b := range t.orphans {
 		// A skip is no pruning: it deletes no batch, and what it passes over may settle payments that nobody has asked for yet.
-		if needed := b.discarded && (!onChain || t.unsettled(b)); b.Seq <= base.Tip.Seq && !needed {
+		// A stream may also have yet to hear of a drop in any block after the base.
+		if needed := b.discarded && (!onChain || b.maxExpires >= t.blocks[0].time.Seconds()); b.Seq <= base.Tip.Seq && !needed {
+			if b.discarded {
+				t.dropsLostThrough = base.Tip.Seq
+			}
 			b.gone = true
 			t.adopt(b)
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -173,4 +174,20 @@ func (b *Store) forgetSettled(below uint64) error {
 	}
 	b.settled.headers.Store(nil)
 	return b.batches.dir.Remove(settledName)
+}
+
+// WithDescendants adds to some orphans the later ones, through which a certificate leads to them.
+func (b *Store) WithDescendants(orphans map[chain.Hash]bool) map[chain.Hash]bool {
+	anchored, all := map[chain.Hash]bool{}, maps.Clone(orphans)
+	for header, kept := b.BatchHeader(b.finalAt().ID); kept; header, kept = b.BatchHeader(header.Parent) {
+		anchored[header.ID()] = true
+	}
+	headers := slices.AppendSeq(b.Stored(), maps.Values(b.Settled()))
+	slices.SortFunc(headers, func(a, b chain.BatchHeader) int { return cmp.Compare(a.Seq, b.Seq) })
+	for i := range headers {
+		if id := headers[i].ID(); all[headers[i].Parent] && !anchored[id] {
+			all[id] = true
+		}
+	}
+	return all
 }
