@@ -13,4 +13,4 @@
 
 **Cost.** The request's hash changed. A renewal may come before a halted chain's last blocks are anchored, and the new fork then carries them.
 
-**Tests.** `TestAnchoringAHaltedChainPutsOffNoRenewal` took 16.7 s after ordinary blocks and 12.7 s after a fork block, and takes 9.2 to 9.7 s now. `TestRequestsForAForkOutlastOnlyTheBlocksThatTheirAskersHadSeen` holds the other side. [Two lags remain](lag-is-paid-twice.md).
+**Tests.** `TestAnchoringAHaltedChainPutsOffNoRenewal` took 16.7 s after ordinary blocks and 12.7 s after a fork block, and takes 9.2 to 9.7 s now. `TestRequestsForAForkOutlastOnlyTheBlocksThatTheirAskersHadSeen` holds the other side. The tester's scenario passed in one run, with the block 7.3 s after the last start. Its payments waited 43 s there, and 38 s before, as joiners on 20 Mbit/s then lost round after round. [Two lags remain](lag-is-paid-twice.md).

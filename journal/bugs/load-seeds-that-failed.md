@@ -22,9 +22,9 @@ Five failed, from 303000000 on. Four were [swamped owners](hand-overs-swamp-an-o
 
 Seed 2 was once seen to fail, at a commit that nobody noted. It passed when we ran it, so we know no cause.
 
-## Two random seeds with batches of two, not fixed
+## Two random seeds with batches of two
 
-Other sweeps found these, each once in thousands. Both cost seconds and lose nothing. They are regressions, but pass only because later changes reshuffled them. The first has [since been fixed](lost-run-drips.md).
+Other sweeps found these, each once in thousands. Both cost seconds and lose nothing. Later changes reshuffled them, so [the first](lost-run-drips.md) and [the second](hub-relays-runs-through-spokes.md) were fixed with directed tests.
 
 - **771517, at `0edcfc9`.** No peer had an owner's run of 16. The owner's own turns took two at a time, which kept the run alive and its credit used. A fresh payment thus missed its normal wait, and would have gone to the next owner at 2 s.
-- **302858.** In a thin graph with a bare quorum, a carry took half of the 10 s. The only able owner's run then did not get through the relays, and the payment waited for that owner's turn. The seed forces even one payment through relays, as no real node does.
+- **302858.** In a thin graph with a bare quorum, a carry took half of the 10 s. The only able owner's run then did not get through the relays, and the payment waited for that owner's turn.

@@ -162,3 +162,18 @@ func TestOrphansCrossANodeThatBorrowedTheState(t *testing.T) {
 		w.expectNoneRevoked()
 	})
 }
+
+// The hub owns every sender, and its runs are large enough for relays. But a spoke can pass its shard to nobody.
+func TestAHubsRunsReachItsSpokes(t *testing.T) {
+	t.Parallel()
+	shape := func(p *plan) { noWallets(p); p.validators, p.alwaysBusy, p.directBytes = 7, true, 1 }
+	play(t, 2, shape, func(w *world) {
+		w.keepOnly(func(low, _ int) bool { return low == 0 })
+		w.commitBlocks(5)
+		for nonce := range uint64(5) {
+			pay := w.smallPayment(1, nonce)
+			w.nodes[6].process.submit(pay)
+			w.within(3*time.Second, "a payment commits", func() bool { return w.hasCommitted(pay) })
+		}
+	})
+}

@@ -3,6 +3,7 @@ package spread
 import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/peers"
 )
 
 // An audience is the validators that could take one of this node's runs when it was sent to them.
@@ -16,6 +17,18 @@ func (o *Owner) presentAudience() audience {
 		}
 	}
 	return present
+}
+
+// canRelay reports that half of the relays' stake is in the audience. The rest may lack the links to pass a shard on, as a hub's spokes do.
+func (a audience) canRelay(relays peers.Relays) bool {
+	var able, total chain.Stake
+	for _, v := range relays {
+		total += v.Stake
+		if a[v.Key] {
+			able += v.Stake
+		}
+	}
+	return able >= total-able
 }
 
 // repeatRuns sends this node's runs to those that missed them, if they are needed to confirm them, as joiners are after a reset.

@@ -173,6 +173,7 @@ func (o *Owner) cutRun(planner func() Planner, present audience) SendJob {
 	}
 	room, spare, known, plan := min(o.runs.credit.room(o.Self), MaxRun), o.runs.credit.spare(o.Self), o.known.count(), planner()
 	held, usual := o.runs.credit.of(o.Self).held, o.runs.credit.usual()
+	mayRelay := present.canRelay(plan.Relays)
 	return func() func() Outgoing {
 		lot := o.Pool.Cut(now, own.number, room, spare, rations)
 		if lot.Len() == 0 {
@@ -181,7 +182,7 @@ func (o *Owner) cutRun(planner func() Planner, present audience) SendJob {
 		own.body, lot.Places = o.Packer.Pack(nil, lot.Payments, known)
 		own.name = pack.Name(own.body)
 		out := Outgoing{ToAll: own.message()}
-		relayed := len(own.body)*len(plan.Relays) > cmp.Or(o.DirectBytes, directRunBytes) && held+lot.Len() > busiest*usual
+		relayed := mayRelay && len(own.body)*len(plan.Relays) > cmp.Or(o.DirectBytes, directRunBytes) && held+lot.Len() > busiest*usual
 		if relayed {
 			plan.Relays = plan.Relays.Levelled()
 			out = o.bundled(plan, wire.Bundle{Fork: at.Fork, Height: at.Height, After: own.after}, own.body)
