@@ -13,6 +13,7 @@ const leastHanded = 500
 // An outbox has the payments that are due at an owner. Every node may hold the same backlog, and if all
 // handed it over at once, its owner would have no time to vote. So blocks set the pace.
 type outbox struct {
+	// entries are in order of age.
 	entries []*entry
 	// sent counts those that have gone to peers since the last block, and paid the clients' payments that it took.
 	sent, paid int
@@ -25,17 +26,30 @@ func (o *outbox) add(e *entry, nextStop int8) {
 // sendOutbox may send a quarter of a batch more than the last block paid. Each beat leaves half of that for what comes later.
 func (p *Pool) sendOutbox(now chain.Time, owners Owners) {
 	o := &p.handovers.outbox
-	until := (o.sent + max(owners.Batch()/4, leastHanded) + o.paid + 1) / 2
-	due := slices.DeleteFunc(o.entries, func(e *entry) bool { return e.gone })
-	if o.sent < until && o.sent+len(due) > until {
-		due = sortedBy(due, func(e *entry) uint64 { return p.blocksAway(now, e) })
+	growth := max(owners.Batch()/4, leastHanded)
+	until := (o.sent + growth + o.paid + 1) / 2
+	o.entries = slices.DeleteFunc(o.entries, func(e *entry) bool { return e.gone })
+	due := o.entries
+	if room := until - o.sent; room > 0 && len(due) > room {
+		// The oldest may be junk, so they get only half of the growth.
+		due = p.soonestFirst(now, due, room*growth/2/(growth+o.paid))
 	}
-	taken := 0
-	for ; taken < len(due) && o.sent < until; taken++ {
-		due[taken].queued = false
-		p.handOn(now, due[taken], owners)
+	for ; len(due) > 0 && o.sent < until; due = due[1:] {
+		due[0].queued = false
+		p.handOn(now, due[0], owners)
 	}
-	o.entries = slices.Delete(due, 0, taken)
+	o.entries = slices.DeleteFunc(o.entries, func(e *entry) bool { return !e.queued })
+}
+
+// soonestFirst takes some of the oldest with no gap before them to be able to pay at once, or younger ones would pass them for ever.
+func (p *Pool) soonestFirst(now chain.Time, due []*entry, oldest int) []*entry {
+	return sortedBy(due, func(e *entry) uint64 {
+		away := p.blocksAway(now, e)
+		if away > 0 && oldest > 0 && e.Nonce < e.sender.gap {
+			away, oldest = 0, oldest-1
+		}
+		return away
+	})
 }
 
 // blocksAway guesses how soon a payment can pay. Only fees bring one to 0, so junk holds up no sender that is paying.

@@ -54,3 +54,26 @@ func TestJunkKeepsNoPayrollFromItsOwner(t *testing.T) {
 		}
 	}
 }
+
+func TestYoungerPaymentsDoNotKeepAnOldOneFromItsOwner(t *testing.T) {
+	const older, younger = 1000, 20_000
+	overdraft := pay(0, 0)
+	overdraft.Amount = plenty
+	for name, probes := range map[string][]chain.Payment{"a sender's later ones": run(0, 0, 10), "an overdraft": {overdraft}} {
+		r := newRig(t, roomy)
+		for sender := 1; sender <= older+younger; sender++ {
+			if r.submit(0, pay(sender, 0)); sender == older {
+				r.submit(0, probes...)
+			}
+		}
+		handed := 0
+		for now := chain.Time(0); r.nonces[key(0)] < uint64(len(probes)) && handed < younger; now += 1000 {
+			some := r.handOverBeats(now, 4)
+			r.block(now+1000, some...)
+			handed += len(some)
+		}
+		if handed > 2*older {
+			t.Errorf("%s: %d payments had been handed over by then, and only %d were older", name, handed, older)
+		}
+	}
+}
