@@ -1,6 +1,6 @@
 // Package catchup owns the fetching of what a node lacks, and the limits on serving what others lack.
 // A goal, peers' statuses and their answers go in. Out come requests, through the table of peers,
-// and the data that is ready to be checked or installed. No source is trusted, and none can extend a wait.
+// and the data that is ready to be checked or installed. No source is trusted, and each gets a bounded time.
 package catchup
 
 import (

@@ -23,6 +23,13 @@ type answer struct {
 	unsent int
 }
 
+// send drops a repeat of an answer that is still on its way, as a real link does.
+func (l *sharedLink) send(ask peers.Ask, bytes int) {
+	if !slices.ContainsFunc(*l, func(a *answer) bool { return a.Ask == ask }) {
+		*l = append(*l, &answer{ask, bytes})
+	}
+}
+
 // carry returns the answers that so many more bytes complete.
 func (l *sharedLink) carry(bytes int) (arrived []peers.Ask) {
 	sending := map[chain.Key]*answer{}
@@ -41,7 +48,7 @@ func (l *sharedLink) carry(bytes int) (arrived []peers.Ask) {
 	return arrived
 }
 
-// A joiner fetches 200 orphans of count payments over its own link. Some validators claim them, and the others do not.
+// A joiner fetches a snapshot, or 200 orphans of count payments, over its own link. Some validators claim them, and the others do not.
 type joiner struct {
 	megabits, count, sources, others int
 	// The first sources are liars, which answer only for so long.
@@ -75,8 +82,8 @@ func fetchOrphans(j joiner) error {
 			behind = max(behind-max(time.Second, time.Duration(count)*25*time.Microsecond), 0)
 		}
 		for _, ask := range r.net.TakeAsks() {
-			if passed < answersFor[ask.To] && !slices.ContainsFunc(link, func(a *answer) bool { return a.Ask == ask }) {
-				link = append(link, &answer{ask, count * chain.EntrySize})
+			if passed < answersFor[ask.To] {
+				link.send(ask, count*chain.EntrySize)
 			}
 		}
 		for _, ask := range link.carry(j.megabits * 125 * int(tick.Milliseconds())) {

@@ -17,7 +17,11 @@ const (
 	// pieceBytes is the size of a whole piece.
 	pieceBytes    = 768 << 10
 	considerEvery = 200 * time.Millisecond
+	// A download has stalled after downloadStall with no piece, or after backedStall if an honest validator lists its snapshot.
 	downloadStall = 5 * time.Second
+	backedStall   = time.Minute
+	// longestPiece is what one takes on a link of 1 Mbit/s, beside another.
+	longestPiece = 13 * time.Second
 	// The batches that a snapshot would skip are not fetched for piecePause after each piece, up to longestPause in all.
 	piecePause   = 2 * time.Second
 	longestPause = 30 * time.Second
@@ -36,7 +40,10 @@ type download struct {
 	snapshot Snapshot
 	height   chain.Height
 	requests map[uint64]*transfer
-	accepted chain.Time
+	// accepted is when the last piece was, and kept when the download was last found to be the best despite a stall.
+	accepted, kept chain.Time
+	// pieceTime is how long one takes. It falls at once and rises slowly, so only a long run of liars can stretch it.
+	pieceTime time.Duration
 	// backed says that an honest validator is among those that list the snapshot.
 	backed     bool
 	installing bool
@@ -91,13 +98,42 @@ func (m *Machine) fetchSnapshot(goal Goal) (install Snapshot) {
 	case d.requests[0] != nil && m.Peers.Pick(d.sources()) == nil:
 		// It was retired just as it was chosen, so a newer one is listed.
 		*d = download{began: d.began, next: now.Add(considerEvery)}
-	case m.Clock.Reached(d.accepted.Add(downloadStall)):
+	case m.hopeless(goal):
 		m.Log.Warn("gave up on a snapshot that no peer serves", "height", d.height)
 		*d = download{began: d.began, next: now.Add(peers.RetryBulk)}
 	default:
 		m.pullPieces()
 	}
 	return nil
+}
+
+// hopeless reports that a download has stalled, and that giving it up would not just start the same one again.
+func (m *Machine) hopeless(goal Goal) bool {
+	d := &m.download
+	stall := max(downloadStall, 4*d.pieceTime)
+	if d.backed && !d.isLoan() {
+		stall = backedStall
+	}
+	if !m.Clock.Reached(max(d.accepted, d.kept).Add(stall)) {
+		return false
+	}
+	if d.isLoan() {
+		return true
+	}
+	d.kept = m.Clock.Now()
+	best, _ := m.bestListed(goal)
+	return best.Height != d.height
+}
+
+// overdue reports that a piece should have come, if the link were all that it waited for. Pieces may come in any order.
+func (m *Machine) overdue(t *transfer) bool {
+	d := &m.download
+	wait := max(2*d.pieceTime, peers.RetryBulk)
+	// Before the first piece only a stall hints at a slow link. Slowing down sooner would cost a loan some of its few tries.
+	if d.pieceTime == 0 && m.Clock.Now().Sub(t.began) >= downloadStall {
+		wait = longestQueue
+	}
+	return m.Clock.Reached(max(t.askedAt, d.accepted).Add(wait))
 }
 
 func (d *download) sources() func(*peers.Peer) bool {
@@ -115,7 +151,7 @@ func (m *Machine) pullPieces() {
 		}
 		if t := d.requests[index]; !t.checking && (room || t.Tries() > 0) {
 			want := wire.Want{Kind: wire.WantPiece, From: uint64(d.height), ID: d.snapshot.Block().Tip.ID, Count: index}
-			room = m.pull(t, want, peers.Sources{Claims: d.sources()}, i == 0) && room
+			room = m.pull(t, want, peers.Sources{Claims: d.sources()}, i == 0 && (t.Tries() == 0 || m.overdue(t))) && room
 		}
 	}
 }
@@ -196,6 +232,7 @@ func (m *Machine) OnPiece(p *peers.Peer, piece *store.SnapshotPiece) Snapshot {
 		return nil
 	}
 	m.land(d.requests[piece.Index])
+	d.pieceTime = min(m.flight.took, cmp.Or(2*d.pieceTime, longestPiece), longestPiece)
 	d.requests[piece.Index].checking = true
 	return d.snapshot
 }
