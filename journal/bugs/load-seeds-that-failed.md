@@ -10,7 +10,7 @@
 
 All three are regressions. 127000021 and 127000054 pass too.
 
-**91000086** halted at `4ad5853`, and still does there. The links were thinned, and two validators' cores were full, one of them the liar's. Posts were only an eighth of the honest one's work, so the rest was the nodes' own traffic, and the model's door was not the cause. It passed there once posts were held back from cores a second behind, but that reshuffles it too. We did not find which later change ended it.
+**91000086** halted at `4ad5853`, and still does there. The links were thinned, and two validators' cores were full, one of them the liar's. Posts were only an eighth of the honest one's work, so the rest was the nodes' own traffic, and the model's door was not the cause. It passed there once posts were held back from cores a second behind, but that reshuffles it too. [Its cause is still there](three-reshuffled-load-seeds.md).
 
 **91000098** fails when every node crashes in the burst. In that run 65,698 payments were then at no node, and the crowd resends 500 a second. For 130 s the chain paid those 500 a second, no sender at the three nodes that we watched had a payment ready, and none was given up for the first 100 s. Blocks were then full, and 39,296 were left at the check's three minutes. No node could have met that limit.
 
@@ -20,7 +20,7 @@ The test's client was wrong. It is meant to be `kestrel load`, which sends again
 
 Five failed, from 303000000 on. Four were [swamped owners](hand-overs-swamp-an-owner.md). 303000267 was 91000098's case again: for two minutes no node had a payment ready. Six draws of it took 112 to over 203 s with the old client, and 60 to 112 s with the new.
 
-Seed 2 was once seen to fail, at a commit that nobody noted. It passed when we ran it, so we know no cause.
+Seed 2 was once seen to fail, at a commit that nobody noted. One later draw of it [failed too](three-reshuffled-load-seeds.md).
 
 ## Two random seeds with batches of two
 
