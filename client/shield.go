@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
 )
 
 // ErrUnfinished means that a stopped payroll has rows that this call would make pay, by using the nonces that they
@@ -21,7 +22,7 @@ var ErrUnfinished = errors.New("another payroll is unfinished")
 func (e *errand) shield(ctx context.Context, postings []posting) (waited bool, err error) {
 	lowest := postings[0].payment.Nonce
 	voids, err := e.voidsFrom(ctx, lowest+1)
-	if err != nil || (voids == nil && e.stoppedPayroll(ctx, lowest+1, math.MaxUint64) == nil) {
+	if err != nil || (voids == nil && e.stoppedPayroll(ctx, lowest+1, math.MaxUint64) == nil && e.revoked(ctx, lowest+1) == nil) {
 		return false, err
 	}
 	v, err := e.survey(ctx, false)
@@ -31,8 +32,10 @@ func (e *errand) shield(ctx context.Context, postings []posting) (waited bool, e
 	}
 	lowest = postings[unused].payment.Nonce
 	e.halt = e.stoppedPayroll(ctx, lowest+1, math.MaxUint64)
-	if voids, err = e.voidsFrom(ctx, lowest+1); err != nil || voids == nil || e.halt != nil {
+	if voids, err = e.voidsFrom(ctx, lowest+1); err != nil || e.halt != nil {
 		return false, err
+	} else if voids == nil {
+		return false, e.tellWaiting(e.revoked(ctx, lowest+1))
 	}
 	if err := e.spread(ctx, voids); err != nil {
 		return false, err
@@ -41,7 +44,57 @@ func (e *errand) shield(ctx context.Context, postings []posting) (waited bool, e
 	for _, void := range voids {
 		e.spreadVoids[*void.payment] = true
 	}
-	return true, nil
+	return true, e.tellWaiting(e.revoked(ctx, lowest+1))
+}
+
+// revoked returns an error if a cancelled order from a nonce on has been in a block. Above an unused nonce, a reset has undone that.
+// Nodes then owe the payment, and take it before its void, so only the gap stops it.
+func (e *errand) revoked(ctx context.Context, from uint64) error {
+	var cancelled []*Entry
+	err := e.shelf.use(ctx, func(b *book) {
+		for nonce := range b.live {
+			for _, entry := range b.holders(nonce) {
+				if entry.State == Cancelling && nonce >= max(from, b.Floor) {
+					cancelled = append(cancelled, entry)
+				}
+			}
+		}
+	})
+	if err != nil || cancelled == nil {
+		return err
+	}
+	slices.SortFunc(cancelled, func(a, b *Entry) int { return byNonce(a.Payment, b.Payment) })
+	// Blocks take nonces in order, so if the book has seen none commit, the nodes are asked about the lowest.
+	entry := cancelled[max(0, slices.IndexFunc(cancelled, func(entry *Entry) bool { return entry.Certified != nil }))]
+	if entry.Certified == nil && !e.client.isReverted(ctx, entry.Payment) {
+		return nil
+	}
+	return fmt.Errorf("a reset has undone the cancelled order %q, and using a lower nonce would make it pay after all; it expires at %s",
+		entry.Key, dated(chain.Time(1000*entry.Payment.Expiry())))
+}
+
+// isReverted needs the witnesses' word, or one liar could hold a cancel up.
+func (c *Client) isReverted(ctx context.Context, p *chain.Payment) bool {
+	answers, reverted := 0, 0
+	for status := range askAll(c, c.grace(), func() bool { return answers >= c.witnesses }, func(node string) chain.Status {
+		var said saidReceipt
+		_ = c.call(ctx, node+"/v1/payments/"+p.ID(c.ChainID()).String(), 0, nil, &said) // a failure leaves no status
+		return said.Status
+	}) {
+		if answers++; status == chain.StatusReverted {
+			reverted++
+		}
+	}
+	return reverted >= c.witnesses
+}
+
+// tellWaiting passes on the first reason for a wait, and returns each.
+func (e *errand) tellWaiting(why error) error {
+	if why != nil && e.Waiting != nil && !e.toldWaiting {
+		e.toldWaiting = true
+		e.Waiting(why)
+	}
+	return why
 }
 
 // voidsFrom returns the voids that this errand has yet to spread, of the cancelled orders from a nonce on.

@@ -287,6 +287,8 @@ func (c *toyChain) answer(node string, path []string, query url.Values, body []b
 	}
 	status, b, proof := c.fate(p)
 	switch {
+	case len(path) == 2 && status == chain.StatusPending && !c.entered[id].IsZero():
+		return chain.Receipt{ID: id, Status: chain.StatusReverted}
 	case len(path) == 2:
 		return chain.Receipt{ID: id, Status: status}
 	case proof == nil:

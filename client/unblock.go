@@ -125,10 +125,7 @@ func (e *errand) unblock(ctx context.Context, node string, own []posting) (busy 
 		}
 	})
 	w.blockedSince = awaited
-	if inWay != nil && w.Waiting != nil && !e.toldWaiting {
-		e.toldWaiting = true
-		w.Waiting(inWay)
-	}
+	inWay = e.tellWaiting(inWay)
 	if err != nil || len(ahead) == 0 {
 		return len(awaited) > 0, inWay
 	}

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"harbor.example/kestrel/internal/base/must"
 )
 
 func TestShortCallsFillAGapThatOneOfThemLeft(t *testing.T) {
@@ -30,4 +32,27 @@ func TestACancelSaysAtOnceWhatItWaitsBehind(t *testing.T) {
 			s.Errorf("it said %q, and ended with %v", said, err)
 		}
 	})
+}
+
+func TestNoCallClosesTheGapBelowACancelledOrderThatAResetOwes(t *testing.T) {
+	for name, want := range map[string]Firmness{"the book saw it commit": Committed, "only the nodes did": Final} {
+		tell(t, name, func(s story) {
+			s.with(func() { s.unanchored = true })
+			s.commits(s.wallet(), Order{Key: "first", To: payee, Amount: 1, Expiry: 10 * time.Second})
+			_, _ = s.wallet().Pay(s.soon(), invoice(2), want) // nothing becomes final
+			time.Sleep(15 * time.Second)
+			s.with(func() { s.reset(false); s.unanchored = false })
+			_, cancelling := s.wallet().Cancel(s.soon(), invoice(2).Key)
+			_, paying := s.wallet().Pay(s.soon(), invoice(3), Final)
+			for _, err := range []error{cancelling, paying} {
+				if err == nil || !strings.Contains(err.Error(), "a reset has undone") {
+					s.Fatalf("got %v", err)
+				}
+			}
+			s.hasPaid()
+			must.Get(s.wallet().Pay(s.within(time.Hour), invoice(3), Final))
+			s.fails(s.wallet(), invoice(2), ErrCancelled)
+			s.hasPaid(3)
+		})
+	}
 }

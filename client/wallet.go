@@ -20,7 +20,7 @@ import (
 type Wallet struct {
 	// Sending, if set, is told of each payment that Pay is about to send, before any node is.
 	Sending func(*chain.Payment)
-	// Waiting, if set, is told once of an order that holds a Cancel up. The call goes on.
+	// Waiting, if set, is told once of an order that holds a call up until the payer acts or it expires. The call goes on.
 	Waiting func(why error)
 
 	client *Client

@@ -180,7 +180,7 @@ export class Following {
     const voids = [];
     for (const nonce of (await deserted(this.desk, toVoid, signal)).slice(0, maxPosted))
       voids.push(await voidOf(this.desk, nonce, signal));
-    await this.#shield.cover(from, signal);
+    await this.#shield.cover(from, signal, to - 1n);
     // That may have been slow, so the book is read again, for an order that has been cancelled meanwhile.
     const { payments } = blockers(await record.read(signal), from, to, voidSigned);
     const posted = [...(onlyVoids ? [] : payments), ...voids.filter((p) => !!p)]

@@ -3,14 +3,17 @@
 import * as v from "valibot";
 import { sightAccount } from "./accounts.js";
 import { blockers } from "./book.js";
+import type { Chain } from "./chain.js";
 import { clockSlackSeconds, type Desk, defaultExpirySeconds, maxExpirySeconds, signPayment } from "./desk.js";
 import { ensure, messageOf } from "./errors.js";
 import { expiryOf } from "./expiry.js";
-import { orGiveUp, sleep } from "./http.js";
+import { paymentID } from "./hashes.js";
+import { orGiveUp, sleep, within } from "./http.js";
 import type { Node } from "./node.js";
 import { isLive } from "./orders.js";
 import { post } from "./receipts.js";
 import { Failure, max, type Payment, Receipt } from "./shapes.js";
+import { survey } from "./survey.js";
 
 export const maxPosted = 1000;
 export const Answers = v.array(v.union([Failure, Receipt]));
@@ -41,6 +44,21 @@ export async function voidOf(desk: Desk, nonce: bigint, signal: AbortSignal): Pr
   });
 }
 
+/** Needs the witnesses' word, or one liar could hold a cancel up. */
+function isReverted({ nodes, genesis, patienceMs }: Chain, payment: Payment, signal: AbortSignal): Promise<boolean> {
+  return within(signal, patienceMs, async (asking, watchdog) => {
+    let answers = 0;
+    const saysSo = async (node: Node) => {
+      const answer = await node
+        .ask(`/v1/payments/${paymentID(genesis.chainID, payment)}`, Receipt, asking)
+        .catch(() => undefined);
+      if (++answers === nodes.witnesses) watchdog.allow(patienceMs / 6);
+      return answer?.said.status === "reverted";
+    };
+    return (await Promise.all(nodes.all.map(saysSo))).filter(Boolean).length >= nodes.witnesses;
+  });
+}
+
 /** A cancelled payment may still wait at a node, for no more than a lower nonce. So a Shield comes before every post. */
 export class Shield {
   #queue: Promise<unknown> = Promise.resolve();
@@ -49,14 +67,38 @@ export class Shield {
 
   constructor(private readonly desk: Desk) {}
 
-  /** Returns once using a nonce can't make a cancelled order above it pay. Otherwise it throws. */
-  async cover(nonce: bigint, signal: AbortSignal): Promise<void> {
+  /** Returns once using the nonces from one to the last can't make a cancelled order pay. Otherwise it throws. */
+  async cover(nonce: bigint, signal: AbortSignal, last = nonce): Promise<void> {
     while ((await this.#exposed(nonce, signal)).length) {
       const before = this.#queue;
       const covering = orGiveUp(before, signal, "an earlier call's voids").then(() => this.#spreadAbove(nonce, signal));
       this.#queue = covering.catch(() => before);
-      if (!(await covering)) return;
+      if (!(await covering)) break;
     }
+    await this.#spareRevoked(nonce, last, signal);
+  }
+
+  /** Nodes owe a payment that a reset has undone, and take it before its void. So only the gap below it stops it. */
+  async #spareRevoked(first: bigint, last: bigint, signal: AbortSignal): Promise<void> {
+    if (!(await this.#revokedAbove(first, signal))) return;
+    const { committed } = await survey(this.desk, signal);
+    const key = last >= committed.nonce && (await this.#revokedAbove(max(first, committed.nonce), signal));
+    ensure(
+      !key,
+      `a reset has undone the cancelled order ${JSON.stringify(key)}, and until it expires a lower nonce would make it pay`,
+    );
+  }
+
+  /** Returns the key of a cancelled order above a nonce that has been in a block. */
+  async #revokedAbove(nonce: bigint, signal: AbortSignal): Promise<string | undefined> {
+    const { chain, record } = this.desk;
+    const cancelled = (await record.read(signal)).orders
+      .filter(isLive)
+      .filter(({ state, payment }) => state === "cancelling" && payment.nonce > nonce)
+      .sort((a, b) => Number(a.payment.nonce - b.payment.nonce));
+    // Blocks take nonces in order, so if the book has seen none commit, the nodes are asked about the lowest.
+    const entry = cancelled.find(({ outcome }) => outcome) ?? cancelled[0];
+    return entry && (entry.outcome || (await isReverted(chain, entry.payment, signal))) ? entry.key : undefined;
   }
 
   async #exposed(above: bigint, signal: AbortSignal): Promise<Payment[]> {

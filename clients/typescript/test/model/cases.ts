@@ -69,6 +69,21 @@ export class Scene {
   }
 }
 
+/** Has a reset undo k2 above an expired payment, cancels it, and demands that the gap stays until k2 expires. */
+async function cancelRevoked(s: Scene, commit: (owed: kestrel.Order) => Promise<unknown>): Promise<void> {
+  s.cluster.anchorHeld = true;
+  await s.wallet.pay(order(1, { expirySeconds: 10 }), "committed");
+  await commit(order(2, { expirySeconds: 200 }));
+  await s.time.pass(15_000);
+  s.cluster.reset(1);
+  s.cluster.anchorHeld = false;
+  await fails(s.wallet.cancel("k2", briefly(20_000)), /^Unsettled/);
+  await fails(s.wallet.pay(order(3), "final", briefly(20_000)), /^Unsettled/);
+  await s.paid("");
+  await s.wallet.pay(order(3), "final", briefly(300_000));
+  same((await s.wallet.cancel("k2")).state, "cancelled");
+}
+
 export const cases: Record<string, (s: Scene) => Promise<void>> = {
   async "a restored anchor is believed again, unless it has lost a final block or a reset"(s) {
     const { cluster } = s;
@@ -92,6 +107,17 @@ export const cases: Record<string, (s: Scene) => Promise<void>> = {
     [header.tip, cluster.anchorHeld] = [tip, false];
     await s.time.pass(5000);
     same(await client.fork(briefly()), "1");
+  },
+
+  async "no call closes the gap below a cancelled order that a reset owes"(s) {
+    await cancelRevoked(s, (owed) => s.wallet.pay(owed, "committed"));
+  },
+
+  async "even if only the nodes know that it was in a block"(s) {
+    await cancelRevoked(s, async (owed) => {
+      await fails(s.wallet.pay(owed, "final", briefly(12_000)), /^Unsettled/);
+      s.cluster.reverted = s.cluster.ledger.uses.map(({ id }) => id);
+    });
   },
 
   async "short calls fill a gap that one of them left"(s) {

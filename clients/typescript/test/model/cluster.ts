@@ -34,6 +34,8 @@ export class Cluster {
   stalled = false;
   anchorHeld = false;
   anchorDown = false;
+  /** The payments that nodes call reverted while they are undecided. */
+  reverted: Hex[] = [];
   /** Names the anchor's log. */
   history = "the first";
   /** The share of requests that are lost, and of answers. */
@@ -207,7 +209,15 @@ export class Cluster {
     if (part === "proof") return decided ? [200, decided.proof] : refusal(409, "no_proof");
     if (decided) return [200, { id, status: decided.status, fork: ledger.fork }];
     const reason = node.pool.has(payment.nonce) ? undefined : "given_up";
-    return [200, { id, status: "pending", reason, waits_for_nonce: payment.nonce > head.nonce ? head.nonce : undefined }];
+    return [
+      200,
+      {
+        id,
+        status: this.reverted.includes(id) ? "reverted" : "pending",
+        reason,
+        waits_for_nonce: payment.nonce > head.nonce ? head.nonce : undefined,
+      },
+    ];
   }
 }
 
