@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/replica"
 )
@@ -40,7 +41,7 @@ func (b *bodySize) learn(took time.Duration, err error) {
 
 // handBack gives an anchor that has lost entries the next page of them. To one
 // that has signed others it shows the proof of that, so that it can stop, or waive them.
-func (r *reader) handBack(ctx context.Context, held remote.Holding, refusal error) error {
+func (r *reader) handBack(ctx context.Context, held remote.Holding, roll *chain.Hash, refusal error) error {
 	status, err := r.status(ctx)
 	if err != nil {
 		return err
@@ -49,7 +50,7 @@ func (r *reader) handBack(ctx context.Context, held remote.Holding, refusal erro
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
 		log := rep.Anchor()
 		page = remote.HandBack{First: log.First(), Newest: log.Newest(), Notice: r.notice.past(log), Lineage: log.Lineage()}
-		page.Reset, page.Needs = log.LastReset(), rep.AnchorNeeded()
+		page.Reset, page.Footing = log.LastReset(), rep.AnchorFooting()
 		if status.Entries >= log.First() {
 			page.Entries = log.Entries(min(status.Entries, held.Len-1), r.body.entries())
 		}
@@ -58,6 +59,9 @@ func (r *reader) handBack(ctx context.Context, held remote.Holding, refusal erro
 		return err
 	}
 	back, err := r.send(ctx, held, page, &r.body)
+	if err == nil && back.Roll != nil {
+		*roll = *back.Roll
+	}
 	if err == nil && back.Waiver != nil {
 		var fault error
 		err = r.loop.call(ctx, func(rep *replica.Replica) { fault = rep.AnchorWaiver(back.Waiver) })

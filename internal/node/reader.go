@@ -68,6 +68,7 @@ func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
 	var summarized uint64
 	var held remote.Holding
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
+		rep.AnswersRollCall(!roll.IsZero())
 		log := rep.Anchor()
 		held, summarized = remote.Holding{Len: log.Len(), Hash: log.Hash(), Saved: rep.AnchorSaved(), Able: rep.Able(), Roll: *roll}, rep.Summarized()
 		if n := r.notice.past(log); n != nil {
@@ -86,11 +87,12 @@ func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
 		if refusal.Code == api.CodeOtherHistory {
 			_ = r.loop.call(ctx, (*replica.Replica).AnchorRefusedLog) // only a stop fails it
 		}
-		return r.handBack(ctx, held, err)
+		return r.handBack(ctx, held, roll, err)
 	}
 	if err != nil {
 		return err
 	}
+	*roll = chain.Hash{}
 	if page.Roll != nil {
 		*roll = *page.Roll
 	}

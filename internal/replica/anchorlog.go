@@ -73,19 +73,23 @@ func (r *Replica) AnchorGap(s *anchor.Summary, bridge *anchor.Bridge) error {
 	return err
 }
 
+// AnswersRollCall says whether the node is between its answer to one and the anchor's next entry.
+func (r *Replica) AnswersRollCall(answers bool) { r.feed.Answering(answers) }
+
 // AnchorRefusedLog takes the anchor's word that this node's log is of another history.
 func (r *Replica) AnchorRefusedLog() { r.freshness.Refused(anchor.ErrDiverged) }
 
 // AnchorWaiver drops the entries that the anchor has gone on without. The replica then stops with anchorcopy.ErrWaived, and must be opened again.
-func (r *Replica) AnchorWaiver(w *anchor.Waiver) error { return r.feed.Waive(w, r.AnchorNeeded()) }
+func (r *Replica) AnchorWaiver(w *anchor.Waiver) error {
+	return r.feed.Waive(w, r.AnchorFooting().Needs(w.Footing))
+}
 
-// AnchorNeeded counts the entries of the anchor's log that this node's certificates rest on.
-func (r *Replica) AnchorNeeded() uint64 {
+// AnchorFooting returns what this node's certificates rest on.
+func (r *Replica) AnchorFooting() anchor.Footing {
 	if !r.chainIsOpen() {
-		return r.anchor.Len()
+		return anchor.Footing{Entries: r.anchor.Len()}
 	}
-	fork, cursor := r.blockLog.Reach()
-	return r.anchor.LenWith(r.anchor.Opening(min(fork, r.fork)).Index, cursor)
+	return r.anchor.Footing(r.blockLog.Reach())
 }
 
 // AnchorSaved counts the entries of the anchor's log that are on this node's disk.

@@ -92,7 +92,7 @@ func (r *Replica) openChain() error {
 	}
 	// What the node fetches or signs from now on would hide the loss from the next start.
 	if marks := r.start.Inspect(r.startUpView(), r.signing.Record(), best); marks != nil {
-		return r.signer.Mark(*marks)
+		return r.signing.MarkNow(*marks)
 	}
 	return nil
 }

@@ -18,6 +18,6 @@ There is no waiver for a checkpoint that the anchor has not logged, nor for entr
 - *Posting lost registrations again.* Their holder could bring them months later, and seat a joiner that has long gone. Their sender was warned that they were not `copied`.
 - *Losing no entry.* Each would have to wait for a quorum, but registrations and epochs must go on when the set is dead.
 
-**Cost.** The restart drops the node's pending payments, and a lost reset costs everyone a real one. The node's `/v1/resets` still lists the one that it went through alone. Until it has its waiver it counts in no roll call.
+**Cost.** The restart drops the node's pending payments, and a lost reset costs everyone a real one. The node's `/v1/resets` still lists the one that it went through alone. A later tester found two gaps: [a registration that is sent again](resent-registration-strands-its-holder.md), and [the next roll call](latecomer-deadlocks-next-roll-call.md).
 
 **Tests.** `TestANodeThatHoldsLostEntriesComesBackByItself`, `TestAHolderOfLostEntriesReadsOnWithNoReset`, `TestAHolderOfALostProofReadsOnOnceThatIsLoggedAgain`, `TestTheAnchorPassesALostResetOnce`, `TestNoWaiverComesFromALoneAnchorOrTakesAFinalBlock`, `TestANodeTakesOnlyAWaiverThatCostsItNoBlockAndNoFork`, `TestAWaiverReplacesTheEndOfTheLogAllAtOnce`.

@@ -8,6 +8,6 @@
 
 **Fix.** If a registration is due in the interrupted epoch, that epoch waits for its proof for 15 s from when the anchor signs again, or an epoch if that is less. No block that lacks it becomes final meanwhile.
 
-**Cost.** A reset that is needed comes that much later. A registration that is over 128 blocks past the checkpoint still brings one, which is safe.
+**Cost.** A reset that is needed comes that much later. A registration that is over 128 blocks past the checkpoint still brings one, which is safe. A tester, a model, showed that on real processes. The proofs that lead there would lack an overdue registration, against promise 3, so the manual now names the limit.
 
 **Test.** `TestAnOutageOverADeadlineLeavesTimeForAProof`.

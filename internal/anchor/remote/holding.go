@@ -88,9 +88,8 @@ type HandBack struct {
 	Newest  *anchor.Newest  `json:"newest,omitempty"`
 	Notice  *anchor.Notice  `json:"notice,omitempty"`
 	Reset   *anchor.Reset   `json:"reset,omitempty"`
-	// Needs counts the entries that the reader's blocks rest on.
-	Needs uint64 `json:"needs,omitempty"`
-	// Lineage is the reader's.
+	// Footing and Lineage are the reader's.
+	Footing anchor.Footing `json:"footing"`
 	Lineage anchor.Lineage `json:"lineage,omitempty"`
 }
 
@@ -101,6 +100,8 @@ type HandedBack struct {
 	WantsSummary bool   `json:"wants_summary,omitempty"`
 	// LostBefore is as in Page.
 	LostBefore uint64 `json:"lost_before,omitempty"`
+	// Roll is as in Page, for a reader that will get a waiver once the roll call has ended.
+	Roll *chain.Hash `json:"roll,omitempty"`
 	// Waiver says that the page came too late, and lets the reader drop the end of its log.
 	Waiver *anchor.Waiver `json:"waiver,omitempty"`
 }

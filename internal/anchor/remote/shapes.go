@@ -147,7 +147,7 @@ type Page struct {
 	LostBefore uint64 `json:"lost_before,omitempty"`
 	// Notice is for a node to save, and to name in its next poll.
 	Notice *anchor.Notice `json:"notice,omitempty"`
-	// Roll comes alone, for a node that has yet to answer the roll call of an anchor that has just started.
+	// Roll names the roll call of an anchor that has just started. A node gets it until it has read that start's first entry.
 	Roll *chain.Hash `json:"roll,omitempty"`
 }
 

@@ -66,13 +66,17 @@ func (s *server) postLog(r *http.Request) (any, error) {
 			return err
 		}
 		s.noteSets(holding.Reader, &page, sets)
-		if next != nil && !s.start.alone {
+		if next != nil && s.start.over && !s.start.alone {
 			err := s.passLostReset(now)
-			back = remote.HandedBack{Entries: a.Log().Len(), Waiver: a.Log().SignWaiver(s.key, holding.Hash, s.checkpointOf(&page), *next)}
+			back = remote.HandedBack{Entries: a.Log().Len(), Waiver: a.Log().SignWaiver(s.key, holding.Hash, s.checkpointOf(&page), *next, footingFor(a.Log(), &page))}
 			return err
 		}
 		err := s.takeBack(&holding, &page)
 		back = remote.HandedBack{Entries: a.Log().Len(), WantsSummary: s.wantsSummary(page.First)}
+		if next != nil && !s.start.over && err != nil && refusalOf(err).Code == api.CodeOtherHistory {
+			s.countLatecomer(&holding, &page, next)
+			back.Roll, err = &s.start.rollID, nil
+		}
 		return err
 	})
 	return back, err

@@ -13,7 +13,8 @@ import (
 func (s *server) replacement(r *http.Request, h *remote.Holding, page *remote.HandBack) *anchor.Entry {
 	log := s.latest.Load().log
 	kept, parted := log.Lineage().Parting(page.Lineage)
-	if !s.isSigning() || page.Refill || page.Summary != nil || !parted || kept >= h.Len || kept < page.Needs || log.Lineage().Parts(page.Lineage, kept) {
+	needs := page.Footing.Needs(footingFor(log, page))
+	if page.Refill || page.Summary != nil || !parted || kept >= h.Len || kept < needs || log.Lineage().Parts(page.Lineage, kept) {
 		return nil
 	}
 	if page.Newest != nil && page.Newest.Proof.Index >= kept {
@@ -27,6 +28,19 @@ func (s *server) replacement(r *http.Request, h *remote.Holding, page *remote.Ha
 		return nil
 	}
 	return &next[0]
+}
+
+func footingFor(log *anchor.Log, page *remote.HandBack) chain.Hash {
+	return log.Footing(page.Footing.Fork, page.Footing.Cursor).Hash
+}
+
+// countLatecomer takes the page of a reader that has a replacement as its answer to the roll call, which its waiver must wait for.
+// One that has seen a start or a notice that this log lacks may hold the true history.
+func (s *server) countLatecomer(h *remote.Holding, page *remote.HandBack, next *anchor.Entry) {
+	roll, sawNoOtherStart := s.start.roll, len(page.Lineage.Within(next.Index)) == len(page.Lineage)
+	if h.Roll == s.start.rollID && sawNoOtherStart && h.Noted <= roll.Noted() && roll.IsValidator(h.Reader) {
+		roll.Agrees(h.Reader)
+	}
 }
 
 func (s *server) checkpointOf(page *remote.HandBack) chain.Header {

@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/must"
 )
 
@@ -141,6 +142,55 @@ func TestNoWaiverComesFromALoneAnchorOrTakesAFinalBlock(t *testing.T) {
 			r.signsAfter(time.Second, true)
 			if r.keepPolling(5*time.Second, holder); holder.log != held {
 				t.Errorf("alone is %v, and the holder dropped its entries", alone)
+			}
+		})
+	}
+}
+
+func TestALatecomerAnswersOnlyThePresentRollCallAndNotFromAnotherStart(t *testing.T) {
+	for _, c := range []struct{ replayed, otherStart, signs bool }{{signs: true}, {replayed: true}, {otherStart: true}} {
+		synctest.Test(t, func(t *testing.T) {
+			r, dir, all := running(t, 1)
+			backup, late := dir.Clone(), all[0]
+			must.Get(r.register([]chain.Registration{r.Registration(5, 1, 0)}))
+			r.poll(late)
+			if r.end(); c.otherStart {
+				late.log = signOn(r.Chain, dir, 0)
+			}
+			r = startOn(t, r.Chain, backup, nil)
+			r.keepPolling(5*time.Second, all[1:4]...)
+			r.end()
+
+			roll := r.start.rollID
+			if r = startOn(t, r.Chain, backup, nil); !c.replayed {
+				roll = r.start.rollID
+			}
+			h := remote.Holding{Len: late.log.Len(), Hash: late.log.Hash(), Roll: roll}.SignedBy(r.ID, r.Key(late.number))
+			page := remote.HandBack{Entries: late.log.Entries(r.length()-1, 1), Lineage: late.log.Lineage()}
+			r.send(t.Context(), http.MethodPost, h.Path(), remote.CBORType, codec.Encode(page))
+			r.keepPolling(30*time.Second, all[1:3]...)
+			r.signsAfter(0, c.signs)
+		})
+	}
+}
+
+// The holder's blocks include the lost registration.
+func TestAWaiverTakesWhatBlocksRestOnOnlyIfTheAnchorHasTheSame(t *testing.T) {
+	for resent, waived := range map[int]bool{5: true, 6: false} {
+		synctest.Test(t, func(t *testing.T) {
+			r, dir, all := running(t, 1)
+			backup, holder := dir.Clone(), all[0]
+			must.Get(r.register([]chain.Registration{r.Registration(5, 1, 0)}))
+			r.poll(holder)
+			r.end()
+
+			r = startOn(t, r.Chain, backup, nil)
+			r.keepPolling(5*time.Second, all[1:4]...)
+			must.Get(r.register([]chain.Registration{r.Registration(resent, 1, 0)}))
+			held := holder.log
+			holder.footing = held.Footing(0, 2)
+			if r.poll(holder); (holder.log != held) != waived {
+				t.Errorf("key %d has registered, and a waiver should be %v", resent, waived)
 			}
 		})
 	}

@@ -20,9 +20,10 @@ import (
 
 // A validator is what a node keeps of the anchor's word.
 type validator struct {
-	number int
-	log    *anchor.Log
-	notice *anchor.Notice
+	number  int
+	log     *anchor.Log
+	notice  *anchor.Notice
+	footing anchor.Footing
 }
 
 func validatorsOf(c *anchortest.Chain, count int) (all []*validator) {
@@ -43,10 +44,10 @@ func (r *restart) poll(validators ...*validator) {
 		reply := r.get(path)
 		if reply.Code == http.StatusConflict {
 			back := remote.HandBack{Entries: v.log.Entries(min(r.length(), h.Len-1), remote.MaxPage), Newest: v.log.Newest(), Notice: v.notice}
-			back.Lineage, back.Reset = v.log.Lineage(), v.log.LastReset()
+			back.Lineage, back.Reset, back.Footing = v.log.Lineage(), v.log.LastReset(), v.footing
 			var answer remote.HandedBack
 			must.Pass(r.T, json.Unmarshal(r.send(r.Context(), http.MethodPost, path, remote.CBORType, codec.Encode(back)).Body.Bytes(), &answer))
-			if w := answer.Waiver; w != nil && v.log.CheckWaiver(keys.Verifier{}, w, 0) == nil {
+			if w := answer.Waiver; w != nil && v.log.CheckWaiver(keys.Verifier{}, w, v.footing.Needs(w.Footing)) == nil {
 				kept := append(v.log.Entries(0, int(w.Next.Index)), w.Next)
 				v.log = anchor.NewLog(r.Genesis)
 				must.Get(v.log.Extend(keys.Verifier{}, kept))

@@ -49,7 +49,7 @@ func (s *server) getLog(r *http.Request) (any, error) {
 	// A node takes nothing from a log that may yet prove to be a second history, or to end at a gap.
 	if isNode && !s.isSigning() {
 		if _ = wait.ForOr(r.Context(), min(hold, answerEvery), s.signing); !s.isSigning() {
-			return remote.Page{Entries: []anchor.Entry{}}, nil
+			return remote.Page{Entries: []anchor.Entry{}, Roll: &s.start.rollID}, nil
 		}
 	}
 	for r.Context().Err() == nil {
@@ -74,7 +74,8 @@ func (s *server) getLog(r *http.Request) (any, error) {
 		}
 		left := time.Until(giveUp)
 		if next <= 0 || left <= 0 || notice != nil {
-			return s.withSummary(remote.Page{Entries: visible, Notice: notice, LostBefore: latest.lostBefore}, latest, prefix, summarized), nil
+			page := remote.Page{Entries: visible, Notice: notice, LostBefore: latest.lostBefore, Roll: latest.rollFor(&held, len(visible))}
+			return s.withSummary(page, latest, prefix, summarized), nil
 		}
 		_ = wait.ForOr(r.Context(), min(next, left, hidden), latest.stale)
 	}

@@ -56,6 +56,8 @@ type snapshot struct {
 	pending    *authority.Pending
 	lostBefore uint64
 	faults     *remote.Faults
+	// signs says that the log holds this start's first entry.
+	signs bool
 	// stale is closed when there is a newer snapshot.
 	stale chan struct{}
 }
@@ -141,7 +143,7 @@ func (s *service) tick(now chain.Time) (err error) {
 func (s *service) snapshot() *snapshot {
 	log := s.authority.Log()
 	return &snapshot{
-		log: log.Frozen(), signers: log.SetAt(log.Required()), pending: s.authority.Pending(),
+		log: log.Frozen(), signers: log.SetAt(log.Required()), pending: s.authority.Pending(), signs: s.start.over,
 		summary: s.authority.Summary(), lostBefore: s.authority.LostBefore(), faults: s.faults, stale: make(chan struct{}),
 	}
 }

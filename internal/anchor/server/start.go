@@ -189,3 +189,12 @@ func (s *server) answerRoll(h *remote.Holding) error {
 		return s.tick(now)
 	})
 }
+
+// rollFor holds a reader to its answer, unless so many more entries take it past the newest start's first.
+func (latest *snapshot) rollFor(h *remote.Holding, more int) *chain.Hash {
+	starts := latest.log.Lineage()
+	if h.Roll.IsZero() || (latest.signs && len(starts.Within(h.Len+uint64(more))) == len(starts)) {
+		return nil
+	}
+	return &h.Roll
+}

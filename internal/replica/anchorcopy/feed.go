@@ -52,6 +52,8 @@ type Feed struct {
 	bridgeTo     uint64
 	// Until awaitsAnchor, they add nothing to an empty one. It is set when one first tries.
 	awaitsAnchor chain.Time
+	// answering means that the node has told a roll call what it holds, and has yet to read the outcome.
+	answering bool
 	// waived means that the log in memory is no longer the one on disk, and so must not change.
 	waived bool
 }
@@ -158,8 +160,15 @@ func (f *Feed) farBehind(s *anchor.Summary) bool {
 	return isNew || (pastRetained && !f.cfg.Archive && (f.cfg.RetainFor == 0 || f.cfg.Clock.Now().Sub(s.Last.Time) >= f.cfg.RetainFor))
 }
 
+// Answering stops or resumes the taking of peers' entries. The anchor may have signed on from the log that a roll call
+// was told of, and a reset that it has lost would then set its own quorum against it.
+func (f *Feed) Answering(rollCall bool) { f.answering = rollCall }
+
 // Hear takes what a peer relays, and returns an error if that is forged. The summary may be nil.
 func (f *Feed) Hear(summary *anchor.Summary, entries []anchor.Entry) (err error) {
+	if f.answering {
+		return nil
+	}
 	now := f.cfg.Clock.Now()
 	if f.log.Len() == 0 && (summary != nil || len(entries) > 0) {
 		f.awaitsAnchor = cmp.Or(f.awaitsAnchor, now.Add(StartPatience))

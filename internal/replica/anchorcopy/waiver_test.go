@@ -32,17 +32,17 @@ func TestANodeTakesOnlyAWaiverThatCostsItNoBlockAndNoFork(t *testing.T) {
 	must.Do(f.Entries(lost.Entries(0, math.MaxInt)))
 	next, final := past.Entries(kept, 1)[0], lost.Checkpoint()
 	for name, w := range map[string]*anchor.Waiver{
-		"by another key":            past.SignWaiver(world.Key(0), lost.Hash(), final, next),
-		"for another log":           past.SignWaiver(world.Anchor, level.Hash(), final, next),
-		"for an earlier checkpoint": past.SignWaiver(world.Anchor, lost.Hash(), world.Genesis.Header(), next),
-		"from the lost fork":        level.SignWaiver(world.Anchor, lost.Hash(), final, next),
-		"whose entry follows none":  past.SignWaiver(world.Anchor, lost.Hash(), final, anchor.Entry{Index: kept}),
+		"by another key":            past.SignWaiver(world.Key(0), lost.Hash(), final, next, chain.Hash{}),
+		"for another log":           past.SignWaiver(world.Anchor, level.Hash(), final, next, chain.Hash{}),
+		"for an earlier checkpoint": past.SignWaiver(world.Anchor, lost.Hash(), world.Genesis.Header(), next, chain.Hash{}),
+		"from the lost fork":        level.SignWaiver(world.Anchor, lost.Hash(), final, next, chain.Hash{}),
+		"whose entry follows none":  past.SignWaiver(world.Anchor, lost.Hash(), final, anchor.Entry{Index: kept}, chain.Hash{}),
 	} {
 		if f.Waive(w, 0) == nil {
 			t.Fatalf("it took a waiver %s", name)
 		}
 	}
-	good := past.SignWaiver(world.Anchor, lost.Hash(), final, next)
+	good := past.SignWaiver(world.Anchor, lost.Hash(), final, next, chain.Hash{})
 	if f.Waive(good, kept+1) == nil {
 		t.Fatal("it dropped an entry that its blocks need")
 	}
@@ -69,7 +69,7 @@ func TestAWaiverReplacesTheEndOfTheLogAllAtOnce(t *testing.T) {
 		c := open(dir)
 		must.Do(must.Get(c.Extend(lost.Entries(0, math.MaxInt)))())
 		dir.FailAfter(writes, syscall.EIO)
-		failed := must.Get(c.Waive(signed.SignWaiver(world.Anchor, lost.Hash(), lost.Checkpoint(), next), 0))() != nil
+		failed := must.Get(c.Waive(signed.SignWaiver(world.Anchor, lost.Hash(), lost.Checkpoint(), next, chain.Hash{}), 0))() != nil
 		dir = dir.Crash(rand.New(rand.NewPCG(uint64(writes), 0)))
 		if c = open(dir); c.log.Hash() != next.Hash(world.ID) && (!failed || c.log.Hash() != lost.Hash()) {
 			t.Fatalf("after %d writes it holds %d entries", writes, c.log.Len())

@@ -41,6 +41,13 @@ func (q *Queue) Mark(marks Marks) {
 	q.update(func() error { return q.signer.Mark(marks) }, func() {})
 }
 
+// MarkNow is Mark for a queue that has run no job yet.
+func (q *Queue) MarkNow(marks Marks) error {
+	err := q.signer.Mark(marks)
+	q.record = q.signer.Record()
+	return err
+}
+
 // KeepQuorum saves a prevote quorum ahead of the precommit that it leads to.
 func (q *Queue) KeepQuorum(cert *chain.Certificate) {
 	q.jobs.Run(jobs.Durable, "signer", func() error { return q.signer.KeepQuorum(cert) }, nil)
