@@ -127,7 +127,7 @@ func (n *node) start(ctx context.Context) error {
 		return fmt.Errorf("make room in %s: %w", n.dataPath(storeDir), err)
 	}
 	if err := n.openHistory(); err != nil {
-		return fmt.Errorf("open the receipt index in %s: %w", n.dataPath(indexDir), err)
+		return fmt.Errorf("open the history in %s, with its index in %s: %w", n.dataPath(historyDir), n.dataPath(indexDir), err)
 	}
 	if err := n.startReplica(ctx, anchor, challenge); err != nil {
 		return fmt.Errorf("start from %s: %w", n.home.Dir, err)

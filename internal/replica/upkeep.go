@@ -20,9 +20,10 @@ func (r *Replica) openUpkeep() {
 	r.upkeep = upkeep.New(upkeep.Config{
 		SnapshotEvery: r.cfg.SnapshotEvery, RetainBytes: r.cfg.RetainBytes, RetainFor: r.cfg.RetainFor, MayPrune: r.cfg.MayPrune,
 		Clock: &r.clock, Jobs: r.jobs, Chain: r.chain, Anchor: r.anchor, Store: r.cfg.Store, Log: r.cfg.Log,
-		Spared:      func() map[chain.Hash]bool { return r.orphans.Spared() },
-		OnlyBlocked: func() bool { return r.orphans.OnlyBlocked() },
-		Freeze:      r.ledger.Freeze, Pause: r.cfg.Pool.Pause, Finalized: r.cfg.Observer.Finalized,
+		Spared:       func() map[chain.Hash]bool { return r.orphans.Spared() },
+		SettledAfter: func(height chain.Height) map[chain.Hash]bool { return r.orphans.SettledAfter(height) },
+		OnlyBlocked:  func() bool { return r.orphans.OnlyBlocked() },
+		Freeze:       r.ledger.Freeze, Pause: r.cfg.Pool.Pause, Finalized: r.cfg.Observer.Finalized,
 		Pruned: func(through chain.Header) {
 			r.cfg.Observer.Pruned(through)
 			r.catchUp.Retrace()

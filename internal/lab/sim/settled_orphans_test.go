@@ -108,3 +108,24 @@ func TestBlockedPaymentsAreFoundPastDeletedOrphans(t *testing.T) {
 		w.within(2*time.Minute, "the headers go too", func() bool { return holder.process.store.Settled() == nil })
 	})
 }
+
+func TestAnOrphanIsRetainedWithTheBlockThatSettledIt(t *testing.T) {
+	t.Parallel()
+	once(t, 0, func(p *plan) { blockedOrphans(p); p.snapshotEvery = 32 }, func(w *world) {
+		w.wallets.stopped = true
+		release, holder := w.holdProofs(), w.nodes[0]
+		w.commitApart(w.newPaymentFor(1, 0, 50*time.Second))
+		orphan := w.commitApart(w.newPaymentFor(1, 1, 8*time.Minute))
+		w.commitBlocks(1)
+		w.resetWithoutHolders(release)
+		w.runFor(time.Minute)
+		holder.start()
+		w.within(time.Minute, "it is blocked", func() bool { return holder.process.pool.OwedBlocked() == 1 })
+		w.within(8*time.Minute, "it expires", func() bool { return holder.process.pool.OwedBlocked() == 0 })
+		expiredAt := w.model.head().Height - 1
+		w.within(5*time.Minute, "the orphan goes", func() bool { return !holder.process.store.HasBody(orphan.ID) })
+		if w.runFor(time.Second); holder.process.history.Chain().FirstHeight < expiredAt {
+			t.Errorf("the orphan is gone, and block %d is not", expiredAt)
+		}
+	})
+}

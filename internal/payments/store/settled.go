@@ -50,12 +50,12 @@ func (b *Store) Settled() map[chain.Hash]chain.BatchHeader {
 	return nil
 }
 
-// PruneSettled deletes the files that Prune has left, unless a payment in a spared batch could still enter a block.
-func (b *Store) PruneSettled(throughSeq uint64, spared map[chain.Hash]bool) error {
+// PruneSettled deletes the files that Prune has left, if each payment in a spared batch
+// has its nonce used for good, or had expired by the time of some anchored batch.
+func (b *Store) PruneSettled(throughSeq uint64, spared map[chain.Hash]bool, expiredBy chain.Time) error {
 	b.finalLane.Lock()
 	defer b.finalLane.Unlock()
-	tip, _ := b.BatchHeader(b.finalAt().ID)
-	files, err := b.settledFiles(min(throughSeq, b.PruneLimit(0)), spared, anchoredState{b.final.Load(), tip.Time})
+	files, err := b.settledFiles(min(throughSeq, b.PruneLimit(0)), spared, anchoredState{b.final.Load(), expiredBy})
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,18 @@ func (m *Machine) Spared() map[chain.Hash]bool {
 	return spared
 }
 
+// SettledAfter returns the fallback's batches, if a block above a height may have settled any of their payments.
+func (m *Machine) SettledAfter(height chain.Height) map[chain.Hash]bool {
+	if m.fallback.settledBy <= height {
+		return nil
+	}
+	batches := map[chain.Hash]bool{}
+	for id := range m.fallback.known {
+		batches[id] = true
+	}
+	return batches
+}
+
 // Unsettled returns the certificates that a restart would need, to find the spared batches again.
 func (m *Machine) Unsettled() (certs []*chain.Certificate) {
 	if !m.KeepsOrphans() {

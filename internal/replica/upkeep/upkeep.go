@@ -24,7 +24,7 @@ type Store interface {
 	SaveHead(*store.View) error
 	PruneLimit(retainBytes int64) uint64
 	Prune(throughSeq uint64, spared map[chain.Hash]bool) error
-	PruneSettled(throughSeq uint64, spared map[chain.Hash]bool) error
+	PruneSettled(throughSeq uint64, spared map[chain.Hash]bool, expiredBy chain.Time) error
 	BytesBelow(seq uint64) int64
 	Shed(want int64, maySnapshot bool) (limit uint64, err error)
 }
@@ -53,6 +53,8 @@ type Config struct {
 	Spared func() map[chain.Hash]bool
 	// OnlyBlocked says that it needs just those with a payment that is not settled.
 	OnlyBlocked func() bool
+	// SettledAfter returns the orphans whose payments a block above a height may have settled.
+	SettledAfter func(chain.Height) map[chain.Hash]bool
 	// Freeze passes done a view of the head state, or nil.
 	Freeze func(tip chain.BatchRef, done func(*store.View))
 	// Pause stops or resumes the taking of payments.

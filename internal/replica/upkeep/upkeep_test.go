@@ -77,10 +77,11 @@ func newRig(t *testing.T) *rig {
 	r.m = New(Config{
 		SnapshotEvery: 4, MayPrune: func() uint64 { return r.archived },
 		Clock: &r.clock, Jobs: r.queue.Runner, Chain: r.known, Anchor: r, Store: r, Log: slog.New(slog.DiscardHandler),
-		Spared:      func() map[chain.Hash]bool { return r.spared },
-		OnlyBlocked: func() bool { return false },
-		Pause:       func(paused bool) { r.pauses = append(r.pauses, paused) },
-		Finalized:   func(chain.Header) {}, Pruned: func(chain.Header) {}, DropBlocks: func(uint32) {},
+		Spared:       func() map[chain.Hash]bool { return r.spared },
+		SettledAfter: func(chain.Height) map[chain.Hash]bool { return nil },
+		OnlyBlocked:  func() bool { return false },
+		Pause:        func(paused bool) { r.pauses = append(r.pauses, paused) },
+		Finalized:    func(chain.Header) {}, Pruned: func(chain.Header) {}, DropBlocks: func(uint32) {},
 	})
 	return r
 }
