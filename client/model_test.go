@@ -426,7 +426,7 @@ func (m *model) heal() {
 	}
 	for _, d := range m.devices {
 		p := m.process(d, 0, "a", "b", "archive")
-		ctx, cancel := context.WithTimeout(m.t.Context(), soon)
+		ctx, cancel := context.WithTimeout(m.t.Context(), soon+m.gapMustStay(p))
 		_, err := p.Resume(ctx, Final)
 		cancel()
 		must.Pass(m.t, err)
@@ -464,6 +464,19 @@ func (m *model) heal() {
 	}
 	d.calls.Wait()
 	m.with(m.check)
+}
+
+// gapMustStay returns for how long a cancelled payment that the chain has revoked would pay if a lower nonce were used.
+func (m *model) gapMustStay(p *process) (longest time.Duration) {
+	pending := must.Get(p.Pending(m.t.Context()))
+	m.with(func() {
+		for _, e := range pending {
+			if e.State == Cancelling && e.Payment.Nonce > m.head().account.Nonce && !m.entered[e.Payment.ID(m.ID)].IsZero() {
+				longest = max(longest, time.Unix(int64(e.Payment.Expiry()), 0).Sub(m.now()))
+			}
+		}
+	})
+	return longest
 }
 
 func (m *model) check() {

@@ -13,3 +13,5 @@
 **What it leaves.** A revoked payment with no gap below it beats its void. So does one that neither the book nor two listed nodes know to have been in a block.
 
 **Test.** `TestNoCallClosesTheGapBelowACancelledOrderThatAResetOwes` and two stories in `TestTheBookOfOrders`. The case with a certificate was seen to fail first in both.
+
+`TestModel` demanded that every order settle within a minute of the last fault, and then failed now and then. In this case only its toy chain could meet that safely, since there a void beats a revoked payment. The minute now starts at that payment's expiry, if the toy chain itself shows it revoked and above a gap.
