@@ -9,11 +9,11 @@
 **Fix.** Once only blocked payments are left, pruning sets each file of orphans against the anchored ledger, and deletes it if every payment's nonce is used or its time is over. That needs no tracing in the pool, and no second reset can undo it.
 
 - The deleted batches' headers go to `data/books/settled` first, since the certificate's hashes lead through them.
-- The holder's report lists the gaps. A peer that restarts passes them all after one wait of 16 s. It does not take the holder's word sooner, or a liar could make a payment fail ahead of its money.
+- The holder's report lists the gaps. A peer that restarts [passes them all after one wait](rival-wins-behind-pruned-orphans.md).
 - A batch as large as a file gets one of its own.
 
 **What failed.** Without the last rule the simulator's test passed and the tester's script did not: the fallback's one batch of 13 MB shared the blocked payment's file. A first rule for passing gaps let a liar that offered the deleted batches fill the window of requests.
 
-**Cost.** A holder reads its orphans once more, and keeps 148 bytes for each. If every holder has pruned and the validators restart, a rival has 16 s more to take the blocked payment's nonce.
+**Cost.** A holder reads its orphans once more, and keeps 148 bytes for each.
 
 **Tests.** `TestABlockedPaymentKeepsNoSettledOrphans`, `TestBlockedPaymentsAreFoundPastDeletedOrphans`, `TestABatchPassesTheOrphansThatItsHolderHasDeleted` and `TestABatchAsLargeAsAFileSharesNoneWithAnOrphan`.

@@ -69,6 +69,8 @@ type parted struct {
 	here, stored, fed bool
 	// skips says that it has given up waiting for its parent.
 	skips bool
+	// deleted says that a peer calls it settled, and that none offers it.
+	deleted bool
 	request
 }
 

@@ -45,6 +45,10 @@ type fetching struct {
 	// gaps are left out of either offer, and were worked out at gapsAt.
 	gaps   []wire.Span
 	gapsAt chain.Time
+	// carriedAt is when this node last saw the carry go on, and gapSince since when a batch has waited for a deleted one.
+	carriedAt, gapSince chain.Time
+	// heardGaps says that a peer has reported any.
+	heardGaps bool
 	// arrived counts the batches that have come from peers.
 	arrived int
 }
@@ -103,6 +107,7 @@ func (m *Machine) fetchParted() {
 	servers := m.servers()
 	f.sure = f.sure || len(servers) > 0
 	m.fetchHeaders(servers)
+	m.passGaps(servers)
 
 	// A batch is of use only if all before it can be had too.
 	ahead, payments := map[*parted]bool{}, 0

@@ -172,6 +172,7 @@ func (m *Machine) Step(in Input) Output {
 		m.openCredit()
 		m.readReports()
 		if m.carrying() {
+			m.fallback.carriedAt = in.Now
 			m.advanceCarry()
 		} else {
 			m.advanceFallback()

@@ -1,11 +1,13 @@
 package reset
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -47,5 +49,57 @@ func TestABatchPassesTheOrphansThatItsHolderHasDeleted(t *testing.T) {
 		if len(asked) == 0 || asked[0].Want.ID != headers[39].ID() {
 			t.Errorf("with a liar %t, it asked the holder for %v", liar, asked)
 		}
+	}
+}
+
+// rivalWindow returns how long a node lets other payments in before it asks for the one orphan that a holder has kept.
+func rivalWindow(t *testing.T, liar bool) (open time.Duration) {
+	r := newRig(t)
+	headers, all := r.part(40, false)
+	r.wait(time.Minute)
+	r.sendHeaders(1, headers)
+	honest := wire.Report{Serves: all.Serves, Gaps: []wire.Span{{From: headers[0].Seq, To: headers[38].Seq}}}
+	for range time.Minute / lookEvery {
+		if r.report(1, honest); liar {
+			r.report(12, all)
+		}
+		if !r.Fallback().Only {
+			open += lookEvery
+		}
+		if slices.ContainsFunc(r.asked(wire.WantOrphan), func(a Ask) bool { return a.Want.ID == headers[39].ID() }) {
+			break
+		}
+		r.wait(lookEvery)
+		r.commit(r.in.Head.Tip)
+	}
+	return open
+}
+
+func TestNoRivalEntersWhileDeletedOrphansArePassed(t *testing.T) {
+	if open := rivalWindow(t, false); open > 0 {
+		t.Errorf("a rival could enter for %s", open)
+	}
+}
+
+func TestOpenALiarThatOffersPrunedOrphansLetsARivalIn(t *testing.T) {
+	var wrong error
+	if open := rivalWindow(t, true); open > 0 {
+		wrong = fmt.Errorf("a rival could enter for %s", open)
+	}
+	openbug.Expect(t, wrong)
+}
+
+func TestALiarsGapDoesNotShortenTheWaitForASilentHolder(t *testing.T) {
+	r := newRig(t)
+	headers, all := r.part(40, false)
+	r.wait(time.Minute)
+	r.sendHeaders(1, headers)
+	r.report(1, all)
+	for range holeWait/time.Second - 2 {
+		r.report(12, wire.Report{Serves: all.Serves, Gaps: []wire.Span{{From: headers[0].Seq, To: headers[38].Seq}}})
+		r.wait(time.Second)
+	}
+	if slices.ContainsFunc(r.asked(wire.WantOrphan), func(a Ask) bool { return a.Want.ID == headers[39].ID() }) {
+		t.Error("the last batch passed the others")
 	}
 }

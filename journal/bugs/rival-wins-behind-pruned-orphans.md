@@ -1,0 +1,17 @@
+# A rival won while restarted validators waited for pruned orphans
+
+**Found by** a tester, a model that had not written the code, on real processes. [An earlier fix](blocked-payment-pins-settled-orphans.md) caused it, and had wrongly put it down as a cost.
+
+**How it showed.** For 16 s after the validators restarted, a rival could take a blocked payment's nonce, though its holder was linked.
+
+**Cause.** They treated the holder's gaps as any hole, and held nothing back meanwhile.
+
+**Fix.** They pass a gap that nobody offers after 2 s, and hold other payments back until then. A liar's gap could make a payment fail ahead of its money, so this starts only 16 s after the carry and after the last offer of those batches, when its silence could have done the same. A node that has passed a gap reports it too, or it would seem to offer those batches.
+
+**Cost.** Such a restart holds that validator's payments up for 2 s.
+
+**Test.** `TestNoRivalEntersWhileDeletedOrphansArePassed`.
+
+## Still open
+
+A liar that offers the deleted batches brings the wait of 16 s back, and the hold ends after 4: `TestOpenALiarThatOffersPrunedOrphansLetsARivalIn`. Giving up on it sooner would also give up on an honest holder with a slow link, at a liar's word. A fix would have the pool guard nonces of payments that it may not yet include. It was not tried.
