@@ -36,6 +36,8 @@ type book struct {
 	// asked is true for a payroll whose last run was stopped only by another. Its rows may go with that one's repeat, and with nothing else.
 	asked map[string]bool
 	marks
+	// Fork is the one that the anchor last required. A restore can lower it.
+	Fork chain.Fork
 
 	// unsaved is what has changed since the last save, and outdated counts the entries that saves have replaced.
 	unsaved  page
@@ -51,9 +53,8 @@ type marks struct {
 	Compared uint64 `json:"compared,omitempty"`
 	// Count is the newest Number of an order or a stranger.
 	Count uint64 `json:"count,omitempty"`
-	// Anchored is a time that the anchored ledger has reached, and Fork one that the anchor has required.
+	// Anchored is a time that the anchored ledger has reached.
 	Anchored chain.Time `json:"anchored,omitempty"`
-	Fork     chain.Fork `json:"fork,omitempty"`
 }
 
 type stranger struct {
@@ -92,7 +93,8 @@ type page struct {
 	Accounted []uint64          `json:"accounted,omitempty"`
 	Sources   map[string]string `json:"sources,omitempty"`
 	Asked     map[string]bool   `json:"asked,omitempty"`
-	// UnsureUntil is nil for no change.
+	// Fork and UnsureUntil are nil for no change.
+	Fork        *chain.Fork `json:"fork,omitempty"`
 	UnsureUntil *chain.Time `json:"unsure_until,omitempty"`
 	marks
 }
@@ -118,7 +120,7 @@ func (b *book) write(p page) {
 	if p.Asked != nil {
 		u.Asked = b.asked
 	}
-	u.UnsureUntil = cmp.Or(p.UnsureUntil, u.UnsureUntil)
+	u.Fork, u.UnsureUntil = cmp.Or(p.Fork, u.Fork), cmp.Or(p.UnsureUntil, u.UnsureUntil)
 	b.changed = true
 }
 
@@ -160,7 +162,8 @@ func (b *book) apply(p *page) {
 	maps.Copy(b.sources, p.Sources)
 	maps.Copy(b.asked, p.Asked)
 	b.unsureUntil = *cmp.Or(p.UnsureUntil, &b.unsureUntil)
-	b.marks = marks{max(b.Floor, p.Floor), max(b.Compared, p.Compared), max(b.Count, p.Count), max(b.Anchored, p.Anchored), max(b.Fork, p.Fork)}
+	b.marks = marks{max(b.Floor, p.Floor), max(b.Compared, p.Compared), max(b.Count, p.Count), max(b.Anchored, p.Anchored)}
+	b.Fork = *cmp.Or(p.Fork, &b.Fork)
 	for ; b.accounted[b.Compared]; b.Compared++ {
 		delete(b.accounted, b.Compared)
 	}
@@ -242,7 +245,7 @@ func deleteFrom[K comparable, V any](lists map[K][]V, key K, match func(V) bool)
 
 // summary returns one page with all that is still worth keeping. A book that serves payrolls keeps every paid order, which a row may repeat.
 func (b *book) summary(payrolls bool) page {
-	p := page{Sources: b.sources, Asked: b.asked, UnsureUntil: new(b.unsureUntil), marks: b.marks}
+	p := page{Sources: b.sources, Asked: b.asked, Fork: new(b.Fork), UnsureUntil: new(b.unsureUntil), marks: b.marks}
 	p.Orders = b.entries(func(e *Entry) bool {
 		return !e.keyless() || !e.State.Closed() || e.Number+keylessKept > b.Count || (payrolls && e.State == Paid)
 	})

@@ -268,10 +268,12 @@ func TestWhatWasStoppedDoesNotPay(t *testing.T) {
 	})
 }
 
-func (s story) stopsTwoPayrolls() {
+func (s story) stopsTwoPayrolls() { s.stopsTogether(payrollOf("staff", 1), payrollOf("vendors", 2)) }
+
+func (s story) stopsTogether(payrolls ...Payroll) {
 	s.with(func() { s.deaf = true })
 	var runs sync.WaitGroup
-	for _, p := range []Payroll{payrollOf("staff", 1), payrollOf("vendors", 2)} {
+	for _, p := range payrolls {
 		runs.Go(func() { _, _ = s.wallet().PayMany(s.within(2*time.Second), p, Final) })
 		time.Sleep(time.Second / 2)
 	}

@@ -87,7 +87,7 @@ func (p *Preview) openRows(v *view) (open []openRow) {
 		}
 	}
 	for i, e := range p.entries {
-		if !needsPayment(e) && (e.State != Sent || e.Receipt != nil || e.Payment.Nonce < v.Committed.Nonce) {
+		if !needsPayment(e) && (e.State != Sent || e.Payment.Nonce < v.Committed.Nonce) {
 			continue
 		}
 		r := openRow{row: i, terms: p.payroll.Orders[i].terms()}
@@ -164,7 +164,7 @@ func (p *Preview) match(b *book, v *view, chainID chain.Hash) {
 		if strangers.after(r.like, r.ruled) {
 			p.Held = append(p.Held, r.row)
 		}
-		if e := p.earlier[r.row]; needsPayment(p.entries[r.row]) && v.unseen > b.Compared && (e == nil || e.RuledUnseen < v.unseen) {
+		if e := p.earlier[r.row]; v.unseen > b.Compared && (e == nil || e.RuledUnseen < v.unseen) {
 			needed, p.Unseen = true, !b.showsBackTo(p.payroll.HeldSince, v)
 		}
 	}

@@ -49,7 +49,7 @@ func (w *Wallet) recall(ctx context.Context, node string, which func(*Entry) boo
 		for _, e := range exposed(b) {
 			// Of two payments with one nonce only one pays.
 			rivalled := slices.ContainsFunc(b.unproven[e.Payment.Nonce], func(p chain.Payment) bool { return termsOf(&p) == e.debt() })
-			if met.after(e.debt(), e.Ruled) && !rivalled {
+			if (met.after(e.debt(), e.Ruled) || v.unseen > max(b.Compared, e.RuledUnseen)) && !rivalled {
 				recalled := *b.move(e, moveCancel, nil, nil)
 				recalled.Recalled = true
 				b.write(page{Orders: []*Entry{&recalled}})
@@ -79,7 +79,7 @@ func (w *Wallet) compareAt(ctx context.Context, node string) (v view, err error)
 }
 
 func (e *Entry) recallable() bool {
-	return (e.State == Sent || e.State == Signed) && e.Receipt == nil && !e.keyless()
+	return (e.State == Sent || e.State == Signed) && !e.keyless()
 }
 
 // recentStrangers returns those that may have been signed since a payment that has yet to expire.

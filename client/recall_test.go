@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
 )
 
@@ -114,6 +115,63 @@ func TestALaterOrderSendsNothingThatARepeatHasYetToCompare(t *testing.T) {
 		calls.Wait()
 		s.with(func() { s.stalled, s.unanchored = false, false })
 		must.Pass(s, s.paidTwice(2))
+	})
+}
+
+func TestNoPaymentIsSentAgainUncompared(t *testing.T) {
+	tell(t, "the other book's payment is pruned", func(s story) {
+		s.losesOrder(invoice(1))
+		s.losesOrder(invoice(2))
+		s.fails(s.open(s.TempDir()), invoice(2), nil)
+		s.prune()
+		s.fails(s.wallet(), invoice(2), ErrHeld)
+		s.hasPaid(2)
+	})
+	tell(t, "so is that for a row", func(s story) {
+		s.loses(payrollOf("january", 1, 2))
+		s.fails(s.open(s.TempDir()), invoice(2), nil)
+		s.prune()
+		_, err := s.wallet().PayMany(s.soon(), payrollOf("january", 1, 2), Final)
+		if s.hasPaid(2); !errors.Is(err, ErrNotAccepted) {
+			s.Errorf("got %v", err)
+		}
+	})
+	tell(t, "its own was committed, and then revoked", func(s story) {
+		s.with(func() { s.unanchored = true })
+		s.commits(s.wallet(), invoice(1))
+		s.commits(s.wallet(), invoice(2))
+		s.with(func() { s.reset(false); clear(s.pool); s.unanchored = false })
+		s.fails(s.open(s.TempDir()), invoice(2), nil)
+		s.fails(s.wallet(), invoice(2), ErrHeld)
+		s.hasPaid(2)
+	})
+	tell(t, "so was a row", func(s story) {
+		s.with(func() { s.unanchored = true })
+		must.Get(s.wallet().PayMany(s.soon(), payrollOf("january", 1, 2), Committed))
+		s.with(func() { s.reset(false); clear(s.pool); s.unanchored = false })
+		s.fails(s.open(s.TempDir()), invoice(2), nil)
+		s.runs(payrollOf("january", 1, 2), ErrHeld)
+		s.hasPaid(2)
+	})
+	tell(t, "it goes with another payroll", func(s story) {
+		s.stopsTogether(payrollOf("staff", 1, 2), payrollOf("vendors", 3))
+		s.runs(payrollOf("staff", 1, 2), ErrUnfinished)
+		s.fails(s.open(s.TempDir()), invoice(2), nil)
+		must.Get(s.wallet().PayMany(s.soon(), payrollOf("vendors", 3), Final))
+		s.hasPaid(2, 3)
+	})
+}
+
+func TestTheBookForgetsAForkThatARestoreLost(t *testing.T) {
+	tell(t, "and calls nothing reverted for it", func(s story) {
+		s.with(func() { s.unanchored = true })
+		w := s.wallet()
+		must.Pass(s, w.shelf.use(s.soon(), func(b *book) { b.write(page{Fork: new(chain.Fork(1))}) }))
+		s.commits(w, invoice(1))
+		must.Pass(s, w.Refresh(s.soon()))
+		if got := must.Get(s.wallet().Pending(s.soon()))[0].Receipt.Status; !got.Paid() {
+			s.Errorf("the order is %s", got)
+		}
 	})
 }
 

@@ -69,8 +69,9 @@ func TestAnotherHistoryIsBelievedOnlyIfItLosesNoFinalBlock(t *testing.T) {
 		refuses(name, other)
 	}
 	seen.Fork++
-	refuses("one that has lost a reset", restored)
-	seen.Fork--
+	seen.Checkpoint.Fork++
+	refuses("one that has lost a fork that has anchored", restored)
+	seen.Checkpoint.Fork--
 	if terms := must.Get(c.freshTerms(t.Context(), 0)); c.terms.Load() != terms {
 		t.Error("the client does not hold the restored anchor to its new log")
 	}

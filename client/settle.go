@@ -75,8 +75,8 @@ func (w *Wallet) passCheckpoint(ctx context.Context) error {
 		return nil //nolint:nilerr // payments must go on while the anchor is down
 	}
 	return w.shelf.use(ctx, func(b *book) {
-		if terms.Fork > b.Fork {
-			b.write(page{marks: marks{Fork: terms.Fork}})
+		if terms.Fork != b.Fork {
+			b.write(page{Fork: new(terms.Fork)})
 		}
 		b.learnAnchored(w.client.ChainID(), func(c *Certified) bool { return c.within(&terms.Checkpoint) })
 	})

@@ -38,11 +38,11 @@ func (c *Client) freshTerms(ctx context.Context, cursor uint64) (*anchor.Terms, 
 	return terms, nil
 }
 
-// losesNothing reports whether a log that has changed still has every reset and final batch of the last terms.
+// losesNothing reports whether a log that has changed still has every final batch of the last terms, and its fork.
 // A restore keeps those, but may lose entries that no validator had yet, or log them anew.
 func (c *Client) losesNothing(ctx context.Context, last, next *anchor.Terms) bool {
 	final := last.Checkpoint
-	if next.Fork < last.Fork || next.Checkpoint.Height < final.Height {
+	if next.Fork < final.Fork || next.Checkpoint.Height < final.Height {
 		return false
 	} else if next.Checkpoint.Tip == final.Tip || final.Tip.Seq == 0 {
 		return true

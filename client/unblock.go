@@ -77,7 +77,7 @@ func (e *errand) unblock(ctx context.Context, node string, own []posting) (busy 
 	}
 	last := own[len(own)-1].payment.Nonce
 	_, err = w.recall(ctx, node, func(entry *Entry) bool {
-		return entry.State == Sent && entry.Payroll == "" && entry.Payment.Nonce < last && !e.onlyVoids && !w.attends(entry)
+		return entry.State == Sent && (entry.Payroll == "" || e.resumes) && entry.Payment.Nonce < last && !e.onlyVoids && !w.attends(entry)
 	})
 	if err != nil {
 		return false, nil //nolint:nilerr // the payment's own error says more

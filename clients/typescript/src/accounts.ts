@@ -1,4 +1,4 @@
-import { type Chain, compare, type Position } from "./chain.js";
+import { type Chain, compare, floorNow, type Position } from "./chain.js";
 import { hasCode, Unknown } from "./errors.js";
 import { retry } from "./failover.js";
 import { Watchdog, within } from "./http.js";
@@ -16,7 +16,7 @@ export interface Account {
 export async function provenBalance(chain: Chain, address: Hex, signal: AbortSignal) {
   const terms = await retry(signal, () => chain.anchor.terms(signal));
   chain.floor.raise(terms.checkpoint, true);
-  const floor = chain.floor.copy();
+  const floor = floorNow(chain);
   return retry(signal, async () => {
     let absent = 0;
     const prove = async (node: Node) => {
@@ -48,10 +48,8 @@ export async function sightAccount(chain: Chain, address: Hex, signal: AbortSign
   const { nodes, patienceMs } = chain;
   const graceMs = patienceMs / 6;
   // Reads must go on while the anchor is down.
-  const terms = await within(signal, graceMs, (signal) => chain.anchor.terms(signal)).catch(() => chain.anchor.last);
-  // The checkpoint is still of the old fork until the new one has anchored a block.
-  if (terms) chain.floor.raise({ fork: terms.fork, height: terms.checkpoint.height }, true);
-  const floor = chain.floor.copy();
+  await within(signal, graceMs, (signal) => chain.anchor.terms(signal)).catch(() => {});
+  const floor = floorNow(chain);
   // Answers count across attempts: a node that lags gives a busy account's figures late, but gives the same ones.
   const [heads, finals] = [new Tally(nodes.witnesses), new Tally(nodes.witnesses)];
   const began = performance.now();

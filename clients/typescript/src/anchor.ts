@@ -59,11 +59,11 @@ export class Anchor {
   }
 
   /**
-   * Reports whether a log that has changed still has every reset and final batch of the last terms.
+   * Reports whether a log that has changed still has every final batch of the last terms, and its fork.
    * A restore keeps those, but may lose entries that no validator had yet, or log them anew.
    */
-  async #losesNothing({ fork, checkpoint: final }: Terms, next: Terms, signal: AbortSignal): Promise<boolean> {
-    if (next.fork < fork || next.checkpoint.height < final.height) return false;
+  async #losesNothing({ checkpoint: final }: Terms, next: Terms, signal: AbortSignal): Promise<boolean> {
+    if (next.fork < final.fork || next.checkpoint.height < final.height) return false;
     if (next.checkpoint.tip.id === final.tip.id || !final.tip.seq) return true;
     await this.checkAncestor(final.tip, (await this.firstProof(final.height, final.tip.seq, signal)).tip, signal);
     return true;

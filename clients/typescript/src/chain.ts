@@ -50,3 +50,11 @@ export class Floor {
     ensure(height >= this.final, `it is behind: block ${this.final} is anchored, and not yet final there`);
   }
 }
+
+/** Adds the anchor's last word to what proofs have shown. Its fork is not kept, since a restore can lose a reset. */
+export function floorNow({ floor, anchor: { last } }: Chain): Floor {
+  const raised = floor.copy();
+  // The checkpoint is still of the old fork until the new one has anchored a block.
+  if (last) raised.raise({ fork: last.fork, height: last.checkpoint.height }, true);
+  return raised;
+}

@@ -45,19 +45,24 @@ export async function compare(desk: Desk, first: Sight, signal: AbortSignal): Pr
   });
   const silent = await meetAnchored(desk, sight, signal);
   if (await isSure(desk, sight, unheard, signal)) unheard = [];
-  const book = await desk.record.read(signal);
-  const left = lacking(book.known, sight.final.nonce);
-  const own = [...openNonces(book)].filter(([nonce, fork]) => fork === sight.at.fork && has(left, nonce));
-  const nonces = sizeOf(left) - BigInt(own.length);
+  const nonces = await countUnseen(desk, sight, signal);
   return { sight, unseen: { nonces, silent, unheard, waitedOut: hung || silent.length > 0 } };
 }
 
-/** Shows the book what one node has. The book keeps only what is signed or proven. */
-export async function compareAt(desk: Desk, node: Node, sight: Sight, signal: AbortSignal): Promise<void> {
+async function countUnseen(desk: Desk, sight: Sight, signal: AbortSignal): Promise<bigint> {
+  const book = await desk.record.read(signal);
+  const left = lacking(book.known, sight.final.nonce);
+  const own = [...openNonces(book)].filter(([nonce, fork]) => fork === sight.at.fork && has(left, nonce));
+  return sizeOf(left) - BigInt(own.length);
+}
+
+/** Shows the book what one node has, and counts what it lacks. The book keeps only what is signed or proven. */
+export async function compareAt(desk: Desk, node: Node, sight: Sight, signal: AbortSignal): Promise<bigint> {
   const alone = { ...desk, chain: { ...desk.chain, nodes: new Nodes([node], 1) } };
   await desk.record.recallShelved(signal);
   await meetUnanchored(alone, sight, signal);
   await meetAnchored(alone, sight, signal);
+  return countUnseen(desk, sight, signal);
 }
 
 /** Takes in the anchored payments that the book lacks, back to one that is pruned. It names the nodes that never said if they have that. */

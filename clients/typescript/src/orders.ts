@@ -40,6 +40,8 @@ export const Entry = v.object({
   match: v.optional(Payment),
   /** The match that its caller was last asked about. */
   shown: v.optional(Payment),
+  /** How many payments could not be compared when it was signed in spite of them. */
+  ruledUnseen: v.optional(Uint),
   /** Whether the wallet began the cancel, which is to end the payment and not the order. */
   recalled: v.optional(v.boolean()),
 });
@@ -59,8 +61,7 @@ export const needsPayment = (entry: Entry): boolean => !!next(entry.state, "sign
 /** A live order has a payment that may have paid, or may yet. */
 export const isLive = (entry: Entry): entry is Entry & { payment: Payment } => !!next(entry.state, "pay");
 
-export const isRecallable = ({ state, outcome, key }: Entry): boolean =>
-  (state === "sent" || state === "signed") && !outcome && !isAutomatic(key);
+export const isRecallable = ({ state, key }: Entry): boolean => (state === "sent" || state === "signed") && !isAutomatic(key);
 
 export const sameTerms = (a: Terms, b: Terms): boolean => a.to === b.to && a.amount === b.amount && a.reference === b.reference;
 /** Two may be one debt if they differ only in that one has no reference. */

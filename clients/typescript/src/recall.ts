@@ -3,6 +3,7 @@
 
 import { sightAccount } from "./accounts.js";
 import type { Book } from "./book.js";
+import { floorNow } from "./chain.js";
 import { compare, compareAt } from "./compare.js";
 import type { Desk } from "./desk.js";
 import { messageOf } from "./errors.js";
@@ -22,7 +23,7 @@ export async function recall(
   which: (entry: Entry & { payment: Payment }) => boolean,
   signal: AbortSignal,
 ) {
-  let committed = 0n;
+  let [committed, unseen] = [0n, 0n];
   const exposed = ({ orders, floor }: Book) =>
     orders.filter(isLive).filter((entry) => isRecallable(entry) && entry.payment.nonce >= max(committed, floor) && which(entry));
   if (!exposed(await desk.record.read(signal)).length) return true;
@@ -31,25 +32,28 @@ export async function recall(
   const done = await within(signal, 1.5 * patienceMs, async (looking, watchdog) => {
     committed = (await sightAccount(desk.chain, desk.address, looking)).committed.nonce;
     watchdog.allow(2.5 * patienceMs);
-    if (exposed(await desk.record.read(looking)).length) await compare(desk, await survey(desk, looking), looking);
+    if (exposed(await desk.record.read(looking)).length)
+      unseen = (await compare(desk, await survey(desk, looking), looking)).unseen.nonces;
     return true;
   }).catch(() => false);
   const compareWithNode = async (looking: AbortSignal) => {
-    const floor = desk.chain.floor.copy();
+    const floor = floorNow(desk.chain);
     const { said, covers } = await node.ask(`/v1/accounts/${desk.address}`, States, looking);
     committed = said.final.nonce; // A post for a nonce that is anchored only fetches its proof.
     if (!exposed(await desk.record.read(looking)).length) return;
     floor.check(covers);
     committed = said.committed.nonce;
     const at = { fork: covers.fork, height: said.committed.height };
-    await compareAt(desk, node, { ...said, at, finalHeight: said.final.height }, looking);
+    unseen = await compareAt(desk, node, { ...said, at, finalHeight: said.final.height }, looking);
   };
   if (!done)
     await within(signal, staysInPatiences * patienceMs, compareWithNode).catch((error: unknown) => {
       throw new Error(`it can't show whether another book has paid the order: ${messageOf(error)}`);
     });
   await desk.record.edit(signal, (book) => {
-    for (const entry of exposed(book).filter(({ match }) => book.strangers.some((p) => samePayment(match, p)))) {
+    const mayBePaid = ({ match, ruledUnseen = 0n }: Entry) =>
+      unseen > ruledUnseen || book.strangers.some((p) => samePayment(match, p));
+    for (const entry of exposed(book).filter(mayBePaid)) {
       move(entry, "cancel");
       entry.recalled = true;
     }

@@ -80,6 +80,8 @@ export class Signing {
       const nonce = await this.desk.record.edit(signal, (book) => {
         const entry = entryOf(book, key);
         if (!entry || !needsPayment(entry)) return undefined;
+        if (request.unseen?.nonces) entry.ruledUnseen = request.unseen.nonces;
+        else delete entry.ruledUnseen;
         if (keyed && !vet(book, entry, request, isBlind(request.unseen))) {
           if (isLive(entry)) claimGaps(book, account.committed.nonce, entry.payment.nonce);
           return undefined;

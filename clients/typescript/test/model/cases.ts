@@ -85,7 +85,7 @@ async function cancelRevoked(s: Scene, commit: (owed: kestrel.Order) => Promise<
 }
 
 export const cases: Record<string, (s: Scene) => Promise<void>> = {
-  async "a restored anchor is believed again, unless it has lost a final block or a reset"(s) {
+  async "a restored anchor is believed again, unless it has lost a final block or its fork"(s) {
     const { cluster } = s;
     const [{ ledger }, client] = [cluster, new kestrel.Client(cluster.config(9))];
     const refused = () => fails(client.fork(briefly()), /second history/);
@@ -118,6 +118,16 @@ export const cases: Record<string, (s: Scene) => Promise<void>> = {
       await fails(s.wallet.pay(owed, "final", briefly(12_000)), /^Unsettled/);
       s.cluster.reverted = s.cluster.ledger.uses.map(({ id }) => id);
     });
+  },
+
+  async "a reset that a restore has lost is forgotten"(s) {
+    await s.wallet.pay(order(1), "final");
+    s.cluster.stalled = true;
+    s.cluster.ledger.fork++;
+    await fails(s.wallet.pay(order(2), "final", briefly()), /^Unsettled/);
+    s.cluster.ledger.fork--;
+    Object.assign(s.cluster, { history: "restored", stalled: false, anchorHeld: true });
+    await s.wallet.pay(order(2), "committed");
   },
 
   async "short calls fill a gap that one of them left"(s) {

@@ -229,6 +229,28 @@ export const secondBook: Record<string, (s: Scene) => Promise<void>> = {
     await paidMeanwhile(s, repeat, "2,0");
   },
 
+  async "nor once the other payment is pruned"(s) {
+    for (const n of [1, 2]) await s.lose(order(n));
+    await s.open().pay(order(2), "final");
+    await s.time.pass(3000);
+    s.cluster.prune();
+    await fails(s.wallet.pay(order(2), "final"), /^Held.*can't be compared/);
+    await s.lose(order(3, { ifHeld: "pay" }));
+    await s.wallet.pay(order(3), "final");
+    await s.paid("2,0,3");
+  },
+
+  async "nor if its own was committed, and then revoked"(s) {
+    s.cluster.anchorHeld = true;
+    for (const n of [1, 2]) await s.wallet.pay(order(n), "committed");
+    s.cluster.reset(0);
+    for (const node of s.cluster.nodes) node.restart();
+    s.cluster.anchorHeld = false;
+    await s.open().pay(order(2), "final");
+    await fails(s.wallet.pay(order(2), "final"), /^Held/);
+    await s.paid("2,0");
+  },
+
   async "an order that was signed in spite of another book's payment is sent again"(s) {
     await s.open().pay(order(2), "committed");
     await s.lose(order(2, { ifHeld: "pay" }));

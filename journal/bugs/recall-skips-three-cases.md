@@ -1,0 +1,15 @@
+# Three kinds of payment were still sent again uncompared
+
+**Found by** a tester, a model, on real processes. In each case another device had paid the order, and it paid twice.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Nodes had pruned the other payment. | A recall ignored what it could not see, and so did a preview for rows that were sent. | Unseen payments recall an order, unless it was signed in spite of them. A payroll needs its list accepted. |
+| A reset had revoked the order's own payment. | An order with any receipt was exempt. | Only a used nonce exempts it. |
+| A stopped payroll's rows went with a second payroll's repeat. | The recall of what is in the way left out all rows. | A payroll's repeat recalls them too. |
+
+The first two were in both clients.
+
+**Cost.** A repeat of a committed order reads the account first. If an earlier payment of the same book is pruned before the book has seen it commit, the next order's repeat pays a fee for a void, and is held until an archive is named.
+
+**Test.** `TestNoPaymentIsSentAgainUncompared` and two stories in `TestTheBookOfOrders`, all seen to fail first.
