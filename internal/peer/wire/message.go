@@ -171,8 +171,14 @@ type Report struct {
 	Holds bool `json:"holds,omitempty"`
 	// Serves are the orphans that the new fork has parted from, and that the sender gives out for the fallback.
 	Serves Span `json:"serves"`
-	// Gaps are the runs of those that it has deleted because their payments are settled, in rising order.
-	Gaps []Span `json:"gaps,omitempty"`
+	// Gaps are those that it lacks because it or a peer has deleted them as settled.
+	Gaps []Gap `json:"gaps,omitempty"`
+}
+
+// A Gap is a batch and its ancestors down to a sequence number. Numbers alone would not tell two forks' orphans apart.
+type Gap struct {
+	Top  chain.Hash `json:"top"`
+	From uint64     `json:"from"`
 }
 
 // A Span is a run of batches by their sequence numbers, with both ends included. The zero Span is empty.

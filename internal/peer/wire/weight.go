@@ -38,7 +38,7 @@ func (m *Message) Priority() Priority {
 
 // Weight estimates a message's size without encoding it.
 func (m *Message) Weight() int {
-	const span, item, piece = 40, 400, 1 << 20
+	const gap, item, piece = 56, 400, 1 << 20
 	size := len(m.Payments) + len(m.Handed) + len(m.Checked) + len(m.Run) + item*(1+len(m.Votes)+len(m.Entries)+len(m.Headers)+len(m.BatchHeaders))
 	size += (len(m.WantRuns) + len(m.Lacks)) * len(RunName{})
 	for _, run := range m.Pulled {
@@ -55,7 +55,7 @@ func (m *Message) Weight() int {
 	}
 	if m.Report != nil {
 		certificates(m.Report.Orphans...)
-		size += span * len(m.Report.Gaps)
+		size += gap * len(m.Report.Gaps)
 	}
 	if m.Proposal != nil {
 		size += 2 * item

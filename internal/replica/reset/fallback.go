@@ -69,8 +69,13 @@ type parted struct {
 	here, stored, fed bool
 	// skips says that it has given up waiting for its parent.
 	skips bool
-	// deleted says that a peer calls it settled, and that none offers it.
+	// index counts the batches that were known before it.
+	index int
+	// deleted says that this node lacks it, and that a peer calls it settled.
 	deleted bool
+	// behindGap is since when its parent has been so with no offer, and passesGap that this is long enough.
+	behindGap chain.Time
+	passesGap bool
 	request
 }
 
@@ -198,6 +203,7 @@ func (m *Machine) planFallback() {
 			f.lacks = append(f.lacks, lacks)
 		}
 		for _, b := range slices.Backward(run) {
+			b.index = len(f.known)
 			f.known[b.header.ID()], f.queue = b, append(f.queue, b)
 			if b.stored {
 				f.onDisk = f.onDisk.with(b.header.Seq)
@@ -235,7 +241,7 @@ func (m *Machine) partedUpTo(o *orphan) (run []*parted, lacks chain.BatchRef) {
 
 // waits reports that a batch is held up by its parent, which it returns if the header is known.
 func (f *fallback) waits(b *parted) (parent *parted, held bool) {
-	if b.skips {
+	if b.skips || b.passesGap {
 		return nil, false
 	}
 	if parent = f.known[b.header.Parent]; parent != nil {
@@ -249,7 +255,7 @@ func (m *Machine) passHoles() {
 	f, servers := &m.fallback, m.servers()
 	vain := m.askedInVain(servers)
 	hopeful := func(b *parted) bool {
-		return b.here || (vain[b] == 0 && len(serving(servers, b.header.Seq)) > 0)
+		return b.here || (vain[b] == 0 && len(serving(servers, b)) > 0)
 	}
 	for _, b := range f.queue {
 		if parent, held := f.waits(b); held && hopeful(b) && (parent == nil || !hopeful(parent) || (b.stored && !parent.stored)) {

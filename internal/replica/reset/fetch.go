@@ -43,10 +43,10 @@ type fetching struct {
 	unread   span
 	unreadAt chain.Time
 	// gaps are left out of either offer, and were worked out at gapsAt.
-	gaps   []wire.Span
+	gaps   []wire.Gap
 	gapsAt chain.Time
-	// carriedAt is when this node last saw the carry go on, and gapSince since when a batch has waited for a deleted one.
-	carriedAt, gapSince chain.Time
+	// carriedAt is when this node last saw the carry go on.
+	carriedAt chain.Time
 	// heardGaps says that a peer has reported any.
 	heardGaps bool
 	// arrived counts the batches that have come from peers.
@@ -110,22 +110,25 @@ func (m *Machine) fetchParted() {
 	m.passGaps(servers)
 
 	// A batch is of use only if all before it can be had too.
-	ahead, payments := map[*parted]bool{}, 0
+	// Each fork has its own window, since a holder of one seems to offer another's batches with the same numbers.
+	ahead, batches, payments := map[*parted]bool{}, map[chain.Fork]int{}, map[chain.Fork]int{}
 	for _, b := range f.queue {
-		if len(ahead) == min(firstWindow+f.arrived, fetchWindow) || payments >= batchesFed*m.cfg.MaxBatch {
-			break
+		if batches[b.fork] == min(firstWindow+f.arrived, fetchWindow) || payments[b.fork] >= batchesFed*m.cfg.MaxBatch {
+			continue
 		}
 		if parent, held := f.waits(b); held && !ahead[parent] {
 			continue
 		}
 		if !b.here && b.checking == 0 {
-			from := serving(servers, b.header.Seq)
+			from := serving(servers, b)
 			if len(from) == 0 {
 				continue
 			}
-			m.fetchBatch(b, from, payments)
+			m.fetchBatch(b, from, payments[b.fork])
 		}
-		ahead[b], payments, f.coming = true, payments+int(b.header.Count), true
+		ahead[b], f.coming = true, true
+		batches[b.fork]++
+		payments[b.fork] += int(b.header.Count)
 	}
 	m.wakeIfComing()
 }
@@ -142,11 +145,11 @@ func (m *Machine) servers() (servers []*peer) {
 
 func (m *Machine) lately(p *peer) bool { return m.in.Now.Sub(p.heard) < 4*m.reportPeriod() }
 
-func serving(servers []*peer, seq uint64) []*peer {
-	return slices.DeleteFunc(slices.Clone(servers), func(p *peer) bool { return !p.gives(seq) })
+func serving(servers []*peer, b *parted) []*peer {
+	return slices.DeleteFunc(slices.Clone(servers), func(p *peer) bool { return !p.gives(b) })
 }
 
-func (p *peer) gives(seq uint64) bool { return span(p.serves).has(seq) && !p.deleted(seq) }
+func (p *peer) gives(b *parted) bool { return span(p.serves).has(b.header.Seq) && !p.gaps.has(b) }
 
 func (m *Machine) wakeIfComing() {
 	if m.fallback.coming {

@@ -29,7 +29,7 @@ type peer struct {
 	whole       []chain.Certificate
 	wholeFork   chain.Fork
 	serves      wire.Span
-	gaps        []wire.Span
+	gaps        gaps
 	owes, holds bool
 	// latest is how far it says that its clock has been.
 	latest chain.Time

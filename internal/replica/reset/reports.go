@@ -130,7 +130,7 @@ func (m *Machine) OnReport(from chain.Key, report *wire.Report, now chain.Time) 
 	if report.Fork == m.fork {
 		m.noteDemand(p, report)
 		p.noteOffers(report)
-		p.owes, p.holds, p.latest, p.gaps = report.Owes, report.Holds, report.Latest, report.Gaps
+		p.owes, p.holds, p.latest, p.gaps.reported = report.Owes, report.Holds, report.Latest, report.Gaps
 	}
 	if report.Fork == m.fork && p.serves != report.Serves {
 		p.serves, m.fallback.lookAt = report.Serves, 0

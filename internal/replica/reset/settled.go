@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sort"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -22,36 +22,57 @@ func (m *Machine) OnlyBlocked() bool {
 	return m.in.Blocked > 0 && m.in.Owed == 0 && f.feeding == nil && !f.replan && !f.queuesStored() && m.outcomesAnchored()
 }
 
-// findGaps works out the numbers at which this node lacks an orphan that was deleted, and holds no other.
+// findGaps lists the orphans that this node lacks because they were deleted.
 func (m *Machine) findGaps() {
-	f, settled := &m.fallback, m.in.Settled
-	if len(settled) == 0 && !f.heardGaps {
+	f := &m.fallback
+	if len(m.in.Settled) == 0 && !f.heardGaps {
 		f.gaps, f.gapsAt = nil, 0
 		return
 	}
 	if m.in.Now < f.gapsAt.Add(repeatEvery) {
 		return
 	}
-	held := map[uint64]bool{}
-	for _, b := range f.queue {
-		if b.deleted {
-			held[b.header.Seq] = false
-		}
-	}
-	for id := range m.Spared() {
-		_, deleted := settled[id]
-		if b, _ := m.find(id); deleted || b.Stored {
-			held[b.Header.Seq] = held[b.Header.Seq] || !deleted
+	lacked := map[chain.Hash]chain.BatchHeader{}
+	maps.Copy(lacked, m.in.Settled)
+	for id, b := range f.known {
+		if b.deleted && !b.fed {
+			lacked[id] = b.header
 		}
 	}
 	f.gaps, f.gapsAt = nil, m.in.Now
-	for _, seq := range slices.Sorted(maps.Keys(held)) {
-		switch last := len(f.gaps) - 1; {
-		case held[seq]:
-		case last >= 0 && f.gaps[last].To == seq-1:
-			f.gaps[last].To = seq
-		case len(f.gaps) < gapsReported:
-			f.gaps = append(f.gaps, wire.Span{From: seq, To: seq})
+	newestFirst := func(a, b chain.Hash) int {
+		return cmp.Or(cmp.Compare(lacked[b].Seq, lacked[a].Seq), slices.Compare(a[:], b[:]))
+	}
+	for _, top := range slices.SortedFunc(maps.Keys(lacked), newestFirst) {
+		gap := wire.Gap{Top: top}
+		for id := top; lacked[id].Seq > 0; {
+			header := lacked[id]
+			delete(lacked, id)
+			gap.From, id = header.Seq, header.Parent
+		}
+		if gap.From > 0 && len(f.gaps) < gapsReported {
+			f.gaps = append(f.gaps, gap)
+		}
+	}
+}
+
+// gaps are a peer's.
+type gaps struct {
+	// marks is by the index of each known batch, as of when the report was marked.
+	reported, marked []wire.Gap
+	marks            []bool
+}
+
+func (g *gaps) has(b *parted) bool { return b.index < len(g.marks) && g.marks[b.index] }
+
+func (g *gaps) mark(known map[chain.Hash]*parted) {
+	if slices.Equal(g.reported, g.marked) && (len(g.marked) == 0 || len(g.marks) == len(known)) {
+		return
+	}
+	g.marked, g.marks = g.reported, make([]bool, len(known))
+	for _, gap := range g.marked {
+		for b := known[gap.Top]; b != nil && b.header.Seq >= gap.From && b.index < len(g.marks) && !g.marks[b.index]; b = known[b.header.Parent] {
+			g.marks[b.index] = true
 		}
 	}
 }
@@ -59,37 +80,31 @@ func (m *Machine) findGaps() {
 // passGaps lets batches pass the deleted ones before them. It takes a peer's word for those only once
 // the carry has been over for holeWait, since by then a liar could have had them passed by mere silence.
 func (m *Machine) passGaps(servers []*peer) {
-	f := &m.fallback
-	f.heardGaps = f.heardGaps || slices.ContainsFunc(servers, func(p *peer) bool { return len(p.gaps) > 0 })
-	if !f.heardGaps || m.in.Now < f.carriedAt.Add(holeWait) {
+	f, now := &m.fallback, m.in.Now
+	for _, p := range servers {
+		p.gaps.mark(f.known)
+		f.heardGaps = f.heardGaps || len(p.gaps.marked) > 0
+	}
+	if !f.heardGaps {
 		return
 	}
 	for _, b := range f.queue {
-		deleted := func(p *peer) bool { return p.deleted(b.header.Seq) }
-		// A holder that falls silent keeps its whole wait.
-		offered := func(p *peer) bool { return p.gives(b.header.Seq) && m.in.Now.Sub(p.heard) < holeWait }
-		b.deleted = !b.stored && b.body == nil && slices.ContainsFunc(servers, deleted) && !slices.ContainsFunc(m.peers.list, offered)
+		b.deleted = !b.stored && b.body == nil && slices.ContainsFunc(servers, func(p *peer) bool { return p.gaps.has(b) })
 	}
-	var behind []*parted
+	// A holder that falls silent keeps its whole wait.
+	offered := func(b *parted) bool {
+		return slices.ContainsFunc(m.peers.list, func(p *peer) bool { return p.gives(b) && now.Sub(p.heard) < holeWait })
+	}
 	for _, b := range f.queue {
-		if parent, held := f.waits(b); held && parent != nil && parent.deleted && !b.deleted {
-			behind = append(behind, b)
+		parent := f.known[b.header.Parent]
+		if b.deleted || parent == nil || parent.fed || !parent.deleted || offered(parent) || now < f.carriedAt.Add(holeWait) {
+			b.behindGap, b.passesGap = 0, false
+			continue
 		}
+		b.behindGap = cmp.Or(b.behindGap, now)
+		b.passesGap = now.Sub(b.behindGap) >= gapWait
+		f.coming = f.coming || b.here || len(serving(servers, b)) > 0
 	}
-	if len(behind) == 0 {
-		f.gapSince = 0
-		return
-	}
-	f.gapSince, f.coming = cmp.Or(f.gapSince, m.in.Now), true
-	for _, b := range behind {
-		b.skips = m.in.Now.Sub(f.gapSince) >= gapWait
-	}
-}
-
-// deleted reports that a peer calls a batch settled.
-func (p *peer) deleted(seq uint64) bool {
-	i := sort.Search(len(p.gaps), func(i int) bool { return p.gaps[i].To >= seq })
-	return i < len(p.gaps) && span(p.gaps[i]).has(seq)
 }
 
 // askedInVain gives 1 to each batch that has not come, and to each deleted one that only those who failed to send them offer.
@@ -100,9 +115,8 @@ func (m *Machine) askedInVain(servers []*peer) map[*parted]int {
 		stalled[b.waitingOn] = stalled[b.waitingOn] || b.tries > 1
 	}
 	for _, b := range m.fallback.queue {
-		deleted := func(p *peer) bool { return p.deleted(b.header.Seq) }
-		offers := func(p *peer) bool { return p.gives(b.header.Seq) && !stalled[p] }
-		if b.tries > 0 || (!b.here && slices.ContainsFunc(servers, deleted) && !slices.ContainsFunc(servers, offers)) {
+		offers := func(p *peer) bool { return p.gives(b) && !stalled[p] }
+		if b.tries > 0 || (!b.here && b.deleted && !slices.ContainsFunc(servers, offers)) {
 			vain[b] = 1
 		}
 	}

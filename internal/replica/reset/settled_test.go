@@ -20,7 +20,7 @@ func TestAHolderReportsWhatItHasDeleted(t *testing.T) {
 		delete(r.batches, headers[i].ID())
 	}
 	r.step()
-	want := []wire.Span{{From: headers[1].Seq, To: headers[2].Seq}, {From: headers[4].Seq, To: headers[4].Seq}}
+	want := []wire.Gap{{From: headers[4].Seq, Top: headers[4].ID()}, {From: headers[1].Seq, Top: headers[2].ID()}}
 	if got := r.Report(false, false).Gaps; !slices.Equal(got, want) {
 		t.Errorf("it reports the gaps %v, want %v", got, want)
 	}
@@ -34,7 +34,7 @@ func TestABatchPassesTheOrphansThatItsHolderHasDeleted(t *testing.T) {
 		r := newRig(t)
 		headers, all := r.part(40, false)
 		r.sendHeaders(1, headers)
-		honest := wire.Report{Serves: all.Serves, Gaps: []wire.Span{{From: headers[0].Seq, To: headers[38].Seq}}}
+		honest := wire.Report{Serves: all.Serves, Gaps: []wire.Gap{{From: headers[0].Seq, Top: headers[38].ID()}}}
 		var asked []Ask
 		for passed := time.Duration(0); passed < limit; passed += time.Second {
 			if r.report(1, honest); liar {
@@ -58,7 +58,7 @@ func rivalWindow(t *testing.T, liar bool) (open time.Duration) {
 	headers, all := r.part(40, false)
 	r.wait(time.Minute)
 	r.sendHeaders(1, headers)
-	honest := wire.Report{Serves: all.Serves, Gaps: []wire.Span{{From: headers[0].Seq, To: headers[38].Seq}}}
+	honest := wire.Report{Serves: all.Serves, Gaps: []wire.Gap{{From: headers[0].Seq, Top: headers[38].ID()}}}
 	for range time.Minute / lookEvery {
 		if r.report(1, honest); liar {
 			r.report(12, all)
@@ -96,10 +96,52 @@ func TestALiarsGapDoesNotShortenTheWaitForASilentHolder(t *testing.T) {
 	r.sendHeaders(1, headers)
 	r.report(1, all)
 	for range holeWait/time.Second - 2 {
-		r.report(12, wire.Report{Serves: all.Serves, Gaps: []wire.Span{{From: headers[0].Seq, To: headers[38].Seq}}})
+		r.report(12, wire.Report{Serves: all.Serves, Gaps: []wire.Gap{{From: headers[0].Seq, Top: headers[38].ID()}}})
 		r.wait(time.Second)
 	}
 	if slices.ContainsFunc(r.asked(wire.WantOrphan), func(a Ask) bool { return a.Want.ID == headers[39].ID() }) {
 		t.Error("the last batch passed the others")
+	}
+}
+
+// A holder's span also covers the numbers of another fork's orphans, which it never sends.
+func TestAnotherForksMissingOrphansHoldUpNoHolder(t *testing.T) {
+	r := newRig(t)
+	missing, offer := r.part(40, false)
+	r.sendHeaders(1, missing)
+	for _, b := range r.fallback.queue {
+		b.fork++
+	}
+	held, cert := r.run(40, 2)
+	r.learn(held, false)
+	r.Keep(cert)
+	for range 2 {
+		r.report(1, offer)
+		r.wait(time.Second)
+	}
+	if !slices.ContainsFunc(r.asked(wire.WantOrphan), func(a Ask) bool { return a.Want.ID == held[0].ID() }) {
+		t.Error("it asks only for the batches that nobody has")
+	}
+}
+
+func TestAGapSaysNothingOfOtherOrphansWithItsNumbers(t *testing.T) {
+	r := newRig(t)
+	deleted, offer := r.part(40, false)
+	r.wait(time.Minute)
+	r.sendHeaders(1, deleted)
+	others, cert := r.run(40, 2)
+	r.learn(others, false)
+	r.Keep(cert)
+	offer.Gaps = []wire.Gap{{Top: deleted[38].ID(), From: deleted[0].Seq}}
+	for range 5 {
+		r.report(1, offer)
+		r.wait(time.Second)
+	}
+	asked := map[chain.Hash]bool{}
+	for _, ask := range r.asked(wire.WantOrphan) {
+		asked[ask.Want.ID] = true
+	}
+	if asked[deleted[0].ID()] || !asked[others[0].ID()] {
+		t.Errorf("it asked for the deleted batch: %t, and for the other: %t", asked[deleted[0].ID()], asked[others[0].ID()])
 	}
 }
