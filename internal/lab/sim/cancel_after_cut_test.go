@@ -37,6 +37,10 @@ func (r cancelRace) cancel(n *node) {
 	r.runFor(3 * time.Second)
 }
 
+func (r cancelRace) owns(n *node) bool {
+	return slices.Contains(spread.OwnersOf(chain.NewSet(r.genesis.Validators, r.plan.maxValidators), r.payer), n.id)
+}
+
 type cancelCase struct {
 	seeds, voids          uint64
 	validators, followers int
@@ -118,8 +122,7 @@ func TestARestartedQuorumWaitsForAFollowersCancel(t *testing.T) {
 
 func TestAnOwnerWaitsForHoldersOutsideItsFirstQuorum(t *testing.T) {
 	manyVoids.wins(t, func(r cancelRace) {
-		owners := spread.OwnersOf(chain.NewSet(r.genesis.Validators, r.plan.maxValidators), r.payer)
-		holders := r.nodesWhere(func(n *node) bool { return slices.Contains(owners[1:], n.id) })
+		holders := r.nodesWhere(func(n *node) bool { return n != r.owner && r.owns(n) })
 		each(r.others, func(n *node) { r.sever(r.owner, n) })
 		r.pay(r.owner)
 		r.cancel(holders[0])
@@ -195,6 +198,27 @@ func TestACancelBeatsARunInAStalledLink(t *testing.T) {
 		r.cancel(r.others[0])
 		heal()
 		each(r.others, func(n *node) { n.process.receive(r.owner.id, run) })
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// A validator comes back as a lost quorum does, so every owner is waiting for notices too.
+func TestANodeThatReturnsWithTheQuorumOffersNothingPastTheOwners(t *testing.T) {
+	t.Parallel()
+	err := cancelCase{seeds: 40, voids: 40, validators: 7, quiet: true}.loses(t, func(r cancelRace) {
+		away := r.nodesWhere(func(n *node) bool { return !r.owns(n) })[0]
+		rest := r.nodesWhere(func(n *node) bool { return n != away })
+		each(rest, func(n *node) { r.sever(away, n) })
+		r.pay(away)
+		r.runFor(4 * time.Second)
+		r.cancel(rest[0])
+		heal := r.cut(rest[3:], false, true)
+		r.runFor(r.dice.span(6*time.Second, 8*time.Second))
+		r.severed = nil
+		heal()
+		r.relink(away)
 	})
 	if err != nil {
 		t.Error(err)

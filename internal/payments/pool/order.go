@@ -21,6 +21,8 @@ type Order struct {
 	accounts map[chain.Key]chain.Account
 	// early holds payments that wait for an earlier nonce.
 	early map[nonceOf]earlyPayment
+	// voided are the nonces in runs whose voids have been picked.
+	voided map[nonceOf]bool
 }
 
 type earlyPayment struct {
@@ -37,7 +39,7 @@ type nonceOf struct {
 func (p *Pool) NewOrder(at chain.Time, limit int, ration ledger.Ration) *Order {
 	return &Order{
 		pool: p, ration: &ration, at: at, limit: limit,
-		accounts: map[chain.Key]chain.Account{}, early: map[nonceOf]earlyPayment{},
+		accounts: map[chain.Key]chain.Account{}, early: map[nonceOf]earlyPayment{}, voided: map[nonceOf]bool{},
 	}
 }
 
@@ -79,14 +81,16 @@ func (o *Order) add(payment *chain.Payment, inLedger chain.Account) {
 	o.accounts[from] = account
 }
 
-// AddVoidsFor picks the voids that cancel payments of a run, whether or not they are next. It returns how many found room.
-func (o *Order) AddVoidsFor(run ledger.Lot) (added int) {
-	if o.Full() || o.pool.Stats().Voids == 0 {
+// AddVoidsFor picks the voids that cancel payments of a run, each once, whether or not they are next.
+// They may pass the limit, up to most picks in all. It returns how many it added.
+func (o *Order) AddVoidsFor(run ledger.Lot, most int) (added int) {
+	if o.pool.Stats().Voids == 0 {
 		return 0
 	}
 	for i, chosen := range o.pool.withVoids(o.at, run.Payments) {
-		if chosen.IsVoid() && !run.Payments[i].IsVoid() && !o.Full() {
-			o.picked, added = append(o.picked, chosen), added+1
+		at := nonceOf{chosen.From, chosen.Nonce}
+		if chosen.IsVoid() && !run.Payments[i].IsVoid() && !o.voided[at] && len(o.picked) < most {
+			o.picked, o.voided[at], added = append(o.picked, chosen), true, added+1
 		}
 	}
 	return added

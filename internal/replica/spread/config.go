@@ -77,7 +77,7 @@ func New(cfg Config, needs func(chain.BatchRef) bool) Machines {
 	owners, forgers, known := &draw{turns: cfg.Turns}, newForgers(cfg), &knownAccounts{clock: cfg.Clock, packer: cfg.Packer}
 	runs, tray, traffic := newRuns(cfg, owners, forgers), newTray(cfg, forgers), &traffic{Config: cfg}
 	owner := newOwner(cfg, runs, known)
-	runs.traffic, tray.reach = traffic, &owner.reach
+	runs.traffic, owner.reach.traffic, tray.reach = traffic, traffic, &owner.reach
 	receiver := &Receiver{Config: cfg, needs: needs, runs: runs}
 	return Machines{
 		Runs: runs, Tray: tray, Receiver: receiver,

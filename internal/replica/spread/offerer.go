@@ -76,7 +76,7 @@ func (o *Offerer) Next(round Round) SendJob {
 // newest returns the pool's mark of the last payment that may need offering, or 0.
 func (o *Offerer) newest() uint64 {
 	switch stats := o.Pool.Stats(); {
-	case stats.Offered == 0 || !o.reach.isBriefed():
+	case stats.Offered == 0 || !o.reach.mayOffer():
 		return 0
 	case o.traffic.isBusy():
 		return stats.NewestStranded

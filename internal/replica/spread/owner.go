@@ -129,7 +129,7 @@ func (o *Owner) NextBeat(planner func() Planner) SendJob {
 	hurried, last := o.hurried, o.last
 	o.beatAt, o.hurried = now, false
 	own, hands, mostVoids := o.ownHanded(), o.newHands(spreads), o.mostVoids()
-	briefing, returning := o.nextBriefing(hands), o.reach.heard.there && !o.reach.isBriefed()
+	briefing, returning := o.nextBriefing(hands), o.reach.heard.there && !o.reach.mayOffer()
 	cut := func() func() Outgoing { return func() Outgoing { return Outgoing{} } }
 	var repeats []Send
 	if spreads {

@@ -34,6 +34,7 @@ type stream struct {
 	spelled, named int
 	rations        []*ledger.Ration
 	readings       []reading
+	voids          map[slot]spelledVoid
 	// ended says that it has made its batch, or never will.
 	busy, ended bool
 }
@@ -107,7 +108,7 @@ func (r *Receiver) hasRoomFor(s *stream, announced *wire.Part) bool {
 func (r *Receiver) addPart(announced *wire.Part) *stream {
 	s := r.streamAt(announced.Position())
 	if s == nil {
-		s = &stream{at: announced.Position(), streamer: announced.Streamer}
+		s = &stream{at: announced.Position(), streamer: announced.Streamer, voids: map[slot]spelledVoid{}}
 		r.streams = append(r.streams, s)
 	}
 	s.bytes, s.heard = s.bytes+int(announced.Shards.Size), r.Clock.Now()

@@ -20,6 +20,7 @@ const (
 type reach struct {
 	Config
 	notices *inbox
+	traffic *traffic
 	// linked counts those that could take runs, and heard also those whose messages come through others.
 	linked, heard quorum
 	// lackedAt is when it last had no link to some validator.
@@ -62,11 +63,17 @@ func (r *reach) maySpread() bool {
 	return r.linked.there && !r.awaitsBriefing(r.linked)
 }
 
-// isBriefed reports that this node may offer and propose payments. It does not go by links,
+// isBriefed reports that this node may propose payments. It does not go by links,
 // or where those are few, liars could stop every proposer by dropping theirs.
 func (r *reach) isBriefed() bool {
 	r.recount()
 	return !r.awaitsBriefing(r.heard)
+}
+
+// mayOffer also outwaits the owners' own briefings while only they know of a cancel, since none takes a payment before.
+func (r *reach) mayOffer() bool {
+	const longestBriefing = relinkTime + pool.Patience
+	return r.isBriefed() && (!r.traffic.inLargeCancel() || r.Clock.Now() >= r.heard.since.Add(2*longestBriefing))
 }
 
 // awaitsBriefing reports that a quorum is so new that this node may have yet to learn of voids. Their holders need not be in it.
@@ -83,5 +90,5 @@ func (o *Owner) NoteRestart() { o.reach.forgot = true }
 
 // VoidsMayWait reports that this node holds voids, has heard that others do, or can't know.
 func (o *Owner) VoidsMayWait() bool {
-	return o.Pool.Stats().Voids > 0 || o.Clock.Now() < o.runs.traffic.heardUntil || o.reach.forgot
+	return o.Pool.Stats().Voids > 0 || o.runs.traffic.inLargeCancel() || o.reach.forgot
 }

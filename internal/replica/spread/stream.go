@@ -146,7 +146,7 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 		}
 		voids := 0
 		for _, held := range named {
-			voids += order.AddVoidsFor(held.lot)
+			voids += order.AddVoidsFor(held.lot, s.Genesis.MaxBatch)
 		}
 		spelled := ledger.NewLot(s.ChainID, order.Take(), nil)
 		if spelled.Len() > 0 {

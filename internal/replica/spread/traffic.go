@@ -19,7 +19,9 @@ type traffic struct {
 }
 
 // isBusy also holds during a large cancel, of which only the owners know, so that no copy of a payment gets past them.
-func (t *traffic) isBusy() bool { return t.busy || t.Clock.Now() < t.heardUntil || t.holdsManyVoids() }
+func (t *traffic) isBusy() bool { return t.busy || t.inLargeCancel() }
+
+func (t *traffic) inLargeCancel() bool { return t.Clock.Now() < t.heardUntil || t.holdsManyVoids() }
 
 func (t *traffic) holdsManyVoids() bool { return t.Pool.Stats().Voids > t.mostVoids() }
 

@@ -115,6 +115,8 @@ func (t *Tray) unread(turn chain.Position) (count int) {
 func (t *Tray) read(turn chain.Position, more int) func() (lots []ledger.Lot, done func()) {
 	if !t.reach.isBriefed() {
 		t.dropBefore(math.MaxInt64) // the next turn is offered them again
+	} else if t.reach.traffic.inLargeCancel() {
+		t.dropBefore(t.Clock.Now().Add(-pool.Patience)) // this node would not know if they have been cancelled since
 	}
 	var earlier []ledger.Lot
 	for _, o := range t.checked {

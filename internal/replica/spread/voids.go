@@ -1,6 +1,9 @@
 package spread
 
-import "harbor.example/kestrel/chain"
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
 
 // A slot is what rivals compete for.
 type slot struct {
@@ -8,13 +11,18 @@ type slot struct {
 	nonce uint64
 }
 
-// PlaceVoids moves each void that a part spells out to the place of the payment that it cancels in the part's runs.
+type spelledVoid struct {
+	lot   *ledger.Lot
+	index int
+}
+
+// PlaceVoids moves each void that has been spelled out to the place of the payment that it cancels in the part's runs.
 // Its sender's earlier nonces then come before it, and the run's owner is not charged for waste. It is to be run off the loop.
 func (w Work) PlaceVoids() {
-	spelled, voids, moved := w.Servings[0], map[slot]int{}, map[int]bool{}
+	spelled, voids, moved := w.Servings[0].Lot, w.voids, map[spelledVoid]bool{}
 	for i := range spelled.Payments {
 		if p := &spelled.Payments[i]; p.IsVoid() {
-			voids[slot{p.From, p.Nonce}] = i
+			voids[slot{p.From, p.Nonce}] = spelledVoid{&spelled, i}
 		}
 	}
 	if len(voids) == 0 {
@@ -31,9 +39,9 @@ func (w Work) PlaceVoids() {
 			if shared {
 				run.Lot, shared = run.Clone(), false
 			}
-			run.Replace(i, spelled.Lot, void)
+			run.Replace(i, *void.lot, void.index)
 			moved[void] = true
 		}
 	}
-	spelled.Lot = spelled.Only(func(i int) bool { return !moved[i] })
+	w.Servings[0].Lot = spelled.Only(func(i int) bool { return !moved[spelledVoid{&spelled, i}] })
 }

@@ -3,6 +3,7 @@ package spread
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/chain"
 )
@@ -42,5 +43,43 @@ func TestAProposerSpellsOutNoMoreVoidsThanVotersTake(t *testing.T) {
 	got := voter.execute(voter.follow(nil))
 	if len(got) != maxBatch || slices.ContainsFunc(got, func(p chain.Payment) bool { return !p.IsVoid() }) {
 		t.Errorf("the batch has %d payments, or one that was cancelled", len(got))
+	}
+}
+
+func TestNeitherAFailedRoundNorASecondCopyUsesUpTheRoomForVoids(t *testing.T) {
+	for name, c := range map[string]struct{ limit, copied int }{"a failed round": {maxBatch / 2, 1}, "a copy": {maxBatch, maxBatch / 2}} {
+		r := newRigOf(proposer, maxBatch, equalStakes...)
+		for sender := range maxBatch {
+			r.submit(t, voidOf(pay(sender, 0)))
+		}
+		var got []chain.Payment
+		r.show(2, runOf(0, c.copied, 0))
+		r.show(3, runOf(0, maxBatch, 0))
+		r.confirm()
+		r.checkRuns()
+		for part := range 2 {
+			r.Streamer.cut(Batch{Parent: r.state.Head().Tip, Time: r.Clock.Now(), Limit: c.limit}, r.planner, part == 1)()()
+			w := r.follow(nil)
+			got = append(got, r.execute(w)...)
+			w.Done(nil, nil, nil)
+		}
+		if voids := len(slices.DeleteFunc(got, func(p chain.Payment) bool { return !p.IsVoid() })); voids != maxBatch {
+			t.Errorf("after %s, the batch has %d voids of %d", name, voids, maxBatch)
+		}
+	}
+}
+
+func TestAProposerTakesNoOldOfferInALargeCancel(t *testing.T) {
+	r := newRigOf(proposer, maxBatch, equalStakes...)
+	for sender, age := range []time.Duration{3 * time.Second, 0} {
+		if err := r.Tray.OnOffer(self, appendPayments(nil, []chain.Payment{pay(sender, 0)})); err != nil {
+			t.Fatal(err)
+		}
+		r.Wait(age)
+	}
+	r.Owner.OnCancelling(self)
+	r.lastPart()
+	if got := r.execute(r.follow(nil)); !slices.Equal(got, []chain.Payment{pay(1, 0)}) {
+		t.Errorf("the batch has %d payments, want only the fresh one", len(got))
 	}
 }
