@@ -10,7 +10,7 @@
 
 **What lost,** by reading. Leaving such a run out would let a client spoil every run for one fee each. Spelled payments go first, so a void that was only spelled out would come before its sender's earlier nonces, and be skipped.
 
-**Cost.** While it holds any void, a proposer looks up each payment that it lists. The voids count toward what it may spell out, which bounds the voters' work.
+**Cost.** While it holds any void, a proposer looks up each payment that it lists. It spells out at most `max_batch` in all, which bounds the voters' work.
 
 **Left.** In a large cancel only a sender's four owners have the voids, so among more validators the proposer may have none. To mend that, owners would send them to the coming proposers, and every run would wait half a second for that while anyone claims a large cancel. We did not build it, since any guest could then slow the chain. `TestOpenAStalledRunBeatsALargeCancel` shows the case.
 
