@@ -1,6 +1,7 @@
 package spread
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,8 +24,9 @@ type reach struct {
 	traffic *traffic
 	// linked counts those that could take runs, and heard also those whose messages come through others.
 	linked, heard quorum
-	// lackedAt is when it last had no link to some validator.
+	// lackedAt is when it last had no link to some validator that may be about to dial.
 	lackedAt, recountAt chain.Time
+	absent              map[chain.Key]absence
 	// forgot says that a restart has emptied its pool, and that it has yet to be briefed.
 	forgot bool
 }
@@ -33,6 +35,12 @@ type reach struct {
 type quorum struct {
 	there bool
 	since chain.Time
+}
+
+// An absence is a validator's with no link. It is down once that has lasted for relinkTime beside a quorum.
+type absence struct {
+	since chain.Time
+	down  bool
 }
 
 func (r *reach) recount() {
@@ -50,12 +58,27 @@ func (r *reach) recount() {
 	// A peer whose ledger is replaying would drop the runs.
 	count(&r.linked, func(p *peers.Peer) bool { return r.Peers.Serves(p) && !p.Status.Replaying })
 	count(&r.heard, r.Peers.Live)
-	if slices.ContainsFunc(set.Members(), func(v chain.Validator) bool { return v.Key != r.Self && !r.Peers.Serves(r.Peers.Get(v.Key)) }) {
-		r.lackedAt = now
-	}
+	r.noteAbsent(set)
 	knowsOfNone := func(key chain.Key) bool { return !warnsOfVoids(r.Peers.Get(key)) }
 	r.forgot = r.forgot && r.awaitsBriefing(r.heard) && !set.MeetsEveryQuorum(set.StakeOf(knowsOfNone))
 	r.recountAt = now.Add(time.Duration(set.Len()) * recountEach)
+}
+
+// noteAbsent waits for no validator twice, or one that is down would stop all payments while the quorum comes and goes.
+func (r *reach) noteAbsent(set *chain.Set) {
+	now, before := r.Clock.Now(), r.absent
+	r.absent = nil
+	for _, v := range set.Members() {
+		if v.Key == r.Self || r.Peers.Serves(r.Peers.Get(v.Key)) {
+			continue
+		}
+		a := cmp.Or(before[v.Key], absence{since: now})
+		a.down = a.down || now.Sub(max(a.since, r.heard.since)) >= relinkTime
+		if !a.down {
+			r.lackedAt = now
+		}
+		r.absent = including(r.absent, v.Key, a)
+	}
 }
 
 func (r *reach) maySpread() bool {
