@@ -8,9 +8,11 @@
 
 **Fix.** They pass a gap that nobody offers after 2 s, and hold other payments back until then. A liar's gap could make a payment fail ahead of its money, so this starts only 16 s after the carry and after the last offer of those batches, when its silence could have done the same. A node that has passed a gap reports it too, or it would seem to offer those batches.
 
+**What failed.** The 16 s first counted from any carry, and the tester showed that a later reset brought the window back. They now count from the orphans' own.
+
 **Cost.** Such a restart holds that validator's payments up for 2 s.
 
-**Test.** `TestNoRivalEntersWhileDeletedOrphansArePassed`.
+**Tests.** `TestNoRivalEntersWhileDeletedOrphansArePassed` and `TestALaterCarryBringsNoWaitForOrphansThatWereDeletedBeforeIt`.
 
 ## Still open
 

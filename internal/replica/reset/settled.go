@@ -78,7 +78,7 @@ func (g *gaps) mark(known map[chain.Hash]*parted) {
 }
 
 // passGaps lets batches pass the deleted ones before them. It takes a peer's word for those only once
-// the carry has been over for holeWait, since by then a liar could have had them passed by mere silence.
+// their carry has been over for holeWait, since by then a liar could have had them passed by mere silence.
 func (m *Machine) passGaps(servers []*peer) {
 	f, now := &m.fallback, m.in.Now
 	for _, p := range servers {
@@ -97,7 +97,7 @@ func (m *Machine) passGaps(servers []*peer) {
 	}
 	for _, b := range f.queue {
 		parent := f.known[b.header.Parent]
-		if b.deleted || parent == nil || parent.fed || !parent.deleted || offered(parent) || now < f.carriedAt.Add(holeWait) {
+		if b.deleted || parent == nil || parent.fed || !parent.deleted || offered(parent) || now < m.partedAt(parent).Add(holeWait) {
 			b.behindGap, b.passesGap = 0, false
 			continue
 		}
@@ -105,6 +105,14 @@ func (m *Machine) passGaps(servers []*peer) {
 		b.passesGap = now.Sub(b.behindGap) >= gapWait
 		f.coming = f.coming || b.here || len(serving(servers, b)) > 0
 	}
+}
+
+// partedAt is about when a batch lost its chance to be carried. A later reset gives it no other.
+func (m *Machine) partedAt(b *parted) chain.Time {
+	if b.fork < m.Origin().Fork {
+		return m.openedAt(b.fork + 1)
+	}
+	return m.fallback.carriedAt
 }
 
 // askedInVain gives 1 to each batch that has not come, and to each deleted one that only those who failed to send them offer.

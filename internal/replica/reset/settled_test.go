@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/peer/wire"
 )
@@ -143,5 +144,29 @@ func TestAGapSaysNothingOfOtherOrphansWithItsNumbers(t *testing.T) {
 	}
 	if asked[deleted[0].ID()] || !asked[others[0].ID()] {
 		t.Errorf("it asked for the deleted batch: %t, and for the other: %t", asked[deleted[0].ID()], asked[others[0].ID()])
+	}
+}
+
+func TestALaterCarryBringsNoWaitForOrphansThatWereDeletedBeforeIt(t *testing.T) {
+	r := newRig(t)
+	headers, offer := r.part(40, false)
+	r.learn(headers, false)
+	r.wait(time.Minute)
+	r.base.Fork = 1
+	r.Open(2, r.in.Now)
+	r.in.Head, _ = r.ForkBlock(2)
+	r.step()
+	r.in.Head.Carrying = false
+	r.commit(chain.BatchRef{ID: chain.Hash{9}, Seq: r.base.Tip.Seq + 1})
+	offer.Fork, offer.Gaps = 2, []wire.Gap{{Top: headers[38].ID(), From: headers[0].Seq}}
+	for range 3 {
+		r.in.Now = r.in.Now.Add(time.Second)
+		must.Pass(t, r.OnReport(key(1), &offer, r.in.Now))
+		if r.step(); !r.Fallback().Only {
+			t.Fatal("a rival could enter")
+		}
+	}
+	if asked := r.asked(wire.WantOrphan); len(asked) != 1 || asked[0].Want.ID != headers[39].ID() {
+		t.Errorf("it asked for %v", asked)
 	}
 }
