@@ -76,3 +76,17 @@ func TestAFollowerKeepsItsHistoryThoughTheFirstPeerHasPruned(t *testing.T) {
 		t.Error("it waits, though a quorum lacks its next batch")
 	}
 }
+
+func TestAFollowerThatIsNeededOrFullDoesNotWaitForHistory(t *testing.T) {
+	for _, needed := range []bool{false, true} {
+		r := newRig(100, 4)
+		r.goal.Follower, r.goal.Needed, r.goal.DiskFull = true, needed, !needed
+		r.state.Rebase(r.Blocks[1])
+		keeps := wire.Status{Oldest: 1, Held: 100, Snapshots: []chain.Height{95}}
+		r.net.Say(1, keeps)
+		r.step(0, wire.WantPiece)
+		if !r.jumpsWithin(8400*time.Millisecond, keeps) {
+			t.Errorf("it waits (needed: %t)", needed)
+		}
+	}
+}
