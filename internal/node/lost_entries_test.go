@@ -18,7 +18,6 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/replica"
 )
@@ -222,19 +221,12 @@ func TestAJoinerWhoseStartWasLostAsksForItAgain(t *testing.T) {
 	await(c, joiner, c.pay(joiner, 1), final)
 }
 
-func TestOpenAnEmptiedSignerOfALostResetDoesNotVote(t *testing.T) {
+func TestASignerOfALostResetVotesAgainThoughItsDataIsLost(t *testing.T) {
 	c := newLatecomer(t, 1, 2*time.Second)
-	c.goOnWithoutIt()
+	_, _, stopOther := c.goOnWithoutIt()
 	must.Do(os.RemoveAll(c.homes[0].Path(home.DataDir)))
 	c.start(0)
-	await(c.cluster, 0, "/v1/overview", func(s replica.Status) bool { return s.SignerFault != "" || s.Voting })
-	time.Sleep(5 * time.Second)
-	var wrong error
-	await(c.cluster, 0, "/v1/overview", func(s replica.Status) bool {
-		if !s.Voting {
-			wrong = errors.New(s.SignerFault)
-		}
-		return true
-	})
-	openbug.Racy(t, wrong) // it may have stopped before it signed
+	await(c.cluster, 0, "/v1/status", func(s api.Status) bool { return takesPayments(s) && s.Fork == 2 })
+	stopOther()
+	c.awaitFinal(c.pay(0, 2))
 }

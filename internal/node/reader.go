@@ -45,6 +45,7 @@ type reader struct {
 	doubting bool
 	body     bodySize
 	notice   *noticeFile
+	reset    *lastReset
 	// ahead is a summary past the node's log, kept so that it is fetched only once.
 	ahead      *anchor.Summary
 	newSummary chan uint64
@@ -67,6 +68,8 @@ func (r *reader) follow(ctx context.Context) {
 func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
 	var summarized uint64
 	var held remote.Holding
+	var newReset *anchor.Reset
+	var lostReset *remote.HandBack
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
 		rep.AnswersRollCall(!roll.IsZero())
 		log := rep.Anchor()
@@ -74,8 +77,12 @@ func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
 		if n := r.notice.past(log); n != nil {
 			held.Noted = n.Block.Height
 		}
+		newReset, lostReset = r.reset.newerIn(log), r.reset.lackedBy(log)
 	}); err != nil {
 		return err
+	}
+	if newReset != nil {
+		r.keepReset(newReset)
 	}
 	r.doubtClock()
 	held, unwanted := held.SignedBy(r.chainID, r.key), uint64(math.MaxUint64)
@@ -102,10 +109,15 @@ func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
 	case r.lostBefore <- page.LostBefore:
 	default: // a refill is under way
 	}
+	err = r.take(ctx, page, held, summarized)
 	if page.Notice != nil {
-		return errors.Join(r.take(ctx, page, held, summarized), r.keepNotice(ctx, page.Notice))
+		err = errors.Join(err, r.keepNotice(ctx, page.Notice))
 	}
-	return r.take(ctx, page, held, summarized)
+	if lostReset != nil && page.Roll == nil { // a roll call would take the page for all that this node holds
+		_, failure := r.send(ctx, held, *lostReset, &r.body)
+		err = errors.Join(err, failure)
+	}
+	return err
 }
 
 func (r *reader) take(ctx context.Context, page remote.Page, held remote.Holding, summarized uint64) (err error) {
