@@ -24,7 +24,8 @@ type Entry struct {
 	// Started is a key that may sign from here on, by the signing record named Record. Earlier releases named none.
 	Started *chain.Key  `json:"started,omitempty"`
 	Record  *chain.Hash `json:"record,omitempty"`
-	// Token is the mark of the operator's token from here on. It revokes every earlier one. Each start of the anchor writes one.
+	// Token is the mark of the operator's token from here on. It revokes every earlier one. Each start of the anchor writes one,
+	// with the name of its roll call as Record.
 	Token *chain.Hash `json:"token,omitempty"`
 	// Renewal opens the next fork at once, since validators say that this one can't go on.
 	Renewal bool `json:"renewal,omitempty"`

@@ -18,6 +18,7 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/replica"
 )
@@ -229,4 +230,19 @@ func TestASignerOfALostResetVotesAgainThoughItsDataIsLost(t *testing.T) {
 	await(c.cluster, 0, "/v1/status", func(s api.Status) bool { return takesPayments(s) && s.Fork == 2 })
 	stopOther()
 	c.awaitFinal(c.pay(0, 2))
+}
+
+func TestOpenAWipedSignerOfALostResetSignsForALowerFork(t *testing.T) {
+	c := newLatecomer(t, 1, 2*time.Second)
+	c.goOnWithoutIt()
+	must.Do(errors.Join(os.RemoveAll(c.homes[0].Path(home.DataDir)), os.RemoveAll(c.homes[0].Path(home.SignerDir))))
+	c.start(0)
+	var wrong error
+	await(c.cluster, 0, "/v1/status", func(s api.Status) bool {
+		if s.Voting && s.Fork == 0 {
+			wrong = errors.New("it votes on fork 0, after fork 1")
+		}
+		return s.Voting
+	})
+	openbug.Expect(t, wrong)
 }

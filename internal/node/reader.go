@@ -71,7 +71,7 @@ func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
 	var newReset *anchor.Reset
 	var lostReset *remote.HandBack
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
-		rep.AnswersRollCall(!roll.IsZero())
+		rep.AnswersRollCall(*roll)
 		log := rep.Anchor()
 		held, summarized = remote.Holding{Len: log.Len(), Hash: log.Hash(), Saved: rep.AnchorSaved(), Able: rep.Able(), Roll: *roll}, rep.Summarized()
 		if n := r.notice.past(log); n != nil {

@@ -73,8 +73,8 @@ func (r *Replica) AnchorGap(s *anchor.Summary, bridge *anchor.Bridge) error {
 	return err
 }
 
-// AnswersRollCall says whether the node is between its answer to one and the anchor's next entry.
-func (r *Replica) AnswersRollCall(answers bool) { r.feed.Answering(answers) }
+// AnswersRollCall takes the name of one, or zero once the anchor has shown the node its outcome.
+func (r *Replica) AnswersRollCall(roll chain.Hash) { r.feed.Answering(roll) }
 
 // AnchorRefusedLog takes the anchor's word that this node's log is of another history.
 func (r *Replica) AnchorRefusedLog() { r.freshness.Refused(anchor.ErrDiverged) }

@@ -1,11 +1,15 @@
-# A validator that signed for a lost reset, and loses its data, does not vote
+# A validator that signed for a lost reset, and lost its data, never voted
 
-**Found by** a tester, a model, on real processes. **Open.**
+**Found by** a tester, a model, on real processes. **Partly open.**
 
-**How it shows.** One validator alone reads a reset, and signs its fork block. The anchor is restored without it, and goes on at the old fork. The validator returns with an empty `data/`, warns `signer_fault`, and sits out. Nothing is lost, and a new key ends it.
+**How it showed.** One validator alone read a reset, and signed its fork block. The anchor was restored without it, and went on at the old fork. The validator returned with an empty `data/`, warned `signer_fault`, and sat out.
 
-**Cause.** The anchor passes a lost reset only when it is shown its own entry for it, and that was in `data/`. It can't go by the key's word, or any one validator could force resets. If `signer/` is lost too, no trace of the fork is left anywhere, so no rule can keep the key from signing for the lower one.
+**Cause.** The anchor passes a lost reset only when it is shown its own entry for it, and that was in `data/`. It can't go by the key's word, or any one validator could force resets.
 
-**Not tried,** for want of time. The signer could save that entry and its set ahead of each fork block, for the node to hand back.
+**Fix.** A node keeps that entry and its set in `signer/reset` too, and shows it to the anchor while its own log lacks it.
 
-**Test.** `TestOpenAnEmptiedSignerOfALostResetDoesNotVote`.
+**Cost.** One more file is synced at each reset. That follows the signature by up to a poll, so a node that dies just then and loses `data/` still sits out, and needs a new key.
+
+**What no rule can mend.** If `signer/` is lost too, no trace of the fork is left anywhere, so the key signs for the lower one.
+
+**Tests.** `TestASignerOfALostResetVotesAgainThoughItsDataIsLost`. `TestOpenAWipedSignerOfALostResetSignsForALowerFork` runs what is left.

@@ -6,8 +6,10 @@
 
 **Cause.** An answer to a roll call bound its node to nothing.
 
-**Fix.** From the moment that it reads its log for an answer, a node takes no entries from peers. The anchor's replies name the roll call until they have brought the node past that start's first entry, and only then does it take them again. A restart forgets this, but that node signs nothing until its log agrees with a fresh head.
+**Fix.** A start's first entry names its roll call. From the moment that a node reads its log for an answer, it takes entries from peers only if they include that one. A restart forgets this, but that node signs nothing until its log agrees with a fresh head.
 
-**Cost.** A node that loses the anchor just after answering can't follow the log through its peers until it reaches the anchor again. During a roll call, a holder of lost entries must reach the anchor itself, or a node that has not answered.
+Our first fix took nothing from peers until the anchor itself had shown the outcome. Another tester, a model, cut a node from the anchor during a plain restart, and it then followed the log no further.
 
-**Test.** `TestNodesThatHaveAnsweredARollCallTakeNoLostResetFromAPeer`.
+**Cost.** During a roll call, a holder of lost entries must reach the anchor itself, or a node that has not answered. If a roll call never ends, a node that answered it can't follow the log through its peers until it reaches the anchor again.
+
+**Tests.** `TestNodesThatHaveAnsweredARollCallTakeNoLostResetFromAPeer`, `TestANodeThatHasAnsweredARollCallTakesFromPeersOnlyItsOutcome`, `TestAStartsFirstEntryNamesItsRollCall`.

@@ -48,8 +48,8 @@ func (t Token) RevokedBy(log *anchor.Log) bool {
 	return slices.Contains(used, t.mark) || (t.inherited && used[0] == unrecorded && len(used) > 1)
 }
 
-// Resume writes the first entry of a start. It marks the token, which revokes all before it, or the newest if that one is revoked.
-func (a *Authority) Resume(now chain.Time, t Token) error {
+// Resume writes the first entry of a start, which names its roll call. It marks the token, which revokes all before it, or the newest if that one is revoked.
+func (a *Authority) Resume(now chain.Time, t Token, roll chain.Hash) error {
 	a.graceEnds = now.Add(min(a.epoch, grace))
 	used := a.log.Tokens()
 	switch {
@@ -60,7 +60,7 @@ func (a *Authority) Resume(now chain.Time, t Token) error {
 	case t.RevokedBy(a.log):
 		t.mark = used[len(used)-1]
 	case len(used) == 0 && a.log.Len() > 1:
-		return a.publish(now, anchor.Entry{Token: new(unrecorded)}, anchor.Entry{Token: &t.mark})
+		return a.publish(now, anchor.Entry{Token: new(unrecorded)}, anchor.Entry{Token: &t.mark, Record: &roll})
 	}
-	return a.publish(now, anchor.Entry{Token: &t.mark})
+	return a.publish(now, anchor.Entry{Token: &t.mark, Record: &roll})
 }

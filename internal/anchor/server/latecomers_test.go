@@ -195,3 +195,13 @@ func TestAWaiverTakesWhatBlocksRestOnOnlyIfTheAnchorHasTheSame(t *testing.T) {
 		})
 	}
 }
+
+func TestAStartsFirstEntryNamesItsRollCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _, all := running(t, 1)
+		log := all[0].log
+		if e := log.Entries(log.Lineage()[0].Len-1, 1)[0]; e.Record == nil || *e.Record != r.start.rollID {
+			t.Errorf("it names %v", e.Record)
+		}
+	})
+}

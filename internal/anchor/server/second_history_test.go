@@ -25,7 +25,7 @@ func signOn(c *anchortest.Chain, dir disk.Dir, proofs int) *anchor.Log {
 
 func signOnAt(c *anchortest.Chain, dir disk.Dir, proofs int, now chain.Time) *anchor.Log {
 	a := must.Get(authority.Load(c.Genesis, c.Anchor, keys.Verifier{}, dir))
-	must.Do(a.Resume(now, must.Get(a.Token(hashToken("t"), false))))
+	must.Do(a.Resume(now, must.Get(a.Token(hashToken("t"), false)), newRollID()))
 	must.Get(a.Register(now, c.Registration(50, 1, 0)))
 	for range proofs {
 		must.Do(a.Prove(now, c.Run(a.Log(), a.Log().Checkpoint(), a.Log().Checkpoint().Cursor, anchor.MaxProof)))
@@ -157,7 +157,7 @@ func TestAHolderOfASecondHistoryCannotSpoilARestore(t *testing.T) {
 // resetOn has an anchor sign on from a disk until a reset gives a joiner some stake, and returns its log.
 func resetOn(c *anchortest.Chain, dir disk.Dir, joiner int, stake chain.Stake) *validator {
 	a, now := must.Get(authority.Load(c.Genesis, c.Anchor, keys.Verifier{}, dir)), chain.TimeOf(time.Now())
-	must.Do(a.Resume(now, must.Get(a.Token(hashToken("t"), false))))
+	must.Do(a.Resume(now, must.Get(a.Token(hashToken("t"), false)), newRollID()))
 	must.Get(a.Register(now, c.Registration(joiner, stake, 0)))
 	for a.Log().Required() < a.Log().Registrations() {
 		now = must.Get(a.Tick(now))

@@ -47,7 +47,7 @@ func (s *service) resume(now chain.Time) error {
 		s.faults = &remote.Faults{} // those were set before the log was back
 		s.log.Error("no token is accepted: " + revokedAdvice)
 	}
-	return s.authority.Resume(now, s.operator)
+	return s.authority.Resume(now, s.operator, s.start.rollID)
 }
 
 // withToken is with for a job that a token allows. Only a whole log can say that the token is still good.

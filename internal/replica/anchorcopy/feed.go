@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -52,8 +53,8 @@ type Feed struct {
 	bridgeTo     uint64
 	// Until awaitsAnchor, they add nothing to an empty one. It is set when one first tries.
 	awaitsAnchor chain.Time
-	// answering means that the node has told a roll call what it holds, and has yet to read the outcome.
-	answering bool
+	// roll names a roll call that the node has told what it holds, or is zero.
+	roll chain.Hash
 	// waived means that the log in memory is no longer the one on disk, and so must not change.
 	waived bool
 }
@@ -160,13 +161,24 @@ func (f *Feed) farBehind(s *anchor.Summary) bool {
 	return isNew || (pastRetained && !f.cfg.Archive && (f.cfg.RetainFor == 0 || f.cfg.Clock.Now().Sub(s.Last.Time) >= f.cfg.RetainFor))
 }
 
-// Answering stops or resumes the taking of peers' entries. The anchor may have signed on from the log that a roll call
-// was told of, and a reset that it has lost would then set its own quorum against it.
-func (f *Feed) Answering(rollCall bool) { f.answering = rollCall }
+// Answering lets peers add only what leads past a roll call's outcome. The anchor may have signed on from
+// the log that it was told of, and a reset that it has lost would then set its own quorum against it.
+func (f *Feed) Answering(roll chain.Hash) { f.roll = roll }
+
+// keepsAnswer goes only by the new part of a run, since the rest is never verified.
+func (f *Feed) keepsAnswer(entries []anchor.Entry) bool {
+	isOutcome := func(e anchor.Entry) bool { return e.Token != nil && e.Record != nil && *e.Record == f.roll }
+	if f.roll.IsZero() || slices.ContainsFunc(entries, func(e anchor.Entry) bool { return e.Index >= f.log.Len() && isOutcome(e) }) {
+		return true
+	}
+	return slices.ContainsFunc(f.log.Lineage(), func(start anchor.Prefix) bool {
+		return start.Len > f.log.First() && isOutcome(f.log.Entries(start.Len-1, 1)[0])
+	})
+}
 
 // Hear takes what a peer relays, and returns an error if that is forged. The summary may be nil.
 func (f *Feed) Hear(summary *anchor.Summary, entries []anchor.Entry) (err error) {
-	if f.answering {
+	if !f.keepsAnswer(entries) {
 		return nil
 	}
 	now := f.cfg.Clock.Now()

@@ -82,3 +82,25 @@ func TestAWaiverReplacesTheEndOfTheLogAllAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatHasAnsweredARollCallTakesFromPeersOnlyItsOutcome(t *testing.T) {
+	world, roll, renewal := anchortest.New(3, 3, 4*time.Second), chain.Hash{7}, anchor.Entry{Renewal: true}
+	start := func(roll chain.Hash) anchor.Entry { return anchor.Entry{Token: &chain.Hash{1}, Record: &roll} }
+	f, shared, _ := newFeed()
+	must.Do(f.Entries(shared))
+	held := f.log.Len()
+	f.Answering(roll)
+	lost := goneOn(world, shared, start(chain.Hash{6}), renewal).Entries(held, 2)
+	for _, run := range [][]anchor.Entry{lost, append([]anchor.Entry{start(roll)}, lost...), append(lost[:2:2], start(roll))} {
+		if _ = f.Hear(nil, run); f.log.Len() != held {
+			t.Fatal("it took a lost reset")
+		}
+	}
+	signed := goneOn(world, shared, start(roll), renewal)
+	for next := held; next < signed.Len(); next++ {
+		must.Pass(t, f.Hear(nil, signed.Entries(next, 1)))
+	}
+	if f.log.Hash() != signed.Hash() {
+		t.Error("it does not follow the anchor through its peers")
+	}
+}
