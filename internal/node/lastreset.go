@@ -1,8 +1,6 @@
 package node
 
 import (
-	"fmt"
-
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/remote"
@@ -20,20 +18,16 @@ type lastReset struct {
 	kept *anchor.Reset
 }
 
-// openLastReset passes over one that is damaged or another chain's.
-func openLastReset(dir disk.Dir, g *chain.Genesis) (*lastReset, error) {
-	data, err := disk.ReadAll(dir, lastResetName)
-	if err != nil {
-		return nil, fmt.Errorf("read the last reset beside the signing record: %w", err)
-	}
+// openLastReset passes over one that is unreadable, damaged or another chain's, since the log nearly always has it too.
+func openLastReset(dir disk.Dir, g *chain.Genesis) *lastReset {
 	var found anchor.Reset
 	last := &lastReset{dir: dir}
-	if codec.Decode(data, &found) == nil {
+	if data, err := disk.ReadAll(dir, lastResetName); err == nil && codec.Decode(data, &found) == nil {
 		if _, err := found.Check(g.ChainID(), g.Anchor, keys.Verifier{}); err == nil {
 			last.kept = &found
 		}
 	}
-	return last, nil
+	return last
 }
 
 // newerIn returns the log's last reset if that opens a higher fork, and otherwise nil.
