@@ -42,10 +42,14 @@ func (l *Log) CheckNotice(v chain.Verifier, n *Notice) error {
 }
 
 // LenFor counts the entries that a copy of this log needs for the notice of a block: the checkpoint, the fork and its registrations.
+// It needs the newest start too, which tells a later restore that no reset which that start lacked can stand.
 func (l *Log) LenFor(block chain.Header) uint64 {
 	least := l.Opening(l.Fork()).Index
 	if proof := l.ProofOf(l.Checkpoint().Height); proof != nil {
 		least = max(least, proof.Index)
+	}
+	if starts := l.Lineage(); len(starts) > 0 {
+		least = max(least, starts[len(starts)-1].Len-1)
 	}
 	return l.LenWith(least, block.Cursor)
 }

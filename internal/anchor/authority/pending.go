@@ -121,6 +121,13 @@ func (a *Authority) Inherit(n *anchor.Notice) error {
 	return nil
 }
 
+// recountNeeds has an inherited notice wait for this start's first entry too.
+func (a *Authority) recountNeeds() {
+	if p := a.Pending(); p != nil {
+		a.pending = &Pending{Notice: p.Notice, Needs: a.log.LenFor(p.Block), Inherited: p.Inherited}
+	}
+}
+
 // Confirm anchors the pending proof once a quorum has its notice, or at once if the anchor is alone, unless
 // a deadline has passed in the meantime. The next becomes pending.
 func (a *Authority) Confirm(now chain.Time, alone bool) error {

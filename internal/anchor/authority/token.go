@@ -50,6 +50,7 @@ func (t Token) RevokedBy(log *anchor.Log) bool {
 
 // Resume writes the first entry of a start, which names its roll call. It marks the token, which revokes all before it, or the newest if that one is revoked.
 func (a *Authority) Resume(now chain.Time, t Token, roll chain.Hash) error {
+	defer a.recountNeeds()
 	a.graceEnds = now.Add(min(a.epoch, grace))
 	used := a.log.Tokens()
 	switch {

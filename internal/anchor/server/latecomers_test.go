@@ -205,3 +205,33 @@ func TestAStartsFirstEntryNamesItsRollCall(t *testing.T) {
 		}
 	})
 }
+
+// Three save a notice, and the fourth alone reads a later reset. After a restore only one of the three reads
+// the anchor's replies. The second restore hears all but that one, and so takes the reset back.
+func TestASecondRestoreRollsBackNothingThatTheFirstLogged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir, all := running(t, 1)
+		backup, block := dir.Clone(), r.offer(all[0].log, 0)
+		r.poll(all[:3]...)
+		r.keepPolling(3*time.Minute, all[3])
+		r.end()
+
+		r = startOn(t, r.Chain, backup.Clone(), nil)
+		for range 10 {
+			r.poll(all[0])
+			for _, v := range all[1:3] {
+				h := remote.Holding{Len: v.log.Len(), Hash: v.log.Hash(), Noted: block.Height, Roll: r.start.rollID}
+				r.get(h.SignedBy(r.ID, r.Key(v.number)).Path())
+			}
+			time.Sleep(time.Second)
+		}
+		r.signsAfter(0, true)
+		final := r.latest.Load().log.Checkpoint()
+		r.end()
+
+		r = startOn(t, r.Chain, backup, nil)
+		r.keepPolling(30*time.Second, all[1:4]...)
+		r.signsAfter(0, true)
+		r.wantCheckpoint(final)
+	})
+}
