@@ -8,4 +8,6 @@
 
 No receipt was revoked, and the model found all 178,812 payments on the chain. The carry had committed a second after the deadline. The load then gives 1,000 of its receipts 30 s to agree, and counts the whole carry as lost if one does not. The crash loops and the slow start used up those 30 s.
 
+**Four more runs.** Both on two cores passed, and one of two on a single core. In the other, the fork block was anchored 1.4 s after the reset, but the load, which was 28 s behind its schedule, saw no block for 28 s. The crash loops filled 17 of those. No receipt was revoked. The chain was paying its backlog off, with 913 payments left, when the failed step cut the run short.
+
 **Not changed.** We can't tell whether the first failure had the same cause.

@@ -10,8 +10,8 @@
 
 | Link, Mbit/s | Ledger | A payment was final after | Now |
 |---|---|---|---|
-| 2 | 4.8 MB | over 180 s | 67 s |
-| 4 | 4.8 MB | over 180 s | 32 s |
+| 2 | 4.8 MB | over 180 s | 49 s |
+| 4 | 4.8 MB | over 180 s | 28 s |
 | 6 | 4.8 MB | 29 s | 17 s |
 | 12 | 24 MB | 64 s | 37 s |
 
