@@ -18,6 +18,8 @@ type RollCall struct {
 	log       *anchor.Log
 	// agree holds the readers whose logs are part of this one, and differ those that showed another.
 	agree, differ map[chain.Key]bool
+	// late holds those of the second kind that have only missed a restore.
+	late map[chain.Key]bool
 	// newest is the highest proof that anyone has shown, and signers is its block's set.
 	newest  *anchor.Entry
 	signers *chain.Set
@@ -42,7 +44,7 @@ func (s Sets) Quorum(has func(chain.Key) bool) bool {
 // NewRollCall begins one for a log that was just loaded. A new chain needs one
 // too, since its empty log may be a copy from before the first start.
 func NewRollCall(a *Authority, now chain.Time) *RollCall {
-	return &RollCall{authority: a, log: a.log, began: now, agree: map[chain.Key]bool{}, differ: map[chain.Key]bool{}}
+	return &RollCall{authority: a, log: a.log, began: now, agree: map[chain.Key]bool{}, differ: map[chain.Key]bool{}, late: map[chain.Key]bool{}}
 }
 
 // Show notes a checked proof. It is the anchor's own word, so it counts whoever shows it.
@@ -108,10 +110,10 @@ func (c *RollCall) HoldsMore(validator chain.Key) { delete(c.agree, validator) }
 func (c *RollCall) HasAgreed(key chain.Key) bool { return c.agree[key] }
 
 // Differs notes a validator that holds another history, and reports whether over
-// a third of the stake does. No block could be anchored on this one then.
-func (c *RollCall) Differs(validator chain.Key) bool {
-	c.differ[validator] = true
-	return c.OverAThird(c.HasDiffered)
+// a third of the stake does and is not merely late. No block could be anchored on this one then.
+func (c *RollCall) Differs(validator chain.Key, late bool) bool {
+	c.differ[validator], c.late[validator] = true, late
+	return c.OverAThird(func(key chain.Key) bool { return c.differ[key] && !c.late[key] })
 }
 
 // HasDiffered reports whether Differs has noted a key.

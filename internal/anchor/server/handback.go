@@ -71,10 +71,14 @@ func (s *server) postLog(r *http.Request) (any, error) {
 			back = remote.HandedBack{Entries: a.Log().Len(), Waiver: a.Log().SignWaiver(s.key, holding.Hash, s.checkpointOf(&page), *next, footingFor(a.Log(), &page))}
 			return err
 		}
-		err := s.takeBack(&holding, &page)
+		// A later final block shows that the chain has gone on from this log.
+		late := s.isLatecomer(&holding, &page, next)
+		err := s.takeBack(&holding, &page, late && a.Log().Checkpoint().Height > s.checkpointOf(&page).Height)
 		back = remote.HandedBack{Entries: a.Log().Len(), WantsSummary: s.wantsSummary(page.First)}
-		if next != nil && !s.start.over && err != nil && refusalOf(err).Code == api.CodeOtherHistory {
-			s.countLatecomer(&holding, &page, next)
+		if late && err != nil && refusalOf(err).Code == api.CodeOtherHistory {
+			if roll := s.start.roll; holding.Roll == s.start.rollID && roll.IsValidator(holding.Reader) {
+				roll.Agrees(holding.Reader)
+			}
 			back.Roll, err = &s.start.rollID, nil
 		}
 		return err
@@ -133,7 +137,7 @@ func (s *server) noteOffer(h *remote.Holding) {
 	})
 }
 
-func (s *server) takeBack(h *remote.Holding, page *remote.HandBack) error {
+func (s *server) takeBack(h *remote.Holding, page *remote.HandBack, leftBehind bool) error {
 	start := &s.start
 	byValidator := start.roll.IsValidator(h.Reader)
 	if byValidator {
@@ -146,7 +150,7 @@ func (s *server) takeBack(h *remote.Holding, page *remote.HandBack) error {
 	switch {
 	case errors.Is(err, anchor.ErrDiverged):
 		s.metrics.otherHistories.Inc()
-		if (byValidator && start.roll.Differs(h.Reader)) || (start.over && start.alone && start.roll.Lacks()) {
+		if (byValidator && start.roll.Differs(h.Reader, leftBehind)) || (start.over && start.alone && start.roll.Lacks()) {
 			s.closed = true
 			return s.authority.Condemn()
 		}

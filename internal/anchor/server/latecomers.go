@@ -34,13 +34,10 @@ func footingFor(log *anchor.Log, page *remote.HandBack) chain.Hash {
 	return log.Footing(page.Footing.Fork, page.Footing.Cursor).Hash
 }
 
-// countLatecomer takes the page of a reader that has a replacement as its answer to the roll call, which its waiver must wait for.
+// isLatecomer reports that a reader's page answers the roll call, which its waiver must wait for. next is its replacement.
 // One that has seen a start or a notice that this log lacks may hold the true history.
-func (s *server) countLatecomer(h *remote.Holding, page *remote.HandBack, next *anchor.Entry) {
-	roll, sawNoOtherStart := s.start.roll, len(page.Lineage.Within(next.Index)) == len(page.Lineage)
-	if h.Roll == s.start.rollID && sawNoOtherStart && h.Noted <= roll.Noted() && roll.IsValidator(h.Reader) {
-		roll.Agrees(h.Reader)
-	}
+func (s *server) isLatecomer(h *remote.Holding, page *remote.HandBack, next *anchor.Entry) bool {
+	return next != nil && !s.start.over && len(page.Lineage.Within(next.Index)) == len(page.Lineage) && h.Noted <= s.start.roll.Noted()
 }
 
 func (s *server) checkpointOf(page *remote.HandBack) chain.Header {

@@ -235,3 +235,26 @@ func TestASecondRestoreRollsBackNothingThatTheFirstLogged(t *testing.T) {
 		r.wantCheckpoint(final)
 	})
 }
+
+// A founder and a joiner, with two-fifths of the coming set, hold a lost entry. A block has become final without them.
+func TestLatecomersDoNotCondemnALogWithLaterFinalBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir, all := running(t, 100)
+		backup := dir.Clone()
+		r.keepPolling(time.Minute+time.Second, all[0], all[4])
+		r.end()
+
+		r = startOn(t, r.Chain, backup, nil)
+		r.keepPolling(5*time.Second, all[1:4]...)
+		block := r.offer(all[1].log, 0)
+		r.keepPolling(5*time.Second, all[1:4]...)
+		r.wantCheckpoint(block)
+		r.end()
+
+		r = startOn(t, r.Chain, backup, nil)
+		r.poll(all[0], all[4])
+		r.keepPolling(5*time.Second, all...)
+		r.wantLevel(all[0], 0)
+		r.wantLevel(all[4], 0)
+	})
+}
