@@ -108,7 +108,12 @@ func (e *errand) toRecall(tasks []*task) map[string]bool {
 
 // recallOwn comes before each post, until one recall holds for any node. The node must answer first, so that one that is down costs no recall.
 func (e *errand) recallOwn(ctx context.Context, node string) error {
-	if err := e.client.call(ctx, node+"/v1/accounts/"+e.key.Public().String(), 0, nil, new(struct{})); err != nil {
+	covers, err := e.client.ask(ctx, node+"/v1/accounts/"+e.key.Public().String(), 0, nil, new(struct{}))
+	// A post changes nothing on a fork that has committed the payment.
+	exposed := func(t *task) bool {
+		return e.uncompared[t.entry.Key] && (t.entry.Certified == nil || t.entry.Certified.Fork != covers.Fork)
+	}
+	if err != nil || !slices.ContainsFunc(e.active, exposed) {
 		return err
 	}
 	done, err := e.recall(ctx, node, func(entry *Entry) bool { return e.uncompared[entry.Key] })

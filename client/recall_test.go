@@ -93,6 +93,13 @@ func TestARepeatAtALoneNodeComparesWithIt(t *testing.T) {
 			s.hasPaid(2)
 		})
 	}
+	tell(t, "but not what is committed on its fork", func(s story) {
+		s.with(func() { s.unanchored = true })
+		s.commits(s.wallet(), invoice(1))
+		s.with(func() { s.slow = map[string]time.Duration{"b": time.Hour, "c": time.Hour} })
+		_, err := s.wallet().Pay(s.within(time.Second), invoice(1), Committed)
+		must.Pass(s, err)
+	})
 	tell(t, "and sends what nobody has paid", func(s story) {
 		s.losesOrder(invoice(1))
 		s.with(func() { s.slow = map[string]time.Duration{"b": time.Hour, "c": time.Hour} })

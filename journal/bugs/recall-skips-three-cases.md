@@ -10,6 +10,6 @@
 
 The first two were in both clients.
 
-**Cost.** A repeat of a committed order reads the account first. If an earlier payment of the same book is pruned before the book has seen it commit, the next order's repeat pays a fee for a void, and is held until an archive is named.
+**Cost.** A repeat of a committed order first asks its node which fork it is on. The first fix compared even on the order's own fork, and the tester found that this took 9 s at a lone node. If an earlier payment of the same book is pruned before the book has seen it commit, the next order's repeat pays a fee for a void, and is held until an archive is named.
 
 **Test.** `TestNoPaymentIsSentAgainUncompared` and two stories in `TestTheBookOfOrders`, all seen to fail first.

@@ -70,8 +70,10 @@ export function recaller(desk: Desk, which: (entry: Entry) => boolean, signal: A
   const running = new Map<Node, Promise<boolean>>();
   return async (node: Node): Promise<void> => {
     if (done) return;
-    await node.ask("/v1/status", Anything, signal);
-    if (done) return;
+    const { covers } = await node.ask("/v1/status", Anything, signal);
+    const orders = (await desk.record.read(signal)).orders.filter(which);
+    // A post changes nothing on a fork that has committed the payment.
+    if (done || orders.every(({ outcome }) => outcome?.block.fork === covers.fork)) return;
     const recalling = running.get(node) ?? recall(desk, node, which, signal).finally(() => running.delete(node));
     running.set(node, recalling);
     if (await recalling) done = true;

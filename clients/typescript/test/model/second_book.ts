@@ -258,6 +258,13 @@ export const secondBook: Record<string, (s: Scene) => Promise<void>> = {
     await s.paid("2,2");
   },
 
+  async "one node answers at once for an order that is committed on its fork"(s) {
+    s.cluster.anchorHeld = true;
+    await s.wallet.pay(order(1), "committed");
+    for (const node of s.cluster.nodes.slice(1)) node.down = true;
+    await s.wallet.pay(order(1), "committed", briefly());
+  },
+
   async "one node is enough to send an order again in a short call"(s) {
     await s.lose(order(1));
     for (const node of s.cluster.nodes.slice(1)) node.down = true;
