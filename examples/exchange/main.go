@@ -115,11 +115,18 @@ func collect(ctx context.Context, c *client.Client, book *book, pollEvery time.D
 	return <-failures
 }
 
+// On a slow link the readers' full pages can crowd out every proof, so one that times out goes on with small ones.
+const fullPage, smallPage = 100, 1
+
 // catchUp credits all that one node has. Its only error is a book that can't be saved.
 func catchUp(ctx context.Context, url string, node, all *client.Client, book *book) error {
-	for {
+	for rows := fullPage; ; {
 		cursor := book.cursor(url)
-		page, err := read(ctx, node, book.Account, cursor)
+		page, err := readRows(ctx, node, book.Account, cursor, rows)
+		if errors.Is(err, context.DeadlineExceeded) && rows == fullPage {
+			rows = smallPage
+			continue
+		}
 		if refusal, ok := errors.AsType[*client.Refusal](err); ok && refusal.Code == api.CodeGone && cursor != "" {
 			if err := book.skip(url); err != nil {
 				return err
@@ -148,7 +155,11 @@ func catchUp(ctx context.Context, url string, node, all *client.Client, book *bo
 }
 
 func read(ctx context.Context, from *client.Client, account chain.Key, cursor string) (client.Page, error) {
+	return readRows(ctx, from, account, cursor, fullPage)
+}
+
+func readRows(ctx context.Context, from *client.Client, account chain.Key, cursor string, rows int) (client.Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
-	return from.History(ctx, client.Query{Account: account, Cursor: cursor, FinalOnly: true})
+	return from.History(ctx, client.Query{Account: account, Cursor: cursor, FinalOnly: true, Limit: rows})
 }
