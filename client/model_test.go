@@ -426,7 +426,7 @@ func (m *model) heal() {
 	}
 	for _, d := range m.devices {
 		p := m.process(d, 0, "a", "b", "archive")
-		ctx, cancel := context.WithTimeout(m.t.Context(), soon+m.gapMustStay(p))
+		ctx, cancel := m.afterGap(p, soon)
 		_, err := p.Resume(ctx, Final)
 		cancel()
 		must.Pass(m.t, err)
@@ -466,17 +466,31 @@ func (m *model) heal() {
 	m.with(m.check)
 }
 
-// gapMustStay returns for how long a cancelled payment that the chain has revoked would pay if a lower nonce were used.
-func (m *model) gapMustStay(p *process) (longest time.Duration) {
+// afterGap starts a timeout once no cancelled payment that the chain has revoked would pay if a lower nonce were used.
+func (m *model) afterGap(p *process, limit time.Duration) (context.Context, context.CancelFunc) {
 	pending := must.Get(p.Pending(m.t.Context()))
-	m.with(func() {
-		for _, e := range pending {
-			if e.State == Cancelling && e.Payment.Nonce > m.head().account.Nonce && !m.entered[e.Payment.ID(m.ID)].IsZero() {
-				longest = max(longest, time.Unix(int64(e.Payment.Expiry()), 0).Sub(m.now()))
+	mustStay := func() (stays bool) {
+		m.with(func() {
+			for _, e := range pending {
+				if e.State == Cancelling && e.Payment.Nonce > m.head().account.Nonce && !m.entered[e.Payment.ID(m.ID)].IsZero() {
+					stays = stays || m.now().Before(time.Unix(int64(e.Payment.Expiry()), 0))
+				}
 			}
+		})
+		return stays
+	}
+	ctx, cancel := context.WithCancel(m.t.Context())
+	go func() {
+		defer cancel()
+		for ctx.Err() == nil && mustStay() {
+			time.Sleep(time.Second)
 		}
-	})
-	return longest
+		select {
+		case <-ctx.Done():
+		case <-time.After(limit):
+		}
+	}()
+	return ctx, cancel
 }
 
 func (m *model) check() {

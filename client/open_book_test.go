@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/lab/openbug"
@@ -41,5 +42,40 @@ func TestOpenALostBookPaysAgainWhatOnlyAnUnreachableNodeHolds(t *testing.T) {
 		_, _ = s.wallet().Pay(s.soon(), invoice(2), Final)
 		back()
 		openbug.Expect(s.T, s.paidTwice(2))
+	})
+}
+
+// Each try has a new wallet, as each command does.
+func TestOpenCommandsThatAreTooShortNeverGetThrough(t *testing.T) {
+	tries := func(s story, try func() error) {
+		var err error
+		for range 5 {
+			if err = try(); err == nil {
+				break
+			}
+		}
+		openbug.Expect(s.T, err)
+	}
+	pay := func(s story, order Order) {
+		tries(s, func() error { _, err := s.wallet().Pay(s.within(2*time.Second), order, Committed); return err })
+	}
+	tell(t, "behind a gap", func(s story) {
+		s.losesOrder(invoice(1))
+		pay(s, invoice(2))
+	})
+	tell(t, "with the first node frozen", func(s story) {
+		s.losesOrder(invoice(1))
+		s.with(func() { s.slow = map[string]time.Duration{"a": time.Hour} })
+		pay(s, invoice(1))
+	})
+	tell(t, "with voids that take longer to post", func(s story) {
+		s.losesOrder(invoice(1))
+		s.losesOrder(invoice(2))
+		tries(s, func() error {
+			w := s.wallet()
+			w.client.http.Transport = uplink{s.toyChain, 80}
+			_, err := w.Cancel(s.within(4*time.Second), invoice(1).Key, invoice(2).Key)
+			return err
+		})
 	})
 }

@@ -40,9 +40,17 @@ func TestAnotherHistoryIsBelievedOnlyIfItLosesNoFinalBlock(t *testing.T) {
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		a := serving.Load()
 		if r.URL.Path == "/v1/first-proof" {
+			if seconds[a] == nil {
+				http.NotFound(w, r)
+				return
+			}
 			entry := anchor.Entry{Proof: seconds[a]}
 			entry.Signature = world.Anchor.Sign(entry.Digest(world.ID))
 			_ = json.NewEncoder(w).Encode(entry)
+			return
+		}
+		if !r.URL.Query().Has("challenge") {
+			http.NotFound(w, r)
 			return
 		}
 		terms, since := a.Log().Terms(0), min(must.Get(strconv.ParseUint(r.FormValue("since"), 10, 64)), a.Log().Len())
@@ -56,6 +64,10 @@ func TestAnotherHistoryIsBelievedOnlyIfItLosesNoFinalBlock(t *testing.T) {
 	c := must.Get(New(Config{Genesis: world.Genesis, Anchor: site.URL, Nodes: []string{site.URL}}))
 	defer c.Close()
 	others := map[string]*authority.Authority{"an old backup": history(1, "a"), "as long": history(2, "ax"), "longer": history(2, "axy")}
+	silent, later := history(2, "axy"), history(2, "axy")
+	third := later.Log().Checkpoint()
+	seconds[silent], seconds[later] = nil, &third
+	others["longer, and gives no proof"], others["longer, and proves only a later batch"] = silent, later
 	first, restored := history(1, "ab"), history(2, "abc")
 	serving.Store(first)
 	seen := must.Get(c.freshTerms(t.Context(), 0))

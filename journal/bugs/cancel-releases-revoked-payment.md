@@ -14,4 +14,4 @@
 
 **Test.** `TestNoCallClosesTheGapBelowACancelledOrderThatAResetOwes` and two stories in `TestTheBookOfOrders`. The case with a certificate was seen to fail first in both.
 
-`TestModel` demanded that every order settle within a minute of the last fault, and then failed now and then. In this case only its toy chain could meet that safely, since there a void beats a revoked payment. The minute now starts at that payment's expiry, if the toy chain itself shows it revoked and above a gap.
+`TestModel` demanded that every order settle within a minute of the last fault, and then failed now and then. In this case only its toy chain could meet that safely, since there a void beats a revoked payment. The minute now starts once the toy chain itself no longer shows such a payment unexpired and above a gap.

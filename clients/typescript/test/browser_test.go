@@ -258,7 +258,10 @@ func TestACutOffNodeAndARestart(t *testing.T) {
 	// The anchor's signature outlives the anchor.
 	net.Process(devnet.Anchor).Kill()
 	alone.want(`client.receipt(done.id)`+status, "final")
-	alone.givesUp(`wallet.pay({to: bob, amount: 3n}, "committed", options)`, "(?s)^Unsettled.*the anchor")
+	alone.get(`void wallet.pay(window.last = {key: "last", to: bob, amount: 3n}, "committed").catch(() => {}).then(() => window.ended = true)`)
+	alone.await(chainNonce + `.then((nonce) => nonce === 4n)`)
+	alone.givesUp(`wallet.pay(last, "committed", options)`, "(?s)^Unsettled.*the anchor")
+	alone.want(`window.ended === undefined`, "true")
 }
 
 func TestAReset(t *testing.T) {
