@@ -19,7 +19,3 @@ func misread(text, row string) error {
 func TestOpenAnUnquoted1200PaysOne(t *testing.T) {
 	openbug.Expect(t, misread(numbered(500, 199)+"@,1,200\n@,2,201\n", "@:1:200"))
 }
-
-func TestOpenAJoinedSheetsTitleIsPaid(t *testing.T) {
-	openbug.Expect(t, misread("to,amount\n@,5\n@,2027\nto,amount\n@,6\n", "@:2027"))
-}

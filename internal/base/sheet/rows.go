@@ -36,7 +36,7 @@ type record struct {
 func (t *Table) Rows() iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		for _, part := range []part{t.above, t.below} {
-			t.lastRow = lastRow{due: part.firstLine}
+			t.lastRow = 0
 			for r := range t.records(part) {
 				if r.err == nil && t.isFiller(r) {
 					t.noteSkipped(r)
@@ -109,7 +109,7 @@ func (t *Table) row(r record) (Row, error) {
 	}
 	t.amounts.see(r, t.delimiter)
 	t.noteOtherAddresses(r)
-	t.lastRow.see(r)
+	t.lastRow = r.line
 	return row, nil
 }
 

@@ -65,8 +65,9 @@ type Table struct {
 	// above are the rows that sorting has put before the header.
 	above, below part
 	amounts      amounts
-	lastRow      lastRow
-	laterTitles  []Note
+	// lastRow is the line of the latest row since a header, or 0.
+	lastRow     int
+	laterTitles []Note
 }
 
 // A part is some of a file's lines.

@@ -100,8 +100,8 @@ func TestATitleShapedLikeARowIsDoubted(t *testing.T) {
 		"Acme,@,2027\nname,to,amount\nZoe,@,5\nBo,@,6\n":      doubt,
 		"@,2027\n@,3\n@,4\nto,amount\n@,5\n":                  doubt,
 		"f" + address[1:] + ",2027\n@,3\n@,4\nto,amount,ref":  doubt,
-		"to,amount\n@,5\n\n@,2027\nto,amount\n@,6\n":          "line 4: it is read as a row, but stands alone above a repeated header",
-		"to,amount\n@,5\n,\n@,2027\n\nto,amount\n@,6\n":       "line 4: it is read as a row, but stands alone above a repeated header",
+		"to,amount\n@,5\n\n@,2027\nto,amount\n@,6\n":          "line 4: it is read as a row, but stands above a repeated header",
+		"to,amount\n@,5\n,\n@,2027\n\nto,amount\n@,6\n":       "line 4: it is read as a row, but stands above a repeated header",
 		// Each of these may have been sorted with its header, and may as well have a title that sorts first.
 		"@,2027\n@,2500\n@,3100\nto,amount\n":                 doubt,
 		"Acme,@,2027\nBo,@,3\nname,to,amount\nZoe,@,4\n":      doubt,
@@ -109,19 +109,13 @@ func TestATitleShapedLikeARowIsDoubted(t *testing.T) {
 	})
 }
 
-func TestAFirstSheetsTitleCastsDoubtOnEachJoinedOne(t *testing.T) {
-	table, err := open("@,2027\nto,amount\n@,5\n@,2027\nto,amount\n@,6\nto,amount\nto,amount\n")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, err := range table.Rows() {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	if d := table.Doubts(); len(d) != 3 || d[1].Line != 4 || d[2].Line != 6 {
-		t.Errorf("the doubts are %v", d)
-	}
+func TestEveryJoinOfSheetsIsDoubted(t *testing.T) {
+	const doubt = ": it is read as a row, but stands above a repeated header"
+	expectRefusals(t, map[string]string{
+		"to,amount\n@,5\n@,2027\nto,amount\n@,6\n":        "line 3" + doubt,
+		"to,amount\n@,5\n\n@,2027\n@,1\nto,amount\n@,6\n": "line 5" + doubt,
+		"to,amount\n@,100" + "2027\nto,amount\n@,6\n":     "line 2" + doubt,
+	})
 }
 
 func TestALineWithAnAddressThatIsNoRowIsRefused(t *testing.T) {

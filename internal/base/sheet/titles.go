@@ -1,9 +1,6 @@
 package sheet
 
-import (
-	"bytes"
-	"fmt"
-)
+import "fmt"
 
 // titleDoubts are needed since a title, such as an account and a year, looks just like a row that sorting has put first.
 func (t *Table) titleDoubts() (doubts []Note) {
@@ -14,27 +11,12 @@ func (t *Table) titleDoubts() (doubts []Note) {
 	return append(doubts, t.laterTitles...)
 }
 
-// A lastRow is the latest since a header. Its line is 0 if there is none.
-type lastRow struct {
-	line int
-	// apart says that some line parts it from the row or header before.
-	apart bool
-	// due is where the next row starts if nothing comes between.
-	due int
-}
-
-func (l *lastRow) see(r record) { *l = lastRow{r.line, r.line > l.due, r.nextLine()} }
-
-func (r record) nextLine() int { return r.line + bytes.Count(r.text, []byte("\n")) }
-
-// noteRepeatedHeader is for sheets that were joined, each with its title. If the first may have one, so may each.
+// noteRepeatedHeader is for sheets that were joined. The later one's title can pass for rows, or
+// for the end of a cell if the earlier lacked a last newline. Either is byte for byte a clean join.
 func (t *Table) noteRepeatedHeader(r record) {
-	if t.lastRow.apart {
-		text := "it is read as a row, but stands alone above a repeated header and may be a title; remove it, or that header"
-		t.laterTitles = append(t.laterTitles, Note{t.lastRow.line, text})
-	} else if t.lastRow.line > 0 && t.above.text != nil {
-		text := "it is read as a row, but may be a title like line %d; remove it, or the header below it"
-		t.laterTitles = append(t.laterTitles, Note{t.lastRow.line, fmt.Sprintf(text, t.above.firstLine)})
+	if t.lastRow > 0 {
+		text := "it is read as a row, but stands above a repeated header, so a title may be in it or just before it; check those lines, and remove line %d"
+		t.laterTitles = append(t.laterTitles, Note{t.lastRow, fmt.Sprintf(text, r.line)})
 	}
-	t.lastRow = lastRow{due: r.nextLine()}
+	t.lastRow = 0
 }
