@@ -45,6 +45,21 @@ func TestOpenALostBookPaysAgainWhatOnlyAnUnreachableNodeHolds(t *testing.T) {
 	})
 }
 
+func TestOpenARevokedPaymentPaysWhatAnotherBookHasPaid(t *testing.T) {
+	tell(t, "once its holders are back", func(s story) {
+		s.with(func() { s.unanchored = true })
+		for amount := range uint64(3) {
+			s.commits(s.wallet(), invoice(amount+1))
+		}
+		var owed map[uint64]chain.Payment
+		s.with(func() { s.reset(false); owed = maps.Clone(s.pool); clear(s.pool); s.unanchored = false })
+		s.fails(s.open(s.TempDir()), invoice(3), nil)
+		_, _ = s.wallet().Resume(s.soon(), Final) // it recalls the third, and keeps the gap below it
+		s.with(func() { maps.Copy(s.pool, owed) })
+		openbug.Expect(s.T, s.paidTwice(3))
+	})
+}
+
 // Each try has a new wallet, as each command does.
 func TestOpenCommandsThatAreTooShortNeverGetThrough(t *testing.T) {
 	tries := func(s story, try func() error) {
