@@ -10,4 +10,6 @@
 
 **Cost.** In that case, a payment with no owner in reach waits those 10 s.
 
+**Not traced.** Before this fix, in one soak with batches of 64 and 198 faults, one payment paid 4 s after two validators had taken its void. A proposer's old offer would explain it, if enough voids were waiting. The logs don't say.
+
 **Tests.** `TestANodeThatReturnsWithTheQuorumOffersNothingPastTheOwners` and `TestAProposerTakesNoOldOfferInALargeCancel`.

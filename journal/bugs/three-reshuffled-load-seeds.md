@@ -8,6 +8,8 @@
 | 91000256 | `38cfa2b` | Fixed | 12 of 12 |
 | 91000086 | `a13fa50` | Rarer, and open | 12 of 12 |
 
+At `580561c`, seeds 1 to 25 pass, as do 30 around each of the other two.
+
 **12** had no block for 10 s after its nodes rebooted, 4 s behind the anchor. It is [the renewal that waited for the fork block](first-start-puts-off-a-renewal.md). With that fix alone, the trace is the same until a renewal comes at 15 s, and the seed passes.
 
 **91000256** had 9,061 unpaid after 228 s, and two nodes had each handed over 70,000 on again. It is [the swamped owners](hand-overs-swamp-an-owner.md). In two draws that share the first 20 s, it failed or ended at 198 s. With pacing from then on, it ended at 141 and 136 s.
