@@ -8,12 +8,14 @@
 
 **Fix.** They pass a gap that nobody offers after 2 s, and hold other payments back until then. A liar's gap could make a payment fail ahead of its money, so this starts only 16 s after the carry and after the last offer of those batches, when its silence could have done the same. A node that has passed a gap reports it too, or it would seem to offer those batches.
 
-**What failed.** The 16 s first counted from any carry, and the tester showed that a later reset brought the window back. They now count from the orphans' own.
+**What failed.** The 16 s first counted from any carry, and the tester showed that a later reset brought the window back. They now count from the orphans' own. A holder that restarted also waited 16 s, for carried batches that it had pruned. It now waits for none below a settled orphan: `TestARestartedHolderWaitsForNothingBelowASettledOrphan`.
 
 **Cost.** Such a restart holds that validator's payments up for 2 s.
 
 **Tests.** `TestNoRivalEntersWhileDeletedOrphansArePassed` and `TestALaterCarryBringsNoWaitForOrphansThatWereDeletedBeforeIt`.
 
 ## Still open
+
+That wait remains if the first file of orphans is still needed: `TestOpenARestartedHolderTakesPrunedCarriedBatchesForAHole`. A fix would save where the orphans meet the chain, and tell peers, which by reading wait there too. There was no time to try it.
 
 A liar that offers the deleted batches brings the wait of 16 s back, and the hold ends after 4: `TestOpenALiarThatOffersPrunedOrphansLetsARivalIn`. Giving up on it sooner would also give up on an honest holder with a slow link, at a liar's word. A fix would have the pool guard nonces of payments that it may not yet include. It was not tried.

@@ -69,6 +69,8 @@ type parted struct {
 	here, stored, fed bool
 	// skips says that it has given up waiting for its parent.
 	skips bool
+	// settled says that this node has deleted it. An unknown parent was then carried and pruned, or has had its wait.
+	settled bool
 	// index counts the batches that were known before it.
 	index int
 	// deleted says that this node lacks it, and that a peer calls it settled.
@@ -233,7 +235,8 @@ func (m *Machine) partedUpTo(o *orphan) (run []*parted, lacks chain.BatchRef) {
 		if !found || b.Published || b.Header.Seq != ref.Seq {
 			break
 		}
-		run = append(run, &parted{header: b.Header, fork: o.Header.Fork, stored: b.Stored, here: b.Stored || b.Header.Count == 0})
+		_, settled := m.in.Settled[ref.ID]
+		run = append(run, &parted{header: b.Header, fork: o.Header.Fork, settled: settled, stored: b.Stored, here: b.Stored || b.Header.Count == 0})
 		ref = b.Header.ParentRef()
 	}
 	return run, chain.BatchRef{}
@@ -247,7 +250,7 @@ func (f *fallback) waits(b *parted) (parent *parted, held bool) {
 	if parent = f.known[b.header.Parent]; parent != nil {
 		return parent, !parent.fed
 	}
-	return nil, slices.Contains(f.lacks, b.header.ParentRef())
+	return nil, !b.settled && slices.Contains(f.lacks, b.header.ParentRef())
 }
 
 // passHoles lets each batch that can be had pass a parent that does not come. The parent stays in the queue, in case its holder returns.

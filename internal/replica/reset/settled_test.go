@@ -170,3 +170,33 @@ func TestALaterCarryBringsNoWaitForOrphansThatWereDeletedBeforeIt(t *testing.T) 
 		t.Errorf("it asked for %v", asked)
 	}
 }
+
+// waitAfterRestart is how long a holder takes to read its orphans, once it has pruned the carried ones before them.
+func waitAfterRestart(t *testing.T, firstIsSettled bool) (waited time.Duration) {
+	r := newRig(t)
+	r.in.Head.Carrying = false
+	r.commit(chain.BatchRef{ID: chain.Hash{9}, Seq: r.base.Tip.Seq + 1})
+	headers, cert := r.run(6, 1)
+	if r.learn(headers[3:], true); firstIsSettled {
+		r.in.Settled = map[chain.Hash]chain.BatchHeader{headers[2].ID(): headers[2]}
+	}
+	r.Keep(cert)
+	for r.step(); len(r.feed) == 0 && waited < time.Minute; waited += time.Second {
+		r.idle(1)
+	}
+	return waited
+}
+
+func TestARestartedHolderWaitsForNothingBelowASettledOrphan(t *testing.T) {
+	if waited := waitAfterRestart(t, true); waited > 0 {
+		t.Errorf("it waited %s", waited)
+	}
+}
+
+func TestOpenARestartedHolderTakesPrunedCarriedBatchesForAHole(t *testing.T) {
+	var wrong error
+	if waited := waitAfterRestart(t, false); waited > 0 {
+		wrong = fmt.Errorf("it waited %s", waited)
+	}
+	openbug.Expect(t, wrong)
+}
