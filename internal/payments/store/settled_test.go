@@ -4,10 +4,13 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"strings"
+	"syscall"
 	"testing"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/payments/ledger/ledgertest"
 )
 
@@ -71,4 +74,21 @@ func TestPowerLossWhileASnapshotReplacesOrphansKeepsWhatIsOwed(t *testing.T) {
 			t.Error("the snapshot did not take the orphans' place")
 		}
 	}
+}
+
+// Any error but ErrNoRoom stops the node.
+func TestOpenADiskThatFillsWhileCatchingUpStopsTheNode(t *testing.T) {
+	w, dir := newWorld(t, 40, 1), disk.NewMemory()
+	b, _, anchored, spared := orphansWithOneOwed(t, w, dir)
+	dir.SetHook(func(op disk.Op, name string) error {
+		if op == disk.Write && strings.HasPrefix(name, "snapshot-") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	err := b.Restore(fetch(t, b, w.snapshotted(t, disk.NewMemory(), anchored), anchored.block()), Shortfall{1, math.MaxUint64, spared})
+	if errors.Is(err, ErrNoRoom) {
+		err = nil
+	}
+	openbug.Expect(t, err)
 }
