@@ -108,10 +108,11 @@ func (e *errand) toRecall(tasks []*task) map[string]bool {
 
 // recallOwn comes before each post, until one recall holds for any node. The node must answer first, so that one that is down costs no recall.
 func (e *errand) recallOwn(ctx context.Context, node string) error {
-	covers, err := e.client.ask(ctx, node+"/v1/accounts/"+e.key.Public().String(), 0, nil, new(struct{}))
-	// A post changes nothing on a fork that has committed the payment.
+	var said api.Account
+	covers, err := e.client.ask(ctx, node+"/v1/accounts/"+e.key.Public().String(), 0, nil, &said)
+	// A post changes nothing at a node that has committed the payment.
 	exposed := func(t *task) bool {
-		return e.uncompared[t.entry.Key] && (t.entry.Certified == nil || t.entry.Certified.Fork != covers.Fork)
+		return e.uncompared[t.entry.Key] && (t.entry.Certified == nil || t.entry.Certified.Fork != covers.Fork || t.entry.Payment.Nonce >= said.Committed.Nonce)
 	}
 	if err != nil || !slices.ContainsFunc(e.active, exposed) {
 		return err

@@ -152,6 +152,19 @@ func TestNoPaymentIsSentAgainUncompared(t *testing.T) {
 		s.fails(s.wallet(), invoice(2), ErrHeld)
 		s.hasPaid(2)
 	})
+	tell(t, "and a node of the old fork never had its block", func(s story) {
+		s.with(func() { s.unanchored = true; s.strand("c") })
+		s.commits(s.open(s.dir, "a", "b"), invoice(1))
+		s.commits(s.open(s.dir, "a", "b"), invoice(2))
+		s.with(func() { s.reset(false); clear(s.pool); s.unanchored = false })
+		s.fails(s.open(s.TempDir(), "a", "b"), invoice(2), nil)
+		_, _ = s.open(s.dir, "c", "a", "b").Pay(s.soon(), invoice(2), Final) // only its posts matter
+		for _, p := range s.stranded["c"].posted {
+			if !p.IsVoid() {
+				s.Errorf("that node got %d", p.Amount)
+			}
+		}
+	})
 	tell(t, "so was a row", func(s story) {
 		s.with(func() { s.unanchored = true })
 		must.Get(s.wallet().PayMany(s.soon(), payrollOf("january", 1, 2), Committed))

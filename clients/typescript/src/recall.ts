@@ -10,7 +10,7 @@ import { messageOf } from "./errors.js";
 import { staysInPatiences, within } from "./http.js";
 import type { Node } from "./node.js";
 import { type Entry, isLive, isRecallable, move, samePayment } from "./orders.js";
-import { Anything, max, type Payment, States } from "./shapes.js";
+import { max, type Payment, States } from "./shapes.js";
 import { survey } from "./survey.js";
 
 /**
@@ -70,10 +70,14 @@ export function recaller(desk: Desk, which: (entry: Entry) => boolean, signal: A
   const running = new Map<Node, Promise<boolean>>();
   return async (node: Node): Promise<void> => {
     if (done) return;
-    const { covers } = await node.ask("/v1/status", Anything, signal);
+    const { said, covers } = await node.ask(`/v1/accounts/${desk.address}`, States, signal);
     const orders = (await desk.record.read(signal)).orders.filter(which);
-    // A post changes nothing on a fork that has committed the payment.
-    if (done || orders.every(({ outcome }) => outcome?.block.fork === covers.fork)) return;
+    // A post changes nothing at a node that has committed the payment.
+    if (
+      done ||
+      orders.every(({ outcome }) => outcome?.block.fork === covers.fork && outcome.payment.nonce < said.committed.nonce)
+    )
+      return;
     const recalling = running.get(node) ?? recall(desk, node, which, signal).finally(() => running.delete(node));
     running.set(node, recalling);
     if (await recalling) done = true;

@@ -242,12 +242,16 @@ export const secondBook: Record<string, (s: Scene) => Promise<void>> = {
 
   async "nor if its own was committed, and then revoked"(s) {
     s.cluster.anchorHeld = true;
+    const oldFork = s.cluster.ledger.copy();
     for (const n of [1, 2]) await s.wallet.pay(order(n), "committed");
     s.cluster.reset(0);
     for (const node of s.cluster.nodes) node.restart();
     s.cluster.anchorHeld = false;
     await s.open().pay(order(2), "final");
-    await fails(s.wallet.pay(order(2), "final"), /^Held/);
+    first(s).stranded = oldFork;
+    s.cluster.posted.length = 0;
+    await fails(s.open(s.texts).pay(order(2), "final"), /^Held/);
+    same(s.cluster.posted.filter(({ amount }) => amount).length, "0");
     await s.paid("2,0");
   },
 
