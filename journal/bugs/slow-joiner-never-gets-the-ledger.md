@@ -21,4 +21,6 @@
 
 **Not covered.** Peers keep a snapshot for a reader until about ten newer ones are written. With `snapshot_every = 8` and five blocks a second, followers on 4 Mbit/s or less still never got 9.6 MB. The defaults give over two hours on a quiet chain.
 
-**Test.** `TestASlowLinkGetsASnapshotInTwiceTheTimeThatItNeeds`.
+**Still open** at 1 and 2 Mbit/s, as another tester found. With a snapshot every 40 s, four followers did not get 9.6 MB in 330 s, and began 9 to 35 downloads each. At 3 and 4 Mbit/s it took 83 and 30 s. We infer that statuses wait behind the pieces, so that the sources count as gone. A model with that delay never ends either. No fix was tried, for lack of time. It would have to count a linked source as present in `pull`, `consider` and `fetchSnapshot`.
+
+**Test.** `TestASlowLinkGetsASnapshotInTwiceTheTimeThatItNeeds`. `TestOpenAFullLinkHidesASnapshotsSources` is expected to fail.

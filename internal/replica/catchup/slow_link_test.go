@@ -54,6 +54,8 @@ type joiner struct {
 	// The first sources are liars, which answer only for so long.
 	liars    int
 	honestly time.Duration
+	// deafened says that a source's statuses wait behind the piece that it is sending.
+	deafened bool
 }
 
 // fetchOrphans fails as the carry does, once it is 8 s behind its pace. For batches of 3,000 that takes 4 Mbit/s.

@@ -1,10 +1,13 @@
 package catchup
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/wire"
 )
@@ -41,7 +44,13 @@ func getsSnapshot(j joiner, limit time.Duration) bool {
 	}
 	var link sharedLink
 	for range limit / tick {
-		if r.net.Wait(tick); r.Step(r.goal).Install != nil {
+		r.Clock.Set(r.Clock.Now().Add(tick))
+		for _, p := range r.net.Connected() {
+			if !j.deafened || !slices.ContainsFunc(link, func(a *answer) bool { return a.To == p.Key }) {
+				r.net.Hear(p.Key, nil)
+			}
+		}
+		if r.Step(r.goal).Install != nil {
 			return true
 		}
 		for _, ask := range r.net.TakeAsks() {
@@ -67,4 +76,13 @@ func TestASlowLinkGetsASnapshotInTwiceTheTimeThatItNeeds(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A source that is not heard counts as gone, so its piece is asked of another, or the snapshot is given up.
+func TestOpenAFullLinkHidesASnapshotsSources(t *testing.T) {
+	var err error
+	if !getsSnapshot(joiner{megabits: 1, sources: 4, deafened: true}, 30*time.Minute) {
+		err = errors.New("no snapshot in 30 minutes, where the link needs about 3")
+	}
+	openbug.Expect(t, err)
 }
