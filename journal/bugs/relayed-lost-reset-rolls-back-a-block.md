@@ -10,6 +10,6 @@
 
 Our first fix took nothing from peers until the anchor itself had shown the outcome. Another tester, a model, cut a node from the anchor during a plain restart, and it then followed the log no further.
 
-**Cost.** During a roll call, a holder of lost entries must reach the anchor itself, or a node that has not answered. If a roll call never ends, a node that answered it can't follow the log through its peers until it reaches the anchor again.
+**Cost.** During a roll call, a holder of lost entries must reach the anchor itself, or a node that has not answered. If a roll call never ends, a node that answered it can't follow the log through its peers until it reaches the anchor again. A tester showed that, and `TestOpenARollCallThatNeverEndsKeepsPeersEntriesOut` runs it. We tried no fix: without a clock, a later start's entry looks just like a lost one's.
 
 **Tests.** `TestNodesThatHaveAnsweredARollCallTakeNoLostResetFromAPeer`, `TestANodeThatHasAnsweredARollCallTakesFromPeersOnlyItsOutcome`, `TestAStartsFirstEntryNamesItsRollCall`.

@@ -72,3 +72,32 @@ func TestOpenARestartedAnchorWaitsForAnAbsentSet(t *testing.T) {
 	}
 	openbug.Expect(t, wrong)
 }
+
+// One founder holds a reset that a restore lost. The anchor restarts with a notice pending, and another founder is down.
+func TestOpenAPendingNoticeAndALostResetWaitForEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir, all := running(t, 1)
+		backup := dir.Clone()
+		r.keepPolling(3*time.Minute, all[0])
+		r.end()
+
+		r = startOn(t, r.Chain, backup, nil)
+		r.keepPolling(5*time.Second, all[1:4]...)
+		r.offer(all[1].log, 1)
+		r.keepPolling(5*time.Second, all[1:4]...)
+		r.offer(all[1].log, 1)
+		r.poll(all[1])
+		r.end()
+
+		r = startOn(t, r.Chain, backup, nil)
+		r.keepPolling(2*time.Minute, all[:3]...)
+		if !r.isSigning() {
+			t.Fatal("the roll call did not end")
+		}
+		var wrong error
+		if why := must.Get(r.status()).Stalled; why != "" {
+			wrong = errors.New(why)
+		}
+		openbug.Expect(t, wrong)
+	})
+}

@@ -1,6 +1,7 @@
 package anchorcopy
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"syscall"
@@ -12,6 +13,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/keys"
 )
 
@@ -103,4 +105,19 @@ func TestANodeThatHasAnsweredARollCallTakesFromPeersOnlyItsOutcome(t *testing.T)
 	if f.log.Hash() != signed.Hash() {
 		t.Error("it does not follow the anchor through its peers")
 	}
+}
+
+// The anchor restarted again before it signed, so no entry names the roll call that the node answered.
+func TestOpenARollCallThatNeverEndsKeepsPeersEntriesOut(t *testing.T) {
+	world := anchortest.New(3, 3, 4*time.Second)
+	f, shared, _ := newFeed()
+	must.Do(f.Entries(shared))
+	f.Answering(chain.Hash{7})
+	signed := goneOn(world, shared, anchor.Entry{Token: &chain.Hash{1}, Record: &chain.Hash{8}}, anchor.Entry{Renewal: true})
+	must.Pass(t, f.Hear(nil, signed.Entries(f.log.Len(), 2)))
+	var wrong error
+	if f.log.Fork() != signed.Fork() {
+		wrong = errors.New("it ignores a reset that its peers relay")
+	}
+	openbug.Expect(t, wrong)
 }
