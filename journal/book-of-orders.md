@@ -50,7 +50,7 @@ The test of released records found that migration waited for the lock which the 
 
 ## Cost
 
-A payroll of 50,000 rows to `final`, on a devnet of four validators on one 32-core AMD EPYC machine. Each line is its own session, with three runs of each build: the median, and the range.
+A payroll of 50,000 rows to `final`, on a devnet of four validators on one 32-core AMD EPYC machine. Each line was measured at another time, with three runs of each build: the median, and the range.
 
 | Build | Seconds | `d42cbc8` beside it |
 |---|---|---|

@@ -33,7 +33,7 @@ The API was built and measured for gateways. Real wallets each connect, post one
 | The same at 5,000 a second | 226 (225–244) | 280 (278–305) |
 | Floor: `net/http` with an empty handler, one call | 152 (140–168) | 275 (255–279) |
 
-An earlier session, with more running beside it, compared two more things on kept connections. Sharing only the check of signatures cost 332 (310–340), against 290 (273–295) for sharing the whole submission. A goroutine that only reads and writes the socket cost 88 (81–93), against 164 (159–170) for the empty `net/http` server.
+An earlier set of runs, with more running beside it, compared two more things on kept connections. Sharing only the check of signatures cost 332 (310–340), against 290 (273–295) for sharing the whole submission. A goroutine that only reads and writes the socket cost 88 (81–93), against 164 (159–170) for the empty `net/http` server.
 
 **The target of 150 µs is missed,** and on this machine an empty `net/http` server only just reaches it. The wrong guess was that the handler was the cost: in a loop it took 63 µs for a post and a receipt. But a wallet's request comes to a sleeping thread and cold caches, so a lone signature takes 80 µs and a write 20.
 

@@ -1,6 +1,6 @@
 # A browser test failed now and then on a busy machine
 
-**Found by** the lead, a model, in a full run.
+**Found by** a model, in a full run.
 
 **How it showed.** `TestTheExampleSaysOnlyWhatIsTrue` never saw "5 Not sent".
 

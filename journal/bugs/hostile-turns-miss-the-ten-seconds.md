@@ -6,7 +6,7 @@
 
 **Why no fix is possible.** The block after the fork block holds a choice: how far to carry, or which payments to take. Agreeing on a choice can take one round of messages more than there are liars, under any protocol, even if delays are known. Drawing lots makes that unlikely, but never impossible.
 
-The brief also asks for leaders. A voter can't tell a silent leader from one whose proposal is on its way, so a hostile turn costs at least one hop to wait and one to agree to move on. That is 300 ms at the promised delays. Any order that does not know the liars can put all 49 of 150 first, which is 14.7 s.
+Harbor also asks for leaders. A voter can't tell a silent leader from one whose proposal is on its way, so a hostile turn costs at least one hop to wait and one to agree to move on. That is 300 ms at the promised delays. Any order that does not know the liars can put all 49 of 150 first, which is 14.7 s.
 
 These were worked through, and not built:
 

@@ -1,6 +1,6 @@
 # A validator that starts at a reset pays its lag twice
 
-**Found by** a model's review of the promises, which excused it as an assumption. The brief allows views that are 4 s apart, so it is a bug. **Open.**
+**Found by** a model's review of the promises, which excused it as an assumption. Harbor allows views that are 4 s apart, so it is a bug. **Open.**
 
 **How it shows.** Two of four validators reboot at a deadline, 4 s behind the anchor, with round trips of up to 300 ms. The block after the fork block takes 10.9 s. That needs the relay off, or every peer as late. Joiners at their first start take 8.2 s on quick links, so by arithmetic one hostile turn makes them miss. Nothing is lost.
 

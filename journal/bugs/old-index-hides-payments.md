@@ -1,6 +1,6 @@
 # A misplaced page in an index of version 1 hid payments
 
-**Found by** a developer, following a lead that such indexes have no checksums. It was shown in a unit test, not on real processes.
+**Found by** a model, following a lead that such indexes have no checksums. It was shown in a unit test, not on real processes.
 
 **How it showed.** A node did not know a payment in a block that it covered.
 

@@ -1,6 +1,6 @@
 # A holder of orphans kept all that it stored after them
 
-**Found by** a developer, looking for more of the kind that a tester, a model, had [shown](one-blocked-payment-stops-all-pruning.md).
+**Found by** a model, looking for more of the kind that a tester, a model, had [shown](one-blocked-payment-stops-all-pruning.md).
 
 **How it showed.** In the simulator, one revoked payment waited behind a gap, and its holder's disk filled under plain load. That could last an hour, and every validator is a holder of a batch that it voted for.
 

@@ -1,6 +1,6 @@
 # A disk full of orphans had no room for the snapshot that settled them
 
-**Found by** a developer, in the simulator, after [another fix](certificates-use-up-the-margin.md).
+**Found by** a model, in the simulator, after [another fix](certificates-use-up-the-margin.md).
 
 **How it showed.** A full node lacked the end of a carry, and the ledger had outgrown its spare room. It waited for its operator.
 

@@ -27,6 +27,6 @@ These were only weighed:
 | Void the nonces above one's own | The payment may wait at any nonce, and each void costs the fee and releases the next. |
 | The ledger keeps a tag for each account, and takes only payments with that tag | A copy shares its book's tag, so it fails in the very case that is left. |
 | Each payment names the one before it, and the ledger keeps the last | It closes the case. But a payment has no spare bits, each account's leaf and proof change, and one cancel or expiry would end every later row of a payroll. |
-| The ledger refuses a second payment with one order's salt | It closes the case. But every node, snapshot and loan must then hold an hour of salts, 11 million at the brief's load. |
+| The ledger refuses a second payment with one order's salt | It closes the case. But every node, snapshot and loan must then hold an hour of salts, 11 million at 3,000 a second. |
 
 **Test.** `TestANewBookHearsEveryNode`, `TestABookThatHasMetAnotherHearsEveryNode` and eight TypeScript stories. `TestOpenALostBookPaysAgainWhatOnlyAnUnreachableNodeHolds` shows both cases that remain.

@@ -16,6 +16,6 @@ Making every send count a twentieth was tried earlier, and let floods of any kin
 
 **Cost.** A third of the stake, in at least 56 seats, can make a hub of 150 links send 67,000 small messages a second. The hub also serves every batch to all, so by arithmetic it needs about 1 Gbit/s at 3,000 payments a second. This ran only in the simulator, with few payments. A star of over about 200 was not tried, and would run short.
 
-**Larger stars are an assumption, and no bug.** The brief has 150 validators, and any connected graph of those is covered. A hub's work grows with the square of the set: among 1,000 it is two million sends a block, and every batch to each of them. That is a machine which can't keep up, and any allowance that bounds floods must end somewhere. Larger sets need only give their validators more than one way.
+**Larger stars are an assumption, and no bug.** Harbor has 150 validators, and any connected graph of those is covered. A hub's work grows with the square of the set: among 1,000 it is two million sends a block, and every batch to each of them. That is a machine which can't keep up, and any allowance that bounds floods must end somewhere. Larger sets need only give their validators more than one way.
 
 **Test.** `TestAStarOf150CommitsPayments`, `TestOnlyStakeBuysAnAllowanceForVotes`.
