@@ -14,4 +14,22 @@
 
 **Left.** In a large cancel only a sender's four owners have the voids, so among more validators the proposer may have none. To mend that, owners would send them to the coming proposers, and every run would wait half a second for that while anyone claims a large cancel. We did not build it, since any guest could then slow the chain. `TestOpenAStalledRunBeatsALargeCancel` shows the case.
 
+**An attempt at the large cancel, which lost.** [It](../alternatives/large-cancel-paced-to-all.patch) adds no wait. Owners get the voids at once, as now, and the other validators get each once, at the pace that a small cancel is allowed. A model built it and measured it among 16 simulated validators with `max_batch` 2,000, where that pace is 15 voids a beat.
+
+| | Today | First form | Second form |
+|---|---|---|---|
+| Paid of 20 cancelled 3 s before the link delivers, in 5 seeds | 20, 20, 0, 20, 20 | none | none |
+| Of 100 | 100, 100, 0, 100, 100 | none | none |
+| Of 400 | 400, 400, 0, 400, 400 | 205, 145, 0, 220, 205 | as the first |
+| Seeds in which a lone void lost, beside a stranger's 20 | 0 of 30 | 2 of 30 | 0 of 30 |
+| Notices in 30 s, for 1,500 voids behind a gap | 78,042 | 126,051 | 126,051 |
+| Notices to an owner that then relinks five times | 33,780 | 116,280 | 116,280 |
+| Blocks in those 45 s | 44 | 44 | 44 |
+
+The first form made a new loss. Every validator came to hold many voids, so none repeated a lone void to the validators whose links had been down for half a second. The second form counts only the voids that a node must send itself.
+
+Both pass the open test's case, but only move the limit: by arithmetic, to about 330 voids in 3 s among 150. Voids that pay no fee come to take an owner's room at every validator. All of those then send them again whenever an owner relinks, so that burst grows with the set. No slower blocks showed among 16, and larger sets were not measured. Both forms also break the bound in `TestAFloodOfVoidsGoesOnlyToOwnersAndItsRestToAll`, with 360 sends for 270. The random seeds and the mutations were not run to their end.
+
+This does not show that no fix is possible. Two ideas are untried, and each needs a new field in a message. Paced voids could be marked, so that nodes neither count nor repeat them. Or a run could carry its date, so that only late runs wait for the owners' voids.
+
 **Tests.** `TestACancelBeatsARunInAStalledLink`, `TestAnOwnerWhoseLinksStalledProposesNothingCancelled` and `spread/voids_test.go`.
