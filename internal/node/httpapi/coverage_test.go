@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/internal/replica"
 )
 
 func TestAWaitSaysWhatTheNodeKnewAtItsEnd(t *testing.T) {
@@ -45,4 +47,33 @@ func TestAnAnswerDoesNotCoverWhatWasPrunedOrCommittedDuringItsLookup(t *testing.
 func TestABadTimeoutIsRefusedWithoutAWaitToo(t *testing.T) {
 	n := newTestNode(t)
 	wantRefusal(t, n.do(http.MethodGet, n.path(chain.Payment{})+"?timeout=banana", nil), http.StatusBadRequest, api.CodeBadRequest, "timeout must be")
+}
+
+// A hastyReplica has announced blocks that history has yet to take in.
+type hastyReplica struct {
+	testReplica
+	fork chain.Fork
+}
+
+func (r hastyReplica) Status() replica.Status {
+	return replica.Status{Fork: r.fork, HeadHeight: 3, Height: 3, FinalHeight: 2, StakeByFork: map[chain.Fork]chain.Stake{}}
+}
+
+func TestTheOverviewIsNeverAheadOfTheReceipts(t *testing.T) {
+	// After a reset, history's unanchored block is not the new fork's.
+	for fork, height := range map[chain.Fork]chain.Height{0: 2, 1: 1} {
+		var n *testNode
+		n = newTestNode(t, func(cfg *Config) {
+			cfg.OnLoop = func(_ context.Context, f func(Replica)) error {
+				f(hastyReplica{testReplica{n.Chain}, fork})
+				return nil
+			}
+		})
+		n.Commit()
+		n.Commit()
+		n.Finalize(1)
+		if o := get[Overview](n, "/v1/overview"); o.FinalHeight != 1 || o.Height != height || o.HeadHeight != 3 {
+			t.Errorf("on fork %d the overview is final to %d, committed to %d and knows of %d", fork, o.FinalHeight, o.Height, o.HeadHeight)
+		}
+	}
 }

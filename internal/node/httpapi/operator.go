@@ -137,6 +137,11 @@ func (s *server) look(ctx context.Context) (look, error) {
 	if o.HeadHeight > o.Height { // that this node's ledger stands still says nothing of the chain
 		o.HeadTime = max(o.HeadTime, o.Now.Add(-o.Overdue))
 	}
+	// History gives the receipts, and takes blocks in after the replica announces them.
+	o.Height, o.FinalHeight = min(o.Height, summary.Height), min(o.FinalHeight, summary.FinalHeight)
+	if summary.Fork < o.Fork {
+		o.Height = o.FinalHeight
+	}
 	o.SentriesDown = slices.DeleteFunc(slices.Clone(s.Sentries), func(sentry chain.Key) bool { return slices.Contains(o.Linked, sentry) })
 	if o.Height == 0 && o.Now < s.Genesis.Time {
 		o.Waiting = "the genesis time, " + time.UnixMilli(int64(s.Genesis.Time)).UTC().Format(time.RFC3339)
