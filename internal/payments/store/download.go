@@ -130,12 +130,8 @@ func (d *Download) build(loader *ledger.Loader, rules ledger.Rules) (*ledger.Sta
 	return state, err
 }
 
-// load writes the snapshot's file while it makes the state, and uses the download up.
-func (d *Download) load(w io.Writer, m manifest, rules ledger.Rules) (state *ledger.State, err error) {
-	loader, err := d.useUp()
-	if err != nil {
-		return nil, err
-	}
+// load writes the snapshot's file while it makes the state.
+func (d *Download) load(loader *ledger.Loader, w io.Writer, m manifest, rules ledger.Rules) (state *ledger.State, err error) {
 	var writeErr error
 	cores.Beside(m.Total >= leastBeside, func() {
 		writeErr = writeSnapshot(w, m, func(buf []byte, r ledger.Runs, i uint64) ([]byte, chain.Hash) {
@@ -156,21 +152,24 @@ func (b *Store) Restore(d *Download, short Shortfall) error {
 	if d.block.Height <= b.finalBlock.Height {
 		return fmt.Errorf("snapshot at height %d: %w", d.block.Height, ErrSettled)
 	}
-	if short.Bytes > 0 {
-		if err := b.makeRoom(d, short); err != nil {
-			return err
-		}
+	loader, err := d.useUp()
+	if err != nil {
+		return err
 	}
 	var state *ledger.State
-	err := b.snapshots.write(d.block, d.batch, d.runs, func(w io.Writer, m manifest) (err error) {
-		state, err = d.load(w, m, b.rules)
+	save := func() error {
+		return b.snapshots.write(d.block, d.batch, d.runs, func(w io.Writer, m manifest) (err error) {
+			state, err = d.load(loader, w, m, b.rules)
+			return err
+		})
+	}
+	if short.Bytes <= 0 {
+		err = noRoomIfFull(save())
+	} else if d.state, err = d.build(loader, b.rules); err == nil {
+		err = b.saveOverSettled(d, short, save)
+	}
+	if err != nil {
 		return err
-	})
-	switch {
-	case err != nil && short.Bytes > 0:
-		return err // batches are gone, and only a start can go on without them
-	case err != nil:
-		return noRoomIfFull(err)
 	}
 	b.install(d.block, d.batch, state)
 	if err := b.dropSavedHead(); err != nil {

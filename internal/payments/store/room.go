@@ -93,15 +93,9 @@ type Shortfall struct {
 	Spared map[chain.Hash]bool
 }
 
-// makeRoom deletes batches that a fetched snapshot has settled, ahead of saving it. It deletes none unless that is enough.
-func (b *Store) makeRoom(d *Download, short Shortfall) (err error) {
-	if d.loader == nil {
-		return errUsedUp
-	}
-	d.state, err = d.build(d.loader, b.rules)
-	if err != nil {
-		return err
-	}
+// saveOverSettled deletes batches that a fetched snapshot has settled, and saves it. It deletes none unless that is enough.
+// Once some are gone it never returns ErrNoRoom, since only a start can go on without them.
+func (b *Store) saveOverSettled(d *Download, short Shortfall, save func() error) error {
 	files, err := b.settledFiles(min(short.Below, d.batch.Seq), short.Spared, anchoredState{d.state, d.batch.Time})
 	if err != nil {
 		return err
@@ -119,11 +113,26 @@ func (b *Store) makeRoom(d *Download, short Shortfall) (err error) {
 	if err := b.saveSettled(files[:count], short.Spared); err != nil {
 		return noRoomIfFull(err)
 	}
-	return b.batches.dropAll(files[:count])
+	if err := b.batches.dropAll(files[:count]); err != nil {
+		return err
+	}
+	if err := save(); !isFull(err) {
+		return err
+	}
+	// Other writes have taken some of the room.
+	if err := b.saveSettled(files[count:], short.Spared); err != nil {
+		return err
+	}
+	if err := b.batches.dropAll(files[count:]); err != nil {
+		return err
+	}
+	return save()
 }
 
+func isFull(err error) bool { return err != nil && disk.UnlessFull(err) == nil }
+
 func noRoomIfFull(err error) error {
-	if disk.UnlessFull(err) == nil {
+	if isFull(err) {
 		return fmt.Errorf("%w: %w", ErrNoRoom, err)
 	}
 	return err

@@ -64,14 +64,48 @@ func TestPowerLossWhileASnapshotReplacesOrphansKeepsWhatIsOwed(t *testing.T) {
 			wantError(t, err, errCut)
 		}
 		b = w.open(t, dir.Crash(rand.New(rand.NewPCG(uint64(changes), 0))))
-		wantBatch(t, b, orphans[0])
-		for _, m := range orphans {
-			if !b.HasBody(m.ref().ID) && b.Settled()[m.ref().ID] != m.Header {
-				t.Fatalf("after %d changes the header of orphan %d is lost", changes, m.Header.Seq)
-			}
-		}
+		wantOwedKept(t, b, orphans, changes)
 		if done && (b.Base() != anchored.block() || b.HasBody(orphans[35].ref().ID)) {
 			t.Error("the snapshot did not take the orphans' place")
+		}
+	}
+}
+
+func TestASnapshotWhoseRoomIsTakenMakesMore(t *testing.T) {
+	w, whole, errCut := newWorld(t, 40, 1), disk.NewMemory(), errors.New("power cut")
+	_, orphans, anchored, spared := orphansWithOneOwed(t, w, whole)
+	peer := w.snapshotted(t, disk.NewMemory(), anchored)
+	for changes, done := 0, false; !done; changes++ {
+		dir := whole.Clone()
+		b := w.open(t, dir)
+		left := changes
+		dir.SetHook(func(op disk.Op, name string) error {
+			if left--; left < 0 {
+				return errCut
+			}
+			if op == disk.Write && strings.HasPrefix(name, "snapshot-") && b.HasBody(orphans[70].ref().ID) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		err := b.Restore(fetch(t, b, peer, anchored.block()), Shortfall{1, math.MaxUint64, spared})
+		if done = err == nil; !done && !errors.Is(err, errCut) {
+			t.Fatalf("after %d changes: %v", changes, err)
+		}
+		b = w.open(t, dir.Crash(rand.New(rand.NewPCG(uint64(changes), 0))))
+		wantOwedKept(t, b, orphans, changes)
+		if done && b.Base() != anchored.block() {
+			t.Error("the snapshot was not saved")
+		}
+	}
+}
+
+func wantOwedKept(t *testing.T, b *Store, orphans []*made, changes int) {
+	t.Helper()
+	wantBatch(t, b, orphans[0])
+	for _, m := range orphans {
+		if !b.HasBody(m.ref().ID) && b.Settled()[m.ref().ID] != m.Header {
+			t.Fatalf("after %d changes the header of orphan %d is lost", changes, m.Header.Seq)
 		}
 	}
 }

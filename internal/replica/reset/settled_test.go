@@ -200,3 +200,18 @@ func TestOpenARestartedHolderTakesPrunedCarriedBatchesForAHole(t *testing.T) {
 	}
 	openbug.Expect(t, wrong)
 }
+
+// A node that voted on a loan stores batches whose parents it never had. Those may bring the money that they spend.
+func TestAHolderOfLaterOrphansWaitsForAPeerWithTheEarlier(t *testing.T) {
+	r := newRig(t)
+	r.in.Head.Carrying = false
+	r.commit(chain.BatchRef{ID: chain.Hash{9}, Seq: r.base.Tip.Seq + 1})
+	headers, cert := r.run(6, 1)
+	r.learn(headers[3:], true)
+	r.in.Oldest = headers[5].Seq
+	r.Keep(cert)
+	r.step()
+	if r.idle(3); len(r.feed) > 0 {
+		t.Error("the later orphans passed the earlier")
+	}
+}
