@@ -22,7 +22,7 @@ func (r *Replica) runCatchUp() {
 		End: r.carryEnd(), Pace: pace.Idle(r.cfg.Genesis.BlockInterval), Wallets: r.cfg.Store.HeadSize(), Votes: set.Has(r.self),
 		Follower: !set.Has(r.self) && !r.net.Joining(), DiskFull: r.upkeep.Disk().Full, NoRoomForBlocks: !r.upkeep.HasRoomForBlocks(),
 		NoRoomForSnapshot: !r.upkeep.HasRoomToJump(), Archive: r.keepsArchive(), Unarchived: r.unarchived(),
-		Starting: !r.State().Ready && !r.State().Voting, Needed: r.stillNeeded(),
+		Starting: !r.State().Ready && !r.State().Voting, Needed: r.stillNeeded(), Room: r.upkeep.UntilFull(),
 	})
 	if work.Commits != nil {
 		r.verifyCommits(work.Commits)

@@ -227,7 +227,7 @@ func (m *Machine) fetchToward(f *batchFetch, tip chain.BatchRef, goal Goal, work
 				t.packedFor = m.accountsFor(f, goal)
 			}
 			room = m.pullBatch(t, ref, i, goal) && room
-		case b.Stage == chainstate.Checked && i == len(next) && run < f.runPayments && f.skipped == 0 && !f.resting:
+		case b.Stage == chainstate.Checked && i == len(next) && run < f.runPayments && !goal.fullAfter(run) && f.skipped == 0 && !f.resting:
 			next, run = append(next, ref), run+int(b.Header.Count)
 		}
 	}

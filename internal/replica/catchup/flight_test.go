@@ -150,3 +150,20 @@ func TestSilentSourcesOfALargeOrphanCostOneTimeoutEach(t *testing.T) {
 		t.Errorf("it asked %d times in 8 s", tries)
 	}
 }
+
+func TestARunOfBatchesEndsWhereTheDiskIsFull(t *testing.T) {
+	const length, count = 10, 1000
+	for room, want := range map[int64]int{0: length, 1: 1, 3 * count * chain.EntrySize: 3, 1 << 40: length} {
+		r := newRig(0, 4)
+		r.Chain, r.state = chainstatetest.NewOf(length, count)
+		r.Machine.Chain, r.goal.Room = r.state, room
+		r.Commit(r.state, length)
+		for _, header := range r.Batches[1 : length+1] {
+			r.state.BeginCheck(header.ID())
+			r.state.Verified(&chain.Batch{Header: header})
+		}
+		if got := len(r.Step(r.goal).Add); got != want {
+			t.Errorf("with room for %d bytes it stores %d batches, want %d", room, got, want)
+		}
+	}
+}

@@ -71,11 +71,17 @@ type Goal struct {
 	DiskFull          bool
 	NoRoomForSnapshot bool
 	NoRoomForBlocks   bool
+	// Room is how many more bytes make the disk full, or 0 if that is unknown.
+	Room int64
 	// Archive says that the node keeps one, and Unarchived that it has yet to take some of the node's final blocks.
 	Archive, Unarchived bool
 }
 
 func (g Goal) empty() bool { return g.Wallets == 0 }
+
+func (g Goal) fullAfter(payments int) bool {
+	return g.Room > 0 && int64(payments)*chain.EntrySize >= g.Room
+}
 
 // Work is what a Step leaves for the caller's jobs.
 type Work struct {

@@ -73,7 +73,7 @@ func (m *Machine) keepRoom(in Input) {
 	wasPaused := m.status.Paused
 	// Going on only with room to spare keeps the node from flapping.
 	paused := free < needed || (wasPaused && free < needed+margin/4)
-	m.status = DiskStatus{Free: free, Needed: needed, Shedding: short > 0, Paused: paused, Full: free < snapshot+margin/4}
+	m.status = DiskStatus{Free: free, Needed: needed, Shedding: short > 0, Paused: paused, Full: free < m.fullBelow()}
 	if paused != wasPaused {
 		m.announcePause()
 	}
@@ -85,6 +85,16 @@ func (m *Machine) keepRoom(in Input) {
 		m.shedHarder(short)
 	}
 }
+
+// UntilFull returns how many more bytes would make the disk full, or 0 before it is measured.
+func (m *Machine) UntilFull() int64 {
+	if m.disk.Size == 0 {
+		return 0
+	}
+	return max(m.disk.Free-m.fullBelow(), 1)
+}
+
+func (m *Machine) fullBelow() int64 { return m.nextSnapshotBytes() + m.disk.Margin()/4 }
 
 func (m *Machine) announcePause() {
 	m.cfg.Pause(m.status.Paused)
