@@ -1,11 +1,19 @@
-# Catching up on a nearly full disk can stop a node (open)
+# Catching up on a nearly full disk stopped a node
 
 **Found by** a tester, a model that had not written the code, on real processes with disks of 16 MiB.
 
-**How it shows.** A follower exited with "no space left" while it saved a fetched snapshot. An archive that was catching up exited so too.
+**How it showed.** A follower exited with "no space left" while it saved a fetched snapshot. An archive that was catching up exited so too.
 
-**Cause.** By reading, the follower had [deleted just enough batches](orphans-leave-no-room-for-a-snapshot.md), and other writes took some of that room. Only a start can go on without those batches. The archive's case was not traced.
+**Causes.** A node that was not yet full stored a whole run of fetched batches, about 8 MB, whatever room it had. With 3.7 MB free and 50,000 payments to fetch, an archive and a follower each exited at the first try. The tester's archive left no log, so that is only its likely cause.
 
-**Not fixed,** for lack of time. A fix would delete more files and write again.
+The tester's follower had [deleted just enough batches](orphans-leave-no-room-for-a-snapshot.md) by its last measure of the disk. By its files, fetched batches had probably taken room since.
 
-**Test.** `TestOpenADiskThatFillsWhileCatchingUpStopsTheNode`, for the follower's case only.
+**Fix.** A run ends with the batch that makes the disk full. In the same case the follower then skipped to a snapshot, and the archive waited and caught up once it had room. If a snapshot does not fit after a deletion, the node deletes all the other settled files and writes it again.
+
+**Cost.** More syncs on a nearly full disk. The second deletion may take more history than it must.
+
+**Tests.** `TestARunOfBatchesEndsWhereTheDiskIsFull` and `TestASnapshotWhoseRoomIsTakenMakesMore`.
+
+## Still open
+
+If the second write fails too, the node stops: `TestOpenADiskThatFillsWhileCatchingUpStopsTheNode`. To wait, the running replica would have to forget the deleted batches, as only a start does. That was not tried. By reading, one batch that is larger than all the free room also stops it.

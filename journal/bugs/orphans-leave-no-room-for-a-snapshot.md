@@ -10,6 +10,6 @@
 
 **What failed.** After a power cut between the deletion and the save, a node with no earlier snapshot refused to start, since its batches no longer began at genesis. It now leaves the mark that a loan leaves.
 
-**Cost.** If another program takes the freed room in that moment, the node stops, and goes on at its next start. A node whose archive has not passed those batches deletes none, and still needs room.
+**Cost.** If another program takes the freed room in that moment, the node [deletes the other settled files](catching-up-fills-a-tiny-disk.md). If that is not enough it stops, and goes on at its next start. A node whose archive has not passed those batches deletes none, and still needs room.
 
 **Tests.** `TestOrphansMakeRoomForAGrownLedger`, `TestPowerLossWhileASnapshotReplacesOrphansKeepsWhatIsOwed` and `TestASnapshotThatSettlesTooLittleDeletesNothing`.
