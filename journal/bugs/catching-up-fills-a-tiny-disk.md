@@ -4,11 +4,13 @@
 
 **How it showed.** A follower exited with "no space left" while it saved a fetched snapshot. An archive that was catching up exited so too.
 
-**Causes.** A node that was not yet full stored a whole run of fetched batches, about 8 MB, whatever room it had. With 3.7 MB free and 50,000 payments to fetch, an archive and a follower each exited at the first try. The tester's archive left no log, so that is only its likely cause.
+**Causes.** A node that was not yet full stored a whole run of fetched batches, about 8 MB, whatever room it had. With 3.7 MB free and 50,000 payments to fetch, an archive and a follower each exited at the first try. The tester's script ended an archive the same way, twice.
 
 The tester's follower had [deleted just enough batches](orphans-leave-no-room-for-a-snapshot.md) by its last measure of the disk. By its files, fetched batches had probably taken room since.
 
 **Fix.** A run ends with the batch that makes the disk full. In the same case the follower then skipped to a snapshot, and the archive waited and caught up once it had room. If a snapshot does not fit after a deletion, the node deletes all the other settled files and writes it again.
+
+In four runs of the tester's script no node exited. One caught up. Three had less room than a snapshot needs, and stayed behind as full nodes do.
 
 **Cost.** More syncs on a nearly full disk. The second deletion may take more history than it must.
 
