@@ -165,7 +165,11 @@ func (b *Store) Restore(d *Download, short Shortfall) error {
 	}
 	if short.Bytes <= 0 {
 		err = noRoomIfFull(save())
-	} else if d.state, err = d.build(loader, b.rules); err == nil {
+	} else {
+		d.state, err = d.build(loader, b.rules)
+		if err != nil {
+			return err
+		}
 		err = b.saveOverSettled(d, short, save)
 	}
 	if err != nil {
