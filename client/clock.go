@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"sync"
@@ -36,6 +37,18 @@ func (c *clocks) note(node string, response *http.Response) {
 	defer c.mu.Unlock()
 	others := slices.DeleteFunc(c.readings, func(r reading) bool { return r.node == node })
 	c.readings = slices.Insert(others, 0, reading{node, date, time.Now()})
+}
+
+// hearClocks is for a call that goes by now, and might otherwise ask too few nodes to set it right.
+func (c *Client) hearClocks(ctx context.Context) {
+	heard := 0
+	for err := range askAll(c, c.grace(), func() bool { return heard >= c.witnesses }, func(node string) error {
+		return c.call(ctx, node+"/v1/status", 0, nil, new(struct{}))
+	}) {
+		if err == nil {
+			heard++
+		}
+	}
 }
 
 // now is this machine's time, moved as far as most of the nodes that have answered lately, and Config.Witnesses at least,

@@ -35,6 +35,7 @@ func (c *Client) Statement(ctx context.Context, address chain.Key, from, until c
 	if c.CollectsFees(address) {
 		return Statement{}, errors.New("the fee account has no statement, since no node lists the fees that it is paid")
 	}
+	c.hearClocks(ctx)
 	var final anchoredAccount
 	err := retry(ctx, func() (err error) {
 		if final, err = c.anchoredAccount(ctx, address); err != nil {

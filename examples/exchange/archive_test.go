@@ -89,7 +89,7 @@ func TestArchivesServeWhatNodesHavePruned(t *testing.T) {
 		t.Errorf("the node that retains an hour starts at block %d", o.FirstHeight)
 	}
 	stuck := book.cursor(net.URLs[2])
-	if must.Pass(t, catchUp(ctx, net.URLs[2], ordinary, ordinary, book)); len(book.Gaps) != 1 || book.Gaps[0].From != stuck {
+	if must.Pass(t, catchUp(ctx, net.URLs[2], ordinary, ordinary, book), bridge(ctx, net.URLs[2], ordinary, book)); len(book.Gaps) != 1 || book.Gaps[0].From != stuck {
 		t.Fatalf("with no archive, the exchange forgot what was pruned: its gaps are %v", book.Gaps)
 	}
 
@@ -126,7 +126,7 @@ func TestArchivesServeWhatNodesHavePruned(t *testing.T) {
 		t.Errorf("once its archive was whole, the new exchange credited %v", newcomer.Balances)
 	}
 	all := net.Client(net.URLs[2], net.URLs[1])
-	if must.Pass(t, catchUp(ctx, net.URLs[2], ordinary, all, book)); !maps.Equal(book.Balances, map[uint64]uint64{1: 10, 2: 10, 3: 10}) || len(book.Gaps) > 0 {
+	if must.Pass(t, catchUp(ctx, net.URLs[2], ordinary, all, book), bridge(ctx, net.URLs[2], all, book)); !maps.Equal(book.Balances, map[uint64]uint64{1: 10, 2: 10, 3: 10}) || len(book.Gaps) > 0 {
 		t.Errorf("the exchange credited %v, and has the gaps %v", book.Balances, book.Gaps)
 	}
 	if checkDoubts(ctx, all, book); len(book.Doubts) > 0 || len(book.Balances) != 3 {

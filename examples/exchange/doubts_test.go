@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -19,6 +20,7 @@ import (
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
+	"harbor.example/kestrel/internal/lab/openbug"
 )
 
 func pageTo(first chain.Height, seq uint64) client.Page {
@@ -78,4 +80,14 @@ func TestTheBatchesShowADepositThatAGapsOnlyGiverHides(t *testing.T) {
 	if checkDoubts(ctx, all, book); len(book.Doubts) != 0 || book.Balances[7] != 10 {
 		t.Errorf("with the true one, the doubts are %+v and the credits %v", book.Doubts, book.Balances)
 	}
+}
+
+func TestOpenALiarHidesDepositsUntilASecondNodeIsFirstRead(t *testing.T) {
+	book := must.Get(openBook(filepath.Join(t.TempDir(), "book.json"), chain.Hash{}, chain.Key{}))
+	must.Pass(t, book.credit("liar", pageTo(1, 5)), book.credit("liar", pageTo(1, 30)), book.credit("honest", pageTo(20, 30)))
+	var wrong error
+	if len(book.Doubts) == 0 {
+		wrong = errors.New("only the liar gave batches 5 to 19, and they are not in doubt")
+	}
+	openbug.Expect(t, wrong)
 }

@@ -75,7 +75,20 @@ func collect(ctx context.Context, c *client.Client, book *book, pollEvery time.D
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var readers sync.WaitGroup
-	failures := make(chan error, len(c.Each()))
+	failures := make(chan error, 2*len(c.Each()))
+	repeat := func(hints <-chan struct{}, step func() error) {
+		for ctx.Err() == nil {
+			if err := step(); err != nil {
+				failures <- err
+				stop()
+			}
+			select {
+			case <-hints:
+			case <-time.After(pollEvery):
+			case <-ctx.Done():
+			}
+		}
+	}
 	for url, node := range c.Each() {
 		hints := make(chan struct{}, 1)
 		readers.Go(func() {
@@ -86,19 +99,9 @@ func collect(ctx context.Context, c *client.Client, book *book, pollEvery time.D
 				}
 			})
 		})
-		readers.Go(func() {
-			for ctx.Err() == nil {
-				if err := catchUp(ctx, url, node, c, book); err != nil {
-					failures <- err
-					stop()
-				}
-				select {
-				case <-hints:
-				case <-time.After(pollEvery):
-				case <-ctx.Done():
-				}
-			}
-		})
+		readers.Go(func() { repeat(hints, func() error { return catchUp(ctx, url, node, c, book) }) })
+		// Gaps come from other nodes, which must not be able to hold up the reading of this one.
+		readers.Go(func() { repeat(nil, func() error { return bridge(ctx, url, c, book) }) })
 	}
 	readers.Go(func() {
 		for {
@@ -118,12 +121,15 @@ func collect(ctx context.Context, c *client.Client, book *book, pollEvery time.D
 // On a slow link the readers' full pages can crowd out every proof, so one that times out goes on with small ones.
 const fullPage, smallPage = 100, 1
 
+// A page that comes within quickPage shows that the link has room for a larger one, as after an outage.
+const quickPage = time.Second
+
 // catchUp credits all that one node has. Its only error is a book that can't be saved.
 func catchUp(ctx context.Context, url string, node, all *client.Client, book *book) error {
 	for rows := fullPage; ; {
-		cursor := book.cursor(url)
+		cursor, began := book.cursor(url), time.Now()
 		page, err := readRows(ctx, node, book.Account, cursor, rows)
-		if errors.Is(err, context.DeadlineExceeded) && rows == fullPage {
+		if errors.Is(err, context.DeadlineExceeded) && rows > smallPage {
 			rows = smallPage
 			continue
 		}
@@ -146,10 +152,11 @@ func catchUp(ctx context.Context, url string, node, all *client.Client, book *bo
 			page.Next, page.More = "", true // an archive has filled in blocks behind the cursor, so read it again from the top
 		}
 		book.inherit(url, all.Each())
-		if err := book.credit(url, page); err != nil {
+		if time.Since(began) < quickPage {
+			rows = min(2*rows, fullPage)
+		}
+		if err := book.credit(url, page); err != nil || !page.More {
 			return err
-		} else if !page.More {
-			return bridge(ctx, url, all, book)
 		}
 	}
 }
