@@ -22,8 +22,10 @@ import (
 func TestAGapWithEndlessPagesHoldsUpNoNewDeposit(t *testing.T) {
 	net := devnettest.Start(t, time.Minute)
 	exchange, gapStart := devnettest.Wallet(9).Public(), pageTo(1, 1_000_000).Next
-	status := must.Get(http.Get(net.URLs[0] + "/v1/status"))
-	status.Body.Close()
+	status, err := http.Get(net.URLs[0] + "/v1/status")
+	must.Pass(t, err)
+	defer status.Body.Close()
+	covers := status.Header.Get(api.CoverageHeader)
 	var lied atomic.Bool
 	forward := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(net.URLs[0])))
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -33,7 +35,7 @@ func TestAGapWithEndlessPagesHoldsUpNoNewDeposit(t *testing.T) {
 		}
 		lied.Store(true)
 		time.Sleep(50 * time.Millisecond)
-		w.Header().Set(api.CoverageHeader, status.Header.Get(api.CoverageHeader))
+		w.Header().Set(api.CoverageHeader, covers)
 		_ = json.NewEncoder(w).Encode(api.AccountHistory{Next: gapStart, More: true, FromHeight: 1})
 	}))
 	defer node.Close()
