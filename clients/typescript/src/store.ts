@@ -45,22 +45,58 @@ function opened(): Promise<IDBDatabase> {
   return resultOf(opening);
 }
 
+interface Step {
+  name: string;
+  change: (text: string | undefined) => string | undefined;
+  resolve: (changed: boolean) => void;
+  reject: (error: unknown) => void;
+}
+
+/** The steps of the transaction that awaits its turn. Turns pass slowly among busy tabs, so steps that wait share one. */
+let waiting: Step[] | undefined;
+
 /** Reports whether the change gave a text to save. */
-async function updateText(name: string, change: (text: string | undefined) => string | undefined): Promise<boolean> {
-  const db = await opened();
+function updateText(name: string, change: Step["change"]): Promise<boolean> {
+  return new Promise((resolve, reject) => {
+    const step = { name, change, resolve, reject };
+    if (waiting) waiting.push(step);
+    else void takeTurn(step);
+  });
+}
+
+async function takeTurn(first: Step): Promise<void> {
+  const steps = [first];
+  waiting = steps;
+  let db: IDBDatabase | undefined;
   try {
+    db = await opened();
     const transaction = db.transaction(table, "readwrite", { durability: "strict" });
     const texts = transaction.objectStore(table);
-    const before: string | undefined = await resultOf(texts.get(name));
-    const after = change(before);
-    if (after !== undefined && after !== before) texts.put(after, name);
+    const latest = new Map<string, string | undefined>([[first.name, await resultOf(texts.get(first.name))]]);
+    waiting = undefined;
+    const changed = new Set<Step>();
+    for (const step of steps) {
+      if (!latest.has(step.name)) latest.set(step.name, await resultOf(texts.get(step.name)));
+      try {
+        const after = step.change(latest.get(step.name));
+        if (after === undefined) continue;
+        if (after !== latest.get(step.name)) texts.put(after, step.name);
+        latest.set(step.name, after);
+        changed.add(step);
+      } catch (error) {
+        step.reject(error);
+      }
+    }
     await new Promise((resolve, reject) => {
       transaction.oncomplete = resolve;
       transaction.onabort = () => reject(transaction.error);
     });
-    return after !== undefined;
+    for (const step of steps) step.resolve(changed.has(step));
+  } catch (error) {
+    if (waiting === steps) waiting = undefined;
+    for (const step of steps) step.reject(error);
   } finally {
-    db.close();
+    db?.close();
   }
 }
 

@@ -137,6 +137,20 @@ func TestPaying(t *testing.T) {
 		})(kestrel.browserStore())`, "book.1,book.f")
 	})
 
+	run("the store's steps that wait share a turn, and one that throws spoils no other", func(t *testing.T) {
+		site.connect(t, net, 0, net.URLs...).want(`(async (store) => {
+			for (const name of ["x", "y"]) await store.update(name, () => name);
+			const {transaction} = IDBDatabase.prototype;
+			const turns = [];
+			IDBDatabase.prototype.transaction = function (...args) { turns.push(transaction.apply(this, args)); return turns.at(-1); };
+			const add = (name, more) => store.update(name, (text) => text + more()).then(() => "saved", () => "failed");
+			const said = await Promise.all([add("x", () => 1), add("x", () => { throw 1; }), add("y", () => 2), add("x", () => 3)]);
+			said.push(turns.length, ...await Promise.all([add("x", () => 4), add("y", () => turns.at(-1).abort())]));
+			for (const name of ["x", "y"]) await store.update(name, (text) => (said.push(text), text));
+			return said;
+		})(kestrel.browserStore())`, "saved,failed,saved,saved,1,failed,failed,x13,y2")
+	})
+
 	run("the record of version 0.1 opens whole", func(t *testing.T) {
 		p := site.connect(t, net, 0, net.URLs...)
 		p.get(`new kestrel.Wallet(client, signer, kestrel.memoryStore()).pay({to: bob, amount: 7n}, "committed")`)
