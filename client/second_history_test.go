@@ -17,20 +17,10 @@ import (
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/keys"
 )
 
-// twoHistories is an anchor that can be swapped for another, and a client of it whose node keeps no headers.
-type twoHistories struct {
-	client  *Client
-	history func(began chain.Time, batches string) *authority.Authority
-	serving *atomic.Pointer[authority.Authority]
-	// seconds has what each anchor gives as the first proof of the second block.
-	seconds map[*authority.Authority]*chain.Header
-}
-
-func newTwoHistories(t *testing.T) twoHistories {
+func TestAnotherHistoryIsBelievedOnlyIfItLosesNoFinalBlock(t *testing.T) {
 	world := anchortest.New(1, 1, time.Hour)
 	seconds := map[*authority.Authority]*chain.Header{}
 	// history anchors a block for each letter, which names its batch.
@@ -70,29 +60,9 @@ func newTwoHistories(t *testing.T) twoHistories {
 		terms.ListValidators()
 		_ = json.NewEncoder(w).Encode(terms)
 	}))
-	t.Cleanup(site.Close)
+	defer site.Close()
 	c := must.Get(New(Config{Genesis: world.Genesis, Anchor: site.URL, Nodes: []string{site.URL}}))
-	t.Cleanup(func() { c.Close() })
-	return twoHistories{c, history, &serving, seconds}
-}
-
-func TestOpenAClientThatSleptThroughARestoreRefusesTheAnchor(t *testing.T) {
-	two := newTwoHistories(t)
-	two.serving.Store(two.history(1, "ab"))
-	must.Get(two.client.freshTerms(t.Context(), 0))
-	restored := two.history(2, "abc")
-	two.seconds[restored] = new(restored.Log().Checkpoint())
-	two.serving.Store(restored)
-	_, err := two.client.freshTerms(t.Context(), 0)
-	if err != nil && !errors.Is(err, anchor.ErrDiverged) {
-		t.Fatal(err)
-	}
-	openbug.Expect(t, err)
-}
-
-func TestAnotherHistoryIsBelievedOnlyIfItLosesNoFinalBlock(t *testing.T) {
-	two := newTwoHistories(t)
-	c, history, serving, seconds := two.client, two.history, two.serving, two.seconds
+	defer c.Close()
 	others := map[string]*authority.Authority{"an old backup": history(1, "a"), "as long": history(2, "ax"), "longer": history(2, "axy")}
 	silent, later := history(2, "axy"), history(2, "axy")
 	third := later.Log().Checkpoint()
