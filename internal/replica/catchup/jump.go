@@ -14,7 +14,7 @@ const (
 	historyPatience = 2 * time.Minute
 )
 
-// A stall is how long the node has stood at one batch while it was behind, and had someone to ask.
+// A stall is how long the node has stood at one batch while a peer offered a snapshot to skip to.
 type stall struct {
 	at    uint64
 	since chain.Time
@@ -29,8 +29,10 @@ func (m *Machine) worthJumpingBeyond(goal Goal) (seq uint64, ok bool) {
 		return p.Status.Oldest > 0 && p.Status.Oldest <= have+1 && p.Status.Held > have
 	}
 	tells := func(p *peers.Peer) bool { return p.Status.Oldest > 0 }
-	heard := slices.ContainsFunc(m.Peers.Connected(), func(p *peers.Peer) bool { return m.Peers.Serves(p) && tells(p) })
-	if m.stall.since == 0 || m.stall.at != have || goal.DiskFull || !heard {
+	offered := slices.ContainsFunc(m.Peers.Connected(), func(p *peers.Peer) bool {
+		return m.Peers.Serves(p) && tells(p) && slices.ContainsFunc(p.Status.Snapshots, func(h chain.Height) bool { return h > published.Height })
+	})
+	if m.stall.since == 0 || m.stall.at != have || goal.DiskFull || !offered {
 		m.stall = stall{have, m.Clock.Now()}
 	}
 	unclaimed := m.Peers.Pick(keeps) == nil

@@ -90,3 +90,16 @@ func TestAFollowerThatIsNeededOrFullDoesNotWaitForHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerSpendsNoPatienceBesideAPeerThatIsCutOffToo(t *testing.T) {
+	r := newRig(100, 4)
+	r.goal.Follower = true
+	r.state.Rebase(r.Blocks[1])
+	cutOff := wire.Status{Oldest: 1, Held: 2, Snapshots: []chain.Height{1}}
+	if r.jumpsWithin(5*time.Minute, cutOff) || r.jumpsWithin(time.Minute, listsOnly(95)) {
+		t.Fatal("it jumped as soon as that peer had")
+	}
+	if !r.jumpsWithin(2*time.Minute, listsOnly(95)) {
+		t.Error("it never jumped")
+	}
+}
