@@ -3,10 +3,13 @@ package client
 import (
 	"fmt"
 	"maps"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/openbug"
 )
 
@@ -57,6 +60,58 @@ func TestOpenARevokedPaymentPaysWhatAnotherBookHasPaid(t *testing.T) {
 		_, _ = s.wallet().Resume(s.soon(), Final) // it recalls the third, and keeps the gap below it
 		s.with(func() { maps.Copy(s.pool, owed) })
 		openbug.Expect(s.T, s.paidTwice(3))
+	})
+}
+
+func TestOpenARecalledRevokedOrderBlocksLaterPayments(t *testing.T) {
+	payAfter := func(s story, otherBooks Order) error {
+		s.with(func() { s.unanchored = true })
+		for amount := range uint64(3) {
+			s.commits(s.wallet(), invoice(amount+1))
+		}
+		s.with(func() { s.reset(false); clear(s.pool); s.unanchored = false })
+		s.fails(s.open(s.TempDir()), otherBooks, nil)
+		_, err := s.wallet().Pay(s.within(time.Minute), Order{To: payee, Amount: 7}, Final)
+		return err
+	}
+	tell(t, "not if the other book paid something else", func(s story) { must.Pass(s, payAfter(s, invoice(5))) })
+	tell(t, "if it paid the third order", func(s story) {
+		err := payAfter(s, invoice(3))
+		if err != nil && !strings.Contains(err.Error(), "a reset has undone") {
+			s.Fatalf("it failed for another reason: %v", err)
+		}
+		openbug.Expect(s.T, err)
+	})
+}
+
+// Half of a stopped payroll gets into a block, which its book never sees.
+func TestOpenAPayrollsOwnPrunedRowsVoidTheRest(t *testing.T) {
+	stopHalfway := func(s story) {
+		s.loses(payrollOf("january", 1, 2, 3, 4))
+		for _, row := range must.Get(s.wallet().Rows(s.soon(), "january"))[:2] {
+			s.with(func() { s.pool[row.Payment.Nonce] = *row.Payment })
+		}
+		s.hasPaid(1, 2)
+	}
+	tell(t, "not while nodes keep that block", func(s story) {
+		stopHalfway(s)
+		must.Get(s.wallet().Resume(s.soon(), Final))
+		s.hasPaid(1, 2, 3, 4)
+	})
+	tell(t, "once they have pruned it", func(s story) {
+		stopHalfway(s)
+		s.prune()
+		_, _ = s.wallet().Resume(s.soon(), Final) // the pruned rows have no proof either way
+		var wrong error
+		if got := s.payeeGot(); !slices.Equal(got, []uint64{1, 2, 3, 4}) {
+			wrong = fmt.Errorf("the other rows were voided: the payee got %v", got)
+			s.with(func() {
+				if b, i := s.user(uint64(len(s.users) - 1)); len(s.users) != 4 || !b.payments[i].IsVoid() {
+					s.Errorf("the payee got %v, but no void took the last row's nonce", got)
+				}
+			})
+		}
+		openbug.Expect(s.T, wrong)
 	})
 }
 

@@ -10,4 +10,6 @@
 
 **Cost.** A reset that is needed comes that much later. A registration that is over 128 blocks past the checkpoint still brings one, which is safe. A tester, a model, showed that on real processes. The proofs that lead there would lack an overdue registration, against promise 3, so the manual now names the limit.
 
+**Still open.** That reset is needless. `TestOpenALongBacklogAfterAnOutageBringsAReset` runs it.
+
 **Test.** `TestAnOutageOverADeadlineLeavesTimeForAProof`.

@@ -12,7 +12,7 @@ The first two were in both clients.
 
 **Cost.** A repeat of a committed order first asks its node whether it has committed the payment. Asking only for its fork let a node that was left behind take the payment uncompared. The first fix compared even on the order's own fork, and the tester found that this took 9 s at a lone node. If an earlier payment of the same book is pruned before the book has seen it commit, the next order's repeat pays a fee for a void, and is held until an archive is named.
 
-A tester showed that cost on a stopped payroll, whose remaining rows `pending --wait` voided. A recalled order that was revoked also [keeps its gap open](cancel-releases-revoked-payment.md), which holds later payments up.
+A tester showed that cost on a stopped payroll, whose remaining rows `pending --wait` voided. A recalled order that was revoked also [keeps its gap open](cancel-releases-revoked-payment.md), which holds later payments up. Both are open bugs: `TestOpenAPayrollsOwnPrunedRowsVoidTheRest` and `TestOpenARecalledRevokedOrderBlocksLaterPayments` run them.
 
 **Still open.** The revoked payment's holders re-include it when they return, whatever the wallet does. `TestOpenARevokedPaymentPaysWhatAnotherBookHasPaid` runs that.
 

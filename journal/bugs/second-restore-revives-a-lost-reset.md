@@ -10,6 +10,6 @@
 
 **Cost.** The first block after a start is final one poll later. The argument counts on that third to tell the truth.
 
-The tester also restored a backup that held an entry which an earlier restore had lost. That is a second history, and the anchor rightly exits. The manual now says to leave its `data/` out.
+The tester also restored a backup that held an entry which an earlier restore had lost. The anchor takes that for a second history and exits, though no node read the entry. The manual now says to leave its `data/` out. The bug is still open, and `TestOpenABackupWithAnEntryThatARestoreLostStopsTheAnchor` runs it.
 
 **Test.** `TestASecondRestoreRollsBackNothingThatTheFirstLogged`.

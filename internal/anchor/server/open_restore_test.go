@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/openbug"
 )
@@ -100,4 +102,67 @@ func TestOpenAPendingNoticeAndALostResetWaitForEachOther(t *testing.T) {
 		}
 		openbug.Expect(t, wrong)
 	})
+}
+
+// A registration falls due while the anchor is down. Its block is proved in time after the restart, behind blocks that lack it.
+func TestOpenALongBacklogAfterAnOutageBringsAReset(t *testing.T) {
+	resets := func(backlog int) (reset bool) {
+		synctest.Test(t, func(t *testing.T) {
+			r, dir, all := running(t, 100)
+			r.keepPolling(time.Minute+time.Second, all...)
+			r.end()
+			time.Sleep(3 * time.Minute)
+
+			r = startOn(t, r.Chain, dir, nil)
+			r.keepPolling(5*time.Second, all...)
+			lacking := r.offerAfter(all[0].log, r.Genesis.Header(), 0, backlog)
+			block := r.offerAfter(all[0].log, lacking, 1, 1)
+			r.keepPolling(30*time.Second, all...)
+			if reset = all[0].log.Fork() > 0; !reset {
+				r.wantCheckpoint(block)
+			}
+		})
+		return reset
+	}
+	if resets(anchor.MaxProof - 1) {
+		t.Fatal("a reset came, though one proof could reach the registration")
+	}
+	var wrong error
+	if resets(anchor.MaxProof) {
+		wrong = errors.New("the outage brought a reset, though the registration was proved in time")
+	}
+	openbug.Expect(t, wrong)
+}
+
+// The newer backup has an epoch that no node read. The older is restored, and the chain goes on without that entry.
+func TestOpenABackupWithAnEntryThatARestoreLostStopsTheAnchor(t *testing.T) {
+	restoreAgain := func(fromNewer bool) (stopped error) {
+		synctest.Test(t, func(t *testing.T) {
+			r, newer, all := running(t, 100)
+			r.keepPolling(5*time.Second, all...)
+			backup := newer.Clone()
+			time.Sleep(time.Minute)
+			r.end()
+
+			r = startOn(t, r.Chain, backup.Clone(), nil)
+			r.keepPolling(5*time.Second, all...)
+			block := r.offer(all[0].log, 1)
+			r.keepPolling(5*time.Second, all...)
+			r.wantCheckpoint(block)
+			r.end()
+
+			if fromNewer {
+				backup = newer
+			}
+			r = startOn(t, r.Chain, backup, nil)
+			r.keepPolling(30*time.Second, all...)
+			if stopped = r.stopped; !errors.Is(stopped, authority.ErrSecondHistory) {
+				r.signsAfter(0, true)
+				r.wantCheckpoint(block)
+			}
+		})
+		return stopped
+	}
+	must.Pass(t, restoreAgain(false))
+	openbug.Expect(t, restoreAgain(true))
 }
