@@ -236,6 +236,33 @@ func TestASecondRestoreRollsBackNothingThatTheFirstLogged(t *testing.T) {
 	})
 }
 
+// As above, but three read the first restore. At the second, one of them is away, and another shows an old log.
+// If that has the lost reset, the honest two are no quorum, and the anchor must wait.
+func TestALiarAtASecondRestoreRollsNothingBack(t *testing.T) {
+	for shown, signs := range map[int]bool{1: true, 3: false} {
+		synctest.Test(t, func(t *testing.T) {
+			r, dir, all := running(t, 1)
+			backup, block := dir.Clone(), r.offer(all[0].log, 0)
+			r.poll(all[:3]...)
+			r.keepPolling(3*time.Minute, all[3])
+			r.end()
+			liar := *all[shown]
+			liar.number = 1
+
+			r = startOn(t, r.Chain, backup.Clone(), nil)
+			r.keepPolling(10*time.Second, all[:3]...)
+			r.wantCheckpoint(block)
+			r.end()
+
+			r = startOn(t, r.Chain, backup, nil)
+			r.keepPolling(time.Minute, all[3], &liar, all[2])
+			if r.signsAfter(0, signs); signs {
+				r.wantCheckpoint(block)
+			}
+		})
+	}
+}
+
 // A founder and a joiner, with two-fifths of the coming set, hold a lost entry. A block has become final without them.
 func TestLatecomersDoNotCondemnALogWithLaterFinalBlocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
