@@ -8,6 +8,6 @@
 
 **Fix.** Each page that comes within a second doubles the next, up to the full size. A timeout goes back to one row.
 
-**Cost.** None measured. A link on which one row takes over a second stays at one row until the reader has caught up or fails.
+**Cost.** At 128 kbit/s, with a gap, a backlog and steady deposits, it credited 33 to 75 in 144 s, against 63 to 99 before, and neither caught up. That was not traced. From 160 kbit/s it was as fast or faster. A link on which one row takes over a second stays at one row until the reader has caught up or fails.
 
 **Test.** `TestPagesGrowAgainAfterAnOutage`, seen to fail first.

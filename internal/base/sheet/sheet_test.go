@@ -109,6 +109,21 @@ func TestATitleShapedLikeARowIsDoubted(t *testing.T) {
 	})
 }
 
+func TestEachJoinInAFileIsItsOwnDoubt(t *testing.T) {
+	table, err := open("@,2027\nto,amount\n@,5\n@,2027\nto,amount\n@,6\nto,amount\nto,amount\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, err := range table.Rows() {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if d := table.Doubts(); len(d) != 3 || d[1].Line != 4 || d[2].Line != 6 {
+		t.Errorf("the doubts are %v", d)
+	}
+}
+
 func TestEveryJoinOfSheetsIsDoubted(t *testing.T) {
 	const doubt = ": it is read as a row, but stands above a repeated header"
 	expectRefusals(t, map[string]string{
