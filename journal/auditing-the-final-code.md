@@ -81,3 +81,19 @@ This one had the same kinds of fault in 55 steps, twice the load, and one core a
 | Nodes of commit | Seed | Verdict |
 |---|---|---|
 | `ce8cdbd` | 505442954 | Passed at the first try, on a busy machine: 14 resets, two of them renewals, 248,772 payments rolled back and no receipt revoked. The surge was worked off in 15.6 s. |
+| `2cafbeb` | 621745687 | Passed: 15 resets, 239,831 rolled back, none revoked. The surge took 19.7 s. |
+| `fd301cd` | 603659449 | Passed: 17 resets, 296,411 rolled back, none revoked. The surge took 26.4 s. |
+
+## After the last fix
+
+The product's code is the same from `d4dc1e1` on. All these runs shared the machine with other tests.
+
+| Nodes of commit | `audit/run`'s seed | Verdict |
+|---|---|---|
+| `8edc45c` | 219810185 | **Failed**: [the overview ran ahead of the receipts](bugs/overview-ahead-of-receipts.md) |
+| `2cafbeb` | 219810185 | Passed: 18 resets, 33,742 rolled back, 1 receipt revoked as the docs allow |
+| `fd301cd` | 127263251 | Passed: 14 resets, 38,419 rolled back, 4 receipts revoked as the docs allow |
+
+A tester, a model, also recorded clients under faults on `d4dc1e1`, with another tester's checker, which caught 15 of 15 falsified answers. Six seeds had 67 resets and 54,755 payments. Five passed. **In seed 1612 a cancelled payment paid.** Its void was posted 0.2 s after a partition began, and a reset gave the quorum to the side that had only the payment. No node that could commit had heard of the void, which is [a stated limit](../docs/payments.md#rivals-and-cancels).
+
+`scenarios/burst.toml` failed once, on `d2ff9a1`, while the machine's load average was near 80: its p99 stayed above 2 s. It passed on `2cafbeb`, and recovered in 26 s.
