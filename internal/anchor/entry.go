@@ -10,8 +10,8 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// An Entry is one fact in the anchor's log. Exactly one of Registration, Proof,
-// Epoch, Started, Token and Renewal is set. It is never changed once signed.
+// An Entry is one step of the anchor's log. Exactly one of Registration, Proof,
+// Epoch, Started, Token, Renewal and Fact is set. It is never changed once signed.
 type Entry struct {
 	Index uint64 `json:"index"`
 	// Prev is the Hash of the entry before, or the chain ID at index 0.
@@ -33,7 +33,9 @@ type Entry struct {
 	// only a restored anchor, which can thus check a reset without the entries before it.
 	ForkBlock *chain.Hash `json:"fork_block,omitempty"`
 	// New says that the keys which this entry brings have signed nothing past the checkpoint: a registration's, or at index 0 the founders'.
-	New       bool            `json:"new,omitempty"`
+	New bool `json:"new,omitempty"`
+	// Fact holds every other kind of entry. Add no field for one, since earlier releases could not hash it.
+	Fact      *Fact           `json:"fact,omitempty"`
 	Signature chain.Signature `json:"signature"`
 }
 
@@ -76,6 +78,9 @@ func (e *Entry) Digest(chainID chain.Hash) chain.Hash {
 	if e.New {
 		digest = chain.Digest("kestrel/new/v1", []chain.Hash{digest})
 	}
+	if e.Fact != nil {
+		digest = e.Fact.digest(digest)
+	}
 	return digest
 }
 
@@ -97,7 +102,7 @@ func (e *Entry) Verify(chainID chain.Hash, anchor chain.Key, v chain.Verifier) e
 }
 
 func (e *Entry) parts() (count int) {
-	for _, set := range [...]bool{e.Registration != nil, e.Proof != nil, e.Epoch != nil, e.Started != nil, e.Token != nil, e.Renewal} {
+	for _, set := range [...]bool{e.Registration != nil, e.Proof != nil, e.Epoch != nil, e.Started != nil, e.Token != nil, e.Renewal, e.Fact != nil} {
 		if set {
 			count++
 		}

@@ -110,13 +110,17 @@ func (l *Log) checkRun(entries []Entry) error {
 		e := &entries[i]
 		switch {
 		case e.parts() != 1:
-			return fmt.Errorf("entry %d must hold one registration, proof, epoch, start, token or renewal, and holds %d", e.Index, e.parts())
+			return fmt.Errorf("entry %d must hold one registration, proof, epoch, start, token, renewal or fact, and holds %d", e.Index, e.parts())
 		case e.Epoch == nil && nextEpoch == 0:
 			return errors.New("entry 0 must start epoch 0")
 		case e.Epoch != nil && e.Epoch.Number != nextEpoch:
 			return fmt.Errorf("entry %d starts epoch %d, not %d", e.Index, e.Epoch.Number, nextEpoch)
 		case e.Epoch != nil:
 			nextEpoch++
+		case e.Fact != nil:
+			if err := e.Fact.checkUnderstood(); err != nil {
+				return fmt.Errorf("entry %d: %w", e.Index, err)
+			}
 		}
 	}
 	return nil

@@ -7,7 +7,7 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// A roster is what the log says of keys and tokens, apart from stakes.
+// A roster is what the log says of keys, tokens and facts, apart from stakes.
 type roster struct {
 	// unstarted holds the keys that have signed nothing past the checkpoint, and may not until an entry names them.
 	// A key that leaves stays in it until a summary forgets the key.
@@ -18,6 +18,7 @@ type roster struct {
 	records map[chain.Key]chain.Hash
 	tokens  []chain.Hash
 	lineage Lineage
+	facts   facts
 }
 
 // rosterLists is a roster as a summary holds it. Logs from before there were rosters give empty
@@ -28,6 +29,7 @@ type rosterLists struct {
 	Tokens    []chain.Hash `json:"tokens,omitempty"`
 	Lineage   Lineage      `json:"lineage,omitempty"`
 	Records   []listing    `json:"records,omitempty"`
+	Facts     []Fact       `json:"facts,omitempty"`
 }
 
 type listing struct {
@@ -39,7 +41,10 @@ type listing struct {
 func (l *Log) rosterAfter(lists rosterLists, entries []Entry) roster {
 	r := roster{
 		unstarted: setOf(lists.Unstarted), removed: setOf(lists.Removed), records: map[chain.Key]chain.Hash{},
-		tokens: slices.Clone(lists.Tokens), lineage: slices.Clone(lists.Lineage),
+		tokens: slices.Clone(lists.Tokens), lineage: slices.Clone(lists.Lineage), facts: facts{},
+	}
+	for _, f := range lists.Facts {
+		r.facts.keep(f)
 	}
 	for _, listed := range lists.Records {
 		r.records[listed.Key] = listed.Record
@@ -52,6 +57,8 @@ func (l *Log) rosterAfter(lists rosterLists, entries []Entry) roster {
 
 func (r *roster) note(e *Entry, g *chain.Genesis) {
 	switch {
+	case e.Fact != nil:
+		r.facts.keep(*e.Fact)
 	case e.Token != nil:
 		r.lineage = append(r.lineage, Prefix{e.Index + 1, e.Hash(g.ChainID())})
 		if !slices.Contains(r.tokens, *e.Token) {
@@ -86,7 +93,7 @@ func (r *roster) forgetAllBut(named registry) {
 func (l *Log) NeedsMark(key chain.Key) bool { return !l.names(key) || l.Unstarted(key) }
 
 func (r *roster) lists() rosterLists {
-	lists := rosterLists{Unstarted: listOf(r.unstarted), Removed: listOf(r.removed), Tokens: r.tokens, Lineage: r.lineage}
+	lists := rosterLists{Unstarted: listOf(r.unstarted), Removed: listOf(r.removed), Tokens: r.tokens, Lineage: r.lineage, Facts: r.facts.list()}
 	for _, key := range listOf(r.records) {
 		lists.Records = append(lists.Records, listing{key, r.records[key]})
 	}

@@ -73,6 +73,11 @@ func (s *Summary) unfold() (f fold, err error) {
 	if err := foldDecoder.Unmarshal(s.Fold, &f); err != nil || len(f.Epochs) == 0 {
 		return f, errors.Join(errors.New("the summary is of a form that this program can't read"), err)
 	}
+	for _, fact := range f.Facts {
+		if err := fact.checkUnderstood(); err != nil {
+			return f, err
+		}
+	}
 	return f, nil
 }
 

@@ -1,4 +1,4 @@
-// Package openbug marks the tests that show a bug which is not fixed yet. The README's known issues list each.
+// Package openbug marks the tests that show a bug which is not fixed yet. docs/known-issues.md lists each.
 package openbug
 
 import "testing"
@@ -8,7 +8,7 @@ import "testing"
 func Expect(t testing.TB, wrong error) {
 	t.Helper()
 	if wrong == nil {
-		t.Error("the bug no longer shows; make this an ordinary test, and take it out of the README's known issues")
+		t.Error("the bug no longer shows; make this an ordinary test, and take it out of docs/known-issues.md")
 		return
 	}
 	t.Logf("fails as expected: %v", wrong)
