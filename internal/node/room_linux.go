@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 
 	"golang.org/x/sys/unix"
@@ -10,7 +11,7 @@ import (
 
 func roomAt(path string) (replica.Disk, error) {
 	var stat unix.Statfs_t
-	if err := unix.Statfs(path, &stat); err != nil {
+	if err := unix.Statfs(path, &stat); err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return replica.Disk{}, fmt.Errorf("measure the room in %s: %w", path, err)
 	}
 	return roomOf(&stat), nil
@@ -18,5 +19,5 @@ func roomAt(path string) (replica.Disk, error) {
 
 // roomOf counts blocks of Frsize. Bsize is only the best size for a write, which virtiofs gives as 1 MiB.
 func roomOf(stat *unix.Statfs_t) replica.Disk {
-	return replica.Disk{Free: int64(stat.Bavail * uint64(stat.Frsize)), Size: int64(stat.Blocks * uint64(stat.Frsize))}
+	return roomIn(stat.Bavail, stat.Blocks, uint64(stat.Frsize))
 }

@@ -15,5 +15,5 @@ func roomAt(path string) (replica.Disk, error) {
 	if err != nil {
 		return replica.Disk{}, fmt.Errorf("measure the room in %s: %w", path, err)
 	}
-	return replica.Disk{Free: int64(usage.Free), Size: int64(usage.Total)}, nil
+	return roomIn(usage.Free, usage.Total, 1), nil
 }
