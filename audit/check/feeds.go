@@ -25,7 +25,7 @@ func (a *audit) checkEvents() {
 	}
 }
 
-// checkPages wants the pages to add up to the account's final payments, each once and in order.
+// checkPages wants the pages to add up to the account's final payments, each once and in order, less those to it that failed.
 func (a *audit) checkPages() {
 	if len(a.Pages) == 0 {
 		return
@@ -34,7 +34,7 @@ func (a *audit) checkPages() {
 	for height := uint64(1); a.final[height].Height == height; height++ {
 		for _, id := range a.final[height].Batches {
 			for _, result := range a.batches[id].Payments {
-				if result.From == a.Pages[0].Address || result.To == a.Pages[0].Address {
+				if result.From == a.Pages[0].Address || (result.To == a.Pages[0].Address && result.Paid) {
 					due = append(due, result.ID)
 				}
 			}

@@ -61,6 +61,9 @@ func (s *server) getAccountPayments(c *call) error {
 	if q.Limit, err = c.count("limit", q.Limit, maxPage); err != nil {
 		return err
 	}
+	if q.Failed, err = c.flag("failed"); err != nil {
+		return err
+	}
 	var period archive.Period
 	if err := cmp.Or(c.time("since", &period.Since), c.time("until", &period.Until)); err != nil {
 		return err

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/api"
-	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/history"
 )
 
@@ -18,10 +17,14 @@ import (
 const heartbeat = 5 * time.Second
 
 func (s *server) getEvents(c *call) error {
-	var account *chain.Key
+	failed, err := c.flag("failed")
+	if err != nil {
+		return err
+	}
+	var account *history.Party
 	if c.parameters.Has("account") {
-		account = new(chain.Key)
-		if err := parseParameter("account", c.query("account"), account); err != nil {
+		account = &history.Party{Failed: failed}
+		if err := parseParameter("account", c.query("account"), &account.Account); err != nil {
 			return err
 		}
 	}

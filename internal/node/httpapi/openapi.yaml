@@ -144,13 +144,14 @@ paths:
         - $ref: "#/components/parameters/Address"
         - name: status
           in: query
-          description: "`final` lists only anchored blocks. Payments that failed are listed either way."
+          description: "`final` lists only anchored blocks."
           schema: {type: string, enum: [committed, final], default: committed}
         - {name: order, in: query, schema: {type: string, enum: [oldest, newest], default: oldest}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: cursor, in: query, description: "The last page's `next`, from any node.", schema: {type: string}}
         - {name: since, in: query, description: "Only batches of this time or later, in Unix milliseconds or RFC 3339.", schema: {type: string}}
         - {name: until, in: query, description: Only batches from before this time., schema: {type: string}}
+        - $ref: "#/components/parameters/Failed"
       responses:
         "200":
           description: The page.
@@ -167,7 +168,7 @@ paths:
                     items: {$ref: "#/components/schemas/AccountPayment"}
                   reverted_more: {type: boolean, description: There may be older reverted payments.}
                   next: {type: string, description: "The cursor to go on from, now or later."}
-                  more: {type: boolean, description: There are more payments already.}
+                  more: {type: boolean, description: "It is worth asking again now, even if this page is short or empty."}
                   from_height: {type: integer, description: The first block of the unbroken history that the page is from.}
         default: {$ref: "#/components/responses/Failure"}
   /v1/accounts/{address}/unanchored:
@@ -417,6 +418,7 @@ paths:
         a stream that holds one `unavailable` event and ends. Both events' data is a Failure.
       parameters:
         - {name: account, in: query, schema: {$ref: "#/components/schemas/Hex32"}}
+        - $ref: "#/components/parameters/Failed"
         - $ref: "#/components/parameters/Batches"
         - {name: Last-Event-ID, in: header, schema: {type: string}}
         - {name: last_event_id, in: query, description: For clients that can't set the header., schema: {type: string}}
@@ -504,6 +506,11 @@ paths:
         default: {$ref: "#/components/responses/Failure"}
 components:
   parameters:
+    Failed:
+      name: failed
+      in: query
+      description: Also tells of payments to the account that never paid. Those that it sent are always included.
+      schema: {type: boolean, default: false}
     Batches: {name: batches, in: query, description: Lists only so many of the newest of a block's batches., schema: {type: integer, minimum: 1, maximum: 1000}}
     Wait:
       name: wait

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sort"
@@ -82,7 +83,7 @@ func (s *server) prove(c *call, id chain.Hash) (*receiptproof.Proof, error) {
 		return err
 	})
 	if errors.Is(err, history.ErrBusy) && receipt.Height != 0 && receipt.Height < s.History.Chain().FirstHeight {
-		return nil, history.ErrGone // the block that was anchored with it is in a gap
+		return nil, fmt.Errorf("%w: it holds the payment, but skipped the block that was anchored with it, so ask another node or an archive for the proof", history.ErrGone)
 	}
 	return p, err
 }

@@ -14,12 +14,12 @@ import (
 var parameters = map[string][]string{
 	"/v1/payments":                      {"wait", "timeout"},
 	"/v1/payments/{id}":                 {"wait", "timeout"},
-	"/v1/accounts/{address}/payments":   {"status", "order", "limit", "cursor", "since", "until"},
+	"/v1/accounts/{address}/payments":   {"status", "order", "limit", "cursor", "since", "until", "failed"},
 	"/v1/accounts/{address}/unanchored": {"from"},
 	"/v1/payments/{id}/proof":           {"headers"},
 	"/v1/batches/{id}/headers":          {"limit"},
 	"/v1/batches/{id}/listing":          {"from_reference", "to_reference"},
-	"/v1/events":                        {"account", "batches", "last_event_id"},
+	"/v1/events":                        {"account", "failed", "batches", "last_event_id"},
 	"/v1/blocks/{height}":               {"batches"},
 }
 
@@ -47,6 +47,12 @@ func (c *call) readQuery(path string) error {
 	}
 	c.parameters = values
 	return nil
+}
+
+// flag reads a parameter that is true, or by default false.
+func (c *call) flag(name string) (bool, error) {
+	word, err := c.choice(name, "true", "false")
+	return word == "true", err
 }
 
 // count reads a parameter that is a number from 1 to most.

@@ -18,7 +18,8 @@ type unbroken interface {
 	lastBefore(at chain.Time, finalOnly bool) (chain.BatchRef, error)
 }
 
-// PaymentsIn is Payments for a period. Batches' times never fall, so a period is a stretch of the pages.
+// PaymentsIn is Payments for a period, less those that the account has not asked to see.
+// Batches' times never fall, so a period is a stretch of the pages.
 func (j Joined) PaymentsIn(p Period, q history.Query) (page api.AccountHistory, err error) {
 	part, err := j.partFor(p, q)
 	if err != nil {
@@ -56,6 +57,7 @@ func (j Joined) PaymentsIn(p Period, q history.Query) (page api.AccountHistory, 
 	}
 	outside := func(row api.AccountPayment) bool { return early(row) || late(row) }
 	page.Payments, page.Reverted = slices.DeleteFunc(page.Payments, outside), slices.DeleteFunc(page.Reverted, outside)
+	page.Payments = slices.DeleteFunc(page.Payments, q.Party().Hides)
 	return page, nil
 }
 

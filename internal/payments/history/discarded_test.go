@@ -126,12 +126,12 @@ func TestAStreamMissesNoDropOfAPrunedOrphanOrIsToldSo(t *testing.T) {
 		}
 		sender, orphan := c.Wallets[0].Public(), c.Commit(c.Pay(0, 1, 1, 0))
 		c.Reset()
-		live := must.Get(c.History.Follow("", &sender))
+		live := must.Get(c.History.Follow("", &history.Party{Account: sender, Failed: true}))
 		for range 3 {
 			anchorAfter(time.Second)
 		}
 		before, _, _ := readOn(live)
-		stalled := must.Get(c.History.Follow(before, &sender))
+		stalled := must.Get(c.History.Follow(before, &history.Party{Account: sender, Failed: true}))
 		anchorAfter(time.Hour)
 		if _, told, err := readOn(live); !told {
 			t.Fatal("an open stream is not told: ", err)
@@ -144,12 +144,12 @@ func TestAStreamMissesNoDropOfAPrunedOrphanOrIsToldSo(t *testing.T) {
 		if _, told, err := readOn(stalled); !told && !errors.Is(err, history.ErrGone) {
 			t.Errorf("with the batch deleted %t, a stream missed the drop: %v", deletes, err)
 		}
-		if _, err := c.History.Follow(before, &sender); errors.Is(err, history.ErrGone) != deletes {
+		if _, err := c.History.Follow(before, &history.Party{Account: sender, Failed: true}); errors.Is(err, history.ErrGone) != deletes {
 			t.Errorf("with the batch deleted %t, a resume got %v", deletes, err)
 		}
 		after, _, err := readOn(live)
 		must.Pass(t, err)
-		if _, _, err := readOn(must.Get(c.History.Follow(after, &sender))); err != nil {
+		if _, _, err := readOn(must.Get(c.History.Follow(after, &history.Party{Account: sender, Failed: true}))); err != nil {
 			t.Errorf("a stream that has missed nothing got %v", err)
 		}
 	}

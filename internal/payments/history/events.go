@@ -62,12 +62,12 @@ type Follower struct {
 
 // Follow starts after the event with lastID, or if that is empty, from now.
 // With an account, each event is followed by the receipts that it changed.
-func (h *History) Follow(lastID string, account *chain.Key) (*Follower, error) {
+func (h *History) Follow(lastID string, account *Party) (*Follower, error) {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	f := &Follower{h: h, number: h.events.last()}
 	if account != nil {
-		f.account = &accountFeed{h: h, address: *account, orphansStale: true}
+		f.account = &accountFeed{h: h, Party: *account, orphansStale: true}
 	}
 	if lastID == "" {
 		return f, nil

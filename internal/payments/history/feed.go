@@ -10,9 +10,9 @@ import (
 
 // An accountFeed turns one event at a time into the receipts of an account that it changed.
 type accountFeed struct {
-	h       *History
-	address chain.Key
-	event   event
+	h *History
+	Party
+	event event
 	// sent counts the payments of the event's batches, anyone's, that are dealt with.
 	sent uint64
 
@@ -39,7 +39,7 @@ func (a *accountFeed) begin(e event, sent uint64) {
 	case api.EventReset:
 		a.orphansStale = true
 	case api.EventFinal:
-		a.closed = a.h.pending.closedFor(a.address, e.closed)
+		a.closed = a.h.pending.closedFor(a.Party, e.closed)
 		a.lost = a.h.pending.lacks(e.closed)
 		a.wantsOrphans = len(e.batches) > 0
 	}
@@ -90,7 +90,7 @@ func (a *accountFeed) searchRun() error {
 	if len(starts) == 0 {
 		return nil
 	}
-	return a.h.index.find(search{table: byAccount, key: a.address, first: run, last: run}, func(at place) bool {
+	return a.h.index.find(search{table: byAccount, key: a.Account, first: run, last: run}, func(at place) bool {
 		if start, ok := starts[at.batch]; ok && start+uint64(at.index) >= a.sent {
 			a.found = append(a.found, sighting{at, a.standingThen(at.batch)})
 			a.offsets = append(a.offsets, start+uint64(at.index)+1)
@@ -113,7 +113,10 @@ func (a *accountFeed) standingThen(b *batch) standing {
 
 func (a *accountFeed) readFound(emit func(uint64, chain.Receipt)) error {
 	for n := 0; n < maxChunk && len(a.found) > 0; n++ {
-		payment, ours, err := a.h.readSighting(a.address, a.found[0])
+		payment, ours, err := a.h.readSighting(a.Account, a.found[0])
+		if err == nil && ours {
+			ours, err = a.h.concerns(a.Party, &payment.Payment, &payment.Receipt)
+		}
 		if err != nil {
 			return err
 		}
@@ -158,7 +161,7 @@ func (a *accountFeed) listOrphans() (err error) {
 
 // inOrphans needs the lock.
 func (a *accountFeed) inOrphans() (places []place, err error) {
-	s := search{table: byAccount, key: a.address, first: lastRun}
+	s := search{table: byAccount, key: a.Account, first: lastRun}
 	for _, b := range a.h.line.orphans {
 		s.first, s.last = min(s.first, b.run), max(s.last, b.run)
 	}
@@ -214,7 +217,10 @@ func (a *accountFeed) deletedSince(orphan *batch, seq uint64) bool {
 }
 
 func (a *accountFeed) recordAt(at place) (Record, error) {
-	payment, ours, err := a.h.readSighting(a.address, sighting{place: at})
+	payment, ours, err := a.h.readSighting(a.Account, sighting{place: at})
+	if err == nil && ours {
+		ours, err = a.h.concerns(a.Party, &payment.Payment, &payment.Receipt)
+	}
 	if err != nil {
 		return Record{}, err
 	}

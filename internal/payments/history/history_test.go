@@ -322,7 +322,7 @@ func TestAStreamThatMissedEventsIsToldSo(t *testing.T) {
 	first := drain(t, f)[0].ID
 	c.Finalize(2)
 	c.Prune(2)
-	if _, err := c.History.Follow(first, &chain.Key{}); !errors.Is(err, history.ErrGone) {
+	if _, err := c.History.Follow(first, &history.Party{Account: chain.Key{}, Failed: true}); !errors.Is(err, history.ErrGone) {
 		t.Errorf("resuming payments that are pruned gave %v", err)
 	}
 	for block := c.Head(); block.Height < history.MaxEvents+2; {
@@ -414,7 +414,7 @@ func FuzzDamagedInput(f *testing.F) {
 		}
 		address := c.Wallets[0].Public()
 		_, _ = c.History.Payments(history.Query{Account: address, Cursor: cursor, Limit: 5, NewestFirst: len(index)%2 == 0})
-		if follower, err := c.History.Follow(eventID, &address); err == nil {
+		if follower, err := c.History.Follow(eventID, &history.Party{Account: address, Failed: true}); err == nil {
 			_, _, _ = follower.Next()
 		}
 	})

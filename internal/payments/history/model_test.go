@@ -78,7 +78,7 @@ func TestReceiptsFollowTheModel(t *testing.T) {
 
 func (m *model) follow() {
 	m.newFeed = true
-	m.feed, m.told = must.Get(m.History.Follow("", new(m.Wallets[0].Public()))), map[chain.Hash]chain.Receipt{}
+	m.feed, m.told = must.Get(m.History.Follow("", &history.Party{Account: m.Wallets[0].Public(), Failed: true})), map[chain.Hash]chain.Receipt{}
 }
 
 func (m *model) step() string {
@@ -216,7 +216,7 @@ func (m *model) checkNonces() error {
 
 func (m *model) checkReverted() error {
 	account := m.Wallets[m.rng.IntN(4)].Public()
-	page, err := m.History.Payments(history.Query{Account: account, Limit: 1000, NewestFirst: m.rng.IntN(2) == 0})
+	page, err := m.History.Payments(history.Query{Account: account, Failed: true, Limit: 1000, NewestFirst: m.rng.IntN(2) == 0})
 	if err != nil {
 		return err
 	}

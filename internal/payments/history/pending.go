@@ -128,13 +128,13 @@ func (t *pending) lacks(r closedRange) bool {
 	return r.from < min(r.to, t.forgotten)
 }
 
-// closedFor returns those in a range that an account sent or was to receive.
-func (t *pending) closedFor(account chain.Key, r closedRange) (ids []chain.Hash) {
+// closedFor returns those in a range that a party sent, or was to receive and asks about.
+func (t *pending) closedFor(who Party, r closedRange) (ids []chain.Hash) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for n := max(r.from, t.forgotten); n < r.to; n++ {
 		id := t.closed[n-t.forgotten]
-		if p, ok := t.byID[id]; ok && (p.from == account || p.to == account) {
+		if p, ok := t.byID[id]; ok && (p.from == who.Account || (p.to == who.Account && who.Failed)) {
 			ids = append(ids, id)
 		}
 	}

@@ -92,7 +92,7 @@ func TestADropIsToldOnceAndSurvivesACrash(t *testing.T) {
 	c.Restart()
 	wantAll(t, c.History, []chain.Hash{id}, chain.StatusDropped)
 
-	f := must.Get(c.History.Follow("", new(c.Wallets[0].Public())))
+	f := must.Get(c.History.Follow("", &history.Party{Account: c.Wallets[0].Public(), Failed: true}))
 	c.Commit()
 	c.Finalize(3)
 	if events := drain(t, f); len(events) != 2 {

@@ -13,14 +13,17 @@ const maxOrphanReads = 2048
 
 // reverted returns up to limit of an account's reverted payments, newest first.
 // more says that it stopped before it had looked at them all.
-func (h *History) reverted(account chain.Key, limit int) (found []api.AccountPayment, more bool, err error) {
-	places, more, err := h.orphanPlaces(account, maxOrphanReads)
+func (h *History) reverted(who Party, limit int) (found []api.AccountPayment, more bool, err error) {
+	places, more, err := h.orphanPlaces(who.Account, maxOrphanReads)
 	if err != nil {
 		return nil, false, err
 	}
 	listed := map[chain.Hash]bool{} // two resets may each have discarded a payment
 	for _, at := range places {
-		row, ours, err := h.readSighting(account, sighting{place: at})
+		row, ours, err := h.readSighting(who.Account, sighting{place: at})
+		if err == nil && ours {
+			ours, err = h.concerns(who, &row.Payment, &row.Receipt)
+		}
 		if err == nil && ours && !listed[row.Receipt.ID] {
 			row.Receipt, err = h.Receipt(row.Receipt.ID)
 		}

@@ -17,6 +17,8 @@ var ErrBadCursor = errors.New("not a cursor that a node gave out")
 // A Query asks for one page of an account's payments.
 type Query struct {
 	Account chain.Key
+	// Failed is as in a Party.
+	Failed bool
 	// Cursor is the last page's Next, or empty for the first page.
 	Cursor string
 	Limit  int
@@ -24,6 +26,9 @@ type Query struct {
 	FinalOnly   bool
 	NewestFirst bool
 }
+
+// Party returns whose payments are asked for.
+func (q Query) Party() Party { return Party{q.Account, q.Failed} }
 
 // A cursor is a payment's place. It names the batch, so it means the same on
 // every node, and a reset that replaces the batch can't go unnoticed.
@@ -75,7 +80,7 @@ func (h *History) Payments(q Query) (api.AccountHistory, error) {
 	if atHead := (q.NewestFirst && q.Cursor == "") || (!q.NewestFirst && !page.More); q.FinalOnly || !atHead {
 		return page, nil
 	}
-	page.Reverted, page.RevertedMore, err = h.reverted(q.Account, q.Limit)
+	page.Reverted, page.RevertedMore, err = h.reverted(q.Party(), q.Limit)
 	if err == nil && !h.stillAt(&before) {
 		err = ErrBusy // a payment that moved between the two lists could be in neither
 	}

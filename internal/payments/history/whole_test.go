@@ -198,7 +198,7 @@ func TestAStreamMissesNoDropOrIsToldSo(t *testing.T) {
 		}
 		return drops, lastID, err
 	}
-	open, slow := must.Get(c.History.Follow("", &payer)), must.Get(c.History.Follow("", &shop))
+	open, slow := must.Get(c.History.Follow("", &history.Party{Account: payer, Failed: true})), must.Get(c.History.Follow("", &history.Party{Account: shop, Failed: true}))
 	c.Commit()
 	_, left, _ := read(slow)
 	expire(shop, 1)
@@ -210,7 +210,7 @@ func TestAStreamMissesNoDropOrIsToldSo(t *testing.T) {
 	if drops, _, err := read(slow); !errors.Is(err, history.ErrGone) {
 		t.Errorf("a stream that fell behind got %d drops, %v", drops, err)
 	}
-	if _, err := c.History.Follow(left, &shop); !errors.Is(err, history.ErrGone) {
+	if _, err := c.History.Follow(left, &history.Party{Account: shop, Failed: true}); !errors.Is(err, history.ErrGone) {
 		t.Errorf("a resume gave %v", err)
 	}
 }
