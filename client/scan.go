@@ -49,6 +49,15 @@ func (c *Client) Scan(ctx context.Context, account chain.Key, after, through str
 	return nil
 }
 
+// FinalCursor returns the end of what is final, on the anchor's own word.
+func (c *Client) FinalCursor(ctx context.Context) (string, error) {
+	terms, err := c.freshTerms(ctx, 0)
+	if err != nil {
+		return "", plain(err)
+	}
+	return endOf(terms.Checkpoint.Tip).String(), nil
+}
+
 func endOf(batch chain.BatchRef) api.Cursor { return api.CursorAt(batch, math.MaxUint32) }
 
 func (c *Client) outcomesIn(ctx context.Context, node string, header *chain.BatchHeader, account chain.Key) ([]Outcome, error) {

@@ -68,6 +68,7 @@ func TestArchivesServeWhatNodesHavePruned(t *testing.T) {
 	// The exchange reads the ordinary node once, and is then down through a reset and a pruning.
 	book := must.Get(openBook(filepath.Join(t.TempDir(), "book.json"), net.Genesis.ChainID(), exchange))
 	ordinary := net.Client(net.URLs[2])
+	must.Pass(t, begin(ctx, ordinary, book, time.Second))
 	first := deposit(1, client.Final)
 	devnettest.Eventually(t, "the first deposit credited", func() bool {
 		must.Pass(t, catchUp(ctx, net.URLs[2], ordinary, ordinary, book))
@@ -128,6 +129,9 @@ func TestArchivesServeWhatNodesHavePruned(t *testing.T) {
 	all := net.Client(net.URLs[2], net.URLs[1])
 	if must.Pass(t, catchUp(ctx, net.URLs[2], ordinary, all, book), bridge(ctx, net.URLs[2], all, book)); !maps.Equal(book.Balances, map[uint64]uint64{1: 10, 2: 10, 3: 10}) || len(book.Gaps) > 0 {
 		t.Errorf("the exchange credited %v, and has the gaps %v", book.Balances, book.Gaps)
+	}
+	if must.Pass(t, book.doubtUpTo(must.Get(all.FinalCursor(ctx)))); len(book.Doubts) == 0 {
+		t.Error("what one archive alone gave is not in doubt")
 	}
 	if checkDoubts(ctx, all, book); len(book.Doubts) > 0 || len(book.Balances) != 3 {
 		t.Errorf("one archive's batches left the doubts %v, and the credits %v", book.Doubts, book.Balances)

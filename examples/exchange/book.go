@@ -37,7 +37,9 @@ type book struct {
 	// Unbroken gives a cursor from which each node was read with nothing left out.
 	Unbroken map[string]string `json:"unbroken"`
 	Gaps     []gap             `json:"gaps"`
-	// Doubts are the gaps again, kept until no one node can have hidden a deposit in them.
+	// Judged is how far the blocks since the first start have either come from two nodes or been put in Doubts.
+	Judged string `json:"judged"`
+	// Doubts are kept until no one node can have hidden a deposit in them.
 	Doubts []gap `json:"doubts"`
 }
 
@@ -117,10 +119,11 @@ func (b *book) take(page client.Page, moveOn func()) error {
 			fresh = append(fresh, outcome)
 		}
 	}
-	cursors, gaps, doubts := maps.Clone(b.Cursors), slices.Clone(b.Gaps), len(b.Doubts)
+	cursors, gaps, doubts, judged := maps.Clone(b.Cursors), slices.Clone(b.Gaps), slices.Clone(b.Doubts), b.Judged
 	moveOn()
-	b.Gaps, b.Doubts = b.narrow(b.Gaps, 1), b.narrow(b.Doubts, witnesses)
-	if fresh == nil && maps.Equal(cursors, b.Cursors) && slices.Equal(gaps, b.Gaps) && doubts == len(b.Doubts) {
+	b.narrowGaps()
+	b.narrowDoubts()
+	if fresh == nil && maps.Equal(cursors, b.Cursors) && slices.Equal(gaps, b.Gaps) && slices.Equal(doubts, b.Doubts) && judged == b.Judged {
 		return nil
 	}
 	if err := b.save(); err != nil {

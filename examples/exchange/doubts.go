@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,25 +13,133 @@ import (
 	"harbor.example/kestrel/client"
 )
 
-// An empty page has no proof that could fail, so a liar can claim any gap. It stays in doubt
-// until a second node has given it, or the exchange has read its batches for itself.
+// An empty page has no proof that could fail, so a liar can claim any span. Each block since the
+// first start is in doubt until two nodes have given it, or the exchange has read its batches for itself.
 
 const (
 	witnesses = 2
-	// doubtEvery gives a second node the time to spare the download.
-	doubtEvery = time.Minute
+	// doubtAfter gives a second node the time to spare the download.
+	doubtAfter = time.Minute
 	// longestScan keeps a node that stalls from putting off the next warning.
 	longestScan = 10 * time.Minute
 )
 
-var errDoubtMoved = errors.New("another reader has closed or widened the doubt")
+var errDoubtMoved = errors.New("another reader has closed the doubt")
 
-// doubts returns those that have an end, the latest first.
+// begin marks a book's first start by the anchor's word, since a node could name a later block.
+func begin(ctx context.Context, c *client.Client, book *book, retryEvery time.Duration) error {
+	for book.Judged == "" && ctx.Err() == nil {
+		final, err := finalCursor(ctx, c)
+		if err == nil {
+			return book.beginAt(final)
+		}
+		pause(ctx, retryEvery)
+	}
+	return nil
+}
+
+// audit doubts what two nodes don't give in time. Its only error is a book that can't be saved.
+func audit(ctx context.Context, all *client.Client, book *book) error {
+	final, _ := finalCursor(ctx, all) // with none, the old doubts are still worth a try
+	if pause(ctx, doubtAfter); ctx.Err() != nil {
+		return nil
+	}
+	if err := book.doubtUpTo(final); err != nil {
+		return err
+	}
+	checkDoubts(ctx, all, book)
+	return nil
+}
+
+func finalCursor(ctx context.Context, c *client.Client) (string, error) {
+	limited, cancel := context.WithTimeout(ctx, longestCall)
+	defer cancel()
+	final, err := c.FinalCursor(limited)
+	if err != nil && ctx.Err() == nil {
+		log.Printf("can't learn from the anchor what is final, so deposits may be missing: %q", err)
+	}
+	return final, err
+}
+
+func pause(ctx context.Context, span time.Duration) {
+	select {
+	case <-time.After(span):
+	case <-ctx.Done():
+	}
+}
+
+// checkDoubts warns of each, and reads its batches from any node that has them.
+func checkDoubts(ctx context.Context, all *client.Client, book *book) {
+	ctx, cancel := context.WithTimeout(ctx, longestScan)
+	defer cancel()
+	for _, g := range book.doubts() {
+		log.Printf("no two nodes gave the blocks from %s to %s, so deposits may be missing until their batches are read", g.From, g.To)
+		err := all.Scan(ctx, book.Account, g.From, g.To, func(page client.Page) error {
+			err := book.creditDoubt(g, page)
+			g.To = page.Next
+			return err
+		})
+		if err != nil && ctx.Err() == nil && !errors.Is(err, errDoubtMoved) {
+			log.Printf("can't read those batches; add an archive to -nodes: %q", err)
+		}
+	}
+}
+
+func (b *book) beginAt(final string) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.Judged = final
+	if len(b.Cursors) > 0 {
+		b.resumeEarlierRelease()
+	}
+	return b.save()
+}
+
+// resumeEarlierRelease is for a book that kept no first start, and left a doubt with no end for a node that had pruned.
+func (b *book) resumeEarlierRelease() {
+	b.Judged = cmp.Or(reachedBy(witnesses, slices.Collect(maps.Values(b.Cursors))), api.Cursor{}.String())
+	for _, g := range b.Doubts {
+		if g.To == "" && before(g.From, b.Judged) {
+			b.Judged = cmp.Or(g.From, api.Cursor{}.String())
+		}
+	}
+	b.Doubts = slices.DeleteFunc(b.Doubts, func(g gap) bool { return g.To == "" })
+}
+
+func (b *book) doubtUpTo(final string) error {
+	return b.take(client.Page{}, func() {
+		if !before(b.Judged, final) {
+			return
+		}
+		if last := len(b.Doubts) - 1; last >= 0 && b.Doubts[last].To == b.Judged {
+			b.Doubts[last].To = final
+		} else {
+			b.Doubts = append(b.Doubts, gap{From: b.Judged, To: final})
+		}
+		b.Judged = final
+	})
+}
+
+// narrowDoubts takes what two nodes have been read through off both ends of each.
+func (b *book) narrowDoubts() {
+	b.Judged = b.readThrough(b.Judged, witnesses)
+	for i := range b.Doubts {
+		g := &b.Doubts[i]
+		g.From = b.readThrough(g.From, witnesses)
+		for _, since := range b.Unbroken {
+			if since != "" && before(since, g.To) && !before(b.readThrough(since, witnesses), g.To) {
+				g.To = since
+			}
+		}
+	}
+	b.Doubts = slices.DeleteFunc(b.Doubts, gap.closed)
+}
+
+// doubts returns them with the latest first.
 func (b *book) doubts() []gap {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	sorted := slices.SortedFunc(slices.Values(b.Doubts), func(x, y gap) int { return compare(y.To, x.To) })
-	return slices.DeleteFunc(sorted, func(g gap) bool { return g.To == "" })
+	return slices.SortedFunc(slices.Values(b.Doubts), func(x, y gap) int { return compare(y.To, x.To) })
 }
 
 // creditDoubt takes the last batch of a doubt. It serves the others that end in that batch too.
@@ -43,21 +153,4 @@ func (b *book) creditDoubt(g gap, page client.Page) error {
 		}
 	})
 	return errors.Join(err, moved)
-}
-
-// checkDoubts warns of each, and reads its batches from any node that has them.
-func checkDoubts(ctx context.Context, all *client.Client, book *book) {
-	ctx, cancel := context.WithTimeout(ctx, longestScan)
-	defer cancel()
-	for _, g := range book.doubts() {
-		log.Printf("%s pruned blocks before they were read, and no two nodes gave them, so deposits may be missing until their batches are read", api.Redact(g.Node))
-		err := all.Scan(ctx, book.Account, g.From, g.To, func(page client.Page) error {
-			err := book.creditDoubt(g, page)
-			g.To = page.Next
-			return err
-		})
-		if err != nil && ctx.Err() == nil && !errors.Is(err, errDoubtMoved) {
-			log.Printf("can't read those batches; add an archive to -nodes: %q", err)
-		}
-	}
 }

@@ -3,13 +3,13 @@ package main
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -20,23 +20,24 @@ import (
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
-	"harbor.example/kestrel/internal/lab/openbug"
 )
 
+func at(seq uint64) string { return api.Cursor{Seq: seq}.String() }
+
 func pageTo(first chain.Height, seq uint64) client.Page {
-	return client.Page{FromHeight: first, Next: api.Cursor{Seq: seq}.String()}
+	return client.Page{FromHeight: first, Next: at(seq)}
 }
 
 func TestAGapStaysInDoubtUntilTwoNodesGiveIt(t *testing.T) {
 	for _, pruner := range []string{"honest", "its replacement"} {
 		book := must.Get(openBook(filepath.Join(t.TempDir(), "book.json"), chain.Hash{}, chain.Key{}))
-		must.Pass(t, book.credit("honest", pageTo(1, 5)), book.credit("liar", pageTo(1, 999)))
+		must.Pass(t, book.beginAt(at(2)), book.credit("honest", pageTo(1, 5)), book.credit("liar", pageTo(1, 999)))
 		if pruner == "honest" {
 			must.Pass(t, book.skip(pruner))
 		}
-		must.Pass(t, book.credit(pruner, pageTo(20, 30)), book.credit("liar", pageTo(1, 1000)))
+		must.Pass(t, book.credit(pruner, pageTo(20, 30)), book.credit("liar", pageTo(1, 1000)), book.credit(pruner, pageTo(20, 40)), book.doubtUpTo(at(40)))
 		book = must.Get(openBook(book.path, chain.Hash{}, chain.Key{}))
-		if doubts := book.doubts(); len(doubts) != 1 || doubts[0] != (gap{pruner, pageTo(1, 5).Next, pageTo(1, 30).Next}) {
+		if doubts := book.doubts(); len(doubts) != 1 || doubts[0] != (gap{From: at(5), To: at(30)}) {
 			t.Fatalf("after one node's empty page, the doubts are %+v", doubts)
 		}
 		if must.Pass(t, book.credit("archive", pageTo(1, 30))); len(book.Doubts) > 0 {
@@ -69,9 +70,10 @@ func TestTheBatchesShowADepositThatAGapsOnlyGiverHides(t *testing.T) {
 	now := func() string { return must.Get(read(ctx, honest, exchange, "")).Next }
 
 	book := must.Get(openBook(filepath.Join(t.TempDir(), "book.json"), net.Genesis.ChainID(), exchange))
-	must.Pass(t, book.credit("pruner", client.Page{FromHeight: 1, Next: now()}), book.skip("pruner"))
+	must.Pass(t, begin(ctx, all, book, time.Second), book.credit("pruner", client.Page{FromHeight: 1, Next: now()}), book.skip("pruner"))
 	must.Get(honest.Wallet(devnettest.Wallet(0)).Pay(ctx, client.Order{To: exchange, Amount: 10, Reference: 7}, client.Final))
 	must.Pass(t, book.credit("pruner", client.Page{FromHeight: 2, Next: now()}), catchUp(ctx, liar.URL, all, all, book))
+	must.Pass(t, book.doubtUpTo(must.Get(all.FinalCursor(ctx))))
 	forges.Store(true)
 	if checkDoubts(ctx, all, book); len(book.Gaps) != 0 || len(book.Doubts) != 1 || len(book.Balances) != 0 {
 		t.Fatalf("with a forged batch, the gaps are %+v, the doubts %+v and the credits %v", book.Gaps, book.Doubts, book.Balances)
@@ -82,12 +84,33 @@ func TestTheBatchesShowADepositThatAGapsOnlyGiverHides(t *testing.T) {
 	}
 }
 
-func TestOpenALiarHidesDepositsUntilASecondNodeIsFirstRead(t *testing.T) {
-	book := must.Get(openBook(filepath.Join(t.TempDir(), "book.json"), chain.Hash{}, chain.Key{}))
-	must.Pass(t, book.credit("liar", pageTo(1, 5)), book.credit("liar", pageTo(1, 30)), book.credit("honest", pageTo(20, 30)))
-	var wrong error
-	if len(book.Doubts) == 0 {
-		wrong = errors.New("only the liar gave batches 5 to 19, and they are not in doubt")
+func TestAllThatOneNodeAloneGaveSinceTheFirstStartIsInDoubt(t *testing.T) {
+	for name, c := range map[string]struct {
+		honest []client.Page
+		want   []gap
+	}{
+		"is first read once it has pruned": {[]client.Page{pageTo(20, 30), pageTo(20, 40)}, []gap{{From: at(5), To: at(30)}}},
+		"is never read":                    {nil, []gap{{From: at(5), To: at(40)}}},
+		"goes away for good":               {[]client.Page{pageTo(1, 12)}, []gap{{From: at(12), To: at(40)}}},
+		"is read all along":                {[]client.Page{pageTo(1, 12), pageTo(1, 40)}, nil},
+	} {
+		book := must.Get(openBook(filepath.Join(t.TempDir(), "book.json"), chain.Hash{}, chain.Key{}))
+		must.Pass(t, book.beginAt(at(5)), book.credit("liar", pageTo(1, 999)), book.doubtUpTo(at(9)))
+		for _, page := range c.honest {
+			must.Pass(t, book.credit("honest", page))
+		}
+		if must.Pass(t, book.doubtUpTo(at(40))); !slices.Equal(book.doubts(), c.want) {
+			t.Errorf("if the honest node %s, the doubts are %+v", name, book.doubts())
+		}
 	}
-	openbug.Expect(t, wrong)
+}
+
+func TestAnEarlierReleasesBookKeepsItsDoubts(t *testing.T) {
+	book := must.Get(openBook(filepath.Join(t.TempDir(), "book.json"), chain.Hash{}, chain.Key{}))
+	book.Cursors = map[string]string{"liar": at(999), "honest": at(30), "pruner": ""}
+	book.Doubts = []gap{{"honest", at(2), at(4)}, {Node: "pruner", From: at(20)}}
+	must.Pass(t, book.beginAt(at(40)), book.doubtUpTo(at(40)))
+	if want := []gap{{From: at(20), To: at(40)}, {"honest", at(2), at(4)}}; !slices.Equal(book.doubts(), want) {
+		t.Errorf("the doubts are %+v", book.doubts())
+	}
 }

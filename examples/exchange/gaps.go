@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"log"
 	"maps"
@@ -13,7 +14,7 @@ import (
 // A gap lies between two cursors of a node that pruned it before it was read. Another node must give it.
 // To is empty until that node has been read again.
 type gap struct {
-	Node string `json:"node"`
+	Node string `json:"node,omitempty"`
 	From string `json:"from"`
 	To   string `json:"to"`
 }
@@ -32,27 +33,30 @@ func before(a, b string) bool { return compare(a, b) < 0 }
 func (b *book) skip(node string) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.Gaps, b.Doubts = widen(b.Gaps, node, b.Cursors[node]), widen(b.Doubts, node, b.Cursors[node])
+	// A node has one gap, or a liar could fill the book with them.
+	if i := slices.IndexFunc(b.Gaps, func(g gap) bool { return g.Node == node }); i >= 0 {
+		b.Gaps[i].To = ""
+	} else {
+		b.Gaps = append(b.Gaps, gap{Node: node, From: b.Cursors[node]})
+	}
 	b.Cursors[node] = ""
 	return b.save()
 }
 
-// widen keeps one gap for each node, or a liar could fill the book with them.
-func widen(gaps []gap, node, from string) []gap {
-	if i := slices.IndexFunc(gaps, func(g gap) bool { return g.Node == node }); i >= 0 {
-		gaps[i].To = ""
-		return gaps
-	}
-	return append(gaps, gap{Node: node, From: from})
-}
-
 // noteNewcomer is for a node that has pruned, since it may have replaced one that was read only up to some earlier block.
 func (b *book) noteNewcomer(node string) {
-	cursors := slices.DeleteFunc(slices.SortedFunc(maps.Values(b.Cursors), compare), func(cursor string) bool { return cursor == "" })
-	if n := len(cursors); n > 0 {
-		b.Gaps = append(b.Gaps, gap{Node: node, From: cursors[n-1]})
-		b.Doubts = append(b.Doubts, gap{Node: node, From: cursors[max(0, n-witnesses)]})
+	if furthest := reachedBy(1, slices.Collect(maps.Values(b.Cursors))); furthest != "" {
+		b.Gaps = append(b.Gaps, gap{Node: node, From: furthest})
 	}
+}
+
+// reachedBy returns the furthest place that so many of the cursors have reached.
+func reachedBy(count int, cursors []string) string {
+	if len(cursors) < count {
+		return ""
+	}
+	slices.SortFunc(cursors, compare)
+	return cursors[len(cursors)-count]
 }
 
 // inherit gives a node the gaps of those that are no longer listed.
@@ -64,29 +68,29 @@ func (b *book) inherit(node string, listed map[string]*client.Client) {
 			b.Gaps[i].Node = node
 		}
 	}
-	// Such a doubt would never get its end. Each listed node has its own for what it has not given.
-	b.Doubts = slices.DeleteFunc(b.Doubts, func(g gap) bool { return listed[g.Node] == nil && g.To == "" })
 }
 
-// narrow takes out of each gap what so many nodes have been read through.
-func (b *book) narrow(gaps []gap, nodes int) []gap {
-	for i := range gaps {
-		g := &gaps[i]
-		if g.To == "" {
-			g.To = b.Cursors[g.Node]
-		}
-		var past []string
-		for node, cursor := range b.Cursors {
-			if since, known := b.Unbroken[node]; known && !before(g.From, since) && before(g.From, cursor) {
-				past = append(past, cursor)
-			}
-		}
-		if slices.SortFunc(past, compare); len(past) >= nodes {
-			g.From = past[len(past)-nodes]
+// readThrough returns how far past a place so many nodes have been read with nothing left out.
+func (b *book) readThrough(from string, nodes int) string {
+	var reached []string
+	for node, cursor := range b.Cursors {
+		if since, known := b.Unbroken[node]; known && !before(from, since) {
+			reached = append(reached, cursor)
 		}
 	}
-	return slices.DeleteFunc(gaps, func(g gap) bool { return g.To != "" && !before(g.From, g.To) })
+	return slices.MaxFunc([]string{from, reachedBy(nodes, reached)}, compare)
 }
+
+// narrowGaps takes out of each what any node has been read through.
+func (b *book) narrowGaps() {
+	for i := range b.Gaps {
+		g := &b.Gaps[i]
+		g.From, g.To = b.readThrough(g.From, 1), cmp.Or(g.To, b.Cursors[g.Node])
+	}
+	b.Gaps = slices.DeleteFunc(b.Gaps, gap.closed)
+}
+
+func (g gap) closed() bool { return g.To != "" && !before(g.From, g.To) }
 
 func (b *book) gapsOf(node string) []gap {
 	b.mu.Lock()

@@ -70,12 +70,15 @@ func keepBook(ctx context.Context, c *client.Client, path string, account chain.
 }
 
 // collect reads every node, each from its own cursor. No node can invent a deposit, since the client
-// checks each against the anchor's signature. One can hide a deposit, but only if all the others do.
+// checks each against the anchor's signature. One can hide a deposit, so what only one has given is put in doubt.
 func collect(ctx context.Context, c *client.Client, book *book, pollEvery time.Duration) error {
+	if err := begin(ctx, c, book, pollEvery); err != nil || ctx.Err() != nil {
+		return err
+	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var readers sync.WaitGroup
-	failures := make(chan error, 2*len(c.Each()))
+	failures := make(chan error, 2*len(c.Each())+1)
 	repeat := func(hints <-chan struct{}, step func() error) {
 		for ctx.Err() == nil {
 			if err := step(); err != nil {
@@ -103,16 +106,7 @@ func collect(ctx context.Context, c *client.Client, book *book, pollEvery time.D
 		// Gaps come from other nodes, which must not be able to hold up the reading of this one.
 		readers.Go(func() { repeat(nil, func() error { return bridge(ctx, url, c, book) }) })
 	}
-	readers.Go(func() {
-		for {
-			select {
-			case <-time.After(doubtEvery):
-				checkDoubts(ctx, c, book)
-			case <-ctx.Done():
-				return
-			}
-		}
-	})
+	readers.Go(func() { repeat(nil, func() error { return audit(ctx, c, book) }) })
 	readers.Wait()
 	close(failures)
 	return <-failures
@@ -120,6 +114,8 @@ func collect(ctx context.Context, c *client.Client, book *book, pollEvery time.D
 
 // On a slow link the readers' full pages can crowd out every proof, so one that times out goes on with small ones.
 const fullPage, smallPage = 100, 1
+
+const longestCall = 30 * time.Second
 
 // A page that comes within quickPage shows that the link has room for a larger one, as after an outage.
 const quickPage = time.Second
@@ -166,7 +162,7 @@ func read(ctx context.Context, from *client.Client, account chain.Key, cursor st
 }
 
 func readRows(ctx context.Context, from *client.Client, account chain.Key, cursor string, rows int) (client.Page, error) {
-	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, longestCall)
 	defer cancel()
 	return from.History(ctx, client.Query{Account: account, Cursor: cursor, FinalOnly: true, Limit: rows})
 }

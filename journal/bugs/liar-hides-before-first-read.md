@@ -1,11 +1,13 @@
-# A liar can hide deposits from an exchange that has yet to read a second node (open)
+# A liar could hide deposits from an exchange that had yet to read a second node
 
 **Found by** a tester, a model, on real processes.
 
 **How it showed.** The one honest node was out of reach from the exchange's first start until it had pruned five deposits. A lying archive left them out, and the book kept no doubt.
 
-**Cause.** `noteNewcomer` starts a doubt at the second furthest cursor. If there is only one, it takes that, and so the liar's word.
+**Cause.** Doubts began only when a node was seen to have pruned, and began at a cursor that a node had named. With one node, that was the liar's. The same cause had a second case: an honest node that went away for good never showed a gap, so the liar was believed from then on.
 
-**Why it is open.** No fix was tried, for lack of time. A doubt from the lone node's first block would make a new exchange with one archive download the whole chain. The book should record the anchor's checkpoint at its first start, and doubt from there.
+**Fix.** Doubts no longer belong to nodes. The book saves the anchor's checkpoint at its first start. Whatever the anchor has since called final, and two nodes have not given within a minute, is a doubt until they do or the exchange has read its batches.
 
-**Test.** `TestOpenALiarHidesDepositsUntilASecondNodeIsFirstRead`.
+**Cost.** An exchange with one node downloads every batch, 161 bytes for each of the chain's payments. A first start waits for the anchor. Deposits from before the first start still rest on the nodes' lists, since checking them would download the whole chain.
+
+**Test.** `TestAllThatOneNodeAloneGaveSinceTheFirstStartIsInDoubt`. Its first case was an expected failure before the fix.
