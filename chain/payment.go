@@ -26,7 +26,7 @@ const (
 type Payment struct {
 	From, To  Key
 	Amount    uint64
-	Nonce     uint64
+	Nonce     uint64 // or an order's kind and number: see Kind
 	Expires   uint64 // Unix seconds, and a salt: read it with Expiry
 	Reference uint64
 	Signature Signature
@@ -75,8 +75,11 @@ func (p *Payment) Expiry() uint64 { return Unsalted(p.Expires) }
 // ExpiredAt reports whether a batch dated t is too late for the payment.
 func (p *Payment) ExpiredAt(t Time) bool { return t.Seconds() > p.Expiry() }
 
-// IsVoid reports that the payment only uses up its nonce, as a wallet does to cancel another.
-func (p *Payment) IsVoid() bool { return p.Amount == 0 && p.Reference == 0 && p.To == p.From }
+// IsVoid reports that the payment only uses up its nonce, or its order, as a wallet does to cancel another.
+func (p *Payment) IsVoid() bool {
+	kind := p.Kind()
+	return kind == KindVoid || kind == KindNonce && p.Amount == 0 && p.Reference == 0 && p.To == p.From
+}
 
 // Append adds the binary form to buf.
 func (p *Payment) Append(buf []byte) []byte {
@@ -108,10 +111,4 @@ func (p *Payment) Decode(buf []byte) {
 	p.From, p.To = Key(buf), Key(buf[32:])
 	p.Amount, p.Nonce = binary.BigEndian.Uint64(buf[64:]), binary.BigEndian.Uint64(buf[72:])
 	p.Expires, p.Reference = binary.BigEndian.Uint64(buf[80:]), binary.BigEndian.Uint64(buf[88:])
-}
-
-// An Account is a wallet's balance and its next nonce.
-type Account struct {
-	Balance uint64 `json:"balance,string"`
-	Nonce   uint64 `json:"nonce"`
 }

@@ -1,0 +1,74 @@
+package chain
+
+import "errors"
+
+// A PaymentKind says what a payment asks of the ledger. It follows from the signed nonce.
+type PaymentKind uint8
+
+// The ledger refuses the last three.
+const (
+	KindNonce      PaymentKind = iota // pays in its sender's sequence
+	KindOrder                         // pays an order
+	KindVoid                          // takes an order's place, so that it never pays
+	KindStop                          // ends a series of orders, or converts a key
+	KindWithdrawal                    // kept for orders that pay out of the ledger
+	KindAnchor                        // kept for entries that the anchor originates
+	KindUnknown                       // what a wallet that knows no orders signs on a converted key
+)
+
+// The ranges of a payment's nonce. An order's holds two bits for its kind, and then its number.
+const (
+	anchorNonces  = 1 << 50
+	orderNonces   = 1 << 51
+	unknownNonces = 1 << 52
+	numberBits    = 49
+)
+
+// Kind decodes the payment's kind.
+func (p *Payment) Kind() PaymentKind {
+	switch {
+	case p.Nonce < anchorNonces:
+		return KindNonce
+	case p.Nonce < orderNonces:
+		return KindAnchor
+	case p.Nonce < unknownNonces:
+		return KindOrder + PaymentKind((p.Nonce-orderNonces)>>numberBits)
+	}
+	return KindUnknown
+}
+
+// NamesOrder reports whether such a payment has an OrderKey and a Since in place of a nonce.
+func (k PaymentKind) NamesOrder() bool { return k >= KindOrder && k <= KindWithdrawal }
+
+func (k PaymentKind) String() string {
+	return [...]string{"nonce", "order", "void", "stop", "withdrawal", "anchor", "unknown"}[k]
+}
+
+var (
+	errReservedKind = errors.New("its nonce is of a kind that this chain does not take")
+	errUnknownKind  = errors.New("its nonce is that of a key that has converted to orders, and pays by nonce no more")
+	errOrderKey     = errors.New("it names an order that is kept for stops")
+	errCredits      = errors.New("a void or a stop must be a payment of 0 to its own sender")
+	errStopKey      = errors.New("a stop must name a series, or else the nonce at which its key converts")
+)
+
+// CheckForm refuses a payment that no ledger takes, whatever its state and time.
+func (p *Payment) CheckForm() error {
+	kind, key := p.Kind(), p.OrderKey()
+	_, converts := p.Converts()
+	switch {
+	case kind == KindNonce:
+		return nil
+	case kind == KindUnknown:
+		return errUnknownKind
+	case kind == KindAnchor || kind == KindWithdrawal:
+		return errReservedKind
+	case kind != KindStop && key.Number == 0:
+		return errOrderKey
+	case kind != KindOrder && (p.To != p.From || p.Amount != 0):
+		return errCredits
+	case kind == KindStop && !converts && (!key.InSeries() || key.Number != 0):
+		return errStopKey
+	}
+	return nil
+}
