@@ -43,6 +43,9 @@ func (l *Log) WithForkBlock(e Entry) Entry {
 	return e
 }
 
+// OpeningHash tells a fork from one of the same number that a restore has lost. f must not be past Fork.
+func (l *Log) OpeningHash(f chain.Fork) chain.Hash { return l.terms(f).Seed }
+
 // openFork is where every reset starts.
 func (l *Log) openFork(e *Entry) {
 	l.forks = append(l.forks, forkTerms{Base: l.Checkpoint(), Block: l.nextForkBlock(e), Seed: e.Hash(l.chainID), opening: Opening{e.Index, e.Time}})

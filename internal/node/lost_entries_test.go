@@ -17,13 +17,14 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/replica"
+	"harbor.example/kestrel/internal/replica/signer"
 )
 
-// A latecomer is a cluster whose node 0 alone has read a registration, and signed for any resets that followed. Everything is stopped.
+// A latecomer is a cluster whose node 0 alone has read a registration, and any resets that followed. Everything is stopped.
 type latecomer struct {
 	*cluster
 	operator *remote.Client
@@ -232,17 +233,21 @@ func TestASignerOfALostResetVotesAgainThoughItsDataIsLost(t *testing.T) {
 	c.awaitFinal(c.pay(0, 2))
 }
 
-func TestOpenAWipedSignerOfALostResetSignsForALowerFork(t *testing.T) {
+// Once its whole disk is gone nothing shows the lost fork, so it must never have signed for that.
+func TestAWipedReaderOfALostResetSignsForNoLowerFork(t *testing.T) {
 	c := newLatecomer(t, 1, 2*time.Second)
-	c.goOnWithoutIt()
-	must.Do(errors.Join(os.RemoveAll(c.homes[0].Path(home.DataDir)), os.RemoveAll(c.homes[0].Path(home.SignerDir))))
+	signerDir := c.homes[0].Path(home.SignerDir)
+	record := must.Get(signer.Open(must.Get(disk.OS(signerDir)), disk.NewMemory(), c.plan.Genesis.ChainID(), c.homes[0].Key))
+	signed := record.Record().Last.Position
+	must.Do(record.Close())
+
+	_, _, stopOther := c.goOnWithoutIt()
+	must.Do(errors.Join(os.RemoveAll(c.homes[0].Path(home.DataDir)), os.RemoveAll(signerDir)))
 	c.start(0)
-	var wrong error
-	await(c.cluster, 0, "/v1/status", func(s api.Status) bool {
-		if s.Voting && s.Fork == 0 {
-			wrong = errors.New("it votes on fork 0, after fork 1")
-		}
-		return s.Voting
-	})
-	openbug.Expect(t, wrong)
+	await(c.cluster, 0, "/v1/status", takesPayments)
+	stopOther()
+	c.awaitFinal(c.pay(0, 2))
+	if fork := must.Get(c.operator.Status(t.Context())).Fork; fork < signed.Fork {
+		t.Errorf("it has signed on fork %d, after signing at %s", fork, signed)
+	}
 }

@@ -158,10 +158,7 @@ func (r *Replica) runHeight() {
 	h := r.height
 	h.evidence.Certify()
 	if h.machine == nil {
-		if !h.resent && r.maySignForkBlock() && h.set.Has(r.self) {
-			h.resent = true
-			r.signing.SignForkBlock(h.forkBlock, r.casting(h))
-		}
+		r.signForkBlock()
 		return
 	}
 	voting := r.voting()

@@ -36,7 +36,7 @@ func (r *Replica) openProver() {
 
 // custody waits for a fresh log, since nothing may be signed for a fork that this key has left.
 func (r *Replica) custody() *anchor.Custody {
-	if !r.maySignForkBlock() {
+	if !r.anchorIsFresh() || r.unstarted() {
 		return nil
 	}
 	return r.prover.custody.Word(r.chainID, r.cfg.Key, r.anchor.Checkpoint().Height)

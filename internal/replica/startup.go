@@ -170,9 +170,6 @@ func (r *Replica) anchorIsFresh() bool { return r.freshness.Fresh() }
 
 func (r *Replica) unstarted() bool { return r.anchor.Unstarted(r.self) }
 
-// maySignForkBlock asks nothing of the signing record, since a fork block has only one valid value.
-func (r *Replica) maySignForkBlock() bool { return r.anchorIsFresh() && !r.unstarted() }
-
 // reportIsPartial reports that this node may once have held better certificates than it does.
 func (r *Replica) reportIsPartial() bool { return r.start.LostData() }
 

@@ -1,6 +1,6 @@
 # A validator that signed for a lost reset, and lost its data, never voted
 
-**Found by** a tester, a model, on real processes. **Partly open.**
+**Found by** a tester, a model, on real processes.
 
 **How it showed.** One validator alone read a reset, and signed its fork block. The anchor was restored without it, and went on at the old fork. The validator returned with an empty `data/`, warned `signer_fault`, and sat out.
 
@@ -10,6 +10,6 @@
 
 **Cost.** One more file is synced at each reset. That follows the signature by up to a poll, so a node that dies just then and loses `data/` still sits out, and needs a new key.
 
-**What no rule can mend.** If `signer/` is lost too, no trace of the fork is left anywhere, so the key signs for the lower one.
+**What we thought no rule could mend.** If `signer/` was lost too, the key signed for the lower fork. [That was wrong](signer-of-a-lost-reset-signs-lower.md).
 
-**Tests.** `TestASignerOfALostResetVotesAgainThoughItsDataIsLost`. `TestOpenAWipedSignerOfALostResetSignsForALowerFork` runs what is left.
+**Tests.** `TestASignerOfALostResetVotesAgainThoughItsDataIsLost`.

@@ -8,6 +8,8 @@ import (
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
+const checkResetSaved = "no signature for a reset that a restore can lose"
+
 // signatures is what one node has signed, over all its lives.
 type signatures struct {
 	count uint64
@@ -105,9 +107,27 @@ func (m *model) signed(n *node, vote chain.Vote) {
 	if vote.Fork > m.fork() {
 		m.w.fail("no fork before its deadline", "%s signed at %s", n, vote.Position)
 	}
+	if vote.Fork > 0 {
+		m.checkResetSaved(n, vote)
+	}
 	if !vote.Value.IsZero() && vote.Step != chain.Propose {
 		m.count(n, vote.Ballot)
 		m.checkLock(n, vote.Ballot)
+	}
+}
+
+// checkResetSaved demands that no restore of the anchor could lose the fork of a signature.
+func (m *model) checkResetSaved(n *node, vote chain.Vote) {
+	fork := m.forks[vote.Fork]
+	if fork.saved {
+		return
+	}
+	set := m.w.members.sets[fork.cutoff]
+	fork.saved = set.IsQuorum(set.StakeOf(func(key chain.Key) bool {
+		return slices.ContainsFunc(m.w.byKey[key], func(n *node) bool { return n.byzantine || n.savedFork >= vote.Fork })
+	}))
+	if !fork.saved {
+		m.w.fail(checkResetSaved, "%s signed at %s", n, vote.Position)
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -68,17 +69,20 @@ func TestRunsThatJoinersMissedWaitForNoRecall(t *testing.T) {
 			crowd.rate, crowd.overdrafts = 200, 0
 			c := w.coldThirdAfter(2, usualStake)
 			deadline := w.now
+			var runs []byte
 			w.drop(func(_, to *node, m *wire.Message) bool {
+				if to == c.joiners[0] && w.now.Sub(deadline) < fetching {
+					runs = append(runs, m.Run...)
+				}
 				return slices.Contains(c.joiners, to) && (m.Batch != nil || m.Piece != nil) && w.now.Sub(deadline) < fetching
 			})
 			each(c.joiners, (*node).start)
 			c.awaitFreshBatch(commitLimit)
-			resumed := w.now
 			w.runFor(limit)
-			missed := slices.DeleteFunc(slices.Clone(crowd.orders), func(o *order) bool { return o.due < deadline || o.due > resumed })
-			queued := len(missed)
+			missed := slices.DeleteFunc(slices.Clone(crowd.orders), func(o *order) bool { return !bytes.Contains(runs, o.Signature[:]) })
+			spread := len(missed)
 			missed = slices.DeleteFunc(missed, func(o *order) bool { return o.paid })
-			w.expect(len(missed) <= queued/5, "%d of %d are unpaid %s after the first fresh batch", len(missed), queued, limit)
+			w.expect(spread > 0 && len(missed) == 0, "%d of the %d payments in those runs are unpaid %s after the first fresh batch", len(missed), spread, limit)
 		})
 	}
 }

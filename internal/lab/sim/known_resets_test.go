@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -45,9 +46,12 @@ func TestDeadlineMissedWhileConsensusIsSilent(t *testing.T) {
 		w.awaitReset()
 		w.runFor(time.Second)
 		for _, n := range w.nodes {
-			w.expect(n.signatures.first[1] > 0, "%s has not signed the fork block", n)
+			w.expect(n.savedFork == 1, "%s has not saved the reset", n)
 		}
 		w.endFaults()
+		w.within(time.Second, "all sign the fork block", func() bool {
+			return !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.signatures.first[1] == 0 })
+		})
 		w.demandProgress(payments)
 	})
 }

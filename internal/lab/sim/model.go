@@ -55,6 +55,8 @@ type forkState struct {
 	opened chain.Time
 	base   chain.Header
 	cutoff uint64
+	// saved says that a quorum of its first set has had the reset on disk.
+	saved bool
 	// calmFrom is the height from which a quorum of every set that may hold orphans was up and connected.
 	calmFrom chain.Height
 	// blocks are the ones above base that an honest node has announced.

@@ -60,6 +60,10 @@ echo "without the signer's fork guard"
 mutate internal/replica/signer/signer.go 'if b.Fork < last.Fork {' 'if false {'
 directed TestSignerRefusesALowerForkThatAStaleAnchorAsksFor 'no signature for a lower fork'
 
+echo "without the wait for a quorum to save a reset"
+mutate internal/replica/forkblock.go 'r.quorumHasSavedReset() {' 'r.anchorIsFresh() {'
+directed TestNobodySignsForAResetThatNoQuorumHasSaved 'a restore can lose'
+
 echo "without the nonce check"
 mutate internal/payments/ledger/execute.go 'if account.Nonce != p.Nonce {' 'if false {'
 random 'a payment applies once'

@@ -84,7 +84,10 @@ func TestARecordAboveTheForkBlockStillSignsIt(t *testing.T) {
 				w.expect(w.nudgeStake(), "the anchor refused a registration")
 				ahead.takeBackup()
 				w.nodes[0].kill()
-				heal := w.drop(func(from, _ *node, _ *wire.Message) bool { return from == ahead })
+				heal := w.drop(func(from, _ *node, m *wire.Message) bool {
+					saysItHasSaved := m.Status != nil && !m.Status.SavedReset.IsZero() && ahead.signatures.first[1] == 0
+					return from == ahead && !saysItHasSaved
+				})
 				w.awaitReset()
 				forkBlock := w.model.checkpoint().Height + 1
 				w.within(commitLimit, "a vote above the fork block", func() bool {

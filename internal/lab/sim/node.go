@@ -61,6 +61,8 @@ type node struct {
 	powerCuts int
 	// skippedTo is the fork of the last summary that it skipped to.
 	skippedTo chain.Fork
+	// savedFork is the highest whose reset has ever been on its disk.
+	savedFork chain.Fork
 
 	signatures signatures
 	// shown is the last receipt that it gave for each payment.

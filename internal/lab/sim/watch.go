@@ -116,6 +116,9 @@ func (o *watch) Equivocated(e chain.Equivocation) {
 // afterStep does for the history what internal/node does, and then asks what a client might.
 func (o *watch) afterStep() error {
 	p, w := o.p, o.p.w
+	if log := p.replica.Anchor(); p.replica.AnchorSaved() > log.Opening(log.Fork()).Index {
+		p.savedFork = max(p.savedFork, log.Fork())
+	}
 	state := p.replica.State()
 	p.history.SetState(history.State(state))
 	if !o.changed && w.now < o.lastAudit+1000 {

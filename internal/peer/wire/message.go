@@ -85,6 +85,8 @@ type Status struct {
 	Held      uint64         `json:"held"`
 	Snapshots []chain.Height `json:"snaps,omitempty"`
 	Voting    bool           `json:"voting,omitempty"`
+	// SavedReset is the hash of the entry that opened Fork, from when that is on its disk and its log is fresh, until the fork block is anchored.
+	SavedReset chain.Hash `json:"saved_reset,omitzero"`
 	// Archived is the newest batch in its archive, if it keeps one.
 	Archived uint64 `json:"archived,omitempty"`
 	// SitsOut says that lost signatures, or its record, bar it from the next height, which a new fork would end.
