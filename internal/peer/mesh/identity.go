@@ -13,7 +13,7 @@ import (
 )
 
 // protocol changes with the hello or the messages, so that two releases never misread each other.
-const protocol = "kestrel/4"
+const protocol = "kestrel/5"
 
 // tlsConfig proves this node's key and demands one of the peer. A certificate
 // is only a key's wrapper: no authority, name or date is involved. What TLS
