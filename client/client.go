@@ -12,7 +12,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -24,6 +23,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/dial"
 	"harbor.example/kestrel/internal/genesis"
 	"harbor.example/kestrel/internal/keyfile"
 	"harbor.example/kestrel/internal/payments/receiptproof"
@@ -33,9 +33,10 @@ import (
 // Config says which chain to believe and where to ask.
 type Config struct {
 	Genesis *chain.Genesis
-	// Anchor and Nodes are the URLs of HTTP APIs. Nodes are tried in order.
+	// Anchor is the URL of the anchor's HTTP API, or those of its members with commas.
 	Anchor string
-	Nodes  []string
+	// Nodes are the URLs of nodes' HTTP APIs, which are tried in order.
+	Nodes []string
 	// Witnesses is how many nodes must agree on what has no proof: a balance,
 	// a nonce or a refusal. The default is 2, or 1 if there is only one node.
 	// Set to 1, it also lets Statement believe one node's list.
@@ -78,6 +79,7 @@ type anchorCalls interface {
 	Status(context.Context) (remote.Status, error)
 	Terms(context.Context, anchor.Question) (*anchor.Terms, error)
 	FirstProof(ctx context.Context, height chain.Height, seq uint64) (anchor.Entry, error)
+	PassOver()
 	Close()
 }
 
@@ -86,7 +88,7 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Genesis == nil {
 		return nil, errors.New("a client needs the chain's genesis")
 	}
-	anchorURL, err := CleanURL(cfg.Anchor)
+	anchorURLs, err := cleanURLs(cfg.Anchor)
 	if err != nil {
 		return nil, fmt.Errorf("the anchor: %w", err)
 	}
@@ -109,19 +111,11 @@ func New(cfg Config) (*Client, error) {
 		genesis:  cfg.Genesis,
 		checker:  receiptproof.NewChecker(cfg.Genesis, keys.Verifier{}),
 		patience: patience,
-		http: &http.Client{
-			// net/http goes on with a dial and a handshake after their call has ended.
-			Transport: &http.Transport{
-				DialContext: (&net.Dialer{Timeout: patience}).DialContext, TLSHandshakeTimeout: patience,
-				MaxIdleConnsPerHost: 64, IdleConnTimeout: 30 * time.Second,
-			},
-			// A node must not be able to send its clients anywhere else.
-			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		},
-		anchor: remote.NewClient(anchorURL, chain.Key{}),
-		depths: depths{nodes: map[string]*depth{}},
-		walks:  walks{byTip: map[chain.BatchRef]*walk{}},
-		rows:   provedRows{most: rowsKept},
+		http:     dial.HTTP(),
+		anchor:   remote.NewClient(anchorURLs, chain.Key{}),
+		depths:   depths{nodes: map[string]*depth{}},
+		walks:    walks{byTip: map[chain.BatchRef]*walk{}},
+		rows:     provedRows{most: rowsKept},
 	}
 	c.postSize.Store(api.MaxBulkPayments)
 	return c, nil
@@ -158,10 +152,20 @@ func CleanURL(text string) (string, error) {
 		clean = "http://" + clean
 	}
 	u, err := url.Parse(strings.TrimRight(clean, "/"))
-	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Hostname() == "" || u.RawQuery != "" {
+	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Hostname() == "" || strings.Contains(u.Host, ",") || u.RawQuery != "" {
 		return "", fmt.Errorf("%q is not a URL such as http://127.0.0.1:7101", api.Redact(text))
 	}
 	return u.String(), nil
+}
+
+func cleanURLs(list string) (_ string, err error) {
+	urls := api.SplitURLs(list)
+	for i := range urls {
+		if urls[i], err = CleanURL(urls[i]); err != nil {
+			return "", err
+		}
+	}
+	return strings.Join(urls, ","), nil
 }
 
 // ReadGenesis loads a chain's genesis.toml.

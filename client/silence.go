@@ -19,6 +19,12 @@ func (c *Client) longestStay(ctx context.Context) time.Duration {
 	return stay
 }
 
+// silentFor is a kind of deadline, which tells the transport to distrust its other connections.
+type silentFor time.Duration
+
+func (s silentFor) Error() string      { return fmt.Sprintf("it said nothing for %s", time.Duration(s)) }
+func (silentFor) Is(target error) bool { return target == context.DeadlineExceeded }
+
 // A watchdog ends a call when its node falls silent, so that a slow link costs only time.
 type watchdog struct {
 	silence  *time.Timer
@@ -32,7 +38,7 @@ func (c *Client) watch(ctx context.Context, held time.Duration, body any) (conte
 	}
 	ctx, end := context.WithTimeout(ctx, held+c.longestStay(ctx))
 	ctx, cancel := context.WithCancelCause(ctx)
-	silence := time.AfterFunc(held+c.patience, func() { cancel(fmt.Errorf("it said nothing for %s", c.patience)) })
+	silence := time.AfterFunc(held+c.patience, func() { cancel(silentFor(c.patience)) })
 	return ctx, watchdog{silence, c.patience}, func() { silence.Stop(); cancel(nil); end() }
 }
 

@@ -24,14 +24,16 @@ func (c *Client) freshTerms(ctx context.Context, cursor uint64) (*anchor.Terms, 
 		q.Since = anchor.Prefix{}
 		terms, err = c.anchor.Terms(ctx, q)
 	}
-	if err == nil {
-		err = terms.Check(c.checker.ChainID, c.checker.Anchor, c.checker.Verifier, q)
+	if err != nil {
+		return nil, err
 	}
+	err = terms.Check(c.checker.ChainID, c.checker.Anchor, c.checker.Verifier, q)
 	if errors.Is(err, anchor.ErrDiverged) && c.losesNothing(ctx, last, terms) {
 		q.Since = anchor.Prefix{}
 		err = terms.Check(c.checker.ChainID, c.checker.Anchor, c.checker.Verifier, q)
 	}
 	if err != nil {
+		c.anchor.PassOver()
 		return nil, err
 	}
 	c.terms.CompareAndSwap(last, terms) // only terms that extend the ones held may replace them

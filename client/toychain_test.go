@@ -392,6 +392,8 @@ func (c *toyChain) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func (c *toyChain) Close() {}
 
+func (c *toyChain) PassOver() {}
+
 func (c *toyChain) Status(context.Context) (remote.Status, error) { return remote.Status{}, errLost }
 
 func (c *toyChain) anchorLost(ctx context.Context) bool {

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"net"
 	"os"
 
 	"harbor.example/kestrel/internal/anchor/authority"
@@ -37,7 +36,7 @@ func (c *anchorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", h.Config.Listen)
+	listener, err := intake.Listen("tcp", h.Config.Listen)
 	if err != nil {
 		return err
 	}

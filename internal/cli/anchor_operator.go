@@ -11,7 +11,7 @@ import (
 // operatorFlags are those of the commands that the anchor's operator runs on a key.
 type operatorFlags struct {
 	Key    chain.Key `arg:"" help:"The validator's public key, as init and status print it."`
-	Anchor string    `required:"" placeholder:"URL" help:"The anchor's HTTP API."`
+	Anchor string    `required:"" placeholder:"URL" help:"The anchor's HTTP API, or its members' with commas."`
 	Token  string    `required:"" env:"KESTREL_TOKEN" placeholder:"T" help:"The operator's token, from the anchor's home."`
 }
 
@@ -60,5 +60,5 @@ func (c *removeCommand) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Registration %d takes a stake of %d from %s, which can never register again.\n%s\nIf blocks have stopped, a reset then applies it.\n",
 		posted.Seq, standing.Stake, c.Key, describeDeadline(posted))
-	return confirmCopies(ctx, client, posted.Seq, func(r chain.Registration) bool { return r.Key == c.Key && r.Imposed() })
+	return confirmCopies(ctx, client, posted.Seq, chain.Registration{Key: c.Key, Nonce: standing.NextNonce})
 }

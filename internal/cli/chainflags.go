@@ -19,7 +19,7 @@ import (
 type chainFlags struct {
 	Devnet    string        `group:"Chain" env:"KESTREL_DEVNET" placeholder:"DIR" help:"A devnet's or testnet's folder, which gives the next three."`
 	Genesis   string        `group:"Chain" env:"KESTREL_GENESIS" placeholder:"FILE" help:"The chain's genesis file."`
-	Anchor    string        `group:"Chain" env:"KESTREL_ANCHOR" placeholder:"URL" help:"The anchor's HTTP API."`
+	Anchor    string        `group:"Chain" env:"KESTREL_ANCHOR" placeholder:"URL" help:"The anchor's HTTP API, or its members' with commas."`
 	Node      []string      `group:"Chain" env:"KESTREL_NODE" placeholder:"URL" help:"The nodes to ask. Name three or more, run by different people."`
 	Witnesses int           `group:"Chain" placeholder:"N" help:"How many nodes must agree on a balance or a refusal (default 2, or 1 with one node). If you give 1, a statement believes one node's list."`
 	Timeout   time.Duration `group:"Chain" help:"When to give up (default 10s, or 3m for a wait)."`

@@ -31,11 +31,15 @@ func TestARegistrationIsSafeOnlyOnceItIsCopied(t *testing.T) {
 		{remote.Record{Copied: true}, time.Minute, false, true},
 	} {
 		var asked atomic.Bool
-		anchor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		anchor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasPrefix(r.URL.Path, "/v1/keys/") {
+				_ = json.NewEncoder(w).Encode(remote.KeyRecord{})
+				return
+			}
 			_ = json.NewEncoder(w).Encode(map[bool]remote.Record{false: {Registration: ours}, true: c.second}[asked.Swap(true)])
 		}))
 		t.Cleanup(anchor.Close)
-		safe, err := awaitCopies(t.Context(), remote.NewClient(anchor.URL, chain.Key{}), c.patience, 0, func(r chain.Registration) bool { return r == ours })
+		safe, err := awaitCopies(t.Context(), remote.NewClient(anchor.URL, chain.Key{}), c.patience, 0, ours)
 		if safe != c.safe || (err != nil) != c.lost {
 			t.Errorf("%+v: got %v, %v", c, safe, err)
 		}

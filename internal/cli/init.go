@@ -18,7 +18,7 @@ type initCommand struct {
 	Home      string `required:"" type:"path" placeholder:"DIR" help:"The new node's folder."`
 	Genesis   string `required:"" type:"existingfile" placeholder:"FILE" help:"The chain's genesis file."`
 	Accounts  string `type:"path" placeholder:"FILE" help:"Share this file of opening balances, which must stay in place. By default the one beside the genesis file is copied into the home."`
-	Anchor    string `required:"" placeholder:"URL" help:"The anchor's HTTP API."`
+	Anchor    string `required:"" placeholder:"URL" help:"The anchor's HTTP API, or its members' with commas."`
 	Listen    string `placeholder:"HOST:PORT" help:"Where other nodes connect (default 127.0.0.1:7201)."`
 	Advertise string `placeholder:"HOST:PORT" help:"The address that other nodes dial, if not --listen."`
 	API       string `placeholder:"HOST:PORT" help:"Where to serve the HTTP API (default 127.0.0.1:7101)."`

@@ -148,7 +148,7 @@ func (c *launchJoin) Run() error {
 		return err
 	}
 	if h, err := home.LoadNode(c.Home); err == nil && h.Config.Anchor.URL != bundle.AnchorURL {
-		fmt.Printf("Kept anchor.url in %s, which is %s. The anchor publishes %s.\n", h.Path(home.ConfigFile), api.Redact(h.Config.Anchor.URL), bundle.AnchorURL)
+		fmt.Printf("Kept anchor.url in %s, which is %s. The anchor publishes %s.\n", h.Path(home.ConfigFile), api.RedactList(h.Config.Anchor.URL), bundle.AnchorURL)
 	}
 	command := map[string]string{launch.Anchor: "anchor", launch.Validator: "node"}[role]
 	fmt.Printf("%s has joined the chain %s.\nStart it: kestrel %s --home %[1]s\n", c.Home, c.ChainID, command)

@@ -62,7 +62,7 @@ func (c *registerCommand) Run(ctx context.Context) error {
 	fmt.Printf("Registration %d gives %s a stake of %d at %s.\n%s\n",
 		posted.Seq, registration.Key, c.Stake, cmp.Or(registration.Address, "no address"), describeDeadline(posted))
 	fmt.Print(stallNotice(ctx, h))
-	return confirmCopies(ctx, client, posted.Seq, func(r chain.Registration) bool { return r == registration })
+	return confirmCopies(ctx, client, posted.Seq, registration)
 }
 
 func describeDeadline(posted remote.Posted) string {

@@ -52,15 +52,17 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	var r statusReport
-	// The answers about resets and evidence each have one field, named as in the report.
+	var resets api.Resets
+	var evidence api.Evidence
 	for _, part := range []struct {
 		path string
 		into any
-	}{{"/v1/overview", &r.Overview}, {"/v1/validators", &r.Set}, {"/v1/resets", &r}, {"/v1/evidence", &r}} {
+	}{{"/v1/overview", &r.Overview}, {"/v1/validators", &r.Set}, {"/v1/resets", &resets}, {"/v1/evidence", &evidence}} {
 		if err := asked.get(ctx, part.path, part.into); err != nil {
 			return printable(fmt.Errorf("the node at %s: %w", api.Redact(asked.url), err))
 		}
 	}
+	r.Resets, r.Evidence = resets.Resets, evidence.Evidence
 	if err := asked.recognize(&r.Overview); err != nil {
 		return err
 	}

@@ -3,16 +3,18 @@ package cli
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"strings"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/ask"
+	"harbor.example/kestrel/internal/base/dial"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/node/httpapi"
 )
+
+var nodeClient = dial.HTTP()
 
 // An askedNode is where to ask, and who should answer, if that is known.
 type askedNode struct {
@@ -59,5 +61,5 @@ func (c *statusCommand) node() (asked askedNode, err error) {
 }
 
 func (n askedNode) get(ctx context.Context, path string, into any) error {
-	return ask.Get(ctx, http.DefaultClient, n.url+path, chain.Hash{}, ask.JSON(into, 8<<20))
+	return ask.Get(ctx, nodeClient, n.url+path, chain.Hash{}, ask.JSON(into, 8<<20))
 }

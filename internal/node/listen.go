@@ -45,7 +45,7 @@ func (n *node) listen(ctx context.Context) (err error) {
 	n.metrics.registry.MustRegister(refusals{web}, scrape{n})
 	n.tasks.Go(func() error { return explain("serve the API", web.Serve(ctx, clients, n.front)) })
 	n.log.Info("node starting", "key", n.home.Key.Public(), "chain", n.chainID,
-		"peers", peers, "api", "http://"+clients.Addr().String(), "anchor", api.Redact(config.Anchor.URL))
+		"peers", peers, "api", "http://"+clients.Addr().String(), "anchor", api.RedactList(config.Anchor.URL))
 	return nil
 }
 

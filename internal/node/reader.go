@@ -171,6 +171,7 @@ func (r *reader) doubtClock() {
 func (r *reader) status(ctx context.Context) (remote.Status, error) {
 	status, err := r.anchor.Status(ctx)
 	if err == nil && status.ChainID != r.chainID {
+		r.anchor.PassOver()
 		err = fmt.Errorf("anchor.url names the anchor of chain %s, and this node is on %s%s", status.ChainID, r.chainID, genesis.Respelled(r.genesis, status.ChainID))
 	}
 	return status, err

@@ -8,6 +8,7 @@ import { Nodes, retry } from "./failover.js";
 import type { Genesis } from "./genesis.js";
 import { paymentID } from "./hashes.js";
 import { cleanURL } from "./http.js";
+import { Members } from "./members.js";
 import { Node } from "./node.js";
 import type { Outcome, Proven } from "./proof.js";
 import { type Firmness, presentOutcome, Wait } from "./receipts.js";
@@ -15,8 +16,9 @@ import { Anything, Hash, type Header, type Hex, type Holding, type Payment, pars
 
 export interface Config {
   genesis: Genesis;
-  /** The URLs of HTTP APIs. Nodes are tried in order. */
-  anchor: string;
+  /** The URL of the anchor's HTTP API, or those of its members, as an array or with commas. */
+  anchor: string | string[];
+  /** The URLs of nodes' HTTP APIs, which are tried in order. */
   nodes: string[];
   /** How many nodes must agree on what has no proof. The default is 2, or 1 if there is only one node. */
   witnesses?: number;
@@ -56,7 +58,7 @@ export class Client {
     }
     const all = urls.map((url) => new Node(url, genesis.chainID, patienceMs));
     const [nodes, ancestry] = [new Nodes(all, witnesses), new Ancestry()];
-    const anchor = new Anchor(cleanURL(config.anchor), genesis, patienceMs, (batch, tip, signal) =>
+    const anchor = new Anchor(new Members(config.anchor, patienceMs), genesis, patienceMs, (batch, tip, signal) =>
       nodes.sweep(signal, (node) => ancestry.check(node, batch, tip, signal)),
     );
     this.genesis = genesis;

@@ -12,7 +12,7 @@ export const staysInPatiences = 10;
 export function cleanURL(text: string): string {
   const typed = text.includes("://") ? text.trim() : `http://${text.trim()}`;
   const url = URL.canParse(typed) ? new URL(typed) : undefined;
-  if (!url || !/^https?:$/.test(url.protocol) || url.search || url.username || url.password) {
+  if (!url || !/^https?:$/.test(url.protocol) || url.host.includes(",") || url.search || url.username || url.password) {
     throw new TypeError("want a URL such as http://127.0.0.1:7101, with no query or password");
   }
   return url.origin + url.pathname.replace(/\/+$/, "");

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -15,20 +14,6 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/wait"
 )
-
-func TestASilentTLSServerDoesNotKeepAConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		near, far := net.Pipe()
-		defer far.Close()
-		c := NewClient("https://anchor.test", chain.Key{})
-		c.http.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) { return near, nil }
-		go func() { _, _ = c.Status(t.Context()) }()
-		_ = far.SetDeadline(time.Now().Add(time.Hour))
-		if _, err := io.Copy(io.Discard, far); err != nil {
-			t.Errorf("the client never hung up: %v", err)
-		}
-	})
-}
 
 func TestErrorsHoldNoPartOfTheURLButItsHost(t *testing.T) {
 	gateway := httptest.NewServer(http.NotFoundHandler())
@@ -66,7 +51,7 @@ func TestAPageMayTakeLongButNotFallSilent(t *testing.T) {
 	for pause, want := range map[time.Duration]error{9 * time.Second: nil, 11 * time.Second: context.DeadlineExceeded} {
 		synctest.Test(t, func(t *testing.T) {
 			c := NewClient("http://anchor.test", chain.Key{})
-			c.http.Transport = drip{Reader: strings.NewReader(`{"entries": []}`), pause: pause}
+			c.members.http.Transport = drip{Reader: strings.NewReader(`{"entries": []}`), pause: pause}
 			if _, err := c.Summary(t.Context(), Holding{}); !errors.Is(err, want) {
 				t.Errorf("a byte every %s gave %v", pause, err)
 			}

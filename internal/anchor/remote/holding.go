@@ -72,7 +72,7 @@ func (c *Client) HandBack(ctx context.Context, h Holding, page HandBack, partByt
 	body := codec.Encode(page)
 	for at := 0; at < len(body) && err == nil; at += partBytes {
 		path := fmt.Sprintf("%s&at=%d&size=%d", h.Path(), at, len(body))
-		err = c.do(ctx, call{method: http.MethodPost, path: path, encoded: body[at:min(at+partBytes, len(body))], cbor: true}, &back)
+		err = c.do(ctx, call{method: http.MethodPost, path: path, encoded: body[at:min(at+partBytes, len(body))], cbor: true, once: true}, &back)
 	}
 	return back, err
 }

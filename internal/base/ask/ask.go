@@ -4,7 +4,6 @@ package ask
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -33,14 +32,32 @@ func Get(ctx context.Context, client *http.Client, url string, chainID chain.Has
 	if response.StatusCode == http.StatusOK {
 		return read(response.Body)
 	}
+	// Only a node that is loading or at its limit of connections leaves out the header.
 	var failure api.Failure
-	if JSON(&failure, maxFailureBytes)(response.Body) != nil || failure.Error == nil {
-		return fmt.Errorf("it answered %s; is it a Kestrel node?", response.Status)
+	if JSON(&failure, maxFailureBytes)(response.Body) != nil || failure.Error == nil ||
+		(response.Header.Get(api.CoverageHeader) == "" && !failure.Error.Temporary()) {
+		return fmt.Errorf("%w; is it a Kestrel node?", Status(response.StatusCode))
 	}
 	return failure.Error
 }
 
+// A Status is a failure that is not in Kestrel's words, and so is most likely a gateway's.
+type Status int
+
+func (s Status) Error() string {
+	return fmt.Sprintf("it answered %d %s", int(s), http.StatusText(int(s)))
+}
+
 // JSON reads an answer of at most maxBytes, for Get.
 func JSON(into any, maxBytes int64) func(io.Reader) error {
-	return func(answer io.Reader) error { return json.NewDecoder(io.LimitReader(answer, maxBytes)).Decode(into) }
+	return func(answer io.Reader) error {
+		data, err := io.ReadAll(io.LimitReader(answer, maxBytes))
+		if err != nil {
+			return err
+		}
+		if err := Decode(data, into); err != nil {
+			return fmt.Errorf("%w; is it a Kestrel node?", err)
+		}
+		return nil
+	}
 }

@@ -6,6 +6,8 @@ import (
 	"net"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"harbor.example/kestrel/internal/base/dial"
 )
 
 const (
@@ -36,10 +38,10 @@ func affordable(connections int, files, memory uint64) int {
 	return int(min(uint64(connections), files-min(ownFiles, files/2), memory/2/connectionBytes))
 }
 
-// Listen suits many short connections. Every state of theirs has a time limit, so they do
-// without TCP's keep-alive, which takes four system calls to set up. Multipath makes each accept dearer too.
+// Listen suits many short connections. Each either has a time limit or sends heartbeats that must be acknowledged, so
+// they do without TCP's keep-alive, which takes four system calls to set up. Multipath makes each accept dearer too.
 func Listen(network, address string) (net.Listener, error) {
-	config := net.ListenConfig{KeepAlive: -1}
+	config := net.ListenConfig{KeepAlive: -1, Control: dial.EndIfUnanswered}
 	config.SetMultipathTCP(false)
 	return config.Listen(context.Background(), network, address)
 }

@@ -75,8 +75,16 @@ func (c *Checker) Dial(key string, address *string) {
 func (c *Checker) URL(key string, address *string) {
 	*address = strings.TrimSpace(*address)
 	u, err := url.Parse(*address)
-	c.That(err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "" && u.RawQuery == "" && u.Fragment == "",
+	c.That(err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "" && !strings.Contains(u.Host, ",") && u.RawQuery == "" && u.Fragment == "",
 		key, "%q is not a URL such as http://127.0.0.1:7100, with no query", api.Redact(*address))
+}
+
+// URLs checks one such URL, or several with commas.
+func (c *Checker) URLs(key string, list *string) {
+	*list = strings.TrimSpace(*list)
+	for _, address := range api.SplitURLs(*list) {
+		c.URL(key, &address)
+	}
 }
 
 // Peer checks one row of a table of nodes.

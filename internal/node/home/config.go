@@ -57,7 +57,7 @@ type APIConfig struct {
 
 // AnchorLink is the [anchor] table.
 type AnchorLink struct {
-	URL   string `toml:"url" comment:"The anchor's HTTP API."`
+	URL   string `toml:"url" comment:"The anchor's HTTP API. For a group, list every member's, with commas."`
 	Relay bool   `toml:"relay" comment:"Share the anchor's log with peers, so that all see a reset about as soon as the first does."`
 }
 
@@ -135,7 +135,7 @@ func (f *Config) Check(c *tomlfile.Checker) {
 	if f.API.Admin != "" {
 		c.Listen("api.admin", &f.API.Admin)
 	}
-	c.URL("anchor.url", &f.Anchor.URL)
+	c.URLs("anchor.url", &f.Anchor.URL)
 	c.That(f.Storage.Accounts != "", "storage.accounts", "is empty; want a file's path")
 	tomlfile.Between(c, "storage.snapshot_every", f.Storage.SnapshotEvery, 1, 1<<20)
 	tomlfile.Between(c, "storage.retain", f.Storage.Retain, 0, 1<<50)

@@ -11,6 +11,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/ask"
+	"harbor.example/kestrel/internal/base/dial"
 	"harbor.example/kestrel/internal/base/wait"
 )
 
@@ -29,10 +30,7 @@ type Remote struct {
 
 // NewRemote calls nobody yet.
 func NewRemote(url string, chainID chain.Hash) *Remote {
-	return &Remote{url, chainID, &http.Client{
-		Transport:     &http.Transport{MaxIdleConnsPerHost: fetchesAtOnce, IdleConnTimeout: restFor, TLSHandshakeTimeout: patience},
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}
+	return &Remote{url, chainID, dial.HTTP()}
 }
 
 func (r *Remote) String() string { return api.Redact(r.url) }

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"syscall"
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/dial"
 	"harbor.example/kestrel/internal/base/wait"
 )
 
@@ -50,7 +50,7 @@ func (m *Mesh) startDialer(peer chain.Key, address string) *dialer {
 
 func (m *Mesh) keepLinked(ctx context.Context, peer chain.Key, address string) {
 	retry, lost, complained := firstRetry, time.Now(), false
-	turns := m.firstDials
+	turns, sockets := m.firstDials, &dial.Dialer{Timeout: dialTimeout, From: m.sourceFor(address), Tune: tuneDial}
 	for ctx.Err() == nil {
 		if l := m.linkTo(peer); l != nil {
 			select {
@@ -72,7 +72,7 @@ func (m *Mesh) keepLinked(ctx context.Context, peer chain.Key, address string) {
 		}
 		began, gap := time.Now(), wait.Jitter(retry)
 		retry, turns = min(2*retry, lastRetry), m.redials
-		err := m.dial(ctx, peer, address)
+		err := m.dial(ctx, sockets, peer, address)
 		if err == nil {
 			continue
 		}
@@ -93,15 +93,9 @@ func (m *Mesh) keepLinked(ctx context.Context, peer chain.Key, address string) {
 	}
 }
 
-func (m *Mesh) dial(ctx context.Context, peer chain.Key, address string) error {
+func (m *Mesh) dial(ctx context.Context, sockets *dial.Dialer, peer chain.Key, address string) error {
 	began := time.Now()
-	d := net.Dialer{Timeout: dialTimeout, KeepAlive: -1, LocalAddr: m.sourceFor(address),
-		Control: func(_, _ string, socket syscall.RawConn) error { return socket.Control(tuneDial) }}
-	conn, err := d.DialContext(ctx, "tcp", address)
-	if _, otherFamily := errors.AsType[*net.AddrError](err); otherFamily {
-		d.LocalAddr = nil // the peer has only IPv4 and this node listens on IPv6, or the other way round
-		conn, err = d.DialContext(ctx, "tcp", address)
-	}
+	conn, err := sockets.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return err
 	}
@@ -109,7 +103,7 @@ func (m *Mesh) dial(ctx context.Context, peer chain.Key, address string) error {
 }
 
 // sourceFor returns the listen IP if there is just one, so that a firewall sees one address a node.
-func (m *Mesh) sourceFor(address string) net.Addr {
+func (m *Mesh) sourceFor(address string) *net.TCPAddr {
 	from := m.config.DialFrom
 	if m.config.Listener != nil {
 		from = m.config.Listener.Addr()

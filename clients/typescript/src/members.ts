@@ -1,0 +1,69 @@
+import { messageOf, Refusal } from "./errors.js";
+import { cleanURL, request, textOf } from "./http.js";
+import { Failure, fromJSON } from "./shapes.js";
+
+/** Returns the text of one member's answer. If that is the anchor's refusal, the error has it as its cause. */
+export type Get = (path: string) => Promise<string>;
+
+/** Members are the URLs of one anchor. Any of them takes any call. */
+export class Members {
+  readonly #urls: string[];
+  /** Later calls start at the member that last answered. */
+  #first = 0;
+  /** How long a member is waited for before the next is asked beside it. All get their turn within one patience. */
+  readonly #headStartMs: number;
+
+  constructor(list: string | string[], patienceMs: number) {
+    this.#urls = (typeof list === "string" ? split(list) : list).map(cleanURL);
+    if (!this.#urls.length) throw new TypeError("want the anchor's URL, such as http://127.0.0.1:7100");
+    this.#headStartMs = patienceMs / Math.max(this.#urls.length, 4);
+  }
+
+  /** Returns the first attempt to succeed. One that is slow goes on beside the next, until the caller ends the signal. */
+  first<T>(signal: AbortSignal, attempt: (get: Get, signal: AbortSignal) => Promise<T>): Promise<T> {
+    const waiting = [...this.#urls.slice(this.#first), ...this.#urls.slice(0, this.#first)];
+    const failures: string[] = [];
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    return new Promise<T>((resolve, reject) => {
+      const askNext = () => {
+        clearTimeout(timer);
+        const url = waiting.shift();
+        if (!url) return;
+        if (waiting.length) timer = setTimeout(askNext, this.#headStartMs);
+        attempt((path) => get(url + path, signal), signal).then(
+          (answer) => {
+            [this.#first, waiting.length] = [this.#urls.indexOf(url), 0];
+            clearTimeout(timer);
+            resolve(answer);
+          },
+          (error: unknown) => {
+            if (this.#urls.length === 1) return reject(error);
+            if (failures.push(`${url}: ${messageOf(error)}`) === this.#urls.length) reject(new Error(failures.join("; ")));
+            askNext();
+          },
+        );
+      };
+      askNext();
+    });
+  }
+}
+
+/** A path may hold a comma too, so once any URL names its scheme, only a comma before a scheme parts two. */
+const split = (list: string) => list.replace(/[,\s]+$/, "").split(list.includes("://") ? /,(?=\s*\w+:\/\/)/ : ",");
+
+async function get(url: string, signal: AbortSignal): Promise<string> {
+  const response = await request(url, signal);
+  const text = await textOf(response);
+  if (response.status === 200) return text;
+  throw new Error(`HTTP status ${response.status}`, { cause: refusalIn(text) });
+}
+
+/** A gateway's own page holds none. */
+function refusalIn(text: string): Refusal | undefined {
+  try {
+    const { code, message } = fromJSON(Failure, text).error;
+    return new Refusal(code, message);
+  } catch {
+    return undefined;
+  }
+}

@@ -1,0 +1,110 @@
+package remote
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/base/dial"
+	"harbor.example/kestrel/internal/base/wait"
+)
+
+// The anchor holds some answers on purpose, so a late one shows nothing. A member counts as silent
+// only when another overtakes it at a probe, which a slow link of the caller's own does not bring about.
+const (
+	// quietFor is how long a member with an open call may say nothing before it is probed.
+	quietFor = 500 * time.Millisecond
+	// probeLead is its head start on the others.
+	probeLead    = 400 * time.Millisecond
+	probeTimeout = 5 * time.Second
+)
+
+// A member is one URL of the anchor.
+type member struct {
+	url   string
+	heard atomic.Pointer[time.Time]
+}
+
+func (m *member) hear() { m.heard.Store(new(time.Now())) }
+
+// members are the URLs that a client was given. Calls start at the one that last answered.
+type members struct {
+	all     []*member
+	current atomic.Pointer[member]
+	http    *http.Client
+	probing singleflight.Group
+}
+
+func newMembers(list string) *members {
+	g := &members{http: dial.HTTP()}
+	for _, url := range api.SplitURLs(list) {
+		m := &member{url: strings.TrimRight(url, "/")}
+		m.hear()
+		g.all = append(g.all, m)
+	}
+	g.current.Store(g.all[0])
+	return g
+}
+
+func (g *members) after(m *member) *member { return g.all[(slices.Index(g.all, m)+1)%len(g.all)] }
+
+func (g *members) passOver(m *member) { g.current.CompareAndSwap(m, g.after(m)) }
+
+// awaitSilence returns a member that answers while m does not, or nil when ctx ends. Calls that wait together share their probes.
+func (g *members) awaitSilence(ctx context.Context, m *member) *member {
+	for pause := quietFor; wait.For(ctx, pause) == nil; {
+		if pause = quietFor - time.Since(*m.heard.Load()); pause > 0 {
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case probed := <-g.probing.DoChan(m.url, func() (any, error) { return g.firstToAnswer(m), nil }):
+			if first := probed.Val.(*member); first != nil && first != m {
+				g.current.CompareAndSwap(m, first)
+				return first
+			}
+		}
+		pause = quietFor
+	}
+	return nil
+}
+
+// firstToAnswer returns nil if no member answers.
+func (g *members) firstToAnswer(favoured *member) *member {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	answered := make(chan *member, len(g.all))
+	for _, m := range g.all {
+		go func() {
+			if (m == favoured || wait.For(ctx, probeLead) == nil) && g.probe(ctx, m) {
+				answered <- m
+			}
+		}()
+	}
+	select {
+	case m := <-answered:
+		return m
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// probe takes any answer but a gateway's word that it can't reach the member.
+func (g *members) probe(ctx context.Context, m *member) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.url+"/healthz", nil)
+	if err != nil {
+		return false
+	}
+	answer, err := exchange(g.http, request, func() {})
+	if err != nil || answer.status >= http.StatusInternalServerError {
+		return false
+	}
+	m.hear()
+	return true
+}

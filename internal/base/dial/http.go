@@ -1,0 +1,61 @@
+package dial
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// httpTimeout ends a dial before the kernel has backed off to one SYN a minute.
+	httpTimeout = 5 * time.Second
+	// handshakeTimeout is needed since net/http does not end a handshake with its request.
+	handshakeTimeout = 15 * time.Second
+	idlePerHost      = 64
+	// idleFor is less than the time after which servers and balancers close an idle connection.
+	idleFor = 30 * time.Second
+)
+
+// HTTP returns a client for the API of a node or of the anchor. It limits no call's time, so give each a context that does.
+func HTTP() *http.Client { return httpOver((&Dialer{Timeout: httpTimeout}).DialContext) }
+
+func httpOver(dial func(ctx context.Context, network, address string) (net.Conn, error)) *http.Client {
+	// A call that is given up closes its HTTP/1 connection. Over HTTP/2 the next call would take the same dead one.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	return &http.Client{
+		Transport: &transport{Transport: &http.Transport{
+			Proxy: proxyFor, DialContext: dial, TLSHandshakeTimeout: handshakeTimeout, Protocols: &protocols,
+			MaxIdleConnsPerHost: idlePerHost, IdleConnTimeout: idleFor,
+		}},
+		// A server must not be able to send its clients anywhere else.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+// proxyFor follows HTTP_PROXY, HTTPS_PROXY and NO_PROXY. Like loopback, 0.0.0.0 is this machine, and would be another at the proxy.
+func proxyFor(request *http.Request) (*url.URL, error) {
+	if net.ParseIP(request.URL.Hostname()).IsUnspecified() {
+		return nil, nil
+	}
+	return http.ProxyFromEnvironment(request)
+}
+
+type transport struct{ *http.Transport }
+
+// RoundTrip drops the idle connections when a kept one stays silent until its call's time is up.
+// What killed it has likely killed them all, and each would cost another call its whole patience.
+func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	var reused atomic.Bool
+	ctx := httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { reused.Store(got.Reused) }})
+	response, err := t.Transport.RoundTrip(request.WithContext(ctx))
+	if err != nil && reused.Load() && errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
+		t.CloseIdleConnections()
+	}
+	return response, err
+}

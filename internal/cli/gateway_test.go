@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/node/home"
+	"harbor.example/kestrel/keys"
+)
+
+// A garbling is what a gateway sends in place of an answer.
+type garbling struct {
+	status int
+	body   string
+}
+
+var garblings = []garbling{
+	{http.StatusOK, `{}`},
+	{http.StatusOK, `null`},
+	{http.StatusOK, `{"message": "ok"}`},
+	{http.StatusOK, `<h1>Sign in</h1>`},
+	{http.StatusNotFound, `{"error": {"code": "not_found", "message": "no such route"}}`},
+	{http.StatusBadGateway, `{"error": {"code": "BAD_GATEWAY"}}`},
+}
+
+// before returns the URL of a gateway that passes every call on, and garbles the first answer to one whose "METHOD path" starts so.
+func (g garbling) before(t *testing.T, target, call string) string {
+	var done atomic.Bool
+	behind := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(target)))
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasPrefix(r.Method+" "+r.URL.Path, call) || done.Swap(true) {
+			behind.ServeHTTP(w, r)
+			return
+		}
+		behind.ServeHTTP(httptest.NewRecorder(), r)
+		w.WriteHeader(g.status)
+		_, _ = io.WriteString(w, g.body)
+	}))
+	t.Cleanup(gateway.Close)
+	return gateway.URL
+}
+
+func registerAt(t *testing.T, h *home.Node, anchors, token string) error {
+	config := fmt.Sprintf("version = 1\npeers.advertise = 'b.example:1'\nanchor.url = '%s'", anchors)
+	must.Pass(t, os.WriteFile(h.Path(home.ConfigFile), []byte(config), 0o600))
+	return (&registerCommand{Home: h.Dir, Stake: 5, Token: token, Unready: true, Fragile: true}).Run(t.Context())
+}
+
+func TestRegisterTakesNoGarbledAnswerForARestore(t *testing.T) {
+	h, token := joiner(t)
+	for _, g := range garblings {
+		if err := registerAt(t, h, g.before(t, h.Config.Anchor.URL, "GET /v1/registrations/"), token); err != nil {
+			t.Errorf("%v gave %v", g, err)
+		}
+	}
+}
+
+func TestARegistrationWhoseAnswerIsLostIsPostedOnceAndFound(t *testing.T) {
+	h, token := joiner(t)
+	direct := h.Config.Anchor.URL
+	anchor := remote.NewClient(direct, chain.Key{})
+	for _, others := range []string{"", "," + direct} {
+		for _, g := range garblings {
+			before := must.Get(anchor.Status(t.Context())).Registrations.Posted
+			err := registerAt(t, h, g.before(t, direct, "POST /v1/registrations")+others, token)
+			if posted := must.Get(anchor.Status(t.Context())).Registrations.Posted - before; err != nil || posted != 1 {
+				t.Errorf("%v and %q posted %d and gave %v", g, others, posted, err)
+			}
+		}
+	}
+}
+
+func TestTheOperatorsCommandsTakeNoGarbledAnswerForTheAnchors(t *testing.T) {
+	h, token := joiner(t)
+	direct := h.Config.Anchor.URL
+	must.Pass(t, registerAt(t, h, direct, token))
+	for _, g := range garblings {
+		flags := func(call string) operatorFlags {
+			return operatorFlags{Key: h.Key.Public(), Anchor: g.before(t, direct, call), Token: token}
+		}
+		if (&admitCommand{flags("POST /v1/tokens"), 1}).Run(t.Context()) == nil {
+			t.Errorf("%v passed for a token", g)
+		}
+		if err := (&removeCommand{operatorFlags: flags("GET /v1/keys")}).Run(t.Context()); err == nil || strings.Contains(err.Error(), "never had stake") {
+			t.Errorf("%v about a key gave %v", g, err)
+		}
+		if _, err := candidatesAt(t.Context(), g.before(t, direct, "GET")); err == nil {
+			t.Errorf("%v passed for a node's validators", g)
+		}
+		removal := flags("POST /v1/removals")
+		removal.Key, removal.Anchor = keys.Generate().Public(), removal.Anchor+","+direct
+		if err := (&removeCommand{operatorFlags: removal, Unstaked: true, Fragile: true}).Run(t.Context()); err != nil {
+			t.Errorf("%v about a removal gave %v", g, err)
+		}
+	}
+}
