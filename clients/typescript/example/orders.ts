@@ -1,13 +1,12 @@
 // The list of orders. It shows the book and nothing else, so every tab and reload shows the same.
 
 import { Cancelled, type Client, type Entry, formatAddress, Held, type Order, Unsettled, type Wallet } from "../src/index.js";
+import { Fees } from "./fees.js";
 import { amountText, element, part } from "./forms.js";
-import { type Action, certifiedFork, remarksOn, type View, viewOf } from "./views.js";
+import { type Action, certifiedFork, remarksOn, signingMs, timeOf, type View, viewOf } from "./views.js";
 
 /** How long a call goes on before the page says what is in its way. */
 const patienceMs = 10_000;
-/** An order may wait longer for silent nodes before it is signed or held, and starts afresh if it is cut short. */
-const signingMs = 30_000;
 /** The buttons rest for this long after a click, since another may take that one's place before a second click. */
 const restMs = 1000;
 const forkEveryMs = 2000;
@@ -15,6 +14,9 @@ const forkEveryMs = 2000;
 const closedListed = 50;
 
 export class Orders {
+  /** The account's nonces below this are used for good. */
+  finalNonce = 0n;
+  readonly #fees: Fees;
   /** How many calls this tab has under way for each key. */
   readonly #working = new Map<string, number>();
   readonly #problems = new Map<string, unknown>();
@@ -28,7 +30,9 @@ export class Orders {
   constructor(
     private readonly client: Client,
     private readonly wallet: Wallet,
-  ) {}
+  ) {
+    this.#fees = new Fees(client, wallet.address);
+  }
 
   /** Waits only for a certificate, which the book then shows in every tab. The rest is left to refresh. */
   pay(order: Order & { key: string }): Promise<unknown> {
@@ -42,7 +46,10 @@ export class Orders {
       if (!payment || (state !== "sent" && state !== "cancelling") || this.#working.get(key)) continue;
       if (performance.now() < (this.#nextTry.get(key) ?? 0)) continue;
       this.#nextTry.set(key, performance.now() + patienceMs);
-      void this.#work(key, (signal) => this.wallet.settle(payment, "final", { signal }));
+      void this.#work(key, async (signal) => {
+        await this.wallet.settle(payment, "committed", { signal }); // Only what a call waits for gets into the book.
+        await this.wallet.settle(payment, "final", { signal });
+      });
     }
     if (entries.some((entry) => certifiedFork(entry) !== undefined)) this.#watchForReset();
     // A call holds its lock from before it records an order, so the locks are read after the book.
@@ -85,7 +92,10 @@ export class Orders {
     this.#problems.delete(key);
     this.#rest(true);
     setTimeout(() => this.#rest(false), restMs);
-    if (action === "Cancel") return this.#work(key, (signal) => this.wallet.cancel(key, { signal }));
+    if (action === "Cancel") {
+      localStorage.setItem(this.#lockOf(key), "cancel"); // The book forgets a cancel that loses.
+      return this.#work(key, (signal) => this.wallet.cancel(key, { signal }));
+    }
     if (action === "Pay anyway") return this.pay({ ...order, ifHeld: "pay" });
     return this.pay(action === "That was this order" ? { ...order, ifHeld: "skip", accept: match } : order);
   }
@@ -97,9 +107,13 @@ export class Orders {
 
   #show(entries: Entry[], locks: Set<string | undefined>): void {
     const rows = new Map<string, HTMLElement>();
+    const voidCosts = this.#fees.costs(entries, this.finalNonce);
     for (const entry of entries) {
-      const view = viewOf(entry, { working: locks.has(this.#lockOf(entry.key)), fork: this.#fork, fee: this.client.genesis.fee });
-      const remarks = remarksOn(entry, this.#problems.get(entry.key));
+      const name = this.#lockOf(entry.key);
+      const facts = { working: locks.has(name), cancelAsked: name in localStorage, voidCost: voidCosts.get(entry.key) };
+      const view = viewOf(entry, { ...facts, fork: this.#fork, fee: this.client.genesis.fee });
+      const id = entry.payment ? `Payment ${this.client.idOf(entry.payment)}` : "";
+      const remarks = { id, time: timeOf(entry), ...remarksOn(entry, this.#problems.get(entry.key)) };
       const gist = JSON.stringify([entry.key, view, remarks]);
       rows.set(gist, this.#rows.get(gist) ?? this.#row(entry, view, remarks));
     }

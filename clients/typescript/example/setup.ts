@@ -37,7 +37,11 @@ function ask(): Promise<Settings> {
         return seed;
       });
       const anchor = await field("anchor", (text) => text);
-      const nodes = await field("nodes", (text) => text.split(/[\s,;]+/).filter(Boolean));
+      const nodes = await field("nodes", (text) => {
+        const urls = text.split(/[\s,;]+/).filter(Boolean);
+        if (urls.length === 0) throw new Error("give at least one");
+        return urls;
+      });
       const { usable, problems } = await new Client({ genesis, anchor, nodes }).check();
       // They may only be down for now, and the orders are in the browser, so the same settings are taken the second time.
       const settings = JSON.stringify([text, anchor, nodes]);

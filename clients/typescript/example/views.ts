@@ -1,7 +1,11 @@
 // What the list says of an order.
 
-import { type Entry, expiryOf, GaveUp, type Payment, type State } from "../src/index.js";
+import { type Entry, expiryOf, GaveUp, type State } from "../src/index.js";
+import type { VoidCost } from "./fees.js";
 import { amountText, messageOf } from "./forms.js";
+
+/** How long an order waits for a node before it is signed. It starts afresh if that is cut short. */
+export const signingMs = 30_000;
 
 export type Action = "Send" | "Check again" | "Pay again" | "Pay anyway" | "That was this order" | "Cancel";
 export type View = [label: string, detail: string, ...actions: Action[]];
@@ -13,6 +17,10 @@ export interface Facts {
   /** The newest fork that the anchor is known to require. */
   fork: bigint;
   fee: bigint;
+  /** What the void that took the place of its payment cost, if there is one. */
+  voidCost: VoidCost | undefined;
+  /** A cancel was asked for in this browser. */
+  cancelAsked: boolean;
 }
 
 const views: Record<State, View> = {
@@ -33,13 +41,18 @@ const views: Record<State, View> = {
   cancelled: ["CANCELLED", ""],
 };
 
-const isVoid = (payment?: Payment) => payment?.amount === 0n && payment.to === payment.from;
+const costText = (cost: VoidCost, fee: bigint) =>
+  ({
+    fee: `cost the fee of ${amountText(fee)}`,
+    nothing: "cost nothing",
+    unknown: `may have cost the fee of ${amountText(fee)}`,
+  })[cost];
 
 /** The fork of the block that an open order's payment was last proven to be in. */
 export const certifiedFork = ({ state, outcome }: Entry) =>
   state === "sent" && (outcome?.status === "committed" || outcome?.status === "failed") ? outcome.block.fork : undefined;
 
-export function viewOf(entry: Entry, { working, fork, fee }: Facts): View {
+export function viewOf(entry: Entry, { working, fork, fee, voidCost, cancelAsked }: Facts): View {
   const { state, match, outcome } = entry;
   const certified = certifiedFork(entry);
   if (certified !== undefined && certified < fork)
@@ -50,10 +63,22 @@ export function viewOf(entry: Entry, { working, fork, fee }: Facts): View {
   if (certified !== undefined && outcome?.status === "committed") return ["Committed", "It is in a block, and not yet final."];
   if (certified !== undefined) return ["Failing", "The balance was too low. That is not yet final."];
   if (working && ["recorded", "lapsed", "held"].includes(state))
-    return ["Connecting", "It will be sent once a node answers.", "Cancel"];
+    return [
+      "Connecting",
+      `It will be sent if a node answers within ${signingMs / 1000} seconds, and otherwise waits for you.`,
+      "Cancel",
+    ];
   if (state === "cancelling")
-    return [views[state][0], `${views[state][1]} If not, the cancel costs the fee of ${amountText(fee)}.`];
-  if (state === "cancelled" && isVoid(outcome?.rival)) return [views[state][0], `The cancel cost the fee of ${amountText(fee)}.`];
+    return [
+      views[state][0],
+      `${views[state][1]} If not, the cancel costs the fee of ${amountText(fee)}, if the balance covers it.`,
+    ];
+  if (state === "paid" && cancelAsked) return [views[state][0], "The cancel came too late."];
+  if (state === "cancelled" && voidCost) return [views[state][0], `The cancel ${costText(voidCost, fee)}.`];
+  if (state === "lapsed" && voidCost) {
+    const [label, detail, ...actions] = views[state];
+    return [label, `${detail} Freeing its place for later payments ${costText(voidCost, fee)}.`, ...actions];
+  }
   if (state === "held" && match) {
     // A payment enters a block at most an hour before it expires.
     const earliest = new Date(Number(expiryOf(match) - 3600n) * 1000).toLocaleString();
@@ -70,11 +95,18 @@ export function viewOf(entry: Entry, { working, fork, fee }: Facts): View {
 }
 
 /** A call that ran out of time has not ended a payment that was sent, since the page calls again. */
-export function remarksOn({ state }: Entry, error: unknown): { waiting: string; problem: string } {
+export function remarksOn(entry: Entry, error: unknown): { waiting: string; problem: string } {
+  const { state } = entry;
   if (!error || ["paid", "dropped", "cancelled"].includes(state)) return { waiting: "", problem: "" };
   if (!(error instanceof GaveUp) || (state !== "sent" && state !== "cancelling"))
     return { waiting: "", problem: messageOf(error) };
+  if (certifiedFork(entry) !== undefined) return { waiting: "Still waiting for the anchor to make it final.", problem: "" };
   const answers = error.message.split("\n").slice(1).join("\n");
   const waiting = state === "sent" ? "Still waiting for its payment." : "Still waiting for the cancel, a payment of 0.";
   return { waiting: answers ? `${waiting} The nodes' last word on that:\n${answers}` : waiting, problem: "" };
+}
+
+export function timeOf({ payment, outcome }: Entry): string {
+  if (outcome?.place) return `in a block at ${new Date(Number(outcome.place.time)).toLocaleString()}`;
+  return payment ? `with an expiry of ${new Date(Number(expiryOf(payment)) * 1000).toLocaleString()}` : "";
 }

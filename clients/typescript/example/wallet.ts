@@ -13,24 +13,34 @@ const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 function takeOrders(client: Client, wallet: Wallet, orders: Orders): void {
   async function readPayee(text: string): Promise<string> {
     const address = parseAddress(text);
-    if (text.trim().endsWith(formatAddress(address)) || (await hasAccount(client, address))) return address;
+    if (text.trim().endsWith(formatAddress(address))) return address;
+    const found = await hasAccount(client, address);
+    if (found) return address;
+    const doubt = found === false ? "it has no account" : "no node answered whether it has an account";
     throw new Error(
-      `it has no checksum in its capital letters, and no account was found for it, so a slip would go unnoticed. Get it from the payee with its capitals, or check every digit and enter ${formatAddress(address)}`,
+      `it has no checksum in its capital letters, and ${doubt}, so a slip would go unnoticed. Get it from the payee with its capitals, or check every digit and enter ${formatAddress(address)}`,
     );
   }
   onSubmit(element("pay"), async (field) => {
     const to = await field("to", readPayee);
-    const amount = await field("amount", parseWhole);
+    const amount = await field("amount", parseAmount);
     const reference = await field("reference", (text) => (text.trim() ? parseWhole(text) : 0n));
     // No other tab may enter an order between the look at the book and the write to it.
     await navigator.locks.request(`kestrel-entering/${wallet.address}`, () => enter(wallet, orders, { to, amount, reference }));
   });
 }
 
+function parseAmount(text: string): bigint {
+  const amount = parseWhole(text);
+  if (amount === 0n) throw new Error("0 would pay nothing, and still cost the fee");
+  return amount;
+}
+
+/** Gives undefined if the nodes don't say. */
 const hasAccount = (client: Client, address: string) =>
   client.account(address, { signal: AbortSignal.timeout(balanceMs) }).then(
     ({ committed }) => committed.balance + committed.nonce > 0n,
-    () => false,
+    () => undefined,
   );
 
 /** Returns once the book has the order. From then on the list answers for it. */
@@ -57,20 +67,29 @@ async function watched(what: keyof typeof troubles, heading: string, work: Promi
     () => "",
     (error: unknown) => `${heading}: ${messageOf(error)}`,
   );
-  const text = Object.values(troubles).join("\n").trim();
-  if (element("trouble").textContent !== text) element("trouble").textContent = text;
+  show("trouble", Object.values(troubles).join("\n").trim());
 }
 
-async function showBalance(client: Client, address: string): Promise<void> {
-  const text = await client.balance(address, { signal: AbortSignal.timeout(balanceMs) }).then(
-    ({ balance }) => `Balance: ${amountText(balance)}`,
-    (error: unknown) => (error instanceof Unknown ? "This address has never been paid." : Promise.reject(error)),
+function show(id: string, text: string): void {
+  if (element(id).textContent !== text) element(id).textContent = text;
+}
+
+async function showFinalBalance(client: Client, address: string): Promise<void> {
+  const balance = await client.balance(address, { signal: AbortSignal.timeout(balanceMs) }).then(
+    ({ balance }) => balance,
+    (error: unknown) => (error instanceof Unknown ? 0n : Promise.reject(error)),
   );
-  if (element("balance").textContent !== text) element("balance").textContent = text;
+  show("balance", `Balance (final): ${amountText(balance)}`);
+}
+
+async function showCommittedBalance(client: Client, address: string, orders: Orders): Promise<void> {
+  const account = await client.account(address, { signal: AbortSignal.timeout(balanceMs) }).catch(() => undefined);
+  show("committed", `Committed, which a reset can undo: ${account ? amountText(account.committed.balance) : "not known now"}`);
+  if (account) orders.finalNonce = account.final.nonce;
 }
 
 /** Reads the balance when an event says that it may have changed. Events stop in an outage, so it also does so on a timer. */
-async function followBalance(client: Client, address: string): Promise<void> {
+async function followBalance(client: Client, address: string, orders: Orders): Promise<void> {
   let wake = () => {};
   void (async () => {
     for await (const { type } of client.events(address)) if (type === "payment" || type === "gap") wake();
@@ -79,7 +98,10 @@ async function followBalance(client: Client, address: string): Promise<void> {
     const changed = new Promise<void>((resolve) => {
       wake = resolve;
     });
-    await watched("balance", "The balance can't be read, and may be out of date", showBalance(client, address));
+    await Promise.all([
+      watched("balance", "The balance can't be read, and may be out of date", showFinalBalance(client, address)),
+      showCommittedBalance(client, address, orders),
+    ]);
     await Promise.race([changed, pause(balanceMs)]);
   }
 }
@@ -93,7 +115,7 @@ element("address").textContent = formatAddress(wallet.address);
 element("lock").onclick = lock;
 takeOrders(client, wallet, orders);
 element("opened").hidden = false;
-void followBalance(client, wallet.address);
+void followBalance(client, wallet.address, orders);
 void (async () => {
   for (; ; await pause(refreshMs)) await watched("book", "The orders can't be read", orders.refresh());
 })();

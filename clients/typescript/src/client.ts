@@ -13,6 +13,7 @@ import { Node } from "./node.js";
 import type { Outcome, Proven } from "./proof.js";
 import { type Firmness, presentOutcome, Wait } from "./receipts.js";
 import { Anything, Hash, type Header, type Hex, type Holding, type Payment, parsePayment, shaped, toJSON } from "./shapes.js";
+import { findUser } from "./survey.js";
 
 export interface Config {
   genesis: Genesis;
@@ -103,6 +104,11 @@ export class Client {
   /** Returns a payment's present outcome. It throws Unknown if every node lacks it. */
   async receipt(id: Hex, options: CallOptions = {}): Promise<Outcome> {
     return presentOutcome(this.chain, shaped(Hash, id, "the ID"), signalOf(options));
+  }
+
+  /** Returns the payment that used a sender's nonce, with its proven outcome. */
+  async byNonce(sender: Hex, nonce: bigint, options: CallOptions = {}): Promise<Proven> {
+    return findUser({ chain: this.chain, address: shaped(Hash, sender, "the address") }, nonce, false, signalOf(options));
   }
 
   /** Returns once a payment that anyone sent has an outcome that is proven that firm. Check its status. */

@@ -75,7 +75,12 @@ export class Pruned extends Error {
 }
 
 /** Asks each node once for a proof of the payment that used a nonce. */
-export async function findUser({ chain, address }: Desk, nonce: bigint, anchored: boolean, signal: AbortSignal): Promise<Proven> {
+export async function findUser(
+  { chain, address }: Pick<Desk, "chain" | "address">,
+  nonce: bigint,
+  anchored: boolean,
+  signal: AbortSignal,
+): Promise<Proven> {
   const { nodes, genesis } = chain;
   const silent = new Set(nodes.all);
   try {

@@ -1,11 +1,15 @@
 package test
 
 import (
+	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/client"
+	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/keys"
 )
@@ -146,6 +150,104 @@ func TestTheExampleSaysOnlyWhatIsTrue(t *testing.T) {
 	})
 }
 
+func TestTheExampleAccountsForEveryFeeAndWait(t *testing.T) {
+	t.Parallel()
+	net := devnettest.Start(t, time.Minute)
+	run, wait := exampleStories(t, net)
+	defer wait()
+
+	run("an outage states how long it tries, and is not taken for a missing account", func(d desk) {
+		d = d.load().unlock()
+		d.node.set(outage)
+		d.submit("pay", "to", strings.ToLower(payee), "amount", "5")
+		d.says("#pay .problem", "no node answered")
+		d.submit("pay", "to", payee)
+		d.says("#orders", "within 30 seconds")
+	})
+
+	run("a cancel that found the account empty cost nothing", func(d desk) {
+		d = d.load().unlock()
+		d.submit("pay", "to", payee, "amount", strconv.FormatUint(net.Manifest.Balance-net.Genesis.Fee, 10))
+		d.says("#orders", "PAID")
+		d.node.set(losingPosts)
+		d.submit("pay", "to", payee, "amount", "50")
+		d.says("#orders", "Sending")
+		d.press("Cancel")
+		d.says("#orders", "Cancelling")
+		d.MustReload().MustWaitLoad() // or a post that was already on its way could win
+		d.node.set(noFault)
+		d.says("#orders", "The cancel cost nothing")
+	})
+
+	run("an expired order shows the fee of the void that took its place", func(d desk) {
+		p := d.site.connect(d.t, net, d.wallet, d.node.url)
+		p.want(`wallet.sign({key: "k", to: bob, amount: 5n, expirySeconds: 1}).then((p) => (window.old = p, "signed"))`, "signed")
+		p.want(`wallet.sign({key: "behind", to: bob, amount: 7n}).then(() => "signed")`, "signed")
+		p.await(`Date.now() / 1000 > Number(kestrel.expiryOf(old)) + 1`)
+		must.Get(net.Client().Wallet(devnettest.Wallet(9)).Pay(net.Context, client.Order{To: devnettest.Wallet(8).Public(), Amount: 1}, client.Final))
+		p.want(`wallet.settle(old, "final").then(({reason}) => reason)`, "expired")
+		p.want(`wallet.cancel("k").then(({state}) => state)`, "cancelled")
+		p.want(`wallet.pay({key: "behind", to: bob, amount: 7n}, "final")`+status, "final")
+		d = d.load().unlock()
+		d.lists("7 PAID, 5 CANCELLED")
+		d.spent(7, 2)
+		d.says("#orders", "cost the fee of 1")
+	})
+
+	run("a row has its payment's ID and time, and 0 is not paid", func(d desk) {
+		d = d.load()
+		d.submit("setup", "anchor", net.Manifest.Anchor.API, "nodes", " , ", "seed", seedOf(d.wallet))
+		d.says("#setup .problem", "give at least one")
+		d = d.unlock()
+		d.submit("pay", "to", payee, "amount", "0")
+		d.says("#pay .problem", "Amount: 0 would pay nothing")
+		d.submit("pay", "amount", "5")
+		d.lists("5 PAID")
+		page := must.Get(net.Client().History(net.Context, client.Query{Account: devnettest.Wallet(d.wallet).Public()}))
+		receipt := page.Outcomes[0].Receipt
+		d.says("#orders", receipt.ID.String())
+		d.await(fmt.Sprintf(`orders.textContent.includes(new Date(%d).toLocaleString())`, receipt.Time))
+	})
+
+	run("a cancel that came too late says so", func(d desk) {
+		d = d.load().unlock()
+		d.node.set(func(w http.ResponseWriter, r *http.Request) bool {
+			return r.Method == http.MethodGet && strings.HasPrefix(r.URL.Path, "/v1/payments/") && outage(w, r)
+		})
+		d.submit("pay", "to", payee, "amount", "5")
+		d.spent(5, 1)
+		d.press("Cancel")
+		d.lists("5 Cancelling")
+		d.MustReload().MustWaitLoad()
+		d.node.set(noFault)
+		d.lists("5 PAID")
+		d.says("#orders", "The cancel came too late")
+	})
+}
+
+func TestTheExampleShowsWhatIsOnlyCommitted(t *testing.T) {
+	t.Parallel()
+	net := devnettest.Start(t, time.Minute)
+	run, wait := exampleStories(t, net)
+	defer wait()
+	run("a new key has both balances, and a reload finds its order committed", func(d desk) {
+		net.Hold()
+		key := keys.Generate()
+		must.Get(net.Client().Wallet(devnettest.Wallet(5)).Pay(net.Context, client.Order{To: key.Public(), Amount: 100}, client.Committed))
+		d = d.load()
+		d.submit("setup", "anchor", net.Manifest.Anchor.API, "nodes", d.node.url, "seed", fmt.Sprintf("%x", key.Seed()))
+		d.says("#committed", "100")
+		d.want(`balance.textContent`, "Balance (final): 0")
+		d.node.set(losingPosts)
+		d.submit("pay", "to", payee, "amount", "5")
+		d.lists("5 Sending")
+		d.MustReload().MustWaitLoad()
+		d.node.set(noFault)
+		d.lists("5 Committed")
+		d.says("#committed", "94")
+	})
+}
+
 func TestTheExampleWhileNothingBecomesFinal(t *testing.T) {
 	t.Parallel()
 	net := devnettest.Start(t, 2*time.Second)
@@ -158,6 +260,7 @@ func TestTheExampleWhileNothingBecomesFinal(t *testing.T) {
 		d.lists("5 Committed")
 		d.says("#orders", "Still waiting")
 		d.want(`orders.querySelector(".problem").textContent`, "")
+		d.want(`orders.querySelector(".waiting").textContent`, "Still waiting for the anchor to make it final.")
 
 		d.node.set(losingPosts)
 		d.submit("pay", "to", payee, "amount", "6")
