@@ -769,6 +769,7 @@ components:
         payment_wait_ms: {type: integer, description: "The longest that a sampled payment has been able to pay and has not, to within 5 s."}
         new_account_wait_ms: {type: integer, description: The same for payments that would open an account.}
         block_interval_ms: {type: integer}
+        epoch_ms: {type: integer}
         head_time: {type: integer, format: int64, description: "When the newest block reached this node's clients, or else when it started. While its ledger is behind, when the block after the newest known fell due."}
         voting_stake: {type: integer, format: int64, description: As at /v1/validators.}
         unseen_stake: {type: integer, format: int64, description: "That of the validators which are out of sight there, and not seen voting."}

@@ -27,6 +27,7 @@ type Overview struct {
 	// Now is this node's clock, to count down to a deadline by.
 	Now           chain.Time `json:"now"`
 	BlockInterval int64      `json:"block_interval_ms"`
+	EpochLength   int64      `json:"epoch_ms"`
 	// HeadTime is when this node's newest block reached its clients, or else when it started.
 	// While its ledger is behind, it is when the block after the newest known fell due.
 	HeadTime chain.Time `json:"head_time"`
@@ -121,6 +122,7 @@ func (s *server) look(ctx context.Context) (look, error) {
 	summary := s.summary()
 	o := Overview{
 		ChainID: s.chainID, Name: s.Genesis.Name, Node: s.Key, Now: chain.TimeOf(time.Now()), BlockInterval: s.Genesis.BlockInterval.Milliseconds(),
+		EpochLength: s.Genesis.Epoch.Milliseconds(),
 		FirstHeight: summary.FirstHeight, PendingPayments: s.History.Pending(), OrphanedPayments: summary.Orphaned,
 		HeadTime: chain.Time(s.vitals.head.Load()), AnchorHeard: chain.Time(s.Contact.anchorHeard.Load()), AnchorLead: s.Contact.anchorLead.Load(),
 	}

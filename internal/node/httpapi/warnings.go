@@ -101,8 +101,10 @@ func (o *Overview) proofsStalled() bool {
 func (o *Overview) anchorUnreachable() bool { return o.older(o.AnchorHeard, linkSilence) }
 
 func (o *Overview) judgeAnchoring(v verdict) {
-	// A healthy cluster anchors a registration in seconds, so one that has outlived its own epoch is late.
-	late := o.Deadline != 0 && (o.proofsStalled() || o.Deadline <= o.EpochEnds)
+	// A healthy cluster anchors a registration in seconds, but it may have come at the very end of its own epoch.
+	epoch := time.Duration(o.EpochLength) * time.Millisecond
+	outlived := o.Deadline <= o.EpochEnds && o.Deadline.Sub(o.Now) <= epoch-min(proofSilence, epoch/2)
+	late := o.Deadline != 0 && (o.proofsStalled() || outlived)
 	when := fmt.Sprintf("in %s", max(0, -o.since(o.Deadline)))
 	if o.Now > o.Deadline {
 		when = "as soon as the anchor ends the epoch"

@@ -30,9 +30,10 @@ func TestWarnings(t *testing.T) {
 		"slow blocks": {func(o *Overview, _ voters) {
 			o.BlockInterval, o.HeadTime, o.CheckpointTime = 20*second, now-19*second, now-19*second
 		}, ""},
-		"a new registration":            {func(o *Overview, _ voters) { o.Deadline = o.EpochEnds + 60*second }, ""},
-		"one in its last epoch":         {func(o *Overview, _ voters) { o.Deadline = o.EpochEnds }, "deadline_near"},
-		"a new one, and stalled proofs": {func(o *Overview, _ voters) { o.Deadline = o.EpochEnds + 60*second; stalledProofs(o) }, "deadline_near not_anchoring"},
+		"a new registration":              {func(o *Overview, _ voters) { o.Deadline = o.EpochEnds + 60*second }, ""},
+		"one from an epoch's last second": {func(o *Overview, _ voters) { o.EpochEnds, o.Deadline = now+58*second, now+58*second }, ""},
+		"one in its last epoch":           {func(o *Overview, _ voters) { o.Deadline = o.EpochEnds }, "deadline_near"},
+		"a new one, and stalled proofs":   {func(o *Overview, _ voters) { o.Deadline = o.EpochEnds + 60*second; stalledProofs(o) }, "deadline_near not_anchoring"},
 		"a second deadline in mid-reset": {func(o *Overview, v voters) { o.Fork, o.Deadline, v[1].LastVote = 1, o.EpochEnds, 0 },
 			"resetting deadline_near no_quorum"},
 		"a view that lags":                     {func(o *Overview, _ voters) { o.EpochEnds, o.FinalDue = now-4*second, now-5*second }, ""},
@@ -80,7 +81,7 @@ func TestWarnings(t *testing.T) {
 		"another's signing record":        {func(o *Overview, _ voters) { o.SignerFault = "x" }, "signer_fault"},
 		"an old failure":                  {func(o *Overview, _ voters) { o.LastFailure = now - 600*second }, ""},
 	} {
-		o := Overview{Now: now, Node: chain.Key{1}, BlockInterval: second, HeadTime: now, CheckpointTime: now - 6*second, Status: replica.Status{
+		o := Overview{Now: now, Node: chain.Key{1}, BlockInterval: second, EpochLength: 60 * second, HeadTime: now, CheckpointTime: now - 6*second, Status: replica.Status{
 			Ready: true, Voting: true, EpochEnds: now + 30*second, Stake: 56, TotalStake: 100,
 			Height: head, HeadHeight: head, Checkpoint: chain.Header{Height: head - 3},
 		}}

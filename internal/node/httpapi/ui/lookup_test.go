@@ -70,6 +70,12 @@ func TestLookingThingsUp(t *testing.T) {
 	page.see("#found", fmt.Sprintf(`DROPPED.*balance was less than the amount.*From%sTo%sAmount1,152,921,504,606,846,976Reference42Time%s UTC`,
 		keys.FormatAddress(payer.Public()), keys.FormatAddress(payee), time.UnixMilli(int64(overdraft.Receipt.Time)).UTC().Format(time.DateTime)))
 	page.shoot("payment")
+	for _, pasted := range []string{"ID: " + id, "paid " + id, "[" + id + "]", front.URL + "/#" + id} {
+		page.lookUp("x")
+		page.see("#found", "is not an ID")
+		page.lookUp(pasted)
+		page.see("#found", "DROPPED")
+	}
 
 	early := chain.Payment{From: payer.Public(), To: payee, Amount: 1, Nonce: 3, Expires: uint64(time.Now().Add(time.Hour).Unix())}
 	early.Sign(net.Client().ChainID(), payer)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"harbor.example/kestrel/api"
@@ -18,13 +19,14 @@ func TestAMissedResetStaysInItsCard(t *testing.T) {
 		"pending_payments": 0, "unanchored_payments": 0, "total_stake": 1, "validators": 1, "peers": 0, "last_reset": missed}
 	routes := http.NewServeMux()
 	routes.Handle("/", ui.Handler())
-	for path, answer := range map[string]any{"/v1/overview": overview, "/v1/resets": api.Resets{Resets: []api.PastReset{missed}}} {
+	for path, answer := range map[string]any{"/v1/overview": overview, "/v1/resets": api.Resets{Resets: slices.Repeat([]api.PastReset{missed}, 7)}} {
 		routes.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(answer) })
 	}
 	node := httptest.NewServer(routes)
 	defer node.Close()
 	page := openTab(t, chromium, node.URL)
 	page.see("#resets tr", "before .*at least 12at least 123")
+	page.see("#resets", "the last 6 of the 7")
 	for _, width := range []int{1280, 900, 390} {
 		got := page.MustSetViewport(width, 860, 1, false).MustEval(`() => document.documentElement.scrollWidth`).Int()
 		if got > width {

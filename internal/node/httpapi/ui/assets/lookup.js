@@ -5,10 +5,17 @@ import { showAccount, showBlock, showPayment } from "./views.js";
 // orNull turns "not here" into null, so that the next kind can be tried.
 const orNull = (path) => get(path).catch((error) => (["not_found", "gone"].includes(error.refusal) ? null : Promise.reject(error)));
 
+// onlyHash finds the one run of 64 hex digits in a label, brackets or a link.
+function onlyHash(text) {
+  const runs = new Set(text.toLowerCase().match(/[0-9a-f]+/g)?.filter((run) => run.length === 64));
+  return runs.size === 1 ? [...runs][0] : undefined;
+}
+
 // An ID, an address and a hash are all 64 hex digits, so the node is asked about each in turn.
 async function find({ typed, from }) {
   // Mail and chat wrap long IDs, quote them, and put invisible marks in them.
-  const text = typed.replace(/[\s\p{Cf}\p{Quotation_Mark}`,<>()]/gu, "").replace(/^(0x|#)|[.;]$/gi, "").toLowerCase();
+  const joined = typed.replace(/[\s\p{Cf}\p{Quotation_Mark}`,<>()]/gu, "").replace(/^(0x|#)|[.;]$/gi, "").toLowerCase();
+  const text = onlyHash(typed) ?? onlyHash(joined) ?? joined;
   if (!text) return [];
   if (/^\d{1,19}$/.test(text)) return showBlock(await get(`v1/blocks/${text}`), Number(from) || 0);
   if (!/^[0-9a-f]{64}$/.test(text)) return [note(`“${typed.slice(0, 100)}” is not an ID, an address or a hash, which are 64 hex digits, nor a height.`)];

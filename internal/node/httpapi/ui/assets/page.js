@@ -89,7 +89,8 @@ function drawResets() {
     atLeast(r) + number(r.last_discarded + 1 - r.first_discarded),
     atLeast(r) + number(r.payments_rolled_back),
   ]);
-  fill("resets", rows.length ? table(["When", "Fork", "Blocks", "Payments"], rows) : note("This node has seen none."));
+  fill("resets", rows.length ? table(["When", "Fork", "Blocks", "Payments"], rows) : note("This node has seen none."),
+    ...(resets.length > rows.length ? [note(`These are the last ${rows.length} of the ${number(resets.length)} that this node lists.`)] : []));
 }
 
 async function refresh() {
