@@ -91,3 +91,8 @@ func (p *AccountProof) Verify(root Hash, address Key) (Account, error) {
 	}
 	return p.Accounts[at], nil
 }
+
+// Index returns the place in the ledger of an address that the proof holds.
+func (p *AccountProof) Index(address Key) uint32 {
+	return uint32(p.Leaf*LeafAccounts) + uint32(slices.Index(p.Addresses, address))
+}

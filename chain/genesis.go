@@ -16,7 +16,9 @@ type Genesis struct {
 	FeeAccount    Key
 	MaxValidators int
 	// MaxBatch is the most payments that one batch may hold.
-	MaxBatch   int
+	MaxBatch int
+	// OrderTable is how many orders the ledger remembers, or 0 for the default.
+	OrderTable int
 	Validators []Validator
 	// LedgerRoot commits to the opening balances, which only nodes need.
 	LedgerRoot Hash
@@ -28,10 +30,14 @@ func (g *Genesis) Set() *Set { return NewSet(g.Validators, g.MaxValidators) }
 // ChainID commits to everything in genesis but peer addresses. It sorts the
 // validators, so callers keep the result.
 func (g *Genesis) ChainID() Hash {
-	return Digest("kestrel/genesis/v1",
+	id := Digest("kestrel/genesis/v1",
 		[]Hash{sha256.Sum256([]byte(g.Name)), Hash(g.Anchor), Hash(g.FeeAccount), g.LedgerRoot,
 			NewSet(g.Validators, len(g.Validators)).Hash()},
 		uint64(g.Time), uint64(g.Epoch), uint64(g.BlockInterval), g.Fee, uint64(g.MaxValidators), uint64(g.MaxBatch))
+	if g.OrderTable != 0 {
+		return Digest("kestrel/genesis/orders/v1", []Hash{id}, uint64(g.OrderTable))
+	}
+	return id
 }
 
 // Batch returns the empty batch that the batch chain starts from.

@@ -72,3 +72,46 @@ func (p *Payment) CheckForm() error {
 	}
 	return nil
 }
+
+// Excludes reports whether p, by entering a batch dated at, shows that a different payment has not entered and never can.
+func (p *Payment) Excludes(other *Payment, at Time, paid bool) (Reason, bool) {
+	next, converts := p.Converts()
+	switch {
+	case p.From != other.From:
+		return "", false
+	case other.Kind() == KindNonce && converts:
+		return ReasonConverted, other.Nonce >= next
+	case !other.Kind().NamesOrder() && other.ExpiredAt(at):
+		return ReasonExpired, p.Nonce == other.Nonce
+	case !other.Kind().NamesOrder():
+		return ReasonReplaced, p.Nonce == other.Nonce
+	}
+	// Had the other entered first, it would have kept p out, unless that was before p's since.
+	return p.Outcome(paid).rivalsReason(), p.Kind().NamesOrder() && p.OrderKey() == other.OrderKey() &&
+		p.Since() <= other.Since() && other.Since() <= at.Seconds()
+}
+
+// Outcome returns what a payment whose kind NamesOrder makes of its order. A void or a stop works even if it can't pay the fee.
+func (p *Payment) Outcome(paid bool) Outcome {
+	switch kind := p.Kind(); {
+	case kind == KindStop:
+		return OrderStopped
+	case kind == KindVoid:
+		return OrderVoided
+	case paid:
+		return OrderPaid
+	}
+	return OrderFailed
+}
+
+// rivalsReason says why the order's other payments are dropped.
+func (o Outcome) rivalsReason() Reason {
+	switch o {
+	case OrderPaid:
+		return ReasonAlreadyPaid
+	case OrderVoided:
+		return ReasonCancelled
+	default:
+		return ReasonReplaced
+	}
+}

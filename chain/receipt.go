@@ -26,9 +26,11 @@ const (
 	ReasonInsufficientFunds Reason = "insufficient_funds"
 	ReasonReplaced          Reason = "replaced"
 	ReasonExpired           Reason = "expired"
-	ReasonStopped           Reason = "stopped"   // a stop ended its series
-	ReasonTooOld            Reason = "too_old"   // the ledger no longer remembers the orders since its date
-	ReasonConverted         Reason = "converted" // its key converted to orders after it was signed
+	ReasonAlreadyPaid       Reason = "already_paid" // another payment paid its order
+	ReasonCancelled         Reason = "cancelled"    // a void took its order
+	ReasonStopped           Reason = "stopped"      // a stop ended its series
+	ReasonTooOld            Reason = "too_old"      // the ledger no longer remembers the orders since its date
+	ReasonConverted         Reason = "converted"    // its key converted to orders after it was signed
 )
 
 // These say why a payment is still pending at the node that it was posted to.

@@ -46,6 +46,7 @@ func Difference(was, is *chain.Genesis) string {
 	compare("fee_account", was.FeeAccount, is.FeeAccount)
 	compare("max_validators", was.MaxValidators, is.MaxValidators)
 	compare("max_batch", was.MaxBatch, is.MaxBatch)
+	compare("order_table", was.OrderTable, is.OrderTable)
 	compare("ledger_root", was.LedgerRoot, is.LedgerRoot)
 	if chain.NewSet(was.Validators, len(was.Validators)).Hash() != chain.NewSet(is.Validators, len(is.Validators)).Hash() {
 		changes = append(changes, "the validators' keys or stakes differ")

@@ -16,6 +16,9 @@ import (
 // maxBatchLimit holds two seconds at 500,000 payments a second, and keeps a batch under 170 MB.
 const maxBatchLimit = 1 << 20
 
+// maxOrderTable holds 20 minutes at over 800,000 orders a second, in about 30 GB.
+const maxOrderTable = 1 << 30
+
 const nfc = "NFC"
 
 type genesisFile struct {
@@ -30,6 +33,7 @@ type genesisFile struct {
 	FeeAccount    chain.Key          `toml:"fee_account"`
 	MaxValidators int                `toml:"max_validators" comment:"The set is this many of the largest stakes."`
 	MaxBatch      int                `toml:"max_batch" comment:"The most payments in one batch."`
+	OrderTable    int                `toml:"order_table,omitempty" comment:"How many orders the ledger remembers."`
 	LedgerRoot    chain.Hash         `toml:"ledger_root" comment:"The Merkle root of the opening balances in the accounts file."`
 	Validators    []genesisValidator `toml:"validators"`
 }
@@ -47,7 +51,7 @@ func Marshal(path string, g *chain.Genesis) ([]byte, error) {
 	f := genesisFile{
 		Version: tomlfile.Version, Name: g.Name, Time: time.UnixMilli(int64(g.Time)).UTC(), Anchor: g.Anchor,
 		Epoch: tomlfile.Duration{Duration: g.Epoch}, BlockInterval: tomlfile.Duration{Duration: g.BlockInterval}, Fee: g.Fee, FeeAccount: g.FeeAccount,
-		MaxValidators: g.MaxValidators, MaxBatch: g.MaxBatch, LedgerRoot: g.LedgerRoot,
+		MaxValidators: g.MaxValidators, MaxBatch: g.MaxBatch, OrderTable: g.OrderTable, LedgerRoot: g.LedgerRoot,
 	}
 	for _, v := range g.Validators {
 		f.Validators = append(f.Validators, genesisValidator{v.Key, v.Stake, v.Address, v.Address == ""})
@@ -69,7 +73,7 @@ func Read(path string) (*chain.Genesis, error) {
 	g := &chain.Genesis{
 		Name: f.Name, Time: chain.TimeOf(f.Time), Anchor: f.Anchor,
 		Epoch: f.Epoch.Duration, BlockInterval: f.BlockInterval.Duration, Fee: f.Fee, FeeAccount: f.FeeAccount,
-		MaxValidators: f.MaxValidators, MaxBatch: f.MaxBatch, LedgerRoot: f.LedgerRoot,
+		MaxValidators: f.MaxValidators, MaxBatch: f.MaxBatch, OrderTable: f.OrderTable, LedgerRoot: f.LedgerRoot,
 	}
 	for _, v := range f.Validators {
 		g.Validators = append(g.Validators, chain.Validator{Key: v.Key, Stake: v.Stake, Address: v.Address})
@@ -94,6 +98,7 @@ func (f *genesisFile) Check(c *tomlfile.Checker) {
 	c.Key("fee_account", f.FeeAccount)
 	tomlfile.Between(c, "max_validators", f.MaxValidators, 1, chain.MaxSetSize)
 	tomlfile.Between(c, "max_batch", f.MaxBatch, 1, maxBatchLimit)
+	tomlfile.Between(c, "order_table", f.OrderTable, 0, maxOrderTable)
 	c.That(!f.LedgerRoot.IsZero(), "ledger_root", "is missing; want 64 hex digits")
 	c.That(len(f.Validators) > 0, "validators", "is missing; want at least one [[validators]] table")
 	seen := map[chain.Key]bool{}

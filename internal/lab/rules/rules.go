@@ -4,10 +4,14 @@ package rules
 
 import "harbor.example/kestrel/chain"
 
-// Charge uses a payment's nonce, and takes its amount and the fee if the sender has both.
+// Charge uses a payment's nonce or counts its order, and takes its amount and the fee if the sender has both.
 // It reports whether the payment paid. The caller then credits the payee and the fee account.
 func Charge(sender *chain.Account, p *chain.Payment, fee uint64) (paid bool) {
-	sender.Nonce = max(sender.Nonce, p.Nonce+1)
+	if _, isOrder := ReadOrder(p); isOrder {
+		count(sender)
+	} else {
+		sender.Nonce = max(sender.Nonce, p.Nonce+1)
+	}
 	if sender.Balance < fee || sender.Balance-fee < p.Amount {
 		return false
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"unsafe"
 
@@ -12,22 +13,37 @@ import (
 type delta struct {
 	balance uint64
 	index   uint32
-	nonce   uint32
+	// nonce counts payments, under the two flags of a conversion.
+	nonce uint32
+}
+
+// flagShift moves an account's flags to the top of a delta's nonce.
+const flagShift = 21
+
+func (d *delta) nonces() uint64 {
+	const count = chain.UsedNoncesFlag>>flagShift - 1
+	return uint64(d.nonce&count) | uint64(d.nonce&^count)<<flagShift
 }
 
 func (d *delta) addTo(account *chain.Account) {
 	account.Balance += d.balance
-	account.Nonce += uint64(d.nonce)
+	account.Nonce += d.nonces()
 }
 
-// A Change is what one batch does to the accounts. It never changes once made.
+// A Change is what one batch does to the ledger. It never changes once made.
 type Change struct {
 	deltas []delta // by rising index
 	opened []chain.Key
+	// These are the tables before and after it. Both are nil if the batch has no orders.
+	ordersBefore, orders *OrderTable
+	// copiedRecords counts those of the span that it extended, which the next batch may copy again.
+	copiedRecords int
 }
 
 // Bytes returns about how much memory the change holds.
-func (c *Change) Bytes() int { return 128 + 16*cap(c.deltas) + 32*cap(c.opened) }
+func (c *Change) Bytes() int {
+	return 128 + 16*cap(c.deltas) + 32*cap(c.opened) + recordBytes*c.copiedRecords
+}
 
 // Apply makes a change that was worked out on the same accounts. If the change
 // was also previewed, passing that saves hashing it again; preview may be nil.
@@ -43,7 +59,7 @@ func (s *State) Apply(batch chain.BatchRef, change *Change, preview *Preview) {
 		d := &change.deltas[i]
 		d.addTo(s.accounts.at(int(d.index)))
 	}
-	s.at = batch
+	s.at, s.orders = batch, cmp.Or(change.orders, s.orders)
 	s.mu.Unlock()
 
 	s.names.resize(s.Len() / chain.LeafAccounts)
@@ -83,14 +99,17 @@ func (s *State) lenBefore(changes []*Change) int {
 	return count
 }
 
-// subtract takes changes off the accounts that the state has.
+// subtract takes changes off the table, and off the accounts that the state has. They may be in any order.
 func (s *State) subtract(changes []*Change) {
 	for _, change := range changes {
+		if change.orders != nil && change.ordersBefore.olderThan(s.orders) {
+			s.orders = change.ordersBefore
+		}
 		for _, d := range change.deltas {
 			if index := int(d.index); index < s.Len() {
 				account := s.accounts.at(index)
 				account.Balance -= d.balance
-				account.Nonce -= uint64(d.nonce)
+				account.Nonce -= d.nonces()
 				s.tree.markDirty(index / chain.LeafAccounts)
 			}
 		}
@@ -116,7 +135,7 @@ func (s *State) LeapTo(batch chain.BatchRef, branch *State, since func(branchAt 
 	s.own.add(branch.addresses(nil, had, count))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.at = batch
+	s.at, s.orders = batch, branch.orders
 	s.accounts.resize(count)
 	s.names.resize(count / chain.LeafAccounts)
 	s.copyLeaves(branch, had/chain.LeafAccounts)

@@ -77,7 +77,7 @@ func TestPlacesLeadToTheSendersOwnAccounts(t *testing.T) {
 	for i := range payments[:50] {
 		e := branch.Begin(now)
 		e.Run(branch, payments[i:i+1], nil, func(int, bool, string) bool { return true })
-		branch.Apply(chain.BatchRef{Seq: uint64(i + 1)}, e.End(), nil)
+		branch.Apply(chain.BatchRef{Seq: uint64(i + 1)}, e.End(0), nil)
 	}
 	for i, got := range branch.Senders(len(payments), func(i int) (*chain.Key, Places) { return &payments[i].From, places[i] }) {
 		want, exists, _ := branch.Account(payments[i].From)

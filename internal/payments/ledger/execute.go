@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
 )
 
 const (
@@ -19,11 +20,18 @@ const (
 type Rules struct {
 	Fee        uint64
 	FeeAccount chain.Key
+	// OrderTable is how many records the table of orders keeps, or 0 for DefaultOrderTable.
+	OrderTable int
 }
 
 // Timely reports whether a batch dated at may hold the payment.
 func Timely(p *chain.Payment, at chain.Time) bool {
-	return !p.ExpiredAt(at) && p.Expiry()-at.Seconds() <= uint64((chain.MaxExpiry+ExpirySkew)/time.Second)
+	return !p.ExpiredAt(at) && p.Expiry()-at.Seconds() <= uint64((chain.MaxExpiry+ExpirySkew)/time.Second) && !Early(p, at)
+}
+
+// Early reports that a payment names an order, and that its since lies after a batch dated at.
+func Early(p *chain.Payment, at chain.Time) bool {
+	return p.Kind().NamesOrder() && p.Since() > at.Seconds()
 }
 
 // Execute checks that every payment in a batch may enter it and has the result
@@ -78,7 +86,7 @@ func (s *State) ExecuteLocated(l Located) (*Change, error) {
 		e.Abandon()
 		return nil, err
 	}
-	return e.End(), nil
+	return e.End(batch.Header.Time), nil
 }
 
 // An Execution runs one batch's payments as they come, and changes no state.
@@ -86,9 +94,10 @@ type Execution struct {
 	// Ration, unless it is nil, keeps out the payments that are beyond it. It may change between calls of Run.
 	Ration *Ration
 
-	rules Rules
-	at    chain.Time
-	own   *overlay
+	rules  Rules
+	at     chain.Time
+	own    *overlay
+	orders recentOrders
 	// size counts the accounts so far, and newcomers has the indexes of those opened.
 	size      int
 	newcomers map[chain.Key]int
@@ -105,7 +114,8 @@ type Execution struct {
 // Begin starts a batch dated at, which follows the state.
 func (s *State) Begin(at chain.Time) *Execution {
 	return &Execution{
-		rules: s.rules, at: at, own: newOverlay(s.Len()), size: s.Len(), newcomers: map[chain.Key]int{}, feeIndex: s.find(&s.rules.FeeAccount),
+		rules: s.rules, at: at, own: newOverlay(s.Len()), orders: recentOrders{table: s.orders},
+		size: s.Len(), newcomers: map[chain.Key]int{}, feeIndex: s.find(&s.rules.FeeAccount),
 	}
 }
 
@@ -123,14 +133,29 @@ func (e *Execution) Run(s *State, payments []chain.Payment, places []Places, rep
 	}
 }
 
-// End returns what the payments did, and uses the execution up.
-func (e *Execution) End() *Change {
+// End returns what the payments did, and uses the execution up. The batch is dated at,
+// which may differ from the time that it began with if all that entered are Timely at both.
+func (e *Execution) End(at chain.Time) *Change {
 	e.creditFees()
-	return &Change{deltas: e.own.drain(), opened: e.opened}
+	change := &Change{opened: e.opened}
+	if e.orders.fresh == nil {
+		change.deltas = e.own.drain()
+		return change
+	}
+	before, second, size := e.orders.table, at.Seconds(), e.rules.TableSize()
+	open := before.openSpan(second, size)
+	change.ordersBefore, change.copiedRecords = before, len(open.records)
+	cores.Beside(len(e.orders.fresh.records) >= subtreeRecords, func() { change.deltas = e.own.drain() }, func() {
+		change.orders = before.extend(open, e.orders.fresh.drain(second, open.Start), second, size)
+	})
+	return change
 }
 
 // Abandon uses the execution up, and frees its memory for the next one.
-func (e *Execution) Abandon() { e.own.release() }
+func (e *Execution) Abandon() {
+	e.own.release()
+	e.orders.fresh.release()
+}
 
 // lookUp finds a window's accounts together, because their cache misses are most of the cost.
 func (e *Execution) lookUp(s *State, payments []chain.Payment, places []Places) {
@@ -147,6 +172,9 @@ func (e *Execution) lookUp(s *State, payments []chain.Payment, places []Places) 
 		s.shared.confirm(addresses[:len(found)], found)
 	}
 	s.findRest(addresses[:len(found)], found)
+	for i := range payments {
+		e.orders.prefetch(&payments[i], found[2*i])
+	}
 	e.prefetch(s, found)
 	e.own.prefetch(found)
 }
@@ -169,14 +197,14 @@ func (e *Execution) prefetch(s *State, found []int) (unused uint64) {
 func (e *Execution) enter(s *State, p *chain.Payment, i int) (paid bool, refusal string) {
 	from, to := e.resolve(e.found[2*i], &p.From), e.resolve(e.found[2*i+1], &p.To)
 	if from == absent {
-		return false, "its sender has no account"
+		return false, NoSender.String()
 	}
 	if !Timely(p, e.at) {
-		return false, "it has expired, or expires too far ahead"
+		return false, "it has expired, or is dated too far ahead"
 	}
 	account := e.account(s, from)
-	if account.Nonce != p.Nonce {
-		return false, "its nonce is not the sender's next"
+	if standing := e.orders.standing(p, account, uint32(from)); standing != Ready {
+		return false, standing.String()
 	}
 	cost, overflow := bits.Add64(p.Amount, e.rules.Fee, 0)
 	pays := overflow == 0 && account.Balance >= cost && (to != absent || e.size < MaxAccounts)
@@ -185,6 +213,10 @@ func (e *Execution) enter(s *State, p *chain.Payment, i int) (paid bool, refusal
 	}
 	sender := e.own.touch(uint32(from))
 	sender.nonce++
+	if p.Kind() != chain.KindNonce {
+		sender.nonce += uint32(conversionFlags(account) >> flagShift)
+		e.record(uint32(from), p, pays)
+	}
 	if !pays {
 		return false, ""
 	}
@@ -196,6 +228,24 @@ func (e *Execution) enter(s *State, p *chain.Payment, i int) (paid bool, refusal
 	e.own.touch(uint32(to)).balance += p.Amount
 	e.fees += e.rules.Fee
 	return true, ""
+}
+
+// conversionFlags returns what an account's nonce gains, besides one, by a payment that names an order.
+func conversionFlags(account chain.Account) uint64 {
+	switch {
+	case account.Converted():
+		return 0
+	case account.UsedNonces():
+		return chain.ConvertedFlag | chain.UsedNoncesFlag
+	}
+	return chain.ConvertedFlag
+}
+
+func (e *Execution) record(sender uint32, p *chain.Payment, paid bool) {
+	if e.orders.fresh == nil {
+		e.orders.fresh = freshPool.Get().(*freshOrders)
+	}
+	e.orders.fresh.add(sender, p, paid)
 }
 
 func (e *Execution) resolve(found int, address *chain.Key) int {

@@ -10,15 +10,15 @@ type Frozen struct {
 	Hashes []chain.Hash
 }
 
-// Freeze copies the balances and nonces. It shares the addresses, which never change.
+// Freeze copies the balances and nonces. It shares the addresses and the orders, which never change.
 func (s *State) Freeze(runSize uint64) *Frozen {
 	s.refresh()
 	f := &Frozen{
-		state: &State{accounts: s.accounts.clone(), shared: s.shared, own: s.own, sharedLen: s.sharedLen},
-		runs:  Runs{Total: uint64(s.Len()), Size: runSize},
+		state: &State{accounts: s.accounts.clone(), orders: s.orders, shared: s.shared, own: s.own, sharedLen: s.sharedLen},
+		runs:  s.Runs(runSize),
 	}
 	for i := range f.runs.Count() {
-		f.Hashes = append(f.Hashes, s.tree.node(f.runs.level(), int(i)))
+		f.Hashes = append(f.Hashes, s.runHash(f.runs, i))
 	}
 	return f
 }
@@ -28,8 +28,7 @@ func (f *Frozen) Runs() Runs { return f.runs }
 
 // Run is State.Run.
 func (f *Frozen) Run(buf []byte, r Runs, i uint64) ([]byte, chain.Hash) {
-	buf, _ = f.state.Run(buf, r, i)
-	return buf, f.Hashes[i]
+	return f.state.appendRun(buf, r, i), f.Hashes[i]
 }
 
 // Graft makes a branch one of another trunk, from whose state its own descends. That trunk must not change meanwhile.

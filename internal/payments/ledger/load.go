@@ -8,6 +8,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
+	"harbor.example/kestrel/internal/base/hugepages"
 )
 
 // A Wallet is an opening balance.
@@ -58,11 +59,14 @@ func Blank(rules Rules, at chain.BatchRef) *State {
 	return &State{rules: rules, at: at, shared: &directory{}, own: &directory{}}
 }
 
-// A Loader collects a state's accounts.
+// A Loader collects a state's accounts and orders.
 type Loader struct {
 	addresses column[chain.Key]
 	accounts  column[chain.Account]
 	supply    uint64
+	outline   *Outline
+	// records has those of each span.
+	records [][]chain.PackedRecord
 }
 
 func (l *Loader) add(address chain.Key, account chain.Account) error {
@@ -82,6 +86,16 @@ func (l *Loader) add(address chain.Key, account chain.Account) error {
 // SetRun takes run i in the form that State.Run gives. The caller checks the runs against a root.
 // Room is made only up to that run, since a false root can claim any Total.
 func (l *Loader) SetRun(r Runs, i uint64, run []byte) {
+	if l.outline == nil {
+		l.outline, l.records = r.Orders, make([][]chain.PackedRecord, len(r.Orders.spans()))
+	}
+	if at, ok := r.recordRun(i); ok {
+		if count := int(r.Orders.Spans[at.span].Span.Count); l.records[at.span] == nil {
+			l.records[at.span] = hugepages.Make[chain.PackedRecord](count, count)
+		}
+		chain.DecodeRecords(l.records[at.span][at.from:at.end], run)
+		return
+	}
 	if _, end := r.bounds(i); end > l.accounts.len {
 		l.addresses.resize(end)
 		l.accounts.resize(end)
@@ -96,6 +110,9 @@ func (l *Loader) SetRun(r Runs, i uint64, run []byte) {
 
 // Run appends run i to buf. It only reads, so it may run beside Load.
 func (l *Loader) Run(buf []byte, r Runs, i uint64) []byte {
+	if at, ok := r.recordRun(i); ok {
+		return chain.AppendRecords(buf, l.records[at.span][at.from:at.end]...)
+	}
 	for at, end := r.bounds(i); at < end; {
 		accounts := l.accounts.span(at, end)
 		buf, at = appendAccounts(buf, l.addresses.span(at, end), accounts), at+len(accounts)
@@ -108,6 +125,7 @@ func (l *Loader) Run(buf []byte, r Runs, i uint64) []byte {
 func (l *Loader) Load(rules Rules, at chain.BatchRef) (*State, error) {
 	own := &directory{addresses: l.addresses.sharingPages()}
 	s := &State{rules: rules, at: at, accounts: l.accounts.sharingPages(), shared: &directory{}, own: own}
+	s.orders = l.outline.table(l.records)
 	s.names.resize(s.Len() / chain.LeafAccounts)
 	for leaf := range leafCount(s.Len()) {
 		s.tree.markDirty(leaf)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -21,7 +22,7 @@ func open(t must.Test, m *ledgertest.Model) *State {
 	for _, address := range m.Order[:len(m.Order)-1] { // Open adds the fee account
 		wallets = append(wallets, Wallet{address, m.Accounts[address].Balance})
 	}
-	s, err := Open(Wallets(wallets), Rules{m.Fee, ledgertest.FeeAccount}, chain.BatchRef{})
+	s, err := Open(Wallets(wallets), Rules{m.Fee, ledgertest.FeeAccount, m.OrderTable}, chain.BatchRef{})
 	if err != nil {
 		t.Fatalf("%v", err)
 	}
@@ -84,13 +85,29 @@ func selected(s *State, candidates []chain.Payment, at chain.Time, limit int) (b
 			return len(body) < limit*chain.EntrySize
 		})
 	}
-	return body, e.End()
+	return body, e.End(at)
+}
+
+// pause returns the time between two batches, which is now and then enough to end a span or to outlive one.
+func pause(rng *rand.Rand) time.Duration {
+	if rng.IntN(8) == 0 {
+		return time.Duration(1+rng.IntN(3)*11) * time.Hour
+	}
+	return time.Duration(rng.IntN(2000)) * time.Millisecond
 }
 
 func grow(t must.Test, rng *rand.Rand, s *State, m *ledgertest.Model, most int) step {
+	now := max(now, m.Time).Add(pause(rng))
 	candidates := m.Traffic(rng, rng.IntN(most+1), now)
 	limit := rng.IntN(2*most + 1)
 	after, wantBody := m.Next(candidates, now, limit)
+	for i, standing := range s.Standings(len(candidates), func(i int) *chain.Payment { return &candidates[i] }) {
+		p := &candidates[i]
+		sender, exists := m.Accounts[p.From]
+		if refusal := m.Orders.Refusal(sender, p, now.Seconds()); (standing == Ready && Timely(p, now)) != (exists && refusal == "") {
+			t.Fatalf("%+v: %s, but the model says %q", p, standing, refusal)
+		}
+	}
 	body, change := selected(s, candidates, now, limit)
 	if !bytes.Equal(body, wantBody) {
 		t.Fatalf("selected %d bytes that differ from the model's %d", len(body), len(wantBody))
@@ -147,7 +164,11 @@ func (w *walk) checkRoots(t must.Test) {
 
 func TestTrunkAndBranchFollowTheModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		w := newWalk(t, ledgertest.NewModel(rapid.IntRange(0, 140).Draw(t, "wallets"), 1000, rapid.Uint64Range(0, 3).Draw(t, "fee")))
+		m := ledgertest.NewModel(rapid.IntRange(0, 140).Draw(t, "wallets"), 1000, rapid.Uint64Range(0, 3).Draw(t, "fee"))
+		if rapid.Bool().Draw(t, "orders") {
+			m.WithOrders(rapid.SampledFrom([]int{3, 100, 20_000}).Draw(t, "table"))
+		}
+		w := newWalk(t, m)
 		t.Repeat(map[string]func(*rapid.T){"move": func(t *rapid.T) {
 			w.move(t, rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 1)), 150)
 		}})
@@ -160,7 +181,7 @@ func TestLargeLedgersFollowTheModel(t *testing.T) {
 	for _, wallets := range []int{pageLen - 300, 4*pageLen - 1} {
 		t.Run(fmt.Sprint(wallets), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(uint64(wallets), 2))
-			w := newWalk(t, ledgertest.NewModel(wallets, 1000, 1))
+			w := newWalk(t, ledgertest.NewModel(wallets, 1000, 1).WithOrders(wallets/4))
 			for range 25 {
 				w.move(t, rng, 6000)
 			}

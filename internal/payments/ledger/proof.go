@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"slices"
 
 	"harbor.example/kestrel/chain"
@@ -15,8 +16,48 @@ func (s *State) Prove(address chain.Key) (chain.AccountProof, bool) {
 	}
 	s.Root()
 	leaf := index / chain.LeafAccounts
+	path := s.tree.path(leaf)
+	if s.orders != nil {
+		path = append(path, s.orders.annex().Hash())
+	}
 	return chain.AccountProof{
-		Total: uint64(s.Len()), Leaf: uint64(leaf), Accounts: slices.Clone(s.leaf(leaf)), Path: s.tree.path(leaf),
+		Total: uint64(s.Len()), Leaf: uint64(leaf), Accounts: slices.Clone(s.leaf(leaf)), Path: path,
 		Addresses: s.addresses(nil, leaf*chain.LeafAccounts, (leaf+1)*chain.LeafAccounts),
 	}, true
+}
+
+// maxProofLeaves keeps a proof's JSON under about 5 MB.
+const maxProofLeaves = 1 << 13
+
+var (
+	// ErrForgotten means that a proof would need records that this node has let go. Another node may still have them.
+	ErrForgotten = errors.New("this node no longer has the ledger's orders from that time")
+	// ErrProofTooLarge means that the ranges of a proof must be asked for in parts.
+	ErrProofTooLarge = errors.New("the ranges hold too many orders for one proof")
+)
+
+// Prove shows a payer's records in some ranges from a second on. account must be the payer's proof from the table's state.
+func (t *OrderTable) Prove(account chain.AccountProof, payer chain.Key, since uint64, ranges ...chain.OrderRange) (chain.OrderProof, error) {
+	if t == nil {
+		return chain.OrderProof{Account: account}, nil
+	}
+	index, first := account.Index(payer), len(t.spans)
+	if account.Accounts[index%chain.LeafAccounts].Converted() && len(ranges) > 0 { // otherwise the account alone is the proof
+		if t.before.Records > 0 && t.before.Last >= since {
+			return chain.OrderProof{}, ErrForgotten
+		}
+		for first > 0 && t.spans[first-1].Last >= since {
+			first--
+		}
+	}
+	table := &chain.TableProof{Before: t.trail(first), Spans: []chain.SpanProof{}, Floor: t.floor, KeptSpans: uint64(len(t.kept()))}
+	room := maxProofLeaves
+	for _, s := range t.spans[first:] {
+		proof, fits := s.prove(index, ranges, room)
+		if !fits {
+			return chain.OrderProof{}, ErrProofTooLarge
+		}
+		table.Spans, room = append(table.Spans, proof), room-len(proof.Shown)
+	}
+	return chain.OrderProof{Account: account, Table: table}, nil
 }

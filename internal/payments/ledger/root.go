@@ -15,7 +15,7 @@ func leafCount(accounts int) int { return (accounts + chain.LeafAccounts - 1) / 
 // has changed since the last call.
 func (s *State) Root() chain.Hash {
 	s.refresh()
-	return chain.LedgerRoot(s.tree.top(), uint64(s.Len()))
+	return chain.LedgerRoot(s.orders.annex().Above(s.tree.top()), uint64(s.Len()))
 }
 
 func (s *State) refresh() {
@@ -41,7 +41,8 @@ func (s *State) Preview(change *Change) *Preview {
 		}
 	}
 	p := s.tree.plan(leaves, func(leaves []uint32, hashes []chain.Hash) { s.hashLeaves(leaves, change, hashes) })
-	return &Preview{Root: chain.LedgerRoot(p.top(), uint64(size)), patch: p}
+	annex := cmp.Or(change.orders, s.orders).annex()
+	return &Preview{Root: chain.LedgerRoot(annex.Above(p.top()), uint64(size)), patch: p}
 }
 
 // hashLeaves hashes leaves as they would be after change. They are rising, and include all that it touches.

@@ -43,7 +43,7 @@ func TestPaymentRules(t *testing.T) {
 		"expires too late":  {payment: chain.Payment{From: alice, To: bob, Expires: second + 3661}, refusal: "too far"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, err := Open(Wallets([]Wallet{{alice, 100}, {fees, 50}, {bob, 100}}), Rules{2, fees}, chain.BatchRef{})
+			s, err := Open(Wallets([]Wallet{{alice, 100}, {fees, 50}, {bob, 100}}), Rules{Fee: 2, FeeAccount: fees}, chain.BatchRef{})
 			if err != nil {
 				t.Fatal(err)
 			}

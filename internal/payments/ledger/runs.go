@@ -33,9 +33,17 @@ func appendAccounts(buf []byte, addresses []chain.Key, accounts []chain.Account)
 	return buf
 }
 
-// Runs cut a ledger of Total accounts into whole subtrees of Size accounts, so
-// that each can be checked alone. Only the last may be shorter.
-type Runs struct{ Total, Size uint64 }
+// Runs cut a ledger into whole subtrees, so that each can be checked alone. First come its
+// Total accounts, Size in each run but the last, and then the records of its table of orders.
+type Runs struct {
+	Total, Size uint64
+	Orders      *Outline
+}
+
+// Runs returns the state's cut.
+func (s *State) Runs(size uint64) Runs {
+	return Runs{Total: uint64(s.Len()), Size: size, Orders: s.orders.outline()}
+}
 
 // Check refuses a cut that no ledger has.
 func (r Runs) Check() error {
@@ -45,25 +53,56 @@ func (r Runs) Check() error {
 	if r.Size < chain.LeafAccounts || r.Size > MaxAccounts || bits.OnesCount64(r.Size) != 1 {
 		return fmt.Errorf("%d accounts a piece is not a power of two from %d up", r.Size, chain.LeafAccounts)
 	}
-	return nil
+	return r.Orders.check()
 }
 
 // Count returns the number of runs.
-func (r Runs) Count() uint64 { return (r.Total + r.Size - 1) / r.Size }
+func (r Runs) Count() uint64 {
+	count := r.accountRuns()
+	for _, s := range r.Orders.spans() {
+		count += r.runsOf(s.Span)
+	}
+	return count
+}
+
+func (r Runs) accountRuns() uint64 { return (r.Total + r.Size - 1) / r.Size }
+
+// Offset returns the length of the runs before run i, which may be Count.
+func (r Runs) Offset(i uint64) int64 {
+	if at, ok := r.recordRun(i); ok {
+		return int64(r.Total*AccountBytes + (at.earlier+at.from)*chain.RecordSize)
+	}
+	return int64(i * r.Size * AccountBytes)
+}
 
 // Bytes returns the length of run i.
-func (r Runs) Bytes(i uint64) int { return int(min(r.Size, r.Total-i*r.Size)) * AccountBytes }
+func (r Runs) Bytes(i uint64) int { return int(r.Offset(i+1) - r.Offset(i)) }
 
 // bounds returns the indexes of run i's accounts.
 func (r Runs) bounds(i uint64) (from, end int) {
 	return int(i * r.Size), int(min((i+1)*r.Size, r.Total))
 }
 
-// level is where the runs' own hashes are in the tree.
+// level is where the hashes of the runs of accounts are in the tree.
 func (r Runs) level() int { return bits.Len(uint(leafCount(int(min(r.Size, r.Total))) - 1)) }
 
-// Verify checks that data is run i of the ledger with the given root, and returns the run's
-// hash. The path is that of a chain.MerkleTree over the runs' hashes.
+// Paths returns a function that gives each run's path, from the hashes of all. A path leads to the top of the
+// accounts' tree. For a run of records it leads to the top of its span, and ends with the top of the accounts.
+func (r Runs) Paths(hashes []chain.Hash) func(i uint64) []chain.Hash {
+	accounts, rest := chain.NewMerkleTree(hashes[:r.accountRuns()]), hashes[r.accountRuns():]
+	var spans []chain.MerkleTree
+	for _, s := range r.Orders.spans() {
+		spans, rest = append(spans, chain.NewMerkleTree(rest[:r.runsOf(s.Span)])), rest[r.runsOf(s.Span):]
+	}
+	return func(i uint64) []chain.Hash {
+		if at, ok := r.recordRun(i); ok {
+			return append(spans[at.span].Path(int(at.index)), accounts.Root())
+		}
+		return accounts.Path(int(i))
+	}
+}
+
+// Verify checks that data is run i of the ledger with the given root, and returns the run's hash.
 func (r Runs) Verify(root chain.Hash, i uint64, data []byte, path []chain.Hash) (chain.Hash, error) {
 	if err := r.Check(); err != nil {
 		return chain.Hash{}, err
@@ -71,11 +110,30 @@ func (r Runs) Verify(root chain.Hash, i uint64, data []byte, path []chain.Hash) 
 	if i >= r.Count() || len(data) != r.Bytes(i) {
 		return chain.Hash{}, fmt.Errorf("a ledger of %d accounts has no piece %d of %d bytes", r.Total, i, len(data))
 	}
-	hash := chain.MerkleTop(hashRun(data), r.level())
-	if top, ok := chain.MerkleRoot(hash, i, path); !ok || chain.LedgerRoot(top, r.Total) != root {
+	hash, accounts, ok := r.climb(i, data, path)
+	if !ok || chain.LedgerRoot(r.Orders.annex().Above(accounts), r.Total) != root {
 		return chain.Hash{}, fmt.Errorf("piece %d does not lead to the ledger root", i)
 	}
 	return hash, nil
+}
+
+// climb returns a run's hash, and the top of the accounts that its path gives.
+func (r Runs) climb(i uint64, data []byte, path []chain.Hash) (hash, accounts chain.Hash, ok bool) {
+	at, holdsRecords := r.recordRun(i)
+	if !holdsRecords {
+		hash = chain.MerkleTop(hashRun(data), r.level())
+		accounts, ok = chain.MerkleRoot(hash, i, path)
+		// A longer path could step over the annex, and so pass for that of a ledger with no orders.
+		return hash, accounts, ok && len(path) == bits.Len64(r.accountRuns()-1)
+	}
+	if len(path) == 0 {
+		return hash, accounts, false
+	}
+	records := make([]chain.PackedRecord, at.end-at.from)
+	chain.DecodeRecords(records, data)
+	hash = chain.MerkleTop(chain.HashRecords(records), at.level)
+	top, ok := chain.MerkleRoot(hash, at.index, path[:len(path)-1])
+	return hash, path[len(path)-1], ok && top == r.Orders.Spans[at.span].Top
 }
 
 // hashRun returns the hashes of a run's leaves.
@@ -105,11 +163,25 @@ func hashRun(data []byte) []chain.Hash {
 // Run appends run i of the state to buf, and returns its hash as of the last
 // call to Root. It only reads, so it may run beside a Prove that follows that call.
 func (s *State) Run(buf []byte, r Runs, i uint64) ([]byte, chain.Hash) {
+	return s.appendRun(buf, r, i), s.runHash(r, i)
+}
+
+func (s *State) appendRun(buf []byte, r Runs, i uint64) []byte {
+	if at, ok := r.recordRun(i); ok {
+		return chain.AppendRecords(buf, s.orders.kept()[at.span].records[at.from:at.end]...)
+	}
 	var addresses [window]chain.Key
 	for at, end := r.bounds(i); at < end; {
 		accounts := s.accounts.span(at, min(at+window, end))
 		buf = appendAccounts(buf, s.addresses(addresses[:0], at, at+len(accounts)), accounts)
 		at += len(accounts)
 	}
-	return buf, s.tree.node(r.level(), int(i))
+	return buf
+}
+
+func (s *State) runHash(r Runs, i uint64) chain.Hash {
+	if at, ok := r.recordRun(i); ok {
+		return s.orders.kept()[at.span].node(at.level, at.index)
+	}
+	return s.tree.node(r.level(), int(i))
 }

@@ -1,5 +1,5 @@
-// Package ledger owns balances: accounts in dense arrays under a Merkle tree,
-// the rules by which payments change them, and proofs of what they hold.
+// Package ledger owns balances: accounts in dense arrays under a Merkle tree, the table of
+// recent orders, the rules by which payments change them, and proofs of what they hold.
 package ledger
 
 import (
@@ -24,6 +24,7 @@ type State struct {
 	mu       sync.RWMutex
 	at       chain.BatchRef
 	accounts column[chain.Account]
+	orders   *OrderTable
 	// The first sharedLen addresses are in shared, and the rest in own.
 	shared, own *directory
 	sharedLen   int
@@ -160,7 +161,7 @@ func (s *State) shareAddresses() {
 // Branch returns a copy of a trunk.
 func (s *State) Branch() *State {
 	return &State{
-		rules: s.rules, at: s.at, accounts: s.accounts.clone(), tree: s.tree.clone(), names: s.names.clone(),
+		rules: s.rules, at: s.at, accounts: s.accounts.clone(), orders: s.orders, tree: s.tree.clone(), names: s.names.clone(),
 		shared: s.own, own: &directory{}, sharedLen: s.Len(),
 	}
 }
@@ -176,7 +177,7 @@ func (s *State) ResetTo(trunk *State) {
 	s.names.resize(trunk.Len() / chain.LeafAccounts)
 	s.accounts.resize(trunk.Len())
 	s.tree.truncate(leafCount(trunk.Len()))
-	s.at, s.own, s.sharedLen = trunk.at, &directory{}, trunk.Len()
+	s.at, s.orders, s.own, s.sharedLen = trunk.at, trunk.orders, &directory{}, trunk.Len()
 	s.copyLeaves(trunk, sameNames)
 }
 

@@ -18,15 +18,39 @@ type Balance struct {
 
 // VerifyBalance returns an account, and the anchored block at which it held that.
 func (c Checker) VerifyBalance(p *Balance, address chain.Key) (account chain.Account, block chain.Header, err error) {
-	block = c.Genesis
-	if p.Anchored != nil {
-		if block, err = c.anchored(p.Anchored); err != nil {
-			return account, block, err
-		}
-	}
-	if p.Batch.Ref() != block.Tip {
-		return account, block, errors.New("the proof's batch is not its block's tip")
+	block, err = c.anchoredTip(&p.Batch, p.Anchored)
+	if err != nil {
+		return account, block, err
 	}
 	account, err = p.Account.Verify(p.Batch.LedgerRoot, address)
 	return account, block, err
+}
+
+// An Orders proof shows some of a payer's orders as of an anchored block.
+type Orders struct {
+	Orders chain.OrderProof `json:"orders"`
+	// Batch and Anchored are as in a Balance.
+	Batch    chain.BatchHeader `json:"batch"`
+	Anchored *anchor.Entry     `json:"anchored,omitempty"`
+}
+
+// VerifyOrders returns what p shows of a payer's orders, and the anchored block at which that was so.
+func (c Checker) VerifyOrders(p *Orders, payer chain.Key) (*chain.OrderView, chain.Header, error) {
+	block, err := c.anchoredTip(&p.Batch, p.Anchored)
+	if err != nil {
+		return nil, block, err
+	}
+	view, err := p.Orders.Verify(&p.Batch, payer)
+	return view, block, err
+}
+
+func (c Checker) anchoredTip(batch *chain.BatchHeader, entry *anchor.Entry) (block chain.Header, err error) {
+	block = c.Genesis
+	if entry != nil {
+		block, err = c.anchored(entry)
+	}
+	if err == nil && batch.Ref() != block.Tip {
+		err = errors.New("the proof's batch is not its block's tip")
+	}
+	return block, err
 }

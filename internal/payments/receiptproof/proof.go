@@ -19,8 +19,10 @@ type Proof struct {
 
 	// Exactly one of these is set. It is about the first of Batches.
 	Inclusion *Inclusion `json:"inclusion,omitempty"`
-	// Account is the sender's, with the payment's nonce still unused.
+	// Account is the sender's, with the payment's nonce still unused, or converted before it used any.
 	Account *chain.AccountProof `json:"account,omitempty"`
+	// Orders shows that a payment which names an order has not entered, and never can.
+	Orders *chain.OrderProof `json:"orders,omitempty"`
 
 	// Batches follow one another up to the tip of the block, or for as far as the caller asked.
 	Batches []chain.BatchHeader `json:"batches"`
@@ -35,7 +37,8 @@ type Proof struct {
 
 // An Inclusion is a Merkle path from a payment's result to a batch's receipts root.
 type Inclusion struct {
-	// Rival is set if the path is for a different payment, with the same sender and nonce.
+	// Rival is set if the path is for a different payment, of the same sender that keeps this one out:
+	// one with its nonce, one for its order, or the conversion that came before its nonce.
 	Rival *chain.Payment `json:"rival,omitempty"`
 	Paid  bool           `json:"paid"`
 	Index uint32         `json:"index"`
@@ -106,7 +109,7 @@ func (c Checker) VerifyShort(p *Proof, id chain.Hash, terms *anchor.Terms, check
 		return Verdict{Receipt: receipt, Block: block}, nil
 	}
 	if receipt.Batch.IsZero() {
-		return Verdict{}, errors.New("only an anchored block can show that a payment was replaced or has expired")
+		return Verdict{}, errors.New("only an anchored block can show that a payment can never enter")
 	}
 	receipt.Status = chain.StatusFailed
 	if p.Inclusion.Paid {
@@ -135,53 +138,6 @@ func checkBatches(batches []chain.BatchHeader, tip chain.BatchRef, checkAncestor
 	default:
 		return checkAncestor(last, tip)
 	}
-}
-
-// outcome returns the receipt that holds if the first batch is anchored.
-func (c Checker) outcome(p *Proof, id chain.Hash) (chain.Receipt, error) {
-	batch, in := &p.Batches[0], p.Inclusion
-	receipt := chain.Receipt{ID: id, Status: chain.StatusDropped, Reason: chain.ReasonExpired}
-	switch {
-	case (in == nil) == (p.Account == nil):
-		return receipt, errors.New("the proof must have either an inclusion or an account")
-	case in == nil:
-		return receipt, checkExpired(&p.Payment, batch, p.Account)
-	case in.Rival == nil:
-		receipt.Batch, receipt.Index, receipt.Time, receipt.Reason = batch.ID(), in.Index, batch.Time, chain.ReasonInsufficientFunds
-		if in.Paid {
-			receipt.Status, receipt.Reason = chain.StatusFinal, ""
-		}
-		return receipt, in.check(id, batch)
-	}
-	rivalID := in.Rival.ID(c.ChainID)
-	if rivalID == id || in.Rival.From != p.Payment.From || in.Rival.Nonce != p.Payment.Nonce {
-		return receipt, errors.New("the rival is not a different payment with the same sender and nonce")
-	}
-	if !p.Payment.ExpiredAt(batch.Time) {
-		receipt.Reason = chain.ReasonReplaced
-	}
-	return receipt, in.check(rivalID, batch)
-}
-
-func (in *Inclusion) check(id chain.Hash, batch *chain.BatchHeader) error {
-	root, ok := chain.MerkleRoot(chain.ReceiptLeaf(id, in.Paid), uint64(in.Index), in.Path)
-	if !ok || in.Index >= batch.Count || root != batch.ReceiptsRoot {
-		return errors.New("the Merkle path does not lead to the batch's receipts root")
-	}
-	return nil
-}
-
-func checkExpired(p *chain.Payment, batch *chain.BatchHeader, proof *chain.AccountProof) error {
-	account, err := proof.Verify(batch.LedgerRoot, p.From)
-	switch {
-	case err != nil:
-		return err
-	case !p.ExpiredAt(batch.Time):
-		return errors.New("the batch is not dated past the payment's expiry")
-	case account.Nonce > p.Nonce:
-		return errors.New("the payment's nonce is used, perhaps by the payment itself")
-	}
-	return nil
 }
 
 func (c Checker) block(p *Proof, terms *anchor.Terms) (chain.Header, error) {

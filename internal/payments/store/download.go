@@ -11,15 +11,17 @@ import (
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
-// A SnapshotPiece is a run of accounts that proves itself against an anchored block alone.
+// A SnapshotPiece is a run of accounts, or of the records of orders, that proves itself against an anchored block alone.
 type SnapshotPiece struct {
 	Height chain.Height `json:"height"`
 	Index  uint64       `json:"index"`
 	// Batch is the block's tip, and Total the number of accounts after it.
-	Batch    chain.BatchHeader `json:"batch"`
-	Total    uint64            `json:"total"`
-	Accounts []byte            `json:"accounts"`
-	Path     []chain.Hash      `json:"path"`
+	Batch  chain.BatchHeader `json:"batch"`
+	Total  uint64            `json:"total"`
+	Orders *ledger.Outline   `json:"orders,omitempty"`
+	// Accounts holds the run, of either kind.
+	Accounts []byte       `json:"accounts"`
+	Path     []chain.Hash `json:"path"`
 	// Anchored bounds the size of a loan, which no anchored block stands behind.
 	Anchored *FinalAccount `json:"anchored,omitempty"`
 }
@@ -29,7 +31,7 @@ func (p *SnapshotPiece) verify(block chain.Header, pieceAccounts uint64) (chain.
 	if p.Height != block.Height || p.Batch.Ref() != block.Tip {
 		return chain.Hash{}, fmt.Errorf("piece %d is not of block %d", p.Index, block.Height)
 	}
-	return ledger.Runs{Total: p.Total, Size: pieceAccounts}.Verify(p.Batch.LedgerRoot, p.Index, p.Accounts, p.Path)
+	return ledger.Runs{Total: p.Total, Size: pieceAccounts, Orders: p.Orders}.Verify(p.Batch.LedgerRoot, p.Index, p.Accounts, p.Path)
 }
 
 // A Download collects a snapshot from peers that it need not trust. It is safe for concurrent use.
@@ -37,6 +39,7 @@ type Download struct {
 	block         chain.Header
 	pieceAccounts uint64
 	loanAllowance uint64
+	mostRecords   uint64
 	anchored      []chain.Header
 
 	mu     sync.Mutex
@@ -54,7 +57,10 @@ var errUsedUp = errors.New("the snapshot's download was already used")
 // NewDownload starts on the snapshot of an anchored block. For a loan, only the block's Tip is set,
 // and a lender may prove its size by any of the blocks that are given as anchored.
 func (b *Store) NewDownload(block chain.Header, anchored ...chain.Header) *Download {
-	return &Download{block: block, pieceAccounts: uint64(b.options.PieceAccounts), loanAllowance: b.loanAllowance, anchored: anchored}
+	return &Download{
+		block: block, pieceAccounts: uint64(b.options.PieceAccounts), anchored: anchored,
+		loanAllowance: b.loanAllowance, mostRecords: b.rules.TableSize() + uint64(b.maxBatch),
+	}
 }
 
 // Block returns the block whose snapshot this is.
@@ -68,11 +74,11 @@ func (d *Download) Accept(piece *SnapshotPiece) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.hashes) == 0 { // the ledger root covers Total, so every piece has the same
+	if len(d.hashes) == 0 { // the ledger root covers Total and Orders, so every piece has the same
 		if err := d.checkSize(piece); err != nil && d.block.Height == 0 {
 			return err
 		}
-		d.batch, d.runs = piece.Batch, ledger.Runs{Total: piece.Total, Size: d.pieceAccounts}
+		d.batch, d.runs = piece.Batch, ledger.Runs{Total: piece.Total, Size: d.pieceAccounts, Orders: piece.Orders}
 		d.loader, d.hashes = &ledger.Loader{}, map[uint64]chain.Hash{}
 	}
 	if d.hashes[piece.Index].IsZero() {
@@ -87,7 +93,7 @@ func (d *Download) Missing(limit int) []uint64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	var missing []uint64
-	for i := uint64(0); i < d.pieces() && len(missing) < limit; i++ {
+	for i, count := uint64(0), d.pieces(); i < count && len(missing) < limit; i++ {
 		if d.hashes[i].IsZero() {
 			missing = append(missing, i)
 		}

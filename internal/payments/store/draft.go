@@ -28,8 +28,9 @@ type Draft struct {
 	record    *reclog.Ahead
 	body      []byte
 	ids       []chain.Hash
-	// These expire first and last, so all payments are timely whenever both are.
+	// These expire first and last, and since is the latest of any order. All payments are timely whenever these are.
 	soonest, latest chain.Payment
+	since           uint64
 }
 
 // Begin opens a draft that will probably be dated planned. It returns ErrStale unless the head is at the parent.
@@ -118,6 +119,9 @@ func (d *Draft) enter(p *chain.Payment, id *chain.Hash, paid bool) {
 		d.soonest.Expires = p.Expiry()
 	}
 	d.latest.Expires = max(d.latest.Expires, p.Expiry())
+	if p.Kind().NamesOrder() {
+		d.since = max(d.since, p.Since())
+	}
 	d.body, d.ids = chain.AppendEntry(d.body, p, paid), append(d.ids, *id)
 }
 
@@ -140,10 +144,10 @@ func (d *Draft) Finish(at chain.Time) (*chain.Batch, error) {
 		return nil, err
 	}
 	at = max(at, d.parent.Time)
-	if d.Len() > 0 && (!ledger.Timely(&d.soonest, at) || !ledger.Timely(&d.latest, at)) {
+	if d.Len() > 0 && (!ledger.Timely(&d.soonest, at) || !ledger.Timely(&d.latest, at) || d.since > at.Seconds()) {
 		return d.redo(at)
 	}
-	change := d.execution.End()
+	change := d.execution.End(at)
 	d.execution = nil
 	preview := d.store.head.Load().Preview(change)
 	if cap(d.ids) > 3*len(d.ids) { // callers count a batch's memory by its length

@@ -30,7 +30,7 @@ func (w *world) appendAll(t *testing.T, b *Store, d *Draft, candidates []chain.P
 
 func TestADraftMakesTheSameBatchHoweverItsPaymentsCome(t *testing.T) {
 	for seed := range uint64(30) {
-		w := newWorld(t, int(seed), seed)
+		w := worlds[seed/2%2](t, int(seed), seed)
 		b := w.open(t, disk.NewMemory())
 		for _, m := range w.line(w.root, 12)[1:] {
 			must.Pass(t, b.MoveTo(m.parent.ref()))
@@ -61,8 +61,8 @@ func TestADraftMakesTheSameBatchHoweverItsPaymentsCome(t *testing.T) {
 
 func TestADraftFinishedAtAnotherTimeDropsWhatIsNotTimely(t *testing.T) {
 	dropped := 0
-	for seed := range uint64(60) {
-		w := newWorld(t, 30, seed)
+	for seed := range uint64(120) {
+		w := worlds[seed/60](t, 30, seed)
 		b, planned := w.open(t, disk.NewMemory()), w.genesis.Time+5000
 		at := planned - 2000 + chain.Time(w.rng.IntN(4000))
 		d, err := b.Begin(w.root.ref(), planned)
@@ -126,7 +126,7 @@ func TestADraftStopsWhenTheHeadGoesElsewhere(t *testing.T) {
 
 func TestTheHeadStepsBackWithoutReadingABatch(t *testing.T) {
 	for seed := range uint64(20) {
-		w, dir := newWorld(t, 20, seed), &watchedDir{disk.NewMemory(), func() {}}
+		w, dir := worlds[seed/2%2](t, 20, seed), &watchedDir{disk.NewMemory(), func() {}}
 		line := w.line(w.root, 12)
 		addAll(t, w.open(t, dir), line[:7])
 		b := w.open(t, dir)
@@ -142,7 +142,7 @@ func TestTheHeadStepsBackWithoutReadingABatch(t *testing.T) {
 }
 
 func TestNodesAtDifferentBlocksAgreeOnPackedPayments(t *testing.T) {
-	w := newWorld(t, 40, 1)
+	w := orderWorld(t, 40, 1)
 	line := w.line(w.root, 10)
 	ahead, behind := w.snapshotted(t, disk.NewMemory(), line[10]), w.open(t, disk.NewMemory())
 	// The head's accounts have the same indexes as the other node's anchored ones, but other owners.

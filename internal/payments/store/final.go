@@ -116,7 +116,7 @@ func (b *Store) Snapshot() error {
 		return err
 	}
 	tip, _ := b.BatchHeader(final.At().ID)
-	runs := ledger.Runs{Total: uint64(final.Len()), Size: uint64(b.options.PieceAccounts)}
+	runs := final.Runs(uint64(b.options.PieceAccounts))
 	if err := b.snapshots.write(b.finalBlock, tip, runs, func(w io.Writer, m manifest) error {
 		return writeSnapshot(w, m, final.Run)
 	}); err != nil {
@@ -167,18 +167,23 @@ type FinalAccount struct {
 // ProveAccount proves an account in the final state. It returns ErrNotFound if
 // there is none, and ErrBusy in the middle of a long Finalize.
 func (b *Store) ProveAccount(address chain.Key) (*FinalAccount, error) {
+	proof, _, err := b.proveAccount(address)
+	return proof, err
+}
+
+func (b *Store) proveAccount(address chain.Key) (*FinalAccount, *ledger.OrderTable, error) {
 	b.finalMu.Lock()
 	defer b.finalMu.Unlock()
 	final := b.final.Load()
 	if final.At() != b.finalBlock.Tip || !b.finalIsLoaded() {
-		return nil, ErrBusy
+		return nil, nil, ErrBusy
 	}
 	proof, exists := final.Prove(address)
 	if !exists {
-		return nil, fmt.Errorf("account %s: %w", address, ErrNotFound)
+		return nil, nil, fmt.Errorf("account %s: %w", address, ErrNotFound)
 	}
 	batch, _ := b.BatchHeader(final.At().ID)
-	return &FinalAccount{Block: b.finalBlock, Batch: batch, Account: proof}, nil
+	return &FinalAccount{Block: b.finalBlock, Batch: batch, Account: proof}, final.Orders(), nil
 }
 
 // Verify returns address's account as of p.Block.

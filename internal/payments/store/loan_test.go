@@ -44,7 +44,7 @@ func bodies(line []*made) (batches []*chain.Batch) {
 }
 
 func TestLoanLeadsOnAndIsMadeGood(t *testing.T) {
-	w := newWorld(t, 50, 1)
+	w := orderWorld(t, 50, 1)
 	line := w.line(w.root, 14)
 	b := w.openDeferred(t, disk.NewMemory())
 	w.lend(t, b, line, 10)
@@ -89,7 +89,7 @@ func TestBackfillChecksWhatALoanSkipped(t *testing.T) {
 
 func TestSnapshotLeavesAFurtherLoanInPlace(t *testing.T) {
 	for _, at := range []int{4, 9} {
-		w := newWorld(t, 50, 3)
+		w := orderWorld(t, 50, uint64(at))
 		line := w.line(w.root, 10)
 		b := w.openDeferred(t, disk.NewMemory())
 		w.lend(t, b, line, 8)
@@ -105,7 +105,7 @@ func TestSnapshotLeavesAFurtherLoanInPlace(t *testing.T) {
 
 func TestSavedHeadIsOnlyAShortcut(t *testing.T) {
 	for _, borrowed := range []bool{false, true} {
-		w, dir := newWorld(t, 50, 4), disk.NewMemory()
+		w, dir := orderWorld(t, 50, 4), disk.NewMemory()
 		line := w.line(w.root, 8)
 		b := w.openDeferred(t, dir)
 		if borrowed {

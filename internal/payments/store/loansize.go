@@ -32,5 +32,8 @@ func (d *Download) checkSize(piece *SnapshotPiece) error {
 	if piece.Total > most {
 		return fmt.Errorf("a lent state of %d accounts is %w: anchored data allows %d", piece.Total, ErrInvalid, most)
 	}
+	if records := piece.Orders.Records(); records > d.mostRecords {
+		return fmt.Errorf("a lent state with %d orders is %w: the rules allow %d", records, ErrInvalid, d.mostRecords)
+	}
 	return nil
 }

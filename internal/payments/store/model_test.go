@@ -25,8 +25,8 @@ type machine struct {
 	attempted   *made // the newest that may be on disk
 }
 
-func newMachine(t must.Test, wallets int, seed uint64) *machine {
-	m := &machine{world: newWorld(t, wallets, seed), dir: disk.NewMemory()}
+func newMachine(t must.Test, w *world) *machine {
+	m := &machine{world: w, dir: disk.NewMemory()}
 	m.store = m.open(t, m.dir)
 	m.head, m.final, m.snapshot, m.attempted = m.root, m.root, m.root, m.root
 	return m
@@ -190,7 +190,8 @@ func (m *machine) actions() []func(must.Test) error {
 
 func TestTheStoreFollowsTheModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		m := newMachine(t, rapid.IntRange(0, 70).Draw(t, "wallets"), rapid.Uint64().Draw(t, "seed"))
+		world := worlds[rapid.IntRange(0, 1).Draw(t, "orders")]
+		m := newMachine(t, world(t, rapid.IntRange(0, 70).Draw(t, "wallets"), rapid.Uint64().Draw(t, "seed")))
 		actions := m.actions()
 		for range rapid.IntRange(1, 80).Draw(t, "steps") {
 			if rapid.IntRange(0, 9).Draw(t, "fault") == 5 {
@@ -207,7 +208,7 @@ func TestTheStoreFollowsTheModel(t *testing.T) {
 
 func TestFullDiskThenPowerLossAtEveryWrite(t *testing.T) {
 	for writes, done := 0, false; !done; writes++ {
-		m := newMachine(t, 30, 7)
+		m := newMachine(t, newWorld(t, 30, 7))
 		grow := slices.Repeat([]func(must.Test) error{m.add, m.add, m.add, m.add, m.finalize, m.takeSnapshot, m.prune}, 4)
 		m.dir.FailAfter(writes, syscall.ENOSPC)
 		done = !slices.ContainsFunc(append(grow, m.restore, m.add, m.addRun, m.prune), func(action func(must.Test) error) bool {

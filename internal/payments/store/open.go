@@ -23,7 +23,7 @@ const (
 // Open starts both states at the newest sound snapshot. If there is none it
 // starts them at genesis, from the accounts file that accounts opens. A saved head that is further on becomes the head state.
 func Open(dir disk.Dir, g *chain.Genesis, accounts func() (io.ReadCloser, error), options ...Options) (*Store, error) {
-	b := &Store{chainID: g.ChainID(), rules: ledger.Rules{Fee: g.Fee, FeeAccount: g.FeeAccount}, maxBatch: g.MaxBatch}
+	b := &Store{chainID: g.ChainID(), rules: ledger.Rules{Fee: g.Fee, FeeAccount: g.FeeAccount, OrderTable: g.OrderTable}, maxBatch: g.MaxBatch}
 	b.opening = opening{genesis: g, open: accounts}
 	b.damage = make(chan error, 1)
 	b.changes.byBatch = map[chain.BatchRef]*ledger.Change{}

@@ -15,10 +15,14 @@ const (
 )
 
 // SnapshotBytes is about how much room the next snapshot needs.
-func (b *Store) SnapshotBytes() int64 { return accountBytes * int64(b.HeadSize()) }
+func (b *Store) SnapshotBytes() int64 {
+	return accountBytes*int64(b.HeadSize()) + chain.RecordSize*int64(b.head.Load().Orders().Len())
+}
 
 // SnapshotBytes is about how much room the piece's whole snapshot needs.
-func (p *SnapshotPiece) SnapshotBytes() int64 { return accountBytes * int64(p.Total) }
+func (p *SnapshotPiece) SnapshotBytes() int64 {
+	return accountBytes*int64(p.Total) + chain.RecordSize*int64(p.Orders.Records())
+}
 
 // Shed gives up spare data so that about want bytes can be freed, and returns the highest batch that
 // may then go. The oldest history goes first, and then every snapshot but the newest. If

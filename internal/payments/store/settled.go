@@ -38,8 +38,7 @@ type anchoredState struct {
 }
 
 func (s anchoredState) settles(p *chain.Payment) bool {
-	sender, exists, _ := s.Account(p.From)
-	return (exists && p.Nonce < sender.Nonce) || p.ExpiredAt(s.time)
+	return p.ExpiredAt(s.time) || s.Standings(1, func(int) *chain.Payment { return p })[0].Closed()
 }
 
 // Settled returns the spared batches of which only the headers are left. The map never changes.
@@ -51,7 +50,7 @@ func (b *Store) Settled() map[chain.Hash]chain.BatchHeader {
 }
 
 // PruneSettled deletes the files that Prune has left, if each payment in a spared batch
-// has its nonce used for good, or had expired by the time of some anchored batch.
+// is closed for good, or had expired by the time of some anchored batch.
 func (b *Store) PruneSettled(throughSeq uint64, spared map[chain.Hash]bool, expiredBy chain.Time) error {
 	b.finalLane.Lock()
 	defer b.finalLane.Unlock()

@@ -16,9 +16,9 @@ import (
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
-// A snapshot file is every account, then a trailer. The ledger root checks the accounts.
+// A snapshot file is every account, the records of the table of orders, and a trailer. The ledger root checks the first two.
 //
-//	accounts (48 each) | manifest (CBOR) | its length (4) | version (4) | CRC-32C of the last three (4)
+//	accounts (48 each) | records (16 each) | manifest (CBOR) | its length (4) | version (4) | CRC-32C of the last three (4)
 const (
 	snapshotVersion = 1
 	trailerBytes    = 12
@@ -31,18 +31,21 @@ type manifest struct {
 	Batch   chain.BatchHeader `json:"batch"`
 	Total   uint64            `json:"total"`
 	Size    uint64            `json:"piece_accounts"`
+	Orders  *ledger.Outline   `json:"orders,omitempty"`
 	// Hashes are the pieces' subtree roots, end to end.
 	Hashes []byte `json:"hashes"`
 }
 
-func (m *manifest) runs() ledger.Runs { return ledger.Runs{Total: m.Total, Size: m.Size} }
+func (m *manifest) runs() ledger.Runs {
+	return ledger.Runs{Total: m.Total, Size: m.Size, Orders: m.Orders}
+}
 
 // A snapshot is an open snapshot file.
 type snapshot struct {
 	manifest
-	name   snapshotName
-	file   disk.File
-	pieces chain.MerkleTree
+	name snapshotName
+	file disk.File
+	path func(piece uint64) []chain.Hash
 }
 
 // A snapshotName says where a snapshot was taken even if the file is unreadable. A saved head has no height.
@@ -130,7 +133,7 @@ func (s *snapshot) readManifest() error {
 	if err := codec.Decode(tail[:length], &s.manifest); err != nil {
 		return s.damaged(err)
 	}
-	if s.runs().Check() != nil || uint64(start) != s.Total*ledger.AccountBytes || uint64(len(s.Hashes)) != 32*s.runs().Count() ||
+	if s.runs().Check() != nil || start != s.runs().Offset(s.runs().Count()) || uint64(len(s.Hashes)) != 32*s.runs().Count() ||
 		s.Batch.Ref() != s.Block.Tip || s.name != (snapshotName{s.Block.Height, s.Block.Tip.Seq}) {
 		return s.damaged("its manifest does not describe it")
 	}
@@ -138,7 +141,7 @@ func (s *snapshot) readManifest() error {
 	for hash := range slices.Chunk(s.Hashes, 32) {
 		hashes = append(hashes, chain.Hash(hash))
 	}
-	s.pieces = chain.NewMerkleTree(hashes)
+	s.path = s.runs().Paths(hashes)
 	return nil
 }
 
@@ -160,7 +163,7 @@ func (s *snapshot) readInto(buf []byte, offset int64, length int) ([]byte, error
 }
 
 func (s *snapshot) readRun(buf []byte, i uint64) ([]byte, error) {
-	return s.readInto(buf, int64(i*s.Size*ledger.AccountBytes), s.runs().Bytes(i))
+	return s.readInto(buf, s.runs().Offset(i), s.runs().Bytes(i))
 }
 
 // load returns the state, once it has matched the batch's ledger root.
@@ -184,7 +187,7 @@ func (s *snapshot) load(rules ledger.Rules) (*ledger.State, error) {
 		return nil, s.damaged(err)
 	}
 	if state.Root() != s.Batch.LedgerRoot {
-		return nil, s.damaged("its accounts don't match its ledger root")
+		return nil, s.damaged("its contents don't match its ledger root")
 	}
 	return state, nil
 }
@@ -199,7 +202,7 @@ func (s *snapshot) piece(index uint64) (*SnapshotPiece, error) {
 		return nil, err
 	}
 	piece := &SnapshotPiece{
-		Height: s.Block.Height, Index: index, Batch: s.Batch, Total: s.Total, Accounts: run, Path: s.pieces.Path(int(index)),
+		Height: s.Block.Height, Index: index, Batch: s.Batch, Total: s.Total, Orders: s.Orders, Accounts: run, Path: s.path(index),
 	}
 	if _, err := piece.verify(s.Block, s.Size); err != nil {
 		return nil, s.damaged(err)

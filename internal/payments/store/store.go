@@ -132,10 +132,14 @@ func (b *Store) Head(address chain.Key) (account chain.Account, exists bool, at 
 
 // Final returns an account in the final state, which is the one after batch at.
 func (b *Store) Final(address chain.Key) (account chain.Account, exists bool, at chain.BatchRef) {
+	return b.readableFinal().Account(address)
+}
+
+func (b *Store) readableFinal() *ledger.State {
 	if last := b.lastFinal.Load(); last != nil {
-		return last.Account(address)
+		return last
 	}
-	return b.final.Load().Account(address)
+	return b.final.Load()
 }
 
 // HeadNonce returns the nonce that an account must use next.

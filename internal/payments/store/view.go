@@ -15,7 +15,7 @@ import (
 type View struct {
 	batch  chain.BatchHeader
 	frozen *ledger.Frozen
-	pieces chain.MerkleTree
+	path   func(piece uint64) []chain.Hash
 }
 
 // Freeze moves the head to a batch as MoveTo does, and copies it.
@@ -28,7 +28,7 @@ func (b *Store) Freeze(tip chain.BatchRef) (*View, error) {
 		return nil, settled(tip)
 	}
 	frozen := b.head.Load().Freeze(uint64(b.options.PieceAccounts))
-	return &View{batch: batch, frozen: frozen, pieces: chain.NewMerkleTree(frozen.Hashes)}, nil
+	return &View{batch: batch, frozen: frozen, path: frozen.Runs().Paths(frozen.Hashes)}, nil
 }
 
 // Piece returns a piece whose Height is 0, since no anchored block stands behind it, or ErrNotFound.
@@ -38,7 +38,7 @@ func (v *View) Piece(index uint64) (*SnapshotPiece, error) {
 		return nil, fmt.Errorf("piece %d of the state after batch %d: %w", index, v.batch.Seq, ErrNotFound)
 	}
 	accounts, _ := v.frozen.Run(make([]byte, 0, runs.Bytes(index)), runs, index)
-	return &SnapshotPiece{Index: index, Batch: v.batch, Total: runs.Total, Accounts: accounts, Path: v.pieces.Path(int(index))}, nil
+	return &SnapshotPiece{Index: index, Batch: v.batch, Total: runs.Total, Orders: runs.Orders, Accounts: accounts, Path: v.path(index)}, nil
 }
 
 // SavedHead returns the Seq of the batch whose state SaveHead has on disk, or 0.
@@ -53,7 +53,7 @@ func (b *Store) SaveHead(v *View) error {
 		return nil
 	}
 	runs := v.frozen.Runs()
-	m := manifest{ChainID: b.chainID, Block: chain.Header{Tip: v.batch.Ref()}, Batch: v.batch, Total: runs.Total, Size: runs.Size}
+	m := manifest{ChainID: b.chainID, Block: chain.Header{Tip: v.batch.Ref()}, Batch: v.batch, Total: runs.Total, Size: runs.Size, Orders: runs.Orders}
 	write := func(w io.Writer) error { return writeSnapshot(w, m, v.frozen.Run) }
 	if err := disk.Replace(b.snapshots.dir, headName(v.batch.Seq).String(), write); err != nil {
 		return err

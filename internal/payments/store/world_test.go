@@ -54,9 +54,20 @@ type world struct {
 }
 
 func newWorld(t must.Test, wallets int, seed uint64) *world {
-	model := ledgertest.NewModel(wallets, 1000, 1)
+	return worldOf(t, ledgertest.NewModel(wallets, 1000, 1), seed)
+}
+
+// orderWorld is one whose batches have orders too, and soon fill the table.
+func orderWorld(t must.Test, wallets int, seed uint64) *world {
+	return worldOf(t, ledgertest.NewModel(wallets, 1000, 1).WithOrders([]int{8, 20_000}[seed%2]), seed)
+}
+
+var worlds = []func(t must.Test, wallets int, seed uint64) *world{newWorld, orderWorld}
+
+func worldOf(t must.Test, model *ledgertest.Model, seed uint64) *world {
+	wallets := len(model.Order) - 1
 	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), genesis: &chain.Genesis{
-		Time: 1_800_000_000_000, Fee: 1, FeeAccount: ledgertest.FeeAccount, MaxBatch: maxBatch, LedgerRoot: model.Root(),
+		Time: 1_800_000_000_000, Fee: 1, FeeAccount: ledgertest.FeeAccount, MaxBatch: maxBatch, OrderTable: model.OrderTable, LedgerRoot: model.Root(),
 	}}
 	var file bytes.Buffer
 	must.Pass(t, ledger.WriteOpening(&file, testWallets(wallets, 1000)))

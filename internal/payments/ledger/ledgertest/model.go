@@ -30,11 +30,17 @@ type Model struct {
 	Fee      uint64
 	Order    []chain.Key
 	Accounts map[chain.Key]chain.Account
+	// Time is that of the batch.
+	Time chain.Time
+
+	OrderTable  int
+	Orders      *rules.Orders
+	drawsOrders bool
 }
 
 // NewModel opens the first wallets addresses with balance each, then the fee account.
 func NewModel(wallets int, balance, fee uint64) *Model {
-	m := &Model{Fee: fee, Accounts: map[chain.Key]chain.Account{}}
+	m := &Model{Fee: fee, Accounts: map[chain.Key]chain.Account{}, Orders: rules.NewOrders(0)}
 	for n := range wallets {
 		m.credit(Address(n), balance)
 	}
@@ -52,18 +58,20 @@ func (m *Model) credit(address chain.Key, amount uint64) {
 }
 
 func (m *Model) clone() *Model {
-	return &Model{m.Fee, slices.Clone(m.Order), maps.Clone(m.Accounts)}
+	clone := *m
+	clone.Order, clone.Accounts, clone.Orders = slices.Clone(m.Order), maps.Clone(m.Accounts), m.Orders.Clone()
+	return &clone
 }
 
 func (m *Model) pay(p *chain.Payment, at chain.Time) (entered, paid bool) {
 	sender, exists := m.Accounts[p.From]
 	now := uint64(at / 1000)
-	expiry := p.Expires>>53<<53 + p.Expires%(1<<32) // without the salt
-	if !exists || sender.Nonce != p.Nonce || expiry < now || expiry > now+61*60 {
+	if !exists || m.Orders.Refusal(sender, p, now) != "" {
 		return false, false
 	}
 	paid = rules.Charge(&sender, p, m.Fee)
 	m.Accounts[p.From] = sender
+	m.Orders.Enter(p, now, paid)
 	if paid {
 		m.credit(p.To, p.Amount)
 		m.credit(FeeAccount, m.Fee)
@@ -79,6 +87,8 @@ func (m *Model) Next(candidates []chain.Payment, at chain.Time, limit int) (next
 			body = chain.AppendEntry(body, &candidates[i], paid)
 		}
 	}
+	next.Time = at
+	next.Orders.EndBatch()
 	return next, body
 }
 
@@ -95,7 +105,11 @@ func (m *Model) Root() chain.Hash {
 		sum := sha256.Sum256(names)
 		leaves = append(leaves, sha256.Sum256(slices.Concat([]byte("kestrel/accounts/v1"), sum[:], accounts)))
 	}
-	return chain.Digest("kestrel/ledger/v1", []chain.Hash{chain.NewMerkleTree(leaves).Root()}, uint64(len(m.Order)))
+	top := chain.NewMerkleTree(leaves).Root()
+	if len(m.Orders.Spans) > 0 {
+		top = chain.MerkleParent(top, m.annex())
+	}
+	return chain.Digest("kestrel/ledger/v1", []chain.Hash{top}, uint64(len(m.Order)))
 }
 
 // Traffic returns n candidates for the next batch. Most pay, many to new
@@ -130,6 +144,9 @@ func (m *Model) Traffic(rng *rand.Rand, n int, at chain.Time) []chain.Payment {
 			p.From, p.Nonce = Address(-2), 0
 		}
 		p.Expires = chain.Salted(p.Expires, p.Reference*(p.Reference>>63))
+		if m.drawsOrders && (rng.IntN(4) == 0 || sender.Converted() && rng.IntN(8) > 0) {
+			p = ahead.asOrder(rng, p, at.Seconds(), 3+n/len(m.Order))
+		}
 		ahead.pay(&p, at)
 		payments[i] = p
 	}

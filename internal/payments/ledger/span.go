@@ -1,0 +1,143 @@
+package ledger
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync"
+	"unsafe"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/cores"
+	"harbor.example/kestrel/internal/base/hugepages"
+)
+
+const (
+	// A span keeps its tree only from subtreeHeight up, which is a sixty-fourth of it. Proofs hash the rest again.
+	subtreeHeight  = 6
+	subtreeRecords = chain.LeafRecords << subtreeHeight
+	// recordsPerWord gives each record 16 bits of the filter, which then passes about one absent key in 150.
+	recordsPerWord = 4
+	recordBytes    = chain.RecordSize + 8/recordsPerWord
+)
+
+// A span is the sorted records of some consecutive batches. It never changes, so all states share it without locks.
+type span struct {
+	chain.Span
+	records []chain.PackedRecord
+	// filter is a Bloom filter of the keys. All of a key's bits are in one word, so that asking costs one cache miss.
+	filter   []uint64
+	hasStops bool
+
+	hashed sync.Once
+	upper  chain.MerkleTree
+	top    func() chain.Hash
+}
+
+// keySeeds keep a payer from choosing keys that crowd one word or slot. No result depends on them.
+var keySeeds = [2]uint64{rand.Uint64(), rand.Uint64()}
+
+func hashKey(key chain.PackedRecord) uint64 {
+	high, low := bits.Mul64(key.High^keySeeds[0], key.Low^keySeeds[1])
+	high, low = bits.Mul64(high^low, 0x9e3779b97f4a7c15)
+	return high ^ low
+}
+
+func filterBits(hash uint64) uint64 {
+	return 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64) | 1<<(hash>>18%64) | 1<<(hash>>24%64)
+}
+
+func newSpan(header chain.Span, records []chain.PackedRecord) *span {
+	words := len(records)/recordsPerWord + 1
+	s := &span{Span: header, records: records, filter: hugepages.Make[uint64](words, words)}
+	s.top = sync.OnceValue(func() chain.Hash { return s.node(s.Height(), 0) })
+	for _, record := range records {
+		hash := hashKey(record.Bare())
+		*s.word(hash) |= filterBits(hash)
+		s.hasStops = s.hasStops || record.Outcome() == chain.OrderStopped
+	}
+	return s
+}
+
+func (s *span) word(hash uint64) *uint64 {
+	at, _ := bits.Mul64(hash, uint64(len(s.filter)))
+	return &s.filter[at]
+}
+
+func (s *span) prefetch(hash uint64) { fetch(unsafe.Pointer(s.word(hash)), 1) }
+
+// search returns the place of the first record that is not below key.
+func (s *span) search(key chain.PackedRecord) int {
+	at, _ := slices.BinarySearchFunc(s.records, key, chain.PackedRecord.Compare)
+	return at
+}
+
+// has reports whether a key has a record from a second on.
+func (s *span) has(key chain.PackedRecord, hash, since uint64) bool {
+	if want := filterBits(hash); *s.word(hash)&want != want {
+		return false
+	}
+	for _, record := range s.records[s.search(key):] {
+		if record.Bare() != key {
+			break
+		}
+		if record.Unpack(s.Start).Meets(since) {
+			return true
+		}
+	}
+	return false
+}
+
+// node returns a hash of the span's tree, or zero if the tree has no such node.
+func (s *span) node(level int, index uint64) chain.Hash {
+	first := index << level * chain.LeafRecords
+	if first >= s.Count {
+		return chain.Hash{}
+	}
+	if level < subtreeHeight {
+		return s.hashNode(level, int(first))
+	}
+	s.hashed.Do(func() {
+		tops := make([]chain.Hash, (len(s.records)+subtreeRecords-1)/subtreeRecords)
+		const weight = 1 << subtreeHeight // Split counts leaves
+		cores.Split(len(tops)*weight, func(from, to int) {
+			for i := from / weight; i < to/weight; i++ {
+				tops[i] = s.hashNode(subtreeHeight, i*subtreeRecords)
+			}
+		})
+		s.upper = chain.NewMerkleTree(tops)
+	})
+	return s.upper[level-subtreeHeight][index]
+}
+
+func (s *span) hashNode(level, first int) chain.Hash {
+	return chain.MerkleTop(chain.HashRecords(s.records[first:min(first+chain.LeafRecords<<level, len(s.records))]), level)
+}
+
+// prove shows the leaves that hold the ranges' records, and the record on either side of each range.
+func (s *span) prove(account uint32, ranges []chain.OrderRange, room int) (proof chain.SpanProof, fits bool) {
+	var leaves []uint64
+	for _, keys := range ranges {
+		first := max(s.search(chain.PackKey(account, keys.First))-1, 0)
+		end := chain.PackKey(account, keys.Last)
+		last := sort.Search(len(s.records)-1, func(i int) bool { return end.Less(s.records[i].Bare()) })
+		for leaf := first / chain.LeafRecords; leaf <= max(first, last)/chain.LeafRecords; leaf++ {
+			if len(leaves) == room {
+				return proof, false
+			}
+			leaves = append(leaves, uint64(leaf))
+		}
+	}
+	slices.Sort(leaves)
+	proof = chain.SpanProof{Span: s.Span, Siblings: []chain.Hash{}}
+	for _, leaf := range slices.Compact(leaves) {
+		records := s.records[leaf*chain.LeafRecords : min((leaf+1)*chain.LeafRecords, s.Count)]
+		proof.Shown = append(proof.Shown, chain.RecordLeaf{Index: leaf, Records: slices.Clone(records)})
+	}
+	proof.FoldLeaves(func(level int, index uint64) chain.Hash {
+		proof.Siblings = append(proof.Siblings, s.node(level, index))
+		return proof.Siblings[len(proof.Siblings)-1]
+	})
+	return proof, true
+}

@@ -1,0 +1,142 @@
+package ledger
+
+import "harbor.example/kestrel/chain"
+
+// A Standing says whether a payment may enter the next batch, if that finds it Timely.
+type Standing uint8
+
+// Those from Taken on are Closed.
+const (
+	Ready Standing = iota
+	NoSender
+	// Waiting is for a nonce that is ahead, and for an order whose key needs a conversion first.
+	Waiting
+	// Taken means that the nonce is used, or that the order has entered since the payment's since.
+	Taken
+	Stopped
+	// Converted is for a nonce payment of a converted key, and for an order that the conversion bars.
+	Converted
+	TooOld
+	Malformed
+)
+
+// Closed reports that the payment can enter no batch that descends from the state. It may have entered before.
+func (s Standing) Closed() bool { return s >= Taken }
+
+func (s Standing) String() string {
+	return [...]string{
+		Ready:     "it may enter",
+		NoSender:  "its sender has no account",
+		Waiting:   "it waits for its sender's earlier nonces, or for a conversion",
+		Taken:     "its nonce or its order is used",
+		Stopped:   "its series is stopped",
+		Converted: "its key has converted to orders since it was signed",
+		TooOld:    "it is dated before the oldest orders that the ledger remembers",
+		Malformed: "it is malformed",
+	}[s]
+}
+
+// recentOrders are those of a state, and of the batch that is being executed on it.
+type recentOrders struct {
+	table *OrderTable
+	fresh *freshOrders
+}
+
+// standing is the rule of who may enter, for a sender with the given account and index.
+func (r recentOrders) standing(p *chain.Payment, sender chain.Account, index uint32) Standing {
+	if p.Kind() == chain.KindNonce {
+		return nonceStanding(p.Nonce, sender)
+	}
+	if p.CheckForm() != nil {
+		return Malformed
+	}
+	key, since := p.OrderKey(), p.Since()
+	if since <= r.table.Floor() {
+		return TooOld
+	}
+	if next, converts := p.Converts(); converts {
+		return min(nonceStanding(next, sender), Taken)
+	}
+	own, stop, conversion := chain.PackKey(index, key), chain.PackKey(index, key.Stop()), chain.PackKey(index, chain.ConversionKey)
+	switch {
+	case !sender.TakesOrders():
+		return Waiting
+	case r.fresh.has(own) || r.table.has(own, since):
+		return Taken
+	case key.InSeries() && (r.fresh.hasStop(stop) || r.table.hasStop(stop, since)):
+		return Stopped
+	case sender.UsedNonces() && (r.fresh.bars(conversion, since) || r.table.hasStop(conversion, since)):
+		return Converted
+	}
+	return Ready
+}
+
+func nonceStanding(nonce uint64, sender chain.Account) Standing {
+	switch {
+	case nonce == sender.Nonce:
+		return Ready
+	case sender.Converted():
+		return Converted
+	case nonce < sender.Nonce:
+		return Taken
+	}
+	return Waiting
+}
+
+// prefetch starts the loads that standing will need for an order.
+func (r recentOrders) prefetch(p *chain.Payment, index int) {
+	if index != absent && p.Kind().NamesOrder() {
+		key := chain.PackKey(uint32(index), p.OrderKey())
+		r.fresh.prefetch(key)
+		r.table.prefetch(key, p.Since())
+	}
+}
+
+// Standings returns those of n payments. Like Accounts it is safe for anyone, but an Apply may come midway.
+func (s *State) Standings(n int, payment func(i int) *chain.Payment) []Standing {
+	standings := make([]Standing, n)
+	var payments [window]*chain.Payment
+	for from := 0; from < n; from += window {
+		run := payments[:min(window, n-from)]
+		for i := range run {
+			run[i] = payment(from + i)
+		}
+		s.readStandings(run, standings[from:])
+	}
+	return standings
+}
+
+func (s *State) readStandings(payments []*chain.Payment, into []Standing) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.standIn != nil {
+		s.standIn.readStandings(payments, into)
+		return
+	}
+	var senders [window]chain.Key
+	var indexes [window]int
+	for i, p := range payments {
+		senders[i], indexes[i] = p.From, absent
+	}
+	s.findRest(senders[:len(payments)], indexes[:len(payments)])
+	orders := recentOrders{table: s.orders}
+	for i, p := range payments {
+		orders.prefetch(p, indexes[i])
+	}
+	for i, p := range payments {
+		into[i] = NoSender
+		if index := indexes[i]; index != absent {
+			into[i] = orders.standing(p, *s.accounts.at(index), uint32(index))
+		}
+	}
+}
+
+// Orders returns the state's table. It is safe for anyone.
+func (s *State) Orders() *OrderTable {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.standIn != nil {
+		return s.standIn.Orders()
+	}
+	return s.orders
+}

@@ -1,0 +1,43 @@
+package store
+
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+// HeadStandings says of n payments whether they may follow the head state.
+func (b *Store) HeadStandings(n int, payment func(i int) *chain.Payment) []ledger.Standing {
+	return b.head.Load().Standings(n, payment)
+}
+
+// FinalStandings is HeadStandings for the final state, where a closed standing is for good.
+func (b *Store) FinalStandings(n int, payment func(i int) *chain.Payment) []ledger.Standing {
+	return b.readableFinal().Standings(n, payment)
+}
+
+// HeadFloor returns the floor of the head state's table of orders. A reset can take it back as far as FinalFloor.
+func (b *Store) HeadFloor() uint64 { return b.head.Load().Orders().Floor() }
+
+// FinalFloor returns the floor of the final state's table of orders, which never falls.
+func (b *Store) FinalFloor() uint64 { return b.readableFinal().Orders().Floor() }
+
+// FinalOrders shows some of a payer's orders as of an anchored block.
+type FinalOrders struct {
+	Block  chain.Header
+	Batch  chain.BatchHeader
+	Orders chain.OrderProof
+}
+
+// ProveOrders proves a payer's records in the final state, from a second on. Its errors are
+// those of ProveAccount, ledger.ErrForgotten and ledger.ErrProofTooLarge.
+func (b *Store) ProveOrders(payer chain.Key, since uint64, ranges ...chain.OrderRange) (*FinalOrders, error) {
+	account, table, err := b.proveAccount(payer)
+	if err != nil {
+		return nil, err
+	}
+	proof, err := table.Prove(account.Account, payer, since, ranges...)
+	if err != nil {
+		return nil, err
+	}
+	return &FinalOrders{Block: account.Block, Batch: account.Batch, Orders: proof}, nil
+}
