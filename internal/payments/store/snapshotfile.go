@@ -20,9 +20,11 @@ import (
 //
 //	accounts (48 each) | records (16 each) | manifest (CBOR) | its length (4) | version (4) | CRC-32C of the last three (4)
 const (
-	snapshotVersion = 1
-	trailerBytes    = 12
-	maxManifest     = 16 << 20
+	snapshotVersion = 5
+	// A file of this version is one with no orders.
+	firstSnapshotVersion = 1
+	trailerBytes         = 12
+	maxManifest          = 16 << 20
 )
 
 type manifest struct {
@@ -127,7 +129,7 @@ func (s *snapshot) readManifest() error {
 	if binary.BigEndian.Uint32(trailer[8:]) != crc32.Checksum(tail, castagnoli) {
 		return s.damaged("its manifest fails its checksum")
 	}
-	if found := binary.BigEndian.Uint32(trailer[4:]); found != snapshotVersion {
+	if found := binary.BigEndian.Uint32(trailer[4:]); found != snapshotVersion && found != firstSnapshotVersion {
 		return fmt.Errorf("%s: %w", s.name, unknownVersion(int(found), snapshotVersion))
 	}
 	if err := codec.Decode(tail[:length], &s.manifest); err != nil {
