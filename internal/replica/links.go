@@ -101,8 +101,9 @@ func (r *Replica) wireStatus() *wire.Status {
 	if loan, counts := r.chain.Loan(); counts {
 		oldest = loan
 	}
+	forkBlock, _ := r.anchor.ForkBlock(r.fork)
 	return &wire.Status{
-		Fork: r.fork, Height: r.chain.Head().Height, Wish: r.height.wish(), Valid: r.height.evidence.ValidRank(),
+		Fork: r.fork, ForkBlock: forkBlock.Height, Height: r.chain.Head().Height, Wish: r.height.wish(), Valid: r.height.evidence.ValidRank(),
 		Entries: r.anchor.Len(), Registrations: r.anchor.Registrations(), SavedReset: r.savedReset(),
 		Oldest: oldest.Seq + 1, Held: r.held(), Snapshots: r.cfg.Store.Snapshots(), Archived: r.archived(),
 		Voting: r.freeToSign(), SitsOut: r.awaitsFork(), Replaying: r.replaying(), Vouches: r.lender.Vouches(r.lendable()), Custody: r.custody(),

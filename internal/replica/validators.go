@@ -1,9 +1,6 @@
 package replica
 
-import (
-	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/peer/wire"
-)
+import "harbor.example/kestrel/chain"
 
 // A Voter is a validator of the present set, as this node sees it.
 type Voter struct {
@@ -79,10 +76,16 @@ func (r *Replica) Candidates() []Candidate {
 	return all
 }
 
-// EntriesBehind returns how many more of the anchor's entries over a third of the stake says that it has read.
+// EntriesBehind returns how many more of the anchor's entries over a third of the stake says that it has read, on any fork.
 // Registrations don't count, since thousands can arrive in a moment.
 func (r *Replica) EntriesBehind() uint64 {
 	own := r.anchor.Len() - r.anchor.Registrations()
-	theirs := r.reachedBy(r.height.set.MeetsEveryQuorum, own, func(s *wire.Status) uint64 { return s.Entries - min(s.Entries, s.Registrations) })
+	set := r.height.set
+	theirs := set.Reached(set.MeetsEveryQuorum, func(i int) uint64 {
+		if p := r.net.Find(set.At(i).Key); p != nil {
+			return p.Status.Entries - min(p.Status.Entries, p.Status.Registrations)
+		}
+		return 0
+	})
 	return max(own, theirs) - own
 }

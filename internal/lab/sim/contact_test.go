@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -125,5 +126,24 @@ func TestAValidatorThatMissedABlockHasOneHeightToShowItsVote(t *testing.T) {
 		w.commitBlocks(2)
 		w.runFor(time.Second)
 		w.expect(!seen().NewlyFree, "its word outlasts a whole height with no vote")
+	})
+}
+
+func TestANodeThatMissesAResetStopsAnswering(t *testing.T) {
+	t.Parallel()
+	play(t, 2, func(p *plan) { p.relay = false }, func(w *world) {
+		late, release := w.nodes[3], w.holdProofs()
+		w.commitBlocks(30) // so the new fork stays below its head
+		heal := cutFromAnchor(late)
+		w.resetNow()
+		release()
+		w.commitBlocks(10)
+		w.runFor(time.Second)
+		s := statusOf(late)
+		w.expect(s.Fork == 0 && s.HeadHeight > w.model.head().Height, "it is not above the new fork's head")
+		w.expect(!s.Ready && strings.Contains(s.Waiting, "another fork"), "it answers as if it were current")
+		w.expect(late.process.replica.EntriesBehind() > 0, "it does not see that its peers have read more")
+		heal()
+		w.awaitLevel(late, commitLimit)
 	})
 }

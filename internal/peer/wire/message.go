@@ -85,6 +85,8 @@ type Status struct {
 	Held      uint64         `json:"held"`
 	Snapshots []chain.Height `json:"snaps,omitempty"`
 	Voting    bool           `json:"voting,omitempty"`
+	// ForkBlock is the height at which Fork began, which a peer on a lower fork can't know.
+	ForkBlock chain.Height `json:"fork_block,omitempty"`
 	// SavedReset is the hash of the entry that opened Fork, from when that is on its disk and its log is fresh, until the fork block is anchored.
 	SavedReset chain.Hash `json:"saved_reset,omitzero"`
 	// Archived is the newest batch in its archive, if it keeps one.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/signer"
 )
@@ -104,4 +105,33 @@ func TestANodeThatHearsOnlyTheComingSetIsCutOffUntilThatSetTakesOver(t *testing.
 	r.Set = r.sets[1]
 	r.pass(lookEvery, heartbeat, 4, 5, 6)
 	r.expect(ready)
+}
+
+func TestReadinessEndsWhenAHigherForkGoesOn(t *testing.T) {
+	// The reset cut the chain far below this node's head.
+	at := func(height chain.Height) wire.Message {
+		return wire.Message{Status: &wire.Status{Fork: 1, ForkBlock: 2, Height: height}}
+	}
+	r := running(t)
+	r.pass(lookEvery, at(1+readyWithin), 1, 2, 3)
+	r.expect(voting)
+	r.pass(lookEvery, at(2+readyWithin), 1)
+	r.expect(voting)
+	r.pass(lookEvery, at(2+readyWithin), 2)
+	r.expect(State{Voting: true})
+}
+
+func TestReadinessEndsWhenALowerForkGoesOn(t *testing.T) {
+	at := func(height chain.Height) wire.Message { return wire.Message{Status: &wire.Status{Height: height}} }
+	r := running(t)
+	r.moveTo(100)
+	r.step()
+	r.Fork = 1
+	r.Head.Height, r.Published = 10, 10
+	r.pass(time.Minute, at(100+readyWithin), 1, 2, 3) // they have yet to read of the reset, and get no further
+	r.expect(voting)
+	r.pass(lookEvery, at(101+readyWithin), 1)
+	r.expect(voting)
+	r.pass(lookEvery, at(101+readyWithin), 2)
+	r.expect(State{Voting: true})
 }

@@ -123,7 +123,7 @@ func (m *Machine) mustTrust(v *View) bool {
 	if !m.survey.done || m.marks.SitsOut(v.Fork, v.Head.Height+1) || !m.heardOut(v, func(a *wire.Survey) bool { return !a.Recovering }) {
 		return false
 	}
-	if m.honestPeerAbove(v, v.Head.Height) {
+	if m.honestPeerAhead(v, v.Head.Height, 0) {
 		return false // the chain has moved, and it is this node that is slow
 	}
 	// Peers can lie about voting and withhold their answers, so neither may hold the node back for long.

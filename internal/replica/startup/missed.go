@@ -58,7 +58,7 @@ func (m *Machine) needsSitters(v *View) bool {
 		clear(m.missed.failed)
 		return false
 	}
-	if !v.Set.IsQuorum(sound+sittingOut) || m.honestPeerAbove(v, v.Head.Height) || m.awaitsSlowReaders(v, sound) {
+	if !v.Set.IsQuorum(sound+sittingOut) || m.honestPeerAhead(v, v.Head.Height, 0) || m.awaitsSlowReaders(v, sound) {
 		return false
 	}
 	if v.Head.Fork < v.Fork {

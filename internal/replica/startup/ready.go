@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 const (
@@ -20,12 +21,16 @@ type readiness struct {
 	final      chain.Height
 	knowsFinal bool
 	caughtUp   bool
-	// highest is no lower than any peer's height, and saves looking at them all.
-	highest chain.Height
+	// highest and highestFork are no lower than any peer's, and save looking at them all.
+	highest     chain.Height
+	highestFork chain.Fork
+	// reached is the highest that this node's head has been. A reset does not take it back.
+	reached chain.Height
 }
 
 func (m *Machine) stepReadiness(v *View) {
 	r := &m.readiness
+	r.reached = max(r.reached, v.Head.Height)
 	if v.Fresh && !r.knowsFinal {
 		r.final, r.knowsFinal = v.Checkpoint, true
 	}
@@ -40,31 +45,43 @@ func (m *Machine) isReady(v *View) bool {
 	if m.cfg.BlockInterval < time.Second && v.Now.Sub(v.PublishedAt) < recentBatch {
 		return m.readiness.caughtUp
 	}
-	limit := v.Published + readyWithin
-	return m.readiness.caughtUp && v.Head.Height <= limit && !m.honestPeerAbove(v, limit)
+	return m.readiness.caughtUp && v.Head.Height <= v.Published+readyWithin && !m.honestPeerAhead(v, v.Published, readyWithin)
 }
 
-// honestPeerAbove reports that too much stake claims a higher block for all of it to be lying.
-func (m *Machine) honestPeerAbove(v *View, limit chain.Height) bool {
-	set, highest := v.Set, &m.readiness.highest
-	if *highest <= limit {
+// honestPeerAhead reports that too much stake for all of it to be lying has over slack blocks that this node lacks.
+func (m *Machine) honestPeerAhead(v *View, own, slack chain.Height) bool {
+	set, r := v.Set, &m.readiness
+	if r.highest <= own+slack && r.highestFork <= v.Fork {
 		return false
 	}
-	*highest = 0
+	r.highest, r.highestFork = 0, 0
 	var ahead chain.Stake
 	for key := range m.cfg.Linked {
 		p := m.peers[key]
 		if p == nil {
 			continue
 		}
-		*highest = max(*highest, p.status.Height)
-		if p.status.Fork == v.Fork && p.status.Height > limit {
-			if i, ok := set.Index(key); ok {
-				ahead += set.At(i).Stake
-			}
+		r.hear(&p.status)
+		if i, ok := set.Index(key); ok && p.status.Height > r.levelWith(&p.status, v.Fork, own)+slack {
+			ahead += set.At(i).Stake
 		}
 	}
 	return set.MeetsEveryQuorum(ahead)
+}
+
+func (r *readiness) hear(s *wire.Status) {
+	r.highest, r.highestFork = max(r.highest, s.Height), max(r.highestFork, s.Fork)
+}
+
+// levelWith returns the height on a peer's fork up to which this node has missed nothing. Heights of two forks don't compare.
+func (r *readiness) levelWith(s *wire.Status, fork chain.Fork, own chain.Height) chain.Height {
+	switch {
+	case s.Fork > fork:
+		return max(s.ForkBlock, 1) - 1
+	case s.Fork < fork: // the peer is late, or a restore of the anchor has lost this node's reset
+		return r.reached
+	}
+	return own
 }
 
 // Waiting says what keeps the node from being ready or voting, once the anchor's log is fresh.
@@ -74,6 +91,8 @@ func (m *Machine) Waiting(v *View) string {
 		return "a quorum of the other validators, or a new fork, since the signing record may be old"
 	case !m.survey.done:
 		return "a quorum of validators to show their newest block"
+	case !m.state.Ready && v.Set.MeetsEveryQuorum(v.Set.StakeOf(m.onAnotherFork(v))):
+		return "the anchor's news, since its peers are going on with another fork"
 	case !m.state.Ready:
 		return "the ledger to catch up"
 	case m.state.Voting || !v.Set.Has(m.cfg.Self):
@@ -88,6 +107,13 @@ func (m *Machine) Waiting(v *View) string {
 		return fmt.Sprintf("height %d of fork %d, which its signing record has reached", v.Last.Height, v.Last.Fork)
 	}
 	return "a block or two to commit without it, in case its disk is an old copy"
+}
+
+func (m *Machine) onAnotherFork(v *View) func(chain.Key) bool {
+	return func(key chain.Key) bool {
+		p := m.peers[key]
+		return p != nil && p.statusAt > 0 && p.status.Fork != v.Fork
+	}
 }
 
 // RecordAhead returns an error if the signing record shows a signature that this chain can't have asked for.

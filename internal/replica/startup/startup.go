@@ -194,7 +194,7 @@ func (m *Machine) Hear(now chain.Time, from chain.Key, message *wire.Message) {
 			p.freeFrom = s.Height + 1
 		}
 		p.status, p.statusAt = *s, now
-		m.readiness.highest = max(m.readiness.highest, p.status.Height)
+		m.readiness.hear(s)
 	}
 	if message.Unheard {
 		p.deaf = now
