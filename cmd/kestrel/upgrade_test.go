@@ -135,7 +135,7 @@ func expectSameAnswers(t *testing.T, url string, before *released) {
 		t.Errorf("%s committed the locked height before the renewal, on the word of records that nothing vouches for", url)
 	}
 	// The third release's last node had pruned, but had deleted none of its batches' files yet.
-	page := call[api.AccountHistory](url+"/v1/accounts/"+before.Payee.String()+"/payments", nil)
+	page := call[api.AccountHistory](url+"/v1/accounts/"+before.Payee.String()+"/payments?failed=true", nil)
 	for i, want := range before.Receipts {
 		if i >= len(page.Payments) || page.Payments[i].Receipt.ID != want.ID {
 			t.Errorf("%s does not list %+v in its place, in a page from block %d", url, want, page.FromHeight)
