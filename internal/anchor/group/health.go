@@ -1,0 +1,64 @@
+package group
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// sickFrom is the delay at which a member should not lead if others are much faster.
+	sickFrom = 400 * time.Millisecond
+	// grudge is how long a slow write counts against a member, so that the lead does not bounce among the sick.
+	grudge = 30 * time.Second
+)
+
+// health is how slow a member would be as a leader.
+type health struct {
+	// Waiting is the age of its oldest unfinished write or task, and Disk the longest that one has lately taken.
+	Waiting time.Duration `json:"waiting"`
+	Disk    time.Duration `json:"disk"`
+	// Reach is the round trip to the nearest majority.
+	Reach time.Duration `json:"reach"`
+}
+
+func (h health) delay() time.Duration { return h.Disk + h.Reach }
+
+func (h health) isSick() bool { return h.delay() >= sickFrom }
+
+// isHung members count as absent, or one could hold up a new group for ever.
+func (h health) isHung() bool { return h.Waiting >= patience }
+
+func (c *chores) lately(now time.Time) time.Duration {
+	if now.Sub(c.slowestAt) > grudge {
+		return 0
+	}
+	return c.slowest
+}
+
+func (m *Member) health() (h health) {
+	for _, queue := range [][]chore{m.chores.writes, m.chores.tasks} {
+		if len(queue) > 0 {
+			h.Waiting = max(h.Waiting, m.now.Sub(queue[0].began))
+		}
+	}
+	h.Disk = max(h.Waiting, m.chores.lately(m.now))
+	trips := []time.Duration{0}
+	for _, seat := range m.known.Seats {
+		if seat.Votes && m.helloOf(seat.Name) != nil {
+			trips = append(trips, m.contacts.peers[seat.Name].roundTrip)
+		}
+	}
+	slices.Sort(trips)
+	h.Reach = trips[min(m.known.voters()/2, len(trips)-1)]
+	return h
+}
+
+// slowestDisk is the pace of the fastest majority that is in touch, which is the pace of an election.
+func (m *Member) slowestDisk() time.Duration {
+	disks := []time.Duration{m.health().Disk}
+	for _, h := range m.hellos {
+		disks = append(disks, h.Health.Disk)
+	}
+	slices.Sort(disks)
+	return min(disks[min(m.known.voters()/2, len(disks)-1)], patience)
+}

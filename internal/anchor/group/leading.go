@@ -1,0 +1,142 @@
+package group
+
+import (
+	"encoding/binary"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"harbor.example/kestrel/internal/base/must"
+)
+
+// nearEnough is how many entries a member may lack and still count as caught up, since some are always on their way.
+const nearEnough = 16
+
+// leading is a member's turn as the leader. Its turn is 0 at other times.
+type leading struct {
+	turn Turn
+	term uint64
+	// reads have not been put to the group yet. They share one round of heartbeats.
+	reads  []uint64
+	rounds []round
+	// changing is the serial of the last lineup that was proposed.
+	changing uint64
+}
+
+// A round asks a majority whether this member still leads.
+type round struct {
+	nonce uint64
+	reads []uint64
+	// commit is the group's when the round began. It is 0 until a majority has answered.
+	commit uint64
+}
+
+func (m *Member) inTurn(turn Turn) bool {
+	return m.node != nil && turn != 0 && m.node.leading.turn == turn && m.mayLead()
+}
+
+func (m *Member) mayLead() bool {
+	status, l := m.node.BasicStatus(), &m.node.leading
+	return status.RaftState == raft.StateLeader && status.LeadTransferee == raft.None && (l.turn == 0 || l.term == status.GetTerm())
+}
+
+// Propose implements Port.
+func (m *Member) Propose(turn Turn, command []byte) {
+	if m.inTurn(turn) {
+		must.Do(m.node.Propose(command))
+	}
+}
+
+// Read implements Port.
+func (m *Member) Read(turn Turn, read uint64) {
+	if m.inTurn(turn) {
+		m.node.leading.reads = append(m.node.leading.reads, read)
+	}
+}
+
+// lead runs before each batch of Raft's work, so a turn ends before the Machine sees another leader's command.
+func (m *Member) lead() {
+	n := m.node
+	if !m.mayLead() {
+		m.endTurn()
+		return
+	}
+	if term := n.BasicStatus().GetTerm(); n.leading.turn == 0 && !n.HasReady() && n.handed == m.log.last() && m.log.termAt(n.handed) == term {
+		m.turns++
+		n.leading = leading{turn: m.turns, term: term}
+		m.do(leadTask{m.turns})
+	}
+	if !m.yieldIfSick() && n.leading.turn != 0 {
+		m.serveReads()
+		m.reseat()
+	}
+}
+
+func (m *Member) endTurn() {
+	if m.node.leading.turn != 0 {
+		m.node.leading = leading{}
+		m.do(followTask{})
+	}
+}
+
+func (m *Member) serveReads() {
+	l := &m.node.leading
+	if len(l.reads) > 0 {
+		r := round{nonce: m.draw(), reads: l.reads}
+		l.rounds, l.reads = append(l.rounds, r), nil
+		m.node.ReadIndex(binary.BigEndian.AppendUint64(nil, r.nonce))
+	}
+	for len(l.rounds) > 0 && l.rounds[0].commit != 0 && l.rounds[0].commit <= m.node.handed {
+		m.do(confirmTask{l.rounds[0].reads})
+		l.rounds = l.rounds[1:]
+	}
+}
+
+func (m *Member) noteConfirmed(states []raft.ReadState) {
+	for _, state := range states {
+		for i, r := range m.node.leading.rounds {
+			if r.nonce == binary.BigEndian.Uint64(state.RequestCtx) {
+				m.node.leading.rounds[i].commit = state.Index
+			}
+		}
+	}
+}
+
+// isCaughtUp reports that a ticket's holder is in touch and has nearly all of this leader's log.
+func (m *Member) isCaughtUp(t ticket) (caughtUp bool) {
+	name := m.lineup.nameOf(t)
+	if h := m.helloOf(name); !m.isInTouch(name) || (t != m.ticket && (h == nil || h.Ticket != t)) {
+		return false
+	}
+	m.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		caughtUp = caughtUp || (id == t && p.Match > 0 && p.Match+nearEnough >= m.log.Hard.Commit)
+	})
+	return caughtUp
+}
+
+// yieldIfSick passes the lead on if much faster members can do without this one.
+func (m *Member) yieldIfSick() bool {
+	own := m.health()
+	isFit := func(t ticket) bool { return t != m.ticket && m.isCaughtUp(t) && m.delayOf(t) < own.delay()/2 }
+	return own.isSick() && m.lineup.isQuorum(isFit) && m.handOver()
+}
+
+func (m *Member) delayOf(t ticket) time.Duration { return m.helloOf(m.lineup.nameOf(t)).Health.delay() }
+
+// handOver passes the lead to the fastest voter that is caught up, and reports whether there is one.
+func (m *Member) handOver() bool {
+	var heir ticket
+	for _, t := range m.lineup.voters() {
+		if t != m.ticket && m.isCaughtUp(t) && (heir == 0 || m.delayOf(t) < m.delayOf(heir)) {
+			heir = t
+		}
+	}
+	if heir == 0 {
+		return false
+	}
+	m.cfg.Log.Warn("handing over the lead", "to", m.lineup.nameOf(heir), "own_delay", m.health().delay())
+	m.node.TransferLeader(heir)
+	m.endTurn()
+	return true
+}

@@ -1,0 +1,219 @@
+package group
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// mostPause is half of what finality may pause, since validators must find the new leader too.
+const mostPause = 1500 * time.Millisecond
+
+// steadyWorld has run for a while with round trips of 140 ms, and has a backup of each member.
+func steadyWorld(t *testing.T, seed uint64, size int) *world {
+	w := newWorld(t, seed, size)
+	w.demandProgress()
+	for _, h := range w.hosts {
+		w.backUp(h)
+	}
+	w.run(w.between(5*time.Second, 6*time.Second))
+	w.longestPause, w.seen = 0, map[string]int{}
+	return w
+}
+
+func (w *world) demandNoPauseOver(most time.Duration) {
+	w.t.Helper()
+	if pause := max(w.longestPause, w.now.Sub(w.grew)); pause > most || w.seen["founding"] > 0 {
+		w.failf("commits paused for %v, and %d groups were founded", pause, w.seen["founding"])
+	}
+}
+
+func (w *world) others(than *host, count int) (others []*host) {
+	for _, h := range w.hosts {
+		if h != than && h.process != nil && len(others) < count {
+			others = append(others, h)
+		}
+	}
+	return others
+}
+
+func TestAMinorityWithTheLeaderFailsAndComesBack(t *testing.T) {
+	for i, f := range faults {
+		for _, size := range []int{3, 5} {
+			t.Run(fmt.Sprintf("%s of %d", f.name, size), func(t *testing.T) {
+				t.Parallel()
+				w := steadyWorld(t, uint64(i), size)
+				struck := append(w.others(w.leader(), size/2-1), w.leader())
+				for _, h := range struck {
+					f.strike(w, h)
+				}
+				w.run(8 * time.Second)
+				for _, h := range struck {
+					w.heal(h)
+				}
+				w.demandProgress()
+				w.demandNoPauseOver(mostPause)
+			})
+		}
+	}
+}
+
+func TestAPowerCutWithOneOldDiskLosesNothing(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			t.Parallel()
+			w := steadyWorld(t, 1, size)
+			// Only a bare majority has the last lines, and one of it loses them.
+			leader := w.leader()
+			others := w.others(leader, size)
+			for _, h := range others[:size/2] {
+				h.deaf = true
+			}
+			w.run(2 * time.Second)
+			for _, h := range w.hosts {
+				w.cutPower(h)
+			}
+			w.putBack(leader, leader.backups[0])
+			for _, h := range append(others[:size/2:size/2], leader) {
+				w.heal(h)
+			}
+			w.run(patience - time.Second)
+			w.heal(others[size/2])
+			w.await("new group", 2*patience, func() bool { return w.leader() != nil })
+			w.heal(others[size-2])
+			w.demandProgress()
+			if w.trustFrom != 0 || w.seen["founding"] != 1 {
+				t.Errorf("the stale majority did not wait: %v", w.seen)
+			}
+		})
+	}
+}
+
+func TestABareMajorityGoesOnAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	w := steadyWorld(t, 1, 3)
+	leader := w.leader()
+	others := w.others(leader, 2)
+	for _, h := range w.hosts {
+		w.cutPower(h)
+	}
+	w.heal(others[0])
+	w.run(3 * patience)
+	if waiting := others[0].process.member.Status().Waiting; !strings.Contains(waiting, "1 of 3") || w.leader() != nil {
+		t.Fatalf("one of three waits for %q", waiting)
+	}
+	w.heal(others[1])
+	w.await("new group", patience+3*time.Second, func() bool { return w.leader() != nil })
+	w.heal(leader)
+	w.demandProgress()
+}
+
+func TestTheGroupGrowsAndShrinksWithNoHalt(t *testing.T) {
+	t.Parallel()
+	w := steadyWorld(t, 1, 1)
+	if err := w.leader().process.member.Add(seatOf(1).Name, seatOf(1).URL); err == nil {
+		t.Fatal("a member was added to one that it can't reach")
+	}
+	for i := range 5 {
+		w.add(i)
+	}
+	dead := w.hosts[2]
+	w.kill(dead)
+	w.add(5)
+	w.remove(dead)
+	w.heal(dead)
+	for range 4 {
+		w.remove(w.leader())
+	}
+	w.demandProgress()
+	w.demandNoPauseOver(mostPause)
+	w.run(2 * patience)
+	for _, h := range w.others(w.leader(), 5) {
+		if role := h.process.member.Status().Role; role != Removed {
+			t.Errorf("%s is %s", h.name, role)
+		}
+	}
+}
+
+func TestABackupFromBeforeTheGroupGrewJoinsIt(t *testing.T) {
+	for _, cutOff := range []bool{false, true} {
+		t.Run(fmt.Sprint("cut off ", cutOff), func(t *testing.T) {
+			t.Parallel()
+			w := steadyWorld(t, 1, 1)
+			for i := range 3 {
+				w.add(i)
+			}
+			first := w.hosts[0]
+			w.putBack(first, first.backups[0])
+			first.deaf, first.mute = cutOff, cutOff
+			w.start(first)
+			w.run(3 * time.Second)
+			// Its own group has the higher number, and must not win.
+			for _, h := range w.hosts[:3] {
+				w.cutPower(h)
+				w.heal(h)
+			}
+			w.demandProgress()
+			if w.trustFrom != 0 || (cutOff && w.seen["stale roster"] == 0) {
+				t.Errorf("%v", w.seen)
+			}
+		})
+	}
+}
+
+func TestTheLeadDoesNotBounceAmongTheSick(t *testing.T) {
+	t.Parallel()
+	w := steadyWorld(t, 1, 3)
+	for range 20 {
+		for _, h := range w.hosts {
+			h.diskDelay = w.between(600*time.Millisecond, 1100*time.Millisecond)
+		}
+		w.run(3 * time.Second)
+	}
+	if w.demandNoPauseOver(4 * time.Second); w.seen["turn"] > 1 {
+		t.Errorf("the lead moved %d times", w.seen["turn"])
+	}
+	w.kill(w.leader())
+	length := w.length
+	w.await("progress on slow disks", 15*time.Second, func() bool { return w.length > length+4 })
+}
+
+func TestAHungDiskDoesNotHoldUpANewGroup(t *testing.T) {
+	for i := range 3 {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			t.Parallel()
+			w := steadyWorld(t, 1, 3)
+			for _, h := range w.hosts[:3] {
+				w.cutPower(h)
+				w.heal(h)
+			}
+			w.hosts[i].hung = true
+			w.await("new group", 4*patience, func() bool { return w.leader() != nil })
+			w.heal(w.hosts[i])
+			w.demandProgress()
+		})
+	}
+}
+
+func TestAMemberWhoseLogIsShorterThanRaftsComesBack(t *testing.T) {
+	t.Parallel()
+	w := steadyWorld(t, 1, 3)
+	h := w.leader()
+	w.kill(h)
+	h.lines = nil
+	w.heal(h)
+	w.demandProgress()
+	w.demandNoPauseOver(mostPause)
+}
+
+func TestALoneMemberHoldsARollCallAtEachStart(t *testing.T) {
+	t.Parallel()
+	w := steadyWorld(t, 1, 1)
+	h := w.leader()
+	w.kill(h)
+	w.heal(h)
+	if w.demandProgress(); w.seen["founding"] != 1 {
+		t.Errorf("%v", w.seen)
+	}
+}

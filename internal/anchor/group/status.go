@@ -1,0 +1,116 @@
+package group
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A Role is what a member is doing.
+type Role string
+
+// The roles, in the order in which a new member takes them.
+const (
+	// Stray belongs to no group, as after a reboot, and Joining fetches the log of one.
+	Stray   Role = "stray"
+	Joining Role = "joining"
+	// Learner has the log, and no vote yet.
+	Learner  Role = "learner"
+	Follower Role = "follower"
+	Leader   Role = "leader"
+	// Removed has no seat, or none yet.
+	Removed Role = "removed"
+	// Stalled is how one member shows another whose disk hangs, and Absent one that it does not hear.
+	Stalled Role = "stalled"
+	Absent  Role = "absent"
+)
+
+// Votes reports that a member in this role counts towards a majority.
+func (r Role) Votes() bool { return r == Follower || r == Leader }
+
+// Status is the group as one member sees it.
+type Status struct {
+	Name  string
+	Role  Role
+	Group ID
+	Term  uint64
+	// Leader is zero while this member hears none.
+	Leader Seat
+	Roster Roster
+	// Members has a row for each seat.
+	Members []MemberStatus
+	// Changing means that a member is yet to gain or lose its vote.
+	Changing bool
+	// Waiting says what keeps the member from voting under a leader, or is "".
+	Waiting string
+}
+
+// MemberStatus is one seat, and what its member is doing.
+type MemberStatus struct {
+	Seat
+	Role Role
+	// Delay is how long its disk and a round trip to a majority have lately taken.
+	Delay time.Duration
+}
+
+// Status describes the group.
+func (m *Member) Status() Status {
+	own := m.hello()
+	s := Status{Name: m.cfg.Name, Role: m.roleOf(m.cfg.Name, &own), Group: m.group, Roster: m.known}
+	if m.node != nil {
+		s.Term = m.node.BasicStatus().GetTerm()
+		s.Changing = !m.lineup.followsRoster() || len(m.lineup.Outgoing) > 0
+	}
+	if own.Leader != "" {
+		s.Leader = Seat{Name: own.Leader, URL: m.urlOf(own.Leader), Votes: true}
+	}
+	for _, seat := range m.known.Seats {
+		row, h := MemberStatus{Seat: seat, Role: Absent}, m.helloOf(seat.Name)
+		if seat.Name == m.cfg.Name {
+			h = &own
+		}
+		if h != nil {
+			row.Role, row.Delay = m.roleOf(seat.Name, h), h.Health.delay()
+		}
+		s.Members = append(s.Members, row)
+	}
+	s.Waiting = s.waiting()
+	return s
+}
+
+func (m *Member) roleOf(name string, h *hello) Role {
+	switch {
+	case h.Health.isHung():
+		return Stalled
+	case h.Leader == name:
+		return Leader
+	case h.Phase == seated && h.Votes:
+		return Follower
+	case !m.known.Has(name):
+		return Removed
+	case h.Phase == seated:
+		return Learner
+	case h.Phase == joining:
+		return Joining
+	}
+	return Stray
+}
+
+func (s Status) waiting() string {
+	there := slices.DeleteFunc(slices.Clone(s.Members), func(m MemberStatus) bool { return !m.Votes || m.Role == Absent || m.Role == Stalled })
+	switch {
+	case s.Role == Stalled:
+		return "its disk, which has stopped answering"
+	case s.Role == Removed:
+		return "an operator to add " + s.Name + " to the group"
+	case s.Role.Votes() && s.Leader != Seat{}:
+		return ""
+	case s.Leader != Seat{} || slices.ContainsFunc(s.Members, func(m MemberStatus) bool { return m.Role == Leader }):
+		return "its vote, which it gets once it has caught up with the leader"
+	case 2*len(there) <= s.Roster.voters():
+		return fmt.Sprintf("a majority of the group's members, of which it hears %d of %d, itself included", len(there), s.Roster.voters())
+	case s.Role == Stray && len(there) < s.Roster.voters():
+		return "the other members, for a few seconds, since their disks may be newer"
+	}
+	return "the members to choose a leader"
+}

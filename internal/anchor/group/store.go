@@ -1,0 +1,143 @@
+package group
+
+import (
+	"errors"
+	"fmt"
+
+	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/reclog"
+)
+
+const (
+	logName = "raft"
+	// segmentBytes is never reached in practice, since each whole log begins a segment.
+	segmentBytes = 1 << 30
+)
+
+// A Write is a change that a Member needs on disk. It holds one of the three.
+type Write struct {
+	// Mark is random, and is what the witness remembers.
+	Mark uint64 `json:"mark"`
+	// Promised is the highest number of a group that the member has agreed to found.
+	Promised uint64   `json:"promised"`
+	Whole    *raftLog `json:"whole,omitempty"`
+	Update   *update  `json:"update,omitempty"`
+	// Retire gives up the log's ticket for good.
+	Retire bool `json:"retire,omitempty"`
+}
+
+// A Store keeps a member's Raft log on disk, and tells the witness of each change.
+type Store struct {
+	records *reclog.Log
+	witness witness
+}
+
+// stored is what a start finds.
+type stored struct {
+	log      raftLog
+	promised uint64
+	mark     uint64
+	// vouched means that the disk holds all that this member has ever relied on.
+	vouched bool
+}
+
+func openStore(cfg Config) (*Store, stored, error) {
+	w, witnessed, err := openWitness(cfg)
+	if err != nil {
+		return nil, stored{}, err
+	}
+	s := &Store{witness: w}
+	found, err := s.load(cfg, witnessed)
+	if errors.Is(err, reclog.ErrDamaged) {
+		cfg.Log.Warn("the group's log is damaged, so this member goes on as if it had none", "error", err)
+		if err = empty(cfg.Dir); err == nil {
+			found, err = s.load(cfg, witnessed)
+		}
+	}
+	if err != nil {
+		return nil, stored{}, errors.Join(fmt.Errorf("open the group's log: %w", err), w.file.Close())
+	}
+	// The last process may have died between a sync and its witness, and this one will rely on that write.
+	if found.vouched {
+		if err := w.tell(found.mark); err != nil {
+			return nil, stored{}, errors.Join(err, s.Close())
+		}
+	}
+	return s, found, nil
+}
+
+func (s *Store) load(cfg Config, witnessed uint64) (found stored, err error) {
+	s.records, err = reclog.Open(cfg.Dir, reclog.Name{Chain: cfg.Chain, Log: logName}, segmentBytes, func(_ reclog.Ref, record []byte) error {
+		if err := found.replay(record); err != nil {
+			return fmt.Errorf("%w: %w", reclog.ErrDamaged, err)
+		}
+		found.vouched = found.vouched || found.mark == witnessed
+		return nil
+	})
+	return found, err
+}
+
+func (s *stored) replay(record []byte) error {
+	var w Write
+	if err := codec.Decode(record, &w); err != nil {
+		return err
+	}
+	s.mark, s.promised = w.Mark, w.Promised
+	switch {
+	case w.Whole != nil:
+		s.log = *w.Whole
+	case w.Update != nil && s.log.isEmpty():
+		return errors.New("entries come before any base")
+	case w.Update != nil:
+		return s.log.update(w.Update)
+	case w.Retire:
+		s.log.Ticket = 0
+	}
+	return nil
+}
+
+func empty(dir disk.Dir) error {
+	names, err := dir.List()
+	for _, name := range names {
+		err = errors.Join(err, dir.Remove(name))
+	}
+	return err
+}
+
+// Save makes writes durable, in order and with one sync. After an error the Store must not be used.
+func (s *Store) Save(writes []Write) error {
+	if err := s.save(writes); err != nil {
+		return fmt.Errorf("save the group's log: %w", err)
+	}
+	return nil
+}
+
+func (s *Store) save(writes []Write) error {
+	if len(writes) == 0 {
+		return nil
+	}
+	var needed uint32
+	for i := range writes {
+		if writes[i].Whole != nil {
+			s.records.EndSegment(1)
+		}
+		ref, err := s.records.Append(codec.Encode(&writes[i]))
+		if err != nil {
+			return err
+		}
+		if writes[i].Whole != nil {
+			needed = ref.Segment
+		}
+	}
+	if err := s.records.Sync(); err != nil {
+		return err
+	}
+	if err := s.witness.tell(writes[len(writes)-1].Mark); err != nil {
+		return err
+	}
+	return s.records.DropBefore(needed)
+}
+
+// Close releases the files.
+func (s *Store) Close() error { return errors.Join(s.records.Close(), s.witness.file.Close()) }
