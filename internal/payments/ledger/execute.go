@@ -172,11 +172,9 @@ func (e *Execution) lookUp(s *State, payments []chain.Payment, places []Places) 
 		s.shared.confirm(addresses[:len(found)], found)
 	}
 	s.findRest(addresses[:len(found)], found)
-	for i := range payments {
-		e.orders.prefetch(&payments[i], found[2*i])
-	}
 	e.prefetch(s, found)
 	e.own.prefetch(found)
+	e.orders.lookUp(s, len(payments), func(i int) (*chain.Payment, int) { return &payments[i], found[2*i] })
 }
 
 //go:noinline
@@ -203,7 +201,7 @@ func (e *Execution) enter(s *State, p *chain.Payment, i int) (paid bool, refusal
 		return false, "it has expired, or is dated too far ahead"
 	}
 	account := e.account(s, from)
-	if standing := e.orders.standing(p, account, uint32(from)); standing != Ready {
+	if standing := e.orders.standing(i, p, account, uint32(from)); standing != Ready {
 		return false, standing.String()
 	}
 	cost, overflow := bits.Add64(p.Amount, e.rules.Fee, 0)

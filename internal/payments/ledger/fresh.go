@@ -41,9 +41,9 @@ func (f *freshOrders) release() {
 
 func slotTag(hash uint64) uint32 { return uint32(hash>>32) >> placeBits << placeBits }
 
-func (f *freshOrders) prefetch(key chain.PackedRecord) {
+func (f *freshOrders) prefetch(hash uint64) {
 	if f != nil {
-		fetch(unsafe.Pointer(&f.slots[hashKey(key)&uint64(len(f.slots)-1)]), 1)
+		fetch(unsafe.Pointer(&f.slots[hash&uint64(len(f.slots)-1)]), 1)
 	}
 }
 
@@ -104,7 +104,7 @@ func (f *freshOrders) drain(second, start uint64) []chain.PackedRecord {
 }
 
 // sortRecords is a radix sort from the highest bit in which the records differ, so that it is as fast
-// for one payer's payroll as for many payers. It takes a fifth of the time of slices.SortFunc.
+// for one payer's payroll as for many payers.
 func sortRecords(records, scratch []chain.PackedRecord) {
 	const mostBits, fewest = 10, 24
 	if len(records) <= fewest {

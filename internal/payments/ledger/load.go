@@ -125,7 +125,7 @@ func (l *Loader) Run(buf []byte, r Runs, i uint64) []byte {
 func (l *Loader) Load(rules Rules, at chain.BatchRef) (*State, error) {
 	own := &directory{addresses: l.addresses.sharingPages()}
 	s := &State{rules: rules, at: at, accounts: l.accounts.sharingPages(), shared: &directory{}, own: own}
-	s.orders = l.outline.table(l.records)
+	s.orders = l.outline.table(l.records, rules.TableSize())
 	s.names.resize(s.Len() / chain.LeafAccounts)
 	for leaf := range leafCount(s.Len()) {
 		s.tree.markDirty(leaf)

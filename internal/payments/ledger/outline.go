@@ -75,14 +75,15 @@ func (o *Outline) annex() chain.Annex {
 }
 
 // table takes over the records of each span.
-func (o *Outline) table(records [][]chain.PackedRecord) *OrderTable {
+func (o *Outline) table(records [][]chain.PackedRecord, size uint64) *OrderTable {
 	if o == nil {
 		return nil
 	}
-	t := &OrderTable{before: o.Before, floor: o.Before.Last, records: o.Before.Records + o.Records()}
+	t := &OrderTable{before: o.Before, floor: o.Before.Last, records: o.Before.Records + o.Records(), loose: len(o.Spans)}
 	for i, s := range o.Spans {
 		t.spans = append(t.spans, newSpan(s.Span, records[i]))
 	}
+	t.shelve(size)
 	return t
 }
 

@@ -1,24 +1,18 @@
 package ledger
 
 import (
-	"math/bits"
-	"math/rand/v2"
 	"slices"
 	"sort"
 	"sync"
-	"unsafe"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/cores"
-	"harbor.example/kestrel/internal/base/hugepages"
 )
 
 const (
 	// A span keeps its tree only from subtreeHeight up, which is a sixty-fourth of it. Proofs hash the rest again.
 	subtreeHeight  = 6
 	subtreeRecords = chain.LeafRecords << subtreeHeight
-	// recordsPerWord gives each record 16 bits of the filter, which then passes about one absent key in 150.
-	recordsPerWord = 4
 	recordBytes    = chain.RecordSize + 8/recordsPerWord
 )
 
@@ -26,46 +20,18 @@ const (
 type span struct {
 	chain.Span
 	records []chain.PackedRecord
-	// filter is a Bloom filter of the keys. All of a key's bits are in one word, so that asking costs one cache miss.
-	filter   []uint64
-	hasStops bool
+	filter  filter
 
 	hashed sync.Once
 	upper  chain.MerkleTree
 	top    func() chain.Hash
 }
 
-// keySeeds keep a payer from choosing keys that crowd one word or slot. No result depends on them.
-var keySeeds = [2]uint64{rand.Uint64(), rand.Uint64()}
-
-func hashKey(key chain.PackedRecord) uint64 {
-	high, low := bits.Mul64(key.High^keySeeds[0], key.Low^keySeeds[1])
-	high, low = bits.Mul64(high^low, 0x9e3779b97f4a7c15)
-	return high ^ low
-}
-
-func filterBits(hash uint64) uint64 {
-	return 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64) | 1<<(hash>>18%64) | 1<<(hash>>24%64)
-}
-
 func newSpan(header chain.Span, records []chain.PackedRecord) *span {
-	words := len(records)/recordsPerWord + 1
-	s := &span{Span: header, records: records, filter: hugepages.Make[uint64](words, words)}
-	s.top = sync.OnceValue(func() chain.Hash { return s.node(s.Height(), 0) })
-	for _, record := range records {
-		hash := hashKey(record.Bare())
-		*s.word(hash) |= filterBits(hash)
-		s.hasStops = s.hasStops || record.Outcome() == chain.OrderStopped
-	}
+	s := &span{Span: header, records: records}
+	s.filter, s.top = newFilter(s), sync.OnceValue(func() chain.Hash { return s.node(s.Height(), 0) })
 	return s
 }
-
-func (s *span) word(hash uint64) *uint64 {
-	at, _ := bits.Mul64(hash, uint64(len(s.filter)))
-	return &s.filter[at]
-}
-
-func (s *span) prefetch(hash uint64) { fetch(unsafe.Pointer(s.word(hash)), 1) }
 
 // search returns the place of the first record that is not below key.
 func (s *span) search(key chain.PackedRecord) int {
@@ -73,11 +39,8 @@ func (s *span) search(key chain.PackedRecord) int {
 	return at
 }
 
-// has reports whether a key has a record from a second on.
-func (s *span) has(key chain.PackedRecord, hash, since uint64) bool {
-	if want := filterBits(hash); *s.word(hash)&want != want {
-		return false
-	}
+// has reports whether a key has a record that Meets a since.
+func (s *span) has(key chain.PackedRecord, since uint64) bool {
 	for _, record := range s.records[s.search(key):] {
 		if record.Bare() != key {
 			break

@@ -40,10 +40,40 @@ func (s Standing) String() string {
 type recentOrders struct {
 	table *OrderTable
 	fresh *freshOrders
+	// known has what the table holds against each payment of the present window.
+	known [window / 2]struct{ taken, stopped, barred bool }
 }
 
-// standing is the rule of who may enter, for a sender with the given account and index.
-func (r recentOrders) standing(p *chain.Payment, sender chain.Account, index uint32) Standing {
+// lookUp asks the table about a window of payments together. sender gives each one's index in the state.
+func (r *recentOrders) lookUp(s *State, n int, payment func(i int) (p *chain.Payment, sender int)) {
+	if r.table == nil && r.fresh == nil {
+		return
+	}
+	clear(r.known[:])
+	var own [window / 2]query
+	var stops [window]query
+	orders, ends := own[:0], stops[:0]
+	for i := range n {
+		p, sender := payment(i)
+		if sender == absent || !p.Kind().NamesOrder() || p.Since() <= r.table.Floor() {
+			continue
+		}
+		key, since, known := p.OrderKey(), p.Since(), &r.known[i]
+		orders = append(orders, newQuery(chain.PackKey(uint32(sender), key), since, &known.taken))
+		r.fresh.prefetch(orders[len(orders)-1].hash)
+		if key.InSeries() {
+			ends = append(ends, newQuery(chain.PackKey(uint32(sender), key.Stop()), since, &known.stopped))
+		}
+		if s.accounts.at(sender).UsedNonces() {
+			ends = append(ends, newQuery(chain.PackKey(uint32(sender), chain.ConversionKey), since, &known.barred))
+		}
+	}
+	r.table.answer(orders)
+	r.table.answer(ends)
+}
+
+// standing is the rule of who may enter, for the window's i-th payment, whose sender has the given account and index.
+func (r *recentOrders) standing(i int, p *chain.Payment, sender chain.Account, index uint32) Standing {
 	if p.Kind() == chain.KindNonce {
 		return nonceStanding(p.Nonce, sender)
 	}
@@ -61,11 +91,11 @@ func (r recentOrders) standing(p *chain.Payment, sender chain.Account, index uin
 	switch {
 	case !sender.TakesOrders():
 		return Waiting
-	case r.fresh.has(own) || r.table.has(own, since):
+	case r.known[i].taken || r.fresh.has(own):
 		return Taken
-	case key.InSeries() && (r.fresh.hasStop(stop) || r.table.hasStop(stop, since)):
+	case r.known[i].stopped || key.InSeries() && r.fresh.hasStop(stop):
 		return Stopped
-	case sender.UsedNonces() && (r.fresh.bars(conversion, since) || r.table.hasStop(conversion, since)):
+	case r.known[i].barred || r.fresh.bars(conversion, since):
 		return Converted
 	}
 	return Ready
@@ -83,21 +113,12 @@ func nonceStanding(nonce uint64, sender chain.Account) Standing {
 	return Waiting
 }
 
-// prefetch starts the loads that standing will need for an order.
-func (r recentOrders) prefetch(p *chain.Payment, index int) {
-	if index != absent && p.Kind().NamesOrder() {
-		key := chain.PackKey(uint32(index), p.OrderKey())
-		r.fresh.prefetch(key)
-		r.table.prefetch(key, p.Since())
-	}
-}
-
 // Standings returns those of n payments. Like Accounts it is safe for anyone, but an Apply may come midway.
 func (s *State) Standings(n int, payment func(i int) *chain.Payment) []Standing {
 	standings := make([]Standing, n)
-	var payments [window]*chain.Payment
-	for from := 0; from < n; from += window {
-		run := payments[:min(window, n-from)]
+	var payments [window / 2]*chain.Payment
+	for from := 0; from < n; from += len(payments) {
+		run := payments[:min(len(payments), n-from)]
 		for i := range run {
 			run[i] = payment(from + i)
 		}
@@ -120,13 +141,11 @@ func (s *State) readStandings(payments []*chain.Payment, into []Standing) {
 	}
 	s.findRest(senders[:len(payments)], indexes[:len(payments)])
 	orders := recentOrders{table: s.orders}
-	for i, p := range payments {
-		orders.prefetch(p, indexes[i])
-	}
+	orders.lookUp(s, len(payments), func(i int) (*chain.Payment, int) { return payments[i], indexes[i] })
 	for i, p := range payments {
 		into[i] = NoSender
 		if index := indexes[i]; index != absent {
-			into[i] = orders.standing(p, *s.accounts.at(index), uint32(index))
+			into[i] = orders.standing(i, p, *s.accounts.at(index), uint32(index))
 		}
 	}
 }

@@ -35,6 +35,9 @@ type OrderTable struct {
 	floor     uint64
 	// records counts all that the chain has ever had.
 	records uint64
+	// The shelves have all kept spans but the last loose ones.
+	shelves []shelf
+	loose   int
 
 	summed sync.Once
 	// trails has the trail before each span, and then that after the last.
@@ -103,14 +106,18 @@ func (t *OrderTable) extend(open *span, added []chain.PackedRecord, second, size
 	next := &OrderTable{}
 	if t != nil {
 		next.before, next.spans, next.forgotten, next.floor, next.records = t.before, t.spans, t.forgotten, t.floor, t.records
+		next.shelves, next.loose = t.shelves, t.loose
 	}
 	next.records += uint64(len(added))
 	if open.Count > 0 {
 		next.spans, added = next.spans[:len(next.spans)-1], merge(open.records, added)
+	} else {
+		next.loose++
 	}
 	newest := newSpan(chain.Span{Count: uint64(len(added)), Start: open.Start, Last: second}, added)
 	next.spans = slices.Concat(next.spans, []*span{newest})
 	next.forget(second, size)
+	next.shelve(size)
 	return next
 }
 
@@ -142,41 +149,4 @@ func merge(a, b []chain.PackedRecord) []chain.PackedRecord {
 		merged, a = append(append(merged, a[:n]...), record), a[n:]
 	}
 	return append(merged, a...)
-}
-
-// from returns the spans that may hold records from a second on, which must be above the floor.
-func (t *OrderTable) from(since uint64) []*span {
-	kept := t.kept()
-	first := len(kept)
-	for first > 0 && kept[first-1].Last >= since {
-		first--
-	}
-	return kept[first:]
-}
-
-func (t *OrderTable) prefetch(key chain.PackedRecord, since uint64) {
-	hash := hashKey(key)
-	for _, s := range t.from(since) {
-		s.prefetch(hash)
-	}
-}
-
-func (t *OrderTable) has(key chain.PackedRecord, since uint64) bool {
-	hash := hashKey(key)
-	for _, s := range t.from(since) {
-		if s.has(key, hash, since) {
-			return true
-		}
-	}
-	return false
-}
-
-// hasStop is has for a key that only a stop can have. Most spans have none.
-func (t *OrderTable) hasStop(key chain.PackedRecord, since uint64) bool {
-	for _, s := range t.from(since) {
-		if s.hasStops && s.has(key, hashKey(key), since) {
-			return true
-		}
-	}
-	return false
 }
