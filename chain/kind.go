@@ -76,11 +76,14 @@ func (p *Payment) CheckForm() error {
 // Excludes reports whether p, by entering a batch dated at, shows that a different payment has not entered and never can.
 func (p *Payment) Excludes(other *Payment, at Time, paid bool) (Reason, bool) {
 	next, converts := p.Converts()
+	otherNext, otherConverts := other.Converts()
 	switch {
 	case p.From != other.From:
 		return "", false
 	case other.Kind() == KindNonce && converts:
 		return ReasonConverted, other.Nonce >= next
+	case p.Kind() == KindNonce && otherConverts:
+		return ReasonReplaced, p.Nonce >= otherNext
 	case !other.Kind().NamesOrder() && other.ExpiredAt(at):
 		return ReasonExpired, p.Nonce == other.Nonce
 	case !other.Kind().NamesOrder():

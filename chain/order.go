@@ -97,7 +97,8 @@ func (o Order) Stop(since uint64) Payment {
 }
 
 // Conversion returns the unsigned stop that moves a key from nonces to orders. It enters only while the account's
-// nonce is next, so it overtakes no payment that its signer knew of. Any recent time will do for since.
+// nonce is next, so it overtakes no payment that its signer knew of. It bars the orders dated up to since,
+// which must be no earlier than the batch after which next was read. OrderView.Convert takes both from one proof.
 func Conversion(payer Key, next, since uint64) Payment {
 	p := orderPayment(KindStop, payer, ConversionKey, since)
 	p.Reference = next

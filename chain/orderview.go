@@ -74,6 +74,9 @@ func (v *OrderView) Renew(o Order) (since uint64, err error) {
 	if o.Payer != v.Payer {
 		return 0, errors.New("the order proof is for another payer")
 	}
+	if !v.Account.TakesOrders() {
+		return 0, errors.New("the key has not converted, and a nonce payment may still pay the order")
+	}
 	record, err := v.Find(o.Key(), o.Placed)
 	switch {
 	case err != nil:
@@ -84,6 +87,9 @@ func (v *OrderView) Renew(o Order) (since uint64, err error) {
 	return max(v.Second, o.Placed), nil
 }
 
+// Convert returns the unsigned Conversion for an account that does not yet take orders.
+func (v *OrderView) Convert() Payment { return Conversion(v.Payer, v.Account.Nonce, v.Second) }
+
 // Drops returns why a payment has not entered and never can, or an error unless the view shows that.
 // It says nothing of the order, which a payment with another since may have paid.
 func (v *OrderView) Drops(p *Payment) (Reason, error) {
@@ -92,6 +98,7 @@ func (v *OrderView) Drops(p *Payment) (Reason, error) {
 	}
 	record, err := v.Find(p.OrderKey(), p.Since())
 	own := record.Key == p.OrderKey() && record.Outcome != OrderOpen
+	next, converts := p.Converts()
 	switch {
 	case err != nil:
 		return "", err
@@ -103,6 +110,8 @@ func (v *OrderView) Drops(p *Payment) (Reason, error) {
 		return ReasonStopped, nil
 	case record.Outcome == OrderBarred:
 		return ReasonConverted, nil
+	case converts && v.Account.Nonce > next:
+		return ReasonReplaced, nil
 	case v.Second > p.Expiry():
 		return ReasonExpired, nil
 	case p.Since() <= v.Floor:

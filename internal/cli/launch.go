@@ -70,6 +70,7 @@ type launchAssemble struct {
 	Epoch         time.Duration `group:"Rules" default:"10m" help:"The anchor's epoch."`
 	BlockInterval time.Duration `group:"Rules" default:"1s" help:"The least time between fresh blocks."`
 	MaxBatch      int           `group:"Rules" default:"524288" help:"The most payments in one batch."`
+	OrderTable    int           `group:"Rules" help:"How many orders the ledger remembers (default: 16777216). Wallets from before orders can't read a genesis that sets it."`
 	MaxValidators int           `group:"Rules" default:"150" help:"The largest set."`
 }
 
@@ -87,7 +88,7 @@ func (c *launchAssemble) Run() error {
 	}
 	bundle, err := launch.Assemble(c.Out, chain.Genesis{
 		Name: c.Chain, Time: chain.TimeOf(c.Start), Epoch: c.Epoch, BlockInterval: c.BlockInterval,
-		Fee: c.Fee, FeeAccount: feeAccount, MaxValidators: c.MaxValidators, MaxBatch: c.MaxBatch,
+		Fee: c.Fee, FeeAccount: feeAccount, MaxValidators: c.MaxValidators, MaxBatch: c.MaxBatch, OrderTable: c.OrderTable,
 	}, c.Applications, wallets)
 	if err != nil {
 		return err

@@ -35,6 +35,7 @@ type testnetCommand struct {
 	Epoch         time.Duration `group:"Genesis" default:"10s" help:"The anchor's epoch."`
 	BlockInterval time.Duration `group:"Genesis" default:"1s" help:"The least time between fresh blocks."`
 	MaxBatch      int           `group:"Genesis" default:"524288" help:"The most payments in one batch."`
+	OrderTable    int           `group:"Genesis" help:"How many orders the ledger remembers (default: 16777216)."`
 	MaxValidators int           `group:"Genesis" help:"The largest set. The default is 150, or the number of validators if that is more."`
 
 	Relay         bool   `group:"Nodes" default:"true" negatable:"" help:"Pass the anchor's log between peers."`
@@ -98,7 +99,7 @@ func (c *testnetCommand) plan() (*testnet.Plan, error) {
 	count := len(hosts) * int(c.PerHost)
 	rules := testnet.Rules{
 		Seed: c.Seed, Wallets: c.Wallets, Family: c.Family, Epoch: c.Epoch, BlockInterval: c.BlockInterval,
-		MaxBatch: c.MaxBatch, MaxValidators: c.MaxValidators, Stakes: testnet.Stakes(count-int(c.Standby), c.Uneven),
+		MaxBatch: c.MaxBatch, OrderTable: c.OrderTable, MaxValidators: c.MaxValidators, Stakes: testnet.Stakes(count-int(c.Standby), c.Uneven),
 	}
 	if err := rules.Check(count); err != nil {
 		return nil, err

@@ -55,6 +55,7 @@ const File = table({
   fee_account: Hash,
   max_validators: Count,
   max_batch: Count,
+  order_table: v.optional(Count),
   ledger_root: Hash,
   validators: v.array(table({ key: Hash, stake: Count })),
 });
@@ -64,11 +65,12 @@ export function parseGenesis(text: string): Genesis {
   const f = shaped(File, parse(text.replace(/^\uFEFF/, ""), { integersAsBigInt: true }));
   const name = f.name_form ? f.name.normalize("NFC") : f.name;
   const validators = ranked(f.validators);
-  const chainID = digest(
+  const plainID = digest(
     "kestrel/genesis/v1",
     [digest(name), f.anchor, f.fee_account, f.ledger_root, setHash(validators)],
     [f.time, f.epoch, f.block_interval, f.fee, f.max_validators, f.max_batch],
   );
+  const chainID = f.order_table ? digest("kestrel/genesis/orders/v1", [plainID], [f.order_table]) : plainID;
   const { time, ledger_root } = f;
   const batch = batchID({ parent: chainID, seq: 0n, time, count: 0n, body_hash: zero, receipts_root: zero, ledger_root });
   const block = {

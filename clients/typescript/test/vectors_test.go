@@ -231,7 +231,7 @@ func (s *story) genesisQuestions(t *testing.T) (questions []question) {
 	for _, file := range []string{
 		file, fileOf(s.Genesis), "\uFEFF" + strings.ReplaceAll(file, "\n", " \r\n"), strings.TrimSpace(file), "",
 		edited("1.5ms", "0"), edited("1.5ms", "1 s 250µs"), edited("1.5ms", ".5s"), edited("1.5ms", "15"), edited("1.5ms", "s"),
-		edited(".123Z", ".1239+02:00"), edited(".123Z", ""), edited("version = 1", "version = 2"), edited("\nfee =", "\n#fee ="),
+		edited(".123Z", ".1239+02:00"), edited(".123Z", ""), edited("version = 1", "version = 2"), edited("\nfee =", "\norder_table = 500\nfee ="), edited("\nfee =", "\n#fee ="),
 		edited("ä", "a\u0308"), strings.Replace(edited("ä", "a\u0308"), "name_form =", "#", 1), edited("'NFC'", "'NFD'"), edited("'NFC'", "'nfc'"),
 		edited("\nfee =", "\nFee ="), edited("\nstake =", "\nSTAKE ="),
 		edited(g.Anchor.String(), " 0x"+strings.ToUpper(g.Anchor.String())),

@@ -43,6 +43,7 @@ type Cluster struct {
 	BlockInterval tomlfile.Duration `toml:"block_interval"`
 	MaxValidators int               `toml:"max_validators"`
 	MaxBatch      int               `toml:"max_batch"`
+	OrderTable    int               `toml:"order_table"`
 	Relay         bool              `toml:"relay"`
 	SnapshotEvery int64             `toml:"snapshot_every"`
 	Retain        tomlfile.Size     `toml:"retain"`
@@ -119,7 +120,7 @@ func (s *Scenario) rules(seed string) testnet.Rules {
 	c := &s.Cluster
 	return testnet.Rules{
 		Seed: seed, Family: "scenario-" + seed, Wallets: c.Wallets, Epoch: c.Epoch.Duration, BlockInterval: c.BlockInterval.Duration,
-		MaxBatch: c.MaxBatch, MaxValidators: c.MaxValidators, Stakes: testnet.Stakes(int(c.Validators), c.Uneven),
+		MaxBatch: c.MaxBatch, OrderTable: c.OrderTable, MaxValidators: c.MaxValidators, Stakes: testnet.Stakes(int(c.Validators), c.Uneven),
 	}
 }
 

@@ -50,6 +50,7 @@ type Rules struct {
 	Epoch         time.Duration
 	BlockInterval time.Duration
 	MaxBatch      int
+	OrderTable    int
 	// MaxValidators of 0 means the default, or the number of Stakes if that is more.
 	MaxValidators int
 	// Stakes are those of the first nodes. The rest stand by.
@@ -103,6 +104,7 @@ func NewPlan(rules Rules, anchor Endpoint, places []Place) (*Plan, error) {
 		Epoch: rules.Epoch, BlockInterval: rules.BlockInterval,
 		Fee: fee, FeeAccount: keys.FromSeed(derive(seed, "fees")).Public(),
 		MaxValidators: cmp.Or(rules.MaxValidators, max(DefaultMaxValidators, len(rules.Stakes))), MaxBatch: rules.MaxBatch,
+		OrderTable: rules.OrderTable,
 	}
 	for i, place := range places {
 		node := Node{Place: place, Key: NodeKey(seed, i)}
