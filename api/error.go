@@ -22,7 +22,11 @@ const (
 	CodeExpiryTooFar     Code = "expiry_too_far"
 	CodeNonceTooFar      Code = "nonce_too_far"
 	CodeNonceUsed        Code = "nonce_used"
-	CodeNoProof          Code = "no_proof" // the payment is pending or reverted
+	CodeKeyConverted     Code = "key_converted"    // a nonce payment from a key that pays by orders
+	CodeNeedsConversion  Code = "needs_conversion" // an order from a key that pays by nonces
+	CodeDatedAhead       Code = "dated_ahead"
+	CodeOrderClosed      Code = "order_closed" // it can enter no more, and the node can't tell whether it has
+	CodeNoProof          Code = "no_proof"     // the payment is pending or reverted
 	CodeNotFound         Code = "not_found"
 	CodeMethodNotAllowed Code = "method_not_allowed"
 	CodeGone             Code = "gone" // the node no longer has that history
@@ -45,6 +49,10 @@ var StatusOf = map[Code]int{
 	CodeExpiryTooFar:     http.StatusUnprocessableEntity,
 	CodeNonceTooFar:      http.StatusUnprocessableEntity,
 	CodeNonceUsed:        http.StatusConflict,
+	CodeKeyConverted:     http.StatusConflict,
+	CodeNeedsConversion:  http.StatusUnprocessableEntity,
+	CodeDatedAhead:       http.StatusUnprocessableEntity,
+	CodeOrderClosed:      http.StatusConflict,
 	CodeNoProof:          http.StatusConflict,
 	CodeNotFound:         http.StatusNotFound,
 	CodeMethodNotAllowed: http.StatusMethodNotAllowed,

@@ -32,6 +32,8 @@ type Status struct {
 	Fork        chain.Fork   `json:"fork"`
 	Height      chain.Height `json:"height"`
 	FinalHeight chain.Height `json:"final_height"`
+	// OrderFloor is the Unix second at or before which the ledger takes no order's date.
+	OrderFloor uint64 `json:"order_floor,omitempty"`
 	// Release is the node's build, as `kestrel version` prints it.
 	Release string `json:"release,omitempty"`
 }

@@ -5,7 +5,9 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"math/bits"
+	"slices"
 
 	"harbor.example/kestrel/internal/base/manyhash"
 )
@@ -24,16 +26,30 @@ const (
 	OrderOpen
 )
 
-func (o Outcome) String() string {
-	return [...]string{"paid", "failed", "voided", "stopped", "barred", "open"}[o]
+var outcomeNames = []string{"paid", "failed", "voided", "stopped", "barred", "open"}
+
+func (o Outcome) String() string { return outcomeNames[o] }
+
+// MarshalText writes the outcome's name.
+func (o Outcome) MarshalText() ([]byte, error) { return []byte(o.String()), nil }
+
+// UnmarshalText reads an outcome's name.
+func (o *Outcome) UnmarshalText(text []byte) error {
+	i := slices.Index(outcomeNames, string(text))
+	if i < 0 {
+		return fmt.Errorf("%.40q is no outcome of an order", text)
+	}
+	*o = Outcome(i)
+	return nil
 }
 
 // An OrderRecord is what the ledger remembers of a payment whose kind NamesOrder.
 type OrderRecord struct {
-	Key OrderKey
+	Key OrderKey `json:"key"`
 	// Second is that of the payment's batch, and Since is its own.
-	Second, Since uint64
-	Outcome       Outcome
+	Second  uint64  `json:"second"`
+	Since   uint64  `json:"since"`
+	Outcome Outcome `json:"outcome"`
 }
 
 // Meets reports whether the record counts against a payment with the given since, if their keys are related.

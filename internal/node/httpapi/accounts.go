@@ -64,6 +64,9 @@ func (s *server) getAccountPayments(c *call) error {
 	if q.Failed, err = c.flag("failed"); err != nil {
 		return err
 	}
+	if q.SentOnly, err = c.flag("sent"); err != nil {
+		return err
+	}
 	var period archive.Period
 	if err := cmp.Or(c.time("since", &period.Since), c.time("until", &period.Until)); err != nil {
 		return err

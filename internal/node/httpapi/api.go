@@ -106,12 +106,15 @@ func (s *server) routes() []route {
 	loaded := s.History != nil
 	return []route{
 		{post, "/v1/payments", s.payments, false, s.inContact(s.postPayments)},
+		{post, "/v1/orders", s.payments, false, s.inContact(s.postOrder)},
 		{get, "/v1/payments/{id}", s.lookups, false, s.getReceipt},
 		{get, "/v1/payments/{id}/proof", s.reports, false, s.getProof},
 		{get, "/v1/payments/{id}/details", s.lookups, false, s.getDetails},
 		{get, "/v1/accounts/{address}", s.lookups, false, s.getAccount},
 		{get, "/v1/accounts/{address}/proof", s.reports, false, s.getAccountProof},
 		{get, "/v1/accounts/{address}/payments", s.reports, false, s.getAccountPayments},
+		{get, "/v1/accounts/{address}/orders", s.reports, false, s.getOrders},
+		{get, "/v1/accounts/{address}/orders/{key}", s.reports, false, s.getOrder},
 		{get, "/v1/accounts/{address}/nonces/{nonce}", s.reports, false, s.getNonce},
 		{get, "/v1/accounts/{address}/unanchored", s.reports, false, s.getUnanchored},
 		{get, "/v1/status", s.lookups, true, s.getStatus},

@@ -5,6 +5,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 	"harbor.example/kestrel/internal/payments/store"
@@ -22,19 +23,33 @@ func (s *server) getAccountProof(c *call) error {
 			return err
 		}); {
 		case errors.Is(err, store.ErrNotFound):
-			return api.Refuse(api.CodeNoProof, "%s has no account in the final state, and an account's absence can't be proved", address)
+			return errNoAccount(address)
 		case err != nil:
 			return err
 		}
-		p := &receiptproof.Balance{Account: final.Account, Batch: final.Batch}
-		if final.Block.Height > 0 {
-			if err := s.OnLoop(c.r.Context(), func(r Replica) { p.Anchored = r.Anchor().ProofOf(final.Block.Height) }); err != nil {
-				return errStopping
-			}
-			if p.Anchored == nil {
-				return history.ErrBusy
-			}
+		entry, err := s.entryFor(c, final.Block.Height)
+		if err != nil {
+			return err
 		}
+		p := &receiptproof.Balance{Account: final.Account, Batch: final.Batch, Anchored: entry}
 		return c.answer(func() (any, error) { return p, nil })
 	})
+}
+
+func errNoAccount(address chain.Key) error {
+	return api.Refuse(api.CodeNoProof, "%s has no account in the final state, and an account's absence can't be proved", address)
+}
+
+// entryFor returns the anchor's entry for a final block, or nil for the genesis block.
+func (s *server) entryFor(c *call, height chain.Height) (entry *anchor.Entry, err error) {
+	if height == 0 {
+		return nil, nil
+	}
+	if err := s.OnLoop(c.r.Context(), func(r Replica) { entry = r.Anchor().ProofOf(height) }); err != nil {
+		return nil, errStopping
+	}
+	if entry == nil {
+		return nil, history.ErrBusy
+	}
+	return entry, nil
 }

@@ -13,10 +13,14 @@ import (
 
 func (s *server) getStatus(c *call) error {
 	now := s.summary()
+	var floor uint64
+	if now.Ready {
+		floor = s.Store.HeadFloor()
+	}
 	return c.answer(func() (any, error) {
 		return api.Status{
 			ChainID: s.chainID, Fee: s.Genesis.Fee, Ready: now.Ready, Voting: now.Voting, CutOff: now.CutOff,
-			Fork: now.Fork, Height: now.Height, FinalHeight: now.FinalHeight, Release: release.Version(),
+			Fork: now.Fork, Height: now.Height, FinalHeight: now.FinalHeight, OrderFloor: floor, Release: release.Version(),
 		}, nil
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/internal/payments/history"
+	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/payments/store"
 )
 
@@ -35,8 +36,12 @@ func (s *server) explain(err error, route string) *api.Error {
 	switch is := func(target error) bool { return errors.Is(err, target) }; {
 	case is(history.ErrUnknown), is(store.ErrNotFound):
 		code = api.CodeNotFound
-	case is(history.ErrGone):
+	case is(history.ErrGone), is(ledger.ErrForgotten):
 		code = api.CodeGone
+	case is(ledger.ErrProofTooLarge):
+		code = api.CodeTooLarge
+	case is(history.ErrConverted):
+		code = api.CodeKeyConverted
 	case is(history.ErrBadCursor):
 		code = api.CodeBadRequest
 	case is(history.ErrFull):

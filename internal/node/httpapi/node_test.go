@@ -69,7 +69,11 @@ func (r testReplica) Certificate(height chain.Height) (func() (*chain.Certificat
 }
 
 func newTestNode(t testing.TB, changes ...func(*Config)) *testNode {
-	n := &testNode{Chain: historytest.New(40, chain.TimeOf(time.Now())), t: t}
+	return serveChain(t, historytest.New(40, chain.TimeOf(time.Now())), changes...)
+}
+
+func serveChain(t testing.TB, c *historytest.Chain, changes ...func(*Config)) *testNode {
+	n := &testNode{Chain: c, t: t}
 	cfg := Config{
 		Genesis: n.Genesis, Store: n.Store, History: n.History, Verifier: keys.Verifier{}, Log: slog.New(slog.DiscardHandler),
 		Pool: pool.New(n.ChainID, n.Store, pool.DefaultLimit(1000), time.Second),

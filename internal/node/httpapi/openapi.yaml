@@ -54,6 +54,26 @@ paths:
                     items:
                       oneOf: [{$ref: "#/components/schemas/Receipt"}, {$ref: "#/components/schemas/Failure"}]
         default: {$ref: "#/components/responses/Failure"}
+  /v1/orders:
+    post:
+      operationId: sendOrder
+      summary: Send one order, void or stop, and learn what became of its order
+      description: |
+        The answer and the wait are about the order, whichever signing of it enters. A payment that has expired, or can
+        enter no more, gets the report too. 410 if neither history nor the ledger's table reaches back to `since`.
+      parameters:
+        - {name: since, in: query, description: "The order's own date in Unix seconds, if the payment is signed from a later one.", schema: {type: integer, format: int64}}
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Headers"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Payment"}}}
+      responses:
+        "200":
+          description: The report.
+          content: {application/json: {schema: {$ref: "#/components/schemas/OrderReport"}}}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/payments/{id}:
     get:
       operationId: getReceipt
@@ -75,7 +95,7 @@ paths:
       description: 409 `no_proof` while the payment is pending or reverted.
       parameters:
         - $ref: "#/components/parameters/ID"
-        - {name: headers, in: query, description: "The most headers to list in `batches`. By default it has all, up to the block's tip.", schema: {type: integer, minimum: 1, maximum: 1000}}
+        - $ref: "#/components/parameters/Headers"
       responses:
         "200":
           description: The proof.
@@ -151,6 +171,7 @@ paths:
         - {name: cursor, in: query, description: "The last page's `next`, from any node.", schema: {type: string}}
         - {name: since, in: query, description: "Only batches of this time or later, in Unix milliseconds or RFC 3339.", schema: {type: string}}
         - {name: until, in: query, description: Only batches from before this time., schema: {type: string}}
+        - {name: sent, in: query, description: Only the account's own payments., schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/Failed"
       responses:
         "200":
@@ -170,6 +191,58 @@ paths:
                   next: {type: string, description: "The cursor to go on from, now or later."}
                   more: {type: boolean, description: "It is worth asking again now, even if this page is short or empty."}
                   from_height: {type: integer, description: The first block of the unbroken history that the page is from.}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/accounts/{address}/orders/{key}:
+    get:
+      operationId: getOrder
+      summary: What became of one order
+      description: 410 if neither history nor the ledger's table reaches back to `since`.
+      parameters:
+        - $ref: "#/components/parameters/Address"
+        - {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/OrderKeyText"}}
+        - $ref: "#/components/parameters/Since"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Headers"
+      responses:
+        "200":
+          description: The report.
+          content: {application/json: {schema: {$ref: "#/components/schemas/OrderReport"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/accounts/{address}/orders:
+    get:
+      operationId: getOrders
+      summary: All of a payer's final orders in a range of keys, under one proof
+      description: 413 if the range must be asked for in parts. 410 if the node has let go of records since `since`. 409 if the address has no final account.
+      parameters:
+        - $ref: "#/components/parameters/Address"
+        - $ref: "#/components/parameters/Since"
+        - {name: series, in: query, description: "One series, in place of `first` and `last`.", schema: {type: integer}}
+        - {name: first, in: query, schema: {$ref: "#/components/schemas/OrderKeyText"}}
+        - {name: last, in: query, schema: {$ref: "#/components/schemas/OrderKeyText"}}
+      responses:
+        "200":
+          description: The records, and their proof. That also covers the key's conversion, and the stop of the first key's series.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records, table]
+                properties:
+                  records:
+                    type: array
+                    items:
+                      type: object
+                      required: [key, second, since, outcome]
+                      properties:
+                        key:
+                          type: object
+                          required: [series, number]
+                          properties: {series: {type: integer}, number: {type: integer, format: int64}}
+                        second: {type: integer, format: int64, description: That of the batch.}
+                        since: {type: integer, format: int64, description: That of the payment.}
+                        outcome: {$ref: "#/components/schemas/Outcome"}
+                  table: {$ref: "#/components/schemas/AnchoredOrders"}
         default: {$ref: "#/components/responses/Failure"}
   /v1/accounts/{address}/unanchored:
     get:
@@ -227,6 +300,7 @@ paths:
                   fork: {type: integer}
                   height: {type: integer}
                   final_height: {type: integer}
+                  order_floor: {type: integer, format: int64, description: "The Unix second at or before which the ledger takes no order's date, once there is one."}
         default: {$ref: "#/components/responses/Failure"}
   /v1/genesis:
     get:
@@ -506,6 +580,8 @@ paths:
         default: {$ref: "#/components/responses/Failure"}
 components:
   parameters:
+    Headers: {name: headers, in: query, description: "The most headers to list in a proof's `batches`. By default it has all, up to the block's tip.", schema: {type: integer, minimum: 1, maximum: 1000}}
+    Since: {name: since, in: query, description: "The orders' own date, in Unix seconds.", schema: {type: integer, format: int64, default: 0}}
     Failed:
       name: failed
       in: query
@@ -574,7 +650,8 @@ components:
             code:
               type: string
               enum: [bad_request, malformed_payment, bad_signature, unknown_sender, bad_payee, expired, expiry_too_far, nonce_too_far,
-                nonce_used, no_proof, not_found, method_not_allowed, gone, wrong_chain, too_large, overloaded, internal, not_ready, cut_off]
+                nonce_used, key_converted, needs_conversion, dated_ahead, order_closed,
+                no_proof, not_found, method_not_allowed, gone, wrong_chain, too_large, overloaded, internal, not_ready, cut_off]
             message: {type: string}
             send_first: {type: integer, format: int64, description: "With overloaded: the sender's lowest nonce that the node lacks."}
             retry_after_ms: {type: integer, description: "With overloaded: how long to wait before sending the payment again."}
@@ -588,7 +665,7 @@ components:
         from: {$ref: "#/components/schemas/Hex32"}
         to: {$ref: "#/components/schemas/Hex32"}
         amount: {$ref: "#/components/schemas/Decimal"}
-        nonce: {type: integer, format: int64, description: "The sender's payments count from 0."}
+        nonce: {type: integer, format: int64, description: "The sender's payments count from 0. From 2^51 it holds an order's kind and number instead."}
         expires: {type: integer, format: int64, description: "Unix seconds, at most an hour ahead. Bits 32 to 52 are a salt, to be drawn at random, and no part of the time."}
         reference: {$ref: "#/components/schemas/Decimal"}
         signature: {$ref: "#/components/schemas/Hex64"}
@@ -616,7 +693,7 @@ components:
         height: {type: integer, description: Only if a block holds the payment.}
         batch: {$ref: "#/components/schemas/Hex32"}
         index: {type: integer, description: The payment's place in the batch.}
-        reason: {type: string, enum: [insufficient_funds, replaced, expired, overdraft, new_account, given_up]}
+        reason: {type: string, enum: [insufficient_funds, replaced, expired, already_paid, cancelled, stopped, converted, too_old, overdraft, new_account, given_up]}
         time: {type: integer, format: int64, description: "The batch's, in Unix milliseconds."}
         waits_for_nonce: {type: integer, format: int64, description: "In a lookup by ID: the sender's next nonce, if that is below this payment's."}
     AccountPayment:
@@ -630,7 +707,7 @@ components:
       required: [balance, nonce, exists, height]
       properties:
         balance: {$ref: "#/components/schemas/Decimal"}
-        nonce: {type: integer, format: int64, description: The next to use.}
+        nonce: {type: integer, format: int64, description: "The next to use. From 2^52 the key has converted to orders, and the low 51 bits count its payments."}
         exists: {type: boolean}
         height: {type: integer, description: The block that this state is as of.}
     Block:
@@ -730,13 +807,13 @@ components:
         signature: {$ref: "#/components/schemas/Hex64"}
     Proof:
       type: object
-      description: It has either inclusion or account, about the first of batches, and either certificate or anchored. parent is the block before the certificate's.
+      description: It has one of inclusion, account and orders, about the first of batches, and either certificate or anchored. parent is the block before the certificate's.
       required: [payment, batches]
       properties:
         payment: {$ref: "#/components/schemas/Payment"}
         inclusion:
           type: object
-          description: A Merkle path to the receipts root, from the payment or from the rival that used its nonce.
+          description: A Merkle path to the receipts root, from the payment or from the rival that keeps it out.
           required: [paid, index, path]
           properties:
             rival: {$ref: "#/components/schemas/Payment"}
@@ -744,6 +821,7 @@ components:
             index: {type: integer}
             path: {$ref: "#/components/schemas/Hashes"}
         account: {$ref: "#/components/schemas/AccountProof"}
+        orders: {$ref: "#/components/schemas/OrderProof"}
         batches: {type: array, description: Up to the block's tip., items: {$ref: "#/components/schemas/BatchHeader"}}
         parent: {$ref: "#/components/schemas/Header"}
         certificate:
@@ -756,6 +834,63 @@ components:
             signers: {type: array, description: Indexes into the validator set., items: {type: integer}}
             signatures: {type: array, items: {$ref: "#/components/schemas/Hex64"}}
         anchored: {$ref: "#/components/schemas/AnchorEntry"}
+    OrderKeyText: {type: string, pattern: "^[0-9]+-[0-9]+$", description: "An order's series and number, in decimal."}
+    Outcome: {type: string, enum: [open, paid, failed, voided, stopped, barred]}
+    OrderReport:
+      type: object
+      required: [outcome, final, lapsed]
+      properties:
+        outcome: {$ref: "#/components/schemas/Outcome"}
+        final: {type: boolean, description: No reset can change the outcome.}
+        lapsed: {type: boolean, description: "The order is open, and no payment signed from `since` can enter any more."}
+        receipt: {$ref: "#/components/schemas/Receipt"}
+        proof: {$ref: "#/components/schemas/Proof"}
+        table: {$ref: "#/components/schemas/AnchoredOrders"}
+        posted: {$ref: "#/components/schemas/Receipt"}
+    AnchoredOrders:
+      type: object
+      description: The batch is the tip of the anchored block, or of the genesis block if there is no entry.
+      required: [orders, batch]
+      properties:
+        orders: {$ref: "#/components/schemas/OrderProof"}
+        batch: {$ref: "#/components/schemas/BatchHeader"}
+        anchored: {$ref: "#/components/schemas/AnchorEntry"}
+    OrderProof:
+      type: object
+      description: The payer's account, and the leaves of the ledger's table that could hold the keys. There is no table before the chain's first order.
+      required: [account]
+      properties:
+        account: {$ref: "#/components/schemas/AccountProof"}
+        table:
+          type: object
+          required: [before, spans, floor, kept_spans]
+          properties:
+            before:
+              type: object
+              description: What all earlier spans add up to.
+              required: [hash, records, last]
+              properties: {hash: {$ref: "#/components/schemas/Hex32"}, records: {type: integer, format: int64}, last: {type: integer, format: int64}}
+            spans:
+              type: array
+              nullable: true
+              items:
+                type: object
+                required: [count, start, last, leaves, siblings]
+                properties:
+                  count: {type: integer}
+                  start: {type: integer, format: int64}
+                  last: {type: integer, format: int64}
+                  leaves:
+                    type: array
+                    items:
+                      type: object
+                      required: [index, records]
+                      properties: {index: {type: integer}, records: {type: array, items: {type: string, pattern: "^[0-9a-f]{32}$"}}}
+                  siblings: {type: array, nullable: true, items: {$ref: "#/components/schemas/Hex32"}}
+            floor: {type: integer, format: int64}
+            kept_spans: {type: integer}
+            rules: {$ref: "#/components/schemas/Hex32"}
+            deposits: {$ref: "#/components/schemas/Hex32"}
     Overview:
       type: object
       required: [chain_id, name, now, ready, voting, fork, height, final_height, checkpoint, deadline]

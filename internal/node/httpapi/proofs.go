@@ -26,17 +26,26 @@ func (s *server) getProof(c *call) error {
 		return err
 	}
 	return s.whenSteady(c, func() error {
-		p, err := s.prove(c, id)
-		p, err = archive.OrArchived(s.past.Past, p, err, func() (old *receiptproof.Proof, err error) {
-			err = c.work(func() error { old, err = s.past.ProveArchived(id, headers); return err })
-			return old, err
-		})
+		p, err := s.proveAnywhere(c, id, headers)
 		if err != nil {
 			return about("payment", id, err)
 		}
-		p.Batches = p.Batches[:min(len(p.Batches), headers)]
 		return c.answer(func() (any, error) { return p, nil })
 	})
+}
+
+// proveAnywhere proves an outcome from recent history or the archive, with up to so many headers.
+func (s *server) proveAnywhere(c *call, id chain.Hash, headers int) (*receiptproof.Proof, error) {
+	p, err := s.prove(c, id)
+	p, err = archive.OrArchived(s.past.Past, p, err, func() (old *receiptproof.Proof, err error) {
+		err = c.work(func() error { old, err = s.past.ProveArchived(id, headers); return err })
+		return old, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	p.Batches = p.Batches[:min(len(p.Batches), headers)]
+	return p, nil
 }
 
 // prove returns history.ErrBusy if a reset or pruning comes between its steps.
@@ -61,7 +70,7 @@ func (s *server) prove(c *call, id chain.Hash) (*receiptproof.Proof, error) {
 		first, err = s.proveInclusion(c, p, record.Rival)
 	default:
 		err = c.work(func() (err error) {
-			first, err = s.proveUnusedNonce(p)
+			first, err = s.proveUnused(p)
 			return err
 		})
 	}
@@ -104,15 +113,37 @@ func (s *server) proveInclusion(c *call, p *receiptproof.Proof, at *chain.Receip
 	return header, err
 }
 
-func (s *server) proveUnusedNonce(p *receiptproof.Proof) (chain.BatchHeader, error) {
-	account, err := s.Store.ProveAccount(p.Payment.From)
+// proveUnused shows from the final state that a payment never entered.
+func (s *server) proveUnused(p *receiptproof.Proof) (chain.BatchHeader, error) {
+	prove := s.proveUnusedNonce
+	if p.Payment.Kind().NamesOrder() {
+		prove = s.proveUnusedOrder
+	}
+	header, err := prove(p)
 	if errors.Is(err, store.ErrNotFound) {
 		err = api.Refuse(api.CodeNoProof, "the payment expired, but a reset undid the opening of its sender's account, and an account's absence can't be proved")
 	}
+	return header, err
+}
+
+func (s *server) proveUnusedOrder(p *receiptproof.Proof) (chain.BatchHeader, error) {
+	final, view, err := s.readTable(p.Payment.From, p.Payment.Since(), p.Payment.OrderKey().Ranges()...)
 	if err != nil {
 		return chain.BatchHeader{}, err
 	}
-	if sender, err := account.Verify(p.Payment.From); err != nil || sender.Nonce > p.Payment.Nonce {
+	if _, err := view.Drops(&p.Payment); err != nil {
+		return chain.BatchHeader{}, api.Refuse(api.CodeNoProof, "the payment is in none of this node's batches, but the ledger's table can't show that: %v", err)
+	}
+	p.Orders = &final.Orders
+	return final.Batch, nil
+}
+
+func (s *server) proveUnusedNonce(p *receiptproof.Proof) (chain.BatchHeader, error) {
+	account, err := s.Store.ProveAccount(p.Payment.From)
+	if err != nil {
+		return chain.BatchHeader{}, err
+	}
+	if sender, err := account.Verify(p.Payment.From); err != nil || (sender.UsedNonces() && sender.Nonce > p.Payment.Nonce) {
 		return chain.BatchHeader{}, history.ErrBusy // a rival is being anchored, and will be the proof
 	}
 	p.Account = &account.Account

@@ -12,15 +12,18 @@ import (
 
 // parameters lists the query parameters of each call that has any.
 var parameters = map[string][]string{
-	"/v1/payments":                      {"wait", "timeout"},
-	"/v1/payments/{id}":                 {"wait", "timeout"},
-	"/v1/accounts/{address}/payments":   {"status", "order", "limit", "cursor", "since", "until", "failed"},
-	"/v1/accounts/{address}/unanchored": {"from"},
-	"/v1/payments/{id}/proof":           {"headers"},
-	"/v1/batches/{id}/headers":          {"limit"},
-	"/v1/batches/{id}/listing":          {"from_reference", "to_reference"},
-	"/v1/events":                        {"account", "failed", "batches", "last_event_id"},
-	"/v1/blocks/{height}":               {"batches"},
+	"/v1/payments":                        {"wait", "timeout"},
+	"/v1/payments/{id}":                   {"wait", "timeout"},
+	"/v1/accounts/{address}/payments":     {"status", "order", "limit", "cursor", "since", "until", "sent", "failed"},
+	"/v1/orders":                          {"since", "wait", "timeout", "headers"},
+	"/v1/accounts/{address}/orders/{key}": {"since", "wait", "timeout", "headers"},
+	"/v1/accounts/{address}/orders":       {"since", "series", "first", "last"},
+	"/v1/accounts/{address}/unanchored":   {"from"},
+	"/v1/payments/{id}/proof":             {"headers"},
+	"/v1/batches/{id}/headers":            {"limit"},
+	"/v1/batches/{id}/listing":            {"from_reference", "to_reference"},
+	"/v1/events":                          {"account", "failed", "batches", "last_event_id"},
+	"/v1/blocks/{height}":                 {"batches"},
 }
 
 // readQuery refuses a query that would be understood only in part, since the answer would be to

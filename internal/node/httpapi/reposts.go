@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"errors"
+	"slices"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -15,16 +16,18 @@ const (
 	nonceSearches = 32
 )
 
+var closedLongAgo = []api.Code{api.CodeNonceUsed, api.CodeKeyConverted, api.CodeOrderClosed}
+
 var errSearched = api.Refuse(api.CodeOverloaded, "this call has had its share of searches in the archive; send the payment again")
 
-// settleFromArchive gives a receipt to each payment that was refused because its nonce is older than recent history.
+// settleFromArchive gives a receipt to each payment that was refused because its nonce or order was closed before recent history.
 func (s *server) settleFromArchive(payments []chain.Payment, ids []chain.Hash, outcomes []api.Outcome) {
 	if s.past.Past == nil {
 		return
 	}
 	searches := 0
 	for i, outcome := range outcomes {
-		if outcome.Error == nil || outcome.Error.Code != api.CodeNonceUsed {
+		if outcome.Error == nil || !slices.Contains(closedLongAgo, outcome.Error.Code) || payments[i].CheckForm() != nil {
 			continue
 		}
 		if searches++; searches > archiveSearches {

@@ -24,7 +24,12 @@ func (s *server) postPayments(c *call) error {
 	if err != nil {
 		return err
 	}
-	p, err := s.takePost(c, wish)
+	p, err := s.takePost(c, func(p *post) error {
+		if wish.status != "" && !p.single {
+			return api.Refuse(api.CodeBadRequest, "only a post of one payment, as a JSON object, can wait for its receipt")
+		}
+		return nil
+	})
 	if err != nil {
 		return err
 	}
@@ -44,7 +49,7 @@ func (s *server) postPayments(c *call) error {
 
 // takePost reads a body, and works out and encodes the outcome of each payment in it. Even a small body may hold a
 // thousand elements, so none is parsed without a worker.
-func (s *server) takePost(c *call, wish wish) (*post, error) {
+func (s *server) takePost(c *call, suits func(*post) error) (*post, error) {
 	upload := s.uploads.Meter(c.client, http.MaxBytesReader(c.w, c.r.Body, maxBody))
 	defer upload.Release()
 	body, err := readBody(upload, c.r.ContentLength)
@@ -55,11 +60,12 @@ func (s *server) takePost(c *call, wish wish) (*post, error) {
 	var waitForParty func() error
 	err = c.work(func() (err error) {
 		p, err = parseBody(c.r.Header.Get("Content-Type"), body)
+		if err == nil {
+			err = suits(p)
+		}
 		switch {
 		case err != nil:
-		case wish.status != "" && !p.single:
-			err = api.Refuse(api.CodeBadRequest, "only a post of one payment, as a JSON object, can wait for its receipt")
-		case len(p.payments) > 0 && len(p.payments) < smallPost && !slices.ContainsFunc(p.payments, s.hasUsedNonce):
+		case len(p.payments) > 0 && len(p.payments) < smallPost && !slices.ContainsFunc(p.payments, s.mayHaveEntered):
 			waitForParty = s.company.join(p.payments, p.outcomes)
 		default:
 			s.submit(p.payments, p.outcomes)
@@ -80,8 +86,11 @@ func (s *server) takePost(c *call, wish wish) (*post, error) {
 	return p, c.work(func() error { p.encode(); return nil })
 }
 
-// hasUsedNonce marks a payment that takes a search of history, and so must wait for its own source's turn.
-func (s *server) hasUsedNonce(p chain.Payment) bool {
+// mayHaveEntered marks a payment that takes a search of history, and so must wait for its own source's turn.
+func (s *server) mayHaveEntered(p chain.Payment) bool {
+	if p.Kind() != chain.KindNonce {
+		return s.headStanding(new(p)).Closed()
+	}
 	sender, _, _ := s.Store.Head(p.From)
 	return p.Nonce < sender.Nonce
 }
@@ -93,12 +102,15 @@ func (s *server) submit(payments []chain.Payment, outcomes []api.Outcome) {
 	now, submitted := s.Now(), false
 	refuse := func(i int, id chain.Hash, err error) {
 		if full, ok := errors.AsType[*pool.Refusal](err); ok {
-			outcomes[i].Error = overloaded(full)
+			outcomes[i].Error = overloaded(full, payments[i].Kind())
 		} else {
 			outcomes[i].Error = s.explain(about("payment", id, err), "/v1/payments")
 		}
 	}
 	for i := range payments {
+		if outcomes[i].Error == nil {
+			outcomes[i].Error = checkForm(&payments[i])
+		}
 		if outcomes[i].Error != nil {
 			continue
 		}
@@ -148,8 +160,12 @@ func (s *server) submit(payments []chain.Payment, outcomes []api.Outcome) {
 }
 
 // overloaded formats nothing, since a node may refuse most of what it is sent.
-func overloaded(full *pool.Refusal) *api.Error {
-	return &api.Error{Code: api.CodeOverloaded, Message: pool.ErrFull.Error(), SendFirst: &full.SendFirst, RetryAfterMS: full.RetryAfter.Milliseconds()}
+func overloaded(full *pool.Refusal, kind chain.PaymentKind) *api.Error {
+	refusal := &api.Error{Code: api.CodeOverloaded, Message: pool.ErrFull.Error(), RetryAfterMS: full.RetryAfter.Milliseconds()}
+	if kind == chain.KindNonce {
+		refusal.SendFirst = &full.SendFirst
+	}
+	return refusal
 }
 
 // checkPayment refuses a new payment that could not enter a batch soon. A refusal
@@ -163,6 +179,10 @@ func (s *server) checkPayment(p *chain.Payment, now chain.Time) error {
 		return api.Refuse(api.CodeUnknownSender, "sender %s has no account; an account opens when it is first paid", p.From)
 	case p.To.Forgeable():
 		return api.Refuse(api.CodeBadPayee, "payee %s is zero or another key of small order, so anyone could spend what it is paid", p.To)
+	case p.Kind().NamesOrder():
+		return s.checkOrder(p, head, now)
+	case head.Converted() || final.Converted():
+		return errKeyConverted
 	case p.Nonce < final.Nonce:
 		return api.Refuse(api.CodeNonceUsed, "nonce %d is used in anchored state, and the sender's next is %d. "+
 			"It was used before this node's history begins, perhaps by this very payment", p.Nonce, next)

@@ -6,6 +6,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/wait"
+	"harbor.example/kestrel/internal/payments/ledger"
 )
 
 // The waits are sampled, so that a payment costs nothing more on its way in (journal/silent-faults.md).
@@ -50,5 +51,5 @@ func (s *server) sampleWaits(seen waiting, now chain.Time) {
 // couldPay leaves out the waits that a client causes: for a missing nonce, or behind an overdraft's ration.
 func (s *server) couldPay(p *chain.Payment, now chain.Time) bool {
 	sender, _, _ := s.Store.Head(p.From)
-	return p.Nonce == sender.Nonce && !p.ExpiredAt(now) && p.Amount <= sender.Balance && s.Genesis.Fee <= sender.Balance-p.Amount
+	return s.headStanding(p) == ledger.Ready && ledger.Timely(p, now) && p.Amount <= sender.Balance && s.Genesis.Fee <= sender.Balance-p.Amount
 }

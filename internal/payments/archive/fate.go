@@ -3,12 +3,13 @@ package archive
 import (
 	"errors"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/receiptproof"
 )
 
-// Replaced returns the receipt of a payment whose nonce an archived one used, or history.ErrUnknown.
+// Replaced returns the receipt of a payment that an archived one keeps out, or history.ErrUnknown.
 // The node then remembers the payment, so that its receipt and proof can be asked for by ID.
 func (j Joined) Replaced(p *chain.Payment, id chain.Hash) (chain.Receipt, error) {
 	record, err := j.Past.fate(p, id)
@@ -18,17 +19,31 @@ func (j Joined) Replaced(p *chain.Payment, id chain.Hash) (chain.Receipt, error)
 	return record.Receipt, err
 }
 
-// fate settles a payment by whichever one used its nonce.
+// fate settles a payment by whichever one took its nonce or its order.
 func (a *Archive) fate(p *chain.Payment, id chain.Hash) (history.Record, error) {
+	user, err := a.userOf(p)
+	if err != nil {
+		return history.Record{}, err
+	}
+	if user != nil && user.Receipt.ID == id {
+		return history.Record{Receipt: user.Receipt, Payment: user.Payment}, nil
+	}
+	if dropped, excluded := history.DroppedBy(user, p, id); excluded {
+		return dropped, nil
+	}
+	return history.Record{}, history.ErrUnknown
+}
+
+// userOf returns the first payment for an order. For a nonce it returns the one that used it, or else any conversion.
+func (a *Archive) userOf(p *chain.Payment) (*api.AccountPayment, error) {
+	if p.Kind().NamesOrder() {
+		return a.FirstFor(history.QueryFor(p))
+	}
 	user, err := a.ByNonce(p.From, p.Nonce)
-	if err != nil || user.Receipt.ID == id {
-		return history.Record{Receipt: user.Receipt, Payment: user.Payment}, err
+	if errors.Is(err, history.ErrUnknown) {
+		return a.FirstFor(history.OrderQuery{Payer: p.From, Key: chain.ConversionKey})
 	}
-	dropped := chain.Receipt{ID: id, Status: chain.StatusDropped, Reason: chain.ReasonReplaced}
-	if p.ExpiredAt(user.Receipt.Time) {
-		dropped.Reason = chain.ReasonExpired
-	}
-	return history.Record{Receipt: dropped, Payment: *p, Rival: &user.Receipt}, nil
+	return &user, err
 }
 
 // archived returns the record of a payment that is in the archive, or that the node remembers and the archive rules out.

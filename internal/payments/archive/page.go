@@ -31,6 +31,9 @@ func (a *Archive) Payments(span Span, q history.Query) (api.AccountHistory, erro
 	r, from, until := reading{Archive: a}, placeOf(after.Seq, after.Index)+1, placeOf(before.Seq, before.Index)
 	var found []uint64
 	for _, k := range []kind{bySender, byPayee} {
+		if k == byPayee && q.SentOnly {
+			continue
+		}
 		some, err := r.search(places.Search{Key: k.key(q.Account[:]), From: from, Until: until, Limit: q.Limit + 1, Backward: q.NewestFirst})
 		if err != nil {
 			return api.AccountHistory{}, err

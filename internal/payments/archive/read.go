@@ -147,6 +147,8 @@ func (a *Archive) ByNonce(sender chain.Key, nonce uint64) (api.AccountPayment, e
 			high = middle
 		case found.Payment.Nonce < nonce:
 			low = place + 1
+		case found.Payment.Kind() != chain.KindNonce:
+			high = low // an order's nonce is no place in a sequence
 		default:
 			return found, nil
 		}

@@ -10,6 +10,7 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/base/rowfile"
 	"harbor.example/kestrel/internal/payments/archive/places"
+	"harbor.example/kestrel/internal/payments/history"
 )
 
 // A blockRow is numbered by its height.
@@ -90,6 +91,8 @@ const (
 	// These lead to a seq and to a height.
 	byBatch
 	byBlock
+	// This leads to the places of an order's payments, voids or stops.
+	byOrder
 )
 
 func (k kind) key(name []byte) uint64 { return xxhash.Sum64(name) + uint64(k) }
@@ -122,6 +125,9 @@ func (a *Archive) paymentSlots(batch *chain.Batch, first uint64) []places.Slot {
 		place, entry := first+uint64(i), batch.Body[i*chain.EntrySize:]
 		from, to := chain.Key(entry), chain.Key(entry[len(chain.Key{}):])
 		slots = append(slots, places.Slot{Key: byPayment.key(ids[i][:]), Place: place}, places.Slot{Key: bySender.key(from[:]), Place: place})
+		if name, isOrder := history.OrderNameIn(entry); isOrder {
+			slots = append(slots, places.Slot{Key: byOrder.key(name[:]), Place: place})
+		}
 		if to != from {
 			slots = append(slots, places.Slot{Key: byPayee.key(to[:]), Place: place})
 		}

@@ -36,6 +36,7 @@ func (h *History) extract(stored *chain.Batch) *extract {
 const (
 	fromAt      = 0
 	toAt        = 32
+	nonceAt     = 72
 	expiresAt   = 80
 	referenceAt = 88
 )

@@ -202,7 +202,7 @@ func (a *accountFeed) tellReverted(emit func(uint64, chain.Receipt)) error {
 		case record.Receipt.Height != 0: // in a block again, whose events tell of it
 		case record.Receipt.Status != chain.StatusDropped || record.settledBy > last:
 			a.reverted = append(a.reverted, at)
-		case record.settledBy >= first:
+		case record.settledBy >= first || record.settledBy == 0:
 			emit(a.passed, record.Receipt)
 		}
 		a.unchecked = a.unchecked[1:]

@@ -16,6 +16,8 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/payments/ledger"
+	"harbor.example/kestrel/internal/payments/store"
 )
 
 // The answers that are not receipts.
@@ -33,6 +35,10 @@ type Store interface {
 	Entry(id chain.Hash, index int) (chain.Payment, bool, error)
 	Head(address chain.Key) (chain.Account, bool, chain.BatchRef)
 	Final(address chain.Key) (chain.Account, bool, chain.BatchRef)
+	HeadStandings(n int, payment func(i int) *chain.Payment) []ledger.Standing
+	FinalStandings(n int, payment func(i int) *chain.Payment) []ledger.Standing
+	FinalFloor() uint64
+	ProveOrders(payer chain.Key, since uint64, ranges ...chain.OrderRange) (*store.FinalOrders, error)
 }
 
 // Config is what a History is built from.

@@ -11,7 +11,7 @@ import (
 )
 
 // A Layout sizes the index. Batches are indexed in the order that they first
-// commit, and cut into runs. A run is two hash tables, one by payment ID and one
+// commit, and cut into runs. A run is two hash tables, one by payment ID or order, and one
 // by account. A search reads one page, which is one bucket, of each run.
 type Layout struct {
 	// A run ends once it has RunPayments payments or RunBatches batches.
@@ -108,6 +108,9 @@ func (x *index) sort(stored *chain.Batch, ids []chain.Hash) sortedSlots {
 		entry := stored.Body[i*chain.EntrySize:]
 		from, to := (*[32]byte)(entry[fromAt:]), (*[32]byte)(entry[toAt:])
 		note(byID, (*[32]byte)(&ids[i]), 2*uint32(i))
+		if name, isOrder := OrderNameIn(entry); isOrder {
+			note(byID, &name, 2*uint32(i))
+		}
 		note(byAccount, from, 2*uint32(i)+1)
 		if *to != *from {
 			note(byAccount, to, 2*uint32(i))

@@ -14,13 +14,19 @@ func (h *History) ByNonce(sender chain.Key, nonce uint64) (api.AccountPayment, e
 	if err != nil {
 		return api.AccountPayment{}, err
 	}
-	if nonce >= account.Committed.Nonce {
+	h.mu.RLock()
+	next, _, err := h.nextNonce(sender, account.Committed.Account)
+	h.mu.RUnlock()
+	if err != nil {
+		return api.AccountPayment{}, err
+	}
+	if nonce >= next {
 		found, _, err := h.revertedAmong(sender, nonce, nonce)
 		if err != nil {
 			return api.AccountPayment{}, err
 		}
 		if len(found) == 0 {
-			return api.AccountPayment{}, fmt.Errorf("%w: the sender's next nonce at height %d is %d", ErrUnknown, account.Committed.Height, account.Committed.Nonce)
+			return api.AccountPayment{}, fmt.Errorf("%w: the sender's next nonce at height %d is %d", ErrUnknown, account.Committed.Height, next)
 		}
 		return found[0], nil
 	}
@@ -49,9 +55,16 @@ func (h *History) spender(sender chain.Key, nonce, throughSeq uint64) (user api.
 	if err != nil {
 		return user, nil, err
 	}
+	// A converted key's orders all come after its nonce payments, and are passed unread.
+	var conversion place
+	if account, _, _ := h.store.Head(sender); account.Converted() {
+		if _, conversion, err = h.firstFor(OrderQuery{Payer: sender, Key: chain.ConversionKey}); err != nil {
+			return user, nil, err
+		}
+	}
 	var skip uint64
 	err = h.index.find(search{table: byAccount, key: sender, last: last, backward: true}, func(at place) bool {
-		if !h.sentOnChain(at, throughSeq) {
+		if !h.sentOnChain(at, throughSeq) || at.isAtOrAfter(conversion) {
 			return true
 		}
 		if skip > 0 {
@@ -62,7 +75,7 @@ func (h *History) spender(sender chain.Key, nonce, throughSeq uint64) (user api.
 		switch {
 		case err != nil:
 			failure = err
-		case p.From != sender:
+		case p.From != sender || p.Kind() != chain.KindNonce:
 			return true
 		case p.Nonce == nonce:
 			user, in = api.AccountPayment{Payment: p, Receipt: h.standingOf(at.batch).receipt(p.ID(h.chainID), at, paid)}, at.batch
@@ -76,6 +89,11 @@ func (h *History) spender(sender chain.Key, nonce, throughSeq uint64) (user api.
 		failure = fmt.Errorf("read the receipt index: %w", err)
 	}
 	return user, in, failure
+}
+
+// isAtOrAfter is false for the zero place.
+func (at place) isAtOrAfter(other place) bool {
+	return other.batch != nil && cursorAt(at.batch.BatchRef, at.index).compare(cursorAt(other.batch.BatchRef, other.index)) >= 0
 }
 
 // lastRunFor bisects the runs for the last that could hold a nonce, so that

@@ -156,7 +156,7 @@ func (h *History) closePending(final block) closedRange {
 		if at != final.tip {
 			break // the ledger is already at a later block, whose turn will come
 		}
-		if payment := p.payment(); account.Nonce > p.nonce || payment.ExpiredAt(final.time) {
+		if payment := p.payment(); h.closes(account, &payment) || payment.ExpiredAt(final.time) {
 			p.closed = true
 			t.byID[id], t.closed = p, append(t.closed, id)
 		}
@@ -166,6 +166,14 @@ func (h *History) closePending(final block) closedRange {
 	t.lastClosed = cmp.Or(len(t.closed)-before, t.lastClosed)
 	t.forgetOldest()
 	return closed
+}
+
+// closes reports that the final state lets a payment enter no more, given its sender's account there.
+func (h *History) closes(sender chain.Account, p *chain.Payment) bool {
+	if p.Kind().NamesOrder() {
+		return h.finalStanding(p).Closed()
+	}
+	return sender.Nonce > p.Nonce
 }
 
 // Admit takes a client's payment, whose signature is good, and returns its

@@ -12,13 +12,13 @@ type Record struct {
 	Receipt chain.Receipt
 	// Payment lacks its signature if it is in no batch.
 	Payment chain.Payment
-	// Rival is the place of the anchored payment that used a dropped one's nonce, if any has.
+	// Rival is the place of the anchored payment whose inclusion proves that a dropped one never entered, if any does.
 	Rival *chain.Receipt
 	// Parent is the block before the one that holds the payment, while that one is not anchored.
 	Parent *chain.Header
 	// WaitsFor is the sender's next nonce, if the payment is in no block and can't enter one before that is used.
 	WaitsFor *uint64
-	// settledBy is the seq of the batch that made a payment replaced or expired.
+	// settledBy is the seq of the batch that dropped a payment which is in no block, or 0 if that is not known.
 	settledBy uint64
 	// nonceTaken says that the ledger has anchored a rival, in a block that is yet to be announced as final.
 	nonceTaken bool
@@ -62,7 +62,7 @@ func (w *Watch) Record() (Record, error) {
 	w.h.mu.RLock()
 	defer w.h.mu.RUnlock()
 	record, err := w.lookUp()
-	if err == nil && !record.Receipt.Status.Decided() {
+	if err == nil && !record.Receipt.Status.Decided() && record.Payment.Kind() == chain.KindNonce {
 		if sender, _, _ := w.h.store.Head(record.Payment.From); sender.Nonce < record.Payment.Nonce {
 			record.WaitsFor = &sender.Nonce
 		}
@@ -177,6 +177,14 @@ func (h *History) fate(open Record) (Record, error) {
 	account, _, at := h.store.Final(p.From)
 	if at.Seq < final.tip.Seq {
 		return Record{}, ErrBusy
+	}
+	if p.Kind().NamesOrder() {
+		return h.orderFate(open)
+	}
+	if account.Converted() {
+		if dropped, stranded, err := h.strandedFate(open, account); stranded || err != nil {
+			return dropped, err
+		}
 	}
 	dropped := Record{Receipt: chain.Receipt{ID: open.Receipt.ID, Status: chain.StatusDropped, Reason: chain.ReasonExpired}, Payment: *p}
 	if account.Nonce > p.Nonce {

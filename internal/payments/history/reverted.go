@@ -21,7 +21,7 @@ func (h *History) reverted(who Party, limit int) (found []api.AccountPayment, mo
 	listed := map[chain.Hash]bool{} // two resets may each have discarded a payment
 	for _, at := range places {
 		row, ours, err := h.readSighting(who.Account, sighting{place: at})
-		if err == nil && ours {
+		if ours = ours && (!who.SentOnly || row.Payment.From == who.Account); err == nil && ours {
 			ours, err = h.concerns(who, &row.Payment, &row.Receipt)
 		}
 		if err == nil && ours && !listed[row.Receipt.ID] {
@@ -61,7 +61,7 @@ func (h *History) revertedAmong(sender chain.Key, first, last uint64) (found []a
 		row, _, err := h.readSighting(sender, sighting{place: at})
 		in, skip = at.batch, 0
 		switch nonce := row.Payment.Nonce; {
-		case err != nil || row.Payment.From != sender || listed[row.Receipt.ID]:
+		case err != nil || row.Payment.From != sender || row.Payment.Kind() != chain.KindNonce || listed[row.Receipt.ID]:
 		case nonce < first:
 			skip = math.MaxUint64
 		case nonce > last:

@@ -17,8 +17,8 @@ var ErrBadCursor = errors.New("not a cursor that a node gave out")
 // A Query asks for one page of an account's payments.
 type Query struct {
 	Account chain.Key
-	// Failed is as in a Party.
-	Failed bool
+	// These are as in a Party.
+	Failed, SentOnly bool
 	// Cursor is the last page's Next, or empty for the first page.
 	Cursor string
 	Limit  int
@@ -28,7 +28,7 @@ type Query struct {
 }
 
 // Party returns whose payments are asked for.
-func (q Query) Party() Party { return Party{q.Account, q.Failed} }
+func (q Query) Party() Party { return Party{q.Account, q.Failed, q.SentOnly} }
 
 // A cursor is a payment's place. It names the batch, so it means the same on
 // every node, and a reset that replaces the batch can't go unnoticed.
@@ -125,7 +125,7 @@ func (h *History) findPage(q Query) (page api.AccountHistory, found []sighting, 
 	first, last := runsOf(h.line.between(max(after.seq, 1)-1, before.seq))
 	err = h.index.find(search{byAccount, q.Account, first, last, q.NewestFirst}, func(at place) bool {
 		here := cursorAt(at.batch.BatchRef, at.index)
-		if at.batch.height == 0 || here.compare(after) <= 0 || here.compare(before) >= 0 {
+		if at.batch.height == 0 || (q.SentOnly && !at.sender) || here.compare(after) <= 0 || here.compare(before) >= 0 {
 			return true
 		}
 		page.More = len(found) == q.Limit

@@ -99,6 +99,17 @@ func (t *timeline) idAt(seq uint64) chain.Hash {
 
 func (t *timeline) holds(ref chain.BatchRef) bool { return t.idAt(ref.Seq) == ref.ID }
 
+// startsBefore reports that no batch of a Unix second or a later one is before the base.
+func (t *timeline) startsBefore(second uint64) bool {
+	base := t.block(t.base).time
+	return t.base == 0 || (base != 0 && base.Seconds() < second)
+}
+
+// since returns the batches of a Unix second and later.
+func (t *timeline) since(second uint64) []*batch {
+	return t.batches[sort.Search(len(t.batches), func(i int) bool { return t.batches[i].time.Seconds() >= second }):]
+}
+
 // expiredBy returns the seq of the first kept batch that is too late for p.
 func (t *timeline) expiredBy(p *chain.Payment) uint64 {
 	if p.ExpiredAt(t.block(t.base).time) {

@@ -1,11 +1,15 @@
 package history
 
 import (
+	"errors"
 	"math"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 )
+
+// ErrConverted refuses a question about the nonces to come of a key that has none.
+var ErrConverted = errors.New("this key has converted to orders, and pays by nonce no more; use a wallet that knows orders")
 
 // Unanchored returns a sender's payments for up to so many nonces from one on, of those in blocks, and after those the reverted ones.
 func (h *History) Unanchored(sender chain.Key, from uint64, nonces int) (list api.Unanchored, err error) {
@@ -14,6 +18,9 @@ func (h *History) Unanchored(sender chain.Key, from uint64, nonces int) (list ap
 	account, err := h.Account(sender)
 	if err != nil {
 		return list, err
+	}
+	if account.Committed.Converted() {
+		return list, ErrConverted
 	}
 	if head.Nonce > account.Committed.Nonce && !list.Resetting {
 		return list, ErrBusy // those payments have left the pool, and their block is yet to be announced

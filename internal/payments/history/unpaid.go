@@ -15,13 +15,15 @@ type Party struct {
 	Account chain.Key
 	// Failed asks for the payments to it that never paid, too.
 	Failed bool
+	// SentOnly leaves all payments to it out of its pages.
+	SentOnly bool
 }
 
 func (who Party) seesAll(p *chain.Payment) bool { return who.Failed || p.From == who.Account }
 
 // Hides reports that a payment in a block is left out of the party's pages.
 func (who Party) Hides(row api.AccountPayment) bool {
-	return !who.seesAll(&row.Payment) && !row.Receipt.Status.Paid()
+	return (who.SentOnly && row.Payment.From != who.Account) || (!who.seesAll(&row.Payment) && !row.Receipt.Status.Paid())
 }
 
 // concerns reports that a party is told of a payment's receipt.

@@ -2,7 +2,7 @@ package history
 
 import "harbor.example/kestrel/chain"
 
-// A reach says which runs could hold a payment whose nonce is unused after a batch.
+// A reach says which runs could hold a payment whose nonce or order is unused after a batch.
 // Such a payment is in none of that batch's ancestors, so only the other batches count.
 type reach struct {
 	// at is the batch, and summary tells whether the chain has changed since.
@@ -20,7 +20,13 @@ type reach struct {
 func (h *History) watchNew(p *chain.Payment, id chain.Hash) Watch {
 	w := Watch{h: h, id: id}
 	account, _, at := h.store.Head(p.From)
-	if p.Nonce < account.Nonce {
+	unused := p.Nonce >= account.Nonce
+	if p.Kind().NamesOrder() {
+		unused = !h.store.HeadStandings(1, func(int) *chain.Payment { return p })[0].Closed()
+		_, _, still := h.store.Head(p.From)
+		unused = unused && still == at
+	}
+	if !unused {
 		return w
 	}
 	h.mu.RLock()

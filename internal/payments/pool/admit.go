@@ -14,7 +14,7 @@ var ErrFull = errors.New("too many payments are waiting at this node")
 
 // A Refusal is an ErrFull with advice for the client.
 type Refusal struct {
-	// SendFirst is the sender's lowest nonce that is neither used nor here.
+	// SendFirst is the sender's lowest nonce that is neither used nor here. It means nothing for an order.
 	SendFirst uint64
 	// RetryAfter is about how long payments are waiting for a block.
 	RetryAfter time.Duration
@@ -49,6 +49,9 @@ func (p *Pool) Screen(now chain.Time, payment *chain.Payment, id chain.Hash) (ch
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if isOrder(payment) {
+		return p.screenOrder(payment, id)
+	}
 	if e := p.holding(payment, id); e != nil {
 		return e.Signature == payment.Signature, nil // a payment's ID leaves its signature out
 	}
@@ -68,8 +71,10 @@ func (p *Pool) refuse(now chain.Time, payment *chain.Payment, next uint64) error
 	if s := p.senders[payment.From]; s != nil {
 		next = max(next, s.gap)
 	}
-	return &Refusal{SendFirst: min(next, payment.Nonce), RetryAfter: min(max(p.handovers.wait/2, Patience/4), Patience)}
+	return &Refusal{SendFirst: min(next, payment.Nonce), RetryAfter: p.retryAfter()}
 }
+
+func (p *Pool) retryAfter() time.Duration { return min(max(p.handovers.wait/2, Patience/4), Patience) }
 
 func (p *Pool) holding(payment *chain.Payment, id chain.Hash) *entry {
 	return p.senders[payment.From].at(payment.Nonce).find(id)
@@ -88,6 +93,9 @@ func (e *entry) find(id chain.Hash) *entry {
 func (p *Pool) Submit(now chain.Time, payment *chain.Payment, id chain.Hash) error {
 	p.mu.Lock()
 	defer p.unlock()
+	if isOrder(payment) {
+		return p.submitOrder(now, payment, id)
+	}
 	account, _, _ := p.head.Head(payment.From)
 	if payment.Nonce < account.Nonce || p.expired(payment, now) {
 		return nil
@@ -121,7 +129,7 @@ func (p *Pool) Submit(now chain.Time, payment *chain.Payment, id chain.Hash) err
 // answerFor has a payment handed on until its nonce is used, if it is a client's or has taken the place of one.
 // Owning it is not enough, since this node may cease to spread.
 func (p *Pool) answerFor(now chain.Time, e *entry) {
-	if e.mark == 0 && e == e.sender.at(e.Nonce) && (e.posted || e.beneath != nil) {
+	if e.mark == 0 && (isOrder(&e.Payment) || e == e.sender.at(e.Nonce)) && (e.posted || e.beneath != nil) {
 		p.offer(now, e, unhanded)
 	}
 }
@@ -136,6 +144,9 @@ func (p *Pool) Holds(id chain.Hash) bool {
 
 // Why returns what holds up a payment that a client posted here, or "" if only its turn or an earlier nonce does.
 func (p *Pool) Why(now chain.Time, payment *chain.Payment, id chain.Hash) chain.Reason {
+	if isOrder(payment) {
+		return p.whyOrder(now, payment)
+	}
 	p.mu.Lock()
 	account, _, _ := p.head.Head(payment.From)
 	top := p.senders[payment.From].at(payment.Nonce)

@@ -31,8 +31,15 @@ func (p *Pool) adopt(now chain.Time, lot ledger.Lot, d Delivery, checked bool) (
 	defer p.unlock()
 	wanted = make([]bool, lot.Len())
 	peer := &holders{key: d.From}
-	for i, account := range p.head.HeadSenders(lot.Len(), lot.Sender) {
-		payment := &lot.Payments[i]
+	for i, its := range p.prospects(lot) {
+		payment, account := &lot.Payments[i], its.Account
+		if isOrder(payment) {
+			wanted[i] = !d.Notice && p.adoptOrder(now, payment, lot.IDs[i], its, checked)
+			if wanted[i] && checked {
+				freed++
+			}
+			continue
+		}
 		if account.Nonce == ledger.NoAccount || payment.Nonce < account.Nonce || !p.timely(payment, now) {
 			continue
 		}
@@ -84,5 +91,8 @@ func (p *Pool) own(e *entry) {
 		p.count(e, -1)
 		e.owned = true
 		p.count(e, 1)
+	}
+	if isOrder(&e.Payment) && e.stage == notOwned {
+		e.moveTo(stageFor(e, ""))
 	}
 }

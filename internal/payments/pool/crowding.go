@@ -50,24 +50,29 @@ func (p *Pool) shed(now chain.Time, s *sender, crowd crowding) (work int) {
 		if crowd.posted {
 			p.giveUpStuckRivals(e)
 		}
-		switch {
-		case e.aside:
-		case !p.isStuck(e):
-			if e.posted && e.Nonce-s.account.Nonce >= far && p.yieldsToNearer() {
-				p.setAside(e)
-			}
-		case e.owned && crowd.owned:
-			p.setAside(e)
-		case e.posted && crowd.posted && e.owned && !e.guards:
-			p.dropPosted(e) // it stays in the owner's room, where other nodes count on it
-		case e.posted && crowd.posted:
-			p.setAside(e)
-		}
+		p.shedUnpayable(e, crowd, far)
 	}
 	if expired {
 		p.dropWhere(now, s, func(e *entry) bool { return p.expired(&e.Payment, now) })
 	}
 	return work
+}
+
+// shedUnpayable frees the room of a payment that can't pay yet, if it is stuck or as far ahead as would now be refused.
+func (p *Pool) shedUnpayable(e *entry, crowd crowding, far uint64) {
+	switch {
+	case e.aside:
+	case !p.isStuck(e):
+		if e.posted && e.ahead() >= far && p.yieldsToNearer() {
+			p.setAside(e)
+		}
+	case e.owned && crowd.owned:
+		p.setAside(e)
+	case e.posted && crowd.posted && e.owned && !e.guards:
+		p.dropPosted(e) // it stays in the owner's room, where other nodes count on it
+	case e.posted && crowd.posted:
+		p.setAside(e)
+	}
 }
 
 // yieldsToNearer reports that payments which would be refused now are set aside before they are stuck, so that they
@@ -112,6 +117,10 @@ func (p *Pool) trim(now chain.Time, owned bool, keep int) {
 	unpayable := map[*sender]uint64{}
 	var senders []*sender
 	for _, e := range byDistance(aside)[max(0, keep):] {
+		if isOrder(&e.Payment) {
+			p.giveUpOrder(now, e)
+			continue
+		}
 		if _, seen := unpayable[e.sender]; !seen {
 			unpayable[e.sender], senders = p.firstUnpayable(e.sender), append(senders, e.sender)
 		}
@@ -123,9 +132,18 @@ func (p *Pool) trim(now chain.Time, owned bool, keep int) {
 	}
 }
 
-// byDistance returns entries with those nearest to their senders' next nonces first, and otherwise in their order.
+// byDistance returns entries with the stops and voids of orders first, then those with fewest ahead of them, and otherwise in their order.
 func byDistance(entries []*entry) []*entry {
-	return sortedBy(entries, func(e *entry) uint64 { return e.Nonce - e.sender.account.Nonce })
+	return sortedBy(entries, func(e *entry) uint64 {
+		switch e.Kind() {
+		case chain.KindStop:
+			return 0
+		case chain.KindVoid:
+			return 1
+		default:
+			return 2 + e.ahead()
+		}
+	})
 }
 
 func sortedBy(entries []*entry, distance func(*entry) uint64) []*entry {

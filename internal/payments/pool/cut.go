@@ -40,6 +40,7 @@ func (p *Pool) Cut(now chain.Time, number uint32, most, spare int, shares Shares
 	defer p.unlock()
 	c, saved := &cut{Pool: p, now: now, number: number, most: most, spare: spare}, &p.cuts.saved
 	saved.refill(now, shares.Overdrafts*OverdraftsPerSecond, p.openingRate(shares))
+	p.orders.waste.spare = spare
 	c.serve(&p.overdrawn, 1, func() bool { return saved.overdrafts >= 1 })
 	c.serveOpeners()
 	c.serve(&p.ready, sendersAtOnce, func() bool { return true })
@@ -62,21 +63,32 @@ func (c *cut) serve(l *line, atOnce int, affordable func() bool) {
 
 func (c *cut) serveOpeners() {
 	for c.opening.len() > 0 && len(c.entries) < c.most && c.cuts.saved.openings >= 1 {
-		senders, next := c.opening.next(c.now).take(1)
+		places, next := c.opening.next(c.now).take(1)
 		if oldest := *c.opening.oldest(); len(oldest) > 0 {
 			next = oldest[0].since
 		}
-		c.called = senders[0]
-		c.takeFromEach(senders, next)
+		c.called = places[0].sender
+		c.takeFromEach(places, next)
 	}
 	c.called = nil
 }
 
-func (c *cut) takeFromEach(senders []*sender, by chain.Time) {
+func (c *cut) takeFromEach(places []*place, by chain.Time) {
+	senders := make([]*sender, 0, len(places))
+	for _, at := range places {
+		if at.orders == nil {
+			senders = append(senders, at.sender)
+		}
+	}
 	c.refresh(c.now, senders) // another owner may have had them too
-	for _, s := range senders {
-		c.takeFrom(s, by)
-		c.settle(s)
+	for _, at := range places {
+		if at.orders == nil {
+			c.takeFrom(at.sender, by)
+		} else {
+			at.leaveLine() // another of its payer's queues may have put it back
+			c.takeOrders(at.orders, by)
+		}
+		c.settle(at.sender)
 	}
 }
 
@@ -91,7 +103,12 @@ func (c *cut) takeFrom(s *sender, by chain.Time) {
 			c.dropWhere(c.now, s, func(e *entry) bool { return !c.timely(&e.Payment, c.now) })
 			return
 		}
-		if !c.afford(e) {
+		switch c.afford(e) {
+		case chain.ReasonOverdraft:
+			c.overdrawn.join(&s.place, e.needySince())
+			return
+		case chain.ReasonNewAccount:
+			c.opening.lineFor(s).join(&s.place, e.needySince())
 			return
 		}
 		e.run, e.ticket = c.number, s.tickets.spend()
@@ -101,25 +118,29 @@ func (c *cut) takeFrom(s *sender, by chain.Time) {
 	}
 }
 
-// afford spends what a payment needs of the rations, or has its sender wait in line for that.
-func (c *cut) afford(e *entry) bool {
+// afford spends what a payment needs of the rations, or returns the ration that it must wait in line for.
+func (c *cut) afford(e *entry) (lacks chain.Reason) {
 	s, saved := e.sender, &c.cuts.saved
 	needs := c.rationFor(&e.Payment, s.unspent())
 	if needs == chain.ReasonOverdraft {
 		earned := s.paid >= ledger.PaidPerOverdraft
-		return c.ration(e, &c.overdrawn, &saved.overdrafts, earned || (saved.overdrafts >= 1 && e.precedes(c.overdrawn)))
+		if !earned && (saved.overdrafts < 1 || !e.precedes(c.overdrawn)) {
+			return needs
+		}
+		c.ration(s, &saved.overdrafts)
+		return ""
 	}
 	if needs == chain.ReasonNewAccount {
-		hasTurn := saved.openings >= 1 && (s == c.called || e.precedes(*c.opening.oldest()))
-		if !c.ration(e, c.opening.lineFor(s), &saved.openings, hasTurn) {
-			return false
+		if saved.openings < 1 || (s != c.called && !e.precedes(*c.opening.oldest())) {
+			return needs
 		}
+		c.ration(s, &saved.openings)
 		c.called, c.opening.forMoney = nil, !c.opening.forMoney
 	}
 	saved.overdrafts += 1.0 / ledger.PaidPerOverdraft
 	e.cost = e.Amount + c.fee
 	s.paid++
-	return true
+	return ""
 }
 
 // needySince puts a sender that has just had a ration at the back, or one long chain would take them all.
@@ -127,16 +148,10 @@ func (e *entry) needySince() chain.Time { return max(e.arrived, e.sender.ratione
 
 func (e *entry) precedes(l line) bool { return len(l) == 0 || e.needySince() <= l[0].since }
 
-// ration spends one on a payment that has its turn, and puts any other's sender in line.
-func (c *cut) ration(e *entry, l *line, saved *float64, hasTurn bool) bool {
-	s := e.sender
-	if !hasTurn {
-		l.join(s, e.needySince())
-		return false
-	}
+// ration spends one on a sender that has its turn.
+func (c *cut) ration(s *sender, saved *float64) {
 	*saved--
 	s.rationedAt, s.paid, s.leastBalance = c.now, 0, s.account.Balance
-	return true
 }
 
 // Recall ends the run with a number, from which proposers take no more. Whatever is left of it will be cut again.
@@ -146,6 +161,12 @@ func (p *Pool) Recall(now chain.Time, number uint32) {
 	var left []*entry
 	var senders []*sender
 	for _, e := range p.cuts.byNumber[number] {
+		if isOrder(&e.Payment) {
+			if e.run == number {
+				p.recallOrder(now, e)
+			}
+			continue
+		}
 		if e.gone {
 			e = e.sender.at(e.Nonce) // a rival may have its place
 		}

@@ -43,37 +43,28 @@ func (p *Pool) Select(now chain.Time, limit, most int, ration ledger.Ration, lot
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
 	// A proposer may come here before the last batch has been pruned.
-	rest, nonces := p.owed, p.nonces(p.owed)
-	for len(rest) > 0 && settled(now, &rest[0], nonces[0]) {
-		rest, nonces = rest[1:], nonces[1:]
+	rest, prospects := p.owed, p.prospects(ledger.Lot{Payments: p.owed})
+	for len(rest) > 0 && prospects[0].settles(now, &rest[0]) {
+		rest, prospects = rest[1:], prospects[1:]
 	}
-	if first := rest[:min(limit, len(rest))]; (most == 0 || len(first) == limit) && inOrder(p.BatchTime(now), first, nonces) {
+	if first := rest[:min(limit, len(rest))]; (most == 0 || len(first) == limit) && inOrder(p.BatchTime(now), first, prospects) {
 		return slices.Clone(first), nil
 	}
-	order := p.owedFirst(now, limit)
-	owed = order.Take()
-	order.limit, order.ration = len(owed)+most, &ration
-	for _, lot := range lots {
-		order.Add(lot)
-	}
-	return owed, order.Take()
+	lineup := p.owedFirst(now, limit)
+	owed = lineup.Take()
+	lineup.limit, lineup.ration = len(owed)+most, &ration
+	lineup.Add(lots...)
+	return owed, lineup.Take()
 }
 
-// settled reports whether a payment can no longer enter a batch, given its sender's next nonce.
-func settled(now chain.Time, payment *chain.Payment, next uint64) bool {
-	return isUsed(payment, next) || payment.ExpiredAt(now)
-}
-
-func (p *Pool) nonces(payments []chain.Payment) []uint64 {
-	nonces := make([]uint64, len(payments))
-	for i, account := range p.head.HeadSenders(len(payments), ledger.Lot{Payments: payments}.Sender) {
-		nonces[i] = account.Nonce
-	}
-	return nonces
+// settles reports that a payment can no longer enter a batch.
+func (its prospect) settles(now chain.Time, payment *chain.Payment) bool {
+	return its.closed || payment.ExpiredAt(now)
 }
 
 // CompareWithOwed reports whether a batch on the present head wrongs an owed payment, by taking
-// its nonce or by failing it ahead of its money, and whether it holds any payment that is not owed.
+// its nonce or order, by passing it with a stop, or by failing it ahead of its money,
+// and whether it holds any payment that is not owed.
 func (p *Pool) CompareWithOwed(batch *chain.Batch) (wrongs, others bool) {
 	// Rival orphans can owe two payments with one nonce, and then either will do.
 	owed, rivalled := make([]bool, batch.Len()), make([]bool, batch.Len())
@@ -90,20 +81,20 @@ func (p *Pool) CompareWithOwed(batch *chain.Batch) (wrongs, others bool) {
 			failed++
 		}
 	}
-	return wrongs || (failed > 0 && p.failsAheadOfItsMoney(batch, failed)), others
+	return wrongs || p.passesOwed(batch) || (failed > 0 && p.failsAheadOfItsMoney(batch, failed)), others
 }
 
 // failsAheadOfItsMoney reports that one of so many owed payments fails in a batch, and that one which
 // Select would put before it, and which pays its sender, comes later or not at all.
 func (p *Pool) failsAheadOfItsMoney(batch *chain.Batch, failed int) bool {
-	indexes := indexesByNonce(batch)
+	indexes := indexesBySlot(batch)
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
 	// The start of the order settles an honest batch. Were all of it needed, no batch would be small enough for a slow voter.
 	for _, limit := range []int{batch.Len(), len(p.owed)} {
 		fundedAt, unseen := map[chain.Key]int{}, failed
 		for _, payment := range p.owedFirst(batch.Header.Time, limit).picked {
-			i, included := indexes[nonceOf{payment.From, payment.Nonce}]
+			i, included := indexes[slotOf(payment)]
 			if !included {
 				i = batch.Len()
 			} else if !batch.Paid(i) {
@@ -121,11 +112,11 @@ func (p *Pool) failsAheadOfItsMoney(batch *chain.Batch, failed int) bool {
 	return false
 }
 
-func indexesByNonce(batch *chain.Batch) map[nonceOf]int {
-	indexes := make(map[nonceOf]int, batch.Len())
+func indexesBySlot(batch *chain.Batch) map[slot]int {
+	indexes := make(map[slot]int, batch.Len())
 	for i := range batch.Len() {
 		payment := batch.Payment(i)
-		indexes[nonceOf{payment.From, payment.Nonce}] = i
+		indexes[slotOf(&payment)] = i
 	}
 	return indexes
 }
@@ -171,11 +162,11 @@ func (p *Pool) matchOwed(batch *chain.Batch, visit func(i int, payment *chain.Pa
 	if p.followOwed(batch, visit) {
 		return
 	}
-	indexes := indexesByNonce(batch)
+	indexes := indexesBySlot(batch)
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
 	for at := range p.owed {
-		if i, ok := indexes[nonceOf{p.owed[at].From, p.owed[at].Nonce}]; ok {
+		if i, ok := indexes[slotOf(&p.owed[at])]; ok {
 			visit(i, &p.owed[at])
 		}
 	}
@@ -192,10 +183,10 @@ func (p *Pool) pruneOwed(now chain.Time) {
 // settleOwed drops the settled among the owed payments from an index on, and returns how many of those are left.
 // It then counts all that are ready.
 func (p *Pool) settleOwed(now chain.Time, from int) int {
-	nonces, kept := p.nonces(p.owed), 0
+	prospects, kept := p.prospects(ledger.Lot{Payments: p.owed}), 0
 	for i := range p.owed {
-		if i < from || !settled(now.Add(-expiredKept), &p.owed[i], nonces[i]) {
-			p.owed[kept], nonces[kept] = p.owed[i], nonces[i]
+		if i < from || !prospects[i].settles(now.Add(-expiredKept), &p.owed[i]) {
+			p.owed[kept], prospects[kept] = p.owed[i], prospects[i]
 			kept++
 		}
 	}
@@ -204,7 +195,7 @@ func (p *Pool) settleOwed(now chain.Time, from int) int {
 		p.owed = nil
 	}
 	ready := kept
-	if !inOrder(p.BatchTime(now), p.owed, nonces) {
+	if !inOrder(p.BatchTime(now), p.owed, prospects) {
 		ready = len(p.owedFirst(now, kept).picked)
 	}
 	p.owedReady.Store(int64(ready))
@@ -212,12 +203,12 @@ func (p *Pool) settleOwed(now chain.Time, from int) int {
 	return kept - from
 }
 
-// inOrder reports that payments can all enter a batch just as they stand, given their senders'
-// next nonces. The orphans of one fork nearly always can, and finding that out is far cheaper than ordering them.
-func inOrder(now chain.Time, payments []chain.Payment, nonces []uint64) bool {
+// inOrder reports that nonce payments can all enter a batch just as they stand.
+// The orphans of one fork nearly always can, and finding that out is far cheaper than ordering them.
+func inOrder(now chain.Time, payments []chain.Payment, prospects []prospect) bool {
 	last := make(map[uint64]uint32, len(payments)) // by the start of the sender's address
 	for i := range payments {
-		payment, next := &payments[i], nonces[i]
+		payment, next := &payments[i], prospects[i].Nonce
 		sender := binary.LittleEndian.Uint64(payment.From[:])
 		if before, ok := last[sender]; ok {
 			if next = payments[before].Nonce + 1; payments[before].From != payment.From {
@@ -225,28 +216,28 @@ func inOrder(now chain.Time, payments []chain.Payment, nonces []uint64) bool {
 			}
 		}
 		last[sender] = uint32(i)
-		if nonces[i] == ledger.NoAccount || payment.Nonce != next || !ledger.Timely(payment, now) {
+		if prospects[i].Nonce == ledger.NoAccount || isOrder(payment) || payment.Nonce != next || !ledger.Timely(payment, now) {
 			return false
 		}
 	}
 	return true
 }
 
-// owedFirst starts an order with the owed payments. It needs owedMu.
+// owedFirst starts a lineup with the owed payments. It needs owedMu.
 // It also admits a sender whose account an earlier pick would open: putting that one off
 // for a batch could leave its payees short, and void their receipts.
-func (p *Pool) owedFirst(now chain.Time, limit int) *Order {
-	o, accounts := p.NewOrder(now, limit, ledger.Ration{}), p.head.HeadSenders(len(p.owed), ledger.Lot{Payments: p.owed}.Sender)
+func (p *Pool) owedFirst(now chain.Time, limit int) *Lineup {
+	o, prospects := p.NewLineup(now, limit, ledger.Ration{}), p.prospects(ledger.Lot{Payments: p.owed})
 	o.ration = nil
 	payees := map[chain.Key]struct{}{}
-	newSenders := slices.ContainsFunc(accounts, func(a chain.Account) bool { return a.Nonce == ledger.NoAccount })
+	newSenders := slices.ContainsFunc(prospects, func(its prospect) bool { return its.Nonce == ledger.NoAccount })
 	for i := 0; i < len(p.owed) && !o.Full(); i++ {
-		payment, account := &p.owed[i], accounts[i]
-		if _, paid := payees[payment.From]; paid && account.Nonce == ledger.NoAccount {
-			account.Nonce = 0
+		payment, its := &p.owed[i], prospects[i]
+		if _, paid := payees[payment.From]; paid && its.Nonce == ledger.NoAccount {
+			its.Nonce = 0
 		}
 		before := len(o.picked)
-		o.add(payment, account)
+		o.add(payment, its)
 		for ; newSenders && before < len(o.picked); before++ {
 			payees[o.picked[before].To] = struct{}{}
 		}

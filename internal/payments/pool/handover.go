@@ -106,7 +106,7 @@ func (h *handovers) endBlock(hadRoom bool) {
 
 func (p *Pool) offer(now chain.Time, e *entry, stop int8) {
 	p.counts.NewestOffer++
-	if stop == stranded {
+	if stop == stranded || isCancel(&e.Payment) {
 		p.counts.NewestStranded = p.counts.NewestOffer
 	}
 	e.stop, e.since, e.mark = stop, now, p.counts.NewestOffer
@@ -114,7 +114,7 @@ func (p *Pool) offer(now chain.Time, e *entry, stop int8) {
 }
 
 // Offers returns the payments for a proposer that has had all up to a mark, and the new mark. A busy chain offers
-// only those that no owner took. The nearest to their senders' next nonces come first, since the rest may find no room.
+// only those that no owner took, and the stops and voids of orders, which must pass the runs. The nearest to their senders' next nonces come first, since the rest may find no room.
 func (p *Pool) Offers(after uint64, busy bool, most int) (payments []chain.Payment, mark uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -122,7 +122,7 @@ func (p *Pool) Offers(after uint64, busy bool, most int) (payments []chain.Payme
 	first, _ := slices.BinarySearchFunc(offered, after+1, func(e offer, mark uint64) int { return cmp.Compare(e.mark, mark) })
 	var chosen []*entry
 	for _, o := range offered[first:] {
-		if !o.isStale() && (o.stop == stranded || (!busy && o.run == 0)) {
+		if !o.isStale() && (o.stop == stranded || isCancel(&o.Payment) || (!busy && o.run == 0)) {
 			chosen = append(chosen, o.entry)
 		}
 	}
@@ -166,7 +166,7 @@ func (p *Pool) HandOver(now chain.Time, busy bool, mostOffered int, owners Owner
 		if o.isStale() {
 			return true
 		}
-		moved := o.stop >= 0 || o.queued
+		moved, busy := o.stop >= 0 || o.queued, busy && !isCancel(&o.Payment)
 		moves := !moved && (p.isOverdue(o.at, 0) || (o.stop == unhanded && (busy || unhandedHere > mostOffered)))
 		if moves {
 			due = append(due, o.entry)
@@ -188,6 +188,9 @@ func (p *Pool) HandOver(now chain.Time, busy bool, mostOffered int, owners Owner
 // isBehindRation reports that a payment's owner is not to blame for its wait. If all four had it, each would spread it.
 func (p *Pool) isBehindRation(e *entry) bool {
 	s := e.sender
+	if isOrder(&e.Payment) {
+		return e.ahead() > reachPerMove*s.moved && p.needsRation(e)
+	}
 	next := s.waiting.first()
 	return next != e && next.Nonce == s.account.Nonce && p.rationFor(&next.Payment, s.account.Balance) != ""
 }
@@ -220,7 +223,7 @@ func (p *Pool) handOn(now chain.Time, e *entry, owners Owners) {
 		p.counts.HandedAgain++
 		p.handovers.timedOut = true
 	}
-	to, ok := owners.Hand(&e.Payment, int(e.nextStop))
+	to, ok := owners.Hand(&e.Payment, p.route(e), int(e.nextStop))
 	if !ok {
 		if e.stop >= 0 {
 			e.laps = min(e.laps+1, mostLaps)

@@ -40,6 +40,9 @@ func newRig(t testing.TB, limit int) *rig {
 	return r
 }
 
+// HeadStandings is for orders, which this rig does not have.
+func (r *rig) HeadStandings(int, func(int) *chain.Payment) []ledger.Standing { panic("no orders") }
+
 func (r *rig) HeadSenders(n int, sender func(int) (*chain.Key, ledger.Places)) []chain.Account {
 	accounts := make([]chain.Account, n)
 	for i := range accounts {
@@ -134,7 +137,7 @@ type fourOwners struct {
 
 const ownersShare = 100
 
-func (o *fourOwners) Hand(p *chain.Payment, from int) (Owner, bool) {
+func (o *fourOwners) Hand(p *chain.Payment, _ chain.Key, from int) (Owner, bool) {
 	for rank := from; rank < len(o.handed); rank++ {
 		if !o.gone[rank] {
 			o.handed[rank] = append(o.handed[rank], *p)

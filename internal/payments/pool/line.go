@@ -7,11 +7,15 @@ import (
 	"harbor.example/kestrel/chain"
 )
 
-// A line is a heap of senders, with the one whose next payment is oldest first.
-type line []*sender
+// A line is a heap of senders' places, with the one whose next payment is oldest first.
+type line []*place
 
-// A place is a sender's in a line. The zero place is in none.
+// A place is where a sender stands for its nonce payments, or for one queue of its orders.
 type place struct {
+	sender *sender
+	// orders is nil for nonce payments.
+	orders *orderQueue
+	// line is nil while it is in none.
 	line  *line
 	rank  int
 	since chain.Time
@@ -25,33 +29,33 @@ func (l line) Swap(i, j int) {
 	l[i].rank, l[j].rank = i, j
 }
 
-func (l *line) Push(s any) { *l = append(*l, s.(*sender)) }
+func (l *line) Push(at any) { *l = append(*l, at.(*place)) }
 
 func (l *line) Pop() any {
 	last := len(*l) - 1
-	s := (*l)[last]
-	(*l)[last], *l, s.place = nil, (*l)[:last], place{}
-	return s
+	at := (*l)[last]
+	(*l)[last], *l, at.line = nil, (*l)[:last], nil
+	return at
 }
 
-func (l *line) join(s *sender, since chain.Time) {
-	s.place = place{l, len(*l), since}
-	heap.Push(l, s)
+func (l *line) join(at *place, since chain.Time) {
+	at.line, at.rank, at.since = l, len(*l), since
+	heap.Push(l, at)
 }
 
-func (s *sender) leaveLine() {
-	if s.line != nil {
-		heap.Remove(s.line, s.rank)
+func (at *place) leaveLine() {
+	if at.line != nil {
+		heap.Remove(at.line, at.rank)
 	}
 }
 
-// take removes up to n of the oldest senders, and returns when the payment of the one after them came.
-func (l *line) take(n int) (senders []*sender, next chain.Time) {
-	for len(*l) > 0 && len(senders) < n {
-		senders = append(senders, heap.Pop(l).(*sender))
+// take removes up to n of the oldest places, and returns when the payment of the one after them came.
+func (l *line) take(n int) (places []*place, next chain.Time) {
+	for len(*l) > 0 && len(places) < n {
+		places = append(places, heap.Pop(l).(*place))
 	}
 	if len(*l) == 0 {
-		return senders, math.MaxInt64
+		return places, math.MaxInt64
 	}
-	return senders, (*l)[0].since
+	return places, (*l)[0].since
 }

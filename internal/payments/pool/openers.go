@@ -25,7 +25,7 @@ func (o *openers) lineFor(s *sender) *line { return &o.byMeans[bits.Len64(s.mean
 
 // oldest returns the line whose first has waited longest.
 func (o *openers) oldest() *line {
-	return o.best(func(s *sender) float64 { return -float64(s.since) })
+	return o.best(func(at *place) float64 { return -float64(at.since) })
 }
 
 // next returns the line whose first has the next turn.
@@ -33,11 +33,11 @@ func (o *openers) next(now chain.Time) *line {
 	if !o.forMoney {
 		return o.oldest()
 	}
-	return o.best(func(s *sender) float64 { return float64(s.means()) * float64(now-s.since+1) })
+	return o.best(func(at *place) float64 { return float64(at.sender.means()) * float64(now-at.since+1) })
 }
 
 // best returns an empty line if all are.
-func (o *openers) best(claim func(first *sender) float64) *line {
+func (o *openers) best(claim func(first *place) float64) *line {
 	best := &o.byMeans[0]
 	for i, l := range &o.byMeans {
 		if len(l) > 0 && (best.Len() == 0 || claim(l[0]) > claim((*best)[0])) {

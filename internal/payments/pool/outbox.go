@@ -45,7 +45,7 @@ func (p *Pool) sendOutbox(now chain.Time, owners Owners) {
 func (p *Pool) soonestFirst(now chain.Time, due []*entry, oldest int) []*entry {
 	return sortedBy(due, func(e *entry) uint64 {
 		away := p.blocksAway(now, e)
-		if away > 0 && oldest > 0 && e.Nonce < e.sender.gap {
+		if away > 0 && oldest > 0 && (isOrder(&e.Payment) || e.Nonce < e.sender.gap) {
 			away, oldest = 0, oldest-1
 		}
 		return away
@@ -55,7 +55,7 @@ func (p *Pool) soonestFirst(now chain.Time, due []*entry, oldest int) []*entry {
 // blocksAway guesses how soon a payment can pay. Only fees bring one to 0, so junk holds up no sender that is paying.
 func (p *Pool) blocksAway(now chain.Time, e *entry) uint64 {
 	s := e.sender
-	distance := e.Nonce - s.account.Nonce
+	distance := e.ahead()
 	if now < s.movedAt.Add(2*max(Patience, p.interval)) {
 		distance /= 1 + reachPerMove*s.moved
 	}

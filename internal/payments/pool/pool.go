@@ -3,7 +3,7 @@
 //   - a client posted them here, so the node hands them on until their nonce is used (handover.go);
 //   - the node is their sender's owner, so it cuts them into runs, in order (adopt.go, cut.go).
 //
-// Of rivals for one nonce only one goes on (rivals.go).
+// Of rivals for one nonce only one goes on (rivals.go). Orders wait for the same two reasons, but in no sequence (orders.go).
 // Beside the queue are the owed payments, which the fallback re-includes from orphans (fallback.go).
 // Callers check signatures. A Pool has no clock and starts no goroutine. It is safe for concurrent use.
 package pool
@@ -29,6 +29,7 @@ type Head interface {
 	Head(chain.Key) (account chain.Account, exists bool, at chain.BatchRef)
 	// HeadSenders gives the nonce ledger.NoAccount for a sender that does not exist.
 	HeadSenders(n int, sender func(i int) (*chain.Key, ledger.Places)) []chain.Account
+	HeadStandings(n int, payment func(i int) *chain.Payment) []ledger.Standing
 	// HeadSize counts the accounts.
 	HeadSize() int
 	Fee() uint64
@@ -56,6 +57,7 @@ type Pool struct {
 	// mu is held while accounts are read too, so that no sender goes back to an older one.
 	mu sync.Mutex
 	queue
+	orders    orders
 	handovers handovers
 	notices   notices
 	cuts      cuts
@@ -68,6 +70,7 @@ type Pool struct {
 // New returns an empty pool that refuses clients once limit payments wait.
 func New(chainID chain.Hash, head Head, limit int, interval time.Duration) *Pool {
 	p := &Pool{chainID: chainID, head: head, limit: limit, interval: interval, fee: head.Fee(), queue: newQueue(), cuts: cuts{byNumber: map[uint32][]*entry{}}}
+	p.orders = orders{bySlot: map[slot]*entry{}, payers: map[chain.Key]*sender{}}
 	p.cuts.risks.byRun = map[uint32]int{}
 	p.handovers.routes.byName = map[routeName]*route{}
 	p.stats.Store(&Stats{})
@@ -84,7 +87,7 @@ type Stats struct {
 	Ready, Rationed int
 	// Offered payments are for coming proposers.
 	Offered int
-	// NewestOffer and NewestStranded are the marks of the last payment to be offered, and of the last that no owner took.
+	// NewestOffer is the mark of the last payment to be offered, and NewestStranded of the last that even a busy chain offers.
 	NewestOffer, NewestStranded uint64
 	// GivenUp counts clients' payments that were let go for lack of room, HandedAgain those that went to a further owner,
 	// and Recalled those that had to be cut into a second run.
@@ -120,20 +123,4 @@ func (p *Pool) expired(payment *chain.Payment, now chain.Time) bool {
 
 func (p *Pool) timely(payment *chain.Payment, now chain.Time) bool {
 	return ledger.Timely(payment, p.BatchTime(now))
-}
-
-// Unused returns the payments of a lot whose nonces the ledger has not used.
-func (p *Pool) Unused(lot ledger.Lot) ledger.Lot {
-	accounts := p.head.HeadSenders(lot.Len(), lot.Sender)
-	unused := func(i int) bool { return !isUsed(&lot.Payments[i], accounts[i].Nonce) }
-	for i := range accounts {
-		if !unused(i) {
-			return lot.Only(unused)
-		}
-	}
-	return lot
-}
-
-func isUsed(payment *chain.Payment, next uint64) bool {
-	return next != ledger.NoAccount && payment.Nonce < next
 }

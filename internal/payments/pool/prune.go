@@ -28,9 +28,11 @@ func (p *Pool) Prune(now, dated chain.Time) {
 	for work := 0; left > 0 && work < mostSwept; left -= sendersAtOnce {
 		work += p.sweep(now, min(left, sendersAtOnce), crowd)
 	}
+	p.pruneOrders(now, crowd)
 	p.mu.Lock()
 	defer p.unlock()
 	p.giveUpFarthest(now)
+	p.orders.waste.endBlock(now)
 	p.handovers.endBlock(p.hadRoom.Load() || p.counts.Posted == 0)
 }
 

@@ -59,6 +59,8 @@ type sender struct {
 	parked bool
 	index  int
 	place
+	// payer is nil for a sender of nonce payments. Any other uses only the fields about its account and rations.
+	payer *payer
 }
 
 type entry struct {
@@ -88,6 +90,9 @@ type entry struct {
 	awaited bool
 	// beneath is a client's older rival, which comes back if this one leaves with the nonce unused.
 	beneath *entry
+	// An order has these too. Its number counts its payer's before it, and standsFor the clients' other signings.
+	owning
+	number, standsFor uint64
 }
 
 // at returns nil if the nonce is not here, or if s is nil.
@@ -103,7 +108,7 @@ func (p *Pool) insert(now chain.Time, payment *chain.Payment, id chain.Hash, acc
 	s := p.senders[payment.From]
 	if s == nil {
 		s = &sender{key: payment.From, account: account, unsent: account.Nonce, gap: account.Nonce, movedAt: never, index: len(p.all)}
-		s.leastBalance = account.Balance
+		s.leastBalance, s.sender = account.Balance, s
 		p.senders[s.key], p.all = s, append(p.all, s)
 	}
 	p.follow(now, s, account)
@@ -168,9 +173,13 @@ func (p *Pool) refresh(now chain.Time, senders []*sender) {
 
 // settle puts a sender that has changed where it belongs: in line, or out of the queue.
 func (p *Pool) settle(s *sender) {
+	if s.payer != nil {
+		p.settlePayer(s)
+		return
+	}
 	if s.unsent < s.gap && s.at(s.unsent).isReady() {
 		if s.line == nil {
-			p.ready.join(s, s.tickets[0])
+			p.ready.join(&s.place, s.tickets[0])
 		}
 		return
 	}
@@ -221,7 +230,7 @@ func (p *Pool) dropWhere(now chain.Time, s *sender, unwanted func(*entry) bool) 
 // count adds an entry to the counts, or with -1 takes it out. A change to what they go by must come between the two.
 func (p *Pool) count(e *entry, sign int) {
 	p.counts.Waiting += sign
-	if e.IsVoid() {
+	if e.IsVoid() && !isOrder(&e.Payment) {
 		p.counts.Voids += sign
 	}
 	if e.aside {

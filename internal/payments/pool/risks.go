@@ -23,6 +23,16 @@ type risks struct {
 	waryUntil chain.Time
 }
 
+func (r *risks) add(run uint32) {
+	r.fleeting++
+	r.byRun[run]++
+}
+
+// isFleeting reports that a payment may expire in its run. Credit keeps that wait to a few blocks, however long the backlog.
+func (c *cut) isFleeting(e *entry) bool {
+	return e.ExpiredAt(c.now.Add(2 * max(Patience, 2*c.interval)))
+}
+
 func (r *risks) end(run uint32) {
 	r.fleeting -= r.byRun[run]
 	delete(r.byRun, run)
@@ -31,13 +41,11 @@ func (r *risks) end(run uint32) {
 // risk counts a payment that is being cut, and reports that its sender's later ones must wait for it to commit.
 func (c *cut) risk(e *entry) (awaited bool) {
 	s, r := e.sender, &c.cuts.risks
-	// Its wait here is over, and credit keeps a run's to a few blocks, however long the backlog.
-	if e.ExpiredAt(c.now.Add(2 * max(Patience, 2*c.interval))) {
+	if c.isFleeting(e) {
 		s.pastFleeting = e.Nonce + 1
 	}
 	if s.account.Nonce < s.pastFleeting {
-		r.fleeting++
-		r.byRun[c.number]++
+		r.add(c.number)
 		awaited = r.fleeting >= c.spare
 	}
 	return awaited || (c.now < r.waryUntil && e.Nonce+1-s.account.Nonce >= leastAhead+2*s.moved)

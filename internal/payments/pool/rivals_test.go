@@ -158,7 +158,7 @@ type post struct {
 	self int
 }
 
-func (p post) Hand(payment *chain.Payment, rank int) (Owner, bool) {
+func (p post) Hand(payment *chain.Payment, _ chain.Key, rank int) (Owner, bool) {
 	if rank >= 4 {
 		return Owner{}, false
 	}

@@ -8,8 +8,9 @@ import (
 
 // Owners are those of all senders, as one node sees them at a beat.
 type Owners interface {
-	// Hand gives a payment to the first of its sender's owners, from some rank on, that is able to take it.
-	Hand(payment *chain.Payment, from int) (to Owner, ok bool)
+	// Hand gives a payment to the first of a key's owners, from some rank on, that is able to take it.
+	// The key is the sender's, or else Scattered.
+	Hand(payment *chain.Payment, by chain.Key, from int) (to Owner, ok bool)
 	// Share returns an owner's part of a batch, and whether it is able to take payments.
 	Share(owner chain.Key) (payments int, able bool)
 	// Batch returns how many payments a block can take.
@@ -81,7 +82,8 @@ func (r *route) add(now chain.Time, e *entry) {
 
 // takeOverdue returns the payments that are for a further owner. Two owners at the head of one chain waste each
 // other's credit, so a sender stays while it moves by its owner's share. One that has stood still at an earlier nonce
-// is parked, since that one's own node will hand it on.
+// is parked, since that one's own node will hand it on. An order stays only while its payer has older ones here, since an
+// owner could pass it over for ever.
 func (p *Pool) takeOverdue(now chain.Time, r *route, owners Owners) (due []*entry) {
 	share, able := owners.Share(r.owner)
 	if able {
@@ -99,9 +101,9 @@ func (p *Pool) takeOverdue(now chain.Time, r *route, owners Owners) (due []*entr
 		case e.gone:
 		case lost:
 			p.handovers.outbox.add(e, e.stop)
-		case s.account.Nonce > e.nonceThen+uint64(share):
+		case s.account.Nonce > e.nonceThen+uint64(share) && (!isOrder(&e.Payment) || e.ahead() > 0):
 			r.add(now, e)
-		case e.Nonce > s.account.Nonce && s.movedAt <= e.since:
+		case !isOrder(&e.Payment) && e.Nonce > s.account.Nonce && s.movedAt <= e.since:
 			e.parked, s.parked = true, true
 		default:
 			due = append(due, e)

@@ -34,8 +34,8 @@ func (o *Owner) newHands(spreads bool) *hands {
 	return h
 }
 
-func (h *hands) Hand(payment *chain.Payment, from int) (to pool.Owner, ok bool) {
-	ranked := h.owners.of(&payment.From)
+func (h *hands) Hand(payment *chain.Payment, by chain.Key, from int) (to pool.Owner, ok bool) {
+	ranked := h.owners.of(&by)
 	rank := from
 	for rank < len(ranked) && !h.able[ranked[rank]] {
 		rank++

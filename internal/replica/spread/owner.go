@@ -101,7 +101,7 @@ func (o *Owner) deliver(from *inbox, notice bool) func() (done func() (taken int
 	delivery := func(p parcel) pool.Delivery { return pool.Delivery{From: p.from.key, At: p.arrived, Notice: notice} }
 	return func() func() int {
 		lots, done := from.check(parcels, func(p parcel, lot ledger.Lot) ledger.Lot {
-			return o.Pool.Wanted(now, lot.Only(func(i int) bool { return notice || owners.includes(&lot.Payments[i].From, o.Self) }), delivery(p))
+			return o.Pool.Wanted(now, lot.Only(func(i int) bool { return notice || owners.mayOwn(&lot.Payments[i], o.Self) }), delivery(p))
 		})
 		taken := 0
 		for i, lot := range lots {

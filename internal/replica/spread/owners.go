@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/pool"
 	"harbor.example/kestrel/internal/replica/peers"
 )
 
@@ -91,6 +92,11 @@ func (o *owners) draw(lot uint64) []uint8 {
 
 func (o *owners) includes(sender *chain.Key, validator chain.Key) bool {
 	return slices.ContainsFunc(o.of(sender), func(i uint8) bool { return o.members[i].Key == validator })
+}
+
+// mayOwn allows an order both of its routes, since the node that chose one may have seen another balance.
+func (o *owners) mayOwn(payment *chain.Payment, validator chain.Key) bool {
+	return o.includes(&payment.From, validator) || (payment.Kind() == chain.KindOrder && o.includes(new(pool.Scattered(payment)), validator))
 }
 
 // OwnersOf returns a sender's owners in a set, in order.

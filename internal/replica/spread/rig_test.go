@@ -81,6 +81,17 @@ func (r *rig) Head(key chain.Key) (chain.Account, bool, chain.BatchRef) {
 	return chain.Account{Nonce: r.nonces[key], Balance: balance}, true, chain.BatchRef{}
 }
 
+// HeadStandings has no table, so it calls every order ready.
+func (r *rig) HeadStandings(n int, payment func(int) *chain.Payment) []ledger.Standing {
+	standings := make([]ledger.Standing, n)
+	for i := range standings {
+		if p := payment(i); p.Nonce < r.nonces[p.From] {
+			standings[i] = ledger.Taken
+		}
+	}
+	return standings
+}
+
 func (r *rig) HeadSenders(n int, sender func(int) (*chain.Key, ledger.Places)) []chain.Account {
 	accounts := make([]chain.Account, n)
 	for i := range accounts {

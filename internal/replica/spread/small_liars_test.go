@@ -15,7 +15,7 @@ import (
 // silentOwners take every payment, and spread none.
 type silentOwners struct{}
 
-func (silentOwners) Hand(_ *chain.Payment, from int) (pool.Owner, bool) {
+func (silentOwners) Hand(_ *chain.Payment, _ chain.Key, from int) (pool.Owner, bool) {
 	return pool.Owner{Rank: from}, true
 }
 func (silentOwners) Batch() int                                          { return 1 << 20 }

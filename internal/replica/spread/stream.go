@@ -37,7 +37,7 @@ type Streamer struct {
 type streamTurn struct {
 	naming
 	// offers lines up what is spelled out.
-	offers *pool.Order
+	offers *pool.Lineup
 	sentAt chain.Time
 	// dryAt is the runs' news when the turn last found none to name.
 	dryAt uint64
@@ -122,7 +122,7 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 	step := &pack.Step{Parent: batch.Parent, Time: batch.Time, Last: last}
 	if t.offers == nil {
 		ration := s.OfferedRation(batch)
-		t.offers = s.Pool.NewOrder(batch.Time, min(batch.Limit, s.mostSpelled(batch.FailedRounds)), ration)
+		t.offers = s.Pool.NewLineup(batch.Time, min(batch.Limit, s.mostSpelled(batch.FailedRounds)), ration)
 		t.grant(ration)
 	}
 	var named []namedRun
@@ -138,17 +138,15 @@ func (s *Streamer) cut(batch Batch, planner func() Planner, last bool) SendJob {
 	s.busy, t.sentAt = true, s.Clock.Now()
 	step.Grants = slices.Clone(t.grants[t.granted:])
 	announced := &wire.Part{Streamer: s.Self, Fork: t.at.Fork, Height: t.at.Height, Round: t.at.Round, Index: uint32(len(t.layouts))}
-	order, read, known, plans := t.offers, s.tray.read(t.at, s.lastCheck()), s.known.count(), planner()
+	lineup, read, known, plans := t.offers, s.tray.read(t.at, s.lastCheck()), s.known.count(), planner()
 	return func() func() Outgoing {
 		lots, done := read()
-		for _, lot := range lots {
-			order.Add(lot)
-		}
+		lineup.Add(lots...)
 		voids := 0
 		for _, held := range named {
-			voids += order.AddVoidsFor(held.lot, s.Genesis.MaxBatch)
+			voids += lineup.AddVoidsFor(held.lot, s.Genesis.MaxBatch)
 		}
-		spelled := ledger.NewLot(s.ChainID, order.Take(), nil)
+		spelled := ledger.NewLot(s.ChainID, lineup.Take(), nil)
 		if spelled.Len() > 0 {
 			step.Spelled, spelled.Places = s.Packer.Pack(nil, spelled.Payments, known)
 		}

@@ -141,6 +141,9 @@ func withoutReplaced(lots []ledger.Lot) []ledger.Lot {
 	for _, lot := range lots {
 		for i := range lot.Payments {
 			p := &lot.Payments[i]
+			if p.Kind() != chain.KindNonce {
+				continue
+			}
 			former := winners[slot{p.From, p.Nonce}]
 			contested = contested || (former != nil && *former != *p)
 			if former == nil || !former.IsVoid() || p.IsVoid() {
@@ -150,7 +153,9 @@ func withoutReplaced(lots []ledger.Lot) []ledger.Lot {
 	}
 	for at := 0; contested && at < len(lots); at++ {
 		payments := lots[at].Payments
-		lots[at] = lots[at].Only(func(i int) bool { return payments[i] == *winners[slot{payments[i].From, payments[i].Nonce}] })
+		lots[at] = lots[at].Only(func(i int) bool {
+			return payments[i].Kind() != chain.KindNonce || payments[i] == *winners[slot{payments[i].From, payments[i].Nonce}]
+		})
 	}
 	return lots
 }

@@ -21,7 +21,7 @@ type spelledVoid struct {
 func (w Work) PlaceVoids() {
 	spelled, voids, moved := w.Servings[0].Lot, w.voids, map[spelledVoid]bool{}
 	for i := range spelled.Payments {
-		if p := &spelled.Payments[i]; p.IsVoid() {
+		if p := &spelled.Payments[i]; p.IsVoid() && p.Kind() == chain.KindNonce {
 			voids[slot{p.From, p.Nonce}] = spelledVoid{&spelled, i}
 		}
 	}

@@ -55,7 +55,7 @@ type Chain struct {
 }
 
 // New starts a chain with some wallets, and a node that is ready.
-func New(wallets int, now chain.Time) *Chain {
+func New(wallets int, now chain.Time, changes ...func(*chain.Genesis)) *Chain {
 	c := &Chain{Now: now, anchorNow: now, Validator: keys.TestWallet("validator", 0), IndexDir: disk.NewMemory(), Dir: disk.NewMemory()}
 	var opening []ledger.Wallet
 	for i := range wallets {
@@ -68,6 +68,9 @@ func New(wallets int, now chain.Time) *Chain {
 		Fee: 1, FeeAccount: fees, MaxValidators: 4, MaxBatch: 1 << 16,
 		Validators: []chain.Validator{{Key: c.Validator.Public(), Stake: 1}},
 		LedgerRoot: must.Get(ledger.Root(ledger.Wallets(opening), fees)),
+	}
+	for _, change := range changes {
+		change(c.Genesis)
 	}
 	c.ChainID, c.Blocks = c.Genesis.ChainID(), []chain.Certificate{{Header: c.Genesis.Header()}}
 	var file bytes.Buffer
@@ -94,6 +97,22 @@ func (c *Chain) SetCutOff(cutOff bool) {
 func (c *Chain) Pay(from, to int, amount, nonce uint64) chain.Payment {
 	p := chain.Payment{To: c.Wallets[to].Public(), Amount: amount, Nonce: nonce, Expires: c.Now.Seconds() + 60, Reference: 42}
 	p.Sign(c.ChainID, c.Wallets[from])
+	return p
+}
+
+// Order returns a wallet's order, dated now. series is empty for a single one.
+func (c *Chain) Order(from int, series, id string) chain.Order {
+	return chain.Order{Payer: c.Wallets[from].Public(), Series: series, ID: id, Placed: c.Now.Seconds()}
+}
+
+// PayOrder signs a payment of an order to wallet 1, from the present second.
+func (c *Chain) PayOrder(o chain.Order, amount uint64) chain.Payment {
+	return c.Signed(o.Pay(c.Wallets[1].Public(), amount, 42, c.Now.Seconds()))
+}
+
+// Signed signs a payment with its sender's key.
+func (c *Chain) Signed(p chain.Payment) chain.Payment {
+	p.Sign(c.ChainID, c.Wallets[slices.IndexFunc(c.Wallets, func(w *keys.Private) bool { return w.Public() == p.From })])
 	return p
 }
 

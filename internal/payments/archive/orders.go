@@ -1,0 +1,49 @@
+package archive
+
+import (
+	"math"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/payments/archive/places"
+	"harbor.example/kestrel/internal/payments/history"
+)
+
+// FirstFor returns the first archived payment that matches a query, or nil.
+func (a *Archive) FirstFor(q history.OrderQuery) (*api.AccountPayment, error) {
+	r, name := reading{Archive: a}, history.OrderName(q.Payer, q.Key)
+	found, err := r.search(places.Search{Key: byOrder.key(name[:]), Until: everyPlace, Limit: math.MaxInt})
+	if err != nil {
+		return nil, err
+	}
+	for _, place := range found {
+		row, err := r.payment(place)
+		if err != nil || q.Matches(&row.Payment, row.Receipt.Time) {
+			return &row, err
+		}
+	}
+	if len(r.unindexed) > 0 {
+		return nil, errUnindexed
+	}
+	return nil, nil
+}
+
+// Deciding returns the payment that decides an order, or nil. covered says that no older one can be missing.
+func (j Joined) Deciding(q history.OrderQuery) (deciding *api.AccountPayment, covered bool, err error) {
+	// Recent history is read first. The archive then has all that it has lost meanwhile.
+	deciding, err = q.Deciding(j.Recent.FirstFor)
+	if covered = j.Recent.Covers(q.Since); err != nil || covered || j.Past == nil {
+		return deciding, covered, err
+	}
+	deciding, err = q.Deciding(func(q history.OrderQuery) (*api.AccountPayment, error) {
+		recent, err := j.Recent.FirstFor(q)
+		if err != nil {
+			return nil, err
+		}
+		if old, err := j.Past.FirstFor(q); old != nil || err != nil {
+			return old, err
+		}
+		return recent, nil
+	})
+	span, unbroken := j.leadingTo(j.Recent.Chain().FirstHeight)
+	return deciding, unbroken && (span.After.Height == 0 || span.AfterTip.Time.Seconds() < q.Since), err
+}

@@ -1,0 +1,188 @@
+package pool
+
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+// Orders, and their voids and stops, share the rooms, the hand-overs and the rations of nonce payments. They have no
+// sequence, so none waits for another. The ledger decides between rivals, so they need no notices either.
+
+// orders has one payment for each order that waits here, whichever signings of it have come.
+type orders struct {
+	bySlot map[slot]*entry
+	// payers are kept apart from the senders of nonce payments, since a key that is about to convert is both.
+	payers map[chain.Key]*sender
+	sweep  orderSweep
+	waste  orderWaste
+}
+
+// A payer is what a sender of orders has beside its account.
+type payer struct {
+	// came counts the orders that it has ever had here, and left those of them that have gone.
+	came, left uint64
+	cancels    uint64
+	queues     [inRun]orderQueue
+	flight
+}
+
+// ahead is how many of its sender's payments come before one: by nonce, or for an order by arrival.
+func (e *entry) ahead() uint64 {
+	switch {
+	case !isOrder(&e.Payment):
+		return e.Nonce - e.sender.account.Nonce
+	case isCancel(&e.Payment):
+		return 0
+	}
+	return e.number - min(e.number, e.sender.payer.left)
+}
+
+// hasRoomForOrder is horizon's rule, with a payer's count in place of a nonce's distance.
+// Voids and stops are counted apart and have a further quarter of the room, so a backlog keeps none out.
+func (p *Pool) hasRoomForOrder(payment *chain.Payment, waiting, limit int) bool {
+	var has payer
+	if s := p.orders.payers[payment.From]; s != nil {
+		has.came, has.left, has.cancels = s.payer.came, s.payer.left, s.payer.cancels
+	}
+	if isCancel(payment) {
+		return has.cancels < horizon(waiting, limit+limit/4)
+	}
+	return has.came-has.left < horizon(waiting, limit)
+}
+
+// yields reports that a held payment gives way to another for its order. A void beats a payment, and otherwise the
+// later signing wins, since it lasts longer. Only a void is worth a second place in a run.
+func (p *Pool) yields(now chain.Time, held *entry, rival *chain.Payment) bool {
+	switch {
+	case p.expired(&held.Payment, now) || p.standingOf(&held.Payment).Closed():
+		return true
+	case held.Kind() != rival.Kind():
+		return rival.Kind() == chain.KindVoid
+	}
+	return rival.Since() > held.Since() && held.stage != inRun
+}
+
+// standIn returns the entry that is on its way in a payment's place, or nil if the payment must go itself.
+func (p *Pool) standIn(now chain.Time, payment *chain.Payment, id chain.Hash) *entry {
+	held := p.orders.bySlot[slotOf(payment)]
+	if held == nil || (held.id != id && p.yields(now, held, payment)) {
+		return nil
+	}
+	return held
+}
+
+// insertOrder adds a payment that has no stand-in. It takes over the duties of the one that yields to it.
+func (p *Pool) insertOrder(now chain.Time, payment *chain.Payment, id chain.Hash, account chain.Account) *entry {
+	s := p.orders.payers[payment.From]
+	if s == nil {
+		s = newPayer(payment.From, account)
+		p.orders.payers[s.key] = s
+	}
+	e := &entry{Payment: *payment, id: id, sender: s, arrived: now, owning: owning{stage: notOwned}, number: s.payer.came}
+	s.payer.came++
+	if isCancel(payment) {
+		s.payer.cancels++
+	}
+	p.count(e, 1)
+	if rival := p.orders.bySlot[slotOf(payment)]; rival != nil {
+		if rival.posted {
+			e.standsFor = rival.standsFor + 1
+			p.notePosted(e)
+			p.answerFor(now, e)
+		}
+		if rival.owned {
+			p.own(e)
+		}
+		p.dropOrder(rival)
+	}
+	p.orders.bySlot[slotOf(payment)] = e
+	p.orders.sweep.coming = append(p.orders.sweep.coming, e)
+	return e
+}
+
+func (p *Pool) dropOrder(e *entry) {
+	s := e.sender
+	e.moveTo(notOwned)
+	p.forget(e)
+	delete(p.orders.bySlot, slotOf(&e.Payment))
+	s.payer.left++
+	if isCancel(&e.Payment) {
+		s.payer.cancels--
+	}
+	p.settle(s)
+}
+
+func (p *Pool) refuseOrder(payment *chain.Payment) error {
+	held := p.orders.bySlot[slotOf(payment)]
+	if p.Paused() || ((held == nil || !held.posted) && !p.hasRoomForOrder(payment, p.counts.Posted, p.limit)) {
+		return &Refusal{RetryAfter: p.retryAfter()}
+	}
+	return nil
+}
+
+func (p *Pool) screenOrder(payment *chain.Payment, id chain.Hash) (checked bool, err error) {
+	if held := p.orders.bySlot[slotOf(payment)]; held != nil && held.id == id {
+		return held.Signature == payment.Signature, nil
+	}
+	if p.standingOf(payment).Closed() {
+		return false, nil
+	}
+	return false, p.refuseOrder(payment)
+}
+
+func (p *Pool) submitOrder(now chain.Time, payment *chain.Payment, id chain.Hash) error {
+	if p.expired(payment, now) || p.standingOf(payment).Closed() {
+		return nil
+	}
+	e := p.standIn(now, payment, id)
+	if e == nil || !e.posted {
+		if err := p.refuseOrder(payment); err != nil {
+			return err
+		}
+	}
+	if e == nil {
+		account, _, _ := p.head.Head(payment.From)
+		e = p.insertOrder(now, payment, id, account)
+	}
+	if e.id != id {
+		e.standsFor++
+	}
+	if !e.posted {
+		p.notePosted(e)
+	}
+	p.answerFor(now, e)
+	return nil
+}
+
+// adoptOrder is adopt for one order, which it keeps if it is checked or has a stand-in. It reports whether it is new, and has room.
+func (p *Pool) adoptOrder(now chain.Time, payment *chain.Payment, id chain.Hash, its prospect, checked bool) (fresh bool) {
+	if its.closed || its.Nonce == ledger.NoAccount || !p.timely(payment, max(now, sinceOf(payment))) || sinceOf(payment) > now.Add(ledger.ExpirySkew) {
+		return false
+	}
+	e := p.standIn(now, payment, id)
+	fresh = e == nil && p.hasRoomForOrder(payment, p.counts.Owned, p.ownerLimit())
+	if fresh && checked {
+		e = p.insertOrder(now, payment, id, its.Account)
+	}
+	if e != nil {
+		p.own(e)
+		p.settle(e.sender)
+	}
+	return fresh
+}
+
+func sinceOf(payment *chain.Payment) chain.Time { return chain.Time(payment.Since()) * 1000 }
+
+func (p *Pool) whyOrder(now chain.Time, payment *chain.Payment) chain.Reason {
+	p.mu.Lock()
+	held := p.orders.bySlot[slotOf(payment)] != nil
+	p.mu.Unlock()
+	switch {
+	case p.expired(payment, now) || p.standingOf(payment).Closed():
+		return ""
+	case !held && !p.isOwed(payment):
+		return chain.ReasonGivenUp
+	}
+	account, _, _ := p.head.Head(payment.From)
+	return p.rationFor(payment, account.Balance)
+}

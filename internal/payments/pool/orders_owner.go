@@ -1,0 +1,181 @@
+package pool
+
+import (
+	"container/list"
+	"encoding/binary"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+// A stage is how far an order has got with this node as its owner.
+type stage uint8
+
+// Each stage before inRun is one of its payer's queues, and those stand in line apart.
+const (
+	cancelling   stage = iota // a void or a stop, which goes before all else
+	readyToCut                // waits only for credit
+	needsMoney                // waits for the ration of overdrafts, or for its payer to be paid
+	needsOpening              // waits for the ration of new accounts
+	inRun
+	heldBack // is dated ahead, or waits for its payer's account or nonce, or has a stop on its way
+	notOwned
+)
+
+// owning is an order's stage, and its place in that stage's queue.
+type owning struct {
+	stage   stage
+	element *list.Element
+}
+
+type orderQueue struct {
+	place
+	entries list.List
+}
+
+func (q *orderQueue) first() *entry { return q.entries.Front().Value.(*entry) }
+
+func newPayer(key chain.Key, account chain.Account) *sender {
+	s := &sender{key: key, account: account, leastBalance: account.Balance, movedAt: never, payer: &payer{}}
+	for i := range s.payer.queues {
+		q := &s.payer.queues[i]
+		q.sender, q.orders = s, q
+	}
+	return s
+}
+
+// moveTo changes an order's stage. The caller then calls settle.
+func (e *entry) moveTo(next stage) {
+	s := e.sender
+	if e.stage < inRun {
+		s.payer.queues[e.stage].entries.Remove(e.element)
+	} else if e.stage == inRun {
+		s.payer.inRuns, s.spent = s.payer.inRuns-1, s.spent-e.cost
+		e.run, e.cost = 0, 0
+	}
+	e.owning = owning{stage: next}
+	switch {
+	case next == inRun:
+		s.payer.inRuns, s.spent = s.payer.inRuns+1, s.spent+e.cost
+	case next > inRun:
+	case e.Kind() == chain.KindStop || (isCancel(&e.Payment) && next != cancelling):
+		e.element = s.payer.queues[next].entries.PushFront(e)
+	default:
+		e.element = s.payer.queues[next].entries.PushBack(e)
+	}
+}
+
+// stageFor returns the stage of an order that needs some ration, or none.
+func stageFor(e *entry, needs chain.Reason) stage {
+	switch {
+	case needs == chain.ReasonOverdraft:
+		return needsMoney
+	case needs == chain.ReasonNewAccount:
+		return needsOpening
+	case isCancel(&e.Payment):
+		return cancelling
+	}
+	return readyToCut
+}
+
+// settlePayer puts a payer's queues in their lines, and forgets a payer that has nothing left.
+func (p *Pool) settlePayer(s *sender) {
+	for its := range inRun {
+		switch q := &s.payer.queues[its]; {
+		case q.entries.Len() == 0 || (its == readyToCut && p.orders.waste.restrains(s.payer)):
+			q.leaveLine()
+		case q.line != nil:
+		case its == cancelling:
+			p.ready.join(&q.place, never)
+		case its == readyToCut:
+			p.ready.join(&q.place, q.first().arrived)
+		case its == needsMoney:
+			p.overdrawn.join(&q.place, q.first().needySince())
+		default:
+			p.opening.lineFor(s).join(&q.place, q.first().needySince())
+		}
+	}
+	if s.payer.came == s.payer.left && p.orders.payers[s.key] == s {
+		delete(p.orders.payers, s.key)
+	}
+}
+
+// mayEnter reports that a batch of the present would take an order, and that no stop here is about to end it.
+func (p *Pool) mayEnter(now chain.Time, e *entry, standing ledger.Standing) bool {
+	stop, isRow := stopSlotOf(&e.Payment)
+	return standing == ledger.Ready && p.timely(&e.Payment, now) && (!isRow || p.orders.bySlot[stop] == nil)
+}
+
+func (p *Pool) standingsOf(entries []*entry) []ledger.Standing {
+	return p.head.HeadStandings(len(entries), func(i int) *chain.Payment { return &entries[i].Payment })
+}
+
+// takeOrders takes a queue's first order, and those after it that came by some time. One that must wait steps aside.
+func (c *cut) takeOrders(q *orderQueue, by chain.Time) {
+	var due []*entry
+	for at := q.entries.Front(); at != nil && len(due) < min(sendersAtOnce, c.most-len(c.entries)); at = at.Next() {
+		e := at.Value.(*entry)
+		if len(due) > 0 && e.stage != cancelling && (e.arrived > by || e.stage != readyToCut) {
+			break
+		}
+		due = append(due, e)
+	}
+	for i, standing := range c.standingsOf(due) {
+		switch e := due[i]; {
+		case e.stage == readyToCut && c.orders.waste.restrains(e.sender.payer):
+			return
+		case !c.mayEnter(c.now, e, standing) || (c.isFleeting(e) && c.cuts.risks.fleeting >= c.spare):
+			e.moveTo(heldBack)
+		default:
+			c.takeOrder(e)
+		}
+	}
+}
+
+func (c *cut) takeOrder(e *entry) {
+	if lacks := c.afford(e); lacks != "" {
+		if next := stageFor(e, lacks); next != e.stage {
+			e.moveTo(next)
+		}
+		return
+	}
+	if c.isFleeting(e) {
+		c.cuts.risks.add(c.number)
+	}
+	e.moveTo(inRun)
+	e.run, c.entries = c.number, append(c.entries, e)
+}
+
+// recallOrder takes back an order whose run has ended.
+func (p *Pool) recallOrder(now chain.Time, e *entry) {
+	standing := p.standingOf(&e.Payment)
+	if standing.Closed() {
+		p.closeOrder(now, e, standing)
+		return
+	}
+	if e.cost > e.sender.account.Balance {
+		p.orders.waste.lately++
+	}
+	p.counts.Recalled++
+	e.moveTo(stageFor(e, ""))
+	p.settle(e.sender)
+}
+
+// scatterFrom is how many such orders a balance must cover before they go to different owners.
+// Each owner sees the whole balance, so a payer with less stays with one, which can count what is left.
+const scatterFrom = 4096
+
+// route returns the key that draws a payment's owners. It depends on the ledger alone, so that nodes agree.
+func (p *Pool) route(e *entry) chain.Key {
+	if covered := e.sender.account.Balance / scatterFrom; e.Kind() != chain.KindOrder || e.Amount >= covered || p.fee > covered-e.Amount {
+		return e.From
+	}
+	return Scattered(&e.Payment)
+}
+
+// Scattered returns the key that draws the owners of an order whose payer is rich enough to have many.
+func Scattered(order *chain.Payment) chain.Key {
+	key := order.From
+	binary.LittleEndian.PutUint64(key[:], binary.LittleEndian.Uint64(key[:])^order.OrderKey().Number)
+	return key
+}

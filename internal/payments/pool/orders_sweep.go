@@ -1,0 +1,138 @@
+package pool
+
+import (
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+// An orderSweep goes round the orders, oldest first. Both lists may hold some that have gone.
+type orderSweep struct {
+	passed, coming []*entry
+	// block counts the calls of Prune.
+	block uint64
+}
+
+// A flight is a payer's orders in this node's runs.
+type flight struct {
+	inRuns int
+	// landed counts those that entered a batch, as seen at the block landedIn.
+	landed   int
+	landedIn uint64
+}
+
+// orderWaste guards an owner's credit. For one fee a payer can stop all that it has in runs, or empty its account under them.
+type orderWaste struct {
+	// lately counts such orders since the last block, and spare is how many the owner could last afford.
+	lately, spare int
+	waryUntil     chain.Time
+	wary          bool
+}
+
+// restrains makes what a payer can waste follow the fees that it pays, as risk does for nonce payments.
+func (w *orderWaste) restrains(of *payer) bool { return w.wary && of.inRuns >= leastAhead+2*of.landed }
+
+func (w *orderWaste) endBlock(now chain.Time) {
+	if w.lately > max(w.spare, 0) {
+		w.waryUntil = now.Add(staysWary)
+	}
+	w.lately, w.wary = 0, now < w.waryUntil
+}
+
+// pruneOrders looks at each order once at most. Those that leave don't count as work, or a sweep could fall behind the blocks.
+func (p *Pool) pruneOrders(now chain.Time, crowd crowding) {
+	p.mu.Lock()
+	sweep := &p.orders.sweep
+	sweep.block++
+	left := len(sweep.passed) + len(sweep.coming)
+	p.mu.Unlock()
+	for kept := 0; left > 0 && kept < mostSwept; {
+		looked, stayed := p.sweepOrders(now, min(left, sendersAtOnce), crowd)
+		left, kept = left-looked, kept+stayed
+	}
+}
+
+func (p *Pool) sweepOrders(now chain.Time, most int, crowd crowding) (looked, stayed int) {
+	p.mu.Lock()
+	defer p.unlock()
+	sweep := &p.orders.sweep
+	if len(sweep.coming) == 0 {
+		sweep.passed, sweep.coming = nil, sweep.passed
+	}
+	looked = min(most, len(sweep.coming))
+	entries := slices.DeleteFunc(slices.Clone(sweep.coming[:looked]), func(e *entry) bool { return e.gone })
+	clear(sweep.coming[:looked])
+	sweep.coming = sweep.coming[looked:]
+	standings := p.standingsOf(entries)
+	accounts := p.head.HeadSenders(len(entries), func(i int) (*chain.Key, ledger.Places) { return &entries[i].From, ledger.Places{} })
+	for i, e := range entries {
+		p.followPayer(now, e.sender, accounts[i])
+		if standings[i].Closed() || p.expired(&e.Payment, now) {
+			p.closeOrder(now, e, standings[i])
+			continue
+		}
+		p.reviewOrder(now, e, standings[i], crowd)
+		sweep.passed, stayed = append(sweep.passed, e), stayed+1
+	}
+	return max(looked, 1), stayed
+}
+
+func (p *Pool) followPayer(now chain.Time, s *sender, account chain.Account) {
+	if account.Nonce == ledger.NoAccount {
+		account = chain.Account{} // a reset has closed it
+	}
+	if account.Nonce != s.account.Nonce {
+		s.moved, s.movedAt = account.Sent()-min(account.Sent(), s.account.Sent()), now
+	}
+	s.account, s.leastBalance = account, min(s.leastBalance, account.Balance)
+	if s.payer.landedIn != p.orders.sweep.block {
+		s.payer.landed, s.payer.landedIn = 0, p.orders.sweep.block
+	}
+}
+
+// closeOrder drops an order that can enter no more.
+func (p *Pool) closeOrder(now chain.Time, e *entry, standing ledger.Standing) {
+	if standing == ledger.Taken {
+		p.handovers.noteWait(now, e)
+	} else if standing != ledger.Stopped {
+		p.counts.GivenUp += e.standsFor // a later signing may still be good
+	}
+	if e.stage == inRun && standing == ledger.Taken {
+		e.sender.payer.landed++
+	} else if e.stage == inRun {
+		p.orders.waste.lately++
+	}
+	p.dropOrder(e)
+}
+
+// reviewOrder moves on an order whose wait may be over, and sheds one that is stuck in a crowd.
+func (p *Pool) reviewOrder(now chain.Time, e *entry, standing ledger.Standing, crowd crowding) {
+	s, fit := e.sender, p.mayEnter(now, e, standing)
+	if fit && (e.stage == heldBack || e.stage == needsMoney || e.stage == needsOpening) {
+		if next := stageFor(e, p.rationFor(&e.Payment, s.unspent())); next != e.stage {
+			e.moveTo(next)
+		}
+	}
+	if e.parked && !p.isBehindRation(e) {
+		e.parked, p.handovers.unparked = false, append(p.handovers.unparked, e)
+	}
+	if crowd != (crowding{}) && (!fit || p.needsRation(e)) {
+		p.shedUnpayable(e, crowd, horizon(p.counts.Posted, p.limit))
+	}
+	p.settle(s)
+}
+
+func (p *Pool) needsRation(e *entry) bool {
+	return p.rationFor(&e.Payment, e.sender.account.Balance) != ""
+}
+
+// giveUpOrder lets go of one that was set aside, unless it could pay by now.
+func (p *Pool) giveUpOrder(now chain.Time, e *entry) {
+	if p.isStuck(e) && (p.needsRation(e) || !p.mayEnter(now, e, p.standingOf(&e.Payment))) {
+		if e.accepted {
+			p.counts.GivenUp += 1 + e.standsFor
+		}
+		p.dropOrder(e)
+	}
+}
