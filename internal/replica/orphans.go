@@ -83,7 +83,7 @@ func (r *Replica) stepOrphans() {
 		Now: r.now, Head: r.chain.Head(), Final: r.chain.Final(), Partial: r.reportIsPartial(), Published: published, Full: r.upkeep.Disk().Full,
 		Oldest: r.chain.Oldest().Tip.Seq, Level: published && r.ledger.RestsAt(reach.Tip) && r.anchorIsFresh(), OutOfReach: r.chain.Head().Height - reach.Height,
 		Owed: r.cfg.Pool.Owed(), Peers: min(len(r.net.Connected()), r.height.set.Len()), Borrowing: r.catchUp.Borrowing(), Blocked: r.cfg.Pool.OwedBlocked(),
-		Settled: r.cfg.Store.Settled(),
+		Early: r.cfg.Pool.OwedEarly(), Settled: r.cfg.Store.Settled(),
 	})
 	r.reached(out.Wake)
 	if out.Report != nil {
@@ -97,6 +97,9 @@ func (r *Replica) stepOrphans() {
 	}
 	if len(out.Feed) > 0 {
 		r.orphans.worker.Feed(r.now, out.Feed)
+	}
+	if len(out.Reserve) > 0 {
+		r.orphans.worker.Reserve(r.now, out.Reserve)
 	}
 	r.pullOrphanHeaders()
 	if !out.GaveUp.ID.IsZero() {

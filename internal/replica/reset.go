@@ -41,7 +41,7 @@ func (r *Replica) enterFork() {
 	r.prover.Close()
 	r.openProver()
 	r.orphans.headers, r.orphans.fits = nil, 0
-	r.orphans.worker.Open(r.fork)
+	r.orphans.worker.Open(r.fork, r.now)
 	r.orphans.Open(r.fork, r.now)
 	r.openGate()
 }

@@ -14,11 +14,13 @@
 
 **Tests.** `TestNoRivalEntersWhileDeletedOrphansArePassed` and `TestALaterCarryBringsNoWaitForOrphansThatWereDeletedBeforeIt`.
 
-## Still open
+## What that left
 
-That wait remains if the first file of orphans is still needed: `TestOpenARestartedHolderTakesPrunedCarriedBatchesForAHole`. A fix would save where the orphans meet the chain, and tell peers, which by reading wait there too. That was not tried. Two smaller rules were built, and failed:
+[Reserving nonces](rival-takes-a-waiting-payments-nonce.md) has since replaced this fix and its tests, and ended both cases below.
+
+That wait remained if the first file of orphans was still needed. A fix would save where the orphans meet the chain, and tell peers, which by reading wait there too. That was not tried. Two smaller rules were built, and failed:
 
 - *A stored orphan never waits for an unknown parent.* This ended the wait, but broke `TestStoredBatchesPassAHoleThatNobodyFills`. A node that voted on a loan stores batches whose parents it never had, and a payment that passes those can fail ahead of its money.
 - *The same, only for orphans older than the node's history.* The package's tests passed, but pruning can also pass a real hole. `TestAHolderOfLaterOrphansWaitsForAPeerWithTheEarlier` was written for that, and fails under both rules.
 
-A liar that offers the deleted batches brings the wait of 16 s back, and the hold ends after 4: `TestOpenALiarThatOffersPrunedOrphansLetsARivalIn`. Giving up on it sooner would also give up on an honest holder with a slow link, at a liar's word. A fix would have the pool guard nonces of payments that it may not yet include. It was not tried.
+A liar that offers the deleted batches brought the wait of 16 s back, and the hold ended after 4. Giving up on it sooner would also give up on an honest holder with a slow link, at a liar's word. A fix would have the pool guard nonces of payments that it may not yet include.

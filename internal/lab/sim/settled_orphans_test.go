@@ -49,16 +49,6 @@ func (w *world) cutPowerOnceOrphansAreGone(n *node) {
 	w.within(time.Second, "it has measured its disk", func() bool { return statusOf(n).Disk.Free > 0 })
 }
 
-func blockedOrphans(p *plan) { noWallets(p); p.spares, p.lateSpares, p.snapshotEvery = 4, 4, 8 }
-
-// commitApart returns the payment's batch, which shares no file with the last one's.
-func (w *world) commitApart(p *payment) chain.BatchRef {
-	w.commitBlocks(20)
-	w.nodes[0].process.submit(p)
-	w.within(commitLimit, "it commits", func() bool { return w.hasCommitted(p) })
-	return w.model.head().Tip
-}
-
 func TestABlockedPaymentKeepsNoSettledOrphans(t *testing.T) {
 	t.Parallel()
 	once(t, 0, blockedOrphans, func(w *world) {

@@ -13,8 +13,8 @@ type cuts struct {
 }
 
 // isReady reports that a payment is the next for this node to spread.
-func (e *entry) isReady() bool {
-	if !e.owned || e.guards || e.Nonce != e.sender.unsent {
+func (p *Pool) isReady(e *entry) bool {
+	if !e.owned || e.guards || e.Nonce != e.sender.unsent || p.rivalsOwed(&e.Payment) {
 		return false
 	}
 	before := e.sender.at(e.Nonce - 1)
@@ -96,7 +96,7 @@ func (c *cut) takeFromEach(places []*place, by chain.Time) {
 func (c *cut) takeFrom(s *sender, by chain.Time) {
 	first := s.unsent
 	for e := range s.waiting.between(first, s.gap) {
-		if !e.isReady() || (e.Nonce > first && s.tickets[0] > by) || len(c.entries) == c.most {
+		if !c.isReady(e) || (e.Nonce > first && s.tickets[0] > by) || len(c.entries) == c.most {
 			return
 		}
 		if !c.timely(&e.Payment, c.now) {

@@ -66,6 +66,10 @@ func (its prospect) settles(now chain.Time, payment *chain.Payment) bool {
 // its nonce or order, by passing it with a stop, or by failing it ahead of its money,
 // and whether it holds any payment that is not owed.
 func (p *Pool) CompareWithOwed(batch *chain.Batch) (wrongs, others bool) {
+	reserved := p.reserved.Load()
+	if p.Owed() == 0 && !reserved.touches(batch) {
+		return false, batch.Len() > 0 // blocked payments can last an hour, and must cost a busy chain little
+	}
 	// Rival orphans can owe two payments with one nonce, and then either will do.
 	owed, rivalled := make([]bool, batch.Len()), make([]bool, batch.Len())
 	p.matchOwed(batch, func(i int, payment *chain.Payment) {
@@ -76,7 +80,9 @@ func (p *Pool) CompareWithOwed(batch *chain.Batch) (wrongs, others bool) {
 	})
 	failed := 0
 	for i := range owed {
-		wrongs, others = wrongs || (!owed[i] && rivalled[i]), others || !owed[i]
+		if !owed[i] {
+			wrongs, others = wrongs || rivalled[i] || reserved.rival(batch.Payment(i), batch.Header.Time), true
+		}
 		if owed[i] && !batch.Paid(i) {
 			failed++
 		}
@@ -175,7 +181,8 @@ func (p *Pool) matchOwed(batch *chain.Batch, visit func(i int, payment *chain.Pa
 func (p *Pool) pruneOwed(now chain.Time) {
 	p.owedMu.Lock()
 	defer p.owedMu.Unlock()
-	if len(p.owed) > 0 {
+	if len(p.owed)+len(p.early) > 0 {
+		p.settleEarly(now)
 		p.settleOwed(now, 0)
 	}
 }
@@ -200,6 +207,7 @@ func (p *Pool) settleOwed(now chain.Time, from int) int {
 	}
 	p.owedReady.Store(int64(ready))
 	p.owedBlocked.Store(int64(kept - ready))
+	p.reserve(now)
 	return kept - from
 }
 

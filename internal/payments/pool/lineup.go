@@ -64,7 +64,7 @@ func (l *Lineup) add(payment *chain.Payment, its prospect) {
 	if !seen {
 		account = its.Account
 	}
-	if account.Nonce == ledger.NoAccount || its.closed {
+	if account.Nonce == ledger.NoAccount || its.closed || (l.ration != nil && l.pool.rivalsOwed(payment)) {
 		return
 	}
 	if isOrder(payment) {

@@ -103,7 +103,7 @@ func (p *Pool) settlePayer(s *sender) {
 // mayEnter reports that a batch of the present would take an order, and that no stop here is about to end it.
 func (p *Pool) mayEnter(now chain.Time, e *entry, standing ledger.Standing) bool {
 	stop, isRow := stopSlotOf(&e.Payment)
-	return standing == ledger.Ready && p.timely(&e.Payment, now) && (!isRow || p.orders.bySlot[stop] == nil)
+	return standing == ledger.Ready && p.timely(&e.Payment, now) && (!isRow || p.orders.bySlot[stop] == nil) && !p.rivalsOwed(&e.Payment)
 }
 
 func (p *Pool) standingsOf(entries []*entry) []ledger.Standing {

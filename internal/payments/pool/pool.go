@@ -5,6 +5,7 @@
 //
 // Of rivals for one nonce only one goes on (rivals.go). Orders wait for the same two reasons, but in no sequence (orders.go).
 // Beside the queue are the owed payments, which the fallback re-includes from orphans (fallback.go).
+// Those that can't enter a batch yet keep their nonces (reserved.go).
 // Callers check signatures. A Pool has no clock and starts no goroutine. It is safe for concurrent use.
 package pool
 
@@ -53,6 +54,8 @@ type Pool struct {
 	tipTime         atomic.Int64
 	owedReady       atomic.Int64
 	owedBlocked     atomic.Int64
+	owedEarly       atomic.Int64
+	reserved        atomic.Pointer[reservations]
 
 	// mu is held while accounts are read too, so that no sender goes back to an older one.
 	mu sync.Mutex
@@ -65,6 +68,7 @@ type Pool struct {
 
 	owedMu sync.Mutex
 	owed   []chain.Payment
+	early  []earlyOrphan
 }
 
 // New returns an empty pool that refuses clients once limit payments wait.
@@ -74,6 +78,7 @@ func New(chainID chain.Hash, head Head, limit int, interval time.Duration) *Pool
 	p.cuts.risks.byRun = map[uint32]int{}
 	p.handovers.routes.byName = map[routeName]*route{}
 	p.stats.Store(&Stats{})
+	p.reserved.Store(&reservations{})
 	return p
 }
 

@@ -177,7 +177,7 @@ func (p *Pool) settle(s *sender) {
 		p.settlePayer(s)
 		return
 	}
-	if s.unsent < s.gap && s.at(s.unsent).isReady() {
+	if s.unsent < s.gap && p.isReady(s.at(s.unsent)) {
 		if s.line == nil {
 			p.ready.join(&s.place, s.tickets[0])
 		}

@@ -14,6 +14,9 @@ import (
 // Pool is the part of pool.Pool that holds owed payments.
 type Pool interface {
 	Reinclude(now chain.Time, payments []chain.Payment) (taken int)
+	Reserve(now chain.Time, orphan chain.Hash, payments []chain.Payment) (open int)
+	Release(orphan chain.Hash) []chain.Payment
+	ForgetEarly(now chain.Time)
 	CompareWithOwed(*chain.Batch) (wrongs, others bool)
 }
 
@@ -33,6 +36,8 @@ type Worker struct {
 	cfg     Config
 	fork    chain.Fork
 	feeding bool
+	// reserved says that the pool may have payments that were read ahead of a hole.
+	reserved bool
 	// result is for the batch compared, and nil while the job runs.
 	compared chain.BatchRef
 	result   *reset.Comparison
@@ -41,46 +46,74 @@ type Worker struct {
 // New returns an idle worker for a fork.
 func New(cfg Config, fork chain.Fork) *Worker { return &Worker{cfg: cfg, fork: fork} }
 
-// Open starts afresh on a later fork.
-func (w *Worker) Open(fork chain.Fork) { *w = Worker{cfg: w.cfg, fork: fork} }
+// Open starts afresh on a later fork. What was read ahead of a hole is read again, or never fed.
+func (w *Worker) Open(fork chain.Fork, now chain.Time) {
+	if pool := w.cfg.Pool; w.reserved {
+		w.cfg.Jobs.Run(jobs.Ledger, "forget reserved nonces", func() error { pool.ForgetEarly(now); return nil }, nil)
+	}
+	*w = Worker{cfg: w.cfg, fork: fork}
+}
 
-// Feed gives the pool the payments of some orphans. Those with no body are read from the store.
+// Feed gives the pool the payments of some orphans. Those with no body are read from the store, unless they were reserved.
 func (w *Worker) Feed(now chain.Time, batches []chain.Batch) {
-	cfg, fork, owed := w.cfg, w.fork, 0
-	w.feeding, w.compared, w.result = true, chain.BatchRef{}, nil
-	cfg.Jobs.Run(jobs.Ledger, "read orphaned batches", func() error {
-		payments, err := cfg.paymentsOf(batches)
-		if err == nil {
-			owed = cfg.Pool.Reinclude(now, payments)
+	cfg := w.cfg
+	w.read(func() (owed int, err error) {
+		count := 0
+		for i := range batches {
+			count += min(int(batches[i].Header.Count), cfg.MaxBatch)
 		}
+		payments := make([]chain.Payment, 0, count)
+		for i := range batches {
+			if kept := cfg.Pool.Release(batches[i].Header.ID()); kept != nil {
+				payments = append(payments, kept...)
+			} else if payments, err = cfg.appendPayments(payments, &batches[i]); err != nil {
+				return 0, err
+			}
+		}
+		return cfg.Pool.Reinclude(now, payments), nil
+	})
+}
+
+// Reserve has the pool keep the nonces of some orphans' payments from rivals, until they are fed.
+func (w *Worker) Reserve(now chain.Time, batches []chain.Batch) {
+	cfg := w.cfg
+	w.reserved = true
+	w.read(func() (owed int, err error) {
+		var payments []chain.Payment
+		for i := range batches {
+			if payments, err = cfg.appendPayments(payments[:0], &batches[i]); err != nil {
+				return 0, err
+			}
+			owed += cfg.Pool.Reserve(now, batches[i].Header.ID(), payments)
+		}
+		return owed, nil
+	})
+}
+
+func (w *Worker) read(job func() (owed int, err error)) {
+	fork, owed := w.fork, 0
+	w.feeding, w.compared, w.result = true, chain.BatchRef{}, nil
+	w.cfg.Jobs.Run(jobs.Ledger, "read orphaned batches", func() (err error) {
+		owed, err = job()
 		return err
 	}, func() {
 		if w.fork == fork {
 			w.feeding = false
-			cfg.Fed(owed)
+			w.cfg.Fed(owed)
 		}
 	})
 }
 
-func (cfg Config) paymentsOf(batches []chain.Batch) ([]chain.Payment, error) {
-	count := 0
-	for i := range batches {
-		count += min(int(batches[i].Header.Count), cfg.MaxBatch)
+func (cfg Config) appendPayments(payments []chain.Payment, whole *chain.Batch) (_ []chain.Payment, err error) {
+	if whole.Body == nil {
+		if whole, err = cfg.Read(whole.Header.ID()); errors.Is(err, store.ErrNotFound) {
+			return payments, nil
+		} else if err != nil {
+			return nil, err
+		}
 	}
-	payments := make([]chain.Payment, 0, count)
-	for _, whole := range batches {
-		if whole.Body == nil {
-			read, err := cfg.Read(whole.Header.ID())
-			if errors.Is(err, store.ErrNotFound) {
-				continue
-			} else if err != nil {
-				return nil, err
-			}
-			whole = *read
-		}
-		for i := range whole.Len() {
-			payments = append(payments, whole.Payment(i))
-		}
+	for i := range whole.Len() {
+		payments = append(payments, whole.Payment(i))
 	}
 	return payments, nil
 }

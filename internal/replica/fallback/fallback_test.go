@@ -15,6 +15,7 @@ type rig struct {
 	queue  *jobstest.Queue
 	nonces []uint64
 	fed    []int
+	early  map[chain.Hash][]chain.Payment
 }
 
 var stored = batchOf(2)
@@ -32,8 +33,16 @@ func (r *rig) Reinclude(_ chain.Time, payments []chain.Payment) int {
 	return len(payments)
 }
 
+func (r *rig) Reserve(_ chain.Time, orphan chain.Hash, payments []chain.Payment) int {
+	r.early[orphan] = slices.Clone(payments)
+	return len(payments)
+}
+
+func (r *rig) Release(orphan chain.Hash) []chain.Payment { return r.early[orphan] }
+func (r *rig) ForgetEarly(chain.Time)                    { clear(r.early) }
+
 func newRig() *rig {
-	r := &rig{queue: jobstest.New()}
+	r := &rig{queue: jobstest.New(), early: map[chain.Hash][]chain.Payment{}}
 	r.Worker = New(Config{
 		MaxBatch: 1, Jobs: r.queue.Runner, Pool: r, Fed: func(owed int) { r.fed = append(r.fed, owed) },
 		Read: func(id chain.Hash) (*chain.Batch, error) {
@@ -51,7 +60,7 @@ func TestOrphansAreFedInOrderAndReportedOnlyToTheirFork(t *testing.T) {
 	r.Feed(0, []chain.Batch{batchOf(0), {Header: batchOf(1).Header}, {Header: stored.Header}})
 	r.queue.Drain()
 	r.Feed(0, []chain.Batch{batchOf(3)})
-	r.Open(2)
+	r.Open(2, 0)
 	r.queue.Drain()
 	if !slices.Equal(r.nonces, []uint64{0, 2, 3}) || !slices.Equal(r.fed, []int{2}) || r.queue.Err() != nil {
 		t.Errorf("the pool got %v, and the machine %v; error %v", r.nonces, r.fed, r.queue.Err())
@@ -72,5 +81,16 @@ func TestABatchIsComparedOnlyWithAPoolAtRest(t *testing.T) {
 	r.Feed(0, nil)
 	if settles(true) || !settles(true) {
 		t.Error("it does not compare again after a feed")
+	}
+}
+
+func TestAReservedOrphanIsFedWithoutItsBodyUnlessAResetHasCome(t *testing.T) {
+	r := newRig()
+	r.Worker.Reserve(0, []chain.Batch{batchOf(5), batchOf(6)})
+	r.Feed(0, []chain.Batch{{Header: batchOf(5).Header}})
+	r.Open(2, 0)
+	r.Feed(0, []chain.Batch{{Header: batchOf(6).Header}})
+	if r.queue.Drain(); !slices.Equal(r.nonces, []uint64{5}) {
+		t.Errorf("the pool got %v", r.nonces)
 	}
 }

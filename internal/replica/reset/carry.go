@@ -349,7 +349,7 @@ func (m *Machine) earnTime(path []chain.BatchRef) {
 			return
 		}
 		earned := time.Duration(b.Header.Count) * fetchPerPayment
-		left := m.buyBack(c.behind+c.onLoan, earned, fetchPerBatch-earned)
+		left := m.credit.buyBack(c.behind+c.onLoan, earned, fetchPerBatch-earned)
 		c.credited, c.spent = ref.Seq, c.spent-(c.behind+c.onLoan-left)
 		c.behind, c.onLoan = max(left-c.onLoan, 0), min(left, c.onLoan)
 	}

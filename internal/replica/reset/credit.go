@@ -20,9 +20,9 @@ func (m *Machine) openCredit() {
 }
 
 // buyBack returns how far behind a download still is, once its payments have earned some time, and its batches asked for more on credit.
-func (m *Machine) buyBack(behind, earned, asked time.Duration) time.Duration {
+func (c *credit) buyBack(behind, earned, asked time.Duration) time.Duration {
 	behind = max(behind-earned, 0)
-	lent := max(min(behind, asked, m.credit.left), 0)
-	m.credit.left -= lent
+	lent := max(min(behind, asked, c.left), 0)
+	c.left -= lent
 	return behind - lent
 }

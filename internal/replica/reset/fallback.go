@@ -2,7 +2,6 @@ package reset
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -27,18 +26,15 @@ const (
 // reads those batches in order into its own pool, from its disk or by their hashes from peers. So
 // a proposer takes nobody's word for what is owed, and voters can hold it to the same payments.
 type fallback struct {
-	replan bool
-	// headers are those that came from peers. lacks are those that must come before an orphan can be planned.
-	headers map[chain.Hash]chain.BatchHeader
-	lacks   []chain.BatchRef
-	known   map[chain.Hash]*parted
-	// queue is what has not been fed to the pool, in the order that it is fetched.
-	queue []*parted
-	// feeding is on its way into the pool, and recent is kept for peers that are behind.
-	feeding, recent []*parted
+	backlog
 	fetching
 	hold     hold
 	refusals refusals
+	outcomes outcomes
+
+	replan bool
+	// headers are those that came from peers.
+	headers map[chain.Hash]chain.BatchHeader
 
 	// The chain's batches from before a node's history are unknown to it, so orphans among them may well have been
 	// carried. It reads those in silence until it is sure: one brings a payment that is owed, or a peer offers them.
@@ -46,72 +42,49 @@ type fallback struct {
 	// untold counts the batches that were queued meanwhile.
 	untold int
 
-	// coming says that more of the queue is here, or on offer.
-	coming  bool
-	counted chain.Time
-	// starved is how long the chain has gone on since the queue last had a batch to feed.
+	supply supply
+	// starved is how long the chain has gone on since the queue last had a batch to feed, as of counted.
 	starved time.Duration
+	counted chain.Time
 	// busyAt is when this node last had payments of the fallback on hand.
 	busyAt chain.Time
-	// open is how many were unsettled at the last step, and fed that more were being read. settledBy is the last block that may have settled any.
-	open      int
-	fed       bool
+}
+
+// A supply is what can be had of the backlog, here or from peers.
+type supply uint8
+
+const (
+	dry supply = iota
+	// flowing batches come in order, and in time.
+	flowing
+	// stalled ones come late, or only from beyond a hole. They are then read in any order, for their nonces.
+	stalled
+)
+
+// outcomes follows the blocks that settle the fallback's payments.
+type outcomes struct {
+	// open is how many were unsettled at the last step, and wasReading that more were being read.
+	open       int
+	wasReading bool
+	// settledBy is the last block that may have settled any.
 	settledBy chain.Height
 }
 
-// A parted batch is an orphan that can no longer be carried.
-type parted struct {
-	header chain.BatchHeader
-	// fork is the abandoned one that it expires with.
-	fork chain.Fork
-	body []byte
-	// here says that it is checked and in memory, or on disk if stored.
-	here, stored, fed bool
-	// skips says that it has given up waiting for its parent.
-	skips bool
-	// settled says that this node has deleted it. An unknown parent was then carried and pruned, or has had its wait.
-	settled bool
-	// index counts the batches that were known before it.
-	index int
-	// deleted says that this node lacks it, and that a peer calls it settled.
-	deleted bool
-	// behindGap is since when its parent has been so with no offer, and passesGap that this is long enough.
-	behindGap chain.Time
-	passesGap bool
-	request
-}
-
-// Fallback is what the fallback asks of the next fresh batch.
-type Fallback struct {
-	// Active says that payments are owed, which go first and keep their nonces.
-	Active bool
-	// Only says that more are coming, whose nonces are not yet known, so no other payment may enter.
-	Only bool
-	// Hurry says that the batch should not wait for the block interval.
-	Hurry bool
-}
-
-func newFallback() fallback {
-	return fallback{replan: true, headers: map[chain.Hash]chain.BatchHeader{}, known: map[chain.Hash]*parted{}}
-}
-
-// Fallback returns the fallback's demands as of the last Step.
-func (m *Machine) Fallback() Fallback {
-	owed := m.in.Owed
-	if m.carrying() {
-		return Fallback{}
+func (o *outcomes) note(in *Input, reading bool) {
+	if o.wasReading || in.unsettled() < o.open {
+		o.settledBy = max(o.settledBy, in.Head.Height-in.OutOfReach)
 	}
-	only := m.holdsBack()
-	return Fallback{Active: only || owed > 0, Only: only, Hurry: owed >= m.cfg.MaxBatch}
+	o.open, o.wasReading = in.unsettled(), reading
 }
 
-// BatchLimit returns the most payments that the fallback lets the next fresh batch hold.
-func (m *Machine) BatchLimit() int {
-	if demands := m.Fallback(); demands.Only || demands.Hurry {
-		return m.cfg.MaxBatch
-	}
-	return math.MaxInt
+func newFallback(full int) fallback {
+	return fallback{backlog: newBacklog(full), replan: true, headers: map[chain.Hash]chain.BatchHeader{}}
 }
+
+// awaits reports that more owed payments may be on their way.
+func (f *fallback) awaits() bool { return f.sure && f.supply != dry }
+
+func (f *fallback) holdsBack() bool { return f.awaits() && f.hold.lasts() }
 
 // ReadsFromDisk reports that this node is a holder of orphans that the fork has parted from.
 func (m *Machine) ReadsFromDisk() bool { return m.fallback.onDisk != span{} }
@@ -122,7 +95,7 @@ func (m *Machine) KeepsOrphans() bool {
 	if !slices.ContainsFunc(m.orphans, func(o *orphan) bool { return !o.done }) {
 		return false
 	}
-	return !m.outcomesAnchored() || f.replan || m.in.Owed > 0 || f.feeding != nil || m.owesFromDisk()
+	return !m.outcomesAnchored() || f.replan || m.in.Owed > 0 || f.reading != idle || m.owesFromDisk()
 }
 
 // owesFromDisk reports that this node holds orphans which it has yet to read, or whose payments may yet become ready.
@@ -131,14 +104,10 @@ func (m *Machine) owesFromDisk() bool {
 	return m.ReadsFromDisk() && len(m.orphans) > 0 && (m.in.Blocked > 0 || m.fallback.queuesStored())
 }
 
-func (f *fallback) queuesStored() bool {
-	return slices.ContainsFunc(f.queue, func(b *parted) bool { return b.stored })
-}
-
 // outcomesAnchored reports that no reset can undo the carry, nor a block that has settled an owed payment.
 func (m *Machine) outcomesAnchored() bool {
 	final := m.in.Final
-	return final.Fork == m.fork && !final.Carrying && final.Height >= m.fallback.settledBy
+	return final.Fork == m.fork && !final.Carrying && final.Height >= m.fallback.outcomes.settledBy
 }
 
 func (m *Machine) advanceFallback() {
@@ -148,47 +117,57 @@ func (m *Machine) advanceFallback() {
 	}
 	m.offerUnread()
 	m.findGaps()
-	m.countHold(m.in.Now.Sub(cmp.Or(f.counted, m.in.Now)))
-	if len(f.queue) == 0 || f.feeding != nil || m.in.Owed >= m.cfg.MaxBatch {
-		f.starved = 0
-	} else if m.in.Level {
-		f.starved += max(min(m.in.Now, m.carry.countUntil).Sub(f.counted), 0)
-	}
-	f.counted = m.in.Now
+	m.countWaits()
 	if f.starved >= holeWait {
-		m.passHoles()
+		servers := m.servers()
+		f.passHoles(m.askedInVain(servers), func(b *parted) bool { return len(serving(servers, b)) > 0 })
+		f.starved, f.lookAt = 0, 0
 	}
 	m.fetchParted()
 	if f.sure {
 		m.out.Parted, f.untold = f.untold, 0
 	}
-	if m.in.Level && f.feeding == nil {
-		m.feedPool()
+	if m.in.Level && f.reading == idle && f.supply != dry {
+		m.readParted()
 	}
-	m.forgetRefusals()
-	if f.fed || m.in.Owed+m.in.Blocked < f.open {
-		f.settledBy = max(f.settledBy, m.in.Head.Height-m.in.OutOfReach)
-	}
-	f.open, f.fed = m.in.Owed+m.in.Blocked, f.feeding != nil
-	if m.in.Owed > 0 || f.feeding != nil {
+	f.refusals.forget(&m.credit, m.Fallback(), &m.in, f.full, m.givesWay())
+	f.outcomes.note(&m.in, f.reading != idle)
+	if m.in.Owed > 0 || f.reading != idle {
 		f.busyAt = m.in.Now
-	} else if !f.coming && m.reached(f.busyAt.Add(serveOn)) {
-		f.forget(len(f.recent))
-		if len(f.queue) == 0 && !f.replan && m.in.Blocked == 0 && m.outcomesAnchored() {
-			f.sure, f.untold = false, 0
-			for _, o := range m.orphans {
-				o.done = o.done || o.planned
-			}
-		}
+	} else if f.supply == dry && m.reached(f.busyAt.Add(serveOn)) {
+		m.restFallback()
 	}
 }
 
-// forget frees the oldest of the batches that are kept for peers.
-func (f *fallback) forget(count int) {
-	for _, b := range f.recent[:count] {
-		b.body = nil
+// countWaits takes the time since the last Step. None is lost while owed payments fill the batches.
+func (m *Machine) countWaits() {
+	f, now := &m.fallback, m.in.Now
+	if f.holdsBack() {
+		f.hold.heldAt = now
 	}
-	f.recent = f.recent[count:]
+	plenty := m.in.Owed >= f.full
+	if !plenty {
+		anyHeld := f.hold.heldLately(now) || slices.ContainsFunc(m.peers.list, func(p *peer) bool { return p.holds && m.lately(p) })
+		f.hold.count(now.Sub(cmp.Or(f.counted, now)), f.awaits(), anyHeld)
+	}
+	if len(f.queue) == 0 || f.reading == feeding || plenty {
+		f.starved = 0
+	} else if m.in.Level {
+		f.starved += max(min(now, m.carry.countUntil).Sub(f.counted), 0)
+	}
+	f.counted = now
+}
+
+// restFallback frees what was kept for peers, and lets the orphans go if nothing is left of them.
+func (m *Machine) restFallback() {
+	f := &m.fallback
+	f.forget(len(f.recent))
+	if len(f.queue) == 0 && !f.replan && m.in.Blocked == 0 && m.outcomesAnchored() {
+		f.sure, f.untold = false, 0
+		for _, o := range m.orphans {
+			o.done = o.done || o.planned
+		}
+	}
 }
 
 // planFallback queues the batches that lead from the chain to each orphan's tip, as far as their headers are known.
@@ -204,15 +183,11 @@ func (m *Machine) planFallback() {
 		if !o.planned && !slices.Contains(f.lacks, lacks) {
 			f.lacks = append(f.lacks, lacks)
 		}
-		for _, b := range slices.Backward(run) {
-			b.index = len(f.known)
-			f.known[b.header.ID()], f.queue = b, append(f.queue, b)
+		f.add(run, len(run) > 0 && run[0].header.Seq < o.Header.Tip.Seq)
+		for _, b := range run {
 			if b.stored {
 				f.onDisk = f.onDisk.with(b.header.Seq)
 			}
-		}
-		if len(run) > 0 && run[0].header.Seq < o.Header.Tip.Seq { // their descendants were queued first
-			slices.SortStableFunc(f.queue, func(a, b *parted) int { return cmp.Compare(a.header.Seq, b.header.Seq) })
 		}
 		o.parted = o.parted || len(run) > 0
 		f.sure = f.sure || (len(run) > 0 && o.Header.Tip.Seq > m.in.Oldest)
@@ -235,48 +210,14 @@ func (m *Machine) partedUpTo(o *orphan) (run []*parted, lacks chain.BatchRef) {
 		if !found || b.Published || b.Header.Seq != ref.Seq {
 			break
 		}
-		_, settled := m.in.Settled[ref.ID]
-		run = append(run, &parted{header: b.Header, fork: o.Header.Fork, settled: settled, stored: b.Stored, here: b.Stored || b.Header.Count == 0})
+		next := &parted{header: b.Header, fork: o.Header.Fork, stored: b.Stored}
+		if b.Stored || b.Header.Count == 0 {
+			next.stage = inHand
+		}
+		run = append(run, next)
 		ref = b.Header.ParentRef()
 	}
 	return run, chain.BatchRef{}
-}
-
-// waits reports that a batch is held up by its parent, which it returns if the header is known.
-func (f *fallback) waits(b *parted) (parent *parted, held bool) {
-	if b.skips || b.passesGap {
-		return nil, false
-	}
-	if parent = f.known[b.header.Parent]; parent != nil {
-		return parent, !parent.fed
-	}
-	return nil, !b.settled && slices.Contains(f.lacks, b.header.ParentRef())
-}
-
-// passHoles lets each batch that can be had pass a parent that does not come. The parent stays in the queue, in case its holder returns.
-func (m *Machine) passHoles() {
-	f, servers := &m.fallback, m.servers()
-	vain := m.askedInVain(servers)
-	hopeful := func(b *parted) bool {
-		return b.here || (vain[b] == 0 && len(serving(servers, b)) > 0)
-	}
-	for _, b := range f.queue {
-		if parent, held := f.waits(b); held && hopeful(b) && (parent == nil || !hopeful(parent) || (b.stored && !parent.stored)) {
-			b.skips = true
-		}
-	}
-	// Those that were asked for in vain must not fill the window.
-	slices.SortStableFunc(f.queue, func(a, b *parted) int { return cmp.Compare(vain[a], vain[b]) })
-	f.starved, f.lookAt = 0, 0
-}
-
-// expire forgets the batches of forks whose payments can no longer pay.
-func (f *fallback) expire(firstLive chain.Fork) {
-	f.queue = slices.DeleteFunc(f.queue, func(b *parted) bool {
-		b.fed = b.fork < firstLive
-		return b.fed
-	})
-	f.replan = true
 }
 
 // find takes a settled orphan for a stored one, in which a read finds nothing.
@@ -292,34 +233,31 @@ func (m *Machine) find(id chain.Hash) (Batch, bool) {
 	return Batch{Header: header}, found
 }
 
-// feedPool tops the pool up. No batch passes its parent before holeWait is over.
-func (m *Machine) feedPool() {
+// readParted tops the pool up. No batch is fed ahead of its parent before holeWait is over, but its nonces are reserved at once.
+func (m *Machine) readParted() {
 	f := &m.fallback
-	room := batchesFed*m.cfg.MaxBatch - m.in.Owed
-	if room <= 0 || !f.coming {
-		return
+	if room := batchesFed*f.full - m.in.Owed; room > 0 {
+		m.out.Feed = f.feed(room)
 	}
-	f.queue = slices.DeleteFunc(f.queue, func(b *parted) bool {
-		if _, held := f.waits(b); room > 0 && b.here && !held {
-			room -= int(b.header.Count)
-			b.fed, f.feeding = true, append(f.feeding, b)
-			m.out.Feed = append(m.out.Feed, chain.Batch{Header: b.header, Body: b.body})
-		}
-		return b.fed
-	})
+	if f.reading == idle && f.supply == stalled {
+		m.out.Reserve = f.reserve(m.roomAhead())
+	}
 }
 
-// Fed ends a Feed, of whose payments so many were still owed.
+// roomAhead is how many more payments may be read ahead of a hole. A hostile old set can put any number there.
+func (m *Machine) roomAhead() int {
+	if m.in.Owed >= m.fallback.full {
+		return 0
+	}
+	return batchesFed*m.fallback.full - m.in.Early
+}
+
+// Fed ends a Feed or a Reserve, of whose payments so many were still owed.
 func (m *Machine) Fed(owed int) {
 	f := &m.fallback
-	f.sure = f.sure || owed > 0
-	m.earnHold(owed, len(f.feeding))
-	f.recent, f.feeding, f.lookAt = append(f.recent, f.feeding...), nil, 0
-	kept := 0
-	for i, b := range slices.Backward(f.recent) {
-		if kept += int(b.header.Count); kept > batchesKept*m.cfg.MaxBatch {
-			f.forget(i)
-			break
-		}
+	f.sure, f.lookAt = f.sure || owed > 0, 0
+	if f.reading != reserving {
+		f.hold.earn(&m.credit, owed, f.batches)
 	}
+	f.endReading()
 }

@@ -45,7 +45,7 @@ func TestHolderFeedsItsOrphansInOrderAndThenLetsThemGo(t *testing.T) {
 	}
 	r.Fed(2 * maxBatch)
 	r.in.Owed = 2 * maxBatch
-	if r.step(); len(r.feed) != batchesFed || r.Fallback() != (Fallback{true, true, true}) {
+	if r.step(); len(r.feed) != batchesFed || r.Fallback() != (Fallback{true, true, true, true}) {
 		t.Fatalf("with a full pool it fed %d batches, and demands %+v", len(r.feed), r.Fallback())
 	}
 	for r.in.Owed = maxBatch; len(r.feed) < len(headers); r.Fed(maxBatch) {
@@ -131,7 +131,7 @@ func TestAHolderThatIsStillSendingIsNotAskedAgain(t *testing.T) {
 
 func TestTheWindowOfPartedBatchesOpensAsTheyCome(t *testing.T) {
 	r := newRig(t)
-	r.cfg.MaxBatch = 1000
+	r.fallback.full = 1000
 	headers, offer := r.part(40, false)
 	r.report(1, offer)
 	r.sendHeaders(1, headers)

@@ -45,8 +45,6 @@ type fetching struct {
 	// gaps are left out of either offer, and were worked out at gapsAt.
 	gaps   []wire.Gap
 	gapsAt chain.Time
-	// carriedAt is when this node last saw the carry go on.
-	carriedAt chain.Time
 	// heardGaps says that a peer has reported any.
 	heardGaps bool
 	// arrived counts the batches that have come from peers.
@@ -93,44 +91,63 @@ func (m *Machine) serves() wire.Span {
 	return wire.Span(s)
 }
 
+// fetchParted asks for what the backlog needs next, and works out its supply.
 func (m *Machine) fetchParted() {
 	f := &m.fallback
 	if len(f.queue)+len(f.lacks) == 0 {
-		f.coming = f.feeding != nil
+		f.supply = f.ownSupply()
 		return
 	}
-	if m.in.Now < f.lookAt {
-		m.wakeIfComing()
-		return
+	if m.in.Now >= f.lookAt {
+		f.lookAt, f.supply = m.in.Now.Add(lookEvery), f.ownSupply()
+		servers := m.servers()
+		f.sure = f.sure || len(servers) > 0
+		m.fetchHeaders(servers)
+		m.markGaps(servers)
+		m.fetchInOrder(servers)
+		if (f.supply != flowing || f.hold.ebbs()) && m.roomAhead() > 0 {
+			m.fetchAhead(servers)
+		}
 	}
-	f.lookAt, f.coming = m.in.Now.Add(lookEvery), f.feeding != nil
-	servers := m.servers()
-	f.sure = f.sure || len(servers) > 0
-	m.fetchHeaders(servers)
-	m.passGaps(servers)
+	if f.supply != dry {
+		m.reached(f.lookAt)
+	}
+}
 
-	// A batch is of use only if all before it can be had too.
-	// Each fork has its own window, since a holder of one seems to offer another's batches with the same numbers.
-	ahead, batches, payments := map[*parted]bool{}, map[chain.Fork]int{}, map[chain.Fork]int{}
-	for _, b := range f.queue {
-		if batches[b.fork] == min(firstWindow+f.arrived, fetchWindow) || payments[b.fork] >= batchesFed*m.cfg.MaxBatch {
-			continue
+func (f *fallback) ownSupply() supply {
+	return [...]supply{idle: dry, feeding: flowing, reserving: stalled}[f.reading]
+}
+
+func (m *Machine) fetchInOrder(servers []*peer) {
+	f := &m.fallback
+	offered := func(b *parted) bool { return b.checking > 0 || len(serving(servers, b)) > 0 }
+	for b, paymentsAhead := range f.inOrder(min(firstWindow+f.arrived, fetchWindow), offered) {
+		if f.supply = flowing; b.stage == lacked && b.checking == 0 {
+			m.fetchBatch(b, serving(servers, b), paymentsAhead)
 		}
-		if parent, held := f.waits(b); held && !ahead[parent] {
-			continue
-		}
-		if !b.here && b.checking == 0 {
-			from := serving(servers, b)
-			if len(from) == 0 {
-				continue
-			}
-			m.fetchBatch(b, from, payments[b.fork])
-		}
-		ahead[b], f.coming = true, true
-		batches[b.fork]++
-		payments[b.fork] += int(b.header.Count)
 	}
-	m.wakeIfComing()
+}
+
+// fetchAhead asks for batches beyond a hole, and only of those who don't claim to fill it.
+func (m *Machine) fetchAhead(servers []*peer) {
+	f := &m.fallback
+	holes, sources := f.holes(), map[*parted][]*peer{}
+	var wanted []*parted
+	for _, p := range servers {
+		for _, b := range f.beyond(holes, p.gives) {
+			if sources[b] = append(sources[b], p); len(sources[b]) == 1 {
+				wanted = append(wanted, b)
+			}
+		}
+	}
+	for _, b := range wanted {
+		if b.checking == 0 {
+			m.fetchBatch(b, sources[b], 0)
+		}
+	}
+	if len(wanted) > 0 || slices.ContainsFunc(f.queue, (*parted).isReservable) {
+		f.supply = stalled
+	}
 }
 
 // servers returns the peers that have lately offered parted batches.
@@ -151,19 +168,14 @@ func serving(servers []*peer, b *parted) []*peer {
 
 func (p *peer) gives(b *parted) bool { return span(p.serves).has(b.header.Seq) && !p.gaps.has(b) }
 
-func (m *Machine) wakeIfComing() {
-	if m.fallback.coming {
-		m.reached(m.fallback.lookAt)
-	}
-}
-
 func (m *Machine) fetchHeaders(servers []*peer) {
 	f := &m.fallback
 	due := len(servers) > 0 && m.in.Now >= f.headersAt
 	for _, ref := range f.lacks {
 		from := slices.DeleteFunc(slices.Clone(servers), func(p *peer) bool { return !span(p.serves).has(ref.Seq) })
-		f.coming = f.coming || len(from) > 0
-		if len(from) == 0 {
+		if len(from) > 0 {
+			f.supply = flowing
+		} else {
 			from = servers // one that is reading the batches in order knows the headers of all
 		}
 		if due {
@@ -266,7 +278,7 @@ func (m *Machine) OnHeaders(from chain.Key, headers []chain.BatchHeader) {
 // BatchChecked, unless another body of that batch is found not to be wrong first.
 func (m *Machine) OnBatch(from chain.Key, id chain.Hash) bool {
 	b := m.fallback.known[id]
-	if b == nil || b.here {
+	if b == nil || b.stage != lacked {
 		return false
 	}
 	// A peer has one chance to answer, so nobody can crowd out the real answer.
@@ -299,7 +311,7 @@ func (m *Machine) BatchChecked(from chain.Key, batch *chain.Batch, err error) {
 		}
 	}
 	// A batch that is invalid in itself is fed with no body, so nothing in it is owed.
-	b.here, b.request = true, request{}
+	b.stage, b.request = inHand, request{}
 	m.fallback.arrived++
 }
 

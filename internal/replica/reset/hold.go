@@ -1,7 +1,6 @@
 package reset
 
 import (
-	"slices"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -26,34 +25,26 @@ type hold struct {
 	heldAt   chain.Time
 }
 
-func (m *Machine) holdsBack() bool {
-	f := &m.fallback
-	return f.sure && f.coming && f.hold.own < holdBack && f.hold.all < allHolds
-}
+func (h *hold) lasts() bool { return h.own < holdBack && h.all < allHolds }
 
-func (m *Machine) heldLately() bool { return m.in.Now < m.fallback.hold.heldAt.Add(leastHold) }
+// ebbs reports that the hold may run out, while there is still time to ask twice for a batch.
+func (h *hold) ebbs() bool { return h.own >= holdBack/4 || h.all >= allHolds-holdBack*3/4 }
 
-// countHold takes the time since the last Step. None is lost while owed payments fill the batches.
-func (m *Machine) countHold(passed time.Duration) {
-	f, h := &m.fallback, &m.fallback.hold
-	if m.holdsBack() {
-		h.heldAt = m.in.Now
-	}
-	if m.in.Owed >= m.cfg.MaxBatch {
-		return
-	}
-	if f.sure && f.coming {
+func (h *hold) heldLately(now chain.Time) bool { return now < h.heldAt.Add(leastHold) }
+
+// count takes some time in which this node has awaited orphans, or any validator has held payments back.
+func (h *hold) count(passed time.Duration, awaited, anyHeld bool) {
+	if awaited {
 		h.own = min(h.own+passed, holdBack)
 	}
-	if m.heldLately() || slices.ContainsFunc(m.peers.list, func(p *peer) bool { return p.holds && m.lately(p) }) {
+	if anyHeld {
 		h.all = min(h.all+passed, allHolds)
 	}
 }
 
-// earnHold gives time back for the owed payments that some batches have brought.
-func (m *Machine) earnHold(owed, batches int) {
-	h := &m.fallback.hold
+// earn gives time back for the owed payments that some batches have brought.
+func (h *hold) earn(c *credit, owed, batches int) {
 	behind := max(h.own, h.all)
-	earned := behind - m.buyBack(behind, time.Duration(owed)*holdBackPerPayment, time.Duration(min(owed, batches))*holdBackPerBatch)
+	earned := behind - c.buyBack(behind, time.Duration(owed)*holdBackPerPayment, time.Duration(min(owed, batches))*holdBackPerBatch)
 	h.own, h.all = max(h.own-earned, 0), max(h.all-earned, 0)
 }

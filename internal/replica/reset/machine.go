@@ -85,13 +85,16 @@ type Input struct {
 	Oldest uint64
 	// Borrowing says that the state at the target is arriving in place of the orphans.
 	Borrowing bool
-	// Owed is how many of the fallback's payments in the pool could enter a batch, and Blocked how many can't yet.
-	Owed, Blocked int
+	// Owed is how many of the fallback's payments in the pool could enter a batch, Blocked how many wait for
+	// a nonce or an account, and Early how many wait for a hole.
+	Owed, Blocked, Early int
 	// Settled are the orphans that the node has deleted, since an anchored state leaves none of their payments open.
 	Settled map[chain.Hash]chain.BatchHeader
 	// Peers is the number of links.
 	Peers int
 }
+
+func (in *Input) unsettled() int { return in.Owed + in.Blocked + in.Early }
 
 // Output is what a Step asks the caller to do.
 type Output struct {
@@ -102,6 +105,8 @@ type Output struct {
 	Checks []Check
 	// Feed goes into the pool in order, and is answered by a call of Fed. A batch with no body is on disk.
 	Feed []chain.Batch
+	// Reserve is like Feed, but the pool only keeps the payments' nonces from rivals, until a Feed has those batches.
+	Reserve []chain.Batch
 	// GaveUp is a batch that the carry has just stopped waiting for, or zero.
 	GaveUp chain.BatchRef
 	// Parted is how many more orphans have just become the fallback's.
@@ -153,7 +158,7 @@ func (m *Machine) Open(fork chain.Fork, now chain.Time) {
 	m.fork, m.in.Now, m.in.Head = fork, now, m.cfg.Anchor.Base(fork)
 	m.reports = reports{recount: true, pulls: map[chain.Ballot]pull{}, sentAt: now}
 	m.carry = carry{stale: true, givenUp: map[chain.BatchRef]bool{}}
-	m.fallback, m.credit = newFallback(), credit{}
+	m.fallback, m.credit = newFallback(m.cfg.MaxBatch), credit{}
 	m.holders = nil
 	m.expire()
 	for _, o := range m.orphans {
@@ -172,7 +177,6 @@ func (m *Machine) Step(in Input) Output {
 		m.openCredit()
 		m.readReports()
 		if m.carrying() {
-			m.fallback.carriedAt = in.Now
 			m.advanceCarry()
 		} else {
 			m.advanceFallback()

@@ -170,7 +170,7 @@ func (m *Machine) expire() {
 	if m.firstLive != was {
 		m.orphans = slices.DeleteFunc(m.orphans, func(o *orphan) bool { return o.Header.Fork < m.firstLive })
 		m.fallback.expire(m.firstLive)
-		m.peers.sets, m.holders = nil, nil
+		m.fallback.replan, m.peers.sets, m.holders = true, nil, nil
 	}
 }
 

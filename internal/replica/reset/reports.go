@@ -49,7 +49,7 @@ func (m *Machine) Report(partial, whole bool) *wire.Report {
 	p := m.Carry()
 	report := &wire.Report{
 		Fork: m.fork, Partial: partial, Done: p.Done, Insists: p.Held > 0, Latest: m.cfg.Latest(),
-		Owes: m.Fallback().Active, Holds: m.heldLately(), Serves: m.serves(), Gaps: m.fallback.gaps,
+		Owes: m.Fallback().Guards, Holds: m.fallback.hold.heldLately(m.in.Now), Serves: m.serves(), Gaps: m.fallback.gaps,
 	}
 	list := func(cert chain.Certificate) {
 		if !whole {
@@ -82,7 +82,7 @@ func (m *Machine) Report(partial, whole bool) *wire.Report {
 }
 
 func (m *Machine) repeatReport() {
-	r, serves, owes, holds := &m.reports, m.serves(), m.Fallback().Active, m.heldLately()
+	r, serves, owes, holds := &m.reports, m.serves(), m.Fallback().Guards, m.fallback.hold.heldLately(m.in.Now)
 	news := r.sentServes != serves || r.sentOwes != owes || r.sentHolds != holds
 	if !m.carrying() && serves == (wire.Span{}) && !owes && !holds && !news {
 		return

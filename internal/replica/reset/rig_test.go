@@ -35,9 +35,9 @@ type rig struct {
 	base    chain.Header
 	latest  chain.Time
 	batches map[chain.Hash]Batch
-	// asks and feed gather the outputs.
-	asks []Ask
-	feed []chain.Batch
+	// These gather the outputs.
+	asks           []Ask
+	feed, reserves []chain.Batch
 }
 
 func newRig(t *testing.T) *rig {
@@ -117,6 +117,11 @@ func (r *rig) learn(headers []chain.BatchHeader, stored bool) {
 func (r *rig) step() Output {
 	out := r.Step(r.in)
 	r.asks, r.feed = append(r.asks, out.Asks...), append(r.feed, out.Feed...)
+	if len(out.Reserve) > 0 {
+		r.reserves = append(r.reserves, out.Reserve...)
+		r.in.Early += len(out.Reserve)
+		r.Fed(len(out.Reserve))
+	}
 	return out
 }
 

@@ -1,14 +1,12 @@
 package reset
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -30,64 +28,56 @@ func TestAHolderReportsWhatItHasDeleted(t *testing.T) {
 	}
 }
 
+// supply has a peer send the batches that it has been asked for.
+func (r *rig) supply(from byte, headers []chain.BatchHeader) {
+	for _, ask := range r.asked(wire.WantOrphan) {
+		if i := slices.IndexFunc(headers, func(h chain.BatchHeader) bool { return h.ID() == ask.Want.ID }); i >= 0 && ask.To == key(from) {
+			r.sendBatch(ask.To, headers[i], nil)
+		}
+	}
+}
+
 func TestABatchPassesTheOrphansThatItsHolderHasDeleted(t *testing.T) {
 	for liar, limit := range map[bool]time.Duration{false: holeWait + 2*time.Second, true: holeWait + 3*time.Second} {
 		r := newRig(t)
 		headers, all := r.part(40, false)
 		r.sendHeaders(1, headers)
 		honest := wire.Report{Serves: all.Serves, Gaps: []wire.Gap{{From: headers[0].Seq, Top: headers[38].ID()}}}
-		var asked []Ask
 		for passed := time.Duration(0); passed < limit; passed += time.Second {
 			if r.report(1, honest); liar {
 				r.report(12, all)
 			}
 			r.idle(1)
-			asked = append(asked, slices.DeleteFunc(r.asked(wire.WantOrphan), func(a Ask) bool { return a.To != key(1) })...)
-			if len(asked) > 0 && passed < holeWait-2*time.Second {
+			if r.supply(1, headers); len(r.feed) > 0 && passed < holeWait-2*time.Second {
 				t.Fatalf("one peer's word let a batch pass after %s", passed)
 			}
 		}
-		if len(asked) == 0 || asked[0].Want.ID != headers[39].ID() {
-			t.Errorf("with a liar %t, it asked the holder for %v", liar, asked)
-		}
+		r.expectFed(headers[39:], "after the wait")
 	}
 }
 
-// rivalWindow returns how long a node lets other payments in before it asks for the one orphan that a holder has kept.
-func rivalWindow(t *testing.T, liar bool) (open time.Duration) {
-	r := newRig(t)
-	headers, all := r.part(40, false)
-	r.wait(time.Minute)
-	r.sendHeaders(1, headers)
-	honest := wire.Report{Serves: all.Serves, Gaps: []wire.Gap{{From: headers[0].Seq, Top: headers[38].ID()}}}
-	for range time.Minute / lookEvery {
-		if r.report(1, honest); liar {
-			r.report(12, all)
+func TestNoRivalEntersWhileDeletedOrphansAreAwaited(t *testing.T) {
+	for _, liar := range []bool{false, true} {
+		r := newRig(t)
+		headers, all := r.part(40, false)
+		r.wait(time.Minute)
+		r.sendHeaders(1, headers)
+		honest := wire.Report{Serves: all.Serves, Gaps: []wire.Gap{{From: headers[0].Seq, Top: headers[38].ID()}}}
+		for waited := time.Duration(0); len(r.reserves) == 0; waited += lookEvery {
+			if r.report(1, honest); liar {
+				r.report(12, all)
+			}
+			if !r.Fallback().Only {
+				t.Fatalf("with a liar %t, a rival could enter after %s", liar, waited)
+			}
+			r.wait(lookEvery)
+			r.commit(r.in.Head.Tip)
+			r.supply(1, headers)
 		}
-		if !r.Fallback().Only {
-			open += lookEvery
+		if r.wait(lookEvery); r.reserves[0].Header != headers[39] || !r.Fallback().Guards {
+			t.Errorf("with a liar %t, it has reserved batch %d, and demands %+v", liar, r.reserves[0].Header.Seq, r.Fallback())
 		}
-		if slices.ContainsFunc(r.asked(wire.WantOrphan), func(a Ask) bool { return a.Want.ID == headers[39].ID() }) {
-			break
-		}
-		r.wait(lookEvery)
-		r.commit(r.in.Head.Tip)
 	}
-	return open
-}
-
-func TestNoRivalEntersWhileDeletedOrphansArePassed(t *testing.T) {
-	if open := rivalWindow(t, false); open > 0 {
-		t.Errorf("a rival could enter for %s", open)
-	}
-}
-
-func TestOpenALiarThatOffersPrunedOrphansLetsARivalIn(t *testing.T) {
-	var wrong error
-	if open := rivalWindow(t, true); open > 0 {
-		wrong = fmt.Errorf("a rival could enter for %s", open)
-	}
-	openbug.Expect(t, wrong)
 }
 
 func TestALiarsGapDoesNotShortenTheWaitForASilentHolder(t *testing.T) {
@@ -98,10 +88,25 @@ func TestALiarsGapDoesNotShortenTheWaitForASilentHolder(t *testing.T) {
 	r.report(1, all)
 	for range holeWait/time.Second - 2 {
 		r.report(12, wire.Report{Serves: all.Serves, Gaps: []wire.Gap{{From: headers[0].Seq, Top: headers[38].ID()}}})
-		r.wait(time.Second)
+		r.idle(1)
+		r.supply(12, headers[39:])
 	}
-	if slices.ContainsFunc(r.asked(wire.WantOrphan), func(a Ask) bool { return a.Want.ID == headers[39].ID() }) {
-		t.Error("the last batch passed the others")
+	if len(r.reserves) == 0 || len(r.feed) > 0 {
+		t.Errorf("it has reserved %d batches and fed %d, though only the last has come", len(r.reserves), len(r.feed))
+	}
+}
+
+func TestOnlySoMuchIsReadAheadOfAHole(t *testing.T) {
+	r := newRig(t)
+	headers, _ := r.part(100, false)
+	r.sendHeaders(1, headers)
+	for range 100 {
+		r.report(1, wire.Report{Serves: wire.Span{From: headers[1].Seq, To: headers[99].Seq}})
+		r.wait(lookEvery)
+		r.supply(1, headers)
+	}
+	if most := batchesFed * maxBatch; r.in.Early < most || r.in.Early > most+firstWindow {
+		t.Errorf("%d payments are reserved", r.in.Early)
 	}
 }
 
@@ -147,7 +152,7 @@ func TestAGapSaysNothingOfOtherOrphansWithItsNumbers(t *testing.T) {
 	}
 }
 
-func TestALaterCarryBringsNoWaitForOrphansThatWereDeletedBeforeIt(t *testing.T) {
+func TestALaterCarryLetsNoRivalInBehindOrphansThatWereDeletedBeforeIt(t *testing.T) {
 	r := newRig(t)
 	headers, offer := r.part(40, false)
 	r.learn(headers, false)
@@ -166,39 +171,26 @@ func TestALaterCarryBringsNoWaitForOrphansThatWereDeletedBeforeIt(t *testing.T) 
 			t.Fatal("a rival could enter")
 		}
 	}
-	if asked := r.asked(wire.WantOrphan); len(asked) != 1 || asked[0].Want.ID != headers[39].ID() {
-		t.Errorf("it asked for %v", asked)
+	if r.supply(1, headers); len(r.reserves) != 1 || r.reserves[0].Header != headers[39] {
+		t.Errorf("it has reserved %d batches", len(r.reserves))
 	}
 }
 
-// waitAfterRestart is how long a holder takes to read its orphans, once it has pruned the carried ones before them.
-func waitAfterRestart(t *testing.T, firstIsSettled bool) (waited time.Duration) {
+// The holder has pruned the carried batches before its orphans, and can't tell them from a hole.
+func TestARestartedHolderReservesItsOrphansAtOnce(t *testing.T) {
 	r := newRig(t)
 	r.in.Head.Carrying = false
 	r.commit(chain.BatchRef{ID: chain.Hash{9}, Seq: r.base.Tip.Seq + 1})
 	headers, cert := r.run(6, 1)
-	if r.learn(headers[3:], true); firstIsSettled {
-		r.in.Settled = map[chain.Hash]chain.BatchHeader{headers[2].ID(): headers[2]}
-	}
+	r.learn(headers[3:], true)
+	r.in.Oldest = headers[5].Seq
 	r.Keep(cert)
-	for r.step(); len(r.feed) == 0 && waited < time.Minute; waited += time.Second {
-		r.idle(1)
+	r.step()
+	if r.step(); len(r.reserves) != 3 || !r.Fallback().Guards || r.Report(false, false).Serves.To != headers[5].Seq {
+		t.Errorf("it has reserved %d batches, demands %+v and serves %v", len(r.reserves), r.Fallback(), r.Report(false, false).Serves)
 	}
-	return waited
-}
-
-func TestARestartedHolderWaitsForNothingBelowASettledOrphan(t *testing.T) {
-	if waited := waitAfterRestart(t, true); waited > 0 {
-		t.Errorf("it waited %s", waited)
-	}
-}
-
-func TestOpenARestartedHolderTakesPrunedCarriedBatchesForAHole(t *testing.T) {
-	var wrong error
-	if waited := waitAfterRestart(t, false); waited > 0 {
-		wrong = fmt.Errorf("it waited %s", waited)
-	}
-	openbug.Expect(t, wrong)
+	r.idle(int(holeWait/time.Second) + 1)
+	r.expectFed(headers[3:5], "after the wait")
 }
 
 // A node that voted on a loan stores batches whose parents it never had. Those may bring the money that they spend.

@@ -19,7 +19,7 @@ func (m *Machine) Spared() map[chain.Hash]bool {
 
 // SettledAfter returns the fallback's batches, if a block above a height may have settled any of their payments.
 func (m *Machine) SettledAfter(height chain.Height) map[chain.Hash]bool {
-	if m.fallback.settledBy <= height {
+	if m.fallback.outcomes.settledBy <= height {
 		return nil
 	}
 	batches := map[chain.Hash]bool{}

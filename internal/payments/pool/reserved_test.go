@@ -1,0 +1,61 @@
+package pool
+
+import (
+	"testing"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/payments/ledger"
+)
+
+func (r *rig) wrongs(payments ...chain.Payment) bool {
+	batch := &chain.Batch{}
+	for i := range payments {
+		batch.Body = chain.AppendEntry(batch.Body, &payments[i], true)
+	}
+	wrongs, _ := r.CompareWithOwed(batch)
+	return wrongs
+}
+
+func TestANonceThatAnOwedPaymentWaitsForGoesToNoRival(t *testing.T) {
+	owed := pay(1, 1)
+	for name, keep := range map[string]func(*rig){
+		"behind a nonce": func(r *rig) { r.Reinclude(0, []chain.Payment{owed}) },
+		"behind a hole":  func(r *rig) { r.Reserve(0, chain.Hash{1}, []chain.Payment{owed}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, roomy)
+			keep(r)
+			posted := []chain.Payment{pay(1, 0), rival(owed), pay(2, 0)}
+			if !r.wrongs(posted...) || r.wrongs(pay(1, 0), owed) || r.wrongs(pay(2, 0)) {
+				t.Error("a voter must refuse the rival, and nothing else")
+			}
+			lineup := r.NewLineup(0, 10, usualRation)
+			lineup.Add(ledger.Lot{Payments: posted})
+			expect(t, lineup.Take(), pay(1, 0), pay(2, 0))
+			r.hand(0, posted...)
+			expect(t, r.cut(0, 10), pay(1, 0), pay(2, 0))
+		})
+	}
+}
+
+func TestAReservedPaymentEntersOnlyOnceItIsReleased(t *testing.T) {
+	r := newRig(t, roomy)
+	r.block(0, pay(1, 0))
+	r.Reserve(0, chain.Hash{1}, []chain.Payment{pay(2, 0)})
+	if open := r.Reserve(0, chain.Hash{2}, run(1, 0, 2)); open != 1 || r.OwedEarly() != 2 || r.Owed() != 0 {
+		t.Fatalf("%d are open, %d early and %d ready", open, r.OwedEarly(), r.Owed())
+	}
+	r.Reinclude(0, r.Release(chain.Hash{1}))
+	owed, _ := r.Select(0, 10, 0, usualRation, nil)
+	expect(t, owed, pay(2, 0))
+}
+
+func TestARivalIsSpreadOnceTheReservationEnds(t *testing.T) {
+	r := newRig(t, roomy)
+	r.Reserve(0, chain.Hash{1}, []chain.Payment{pay(1, 0)})
+	r.hand(0, rival(pay(1, 0)))
+	expect(t, r.cut(0, 10))
+	r.ForgetEarly(0)
+	r.block(0)
+	expect(t, r.cut(0, 10), rival(pay(1, 0)))
+}
