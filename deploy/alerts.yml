@@ -37,7 +37,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: The new fork is still not anchored.
+          summary: A reset has still not ended.
           runbook: docs/runbook.md#a-reset-happened
       - alert: KestrelLeaverStillNeeded
         expr: kestrel_warning{code="still_needed"} == 1

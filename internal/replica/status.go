@@ -18,6 +18,10 @@ type Status struct {
 	// Waiting says what keeps the node from being ready or voting.
 	Waiting    string `json:"waiting,omitempty"`
 	Recovering bool   `json:"recovering"`
+	// Rejoining says that since it started the node has not been ready, or has been a validator that does not vote.
+	Rejoining bool `json:"rejoining"`
+	// Reincluding says that payments which a reset revoked are still being read, or are ready to enter a batch.
+	Reincluding bool `json:"reincluding"`
 	// StillNeeded says that the node has left the set, and must not stop yet. MayStop says that it has left, and may.
 	StillNeeded bool `json:"still_needed"`
 	MayStop     bool `json:"may_stop"`
@@ -110,6 +114,7 @@ func (r *Replica) Status() Status {
 		Registrations: r.anchor.Registrations(), Included: r.chain.Head().Cursor, Anchored: checkpoint.Cursor,
 		Deadline: r.anchor.NextDeadline(), Counters: r.counters,
 	}
+	s.Rejoining, s.Reincluding = !r.start.Rejoined(), r.orphans.Reincludes()
 	s.MayStop = r.chainIsOpen() && !set.Has(r.self) && !s.StillNeeded && r.hasLeft()
 	r.describeStartUp(&s)
 	for _, p := range r.net.Connected() {

@@ -152,7 +152,8 @@ func TestOrphansWhoseParentIsUnknownLetNoRivalIn(t *testing.T) {
 			return true
 		})
 		b.holder.start()
-		w.runFor(3 * time.Second)
+		w.within(3*time.Second, "a validator says that the reset is not over", func() bool { return statusOf(w.nodes[4]).Reincluding })
+		w.runFor(2 * time.Second)
 		b.fillThenRival()
 		b.expectNoRivalWins()
 	})

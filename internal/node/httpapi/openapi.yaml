@@ -558,7 +558,7 @@ paths:
     get:
       operationId: getReadiness
       summary: 200 unless the node has a warning that makes it unfit for clients, else 503
-      description: The first line is `ok`, and each further line is a warning.
+      description: After a start, a validator also gives 503 until it votes again. The first line is `ok`, and each further line is a warning.
       responses:
         "200": {$ref: "#/components/responses/Text"}
         default: {$ref: "#/components/responses/Failure"}
@@ -935,6 +935,8 @@ components:
         cut_off: {type: boolean}
         waiting: {type: string, description: What keeps the node from being ready or voting.}
         recovering: {type: boolean, description: The validator lost its signing record and sits out.}
+        rejoining: {type: boolean, description: "Since it started, the node has not been ready, or has had a seat and not been free to vote."}
+        reincluding: {type: boolean, description: "Payments that a reset revoked are still being read, or are ready to enter a batch."}
         still_needed: {type: boolean, description: "The node has left the set, and must not stop yet."}
         may_stop: {type: boolean, description: "The node has left the set, and the validators have all that it held."}
         fork: {type: integer}

@@ -12,7 +12,7 @@ import (
 type Warning struct {
 	Code    string `json:"code"`
 	Message string `json:"message"`
-	// Unfit says that the fault is this node's alone, and that clients are better served by another.
+	// Unfit says that the fault is this node's alone, and that clients are better served by another, or that the node is still starting.
 	// A fault of the whole chain never is, or a balancer would drop every node and stop even the reads.
 	Unfit bool `json:"unfit"`
 }
@@ -100,6 +100,19 @@ func (o *Overview) proofsStalled() bool {
 
 func (o *Overview) anchorUnreachable() bool { return o.older(o.AnchorHeard, linkSilence) }
 
+// resetStage says what a reset has still to do, if anything. Until then, only the old set may know of a committed payment.
+func (o *Overview) resetStage() string {
+	switch {
+	case o.Checkpoint.Fork < o.Fork:
+		return "is not anchored yet"
+	case o.Carry != nil:
+		return "is still carrying the payments of the discarded blocks"
+	case o.Reincluding:
+		return "is still re-including the payments of the discarded blocks"
+	}
+	return ""
+}
+
 func (o *Overview) judgeAnchoring(v verdict) {
 	// A healthy cluster anchors a registration in seconds, but it may have come at the very end of its own epoch.
 	epoch := time.Duration(o.EpochLength) * time.Millisecond
@@ -109,7 +122,7 @@ func (o *Overview) judgeAnchoring(v verdict) {
 	if o.Now > o.Deadline {
 		when = "as soon as the anchor ends the epoch"
 	}
-	v.warn(o.Checkpoint.Fork < o.Fork, "resetting", "A reset is under way: fork %d is not anchored yet.", o.Fork)
+	v.warn(o.resetStage() != "", "resetting", "A reset is under way: fork %d %s.", o.Fork, o.resetStage())
 	v.warn(late, "deadline_near",
 		"A reset is coming %s, unless a proof anchors the waiting registrations first. It would roll back every block after %d.",
 		when, o.Checkpoint.Height)
@@ -126,7 +139,7 @@ func (o *Overview) judgeAnchoring(v verdict) {
 }
 
 func (o *Overview) judgeNode(v verdict) {
-	v.warnUnfit(o.Waiting != "" || !o.Ready, !o.Ready, "waiting", "The node is waiting for %s.", o.waitingFor())
+	v.warnUnfit(o.Waiting != "" || !o.Ready, !o.Ready || o.Rejoining, "waiting", "The node is waiting for %s.", o.waitingFor())
 	// One peer may lie, so its word only explains why a node has too few links.
 	v.warn(o.KeyInUse && (!o.Ready || o.CutOff), "key_in_use",
 		"Peers refuse this node, because another process is running with its key. Stop one of the two.")

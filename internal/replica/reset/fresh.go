@@ -31,6 +31,11 @@ func (m *Machine) Fallback() Fallback {
 	}
 }
 
+// Reincludes reports that the fallback has payments for the next batch, or that it can get more orphans to read.
+func (m *Machine) Reincludes() bool {
+	return !m.carrying() && (m.in.Owed > 0 || m.fallback.awaits())
+}
+
 // BatchLimit returns the most payments that the fallback lets the next fresh batch hold.
 func (m *Machine) BatchLimit() int {
 	if demands := m.Fallback(); demands.Only || demands.Hurry {

@@ -21,6 +21,7 @@ type readiness struct {
 	final      chain.Height
 	knowsFinal bool
 	caughtUp   bool
+	rejoined   bool
 	// highest and highestFork are no lower than any peer's, and save looking at them all.
 	highest     chain.Height
 	highestFork chain.Fork

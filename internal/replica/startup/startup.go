@@ -228,7 +228,14 @@ func (m *Machine) Publish(v *View) {
 		Voting: m.MaySign(v.Fork, v.Head.Height+1, v.Last.Position) && v.Set.Has(m.cfg.Self),
 		CutOff: m.contact.cutOff,
 	}
+	if m.state.Ready && (m.state.Voting || !v.Set.Has(m.cfg.Self)) {
+		m.readiness.rejoined = true
+	}
 }
+
+// Rejoined reports that the node has been ready since it started, and free to vote if it then had a seat.
+// Until then the chain still does without it, so a rolling restart must not take the next validator away.
+func (m *Machine) Rejoined() bool { return m.readiness.rejoined }
 
 // State returns what was last published.
 func (m *Machine) State() State { return m.state }
