@@ -106,7 +106,10 @@ func (r *reach) awaitsBriefing(q quorum) bool {
 	return r.notices.holdsAnyBefore(due) || (r.Clock.Now() < due && (r.forgot || slices.ContainsFunc(r.Peers.Connected(), warnsOfVoids)))
 }
 
-func warnsOfVoids(p *peers.Peer) bool { return p == nil || !p.HasStatus || p.Status.VoidsMayWait }
+// warnsOfVoids waits for a validator's first status, but not for a guest's, since a program that only listens never sends one.
+func warnsOfVoids(p *peers.Peer) bool {
+	return p == nil || p.Status.VoidsMayWait || (!p.HasStatus && !p.Guest())
+}
 
 // NoteRestart says that this node has run before, and so may have held voids.
 func (o *Owner) NoteRestart() { o.reach.forgot = true }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/replica/peers/peerstest"
 )
 
 func voidOf(p chain.Payment) chain.Payment {
@@ -81,5 +82,17 @@ func TestAProposerTakesNoOldOfferInALargeCancel(t *testing.T) {
 	r.lastPart()
 	if got := r.execute(r.follow(nil)); !slices.Equal(got, []chain.Payment{pay(1, 0)}) {
 		t.Errorf("the batch has %d payments, want only the fresh one", len(got))
+	}
+}
+
+func TestAGuestThatSaysNothingMakesNobodyWaitForVoids(t *testing.T) {
+	const validator, guest = 3, 99
+	for silent, waits := range map[int]bool{validator: true, guest: false} {
+		r := newRig(100, 100, 100, 100)
+		r.Down(peerstest.Key(silent))
+		r.Up(peerstest.Key(silent), false)
+		if r.Owner.Spreads() == waits {
+			t.Errorf("with no status from node %d, it spreads: %t", silent, waits)
+		}
 	}
 }
