@@ -138,7 +138,8 @@ func (q *backlog) beyond(holes map[chain.Fork]*parted, gives func(*parted) bool)
 			continue
 		}
 		if hole := holes[b.fork]; hole == nil || !gives(hole) {
-			if batches = append(batches, b); len(batches) == firstWindow {
+			batches = append(batches, b)
+			if len(batches) == firstWindow {
 				break
 			}
 		}

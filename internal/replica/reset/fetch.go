@@ -122,7 +122,8 @@ func (m *Machine) fetchInOrder(servers []*peer) {
 	f := &m.fallback
 	offered := func(b *parted) bool { return b.checking > 0 || len(serving(servers, b)) > 0 }
 	for b, paymentsAhead := range f.inOrder(min(firstWindow+f.arrived, fetchWindow), offered) {
-		if f.supply = flowing; b.stage == lacked && b.checking == 0 {
+		f.supply = flowing
+		if b.stage == lacked && b.checking == 0 {
 			m.fetchBatch(b, serving(servers, b), paymentsAhead)
 		}
 	}
@@ -135,7 +136,8 @@ func (m *Machine) fetchAhead(servers []*peer) {
 	var wanted []*parted
 	for _, p := range servers {
 		for _, b := range f.beyond(holes, p.gives) {
-			if sources[b] = append(sources[b], p); len(sources[b]) == 1 {
+			sources[b] = append(sources[b], p)
+			if len(sources[b]) == 1 {
 				wanted = append(wanted, b)
 			}
 		}

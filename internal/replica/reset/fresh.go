@@ -71,7 +71,8 @@ func (m *Machine) JudgeFresh(at chain.Position, compare func() (Comparison, bool
 }
 
 func (m *Machine) refuse(at chain.Position) Verdict {
-	if m.fallback.refusals.add(at); m.givesWay() {
+	m.fallback.refusals.add(at)
+	if m.givesWay() {
 		return Accept
 	}
 	return Refuse
