@@ -178,7 +178,7 @@ func (stuckLedger) Validators() []replica.Voter {
 
 func (r stuckLedger) Status() replica.Status {
 	s := r.testReplica.Status()
-	s.Height, s.HeadHeight, s.Overdue, s.TotalStake = 10, 90, r.overdue, 1
+	s.Height, s.HeadHeight, s.Overdue, s.TotalStake, s.Carry = 10, 90, r.overdue, 1, nil
 	return s
 }
 
