@@ -42,25 +42,10 @@ type attempt struct {
 // A bulkBody is payments in their binary form, which is posted as it is.
 type bulkBody []byte
 
-// smallestPost is about 10 KB.
-const smallestPost = 64
-
-// resizePosts fits the next posts to the uplink, since a node waits only so long for a body. It reports whether they shrink.
-func (c *Client) resizePosts(payments int, took time.Duration) bool {
-	if took >= c.patience && payments > smallestPost {
-		c.postSize.Store(int64(max(payments/4, smallestPost)))
-		return true
-	}
-	if took < c.patience/3 {
-		c.postSize.CompareAndSwap(int64(payments), int64(min(2*payments, api.MaxBulkPayments)))
-	}
-	return false
-}
-
 // postAll returns one node's answer to each payment.
 func (c *Client) postAll(ctx context.Context, node string, postings []posting) (all []api.Outcome, err error) {
-	for len(all) < len(postings) {
-		part, began := postings[len(all):min(len(all)+int(c.postSize.Load()), len(postings))], time.Now()
+	for most := len(postings); len(all) < len(postings); {
+		part, began := postings[len(all):min(len(all)+min(most, c.posts.at(node)), len(postings))], time.Now()
 		body := make(bulkBody, 0, len(part)*chain.PaymentSize)
 		for _, p := range part {
 			body = p.payment.Append(body)
@@ -72,7 +57,11 @@ func (c *Client) postAll(ctx context.Context, node string, postings []posting) (
 			pruned = slices.ContainsFunc(answer.Refused, func(r api.BulkRefusal) bool { return r.Error != nil && r.Error.Code == api.CodeNonceUsed })
 			return covers, pruned && c.depths.mixed(node) // the body is too large to probe with
 		})
-		if c.resizePosts(len(part), time.Since(began)) && hasCode(err, api.CodeBadRequest) {
+		if c.posts.tooLarge(node, len(part), err) {
+			most = len(part) / 2
+			continue
+		}
+		if c.posts.timed(len(part), time.Since(began), c.patience) && hasCode(err, api.CodeBadRequest) {
 			err = plain(err) // the node gave up on the body, and a smaller one may arrive
 		}
 		if busy := overload(err); busy != nil { // so that its advice is read, and the parts before it are proven

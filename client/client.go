@@ -70,8 +70,7 @@ type shared struct {
 	proven proven
 	walks  walks
 	rows   provedRows
-	// postSize is the most payments that one post carries.
-	postSize atomic.Int64
+	posts  postSizes
 }
 
 // anchorCalls are those of a remote.Client.
@@ -117,7 +116,7 @@ func New(cfg Config) (*Client, error) {
 		walks:    walks{byTip: map[chain.BatchRef]*walk{}},
 		rows:     provedRows{most: rowsKept},
 	}
-	c.postSize.Store(api.MaxBulkPayments)
+	c.posts.uplink.Store(api.MaxBulkPayments)
 	return c, nil
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/ask"
 	"harbor.example/kestrel/internal/genesis"
 )
 
@@ -92,8 +93,9 @@ func (c *Client) judge(response *http.Response) (api.Coverage, error) {
 		refusal := api.WrongChain(covers.ChainID, c.ChainID())
 		refusal.Message += genesis.Respelled(c.genesis, covers.ChainID)
 		return covers, refusal
-	case response.StatusCode != http.StatusOK && (decode(response, &failure) != nil || failure.Error == nil):
-		return covers, fmt.Errorf("HTTP status %d", response.StatusCode)
+	case err != nil && response.StatusCode == http.StatusRequestEntityTooLarge,
+		response.StatusCode != http.StatusOK && (decode(response, &failure) != nil || failure.Error == nil):
+		return covers, ask.Status(response.StatusCode)
 	case err != nil && (failure.Error == nil || !failure.Error.Temporary()):
 		return covers, fmt.Errorf("its answer has no %s header; is it a Kestrel node of this version?", api.CoverageHeader)
 	case failure.Error == nil:

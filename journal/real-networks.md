@@ -20,3 +20,32 @@ On a virtual clock, a freeze at any moment of an open poll is noticed within 0.9
 A list is one string with commas. That keeps the type of `client.Config.Anchor` and of `anchor.url`, so released programs and settings work unchanged.
 
 A repeated registration is refused with `wrong_nonce`. The anchor could answer it with its first place instead, but it keeps no index from keys to registrations, and a replay is documented as refused. So the client reads the tail of the log, which also covers an answer that a gateway lost.
+
+## Names
+
+`net.Dialer.Timeout` covers the look-up, and a resolver waits 5 s before it asks its second nameserver. With the first one down, no wallet paid in 60 s, and restarted validators never linked again. Longer timeouts would also have worked for the wallet, but a peer's dial is short on purpose, so that a healed partition sees a SYN each second. So the look-up now runs outside the timeout, outlives its caller, and keeps its last answer. On real processes with a dead first nameserver, `wallet pay` then took about 6 s, `wallet balance` 5.5 s, and a restarted validator was ready in 5 s.
+
+Package net gives each address of one family at least 2 s, so a dial of 2 s never got past a dead first address. The dialer races them, a quarter of a second apart.
+
+**Not mended: the TypeScript client under Node.** With the same fault, three calls each gave up after 60 s. We tried one request to `/healthz` that outlives the call and leaves a connection in the pool. All three calls still gave up. The likely cause is that Node runs only two look-ups at once, so the abandoned ones queue faster than they end. Holding requests back until that connection exists, or a patience that grows, would slow every browser's return from a silent outage, so neither was built. With `patienceMs` at 12,000 a payment became final in 27 s, and the known issue says to set that.
+
+## Connections that die in silence
+
+A small event never fills a socket's buffer, so a write deadline never fired, and 1,024 vanished clients held every stream for 941 s. `TCP_USER_TIMEOUT` on the listener is inherited by each connection, so it costs no system call for an accept. A newcomer is now served after about half a minute. Ending each stream after some minutes would work on any system, but costs every live client a reconnection.
+
+The archive's transport and `status` spoke HTTP/2 to an HTTPS gateway. A cancelled HTTP/2 call leaves its connection in use, so a dead one fails every call until the kernel gives up. HTTP/2's pings would find that out in tens of seconds. HTTP/1.1 does so with the first call, so all calls use it.
+
+## A gateway's limits
+
+The payroll fetches 64 proofs at once. One refusal cancelled the rest, and it posted everything again with no pause. The cure is in the transport, so that it holds for any caller: each refusal doubles a gap between calls to that host, and the gap halves every 2 s.
+
+A payroll of 600 rows behind a limit of 200 calls a second, one run each on a shared machine:
+
+| The gateway refuses with | Before: served, refused, time | After |
+|---|---|---|
+| 429 | 2,954, 10,059, 27 s | 607, 24, 3.7 s |
+| 503 | 3,776, 11,269, 35 s | 633, 45, 4.0 s |
+
+A 503 may also mean that the server is down, and a gap that grew during an outage would slow the return from it. So a 503 widens the gap only if some call has got through since the last one did. Kestrel's own 429s are left alone, because each is about one payment or one kind of call.
+
+`Expect: 100-continue` would let a gateway refuse a large body before it is sent, but costs every large post a round trip. Posts halve after a 413 instead.

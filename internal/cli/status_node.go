@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -13,6 +14,8 @@ import (
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/node/httpapi"
 )
+
+const nodePatience = 10 * time.Second
 
 var nodeClient = dial.HTTP()
 
@@ -61,5 +64,7 @@ func (c *statusCommand) node() (asked askedNode, err error) {
 }
 
 func (n askedNode) get(ctx context.Context, path string, into any) error {
+	ctx, cancel := context.WithTimeout(ctx, nodePatience)
+	defer cancel()
 	return ask.Get(ctx, nodeClient, n.url+path, chain.Hash{}, ask.JSON(into, 8<<20))
 }

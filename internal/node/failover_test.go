@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/client"
 	"harbor.example/kestrel/internal/base/must"
@@ -34,6 +36,27 @@ func (c *cluster) newDoor() *door {
 	return d
 }
 
+func TestAnotherChainsAnchorInTheListIsPassedOver(t *testing.T) {
+	c, other := newCluster(t, 1, 0), newCluster(t, 1, 0)
+	list := other.plan.AnchorURL() + "," + c.plan.AnchorURL()
+	c.homes[0].Config.Anchor.URL = list
+	other.startAnchor()
+	c.startAnchor()
+	c.start(0)
+	await(c, 0, "/v1/status", voting)
+	await(c, 0, c.pay(0, 0), final)
+	c.proveAnAccount(list)
+}
+
+func (c *cluster) proveAnAccount(anchors string) {
+	wallet := must.Get(client.New(client.Config{Genesis: c.plan.Genesis, Anchor: anchors, Nodes: []string{c.homes[0].Config.API.Listen}}))
+	defer wallet.Close()
+	ctx, cancel := context.WithTimeout(c.Context(), time.Minute)
+	defer cancel()
+	_, err := wallet.ProvenAccount(ctx, c.plan.Genesis.FeeAccount)
+	must.Pass(c, err)
+}
+
 func TestANodeAndAWalletGoOnAtTheNextMemberOfTheAnchor(t *testing.T) {
 	c := newCluster(t, 1, 0)
 	killed, frozen, last := c.newDoor(), c.newDoor(), c.newDoor()
@@ -49,8 +72,5 @@ func TestANodeAndAWalletGoOnAtTheNextMemberOfTheAnchor(t *testing.T) {
 	await(c, 0, c.pay(0, 1), final)
 	frozen.frozen.Store(true)
 	await(c, 0, c.pay(0, 2), final)
-
-	wallet := must.Get(client.New(client.Config{Genesis: c.plan.Genesis, Anchor: list, Nodes: []string{c.homes[0].Config.API.Listen}}))
-	defer wallet.Close()
-	must.Get(wallet.ProvenAccount(t.Context(), c.plan.Genesis.FeeAccount))
+	c.proveAnAccount(list)
 }

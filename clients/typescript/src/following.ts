@@ -10,10 +10,10 @@ import type { Node } from "./node.js";
 import { type Entry, move, samePayment } from "./orders.js";
 import type { Outcome, Proven } from "./proof.js";
 import { recall } from "./recall.js";
-import { type Firmness, isSettled, post, prove, Wait } from "./receipts.js";
+import { type Firmness, holdOf, isSettled, prove, Wait } from "./receipts.js";
 import type { Hex, Payment } from "./shapes.js";
 import { findUser, learnUsers, survey } from "./survey.js";
-import { Answers, maxPosted, Shield, voidOf } from "./voids.js";
+import { Answer, maxPosted, Shield, voidOf } from "./voids.js";
 
 /** How long a payment waits behind one that was signed and never sent, before that nonce is voided. */
 const signedGraceMs = 10_000;
@@ -187,7 +187,7 @@ export class Following {
       .sort((a, b) => Number(a.nonce - b.nonce))
       .slice(0, maxPosted);
     if (!posted.length) return false;
-    const { said } = await post(chain, node, posted, Answers, signal);
+    const said = await node.postAll(posted, Answer, signal, holdOf(chain));
     const dropped = posted.filter((_, i) => v.is(v.object({ status: v.literal("dropped") }), said[i]));
     for (const payment of dropped) {
       const { proven } = await prove(chain, node, paymentID(chain.genesis.chainID, payment), signal);

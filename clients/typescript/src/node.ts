@@ -1,6 +1,7 @@
+import * as v from "valibot";
 import { ensure, Refusal } from "./errors.js";
 import { request, staysInPatiences, textOf, within } from "./http.js";
-import { Failure, fromJSON, type Hex, type Shape } from "./shapes.js";
+import { Failure, fromJSON, type Hex, type Payment, type Shape, toJSON } from "./shapes.js";
 
 /** How much of the chain a node had when it answered. */
 export interface Covers {
@@ -13,7 +14,10 @@ export interface Covers {
 
 export const cutOff = "it is cut off from the validators, so what it knows may be stale";
 
+const tooLarge = 413;
 const tooManyRequests = 429;
+/** No gateway is taken to refuse a post of so few payments, unless it says so. */
+const smallestGuess = 32;
 const longestRestMs = 30_000;
 /** How much of a post a slow link is expected to carry in one patience, during which nothing comes back. */
 const uploadPerPatience = 128 << 10;
@@ -29,7 +33,9 @@ export class Node {
   /** What must be added to performance.now() to get the node's time. Unlike the device's clock, that never jumps. */
   #clock: { least: number; most: number } | undefined;
   /** Until when a busy node wants no posts, and no reads. */
-  readonly #busy = new Map<boolean, { until: number; refusal: Refusal }>();
+  readonly #busy = new Map<boolean, { until: number; refusal: Error }>();
+  /** The most payments to put in one post, once its gateway has answered 413. */
+  #mostPosted = Number.POSITIVE_INFINITY;
 
   constructor(
     readonly url: string,
@@ -56,6 +62,27 @@ export class Node {
     );
   }
 
+  /** Returns an answer to each payment, from as many posts as a limit on bodies calls for. */
+  async postAll<T>(payments: Payment[], shape: Shape<T>, signal: AbortSignal, heldMs: number): Promise<T[]> {
+    const answers: T[] = [];
+    for (let most = this.#mostPosted; answers.length < payments.length; ) {
+      const part = payments.slice(answers.length, answers.length + most);
+      try {
+        const { said } = await this.ask("/v1/payments", v.array(shape), signal, { body: toJSON(part), heldMs });
+        ensure(said.length === part.length, "it answered for other payments");
+        answers.push(...said);
+      } catch (error) {
+        // A browser hides a gateway's 413, which has no CORS header, behind the TypeError of any failed request.
+        const mayFit =
+          error instanceof TypeError ? part.length > smallestGuess : (error as Error).cause === tooLarge && part.length > 1;
+        if (!mayFit) throw error;
+        most = Math.floor(part.length / 2);
+        if (!(error instanceof TypeError)) this.#mostPosted = most;
+      }
+    }
+    return answers;
+  }
+
   /** Returns an answer whose body is unread, if it is a success. */
   async open(path: string, signal: AbortSignal, body?: string): Promise<{ response: Response; covers: Covers }> {
     const busy = this.#busy.get(!!body);
@@ -63,7 +90,7 @@ export class Node {
     const response = await this.#request(path, signal, body);
     const [, chainID, fork = 0, first = 0, final = 0, height = 0, isCutOff] =
       coversForm.exec(response.headers.get("Kestrel-Covers") ?? "") ?? [];
-    ensure(chainID, `HTTP status ${response.status}, with no Kestrel-Covers header`);
+    if (!chainID) throw this.#fromGateway(response);
     if (chainID !== this.chainID) throw new Refusal("wrong_chain", `it is a node of chain ${chainID}, not ${this.chainID}`);
     const covers = {
       fork: BigInt(fork),
@@ -79,6 +106,15 @@ export class Node {
     const until = performance.now() + Math.min(Number(retry_after_ms), longestRestMs);
     if (response.status === tooManyRequests) this.#busy.set(!!body, { until, refusal });
     throw refusal;
+  }
+
+  /** Returns the error for an answer that is not the node's own. After a 429, nothing is sent for as long as it asks. */
+  #fromGateway({ status, headers }: Response): Error {
+    const refusal = new Error(`HTTP status ${status}, with no Kestrel-Covers header`, { cause: status });
+    if (status !== tooManyRequests) return refusal;
+    const until = performance.now() + Math.min(1000 * (Number(headers.get("Retry-After")) || 1), longestRestMs);
+    for (const posts of [true, false]) this.#busy.set(posts, { until, refusal });
+    return refusal;
   }
 
   async #request(path: string, signal: AbortSignal, body?: string): Promise<Response> {

@@ -7,7 +7,7 @@ import { retry } from "./failover.js";
 import { sleep } from "./http.js";
 import { cutOff, type Node } from "./node.js";
 import { type Outcome, type Proven, verifyProof } from "./proof.js";
-import { Anything, type Hex, type Payment, Proof, Receipt, type Shape, type Status, toJSON } from "./shapes.js";
+import { Anything, type Hex, type Payment, Proof, Receipt, type Status, toJSON } from "./shapes.js";
 
 /** How sure an outcome must be. Committed also ends at failed, and final at dropped. */
 export type Firmness = "committed" | "final";
@@ -22,11 +22,8 @@ export function checkFirmness(want: Firmness): void {
   if (want !== "committed" && want !== "final") throw new TypeError(`can't wait for ${want}; want committed or final`);
 }
 
-/** Posts one payment or many. A node may hold a new sender's for three blocks. */
-export function post<T>(chain: Chain, node: Node, payments: Payment | Payment[], shape: Shape<T>, signal: AbortSignal) {
-  const heldMs = Math.min(Math.max(3 * chain.genesis.blockIntervalMs, 1000), 20_000);
-  return node.ask("/v1/payments", shape, signal, { body: toJSON(payments), heldMs });
-}
+/** A node may hold a new sender's payment for three blocks. */
+export const holdOf = (chain: Chain) => Math.min(Math.max(3 * chain.genesis.blockIntervalMs, 1000), 20_000);
 
 /** Gets a proof from one node and checks it. It is outdated if the anchor has passed its batch, so a firmer one exists. */
 export async function prove(chain: Chain, node: Node, id: Hex, signal: AbortSignal) {
@@ -128,7 +125,7 @@ export class Wait {
     await this.wish.beforePost?.(node, this.#waitsFor);
     this.signal.throwIfAborted();
     try {
-      await post(this.chain, node, this.wish.payment, Anything, this.signal);
+      await node.ask("/v1/payments", Anything, this.signal, { body: toJSON(this.wish.payment), heldMs: holdOf(this.chain) });
       this.#taken = true;
     } catch (error) {
       this.#taken ||= !(error instanceof Refusal);

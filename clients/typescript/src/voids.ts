@@ -11,12 +11,12 @@ import { paymentID } from "./hashes.js";
 import { orGiveUp, sleep, within } from "./http.js";
 import type { Node } from "./node.js";
 import { isLive } from "./orders.js";
-import { post } from "./receipts.js";
+import { holdOf } from "./receipts.js";
 import { Failure, max, type Payment, Receipt } from "./shapes.js";
 import { survey } from "./survey.js";
 
 export const maxPosted = 1000;
-export const Answers = v.array(v.union([Failure, Receipt]));
+export const Answer = v.union([Failure, Receipt]);
 
 /** For how long nodes are taken to still hold a void. */
 const spreadLastsMs = 30_000;
@@ -122,12 +122,12 @@ export class Shield {
       voids.push(...[await voidOf(this.desk, payment.nonce, signal)].filter((p) => !!p));
     if (!voids.length) return false;
     const offer = async (node: Node) => {
-      const { said } = await post(chain, node, voids, Answers, signal);
+      const said = await node.postAll(voids, Answer, signal, holdOf(chain));
       // Those two refusals rule out the payment too.
       const [refusal] = said
         .filter((answer) => "error" in answer)
         .filter(({ error }) => !/^(nonce_used|unknown_sender)$/.test(error.code));
-      ensure(!refusal && said.length === voids.length, refusal?.error.message ?? "it answered for other payments");
+      if (refusal) throw new Error(refusal.error.message);
       return [];
     };
     const answers = await Promise.all(

@@ -18,8 +18,9 @@ type fault func(w http.ResponseWriter, r *http.Request) bool
 
 // A gate passes everything on to a real server, but for what its fault takes.
 type gate struct {
-	url   string
-	fault atomic.Value
+	url     string
+	handler http.Handler
+	fault   atomic.Value
 }
 
 func newGate(t *testing.T, behind string) *gate {
@@ -35,7 +36,7 @@ func newGate(t *testing.T, behind string) *gate {
 		server.CloseClientConnections()
 		server.Close()
 	})
-	g.url = server.URL
+	g.url, g.handler = server.URL, server.Config.Handler
 	return g
 }
 

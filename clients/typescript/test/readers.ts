@@ -4,13 +4,15 @@ import { Ancestry } from "../src/ancestry.js";
 import type { Chain } from "../src/chain.js";
 import { ensure } from "../src/errors.js";
 import { events } from "../src/events.js";
+import { retry } from "../src/failover.js";
 import { batchID } from "../src/hashes.js";
 import { sleep } from "../src/http.js";
 import { Node } from "../src/node.js";
-import { Anything, type Batch, toJSON } from "../src/shapes.js";
+import { Anything, type Batch, type Payment, toJSON } from "../src/shapes.js";
 
 const hash = (n: number) => n.toString(16).padStart(64, "0");
 const patienceMs = 1000;
+const headers = { "Kestrel-Covers": `chain=${hash(1)} fork=0 first=1 final=1 height=1 cut_off=false` };
 
 /** Each piece of an answer comes a pause after the last. A stream then stays open. */
 function mockNode(answer: (url: URL) => string[], pauseMs: number, staysOpen = false): Node {
@@ -26,9 +28,7 @@ function mockNode(answer: (url: URL) => string[], pauseMs: number, staysOpen = f
         else if (!staysOpen) stream.close();
       },
     });
-    return new Response(body, {
-      headers: { "Kestrel-Covers": `chain=${hash(1)} fork=0 first=1 final=1 height=1 cut_off=false` },
-    });
+    return new Response(body, { headers });
   };
   Object.assign(globalThis, { fetch });
   return new Node("http://node.invalid", hash(1), patienceMs);
@@ -44,6 +44,33 @@ export const cases: Record<string, (signal: AbortSignal) => Promise<void>> = {
   async "an answer that keeps coming is waited for"(signal) {
     await mockNode(() => [..."[1, 2, 3, 4, 5, 6, 7]"], patienceMs / 10).ask("/", Anything, signal);
     ensure(await fails(mockNode(() => ["["], 0, true).ask("/", Anything, signal)), "a silent node was believed");
+  },
+
+  async "posts shrink to what a gateway lets through"(signal) {
+    const payments = Array.from({ length: 100 }, (_, i) => ({ nonce: BigInt(i) }) as Payment);
+    // A browser hides a refusal that has no CORS header.
+    for (const refuse of [
+      async () => new Response("Too large", { status: 413 }),
+      () => Promise.reject(new TypeError("Failed to fetch")),
+    ]) {
+      const node = mockNode(() => [], 0);
+      let refusals = 0;
+      const fetch = (_: string, { body }: { body: string }) =>
+        JSON.parse(body).length > 30 && ++refusals ? refuse() : new Response(body, { headers });
+      Object.assign(globalThis, { fetch });
+      const said = await node.postAll(payments, Anything, signal, 0);
+      ensure(toJSON(said) === toJSON(payments) && refusals === 2, `${said.length} answers after ${refusals} refusals`);
+    }
+  },
+
+  async "a gateway's 429 is obeyed"(signal) {
+    const node = mockNode(() => [], 0);
+    let calls = 0;
+    Object.assign(globalThis, {
+      fetch: async () => new Response(`${++calls}`, { status: 429, headers: { "Retry-After": "5" } }),
+    });
+    for (let i = 0; i < 10; i++) ensure(await fails(node.ask("/", Anything, signal)), "a 429 was believed");
+    ensure(calls === 1, `${calls} calls were made`);
   },
 
   async "a carry is walked once, from where a failure left it"(signal) {
@@ -86,4 +113,16 @@ export const cases: Record<string, (signal: AbortSignal) => Promise<void>> = {
 const askOnce = (url: string, path: string) =>
   new Node(url, hash(1), patienceMs).ask(path, Anything, new AbortController().signal);
 
-Object.assign(globalThis, { cases, askOnce });
+/** Every request begins with a look-up that takes longer than the patience, as in Node with a dead first nameserver. */
+function askBySlowName(signal: AbortSignal) {
+  const node = mockNode(() => [], 0);
+  const fetch = async (_: string, init: { signal: AbortSignal }) => {
+    await sleep(1.5 * patienceMs, init.signal);
+    init.signal.throwIfAborted();
+    return new Response("[]", { headers });
+  };
+  Object.assign(globalThis, { fetch });
+  return retry(signal, () => node.ask("/v1/status", Anything, signal));
+}
+
+Object.assign(globalThis, { cases, askOnce, askBySlowName });

@@ -45,7 +45,7 @@ func Get(ctx context.Context, client *http.Client, url string, chainID chain.Has
 type Status int
 
 func (s Status) Error() string {
-	return fmt.Sprintf("it answered %d %s", int(s), http.StatusText(int(s)))
+	return fmt.Sprintf("HTTP status %d %s", int(s), http.StatusText(int(s)))
 }
 
 // JSON reads an answer of at most maxBytes, for Get.

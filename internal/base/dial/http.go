@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -46,11 +47,55 @@ func proxyFor(request *http.Request) (*url.URL, error) {
 	return http.ProxyFromEnvironment(request)
 }
 
-type transport struct{ *http.Transport }
+type transport struct {
+	*http.Transport
+	paces sync.Map // from a host to its *pace, once its gateway has refused a call
+}
 
-// RoundTrip drops the idle connections when a kept one stays silent until its call's time is up.
-// What killed it has likely killed them all, and each would cost another call its whole patience.
+// RoundTrip keeps to the rate that a gateway allows. A call that gets the gateway's 429 has not reached the server, so it is sent again.
 func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	for {
+		known, isPaced := t.paces.Load(request.URL.Host)
+		if isPaced {
+			if err := known.(*pace).await(request.Context()); err != nil {
+				if request.Body != nil {
+					request.Body.Close()
+				}
+				return nil, err
+			}
+		}
+		sent := time.Now()
+		response, err := t.send(request)
+		if err != nil || !isGatewaysLimit(response) {
+			if isPaced && err == nil && response.StatusCode < http.StatusInternalServerError {
+				known.(*pace).noteServed()
+			}
+			return response, err
+		}
+		known, _ = t.paces.LoadOrStore(request.URL.Host, newPace())
+		known.(*pace).noteRefused(sent, response)
+		again, canRepeat := rewound(request)
+		if response.StatusCode != http.StatusTooManyRequests || !canRepeat {
+			return response, nil
+		}
+		response.Body.Close()
+		request = again
+	}
+}
+
+func rewound(request *http.Request) (again *http.Request, ok bool) {
+	if request.GetBody == nil {
+		return request, request.Body == nil
+	}
+	body, err := request.GetBody()
+	again = request.Clone(request.Context())
+	again.Body = body
+	return again, err == nil
+}
+
+// send drops the idle connections when a kept one stays silent until its call's time is up.
+// What killed it has likely killed them all, and each would cost another call its whole patience.
+func (t *transport) send(request *http.Request) (*http.Response, error) {
 	var reused atomic.Bool
 	ctx := httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { reused.Store(got.Reused) }})
 	response, err := t.Transport.RoundTrip(request.WithContext(ctx))
