@@ -180,15 +180,19 @@ func TestPaying(t *testing.T) {
 			if !r.URL.Query().Has("since") {
 				return false
 			}
-			refusals.Add(1)
 			w.Header().Set("Access-Control-Allow-Origin", "*")
-			w.WriteHeader(http.StatusGone)
+			if refusals.Add(1) == 1 {
+				w.WriteHeader(http.StatusGone) // as a gateway would
+			} else {
+				api.Refuse(api.CodeGone, "a restore left a gap").Send(w, http.StatusGone)
+			}
 			return true
 		})
-		p.want(balance, "true")
-		if refusals.Load() == 0 {
-			t.Error("the client never named the log that it had seen")
+		p.want(`client.fork().then(() => "asked anew")`, "asked anew")
+		if refusals.Load() != 2 {
+			t.Errorf("the client named the log that it had seen %d times; want once to the gateway, and once to the anchor", refusals.Load())
 		}
+		p.want(balance, "true")
 	})
 
 	run("what has no proof takes two nodes, and a refusal also that none has taken it", func(t *testing.T) {

@@ -101,7 +101,8 @@ func TestALongRetryAfterFailsCallsAtOnceUntilItEnds(t *testing.T) {
 				w.WriteHeader(http.StatusTooManyRequests)
 			}
 		}), time.Now()
-		if get(client, nowhere, time.Hour) == nil || get(client, nowhere, time.Hour) == nil || calls.Load() != 1 || time.Since(began) > time.Second {
+		refused, held := get(client, nowhere, time.Hour), get(client, nowhere, time.Hour)
+		if refused == nil || held == nil || calls.Load() != 1 || time.Since(began) > time.Second {
 			t.Errorf("%d calls took %s", calls.Load(), time.Since(began))
 		}
 		time.Sleep(20 * time.Second)
