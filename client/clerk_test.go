@@ -31,6 +31,9 @@ var monthlyDebts = []terms{{payee, 1, 10}, {payee, 2, 20}, {payee, 3, 30}, {paye
 //   - what was cancelled under a name is not paid under it without a new yes;
 //   - once the faults end, the wallet's advice leads to a month that is paid in full.
 func TestAClerk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	for seed := range *clerkSeeds {
 		tell(t, fmt.Sprint(seed), func(s story) {
 			c := &clerk{story: s, draw: rand.New(rand.NewPCG(seed, 0)), otherDir: s.TempDir(), signedBy: map[chain.Hash]*command{}}

@@ -531,6 +531,9 @@ func (m *model) couldNotSee(id, other chain.Hash) bool {
 }
 
 func TestModel(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	for seed := range uint64(*modelSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

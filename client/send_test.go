@@ -42,6 +42,9 @@ func TestAPaymentIsNotRefusedIfANodeMayHoldIt(t *testing.T) {
 }
 
 func TestANodeThatStallsItsHandshakeKeepsNoSocket(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a real timeout")
+	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must.Pass(t, err)
 	defer listener.Close()

@@ -14,7 +14,7 @@ import (
 
 // A hidden validator's votes go only to the set, so a follower sees the same whether it runs or not. Here it does not.
 func TestOnlyAValidatorSaysThatAHiddenOneIsNotVoting(t *testing.T) {
-	t.Parallel()
+	cluster(t)
 	const validator, hidden, follower = 0, 1, 2
 	dir := t.TempDir()
 	in := func(name ...any) string { return filepath.Join(dir, fmt.Sprint(name...)) }

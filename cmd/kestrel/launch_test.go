@@ -23,7 +23,7 @@ var hexID = regexp.MustCompile(`[0-9a-fA-F]{64}`)
 
 // The third validator hides behind a sentry, and no block commits without it.
 func TestLaunchWithAHiddenValidatorAndPayThroughAReset(t *testing.T) {
-	t.Parallel()
+	cluster(t)
 	const validators, hidden, sentry = 3, 2, 3
 	dir := t.TempDir()
 	in := func(name ...any) string { return filepath.Join(dir, fmt.Sprint(name...)) }

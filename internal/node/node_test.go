@@ -41,6 +41,9 @@ func newCluster(t *testing.T, validators, followers int) *cluster {
 }
 
 func newClusterOf(t *testing.T, validators, followers int, epoch time.Duration) *cluster {
+	if testing.Short() {
+		t.Skip("runs a cluster")
+	}
 	anchor, places, err := testnet.OnFreePorts(validators + followers)
 	must.Do(err)
 	c := &cluster{T: t, plan: must.Get(testnet.NewPlan(testnet.Rules{

@@ -33,6 +33,9 @@ func play(t *testing.T, seeds int) *played {
 }
 
 func TestTheBookOfOrders(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	played := play(t, *seeds)
 	for _, name := range slices.Sorted(maps.Keys(played.Endings)) {

@@ -12,6 +12,7 @@ import (
 // The load is that of scenarios/burst.toml: three fifths of the limit, and twice the limit for 10 s. That leaves a
 // backlog which the spare rate clears in 25 s, or in 33 s with resends held to half the rate.
 func TestABurstIsWorkedOff(t *testing.T) {
+	t.Parallel()
 	needsFaultsTag(t)
 	const recovery, judged, usual = 45 * time.Second, 10 * time.Second, 2 * time.Second
 	for _, c := range []struct{ validators, limit int }{{4, 2000}, {20, 20_000}} {

@@ -99,11 +99,13 @@ func (r cancelRace) restartAllBut(holder *node) {
 }
 
 func TestARestartedQuorumWaitsForAValidatorsCancel(t *testing.T) {
+	t.Parallel()
 	oneVoid.wins(t, func(r cancelRace) { r.restartAllBut(r.others[0]) })
 }
 
 // The owner comes back from a cut as the other validators restart, and a follower redials a second later.
 func TestARestartedQuorumWaitsForAFollowersCancel(t *testing.T) {
+	t.Parallel()
 	cancelCase{seeds: 20, voids: 1, validators: 4, followers: 1}.wins(t, func(r cancelRace) {
 		restarted, holder := r.others[:3], r.others[3]
 		heal := r.cut([]*node{r.owner}, false, true)
@@ -121,6 +123,7 @@ func TestARestartedQuorumWaitsForAFollowersCancel(t *testing.T) {
 }
 
 func TestAnOwnerWaitsForHoldersOutsideItsFirstQuorum(t *testing.T) {
+	t.Parallel()
 	manyVoids.wins(t, func(r cancelRace) {
 		holders := r.nodesWhere(func(n *node) bool { return n != r.owner && r.owns(n) })
 		each(r.others, func(n *node) { r.sever(r.owner, n) })
@@ -159,6 +162,7 @@ func (r cancelRace) stallTheOwner() {
 }
 
 func TestAnOwnerWhoseLinksStalledProposesNothingCancelled(t *testing.T) {
+	t.Parallel()
 	cancelCase{seeds: 60, voids: 1, validators: 4}.wins(t, cancelRace.stallTheOwner)
 }
 
@@ -169,6 +173,7 @@ func TestOpenAStalledRunBeatsALargeCancel(t *testing.T) {
 
 // The owner's links break just after it has cut a run, which has not ended when they come back.
 func TestAnOwnerThatComesBackProposesNoCancelledRun(t *testing.T) {
+	t.Parallel()
 	cancelCase{seeds: 60, voids: 1, validators: 4}.wins(t, func(r cancelRace) {
 		r.runFor(r.dice.span(0, time.Second))
 		heal := r.drop(func(from, to *node, _ *wire.Message) bool { return from == r.owner || to == r.owner })

@@ -8,6 +8,7 @@ import (
 )
 
 func TestEmptyBlocksAreNotProgress(t *testing.T) {
+	t.Parallel()
 	p := quietPlan(0)
 	p.healedFor = 30 * time.Second
 	noWallets(&p) // only the probe's holder then has a payment, and the other proposers' batches get through

@@ -16,6 +16,7 @@ import (
 //
 // In the control the client posts the payments that can commit, and leaves out their rivals.
 func TestRivalsFromAClientHaltTheChain(t *testing.T) {
+	t.Parallel()
 	for _, c := range []rivalry{
 		{name: "control", maxBatch: 8192, senders: 1, each: 30_000, blocks: 3},
 		{name: "max_batch 8192", maxBatch: 8192, senders: 1, each: 30_000, blocks: 3, rivals: true},

@@ -10,6 +10,7 @@ import (
 // No validator is faulty. A client posts other payments to each node, all behind gaps, and they go to their owners. It then
 // posts them all to every node after each block. No fee is paid. In the control each node gets only its first ones again.
 func TestCopiesPostedToTheirOwnersCannotCloseEveryDoor(t *testing.T) {
+	t.Parallel()
 	needsFaultsTag(t)
 	const sendersEach, chainLength, wallets, gap = 40, 500, 200, 100 * time.Millisecond
 	for name, toAll := range map[string]bool{"control": false, "attack": true} {

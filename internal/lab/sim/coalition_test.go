@@ -6,6 +6,7 @@ import (
 )
 
 func TestRegisteringAgainBuysNoLongRunOfTurns(t *testing.T) {
+	t.Parallel()
 	needsFaultsTag(t)
 	bought := 0
 	for seed := range uint64(24) {

@@ -15,6 +15,7 @@ import (
 // get one shard every 250 ms, for as long as there are any. They must pull the batch regardless, since the
 // faulty stay silent from then on and the next quorum needs them.
 func TestDrippedShardsBlockThePull(t *testing.T) {
+	t.Parallel()
 	needsFaultsTag(t)
 	for _, c := range []struct {
 		validators, faulty int

@@ -56,6 +56,7 @@ func TestLocksOnEmptyBlocksKeepToTheStatedTimeAtTheLongestRoundTrips(t *testing.
 }
 
 func TestPaymentsCommitInTimeAfterALongRunOfLocksOnEmptyBlocks(t *testing.T) {
+	t.Parallel()
 	needsFaultsTag(t)
 	const run = 10
 	withRunOfTurns(t, run, func(z *puppets) {

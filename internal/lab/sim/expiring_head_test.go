@@ -11,6 +11,7 @@ import (
 // and has expired when the batch is due. Were the chains spread, they would all be the owner's debt, for no fee.
 // In the control it leaves the gaps open.
 func TestAnExpiringHeadBurnsNoHonestCredit(t *testing.T) {
+	t.Parallel()
 	needsFaultsTag(t)
 	const limit, chains, length = 2000, 4, 3000
 	for _, name := range []string{"control", "attack"} {

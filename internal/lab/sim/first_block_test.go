@@ -49,6 +49,7 @@ func (w *world) firstBlockAfterAReset(liarCount, firstTurns int, play func(*pupp
 // Seeds 0 to 11 gave 6.5 to 10.8 s, so the test also holds the turn to the 3.1 s that docs/promises.md states.
 // In the control the liars are silent.
 func TestALockedBatchDelaysTheFirstBlockAfterAReset(t *testing.T) {
+	t.Parallel()
 	needsFaultsTag(t)
 	for name, play := range map[string]func(*puppets){"control": func(*puppets) {}, "attack": (*puppets).lockOnAHiddenBatch} {
 		t.Run(name, func(t *testing.T) {
@@ -77,6 +78,7 @@ func TestALockedBatchDelaysTheFirstBlockAfterAReset(t *testing.T) {
 // Round trips take 150 to 300 ms. No rule with a drawn proposer meets 10 s for every such draw, as journal/halts.md
 // argues, so this holds the chain to what docs/promises.md states: 2 s, and 3.1 s for each hostile turn.
 func TestHostileTurnsDelayTheFirstBlockAfterAReset(t *testing.T) {
+	t.Parallel()
 	needsFaultsTag(t)
 	const statedTurn, others, turnsWithinThePromise = 3100 * time.Millisecond, 2 * time.Second, 3
 	for turns := range 6 {
@@ -100,6 +102,7 @@ func TestHostileTurnsDelayTheFirstBlockAfterAReset(t *testing.T) {
 
 // The chance that docs/promises.md states for such a draw must hold however the liars split their stake.
 func TestHostileFirstTurnsAreAsRareAsStated(t *testing.T) {
+	t.Parallel()
 	const honest, draws, turns = 100, 20_000, 3
 	for _, liars := range []int{3, 49, 490} {
 		var members []chain.Validator

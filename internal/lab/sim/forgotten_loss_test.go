@@ -15,6 +15,7 @@ import (
 // Once it has signed the fork block, its last signature no longer shows the loss, so only the saved mark does.
 // Nobody lies here, one disk of four is lost, and the two holders are out of reach for the first 3 s of the new fork.
 func TestSecondRestartForgetsALostDisk(t *testing.T) {
+	t.Parallel()
 	for _, again := range []bool{false, true} {
 		t.Run(map[bool]string{false: "control", true: "restarts again"}[again], func(t *testing.T) {
 			shape := func(p *plan) { p.spares, p.lateSpares, p.paymentGap, p.snapshotEvery = 4, 4, 24*time.Hour, 1024 }

@@ -40,6 +40,7 @@ func withGrinders(count int) func(*plan) {
 // Each key is ground to lead one of them, and proposes an idle block, which voters always accept, to run out
 // the carry's timeouts. The last then proposes the respend.
 func TestGroundKeysRunOutTheCarry(t *testing.T) {
+	t.Parallel()
 	needsFaultsTag(t)
 	const keys = 34
 	once(t, 0, withGrinders(keys), func(w *world) {
@@ -97,6 +98,7 @@ func TestGroundKeysRunOutTheCarry(t *testing.T) {
 
 // Keys with 0.5% of the stake are ground to lead the first 20 rounds after the fork block. They only stay silent.
 func TestGroundKeysStallTheFirstBlockAfterAReset(t *testing.T) {
+	t.Parallel()
 	needsFaultsTag(t)
 	once(t, 0, withGrinders(20), func(w *world) {
 		w.commitBlocks(3)
@@ -122,6 +124,7 @@ func TestGroundKeysStallTheFirstBlockAfterAReset(t *testing.T) {
 // Keys ground to win the provers' draw, which goes by the clock, try to keep all proofs from a healthy anchor,
 // and so to cause a reset. Each key here takes one place in one turn.
 func TestGroundKeysStopAnchoring(t *testing.T) {
+	t.Parallel()
 	needsFaultsTag(t)
 	const turns = 14
 	once(t, 0, func(p *plan) { withGrinders(3 * turns)(p); p.epoch = 10 * time.Second }, func(w *world) {

@@ -85,6 +85,7 @@ func (h *heavyTurn) sendPart(step *pack.Step) {
 
 // The batch's fault shows only once all of it is checked. Honest payments wait meanwhile, enough of them that the next proposer's batch needs the voters' cores too.
 func TestABatchOfUnseenPaymentsCostsOneHostileTurn(t *testing.T) {
+	t.Parallel()
 	needsFaultsTag(t)
 	for name, send := range map[string]func(*heavyTurn){
 		"whole":      (*heavyTurn).sendWhole,
@@ -136,6 +137,7 @@ func (w *world) smallPayment(sender int, nonce uint64) *payment {
 
 // The voters get no cores until 3 s into the round, as when many nodes share a machine.
 func TestVotersThatAreShortOfCoresStillWaitForAnHonestBatch(t *testing.T) {
+	t.Parallel()
 	shape := func(p *plan) { slowCores(p); p.signatureTime = 100 * time.Microsecond }
 	once(t, 0, shape, func(w *world) {
 		w.commitBlocks(2)
@@ -155,6 +157,7 @@ func TestVotersThatAreShortOfCoresStillWaitForAnHonestBatch(t *testing.T) {
 }
 
 func TestABatchOfSeveralLotsCommitsOnlyIfTheLastIsSoundToo(t *testing.T) {
+	t.Parallel()
 	for name, send := range map[string]func(*heavyTurn){"whole": (*heavyTurn).sendWhole, "spelled": (*heavyTurn).sendSpelled} {
 		for _, forged := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, forged %t", name, forged), func(t *testing.T) {

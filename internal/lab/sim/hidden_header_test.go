@@ -24,6 +24,7 @@ func TestFalseHoldersOfALockedBatchCostNoSecondRound(t *testing.T) {
 }
 
 func TestPaymentsCommitInTimeAfterARunOfHiddenHeaders(t *testing.T) {
+	t.Parallel()
 	needsFaultsTag(t)
 	const run = 5
 	withRunOfSmallLiars(t, 20, run, func(z *puppets) {

@@ -14,6 +14,7 @@ import (
 // It completes each prevote quorum for a few nodes only. If the next proposer did not learn of their lock, it would
 // propose the lock before last, they would refuse it, and the faulty validator could do the same with others.
 func TestHiddenLocksHaltTheChain(t *testing.T) {
+	t.Parallel()
 	needsFaultsTag(t)
 	for _, c := range []struct {
 		validators, faulty int

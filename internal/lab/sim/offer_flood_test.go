@@ -14,6 +14,7 @@ import (
 // Each offers half the room that the others have left. Their junk names a real sender with a nonce gap,
 // so it is never verified and they are never barred. A follower's payment must still commit in time.
 func TestGuestsFillTheOfferPool(t *testing.T) {
+	t.Parallel()
 	for _, guests := range []int{0, 18} {
 		t.Run(fmt.Sprint(guests, "_guests"), func(t *testing.T) {
 			once(t, 0, func(p *plan) { p.spares, p.paymentGap = 1, 24*time.Hour }, func(w *world) {

@@ -15,6 +15,7 @@ import (
 // Each precommit goes only to whom its sender likes. If those it is shown to left the round without the rest, they
 // would time out in the next one and prevote nil. That round would be lost, and the trick could be repeated.
 func TestRoundSkewHaltsTheChain(t *testing.T) {
+	t.Parallel()
 	needsFaultsTag(t)
 	for _, c := range []struct {
 		validators, faulty int

@@ -18,6 +18,9 @@ var traceScripts = flag.Bool("trace-scripts", false, "print the trace of a direc
 // play runs a script under every check, for a few seeds. shape may change the quiet plan.
 func play(t *testing.T, seeds int, shape func(*plan), script func(*world)) {
 	t.Helper()
+	if testing.Short() {
+		seeds = 1
+	}
 	for seed := range uint64(seeds) {
 		p := quietPlan(seed)
 		if shape != nil {

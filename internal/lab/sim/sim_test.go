@@ -111,10 +111,11 @@ func sweep(t *testing.T, first Options, count int, expected []string) {
 }
 
 func TestSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
 	for _, o := range regressions {
 		t.Run(strconv.FormatUint(o.Seed, 10), func(t *testing.T) {
-			if (o.Validators > 20 || o.Load) && !slowCases {
-				t.Skip("it takes a minute; pass -tags faults")
+			if (o.Validators > 20 || o.Load) && !slowCases || testing.Short() {
+				t.Skip("it is slow; pass -tags faults, and no -short")
 			}
 			t.Parallel()
 			if v := Run(o).Violation; v != nil {
@@ -125,6 +126,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 }
 
 func TestSameSeedGivesSameTrace(t *testing.T) {
+	t.Parallel()
 	needsFaultsTag(t)
 	for seed := range uint64(12) {
 		var first, second bytes.Buffer

@@ -19,6 +19,7 @@ import (
 //
 // In the controls the silent validator says that it has read nothing.
 func TestASilentReaderStallsTheChainInAFlood(t *testing.T) {
+	t.Parallel()
 	needsFaultsTag(t)
 	const flood, tick, watched = 5000, 250 * time.Millisecond, 2 * time.Minute
 	for _, c := range []struct {

@@ -11,6 +11,7 @@ import (
 // sends one piece every 1.8 s. The validator must fetch batches beside it once it hears its peers again.
 // 4,000 accounts make as many pieces here as 4 million do live.
 func TestDrippedSnapshotStopsCatchingUp(t *testing.T) {
+	t.Parallel()
 	shape := func(p *plan) { p.spares, p.extraWallets, p.snapshotEvery, p.paymentGap = 1, 4000, 1024, 2*time.Second }
 	once(t, 0, shape, func(w *world) {
 		w.commitBlocks(3)

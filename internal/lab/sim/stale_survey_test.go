@@ -52,6 +52,7 @@ func (w *world) splitAfterABlock() chain.Height {
 // The only honest peer that holds the lost vote has restarted, so it has the vote only in its newest
 // certificate. Its higher height alone would be outvoted, so its answer must show that vote.
 func TestRestartedWitnessLetsARestoredNodeForkTheChain(t *testing.T) {
+	t.Parallel()
 	for _, restart := range []bool{false, true} {
 		t.Run(map[bool]string{false: "control", true: "witness restarts"}[restart], func(t *testing.T) {
 			forSomeSeeds(t, withTwins(4, 1), func(w *world) {
@@ -98,6 +99,7 @@ func TestRestartedWitnessLetsARestoredNodeForkTheChain(t *testing.T) {
 // A peer shows the restored node its lost vote, but only after the wiped node has asked it for its height.
 // If the restored node vouched for its old height meanwhile, the wiped one would set its floor too low.
 func TestUnclearedNodeVouchesForAWipedOne(t *testing.T) {
+	t.Parallel()
 	needsFaultsTag(t)
 	for name, test := range map[string]struct {
 		old bool

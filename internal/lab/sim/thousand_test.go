@@ -40,6 +40,9 @@ func playGathered(t *testing.T, validators, messagesABlock int) {
 }
 
 // Sent straight, votes alone would cost each node twice the set's size in messages.
-func TestThreeHundredValidatorsGatherTheirVotes(t *testing.T) { playGathered(t, 300, 300) }
+func TestThreeHundredValidatorsGatherTheirVotes(t *testing.T) {
+	t.Parallel()
+	playGathered(t, 300, 300)
+}
 
 func TestAThousandValidatorsKeepABlockASecondThroughAReset(t *testing.T) { playGathered(t, 1000, 300) }

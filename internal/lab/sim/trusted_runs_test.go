@@ -14,6 +14,7 @@ import (
 // Just under a third of the stake shows each proposer alone a run that it takes on trust, or shows a larger one to the
 // fewest that can confirm it. The liar answers no pull. Each run is copies of one good payment, so it is never barred.
 func TestRunsThatAreNamedAndWithheldCostNoRound(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name         string
 		size, others int

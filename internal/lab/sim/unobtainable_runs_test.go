@@ -18,6 +18,7 @@ import (
 // showed. Its stake is 1 in 4,001, whose credit allows only small runs, or just under a third. max_batch is the default.
 // In the control it shows one set of those runs to everyone.
 func TestUnobtainableRunsHaltTheChain(t *testing.T) {
+	t.Parallel()
 	needsFaultsTag(t)
 	const watched = 5 * time.Minute
 	for _, c := range []struct {

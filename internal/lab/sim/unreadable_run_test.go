@@ -16,6 +16,7 @@ import (
 //
 // In the control the voters too get the run after the proof.
 func TestAnEarlyRunMakesEveryVoterPullTheBatch(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name  string
 		early bool

@@ -24,6 +24,9 @@ func (r *rig) selfOwned(now chain.Time, honest int) (taken int) {
 // 64 empty accounts post chains of overdrafts, and then replace what the ration lets through, so that each nonce
 // keeps moving. No fee is paid. In the control the accounts have the money.
 func TestEmptyAccountsCannotCloseTheDoor(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	const accounts, honest, seconds = 64, 5000, 60
 	for name, balance := range map[string]uint64{"control": plenty, "attack": 0} {
 		t.Run(name, func(t *testing.T) {
