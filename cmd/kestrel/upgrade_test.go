@@ -34,21 +34,23 @@ type released struct {
 
 // The homes are those that testdata/make-released-homes had each release write. Only their ports are changed.
 func TestReleasedHomesGoOnAsTheSameChain(t *testing.T) {
-	t.Parallel()
 	goOnFrom(t, "testdata/released-homes.tar.gz")
 }
 
 func TestHomesOfTheSecondReleaseGoOnAsTheSameChain(t *testing.T) {
-	t.Parallel()
 	goOnFrom(t, "testdata/released-homes-2.tar.gz")
 }
 
 func TestHomesOfTheThirdReleaseGoOnAsTheSameChain(t *testing.T) {
-	t.Parallel()
 	goOnFrom(t, "testdata/released-homes-3.tar.gz")
 }
 
+func TestHomesOfTheFourthReleaseGoOnAsTheSameChain(t *testing.T) {
+	goOnFrom(t, "testdata/released-homes-4.tar.gz")
+}
+
 func goOnFrom(t *testing.T, homes string) {
+	cluster(t)
 	dir := t.TempDir()
 	in := func(name ...any) string { return filepath.Join(dir, fmt.Sprint(name...)) }
 	runTool(t, "tar", "-xpzf", homes, "-C", dir)
@@ -96,7 +98,7 @@ func goOnFrom(t *testing.T, homes string) {
 	succeed(t, append([]string{"wallet", "pay", before.Payee.String(), "50", "--reference", "7", "--key", in("payer.toml")}, chainFlags...)...)
 
 	// The release's own examples, unchanged. The exchange goes on from the book and cursors that it had.
-	runTool(t, "go", "build", "-o", in("exchange"), in("examples/exchange/main.go"), in("examples/exchange/book.go"))
+	runTool(t, "go", append([]string{"build", "-o", in("exchange")}, must.Get(filepath.Glob(in("examples/exchange/*.go")))...)...)
 	exchange := exec.CommandContext(t.Context(), in("exchange"), "-account", before.Payee.String(), "-genesis", in("net/genesis.toml"),
 		"-anchor", anchor, "-nodes", strings.Join(urls, ","), "-book", in("book.json"))
 	exchange.Stderr = t.Output()
@@ -216,7 +218,7 @@ func lockedBlock(t *testing.T, net string, height chain.Height) chain.Hash {
 			Last, Lock chain.Ballot
 		}
 		must.Get(binary.Decode(must.Get(os.ReadFile(path)), binary.BigEndian, &record))
-		if record.Version <= 2 && record.Lock.Height == height {
+		if record.Version <= 3 && record.Lock.Height == height {
 			return record.Lock.Value
 		}
 	}

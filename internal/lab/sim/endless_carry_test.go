@@ -55,7 +55,6 @@ func withControl(t *testing.T, size int, attack func(o *oldSet, hostile bool)) {
 
 // Each new batch is certified below a dead end, and so never becomes the best. The control has no dead end.
 func TestNewBatchesUnderADeadEndCannotKeepACarryOpen(t *testing.T) {
-	t.Parallel()
 	withControl(t, 4, func(o *oldSet, hostile bool) {
 		var top, next []chain.Certificate
 		var answered chain.Height
@@ -82,7 +81,6 @@ func TestNewBatchesUnderADeadEndCannotKeepACarryOpen(t *testing.T) {
 // One of five is down. Each of the others is sent hidden batches when the one before has used up its waits,
 // and has no room for them earlier. In the control all get theirs at once.
 func TestVotersWaitsDoNotAddUp(t *testing.T) {
-	t.Parallel()
 	withControl(t, 5, func(o *oldSet, hostile bool) {
 		o.w.nodes[8].kill()
 		lists := map[*node][]chain.Certificate{}
@@ -102,7 +100,6 @@ func TestVotersWaitsDoNotAddUp(t *testing.T) {
 
 // The smallest validator holds a branch that the others have no room for. In the control they have.
 func TestAVoterNeedsNoTurnToGetItsOrphansCarried(t *testing.T) {
-	t.Parallel()
 	withControl(t, 5, func(o *oldSet, hostile bool) {
 		o.needTheSmallest()
 		var full []chain.Certificate
@@ -131,7 +128,6 @@ func (o *oldSet) showABranchToOne(others []chain.Certificate) {
 
 // The new set holds two branches. Whenever one is proposed, the other gets a higher certificate. The control stops after the first.
 func TestRivalBranchesCannotOutbidEachOtherForEver(t *testing.T) {
-	t.Parallel()
 	withControl(t, 4, func(o *oldSet, hostile bool) {
 		var tips [2]chain.BatchRef
 		var opening []chain.Certificate
