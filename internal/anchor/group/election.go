@@ -35,13 +35,13 @@ func (m *Member) leader() string {
 	return m.node.lastLeader
 }
 
-// isFar reports that a majority has answered this member much more lately than another has, whose link is slow or
+// isFar reports that a quorum has answered this member much more lately than another has, whose link is slow or
 // works only one way. Such a leader's heartbeats would still come, and hold the others back, so they are ignored.
 func (m *Member) isFar(name string) bool {
 	p := m.contacts.peers[name]
-	return p != nil && p.hello != nil && m.known.isMajority(func(other string) bool {
-		h := m.helloOf(other)
-		return other == m.cfg.Name || (h != nil && h.Echo.Age > p.hello.Echo.Age+farBehind)
+	return p != nil && p.hello != nil && m.lineup.isQuorum(func(t ticket) bool {
+		h := m.helloOf(m.lineup.nameOf(t))
+		return t == m.ticket || (h != nil && h.Echo.Age > p.hello.Echo.Age+farBehind)
 	})
 }
 

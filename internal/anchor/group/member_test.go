@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"harbor.example/kestrel/internal/base/must"
 )
 
 // mostPause is half of what finality may pause, since validators must find the new leader too.
@@ -216,4 +218,34 @@ func TestALoneMemberHoldsARollCallAtEachStart(t *testing.T) {
 	if w.demandProgress(); w.seen["founding"] != 1 {
 		t.Errorf("%v", w.seen)
 	}
+}
+
+func TestAMemberThatIsLeavingCanLeadItsOwnRemoval(t *testing.T) {
+	t.Parallel()
+	w := steadyWorld(t, 1, 2)
+	stays := w.leader()
+	goes := w.others(stays, 1)[0]
+	w.copiesNothing = true
+	must.Pass(t, stays.process.member.Remove(goes.name))
+	w.run(time.Second)
+	stays.process.member.handOver()
+	w.await("new leader", patience, func() bool { return w.leader() == goes })
+	w.copiesNothing = false
+	w.await("removal", 2*patience, func() bool { return goes.process.member.Status().Role == Removed })
+	w.demandProgress()
+}
+
+func TestNothingCommitsUntilAMajorityHasSavedIt(t *testing.T) {
+	t.Parallel()
+	w := steadyWorld(t, 1, 3)
+	followers := w.others(w.leader(), 2)
+	followers[0].hung, followers[1].hung = true, true
+	w.run(time.Second)
+	length := w.length
+	if w.run(3 * time.Second); w.length > length {
+		t.Fatalf("%d lines were committed on one disk", w.length-length)
+	}
+	w.heal(followers[0])
+	w.heal(followers[1])
+	w.demandProgress()
 }

@@ -166,7 +166,7 @@ func (t *toy) work() {
 		read := w.rng.Uint64()
 		t.reads[read] = w.length
 		t.port.Read(t.turn, read)
-		if w.rng.IntN(4) == 0 {
+		if w.rng.IntN(4) == 0 && !w.copiesNothing {
 			w.copied = newer(w.copied, t.roster)
 			t.port.Copied(t.roster.Version)
 		}

@@ -39,7 +39,8 @@ type world struct {
 	// trustFrom is the last group that was founded on too many old disks. Only it may lose what those before committed.
 	trustFrom uint64
 	// copied is the roster that a roll call would bring back.
-	copied Roster
+	copied        Roster
+	copiesNothing bool
 	// longestPause is between two new lines.
 	grew         time.Time
 	longestPause time.Duration
