@@ -89,6 +89,9 @@ func (e *Entry) Hash(chainID chain.Hash) chain.Hash {
 	return withSignature(e.Digest(chainID), e.Signature)
 }
 
+// Ends names the log of which the entry is the last.
+func (e *Entry) Ends(chainID chain.Hash) Prefix { return Prefix{e.Index + 1, e.Hash(chainID)} }
+
 func withSignature(digest chain.Hash, s chain.Signature) chain.Hash {
 	return chain.Digest("kestrel/signed/v1", []chain.Hash{digest, chain.Hash(s[:32]), chain.Hash(s[32:])})
 }

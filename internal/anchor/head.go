@@ -21,6 +21,13 @@ func (h *Head) Digest(chainID chain.Hash) chain.Hash {
 	return chain.Digest("kestrel/anchor-head/v1", []chain.Hash{chainID, h.Challenge, h.Hash}, h.Len)
 }
 
+// SignHead answers a challenge with the log's length.
+func (l *Log) SignHead(key chain.Signer, challenge chain.Hash) Head {
+	head := Head{Challenge: challenge, Len: l.Len(), Hash: l.head}
+	head.Signature = key.Sign(head.Digest(l.chainID))
+	return head
+}
+
 // CheckHead checks that the anchor signed head in reply to challenge. CheckFresh
 // then says whether it is of this log.
 func (l *Log) CheckHead(v chain.Verifier, head Head, challenge chain.Hash) error {

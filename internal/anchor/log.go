@@ -74,6 +74,16 @@ func NewLog(g *chain.Genesis) *Log {
 // Extend adds a run of consecutive entries, and returns those that were new.
 // A bad run changes nothing.
 func (l *Log) Extend(v chain.Verifier, entries []Entry) (added []Entry, err error) {
+	if entries, err = l.CheckExtension(v, entries); len(entries) == 0 {
+		return nil, err
+	}
+	from := l.Len()
+	l.fold(entries)
+	return l.Entries(from, len(entries)), nil
+}
+
+// CheckExtension returns the entries that Extend would add.
+func (l *Log) CheckExtension(v chain.Verifier, entries []Entry) ([]Entry, error) {
 	for len(entries) > 0 && entries[0].Index < l.Len() {
 		entries = entries[1:]
 	}
@@ -98,9 +108,7 @@ func (l *Log) Extend(v chain.Verifier, entries []Entry) (added []Entry, err erro
 	if err := l.checkRun(entries); err != nil {
 		return nil, err
 	}
-	from := l.Len()
-	l.fold(entries)
-	return l.Entries(from, len(entries)), nil
+	return entries, nil
 }
 
 // checkRun checks the shape that fold relies on.
@@ -161,6 +169,9 @@ func (l *Log) First() uint64 {
 
 // Hash returns the hash of the last entry, or the chain ID while there is none.
 func (l *Log) Hash() chain.Hash { return l.head }
+
+// Whole names the log as it is now.
+func (l *Log) Whole() Prefix { return Prefix{l.Len(), l.head} }
 
 // HashAt returns what Hash was when the log had count entries, from First up to Len.
 func (l *Log) HashAt(count uint64) chain.Hash {

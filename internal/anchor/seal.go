@@ -7,7 +7,12 @@ import (
 // Seal links entries to the end of the log and signs them. The log stays as it
 // is, so that its writer can save them before anyone sees them.
 func (l *Log) Seal(key chain.Signer, now chain.Time, entries []Entry) {
-	index, prev := l.Len(), l.head
+	l.SealAfter(l.Whole(), key, now, entries)
+}
+
+// SealAfter is Seal for entries that follow a prefix.
+func (l *Log) SealAfter(after Prefix, key chain.Signer, now chain.Time, entries []Entry) {
+	index, prev := after.Len, after.Hash
 	for i := range entries {
 		e := &entries[i]
 		e.Index, e.Prev, e.Time = index+uint64(i), prev, now

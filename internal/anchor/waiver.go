@@ -11,8 +11,6 @@ import (
 type Waiver struct {
 	// Next is the anchor's entry in place of the first that was lost.
 	Next Entry `json:"next"`
-	// Fork is the one that the anchor requires.
-	Fork chain.Fork `json:"fork"`
 	// Footing is the hash of the anchor's own, at the fork and cursor of the reader's.
 	Footing   chain.Hash      `json:"footing"`
 	Signature chain.Signature `json:"signature"`
@@ -46,17 +44,18 @@ func (f Footing) Needs(other chain.Hash) uint64 {
 }
 
 func (w *Waiver) digest(chainID, held chain.Hash, checkpoint chain.Header) chain.Hash {
-	return chain.Digest("kestrel/anchor-waiver/v1", []chain.Hash{chainID, held, checkpoint.Hash(), w.Next.Hash(chainID), w.Footing}, uint64(w.Fork))
+	return chain.Digest("kestrel/anchor-waiver/v2", []chain.Hash{chainID, held, checkpoint.Hash(), w.Next.Hash(chainID), w.Footing})
 }
 
 // SignWaiver signs one for the log with a hash and a checkpoint.
 func (l *Log) SignWaiver(key chain.Signer, held chain.Hash, checkpoint chain.Header, next Entry, footing chain.Hash) *Waiver {
-	w := &Waiver{Next: next, Fork: l.Fork(), Footing: footing}
+	w := &Waiver{Next: next, Footing: footing}
 	w.Signature = key.Sign(w.digest(l.chainID, held, checkpoint))
 	return w
 }
 
-// CheckWaiver checks that one is for this very log, leaves it the entries that it needs, and leads past any fork that it takes away.
+// CheckWaiver checks that one is for this very log, and leaves it the entries that it needs. It may take a reset away,
+// since no validator signs for a reset until a quorum has saved it, and a restore loses no such reset.
 func (l *Log) CheckWaiver(v chain.Verifier, w *Waiver, needs uint64) error {
 	switch kept := w.Next.Index; {
 	case !v.Verify(chain.Claim{Key: l.genesis.Anchor, Digest: w.digest(l.chainID, l.head, l.Checkpoint()), Signature: w.Signature}):
@@ -65,8 +64,6 @@ func (l *Log) CheckWaiver(v chain.Verifier, w *Waiver, needs uint64) error {
 		return errors.New("the waiver's entry does not follow one that is held here")
 	case kept < needs:
 		return errors.New("blocks that are held here rest on the entries that the anchor has lost")
-	case l.Opening(l.Fork()).Index >= kept && w.Fork <= l.Fork():
-		return errors.New("the anchor has yet to pass a fork that it lost")
 	}
 	return nil
 }

@@ -116,7 +116,7 @@ func TestANodeThatHoldsLostEntriesComesBackByItself(t *testing.T) {
 			await(c.cluster, 0, "/v1/status", voting)
 			stopOther()
 			c.awaitFinal(c.first, second, c.pay(0, 2))
-			if fork := must.Get(c.operator.Status(t.Context())).Fork; int(fork) != lostResets+min(lostResets, 1) {
+			if fork := must.Get(c.operator.Status(t.Context())).Fork; fork != 0 {
 				t.Errorf("the fork is %d", fork)
 			}
 		})
@@ -223,12 +223,12 @@ func TestAJoinerWhoseStartWasLostAsksForItAgain(t *testing.T) {
 	await(c, joiner, c.pay(joiner, 1), final)
 }
 
-func TestASignerOfALostResetVotesAgainThoughItsDataIsLost(t *testing.T) {
+func TestAReaderOfALostResetVotesAgainThoughItsDataIsLost(t *testing.T) {
 	c := newLatecomer(t, 1, 2*time.Second)
 	_, _, stopOther := c.goOnWithoutIt()
 	must.Do(os.RemoveAll(c.homes[0].Path(home.DataDir)))
 	c.start(0)
-	await(c.cluster, 0, "/v1/status", func(s api.Status) bool { return takesPayments(s) && s.Fork == 2 })
+	await(c.cluster, 0, "/v1/status", func(s api.Status) bool { return takesPayments(s) && s.Fork == 0 })
 	stopOther()
 	c.awaitFinal(c.pay(0, 2))
 }

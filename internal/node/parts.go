@@ -102,7 +102,6 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	if err != nil {
 		return err
 	}
-	anchor.reset = openLastReset(signerDir, n.home.Genesis)
 	if anchor.notice, err = openNotice(data); err != nil {
 		return err
 	}

@@ -45,7 +45,6 @@ type reader struct {
 	doubting bool
 	body     bodySize
 	notice   *noticeFile
-	reset    *lastReset
 	// ahead is a summary past the node's log, kept so that it is fetched only once.
 	ahead      *anchor.Summary
 	newSummary chan uint64
@@ -65,24 +64,22 @@ func (r *reader) follow(ctx context.Context) {
 	}
 }
 
+// read polls once. roll names a roll call whose outcome the node has yet to read, or is zero.
 func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
+	if err := r.notice.bind(*roll); err != nil {
+		return err
+	}
 	var summarized uint64
 	var held remote.Holding
-	var newReset *anchor.Reset
-	var lostReset *remote.HandBack
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
 		rep.AnswersRollCall(*roll)
 		log := rep.Anchor()
-		held, summarized = remote.Holding{Len: log.Len(), Hash: log.Hash(), Saved: rep.AnchorSaved(), Able: rep.Able(), Roll: *roll}, rep.Summarized()
+		held, summarized = remote.Holding{Len: log.Len(), Hash: log.Hash(), Saved: rep.AnchorSaved(), Able: rep.Able(), Roll: r.notice.saved.Roll}, rep.Summarized()
 		if n := r.notice.past(log); n != nil {
 			held.Noted = n.Block.Height
 		}
-		newReset, lostReset = r.reset.newerIn(log), r.reset.lackedBy(log)
 	}); err != nil {
 		return err
-	}
-	if newReset != nil {
-		r.keepReset(newReset)
 	}
 	r.doubtClock()
 	held, unwanted := held.SignedBy(r.chainID, r.key), uint64(math.MaxUint64)
@@ -112,10 +109,6 @@ func (r *reader) read(ctx context.Context, roll *chain.Hash) error {
 	err = r.take(ctx, page, held, summarized)
 	if page.Notice != nil {
 		err = errors.Join(err, r.keepNotice(ctx, page.Notice))
-	}
-	if lostReset != nil && page.Roll == nil { // a roll call would take the page for all that this node holds
-		_, failure := r.send(ctx, held, *lostReset, &r.body)
-		err = errors.Join(err, failure)
 	}
 	return err
 }

@@ -47,10 +47,14 @@ func (a *admissions) standing(key chain.Key) (_ anchor.Standing, err error) {
 	if !ok {
 		standing.NextNonce, err = a.departed.nextNonce(key)
 	}
+	return a.floored(standing), err
+}
+
+func (a *admissions) floored(standing anchor.Standing) anchor.Standing {
 	if standing.Stake == 0 {
 		standing.NextNonce = max(standing.NextNonce, a.floor)
 	}
-	return standing, err
+	return standing
 }
 
 // retire moves the keys that have left to the disk.
@@ -67,7 +71,8 @@ func (a *admissions) retire() error {
 	return nil
 }
 
-func (a *admissions) check(r *chain.Registration, was anchor.Standing) error {
+// checkAdmission judges a registration, given its key's standing and the number of keys with stake.
+func checkAdmission(r *chain.Registration, was anchor.Standing, staked int) error {
 	if err := r.Check(); err != nil {
 		return err
 	}
@@ -78,10 +83,10 @@ func (a *admissions) check(r *chain.Registration, was anchor.Standing) error {
 		return fmt.Errorf("address %s is one to listen on, and nobody can dial it", r.Address)
 	case r.Stake == 0 && was.Stake == 0:
 		return fmt.Errorf("key %s has no stake, so it can't leave", r.Key)
-	case r.Stake == 0 && a.staked == 1:
+	case r.Stake == 0 && staked == 1:
 		return errors.New("the last validator can't leave")
-	case was.Stake == 0 && a.staked >= MaxStakedKeys:
-		return fmt.Errorf("%d keys have stake, which is the limit", a.staked)
+	case was.Stake == 0 && staked >= MaxStakedKeys:
+		return fmt.Errorf("%d keys have stake, which is the limit", staked)
 	}
 	return nil
 }

@@ -11,20 +11,20 @@ import (
 // ErrRemoved refuses whatever concerns a key that was removed.
 var ErrRemoved = errors.New("was removed by the anchor's operator, and can never have stake again")
 
-// Remove takes a key's stake and bars it for good, and returns the registration's sequence number.
+// DraftRemoval takes a key's stake and bars it for good, by a registration on the anchor's word alone.
 // The key need have no stake, or a hostile one could leave just in time and come back.
-func (a *Authority) Remove(now chain.Time, key chain.Key) (seq uint64, err error) {
-	if _, err := a.Tick(now); err != nil {
-		return 0, err
-	}
+func (a *Authority) DraftRemoval(now chain.Time, key chain.Key) (*Change, error) {
 	if err := a.CheckEligible(key); err != nil {
-		return 0, err
+		return nil, err
 	}
-	if a.admissions.keys[key].Stake > 0 && a.admissions.staked == 1 {
-		return 0, errors.New("the last validator can't be removed; let another join first")
+	was, err := a.Standing(key)
+	if err != nil {
+		return nil, err
 	}
-	seq = a.log.Registrations()
-	return seq, a.impose(now, key)
+	if was.Stake > 0 && a.admissions.staked == 1 {
+		return nil, errors.New("the last validator can't be removed; let another join first")
+	}
+	return a.Draft(now, anchor.Entry{Registration: &chain.Registration{Key: key, Nonce: was.NextNonce}}), nil
 }
 
 // CheckEligible says why a key can never have stake, or returns nil.
@@ -33,15 +33,4 @@ func (a *Authority) CheckEligible(key chain.Key) error {
 		return fmt.Errorf("key %s %w", key, ErrRemoved)
 	}
 	return (&chain.Registration{Key: key}).Check()
-}
-
-// impose posts a registration with no stake, on the anchor's word alone.
-func (a *Authority) impose(now chain.Time, key chain.Key) error {
-	was, err := a.Standing(key)
-	if err != nil {
-		return err
-	}
-	r := &chain.Registration{Key: key, Nonce: was.NextNonce}
-	a.admissions.admit(r)
-	return a.publish(now, anchor.Entry{Registration: r})
 }

@@ -1,18 +1,30 @@
 package authority
 
 import (
+	"slices"
 	"sort"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 )
 
+// An Announcement is a notice before it is signed.
+type Announcement struct {
+	Block chain.Header `json:"block"`
+	Time  chain.Time   `json:"time"`
+	// Inherited means that it is from before the roll call, and so its block may be final already.
+	Inherited bool `json:"inherited,omitempty"`
+}
+
+func (n *Announcement) equals(other *Announcement) bool {
+	return n == other || (n != nil && other != nil && *n == *other)
+}
+
 // A Pending proof waits until a quorum has saved its notice. It never changes.
 type Pending struct {
 	anchor.Notice
 	// Needs counts the entries that a validator must hold to check the notice.
-	Needs uint64
-	// Inherited means that it is from before this start, and so its block may be final already.
+	Needs     uint64
 	Inherited bool
 }
 
@@ -30,12 +42,11 @@ type savers struct {
 
 // CountSaver takes a reader's word on what it holds.
 func (a *Authority) CountSaver(reader chain.Key, entries uint64, noted chain.Height) {
-	p := a.Pending()
-	if p == nil || !p.IsSavedBy(entries, noted) {
+	if a.pending == nil || !a.pending.IsSavedBy(entries, noted) {
 		return
 	}
-	if a.savers.of != p {
-		a.savers = savers{p, map[chain.Key]bool{}}
+	if a.savers.of != a.pending {
+		a.savers = savers{a.pending, map[chain.Key]bool{}}
 	}
 	a.savers.keys[reader] = true
 }
@@ -43,129 +54,100 @@ func (a *Authority) CountSaver(reader chain.Key, entries uint64, noted chain.Hei
 // NoticeSaved returns the stake that has saved the pending notice, of the set which a roll call would go by.
 func (a *Authority) NoticeSaved() (chain.Stake, *chain.Set) {
 	set := a.log.SetAt(a.log.Required())
-	if a.savers.of != a.Pending() {
+	if a.savers.of != a.pending {
 		return 0, set
 	}
 	return set.StakeOf(func(key chain.Key) bool { return a.savers.keys[key] }), set
 }
 
 // Pending returns the proof that waits, or nil.
-func (a *Authority) Pending() *Pending {
-	a.dropStale()
-	return a.pending
+func (a *Authority) Pending() *Pending { return a.pending }
+
+// announce forgets the proofs that the log has passed, or that a new fork has discarded. It then signs the agreed
+// announcement, unless that is signed already.
+func (a *Authority) announce(signed *Pending) {
+	for len(a.agreed.Taken) > 0 && !a.log.Awaits(a.agreed.Taken[0]) {
+		a.agreed.Taken = a.agreed.Taken[1:]
+	}
+	switch n := a.agreed.Announced; {
+	case n == nil || !a.log.Awaits(n.Block):
+		a.agreed.Announced, a.pending = nil, nil
+	case signed == nil:
+		a.pending = &Pending{Notice: a.log.SignNotice(a.key, n.Block, n.Time), Needs: a.log.LenFor(n.Block), Inherited: n.Inherited}
+	}
 }
 
-// dropStale forgets the proofs that the log has passed, or that a new fork has discarded.
-func (a *Authority) dropStale() {
-	for len(a.taken) > 0 && !a.log.Awaits(a.taken[0]) {
-		a.taken = a.taken[1:]
+// take keeps only one block for each notice to come, once many wait.
+func (a *Authority) take(block chain.Header) {
+	taken := a.agreed.Taken
+	if n := len(taken); n > anchor.MaxProof && block.Height <= taken[n-2].Height+anchor.MaxProof {
+		taken = taken[:n-1]
 	}
-	if a.pending != nil && !a.log.Awaits(a.pending.Block) {
-		a.pending = nil
-	}
+	a.agreed.Taken = append(slices.Clip(taken), block)
 }
 
 // assumed is the log as it will be once every proof that was taken is in it.
 func (a *Authority) assumed() *anchor.Log {
-	if a.dropStale(); len(a.taken) == 0 {
+	if len(a.agreed.Taken) == 0 {
 		return a.log
 	}
-	return a.log.Assuming(a.taken)
+	return a.log.Assuming(a.agreed.Taken)
 }
 
-// Take is Accept for an anchor that may be restored, so the proof waits for Confirm. It reports whether the proof was news.
-func (a *Authority) Take(now chain.Time, proof anchor.Proof) (bool, error) {
-	if _, err := a.Tick(now); err != nil {
-		return false, err
-	}
+// Checker checks the proof that follows all that were taken. It may run on another goroutine.
+func (a *Authority) Checker() *anchor.Checker { return a.assumed().Checker(a.verifier) }
+
+// DraftProof takes a checked proof, and returns nil if it is no news. It fails if a deadline has passed since the check.
+func (a *Authority) DraftProof(now chain.Time, proof anchor.Proof) (*Change, error) {
 	last, err := a.assumed().Advance(proof)
 	if last == nil {
-		return false, err
+		return nil, err
 	}
-	a.taken = append(a.taken, *last)
-	a.announce(now)
-	return true, nil
+	c := a.Draft(now)
+	c.Taken, c.Announced = last, a.announcementAfter(now, a.log.Checkpoint().Height, append(slices.Clip(a.agreed.Taken), *last))
+	return c, nil
 }
 
-// next returns the last block of as many proofs as a single one could hold, so that slow validators don't set the pace.
-func (a *Authority) next() *chain.Header {
-	a.dropStale()
-	reach := a.log.Checkpoint().Height + anchor.MaxProof
-	if count := sort.Search(len(a.taken), func(i int) bool { return a.taken[i].Height > reach }); count > 0 {
-		return &a.taken[count-1]
+// announcementAfter returns the one that should stand at a checkpoint. A new one is of as many proofs as a single one
+// could hold, so that slow validators don't set the pace.
+func (a *Authority) announcementAfter(now chain.Time, checkpoint chain.Height, taken []chain.Header) *Announcement {
+	if n := a.agreed.Announced; n != nil && n.Block.Height > checkpoint && (n.Inherited || !a.isLate(now, &n.Block)) {
+		return n
 	}
-	return nil
-}
-
-// announce signs the next notice. Past the deadline, no block that lacks a due registration is made final.
-func (a *Authority) announce(now chain.Time) {
-	isLate := func(block *chain.Header) bool { return now >= a.due && a.isDue(block.Cursor) }
-	if p := a.Pending(); p != nil && (p.Inherited || !isLate(&p.Block)) {
-		return
-	}
-	a.pending = nil
-	if block := a.next(); block != nil && !isLate(block) {
-		a.pending = &Pending{Notice: a.log.SignNotice(a.key, *block, now), Needs: a.log.LenFor(*block)}
-	}
-}
-
-// Inherit takes back a notice from before this start, if it is the highest yet.
-func (a *Authority) Inherit(n *anchor.Notice) error {
-	if p := a.Pending(); !a.log.Awaits(n.Block) || (p != nil && p.Block.Height >= n.Block.Height) {
+	count := sort.Search(len(taken), func(i int) bool { return taken[i].Height > checkpoint+anchor.MaxProof })
+	if count == 0 || taken[count-1].Height <= checkpoint || a.isLate(now, &taken[count-1]) {
 		return nil
+	}
+	return &Announcement{Block: taken[count-1], Time: now}
+}
+
+// DraftInherited takes back a notice from before the roll call, and returns nil unless it is the highest yet.
+func (a *Authority) DraftInherited(now chain.Time, n *anchor.Notice) (*Change, error) {
+	if !a.log.Awaits(n.Block) || (a.pending != nil && a.pending.Block.Height >= n.Block.Height) {
+		return nil, nil
 	}
 	if err := a.log.CheckNotice(a.verifier, n); err != nil {
-		return err
+		return nil, err
 	}
-	a.pending, a.taken = &Pending{Notice: *n, Needs: a.log.LenFor(n.Block), Inherited: true}, []chain.Header{n.Block}
-	return nil
+	c := a.Draft(now)
+	c.Announced = &Announcement{Block: n.Block, Time: n.Time, Inherited: true}
+	return c, nil
 }
 
-// recountNeeds has an inherited notice wait for this start's first entry too.
-func (a *Authority) recountNeeds() {
-	if p := a.Pending(); p != nil {
-		a.pending = &Pending{Notice: p.Notice, Needs: a.log.LenFor(p.Block), Inherited: p.Inherited}
-	}
-}
-
-// Confirm anchors the pending proof once a quorum has its notice, or at once if the anchor is alone, unless
-// a deadline has passed in the meantime. The next becomes pending.
-func (a *Authority) Confirm(now chain.Time, alone bool) error {
-	p := a.Pending()
-	if saved, set := a.NoticeSaved(); p == nil || (!alone && !set.IsQuorum(saved)) {
+// DraftFinal logs the pending proof once a quorum has its notice, or at once if the anchor is alone, and announces
+// the next. DraftEpoch must have had nothing to do, or the block may be late.
+func (a *Authority) DraftFinal(now chain.Time, alone bool) *Change {
+	p := a.pending
+	if p == nil {
 		return nil
 	}
-	if _, err := a.Tick(now); err != nil || a.Pending() != p {
-		return err
+	if saved, set := a.NoticeSaved(); !alone && !set.IsQuorum(saved) {
+		return nil
 	}
-	accepted := now
+	c := a.Draft(now, anchor.Entry{Proof: &p.Block})
+	c.Announced = a.announcementAfter(now, p.Block.Height, a.agreed.Taken)
 	if p.Inherited { // a deadline may have passed in the outage, and the proof came before it
-		accepted = p.Time
+		c.Time = p.Time
 	}
-	if err := a.publish(accepted, anchor.Entry{Proof: &p.Block}); err != nil {
-		return err
-	}
-	a.announce(now)
-	_, err := a.Tick(now) // the epoch may have waited for this
-	return err
+	return c
 }
-
-// overtime returns how long an epoch that is due must still wait: for a proof after an outage, or for the notice of one that came in time.
-func (a *Authority) overtime(now chain.Time) (until chain.Time) {
-	switch a.announce(now); {
-	case !a.mayFork():
-		return now.Add(a.epoch)
-	case !a.isDue(a.log.Required()):
-		return 0
-	case a.pending != nil:
-		return max(a.due, a.graceEnds).Add(grace)
-	}
-	return a.graceEnds
-}
-
-func (a *Authority) isDue(seq uint64) bool {
-	return seq < a.log.Registrations() && a.log.DueEpoch(seq) == a.log.Epoch().Number
-}
-
-// mayFork is false while a fork would roll back a block that may be final.
-func (a *Authority) mayFork() bool { return a.Pending() == nil || !a.pending.Inherited }

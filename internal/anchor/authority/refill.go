@@ -136,23 +136,38 @@ func (a *Authority) LostBefore() uint64 {
 	return 0
 }
 
-// Refill saves the part of a run that ends the newest gap, and counts its entries.
-func (a *Authority) Refill(entries []anchor.Entry) (int, error) {
+// DraftRefill takes the part of a run that ends the newest gap, and returns nil if there is none.
+func (a *Authority) DraftRefill(now chain.Time, entries []anchor.Entry) (*Change, error) {
+	record, err := a.fitGap(entries)
+	if record == nil {
+		return nil, err
+	}
+	c := a.Draft(now)
+	c.Refill = record.Entries
+	return c, nil
+}
+
+func (a *Authority) fitGap(entries []anchor.Entry) (*refillRecord, error) {
 	left := a.shelf.refill.gap
-	entries = slices.DeleteFunc(entries, func(e anchor.Entry) bool { return e.Index < left.From || e.Index >= left.Until.Len })
-	if a.failure != nil || len(entries) == 0 {
-		return 0, a.failure
+	entries = slices.DeleteFunc(slices.Clone(entries), func(e anchor.Entry) bool { return e.Index < left.From || e.Index >= left.Until.Len })
+	if len(entries) == 0 {
+		return nil, nil
 	}
 	for _, e := range slices.Backward(entries) {
 		if e.Hash(a.log.ChainID()) != left.Until.Hash {
-			return 0, fmt.Errorf("entry %d does not lead to entry %d of this log", e.Index, left.Until.Len)
+			return nil, fmt.Errorf("entry %d does not lead to entry %d of this log", e.Index, left.Until.Len)
 		}
 		left.Until = anchor.Prefix{Len: e.Index, Hash: e.Prev}
 	}
-	if err := a.shelf.refill.save(&refillRecord{left, entries}); err != nil {
-		return 0, a.fail(err)
+	return &refillRecord{left, entries}, nil
+}
+
+// fillGap passes over entries that do not fit, since this member's gap need not be the leader's.
+func (a *Authority) fillGap(entries []anchor.Entry) error {
+	if record, _ := a.fitGap(entries); record != nil {
+		return a.shelf.refill.save(record)
 	}
-	return len(entries), nil
+	return nil
 }
 
 func newRefill(dir disk.Dir, chainID chain.Hash) *refill {

@@ -52,21 +52,18 @@ func CheckRequest(chainID chain.Hash, v chain.Verifier, r anchor.Request) (Reque
 	return Request{r}, nil
 }
 
-// Consider acts on a node's request. Nodes see the log late, so one that is out of date is no error.
-func (a *Authority) Consider(now chain.Time, request Request) error {
-	if _, err := a.Tick(now); err != nil {
-		return err
-	}
+// DraftRequest returns what a node's request calls for, or nil. Nodes see the log late, so one that is out of date is no error.
+func (a *Authority) DraftRequest(now chain.Time, request Request) *Change {
 	switch r := request.checked; {
 	case r.Need == anchor.NeedStart && r.Listed == a.log.ListedRecord(r.Key) && a.log.AwaitsStart(r.Key, r.Record):
-		return a.logStart(now, r.Key, r.Record)
+		return a.draftStarted(now, r.Key, r.Record)
 	case r.Need == anchor.NeedFork && !a.log.Outdates(r.Progress) && a.mayFork():
 		return a.petitionForFork(now, r.Key, r.Progress)
 	}
 	return nil
 }
 
-func (a *Authority) logStart(now chain.Time, key chain.Key, record chain.Hash) error {
+func (a *Authority) draftStarted(now chain.Time, key chain.Key, record chain.Hash) *Change {
 	if a.starts.keys == nil || now.Sub(a.starts.since).Abs() >= startsApart {
 		a.starts = recentStarts{now, map[chain.Key]bool{}}
 	}
@@ -74,12 +71,12 @@ func (a *Authority) logStart(now chain.Time, key chain.Key, record chain.Hash) e
 		return nil
 	}
 	a.starts.keys[key] = true
-	return a.publish(now, anchor.Entry{Started: &key, Record: &record})
+	return a.Draft(now, anchor.Entry{Started: &key, Record: &record})
 }
 
 // petitionForFork posts a renewal once over a third of the set that would sign the fork block has asked. Unless a third
 // of the coming set has too, the fork must be older, but absent joiners can't hold it up.
-func (a *Authority) petitionForFork(now chain.Time, key chain.Key, seen anchor.Progress) error {
+func (a *Authority) petitionForFork(now chain.Time, key chain.Key, seen anchor.Progress) *Change {
 	set, coming := a.log.SetAt(a.log.Required()), a.log.SetAt(a.log.Registrations())
 	// An opening that lies ahead was dated by a clock that has since been set back.
 	age := now.Sub(a.log.Opening(a.log.Fork()).Time)
@@ -97,15 +94,5 @@ func (a *Authority) petitionForFork(now chain.Time, key chain.Key, seen anchor.P
 	if !set.MeetsEveryQuorum(set.StakeOf(asks)) || (age.Abs() < leastForkAgeAlone && !coming.MeetsEveryQuorum(coming.StakeOf(asks))) {
 		return nil
 	}
-	return a.publish(now, anchor.Entry{Renewal: true})
-}
-
-// Pass raises the fork above that of a reset which a restore lost, since a validator that signed for it may sign for no lower one.
-func (a *Authority) Pass(now chain.Time, lost *anchor.Reset) error {
-	for a.log.Lacks(lost) && a.mayFork() {
-		if err := a.publish(now, anchor.Entry{Renewal: true}); err != nil {
-			return err
-		}
-	}
-	return nil
+	return a.Draft(now, anchor.Entry{Renewal: true})
 }

@@ -72,18 +72,13 @@ func (c *RollCall) Noted() chain.Height {
 
 // ShowReset notes a checked reset.
 func (c *RollCall) ShowReset(r *anchor.Reset) {
-	if lost := c.LostReset(); c.log.Lacks(r) && (lost == nil || r.Block.Fork > lost.Block.Fork) {
+	if c.log.Lacks(r) && (!c.LacksReset() || r.Block.Fork > c.reset.Block.Fork) {
 		c.reset = r
 	}
 }
 
-// LostReset returns the highest that was shown and that the log still lacks, or nil.
-func (c *RollCall) LostReset() *anchor.Reset {
-	if c.reset != nil && !c.log.Lacks(c.reset) {
-		c.reset = nil
-	}
-	return c.reset
-}
+// LacksReset reports that the log has not got, or passed, a reset that was shown.
+func (c *RollCall) LacksReset() bool { return c.reset != nil && c.log.Lacks(c.reset) }
 
 // Name notes a checked set that a reader has shown, if the reader is in it.
 func (c *RollCall) Name(reader chain.Key, set *chain.Set) {

@@ -147,6 +147,38 @@ func (s *Shelf) run(from uint64, limit int, length uint64) (entries []anchor.Ent
 	return entries, err
 }
 
+// HashAt returns the hash of a log's first entries, which it reads from the shelf if the log no longer holds them.
+func (s *Shelf) HashAt(log *anchor.Log, count uint64) (chain.Hash, error) {
+	switch {
+	case count == 0:
+		return log.ChainID(), nil
+	case count >= log.First():
+		return log.HashAt(count), nil
+	}
+	last, err := s.Entries(count-1, 1, log.Len())
+	if err != nil {
+		return chain.Hash{}, err
+	}
+	return last[0].Hash(log.ChainID()), nil
+}
+
+// summaryAfter returns the summary that ends the gap in which an entry lies.
+func (s *Shelf) summaryAfter(index uint64) (summary *anchor.Summary, err error) {
+	at, err := s.index.read(index / indexEvery)
+	if err != nil {
+		return nil, err
+	}
+	err = reclog.Scan(s.dir, s.name, at.Ref, func(record []byte) (more bool, err error) {
+		var e anchor.Entry
+		e, summary, err = anchor.DecodeRecord(record)
+		return e.Index < index, err
+	})
+	if err == nil && summary == nil {
+		err = ErrLost
+	}
+	return summary, err
+}
+
 // Registration returns the entry of a registration, and the epoch by whose end it was due.
 // That epoch has not been found if its number is 0.
 func (s *Shelf) Registration(seq, length uint64) (entry anchor.Entry, due anchor.Epoch, err error) {

@@ -86,7 +86,7 @@ func load(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir, sk
 		return nil, errors.Join(err, shelf.close())
 	}
 	a = &Authority{
-		log: anchor.NewLog(g), epoch: g.Epoch, key: key, verifier: v, period: anchor.DefaultPeriod, dir: dir, shelf: shelf,
+		genesis: g, log: anchor.NewLog(g), key: key, verifier: v, period: anchor.DefaultPeriod, dir: dir, shelf: shelf,
 		admissions: admissions{keys: map[chain.Key]anchor.Standing{}, departed: left}, petition: petition{},
 	}
 	var from reclog.Ref
@@ -104,6 +104,7 @@ func load(g *chain.Genesis, key chain.Signer, v chain.Verifier, dir disk.Dir, sk
 	if err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
+	a.agreed.Log = a.log.Whole()
 	return a, nil
 }
 
@@ -138,7 +139,7 @@ func (a *Authority) startFrom(s *anchor.Summary) error {
 	if err := a.log.StartFrom(s); err != nil {
 		return err
 	}
-	a.summary, a.due, a.shelf.next.Registrations = s, a.log.Epoch().Ends, a.log.Registrations()
+	a.summary, a.timing.due, a.shelf.next.Registrations = s, a.log.Epoch().Ends, a.log.Registrations()
 	a.admissions.follow(a.log)
 	return nil
 }
@@ -162,7 +163,8 @@ func (a *Authority) replay(from reclog.Ref) (err error) {
 	began := a.summary
 	found := began == nil
 	fold := func() error {
-		_, err := a.extend(run)
+		added, err := a.log.Extend(a.verifier, run)
+		a.admit(added)
 		if run = run[:0]; err != nil {
 			return fmt.Errorf("the saved log is damaged or of another chain: %w", err)
 		}

@@ -48,20 +48,22 @@ func (t Token) RevokedBy(log *anchor.Log) bool {
 	return slices.Contains(used, t.mark) || (t.inherited && used[0] == unrecorded && len(used) > 1)
 }
 
-// Resume writes the first entry of a start, which names its roll call. It marks the token, which revokes all before it, or the newest if that one is revoked.
-func (a *Authority) Resume(now chain.Time, t Token, roll chain.Hash) error {
-	defer a.recountNeeds()
-	a.graceEnds = now.Add(min(a.epoch, grace))
-	used := a.log.Tokens()
-	switch {
+// DraftStart writes the first entry of a start, which names its roll call. It marks the token, which revokes all
+// before it, or the newest if that one is revoked. A new chain's first epoch comes with it.
+func (a *Authority) DraftStart(now chain.Time, t Token, roll chain.Hash) *Change {
+	var before []anchor.Entry
+	switch used := a.log.Tokens(); {
 	case a.log.Len() == 0:
-		if _, err := a.Tick(now); err != nil {
-			return err
-		}
+		before = append(before, a.nextEpoch(now))
 	case t.RevokedBy(a.log):
 		t.mark = used[len(used)-1]
 	case len(used) == 0 && a.log.Len() > 1:
-		return a.publish(now, anchor.Entry{Token: new(unrecorded)}, anchor.Entry{Token: &t.mark, Record: &roll})
+		before = append(before, anchor.Entry{Token: new(unrecorded)})
 	}
-	return a.publish(now, anchor.Entry{Token: &t.mark, Record: &roll})
+	return a.Draft(now, append(before, anchor.Entry{Token: &t.mark, Record: &roll})...)
+}
+
+// IsNewTo reports that a token is neither the log's newest nor revoked.
+func (t Token) IsNewTo(log *anchor.Log) bool {
+	return !slices.Contains(log.Tokens(), t.mark) && !t.RevokedBy(log)
 }

@@ -18,7 +18,7 @@ func TestARegistrationIsCopiedOnceAQuorumHasItOnDisk(t *testing.T) {
 		if code := r.callAs("t", http.MethodPost, "/v1/registrations", []chain.Registration{r.Registration(4, 1, 0), r.Registration(5, 1, 0)}); code != http.StatusOK {
 			t.Fatal(code)
 		}
-		log := r.latest.Load().log
+		log := r.latest.Load().Log()
 		poll := func(i int, saved, claimed uint64) {
 			h := remote.Holding{Len: log.Len(), Saved: saved, Hash: log.Hash()}.SignedBy(r.ID, r.Key(i))
 			h.Saved = claimed

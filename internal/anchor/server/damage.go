@@ -5,8 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/service"
 	"harbor.example/kestrel/internal/base/wait"
 )
 
@@ -21,17 +20,21 @@ const (
 func (s *server) watchFiles(ctx context.Context) {
 	for {
 		var checkTables func() error
-		if s.evenWaiting(func(a *authority.Authority, _ chain.Time) error { checkTables = a.TableCheck(); return nil }) != nil {
+		if s.with(ctx, func(s *service.Service) error { checkTables = s.Authority().TableCheck(); return nil }) != nil {
 			return
 		}
-		err := errors.Join(s.authority.Shelf().Check(func() error { return wait.For(ctx, checkPause) }), checkTables())
+		shelf := s.latest.Load().Shelf()
+		err := errors.Join(shelf.Check(func() error { return wait.For(ctx, checkPause) }), checkTables())
+		if shelf != s.latest.Load().Shelf() { // the end of the log was dropped meanwhile
+			continue
+		}
 		if ctx.Err() != nil {
 			return
 		}
 		damage := ""
 		if err != nil {
 			damage = err.Error()
-			s.log.Error("a file is not whole, and this is the only full copy of the log", "cause", err)
+			s.log.Error("a file is not whole, and only the anchor keeps the whole log", "cause", err)
 		}
 		s.damage.Store(damage)
 		_ = wait.For(ctx, checkEvery)

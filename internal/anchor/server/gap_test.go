@@ -40,7 +40,7 @@ func backupOf(c *anchortest.Chain, log *anchor.Log, count int) *disk.Memory {
 	return dir
 }
 
-func (r *restart) length() uint64 { return r.latest.Load().log.Len() }
+func (r *restart) length() uint64 { return r.latest.Load().Log().Len() }
 
 func (r *restart) post(i int, page remote.HandBack) int {
 	return r.send(r.Context(), http.MethodPost, r.pathOf(i), remote.CBORType, codec.Encode(page)).Code
@@ -163,7 +163,7 @@ func TestASlowLoneHolderRefillsTheGapWhileTheAnchorSigns(t *testing.T) {
 		if served := read().Entries; len(served) < int(summary.Len()) || !reflect.DeepEqual(served[:summary.Len()], held.Entries(0, int(summary.Len()))) {
 			t.Errorf("it serves %d entries, which are not the holder's", len(served))
 		}
-		must.Pass(t, r.authority.Shelf().Check(func() error { return nil }))
+		must.Pass(t, r.latest.Load().Shelf().Check(func() error { return nil }))
 	})
 }
 
@@ -214,7 +214,7 @@ func TestANodeWhoseLogEndsInAGapIsSentTheSummary(t *testing.T) {
 		r.handOver(1, remote.MaxPage)
 		r.show(1)
 		r.show(2)
-		path := remote.Holding{Len: node.Len(), Hash: node.Hash(), Roll: r.start.rollID}.SignedBy(c.ID, c.Key(3)).Path()
+		path := remote.Holding{Len: node.Len(), Hash: node.Hash(), Roll: r.roll()}.SignedBy(c.ID, c.Key(3)).Path()
 		r.get(path) // the quorum needs its answer
 		r.signsAfter(authority.RollCallTime, true)
 		var page remote.Page
@@ -230,7 +230,7 @@ func TestANodeAtTheEdgeOfAGapIsBridgedAcross(t *testing.T) {
 		c, held, summary := aged()
 		r, node := startOn(t, c, backupOf(c, held, 20), held), anchor.NewLog(c.Genesis)
 		read := func() (page remote.Page) {
-			h := remote.Holding{Len: node.Len(), Hash: node.Hash(), Roll: r.start.rollID}.SignedBy(c.ID, c.Key(outsider))
+			h := remote.Holding{Len: node.Len(), Hash: node.Hash(), Roll: r.roll()}.SignedBy(c.ID, c.Key(outsider))
 			must.Pass(t, json.Unmarshal(r.get(h.Path()+"&summary=1").Body.Bytes(), &page))
 			return page
 		}

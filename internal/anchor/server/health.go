@@ -9,15 +9,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"harbor.example/kestrel/api"
-	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor/authority"
 )
 
 // metrics holds what is counted as it happens. The rest is read at each scrape.
 type metrics struct {
-	registry                  *prometheus.Registry
-	answers                   *prometheus.CounterVec
-	takenBack, otherHistories prometheus.Counter
+	registry *prometheus.Registry
+	answers  *prometheus.CounterVec
 }
 
 const metricPrefix = "kestrel_anchor_"
@@ -30,10 +27,8 @@ func newMetrics(s *server) *metrics {
 		return prometheus.CounterOpts{Name: metricPrefix + name, Help: help}
 	}
 	return &metrics{
-		registry:       registry,
-		answers:        auto.NewCounterVec(named("answers_total", "Answers, by route and by error code or ok."), []string{"route", "code"}),
-		takenBack:      auto.NewCounter(named("entries_taken_back_total", "Entries that the disk lacked and readers handed back.")),
-		otherHistories: auto.NewCounter(named("other_histories_total", "Times that a reader showed a signed entry that contradicts this log.")),
+		registry: registry,
+		answers:  auto.NewCounterVec(named("answers_total", "Answers, by route and by error code or ok."), []string{"route", "code"}),
 	}
 }
 
@@ -51,15 +46,17 @@ type scrape struct{ *server }
 func (scrape) Describe(chan<- *prometheus.Desc) {}
 
 func (s scrape) Collect(out chan<- prometheus.Metric) {
-	status, err := s.status()
-	if err != nil {
-		return // the anchor is stopping
+	status, v := s.status(), s.latest.Load()
+	counter := func(name, help string, value uint64) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), prometheus.CounterValue, float64(value))
 	}
+	counter("entries_taken_back_total", "Entries that the disk lacked and readers handed back.", v.Counts.TakenBack)
+	counter("other_histories_total", "Times that a reader showed a signed entry that contradicts this log.", v.Counts.OtherHistories)
 	gauge := func(name, help string, value float64) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), prometheus.GaugeValue, value)
 	}
 	one := map[bool]float64{true: 1}
-	gauge("ready", "1 once the anchor signs.", one[status.Waiting == ""])
+	gauge("ready", "1 while this member votes in a group that signs.", one[status.Waiting == ""])
 	gauge("log_damaged", "1 while an old file of the log is missing or damaged.", one[status.Damage != ""])
 	gauge("token_revoked", "1 while the home has a revoked operator's token, so that none is accepted.", one[status.TokenRevoked])
 	gauge("holding_proofs", "1 while a simulated fault loses every proof.", one[status.HoldProofs])
@@ -70,23 +67,21 @@ func (s scrape) Collect(out chan<- prometheus.Metric) {
 	gauge("unanchored_registrations", "Registrations that are posted and not anchored.", float64(status.Registrations.Posted-status.Registrations.Anchored))
 	gauge("overdue_registrations", "Registrations that wait for a fork block.", float64(status.Registrations.Overdue))
 	gauge("deadline_timestamp_seconds", "When the fork next rises unless a proof comes first, or 0.", float64(status.NextDeadline)/1000)
-	gauge("wall_clock_lead_seconds", "How far the machine's clock has been set ahead of the anchor's own.", s.clock.lead().Seconds())
+	gauge("wall_clock_lead_seconds", "How far the machine's clock has been set ahead of the anchor's own.", v.ClockLead().Seconds())
 }
 
-// routeHealth serves outside the limit on requests, so that a busy anchor can still be watched.
+// routeHealth serves outside the limit on requests, and takes no lock, so that a member that is busy or whose disk hangs can still be watched.
 func (s *server) routeHealth(mux *http.ServeMux) {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { write(w, false, map[string]bool{"ok": true}) })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if err := s.with(func(a *authority.Authority, _ chain.Time) error {
-			if why := s.stalled(); why != "" && a.Pending().Inherited {
-				return api.Refuse(api.CodeNotReady, "%s", why)
-			}
-			return nil
-		}); err != nil {
-			writeError(w, err)
-			return
+		switch status := s.status(); {
+		case status.Waiting != "":
+			writeError(w, api.Refuse(api.CodeNotReady, "the anchor is waiting for %s", status.Waiting))
+		case s.latest.Load().HoldsEpoch():
+			writeError(w, api.Refuse(api.CodeNotReady, "%s", status.Stalled))
+		default:
+			write(w, false, map[string]bool{"ready": true})
 		}
-		write(w, false, map[string]bool{"ready": true})
 	})
 }

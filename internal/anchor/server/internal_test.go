@@ -22,6 +22,7 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/anchor/service"
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/intake"
@@ -32,15 +33,34 @@ import (
 // sameSource is where the tests' requests come from.
 var sameSource = intake.ClientOf(httptest.NewRequest(http.MethodGet, "/", nil))
 
+func configOf(c *anchortest.Chain, dir disk.Dir) Config {
+	return Config{Genesis: c.Genesis, Key: c.Anchor, Token: "t", Dir: dir, Log: slog.New(slog.DiscardHandler), verifier: keys.Verifier{}, wall: time.Now}
+}
+
+// launch runs a member with no listener, and returns the call that stops it and gives its error.
+func launch(t *testing.T, cfg Config, stopped func(error)) (_ *server, stop func()) {
+	s := must.Get(newServer(cfg))
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { stopped(s.work(ctx)) })
+	stop = func() { cancel(); running.Wait() }
+	t.Cleanup(stop)
+	return s, stop
+}
+
 func openServer(t *testing.T, c *anchortest.Chain, v chain.Verifier) *server {
-	s, err := newServer(Config{
-		Genesis: c.Genesis, Key: c.Anchor, Token: "t", Dir: disk.NewMemory(), Alone: true,
-		Log: slog.New(slog.DiscardHandler), verifier: v, wall: time.Now,
-	}, func(err error) { t.Error(err) })
-	if err != nil {
-		t.Fatal(err)
+	cfg := configOf(c, disk.NewMemory())
+	cfg.Alone, cfg.verifier = true, v
+	s, _ := launch(t, cfg, func(err error) { must.Pass(t, err) })
+	for v := s.latest.Load(); !v.Stage.Signs(); v = s.latest.Load() {
+		<-v.stale
 	}
+	s.awaitFirstTurn(t.Context())
 	return s
+}
+
+func (s *server) setFaults(faults *remote.Faults) error {
+	return s.run(context.Background(), func(s *service.Service, done func(error)) { s.SetFaults(faults, done) })
 }
 
 func (s *server) send(ctx context.Context, method, path, mediaType string, body []byte) *httptest.ResponseRecorder {
@@ -48,7 +68,7 @@ func (s *server) send(ctx context.Context, method, path, mediaType string, body 
 	request.Header.Set("Authorization", "Bearer t")
 	request.Header.Set("Content-Type", mediaType)
 	answer := httptest.NewRecorder()
-	s.routes().ServeHTTP(answer, request)
+	s.routes(fromClient).ServeHTTP(answer, request)
 	return answer
 }
 
@@ -57,7 +77,7 @@ func (s *server) postAs(t *testing.T, voucher string, body io.Reader) int {
 	request.Header.Set("Content-Type", remote.CBORType)
 	request.Header.Set(remote.ProverHeader, voucher)
 	answer := httptest.NewRecorder()
-	s.routes().ServeHTTP(answer, request)
+	s.routes(fromClient).ServeHTTP(answer, request)
 	return answer.Code
 }
 
@@ -76,8 +96,7 @@ func TestASlowProofHoldsUpNoEpochAndNoReader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := anchortest.New(4, 8, 10*time.Second)
 		s, began := openServer(t, c, slowVerifier{}), time.Now()
-		go s.keepTime(t.Context())
-		if _, err := s.register([]chain.Registration{c.Registration(4, 100, 0)}); err != nil {
+		if _, err := s.register(t.Context(), []chain.Registration{c.Registration(4, 100, 0)}); err != nil {
 			t.Fatal(err)
 		}
 		log := anchor.NewLog(c.Genesis)
@@ -93,7 +112,7 @@ func TestASlowProofHoldsUpNoEpochAndNoReader(t *testing.T) {
 				t.Errorf("epoch %d was read after %s, want %s", i+1, got, want)
 			}
 		}
-		if code := <-proved; code != http.StatusConflict || s.latest.Load().log.Fork() != 1 {
+		if code := <-proved; code != http.StatusConflict || s.latest.Load().Log().Fork() != 1 {
 			t.Errorf("a proof that outlasted the deadline got %d", code)
 		}
 	})
@@ -104,7 +123,7 @@ func TestAProofBeingCheckedIsLostToAHold(t *testing.T) {
 		c := anchortest.New(4, 8, time.Hour)
 		s, log := openServer(t, c, slowVerifier{}), anchor.NewLog(c.Genesis)
 		time.AfterFunc(time.Second, func() { _ = s.setFaults(&remote.Faults{HoldProofs: true}) })
-		if _, err := s.prove(c.Run(log, log.Checkpoint(), 0, 1)); !errors.Is(err, errHeld) {
+		if _, err := s.prove(t.Context(), c.Run(log, log.Checkpoint(), 0, 1)); !errors.Is(err, service.ErrHeld) {
 			t.Errorf("got %v, want the proof held", err)
 		}
 	})
@@ -181,27 +200,6 @@ func TestSeatsWithSlowUploadsLeaveRoomForAProof(t *testing.T) {
 	good := codec.Encode(c.Run(log, log.Checkpoint(), 0, 1))
 	if code := s.postAs(t, remote.Vouch(c.ID, c.Key(0), good), bytes.NewReader(good)); code != http.StatusOK {
 		t.Errorf("the proof got %d", code)
-	}
-}
-
-func TestReveal(t *testing.T) {
-	const ms = time.Millisecond
-	registration := &chain.Registration{}
-	entries := []anchor.Entry{{Time: 0, Registration: registration}, {Time: 10, Registration: registration}, {Time: 20}}
-	for _, c := range []struct {
-		entries, visible int
-		lag, now, wait   time.Duration
-	}{
-		{entries: 0, wait: remote.MaxWait},
-		{entries: 2, now: 10 * ms, visible: 2, wait: linger - 10*ms},
-		{entries: 3, now: 20 * ms, visible: 3, wait: 0},
-		{entries: 3, now: -time.Hour, visible: 3, wait: 0},
-		{entries: 3, lag: 4000 * ms, now: 3999 * ms, visible: 0, wait: 21 * ms},
-		{entries: 3, lag: 4000 * ms, now: 4010 * ms, visible: 2, wait: 10 * ms},
-	} {
-		if visible, wait := reveal(entries[:c.entries], c.lag, time.UnixMilli(0).Add(c.now)); len(visible) != c.visible || wait != c.wait {
-			t.Errorf("%+v: got %d entries and a wait of %s", c, len(visible), wait)
-		}
 	}
 }
 

@@ -26,7 +26,7 @@ func (r *restart) anchorAResetWith(v *validator) chain.Header {
 func (r *restart) wantLevel(v *validator, fork chain.Fork) {
 	r.Helper()
 	r.keepPolling(3*time.Second, v)
-	if r.poll(v); r.stopped != nil || v.log.Hash() != r.latest.Load().log.Hash() || v.log.Fork() != fork {
+	if r.poll(v); r.stopped != nil || v.log.Hash() != r.latest.Load().Log().Hash() || v.log.Fork() != fork {
 		r.Fatalf("validator %d has %d entries of %d, at fork %d, want %d; the anchor's error is %v", v.number, v.log.Len(), r.length(), v.log.Fork(), fork, r.stopped)
 	}
 }
@@ -96,8 +96,8 @@ func TestAHolderOfALostProofReadsOnOnceThatIsLoggedAgain(t *testing.T) {
 }
 
 // The restored anchor stays on fork 0 if it gets a proof in time, and otherwise opens a fork 1 of its own.
-func TestTheAnchorPassesALostResetOnce(t *testing.T) {
-	for _, proved := range []bool{false, true} {
+func TestAHolderOfALostResetGoesBackToTheAnchorsFork(t *testing.T) {
+	for proved, fork := range map[bool]chain.Fork{false: 1, true: 0} {
 		synctest.Test(t, func(t *testing.T) {
 			r, dir, all := running(t, 100)
 			backup, holder := dir.Clone(), all[0]
@@ -110,15 +110,15 @@ func TestTheAnchorPassesALostResetOnce(t *testing.T) {
 				r.offer(all[1].log, 1)
 			}
 			r.keepPolling(3*time.Minute, all[1:]...)
-			r.wantLevel(holder, 2)
+			r.wantLevel(holder, fork)
 			forged := *lost
 			forged.Block.Fork = 9
-			for reset, want := range map[*anchor.Reset]int{lost: http.StatusOK, holder.log.LastReset(): http.StatusOK, &forged: http.StatusBadRequest} {
+			for reset, want := range map[*anchor.Reset]int{lost: http.StatusOK, &forged: http.StatusBadRequest} {
 				if code := r.post(outsider, remote.HandBack{Reset: reset}); code != want {
 					t.Errorf("the reset to fork %d got %d", reset.Block.Fork, code)
 				}
 			}
-			r.wantLevel(holder, 2)
+			r.wantLevel(holder, fork)
 		})
 	}
 }
@@ -161,9 +161,9 @@ func TestALatecomerAnswersOnlyThePresentRollCallAndNotFromAnotherStart(t *testin
 			r.keepPolling(5*time.Second, all[1:4]...)
 			r.end()
 
-			roll := r.start.rollID
+			roll := r.roll()
 			if r = startOn(t, r.Chain, backup, nil); !c.replayed {
-				roll = r.start.rollID
+				roll = r.roll()
 			}
 			h := remote.Holding{Len: late.log.Len(), Hash: late.log.Hash(), Roll: roll}.SignedBy(r.ID, r.Key(late.number))
 			page := remote.HandBack{Entries: late.log.Entries(r.length()-1, 1), Lineage: late.log.Lineage()}
@@ -200,7 +200,7 @@ func TestAStartsFirstEntryNamesItsRollCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, _, all := running(t, 1)
 		log := all[0].log
-		if e := log.Entries(log.Lineage()[0].Len-1, 1)[0]; e.Record == nil || *e.Record != r.start.rollID {
+		if e := log.Entries(log.Lineage()[0].Len-1, 1)[0]; e.Record == nil || *e.Record != r.roll() {
 			t.Errorf("it names %v", e.Record)
 		}
 	})
@@ -220,13 +220,13 @@ func TestASecondRestoreRollsBackNothingThatTheFirstLogged(t *testing.T) {
 		for range 10 {
 			r.poll(all[0])
 			for _, v := range all[1:3] {
-				h := remote.Holding{Len: v.log.Len(), Hash: v.log.Hash(), Noted: block.Height, Roll: r.start.rollID}
+				h := remote.Holding{Len: v.log.Len(), Hash: v.log.Hash(), Noted: block.Height, Roll: r.roll()}
 				r.get(h.SignedBy(r.ID, r.Key(v.number)).Path())
 			}
 			time.Sleep(time.Second)
 		}
 		r.signsAfter(0, true)
-		final := r.latest.Load().log.Checkpoint()
+		final := r.latest.Load().Log().Checkpoint()
 		r.end()
 
 		r = startOn(t, r.Chain, backup, nil)
@@ -283,5 +283,28 @@ func TestLatecomersDoNotCondemnALogWithLaterFinalBlocks(t *testing.T) {
 		r.keepPolling(5*time.Second, all...)
 		r.wantLevel(all[0], 0)
 		r.wantLevel(all[4], 0)
+	})
+}
+
+// One founder holds a reset that a restore lost. The anchor restarts with a notice pending, and another founder is down.
+func TestAPendingNoticeHoldsUpNoWaiver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir, all := running(t, 1)
+		backup := dir.Clone()
+		r.keepPolling(3*time.Minute, all[0])
+		r.end()
+
+		r = startOn(t, r.Chain, backup, nil)
+		r.keepPolling(5*time.Second, all[1:4]...)
+		r.offer(all[1].log, 1)
+		r.keepPolling(5*time.Second, all[1:4]...)
+		block := r.offer(all[1].log, 1)
+		r.poll(all[1])
+		r.end()
+
+		r = startOn(t, r.Chain, backup, nil)
+		r.keepPolling(2*time.Minute, all[:3]...)
+		r.signsAfter(0, true)
+		r.wantCheckpoint(block)
 	})
 }

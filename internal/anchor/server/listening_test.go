@@ -26,7 +26,7 @@ func restoredWithout(t *testing.T) (r *restart, founders []*validator, follower 
 func (r *restart) wantHeld() {
 	r.Helper()
 	r.signsAfter(0, true)
-	if log := r.latest.Load().log; log.Len() < r.held.Len() || log.HashAt(r.held.Len()) != r.held.Hash() {
+	if log := r.latest.Load().Log(); log.Len() < r.held.Len() || log.HashAt(r.held.Len()) != r.held.Hash() {
 		r.Fatal("the anchor signs without the entries that it was offered")
 	}
 }
@@ -81,7 +81,9 @@ func TestAllOfAnOldSetCannotCutTheListeningShort(t *testing.T) {
 		r.end()
 
 		r = startOn(t, r.Chain, disk.NewMemory(), all[4].log.Frozen())
-		must.Pass(t, r.evenWaiting(func(*authority.Authority, chain.Time) error { r.start.listenFor = authority.RollCallTime; return nil }))
+		r.stop()
+		r.cfg.ListenFor = authority.RollCallTime
+		r.launch()
 		r.keepPolling(2*time.Second, validatorsOf(r.Chain, 4)...)
 		r.keepPolling(5*time.Second, all[4])
 		r.wantHeld()

@@ -36,7 +36,7 @@ func validatorsOf(c *anchortest.Chain, count int) (all []*validator) {
 // poll has validators read the log once, or hand back what the anchor lacks.
 func (r *restart) poll(validators ...*validator) {
 	for _, v := range validators {
-		h := remote.Holding{Len: v.log.Len(), Saved: v.log.Len(), Hash: v.log.Hash(), Roll: r.start.rollID}
+		h := remote.Holding{Len: v.log.Len(), Saved: v.log.Len(), Hash: v.log.Hash(), Roll: r.roll()}
 		if v.notice != nil && v.log.Awaits(v.notice.Block) {
 			h.Noted = v.notice.Block.Height
 		}
@@ -84,7 +84,7 @@ func (r *restart) offerAfter(log *anchor.Log, parent chain.Header, cursor uint64
 
 func (r *restart) wantCheckpoint(want chain.Header) {
 	r.Helper()
-	if got := r.latest.Load().log.Checkpoint(); got != want {
+	if got := r.latest.Load().Log().Checkpoint(); got != want {
 		r.Fatalf("the checkpoint is at height %d of fork %d, want %d of %d", got.Height, got.Fork, want.Height, want.Fork)
 	}
 }
@@ -186,7 +186,7 @@ func TestAProofThatNoQuorumNotesMissesItsDeadline(t *testing.T) {
 		r, _, all := running(t, 100)
 		r.offer(all[0].log, 1)
 		r.keepPolling(time.Minute, all[:2]...)
-		if why := must.Get(r.status()).Stalled; !strings.Contains(why, "200 of 400") {
+		if why := r.status().Stalled; !strings.Contains(why, "200 of 400") {
 			t.Errorf("the status says %q", why)
 		}
 		r.keepPolling(2*time.Minute, all[:2]...)
@@ -250,7 +250,7 @@ func TestARestoredAnchorLearnsOfAResetFromTheNewSetAlone(t *testing.T) {
 
 		r = startOn(t, r.Chain, disk.NewMemory(), nil)
 		r.keepPolling(30*time.Second, joiner)
-		if r.signsAfter(0, true); r.latest.Load().log.Fork() != 1 {
+		if r.signsAfter(0, true); r.latest.Load().Log().Fork() != 1 {
 			t.Error("it does not know of the reset")
 		}
 	})

@@ -8,7 +8,6 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/lab/openbug"
 )
@@ -25,7 +24,7 @@ func TestOpenARestoredAnchorGoesByASetThatAResetReplaced(t *testing.T) {
 		r = startOn(t, r.Chain, backup, nil)
 		r.keepPolling(time.Minute, founders...)
 		var wrong error
-		if r.isSigning() && r.latest.Load().log.Checkpoint() != block {
+		if r.isSigning() && r.latest.Load().Log().Checkpoint() != block {
 			wrong = errors.New("it signs on without the fork block, which was final")
 		}
 		openbug.Expect(t, wrong)
@@ -75,35 +74,6 @@ func TestOpenARestartedAnchorWaitsForAnAbsentSet(t *testing.T) {
 	openbug.Expect(t, wrong)
 }
 
-// One founder holds a reset that a restore lost. The anchor restarts with a notice pending, and another founder is down.
-func TestOpenAPendingNoticeAndALostResetWaitForEachOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, dir, all := running(t, 1)
-		backup := dir.Clone()
-		r.keepPolling(3*time.Minute, all[0])
-		r.end()
-
-		r = startOn(t, r.Chain, backup, nil)
-		r.keepPolling(5*time.Second, all[1:4]...)
-		r.offer(all[1].log, 1)
-		r.keepPolling(5*time.Second, all[1:4]...)
-		r.offer(all[1].log, 1)
-		r.poll(all[1])
-		r.end()
-
-		r = startOn(t, r.Chain, backup, nil)
-		r.keepPolling(2*time.Minute, all[:3]...)
-		if !r.isSigning() {
-			t.Fatal("the roll call did not end")
-		}
-		var wrong error
-		if why := must.Get(r.status()).Stalled; why != "" {
-			wrong = errors.New(why)
-		}
-		openbug.Expect(t, wrong)
-	})
-}
-
 // A registration falls due while the anchor is down. Its block is proved in time after the restart, behind blocks that lack it.
 func TestOpenALongBacklogAfterAnOutageBringsAReset(t *testing.T) {
 	resets := func(backlog int) (reset bool) {
@@ -132,37 +102,4 @@ func TestOpenALongBacklogAfterAnOutageBringsAReset(t *testing.T) {
 		wrong = errors.New("the outage brought a reset, though the registration was proved in time")
 	}
 	openbug.Expect(t, wrong)
-}
-
-// The newer backup has an epoch that no node read. The older is restored, and the chain goes on without that entry.
-func TestOpenABackupWithAnEntryThatARestoreLostStopsTheAnchor(t *testing.T) {
-	restoreAgain := func(fromNewer bool) (stopped error) {
-		synctest.Test(t, func(t *testing.T) {
-			r, newer, all := running(t, 100)
-			r.keepPolling(5*time.Second, all...)
-			backup := newer.Clone()
-			time.Sleep(time.Minute)
-			r.end()
-
-			r = startOn(t, r.Chain, backup.Clone(), nil)
-			r.keepPolling(5*time.Second, all...)
-			block := r.offer(all[0].log, 1)
-			r.keepPolling(5*time.Second, all...)
-			r.wantCheckpoint(block)
-			r.end()
-
-			if fromNewer {
-				backup = newer
-			}
-			r = startOn(t, r.Chain, backup, nil)
-			r.keepPolling(30*time.Second, all...)
-			if stopped = r.stopped; !errors.Is(stopped, authority.ErrSecondHistory) {
-				r.signsAfter(0, true)
-				r.wantCheckpoint(block)
-			}
-		})
-		return stopped
-	}
-	must.Pass(t, restoreAgain(false))
-	openbug.Expect(t, restoreAgain(true))
 }

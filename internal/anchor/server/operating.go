@@ -1,15 +1,15 @@
 package server
 
 import (
-	"errors"
 	"net/http"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
-	"harbor.example/kestrel/internal/base/reclog"
+	"harbor.example/kestrel/internal/anchor/service"
 )
+
+const maxFaultsBytes = 1 << 20
 
 func (s *server) postToken(r *http.Request) (any, error) {
 	var grant remote.Grant
@@ -19,28 +19,13 @@ func (s *server) postToken(r *http.Request) (any, error) {
 	if grant.MaxStake == 0 || grant.MaxStake > chain.MaxStake {
 		return nil, api.Refuse(api.CodeBadRequest, "the largest stake is %d, and must be from 1 to %d", grant.MaxStake, chain.MaxStake)
 	}
-	if err := s.withToken(func(a *authority.Authority, _ chain.Time) error { return asRefusal(a.CheckEligible(grant.Key)) }); err != nil {
-		return nil, err
-	}
-	return remote.Granted{Token: s.tokenFor(grant)}, nil
+	granted := remote.Granted{Token: s.tokenFor(grant)}
+	return lookUp(r.Context(), s.shared, func(s *service.Service) (remote.Granted, error) { return granted, s.CheckAdmission(grant.Key) })
 }
 
 // getCandidates is for the operator alone, since it shows which validators are down.
-func (s *server) getCandidates(*http.Request) (any, error) {
-	if err := s.withToken(func(*authority.Authority, chain.Time) error { return nil }); err != nil {
-		return nil, err
-	}
-	var all []remote.Candidate
-	for i, v := range s.latest.Load().log.Candidates() {
-		c := remote.Candidate{Key: v.Key, Stake: v.Stake, Seated: i < s.genesis.MaxValidators}
-		if s.readers.isUp(v.Key) {
-			c.Up, c.Able = true, s.readers.of(v.Key).able
-		} else if left := s.readers.voteLeft(v.Key); left > 0 {
-			c.Up, c.VoteLapses = true, left.Milliseconds()
-		}
-		all = append(all, c)
-	}
-	return all, nil
+func (s *server) getCandidates(r *http.Request) (any, error) {
+	return lookUp(r.Context(), s.shared, (*service.Service).Candidates)
 }
 
 func (s *server) postRemoval(r *http.Request) (any, error) {
@@ -48,25 +33,13 @@ func (s *server) postRemoval(r *http.Request) (any, error) {
 	if err := readJSON(r, maxRequestBytes, "removal", &removal); err != nil {
 		return nil, err
 	}
-	var posted remote.Posted
-	err := s.withToken(func(a *authority.Authority, now chain.Time) error {
-		seq, err := a.Remove(now, removal.Key)
-		if err != nil {
-			return asRefusal(err)
-		}
-		posted = place(a.Log(), seq)
-		s.log.Warn("the operator removed a key", "key", removal.Key, "registration", seq)
-		return nil
-	})
-	return posted, err
+	return call(r.Context(), s.shared, func(s *service.Service, done func(remote.Posted, error)) { s.Remove(removal.Key, done) })
 }
 
-func asRefusal(err error) error {
-	if err == nil {
-		return nil
+func (s *server) putFaults(r *http.Request) (any, error) {
+	faults := new(remote.Faults)
+	if err := readJSON(r, maxFaultsBytes, "faults", faults); err != nil {
+		return nil, err
 	}
-	if errors.Is(err, reclog.ErrDamaged) {
-		return api.Refuse(api.CodeInternal, "%v", err)
-	}
-	return api.Refuse(api.CodeBadRegistration, "%v", err)
+	return faults, s.run(r.Context(), func(s *service.Service, done func(error)) { s.SetFaults(faults, done) })
 }

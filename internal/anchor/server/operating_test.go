@@ -1,6 +1,8 @@
 package server
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,7 +29,7 @@ func TestAVoterThatOnlyProofsShowIsUpBetweenSlowBlocks(t *testing.T) {
 			time.Sleep(c.Genesis.BlockInterval + 2*time.Second)
 			must.Get(r.prove(run)) // an old proof shows no new vote
 			up := false
-			for _, v := range must.Get(r.getCandidates(nil)).([]remote.Candidate) {
+			for _, v := range must.Get(r.getCandidates(httptest.NewRequest(http.MethodGet, "/", nil))).([]remote.Candidate) {
 				up = up || (v.Key == voter && v.Up && v.VoteLapses > 0)
 			}
 			if up != want {

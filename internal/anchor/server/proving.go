@@ -1,6 +1,8 @@
 package server
 
 import (
+	"cmp"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"net/http"
@@ -10,18 +12,15 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/anchor/service"
 	"harbor.example/kestrel/internal/base/intake"
 )
 
 // maxWaitingBytes bounds the bodies of the proofs that wait at one desk.
 const maxWaitingBytes = 256 << 20
 
-var (
-	errHeld    = api.Refuse(api.CodeProofsHeld, "proofs are held by a simulated fault; this one is lost")
-	errTooLong = api.Refuse(api.CodeTooLarge, "proof has more than %d blocks", anchor.MaxProof)
-)
+var errTooLong = api.Refuse(api.CodeTooLarge, "proof has more than %d blocks", anchor.MaxProof)
 
 // A proofDesk checks one proof at a time. Provers mostly send the same blocks,
 // so all but the first find them anchored and cost next to nothing.
@@ -85,8 +84,8 @@ func (s *server) postProof(r *http.Request) (answer any, err error) {
 		return nil, err
 	}
 	var stake chain.Stake
-	if err := s.with(func(a *authority.Authority, _ chain.Time) error {
-		stake = stakeOf(a, v.Prover)
+	if err := s.with(r.Context(), func(s *service.Service) error {
+		stake = stakeOf(s.Authority(), v.Prover)
 		return nil
 	}); err != nil {
 		return nil, err
@@ -113,8 +112,8 @@ func (s *server) checkAt(desk *proofDesk, client intake.Client, r *http.Request,
 			return nil, api.Refuse(api.CodeBadRequest, "the body is not the one that %s names", remote.ProverHeader)
 		}
 	}
-	if s.latest.Load().faults.HoldProofs {
-		return nil, errHeld
+	if s.latest.Load().Faults.HoldProofs {
+		return nil, service.ErrHeld
 	}
 	if desk.turns.Enter(r.Context(), client.Source) != nil {
 		return nil, errStopping
@@ -131,30 +130,22 @@ func (s *server) checkAt(desk *proofDesk, client intake.Client, r *http.Request,
 	for _, block := range blocks {
 		run, custodians = append(run, block.Certificate), block.Custodians
 	}
-	return s.prove(run, custodians...)
+	return s.prove(r.Context(), run, custodians...)
 }
 
-func (s *server) prove(run []chain.Certificate, custodians ...anchor.Custodian) (remote.Checkpoint, error) {
+// prove checks signatures away from the lock.
+func (s *server) prove(ctx context.Context, run []chain.Certificate, custodians ...anchor.Custodian) (remote.Checkpoint, error) {
 	var checker *anchor.Checker
-	if err := s.with(func(a *authority.Authority, _ chain.Time) error {
-		checker = a.Checker()
-		return nil
+	if err := s.with(ctx, func(s *service.Service) (err error) {
+		checker, err = s.Checker()
+		return err
 	}); err != nil {
 		return remote.Checkpoint{}, err
 	}
-	proof, err := checker.Check(run, custodians...)
-	if err != nil {
-		return remote.Checkpoint{}, proofRefusal(err)
+	proof, refusal := checker.Check(run, custodians...)
+	if refusal != nil { // a leader that was cut off may lack what the proof rests on
+		_, err := s.fresh(ctx)
+		return remote.Checkpoint{}, cmp.Or(err, service.ProofRefusal(refusal))
 	}
-	return s.takeProof(proof, &run[len(run)-1])
-}
-
-func proofRefusal(err error) error {
-	switch {
-	case errors.Is(err, authority.ErrStorage):
-		return err
-	case errors.Is(err, anchor.ErrWrongFork):
-		return api.Refuse(api.CodeWrongFork, "%v", err)
-	}
-	return api.Refuse(api.CodeBadProof, "%v", err)
+	return call(ctx, s.shared, func(s *service.Service, done func(remote.Checkpoint, error)) { s.Prove(proof, &run[len(run)-1], done) })
 }

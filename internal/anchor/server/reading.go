@@ -1,109 +1,149 @@
 package server
 
 import (
-	"errors"
+	"context"
 	"math"
 	"net/http"
-	"sort"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/anchor/service"
+	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/wait"
+	"harbor.example/kestrel/keys"
 )
 
-// linger is how long a waiting reader's answer stays open after a registration or a start.
-// Without it a flood would cost one answer a reader for every disk sync.
-const linger = 50 * time.Millisecond
+const (
+	termsPath      = "/v1/terms"
+	firstProofPath = "/v1/first-proof"
+	// shelfReaders is how many requests read the old log from disk at once. Anyone may ask for it.
+	shelfReaders = 4
+)
+
+// seenBy returns a view whose reads of the disk wait for the turn of a request's source.
+func (s *server) seenBy(r *http.Request, v *view) *service.View {
+	return v.Through(func(read func() error) error {
+		if s.shelfTurns.Enter(r.Context(), intake.ClientOf(r).Source) != nil {
+			return errStopping
+		}
+		defer s.shelfTurns.Leave()
+		return read()
+	})
+}
+
+func readHolding(q *query) (h remote.Holding) {
+	h.Len = q.number("from", 0)
+	h.Saved = q.number("saved", 0)
+	h.Noted = chain.Height(q.number("noted", 0))
+	h.Able = q.number("able", 0) > 0
+	q.hex("after", &h.Hash)
+	q.hex("reader", &h.Reader)
+	q.hex("roll", &h.Roll)
+	q.hex("signature", &h.Signature)
+	return h
+}
+
+// isSigned keeps outsiders from answering for a validator.
+func (s *server) isSigned(h *remote.Holding) bool {
+	return !h.Hash.IsZero() && h.Signature != (chain.Signature{}) && keys.Verifier{}.Verify(h.Claim(s.chainID))
+}
+
+func readRead(q *query) *service.Read {
+	return &service.Read{Holding: readHolding(q), Limit: int(min(q.number("limit", remote.MaxPage), remote.MaxPage)), Summarized: q.number("summary", math.MaxUint64)}
+}
+
+// getHeldLog lets any member serve a page that it holds whole. A shorter one would pass for the end of the log,
+// and a node's poll is its word to the leader.
+func (s *server) getHeldLog(r *http.Request) (any, error) {
+	q, v := query{request: r}, s.seenBy(r, s.latest.Load())
+	read := readRead(&q)
+	if q.err != nil || read.Signature != (chain.Signature{}) || read.Limit == 0 || !v.Holds(read.Len) || !v.Holds(read.Len+uint64(read.Limit)) {
+		return nil, errForLeader
+	}
+	held, err := v.Check(read)
+	if err != nil {
+		return nil, errForLeader
+	}
+	page, _, err := v.Page(read, held)
+	if err != nil || len(page.Entries) < read.Limit {
+		return nil, errForLeader
+	}
+	return page, nil
+}
 
 func (s *server) getLog(r *http.Request) (any, error) {
-	var hold time.Duration
+	var patience time.Duration
 	q := query{request: r}
-	held, limit := readHolding(&q), min(q.number("limit", remote.MaxPage), remote.MaxPage)
-	summarized := q.number("summary", math.MaxUint64)
+	read := readRead(&q)
 	q.parse("wait", func(text string) (err error) {
-		hold, err = remote.ParseDuration(text, remote.MaxWait)
+		patience, err = remote.ParseDuration(text, remote.MaxWait)
 		return err
 	})
 	if q.err != nil {
 		return nil, q.err
 	}
-	prefix, err := s.check(r, &held)
+	read.ByNode = s.isSigned(&read.Holding)
+	held, err := s.check(r, read)
 	if err != nil {
 		return nil, err
 	}
-	giveUp, isNode := time.Now().Add(hold), s.isSigned(&held)
-	if isNode && !s.isSigning() {
-		if held.Roll != s.start.rollID {
-			return remote.Page{Entries: []anchor.Entry{}, Roll: &s.start.rollID}, nil
-		}
-		if err := s.answerRoll(&held); err != nil {
-			return nil, err
-		}
+	if !read.ByNode {
+		return s.awaitPage(r, read, held, patience)
 	}
-	if isNode {
-		s.readers.note(&held)
+	var poll service.Poll
+	var roll *chain.Hash
+	if err := s.with(r.Context(), func(s *service.Service) (err error) {
+		poll, roll, err = s.Hear(&read.Holding)
+		return err
+	}); err != nil || roll != nil {
+		return remote.Page{Entries: []anchor.Entry{}, Roll: roll}, err
 	}
-	// A node takes nothing from a log that may yet prove to be a second history, or to end at a gap.
-	if isNode && !s.isSigning() {
-		if _ = wait.ForOr(r.Context(), min(hold, answerEvery), s.signing); !s.isSigning() {
-			return remote.Page{Entries: []anchor.Entry{}, Roll: &s.start.rollID}, nil
-		}
+	page, err := s.awaitPage(r, read, held, patience)
+	if r.Context().Err() != nil {
+		ctx, cancel := context.WithTimeout(s.reign.Load().over, time.Second)
+		defer cancel()
+		_ = s.with(ctx, func(s *service.Service) error { s.HangUp(read.Reader, poll); return nil }) // the poll lapses otherwise
 	}
-	for r.Context().Err() == nil {
-		latest, none := s.latest.Load(), remote.Page{Entries: []anchor.Entry{}}
-		if isNode {
-			s.countNote(latest, &held)
-		}
-		if held.Len == 0 && summarized == 0 && latest.summary != nil {
-			return s.withSummary(none, latest, prefix, 0), nil
-		}
-		rest, err := s.entries(r, latest.log, held.Len, int(limit))
-		if err != nil && isNode && !errors.Is(err, errStopping) {
-			none.Gap = true
-			return s.withSummary(none, latest, prefix, summarized), nil
-		} else if err != nil {
-			return nil, err
-		}
-		visible, next := reveal(rest, latest.faults.Lag[held.Reader], s.clock.now())
-		notice, hidden := latest.noticeFor(&held, held.Len+uint64(len(visible)), chain.TimeOf(s.clock.now()))
-		if !isNode {
-			notice, hidden = nil, remote.MaxWait
-		}
-		left := time.Until(giveUp)
-		if next <= 0 || left <= 0 || notice != nil {
-			page := remote.Page{Entries: visible, Notice: notice, LostBefore: latest.lostBefore, Roll: latest.rollFor(&held, len(visible))}
-			return s.withSummary(page, latest, prefix, summarized), nil
-		}
-		_ = wait.ForOr(r.Context(), min(next, left, hidden), latest.stale)
-	}
-	if isNode {
-		s.readers.hangUp(held.Reader)
-	}
-	return nil, errStopping
+	return page, err
 }
 
-// reveal returns the entries that a reader with this lag can see by now, and
-// how much longer it should wait before it is answered.
-func reveal(entries []anchor.Entry, lag time.Duration, now time.Time) (visible []anchor.Entry, hold time.Duration) {
-	if len(entries) == 0 {
-		return entries, remote.MaxWait
+// check refuses a reader whose log is not a part of this one.
+func (s *server) check(r *http.Request, read *service.Read) (anchor.Prefix, error) {
+	held, err := s.seenBy(r, s.latest.Load()).Check(read)
+	if !service.IsDenial(err) {
+		return held, err
 	}
-	until := func(i int) time.Duration {
-		left := time.UnixMilli(int64(entries[i].Time)).Add(lag).Sub(now)
-		return min(left, lag) // the clock may have been set back
-	}
-	visible = entries[:sort.Search(len(entries), func(i int) bool { return until(i) > 0 })]
-	// A proof or a deadline ends the lingering.
-	hold = until(0) + linger
-	for i := range entries {
-		if entries[i].Registration == nil && entries[i].Started == nil {
-			return visible, min(hold, until(i))
+	fresh, err := lookUp(r.Context(), s.shared, func(s *service.Service) (*service.View, error) {
+		if read.ByNode && read.Len > s.Length() {
+			s.HearOffer(&read.Holding)
 		}
+		return s.View(), nil
+	})
+	if err != nil {
+		return held, err
 	}
-	return visible, hold
+	return s.seenBy(r, &view{View: fresh}).Check(read)
+}
+
+func (s *server) awaitPage(r *http.Request, read *service.Read, held anchor.Prefix, patience time.Duration) (remote.Page, error) {
+	began, first := time.Now(), s.latest.Load()
+	for v := first; r.Context().Err() == nil; v = s.latest.Load() {
+		if !v.Continues(first.View) {
+			return remote.Page{}, service.ErrNotLeading
+		}
+		page, hold, err := s.seenBy(r, v).Page(read, held)
+		if read.ByNode && !v.Stage.Signs() {
+			hold -= time.Since(began)
+		}
+		if hold = min(hold, patience-time.Since(began)); err != nil || hold <= 0 {
+			return page, err
+		}
+		_ = wait.ForOr(r.Context(), hold, v.stale)
+	}
+	return remote.Page{}, errStopping
 }
 
 // getHead signs at once and delays only the answer. So a lagged reader learns
@@ -116,20 +156,58 @@ func (s *server) getHead(r *http.Request) (any, error) {
 	if q.err != nil {
 		return nil, q.err
 	}
-	var head anchor.Head
-	if err := s.with(func(a *authority.Authority, _ chain.Time) error {
-		head = a.Head(challenge)
-		return nil
-	}); err != nil {
+	v, err := s.fresh(r.Context())
+	if err != nil {
 		return nil, err
 	}
-	for signed := time.Now(); r.Context().Err() == nil; {
-		latest := s.latest.Load()
-		left := latest.faults.Lag[reader] - time.Since(signed)
+	head, err := v.Head(challenge)
+	if err != nil {
+		return nil, err
+	}
+	for signed := time.Now(); r.Context().Err() == nil; v = s.latest.Load() {
+		left := v.Faults.Lag[reader] - time.Since(signed)
 		if left <= 0 {
 			return head, nil
 		}
-		_ = wait.ForOr(r.Context(), left, latest.stale)
+		_ = wait.ForOr(r.Context(), left, v.stale)
 	}
 	return nil, errStopping
+}
+
+func (s *server) getTerms(r *http.Request) (any, error) {
+	var have chain.Hash
+	q := query{request: r}
+	challenge, cursor, since := q.challenge(), q.number("cursor", 0), q.number("since", 0)
+	if q.hex("have", &have); q.err != nil {
+		return nil, q.err
+	}
+	v, err := s.fresh(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	terms, err := s.seenBy(r, v).Terms(challenge, cursor, since)
+	if err == nil && have != terms.SetHash {
+		terms.ListValidators()
+	}
+	return terms, err
+}
+
+func (s *server) getFirstProof(r *http.Request) (any, error) {
+	q := query{request: r}
+	height, seq := chain.Height(q.number("height", 0)), q.number("seq", 0)
+	if q.err != nil {
+		return nil, q.err
+	}
+	entry, err := s.seenBy(r, s.latest.Load()).FirstProof(height, seq)
+	if !service.HasCode(err, api.CodeNotFound) {
+		return entry, err
+	}
+	v, err := s.fresh(r.Context())
+	if err == nil {
+		err = v.MustSign()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.seenBy(r, v).FirstProof(height, seq)
 }

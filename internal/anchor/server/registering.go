@@ -2,100 +2,18 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
-	"errors"
 	"net/http"
-	"sync"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/anchor/service"
 	"harbor.example/kestrel/internal/base/intake"
 )
 
 const maxRegistrationsBytes = remote.MaxRegistrations << 10
-
-// A registrar queues requests while the disk is busy, so that they share a sync.
-type registrar struct {
-	mu    sync.Mutex
-	queue []*filing
-}
-
-// A filing is one request's registrations.
-type filing struct {
-	registrations []chain.Registration
-	// replies stays nil until they are saved.
-	replies []remote.Reply
-}
-
-func (g *registrar) add(f *filing) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.queue = append(g.queue, f)
-}
-
-// take returns the oldest filings: few enough not to hold up an epoch for long.
-func (g *registrar) take() (group []*filing, all []chain.Registration) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for len(g.queue) > 0 && len(all)+len(g.queue[0].registrations) <= remote.MaxRegistrations {
-		group, all = append(group, g.queue[0]), append(all, g.queue[0].registrations...)
-		g.queue[0], g.queue = nil, g.queue[1:]
-	}
-	return group, all
-}
-
-func (s *server) register(registrations []chain.Registration) (replies []remote.Reply, err error) {
-	// A refused filing must not stay in the queue, for a later caller to save.
-	if !s.isSigning() {
-		if err := s.with(func(*authority.Authority, chain.Time) error { return nil }); err != nil {
-			return nil, err
-		}
-	}
-	if s.operator.RevokedBy(s.latest.Load().log) {
-		return nil, errRevoked
-	}
-	mine := &filing{registrations: registrations}
-	s.registrar.add(mine)
-	for replies == nil && err == nil {
-		err = s.withToken(func(a *authority.Authority, now chain.Time) (err error) {
-			if mine.replies == nil {
-				err = s.saveGroup(a, now)
-			}
-			replies = mine.replies
-			return err
-		})
-	}
-	return replies, err
-}
-
-func (s *server) saveGroup(a *authority.Authority, now chain.Time) error {
-	group, all := s.registrar.take()
-	results, err := a.RegisterAll(now, all)
-	if err != nil {
-		return err
-	}
-	for _, f := range group {
-		f.replies = make([]remote.Reply, len(f.registrations))
-		for i := range f.replies {
-			f.replies[i] = replyTo(a.Log(), results[i])
-		}
-		results = results[len(f.replies):]
-	}
-	return nil
-}
-
-func replyTo(log *anchor.Log, result authority.Ruling) remote.Reply {
-	switch {
-	case errors.Is(result.Err, authority.ErrNonce):
-		return remote.Reply{Error: api.Refuse(api.CodeWrongNonce, "%v", result.Err)}
-	case result.Err != nil:
-		return remote.Reply{Error: refusalOf(asRefusal(result.Err))}
-	}
-	return remote.Reply{Posted: new(place(log, result.Seq))}
-}
 
 func (s *server) postRegistrations(r *http.Request) (any, error) {
 	grant, err := s.grantOf(r)
@@ -126,7 +44,7 @@ func (s *server) postRegistrations(r *http.Request) (any, error) {
 			return nil, err
 		}
 	}
-	replies, err := s.register(registrations)
+	replies, err := s.register(r.Context(), registrations)
 	switch {
 	case err != nil || isArray:
 		return replies, err
@@ -136,25 +54,19 @@ func (s *server) postRegistrations(r *http.Request) (any, error) {
 	return replies[0].Posted, nil
 }
 
+func (s *server) register(ctx context.Context, registrations []chain.Registration) ([]remote.Reply, error) {
+	return call(ctx, s.shared, func(s *service.Service, done func([]remote.Reply, error)) { s.Register(registrations, done) })
+}
+
 func (s *server) getRegistration(r *http.Request) (any, error) {
 	q := query{request: r}
 	seq := q.number("seq", 0)
 	if q.err != nil {
 		return nil, q.err
 	}
-	var record remote.Record
-	var shelved bool
-	err := s.with(func(a *authority.Authority, _ chain.Time) error {
-		if posted := a.Log().Registrations(); seq >= posted {
-			return api.Refuse(api.CodeNotFound, "there is no registration %d: %d are posted, numbered from 0", seq, posted)
-		}
-		if shelved = seq < a.Log().FirstCursor(); !shelved {
-			record = remote.Record{Posted: place(a.Log(), seq), Registration: a.Log().Registration(seq), Copied: seq < s.copied(a.Log())}
-		}
-		return nil
-	})
-	if shelved && err == nil {
-		return s.oldRegistration(r, seq)
+	record, err := lookUp(r.Context(), s.shared, func(s *service.Service) (*remote.Record, error) { return s.Registration(seq) })
+	if record == nil && err == nil {
+		return s.seenBy(r, s.latest.Load()).OldRegistration(seq)
 	}
 	return record, err
 }
@@ -166,15 +78,5 @@ func (s *server) getKey(r *http.Request) (any, error) {
 	if q.err != nil {
 		return nil, q.err
 	}
-	var record remote.KeyRecord
-	err := s.with(func(a *authority.Authority, _ chain.Time) (err error) {
-		if record.Standing, err = a.Standing(key); err == nil {
-			record.Known, err = a.Knows(key)
-		}
-		if err != nil {
-			return api.Refuse(api.CodeInternal, "%v", err)
-		}
-		return nil
-	})
-	return record, err
+	return lookUp(r.Context(), s.shared, func(s *service.Service) (remote.KeyRecord, error) { return s.Key(key) })
 }

@@ -27,7 +27,7 @@ func runWith(t *testing.T, c *anchortest.Chain, token string, dir disk.Dir, held
 
 func (r *restart) handAllBack() {
 	r.Helper()
-	if length := r.latest.Load().log.Len(); length < r.held.Len() {
+	if length := r.latest.Load().Log().Len(); length < r.held.Len() {
 		for i := range 3 {
 			r.show(i, r.held.Entries(length, remote.MaxPage)...)
 		}
@@ -40,15 +40,15 @@ func (r *restart) handAllBack() {
 
 // end stops the anchor, and returns its log.
 func (r *restart) end() *anchor.Log {
-	must.Pass(r.T, r.close())
-	return r.authority.Log()
+	r.stop()
+	return r.latest.Load().Log()
 }
 
 func (r *restart) callAs(token, method, path string, body any) int {
 	request := httptest.NewRequest(method, path, bytes.NewReader(must.Get(json.Marshal(body))))
 	request.Header.Set("Authorization", "Bearer "+token)
 	answer := httptest.NewRecorder()
-	r.routes().ServeHTTP(answer, request)
+	r.routes(fromClient).ServeHTTP(answer, request)
 	return answer.Code
 }
 
@@ -88,7 +88,7 @@ func TestARevokedTokenStaysRevokedThroughARestore(t *testing.T) {
 					t.Errorf("a revoked token got %d", code)
 				}
 			}
-			if status := must.Get(r.status()); status.HoldProofs || !status.TokenRevoked {
+			if status := r.status(); status.HoldProofs || !status.TokenRevoked {
 				t.Errorf("it says %+v", status)
 			}
 			if !strings.Contains(r.get("/metrics").Body.String(), "\nkestrel_anchor_token_revoked 1\n") {
@@ -126,7 +126,7 @@ func TestAYoungTokenIsTakenWithABackupFromBeforeTheMarksUntilItIsReplaced(t *tes
 		for _, step := range []struct {
 			token string
 			want  int
-		}{{youngToken + "a", http.StatusOK}, {youngToken + "b", http.StatusOK}, {youngToken + "a", http.StatusUnauthorized}} {
+		}{{"kestrel-operator-a", http.StatusOK}, {"kestrel-operator-b", http.StatusOK}, {"kestrel-operator-a", http.StatusUnauthorized}} {
 			r = runWith(t, c, step.token, backup.Clone(), r.end())
 			r.wantToken(step.token, step.want)
 		}

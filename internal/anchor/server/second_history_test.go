@@ -1,8 +1,9 @@
 package server
 
 import (
+	"crypto/rand"
+	"crypto/sha256"
 	"errors"
-	"log/slog"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/anchor/service"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/keys"
@@ -25,7 +27,7 @@ func signOn(c *anchortest.Chain, dir disk.Dir, proofs int) *anchor.Log {
 
 func signOnAt(c *anchortest.Chain, dir disk.Dir, proofs int, now chain.Time) *anchor.Log {
 	a := must.Get(authority.Load(c.Genesis, c.Anchor, keys.Verifier{}, dir))
-	must.Do(a.Resume(now, must.Get(a.Token(hashToken("t"), false)), newRollID()))
+	must.Do(a.Apply(a.DraftStart(now, must.Get(a.Token(service.HashToken("t"), false)), sha256.Sum256([]byte(rand.Text())))))
 	must.Get(a.Register(now, c.Registration(50, 1, 0)))
 	for range proofs {
 		must.Do(a.Prove(now, c.Run(a.Log(), a.Log().Checkpoint(), a.Log().Checkpoint().Cursor, anchor.MaxProof)))
@@ -34,12 +36,14 @@ func signOnAt(c *anchortest.Chain, dir disk.Dir, proofs int, now chain.Time) *an
 }
 
 func (r *restart) goAlone() {
-	must.Pass(r.T, r.evenWaiting(func(*authority.Authority, chain.Time) error { r.start.alone = true; return nil }))
+	r.stop()
+	r.cfg.Alone = true
+	r.launch()
 }
 
 func (r *restart) wantCondemned(dir disk.Dir) {
 	r.Helper()
-	_, again := newServer(Config{Genesis: r.Genesis, Key: r.Anchor, Token: "t", Dir: dir, Log: slog.New(slog.DiscardHandler), verifier: keys.Verifier{}, wall: time.Now}, nil)
+	_, again := newServer(configOf(r.Chain, dir))
 	if !errors.Is(r.stopped, authority.ErrSecondHistory) || !errors.Is(again, authority.ErrSecondHistory) {
 		r.Errorf("it stopped with %v, and a restart gave %v", r.stopped, again)
 	}
@@ -157,7 +161,7 @@ func TestAHolderOfASecondHistoryCannotSpoilARestore(t *testing.T) {
 // resetOn has an anchor sign on from a disk until a reset gives a joiner some stake, and returns its log.
 func resetOn(c *anchortest.Chain, dir disk.Dir, joiner int, stake chain.Stake) *validator {
 	a, now := must.Get(authority.Load(c.Genesis, c.Anchor, keys.Verifier{}, dir)), chain.TimeOf(time.Now())
-	must.Do(a.Resume(now, must.Get(a.Token(hashToken("t"), false)), newRollID()))
+	must.Do(a.Apply(a.DraftStart(now, must.Get(a.Token(service.HashToken("t"), false)), sha256.Sum256([]byte(rand.Text())))))
 	must.Get(a.Register(now, c.Registration(joiner, stake, 0)))
 	for a.Log().Required() < a.Log().Registrations() {
 		now = must.Get(a.Tick(now))
@@ -188,7 +192,7 @@ func TestAQuorumOfANewSetLetsInOnlyItsOwnHistory(t *testing.T) {
 		second := resetOn(c, backupOf(c, held, 20), 51, 500)
 		r, want := startOn(t, c, backupOf(c, held, 20), nil), first.log.Frozen()
 		r.keepPolling(time.Minute, second, first)
-		if r.signsAfter(0, true); r.latest.Load().log.HashAt(want.Len()) != want.Hash() {
+		if r.signsAfter(0, true); r.latest.Load().Log().HashAt(want.Len()) != want.Hash() {
 			t.Error("the anchor took the second history")
 		}
 	})

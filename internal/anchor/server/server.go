@@ -1,27 +1,33 @@
-// Package server owns the anchor as a service: the HTTP server and the clock
-// round an Authority, and its simulated faults.
+// Package server owns one member of the anchor as a process: its HTTP API, its clock, and the way to its leader.
+// It decides nothing that package service could.
 package server
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
+	"io"
+	stdlog "log"
 	"log/slog"
 	"net"
 	"net/http"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/group"
+	"harbor.example/kestrel/internal/anchor/group/live"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/anchor/service"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/intake"
 	"harbor.example/kestrel/internal/base/release"
+	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/keys"
 )
 
@@ -30,21 +36,28 @@ const (
 	maxRequests = 4 * chain.MaxSetSize
 	// maxConnections leaves as many again idle.
 	maxConnections = 2 * maxRequests
-	maxFaultsBytes = 1 << 20
+	statusPath     = "/v1/status"
 )
 
 type server struct {
-	*service
+	*shared
+	group     *live.Runner
+	reign     atomic.Pointer[reign]
+	forwarder *http.Transport
+	log       *slog.Logger
+	// quiet drops what the standard library would log of a forwarded call that was cut off.
+	quiet *stdlog.Logger
+
 	genesis    *chain.Genesis
+	chainID    chain.Hash
 	key        chain.Signer
-	token      [sha256.Size]byte
+	token      chain.Hash
 	metrics    *metrics
 	requests   *intake.Quota
 	shelfTurns *intake.Turns
 	// checks has sources take turns at the pages and requests that anyone may post, one at a time.
-	checks    *intake.Turns
-	registrar registrar
-	chainID   chain.Hash
+	checks  *intake.Turns
+	uploads *uploads
 	// damage is a string that says what the last check of the files found.
 	damage atomic.Value
 
@@ -60,13 +73,13 @@ type Config struct {
 	Token string
 	// Proxies are those whose X-Forwarded-For names the client.
 	Proxies intake.Proxies
-	// Dir holds the log.
+	// Dir holds the published log.
 	Dir disk.Dir
-	// Alone skips the roll call and the wait for notices, until a quorum is in touch. It is off because an
-	// old copy of the log would then become a second history: see journal/ordinary-mistakes.md.
-	Alone bool
-	// ListenFor is how long the anchor listens for lost entries, though it is alone or all the stake has
-	// answered. The only set that an old copy knows may have gone back with it.
+	// Group is this member's place in the group, but for its Chain and Log. With no Name the anchor is alone.
+	// With no Dir, Raft's log is kept in memory, which only an anchor that stays alone can afford.
+	Group group.Config
+	// Alone and ListenFor are as in service.Config.
+	Alone     bool
 	ListenFor time.Duration
 	// Period is for tests. The zero value is anchor.DefaultPeriod.
 	Period anchor.Period
@@ -82,65 +95,122 @@ type Config struct {
 // if the log can't be loaded or saved, or turns out to be a second history.
 func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	defer listener.Close()
-	running, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
 	cfg.verifier, cfg.wall = keys.Verifier{}, time.Now
-	s, err := newServer(cfg, stop)
+	s, err := newServer(cfg)
 	if err != nil {
 		return err
 	}
-	if cfg.Loaded != nil {
-		if err := cfg.Loaded(); err != nil {
-			return errors.Join(err, s.close())
+	cfg.Log.Info("anchor is serving", "address", listener.Addr().String(), "entries", s.latest.Load().Log().Len())
+	serve := func(listener net.Listener, proxies intake.Proxies, routes http.Handler) func(context.Context) error {
+		web := &intake.Server{Connections: maxConnections, ReadTimeout: remote.TransferTimeout, Proxies: proxies, Log: cfg.Log}
+		return func(ctx context.Context) error {
+			s.awaitFirstTurn(ctx)
+			if err := web.Serve(ctx, listener, routes); ctx.Err() == nil {
+				return err
+			}
+			return nil
 		}
 	}
-	log := cfg.Log
-	log.Info("anchor is serving", "address", listener.Addr().String(), "entries", s.authority.Log().Len())
-	web := &intake.Server{Connections: maxConnections, ReadTimeout: remote.TransferTimeout, Proxies: cfg.Proxies, Log: log}
-	var workers sync.WaitGroup
-	workers.Go(func() { stop(web.Serve(running, listener, s.routes())) })
-	workers.Go(func() { s.keepTime(running) })
-	workers.Go(func() { s.watchFiles(running) })
-	<-running.Done()
-	if ctx.Err() == nil {
-		err = context.Cause(running)
-	}
-	workers.Wait()
-	return errors.Join(err, s.close())
+	return s.work(ctx, serve(listener, cfg.Proxies, s.routes(fromClient)), serve(s.group.Forwarded(), everyProxy, s.routes(fromMember)))
 }
 
-func newServer(cfg Config, failed func(error)) (*server, error) {
+func newServer(cfg Config) (*server, error) {
 	if strings.TrimSpace(cfg.Token) == "" {
 		return nil, errors.New("the anchor's token is empty")
 	}
-	service, err := newService(cfg, failed)
+	g := cfg.Genesis
+	decider, err := service.Open(service.Config{
+		Genesis: g, Key: cfg.Key, Verifier: cfg.verifier, Token: cfg.Token, Dir: cfg.Dir, Alone: cfg.Alone, ListenFor: cfg.ListenFor,
+		Period: cfg.Period, Clock: service.Clock{Steady: time.Now, Wall: cfg.wall}, Log: cfg.Log,
+	})
 	if err != nil {
 		return nil, err
 	}
-	g := cfg.Genesis
 	s := &server{
-		service: service, genesis: g, key: cfg.Key, chainID: g.ChainID(),
-		token:      hashToken(cfg.Token),
+		shared: share(decider), log: cfg.Log, quiet: stdlog.New(io.Discard, "", 0),
+		genesis: g, chainID: g.ChainID(), key: cfg.Key, token: service.HashToken(cfg.Token),
 		shelfTurns: intake.NewTurns(shelfReaders),
 		checks:     intake.NewTurns(1),
 		requests:   intake.NewQuota(maxRequests, "requests at once"),
+		uploads:    newUploads(),
 		validators: newProofDesk(g), public: newProofDesk(g),
 		seats: seats{taken: map[chain.Key]bool{}, barred: map[chain.Key]time.Time{}},
 	}
-	s.metrics = newMetrics(s)
-	return s, s.evenWaiting(func(*authority.Authority, chain.Time) error { return nil })
+	if cfg.Loaded != nil {
+		err = cfg.Loaded()
+	}
+	if err == nil {
+		s.group, err = live.Open(cfg.member(), cfg.Key, machine{s.shared})
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.close())
+	}
+	decider.Attach(s.group)
+	s.reign.Store(s.newReign())
+	s.forwarder, s.metrics = s.newForwarder(), newMetrics(s)
+	return s, nil
+}
+
+func (cfg *Config) member() group.Config {
+	member := cfg.Group
+	member.Chain, member.Log = cfg.Genesis.ChainID(), cfg.Log
+	if member.Name == "" {
+		member.Name, member.Roster = group.DefaultName, group.Alone()
+	}
+	if member.Dir == nil {
+		member.Dir = disk.NewMemory()
+	}
+	if member.Memory == nil {
+		member.Memory = disk.NewMemory()
+	}
+	return member
+}
+
+// work runs the member and some more workers, until ctx ends or one fails. It then closes the server.
+func (s *server) work(ctx context.Context, more ...func(context.Context) error) error {
+	workers, running := errgroup.WithContext(ctx)
+	for _, worker := range append(more, s.group.Run) {
+		workers.Go(func() error { return worker(running) })
+	}
+	for _, worker := range []func(context.Context){s.keepTime, s.watchLeader, s.watchFiles} {
+		workers.Go(func() error { worker(running); return nil })
+	}
+	err := workers.Wait()
+	s.forwarder.CloseIdleConnections()
+	return errors.Join(err, s.close())
+}
+
+// awaitFirstTurn spares the first callers of a single anchor a refusal, since it leads as soon as its disk has answered.
+func (s *server) awaitFirstTurn(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	for len(s.group.Status().Roster.Seats) == 1 && ctx.Err() == nil {
+		if s.latest.Load().Leads && s.reign.Load().leads() {
+			_ = s.run(ctx, func(s *service.Service, done func(error)) { s.Idle(func() { done(nil) }) }) // it only waits
+			return
+		}
+		_ = wait.For(ctx, time.Millisecond)
+	}
 }
 
 // A handler returns the answer to send, or why there is none.
 type handler func(r *http.Request) (any, error)
 
-func (s *server) routes() http.Handler {
+// An origin says who has sent a call. One that a member has forwarded goes no further.
+type origin int
+
+const (
+	fromClient origin = iota
+	fromMember
+)
+
+func (s *server) routes(from origin) http.Handler {
 	mux := http.NewServeMux()
 	for _, route := range []struct {
 		method, path string
 		handle       handler
 	}{
-		{http.MethodGet, "/v1/status", s.getStatus},
+		{http.MethodGet, statusPath, s.getStatus},
 		{http.MethodGet, "/v1/log", s.getLog},
 		{http.MethodGet, "/v1/head", s.onceSigning(s.getHead)},
 		{http.MethodGet, termsPath, s.onceSigning(s.getTerms)},
@@ -155,13 +225,14 @@ func (s *server) routes() http.Handler {
 		{http.MethodPost, "/v1/proofs", s.onceSigning(s.postProof)},
 		{http.MethodPut, "/v1/faults", s.forOperator(s.putFaults)},
 	} {
-		mux.Handle(route.method+" "+route.path, s.answer(route.handle))
+		mux.Handle(route.method+" "+route.path, s.answer(from, route.handle))
 		mux.HandleFunc(route.path, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Allow", route.method)
 			writeError(w, api.Refuse(api.CodeMethodNotAllowed, "%s takes %s, not %.20s", route.path, route.method, r.Method))
 		})
 	}
-	mux.Handle("POST /v1/log", s.answer(s.postLog))
+	mux.Handle("POST /v1/log", s.answer(from, s.postLog))
+	mux.Handle(live.Path, s.group)
 	s.routeHealth(mux)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		writeError(w, api.Refuse(api.CodeNotFound, "the anchor has no path %.80q; try /v1/status", r.URL.Path))
@@ -169,52 +240,79 @@ func (s *server) routes() http.Handler {
 	return mux
 }
 
-func (s *server) answer(handle handler) http.HandlerFunc {
+// answer has the leader handle a call.
+func (s *server) answer(from origin, handle handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == termsPath || r.URL.Path == firstProofPath { // wallets in browsers read these, and they are public
-			w.Header().Set("Access-Control-Allow-Origin", "*")
-		}
 		hold, err := s.requests.Take(intake.ClientOf(r), 1)
 		if err != nil {
-			s.date(w)
-			writeError(w, err)
+			s.reply(w, r, nil, err)
 			return
 		}
 		defer hold.Release()
-		value, err := handle(r)
-		s.metrics.count(r.Pattern, err)
-		s.date(w)
-		if err != nil {
-			writeError(w, intake.Explain(w, r, err))
-		} else {
-			write(w, r.Header.Get("Accept") == remote.CBORType, value)
+		reign := s.reign.Load()
+		r, release := reign.bind(r)
+		defer release()
+		value, err := s.handleHere(reign, r, handle)
+		if errors.Is(err, errForLeader) && from == fromMember {
+			err = service.ErrNotLeading
+		} else if errors.Is(err, errForLeader) {
+			if err = s.forward(w, r, reign.Leader); err == nil {
+				return
+			}
 		}
+		if errors.Is(err, errStopping) && len(reign.Roster.Seats) > 1 {
+			err = service.ErrNotLeading
+		}
+		s.metrics.count(r.Pattern, err)
+		if err != nil {
+			err = intake.Explain(w, r, err)
+		}
+		s.reply(w, r, value, err)
 	}
 }
 
-// date gives the steady clock's time, since nodes check their own against it.
-func (s *server) date(w http.ResponseWriter) {
-	w.Header().Set("Date", s.clock.now().UTC().Format(http.TimeFormat))
-}
-
-func (s *server) getStatus(*http.Request) (any, error) { return s.status() }
-
-func (s *server) status() (status remote.Status, err error) {
-	err = s.evenWaiting(func(a *authority.Authority, now chain.Time) error {
-		status = describe(a.Log(), now)
-		status.Key, status.HoldProofs, status.Waiting = s.genesis.Anchor, s.faults.HoldProofs, s.start.waiting(now)
-		status.Release, status.TokenRevoked = release.Version(), s.operator.RevokedBy(a.Log())
-		status.Stalled = s.stalled()
-		status.Damage, _ = s.damage.Load().(string)
-		return nil
-	})
-	return status, err
-}
-
-func (s *server) putFaults(r *http.Request) (any, error) {
-	faults := new(remote.Faults)
-	if err := readJSON(r, maxFaultsBytes, "faults", faults); err != nil {
-		return nil, err
+func (s *server) handleHere(reign *reign, r *http.Request, handle handler) (any, error) {
+	switch isLeaderless := reign.Leader == (group.Seat{}); {
+	case reign.leads() || (isLeaderless && r.URL.Path == statusPath):
+		return handle(r)
+	case isLeaderless:
+		return nil, s.errNoLeader()
+	case r.Pattern == "GET /v1/log":
+		return s.getHeldLog(r)
 	}
-	return faults, s.setFaults(faults)
+	return nil, errForLeader
+}
+
+// reply dates an answer by the steady clock, since nodes check their own against it.
+func (s *server) reply(w http.ResponseWriter, r *http.Request, value any, err error) {
+	if r.URL.Path == termsPath || r.URL.Path == firstProofPath { // wallets in browsers read these, and they are public
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+	}
+	w.Header().Set("Date", s.latest.Load().Now().UTC().Format(http.TimeFormat))
+	if err != nil {
+		writeError(w, err)
+	} else {
+		write(w, r.Header.Get("Accept") == remote.CBORType, value)
+	}
+}
+
+// onceSigning spares a caller the refusal during an ordinary roll call.
+func (s *server) onceSigning(handle handler) handler {
+	return func(r *http.Request) (any, error) {
+		began := time.Now()
+		for v := s.latest.Load(); v.MustSign() != nil && time.Since(began) < service.CallPatience && r.Context().Err() == nil; v = s.latest.Load() {
+			_ = wait.ForOr(r.Context(), service.CallPatience-time.Since(began), v.stale)
+		}
+		return handle(r)
+	}
+}
+
+func (s *server) getStatus(*http.Request) (any, error) { return s.status(), nil }
+
+// status takes no lock.
+func (s *server) status() remote.Status {
+	status := s.latest.Load().Status()
+	status.Waiting, status.Release = cmp.Or(s.group.Status().Waiting, status.Waiting), release.Version()
+	status.Damage, _ = s.damage.Load().(string)
+	return status
 }

@@ -1,203 +1,182 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"log/slog"
-	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"harbor.example/kestrel/api"
-	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor"
-	"harbor.example/kestrel/internal/anchor/authority"
-	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/anchor/group"
+	"harbor.example/kestrel/internal/anchor/service"
 	"harbor.example/kestrel/internal/base/wait"
 )
 
 var errStopping = errors.New("the anchor is stopping")
 
-// A service gives the Authority a clock and lets many requests share it. Slow
-// work never holds its lock: proofs are checked on a frozen copy of the log, and
-// readers of the log see only snapshots.
-type service struct {
-	log    *slog.Logger
-	latest atomic.Pointer[snapshot]
-	// failed stops the server when the log can't be saved, or is not the chain's.
-	failed func(error)
-
-	clock    *steadyClock
-	operator authority.Token
-	readers  readers
-	uploads  *uploads
-	// signing is closed once the roll call has ended and the chain has begun.
-	signing chan struct{}
-
-	mu        sync.Mutex
-	start     start
-	noted     noted
-	due       chain.Time
-	authority *authority.Authority
-	faults    *remote.Faults
-	closed    bool
+// A shared service is one that the group, the clock and many requests take turns at. Slow work never holds its
+// lock, but for the disk's. So whoever waits for the lock can give up, and readers of the log see only views.
+type shared struct {
+	// lock holds the service while it is free. It is closed once the service is.
+	lock   chan *service.Service
+	latest atomic.Pointer[view]
 }
 
-// A snapshot is what readers may see. It never changes.
-type snapshot struct {
-	// log is frozen. Its sets are not to be asked for, since that writes to a cache.
-	log     *anchor.Log
-	summary *anchor.Summary
-	// signers is the set that signs the block after the checkpoint.
-	signers    *chain.Set
-	pending    *authority.Pending
-	lostBefore uint64
-	faults     *remote.Faults
-	// signs says that the log holds this start's first entry.
-	signs bool
-	// stale is closed when there is a newer snapshot.
+type view struct {
+	*service.View
+	// stale is closed when there is a newer view.
 	stale chan struct{}
 }
 
-func newService(cfg Config, failed func(error)) (*service, error) {
-	a, err := authority.Load(cfg.Genesis, cfg.Key, cfg.verifier, cfg.Dir)
-	if errors.Is(err, authority.ErrSecondHistory) {
-		return nil, err
-	} else if err != nil {
-		return nil, fmt.Errorf("%w; if the genesis file was edited, put the original back; if the log can't be mended, move the data folder away, put back the newest backup if there is one, and start again: the validators will hand back the rest", err)
-	}
-	a.SetPeriod(cmp.Or(cfg.Period, anchor.DefaultPeriod))
-	operator, err := a.Token(hashToken(cfg.Token), strings.HasPrefix(strings.TrimSpace(cfg.Token), youngToken))
-	if err != nil {
-		return nil, errors.Join(err, a.Close())
-	}
-	s := &service{
-		operator: operator,
-		log:      cfg.Log, failed: failed, clock: newSteadyClock(cfg.wall), signing: make(chan struct{}), authority: a, faults: &remote.Faults{},
-		start: newStart(cfg, a), readers: readers{last: map[chain.Key]poll{}, voted: map[chain.Key]time.Time{}, voteLife: max(remote.PollLife, 3*cfg.Genesis.BlockInterval)}, uploads: newUploads(),
-	}
-	s.latest.Store(s.snapshot())
-	return s, nil
+func share(s *service.Service) *shared {
+	sh := &shared{lock: make(chan *service.Service, 1)}
+	sh.latest.Store(&view{s.View(), make(chan struct{})})
+	sh.lock <- s
+	return sh
 }
 
-// A job runs under the service's lock.
-type job func(a *authority.Authority, now chain.Time) error
-
-// with runs a job that may sign, or that must not answer from an old log.
-func (s *service) with(job job) error {
-	return s.evenWaiting(func(a *authority.Authority, now chain.Time) error {
-		if why := s.start.waiting(now); why != "" {
-			return api.Refuse(api.CodeNotReady, "the anchor is waiting for %s", why)
-		}
-		return job(a, now)
-	})
-}
-
-// evenWaiting reads the clock only once it holds the lock and starts any epoch
-// that is due, so no queue of requests delays a deadline.
-func (s *service) evenWaiting(job job) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.closed {
+// with runs a job under the lock, unless ctx ends first.
+func (sh *shared) with(ctx context.Context, job func(*service.Service) error) error {
+	select {
+	case <-ctx.Done():
 		return errStopping
+	case s, open := <-sh.lock:
+		if !open {
+			return errStopping
+		}
+		defer func() { sh.lock <- s }()
+		err := job(s)
+		sh.show(s)
+		return err
 	}
-	if step := s.clock.settle(); step != 0 {
-		s.authority.ClockSet(step)
-		s.log.Warn("the clock was set; the epoch keeps its length", "by", step)
+}
+
+// show must hold the lock.
+func (sh *shared) show(s *service.Service) {
+	if old, now := sh.latest.Load(), s.View(); now != old.View {
+		sh.latest.Store(&view{now, make(chan struct{})})
+		close(old.stale)
 	}
-	now := chain.TimeOf(s.clock.now())
-	err := s.tick(now)
-	if err == nil {
-		s.publish()
-		err = job(s.authority, now)
-		err = cmp.Or(s.authority.Err(), err)
-		s.publish()
+}
+
+func (sh *shared) close() error {
+	s, open := <-sh.lock
+	if !open {
+		return nil
 	}
-	if errors.Is(err, authority.ErrStorage) || errors.Is(err, authority.ErrSecondHistory) {
-		s.failed(err)
+	defer close(sh.lock)
+	return s.Close()
+}
+
+// call starts a call of the service, and waits for its outcome and for the view that shows it.
+func call[T any](ctx context.Context, sh *shared, start func(s *service.Service, done func(T, error))) (value T, err error) {
+	type outcome struct {
+		value T
+		err   error
 	}
+	outcomes := make(chan outcome, 1)
+	if err := sh.with(ctx, func(s *service.Service) error {
+		start(s, func(value T, err error) {
+			sh.show(s)
+			outcomes <- outcome{value, err}
+		})
+		return nil
+	}); err != nil {
+		return value, err
+	}
+	select {
+	case o := <-outcomes:
+		return o.value, o.err
+	case <-ctx.Done():
+		return value, errStopping
+	}
+}
+
+// run is call for one that has no result.
+func (sh *shared) run(ctx context.Context, start func(s *service.Service, done func(error))) error {
+	_, err := call(ctx, sh, func(s *service.Service, done func(struct{}, error)) {
+		start(s, func(err error) { done(struct{}{}, err) })
+	})
 	return err
 }
 
-func (s *service) tick(now chain.Time) (err error) {
-	if !s.start.over {
-		if err := s.goOnStarting(now); err != nil || !s.start.over {
-			return err
-		}
-		if err := s.resume(now); err != nil {
-			return err
-		}
-	}
-	if err := s.confirm(now); err != nil {
-		return err
-	}
-	if s.due, err = s.authority.Tick(now); err != nil {
-		return err
-	}
-	return s.passLostReset(now)
+// fresh returns a view from after the group has confirmed that this member leads.
+func (sh *shared) fresh(ctx context.Context) (*view, error) {
+	err := sh.run(ctx, (*service.Service).Fresh)
+	return sh.latest.Load(), err
 }
 
-func (s *service) snapshot() *snapshot {
-	log := s.authority.Log()
-	return &snapshot{
-		log: log.Frozen(), signers: log.SetAt(log.Required()), pending: s.authority.Pending(), signs: s.start.over,
-		summary: s.authority.Summary(), lostBefore: s.authority.LostBefore(), faults: s.faults, stale: make(chan struct{}),
-	}
-}
-
-func (s *service) publish() {
-	log, old := s.authority.Log(), s.latest.Load()
-	if log.Len() == old.log.Len() && s.faults == old.faults && s.authority.Pending() == old.pending && s.authority.LostBefore() == old.lostBefore {
-		return
-	}
-	s.latest.Store(s.snapshot())
-	close(old.stale)
-	if checkpoint := log.Checkpoint(); checkpoint.Fork != old.log.Checkpoint().Fork && s.start.over {
-		s.log.Info("fork block anchored", "fork", checkpoint.Fork, "checkpoint", checkpoint.Height)
-	}
-	if log.Fork() != old.log.Fork() && s.start.over {
-		s.log.Warn("a new fork is required", "required_fork", log.Fork(),
-			"checkpoint", log.Checkpoint().Height, "overdue", log.Required()-log.Checkpoint().Cursor)
-	}
-}
-
-// keepTime starts each epoch when it is due, until ctx ends.
-func (s *service) keepTime(ctx context.Context) {
-	for ctx.Err() == nil {
-		s.uploads.sweep()
-		s.readers.sweep(s.latest.Load().signers)
-		left := startPoll
-		if err := s.evenWaiting(func(_ *authority.Authority, now chain.Time) error {
-			if s.start.over {
-				left = s.due.Sub(now)
-				s.endAlone()
-				s.sayWhyStalled()
+// lookUp reads the service at such a moment.
+func lookUp[T any](ctx context.Context, sh *shared, read func(*service.Service) (T, error)) (T, error) {
+	return call(ctx, sh, func(s *service.Service, done func(T, error)) {
+		s.Fresh(func(err error) {
+			if err != nil {
+				done(*new(T), err)
 			} else {
-				s.sayWhyWaiting(now)
+				done(read(s))
 			}
-			return nil
-		}); err != nil {
+		})
+	})
+}
+
+// keepTime lets the service do what time makes due, until ctx ends.
+func (s *server) keepTime(ctx context.Context) {
+	for {
+		s.uploads.sweep()
+		var rest time.Duration
+		seen := s.latest.Load()
+		if s.with(ctx, func(service *service.Service) error { rest = service.Tick(); return nil }) != nil {
 			return
 		}
-		// Waking each second shows how long the wall clock has stayed where it is.
-		_ = wait.For(ctx, min(left, time.Second))
+		_ = wait.ForOr(ctx, rest, seen.stale)
 	}
 }
 
-func (s *service) setFaults(faults *remote.Faults) error {
-	return s.evenWaiting(s.unlessRevoked(func(*authority.Authority, chain.Time) error {
-		s.faults = faults
-		s.log.Info("simulated faults replaced", "hold_proofs", faults.HoldProofs, "lagged_readers", len(faults.Lag))
-		return nil
-	}))
+// machine is the shared service as the group calls it.
+type machine struct{ *shared }
+
+func (m machine) do(job func(*service.Service) error) error { return m.with(context.Background(), job) }
+
+func get[T any](m machine, read func(*service.Service) T) (value T) {
+	_ = m.do(func(s *service.Service) error { value = read(s); return nil }) // the group stops before the service does
+	return value
 }
 
-func (s *service) close() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.closed = true
-	return s.authority.Close()
+func (m machine) State() []byte  { return get(m, (*service.Service).State) }
+func (m machine) Length() uint64 { return get(m, (*service.Service).Length) }
+func (m machine) Follow() error  { return m.do((*service.Service).Follow) }
+
+func (m machine) Restore(state []byte) error {
+	return m.do(func(s *service.Service) error { return s.Restore(state) })
+}
+
+func (m machine) Apply(command []byte) error {
+	return m.do(func(s *service.Service) error { return s.Apply(command) })
+}
+
+func (m machine) Begin(id group.ID, unsure [][]byte) error {
+	return m.do(func(s *service.Service) error { return s.Begin(id, unsure) })
+}
+
+func (m machine) Seat(roster group.Roster) error {
+	return m.do(func(s *service.Service) error { return s.Seat(roster) })
+}
+
+func (m machine) Lead(turn group.Turn) error {
+	return m.do(func(s *service.Service) error { return s.Lead(turn) })
+}
+
+func (m machine) Confirm(read uint64) error {
+	return m.do(func(s *service.Service) error { return s.Confirm(read) })
+}
+
+func (m machine) Take(state, piece []byte) error {
+	return m.do(func(s *service.Service) error { return s.Take(state, piece) })
+}
+
+func (m machine) Want(state []byte) []byte {
+	return get(m, func(s *service.Service) []byte { return s.Want(state) })
+}
+
+func (m machine) Supply(request []byte) []byte {
+	return get(m, func(s *service.Service) []byte { return s.Supply(request) })
 }

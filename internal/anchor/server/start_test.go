@@ -1,9 +1,9 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
@@ -24,7 +25,14 @@ import (
 	"harbor.example/kestrel/keys"
 )
 
-const testEpoch = 10 * time.Second
+// The waits are spelled out, so that a change to the service's own shows here.
+const (
+	testEpoch    = 10 * time.Second
+	startPoll    = 50 * time.Millisecond
+	settleTime   = time.Minute
+	minorityTime = 15 * time.Second
+	entryCredit  = 20 * time.Millisecond
+)
 
 // A restart is an anchor that has just started on a fake clock, and the log that its four validators hold.
 type restart struct {
@@ -34,6 +42,8 @@ type restart struct {
 	held    *anchor.Log
 	wallOff atomic.Int64
 	stopped error
+	stop    func()
+	cfg     Config
 }
 
 // lived returns a log with two proofs, and copies of its disk from before the second and after it.
@@ -53,18 +63,40 @@ func startOn(t *testing.T, c *anchortest.Chain, dir disk.Dir, held *anchor.Log) 
 }
 
 func startWith(t *testing.T, c *anchortest.Chain, token string, dir disk.Dir, held *anchor.Log) *restart {
-	r := &restart{T: t, Chain: c, held: held}
-	r.server = must.Get(newServer(Config{
-		Genesis: c.Genesis, Key: c.Anchor, Token: token, Dir: dir, Log: slog.New(slog.DiscardHandler),
-		verifier: keys.Verifier{}, wall: func() time.Time { return time.Now().Add(time.Duration(r.wallOff.Load())) },
-	}, func(err error) { r.stopped = err }))
-	go r.keepTime(t.Context())
+	r := &restart{T: t, Chain: c, held: held, cfg: configOf(c, dir)}
+	r.cfg.Token, r.cfg.wall = token, func() time.Time { return time.Now().Add(time.Duration(r.wallOff.Load())) }
+	r.launch()
 	return r
+}
+
+func (r *restart) launch() {
+	r.server, r.stop = launch(r.T, r.cfg, func(err error) { r.stopped = err })
+	synctest.Wait()
+}
+
+func (r *restart) roll() chain.Hash { return r.latest.Load().Roll() }
+
+func (r *restart) isSigning() bool { return r.latest.Load().Stage.Signs() }
+
+// send, register and prove return once the group has done all that follows.
+func (r *restart) send(ctx context.Context, method, path, mediaType string, body []byte) *httptest.ResponseRecorder {
+	defer synctest.Wait()
+	return r.server.send(ctx, method, path, mediaType, body)
+}
+
+func (r *restart) register(registrations []chain.Registration) ([]remote.Reply, error) {
+	defer synctest.Wait()
+	return r.server.register(r.Context(), registrations)
+}
+
+func (r *restart) prove(run []chain.Certificate) (remote.Checkpoint, error) {
+	defer synctest.Wait()
+	return r.server.prove(r.Context(), run)
 }
 
 // pathOf is where validator i reads the log.
 func (r *restart) pathOf(i int) string {
-	h := remote.Holding{Len: r.held.Len(), Saved: r.held.Len(), Hash: r.held.Hash(), Roll: r.start.rollID}.SignedBy(r.ID, r.Key(i))
+	h := remote.Holding{Len: r.held.Len(), Saved: r.held.Len(), Hash: r.held.Hash(), Roll: r.roll()}.SignedBy(r.ID, r.Key(i))
 	return h.Path()
 }
 
@@ -105,9 +137,9 @@ func TestAnAnchorThatLostEntriesGetsThemBackBeforeItSigns(t *testing.T) {
 				held, old, _ := lived(c)
 				dir := spoil(old)
 				r := startOn(t, c, dir, held)
-				length := r.latest.Load().log.Len()
+				length := r.latest.Load().Log().Len()
 				r.signsAfter(time.Minute, false)
-				if head := r.get("/v1/head?challenge=" + c.ID.String()); head.Code != http.StatusServiceUnavailable || r.latest.Load().log.Len() != length {
+				if head := r.get("/v1/head?challenge=" + c.ID.String()); head.Code != http.StatusServiceUnavailable || r.latest.Load().Log().Len() != length {
 					t.Fatalf("it signed: %s", head.Body)
 				}
 				r.post(1, remote.HandBack{})
@@ -123,7 +155,7 @@ func TestAnAnchorThatLostEntriesGetsThemBackBeforeItSigns(t *testing.T) {
 				if _, err := held.Extend(keys.Verifier{}, saved.Log().Entries(0, remote.MaxPage)); err != nil || held.Hash() != saved.Log().Hash() || held.Epoch().Number != 1 {
 					t.Errorf("the saved log does not go on from the validators': %v", err)
 				}
-				if _, err := r.authority.Register(held.Epoch().Ends-1, c.Registration(0, 100, 0)); !errors.Is(err, authority.ErrNonce) {
+				if err := must.Get(r.register([]chain.Registration{c.Registration(0, 100, 0)}))[0].Error; err == nil || err.Code != api.CodeWrongNonce {
 					t.Errorf("replaying a registration that was handed back gave %v", err)
 				}
 			})
@@ -220,10 +252,10 @@ func TestEpochsKeepTheirLengthWhenTheClockIsSet(t *testing.T) {
 				if got := time.Since(began); got != time.Duration(epoch)*testEpoch {
 					t.Fatalf("epoch %d began after %s", epoch, got)
 				}
-				followed = followed || r.latest.Load().log.Entries(uint64(epoch+1), 1)[0].Time != chain.TimeOf(time.Now())
+				followed = followed || r.latest.Load().Log().Entries(uint64(epoch+1), 1)[0].Time != chain.TimeOf(time.Now())
 			}
-			if followed != (wrongFor > settleTime) || r.clock.lead() != 0 {
-				t.Errorf("wrong for %s: followed is %v, and it ends %s off", wrongFor, followed, r.clock.lead())
+			if followed != (wrongFor > settleTime) || r.latest.Load().ClockLead() != 0 {
+				t.Errorf("wrong for %s: followed is %v, and it ends %s off", wrongFor, followed, r.latest.Load().ClockLead())
 			}
 		})
 	}

@@ -10,17 +10,13 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/anchor/service"
 )
 
-func hashToken(token string) [sha256.Size]byte {
-	return sha256.Sum256([]byte(strings.TrimSpace(token)))
-}
-
 // bears compares hashes, so that timing gives away not even a token's length.
-func bears(r *http.Request, want [sha256.Size]byte) bool {
-	given := hashToken(tokenOf(r))
+func bears(r *http.Request, want chain.Hash) bool {
+	given := service.HashToken(tokenOf(r))
 	return subtle.ConstantTimeCompare(given[:], want[:]) == 1
 }
 
@@ -35,39 +31,10 @@ func tokenOf(r *http.Request) string {
 	return strings.TrimSpace(token)
 }
 
-// youngToken begins no token of a release that kept no marks. So the log has the mark of any such token that was ever used.
-const youngToken = "kestrel-operator-"
-
-const revokedAdvice = "the token in the anchor's home was replaced, or came with a restore and may have been; " +
-	"write the newest token to that file, or a new one that begins with " + youngToken + ", and restart the anchor"
-
-// resume runs once the log is whole. The anchor signs on with a revoked token, since finality needs none.
-func (s *service) resume(now chain.Time) error {
-	if s.operator.RevokedBy(s.authority.Log()) {
-		s.faults = &remote.Faults{} // those were set before the log was back
-		s.log.Error("no token is accepted: " + revokedAdvice)
-	}
-	return s.authority.Resume(now, s.operator, s.start.rollID)
-}
-
-// withToken is with for a job that a token allows. Only a whole log can say that the token is still good.
-func (s *service) withToken(job job) error { return s.with(s.unlessRevoked(job)) }
-
-func (s *service) unlessRevoked(job job) job {
-	return func(a *authority.Authority, now chain.Time) error {
-		if s.operator.RevokedBy(a.Log()) {
-			return errRevoked
-		}
-		return job(a, now)
-	}
-}
-
-var errRevoked = api.Refuse(api.CodeUnauthorized, revokedAdvice)
-
 // refuseToken tells whoever has the newest token why that fails too.
 func (s *server) refuseToken(need string) error {
-	if s.operator.RevokedBy(s.latest.Load().log) {
-		return errRevoked
+	if s.latest.Load().Revoked {
+		return service.ErrRevoked
 	}
 	return api.Refuse(api.CodeUnauthorized, "this call needs %s", need)
 }
@@ -98,7 +65,7 @@ func (s *server) grantOf(r *http.Request) (*remote.Grant, error) {
 	stake, _, _ := strings.Cut(rest, "-")
 	maxStake, err := strconv.ParseUint(stake, 10, 64)
 	g.MaxStake = chain.Stake(maxStake)
-	if err != nil || g.Key.UnmarshalText([]byte(key)) != nil || !bears(r, hashToken(s.tokenFor(g))) {
+	if err != nil || g.Key.UnmarshalText([]byte(key)) != nil || !bears(r, service.HashToken(s.tokenFor(g))) {
 		return nil, s.refuseToken("the key's own token, as Authorization: Bearer <token>; the anchor's operator makes one with 'kestrel admit'")
 	}
 	return &g, nil

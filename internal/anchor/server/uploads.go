@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/anchor/service"
 	"harbor.example/kestrel/internal/base/intake"
 )
 
@@ -87,7 +88,7 @@ func (u *uploads) sweep() {
 
 func (u *uploads) dropDead() {
 	maps.DeleteFunc(u.unfinished, func(_ chain.Key, up *upload) bool {
-		dead := up.metered.Evicted() || time.Since(up.touched) > offerLife
+		dead := up.metered.Evicted() || time.Since(up.touched) > service.OfferLife
 		if dead {
 			up.release()
 		}

@@ -104,7 +104,7 @@ func (w *world) prove(run []chain.Certificate, custodians ...anchor.Custodian) e
 	err := w.callAnchor(func(a *authority.Authority) error {
 		proof, err := a.Checker().Check(run, custodians...)
 		if err == nil {
-			_, err = a.Take(w.now, proof)
+			err = a.Take(w.now, proof)
 		}
 		return err
 	})

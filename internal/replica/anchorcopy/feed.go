@@ -161,13 +161,15 @@ func (f *Feed) farBehind(s *anchor.Summary) bool {
 	return isNew || (pastRetained && !f.cfg.Archive && (f.cfg.RetainFor == 0 || f.cfg.Clock.Now().Sub(s.Last.Time) >= f.cfg.RetainFor))
 }
 
-// Answering lets peers add only what leads past a roll call's outcome. The anchor may have signed on from
-// the log that it was told of, and a reset that it has lost would then set its own quorum against it.
+// Answering lets peers add only what leads past the outcome of a roll call, or of a later one. The anchor may have signed
+// on from the log that it was told of, and a reset that it has lost would then set its own quorum against it.
 func (f *Feed) Answering(roll chain.Hash) { f.roll = roll }
 
 // keepsAnswer goes only by the new part of a run, since the rest is never verified.
 func (f *Feed) keepsAnswer(entries []anchor.Entry) bool {
-	isOutcome := func(e anchor.Entry) bool { return e.Token != nil && e.Record != nil && *e.Record == f.roll }
+	isOutcome := func(e anchor.Entry) bool {
+		return e.Token != nil && e.Record != nil && (*e.Record == f.roll || anchor.RollOutranks(*e.Record, f.roll))
+	}
 	if f.roll.IsZero() || slices.ContainsFunc(entries, func(e anchor.Entry) bool { return e.Index >= f.log.Len() && isOutcome(e) }) {
 		return true
 	}

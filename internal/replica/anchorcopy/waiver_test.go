@@ -1,7 +1,6 @@
 package anchorcopy
 
 import (
-	"errors"
 	"math"
 	"math/rand/v2"
 	"syscall"
@@ -13,7 +12,6 @@ import (
 	"harbor.example/kestrel/internal/anchor/anchortest"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/keys"
 )
 
@@ -26,7 +24,7 @@ func goneOn(world *anchortest.Chain, shared []anchor.Entry, more ...anchor.Entry
 	return log
 }
 
-func TestANodeTakesOnlyAWaiverThatCostsItNoBlockAndNoFork(t *testing.T) {
+func TestANodeTakesOnlyAWaiverThatCostsItNoBlock(t *testing.T) {
 	world, start, renewal := anchortest.New(3, 3, 4*time.Second), anchor.Entry{Token: &chain.Hash{1}}, anchor.Entry{Renewal: true}
 	f, shared, _ := newFeed()
 	lost, kept := goneOn(world, shared, renewal), uint64(len(shared))
@@ -37,7 +35,6 @@ func TestANodeTakesOnlyAWaiverThatCostsItNoBlockAndNoFork(t *testing.T) {
 		"by another key":            past.SignWaiver(world.Key(0), lost.Hash(), final, next, chain.Hash{}),
 		"for another log":           past.SignWaiver(world.Anchor, level.Hash(), final, next, chain.Hash{}),
 		"for an earlier checkpoint": past.SignWaiver(world.Anchor, lost.Hash(), world.Genesis.Header(), next, chain.Hash{}),
-		"from the lost fork":        level.SignWaiver(world.Anchor, lost.Hash(), final, next, chain.Hash{}),
 		"whose entry follows none":  past.SignWaiver(world.Anchor, lost.Hash(), final, anchor.Entry{Index: kept}, chain.Hash{}),
 	} {
 		if f.Waive(w, 0) == nil {
@@ -108,16 +105,20 @@ func TestANodeThatHasAnsweredARollCallTakesFromPeersOnlyItsOutcome(t *testing.T)
 }
 
 // The anchor restarted again before it signed, so no entry names the roll call that the node answered.
-func TestOpenARollCallThatNeverEndsKeepsPeersEntriesOut(t *testing.T) {
+func TestALaterRollCallLetsPeersEntriesInAgain(t *testing.T) {
 	world := anchortest.New(3, 3, 4*time.Second)
-	f, shared, _ := newFeed()
-	must.Do(f.Entries(shared))
-	f.Answering(chain.Hash{7})
-	signed := goneOn(world, shared, anchor.Entry{Token: &chain.Hash{1}, Record: &chain.Hash{8}}, anchor.Entry{Renewal: true})
-	must.Pass(t, f.Hear(nil, signed.Entries(f.log.Len(), 2)))
-	var wrong error
-	if f.log.Fork() != signed.Fork() {
-		wrong = errors.New("it ignores a reset that its peers relay")
+	answered := anchor.NameRoll(world.ID, world.Anchor, 7, 0)
+	for roll, taken := range map[chain.Hash]bool{
+		anchor.NameRoll(world.ID, world.Anchor, 8, 0): true,
+		anchor.NameRoll(world.ID, world.Anchor, 6, 0): false,
+		{0xff}: false, // an earlier release's
+	} {
+		f, shared, _ := newFeed()
+		must.Do(f.Entries(shared))
+		f.Answering(answered)
+		signed := goneOn(world, shared, anchor.Entry{Token: &chain.Hash{1}, Record: &roll}, anchor.Entry{Renewal: true})
+		if must.Pass(t, f.Hear(nil, signed.Entries(f.log.Len(), 2))); (f.log.Fork() == signed.Fork()) != taken {
+			t.Errorf("a reset after roll call %d should be taken: %v", anchor.RollNumber(roll), taken)
+		}
 	}
-	openbug.Expect(t, wrong)
 }

@@ -1,22 +1,21 @@
-package server
+package service
 
 import (
 	"cmp"
 	"maps"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/remote"
 )
 
 // readers holds what each node said in its last poll.
 type readers struct {
-	mu   sync.Mutex
-	last map[chain.Key]poll
+	clock *steadyClock
+	polls Poll
+	last  map[chain.Key]poll
 	// voted is when a new proof last showed each key's vote. Its node may not reach the anchor.
 	voted map[chain.Key]time.Time
 	// voteLife outlasts the time between two proofs.
@@ -24,61 +23,52 @@ type readers struct {
 }
 
 type poll struct {
-	saved uint64
-	able  bool
-	at    time.Time
+	number         Poll
+	entries, saved uint64
+	noted          chain.Height
+	able           bool
+	at             time.Time
 }
 
-// note takes a signed holding that check has passed. A node that has lost its disk says less than before.
-func (c *readers) note(h *remote.Holding) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.last[h.Reader] = poll{min(h.Saved, h.Len), h.Able, time.Now()}
+func newReaders(clock *steadyClock, g *chain.Genesis) readers {
+	return readers{clock: clock, last: map[chain.Key]poll{}, voted: map[chain.Key]time.Time{}, voteLife: max(remote.PollLife, 3*g.BlockInterval)}
 }
 
-// hangUp notes that a node has dropped its poll, as one that is killed does.
-func (c *readers) hangUp(key chain.Key) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.last[key] = poll{saved: c.last[key].saved}
+// note takes a signed holding. A node that has lost its disk says less than before.
+func (c *readers) note(h *remote.Holding) Poll {
+	c.polls++
+	c.last[h.Reader] = poll{c.polls, h.Len, min(h.Saved, h.Len), h.Noted, h.Able, c.clock.Steady()}
+	return c.polls
+}
+
+func (c *readers) hangUp(key chain.Key, number Poll) {
+	if last, found := c.last[key]; found && last.number == number {
+		c.last[key] = poll{saved: last.saved}
+	}
 }
 
 func (c *readers) noteVotes(set *chain.Set, signers []uint16) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	for _, i := range signers {
-		c.voted[set.At(int(i)).Key] = time.Now()
+		c.voted[set.At(int(i)).Key] = c.clock.Steady()
 	}
 }
 
 // voteLeft returns how much longer a key counts as voting.
 func (c *readers) voteLeft(key chain.Key) time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return max(time.Until(c.voted[key].Add(c.voteLife)), 0)
+	return max(c.voteLife-c.clock.since(c.voted[key]), 0)
 }
 
-func (c *readers) of(key chain.Key) poll {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.last[key]
-}
-
-func (c *readers) isUp(key chain.Key) bool { return time.Since(c.of(key).at) < remote.PollLife }
+func (c *readers) isUp(key chain.Key) bool { return c.clock.since(c.last[key].at) < remote.PollLife }
 
 // sweep forgets those that have gone silent, unless they are in a set.
 func (c *readers) sweep(set *chain.Set) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	maps.DeleteFunc(c.last, func(key chain.Key, p poll) bool { return !set.Has(key) && time.Since(p.at) >= remote.PollLife })
-	maps.DeleteFunc(c.voted, func(_ chain.Key, at time.Time) bool { return time.Since(at) >= c.voteLife })
+	maps.DeleteFunc(c.last, func(key chain.Key, p poll) bool { return !set.Has(key) && c.clock.since(p.at) >= remote.PollLife })
+	maps.DeleteFunc(c.voted, func(_ chain.Key, at time.Time) bool { return c.clock.since(at) >= c.voteLife })
 }
 
 // saved counts the entries that a quorum of a set has on its disks. Those survive the loss
 // of the anchor's, since every roll call of that set meets an honest holder.
 func (c *readers) saved(set *chain.Set) uint64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	var stake chain.Stake
 	for _, v := range slices.SortedFunc(slices.Values(set.Members()), func(a, b chain.Validator) int { return cmp.Compare(c.last[b.Key].saved, c.last[a.Key].saved) }) {
 		if stake += v.Stake; set.IsQuorum(stake) {
@@ -89,9 +79,10 @@ func (c *readers) saved(set *chain.Set) uint64 {
 }
 
 // copied counts the registrations that a quorum has saved, as it has for an anchored block.
-func (s *service) copied(log *anchor.Log) uint64 {
+func (s *Service) copied() uint64 {
+	log := s.authority.Log()
 	count, anchored := log.Registrations(), log.Checkpoint().Cursor
-	for _, e := range slices.Backward(log.Entries(s.readers.saved(s.latest.Load().signers), math.MaxInt)) {
+	for _, e := range slices.Backward(log.Entries(s.turn.readers.saved(s.signers()), math.MaxInt)) {
 		if count == anchored {
 			break
 		}

@@ -1,9 +1,8 @@
-package server
+package service
 
 import (
 	"time"
 
-	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
@@ -15,8 +14,8 @@ const (
 	minorityTime = 15 * time.Second
 	// entryCredit is the patience that each entry earns from under a third of the stake, which may be dripping them.
 	entryCredit = 20 * time.Millisecond
-	// offerLife outlasts one slow request.
-	offerLife = remote.TransferTimeout + 5*time.Second
+	// OfferLife outlasts one slow request.
+	OfferLife = remote.TransferTimeout + 5*time.Second
 )
 
 // An offer is a validator's word that it holds the entries from first, and before end.
@@ -29,76 +28,66 @@ type offer struct {
 var anyReader chain.Key
 
 // wantsSummary reports that a reader whose log starts at an entry has a better summary than any received.
-func (s *service) wantsSummary(first uint64) bool {
-	return !s.start.over && first > s.authority.Log().Len() && (s.start.ahead == nil || first+1 < s.start.ahead.Len())
+func (s *Service) wantsSummary(first uint64) bool {
+	return !s.state.Stage.Signs() && first > s.authority.Log().Len() && (s.turn.call.ahead == nil || first+1 < s.turn.call.ahead.Len())
 }
 
 // isHandingBack reports that a validator is in touch, and has something that the anchor needs.
-func (s *service) isHandingBack(key chain.Key) bool {
-	o, held := s.start.offers[key], s.authority.Log().Len()
-	return o.end > held && (o.first <= held || s.wantsSummary(o.first)) && time.Since(o.heard) < offerLife && !s.start.roll.HasDiffered(key)
+func (s *Service) isHandingBack(key chain.Key) bool {
+	o, held := s.turn.call.offers[key], s.authority.Log().Len()
+	return o.end > held && (o.first <= held || s.wantsSummary(o.first)) && s.clock.since(o.heard) < OfferLife && !s.turn.call.HasDiffered(key)
 }
 
-func (s *service) hasAnswered(key chain.Key) bool {
-	return s.start.roll.HasAgreed(key) || s.start.offers[key].end > 0
+func (s *Service) hasAnswered(key chain.Key) bool {
+	return s.turn.call.HasAgreed(key) || s.turn.call.offers[key].end > 0
 }
 
 // isArriving reports that the anchor should wait for entries that it lacks. Over a third
 // of the stake includes an honest validator, and so is waited for however slow it is.
-func (s *service) isArriving() bool {
-	start := &s.start
-	if start.roll.OverAThird(s.isHandingBack) {
+func (s *Service) isArriving() bool {
+	call := s.turn.call
+	if call.OverAThird(s.isHandingBack) {
 		return true
 	}
-	if time.Since(start.answered) >= minorityTime+time.Duration(start.takenBack)*entryCredit {
+	if s.clock.since(call.answered) >= minorityTime+time.Duration(call.takenBack)*entryCredit {
 		return false
 	}
-	for key := range start.offers {
+	for key := range call.offers {
 		if s.isHandingBack(key) {
 			return true
 		}
 	}
-	return time.Since(start.listening) < authority.RollCallTime
+	return s.clock.since(call.listening) < authority.RollCallTime
 }
 
 // consider takes a checked summary that lies past the log.
-func (s *service) consider(summary *anchor.Summary) error {
+func (s *Service) consider(summary *anchor.Summary) error {
 	if err := s.checkAhead(summary); err != nil {
 		return err
 	}
 	if s.wantsSummary(summary.Last.Index) {
-		s.start.ahead = summary
+		s.turn.call.ahead = summary
 	}
 	return nil
 }
 
-// skipGap goes on from the summary ahead, and leaves the entries before it to refill. Anyone can
+// draftSkip goes on from the summary ahead, and leaves the entries before it to refill. Anyone can
 // show a summary, so the validators must first have had their chance, as for signing.
-func (s *service) skipGap() error {
-	start, held := &s.start, s.authority.Log().Len()
-	summary := start.ahead
+func (s *Service) draftSkip() *authority.Change {
+	call, held := s.turn.call, s.authority.Log().Len()
+	summary := call.ahead
 	if summary == nil || summary.Len() <= held {
-		start.ahead = nil
+		call.ahead = nil
 		return nil
 	}
-	if start.answered.IsZero() || time.Since(start.answered) < authority.RollCallTime || s.isArriving() {
+	if call.answered.IsZero() || s.clock.since(call.answered) < authority.RollCallTime || s.isArriving() {
 		return nil
 	}
-	start.ahead, start.listening = nil, time.Now()
+	call.ahead, call.listening = nil, s.clock.Steady()
 	if s.checkAhead(summary) != nil { // more has been heard since it came
-		return nil //nolint:nilerr // the validators will send theirs
+		return nil // the validators will send theirs
 	}
 	s.log.Warn("the disk lacks entries that are older than the validators keep, so the log goes on from a summary", "lost_from", held, "lost_until", summary.Last.Index)
-	return s.authority.SkipTo(summary)
-}
-
-func (s *server) refill(entries []anchor.Entry) error {
-	added, err := s.authority.Refill(entries)
-	if err != nil {
-		return api.Refuse(api.CodeBadRequest, "%v", err)
-	}
-	if s.metrics.takenBack.Add(float64(added)); added > 0 && s.authority.LostBefore() == 0 {
-		s.log.Info("readers have handed back all the entries that a restore skipped")
-	}
-	return nil
+	change, _ := s.authority.DraftSkip(s.now(), summary) // it has passed those checks
+	return change
 }

@@ -1,8 +1,7 @@
-package server
+package service
 
 import (
 	"errors"
-	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
@@ -16,37 +15,37 @@ type history struct {
 	length  uint64
 }
 
-func (s *service) hasShown(key chain.Key) bool {
-	_, shown := s.start.shown[key]
-	return shown || s.start.roll.HasAgreed(key)
+func (s *Service) hasShown(key chain.Key) bool {
+	_, shown := s.turn.call.shown[key]
+	return shown || s.turn.call.HasAgreed(key)
 }
 
 // hasHeardEnough reports that the anchor may take back what it lacks. That needs a quorum. One of a set
 // that the log does not know may be a second history's, so the known sets get time to speak first.
-func (s *service) hasHeardEnough(heard func(chain.Key) bool) bool {
-	start := &s.start
-	return start.alone || start.roll.Known().Quorum(heard) || (!start.namedHeard.IsZero() && time.Since(start.namedHeard) >= minorityTime)
+func (s *Service) hasHeardEnough(heard func(chain.Key) bool) bool {
+	call := s.turn.call
+	return s.isAlone() || call.Known().Quorum(heard) || (!call.namedHeard.IsZero() && s.clock.since(call.namedHeard) >= minorityTime)
 }
 
 // isGivenUp reports that over a third of the stake goes on from this log in another way than a longer one does,
 // or that the only quorum to be heard does.
-func (s *service) isGivenUp(lineage anchor.Lineage, length uint64) bool {
-	start, log := &s.start, s.authority.Log()
+func (s *Service) isGivenUp(lineage anchor.Lineage, length uint64) bool {
+	call, log := s.turn.call, s.authority.Log()
 	parts := func(key chain.Key) bool {
-		held := start.shown[key]
+		held := call.shown[key]
 		return held.lineage.Parts(lineage, min(held.length, length)) && !held.lineage.Parts(log.Lineage(), min(held.length, log.Len()))
 	}
-	if start.roll.OverAThird(parts) {
+	if call.OverAThird(parts) {
 		return true
 	}
-	if start.alone || start.namedHeard.IsZero() || start.roll.Known().Quorum(s.hasShown) {
+	if s.isAlone() || call.namedHeard.IsZero() || call.Known().Quorum(s.hasShown) {
 		return false
 	}
-	return !start.roll.Named().Quorum(func(key chain.Key) bool { return s.hasShown(key) && !parts(key) })
+	return !call.Named().Quorum(func(key chain.Key) bool { return s.hasShown(key) && !parts(key) })
 }
 
 // checkAhead checks a summary past the log against that, and against the validators' logs.
-func (s *service) checkAhead(summary *anchor.Summary) error {
+func (s *Service) checkAhead(summary *anchor.Summary) error {
 	if err := s.authority.Log().CheckSkip(summary); err != nil {
 		return err
 	}

@@ -1,0 +1,115 @@
+package authority
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+)
+
+// A Change is one step of the anchor, as its leader drafted it. Nothing new in it is signed, so a change that the
+// group never commits leaves no statement behind. It must be applied or given up before the next is drafted.
+type Change struct {
+	// After is the log that it was drafted on.
+	After anchor.Prefix `json:"after"`
+	// Entries follow that log, dated Time.
+	Entries []anchor.Entry `json:"entries,omitempty"`
+	Time    chain.Time     `json:"time"`
+	// Back was signed before, and follows that log too. Refill is for its newest gap.
+	Back   *Piece         `json:"back,omitempty"`
+	Refill []anchor.Entry `json:"refill,omitempty"`
+	// Drops says that the log is to end at After.
+	Drops bool `json:"drops,omitempty"`
+	// Taken is the last block of a good proof.
+	Taken *chain.Header `json:"taken,omitempty"`
+	// Announced is the notice that stands from now on. Nil withdraws any other.
+	Announced *Announcement `json:"announced,omitempty"`
+	// EpochLeft is how long the epoch had still to last, by the leader's clock.
+	EpochLeft time.Duration `json:"epoch_left"`
+}
+
+// Agreed is what the changes so far have built. The log on disk may be longer, as after a restart.
+type Agreed struct {
+	Log anchor.Prefix `json:"log"`
+	// Taken holds the last block of each good proof that is not logged yet.
+	Taken     []chain.Header `json:"taken,omitempty"`
+	Announced *Announcement  `json:"announced,omitempty"`
+}
+
+// Agreed returns what Restore takes.
+func (a *Authority) Agreed() Agreed { return a.agreed }
+
+// Restore goes back or forward to a state whose log is held. Nothing then says when the epoch began, so it may have just begun.
+func (a *Authority) Restore(now chain.Time, agreed Agreed) {
+	a.agreed, a.timing = agreed, timing{due: now.Add(a.genesis.Epoch)}
+	a.announce(nil)
+}
+
+// Draft returns the change that adds some entries. An epoch or a renewal must come first.
+func (a *Authority) Draft(now chain.Time, entries ...anchor.Entry) *Change {
+	c := &Change{After: a.log.Whole(), Entries: entries, Time: now, Announced: a.agreed.Announced, EpochLeft: a.timing.due.Sub(now)}
+	if len(entries) > 0 {
+		entries[0] = a.log.WithForkBlock(entries[0])
+		if entries[0].Epoch != nil {
+			c.EpochLeft = entries[0].Epoch.Ends.Sub(now)
+		}
+	}
+	return c
+}
+
+// Redraft returns a change that an earlier group may have committed, so that its entries come out byte for byte
+// the same. It returns nil if they no longer follow the log, or would roll back a block that may be final.
+func (a *Authority) Redraft(now chain.Time, old *Change) *Change {
+	if old.After != a.log.Whole() || len(old.Entries) == 0 || (old.Entries[0].ForkBlock != nil && !a.mayFork()) {
+		return nil
+	}
+	c := a.Draft(now, old.Entries...)
+	c.Time = old.Time
+	return c
+}
+
+// Apply signs and saves a change that this member drafted, or does nothing with nil. After an error it takes no more.
+func (a *Authority) Apply(c *Change) error {
+	if a.failure != nil || c == nil {
+		return a.failure
+	}
+	if err := a.write(c); err != nil {
+		return cmp.Or(a.failure, a.fail(err))
+	}
+	if c.Announced != nil && c.Announced.Inherited && !c.Announced.equals(a.agreed.Announced) {
+		a.agreed.Taken = []chain.Header{c.Announced.Block}
+	}
+	if c.Taken != nil {
+		a.take(*c.Taken)
+	}
+	kept := a.pending
+	if !c.Announced.equals(a.agreed.Announced) || slices.ContainsFunc(c.Entries, func(e anchor.Entry) bool { return e.Token != nil }) {
+		kept = nil // a start adds to the entries that a notice needs
+	}
+	a.agreed.Announced = c.Announced
+	a.announce(kept)
+	return nil
+}
+
+func (a *Authority) write(c *Change) error {
+	if !a.Holds(c.After) {
+		return fmt.Errorf("the group's next change follows %d entries that this log does not hold", c.After.Len)
+	}
+	a.agreed.Log = c.After
+	if c.Drops {
+		return a.dropFrom(c.After.Len)
+	}
+	piece := c.Back
+	if piece == nil {
+		piece = &Piece{Entries: slices.Clone(c.Entries)}
+		a.log.SealAfter(c.After, a.key, c.Time, piece.Entries)
+	}
+	if last := piece.last(); last != nil {
+		a.agreed.Log = last.Ends(a.log.ChainID())
+	}
+	return errors.Join(a.adopt(c.After.Len, piece), a.fillGap(c.Refill))
+}

@@ -1,0 +1,101 @@
+package authority
+
+import (
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+)
+
+// grace is the time that a proof which is due gets after an outage, and for its notice.
+const grace = 15 * time.Second
+
+// timing is the present epoch, by this member's clock.
+type timing struct {
+	// due is when it ends: the log's Ends, unless the clock has been set since or another member began it.
+	due chain.Time
+	// overrun is how far due lies past the published deadline, after a change of leader.
+	overrun time.Duration
+	// graceEnds is the earliest that a deadline can be missed after an outage, since no proof could come during that.
+	graceEnds chain.Time
+}
+
+// ClockSet says that the clock was moved by step, so that the epoch keeps its real length.
+func (a *Authority) ClockSet(step time.Duration) {
+	a.timing.due, a.timing.graceEnds = a.timing.due.Add(step), a.timing.graceEnds.Add(step)
+}
+
+// Follow is Apply for a change that another member drafted. Clocks differ, so this one goes by how much of the epoch
+// was left then. That can only make it longer, and each later change may bring it nearer to the truth.
+func (a *Authority) Follow(now chain.Time, c *Change) error {
+	due := now.Add(c.EpochLeft + time.Millisecond) // both times were rounded
+	if len(c.Entries) == 0 || c.Entries[0].Epoch == nil {
+		due = min(due, a.timing.due)
+	}
+	err := a.Apply(c)
+	if c.Back == nil && !c.Drops {
+		a.timing.due = due
+	}
+	return err
+}
+
+// Restart forgets all but the log, as before a roll call, and goes by the dates in that.
+func (a *Authority) Restart() {
+	a.agreed, a.pending, a.timing = Agreed{Log: a.agreed.Log}, nil, timing{due: a.log.Epoch().Ends}
+}
+
+// TakeOver begins a member's signing, after a roll call or a change of leader.
+func (a *Authority) TakeOver(now chain.Time) {
+	ends := a.log.Epoch().Ends
+	due := min(max(a.timing.due, ends), now.Add(a.genesis.Epoch))
+	a.timing = timing{due: due, overrun: max(due.Sub(ends), 0), graceEnds: now.Add(min(a.genesis.Epoch, grace))}
+}
+
+// DraftEpoch starts the next epoch if it is due, and otherwise returns when to call again.
+// An outage ends one epoch, however long it was: skipping epochs would make
+// registrations overdue that nobody had the chance to prove.
+func (a *Authority) DraftEpoch(now chain.Time) (_ *Change, next chain.Time) {
+	// An end more than an epoch away was worked out on a clock that ran ahead.
+	a.timing.due = min(a.timing.due, now.Add(a.genesis.Epoch))
+	if announced := a.announcementAfter(now, a.log.Checkpoint().Height, a.agreed.Taken); !announced.equals(a.agreed.Announced) {
+		c := a.Draft(now)
+		c.Announced = announced
+		return c, now
+	}
+	if now < a.timing.due {
+		return nil, a.timing.due
+	}
+	if until := a.overtime(now); now < until {
+		return nil, until
+	}
+	return a.Draft(now, a.nextEpoch(now)), now
+}
+
+func (a *Authority) nextEpoch(now chain.Time) anchor.Entry {
+	return anchor.Entry{Epoch: &anchor.Epoch{Number: a.log.Epochs(), Ends: now.Add(a.genesis.Epoch)}, New: a.log.Len() == 0}
+}
+
+// overtime returns how long an epoch that is due must still wait: for a proof after an outage, or for the notice of one that came in time.
+func (a *Authority) overtime(now chain.Time) (until chain.Time) {
+	switch {
+	case !a.mayFork():
+		return now.Add(a.genesis.Epoch)
+	case !a.isDue(a.log.Required()):
+		return 0
+	case a.pending != nil:
+		return max(a.timing.due, a.timing.graceEnds).Add(grace)
+	}
+	return a.timing.graceEnds
+}
+
+func (a *Authority) isDue(seq uint64) bool {
+	return seq < a.log.Registrations() && a.log.DueEpoch(seq) == a.log.Epoch().Number
+}
+
+// isLate reports that a block lacks a registration whose deadline has passed, and so must not become final.
+func (a *Authority) isLate(now chain.Time, block *chain.Header) bool {
+	return now.Add(a.timing.overrun) >= a.timing.due && a.isDue(block.Cursor)
+}
+
+// mayFork is false while a fork would roll back a block that may be final.
+func (a *Authority) mayFork() bool { return a.pending == nil || !a.pending.Inherited }

@@ -1,0 +1,51 @@
+package service
+
+// reads has callers share the group's checks of its leader, one at a time, since anyone may ask for one.
+type reads struct {
+	number uint64
+	// asked wait for the check that is under way. Those that came after it began wait for the next.
+	asked, waiting []func(error)
+}
+
+// Fresh calls done once this member is known to have led after the call, and has applied all that was committed by then.
+// Only then may it say what the newest is, or that it lacks something: a leader that was cut off may have a successor.
+func (s *Service) Fresh(done func(error)) {
+	if s.turn == nil {
+		done(ErrNotLeading)
+		return
+	}
+	s.turn.reads.waiting = append(s.turn.reads.waiting, done)
+	s.askForRead()
+}
+
+func (s *Service) askForRead() {
+	if r := &s.turn.reads; len(r.asked) == 0 && len(r.waiting) > 0 {
+		r.number, r.asked, r.waiting = r.number+1, r.waiting, nil
+		s.port.Read(s.turn.id, r.number)
+	}
+}
+
+// Confirm implements group.Machine.
+func (s *Service) Confirm(read uint64) error {
+	if s.turn == nil || read != s.turn.reads.number {
+		return nil
+	}
+	asked := s.turn.reads.asked
+	s.turn.reads.asked = nil
+	s.askForRead()
+	for _, done := range asked {
+		done(nil)
+	}
+	return nil
+}
+
+// submitFresh is submit for a task that may refuse its caller.
+func (s *Service) submitFresh(abandon func(error), first step) {
+	s.Fresh(func(err error) {
+		if err != nil {
+			abandon(err)
+		} else {
+			s.submit(abandon, first)
+		}
+	})
+}

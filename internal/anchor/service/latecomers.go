@@ -1,0 +1,46 @@
+package service
+
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+)
+
+// replacement returns the entry that was signed in place of the end of a reader's log, when the reader missed a
+// roll call. It returns nil unless the reader can drop that end and keep all its blocks, and all its final ones final.
+func (h *handing) replacement() *anchor.Entry {
+	view, log := h.View(), h.authority.Log()
+	kept, parted := log.Lineage().Parting(h.Lineage)
+	if h.Summary != nil || !parted || kept >= h.from.Len || kept < h.Footing.Needs(h.footing()) || log.Lineage().Parts(h.Lineage, kept) {
+		return nil
+	}
+	if h.Newest != nil && h.Newest.Proof.Index >= kept {
+		// Its notice was handed back, so it is the first block that this history went on to log.
+		if proof, err := view.nextProof(kept, log.Len()); err != nil || proof == nil || *proof.Proof != h.checkpoint() {
+			return nil
+		}
+	}
+	next, err := view.entries(kept, 1)
+	if err != nil {
+		return nil
+	}
+	return &next[0]
+}
+
+// footing is the hash of this log's, at the fork and cursor of the reader's.
+func (h *handing) footing() chain.Hash {
+	return h.authority.Log().Footing(h.Footing.Fork, h.Footing.Cursor).Hash
+}
+
+// isLatecomer reports that a reader's page answers the roll call, which its waiver must wait for. next is its replacement.
+// One that has seen a start or a notice that this log lacks may hold the true history.
+func (h *handing) isLatecomer(next *anchor.Entry) bool {
+	return next != nil && !h.state.Stage.Signs() && len(h.Lineage.Within(next.Index)) == len(h.Lineage) && h.from.Noted <= h.turn.call.Noted()
+}
+
+// checkpoint is the reader's.
+func (h *handing) checkpoint() chain.Header {
+	if h.Newest == nil {
+		return h.cfg.Genesis.Header()
+	}
+	return *h.Newest.Proof.Proof
+}

@@ -1,0 +1,70 @@
+package service
+
+import (
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/remote"
+)
+
+// Each look-up in this file must follow Fresh.
+
+// Registration returns a nil record for one that only View.OldRegistration can find.
+func (s *Service) Registration(seq uint64) (*remote.Record, error) {
+	if err := s.mustSign(); err != nil {
+		return nil, err
+	}
+	log := s.authority.Log()
+	switch posted := log.Registrations(); {
+	case seq >= posted:
+		return nil, api.Refuse(api.CodeNotFound, "there is no registration %d: %d are posted, numbered from 0", seq, posted)
+	case seq < log.FirstCursor():
+		return nil, nil
+	}
+	return &remote.Record{Posted: place(log, seq), Registration: log.Registration(seq), Copied: seq < s.copied()}, nil
+}
+
+// Key returns all that the log shows of a key.
+func (s *Service) Key(key chain.Key) (record remote.KeyRecord, err error) {
+	if err := s.mustSign(); err != nil {
+		return record, err
+	}
+	if record.Standing, err = s.authority.Standing(key); err == nil {
+		record.Known, err = s.authority.Knows(key)
+	}
+	if err != nil {
+		return record, api.Refuse(api.CodeInternal, "%v", err)
+	}
+	return record, nil
+}
+
+// CheckAdmission says why a key may not be given a token, or returns nil.
+func (s *Service) CheckAdmission(key chain.Key) error {
+	if err := s.mustTakeToken(); err != nil {
+		return err
+	}
+	if err := s.authority.CheckEligible(key); err != nil {
+		return asRefusal(err)
+	}
+	return nil
+}
+
+// Candidates returns the coming set and the first key outside it.
+func (s *Service) Candidates() (all []remote.Candidate, err error) {
+	if err := s.mustTakeToken(); err != nil {
+		return nil, err
+	}
+	readers := &s.turn.readers
+	for i, v := range s.authority.Log().Candidates() {
+		c := remote.Candidate{Key: v.Key, Stake: v.Stake, Seated: i < s.cfg.Genesis.MaxValidators}
+		if readers.isUp(v.Key) {
+			c.Up, c.Able = true, readers.last[v.Key].able
+		} else if left := readers.voteLeft(v.Key); left > 0 {
+			c.Up, c.VoteLapses = true, left.Milliseconds()
+		} else if s.turn.inherited && s.clock.since(s.turn.began) < authority.RollCallTime {
+			return nil, retrySoon("the anchor's new leader has yet to hear which validators are up")
+		}
+		all = append(all, c)
+	}
+	return all, nil
+}

@@ -1,0 +1,75 @@
+package service
+
+import (
+	"bytes"
+	"encoding/json"
+	"reflect"
+
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/group"
+	"harbor.example/kestrel/internal/base/must"
+)
+
+// membersKind is that of the fact which lists the group's members. Validators hand it back like any entry, so a
+// backup from before the group grew learns that it is not alone. No reader needs to understand it.
+const membersKind anchor.Kind = "members"
+
+// Seat implements group.Machine.
+func (s *Service) Seat(roster group.Roster) error {
+	s.roster = roster
+	s.advance()
+	return nil
+}
+
+// A listing is the log's newest roster, read once.
+type listing struct {
+	body   []byte
+	roster group.Roster
+}
+
+// publishedRoster returns the log's newest, or that of a single anchor.
+func (s *Service) publishedRoster() group.Roster {
+	if body, _ := s.authority.Log().Fact(membersKind); !bytes.Equal(body, s.listed.body) {
+		if s.listed = (listing{body: body}); json.Unmarshal(body, &s.listed.roster) != nil {
+			s.listed.roster = group.Alone()
+		}
+	}
+	return s.listed.roster
+}
+
+func (s *Service) learnRoster() {
+	if _, found := s.authority.Log().Fact(membersKind); found {
+		s.port.Learn(s.publishedRoster())
+	}
+}
+
+// lacksMembers reports that the group was formed without members that the log names. It is about to end.
+func (s *Service) lacksMembers() bool { return s.publishedRoster().Version > s.roster.Version }
+
+func (s *Service) draftRoster() *authority.Change {
+	if s.lacksMembers() || reflect.DeepEqual(s.roster, s.publishedRoster()) {
+		return nil
+	}
+	return s.authority.Draft(s.now(), anchor.Entry{Fact: &anchor.Fact{Kind: membersKind, Body: must.Get(json.Marshal(s.roster))}})
+}
+
+// A copying is the wait for a quorum of validators to save a roster's entry.
+type copying struct {
+	version uint64
+	// entries counts those that surely hold it.
+	entries uint64
+	told    bool
+}
+
+// watchCopying tells the group once any roll call would bring its roster back.
+func (s *Service) watchCopying() {
+	c := &s.turn.copying
+	if version := s.publishedRoster().Version; c.entries == 0 || c.version != version {
+		*c = copying{version: version, entries: s.authority.Log().Len()}
+	}
+	if !c.told && (s.state.Stage == Alone || s.turn.readers.saved(s.signers()) >= c.entries) {
+		c.told = true
+		s.port.Copied(c.version)
+	}
+}

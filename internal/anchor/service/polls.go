@@ -1,0 +1,53 @@
+package service
+
+import (
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/remote"
+)
+
+// A Poll numbers a node's read of the log, so that the end of an earlier one is not taken for its own.
+type Poll uint64
+
+var errCalling = retrySoon("the anchor is about to hold a roll call")
+
+// Hear takes a node's signed holding that View.Check has passed, as its answer to the roll call and as its word on
+// what it has saved. It returns the roll call that the node must answer first, if there is one.
+func (s *Service) Hear(h *remote.Holding) (_ Poll, roll *chain.Hash, err error) {
+	if s.turn == nil {
+		return 0, nil, ErrNotLeading
+	}
+	defer s.advance()
+	switch stage := s.state.Stage; {
+	case s.isOutranked(h) || stage == Founded || (stage == Calling && s.lacksMembers()):
+		return 0, nil, errCalling
+	case stage == Calling && h.Roll != s.state.Roll:
+		return 0, new(s.state.Roll), nil
+	case stage == Calling:
+		if err := s.answerRoll(h); err != nil {
+			return 0, nil, err
+		}
+	}
+	s.authority.CountSaver(h.Reader, h.Len, h.Noted)
+	return s.turn.readers.note(h), nil, nil
+}
+
+// HearOffer takes a signed holding that may be longer than the log.
+func (s *Service) HearOffer(h *remote.Holding) {
+	if s.turn == nil || s.state.Stage.Signs() {
+		return
+	}
+	call := s.turn.call
+	if call.IsValidator(h.Reader) {
+		call.offers[h.Reader] = offer{call.offers[h.Reader].first, h.Len, s.clock.Steady()}
+	}
+	if h.Len > s.authority.Log().Len() {
+		call.HoldsMore(h.Reader)
+	}
+}
+
+// HangUp notes that a node has dropped its poll, as one that is killed does.
+func (s *Service) HangUp(reader chain.Key, poll Poll) {
+	if s.turn != nil {
+		s.turn.readers.hangUp(reader, poll)
+	}
+}

@@ -1,0 +1,141 @@
+// Package service owns all that one member of the anchor decides: when the group may sign, what it takes back from
+// validators, and what each caller is told. It is the Machine that package group replicates. It has no clock, socket
+// or goroutine, so the simulator runs it.
+//
+// Only the leader decides. It drafts one command at a time from what has been applied, and no member signs or shows
+// anything of that command until the group has committed it.
+package service
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/group"
+	"harbor.example/kestrel/internal/base/disk"
+)
+
+// Config is what a Service is built from.
+type Config struct {
+	Genesis  *chain.Genesis
+	Key      chain.Signer
+	Verifier chain.Verifier
+	// Token is the operator's.
+	Token string
+	// Dir holds the published log.
+	Dir disk.Dir
+	// Alone skips the roll call and the wait for notices, until a quorum is in touch. It is off because an
+	// old copy of the log would then become a second history: see journal/ordinary-mistakes.md.
+	Alone bool
+	// ListenFor is how long a roll call listens for lost entries, though the anchor is alone or all the stake has
+	// answered. The only set that an old copy knows may have gone back with it.
+	ListenFor time.Duration
+	// Period is for tests. The zero value is anchor.DefaultPeriod.
+	Period anchor.Period
+	Clock  Clock
+	Log    *slog.Logger
+}
+
+// A Service is not safe for concurrent use. It calls each callback exactly once, from within one of its own methods.
+type Service struct {
+	cfg       Config
+	log       *slog.Logger
+	clock     *steadyClock
+	authority *authority.Authority
+	operator  authority.Token
+	port      group.Port
+
+	state  state
+	roster group.Roster
+	listed listing
+	// turn is nil unless this member leads.
+	turn *turn
+	// restored is when the group last set the state.
+	restored time.Time
+	counts   Counts
+	view     *View
+}
+
+// Counts are of this process.
+type Counts struct {
+	// TakenBack counts the entries that readers handed back, and OtherHistories the times that one showed another log.
+	TakenBack, OtherHistories uint64
+}
+
+// Open loads the published log. The service does nothing until it has a Port.
+func Open(cfg Config) (*Service, error) {
+	a, err := authority.Load(cfg.Genesis, cfg.Key, cfg.Verifier, cfg.Dir)
+	if errors.Is(err, authority.ErrSecondHistory) {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("%w; if the genesis file was edited, put the original back; if the log can't be mended, move the data folder away, put back the newest backup if there is one, and start again: the other members or the validators will hand back the rest", err)
+	}
+	a.SetPeriod(cmp.Or(cfg.Period, anchor.DefaultPeriod))
+	operator, err := a.Token(HashToken(cfg.Token), isYoung(cfg.Token))
+	if err != nil {
+		return nil, errors.Join(err, a.Close())
+	}
+	return &Service{cfg: cfg, log: cfg.Log, clock: newSteadyClock(cfg.Clock), authority: a, operator: operator, listed: listing{roster: group.Alone()}}, nil
+}
+
+// Attach gives the service its group, which must have been opened on it.
+func (s *Service) Attach(port group.Port) {
+	s.port = port
+	s.learnRoster()
+}
+
+// Close ends any turn, and releases the log's files.
+func (s *Service) Close() error {
+	s.endTurn()
+	return s.authority.Close()
+}
+
+// Authority returns the member's copy of the log, for reading only.
+func (s *Service) Authority() *authority.Authority { return s.authority }
+
+func (s *Service) now() chain.Time { return chain.TimeOf(s.clock.date()) }
+
+const (
+	// callingTick is how often the waits of a roll call are looked at.
+	callingTick = 50 * time.Millisecond
+	// idleTick shows how long the wall clock has stayed where it is.
+	idleTick = time.Second
+)
+
+// Tick does whatever time has made due, and returns the longest wait until the next. A new View may shorten that.
+func (s *Service) Tick() time.Duration {
+	s.spendAlone()
+	t := s.turn
+	if t != nil && t.inFlight != nil { // that command is dated by the clock as it is
+		return callingTick
+	}
+	if step := s.clock.settle(); step != 0 {
+		s.authority.ClockSet(step)
+		s.log.Warn("the clock was set; the epoch keeps its length", "by", step)
+	}
+	if t == nil {
+		return idleTick
+	}
+	t.readers.sweep(s.signers())
+	s.advance()
+	if !s.state.Stage.Signs() {
+		s.sayWhyWaiting()
+		return callingTick
+	}
+	s.sayWhyStalled()
+	if t.inFlight != nil {
+		return callingTick
+	}
+	return min(t.wake.Sub(s.now()), idleTick)
+}
+
+// signers returns the set that signs the block after the checkpoint.
+func (s *Service) signers() *chain.Set {
+	log := s.authority.Log()
+	return log.SetAt(log.Required())
+}

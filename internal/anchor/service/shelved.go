@@ -1,0 +1,121 @@
+package service
+
+import (
+	"errors"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/authority"
+	"harbor.example/kestrel/internal/anchor/remote"
+)
+
+// entriesAtOnce nearly always holds a proof.
+const entriesAtOnce = 16
+
+// HasCode reports that an error is a refusal with a code.
+func HasCode(err error, code api.Code) bool {
+	refusal, ok := errors.AsType[*api.Error](err)
+	return ok && refusal.Code == code
+}
+
+func (v *View) atShelf(read func() error) error {
+	return v.gate(func() error {
+		switch err := read(); {
+		case errors.Is(err, authority.ErrLost):
+			return api.Refuse(api.CodeGone, "%v", err)
+		case err != nil:
+			v.cfg.Log.Error("can't read the old log", "cause", err)
+			return api.Refuse(api.CodeInternal, "the anchor can't read that part of its log: %v", err)
+		}
+		return nil
+	})
+}
+
+func goneIfDamaged(err error) error {
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeInternal {
+		return api.Refuse(api.CodeGone, "%s", refusal.Message)
+	}
+	return err
+}
+
+// entries returns up to limit entries from an index that is not past the end of the log.
+func (v *View) entries(from uint64, limit int) (entries []anchor.Entry, err error) {
+	if from >= v.log.First() || limit == 0 {
+		return v.log.Entries(from, limit), nil
+	}
+	err = v.atShelf(func() (err error) {
+		entries, err = v.shelf.Entries(from, limit, v.log.Len())
+		return err
+	})
+	return entries, err
+}
+
+// hashAt is the log's HashAt for any count up to its length.
+func (v *View) hashAt(count uint64) (hash chain.Hash, err error) {
+	if count == 0 || count >= v.log.First() {
+		return v.shelf.HashAt(v.log, count)
+	}
+	err = v.atShelf(func() (err error) {
+		hash, err = v.shelf.HashAt(v.log, count)
+		return err
+	})
+	return hash, err
+}
+
+// OldRegistration finds one that a summary stands for.
+func (v *View) OldRegistration(seq uint64) (record *remote.Record, err error) {
+	err = v.atShelf(func() error {
+		entry, due, err := v.shelf.Registration(seq, v.log.Len())
+		if err != nil {
+			return err
+		}
+		if due.Number == 0 { // it was posted in the present epoch
+			due = anchor.Epoch{Number: v.log.Epochs(), Ends: v.log.Epoch().Ends.Add(v.cfg.Genesis.Epoch)}
+		}
+		record = &remote.Record{Posted: remote.Posted{Seq: seq, DueEpoch: due.Number, Deadline: due.Ends, Anchored: true}, Registration: *entry.Registration, Copied: true}
+		return nil
+	})
+	return record, err
+}
+
+// FirstProof lets a wallet learn that a block of an ended fork was anchored, after nodes have pruned it.
+// Heights and seqs never fall from one accepted proof to the next. Its not_found counts only after Fresh.
+func (v *View) FirstProof(height chain.Height, seq uint64) (*anchor.Entry, error) {
+	var first *anchor.Entry
+	for low, high := uint64(0), v.log.Len(); low < high; {
+		middle := low + (high-low)/2
+		entry, err := v.nextProof(middle, high)
+		switch {
+		case err != nil:
+			return nil, err
+		case entry == nil:
+			high = middle
+		case entry.Proof.Height >= height && entry.Proof.Tip.Seq >= seq:
+			first, high = entry, middle
+		default:
+			low = entry.Index + 1
+		}
+	}
+	if first == nil {
+		return nil, api.Refuse(api.CodeNotFound, "no accepted proof has reached block %d and batch %d", height, seq)
+	}
+	return first, nil
+}
+
+// nextProof returns nil if no entry from one index to before another holds a proof.
+func (v *View) nextProof(from, below uint64) (*anchor.Entry, error) {
+	for from < below {
+		entries, err := v.entries(from, int(min(entriesAtOnce, below-from)))
+		if err != nil || len(entries) == 0 {
+			return nil, err
+		}
+		for i := range entries {
+			if entries[i].Proof != nil {
+				return &entries[i], nil
+			}
+		}
+		from += uint64(len(entries))
+	}
+	return nil, nil
+}

@@ -1,0 +1,34 @@
+package service
+
+import (
+	"crypto/sha256"
+	"strings"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+)
+
+// youngToken begins no token of a release that kept no marks. So the log has the mark of any such token that was ever used.
+const youngToken = "kestrel-operator-"
+
+const revokedAdvice = "the token in the anchor's home was replaced, or came with a restore and may have been; " +
+	"write the newest token to that file, or a new one that begins with " + youngToken + ", and restart the anchor"
+
+// ErrRevoked refuses every token while the operator's token in the leader's home is revoked.
+var ErrRevoked = api.Refuse(api.CodeUnauthorized, revokedAdvice)
+
+// HashToken ignores the space round a token.
+func HashToken(token string) chain.Hash { return sha256.Sum256([]byte(strings.TrimSpace(token))) }
+
+func isYoung(token string) bool { return strings.HasPrefix(strings.TrimSpace(token), youngToken) }
+
+// mustTakeToken is mustSign for a call that a token allows. Only a whole log can say that the token is still good.
+func (s *Service) mustTakeToken() error {
+	if err := s.mustSign(); err != nil {
+		return err
+	}
+	if s.operator.RevokedBy(s.authority.Log()) {
+		return ErrRevoked
+	}
+	return nil
+}

@@ -1,0 +1,198 @@
+package service
+
+import (
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/group"
+	"harbor.example/kestrel/internal/base/codec"
+)
+
+// ErrNotLeading ends each call of a turn that has ended. A change that the call asked for may yet be made.
+var ErrNotLeading = retrySoon("the anchor's members are choosing a leader")
+
+func retrySoon(why string) *api.Error {
+	return &api.Error{Code: api.CodeNotReady, Message: why, RetryAfterMS: 100}
+}
+
+// A turn is all that only the leader knows. The next leader does without it, or hears it again.
+type turn struct {
+	id    group.Turn
+	began time.Time
+	// inherited says that the roll call was an earlier leader's.
+	inherited bool
+	// call is the roll call. After its end, it goes on counting the validators that hold another history.
+	call    *call
+	readers readers
+	noted   noted
+	copying copying
+	// outranked is the latest roll call that a reader has answered, if that is later than the group's.
+	outranked chain.Hash
+
+	// inFlight is the task whose command waits to be committed.
+	inFlight *task
+	tasks    []*task
+	filings  []*filing
+	// wake is when the epoch next needs looking at.
+	wake  chain.Time
+	reads reads
+}
+
+// A task is a call's work, which takes a step each time that no command is in flight.
+type task struct {
+	step step
+	// abandon is called if the turn ends before the last step.
+	abandon func(error)
+}
+
+// A step may return a command. It returns the step that follows once that is applied, or nil.
+type step func() (*command, step)
+
+// last returns a step that only tells a caller the outcome.
+func last(tell func()) step {
+	return func() (*command, step) {
+		tell()
+		return nil, nil
+	}
+}
+
+// Lead implements group.Machine.
+func (s *Service) Lead(id group.Turn) error {
+	s.turn = &turn{id: id, began: s.clock.Steady(), call: s.newCall(), readers: newReaders(s.clock, s.cfg.Genesis)}
+	if s.turn.inherited = s.state.Stage.Signs(); s.turn.inherited {
+		s.authority.TakeOver(s.now())
+	}
+	s.recountSavers()
+	s.advance()
+	return nil
+}
+
+// Follow implements group.Machine.
+func (s *Service) Follow() error {
+	s.endTurn()
+	return nil
+}
+
+func (s *Service) endTurn() {
+	t := s.turn
+	if s.turn = nil; t == nil {
+		return
+	}
+	for _, task := range append(t.tasks, t.inFlight) {
+		if task != nil && task.step != nil {
+			task.abandon(ErrNotLeading)
+		}
+	}
+	for _, f := range t.filings {
+		f.done(nil, ErrNotLeading)
+	}
+	for _, done := range append(t.reads.asked, t.reads.waiting...) {
+		done(ErrNotLeading)
+	}
+}
+
+func (s *Service) submit(abandon func(error), first step) {
+	if s.turn == nil {
+		abandon(ErrNotLeading)
+		return
+	}
+	s.turn.tasks = append(s.turn.tasks, &task{first, abandon})
+	s.advance()
+}
+
+// advance proposes the next command, unless one is in flight. What is due comes first, so no queue of calls delays a deadline.
+func (s *Service) advance() {
+	for t := s.turn; t != nil && t.inFlight == nil; {
+		if c := s.due(); c != nil {
+			s.propose(c, new(task))
+		} else if len(t.tasks) > 0 {
+			next := t.tasks[0]
+			t.tasks[0], t.tasks = nil, t.tasks[1:]
+			s.run(next)
+		} else {
+			return
+		}
+	}
+}
+
+func (s *Service) run(task *task) {
+	for task.step != nil {
+		var c *command
+		if c, task.step = task.step(); c != nil {
+			s.propose(c, task)
+			return
+		}
+	}
+}
+
+func (s *Service) propose(c *command, of *task) {
+	s.turn.inFlight = of
+	s.port.Propose(s.turn.id, codec.Encode(c))
+}
+
+// landed follows the leader's own command.
+func (s *Service) landed(c *command) {
+	t := s.turn
+	switch {
+	case c.Stage == Calling || c.Change.Drops:
+		t.call = s.newCall()
+	case c.Stage.Signs() && len(c.Change.Entries) > 0:
+		s.beginSigning()
+	}
+	s.recountSavers()
+	task := t.inFlight
+	t.inFlight = nil
+	s.run(task)
+	s.advance()
+}
+
+// due returns the command that the group's stage and the time call for, or nil.
+func (s *Service) due() *command {
+	if surplus := s.authority.DraftSurplus(s.now()); surplus != nil {
+		return commandFor(surplus)
+	}
+	switch {
+	case s.state.Stage == Founded || anchor.RollOutranks(s.turn.outranked, s.state.Roll):
+		return s.callRoll()
+	case s.state.Stage == Calling:
+		return s.goOnCalling()
+	}
+	return s.goOnSigning()
+}
+
+func (s *Service) goOnSigning() *command {
+	a, now := s.authority, s.now()
+	change, wake := a.DraftEpoch(now)
+	if s.turn.wake = wake; change != nil {
+		return commandFor(change)
+	}
+	if change := s.draftFinal(); change != nil {
+		return commandFor(change)
+	}
+	if s.operator.IsNewTo(a.Log()) {
+		return commandFor(a.DraftStart(now, s.operator, s.state.Roll))
+	}
+	if set := s.signers(); s.state.Stage == Alone && set.IsQuorum(set.StakeOf(s.turn.readers.isUp)) {
+		s.log.Info("a quorum holds this log, so the anchor no longer signs alone")
+		return &command{Change: a.Draft(now), Stage: Signing}
+	}
+	s.watchCopying()
+	return commandFor(s.draftRoster())
+}
+
+// tell logs what a change did to the forks.
+func (s *Service) tell(before *anchor.Log) {
+	log := s.authority.Log()
+	if !s.state.Stage.Signs() {
+		return
+	}
+	if checkpoint := log.Checkpoint(); checkpoint.Fork != before.Checkpoint().Fork {
+		s.log.Info("fork block anchored", "fork", checkpoint.Fork, "checkpoint", checkpoint.Height)
+	}
+	if log.Fork() != before.Fork() {
+		s.log.Warn("a new fork is required", "required_fork", log.Fork(),
+			"checkpoint", log.Checkpoint().Height, "overdue", log.Required()-log.Checkpoint().Cursor)
+	}
+}
