@@ -5,6 +5,9 @@ import "harbor.example/kestrel/chain"
 // DrawSpan is how many blocks share their first turns' draw, once the cursor has moved among them.
 const DrawSpan = 16
 
+// SpanAbove returns the height that a height's span begins above.
+func SpanAbove(height chain.Height) chain.Height { return (height - 1) / DrawSpan * DrawSpan }
+
 // Blocks returns a committed block, if it is known.
 type Blocks func(chain.Height) (chain.Header, bool)
 
@@ -13,7 +16,7 @@ type Blocks func(chain.Height) (chain.Header, bool)
 // It is only a guess unless sure, which takes the span's blocks. The later turns need none, so all agree on those.
 func (l *Log) Turns(parent chain.Header, height chain.Height, blocks Blocks) (turns chain.Rota, sure bool) {
 	turns = l.Rota(parent.Fork, parent.Cursor, height)
-	cursor, sure := l.firstMove(parent, (height-1)/DrawSpan*DrawSpan, blocks)
+	cursor, sure := l.firstMove(parent, SpanAbove(height), blocks)
 	if cursor == parent.Cursor || cursor < l.FirstCursor() {
 		return turns, sure && cursor == parent.Cursor
 	}

@@ -131,6 +131,7 @@ func (r *Replica) verifyCertificates(p *peer, certs []chain.Certificate, done fu
 }
 
 func (r *Replica) onHeaders(headers []chain.Header) {
+	r.span.recent.Add(headers, recentHeaders)
 	var records []blocklog.Record
 	for _, header := range r.catchUp.OnHeaders(headers) {
 		records = append(records, blocklog.Record{Header: header})

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"cmp"
-
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/replica/consensus"
 	"harbor.example/kestrel/internal/replica/evidence"
@@ -66,29 +64,6 @@ func (h *height) wish() chain.Round {
 	return h.machine.Wish()
 }
 
-func (r *Replica) rotaAt(number chain.Height) chain.Rota {
-	rota, _ := r.turnsAt(number)
-	return rota
-}
-
-// turnsAt keeps no guess, since what it lacks may come at any time.
-func (r *Replica) turnsAt(number chain.Height) (rota chain.Rota, sure bool) {
-	h := r.height
-	kept := &h.rotas[number-h.number]
-	if *kept != nil {
-		return *kept, true
-	}
-	rota, sure = r.anchor.Turns(cmp.Or(h.forkBlock, h.parent), number, r.headerAt)
-	if sure && r.anchor.Len() > 0 {
-		*kept = rota
-	}
-	return rota, sure
-}
-
-func (r *Replica) proposerOf(round chain.Round) chain.Key {
-	return r.rotaAt(r.height.number).Proposer(round)
-}
-
 func (r *Replica) paymentsOverdue() bool { return pace.HeadOf(r.chain, r.fork).PaymentsOverdue() }
 
 // nextStart describes the height that is about to be entered.
@@ -108,6 +83,7 @@ func (r *Replica) nextStart() pace.Start {
 }
 
 func (r *Replica) enterHeight() {
+	r.followSpan()
 	start := r.nextStart()
 	due, firstRound := start.Times()
 	h := &height{
@@ -161,6 +137,7 @@ func (r *Replica) runHeight() {
 		r.signForkBlock()
 		return
 	}
+	r.pullSpan()
 	voting := r.voting()
 	if last := r.signing.Record().Last; voting && !h.resent {
 		// A crash may have come between signing and sending.

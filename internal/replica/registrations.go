@@ -53,11 +53,6 @@ func (r *Replica) hasRead(key chain.Key, cursor uint64) bool {
 	return key == r.self || (p != nil && p.Status.Registrations >= cursor)
 }
 
-func (r *Replica) headerAt(height chain.Height) (chain.Header, bool) {
-	b, ok := r.chain.Block(height)
-	return b.Header, ok
-}
-
 // child returns the block that this node would propose, with the tip where it is.
 func (r *Replica) child(carrying bool) chain.Header {
 	v := r.gateView()

@@ -43,6 +43,7 @@ type Replica struct {
 	chain *chainstate.State
 
 	height    *height
+	span      span
 	proposals *proposals.Table
 
 	// forgedLog have sent a bad piece of the anchor's log, and forgedBulk a bad announcement or shard.

@@ -37,7 +37,7 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 		}
 		answer(m)
 	case wire.WantHeaders:
-		answer(wire.Message{Headers: catchup.Headers(r.chain, want)})
+		answer(wire.Message{Headers: catchup.Headers(r.headerAt, want)})
 	case wire.WantBatchHeaders:
 		answer(wire.Message{BatchHeaders: catchup.BatchHeaders(r.chain, want)})
 	case wire.WantReport:

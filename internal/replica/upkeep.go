@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/replica/upkeep"
 )
 
@@ -28,7 +29,7 @@ func (r *Replica) openUpkeep() {
 			r.cfg.Observer.Pruned(through)
 			r.catchUp.Retrace()
 			if !r.keepsOrphans() {
-				r.feed.Forget(through.Height)
+				r.feed.Forget(min(through.Height, anchor.SpanAbove(r.height.number))) // the turns need the span's registrations
 			}
 		},
 		DropBlocks: func(firstKept uint32) { r.blockLog.DropBefore(firstKept, r.orphans.Unsettled()) },

@@ -12,7 +12,9 @@ No header changed. A node works the span out from its blocks and the anchored on
 
 The simulator's coalition may now register without limit, where it was held to 12 times.
 
-**Cost.** With short epochs, a joiner may wait 16 blocks for its first turn. A node that guesses wrong loses up to four rounds a height, and if it proposes out of turn, peers bar its batches for a while. Coalition seed 710284 fails so at `d2ff9a1`, as one of 3,000: with a bare quorum, a fresh payment missed its normal wait. Its nodes prune within a few blocks, and its summary ended inside the present span, so they guessed differently. A real summary lies 4,096 batches back, but a real node that has jumped ahead guesses too, so real settings don't rule it out. It is not fixed, and `TestOpenAWrongGuessAtTheTurnsDelaysAPayment` runs that seed.
+**Cost.** With short epochs, a joiner may wait 16 blocks for its first turn. A node that guesses wrong loses up to four rounds a height, and if it proposes out of turn, peers bar its batches for a while. Coalition seed 710284 fails so at `d2ff9a1`, as one of 3,000: with a bare quorum, a fresh payment missed its normal wait. Its nodes prune within a few blocks, and its summary ended inside the present span, so they guessed differently. A real summary lies 4,096 batches back, but a real node that has jumped ahead guesses too, so real settings don't rule it out.
+
+**The guess has since been cut short.** A node keeps the last 32 headers apart from its history, serves them, and fetches by hash those of the present span that it lacks. It also keeps the anchor's entries for that span. `TestANodeThatJumpsIntoASpanAgreesOnItsTurns` failed before that. Holding pruning back for the span would have needed no copy, but a node that installs a snapshot has no place for the blocks below it. A node still guesses for a round trip, and for the whole span if every peer has pruned within 16 blocks and restarted, or its summary lies inside the span. Only the simulator prunes or summarizes so soon.
 
 A header field for the draw's cursor would spare the guess. It would change block hashes for every client, and was not built. Nor were these:
 

@@ -35,6 +35,7 @@ var regressions = []Options{
 	{Seed: 88100458}, {Seed: 88800647}, {Seed: 89000972}, {Seed: 89002520}, {Seed: 101000557}, {Seed: 114000013},
 	{Seed: 173, Coalition: true}, {Seed: 944, Coalition: true}, {Seed: 979, Coalition: true}, {Seed: 1001, Coalition: true}, {Seed: 2845, Coalition: true},
 	{Seed: 112, Coalition: true}, {Seed: 600126, Coalition: true}, {Seed: 125000720, Coalition: true}, {Seed: 125000801, Coalition: true},
+	{Seed: 710284, Coalition: true},
 	{Seed: 91000056, Load: true}, {Seed: 91000130, Load: true}, {Seed: 91000256, Load: true}, {Seed: 91000276, Load: true},
 	{Seed: 91000086, Load: true}, {Seed: 91000098, Load: true}, {Seed: 127000025, Load: true, Coalition: true},
 	{Seed: 303000198, Load: true}, {Seed: 303000218, Load: true}, {Seed: 303000230, Load: true}, {Seed: 303000267, Load: true}, {Seed: 303000276, Load: true},

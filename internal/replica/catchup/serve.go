@@ -39,13 +39,13 @@ func CommitsPerAnswer(want wire.Want, maxValidators int) int {
 }
 
 // Headers answers a WantHeaders.
-func Headers(known chainstate.Reader, want wire.Want) (headers []chain.Header) {
+func Headers(known func(chain.Height) (chain.Header, bool), want wire.Want) (headers []chain.Header) {
 	for height := chain.Height(want.From); uint64(len(headers)) < min(want.Count, maxHeaders); height-- {
-		b, ok := known.Block(height)
+		header, ok := known(height)
 		if !ok {
 			break
 		}
-		headers = append(headers, b.Header)
+		headers = append(headers, header)
 	}
 	return headers
 }
