@@ -15,7 +15,11 @@ type earlyOrphan struct {
 
 // reservations are the fallback's payments that can't enter a batch yet, without their signatures. They are replaced, never changed.
 type reservations struct {
-	bySlot map[slot]chain.Payment
+	// senders spares all others' payments a closer look.
+	senders map[chain.Key]bool
+	bySlot  map[slot]chain.Payment
+	// barred are the groups that must not pass a payment which waits for a hole. A blocked one bars none, since it may wait for an hour.
+	barred map[clash]bool
 	// at is no later than the next batch that this node builds.
 	at chain.Time
 }
@@ -74,39 +78,50 @@ func (p *Pool) settleEarly(now chain.Time) {
 
 // reserve leaves the blocked payments out while others are ready, since batches then begin with all that is owed.
 func (p *Pool) reserve(now chain.Time) {
-	reserved, early := reservations{map[slot]chain.Payment{}, p.BatchTime(now)}, 0
-	add := func(payments []chain.Payment) {
-		for _, payment := range payments {
-			at := slotOf(&payment)
-			if kept, found := reserved.bySlot[at]; !found || kept.ExpiredAt(reserved.at) {
-				payment.Signature = chain.Signature{}
-				reserved.bySlot[at] = payment
-			}
+	r := &reservations{map[chain.Key]bool{}, map[slot]chain.Payment{}, map[clash]bool{}, p.BatchTime(now)}
+	if p.Owed() == 0 {
+		for _, payment := range p.owed {
+			r.add(payment)
 		}
 	}
-	if p.Owed() == 0 {
-		add(p.owed)
-	}
+	early := 0
 	for _, o := range p.early {
-		add(o.payments)
+		for _, payment := range o.payments {
+			r.add(payment)
+			_, against := clashesOf(&payment)
+			for _, group := range against {
+				r.barred[group] = true
+			}
+		}
 		early += len(o.payments)
 	}
 	p.owedEarly.Store(int64(early))
-	p.reserved.Store(&reserved)
+	p.reserved.Store(r)
 }
 
-// rival reports that a payment would take the slot of another, which a batch of some time could still hold.
+func (r *reservations) add(payment chain.Payment) {
+	at := slotOf(&payment)
+	if kept, found := r.bySlot[at]; !found || kept.ExpiredAt(r.at) {
+		payment.Signature = chain.Signature{}
+		r.senders[payment.From], r.bySlot[at] = true, payment
+	}
+}
+
+// rival reports that a payment would keep out another, which a batch of some time could still hold.
 func (r *reservations) rival(payment chain.Payment, at chain.Time) bool {
+	if !r.senders[payment.From] {
+		return false
+	}
 	kept, found := r.bySlot[slotOf(&payment)]
 	payment.Signature = chain.Signature{} // a payment's ID leaves its signature out
-	return found && kept != payment && !kept.ExpiredAt(at)
+	in, _ := clashesOf(&payment)
+	return (found && kept != payment && !kept.ExpiredAt(at)) || slices.ContainsFunc(in, func(group clash) bool { return r.barred[group] })
 }
 
-// touches reports that a batch uses a reserved slot.
+// touches reports that a batch holds a payment of a sender that has a reservation.
 func (r *reservations) touches(batch *chain.Batch) bool {
-	for i := 0; i < batch.Len() && len(r.bySlot) > 0; i++ {
-		payment := batch.Payment(i)
-		if _, found := r.bySlot[slotOf(&payment)]; found {
+	for i := 0; i < batch.Len() && len(r.senders) > 0; i++ {
+		if r.senders[batch.Payment(i).From] {
 			return true
 		}
 	}
@@ -116,5 +131,5 @@ func (r *reservations) touches(batch *chain.Batch) bool {
 // rivalsOwed reports that voters would refuse a batch for holding a payment.
 func (p *Pool) rivalsOwed(payment *chain.Payment) bool {
 	reserved := p.reserved.Load()
-	return len(reserved.bySlot) > 0 && reserved.rival(*payment, reserved.at)
+	return len(reserved.senders) > 0 && reserved.rival(*payment, reserved.at)
 }

@@ -2,8 +2,10 @@ package pool
 
 import (
 	"testing"
+	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/must"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -58,4 +60,25 @@ func TestARivalIsSpreadOnceTheReservationEnds(t *testing.T) {
 	r.ForgetEarly(0)
 	r.block(0)
 	expect(t, r.cut(0, 10), rival(pay(1, 0)))
+}
+
+func TestNothingPassesAnOrderOrStopThatWaitsForAHole(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	row, stop := r.rows("payroll", 1, 5)[0], r.Signed(r.Order(0, "payroll", "0").Stop(0))
+	byNonce, byOrder := r.Pay(4, 1, 5, 0), r.PayOrder(r.Order(4, "", "first"), 5)
+	for name, c := range map[string]struct{ revoked, passing chain.Payment }{
+		"a stop": {row, stop}, "a row": {stop, row}, "a first order": {byNonce, byOrder}, "a first nonce": {byOrder, byNonce},
+	} {
+		r.pool = New(r.ChainID, r.Store, roomy, time.Second)
+		r.pool.Reserve(r.Now, chain.Hash{1}, []chain.Payment{c.revoked})
+		if wrongs, _ := r.pool.CompareWithOwed(must.Get(r.Store.Build(r.Head().Tip, r.Now, []chain.Payment{c.passing}, roomy))); !wrongs {
+			t.Errorf("a voter lets %s pass", name)
+		}
+		must.Do(r.Store.MoveTo(r.Head().Tip))
+		other := r.PayOrder(r.Order(6, "", "other"), 5)
+		_, selected := r.pool.Select(r.Now, roomy, roomy, usualRation, []ledger.Lot{r.lot(c.passing, other)})
+		expect(t, selected, other)
+		r.hand(c.passing, other)
+		expect(t, r.cut(roomy, 1), other)
+	}
 }

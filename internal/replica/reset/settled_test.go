@@ -1,12 +1,14 @@
 package reset
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/must"
+	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/peer/wire"
 )
 
@@ -96,7 +98,8 @@ func TestALiarsGapDoesNotShortenTheWaitForASilentHolder(t *testing.T) {
 	}
 }
 
-func TestOnlySoMuchIsReadAheadOfAHole(t *testing.T) {
+// offerManyBeyondAHole has a holder serve far more open payments than a node reserves, for less than the hole's wait.
+func offerManyBeyondAHole(t *testing.T) *rig {
 	r := newRig(t)
 	headers, _ := r.part(100, false)
 	r.sendHeaders(1, headers)
@@ -105,6 +108,19 @@ func TestOnlySoMuchIsReadAheadOfAHole(t *testing.T) {
 		r.wait(lookEvery)
 		r.supply(1, headers)
 	}
+	return r
+}
+
+func TestOpenARivalCanEnterPastAllThatIsReserved(t *testing.T) {
+	var wrong error
+	if r := offerManyBeyondAHole(t); len(r.reserves) < 99 && !r.Fallback().Only {
+		wrong = fmt.Errorf("other payments may enter, with %d of 99 batches reserved", len(r.reserves))
+	}
+	openbug.Expect(t, wrong)
+}
+
+func TestOnlySoMuchIsReadAheadOfAHole(t *testing.T) {
+	r := offerManyBeyondAHole(t)
 	if most := batchesFed * maxBatch; r.in.Early < most || r.in.Early > most+firstWindow {
 		t.Errorf("%d payments are reserved", r.in.Early)
 	}
