@@ -30,7 +30,7 @@ func TestCutOffIsNoRefusalEvenFromEveryNode(t *testing.T) {
 			api.Refuse(api.CodeCutOff, "no").Send(w, http.StatusServiceUnavailable)
 			return
 		}
-		fmt.Fprint(w, "{}")
+		_, _ = w.Write((&chain.Receipt{Status: chain.StatusPending}).AppendJSON(nil))
 	}}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

@@ -118,7 +118,7 @@ func TestLyingNodes(t *testing.T) {
 	}{
 		"final, when only committed": {committedID, client.Final, committed, "proves only committed"},
 		"another payment's proof":    {committedID, client.Final, final, "for another payment"},
-		"no proof at all":            {finalID, client.Committed, nil, "for another payment"},
+		"no proof at all":            {finalID, client.Committed, nil, "not what Kestrel sends"},
 		"an overdraft paid": {failedID, client.Committed,
 			doctored(t, failed, func(p *receiptproof.Proof) { p.Inclusion.Paid = true }), "Merkle path"},
 		"a payment dropped": {finalID, client.Final,

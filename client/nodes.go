@@ -11,6 +11,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -139,7 +140,11 @@ func decode(response *http.Response, into any) error {
 	} else if len(text) > maxAnswer {
 		return fmt.Errorf("its answer is over %d MiB", maxAnswer>>20)
 	}
-	return json.Unmarshal(text, into)
+	// Only an answer that set nothing is read twice, since pages are large.
+	if err := json.Unmarshal(text, into); err != nil || !reflect.ValueOf(into).Elem().IsZero() {
+		return err
+	}
+	return ask.Decode(text, into)
 }
 
 // refused reports whether err is an answer that asking the same node again won't change.

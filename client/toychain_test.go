@@ -379,6 +379,8 @@ func (c *toyChain) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 		if bulk, ok := answer.(*api.BulkAnswer); ok && len(bulk.Refused) > 0 && (single || bulk.Refused[0].Error.Temporary() && len(bulk.Refused[0].Places) == bulk.Payments) {
 			answer = bulk.Refused[0].Error
+		} else if ok && single {
+			answer = must.Get(bulk.Outcomes(1))[0].Receipt
 		}
 		if refusal, ok := answer.(*api.Error); ok {
 			refusal.Send(w, api.StatusOf[refusal.Code])

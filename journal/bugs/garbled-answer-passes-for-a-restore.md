@@ -10,6 +10,7 @@
 | `register`, when the post's own answer was replaced | Reported registration 0 |
 | `admit` | Printed an empty token, and exited with 0 |
 | `remove` | "Has never had stake"; with `--node`, passed the quorum check on an empty set |
+| The Go client, if the gateway kept the node's headers | Gave a balance of 0 |
 | A node (by reading) | Took a proof as accepted, and checked its clock against the date of the gateway's error page |
 | The TypeScript client (by reading) | Took any 410 for a restore, and stopped holding the anchor to its earlier terms |
 
@@ -21,4 +22,4 @@
 
 **Limit.** A gateway that changes single digits of an unsigned answer still goes unnoticed. Only TLS to the anchor itself prevents that.
 
-**Tests.** `TestRegisterTakesNoGarbledAnswerForARestore`, `TestARegistrationWhoseAnswerIsLostIsPostedOnceAndFound` and `TestTheOperatorsCommandsTakeNoGarbledAnswerForTheAnchors`, which all failed before the fix.
+**Tests.** `TestRegisterTakesNoGarbledAnswerForARestore`, `TestARegistrationWhoseAnswerIsLostIsPostedOnceAndFound`, `TestTheOperatorsCommandsTakeNoGarbledAnswerForTheAnchors` and `TestAGatewaysBodyIsNoEmptyAccount`, which all failed before the fix.
