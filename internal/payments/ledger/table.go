@@ -18,6 +18,9 @@ const (
 	// Smaller spans would make proofs longer, and larger ones cost more to extend.
 	spansPerTable = 256
 	spanSeconds   = 60 * 60
+	// Half a small table would pass before a reset's orders could be renewed, so more stays for proofs, up to a length that those can bear.
+	leastForgotten     = 1 << 20
+	mostForgottenSpans = 2 * spansPerTable
 )
 
 // TableSize returns how many records the table of orders keeps.
@@ -130,14 +133,14 @@ func (t *OrderTable) forget(second, size uint64) {
 		}
 		count, t.floor = count-oldest.Count, oldest.Last
 	}
-	for t.forgotten > 0 && (second > t.spans[0].Last+keptSeconds || countRecords(t.spans[1:t.forgotten]) >= max(size/2, leastForgotten)) {
+	for t.forgotten > 0 {
+		if t.forgotten <= mostForgottenSpans && second <= t.spans[0].Last+keptSeconds && countRecords(t.spans[1:t.forgotten]) < max(size/2, leastForgotten) {
+			break
+		}
 		t.before = t.before.Add(t.spans[0].Span, t.spans[0].top())
 		t.spans, t.forgotten = slices.Delete(t.spans, 0, 1), t.forgotten-1
 	}
 }
-
-// leastForgotten gives proofs some time even where a table is so small that it turns over in every batch.
-const leastForgotten = 1 << 12
 
 func merge(a, b []chain.PackedRecord) []chain.PackedRecord {
 	merged := hugepages.Make[chain.PackedRecord](0, len(a)+len(b))
