@@ -14,6 +14,7 @@ type Genesis struct {
 	FeeAccount    chain.Key         `json:"fee_account"`
 	MaxValidators int               `json:"max_validators"`
 	MaxBatch      int               `json:"max_batch"`
+	OrderTable    int               `json:"order_table,omitempty"`
 	LedgerRoot    chain.Hash        `json:"ledger_root"`
 	Validators    []chain.Validator `json:"validators"`
 }
@@ -23,7 +24,7 @@ func (s *server) getGenesis(c *call) error {
 	return c.answer(func() (any, error) {
 		return Genesis{
 			ChainID: s.chainID, Name: g.Name, Time: g.Time, Anchor: g.Anchor, Epoch: int64(g.Epoch), BlockInterval: int64(g.BlockInterval),
-			Fee: g.Fee, FeeAccount: g.FeeAccount, MaxValidators: g.MaxValidators, MaxBatch: g.MaxBatch, LedgerRoot: g.LedgerRoot,
+			Fee: g.Fee, FeeAccount: g.FeeAccount, MaxValidators: g.MaxValidators, MaxBatch: g.MaxBatch, OrderTable: g.OrderTable, LedgerRoot: g.LedgerRoot,
 			Validators: g.Validators,
 		}, nil
 	})

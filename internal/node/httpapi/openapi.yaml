@@ -326,6 +326,7 @@ paths:
                   fee_account: {$ref: "#/components/schemas/Hex32"}
                   max_validators: {type: integer}
                   max_batch: {type: integer}
+                  order_table: {type: integer}
                   ledger_root: {$ref: "#/components/schemas/Hex32"}
                   validators:
                     type: array
