@@ -37,6 +37,7 @@ type loadCommand struct {
 	For     time.Duration `group:"What" default:"30s" help:"How long to send. A drill ends by itself."`
 	Phases  []string      `group:"What" placeholder:"RATE:TIME[:warmup][:new=PERCENT]" help:"A schedule in place of --rate and --for. With new, so many payments open an account. A last phase with no time runs until the drill ends."`
 	Seed    uint64        `group:"What" help:"Draws the traffic (default: random). All parts need the same."`
+	Orders  float64       `group:"What" placeholder:"PERCENT" help:"This share of the senders pays by orders, and the rest by nonces."`
 	Whale   bool          `group:"What" help:"One sender makes a tenth of all payments."`
 	Crowd   bool          `group:"What" help:"Nine payments in ten go to the first five nodes."`
 	Resend  int           `group:"What" help:"At a reset, send so many rolled-back payments again."`
@@ -176,7 +177,7 @@ func nodeURLs(given []string, cluster *testnet.Manifest) (urls []string, err err
 }
 
 func (c *loadCommand) plan(cluster *testnet.Manifest) (load.Plan, error) {
-	plan := load.Plan{Seed: cmp.Or(c.Seed, 1+rand.Uint64N(1<<32)), Whale: c.Whale, Senders: c.Senders, OverdraftEvery: c.OverdraftEvery,
+	plan := load.Plan{Seed: cmp.Or(c.Seed, 1+rand.Uint64N(1<<32)), Orders: c.Orders, Whale: c.Whale, Senders: c.Senders, OverdraftEvery: c.OverdraftEvery,
 		Wallets: cmp.Or(c.Wallets, cluster.Wallets), Family: cmp.Or(c.Family, cluster.Family, keys.DevnetFamily)}
 	plan.Balance = cmp.Or(c.Balance, cluster.Balance, testnet.Balance(plan.Wallets))
 	part, parts, _ := strings.Cut(strings.ReplaceAll(c.Part, " ", ""), "/")

@@ -114,6 +114,9 @@ func Inspect(ctx context.Context, record *load.Record, cluster Cluster) (*Inspec
 	for _, payment := range record.Unsettled {
 		s.places[payment.ID] = nil
 	}
+	for _, renewal := range record.Renewals {
+		s.places[renewal.Lapsed] = nil
+	}
 	for _, id := range s.sampled {
 		s.places[id] = nil
 	}
@@ -211,6 +214,11 @@ func (s *inspector) compareReceipts() {
 	for _, id := range s.sampled {
 		if place := s.places[id]; statuses[id] == "" && (place == nil || !s.pruned[place.Height]) {
 			s.add(Receipts, "no node has a receipt for payment %s, which is on the chain", id)
+		}
+	}
+	for _, renewal := range s.record.Renewals {
+		if s.places[renewal.Lapsed] != nil {
+			s.add(AtMostOnce, "payment %s is on the chain, though a proof showed that it had not entered and never could", renewal.Lapsed)
 		}
 	}
 	for _, payment := range s.record.Unsettled {

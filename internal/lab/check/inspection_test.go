@@ -164,6 +164,32 @@ func TestInspectionCatchesLyingNodes(t *testing.T) {
 	}
 }
 
+func TestModelLetsEachOrderInOnce(t *testing.T) {
+	wallet := keys.TestWallet("test", 1)
+	row := func(id string) chain.Order {
+		return chain.Order{Payer: wallet.Public(), Series: "payroll", ID: id, Placed: 100}
+	}
+	pay := func(id string, since uint64) chain.Payment { return row(id).Pay(wallet.Public(), 1, 0, since) }
+	byNonce := chain.Payment{To: wallet.Public()}
+	for want, payments := range map[string][]chain.Payment{
+		"":                {byNonce, chain.Conversion(wallet.Public(), 1, 99), pay("a", 100), row("b").Void(100), row("").Stop(100), row("").Stop(200)},
+		"already entered": {pay("a", 100), pay("a", 9000)},
+		"passed the stop": {row("").Stop(100), pay("a", 9000)},
+		"does not allow":  {byNonce, pay("a", 100)},
+		"nonce 0 of":      {pay("a", 100), byNonce},
+	} {
+		var found violations
+		m := newModel(&found, &load.Record{Plan: load.Plan{Family: "test", Wallets: 2}}, 3, 100)
+		for _, p := range payments {
+			id := p.Sign(m.chainID, wallet)
+			m.apply(&api.Entry{Payment: p, Result: api.Result{ID: id, Paid: true}})
+		}
+		if (len(found) > 0) != (want != "") || (want != "" && !strings.Contains(found[0].Detail, want)) {
+			t.Errorf("want %q, got %v", want, found)
+		}
+	}
+}
+
 func TestModelFollowsPaymentsThatAreNotTheLoads(t *testing.T) {
 	var found violations
 	m := newModel(&found, &load.Record{Plan: load.Plan{Family: "test", Wallets: 2}}, 3, 100)

@@ -23,11 +23,13 @@ type model struct {
 	// Clients are not told the fee account. It is the one sender that neither is a test wallet nor was paid.
 	feeAccount *chain.Key
 	fees       uint64
+	// orders has every order that has entered, and every stop.
+	orders map[rules.OrderID]bool
 }
 
 func newModel(found *violations, r *load.Record, fee, opening uint64) *model {
 	return &model{violations: found, chainID: r.ChainID, fee: fee, opening: opening, accounts: map[chain.Key]*chain.Account{},
-		byIndex: make([]*chain.Account, r.Plan.Wallets),
+		orders: map[rules.OrderID]bool{}, byIndex: make([]*chain.Account, r.Plan.Wallets),
 		wallets: sync.OnceValue(func() map[chain.Key]bool {
 			addresses := r.Plan.Addresses()
 			wallets := make(map[chain.Key]bool, len(addresses))
@@ -108,7 +110,9 @@ func (m *model) apply(entry *api.Entry) {
 
 func (m *model) execute(entry *api.Entry, sender *chain.Account, payee func() *chain.Account) {
 	p, before := &entry.Payment, *sender
-	if p.Nonce < sender.Nonce {
+	if order, isOrder := rules.ReadOrder(p); isOrder {
+		m.enterOrder(entry, order, before)
+	} else if p.Nonce < sender.Nonce {
 		m.add(AtMostOnce, "payment %s uses nonce %d of %s again", entry.ID, p.Nonce, p.From)
 	} else if p.Nonce > sender.Nonce {
 		m.add(Ledger, "payment %s has nonce %d, but its sender's next is %d", entry.ID, p.Nonce, sender.Nonce)
@@ -121,4 +125,19 @@ func (m *model) execute(entry *api.Entry, sender *chain.Account, payee func() *c
 		payee().Balance += p.Amount
 		m.fees += m.fee
 	}
+}
+
+// enterOrder holds the chain to what the rule for orders promises those who sign by it, whatever the table has forgotten.
+func (m *model) enterOrder(entry *api.Entry, order rules.Order, sender chain.Account) {
+	stop := rules.OrderID{Payer: order.Payer, Series: order.Series}
+	switch converts := order.Number == 0 && order.Series == 0; {
+	case converts != rules.MustConvert(sender) || (converts && entry.Payment.Reference != sender.Nonce):
+		m.add(Ledger, "payment %s names an order or a conversion that its sender's nonce %d does not allow", entry.ID, sender.Nonce)
+	case order.Kind == rules.Stop:
+	case m.orders[order.OrderID]:
+		m.add(AtMostOnce, "payment %s is for an order that had already entered", entry.ID)
+	case order.InSeries() && m.orders[stop]:
+		m.add(AtMostOnce, "payment %s passed the stop of its series", entry.ID)
+	}
+	m.orders[order.OrderID] = true
 }

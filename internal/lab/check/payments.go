@@ -30,13 +30,13 @@ func anyBlock(*load.Block) bool { return true }
 // checkPayments holds the blocks that clients were told of to the rule for rolled-back payments.
 func (j *judge) checkPayments(part Part) {
 	r := part.Record
-	// A payment and its respend share a nonce, so only one of the two may be on the chain.
+	// A payment and its respend share a nonce or an order, so only one of the two may be on the chain.
 	included := make([]bool, r.Sent)
 	replaced := map[uint32]bool{}
 	eachPayment(r, j.survived, func(b *load.Block, number uint32, _ bool) {
 		i := number &^ load.Respent
 		if included[i] {
-			j.add(AtMostOnce, "the nonce of payment %d was used again in block %d of fork %d", i, b.Height, b.Fork)
+			j.add(AtMostOnce, "the nonce or the order of payment %d was used again in block %d of fork %d", i, b.Height, b.Fork)
 		}
 		included[i] = true
 		if number != i {

@@ -10,6 +10,8 @@ import (
 	"harbor.example/kestrel/internal/lab/rules"
 )
 
+var dropReasons = []chain.Reason{"insufficient_funds", "replaced", "expired", "already_paid", "cancelled", "stopped", "too_old", "converted"}
+
 // checkTrails checks each receipt that a client kept against the blocks, and each change against the table.
 func (j *judge) checkTrails(r *load.Record) {
 	blocks := map[position]*load.Block{}
@@ -26,6 +28,10 @@ func (j *judge) checkTrails(r *load.Record) {
 			paid[number] = true
 		}
 	})
+	lapsed := map[chain.Hash]bool{}
+	for _, renewal := range r.Renewals {
+		lapsed[renewal.Lapsed] = true
+	}
 	for _, trail := range r.Trails {
 		for i, step := range trail.Steps {
 			receipt := step.Receipt
@@ -35,7 +41,7 @@ func (j *judge) checkTrails(r *load.Record) {
 			if block := blocks[position{receipt.Fork, receipt.Height}]; block != nil && !holds(r, block, trail.Number, receipt) {
 				j.add(Receipts, "%s called payment %s %s, which that block does not bear out", trail.Node, receipt.ID, describe(receipt))
 			}
-			j.checkStatus(&trail, receipt, r.Origin().Add(step.At), paid[trail.Number])
+			j.checkStatus(&trail, receipt, r.Origin().Add(step.At), paid[trail.Number] && !lapsed[receipt.ID])
 		}
 	}
 }
@@ -56,7 +62,7 @@ func (j *judge) checkStatus(trail *load.Trail, r chain.Receipt, at time.Time, pa
 			j.add(Receipts, "%s called payment %s dropped, and it paid", trail.Node, r.ID)
 		} else if r.Height != 0 && (j.wasDiscarded(r) || !j.log.anchoredBy(r.Height, at)) {
 			j.add(Finality, "%s called payment %s %s, which was not anchored", trail.Node, r.ID, describe(r))
-		} else if !slices.Contains([]chain.Reason{chain.ReasonInsufficientFunds, chain.ReasonReplaced, chain.ReasonExpired}, r.Reason) {
+		} else if !slices.Contains(dropReasons, r.Reason) {
 			j.add(Receipts, "%s dropped payment %s for the unknown reason %q", trail.Node, r.ID, r.Reason)
 		}
 	case chain.StatusReverted:

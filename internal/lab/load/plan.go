@@ -78,6 +78,8 @@ type Plan struct {
 	Balance uint64 `json:"balance,string,omitempty"`
 	// OverdraftEvery is how many payments there are for each overdraft. 0 means 50.
 	OverdraftEvery int `json:"overdraft_every,omitempty"`
+	// Orders is the percentage of senders that pay by orders. The rest pay by nonces.
+	Orders float64 `json:"orders,omitempty"`
 }
 
 // Validate says what is wrong with the plan, if anything.
@@ -91,6 +93,8 @@ func (p *Plan) Validate() error {
 		return fmt.Errorf("senders must be from %d to the %d wallets, not %d", p.parts(), p.Wallets, p.Senders)
 	case p.overdraftEvery() < 2:
 		return fmt.Errorf("overdrafts may be one payment in 2 or more, not in %d", p.OverdraftEvery)
+	case !(p.Orders >= 0 && p.Orders <= 100):
+		return fmt.Errorf("orders must be a percentage of the senders, not %g", p.Orders)
 	case len(p.Phases) == 0:
 		return errors.New("the load has no phases")
 	}
@@ -165,7 +169,7 @@ func (p *Plan) sinceOverdraft(i int) int {
 // A reference holds a mark that all loads share, a tag for the run and part, and the payment's number.
 const (
 	referenceMark = 0x4c
-	// Respent is added to a payment's number to name the other payment that tries to use its nonce.
+	// Respent is added to a payment's number to name the other payment that tries to use its nonce or its order.
 	Respent = 1 << 31
 )
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/keys"
 )
 
@@ -136,4 +137,27 @@ func BenchmarkSign(b *testing.B) {
 		p.sign(numbers, orders)
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*volley), "ns/payment")
+}
+
+func TestALoadWithOrdersMixesEveryKind(t *testing.T) {
+	record := &Record{Start: time.Now(), Plan: Plan{Family: "test", Wallets: 2000, Orders: 40, Phases: []Phase{{Rate: 5000, For: time.Second}}}}
+	shopper, purse := newShopper(&record.Plan), newPurse(record)
+	kinds, byOrder, keys := map[chain.PaymentKind]int{}, map[chain.Key]bool{}, map[chain.OrderKey]bool{}
+	for i := range 5000 {
+		o := shopper.next(i)
+		both := purse.sign([]uint32{uint32(i), uint32(i) | Respent}, []order{o, o})
+		p, respend := &both[0].payment, &both[1].payment
+		kinds[p.Kind()]++
+		was, met := byOrder[p.From]
+		if byOrder[p.From] = p.Kind().NamesOrder(); p.CheckForm() != nil || (met && was != byOrder[p.From]) {
+			t.Fatalf("payment %d is malformed, or its sender pays both ways", i)
+		}
+		if byOrder[p.From] && (keys[p.OrderKey()] || respend.OrderKey() != p.OrderKey() || both[0].id == both[1].id) {
+			t.Fatalf("payment %d shares its order with another than its respend", i)
+		}
+		keys[p.OrderKey()] = byOrder[p.From]
+	}
+	if orders := kinds[chain.KindOrder]; orders < 1600 || orders > 2400 || kinds[chain.KindVoid] == 0 || kinds[chain.KindStop] == 0 {
+		t.Errorf("the kinds are %v", kinds)
+	}
 }

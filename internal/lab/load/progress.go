@@ -39,10 +39,7 @@ func (t *tracker) progress() Progress {
 	p := Progress{Elapsed: t.now(), Fork: t.fork, Height: t.height, FinalHeight: t.finalHeight,
 		Sent: t.record.Sent, Resent: t.record.Traffic.Resends, WorstWait: t.worstWait, Forsaken: t.forsaken,
 		Committed: countPayments(t.batchesIn(0, t.height)), Final: countPayments(t.batchesIn(0, t.finalHeight))}
-	for t.oldest < t.record.Sent && t.slot(uint32(t.oldest)).seen {
-		t.oldest++
-	}
-	if due, _ := t.record.Plan.Due(t.oldest); t.oldest < t.record.Sent {
+	if due, _ := t.record.Plan.Due(t.firstUnseen()); t.oldest < t.record.Sent {
 		p.WorstWait = max(p.WorstWait, p.Elapsed-due)
 	}
 	for _, refused := range t.record.Traffic.Refusals {

@@ -2,6 +2,7 @@ package load
 
 import (
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"harbor.example/kestrel/chain"
@@ -39,11 +40,17 @@ type purse struct {
 	// nonces holds each wallet's next nonce when the load began. It is empty if none had paid.
 	nonces []uint64
 	signer *keys.TestSigner
+	// renewed has the since of each order that was signed again, by number.
+	renewed sync.Map
 }
 
 func newPurse(record *Record) *purse {
 	plan := &record.Plan
-	return &purse{record: record, addresses: plan.Addresses(), signer: keys.NewTestSigner(plan.Family, plan.Seed*MaxParts+uint64(plan.Part))}
+	p := &purse{record: record, addresses: plan.Addresses(), signer: keys.NewTestSigner(plan.Family, plan.Seed*MaxParts+uint64(plan.Part))}
+	for _, renewal := range record.Renewals {
+		p.renewed.Store(renewal.Number, renewal.Since)
+	}
+	return p
 }
 
 func (p *purse) firstNonce(wallet uint32) uint64 {
@@ -86,6 +93,9 @@ func (w *pen) write(p *chain.Payment, part int, number uint32, o order) (payee u
 		p.To, p.Amount = w.addresses[payee], p.Amount+plan.Balance/giftShare
 	case plan.Opener(i) != NoOpener:
 		p.To, payee = newPayee(w.rng, p.Reference), NoWallet
+	}
+	if w.paysByOrder(o.sender) && !w.asOrder(p, part, number) {
+		return o.sender
 	}
 	return payee
 }

@@ -40,6 +40,7 @@ type Record struct {
 	Alone []Alone `json:"alone,omitempty"`
 	// Unsettled are payments that were in no block of the chain at the end: all, or a thousand of each kind.
 	Unsettled []Unsettled `json:"unsettled"`
+	Renewals  []Renewal   `json:"renewals,omitempty"`
 	// Anchor is the anchor's log from its first entry.
 	Anchor  []anchor.Entry `json:"anchor"`
 	Usage   []Usage        `json:"usage"`
@@ -214,6 +215,9 @@ func (r *Record) validate() error {
 	}
 	for _, payment := range r.Alone {
 		named = append(named, payment.Number)
+	}
+	for _, renewal := range r.Renewals {
+		named = append(named, renewal.Number)
 	}
 	lists := []Numbers{named}
 	for _, batch := range r.Batches {

@@ -133,8 +133,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("resend, respend and storm must be from 0 to %d", MaxRate)
 	case c.Abandon > 0 && c.Plan.senders() == c.Plan.Wallets:
 		return errors.New("payments are abandoned by wallets that are not senders, and there is none")
-	case c.Plain && c.Abandon+c.Alone > 0:
-		return errors.New("a plain system takes no payments alone, and none to be abandoned")
+	case c.Plain && (c.Abandon+c.Alone > 0 || c.Plan.Orders > 0):
+		return errors.New("a plain system takes no orders, no payments alone, and none to be abandoned")
 	case c.Drill != nil && c.Anchor == "":
 		return errors.New("a drill needs the anchor's address")
 	case c.Drill != nil && c.Plan.Part == 0:
@@ -220,6 +220,9 @@ func (r *run) startTasks(ctx, sending context.Context, stopSending func(), fail 
 		r.tasks.Go(func() { r.watch(ctx, node) })
 	}
 	r.tasks.Go(func() { r.resendAll(ctx) })
+	if r.Plan.Orders > 0 {
+		r.tasks.Go(func() { r.renewAll(ctx) })
+	}
 	r.tasks.Go(func() { r.recountVoters(sending) })
 	r.tasks.Go(func() { r.sampleUsage(sending) })
 	r.tasks.Go(func() { r.report(ctx) })

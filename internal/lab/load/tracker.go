@@ -29,6 +29,8 @@ type slot struct {
 	// pinned says that node has asked for it, or for an earlier nonce first, so the next try goes there.
 	pinned bool
 	gaveUp bool
+	// taken says that its order has an outcome, perhaps by its respend.
+	taken bool
 }
 
 // Slots are kept in pages, so that growing never copies millions while others wait for the lock.
@@ -166,6 +168,19 @@ func (t *tracker) see(s *slot) {
 	}
 }
 
+// unsee makes a payment one that waits for a block again. It needs the lock.
+func (t *tracker) unsee(number uint32) {
+	t.slot(number).seen, t.oldest = false, min(t.oldest, int(number))
+}
+
+// firstUnseen needs the lock.
+func (t *tracker) firstUnseen() int {
+	for t.oldest < t.record.Sent && t.slot(uint32(t.oldest)).seen {
+		t.oldest++
+	}
+	return t.oldest
+}
+
 // findUnpaid returns the payment with this sender and nonce, if it was sent and is in no block. It needs the lock.
 func (t *tracker) findUnpaid(o order) (number uint32, found bool) {
 	for t.indexed = max(t.indexed, t.oldest); t.indexed < t.record.Sent; t.indexed++ {
@@ -264,7 +279,11 @@ func countPayments(batches []Batch) (payments int) {
 
 // unsettled lists sent payments that are in no block of the believed chain: up
 // to limit that were rolled back, and as many that were never seen.
-func (t *tracker) unsettled(limit int) (numbers []uint32) {
+func (t *tracker) unsettled(limit int) []uint32 {
+	return t.unsettledIf(limit, func(uint32, *slot) bool { return true })
+}
+
+func (t *tracker) unsettledIf(limit int, wanted func(number uint32, s *slot) bool) (numbers []uint32) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	included := make([]bool, t.record.Sent)
@@ -277,8 +296,8 @@ func (t *tracker) unsettled(limit int) (numbers []uint32) {
 	}
 	taken := map[bool]int{}
 	for i := range included {
-		if seen := t.slot(uint32(i)).seen; !included[i] && taken[seen] < limit {
-			taken[seen]++
+		if s := t.slot(uint32(i)); !included[i] && taken[s.seen] < limit && wanted(uint32(i), s) {
+			taken[s.seen]++
 			numbers = append(numbers, uint32(i))
 		}
 	}

@@ -32,6 +32,12 @@ type Order struct {
 	Kind, Since uint64
 }
 
+// InSeries reports whether a stop can end the order.
+func (id OrderID) InSeries() bool { return id.Series >= 1<<20 }
+
+// MustConvert reports whether an account has made nonce payments, and no conversion yet.
+func MustConvert(sender chain.Account) bool { return sender.Nonce > 0 && sender.Nonce < converted }
+
 // ReadOrder decodes a payment, unless it names no order.
 func ReadOrder(p *chain.Payment) (Order, bool) {
 	id := OrderID{p.From, p.Expires >> 32 % (1 << 21), p.Nonce % (1 << 49)}
@@ -95,7 +101,7 @@ func (o *Orders) Refusal(sender chain.Account, p *chain.Payment, second uint64) 
 }
 
 func (o *Orders) orderRefusal(sender chain.Account, p *chain.Payment, order Order, second uint64) string {
-	conversion, inSeries := OrderID{Payer: p.From}, order.Series >= 1<<20
+	conversion, inSeries := OrderID{Payer: p.From}, order.InSeries()
 	switch {
 	case order.Kind > Stop || (order.Kind == Stop) != (order.Number == 0) || (order.Kind != Pay && (p.To != p.From || p.Amount != 0)):
 		return "it is malformed"
@@ -107,7 +113,7 @@ func (o *Orders) orderRefusal(sender chain.Account, p *chain.Payment, order Orde
 		return ""
 	case order.Kind == Stop && !inSeries:
 		return "it stops no series"
-	case sender.Nonce > 0 && sender.Nonce < converted:
+	case MustConvert(sender):
 		return "its key has not converted"
 	case o.latest[order.OrderID] >= order.Since:
 		return "its order has entered"

@@ -21,6 +21,7 @@ type Expect struct {
 	MinSplit            tomlfile.Duration `toml:"min_split"`
 	MinReplayP99        tomlfile.Duration `toml:"min_replay_p99"`
 	MinRespends         int               `toml:"min_respends"`
+	MinRenewals         int               `toml:"min_renewals"`
 	MinStorm            int               `toml:"min_storm"`
 	MinCommittedRate    int               `toml:"min_committed_rate"`
 	MaxResetWait        tomlfile.Duration `toml:"max_reset_wait"`
@@ -42,6 +43,7 @@ type findings struct {
 	uncarried        int        // discarded batches with payments that no later fork lists
 	voting           []int
 	schedule         []Phase
+	renewals         int
 }
 
 // unmet lists the expectations that the findings fall short of.
@@ -87,6 +89,7 @@ func (e *Expect) unmet(o findings, size int) (unmet []error) {
 	want(within(alone, e.MaxAloneP99), "the p99 of payments sent alone was %s, over %s", alone, e.MaxAloneP99)
 	want(within(overtaken, e.MaxOvertaken), "payments to new accounts were overtaken by ones %s younger, over %s", overtaken, e.MaxOvertaken)
 	want(o.Traffic.Respends >= e.MinRespends, "%d nonces were respent, fewer than %d", o.Traffic.Respends, e.MinRespends)
+	want(o.renewals >= e.MinRenewals, "%d orders were renewed, fewer than %d", o.renewals, e.MinRenewals)
 	// The checks of each reset would otherwise pass for want of one.
 	want(len(o.Resets) >= int(o.required), "only %d of %d resets came while the load was watching", len(o.Resets), o.required)
 	want(o.HostileRun > 0 || e.PerHostileTurn.Duration == 0, "no hostile node had a turn")

@@ -19,6 +19,7 @@ type Load struct {
 	Nodes          Nodes             `toml:"nodes"`
 	Senders        int               `toml:"senders"`
 	OverdraftEvery int               `toml:"overdraft_every"`
+	Orders         float64           `toml:"orders"`
 	Whale          bool              `toml:"whale"`
 	Crowd          bool              `toml:"crowd"`
 	AnyOrder       bool              `toml:"any_order"`
@@ -64,7 +65,7 @@ func (l *Load) schedule() (phases []Phase) {
 
 // plan lacks only the seed and the family.
 func (l *Load) plan(wallets int) load.Plan {
-	plan := load.Plan{Wallets: wallets, Balance: testnet.Balance(wallets), Senders: l.Senders, OverdraftEvery: l.OverdraftEvery, Whale: l.Whale}
+	plan := load.Plan{Wallets: wallets, Balance: testnet.Balance(wallets), Senders: l.Senders, OverdraftEvery: l.OverdraftEvery, Orders: l.Orders, Whale: l.Whale}
 	for _, phase := range l.schedule() {
 		plan.Phases = append(plan.Phases, load.Phase{Rate: phase.Rate, For: phase.For.Duration, NewAccounts: phase.NewAccounts})
 	}
