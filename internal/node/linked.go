@@ -79,7 +79,9 @@ func (l *linked) hear(e mesh.Event) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if e.Kind != mesh.Received {
-		delete(l.peers, e.Peer)
+		if e.Kind != mesh.Arriving {
+			delete(l.peers, e.Peer)
+		}
 		return
 	}
 	if status := e.Message.Status; status != nil {
@@ -335,7 +337,7 @@ func (l *linked) Body(ctx context.Context, header *chain.BatchHeader) (body []by
 	defer l.inFlight.Release(min(bytes, bodyBytesAtOnce))
 	within := answerWithin + time.Duration(max(bytes, bodyBytesAtOnce))*time.Second/slowestBytes
 	err = l.tryEach(ctx, func(p linkedPeer) error {
-		want := wire.Want{Kind: wire.WantBatch, ID: header.ID()}
+		want := wire.Want{Kind: wire.WantBatch, ID: header.ID(), From: header.Seq}
 		if p.archives(header.Seq) {
 			want.Kind = wire.WantArchivedBatch
 		} else if p.oldest > header.Seq || p.held < header.Seq {

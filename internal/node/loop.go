@@ -92,6 +92,8 @@ func (l *loop) receive(e mesh.Event) {
 		l.replica.PeerUp(e.Peer)
 	case mesh.Down:
 		l.replica.PeerDown(e.Peer)
+	case mesh.Arriving:
+		l.replica.Arriving(e.Peer, e.AnswerBytes)
 	case mesh.Received:
 		l.host.Heard(e.Peer, e.Message)
 		l.replica.Receive(e.Peer, e.Message)

@@ -100,6 +100,8 @@ func (r *Replica) onSubject(p *peer, subject wire.Subject, m *wire.Message) {
 	case wire.AboutSurvey:
 		r.onSurvey(p, m.Survey)
 	case wire.AboutOutline: // the node's archive has asked for it
+	case wire.AboutRefused:
+		r.table.Refused(p.Peer, *m.Refused)
 	case wire.AboutWant:
 		r.serve(p, *m.Want)
 	}

@@ -13,10 +13,13 @@ import (
 // serve answers a peer's Want. Every node serves, in or out of the set, ready or not.
 func (r *Replica) serve(p *peer, want wire.Want) {
 	if !r.server.Allows(p.Peer) {
+		r.server.Refuse(p.Peer, want)
 		return
 	}
 	answer := func(m wire.Message) {
-		m.Status = r.wireStatus()
+		if m.Status = r.wireStatus(); !m.Answers() {
+			m.Refused = &want
+		}
 		r.server.Answer(p.Peer, &m)
 	}
 	switch want.Kind {
@@ -45,9 +48,9 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 	case wire.WantSurvey:
 		answer(wire.Message{Survey: r.surveyFor(p, want.ID)})
 	case wire.WantOrphanHeaders:
-		r.server.Answer(p.Peer, &wire.Message{BatchHeaders: r.orphans.Headers(want.ID)})
+		answer(wire.Message{BatchHeaders: r.orphans.Headers(want.ID)})
 	case wire.WantOrphan:
-		r.server.Orphan(p.Peer, want.ID, r.orphans.Body(want.ID))
+		r.server.Orphan(p.Peer, want, r.orphans.Body(want.ID))
 	case wire.WantCommits:
 		r.serveCommits(p, want)
 	case wire.WantBatch:
@@ -60,19 +63,24 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 		}
 	case wire.WantOutline, wire.WantArchivedHeaders, wire.WantArchivedBatch:
 		if r.archived() > 0 {
-			r.server.FromDisk(p.Peer, func(m *wire.Message) error { return r.cfg.ReadArchive(want, m) })
+			r.server.FromDisk(p.Peer, want, func(m *wire.Message) error { return r.cfg.ReadArchive(want, m) })
+		} else {
+			r.server.Refuse(p.Peer, want)
 		}
 	default:
+		r.server.Refuse(p.Peer, want)
 		r.net.Complain(p, fmt.Errorf("unknown kind of request %d", want.Kind))
 	}
 }
 
 func (r *Replica) serveCommits(p *peer, want wire.Want) {
 	if read, count := r.blockLog.Commits(chain.Height(want.From), catchup.CommitsPerAnswer(want, r.cfg.Genesis.MaxValidators)); count > 0 {
-		r.server.FromDisk(p.Peer, func(m *wire.Message) (err error) {
+		r.server.FromDisk(p.Peer, want, func(m *wire.Message) (err error) {
 			m.Commits, err = read()
 			return err
 		})
+	} else {
+		r.server.Refuse(p.Peer, want)
 	}
 }
 
@@ -94,12 +102,18 @@ func (r *Replica) expectJoiners() {
 // lend serves a piece of the head state, to validators only, since no quorum waits for anyone else.
 func (r *Replica) lend(p *peer, want wire.Want) {
 	serve := func(view *store.View) {
-		r.server.FromDisk(p.Peer, func(m *wire.Message) (err error) {
+		if view == nil {
+			r.server.Refuse(p.Peer, want)
+			return
+		}
+		r.server.FromDisk(p.Peer, want, func(m *wire.Message) (err error) {
 			m.Piece, err = r.cfg.Store.Lend(view, want.Count)
 			return err
 		})
 	}
-	if tip := r.lendable(); !p.Guest() && r.lender.Request(p.Key, want.ID, tip, serve) {
+	if tip := r.lendable(); p.Guest() {
+		serve(nil)
+	} else if r.lender.Request(p.Key, want.ID, tip, serve) {
 		r.ledger.Freeze(tip, r.lender.Froze)
 	}
 }

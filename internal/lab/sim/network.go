@@ -137,7 +137,17 @@ func (w *world) transmit(from *process, to *node, m *wire.Message) {
 			receiver.receive(from.id, m)
 		}
 	}
-	from.upload(m.Priority(), size, func() {
+	frame := func(bytes int) {
+		if !m.Priority().CarriesAnswers() {
+			bytes = 0
+		}
+		w.after(w.plan.latency, func() {
+			if receiver.alive() && receiver.links[from.index] == from {
+				receiver.input(func() { receiver.replica.Arriving(from.id, bytes) })
+			}
+		})
+	}
+	from.upload(m.Priority(), size, frame, func() {
 		w.after(w.delay(), deliver)
 		if w.dice.chance(w.repeats) {
 			w.after(w.dice.span(0, 5*time.Second), deliver)

@@ -77,6 +77,9 @@ func describeMessage(m *wire.Message) string {
 	if want := m.Want; want != nil {
 		add("want %d from %d count %d %s", want.Kind, want.From, want.Count, short(want.ID))
 	}
+	if want := m.Refused; want != nil {
+		add("refused %d from %d count %d %s", want.Kind, want.From, want.Count, short(want.ID))
+	}
 	if m.Valid != nil {
 		add("valid round %d %s", m.Valid.Round, describeBlock(m.Valid.Header))
 	}

@@ -10,6 +10,8 @@ import (
 // packetBytes is what TCP, TLS and a frame add to a message.
 const packetBytes = 100
 
+const frameBytes = 16 << 10
+
 // An uplink carries all that a process sends, at the plan's rate and the most urgent first.
 type uplink struct {
 	queues [wire.Priorities][]parcel
@@ -21,8 +23,11 @@ type uplink struct {
 }
 
 type parcel struct {
-	unsent int
-	left   func()
+	// framed is what has left of its next frame.
+	unsent, framed int
+	// frame is called with the bytes of each frame but the last, and left after that one.
+	frame func(bytes int)
+	left  func()
 }
 
 // measured is the last message whose size was needed. It is often sent to all.
@@ -43,14 +48,14 @@ func (w *world) sizeOf(m *wire.Message) int {
 }
 
 // upload calls left once a message is on its way.
-func (p *process) upload(priority wire.Priority, size int, left func()) {
+func (p *process) upload(priority wire.Priority, size int, frame func(bytes int), left func()) {
 	u := &p.uplink
 	u.sent += size
 	if p.w.plan.uplinkRate == 0 {
 		left()
 		return
 	}
-	u.queues[priority] = append(u.queues[priority], parcel{size, left})
+	u.queues[priority] = append(u.queues[priority], parcel{unsent: size, frame: frame, left: left})
 	if u.draining {
 		u.spend()
 	} else {
@@ -80,6 +85,9 @@ func (u *uplink) spend() {
 				first.left()
 				*first = parcel{}
 				*queue = (*queue)[1:]
+			} else if first.framed += spent; first.framed >= frameBytes {
+				first.frame(first.framed)
+				first.framed = 0
 			}
 		}
 	}

@@ -73,6 +73,8 @@ type assembler struct {
 	limit   int
 	header  [headerSize]byte
 	partial [streams][]byte
+	// arrived counts the bytes of frames that ended no message, and answers those of them in the streams that answers use.
+	arrived, answers int
 }
 
 // holding returns the bytes of the messages that have begun and not ended.
@@ -89,7 +91,8 @@ func (a *assembler) next(deliver func(message []byte) error) error {
 		return err
 	}
 	flags, n := binary.BigEndian.Uint16(a.header[:]), int(binary.BigEndian.Uint16(a.header[2:]))
-	partial := &a.partial[slices.Index(flagsOf[:], flags&streamFlags)]
+	s := stream(slices.Index(flagsOf[:], flags&streamFlags))
+	partial := &a.partial[s]
 	switch {
 	case flags > streamFlags|flagLast || n > recordSize:
 		return fmt.Errorf("%w: frame header %x", errMalformed, a.header)
@@ -109,6 +112,9 @@ func (a *assembler) next(deliver func(message []byte) error) error {
 	}
 	*partial = (*partial)[:end]
 	if flags&flagLast == 0 {
+		if a.arrived += n; s.CarriesAnswers() {
+			a.answers += n
+		}
 		return nil
 	}
 	message := *partial

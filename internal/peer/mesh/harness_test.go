@@ -21,9 +21,10 @@ const patience = 30 * time.Second
 
 type testNode struct {
 	*Mesh
-	t       *testing.T
-	logged  *logBuffer
-	pending []Event
+	t           *testing.T
+	logged      *logBuffer
+	pending     []Event
+	answerBytes int
 }
 
 type logBuffer struct {
@@ -101,7 +102,11 @@ func (n *testNode) next() Event {
 	for timeout := time.After(patience); len(n.pending) == 0; {
 		select {
 		case <-n.Ready():
-			n.Drain(func(e Event) { n.pending = append(n.pending, e) })
+			n.Drain(func(e Event) {
+				if n.answerBytes += e.AnswerBytes; e.Kind != Arriving {
+					n.pending = append(n.pending, e)
+				}
+			})
 		case <-timeout:
 			n.t.Fatal("no event")
 		}

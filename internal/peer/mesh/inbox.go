@@ -21,6 +21,9 @@ const (
 // restAfterDrain lets messages for later blocks gather, since each wake-up costs the loop a whole step.
 const restAfterDrain = 5 * time.Millisecond
 
+// arrivingEvery is how often a link tells of a long message that is arriving.
+const arrivingEvery = 100 * time.Millisecond
+
 // A Kind says what an Event reports.
 type Kind uint8
 
@@ -29,13 +32,16 @@ const (
 	Up Kind = iota + 1
 	Down
 	Received
+	Arriving
 )
 
-// An Event is news of one peer. Message is set if Kind is Received.
+// An Event is news of one peer. Message is set if Kind is Received. Arriving tells of frames
+// that have ended no message, and AnswerBytes are those of them that may belong to an answer.
 type Event struct {
-	Kind    Kind
-	Peer    chain.Key
-	Message *wire.Message
+	Kind        Kind
+	Peer        chain.Key
+	Message     *wire.Message
+	AnswerBytes int
 }
 
 type inbox struct {
@@ -96,6 +102,15 @@ func (in *inbox) announce(l *link, kind Kind) {
 	signal(in.ready)
 }
 
+func (in *inbox) arriving(l *link, answerBytes int) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if !l.share.down {
+		in.events = append(in.events, Event{Kind: Arriving, Peer: l.peer, AnswerBytes: answerBytes})
+		in.wakeAfterRest()
+	}
+}
+
 // put adds a message, and reports whether the link has now used up its share.
 func (in *inbox) put(l *link, message *wire.Message, size int) (full bool) {
 	in.mu.Lock()
@@ -130,6 +145,7 @@ func (in *inbox) wakeAfterRest() {
 // read feeds the inbox until the link fails.
 func (l *link) read() error {
 	frames, deliver := assembler{from: l.conn, limit: l.mesh.maxMessage}, l.deliver
+	var told time.Time
 	for {
 		if err := frames.next(deliver); errors.Is(err, io.EOF) {
 			return errHungUp
@@ -138,6 +154,10 @@ func (l *link) read() error {
 		}
 		l.ticksUnheard.Store(0)
 		l.unfinished.Store(int64(frames.holding()))
+		if frames.arrived > 0 && time.Since(told) >= arrivingEvery {
+			l.mesh.inbox.arriving(l, frames.answers)
+			frames.arrived, frames.answers, told = 0, 0, time.Now()
+		}
 	}
 }
 

@@ -72,6 +72,9 @@ func TestVoteOvertakesAFullBatchInFlight(t *testing.T) {
 	if !reflect.DeepEqual(b.expect(Received, a), batch) {
 		t.Fatal("the batch changed")
 	}
+	if b.answerBytes == 0 || b.answerBytes > batch.Weight() {
+		t.Errorf("%d bytes of it were reported as they arrived", b.answerBytes)
+	}
 }
 
 func TestQueuesAreBoundedAndSendNeverBlocks(t *testing.T) {

@@ -39,6 +39,8 @@ type Message struct {
 	Notice bool    `json:"notice,omitempty"`
 	Report *Report `json:"report,omitempty"`
 	Want   *Want   `json:"want,omitempty"`
+	// Refused is a Want that the sender will not answer, because it lacks the thing or has no room to read it.
+	Refused *Want `json:"refused,omitempty"`
 	// Unheard tells the receiver that nothing of its own is arriving.
 	Unheard bool `json:"unheard,omitempty"`
 	// Envelope is another's message, on its way to a validator that has no link to it.
@@ -214,7 +216,7 @@ const (
 	WantRound                           // the proposal and best prevote quorum at height From
 	WantHeaders                         // Count blocks from height From down
 	WantBatchHeaders                    // Count batch headers from ID down
-	WantBatch                           // the batch ID; with Count, its body may come shorter, packed for so many anchored accounts
+	WantBatch                           // the batch ID, whose number is From; with Count, its body may come shorter, packed for so many anchored accounts
 	WantPiece                           // piece Count of the snapshot at height From, or with no From of the state after batch ID
 	WantReport                          // the sender's Report, with its certificates whole
 	WantSurvey                          // a Survey for the challenge ID
@@ -225,7 +227,7 @@ const (
 	WantArchivedBatch                   // the batch ID, from the archive
 )
 
-// A Want asks a peer for something. A peer that lacks it stays silent.
+// A Want asks a peer for something. The peer answers it or refuses it.
 type Want struct {
 	Kind  Kind       `json:"kind"`
 	From  uint64     `json:"from,omitempty"`

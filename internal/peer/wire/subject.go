@@ -29,6 +29,7 @@ const (
 	AboutPiece
 	AboutSurvey
 	AboutOutline
+	AboutRefused
 	AboutWant
 	subjects
 )
@@ -59,6 +60,7 @@ func (m *Message) Subjects() iter.Seq[Subject] {
 			AboutPiece:        m.Piece != nil,
 			AboutSurvey:       m.Survey != nil,
 			AboutOutline:      m.Outline != nil,
+			AboutRefused:      m.Refused != nil,
 			AboutWant:         m.Want != nil,
 		} {
 			if has && !yield(Subject(subject)) {
@@ -66,4 +68,12 @@ func (m *Message) Subjects() iter.Seq[Subject] {
 			}
 		}
 	}
+}
+
+// Answers reports that a reply holds more than a status.
+func (m *Message) Answers() bool {
+	for range m.Subjects() {
+		return true
+	}
+	return m.Summary != nil || len(m.Entries) > 0
 }

@@ -38,8 +38,16 @@ const mostCopies, copiesBytes = 16, 64 << 20
 // backfillPatience is how long a carry has the link to itself. It may be waiting for a neighbour that can get the orphans only from here.
 const backfillPatience = 2 * time.Second
 
-// longestRetry is the most that a source gets for a large batch.
-const longestRetry = 8 * time.Second
+// A transfer is the pull of one batch or piece.
+type transfer struct {
+	peers.Request
+	// packedFor is the Count of a batch's Want, which must not change between tries.
+	packedFor uint64
+	// unreadable says that a body came which could not be read.
+	unreadable bool
+	// checking says that a piece has come, so that busy cores don't count against its source.
+	checking bool
+}
 
 // batchFetch works toward holding one batch and all before it: headers downward by
 // their hashes, then bodies upward.
@@ -214,7 +222,7 @@ func (m *Machine) fetchToward(f *batchFetch, tip chain.BatchRef, goal Goal, work
 	for i, ref := range m.slideWindow(f) {
 		b, t := m.Chain.Batch(ref.ID), f.window[ref]
 		if b.Stage != chainstate.Missing {
-			m.land(t)
+			m.Peers.Land(&t.Request)
 		}
 		switch {
 		case b.Stage == chainstate.Invalid:
@@ -226,7 +234,9 @@ func (m *Machine) fetchToward(f *batchFetch, tip chain.BatchRef, goal Goal, work
 			if t.Tries() == 0 && !t.unreadable {
 				t.packedFor = m.accountsFor(f, goal)
 			}
-			room = m.pullBatch(t, ref, i, goal) && room
+			want := wire.Want{Kind: wire.WantBatch, ID: ref.ID, From: ref.Seq, Count: t.packedFor}
+			m.Peers.Pull(&t.Request, want, m.sourcesOf(b.Header, m.needAt(f, i, goal), goal))
+			room = room && (i < urgentBatches || t.Tries() > 0)
 		case b.Stage == chainstate.Checked && i == len(next) && run < f.runPayments && !goal.fullAfter(run) && f.skipped == 0 && !f.resting:
 			next, run = append(next, ref), run+int(b.Header.Count)
 		}
@@ -234,14 +244,16 @@ func (m *Machine) fetchToward(f *batchFetch, tip chain.BatchRef, goal Goal, work
 	return next
 }
 
-// pullBatch is pull for the batch at some place in the path.
-func (m *Machine) pullBatch(t *transfer, ref chain.BatchRef, place int, goal Goal) bool {
-	if place == 0 && t.nextSince == 0 {
-		t.nextSince = m.Clock.Now()
+// needAt says how much waits for the batch at some place in the path. A carry's wait runs
+// on the first alone, so that one has a slow link to itself if it is large.
+func (m *Machine) needAt(f *batchFetch, place int, goal Goal) peers.Need {
+	switch timed := m.carries(goal) && f == &m.batches; {
+	case place == 0 && timed:
+		return peers.Timed
+	case place < urgentBatches && (!timed || m.Peers.Prompt()):
+		return peers.Next
 	}
-	from := m.sourcesOf(m.Chain.Batch(ref.ID).Header, t.Tries(), goal)
-	urgent := place < urgentBatches && (!m.carries(goal) || from.Retry > 0 || !m.mayBeQueued(t, from))
-	return m.pull(t, wire.Want{Kind: wire.WantBatch, ID: ref.ID, Count: t.packedFor}, from, urgent)
+	return peers.Ahead
 }
 
 // carries reports that a carry is under way, or will be once the fork block commits.
@@ -263,9 +275,9 @@ func (m *Machine) slideWindow(f *batchFetch) []chain.BatchRef {
 	for payments := 0; size < min(len(f.path), fetchWindow) && payments < f.windowPayments; size++ {
 		ref := f.path[size]
 		if f.window[ref] == nil {
-			f.window[ref] = &transfer{bytes: int(m.Chain.Batch(ref.ID).Header.Count) * chain.EntrySize}
+			f.window[ref] = &transfer{}
 		}
-		payments += f.window[ref].bytes / chain.EntrySize
+		payments += int(m.Chain.Batch(ref.ID).Header.Count)
 	}
 	if len(f.window) > size {
 		maps.DeleteFunc(f.window, func(ref chain.BatchRef, _ *transfer) bool {
@@ -305,21 +317,17 @@ func (m *Machine) trace(f *batchFetch, tip chain.BatchRef) {
 }
 
 // sourcesOf gives a source of a batch that a vote waits for no more time than its size needs, so that several can be tried in one round.
-func (m *Machine) sourcesOf(batch chain.BatchHeader, tries int, goal Goal) peers.Sources {
+func (m *Machine) sourcesOf(batch chain.BatchHeader, need peers.Need, goal Goal) peers.Sources {
 	sources := holdersOf(batch.Seq)
-	// After a timeout it may be this node's own link that is slow, and another copy would only slow it more.
-	// A carry can't allow for that, since two silent liars would then use up its wait for the orphans.
-	if !m.carries(goal) {
-		sources.Grace = min(time.Duration(tries)*time.Duration(batch.Count)*timeAPayment/2, longestRetry-peers.RetryBulk)
-	}
+	sources.Bytes, sources.Need = int(batch.Count)*chain.EntrySize, need
 	if goal.Backers == nil {
 		return sources
 	}
 	if backers := goal.Backers(batch.Ref()); backers != nil {
-		sources.Claims, sources.Grace = backers, 0
+		sources.Claims = backers
 		sources.Retry = min(peers.RetrySmall+time.Duration(batch.Count)*timeAPayment, peers.RetryBulk)
 		if batch.Ref() == goal.Locked {
-			sources.Copies = min(mostCopies, copiesBytes/max(int(batch.Count)*chain.EntrySize, 1))
+			sources.Copies = min(mostCopies, copiesBytes/max(sources.Bytes, 1))
 		}
 	}
 	return sources
@@ -340,7 +348,12 @@ func (m *Machine) PullBatchHeaders(q *peers.Request, from chain.BatchRef, downTo
 			pull = m.Peers.PullRest
 		}
 	}
-	return pull(q, wire.Want{Kind: wire.WantBatchHeaders, ID: from.ID, Count: max(from.Seq, downTo+1) - downTo}, holdersOf(from.Seq))
+	count, sources := max(from.Seq, downTo+1)-downTo, holdersOf(from.Seq)
+	sources.Bytes = int(min(count, maxHeaders)) * headerBytes
+	if m.Chain.Head().Carrying {
+		sources.Need = peers.Timed
+	}
+	return pull(q, wire.Want{Kind: wire.WantBatchHeaders, ID: from.ID, Count: count}, sources)
 }
 
 // OnBatchHeaders returns those of a peer's headers that lead down from the one that

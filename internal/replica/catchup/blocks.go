@@ -92,7 +92,9 @@ func (m *Machine) fillGap(goal Goal) {
 	if asked := m.blocks.headers.Want(); want.From < asked.From && asked.From-want.From < min(asked.Count, maxHeaders) {
 		pull = m.Peers.PullRest
 	}
-	pull(&m.blocks.headers, want, peers.Sources{Claims: func(p *peers.Peer) bool { return p.Status.Height >= *top-1 }})
+	pull(&m.blocks.headers, want, peers.Sources{
+		Claims: func(p *peers.Peer) bool { return p.Status.Height >= *top-1 }, Bytes: int(min(want.Count, maxHeaders)) * headerBytes,
+	})
 }
 
 // OnHeaders returns those of a peer's headers that fill the gap, newest first. The caller keeps them.

@@ -114,7 +114,7 @@ func TestDownloadGoesOnPastAHeadThatMovesAlongIt(t *testing.T) {
 	}
 }
 
-func TestLargeBatchIsAskedForAgainEverMoreSlowly(t *testing.T) {
+func TestALargeBatchThatKeepsArrivingIsAskedForAgainEverMoreSlowly(t *testing.T) {
 	r := newRig(0, 4)
 	r.Chain, r.state = chainstatetest.NewOf(1, 40_000)
 	r.Machine.Chain = r.state
@@ -123,12 +123,14 @@ func TestLargeBatchIsAskedForAgainEverMoreSlowly(t *testing.T) {
 		r.net.Say(i, wire.Status{Oldest: 1, Held: 1})
 	}
 	var asked []int
-	for tenth := range 100 {
-		if len(r.step(100*time.Millisecond, wire.WantBatch)) > 0 {
-			asked = append(asked, tenth)
+	var source chain.Key
+	for tenth := range 300 {
+		if asks := r.step(100*time.Millisecond, wire.WantBatch); len(asks) > 0 {
+			asked, source = append(asked, tenth), asks[0].To
 		}
+		r.Peers.Arriving(source, frameBytes)
 	}
-	if !slices.Equal(asked, []int{0, 12, 44, 96}) {
+	if !slices.Equal(asked, []int{0, 36, 108, 252}) {
 		t.Errorf("it asked at tenths %v", asked)
 	}
 }

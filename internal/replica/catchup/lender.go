@@ -70,7 +70,7 @@ func (l *Lender) Expects(held chain.BatchRef, set *chain.Set, table *peers.Table
 	return true
 }
 
-// Request calls serve with the view of a batch, now or once it is frozen, or never if this node does not vouch for it.
+// Request calls serve with the view of a batch, now or once it is frozen, or with nil if there will be none.
 // It reports whether the caller must freeze the state at held, and then call Froze.
 func (l *Lender) Request(from chain.Key, batch chain.Hash, held chain.BatchRef, serve func(*store.View)) (freeze bool) {
 	if i := slices.IndexFunc(l.views, func(v lentView) bool { return v.tip.ID == batch }); i >= 0 {
@@ -89,6 +89,8 @@ func (l *Lender) Request(from chain.Key, batch chain.Hash, held chain.BatchRef, 
 	}
 	if !batch.IsZero() && batch == l.freezing.ID && queued < readsEach {
 		l.waiting = append(l.waiting, lendRequest{from, serve})
+	} else {
+		serve(nil)
 	}
 	return freeze
 }
@@ -97,12 +99,10 @@ func (l *Lender) Request(from chain.Key, batch chain.Hash, held chain.BatchRef, 
 func (l *Lender) Froze(view *store.View) {
 	tip, waiting := l.freezing, l.waiting
 	l.freezing, l.waiting = chain.BatchRef{}, nil
-	if view == nil {
-		return
+	if now := l.clock.Now(); view != nil {
+		l.views = append(l.views, lentView{View: view, tip: tip, made: now, read: now})
+		l.views = slices.Delete(l.views, 0, max(len(l.views)-(peers.VouchesHeard-1), 0))
 	}
-	now := l.clock.Now()
-	l.views = append(l.views, lentView{View: view, tip: tip, made: now, read: now})
-	l.views = slices.Delete(l.views, 0, max(len(l.views)-(peers.VouchesHeard-1), 0))
 	for _, request := range waiting {
 		request.serve(view)
 	}

@@ -110,12 +110,11 @@ type Machine struct {
 	borrowing borrowing
 	download  download
 	stall     stall
-	flight    flight
 }
 
 // New returns a Machine that lacks nothing yet.
 func New(cfg Config) *Machine {
-	return &Machine{Config: cfg, batches: newBatchFetch(runPayments, fetchPayments), backfill: newBatchFetch(backfillPayments, backfillWindow), flight: flight{room: leastRoom, owed: map[*peers.Peer]int{}}}
+	return &Machine{Config: cfg, batches: newBatchFetch(runPayments, fetchPayments), backfill: newBatchFetch(backfillPayments, backfillWindow)}
 }
 
 // Step asks for what the goal still lacks.
@@ -123,7 +122,6 @@ func (m *Machine) Step(goal Goal) (work Work) {
 	m.pullLog()
 	work.Commits = m.pullCommits(goal)
 	m.fillGap(goal)
-	m.countFlight()
 	m.considerLoan(goal)
 	work.Install = m.fetchSnapshot(goal)
 	if !goal.DiskFull {

@@ -15,13 +15,15 @@ const (
 	MaxEntries = 2048
 	maxCommits = 32
 	maxHeaders = 1024
+	// headerBytes is about what a block's or a batch's header takes on the wire.
+	headerBytes = 256
 	// maxSignatures take about 2.3 MB, which fits a message however small max_batch is.
 	maxSignatures = 1 << 15
 )
 
 const (
 	// readsEach is the most disk reads that one validator, or all guests together, may have waiting.
-	readsEach = 32
+	readsEach = peers.MostOwed
 	// Past readsInAll, a validator gets only its stake's share of as many again, and a guest none.
 	readsInAll = 4 * readsEach
 	// guestBytesPerMs is 50 MB a second, and guests may be a second ahead of that.
@@ -115,16 +117,17 @@ func (b *Budget) BeginRead(p *peers.Peer) (end func()) {
 	}
 }
 
-// Queue follows a refusal by BeginRead. If the peer is a validator with no read under way, retry is called once there is room.
+// Queue follows a refusal by BeginRead. If the peer is a validator with no read under way, it reports true, and retry is called once there is room.
 // A small stake has no share of its own, and a few seats could otherwise take every read that comes free.
-func (b *Budget) Queue(p *peers.Peer, retry func()) {
+func (b *Budget) Queue(p *peers.Peer, retry func()) bool {
 	if p.Guest() || b.reads[p.Key] > 0 {
-		return
+		return false
 	}
 	if b.queued[p.Key] == nil {
 		b.queue = append(b.queue, p.Key)
 	}
 	b.queued[p.Key] = retry
+	return true
 }
 
 func (b *Budget) serveQueue() {

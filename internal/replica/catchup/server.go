@@ -60,13 +60,20 @@ func (s *Server) Offer(p *peers.Peer, m *wire.Message) bool {
 	return allowed
 }
 
+// Refuse tells a peer that no answer will come, so that it need not wait to ask another.
+func (s *Server) Refuse(p *peers.Peer, want wire.Want) { s.Answer(p, &wire.Message{Refused: &want}) }
+
 // Batch answers a WantBatch, now or when the batch is stored.
 func (s *Server) Batch(p *peers.Peer, want wire.Want) {
 	if !s.cfg.Chain.Batch(want.ID).OnDisk() {
-		s.waiting.Add(s.cfg.Clock.Now(), p.Key, want.ID)
+		if want.From <= s.cfg.Chain.Published().Tip.Seq {
+			s.Refuse(p, want)
+		} else {
+			s.waiting.Add(s.cfg.Clock.Now(), p.Key, want.ID)
+		}
 		return
 	}
-	s.FromDisk(p, func(m *wire.Message) (err error) {
+	s.FromDisk(p, want, func(m *wire.Message) (err error) {
 		m.Batch, err = s.cfg.Store.Batch(want.ID)
 		if err == nil && want.Count > 0 {
 			m.Batch = s.packed(m.Batch, want.Count)
@@ -93,11 +100,11 @@ func (s *Server) Stored(whole *chain.Batch) {
 }
 
 // Orphan answers a WantOrphan from disk, unless the fallback has the batch in memory.
-func (s *Server) Orphan(p *peers.Peer, id chain.Hash, inMemory *chain.Batch) {
-	s.FromDisk(p, func(m *wire.Message) (err error) {
+func (s *Server) Orphan(p *peers.Peer, want wire.Want, inMemory *chain.Batch) {
+	s.FromDisk(p, want, func(m *wire.Message) (err error) {
 		m.Batch = inMemory
 		if inMemory == nil {
-			m.Batch, err = s.cfg.Store.Batch(id)
+			m.Batch, err = s.cfg.Store.Batch(want.ID)
 		}
 		return err
 	})
@@ -105,17 +112,19 @@ func (s *Server) Orphan(p *peers.Peer, id chain.Hash, inMemory *chain.Batch) {
 
 // Piece answers a WantPiece for a snapshot.
 func (s *Server) Piece(p *peers.Peer, want wire.Want) {
-	s.FromDisk(p, func(m *wire.Message) (err error) {
+	s.FromDisk(p, want, func(m *wire.Message) (err error) {
 		m.Piece, err = s.cfg.Store.Piece(want.From, want.Count)
 		return err
 	})
 }
 
 // FromDisk has a job fill in an answer, once the budget has room for a read.
-func (s *Server) FromDisk(p *peers.Peer, read func(*wire.Message) error) {
+func (s *Server) FromDisk(p *peers.Peer, want wire.Want, read func(*wire.Message) error) {
 	end := s.budget.BeginRead(p)
 	if end == nil {
-		s.budget.Queue(p, func() { s.FromDisk(p, read) })
+		if !s.budget.Queue(p, func() { s.FromDisk(p, want, read) }) {
+			s.Refuse(p, want)
+		}
 		return
 	}
 	s.cfg.Jobs.Beside(func() func() {
@@ -125,7 +134,9 @@ func (s *Server) FromDisk(p *peers.Peer, read func(*wire.Message) error) {
 			end()
 			if err == nil {
 				s.Answer(p, m)
-			} else if !errors.Is(err, store.ErrNotFound) {
+				return
+			}
+			if s.Refuse(p, want); !errors.Is(err, store.ErrNotFound) {
 				s.cfg.Log.Warn("could not read what a peer asked for", "peer", p.Key, "cause", err)
 			}
 		}

@@ -27,17 +27,25 @@ func TestABatchIsSentOnceStoredAndPackedOnlyOnRequest(t *testing.T) {
 	net, queue := peerstest.New(1, 1), jobstest.New()
 	whole := &chain.Batch{Header: made.Batches[1], Body: make([]byte, 10)}
 	var sizes []int
+	var refused []uint64
 	server := catchup.NewServer(catchup.ServerConfig{
 		Clock: net.Clock, Jobs: queue.Runner, Peers: net.Table, Chain: known, Store: halvingShelf{whole: whole}, Log: slog.New(slog.DiscardHandler),
-		Send: func(_ chain.Key, m *wire.Message) { sizes = append(sizes, len(m.Batch.Body)) },
+		Send: func(_ chain.Key, m *wire.Message) {
+			if m.Refused != nil {
+				refused = append(refused, m.Refused.From)
+			} else {
+				sizes = append(sizes, len(m.Batch.Body))
+			}
+		},
 	})
 	ask := func(accounts uint64) {
-		server.Batch(net.Get(peerstest.Key(1)), wire.Want{Kind: wire.WantBatch, ID: whole.Header.ID(), Count: accounts})
+		server.Batch(net.Get(peerstest.Key(1)), wire.Want{Kind: wire.WantBatch, ID: whole.Header.ID(), From: 1, Count: accounts})
 		queue.Drain()
 	}
 	ask(0)
-	if len(sizes) > 0 {
-		t.Fatal("it sent a batch that it had not stored")
+	server.Batch(net.Get(peerstest.Key(1)), wire.Want{Kind: wire.WantBatch, ID: chain.Hash{1}})
+	if len(sizes) > 0 || !slices.Equal(refused, []uint64{0}) {
+		t.Fatalf("it sent a batch that it had not stored, or refused those numbered %v and not just the one that it has passed", refused)
 	}
 	known.Store(whole.Header)
 	server.Stored(whole)

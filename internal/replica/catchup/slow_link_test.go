@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica/chainstate"
 	"harbor.example/kestrel/internal/replica/chainstate/chainstatetest"
@@ -20,23 +19,30 @@ type sharedLink []*answer
 
 type answer struct {
 	peers.Ask
-	unsent int
+	// unsent is what is left of it, and framed what has come of its next frame.
+	unsent, framed int
 }
+
+const frameBytes = 16 << 10
 
 // send drops a repeat of an answer that is still on its way, as a real link does.
 func (l *sharedLink) send(ask peers.Ask, bytes int) {
 	if !slices.ContainsFunc(*l, func(a *answer) bool { return a.Ask == ask }) {
-		*l = append(*l, &answer{ask, bytes})
+		*l = append(*l, &answer{Ask: ask, unsent: bytes})
 	}
 }
 
 // carry returns the answers that so many more bytes complete.
-func (l *sharedLink) carry(bytes int) (arrived []peers.Ask) {
+func (l *sharedLink) carry(to *peers.Table, bytes int) (arrived []peers.Ask) {
 	sending := map[chain.Key]*answer{}
 	for _, a := range slices.Backward(*l) {
 		sending[a.To] = a
 	}
 	for _, a := range sending {
+		if a.framed += bytes / len(sending); a.framed >= frameBytes {
+			to.Arriving(a.To, a.framed)
+			a.framed = 0
+		}
 		a.unsent -= bytes / len(sending)
 	}
 	*l = slices.DeleteFunc(*l, func(a *answer) bool {
@@ -54,6 +60,9 @@ type joiner struct {
 	// The first sources are liars, which answer only for so long.
 	liars    int
 	honestly time.Duration
+	// drip is the Mbit/s of junk that each liar sends from then on, when it is asked. The link must have room for that.
+	drip int
+	seed uint64
 	// deafened says that a source's statuses wait behind the piece that it is sending.
 	deafened bool
 }
@@ -73,7 +82,11 @@ func fetchOrphans(j joiner) error {
 			answersFor[key] = j.honestly
 		}
 	}
+	for range j.seed {
+		r.Peers.Draw()
+	}
 	var link sharedLink
+	dripping := map[chain.Key]bool{}
 	for passed, behind := tick, tick; !r.state.Holds(r.Blocks[length].Tip); passed, behind = passed+tick, behind+tick {
 		if behind > 8*time.Second {
 			return fmt.Errorf("with %d sources, batches of %d and %d Mbit/s, the carry would time out", j.sources, count, j.megabits)
@@ -86,9 +99,14 @@ func fetchOrphans(j joiner) error {
 		for _, ask := range r.net.TakeAsks() {
 			if passed < answersFor[ask.To] {
 				link.send(ask, count*chain.EntrySize)
+			} else if j.drip > 0 && answersFor[ask.To] == j.honestly {
+				dripping[ask.To] = true
 			}
 		}
-		for _, ask := range link.carry(j.megabits * 125 * int(tick.Milliseconds())) {
+		for liar := range dripping {
+			r.Peers.Arriving(liar, j.drip*125*int(tick.Milliseconds()))
+		}
+		for _, ask := range link.carry(r.Peers, j.megabits * 125 * int(tick.Milliseconds())) {
 			if b := r.state.Batch(ask.Want.ID); b.Stage == chainstate.Missing {
 				r.Peers.Get(ask.To).Answered(peers.QuestionOf(ask.Want))
 				r.state.BeginCheck(ask.Want.ID)
@@ -122,13 +140,28 @@ func TestLiarsCannotUseUpTheWaitOfAJoinerOnASlowLink(t *testing.T) {
 	}
 }
 
-// Among claimants that are no quorum the search must widen, and no source may have over 2.4 s, or liars could run the carry's wait out.
-// The large batches' pace takes 52 Mbit/s.
-func TestOpenCopiesOfTheNextOrphansChokeAVerySlowLink(t *testing.T) {
-	for name, j := range map[string]joiner{
-		"holders that are no quorum": {megabits: 6, sources: 10, others: 21},
-		"large batches":              {megabits: 80, sources: 10, count: 130_000},
-	} {
-		t.Run(name, func(t *testing.T) { openbug.Expect(t, fetchOrphans(j)) })
+// The pace takes 4 Mbit/s, or 52 for the large batches.
+func TestCopiesOfTheNextOrphansDoNotChokeAVerySlowLink(t *testing.T) {
+	for _, others := range []int{0, 21} { // with 21, the holders are no quorum
+		for _, j := range []joiner{{megabits: 4}, {megabits: 6}, {megabits: 54, count: 40_000}, {megabits: 54, count: 130_000}, {megabits: 80, count: 130_000}} {
+			j.sources, j.others = 10, others
+			if err := fetchOrphans(j); err != nil {
+				t.Errorf("%d others: %v", others, err)
+			}
+		}
+	}
+}
+
+// Junk looks like an answer on a slow link, until it has had its overtime.
+func TestDrippingLiarsCannotUseUpTheWaitOfAJoiner(t *testing.T) {
+	for _, j := range []joiner{{sources: 3, liars: 1}, {sources: 21, liars: 7}, {sources: 50, liars: 49, others: 100}} {
+		for _, j.count = range []int{3000, 130_000} {
+			for _, j.drip = range []int{1, 8} {
+				j.megabits = 1000
+				if err := fetchOrphans(j); err != nil {
+					t.Errorf("%d liars drip %d Mbit/s: %v", j.liars, j.drip, err)
+				}
+			}
+		}
 	}
 }

@@ -1,13 +1,11 @@
 package catchup
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/wire"
 )
@@ -58,7 +56,7 @@ func getsSnapshot(j joiner, limit time.Duration) bool {
 				link.send(ask, pieceBytes)
 			}
 		}
-		for _, ask := range link.carry(j.megabits * 125 * int(tick.Milliseconds())) {
+		for _, ask := range link.carry(r.Peers, j.megabits * 125 * int(tick.Milliseconds())) {
 			piece := &store.SnapshotPiece{Height: 95, Index: ask.Want.Count}
 			if snapshot := r.OnPiece(r.net.Get(ask.To), piece); snapshot != nil {
 				r.PieceChecked(snapshot, piece.Index, snapshot.Accept(piece) == nil)
@@ -78,11 +76,9 @@ func TestASlowLinkGetsASnapshotInTwiceTheTimeThatItNeeds(t *testing.T) {
 	}
 }
 
-// A source that is not heard counts as gone, so its piece is asked of another, or the snapshot is given up.
-func TestOpenAFullLinkHidesASnapshotsSources(t *testing.T) {
-	var err error
-	if !getsSnapshot(joiner{megabits: 1, sources: 4, deafened: true}, 30*time.Minute) {
-		err = errors.New("no snapshot in 30 minutes, where the link needs about 3")
+// A source's statuses wait behind its piece, so only the piece's frames show that it is there.
+func TestAFullLinkDoesNotHideASnapshotsSources(t *testing.T) {
+	if limit := 4 * time.Minute; !getsSnapshot(joiner{megabits: 1, sources: 4, deafened: true}, limit) {
+		t.Errorf("no snapshot in %s, where the link needs about 3 minutes", limit)
 	}
-	openbug.Expect(t, err)
 }

@@ -20,8 +20,6 @@ const (
 	// A download has stalled after downloadStall with no piece, or after backedStall if an honest validator lists its snapshot.
 	downloadStall = 5 * time.Second
 	backedStall   = time.Minute
-	// longestPiece is what one takes on a link of 1 Mbit/s, beside another.
-	longestPiece = 13 * time.Second
 	// The batches that a snapshot would skip are not fetched for piecePause after each piece, up to longestPause in all.
 	piecePause   = 2 * time.Second
 	longestPause = 30 * time.Second
@@ -42,8 +40,6 @@ type download struct {
 	requests map[uint64]*transfer
 	// accepted is when the last piece was, and kept when the download was last found to be the best despite a stall.
 	accepted, kept chain.Time
-	// pieceTime is how long one takes. It falls at once and rises slowly, so only a long run of liars can stretch it.
-	pieceTime time.Duration
 	// backed says that an honest validator is among those that list the snapshot.
 	backed     bool
 	installing bool
@@ -110,7 +106,7 @@ func (m *Machine) fetchSnapshot(goal Goal) (install Snapshot) {
 // hopeless reports that a download has stalled, and that giving it up would not just start the same one again.
 func (m *Machine) hopeless(goal Goal) bool {
 	d := &m.download
-	stall := max(downloadStall, 4*d.pieceTime)
+	stall := max(downloadStall, 2*m.Peers.Patience(pieceBytes))
 	if d.backed && !d.isLoan() {
 		stall = backedStall
 	}
@@ -125,17 +121,6 @@ func (m *Machine) hopeless(goal Goal) bool {
 	return best.Height != d.height
 }
 
-// overdue reports that a piece should have come, if the link were all that it waited for. Pieces may come in any order.
-func (m *Machine) overdue(t *transfer) bool {
-	d := &m.download
-	wait := max(2*d.pieceTime, peers.RetryBulk)
-	// Before the first piece only a stall hints at a slow link. Slowing down sooner would cost a loan some of its few tries.
-	if d.pieceTime == 0 && m.Clock.Now().Sub(t.began) >= downloadStall {
-		wait = longestQueue
-	}
-	return m.Clock.Reached(max(t.askedAt, d.accepted).Add(wait))
-}
-
 func (d *download) sources() func(*peers.Peer) bool {
 	if d.isLoan() {
 		return vouching(d.snapshot.Block().Tip)
@@ -145,14 +130,16 @@ func (d *download) sources() func(*peers.Peer) bool {
 
 func (m *Machine) pullPieces() {
 	d, room := &m.download, true
-	for i, index := range d.snapshot.Missing(pieceWindow) {
+	from := peers.Sources{Claims: d.sources(), Bytes: pieceBytes, Need: peers.Next}
+	for _, index := range d.snapshot.Missing(pieceWindow) {
 		if d.requests[index] == nil {
-			d.requests[index] = &transfer{bytes: pieceBytes}
+			d.requests[index] = &transfer{}
 		}
 		if t := d.requests[index]; !t.checking && (room || t.Tries() > 0) {
-			want := wire.Want{Kind: wire.WantPiece, From: uint64(d.height), ID: d.snapshot.Block().Tip.ID, Count: index}
-			room = m.pull(t, want, peers.Sources{Claims: d.sources()}, i == 0 && (t.Tries() == 0 || m.overdue(t))) && room
+			m.Peers.Pull(&t.Request, wire.Want{Kind: wire.WantPiece, From: uint64(d.height), ID: d.snapshot.Block().Tip.ID, Count: index}, from)
+			room = room && t.Tries() > 0
 		}
+		from.Need = peers.Ahead
 	}
 }
 
@@ -231,8 +218,7 @@ func (m *Machine) OnPiece(p *peers.Peer, piece *store.SnapshotPiece) Snapshot {
 		!p.Answered(peers.Question{Kind: wire.WantPiece, Piece: piece.Index}) {
 		return nil
 	}
-	m.land(d.requests[piece.Index])
-	d.pieceTime = min(m.flight.took, cmp.Or(2*d.pieceTime, longestPiece), longestPiece)
+	m.Peers.Land(&d.requests[piece.Index].Request)
 	d.requests[piece.Index].checking = true
 	return d.snapshot
 }

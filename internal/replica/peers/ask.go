@@ -8,7 +8,6 @@ import (
 )
 
 // openQuestions is how many a peer may leave unanswered before the older half is forgotten.
-// A peer that lacks a thing stays silent, so they would otherwise pile up.
 const openQuestions = 512
 
 // An Ask is a request to send.
@@ -17,7 +16,7 @@ type Ask struct {
 	Want wire.Want
 }
 
-// A Question names a costly answer: its kind, and if it is a batch or a snapshot's piece, which.
+// A Question names an answer: its kind, and which it is if several of that kind may be open at once.
 type Question struct {
 	Kind  wire.Kind
 	Batch chain.Hash
@@ -26,42 +25,68 @@ type Question struct {
 
 // QuestionOf names the answer to a request.
 func QuestionOf(want wire.Want) Question {
-	question := Question{Kind: want.Kind}
 	switch want.Kind {
-	case wire.WantBatch:
-		question.Batch = want.ID
+	case wire.WantSurvey:
+		return Question{Kind: want.Kind}
 	case wire.WantPiece:
-		question.Piece = want.Count
+		return Question{Kind: want.Kind, Piece: want.Count}
 	}
-	return question
+	return Question{Kind: want.Kind, Batch: want.ID}
+}
+
+// asked is a question that a peer has been put.
+type asked struct {
+	number    uint64
+	want      wire.Want
+	refusedAt chain.Time
 }
 
 // Ask queues a request, and lets the peer answer it once.
 func (t *Table) Ask(p *Peer, want wire.Want) {
 	t.questions++
 	if len(p.asked) >= openQuestions {
-		maps.DeleteFunc(p.asked, func(_ Question, number uint64) bool { return number+openQuestions/2 < t.questions })
+		maps.DeleteFunc(p.asked, func(_ Question, a asked) bool { return a.number+openQuestions/2 < t.questions })
 	}
-	p.asked[QuestionOf(want)] = t.questions
+	p.asked[QuestionOf(want)] = asked{number: t.questions, want: want}
 	t.asks = append(t.asks, Ask{p.Key, want})
 }
 
-// TakeAsks returns the requests queued since the last call.
+// TakeAsks ends a step, and returns the requests queued in it.
 func (t *Table) TakeAsks() []Ask {
+	t.flight.recount(t.clock.Now())
 	asks := t.asks
 	t.asks = nil
 	return asks
 }
 
-// Owes reports that a peer was asked, and has not answered.
-func (p *Peer) Owes(q Question) bool { return p.asked[q] > 0 }
+// Owes reports that a peer was asked, and has neither answered nor refused.
+func (p *Peer) Owes(q Question) bool {
+	a, open := p.asked[q]
+	return open && a.refusedAt == 0
+}
 
 // Answered uses up a peer's one chance to answer, so that nobody else can crowd out the real answer.
 func (p *Peer) Answered(q Question) bool {
-	owed := p.Owes(q)
+	_, open := p.asked[q] // its refusal may have been of an earlier try
 	delete(p.asked, q)
-	if owed && q.Kind == wire.WantBatch {
+	if open && q.Batch != (chain.Hash{}) {
 		p.doubtedUntil = 0
 	}
-	return owed
+	return open
+}
+
+// Refused takes a peer's word that no answer will come.
+func (t *Table) Refused(p *Peer, want wire.Want) {
+	if a := p.asked[QuestionOf(want)]; a.number > 0 && a.want == want && a.refusedAt == 0 {
+		a.refusedAt = t.clock.Now()
+		p.asked[QuestionOf(want)] = a
+	}
+}
+
+// refusedAt returns when the peer refused the last request for a thing, or zero.
+func (p *Peer) refusedAt(want wire.Want) chain.Time {
+	if a := p.asked[QuestionOf(want)]; a.want == want {
+		return a.refusedAt
+	}
+	return 0
 }

@@ -212,3 +212,43 @@ func TestPeersThatClaimNothingDoNotKeepOutTheOneHolder(t *testing.T) {
 		t.Errorf("asked %v", asks)
 	}
 }
+
+func TestARefusalCostsNoTimeAndNoTry(t *testing.T) {
+	n := New(1, 1, 1)
+	var q peers.Request
+	refuseAll := func() (asked int) {
+		for n.Pull(&q, batch(0), peers.Sources{Claims: anyone}) {
+			for _, ask := range n.TakeAsks() {
+				n.Refused(n.Get(ask.To), ask.Want)
+				asked++
+			}
+		}
+		return asked
+	}
+	if asked := refuseAll(); asked != 2 || q.Tries() != 1 {
+		t.Fatalf("two peers were asked %d times at once, in %d tries", asked, q.Tries())
+	}
+	n.Clock.Take()
+	if n.Wait(peers.RetryBulk - time.Millisecond); refuseAll() > 0 || n.Clock.Take() != n.Clock.Now()+1 {
+		t.Error("a peer that has refused gets no rest, or nothing wakes the node after it")
+	}
+	if n.Wait(time.Millisecond); refuseAll() != 2 {
+		t.Error("they were not asked again")
+	}
+}
+
+func TestATrickleOfBytesIsSilence(t *testing.T) {
+	for bytes, want := range map[int]time.Duration{0: peers.RetryBulk, 500: peers.RetryBulk, 16 << 10: 3 * peers.RetryBulk} {
+		n := New(1, 1, 1)
+		var q peers.Request
+		from, began := peers.Sources{Claims: anyone, Bytes: 20 << 20, Need: peers.Timed}, n.Clock.Now()
+		n.Pull(&q, batch(0), from)
+		for source := n.TakeAsks()[0].To; !n.Pull(&q, batch(0), from); {
+			n.Arriving(source, bytes)
+			n.Wait(100 * time.Millisecond)
+		}
+		if got := n.Clock.Now().Sub(began); got != want {
+			t.Errorf("a source of %d bytes each 100 ms had %s, want %s", bytes, got, want)
+		}
+	}
+}

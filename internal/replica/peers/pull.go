@@ -24,18 +24,25 @@ const (
 // A Request is one thing being pulled, from one peer after another. The zero value is ready.
 type Request struct {
 	want  wire.Want
+	bytes int
 	armed bool
-	next  chain.Time
-	// lookAgain is when to look for a source, after finding none.
-	lookAgain chain.Time
+	// The first try was at began, and the present one at triedAt. Its source was asked at askedAt, and has until next.
+	began, triedAt, askedAt, next chain.Time
+	// pulledAt is when the caller last wanted it, and lookAgain when to look for a source, after finding none.
+	pulledAt, lookAgain chain.Time
 	// swept is the last try in which all who claim the thing were asked.
 	tries, swept int
 	// last is who was asked last, and guessed says that it never claimed to have the thing.
 	last             *Peer
 	guessed, hurried bool
 	failed           bool
-	// others were asked beside last.
-	others []*Peer
+	// sources are last and those asked beside it.
+	sources []*Peer
+	// overtime is what its sources have had past their timeouts, while it was Timed. inOvertime says that it has been running since next.
+	overtime   time.Duration
+	inOvertime bool
+	// skipped is how many tries that had taken the place of, at the last try.
+	skipped int
 }
 
 // Want returns what was last pulled.
@@ -52,17 +59,16 @@ func (q *Request) FirstSource() *Peer {
 	return q.last
 }
 
-// Source returns the peer that was asked last, or nil if there was none to ask.
-func (q *Request) Source() *Peer { return q.last }
-
 func (q *Request) guessedLast() bool { return q.last != nil && q.guessed }
 
 // Spoiled says that the answer was wrong, so that the next peer is asked at once.
 func (q *Request) Spoiled(now chain.Time) {
-	for _, p := range q.others {
-		p.doubtedUntil = q.next.Add(passOver)
+	for _, p := range q.sources {
+		if p != q.last {
+			p.doubtedUntil = q.next.Add(passOver)
+		}
 	}
-	q.next = min(q.next, now)
+	q.next, q.sources = min(q.next, now), nil
 }
 
 // Sources say who can answer a request.
@@ -71,31 +77,65 @@ type Sources struct {
 	Claims func(*Peer) bool
 	// Might, if set, matches those to try when only failed peers claim it, and on every third try. Statuses can understate.
 	Might func(*Peer) bool
-	// Choose, if set, takes the place of one draw by stake among those that Claims matches.
-	Choose func() *Peer
 	// Patience is how long to wait after some peer first has it.
 	Patience time.Duration
-	// Retry, if set, is how long one peer gets to answer.
+	// Bytes is about the size of an answer that may take long to arrive, and Need how much waits for it.
+	Bytes int
+	Need  Need
+	// Retry, if set, is all the time that one peer gets, since a vote waits.
 	Retry time.Duration
 	// Copies is how many are then asked at once after a failed try.
 	Copies int
-	// Grace is added to that time. Unlike Retry, it leaves the request free to widen.
-	Grace time.Duration
+}
+
+// isLong reports that an answer takes room in the window.
+func isLong(want wire.Want) bool {
+	return want.Kind == wire.WantBatch || want.Kind == wire.WantPiece || want.Kind == wire.WantOrphan || want.Kind == wire.WantArchivedBatch
+}
+
+func (from Sources) timeout(want wire.Want) time.Duration {
+	if isLong(want) {
+		return cmp.Or(from.Retry, RetryBulk)
+	}
+	return cmp.Or(from.Retry, RetrySmall)
 }
 
 // Pull keeps asking for want. Callers repeat the call on every step for as long as they lack the
-// thing. It reports whether it has just asked a peer.
+// thing, and call Land when a long answer comes. It reports whether it has just asked a peer.
 func (t *Table) Pull(q *Request, want wire.Want, from Sources) bool {
 	now := t.clock.Now()
 	if q.want != want {
-		*q = Request{want: want}
+		t.flight.place(q, nil)
+		*q = Request{want: want, bytes: from.Bytes}
 	}
+	q.pulledAt = now
+	asked := t.try(q, from)
+	if isLong(want) && t.flight.open[q] != q.last {
+		t.flight.place(q, q.last)
+	}
+	return asked
+}
+
+// try asks a source if the last has refused, or has had its time.
+func (t *Table) try(q *Request, from Sources) bool {
+	now, timeout := t.clock.Now(), from.timeout(q.want)
 	// A guess holds nothing up: the first validator that then claims the thing is asked at once.
 	newClaim := func(p *Peer) bool {
 		return p != q.last && !p.Guest() && !t.PassedOver(p) && t.Serves(p) && from.Claims(p)
 	}
 	hurry := q.guessed && !q.hurried && now < q.next && slices.ContainsFunc(t.connected, newClaim)
-	if !hurry && (!t.clock.Reached(q.next) || !t.clock.Reached(q.lookAgain)) {
+	refused := q.last != nil && len(q.sources) == 1 && q.last.refusedAt(q.want) > 0
+	if q.inOvertime {
+		q.overtime, q.inOvertime = min(q.overtime+now.Sub(q.next), mostOvertime), false
+	}
+	switch {
+	case hurry:
+	case refused:
+		q.next = now
+	case !t.clock.Reached(q.next) || !t.clock.Reached(q.lookAgain):
+		return false
+	case t.waitsOn(q, from):
+		q.next, q.inOvertime = now, from.Need == Timed
 		return false
 	}
 	if !q.failed && q.last != nil && !hurry {
@@ -106,21 +146,12 @@ func (t *Table) Pull(q *Request, want wire.Want, from Sources) bool {
 		q.last.passedOverUntil = q.next.Add(passOver)
 	}
 	var p *Peer
-	// Anyone can be a guest and claim anything, so all guests together get one turn in four.
-	switch guestsTurn := q.tries%4 == 3; {
-	case hurry:
+	if hurry {
 		p, q.hurried = t.Pick(newClaim), true
-	case from.Might != nil && q.tries%3 == 2:
-	case from.Choose != nil && !guestsTurn:
-		p = from.Choose()
-	default:
-		p = t.pick(from.Claims, guestsTurn)
+	} else {
+		p = t.choose(q, from)
 	}
-	// A guess can't be held against a peer, so failed claimers keep every other try, or liars that claim nothing would get them all.
-	if from.Might != nil && (p == nil || (t.PassedOver(p) && !q.guessedLast())) {
-		p = t.pick(from.Might, q.tries%4 == 3)
-	}
-	q.last, q.guessed = nil, false
+	q.last, q.guessed, q.sources = nil, false, nil
 	switch {
 	case p == nil:
 		q.armed, q.lookAgain = false, now.Add(time.Duration(len(t.connected))*lookPerPeer)
@@ -128,17 +159,46 @@ func (t *Table) Pull(q *Request, want wire.Want, from Sources) bool {
 	case !q.armed && from.Patience > 0:
 		q.armed, q.next = true, now.Add(from.Patience)
 	default:
-		retry := RetrySmall
-		if want.Kind == wire.WantBatch || want.Kind == wire.WantPiece {
-			retry = RetryBulk
+		q.last, q.guessed, q.began, q.askedAt, q.next = p, !from.Claims(p), cmp.Or(q.began, now), now, now.Add(timeout)
+		q.sources = []*Peer{p}
+		t.Ask(p, q.want)
+		// A prompt refusal has cost no time, so it is no reason to ask many or to give up.
+		if !refused || now.Sub(q.triedAt) >= timeout/3 {
+			q.tries, q.triedAt = q.tries+1, now
+			t.widen(q, from)
 		}
-		q.tries++
-		q.last, q.guessed, q.next = p, !from.Claims(p), now.Add(cmp.Or(from.Retry, retry)+from.Grace)
-		t.Ask(p, want)
-		t.widen(q, from)
 	}
 	t.clock.Reached(q.next)
 	return q.last != nil
+}
+
+// choose returns the next source, or nil if there is none or the window is full. One that has refused rests for a timeout.
+func (t *Table) choose(q *Request, from Sources) (p *Peer) {
+	willing := func(match func(*Peer) bool) func(*Peer) bool {
+		return func(p *Peer) bool { return match(p) && t.clock.Reached(p.refusedAt(q.want).Add(from.timeout(q.want))) }
+	}
+	// Anyone can be a guest and claim anything, so all guests together get one turn in four.
+	guestsTurn := q.tries%4 == 3
+	switch {
+	case q.tries == 0 && from.Need == Ahead:
+		if t.flight.bytes < t.flight.room {
+			p = t.leastOwing(from.Claims)
+		}
+		if t.flight.owed[p] >= MostOwed {
+			return nil
+		}
+		return p
+	case from.Might != nil && q.tries%3 == 2:
+	case isLong(q.want) && !guestsTurn:
+		p = t.leastOwing(willing(from.Claims))
+	default:
+		p = t.pick(willing(from.Claims), guestsTurn)
+	}
+	// A guess can't be held against a peer, so failed claimers keep every other try, or liars that claim nothing would get them all.
+	if from.Might != nil && (p == nil || (t.PassedOver(p) && !q.guessedLast())) {
+		p = t.pick(willing(from.Might), guestsTurn)
+	}
+	return p
 }
 
 // PullRest is Pull for what is left of a thing that has come in part. The source gets no more time for

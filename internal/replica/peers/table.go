@@ -1,6 +1,6 @@
-// Package peers owns what a node knows of the others. Links and statuses go in. Out come
-// who is present, who holds what, and whom to ask. Anyone can open a link or fill a cheap
-// seat, so every choice here counts stake.
+// Package peers owns what a node knows of the others, and how it gets things from them. Links, statuses,
+// refusals and counts of bytes go in. Out come who is present, who holds what, and whom to ask when.
+// Anyone can open a link or fill a cheap seat, so every choice here counts stake.
 package peers
 
 import (
@@ -42,8 +42,10 @@ type Peer struct {
 	passedOverUntil chain.Time
 	// doubtedUntil passes it over too, unless it sends a batch that it was asked for.
 	doubtedUntil chain.Time
-	// asked has the costly answers that this peer may send, with the number of each question.
-	asked map[Question]uint64
+	// asked has the answers that this peer may send.
+	asked map[Question]asked
+	// silentAt is when the bytes of answers that it has sent stop counting as a sign of more.
+	silentAt chain.Time
 }
 
 // A Table holds the linked peers, and the validators that once were.
@@ -59,18 +61,23 @@ type Table struct {
 	questions uint64
 	// widenedUntil is when the request that last went to many peers at once runs out.
 	widenedUntil chain.Time
+	flight       flight
+	gauge        gauge
 }
 
 // New returns an empty table. Others must not know the seed, or they could tell whom it will ask.
 func New(self chain.Key, clock *alarm.Alarm, seed uint64) *Table {
-	return &Table{self: self, clock: clock, dice: rand.New(rand.NewPCG(seed, 0)), byKey: map[chain.Key]*Peer{}}
+	return &Table{
+		self: self, clock: clock, dice: rand.New(rand.NewPCG(seed, 0)), byKey: map[chain.Key]*Peer{},
+		flight: flight{room: leastRoom, open: map[*Request]*Peer{}, owed: map[*Peer]int{}}, gauge: gauge{slowness: 1},
+	}
 }
 
 // Up notes a link, or that a peer has become direct or indirect.
 func (t *Table) Up(key chain.Key, indirect bool) *Peer {
 	p := t.byKey[key]
 	if p == nil {
-		p = &Peer{Key: key, weight: t.weigh(key), asked: map[Question]uint64{}}
+		p = &Peer{Key: key, weight: t.weigh(key), asked: map[Question]asked{}}
 		t.byKey[key] = p
 	}
 	if !p.Up {
