@@ -93,7 +93,7 @@ func (l *loop) receive(e mesh.Event) {
 	case mesh.Down:
 		l.replica.PeerDown(e.Peer)
 	case mesh.Arriving:
-		l.replica.Arriving(e.Peer, e.AnswerBytes)
+		l.replica.Arriving(e.Peer, e.Bytes)
 	case mesh.Received:
 		l.host.Heard(e.Peer, e.Message)
 		l.replica.Receive(e.Peer, e.Message)

@@ -18,8 +18,8 @@ func (r *Replica) PeerUp(key chain.Key) { r.net.Up(key) }
 // PeerDown notes a lost link.
 func (r *Replica) PeerDown(key chain.Key) { r.net.Down(key) }
 
-// Arriving notes frames of a peer's message that has not ended, with the bytes of them that may belong to an answer.
-func (r *Replica) Arriving(from chain.Key, answerBytes int) { r.table.Arriving(from, answerBytes) }
+// Arriving notes bytes of a peer's messages that have not ended.
+func (r *Replica) Arriving(from chain.Key, bytes int) { r.table.Arriving(from, bytes) }
 
 func (r *Replica) progress() peers.Progress {
 	return peers.Progress{Set: r.height.set, Fork: r.fork, Height: r.chain.Head().Height, Held: r.held()}

@@ -120,5 +120,8 @@ func (r *Replica) offeringRound() spread.Round {
 	if r.carrying() || h.machine == nil {
 		round.NextDue = r.now // this block may take only orphans
 	}
+	if r.carrying() {
+		round.After = r.carryEnd().Seq
+	}
 	return round
 }

@@ -138,9 +138,6 @@ func (w *world) transmit(from *process, to *node, m *wire.Message) {
 		}
 	}
 	frame := func(bytes int) {
-		if !m.Priority().CarriesAnswers() {
-			bytes = 0
-		}
 		w.after(w.plan.latency, func() {
 			if receiver.alive() && receiver.links[from.index] == from {
 				receiver.input(func() { receiver.replica.Arriving(from.id, bytes) })

@@ -73,8 +73,8 @@ type assembler struct {
 	limit   int
 	header  [headerSize]byte
 	partial [streams][]byte
-	// arrived counts the bytes of frames that ended no message, and answers those of them in the streams that answers use.
-	arrived, answers int
+	// arrived counts the bytes of frames that ended no message.
+	arrived int
 }
 
 // holding returns the bytes of the messages that have begun and not ended.
@@ -91,8 +91,7 @@ func (a *assembler) next(deliver func(message []byte) error) error {
 		return err
 	}
 	flags, n := binary.BigEndian.Uint16(a.header[:]), int(binary.BigEndian.Uint16(a.header[2:]))
-	s := stream(slices.Index(flagsOf[:], flags&streamFlags))
-	partial := &a.partial[s]
+	partial := &a.partial[slices.Index(flagsOf[:], flags&streamFlags)]
 	switch {
 	case flags > streamFlags|flagLast || n > recordSize:
 		return fmt.Errorf("%w: frame header %x", errMalformed, a.header)
@@ -112,9 +111,7 @@ func (a *assembler) next(deliver func(message []byte) error) error {
 	}
 	*partial = (*partial)[:end]
 	if flags&flagLast == 0 {
-		if a.arrived += n; s.CarriesAnswers() {
-			a.answers += n
-		}
+		a.arrived += n
 		return nil
 	}
 	message := *partial

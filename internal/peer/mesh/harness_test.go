@@ -21,10 +21,10 @@ const patience = 30 * time.Second
 
 type testNode struct {
 	*Mesh
-	t           *testing.T
-	logged      *logBuffer
-	pending     []Event
-	answerBytes int
+	t       *testing.T
+	logged  *logBuffer
+	pending []Event
+	arrived int
 }
 
 type logBuffer struct {
@@ -103,7 +103,7 @@ func (n *testNode) next() Event {
 		select {
 		case <-n.Ready():
 			n.Drain(func(e Event) {
-				if n.answerBytes += e.AnswerBytes; e.Kind != Arriving {
+				if n.arrived += e.Bytes; e.Kind != Arriving {
 					n.pending = append(n.pending, e)
 				}
 			})

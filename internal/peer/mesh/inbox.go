@@ -35,13 +35,12 @@ const (
 	Arriving
 )
 
-// An Event is news of one peer. Message is set if Kind is Received. Arriving tells of frames
-// that have ended no message, and AnswerBytes are those of them that may belong to an answer.
+// An Event is news of one peer. Message is set if Kind is Received. Arriving tells of so many Bytes in frames that have ended no message.
 type Event struct {
-	Kind        Kind
-	Peer        chain.Key
-	Message     *wire.Message
-	AnswerBytes int
+	Kind    Kind
+	Peer    chain.Key
+	Message *wire.Message
+	Bytes   int
 }
 
 type inbox struct {
@@ -102,11 +101,11 @@ func (in *inbox) announce(l *link, kind Kind) {
 	signal(in.ready)
 }
 
-func (in *inbox) arriving(l *link, answerBytes int) {
+func (in *inbox) arriving(l *link, bytes int) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if !l.share.down {
-		in.events = append(in.events, Event{Kind: Arriving, Peer: l.peer, AnswerBytes: answerBytes})
+		in.events = append(in.events, Event{Kind: Arriving, Peer: l.peer, Bytes: bytes})
 		in.wakeAfterRest()
 	}
 }
@@ -155,8 +154,8 @@ func (l *link) read() error {
 		l.ticksUnheard.Store(0)
 		l.unfinished.Store(int64(frames.holding()))
 		if frames.arrived > 0 && time.Since(told) >= arrivingEvery {
-			l.mesh.inbox.arriving(l, frames.answers)
-			frames.arrived, frames.answers, told = 0, 0, time.Now()
+			l.mesh.inbox.arriving(l, frames.arrived)
+			frames.arrived, told = 0, time.Now()
 		}
 	}
 }

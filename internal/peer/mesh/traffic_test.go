@@ -72,8 +72,8 @@ func TestVoteOvertakesAFullBatchInFlight(t *testing.T) {
 	if !reflect.DeepEqual(b.expect(Received, a), batch) {
 		t.Fatal("the batch changed")
 	}
-	if b.answerBytes == 0 || b.answerBytes > batch.Weight() {
-		t.Errorf("%d bytes of it were reported as they arrived", b.answerBytes)
+	if b.arrived == 0 || b.arrived > batch.Weight() {
+		t.Errorf("%d bytes of it were reported as they arrived", b.arrived)
 	}
 }
 

@@ -19,9 +19,6 @@ const (
 	Priorities
 )
 
-// CarriesAnswers reports that the answers to a Want travel at this priority.
-func (p Priority) CarriesAnswers() bool { return p == Urgent || p == Bulk }
-
 // smallData is the size up to which data would not hold up a vote.
 const smallData = 16 << 10
 

@@ -36,7 +36,7 @@ const (
 
 // gauge is what a node has learned of its own link.
 type gauge struct {
-	// best is the most bytes of answers that have come within one RetryBulk. It fades while fewer do. bytes have come since since.
+	// best is the most bytes that have come within one RetryBulk. It fades while fewer do. bytes have come since since.
 	best, bytes int
 	since       chain.Time
 	// slowness is how many times the usual time a source may have. It doubles when one runs out of time while it sends.
@@ -44,19 +44,18 @@ type gauge struct {
 	slowness time.Duration
 }
 
-// Arriving notes frames of a message that has not ended. They show that the peer is there, though its
-// statuses wait behind them. answerBytes are those that may belong to an answer.
-func (t *Table) Arriving(from chain.Key, answerBytes int) {
+// Arriving notes bytes of a peer's messages that have not ended. Its statuses and answers may all be waiting behind them.
+func (t *Table) Arriving(from chain.Key, bytes int) {
 	p, g, now := t.Hear(from, nil), &t.gauge, t.clock.Now()
 	if p == nil {
 		return
 	}
-	earned := time.Duration(answerBytes/slowestBytesPerMs) * time.Millisecond
+	earned := time.Duration(bytes/slowestBytesPerMs) * time.Millisecond
 	p.silentAt = min(max(p.silentAt, now).Add(earned), now.Add(RetryBulk))
 	if now.Sub(g.since) >= RetryBulk {
 		g.since, g.bytes, g.best = now, 0, g.best*7/8
 	}
-	g.bytes += answerBytes
+	g.bytes += bytes
 	g.best = max(g.best, g.bytes)
 }
 

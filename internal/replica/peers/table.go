@@ -44,7 +44,7 @@ type Peer struct {
 	doubtedUntil chain.Time
 	// asked has the answers that this peer may send.
 	asked map[Question]asked
-	// silentAt is when the bytes of answers that it has sent stop counting as a sign of more.
+	// silentAt is when the bytes that it has sent stop counting as a sign of more.
 	silentAt chain.Time
 }
 

@@ -13,6 +13,8 @@ type Round struct {
 	Due, NextDue chain.Time
 	// Taken says that no more payments can enter its block.
 	Taken bool
+	// After is the last batch that a carry must take over before any fresh one, or 0.
+	After uint64
 }
 
 // coming remembers how much this node has told each coming proposer.

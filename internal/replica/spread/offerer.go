@@ -7,6 +7,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/payments/ledger"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/peers"
 )
 
 const (
@@ -39,7 +40,9 @@ func (o *Offerer) Next(round Round) SendJob {
 	if o.Genesis.BlockInterval < offerLead {
 		gap /= 4 // while blocks follow each other at once, a missed turn costs more than messages do
 	}
-	turns := slices.DeleteFunc(o.within(round, offerLead+gap), func(t *comingTurn) bool { return t.mark >= newest || t.count >= o.mostOffered() })
+	turns := slices.DeleteFunc(o.within(round, offerLead+gap), func(t *comingTurn) bool {
+		return t.mark >= newest || t.count >= o.mostOffered() || o.isFetching(t.proposer, round.After)
+	})
 	if len(turns) == 0 || !o.Clock.Reached(o.sentAt.Add(gap)) {
 		return nil
 	}
@@ -71,6 +74,13 @@ func (o *Offerer) Next(round Round) SendJob {
 			return out
 		}
 	}
+}
+
+// isFetching reports that a proposer is far short of the batch that a fresh one would follow. It has no
+// use for payments, and all that wait would be sent to it for each of its turns, ahead of what it is fetching.
+func (o *Offerer) isFetching(proposer chain.Key, seq uint64) bool {
+	p := o.Peers.Get(proposer)
+	return p != nil && p.Status.Held+peers.Slack < seq
 }
 
 // newest returns the pool's mark of the last payment that may need offering, or 0.

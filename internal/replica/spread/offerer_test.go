@@ -1,0 +1,28 @@
+package spread
+
+import (
+	"testing"
+	"time"
+
+	"harbor.example/kestrel/internal/peer/wire"
+)
+
+func TestAProposerThatIsFetchingOrphansIsOfferedNothingUntilItHasThem(t *testing.T) {
+	const carried = 50
+	r := newEqualRig()
+	r.submit(t, pay(1, 0))
+	offers := func(held uint64) (sent int) {
+		r.Say(1, wire.Status{Voting: true, Held: held})
+		for range 15 {
+			r.Wait(time.Second)
+			r.Owner.NextBeat(r.planner)
+			if job := r.Offerer.Next(Round{NextDue: r.Clock.Now().Add(time.Hour), After: carried}); job != nil {
+				sent += len(job()().ToEach)
+			}
+		}
+		return sent
+	}
+	if fetching, level := offers(10), offers(carried); fetching != 0 || level != 1 {
+		t.Errorf("it was sent %d offers while it fetched, and %d after", fetching, level)
+	}
+}
