@@ -1,15 +1,11 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math"
-	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -19,9 +15,9 @@ import (
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/payments/archive"
 	"harbor.example/kestrel/internal/payments/history"
-	"harbor.example/kestrel/internal/peer/mesh"
 	"harbor.example/kestrel/internal/peer/wire"
 	"harbor.example/kestrel/internal/replica"
+	"harbor.example/kestrel/internal/replica/peers"
 )
 
 const (
@@ -31,14 +27,15 @@ const (
 	linkedPayments = 1 << 14
 	// bodyBytesAtOnce, or one larger body, are asked for at a time, so that a slow link still carries the node's own traffic.
 	bodyBytesAtOnce = 256 << 10
-	// A peer has answerWithin, and more for a body at slowestBytes a second, since many share its link.
+	// A peer has answerWithin for headers, which may come from its archive's disk. A body gets bodyTries.
 	answerWithin = 3 * time.Second
-	slowestBytes = 64 << 10
+	bodyTries    = 8
 )
 
 var (
 	errNoPeerKeeps = fmt.Errorf("those blocks are %w and its peers", history.ErrUnknown)
-	errWrongAnswer = errors.New("its answer does not match the hash")
+	errNoAnswer    = errors.New("no answer came")
+	errWrongAnswer = errors.New("an answer does not match its hash")
 )
 
 // linked is the archive's source in the node's peers. They keep blocks from before any snapshot that they
@@ -48,116 +45,58 @@ type linked struct {
 	loop     *loop
 	anchor   *remote.Client
 	inFlight *semaphore.Weighted
-
-	mu        sync.Mutex
-	peers     map[chain.Key]*linkedPeer
-	questions map[*question]bool
-}
-
-type linkedPeer struct {
-	key chain.Key
-	// oldest and held bound the batches that it says it serves, and archived is the newest in its archive.
-	oldest, held, archived uint64
-	// doubt orders the peers: validators first, and each failure puts one further back.
-	doubt int
-}
-
-type question struct {
-	to       chain.Key
-	answers  func(*wire.Message) bool
-	answered chan *wire.Message
 }
 
 func newLinked(past *archive.Archive, on *loop, anchor *remote.Client) *linked {
-	return &linked{archive: past, loop: on, anchor: anchor, inFlight: semaphore.NewWeighted(bodyBytesAtOnce), peers: map[chain.Key]*linkedPeer{}, questions: map[*question]bool{}}
+	return &linked{archive: past, loop: on, anchor: anchor, inFlight: semaphore.NewWeighted(bodyBytesAtOnce)}
 }
 
 func (*linked) String() string { return "this node's peers" }
 
-// hear runs on the loop, for every event of the mesh.
-func (l *linked) hear(e mesh.Event) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if e.Kind != mesh.Received {
-		if e.Kind != mesh.Arriving {
-			delete(l.peers, e.Peer)
+// run has the replica pull a thing, and checks the answer off the loop.
+func (l *linked) run(ctx context.Context, e *peers.Errand, check func(*wire.Message) bool) (*wire.Message, error) {
+	var source chain.Key
+	answered := make(chan *wire.Message, 1)
+	e.Done = func(from chain.Key, m *wire.Message) { source = from; answered <- m }
+	l.loop.post(func() { l.loop.replica.Peers().Run(e) })
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case m := <-answered:
+		if !e.Asked() {
+			return nil, errNoPeerKeeps
+		} else if m == nil {
+			return nil, errNoAnswer
 		}
-		return
-	}
-	if status := e.Message.Status; status != nil {
-		if l.peers[e.Peer] == nil {
-			l.peers[e.Peer] = &linkedPeer{key: e.Peer}
+		if !check(m) {
+			l.loop.post(func() { l.loop.replica.Peers().Blame(source) })
+			return nil, errWrongAnswer
 		}
-		p := l.peers[e.Peer]
-		p.oldest, p.held, p.archived = status.Oldest, status.Held, status.Archived
-	}
-	for q := range l.questions {
-		if q.to == e.Peer && q.answers(e.Message) {
-			q.answered <- e.Message
-			delete(l.questions, q)
-		}
+		return m, nil
 	}
 }
 
-func (l *linked) ask(ctx context.Context, to chain.Key, want wire.Want, within time.Duration, answers func(*wire.Message) bool) (*wire.Message, error) {
-	q := &question{to, answers, make(chan *wire.Message, 1)}
-	l.mu.Lock()
-	l.questions[q] = true
-	l.mu.Unlock()
-	defer func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		delete(l.questions, q)
-	}()
-	l.loop.mesh.Send(to, &wire.Message{Want: &want})
-	select {
-	case m := <-q.answered:
-		return m, nil
-	case <-time.After(within):
-		return nil, errors.New("it did not answer")
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+// ask is run for headers from one peer.
+func (l *linked) ask(ctx context.Context, p *peers.Peer, want wire.Want, answers, check func(*wire.Message) bool) (*wire.Message, error) {
+	from := peers.Sources{Claims: func(other *peers.Peer) bool { return other.Key == p.Key }, Retry: answerWithin}
+	return l.run(ctx, &peers.Errand{Want: want, From: from, Tries: 1, Answers: answers}, check)
 }
 
 // tryEach returns nil once try does for one of the peers. try returns errNoPeerKeeps for a peer that is of no use.
-func (l *linked) tryEach(ctx context.Context, try func(linkedPeer) error) error {
-	var voters []replica.Voter
-	if err := l.loop.call(ctx, func(r *replica.Replica) { voters = r.Validators() }); err != nil {
+func (l *linked) tryEach(ctx context.Context, try func(*peers.Peer) error) error {
+	var order []peers.Peer
+	if err := l.loop.call(ctx, func(r *replica.Replica) { order = r.Peers().InTurn() }); err != nil {
 		return err
 	}
-	var order []linkedPeer
-	l.mu.Lock()
-	for _, p := range l.peers {
-		order = append(order, *p)
-	}
-	l.mu.Unlock()
-	for i := range order {
-		if !slices.ContainsFunc(voters, func(v replica.Voter) bool { return v.Key == order[i].key }) {
-			order[i].doubt += math.MaxInt16 // anyone can be many guests
-		}
-	}
-	rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
-	slices.SortStableFunc(order, func(a, b linkedPeer) int { return cmp.Compare(a.doubt, b.doubt) })
 	failure := errNoPeerKeeps
 	for _, p := range order {
-		err := try(p)
-		if err == nil || ctx.Err() != nil {
+		if err := try(&p); err == nil || ctx.Err() != nil {
 			return err
 		} else if !errors.Is(err, errNoPeerKeeps) {
-			failure = fmt.Errorf("peer %.12s: %w", p.key, err)
-			l.blame(p.key)
+			failure = fmt.Errorf("peer %.12s: %w", p.Key, err)
 		}
 	}
 	return failure
-}
-
-func (l *linked) blame(key chain.Key) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if p := l.peers[key]; p != nil {
-		p.doubt++
-	}
 }
 
 // Outline implements archive.Source.
@@ -170,11 +109,11 @@ func (l *linked) Outline(ctx context.Context, after chain.Height) (o *archive.Ou
 	own, unvouched := proofsAfter(0, entries), len(entries) > 0 && entries[0].Index > 0
 	unvouched = unvouched && len(own) > 0 && after < own[0].Proof.Height
 	later := proofsAfter(after, own)
-	err = l.tryEach(ctx, func(p linkedPeer) (err error) {
+	err = l.tryEach(ctx, func(p *peers.Peer) (err error) {
 		if o, err = l.archivedAt(ctx, p, after); !errors.Is(err, errNoPeerKeeps) {
 			return err
 		}
-		if unvouched && p.oldest > 0 && p.oldest <= own[0].Proof.Tip.Seq {
+		if unvouched && p.Status.Oldest > 0 && p.Status.Oldest <= own[0].Proof.Tip.Seq {
 			if o, err = l.outlineAt(ctx, p, after, l.oldProofs(ctx, p, after)); !errors.Is(err, errNoPeerKeeps) {
 				return err
 			}
@@ -195,8 +134,8 @@ func proofsAfter(height chain.Height, entries []anchor.Entry) (proofs []anchor.E
 }
 
 // oldProofs asks the anchor for those of a peer's oldest stretch after a height. With none, the gap waits for the next try.
-func (l *linked) oldProofs(ctx context.Context, p linkedPeer, after chain.Height) []anchor.Entry {
-	first, err := l.anchor.FirstProof(ctx, after+1, p.oldest-1)
+func (l *linked) oldProofs(ctx context.Context, p *peers.Peer, after chain.Height) []anchor.Entry {
+	first, err := l.anchor.FirstProof(ctx, after+1, p.Status.Oldest-1)
 	if err != nil || first.Proof == nil || l.archive.GapEndsBy(after, max(first.Proof.Height, anchor.MaxProof)-anchor.MaxProof) {
 		return nil
 	}
@@ -205,19 +144,21 @@ func (l *linked) oldProofs(ctx context.Context, p linkedPeer, after chain.Height
 }
 
 // outlineAt returns the oldest stretch that a peer has after a height, if the archive has a use for it.
-func (l *linked) outlineAt(ctx context.Context, p linkedPeer, after chain.Height, later []anchor.Entry) (*archive.Outline, error) {
+func (l *linked) outlineAt(ctx context.Context, p *peers.Peer, after chain.Height, later []anchor.Entry) (*archive.Outline, error) {
 	start := after
-	for ; len(later) > 0 && later[0].Proof.Tip.Seq+1 < p.oldest; later = later[1:] {
+	for ; len(later) > 0 && later[0].Proof.Tip.Seq+1 < p.Status.Oldest; later = later[1:] {
 		start = later[0].Proof.Height
 	}
-	if len(later) == 0 || p.oldest == 0 || later[0].Proof.Tip.Seq > p.held {
+	if len(later) == 0 || p.Status.Oldest == 0 || later[0].Proof.Tip.Seq > p.Status.Held {
 		return nil, errNoPeerKeeps
 	}
 	start = max(start+anchor.MaxProof, later[0].Proof.Height) - anchor.MaxProof
 	if l.archive.GapEndsBy(after, start) {
 		return nil, errNoPeerKeeps
 	}
-	if end := slices.IndexFunc(later, func(e anchor.Entry) bool { return e.Proof.Height > start+linkedStretch || e.Proof.Tip.Seq > p.held }); end >= 0 {
+	if end := slices.IndexFunc(later, func(e anchor.Entry) bool {
+		return e.Proof.Height > start+linkedStretch || e.Proof.Tip.Seq > p.Status.Held
+	}); end >= 0 {
 		later = later[:end]
 	}
 	blocks, err := l.blocksAt(ctx, p, start, *later[len(later)-1].Proof)
@@ -234,7 +175,7 @@ func (l *linked) outlineAt(ctx context.Context, p linkedPeer, after chain.Height
 }
 
 // stretchAt outlines the first few of some blocks, given the anchor's entries for them.
-func (l *linked) stretchAt(ctx context.Context, p linkedPeer, blocks []chain.Header, later []anchor.Entry) (*archive.Outline, error) {
+func (l *linked) stretchAt(ctx context.Context, p *peers.Peer, blocks []chain.Header, later []anchor.Entry) (*archive.Outline, error) {
 	switch long := slices.IndexFunc(later, func(e anchor.Entry) bool { return e.Proof.Tip.Seq >= blocks[0].Tip.Seq+archive.OutlineBatches }); {
 	case long == 0: // a long carry, whose headers the archive asks for page by page
 		return &archive.Outline{Blocks: blocks[:later[0].Proof.Height-blocks[0].Height+1], Anchored: later[:1]}, nil
@@ -264,17 +205,16 @@ func firstFew(entries []anchor.Entry, seq uint64, batches map[uint64]chain.Batch
 }
 
 // blocksAt returns the blocks from a height up to one, or the newest of them that the peer still serves.
-func (l *linked) blocksAt(ctx context.Context, p linkedPeer, from chain.Height, top chain.Header) (blocks []chain.Header, err error) {
+func (l *linked) blocksAt(ctx context.Context, p *peers.Peer, from chain.Height, top chain.Header) (blocks []chain.Header, err error) {
 	want := wire.Want{Kind: wire.WantHeaders, From: uint64(top.Height), Count: uint64(top.Height - from + 1)}
-	m, err := l.ask(ctx, p.key, want, answerWithin, func(m *wire.Message) bool { return len(m.Headers) > 0 && m.Headers[0] == top })
+	m, err := l.ask(ctx, p, want, func(m *wire.Message) bool { return len(m.Headers) > 0 && m.Headers[0] == top }, func(m *wire.Message) bool {
+		return leadDown(m.Headers, func(child, parent *chain.Header) bool { return parent.Hash() == child.Parent })
+	})
 	if err != nil {
 		return nil, err
 	}
-	for i, header := range m.Headers {
-		if i > 0 && header.Hash() != m.Headers[i-1].Parent {
-			return nil, errWrongAnswer
-		}
-		if header.Height >= from && header.Tip.Seq+1 >= p.oldest {
+	for _, header := range m.Headers {
+		if header.Height >= from && header.Tip.Seq+1 >= p.Status.Oldest {
 			blocks = append(blocks, header)
 		}
 	}
@@ -283,7 +223,7 @@ func (l *linked) blocksAt(ctx context.Context, p linkedPeer, from chain.Height, 
 }
 
 // batchesAt returns the headers from a seq up to a tip, by their seqs.
-func (l *linked) batchesAt(ctx context.Context, p linkedPeer, from uint64, tip chain.BatchRef) (map[uint64]chain.BatchHeader, error) {
+func (l *linked) batchesAt(ctx context.Context, p *peers.Peer, from uint64, tip chain.BatchRef) (map[uint64]chain.BatchHeader, error) {
 	headers := map[uint64]chain.BatchHeader{}
 	for {
 		page, err := l.ancestorsAt(ctx, p, tip, tip.Seq-from+1)
@@ -299,27 +239,30 @@ func (l *linked) batchesAt(ctx context.Context, p linkedPeer, from uint64, tip c
 }
 
 // ancestorsAt returns one answer's worth of headers, newest first.
-func (l *linked) ancestorsAt(ctx context.Context, p linkedPeer, of chain.BatchRef, count uint64) ([]chain.BatchHeader, error) {
-	want := wire.Want{Kind: wire.WantBatchHeaders, ID: of.ID, Count: count}
-	if p.archives(of.Seq) {
-		want.Kind = wire.WantArchivedHeaders
-	}
-	m, err := l.ask(ctx, p.key, want, answerWithin, func(m *wire.Message) bool { return len(m.BatchHeaders) > 0 && m.BatchHeaders[0].Ref() == of })
+func (l *linked) ancestorsAt(ctx context.Context, p *peers.Peer, of chain.BatchRef, count uint64) ([]chain.BatchHeader, error) {
+	want := wire.Want{Kind: wire.WantBatchHeaders, ID: of.ID, From: of.Seq, Count: count}
+	m, err := l.ask(ctx, p, want, func(m *wire.Message) bool { return len(m.BatchHeaders) > 0 && m.BatchHeaders[0].Ref() == of }, func(m *wire.Message) bool {
+		return leadDown(m.BatchHeaders, func(child, parent *chain.BatchHeader) bool { return parent.Ref() == child.ParentRef() })
+	})
 	if err != nil {
 		return nil, err
-	}
-	for i := 1; i < len(m.BatchHeaders); i++ {
-		if m.BatchHeaders[i].Ref() != m.BatchHeaders[i-1].ParentRef() {
-			return nil, errWrongAnswer
-		}
 	}
 	return m.BatchHeaders, nil
 }
 
+func leadDown[H any](headers []H, follows func(child, parent *H) bool) bool {
+	for i := 1; i < len(headers); i++ {
+		if !follows(&headers[i-1], &headers[i]) {
+			return false
+		}
+	}
+	return true
+}
+
 // Ancestors implements archive.Source.
 func (l *linked) Ancestors(ctx context.Context, of chain.BatchRef) (page []chain.BatchHeader, err error) {
-	err = l.tryEach(ctx, func(p linkedPeer) (err error) {
-		if !p.archives(of.Seq) && (p.oldest > of.Seq+1 || p.held < of.Seq) {
+	err = l.tryEach(ctx, func(p *peers.Peer) (err error) {
+		if p.Status.Archived < max(of.Seq, 1) && (p.Status.Oldest > of.Seq+1 || p.Status.Held < of.Seq) {
 			return errNoPeerKeeps
 		}
 		page, err = l.ancestorsAt(ctx, p, of, linkedStretch)
@@ -335,22 +278,20 @@ func (l *linked) Body(ctx context.Context, header *chain.BatchHeader) (body []by
 		return nil, err
 	}
 	defer l.inFlight.Release(min(bytes, bodyBytesAtOnce))
-	within := answerWithin + time.Duration(max(bytes, bodyBytesAtOnce))*time.Second/slowestBytes
-	err = l.tryEach(ctx, func(p linkedPeer) error {
-		want := wire.Want{Kind: wire.WantBatch, ID: header.ID(), From: header.Seq}
-		if p.archives(header.Seq) {
-			want.Kind = wire.WantArchivedBatch
-		} else if p.oldest > header.Seq || p.held < header.Seq {
-			return errNoPeerKeeps
+	keeps := func(p *peers.Peer) bool {
+		return header.Seq <= p.Status.Archived || (p.Status.Oldest <= header.Seq && header.Seq <= p.Status.Held)
+	}
+	for range bodyTries {
+		var m *wire.Message
+		m, err = l.run(ctx, &peers.Errand{
+			Want: wire.Want{Kind: wire.WantBatch, ID: header.ID(), From: header.Seq}, From: peers.Sources{Claims: keeps, Bytes: int(bytes)}, Tries: bodyTries,
+			Answers: func(m *wire.Message) bool { return m.Batch != nil && m.Batch.Header == *header },
+		}, func(m *wire.Message) bool { return sha256.Sum256(m.Batch.Body) == header.BodyHash })
+		if err == nil {
+			return m.Batch.Body, nil
+		} else if !errors.Is(err, errWrongAnswer) {
+			break
 		}
-		m, err := l.ask(ctx, p.key, want, within, func(m *wire.Message) bool { return m.Batch != nil && m.Batch.Header == *header })
-		if err != nil {
-			return err
-		}
-		if body = m.Batch.Body; sha256.Sum256(body) != header.BodyHash {
-			return errWrongAnswer
-		}
-		return nil
-	})
-	return body, err
+	}
+	return nil, err
 }

@@ -9,14 +9,15 @@ import (
 	"harbor.example/kestrel/internal/payments/history"
 	"harbor.example/kestrel/internal/payments/store"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/peers"
 )
 
-// readArchive answers a linked archive from this node's own.
+// readArchive answers a peer from this node's archive.
 func (n *node) readArchive(want wire.Want, m *wire.Message) (err error) {
 	switch past := n.keeper.Archive; want.Kind {
-	case wire.WantArchivedHeaders:
+	case wire.WantBatchHeaders:
 		m.BatchHeaders, err = past.Headers(want.ID, int(min(want.Count, archive.OutlineBatches)))
-	case wire.WantArchivedBatch:
+	case wire.WantBatch:
 		m.Batch, err = past.Batch(want.ID)
 	default:
 		m.Outline = &wire.Outline{After: chain.Height(want.From)}
@@ -29,27 +30,20 @@ func (n *node) readArchive(want wire.Want, m *wire.Message) (err error) {
 }
 
 // archivedAt is outlineAt for a peer's archive, which brings the anchor's entries itself.
-func (l *linked) archivedAt(ctx context.Context, p linkedPeer, after chain.Height) (*archive.Outline, error) {
-	if p.archived == 0 {
+func (l *linked) archivedAt(ctx context.Context, p *peers.Peer, after chain.Height) (*archive.Outline, error) {
+	if p.Status.Archived == 0 {
 		return nil, errNoPeerKeeps
 	}
 	want := wire.Want{Kind: wire.WantOutline, From: uint64(after)}
-	m, err := l.ask(ctx, p.key, want, answerWithin, func(m *wire.Message) bool { return m.Outline != nil && m.Outline.After == after })
+	m, err := l.ask(ctx, p, want, func(m *wire.Message) bool { return m.Outline != nil && m.Outline.After == after }, func(m *wire.Message) bool {
+		return len(m.Outline.Anchored) == 0 || l.archive.Check(&archive.Outline{Blocks: m.Outline.Blocks, Anchored: m.Outline.Anchored}) == nil
+	})
 	if err != nil {
 		return nil, err
 	}
 	blocks, anchored := m.Outline.Blocks, m.Outline.Anchored
-	if len(anchored) == 0 {
-		return nil, errNoPeerKeeps
-	}
-	if err := l.archive.Check(&archive.Outline{Blocks: blocks, Anchored: anchored}); err != nil {
-		return nil, err
-	}
-	if blocks[0].Height < after || l.archive.GapEndsBy(after, blocks[0].Height) {
+	if len(anchored) == 0 || blocks[0].Height < after || l.archive.GapEndsBy(after, blocks[0].Height) {
 		return nil, errNoPeerKeeps
 	}
 	return l.stretchAt(ctx, p, blocks, anchored)
 }
-
-// archives reports whether to ask the peer's archive for a batch, rather than its node.
-func (p linkedPeer) archives(seq uint64) bool { return p.archived > 0 && seq <= p.archived }

@@ -22,8 +22,6 @@ type loop struct {
 	contact *httpapi.Contact
 	clock   *clock
 	host    Host
-	// linked is nil unless the node keeps an archive.
-	linked *linked
 
 	// stepped is the wall time at which the last finished pass began, in Unix nanoseconds.
 	stepped atomic.Int64
@@ -84,9 +82,6 @@ func (l *loop) run(ctx context.Context) error {
 }
 
 func (l *loop) receive(e mesh.Event) {
-	if l.linked != nil {
-		l.linked.hear(e)
-	}
 	switch e.Kind {
 	case mesh.Up:
 		l.replica.PeerUp(e.Peer)

@@ -119,8 +119,7 @@ func (n *node) startReplica(ctx context.Context, anchor *reader, challenge chain
 	}
 	n.loop = &loop{contact: httpapi.NewContact(), mesh: links, history: n.history, pool: n.pool, clock: n.clock, host: n.host, woken: make(chan struct{}, 1)}
 	if n.keeper != nil {
-		n.loop.linked = newLinked(n.keeper.Archive, n.loop, anchor.anchor)
-		n.keeper.Others = append(n.keeper.Others, n.loop.linked)
+		n.keeper.Others = append(n.keeper.Others, newLinked(n.keeper.Archive, n.loop, anchor.anchor))
 	}
 	n.env = &env{Mesh: links, ctx: ctx, chainID: n.chainID, key: n.home.Key, loop: n.loop, peers: config.Peers, lanes: newLanes(),
 		anchor: anchor.anchor}

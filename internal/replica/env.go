@@ -90,7 +90,7 @@ type Config struct {
 	RetainFor time.Duration
 	// MayPrune, unless it is nil, returns the newest batch that an archive has taken. Nothing from there on is deleted.
 	MayPrune func() uint64
-	// ReadArchive, unless it is nil, fills in the answer to a peer's archive. It runs off the loop.
+	// ReadArchive, unless it is nil, fills in an answer from the node's archive. It runs off the loop.
 	ReadArchive func(wire.Want, *wire.Message) error
 	// SegmentBytes is the size at which the block log starts a new file.
 	SegmentBytes int64

@@ -21,6 +21,9 @@ func (r *Replica) PeerDown(key chain.Key) { r.net.Down(key) }
 // Arriving notes bytes of a peer's messages that have not ended.
 func (r *Replica) Arriving(from chain.Key, bytes int) { r.table.Arriving(from, bytes) }
 
+// Peers returns the table, through which the node's archive asks too.
+func (r *Replica) Peers() *peers.Table { return r.table }
+
 func (r *Replica) progress() peers.Progress {
 	return peers.Progress{Set: r.height.set, Fork: r.fork, Height: r.chain.Head().Height, Held: r.held()}
 }

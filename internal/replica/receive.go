@@ -20,6 +20,7 @@ func (r *Replica) Receive(from chain.Key, m *wire.Message) {
 			r.onSubject(p, subject, m)
 		}
 	}
+	r.table.Deliver(p.Peer, m)
 }
 
 func (r *Replica) hearNews(p *peer, m *wire.Message) {
@@ -99,7 +100,7 @@ func (r *Replica) onSubject(p *peer, subject wire.Subject, m *wire.Message) {
 		r.onPiece(p, m.Piece)
 	case wire.AboutSurvey:
 		r.onSurvey(p, m.Survey)
-	case wire.AboutOutline: // the node's archive has asked for it
+	case wire.AboutOutline: // only errands ask for it
 	case wire.AboutRefused:
 		r.table.Refused(p.Peer, *m.Refused)
 	case wire.AboutWant:

@@ -22,6 +22,10 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 		}
 		r.server.Answer(p.Peer, &m)
 	}
+	if r.onlyArchiveMayHave(want) {
+		r.server.FromDisk(p.Peer, want, func(m *wire.Message) error { return r.cfg.ReadArchive(want, m) })
+		return
+	}
 	switch want.Kind {
 	case wire.WantEntries:
 		var m wire.Message
@@ -61,16 +65,22 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 		} else {
 			r.server.Piece(p.Peer, want)
 		}
-	case wire.WantOutline, wire.WantArchivedHeaders, wire.WantArchivedBatch:
-		if r.archived() > 0 {
-			r.server.FromDisk(p.Peer, want, func(m *wire.Message) error { return r.cfg.ReadArchive(want, m) })
-		} else {
-			r.server.Refuse(p.Peer, want)
-		}
+	case wire.WantOutline:
+		r.server.Refuse(p.Peer, want)
 	default:
 		r.server.Refuse(p.Peer, want)
 		r.net.Complain(p, fmt.Errorf("unknown kind of request %d", want.Kind))
 	}
+}
+
+func (r *Replica) onlyArchiveMayHave(want wire.Want) bool {
+	switch b := r.chain.Batch(want.ID); {
+	case want.Kind == wire.WantBatch && !b.OnDisk(), want.Kind == wire.WantBatchHeaders && !b.Known():
+		return r.archived() >= max(want.From, 1)
+	case want.Kind == wire.WantOutline:
+		return r.archived() > 0
+	}
+	return false
 }
 
 func (r *Replica) serveCommits(p *peer, want wire.Want) {

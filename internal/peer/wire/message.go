@@ -211,23 +211,21 @@ type Kind uint8
 
 // The kinds, with the fields of Want that each uses.
 const (
-	WantEntries         Kind = iota + 1 // the anchor's log from index From
-	WantCommits                         // commit certificates from height From up
-	WantRound                           // the proposal and best prevote quorum at height From
-	WantHeaders                         // Count blocks from height From down
-	WantBatchHeaders                    // Count batch headers from ID down
-	WantBatch                           // the batch ID, whose number is From; with Count, its body may come shorter, packed for so many anchored accounts
-	WantPiece                           // piece Count of the snapshot at height From, or with no From of the state after batch ID
-	WantReport                          // the sender's Report, with its certificates whole
-	WantSurvey                          // a Survey for the challenge ID
-	WantOrphan                          // the batch ID, for the fallback
-	WantOrphanHeaders                   // batch headers from ID down, for the fallback
-	WantOutline                         // the archive's Outline after height From
-	WantArchivedHeaders                 // WantBatchHeaders, from the archive
-	WantArchivedBatch                   // the batch ID, from the archive
+	WantEntries       Kind = iota + 1 // the anchor's log from index From
+	WantCommits                       // commit certificates from height From up
+	WantRound                         // the proposal and best prevote quorum at height From
+	WantHeaders                       // Count blocks from height From down
+	WantBatchHeaders                  // Count batch headers from ID down, whose number is From
+	WantBatch                         // the batch ID, whose number is From; with Count, its body may come shorter, packed for so many anchored accounts
+	WantPiece                         // piece Count of the snapshot at height From, or with no From of the state after batch ID
+	WantReport                        // the sender's Report, with its certificates whole
+	WantSurvey                        // a Survey for the challenge ID
+	WantOrphan                        // the batch ID, for the fallback
+	WantOrphanHeaders                 // batch headers from ID down, for the fallback
+	WantOutline                       // the archive's Outline after height From
 )
 
-// A Want asks a peer for something. The peer answers it or refuses it.
+// A Want asks a peer for something. The peer answers it, from its archive if need be, or refuses it.
 type Want struct {
 	Kind  Kind       `json:"kind"`
 	From  uint64     `json:"from,omitempty"`

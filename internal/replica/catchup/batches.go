@@ -353,7 +353,7 @@ func (m *Machine) PullBatchHeaders(q *peers.Request, from chain.BatchRef, downTo
 	if m.Chain.Head().Carrying {
 		sources.Need = peers.Timed
 	}
-	return pull(q, wire.Want{Kind: wire.WantBatchHeaders, ID: from.ID, Count: count}, sources)
+	return pull(q, wire.Want{Kind: wire.WantBatchHeaders, ID: from.ID, From: from.Seq, Count: count}, sources)
 }
 
 // OnBatchHeaders returns those of a peer's headers that lead down from the one that

@@ -53,6 +53,7 @@ func (t *Table) Ask(p *Peer, want wire.Want) {
 
 // TakeAsks ends a step, and returns the requests queued in it.
 func (t *Table) TakeAsks() []Ask {
+	t.pullErrands()
 	t.flight.recount(t.clock.Now())
 	asks := t.asks
 	t.asks = nil

@@ -252,3 +252,28 @@ func TestATrickleOfBytesIsSilence(t *testing.T) {
 		}
 	}
 }
+
+func TestAnErrandTakesOnlyAnAskedPeersAnswerAndEndsAfterItsTries(t *testing.T) {
+	n := New(1, 1, 1, 1)
+	var ends []*wire.Message
+	run := func() {
+		n.Run(&peers.Errand{
+			Want: batch(1), From: peers.Sources{Claims: anyone}, Tries: 2,
+			Answers: func(m *wire.Message) bool { return m.Batch != nil }, Done: func(_ chain.Key, m *wire.Message) { ends = append(ends, m) },
+		})
+	}
+	run()
+	asked, answer := n.Get(n.TakeAsks()[0].To), &wire.Message{Batch: &chain.Batch{}}
+	n.Deliver(n.Pick(func(p *peers.Peer) bool { return p != asked }), &wire.Message{Batch: &chain.Batch{}})
+	n.Deliver(asked, &wire.Message{})
+	n.Deliver(asked, answer)
+	run()
+	tries := 0
+	for range 5 {
+		tries += len(n.TakeAsks())
+		n.Wait(peers.RetryBulk)
+	}
+	if !slices.Equal(ends, []*wire.Message{answer, nil}) || tries != 2 {
+		t.Errorf("the errands ended with %v, the second after %d tries", ends, tries)
+	}
+}

@@ -90,7 +90,7 @@ type Sources struct {
 
 // isLong reports that an answer takes room in the window.
 func isLong(want wire.Want) bool {
-	return want.Kind == wire.WantBatch || want.Kind == wire.WantPiece || want.Kind == wire.WantOrphan || want.Kind == wire.WantArchivedBatch
+	return want.Kind == wire.WantBatch || want.Kind == wire.WantPiece || want.Kind == wire.WantOrphan
 }
 
 func (from Sources) timeout(want wire.Want) time.Duration {

@@ -57,6 +57,7 @@ type Table struct {
 	connected []*Peer
 	sets      []*chain.Set
 	breadth   breadth
+	errands   []*Errand
 	asks      []Ask
 	questions uint64
 	// widenedUntil is when the request that last went to many peers at once runs out.
