@@ -15,7 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/logqueue"
+	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/node/httpapi"
 	"harbor.example/kestrel/internal/payments/archive"
@@ -70,6 +72,12 @@ func runOn(ctx context.Context, h *home.Node, clock *clock, host Host) error {
 			clock.rewind()
 		case errors.Is(err, anchorcopy.ErrWaived):
 			log.Warn("starting afresh", "cause", anchorcopy.ErrWaived)
+		case disk.IsFull(err):
+			// Any program can take room between a measure and a write. Only a start knows what a failed write has left, and it waits for room.
+			log.Error("starting afresh, since the disk had no room for a write", "cause", err)
+			if wait.For(ctx, restAfterFull) != nil {
+				return nil
+			}
 		default:
 			return err
 		}

@@ -1,12 +1,16 @@
 package node
 
 import (
+	"context"
 	"io"
 	"log/slog"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
@@ -100,4 +104,56 @@ func TestAStartOnAFullDiskKeepsTheEmptyOrphansAfterAnOwedOne(t *testing.T) {
 	if books.HasBody(anchored[100].ID) {
 		t.Error("it made no room")
 	}
+}
+
+// A fillingDisk is the host of a node whose logs find no room for one write, once full is set.
+type fillingDisk struct {
+	alone
+	full    atomic.Bool
+	refused chan struct{}
+}
+
+func (d *fillingDisk) Wrap(cfg *replica.Config) { cfg.Data = fillingDir{cfg.Data, d} }
+
+type fillingDir struct {
+	disk.Dir
+	*fillingDisk
+}
+
+type fillingFile struct {
+	disk.File
+	*fillingDisk
+}
+
+func (d fillingDir) Open(name string) (disk.File, error) {
+	file, err := d.Dir.Open(name)
+	return fillingFile{file, d.fillingDisk}, err
+}
+
+func (f fillingFile) WriteAt(data []byte, at int64) (int, error) {
+	if f.full.CompareAndSwap(true, false) {
+		close(f.refused)
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(data, at)
+}
+
+func TestANodeWhoseRoomIsTakenGoesOnOnceThereIsRoom(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs a cluster")
+	}
+	t.Parallel()
+	c, room := newCluster(t, 1, 0), &fillingDisk{refused: make(chan struct{})}
+	c.startAnchor()
+	c.background(func(ctx context.Context) error { return RunIn(ctx, c.homes[0], room) })
+	await(c, 0, "/v1/status", voting)
+	receipt := c.pay(0, 0)
+	await(c, 0, receipt, final)
+	var before api.Status
+	await(c, 0, "/v1/status", func(s api.Status) bool { before = s; return true })
+	room.full.Store(true)
+	<-room.refused
+	await(c, 0, "/v1/status", func(s api.Status) bool { return voting(s) && s.Height > before.Height+10 })
+	await(c, 0, receipt, final)
+	await(c, 0, c.pay(0, 1), final)
 }

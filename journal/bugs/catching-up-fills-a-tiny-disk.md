@@ -16,6 +16,10 @@ In four runs of the tester's script no node exited. One caught up. Three had les
 
 **Tests.** `TestARunOfBatchesEndsWhereTheDiskIsFull` and `TestASnapshotWhoseRoomIsTakenMakesMore`.
 
-## Still open
+## If the second write fails too
 
-If the second write fails too, the node stops: `TestOpenADiskThatFillsWhileCatchingUpStopsTheNode`. To wait, the running replica would have to forget the deleted batches, as only a start does. That was not tried. By reading, one batch that is larger than all the free room also stops it.
+The node stopped then, as it did for any write that found no room. Reserving the snapshot's room before the download was considered, and not built: here the room exists only after a deletion that needs the whole snapshot, and the next write of any other file would stop the node all the same.
+
+A node now starts afresh inside its process after any such write. A start forgets the deleted batches, deletes what else it can, and waits for room. The cost is that of a restart, and the snapshot is fetched again.
+
+**Tests.** `TestANodeWhoseRoomIsTakenGoesOnOnceThereIsRoom` and `TestAStartGoesOnFromASnapshotThatFoundNoRoomAfterAllDeletions`.

@@ -5,9 +5,12 @@ import (
 	"syscall"
 )
 
+// IsFull reports that a write failed for lack of room.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
 // UnlessFull is for the write of a file that only saves time, and which a full disk must not make a reason to stop.
 func UnlessFull(err error) error {
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if IsFull(err) {
 		return nil
 	}
 	return err

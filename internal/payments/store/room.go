@@ -120,7 +120,7 @@ func (b *Store) saveOverSettled(d *Download, short Shortfall, save func() error)
 	if err := b.batches.dropAll(files[:count]); err != nil {
 		return err
 	}
-	if err := save(); !isFull(err) {
+	if err := save(); !disk.IsFull(err) {
 		return err
 	}
 	// Other writes have taken some of the room.
@@ -133,10 +133,8 @@ func (b *Store) saveOverSettled(d *Download, short Shortfall, save func() error)
 	return save()
 }
 
-func isFull(err error) bool { return err != nil && disk.UnlessFull(err) == nil }
-
 func noRoomIfFull(err error) error {
-	if isFull(err) {
+	if disk.IsFull(err) {
 		return fmt.Errorf("%w: %w", ErrNoRoom, err)
 	}
 	return err

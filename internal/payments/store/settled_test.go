@@ -10,7 +10,6 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/disk"
-	"harbor.example/kestrel/internal/lab/openbug"
 	"harbor.example/kestrel/internal/payments/ledger/ledgertest"
 )
 
@@ -110,19 +109,24 @@ func wantOwedKept(t *testing.T, b *Store, orphans []*made, changes int) {
 	}
 }
 
-// Any error but ErrNoRoom stops the node.
-func TestOpenADiskThatFillsWhileCatchingUpStopsTheNode(t *testing.T) {
+// A node starts afresh after an error that says that its disk is full.
+func TestAStartGoesOnFromASnapshotThatFoundNoRoomAfterAllDeletions(t *testing.T) {
 	w, dir := newWorld(t, 40, 1), disk.NewMemory()
-	b, _, anchored, spared := orphansWithOneOwed(t, w, dir)
+	b, orphans, anchored, spared := orphansWithOneOwed(t, w, dir)
+	peer := w.snapshotted(t, disk.NewMemory(), anchored)
 	dir.SetHook(func(op disk.Op, name string) error {
 		if op == disk.Write && strings.HasPrefix(name, "snapshot-") {
 			return syscall.ENOSPC
 		}
 		return nil
 	})
-	err := b.Restore(fetch(t, b, w.snapshotted(t, disk.NewMemory(), anchored), anchored.block()), Shortfall{1, math.MaxUint64, spared})
-	if errors.Is(err, ErrNoRoom) {
-		err = nil
+	if err := b.Restore(fetch(t, b, peer, anchored.block()), Shortfall{1, math.MaxUint64, spared}); !disk.IsFull(err) || errors.Is(err, ErrNoRoom) {
+		t.Fatalf("with batches deleted and no snapshot saved, it said %v", err)
 	}
-	openbug.Expect(t, err)
+	dir = dir.Crash(rand.New(rand.NewPCG(1, 0)))
+	b = w.open(t, dir)
+	wantOwedKept(t, b, orphans, 0)
+	if err := b.Restore(fetch(t, b, peer, anchored.block()), Shortfall{}); err != nil || w.open(t, dir).Base() != anchored.block() {
+		t.Errorf("with room it did not save the snapshot: %v", err)
+	}
 }
