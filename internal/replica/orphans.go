@@ -35,7 +35,7 @@ type orphans struct {
 func (r *Replica) openReset() {
 	r.orphans.Machine = reset.New(reset.Config{
 		Self: r.self, MaxBatch: r.cfg.Genesis.MaxBatch, IdlePace: pace.Idle(r.cfg.Genesis.BlockInterval),
-		Anchor: r.anchor, Batches: knownBatches{r.chain}, Draw: r.table.Draw, Latest: r.latestTime,
+		Anchor: r.anchor, Batches: knownBatches{r.chain}, Peers: r.table, Latest: r.latestTime,
 	}, r.fork, r.now)
 	r.orphans.worker = fallback.New(fallback.Config{
 		MaxBatch: r.cfg.Genesis.MaxBatch, Jobs: r.jobs, Pool: r.cfg.Pool, Read: r.cfg.Store.Batch, Fed: r.orphans.Fed,

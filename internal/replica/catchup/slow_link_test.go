@@ -106,7 +106,7 @@ func fetchOrphans(j joiner) error {
 		for liar := range dripping {
 			r.Peers.Arriving(liar, j.drip*125*int(tick.Milliseconds()))
 		}
-		for _, ask := range link.carry(r.Peers, j.megabits * 125 * int(tick.Milliseconds())) {
+		for _, ask := range link.carry(r.Peers, j.megabits*125*int(tick.Milliseconds())) {
 			if b := r.state.Batch(ask.Want.ID); b.Stage == chainstate.Missing {
 				r.Peers.Get(ask.To).Answered(peers.QuestionOf(ask.Want))
 				r.state.BeginCheck(ask.Want.ID)

@@ -56,7 +56,7 @@ func getsSnapshot(j joiner, limit time.Duration) bool {
 				link.send(ask, pieceBytes)
 			}
 		}
-		for _, ask := range link.carry(r.Peers, j.megabits * 125 * int(tick.Milliseconds())) {
+		for _, ask := range link.carry(r.Peers, j.megabits*125*int(tick.Milliseconds())) {
 			piece := &store.SnapshotPiece{Height: 95, Index: ask.Want.Count}
 			if snapshot := r.OnPiece(r.net.Get(ask.To), piece); snapshot != nil {
 				r.PieceChecked(snapshot, piece.Index, snapshot.Accept(piece) == nil)

@@ -77,12 +77,15 @@ type Sources struct {
 	Claims func(*Peer) bool
 	// Might, if set, matches those to try when only failed peers claim it, and on every third try. Statuses can understate.
 	Might func(*Peer) bool
+	// Draw, if set, takes the place of the table's own draws, for a caller that weighs other stake. It returns
+	// whom to ask at once, among those that willing matches.
+	Draw func(willing func(*Peer) bool) []*Peer
 	// Patience is how long to wait after some peer first has it.
 	Patience time.Duration
 	// Bytes is about the size of an answer that may take long to arrive, and Need how much waits for it.
 	Bytes int
 	Need  Need
-	// Retry, if set, is all the time that one peer gets, since a vote waits.
+	// Retry, if set, is all the time that one peer gets, since a vote or a payment waits.
 	Retry time.Duration
 	// Copies is how many are then asked at once after a failed try.
 	Copies int
@@ -146,10 +149,16 @@ func (t *Table) try(q *Request, from Sources) bool {
 		q.last.passedOverUntil = q.next.Add(passOver)
 	}
 	var p *Peer
-	if hurry {
+	var beside []*Peer
+	switch {
+	case hurry:
 		p, q.hurried = t.Pick(newClaim), true
-	} else {
+	case from.Draw == nil:
 		p = t.choose(q, from)
+	default:
+		if drawn := from.Draw(t.willing(q, from, t.Serves)); len(drawn) > 0 {
+			p, beside = drawn[0], drawn[1:]
+		}
 	}
 	q.last, q.guessed, q.sources = nil, false, nil
 	switch {
@@ -160,8 +169,10 @@ func (t *Table) try(q *Request, from Sources) bool {
 		q.armed, q.next = true, now.Add(from.Patience)
 	default:
 		q.last, q.guessed, q.began, q.askedAt, q.next = p, !from.Claims(p), cmp.Or(q.began, now), now, now.Add(timeout)
-		q.sources = []*Peer{p}
-		t.Ask(p, q.want)
+		q.sources = append([]*Peer{p}, beside...)
+		for _, source := range q.sources {
+			t.Ask(source, q.want)
+		}
 		// A prompt refusal has cost no time, so it is no reason to ask many or to give up.
 		if !refused || now.Sub(q.triedAt) >= timeout/3 {
 			q.tries, q.triedAt = q.tries+1, now
@@ -172,11 +183,13 @@ func (t *Table) try(q *Request, from Sources) bool {
 	return q.last != nil
 }
 
-// choose returns the next source, or nil if there is none or the window is full. One that has refused rests for a timeout.
+// willing leaves out the peers that have refused a request within one timeout.
+func (t *Table) willing(q *Request, from Sources, match func(*Peer) bool) func(*Peer) bool {
+	return func(p *Peer) bool { return match(p) && t.clock.Reached(p.refusedAt(q.want).Add(from.timeout(q.want))) }
+}
+
+// choose returns the next source, or nil if there is none or the window is full.
 func (t *Table) choose(q *Request, from Sources) (p *Peer) {
-	willing := func(match func(*Peer) bool) func(*Peer) bool {
-		return func(p *Peer) bool { return match(p) && t.clock.Reached(p.refusedAt(q.want).Add(from.timeout(q.want))) }
-	}
 	// Anyone can be a guest and claim anything, so all guests together get one turn in four.
 	guestsTurn := q.tries%4 == 3
 	switch {
@@ -190,13 +203,13 @@ func (t *Table) choose(q *Request, from Sources) (p *Peer) {
 		return p
 	case from.Might != nil && q.tries%3 == 2:
 	case isLong(q.want) && !guestsTurn:
-		p = t.leastOwing(willing(from.Claims))
+		p = t.leastOwing(t.willing(q, from, from.Claims))
 	default:
-		p = t.pick(willing(from.Claims), guestsTurn)
+		p = t.pick(t.willing(q, from, from.Claims), guestsTurn)
 	}
 	// A guess can't be held against a peer, so failed claimers keep every other try, or liars that claim nothing would get them all.
 	if from.Might != nil && (p == nil || (t.PassedOver(p) && !q.guessedLast())) {
-		p = t.pick(willing(from.Might), guestsTurn)
+		p = t.pick(t.willing(q, from, from.Might), guestsTurn)
 	}
 	return p
 }

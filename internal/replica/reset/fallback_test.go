@@ -30,6 +30,7 @@ func (r *rig) sendHeaders(from byte, headers []chain.BatchHeader) {
 }
 
 func (r *rig) sendBatch(from chain.Key, header chain.BatchHeader, err error) (taken bool) {
+	r.cfg.Peers.Up(from, false)
 	if taken = r.OnBatch(from, header.ID()); taken {
 		r.BatchChecked(from, &chain.Batch{Header: header, Body: []byte{1}}, err)
 	}
@@ -111,21 +112,29 @@ func TestPartedBatchesAreTakenOnlyByHashFromThoseAsked(t *testing.T) {
 	}
 }
 
-func TestAHolderThatIsStillSendingIsNotAskedAgain(t *testing.T) {
+func TestAHolderThatIsStillSendingIsNotAskedAgainOnceNoPaymentIsHeldBack(t *testing.T) {
 	r := newRig(t)
-	headers, offer := r.part(2, false)
-	r.report(1, offer)
-	r.sendHeaders(1, headers)
-	r.sendBatch(key(1), headers[0], nil)
-	r.asks = nil
-	for waited := retryBatch / 2; waited <= 2*holdBack; waited += retryBatch / 2 {
-		r.wait(retryBatch / 2)
-		if r.report(1, offer); len(r.asks) > 0 && waited < holdBack {
-			t.Fatalf("it asked again after %s", waited)
+	r.in.Head.Carrying = false
+	r.commit(chain.BatchRef{ID: chain.Hash{9}, Seq: r.base.Tip.Seq + 1})
+	header := chain.BatchHeader{Parent: r.base.Tip.ID, Seq: r.base.Tip.Seq + 1, Count: 20_000}
+	_, cert := r.run(1, 1)
+	cert.Header.Tip = header.Ref()
+	r.learn([]chain.BatchHeader{header}, false)
+	r.Keep(cert)
+	asksIn := func(d time.Duration, bytes int) int {
+		for range d / lookEvery {
+			r.report(1, wire.Report{Serves: wire.Span{From: header.Seq, To: header.Seq}})
+			r.cfg.Peers.Arriving(key(1), bytes)
+			r.wait(lookEvery)
 		}
+		return len(r.asked(wire.WantOrphan))
 	}
-	if len(r.asked(wire.WantOrphan)) == 0 {
-		t.Error("it never asked again")
+	if asks := asksIn(holdBack, 16<<10); asks < 3 {
+		t.Errorf("a source that drips was given %d tries in the whole hold", asks)
+	}
+	asksIn(3*holdBack, 16<<10)
+	if sending, silent := asksIn(holdBack, 16<<10), asksIn(holdBack, 0); sending > 0 || silent == 0 {
+		t.Errorf("it asked again %d times while the holder sent, and %d once it was silent", sending, silent)
 	}
 }
 

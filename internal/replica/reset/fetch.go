@@ -7,6 +7,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/peer/wire"
+	table "harbor.example/kestrel/internal/replica/peers"
 )
 
 const (
@@ -15,7 +16,7 @@ const (
 	fetchWindow = 32
 	firstWindow = 2
 	maxHeaders  = 1024
-	// A request is passed to another peer after retryBatch, and longer for the payments ahead of it.
+	// While other payments are held back, a source gets only retryBatch, and longer for the payments ahead of it.
 	retryBatch      = time.Second
 	retryPerPayment = 10 * time.Microsecond
 	lookEvery       = 100 * time.Millisecond
@@ -53,13 +54,13 @@ type fetching struct {
 
 // A request is the pull of one parted batch.
 type request struct {
+	table.Request
 	// servedAt is when a peer was first seen to serve it.
-	servedAt, retryAt chain.Time
-	// asked are the peers that may still answer, of which waitingOn was the last.
-	asked     []*peer
+	servedAt chain.Time
+	// waitingOn was asked last.
 	waitingOn *peer
 	// checking counts the answers that the caller has yet to judge.
-	checking, tries int
+	checking int
 	// doubted are those that were asked among many.
 	doubted []*peer
 }
@@ -211,40 +212,50 @@ func (m *Machine) chooseServers(from []*peer, tries int) []*peer {
 func (m *Machine) fetchBatch(b *parted, from []*peer, paymentsAhead int) {
 	f, now := &m.fallback, m.in.Now
 	if f.place == 0 {
-		f.place = m.cfg.Draw()
+		f.place = m.cfg.Peers.Draw()
 	}
 	if b.servedAt == 0 {
 		b.servedAt = now
 	}
 	myTurn := f.place%uint64(m.in.Peers+1) <= uint64(fanOut*len(from))
-	if now < b.retryAt || (!myTurn && now.Sub(b.servedAt) < fanOutWait) {
+	if !myTurn && now.Sub(b.servedAt) < fanOutWait {
 		return
+	}
+	retry := retryBatch + time.Duration(paymentsAhead+int(b.header.Count))*retryPerPayment
+	sources := table.Sources{Claims: m.cfg.Peers.Serves, Bytes: int(b.header.Count) * chain.EntrySize, Draw: func(willing func(*table.Peer) bool) []*table.Peer {
+		return m.drawSources(b, slices.DeleteFunc(from, func(p *peer) bool { return !willing(m.cfg.Peers.Get(p.key)) }), retry)
+	}}
+	if f.hold.lasts() {
+		sources.Retry = retry // a liar that drips would otherwise use up the hold
+	}
+	m.cfg.Peers.Pull(&b.Request, wire.Want{Kind: wire.WantOrphan, ID: b.header.ID()}, sources)
+}
+
+// drawSources returns whom to ask for a batch next. The table's own draws would take the old sets' holders for guests.
+func (m *Machine) drawSources(b *parted, from []*peer, retry time.Duration) (drawn []*table.Peer) {
+	f, now := &m.fallback, m.in.Now
+	if len(from) == 0 {
+		return nil
 	}
 	if b.waitingOn != nil {
 		b.waitingOn.failures++
 	}
 	// A wrong body is tried again at once, so only tries that took their time count.
-	tries := min(b.tries, int(now.Sub(b.servedAt)/retryBatch))
+	tries := min(b.Tries(), int(now.Sub(b.servedAt)/retryBatch))
 	if now < f.widenedUntil {
 		tries = 0 // many copies of one batch are enough
 	}
 	chosen := m.chooseServers(from, tries)
-	b.waitingOn, b.tries = chosen[0], b.tries+1
-	b.retryAt = now.Add(retryBatch + time.Duration(paymentsAhead+int(b.header.Count))*retryPerPayment)
-	if len(chosen) > 1 {
-		f.widenedUntil = b.retryAt
+	if b.waitingOn = chosen[0]; len(chosen) > 1 {
+		f.widenedUntil = now.Add(retry)
 	}
 	for _, p := range chosen {
-		if !slices.Contains(b.asked, p) {
-			b.asked = append(b.asked, p)
-		} else if p.sentSeq < b.header.Seq && now.Sub(p.sentAt) < holdBack {
-			continue // it is still sending those before, and a second copy would only slow its link
-		}
 		if len(chosen) > 1 && !slices.Contains(b.doubted, p) {
 			b.doubted, p.failures = append(b.doubted, p), p.failures+doubt
 		}
-		m.ask(p, wire.Want{Kind: wire.WantOrphan, ID: b.header.ID()})
+		drawn = append(drawn, m.cfg.Peers.Get(p.key))
 	}
+	return drawn
 }
 
 // OnHeaders takes batch headers, newest first. Only those that a certificate's hashes lead to are kept.
@@ -279,17 +290,12 @@ func (m *Machine) OnHeaders(from chain.Key, headers []chain.BatchHeader) {
 // OnBatch reports whether a peer was asked for this batch. If so, the caller verifies it and calls
 // BatchChecked, unless another body of that batch is found not to be wrong first.
 func (m *Machine) OnBatch(from chain.Key, id chain.Hash) bool {
-	b := m.fallback.known[id]
-	if b == nil || b.stage != lacked {
+	b, p := m.fallback.known[id], m.cfg.Peers.Get(from)
+	if b == nil || b.stage != lacked || !p.Answered(table.Question{Kind: wire.WantOrphan, Batch: id}) {
 		return false
 	}
-	// A peer has one chance to answer, so nobody can crowd out the real answer.
-	i := slices.Index(b.asked, m.peers.byKey[from])
-	if i < 0 {
-		return false
-	}
-	b.asked[i].sentSeq, b.asked[i].sentAt = b.header.Seq, m.in.Now
-	b.asked, b.checking = slices.Delete(b.asked, i, i+1), b.checking+1
+	m.cfg.Peers.Land(&b.Request)
+	b.checking++
 	return true
 }
 
@@ -303,7 +309,7 @@ func (m *Machine) BatchChecked(from chain.Key, batch *chain.Batch, err error) {
 	switch {
 	case errors.Is(err, chain.ErrWrongBody):
 		if p == b.waitingOn {
-			b.retryAt = 0
+			b.Spoiled(m.in.Now)
 		}
 		return
 	case err == nil:

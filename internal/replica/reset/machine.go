@@ -16,6 +16,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/peer/wire"
+	table "harbor.example/kestrel/internal/replica/peers"
 )
 
 const never = chain.Time(math.MaxInt64)
@@ -62,8 +63,8 @@ type Config struct {
 	IdlePace time.Duration
 	Anchor   Anchor
 	Batches  Batches
-	// Draw returns a random number.
-	Draw func() uint64
+	// Peers fetches batches, and draws random numbers.
+	Peers *table.Table
 	// Latest returns the latest time at which the node has saved a block, though its clock may have fallen back since.
 	Latest func() chain.Time
 }

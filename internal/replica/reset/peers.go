@@ -33,9 +33,6 @@ type peer struct {
 	owes, holds bool
 	// latest is how far it says that its clock has been.
 	latest chain.Time
-	// sentSeq is the last parted batch that it has sent, at sentAt.
-	sentSeq uint64
-	sentAt  chain.Time
 	// demand is the target that it claims to insist on, or nil.
 	demand *chain.Certificate
 	// offers are the lowest commit that it reports of each fork, which it may be alone in holding.
@@ -130,7 +127,7 @@ func (m *Machine) choose(candidates []*peer) (chosen *peer) {
 			shares[i] = guestShare / guests
 		}
 		weight := math.Ldexp(shares[i], -4*min(p.failures, 16))
-		if total += weight; math.Ldexp(float64(m.cfg.Draw()>>11), -53) < weight/total {
+		if total += weight; math.Ldexp(float64(m.cfg.Peers.Draw()>>11), -53) < weight/total {
 			chosen = p
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/peer/wire"
+	"harbor.example/kestrel/internal/replica/alarm"
+	table "harbor.example/kestrel/internal/replica/peers"
 )
 
 const (
@@ -32,6 +34,7 @@ type rig struct {
 	*Machine
 	t       *testing.T
 	in      Input
+	clock   alarm.Alarm
 	base    chain.Header
 	latest  chain.Time
 	batches map[chain.Hash]Batch
@@ -45,9 +48,8 @@ func newRig(t *testing.T) *rig {
 	first := chain.BatchHeader{Seq: 7}
 	r.batches[first.ID()] = Batch{Header: first, Stored: true, Published: true}
 	r.base = chain.Header{Height: 10, Cursor: oldCursor, SetCursor: oldCursor, Tip: first.Ref()}
-	draws := uint64(0)
-	draw := func() uint64 { draws += 0x9e3779b97f4a7c15; return draws }
-	r.Machine = New(Config{Self: key(11), MaxBatch: maxBatch, IdlePace: time.Second, Anchor: r, Batches: r, Draw: draw, Latest: func() chain.Time { return r.latest }}, 1, dawn)
+	r.clock.Set(dawn)
+	r.Machine = New(Config{Self: key(11), MaxBatch: maxBatch, IdlePace: time.Second, Anchor: r, Batches: r, Peers: table.New(key(11), &r.clock, 1), Latest: func() chain.Time { return r.latest }}, 1, dawn)
 	r.in = Input{Now: dawn, Published: true, Level: true, Peers: 4}
 	r.in.Head, _ = r.ForkBlock(1)
 	r.Committed(r.in.Head, dawn)
@@ -115,7 +117,14 @@ func (r *rig) learn(headers []chain.BatchHeader, stored bool) {
 }
 
 func (r *rig) step() Output {
+	r.clock.Set(r.in.Now)
+	for _, p := range r.peers.list {
+		r.cfg.Peers.Up(p.key, false)
+	}
 	out := r.Step(r.in)
+	for _, ask := range r.cfg.Peers.TakeAsks() {
+		r.asks = append(r.asks, Ask(ask))
+	}
 	r.asks, r.feed = append(r.asks, out.Asks...), append(r.feed, out.Feed...)
 	if len(out.Reserve) > 0 {
 		r.reserves = append(r.reserves, out.Reserve...)

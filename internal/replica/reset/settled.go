@@ -94,11 +94,11 @@ func (m *Machine) markGaps(servers []*peer) {
 func (m *Machine) askedInVain(servers []*peer) map[*parted]int {
 	vain, stalled := map[*parted]int{}, map[*peer]bool{}
 	for _, b := range m.fallback.queue {
-		stalled[b.waitingOn] = stalled[b.waitingOn] || b.tries > 1
+		stalled[b.waitingOn] = stalled[b.waitingOn] || b.Tries() > 1
 	}
 	for _, b := range m.fallback.queue {
 		offers := func(p *peer) bool { return p.gives(b) && !stalled[p] }
-		if b.tries > 0 || (b.stage == lacked && b.deleted && !slices.ContainsFunc(servers, offers)) {
+		if b.Tries() > 0 || (b.stage == lacked && b.deleted && !slices.ContainsFunc(servers, offers)) {
 			vain[b] = 1
 		}
 	}
