@@ -61,6 +61,8 @@ type batchFetch struct {
 	path    []chain.BatchRef
 	lacks   chain.BatchRef
 	headers peers.Request
+	// traced is the last tip whose own header was known. A later tip most likely lacks only the headers above it.
+	traced uint64
 	// skipped is the last batch of the snapshot that the path starts from, or 0.
 	skipped uint64
 	// window has the bodies being fetched. It outlasts a search for a new tip's headers.
@@ -208,8 +210,12 @@ func (m *Machine) fetchToward(f *batchFetch, tip chain.BatchRef, goal Goal, work
 		m.trace(f, tip)
 	}
 	if !f.lacks.ID.IsZero() {
+		downTo := max(m.Chain.Published().Tip.Seq, f.skipped)
+		if f.traced < f.lacks.Seq {
+			downTo = max(downTo, f.traced)
+		}
 		// A round can't wait for one liar after another to fail to send the header of its batch.
-		if m.PullBatchHeaders(&f.headers, f.lacks, max(m.Chain.Published().Tip.Seq, f.skipped)) && goal.Backers != nil && goal.Backers(f.lacks) != nil {
+		if m.PullBatchHeaders(&f.headers, f.lacks, downTo) && goal.Backers != nil && goal.Backers(f.lacks) != nil {
 			want := wire.Want{Kind: wire.WantBatchHeaders, ID: f.lacks.ID, Count: 1}
 			m.Peers.AskAnHonestOne(&f.headers, goal.Set, want, holdersOf(f.lacks.Seq).Claims)
 		}
@@ -300,6 +306,9 @@ func (f *batchFetch) place(ref chain.BatchRef) (int, bool) {
 // trace follows headers from tip down to a stored batch, or to an unknown one.
 func (m *Machine) trace(f *batchFetch, tip chain.BatchRef) {
 	f.tip, f.path, f.lacks = tip, f.path[:0], chain.BatchRef{}
+	if m.Chain.Batch(tip.ID).Known() {
+		f.traced = tip.Seq
+	}
 	for ref := tip; !m.startsFrom(f, ref); {
 		b := m.Chain.Batch(ref.ID)
 		if !b.Known() {

@@ -98,7 +98,7 @@ func TestBodiesStayWantedWhileANewTipIsTraced(t *testing.T) {
 	r.step(0, wire.WantBatch)
 	r.state.Keep(chainstate.Block{Header: r.Blocks[11]})
 	r.state.JumpTo(r.Blocks[11])
-	if asks := r.step(0, wire.WantBatchHeaders); len(asks) != 1 || !r.Needs(r.Blocks[1].Tip) {
+	if asks := r.step(0, wire.WantBatchHeaders); len(asks) != 1 || asks[0].Want.Count != 1 || !r.Needs(r.Blocks[1].Tip) {
 		t.Errorf("it asked %v, and needs the first batch: %t", asks, r.Needs(r.Blocks[1].Tip))
 	}
 	sent := []chain.BatchHeader{r.Batches[11], r.Batches[10], r.Batches[5]}

@@ -9,6 +9,8 @@ import (
 const (
 	// A source earns a millisecond of silence with each slowestBytesPerMs, and can save up RetryBulk. So a trickle is silence.
 	slowestBytesPerMs = 12
+	// On a full, slow link TCP stalls one source for seconds. So while others' bytes come, silence also takes silentBytes of those.
+	silentBytes = 512 << 10
 	// usualBytesPerMs is under 4 Mbit/s, which a carry of middling batches needs.
 	usualBytesPerMs = 450
 	// mostOvertime, with a timeout, is a little more than the largest batch takes at the carry's pace. It leaves the carry four more tries.
@@ -39,6 +41,9 @@ type gauge struct {
 	// best is the most bytes that have come within one RetryBulk. It fades while fewer do. bytes have come since since.
 	best, bytes int
 	since       chain.Time
+	// total counts all the bytes, and idleAt is when all sources will have fallen silent.
+	total  int64
+	idleAt chain.Time
 	// slowness is how many times the usual time a source may have. It doubles when one runs out of time while it sends.
 	// A dripping liar looks just the same, but gains nothing from it once best has shown the link to be fast.
 	slowness time.Duration
@@ -55,7 +60,8 @@ func (t *Table) Arriving(from chain.Key, bytes int) {
 	if now.Sub(g.since) >= RetryBulk {
 		g.since, g.bytes, g.best = now, 0, g.best*7/8
 	}
-	g.bytes += bytes
+	g.bytes, g.total, g.idleAt = g.bytes+bytes, g.total+int64(bytes), max(g.idleAt, p.silentAt)
+	p.sentAtTotal = g.total
 	g.best = max(g.best, g.bytes)
 }
 
@@ -74,15 +80,17 @@ func (t *Table) Patience(bytes int) time.Duration {
 // would only slow it more. That ends when its sources fall silent, or when the answer should have come.
 func (t *Table) waitsOn(q *Request, from Sources) bool {
 	var silentAt chain.Time
-	owed := false
+	owed, g := false, &t.gauge
 	for _, p := range q.sources {
 		if t.Serves(p) && p.Owes(QuestionOf(q.want)) {
 			owed, silentAt = true, max(silentAt, p.silentAt)
+			if g.total-max(p.sentAtTotal, q.askedAtTotal) < silentBytes {
+				silentAt = g.idleAt
+			}
 		}
 	}
-	sharing, g := q.bytes, &t.gauge
 	if isLong(q.want) {
-		sharing = max(sharing, t.flight.bytes)
+		q.sharing = max(q.sharing, t.flight.bytes)
 	}
 	switch {
 	case !owed:
@@ -90,10 +98,10 @@ func (t *Table) waitsOn(q *Request, from Sources) bool {
 	case t.clock.Reached(silentAt):
 		return from.Need == Ahead && t.flight.overtaken < q.askedAt
 	case from.Need == Ahead:
-		return !t.clock.Reached(q.askedAt.Add(g.linkNeeds(sharing)))
+		return !t.clock.Reached(q.askedAt.Add(g.linkNeeds(q.sharing)))
 	case from.Retry > 0 || q.bytes == 0:
 		return false
-	case t.clock.Reached(q.askedAt.Add(t.Patience(sharing))):
+	case t.clock.Reached(q.askedAt.Add(t.Patience(q.sharing))):
 		g.slowness = min(2*g.slowness, mostSlowness)
 		return false
 	}

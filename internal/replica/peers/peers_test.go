@@ -277,3 +277,17 @@ func TestAnErrandTakesOnlyAnAskedPeersAnswerAndEndsAfterItsTries(t *testing.T) {
 		t.Errorf("the errands ended with %v, the second after %d tries", ends, tries)
 	}
 }
+
+func TestAStalledSourceIsSilentOnlyOnceOthersHaveSentEnough(t *testing.T) {
+	for othersSend, want := range map[int]time.Duration{1 << 20: peers.RetryBulk, 16 << 10: 3200 * time.Millisecond} {
+		n := New(1, 1, 1)
+		var q peers.Request
+		from, began := peers.Sources{Claims: func(p *peers.Peer) bool { return p.Key == Key(1) }, Bytes: 20 << 20}, n.Clock.Now()
+		for n.Pull(&q, batch(0), from); !n.Pull(&q, batch(0), from); n.Wait(100 * time.Millisecond) {
+			n.Arriving(Key(2), othersSend)
+		}
+		if got := n.Clock.Now().Sub(began); got != want {
+			t.Errorf("beside %d bytes each 100 ms it had %s, want %s", othersSend, got, want)
+		}
+	}
+}

@@ -38,6 +38,10 @@ type Request struct {
 	failed           bool
 	// sources are last and those asked beside it.
 	sources []*Peer
+	// askedAtTotal is the gauge's total at askedAt.
+	askedAtTotal int64
+	// sharing is the most bytes that have been on their way with it, in the present try.
+	sharing int
 	// overtime is what its sources have had past their timeouts, while it was Timed. inOvertime says that it has been running since next.
 	overtime   time.Duration
 	inOvertime bool
@@ -169,7 +173,7 @@ func (t *Table) try(q *Request, from Sources) bool {
 		q.armed, q.next = true, now.Add(from.Patience)
 	default:
 		q.last, q.guessed, q.began, q.askedAt, q.next = p, !from.Claims(p), cmp.Or(q.began, now), now, now.Add(timeout)
-		q.sources = append([]*Peer{p}, beside...)
+		q.sources, q.askedAtTotal, q.sharing = append([]*Peer{p}, beside...), t.gauge.total, q.bytes
 		for _, source := range q.sources {
 			t.Ask(source, q.want)
 		}

@@ -46,6 +46,8 @@ type Peer struct {
 	asked map[Question]asked
 	// silentAt is when the bytes that it has sent stop counting as a sign of more.
 	silentAt chain.Time
+	// sentAtTotal is the gauge's total after its last bytes.
+	sentAtTotal int64
 }
 
 // A Table holds the linked peers, and the validators that once were.
