@@ -1,1 +1,51 @@
 # One way to transfer
+
+## The problem
+
+The catch-up, the table of peers, the fallback, the pull of runs and the archive each had their own timeouts. All saw only whole messages, and a peer that lacked a thing said nothing. So a slow source, an absent thing and a lost message looked alike, and the one answer to all three, another copy, choked slow links. Two tests that were expected to fail [showed it](bugs/slow-absent-and-lost-looked-alike.md), and so did joiners on 6 Mbit/s that went over 10 s without a block.
+
+## What was chosen
+
+A peer refuses what it will not send, and a link reports frames as they arrive. `peers.Table.Pull` holds the one window and the one rule for patience. [The manual](../docs/protocol.md#one-way-to-transfer) states both.
+
+A liar can send bytes as well as an honest source can, so no rule about one source's bytes tells them apart. Two things bound it. The link's own best rate shows when the link can't be at fault. And where a deadline runs, all the sources of one request share a fixed overtime, after which the skipped tries are made up at once.
+
+## In the model
+
+The real download over a modelled link, in `internal/replica/catchup`, with 200 orphans.
+
+| Slowest link tried that keeps up with a carry, Mbit/s | The pace needs | Before | Now |
+|---|---|---|---|
+| Batches of 3,000 from 3, 10 and 99 holders | 4 | 5, 5, 6 | 5, 4, 4 |
+| The same from 10 that are no quorum | 4 | 20 | 4 |
+| Batches of 40,000 from 10, and from 10 that are no quorum | 52 | 60, 120 | 53, 53 |
+| Batches of 130,000, the same | 52 | 160, 300 | 53, 53 |
+
+| Carries that end, of 20 | Before | Now |
+|---|---|---|
+| 7 or 10 of 21 holders are silent, at 8 Mbit/s | 17, 11 | SILENT8 |
+| The same at 15 Mbit/s | 20, 18 | SILENT15 |
+| They drip junk, with batches of 130,000 at 1 Gbit/s | 20, 20 | DRIP |
+
+800 batches over 1 Gbit/s take 3.47 s, as before. With a fifth of the sources silent it is 4.13 s against 4.12.
+
+## On real processes
+
+REAL
+
+## What lost, and wrong guesses
+
+- **Patience by the clock alone.** With 10 of 21 holders dripping, 4 of 20 carries of large batches ended. Each liar took 3.6 s, and a batch buys back 3.25.
+- **Halving the link's best rate at each failed source:** 12 of 20. A few liars in a row taught the node that its link was slow. Letting the rate fade with time gave 16, and making up the skipped tries 20.
+- **Counting only the streams that carry answers.** An answer waits behind its sender's other frames, so an honest source looked silent.
+- **Blaming copies for the late blocks.** With the new rule alone the longest waits were 12.2 and 4.2 s. Of 41 MB that a joiner received, 27 were offers: each of its turns in the carry was sent all the waiting payments, ahead of the orphans. A proposer that is still fetching orphans now gets none.
+- **Trusting the model at 1 Mbit/s.** It passed, and real nodes got no snapshot in 240 s. TCP stalls one source of a full link for seconds, so silence now also takes so many bytes from others. And each new tip fetched all the headers below it again, which took a third of the link.
+
+## Costs, and what was left
+
+- On a link that has shown no fast rate, a dripping liar keeps a request for up to 3.6 s where it had 1.2, and each further one doubles that, up to 29 s. That does not apply to a vote's batch, to the fallback while payments are held back, or beyond the overtime to a carry.
+- A request can't be cancelled, so a copy that was asked for still arrives.
+- The fallback keeps its own draw of sources, since it weighs old sets' stake and never forgives a failure. Its pulls of headers and reports keep their timers.
+- `spread/pulls.go` was not moved. It asks for many runs in one message, within a fraction of a round, and can afford no patience.
+- `archive/take.go` was not moved. Its limits are for a whole stretch from any source, HTTP included. Its source among the peers, `node/linked.go`, now asks through the table.
+- It was meant to delete more than it added, and did not: LINES

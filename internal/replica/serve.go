@@ -17,7 +17,8 @@ func (r *Replica) serve(p *peer, want wire.Want) {
 		return
 	}
 	answer := func(m wire.Message) {
-		if m.Status = r.wireStatus(); !m.Answers() {
+		m.Status = r.wireStatus()
+		if !m.Answers() {
 			m.Refused = &want
 		}
 		r.server.Answer(p.Peer, &m)

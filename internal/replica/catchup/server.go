@@ -136,7 +136,8 @@ func (s *Server) FromDisk(p *peers.Peer, want wire.Want, read func(*wire.Message
 				s.Answer(p, m)
 				return
 			}
-			if s.Refuse(p, want); !errors.Is(err, store.ErrNotFound) {
+			s.Refuse(p, want)
+			if !errors.Is(err, store.ErrNotFound) {
 				s.cfg.Log.Warn("could not read what a peer asked for", "peer", p.Key, "cause", err)
 			}
 		}

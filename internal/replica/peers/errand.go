@@ -32,7 +32,8 @@ func (t *Table) pullErrands() {
 	t.errands = slices.DeleteFunc(t.errands, func(e *Errand) bool {
 		q, from := &e.request, e.From
 		from.Claims = func(p *Peer) bool { return e.From.Claims(p) && q.tries < e.Tries }
-		if t.Pull(q, e.Want, from); q.last == nil {
+		t.Pull(q, e.Want, from)
+		if q.last == nil {
 			e.Done(chain.Key{}, nil)
 		}
 		return q.last == nil

@@ -246,7 +246,8 @@ func (m *Machine) drawSources(b *parted, from []*peer, retry time.Duration) (dra
 		tries = 0 // many copies of one batch are enough
 	}
 	chosen := m.chooseServers(from, tries)
-	if b.waitingOn = chosen[0]; len(chosen) > 1 {
+	b.waitingOn = chosen[0]
+	if len(chosen) > 1 {
 		f.widenedUntil = now.Add(retry)
 	}
 	for _, p := range chosen {
