@@ -23,20 +23,26 @@ The real download over a modelled link, in `internal/replica/catchup`, with 200 
 
 | Carries that end, of 20 | Before | Now |
 |---|---|---|
-| 7 or 10 of 21 holders are silent, at 8 Mbit/s | 17, 11 | SILENT8 |
-| The same at 15 Mbit/s | 20, 18 | SILENT15 |
-| They drip junk, with batches of 130,000 at 1 Gbit/s | 20, 20 | DRIP |
+| 7 or 10 of 21 holders are silent, at 8 Mbit/s | 17, 11 | 19, 19 |
+| The same at 15 Mbit/s | 20, 18 | 20, 19 |
+| They drip junk, with batches of 130,000 at 1 Gbit/s | 20, 20 | 20, 19 |
 
 800 batches over 1 Gbit/s take 3.47 s, as before. With a fifth of the sources silent it is 4.13 s against 4.12.
 
 ## On real processes
 
-REAL
+A new follower fetches a snapshot of 9.6 MB from four validators, behind a queue of 100 ms. The machine was shared.
+
+| Link, Mbit/s | The data needs | Before | Now |
+|---|---|---|---|
+| 1 | 77 s | not in 240 s | 119 and 134 s |
+| 2 | 38 s | 101 s | 46 and 48 s |
+| 4 | 19 s | 26 s | 24 s |
 
 ## What lost, and wrong guesses
 
 - **Patience by the clock alone.** With 10 of 21 holders dripping, 4 of 20 carries of large batches ended. Each liar took 3.6 s, and a batch buys back 3.25.
-- **Halving the link's best rate at each failed source:** 12 of 20. A few liars in a row taught the node that its link was slow. Letting the rate fade with time gave 16, and making up the skipped tries 20.
+- **Halving the link's best rate at each failed source:** 12 of 20. A few liars in a row taught the node that its link was slow. Letting the rate fade with time gave 16, and making up the skipped tries 19 or 20.
 - **Counting only the streams that carry answers.** An answer waits behind its sender's other frames, so an honest source looked silent.
 - **Blaming copies for the late blocks.** With the new rule alone the longest waits were 12.2 and 4.2 s. Of 41 MB that a joiner received, 27 were offers: each of its turns in the carry was sent all the waiting payments, ahead of the orphans. A proposer that is still fetching orphans now gets none.
 - **Trusting the model at 1 Mbit/s.** It passed, and real nodes got no snapshot in 240 s. TCP stalls one source of a full link for seconds, so silence now also takes so many bytes from others. And each new tip fetched all the headers below it again, which took a third of the link.
@@ -48,4 +54,4 @@ REAL
 - The fallback keeps its own draw of sources, since it weighs old sets' stake and never forgives a failure. Its pulls of headers and reports keep their timers.
 - `spread/pulls.go` was not moved. It asks for many runs in one message, within a fraction of a round, and can afford no patience.
 - `archive/take.go` was not moved. Its limits are for a whole stretch from any source, HTTP included. Its source among the peers, `node/linked.go`, now asks through the table.
-- It was meant to delete more than it added, and did not: LINES
+- It was meant to delete more than it added, and did not: outside tests, 823 lines of Go were added and 537 deleted. Refusals, counts of bytes and errands are new, and the choice of sources, which is most of the old code, was still needed.
