@@ -1,4 +1,4 @@
-# Prometheus alert rules for nodes that are scraped as the job "kestrel", and the anchor as "kestrel-anchor".
+# Prometheus alert rules for nodes that are scraped as the job "kestrel", and the anchor's members as "kestrel-anchor".
 # Each links to its section of the runbook.
 # kestrel_warning is the node's own judgement, the same as `kestrel status --check` gives, so these rules add only how
 # long to wait and whom to wake. They hold at a scrape interval of a minute, but one of 15s warns of a reset sooner.
@@ -54,12 +54,26 @@ groups:
           summary: The anchor is down, or this node can't reach it.
           runbook: docs/runbook.md#the-anchor-is-down
       - alert: KestrelAnchorDown
-        expr: up{job="kestrel-anchor"} == 0 or kestrel_anchor_ready == 0
+        expr: max without (instance) (up{job="kestrel-anchor"}) == 0 or max without (instance) (kestrel_anchor_ready) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: The anchor does not answer, or has yet to hear enough validators to sign.
+          summary: No member of the anchor answers, or it has too few members or validators to sign.
           runbook: docs/runbook.md#the-anchor-is-down
+      - alert: KestrelAnchorMemberDown
+        expr: kestrel_anchor_members - kestrel_anchor_members_voting > 0 and kestrel_anchor_leader == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The anchor's leader has a member that does not vote, so fewer more can fail.
+          runbook: docs/runbook.md#a-member-of-the-anchor-is-down
+      - alert: KestrelAnchorLeaderUnsteady
+        # One change of leader moves two members' gauges.
+        expr: sum without (instance) (changes(kestrel_anchor_leader[15m])) >= 10
+        labels: {severity: warning}
+        annotations:
+          summary: The anchor's leader keeps changing, and finality pauses each time.
+          runbook: docs/runbook.md#a-member-of-the-anchor-is-down
       - alert: KestrelAnchorTokenRevoked
         expr: kestrel_anchor_token_revoked == 1
         labels: {severity: critical}

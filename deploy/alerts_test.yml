@@ -94,6 +94,31 @@ tests:
       - expr: *firing
         eval_time: 5m
         exp_samples: [{labels: '{alertname="KestrelAnchorTokenRevoked"}', value: 1}]
+  - name: one member of three is down, and then all
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kestrel-anchor",instance="a"}', values: 1 1 1 1 1 0 0}
+      - {series: 'up{job="kestrel-anchor",instance="b"}', values: 1 0 0 0 0 0 0}
+      - {series: 'kestrel_anchor_ready{job="kestrel-anchor",instance="a"}', values: 1 1 1 1 1 stale}
+      - {series: 'kestrel_anchor_leader{job="kestrel-anchor",instance="a"}', values: 1 1 1 1 1 stale}
+      - {series: 'kestrel_anchor_members{job="kestrel-anchor",instance="a"}', values: 3 3 3 3 3 stale}
+      - {series: 'kestrel_anchor_members_voting{job="kestrel-anchor",instance="a"}', values: 3 2 2 2 2 stale}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 2m, exp_samples: []}
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: [{labels: '{alertname="KestrelAnchorMemberDown"}', value: 1}]
+      - {expr: *firing, eval_time: 6m, exp_samples: *down}
+  - name: a lead that moves once raises nothing, and one that keeps moving does
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_anchor_leader{instance="a"}', values: 1 0 0 1 0 1 0}
+      - {series: 'kestrel_anchor_leader{instance="b"}', values: 0 1 1 0 1 0 1}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 2m, exp_samples: []}
+      - expr: *firing
+        eval_time: 6m
+        exp_samples: [{labels: '{alertname="KestrelAnchorLeaderUnsteady"}', value: 1}]
   - name: a new key that waits for the launch has lost no record
     interval: 1m
     input_series:

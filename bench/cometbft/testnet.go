@@ -88,7 +88,7 @@ func (c *testnetCommand) Run() error {
 		fmt.Printf("For %s: cometbench node --home %s\n", node.Peers.Public, dir)
 	}
 	manifest := plan.Manifest(c.Dir)
-	manifest.Anchor = testnet.AnchorEntry{}
+	manifest.Anchor, manifest.Anchors = testnet.AnchorEntry{}, nil
 	return manifest.Write(filepath.Join(c.Dir, testnet.ManifestFile))
 }
 

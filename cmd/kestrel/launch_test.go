@@ -31,7 +31,9 @@ func TestLaunchWithAHiddenValidatorAndPayThroughAReset(t *testing.T) {
 	must.Pass(t, err)
 	url := func(i int) string { return "http://" + places[i].API.Listen }
 
-	succeed(t, "launch", "apply", "--home", in("anchor"), "--chain", "Café", "--anchor", "--listen", anchor.Listen)
+	more := must.Get(testnet.FreePorts(2))
+	succeed(t, "launch", "apply", "--home", in("anchor"), "--chain", "Café", "--anchor",
+		"--member", "http://"+anchor.Listen, "--member", "http://"+more[0].Listen, "--member", "http://"+more[1].Listen)
 	assemble := []string{"launch", "assemble", in("anchor/application.toml")}
 	for i := range validators {
 		args := []string{"launch", "apply", "--home", in(i), "--chain", "Cafe\u0301", "--stake", "100", "--listen", places[i].Peers.Listen, "--api", places[i].API.Listen}
@@ -59,7 +61,11 @@ func TestLaunchWithAHiddenValidatorAndPayThroughAReset(t *testing.T) {
 	must.Get(fmt.Fprintf(config, "[[peers.extra]]\nkey = %q\naddress = %q\n", payee, places[sentry].Peers.Listen))
 	must.Pass(t, config.Close())
 	must.Pass(t, exec.CommandContext(t.Context(), "cp", "-a", in("anchor"), in("backup")).Run())
-	first := background(t, "anchor", "--home", in("anchor"))
+	var members []*exec.Cmd
+	memberHomes := []string{"", "/members/anchor-2", "/members/anchor-3"}
+	for _, dir := range memberHomes {
+		members = append(members, background(t, "anchor", "--home", in("anchor", dir)))
+	}
 	for i := range places {
 		background(t, "node", "--home", in(i))
 	}
@@ -88,10 +94,14 @@ func TestLaunchWithAHiddenValidatorAndPayThroughAReset(t *testing.T) {
 		t.Error("the hidden validator can be dialed by whoever knows or guesses its address")
 	}
 
-	// The anchor is lost, and its backup is from before the chain began.
-	must.Pass(t, first.Process.Kill())
-	_, _ = first.Process.Wait()
-	background(t, "anchor", "--home", in("backup"))
+	// All the anchor's members are lost, and the backup is from before the chain began.
+	for _, member := range members {
+		must.Pass(t, member.Process.Kill())
+		_, _ = member.Process.Wait()
+	}
+	for _, dir := range memberHomes {
+		background(t, "anchor", "--home", in("backup", dir))
+	}
 	succeed(t, append([]string{"wallet", "pay", payee, "1", "--wait", "final"}, wallet...)...)
 
 	for page, want := range map[string]string{

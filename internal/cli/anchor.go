@@ -13,7 +13,7 @@ import (
 )
 
 type anchorCommand struct {
-	Home  string `required:"" type:"path" placeholder:"DIR" help:"The anchor's folder, made by testnet or devnet."`
+	Home  string `required:"" type:"path" placeholder:"DIR" help:"The member's folder, made by launch, group init, testnet or devnet."`
 	Alone bool   `help:"Sign without the validators' word that the log is whole. Only for a chain on which a third of the stake or more is gone for good."`
 }
 
@@ -32,6 +32,10 @@ func (c *anchorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	member, err := h.Member()
+	if err != nil {
+		return err
+	}
 	proxies, err := intake.ParseProxies(h.Config.TrustedProxies)
 	if err != nil {
 		return err
@@ -44,7 +48,7 @@ func (c *anchorCommand) Run(ctx context.Context) error {
 	defer flush()
 	return h.BlameGenesis(server.Serve(ctx, listener, server.Config{
 		Genesis: h.Genesis, Key: h.Key, Token: h.Token,
-		Proxies: proxies, Dir: data, Alone: c.Alone, ListenFor: authority.RollCallTime,
+		Proxies: proxies, Dir: data, Group: member, Alone: c.Alone, ListenFor: authority.RollCallTime,
 		Log: log, Loaded: h.RememberGenesis,
 	}))
 }

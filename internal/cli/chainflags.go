@@ -36,7 +36,7 @@ func (f *chainFlags) config() (cfg client.Config, err error) {
 		if err != nil {
 			return cfg, err
 		}
-		cfg.Anchor = cmp.Or(cfg.Anchor, manifest.Anchor.API)
+		cfg.Anchor = cmp.Or(cfg.Anchor, manifest.AnchorURL())
 		if len(cfg.Nodes) == 0 {
 			for _, node := range manifest.Nodes[:min(devnetNodes, len(manifest.Nodes))] {
 				cfg.Nodes = append(cfg.Nodes, node.API)

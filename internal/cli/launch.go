@@ -25,7 +25,7 @@ type launchCommand struct {
 }
 
 type launchApply struct {
-	Home      string      `required:"" type:"path" placeholder:"DIR" help:"The folder to make. Its key never leaves it."`
+	Home      string      `required:"" type:"path" placeholder:"DIR" help:"The folder to make. A validator's key never leaves it."`
 	Chain     string      `required:"" placeholder:"NAME" help:"The new chain's name."`
 	Stake     chain.Stake `required:"" xor:"role" placeholder:"N" help:"Apply as a validator with this stake."`
 	Anchor    bool        `required:"" xor:"role,api,hidden" help:"Apply as the anchor."`
@@ -33,15 +33,17 @@ type launchApply struct {
 	Advertise string      `xor:"reach" placeholder:"ADDRESS" help:"Where the others reach it, if not --listen: HOST:PORT for a validator, a URL for the anchor."`
 	Hidden    bool        `xor:"hidden,reach" help:"Publish no address, and dial only the sentries that config.toml will name."`
 	API       string      `xor:"api" placeholder:"HOST:PORT" help:"Where a validator serves the HTTP API (default 127.0.0.1:7101)."`
+
+	Member  []string `group:"Anchor" placeholder:"URL" help:"Where the anchor's members reach one another, each on its own machine. The first is this home's."`
+	Members uint8    `group:"Anchor" placeholder:"N" help:"Without --member: how many members share this host, on every tenth port (default 3). 1 makes a single anchor."`
 }
 
 func (c *launchApply) Run() (err error) {
 	a := &launch.Application{Chain: c.Chain}
 	if c.Anchor {
-		config := home.DefaultAnchorConfig()
-		config.Listen = cmp.Or(c.Listen, config.Listen)
-		a.Role, a.Address = launch.Anchor, cmp.Or(c.Advertise, "http://"+config.Listen)
-		err = launch.Apply(c.Home, a, &config, func(key *keys.Private) error { return home.CreateAnchor(c.Home, key, config, nil, rand.Text()) })
+		err = c.applyAsAnchor(a)
+	} else if len(c.Member) > 0 || c.Members > 0 {
+		return errors.New("--member and --members are for --anchor")
 	} else {
 		config := home.DefaultConfig()
 		config.Peers.Listen, config.API.Listen = cmp.Or(c.Listen, config.Peers.Listen), cmp.Or(c.API, config.API.Listen)
@@ -55,6 +57,19 @@ func (c *launchApply) Run() (err error) {
 	fmt.Printf("Made %s for the key %s, at %s.\nSend %s to the coordinator. It holds no secret.\n",
 		c.Home, a.Key, cmp.Or(a.Address, "no address"), filepath.Join(c.Home, launch.ApplicationFile))
 	return nil
+}
+
+func (c *launchApply) applyAsAnchor(a *launch.Application) error {
+	config, address, err := launch.AnchorPlan{Listen: c.Listen, Advertise: c.Advertise, URLs: words(c.Member), Count: int(c.Members)}.Settle()
+	if err != nil {
+		return err
+	}
+	a.Role, a.Address = launch.Anchor, address
+	err = launch.Apply(c.Home, a, &config, func(key *keys.Private) error { return home.CreateAnchor(c.Home, key, config, nil, rand.Text()) })
+	if err == nil && config.Group != nil && len(c.Member) == 0 {
+		fmt.Printf("The anchor's %d members share one host. To outlive a machine, apply again with --member URL for each.\n", len(config.Group.Members))
+	}
+	return err
 }
 
 type launchAssemble struct {
@@ -153,7 +168,14 @@ func (c *launchJoin) Run() error {
 	}
 	command := map[string]string{launch.Anchor: "anchor", launch.Validator: "node"}[role]
 	fmt.Printf("%s has joined the chain %s.\nStart it: kestrel %s --home %[1]s\n", c.Home, c.ChainID, command)
-	return nil
+	if role != launch.Anchor {
+		return nil
+	}
+	others, err := launch.MakeMembers(c.Home)
+	for _, m := range others {
+		fmt.Printf("Move %s, which holds the anchor's key, to the machine at %s, and start it: kestrel anchor --home %[1]s\n", m.Dir, m.URL)
+	}
+	return err
 }
 
 func printTerms(b *launch.Bundle) {

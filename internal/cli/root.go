@@ -27,7 +27,8 @@ type root struct {
 	Launch   launchCommand   `cmd:"" help:"Launch a real chain, with no private key ever shared."`
 	Init     initCommand     `cmd:"" help:"Make the home of a new node for an existing chain."`
 	Node     nodeCommand     `cmd:"" help:"Run a validator or a follower."`
-	Anchor   anchorCommand   `cmd:"" help:"Run the anchor."`
+	Anchor   anchorCommand   `cmd:"" help:"Run a member of the anchor."`
+	Group    groupCommand    `cmd:"" help:"Show, add, replace and remove the anchor's members."`
 	Register registerCommand `cmd:"" help:"Join, leave or change stake."`
 	Admit    admitCommand    `cmd:"" help:"As the anchor's operator, make the token with which one key can register."`
 	Remove   removeCommand   `cmd:"" help:"As the anchor's operator, remove a lost or hostile key for good."`

@@ -42,6 +42,8 @@ type statusReport struct {
 	Set      httpapi.Validators   `json:"validators"`
 	Resets   []api.PastReset      `json:"resets"`
 	Evidence []chain.Equivocation `json:"evidence"`
+	// Anchor is nil if the anchor did not answer the node, or either is of a release with no members.
+	Anchor *api.AnchorGroup `json:"anchor,omitempty"`
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
@@ -68,6 +70,9 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	}
 	if c.Acknowledge {
 		return acknowledge(&r.Overview, filepath.Join(c.Home, home.DataDir))
+	}
+	if group := new(api.AnchorGroup); asked.get(ctx, "/v1/anchor", group) == nil {
+		r.Anchor = group
 	}
 	if c.JSON {
 		err = printJSON(r)

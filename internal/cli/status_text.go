@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/node/httpapi"
 )
@@ -34,6 +35,7 @@ func (r *statusReport) print() error {
 	if o.EpochEnds != 0 { // unknown until the node has read the anchor
 		rows.add("epoch", fmt.Sprintf("%d, due to end %s", o.Epoch, relative(o.EpochEnds, o.Now)))
 	}
+	addAnchor(rows, r.Anchor)
 	rows.add("registrations", fmt.Sprintf("%d posted, %d in blocks, %d anchored", o.Registrations, o.Included, o.Anchored))
 	if o.Deadline == 0 {
 		rows.add("nearest deadline", "none that can cause a reset")
@@ -58,6 +60,19 @@ func (r *statusReport) print() error {
 		rows.add("", fmt.Sprintf("%s at %s", e.Validator, e.First.Position))
 	}
 	return rows.Flush()
+}
+
+func addAnchor(rows table, g *api.AnchorGroup) {
+	if g == nil {
+		rows.add("anchor", "no word of its members")
+		return
+	}
+	rows.add("anchor", describeGroup(g))
+	for _, m := range g.Members {
+		if len(g.Members) > 1 {
+			rows.add("", plainText(m.Name+": "+m.Role))
+		}
+	}
 }
 
 // namedMost is how many of the missing validators the text names, largest stake first.

@@ -23,7 +23,7 @@ type testnetCommand struct {
 	Hosts      []string `required:"" placeholder:"HOST" help:"The nodes' hosts. Node i goes on host i modulo their number."`
 	PerHost    uint16   `default:"1" help:"Nodes on each host."`
 	Standby    uint16   `help:"How many of the nodes, the last ones, have no stake."`
-	AnchorHost string   `placeholder:"HOST" help:"The anchor's host, if not the first of --hosts."`
+	AnchorHost []string `placeholder:"HOST" help:"The anchor's host, if not the first of --hosts. Several make a group, with a member on each."`
 	Bind       string   `placeholder:"IP" help:"Listen on this address, such as 0.0.0.0, instead of the host's name."`
 	AnchorPort uint16   `default:"7100" help:"The anchor's port."`
 	APIPort    uint16   `default:"7101" help:"The API port of a host's first node; the others count up."`
@@ -51,7 +51,7 @@ func (c *testnetCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	anchor, nodes, err := c.chosen(plan)
+	members, nodes, err := c.chosen(plan)
 	if err != nil {
 		return err
 	}
@@ -63,11 +63,11 @@ func (c *testnetCommand) Run() error {
 	config := home.DefaultConfig()
 	config.Anchor.Relay = c.Relay
 	config.Storage.SnapshotEvery = cmp.Or(c.SnapshotEvery, config.Storage.SnapshotEvery)
-	if anchor {
-		if err := plan.WriteAnchor(c.Dir); err != nil {
+	for _, i := range members {
+		if err := plan.WriteMember(c.Dir, i); err != nil {
 			return err
 		}
-		fmt.Printf("On %s: kestrel anchor --home %s\n", hostOf(plan.Anchor), testnet.AnchorHome(c.Dir))
+		fmt.Printf("On %s: kestrel anchor --home %s\n", hostOf(plan.Anchors()[i]), testnet.MemberHome(c.Dir, i))
 	}
 	for _, i := range nodes {
 		if err := plan.WriteNode(c.Dir, i, config); err != nil {
@@ -88,7 +88,7 @@ func (c *testnetCommand) Run() error {
 
 func (c *testnetCommand) plan() (*testnet.Plan, error) {
 	hosts := words(c.Hosts)
-	for _, host := range append(words([]string{c.AnchorHost, c.Bind}), hosts...) {
+	for _, host := range slices.Concat(words(c.AnchorHost), words([]string{c.Bind}), hosts) {
 		if !tomlfile.IsHost(host) {
 			return nil, fmt.Errorf("%q is not a host's name or IP address; leave out any user, scheme, port or brackets", host)
 		}
@@ -108,30 +108,42 @@ func (c *testnetCommand) plan() (*testnet.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	return testnet.NewPlan(rules, testnet.OnHost(cmp.Or(c.AnchorHost, hosts[0]), c.Bind, int(c.AnchorPort)), places)
+	anchors := []testnet.Endpoint{testnet.OnHost(hosts[0], c.Bind, int(c.AnchorPort))}
+	for i, host := range words(c.AnchorHost) {
+		anchors = append(anchors[:i], testnet.OnHost(host, c.Bind, int(c.AnchorPort)))
+	}
+	plan, err := testnet.NewPlan(rules, anchors[0], places)
+	if err == nil {
+		plan.MoreAnchors = anchors[1:]
+	}
+	return plan, err
 }
 
 // chosen returns the homes that --only names.
-func (c *testnetCommand) chosen(plan *testnet.Plan) (anchor bool, nodes []int, err error) {
+func (c *testnetCommand) chosen(plan *testnet.Plan) (members, nodes []int, err error) {
 	only := words(c.Only)
 	if len(only) > 0 && c.Seed == "" {
-		return false, nil, errors.New("--only needs --seed, or the other homes' keys would be lost")
+		return nil, nil, errors.New("--only needs --seed, or the other homes' keys would be lost")
 	}
 	unused := slices.Clone(only)
 	named := func(names ...string) bool {
 		unused = slices.DeleteFunc(unused, func(word string) bool { return slices.Contains(names, word) })
 		return len(only) == 0 || slices.ContainsFunc(only, func(word string) bool { return slices.Contains(names, word) })
 	}
-	anchor = named("anchor", hostOf(plan.Anchor))
+	for i, member := range plan.Anchors() {
+		if named("anchor", hostOf(member)) {
+			members = append(members, i)
+		}
+	}
 	for i, node := range plan.Nodes {
 		if named(strconv.Itoa(i), hostOf(node.Peers)) {
 			nodes = append(nodes, i)
 		}
 	}
 	if len(unused) > 0 {
-		return false, nil, fmt.Errorf("--only %s is not a host, a node's index or 'anchor'", unused[0])
+		return nil, nil, fmt.Errorf("--only %s is not a host, a node's index or 'anchor'", unused[0])
 	}
-	return anchor, nodes, nil
+	return members, nodes, nil
 }
 
 // words splits a list flag on spaces and new lines as well as on commas.

@@ -57,7 +57,7 @@ func (a *Application) Check(c *tomlfile.Checker) {
 	c.Key("key", a.Key)
 	switch a.Role {
 	case Anchor:
-		c.URL("address", &a.Address)
+		c.URLs("address", &a.Address)
 	case Validator:
 		tomlfile.Between(c, "stake", a.Stake, 1, chain.MaxStake)
 		if a.Address != "" {

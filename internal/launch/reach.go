@@ -6,14 +6,17 @@ import (
 	"net/url"
 	"strings"
 
+	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
 )
 
 // These checks are for new chains only, so that the bundle of one that runs still verifies.
 
-func checkAnchorURL(address string) error {
-	if host := hostOfURL(address); host == "" || net.ParseIP(host).IsUnspecified() {
-		return fmt.Errorf("nobody can reach the anchor at %s, which is only where it listens; it must apply with --advertise http://HOST:PORT", address)
+func checkAnchorURL(list string) error {
+	for _, address := range api.SplitURLs(list) {
+		if isAnywhere(hostOfURL(address)) {
+			return fmt.Errorf("nobody can reach the anchor at %s, which is only where it listens; it must apply with --advertise http://HOST:PORT", address)
+		}
 	}
 	return nil
 }
@@ -21,8 +24,10 @@ func checkAnchorURL(address string) error {
 // checkReach allows addresses that only their own machine can reach, if no validator is elsewhere.
 func checkReach(anchorURL string, validators []chain.Validator) error {
 	var local, public string
-	if isLocal(hostOfURL(anchorURL)) {
-		local = "the anchor at " + anchorURL
+	for _, address := range api.SplitURLs(anchorURL) {
+		if isLocal(hostOfURL(address)) {
+			local = "the anchor at " + address
+		}
 	}
 	for _, v := range validators {
 		host, _, _ := net.SplitHostPort(v.Address) // a hidden one has none

@@ -37,6 +37,9 @@ type Roster struct {
 // Alone is the roster of an anchor that has never had other members.
 func Alone() Roster { return Roster{Seats: []Seat{{Name: DefaultName, Votes: true}}} }
 
+// NameOf returns the usual name of a group's member i, counting from 0.
+func NameOf(i int) string { return fmt.Sprintf("anchor-%d", i+1) }
+
 // CheckName says what is wrong with a member's name.
 func CheckName(name string) error {
 	if !namePattern.MatchString(name) {
@@ -101,7 +104,7 @@ func (r Roster) isMajority(has func(name string) bool) bool { return r.count(has
 
 // with returns the next roster, in which a seat is new or changed.
 func (r Roster) with(seat Seat, now time.Time) Roster {
-	next := r.renewed(now)
+	next := r.Renewed(now)
 	if i := slices.IndexFunc(next.Seats, func(s Seat) bool { return s.Name == seat.Name }); i >= 0 {
 		next.Seats[i] = seat
 	} else {
@@ -111,12 +114,13 @@ func (r Roster) with(seat Seat, now time.Time) Roster {
 }
 
 func (r Roster) without(name string, now time.Time) Roster {
-	next := r.renewed(now)
+	next := r.Renewed(now)
 	next.Seats = slices.DeleteFunc(next.Seats, func(s Seat) bool { return s.Name == name })
 	return next
 }
 
-func (r Roster) renewed(now time.Time) Roster {
+// Renewed returns a copy with a newer version.
+func (r Roster) Renewed(now time.Time) Roster {
 	return Roster{Version: after(r.Version, now), Seats: slices.Clone(r.Seats)}
 }
 

@@ -84,7 +84,7 @@ type process struct {
 }
 
 func seatOf(i int) Seat {
-	return Seat{Name: fmt.Sprintf("anchor-%d", i+1), URL: fmt.Sprintf("http://host-%d:1", i+1), Votes: true}
+	return Seat{Name: NameOf(i), URL: fmt.Sprintf("http://host-%d:1", i+1), Votes: true}
 }
 
 // newWorld starts a group of some size, and has machines to spare.

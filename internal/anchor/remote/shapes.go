@@ -58,6 +58,8 @@ type Status struct {
 	Damage string `json:"damage,omitempty"`
 	// TokenRevoked says that the operator's token in the anchor's home has been replaced, so that no token is accepted.
 	TokenRevoked bool `json:"token_revoked,omitempty"`
+	// Group is missing from a release that has no members.
+	Group *api.AnchorGroup `json:"group,omitempty"`
 }
 
 // Checkpoint names the last anchored block.

@@ -57,6 +57,7 @@ func (s scrape) Collect(out chan<- prometheus.Metric) {
 	}
 	one := map[bool]float64{true: 1}
 	gauge("ready", "1 while this member votes in a group that signs.", one[status.Waiting == ""])
+	groupGauges(s.group.Status(), gauge)
 	gauge("log_damaged", "1 while an old file of the log is missing or damaged.", one[status.Damage != ""])
 	gauge("token_revoked", "1 while the home has a revoked operator's token, so that none is accepted.", one[status.TokenRevoked])
 	gauge("holding_proofs", "1 while a simulated fault loses every proof.", one[status.HoldProofs])

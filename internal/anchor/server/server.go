@@ -100,6 +100,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	s.group.DialFrom(listener.Addr())
 	cfg.Log.Info("anchor is serving", "address", listener.Addr().String(), "entries", s.latest.Load().Log().Len())
 	serve := func(listener net.Listener, proxies intake.Proxies, routes http.Handler) func(context.Context) error {
 		web := &intake.Server{Connections: maxConnections, ReadTimeout: remote.TransferTimeout, Proxies: proxies, Log: cfg.Log}
@@ -223,6 +224,8 @@ func (s *server) routes(from origin) http.Handler {
 		{http.MethodPost, "/v1/removals", s.forOperator(s.onceSigning(s.postRemoval))},
 		{http.MethodPost, "/v1/requests", s.onceSigning(s.postRequest)},
 		{http.MethodPost, "/v1/proofs", s.onceSigning(s.postProof)},
+		{http.MethodPost, "/v1/members", s.forOperator(s.onceSigning(s.postMember))},
+		{http.MethodPost, "/v1/members/removals", s.forOperator(s.onceSigning(s.postMemberRemoval))},
 		{http.MethodPut, "/v1/faults", s.forOperator(s.putFaults)},
 	} {
 		mux.Handle(route.method+" "+route.path, s.answer(from, route.handle))
@@ -311,8 +314,8 @@ func (s *server) getStatus(*http.Request) (any, error) { return s.status(), nil 
 
 // status takes no lock.
 func (s *server) status() remote.Status {
-	status := s.latest.Load().Status()
-	status.Waiting, status.Release = cmp.Or(s.group.Status().Waiting, status.Waiting), release.Version()
+	status, member := s.latest.Load().Status(), s.group.Status()
+	status.Waiting, status.Release, status.Group = cmp.Or(member.Waiting, status.Waiting), release.Version(), describeGroup(member)
 	status.Damage, _ = s.damage.Load().(string)
 	return status
 }

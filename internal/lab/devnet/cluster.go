@@ -12,14 +12,29 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/group"
+	"harbor.example/kestrel/internal/base/ask"
+	"harbor.example/kestrel/internal/base/dial"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/lab/load"
 	"harbor.example/kestrel/internal/lab/process"
 	"harbor.example/kestrel/internal/lab/testnet"
 )
 
-// Anchor stands for the anchor wherever a Cluster takes a node's index.
+// Anchor stands for the anchor's first member wherever a Cluster takes a node's index.
 const Anchor = -1
+
+// Member stands for the anchor's member i in the same way. It is its own inverse.
+func Member(i int) int { return Anchor - i }
+
+// CheckMembers says what is wrong with a number of the anchor's members.
+func CheckMembers(n int) error {
+	if n < 1 || n > group.MaxSeats {
+		return fmt.Errorf("%d members of the anchor; want 1 to %d, and usually 3 or 5", n, group.MaxSeats)
+	}
+	return nil
+}
 
 const (
 	pollEvery = 50 * time.Millisecond
@@ -39,12 +54,23 @@ type Cluster struct {
 	processes map[int]*process.Process
 }
 
-// Name returns "anchor" or "node3", which also names its log file.
+// Name returns "anchor", "anchor-2" or "node3", which also names its home and its log file.
 func Name(i int) string {
-	if i == Anchor {
-		return "anchor"
+	if i <= Anchor {
+		return testnet.MemberHome("", Member(i))
 	}
-	return fmt.Sprintf("node%d", i)
+	return testnet.NodeHome("", i)
+}
+
+// Home returns the folder of a node or a member.
+func (c *Cluster) Home(i int) string { return filepath.Join(c.Dir, Name(i)) }
+
+// Members returns all the anchor's.
+func (c *Cluster) Members() (members []int) {
+	for i := range c.Manifest.Anchors {
+		members = append(members, Member(i))
+	}
+	return members
 }
 
 // Process returns the latest process of a node, or nil if it never started.
@@ -63,9 +89,9 @@ func (c *Cluster) Start(i int) error {
 	if err := last.Failure(); err != nil {
 		return fmt.Errorf("%s had stopped by itself: %w", Name(i), err)
 	}
-	command, env := []string{"node", "--home", testnet.NodeHome(c.Dir, i)}, c.Env
-	if i == Anchor {
-		command, env = []string{"anchor", "--home", testnet.AnchorHome(c.Dir)}, nil
+	command, env := []string{"node", "--home", c.Home(i)}, c.Env
+	if i <= Anchor {
+		command, env = []string{"anchor", "--home", c.Home(i)}, nil
 	}
 	p, err := process.Start(filepath.Join(cmp.Or(c.Logs, c.Dir), Name(i)+".log"), env, c.Binary, command...)
 	if err != nil {
@@ -82,10 +108,12 @@ func (c *Cluster) Start(i int) error {
 
 // Boot starts the anchor and then the nodes, and waits until all are ready.
 func (c *Cluster) Boot(ctx context.Context, nodes []int) error {
-	if err := c.Start(Anchor); err != nil {
-		return err
+	for _, member := range c.Members() {
+		if err := c.Start(member); err != nil {
+			return err
+		}
 	}
-	if err := c.Await(ctx, []int{Anchor}, func(api.Status) bool { return true }); err != nil {
+	if err := c.Await(ctx, c.Members(), func(api.Status) bool { return true }); err != nil {
 		return err
 	}
 	for _, i := range nodes {
@@ -117,18 +145,24 @@ func (c *Cluster) Await(ctx context.Context, nodes []int, good func(api.Status) 
 
 // Status asks a node for its status. The anchor's fills in only the fork.
 func (c *Cluster) Status(ctx context.Context, i int) (status api.Status, err error) {
-	url := c.Manifest.Anchor.API
-	if i != Anchor {
-		url = c.Manifest.Nodes[i].API
+	if i <= Anchor {
+		return plainClient.Status(ctx, c.Manifest.Anchors[Member(i)].API)
 	}
-	return plainClient.Status(ctx, url)
+	return plainClient.Status(ctx, c.Manifest.Nodes[i].API)
 }
+
+// IsReady reports whether one of the anchor's members passes its own check of readiness.
+func (c *Cluster) IsReady(ctx context.Context, member int) bool {
+	return ask.Get(ctx, probeClient, c.Manifest.Anchors[Member(member)].API+"/readyz", chain.Hash{}, ask.JSON(new(struct{}), 1<<10)) == nil
+}
+
+var probeClient = dial.HTTP()
 
 var plainClient = load.NewClient()
 
 // Failure reports the first process that stopped by itself, if any did.
 func (c *Cluster) Failure() error {
-	for i := Anchor; i < len(c.Manifest.Nodes); i++ {
+	for i := -len(c.Manifest.Anchors); i < len(c.Manifest.Nodes); i++ {
 		if err := c.Process(i).Failure(); err != nil {
 			return fmt.Errorf("%s stopped by itself: %w", Name(i), err)
 		}
@@ -148,12 +182,16 @@ func (c *Cluster) Stop() error {
 	for i := range c.Manifest.Nodes {
 		nodes.Go(func() error { return stop(i) })
 	}
-	return errors.Join(nodes.Wait(), stop(Anchor))
+	err := nodes.Wait()
+	for _, member := range c.Members() {
+		err = errors.Join(err, stop(member))
+	}
+	return err
 }
 
 // Kill ends every process at once.
 func (c *Cluster) Kill() {
-	for i := Anchor; i < len(c.Manifest.Nodes); i++ {
+	for i := -len(c.Manifest.Anchors); i < len(c.Manifest.Nodes); i++ {
 		c.Process(i).Kill()
 	}
 }

@@ -1,5 +1,5 @@
-// Package devnet owns a cluster on this machine: the anchor and each node as its
-// own process.
+// Package devnet owns a cluster on this machine: each member of the anchor and
+// each node as its own process.
 package devnet
 
 import (
@@ -21,12 +21,13 @@ import (
 // ManifestFile exists in a devnet's folder from when every node is ready until the devnet stops.
 const ManifestFile = "devnet.json"
 
-// Config describes a devnet. One that is resumed ignores Rules and Standby.
+// Config describes a devnet. One that is resumed ignores Rules, Standby and Anchors.
 type Config struct {
 	Dir     string
 	Binary  string
 	Rules   testnet.Rules
 	Standby int
+	Anchors int
 	Out     io.Writer
 }
 
@@ -83,7 +84,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer os.Remove(readyPath)
 	fmt.Fprintf(config.Out, "Ready. Addresses and the anchor's token are in %s. Ctrl-C stops all.\n", readyPath)
 
-	for _, i := range append(nodes, Anchor) {
+	for _, i := range append(nodes, cluster.Members()...) {
 		watchers.Go(func() {
 			p := cluster.Process(i)
 			<-p.Done()
@@ -111,12 +112,18 @@ func open(config Config) (*testnet.Manifest, error) {
 	if err := config.Rules.Check(count); err != nil {
 		return nil, err
 	}
+	if err := CheckMembers(config.Anchors); err != nil {
+		return nil, err
+	}
 	anchor, places, err := testnet.OnFreePorts(count)
 	if err != nil {
 		return nil, err
 	}
 	plan, err := testnet.NewPlan(config.Rules, anchor, places)
 	if err != nil {
+		return nil, err
+	}
+	if plan.MoreAnchors, err = testnet.FreePorts(config.Anchors - 1); err != nil {
 		return nil, err
 	}
 	fmt.Fprintf(config.Out, "Making a chain with %d wallets in %s.\n", plan.Wallets, config.Dir)
@@ -130,12 +137,15 @@ func open(config Config) (*testnet.Manifest, error) {
 
 // describe fills in and prints what this run knows: the folder may have moved, and the processes are new.
 func (c *Cluster) describe(out io.Writer) {
-	anchor := &c.Manifest.Anchor
-	anchor.Home, anchor.PID = testnet.AnchorHome(c.Dir), c.Process(Anchor).PID()
-	fmt.Fprintf(out, "%-7s %s\n", Name(Anchor), anchor.API)
+	for i, member := range c.Members() {
+		anchor := &c.Manifest.Anchors[i]
+		anchor.Home, anchor.PID = c.Home(member), c.Process(member).PID()
+		fmt.Fprintf(out, "%-8s %s\n", Name(member), anchor.API)
+	}
+	c.Manifest.Anchor = c.Manifest.Anchors[0]
 	for i := range c.Manifest.Nodes {
 		node := &c.Manifest.Nodes[i]
 		node.Home, node.PID = testnet.NodeHome(c.Dir, i), c.Process(i).PID()
-		fmt.Fprintf(out, "%-7s %s  key %.8s  genesis stake %d\n", Name(i), node.API, node.Key, node.Stake)
+		fmt.Fprintf(out, "%-8s %s  key %.8s  genesis stake %d\n", Name(i), node.API, node.Key, node.Stake)
 	}
 }

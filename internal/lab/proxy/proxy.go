@@ -33,7 +33,7 @@ type Condition struct {
 type Route struct {
 	// Listen is the address that the node advertises. The node dials from the same IP.
 	Listen netip.AddrPort
-	// Target is where the node really listens.
+	// Target is where the node really listens. One with none only dials, and gets no proxy.
 	Target netip.AddrPort
 }
 
@@ -58,6 +58,9 @@ func Listen(routes []Route) (*Network, error) {
 		n.nodeAt[route.Listen.Addr()] = i
 	}
 	for i, route := range routes {
+		if !route.Target.IsValid() {
+			continue
+		}
 		listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(route.Listen))
 		if err != nil {
 			n.Close()

@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/keys"
 )
 
 func (r *run) killAnchor(context.Context, *Step) error {
-	r.cluster.Process(devnet.Anchor).Kill()
+	for _, member := range r.cluster.Members() {
+		r.cluster.Process(member).Kill()
+	}
 	return nil
 }
 

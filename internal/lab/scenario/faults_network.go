@@ -17,6 +17,15 @@ func listenProxies(nodes []testnet.Node) (*proxy.Network, error) {
 	return proxy.Listen(routes)
 }
 
+// listenMemberProxies knows nodes and wallets by the address that Linux gives a caller which chooses none.
+func listenMemberProxies(members []testnet.Endpoint) (*proxy.Network, error) {
+	var routes []proxy.Route
+	for _, member := range members {
+		routes = append(routes, proxy.Route{Listen: netip.MustParseAddrPort(member.Public), Target: netip.MustParseAddrPort(member.Listen)})
+	}
+	return proxy.Listen(append(routes, proxy.Route{Listen: netip.MustParseAddrPort("127.0.0.1:0")}))
+}
+
 func (r *run) partition(_ context.Context, step *Step) error {
 	r.changeLinks(step, func(c *proxy.Condition) { c.Cut = true })
 	return nil
@@ -35,28 +44,46 @@ func (r *run) throttle(_ context.Context, step *Step) error {
 }
 
 func (r *run) heal(context.Context, *Step) error {
-	r.network.Change(func(links map[proxy.Link]proxy.Condition) { clear(links) })
+	for _, network := range []*proxy.Network{r.network, r.memberNetwork} {
+		if network != nil {
+			network.Change(func(links map[proxy.Link]proxy.Condition) { clear(links) })
+		}
+	}
 	return nil
 }
 
-// changeLinks edits the links from the step's nodes to the rest, and back unless
+// changeLinks edits the links from the step's nodes or members to the rest, and back unless
 // it is one-way. "all" has no rest, and means every link.
 func (r *run) changeLinks(step *Step, edit func(*proxy.Condition)) {
-	r.network.Change(func(links map[proxy.Link]proxy.Condition) {
+	if step.Nodes.given() {
+		changeLinks(r.network, r.size(), step.Nodes, step.OneWay, edit)
+	}
+	if step.Members.given() {
+		changeLinks(r.memberNetwork, int(r.Cluster.Anchors)+1, Nodes{all: step.Members.numbers.all, indexes: r.chosen}, step.OneWay, edit)
+	}
+}
+
+func changeLinks(network *proxy.Network, size int, chosen Nodes, oneWay bool, edit func(*proxy.Condition)) {
+	network.Change(func(links map[proxy.Link]proxy.Condition) {
 		change := func(link proxy.Link) {
 			condition := links[link]
 			edit(&condition)
 			links[link] = condition
 		}
-		for _, inside := range step.Nodes.among(r.size()) {
-			for _, outside := range where(r.size(), func(i int) bool { return i != inside && (step.Nodes.all || !step.Nodes.has(i)) }) {
+		for _, inside := range chosen.among(size) {
+			for _, outside := range where(size, func(i int) bool { return i != inside && (chosen.all || !chosen.has(i)) }) {
 				change(proxy.Link{From: inside, To: outside})
-				if !step.OneWay {
+				if !oneWay {
 					change(proxy.Link{From: outside, To: inside})
 				}
 			}
 		}
 	})
+}
+
+// reachesMember reports whether the nodes can hear a member.
+func (r *run) reachesMember(i int) bool {
+	return r.memberNetwork == nil || !r.memberNetwork.Condition(proxy.Link{From: i, To: int(r.Cluster.Anchors)}).Cut
 }
 
 // linked reports whether two nodes can hear each other.

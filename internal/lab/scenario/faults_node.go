@@ -12,27 +12,27 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/lab/devnet"
-	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
 	"harbor.example/kestrel/internal/replica/signer"
 )
 
-// onNodes makes an action that acts on all of a step's nodes at once.
+// onNodes makes an action that acts on all of a step's nodes and members at once.
 func onNodes(act func(r *run, ctx context.Context, step *Step, node int) error) func(*run, context.Context, *Step) error {
 	return func(r *run, ctx context.Context, step *Step) error {
-		group, ctx := errgroup.WithContext(ctx)
-		for _, node := range step.Nodes.among(r.size()) {
-			group.Go(func() error {
+		acts, ctx := errgroup.WithContext(ctx)
+		for _, node := range r.targets(step) {
+			acts.Go(func() error {
 				if err := act(r, ctx, step, node); err != nil {
 					return fmt.Errorf("%s: %w", devnet.Name(node), err)
 				}
 				return nil
 			})
 		}
-		return group.Wait()
+		return acts.Wait()
 	}
 }
 
@@ -74,12 +74,18 @@ func (r *run) crashLoop(ctx context.Context, step *Step, node int) error {
 func (r *run) awaitVoting(ctx context.Context, step *Step, node int) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, step.Within.Duration, fmt.Errorf("not ready and voting within %s", step.Within))
 	defer cancel()
+	if node <= devnet.Anchor {
+		return r.awaitMember(ctx, devnet.Member(node))
+	}
 	return r.cluster.Await(ctx, []int{node}, func(s api.Status) bool { return s.Ready && s.Voting })
 }
 
 // folders returns the parts of a home that the step's "what" names, or nil if it is bad.
 func (s *Step) folders() []string {
 	both := []string{home.DataDir, home.SignerDir}
+	if s.Members.given() && !s.Nodes.given() && s.What == "" { // a member has no signing record
+		return both[:1]
+	}
 	return map[string][]string{"": both, "both": both, "data": both[:1], "signer": both[1:]}[s.What]
 }
 
@@ -88,14 +94,14 @@ func (r *run) wipe(_ context.Context, step *Step, node int) error {
 		return errors.New("it is running; kill it first")
 	}
 	for _, folder := range step.folders() {
-		if err := os.RemoveAll(filepath.Join(testnet.NodeHome(r.cluster.Dir, node), folder)); err != nil {
+		if err := os.RemoveAll(filepath.Join(r.cluster.Home(node), folder)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// reboot takes from a stopped node what a reboot would: its signing record's witness.
+// reboot takes from a stopped node what a reboot would: its witness.
 func (r *run) reboot(_ context.Context, _ *Step, node int) error {
 	if r.cluster.Process(node).Running() {
 		return errors.New("it is running; kill it first")
@@ -104,10 +110,17 @@ func (r *run) reboot(_ context.Context, _ *Step, node int) error {
 	if err != nil {
 		return err
 	}
-	if err := memory.Remove(signer.WitnessName(r.chainID, r.plan.Nodes[node].Key.Public())); !errors.Is(err, os.ErrNotExist) {
+	if err := memory.Remove(r.witnessOf(node)); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	return nil // it was killed before it had opened its record
+}
+
+func (r *run) witnessOf(node int) string {
+	if node <= devnet.Anchor {
+		return group.WitnessName(r.chainID, group.NameOf(devnet.Member(node)))
+	}
+	return signer.WitnessName(r.chainID, r.plan.Nodes[node].Key.Public())
 }
 
 // backUp freezes a running node while it is copied, as a disk snapshot would.
@@ -121,7 +134,7 @@ func (r *run) backUp(_ context.Context, step *Step, node int) (err error) {
 	if err := os.RemoveAll(r.backupOf(node)); err != nil {
 		return err
 	}
-	return copyFolders(step.folders(), testnet.NodeHome(r.cluster.Dir, node), r.backupOf(node))
+	return copyFolders(step.folders(), r.cluster.Home(node), r.backupOf(node))
 }
 
 func (r *run) restore(ctx context.Context, step *Step, node int) error {
@@ -131,10 +144,10 @@ func (r *run) restore(ctx context.Context, step *Step, node int) error {
 	if err := r.wipe(ctx, step, node); err != nil {
 		return err
 	}
-	return copyFolders(step.folders(), r.backupOf(node), testnet.NodeHome(r.cluster.Dir, node))
+	return copyFolders(step.folders(), r.backupOf(node), r.cluster.Home(node))
 }
 
-func (r *run) backupOf(node int) string { return testnet.NodeHome(r.cluster.Dir, node) + ".backup" }
+func (r *run) backupOf(node int) string { return r.cluster.Home(node) + ".backup" }
 
 func copyFolders(folders []string, from, to string) error {
 	for _, folder := range folders {

@@ -9,7 +9,6 @@ import (
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/base/wait"
 	"harbor.example/kestrel/internal/lab/check"
-	"harbor.example/kestrel/internal/lab/devnet"
 )
 
 // pileUp waits until so many committed blocks are not anchored.
@@ -58,7 +57,7 @@ func (r *run) expectStall(ctx context.Context, step *Step) error {
 // faults excused the cluster from making progress.
 func (r *run) watchOutages(ctx context.Context) (outages []check.Span) {
 	for open := false; wait.For(ctx, 20*time.Millisecond) == nil; {
-		out := r.proofsHeld.Load() || !r.cluster.Process(devnet.Anchor).Active() || !r.hasQuorum()
+		out := r.proofsHeld.Load() || !r.hasMajority() || !r.hasQuorum()
 		if out && !open {
 			outages = append(outages, check.Span{From: time.Now()})
 		}

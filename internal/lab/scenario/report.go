@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,6 +24,8 @@ type Report struct {
 	ReplayAfterStart check.Seconds `json:"replay_after_start_s"`
 	// HostileRun is the most turns in a row that corrupted nodes had as proposers.
 	HostileRun int `json:"longest_hostile_run"`
+	// FinalityPauses give, for each expect-finality step, the longest time in which no block became final.
+	FinalityPauses []check.Seconds `json:"finality_pauses_s,omitempty"`
 	// Crashes counts the kills of crash-loop steps.
 	Crashes  int64   `json:"crash_loop_kills"`
 	Timeline []Event `json:"timeline"`
@@ -41,6 +44,9 @@ func (r *Report) Summary() string {
 	line := func(label, text string) { fmt.Fprintf(&b, "%-14s%s\n", label, text) }
 	if r.ReplayAfterStart > 0 {
 		line("Replay", fmt.Sprintf("it ended %s after the last start", r.ReplayAfterStart))
+	}
+	if len(r.FinalityPauses) > 0 {
+		line("Finality", fmt.Sprintf("it paused for %s at most", slices.Max(r.FinalityPauses)))
 	}
 	if r.HostileRun > 0 {
 		line("Hostile", fmt.Sprintf("the longest run of turns was %d", r.HostileRun))

@@ -58,16 +58,19 @@ type Options struct {
 type run struct {
 	*Scenario
 	Options
-	plan         *testnet.Plan
-	chainID      chain.Hash
-	cluster      *devnet.Cluster
-	network      *proxy.Network // nil unless a step needs it
-	anchor       *anchorView
-	eavesdropper *eavesdropper
-	started      time.Time
+	plan    *testnet.Plan
+	chainID chain.Hash
+	cluster *devnet.Cluster
+	network *proxy.Network // nil unless a step needs it
+	// memberNetwork is the same for the anchor's members. All their callers count as one more member.
+	memberNetwork *proxy.Network
+	anchor        *anchorView
+	eavesdropper  *eavesdropper
+	started       time.Time
 
 	// Only the steps change these.
 	faults      remote.Faults
+	chosen      []int
 	lastStart   time.Time
 	hostile     *process.Process
 	hostileKeys map[chain.Key]bool
@@ -111,6 +114,13 @@ func Run(ctx context.Context, s *Scenario, options Options) (*Report, error) {
 		}
 		defer r.network.Close()
 	}
+	if s.needsMemberProxies() {
+		r.memberNetwork, err = listenMemberProxies(r.plan.Anchors())
+		if err != nil {
+			return nil, err
+		}
+		defer r.memberNetwork.Close()
+	}
 	r.eavesdropper, err = newEavesdropper(r.plan)
 	if err != nil {
 		return nil, err
@@ -149,17 +159,17 @@ func (r *run) prepare(dir string) error {
 	for _, note := range r.report.Notes {
 		fmt.Fprintln(r.Out, note)
 	}
-	fmt.Fprintf(r.Out, "Starting the anchor, %d validators and %d on standby, with %d wallets (seed %d).\n",
-		r.Cluster.Validators, r.Cluster.Standby, r.Cluster.Wallets, r.Seed)
-	anchor, places, err := r.places()
+	fmt.Fprintf(r.Out, "Starting an anchor of %d, %d validators and %d on standby, with %d wallets (seed %d).\n",
+		r.Cluster.Anchors, r.Cluster.Validators, r.Cluster.Standby, r.Cluster.Wallets, r.Seed)
+	members, places, err := r.places()
 	if err != nil {
 		return err
 	}
-	r.plan, err = testnet.NewPlan(r.rules(strconv.FormatUint(r.Seed, 10)), anchor, places)
+	r.plan, err = testnet.NewPlan(r.rules(strconv.FormatUint(r.Seed, 10)), members[0], places)
 	if err != nil {
 		return err
 	}
-	r.plan.Progress = r.Out
+	r.plan.MoreAnchors, r.plan.Progress = members[1:], r.Out
 	if err := r.plan.WriteAll(dir, r.nodeConfig()); err != nil {
 		return err
 	}
@@ -171,15 +181,20 @@ func (r *run) prepare(dir string) error {
 	return nil
 }
 
-func (r *run) places() (testnet.Endpoint, []testnet.Place, error) {
+func (r *run) places() (members []testnet.Endpoint, places []testnet.Place, err error) {
 	if runtime.GOOS == "linux" {
 		anchor, places := testnet.OnOwnAddresses(r.size(), r.needsProxies())
-		return anchor, places, nil
+		return testnet.Beside(anchor, int(r.Cluster.Anchors), r.needsMemberProxies()), places, nil
 	}
-	if r.needsProxies() {
-		return testnet.Endpoint{}, nil, errors.New("partitions and delays need Linux, where each node can have its own loopback address")
+	if r.needsProxies() || r.needsMemberProxies() {
+		return nil, nil, errors.New("partitions and delays need Linux, where each node can have its own loopback address")
 	}
-	return testnet.OnFreePorts(r.size())
+	first, places, err := testnet.OnFreePorts(r.size())
+	if err != nil {
+		return nil, nil, err
+	}
+	members, err = testnet.FreePorts(int(r.Cluster.Anchors) - 1)
+	return append([]testnet.Endpoint{first}, members...), places, err
 }
 
 func (r *run) boot(ctx context.Context) error {
@@ -251,11 +266,16 @@ func (r *run) take(ctx context.Context, step *Step) error {
 	if err := r.await(ctx, step.At); err != nil {
 		return err
 	}
+	if step.Members.given() {
+		if err := r.choose(ctx, step.Members); err != nil {
+			return err
+		}
+	}
 	if step.Say != "" || step.Do != "wait" {
 		r.say(cmp.Or(step.Say, step.String()))
 	}
 	began := time.Now()
-	if step.Do == "start" {
+	if step.Do == "start" && step.Nodes.given() {
 		r.lastStart = began
 	}
 	if err := actions[step.Do].run(r, ctx, step); err != nil {

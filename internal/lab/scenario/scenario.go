@@ -13,6 +13,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/tomlfile"
+	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/testnet"
 	"harbor.example/kestrel/internal/node/home"
 )
@@ -36,6 +37,7 @@ type Scenario struct {
 type Cluster struct {
 	Validators    uint16            `toml:"validators"`
 	Standby       uint16            `toml:"standby"`
+	Anchors       uint8             `toml:"anchors"`
 	Uneven        bool              `toml:"uneven"`
 	Cold          Nodes             `toml:"cold"`
 	Wallets       int               `toml:"wallets"`
@@ -71,7 +73,7 @@ func Parse(path string, text []byte) (*Scenario, error) {
 	s := &Scenario{
 		Name: strings.TrimSuffix(filepath.Base(path), ".toml"), Version: formatVersion,
 		Cluster: Cluster{
-			Validators: 4, Wallets: 10_000, MaxBatch: testnet.DefaultMaxBatch, Cores: 2,
+			Validators: 4, Anchors: 1, Wallets: 10_000, MaxBatch: testnet.DefaultMaxBatch, Cores: 2,
 			Epoch: tomlfile.Duration{Duration: 10 * time.Second}, BlockInterval: tomlfile.Duration{Duration: time.Second},
 			Relay: node.Anchor.Relay, SnapshotEvery: node.Storage.SnapshotEvery, Retain: node.Storage.Retain, LogLevel: node.Log.Level,
 		},
@@ -102,6 +104,7 @@ func (s *Scenario) check() error {
 		return fmt.Errorf("cluster: %w", err)
 	}
 	err := errors.Join(
+		devnet.CheckMembers(int(s.Cluster.Anchors)),
 		s.Load.check(s.Cluster.Wallets),
 		s.Cluster.Cold.check("cluster.cold", s.size()),
 		s.Load.Nodes.check("load.nodes", s.size()),

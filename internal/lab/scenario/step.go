@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"reflect"
@@ -20,6 +21,7 @@ type Step struct {
 
 	// Each action takes some of these.
 	Nodes   Nodes             `toml:"nodes"`
+	Members Members           `toml:"members"`
 	Stake   *chain.Stake      `toml:"stake"`
 	Count   uint32            `toml:"count"`
 	Blocks  uint32            `toml:"blocks"`
@@ -34,7 +36,7 @@ type Step struct {
 	FitDisk bool              `toml:"fit_disk"`
 }
 
-// An action is a value of the key "do", with the other keys that it needs and allows.
+// An action is a value of the key "do", with the other keys that it needs and allows. It needs one of "a|b".
 type action struct {
 	run           func(*run, context.Context, *Step) error
 	needs, allows string
@@ -43,22 +45,22 @@ type action struct {
 var actions = map[string]action{
 	"wait": {run: func(*run, context.Context, *Step) error { return nil }},
 
-	"kill":                {run: onNodes((*run).kill), needs: "nodes"},
-	"stop":                {run: onNodes((*run).stop), needs: "nodes"},
-	"start":               {run: onNodes((*run).start), needs: "nodes"},
-	"pause":               {run: onNodes((*run).pause), needs: "nodes"},
-	"resume":              {run: onNodes((*run).resume), needs: "nodes"},
-	"crash-loop":          {run: onNodes((*run).crashLoop), needs: "nodes every for"},
-	"wipe":                {run: onNodes((*run).wipe), needs: "nodes", allows: "what"},
-	"reboot":              {run: onNodes((*run).reboot), needs: "nodes"},
-	"back-up":             {run: onNodes((*run).backUp), needs: "nodes"},
-	"restore":             {run: onNodes((*run).restore), needs: "nodes", allows: "what"},
+	"kill":                {run: onNodes((*run).kill), needs: "nodes|members"},
+	"stop":                {run: onNodes((*run).stop), needs: "nodes|members"},
+	"start":               {run: onNodes((*run).start), needs: "nodes|members"},
+	"pause":               {run: onNodes((*run).pause), needs: "nodes|members"},
+	"resume":              {run: onNodes((*run).resume), needs: "nodes|members"},
+	"crash-loop":          {run: onNodes((*run).crashLoop), needs: "nodes|members every for"},
+	"wipe":                {run: onNodes((*run).wipe), needs: "nodes|members", allows: "what"},
+	"reboot":              {run: onNodes((*run).reboot), needs: "nodes|members"},
+	"back-up":             {run: onNodes((*run).backUp), needs: "nodes|members"},
+	"restore":             {run: onNodes((*run).restore), needs: "nodes|members", allows: "what"},
 	"hang-first-proposer": {run: (*run).hangFirstProposer, needs: "for"},
 	"corrupt":             {run: (*run).corrupt, needs: "nodes"},
-	"await-voting":        {run: onNodes((*run).awaitVoting), needs: "nodes within"},
+	"await-voting":        {run: onNodes((*run).awaitVoting), needs: "nodes|members within"},
 
-	"partition": {run: (*run).partition, needs: "nodes", allows: "one_way"},
-	"delay":     {run: (*run).delay, needs: "nodes by"},
+	"partition": {run: (*run).partition, needs: "nodes|members", allows: "one_way"},
+	"delay":     {run: (*run).delay, needs: "nodes|members by"},
 	"throttle":  {run: (*run).throttle, needs: "nodes mbit"},
 	"heal":      {run: (*run).heal},
 
@@ -70,11 +72,12 @@ var actions = map[string]action{
 	"register":       {run: (*run).register, needs: "nodes stake"},
 	"flood":          {run: (*run).flood, needs: "count"},
 
-	"pile-up":      {run: (*run).pileUp, needs: "blocks", allows: "fit_disk"},
-	"await-blocks": {run: (*run).awaitBlocks, needs: "blocks within"},
-	"await-turn":   {run: (*run).awaitTurn, needs: "nodes"},
-	"expect-pace":  {run: (*run).expectPace, needs: "every for"},
-	"expect-stall": {run: (*run).expectStall, needs: "for"},
+	"pile-up":         {run: (*run).pileUp, needs: "blocks", allows: "fit_disk"},
+	"await-blocks":    {run: (*run).awaitBlocks, needs: "blocks within"},
+	"await-turn":      {run: (*run).awaitTurn, needs: "nodes"},
+	"expect-pace":     {run: (*run).expectPace, needs: "every for"},
+	"expect-finality": {run: (*run).expectFinality, needs: "every for"},
+	"expect-stall":    {run: (*run).expectStall, needs: "for"},
 }
 
 // arguments returns the action's keys that the step gives, with their values.
@@ -96,19 +99,19 @@ func (s *Step) String() string {
 	return text
 }
 
-func (s *Step) check(size int) error {
+func (s *Step) check(size, members int) error {
 	action, known := actions[s.Do]
 	if !known {
 		return fmt.Errorf("do is %q; want one of %s", s.Do, strings.Join(slices.Sorted(maps.Keys(actions)), ", "))
 	}
 	arguments := s.arguments()
 	for key := range strings.FieldsSeq(action.needs) {
-		if arguments[key] == nil {
-			return fmt.Errorf("%s needs %s", s.Do, key)
+		if either := strings.Split(key, "|"); !slices.ContainsFunc(either, func(key string) bool { return arguments[key] != nil }) {
+			return fmt.Errorf("%s needs %s", s.Do, strings.Join(either, " or "))
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(arguments)) {
-		if !slices.Contains(strings.Fields(action.needs+" "+action.allows), key) {
+		if !slices.Contains(strings.Fields(strings.ReplaceAll(action.needs, "|", " ")+" "+action.allows), key) {
 			return fmt.Errorf("%s does not take %s", s.Do, key)
 		}
 		if d, ok := arguments[key].(tomlfile.Duration); ok && d.Duration < 0 {
@@ -118,27 +121,37 @@ func (s *Step) check(size int) error {
 	if s.folders() == nil {
 		return fmt.Errorf(`what is %q; want "data", "signer" or "both"`, s.What)
 	}
-	return s.Nodes.check("nodes", size)
+	return errors.Join(s.Nodes.check("nodes", size), s.Members.check(members))
 }
 
 func (s *Scenario) checkSteps() error {
-	registered := false
+	registered, chosen := false, false
 	for i := range s.Steps {
 		step := &s.Steps[i]
-		if err := step.check(s.size()); err != nil {
+		if err := step.check(s.size(), int(s.Cluster.Anchors)); err != nil {
 			return fmt.Errorf("step %d: %w", i+1, err)
 		}
 		if step.At.event == atDeadline && !registered {
 			return fmt.Errorf("step %d: there is no deadline before a register or flood step", i+1)
 		}
+		if step.Members.word == sameMembers && !chosen {
+			return fmt.Errorf("step %d: no step before it has chosen members", i+1)
+		}
+		chosen = chosen || step.Members.given()
 		registered = registered || step.Do == "register" || step.Do == "flood"
 	}
 	return nil
 }
 
-// needsProxies reports whether any step acts on the links between nodes.
+// needsProxies reports whether any step acts on the links between nodes, and needsMemberProxies on those of members.
 func (s *Scenario) needsProxies() bool {
-	return slices.ContainsFunc(s.Steps, func(step Step) bool {
-		return slices.Contains([]string{"partition", "delay", "throttle", "heal"}, step.Do)
-	})
+	return slices.ContainsFunc(s.Steps, func(step Step) bool { return step.actsOnLinks() && step.Nodes.given() })
+}
+
+func (s *Scenario) needsMemberProxies() bool {
+	return slices.ContainsFunc(s.Steps, func(step Step) bool { return step.actsOnLinks() && step.Members.given() })
+}
+
+func (s *Step) actsOnLinks() bool {
+	return s.Do == "partition" || s.Do == "delay" || s.Do == "throttle"
 }

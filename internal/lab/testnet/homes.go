@@ -5,24 +5,53 @@ import (
 	"os"
 	"path/filepath"
 
+	"harbor.example/kestrel/internal/anchor/group"
 	"harbor.example/kestrel/internal/base/wholefile"
 	"harbor.example/kestrel/internal/node/home"
 )
 
-// AnchorHome returns where a cluster in dir keeps the anchor.
-func AnchorHome(dir string) string { return filepath.Join(dir, "anchor") }
+// AnchorHome returns where a cluster in dir keeps the anchor's first member.
+func AnchorHome(dir string) string { return MemberHome(dir, 0) }
+
+// MemberHome returns where a cluster in dir keeps the anchor's member i.
+func MemberHome(dir string, i int) string {
+	if i == 0 {
+		return filepath.Join(dir, "anchor")
+	}
+	return filepath.Join(dir, group.NameOf(i))
+}
 
 // NodeHome returns where a cluster in dir keeps node i.
 func NodeHome(dir string, i int) string { return filepath.Join(dir, fmt.Sprintf("node%d", i)) }
 
-// AnchorURL returns where others reach the anchor.
-func (p *Plan) AnchorURL() string { return "http://" + p.Anchor.Public }
+// Anchors returns all the anchor's members.
+func (p *Plan) Anchors() []Endpoint { return append([]Endpoint{p.Anchor}, p.MoreAnchors...) }
 
-// WriteAnchor makes the anchor's home under dir.
+// AnchorURL returns where others reach the anchor: each member's URL, with commas.
+func (p *Plan) AnchorURL() string { return p.Manifest("").AnchorURL() }
+
+// WriteAnchor makes the homes of all the anchor's members under dir.
 func (p *Plan) WriteAnchor(dir string) error {
+	for i := range p.Anchors() {
+		if err := p.WriteMember(dir, i); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WriteMember makes the home of the anchor's member i under dir.
+func (p *Plan) WriteMember(dir string, i int) error {
 	config := home.DefaultAnchorConfig()
-	config.Listen = p.Anchor.Listen
-	return home.CreateAnchor(AnchorHome(dir), p.AnchorKey, config, p.Genesis, p.Token)
+	config.Listen = p.Anchors()[i].Listen
+	if len(p.MoreAnchors) > 0 {
+		roster := group.Roster{Version: 1}
+		for j, member := range p.Anchors() {
+			roster.Seats = append(roster.Seats, group.Seat{Name: group.NameOf(j), URL: "http://" + member.Public, Votes: true})
+		}
+		config.Group = home.GroupOf(group.NameOf(i), roster)
+	}
+	return home.CreateAnchor(MemberHome(dir, i), p.AnchorKey, config, p.Genesis, p.Token)
 }
 
 // WriteNode makes node i's home under dir, with config but for its addresses.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"strings"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/base/wholefile"
@@ -14,14 +15,16 @@ const ManifestFile = "testnet.json"
 
 // A Manifest tells programs where a cluster is.
 type Manifest struct {
-	Anchor  AnchorEntry `json:"anchor"`
-	Nodes   []NodeEntry `json:"nodes"`
-	Wallets int         `json:"wallets"`
-	Family  string      `json:"family"`
-	Balance uint64      `json:"balance,string"`
+	// Anchor is the first of Anchors, which are the anchor's members.
+	Anchor  AnchorEntry   `json:"anchor"`
+	Anchors []AnchorEntry `json:"anchors"`
+	Nodes   []NodeEntry   `json:"nodes"`
+	Wallets int           `json:"wallets"`
+	Family  string        `json:"family"`
+	Balance uint64        `json:"balance,string"`
 }
 
-// An AnchorEntry is the anchor in a Manifest.
+// An AnchorEntry is one member of the anchor in a Manifest.
 type AnchorEntry struct {
 	API   string `json:"api"`
 	Token string `json:"token"`
@@ -41,16 +44,26 @@ type NodeEntry struct {
 
 // Manifest describes the cluster with its homes under dir.
 func (p *Plan) Manifest(dir string) *Manifest {
-	m := &Manifest{
-		Anchor:  AnchorEntry{API: p.AnchorURL(), Token: p.Token, Home: AnchorHome(dir)},
-		Wallets: p.Wallets, Family: p.Family, Balance: Balance(p.Wallets),
+	m := &Manifest{Wallets: p.Wallets, Family: p.Family, Balance: Balance(p.Wallets)}
+	for i, member := range p.Anchors() {
+		m.Anchors = append(m.Anchors, AnchorEntry{API: "http://" + member.Public, Token: p.Token, Home: MemberHome(dir, i)})
 	}
+	m.Anchor = m.Anchors[0]
 	for i, n := range p.Nodes {
 		m.Nodes = append(m.Nodes, NodeEntry{
 			API: "http://" + n.API.Public, Key: n.Key.Public(), Stake: n.Stake, Address: n.Peers.Public, Home: NodeHome(dir, i),
 		})
 	}
 	return m
+}
+
+// AnchorURL lists each member's URL, with commas.
+func (m *Manifest) AnchorURL() string {
+	var urls []string
+	for _, member := range m.Anchors {
+		urls = append(urls, member.API)
+	}
+	return strings.Join(urls, ",")
 }
 
 // Write saves the manifest in one step. Only its owner can read it, since it holds the token.
@@ -75,5 +88,7 @@ func ReadManifest(path string) (*Manifest, error) {
 	if len(m.Nodes) == 0 {
 		return nil, fmt.Errorf("%s lists no nodes", path)
 	}
+	// The file may be from a release with no members, or its owner may have pointed the anchor at a proxy.
+	m.Anchors = append([]AnchorEntry{m.Anchor}, m.Anchors[min(1, len(m.Anchors)):]...)
 	return &m, nil
 }

@@ -38,7 +38,7 @@ func Reserve(address string) error {
 
 // Reserve takes the ports of a cluster that OnFreePorts placed, in this process or an earlier one.
 func (m *Manifest) Reserve() error {
-	addresses := []string{m.Anchor.API}
+	addresses := strings.Split(m.AnchorURL(), ",")
 	for _, node := range m.Nodes {
 		addresses = append(addresses, node.API, node.Address)
 	}
@@ -55,20 +55,27 @@ func (m *Manifest) Reserve() error {
 
 // OnFreePorts places the anchor and n nodes on unused ports of 127.0.0.1, and reserves them.
 func OnFreePorts(n int) (anchor Endpoint, places []Place, err error) {
-	var free []Endpoint
+	free, err := FreePorts(1 + 2*n)
+	if err != nil {
+		return anchor, nil, err
+	}
+	for i := range n {
+		places = append(places, Place{Peers: free[2*i+1], API: free[2*i+2]})
+	}
+	return free[0], places, nil
+}
+
+// FreePorts reserves n unused ports of 127.0.0.1.
+func FreePorts(n int) (free []Endpoint, err error) {
 	for _, offset := range rand.Perm(highestPort - lowestPort) {
-		address := join("127.0.0.1", lowestPort+offset)
-		if Reserve(address) != nil {
-			continue
+		if len(free) >= n {
+			return free, nil
 		}
-		if free = append(free, At(address)); len(free) > 2*n {
-			for i := range n {
-				places = append(places, Place{Peers: free[2*i+1], API: free[2*i+2]})
-			}
-			return free[0], places, nil
+		if address := join("127.0.0.1", lowestPort+offset); Reserve(address) == nil {
+			free = append(free, At(address))
 		}
 	}
-	return anchor, nil, errors.New("too few free ports on 127.0.0.1")
+	return nil, errors.New("too few free ports on 127.0.0.1")
 }
 
 // OnOwnAddresses gives the anchor and each of n nodes a loopback IP address, which
@@ -87,6 +94,21 @@ func OnOwnAddresses(n int, proxied bool) (anchor Endpoint, places []Place) {
 		places = append(places, place)
 	}
 	return anchor, places
+}
+
+// Beside gives n members of the anchor their own addresses, near the one that OnOwnAddresses gave it.
+func Beside(anchor Endpoint, n int, proxied bool) (members []Endpoint) {
+	at := netip.MustParseAddrPort(anchor.Listen)
+	ip := at.Addr().As4()
+	for i := range n {
+		ip[2], ip[3] = 255, byte(1+i) // no node's address comes this far
+		member := At(join(netip.AddrFrom4(ip).String(), int(at.Port())))
+		if proxied {
+			member.Public = join(netip.AddrFrom4(ip).String(), int(at.Port())+2)
+		}
+		members = append(members, member)
+	}
+	return members
 }
 
 // OnHost returns an endpoint on a named host. It listens on bind, or on the host if that is empty.

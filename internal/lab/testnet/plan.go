@@ -76,10 +76,12 @@ type Node struct {
 // A Plan is a whole cluster, before any of it is on disk.
 type Plan struct {
 	Rules
-	Anchor    Endpoint
-	AnchorKey *keys.Private
-	Token     string
-	Nodes     []Node
+	// Anchor is the anchor's first member, and MoreAnchors are any others.
+	Anchor      Endpoint
+	MoreAnchors []Endpoint
+	AnchorKey   *keys.Private
+	Token       string
+	Nodes       []Node
 	// Progress, if not nil, is told how a long derivation of wallets goes.
 	Progress io.Writer
 	// Genesis has no ledger root until WriteAccounts has run.

@@ -96,6 +96,8 @@ type AnchorConfig struct {
 	Listen         string    `toml:"listen" comment:"The anchor's HTTP API."`
 	TrustedProxies []string  `toml:"trusted_proxies,omitempty" comment:"Proxies whose X-Forwarded-For names the client, as addresses or prefixes. Limits are shared by client address."`
 	Log            LogConfig `toml:"log"`
+	// Group is nil for an anchor that began alone.
+	Group *GroupConfig `toml:"group,omitempty"`
 }
 
 // DefaultConfig returns a node's defaults, which listen only on this machine.
@@ -155,6 +157,7 @@ func (f *AnchorConfig) Check(c *tomlfile.Checker) {
 	c.Version(f.Version)
 	c.Listen("listen", &f.Listen)
 	checkProxies(c, "trusted_proxies", f.TrustedProxies)
+	f.checkGroup(c)
 	f.Log.Check(c)
 }
 

@@ -56,6 +56,8 @@ type Config struct {
 	Keeper *archive.Keeper
 	// Contact may be nil, for a node that has no anchor or peers.
 	Contact *Contact
+	// AnchorGroup asks the anchor for its members. It may be nil.
+	AnchorGroup func(context.Context) (*api.AnchorGroup, error)
 	// Now is the time that payments expire by. It may be nil, for the wall clock.
 	Now func() chain.Time
 	// Wake makes the replica's loop take a step. It must not block.
@@ -89,6 +91,7 @@ type server struct {
 	sweeps    rate.Sometimes
 	encodings *cache
 	last      lastOverview
+	lastGroup lastGroup
 	vitals    vitals
 }
 
@@ -129,6 +132,7 @@ func (s *server) routes() []route {
 		{get, "/v1/events", s.blocks, false, s.getEvents},
 		{get, "/v1/overview", s.reports, loaded, s.getOverview},
 		{get, "/v1/validators", s.reports, loaded, s.getValidators},
+		{get, "/v1/anchor", s.reports, loaded, s.getAnchorGroup},
 		{get, "/v1/resets", s.reports, loaded, s.getResets},
 		{get, "/v1/evidence", s.reports, loaded, s.getEvidence},
 		{get, "/healthz", s.probes, true, answerOK},

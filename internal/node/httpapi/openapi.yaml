@@ -335,6 +335,33 @@ paths:
                       required: [key, stake, address]
                       properties: {key: {$ref: "#/components/schemas/Hex32"}, stake: {type: integer, format: int64}, address: {type: string}}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/anchor:
+    get:
+      operationId: getAnchorGroup
+      summary: The anchor's members and which of them leads, as the anchor told this node within the last second
+      responses:
+        "200":
+          description: The members. This is unsigned, and is for people.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [seen_by, members]
+                properties:
+                  seen_by: {type: string, description: "The member that answered, which is the leader if there is one."}
+                  leader: {type: string}
+                  changing: {type: boolean, description: A member is about to gain or lose its vote.}
+                  members:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, role, counts, voting]
+                      properties:
+                        name: {type: string}
+                        role: {type: string, enum: [leader, follower, learner, joining, stray, stalled, absent]}
+                        counts: {type: boolean, description: A majority is one of the members that count.}
+                        voting: {type: boolean}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/validators:
     get:
       operationId: getValidators

@@ -58,6 +58,13 @@ func newLinks(c credentials, log *slog.Logger, receive func(group.Message)) *lin
 	return l
 }
 
+// DialFrom has a member that listens on one IP address dial from it too, as a firewall would expect. Call it before Run.
+func (l *links) DialFrom(listening net.Addr) {
+	if tcp, ok := listening.(*net.TCPAddr); ok && !tcp.IP.IsUnspecified() {
+		l.dialer.From = &net.TCPAddr{IP: tcp.IP, Zone: tcp.Zone}
+	}
+}
+
 func (l *links) close() {
 	l.stop()
 	l.senders.Wait()

@@ -114,6 +114,7 @@ func TestThePageThroughAReset(t *testing.T) {
 	page.see("#chain .final", `\d+ tx`)
 	page.see("#countdown", "None")
 	page.see("#notices", "All is well")
+	page.see("#anchor-members tr", "anchor-1.*leader")
 	page.shoot("calm")
 
 	page.lookUp(`<img src=x onerror="throw 1">`)
@@ -177,6 +178,7 @@ func TestThePageThroughAReset(t *testing.T) {
 	page.see("#notices", "No block has committed")
 	page.see("#carry-note", `payments?\.$`)
 	page.see("#voting", "2 of 4 validators voting.*A block needs")
+	page.see("#anchor-note", "no word of its members")
 	page.shoot("halted")
 	for _, i := range []int{devnet.Anchor, 2, 3} {
 		must.Pass(t, net.Start(i))

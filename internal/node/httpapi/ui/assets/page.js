@@ -1,4 +1,5 @@
 // Polls the node's overview and draws it. A poll holds no state, so it can't go wrong across a restart or a reset.
+import { refreshAnchor } from "./anchor.js";
 import { drawChain } from "./chain.js";
 import { byID, clock, count, duration, element, facts, fill, get, note, number, table } from "./common.js";
 import { refreshLookup } from "./lookup.js";
@@ -129,4 +130,5 @@ async function repeat(run, every) {
 repeat(refresh, pollEvery);
 repeat(refreshLookup, detailsEvery);
 repeat(refreshValidators, detailsEvery);
+repeat(refreshAnchor, detailsEvery);
 setInterval(drawCountdown, 100);

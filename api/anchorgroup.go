@@ -1,0 +1,45 @@
+package api
+
+import "slices"
+
+// An AnchorGroup is the anchor's members, as one of them sees them.
+type AnchorGroup struct {
+	// SeenBy is the leader, if there is one.
+	SeenBy string `json:"seen_by"`
+	Leader string `json:"leader,omitempty"`
+	// Changing says that a member is about to gain or lose its vote.
+	Changing bool           `json:"changing,omitempty"`
+	Members  []AnchorMember `json:"members"`
+}
+
+// An AnchorMember is one process of the anchor.
+type AnchorMember struct {
+	Name string `json:"name"`
+	// URL is left out by nodes, since it may be private.
+	URL string `json:"url,omitempty"`
+	// Role is leader, follower, learner, joining, stray, stalled or absent.
+	Role string `json:"role"`
+	// Counts says that a majority is one of such members. A new one counts once it has caught up.
+	Counts bool `json:"counts"`
+	// Voting says that it is the leader or a follower.
+	Voting bool `json:"voting"`
+}
+
+// Member returns the one with a name, or nil.
+func (g *AnchorGroup) Member(name string) *AnchorMember {
+	if i := slices.IndexFunc(g.Members, func(m AnchorMember) bool { return m.Name == name }); i >= 0 {
+		return &g.Members[i]
+	}
+	return nil
+}
+
+// Voting counts the members that vote now.
+func (g *AnchorGroup) Voting() int {
+	return len(slices.DeleteFunc(slices.Clone(g.Members), func(m AnchorMember) bool { return !m.Voting }))
+}
+
+// Spare is how many more members may fail. It is negative while there is no majority.
+func (g *AnchorGroup) Spare() int {
+	counted := len(slices.DeleteFunc(slices.Clone(g.Members), func(m AnchorMember) bool { return !m.Counts }))
+	return min(g.Voting(), counted) - (counted/2 + 1)
+}

@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/group"
+	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/launch"
+	"harbor.example/kestrel/internal/node/home"
+)
+
+type groupCommand struct {
+	Status  groupStatus  `cmd:"" help:"Show the members, and which leads."`
+	Init    groupInit    `cmd:"" help:"Make the home of a new member, or of one whose machine was lost."`
+	Add     groupAdd     `cmd:"" help:"Add running members to the group, or to a single anchor, and wait until they vote."`
+	Replace groupReplace `cmd:"" help:"Add a member, and then remove another."`
+	Remove  groupRemove  `cmd:"" help:"Remove a member."`
+	Reform  groupReform  `cmd:"" help:"As a last resort, name new members in a stopped one's home, when most of the old are gone for good."`
+}
+
+// A seatArgument is written NAME=URL.
+type seatArgument remote.Seat
+
+func (s *seatArgument) UnmarshalText(text []byte) error {
+	name, url, found := strings.Cut(string(text), "=")
+	if !found {
+		return fmt.Errorf("%.80q is not a member, such as anchor-2=http://10.0.0.2:7100", text)
+	}
+	*s = seatArgument{Name: strings.TrimSpace(name), URL: strings.TrimRight(strings.TrimSpace(url), "/")}
+	return group.Roster{Seats: []group.Seat{{Name: s.Name, URL: s.URL, Votes: true}}}.Check()
+}
+
+type groupStatus struct {
+	Anchor string `required:"" env:"KESTREL_ANCHOR" placeholder:"URL" help:"Any member's HTTP API, or several with commas."`
+	JSON   bool   `help:"Print JSON."`
+	Check  bool   `help:"Exit with status 1 unless every member votes and the anchor signs."`
+}
+
+func (c *groupStatus) Run(ctx context.Context) error {
+	client := remote.NewClient(c.Anchor, chain.Key{})
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	status, err := client.Status(ctx)
+	if err != nil {
+		return printable(err)
+	}
+	if status.Group == nil {
+		return remote.ErrNoGroup
+	}
+	if c.JSON {
+		err = printJSON(status.Group)
+	} else {
+		err = printGroup(status.Group, status.Waiting)
+	}
+	if err == nil && c.Check && (status.Waiting != "" || status.Group.Voting() < len(status.Group.Members)) {
+		return errors.New("the group is not whole")
+	}
+	return err
+}
+
+func printGroup(g *api.AnchorGroup, waiting string) error {
+	if waiting != "" {
+		fmt.Printf("WARNING: %s is waiting for %s.\n", plainText(g.SeenBy), plainText(waiting))
+	}
+	fmt.Printf("The anchor has %s.\n\n", describeGroup(g))
+	rows := newTable()
+	for _, m := range g.Members {
+		rows.add(plainText(m.Name), plainText(m.Role), plainText(m.URL))
+	}
+	return rows.Flush()
+}
+
+func describeGroup(g *api.AnchorGroup) string {
+	if len(g.Members) == 1 && g.Leader != "" {
+		return "one member, so nothing becomes final while that is down"
+	}
+	text := fmt.Sprintf("%d of %s voting", g.Voting(), count(uint64(len(g.Members)), "member"))
+	if g.Leader == "" {
+		return text + ", and no leader"
+	}
+	return fmt.Sprintf("%s, led by %s; %d more can fail", text, plainText(g.Leader), max(g.Spare(), 0))
+}
+
+type groupInit struct {
+	Member seatArgument `arg:"" help:"The member, as NAME=URL. The others will reach it at that URL."`
+	Home   string       `required:"" type:"path" placeholder:"DIR" help:"The folder to make."`
+	From   string       `required:"" type:"existingdir" placeholder:"DIR" help:"The home of any member, or a backup of one, for the key, the token and the chain."`
+	Listen string       `placeholder:"HOST:PORT" help:"Where to listen, if that does not follow from the URL."`
+}
+
+func (c *groupInit) Run() error {
+	from, err := home.LoadAnchor(c.From)
+	if err != nil {
+		return err
+	}
+	if c.Listen == "" {
+		c.Listen = launch.ListenFor(c.Member.URL, from.Config.Listen)
+	}
+	// It lists no members, so it can never form a group of its own. It learns them from the first that calls.
+	if err := from.CreateMember(c.Home, c.Listen, &home.GroupConfig{Name: c.Member.Name}); err != nil {
+		return err
+	}
+	fmt.Printf("Made %s, which holds the anchor's key, so move it to its machine by a safe way.\nStart it: kestrel anchor --home %[1]s\n", c.Home)
+	fmt.Printf("Unless the group already lists it at that URL, then run: kestrel group add %s=%s\n", c.Member.Name, c.Member.URL)
+	return nil
+}
+
+type groupReform struct {
+	Members []seatArgument `arg:"" help:"All the members from now on, this one included, each as NAME=URL."`
+	Home    string         `required:"" type:"existingdir" placeholder:"DIR" help:"The home of a member that is left, or the newest backup."`
+}
+
+func (c *groupReform) Run() error {
+	h, err := home.LoadAnchor(c.Home)
+	if err != nil {
+		return err
+	}
+	lock, err := h.Lock()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	name, roster := h.Config.Seat()
+	roster = roster.Renewed(time.Now())
+	roster.Seats = nil
+	for _, m := range c.Members {
+		roster.Seats = append(roster.Seats, group.Seat{Name: m.Name, URL: m.URL, Votes: true})
+	}
+	if !roster.Has(name) {
+		return fmt.Errorf("%s is the home of %s, which must be among the members", c.Home, name)
+	}
+	h.Config.Group = home.GroupOf(name, roster)
+	if err := home.WriteConfig(c.Home, &h.Config); err != nil {
+		return err
+	}
+	fmt.Printf("%s now lists %s. Make sure that no other old member can start, and then start these.\n", h.Path(home.ConfigFile), count(uint64(len(c.Members)), "member"))
+	return nil
+}
