@@ -59,6 +59,11 @@ func (l lineup) confState() *pb.ConfState {
 
 func (l lineup) voters() []ticket { return l.confState().Voters }
 
+// votes is false during the swap that brings a ticket in, since until that ends the others can't spare another member.
+func (l lineup) votes(t ticket) bool {
+	return slices.Contains(l.voters(), t) && (len(l.Outgoing) == 0 || slices.Contains(l.Outgoing, t))
+}
+
 func (l lineup) isQuorum(has func(ticket) bool) bool {
 	return isMostOf(l.voters(), has) && (len(l.Outgoing) == 0 || isMostOf(l.Outgoing, has))
 }

@@ -249,3 +249,19 @@ func TestNothingCommitsUntilAMajorityHasSavedIt(t *testing.T) {
 	w.heal(followers[1])
 	w.demandProgress()
 }
+
+func TestRollingRebootsPacedByReadinessNeedNoNewGroup(t *testing.T) {
+	t.Parallel()
+	w := steadyWorld(t, 1, 3)
+	for h := range 6 {
+		rebooted := w.leader()
+		if h%2 == 0 {
+			rebooted = w.others(rebooted, 1)[0]
+		}
+		w.cutPower(rebooted)
+		w.heal(rebooted)
+		w.await("readiness", patience, func() bool { return rebooted.process.member.Status().Waiting == "" })
+	}
+	w.demandProgress()
+	w.demandNoPauseOver(mostPause)
+}

@@ -50,7 +50,7 @@ type hello struct {
 	Rank     rank   `json:"rank"`
 	// MayFound says that the sender has a vote, at least in a roster that may be committed.
 	MayFound bool `json:"may_found"`
-	// Votes says that the sender holds a voter's ticket.
+	// Votes says that the sender holds a voter's ticket, which no longer waits for a swap to end.
 	Votes bool `json:"votes"`
 	// Leader is the one that the sender hears, or its own name.
 	Leader string `json:"leader"`
