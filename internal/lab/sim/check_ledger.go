@@ -13,6 +13,7 @@ type batchState struct {
 	body     *chain.Batch
 	parent   *batchState
 	accounts map[chain.Key]chain.Account
+	orders   *rules.Orders
 }
 
 // extends reports whether b is ancestor or comes after it on the same chain.
@@ -30,16 +31,17 @@ func (m *model) batch(id chain.Hash) *batchState {
 	}
 	body := m.findBody(id)
 	parent := m.batch(body.Header.Parent)
-	state := &batchState{header: body.Header, body: body, parent: parent, accounts: parent.accounts}
+	state := &batchState{header: body.Header, body: body, parent: parent, accounts: parent.accounts, orders: parent.orders}
 	if body.Header.Time < parent.header.Time || body.Header.Seq != parent.header.Seq+1 || body.Len() > m.w.plan.maxBatch {
 		m.w.fail("batches are valid", "batch %+v after %+v", body.Header, parent.header)
 	}
 	if body.Len() > 0 {
-		state.accounts = maps.Clone(parent.accounts)
+		state.accounts, state.orders = maps.Clone(parent.accounts), parent.orders.Clone()
 	}
 	for i := range body.Len() {
 		m.apply(state, i)
 	}
+	state.orders.EndBatch()
 	m.batches[id] = state
 	return state
 }
@@ -67,17 +69,25 @@ func (m *model) apply(state *batchState, index int) {
 	if _, again := pay.placeIn(state); again {
 		m.w.fail(checkAppliedOnce, "payment %s is in batch %d and before it", short(pay.id), state.header.Seq)
 	}
+	m.checkDebt(pay, state)
 	pay.places = append(pay.places, place{state, index})
 
 	sender, exists := state.accounts[pay.From]
 	fee := m.w.genesis.Fee
-	next := sender.Nonce
+	next, second := sender.Nonce, state.header.Time.Seconds()
+	_, isOrder := rules.ReadOrder(&pay.Payment)
+	refusal := state.orders.Refusal(sender, &pay.Payment, second)
 	paid := rules.Charge(&sender, &pay.Payment, fee)
 	switch {
-	case !exists || pay.Nonce != next:
+	case !exists || (!isOrder && pay.Nonce != next):
 		m.w.fail(checkAppliedOnce, "payment %s has nonce %d, and its sender's next is %d", short(pay.id), pay.Nonce, next)
 	case state.header.Time.Seconds() > pay.Expiry() || paid != state.body.Paid(index):
 		m.w.fail("batches are valid", "payment %s is expired or has the wrong result", short(pay.id))
+	case refusal != "":
+		m.w.fail("batches are valid", "payment %s has entered, though %s", short(pay.id), refusal)
+	case isOrder:
+		state.orders.Enter(&pay.Payment, second, paid)
+		m.noteOrder(pay, state)
 	}
 	state.accounts[pay.From] = sender
 	if paid {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/lab/rules"
@@ -17,6 +18,7 @@ type shownReceipt struct {
 
 // askReceipt judges the node's answer for one payment. It may always say that it doesn't know.
 func (p *process) askReceipt(pay *payment) (chain.Receipt, bool) {
+	p.askOrder(pay)
 	receipt, err := p.history.Receipt(pay.id)
 	if err != nil {
 		return receipt, false
@@ -49,13 +51,10 @@ func (p *process) untruth(pay *payment, r chain.Receipt) string {
 	case chain.StatusCommitted, chain.StatusFailed:
 		return m.misplaced(pay, r, m.batch(p.watch.indexed.Tip.ID), r.Status == chain.StatusCommitted)
 	case chain.StatusDropped:
-		want := pay.dropReason(final)
-		if want == chain.ReasonReplaced && r.Reason == chain.ReasonExpired && pay.ExpiredAt(final.header.Time) {
-			want = r.Reason // both are true
+		if want := pay.dropReasons(final); !slices.Contains(want, r.Reason) {
+			return fmt.Sprintf("anchored data gives the reasons %q", want)
 		}
-		if want == "" || want != r.Reason {
-			return fmt.Sprintf("anchored data gives the reason %q", want)
-		}
+		p.w.counts["dropped: "+string(r.Reason)]++
 	case chain.StatusReverted:
 		if _, included := pay.placeIn(m.batch(p.watch.indexed.Tip.ID)); included || len(pay.places) == 0 || m.fork() == 0 {
 			return "no reset has left it out of the node's chain"
@@ -82,18 +81,24 @@ func (m *model) misplaced(pay *payment, r chain.Receipt, tip *batchState, paid b
 	return ""
 }
 
-// dropReason says why the chain up to final proves that the payment never pays, or "".
-func (p *payment) dropReason(final *batchState) chain.Reason {
+// dropReasons lists the ways in which the chain up to final proves that the payment never pays.
+func (p *payment) dropReasons(final *batchState) (reasons []chain.Reason) {
 	at, included := p.placeIn(final)
+	order, isOrder := rules.ReadOrder(&p.Payment)
 	switch {
 	case included && at.paid():
-		return ""
+		return nil
 	case included:
-		return chain.ReasonInsufficientFunds
-	case final.accounts[p.From].Nonce > p.Nonce:
-		return chain.ReasonReplaced
-	case final.header.Time.Seconds() > p.Expiry():
-		return chain.ReasonExpired
+		return []chain.Reason{chain.ReasonInsufficientFunds}
+	case isOrder:
+		reasons = p.orderReasons(order, final)
+	case final.noncesUsed(p.From) > p.Nonce:
+		reasons = append(reasons, chain.ReasonReplaced)
+	case final.accounts[p.From].Converted():
+		reasons = append(reasons, chain.ReasonConverted)
 	}
-	return ""
+	if final.header.Time.Seconds() > p.Expiry() {
+		reasons = append(reasons, chain.ReasonExpired)
+	}
+	return reasons
 }

@@ -5,6 +5,7 @@ import (
 
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/lab/rules"
 	"harbor.example/kestrel/internal/payments/ledger"
 )
 
@@ -84,6 +85,7 @@ func (s witness) intact() bool { return s.node.losses == s.losses }
 func newModel(w *world, opening []ledger.Wallet) *model {
 	genesis := w.genesis.Header()
 	first := &batchState{header: w.genesis.Batch(), accounts: map[chain.Key]chain.Account{w.genesis.FeeAccount: {}}}
+	first.orders = rules.NewOrders(w.genesis.OrderTable)
 	for _, wallet := range opening {
 		if wallet.Balance >= openingBalance {
 			first.accounts[wallet.Address] = chain.Account{Balance: wallet.Balance}

@@ -96,4 +96,8 @@ echo "without a steady pace of blocks"
 mutate internal/replica/pace/due.go 'grid := chain.Time(' 'grid := 3 * chain.Time('
 random 'fresh payments wait as long as ever'
 
+echo "without history's doubt about orders from before it begins"
+mutate internal/payments/history/orderfate.go 'case !h.covers(q.Since):' 'case false:'
+random 'the receipt table' -orders
+
 exit "$missed"

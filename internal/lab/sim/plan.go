@@ -56,6 +56,10 @@ type plan struct {
 	// pests are the kinds of hostile client. They make up to pestPayments, and pestPost for one post.
 	pests                  []string
 	pestPayments, pestPost int
+	// orders adds workers that act about every orderGap. orderTable is as in a genesis.
+	orders     bool
+	orderGap   time.Duration
+	orderTable int
 	// rich gives each paying wallet enough for any script, since only payments that pay can fill a batch.
 	rich bool
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/lab/rules"
 )
 
 // settlementLimit is for a whole cluster that is well again. No promise gives a figure.
@@ -32,7 +33,7 @@ func (w *world) demandSettlement() {
 			return "the chain is at " + describeBlock(head)
 		}
 		if pay := w.owedPayment(); pay != nil {
-			return fmt.Sprintf("payment %s, which was in %d batches, could enter a batch", short(pay.id), len(pay.places))
+			return fmt.Sprintf("%s payment %s, which was in %d batches, could enter a batch", pay.Kind(), short(pay.id), len(pay.places))
 		}
 		return ""
 	})
@@ -66,7 +67,7 @@ func (w *world) owedPayment() *payment {
 	tip := w.model.batch(w.model.head().Tip.ID)
 	for _, pay := range w.wallets.payments {
 		sender, exists := tip.accounts[pay.From]
-		if exists && sender.Nonce == pay.Nonce && !pay.ExpiredAt(w.now.Add(time.Minute)) &&
+		if exists && tip.orders.Refusal(sender, &pay.Payment, w.now.Seconds()) == "" && !pay.ExpiredAt(w.now.Add(time.Minute)) &&
 			(w.model.waiting(pay) || w.model.witnessed(pay)) {
 			return pay
 		}
@@ -85,10 +86,11 @@ func (m *model) waiting(pay *payment) bool {
 	return true
 }
 
-// nonceWasUsed lets a pool forget a payment, even if the batch that used its nonce is never carried.
+// nonceWasUsed lets a pool forget a payment, even if the batch that used its nonce or closed its order is never carried.
 func (m *model) nonceWasUsed(pay *payment) bool {
+	order, isOrder := rules.ReadOrder(&pay.Payment)
 	for _, batch := range m.batches {
-		if batch.accounts[pay.From].Nonce > pay.Nonce {
+		if (isOrder && len(pay.orderReasons(order, batch)) > 0) || (!isOrder && batch.accounts[pay.From].Nonce > pay.Nonce) {
 			return true
 		}
 	}
@@ -149,7 +151,7 @@ func (w *world) auditReceipts() {
 			}
 			receipt, known := p.askReceipt(pay)
 			_, included := pay.placeIn(final)
-			if known && !receipt.Status.Settled() && (included || pay.dropReason(final) != "") {
+			if known && !receipt.Status.Settled() && (included || len(pay.dropReasons(final)) > 0) {
 				w.fail(checkSettlement, "%s still says %s", n, receipt.AppendJSON(nil))
 			}
 		}

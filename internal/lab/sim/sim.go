@@ -21,6 +21,8 @@ type Options struct {
 	Coalition bool
 	// Load has large batches, a crowd that may overload the machines, and heavier hostile clients.
 	Load bool
+	// Orders adds workers that pay, repeat, cancel and stop orders.
+	Orders bool
 	// OutcomesOnly lets a vote that breaks a rule pass, to show what harm it goes on to do.
 	OutcomesOnly bool
 	// Trace, if set, gets a line for each message, fault, commit and log record.
@@ -57,6 +59,9 @@ func Run(o Options) Result {
 	}
 	if o.Coalition {
 		p = withCoalition(p)
+	}
+	if o.Orders {
+		p = withOrders(p)
 	}
 	return simulate(p, o.Trace, func(w *world) {
 		w.model.outcomesOnly = o.OutcomesOnly

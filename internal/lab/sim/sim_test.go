@@ -69,6 +69,14 @@ func TestSeeds(t *testing.T) {
 		// Each of these runs for longer, and so costs more.
 		sweep(t, Options{Seed: 1, Coalition: true}, *seedCount/6, expected)
 	})
+	t.Run("orders", func(t *testing.T) {
+		sweep(t, Options{Seed: 1, Orders: true}, *seedCount/2, []string{
+			"entered: order", "entered: void", "entered: stop", "entered: conversion", "order signed again",
+			"order enters a full table", "order in a second batch after a reset", "batch executed on a borrowed state",
+			"dropped: already_paid", "dropped: cancelled", "dropped: stopped", "dropped: converted", "dropped: too_old", "dropped: expired",
+			"order is open", "order is paid", "order is failed", "order is voided", "order is stopped", "order is barred",
+		})
+	})
 	t.Run("load", func(t *testing.T) {
 		needsFaultsTag(t)
 		expected := []string{"burst"}
@@ -91,8 +99,8 @@ func sweep(t *testing.T, first Options, count int, expected []string) {
 	}
 	for seed, result := range Sweep(first, count, workers) {
 		if result.Violation != nil {
-			t.Fatalf("seed %d: %v\nreplay it: go run ./internal/lab/sim/simulate -seed %[1]d -coalition=%[3]t -load=%[4]t -trace",
-				seed, result.Violation, first.Coalition, first.Load)
+			t.Fatalf("seed %d: %v\nreplay it: go run ./internal/lab/sim/simulate -seed %[1]d -coalition=%[3]t -load=%[4]t -orders=%[5]t -trace",
+				seed, result.Violation, first.Coalition, first.Load, first.Orders)
 		}
 		if result.Counts["reset"] == 0 {
 			t.Errorf("seed %d had no reset", seed)

@@ -37,6 +37,8 @@ type payment struct {
 	holder *process
 	// places lists every batch that holds it.
 	places []place
+	// debt is the order that it pays or voids, if any.
+	debt *debt
 }
 
 type place struct {
@@ -52,6 +54,9 @@ func (w *world) openWallets() (opening []ledger.Wallet) {
 	}
 	for i := range payingWallets + w.plan.extraWallets {
 		w.wallets.keys = append(w.wallets.keys, w.newKey())
+		if w.plan.orders && i == w.plan.firstOrderWallet()+orderWallets-1 {
+			balance = openingBalance << 20
+		}
 		if i > 0 { // wallet 0 exists only once it is paid
 			opening = append(opening, ledger.Wallet{Address: w.wallets.keys[i].Public(), Balance: balance})
 		}
@@ -158,7 +163,7 @@ func (p *process) submit(pay *payment) (taken bool) {
 	}
 	keep := func() error {
 		_, exists := p.store.HeadNonce(pay.From)
-		if final, _, _ := p.store.Final(pay.From); !exists || pay.Nonce < final.Nonce || pay.ExpiredAt(p.localTime()) {
+		if final := p.store.FinalStandings(1, func(int) *chain.Payment { return &pay.Payment })[0]; !exists || final.Closed() || pay.ExpiredAt(p.localTime()) {
 			return errRefused
 		}
 		return p.pool.Submit(p.localTime(), &pay.Payment, pay.id)

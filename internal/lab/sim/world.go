@@ -47,7 +47,7 @@ func (w *world) populate() {
 	w.anchor = anchorHost{key: w.newKey(), disk: disk.NewMemory()}
 	w.genesis = &chain.Genesis{
 		Name: "sim", Time: dawn, Anchor: w.anchor.key.Public(), Epoch: p.epoch, BlockInterval: p.blockInterval,
-		Fee: 1, FeeAccount: chain.Key(w.dice.hash()), MaxValidators: p.maxValidators, MaxBatch: p.maxBatch,
+		Fee: 1, FeeAccount: chain.Key(w.dice.hash()), MaxValidators: p.maxValidators, MaxBatch: p.maxBatch, OrderTable: p.orderTable,
 	}
 	for i := range p.validators + p.spares {
 		n := w.addNode(w.newKey())
@@ -77,6 +77,9 @@ func (w *world) populate() {
 		}
 	}
 	w.keepPaying()
+	if p.orders {
+		w.keepOrdering()
+	}
 }
 
 func (w *world) drawStake() chain.Stake {

@@ -54,6 +54,8 @@ func (h *History) orderFate(open Record) (Record, error) {
 	switch {
 	case !h.covers(q.Since):
 		return h.dropByTable(open)
+	case deciding != nil && p.Kind() == chain.KindStop && deciding.Payment.OrderKey() == q.Key:
+		return open.dropped(chain.ReasonReplaced, in.batch.Seq), nil
 	case deciding != nil:
 		return open.dropped(reasonFor[q.Outcome(deciding)], in.batch.Seq), nil
 	case converts && standing == ledger.Taken:

@@ -189,7 +189,7 @@ func (p *Pool) HandOver(now chain.Time, busy bool, mostOffered int, owners Owner
 func (p *Pool) isBehindRation(e *entry) bool {
 	s := e.sender
 	if isOrder(&e.Payment) {
-		return e.ahead() > reachPerMove*s.moved && p.needsRation(e)
+		return p.needsRation(e) && s.payer.scoutFor(e) != e && e.ahead() > reachPerMove*s.moved
 	}
 	next := s.waiting.first()
 	return next != e && next.Nonce == s.account.Nonce && p.rationFor(&next.Payment, s.account.Balance) != ""

@@ -24,6 +24,15 @@ type payer struct {
 	cancels    uint64
 	queues     [inRun]orderQueue
 	flight
+	// scout goes from owner to owner for all of its clients' orders that wait for a ration. The rest follow as the payer moves.
+	scout *entry
+}
+
+func (of *payer) scoutFor(needy *entry) *entry {
+	if of.scout == nil || of.scout.gone {
+		of.scout = needy
+	}
+	return of.scout
 }
 
 // ahead is how many of its sender's payments come before one: by nonce, or for an order by arrival.

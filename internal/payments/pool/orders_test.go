@@ -178,6 +178,25 @@ func TestAnOwnerCannotPassOverOneOrderOfABusyPayer(t *testing.T) {
 	expect(t, owners.handed[1], rows[0])
 }
 
+// The older order is another node's, which this one holds as an owner that spreads no more.
+func TestOverdraftsAtALostOwnerGoOnOneAtATime(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	r.hand(r.rows("stuck", 1, 5)...)
+	overdrafts := r.rows("large", 10, 2*historytest.Balance)
+	r.submit(overdrafts...)
+	owners := &fourOwners{}
+	for range 4 {
+		r.pool.HandOver(r.Now, true, roomy, owners)
+		r.block()
+	}
+	expect(t, owners.handed[1], overdrafts[0])
+	r.block(overdrafts[0])
+	r.pool.HandOver(r.Now, true, roomy, owners)
+	if got := len(owners.handed[1]); got < 2 || got == len(overdrafts) {
+		t.Errorf("after one has failed, %d have gone to the second owner", got)
+	}
+}
+
 func TestStoppingWhatIsInRunsMakesAnOwnerWary(t *testing.T) {
 	r := newOrderRig(t, roomy)
 	r.hand(r.rows("first", 500, 5)...)
