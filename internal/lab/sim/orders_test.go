@@ -172,3 +172,24 @@ func TestAnOwedOrderThatTheFloorHasPassedIsDropped(t *testing.T) {
 		})
 	})
 }
+
+// Validators that have all restarted wait to hear of the voids of nonces, which can cancel no order.
+func TestOrdersDoNotWaitForNoticesAfterARestart(t *testing.T) {
+	t.Parallel()
+	for _, busy := range []bool{false, true} {
+		play(t, 3, func(p *plan) {
+			noWallets(p)
+			p.epoch, p.alwaysBusy, p.blockInterval = time.Minute, busy, 500*time.Millisecond
+		}, func(w *world) {
+			w.commitBlocks(3)
+			each(w.nodes, (*node).kill)
+			each(w.nodes, (*node).start)
+			door := w.nodes[0]
+			w.within(commitLimit, "a node answers", door.process.answers)
+			order, byNonce := w.payroll(1, "row", 1)[0], w.newPaymentFor(3, 0, longLife)
+			door.postAll(byNonce, order)
+			w.within(commitLimit, "the order pays", func() bool { return w.entered(order) })
+			w.expect(!w.entered(byNonce), "the order waited as long as the nonce payment")
+		})
+	}
+}

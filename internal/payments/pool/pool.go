@@ -86,8 +86,8 @@ func New(chainID chain.Hash, head Head, limit int, interval time.Duration) *Pool
 type Stats struct {
 	// Waiting is all payments. Posted came from this node's clients, and Owned are for it to spread. Some are both.
 	Waiting, Posted, Owned int
-	// Aside are stuck, and count as neither. Voids may be any of these.
-	Aside, Voids int
+	// Aside are stuck, and count as neither. Orders, and the Voids of nonces, may be any of these.
+	Aside, Orders, Voids int
 	// Ready and Rationed count the senders whose next payment waits for credit, and for a ration.
 	Ready, Rationed int
 	// Offered payments are for coming proposers.

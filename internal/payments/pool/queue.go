@@ -230,7 +230,9 @@ func (p *Pool) dropWhere(now chain.Time, s *sender, unwanted func(*entry) bool) 
 // count adds an entry to the counts, or with -1 takes it out. A change to what they go by must come between the two.
 func (p *Pool) count(e *entry, sign int) {
 	p.counts.Waiting += sign
-	if e.IsVoid() && !isOrder(&e.Payment) {
+	if isOrder(&e.Payment) {
+		p.counts.Orders += sign
+	} else if e.IsVoid() {
 		p.counts.Voids += sign
 	}
 	if e.aside {

@@ -32,7 +32,7 @@ type Offerer struct {
 
 // Next returns a job that makes the offers that are due, or nil.
 func (o *Offerer) Next(round Round) SendJob {
-	busy, newest := o.traffic.isBusy(), o.newest()
+	busy, newest, onlyOrders := o.traffic.isBusy(), o.newest(), !o.reach.mayOffer()
 	if o.sending || newest == 0 {
 		return nil
 	}
@@ -54,6 +54,9 @@ func (o *Offerer) Next(round Round) SendJob {
 		for i, t := range turns {
 			var payments []chain.Payment
 			payments, marks[i] = o.Pool.Offers(t.mark, busy, o.mostOffered()-t.count)
+			if onlyOrders {
+				payments = slices.DeleteFunc(payments, func(p chain.Payment) bool { return !p.Kind().NamesOrder() })
+			}
 			counts[i] = t.count + len(payments)
 			switch {
 			case len(payments) == 0:
@@ -86,7 +89,7 @@ func (o *Offerer) isFetching(proposer chain.Key, seq uint64) bool {
 // newest returns the pool's mark of the last payment that may need offering, or 0.
 func (o *Offerer) newest() uint64 {
 	switch stats := o.Pool.Stats(); {
-	case stats.Offered == 0 || !o.reach.mayOffer():
+	case stats.Offered == 0 || (!o.reach.mayOffer() && stats.Orders == 0):
 		return 0
 	case o.traffic.isBusy():
 		return stats.NewestStranded

@@ -86,7 +86,7 @@ func (r *reach) maySpread() bool {
 	return r.linked.there && !r.awaitsBriefing(r.linked)
 }
 
-// isBriefed reports that this node may propose payments. It does not go by links,
+// isBriefed reports that this node may propose runs and nonce payments. It does not go by links,
 // or where those are few, liars could stop every proposer by dropping theirs.
 func (r *reach) isBriefed() bool {
 	r.recount()

@@ -1,7 +1,6 @@
 package spread
 
 import (
-	"math"
 	"slices"
 
 	"harbor.example/kestrel/chain"
@@ -113,8 +112,11 @@ func (t *Tray) unread(turn chain.Position) (count int) {
 
 // read returns a job that gives a turn the offers that are new to it, after it has checked up to more of the others.
 func (t *Tray) read(turn chain.Position, more int) func() (lots []ledger.Lot, done func()) {
-	if !t.reach.isBriefed() {
-		t.dropBefore(math.MaxInt64) // the next turn is offered them again
+	briefed := t.reach.isBriefed()
+	if !briefed {
+		for _, o := range t.checked {
+			o.lots = onlyOrders(o.lots) // the next turn is offered the rest again
+		}
 	} else if t.reach.traffic.inLargeCancel() {
 		t.dropBefore(t.Clock.Now().Add(-pool.Patience)) // this node would not know if they have been cancelled since
 	}
@@ -124,14 +126,26 @@ func (t *Tray) read(turn chain.Position, more int) func() (lots []ledger.Lot, do
 			earlier, o.readIn = append(earlier, o.lots...), turn
 		}
 	}
-	parcels := t.take(more)
+	parcels, wanted := t.take(more), t.unused
+	if !briefed {
+		t.dropWhere(func(parcel) bool { return true })
+		wanted = func(p parcel, lot ledger.Lot) ledger.Lot { return t.unused(p, onlyOrders([]ledger.Lot{lot})[0]) }
+	}
 	return func() ([]ledger.Lot, func()) {
-		lots, done := t.check(parcels, t.unused)
+		lots, done := t.check(parcels, wanted)
 		return withoutReplaced(append(earlier, lots...)), func() {
 			t.keep(lots, parcels).readIn = turn
 			done()
 		}
 	}
+}
+
+// onlyOrders leaves what a node may propose before it has heard of all voids, since the ledger itself enforces an order's.
+func onlyOrders(lots []ledger.Lot) (orders []ledger.Lot) {
+	for _, lot := range lots {
+		orders = append(orders, lot.Only(func(i int) bool { return lot.Payments[i].Kind().NamesOrder() }))
+	}
+	return orders
 }
 
 // withoutReplaced leaves one payment for each nonce: a void, or else the last. An offer that missed this node's
