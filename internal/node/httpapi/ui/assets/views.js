@@ -14,7 +14,12 @@ const meanings = {
 
 const reasons = {
   insufficient_funds: "The payer's balance was less than the amount and the fee.",
-  replaced: "Another payment by the payer used its nonce.",
+  replaced: "Another payment by the payer used its nonce, or took its order's place.",
+  already_paid: "Another payment has paid its order.",
+  cancelled: "The payer cancelled its order.",
+  stopped: "The payer stopped its series of orders.",
+  converted: "The payer's key changed from nonces to orders after this was signed.",
+  too_old: "It waited for longer than the ledger remembers orders. The payer may have signed its order again.",
   expired: "It expired before any block took it.",
   overdraft: "The payer's balance does not cover it, and such payments wait their turn.",
   new_account: "It opens an account while many are being opened, and such payments go in order of age.",
@@ -73,7 +78,8 @@ export async function showAccount(address, cursor) {
     receipt.time ? clock(receipt.time) : "",
     short(receipt.id),
   ]);
-  const balance = (status) => [badge(status), `${number(account[status].balance)}, next nonce ${account[status].nonce}`];
+  const next = ({ nonce }) => (Number(nonce) >= 2 ** 52 ? "pays by orders" : `next nonce ${nonce}`);
+  const balance = (status) => [badge(status), `${number(account[status].balance)}, ${next(account[status])}`];
   return [
     list(["Account", code(written)], balance("final"), balance("committed")),
     rows.length ? table(["Status", "Amount", "With", "Reference", "Time", "ID"], rows) : note("No block at this node has a payment of the account. Pending ones are not listed, and may still pay."),
