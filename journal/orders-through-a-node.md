@@ -20,6 +20,8 @@ An order's count among its payer's waiting ones stands in for a nonce's distance
 
 **A wrong guess.** Overdrafts at a silent owner were parked behind their payer's older orders, as nonce payments are behind their head. But the older one may be an order that this node will never move. One overdraft of each payer now goes on regardless. We found that while reading a seed that had failed for another cause: its workers sent over ten times what batches of two could take, and blocks were nearly full to the end. The workers are now bounded by the batch size.
 
+A seed with a coalition showed that a payment can outlive the one that stands in for it: a stop dated a few seconds ahead is still good after an earlier stop has entered. The pool then lost it without ending its client's wait. It now counts such a payment as given up.
+
 ## The fallback
 
 An owed nonce payment can lose only to a rival for its nonce. An owed order can also lose to a stop, an owed stop can be passed by a row, and a key that has never paid can go either way. Voters now refuse a batch in which a payment passes an owed one that it clashes with. Only owed payments that could enter count, or one that is blocked for an hour would hold up a stop for an hour.

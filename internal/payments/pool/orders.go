@@ -87,7 +87,7 @@ func (p *Pool) insertOrder(now chain.Time, payment *chain.Payment, id chain.Hash
 		s = newPayer(payment.From, account)
 		p.orders.payers[s.key] = s
 	}
-	e := &entry{Payment: *payment, id: id, sender: s, arrived: now, owning: owning{stage: notOwned}, number: s.payer.came}
+	e := &entry{Payment: *payment, id: id, sender: s, arrived: now, orderState: orderState{number: s.payer.came, stage: notOwned}}
 	s.payer.came++
 	if isCancel(payment) {
 		s.payer.cancels++
@@ -95,7 +95,8 @@ func (p *Pool) insertOrder(now chain.Time, payment *chain.Payment, id chain.Hash
 	p.count(e, 1)
 	if rival := p.orders.bySlot[slotOf(payment)]; rival != nil {
 		if rival.posted {
-			e.standsFor = rival.standsFor + 1
+			e.outlivedBy = rival.outlivedBy
+			e.standInFor(&rival.Payment)
 			p.notePosted(e)
 			p.answerFor(now, e)
 		}
@@ -107,6 +108,12 @@ func (p *Pool) insertOrder(now chain.Time, payment *chain.Payment, id chain.Hash
 	p.orders.bySlot[slotOf(payment)] = e
 	p.orders.sweep.coming = append(p.orders.sweep.coming, e)
 	return e
+}
+
+func (e *entry) standInFor(other *chain.Payment) {
+	if other.Since() > e.Since() {
+		e.outlivedBy++
+	}
 }
 
 func (p *Pool) dropOrder(e *entry) {
@@ -153,9 +160,7 @@ func (p *Pool) submitOrder(now chain.Time, payment *chain.Payment, id chain.Hash
 		account, _, _ := p.head.Head(payment.From)
 		e = p.insertOrder(now, payment, id, account)
 	}
-	if e.id != id {
-		e.standsFor++
-	}
+	e.standInFor(payment)
 	if !e.posted {
 		p.notePosted(e)
 	}

@@ -22,10 +22,15 @@ const (
 	notOwned
 )
 
-// owning is an order's stage, and its place in that stage's queue.
-type owning struct {
-	stage   stage
+// orderState is the part of an entry that only an order has.
+type orderState struct {
+	// number counts its payer's orders that came before it.
+	number uint64
+	// element is its place in its stage's queue.
 	element *list.Element
+	// outlivedBy counts the clients' signings that it stands in for, and that have a later since. They are lost when it goes.
+	outlivedBy uint32
+	stage      stage
 }
 
 type orderQueue struct {
@@ -53,7 +58,7 @@ func (e *entry) moveTo(next stage) {
 		s.payer.inRuns, s.spent = s.payer.inRuns-1, s.spent-e.cost
 		e.run, e.cost = 0, 0
 	}
-	e.owning = owning{stage: next}
+	e.stage, e.element = next, nil
 	switch {
 	case next == inRun:
 		s.payer.inRuns, s.spent = s.payer.inRuns+1, s.spent+e.cost

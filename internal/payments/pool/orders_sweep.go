@@ -95,9 +95,8 @@ func (p *Pool) followPayer(now chain.Time, s *sender, account chain.Account) {
 func (p *Pool) closeOrder(now chain.Time, e *entry, standing ledger.Standing) {
 	if standing == ledger.Taken {
 		p.handovers.noteWait(now, e)
-	} else if standing != ledger.Stopped {
-		p.counts.GivenUp += e.standsFor // a later signing may still be good
 	}
+	p.counts.GivenUp += uint64(e.outlivedBy) // which ends their clients' waits, in case they can still enter
 	if e.stage == inRun && standing == ledger.Taken {
 		e.sender.payer.landed++
 	} else if e.stage == inRun {
@@ -131,7 +130,7 @@ func (p *Pool) needsRation(e *entry) bool {
 func (p *Pool) giveUpOrder(now chain.Time, e *entry) {
 	if p.isStuck(e) && (p.needsRation(e) || !p.mayEnter(now, e, p.standingOf(&e.Payment))) {
 		if e.accepted {
-			p.counts.GivenUp += 1 + e.standsFor
+			p.counts.GivenUp += 1 + uint64(e.outlivedBy)
 		}
 		p.dropOrder(e)
 	}

@@ -118,6 +118,19 @@ func TestAnOwnerSpreadsAnOrderOnceHoweverItIsSigned(t *testing.T) {
 	r.wantEmpty()
 }
 
+func TestALaterSigningIsGivenUpWhenItsStandInEnds(t *testing.T) {
+	r := newOrderRig(t, roomy)
+	row := r.Order(0, "payroll", "")
+	first, ahead := r.Signed(row.Stop(0)), r.Signed(row.Stop(r.Now.Seconds()+5))
+	r.hand(first)
+	r.cut(roomy, 1)
+	r.submit(ahead)
+	r.block(first)
+	if why := r.pool.Why(r.Now, &ahead, ahead.ID(r.ChainID)); why != chain.ReasonGivenUp || r.pool.Stats().GivenUp != 1 {
+		t.Errorf("it waits because of %q, and the pool has %+v", why, r.pool.Stats())
+	}
+}
+
 func TestAStopGoesAheadOfItsRowsAndOfABacklog(t *testing.T) {
 	const limit = 64
 	r := newOrderRig(t, limit)

@@ -90,9 +90,7 @@ type entry struct {
 	awaited bool
 	// beneath is a client's older rival, which comes back if this one leaves with the nonce unused.
 	beneath *entry
-	// An order has these too. Its number counts its payer's before it, and standsFor the clients' other signings.
-	owning
-	number, standsFor uint64
+	orderState
 }
 
 // at returns nil if the nonce is not here, or if s is nil.
