@@ -36,4 +36,14 @@ The index gains one slot for each order, in the table that has the IDs. Old file
 
 With receipts alone, a worker whose signing lost would wait for `dropped`, read the reason, find the winner, and fetch its proof: four calls, and no answer before finality. `POST /v1/orders` waits on the order instead, and returns the proof with the outcome.
 
-MEASURED
+## What it costs
+
+`BenchmarkThroughAnOwner` times an owner's pool for one payment: taking it, cutting it and dropping it. These are nanoseconds, in five alternating runs on two cores of a shared machine, with the old pool at `10d83d2`.
+
+| | 2 payers | 4,096 payers |
+|---|---|---|
+| Nonce payment, before | 1,240, 1,089, 1,089, 1,288, 1,157 | 862, 782, 907, 1,122, 744 |
+| Nonce payment, after | 1,325, 1,053, 1,459, 1,121, 1,147 | 814, 795, 965, 1,157, 911 |
+| Order | 2,013, 1,972, 2,478, 2,362, 2,107 | 2,550, 2,553, 2,367, 3,034, 2,511 |
+
+So an order costs its owner two to three times what a nonce payment does. It has not been profiled. The likely causes are the map of slots, the list element, and asking the table four times. The fallback also lacks its short cut for orders, and lines them up afresh for each block.
