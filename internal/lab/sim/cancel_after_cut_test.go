@@ -75,7 +75,6 @@ func (c cancelCase) loses(t *testing.T, script func(cancelRace)) error {
 
 // wins plays a script on a busy chain and on a quiet one.
 func (c cancelCase) wins(t *testing.T, script func(cancelRace)) {
-	t.Parallel()
 	for _, c.quiet = range []bool{false, true} {
 		t.Run(fmt.Sprint("quiet=", c.quiet), func(t *testing.T) {
 			if err := c.loses(t, script); err != nil {
