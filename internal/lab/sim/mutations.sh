@@ -65,7 +65,7 @@ mutate internal/replica/forkblock.go 'r.quorumHasSavedReset() {' 'r.anchorIsFres
 directed TestNobodySignsForAResetThatNoQuorumHasSaved 'a restore can lose'
 
 echo "without the nonce check"
-mutate internal/payments/ledger/execute.go 'if account.Nonce != p.Nonce {' 'if false {'
+mutate internal/payments/ledger/standing.go 'case nonce == sender.Nonce:' 'case true:'
 random 'a payment applies once'
 
 echo "without the anchor's overdue check"
