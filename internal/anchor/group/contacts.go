@@ -40,10 +40,16 @@ func (c *contacts) hear(now time.Time, from string, h *hello) {
 	if h.Stamp.Life == p.stamp.Life && h.Stamp.Age <= p.stamp.Age {
 		return
 	}
-	p.stamp, p.url, p.heard = h.Stamp, h.URL, now
-	if took := now.Sub(c.born) - h.Echo.Age; h.Echo.Life == c.life && took < helloLife {
-		p.hello, p.roundTrip = h, (3*p.roundTrip+took-h.Held)/4
+	if c.isRecent(now, h) {
+		p.hello, p.roundTrip = h, (3*p.roundTrip+now.Sub(c.born)-h.Echo.Age-h.Held)/4
+	} else if h.Stamp.Life != p.stamp.Life && c.isRecent(now, p.hello) {
+		return // a copy of the member's home that runs elsewhere must not take its echoes
 	}
+	p.stamp, p.url, p.heard = h.Stamp, h.URL, now
+}
+
+func (c *contacts) isRecent(now time.Time, h *hello) bool {
+	return h != nil && h.Echo.Life == c.life && now.Sub(c.born)-h.Echo.Age < helloLife
 }
 
 func (c *contacts) urlOf(name string) string {
@@ -58,7 +64,7 @@ func (c *contacts) names() []string { return slices.Sorted(maps.Keys(c.peers)) }
 
 // helloOf returns a member's recent hello, or nil.
 func (m *Member) helloOf(name string) *hello {
-	if p := m.contacts.peers[name]; p != nil && p.hello != nil && m.now.Sub(m.contacts.born)-p.hello.Echo.Age < helloLife {
+	if p := m.contacts.peers[name]; p != nil && m.contacts.isRecent(m.now, p.hello) {
 		return p.hello
 	}
 	return nil

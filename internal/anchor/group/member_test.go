@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"harbor.example/kestrel/internal/base/disk"
 	"harbor.example/kestrel/internal/base/must"
 )
 
@@ -263,5 +264,25 @@ func TestRollingRebootsPacedByReadinessNeedNoNewGroup(t *testing.T) {
 		w.await("readiness", patience, func() bool { return rebooted.process.member.Status().Waiting == "" })
 	}
 	w.demandProgress()
+	w.demandNoPauseOver(mostPause)
+}
+
+func TestACopyOfAHomeThatRunsElsewhereDisturbsNobody(t *testing.T) {
+	t.Parallel()
+	w := steadyWorld(t, 1, 3)
+	original := w.leader()
+	// It can send, but all that is sent to its name goes to the original.
+	twin := &host{name: original.name, roster: original.roster, disks: original.backups[0], memory: disk.NewMemory()}
+	// Whichever speaks last before a hello would get its echo, so the copy tries several moments.
+	for range 8 {
+		w.kill(twin)
+		w.run(helloEvery / 8)
+		w.start(twin)
+		for range 2 * helloLife / helloEvery {
+			if w.run(helloEvery); !w.isWhole() || w.leader() != original {
+				w.failf("the copy has upset the group")
+			}
+		}
+	}
 	w.demandNoPauseOver(mostPause)
 }
