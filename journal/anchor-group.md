@@ -21,6 +21,8 @@ Raft knows a member by a random *ticket*, which is not its name.
 | Apply the tail when the group is founded | It may be the rival of an entry that validators hold, so signing it makes a second history. |
 | Send the members' traffic to a second port | A running single anchor could not grow without a new setting and a restart. |
 
+A single anchor ignores its Raft log at each start. At first it founded its new group on that log like any member. A script that rewrites a published log to age it then halted the chain, because Raft's commands put the old history back. A backup copied over `data/` would have met the same.
+
 ## Elections
 
 Only the leader's Raft is ticked. The library draws a follower's timeout from `crypto/rand`, which no seed repeats, and with round trips of 140 ms two followers would often stand at once. Followers stand in a fixed order instead, the healthy first. Writes are asynchronous, so a slow disk stops no heartbeat: the leader hands over if a quorum is twice as fast, and is not deposed when all are slow.

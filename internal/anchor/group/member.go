@@ -110,6 +110,10 @@ func Open(cfg Config, machine Machine, now time.Time) (*Member, *Store, error) {
 	m := &Member{cfg: cfg, now: now, log: &found.log, promised: found.promised, known: newer(found.log.agreed(), cfg.Roster)}
 	m.contacts = contacts{life: m.draw(), born: now, peers: map[string]*peer{}}
 	m.stint = stint{ticket: m.draw(), since: now}
+	// A single anchor has acknowledged nothing that its published log lacks, and that log may have been restored.
+	if m.log.Unshared {
+		m.log = &raftLog{}
+	}
 	m.surveyed(surveyOf(machine, m.log.Base))
 	// A lone voter has nobody to tell it that a copy of its home has run elsewhere meanwhile.
 	if found.vouched && m.log.Ticket != 0 && !slices.Equal(m.log.lineupAt(m.log.Hard.Commit).voters(), []ticket{m.log.Ticket}) {

@@ -286,3 +286,18 @@ func TestACopyOfAHomeThatRunsElsewhereDisturbsNobody(t *testing.T) {
 	}
 	w.demandNoPauseOver(mostPause)
 }
+
+func TestASingleAnchorGoesByTheLogThatItFinds(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	w.demandProgress()
+	h := w.leader()
+	w.kill(h)
+	// An operator copies a backup over the data folder, and so leaves Raft's log in place.
+	restored := []line{{Value: 7}}
+	h.lines, h.old = restored, true
+	w.heal(h)
+	if w.demandProgress(); h.process.toy.lines[0] != restored[0] {
+		t.Error("Raft's log has overwritten the backup")
+	}
+}

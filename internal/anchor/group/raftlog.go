@@ -69,6 +69,8 @@ type raftLog struct {
 	Hard    hardState `json:"hard"`
 	Base    base      `json:"base"`
 	Entries []entry   `json:"entries"`
+	// Unshared says that no other member has had a part in this log, or in any that it was founded on.
+	Unshared bool `json:"unshared"`
 }
 
 func (l *raftLog) isEmpty() bool { return l.Base.Index == 0 }
@@ -120,6 +122,7 @@ func (l *raftLog) update(u *update) error {
 			l.Entries = slices.Clip(l.Entries[:u.From-l.Base.Index-1])
 		}
 		l.Entries = append(l.Entries, u.Entries...)
+		l.Unshared = l.Unshared && !slices.ContainsFunc(u.Entries, func(e entry) bool { return e.Change != nil })
 	}
 	if l.Hard = u.Hard; l.Hard.Commit < l.Base.Index || l.Hard.Commit > l.last() {
 		return fmt.Errorf("commit %d is outside a log from %d to %d", l.Hard.Commit, l.Base.Index, l.last())
