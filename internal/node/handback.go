@@ -49,11 +49,8 @@ func (r *reader) handBack(ctx context.Context, held remote.Holding, roll *chain.
 	var page, withSummary remote.HandBack
 	if err := r.loop.call(ctx, func(rep *replica.Replica) {
 		log := rep.Anchor()
-		page = remote.HandBack{First: log.First(), Newest: log.Newest(), Notice: r.notice.past(log), Lineage: log.Lineage()}
-		page.Reset, page.Footing = log.LastReset(), rep.AnchorFooting()
-		if status.Entries >= log.First() {
-			page.Entries = log.Entries(min(status.Entries, held.Len-1), r.body.entries())
-		}
+		page = remote.PageToHandBack(log, min(status.Entries, held.Len-1), r.body.entries())
+		page.Notice, page.Footing = r.notice.past(log), rep.AnchorFooting()
 		withSummary = remote.HandBack{Summary: rep.AnchorBase(), Lineage: log.Lineage()}
 	}); err != nil {
 		return err

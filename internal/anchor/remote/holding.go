@@ -93,6 +93,15 @@ type HandBack struct {
 	Lineage anchor.Lineage `json:"lineage,omitempty"`
 }
 
+// PageToHandBack describes a reader's log, with up to limit entries from an index on if it holds those.
+func PageToHandBack(log *anchor.Log, from uint64, limit int) HandBack {
+	page := HandBack{First: log.First(), Newest: log.Newest(), Reset: log.LastReset(), Lineage: log.Lineage()}
+	if from >= log.First() {
+		page.Entries = log.Entries(from, limit)
+	}
+	return page
+}
+
 // HandedBack answers the last part of one.
 type HandedBack struct {
 	// Entries is the length of the anchor's log now.

@@ -98,6 +98,10 @@ func (w *world) prove(run []chain.Certificate, custodians ...anchor.Custodian) e
 	if w.anchor.holds > 0 {
 		return errProofHeld
 	}
+	if w.group != nil {
+		(&anchorClient{g: w.group}).prove(run, custodians, func(error) {})
+		return nil
+	}
 	for i := range run {
 		w.model.sawHeader(run[i].Header)
 	}
@@ -122,6 +126,12 @@ func (p *process) Request(r anchor.Request) {
 	w := p.w
 	checked, err := authority.CheckRequest(w.chainID, w.verifier(), r)
 	w.must(err)
+	if p.reader != nil {
+		if !p.cutFromAnchor {
+			p.reader.request(checked)
+		}
+		return
+	}
 	w.after(w.delay(), func() {
 		if !p.cutFromAnchor && (r.Need != anchor.NeedFork || !w.anchor.renewsNothing) {
 			_ = w.callAnchor(func(a *authority.Authority) error { return a.Consider(w.now, checked) }) // the node asks again
@@ -146,7 +156,7 @@ func (w *world) readAnchorEverywhere() {
 // readAnchor shows a process the log as it is now, after the node's lag.
 func (w *world) readAnchor(p *process) {
 	authority := cmp.Or(p.staleAnchor, w.anchor.authority)
-	if authority == nil || p.cutFromAnchor || w.adversary.ignoresDeadline(p) {
+	if w.group != nil || authority == nil || p.cutFromAnchor || w.adversary.ignoresDeadline(p) {
 		return
 	}
 	length, summary, pending := authority.Log().Len(), authority.Summary(), authority.Pending()

@@ -47,8 +47,11 @@ func (w *world) inject(name string) {
 			n.takeBackup()
 		}
 	})
+	if w.group != nil {
+		w.group.backUpSome()
+	}
 	w.tracef("inject %s", name)
-	if undo := faults[name](w); undo != nil {
+	if undo := faultNamed(name)(w); undo != nil {
 		w.counts["fault: "+name]++
 		w.after(w.dice.span(0, pick(w.dice, time.Second, 5*time.Second, 15*time.Second)), w.untilHealed(func() {
 			w.tracef("end %s", name)
@@ -82,6 +85,9 @@ func (w *world) forceReset() {
 	for attempts, fork := 1, w.model.fork(); w.model.fork() == fork; attempts++ {
 		if attempts > 3 { // the anchor's own faults never let an epoch end
 			w.endFaults()
+			if w.group != nil {
+				w.group.spared = true
+			}
 		}
 		if attempts > 100 {
 			w.fail(checkOverdue, "no held proof leads to a reset")

@@ -81,6 +81,10 @@ func (w *world) post(key chain.Signer, stake chain.Stake) (posted bool) {
 	r := chain.Registration{Stake: stake, Address: peerAddress, Nonce: w.members.nonces[key.Public()]}
 	r.Sign(w.chainID, key)
 	before := len(w.members.sets)
+	if w.group != nil {
+		w.group.registerNow(r)
+		return len(w.members.sets) > before
+	}
 	_ = w.callAnchor(func(a *authority.Authority) error { // only the log can tell whether a crash lost it
 		_, err := a.Register(w.now, r)
 		return err

@@ -21,6 +21,10 @@ type plan struct {
 	// leaversGo switches a node off once it has left and its status allows that.
 	leaversGo bool
 
+	// anchors is the number of the anchor's members, or 0 for a bare Authority that holds no roll call.
+	anchors                   int
+	anchorLatency, anchorSkew time.Duration
+
 	epoch, blockInterval time.Duration
 	maxBatch             int
 	// directBytes of 1 makes even the smallest batch spread as shards.

@@ -30,6 +30,8 @@ type process struct {
 
 	challenge chain.Hash
 	hasHead   bool
+	// reader is nil unless the anchor is a group.
+	reader *anchorReader
 	// empty says that it started with no log, and has not yet heard from the anchor.
 	empty bool
 
@@ -74,6 +76,9 @@ func (p *process) doomed() bool {
 func (p *process) open() {
 	if p.survives(p.assemble()) {
 		p.empty = p.replica.Anchor().Len() == 0
+		if p.w.group != nil {
+			p.startReading()
+		}
 		p.step()
 		p.w.readAnchor(p)
 	}
@@ -295,10 +300,14 @@ func (p *process) Prove(run []chain.Certificate, custodians []anchor.Custodian, 
 		return
 	}
 	p.w.adversary.sawProof(run)
+	if p.reader != nil && !p.cutFromAnchor {
+		p.reader.prove(run, custodians, func(err error) { p.reader.onLoop(0, func() { done(err) }) })
+		return
+	}
 	upload := min(time.Duration(len(run))*p.w.anchor.uploadTime, replica.ProofTimeout)
 	p.w.after(p.w.delay()+upload, func() {
 		err := errAnchorUnreachable
-		if !p.cutFromAnchor && upload < replica.ProofTimeout {
+		if p.reader == nil && !p.cutFromAnchor && upload < replica.ProofTimeout {
 			err = p.w.prove(run, custodians...)
 		}
 		p.later(p.w.delay(), func() { p.input(func() { done(err) }) })

@@ -23,6 +23,8 @@ type Options struct {
 	Load bool
 	// Orders adds workers that pay, repeat, cancel and stop orders.
 	Orders bool
+	// Group has the anchor run as its members do, with faults of their own.
+	Group bool
 	// OutcomesOnly lets a vote that breaks a rule pass, to show what harm it goes on to do.
 	OutcomesOnly bool
 	// Trace, if set, gets a line for each message, fault, commit and log record.
@@ -63,6 +65,9 @@ func Run(o Options) Result {
 	if o.Orders {
 		p = withOrders(p)
 	}
+	if o.Group {
+		p = withGroup(p)
+	}
 	return simulate(p, o.Trace, func(w *world) {
 		w.model.outcomesOnly = o.OutcomesOnly
 		if share := pick(newDice(o.Seed, 4), 0, 0, 0, 0, 0, 0.2, 0.5, 1); share > 0 {
@@ -73,7 +78,13 @@ func Run(o Options) Result {
 			crowd = w.gatherLoad()
 		}
 		stopPests := w.pester()
+		if o.Group {
+			w.demandWholeGroup()
+		}
 		w.sufferChaos()
+		if o.Group {
+			w.demandWholeGroup()
+		}
 		owed := w.healQuorum()
 		if p.signatureTime > 0 {
 			owed = min(owed, blocks) // payments are promised only while the machines keep up

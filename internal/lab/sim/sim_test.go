@@ -5,6 +5,7 @@ import (
 	"flag"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -77,6 +78,17 @@ func TestSeeds(t *testing.T) {
 			"order is open", "order is paid", "order is failed", "order is voided", "order is stopped", "order is barred",
 		})
 	})
+	t.Run("group", func(t *testing.T) {
+		expected := []string{"new leader", "hand-back", "registration acknowledged", "member crashed between two writes", "dead old set removed"}
+		for _, name := range slices.Concat(memberFaultNames, disasterNames) {
+			expected = append(expected, "fault: "+name)
+		}
+		sweep(t, Options{Seed: 1, Group: true}, *seedCount/6, expected)
+	})
+	t.Run("group under load", func(t *testing.T) {
+		needsFaultsTag(t)
+		sweep(t, Options{Seed: 1, Group: true, Load: true}, *seedCount/100, []string{"new leader"})
+	})
 	t.Run("load", func(t *testing.T) {
 		needsFaultsTag(t)
 		expected := []string{"burst"}
@@ -99,8 +111,8 @@ func sweep(t *testing.T, first Options, count int, expected []string) {
 	}
 	for seed, result := range Sweep(first, count, workers) {
 		if result.Violation != nil {
-			t.Fatalf("seed %d: %v\nreplay it: go run ./internal/lab/sim/simulate -seed %[1]d -coalition=%[3]t -load=%[4]t -orders=%[5]t -trace",
-				seed, result.Violation, first.Coalition, first.Load, first.Orders)
+			t.Fatalf("seed %d: %v\nreplay it: go run ./internal/lab/sim/simulate -seed %[1]d -coalition=%[3]t -load=%[4]t -orders=%[5]t -group=%[6]t -trace",
+				seed, result.Violation, first.Coalition, first.Load, first.Orders, first.Group)
 		}
 		if result.Counts["reset"] == 0 {
 			t.Errorf("seed %d had no reset", seed)

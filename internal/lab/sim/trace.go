@@ -16,11 +16,13 @@ func (w *world) tracef(format string, args ...any) {
 }
 
 // logger puts a node's log records in the trace, without their wall-clock times.
-func (n *node) logger() *slog.Logger {
-	if n.w.trace == nil {
+func (n *node) logger() *slog.Logger { return n.w.loggerOf(n) }
+
+func (w *world) loggerOf(who fmt.Stringer) *slog.Logger {
+	if w.trace == nil {
 		return slog.New(slog.DiscardHandler)
 	}
-	return slog.New(slog.NewTextHandler(logWriter{n}, &slog.HandlerOptions{
+	return slog.New(slog.NewTextHandler(logWriter{w, who}, &slog.HandlerOptions{
 		Level: slog.LevelDebug,
 		ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 			if a.Key == slog.TimeKey {
@@ -31,10 +33,13 @@ func (n *node) logger() *slog.Logger {
 	}))
 }
 
-type logWriter struct{ n *node }
+type logWriter struct {
+	w   *world
+	who fmt.Stringer
+}
 
 func (l logWriter) Write(line []byte) (int, error) {
-	l.n.w.tracef("%s log %s", l.n, strings.TrimSpace(string(line)))
+	l.w.tracef("%s log %s", l.who, strings.TrimSpace(string(line)))
 	return len(line), nil
 }
 

@@ -30,7 +30,9 @@ type world struct {
 	nodes []*node
 	byKey map[chain.Key][]*node
 	network
-	anchor    anchorHost
+	anchor anchorHost
+	// group is nil unless the plan has anchors. The host's Authority is then a mirror of what the members have signed.
+	group     *anchorGroup
 	members   members
 	wallets   wallets
 	adversary *adversary
@@ -66,6 +68,9 @@ func (w *world) populate() {
 	w.model = newModel(w, opening)
 	w.members = newMembers(w.genesis)
 	w.adversary = w.corruptValidators()
+	if p.anchors > 0 {
+		w.foundGroup()
+	}
 	w.startAnchor()
 	for i, n := range w.nodes {
 		if !p.newHomes {

@@ -1,0 +1,261 @@
+package sim
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/remote"
+	"harbor.example/kestrel/internal/anchor/service"
+	"harbor.example/kestrel/internal/base/codec"
+	"harbor.example/kestrel/internal/base/disk"
+)
+
+const (
+	promisesName = "notice"
+	// handBackPage is small, so that a restore takes several.
+	handBackPage = 16
+)
+
+// An anchorReader does for a process what a node's reader does, over calls to the group.
+type anchorReader struct {
+	*process
+	anchorClient
+	saved promises
+	// answering names a roll call whose outcome it has yet to read.
+	answering chain.Hash
+}
+
+type promises struct {
+	Notice anchor.Notice
+	Roll   chain.Hash
+}
+
+func (p *process) startReading() {
+	r := &anchorReader{process: p, anchorClient: anchorClient{p.w.group, p.w.dice.IntN(len(p.w.group.members))}}
+	if data, err := disk.ReadAll(p.data, promisesName); err == nil && codec.Decode(data, &r.saved) != nil {
+		r.saved = promises{}
+	}
+	p.reader = r
+	r.onLoop(0, r.poll)
+	r.askHead()
+}
+
+func (r *anchorReader) onLoop(after time.Duration, work func()) {
+	r.later(after, func() { r.input(work) })
+}
+
+func (r *anchorReader) retry(error) { r.onLoop(r.w.dice.span(retryAnchor, 3*retryAnchor), r.poll) }
+
+func (r *anchorReader) isCutOff() bool {
+	return r.cutFromAnchor || r.w.adversary.ignoresDeadline(r.process)
+}
+
+// save syncs the promises, and polls again.
+func (r *anchorReader) save(p promises) {
+	r.later(r.jobTime(), func() {
+		if r.survives(disk.Replace(r.data, promisesName, disk.Bytes(codec.Encode(p)))) {
+			r.saved = p
+			r.input(r.poll)
+		}
+	})
+}
+
+func (r *anchorReader) notice() *anchor.Notice {
+	if r.replica.Anchor().CheckNotice(r.w.verifier(), &r.saved.Notice) != nil {
+		return nil
+	}
+	return new(r.saved.Notice)
+}
+
+func (r *anchorReader) poll() {
+	if r.isCutOff() || r.doomed() {
+		r.retry(nil)
+		return
+	}
+	if !r.answering.IsZero() && r.answering != r.saved.Roll {
+		r.save(promises{r.saved.Notice, r.answering})
+		return
+	}
+	r.replica.AnswersRollCall(r.answering)
+	log := r.replica.Anchor()
+	read := &service.Read{ByNode: true, Limit: pick(r.w.dice, 4, remote.MaxPage), Summarized: r.replica.Summarized()}
+	read.Holding = remote.Holding{Reader: r.id, Len: log.Len(), Hash: log.Hash(), Saved: r.replica.AnchorSaved(), Able: r.replica.Able(), Roll: r.saved.Roll}
+	if n := r.notice(); n != nil {
+		read.Noted = n.Block.Height
+	}
+	r.call(func(m *anchorMember, reply func(func())) {
+		m.servePoll(read, func(page remote.Page, err error) {
+			reply(func() { r.onLoop(r.lag, func() { r.take(read, page, err) }) })
+		})
+	}, r.retry)
+}
+
+// servePoll is the server's part.
+func (m *anchorMember) servePoll(read *service.Read, done func(remote.Page, error)) {
+	life, w := m.life, m.g.w
+	if _, err := life.View().Check(read); !service.IsDenial(err) {
+		m.servePassed(read, done)
+		return
+	}
+	life.Fresh(func(err error) {
+		if err == nil {
+			life.HearOffer(&read.Holding)
+			_, err = life.View().Check(read)
+		}
+		if service.IsDenial(err) && life.View().Stage.Signs() {
+			w.fail(checkOneHistory, "%s signs, and tells a node: %v", m, err)
+		}
+		done(remote.Page{}, errors.Join(err, errAskAgain))
+	})
+}
+
+var errAskAgain = errors.New("ask again")
+
+func (m *anchorMember) servePassed(read *service.Read, done func(remote.Page, error)) {
+	life, w := m.life, m.g.w
+	first := life.View()
+	held, err := first.Check(read)
+	var roll *chain.Hash
+	if err == nil {
+		_, roll, err = life.Hear(&read.Holding)
+	}
+	if err != nil || roll != nil {
+		done(remote.Page{Roll: roll}, err)
+		return
+	}
+	giveUp, answered := w.now.Add(remote.PollWait), false
+	if !first.Stage.Signs() {
+		giveUp = w.now.Add(service.AnswerEvery)
+	}
+	var look func(woken bool)
+	look = func(woken bool) {
+		view := life.View()
+		if answered || m.life != life || !m.awake() {
+			return
+		}
+		page, hold, err := view.Page(read, held)
+		if !view.Continues(first) {
+			err = service.ErrNotLeading
+		}
+		if hold = min(hold, giveUp.Sub(w.now)); err != nil || hold <= 0 {
+			answered = true
+			done(page, err)
+			return
+		}
+		if woken {
+			life.polls = append(life.polls, func() { look(true) })
+		}
+		w.after(max(hold, time.Millisecond), func() { look(false) })
+	}
+	look(true)
+}
+
+func (r *anchorReader) take(read *service.Read, page remote.Page, err error) {
+	switch {
+	case r.isCutOff():
+		r.retry(nil)
+		return
+	case service.IsDenial(err):
+		r.handBack(read.Holding)
+		return
+	case err != nil:
+		r.retry(err)
+		return
+	}
+	if r.answering = (chain.Hash{}); page.Roll != nil {
+		r.answering = *page.Roll
+	}
+	log := r.replica.Anchor()
+	known := log.Len()
+	if page.Summary != nil && page.Gap {
+		r.w.must(r.replica.AnchorGap(page.Summary, page.Bridge))
+	} else if page.Summary != nil {
+		r.w.must(r.replica.AnchorSummary(page.Summary, page.Bridge))
+	}
+	if log.Len() > known {
+		r.w.note("skipped to a summary", r.process)
+		r.skippedTo = log.FirstFork()
+	}
+	r.w.must(r.replica.AnchorEntries(page.Entries))
+	if log.First() < page.LostBefore && page.LostBefore <= log.Len() {
+		count := min(page.LostBefore-log.First(), handBackPage)
+		r.send(read.Holding, remote.HandBack{Refill: true, Entries: log.Entries(page.LostBefore-count, int(count))}, func(remote.HandedBack, error) {})
+	}
+	switch {
+	case page.Notice != nil:
+		r.keepNotice(page.Notice)
+	case page.Gap && log.Len() == known:
+		r.retry(nil)
+	default:
+		r.poll()
+	}
+}
+
+func (r *anchorReader) keepNotice(n *anchor.Notice) {
+	log := r.replica.Anchor()
+	switch {
+	case !log.Awaits(n.Block) || r.w.adversary.deniesNotice(r.process):
+		r.retry(nil)
+	case r.replica.AnchorSaved() < log.LenFor(n.Block):
+		r.onLoop(savePoll, func() { r.keepNotice(n) })
+	default:
+		r.w.must(log.CheckNotice(r.w.verifier(), n))
+		r.save(promises{*n, r.saved.Roll})
+	}
+}
+
+func (r *anchorReader) handBack(held remote.Holding) {
+	has := uint64(math.MaxUint64)
+	if leader := r.g.leader(); leader != nil {
+		has = leader.life.Length()
+	}
+	page := remote.PageToHandBack(r.replica.Anchor(), min(has, held.Len-1), handBackPage)
+	page.Notice, page.Footing = r.notice(), r.replica.AnchorFooting()
+	summary := remote.HandBack{Summary: r.replica.AnchorBase(), Lineage: page.Lineage}
+	r.w.note("hand-back", r.process)
+	r.send(held, page, func(back remote.HandedBack, err error) {
+		switch {
+		case err == nil && back.WantsSummary:
+			r.send(held, summary, func(_ remote.HandedBack, err error) { r.retry(err) })
+		case err == nil && back.Entries > has:
+			r.onLoop(0, r.poll)
+		default:
+			r.retry(err)
+		}
+	})
+}
+
+func (r *anchorReader) send(held remote.Holding, page remote.HandBack, done func(remote.HandedBack, error)) {
+	checked, err := service.CheckHandBack(r.w.genesis, r.w.chainID, r.w.verifier(), held, page)
+	r.w.must(err)
+	r.call(func(m *anchorMember, reply func(func())) {
+		m.life.HearOffer(&held)
+		m.life.HandBack(checked, func(back remote.HandedBack, err error) { reply(func() { done(back, err) }) })
+	}, func(err error) { done(remote.HandedBack{}, err) })
+}
+
+// askHead asks again while its head is older than its summary, as a node's later challenges do.
+func (r *anchorReader) askHead() {
+	again := func(error) { r.later(3*retryAnchor, r.askHead) }
+	if r.isCutOff() {
+		again(nil)
+		return
+	}
+	r.head(r.challenge, func(head anchor.Head) {
+		r.onLoop(r.lag, func() {
+			r.w.must(r.replica.AnchorHead(head))
+			r.checkHeadLater(head)
+		})
+	}, again)
+}
+
+func (r *anchorReader) checkHeadLater(head anchor.Head) {
+	if log := r.replica.Anchor(); head.Len < log.First() {
+		r.askHead()
+	} else if head.Len > log.Len() {
+		r.onLoop(time.Second, func() { r.checkHeadLater(head) })
+	}
+}

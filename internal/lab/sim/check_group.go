@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"math"
+	"slices"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/group"
+	"harbor.example/kestrel/internal/anchor/remote"
+)
+
+// The names of the checks on the anchor's group.
+const (
+	checkOneHistory   = "the members sign one history"
+	checkAcknowledged = "what the anchor acknowledged stays"
+	checkFreshHead    = "a head is the newest"
+	checkWholeEpoch   = "no deadline moves earlier"
+	checkDeadlineHeld = "no deadline is undone"
+	checkNoRollCall   = "a change of leader brings no roll call"
+)
+
+// groupChecks judge all that any member has signed, as soon as it is on that member's disk.
+type groupChecks struct {
+	// drafted gives the true time of each date at which a leader proposed something.
+	drafted map[chain.Time]chain.Time
+	// epochBegan is the true time of the newest epoch. It is 0 once a roll call has had to go by dates.
+	epochBegan chain.Time
+	// mayCall is set by the faults that take a majority's witnesses.
+	mayCall bool
+	proof   acknowledgedProof
+}
+
+type acknowledgedProof struct {
+	block chain.Header
+	roll  chain.Hash
+	term  uint64
+}
+
+func newGroupChecks() groupChecks {
+	return groupChecks{drafted: map[chain.Time]chain.Time{}, mayCall: true}
+}
+
+// A watchedPort notes when a member drafts a change.
+type watchedPort struct {
+	group.Port
+	m *anchorMember
+}
+
+func (p watchedPort) Propose(turn group.Turn, command []byte) {
+	p.m.g.checks.drafted[chain.TimeOf(p.m.now())] = p.m.g.w.now
+	p.Port.Propose(turn, command)
+}
+
+func (c *groupChecks) watch(m *anchorMember) {
+	w, a, view := m.g.w, m.life.Authority(), m.life.View()
+	if view == m.life.seen || a.Err() != nil {
+		return
+	}
+	log := a.Log()
+	if shared := min(log.Len(), w.model.entries); shared > 0 && shared >= log.First() && log.HashAt(shared) != w.model.log[shared-1].Hash(w.chainID) {
+		w.fail(checkOneHistory, "the first %d entries of %s are not those that were signed before", shared, m)
+	}
+	if fresh := log.Entries(w.model.entries, math.MaxInt); len(fresh) > 0 {
+		for i := range fresh {
+			c.checkTimes(w, &fresh[i])
+			_, err := w.anchor.authority.TakeBack(fresh[i : i+1])
+			w.must(err)
+		}
+		w.model.readLog(w.anchor.authority.Log())
+	}
+	if p := a.Pending(); p != nil && view.Leads {
+		w.model.decide(p.Block)
+	}
+	if view.Leads && !view.Stage.Signs() {
+		if c.epochBegan = 0; !c.mayCall {
+			w.fail(checkNoRollCall, "%s holds one", m)
+		}
+	}
+	if view.Leads && (m.life.seen == nil || !m.life.seen.Leads) {
+		w.note("new leader", m)
+		c.checkProofKept(m)
+	}
+}
+
+// checkTimes is shown each entry before the mirror has it.
+func (c *groupChecks) checkTimes(w *world, e *anchor.Entry) {
+	at, log := c.drafted[e.Time], w.anchor.authority.Log()
+	deadline := c.epochBegan.Add(w.plan.epoch)
+	switch {
+	case e.Token != nil:
+		w.note("roll call ended")
+	case e.Epoch != nil && c.epochBegan > 0 && at < deadline:
+		w.fail(checkWholeEpoch, "epoch %d began %s after the one before", e.Epoch.Number, at.Sub(c.epochBegan))
+	case e.Epoch != nil:
+		c.epochBegan = at
+	case e.Proof != nil && c.epochBegan > 0 && at > deadline.Add(2*w.plan.anchorSkew) && e.Proof.Cursor < log.RequiredNext():
+		w.fail(checkDeadlineHeld, "%s became final %s after the deadline of a registration that it lacks", describeBlock(*e.Proof), at.Sub(deadline))
+	}
+}
+
+func (c *groupChecks) acknowledgeProof(m *anchorMember, block chain.Header) {
+	if was := c.proof.block; block.Fork > was.Fork || block.Height > was.Height || m.life.View().Roll() != c.proof.roll {
+		c.proof = acknowledgedProof{block, m.life.View().Roll(), m.life.raft.Status().Term}
+	}
+}
+
+// checkProofKept lets only a reset or a roll call make a new leader lack a proof. After a roll call it is sent again.
+func (c *groupChecks) checkProofKept(m *anchorMember) {
+	a, block := m.life.Authority(), c.proof.block
+	reaches := func(taken chain.Header) bool { return taken.Height >= block.Height }
+	if m.life.View().Roll() == c.proof.roll && m.life.View().Stage.Signs() && m.life.raft.Status().Term > c.proof.term &&
+		a.Log().Awaits(block) && !slices.ContainsFunc(a.Agreed().Taken, reaches) {
+		m.g.w.fail(checkAcknowledged, "%s leads without the proof of %s", m, describeBlock(block))
+	}
+}
+
+// checkAcknowledged finds a registration in the one history, which no member may then leave.
+func (g *anchorGroup) checkAcknowledged(r chain.Registration, posted *remote.Posted) {
+	w, log := g.w, g.w.anchor.authority.Log()
+	if posted.Seq >= log.Registrations() || log.Registration(posted.Seq) != r || log.Deadline(posted.Seq) < posted.Deadline.Add(-2*w.plan.anchorSkew) {
+		w.fail(checkAcknowledged, "registration %d is not in the log as its sender was told", posted.Seq)
+	}
+	w.note("registration acknowledged")
+}

@@ -1,0 +1,228 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/group"
+	"harbor.example/kestrel/internal/base/disk"
+)
+
+// wholeLimit covers a restore that must listen for a set which its backup does not know, and then skip a gap.
+const wholeLimit = 90 * time.Second
+
+// memberFaults harm a minority of the group, and so must bring no roll call.
+var memberFaults = map[string]fault{
+	"member killed":               onMember(func(m *anchorMember) func() { m.kill(); return m.start }),
+	"member rebooted":             onMember(func(m *anchorMember) func() { m.cutPower(); return m.start }),
+	"member frozen":               onMember(func(m *anchorMember) func() { return set(&m.frozen, true) }),
+	"member cut off":              onMember(func(m *anchorMember) func() { return set(&m.severed, true) }),
+	"member slow":                 onMember(func(m *anchorMember) func() { return set(&m.slowness, m.g.w.dice.span(0, 2*time.Second)) }),
+	"member wiped":                onMember(func(m *anchorMember) func() { m.putBack(emptyDisks()); return m.start }),
+	"member put back":             onMember(func(m *anchorMember) func() { m.putBack(m.oldDisks()); return m.start }),
+	"member crash between writes": onMember(lightMemberFuse),
+	"members lose messages":       func(w *world) func() { return set(&w.group.loss, pick(w.dice, 0.02, 0.2)) },
+	"all members killed":          onGroup(func(g *anchorGroup) { g.each((*anchorMember).kill) }),
+	"registrations in flight":     registerInFlight,
+}
+
+// disasters take the witnesses of a majority.
+var disasters = map[string]fault{
+	"power cut":                  onGroup((*anchorGroup).cutPower),
+	"power cut with an old disk": onGroup((*anchorGroup).cutPowerWithAnOldDisk),
+	"every disk lost":            loseEveryDisk,
+}
+
+var (
+	memberFaultNames = slices.Sorted(maps.Keys(memberFaults))
+	disasterNames    = slices.Sorted(maps.Keys(disasters))
+)
+
+func faultNamed(name string) fault {
+	for _, table := range []map[string]fault{memberFaults, disasters} {
+		if f := table[name]; f != nil {
+			return f
+		}
+	}
+	return faults[name]
+}
+
+// withGroup turns a plan into one whose anchor has members, and faults of them.
+func withGroup(p plan) plan {
+	d := newDice(p.seed, 7)
+	p.anchors, p.anchorLatency = pick(d, 1, 3, 3, 3, 3, 5), pick[time.Duration](d, 2, 2, 10, 50)*time.Millisecond
+	p.anchorSkew = pick(d, 0, 100*time.Millisecond, time.Second)
+	// A poll pays the lag for each notice and for each entry.
+	p.validators, p.maxLag, p.manyLostDisks = max(p.validators, 4), min(p.maxLag, time.Second), false
+	p.maxValidators = max(p.maxValidators, p.validators)
+	p.chaos += d.span(0, 30*time.Second)
+	p.faults = slices.DeleteFunc(someOf(d, p.faults, 0.5), func(name string) bool {
+		return name == "anchor outage" || name == "anchor crash between writes"
+	})
+	ours := someOf(d, memberFaultNames, pick(d, 0.4, 0.8))
+	if p.anchors == 1 {
+		ours = slices.DeleteFunc(ours, func(name string) bool { return strings.Contains(name, "member") })
+	}
+	if p.anchors == 1 || d.chance(0.5) {
+		// A roll call waits for each set that may be signing, so none may be gone for good.
+		p.faults, p.leaversGo = slices.DeleteFunc(p.faults, func(name string) bool { return name == "dead old set" }), false
+		ours = append(ours, someOf(d, disasterNames, 0.7)...)
+	}
+	p.faults = slices.Concat(p.faults, ours, ours)
+	return p
+}
+
+func (g *anchorGroup) each(do func(*anchorMember)) {
+	for _, m := range g.members {
+		do(m)
+	}
+}
+
+// unsound counts the members that a fault is harming, or that have yet to get their vote back.
+func (g *anchorGroup) unsound() (count int) {
+	for _, m := range g.members {
+		if m.harmed || !m.votes() {
+			count++
+		}
+	}
+	return count
+}
+
+// isWhole also ends the leave for a roll call.
+func (g *anchorGroup) isWhole() bool {
+	whole := g.unsound() == 0 && g.signs() && !slices.ContainsFunc(g.members, func(m *anchorMember) bool { return !m.life.View().Stage.Signs() })
+	g.checks.mayCall = g.checks.mayCall && !whole
+	return whole
+}
+
+func (g *anchorGroup) backUpSome() {
+	g.each(func(m *anchorMember) {
+		if m.backup == nil || g.w.dice.chance(0.2) {
+			m.takeBackup()
+		}
+	})
+}
+
+func (m *anchorMember) oldDisks() memberDisks {
+	if m.backup == nil {
+		return emptyDisks()
+	}
+	return *m.backup
+}
+
+// onMember aims at the leader half the time.
+func onMember(harm func(*anchorMember) (undo func())) fault {
+	return func(w *world) func() {
+		g, m := w.group, pick(w.dice, w.group.members...)
+		if leader := g.leader(); leader != nil && w.dice.chance(0.5) {
+			m = leader
+		}
+		if g.isWhole(); g.spared || m.harmed || !m.votes() || 2*(g.unsound()+1) >= len(g.members) {
+			return nil
+		}
+		w.tracef("  on %s", m)
+		m.harmed = true
+		undo := harm(m)
+		return func() { undo(); m.harmed = false }
+	}
+}
+
+func lightMemberFuse(m *anchorMember) func() {
+	m.fuse = &fuse{changes: m.g.w.dice.IntN(8), err: errPowerCut}
+	return func() { m.fuse = nil; m.start() }
+}
+
+// onGroup stops every member of a whole group, and starts them within a second of each other.
+func onGroup(stop func(*anchorGroup)) fault {
+	return func(w *world) func() {
+		g := w.group
+		if !g.isWhole() || g.spared {
+			return nil
+		}
+		stop(g)
+		return func() { g.each(func(m *anchorMember) { w.after(w.dice.span(0, time.Second), m.start) }) }
+	}
+}
+
+func (g *anchorGroup) cutPower() {
+	g.checks.mayCall = true
+	g.each((*anchorMember).cutPower)
+}
+
+// cutPowerWithAnOldDisk spares a single anchor's, since that would be a restore.
+func (g *anchorGroup) cutPowerWithAnOldDisk() {
+	if g.cutPower(); len(g.members) > 1 {
+		m := pick(g.w.dice, g.members...)
+		m.putBack(m.oldDisks())
+	}
+}
+
+// loseEveryDisk waits for a moment at which a restore is promised to lose nothing: a quorum of each set that may sign
+// has saved the whole log, and no registration waits. Notices may be anywhere on their way.
+func loseEveryDisk(w *world) func() {
+	log := w.anchor.authority.Log()
+	set := log.SetAt(log.Registrations())
+	saved := set.StakeOf(func(key chain.Key) bool {
+		return slices.ContainsFunc(w.byKey[key], func(n *node) bool {
+			return n.running() && !n.faulty() && n.process.replica.AnchorSaved() == log.Len()
+		})
+	})
+	if !set.IsQuorum(saved) || log.Checkpoint().SetCursor < log.Registrations() {
+		return nil
+	}
+	return onGroup((*anchorGroup).restoreAll)(w)
+}
+
+func (g *anchorGroup) restoreAll() {
+	g.checks.mayCall = true
+	g.each(func(m *anchorMember) {
+		old := m.oldDisks()
+		m.putBack(pick(g.w.dice, old, old, memberDisks{old.log, disk.NewMemory()}, emptyDisks()))
+	})
+}
+
+// registerInFlight has keys with the least stake register for a while. They are too small to tip any set's budget of faults.
+func registerInFlight(w *world) func() {
+	client, key, on := &anchorClient{w.group, w.dice.IntN(len(w.group.members))}, w.newKey(), true
+	var post func()
+	post = func() {
+		if on {
+			r := chain.Registration{Stake: chain.Stake(1 - w.members.stakeOf(key.Public())), Address: peerAddress, Nonce: w.members.nonces[key.Public()]}
+			r.Sign(w.chainID, key)
+			client.register(r)
+			w.after(w.dice.span(0, 300*time.Millisecond), post)
+		}
+	}
+	post()
+	return func() { on = false }
+}
+
+// demandWholeGroup ends every fault and starts every node. Then each member must vote, with no operator.
+func (w *world) demandWholeGroup() {
+	w.endFaults()
+	for _, n := range w.nodes {
+		if !n.unborn {
+			n.start()
+		}
+	}
+	if !w.runUntil(wholeLimit, w.group.isWhole) {
+		w.fail("the group mends itself", "%s\n%s", w.group.describe(), w.describeNodes())
+	}
+}
+
+func (g *anchorGroup) describe() string {
+	var text strings.Builder
+	g.each(func(m *anchorMember) {
+		status := group.Status{Role: "down"}
+		if m.life != nil {
+			status = m.life.raft.Status()
+			status.Waiting += "; " + m.life.View().Waiting
+		}
+		fmt.Fprintf(&text, "%s is %s (%s) ", m, status.Role, status.Waiting)
+	})
+	return text.String()
+}
