@@ -44,14 +44,15 @@ func (c calendar) date() time.Time { return time.Unix(0, c.origin).Add(c.since(c
 // lead returns how far the wall clock is ahead of this one.
 func (c calendar) lead() time.Duration { return c.Wall().Sub(c.date()) }
 
-// settle returns how far it has moved this clock.
-func (c *steadyClock) settle() time.Duration {
+// dueStep returns how far to move this clock.
+func (c *steadyClock) dueStep() time.Duration {
 	switch lead := c.lead(); {
 	case lead.Abs() <= clockSlack:
 		c.agreed = c.Steady()
 	case c.since(c.agreed) >= settleTime:
-		c.origin, c.agreed = c.origin+int64(lead), c.Steady()
 		return lead
 	}
 	return 0
 }
+
+func (c *steadyClock) move(step time.Duration) { c.origin, c.agreed = c.origin+int64(step), c.Steady() }

@@ -111,10 +111,9 @@ const (
 func (s *Service) Tick() time.Duration {
 	s.spendAlone()
 	t := s.turn
-	if t != nil && t.inFlight != nil { // that command is dated by the clock as it is
-		return callingTick
-	}
-	if step := s.clock.settle(); step != 0 {
+	// A command in flight is dated by the clock as it is.
+	if step := s.clock.dueStep(); step != 0 && (t == nil || t.inFlight == nil) {
+		s.clock.move(step)
 		s.authority.ClockSet(step)
 		s.log.Warn("the clock was set; the epoch keeps its length", "by", step)
 	}
