@@ -10,16 +10,14 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/anchortest"
+	"harbor.example/kestrel/internal/anchor/server"
 	"harbor.example/kestrel/internal/base/codec"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/base/must"
 )
 
 func siteOnDisk(b *testing.B, c *anchortest.Chain) *site {
-	dir, err := disk.OS(b.TempDir())
-	if err != nil {
-		b.Fatal(err)
-	}
-	return serve(b, c, dir)
+	return serve(b, c, must.Get(disk.OS(b.TempDir())), func(cfg *server.Config) { cfg.Group.Dir = must.Get(disk.OS(b.TempDir())) })
 }
 
 // follow starts readers that each read until the log has length entries. Its

@@ -39,24 +39,24 @@ func newSite(t testing.TB, epoch time.Duration) *site {
 	return serve(t, anchortest.New(4, 8, epoch), disk.NewMemory())
 }
 
-func serve(t testing.TB, c *anchortest.Chain, dir disk.Dir) *site {
-	s := serveUnread(t, c, dir)
+func serve(t testing.TB, c *anchortest.Chain, dir disk.Dir, shapes ...func(*server.Config)) *site {
+	s := serveUnread(t, c, dir, shapes...)
 	s.sync()
 	return s
 }
 
-func serveUnread(t testing.TB, c *anchortest.Chain, dir disk.Dir) *site {
+func serveUnread(t testing.TB, c *anchortest.Chain, dir disk.Dir, shapes ...func(*server.Config)) *site {
 	s := &site{TB: t, Chain: c, log: anchor.NewLog(c.Genesis)}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	s.must(err)
 	s.url = "http://" + listener.Addr().String()
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
-	go func() {
-		result <- server.Serve(ctx, listener, server.Config{
-			Genesis: c.Genesis, Key: c.Anchor, Token: token, Dir: dir, Alone: true, Log: slog.New(slog.DiscardHandler),
-		})
-	}()
+	cfg := server.Config{Genesis: c.Genesis, Key: c.Anchor, Token: token, Dir: dir, Alone: true, Log: slog.New(slog.DiscardHandler)}
+	for _, shape := range shapes {
+		shape(&cfg)
+	}
+	go func() { result <- server.Serve(ctx, listener, cfg) }()
 	s.wait = sync.OnceValue(func() error { return <-result })
 	s.stop = func() error { cancel(); return s.wait() }
 	t.Cleanup(func() { _ = s.stop() })

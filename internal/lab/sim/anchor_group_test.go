@@ -76,6 +76,28 @@ func TestNoChangeOfLeaderShortensAnEpoch(t *testing.T) {
 	})
 }
 
+// The notice of a block that lacks a registration is out at its deadline, and is saved only under the next leader,
+// who leaves time for a proof that has the registration.
+func TestNoChangeOfLeaderUndoesADeadline(t *testing.T) {
+	playWithGroup(t, 3, 3, func(p *plan) { p.anchorSkew, p.epoch = 100*time.Millisecond, 10*time.Second }, func(w *world, g *anchorGroup) {
+		each(w.nodes, func(n *node) { n.cutFromAnchor = true })
+		w.commitBlocks(3)
+		w.expect(w.nudgeStake(), "the anchor refused a registration")
+		w.must(w.proveThrough(w.nodes[0], w.model.head().Height-1))
+		final, due := w.model.checkpoint(), w.model.epoch+1
+		w.within(2*w.plan.epoch, "its epoch comes", func() bool { return w.model.epoch == due })
+		w.runFor(w.plan.epoch - 2*time.Second)
+		leader := g.leader()
+		w.expect(leader.life.Authority().Pending() != nil, "no notice is out")
+		leader.kill()
+		w.untilHealed(leader.start)
+		w.runFor(3 * time.Second)
+
+		each(w.nodes, func(n *node) { n.cutFromAnchor = false })
+		w.within(2*w.plan.epoch, "a reset, or a block with the registration", func() bool { return w.model.fork() > 0 || w.model.checkpoint() != final })
+	})
+}
+
 // A leader that is cut off from the others still has its callers, for a moment.
 func TestADeposedLeaderSignsNothing(t *testing.T) {
 	playWithGroup(t, 3, 3, nil, func(w *world, g *anchorGroup) {
@@ -100,12 +122,12 @@ func TestADeposedLeaderSignsNothing(t *testing.T) {
 }
 
 var oneOldDisk = map[string]func(*anchorGroup){
-		"the leader is put back": func(g *anchorGroup) { g.leader().putBack(g.leader().oldDisks()) },
-		"a power cut puts one back": func(g *anchorGroup) {
-			g.cutPower()
-			g.members[0].putBack(g.members[0].oldDisks())
-		},
-	}
+	"the leader is put back": func(g *anchorGroup) { g.leader().putBack(g.leader().oldDisks()) },
+	"a power cut puts one back": func(g *anchorGroup) {
+		g.cutPower()
+		g.members[0].putBack(g.members[0].oldDisks())
+	},
+}
 
 // seatJoinerUnheard has a reset give a spare nearly all the stake, and makes its fork block final. The founders hear none of it.
 func (w *world) seatJoinerUnheard() (founders []*node, joiner *node) {

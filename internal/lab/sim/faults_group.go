@@ -191,7 +191,7 @@ func registerInFlight(w *world) func() {
 	var post func()
 	post = func() {
 		if on {
-			r := chain.Registration{Stake: chain.Stake(1 - w.members.stakeOf(key.Public())), Address: peerAddress, Nonce: w.members.nonces[key.Public()]}
+			r := chain.Registration{Stake: 1 - w.members.stakeOf(key.Public()), Address: peerAddress, Nonce: w.members.nonces[key.Public()]}
 			r.Sign(w.chainID, key)
 			client.register(r)
 			w.after(w.dice.span(0, 300*time.Millisecond), post)

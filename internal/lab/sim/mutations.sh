@@ -100,4 +100,16 @@ echo "without history's doubt about orders from before it begins"
 mutate internal/payments/history/orderfate.go 'case !h.covers(q.Since):' 'case false:'
 random 'the receipt table' -orders
 
+echo "without the group's check that its leader still leads"
+mutate internal/anchor/service/fresh.go 's.port.Read(s.turn.id, r.number)' '_ = s.Confirm(r.number)'
+directed TestADeposedLeaderSignsNothing 'the script'
+
+echo "without the changes that an earlier group may have committed"
+mutate internal/anchor/service/machine.go 'if len(c.Change.Entries) > 0 {' 'if false {'
+directed TestAGroupKeepsASetThatOnlyItHasHeardOf 'the members sign one history'
+
+echo "without the withdrawal of a late notice"
+mutate internal/anchor/authority/epochs.go 'return now.Add(a.timing.overrun)' 'return false && now.Add(a.timing.overrun)'
+directed TestNoChangeOfLeaderUndoesADeadline 'no deadline is undone'
+
 exit "$missed"

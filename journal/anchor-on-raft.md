@@ -1,0 +1,77 @@
+# The anchor on top of its group
+
+[anchor-group](anchor-group.md) tells how members agree. This entry is about what they agree on, and how the roll call fits with that.
+
+## The problem
+
+The anchor's server decided by `time.Now`, under one mutex, and signed as it decided. The simulator ran only the log's writer, with a disk that never failed, so roll calls, hand-backs and waivers had only hand-written tests. That code could not go on Raft as it was: a leader that signs first and is then deposed leaves a second history behind.
+
+## What is replicated
+
+| Option | For | Against |
+|---|---|---|
+| Calls, which each member then decides alike | The old code nearly fits. | Deciding reads a clock, the validators' polls and a table that can be damaged. Two members that differ, or two releases during an upgrade, would each sign their own log. |
+| Signed entries | Followers only append. | A signature would exist before its commit, on disks that get backed up. |
+| **Unsigned changes, signed by each member once committed** | Ed25519 is deterministic, so all get the same bytes. Only the leader decides. | Each decision had to be split into a draft and its application. |
+
+Only the third was built. The leader has one change in flight, and drafts the next from what has been applied, so it never needs a speculative copy of the log. Registrations that come meanwhile share a change.
+
+A change names the log that it follows, and states the whole pending notice. So applying it twice does nothing, and withdrawing a notice is a change that names none. A block takes two commits: one takes its proof and announces the notice, and one logs it and announces the next. Acknowledgements are not replicated, since validators repeat them in their next poll. They need no check of the leader either, because all that they lead to is a commit.
+
+Proofs that were taken are replicated, although a restart used to forget them. A new leader that lacked them would call a prover's next proof bad, and send that prover to the public queue.
+
+The published log is not in Raft's snapshots, which only name its length and hash. A member fetches what it lacks first. It sends hashes at distances of 1, 2, 4 and so on from its end, which finds where it parts from the group with no trust in lineages.
+
+**Cost.** A single anchor now syncs twice for a change. `BenchmarkFlood`, 5,000 registrations, old and new alternately, on a machine with a load of 30:
+
+| | Before | After |
+|---|---|---|
+| In arrays | 139, 167, 176 ms | 179, 216, 224 ms |
+| 32 senders | 396, 728, 534 ms | 775, 772, 776 ms |
+| One at a time | 3.1, 4.8, 4.0 s | 6.7, 12.7, 7.2 s |
+
+That is about 0.6 ms more for each change. The second sync could wait until Raft takes a snapshot. It stays for now, since it keeps a backup of the published log whole by itself.
+
+## Epochs
+
+Members' clocks differ, so a new leader can't go by the published end of an epoch. Timing it from when each member applied its entry fails the other way: a member that restarts applies it late, and a rolling restart would double the epoch.
+
+So each change says how much of the epoch was left. A member adds that to its own clock, and keeps the earliest result. Each is too late by the change's delay, and never too early. A new leader waits for the later of that and the published end, but refuses late blocks from the earlier.
+
+A new leader leaves 15 s for a proof that is due, as a restart did. Leaders that keep failing can therefore put a reset off. The simulator showed that with a power cut every few seconds. It costs only time, and a count of extensions would bring needless resets in a real outage.
+
+## A new group
+
+Its founder can't know whether the last commands in its log were committed. Signing them may contradict what the validators hold, and dropping them may lose an acknowledged registration. So they stay unsigned through the roll call, and are signed afterwards if they still follow the log.
+
+One is dropped even then: a reset, while a notice has been handed back. A rival leader may have made that block final. If the reset was in fact committed, by a leader that is absent, then nobody in the roll call has read it and no validator has signed for it. A final block matters more.
+
+### Silencing the old group
+
+Before, a validator that had answered a restored anchor could still acknowledge a notice to the old one, which then made a block final that the new one did not know of.
+
+The first idea was that a validator serves only the roll call that it answered last. But a roll call that never ends would then bind it for good, and a leader can't tell that from a rival's. So roll calls are ordered, like ballots in Paxos. The number is the time, raised past any that a node shows, and the name carries a mark that only the anchor can make. A leader that meets a later one holds a still later roll call, which costs 3 s and wins the node back.
+
+The same order mends a node that ignored its peers after a roll call that never ended: it now takes entries that reach that roll call or a later one. The review had proposed a challenge relayed through peers, which needs a new message.
+
+## What remains
+
+A power cut of all members looks exactly like a restore of all their disks from copies of one moment. The restore must wait for a set that a reset may have seated, so the power cut does too. With that set absent, it needs `--alone`. A change of leader, or a restart of every process with no reboot, does not.
+
+## Can the checks fail?
+
+With `-group`, 400 seeds passed, over 7 simulated hours. An earlier 500 found one fault in the product: a member said that it was ready while Raft's configuration was still joint with its old self. Losing the leader in that round trip cost 6 s and a roll call.
+
+| Taken out | Caught by |
+|---|---|
+| Timing an epoch by what was left | "no deadline moves earlier" |
+| Keeping the unsure commands | "the members sign one history" |
+| The roll call's wait | "the members sign one history" |
+| Replicating taken proofs | "what the anchor acknowledged stays" |
+| The check that a leader still leads | `TestADeposedLeaderSignsNothing` |
+| Withdrawing a late notice | Nothing, at first. `TestNoChangeOfLeaderUndoesADeadline` was written for it. |
+
+## Two halts that went with it
+
+- **A waiver and a notice waited for each other.** The waiver waited for the anchor to pass the lost fork, and that waited for the notice, which needed the waived validator. Since validators sign for a reset only once a quorum has saved it, a lost fork has no honest signature. So the passing went, and with it the copy of the last reset beside the signing record.
+- **A backup that ended in a lost entry stopped the anchor,** as a second history. Now validators that show a start which the log lacks don't count against it, and a quorum of them has it drop that end. It still stops if the end holds a final block that their chain may lack.
