@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,14 @@ type eavesdropper struct {
 	highest   chain.Position                // the best commit that a node has reported
 	repeated  map[chain.Key]chain.Signature // the last proposal from each peer
 	sightings []sighting
+	// switches holds each peer's first status on each fork, in order.
+	switches []forkSwitch
+}
+
+type forkSwitch struct {
+	at   time.Time
+	node chain.Key
+	fork chain.Fork
 }
 
 type sighting struct {
@@ -71,6 +80,9 @@ func (w *eavesdropper) record(event mesh.Event) {
 	if m.Status != nil {
 		if at := (chain.Position{Fork: m.Status.Fork, Height: m.Status.Height}); at.Compare(w.highest) > 0 {
 			w.highest = at
+		}
+		if !slices.ContainsFunc(w.switches, func(s forkSwitch) bool { return s.node == event.Peer && s.fork == m.Status.Fork }) {
+			w.switches = append(w.switches, forkSwitch{seen.at, event.Peer, m.Status.Fork})
 		}
 	}
 	if p := m.Proposal; p != nil && w.repeated[event.Peer] != p.Signature {
@@ -136,18 +148,20 @@ func proposerOf(s sighting, log *anchor.Log) chain.Key {
 	return drawn
 }
 
-// split returns how long neither a fork nor the one before had a quorum: from
-// when the old set could no longer make one until the new set had signed with one.
-func split(sightings []sighting, log *anchor.Log, fork chain.Fork) time.Duration {
+// split returns how long neither a fork nor the one before had a quorum: from when the old set could no longer make
+// one until the new set could. It goes by statuses, since nobody signs on the new fork until a quorum is there.
+func (w *eavesdropper) split(log *anchor.Log, fork chain.Fork, hostile map[chain.Key]bool) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	block, _ := log.ForkBlock(fork)
 	oldSet, newSet := log.SetAt(log.Base(fork).Cursor), log.SetAt(block.Cursor)
 	switched := map[chain.Key]bool{}
 	var began time.Time
-	for _, s := range sightings {
-		if s.vote.Fork != fork || s.vote.Step == chain.Propose || switched[s.sender] {
+	for _, s := range w.switches {
+		if s.fork != fork || hostile[s.node] {
 			continue
 		}
-		switched[s.sender] = true
+		switched[s.node] = true
 		if began.IsZero() && !oldSet.IsQuorum(oldSet.StakeOf(func(k chain.Key) bool { return !switched[k] })) {
 			began = s.at
 		}

@@ -36,7 +36,7 @@ func (r *run) judge(ctx context.Context, record *load.Record, outages []check.Sp
 	votes := ask(r.anchor, func(log *anchor.Log) []check.SeenVote {
 		o.required = log.Fork()
 		for fork := chain.Fork(1); fork <= o.required; fork++ {
-			o.Splits = append(o.Splits, check.Seconds(split(sightings, log, fork).Seconds()))
+			o.Splits = append(o.Splits, check.Seconds(r.eavesdropper.split(log, fork, r.hostileKeys).Seconds()))
 		}
 		o.HostileRun = longestRun(sightings, log, r.hostileKeys)
 		// An honest node may have passed on a hostile proposal.
