@@ -50,7 +50,8 @@ func parseTimeout(text string) (time.Duration, error) {
 // An inquiry is a call's search for one receipt.
 type inquiry struct {
 	wish
-	watch func() (history.Record, error)
+	watch   func() (history.Record, error)
+	summary func() history.Chain
 	// record and err are what the last look found. seen is the chain as it was just before.
 	record history.Record
 	err    error
@@ -60,6 +61,11 @@ type inquiry struct {
 func (q *inquiry) look(now *history.Chain) {
 	q.seen = *now
 	q.record, q.err = q.watch()
+	// An answer must not name a block that it does not claim to cover.
+	if r := &q.record.Receipt; r.Height > now.Height || (r.Status.Settled() && r.Height > now.FinalHeight) {
+		q.seen = q.summary()
+		q.record, q.err = q.watch()
+	}
 }
 
 // answered says that the last look will do. A payment that is unknown is waited for too, since it may have been sent to another node.

@@ -1,11 +1,13 @@
 package httpapi
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -260,6 +262,28 @@ func TestAWaitEndsWithWhicheverSigningPays(t *testing.T) {
 	n.wantOutcome(o, decode[receiptproof.OrderReport](t, <-final), chain.OrderPaid, true)
 }
 
+func TestAWaitGoesOnIfAResetComesBeforeTheProof(t *testing.T) {
+	var n *testNode
+	var reset sync.Once
+	n = newTestNode(t, func(cfg *Config) {
+		cfg.OnLoop = func(_ context.Context, f func(Replica)) error {
+			reset.Do(func() {
+				n.Reset()
+				n.Blocks = n.Blocks[:1] // so that the proof finds no certificate
+			})
+			f(testReplica{n.Chain})
+			return nil
+		}
+	})
+	o := n.Order(0, "", "reverted")
+	n.Commit(n.PayOrder(o, 5))
+	began := time.Now()
+	r := get[receiptproof.OrderReport](n, orderPath(o)+"&wait=committed&timeout=300ms")
+	if r.Outcome != chain.OrderOpen || time.Since(began) < 300*time.Millisecond {
+		t.Errorf("after %s the order is %s", time.Since(began), r.Outcome)
+	}
+}
+
 func TestAConvertedKeyRefusesNoncesByName(t *testing.T) {
 	n := newOrderNode(t, 0)
 	payer := n.Wallets[0].Public()
@@ -271,6 +295,8 @@ func TestAConvertedKeyRefusesNoncesByName(t *testing.T) {
 	n.wantProof(early, chain.StatusDropped, chain.ReasonReplaced)
 	wantRefusal(t, n.post(n.PayOrder(n.Order(0, "", "too soon"), 5)), http.StatusUnprocessableEntity, api.CodeNeedsConversion, "next nonce, 2")
 	conversion := n.Signed(chain.Conversion(payer, 2, n.Now.Seconds()))
+	beaten := n.Signed(chain.Conversion(payer, 2, n.Now.Seconds()-1))
+	n.post(beaten)
 	n.tick(time.Second)
 	n.Commit(conversion, n.PayOrder(n.Order(0, "", "a"), 5), n.PayOrder(n.Order(0, "", "b"), 5))
 	wantRefusal(t, n.post(n.Pay(0, 1, 5, 2)), http.StatusConflict, api.CodeKeyConverted, "converted to orders")
@@ -278,6 +304,7 @@ func TestAConvertedKeyRefusesNoncesByName(t *testing.T) {
 	wantRefusal(t, n.do(http.MethodGet, account+"/unanchored", nil), http.StatusConflict, api.CodeKeyConverted, "converted to orders")
 	n.wantStatus(stranded, chain.StatusPending)
 	n.Finalize(n.Head().Height)
+	n.wantProof(beaten, chain.StatusDropped, chain.ReasonReplaced)
 
 	n.withAndWithoutArchive(func() {
 		n.wantProof(second, chain.StatusFinal, "")

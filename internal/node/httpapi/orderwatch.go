@@ -1,8 +1,10 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"math"
+	"time"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
@@ -28,18 +30,17 @@ func (w *orderWatch) send(c *call, wish wish) error {
 	if err != nil {
 		return err
 	}
-	q := &inquiry{wish: wish, watch: w.look}
-	if err := w.pursue(c, q); err != nil {
-		return err
-	}
-	stale := false
+	q, deadline := &inquiry{wish: wish, watch: w.look, summary: w.summary}, time.Now().Add(wish.timeout)
+	// A reset can come between the outcome and its proof, and the wait then goes on.
 	return w.whenSteady(c, func() error {
-		if stale {
-			q.err = c.work(func() error { _, err := w.look(); return err })
+		q.timeout = max(0, time.Until(deadline))
+		err := w.pursue(c, q)
+		if err = cmp.Or(err, q.err); isBusy(err) {
+			return w.explain(err, c.r.Pattern) // the inquiry has waited for the ledger already
+		} else if err != nil {
+			return err
 		}
-		if stale = true; q.err != nil {
-			return q.err
-		}
+		c.seen = q.seen
 		if err := w.attachEvidence(c, headers); err != nil {
 			return err
 		}

@@ -28,7 +28,7 @@ func (s *server) getReceipt(c *call) error {
 }
 
 func (s *server) sendReceipt(c *call, id chain.Hash, wish wish) error {
-	q := &inquiry{wish: wish, watch: s.watchWithReason(id)}
+	q := &inquiry{wish: wish, watch: s.watchWithReason(id), summary: s.summary}
 	if err := s.pursue(c, q); err != nil {
 		return err
 	}
