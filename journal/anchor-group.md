@@ -43,6 +43,8 @@ The first form of the third design counted the quorum by the roster. One seed in
 
 Each of these changes fails them: trusting a disk with no witness, founding on any log, dropping the tail, ranking without the roster, not waiting for the last member, and answering reads with no round of heartbeats. Replying before a write was saved failed only one test by chance, so it got its own.
 
+A sweep of 4,000 seeds found two more things. In three seeds, a member that was added again before its removal had ended kept its old ticket, and blocked all later changes. In one, the test was wrong. An old disk of the only voter founded a group while the validators had yet to copy a newer roster, and a log with that roster then undid the group, after a roll call. That is the loss which a majority of old disks is allowed, but the test blamed the second founding for it.
+
 ## Launching
 
 Three members by default would have left an operator who follows the earlier manual with one process and no majority. So members that the operator did not name get their votes only once they start.

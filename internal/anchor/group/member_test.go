@@ -301,3 +301,17 @@ func TestASingleAnchorGoesByTheLogThatItFinds(t *testing.T) {
 		t.Error("Raft's log has overwritten the backup")
 	}
 }
+
+func TestAMemberIsAddedAgainBeforeItsRemovalHasEnded(t *testing.T) {
+	t.Parallel()
+	w := steadyWorld(t, 1, 3)
+	leader := w.leader().process.member
+	h := w.others(w.leader(), 1)[0]
+	w.copiesNothing = true
+	must.Pass(t, leader.Remove(h.name))
+	w.run(time.Second)
+	must.Pass(t, leader.Add(h.name, w.urlOf(h)))
+	w.run(time.Second)
+	w.copiesNothing = false
+	w.demandProgress()
+}

@@ -102,13 +102,14 @@ func (m *Member) isRosterCopied() bool { return m.copied >= m.lineup.Roster.Vers
 // isRosterSettled allows the next vote to be given or taken. So a roll call never finds a roster that is two votes behind.
 func (m *Member) isRosterSettled() bool { return m.isRosterCopied() && m.lineup.followsRoster() }
 
-// unseat drops a ticket of a member that has been removed, or a learner's that its member no longer holds.
+// unseat drops a ticket of a member that has been removed, even if it has been added again since, or a learner's
+// that its member no longer holds.
 func (m *Member) unseat(h holder) (next holder, changed bool) {
 	removed := !m.lineup.Roster.Has(h.Name)
 	switch next = h; {
 	case h.Learner != 0 && (removed || !m.mayBeHeld(h.Learner)):
 		next.Learner = 0
-	case removed && m.isRosterCopied():
+	case !m.lineup.Roster.Seat(h.Name).Votes && m.isRosterCopied():
 		next.Voter = 0
 	}
 	return next, next != h

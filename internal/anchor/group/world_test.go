@@ -38,6 +38,8 @@ type world struct {
 	length  int
 	// trustFrom is the last group that was founded on too many old disks. Only it may lose what those before committed.
 	trustFrom uint64
+	// trustedRoster is the version that it was founded with.
+	trustedRoster uint64
 	// copied is the roster that a roll call would bring back.
 	copied        Roster
 	copiesNothing bool
@@ -280,14 +282,20 @@ func (w *world) judge(h *host) {
 	isGood := func(name string) bool { return (name == h.name || m.called[name] != 0) && !w.hostOf(name).old }
 	switch {
 	case m.lineup.Roster.Version < w.copied.Version: // its roll call will stop it
-	case m.known.isMajority(isGood) && m.pending().isMajority(isGood):
+	case m.known.isMajority(isGood) && m.pending().isMajority(isGood) && !w.missedRoster(m.known):
 		if m.known.count(isGood) <= len(m.called) {
 			w.seen["founding that survives an old disk"]++
 		}
 	default:
 		w.note(h, "founding on old disks")
-		w.trustFrom, w.history, w.length = m.group.Number, map[int]line{}, 0
+		w.trustFrom, w.trustedRoster, w.history, w.length = m.group.Number, m.lineup.Roster.Version, map[int]line{}, 0
 	}
+}
+
+// missedRoster reports that the last group to be founded on old disks did not know of an earlier roster, which the
+// validators had not copied yet. It is then undone by a log that has that roster, and that is still the old disks' doing.
+func (w *world) missedRoster(known Roster) bool {
+	return w.trustedRoster < known.Version && known.Version < w.trustFrom
 }
 
 func (w *world) isTrusted(id ID) bool { return id.Number >= w.trustFrom }
