@@ -23,6 +23,8 @@ type AnchorMember struct {
 	Counts bool `json:"counts"`
 	// Voting says that it is the leader or a follower.
 	Voting bool `json:"voting"`
+	// OtherToken says that its home has another operator's token than that of the member which answered.
+	OtherToken bool `json:"other_token,omitempty"`
 }
 
 // Member returns the one with a name, or nil.
@@ -36,6 +38,11 @@ func (g *AnchorGroup) Member(name string) *AnchorMember {
 // Voting counts the members that vote now.
 func (g *AnchorGroup) Voting() int {
 	return len(slices.DeleteFunc(slices.Clone(g.Members), func(m AnchorMember) bool { return !m.Voting }))
+}
+
+// TokensDiffer reports that the members' homes don't all have the same operator's token.
+func (g *AnchorGroup) TokensDiffer() bool {
+	return slices.ContainsFunc(g.Members, func(m AnchorMember) bool { return m.OtherToken })
 }
 
 // Spare is how many more members may fail. It is negative while there is no majority.

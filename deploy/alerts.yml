@@ -74,6 +74,20 @@ groups:
         annotations:
           summary: The anchor's leader keeps changing, and finality pauses each time.
           runbook: docs/runbook.md#a-member-of-the-anchor-is-down
+      - alert: KestrelAnchorTokensDiffer
+        expr: max without (instance) (kestrel_anchor_tokens_differ) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The members have different operator's tokens, so a change of leader may revoke the one in use.
+          runbook: docs/runbook.md#a-member-of-the-anchor-is-down
+      - alert: KestrelAnchorListShort
+        expr: kestrel_warning{code="anchor_list_short"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node knows too few of the anchor's members, and would lose the anchor with them.
+          runbook: docs/runbook.md#a-member-of-the-anchor-is-down
       - alert: KestrelAnchorTokenRevoked
         expr: kestrel_anchor_token_revoked == 1
         labels: {severity: critical}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"harbor.example/kestrel/internal/lab/devnet"
 	"harbor.example/kestrel/internal/lab/devnet/devnettest"
 	"harbor.example/kestrel/internal/lab/testnet"
+	"harbor.example/kestrel/internal/node/home"
 )
 
 func awaitFinality(t *testing.T, node string) {
@@ -36,14 +38,21 @@ func TestASingleAnchorGrowsAndItsMembersChange(t *testing.T) {
 	}
 
 	b := start("b")
+	refuse(t, "first name the anchor itself", asOperator("group", "add", strings.Replace(b, "127.0.0.1", "0.0.0.0", 1))...)
 	refuse(t, "operator's token", "group", "add", b, "--anchor", first.API, "--token", "wrong")
 	refuse(t, "http://HOST:PORT", asOperator("group", "add", "b=https://b.example")...)
-	refuse(t, "different names and URLs", asOperator("group", "add", "b="+first.API)...)
+	refuse(t, "is anchor-1, not b", asOperator("group", "add", "b="+first.API)...)
 	refuse(t, "only member", asOperator("group", "remove", "anchor-1")...)
 	refuse(t, "no member", asOperator("group", "remove", "nobody")...)
 	if said := succeed(t, asOperator("group", "add", b, start("c"))...); !strings.Contains(said, "3 of 3 members voting") {
 		t.Fatal(said)
 	}
+
+	nowhere := "http://" + must.Get(testnet.FreePorts(1))[0].Listen
+	refuse(t, "can't reach it", asOperator("group", "add", "b="+nowhere)...)
+	devnettest.Eventually(t, "the node's warning", func() bool {
+		return strings.Contains(succeed(t, "status", "--node", node), "Add the URLs of b, c")
+	})
 
 	must.Pass(t, running["c"].Process.Kill())
 	devnettest.Eventually(t, "the loss of a member", func() bool {
@@ -64,6 +73,13 @@ func TestASingleAnchorGrowsAndItsMembersChange(t *testing.T) {
 	awaitFinality(t, node)
 
 	succeed(t, asOperator("group", "remove", "b")...)
+	devnettest.Eventually(t, "the removed member leave", func() bool {
+		g := call[remote.Status](urls["b"]+"/v1/status", nil).Group
+		return g != nil && g.Leader == ""
+	})
+	if said := succeed(t, "group", "status", "--anchor", urls["b"]+","+first.API); !strings.Contains(said, "2 of 2 members voting") {
+		t.Errorf("a removed member spoke for the group: %s", said)
+	}
 	if said := succeed(t, asOperator("group", "remove", "d")...); !strings.Contains(said, "one member") {
 		t.Error(said)
 	}
@@ -85,10 +101,21 @@ func TestADevnetsGroupIsReformedFromItsLastMember(t *testing.T) {
 	reform := []string{"group", "reform", "--home", last.Home, "anchor-3=" + last.API}
 	refuse(t, "another process", reform...)
 
-	for _, member := range m.Anchors {
+	kill := func(member testnet.AnchorEntry) {
 		must.Pass(t, syscall.Kill(member.PID, syscall.SIGKILL))
 		devnettest.Eventually(t, "a member's death", func() bool { return !alive(member.PID) })
 	}
+	second := m.Anchors[1]
+	kill(second)
+	must.Pass(t, os.WriteFile(filepath.Join(second.Home, home.TokenFile), []byte("a token of its own making"), 0o600))
+	odd := background(t, "anchor", "--home", second.Home)
+	devnettest.Eventually(t, "a warning of the token", func() bool {
+		return strings.Contains(succeed(t, "group", "status", "--anchor", m.AnchorURL()), "another operator's token")
+	})
+
+	must.Pass(t, odd.Process.Kill())
+	kill(m.Anchors[0])
+	kill(last)
 	refuse(t, "must be among", "group", "reform", "--home", last.Home, "anchor-1="+last.API)
 	succeed(t, reform...)
 	background(t, "anchor", "--home", last.Home)

@@ -39,7 +39,7 @@ func (s *seatArgument) UnmarshalText(text []byte) error {
 type groupStatus struct {
 	Anchor string `required:"" env:"KESTREL_ANCHOR" placeholder:"URL" help:"Any member's HTTP API, or several with commas."`
 	JSON   bool   `help:"Print JSON."`
-	Check  bool   `help:"Exit with status 1 unless every member votes and the anchor signs."`
+	Check  bool   `help:"Exit with status 1 unless every member votes and has the same token, and the anchor signs."`
 }
 
 func (c *groupStatus) Run(ctx context.Context) error {
@@ -59,7 +59,7 @@ func (c *groupStatus) Run(ctx context.Context) error {
 	} else {
 		err = printGroup(status.Group, status.Waiting)
 	}
-	if err == nil && c.Check && (status.Waiting != "" || status.Group.Voting() < len(status.Group.Members)) {
+	if err == nil && c.Check && (status.Waiting != "" || status.Group.TokensDiffer() || status.Group.Voting() < len(status.Group.Members)) {
 		return errors.New("the group is not whole")
 	}
 	return err
@@ -68,6 +68,12 @@ func (c *groupStatus) Run(ctx context.Context) error {
 func printGroup(g *api.AnchorGroup, waiting string) error {
 	if waiting != "" {
 		fmt.Printf("WARNING: %s is waiting for %s.\n", plainText(g.SeenBy), plainText(waiting))
+	}
+	for _, m := range g.Members {
+		if m.OtherToken {
+			fmt.Printf("WARNING: %s has another operator's token than %s. A new token revokes all others once its member leads, so give every home the same.\n",
+				plainText(m.Name), plainText(g.SeenBy))
+		}
 	}
 	fmt.Printf("The anchor has %s.\n\n", describeGroup(g))
 	rows := newTable()

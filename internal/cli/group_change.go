@@ -11,6 +11,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/wait"
+	"harbor.example/kestrel/internal/launch"
 )
 
 const groupPoll = 200 * time.Millisecond
@@ -71,7 +72,7 @@ func (f *changeFlags) change(ctx context.Context, coming []seatArgument, going s
 	// A single anchor does not know how others reach it, unless the command says so, or this is how.
 	if alone := c.seen.Members; len(alone) == 1 && alone[0].URL == "" && len(coming) > 0 && coming[0].Name != alone[0].Name {
 		var own seatArgument
-		if err := own.UnmarshalText([]byte(alone[0].Name + "=" + api.SplitURLs(f.Anchor)[0])); err != nil {
+		if err := own.UnmarshalText([]byte(alone[0].Name + "=" + api.SplitURLs(f.Anchor)[0])); err != nil || (launch.IsLocalURL(own.URL) && !launch.IsLocalURL(coming[0].URL)) {
 			return fmt.Errorf("first name the anchor itself, as %s=URL, with the URL at which the new members reach it", alone[0].Name)
 		}
 		coming = append([]seatArgument{own}, coming...)
@@ -110,6 +111,7 @@ func (c *groupChange) add(ctx context.Context, seat remote.Seat) error {
 	if err := c.insist(ctx, func() error { return c.AddMember(ctx, c.token, seat) }); err != nil {
 		return err
 	}
+	const caughtUp = "has caught up, and gets its vote once the validators have saved the change"
 	said := ""
 	return c.await(ctx, func(g *api.AnchorGroup) bool {
 		m := g.Member(seat.Name)
@@ -121,8 +123,8 @@ func (c *groupChange) add(ctx context.Context, seat remote.Seat) error {
 			state = "votes"
 		case m.Role == "absent":
 			state = "has a seat, and the leader waits to hear from it at " + seat.URL
-		case m.Counts && g.Changing:
-			state = "has caught up, and gets its vote once the validators have saved the change"
+		case m.Counts && (g.Changing || said == caughtUp):
+			state = caughtUp
 		}
 		if state != said {
 			fmt.Printf("%s %s.\n", seat.Name, state)
@@ -160,9 +162,7 @@ func (c *groupChange) insist(ctx context.Context, call func() error) error {
 func (c *groupChange) await(ctx context.Context, done func(*api.AnchorGroup) bool) error {
 	for {
 		g, err := c.Group(ctx)
-		if err == nil && g.Leader == "" {
-			c.PassOver()
-		} else if err == nil && done(g) {
+		if err == nil && g.Leader != "" && done(g) {
 			c.seen = g
 			return nil
 		}

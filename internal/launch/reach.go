@@ -25,7 +25,7 @@ func checkAnchorURL(list string) error {
 func checkReach(anchorURL string, validators []chain.Validator) error {
 	var local, public string
 	for _, address := range api.SplitURLs(anchorURL) {
-		if isLocal(hostOfURL(address)) {
+		if IsLocalURL(address) {
 			local = "the anchor at " + address
 		}
 	}
@@ -50,6 +50,9 @@ func hostOfURL(address string) string {
 	}
 	return u.Hostname()
 }
+
+// IsLocalURL reports that only its own machine can reach a URL.
+func IsLocalURL(address string) bool { return isLocal(hostOfURL(address)) }
 
 func isLocal(host string) bool {
 	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()

@@ -23,6 +23,8 @@ type Config struct {
 	Roster Roster
 	// Dir holds Raft's log and nothing else. Memory holds the witness.
 	Dir, Memory disk.Dir
+	// Token is a hash of the operator's token. Members only compare it, so that one with another can be named.
+	Token chain.Hash
 	// Rand must differ at each start.
 	Rand *rand.Rand
 	Log  *slog.Logger

@@ -3,6 +3,8 @@ package group
 import (
 	"cmp"
 	"time"
+
+	"harbor.example/kestrel/chain"
 )
 
 // A Message goes from one member to another. It may be lost, come late or come twice.
@@ -57,7 +59,8 @@ type hello struct {
 	// Lineup comes from a leader, or from a founder as its call.
 	Lineup *lineup `json:"lineup,omitempty"`
 
-	Health health `json:"health"`
+	Health health     `json:"health"`
+	Token  chain.Hash `json:"token"`
 }
 
 // A stamp is a moment in the life of one process.

@@ -7,11 +7,16 @@ import (
 	"regexp"
 	"slices"
 	"time"
+
+	"harbor.example/kestrel/internal/anchor"
 )
 
 const (
 	// DefaultName is that of a member which has no settings.
 	DefaultName = "anchor-1"
+	// RosterKind is that of the fact which publishes the roster, as JSON. Validators hand it back like any entry, so a
+	// backup from before the group grew learns that it is not alone. No reader needs to understand it.
+	RosterKind anchor.Kind = "members"
 	// MaxSeats leaves room to replace members of a group of seven.
 	MaxSeats = 9
 )

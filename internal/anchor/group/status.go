@@ -51,6 +51,8 @@ type MemberStatus struct {
 	Role Role
 	// Delay is how long its disk and a round trip to a majority have lately taken.
 	Delay time.Duration
+	// OtherToken says that its operator's token is not that of the member which is asked.
+	OtherToken bool
 }
 
 // Status describes the group.
@@ -70,7 +72,7 @@ func (m *Member) Status() Status {
 			h = &own
 		}
 		if h != nil {
-			row.Role, row.Delay = m.roleOf(seat.Name, h), h.Health.delay()
+			row.Role, row.Delay, row.OtherToken = m.roleOf(seat.Name, h), h.Health.delay(), h.Token != own.Token
 		}
 		s.Members = append(s.Members, row)
 	}
@@ -102,7 +104,7 @@ func (s Status) waiting() string {
 	case s.Role == Stalled:
 		return "its disk, which has stopped answering"
 	case s.Role == Removed:
-		return "an operator to add " + s.Name + " to the group"
+		return "an operator to add " + s.Name + " to the group, or to stop it if it was removed"
 	case s.Role.Votes() && s.Leader != Seat{}:
 		return ""
 	case s.Leader != Seat{} || slices.ContainsFunc(s.Members, func(m MemberStatus) bool { return m.Role == Leader }):

@@ -145,11 +145,22 @@ func (c *Client) Key(ctx context.Context, key chain.Key) (record KeyRecord, err 
 	return record, err
 }
 
-// Status returns the anchor's unsigned account of its log.
+// Status returns the anchor's unsigned account of its log. A member that has no leader gives its own, which may be
+// old, so that counts only if no other member has one.
 func (c *Client) Status(ctx context.Context) (status Status, err error) {
-	err = c.do(ctx, call{path: "/v1/status"}, &status)
-	return status, err
+	if err := c.do(ctx, call{path: "/v1/status"}, &status); err != nil {
+		return status, err
+	}
+	for tried := 1; tried < len(c.members.all) && !status.isLeaders(); tried++ {
+		var other Status
+		if c.PassOver(); c.do(ctx, call{path: "/v1/status"}, &other) == nil && other.isLeaders() {
+			status = other
+		}
+	}
+	return status, nil
 }
+
+func (s *Status) isLeaders() bool { return s.Group == nil || s.Group.Leader != "" }
 
 // SetFaults replaces all simulated faults.
 func (c *Client) SetFaults(ctx context.Context, token string, faults Faults) error {

@@ -56,7 +56,7 @@ func (s *server) changeMembers(r *http.Request, change func(context.Context, rem
 func describeGroup(status group.Status) *api.AnchorGroup {
 	g := &api.AnchorGroup{SeenBy: status.Name, Leader: status.Leader.Name, Changing: status.Changing, Members: []api.AnchorMember{}}
 	for _, m := range status.Members {
-		g.Members = append(g.Members, api.AnchorMember{Name: m.Name, URL: m.URL, Role: string(m.Role), Counts: m.Votes, Voting: m.Role.Votes()})
+		g.Members = append(g.Members, api.AnchorMember{Name: m.Name, URL: m.URL, Role: string(m.Role), Counts: m.Votes, Voting: m.Role.Votes(), OtherToken: m.OtherToken})
 	}
 	return g
 }
@@ -67,6 +67,7 @@ func groupGauges(status group.Status, gauge func(name, help string, value float6
 	gauge("has_leader", "1 while this member leads, or hears one that does.", one[g.Leader != ""])
 	gauge("members", "The group's members.", float64(len(g.Members)))
 	gauge("members_voting", "The members that vote, as far as this one can hear.", float64(g.Voting()))
+	gauge("tokens_differ", "1 while another member's home has another operator's token.", one[g.TokensDiffer()])
 	for _, m := range status.Members {
 		if m.Name == status.Name {
 			gauge("delay_seconds", "This member's slowest recent write, plus its round trip to a majority.", m.Delay.Seconds())

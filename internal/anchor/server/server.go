@@ -154,7 +154,7 @@ func newServer(cfg Config) (*server, error) {
 
 func (cfg *Config) member() group.Config {
 	member := cfg.Group
-	member.Chain, member.Log = cfg.Genesis.ChainID(), cfg.Log
+	member.Chain, member.Token, member.Log = cfg.Genesis.ChainID(), service.HashToken(cfg.Token), cfg.Log
 	if member.Name == "" {
 		member.Name, member.Roster = group.DefaultName, group.Alone()
 	}

@@ -11,10 +11,6 @@ import (
 	"harbor.example/kestrel/internal/base/must"
 )
 
-// membersKind is that of the fact which lists the group's members. Validators hand it back like any entry, so a
-// backup from before the group grew learns that it is not alone. No reader needs to understand it.
-const membersKind anchor.Kind = "members"
-
 // Seat implements group.Machine.
 func (s *Service) Seat(roster group.Roster) error {
 	s.roster = roster
@@ -30,7 +26,7 @@ type listing struct {
 
 // publishedRoster returns the log's newest, or that of a single anchor.
 func (s *Service) publishedRoster() group.Roster {
-	if body, _ := s.authority.Log().Fact(membersKind); !bytes.Equal(body, s.listed.body) {
+	if body, _ := s.authority.Log().Fact(group.RosterKind); !bytes.Equal(body, s.listed.body) {
 		if s.listed = (listing{body: body}); json.Unmarshal(body, &s.listed.roster) != nil {
 			s.listed.roster = group.Alone()
 		}
@@ -39,7 +35,7 @@ func (s *Service) publishedRoster() group.Roster {
 }
 
 func (s *Service) learnRoster() {
-	if _, found := s.authority.Log().Fact(membersKind); found {
+	if _, found := s.authority.Log().Fact(group.RosterKind); found {
 		s.port.Learn(s.publishedRoster())
 	}
 }
@@ -51,7 +47,7 @@ func (s *Service) draftRoster() *authority.Change {
 	if s.lacksMembers() || reflect.DeepEqual(s.roster, s.publishedRoster()) {
 		return nil
 	}
-	return s.authority.Draft(s.now(), anchor.Entry{Fact: &anchor.Fact{Kind: membersKind, Body: must.Get(json.Marshal(s.roster))}})
+	return s.authority.Draft(s.now(), anchor.Entry{Fact: &anchor.Fact{Kind: group.RosterKind, Body: must.Get(json.Marshal(s.roster))}})
 }
 
 // A copying is the wait for a quorum of validators to save a roster's entry.

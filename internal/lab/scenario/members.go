@@ -105,9 +105,7 @@ func (r *run) targets(step *Step) []int {
 func (r *run) awaitGroup(ctx context.Context, good func(*api.AnchorGroup) bool) (*api.AnchorGroup, error) {
 	for {
 		g, err := r.anchor.client.Group(ctx)
-		if err == nil && g.Leader == "" {
-			r.anchor.client.PassOver()
-		} else if err == nil && good(g) {
+		if err == nil && g.Leader != "" && good(g) {
 			return g, nil
 		}
 		if err := wait.For(ctx, groupPoll); err != nil {

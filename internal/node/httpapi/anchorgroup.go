@@ -2,10 +2,15 @@ package httpapi
 
 import (
 	"context"
+	"encoding/json"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/anchor"
+	"harbor.example/kestrel/internal/anchor/group"
 )
 
 const (
@@ -24,11 +29,11 @@ type lastGroup struct {
 
 // getAnchorGroup waits outside its lane, so a silent anchor holds up no other report.
 func (s *server) getAnchorGroup(c *call) error {
-	group := s.anchorGroup()
-	if group == nil {
+	seen := s.anchorGroup()
+	if seen == nil {
 		return errNoGroup
 	}
-	return c.answer(func() (any, error) { return group, nil })
+	return c.answer(func() (any, error) { return seen, nil })
 }
 
 func (s *server) anchorGroup() *api.AnchorGroup {
@@ -40,12 +45,35 @@ func (s *server) anchorGroup() *api.AnchorGroup {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), groupTimeout)
 	defer cancel()
-	group, err := s.AnchorGroup(ctx)
+	seen, err := s.AnchorGroup(ctx)
 	if last.group, last.taken = nil, time.Now(); err == nil {
-		for i := range group.Members {
-			group.Members[i].URL = ""
+		for i := range seen.Members {
+			seen.Members[i].URL, seen.Members[i].OtherToken = "", false // these are for the anchor's operator
 		}
-		last.group = group
+		last.group = seen
 	}
 	return last.group
+}
+
+// unlistedMembers names the anchor's members that a list of URLs lacks, if the group could outlive all that it has.
+// A list with none of their URLs leads to a proxy, which may reach them all.
+func unlistedMembers(log *anchor.Log, list string) (unlisted []string) {
+	var roster group.Roster
+	if body, found := log.Fact(group.RosterKind); !found || json.Unmarshal(body, &roster) != nil {
+		return nil
+	}
+	listed := 0
+	for _, seat := range roster.Seats {
+		switch {
+		case !seat.Votes:
+		case slices.ContainsFunc(api.SplitURLs(list), func(url string) bool { return strings.TrimRight(url, "/") == seat.URL }):
+			listed++
+		default:
+			unlisted = append(unlisted, seat.Name)
+		}
+	}
+	if listed == 0 || listed >= len(unlisted) {
+		return nil
+	}
+	return unlisted
 }

@@ -56,7 +56,8 @@ type Config struct {
 	Keeper *archive.Keeper
 	// Contact may be nil, for a node that has no anchor or peers.
 	Contact *Contact
-	// AnchorGroup asks the anchor for its members. It may be nil.
+	// AnchorURL is the node's setting, and AnchorGroup asks the anchor for its members. That may be nil.
+	AnchorURL   string
 	AnchorGroup func(context.Context) (*api.AnchorGroup, error)
 	// Now is the time that payments expire by. It may be nil, for the wall clock.
 	Now func() chain.Time

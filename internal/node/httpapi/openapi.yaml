@@ -946,6 +946,7 @@ components:
         signer_fault: {type: string, description: "Why the signing record keeps the node from voting, if it does."}
         anchor_fault: {type: string, description: "How the anchor's history differs from this node's, if it does."}
         key_in_use: {type: boolean, description: A peer says that it hears another process with this key.}
+        unlisted_members: {type: array, items: {type: string}, description: "The anchor's members that the node has no URL for, if it has too few."}
         sentries_down: {type: array, items: {type: string}, description: "The keys of a hidden node's sentries that it has no link to, if any."}
         index_damaged: {type: boolean}
         archive:

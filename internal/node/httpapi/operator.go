@@ -61,6 +61,8 @@ type Overview struct {
 	AnchorHeard chain.Time `json:"anchor_heard"`
 	// AnchorLead is how far the anchor's clock was ahead of this machine's at its last answer, to within a second.
 	AnchorLead int64 `json:"anchor_lead_ms"`
+	// UnlistedMembers are those of the anchor that the node has no URL for, if it has too few.
+	UnlistedMembers []string `json:"unlisted_members,omitempty"`
 	// EntriesBehind is how many more of the anchor's entries its peers have read.
 	EntriesBehind uint64 `json:"entries_behind"`
 	// KeyInUse is a peer's word that it hears another process with this key.
@@ -131,6 +133,7 @@ func (s *server) look(ctx context.Context) (look, error) {
 	err := s.OnLoop(ctx, func(r Replica) {
 		o.Status, voters, candidates, o.EntriesBehind = r.Status(), r.Validators(), r.Candidates(), r.EntriesBehind()
 		o.CheckpointTime, o.FinalDue = proofTimes(r.Anchor(), summary.FinalHeight)
+		o.UnlistedMembers = unlistedMembers(r.Anchor(), s.AnchorURL)
 	})
 	if err != nil {
 		return look{}, errStopping

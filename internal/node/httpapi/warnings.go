@@ -132,6 +132,8 @@ func (o *Overview) judgeAnchoring(v verdict) {
 		silent, sign = true, fmt.Sprintf("epoch %d was due to end %s ago", o.Epoch, o.since(o.EpochEnds))
 	}
 	v.warn(o.AnchorFault == "" && silent, "anchor_silent", "The anchor is down, or its news doesn't reach this node: %s.", sign)
+	v.warn(len(o.UnlistedMembers) > 0, "anchor_list_short",
+		"The node would lose the anchor if the members in its anchor.url failed. Add the URLs of %s there.", strings.Join(o.UnlistedMembers, ", "))
 	v.warn(o.proofsStalled(), "not_anchoring",
 		"Nothing is becoming final: the last proof that this node knows of was accepted %s ago.", o.since(o.CheckpointTime))
 	v.warn(!o.proofsStalled() && o.UnanchoredBlocks() > o.blocksIn(anchoringDelay), "anchoring_behind",

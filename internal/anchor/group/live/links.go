@@ -31,6 +31,7 @@ const (
 // links carries a member's messages.
 type links struct {
 	credentials
+	name      string
 	log       *slog.Logger
 	dialer    *dial.Dialer
 	receive   func(group.Message)
@@ -48,9 +49,9 @@ type lane struct {
 	bulk bool
 }
 
-func newLinks(c credentials, log *slog.Logger, receive func(group.Message)) *links {
+func newLinks(c credentials, name string, log *slog.Logger, receive func(group.Message)) *links {
 	l := &links{
-		credentials: c, log: cmp.Or(log, slog.New(slog.DiscardHandler)), dialer: &dial.Dialer{Timeout: dialTimeout},
+		credentials: c, name: name, log: cmp.Or(log, slog.New(slog.DiscardHandler)), dialer: &dial.Dialer{Timeout: dialTimeout},
 		receive: receive, lanes: map[lane]chan []byte{},
 	}
 	l.open, l.stop = context.WithCancel(context.Background())
@@ -101,7 +102,7 @@ func (l *links) keepSending(url string, frames chan []byte) {
 		case <-l.open.Done():
 			return
 		case first := <-frames:
-			if conn, err := l.connect(l.open, url, messagesProtocol); err == nil {
+			if conn, _, err := l.connect(l.open, url, messagesProtocol); err == nil {
 				l.writeMessages(conn, first, frames)
 			} else if time.Since(began) > handshakeTimeout && l.open.Err() == nil {
 				complain.Do(func() { l.log.Warn("can't reach another member", "url", url, "error", err) })

@@ -50,7 +50,7 @@ func Open(cfg group.Config, key chain.Signer, machine group.Machine) (*Runner, e
 		return nil, err
 	}
 	r := &Runner{member: member, store: store, machine: machine, events: newQueue[event](), writes: newQueue[group.Write](), tasks: newQueue[group.Task]()}
-	r.links = newLinks(credentialsOf(cfg.Chain, key), cfg.Log, func(msg group.Message) {
+	r.links = newLinks(credentialsOf(cfg.Chain, key), cfg.Name, cfg.Log, func(msg group.Message) {
 		r.events.push(func(m *group.Member, now time.Time) { m.Receive(now, msg) })
 	})
 	r.view.Store(&view{member.Status(), make(chan struct{})})
@@ -152,8 +152,16 @@ func (r *Runner) Copied(version uint64) {
 	r.events.push(func(m *group.Member, _ time.Time) { m.Copied(version) })
 }
 
-// Add is the member's, but returns once the roster has the seat.
+// Add is the member's, but takes only a member that answers, and returns once the roster has the seat.
 func (r *Runner) Add(ctx context.Context, name, url string) error {
+	if err := (group.Roster{Seats: []group.Seat{{Name: name, URL: url, Votes: true}}}).Check(); err != nil {
+		return err
+	}
+	if r.Status().Roster.Seat(name).URL != url {
+		if err := r.find(ctx, name, url); err != nil {
+			return err
+		}
+	}
 	return r.change(ctx, func(m *group.Member) (bool, error) {
 		return m.Status().Roster.Seat(name).URL == url, m.Add(name, url)
 	})

@@ -10,9 +10,11 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"syscall"
 	"time"
 
 	"harbor.example/kestrel/api"
+	"harbor.example/kestrel/internal/base/wait"
 )
 
 // Path is where a member takes links from the others. They share the API's port, so an anchor that has always been
@@ -22,26 +24,48 @@ const Path = "/v1/members/link"
 const (
 	upgradeName = "kestrel-members"
 	knockHeader = "Kestrel-Member"
+	nameHeader  = "Kestrel-Member-Name"
 	// A link carries the group's messages one way, or calls that are forwarded to the leader.
 	messagesProtocol = "kestrel-group/1"
 	callsProtocol    = "kestrel-calls/1"
 	handshakeTimeout = 5 * time.Second
+	findTimeout      = 3 * time.Second
 )
 
 // Dial opens a link for forwarded calls, over mutual TLS, to the member at a URL.
 func (l *links) Dial(ctx context.Context, url string) (net.Conn, error) {
-	return l.connect(ctx, url, callsProtocol)
+	conn, _, err := l.connect(ctx, url, callsProtocol)
+	return conn, err
 }
 
-func (l *links) connect(ctx context.Context, url, protocol string) (net.Conn, error) {
+// find checks that a member runs at a URL. A voter that is moved to a wrong one is lost, and the quorum may be with it.
+func (l *links) find(ctx context.Context, name, url string) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, findTimeout, errors.New("it does not answer"))
+	defer cancel()
+	conn, found, err := l.connect(ctx, url, messagesProtocol)
+	// It may only just have been started.
+	for errors.Is(err, syscall.ECONNREFUSED) && wait.For(ctx, redialEvery) == nil {
+		conn, found, err = l.connect(ctx, url, messagesProtocol)
+	}
+	if err != nil {
+		return fmt.Errorf("start %s first, or check its URL, since the leader can't reach it: %s", name, err.Error())
+	}
+	if conn.Close(); found != name {
+		return fmt.Errorf("the member at %s is %.40s, not %s", url, found, name)
+	}
+	return nil
+}
+
+// connect also returns the name that the member gives.
+func (l *links) connect(ctx context.Context, url, protocol string) (_ net.Conn, name string, err error) {
 	request, err := http.NewRequest(http.MethodGet, url+Path, nil)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgradeName}, knockHeader: {l.knock}}
 	conn, err := l.dialer.DialContext(ctx, "tcp", request.URL.Host)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
@@ -49,36 +73,36 @@ func (l *links) connect(ctx context.Context, url, protocol string) (net.Conn, er
 	config := l.tls.Clone()
 	config.NextProtos = []string{protocol}
 	secure := tls.Client(conn, config)
-	if err = upgrade(conn, request); err == nil {
+	if name, err = upgrade(conn, request); err == nil {
 		err = secure.Handshake()
 	}
 	if !keep() {
-		return nil, fmt.Errorf("link to %s: %w", url, context.Cause(ctx))
+		return nil, "", fmt.Errorf("link to %s: %w", url, context.Cause(ctx))
 	}
 	if err != nil {
 		conn.Close()
-		return nil, fmt.Errorf("link to %s: %w", url, err)
+		return nil, "", fmt.Errorf("link to %s: %w", url, err)
 	}
-	return secure, nil
+	return secure, name, nil
 }
 
 // upgrade reads past nothing of TLS, since the client speaks first there.
-func upgrade(conn net.Conn, request *http.Request) error {
+func upgrade(conn net.Conn, request *http.Request) (name string, err error) {
 	if err := request.Write(conn); err != nil {
-		return err
+		return "", err
 	}
 	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, 16<<10)), request)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer response.Body.Close()
 	switch response.StatusCode {
 	case http.StatusSwitchingProtocols:
-		return nil
+		return response.Header.Get(nameHeader), nil
 	case http.StatusUnauthorized:
-		return errors.New("it has another genesis file or another key")
+		return "", errors.New("it has another genesis file or another key")
 	}
-	return fmt.Errorf("it answers %s, so it is not an anchor of this release, or is behind a proxy", response.Status)
+	return "", fmt.Errorf("it answers %s, so it is not an anchor of this release, or is behind a proxy", response.Status)
 }
 
 // ServeHTTP takes a link from another member.
@@ -94,7 +118,7 @@ func (l *links) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	secure := tls.Server(conn, l.tls)
 	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout)) // a closed connection fails the next call too
-	_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+upgradeName+"\r\n\r\n")
+	_, err = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n", upgradeName, nameHeader, l.name)
 	if err != nil || secure.HandshakeContext(l.open) != nil || conn.SetDeadline(time.Time{}) != nil {
 		conn.Close()
 		return
