@@ -20,8 +20,12 @@ var unrecorded chain.Hash
 type Token struct {
 	// mark stands for it in the log. It rests on the anchor's key, so that no reader can try guesses on it.
 	mark chain.Hash
-	// inherited means that the operator has not been seen to write it, so it may have come from an old backup.
-	inherited bool
+	// written means that the operator has been seen to change it. Any other may have come from an old backup.
+	written bool
+	// young means that it is known to be younger than the log's marks.
+	young bool
+	// shared means that the anchor has other members, whose homes should hold the same.
+	shared bool
 }
 
 // Token takes the hash of the operator's token, and whether it is known to be younger than the log's marks.
@@ -33,19 +37,29 @@ func (a *Authority) Token(hash chain.Hash, young bool) (Token, error) {
 		return Token{}, err
 	}
 	if !slices.Contains(names, firstTokenName) {
-		return Token{mark, !young}, disk.Replace(a.dir, firstTokenName, disk.Bytes(mark[:]))
+		return Token{mark: mark, young: young}, disk.Replace(a.dir, firstTokenName, disk.Bytes(mark[:]))
 	}
 	first, err := disk.ReadAll(a.dir, firstTokenName)
-	return Token{mark, !young && (len(first) != len(mark) || bytes.Equal(first, mark[:]))}, err
+	return Token{mark: mark, young: young, written: len(first) == len(mark) && !bytes.Equal(first, mark[:])}, err
 }
 
-// RevokedBy reports that the log has a later token. A log that lacks its first tokens takes an inherited one for one of those.
+// Shared returns the token as that of one member among several.
+func (t Token) Shared() Token {
+	t.shared = true
+	return t
+}
+
+// RevokedBy reports that the token is not the log's newest, and may not replace that. One that the log has never seen
+// may, if the operator wrote it. Otherwise it may be a member's mistake, or one of the first tokens that a log lacks.
 func (t Token) RevokedBy(log *anchor.Log) bool {
-	used := log.Tokens()
-	if len(used) == 0 || used[len(used)-1] == t.mark {
+	switch used := log.Tokens(); {
+	case len(used) == 0 || used[len(used)-1] == t.mark:
 		return false
+	case slices.Contains(used, t.mark):
+		return true
+	default:
+		return !t.written && (t.shared || (!t.young && used[0] == unrecorded && len(used) > 1))
 	}
-	return slices.Contains(used, t.mark) || (t.inherited && used[0] == unrecorded && len(used) > 1)
 }
 
 // DraftStart writes the first entry of a start, which names its roll call. It marks the token, which revokes all

@@ -53,7 +53,7 @@ func (s *Service) Remove(key chain.Key, done func(remote.Posted, error)) {
 // SetFaults replaces the simulated faults. They last as long as the group does.
 func (s *Service) SetFaults(faults *remote.Faults, done func(error)) {
 	s.submit(done, func() (*command, step) {
-		if s.operator.RevokedBy(s.authority.Log()) {
+		if s.token().RevokedBy(s.authority.Log()) {
 			done(ErrRevoked)
 			return nil, nil
 		}

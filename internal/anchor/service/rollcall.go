@@ -131,8 +131,8 @@ func (s *Service) goOnCalling() *command {
 			return commandFor(change)
 		}
 	}
-	start := &command{Change: a.DraftStart(s.now(), s.operator, s.state.Roll), Stage: next}
-	if s.operator.RevokedBy(a.Log()) {
+	start := &command{Change: a.DraftStart(s.now(), s.token(), s.state.Roll), Stage: next}
+	if s.token().RevokedBy(a.Log()) {
 		start.Faults = new(remote.Faults) // those were set before the log was back
 	}
 	return start
@@ -159,7 +159,7 @@ func (s *Service) beginSigning() {
 	s.authority.TakeOver(s.now())
 	s.spendAlone()
 	s.log.Info("anchor is signing", "entries", log.Len(), "fork", log.Fork(), "checkpoint", log.Checkpoint().Height)
-	if s.operator.RevokedBy(log) {
+	if s.token().RevokedBy(log) {
 		s.log.Error("no token is accepted: " + revokedAdvice)
 	}
 }

@@ -6,12 +6,13 @@ import (
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/authority"
 )
 
 // youngToken begins no token of a release that kept no marks. So the log has the mark of any such token that was ever used.
 const youngToken = "kestrel-operator-"
 
-const revokedAdvice = "the token in the anchor's home was replaced, or came with a restore and may have been; " +
+const revokedAdvice = "the token in the anchor's home was replaced, or came with a restore or a new member and may have been; " +
 	"write the newest token to that file, or a new one that begins with " + youngToken + ", and restart the anchor"
 
 // ErrRevoked refuses every token while the operator's token in the leader's home is revoked.
@@ -22,12 +23,20 @@ func HashToken(token string) chain.Hash { return sha256.Sum256([]byte(strings.Tr
 
 func isYoung(token string) bool { return strings.HasPrefix(strings.TrimSpace(token), youngToken) }
 
+// token keeps a member whose home was made with another token from revoking the operator's, when it comes to lead.
+func (s *Service) token() authority.Token {
+	if len(s.roster.Seats) > 1 {
+		return s.operator.Shared()
+	}
+	return s.operator
+}
+
 // mustTakeToken is mustSign for a call that a token allows. Only a whole log can say that the token is still good.
 func (s *Service) mustTakeToken() error {
 	if err := s.mustSign(); err != nil {
 		return err
 	}
-	if s.operator.RevokedBy(s.authority.Log()) {
+	if s.token().RevokedBy(s.authority.Log()) {
 		return ErrRevoked
 	}
 	return nil

@@ -171,8 +171,8 @@ func (s *Service) goOnSigning() *command {
 	if change := s.draftFinal(); change != nil {
 		return commandFor(change)
 	}
-	if s.operator.IsNewTo(a.Log()) {
-		return commandFor(a.DraftStart(now, s.operator, s.state.Roll))
+	if s.token().IsNewTo(a.Log()) {
+		return commandFor(a.DraftStart(now, s.token(), s.state.Roll))
 	}
 	if set := s.signers(); s.state.Stage == Alone && set.IsQuorum(set.StakeOf(s.turn.readers.isUp)) {
 		s.log.Info("a quorum holds this log, so the anchor no longer signs alone")

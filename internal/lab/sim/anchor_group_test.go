@@ -243,6 +243,30 @@ func TestAGroupWaitsForNoAbsentSet(t *testing.T) {
 	}
 }
 
+func TestOnlyATokenThatTheOperatorChangedReplacesTheGroups(t *testing.T) {
+	playWithGroup(t, 2, 3, nil, func(w *world, g *anchorGroup) {
+		odd := g.follower()
+		leadWith := func(token string) (tokens int, revoked bool) {
+			odd.kill()
+			odd.token = token
+			odd.start()
+			for w.within(commitLimit, "the group is whole", g.isWhole); g.leader() != odd; w.within(commitLimit, "the group is whole", g.isWhole) {
+				leader := g.leader()
+				leader.kill()
+				w.runFor(2 * time.Second)
+				leader.start()
+			}
+			w.finalizeBlock()
+			return len(w.anchor.authority.Log().Tokens()), odd.life.View().Revoked
+		}
+		odd.putBack(emptyDisks())
+		tokens, revoked := leadWith("kestrel-operator-mistake")
+		w.expect(tokens == 1 && revoked, "a new home's token has replaced the operator's")
+		tokens, revoked = leadWith("kestrel-operator-new")
+		w.expect(tokens == 2 && !revoked && g.follower().life.View().Revoked, "the operator's new token has not replaced the old")
+	})
+}
+
 // change repeats a change of the roster at whoever leads, until it holds.
 func (g *anchorGroup) change(try func(*group.Inline) error, done func(group.Roster) bool) {
 	g.w.within(wholeLimit, "the roster changes", func() bool {

@@ -17,6 +17,9 @@ import (
 type anchorGroup struct {
 	w       *world
 	members []*anchorMember
+	// made counts the members that there have been. replacing lasts until a new one has taken an old one's place.
+	made      int
+	replacing bool
 	// transit holds the messages between members that have yet to arrive.
 	transit []*envelope
 	loss    float64
@@ -27,8 +30,8 @@ type anchorGroup struct {
 
 // An anchorMember is a machine of the group.
 type anchorMember struct {
-	g    *anchorGroup
-	name string
+	g           *anchorGroup
+	name, token string
 	// roster is that of its settings.
 	roster group.Roster
 	disks  memberDisks
@@ -89,10 +92,10 @@ func memberURL(index int) string  { return "http://" + memberName(index) + ":1" 
 
 func (g *anchorGroup) addMember(roster group.Roster) *anchorMember {
 	m := &anchorMember{
-		g: g, name: memberName(len(g.members)), roster: roster, disks: emptyDisks(), memory: disk.NewMemory(),
+		g: g, name: memberName(g.made), token: "token", roster: roster, disks: emptyDisks(), memory: disk.NewMemory(),
 		skew: g.w.dice.span(-g.w.plan.anchorSkew, g.w.plan.anchorSkew).Truncate(time.Millisecond),
 	}
-	g.members = append(g.members, m)
+	g.members, g.made = append(g.members, m), g.made+1
 	return m
 }
 
@@ -128,7 +131,7 @@ func (m *anchorMember) votes() bool { return m.awake() && m.life.raft.Status().W
 func (m *anchorMember) now() time.Time { return time.UnixMilli(int64(m.g.w.now)).Add(m.skew) }
 
 func (m *anchorMember) start() {
-	if m.life != nil {
+	if m.life != nil || !slices.Contains(m.g.members, m) {
 		return
 	}
 	w := m.g.w
@@ -136,7 +139,7 @@ func (m *anchorMember) start() {
 	life, log := new(memberLife), w.loggerOf(m)
 	var err error
 	life.Service, err = service.Open(service.Config{
-		Genesis: w.genesis, Key: w.anchor.key, Verifier: w.verifier(), Token: "token", Dir: m.disks.log,
+		Genesis: w.genesis, Key: w.anchor.key, Verifier: w.verifier(), Token: m.token, Dir: m.disks.log,
 		Period: w.plan.summaries, Clock: service.Clock{Steady: m.now, Wall: m.now}, Log: log,
 	})
 	w.must(err)

@@ -27,14 +27,16 @@ var memberFaults = map[string]fault{
 	"member crash between writes": onMember(lightMemberFuse),
 	"members lose messages":       func(w *world) func() { return set(&w.group.loss, pick(w.dice, 0.02, 0.2)) },
 	"all members killed":          onGroup(func(g *anchorGroup) { g.each((*anchorMember).kill) }),
+	"member replaced":             replaceMember,
 	"registrations in flight":     registerInFlight,
 }
 
 // disasters take the witnesses of a majority.
 var disasters = map[string]fault{
-	"power cut":                  onGroup((*anchorGroup).cutPower),
-	"power cut with an old disk": onGroup((*anchorGroup).cutPowerWithAnOldDisk),
-	"every disk lost":            loseEveryDisk,
+	"power cut":                    onGroup((*anchorGroup).cutPower),
+	"power cut with an old disk":   onGroup((*anchorGroup).cutPowerWithAnOldDisk),
+	"power cut, and one stays off": cutPowerWithALatecomer,
+	"every disk lost":              loseEveryDisk,
 }
 
 var (
@@ -70,6 +72,8 @@ func withGroup(p plan) plan {
 	if p.anchors == 1 || d.chance(0.5) {
 		// A roll call waits for each set that may be signing, so none may be gone for good.
 		p.faults, p.leaversGo = slices.DeleteFunc(p.faults, func(name string) bool { return name == "dead old set" }), false
+		// Nor may the members that a backup names.
+		ours = slices.DeleteFunc(ours, func(name string) bool { return name == "member replaced" })
 		ours = append(ours, someOf(d, disasterNames, 0.7)...)
 	}
 	p.faults = slices.Concat(p.faults, ours, ours)
@@ -94,7 +98,7 @@ func (g *anchorGroup) unsound() (count int) {
 
 // isWhole also ends the leave for a roll call.
 func (g *anchorGroup) isWhole() bool {
-	whole := g.unsound() == 0 && g.signs() && !slices.ContainsFunc(g.members, func(m *anchorMember) bool { return !m.life.View().Stage.Signs() })
+	whole := g.unsound() == 0 && !g.replacing && g.signs() && !slices.ContainsFunc(g.members, func(m *anchorMember) bool { return !m.life.View().Stage.Signs() })
 	g.checks.mayCall = g.checks.mayCall && !whole
 	return whole
 }
@@ -121,7 +125,7 @@ func onMember(harm func(*anchorMember) (undo func())) fault {
 		if leader := g.leader(); leader != nil && w.dice.chance(0.5) {
 			m = leader
 		}
-		if g.isWhole(); g.spared || m.harmed || !m.votes() || 2*(g.unsound()+1) >= len(g.members) {
+		if g.isWhole(); g.spared || m.harmed || !m.votes() || 2*(g.unsound()+1) >= w.plan.anchors {
 			return nil
 		}
 		w.tracef("  on %s", m)
@@ -151,6 +155,57 @@ func onGroup(stop func(*anchorGroup)) fault {
 func (g *anchorGroup) cutPower() {
 	g.checks.mayCall = true
 	g.each((*anchorMember).cutPower)
+}
+
+// cutPowerWithALatecomer has a bare majority go on without the leader, which alone may have signed the last change.
+func cutPowerWithALatecomer(w *world) func() {
+	g := w.group
+	if !g.isWhole() || g.spared || len(g.members) == 1 {
+		return nil
+	}
+	late := g.leader()
+	g.cutPower()
+	g.each(func(m *anchorMember) {
+		if m != late {
+			m.start()
+		}
+	})
+	return func() { w.after(w.dice.span(0, 10*time.Second), late.start) }
+}
+
+// replaceMember goes on by itself, under whatever other faults come.
+func replaceMember(w *world) func() {
+	g := w.group
+	if !g.isWhole() || g.spared {
+		return nil
+	}
+	old, url := pick(w.dice, g.members...), memberURL(g.made)
+	fresh := g.addMember(group.Roster{})
+	fresh.start()
+	g.replacing = true
+	var goOn func()
+	goOn = func() {
+		if leader := g.leader(); leader != nil {
+			leader.do(func(life *memberLife) { // a refused change is asked for again
+				switch status := life.raft.Status(); {
+				case !status.Roster.Seat(fresh.name).Votes:
+					_ = life.raft.Add(fresh.name, url)
+				case status.Roster.Has(old.name):
+					_ = life.raft.Remove(old.name)
+				default:
+					g.replacing = status.Changing
+				}
+			})
+		}
+		if g.replacing {
+			w.after(retryAnchor, goOn)
+			return
+		}
+		old.kill()
+		g.members = slices.DeleteFunc(g.members, func(m *anchorMember) bool { return m == old })
+	}
+	goOn()
+	return func() {}
 }
 
 // cutPowerWithAnOldDisk spares a single anchor's, since that would be a restore.
