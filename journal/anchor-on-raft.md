@@ -14,7 +14,7 @@ The anchor's server decided by `time.Now`, under one mutex, and signed as it dec
 | Signed entries | Followers only append. | A signature would exist before its commit, on disks that get backed up. |
 | **Unsigned changes, signed by each member once committed** | Ed25519 is deterministic, so all get the same bytes. Only the leader decides. | Each decision had to be split into a draft and its application. |
 
-Only the third was built. The leader has one change in flight, and drafts the next from what has been applied, so it never needs a speculative copy of the log. Registrations that come meanwhile share a change.
+Only the third was built. The leader has one change in flight, and drafts the next from what has been applied, so it never needs a speculative copy of the log. Registrations that come meanwhile share a change, and so do validators' starts. At first each start took its own, which among 150 validators and members 140 ms apart would have come to 21 s.
 
 A change names the log that it follows, and states the whole pending notice. So applying it twice does nothing, and withdrawing a notice is a change that names none. A block takes two commits: one takes its proof and announces the notice, and one logs it and announces the next. Acknowledgements are not replicated, since validators repeat them in their next poll. They need no check of the leader either, because all that they lead to is a commit.
 
@@ -54,13 +54,19 @@ The first idea was that a validator serves only the roll call that it answered l
 
 The same order mends a node that ignored its peers after a roll call that never ended: it now takes entries that reach that roll call or a later one. The review had proposed a challenge relayed through peers, which needs a new message.
 
+## Tokens
+
+Each member has the operator's token in a file, and at first any leader logged a token that was new to the log. A tester, a model, showed that a member made with the wrong one would revoke the operator's at some later election. Now only a token that was changed in a home which had already run can replace the log's.
+
 ## What remains
+
+An outage over a deadline still brings a needless reset, if the registration's block is over 128 past the checkpoint. Logging the backlog in steps would accept proofs that lack an overdue registration, against promise 3. One long step keeps the promise, but archives fetch a proof's blocks in one answer, and rely on its length to see that a source has left no entry out. They would have to page through blocks first, as they do through a carry's batches. A group makes the case rarer, since a majority must be down for minutes.
 
 A power cut of all members looks exactly like a restore of all their disks from copies of one moment. The restore must wait for a set that a reset may have seated, so the power cut does too. With that set absent, it needs `--alone`. A change of leader, or a restart of every process with no reboot, does not.
 
 ## Can the checks fail?
 
-With `-group`, 400 seeds passed, over 7 simulated hours. An earlier 500 found one fault in the product: a member said that it was ready while Raft's configuration was still joint with its old self. Losing the leader in that round trip cost 6 s and a roll call.
+With `-group`, 500 seeds passed, over 9 simulated hours. An earlier 500 found one fault in the product: a member said that it was ready while Raft's configuration was still joint with its old self. Losing the leader in that round trip cost 6 s and a roll call.
 
 | Taken out | Caught by |
 |---|---|

@@ -32,6 +32,11 @@ type Change struct {
 	EpochLeft time.Duration `json:"epoch_left"`
 }
 
+// OpensFork reports that the change is a reset.
+func (c *Change) OpensFork() bool {
+	return slices.ContainsFunc(c.Entries, func(e anchor.Entry) bool { return e.ForkBlock != nil })
+}
+
 // Agreed is what the changes so far have built. The log on disk may be longer, as after a restart.
 type Agreed struct {
 	Log anchor.Prefix `json:"log"`
@@ -49,13 +54,12 @@ func (a *Authority) Restore(now chain.Time, agreed Agreed) {
 	a.announce(nil)
 }
 
-// Draft returns the change that adds some entries. An epoch or a renewal must come first.
+// Draft returns the change that adds some entries. An epoch must come first, and a renewal after nothing but starts.
 func (a *Authority) Draft(now chain.Time, entries ...anchor.Entry) *Change {
 	c := &Change{After: a.log.Whole(), Entries: entries, Time: now, Announced: a.agreed.Announced, EpochLeft: a.timing.due.Sub(now)}
-	if len(entries) > 0 {
-		entries[0] = a.log.WithForkBlock(entries[0])
-		if entries[0].Epoch != nil {
-			c.EpochLeft = entries[0].Epoch.Ends.Sub(now)
+	for i, e := range entries {
+		if entries[i] = a.log.WithForkBlock(e); e.Epoch != nil {
+			c.EpochLeft = e.Epoch.Ends.Sub(now)
 		}
 	}
 	return c
@@ -64,7 +68,7 @@ func (a *Authority) Draft(now chain.Time, entries ...anchor.Entry) *Change {
 // Redraft returns a change that an earlier group may have committed, so that its entries come out byte for byte
 // the same. It returns nil if they no longer follow the log, or would roll back a block that may be final.
 func (a *Authority) Redraft(now chain.Time, old *Change) *Change {
-	if old.After != a.log.Whole() || len(old.Entries) == 0 || (old.Entries[0].ForkBlock != nil && !a.mayFork()) {
+	if old.After != a.log.Whole() || len(old.Entries) == 0 || (old.OpensFork() && !a.mayFork()) {
 		return nil
 	}
 	c := a.Draft(now, old.Entries...)

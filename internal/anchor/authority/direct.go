@@ -67,9 +67,9 @@ func (a *Authority) Remove(now chain.Time, key chain.Key) (seq uint64, err error
 	return seq, a.tickAndApply(now, func() (*Change, error) { return a.DraftRemoval(now, key) })
 }
 
-// Consider applies DraftRequest.
+// Consider applies DraftRequests.
 func (a *Authority) Consider(now chain.Time, request Request) error {
-	return a.tickAndApply(now, func() (*Change, error) { return a.DraftRequest(now, request), nil })
+	return a.tickAndApply(now, func() (*Change, error) { return a.DraftRequests(now, request), nil })
 }
 
 // Take applies DraftProof.

@@ -52,36 +52,44 @@ func CheckRequest(chainID chain.Hash, v chain.Verifier, r anchor.Request) (Reque
 	return Request{r}, nil
 }
 
-// DraftRequest returns what a node's request calls for, or nil. Nodes see the log late, so one that is out of date is no error.
-func (a *Authority) DraftRequest(now chain.Time, request Request) *Change {
-	switch r := request.checked; {
-	case r.Need == anchor.NeedStart && r.Listed == a.log.ListedRecord(r.Key) && a.log.AwaitsStart(r.Key, r.Record):
-		return a.draftStarted(now, r.Key, r.Record)
-	case r.Need == anchor.NeedFork && !a.log.Outdates(r.Progress) && a.mayFork():
-		return a.petitionForFork(now, r.Key, r.Progress)
+// DraftRequests returns what nodes' requests call for, or nil. Nodes see the log late, so one that is out of date is no error.
+func (a *Authority) DraftRequests(now chain.Time, requests ...Request) *Change {
+	var entries []anchor.Entry
+	var renews bool
+	for _, request := range requests {
+		switch r := request.checked; {
+		case r.Need == anchor.NeedStart && r.Listed == a.log.ListedRecord(r.Key) && a.log.AwaitsStart(r.Key, r.Record) && a.starts.admit(now, r.Key):
+			entries = append(entries, anchor.Entry{Started: &r.Key, Record: &r.Record})
+		case r.Need == anchor.NeedFork && !a.log.Outdates(r.Progress) && a.mayFork():
+			renews = a.petitionForFork(now, r.Key, r.Progress) || renews
+		}
 	}
-	return nil
-}
-
-func (a *Authority) draftStarted(now chain.Time, key chain.Key, record chain.Hash) *Change {
-	if a.starts.keys == nil || now.Sub(a.starts.since).Abs() >= startsApart {
-		a.starts = recentStarts{now, map[chain.Key]bool{}}
+	if renews {
+		entries = append(entries, anchor.Entry{Renewal: true})
 	}
-	if a.starts.keys[key] {
+	if len(entries) == 0 {
 		return nil
 	}
-	a.starts.keys[key] = true
-	return a.Draft(now, anchor.Entry{Started: &key, Record: &record})
+	return a.Draft(now, entries...)
 }
 
-// petitionForFork posts a renewal once over a third of the set that would sign the fork block has asked. Unless a third
+func (s *recentStarts) admit(now chain.Time, key chain.Key) bool {
+	if s.keys == nil || now.Sub(s.since).Abs() >= startsApart {
+		*s = recentStarts{now, map[chain.Key]bool{}}
+	}
+	was := s.keys[key]
+	s.keys[key] = true
+	return !was
+}
+
+// petitionForFork calls for a renewal once over a third of the set that would sign the fork block has asked. Unless a third
 // of the coming set has too, the fork must be older, but absent joiners can't hold it up.
-func (a *Authority) petitionForFork(now chain.Time, key chain.Key, seen anchor.Progress) *Change {
+func (a *Authority) petitionForFork(now chain.Time, key chain.Key, seen anchor.Progress) bool {
 	set, coming := a.log.SetAt(a.log.Required()), a.log.SetAt(a.log.Registrations())
 	// An opening that lies ahead was dated by a clock that has since been set back.
 	age := now.Sub(a.log.Opening(a.log.Fork()).Time)
 	if age.Abs() < leastForkAge || (!set.Has(key) && !coming.Has(key)) {
-		return nil
+		return false
 	}
 	a.petition[key] = ask{seen, now}
 	maps.DeleteFunc(a.petition, func(_ chain.Key, last ask) bool {
@@ -91,8 +99,5 @@ func (a *Authority) petitionForFork(now chain.Time, key chain.Key, seen anchor.P
 		_, asked := a.petition[key]
 		return asked
 	}
-	if !set.MeetsEveryQuorum(set.StakeOf(asks)) || (age.Abs() < leastForkAgeAlone && !coming.MeetsEveryQuorum(coming.StakeOf(asks))) {
-		return nil
-	}
-	return a.Draft(now, anchor.Entry{Renewal: true})
+	return set.MeetsEveryQuorum(set.StakeOf(asks)) && (age.Abs() >= leastForkAgeAlone || coming.MeetsEveryQuorum(coming.StakeOf(asks)))
 }

@@ -40,6 +40,9 @@ func (s *server) postLog(r *http.Request) (any, error) {
 		return remote.HandedBack{}, err
 	}
 	defer release()
+	if _, err := s.fresh(r.Context()); err != nil { // before the turn, so that a restore's many pages share it
+		return nil, err
+	}
 	if s.checks.Enter(r.Context(), intake.ClientOf(r).Source) != nil {
 		return nil, errStopping
 	}

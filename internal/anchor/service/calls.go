@@ -2,29 +2,50 @@ package service
 
 import (
 	"errors"
-	"slices"
 
 	"harbor.example/kestrel/api"
 	"harbor.example/kestrel/chain"
-	"harbor.example/kestrel/internal/anchor"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
 	"harbor.example/kestrel/internal/base/reclog"
 )
 
-// Request acts on a node's request. It has no answer but what the log then shows.
+// A request is a node's, and waits for the next command.
+type request struct {
+	authority.Request
+	done func(error)
+}
+
+// Request acts on a node's request, which has no answer but what the log then shows. Those that come while a command
+// is in flight share the next, as when all the validators start at once.
 func (s *Service) Request(r authority.Request, done func(error)) {
-	s.submit(done, func() (*command, step) {
+	if err := s.mustSign(); err != nil {
+		done(err)
+		return
+	}
+	s.turn.requests = append(s.turn.requests, request{r, done})
+	var taken []request
+	tell := func(err error) {
+		for _, r := range taken {
+			r.done(err)
+		}
+	}
+	s.submit(tell, func() (*command, step) {
+		taken, s.turn.requests = s.turn.requests, nil
 		if err := s.mustSign(); err != nil {
-			done(err)
+			tell(err)
 			return nil, nil
 		}
-		change := s.authority.DraftRequest(s.now(), r)
+		all := make([]authority.Request, len(taken))
+		for i := range taken {
+			all[i] = taken[i].Request
+		}
+		change := s.authority.DraftRequests(s.now(), all...)
 		return commandFor(change), last(func() {
-			if change != nil && slices.ContainsFunc(change.Entries, func(e anchor.Entry) bool { return e.Renewal }) {
+			if change != nil && change.OpensFork() {
 				s.log.Warn("posted a renewal: over a third of the stake says that records that it can't trust, or lost data, have stopped the chain", "fork", s.authority.Log().Fork())
 			}
-			done(nil)
+			tell(nil)
 		})
 	})
 }
@@ -32,7 +53,7 @@ func (s *Service) Request(r authority.Request, done func(error)) {
 // Remove takes a key's stake, and bars it for good.
 func (s *Service) Remove(key chain.Key, done func(remote.Posted, error)) {
 	refuse := func(err error) { done(remote.Posted{}, err) }
-	s.submitFresh(refuse, func() (*command, step) {
+	s.submit(refuse, func() (*command, step) {
 		if err := s.mustTakeToken(); err != nil {
 			refuse(err)
 			return nil, nil
@@ -40,8 +61,7 @@ func (s *Service) Remove(key chain.Key, done func(remote.Posted, error)) {
 		seq := s.authority.Log().Registrations()
 		change, err := s.authority.DraftRemoval(s.now(), key)
 		if err != nil {
-			refuse(asRefusal(err))
-			return nil, nil
+			return s.onceFresh(refuse, func() { refuse(asRefusal(err)) })
 		}
 		return commandFor(change), last(func() {
 			s.log.Warn("the operator removed a key", "key", key, "registration", seq)

@@ -39,13 +39,14 @@ func (s *Service) Confirm(read uint64) error {
 	return nil
 }
 
-// submitFresh is submit for a task that may refuse its caller.
-func (s *Service) submitFresh(abandon func(error), first step) {
+// onceFresh ends a task that refuses its caller, and so has no commit to show that this member still leads.
+func (s *Service) onceFresh(abandon func(error), tell func()) (*command, step) {
 	s.Fresh(func(err error) {
 		if err != nil {
 			abandon(err)
 		} else {
-			s.submit(abandon, first)
+			tell()
 		}
 	})
+	return nil, nil
 }

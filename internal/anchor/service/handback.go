@@ -53,14 +53,14 @@ type handing struct {
 	done func(remote.HandedBack, error)
 }
 
-// HandBack takes what a reader holds and the log lacks, or lets the reader drop that.
+// HandBack takes what a reader holds and the log lacks, or lets the reader drop that. It must follow Fresh.
 func (s *Service) HandBack(page *HandBack, done func(remote.HandedBack, error)) {
 	h := &handing{s, page, done}
 	first := h.takeEntries
 	if page.Refill {
 		first = h.refill
 	}
-	s.submitFresh(func(err error) { done(remote.HandedBack{}, err) }, first)
+	s.submit(func(err error) { done(remote.HandedBack{}, err) }, first)
 }
 
 func (h *handing) refill() (*command, step) {

@@ -2,6 +2,7 @@ package service
 
 import (
 	"harbor.example/kestrel/chain"
+	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/anchor/remote"
 )
 
@@ -13,18 +14,11 @@ type filing struct {
 
 // Register posts up to remote.MaxRegistrations. Calls that come while a command is in flight share the next.
 func (s *Service) Register(registrations []chain.Registration, done func([]remote.Reply, error)) {
-	s.Fresh(func(err error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		s.turn.filings = append(s.turn.filings, &filing{registrations, done})
-		s.postFilings()
-	})
-}
-
-// postFilings finds none left if an earlier task took them all.
-func (s *Service) postFilings() {
+	if s.turn == nil {
+		done(nil, ErrNotLeading)
+		return
+	}
+	s.turn.filings = append(s.turn.filings, &filing{registrations, done})
 	var taken []*filing
 	refuse := func(err error) {
 		for _, f := range taken {
@@ -33,27 +27,35 @@ func (s *Service) postFilings() {
 	}
 	s.submit(refuse, func() (*command, step) {
 		var all []chain.Registration
-		taken, all = s.turn.takeFilings()
+		if taken, all = s.turn.takeFilings(); len(taken) == 0 { // an earlier task took them all
+			return nil, nil
+		}
 		if err := s.mustTakeToken(); err != nil {
 			refuse(err)
 			return nil, nil
 		}
 		change, rulings := s.authority.DraftRegistrations(s.now(), all)
-		return commandFor(change), last(func() {
-			for _, f := range taken {
-				replies := make([]remote.Reply, len(f.registrations))
-				for i, ruling := range rulings[:len(replies)] {
-					if ruling.Err != nil {
-						replies[i].Error = asRefusal(ruling.Err)
-					} else {
-						replies[i].Posted = new(place(s.authority.Log(), ruling.Seq))
-					}
-				}
-				rulings = rulings[len(replies):]
-				f.done(replies, nil)
-			}
-		})
+		tell := func() { s.tellRulings(taken, rulings) }
+		if change == nil {
+			return s.onceFresh(refuse, tell)
+		}
+		return commandFor(change), last(tell)
 	})
+}
+
+func (s *Service) tellRulings(filings []*filing, rulings []authority.Ruling) {
+	for _, f := range filings {
+		replies := make([]remote.Reply, len(f.registrations))
+		for i, ruling := range rulings[:len(replies)] {
+			if ruling.Err != nil {
+				replies[i].Error = asRefusal(ruling.Err)
+			} else {
+				replies[i].Posted = new(place(s.authority.Log(), ruling.Seq))
+			}
+		}
+		rulings = rulings[len(replies):]
+		f.done(replies, nil)
+	}
 }
 
 // takeFilings returns the oldest: few enough not to hold up an epoch for long.

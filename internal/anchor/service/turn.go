@@ -35,6 +35,7 @@ type turn struct {
 	inFlight *task
 	tasks    []*task
 	filings  []*filing
+	requests []request
 	// wake is when the epoch next needs looking at.
 	wake  chain.Time
 	reads reads
@@ -87,6 +88,9 @@ func (s *Service) endTurn() {
 	}
 	for _, f := range t.filings {
 		f.done(nil, ErrNotLeading)
+	}
+	for _, r := range t.requests {
+		r.done(ErrNotLeading)
 	}
 	for _, done := range append(t.reads.asked, t.reads.waiting...) {
 		done(ErrNotLeading)

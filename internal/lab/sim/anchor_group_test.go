@@ -243,6 +243,17 @@ func TestAGroupWaitsForNoAbsentSet(t *testing.T) {
 	}
 }
 
+// Members are a round trip of up to 140 ms apart, so a command for each start would take seconds.
+func TestManyValidatorsThatStartAtOnceShareCommands(t *testing.T) {
+	const validators = 30
+	play(t, 1, func(p *plan) {
+		p.validators, p.maxValidators, p.newHomes, p.anchors, p.anchorLatency = validators, validators, true, 3, 70*time.Millisecond
+	}, func(w *world) {
+		w.within(commitLimit, "a start is logged", func() bool { return w.counts["a start is logged"] > 0 })
+		w.within(time.Second, "all starts are logged", func() bool { return w.counts["a start is logged"] == validators })
+	})
+}
+
 func TestOnlyATokenThatTheOperatorChangedReplacesTheGroups(t *testing.T) {
 	playWithGroup(t, 2, 3, nil, func(w *world, g *anchorGroup) {
 		odd := g.follower()

@@ -233,7 +233,14 @@ func (r *anchorReader) send(held remote.Holding, page remote.HandBack, done func
 	r.w.must(err)
 	r.call(func(m *anchorMember, reply func(func())) {
 		m.life.HearOffer(&held)
-		m.life.HandBack(checked, func(back remote.HandedBack, err error) { reply(func() { done(back, err) }) })
+		life, answer := m.life, func(back remote.HandedBack, err error) { reply(func() { done(back, err) }) }
+		life.Fresh(func(err error) {
+			if err != nil {
+				answer(remote.HandedBack{}, err)
+			} else {
+				life.HandBack(checked, answer)
+			}
+		})
 	}, func(err error) { done(remote.HandedBack{}, err) })
 }
 
