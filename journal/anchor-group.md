@@ -39,6 +39,8 @@ The slow leader's heartbeats came back in the middle of each election, and calle
 
 The first form of the third design counted the quorum by the roster. One seed in 1,500 then found a halt: the only member that stayed was a majority by itself, and so ignored for ever the leader that was being removed.
 
+On real processes, `scenarios/anchor-leader-dies.toml` has the same round trips and 1,000 payments a second. Over four runs on four shared cores, the longest time with no new final block was 1.4 to 1.7 s for a killed leader, 1.8 to 2.4 s for a frozen one, 1.6 to 1.9 s for a slow one and 1.5 to 2.0 s for one that was cut off. With no fault it is 1 s, the time between blocks. After a power cut the group signed again in about 3 s with all members, and 8 s with a bare majority.
+
 ## Can the tests fail?
 
 Each of these changes fails them: trusting a disk with no witness, founding on any log, dropping the tail, ranking without the roster, not waiting for the last member, and answering reads with no round of heartbeats. Replying before a write was saved failed only one test by chance, so it got its own.
