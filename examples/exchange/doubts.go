@@ -41,7 +41,7 @@ func begin(ctx context.Context, c *client.Client, book *book, retryEvery time.Du
 // audit doubts what two nodes don't give in time. Its only error is a book that can't be saved.
 func audit(ctx context.Context, all *client.Client, book *book) error {
 	final, _ := finalCursor(ctx, all) // with none, the old doubts are still worth a try
-	if pause(ctx, doubtAfter); ctx.Err() != nil {
+	if !pause(ctx, doubtAfter) {
 		return nil
 	}
 	if err := book.doubtUpTo(final); err != nil {
@@ -61,10 +61,12 @@ func finalCursor(ctx context.Context, c *client.Client) (string, error) {
 	return final, err
 }
 
-func pause(ctx context.Context, span time.Duration) {
+func pause(ctx context.Context, span time.Duration) (whole bool) {
 	select {
 	case <-time.After(span):
+		return true
 	case <-ctx.Done():
+		return false
 	}
 }
 
