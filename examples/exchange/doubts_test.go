@@ -114,3 +114,13 @@ func TestAnEarlierReleasesBookKeepsItsDoubts(t *testing.T) {
 		t.Errorf("the doubts are %+v", book.doubts())
 	}
 }
+
+func TestANodeWhoseURLHasChangedIsNotItsOwnSecondWitness(t *testing.T) {
+	book := must.Get(openBook(filepath.Join(t.TempDir(), "book.json"), chain.Hash{}, chain.Key{}))
+	must.Pass(t, book.beginAt(at(5)), book.credit("http://liar", pageTo(1, 999)), book.doubtUpTo(at(9)))
+	book.inherit("https://liar", map[string]*client.Client{"https://liar": {}, "https://absent": {}})
+	must.Pass(t, book.credit("https://liar", pageTo(1, 999)), book.doubtUpTo(at(40)))
+	if want := []gap{{From: at(5), To: at(40)}}; !slices.Equal(book.doubts(), want) {
+		t.Errorf("the doubts are %+v", book.doubts())
+	}
+}

@@ -59,7 +59,8 @@ func reachedBy(count int, cursors []string) string {
 	return cursors[len(cursors)-count]
 }
 
-// inherit gives a node the gaps of those that are no longer listed.
+// inherit gives a node the gaps of those that are no longer listed. Those stop counting as witnesses,
+// or a node whose URL has changed would confirm its own word.
 func (b *book) inherit(node string, listed map[string]*client.Client) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -68,6 +69,7 @@ func (b *book) inherit(node string, listed map[string]*client.Client) {
 			b.Gaps[i].Node = node
 		}
 	}
+	maps.DeleteFunc(b.Unbroken, func(url, _ string) bool { return listed[url] == nil })
 }
 
 // readThrough returns how far past a place so many nodes have been read with nothing left out.
