@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,13 +50,22 @@ func proxyFor(request *http.Request) (*url.URL, error) {
 
 type transport struct {
 	*http.Transport
-	paces sync.Map // from a host to its *pace, once its gateway has refused a call
+	paces sync.Map // from a server to its *pace, once its gateway has refused a call
+}
+
+// serverOf leaves out the route. One gateway may have a path for each of many servers, and one's trouble must not slow the rest.
+func serverOf(u *url.URL) string {
+	route := strings.LastIndex(u.Path, "/v1/")
+	if route < 0 {
+		route = max(strings.LastIndex(u.Path, "/"), 0)
+	}
+	return u.Host + u.Path[:route]
 }
 
 // RoundTrip keeps to the rate that a gateway allows. A call that gets the gateway's 429 has not reached the server, so it is sent again.
 func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
-	for {
-		known, isPaced := t.paces.Load(request.URL.Host)
+	for server := serverOf(request.URL); ; {
+		known, isPaced := t.paces.Load(server)
 		if isPaced {
 			if err := known.(*pace).await(request.Context()); err != nil {
 				if request.Body != nil {
@@ -72,7 +82,7 @@ func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 			}
 			return response, err
 		}
-		known, _ = t.paces.LoadOrStore(request.URL.Host, newPace())
+		known, _ = t.paces.LoadOrStore(server, newPace())
 		known.(*pace).noteRefused(sent, response)
 		again, canRepeat := rewound(request)
 		if response.StatusCode != http.StatusTooManyRequests || !canRepeat {

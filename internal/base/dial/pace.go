@@ -20,14 +20,14 @@ const (
 	firstGap, widestGap = 2 * time.Millisecond, time.Second
 	// gapHalfLife is how soon the pace doubles again, and so about how often a busy caller meets a refusal.
 	gapHalfLife = 2 * time.Second
-	// A call waits out a Retry-After up to briefRest. During a longer one it fails at once, so that its caller tries another host.
+	// A call waits out a Retry-After up to briefRest. During a longer one it fails at once, so that its caller tries another server.
 	briefRest, longestRest = 2 * time.Second, 30 * time.Second
 	refusalBytes           = 4 << 10
 )
 
 var errThrottled = errors.New("its gateway has refused calls as too many, and this one was held back")
 
-// A pace spaces the calls to a host whose gateway has refused some for their rate. Each refusal doubles the gap, and time shrinks it.
+// A pace spaces the calls to a server whose gateway has refused some for their rate. Each refusal doubles the gap, and time shrinks it.
 type pace struct {
 	// turn is held by the call that is next, so that the rest wait in order.
 	turn chan struct{}

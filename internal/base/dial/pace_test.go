@@ -128,3 +128,24 @@ func TestNeitherAServersOwnRefusalNorItsOutageSlowsCalls(t *testing.T) {
 		})
 	}
 }
+
+func TestOneServersTroubleSlowsNoOtherBehindItsGateway(t *testing.T) {
+	for _, status := range []int{http.StatusServiceUnavailable, http.StatusTooManyRequests} {
+		synctest.Test(t, func(t *testing.T) {
+			client := piped(t, func(w http.ResponseWriter, r *http.Request) {
+				if strings.HasPrefix(r.URL.Path, "/down/") {
+					w.Header().Set("Retry-After", "30")
+					w.WriteHeader(status)
+				}
+			})
+			began := time.Now()
+			for range 50 {
+				_ = get(client, nowhere+"/down/v1/status", time.Minute)
+				must.Pass(t, get(client, nowhere+"/up/v1/status", time.Minute))
+			}
+			if took := time.Since(began); took > 2*time.Second {
+				t.Errorf("with %d from one server, 50 calls to the other took %s", status, took)
+			}
+		})
+	}
+}
