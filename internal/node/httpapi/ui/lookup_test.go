@@ -85,6 +85,15 @@ func TestLookingThingsUp(t *testing.T) {
 	page.lookUp(devnettest.Wallet(8).Public().String())
 	page.see("#found", "Pending ones are not listed, and may still pay")
 
+	shop, spammer := devnettest.Wallet(7).Public(), devnettest.Wallet(6)
+	for nonce := range uint64(30) {
+		spam := chain.Payment{From: spammer.Public(), To: shop, Amount: 1 << 60, Nonce: nonce, Expires: early.Expires}
+		spam.Sign(net.Client().ChainID(), spammer)
+		must.Pass(t, net.Client(net.URLs[0]).Send(net.Context, &spam))
+	}
+	page.lookUp(shop.String())
+	page.see("#found", "This page has only payments to the account that never paid.*Older")
+
 	page.lookUp(slowID)
 	page.see("#found", "Looking…")
 	page.lookUp(id)

@@ -64,6 +64,13 @@ async function accountPage(address, cursor) {
   return (listed = { ...page, path, rows: [...(page.reverted ?? []), ...page.payments] });
 }
 
+// A node counts the failed payments that it leaves out of a page, so an empty page need not be the last.
+function whyNoRows(page, cursor) {
+  if (page.more) return "This page has only payments to the account that never paid, which are not listed.";
+  if (cursor) return "This node has no older payments to list.";
+  return "No block at this node has a payment that the account sent or received. Pending ones are not listed, and may still pay.";
+}
+
 // showAccount returns null for an address that has never been used.
 export async function showAccount(address, cursor) {
   const [account, page, written] = await Promise.all([get(`v1/accounts/${address}`), accountPage(address, cursor), checksummed(address)]);
@@ -82,7 +89,7 @@ export async function showAccount(address, cursor) {
   const balance = (status) => [badge(status), `${number(account[status].balance)}, ${next(account[status])}`];
   return [
     list(["Account", code(written)], balance("final"), balance("committed")),
-    rows.length ? table(["Status", "Amount", "With", "Reference", "Time", "ID"], rows) : note("No block at this node has a payment of the account. Pending ones are not listed, and may still pay."),
+    rows.length ? table(["Status", "Amount", "With", "Reference", "Time", "ID"], rows) : note(whyNoRows(page, cursor)),
     ...(!page.more && page.from_height > 1 ? [note(`This node keeps nothing from before block ${number(page.from_height)}, so there may be older payments.`)] : []),
     pager(cursor && link(address, "Newest"), page.more && link(`${address}&from=${page.next}`, "Older")),
   ];
