@@ -11,3 +11,5 @@
 **Cost.** An exchange with one node downloads every batch, 161 bytes for each of the chain's payments. A first start waits for the anchor. Deposits from before the first start still rest on the nodes' lists, since checking them would download the whole chain.
 
 **Test.** `TestAllThatOneNodeAloneGaveSinceTheFirstStartIsInDoubt`. Its first case was an expected failure before the fix.
+
+**A case that the fix missed.** The book knows nodes by URL, and went on counting one that was no longer listed. A liar that had claimed a far cursor, and whose URL then changed, was both witnesses. Only listed nodes count now: `TestANodeWhoseURLHasChangedIsNotItsOwnSecondWitness`. One node that is listed under two URLs at once still counts twice.

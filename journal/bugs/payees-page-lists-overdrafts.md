@@ -11,3 +11,5 @@
 **Cost.** A page can be short or empty while `more` is true.
 
 **Tests.** `TestAPayeesPageLeavesOutWhatNeverPaid`, `TestAPayeesStreamTellsOnlyOfWhatOncePaid`.
+
+**What the fix broke.** Rows are left out after the limit is applied, so twenty free overdrafts empty a page. The live page and `wallet history` took that for an account with no payments. An empty page that has more after it now says so. `TestLookingThingsUp` shows it.
