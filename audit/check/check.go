@@ -21,6 +21,7 @@ const (
 	Registrations Promise = "3 registrations"
 	AtMostOnce    Promise = "4 at most once"
 	Liveness      Promise = "5 liveness"
+	Orders        Promise = "orders"
 	Ledger        Promise = "ledger"
 	Receipts      Promise = "receipts"
 	Proofs        Promise = "proofs"
@@ -62,6 +63,7 @@ type audit struct {
 	anchorView
 	chainView
 	ledgerView
+	orderView
 	queueView
 	spells    [][]spell // for each node
 	lostDisks []int
@@ -80,6 +82,7 @@ func Run(r *record.Record, options Options) *Report {
 	a.checkFinality()
 	a.checkLedger()
 	a.checkAccounts()
+	a.checkOrders()
 	a.findQueues()
 	a.checkReceipts()
 	a.checkRolledBack()

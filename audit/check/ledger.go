@@ -23,13 +23,15 @@ type outcome struct {
 }
 
 type ledgerView struct {
-	batches      map[spec.Hash]spec.Batch
-	batchHeaders map[spec.Hash]spec.BatchHeader
-	states       map[spec.Hash]*spec.Ledger // after each batch
-	firstTip     spec.Hash
-	outcomes     map[spec.Hash]outcome
-	usedBy       map[slot]outcome
-	sent         map[spec.Hash]spec.Payment // those that are validly signed
+	batches         map[spec.Hash]spec.Batch
+	batchHeaders    map[spec.Hash]spec.BatchHeader
+	batchTimes      map[spec.Hash]uint64
+	anchoredHeights map[spec.Hash]uint64       // of each batch on the final chain
+	states          map[spec.Hash]*spec.Ledger // after each batch
+	firstTip        spec.Hash
+	outcomes        map[spec.Hash]outcome
+	usedBy          map[slot]outcome
+	sent            map[spec.Hash]spec.Payment // those that are validly signed
 }
 
 // checkLedger replays every batch, discarded ones too, on the audit's own ledger.
@@ -37,6 +39,10 @@ func (a *audit) checkLedger() {
 	a.ledgerView = ledgerView{
 		batches: map[spec.Hash]spec.Batch{}, batchHeaders: map[spec.Hash]spec.BatchHeader{}, states: map[spec.Hash]*spec.Ledger{},
 		outcomes: map[spec.Hash]outcome{}, usedBy: map[slot]outcome{}, sent: map[spec.Hash]spec.Payment{},
+	}
+	a.orderView = orderView{entered: map[spec.Hash][]outcome{}, signed: map[spec.Hash]spec.Payment{}}
+	for _, p := range a.Orders {
+		a.signed[p.Digest(a.chain)] = p
 	}
 	for _, p := range a.Sent {
 		if id := p.Digest(a.chain); spec.Verify(p.From, id, p.Signature) {
@@ -54,6 +60,7 @@ func (a *audit) checkLedger() {
 			a.batchHeaders[header.ID()] = header
 		}
 	}
+	a.findBatchTimes()
 	a.firstTip = a.Genesis.Batch().ID()
 	a.states[a.firstTip] = a.Opening
 	a.checkRoot(a.Genesis.Batch(), a.Opening)
@@ -66,9 +73,23 @@ func (a *audit) checkLedger() {
 	}
 }
 
+// findBatchTimes takes a node's word for a batch whose header was not heard. The next ledger root shows whether that was true.
+func (a *audit) findBatchTimes() {
+	a.batchTimes = map[spec.Hash]uint64{}
+	for _, block := range a.Blocks {
+		if n := len(block.Batches); n > 0 && block.Time != 0 {
+			a.batchTimes[block.Batches[n-1]] = block.Time
+		}
+	}
+	for id, header := range a.batchHeaders {
+		a.batchTimes[id] = header.Time
+	}
+}
+
 // walkFinalChain holds the first half of the fourth promise.
 func (a *audit) walkFinalChain() {
 	tip := a.firstTip
+	a.anchoredHeights = map[spec.Hash]uint64{tip: 0}
 	for height := uint64(1); a.final[height].Height == height; height++ {
 		for _, id := range a.final[height].Batches {
 			batch, ok := a.batches[id]
@@ -77,15 +98,19 @@ func (a *audit) walkFinalChain() {
 			} else if batch.Parent != tip {
 				a.violate(Ledger, "batch %v of anchored block %d does not extend %v", id, height, tip)
 			}
-			tip = id
+			tip, a.anchoredHeights[id] = id, height
 			for _, result := range batch.Payments {
+				a.count("payments anchored")
+				a.outcomes[result.ID] = outcome{result, height, id}
+				if result.NamesOrder() {
+					a.entered[result.From] = append(a.entered[result.From], a.outcomes[result.ID])
+					continue
+				}
 				at := slot{result.From, result.Nonce}
 				if first, again := a.usedBy[at]; again {
 					a.violate(AtMostOnce, "one nonce is used by payment %v at height %d and by %v at %d", first.ID, first.height, result.ID, height)
 				}
-				a.usedBy[at] = outcome{result, height, id}
-				a.outcomes[result.ID] = a.usedBy[at]
-				a.count("payments anchored")
+				a.usedBy[at] = a.outcomes[result.ID]
 			}
 		}
 	}
@@ -101,6 +126,13 @@ func (a *audit) stateAfter(id spec.Hash) *spec.Ledger {
 	if state = a.stateAfter(batch.Parent); state == nil {
 		return nil
 	}
+	time, dated := a.batchTimes[id]
+	if !dated && slices.ContainsFunc(batch.Payments, spec.Result.NamesOrder) {
+		if _, anchored := a.anchoredHeights[id]; anchored {
+			a.violate(Coverage, "the time of anchored batch %v was not seen, so its orders can't be replayed", id)
+		}
+		return nil
+	}
 	if len(batch.Payments) > 0 {
 		state = state.Clone()
 	}
@@ -108,8 +140,8 @@ func (a *audit) stateAfter(id spec.Hash) *spec.Ledger {
 		if result.Digest(a.chain) != result.ID || a.sent[result.ID] != result.Payment && !spec.Verify(result.From, result.ID, result.Signature) {
 			a.violate(Ledger, "batch %v holds payment %v, which its sender did not sign", id, result.ID)
 		}
-		switch paid, err := state.Apply(&a.Genesis, result.Payment); {
-		case errors.Is(err, spec.ErrNonceUsed):
+		switch paid, err := state.Apply(&a.Genesis, result.Payment, time/1000); {
+		case errors.Is(err, spec.ErrNonceUsed) || errors.Is(err, spec.ErrOrderOver):
 			a.violate(AtMostOnce, "batch %v holds payment %v, but %v", id, result.ID, err)
 		case err != nil:
 			a.violate(Ledger, "batch %v holds payment %v, but %v", id, result.ID, err)
@@ -117,6 +149,7 @@ func (a *audit) stateAfter(id spec.Hash) *spec.Ledger {
 			a.violate(Ledger, "batch %v says paid=%t of payment %v, and the audit's ledger says otherwise", id, result.Paid, result.ID)
 		}
 	}
+	state.Table.EndBatch(&a.Genesis)
 	a.states[id] = state
 	return state
 }

@@ -105,13 +105,17 @@ func (a *audit) describe(r record.Receipt) string {
 func (a *audit) untruth(r record.Receipt) (Promise, string) {
 	result, included := a.outcomes[r.ID]
 	payment, valid := a.sent[r.ID]
-	if !valid {
+	order, isOrder := a.signed[r.ID]
+	if !valid && !isOrder {
 		return Receipts, "the payment is forged"
 	}
 	switch r.Status {
 	case spec.Pending:
 		if r.Asked == 0 {
 			return Receipts, "an event is never pending"
+		}
+		if isOrder {
+			return "", ""
 		}
 		return Receipts, a.falseReason(r, payment)
 	case spec.Committed, spec.Failed:
@@ -129,6 +133,9 @@ func (a *audit) untruth(r record.Receipt) (Promise, string) {
 	case spec.Dropped:
 		if result.Paid {
 			return AtMostOnce, fmt.Sprintf("it paid in anchored block %d", result.height)
+		}
+		if isOrder {
+			return AtMostOnce, a.falseDrop(r, order)
 		}
 		if height, ok := a.droppedAt(payment, r.Reason); !ok || !a.anchoredBy(height, r.Answered) {
 			return AtMostOnce, "no block anchored by then showed that"
@@ -193,7 +200,8 @@ func (a *audit) mayBecome(earlier, later record.Receipt) bool {
 	case earlier.Status == spec.Pending:
 		return true
 	case spec.Settled(earlier.Status):
-		return later.Status == earlier.Status && later.Reason == earlier.Reason
+		_, isOrder := a.signed[later.ID] // its reason may grow more exact
+		return later.Status == earlier.Status && (later.Reason == earlier.Reason || isOrder)
 	case later.Status == spec.Pending:
 		return a.mayHaveLostDisk(earlier.Node, earlier.Answered, later.Answered)
 	case earlier.Status == spec.Reverted:

@@ -14,7 +14,8 @@ import (
 
 // Version is that of the file format. Version 1 lacks what answers cover, who was posted to, and liars.
 // Version 2 lacks attempts, vigils and a refusal's advice. Version 3 lacks words of custody, and how much ballast was refused.
-const Version = 4
+// Version 4 lacks orders.
+const Version = 5
 
 // Time is Unix milliseconds on the recorder's clock. No other machine's clock orders anything.
 type Time int64
@@ -58,6 +59,9 @@ type Record struct {
 	Log   []Entry
 	Sent  []spec.Payment
 	Posts []Posting
+	// Orders are the payments that name an order. They are not in Sent.
+	Orders       []spec.Payment
+	OrderReports []OrderReport
 
 	Polls    []Poll
 	Blocks   []Block
@@ -293,6 +297,7 @@ type Block struct {
 	Parent  spec.Hash   `json:"parent,omitzero"`
 	Status  string      `json:"status,omitempty"`
 	Batches []spec.Hash `json:"batches,omitempty"`
+	Time    uint64      `json:"time,omitempty"` // of the newest batch
 }
 
 // Reset is a reset event.
@@ -309,6 +314,19 @@ type Receipt struct {
 	spec.Receipt
 	Code   string  `json:",omitempty"`
 	Advice *Advice `json:",omitempty"` // of a refusal that was for this payment alone
+}
+
+// OrderReport is a node's answer to a worker that posted a payment and waited for its order's outcome.
+type OrderReport struct {
+	Call
+	Payment spec.Payment
+	Code    string `json:",omitempty"`
+	Outcome string `json:"outcome"`
+	Final   bool   `json:"final"`
+	Lapsed  bool   `json:"lapsed"`
+	Table   *struct {
+		Batch spec.BatchHeader `json:"batch"`
+	} `json:"table,omitempty"`
 }
 
 // Advice is what a node tells a client that it refuses as overloaded.

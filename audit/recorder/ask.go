@@ -113,7 +113,7 @@ func (r *Recorder) blockAt(height uint64) question {
 	}
 }
 
-// Settle waits until every nonce has been in a block, and all the nodes have
+// Settle waits until every nonce has been in a block and every order is decided, and all the nodes have
 // then seen the anchor pass a later block. The checker judges whatever is left.
 func (r *Recorder) Settle(ctx context.Context, limit time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
@@ -122,7 +122,7 @@ func (r *Recorder) Settle(ctx context.Context, limit time.Duration) {
 	Await(ctx, limit, func() bool {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		return len(r.till.waiting) == 0 && r.log.Checkpoint.Cursor == r.log.Posted
+		return len(r.till.waiting) == 0 && r.busyWorkers.Load() == 0 && r.log.Checkpoint.Cursor == r.log.Posted
 	})
 	for range 2 { // twice, to be past any carry
 		var top uint64

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	minWallets = 20
+	minWallets = 30
 	maxWallets = 300
 	// overdraftRation is how many payments that may not pay are sure of room in a batch.
 	overdraftRation = 64
@@ -20,7 +20,7 @@ const (
 )
 
 // payer makes up the payments. It never uses the last wallet's nonce 0, so
-// whatever that wallet sends can only expire. Before that one come the wallets of the ballast, and before those the patient ones.
+// whatever that wallet sends can only expire. Before that one come the wallets of the ballast, the patient ones and the clerks'.
 type payer struct {
 	*Recorder
 	random  *rand.Rand
@@ -56,7 +56,7 @@ func (p *payer) sign(payment spec.Payment) spec.Payment {
 // invent makes one payment that takes a sender's next nonce, and sometimes an awkward one beside it.
 func (p *payer) invent() []spec.Payment {
 	stuck := len(p.wallets) - 1
-	from := p.wallets[p.random.IntN(stuck-ballastWallets-patientWallets)].Key()
+	from := p.wallets[p.random.IntN(stuck-ballastWallets-patientWallets-clerkWallets)].Key()
 	if p.random.IntN(whaleShare) == 0 {
 		from = p.wallets[0].Key() // the whale
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harbor.example/audit/guest"
@@ -24,6 +25,8 @@ type Recorder struct {
 	stop    context.CancelFunc
 
 	surges chan func() // each says that its surge is over
+
+	busyWorkers atomic.Int64
 
 	mu      sync.Mutex
 	record  record.Record

@@ -3,6 +3,7 @@ package recorder
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,7 +30,7 @@ func (r *Recorder) Survey(ctx context.Context) error {
 	})
 	survey := record.Survey{From: record.Now(), Height: r.Terms().Checkpoint.Height}
 	r.mu.Lock()
-	sent, watched := r.record.Sent, r.till.watched
+	sent, orders, watched := r.record.Sent, r.record.Orders, r.till.watched
 	r.mu.Unlock()
 
 	var group sync.WaitGroup
@@ -38,8 +39,9 @@ func (r *Recorder) Survey(ctx context.Context) error {
 		inParallel(ctx, &group, surveyors, len(r.wallets), func(i int) { r.insist(ctx, node, r.balanceOf(r.wallets[i].Key())) })
 	}
 	group.Wait()
-	inParallel(ctx, &group, surveyors*len(nodes), len(sent), func(i int) {
-		id, status := sent[i].Digest(r.Chain), ""
+	all := slices.Concat(sent, orders)
+	inParallel(ctx, &group, surveyors*len(nodes), len(all), func(i int) {
+		id, status := all[i].Digest(r.Chain), ""
 		for try := 0; try < len(nodes) && !spec.Settled(status); try++ {
 			r.insist(ctx, nodes[(i+try)%len(nodes)], r.receiptOf(id, &status))
 		}

@@ -15,14 +15,19 @@ type Genesis struct {
 	Anchor, FeeAccount, LedgerRoot Hash
 	Epoch, BlockInterval           time.Duration
 	Fee, MaxValidators, MaxBatch   uint64
+	OrderTable                     uint64
 	Stakes                         map[Hash]uint64
 }
 
 func (g *Genesis) ChainID() Hash {
 	all := SetOf(g.Stakes, uint64(len(g.Stakes)))
-	return H("kestrel/genesis/v1",
+	id := H("kestrel/genesis/v1",
 		[]Hash{sha256.Sum256([]byte(g.Name)), g.Anchor, g.FeeAccount, g.LedgerRoot, all.Hash()},
 		uint64(g.Time.UnixMilli()), uint64(g.Epoch), uint64(g.BlockInterval), g.Fee, g.MaxValidators, g.MaxBatch)
+	if g.OrderTable != 0 {
+		return H("kestrel/genesis/orders/v1", []Hash{id}, g.OrderTable)
+	}
+	return id
 }
 
 // QueueLimit is how many of its clients' payments a node holds.

@@ -3,6 +3,7 @@ package spec
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 )
 
 // Payment is a signed transfer.
@@ -125,14 +126,25 @@ type Proof struct {
 		Index uint64   `json:"index"`
 		Path  []Hash   `json:"path"`
 	} `json:"inclusion"`
-	Account *struct {
-		Total     uint64    `json:"total"`
-		Leaf      uint64    `json:"leaf"`
-		Addresses []Hash    `json:"addresses"`
-		Accounts  []Account `json:"accounts"`
-		Path      []Hash    `json:"path"`
-	} `json:"account"`
+	Account     *AccountProof `json:"account"`
 	Batches     []BatchHeader `json:"batches"`
 	Certificate *Certificate  `json:"certificate"`
 	Anchored    *Entry        `json:"anchored"`
+}
+
+// AccountProof is a leaf of the ledger's tree, and its path.
+type AccountProof struct {
+	Total     uint64    `json:"total"`
+	Leaf      uint64    `json:"leaf"`
+	Addresses []Hash    `json:"addresses"`
+	Accounts  []Account `json:"accounts"`
+	Path      []Hash    `json:"path"`
+}
+
+// Of is an address's account, or the zero one if the leaf lacks it.
+func (p AccountProof) Of(address Hash) Account {
+	if at := slices.Index(p.Addresses, address); at >= 0 && at < len(p.Accounts) {
+		return p.Accounts[at]
+	}
+	return Account{}
 }

@@ -55,7 +55,7 @@ func Read(dir string) (*Net, error) {
 	return &net, readTOML(filepath.Join(dir, "genesis.toml"), map[string]any{
 		"name": &g.Name, "time": &g.Time, "anchor": &g.Anchor, "epoch": &g.Epoch, "block_interval": &g.BlockInterval,
 		"fee": &g.Fee, "fee_account": &g.FeeAccount, "max_validators": &g.MaxValidators, "max_batch": &g.MaxBatch,
-		"ledger_root": &g.LedgerRoot, "key": &validator, "stake": func(stake uint64) { g.Stakes[validator] = stake },
+		"order_table": &g.OrderTable, "ledger_root": &g.LedgerRoot, "key": &validator, "stake": func(stake uint64) { g.Stakes[validator] = stake },
 	})
 }
 

@@ -1,0 +1,110 @@
+package check
+
+import (
+	"slices"
+
+	"harbor.example/audit/record"
+	"harbor.example/audit/spec"
+)
+
+// orderView is the orders on the final chain, by payer and in the chain's order.
+type orderView struct {
+	entered map[spec.Hash][]outcome
+	signed  map[spec.Hash]spec.Payment
+}
+
+// decision is the first entry of the final chain that decides a payment's order, from its since on.
+func (a *audit) decision(p spec.Payment) (said string, by outcome) {
+	for _, entry := range a.entered[p.From] {
+		decides := entry.Decides(a.batchTimes[entry.batch]/1000, p.Key(), p.Since())
+		if decides != spec.OrderOpen {
+			return decides, entry
+		}
+	}
+	return spec.OrderOpen, outcome{}
+}
+
+// checkOrders holds the final chain to the promise, whatever the table had forgotten, and each report to that chain.
+func (a *audit) checkOrders() {
+	for _, entries := range a.entered {
+		over := map[spec.OrderKey]bool{}
+		for _, entry := range entries {
+			key := entry.Key()
+			if a.count("orders " + entry.Outcome()); key.IsConversion() {
+				a.count("conversions")
+			}
+			if entry.Kind() != spec.Stops && (over[key] || over[spec.OrderKey{Payer: key.Payer, Series: key.Series}]) {
+				a.violate(Orders, "payment %v entered at height %d, though its order had entered or was stopped", entry.ID, entry.height)
+			}
+			over[key] = true
+		}
+	}
+	for _, report := range a.OrderReports {
+		a.count("reports of orders")
+		if untruth := a.falseReport(report); untruth != "" {
+			a.violate(Orders, "%s said %s%s (final %t, lapsed %t) of payment %v, but %s",
+				a.who(report.Call), report.Outcome, report.Code, report.Final, report.Lapsed, report.Payment.Digest(a.chain), untruth)
+		}
+	}
+	for id, p := range a.signed {
+		if said, _ := a.decision(p); said == spec.OrderOpen && !a.lapsedBy(p, a.End) {
+			a.violate(Liveness, "at the end the order of payment %v has no outcome, though that could still enter", id)
+		}
+	}
+}
+
+func (a *audit) falseReport(r record.OrderReport) string {
+	said, by := a.decision(r.Payment)
+	switch {
+	case r.Code == "gone" || r.Code == "needs_conversion" && r.Payment.Key().IsConversion():
+	case r.Code != "":
+		return "that is no answer to a valid order"
+	case r.Final && (said != r.Outcome || !a.anchoredBy(by.height, r.Answered)):
+		return "the chain that was anchored by then does not show that"
+	case r.Lapsed && !a.lapsedBy(r.Payment, r.Answered):
+		return "it could still enter"
+	case r.Lapsed && r.Table != nil:
+		a.count("orders renewed")
+		height, anchored := a.anchoredHeights[r.Table.Batch.ID()]
+		if !anchored || !a.anchoredBy(height, r.Answered) {
+			return "its proof is of a batch that was not anchored"
+		}
+		if said != spec.OrderOpen && by.height <= height {
+			return "its order was " + said + " by the batch of its proof"
+		}
+	}
+	return ""
+}
+
+// lapsedBy says whether the expiry or the floor had passed a payment on the chain that was anchored by some time.
+func (a *audit) lapsedBy(p spec.Payment, t record.Time) bool {
+	for height := uint64(len(a.final)); height > 0; height-- {
+		if batches := a.final[height].Batches; len(batches) > 0 && a.anchoredBy(height, t) {
+			tip := batches[len(batches)-1]
+			state := a.stateAfter(tip)
+			return p.ExpiredAt(a.batchTimes[tip]) || state == nil || p.Since() <= state.Table.Floor
+		}
+	}
+	return false
+}
+
+// falseDrop says what is wrong with the reason for which a payment that names an order, and did not pay, was called dropped.
+func (a *audit) falseDrop(r record.Receipt, p spec.Payment) string {
+	said, by := a.decision(p)
+	decided := said != spec.OrderOpen && a.anchoredBy(by.height, r.Answered)
+	_, entered := a.outcomes[r.ID]
+	outcomes := map[string][]string{
+		spec.InsufficientFunds: {spec.OrderFailed, spec.OrderVoided, spec.OrderStopped}, spec.Replaced: {spec.OrderFailed, spec.OrderStopped},
+		"already_paid": {spec.OrderPaid}, "cancelled": {spec.OrderVoided}, "stopped": {spec.OrderStopped}, "converted": {spec.OrderBarred},
+	}
+	switch {
+	case entered != (r.Reason == spec.InsufficientFunds):
+	case r.Reason == spec.Expired || r.Reason == "too_old":
+		if a.lapsedBy(p, r.Answered) {
+			return ""
+		}
+	case decided && slices.Contains(outcomes[r.Reason], said):
+		return ""
+	}
+	return "no block anchored by then showed that"
+}
