@@ -68,6 +68,18 @@ echo "without the nonce check"
 mutate internal/payments/ledger/standing.go 'case nonce == sender.Nonce:' 'case true:'
 random 'a payment applies once'
 
+echo "without the table of orders"
+mutate internal/payments/ledger/standing.go 'case r.known[i].taken || r.fresh.has(own):' 'case r.fresh.has(own):'
+random 'an order enters once|a payment applies once' -orders
+
+echo "without the table's floor"
+mutate internal/payments/ledger/standing.go 'if since <= r.table.Floor() {' 'if false {'
+random 'an order enters once|a payment applies once' -orders
+
+echo "without stops"
+mutate internal/payments/ledger/standing.go 'case r.known[i].stopped || key.InSeries() && r.fresh.hasStop(stop):' 'case r.fresh.hasStop(stop) && false:'
+random 'no row follows its stop' -orders
+
 echo "without the anchor's overdue check"
 mutate internal/anchor/reset.go '(e.Epoch != nil && l.RequiredNext' '(false && l.RequiredNext'
 random 'proofs include overdue registrations'
