@@ -9,6 +9,7 @@ import (
 	"harbor.example/kestrel/chain"
 	"harbor.example/kestrel/internal/anchor/authority"
 	"harbor.example/kestrel/internal/base/disk"
+	"harbor.example/kestrel/internal/peer/wire"
 )
 
 func TestRollBackToEitherSideOfASetChange(t *testing.T) {
@@ -107,7 +108,7 @@ func TestReceiptsAllThroughARollbackWithEmptyBlocks(t *testing.T) {
 }
 
 // Here every defence but the signer's has failed: the node has lost its data,
-// and a stale copy of the anchor tells it that an earlier fork is the present one.
+// and a stale copy of the anchor and all its peers tell it that an earlier fork is the present one.
 func TestSignerRefusesALowerForkThatAStaleAnchorAsksFor(t *testing.T) {
 	t.Parallel()
 	play(t, 2, func(p *plan) { p.relay = false }, func(w *world) {
@@ -128,6 +129,13 @@ func TestSignerRefusesALowerForkThatAStaleAnchorAsksFor(t *testing.T) {
 		n.start()
 		w.runFor(5 * time.Second)
 		w.expect(n.process.replica.Status().Fork == 1, "the stale anchor did not fool it")
+		saved := &wire.Message{Status: &wire.Status{Fork: 1, SavedReset: n.process.replica.Anchor().OpeningHash(1)}}
+		for range 20 {
+			for _, peer := range w.nodes[1:] {
+				w.transmit(peer.process, n, saved)
+			}
+			w.runFor(50 * time.Millisecond)
+		}
 		n.staleAnchor = nil
 		w.readAnchor(n.process)
 	})

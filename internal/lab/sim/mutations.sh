@@ -62,7 +62,7 @@ directed TestSignerRefusesALowerForkThatAStaleAnchorAsksFor 'no signature for a 
 
 echo "without the wait for a quorum to save a reset"
 mutate internal/replica/forkblock.go 'r.quorumHasSavedReset() {' 'r.anchorIsFresh() {'
-directed TestNobodySignsForAResetThatNoQuorumHasSaved 'a restore can lose'
+directed TestNobodySignsForAResetThatNoQuorumHasSaved 'no signature for a reset that a restore can lose'
 
 echo "without the nonce check"
 mutate internal/payments/ledger/standing.go 'case nonce == sender.Nonce:' 'case true:'
